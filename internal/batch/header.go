@@ -1,0 +1,52 @@
+// Package batch reads, validates and builds Kafka record batches (format v2), the unit that pacelog
+// replicates and stores.
+package batch
+
+import "encoding/binary"
+
+// HeaderBytes is the size of the fixed part of a batch.
+const HeaderBytes = 61
+
+// Batch is one encoded record batch. Its accessors require at least HeaderBytes bytes.
+type Batch []byte
+
+// BaseOffset returns the first offset that the batch covers.
+func (b Batch) BaseOffset() int64 { return int64(binary.BigEndian.Uint64(b)) }
+
+// OffsetCount returns the number of offsets that the batch covers. Compaction does not change it.
+func (b Batch) OffsetCount() int64 { return int64(int32(binary.BigEndian.Uint32(b[23:]))) + 1 }
+
+// NextOffset returns the offset after the batch.
+func (b Batch) NextOffset() int64 { return b.BaseOffset() + b.OffsetCount() }
+
+// LeaderEpoch returns the term in which the batch was appended.
+func (b Batch) LeaderEpoch() int32 { return int32(binary.BigEndian.Uint32(b[12:])) }
+
+// Checksum returns the CRC-32C of everything but the base offset, length, leader epoch and magic.
+func (b Batch) Checksum() uint32 { return binary.BigEndian.Uint32(b[17:]) }
+
+// MaxTimestamp returns the largest record timestamp, in Unix milliseconds.
+func (b Batch) MaxTimestamp() int64 { return int64(binary.BigEndian.Uint64(b[35:])) }
+
+// ProducerID returns the idempotent producer's ID, or a negative number.
+func (b Batch) ProducerID() int64 { return int64(binary.BigEndian.Uint64(b[43:])) }
+
+// ProducerEpoch returns the idempotent producer's epoch.
+func (b Batch) ProducerEpoch() int16 { return int16(binary.BigEndian.Uint16(b[51:])) }
+
+// BaseSequence returns the sequence number of the first record.
+func (b Batch) BaseSequence() int32 { return int32(binary.BigEndian.Uint32(b[53:])) }
+
+// SetPosition writes the two fields that the leader assigns. The checksum does not cover them.
+func (b Batch) SetPosition(baseOffset int64, leaderEpoch int32) {
+	binary.BigEndian.PutUint64(b, uint64(baseOffset))
+	binary.BigEndian.PutUint32(b[12:], uint32(leaderEpoch))
+}
+
+// ExtendDigest returns the running digest of a log after b, given the digest before it.
+func (b Batch) ExtendDigest(digest uint64) uint64 {
+	const multiplier = 0x9e3779b97f4a7c15
+	digest = (digest ^ uint64(b.BaseOffset())) * multiplier
+	digest = (digest ^ digest>>32 ^ uint64(b.Checksum()) ^ uint64(b.LeaderEpoch())<<32) * multiplier
+	return digest ^ digest>>32
+}

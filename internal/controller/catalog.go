@@ -1,0 +1,93 @@
+// Package controller is the control plane as pure functions. The catalog is a key-value map stored as the
+// compacted records of the metadata group; that group's leader turns commands into records.
+package controller
+
+import (
+	"time"
+
+	"pacelog/internal/ids"
+)
+
+// OffsetsTopic is the internal, compacted topic that holds consumer groups' state.
+const OffsetsTopic = "__consumer_offsets"
+
+// NodeState is a node's administrative state.
+type NodeState string
+
+// The node states.
+const (
+	NodeActive          NodeState = "active"
+	NodeDrained         NodeState = "drained"         // holds replicas, leads none
+	NodeDecommissioning NodeState = "decommissioning" // its replicas are moving away
+	NodeDecommissioned  NodeState = "decommissioned"
+)
+
+// Node is a registered server.
+type Node struct {
+	ID           ids.Node        `json:"id"`
+	Rack         string          `json:"rack"`
+	Incarnation  ids.Incarnation `json:"incarnation,string"`
+	PeerAddress  string          `json:"peer_address"`
+	KafkaAddress string          `json:"kafka_address"`
+	HTTPAddress  string          `json:"http_address"`
+	State        NodeState       `json:"state"`
+}
+
+// TopicConfig is a topic's configuration with defaults filled in. A negative limit means none.
+type TopicConfig struct {
+	Compact               bool  `json:"compact"`
+	Delete                bool  `json:"delete"`
+	RetentionBytes        int64 `json:"retention_bytes"`
+	RetentionMillis       int64 `json:"retention_ms"`
+	CompactionRetainBytes int64 `json:"compaction_retain_bytes"`
+	DeleteRetentionMillis int64 `json:"delete_retention_ms"`
+	MaxMessageBytes       int   `json:"max_message_bytes"`
+}
+
+// Topic is a named list of groups, indexed by Kafka partition.
+type Topic struct {
+	Name         string            `json:"name"`
+	ID           [16]byte          `json:"id"`
+	ReplicaCount int               `json:"replica_count"`
+	Groups       []ids.Group       `json:"groups"`
+	Overrides    map[string]string `json:"overrides"` // the Kafka settings that were given explicitly
+	Config       TopicConfig       `json:"config"`
+}
+
+// Founder is one of a group's first voters.
+type Founder struct {
+	Node        ids.Node        `json:"node"`
+	Incarnation ids.Incarnation `json:"incarnation,string"`
+}
+
+// Group is a group's placement.
+type Group struct {
+	ID        ids.Group `json:"id"`
+	Topic     string    `json:"topic"` // empty for the metadata group
+	Partition int32     `json:"partition"`
+	// Founders never changes. The first founder campaigns first, which spreads the initial leaders.
+	Founders []Founder `json:"founders"`
+	// Voters is where the voters should be. The group's leader changes the membership to match.
+	Voters []ids.Node `json:"voters"`
+}
+
+// Settings are the cluster settings that change without a restart.
+type Settings struct {
+	CatchUpMaxInflightBytes int64
+	LatencyTarget           time.Duration
+	MaxProducersPerGroup    int
+	ProducerExpiry          time.Duration
+	NamedProducerExpiry     time.Duration // 0 means never
+	DeadNodeTimeout         time.Duration
+	Maintenance             bool // suspends replica rebalancing, leader balancing and dead node replacement
+}
+
+// Catalog is an immutable version of the cluster's metadata.
+type Catalog struct {
+	Nodes    map[ids.Node]*Node
+	Topics   map[string]*Topic
+	Groups   map[ids.Group]*Group // includes the metadata group once the cluster is founded
+	Settings Settings
+	// NextGroup is above every group ID ever assigned: a lower ID that is not in Groups was deleted.
+	NextGroup ids.Group
+}

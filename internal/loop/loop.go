@@ -1,0 +1,24 @@
+// Package loop defines the event loop that runs a node. All state of a node belongs to its loop, and
+// time and concurrency enter only through this interface, so the simulator can run the same code
+// from a seed.
+package loop
+
+import "time"
+
+// Loop runs tasks one at a time. A task must not block.
+type Loop interface {
+	// Now returns monotonic time since an arbitrary origin. It is always positive.
+	Now() time.Duration
+	// WallTime returns the calendar time, which may jump.
+	WallTime() time.Time
+	// Post queues task from any goroutine. Tasks run in the order of their Post calls. The task may
+	// run on the calling goroutine before Post returns, so the caller must hold no lock that it takes.
+	Post(task func())
+	// After runs task on the loop once delay has passed.
+	After(delay time.Duration, task func())
+	// Go runs work off the loop, where it may block on the disk, and then runs done on the loop.
+	// work must not wait for other work or touch the loop's state.
+	Go(work, done func())
+	// SetFlush registers the function that runs after each batch of tasks.
+	SetFlush(flush func())
+}

@@ -1,0 +1,110 @@
+package node
+
+import (
+	"time"
+
+	"pacelog/internal/catchup"
+	"pacelog/internal/ids"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+)
+
+// LatencyBounds are the upper bounds of the buckets of Counters.AppendLatency.
+var LatencyBounds = [...]time.Duration{
+	500 * time.Microsecond, time.Millisecond, 2 * time.Millisecond, 3 * time.Millisecond, 5 * time.Millisecond,
+	7 * time.Millisecond, 10 * time.Millisecond, 15 * time.Millisecond, 20 * time.Millisecond, 30 * time.Millisecond,
+	40 * time.Millisecond, 50 * time.Millisecond, 75 * time.Millisecond, 100 * time.Millisecond,
+	250 * time.Millisecond, 500 * time.Millisecond, time.Second, 5 * time.Second,
+}
+
+// Counters count from the start of the process.
+type Counters struct {
+	AppendCount    int64 `json:"append_count"`
+	AppendBytes    int64 `json:"append_bytes"`
+	DuplicateCount int64 `json:"duplicate_count"`
+	RefusalCount   int64 `json:"refusal_count"` // by admission control
+	ReadBytes      int64 `json:"read_bytes"`
+	// AppendLatency counts acknowledged appends per bucket, not cumulatively. The last is unbounded.
+	AppendLatency          [len(LatencyBounds) + 1]int64 `json:"append_latency"`
+	AppendLatencySum       time.Duration                 `json:"append_latency_sum_ns"`
+	CheckpointInstallCount int64                         `json:"checkpoint_install_count"`
+	LeaderWithGapCount     int64                         `json:"leader_with_gap_count"`
+	DamagedRangeCount      int64                         `json:"damaged_range_count"`
+	LeaderChanges          map[string]int64              `json:"leader_changes"` // elections won here, by reason
+	HeldTransfers          map[string]int64              `json:"held_transfers"` // decisions not to move, by reason
+}
+
+// LeaderChange is one election of a group.
+type LeaderChange struct {
+	Time   time.Time `json:"time"`
+	Term   uint64    `json:"term"`
+	Leader ids.Node  `json:"leader"`
+	Reason string    `json:"reason"`
+	Detail string    `json:"detail,omitempty"` // the measurements behind it
+}
+
+// MemberReport is a member of a group. Only the leader knows the fields from MatchIndex on.
+type MemberReport struct {
+	Node        ids.Node        `json:"node"`
+	Incarnation ids.Incarnation `json:"incarnation,string"`
+	IsVoter     bool            `json:"is_voter"`
+	MatchIndex  uint64          `json:"match_index"`
+	HasGap      bool            `json:"has_gap"`
+	IsInStep    bool            `json:"is_in_step"`
+}
+
+// ReplicaReport describes one local replica.
+type ReplicaReport struct {
+	Group            ids.Group         `json:"group"`
+	Role             string            `json:"role"` // leader, candidate, follower or learner
+	Leader           ids.Node          `json:"leader"`
+	Position         Position          `json:"position"`
+	LastIndex        uint64            `json:"last_index"`
+	LastTerm         uint64            `json:"last_term"`
+	CommitIndex      uint64            `json:"commit_index"`
+	CommitOffset     int64             `json:"commit_offset"`
+	Digest           uint64            `json:"digest,string"` // of everything appended below CommitOffset
+	CompactedThrough int64             `json:"compacted_through"`
+	PurgePoint       int64             `json:"purge_point"`
+	PurgedThrough    int64             `json:"purged_through"`
+	IsInStep         bool              `json:"is_in_step"`
+	Gaps             []segment.Range   `json:"gaps,omitempty"`
+	CatchUp          *catchup.Progress `json:"catch_up,omitempty"`
+	StoredBytes      int64             `json:"stored_bytes"`
+	RawBytes         int64             `json:"raw_bytes"`
+	UncompactedBytes int64             `json:"uncompacted_bytes"`
+	WholeHistoryTime int64             `json:"whole_history_time_ms"` // append time at the compaction point or log start
+	ProducerCount    int               `json:"producer_count"`
+	BytesPerSecond   float64           `json:"bytes_per_second"`
+	Members          []MemberReport    `json:"members,omitempty"`
+	LeaderChanges    []LeaderChange    `json:"leader_changes,omitempty"` // the latest few, oldest first
+	HeldTransfer     string            `json:"held_transfer,omitempty"`  // why an unfit leader stays
+}
+
+// Report describes a node.
+type Report struct {
+	ID          ids.Node        `json:"id"`
+	Rack        string          `json:"rack"`
+	Version     string          `json:"version"`
+	Cluster     ids.Cluster     `json:"cluster,string"`
+	Incarnation ids.Incarnation `json:"incarnation,string"`
+	Uptime      time.Duration   `json:"uptime_ns"`
+	// IsReady means that the node has joined, and that every replica placed on it is a voter in step.
+	IsReady       bool `json:"is_ready"`
+	ReplicaCount  int  `json:"replica_count"`
+	InStepCount   int  `json:"in_step_count"`
+	QuorumCount   int  `json:"quorum_count"` // replicas that lead, or that acknowledge a leader's tail
+	LeaderCount   int  `json:"leader_count"`
+	IsOverloaded  bool `json:"is_overloaded"`
+	IsQuarantined bool `json:"is_quarantined"` // barred from leading after a failure or a restart
+	// Problems are sentences about the disk, the load or the identity of this node.
+	Problems       []string        `json:"problems,omitempty"`
+	DiskFreeBytes  int64           `json:"disk_free_bytes"`
+	DiskTotalBytes int64           `json:"disk_total_bytes"`
+	DiskGrowthRate float64         `json:"disk_growth_bytes_per_second"`
+	WALBytes       int64           `json:"wal_bytes"` // what a restart would replay
+	Counters       Counters        `json:"counters"`
+	CatchUp        catchup.Status  `json:"catch_up"`
+	Disk           iosched.Status  `json:"disk"`
+	Replicas       []ReplicaReport `json:"replicas,omitempty"`
+}

@@ -1,0 +1,27 @@
+package replica
+
+import "errors"
+
+// Producer errors. The attempt that got one wrote nothing.
+var (
+	ErrSequenceGap      = errors.New("an earlier sequence of this producer is missing")
+	ErrDuplicate        = errors.New("the batch was written before, at an offset that is no longer recorded")
+	ErrFencedEpoch      = errors.New("the producer's epoch is older than the stored one")
+	ErrSequenceConflict = errors.New("the sequence is stored with different content")
+	ErrSequenceTooOld   = errors.New("the sequence is below the last stored one and cannot be compared")
+	ErrProducerLimit    = errors.New("the group has reached its limit of producers")
+	ErrProducerOwner    = errors.New("the producer belongs to another user")
+)
+
+// MaxProducerNameBytes bounds NamedProducer.Name.
+const MaxProducerNameBytes = 128
+
+// NamedProducer identifies an append of a producer whose ID survives its restart. Within an epoch and a
+// group, sequences must increase but need not be consecutive. A higher epoch may start at any sequence.
+type NamedProducer struct {
+	Name     string `json:"name"`
+	Epoch    int64  `json:"epoch"`
+	Sequence int64  `json:"sequence"`
+	// Fingerprint is a hash of the content as the client sent it, without server-assigned timestamps.
+	Fingerprint uint64 `json:"fingerprint"`
+}

@@ -1,0 +1,45 @@
+// Package transport carries frames between nodes.
+package transport
+
+import "pacelog/internal/ids"
+
+// Lane is a traffic class with its own connection, so that one cannot queue behind another.
+type Lane uint8
+
+// The lanes.
+const (
+	Control Lane = iota // heartbeats, votes, leader announcements
+	Live                // replication of the tail
+	Bulk                // backfill and large calls
+	LaneCount
+)
+
+// MaxFrameBytes is the largest payload.
+const MaxFrameBytes = 64 << 20
+
+// Handler receives a network's events, on the loop.
+type Handler interface {
+	// HandleConnect reports that a lane to peer became usable. Frames sent before may have been lost.
+	HandleConnect(peer ids.Node, lane Lane)
+	// HandleFrame delivers a payload, which the handler may keep.
+	HandleFrame(peer ids.Node, lane Lane, payload []byte)
+	// HandleRefusal reports that peer's connection was closed and a new one was refused: its process is gone.
+	HandleRefusal(peer ids.Node)
+}
+
+// Network connects one node to its peers. Its methods are called on the loop and never block. A frame
+// arrives intact or not at all.
+type Network interface {
+	// Start begins to accept and dial. Seeds are peer addresses whose node IDs are not known yet.
+	Start(handler Handler, seeds []string)
+	// SetCluster makes the network refuse peers of any other cluster. Peers with cluster 0 are accepted.
+	SetCluster(cluster ids.Cluster)
+	// SetPeerAddress makes the network keep peer connected, or stop if address is empty. Seeds and nodes
+	// that dial in are kept connected without this call.
+	SetPeerAddress(peer ids.Node, address string)
+	// GetSeedNode returns the node that answered at a seed address, which may be this node, or ids.NoNode.
+	GetSeedNode(address string) ids.Node
+	// Send copies the concatenation of parts into the lane's bounded queue as one frame. It drops the
+	// frame and returns false if the queue is full or the lane is down.
+	Send(peer ids.Node, lane Lane, parts ...[]byte) bool
+}
