@@ -2,10 +2,28 @@
 // replicates and stores.
 package batch
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"iter"
+)
 
 // HeaderBytes is the size of the fixed part of a batch.
 const HeaderBytes = 61
+
+const (
+	lengthEnd          = 12 // the length field counts the bytes from here on
+	magicPosition      = 16
+	attributesPosition = 21 // the checksum covers the bytes from here on
+	supportedMagic     = 2
+
+	attributeCodec         = 0x07
+	attributeLogAppendTime = 0x08
+	attributeTransactional = 0x10
+	attributeControl       = 0x20
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Batch is one encoded record batch. Its accessors require at least HeaderBytes bytes.
 type Batch []byte
@@ -49,4 +67,40 @@ func (b Batch) ExtendDigest(digest uint64) uint64 {
 	digest = (digest ^ uint64(b.BaseOffset())) * multiplier
 	digest = (digest ^ digest>>32 ^ uint64(b.Checksum()) ^ uint64(b.LeaderEpoch())<<32) * multiplier
 	return digest ^ digest>>32
+}
+
+// RecordCount returns the number of records, which compaction may have reduced below OffsetCount.
+func (b Batch) RecordCount() int { return int(int32(binary.BigEndian.Uint32(b[57:]))) }
+
+// Size returns the encoded size that the header declares.
+func (b Batch) Size() int { return lengthEnd + int(binary.BigEndian.Uint32(b[8:])) }
+
+func (b Batch) getAttributes() uint16 { return binary.BigEndian.Uint16(b[attributesPosition:]) }
+
+func (b Batch) getBaseTimestamp() int64 { return int64(binary.BigEndian.Uint64(b[27:])) }
+
+func (b Batch) computeChecksum() uint32 {
+	return crc32.Checksum(b[attributesPosition:], castagnoliTable)
+}
+
+// finishHeader writes the fields that depend on the records.
+func (b Batch) finishHeader(recordCount int, maxTimestamp int64) {
+	binary.BigEndian.PutUint32(b[8:], uint32(len(b)-lengthEnd))
+	binary.BigEndian.PutUint64(b[35:], uint64(maxTimestamp))
+	binary.BigEndian.PutUint32(b[57:], uint32(recordCount))
+	binary.BigEndian.PutUint32(b[17:], b.computeChecksum())
+}
+
+// Split iterates over concatenated batches that were validated before they were stored. It stops at an
+// incomplete batch.
+func Split(data []byte) iter.Seq[Batch] {
+	return func(yield func(Batch) bool) {
+		for remaining := data; len(remaining) >= HeaderBytes; {
+			size := Batch(remaining).Size()
+			if size < HeaderBytes || size > len(remaining) || !yield(remaining[:size:size]) {
+				return
+			}
+			remaining = remaining[size:]
+		}
+	}
 }

@@ -1,0 +1,82 @@
+package batch
+
+import (
+	"errors"
+	"fmt"
+	"math"
+)
+
+// MaxBytes is the largest batch that is accepted from a client, as encoded. MaxDecompressedBytes bounds
+// the records of any batch.
+const (
+	MaxBytes             = 4 << 20
+	MaxDecompressedBytes = 32 << 20
+)
+
+// Validation errors. Each is wrapped with the offending value.
+var (
+	ErrCorrupt       = errors.New("corrupt record batch")
+	ErrInvalidRecord = errors.New("invalid record")
+	ErrTooLarge      = errors.New("record batch too large")
+	ErrUnsupported   = errors.New("unsupported record batch") // old magic, transactional or control
+)
+
+// Validate checks that data is exactly one well-formed batch from a client, in any codec. The result
+// aliases data. Some clients leave the header's maximum timestamp unset; time lookups depend on it, so
+// Validate corrects it in place.
+func Validate(data []byte, requireKeys bool) (Batch, error) {
+	b := Batch(data)
+	if err := b.validateHeader(); err != nil {
+		return nil, err
+	}
+	var recordErr error
+	index, maxTimestamp := int64(0), int64(math.MinInt64)
+	err := b.scanRecords(func(record parsedRecord) bool {
+		switch {
+		case record.offsetDelta != index:
+			recordErr = fmt.Errorf("%w: record %d has offset delta %d", ErrInvalidRecord, index, record.offsetDelta)
+		case requireKeys && record.key == nil:
+			recordErr = fmt.Errorf("%w: record %d has no key, which a compacted topic requires", ErrInvalidRecord, index)
+		}
+		index++
+		maxTimestamp = max(maxTimestamp, b.getBaseTimestamp()+record.timestampDelta)
+		return recordErr == nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if recordErr != nil {
+		return nil, recordErr
+	}
+	if maxTimestamp != b.MaxTimestamp() {
+		b.finishHeader(b.RecordCount(), maxTimestamp)
+	}
+	return b, nil
+}
+
+func (b Batch) validateHeader() error {
+	switch {
+	case len(b) > MaxBytes:
+		return fmt.Errorf("%w: %d bytes exceed the limit of %d", ErrTooLarge, len(b), MaxBytes)
+	case len(b) > magicPosition && b[magicPosition] != supportedMagic:
+		return fmt.Errorf("%w: magic is %d, expected %d", ErrUnsupported, b[magicPosition], supportedMagic)
+	case len(b) < HeaderBytes:
+		return fmt.Errorf("%w: %d bytes are less than the %d-byte header", ErrCorrupt, len(b), HeaderBytes)
+	case b.Size() < HeaderBytes || b.Size() > len(b):
+		return fmt.Errorf("%w: the header declares %d bytes, but %d are present", ErrCorrupt, b.Size(), len(b))
+	case b.Size() < len(b):
+		return fmt.Errorf("%w: %d bytes follow the batch, expected exactly one batch", ErrInvalidRecord, len(b)-b.Size())
+	case b.Checksum() != b.computeChecksum():
+		return fmt.Errorf("%w: checksum is %#08x, computed %#08x", ErrCorrupt, b.Checksum(), b.computeChecksum())
+	case b.getAttributes()&(attributeTransactional|attributeControl) != 0:
+		return fmt.Errorf("%w: attributes %#04x mark a transactional or control batch", ErrUnsupported, b.getAttributes())
+	case b.getAttributes()&attributeLogAppendTime != 0:
+		return fmt.Errorf("%w: attributes %#04x select LogAppendTime, which a producer may not set", ErrInvalidRecord, b.getAttributes())
+	case b.RecordCount() < 1 || int64(b.RecordCount()) != b.OffsetCount():
+		return fmt.Errorf("%w: record count is %d, but the last offset delta is %d", ErrInvalidRecord, b.RecordCount(), b.OffsetCount()-1)
+	case b.ProducerID() >= 0 && (b.ProducerEpoch() < 0 || b.BaseSequence() < 0):
+		return fmt.Errorf("%w: producer %d has epoch %d and base sequence %d, expected neither to be negative",
+			ErrInvalidRecord, b.ProducerID(), b.ProducerEpoch(), b.BaseSequence())
+	}
+	return nil
+}
