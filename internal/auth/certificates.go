@@ -1,0 +1,195 @@
+package auth
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// reloadInterval is the least time between two reads of a certificate directory.
+const reloadInterval = time.Second
+
+// Certificates is a node's certificate, key and trusted authorities. Handshakes use the files' current
+// content; established connections are not affected by a change.
+type Certificates struct {
+	directory string
+	logger    *slog.Logger
+	current   atomic.Pointer[keyMaterial]
+
+	reloadMutex    sync.Mutex
+	lastReloadTime time.Time
+	lastFailure    string
+}
+
+type keyMaterial struct {
+	certificate tls.Certificate
+	authorities *x509.CertPool
+}
+
+// LoadCertificates reads ca.crt, tls.crt and tls.key of a node from directory.
+func LoadCertificates(directory string, logger *slog.Logger) (*Certificates, error) {
+	material, err := loadNodeMaterial(directory)
+	if err != nil {
+		return nil, err
+	}
+	certificates := &Certificates{directory: directory, logger: logger, lastReloadTime: time.Now()}
+	certificates.current.Store(material)
+	return certificates, nil
+}
+
+// LoadClientConfig returns a configuration that trusts ca.crt in directory, and presents tls.crt if
+// the directory has one.
+func LoadClientConfig(directory string) (*tls.Config, error) {
+	authorities, err := loadAuthorities(directory)
+	if err != nil {
+		return nil, err
+	}
+	config := &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: authorities}
+	if !isMissing(filepath.Join(directory, certificateFile)) {
+		certificate, err := loadKeyPair(directory)
+		if err != nil {
+			return nil, err
+		}
+		config.Certificates = []tls.Certificate{certificate}
+	}
+	return config, nil
+}
+
+// GetServerConfig returns the configuration of a client-facing listener that offers the given ALPN
+// protocols. A client certificate is optional; see Authenticator.GetCertificatePrincipal.
+func (c *Certificates) GetServerConfig(protocols ...string) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS12,
+		NextProtos: protocols,
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			material := c.getMaterial()
+			return &tls.Config{
+				MinVersion:   tls.VersionTLS12,
+				NextProtos:   protocols,
+				Certificates: []tls.Certificate{material.certificate},
+				ClientAuth:   tls.VerifyClientCertIfGiven,
+				ClientCAs:    material.authorities,
+			}, nil
+		},
+	}
+}
+
+// GetPeerConfig returns the configuration of both ends of a connection between nodes. Each end must
+// present a node certificate from a trusted authority. Host names are not compared.
+func (c *Certificates) GetPeerConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		SessionTicketsDisabled: true,
+		ClientAuth:             tls.RequireAnyClientCert,
+		InsecureSkipVerify:     true, //nolint:gosec // VerifyConnection verifies, against the reloaded authorities.
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return &c.getMaterial().certificate, nil
+		},
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &c.getMaterial().certificate, nil
+		},
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return verifyNodeChain(state.PeerCertificates, c.getMaterial().authorities)
+		},
+	}
+}
+
+// GetExpiry returns when the node's current certificate expires.
+func (c *Certificates) GetExpiry() time.Time { return c.getMaterial().certificate.Leaf.NotAfter }
+
+// getMaterial reloads the directory if that is due. Concurrent handshakes do not wait for the disk.
+func (c *Certificates) getMaterial() *keyMaterial {
+	if c.reloadMutex.TryLock() {
+		if time.Since(c.lastReloadTime) >= reloadInterval {
+			c.reloadMaterial()
+			c.lastReloadTime = time.Now()
+		}
+		c.reloadMutex.Unlock()
+	}
+	return c.current.Load()
+}
+
+func (c *Certificates) reloadMaterial() {
+	material, err := loadNodeMaterial(c.directory)
+	if err != nil {
+		if err.Error() != c.lastFailure {
+			c.logger.Warn("cannot reload certificates; the previous ones stay in use", "error", err)
+		}
+		c.lastFailure = err.Error()
+		return
+	}
+	c.lastFailure = ""
+	previous, leaf := c.current.Swap(material), material.certificate.Leaf
+	if !leaf.Equal(previous.certificate.Leaf) || !material.authorities.Equal(previous.authorities) {
+		c.logger.Info("reloaded certificates", "directory", c.directory, "expiry", leaf.NotAfter)
+	}
+}
+
+func loadNodeMaterial(directory string) (*keyMaterial, error) {
+	authorities, err := loadAuthorities(directory)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := loadKeyPair(directory)
+	if err != nil {
+		return nil, err
+	}
+	chain, err := x509.ParseCertificates(slices.Concat(certificate.Certificate...))
+	if err == nil {
+		err = verifyNodeChain(chain, authorities)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", filepath.Join(directory, certificateFile), err)
+	}
+	return &keyMaterial{certificate: certificate, authorities: authorities}, nil
+}
+
+func loadAuthorities(directory string) (*x509.CertPool, error) {
+	path := filepath.Join(directory, authorityFile)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(content) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", path)
+	}
+	return authorities, nil
+}
+
+func loadKeyPair(directory string) (tls.Certificate, error) {
+	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, certificateFile), filepath.Join(directory, keyFile))
+	if err != nil {
+		return tls.Certificate{}, fmt.Errorf("load %s and %s in %s: %w", certificateFile, keyFile, directory, err)
+	}
+	return certificate, nil
+}
+
+func verifyNodeChain(chain []*x509.Certificate, authorities *x509.CertPool) error {
+	if len(chain) == 0 {
+		return errors.New("the peer presented no certificate")
+	}
+	options := x509.VerifyOptions{Roots: authorities, Intermediates: x509.NewCertPool()}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	if !hasRole(chain[0], nodeRole) {
+		return fmt.Errorf("certificate %q is not a node certificate: expected OU=%s", chain[0].Subject, nodeRole)
+	}
+	if _, err := chain[0].Verify(options); err != nil {
+		return fmt.Errorf("certificate %q from %q is not valid in this cluster: %w", chain[0].Subject, chain[0].Issuer, err)
+	}
+	return nil
+}
+
+func hasRole(certificate *x509.Certificate, role string) bool {
+	return slices.Contains(certificate.Subject.OrganizationalUnit, role)
+}
