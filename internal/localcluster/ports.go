@@ -1,0 +1,52 @@
+package localcluster
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"strconv"
+)
+
+// Random ports lie below Linux's ephemeral range, so that no outgoing connection takes the port of a
+// stopped node.
+const (
+	minRandomPort = 12000
+	maxRandomPort = 32000
+	maxPortTries  = 500
+)
+
+// reserveAddress returns the first loopback address, from firstPort on, that is free for TCP and that no
+// other Cluster of any process has reserved. The reservation is a UDP socket on the same port. A
+// firstPort of 0 starts at a random port.
+func reserveAddress(firstPort int) (string, io.Closer, error) {
+	if firstPort == 0 {
+		firstPort = minRandomPort + rand.IntN(maxRandomPort-minRandomPort)
+	}
+	var lastErr error
+	for port := firstPort; port < firstPort+maxPortTries; port++ {
+		address := net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
+		reservation, err := reserveExactAddress(address)
+		if err == nil {
+			return address, reservation, nil
+		}
+		lastErr = err
+	}
+	return "", nil, fmt.Errorf("no free port from %d to %d: %w", firstPort, firstPort+maxPortTries-1, lastErr)
+}
+
+func reserveExactAddress(address string) (io.Closer, error) {
+	reservation, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", address)
+	if err == nil {
+		err = listener.Close()
+	}
+	if err != nil {
+		reservation.Close()
+		return nil, err
+	}
+	return reservation, nil
+}
