@@ -2,6 +2,7 @@
 package kafka
 
 import (
+	"crypto/tls"
 	"log/slog"
 	"net"
 	"time"
@@ -16,6 +17,7 @@ type Config struct {
 	Node       *node.Node
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer // nil keeps the metrics unregistered
+	TLS        *tls.Config           // nil serves plaintext
 	Limits     Limits
 }
 
