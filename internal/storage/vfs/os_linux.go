@@ -1,0 +1,27 @@
+package vfs
+
+import (
+	"errors"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+type linuxFile struct{ osFile }
+
+func openUncached(path string, flags int, syncWrites bool) (File, error) {
+	if syncWrites {
+		flags |= unix.O_DSYNC
+	}
+	file, err := openFile(path, flags|unix.O_DIRECT)
+	if errors.Is(err, unix.EINVAL) {
+		return nil, fmt.Errorf("the file system does not support O_DIRECT; use a data directory on ext4 or XFS: %w", err)
+	}
+	return linuxFile{file}, err
+}
+
+func (f linuxFile) Sync() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
+
+func (f linuxFile) Allocate(size int64) error {
+	return f.callWithDescriptor("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, size) })
+}

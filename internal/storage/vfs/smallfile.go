@@ -1,0 +1,105 @@
+package vfs
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"path/filepath"
+)
+
+// Errors of every versioned, checksummed format. Each is wrapped with the path and the values.
+var (
+	ErrDamaged     = errors.New("stored data is damaged")
+	ErrNewerFormat = errors.New("stored data has a newer format than this build supports")
+)
+
+// The layout is in docs/formats.md.
+const (
+	smallFileMagic       = "PLSF"
+	smallFileVersion     = 1
+	smallFileHeaderBytes = 16
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// WriteSmallFile replaces path atomically and durably with content, a format version and a checksum.
+// A crash can leave path + ".tmp", which the next call reuses.
+func WriteSmallFile(fs FS, path string, content []byte) error {
+	buffer := NewBuffer(smallFileHeaderBytes + len(content))
+	copy(buffer, smallFileMagic)
+	binary.LittleEndian.PutUint32(buffer[8:], smallFileVersion)
+	binary.LittleEndian.PutUint32(buffer[12:], uint32(len(content)))
+	copy(buffer[smallFileHeaderBytes:], content)
+	binary.LittleEndian.PutUint32(buffer[4:], crc32.Checksum(buffer[8:], castagnoliTable))
+
+	temporaryPath := path + ".tmp"
+	file, err := fs.Open(temporaryPath, Create)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(replaceContent(file, buffer), file.Close()); err != nil {
+		return err
+	}
+	if err := fs.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return fs.SyncDirectory(filepath.Dir(path))
+}
+
+func replaceContent(file File, buffer []byte) error {
+	if _, err := file.WriteAt(buffer, 0); err != nil {
+		return err
+	}
+	if err := file.Truncate(int64(len(buffer))); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// ReadSmallFile returns what WriteSmallFile stored, or fs.ErrNotExist, ErrDamaged or ErrNewerFormat.
+func ReadSmallFile(fs FS, path string) ([]byte, error) {
+	file, err := fs.Open(path, Existing)
+	if err != nil {
+		return nil, err
+	}
+	buffer, err := readAll(file)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	content, err := decodeSmallFile(buffer)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return content, nil
+}
+
+func readAll(file File) ([]byte, error) {
+	size, err := file.GetSize()
+	if err != nil {
+		return nil, err
+	}
+	buffer := NewBuffer(int(size))
+	byteCount, err := file.ReadAt(buffer, 0)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return buffer[:byteCount], err
+}
+
+// decodeSmallFile verifies the checksum before the version, so that damage never looks like a newer format.
+func decodeSmallFile(buffer []byte) ([]byte, error) {
+	if len(buffer) < smallFileHeaderBytes || string(buffer[:4]) != smallFileMagic ||
+		binary.LittleEndian.Uint32(buffer[4:]) != crc32.Checksum(buffer[8:], castagnoliTable) {
+		return nil, fmt.Errorf("%w: wrong magic or checksum in a file of %d bytes", ErrDamaged, len(buffer))
+	}
+	if version := binary.LittleEndian.Uint32(buffer[8:]); version > smallFileVersion {
+		return nil, fmt.Errorf("%w: version %d, supported %d", ErrNewerFormat, version, smallFileVersion)
+	}
+	contentBytes := int64(binary.LittleEndian.Uint32(buffer[12:]))
+	if smallFileHeaderBytes+contentBytes > int64(len(buffer)) {
+		return nil, fmt.Errorf("%w: content length %d in a file of %d bytes", ErrDamaged, contentBytes, len(buffer))
+	}
+	return buffer[smallFileHeaderBytes:][:contentBytes], nil
+}
