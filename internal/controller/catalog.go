@@ -3,6 +3,9 @@
 package controller
 
 import (
+	"maps"
+	"slices"
+	"strconv"
 	"time"
 
 	"pacelog/internal/ids"
@@ -10,6 +13,9 @@ import (
 
 // OffsetsTopic is the internal, compacted topic that holds consumer groups' state.
 const OffsetsTopic = "__consumer_offsets"
+
+// MetadataGroupName is the name of ids.MetadataGroup in commands and reports.
+const MetadataGroupName = "metadata"
 
 // NodeState is a node's administrative state.
 type NodeState string
@@ -79,6 +85,7 @@ type Settings struct {
 	ProducerExpiry          time.Duration
 	NamedProducerExpiry     time.Duration // 0 means never
 	DeadNodeTimeout         time.Duration
+	MaxMovesPerNode         int
 	Maintenance             bool // suspends replica rebalancing, leader balancing and dead node replacement
 }
 
@@ -90,4 +97,31 @@ type Catalog struct {
 	Settings Settings
 	// NextGroup is above every group ID ever assigned: a lower ID that is not in Groups was deleted.
 	NextGroup ids.Group
+	// SettingOverrides holds the cluster settings that were given explicitly.
+	SettingOverrides map[string]string
+
+	topicsByID map[[16]byte]*Topic
+	// users holds undecoded records, so that applying an import parses nothing.
+	users      map[string]string
+	exactACLs  map[string][]ACL // by user name
+	prefixACLs []ACL
+	// UserVersion changes whenever a user or an ACL does. It is local to this process.
+	UserVersion uint64
+}
+
+// GetTopicByID returns nil if no topic has id.
+func (c *Catalog) GetTopicByID(id [16]byte) *Topic { return c.topicsByID[id] }
+
+// GetNodeIDs returns the IDs of all nodes, decommissioned ones included, in ascending order.
+func (c *Catalog) GetNodeIDs() []ids.Node { return slices.Sorted(maps.Keys(c.Nodes)) }
+
+// GetGroupIDs returns the IDs of all groups in ascending order.
+func (c *Catalog) GetGroupIDs() []ids.Group { return slices.Sorted(maps.Keys(c.Groups)) }
+
+// GetName returns "topic:partition", or "metadata".
+func (g *Group) GetName() string {
+	if g.ID == ids.MetadataGroup {
+		return MetadataGroupName
+	}
+	return g.Topic + ":" + strconv.Itoa(int(g.Partition))
 }

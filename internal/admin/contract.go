@@ -1,0 +1,39 @@
+// Package admin implements the cluster-wide operations behind the HTTP admin API.
+package admin
+
+import (
+	"net/http"
+
+	"pacelog/internal/node"
+)
+
+// CommittedOffset is a consumer group's position in one log group.
+type CommittedOffset struct {
+	ConsumerGroup string
+	Topic         string
+	Partition     int32
+	Offset        int64
+}
+
+// OffsetSource is the consumer group coordinator of this node.
+type OffsetSource interface {
+	// VisitCommittedOffsets visits, from memory, the offsets of the consumer groups that this node
+	// coordinates. It is called off the loop; visit does not block.
+	VisitCommittedOffsets(visit func(CommittedOffset))
+}
+
+// Route is one endpoint. It needs the admin right on the path value "topic", which is empty, and so
+// stands for the cluster, if Pattern has none.
+type Route struct {
+	Pattern string // for http.ServeMux
+	Handler http.Handler
+}
+
+// Service answers admin requests for the whole cluster.
+type Service struct{}
+
+// New registers the service's call handlers on n. offsets may be nil.
+func New(n *node.Node, offsets OffsetSource) *Service { panic("unimplemented") }
+
+// GetRoutes returns the endpoints, which do not authenticate by themselves.
+func (s *Service) GetRoutes() []Route { panic("unimplemented") }

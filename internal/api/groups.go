@@ -1,0 +1,128 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
+)
+
+// GroupHealth is a group's condition.
+type GroupHealth string
+
+// The conditions, worst first.
+const (
+	GroupLeaderless GroupHealth = "leaderless"
+	GroupAtRisk     GroupHealth = "at_risk"  // a voter is down, and one more failure loses the quorum
+	GroupDegraded   GroupHealth = "degraded" // a voter is down or not in step
+	GroupMoving     GroupHealth = "moving"
+	GroupHealthy    GroupHealth = "healthy"
+)
+
+// Group is a log group. Wherever a method takes a group, it takes its Name or its decimal ID.
+type Group struct {
+	ID           ids.Group   `json:"id"`
+	Name         string      `json:"name"` // "topic:partition", or "metadata"
+	Topic        string      `json:"topic"`
+	Partition    int32       `json:"partition"`
+	Health       GroupHealth `json:"health"`
+	Leader       ids.Node    `json:"leader"` // -1 if none
+	Term         uint64      `json:"term"`
+	Voters       []ids.Node  `json:"voters"`
+	TargetVoters []ids.Node  `json:"target_voters"` // differ from Voters during a move
+	InStep       []ids.Node  `json:"in_step"`
+
+	// The remaining fields come from the leader, and are zero without one.
+	LogStart          int64     `json:"log_start"`
+	LogEnd            int64     `json:"log_end"`
+	CompactionPoint   int64     `json:"compaction_point"`
+	StoredBytes       int64     `json:"stored_bytes"`
+	RawBytes          int64     `json:"raw_bytes"`
+	BytesPerSecond    float64   `json:"bytes_per_second"`
+	WholeHistorySince time.Time `json:"whole_history_since,omitzero"`
+}
+
+// Groups lists groups by ID.
+type Groups struct {
+	Groups []Group `json:"groups"`
+}
+
+// Replica is one member of a group.
+type Replica struct {
+	Node   ids.Node            `json:"node"`
+	Rack   string              `json:"rack"`
+	Report *node.ReplicaReport `json:"report"` // nil if the node did not answer or has no replica yet
+	// LagOffsets is the distance from the end of the replica's readable prefix to the leader's log end.
+	LagOffsets int64 `json:"lag_offsets"`
+}
+
+// GroupDetail adds every replica's own report.
+type GroupDetail struct {
+	Group
+	Replicas      []Replica           `json:"replicas"`
+	LeaderChanges []node.LeaderChange `json:"leader_changes"` // oldest first
+}
+
+// TransferRequest moves a group's leadership.
+type TransferRequest struct {
+	Target *ids.Node `json:"target,omitempty"` // default: the best replica
+	Force  bool      `json:"force,omitempty"`  // also within a minute of the previous change
+}
+
+// TransferResponse names the leaders before and after.
+type TransferResponse struct {
+	PreviousLeader ids.Node `json:"previous_leader"`
+	Leader         ids.Node `json:"leader"`
+}
+
+// RecoverRequest restores a group that has lost its majority for good.
+type RecoverRequest struct {
+	// Confirmation is empty for a dry run, and otherwise the Confirmation that the dry run returned.
+	Confirmation string `json:"confirmation,omitempty"`
+}
+
+// RecoveryCandidate is a surviving copy of a group.
+type RecoveryCandidate struct {
+	Node          ids.Node `json:"node"`
+	IsQuarantined bool     `json:"is_quarantined"` // old data that the node set aside
+	LastTerm      uint64   `json:"last_term"`
+	LastIndex     uint64   `json:"last_index"`
+	CommitOffset  int64    `json:"commit_offset"`
+	GapOffsets    int64    `json:"gap_offsets"` // committed offsets that it does not hold
+}
+
+// Recovery describes what a recovery would do, or did.
+type Recovery struct {
+	Group            string              `json:"group"`
+	IsDone           bool                `json:"is_done"`
+	Source           RecoveryCandidate   `json:"source"`
+	Candidates       []RecoveryCandidate `json:"candidates"` // the best first
+	UnreachableNodes []ids.Node          `json:"unreachable_nodes"`
+	MayBeLost        []string            `json:"may_be_lost"`  // sentences for the operator
+	Confirmation     string              `json:"confirmation"` // valid while the source is unchanged
+}
+
+func getGroupPath(group string) string { return "/groups/" + url.PathEscape(group) }
+
+// ListGroups returns the groups of topic, or all groups and the metadata group if topic is empty.
+func (c *Client) ListGroups(ctx context.Context, topic string) (*Groups, error) {
+	return call[Groups](ctx, c, http.MethodGet, "/groups?topic="+url.QueryEscape(topic), nil)
+}
+
+// DescribeGroup returns a group with its replicas and leader changes.
+func (c *Client) DescribeGroup(ctx context.Context, group string) (*GroupDetail, error) {
+	return call[GroupDetail](ctx, c, http.MethodGet, getGroupPath(group), nil)
+}
+
+// TransferLeader moves a group's leadership, and waits for the new leader.
+func (c *Client) TransferLeader(ctx context.Context, group string, request TransferRequest) (*TransferResponse, error) {
+	return call[TransferResponse](ctx, c, http.MethodPost, getGroupPath(group)+"/transfer-leader", request)
+}
+
+// RecoverGroup plans a recovery, or carries it out. It is refused for a group that has a leader.
+func (c *Client) RecoverGroup(ctx context.Context, group string, request RecoverRequest) (*Recovery, error) {
+	return call[Recovery](ctx, c, http.MethodPost, getGroupPath(group)+"/recover", request)
+}

@@ -1,0 +1,122 @@
+package api
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"net/url"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"pacelog/internal/controller"
+)
+
+// importPageSize keeps each entry of an import near 200 KB: the metadata leader sends it to every node.
+const importPageSize = 500
+
+// Login is a user name with its password. The client derives the credentials: no password is sent.
+type Login struct {
+	Name     string `json:"name"`
+	Password string `json:"password"`
+}
+
+// PutUsersRequest stores credentials atomically.
+type PutUsersRequest = controller.PutUsers
+
+// Users lists user names in ascending order.
+type Users struct {
+	Users []string `json:"users"`
+}
+
+// ACL grants a right on a topic prefix.
+type ACL = controller.ACL
+
+// ACLs lists ACLs by user.
+type ACLs struct {
+	ACLs []ACL `json:"acls"`
+}
+
+// CreateUser adds a user, who has no right until an ACL grants one.
+func (c *Client) CreateUser(ctx context.Context, login Login) error {
+	return c.putUsers(ctx, []Login{login}, controller.PutCreate)
+}
+
+// RotateUser replaces an existing user's password.
+func (c *Client) RotateUser(ctx context.Context, login Login) error {
+	return c.putUsers(ctx, []Login{login}, controller.PutRotate)
+}
+
+// ImportUsers creates users or replaces their passwords. It validates all logins before it stores any,
+// and is safe to repeat after a failure. It calls onProgress, if not nil, after each stored page.
+func (c *Client) ImportUsers(ctx context.Context, logins []Login, onProgress func(storedCount int)) error {
+	names := make(map[string]bool, len(logins))
+	for _, login := range logins {
+		if err := controller.ValidateLogin(login.Name, login.Password); err != nil {
+			return err
+		}
+		if names[login.Name] {
+			return fmt.Errorf("user %q is listed twice", login.Name)
+		}
+		names[login.Name] = true
+	}
+	storedCount := 0
+	for page := range slices.Chunk(logins, importPageSize) {
+		if err := c.putUsers(ctx, page, controller.PutUpsert); err != nil {
+			return fmt.Errorf("import stopped after %d of %d users: %w", storedCount, len(logins), err)
+		}
+		storedCount += len(page)
+		if onProgress != nil {
+			onProgress(storedCount)
+		}
+	}
+	return nil
+}
+
+func (c *Client) putUsers(ctx context.Context, logins []Login, mode controller.PutMode) error {
+	users := make([]controller.User, len(logins))
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for i, login := range logins {
+		workers.Go(func() (err error) {
+			salt := make([]byte, controller.SaltBytes)
+			_, _ = rand.Read(salt) // documented never to fail
+			users[i], err = controller.NewUser(login.Name, login.Password, salt)
+			return err
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return err
+	}
+	return send(ctx, c, http.MethodPost, "/users", PutUsersRequest{Users: users, Mode: mode})
+}
+
+// ListUsers returns all user names.
+func (c *Client) ListUsers(ctx context.Context) (*Users, error) {
+	return call[Users](ctx, c, http.MethodGet, "/users", nil)
+}
+
+// RevokeUser deletes a user and the ACLs that name exactly that user, and closes the user's connections.
+func (c *Client) RevokeUser(ctx context.Context, name string) error {
+	if err := controller.ValidateUserName(name); err != nil {
+		return err
+	}
+	return send(ctx, c, http.MethodDelete, "/users/"+url.PathEscape(name), nil)
+}
+
+// AddACL grants a right. It is idempotent.
+func (c *Client) AddACL(ctx context.Context, acl ACL) error {
+	return send(ctx, c, http.MethodPost, "/acls", acl)
+}
+
+// ListACLs returns all ACLs.
+func (c *Client) ListACLs(ctx context.Context) (*ACLs, error) {
+	return call[ACLs](ctx, c, http.MethodGet, "/acls", nil)
+}
+
+// RemoveACL removes the ACL that equals acl.
+func (c *Client) RemoveACL(ctx context.Context, acl ACL) error {
+	return send(ctx, c, http.MethodPost, "/acls/remove", acl)
+}

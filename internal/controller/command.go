@@ -1,0 +1,112 @@
+package controller
+
+import (
+	"fmt"
+
+	"pacelog/internal/ids"
+)
+
+// ErrorCode classifies a refused command.
+type ErrorCode string
+
+// The error codes.
+const (
+	CodeInvalid             ErrorCode = "invalid"
+	CodeInvalidTopic        ErrorCode = "invalid_topic"
+	CodeInvalidConfig       ErrorCode = "invalid_config"
+	CodeInvalidPartitions   ErrorCode = "invalid_partitions"
+	CodeInvalidReplicaCount ErrorCode = "invalid_replica_count"
+	CodeNotFound            ErrorCode = "not_found"
+	CodeExists              ErrorCode = "exists"
+	CodeConflict            ErrorCode = "conflict" // valid, but not in the cluster's present state
+)
+
+// Error is a refusal; nothing was changed. It crosses nodes as JSON.
+type Error struct {
+	Code    ErrorCode `json:"code"`
+	Message string    `json:"message"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+func newError(code ErrorCode, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// Command is one change to the catalog. Exactly one pointer is set. It crosses nodes as JSON.
+type Command struct {
+	ValidateOnly bool `json:"validate_only,omitempty"`
+
+	RegisterNode *Node        `json:"register_node,omitempty"` // State is ignored
+	CreateTopic  *CreateTopic `json:"create_topic,omitempty"`
+	AlterTopic   *AlterTopic  `json:"alter_topic,omitempty"`
+	DeleteTopic  *DeleteTopic `json:"delete_topic,omitempty"`
+
+	SetNodeState  *SetNodeState  `json:"set_node_state,omitempty"`
+	AlterSettings *AlterSettings `json:"alter_settings,omitempty"`
+	PutUsers      *PutUsers      `json:"put_users,omitempty"`
+	DeleteUser    *DeleteUser    `json:"delete_user,omitempty"`
+	AddACL        *ACL           `json:"add_acl,omitempty"`
+	RemoveACL     *ACL           `json:"remove_acl,omitempty"`
+}
+
+// CreateTopic creates a topic. A count of -1 selects the default.
+type CreateTopic struct {
+	Name         string            `json:"name"`
+	GroupCount   int               `json:"group_count"`
+	ReplicaCount int               `json:"replica_count"`
+	Config       map[string]string `json:"config"`
+	// IsInternal must be set for OffsetsTopic, and never on behalf of a client.
+	IsInternal bool `json:"is_internal,omitempty"`
+}
+
+// AlterTopic changes a topic. A count of 0 is left unchanged.
+type AlterTopic struct {
+	Name         string            `json:"name"`
+	GroupCount   int               `json:"group_count"`
+	ReplicaCount int               `json:"replica_count"`
+	SetConfig    map[string]string `json:"set_config"`
+	UnsetConfig  []string          `json:"unset_config"`
+	// ReplaceConfig unsets every override that SetConfig does not name.
+	ReplaceConfig bool `json:"replace_config,omitempty"`
+}
+
+// DeleteTopic deletes a topic and its data.
+type DeleteTopic struct {
+	Name string `json:"name"`
+}
+
+// SetNodeState drains, undrains or decommissions nodes, or cancels their decommissioning.
+type SetNodeState struct {
+	Nodes []ids.Node `json:"nodes"`
+	// From, if set, refuses the command for a node that is in neither this state nor State.
+	From  NodeState `json:"from,omitempty"`
+	State NodeState `json:"state"` // not NodeDecommissioned, which only Reconcile sets
+}
+
+// AlterSettings changes cluster settings.
+type AlterSettings struct {
+	Set   map[string]string `json:"set"`
+	Unset []string          `json:"unset"`
+}
+
+// PutMode says what PutUsers requires of the existing users.
+type PutMode string
+
+// The put modes.
+const (
+	PutCreate PutMode = "create" // no user exists
+	PutRotate PutMode = "rotate" // every user exists
+	PutUpsert PutMode = "upsert"
+)
+
+// PutUsers stores up to MaxUsersPerCommand users.
+type PutUsers struct {
+	Users []User  `json:"users"`
+	Mode  PutMode `json:"mode"`
+}
+
+// DeleteUser revokes a user, and removes the ACLs that name exactly that user.
+type DeleteUser struct {
+	Name string `json:"name"`
+}

@@ -1,0 +1,79 @@
+package controller
+
+import (
+	"errors"
+	"strconv"
+	"time"
+)
+
+// MaintenanceSetting is the name of Settings.Maintenance.
+const MaintenanceSetting = "maintenance"
+
+var clusterOptions = []option[Settings]{
+	{
+		"catchup.max.inflight.bytes", TypeLong, "33554432",
+		"Hard cap on the catch-up bytes in flight per node. The pacer chooses the window below it.",
+		func(s *Settings, value string) error {
+			return parseInteger(&s.CatchUpMaxInflightBytes, value, 256<<10, 1<<30)
+		},
+	},
+	{
+		"latency.target", TypeDuration, "50ms",
+		"The append p99 that background work must stay under.",
+		func(s *Settings, value string) error {
+			return parseDuration(&s.LatencyTarget, value, time.Millisecond, false)
+		},
+	},
+	{
+		"producers.max.per.group", TypeInt, "100000",
+		"Producers that one group remembers. At the limit, new producers are refused.",
+		func(s *Settings, value string) error { return parseInteger(&s.MaxProducersPerGroup, value, 1, 200_000) },
+	},
+	{
+		"producer.expiry", TypeDuration, "168h",
+		"Idle time after which a Kafka producer's sequence numbers are forgotten.",
+		func(s *Settings, value string) error {
+			return parseDuration(&s.ProducerExpiry, value, time.Second, false)
+		},
+	},
+	{
+		"named.producer.expiry", TypeDuration, "0",
+		"Idle time after which a named HTTP producer is forgotten; 0 means never.",
+		func(s *Settings, value string) error {
+			return parseDuration(&s.NamedProducerExpiry, value, time.Second, true)
+		},
+	},
+	{
+		"dead.node.timeout", TypeDuration, "2h",
+		"Downtime after which a node's replicas are rebuilt on other nodes.",
+		func(s *Settings, value string) error {
+			return parseDuration(&s.DeadNodeTimeout, value, time.Second, false)
+		},
+	},
+	{
+		"moves.max.per.node", TypeInt, "4",
+		"Replica moves that one node receives at a time. Their bytes are paced like any catch-up.",
+		func(s *Settings, value string) error { return parseInteger(&s.MaxMovesPerNode, value, 1, 256) },
+	},
+	{
+		MaintenanceSetting, TypeBoolean, "false",
+		"Suspends replica rebalancing, leader balancing and the replacement of dead nodes.",
+		func(s *Settings, value string) (err error) {
+			if s.Maintenance, err = strconv.ParseBool(value); err != nil {
+				return errors.New("expected true or false")
+			}
+			return nil
+		},
+	},
+}
+
+// DescribeSettings returns every cluster setting.
+func (c *Catalog) DescribeSettings() []ConfigValue {
+	return describeOptions(clusterOptions, c.SettingOverrides)
+}
+
+func parseSettings(overrides map[string]string) (Settings, *Error) {
+	var settings Settings
+	err := parseOptions(clusterOptions, "cluster", overrides, &settings)
+	return settings, err
+}

@@ -1,0 +1,122 @@
+package controller
+
+import (
+	"crypto/hmac"
+	"crypto/pbkdf2"
+	"crypto/sha256"
+	"crypto/sha512"
+	"encoding/json"
+	"fmt"
+	"hash"
+	"maps"
+	"regexp"
+	"slices"
+)
+
+// Limits on users.
+const (
+	MaxUsers           = 1_000_000
+	MaxUsersPerCommand = 50_000
+	MaxPasswordBytes   = 1024
+	// ScramIterations is the iteration count of new credentials, and the lowest that clients accept.
+	ScramIterations = 4096
+	// SaltBytes is the length of a new salt, and the shortest accepted.
+	SaltBytes = 16
+
+	maxScramIterations = 16384 // Kafka's limit
+	maxSaltBytes       = 64
+)
+
+// Credential is a SCRAM verifier (RFC 5802). It does not reveal the password, but must not be logged.
+type Credential struct {
+	Salt       []byte `json:"salt"`
+	Iterations int    `json:"iterations"`
+	StoredKey  []byte `json:"stored_key"`
+	ServerKey  []byte `json:"server_key"`
+}
+
+// User is a name with a verifier for each SCRAM mechanism.
+type User struct {
+	Name   string     `json:"name"`
+	SHA256 Credential `json:"scram_sha_256"`
+	SHA512 Credential `json:"scram_sha_512"`
+}
+
+var userNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@+-]{0,127}$`)
+
+// ValidateUserName refuses names that would need escaping in SCRAM, HTTP basic authentication or an ACL.
+func ValidateUserName(name string) *Error {
+	if !userNamePattern.MatchString(name) {
+		return newError(CodeInvalid, "user name %.140q must be 1 to 128 ASCII letters, digits or any of . _ @ + -, and start with a letter or digit", name)
+	}
+	return nil
+}
+
+// ValidateLogin checks a user name and the length of its password.
+func ValidateLogin(name, password string) *Error {
+	if password == "" || len(password) > MaxPasswordBytes {
+		return newError(CodeInvalid, "the password of user %.140q must have 1 to %d bytes", name, MaxPasswordBytes)
+	}
+	return ValidateUserName(name)
+}
+
+// NewUser derives a user's credentials from password and a random salt of SaltBytes. It takes a few
+// milliseconds. As in Kafka, the password's bytes are used without SASLprep.
+func NewUser(name, password string, salt []byte) (User, error) {
+	if err := ValidateLogin(name, password); err != nil {
+		return User{}, err
+	}
+	user := User{Name: name}
+	var err error
+	if user.SHA256, err = deriveCredential(sha256.New, password, salt, ScramIterations); err != nil {
+		return User{}, err
+	}
+	user.SHA512, err = deriveCredential(sha512.New, password, salt, ScramIterations)
+	return user, err
+}
+
+// HasPassword reports whether password is the user's. It takes about a millisecond.
+func (u *User) HasPassword(password string) bool {
+	derived, err := deriveCredential(sha256.New, password, u.SHA256.Salt, u.SHA256.Iterations)
+	return err == nil && hmac.Equal(derived.StoredKey, u.SHA256.StoredKey)
+}
+
+func deriveCredential(newHash func() hash.Hash, password string, salt []byte, iterations int) (Credential, error) {
+	digest := newHash()
+	saltedPassword, err := pbkdf2.Key(newHash, password, salt, iterations, digest.Size())
+	if err != nil {
+		return Credential{}, fmt.Errorf("derive SCRAM key: %w", err)
+	}
+	computeKey := func(label string) []byte {
+		mac := hmac.New(newHash, saltedPassword)
+		mac.Write([]byte(label))
+		return mac.Sum(nil)
+	}
+	digest.Write(computeKey("Client Key"))
+	return Credential{Salt: salt, Iterations: iterations, StoredKey: digest.Sum(nil), ServerKey: computeKey("Server Key")}, nil
+}
+
+func (c *Credential) isValid(keyBytes int) bool {
+	return len(c.Salt) >= SaltBytes && len(c.Salt) <= maxSaltBytes &&
+		c.Iterations >= ScramIterations && c.Iterations <= maxScramIterations &&
+		len(c.StoredKey) == keyBytes && len(c.ServerKey) == keyBytes
+}
+
+// GetUser decodes a user, in a few microseconds. It returns nil if the user does not exist.
+func (c *Catalog) GetUser(name string) *User {
+	var user User
+	if json.Unmarshal([]byte(c.users[name]), &user) != nil {
+		return nil
+	}
+	return &user
+}
+
+// GetUserStamp returns, without allocating, an opaque value that changes when the user's credentials do.
+// It is empty if the user does not exist. It must not be logged.
+func (c *Catalog) GetUserStamp(name string) string { return c.users[name] }
+
+// GetUserCount returns the number of users.
+func (c *Catalog) GetUserCount() int { return len(c.users) }
+
+// GetUserNames returns all user names in ascending order.
+func (c *Catalog) GetUserNames() []string { return slices.Sorted(maps.Keys(c.users)) }
