@@ -22,18 +22,16 @@ type OffsetSource interface {
 	VisitCommittedOffsets(visit func(CommittedOffset))
 }
 
-// Route is one endpoint. It needs the admin right on the path value "topic", which is empty, and so
-// stands for the cluster, if Pattern has none.
-type Route struct {
-	Pattern string // for http.ServeMux
-	Handler http.Handler
-}
-
 // Service answers admin requests for the whole cluster.
 type Service struct{}
 
 // New registers the service's call handlers on n. offsets may be nil.
 func New(n *node.Node, offsets OffsetSource) *Service { panic("unimplemented") }
 
-// GetRoutes returns the endpoints, which do not authenticate by themselves.
-func (s *Service) GetRoutes() []Route { panic("unimplemented") }
+// ServeHTTP serves the paths under api.PathPrefix, and checks the rights of the authenticated caller.
+func (s *Service) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	panic("unimplemented")
+}
+
+// OpenAPI describes the admin endpoints, as a complete OpenAPI document in YAML.
+var OpenAPI []byte

@@ -17,6 +17,9 @@ const (
 	CodeOutcomeUnknown = "outcome_unknown" // the change may or may not have been made
 )
 
+// PathPrefix starts the path of every admin endpoint.
+const PathPrefix = "/v1/admin"
+
 // maxErrorBytes bounds the part of an error response that is read.
 const maxErrorBytes = 64 << 10
 
@@ -58,7 +61,7 @@ func call[Response any](ctx context.Context, c *Client, method, path string, bod
 			return nil, err
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, c.serverURL+"/v1"+path, &encoded)
+	request, err := http.NewRequestWithContext(ctx, method, c.serverURL+PathPrefix+path, &encoded)
 	if err != nil {
 		return nil, err
 	}
