@@ -7,19 +7,11 @@ import (
 	"pacelog/internal/node"
 )
 
-// CommittedOffset is a consumer group's position in one log group.
-type CommittedOffset struct {
-	ConsumerGroup string
-	Topic         string
-	Partition     int32
-	Offset        int64
-}
-
 // OffsetSource is the consumer group coordinator of this node.
 type OffsetSource interface {
 	// VisitCommittedOffsets visits, from memory, the offsets of the consumer groups that this node
 	// coordinates. It is called off the loop; visit does not block.
-	VisitCommittedOffsets(visit func(CommittedOffset))
+	VisitCommittedOffsets(visit func(consumerGroup, topic string, partition int32, offset int64))
 }
 
 // Service answers admin requests for the whole cluster.
