@@ -1,0 +1,42 @@
+package iosched
+
+import "time"
+
+// maxBurst is the idle time for which a limiter keeps credit. It covers late timers.
+const maxBurst = 5 * time.Millisecond
+
+// limiter spaces the I/O of one direction evenly, which protects the WAL from a token bucket, and
+// bounds the bytes in progress, which protects it from a queue.
+type limiter struct {
+	rateController
+	readyTime    time.Duration // when everything charged so far has been paid for
+	runningBytes int64
+
+	// The current control interval.
+	completedBytes  int64
+	walBytes        int64
+	largestJobBytes int64
+}
+
+// charge delays later jobs by the time that bytes take. A negative value is a refund.
+func (l *limiter) charge(now time.Duration, bytes int64) {
+	l.readyTime = min(max(l.readyTime, now-maxBurst)+getTransferTime(bytes, l.rate), now+controlInterval)
+}
+
+func (l *limiter) getWindowBytes(delayBudget time.Duration) int64 {
+	return int64(l.rate * delayBudget.Seconds() * 0.75)
+}
+
+func (l *limiter) hasRoom(bytes int64, delayBudget time.Duration) bool {
+	return l.runningBytes == 0 || l.runningBytes+bytes <= l.getWindowBytes(delayBudget)
+}
+
+// finishInterval returns the interval's sample, without stall and hasBacklog, and starts the next.
+func (l *limiter) finishInterval(elapsed time.Duration) rateSample {
+	sample := rateSample{
+		throughput:    float64(l.completedBytes+l.walBytes) / elapsed.Seconds(),
+		walThroughput: float64(l.walBytes) / elapsed.Seconds(),
+	}
+	l.completedBytes, l.walBytes, l.largestJobBytes = 0, 0, 0
+	return sample
+}

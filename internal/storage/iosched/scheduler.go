@@ -1,0 +1,259 @@
+// Package iosched paces all disk work of a node other than the WAL, so that the WAL goes first.
+//
+// Reads and writes each have a byte rate, learned from the duration of WAL writes, and a window that
+// follows from the rate. Classes share both by weight, and each has a guaranteed minimum.
+package iosched
+
+import (
+	"math"
+	"time"
+
+	"pacelog/internal/loop"
+	"pacelog/internal/storage/vfs"
+)
+
+const (
+	defaultLatencyTarget = 50 * time.Millisecond
+	// maxRunningJobs bounds the goroutines that block on the disk.
+	maxRunningJobs = 32
+	never          = time.Duration(math.MaxInt64)
+)
+
+// Status is a snapshot for reports and for the leadership policy.
+type Status struct {
+	UsageByClass [ClassCount]vfs.Usage `json:"usage_by_class"`
+	WALUsage     vfs.Usage             `json:"wal_usage"`
+	// The learned limits. The write limit includes the WAL.
+	ReadBytesPerSecond  float64 `json:"read_limit_bytes_per_second"`
+	WriteBytesPerSecond float64 `json:"write_limit_bytes_per_second"`
+	// WALBaseline is the duration of a slow WAL write under light background load.
+	WALBaseline time.Duration `json:"wal_baseline_ns"`
+	// StallCount counts the control intervals in which a WAL write passed the threshold.
+	StallCount int64 `json:"stall_count"`
+}
+
+// Scheduler belongs to the loop.
+type Scheduler struct {
+	loop     loop.Loop
+	queues   [ClassCount]classQueue
+	limiters [directionCount]limiter
+	detector stallDetector
+	status   Status
+
+	virtualTime  float64 // of the job that started last
+	runningCount int
+	wakeupTime   time.Duration // of the earliest pending timer, or never
+
+	walStartTime    time.Duration // of the running WAL write, or 0
+	walThroughput   float64       // bytes per second over about one second
+	intervalStart   time.Duration
+	longestWALWrite time.Duration // in the current control interval
+}
+
+// New returns an idle scheduler.
+func New(eventLoop loop.Loop) *Scheduler {
+	s := &Scheduler{loop: eventLoop, wakeupTime: never, intervalStart: eventLoop.Now()}
+	s.detector.latencyTarget = defaultLatencyTarget
+	for index := range s.limiters {
+		s.limiters[index].rateController = newRateController()
+	}
+	return s
+}
+
+// Submit queues job. Jobs of one class start in order, and several may run at once.
+func (s *Scheduler) Submit(job Job) {
+	queue := &s.queues[job.Class]
+	if len(queue.jobs) == 0 {
+		// An idle class saves no share, and waits for the limiters before it uses its guarantee.
+		queue.virtualTime = max(queue.virtualTime, s.virtualTime)
+		queue.guaranteedTime = max(queue.guaranteedTime, s.loop.Now()+s.detector.getDelayBudget())
+	}
+	queue.jobs = append(queue.jobs, job)
+	s.dispatchJobs()
+}
+
+// ObserveWALStart is called when a WAL write starts. One runs at a time.
+func (s *Scheduler) ObserveWALStart() { s.walStartTime = s.loop.Now() }
+
+// ObserveWALDone is called when that write has finished after duration.
+func (s *Scheduler) ObserveWALDone(usage vfs.Usage, duration time.Duration) {
+	s.walStartTime = 0
+	s.status.WALUsage.Add(usage)
+	s.longestWALWrite = max(s.longestWALWrite, duration)
+	s.limiters[write].walBytes += usage.WrittenBytes
+	s.limiters[write].charge(s.loop.Now(), usage.WrittenBytes)
+	s.dispatchJobs()
+}
+
+// SetPressure tells how close a class's backlog is to refusing appends, from 0 to 1.
+func (s *Scheduler) SetPressure(class Class, pressure float64) {
+	s.queues[class].pressure = min(max(pressure, 0), 1)
+}
+
+// SetLatencyTarget sets the append latency that must hold at p99.
+func (s *Scheduler) SetLatencyTarget(target time.Duration) { s.detector.latencyTarget = target }
+
+// DisablePacing makes the jobs of class start at once. It serves the comparisons of catchup.Options.
+func (s *Scheduler) DisablePacing(class Class) { s.queues[class].isUnpaced = true }
+
+// GetWindowBytes returns how many bytes may be in progress in the direction of class. A larger job
+// runs alone and delays the WAL by more than the budget.
+func (s *Scheduler) GetWindowBytes(class Class) int64 {
+	if s.queues[class].isUnpaced {
+		return math.MaxInt32
+	}
+	return s.limiters[classProperties[class].direction].getWindowBytes(s.detector.getDelayBudget())
+}
+
+// GetStatus returns the current figures.
+func (s *Scheduler) GetStatus() Status {
+	status := s.status
+	status.ReadBytesPerSecond, status.WriteBytesPerSecond = s.limiters[read].rate, s.limiters[write].rate
+	status.WALBaseline = s.detector.baseline
+	return status
+}
+
+func (s *Scheduler) dispatchJobs() {
+	now := s.loop.Now()
+	if now-s.intervalStart >= controlInterval {
+		s.finishInterval(now)
+	}
+	for s.runningCount < maxRunningJobs {
+		class, startTime := s.selectClass(now)
+		if startTime > now {
+			s.scheduleWakeup(now, startTime)
+			return
+		}
+		s.startJob(now, s.queues[class].popJob())
+	}
+}
+
+// selectClass returns the class whose job can start first and when, or never if only a completion can
+// change that.
+func (s *Scheduler) selectClass(now time.Duration) (selected Class, startTime time.Duration) {
+	startTime = never
+	nextByDirection := [directionCount]Class{ClassCount, ClassCount}
+	for class := range ClassCount {
+		queue := &s.queues[class]
+		if len(queue.jobs) == 0 {
+			continue
+		}
+		if queue.isUnpaced {
+			return class, now
+		}
+		if queue.hasGuaranteedSlot() && queue.guaranteedTime < startTime {
+			selected, startTime = class, queue.guaranteedTime
+		}
+		next := &nextByDirection[classProperties[class].direction]
+		if *next == ClassCount || queue.virtualTime < s.queues[*next].virtualTime {
+			*next = class
+		}
+	}
+	if s.walStartTime != 0 && now-s.walStartTime > s.detector.getThreshold(0) {
+		return selected, startTime
+	}
+	for index, class := range nextByDirection {
+		limiter := &s.limiters[index]
+		if class != ClassCount && limiter.readyTime < startTime &&
+			limiter.hasRoom(getEstimatedCost(s.queues[class].jobs[0]), s.detector.getDelayBudget()) {
+			selected, startTime = class, limiter.readyTime
+		}
+	}
+	return selected, startTime
+}
+
+func (s *Scheduler) scheduleWakeup(now, wakeupTime time.Duration) {
+	if wakeupTime >= s.wakeupTime {
+		return
+	}
+	s.wakeupTime = wakeupTime
+	s.loop.After(wakeupTime-now, func() {
+		if s.wakeupTime == wakeupTime {
+			s.wakeupTime = never
+			s.dispatchJobs()
+		}
+	})
+}
+
+func (s *Scheduler) startJob(now time.Duration, job Job) {
+	queue, limiter := &s.queues[job.Class], &s.limiters[classProperties[job.Class].direction]
+	estimate := getEstimatedCost(job)
+	s.virtualTime = max(s.virtualTime, queue.virtualTime)
+	s.chargeClass(job.Class, estimate)
+	queue.guaranteedTime = now + getTransferTime(estimate, s.getGuaranteedRate(job.Class))
+	queue.runningCount++
+	s.runningCount++
+	limiter.runningBytes += estimate
+	limiter.charge(now, estimate)
+	var usage vfs.Usage
+	s.loop.Go(func() { usage = job.Run() }, func() {
+		queue.runningCount--
+		s.runningCount--
+		limiter.runningBytes -= estimate
+		s.settleJob(job, usage)
+		job.Done()
+		s.dispatchJobs()
+	})
+}
+
+// settleJob replaces the estimate that startJob charged by the measured usage.
+func (s *Scheduler) settleJob(job Job, usage vfs.Usage) {
+	s.status.UsageByClass[job.Class].Add(usage)
+	costs, estimate := getCosts(usage), getEstimatedCost(job)
+	own := classProperties[job.Class].direction
+	costs[own] = max(costs[own], minJobCost)
+	s.chargeClass(job.Class, costs[read]+costs[write]-estimate)
+	for index, cost := range costs {
+		limiter := &s.limiters[index]
+		limiter.completedBytes += cost
+		limiter.largestJobBytes = max(limiter.largestJobBytes, cost)
+		if direction(index) == own {
+			cost -= estimate
+		}
+		limiter.charge(s.loop.Now(), cost)
+	}
+}
+
+func (s *Scheduler) chargeClass(class Class, cost int64) {
+	queue := &s.queues[class]
+	queue.virtualTime += float64(cost) / (classProperties[class].weight * math.Pow(maxPressureWeight, queue.pressure))
+}
+
+// getGuaranteedRate lets a class under pressure keep up with the WAL, whose bytes are its input.
+func (s *Scheduler) getGuaranteedRate(class Class) float64 {
+	pressure := s.queues[class].pressure
+	return guaranteedRate + 4*pressure*pressure*max(s.walThroughput, minRate)
+}
+
+func (s *Scheduler) finishInterval(now time.Duration) {
+	var jobTime time.Duration
+	var samples [directionCount]rateSample
+	for index := range s.limiters {
+		limiter := &s.limiters[index]
+		jobTime += getTransferTime(limiter.largestJobBytes, limiter.rate)
+		samples[index] = limiter.finishInterval(now - s.intervalStart)
+	}
+	for class := range ClassCount {
+		if len(s.queues[class].jobs) > 0 {
+			samples[classProperties[class].direction].hasBacklog = true
+		}
+	}
+	stall := s.detector.getStall(s.longestWALWrite, jobTime)
+	if stall > 0 {
+		s.status.StallCount++
+	}
+	isBaselineSample := s.longestWALWrite > 0
+	for index, sample := range samples {
+		limiter := &s.limiters[index]
+		if limiter.isLoaded(sample) && limiter.isNearPeak() {
+			isBaselineSample = false
+		}
+		sample.stall = stall
+		limiter.update(sample)
+	}
+	if isBaselineSample {
+		s.detector.learnBaseline(s.longestWALWrite)
+	}
+	s.walThroughput += (samples[write].walThroughput - s.walThroughput) / 10
+	s.intervalStart, s.longestWALWrite = now, 0
+}
