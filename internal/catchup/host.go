@@ -1,0 +1,62 @@
+package catchup
+
+import (
+	"pacelog/internal/ids"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/transport"
+)
+
+// Source is a live member of a group on another node.
+type Source struct {
+	Node     ids.Node
+	IsLeader bool
+}
+
+// Replica is a local replica whose store is open, as the engine sees it on the loop.
+type Replica interface {
+	// AcquireStore returns the store, which stays open until the matching ReleaseStore.
+	AcquireStore() *segment.Store
+	ReleaseStore()
+	// GetGaps returns the committed ranges that are neither in memory nor written to the store, oldest first.
+	GetGaps() []segment.Range
+	// GetSources returns the other members that are alive.
+	GetSources() []Source
+	// GetRedundancy returns how many other live members are known to be complete.
+	GetRedundancy() int
+	// IsUrgent reports that the replica leads, or that a read waits for a gap.
+	IsUrgent() bool
+	// RequestFlush asks for the committed batches in memory to be written to the store soon.
+	RequestFlush()
+}
+
+// Host is the node around the engine.
+type Host interface {
+	// GetReplica returns nil if the node has no open store for group.
+	GetReplica(group ids.Group) Replica
+	// SendCatchUp delivers the concatenation of parts to the peer's Engine.HandleMessage, or loses it.
+	SendCatchUp(peer ids.Node, lane transport.Lane, parts ...[]byte) bool
+	// HasDiskSpace reports whether backfill may write.
+	HasDiskSpace() bool
+}
+
+// Options selects the designs that the defaults are measured against. Only the lab sets them.
+type Options struct {
+	// DisablePacing keeps the hard cap in flight and starts backfill I/O at once. It gains a few percent
+	// of catch-up time and is off because it breaks the latency target. Turn it on only to measure the
+	// pacer; see journal/catch-up-pacing.md.
+	DisablePacing bool `json:"disable_pacing"`
+	// FixedBytesPerSecond, if positive, replaces the feedback by this rate per receiver. It gains a
+	// predictable load and is off because the right value changes with the hardware and the live
+	// traffic. Turn it on only to measure the pacer; see journal/catch-up-pacing.md.
+	FixedBytesPerSecond int64 `json:"fixed_bytes_per_second"`
+	// LeaderOnly pulls from the leader alone, as standard Raft does. It saves a query per follower and is
+	// off because a slow leader then slows the transfer. Turn it on only to measure the planner; see
+	// journal/catch-up-planning.md.
+	LeaderOnly bool `json:"leader_only"`
+	// FairSharing runs all gaps at once with equal shares. No gap waits, but it is off because groups
+	// regain their redundancy later on average. Turn it on only to measure the scheduler; see
+	// journal/catch-up-planning.md.
+	FairSharing bool `json:"fair_sharing"`
+}
+
+func (o Options) isAdaptive() bool { return !o.DisablePacing && o.FixedBytesPerSecond <= 0 }

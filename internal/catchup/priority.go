@@ -1,0 +1,47 @@
+package catchup
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// A gap that has waited for n times sizeAgingPeriod counts as 1/(n+1) of its size.
+	sizeAgingPeriod = 10 * time.Second
+	// Each redundancyAgingPeriod of waiting counts as one complete replica fewer.
+	redundancyAgingPeriod = 5 * time.Minute
+)
+
+// priority orders gaps: urgent ones, then the least remaining redundancy, then the fewest bytes.
+type priority struct {
+	tier      int // 0 is urgent
+	agedBytes float64
+}
+
+func getPriority(isUrgent bool, redundancy int, remainingBytes int64, waited time.Duration) priority {
+	p := priority{agedBytes: float64(remainingBytes) / (1 + float64(waited)/float64(sizeAgingPeriod))}
+	if !isUrgent {
+		p.tier = 1 + max(redundancy-int(waited/redundancyAgingPeriod), 0)
+	}
+	return p
+}
+
+func (p priority) isBefore(other priority) bool {
+	return cmp.Or(cmp.Compare(p.tier, other.tier), cmp.Compare(p.agedBytes, other.agedBytes)) < 0
+}
+
+// maxStreams is how many gaps transfer at once: enough to cover the pauses of single sources, and few
+// enough that groups finish one after another.
+const maxStreams = 6
+
+// canStartStream reports whether a gap may start beside the running ones. It counts only those of its
+// own or a more important tier, so it never waits for a less important transfer.
+func canStartStream(waiting priority, running []priority) bool {
+	count := 0
+	for _, other := range running {
+		if other.tier <= waiting.tier {
+			count++
+		}
+	}
+	return count < maxStreams
+}

@@ -1,0 +1,282 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/storage/segment"
+)
+
+const (
+	// refreshInterval is how often a backfill rereads its replica's gaps and priority.
+	refreshInterval = 250 * time.Millisecond
+	// Queries repeat after minQueryInterval, doubling up to maxQueryInterval, while no source holds the
+	// gap. Otherwise they repeat after runningQueryInterval or queuedQueryInterval.
+	minQueryInterval     = 20 * time.Millisecond
+	maxQueryInterval     = time.Second
+	runningQueryInterval = 500 * time.Millisecond
+	queuedQueryInterval  = 5 * time.Second
+	// offerWait is how long a gap that has one offer waits for the others.
+	offerWait = 50 * time.Millisecond
+)
+
+// backfill is the receiver's state for one group.
+type backfill struct {
+	group       ids.Group
+	addedTime   time.Duration
+	refreshTime time.Duration // of the next refresh
+	priority    priority
+	meter       rateMeter
+
+	gap          segment.Range // the oldest range that has not been received; empty if there is none
+	laterOffsets int64         // in the gaps after it
+	sources      []Source
+	offers       []offer
+	plan         plan
+	hasPlan      bool
+	lastSource   ids.Node // of the previous stream for this gap
+	stream       *inboundStream
+
+	queryTime     time.Duration // of the last query
+	queryInterval time.Duration // after which to repeat it while there is no plan
+	missingOffers int
+
+	writer
+}
+
+// receiver plans, orders and requests the backfill of the local replicas.
+type receiver struct {
+	*environment
+	window           window
+	backfills        []*backfill
+	backfillsByGroup map[ids.Group]*backfill
+	running          []*backfill // those with a stream, least recently requested first
+	sourceSpeeds     map[ids.Node]*sourceSpeed
+	lastStreamID     uint64
+	unwrittenBytes   int64
+	fixedRateTime    time.Duration // when Options.FixedBytesPerSecond allows the next request
+	tickTime         time.Duration
+	meter            rateMeter
+	totals           Status
+}
+
+func newReceiver(shared *environment, initial window) *receiver {
+	return &receiver{
+		environment: shared, window: initial, tickTime: shared.loop.Now(),
+		backfillsByGroup: map[ids.Group]*backfill{}, sourceSpeeds: map[ids.Node]*sourceSpeed{},
+		// A source may still hold streams of this node's previous process.
+		lastStreamID: uint64(shared.loop.WallTime().UnixMicro()),
+	}
+}
+
+func (b *backfill) hasGap() bool { return b.gap.Start < b.gap.End }
+
+// getRemainingBytes assumes that later gaps have the planned gap's size per offset.
+func (b *backfill) getRemainingBytes() int64 {
+	if !b.hasGap() {
+		return 0
+	}
+	return b.plan.bytes + int64(min(float64(b.plan.bytes)*float64(b.laterOffsets)/float64(b.gap.End-b.gap.Start), 1<<47))
+}
+
+func (r *receiver) getInflightBytes() int64 { return r.window.usedBytes + r.unwrittenBytes }
+
+func (r *receiver) addGroup(group ids.Group) {
+	b := r.backfillsByGroup[group]
+	if b == nil {
+		b = &backfill{group: group, addedTime: r.loop.Now(), lastSource: ids.NoNode}
+		r.backfills, r.backfillsByGroup[group] = append(r.backfills, b), b
+	}
+	b.refreshTime = 0
+}
+
+func (r *receiver) handleTick(now time.Duration) {
+	if len(r.backfills) == 0 || now == r.tickTime {
+		r.tickTime, r.meter = now, rateMeter{}
+		return
+	}
+	elapsedSeconds := (now - r.tickTime).Seconds()
+	r.tickTime = now
+	r.meter.recordTick(elapsedSeconds)
+	for _, b := range slices.Clone(r.running) {
+		b.meter.recordTick(elapsedSeconds)
+		r.checkTimeout(b, now)
+	}
+	for _, b := range slices.Clone(r.backfills) {
+		if now >= b.refreshTime || (b.hasGap() && now >= b.getNextQueryTime()) {
+			r.refreshBackfill(b)
+		}
+	}
+	r.startStreams()
+}
+
+func (b *backfill) getNextQueryTime() time.Duration {
+	switch {
+	case b.stream != nil:
+		return b.queryTime + runningQueryInterval
+	case b.hasPlan:
+		return b.queryTime + queuedQueryInterval
+	default:
+		return b.queryTime + b.queryInterval
+	}
+}
+
+// refreshBackfill brings b up to date with its replica, and removes it once nothing is left to do.
+func (r *receiver) refreshBackfill(b *backfill) {
+	now := r.loop.Now()
+	b.refreshTime = now + refreshInterval
+	replica := r.host.GetReplica(b.group)
+	if replica == nil {
+		r.setGaps(b, nil)
+	} else {
+		r.setGaps(b, replica.GetGaps())
+	}
+	if !b.hasGap() {
+		r.writeBlocks(b)
+		if b.isIdle() {
+			r.backfills = slices.DeleteFunc(r.backfills, func(other *backfill) bool { return other == b })
+			delete(r.backfillsByGroup, b.group)
+		}
+		return
+	}
+	b.sources = slices.DeleteFunc(slices.Clone(replica.GetSources()), func(source Source) bool {
+		return r.options.LeaderOnly && !source.IsLeader
+	})
+	if now >= b.getNextQueryTime() {
+		b.queryTime, b.missingOffers = now, len(b.sources)
+		b.queryInterval = min(max(2*b.queryInterval, minQueryInterval), maxQueryInterval)
+		for _, source := range b.sources {
+			r.sendMessage(source.Node, message{kind: kindQuery, group: b.group, offsets: b.gap})
+		}
+	}
+	r.updatePlan(b, replica)
+}
+
+// setGaps selects the oldest range that has not been received. A stream continues while its position
+// is the start of that range.
+func (r *receiver) setGaps(b *backfill, gaps []segment.Range) {
+	var oldest segment.Range
+	b.laterOffsets = 0
+	for _, gap := range gaps {
+		if len(b.unwritten) > 0 {
+			gap.Start = max(gap.Start, b.unwritten[len(b.unwritten)-1].End)
+		}
+		if oldest.Start < oldest.End {
+			b.laterOffsets += gap.End - gap.Start
+		} else if gap.Start < gap.End {
+			oldest = gap
+		}
+	}
+	isContinued := b.hasGap() && oldest.Start == b.gap.Start
+	b.gap = oldest
+	if b.stream != nil && (!isContinued || oldest.End < b.stream.end) {
+		r.closeStream(b)
+	}
+	if !isContinued {
+		b.lastSource, b.queryTime, b.queryInterval = ids.NoNode, 0, 0
+	}
+}
+
+func (r *receiver) handleOffer(peer ids.Node, m *message) {
+	b, replica := r.backfillsByGroup[m.group], r.host.GetReplica(m.group)
+	if b == nil || replica == nil || !b.hasGap() {
+		return
+	}
+	b.removeOffer(peer)
+	b.offers = append(b.offers, offer{Source: Source{Node: peer}, start: m.offsets.Start, estimate: m.estimate, streamCount: m.streamCount})
+	if b.missingOffers--; b.missingOffers <= 0 {
+		r.updatePlan(b, replica)
+		r.startStreams()
+	} else if !b.hasPlan {
+		b.refreshTime = min(b.refreshTime, b.queryTime+offerWait)
+	}
+}
+
+func (b *backfill) removeOffer(peer ids.Node) {
+	b.offers = slices.DeleteFunc(b.offers, func(o offer) bool { return o.Node == peer })
+}
+
+// updatePlan recomputes the plan and the priority, and closes a stream whose source is no longer chosen.
+func (r *receiver) updatePlan(b *backfill, replica Replica) {
+	current := ids.NoNode
+	if b.stream != nil {
+		current = b.stream.source
+	}
+	if b.stream != nil && !slices.ContainsFunc(b.offers, func(o offer) bool { return o.Node == current && o.canServe(b.gap.Start) }) {
+		return // the stream has passed the end of its offer; the next query renews it
+	}
+	chosen, hasPlan := choosePlan(b.gap, r.getCandidates(b), current)
+	if b.hasPlan = hasPlan; hasPlan {
+		b.plan = chosen
+	} else {
+		b.plan.decision = "no live member has offered the start of the gap"
+	}
+	if b.stream != nil && (!hasPlan || chosen.source != current) {
+		r.closeStream(b)
+	}
+	b.priority = getPriority(replica.IsUrgent(), replica.GetRedundancy(), b.getRemainingBytes(), r.loop.Now()-b.addedTime)
+}
+
+func (r *receiver) getCandidates(b *backfill) []candidate {
+	candidates := make([]candidate, 0, len(b.offers))
+	for _, o := range b.offers {
+		index := slices.IndexFunc(b.sources, func(source Source) bool { return source.Node == o.Node })
+		if index < 0 {
+			continue
+		}
+		o.Source = b.sources[index]
+		// An offer is older than this node's own latest choices.
+		var ownStreamCount int64
+		for _, other := range r.running {
+			if other != b && other.stream.source == o.Node {
+				ownStreamCount++
+			}
+		}
+		o.streamCount = max(o.streamCount, ownStreamCount)
+		candidates = append(candidates, candidate{offer: o, bytesPerSecond: r.getSourceSpeed(o.Node)})
+	}
+	return candidates
+}
+
+// startStreams opens streams for the most important planned gaps, and then fills the window.
+func (r *receiver) startStreams() {
+	for b := r.selectWaitingBackfill(); b != nil; b = r.selectWaitingBackfill() {
+		r.refreshBackfill(b)
+		if b.hasGap() && b.hasPlan {
+			r.openStream(b)
+		}
+	}
+	r.sendRequests()
+}
+
+// selectWaitingBackfill returns the gap that may start now, or nil.
+func (r *receiver) selectWaitingBackfill() *backfill {
+	var best *backfill
+	for _, b := range r.backfills {
+		if b.stream == nil && b.hasGap() && b.hasPlan && r.loop.Now() >= b.retryTime && (best == nil || b.priority.isBefore(best.priority)) {
+			best = b
+		}
+	}
+	if best == nil || r.options.FairSharing {
+		return best
+	}
+	running := make([]priority, len(r.running))
+	for index, b := range r.running {
+		running[index] = b.priority
+	}
+	if !canStartStream(best.priority, running) {
+		return nil
+	}
+	return best
+}
+
+func (r *receiver) handlePeerDown(peer ids.Node) {
+	for _, b := range r.backfills {
+		if b.stream != nil && b.stream.source == peer {
+			r.closeStream(b)
+		}
+		b.removeOffer(peer)
+		b.refreshTime = 0
+	}
+}

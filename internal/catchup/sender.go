@@ -1,0 +1,218 @@
+package catchup
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+	"pacelog/internal/transport"
+)
+
+const (
+	// maxOutboundStreams bounds the streams of a source. Further ones are refused.
+	maxOutboundStreams = 1024
+	// streamIdleTimeout ends a stream whose close message was lost.
+	streamIdleTimeout = 30 * time.Second
+	// receiptTimeout returns the window space of a chunk whose receipt was lost.
+	receiptTimeout = time.Second
+)
+
+// outboundStream is the source's end of a transfer.
+type outboundStream struct {
+	peer         ids.Node
+	group        ids.Group
+	id           uint64
+	unread       segment.Range
+	blocks       []segment.Block // read and not sent
+	requests     []reservation   // not answered, at most maxPipelineDepth
+	unconfirmed  []reservation   // sent chunks that hold window space
+	lastSequence uint64
+	activeTime   time.Duration
+	isReading    bool
+	isClosed     bool
+}
+
+// sender serves the requests of other nodes.
+type sender struct {
+	*environment
+	window    window
+	streams   []*outboundStream // least recently served first
+	sentBytes int64
+}
+
+func (s *outboundStream) isAddressed(peer ids.Node, m *message) bool {
+	return s.peer == peer && s.group == m.group && s.id == m.stream
+}
+
+func (s *sender) findStream(peer ids.Node, m *message) *outboundStream {
+	for _, stream := range s.streams {
+		if stream.isAddressed(peer, m) {
+			return stream
+		}
+	}
+	return nil
+}
+
+func (s *sender) handleQuery(peer ids.Node, query *message) {
+	reply := message{kind: kindOffer, group: query.group, offsets: query.offsets, estimate: segment.Estimate{End: query.offsets.Start}}
+	for _, stream := range s.streams {
+		if stream.peer != peer || stream.group != query.group {
+			reply.streamCount++
+		}
+	}
+	if replica := s.host.GetReplica(query.group); replica != nil {
+		reply.estimate = replica.AcquireStore().EstimateRange(query.offsets)
+		replica.ReleaseStore()
+		heldEnd := reply.estimate.End
+		if heldEnd < query.offsets.End && !slices.ContainsFunc(replica.GetGaps(), func(gap segment.Range) bool {
+			return gap.Start <= heldEnd && heldEnd < gap.End
+		}) {
+			replica.RequestFlush()
+		}
+	}
+	s.sendMessage(peer, reply)
+}
+
+func (s *sender) handleRequest(peer ids.Node, request *message) {
+	stream := s.findStream(peer, request)
+	if stream == nil {
+		if len(s.streams) >= maxOutboundStreams {
+			s.sendMessage(peer, message{kind: kindRefusal, group: request.group, stream: request.stream})
+			return
+		}
+		stream = &outboundStream{peer: peer, group: request.group, id: request.stream, unread: request.offsets}
+		s.streams = append(s.streams, stream)
+	}
+	stream.activeTime = s.loop.Now()
+	if request.sequence <= stream.lastSequence || len(stream.requests) >= maxPipelineDepth {
+		return
+	}
+	stream.lastSequence = request.sequence
+	stream.requests = append(stream.requests, reservation{sequence: request.sequence, bytes: request.byteCount})
+	s.serveRequests()
+}
+
+func (s *sender) handleReceipt(peer ids.Node, receipt *message) {
+	if stream := s.findStream(peer, receipt); stream != nil {
+		s.window.usedBytes -= releaseReservations(&stream.unconfirmed, receipt.sequence)
+		s.serveRequests()
+	}
+}
+
+func (s *sender) handleTick(now time.Duration) {
+	for _, stream := range s.streams {
+		for len(stream.unconfirmed) > 0 && now-stream.unconfirmed[0].time > receiptTimeout {
+			s.window.usedBytes -= releaseReservations(&stream.unconfirmed, stream.unconfirmed[0].sequence)
+		}
+	}
+	s.closeStreams(func(stream *outboundStream) bool { return now-stream.activeTime > streamIdleTimeout })
+}
+
+func (s *sender) closeStreams(isSelected func(*outboundStream) bool) {
+	s.streams = slices.DeleteFunc(s.streams, func(stream *outboundStream) bool {
+		if stream.isClosed = isSelected(stream); stream.isClosed {
+			s.window.usedBytes -= releaseReservations(&stream.unconfirmed, stream.lastSequence)
+		}
+		return stream.isClosed
+	})
+	s.serveRequests()
+}
+
+// serveRequests answers requests in round-robin order while the window has room.
+func (s *sender) serveRequests() {
+	for {
+		index := slices.IndexFunc(s.streams, func(stream *outboundStream) bool { return len(stream.requests) > 0 && !stream.isReading })
+		if index < 0 {
+			return
+		}
+		stream := s.streams[index]
+		chunkBytes := min(stream.requests[0].bytes, s.getChunkBytes(&s.window, iosched.BackfillRead))
+		if !s.window.hasRoom(chunkBytes) {
+			return
+		}
+		s.streams = append(slices.Delete(s.streams, index, index+1), stream)
+		readBytes := chunkBytes - getEncodedBytes(stream.blocks)
+		replica := s.host.GetReplica(stream.group)
+		if replica != nil && stream.unread.Start < stream.unread.End && readBytes > chunkBytes/2 {
+			s.readBlocks(stream, replica, readBytes)
+		} else {
+			s.answerRequest(stream)
+		}
+	}
+}
+
+func (s *sender) readBlocks(stream *outboundStream, replica Replica, readBytes int64) {
+	store, offsets := replica.AcquireStore(), stream.unread
+	stream.isReading = true
+	s.window.usedBytes += readBytes
+	var blocks []segment.Block
+	var err error
+	s.disk.Submit(iosched.Job{
+		Class:          iosched.BackfillRead,
+		EstimatedBytes: int(readBytes),
+		Run: func() (usage vfs.Usage) {
+			blocks, usage, err = store.ReadBlocks(offsets, int(readBytes))
+			return usage
+		},
+		Done: func() {
+			replica.ReleaseStore()
+			stream.isReading = false
+			s.window.usedBytes -= readBytes
+			if err == nil {
+				stream.blocks = append(stream.blocks, blocks...)
+				stream.unread.Start = blocks[len(blocks)-1].End
+			} else if !errors.Is(err, segment.ErrNotHeld) {
+				s.logger.Warn("backfill read failed", "group", stream.group, "offset", offsets.Start, "error", err)
+			}
+			if !stream.isClosed {
+				s.answerRequest(stream)
+			}
+			s.serveRequests()
+		},
+	})
+}
+
+// answerRequest sends the blocks that fit the oldest request, which may be none, or a refusal if no
+// block could be read.
+func (s *sender) answerRequest(stream *outboundStream) {
+	request := stream.requests[0]
+	stream.requests = stream.requests[1:]
+	if len(stream.blocks) == 0 {
+		stream.requests = nil
+		// Behind the chunks on the same lane, so that the receiver keeps them.
+		refusal := message{kind: kindRefusal, group: stream.group, stream: stream.id}
+		s.host.SendCatchUp(stream.peer, transport.Bulk, refusal.encodeHeader())
+		return
+	}
+	chunk := message{kind: kindChunk, group: stream.group, stream: stream.id, sequence: request.sequence}
+	parts := make([][]byte, 1, 1+len(stream.blocks))
+	var chunkBytes int64
+	for _, block := range stream.blocks {
+		if chunkBytes+int64(len(block.Encoded)) > request.bytes {
+			chunk.byteCount = int64(len(block.Encoded))
+			break
+		}
+		chunkBytes += int64(len(block.Encoded))
+		parts = append(parts, block.Encoded)
+	}
+	parts[0] = chunk.encodeHeader()
+	if !s.host.SendCatchUp(stream.peer, transport.Bulk, parts...) {
+		return // the blocks answer the next request, or the receiver times out
+	}
+	stream.blocks = slices.Delete(stream.blocks, 0, len(parts)-1)
+	stream.activeTime = s.loop.Now()
+	stream.unconfirmed = append(stream.unconfirmed, reservation{sequence: request.sequence, bytes: chunkBytes, time: stream.activeTime})
+	s.window.usedBytes += chunkBytes
+	s.sentBytes += chunkBytes
+}
+
+func getEncodedBytes(blocks []segment.Block) (total int64) {
+	for index := range blocks {
+		total += int64(len(blocks[index].Encoded))
+	}
+	return total
+}

@@ -1,0 +1,88 @@
+package catchup
+
+import "pacelog/internal/ids"
+
+// Progress describes the backfill of one replica.
+type Progress struct {
+	Source           ids.Node `json:"source"` // ids.NoNode while queued
+	Form             string   `json:"form"`   // "entries" or "snapshot"
+	Decision         string   `json:"decision"`
+	RemainingBytes   int64    `json:"remaining_bytes"`
+	BytesPerSecond   float64  `json:"bytes_per_second"`
+	EstimatedSeconds float64  `json:"estimated_seconds"`
+}
+
+// Status describes the backfill of the whole node.
+type Status struct {
+	GroupCount        int     `json:"group_count"`
+	RemainingBytes    int64   `json:"remaining_bytes"`
+	BytesPerSecond    float64 `json:"bytes_per_second"`
+	EstimatedSeconds  float64 `json:"estimated_seconds"`
+	InflightBytes     int64   `json:"inflight_bytes"`
+	PeakInflightBytes int64   `json:"peak_inflight_bytes"`
+	WindowBytes       int64   `json:"window_bytes"` // the pacer's limit on requested bytes
+	ReceivedBytes     int64   `json:"received_bytes"`
+	SnapshotBytes     int64   `json:"snapshot_bytes"` // the part of ReceivedBytes that was compacted
+	SentBytes         int64   `json:"sent_bytes"`
+	SourceChangeCount int64   `json:"source_change_count"`
+}
+
+// GetProgress returns nil if group is not being backfilled.
+func (e *Engine) GetProgress(group ids.Group) *Progress {
+	b := e.receiver.backfillsByGroup[group]
+	if b == nil {
+		return nil
+	}
+	progress := &Progress{Source: ids.NoNode, Form: b.plan.form, Decision: b.plan.decision, RemainingBytes: b.getRemainingBytes()}
+	if b.stream != nil {
+		progress.Source, progress.BytesPerSecond = b.stream.source, b.meter.bytesPerSecond
+		progress.EstimatedSeconds = estimateSeconds(progress.RemainingBytes, progress.BytesPerSecond)
+		return progress
+	}
+	// A queued gap finishes after the gaps that are ahead of it.
+	queuedBytes := progress.RemainingBytes
+	for _, other := range e.receiver.backfills {
+		if other.priority.isBefore(b.priority) {
+			queuedBytes += other.getRemainingBytes()
+		}
+	}
+	progress.EstimatedSeconds = estimateSeconds(queuedBytes, e.receiver.meter.bytesPerSecond)
+	return progress
+}
+
+// GetStatus returns the current figures.
+func (e *Engine) GetStatus() Status {
+	r := e.receiver
+	status := r.totals
+	status.GroupCount, status.InflightBytes, status.WindowBytes = len(r.backfills), r.getInflightBytes(), r.window.getBytes()
+	status.SentBytes = e.sender.sentBytes
+	for _, b := range r.backfills {
+		status.RemainingBytes += b.getRemainingBytes()
+	}
+	if status.GroupCount > 0 {
+		status.BytesPerSecond = r.meter.bytesPerSecond
+		status.EstimatedSeconds = estimateSeconds(status.RemainingBytes, status.BytesPerSecond)
+	}
+	return status
+}
+
+// estimateSeconds returns 0 while the rate is unknown.
+func estimateSeconds(bytes int64, bytesPerSecond float64) float64 {
+	if bytesPerSecond < 1 {
+		return 0
+	}
+	return float64(bytes) / bytesPerSecond
+}
+
+// rateMeter averages a byte rate over about one second.
+type rateMeter struct {
+	bytes          int64 // since the last tick
+	tickCount      int
+	bytesPerSecond float64
+}
+
+func (m *rateMeter) recordTick(elapsedSeconds float64) {
+	m.tickCount = min(m.tickCount+1, 40)
+	m.bytesPerSecond += (float64(m.bytes)/elapsedSeconds - m.bytesPerSecond) / float64(m.tickCount)
+	m.bytes = 0
+}

@@ -1,0 +1,270 @@
+package catchup
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+)
+
+const (
+	// maxPipelineDepth bounds the unanswered requests of a stream.
+	maxPipelineDepth = 16
+	// A stream times out after minStreamTimeout without an answer, doubling with each consecutive
+	// timeout of its source up to maxTimeoutDoublings times, so that a very slow source still delivers.
+	minStreamTimeout    = time.Second
+	maxTimeoutDoublings = 4
+	// assumedSourceSpeed is the bytes per second of a source that has not been measured within
+	// speedLifetime. Measurements count up to this value too: above it, the receiver is the bottleneck.
+	assumedSourceSpeed = 32 << 20
+	speedLifetime      = 10 * time.Second
+	// retryDelay is the pause after a failed write or an invalid chunk.
+	retryDelay = time.Second
+)
+
+// reservation is the window space of one request or chunk.
+type reservation struct {
+	sequence uint64
+	bytes    int64
+	time     time.Duration
+}
+
+// releaseReservations removes the reservations through sequence and returns their bytes.
+func releaseReservations(reservations *[]reservation, sequence uint64) (bytes int64) {
+	for len(*reservations) > 0 && (*reservations)[0].sequence <= sequence {
+		bytes += (*reservations)[0].bytes
+		*reservations = (*reservations)[1:]
+	}
+	return bytes
+}
+
+// inboundStream is the receiver's end of a transfer. Its position is the start of the backfill's gap.
+type inboundStream struct {
+	source         ids.Node
+	id             uint64
+	end            int64
+	lastSequence   uint64
+	requests       []reservation
+	requestedBytes int64
+	nextBlockBytes int64
+	// waitStart is when the last answer arrived, or when the oldest request was sent if that is later.
+	waitStart time.Duration
+	// hasDelivered allows pipelining. Until then one request is outstanding, which nothing can overtake.
+	hasDelivered bool
+}
+
+// sourceSpeed is a decaying sum of what a source delivered and of the time spent waiting for it.
+type sourceSpeed struct {
+	bytes, seconds float64
+	sampleTime     time.Duration
+	timeoutCount   int
+}
+
+func (r *receiver) recordSourceSpeed(source ids.Node, bytes int64, waited time.Duration) *sourceSpeed {
+	speed := r.sourceSpeeds[source]
+	if speed == nil {
+		speed = &sourceSpeed{}
+		r.sourceSpeeds[source] = speed
+	}
+	now := r.loop.Now()
+	decay := math.Exp2(-2 * (now - speed.sampleTime).Seconds())
+	speed.bytes, speed.seconds, speed.sampleTime = speed.bytes*decay+float64(bytes), speed.seconds*decay+waited.Seconds(), now
+	return speed
+}
+
+func (r *receiver) getSourceSpeed(source ids.Node) float64 {
+	speed := r.sourceSpeeds[source]
+	if speed == nil || r.loop.Now()-speed.sampleTime > speedLifetime {
+		return assumedSourceSpeed
+	}
+	// The prior keeps one slow chunk from deciding.
+	const priorSeconds = 0.02
+	return min((speed.bytes+priorSeconds*assumedSourceSpeed)/(speed.seconds+priorSeconds), assumedSourceSpeed)
+}
+
+func (r *receiver) openStream(b *backfill) {
+	r.lastStreamID++
+	b.stream = &inboundStream{source: b.plan.source, id: r.lastStreamID, end: b.gap.End}
+	r.running = append(r.running, b)
+	if b.lastSource == b.plan.source {
+		return
+	}
+	if b.lastSource != ids.NoNode {
+		r.totals.SourceChangeCount++
+	}
+	b.lastSource = b.plan.source
+	r.logger.Info("backfill planned", "group", b.group, "start_offset", b.gap.Start, "end_offset", b.gap.End, "decision", b.plan.decision)
+}
+
+func (r *receiver) closeStream(b *backfill) {
+	r.sendMessage(b.stream.source, message{kind: kindClose, group: b.group, stream: b.stream.id})
+	r.window.usedBytes -= b.stream.requestedBytes
+	r.running = slices.DeleteFunc(r.running, func(other *backfill) bool { return other == b })
+	b.stream = nil
+	r.writeBlocks(b)
+}
+
+func (r *receiver) checkTimeout(b *backfill, now time.Duration) {
+	stream := b.stream
+	timeout := minStreamTimeout
+	if speed := r.sourceSpeeds[stream.source]; speed != nil {
+		timeout <<= min(speed.timeoutCount, maxTimeoutDoublings)
+	}
+	if len(stream.requests) > 0 && now-stream.waitStart > timeout {
+		r.recordSourceSpeed(stream.source, 0, now-stream.waitStart).timeoutCount++
+		r.closeStream(b)
+	}
+}
+
+// sendRequests fills the window, unless the disk has enough queued.
+func (r *receiver) sendRequests() {
+	maxUnwrittenBytes := max(4*r.disk.GetWindowBytes(iosched.BackfillWrite), 4*minChunkBytes)
+	chunkBytes := r.getChunkBytes(&r.window, iosched.BackfillWrite)
+	now := r.loop.Now()
+	for r.unwrittenBytes < maxUnwrittenBytes && now >= r.fixedRateTime {
+		index := r.selectStream()
+		if index < 0 || !r.host.HasDiskSpace() {
+			return
+		}
+		b := r.running[index]
+		stream := b.stream
+		bytes := max(chunkBytes, stream.nextBlockBytes)
+		// Only a single block that is larger than the cap may pass it, and then alone.
+		if inflight := r.getInflightBytes(); (inflight > 0 && inflight+bytes > r.window.maxBytes) || !r.window.hasRoom(bytes) {
+			return
+		}
+		r.running = append(slices.Delete(r.running, index, index+1), b)
+		stream.lastSequence++
+		if !r.sendMessage(stream.source, message{
+			kind: kindRequest, group: b.group, stream: stream.id, sequence: stream.lastSequence,
+			offsets: segment.Range{Start: b.gap.Start, End: stream.end}, byteCount: bytes,
+		}) {
+			b.removeOffer(stream.source)
+			r.closeStream(b)
+			continue
+		}
+		if len(stream.requests) == 0 {
+			stream.waitStart = now
+		}
+		stream.requests = append(stream.requests, reservation{sequence: stream.lastSequence, bytes: bytes})
+		stream.requestedBytes += bytes
+		r.window.usedBytes += bytes
+		r.totals.PeakInflightBytes = max(r.totals.PeakInflightBytes, r.getInflightBytes())
+	}
+}
+
+// selectStream returns the index in running of the stream with the fewest requests, so that a slow
+// source cannot fill the window, or -1. A more important tier gets several times as many.
+func (r *receiver) selectStream() int {
+	const requestsPerTier = 3
+	selected, lowestRank := -1, math.MaxInt
+	for index, b := range r.running {
+		stream := b.stream
+		count := len(stream.requests)
+		if count > 0 && (!stream.hasDelivered || count >= maxPipelineDepth || stream.requestedBytes >= b.plan.bytes) {
+			continue
+		}
+		if rank := count + requestsPerTier*b.priority.tier; rank < lowestRank {
+			selected, lowestRank = index, rank
+		}
+	}
+	return selected
+}
+
+// findStream returns the backfill whose current stream m belongs to, or nil.
+func (r *receiver) findStream(peer ids.Node, m *message) *backfill {
+	if b := r.backfillsByGroup[m.group]; b != nil && b.stream != nil && b.stream.source == peer && b.stream.id == m.stream {
+		return b
+	}
+	return nil
+}
+
+func (r *receiver) handleRefusal(peer ids.Node, refusal *message) {
+	if b := r.findStream(peer, refusal); b != nil {
+		b.removeOffer(peer)
+		r.closeStream(b)
+		r.startStreams()
+	}
+}
+
+func (r *receiver) handleChunk(peer ids.Node, chunk *message) {
+	b := r.findStream(peer, chunk)
+	if b == nil {
+		r.sendMessage(peer, message{kind: kindClose, group: chunk.group, stream: chunk.stream})
+		return
+	}
+	stream := b.stream
+	index := slices.IndexFunc(stream.requests, func(request reservation) bool { return request.sequence == chunk.sequence })
+	if index < 0 {
+		return // a duplicate
+	}
+	now := r.loop.Now()
+	blocks, err := decodeChunk(chunk.blocks, stream.requests[index].bytes, stream.end)
+	if err != nil {
+		r.logger.Warn("dropped an invalid backfill chunk", "group", b.group, "peer", peer, "error", err)
+		r.recordSourceSpeed(peer, 0, retryDelay)
+		b.retryTime = now + retryDelay
+	}
+	if err != nil || (len(blocks) > 0 && (blocks[0].Start > b.gap.Start || blocks[0].End <= b.gap.Start)) {
+		r.closeStream(b) // a new stream repeats what was lost or overtaken
+		r.startStreams()
+		return
+	}
+	r.sendMessage(peer, message{kind: kindReceipt, group: b.group, stream: stream.id, sequence: chunk.sequence})
+	released := releaseReservations(&stream.requests, chunk.sequence)
+	stream.requestedBytes -= released
+	r.window.usedBytes -= released
+	r.recordSourceSpeed(peer, int64(len(chunk.blocks)), now-stream.waitStart).timeoutCount = 0
+	stream.waitStart, stream.nextBlockBytes = now, chunk.byteCount
+	if len(blocks) > 0 {
+		stream.hasDelivered = true
+		r.acceptBlocks(b, blocks)
+	}
+	if b.stream == stream && b.gap.Start == stream.end {
+		r.closeStream(b)
+		r.startStreams()
+	} else {
+		r.sendRequests()
+	}
+}
+
+// decodeChunk verifies that encoded holds contiguous blocks within the request's limits.
+func decodeChunk(encoded []byte, maxBytes, endOffset int64) ([]segment.Block, error) {
+	if int64(len(encoded)) > maxBytes {
+		return nil, fmt.Errorf("chunk has %d bytes, but at most %d were requested", len(encoded), maxBytes)
+	}
+	blocks, err := segment.DecodeBlocks(encoded)
+	if err != nil {
+		return nil, err
+	}
+	for index, block := range blocks {
+		if block.End > endOffset || (index > 0 && block.Start != blocks[index-1].End) {
+			return nil, fmt.Errorf("block [%d, %d) is out of order or ends after offset %d", block.Start, block.End, endOffset)
+		}
+	}
+	return blocks, nil
+}
+
+func (r *receiver) acceptBlocks(b *backfill, blocks []segment.Block) {
+	bytes := getEncodedBytes(blocks)
+	for index := range blocks {
+		if blocks[index].CompactionPoint > 0 {
+			r.totals.SnapshotBytes += int64(len(blocks[index].Encoded))
+		}
+	}
+	r.totals.ReceivedBytes += bytes
+	r.meter.bytes += bytes
+	b.meter.bytes += bytes
+	if rate := r.options.FixedBytesPerSecond; rate > 0 {
+		const maxBurst = 50 * time.Millisecond // covers the time between ticks
+		r.fixedRateTime = max(r.fixedRateTime, r.loop.Now()-maxBurst) + time.Duration(bytes*int64(time.Second)/rate)
+	}
+	b.gap.Start, b.plan.bytes, b.queryInterval = blocks[len(blocks)-1].End, max(b.plan.bytes-bytes, 0), 0
+	b.unwritten = append(b.unwritten, blocks...)
+	r.unwrittenBytes += bytes
+	r.writeBlocks(b)
+}
