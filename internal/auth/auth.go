@@ -1,12 +1,78 @@
-// Package auth authenticates users and checks their rights against the local copy of the catalog.
+// Package auth authenticates users and checks their rights against the local copy of the catalog, so that
+// neither depends on the metadata group being available. It also issues and loads TLS certificates.
 package auth
 
+import (
+	"context"
+
+	"github.com/zeebo/xxh3"
+
+	"pacelog/internal/controller"
+)
+
 // Right is what an ACL grants on the topics with a name prefix.
-type Right string
+type Right = controller.Right
 
 // The rights. Admin implies the others; Admin on the empty prefix is the right to operate the cluster.
 const (
-	Produce Right = "produce"
-	Consume Right = "consume"
-	Admin   Right = "admin"
+	Produce = controller.Produce
+	Consume = controller.Consume
+	Admin   = controller.Admin
 )
+
+// Principal is an authenticated caller. It is immutable. Its checks read the current catalog, so a
+// changed ACL applies to the next request.
+type Principal struct {
+	Name string
+	// Owner identifies the caller in the producer tables. It is stored, so its derivation cannot change.
+	Owner uint64
+
+	// getCatalog is nil if the principal has every right.
+	getCatalog func() *controller.Catalog
+	// stamp identifies the credentials that were presented.
+	stamp string
+}
+
+// Anonymous is every caller while authentication is off. It has every right.
+var Anonymous = &Principal{Name: "anonymous"}
+
+func computeOwner(name string) uint64 { return max(xxh3.HashString(name), 1) }
+
+// IsAllowed reports whether the principal has right on a topic or a consumer group.
+func (p *Principal) IsAllowed(right Right, name string) bool {
+	return p.getCatalog == nil || p.getCatalog().IsAllowed(p.Name, right, name)
+}
+
+// IsAllowedAny reports whether the principal has right on some prefix.
+func (p *Principal) IsAllowedAny(right Right) bool {
+	return p.getCatalog == nil || p.getCatalog().HasRightOnAny(p.Name, right)
+}
+
+// CanDescribe reports whether the principal has any right on a topic or a consumer group.
+func (p *Principal) CanDescribe(name string) bool {
+	return p.getCatalog == nil || p.getCatalog().IsVisible(p.Name, name)
+}
+
+// IsOperator reports whether the principal may operate the cluster.
+func (p *Principal) IsOperator() bool { return p.IsAllowed(Admin, "") }
+
+// String returns the name, which keeps the credentials out of formatted output.
+func (p *Principal) String() string { return p.Name }
+
+// isRevoked reports whether the user was removed or got other credentials after logging in.
+func (p *Principal) isRevoked() bool {
+	return p.getCatalog != nil && p.getCatalog().GetUserStamp(p.Name) != p.stamp
+}
+
+type principalKey struct{}
+
+// WithPrincipal returns a context that carries principal.
+func WithPrincipal(ctx context.Context, principal *Principal) context.Context {
+	return context.WithValue(ctx, principalKey{}, principal)
+}
+
+// GetPrincipal returns the principal of WithPrincipal, or nil.
+func GetPrincipal(ctx context.Context) *Principal {
+	principal, _ := ctx.Value(principalKey{}).(*Principal)
+	return principal
+}

@@ -1,0 +1,120 @@
+package auth
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/sha512"
+	"crypto/tls"
+	"errors"
+	"sync"
+
+	"pacelog/internal/controller"
+)
+
+// Errors of a login. Neither contains anything that the client sent.
+var (
+	ErrBadCredentials = errors.New("unknown user or wrong password")
+	// ErrBusy is retriable. Kafka clients give up after an authentication error, so close instead.
+	ErrBusy = errors.New("this node cannot check a password now")
+)
+
+// Authenticator logs users in. It is safe for concurrent use.
+type Authenticator struct {
+	getCatalog func() *controller.Catalog
+	// secret keys the password cache and the decoy salts. It never leaves the process.
+	secret    [32]byte
+	passwords passwordChecker
+
+	watchMutex sync.Mutex
+	watches    map[*watch]struct{}
+}
+
+type watch struct {
+	principal *Principal
+	onRevoked func()
+}
+
+// NewAuthenticator returns an authenticator of the users in the catalog.
+func NewAuthenticator(getCatalog func() *controller.Catalog) *Authenticator {
+	a := &Authenticator{getCatalog: getCatalog, watches: map[*watch]struct{}{}}
+	a.passwords.initialize()
+	rand.Read(a.secret[:])
+	return a
+}
+
+// GetCertificatePrincipal returns an operator if the connection presented a verified admin certificate,
+// and otherwise nil. It needs no catalog, so it is how the first administrator logs in.
+func (a *Authenticator) GetCertificatePrincipal(state *tls.ConnectionState) *Principal {
+	if state == nil || len(state.VerifiedChains) == 0 || !hasRole(state.VerifiedChains[0][0], adminRole) {
+		return nil
+	}
+	name := "certificate:" + state.VerifiedChains[0][0].Subject.CommonName // no user name has a colon
+	return &Principal{Name: name, Owner: computeOwner(name)}
+}
+
+// findUser returns a user and the principal to grant for the user's password. For an unknown name it
+// returns a decoy that no password matches, so that a login does not reveal which names exist.
+func (a *Authenticator) findUser(name string) (*controller.User, *Principal, error) {
+	catalog := a.getCatalog()
+	if len(catalog.Nodes) == 0 {
+		return nil, nil, ErrBusy
+	}
+	if user := catalog.GetUser(name); user != nil {
+		return user, &Principal{Name: name, Owner: computeOwner(name), getCatalog: a.getCatalog, stamp: catalog.GetUserStamp(name)}, nil
+	}
+	digest := a.computeDigest("salt", name)
+	newDecoy := func(keyBytes int) controller.Credential {
+		key := make([]byte, keyBytes)
+		return controller.Credential{Salt: digest[:controller.SaltBytes], Iterations: controller.ScramIterations, StoredKey: key, ServerKey: key}
+	}
+	return &controller.User{SHA256: newDecoy(sha256.Size), SHA512: newDecoy(sha512.Size)}, nil, nil
+}
+
+func (a *Authenticator) computeDigest(purpose, text string) [sha256.Size]byte {
+	var buffer [128]byte
+	return sha256.Sum256(append(append(append(buffer[:0], a.secret[:]...), purpose...), text...))
+}
+
+// WatchRevocation calls onRevoked, on a new goroutine, once principal's user is revoked or its password
+// is rotated. The returned function ends the watch. Run must be running.
+func (a *Authenticator) WatchRevocation(principal *Principal, onRevoked func()) (stop func()) {
+	entry := &watch{principal, onRevoked}
+	a.watchMutex.Lock()
+	defer a.watchMutex.Unlock()
+	a.watches[entry] = struct{}{}
+	a.notifyIfRevoked(entry)
+	return func() {
+		a.watchMutex.Lock()
+		defer a.watchMutex.Unlock()
+		delete(a.watches, entry)
+	}
+}
+
+func (a *Authenticator) notifyIfRevoked(entry *watch) {
+	if entry.principal.isRevoked() {
+		delete(a.watches, entry)
+		go entry.onRevoked()
+	}
+}
+
+// Run notifies the watches until ctx ends. The channel of watchChanges must close when the catalog changes.
+func (a *Authenticator) Run(ctx context.Context, watchChanges func() (uint64, <-chan struct{})) {
+	var checkedCatalog *controller.Catalog
+	for {
+		_, changed := watchChanges()
+		if catalog := a.getCatalog(); catalog != checkedCatalog {
+			checkedCatalog = catalog
+			a.watchMutex.Lock()
+			for entry := range a.watches {
+				a.notifyIfRevoked(entry)
+			}
+			a.watchMutex.Unlock()
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package auth
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/subtle"
+	"runtime"
+	"sync"
+
+	"pacelog/internal/controller"
+)
+
+const (
+	// maxCachedPasswords holds a whole fleet, at about 200 bytes each.
+	maxCachedPasswords = 1 << 16
+	// maxQueuedChecks is a few seconds of work for one core.
+	maxQueuedChecks = 2048
+)
+
+// passwordChecker bounds the cost of plain passwords. Deriving a key takes about a millisecond, and
+// HTTP sends the password with every request.
+type passwordChecker struct {
+	queueSlots  chan struct{}
+	workerSlots chan struct{}
+
+	mutex sync.RWMutex
+	cache map[string]cachedPassword
+}
+
+type cachedPassword struct {
+	digest    [sha256.Size]byte
+	principal *Principal
+}
+
+func (c *passwordChecker) initialize() {
+	c.queueSlots = make(chan struct{}, maxQueuedChecks)
+	c.workerSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
+	c.cache = map[string]cachedPassword{}
+}
+
+// CheckPassword logs a user in for SASL PLAIN and HTTP basic authentication. The error is
+// ErrBadCredentials, ErrBusy or that of ctx. Repeated logins usually return the same principal.
+func (a *Authenticator) CheckPassword(ctx context.Context, name, password string) (*Principal, error) {
+	if controller.ValidateLogin(name, password) != nil {
+		return nil, ErrBadCredentials
+	}
+	digest := a.computeDigest("password", password)
+	if principal := a.passwords.findCached(name, digest); principal != nil {
+		return principal, nil
+	}
+	if err := a.passwords.acquireWorker(ctx); err != nil {
+		return nil, err
+	}
+	defer a.passwords.releaseWorker()
+	if principal := a.passwords.findCached(name, digest); principal != nil {
+		return principal, nil
+	}
+	user, principal, err := a.findUser(name)
+	if err != nil {
+		return nil, err
+	}
+	if !user.HasPassword(password) || principal == nil {
+		return nil, ErrBadCredentials
+	}
+	a.passwords.addCached(cachedPassword{digest, principal})
+	return principal, nil
+}
+
+func (c *passwordChecker) acquireWorker(ctx context.Context) error {
+	select {
+	case c.queueSlots <- struct{}{}:
+	default:
+		return ErrBusy
+	}
+	defer func() { <-c.queueSlots }()
+	select {
+	case c.workerSlots <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (c *passwordChecker) releaseWorker() { <-c.workerSlots }
+
+func (c *passwordChecker) findCached(name string, digest [sha256.Size]byte) *Principal {
+	c.mutex.RLock()
+	entry, isCached := c.cache[name]
+	c.mutex.RUnlock()
+	if !isCached || subtle.ConstantTimeCompare(entry.digest[:], digest[:]) != 1 || entry.principal.isRevoked() {
+		return nil
+	}
+	return entry.principal
+}
+
+func (c *passwordChecker) addCached(entry cachedPassword) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.cache) >= maxCachedPasswords {
+		for name := range c.cache { // Map order makes this a random eviction.
+			delete(c.cache, name)
+			break
+		}
+	}
+	c.cache[entry.principal.Name] = entry
+}
+
+// GeneratePassword returns a random password of 128 bits.
+func GeneratePassword() string { return rand.Text() }
+
+// DeriveUser returns the credentials of a name and password under a new salt. It takes a few milliseconds.
+func DeriveUser(name, password string) (controller.User, error) {
+	salt := make([]byte, controller.SaltBytes)
+	rand.Read(salt)
+	return controller.NewUser(name, password, salt)
+}

@@ -1,0 +1,103 @@
+package auth
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/xdg-go/scram"
+)
+
+const (
+	scramSHA256 = "SCRAM-SHA-256"
+	scramSHA512 = "SCRAM-SHA-512"
+	plain       = "PLAIN"
+
+	maxSASLMessageBytes = 4 << 10
+)
+
+// Mechanisms are the supported SASL mechanisms.
+var Mechanisms = []string{scramSHA256, scramSHA512, plain}
+
+// Conversation is the server's side of one SASL login.
+type Conversation struct {
+	authenticator *Authenticator
+	scram         *scram.ServerConversation // nil for PLAIN
+	candidate     *Principal                // granted once the client has proved the password
+}
+
+// StartSASL begins a login with one of Mechanisms.
+func (a *Authenticator) StartSASL(mechanism string) (*Conversation, error) {
+	if !slices.Contains(Mechanisms, mechanism) {
+		return nil, fmt.Errorf("SASL mechanism %.64q is not one of %s", mechanism, strings.Join(Mechanisms, ", "))
+	}
+	conversation := &Conversation{authenticator: a}
+	if mechanism == plain {
+		return conversation, nil
+	}
+	hash := scram.SHA256
+	if mechanism == scramSHA512 {
+		hash = scram.SHA512
+	}
+	server, err := hash.NewServer(func(name string) (scram.StoredCredentials, error) {
+		return conversation.findCredentials(name, mechanism)
+	})
+	if err != nil {
+		return nil, err
+	}
+	conversation.scram = server.NewConversation()
+	return conversation, nil
+}
+
+func (c *Conversation) findCredentials(name, mechanism string) (scram.StoredCredentials, error) {
+	user, principal, err := c.authenticator.findUser(name)
+	if err != nil {
+		return scram.StoredCredentials{}, err
+	}
+	c.candidate = principal
+	credential := user.SHA256
+	if mechanism == scramSHA512 {
+		credential = user.SHA512
+	}
+	return scram.StoredCredentials{
+		KeyFactors: scram.KeyFactors{Salt: string(credential.Salt), Iters: credential.Iterations},
+		StoredKey:  credential.StoredKey,
+		ServerKey:  credential.ServerKey,
+	}, nil
+}
+
+// Step answers one message of the client. The principal is not nil once the login has succeeded. An
+// error, which is one of CheckPassword's, ends the conversation.
+func (c *Conversation) Step(ctx context.Context, message []byte) (reply []byte, principal *Principal, err error) {
+	if len(message) > maxSASLMessageBytes {
+		return nil, nil, ErrBadCredentials
+	}
+	if c.scram == nil {
+		fields := strings.Split(string(message), "\x00") // authorization ID, name, password
+		if len(fields) != 3 || !isOwnIdentity(fields[0], fields[1]) {
+			return nil, nil, ErrBadCredentials
+		}
+		principal, err = c.authenticator.CheckPassword(ctx, fields[1], fields[2])
+		return nil, principal, err
+	}
+	// The library's errors are dropped because they can quote the message.
+	response, err := c.scram.Step(string(message))
+	switch {
+	case errors.Is(err, ErrBusy):
+		return nil, nil, ErrBusy
+	case err != nil || !isOwnIdentity(c.scram.AuthzID(), c.scram.Username()):
+		return nil, nil, ErrBadCredentials
+	case !c.scram.Done():
+		return []byte(response), nil, nil
+	case !c.scram.Valid() || c.candidate == nil || c.candidate.isRevoked():
+		return nil, nil, ErrBadCredentials
+	}
+	return []byte(response), c.candidate, nil
+}
+
+// isOwnIdentity reports that a client does not ask to act as another user.
+func isOwnIdentity(authorizationID, name string) bool {
+	return authorizationID == "" || authorizationID == name
+}
