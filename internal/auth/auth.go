@@ -59,8 +59,8 @@ func (p *Principal) IsOperator() bool { return p.IsAllowed(Admin, "") }
 // String returns the name, which keeps the credentials out of formatted output.
 func (p *Principal) String() string { return p.Name }
 
-// isRevoked reports whether the user was removed or got other credentials after logging in.
-func (p *Principal) isRevoked() bool {
+// IsRevoked reports whether the user was removed or got other credentials after logging in.
+func (p *Principal) IsRevoked() bool {
 	return p.getCatalog != nil && p.getCatalog().GetUserStamp(p.Name) != p.stamp
 }
 

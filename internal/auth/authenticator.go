@@ -92,7 +92,7 @@ func (a *Authenticator) WatchRevocation(principal *Principal, onRevoked func()) 
 }
 
 func (a *Authenticator) notifyIfRevoked(entry *watch) {
-	if entry.principal.isRevoked() {
+	if entry.principal.IsRevoked() {
 		delete(a.watches, entry)
 		go entry.onRevoked()
 	}

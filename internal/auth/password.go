@@ -88,7 +88,7 @@ func (c *passwordChecker) findCached(name string, digest [sha256.Size]byte) *Pri
 	c.mutex.RLock()
 	entry, isCached := c.cache[name]
 	c.mutex.RUnlock()
-	if !isCached || subtle.ConstantTimeCompare(entry.digest[:], digest[:]) != 1 || entry.principal.isRevoked() {
+	if !isCached || subtle.ConstantTimeCompare(entry.digest[:], digest[:]) != 1 || entry.principal.IsRevoked() {
 		return nil
 	}
 	return entry.principal

@@ -91,7 +91,7 @@ func (c *Conversation) Step(ctx context.Context, message []byte) (reply []byte, 
 		return nil, nil, ErrBadCredentials
 	case !c.scram.Done():
 		return []byte(response), nil, nil
-	case !c.scram.Valid() || c.candidate == nil || c.candidate.isRevoked():
+	case !c.scram.Valid() || c.candidate == nil || c.candidate.IsRevoked():
 		return nil, nil, ErrBadCredentials
 	}
 	return []byte(response), c.candidate, nil

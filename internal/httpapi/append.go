@@ -1,0 +1,214 @@
+package httpapi
+
+import (
+	"errors"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/zeebo/xxh3"
+
+	"pacelog/internal/auth"
+	"pacelog/internal/batch"
+	"pacelog/internal/controller"
+	"pacelog/internal/replica"
+)
+
+// noTimestamp marks a record whose timestamp the server assigns.
+const noTimestamp = -1
+
+var appendParameters = []string{"key", "key_base64", "partition", "producer", "epoch", "sequence", "timeout_ms"}
+
+type appendResponse struct {
+	Partition   int   `json:"partition"`
+	Offset      int64 `json:"offset"`
+	RecordCount int   `json:"record_count"`
+	IsDuplicate bool  `json:"is_duplicate"`
+}
+
+// appendRecord appends the request's body as one value, whatever its content type.
+func (s *Server) appendRecord(w http.ResponseWriter, r *http.Request, principal *auth.Principal) *apiError {
+	return s.appendBody(w, r, principal, batch.MaxBytes, func(body, key []byte) ([]batch.Record, *apiError) {
+		return []batch.Record{{Key: key, Value: body, Timestamp: noTimestamp}}, nil
+	})
+}
+
+// appendBatch appends the records of a JSON body atomically.
+func (s *Server) appendBatch(w http.ResponseWriter, r *http.Request, principal *auth.Principal) *apiError {
+	return s.appendBody(w, r, principal, maxBatchBodyBytes, decodeRecords)
+}
+
+func (s *Server) appendBody(w http.ResponseWriter, r *http.Request, principal *auth.Principal, maxBodyBytes int,
+	decodeBody func(body, defaultKey []byte) ([]batch.Record, *apiError),
+) *apiError {
+	topic, failure := s.findTopic(r.PathValue("topic"), principal, auth.Produce)
+	if failure != nil {
+		return failure
+	}
+	query := parseParameters(r, appendParameters)
+	key, index, producer := query.getKey(), query.getPartition(), query.getProducer()
+	timeout := query.getDuration("timeout_ms", defaultTimeout, time.Millisecond)
+	if query.failure != nil {
+		return query.failure
+	}
+	memory := reservation{budget: s.appendBudget}
+	defer memory.release()
+	body, failure := readBody(r, maxBodyBytes, &memory)
+	if failure != nil {
+		return failure
+	}
+	records, failure := decodeBody(body, key)
+	if failure != nil {
+		return failure
+	}
+	target, failure := choosePartition(topic, index, records, producer != nil)
+	if failure != nil {
+		return failure
+	}
+	if producer != nil {
+		producer.Fingerprint = computeFingerprint(records)
+	}
+	recordCount := len(records)
+	built, failure := buildBatch(topic, records)
+	if failure != nil {
+		return failure
+	}
+	response, failure := s.runDispatch(r.Context(), &dispatch{
+		request: groupRequest{kind: appendKind, batch: built, owner: principal.Owner, producer: producer},
+		target:  target, timeout: timeout,
+	})
+	if failure != nil {
+		return failure
+	}
+	writeJSON(w, http.StatusOK, &appendResponse{target.index, response.offset, recordCount, response.isDuplicate})
+	return nil
+}
+
+func (p *parameters) getProducer() *replica.NamedProducer {
+	hasName, hasSequence := p.values.Has("producer"), p.values.Has("sequence")
+	if !hasName || !hasSequence {
+		if hasName || hasSequence || p.values.Has("epoch") {
+			p.fail("producer and sequence must be given together, and epoch only with them")
+		}
+		return nil
+	}
+	return &replica.NamedProducer{
+		Name:     p.checkProducerName(p.values.Get("producer")),
+		Epoch:    p.getInteger("epoch", 0, 0, math.MaxInt64),
+		Sequence: p.getInteger("sequence", 0, 0, math.MaxInt64),
+	}
+}
+
+func (p *parameters) checkProducerName(name string) string {
+	if name == "" || len(name) > replica.MaxProducerNameBytes || !utf8.ValidString(name) {
+		p.fail("producer is %s; expected 1 to %d bytes of UTF-8", quoteInput(name), replica.MaxProducerNameBytes)
+	}
+	return name
+}
+
+// readBody grows the buffer, and the reservation with it, as bytes arrive: a client that declares a
+// large body and stalls holds little.
+func readBody(r *http.Request, maxBytes int, memory *reservation) ([]byte, *apiError) {
+	const firstBufferBytes, growthFactor = 16 << 10, 8
+	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
+		return nil, newError(errContentEncoding, "Content-Encoding %s is not supported", quoteInput(encoding))
+	}
+	if r.ContentLength > int64(maxBytes) {
+		return nil, newError(errTooLarge, "the body has %d bytes; the limit is %d", r.ContentLength, maxBytes)
+	}
+	finalBufferBytes := maxBytes + 1 // One more byte reveals the end of the body, or an excess.
+	if r.ContentLength >= 0 {
+		finalBufferBytes = int(r.ContentLength) + 1
+	}
+	var body []byte
+	for {
+		if len(body) == cap(body) {
+			size := min(max(firstBufferBytes, growthFactor*len(body)), finalBufferBytes)
+			if failure := memory.resize(2 * size); failure != nil { // the body, and the batch built from it
+				return nil, failure
+			}
+			body = slices.Grow(body, size-len(body))
+		}
+		byteCount, err := r.Body.Read(body[len(body):cap(body)])
+		body = body[:len(body)+byteCount]
+		switch {
+		case len(body) > maxBytes:
+			return nil, newError(errTooLarge, "the body exceeds the limit of %d bytes", maxBytes)
+		case err == io.EOF:
+			return body, nil
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			return nil, newError(errRequestTimeout, "the body stalled after %d bytes", len(body))
+		case err != nil:
+			return nil, newError(errInvalid, "the body ended after %d bytes: %v", len(body), err)
+		}
+	}
+}
+
+// choosePartition returns the named partition, or else the one that all keys map to, or else a random one.
+func choosePartition(topic *controller.Topic, index int64, records []batch.Record, hasProducer bool) (partition, *apiError) {
+	if index != noPartition {
+		return getIndexedPartition(topic, index)
+	}
+	target := partition{topic, noPartition}
+	for recordIndex := range records {
+		if key := records[recordIndex].Key; key != nil {
+			mapped := getKeyPartition(topic, key)
+			if target.index != noPartition && mapped != target {
+				return partition{}, newError(errInvalid, "a batch is atomic within one partition, but key %s of record %d maps to partition %d and an earlier key to %d",
+					quoteInput(string(key)), recordIndex, mapped.index, target.index)
+			}
+			target = mapped
+		}
+	}
+	if target.index == noPartition {
+		if hasProducer && len(topic.Groups) > 1 {
+			return partition{}, newError(errInvalid, "sequences are stored per partition, so a producer needs a key or a partition")
+		}
+		target.index = rand.IntN(len(topic.Groups))
+	}
+	return target, nil
+}
+
+// computeFingerprint hashes records before the server assigns timestamps. Fingerprints are stored, so
+// the function cannot change.
+func computeFingerprint(records []batch.Record) uint64 {
+	var hash uint64
+	addField := func(field []byte) {
+		if field == nil {
+			hash++
+		}
+		hash = xxh3.HashSeed(field, hash)
+	}
+	for _, record := range records {
+		hash = xxh3.HashStringSeed("record", hash^uint64(record.Timestamp))
+		addField(record.Key)
+		addField(record.Value)
+		for _, header := range record.Headers {
+			hash = xxh3.HashStringSeed(header.Key, hash)
+			addField(header.Value)
+		}
+	}
+	return hash
+}
+
+func buildBatch(topic *controller.Topic, records []batch.Record) (batch.Batch, *apiError) {
+	now := time.Now().UnixMilli()
+	for index := range records {
+		if records[index].Key == nil && topic.Config.Compact {
+			return nil, newError(errInvalid, "topic %q is compacted, so record %d needs a key", topic.Name, index)
+		}
+		if records[index].Timestamp == noTimestamp {
+			records[index].Timestamp = now
+		}
+	}
+	built := batch.Build(records)
+	if limit := min(topic.Config.MaxMessageBytes, batch.MaxBytes); len(built) > limit {
+		return nil, newError(errTooLarge, "the encoded batch has %d bytes; max.message.bytes of topic %q is %d", len(built), topic.Name, limit)
+	}
+	return built, nil
+}

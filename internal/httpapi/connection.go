@@ -1,0 +1,96 @@
+package httpapi
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+
+	"pacelog/internal/auth"
+)
+
+// excessConnectionCount connections past the limit are accepted, to be told why they are refused.
+const excessConnectionCount = 64
+
+// countingListener enforces Limits.MaxConnections.
+type countingListener struct {
+	net.Listener
+	server *Server
+}
+
+func (l *countingListener) Accept() (net.Conn, error) {
+	for {
+		socket, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		excess := l.server.connectionCount.Add(1) - int64(l.server.config.Limits.MaxConnections)
+		accepted := &connection{Conn: socket, server: l.server, isExcess: excess > 0}
+		if excess <= excessConnectionCount {
+			return accepted, nil
+		}
+		l.server.metrics.errors.WithLabelValues(errConnectionLimit.code).Inc()
+		accepted.Close()
+	}
+}
+
+// connection is a client's socket, below TLS.
+type connection struct {
+	net.Conn
+	server   *Server
+	isExcess bool
+
+	mutex     sync.Mutex
+	isClosed  bool
+	principal *auth.Principal // the latest user; a proxy may send several users' requests
+	stopWatch func()
+}
+
+func (c *connection) Close() error {
+	c.mutex.Lock()
+	if !c.isClosed {
+		c.isClosed = true
+		c.server.connectionCount.Add(-1)
+		if c.stopWatch != nil {
+			c.stopWatch()
+		}
+	}
+	c.mutex.Unlock()
+	return c.Conn.Close()
+}
+
+// CloseWrite lets net/http deliver an early refusal before a request's unread body resets the connection.
+func (c *connection) CloseWrite() error {
+	if socket, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return socket.CloseWrite()
+	}
+	return nil
+}
+
+// bindPrincipal closes the connection when principal is revoked.
+func (c *connection) bindPrincipal(principal *auth.Principal) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed || c.principal == principal {
+		return
+	}
+	if c.stopWatch != nil {
+		c.stopWatch()
+	}
+	c.principal = principal
+	c.stopWatch = c.server.config.Authenticator.WatchRevocation(principal, func() { c.Close() })
+}
+
+type connectionKey struct{}
+
+func attachConnection(ctx context.Context, socket net.Conn) context.Context {
+	if encrypted, ok := socket.(*tls.Conn); ok {
+		socket = encrypted.NetConn()
+	}
+	return context.WithValue(ctx, connectionKey{}, socket)
+}
+
+func getConnection(r *http.Request) *connection {
+	return r.Context().Value(connectionKey{}).(*connection)
+}

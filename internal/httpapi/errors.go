@@ -1,0 +1,167 @@
+package httpapi
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/node"
+	"pacelog/internal/replica"
+)
+
+// errorKind is a status with the stable code that clients compare.
+type errorKind struct {
+	status int
+	code   string
+}
+
+func (k errorKind) isRetriable() bool {
+	return k.status == http.StatusTooManyRequests || k.status == http.StatusServiceUnavailable
+}
+
+var (
+	errInvalid          = errorKind{http.StatusBadRequest, "invalid"}
+	errUnauthenticated  = errorKind{http.StatusUnauthorized, "unauthenticated"}
+	errForbidden        = errorKind{http.StatusForbidden, "forbidden"}
+	errForbiddenHost    = errorKind{http.StatusForbidden, "forbidden_host"}
+	errCrossOrigin      = errorKind{http.StatusForbidden, "cross_origin"}
+	errProducerOwner    = errorKind{http.StatusForbidden, "producer_owner"}
+	errUnknownRoute     = errorKind{http.StatusNotFound, "unknown_route"}
+	errUnknownTopic     = errorKind{http.StatusNotFound, "unknown_topic"}
+	errUnknownPartition = errorKind{http.StatusNotFound, "unknown_partition"}
+	errUnknownProducer  = errorKind{http.StatusNotFound, "unknown_producer"}
+	errRequestTimeout   = errorKind{http.StatusRequestTimeout, "request_timeout"}
+	errFencedEpoch      = errorKind{http.StatusConflict, "fenced_epoch"}
+	errSequenceConflict = errorKind{http.StatusConflict, "sequence_conflict"}
+	errSequenceTooOld   = errorKind{http.StatusConflict, "sequence_too_old"}
+	errProducerLimit    = errorKind{http.StatusConflict, "producer_limit"}
+	errTooLarge         = errorKind{http.StatusRequestEntityTooLarge, "too_large"}
+	errContentEncoding  = errorKind{http.StatusUnsupportedMediaType, "unsupported_encoding"}
+	errOffsetOutOfRange = errorKind{http.StatusRequestedRangeNotSatisfiable, "offset_out_of_range"}
+	errOverloaded       = errorKind{http.StatusTooManyRequests, "overloaded"}
+	errInternal         = errorKind{http.StatusInternalServerError, "internal"}
+	errNoLeader         = errorKind{http.StatusServiceUnavailable, "no_leader"}
+	errUnavailable      = errorKind{http.StatusServiceUnavailable, "unavailable"}
+	errReplicaBehind    = errorKind{http.StatusServiceUnavailable, "replica_behind"}
+	errDiskFull         = errorKind{http.StatusServiceUnavailable, "disk_full"}
+	errTimeout          = errorKind{http.StatusServiceUnavailable, "timeout"}
+	errConnectionLimit  = errorKind{http.StatusServiceUnavailable, "connection_limit"}
+)
+
+// nodeErrors translates the node's errors. The index of an entry is its encoding between nodes, so
+// entries are only ever appended.
+var nodeErrors = []struct {
+	err  error
+	kind errorKind
+}{
+	{node.ErrUnknownGroup, errNoLeader}, // the topic is in the catalog, so a replica is not open yet
+	{node.ErrNotLeader, errNoLeader},
+	{node.ErrOverloaded, errOverloaded},
+	{node.ErrDiskFull, errDiskFull},
+	{node.ErrOutcomeUnknown, errTimeout},
+	{node.ErrUnavailable, errUnavailable},
+	{node.ErrOffsetOutOfRange, errOffsetOutOfRange},
+	{replica.ErrFencedEpoch, errFencedEpoch},
+	{replica.ErrSequenceConflict, errSequenceConflict},
+	{replica.ErrSequenceTooOld, errSequenceTooOld},
+	{replica.ErrProducerLimit, errProducerLimit},
+	{replica.ErrProducerOwner, errProducerOwner},
+	{batch.ErrTooLarge, errTooLarge},
+	{errBelowMinOffset, errReplicaBehind},
+}
+
+// apiError is a refusal or a failure of a request.
+type apiError struct {
+	kind    errorKind
+	message string
+	// isOutcomeUnknown is set if an append may have been written.
+	isOutcomeUnknown bool
+}
+
+func newError(kind errorKind, format string, arguments ...any) *apiError {
+	return &apiError{kind: kind, message: fmt.Sprintf(format, arguments...)}
+}
+
+// findNodeError returns the index of err in nodeErrors, or -1.
+func findNodeError(err error) int {
+	for index, entry := range nodeErrors {
+		if errors.Is(err, entry.err) {
+			return index
+		}
+	}
+	return -1
+}
+
+func convertNodeError(err error, target partition) *apiError {
+	kind := errInternal
+	if index := findNodeError(err); index >= 0 {
+		kind = nodeErrors[index].kind
+	}
+	message := err.Error()
+	if kind == errNoLeader {
+		message = "no leader is reachable from this node"
+	}
+	return newError(kind, "topic %q partition %d: %s", target.topic.Name, target.index, message)
+}
+
+// quoteInput quotes the start of a client's text for a message.
+func quoteInput(text string) string {
+	const maxQuotedBytes = 256
+	if len(text) > maxQuotedBytes {
+		return strconv.Quote(text[:maxQuotedBytes]) + "..."
+	}
+	return strconv.Quote(text)
+}
+
+type errorResponse struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	Outcome string `json:"outcome,omitempty"`
+}
+
+func (s *Server) writeError(w http.ResponseWriter, r *http.Request, failure *apiError) {
+	s.metrics.errors.WithLabelValues(failure.kind.code).Inc()
+	if failure.kind.isRetriable() {
+		w.Header().Set("Retry-After", "1")
+	} else if failure.kind == errUnauthenticated {
+		w.Header().Set("WWW-Authenticate", `Basic realm="pacelog", charset="UTF-8"`)
+	}
+	response := errorResponse{Code: failure.kind.code, Message: failure.message}
+	if failure.isOutcomeUnknown {
+		response.Outcome = "unknown"
+	} else if r.Method == http.MethodPost {
+		response.Outcome = "unwritten"
+	}
+	writeJSON(w, failure.kind.status, &response)
+}
+
+// encodeJSON encodes one of this package's response types, which cannot fail.
+func encodeJSON(value any) []byte {
+	encoded, err := json.Marshal(value, jsontext.AllowInvalidUTF8(true))
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
+	return encoded
+}
+
+func writeJSON(w http.ResponseWriter, status int, value any) {
+	writeEncodedJSON(w, status, append(encodeJSON(value), '\n'))
+}
+
+var (
+	jsonContentType = []string{"application/json"}
+	noSniffing      = []string{"nosniff"}
+)
+
+func writeEncodedJSON(w http.ResponseWriter, status int, body []byte) {
+	header := w.Header()
+	header["Content-Type"] = jsonContentType
+	header["X-Content-Type-Options"] = noSniffing
+	w.WriteHeader(status)
+	_, _ = w.Write(body) // An error means that the client is gone.
+}

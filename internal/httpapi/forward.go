@@ -1,0 +1,201 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
+	"pacelog/internal/transport"
+)
+
+const (
+	forwardMethod = "http.1" // the number is the version of the encoding
+
+	firstRetryDelay = 2 * time.Millisecond
+	maxRetryDelay   = 50 * time.Millisecond
+	// minAttemptTimeout keeps an attempt just before the deadline from ending with an unknown outcome.
+	minAttemptTimeout = time.Second
+	// callMargin lets the other node's own timeout, which says more, arrive first.
+	callMargin = time.Second
+	// maxLiveReadBytes is the largest read that shares the connection with replication.
+	maxLiveReadBytes = 64 << 10
+)
+
+var errBelowMinOffset = errors.New("the replica has not applied min_offset")
+
+func (s *Server) handleForwardedCalls() {
+	s.node.HandleCalls(forwardMethod, func(payload []byte, reply func([]byte)) {
+		// Large copies are made off the loop.
+		if len(payload) > maxLiveReadBytes {
+			go s.serveForwardedCall(payload, reply)
+		} else {
+			s.serveForwardedCall(payload, reply)
+		}
+	})
+}
+
+func (s *Server) serveForwardedCall(payload []byte, reply func([]byte)) {
+	request, err := decodeGroupRequest(payload)
+	if err != nil {
+		reply((&groupResponse{err: err}).encode())
+		return
+	}
+	request.start(s.node, func(response groupResponse) {
+		if len(response.chunks) > 0 {
+			go func() { reply(response.encode()) }()
+		} else {
+			reply(response.encode())
+		}
+	})
+}
+
+// dispatch runs a groupRequest where it belongs, and retries it across elections.
+type dispatch struct {
+	request groupRequest
+	target  partition
+	timeout time.Duration
+	// minLogEnd refuses the answer of a replica whose log is shorter.
+	minLogEnd int64
+}
+
+// isRepeatable reports whether the request may be sent again after an attempt with an unknown outcome.
+func (d *dispatch) isRepeatable() bool {
+	return d.request.kind != appendKind || d.request.producer != nil
+}
+
+func (d *dispatch) shouldRetry(err error) bool {
+	if errors.Is(err, node.ErrOutcomeUnknown) {
+		return d.isRepeatable()
+	}
+	return errors.Is(err, node.ErrNotLeader) || errors.Is(err, node.ErrUnknownGroup) ||
+		errors.Is(err, node.ErrUnavailable) || errors.Is(err, errBelowMinOffset)
+}
+
+func (s *Server) runDispatch(ctx context.Context, d *dispatch) (groupResponse, *apiError) {
+	d.request.group = d.target.getGroup()
+	deadline := time.Now().Add(d.timeout)
+	// Once one attempt may have written the batch, no later refusal proves that it is unwritten.
+	mayBeWritten := false
+	for delay := firstRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		attemptTimeout := max(time.Until(deadline), min(d.timeout, minAttemptTimeout))
+		response := s.runAttempt(d, attemptTimeout)
+		if response.err == nil && response.position.LogEnd < d.minLogEnd {
+			response.err = fmt.Errorf("%w %d: the log on node %d ends before offset %d", errBelowMinOffset, d.minLogEnd-1, response.node, response.position.LogEnd)
+		}
+		if response.err == nil {
+			return response, nil
+		}
+		failure := convertNodeError(response.err, d.target)
+		mayBeWritten = mayBeWritten || failure.kind == errTimeout || failure.kind == errInternal
+		if s.node.GetCatalog().Groups[d.request.group] == nil {
+			failure = newError(errUnknownTopic, "topic %q was deleted", d.target.topic.Name)
+		} else if d.shouldRetry(response.err) && time.Until(deadline) > delay && s.sleep(ctx, delay) {
+			continue
+		}
+		failure.isOutcomeUnknown = mayBeWritten && d.request.kind == appendKind
+		return response, failure
+	}
+}
+
+// sleep returns false if the client left or the server is closing.
+func (s *Server) sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+	case <-s.stopContext.Done():
+	}
+	return false
+}
+
+// chooseNode returns the node that should answer, or ids.NoNode.
+func (s *Server) chooseNode(request *groupRequest) ids.Node {
+	view := s.node.GetGroupView(request.group)
+	if request.consistency != node.Local {
+		return view.Leader
+	}
+	voters := view.Voters
+	if group := s.node.GetCatalog().Groups[request.group]; len(voters) == 0 && group != nil {
+		voters = group.Voters // No leader has announced the members since this node started.
+	}
+	if slices.Contains(voters, s.node.ID()) {
+		return s.node.ID()
+	}
+	if index := slices.IndexFunc(voters, s.node.IsNodeAlive); view.Leader == ids.NoNode && index >= 0 {
+		return voters[index]
+	}
+	return view.Leader
+}
+
+// runAttempt does not end when the client leaves: the node cannot cancel the request, so its memory
+// must stay reserved.
+func (s *Server) runAttempt(d *dispatch, timeout time.Duration) groupResponse {
+	request := d.request
+	callTimeout := request.timeout + timeout + callMargin
+	if request.kind == appendKind {
+		request.timeout = timeout
+	}
+	var response groupResponse
+	target := s.chooseNode(&request)
+	switch target {
+	case ids.NoNode:
+		response.err = node.ErrNotLeader
+	case s.node.ID():
+		response = s.runLocally(&request)
+		if response.err != nil {
+			d.request.batch = bytes.Clone(request.batch) // The node may still hold the first copy.
+		}
+	default:
+		s.metrics.forwarded.Inc()
+		response = s.runRemotely(&request, target, callTimeout, d.isRepeatable())
+	}
+	response.node = target
+	return response
+}
+
+func (s *Server) runLocally(request *groupRequest) groupResponse {
+	response, err := node.Await(s.stopContext, func(done func(groupResponse)) { request.start(s.node, done) })
+	if err != nil {
+		response.err = node.ErrOutcomeUnknown
+	}
+	return response
+}
+
+// runRemotely gives up on a repeatable request as soon as another node should answer it, rather than
+// wait out the timeout of a node that died.
+func (s *Server) runRemotely(request *groupRequest, target ids.Node, timeout time.Duration, isRepeatable bool) groupResponse {
+	lane := transport.Live
+	if request.maxBytes > maxLiveReadBytes {
+		lane = transport.Bulk
+	}
+	results := make(chan node.CallResult, 1)
+	s.node.Call(target, lane, forwardMethod, request.encode(), timeout, func(result node.CallResult) { results <- result })
+	for {
+		var topologyChanged <-chan struct{}
+		if isRepeatable {
+			_, topologyChanged = s.node.WatchTopology()
+			if s.chooseNode(request) != target {
+				return groupResponse{err: node.ErrOutcomeUnknown}
+			}
+		}
+		select {
+		case <-topologyChanged:
+		case <-s.stopContext.Done():
+			return groupResponse{err: node.ErrOutcomeUnknown}
+		case result := <-results:
+			if result.Err != nil {
+				return groupResponse{err: result.Err}
+			}
+			response, err := decodeGroupResponse(result.Payload)
+			if err != nil {
+				return groupResponse{err: fmt.Errorf("decode the answer of node %d: %w", target, err)}
+			}
+			return response
+		}
+	}
+}

@@ -1,0 +1,209 @@
+package httpapi
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
+	"pacelog/internal/replica"
+	"pacelog/internal/wire"
+)
+
+type requestKind byte
+
+const (
+	appendKind requestKind = iota
+	readKind
+	positionKind
+	producerKind
+)
+
+// groupRequest is one operation on a group, run on this node or forwarded to another.
+type groupRequest struct {
+	kind        requestKind
+	group       ids.Group
+	timeout     time.Duration // of an append, or how long a read waits for a record
+	consistency node.Consistency
+	owner       uint64
+	producer    *replica.NamedProducer
+	batch       batch.Batch
+	offset      int64
+	maxBytes    int
+}
+
+// groupResponse answers a groupRequest.
+type groupResponse struct {
+	err         error
+	node        ids.Node // that answered; not encoded
+	offset      int64    // the base offset of an append, or the next offset of a read
+	isDuplicate bool
+	producer    *replica.NamedProducer
+	position    node.Position
+	chunks      [][]byte
+}
+
+// start runs the request on the local node. done is called on the loop.
+func (r *groupRequest) start(local Node, done func(groupResponse)) {
+	switch r.kind {
+	case appendKind:
+		local.Append(&node.AppendRequest{
+			Group: r.group, Batch: r.batch, Owner: r.owner, Producer: r.producer, Timeout: r.timeout,
+			Done: func(result node.AppendResult) {
+				done(groupResponse{err: result.Err, offset: result.BaseOffset, isDuplicate: result.IsDuplicate})
+			},
+		})
+	case readKind:
+		read := &node.ReadRequest{
+			Groups:      []node.GroupRead{{Group: r.group, Offset: r.offset, MaxBytes: r.maxBytes, Term: node.NoTerm}},
+			Consistency: r.consistency, MinBytes: 1, MaxBytes: r.maxBytes, MaxWait: r.timeout,
+		}
+		read.Done = func() {
+			result := &read.Groups[0]
+			done(groupResponse{err: result.Err, offset: result.NextOffset, position: result.Position, chunks: result.Chunks})
+		}
+		local.Read(read)
+	default:
+		lookup := &node.Lookup{
+			Group: r.group, Kind: node.LookupPosition, Consistency: r.consistency, Term: node.NoTerm, Owner: r.owner,
+			Done: func(result node.LookupResult) {
+				done(groupResponse{err: result.Err, offset: result.Offset, position: result.Position, producer: result.Producer})
+			},
+		}
+		if r.kind == producerKind {
+			lookup.Kind, lookup.Producer = node.LookupProducer, r.producer.Name
+		}
+		local.Look(lookup)
+	}
+}
+
+// fixedFieldBytes is enough for the fields of a request or response other than its records.
+const fixedFieldBytes = 96
+
+func (r *groupRequest) encode() []byte {
+	w := wire.Writer{Buffer: make([]byte, 0, fixedFieldBytes+replica.MaxProducerNameBytes+len(r.batch))}
+	w.PutByte(byte(r.kind))
+	w.PutUint(uint64(r.group))
+	w.PutInt(int64(r.timeout))
+	w.PutByte(byte(r.consistency))
+	w.PutUint(r.owner)
+	putProducer(&w, r.producer)
+	w.PutInt(r.offset)
+	w.PutCount(r.maxBytes)
+	w.PutBytes(r.batch)
+	return w.Buffer
+}
+
+// decodeGroupRequest copies the batch out of payload, because the node keeps it.
+func decodeGroupRequest(payload []byte) (*groupRequest, error) {
+	r := wire.Reader{Buffer: payload}
+	request := &groupRequest{
+		kind:        requestKind(r.GetByte()),
+		group:       ids.Group(r.GetUint()),
+		timeout:     min(time.Duration(r.GetInt()), maxWait),
+		consistency: node.Consistency(r.GetByte()),
+		owner:       r.GetUint(),
+		producer:    getProducer(&r),
+		offset:      r.GetInt(),
+		maxBytes:    int(min(r.GetUint(), maxReadBytes)),
+		batch:       bytes.Clone(r.GetBytes()),
+	}
+	switch {
+	case r.Err != nil:
+		return nil, r.Err
+	case request.kind > producerKind || request.consistency > node.Local || (request.kind == producerKind && request.producer == nil):
+		return nil, wire.ErrMalformed
+	case request.kind == appendKind:
+		_, err := batch.Validate(request.batch, false)
+		return request, err
+	}
+	return request, nil
+}
+
+func (r *groupResponse) encode() []byte {
+	size := fixedFieldBytes
+	for _, chunk := range r.chunks {
+		size += len(chunk) + 5
+	}
+	w := wire.Writer{Buffer: make([]byte, 0, size)}
+	putError(&w, r.err)
+	w.PutInt(r.offset)
+	w.PutBool(r.isDuplicate)
+	putProducer(&w, r.producer)
+	w.PutUint(r.position.Term)
+	w.PutBool(r.position.IsLeader)
+	w.PutUint(r.position.AppliedIndex)
+	w.PutInt(r.position.LogStart)
+	w.PutInt(r.position.LogEnd)
+	w.PutInt(r.position.CompactionPoint)
+	w.PutCount(len(r.chunks))
+	for _, chunk := range r.chunks {
+		w.PutBytes(chunk)
+	}
+	return w.Buffer
+}
+
+func decodeGroupResponse(payload []byte) (groupResponse, error) {
+	r := wire.Reader{Buffer: payload}
+	response := groupResponse{
+		err:         getError(&r),
+		offset:      r.GetInt(),
+		isDuplicate: r.GetBool(),
+		producer:    getProducer(&r),
+		position: node.Position{
+			Term: r.GetUint(), IsLeader: r.GetBool(), AppliedIndex: r.GetUint(),
+			LogStart: r.GetInt(), LogEnd: r.GetInt(), CompactionPoint: r.GetInt(),
+		},
+	}
+	for range r.GetCount() {
+		response.chunks = append(response.chunks, r.GetBytes())
+	}
+	return response, r.Err
+}
+
+func putProducer(w *wire.Writer, producer *replica.NamedProducer) {
+	w.PutBool(producer != nil)
+	if producer != nil {
+		w.PutString(producer.Name)
+		w.PutInt(producer.Epoch)
+		w.PutInt(producer.Sequence)
+		w.PutUint(producer.Fingerprint)
+	}
+}
+
+func getProducer(r *wire.Reader) *replica.NamedProducer {
+	if !r.GetBool() {
+		return nil
+	}
+	return &replica.NamedProducer{Name: r.GetString(), Epoch: r.GetInt(), Sequence: r.GetInt(), Fingerprint: r.GetUint()}
+}
+
+// remoteError is another node's error: its message, and the entry of nodeErrors that it matched.
+type remoteError struct {
+	message string
+	cause   error
+}
+
+func (e *remoteError) Error() string { return e.message }
+func (e *remoteError) Unwrap() error { return e.cause }
+
+func putError(w *wire.Writer, err error) {
+	w.PutBool(err != nil)
+	if err != nil {
+		w.PutInt(int64(findNodeError(err)))
+		w.PutString(err.Error())
+	}
+}
+
+func getError(r *wire.Reader) error {
+	if !r.GetBool() {
+		return nil
+	}
+	index, message := r.GetInt(), r.GetString()
+	if index < 0 || index >= int64(len(nodeErrors)) {
+		return errors.New(message)
+	}
+	return &remoteError{message, nodeErrors[index].err}
+}

@@ -1,0 +1,95 @@
+package httpapi
+
+import (
+	"errors"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+
+	"pacelog/internal/auth"
+)
+
+// guardRequests applies the checks that precede routing.
+func (s *Server) guardRequests(router http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if getConnection(r).isExcess {
+			w.Header().Set("Connection", "close")
+			s.writeError(w, r, newError(errConnectionLimit, "this node has reached its limit of %d HTTP connections", s.config.Limits.MaxConnections))
+		} else if failure := s.checkHost(r); failure != nil {
+			s.writeError(w, r, failure)
+		} else if failure := checkOrigin(r); failure != nil {
+			s.writeError(w, r, failure)
+		} else {
+			router.ServeHTTP(w, r)
+		}
+	}
+}
+
+// checkHost stops DNS rebinding, where a web page points its own host name at this server and so becomes
+// same-origin. With TLS the browser refuses that name, because the certificate does not list it.
+func (s *Server) checkHost(r *http.Request) *apiError {
+	if r.TLS != nil {
+		return nil
+	}
+	host := (&url.URL{Host: r.Host}).Hostname()
+	if _, err := netip.ParseAddr(host); err == nil || host == "" || strings.EqualFold(host, "localhost") {
+		return nil
+	}
+	if slices.ContainsFunc(s.config.AllowedHosts, func(allowed string) bool { return strings.EqualFold(host, allowed) }) {
+		return nil
+	}
+	return newError(errForbiddenHost, "host %s is not this node's advertised host, localhost or an IP address", quoteInput(host))
+}
+
+// checkOrigin refuses whatever a browser sends on behalf of another origin, except a link to the
+// dashboard. Unlike http.CrossOriginProtection it covers GET, which starts profiles and tails here.
+func checkOrigin(r *http.Request) *apiError {
+	if origin := r.Header.Get("Origin"); origin != "" {
+		if parsed, err := url.Parse(origin); err != nil || parsed.Host == "" || !strings.EqualFold(parsed.Host, r.Host) {
+			return newError(errCrossOrigin, "requests from origin %s are refused", quoteInput(origin))
+		}
+	}
+	site := r.Header.Get("Sec-Fetch-Site")
+	if site == "" || site == "same-origin" || site == "none" || (r.Method == http.MethodGet && r.URL.Path == "/") {
+		return nil
+	}
+	return newError(errCrossOrigin, "requests with Sec-Fetch-Site %s are refused", quoteInput(site))
+}
+
+func (s *Server) authorizeRequest(r *http.Request, access accessLevel) (*auth.Principal, *apiError) {
+	if access == publicAccess {
+		return nil, nil
+	}
+	principal, failure := s.authenticateRequest(r)
+	if failure == nil && access == operatorAccess && !principal.IsOperator() {
+		failure = newError(errForbidden, "user %q lacks the admin right on the empty prefix", principal.Name)
+	}
+	return principal, failure
+}
+
+func (s *Server) authenticateRequest(r *http.Request) (*auth.Principal, *apiError) {
+	authenticator := s.config.Authenticator
+	if authenticator == nil {
+		return auth.Anonymous, nil
+	}
+	name, password, hasPassword := r.BasicAuth()
+	if !hasPassword {
+		if principal := authenticator.GetCertificatePrincipal(r.TLS); principal != nil {
+			return principal, nil
+		}
+		return nil, newError(errUnauthenticated, "send a user name and password with HTTP basic authentication, or an admin certificate")
+	}
+	principal, err := authenticator.CheckPassword(r.Context(), name, password)
+	switch {
+	case errors.Is(err, auth.ErrBadCredentials) && s.node.IsCatalogCurrent():
+		return nil, newError(errUnauthenticated, "%v", err)
+	case errors.Is(err, auth.ErrBadCredentials):
+		return nil, newError(errUnavailable, "this node has not loaded the current users yet")
+	case err != nil:
+		return nil, newError(errOverloaded, "%v", err)
+	}
+	getConnection(r).bindPrincipal(principal)
+	return principal, nil
+}

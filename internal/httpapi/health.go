@@ -1,0 +1,44 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+
+	"pacelog/internal/auth"
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
+)
+
+type healthResponse struct {
+	Status string `json:"status"`
+}
+
+func getHealth(w http.ResponseWriter, _ *http.Request, _ *auth.Principal) *apiError {
+	writeJSON(w, http.StatusOK, &healthResponse{Status: "ok"})
+	return nil
+}
+
+func (s *Server) getReadiness(w http.ResponseWriter, r *http.Request, _ *auth.Principal) *apiError {
+	report, err := s.getReport(r.Context(), nil)
+	switch {
+	case err != nil:
+		return newError(errUnavailable, "the node did not report its state within %v", defaultTimeout)
+	case report.IsReady:
+		writeJSON(w, http.StatusOK, &healthResponse{Status: "ready"})
+		return nil
+	case report.Cluster == 0:
+		return newError(errUnavailable, "the node has not joined a cluster")
+	default:
+		return newError(errUnavailable, "the node is catching up: %d of %d replicas are in step", report.InStepCount, report.ReplicaCount)
+	}
+}
+
+func (s *Server) getReport(ctx context.Context, includeReplica func(ids.Group) bool) (*node.Report, error) {
+	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
+	defer cancel()
+	report, err := node.Await(ctx, func(done func(*node.Report)) { s.node.GetReport(includeReplica, done) })
+	if err == nil && report == nil {
+		err = node.ErrUnavailable
+	}
+	return report, err
+}

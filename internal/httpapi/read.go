@@ -1,0 +1,208 @@
+package httpapi
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"pacelog/internal/auth"
+	"pacelog/internal/batch"
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
+)
+
+// The values of the offset parameter that are resolved with a lookup.
+const (
+	startOffset = -1
+	endOffset   = -2
+)
+
+var (
+	tailParameters = []string{"offset", "consistency", "min_offset", "encoding", "timeout_ms"}
+	readParameters = slices.Concat(tailParameters, []string{"limit", "max_bytes", "wait_ms"})
+)
+
+// cursor reads a partition page by page.
+type cursor struct {
+	server      *Server
+	target      partition
+	consistency node.Consistency
+	minLogEnd   int64
+	timeout     time.Duration
+	forceBase64 bool
+	memory      reservation
+	nextOffset  int64
+}
+
+// pageLimits bounds one page. Its first record is returned whatever its size.
+type pageLimits struct {
+	maxRecords int
+	maxBytes   int
+	wait       time.Duration // for a first record
+}
+
+// pageLabel says what a page was read from.
+type pageLabel struct {
+	Partition  int   `json:"partition"`
+	NextOffset int64 `json:"next_offset"`
+	// IsCompacted is set if compaction may have removed records of the page's range.
+	IsCompacted     bool     `json:"is_compacted"`
+	Node            ids.Node `json:"node"`
+	IsLeader        bool     `json:"is_leader"`
+	Term            uint64   `json:"term"`
+	AppliedIndex    uint64   `json:"applied_index"`
+	LogStart        int64    `json:"log_start"`
+	LogEnd          int64    `json:"log_end"`
+	CompactionPoint int64    `json:"compaction_point"`
+}
+
+// newCursor reads the path and the parameters that ranges and tails share.
+func (s *Server) newCursor(r *http.Request, principal *auth.Principal, query *parameters, defaultOffset int64) (*cursor, *apiError) {
+	topic, failure := s.findTopic(r.PathValue("topic"), principal, auth.Consume)
+	if failure != nil {
+		return nil, failure
+	}
+	c := &cursor{
+		server:      s,
+		minLogEnd:   query.getInteger("min_offset", -1, 0, math.MaxInt64-1) + 1,
+		timeout:     query.getDuration("timeout_ms", defaultTimeout, time.Millisecond),
+		forceBase64: query.getChoice("encoding", "auto", "base64") == "base64",
+		memory:      reservation{budget: s.readBudget},
+	}
+	if query.getChoice("consistency", "linearizable", "local") == "local" {
+		c.consistency = node.Local
+	}
+	switch query.values.Get("offset") {
+	case "start":
+		c.nextOffset = startOffset
+	case "end":
+		c.nextOffset = endOffset
+	default:
+		c.nextOffset = query.getInteger("offset", defaultOffset, 0, math.MaxInt64)
+	}
+	index := query.parseInteger("partition", r.PathValue("partition"), 0, math.MaxInt32)
+	if query.failure != nil {
+		return nil, query.failure
+	}
+	c.target, failure = getIndexedPartition(topic, index)
+	return c, failure
+}
+
+func (c *cursor) runRequest(ctx context.Context, request groupRequest) (groupResponse, *apiError) {
+	request.consistency = c.consistency
+	response, failure := c.server.runDispatch(ctx, &dispatch{request: request, target: c.target, timeout: c.timeout, minLogEnd: c.minLogEnd})
+	if failure != nil && failure.kind == errOffsetOutOfRange {
+		failure = newError(errOffsetOutOfRange, "offset %d is outside topic %q partition %d, whose log starts at %d and ends before %d",
+			request.offset, c.target.topic.Name, c.target.index, response.position.LogStart, response.position.LogEnd)
+	}
+	return response, failure
+}
+
+func (c *cursor) resolveOffset(ctx context.Context) *apiError {
+	if c.nextOffset >= 0 {
+		return nil
+	}
+	response, failure := c.runRequest(ctx, groupRequest{kind: positionKind})
+	if c.nextOffset == startOffset {
+		c.nextOffset = response.position.LogStart
+	} else {
+		c.nextOffset = response.position.LogEnd
+	}
+	return failure
+}
+
+// readPage appends the next records to buffer with appendRecord. On success the cursor advances, and
+// its reservation covers the buffer, which is all that a stalled client then holds.
+func (c *cursor) readPage(ctx context.Context, buffer []byte, limits pageLimits, appendRecord func([]byte, *batch.Record) []byte) ([]byte, pageLabel, *apiError) {
+	// A read that may wait is usually at the end of the log, and then returns little.
+	expectedBytes := limits.maxBytes
+	if limits.wait > 0 {
+		expectedBytes = 0
+	}
+	if failure := c.memory.resize(expectedBytes); failure != nil {
+		return nil, pageLabel{}, failure
+	}
+	if failure := c.resolveOffset(ctx); failure != nil {
+		return nil, pageLabel{}, failure
+	}
+	response, failure := c.runRequest(ctx, groupRequest{kind: readKind, offset: c.nextOffset, maxBytes: limits.maxBytes, timeout: limits.wait})
+	if failure != nil {
+		return nil, pageLabel{}, failure
+	}
+	buffer, nextOffset, err := renderRecords(buffer, &response, c.nextOffset, limits, appendRecord)
+	if err != nil {
+		return nil, pageLabel{}, convertNodeError(err, c.target)
+	}
+	if failure := c.memory.resize(cap(buffer)); failure != nil {
+		return nil, pageLabel{}, failure
+	}
+	position := response.position
+	label := pageLabel{
+		Partition: c.target.index, NextOffset: nextOffset, IsCompacted: c.nextOffset < position.CompactionPoint,
+		Node: response.node, IsLeader: position.IsLeader, Term: position.Term, AppliedIndex: position.AppliedIndex,
+		LogStart: position.LogStart, LogEnd: position.LogEnd, CompactionPoint: position.CompactionPoint,
+	}
+	c.nextOffset = nextOffset
+	return buffer, label, nil
+}
+
+// renderRecords appends the records from offset on, and returns the offset at which to continue.
+func renderRecords(buffer []byte, response *groupResponse, offset int64, limits pageLimits, appendRecord func([]byte, *batch.Record) []byte) ([]byte, int64, error) {
+	storedBytes := 0
+	for _, chunk := range response.chunks {
+		storedBytes += len(chunk)
+	}
+	buffer = slices.Grow(buffer, storedBytes+storedBytes/2)
+	recordCount, isFull := 0, false
+	visitRecord := func(record *batch.Record) bool {
+		if record.Offset >= offset {
+			buffer, offset = appendRecord(buffer, record), record.Offset+1
+			recordCount++
+			isFull = recordCount >= limits.maxRecords || len(buffer) >= limits.maxBytes
+		}
+		return !isFull
+	}
+	for _, chunk := range response.chunks {
+		for stored := range batch.Split(chunk) {
+			if err := stored.VisitRecords(visitRecord); err != nil || isFull {
+				return buffer, offset, err
+			}
+		}
+	}
+	return buffer, max(offset, response.offset), nil
+}
+
+// readRecords returns one page of a partition.
+func (s *Server) readRecords(w http.ResponseWriter, r *http.Request, principal *auth.Principal) *apiError {
+	query := parseParameters(r, readParameters)
+	limits := pageLimits{
+		maxRecords: int(query.getInteger("limit", math.MaxInt32, 1, math.MaxInt32)),
+		maxBytes:   int(query.getInteger("max_bytes", defaultReadBytes, 1, maxReadBytes)),
+		wait:       query.getDuration("wait_ms", 0, 0),
+	}
+	c, failure := s.newCursor(r, principal, &query, startOffset)
+	if failure != nil {
+		return failure
+	}
+	defer c.memory.release()
+	separator := ""
+	body, label, failure := c.readPage(r.Context(), []byte(`{"records":[`), limits, func(buffer []byte, record *batch.Record) []byte {
+		buffer, separator = append(buffer, separator...), ",\n"
+		return appendRecordJSON(buffer, record, c.forceBase64)
+	})
+	if failure != nil {
+		return failure
+	}
+	body = append(append(body, "],"...), encodeJSON(&label)[1:]...) // The label's members follow the records.
+	if s.limitWriteTime(w) == nil {
+		writeEncodedJSON(w, http.StatusOK, append(body, '\n'))
+	}
+	return nil
+}
+
+// limitWriteTime gives the client Limits.StallTimeout to receive the next write.
+func (s *Server) limitWriteTime(w http.ResponseWriter) error {
+	return http.NewResponseController(w).SetWriteDeadline(time.Now().Add(s.config.Limits.StallTimeout))
+}

@@ -1,0 +1,57 @@
+package httpapi
+
+import (
+	"encoding/base64"
+	"strconv"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"pacelog/internal/batch"
+)
+
+// appendRecordJSON appends record as a JSON object on one line.
+func appendRecordJSON(buffer []byte, record *batch.Record, forceBase64 bool) []byte {
+	buffer = strconv.AppendInt(append(buffer, `{"offset":`...), record.Offset, 10)
+	buffer = strconv.AppendInt(append(buffer, `,"timestamp_ms":`...), record.Timestamp, 10)
+	buffer = appendField(append(buffer, `,"key`...), record.Key, forceBase64)
+	buffer = appendField(append(buffer, `,"value`...), record.Value, forceBase64)
+	if len(record.Headers) > 0 {
+		buffer = append(buffer, `,"headers":[`...)
+		for _, header := range record.Headers {
+			buffer = appendField(append(buffer, `{"key`...), []byte(header.Key), forceBase64)
+			buffer = appendField(append(buffer, `,"value`...), header.Value, forceBase64)
+			buffer = append(buffer, "},"...)
+		}
+		buffer[len(buffer)-1] = ']'
+	}
+	return append(buffer, '}')
+}
+
+// appendField completes a member whose name is still open: with text if field is UTF-8, and otherwise
+// with the suffix _base64 and that encoding.
+func appendField(buffer, field []byte, forceBase64 bool) []byte {
+	if !forceBase64 {
+		if field == nil {
+			return append(buffer, `":null`...)
+		}
+		if !hasControlByte(field) {
+			if quoted, err := jsontext.AppendQuote(append(buffer, `":`...), field); err == nil {
+				return quoted
+			}
+		}
+	}
+	if field == nil {
+		return append(buffer, `_base64":null`...)
+	}
+	return append(base64.StdEncoding.AppendEncode(append(buffer, `_base64":"`...), field), '"')
+}
+
+// hasControlByte finds the bytes that JSON would escape to six times their size.
+func hasControlByte(field []byte) bool {
+	for _, value := range field {
+		if value < ' ' && value != '\n' && value != '\r' && value != '\t' {
+			return true
+		}
+	}
+	return false
+}

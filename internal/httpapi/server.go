@@ -1,0 +1,209 @@
+// Package httpapi serves the data API, health checks, metrics, profiles and the dashboard, and mounts the
+// admin API behind authentication.
+package httpapi
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"pacelog/internal/auth"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
+	"pacelog/internal/transport"
+)
+
+// Node is the part of *node.Node that the server uses.
+type Node interface {
+	ID() ids.Node
+	GetCatalog() *controller.Catalog
+	IsCatalogCurrent() bool
+	GetGroupView(ids.Group) node.GroupView
+	IsNodeAlive(ids.Node) bool
+	WatchTopology() (uint64, <-chan struct{})
+	Append(...*node.AppendRequest)
+	Read(*node.ReadRequest)
+	Look(*node.Lookup)
+	GetReport(includeReplica func(ids.Group) bool, done func(*node.Report))
+	HandleCalls(method string, handler node.CallHandler)
+	Call(target ids.Node, lane transport.Lane, method string, payload []byte, timeout time.Duration, done func(node.CallResult))
+}
+
+// Config describes a server.
+type Config struct {
+	Node Node
+	// Authenticator is nil if authentication is off.
+	Authenticator *auth.Authenticator
+	// Certificates is nil for plain HTTP.
+	Certificates *auth.Certificates
+	// Admin serves /v1/admin/. It finds the caller with auth.GetPrincipal and checks the rights itself.
+	Admin http.Handler
+	// AllowedHosts are the host names, besides localhost and IP addresses, by which a plain HTTP server
+	// may be addressed.
+	AllowedHosts []string
+	// Collectors are exported at /metrics in addition to the node's figures.
+	Collectors []prometheus.Collector
+	Limits     Limits
+	Logger     *slog.Logger
+}
+
+// Server is one node's HTTP front end.
+type Server struct {
+	config          Config
+	node            Node
+	httpServer      *http.Server
+	metrics         *serverMetrics
+	connectionCount atomic.Int64
+	// Appends and reads have separate budgets, so that stalled consumers cannot refuse producers.
+	appendBudget *semaphore.Weighted
+	readBudget   *semaphore.Weighted
+	// stopContext ends tails and long polls at Close.
+	stopContext context.Context
+	stop        context.CancelFunc
+}
+
+// New returns a server and registers the handlers of forwarded requests with the node.
+func New(config Config) *Server {
+	config.Limits.fillDefaults()
+	s := &Server{
+		config:       config,
+		node:         config.Node,
+		appendBudget: semaphore.NewWeighted(config.Limits.MaxInflightBytes),
+		readBudget:   semaphore.NewWeighted(config.Limits.MaxInflightBytes),
+	}
+	s.stopContext, s.stop = context.WithCancel(context.Background())
+	s.metrics = newServerMetrics(s)
+	s.httpServer = &http.Server{
+		Handler:           s.guardRequests(s.newRouter()),
+		ReadHeaderTimeout: min(headerTimeout, config.Limits.StallTimeout),
+		ReadTimeout:       config.Limits.StallTimeout,
+		WriteTimeout:      2 * (maxWait + config.Limits.StallTimeout), // handlers of large responses set a shorter one
+		IdleTimeout:       config.Limits.IdleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ConnContext:       attachConnection,
+		// Any client can fail a handshake, so these lines would flood the log at a higher level.
+		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          maxStreamsPerConnection,
+			MaxReadFrameSize:              64 << 10,
+			MaxReceiveBufferPerConnection: 1 << 20,
+			WriteByteTimeout:              config.Limits.StallTimeout,
+		},
+	}
+	s.handleForwardedCalls()
+	return s
+}
+
+// Serve accepts connections from a plain TCP listener, and adds TLS if it is configured. It returns nil
+// after Close.
+func (s *Server) Serve(listener net.Listener) error {
+	listener = &countingListener{Listener: listener, server: s}
+	if s.config.Certificates != nil {
+		listener = tls.NewListener(listener, s.config.Certificates.GetServerConfig("h2", "http/1.1"))
+	}
+	if err := s.httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// Close lets pending responses be written for a short time, then closes all connections.
+func (s *Server) Close() {
+	s.stop()
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	if s.httpServer.Shutdown(ctx) != nil {
+		s.httpServer.Close()
+	}
+}
+
+// handlerFunc returns an error only if it has not started a response.
+type handlerFunc func(http.ResponseWriter, *http.Request, *auth.Principal) *apiError
+
+type accessLevel int
+
+const (
+	publicAccess accessLevel = iota
+	userAccess
+	operatorAccess
+)
+
+type route struct {
+	name    string // the metric label
+	pattern string
+	access  accessLevel
+	handler handlerFunc
+}
+
+func (s *Server) getDataRoutes() []route {
+	return []route{
+		{"append", "POST /v1/topics/{topic}/records", userAccess, s.appendRecord},
+		{"append", "POST /v1/topics/{topic}/batches", userAccess, s.appendBatch},
+		{"producer", "GET /v1/topics/{topic}/producers/{producer}", userAccess, s.getProducer},
+		{"topic", "GET /v1/topics/{topic}", userAccess, s.getTopic},
+		{"read", "GET /v1/topics/{topic}/partitions/{partition}/records", userAccess, s.readRecords},
+		{"tail", "GET /v1/topics/{topic}/partitions/{partition}/tail", userAccess, s.tailRecords},
+		{"health", "GET /healthz", publicAccess, getHealth},
+		{"health", "GET /readyz", publicAccess, s.getReadiness},
+		{"metrics", "GET /metrics", userAccess, adaptHandler(s.metrics.handler)},
+	}
+}
+
+func (s *Server) newRouter() http.Handler {
+	routes := append(s.getDataRoutes(),
+		route{"admin", "/v1/admin/", userAccess, s.serveAdmin},
+		route{"pprof", "GET /debug/pprof/", operatorAccess, adaptHandler(http.HandlerFunc(pprof.Index))},
+		route{"pprof", "GET /debug/pprof/profile", operatorAccess, adaptHandler(http.HandlerFunc(pprof.Profile))},
+		route{"pprof", "GET /debug/pprof/trace", operatorAccess, adaptHandler(http.HandlerFunc(pprof.Trace))},
+		route{"unknown", "/", publicAccess, refuseUnknownRoute},
+	)
+	router := http.NewServeMux()
+	for _, route := range routes {
+		router.Handle(route.pattern, s.newRouteHandler(route))
+	}
+	return router
+}
+
+func (s *Server) newRouteHandler(route route) http.HandlerFunc {
+	requestCounter := s.metrics.requests.WithLabelValues(route.name)
+	return func(w http.ResponseWriter, r *http.Request) {
+		requestCounter.Inc()
+		principal, failure := s.authorizeRequest(r, route.access)
+		if failure == nil {
+			failure = route.handler(w, r, principal)
+		}
+		if failure != nil {
+			s.writeError(w, r, failure)
+		}
+	}
+}
+
+func adaptHandler(handler http.Handler) handlerFunc {
+	return func(w http.ResponseWriter, r *http.Request, _ *auth.Principal) *apiError {
+		handler.ServeHTTP(w, r)
+		return nil
+	}
+}
+
+func (s *Server) serveAdmin(w http.ResponseWriter, r *http.Request, principal *auth.Principal) *apiError {
+	// Admin requests carry their own timeouts, which may exceed those of the data API.
+	if err := http.NewResponseController(w).SetWriteDeadline(time.Now().Add(adminTimeout)); err != nil {
+		return newError(errInternal, "extend the write deadline: %v", err)
+	}
+	s.config.Admin.ServeHTTP(w, r.WithContext(auth.WithPrincipal(r.Context(), principal)))
+	return nil
+}
+
+func refuseUnknownRoute(_ http.ResponseWriter, r *http.Request, _ *auth.Principal) *apiError {
+	return newError(errUnknownRoute, "no route for %s %s; /v1/openapi.yaml lists the routes", r.Method, quoteInput(r.URL.Path))
+}

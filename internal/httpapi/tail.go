@@ -1,0 +1,120 @@
+package httpapi
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"strconv"
+	"time"
+
+	"pacelog/internal/auth"
+	"pacelog/internal/batch"
+)
+
+const (
+	// tailHeartbeat is the longest silence of a tail. It keeps proxies from closing the stream, and
+	// finds clients that are gone.
+	tailHeartbeat  = 10 * time.Second
+	tailRetryDelay = 250 * time.Millisecond
+)
+
+// tailRecords streams a partition as server-sent events. An event's ID is the last offset passed, so a
+// client that reconnects with Last-Event-ID misses and repeats nothing.
+func (s *Server) tailRecords(w http.ResponseWriter, r *http.Request, principal *auth.Principal) *apiError {
+	query := parseParameters(r, tailParameters)
+	lastEventID := r.Header.Get("Last-Event-ID")
+	var resumeOffset int64
+	if lastEventID != "" {
+		resumeOffset = query.parseInteger("Last-Event-ID", lastEventID, -1, math.MaxInt64-1) + 1
+	}
+	c, failure := s.newCursor(r, principal, &query, endOffset)
+	if failure != nil {
+		return failure
+	}
+	defer c.memory.release()
+	if lastEventID != "" {
+		c.nextOffset = resumeOffset
+	}
+	// The first page does not wait, so that a refusal still gets its status.
+	events, label, failure := c.readEvents(r.Context(), pageLimits{maxBytes: maxLiveReadBytes})
+	if failure != nil {
+		return failure
+	}
+	w.Header().Set("Content-Type", "text/event-stream")
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("X-Accel-Buffering", "no")
+	if r.Method == http.MethodHead {
+		return nil
+	}
+	s.metrics.tails.Inc()
+	defer s.metrics.tails.Dec()
+	for failure == nil && s.sendEvents(w, events) == nil && r.Context().Err() == nil {
+		events, label, failure = c.awaitEvents(r.Context(), label)
+		if failure == nil {
+			failure = checkTailRights(principal, c.target)
+		}
+	}
+	if failure != nil {
+		s.metrics.errors.WithLabelValues(failure.kind.code).Inc()
+		_ = s.sendEvents(w, appendEvent(nil, "failure", &errorResponse{Code: failure.kind.code, Message: failure.message})) // The stream ends either way.
+	}
+	return nil
+}
+
+func checkTailRights(principal *auth.Principal, target partition) *apiError {
+	if principal.IsRevoked() || !principal.IsAllowed(auth.Consume, target.topic.Name) {
+		return newError(errForbidden, "user %q lost the consume right on topic %q", principal.Name, target.topic.Name)
+	}
+	return nil
+}
+
+// awaitEvents returns the events after the page with the given label. While the partition is unavailable
+// it returns a comment, which tests the connection.
+func (c *cursor) awaitEvents(ctx context.Context, previous pageLabel) ([]byte, pageLabel, *apiError) {
+	limits := pageLimits{maxBytes: maxLiveReadBytes, wait: tailHeartbeat}
+	if previous.NextOffset < previous.LogEnd {
+		limits = pageLimits{maxBytes: defaultReadBytes}
+	}
+	events, label, failure := c.readEvents(ctx, limits)
+	if failure != nil && failure.kind.isRetriable() && c.server.sleep(ctx, tailRetryDelay) {
+		return []byte(": " + failure.kind.code + "\n\n"), previous, nil
+	}
+	return events, label, failure
+}
+
+// readEvents returns an unnamed event for each record of a page, and then a position event.
+func (c *cursor) readEvents(ctx context.Context, limits pageLimits) ([]byte, pageLabel, *apiError) {
+	limits.maxRecords = math.MaxInt
+	events, label, failure := c.readPage(ctx, nil, limits, func(buffer []byte, record *batch.Record) []byte {
+		buffer = append(appendEventID(buffer, record.Offset), "data: "...)
+		return append(appendRecordJSON(buffer, record, c.forceBase64), "\n\n"...)
+	})
+	if failure != nil {
+		return nil, label, failure
+	}
+	return appendEvent(appendEventID(events, label.NextOffset-1), "position", &label), label, nil
+}
+
+func appendEventID(buffer []byte, offset int64) []byte {
+	return append(strconv.AppendInt(append(buffer, "id: "...), offset, 10), '\n')
+}
+
+func appendEvent(buffer []byte, name string, data any) []byte {
+	buffer = append(append(append(buffer, "event: "...), name...), "\ndata: "...)
+	return append(append(buffer, encodeJSON(data)...), "\n\n"...)
+}
+
+func (s *Server) sendEvents(w http.ResponseWriter, events []byte) error {
+	if err := s.limitWriteTime(w); err != nil {
+		return err
+	}
+	if _, err := w.Write(events); err != nil {
+		return err
+	}
+	controller := http.NewResponseController(w)
+	if err := controller.Flush(); err != nil {
+		return err
+	}
+	// HTTP/2 resets a stream at its deadline even if no write is pending.
+	return controller.SetWriteDeadline(time.Time{})
+}

@@ -1,0 +1,112 @@
+package httpapi
+
+import (
+	"math"
+	"net/http"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"pacelog/internal/auth"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+)
+
+// partition is one group of a topic.
+type partition struct {
+	topic *controller.Topic
+	index int
+}
+
+func (p partition) getGroup() ids.Group { return p.topic.Groups[p.index] }
+
+// keyPartitioner is Kafka's default partitioner: murmur2 of the key, modulo the partition count. It has
+// no state for records with a key.
+var keyPartitioner = kgo.StickyKeyPartitioner(nil).ForTopic("")
+
+func getKeyPartition(topic *controller.Topic, key []byte) partition {
+	return partition{topic, keyPartitioner.Partition(&kgo.Record{Key: key}, len(topic.Groups))}
+}
+
+func getIndexedPartition(topic *controller.Topic, index int64) (partition, *apiError) {
+	if index >= int64(len(topic.Groups)) {
+		return partition{}, newError(errUnknownPartition, "topic %q has partitions 0 to %d, not %d", topic.Name, len(topic.Groups)-1, index)
+	}
+	return partition{topic, int(index)}, nil
+}
+
+// noPartition is the value of an absent partition parameter.
+const noPartition = -1
+
+func (p *parameters) getPartition() int64 {
+	return p.getInteger("partition", noPartition, 0, math.MaxInt32)
+}
+
+// findTopic checks the right first, so that a user learns nothing about other topics.
+func (s *Server) findTopic(name string, principal *auth.Principal, right auth.Right) (*controller.Topic, *apiError) {
+	if !principal.IsAllowed(right, name) {
+		return nil, newError(errForbidden, "user %q lacks the %s right on topic %s", principal.Name, right, quoteInput(name))
+	}
+	if name == controller.OffsetsTopic && right == auth.Produce {
+		return nil, newError(errForbidden, "topic %q is internal", name)
+	}
+	return s.findCatalogTopic(name)
+}
+
+func (s *Server) findCatalogTopic(name string) (*controller.Topic, *apiError) {
+	if topic := s.node.GetCatalog().Topics[name]; topic != nil {
+		return topic, nil
+	}
+	if !s.node.IsCatalogCurrent() {
+		return nil, newError(errUnavailable, "this node has not loaded the current topics yet")
+	}
+	return nil, newError(errUnknownTopic, "topic %s does not exist", quoteInput(name))
+}
+
+type topicResponse struct {
+	Topic      string              `json:"topic"`
+	Partitions []partitionResponse `json:"partitions"`
+}
+
+type partitionResponse struct {
+	Partition     int        `json:"partition"`
+	Leader        ids.Node   `json:"leader"`
+	LeaderAddress string     `json:"leader_address,omitempty"`
+	Replicas      []ids.Node `json:"replicas"`
+}
+
+var topicParameters = []string{"key", "key_base64"}
+
+// getTopic lists a topic's partitions, or the one that a key maps to.
+func (s *Server) getTopic(w http.ResponseWriter, r *http.Request, principal *auth.Principal) *apiError {
+	query := parseParameters(r, topicParameters)
+	key, name := query.getKey(), r.PathValue("topic")
+	if query.failure != nil {
+		return query.failure
+	}
+	if !principal.CanDescribe(name) {
+		return newError(errForbidden, "user %q has no right on topic %s", principal.Name, quoteInput(name))
+	}
+	topic, failure := s.findCatalogTopic(name)
+	if failure != nil {
+		return failure
+	}
+	response := topicResponse{Topic: name}
+	if key != nil {
+		response.Partitions = append(response.Partitions, s.describePartition(getKeyPartition(topic, key)))
+	} else {
+		for index := range topic.Groups {
+			response.Partitions = append(response.Partitions, s.describePartition(partition{topic, index}))
+		}
+	}
+	writeJSON(w, http.StatusOK, &response)
+	return nil
+}
+
+func (s *Server) describePartition(target partition) partitionResponse {
+	view := s.node.GetGroupView(target.getGroup())
+	response := partitionResponse{Partition: target.index, Leader: view.Leader, Replicas: view.Voters}
+	if leader := s.node.GetCatalog().Nodes[view.Leader]; leader != nil {
+		response.LeaderAddress = leader.HTTPAddress
+	}
+	return response
+}
