@@ -131,7 +131,14 @@ func (c *cursor) readPage(ctx context.Context, buffer []byte, limits pageLimits,
 	if failure != nil {
 		return nil, pageLabel{}, failure
 	}
-	buffer, nextOffset, err := renderRecords(buffer, &response, c.nextOffset, limits, appendRecord)
+	expectedBytes = 0
+	for _, chunk := range response.chunks {
+		expectedBytes += len(chunk) + len(chunk)/2
+	}
+	if failure := c.memory.resize(expectedBytes); failure != nil {
+		return nil, pageLabel{}, failure
+	}
+	buffer, nextOffset, err := renderRecords(slices.Grow(buffer, expectedBytes), &response, c.nextOffset, limits, appendRecord)
 	if err != nil {
 		return nil, pageLabel{}, convertNodeError(err, c.target)
 	}
@@ -150,11 +157,6 @@ func (c *cursor) readPage(ctx context.Context, buffer []byte, limits pageLimits,
 
 // renderRecords appends the records from offset on, and returns the offset at which to continue.
 func renderRecords(buffer []byte, response *groupResponse, offset int64, limits pageLimits, appendRecord func([]byte, *batch.Record) []byte) ([]byte, int64, error) {
-	storedBytes := 0
-	for _, chunk := range response.chunks {
-		storedBytes += len(chunk)
-	}
-	buffer = slices.Grow(buffer, storedBytes+storedBytes/2)
 	recordCount, isFull := 0, false
 	visitRecord := func(record *batch.Record) bool {
 		if record.Offset >= offset {
