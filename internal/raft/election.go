@@ -1,0 +1,215 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"pacelog/internal/ids"
+)
+
+// The reasons for an election that consensus itself can tell.
+const (
+	ReasonFirstElection = "first election"
+	ReasonNoLeader      = "no leader at startup"
+	ReasonLeaderLost    = "leader unreachable"
+	ReasonLostMajority  = "lost majority"
+	ReasonHigherTerm    = "higher term"
+)
+
+const (
+	// rankInterval separates the candidates of one election, so that votes do not split.
+	rankInterval = 70 * time.Millisecond
+	// reluctanceDelay is added once for a gap and once for a reluctant node.
+	reluctanceDelay = 300 * time.Millisecond
+	// preVoteInterval is short: a voter may notice the leader's failure a moment after the candidate.
+	preVoteInterval = 60 * time.Millisecond
+	// voteWindow is how long an election may take before a second one starts. It doubles with each
+	// consecutive failure, so that slow disks elect a leader too.
+	voteWindow = 500 * time.Millisecond
+	// founderInterval gives the first founder time to win, which spreads the first leaders as planned.
+	founderInterval = 3 * time.Second
+)
+
+type electionState struct {
+	deadline     time.Duration // of the next pre-vote, or 0
+	cause        Cause
+	votes        []ReplicaID
+	preVoteCount int
+	failureCount int
+}
+
+func (e *electionState) isScheduled() bool { return e.deadline != 0 }
+
+func (g *Group) isVoter() bool {
+	self, _ := g.membership.FindMember(g.self.ID)
+	return self.CanVote()
+}
+
+func (g *Group) isMemberAlive(member Member) bool {
+	if member.ID == g.self.ID {
+		return true
+	}
+	link := g.host.GetLink(member.Node)
+	return link.IsAlive && link.Incarnation == member.Incarnation
+}
+
+// getRank orders the live voters, starting after the previous leader so that its groups spread over all
+// of its peers.
+func (g *Group) getRank() int {
+	members := g.membership.Members
+	start := 0
+	if g.term > 0 {
+		start = 1 + slices.IndexFunc(members, func(member Member) bool { return member.Node == g.follower.leaderNode })
+	}
+	rank := 0
+	for i := range members {
+		member := members[(start+i)%len(members)]
+		if member.ID == g.self.ID {
+			break
+		}
+		if member.CanVote() && (g.term == 0 || g.isMemberAlive(member)) {
+			rank++
+		}
+	}
+	return rank
+}
+
+func (g *Group) getReluctance() time.Duration {
+	var delay time.Duration
+	if !g.status.IsComplete {
+		delay += reluctanceDelay
+	}
+	if g.host.GetFitness() != Fit {
+		delay += reluctanceDelay
+	}
+	return delay
+}
+
+func (g *Group) scheduleElection(cause Cause, delay time.Duration) {
+	if g.term == 0 {
+		delay = time.Duration(g.getRank()) * founderInterval
+	} else {
+		delay += time.Duration(g.getRank())*rankInterval + g.getReluctance()
+	}
+	if g.election.isScheduled() && cause.Reason == ReasonHigherTerm {
+		cause = g.election.cause
+	}
+	g.election.cause, g.election.deadline, g.election.preVoteCount = cause, g.host.Now()+delay, 0
+}
+
+func (g *Group) tickElection(now time.Duration) {
+	e := &g.election
+	if !e.isScheduled() {
+		g.scheduleElection(Cause{Reason: ReasonNoLeader}, 0)
+	}
+	if now < e.deadline || !g.isVoter() {
+		return
+	}
+	if g.host.GetFitness() == Unfit || !g.membership.HasQuorum(g.isMemberAlive) {
+		// The ranks apply again when an election becomes possible.
+		g.scheduleElection(e.cause, 0)
+		return
+	}
+	interval := preVoteInterval << min(e.preVoteCount/8, 3)
+	e.deadline = now + interval + g.host.GetJitter(interval)
+	e.preVoteCount++
+	g.role, e.votes = PreCandidate, e.votes[:0]
+	for _, member := range g.membership.Members {
+		if member.CanVote() && member.ID != g.self.ID {
+			g.send(member.Node, Message{Kind: MessagePreVote, To: member.ID, Term: g.term + 1, Index: g.LastIndex(), LogTerm: g.LastTerm()})
+		}
+	}
+	g.countVote(PreCandidate, g.self.ID)
+}
+
+func (g *Group) startElection(isTransfer bool) {
+	e := &g.election
+	g.term++
+	g.role, g.vote, e.votes = Candidate, g.self.ID, e.votes[:0]
+	g.follower = followerState{leaderNode: g.follower.leaderNode, lag: lagTracker{caughtUpTime: g.follower.lag.caughtUpTime}}
+	window := voteWindow << min(e.failureCount, 3)
+	e.deadline = g.host.Now() + window/2 + g.host.GetJitter(window)
+	e.failureCount++
+	g.saveVote()
+	// Requests wait for the disk too: after a crash, a vote granted for entries that were never synced
+	// must not count for the same term.
+	for _, member := range g.membership.Members {
+		if member.CanVote() && member.ID != g.self.ID {
+			g.sendDurably(member.Node, Message{Kind: MessageVote, To: member.ID, Index: g.LastIndex(), LogTerm: g.LastTerm(), IsTransfer: isTransfer})
+		}
+	}
+	g.sendDurably(g.self.Node, Message{Kind: MessageVoteReply, To: g.self.ID})
+}
+
+func (g *Group) isLogAheadOf(candidate *Message) bool {
+	lastTerm := g.LastTerm()
+	return lastTerm > candidate.LogTerm || lastTerm == candidate.LogTerm && g.LastIndex() > candidate.Index
+}
+
+func (g *Group) handlePreVote(from ids.Node, message *Message) {
+	if g.GetLeader() != ids.NoNode {
+		return
+	}
+	g.tickFollower(g.host.Now())
+	reply := Message{Kind: MessagePreVoteReply, To: message.From, Term: message.Term}
+	e := &g.election
+	switch {
+	case message.Term <= g.term:
+		reply.Term, reply.IsRejected = g.term, true
+	case g.isLogAheadOf(message):
+		// That candidate may be unable to win, so this replica does not wait for its rank.
+		if g.role == Follower {
+			e.deadline = min(e.deadline, g.host.Now()+g.getReluctance()/4)
+			g.tickElection(g.host.Now())
+		}
+		return
+	case g.role == PreCandidate && message.From > g.self.ID && message.Index == g.LastIndex() && e.preVoteCount < 3:
+		return // of two simultaneous, equal candidates only one proceeds
+	case g.role != Candidate:
+		g.role, e.deadline = Follower, max(e.deadline, g.host.Now()+2*rankInterval)
+	}
+	g.send(from, reply)
+}
+
+func (g *Group) handlePreVoteReply(message *Message) {
+	switch {
+	case message.IsRejected && message.Term > g.term && g.role == PreCandidate:
+		g.enterTerm(message.Term, g.election.cause)
+		g.election.deadline -= voteWindow - rankInterval
+	case !message.IsRejected && message.Term == g.term+1:
+		g.countVote(PreCandidate, message.From)
+	}
+}
+
+func (g *Group) handleVote(from ids.Node, message *Message) {
+	if g.vote != 0 && g.vote != message.From || g.isLogAheadOf(message) {
+		return
+	}
+	if g.vote == 0 {
+		g.vote = message.From
+		g.saveVote()
+	}
+	g.sendDurably(from, Message{Kind: MessageVoteReply, To: message.From})
+}
+
+func (g *Group) handleVoteReply(message *Message) {
+	if !message.IsRejected {
+		g.countVote(Candidate, message.From)
+	}
+}
+
+func (g *Group) countVote(role Role, voter ReplicaID) {
+	e := &g.election
+	if g.role != role || slices.Contains(e.votes, voter) {
+		return
+	}
+	e.votes = append(e.votes, voter)
+	if !g.membership.HasQuorum(func(member Member) bool { return slices.Contains(e.votes, member.ID) }) {
+		return
+	}
+	if role == PreCandidate {
+		g.startElection(false)
+	} else {
+		g.becomeLeader()
+	}
+}

@@ -1,0 +1,164 @@
+package raft
+
+import (
+	"time"
+
+	"pacelog/internal/ids"
+)
+
+// maxInStepLag is how far behind the commit index a replica may be, in time, while it is in step.
+const maxInStepLag = time.Second
+
+// lagTracker measures in time how far an index trails a moving target.
+type lagTracker struct {
+	target       uint64
+	targetTime   time.Duration
+	caughtUpTime time.Duration // the index has reached what the target was at this time
+}
+
+func (l *lagTracker) update(now time.Duration, index, target uint64) {
+	switch {
+	case index >= target:
+		*l = lagTracker{target, now, now}
+	case index >= l.target:
+		*l = lagTracker{target, now, l.targetTime}
+	}
+}
+
+func (l *lagTracker) isWithin(now, limit time.Duration) bool {
+	return l.caughtUpTime > 0 && now-l.caughtUpTime <= limit
+}
+
+type followerState struct {
+	leaderID      ReplicaID // 0 without a live leader
+	leaderNode    ids.Node
+	leaderLink    *Link
+	leaderSession uint64
+	leaderCommit  uint64
+	lastContact   time.Duration
+	hasResigned   bool // the leader of this term has stepped down; its delayed messages do not revive it
+
+	verifiedIndex     uint64 // the log matches the leader's through here
+	acknowledgedIndex uint64 // verified and durable
+	lag               lagTracker
+}
+
+func (g *Group) hasLiveLeader() bool {
+	f := &g.follower
+	return f.leaderID != 0 && !f.hasResigned && f.leaderLink.IsAlive && f.leaderLink.Session == f.leaderSession &&
+		g.host.Now()-f.lastContact < groupTimeout
+}
+
+// IsInQuorum reports whether the replica leads, or is a voter that acknowledges a leader's tail.
+func (g *Group) IsInQuorum() bool {
+	self, _ := g.membership.FindMember(g.self.ID)
+	return g.role == Leader || self.CanVote() && g.hasLiveLeader() && g.follower.lag.isWithin(g.host.Now(), maxInStepLag)
+}
+
+// IsInStep reports whether the replica has no gap and is durable to within a second of the commit index.
+func (g *Group) IsInStep() bool {
+	return g.status.IsComplete && (g.role == Leader || g.follower.lag.isWithin(g.host.Now(), maxInStepLag))
+}
+
+func (g *Group) becomeFollower(cause Cause) {
+	if g.role == Leader {
+		g.stopLeading()
+	}
+	g.role = Follower
+	g.follower = followerState{leaderNode: g.follower.leaderNode, lag: lagTracker{caughtUpTime: g.follower.lag.caughtUpTime}}
+	g.scheduleElection(cause, voteWindow)
+}
+
+func (g *Group) tickFollower(now time.Duration) {
+	f := &g.follower
+	if g.hasLiveLeader() {
+		if f.acknowledgedIndex > 0 {
+			f.lag.update(now, f.acknowledgedIndex, f.leaderCommit)
+		}
+		return
+	}
+	if f.leaderID != 0 && !g.election.isScheduled() {
+		g.scheduleElection(Cause{Reason: ReasonLeaderLost}, 0)
+	}
+	g.tickElection(now)
+}
+
+func (g *Group) handleLeaderMessage(from ids.Node, message *Message) {
+	f := &g.follower
+	if f.leaderID != message.From {
+		f.leaderID, f.leaderNode, f.leaderLink = message.From, from, g.host.GetLink(from)
+		f.leaderSession = f.leaderLink.Session
+	}
+	f.lastContact, f.leaderCommit = g.host.Now(), max(f.leaderCommit, message.Commit)
+	if g.role != Follower || g.election.isScheduled() {
+		if g.hasLiveLeader() || g.role == Candidate {
+			g.role, g.election = Follower, electionState{}
+		}
+	}
+	switch message.Kind {
+	case MessageAppend:
+		g.handleAppend(message)
+	case MessageCheckpoint:
+		g.handleCheckpoint(message.Checkpoint)
+	case MessageHeartbeat:
+		g.commitThrough(min(message.Commit, message.Index, g.LastIndex()))
+		// This confirms only that no higher term is known, so it need not wait for the disk.
+		g.send(from, Message{Kind: MessageHeartbeatReply, To: message.From, Round: message.Round, Status: g.status})
+	case MessageTimeoutNow:
+		if g.isVoter() && g.host.GetFitness() != Unfit {
+			g.election.cause = message.Cause
+			g.startElection(true)
+		}
+	case MessageResign:
+		f.hasResigned = true
+		g.scheduleElection(message.Cause, 0)
+	}
+}
+
+func (g *Group) handleAppend(message *Message) {
+	previousIndex, entries := message.Index, message.Entries
+	if previousIndex > g.commit && g.GetTermAt(previousIndex) != message.LogTerm {
+		possibleMatch := max(g.commit, g.follower.verifiedIndex)
+		if previousIndex > g.LastIndex() {
+			possibleMatch = g.LastIndex()
+		}
+		g.send(g.follower.leaderNode, Message{
+			Kind: MessageAppendReply, To: message.From, Index: previousIndex, Commit: possibleMatch, IsRejected: true, Status: g.status,
+		})
+		return
+	}
+	lastIndex := max(previousIndex+uint64(len(entries)), g.commit)
+	for len(entries) > 0 && (entries[0].Index <= g.commit || g.GetTermAt(entries[0].Index) == entries[0].Term) {
+		entries = entries[1:]
+	}
+	if len(entries) > 0 && entries[0].Index <= g.LastIndex() {
+		g.truncateFrom(entries[0].Index)
+	}
+	for _, entry := range entries {
+		g.appendEntry(entry)
+	}
+	g.commitThrough(min(message.Commit, lastIndex))
+	if len(entries) > 0 {
+		g.saveEntries(false)
+	}
+	g.acknowledge(lastIndex)
+}
+
+func (g *Group) handleCheckpoint(checkpoint *Checkpoint) {
+	isReplaced, err := g.installCheckpoint(checkpoint)
+	if err != nil {
+		return
+	}
+	if isReplaced {
+		g.status.IsComplete = false
+		g.saveCheckpoint(checkpoint)
+	}
+	// Every checkpoint is acknowledged, even one that changes nothing.
+	g.acknowledge(g.commit)
+}
+
+func (g *Group) acknowledge(index uint64) {
+	f := &g.follower
+	f.verifiedIndex = max(f.verifiedIndex, index)
+	g.sendDurably(f.leaderNode, Message{Kind: MessageAppendReply, To: f.leaderID, Index: f.verifiedIndex, Status: g.status})
+}

@@ -1,0 +1,363 @@
+// Package raft is the consensus state machine of one replica: Raft with pre-vote, check-quorum,
+// leadership transfer, learners and joint consensus. It replicates only a recent tail from memory; a
+// follower that is further behind rejoins at a checkpoint and fetches the rest outside consensus.
+//
+// The package does no I/O and has no clock, goroutine or randomness of its own. Everything enters and
+// leaves through Host and StateMachine, whose methods must not call back into the Group's mutators.
+package raft
+
+import (
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/wire"
+)
+
+// Role is a replica's state in the election protocol.
+type Role uint8
+
+// The roles. A learner is a Follower that is not a voter.
+const (
+	Follower Role = iota
+	PreCandidate
+	Candidate
+	Leader
+)
+
+const (
+	// heartbeatInterval is per group. Failures of nodes are detected much sooner, through Link.
+	heartbeatInterval = time.Second
+	// groupTimeout covers a node that is alive while its replica of this group does not answer.
+	groupTimeout = 5 * time.Second
+	// maxDeferredMessages bounds the replies that wait for a stalled disk. Later ones are dropped.
+	maxDeferredMessages = 64
+)
+
+// Link is the state of one peer node, shared by all groups. The host maintains all but InflightBytes.
+type Link struct {
+	IsAlive     bool
+	Incarnation ids.Incarnation
+	// Session changes when the peer restarts. Connection also changes when frames may have been lost.
+	Session       uint64
+	Connection    uint64
+	InflightBytes int
+}
+
+// Fitness is how suitable a replica's node is for leading.
+type Fitness uint8
+
+// The fitness levels.
+const (
+	Fit       Fitness = iota
+	Reluctant         // campaigns only after every fit replica has had its turn
+	Unfit             // never campaigns
+)
+
+// Host is the node around one replica.
+type Host interface {
+	Now() time.Duration
+	// GetJitter returns a random duration below limit.
+	GetJitter(limit time.Duration) time.Duration
+	// GetLink returns the same pointer for every call with the same node.
+	GetLink(node ids.Node) *Link
+	GetFitness() Fitness
+	// Send encodes message before it returns. Delivery may fail.
+	Send(to ids.Node, message *Message)
+	// BeginRecord and EndRecord enclose one WAL record. EndRecord returns the sequence that
+	// Group.HandleSynced reports once the record is durable; a lazy record waits for the next write.
+	BeginRecord() *wire.Writer
+	EndRecord(isLazy bool) (sequence uint64)
+	// RequestFlush asks for a call of Group.Flush after the current batch of events.
+	RequestFlush()
+}
+
+// StateMachine consumes the committed log.
+type StateMachine interface {
+	// Apply is called for each committed entry in order, and returns the log's next offset.
+	Apply(entry *Entry) (nextOffset int64)
+	// EncodeState returns the state after the last applied entry.
+	EncodeState() []byte
+	// DecodeState checks an encoded state and returns the function that installs it.
+	DecodeState(state []byte) (install func(), err error)
+	// NewLeaderEntry returns the first entry of this replica's term as leader.
+	NewLeaderEntry(cause Cause) Entry
+}
+
+// Cause explains an election.
+type Cause struct {
+	Reason string
+	Detail string
+}
+
+// Status is what a replica tells its leader about its stored records.
+type Status struct {
+	// IsComplete means that every committed record from the log start is durable here: there is no gap.
+	IsComplete       bool
+	CompactedThrough int64
+}
+
+type deferredMessage struct {
+	sequence uint64
+	to       ids.Node
+	message  Message
+}
+
+// Group is one replica of a Raft group.
+type Group struct {
+	host    Host
+	machine StateMachine
+	self    Member
+	status  Status
+
+	// Durable state.
+	term       uint64
+	vote       ReplicaID
+	tail       tail
+	commit     uint64 // also the applied index: applying is a memory operation
+	termStarts TermStarts
+	// membership is the latest in the log and takes effect at once; committedMembership is at commit.
+	membership          *Membership
+	committedMembership *Membership
+
+	savedIndex     uint64 // entries above it have not been given to the WAL
+	savedCommit    uint64
+	lastWrite      uint64 // WAL sequence of the latest record that messages must wait for
+	syncedSequence uint64
+	deferred       []deferredMessage
+
+	role     Role
+	follower followerState
+	election electionState
+	leader   *leaderState // nil in any other role
+	outgoing Message      // reused, so that sending allocates nothing
+}
+
+// NewGroup returns the replica self at checkpoint. The caller saves it with EncodeBase before anything else.
+func NewGroup(host Host, machine StateMachine, self Member, checkpoint *Checkpoint) (*Group, error) {
+	install, err := machine.DecodeState(checkpoint.State)
+	if err != nil {
+		return nil, err
+	}
+	g := &Group{host: host, machine: machine, self: self}
+	g.resetToCheckpoint(checkpoint, install)
+	g.term = g.tail.baseTerm
+	return g, nil
+}
+
+// Self returns this replica's identity.
+func (g *Group) Self() Member { return g.self }
+
+// Role returns the current role.
+func (g *Group) Role() Role { return g.role }
+
+// Term returns the current term.
+func (g *Group) Term() uint64 { return g.term }
+
+// CommitIndex returns the index of the last committed and applied entry.
+func (g *Group) CommitIndex() uint64 { return g.commit }
+
+// LastIndex returns the index of the last entry.
+func (g *Group) LastIndex() uint64 { return g.tail.getLastIndex() }
+
+// LastTerm returns the term of the last entry.
+func (g *Group) LastTerm() uint64 { return g.GetTermAt(g.LastIndex()) }
+
+// Membership returns the membership in effect. It is immutable.
+func (g *Group) Membership() *Membership { return g.membership }
+
+// CommittedMembership returns the membership at the commit index. It is immutable.
+func (g *Group) CommittedMembership() *Membership { return g.committedMembership }
+
+// TermStarts returns the boundaries of the committed terms.
+func (g *Group) TermStarts() TermStarts { return g.termStarts }
+
+// GetUncommittedEntries returns the entries above the commit index, valid until the next mutation.
+func (g *Group) GetUncommittedEntries() []Entry { return g.tail.getFrom(g.commit + 1) }
+
+// GetUncommittedBytes returns the size of the entries above the commit index.
+func (g *Group) GetUncommittedBytes() int { return g.tail.countBytes(g.commit, g.LastIndex()) }
+
+// GetTailBytes returns the size of all entries in memory.
+func (g *Group) GetTailBytes() int { return g.tail.countBytes(g.tail.baseIndex, g.LastIndex()) }
+
+// GetTermAt returns the term of the entry at index, or 0 if that is unknown.
+func (g *Group) GetTermAt(index uint64) uint64 {
+	switch {
+	case index > g.LastIndex():
+		return 0
+	case index > g.tail.baseIndex:
+		return g.tail.getEntry(index).Term
+	case index == g.tail.baseIndex:
+		return g.tail.baseTerm
+	}
+	return g.termStarts.GetTermAt(index)
+}
+
+// GetLeader returns the node that this replica takes for a live leader, or ids.NoNode.
+func (g *Group) GetLeader() ids.Node {
+	switch {
+	case g.role == Leader:
+		return g.self.Node
+	case g.hasLiveLeader():
+		return g.follower.leaderNode
+	}
+	return ids.NoNode
+}
+
+// SetStatus records the state of the stored records, and tells the leader when a gap opens or closes.
+func (g *Group) SetStatus(status Status) {
+	isChanged := status.IsComplete != g.status.IsComplete
+	g.status = status
+	if isChanged && g.hasLiveLeader() && g.follower.verifiedIndex > 0 {
+		g.acknowledge(g.follower.verifiedIndex)
+	}
+}
+
+// Step processes a message from a replica on the node from.
+func (g *Group) Step(from ids.Node, message *Message) {
+	switch message.Kind {
+	case MessagePreVote:
+		g.handlePreVote(from, message)
+		return
+	case MessagePreVoteReply:
+		g.handlePreVoteReply(message)
+		return
+	case MessageVote:
+		if !message.IsTransfer && g.GetLeader() != ids.NoNode {
+			return
+		}
+	}
+	if message.Term < g.term {
+		if message.Kind.isFromLeader() {
+			g.send(from, Message{Kind: MessageAppendReply, To: message.From, IsRejected: true})
+		}
+		return
+	}
+	if message.Term > g.term {
+		g.enterTerm(message.Term, Cause{Reason: ReasonHigherTerm})
+	}
+	switch {
+	case message.Kind == MessageVote:
+		g.handleVote(from, message)
+	case message.Kind == MessageVoteReply:
+		g.handleVoteReply(message)
+	case g.role == Leader:
+		g.handleFollowerReply(message)
+	case message.Kind.isFromLeader():
+		g.handleLeaderMessage(from, message)
+	}
+}
+
+// Tick advances the timers. It is called every few tens of milliseconds and when a link changes.
+// Committed entries beyond maxTailBytes are dropped from memory.
+func (g *Group) Tick(maxTailBytes int) {
+	now := g.host.Now()
+	neededIndex := g.commit
+	if g.role == Leader {
+		neededIndex = g.tickLeader(now)
+	} else {
+		g.tickFollower(now)
+	}
+	g.tail.trim(now, min(neededIndex, g.savedIndex), min(g.commit, g.savedIndex), maxTailBytes)
+	if g.savedCommit < g.commit && g.savedIndex == g.LastIndex() && now-g.tail.lastAppendTime > tailRetention {
+		g.saveEntries(true)
+	}
+}
+
+// HandleSynced reports that the WAL is durable through sequence.
+func (g *Group) HandleSynced(sequence uint64) {
+	g.syncedSequence = sequence
+	for len(g.deferred) > 0 && g.deferred[0].sequence <= sequence {
+		deferred := g.deferred[0]
+		g.deferred = g.deferred[:copy(g.deferred, g.deferred[1:])]
+		g.releaseMessage(deferred.to, &deferred.message)
+	}
+}
+
+func (g *Group) send(to ids.Node, message Message) {
+	g.outgoing = message
+	g.outgoing.From = g.self.ID
+	if message.Term == 0 {
+		g.outgoing.Term = g.term
+	}
+	g.host.Send(to, &g.outgoing)
+	g.outgoing.Entries, g.outgoing.Checkpoint = nil, nil
+}
+
+// sendDurably sends message once everything saved so far is durable. Votes and acknowledgements go this
+// way, including those that a replica gives itself.
+func (g *Group) sendDurably(to ids.Node, message Message) {
+	message.Term = g.term
+	if g.lastWrite <= g.syncedSequence {
+		g.releaseMessage(to, &message)
+		return
+	}
+	if count := len(g.deferred); count > 0 && message.Kind == MessageAppendReply {
+		last := &g.deferred[count-1]
+		if last.sequence == g.lastWrite && last.message.Kind == MessageAppendReply && last.message.Term == g.term &&
+			last.message.Index <= message.Index {
+			last.message = message
+			return
+		}
+	}
+	if len(g.deferred) < maxDeferredMessages || message.To == g.self.ID {
+		g.deferred = append(g.deferred, deferredMessage{g.lastWrite, to, message})
+	}
+}
+
+func (g *Group) releaseMessage(to ids.Node, message *Message) {
+	isCurrent := message.Term == g.term
+	switch {
+	case message.To != g.self.ID:
+		if isCurrent && message.Kind == MessageAppendReply {
+			g.follower.acknowledgedIndex = max(g.follower.acknowledgedIndex, message.Index)
+		}
+		g.send(to, *message)
+	case isCurrent && message.Kind == MessageVoteReply:
+		g.countVote(Candidate, g.self.ID)
+	case isCurrent && g.role == Leader:
+		g.leader.durableIndex = message.Index
+		g.advanceCommit()
+	}
+}
+
+func (g *Group) enterTerm(term uint64, cause Cause) {
+	g.term, g.vote = term, 0
+	g.saveVote()
+	g.becomeFollower(cause)
+}
+
+// appendEntry adds an entry at the end of the log, in memory.
+func (g *Group) appendEntry(entry Entry) {
+	g.tail.append(entry)
+	if entry.Kind == EntryMembership {
+		g.membership = mustDecodeMembership(&entry)
+	}
+}
+
+// truncateFrom removes the uncommitted entries from index on.
+func (g *Group) truncateFrom(index uint64) {
+	g.tail.truncateFrom(index, g.commit)
+	g.savedIndex = min(g.savedIndex, index-1)
+	g.membership = g.committedMembership
+	uncommitted := g.GetUncommittedEntries()
+	for i := range uncommitted {
+		if uncommitted[i].Kind == EntryMembership {
+			g.membership = mustDecodeMembership(&uncommitted[i])
+		}
+	}
+}
+
+func (g *Group) commitThrough(index uint64) {
+	for g.commit < index {
+		g.commit++
+		entry := g.tail.getEntry(g.commit)
+		nextOffset := g.machine.Apply(entry)
+		switch entry.Kind {
+		case EntryLeader:
+			g.termStarts = append(g.termStarts, TermStart{Term: entry.Term, Index: entry.Index, Offset: nextOffset})
+		case EntryMembership:
+			g.committedMembership = mustDecodeMembership(entry)
+		}
+	}
+}

@@ -1,0 +1,238 @@
+package raft
+
+import (
+	"errors"
+	"time"
+)
+
+// ErrBadTransferTarget reports a transfer to a replica that is not another voter, or during a transfer.
+var ErrBadTransferTarget = errors.New("the target is not another voter, or a transfer is in progress")
+
+// transferTimeout is how long appends are held for a transfer.
+const transferTimeout = 500 * time.Millisecond
+
+type transferState struct {
+	target   ReplicaID
+	cause    Cause
+	deadline time.Duration
+	isForced bool // step down at the deadline
+	isSent   bool
+}
+
+func (t *transferState) isActive() bool { return t.target != 0 }
+
+type leaderState struct {
+	// followers parallels membership.Members. The leader's own element is unused.
+	followers    []*follower
+	startIndex   uint64
+	startTime    time.Duration
+	durableIndex uint64
+	transfer     transferState
+
+	round          uint64
+	confirmedRound uint64
+	isRoundNeeded  bool
+	lastHeartbeat  time.Duration
+}
+
+func (l *leaderState) findFollower(id ReplicaID) *follower {
+	for _, f := range l.followers {
+		if f.member.ID == id {
+			return f
+		}
+	}
+	return nil
+}
+
+func (g *Group) becomeLeader() {
+	cause := g.election.cause
+	if g.LastIndex() == 0 {
+		cause = Cause{Reason: ReasonFirstElection}
+	}
+	g.role, g.election = Leader, electionState{}
+	g.follower.leaderNode = g.self.Node
+	g.leader = &leaderState{startIndex: g.LastIndex() + 1, startTime: g.host.Now()}
+	g.resetFollowers()
+	// The voters' logs most likely match, so the first entry goes out without a probe.
+	for _, f := range g.leader.followers {
+		f.isReplicating = f.isAlive()
+	}
+	g.Propose(g.machine.NewLeaderEntry(cause))
+}
+
+func (g *Group) stopLeading() {
+	if g.savedIndex < g.LastIndex() {
+		g.saveEntries(false)
+	}
+	for _, f := range g.leader.followers {
+		f.setInflightBytes(0)
+	}
+	g.leader = nil
+	g.follower.lag.caughtUpTime = g.host.Now()
+}
+
+// resetFollowers makes leader.followers match the membership.
+func (g *Group) resetFollowers() {
+	followers := make([]*follower, len(g.membership.Members))
+	for i, member := range g.membership.Members {
+		if followers[i] = g.leader.findFollower(member.ID); followers[i] == nil {
+			link := g.host.GetLink(member.Node)
+			followers[i] = &follower{
+				link: link, connection: link.Connection, session: link.Session, isSelf: member.ID == g.self.ID,
+				nextIndex: g.LastIndex() + 1, lastHeard: g.host.Now(), lastProgress: g.host.Now(),
+			}
+		}
+		followers[i].member = member
+	}
+	for _, f := range g.leader.followers {
+		if _, isMember := g.membership.FindMember(f.member.ID); !isMember {
+			f.setInflightBytes(0)
+		}
+	}
+	g.leader.followers = followers
+}
+
+// IsEstablishedLeader reports whether the replica leads and has committed an entry of its term, so that
+// its commit index covers every acknowledged append.
+func (g *Group) IsEstablishedLeader() bool {
+	return g.role == Leader && g.commit >= g.leader.startIndex
+}
+
+// CanPropose reports whether the replica leads and is not handing over.
+func (g *Group) CanPropose() bool { return g.role == Leader && !g.leader.transfer.isActive() }
+
+// GetLeaderAge returns how long the replica has led.
+func (g *Group) GetLeaderAge() time.Duration { return g.host.Now() - g.leader.startTime }
+
+// Propose appends entry in the current term and returns its index. It requires CanPropose.
+func (g *Group) Propose(entry Entry) uint64 {
+	entry.Index, entry.Term = g.LastIndex()+1, g.term
+	g.appendEntry(entry)
+	g.host.RequestFlush()
+	return entry.Index
+}
+
+// RequestConfirmation returns the round that, once ConfirmedRound reaches it in this term, proves that the
+// replica still led at the time of the call. It requires the Leader role.
+func (g *Group) RequestConfirmation() uint64 {
+	g.leader.isRoundNeeded = true
+	g.host.RequestFlush()
+	return g.leader.round + 1
+}
+
+// ConfirmedRound returns the latest round that a quorum has answered. It requires the Leader role.
+func (g *Group) ConfirmedRound() uint64 { return g.leader.confirmedRound }
+
+// Flush saves and sends what was proposed since the last call. The leader's write runs in parallel with
+// replication.
+func (g *Group) Flush() {
+	l := g.leader
+	if l == nil {
+		return
+	}
+	for _, f := range l.followers {
+		g.replicate(f)
+	}
+	if l.isRoundNeeded {
+		l.isRoundNeeded = false
+		l.round++
+		for _, f := range l.followers {
+			if f.member.CanVote() {
+				g.sendHeartbeat(f)
+			}
+		}
+		g.advanceConfirmedRound()
+	}
+	if g.savedIndex < g.LastIndex() {
+		g.saveEntries(false)
+		g.sendDurably(g.self.Node, Message{Kind: MessageAppendReply, To: g.self.ID, Index: g.LastIndex()})
+	}
+}
+
+func (g *Group) advanceCommit() {
+	l := g.leader
+	index := g.membership.getQuorumValue(func(i int) uint64 {
+		if l.followers[i].isSelf {
+			return l.durableIndex
+		}
+		return l.followers[i].matchIndex
+	})
+	if index >= l.startIndex {
+		g.commitThrough(index)
+	}
+}
+
+func (g *Group) advanceConfirmedRound() {
+	l := g.leader
+	l.confirmedRound = max(l.confirmedRound, g.membership.getQuorumValue(func(i int) uint64 {
+		if l.followers[i].isSelf {
+			return l.round
+		}
+		return l.followers[i].round
+	}))
+}
+
+// tickLeader returns the highest index that no follower needs from the tail.
+func (g *Group) tickLeader(now time.Duration) uint64 {
+	l := g.leader
+	if g.membership.getQuorumValue(func(i int) uint64 {
+		if f := l.followers[i]; f.isSelf || f.isAlive() && now-f.lastHeard < groupTimeout {
+			return 1
+		}
+		return 0
+	}) == 0 {
+		g.StepDown(Cause{Reason: ReasonLostMajority})
+		return g.commit
+	}
+	if l.transfer.isActive() && now >= l.transfer.deadline {
+		if l.transfer.isForced {
+			g.StepDown(l.transfer.cause)
+			return g.commit
+		}
+		l.transfer = transferState{}
+	}
+	// Heartbeats of all groups fall on the same tick, so they share frames.
+	isHeartbeatDue := now/heartbeatInterval != l.lastHeartbeat/heartbeatInterval
+	l.lastHeartbeat = now
+	neededIndex := g.commit
+	for _, f := range l.followers {
+		if f.isSelf {
+			continue
+		}
+		g.tickReplication(f, now, isHeartbeatDue)
+		if f.isReplicating {
+			neededIndex = min(neededIndex, max(f.matchIndex, f.checkpointIndex))
+		}
+	}
+	return neededIndex
+}
+
+// StepDown gives up leadership at once, without the disk, and tells the followers to elect a successor.
+func (g *Group) StepDown(cause Cause) {
+	for _, f := range g.leader.followers {
+		if !f.isSelf {
+			g.send(f.member.Node, Message{Kind: MessageResign, To: f.member.ID, Cause: cause})
+		}
+	}
+	g.becomeFollower(cause)
+}
+
+// Transfer hands leadership to target as soon as it holds the whole tail. If that takes too long, a forced
+// transfer steps down and any other is abandoned. It requires the Leader role.
+func (g *Group) Transfer(target ReplicaID, cause Cause, isForced bool) error {
+	l := g.leader
+	f := l.findFollower(target)
+	if f == nil || f.isSelf || !f.member.IsVoter || l.transfer.isActive() {
+		return ErrBadTransferTarget
+	}
+	l.transfer = transferState{target: target, cause: cause, deadline: g.host.Now() + transferTimeout, isForced: isForced}
+	g.continueTransfer(f)
+	return nil
+}
+
+func (g *Group) continueTransfer(f *follower) {
+	if t := &g.leader.transfer; t.target == f.member.ID && !t.isSent && f.matchIndex == g.LastIndex() {
+		t.isSent = true
+		g.send(f.member.Node, Message{Kind: MessageTimeoutNow, To: t.target, Cause: t.cause})
+	}
+}

@@ -1,0 +1,132 @@
+package raft
+
+import (
+	"fmt"
+	"slices"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/wire"
+)
+
+// ReplicaID identifies a replica within its group. IDs start at 1 and are never reused.
+type ReplicaID uint64
+
+// Member is one replica. A member that is neither IsVoter nor WasVoter is a learner.
+type Member struct {
+	ID          ReplicaID
+	Node        ids.Node
+	Incarnation ids.Incarnation
+	IsVoter     bool
+	WasVoter    bool // a voter of the outgoing side of a joint membership
+}
+
+// CanVote reports whether the member counts toward either side's quorum.
+func (m Member) CanVote() bool { return m.IsVoter || m.WasVoter }
+
+// Membership is an immutable set of members.
+type Membership struct {
+	Index   uint64 // of the entry that introduced it
+	NextID  ReplicaID
+	Members []Member
+}
+
+// IsJoint reports whether decisions need a majority of the outgoing voters too.
+func (m *Membership) IsJoint() bool {
+	return slices.ContainsFunc(m.Members, func(member Member) bool { return member.WasVoter })
+}
+
+// FindMember returns the member with id.
+func (m *Membership) FindMember(id ReplicaID) (Member, bool) {
+	for _, member := range m.Members {
+		if member.ID == id {
+			return member, true
+		}
+	}
+	return Member{}, false
+}
+
+// HasRemoved reports whether a committed membership shows that the replica id has left for good.
+func (m *Membership) HasRemoved(id ReplicaID) bool {
+	_, isMember := m.FindMember(id)
+	return id < m.NextID && !isMember
+}
+
+// HasQuorum reports whether the members that satisfy condition are a majority of each side.
+func (m *Membership) HasQuorum(condition func(Member) bool) bool {
+	return m.getQuorumValue(func(i int) uint64 {
+		if condition(m.Members[i]) {
+			return 1
+		}
+		return 0
+	}) > 0
+}
+
+// getQuorumValue returns the highest value that a majority of each side has reached.
+func (m *Membership) getQuorumValue(getValue func(memberIndex int) uint64) uint64 {
+	var incomingBuffer, outgoingBuffer [8]uint64
+	incoming, outgoing := incomingBuffer[:0], outgoingBuffer[:0]
+	for i := range m.Members {
+		if m.Members[i].IsVoter {
+			incoming = append(incoming, getValue(i))
+		}
+		if m.Members[i].WasVoter {
+			outgoing = append(outgoing, getValue(i))
+		}
+	}
+	if len(outgoing) == 0 {
+		return getMajorityValue(incoming)
+	}
+	return min(getMajorityValue(incoming), getMajorityValue(outgoing))
+}
+
+func getMajorityValue(values []uint64) uint64 {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+// Encode appends the membership to w.
+func (m *Membership) Encode(w *wire.Writer) {
+	w.PutUint(m.Index)
+	w.PutUint(uint64(m.NextID))
+	w.PutCount(len(m.Members))
+	for _, member := range m.Members {
+		member.encode(w)
+	}
+}
+
+func (m Member) encode(w *wire.Writer) {
+	w.PutUint(uint64(m.ID))
+	w.PutInt(int64(m.Node))
+	w.PutUint(uint64(m.Incarnation))
+	w.PutBool(m.IsVoter)
+	w.PutBool(m.WasVoter)
+}
+
+func decodeMember(r *wire.Reader) Member {
+	return Member{
+		ID: ReplicaID(r.GetUint()), Node: ids.Node(r.GetInt()), Incarnation: ids.Incarnation(r.GetUint()),
+		IsVoter: r.GetBool(), WasVoter: r.GetBool(),
+	}
+}
+
+// DecodeMembership reads what Encode wrote.
+func DecodeMembership(r *wire.Reader) *Membership {
+	m := &Membership{Index: r.GetUint(), NextID: ReplicaID(r.GetUint())}
+	for count := r.GetCount(); count > 0 && r.Err == nil; count-- {
+		m.Members = append(m.Members, decodeMember(r))
+	}
+	return m
+}
+
+// mustDecodeMembership reads an entry that decodeEntries has checked or that this replica encoded.
+func mustDecodeMembership(entry *Entry) *Membership {
+	r := wire.Reader{Buffer: entry.Data}
+	m := DecodeMembership(&r)
+	if r.Err != nil {
+		panic(fmt.Sprintf("raft: membership entry %d is malformed", entry.Index))
+	}
+	return m
+}

@@ -1,0 +1,143 @@
+package raft
+
+import (
+	"slices"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/wire"
+)
+
+// Placement is where one replica should be.
+type Placement struct {
+	Node        ids.Node
+	Incarnation ids.Incarnation
+	IsVoter     bool
+}
+
+func findPlacement(placements []Placement, member Member) (Placement, bool) {
+	for _, placement := range placements {
+		if placement.Node == member.Node && placement.Incarnation == member.Incarnation {
+			return placement, true
+		}
+	}
+	return Placement{}, false
+}
+
+// Reconfigure takes the next step toward placements, on the leader: add learners, enter a joint membership
+// once the new voters have backfilled, and leave it once a majority of them holds the whole log. It
+// returns true if the next step needs another leader, because this one is not among the new voters.
+func (g *Group) Reconfigure(placements []Placement, time int64) (needsTransfer bool) {
+	if !g.IsEstablishedLeader() || g.leader.transfer.isActive() || g.membership.Index > g.commit {
+		return false
+	}
+	if g.membership.IsJoint() {
+		return g.leaveJointMembership(time)
+	}
+	next := &Membership{NextID: g.membership.NextID}
+	for _, member := range g.membership.Members {
+		if _, isPlaced := findPlacement(placements, member); isPlaced || member.IsVoter {
+			next.Members = append(next.Members, member)
+		}
+	}
+	for _, placement := range placements {
+		if !slices.ContainsFunc(next.Members, func(member Member) bool {
+			return member.Node == placement.Node && member.Incarnation == placement.Incarnation
+		}) {
+			next.Members = append(next.Members, Member{ID: next.NextID, Node: placement.Node, Incarnation: placement.Incarnation})
+			next.NextID++
+		}
+	}
+	if !slices.Equal(next.Members, g.membership.Members) || g.planJointMembership(next, placements) {
+		g.proposeMembership(next, time)
+	}
+	return false
+}
+
+// planJointMembership turns next, a copy of the membership, into a joint one if the voters should change
+// and can do so safely. Each learner that is in step replaces one outgoing voter, so that a replica that
+// is missing for good does not block the others' promotion, and the number of voters never falls below
+// its target.
+func (g *Group) planJointMembership(next *Membership, placements []Placement) bool {
+	surplusCount, isChanged := 0, false
+	for _, placement := range placements {
+		if placement.IsVoter {
+			surplusCount--
+		}
+	}
+	if surplusCount == 0 {
+		return false
+	}
+	for i := range next.Members {
+		member, follower := &next.Members[i], g.leader.followers[i]
+		member.WasVoter = member.IsVoter
+		if placement, _ := findPlacement(placements, *member); placement.IsVoter && !member.IsVoter &&
+			g.isFollowerInStep(follower) && follower.heldIndex >= g.membership.Index {
+			member.IsVoter, isChanged = true, true
+		}
+		if member.IsVoter {
+			surplusCount++
+		}
+	}
+	for _, isAlive := range []bool{false, true} {
+		for i := range next.Members {
+			member := &next.Members[i]
+			placement, _ := findPlacement(placements, *member)
+			if surplusCount > 0 && member.IsVoter && !placement.IsVoter && g.isMemberAlive(*member) == isAlive {
+				member.IsVoter, isChanged = false, true
+				surplusCount--
+			}
+		}
+	}
+	// A joint membership without a live quorum would stop the group.
+	return isChanged && next.HasQuorum(g.isMemberAlive)
+}
+
+func (g *Group) leaveJointMembership(time int64) (needsTransfer bool) {
+	next := &Membership{NextID: g.membership.NextID}
+	for _, member := range g.membership.Members {
+		if member.IsVoter || !member.WasVoter {
+			member.WasVoter = false
+			next.Members = append(next.Members, member)
+		}
+	}
+	// "No gap" is not enough: a short log has no gap either.
+	if !next.HasQuorum(func(member Member) bool {
+		if member.ID == g.self.ID {
+			return g.status.IsComplete && g.leader.durableIndex >= g.membership.Index
+		}
+		return g.leader.findFollower(member.ID).heldIndex >= g.membership.Index
+	}) {
+		return false
+	}
+	if next.HasRemoved(g.self.ID) {
+		return true
+	}
+	// Removed members never receive this entry, so none of them has the longest log without a vote in it.
+	g.proposeMembership(next, time)
+	return false
+}
+
+func (g *Group) proposeMembership(next *Membership, time int64) {
+	next.Index = g.LastIndex() + 1
+	var w wire.Writer
+	next.Encode(&w)
+	g.Propose(Entry{Kind: EntryMembership, Time: time, Data: w.Buffer})
+	g.resetFollowers()
+}
+
+// recoveryGeneration is added to the replica IDs and the term of a recovered group, which puts them above
+// anything that the lost majority can have issued.
+const recoveryGeneration = 1 << 16
+
+// PlanRecovery returns the checkpoint from which a new replica on node becomes the group's only voter. It
+// treats every entry of g as committed, so g must be discarded.
+func (g *Group) PlanRecovery(node ids.Node, incarnation ids.Incarnation) (Member, *Checkpoint) {
+	g.commitThrough(g.LastIndex())
+	self := Member{ID: g.membership.NextID + recoveryGeneration, Node: node, Incarnation: incarnation, IsVoter: true}
+	checkpoint := g.buildCheckpoint()
+	checkpoint.Membership = &Membership{Index: g.commit, NextID: self.ID + 1, Members: []Member{self}}
+	return self, checkpoint
+}
+
+// SkipTermsAfterRecovery moves a recovered replica past oldTerm and the terms of its lost majority.
+func (g *Group) SkipTermsAfterRecovery(oldTerm uint64) { g.term = oldTerm + recoveryGeneration }

@@ -1,0 +1,118 @@
+package raft
+
+import (
+	"fmt"
+
+	"pacelog/internal/wire"
+)
+
+// The kinds of WAL record that follow a replica's base. The values are part of the WAL format.
+const (
+	recordVote byte = iota + 1
+	recordEntries
+	recordCheckpoint
+)
+
+func (g *Group) saveVote() {
+	w := g.host.BeginRecord()
+	w.PutByte(recordVote)
+	w.PutUint(g.term)
+	w.PutUint(uint64(g.vote))
+	g.lastWrite = g.host.EndRecord(false)
+}
+
+// saveEntries saves the entries above savedIndex, which replace any that were saved there, and the commit
+// index. A lost commit index costs only time, so a record with nothing else is lazy.
+func (g *Group) saveEntries(isLazy bool) {
+	w := g.host.BeginRecord()
+	w.PutByte(recordEntries)
+	g.encodeSuffix(w, g.savedIndex)
+	g.savedIndex, g.savedCommit = g.LastIndex(), g.commit
+	if sequence := g.host.EndRecord(isLazy); !isLazy {
+		g.lastWrite, g.tail.lastAppendTime = sequence, g.host.Now()
+	}
+}
+
+func (g *Group) encodeSuffix(w *wire.Writer, previousIndex uint64) {
+	w.PutUint(g.commit)
+	w.PutUint(previousIndex)
+	encodeEntries(w, g.tail.getFrom(previousIndex+1))
+}
+
+func (g *Group) replaySuffix(r *wire.Reader) error {
+	commit, previousIndex := r.GetUint(), r.GetUint()
+	entries := decodeEntries(r, previousIndex, nil)
+	lastIndex := previousIndex + uint64(len(entries))
+	if r.Err != nil {
+		return r.Err
+	}
+	if previousIndex > g.LastIndex() || previousIndex < g.commit || commit > lastIndex {
+		return fmt.Errorf("entries (%d, %d] with commit index %d do not fit a log with commit index %d and last index %d",
+			previousIndex, lastIndex, commit, g.commit, g.LastIndex())
+	}
+	if previousIndex < g.LastIndex() {
+		g.truncateFrom(previousIndex + 1)
+	}
+	for _, entry := range entries {
+		g.appendEntry(entry)
+	}
+	g.commitThrough(commit)
+	g.tail.dropThrough(g.commit)
+	g.savedIndex, g.savedCommit = lastIndex, g.commit
+	return nil
+}
+
+func (g *Group) saveCheckpoint(checkpoint *Checkpoint) {
+	w := g.host.BeginRecord()
+	w.PutByte(recordCheckpoint)
+	checkpoint.encode(w)
+	g.lastWrite = g.host.EndRecord(false)
+}
+
+// EncodeBase writes the whole durable state, which supersedes all earlier records of this replica.
+func (g *Group) EncodeBase(w *wire.Writer) {
+	g.self.encode(w)
+	w.PutUint(g.term)
+	w.PutUint(uint64(g.vote))
+	g.buildCheckpoint().encode(w)
+	g.encodeSuffix(w, g.commit)
+}
+
+// WaitForRecord holds back votes and acknowledgements until the WAL is durable through sequence. It
+// follows the first base of a new replica.
+func (g *Group) WaitForRecord(sequence uint64) { g.lastWrite = sequence }
+
+// DecodeBase restores a replica from what EncodeBase wrote. Entries alias r's buffer.
+func DecodeBase(host Host, machine StateMachine, r *wire.Reader) (*Group, error) {
+	self, term, vote := decodeMember(r), r.GetUint(), ReplicaID(r.GetUint())
+	checkpoint := decodeCheckpoint(r)
+	if r.Err != nil {
+		return nil, r.Err
+	}
+	g, err := NewGroup(host, machine, self, checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	g.term, g.vote = term, vote
+	return g, g.replaySuffix(r)
+}
+
+// Replay applies one record that this replica saved after its base. Entries alias r's buffer.
+func (g *Group) Replay(r *wire.Reader) error {
+	switch kind := r.GetByte(); kind {
+	case recordVote:
+		g.term, g.vote = r.GetUint(), ReplicaID(r.GetUint())
+		return r.Err
+	case recordEntries:
+		return g.replaySuffix(r)
+	case recordCheckpoint:
+		checkpoint := decodeCheckpoint(r)
+		if r.Err != nil {
+			return r.Err
+		}
+		_, err := g.installCheckpoint(checkpoint)
+		return err
+	default:
+		return fmt.Errorf("unknown record kind %d", kind)
+	}
+}

@@ -1,0 +1,155 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/raft"
+	"pacelog/internal/wire"
+)
+
+// Outcomes of a proposal that did not commit.
+var (
+	ErrNotLeader      = errors.New("this node does not lead the group")
+	ErrOutcomeUnknown = errors.New("timed out; the change may or may not have been written")
+)
+
+// Outcome is the result of a proposal.
+type Outcome struct {
+	Err         error
+	BaseOffset  int64
+	IsDuplicate bool
+}
+
+// Completer receives the outcome of a proposal exactly once.
+type Completer interface{ Complete(Outcome) }
+
+// CompleterFunc is a Completer.
+type CompleterFunc func(Outcome)
+
+// Complete implements Completer.
+func (f CompleterFunc) Complete(outcome Outcome) { f(outcome) }
+
+// Proposal is a batch to append.
+type Proposal struct {
+	Batch        batch.Batch
+	Named        *NamedProducer
+	Owner        uint64
+	MaxProducers int
+	// MayResume lets a Kafka producer that may have expired continue at any sequence.
+	MayResume bool
+	Deadline  time.Duration
+	Completer Completer
+}
+
+// waiter holds an outcome until the entry (index, term) commits.
+type waiter struct {
+	index, term uint64
+	deadline    time.Duration
+	outcome     Outcome
+	isOwnEntry  bool // otherwise the outcome was judged against earlier, uncommitted entries
+	completer   Completer
+}
+
+// Append proposes a batch, unless its producer's state decides otherwise. A new entry is proposed only if
+// admit returns true; Append returns false, and completes nothing, if it did not. It requires
+// Raft.CanPropose.
+func (r *Replica) Append(p *Proposal, admit func() bool) bool {
+	stamp := newStamp(p.Batch, p.Named, p.Owner)
+	if outcome, isPending := r.judge(p, &stamp); outcome != nil {
+		if isPending && !errors.Is(outcome.Err, ErrSequenceGap) {
+			r.waiters = append(r.waiters, waiter{r.Raft.LastIndex(), r.Raft.Term(), p.Deadline, *outcome, false, p.Completer})
+		} else {
+			p.Completer.Complete(*outcome)
+		}
+		return true
+	}
+	if !admit() {
+		return false
+	}
+	offset := r.proposedOffset
+	p.Batch.SetPosition(offset, int32(r.Raft.Term()))
+	kind, data := encodeBatchEntry(p.Batch, p.Named)
+	index := r.Raft.Propose(raft.Entry{Kind: kind, Time: r.host.WallTime().UnixMilli(), Owner: p.Owner, Data: data})
+	r.recordPending(p.Batch, &stamp, index)
+	r.waiters = append(r.waiters, waiter{index, r.Raft.Term(), p.Deadline, Outcome{BaseOffset: offset}, true, p.Completer})
+	return true
+}
+
+// judge returns nil if the append is new. isPending means that the outcome rests on uncommitted entries.
+func (r *Replica) judge(p *Proposal, stamp *stamp) (outcome *Outcome, isPending bool) {
+	if !stamp.isIdempotent() {
+		return nil, false
+	}
+	if pending := r.pendingProducers[stamp.key]; pending != nil {
+		return pending.judge(stamp), true
+	}
+	if committed := r.producers.byKey[stamp.key]; committed != nil {
+		return committed.judge(stamp), false
+	}
+	// Accepting a later batch of a new producer would make clients report the refused first one as written.
+	if !stamp.isNamed() && stamp.sequence != 0 && (stamp.key.id > r.state.MaxExpiredProducerID || !p.MayResume) {
+		return &Outcome{Err: ErrSequenceGap}, false
+	}
+	if count := len(r.producers.list); count+len(r.pendingProducers) >= p.MaxProducers {
+		for key := range r.pendingProducers {
+			if r.producers.byKey[key] == nil {
+				count++
+			}
+		}
+		if count >= p.MaxProducers {
+			return &Outcome{Err: ErrProducerLimit}, false
+		}
+	}
+	return nil, false
+}
+
+// ProposeRetention raises the offsets that are above the current ones. It requires Raft.CanPropose.
+func (r *Replica) ProposeRetention(retention Retention, deadline time.Duration, completer Completer) {
+	var w wire.Writer
+	retention.encode(&w)
+	index := r.Raft.Propose(raft.Entry{Kind: entryRetention, Time: r.host.WallTime().UnixMilli(), Data: w.Buffer})
+	r.waiters = append(r.waiters, waiter{index: index, term: r.Raft.Term(), deadline: deadline, isOwnEntry: true, completer: completer})
+}
+
+// GetWaiterCount returns the number of proposals without an outcome.
+func (r *Replica) GetWaiterCount() int { return len(r.waiters) }
+
+// ResolveWaiters completes the proposals that the commit index has decided. That holds for a former leader
+// too: its entry either commits under a successor or is replaced.
+func (r *Replica) ResolveWaiters() {
+	commit := r.Raft.CommitIndex()
+	for len(r.waiters) > 0 {
+		w := r.waiters[0]
+		term := r.Raft.GetTermAt(min(w.index, commit))
+		if w.index > commit && term <= w.term {
+			return
+		}
+		switch {
+		case w.index <= commit && term == w.term:
+		case term != 0 && w.isOwnEntry:
+			w.outcome = Outcome{Err: ErrNotLeader}
+		default:
+			w.outcome = Outcome{Err: ErrOutcomeUnknown}
+		}
+		r.waiters[0] = waiter{}
+		r.waiters = r.waiters[1:]
+		w.completer.Complete(w.outcome)
+	}
+}
+
+// ExpireWaiters completes the proposals whose deadline is at or before now with ErrOutcomeUnknown.
+func (r *Replica) ExpireWaiters(now time.Duration) {
+	var expired []Completer
+	r.waiters = slices.DeleteFunc(r.waiters, func(w waiter) bool {
+		if w.deadline <= now {
+			expired = append(expired, w.completer)
+		}
+		return w.deadline <= now
+	})
+	for _, completer := range expired {
+		completer.Complete(Outcome{Err: ErrOutcomeUnknown})
+	}
+}

@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"pacelog/internal/raft"
+	"pacelog/internal/storage/segment"
+)
+
+// holdings is what a replica holds of its committed log. Gaps are never stored: they are what neither
+// memory nor the store covers, so a damaged segment becomes a gap by leaving the coverage.
+type holdings struct {
+	coverage *segment.Coverage // empty until the store is open
+	gaps     []segment.Range
+	isStale  bool
+
+	// The applied point before the checkpoint that opened the first gap.
+	indexBeforeGap  uint64
+	offsetBeforeGap int64
+}
+
+func (r *Replica) noteCheckpointInstall() {
+	if h := &r.holdings; r.Raft != nil && len(h.gaps) == 0 {
+		h.indexBeforeGap, h.offsetBeforeGap = r.Raft.CommitIndex(), r.state.NextOffset
+	}
+	r.holdings.isStale = true
+}
+
+// Refresh recomputes the gaps from the store's coverage, which is nil while the store is not open.
+func (r *Replica) Refresh(coverage *segment.Coverage) {
+	h := &r.holdings
+	if coverage != nil && coverage != h.coverage {
+		h.coverage, h.isStale = coverage, true
+	}
+	if !h.isStale {
+		return
+	}
+	h.isStale = false
+	notInMemory := subtractRanges([]segment.Range{{Start: r.state.LogStart, End: r.state.NextOffset}}, r.recent.ranges)
+	h.gaps = subtractRanges(notInMemory, h.coverage.Written)
+	r.Raft.TrimTermStarts(r.state.LogStart)
+	r.Raft.SetStatus(raft.Status{
+		IsComplete:       len(subtractRanges(notInMemory, h.coverage.Durable)) == 0,
+		CompactedThrough: max(h.coverage.CompactedThrough, r.state.LogStart),
+	})
+}
+
+// Coverage returns the store's coverage as of the last Refresh.
+func (r *Replica) Coverage() *segment.Coverage { return r.holdings.coverage }
+
+// GetGaps returns the committed ranges that the replica lacks, as of the last Refresh.
+func (r *Replica) GetGaps() []segment.Range { return r.holdings.gaps }
+
+// GetDurableEnd returns the end of the range from the log start that is durable in segments.
+func (r *Replica) GetDurableEnd() int64 {
+	return findRangeEnd(r.holdings.coverage.Durable, r.state.LogStart)
+}
+
+// GetStoredEnd returns how far the store can be read from offset: not across a gap, and not into compacted
+// content whose superseding records the replica lacks.
+func (r *Replica) GetStoredEnd(offset int64) int64 {
+	return min(r.getReadableEnd(offset), findRangeEnd(r.holdings.coverage.Written, offset))
+}
+
+func (r *Replica) getReadableEnd(offset int64) int64 {
+	heldEnd := r.state.NextOffset
+	for _, gap := range r.holdings.gaps {
+		if gap.End > offset {
+			heldEnd = gap.Start
+			break
+		}
+	}
+	return r.holdings.coverage.GetReadableEnd(heldEnd)
+}
+
+// GetAppliedPoint returns the end of the readable, gap-free prefix. With a gap, the index is a lower bound.
+func (r *Replica) GetAppliedPoint() (index uint64, offset int64) {
+	h := &r.holdings
+	offset = max(r.state.LogStart, r.getReadableEnd(r.state.LogStart))
+	switch {
+	case offset == r.state.NextOffset:
+		return r.Raft.CommitIndex(), offset
+	case offset >= h.offsetBeforeGap:
+		return h.indexBeforeGap, offset
+	}
+	return 0, offset
+}

@@ -1,0 +1,244 @@
+package replica
+
+import (
+	"math"
+	"slices"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/raft"
+	"pacelog/internal/wire"
+)
+
+const (
+	// windowLength is how many appends per producer are remembered with their offsets. It equals the most
+	// that a Kafka producer keeps in flight.
+	windowLength = 5
+	// sequenceMask wraps Kafka sequence numbers.
+	sequenceMask = math.MaxInt32
+)
+
+// producerKey is a Kafka producer ID, or a name with ID -1.
+type producerKey struct {
+	id   int64
+	name string
+}
+
+// stamp is the producer fields of one append.
+type stamp struct {
+	key      producerKey
+	owner    uint64
+	epoch    int64
+	sequence int64
+	// check tells a retry from another append: a Kafka batch's offset count, or a named producer's fingerprint.
+	check uint64
+}
+
+func (s *stamp) isNamed() bool { return s.key.name != "" }
+
+func (s *stamp) isIdempotent() bool { return s.key.id >= 0 || s.isNamed() }
+
+func newStamp(data batch.Batch, named *NamedProducer, owner uint64) stamp {
+	if named != nil {
+		return stamp{producerKey{-1, named.Name}, owner, named.Epoch, named.Sequence, named.Fingerprint}
+	}
+	return stamp{producerKey{id: data.ProducerID()}, owner, int64(data.ProducerEpoch()), int64(data.BaseSequence()), uint64(data.OffsetCount())}
+}
+
+func encodeBatchEntry(data batch.Batch, named *NamedProducer) (raft.EntryKind, []byte) {
+	if named == nil {
+		return entryBatch, data
+	}
+	w := wire.Writer{Buffer: make([]byte, 0, len(named.Name)+32+len(data))}
+	w.PutString(named.Name)
+	w.PutInt(named.Epoch)
+	w.PutInt(named.Sequence)
+	w.PutUint(named.Fingerprint)
+	return entryNamedBatch, append(w.Buffer, data...)
+}
+
+func decodeBatchEntry(entry *raft.Entry) (batch.Batch, stamp) {
+	if entry.Kind == entryBatch {
+		return entry.Data, newStamp(entry.Data, nil, entry.Owner)
+	}
+	r := wire.Reader{Buffer: entry.Data}
+	named := NamedProducer{Name: r.GetString(), Epoch: r.GetInt(), Sequence: r.GetInt(), Fingerprint: r.GetUint()}
+	return r.Buffer, newStamp(r.Buffer, &named, entry.Owner)
+}
+
+type rememberedAppend struct {
+	sequence int64
+	check    uint64
+	offset   int64
+}
+
+type producer struct {
+	key      producerKey
+	owner    uint64
+	epoch    int64
+	lastTime int64
+	// sequenceCount is how many consecutive Kafka sequences this epoch has written.
+	sequenceCount int64
+	windowCount   int
+	window        [windowLength]rememberedAppend // newest first
+
+	lastIndex uint64 // of the producer's last entry, in the leader's pending copy
+}
+
+func (p *producer) record(s *stamp, offset, time int64) {
+	if p.epoch != s.epoch {
+		p.windowCount, p.sequenceCount = 0, 0
+	}
+	p.owner, p.epoch, p.lastTime = s.owner, s.epoch, time
+	copy(p.window[1:], p.window[:])
+	p.window[0] = rememberedAppend{s.sequence, s.check, offset}
+	p.windowCount = min(p.windowCount+1, windowLength)
+	if !s.isNamed() {
+		p.sequenceCount += int64(s.check)
+	}
+}
+
+// judge returns nil if s is the producer's next append, and otherwise the outcome of s.
+func (p *producer) judge(s *stamp) *Outcome {
+	switch {
+	case p.owner != s.owner:
+		return &Outcome{Err: ErrProducerOwner}
+	case s.epoch < p.epoch:
+		return &Outcome{Err: ErrFencedEpoch}
+	case s.epoch > p.epoch && (s.isNamed() || s.sequence == 0):
+		return nil
+	case s.epoch > p.epoch:
+		return &Outcome{Err: ErrSequenceGap}
+	}
+	last := p.window[0]
+	nextSequence := (last.sequence + int64(last.check)) & sequenceMask
+	if s.isNamed() && s.sequence > last.sequence || !s.isNamed() && s.sequence == nextSequence {
+		return nil
+	}
+	for _, remembered := range p.window[:p.windowCount] {
+		if remembered.sequence == s.sequence && remembered.check == s.check {
+			return &Outcome{BaseOffset: remembered.offset, IsDuplicate: true}
+		}
+		if remembered.sequence == s.sequence && s.isNamed() {
+			return &Outcome{Err: ErrSequenceConflict}
+		}
+	}
+	if s.isNamed() {
+		return &Outcome{Err: ErrSequenceTooOld}
+	}
+	// Clients take ErrDuplicate for success, so it requires that the whole range was written, before the window.
+	distance := (nextSequence - s.sequence) & sequenceMask
+	windowDistance := (nextSequence - p.window[p.windowCount-1].sequence) & sequenceMask
+	if distance-int64(s.check) >= windowDistance && distance <= min(p.sequenceCount, sequenceMask/2) {
+		return &Outcome{Err: ErrDuplicate}
+	}
+	return &Outcome{Err: ErrSequenceGap}
+}
+
+// producerTable is the committed producers, in order of their first append.
+type producerTable struct {
+	list  []*producer
+	byKey map[producerKey]*producer
+}
+
+func (t *producerTable) getOrCreate(key producerKey) *producer {
+	p := t.byKey[key]
+	if p == nil {
+		if t.byKey == nil {
+			t.byKey = map[producerKey]*producer{}
+		}
+		p = &producer{key: key}
+		t.list, t.byKey[key] = append(t.list, p), p
+	}
+	return p
+}
+
+// encode writes each window as differences from its previous element, which are small.
+func (t *producerTable) encode(w *wire.Writer) {
+	w.PutCount(len(t.list))
+	for _, p := range t.list {
+		w.PutInt(p.key.id)
+		w.PutString(p.key.name)
+		w.PutUint(p.owner)
+		w.PutInt(p.epoch)
+		w.PutInt(p.lastTime)
+		w.PutInt(p.sequenceCount)
+		w.PutCount(p.windowCount)
+		var newer rememberedAppend
+		for _, remembered := range p.window[:p.windowCount] {
+			w.PutInt(remembered.sequence - newer.sequence)
+			w.PutUint(remembered.check)
+			w.PutInt(remembered.offset - newer.offset)
+			newer = remembered
+		}
+	}
+}
+
+func decodeProducerTable(r *wire.Reader) producerTable {
+	var t producerTable
+	for count := r.GetCount(); count > 0 && r.Err == nil; count-- {
+		p := t.getOrCreate(producerKey{id: r.GetInt(), name: r.GetString()})
+		p.owner, p.epoch, p.lastTime, p.sequenceCount, p.windowCount = r.GetUint(), r.GetInt(), r.GetInt(), r.GetInt(), r.GetCount()
+		if p.windowCount < 1 || p.windowCount > windowLength {
+			r.Fail()
+			break
+		}
+		var newer rememberedAppend
+		for i := range p.windowCount {
+			newer = rememberedAppend{sequence: newer.sequence + r.GetInt(), check: r.GetUint(), offset: newer.offset + r.GetInt()}
+			p.window[i] = newer
+		}
+	}
+	return t
+}
+
+// Expiry holds the leader times, in Unix milliseconds, before which an idle producer is forgotten.
+type Expiry struct {
+	KafkaBefore int64
+	NamedBefore int64
+}
+
+func (e Expiry) covers(p *producer) bool {
+	if p.key.name != "" {
+		return p.lastTime < e.NamedBefore
+	}
+	return p.lastTime < e.KafkaBefore
+}
+
+// ExpireProducers proposes expiry if it covers any producer. It requires Raft.CanPropose.
+func (r *Replica) ExpireProducers(expiry Expiry) {
+	if slices.ContainsFunc(r.producers.list, expiry.covers) {
+		var w wire.Writer
+		w.PutInt(expiry.KafkaBefore)
+		w.PutInt(expiry.NamedBefore)
+		r.Raft.Propose(raft.Entry{Kind: entryExpiry, Data: w.Buffer})
+	}
+}
+
+func (r *Replica) applyExpiry(entry *raft.Entry) {
+	reader := wire.Reader{Buffer: entry.Data}
+	expiry := Expiry{KafkaBefore: reader.GetInt(), NamedBefore: reader.GetInt()}
+	r.producers.list = slices.DeleteFunc(r.producers.list, func(p *producer) bool {
+		if !expiry.covers(p) {
+			return false
+		}
+		delete(r.producers.byKey, p.key)
+		r.state.MaxExpiredProducerID = max(r.state.MaxExpiredProducerID, p.key.id)
+		return true
+	})
+}
+
+// GetProducerCount returns the number of committed producers.
+func (r *Replica) GetProducerCount() int { return len(r.producers.list) }
+
+// FindProducer returns the last committed append of a named producer and its base offset, or nil.
+func (r *Replica) FindProducer(name string, owner uint64) (*NamedProducer, int64, error) {
+	p := r.producers.byKey[producerKey{-1, name}]
+	switch {
+	case p == nil:
+		return nil, -1, nil
+	case p.owner != owner:
+		return nil, -1, ErrProducerOwner
+	}
+	last := p.window[0]
+	return &NamedProducer{Name: name, Epoch: p.epoch, Sequence: last.sequence, Fingerprint: last.check}, last.offset, nil
+}

@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"sort"
+
+	"pacelog/internal/storage/segment"
+)
+
+// findRangeEnd returns the end of the range that contains offset, or offset if none does. ranges is sorted.
+func findRangeEnd(ranges []segment.Range, offset int64) int64 {
+	i := sort.Search(len(ranges), func(i int) bool { return ranges[i].End > offset })
+	if i < len(ranges) && ranges[i].Start <= offset {
+		return ranges[i].End
+	}
+	return offset
+}
+
+// subtractRanges returns the parts of ranges that are not in removed. Both are sorted.
+func subtractRanges(ranges, removed []segment.Range) []segment.Range {
+	var remaining []segment.Range
+	for _, current := range ranges {
+		for _, hole := range removed {
+			if hole.End <= current.Start || hole.Start >= current.End {
+				continue
+			}
+			if hole.Start > current.Start {
+				remaining = append(remaining, segment.Range{Start: current.Start, End: hole.Start})
+			}
+			current.Start = hole.End
+		}
+		if current.Start < current.End {
+			remaining = append(remaining, current)
+		}
+	}
+	return remaining
+}

@@ -1,0 +1,157 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/wire"
+)
+
+// recentBatches is the committed batches in memory, in offset order. A batch stays until it is durable in
+// a segment, so its size is bounded by the WAL's. It also serves tailing consumers.
+type recentBatches struct {
+	batches []segment.Batch
+	ranges  []segment.Range // what batches covers; a checkpoint leaves a hole
+	bytes   int
+	// batches[:flushedCount] have been handed to the store.
+	flushedCount   int
+	unflushedBytes int
+	totalBytes     int64 // ever added
+}
+
+func (b *recentBatches) add(added segment.Batch) {
+	start, end := added.Data.BaseOffset(), added.Data.NextOffset()
+	if count := len(b.ranges); count > 0 && b.ranges[count-1].End == start {
+		b.ranges[count-1].End = end
+	} else {
+		b.ranges = append(b.ranges, segment.Range{Start: start, End: end})
+	}
+	b.batches = append(b.batches, added)
+	b.bytes += len(added.Data)
+	b.unflushedBytes += len(added.Data)
+	b.totalBytes += int64(len(added.Data))
+}
+
+// isCovered reports whether the part of data from logStart on lies within ranges.
+func isCovered(data batch.Batch, ranges []segment.Range, logStart int64) bool {
+	return findRangeEnd(ranges, max(data.BaseOffset(), logStart)) >= data.NextOffset()
+}
+
+func (b *recentBatches) encodeUnsynced(w *wire.Writer, durable []segment.Range, logStart int64) {
+	for _, current := range b.batches {
+		if !isCovered(current.Data, durable, logStart) {
+			w.PutBool(true)
+			w.PutInt(current.AppendTime)
+			w.PutUint(current.DigestBefore)
+			w.PutBytes(current.Data)
+		}
+	}
+	w.PutBool(false)
+}
+
+func (b *recentBatches) decode(r *wire.Reader) {
+	for r.GetBool() {
+		decoded := segment.Batch{AppendTime: r.GetInt(), DigestBefore: r.GetUint(), Data: r.GetBytes()}
+		if len(decoded.Data) < batch.HeaderBytes {
+			r.Fail()
+			return
+		}
+		b.add(decoded)
+	}
+}
+
+// GetRecentBytes returns the size of the committed batches in memory.
+func (r *Replica) GetRecentBytes() int { return r.recent.bytes }
+
+// GetUnflushedBytes returns the size of the batches that TakeUnflushed has not passed.
+func (r *Replica) GetUnflushedBytes() int { return r.recent.unflushedBytes }
+
+// GetAppliedBytes returns the size of all batches applied since the process started.
+func (r *Replica) GetAppliedBytes() int64 { return r.recent.totalBytes }
+
+// GetUnsyncedBytes returns the size of the batches that only the WAL keeps durable.
+func (r *Replica) GetUnsyncedBytes() int {
+	size := 0
+	for _, current := range r.recent.batches {
+		if !isCovered(current.Data, r.holdings.coverage.Durable, r.state.LogStart) {
+			size += len(current.Data)
+		}
+	}
+	return size
+}
+
+// TakeUnflushed returns about maxBytes of the next batches that the store lacks, for the caller to write.
+func (r *Replica) TakeUnflushed(maxBytes int) []segment.Batch {
+	b := &r.recent
+	var taken []segment.Batch
+	for size := 0; b.flushedCount < len(b.batches) && size < maxBytes; b.flushedCount++ {
+		current := b.batches[b.flushedCount]
+		b.unflushedBytes -= len(current.Data)
+		if !isCovered(current.Data, r.holdings.coverage.Written, r.state.LogStart) {
+			taken = append(taken, current)
+			size += len(current.Data)
+		}
+	}
+	return taken
+}
+
+// RewindFlush makes TakeUnflushed offer every batch that the store lacks again, after a failed write.
+func (r *Replica) RewindFlush() { r.recent.flushedCount, r.recent.unflushedBytes = 0, r.recent.bytes }
+
+// TrimRecent drops the oldest batches below offset that are durable in segments.
+func (r *Replica) TrimRecent(offset int64) {
+	b := &r.recent
+	count := 0
+	for ; count < len(b.batches); count++ {
+		data := b.batches[count].Data
+		if data.BaseOffset() >= offset || !isCovered(data, r.holdings.coverage.Durable, r.state.LogStart) {
+			break
+		}
+		b.bytes -= len(data)
+		if count >= b.flushedCount {
+			b.unflushedBytes -= len(data)
+		}
+	}
+	if count == 0 {
+		return
+	}
+	b.ranges = subtractRanges(b.ranges, []segment.Range{{End: b.batches[count-1].Data.NextOffset()}})
+	clear(b.batches[:count])
+	if b.batches, b.flushedCount = b.batches[count:], max(0, b.flushedCount-count); len(b.batches) == 0 {
+		b.batches = nil
+	}
+	r.holdings.isStale = true
+}
+
+// DetachRecent copies the batches in memory, so that a quiet group's few batches do not keep alive the
+// large network buffers in which they arrived.
+func (r *Replica) DetachRecent() {
+	r.recent.batches = slices.Clone(r.recent.batches)
+	for i := range r.recent.batches {
+		r.recent.batches[i].Data = bytes.Clone(r.recent.batches[i].Data)
+	}
+}
+
+// VisitRecent calls visit for consecutive batches in memory, from the one that contains offset, until it
+// returns false.
+func (r *Replica) VisitRecent(offset int64, visit func(batch.Batch) bool) {
+	batches := r.recent.batches
+	first := sort.Search(len(batches), func(i int) bool { return batches[i].Data.NextOffset() > offset })
+	for _, current := range batches[first:] {
+		if current.Data.BaseOffset() > offset || !visit(current.Data) {
+			return
+		}
+		offset = current.Data.NextOffset()
+	}
+}
+
+// GetRecentStart returns the first offset of the batches in memory that reach the log end.
+func (r *Replica) GetRecentStart() int64 {
+	if count := len(r.recent.ranges); count > 0 && r.recent.ranges[count-1].End == r.state.NextOffset {
+		return r.recent.ranges[count-1].Start
+	}
+	return r.state.NextOffset
+}

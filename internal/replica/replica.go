@@ -1,0 +1,148 @@
+// Package replica is one group on one node: it assigns offsets, deduplicates producers, keeps the
+// replicated state and the committed batches that are not yet durable in segments, and knows its gaps.
+package replica
+
+import (
+	"time"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/raft"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/wire"
+)
+
+// Host is the node around a replica.
+type Host interface {
+	raft.Host
+	WallTime() time.Time
+}
+
+// Replica belongs to the node's loop.
+type Replica struct {
+	Raft *raft.Group
+
+	host      Host
+	state     State
+	producers producerTable
+	recent    recentBatches
+	holdings  holdings
+
+	// Leader only: the log's end, and the producers with entries above the commit index.
+	proposedOffset   int64
+	pendingProducers map[producerKey]*producer
+	waiters          []waiter
+}
+
+// New returns the replica self at checkpoint. The caller saves it with EncodeBase before anything else.
+func New(host Host, self raft.Member, checkpoint *raft.Checkpoint) (*Replica, error) {
+	r := newReplica(host)
+	var err error
+	r.Raft, err = raft.NewGroup(host, r, self, checkpoint)
+	return r, err
+}
+
+func newReplica(host Host) *Replica {
+	return &Replica{host: host, holdings: holdings{coverage: &segment.Coverage{}}}
+}
+
+// NewFirstCheckpoint returns the checkpoint of an empty log.
+func NewFirstCheckpoint(membership *raft.Membership) *raft.Checkpoint {
+	empty := Replica{state: State{MaxExpiredProducerID: -1}}
+	return &raft.Checkpoint{Membership: membership, State: empty.EncodeState()}
+}
+
+// State returns the replicated state at the commit index. The caller does not modify it.
+func (r *Replica) State() *State { return &r.state }
+
+// EncodeBase writes everything that the WAL must keep for this replica: the consensus state, and the
+// committed batches that are not durable in segments.
+func (r *Replica) EncodeBase(w *wire.Writer) {
+	r.recent.encodeUnsynced(w, r.holdings.coverage.Durable, r.state.LogStart)
+	r.Raft.EncodeBase(w)
+}
+
+// DecodeBase restores a replica from what EncodeBase wrote. Batches alias reader's buffer.
+func DecodeBase(host Host, reader *wire.Reader) (*Replica, error) {
+	r := newReplica(host)
+	r.recent.decode(reader)
+	var err error
+	r.Raft, err = raft.DecodeBase(host, r, reader)
+	return r, err
+}
+
+// PlanRecovery returns a replica that starts from everything r holds, as the only voter of the group, on
+// the given node. r must be discarded. The new replica uses r's segments.
+func (r *Replica) PlanRecovery(host Host, node raft.Member) (*Replica, error) {
+	self, checkpoint := r.Raft.PlanRecovery(node.Node, node.Incarnation)
+	recovered, err := New(host, self, checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	recovered.Raft.SkipTermsAfterRecovery(r.Raft.Term())
+	recovered.recent = r.recent
+	recovered.RewindFlush()
+	return recovered, nil
+}
+
+// Apply implements raft.StateMachine.
+func (r *Replica) Apply(entry *raft.Entry) int64 {
+	switch entry.Kind {
+	case entryBatch, entryNamedBatch:
+		r.applyBatch(entry)
+	case entryRetention:
+		r.state.applyRetention(entry)
+		r.holdings.isStale = true
+	case entryExpiry:
+		r.applyExpiry(entry)
+	case raft.EntryLeader:
+		r.state.applyLeaderChange(entry)
+	}
+	return r.state.NextOffset
+}
+
+func (r *Replica) applyBatch(entry *raft.Entry) {
+	data, stamp := decodeBatchEntry(entry)
+	if stamp.isIdempotent() {
+		r.producers.getOrCreate(stamp.key).record(&stamp, data.BaseOffset(), entry.Time)
+		if pending := r.pendingProducers[stamp.key]; pending != nil && pending.lastIndex <= entry.Index {
+			delete(r.pendingProducers, stamp.key)
+		}
+	}
+	r.recent.add(segment.Batch{Data: data, AppendTime: entry.Time, DigestBefore: r.state.Digest})
+	r.state.NextOffset, r.state.Digest = data.NextOffset(), data.ExtendDigest(r.state.Digest)
+}
+
+// NewLeaderEntry implements raft.StateMachine. The new leader's uncommitted entries will commit, so
+// offsets and deduplication continue from them.
+func (r *Replica) NewLeaderEntry(cause raft.Cause) raft.Entry {
+	r.proposedOffset, r.pendingProducers = r.state.NextOffset, map[producerKey]*producer{}
+	entries := r.Raft.GetUncommittedEntries()
+	for i := range entries {
+		if entry := &entries[i]; entry.Kind == entryBatch || entry.Kind == entryNamedBatch {
+			data, stamp := decodeBatchEntry(entry)
+			r.recordPending(data, &stamp, entry.Index)
+		}
+	}
+	var w wire.Writer
+	w.PutInt(int64(r.Raft.Self().Node))
+	w.PutString(cause.Reason)
+	w.PutString(cause.Detail)
+	return raft.Entry{Kind: raft.EntryLeader, Time: r.host.WallTime().UnixMilli(), Data: w.Buffer}
+}
+
+func (r *Replica) recordPending(data batch.Batch, stamp *stamp, index uint64) {
+	r.proposedOffset = data.NextOffset()
+	if !stamp.isIdempotent() {
+		return
+	}
+	pending := r.pendingProducers[stamp.key]
+	if pending == nil {
+		pending = &producer{key: stamp.key}
+		if committed := r.producers.byKey[stamp.key]; committed != nil {
+			*pending = *committed
+		}
+		r.pendingProducers[stamp.key] = pending
+	}
+	pending.record(stamp, data.BaseOffset(), 0)
+	pending.lastIndex = index
+}

@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"pacelog/internal/ids"
+	"pacelog/internal/raft"
+	"pacelog/internal/wire"
+)
+
+// The entry kinds of a replica. The values are part of the WAL format.
+const (
+	entryBatch      = raft.FirstUserEntry + iota // a record batch
+	entryNamedBatch                              // a NamedProducer, then a record batch
+	entryRetention                               // a Retention
+	entryExpiry                                  // the times before which idle producers expire
+)
+
+// leaderHistoryLength is how many leader changes the replicated state keeps.
+const leaderHistoryLength = 8
+
+// Retention is the committed offsets that define a group's logical content. Each only grows.
+type Retention struct {
+	LogStart        int64
+	CompactionPoint int64
+	PurgePoint      int64
+}
+
+// LeaderChange is one committed election.
+type LeaderChange struct {
+	Time  int64 // Unix milliseconds
+	Term  uint64
+	Node  ids.Node
+	Cause raft.Cause
+}
+
+// State is the replicated state apart from producers and records.
+type State struct {
+	NextOffset int64
+	Digest     uint64
+	Retention
+	// PurgeCandidate became the compaction point at PurgeCandidateTime, and is the next purge point.
+	PurgeCandidate     int64
+	PurgeCandidateTime int64
+	// MaxExpiredProducerID bounds the Kafka producers that may have written here and been forgotten.
+	MaxExpiredProducerID int64
+	LeaderChanges        []LeaderChange
+}
+
+func (t Retention) encode(w *wire.Writer) {
+	w.PutInt(t.LogStart)
+	w.PutInt(t.CompactionPoint)
+	w.PutInt(t.PurgePoint)
+}
+
+func decodeRetention(r *wire.Reader) Retention {
+	return Retention{LogStart: r.GetInt(), CompactionPoint: r.GetInt(), PurgePoint: r.GetInt()}
+}
+
+func (s *State) applyRetention(entry *raft.Entry) {
+	proposed := decodeRetention(&wire.Reader{Buffer: entry.Data})
+	s.LogStart = max(s.LogStart, min(proposed.LogStart, s.NextOffset))
+	s.CompactionPoint = max(s.CompactionPoint, min(proposed.CompactionPoint, s.NextOffset))
+	s.PurgePoint = max(s.PurgePoint, min(proposed.PurgePoint, s.CompactionPoint))
+	if s.PurgeCandidate <= s.PurgePoint {
+		s.PurgeCandidate, s.PurgeCandidateTime = s.CompactionPoint, entry.Time
+	}
+}
+
+func (s *State) applyLeaderChange(entry *raft.Entry) {
+	r := wire.Reader{Buffer: entry.Data}
+	kept := s.LeaderChanges[max(0, len(s.LeaderChanges)+1-leaderHistoryLength):]
+	s.LeaderChanges = append(kept, LeaderChange{
+		Time: entry.Time, Term: entry.Term, Node: ids.Node(r.GetInt()), Cause: raft.Cause{Reason: r.GetString(), Detail: r.GetString()},
+	})
+}
+
+// EncodeState implements raft.StateMachine.
+func (r *Replica) EncodeState() []byte {
+	s := &r.state
+	var w wire.Writer
+	w.PutInt(s.NextOffset)
+	w.PutUint(s.Digest)
+	s.encode(&w)
+	w.PutInt(s.PurgeCandidate)
+	w.PutInt(s.PurgeCandidateTime)
+	w.PutInt(s.MaxExpiredProducerID)
+	w.PutCount(len(s.LeaderChanges))
+	for _, change := range s.LeaderChanges {
+		w.PutInt(change.Time)
+		w.PutUint(change.Term)
+		w.PutInt(int64(change.Node))
+		w.PutString(change.Cause.Reason)
+		w.PutString(change.Cause.Detail)
+	}
+	r.producers.encode(&w)
+	return w.Buffer
+}
+
+// DecodeState implements raft.StateMachine. Batches in memory stay: they are committed, and what lies
+// between them and the new state becomes a gap.
+func (r *Replica) DecodeState(encoded []byte) (func(), error) {
+	reader := wire.Reader{Buffer: encoded}
+	state := State{
+		NextOffset: reader.GetInt(), Digest: reader.GetUint(), Retention: decodeRetention(&reader),
+		PurgeCandidate: reader.GetInt(), PurgeCandidateTime: reader.GetInt(), MaxExpiredProducerID: reader.GetInt(),
+	}
+	for count := reader.GetCount(); count > 0 && reader.Err == nil; count-- {
+		state.LeaderChanges = append(state.LeaderChanges, LeaderChange{
+			Time: reader.GetInt(), Term: reader.GetUint(), Node: ids.Node(reader.GetInt()),
+			Cause: raft.Cause{Reason: reader.GetString(), Detail: reader.GetString()},
+		})
+	}
+	producers := decodeProducerTable(&reader)
+	return func() {
+		r.noteCheckpointInstall()
+		r.state, r.producers = state, producers
+	}, reader.Err
+}
