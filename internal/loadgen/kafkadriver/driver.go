@@ -1,0 +1,214 @@
+// Package kafkadriver connects the load generator to any Kafka-protocol server. It is a thin client on
+// kmsg, because a full client per emulated producer would cost more than the servers under test.
+package kafkadriver
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/sasl"
+	"golang.org/x/sync/errgroup"
+
+	"pacelog/internal/loadgen"
+)
+
+// Config describes the servers and the client's behavior. Zero values select the defaults.
+type Config struct {
+	Seeds []string
+	Topic string
+	TLS   *tls.Config
+	SASL  sasl.Mechanism
+	// Dial replaces the TCP dialer.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// RequestTimeout closes a connection that leaves a request unanswered, default 2 s. A request also
+	// moves to a new leader as soon as any server names one.
+	RequestTimeout time.Duration
+	// MaxMergeCount is how many waiting appends share a batch once five batches of their producer and
+	// partition are in flight, as in real clients; default 64. With 1, a stream's rate is limited to five
+	// appends per round trip.
+	MaxMergeCount int
+	// TrustNotLeader treats NOT_LEADER_OR_FOLLOWER and KAFKA_STORAGE_ERROR as "not written", which the
+	// verifier then checks. pacelog promises that; Apache Kafka also returns them after appending.
+	TrustNotLeader bool
+}
+
+const (
+	// setupTimeout bounds each phase of the setup, which retries.
+	setupTimeout     = 30 * time.Second
+	setupConcurrency = 32
+	retryBackoff     = 10 * time.Millisecond
+)
+
+// Driver implements loadgen.Driver.
+type Driver struct {
+	config     Config
+	versions   map[int16]int16
+	partitions []*partition
+	streams    []*stream
+	clients    []*client
+
+	brokerMutex sync.Mutex
+	addresses   map[int32]string
+	// isMetadataStale asks the background refresh to run.
+	isMetadataStale atomic.Bool
+
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// Open connects to a seed and waits until every partition of the topic has a leader.
+func Open(ctx context.Context, config Config) (*Driver, error) {
+	if len(config.Seeds) == 0 {
+		return nil, errors.New("no Kafka address is configured")
+	}
+	if config.RequestTimeout < 0 || config.MaxMergeCount < 0 {
+		return nil, fmt.Errorf("request timeout %v and merge count %d must not be negative", config.RequestTimeout, config.MaxMergeCount)
+	}
+	config.RequestTimeout = cmp.Or(config.RequestTimeout, 2*time.Second)
+	config.MaxMergeCount = cmp.Or(config.MaxMergeCount, 64)
+	if config.Dial == nil {
+		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	}
+	d := &Driver{config: config, addresses: map[int32]string{}}
+	if err := d.loadTopic(ctx); err != nil {
+		return nil, err
+	}
+	d.lifetime, d.cancel = context.WithCancel(context.Background())
+	d.goroutines.Go(d.refreshMetadata)
+	return d, nil
+}
+
+// Close ends all connections. Appends without an outcome get none.
+func (d *Driver) Close() {
+	d.cancel()
+	d.goroutines.Wait()
+}
+
+// GetGroupCount implements loadgen.Driver.
+func (d *Driver) GetGroupCount() int { return len(d.partitions) }
+
+// retry calls attempt until it succeeds, returns a Kafka error that is not retriable, or timeout passes.
+func retry(ctx context.Context, timeout time.Duration, attempt func() error) error {
+	deadline := time.Now().Add(timeout)
+	for {
+		err := attempt()
+		if err == nil || isPermanent(err) || time.Now().After(deadline) {
+			return err
+		}
+		if !sleep(ctx, 5*retryBackoff) {
+			return fmt.Errorf("%w; last error: %w", ctx.Err(), err)
+		}
+	}
+}
+
+func isPermanent(err error) bool {
+	kafkaError, ok := errors.AsType[*kerr.Error](err)
+	return ok && !kafkaError.Retriable
+}
+
+// sleep returns false if ctx ended first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Prepare implements loadgen.Driver.
+func (d *Driver) Prepare(ctx context.Context, streams []loadgen.Stream) error {
+	producerCount, clientCount := 0, 0
+	for _, description := range streams {
+		producerCount, clientCount = max(producerCount, description.Producer+1), max(clientCount, description.Client+1)
+	}
+	producers, err := d.initProducers(ctx, producerCount)
+	if err != nil {
+		return err
+	}
+	for range clientCount {
+		d.clients = append(d.clients, &client{driver: d})
+	}
+	for _, description := range streams {
+		producer, p := producers[description.Producer], d.partitions[description.Group]
+		s := &stream{partition: p, client: d.clients[description.Client], producerID: producer.ProducerID, epoch: producer.ProducerEpoch}
+		d.streams, p.streams = append(d.streams, s), append(p.streams, s)
+	}
+	d.goroutines.Go(d.sweep)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(setupConcurrency)
+	for _, s := range d.streams {
+		group.Go(func() error {
+			return retry(ctx, setupTimeout, func() error {
+				connection := s.client.getConnection(s.partition.getLeader().node)
+				<-connection.dialed
+				return connection.dialError
+			})
+		})
+	}
+	return group.Wait()
+}
+
+func (d *Driver) initProducers(ctx context.Context, count int) ([]*kmsg.InitProducerIDResponse, error) {
+	producers := make([]*kmsg.InitProducerIDResponse, count)
+	group, ctx := errgroup.WithContext(ctx)
+	for worker := range min(setupConcurrency, count) {
+		group.Go(func() error {
+			caller := newCaller(d)
+			defer caller.close()
+			for index := worker; index < count; index += setupConcurrency {
+				err := retry(ctx, setupTimeout, func() error {
+					node := d.partitions[worker%len(d.partitions)].getLeader().node
+					response, err := caller.call(ctx, node, kmsg.NewPtrInitProducerIDRequest(), d.config.RequestTimeout)
+					if err != nil {
+						return err
+					}
+					producers[index] = response.(*kmsg.InitProducerIDResponse)
+					return kerr.ErrorForCode(producers[index].ErrorCode)
+				})
+				if err != nil {
+					return fmt.Errorf("get a producer ID: %w", err)
+				}
+			}
+			return nil
+		})
+	}
+	return producers, group.Wait()
+}
+
+// Send implements loadgen.Driver.
+func (d *Driver) Send(request *loadgen.Append) {
+	s := d.streams[request.Stream]
+	s.partition.mutex.Lock()
+	defer s.partition.mutex.Unlock()
+	s.waiting = append(s.waiting, request)
+	s.pump(time.Now())
+}
+
+// sweep drives all timeouts and delayed retries, so that an append needs no timer.
+func (d *Driver) sweep() {
+	for sleep(d.lifetime, retryBackoff) {
+		now := time.Now()
+		for _, p := range d.partitions {
+			p.mutex.Lock()
+			for _, s := range p.streams {
+				if len(s.window) > 0 || len(s.waiting) > 0 {
+					s.checkTimeouts(now)
+				}
+			}
+			p.mutex.Unlock()
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package kafkadriver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/sasl/scram"
+
+	"pacelog/internal/loadgen"
+)
+
+const topic = "fleet"
+
+func startCluster(t *testing.T, options ...kfake.Opt) *kfake.Cluster {
+	cluster, err := kfake.NewCluster(append(options, kfake.NumBrokers(3), kfake.SeedTopics(6, topic))...)
+	require.NoError(t, err)
+	t.Cleanup(cluster.Close)
+	return cluster
+}
+
+func openDriver(t *testing.T, cluster *kfake.Cluster, config Config) *Driver {
+	config.Seeds, config.Topic, config.TrustNotLeader = cluster.ListenAddrs(), topic, true
+	driver, err := Open(t.Context(), config)
+	require.NoError(t, err)
+	t.Cleanup(driver.Close)
+	return driver
+}
+
+// runVerified runs for a second, and checks that every append was acknowledged, delivered and verified.
+func runVerified(t *testing.T, driver *Driver, workload loadgen.Workload) *loadgen.Result {
+	workload.Rate, workload.RecordBytes = 2000, 200
+	config := loadgen.Config{Workloads: []loadgen.Workload{workload}, TailCount: 1, Verify: true, Timeout: time.Minute}
+	result, err := loadgen.Run(t.Context(), driver, config, time.Second)
+	require.NoError(t, err)
+	require.NoError(t, result.Verification.Err(), result.FormatSummary())
+	total := result.Series[0].GetTotal()
+	require.Greater(t, total.ScheduledCount, int64(1000))
+	require.Equal(t, total.ScheduledCount, result.Verification.AcknowledgedCount, result.FormatSummary())
+	require.Equal(t, total.ScheduledCount, result.Delivery.GetTotal().AcknowledgedCount)
+	return result
+}
+
+func TestAppendsAreVerified(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runVerified(t, openDriver(t, cluster, Config{}), loadgen.Workload{})
+	runVerified(t, openDriver(t, cluster, Config{}), loadgen.Workload{ProducerCount: 3, ClientCount: 2, RecordsPerBatch: 5, Payload: loadgen.Random})
+}
+
+func TestTLSAndSCRAM(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewTLSServer(nil) // for its certificate
+	defer server.Close()
+	cluster := startCluster(t, kfake.TLS(&tls.Config{Certificates: server.TLS.Certificates}),
+		kfake.EnableSASL(), kfake.Superuser("SCRAM-SHA-256", "truck", "secret"))
+	config := Config{
+		TLS: server.Client().Transport.(*http.Transport).TLSClientConfig, RequestTimeout: time.Minute,
+		SASL: scram.Auth{User: "truck", Pass: "secret"}.AsSha256Mechanism(),
+	}
+	runVerified(t, openDriver(t, cluster, config), loadgen.Workload{ClientCount: 2})
+
+	config.Seeds, config.Topic, config.SASL = cluster.ListenAddrs(), topic, scram.Auth{User: "truck", Pass: "wrong"}.AsSha256Mechanism()
+	_, err := Open(t.Context(), config)
+	require.Error(t, err)
+}
+
+// lossyConn closes the connection instead of delivering some responses, after the server has acted.
+type lossyConn struct {
+	net.Conn
+	readCount *atomic.Int64
+}
+
+func (c lossyConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if c.readCount.Add(1)%150 == 0 {
+		return 0, errors.Join(errors.New("injected loss of a response"), c.Close())
+	}
+	return count, err
+}
+
+func TestRetriesWriteOnceAcrossLostResponsesAndLeaderChanges(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	var readCount atomic.Int64
+	driver := openDriver(t, cluster, Config{Dial: func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return lossyConn{conn, &readCount}, err
+	}})
+	var produceCount int
+	cluster.ControlKey(int16(kmsg.Produce), func(kmsg.Request) (kmsg.Response, error, bool) {
+		if produceCount++; produceCount%100 == 0 {
+			go cluster.ShufflePartitionLeaders()
+		}
+		return nil, nil, false
+	})
+	result := runVerified(t, driver, loadgen.Workload{KeyCount: 12})
+	require.Positive(t, result.Retries["connection lost"])
+	require.Positive(t, result.Retries[kerr.NotLeaderForPartition.Message])
+}
+
+func TestRefusedAppendsAreAbandonedAndLaterOnesSucceed(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	var isOverloaded atomic.Bool
+	isOverloaded.Store(true)
+	cluster.ControlKey(int16(kmsg.Produce), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		if !isOverloaded.Load() {
+			return nil, nil, false
+		}
+		cluster.KeepControl()
+		response := request.ResponseKind().(*kmsg.ProduceResponse)
+		response.Topics = []kmsg.ProduceResponseTopic{{
+			Topic: topic, Partitions: []kmsg.ProduceResponseTopicPartition{{ErrorCode: kerr.NotEnoughReplicas.Code}},
+		}}
+		return response, nil, true
+	})
+	runner, err := loadgen.Start(t.Context(), openDriver(t, cluster, Config{}), loadgen.Config{
+		Workloads: []loadgen.Workload{{Rate: 500, KeyCount: 6}}, Timeout: 300 * time.Millisecond, Verify: true,
+	})
+	require.NoError(t, err)
+	runner.SetReplayCount(t.Context(), 1)
+	runner.WaitUntil(t.Context(), time.Second)
+	isOverloaded.Store(false)
+	require.Eventually(t, func() bool {
+		result := runner.GetResult()
+		return result.Series[0].GetTotal().AcknowledgedCount > 200 && result.ReplayedBytes > 0
+	}, time.Minute, 10*time.Millisecond)
+	result, err := runner.Finish(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, result.Verification.Err(), result.FormatSummary())
+	require.Positive(t, result.Verification.RefusedCount)
+	require.Positive(t, result.Series[0].GetTotal().RefusalCount)
+}
+
+func TestMissingTopicIsNamed(t *testing.T) {
+	t.Parallel()
+	_, err := Open(t.Context(), Config{Seeds: startCluster(t).ListenAddrs(), Topic: "absent"})
+	require.ErrorContains(t, err, `topic "absent": UNKNOWN_TOPIC_OR_PARTITION`)
+}

@@ -1,0 +1,187 @@
+package loadgen
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// variation says how a telemetry field changes between the records of one vehicle.
+type variation uint8
+
+const (
+	constant variation = iota // a property of the vehicle
+	drifting                  // a position or a counter: rises with each record
+	noisy                     // a sensor reading: independent in each record
+)
+
+// telemetryField is a number in [minimum, minimum+spread) / 10^decimals, or one of choices.
+type telemetryField struct {
+	name            string
+	variation       variation
+	minimum, spread uint64
+	decimals        int
+	choices         []string
+}
+
+// telemetryFields resembles a fleet-management report. Values are independent, with the range and
+// resolution of the real quantity; a choice is listed several times to make it more frequent.
+var telemetryFields = []telemetryField{
+	{name: "vehicle_id", minimum: 100000, spread: 900000},
+	{name: "event_type", variation: noisy, choices: []string{"position", "position", "position", "position", "engine_status", "engine_status", "geofence_exit", "harsh_braking"}},
+	{name: "latitude", variation: drifting, minimum: 36000000, spread: 24000000, decimals: 6},
+	{name: "longitude", variation: drifting, minimum: 1000000, spread: 28000000, decimals: 6},
+	{name: "altitude_m", variation: noisy, spread: 1200},
+	{name: "heading_deg", variation: noisy, spread: 360},
+	{name: "speed_kmh", variation: noisy, spread: 950, decimals: 1},
+	{name: "gps_satellites", variation: noisy, minimum: 6, spread: 12},
+	{name: "gps_hdop", variation: noisy, minimum: 6, spread: 20, decimals: 1},
+	{name: "odometer_km", variation: drifting, minimum: 100000, spread: 9000000, decimals: 1},
+	{name: "engine_rpm", variation: noisy, minimum: 600, spread: 1500},
+	{name: "engine_load_percent", variation: noisy, spread: 101},
+	{name: "engine_hours", variation: drifting, minimum: 10000, spread: 2000000, decimals: 2},
+	{name: "coolant_temperature_c", variation: noisy, minimum: 78, spread: 20},
+	{name: "oil_pressure_kpa", variation: noisy, minimum: 240, spread: 200},
+	{name: "fuel_level_percent", variation: drifting, minimum: 50, spread: 950, decimals: 1},
+	{name: "fuel_rate_l_per_h", variation: noisy, minimum: 20, spread: 450, decimals: 1},
+	{name: "adblue_level_percent", minimum: 10, spread: 90},
+	{name: "battery_voltage", variation: noisy, minimum: 262, spread: 24, decimals: 1},
+	{name: "gear", variation: noisy, minimum: 1, spread: 12},
+	{name: "cruise_control", variation: noisy, choices: []string{"active", "active", "standby", "off"}},
+	{name: "driver_id", minimum: 10000, spread: 90000},
+	{name: "driver_state", variation: noisy, choices: []string{"driving", "driving", "driving", "driving", "driving", "working", "available", "resting"}},
+	{name: "shipment_id", minimum: 4000000000, spread: 90000000},
+	{name: "shipment_status", choices: []string{"in_transit", "in_transit", "in_transit", "loading", "out_for_delivery", "delayed"}},
+	{name: "origin_depot", choices: depots},
+	{name: "destination_depot", choices: depots},
+	{name: "gross_weight_kg", minimum: 14000, spread: 26000},
+	{name: "trailer_type", choices: []string{"curtainsider", "refrigerated", "box", "container_chassis", "tanker"}},
+	{name: "trailer_door", variation: noisy, choices: []string{"closed", "closed", "closed", "closed", "closed", "closed", "closed", "open"}},
+	{name: "cargo_temperature_c", variation: noisy, minimum: 20, spread: 60, decimals: 1},
+	{name: "ambient_temperature_c", variation: noisy, minimum: 80, spread: 150, decimals: 1},
+	{name: "tire_front_left_kpa", variation: noisy, minimum: 820, spread: 60},
+	{name: "tire_front_right_kpa", variation: noisy, minimum: 820, spread: 60},
+	{name: "tire_rear_left_kpa", variation: noisy, minimum: 760, spread: 60},
+	{name: "tire_rear_right_kpa", variation: noisy, minimum: 760, spread: 60},
+	{name: "network_type", variation: noisy, choices: []string{"LTE", "LTE", "LTE", "5G", "EDGE"}},
+	{name: "signal_strength_asu", variation: noisy, minimum: 20, spread: 60},
+	{name: "firmware_version", choices: []string{"4.18.2", "4.18.2", "4.19.0", "5.0.3"}},
+}
+
+var depots = []string{"Rotterdam", "Hamburg", "Antwerp", "Lyon", "Milan", "Poznan", "Zaragoza", "Vienna", "Duisburg", "Brno", "Malmo", "Lille"}
+
+// mixBits is the SplitMix64 finalizer.
+func mixBits(value uint64) uint64 {
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
+}
+
+// appendKey appends the key of a record. It includes the run, so that compaction by the records of
+// another run cannot remove this run's.
+func appendKey(buffer []byte, workload *Workload, run uint32, id recordID) []byte {
+	buffer = append(buffer, workload.Name...)
+	buffer = strconv.AppendUint(append(buffer, '-'), uint64(run), 36)
+	buffer = strconv.AppendInt(append(buffer, '-'), int64(id.key), 10)
+	if workload.DistinctKeys {
+		buffer = strconv.AppendUint(append(buffer, '-'), uint64(id.sequence), 10)
+	}
+	return buffer
+}
+
+// appendValue appends a value of exactly workload.RecordBytes bytes.
+func appendValue(buffer []byte, workload *Workload, identity stamp, now time.Time, random *rand.PCG) []byte {
+	start := len(buffer)
+	end := start + workload.RecordBytes
+	buffer = append(buffer, make([]byte, stampBytes)...)
+	if workload.Payload == Random {
+		for len(buffer) < end {
+			buffer = binary.LittleEndian.AppendUint64(buffer, random.Uint64())
+		}
+		buffer = buffer[:end]
+	} else {
+		buffer = appendTelemetry(buffer, end, identity, now, random)
+	}
+	identity.write(buffer[start:])
+	return buffer
+}
+
+// appendTelemetry appends as many fields as fit before end, repeating the table with numbered names for
+// a large record, and closes the object.
+func appendTelemetry(buffer []byte, end int, identity stamp, now time.Time, random *rand.PCG) []byte {
+	vehicle := mixBits(uint64(identity.run)<<32 | uint64(identity.id.key))
+	complete := len(buffer)
+	buffer = strconv.AppendInt(append(buffer, `,"timestamp_ms":`...), now.UnixMilli(), 10)
+	for index := 0; len(buffer) < end; index++ {
+		complete = len(buffer)
+		field := &telemetryFields[index%len(telemetryFields)]
+		buffer = append(append(buffer, `,"`...), field.name...)
+		if round := index / len(telemetryFields); round > 0 {
+			buffer = strconv.AppendInt(append(buffer, '_'), int64(round), 10)
+		}
+		buffer = append(buffer, `":`...)
+		var sample uint64
+		switch field.variation {
+		case constant:
+			sample = mixBits(vehicle + uint64(index))
+		case drifting:
+			step := field.spread>>16 + 1
+			sample = mixBits(vehicle+uint64(index))>>1 + uint64(identity.id.sequence)*step + random.Uint64()%step
+		case noisy:
+			sample = random.Uint64()
+		}
+		buffer = field.appendSample(buffer, sample)
+	}
+	buffer = buffer[:complete]
+	for len(buffer) < end-1 {
+		buffer = append(buffer, ' ')
+	}
+	return append(buffer, '}')
+}
+
+func (f *telemetryField) appendSample(buffer []byte, sample uint64) []byte {
+	if f.choices != nil {
+		return append(append(append(buffer, '"'), f.choices[sample%uint64(len(f.choices))]...), '"')
+	}
+	scale := uint64(1)
+	for range f.decimals {
+		scale *= 10
+	}
+	value := f.minimum + sample%f.spread
+	buffer = strconv.AppendUint(buffer, value/scale, 10)
+	if f.decimals > 0 {
+		// Adding scale keeps the fraction's leading zeros; the decimal point replaces the extra digit.
+		point := len(buffer)
+		buffer = strconv.AppendUint(buffer, scale+value%scale, 10)
+		buffer[point] = '.'
+	}
+	return buffer
+}
+
+// GetCompressionRatio measures a workload's records under zstd at its default level, in 64 KiB blocks of
+// one group's traffic. The defaults must be set.
+func (w *Workload) GetCompressionRatio() (float64, error) {
+	const blockBytes, blockCount = 64 << 10, 16
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+	if err != nil {
+		return 0, err
+	}
+	random := rand.NewPCG(1, 2)
+	keysPerGroup := uint64(max(w.KeyCount/len(w.Groups), 1))
+	var identity stamp
+	var block, compressed []byte
+	rawBytes, compressedBytes := 0, 0
+	for range blockCount {
+		for block = block[:0]; len(block) < blockBytes; identity.id.sequence++ {
+			identity.id.key = int(random.Uint64() % keysPerGroup)
+			identity.scheduled += time.Duration(random.Uint64() % uint64(13*time.Millisecond))
+			block = appendValue(appendKey(block, w, 0, identity.id), w, identity, time.Unix(1.8e9, 0).Add(identity.scheduled), random)
+		}
+		compressed = encoder.EncodeAll(block, compressed[:0])
+		rawBytes, compressedBytes = rawBytes+len(block), compressedBytes+len(compressed)
+	}
+	return max(float64(rawBytes)/float64(compressedBytes), 1), nil
+}

@@ -1,0 +1,194 @@
+package loadgen
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pacelog/internal/loadgen/hrtimer"
+)
+
+const (
+	// minSleep bounds a generator's wakeups, and so the latency that it adds itself.
+	minSleep = 150 * time.Microsecond
+	// maxSleep bounds the time until a generator sees a new rate or the end of the run.
+	maxSleep = 10 * time.Millisecond
+)
+
+// source is this process's part of one workload.
+type source struct {
+	runner       *Runner
+	index        int
+	workload     *Workload
+	rateBits     atomic.Uint64
+	keyStreams   []int // by key
+	generators   []*generator
+	pendingBytes atomic.Int64
+	failedCount  atomic.Int64
+	appendPool   sync.Pool
+}
+
+// generator schedules the appends of a subset of a source's groups, so no two share a stream.
+type generator struct {
+	source *source
+	// mutex makes Preload and the schedule take turns.
+	mutex            sync.Mutex
+	keys             []int
+	cumulativeShares []float64
+	nextSequences    []uint32
+	bits             *rand.PCG
+	random           *rand.Rand
+}
+
+func newSource(runner *Runner, index, generatorCount int) *source {
+	config := &runner.config
+	s := &source{runner: runner, index: index, workload: &config.Workloads[index]}
+	s.setRate(s.workload.Rate)
+	s.keyStreams = make([]int, s.workload.KeyCount)
+	s.appendPool.New = func() any { return &Append{source: s} }
+	generators := make([]*generator, generatorCount)
+	for position := range generators {
+		bits := rand.NewPCG(config.Seed, uint64(config.ProcessIndex)<<32|uint64(index)<<16|uint64(position))
+		generators[position] = &generator{source: s, bits: bits, random: rand.New(bits)}
+	}
+	for key, share := range s.workload.getKeyShares() {
+		if group := s.workload.getGroup(key); runner.servesGroup(group) {
+			g := generators[group/config.ProcessCount%generatorCount]
+			g.cumulativeShares = append(g.cumulativeShares, g.getShare()+share)
+			g.keys = append(g.keys, key)
+			g.nextSequences = append(g.nextSequences, 0)
+		}
+	}
+	s.generators = slices.DeleteFunc(generators, func(g *generator) bool { return len(g.keys) == 0 })
+	return s
+}
+
+func (s *source) setRate(rate float64) { s.rateBits.Store(math.Float64bits(rate)) }
+
+func (s *source) getBatchBytes() int64 {
+	return int64(s.workload.RecordBytes) * int64(s.workload.RecordsPerBatch)
+}
+
+// reserve claims memory for one append, or returns false at the limit.
+func (s *source) reserve() bool {
+	if s.pendingBytes.Load()+s.getBatchBytes() > s.workload.MaxPendingBytes {
+		return false
+	}
+	s.pendingBytes.Add(s.getBatchBytes())
+	return true
+}
+
+func (s *source) release(request *Append, isAcknowledged bool) {
+	if !isAcknowledged {
+		s.failedCount.Add(int64(len(request.Records)))
+	}
+	s.appendPool.Put(request)
+	s.pendingBytes.Add(-s.getBatchBytes())
+}
+
+// getShare returns the generator's fraction of the workload's rate.
+func (g *generator) getShare() float64 {
+	if len(g.cumulativeShares) == 0 {
+		return 0
+	}
+	return g.cumulativeShares[len(g.cumulativeShares)-1]
+}
+
+// pickKey returns an index into g.keys.
+func (g *generator) pickKey() int {
+	position, _ := slices.BinarySearch(g.cumulativeShares, g.random.Float64()*g.getShare())
+	return position
+}
+
+// runSchedule issues every append that is scheduled before the runner's stop time. The schedule does not
+// depend on the responses: a late generator sends late, and the lateness counts as latency.
+func (g *generator) runSchedule(timer *hrtimer.Timer) {
+	runner := g.source.runner
+	// The process is memoryless, so "remaining" (in expected arrivals) stays valid across a rate change.
+	var position float64 // nanoseconds since the start
+	remaining := g.random.ExpFloat64()
+	for {
+		elapsed, stopTime := runner.GetElapsed(), time.Duration(runner.stopTime.Load())
+		now := float64(min(elapsed, stopTime))
+		rate := math.Float64frombits(g.source.rateBits.Load()) * g.getShare() / float64(g.source.workload.RecordsPerBatch) / 1e9
+		g.mutex.Lock()
+		for rate > 0 && position+remaining/rate < now {
+			position += remaining / rate
+			remaining = g.random.ExpFloat64()
+			g.issue(time.Duration(position))
+		}
+		g.mutex.Unlock()
+		if elapsed >= stopTime {
+			return
+		}
+		if now > position {
+			remaining -= (now - position) * rate
+			position = now
+		}
+		wait := min(position+remaining/rate-float64(runner.GetElapsed()), float64(maxSleep))
+		timer.Sleep(max(time.Duration(wait), minSleep))
+	}
+}
+
+func (g *generator) issue(scheduled time.Duration) {
+	s := g.source
+	position := g.pickKey()
+	group := s.workload.getGroup(g.keys[position])
+	isShed := !s.reserve()
+	s.runner.recorder.recordSchedule(s.index, group, s.workload.RecordsPerBatch, scheduled, isShed)
+	if !isShed {
+		g.send(position, scheduled, true)
+	}
+}
+
+// preload sends batchCount unmeasured appends as fast as MaxPendingBytes allows.
+func (g *generator) preload(ctx context.Context, batchCount int64) {
+	for batchCount > 0 && ctx.Err() == nil {
+		if !g.source.reserve() {
+			time.Sleep(time.Millisecond)
+			continue
+		}
+		g.mutex.Lock()
+		g.send(g.pickKey(), g.source.runner.GetElapsed(), false)
+		g.mutex.Unlock()
+		batchCount--
+	}
+}
+
+func (g *generator) send(position int, scheduled time.Duration, isMeasured bool) {
+	s, runner := g.source, g.source.runner
+	request := s.appendPool.Get().(*Append)
+	request.key = g.keys[position]
+	request.firstSequence = g.nextSequences[position]
+	g.nextSequences[position] += uint32(s.workload.RecordsPerBatch)
+	request.Stream, request.Group = s.keyStreams[request.key], s.workload.getGroup(request.key)
+	request.scheduled, request.isMeasured = scheduled, isMeasured
+	scheduledTime := runner.startTime.Add(scheduled)
+	request.Deadline = scheduledTime.Add(runner.config.Timeout)
+
+	// The slack holds a key, and the field that appendTelemetry writes past the end and takes back.
+	slackBytes := len(s.workload.Name) + 128
+	buffer := slices.Grow(request.buffer[:0], (s.workload.RecordBytes+slackBytes)*s.workload.RecordsPerBatch)
+	request.Records = request.Records[:0]
+	identity := stamp{run: runner.run, id: request.getID(), scheduled: scheduled}
+	if !isMeasured {
+		identity.scheduled = 0
+	}
+	for range s.workload.RecordsPerBatch {
+		keyStart := len(buffer)
+		buffer = appendKey(buffer, s.workload, runner.run, identity.id)
+		valueStart := len(buffer)
+		buffer = appendValue(buffer, s.workload, identity, scheduledTime, g.bits)
+		request.Records = append(request.Records, Record{Key: buffer[keyStart:valueStart], Value: buffer[valueStart:]})
+		identity.id.sequence++
+	}
+	request.buffer = buffer
+	if runner.verifier != nil {
+		runner.verifier.recordSend(request.getID(), len(request.Records))
+	}
+	runner.driver.Send(request)
+}
