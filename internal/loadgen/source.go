@@ -110,7 +110,9 @@ func (g *generator) runSchedule(timer *hrtimer.Timer) {
 	runner := g.source.runner
 	// The process is memoryless, so "remaining" (in expected arrivals) stays valid across a rate change.
 	var position float64 // nanoseconds since the start
+	g.mutex.Lock()
 	remaining := g.random.ExpFloat64()
+	g.mutex.Unlock()
 	for {
 		elapsed, stopTime := runner.GetElapsed(), time.Duration(runner.stopTime.Load())
 		now := float64(min(elapsed, stopTime))
