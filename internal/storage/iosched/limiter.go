@@ -34,6 +34,7 @@ func (l *limiter) hasRoom(bytes int64, delayBudget time.Duration) bool {
 // finishInterval returns the interval's sample, without stall and hasBacklog, and starts the next.
 func (l *limiter) finishInterval(elapsed time.Duration) rateSample {
 	sample := rateSample{
+		duration:      elapsed,
 		throughput:    float64(l.completedBytes+l.walBytes) / elapsed.Seconds(),
 		walThroughput: float64(l.walBytes) / elapsed.Seconds(),
 	}

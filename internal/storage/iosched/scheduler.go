@@ -28,7 +28,7 @@ type Status struct {
 	WriteBytesPerSecond float64 `json:"write_limit_bytes_per_second"`
 	// WALBaseline is the duration of a slow WAL write under light background load.
 	WALBaseline time.Duration `json:"wal_baseline_ns"`
-	// StallCount counts the control intervals in which a WAL write passed the threshold.
+	// StallCount counts the control intervals in which background work delayed the WAL beyond its budget.
 	StallCount int64 `json:"stall_count"`
 }
 
@@ -45,7 +45,6 @@ type Scheduler struct {
 	wakeupTime   time.Duration // of the earliest pending timer, or never
 
 	walStartTime    time.Duration // of the running WAL write, or 0
-	walThroughput   float64       // bytes per second over about one second
 	intervalStart   time.Duration
 	longestWALWrite time.Duration // in the current control interval
 }
@@ -79,6 +78,7 @@ func (s *Scheduler) ObserveWALStart() { s.walStartTime = s.loop.Now() }
 func (s *Scheduler) ObserveWALDone(usage vfs.Usage, duration time.Duration) {
 	s.walStartTime = 0
 	s.status.WALUsage.Add(usage)
+	s.detector.recordWrite(duration)
 	s.longestWALWrite = max(s.longestWALWrite, duration)
 	s.limiters[write].walBytes += usage.WrittenBytes
 	s.limiters[write].charge(s.loop.Now(), usage.WrittenBytes)
@@ -115,7 +115,8 @@ func (s *Scheduler) GetStatus() Status {
 
 func (s *Scheduler) dispatchJobs() {
 	now := s.loop.Now()
-	if now-s.intervalStart >= controlInterval {
+	// A stall ends the interval early, or the next slice of a throttle would stall as well.
+	if elapsed := now - s.intervalStart; elapsed >= controlInterval || (elapsed >= minInterval && s.longestWALWrite > s.detector.getThreshold(s.getLargestJobTime())) {
 		s.finishInterval(now)
 	}
 	for s.runningCount < maxRunningJobs {
@@ -222,38 +223,41 @@ func (s *Scheduler) chargeClass(class Class, cost int64) {
 // getGuaranteedRate lets a class under pressure keep up with the WAL, whose bytes are its input.
 func (s *Scheduler) getGuaranteedRate(class Class) float64 {
 	pressure := s.queues[class].pressure
-	return guaranteedRate + 4*pressure*pressure*max(s.walThroughput, minRate)
+	return guaranteedRate + 4*pressure*pressure*max(s.limiters[write].meanWALThroughput, minRate)
+}
+
+// getLargestJobTime returns the device time of the interval's largest read and write together.
+func (s *Scheduler) getLargestJobTime() (jobTime time.Duration) {
+	for index := range s.limiters {
+		jobTime += getTransferTime(s.limiters[index].largestJobBytes, s.limiters[index].rate)
+	}
+	return jobTime
 }
 
 func (s *Scheduler) finishInterval(now time.Duration) {
-	var jobTime time.Duration
+	jobTime := s.getLargestJobTime()
 	var samples [directionCount]rateSample
 	for index := range s.limiters {
-		limiter := &s.limiters[index]
-		jobTime += getTransferTime(limiter.largestJobBytes, limiter.rate)
-		samples[index] = limiter.finishInterval(now - s.intervalStart)
+		samples[index] = s.limiters[index].finishInterval(now - s.intervalStart)
 	}
 	for class := range ClassCount {
 		if len(s.queues[class].jobs) > 0 {
 			samples[classProperties[class].direction].hasBacklog = true
 		}
 	}
-	stall := s.detector.getStall(s.longestWALWrite, jobTime)
-	if stall > 0 {
+	isLightLoad := true
+	for index, sample := range samples {
+		if s.limiters[index].isLoaded(sample) && s.limiters[index].isNearPeak() {
+			isLightLoad = false
+		}
+	}
+	result := s.detector.judgeInterval(now, s.longestWALWrite, jobTime, isLightLoad)
+	if result.stall > 0 {
 		s.status.StallCount++
 	}
-	isBaselineSample := s.longestWALWrite > 0
 	for index, sample := range samples {
-		limiter := &s.limiters[index]
-		if limiter.isLoaded(sample) && limiter.isNearPeak() {
-			isBaselineSample = false
-		}
-		sample.stall = stall
-		limiter.update(sample)
+		sample.verdict = result
+		s.limiters[index].update(sample)
 	}
-	if isBaselineSample {
-		s.detector.learnBaseline(s.longestWALWrite)
-	}
-	s.walThroughput += (samples[write].walThroughput - s.walThroughput) / 10
 	s.intervalStart, s.longestWALWrite = now, 0
 }

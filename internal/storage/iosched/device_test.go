@@ -1,0 +1,123 @@
+package iosched
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"pacelog/internal/loop/looptest"
+	"pacelog/internal/storage/vfs"
+)
+
+const mebibyte = 1 << 20
+
+// device returns the completion time of an operation that is issued at now.
+type device func(now time.Duration, usage vfs.Usage) time.Duration
+
+// newQueueDevice serves reads, writes and syncs one at a time.
+func newQueueDevice(bytesPerSecond float64, syncTime time.Duration) device {
+	var idleTime time.Duration
+	return func(now time.Duration, usage vfs.Usage) time.Duration {
+		idleTime = max(idleTime, now) + getTransferTime(usage.ReadBytes+usage.WrittenBytes, bytesPerSecond) + time.Duration(usage.SyncCount)*syncTime
+		return idleTime
+	}
+}
+
+// newThrottledDevice is a fast device behind a write throttle that grants its budget once per 100 ms
+// slice and keeps up to two slices of it.
+func newThrottledDevice(getBytesPerSecond func(now time.Duration) float64) device {
+	const slice = 100 * time.Millisecond
+	disk := newQueueDevice(2000*mebibyte, 200*time.Microsecond)
+	sliceStart := -slice
+	var tokens float64
+	return func(now time.Duration, usage vfs.Usage) time.Duration {
+		tokens -= float64(usage.WrittenBytes)
+		for sliceStart+slice <= now || tokens < 0 {
+			sliceStart += slice
+			budget := getBytesPerSecond(sliceStart) * slice.Seconds()
+			tokens = min(tokens+budget, 2*budget)
+		}
+		return disk(max(now, sliceStart), usage)
+	}
+}
+
+func getConstant(value float64) func(time.Duration) float64 {
+	return func(time.Duration) float64 { return value }
+}
+
+// addNoise pauses the device for pause at random, about every meanGap, whatever its load.
+func addNoise(inner device, pause, meanGap time.Duration) device {
+	random := rand.New(rand.NewPCG(1, 2))
+	var pauseStart time.Duration
+	return func(now time.Duration, usage vfs.Usage) time.Duration {
+		for pauseStart+pause < now {
+			pauseStart += pause + time.Duration(random.ExpFloat64()*float64(meanGap))
+		}
+		if now >= pauseStart {
+			now = pauseStart + pause
+		}
+		return inner(now, usage)
+	}
+}
+
+// testNode runs a scheduler, a WAL with continuous live traffic, and background load in virtual time.
+type testNode struct {
+	clock     *looptest.Scheduler
+	scheduler *Scheduler
+	device    device
+	latencies []time.Duration // of live appends, one per 100 microseconds
+	doneTime  time.Duration   // of the job that ran last
+}
+
+func newTestNode(disk device, getLiveBytesPerSecond func(time.Duration) float64) *testNode {
+	n := &testNode{clock: looptest.NewScheduler(), device: disk}
+	eventLoop := n.clock.NewLoop()
+	eventLoop.GetDoneDelay = func() time.Duration { return n.doneTime - n.clock.Now() }
+	n.scheduler = New(eventLoop)
+	var batchStart time.Duration
+	var writeWAL func()
+	writeWAL = func() {
+		start := n.clock.Now()
+		usage := vfs.Usage{WrittenBytes: int64(getLiveBytesPerSecond(start) * (start - batchStart).Seconds()), SyncCount: 1}
+		end := disk(start, usage)
+		for ; batchStart < start; batchStart += 100 * time.Microsecond {
+			n.latencies = append(n.latencies, end-batchStart)
+		}
+		n.scheduler.ObserveWALStart()
+		n.clock.After(end-start, func() {
+			n.scheduler.ObserveWALDone(usage, end-start)
+			writeWAL()
+		})
+	}
+	writeWAL()
+	return n
+}
+
+// saturateClass keeps several jobs of class outstanding, sized as backfill sizes them.
+func (n *testNode) saturateClass(class Class) {
+	var submitJob func()
+	submitJob = func() {
+		bytes := min(max(n.scheduler.GetWindowBytes(class)/2, 64<<10), mebibyte)
+		usage := vfs.Usage{WrittenBytes: bytes}
+		if classProperties[class].direction == read {
+			usage = vfs.Usage{ReadBytes: bytes}
+		}
+		n.scheduler.Submit(Job{Class: class, EstimatedBytes: int(bytes), Done: submitJob, Run: func() vfs.Usage {
+			n.doneTime = n.device(n.clock.Now(), usage)
+			return usage
+		}})
+	}
+	for range 12 {
+		submitJob()
+	}
+}
+
+func (n *testNode) getBytes(class Class) float64 {
+	usage := n.scheduler.GetStatus().UsageByClass[class]
+	return float64(usage.ReadBytes + usage.WrittenBytes)
+}
+
+func (n *testNode) getLatencyQuantile(quantile float64) time.Duration {
+	sorted := slices.Sorted(slices.Values(n.latencies))
+	return sorted[int(quantile*float64(len(sorted)-1))]
+}

@@ -1,0 +1,129 @@
+package iosched
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/storage/vfs"
+)
+
+func getStep(before, after float64, stepTime time.Duration) func(time.Duration) float64 {
+	return func(now time.Duration) float64 {
+		if now < stepTime {
+			return before
+		}
+		return after
+	}
+}
+
+// All times here are virtual, so the results are the same on any machine.
+func TestPacingUsesSpareBandwidthWithinTheLatencyTarget(t *testing.T) {
+	const duration = 20 * time.Second
+	live := getConstant(15 * mebibyte)
+	throttle := getConstant(100 * mebibyte)
+	tests := []struct {
+		name                  string
+		disk                  device
+		live                  func(time.Duration) float64
+		class                 Class
+		minMebibytesPerSecond float64
+		maxP99, maxP999       time.Duration
+	}{
+		{"queue", newQueueDevice(100*mebibyte, time.Millisecond), live, BackfillWrite, 68, 20 * time.Millisecond, 25 * time.Millisecond},
+		{"queue with reads", newQueueDevice(100*mebibyte, time.Millisecond), live, BackfillRead, 64, 20 * time.Millisecond, 25 * time.Millisecond},
+		{"slow queue", newQueueDevice(20*mebibyte, 4*time.Millisecond), getConstant(3 * mebibyte), BackfillWrite, 11, 35 * time.Millisecond, 40 * time.Millisecond},
+		{"SSD", newQueueDevice(2000*mebibyte, 200*time.Microsecond), live, BackfillWrite, 1400, 15 * time.Millisecond, 20 * time.Millisecond},
+		{"throttle", newThrottledDevice(throttle), live, BackfillWrite, 78, 12 * time.Millisecond, 40 * time.Millisecond},
+		{"slow throttle", newThrottledDevice(getConstant(20 * mebibyte)), getConstant(3 * mebibyte), BackfillWrite, 15, 20 * time.Millisecond, 40 * time.Millisecond},
+		{"throttle with tripling traffic", newThrottledDevice(throttle), getStep(15*mebibyte, 45*mebibyte, duration/2), BackfillWrite, 62, 12 * time.Millisecond, 40 * time.Millisecond},
+		{"throttle that halves", newThrottledDevice(getStep(100*mebibyte, 50*mebibyte, duration/2)), live, BackfillWrite, 52, 20 * time.Millisecond, 50 * time.Millisecond},
+		{"throttle with noise", addNoise(newThrottledDevice(throttle), 20*time.Millisecond, 300*time.Millisecond), live, BackfillWrite, 70, 30 * time.Millisecond, 45 * time.Millisecond},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			node := newTestNode(test.disk, test.live)
+			node.saturateClass(test.class)
+			node.clock.RunFor(duration)
+			rate := node.getBytes(test.class) / duration.Seconds() / mebibyte
+			p99, p999 := node.getLatencyQuantile(0.99), node.getLatencyQuantile(0.999)
+			t.Logf("%.1f MiB/s, p99 %v, p99.9 %v, maximum %v", rate, p99, p999, node.getLatencyQuantile(1))
+			require.GreaterOrEqual(t, rate, test.minMebibytesPerSecond)
+			require.LessOrEqual(t, p99, test.maxP99)
+			require.LessOrEqual(t, p999, test.maxP999)
+		})
+	}
+}
+
+func TestUnpacedClassStallsTheWAL(t *testing.T) {
+	node := newTestNode(newThrottledDevice(getConstant(100*mebibyte)), getConstant(15*mebibyte))
+	node.scheduler.DisablePacing(BackfillWrite)
+	node.saturateClass(BackfillWrite)
+	node.clock.RunFor(5 * time.Second)
+	require.Greater(t, node.getLatencyQuantile(0.99), 50*time.Millisecond)
+}
+
+func TestRateReachesTheDeviceLimitWithinTwoSeconds(t *testing.T) {
+	node := newTestNode(newThrottledDevice(getConstant(100*mebibyte)), getConstant(15*mebibyte))
+	node.saturateClass(BackfillWrite)
+	node.clock.RunFor(2 * time.Second)
+	require.InEpsilon(t, 100*mebibyte, node.scheduler.GetStatus().WriteBytesPerSecond, 0.15)
+}
+
+func TestLowerLatencyTargetShortensTheQueue(t *testing.T) {
+	getP99 := func(target time.Duration) time.Duration {
+		node := newTestNode(newQueueDevice(100*mebibyte, time.Millisecond), getConstant(15*mebibyte))
+		node.scheduler.SetLatencyTarget(target)
+		node.saturateClass(BackfillWrite)
+		node.clock.RunFor(10 * time.Second)
+		return node.getLatencyQuantile(0.99)
+	}
+	require.Less(t, getP99(15*time.Millisecond), min(15*time.Millisecond, getP99(50*time.Millisecond)*2/3))
+}
+
+func TestClassesShareByWeightAndPressure(t *testing.T) {
+	getRatio := func(pressure float64) float64 {
+		node := newTestNode(newQueueDevice(100*mebibyte, time.Millisecond), getConstant(mebibyte))
+		node.scheduler.SetPressure(Compaction, pressure)
+		node.saturateClass(BackfillWrite)
+		node.saturateClass(Compaction)
+		node.clock.RunFor(10 * time.Second)
+		return node.getBytes(Compaction) / node.getBytes(BackfillWrite)
+	}
+	require.InEpsilon(t, 1.0/16, getRatio(0), 0.2)
+	require.InEpsilon(t, 2.0, getRatio(1), 0.2)
+}
+
+func TestEveryClassProgressesWhileTheWALIsAlwaysSlow(t *testing.T) {
+	const duration = 20 * time.Second
+	const liveBytesPerSecond = 10 * mebibyte
+	slowSyncs := func(now time.Duration, usage vfs.Usage) time.Duration {
+		return now + time.Millisecond + time.Duration(usage.SyncCount)*80*time.Millisecond
+	}
+	node := newTestNode(slowSyncs, getConstant(liveBytesPerSecond))
+	node.scheduler.SetPressure(Flush, 0.6)
+	for class := range ClassCount {
+		node.saturateClass(class)
+	}
+	node.clock.RunFor(duration)
+	for class := range ClassCount {
+		require.Greater(t, node.getBytes(class)/duration.Seconds(), 0.9*guaranteedRate, class)
+	}
+	require.Greater(t, node.getBytes(Flush)/duration.Seconds(), float64(liveBytesPerSecond))
+}
+
+func TestJobsOfOneClassStartInOrder(t *testing.T) {
+	node := newTestNode(newQueueDevice(100*mebibyte, time.Millisecond), getConstant(mebibyte))
+	var expected, started []int
+	for index := range 100 {
+		expected = append(expected, index)
+		node.scheduler.Submit(Job{Class: Deletion, EstimatedBytes: index * 4096, Done: func() {}, Run: func() vfs.Usage {
+			started = append(started, index)
+			return vfs.Usage{SyncCount: 1}
+		}})
+	}
+	node.clock.RunFor(time.Second)
+	require.Equal(t, expected, started)
+	require.EqualValues(t, 100, node.scheduler.GetStatus().UsageByClass[Deletion].SyncCount)
+}

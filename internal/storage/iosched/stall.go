@@ -1,0 +1,80 @@
+package iosched
+
+import "time"
+
+// confirmationPeriod covers the end of a throttle's next slice.
+const confirmationPeriod = controlInterval * 5 / 4
+
+// verdict is what the WAL writes of one interval say about the background load.
+type verdict struct {
+	stall     time.Duration // the delay that the load caused, or 0 if it is within the budget
+	isSuspect bool          // a delay awaits confirmation at an unchanged rate
+}
+
+// stallDetector separates WAL delays that background work causes from those that occur without it.
+// Too high a rate delays the WAL again within one slice; a delay that does not repeat is noise.
+type stallDetector struct {
+	latencyTarget time.Duration
+	// serviceTime follows the shortest WAL write.
+	serviceTime time.Duration
+	// baseline follows the longest WAL write of an interval, without the delays of background work.
+	baseline time.Duration
+
+	delayTime    time.Duration // when the threshold was last passed
+	suspectWrite time.Duration // the duration of that write while it is unconfirmed, or 0
+}
+
+func (d *stallDetector) recordWrite(duration time.Duration) {
+	if d.serviceTime == 0 || duration < d.serviceTime {
+		d.serviceTime = duration
+	}
+	d.baseline = max(d.baseline, min(d.serviceTime, d.latencyTarget/2))
+}
+
+// getDelayBudget returns the delay that background work may add to one WAL write. An append can wait
+// for two writes, and the rest of the target is left to the network and to bursts. Slow syncs get a
+// larger budget, or they would take most of the device's time.
+func (d *stallDetector) getDelayBudget() time.Duration {
+	return min(max(d.latencyTarget/6, 3*d.serviceTime), d.latencyTarget/4)
+}
+
+// getThreshold returns the longest acceptable WAL write. jobTime is the device time of the largest
+// job, which no rate can keep a WAL write from waiting for.
+func (d *stallDetector) getThreshold(jobTime time.Duration) time.Duration {
+	budget := d.getDelayBudget()
+	return max(min(d.baseline+max(budget, jobTime), d.latencyTarget/2), d.baseline+budget/2)
+}
+
+// judgeInterval takes the longest WAL write of an interval, or 0 if there was none.
+func (d *stallDetector) judgeInterval(now, longestWrite, jobTime time.Duration, isLightLoad bool) verdict {
+	isRepeat := d.delayTime > 0 && now-longestWrite-d.delayTime < confirmationPeriod
+	if d.suspectWrite > 0 && !isRepeat {
+		d.learnBaseline(d.suspectWrite, 3)
+		d.suspectWrite = 0
+	}
+	result := verdict{isSuspect: d.suspectWrite > 0}
+	if longestWrite > d.getThreshold(jobTime) {
+		d.delayTime, d.suspectWrite = now, 0
+		if isRepeat || longestWrite > d.baseline+d.latencyTarget/2 {
+			result.stall = longestWrite - d.baseline
+		} else {
+			d.suspectWrite, result.isSuspect = longestWrite, true
+		}
+	}
+	switch {
+	case longestWrite == 0:
+	case longestWrite < d.baseline:
+		d.learnBaseline(longestWrite, 32)
+	case isLightLoad:
+		d.learnBaseline(longestWrite, 8)
+	}
+	if isLightLoad {
+		d.serviceTime += d.serviceTime / 16 // recordWrite lowers it again unless the device has slowed
+		d.serviceTime = min(d.serviceTime, d.latencyTarget)
+	}
+	return result
+}
+
+func (d *stallDetector) learnBaseline(sample, divisor time.Duration) {
+	d.baseline += (min(sample, d.latencyTarget/2) - d.baseline) / divisor
+}
