@@ -1,0 +1,151 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"syscall"
+	"time"
+
+	"pacelog/internal/ids"
+)
+
+const (
+	// dialTimeout covers one lost SYN and a TLS handshake. A new dial then beats the kernel's backoff.
+	dialTimeout = 2 * time.Second
+	// The first retries are quick, because a dying process may close its listener after its connections.
+	minBackoff = 4 * time.Millisecond
+	maxBackoff = 250 * time.Millisecond
+	// maxHandshakeCount bounds the accepted connections that have not finished their handshake. At the
+	// bound, new connections wait in the listener's backlog.
+	maxHandshakeCount = 1024
+)
+
+// waitForBackoff returns false if the network closes first.
+func (t *TCP) waitForBackoff(failureCount int) bool {
+	select {
+	case <-time.After(min(minBackoff<<min(failureCount, 10), maxBackoff)):
+		return true
+	case <-t.openContext.Done():
+		return false
+	}
+}
+
+func (t *TCP) acceptConnections() {
+	handshakes := make(chan struct{}, maxHandshakeCount)
+	for failureCount := 0; ; {
+		conn, err := t.config.Listener.Accept()
+		if err != nil {
+			t.logFailure(t.config.AdvertisedAddress, err)
+			if failureCount++; errors.Is(err, net.ErrClosed) || !t.waitForBackoff(failureCount) {
+				return
+			}
+			continue
+		}
+		failureCount = 0
+		c := t.newConnection(conn)
+		handshakes <- struct{}{}
+		t.goroutines.Go(func() {
+			_ = t.startConnection(c) // Logged there; the peer redials.
+			<-handshakes
+		})
+	}
+}
+
+func (t *TCP) dialOnce(address string, expectedNode ids.Node, lane Lane) error {
+	ctx, cancel := context.WithTimeout(t.openContext, dialTimeout)
+	defer cancel()
+	conn, err := t.config.Dial(ctx, address)
+	if err != nil {
+		t.logFailure(address, err)
+		return err
+	}
+	c := t.newConnection(conn)
+	c.dialedAddress, c.expectedNode, c.lane = address, expectedNode, lane
+	return t.startConnection(c)
+}
+
+// dialSeed dials address until the node there is known, and then leaves it to that peer's dialer.
+func (t *TCP) dialSeed(address string) {
+	for failureCount := 0; ; failureCount++ {
+		_ = t.dialOnce(address, ids.NoNode, Control) // Logged there.
+		if node := t.GetSeedNode(address); node != ids.NoNode {
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			p := t.getPeer(node)
+			p.learnedAddress = cmp.Or(p.learnedAddress, address)
+			t.startDialers(p)
+			return
+		}
+		if !t.waitForBackoff(failureCount) {
+			return
+		}
+	}
+}
+
+// getDialAddress returns "" if the lane needs no dial. It requires the mutex.
+func (t *TCP) getDialAddress(p *peer, lane Lane) string {
+	slot := &p.lanes[lane]
+	switch {
+	case t.handler == nil || t.isClosed() || p.node == t.config.NodeID:
+		return ""
+	case slot.connection != nil || !slot.isUsed || lane != Control && !p.isConnected():
+		return ""
+	case lane == Control && slot.failureCount%2 == 1: // Either address may be outdated.
+		return cmp.Or(p.configuredAddress, p.learnedAddress)
+	}
+	return cmp.Or(p.learnedAddress, p.configuredAddress)
+}
+
+// startDialers requires the mutex.
+func (t *TCP) startDialers(p *peer) {
+	for lane := range LaneCount {
+		if slot := &p.lanes[lane]; !slot.isDialing && t.getDialAddress(p, lane) != "" {
+			slot.isDialing = true
+			t.goroutines.Go(func() { t.dialLane(p, lane) })
+		}
+	}
+}
+
+func (t *TCP) dialLane(p *peer, lane Lane) {
+	for {
+		t.mutex.Lock()
+		address := t.getDialAddress(p, lane)
+		p.lanes[lane].isDialing = address != ""
+		t.mutex.Unlock()
+		if address == "" {
+			return
+		}
+		if err := t.dialOnce(address, p.node, lane); err != nil {
+			t.waitForBackoff(t.recordDialFailure(p, lane, address, err))
+		}
+	}
+}
+
+// recordDialFailure returns the number of earlier failures in a row.
+func (t *TCP) recordDialFailure(p *peer, lane Lane, address string, err error) int {
+	t.mutex.Lock()
+	slot := &p.lanes[lane]
+	failureCount := slot.failureCount
+	if slot.connection == nil && !errors.Is(err, errRedundant) {
+		slot.queue = nil
+	}
+	slot.failureCount++
+	isRefusal := p.isRefusalExpected && address == p.learnedAddress && errors.Is(err, syscall.ECONNREFUSED)
+	if isRefusal {
+		p.isRefusalExpected = false
+	}
+	t.mutex.Unlock()
+	if isRefusal {
+		t.postEvent(func() {
+			t.mutex.Lock()
+			hasReturned := p.isConnected()
+			t.mutex.Unlock()
+			if !hasReturned {
+				t.handler.HandleRefusal(p.node)
+			}
+		})
+	}
+	return failureCount
+}

@@ -1,0 +1,152 @@
+package transport
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/wire"
+)
+
+// Two builds can talk if their ranges overlap. The start of a hello, up to the range, never changes.
+const (
+	helloMagic         = "pacelog-peer"
+	minProtocolVersion = 1
+	maxProtocolVersion = 1
+)
+
+const (
+	handshakeTimeout       = 3 * time.Second
+	maxHandshakeFrameBytes = 1024
+)
+
+// errRedundant ends the second connection of two nodes that dialed each other. It is not a fault.
+var errRedundant = errors.New("the lane is already connected")
+
+// hello introduces one end of a connection.
+type hello struct {
+	minVersion, maxVersion uint64
+	node                   ids.Node
+	// process is random, and tells a restarted or duplicate node from the one that is connected.
+	process uint64
+	cluster ids.Cluster
+	lane    Lane
+	address string
+}
+
+func (h hello) encode() []byte {
+	var writer wire.Writer
+	writer.PutString(helloMagic)
+	writer.PutUint(h.minVersion)
+	writer.PutUint(h.maxVersion)
+	writer.PutUint(uint64(h.node))
+	writer.PutUint(h.process)
+	writer.PutUint(uint64(h.cluster))
+	writer.PutByte(byte(h.lane))
+	writer.PutString(h.address)
+	return writer.Buffer
+}
+
+// decodeHello ignores trailing bytes, which later versions may add.
+func decodeHello(payload []byte) (hello, error) {
+	reader := wire.Reader{Buffer: payload}
+	if reader.GetString() != helloMagic {
+		return hello{}, fmt.Errorf("%w: wrong magic", errMalformedFrame)
+	}
+	h := hello{minVersion: reader.GetUint(), maxVersion: reader.GetUint()}
+	if h.minVersion > maxProtocolVersion || h.maxVersion < minProtocolVersion {
+		return h, fmt.Errorf("incompatible peer protocol: the peer supports versions %d to %d, this node %d to %d",
+			h.minVersion, h.maxVersion, minProtocolVersion, maxProtocolVersion)
+	}
+	node := reader.GetUint()
+	h.node, h.process, h.cluster = ids.Node(node), reader.GetUint(), ids.Cluster(reader.GetUint())
+	h.lane, h.address = Lane(reader.GetByte()), reader.GetString()
+	if reader.Err != nil || node > uint64(ids.MaxNode) || h.lane >= LaneCount {
+		return h, fmt.Errorf("%w: invalid hello of node %d, lane %d", errMalformedFrame, node, h.lane)
+	}
+	return h, nil
+}
+
+// runHandshake installs c as its lane's connection, or returns why not. Both ends send a hello, then
+// the higher node ID sends its verdict, then the lower one. The lower one thus decides alone which of
+// two simultaneous connections stays, and no frame is ever sent on the other.
+func (t *TCP) runHandshake(c *connection) error {
+	if err := c.conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return err
+	}
+	if err := t.exchangeHellos(c); err != nil {
+		return err
+	}
+	// Equal IDs are always refused by the first branch.
+	if t.config.NodeID >= c.remote.node {
+		if err := c.sendVerdict(t.checkConnection(c)); err != nil {
+			return err
+		}
+		if err := c.receiveVerdict(); err != nil {
+			return err
+		}
+		return t.installConnection(c)
+	}
+	if err := c.receiveVerdict(); err != nil {
+		return err
+	}
+	return c.sendVerdict(t.installConnection(c))
+}
+
+func (t *TCP) exchangeHellos(c *connection) error {
+	c.sentCluster = t.getCluster()
+	local := hello{minProtocolVersion, maxProtocolVersion, t.config.NodeID, t.process, c.sentCluster, c.lane, t.config.AdvertisedAddress}
+	if _, err := c.conn.Write(appendFrame(nil, helloFrame, local.encode())); err != nil {
+		return err
+	}
+	payload, err := c.readHandshakeFrame(helloFrame)
+	if err != nil {
+		return err
+	}
+	if c.remote, err = decodeHello(payload); err != nil {
+		return err
+	}
+	if !c.isDialed() {
+		c.lane = c.remote.lane
+	}
+	c.remoteCluster.Store(uint64(c.remote.cluster))
+	c.reader = bufio.NewReaderSize(c.reader, readBufferBytes[c.lane])
+	return configureSocket(c.conn, c.lane)
+}
+
+func (c *connection) readHandshakeFrame(expected frameKind) ([]byte, error) {
+	kind, payload, err := readFrame(c.reader, maxHandshakeFrameBytes)
+	if err == nil && kind != expected {
+		err = fmt.Errorf("%w: kind %d in the handshake, expected %d", errMalformedFrame, kind, expected)
+	}
+	return payload, err
+}
+
+// sendVerdict accepts the connection if verdict is nil. Otherwise it reports and returns verdict.
+func (c *connection) sendVerdict(verdict error) error {
+	var reason []byte
+	if verdict != nil {
+		reason = []byte(verdict.Error())
+	}
+	_, err := c.conn.Write(appendFrame(nil, verdictFrame, reason))
+	if verdict != nil {
+		return verdict
+	}
+	return err
+}
+
+func (c *connection) receiveVerdict() error {
+	reason, err := c.readHandshakeFrame(verdictFrame)
+	switch {
+	case err != nil || len(reason) == 0:
+		return err
+	case string(reason) == errRedundant.Error():
+		return errRedundant
+	case string(reason) == net.ErrClosed.Error():
+		return net.ErrClosed
+	}
+	return fmt.Errorf("refused by node %d: %s", c.remote.node, reason)
+}

@@ -1,0 +1,39 @@
+package transport
+
+import (
+	"errors"
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+// bulkUnsentBytes limits the Bulk data that waits unsent in the kernel, where the pacer can neither
+// see nor cancel it. Unlike a small send buffer, it does not limit the bytes in flight.
+const bulkUnsentBytes = 128 << 10
+
+// configureSocket does nothing for a connection that has no TCP socket beneath it.
+func configureSocket(conn net.Conn, lane Lane) error {
+	for {
+		wrapper, isWrapper := conn.(interface{ NetConn() net.Conn })
+		if !isWrapper {
+			break
+		}
+		conn = wrapper.NetConn()
+	}
+	plain, isPlain := conn.(*net.TCPConn)
+	if !isPlain {
+		return nil
+	}
+	socket, err := plain.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := socket.Control(func(descriptor uintptr) {
+		// Data lanes have no keepalives, so the kernel ends them when data stays unacknowledged.
+		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceTimeout.Milliseconds()))
+		if err == nil && lane == Bulk {
+			err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bulkUnsentBytes)
+		}
+	})
+	return errors.Join(controlErr, err)
+}
