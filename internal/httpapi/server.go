@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"pacelog/internal/admin"
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
@@ -145,6 +146,7 @@ type route struct {
 	handler handlerFunc
 }
 
+// getDataRoutes returns the routes that openapi.yaml describes.
 func (s *Server) getDataRoutes() []route {
 	return []route{
 		{"append", "POST /v1/topics/{topic}/records", userAccess, s.appendRecord},
@@ -165,6 +167,10 @@ func (s *Server) newRouter() http.Handler {
 		route{"pprof", "GET /debug/pprof/", operatorAccess, adaptHandler(http.HandlerFunc(pprof.Index))},
 		route{"pprof", "GET /debug/pprof/profile", operatorAccess, adaptHandler(http.HandlerFunc(pprof.Profile))},
 		route{"pprof", "GET /debug/pprof/trace", operatorAccess, adaptHandler(http.HandlerFunc(pprof.Trace))},
+		route{"dashboard", "GET /{$}", operatorAccess, serveDashboard},
+		route{"dashboard", "GET /dashboard/{file...}", operatorAccess, serveDashboard},
+		route{"openapi", "GET /v1/openapi.yaml", publicAccess, newYAMLHandler(openAPI)},
+		route{"openapi", "GET /v1/admin-openapi.yaml", publicAccess, newYAMLHandler(admin.OpenAPI)},
 		route{"unknown", "/", publicAccess, refuseUnknownRoute},
 	)
 	router := http.NewServeMux()

@@ -1,0 +1,121 @@
+import { createElement, getElement } from "./dom.js";
+import { formatBytes, formatCount, formatDuration, formatLatency, formatQuantity, formatRate, formatTime } from "./format.js";
+
+/**
+ * @typedef {import("./history.js").Sample} Sample
+ * @typedef {object} ChartSpecification
+ * @property {string} id
+ * @property {string} color a CSS variable
+ * @property {number} minimumTop the least top of the vertical axis
+ * @property {(sample: Sample) => number | null} getValue
+ * @property {(sample: Sample) => number} [getLimit] drawn as a dashed line
+ * @property {(value: number) => string} formatValue
+ * @property {(sample: Sample) => string} formatNote
+ */
+
+const chartHeight = 140;
+const minimumSpanSeconds = 60;
+
+/** @type {ChartSpecification[]} */
+const specifications = [
+  {
+    id: "latency", color: "--blue", minimumTop: 1, formatValue: formatLatency,
+    getValue: (sample) => sample.latencyP99,
+    getLimit: (sample) => sample.latencyTarget,
+    formatNote: (sample) => `target ${formatLatency(sample.latencyTarget)}`,
+  },
+  {
+    id: "catch-up", color: "--teal", minimumTop: 1e6, formatValue: formatRate,
+    getValue: (sample) => sample.catchUp.bytes_per_second,
+    formatNote: ({ catchUp }) => (catchUp.replica_count ? `into ${formatQuantity(catchUp.replica_count, "replica")}` : "no backfill"),
+  },
+  {
+    id: "backlog", color: "--violet", minimumTop: 1e6, formatValue: formatBytes,
+    getValue: (sample) => sample.catchUp.remaining_bytes,
+    formatNote: ({ catchUp }) => (catchUp.estimated_seconds ? `about ${formatDuration(catchUp.estimated_seconds)} left` : ""),
+  },
+  {
+    id: "append", color: "--muted", minimumTop: 10,
+    formatValue: (value) => `${formatCount(value)}/s`,
+    getValue: (sample) => sample.appendRate,
+    formatNote: (sample) => formatRate(sample.byteRate) + (sample.refusalRate ? `, ${formatCount(sample.refusalRate)}/s refused` : ""),
+  },
+];
+
+/** @param {string} variable */
+function getColor(variable) {
+  return getComputedStyle(document.documentElement).getPropertyValue(variable).trim();
+}
+
+/** A time series, under a figure that shows the latest sample or the one at the pointer. */
+class Chart {
+  /** @type {Sample[]} */
+  #samples = [];
+  #specification;
+  #plot;
+
+  /** @param {ChartSpecification} specification */
+  constructor(specification) {
+    this.#specification = specification;
+    const container = getElement(`${specification.id}-chart`);
+    const axis = { stroke: () => getColor("--muted"), font: "11px Inter, system-ui, sans-serif", ticks: { show: false } };
+    const getSeriesColor = () => getColor(specification.color);
+    const options = {
+      width: container.clientWidth,
+      height: chartHeight,
+      padding: [8, 8, 0, 0],
+      legend: { show: false },
+      cursor: { y: false, drag: { x: false }, sync: { key: "time" } },
+      hooks: { setCursor: [(/** @type {uPlot} */ plot) => this.#renderFigure(plot.cursor.idx)] },
+      scales: {
+        x: { range: () => this.#getTimeRange() },
+        y: { range: (/** @type {uPlot} */ _, /** @type {number} */ _low, /** @type {number} */ high) => [0, Math.max(high * 1.15, specification.minimumTop)] },
+      },
+      axes: [
+        { ...axis, size: 22, space: 70, grid: { show: false }, values: formatTicks((time) => formatTime(new Date(time * 1000))) },
+        { ...axis, size: 64, space: 26, grid: { stroke: () => getColor("--line"), width: 1 }, values: formatTicks(specification.formatValue) },
+      ],
+      series: [
+        {},
+        { stroke: getSeriesColor, fill: () => `color-mix(in srgb, ${getSeriesColor()} 14%, transparent)`, width: 2, points: { show: false } },
+        { stroke: () => getColor("--bad"), dash: [6, 4], width: 1.5, points: { show: false } },
+      ],
+    };
+    this.#plot = new uPlot(options, [[], [], []], container);
+    new ResizeObserver(() => this.#plot.setSize({ width: container.clientWidth, height: chartHeight })).observe(container);
+  }
+
+  #getTimeRange() {
+    const start = this.#samples[0]?.time ?? Date.now() / 1000;
+    return [start, Math.max(this.#samples.at(-1)?.time ?? start, start + minimumSpanSeconds)];
+  }
+
+  /** @param {Sample[]} samples */
+  setSamples(samples) {
+    const { getValue, getLimit } = this.#specification;
+    this.#samples = samples;
+    this.#plot.setData([samples.map((sample) => sample.time), samples.map(getValue), samples.map((sample) => getLimit?.(sample) ?? null)]);
+    this.#renderFigure(this.#plot.cursor.idx);
+  }
+
+  /** @param {number | null | undefined} pointerIndex */
+  #renderFigure(pointerIndex) {
+    const { id, getValue, getLimit, formatValue, formatNote } = this.#specification;
+    const sample = this.#samples.at(pointerIndex ?? -1);
+    if (!sample) return;
+    const value = getValue(sample);
+    const note = typeof pointerIndex === "number" ? `at ${formatTime(new Date(sample.time * 1000))}` : formatNote(sample);
+    const figure = getElement(`${id}-value`);
+    figure.replaceChildren(value === null ? "no appends" : formatValue(value), createElement("span", "muted", note));
+    figure.classList.toggle("bad", (value ?? 0) > (getLimit?.(sample) ?? Infinity));
+  }
+}
+
+/** @param {(value: number) => string} formatValue */
+function formatTicks(formatValue) {
+  return (/** @type {uPlot} */ _, /** @type {number[]} */ ticks) => ticks.map(formatValue);
+}
+
+export function createCharts() {
+  return specifications.map((specification) => new Chart(specification));
+}

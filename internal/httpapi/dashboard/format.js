@@ -1,0 +1,44 @@
+const countFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+const shortFormat = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
+
+/** @param {number} count */
+export function formatCount(count) {
+  return countFormat.format(count);
+}
+
+/**
+ * @param {number} count
+ * @param {string} noun
+ */
+export function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** @param {number} bytes */
+export function formatBytes(bytes) {
+  const units = ["B", "kB", "MB", "GB", "TB", "PB"];
+  const exponent = Math.min(Math.floor(Math.log10(Math.max(bytes, 1)) / 3), units.length - 1);
+  return `${shortFormat.format(Math.round(bytes) / 1000 ** exponent)} ${units[exponent]}`;
+}
+
+/** @param {number} bytesPerSecond */
+export function formatRate(bytesPerSecond) {
+  return `${formatBytes(bytesPerSecond)}/s`;
+}
+
+/** @param {number} milliseconds */
+export function formatLatency(milliseconds) {
+  return `${shortFormat.format(milliseconds)} ms`;
+}
+
+/** @param {number} seconds */
+export function formatDuration(seconds) {
+  if (seconds < 90) return `${Math.ceil(seconds)} s`;
+  if (seconds < 5400) return `${Math.round(seconds / 60)} min`;
+  return `${(seconds / 3600).toFixed(1)} h`;
+}
+
+/** @param {Date} time */
+export function formatTime(time) {
+  return time.toLocaleTimeString("en-GB");
+}
