@@ -16,10 +16,10 @@ const (
 	Admin   Right = "admin"
 )
 
-// Limits on ACLs. Those with a user prefix are scanned on every check, so there are fewer.
+// Limits on ACLs. Those with a user prefix are scanned on every check, whoever the user.
 const (
-	MaxExactACLs  = 200_000
-	MaxPrefixACLs = 1000
+	MaxACLsPerUser = 100
+	MaxPrefixACLs  = 1000
 )
 
 // ACL grants a right on the topics, and on the consumer groups, whose names start with TopicPrefix.
@@ -34,6 +34,14 @@ func (a ACL) hasUserPrefix() bool { return strings.HasSuffix(a.User, "*") }
 
 func compareACLs(a, b ACL) int {
 	return cmp.Or(cmp.Compare(a.User, b.User), cmp.Compare(a.TopicPrefix, b.TopicPrefix), cmp.Compare(a.Right, b.Right))
+}
+
+// getACLsLike returns the list that holds acl if it exists.
+func (c *Catalog) getACLsLike(acl ACL) []ACL {
+	if acl.hasUserPrefix() {
+		return c.prefixACLs
+	}
+	return c.exactACLs[acl.User]
 }
 
 // hasACL reports whether user exists and one of the user's ACLs satisfies matches.

@@ -43,9 +43,6 @@ type option[T any] struct {
 
 // parseOptions parses the overrides, and the defaults of the other options, into target.
 func parseOptions[T any](options []option[T], kind string, overrides map[string]string, target *T) *Error {
-	if err := checkOptionNames(options, kind, slices.Sorted(maps.Keys(overrides))); err != nil {
-		return err
-	}
 	for _, option := range options {
 		value := option.getValue(overrides)
 		if err := option.parse(target, value); err != nil {
@@ -53,6 +50,25 @@ func parseOptions[T any](options []option[T], kind string, overrides map[string]
 		}
 	}
 	return nil
+}
+
+// changeOverrides returns overrides with set and unset applied, and the T that they describe.
+func changeOverrides[T any](options []option[T], kind string, overrides, set map[string]string, unset []string) (map[string]string, T, *Error) {
+	var parsed T
+	if err := checkOptionNames(options, kind, append(slices.Sorted(maps.Keys(set)), unset...)); err != nil {
+		return nil, parsed, err
+	}
+	changed := map[string]string{}
+	maps.Copy(changed, overrides)
+	maps.Copy(changed, set)
+	for _, name := range unset {
+		if _, isSet := set[name]; isSet {
+			return nil, parsed, newError(CodeInvalidConfig, "%s setting %s is both set and unset", kind, name)
+		}
+		delete(changed, name)
+	}
+	err := parseOptions(options, kind, changed, &parsed)
+	return changed, parsed, err
 }
 
 func checkOptionNames[T any](options []option[T], kind string, names []string) *Error {

@@ -2,8 +2,11 @@ package controller
 
 import (
 	"errors"
+	"maps"
 	"strconv"
 	"time"
+
+	"pacelog/internal/batch"
 )
 
 // MaintenanceSetting is the name of Settings.Maintenance.
@@ -72,8 +75,10 @@ func (c *Catalog) DescribeSettings() []ConfigValue {
 	return describeOptions(clusterOptions, c.SettingOverrides)
 }
 
-func parseSettings(overrides map[string]string) (Settings, *Error) {
-	var settings Settings
-	err := parseOptions(clusterOptions, "cluster", overrides, &settings)
-	return settings, err
+func planAlterSettings(catalog *Catalog, command *AlterSettings) ([]batch.Record, *Error) {
+	overrides, _, err := changeOverrides(clusterOptions, "cluster", catalog.SettingOverrides, command.Set, command.Unset)
+	if err != nil || maps.Equal(overrides, catalog.SettingOverrides) {
+		return nil, err
+	}
+	return []batch.Record{newRecord(kindSettings, "", encodeJSON(overrides))}, nil
 }

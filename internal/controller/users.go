@@ -23,8 +23,9 @@ const (
 	// SaltBytes is the length of a new salt, and the shortest accepted.
 	SaltBytes = 16
 
-	maxScramIterations = 16384 // Kafka's limit
-	maxSaltBytes       = 64
+	maxScramIterations     = 16384 // Kafka's limit
+	maxSaltBytes           = 64
+	maxUserBytesPerCommand = 30 << 20 // leaves room for record headers in a batch of 32 MiB
 )
 
 // Credential is a SCRAM verifier (RFC 5802). It does not reveal the password, but must not be logged.

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"pacelog/internal/ids"
@@ -23,4 +24,21 @@ type View struct {
 	GetDowntime func(ids.Node) time.Duration
 	GetGroup    func(ids.Group) GroupView
 	NewRandom   func() uint64
+}
+
+// IsMoving reports whether the group's known membership differs from its placement.
+func (g *Group) IsMoving(view GroupView) bool {
+	return view.IsChanging || len(view.Voters) > 0 && !haveSameNodes(g.Voters, view.Voters)
+}
+
+// haveSameNodes compares two lists without duplicates as sets.
+func haveSameNodes(a, b []ids.Node) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(id ids.Node) bool { return !slices.Contains(b, id) })
+}
+
+// HoldsReplica reports whether node is, or is to become, a member of the group. Being a learner of the
+// metadata group does not count.
+func (g *Group) HoldsReplica(view GroupView, node ids.Node) bool {
+	return slices.Contains(g.Voters, node) || slices.Contains(view.Voters, node) ||
+		g.ID != ids.MetadataGroup && slices.Contains(view.Learners, node)
 }

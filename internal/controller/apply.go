@@ -1,0 +1,166 @@
+package controller
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/ids"
+)
+
+// NewCatalog returns the catalog before any record, with default settings.
+func NewCatalog() *Catalog {
+	catalog := &Catalog{
+		Nodes: map[ids.Node]*Node{}, Topics: map[string]*Topic{}, Groups: map[ids.Group]*Group{},
+		SettingOverrides: map[string]string{}, NextGroup: ids.MetadataGroup + 1,
+		topicsByID: map[[16]byte]*Topic{}, users: map[string]string{}, exactACLs: map[string][]ACL{},
+	}
+	if err := parseOptions(clusterOptions, "cluster", nil, &catalog.Settings); err != nil {
+		panic(err)
+	}
+	return catalog
+}
+
+// Apply returns the catalog after records, which may be any run of the log, compacted or not. It does
+// not modify c or keep the records' slices. Until the compaction point has been applied, a group may lack
+// its topic or its nodes, and may have its founders as Voters.
+func (c *Catalog) Apply(records []batch.Record) (*Catalog, error) {
+	next := *c
+	copiedKinds := map[string]bool{}
+	for _, record := range records {
+		kind, name, _ := strings.Cut(string(record.Key), "/")
+		if !copiedKinds[kind] {
+			copiedKinds[kind] = true
+			next.copyMaps(kind)
+		}
+		if err := next.applyRecord(kind, name, record.Value); err != nil {
+			return nil, fmt.Errorf("catalog record %.300q at offset %d: %w", record.Key, record.Offset, err)
+		}
+	}
+	return &next, nil
+}
+
+// copyMaps stops sharing the maps that records of kind change. The others cost nothing, however large.
+func (c *Catalog) copyMaps(kind string) {
+	switch kind {
+	case kindNode:
+		c.Nodes = maps.Clone(c.Nodes)
+	case kindTopic:
+		c.Topics, c.topicsByID = maps.Clone(c.Topics), maps.Clone(c.topicsByID)
+	case kindGroup, kindVoters:
+		c.Groups = maps.Clone(c.Groups)
+	case kindUser:
+		c.users = maps.Clone(c.users)
+		c.UserVersion++
+	case kindACL:
+		c.exactACLs = maps.Clone(c.exactACLs)
+		c.UserVersion++
+	}
+}
+
+func (c *Catalog) applyRecord(kind, name string, value []byte) error {
+	switch kind {
+	case kindFormat:
+		if string(value) != strconv.Itoa(formatVersion) {
+			return fmt.Errorf("the catalog has format %.20q, and this build reads format %d", value, formatVersion)
+		}
+		return nil
+	case kindNode:
+		node := &Node{}
+		err := json.Unmarshal(value, node)
+		c.Nodes[node.ID] = node
+		return err
+	case kindTopic:
+		return c.applyTopic(name, value)
+	case kindGroup, kindVoters:
+		return c.applyGroup(kind, name, value)
+	case kindNextGroup:
+		var nextGroup ids.Group
+		err := json.Unmarshal(value, &nextGroup)
+		c.NextGroup = max(c.NextGroup, nextGroup)
+		return err
+	case kindSettings:
+		return c.applySettings(value)
+	case kindUser:
+		if value == nil {
+			delete(c.users, name)
+		} else {
+			c.users[name] = string(value)
+		}
+		return nil
+	case kindACL:
+		return c.applyACL(name, value != nil)
+	}
+	return errors.New("unknown record kind; a newer version wrote it")
+}
+
+func (c *Catalog) applyTopic(name string, value []byte) error {
+	if previous := c.Topics[name]; previous != nil {
+		delete(c.Topics, name)
+		delete(c.topicsByID, previous.ID)
+	}
+	if value == nil {
+		return nil
+	}
+	topic := &Topic{}
+	err := json.Unmarshal(value, topic)
+	c.Topics[name], c.topicsByID[topic.ID] = topic, topic
+	return err
+}
+
+func (c *Catalog) applyGroup(kind, name string, value []byte) error {
+	number, err := strconv.ParseUint(name, 10, 63)
+	if err != nil {
+		return err
+	}
+	id := ids.Group(number)
+	switch {
+	case kind == kindGroup && value == nil:
+		delete(c.Groups, id)
+	case kind == kindGroup:
+		c.Groups[id], err = decodeGroup(id, value)
+		c.NextGroup = max(c.NextGroup, id+1)
+	case value != nil && c.Groups[id] != nil:
+		moved := *c.Groups[id]
+		moved.Voters, err = decodeVoters(value)
+		c.Groups[id] = &moved
+	}
+	return err
+}
+
+// applySettings ignores names that it does not know, which a newer version may have set.
+func (c *Catalog) applySettings(value []byte) error {
+	c.SettingOverrides = map[string]string{}
+	if err := json.Unmarshal(value, &c.SettingOverrides); err != nil {
+		return err
+	}
+	if err := parseOptions(clusterOptions, "cluster", c.SettingOverrides, &c.Settings); err != nil {
+		return err
+	}
+	return nil
+}
+
+func (c *Catalog) applyACL(name string, isPresent bool) error {
+	var acl ACL
+	if err := json.Unmarshal([]byte(name), &acl); err != nil {
+		return err
+	}
+	acls := slices.DeleteFunc(slices.Clone(c.getACLsLike(acl)), func(other ACL) bool { return other == acl })
+	if isPresent {
+		acls = append(acls, acl)
+	}
+	switch {
+	case acl.hasUserPrefix():
+		c.prefixACLs = acls
+	case len(acls) == 0:
+		delete(c.exactACLs, acl.User)
+	default:
+		c.exactACLs[acl.User] = acls
+	}
+	return nil
+}

@@ -1,0 +1,39 @@
+package controller
+
+import "pacelog/internal/batch"
+
+// Plan validates command and returns its records, which are appended as one atomic batch of at most
+// 32 MiB. It returns no records if nothing would change. It runs off the loop.
+func Plan(catalog *Catalog, view View, command Command) ([]batch.Record, *Error) {
+	records, err := planCommand(catalog, view, command)
+	if err != nil || command.ValidateOnly {
+		return nil, err
+	}
+	return records, nil
+}
+
+func planCommand(catalog *Catalog, view View, command Command) ([]batch.Record, *Error) {
+	switch {
+	case command.RegisterNode != nil:
+		return planRegisterNode(catalog, *command.RegisterNode)
+	case command.SetNodeState != nil:
+		return planSetNodeState(catalog, view, command.SetNodeState)
+	case command.CreateTopic != nil:
+		return planCreateTopic(catalog, view, command.CreateTopic)
+	case command.AlterTopic != nil:
+		return planAlterTopic(catalog, view, command.AlterTopic)
+	case command.DeleteTopic != nil:
+		return planDeleteTopic(catalog, command.DeleteTopic.Name)
+	case command.AlterSettings != nil:
+		return planAlterSettings(catalog, command.AlterSettings)
+	case command.PutUsers != nil:
+		return planPutUsers(catalog, command.PutUsers)
+	case command.DeleteUser != nil:
+		return planDeleteUser(catalog, command.DeleteUser.Name)
+	case command.AddACL != nil:
+		return planAddACL(catalog, *command.AddACL)
+	case command.RemoveACL != nil:
+		return planRemoveACL(catalog, *command.RemoveACL)
+	}
+	return nil, newError(CodeInvalid, "the command is empty, or newer than the metadata leader's version")
+}

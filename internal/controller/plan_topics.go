@@ -1,0 +1,167 @@
+package controller
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"strconv"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/ids"
+)
+
+// Limits on groups. Each replica costs memory and a directory on its node.
+const (
+	MaxGroups              = 100_000
+	MaxMeanReplicasPerNode = 5000
+)
+
+const defaultReplicaCount = 3
+
+func planCreateTopic(catalog *Catalog, view View, command *CreateTopic) ([]batch.Record, *Error) {
+	if err := ValidateTopicName(command.Name); err != nil {
+		return nil, err
+	}
+	if catalog.Topics[command.Name] != nil {
+		return nil, newError(CodeExists, "topic %q already exists", command.Name)
+	}
+	if command.Name == OffsetsTopic && !command.IsInternal {
+		return nil, newError(CodeInvalidTopic, "topic %q is internal; the first consumer group creates it", command.Name)
+	}
+	layout := newLayout(catalog, view)
+	topic := &Topic{Name: command.Name, ReplicaCount: command.ReplicaCount}
+	if topic.ReplicaCount == -1 {
+		// Dead nodes count: an outage must not make a topic unreplicated by default.
+		topic.ReplicaCount = defaultReplicaCount
+		if layout.stayingRackSizes.getNodeCount() < defaultReplicaCount {
+			topic.ReplicaCount = 1
+		}
+	}
+	groupCount := command.GroupCount
+	if groupCount == -1 {
+		groupCount = 1
+	}
+	implied := map[string]string{}
+	if _, isSet := command.Config[CompactionRetainBytesSetting]; isSet {
+		implied[CleanupPolicySetting] = "compact"
+	}
+	if err := topic.changeConfig(implied, command.Config, nil); err != nil {
+		return nil, err
+	}
+	binary.BigEndian.PutUint64(topic.ID[:], view.NewRandom())
+	binary.BigEndian.PutUint64(topic.ID[8:], view.NewRandom())
+	records, err := layout.addGroups(topic, groupCount)
+	return append(records, newTopicRecord(topic)), err
+}
+
+func planAlterTopic(catalog *Catalog, view View, command *AlterTopic) ([]batch.Record, *Error) {
+	previous := catalog.Topics[command.Name]
+	if previous == nil {
+		return nil, newError(CodeNotFound, "topic %.260q does not exist", command.Name)
+	}
+	topic := *previous
+	if command.ReplicaCount != 0 {
+		topic.ReplicaCount = command.ReplicaCount
+	}
+	overrides := previous.Overrides
+	if command.ReplaceConfig {
+		overrides = nil
+	}
+	if err := topic.changeConfig(overrides, command.SetConfig, command.UnsetConfig); err != nil {
+		return nil, err
+	}
+	isResized := command.GroupCount != 0 && command.GroupCount != len(previous.Groups)
+	if topic.Name == OffsetsTopic && (isResized || topic.Config.Compact != previous.Config.Compact || topic.Config.Delete != previous.Config.Delete) {
+		return nil, newError(CodeInvalidTopic, "topic %q is internal; its group count and cleanup policy are fixed", topic.Name)
+	}
+	var records []batch.Record
+	var err *Error
+	switch {
+	case isResized:
+		records, err = newLayout(catalog, view).addGroups(&topic, command.GroupCount)
+	case topic.ReplicaCount != previous.ReplicaCount:
+		err = newLayout(catalog, view).checkCapacity(&topic, len(topic.Groups))
+	case maps.Equal(topic.Overrides, previous.Overrides):
+		return nil, nil
+	}
+	return append(records, newTopicRecord(&topic)), err
+}
+
+func planDeleteTopic(catalog *Catalog, name string) ([]batch.Record, *Error) {
+	topic := catalog.Topics[name]
+	if topic == nil {
+		return nil, newError(CodeNotFound, "topic %.260q does not exist", name)
+	}
+	if name == OffsetsTopic {
+		return nil, newError(CodeInvalidTopic, "topic %q is internal and cannot be deleted", name)
+	}
+	records := []batch.Record{newRecord(kindTopic, name, nil)}
+	for _, group := range topic.Groups {
+		records = append(records, newRecord(kindVoters, formatGroupID(group), nil), newRecord(kindGroup, formatGroupID(group), nil))
+	}
+	return records, nil
+}
+
+// changeConfig sets Overrides and Config, and checks them against ReplicaCount.
+func (t *Topic) changeConfig(overrides, set map[string]string, unset []string) (err *Error) {
+	if t.ReplicaCount != 1 && t.ReplicaCount != 3 && t.ReplicaCount != maxReplicaCount {
+		return newError(CodeInvalidReplicaCount, "replica count %d is not one of 1, 3 and 5", t.ReplicaCount)
+	}
+	if t.Overrides, t.Config, err = changeOverrides(topicOptions, "topic", overrides, set, unset); err != nil {
+		return err
+	}
+	majority := t.ReplicaCount/2 + 1
+	if minimum, err := strconv.Atoi(t.Overrides[minInSyncReplicasSetting]); err == nil && minimum > majority {
+		return newError(CodeInvalidConfig, "topic setting %s=%d is not supported: an append waits for a majority, which is %d of %d replicas",
+			minInSyncReplicasSetting, minimum, majority, t.ReplicaCount)
+	}
+	return nil
+}
+
+// checkCapacity refuses a topic that the cluster cannot hold with groupCount groups.
+func (l *layout) checkCapacity(topic *Topic, groupCount int) *Error {
+	if err := l.rackSizes.checkReplicaCount(topic.ReplicaCount); err != nil {
+		return err
+	}
+	if groupCount < 1 || groupCount > MaxGroups {
+		return newError(CodeInvalidPartitions, "group count %d must be from 1 to %d", groupCount, MaxGroups)
+	}
+	if groupCount < len(topic.Groups) {
+		return newError(CodeInvalidPartitions, "topic %q has %d groups and cannot shrink to %d", topic.Name, len(topic.Groups), groupCount)
+	}
+	totalGroups, totalReplicas := groupCount, groupCount*topic.ReplicaCount
+	for _, other := range l.catalog.Topics {
+		if other.Name != topic.Name {
+			totalGroups += len(other.Groups)
+			totalReplicas += len(other.Groups) * other.ReplicaCount
+		}
+	}
+	if nodeCount := l.rackSizes.getNodeCount(); totalGroups > MaxGroups || totalReplicas > MaxMeanReplicasPerNode*nodeCount {
+		return newError(CodeInvalidPartitions, "%d groups with %d replicas on %d nodes would exceed the limit of %d groups, or of %d replicas per node",
+			totalGroups, totalReplicas, nodeCount, MaxGroups, MaxMeanReplicasPerNode)
+	}
+	return nil
+}
+
+// addGroups grows topic to groupCount groups, and returns the new groups' records.
+func (l *layout) addGroups(topic *Topic, groupCount int) ([]batch.Record, *Error) {
+	if err := l.checkCapacity(topic, groupCount); err != nil {
+		return nil, err
+	}
+	groups := make([]*placedGroup, groupCount-len(topic.Groups))
+	topic.Groups = slices.Clone(topic.Groups)
+	for i := range groups {
+		id := l.catalog.NextGroup + ids.Group(i)
+		groups[i] = &placedGroup{Group: &Group{ID: id, Topic: topic.Name, Partition: int32(len(topic.Groups))}}
+		topic.Groups = append(topic.Groups, id)
+	}
+	if err := l.placeGroups(groups, topic); err != nil {
+		return nil, err
+	}
+	records := make([]batch.Record, 0, len(groups)+2)
+	for _, group := range groups {
+		group.Founders = getFounders(group.servers)
+		records = append(records, newGroupRecord(group.Group))
+	}
+	return append(records, newRecord(kindNextGroup, "", encodeJSON(l.catalog.NextGroup+ids.Group(len(groups))))), nil
+}

@@ -1,0 +1,174 @@
+package controller
+
+import (
+	"slices"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/ids"
+)
+
+// imbalanceDivisor sets the tolerated difference in replica count between two nodes: one replica, plus
+// this fraction of the larger count. A move copies gigabytes, so small differences stay.
+const imbalanceDivisor = 32
+
+// Reconcile returns the next records toward the desired placement: rebalancing, decommissioning, replica
+// counts, replacement of dead nodes and of metadata voters. It runs off the loop, about once a second.
+// It keeps no state: a move is in progress exactly while a group's membership differs from its placement.
+func Reconcile(catalog *Catalog, view View) []batch.Record {
+	l := newLayout(catalog, view)
+	// Lost redundancy gets the receivers' capacity first.
+	for _, isUrgent := range []bool{true, false} {
+		for _, group := range l.groups {
+			if group.view.Leader != ids.NoNode && group.hasLostReplica() == isUrgent {
+				l.repairGroup(group)
+			}
+		}
+	}
+	if !catalog.Settings.Maintenance {
+		l.rebalance()
+	}
+	var records []batch.Record
+	for _, group := range l.groups {
+		if voters := getServerIDs(group.servers); !haveSameNodes(voters, group.Voters) {
+			records = append(records, newVotersRecord(group.ID, voters))
+		}
+	}
+	for _, s := range l.ring {
+		if s.State == NodeDecommissioning && l.isVacated(s) {
+			node := *s.Node
+			node.State = NodeDecommissioned
+			records = append(records, newNodeRecord(node))
+		}
+	}
+	return records
+}
+
+// rebalance starts moves from more loaded to less loaded servers.
+func (l *layout) rebalance() {
+	replicaCount := 0
+	for _, s := range l.ring {
+		replicaCount += len(s.groups)
+	}
+	meanLoad := replicaCount / max(1, l.rackSizes.getNodeCount())
+	// While a server below the mean still receives, one above it would only have to pass the replica on.
+	isFilling := func(s *server) bool { return s.isAlive && s.incomingCount > 0 && len(s.groups) < meanLoad }
+	l.balanceLoad(balancePolicy{
+		isWorthMoving: func(source, target *server) bool {
+			return target.State == NodeActive && !l.isBusy(target) &&
+				len(source.groups)-len(target.groups) > 1+len(source.groups)/imbalanceDivisor &&
+				(len(target.groups) < meanLoad || !slices.ContainsFunc(l.ring, isFilling))
+		},
+		isMovable: func(group *placedGroup, _ *server) bool { return group.isSettled() },
+	})
+}
+
+// GetBlockedGroups returns the groups placed on a decommissioning node for which no live node can take
+// over its replica.
+func GetBlockedGroups(catalog *Catalog, view View, node ids.Node) []ids.Group {
+	l := newLayout(catalog, view)
+	var blocked []ids.Group
+	for _, group := range l.groups {
+		if slices.Contains(group.Voters, node) && slices.Contains(getServerIDs(l.planRepair(group)), node) {
+			blocked = append(blocked, group.ID)
+		}
+	}
+	return blocked
+}
+
+func getServerIDs(servers []*server) []ids.Node {
+	nodes := make([]ids.Node, len(servers))
+	for i, s := range servers {
+		nodes[i] = s.ID
+	}
+	return nodes
+}
+
+func (l *layout) isBusy(s *server) bool { return s.incomingCount >= l.catalog.Settings.MaxMovesPerNode }
+
+// isVacated reports whether s is known to be in no group. A group without a view may still be moving.
+func (l *layout) isVacated(s *server) bool {
+	return !slices.ContainsFunc(l.groups, func(group *placedGroup) bool {
+		return len(group.view.Voters) == 0 || group.HoldsReplica(group.view, s.ID)
+	})
+}
+
+func (g *placedGroup) hasLostReplica() bool {
+	return slices.ContainsFunc(g.servers, func(s *server) bool { return !s.isAlive && !s.isEligible })
+}
+
+// isSettled reports whether exactly the planned servers are the voters, and all are alive and in step.
+func (g *placedGroup) isSettled() bool {
+	return g.view.Leader != ids.NoNode && !g.view.IsChanging && len(g.view.Voters) == len(g.servers) &&
+		!slices.ContainsFunc(g.servers, func(s *server) bool {
+			return !s.isAlive || !slices.Contains(g.view.Voters, s.ID) || !slices.Contains(g.view.InStep, s.ID)
+		})
+}
+
+// repairGroup starts the move that a group needs, unless a receiver is busy.
+func (l *layout) repairGroup(group *placedGroup) {
+	servers := l.planRepair(group)
+	if !slices.ContainsFunc(servers, func(s *server) bool { return l.isBusy(s) && !slices.Contains(group.servers, s) }) {
+		group.setServers(servers)
+	}
+}
+
+// planRepair returns the placement closest to the group's that has the right count, only eligible servers
+// and no rack above its limit. Where no live server can take over, a replica stays.
+func (l *layout) planRepair(group *placedGroup) []*server {
+	voterCount := l.getVoterCount(group)
+	rackLimit := l.rackLimits[voterCount]
+	if l.catalog.Settings.Maintenance && voterCount == len(group.servers) {
+		rackLimit = voterCount
+	}
+	if kept, dropped := splitServers(group.servers, voterCount, rackLimit); len(kept) == voterCount && len(dropped) == 0 {
+		return group.servers
+	}
+	getKeepCost := func(s *server) []int {
+		return []int{toInt(!s.isAlive), toInt(!slices.Contains(group.view.Voters, s.ID)), toInt(s.ID != group.view.Leader), len(s.groups)}
+	}
+	preferred := slices.SortedStableFunc(slices.Values(group.servers), func(a, b *server) int {
+		return slices.Compare(getKeepCost(a), getKeepCost(b))
+	})
+	kept, dropped := splitServers(preferred, voterCount, rackLimit)
+	servers := l.fillVoters(kept, voterCount, l.getRepairCost(group, group.hasLostReplica()))
+	for _, s := range dropped {
+		if len(servers) < voterCount && !slices.Contains(servers, s) {
+			servers = append(servers, s)
+		}
+	}
+	if len(servers) < voterCount || !hasLiveMajority(servers) {
+		return group.servers
+	}
+	return servers
+}
+
+// splitServers keeps the first voterCount eligible servers that fit rackLimit.
+func splitServers(servers []*server, voterCount, rackLimit int) (kept, dropped []*server) {
+	kept = make([]*server, 0, voterCount)
+	for _, s := range servers {
+		if s.isEligible && len(kept) < voterCount && canJoin(s, kept, nil, rackLimit) {
+			kept = append(kept, s)
+		} else {
+			dropped = append(dropped, s)
+		}
+	}
+	return kept, dropped
+}
+
+func (l *layout) getVoterCount(group *placedGroup) int {
+	if group.ID == ids.MetadataGroup {
+		return l.getMetadataVoterCount()
+	}
+	return l.catalog.Topics[group.Topic].ReplicaCount
+}
+
+// getRepairCost prefers the least loaded receiver, and waits for it, which needs the fewest moves. An
+// urgent repair takes any idle receiver instead, so that many nodes rebuild a dead one in parallel.
+func (l *layout) getRepairCost(group *placedGroup, isUrgent bool) costFunc {
+	return func(s *server, members []*server) (cost, bool) {
+		if group.ID == ids.MetadataGroup { // every node is the peer of its leader anyway
+			return cost{toInt(s.State != NodeActive), toInt(l.isBusy(s)), int(s.ID)}, s.isAlive
+		}
+		return cost{l.getExcessDistance(s, members, nil), toInt(isUrgent && l.isBusy(s)), len(s.groups), s.topicLoads[group.Topic], hashPair(group.ID, s.ID)}, s.isAlive
+	}
+}

@@ -1,0 +1,99 @@
+package controller
+
+import (
+	"encoding/json"
+	"fmt"
+	"strconv"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/ids"
+	"pacelog/internal/wire"
+)
+
+// A record's key is "kind/name", and a null value deletes it. Group and voters records are binary, because
+// a command can hold tens of thousands; the others are JSON.
+//
+// A group record is written once, in ID order, and moves go to a separate voters record. Compaction
+// therefore never removes a live group from a prefix of the log that holds a higher NextGroup.
+const (
+	kindFormat    = "format"
+	kindNode      = "node"
+	kindTopic     = "topic"
+	kindGroup     = "group"
+	kindVoters    = "voters"
+	kindNextGroup = "next-group"
+	kindSettings  = "settings"
+	kindUser      = "user"
+	kindACL       = "acl" // the name is the ACL's JSON
+)
+
+// formatVersion is the value of the format record.
+const formatVersion = 1
+
+func newRecord(kind, name string, value []byte) batch.Record {
+	return batch.Record{Key: []byte(kind + "/" + name), Value: value}
+}
+
+// encodeJSON encodes one of this package's types, none of which can fail to encode.
+func encodeJSON(value any) []byte {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
+	return encoded
+}
+
+func formatGroupID(group ids.Group) string { return strconv.FormatUint(uint64(group), 10) }
+
+func newNodeRecord(node Node) batch.Record {
+	return newRecord(kindNode, strconv.Itoa(int(node.ID)), encodeJSON(node))
+}
+
+func newTopicRecord(topic *Topic) batch.Record {
+	return newRecord(kindTopic, topic.Name, encodeJSON(topic))
+}
+
+func newACLRecord(acl ACL, value []byte) batch.Record {
+	return newRecord(kindACL, string(encodeJSON(acl)), value)
+}
+
+func newGroupRecord(group *Group) batch.Record {
+	var writer wire.Writer
+	writer.PutString(group.Topic)
+	writer.PutUint(uint64(group.Partition))
+	writer.PutCount(len(group.Founders))
+	for _, founder := range group.Founders {
+		writer.PutUint(uint64(founder.Node))
+		writer.PutUint(uint64(founder.Incarnation))
+	}
+	return newRecord(kindGroup, formatGroupID(group.ID), writer.Buffer)
+}
+
+func decodeGroup(id ids.Group, value []byte) (*Group, error) {
+	reader := wire.Reader{Buffer: value}
+	group := &Group{ID: id, Topic: reader.GetString(), Partition: int32(reader.GetUint())}
+	for range reader.GetCount() {
+		founder := Founder{Node: ids.Node(reader.GetUint()), Incarnation: ids.Incarnation(reader.GetUint())}
+		group.Founders = append(group.Founders, founder)
+		group.Voters = append(group.Voters, founder.Node)
+	}
+	return group, reader.Err
+}
+
+func newVotersRecord(group ids.Group, voters []ids.Node) batch.Record {
+	var writer wire.Writer
+	writer.PutCount(len(voters))
+	for _, voter := range voters {
+		writer.PutUint(uint64(voter))
+	}
+	return newRecord(kindVoters, formatGroupID(group), writer.Buffer)
+}
+
+func decodeVoters(value []byte) ([]ids.Node, error) {
+	reader := wire.Reader{Buffer: value}
+	voters := make([]ids.Node, reader.GetCount())
+	for i := range voters {
+		voters[i] = ids.Node(reader.GetUint())
+	}
+	return voters, reader.Err
+}
