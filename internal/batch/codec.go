@@ -26,9 +26,8 @@ const (
 const (
 	maxPooledBufferBytes = 2 << 20 // a rare large batch must not pin its buffer in the pool
 	xerialMagic          = "\x82SNAPPY\x00"
-	xerialHeaderBytes    = 16        // the magic and two version numbers
-	maxSnappyExpansion   = 32        // a 3-byte copy element yields at most 64 bytes
-	maxZstdWindowBytes   = 128 << 20 // what the highest compression level declares; DecodeAll does not allocate it
+	xerialHeaderBytes    = 16 // the magic and two version numbers
+	maxSnappyExpansion   = 32 // a 3-byte copy element yields at most 64 bytes
 )
 
 var errDecompressedTooLarge = fmt.Errorf("%w: records exceed %d bytes when decompressed", ErrTooLarge, MaxDecompressedBytes)
@@ -44,7 +43,7 @@ type decompressor struct {
 
 var decompressorPool = sync.Pool{New: func() any {
 	zstdReader, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1),
-		zstd.WithDecoderMaxMemory(MaxDecompressedBytes), zstd.WithDecoderMaxWindow(maxZstdWindowBytes))
+		zstd.WithDecoderMaxMemory(MaxDecompressedBytes))
 	if err != nil {
 		panic(fmt.Sprintf("invalid zstd decoder options: %v", err))
 	}

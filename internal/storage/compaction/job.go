@@ -1,0 +1,93 @@
+// Package compaction reduces a store to the latest record per key below a committed compaction point.
+//
+// A job runs in passes. A pass loads the keys of the records that no earlier pass has seen, as many as fit
+// in memory, and then rewrites, in offset order, only the extents that hold a record which they replace or
+// a tombstone that is due. journal/compaction.md gives the reasons.
+package compaction
+
+import (
+	"fmt"
+
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+)
+
+const maxBufferBytes = 2 << 20 // the part of a job's memory that is set aside for I/O
+
+// Target is the committed logical content: of the records in [LogStart, CompactionPoint) only the latest
+// per key within that range remains, and no tombstone below PurgePoint. The store must durably hold that
+// whole range. Records without a key, written before the topic was compacted, all remain.
+type Target struct {
+	LogStart        int64
+	CompactionPoint int64 // a batch boundary
+	PurgePoint      int64
+}
+
+// IsNeeded reports, without I/O, whether a store with this coverage differs from target.
+func IsNeeded(coverage *segment.Coverage, target Target) bool {
+	return max(coverage.CompactedThrough, target.LogStart) < target.CompactionPoint ||
+		max(coverage.PurgedThrough, target.LogStart) < min(target.PurgePoint, target.CompactionPoint)
+}
+
+// Job compacts one store, beside concurrent reads, writes and deletions. At most one runs per store.
+type Job struct {
+	store        *segment.Store
+	target       Target
+	tableBytes   int
+	table        *keyTable
+	pass         *pass // nil between passes
+	isCleanupDue bool
+	err          error
+}
+
+// NewJob does no I/O. The job uses at most memoryBytes, however many keys there are, plus buffers for a
+// batch that is larger than a block. Less memory costs more passes.
+func NewJob(store *segment.Store, target Target, memoryBytes int) *Job {
+	return &Job{store: store, target: target, tableBytes: memoryBytes - min(memoryBytes/2, maxBufferBytes), isCleanupDue: true}
+}
+
+// Step does about 256 KiB of I/O. A crash between or during steps loses only work. After an error the job
+// is over: close it, and start a new one once the store holds the range again.
+func (j *Job) Step() (isDone bool, usage vfs.Usage, err error) {
+	if j.err == nil {
+		if isDone, err = j.runStep(&usage); err != nil {
+			j.err = fmt.Errorf("compact to offset %d: %w", j.target.CompactionPoint, err)
+		}
+	}
+	return isDone, usage, j.err
+}
+
+func (j *Job) runStep(usage *vfs.Usage) (isDone bool, err error) {
+	if j.isCleanupDue {
+		// Replaced files go at once, so that the job needs little free space.
+		isClean, deleteUsage, deleteErr := j.store.DeleteStep(j.target.LogStart)
+		usage.Add(deleteUsage)
+		j.isCleanupDue = !isClean
+		return false, deleteErr
+	}
+	if j.pass == nil {
+		if !IsNeeded(j.store.GetCoverage(), j.target) {
+			return true, nil
+		}
+		if j.table == nil {
+			j.table = newKeyTable(j.tableBytes)
+		}
+		if j.pass, err = newPass(j.store, j.target, j.table); err != nil || j.pass == nil {
+			return err == nil, err
+		}
+	}
+	err = j.pass.runStep(usage)
+	j.isCleanupDue = usage.SyncCount > 0
+	if j.pass.isDone {
+		j.pass = nil
+	}
+	return false, err
+}
+
+// Close releases the job's files, whether or not it is done. It may block on the disk.
+func (j *Job) Close() {
+	if j.pass != nil {
+		_ = j.pass.rewriter.Discard() // segment.Open removes what this cannot
+	}
+	j.pass, j.table = nil, nil
+}

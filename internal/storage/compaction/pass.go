@@ -1,0 +1,244 @@
+package compaction
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sort"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+)
+
+const (
+	stepStoredBytes = 256 << 10
+	stepRawBytes    = 4 << 20 // bounds the CPU time of a step over highly compressible data
+)
+
+// pass makes the log below window.End compact, given that the log below window.Start already is. Extents
+// are replaced in offset order, so a tombstone is never purged before the records that it replaced.
+type pass struct {
+	store    *segment.Store
+	rewriter *segment.Rewriter
+	target   Target
+	table    *keyTable // the latest offset of each key in window
+
+	window       segment.Range
+	progress     segment.Progress
+	needsRewrite []bool // by index in rewriter.Extents
+	isDone       bool
+
+	runPhase      func(*vfs.Usage) error
+	extentIndex   int
+	offset        int64 // at which the phase reads next
+	chunkIndex    int
+	keyWriter     *keyFileWriter
+	raw, filtered []byte
+}
+
+// newPass returns nil if retention has deleted the whole range.
+func newPass(store *segment.Store, target Target, table *keyTable) (*pass, error) {
+	rewriter, err := store.NewRewriter(segment.Range{Start: target.LogStart, End: target.CompactionPoint})
+	if err != nil || len(rewriter.Extents) == 0 {
+		return nil, err
+	}
+	table.removeAll()
+	coverage := store.GetCoverage()
+	start := min(max(coverage.CompactedThrough, target.LogStart, rewriter.Extents[0].Start), target.CompactionPoint)
+	p := &pass{
+		store: store, rewriter: rewriter, target: target, table: table, offset: start,
+		window:       segment.Range{Start: start, End: target.CompactionPoint},
+		progress:     segment.Progress{CleanPoint: coverage.CompactedThrough, PurgedPoint: coverage.PurgedThrough},
+		needsRewrite: make([]bool, len(rewriter.Extents)),
+	}
+	p.runPhase = p.loadKeys
+	return p, nil
+}
+
+func (p *pass) runStep(usage *vfs.Usage) error {
+	err := p.runPhase(usage)
+	if deletedEnd := p.rewriter.GetDeletedEnd(); errors.Is(err, segment.ErrNotHeld) && deletedEnd > p.offset {
+		// Retention overtook the pass. What it deleted could only have replaced other deleted records.
+		p.offset = deletedEnd
+		return p.rewriter.Discard()
+	}
+	return err
+}
+
+// readBlocks calls visit for the next blocks below end, until it returns false, and advances p.offset.
+func (p *pass) readBlocks(end int64, usage *vfs.Usage, visit func(*segment.Block, []byte) (bool, error)) error {
+	blocks, readUsage, err := p.store.ReadBlocks(segment.Range{Start: p.offset, End: end}, stepStoredBytes)
+	usage.Add(readUsage)
+	shouldContinue := err == nil
+	for index, rawBytes := 0, 0; shouldContinue && index < len(blocks) && rawBytes < stepRawBytes; index++ {
+		block := &blocks[index]
+		if p.raw, err = block.AppendBatches(p.raw[:0]); err != nil {
+			return err
+		}
+		if shouldContinue, err = visit(block, p.raw); err != nil {
+			return err
+		}
+		p.offset, rawBytes = block.End, rawBytes+block.RawBytes
+	}
+	return err
+}
+
+// readKeys is readBlocks for the keyed records of [p.offset, end).
+func (p *pass) readKeys(end int64, usage *vfs.Usage, visit func(batch.KeyedRecord, keyHash) bool) error {
+	shouldContinue := true
+	return p.readBlocks(end, usage, func(block *segment.Block, raw []byte) (bool, error) {
+		for contained := range batch.Split(raw) {
+			if contained.NextOffset() > p.target.CompactionPoint {
+				return false, fmt.Errorf("the compaction point is inside the batch at offset %d", contained.BaseOffset())
+			}
+			if err := contained.VisitKeys(func(record batch.KeyedRecord) {
+				if shouldContinue && record.Key != nil && record.Offset >= block.Start && record.Offset < block.End {
+					shouldContinue = visit(record, hashKey(record.Key))
+				}
+			}); err != nil || !shouldContinue {
+				return false, err
+			}
+		}
+		return true, nil
+	})
+}
+
+func (p *pass) getPurgePoint() int64 { return min(p.target.PurgePoint, p.window.End) }
+
+func (p *pass) isPurged(record batch.KeyedRecord) bool {
+	return record.IsTombstone && record.Offset < p.getPurgePoint()
+}
+
+func (p *pass) requestRewrite(offset int64) {
+	extents := p.rewriter.Extents
+	p.needsRewrite[sort.Search(len(extents), func(index int) bool { return extents[index].End > offset })] = true
+}
+
+// loadKeys fills the table, and ends the window early if the table is full.
+func (p *pass) loadKeys(usage *vfs.Usage) error {
+	if p.offset >= p.window.End {
+		p.progress.CleanPoint = max(p.progress.CleanPoint, p.window.End)
+		p.progress.PurgedPoint = max(p.progress.PurgedPoint, p.getPurgePoint())
+		p.runPhase = p.selectExtent
+		return nil
+	}
+	return p.readKeys(p.window.End, usage, func(record batch.KeyedRecord, hash keyHash) bool {
+		replacedOffset, isStored := p.table.putOffset(hash, record.Offset)
+		if !isStored {
+			p.window.End = record.Offset
+			return false
+		}
+		if replacedOffset != noOffset {
+			p.requestRewrite(replacedOffset)
+		}
+		if p.isPurged(record) {
+			p.requestRewrite(record.Offset)
+		}
+		return true
+	})
+}
+
+func (p *pass) getExtent() *segment.Extent { return &p.rewriter.Extents[p.extentIndex] }
+
+func (p *pass) isInPass(extentIndex int) bool {
+	return extentIndex < len(p.rewriter.Extents) && p.rewriter.Extents[extentIndex].Start < p.window.End
+}
+
+// selectExtent decides what the current extent needs.
+func (p *pass) selectExtent(usage *vfs.Usage) error {
+	if !p.isInPass(p.extentIndex) {
+		if err := p.rewriter.Commit(usage); err != nil {
+			return err
+		}
+		p.isDone = true
+		return p.rewriter.SaveProgress(p.window.End, p.progress, usage)
+	}
+	extent, next := p.getExtent(), p.extentIndex+1
+	hasMergePartner := p.rewriter.HasOutput() || p.isInPass(next) && (p.needsRewrite[next] || p.rewriter.Extents[next].IsSmall)
+	mayHaveDueTombstone := extent.PurgedPoint < min(p.getPurgePoint(), extent.End) && extent.Start < p.getPurgePoint()
+	p.offset, p.chunkIndex, p.keyWriter = extent.Start, 0, nil
+	switch {
+	case p.needsRewrite[p.extentIndex] || extent.IsSmall && hasMergePartner:
+		p.runPhase = p.rewriteExtent
+	case extent.Start >= p.window.Start || p.table.keyCount == 0 && !mayHaveDueTombstone:
+		return p.finishCheck(false, usage)
+	case extent.End > p.window.Start:
+		p.runPhase = p.checkRecords
+	default:
+		p.runPhase = p.checkKeyFile
+	}
+	return p.runPhase(usage)
+}
+
+func (p *pass) finishCheck(needsRewrite bool, usage *vfs.Usage) error {
+	if needsRewrite {
+		p.offset, p.runPhase = p.getExtent().Start, p.rewriteExtent
+		return nil
+	}
+	p.extentIndex++
+	p.runPhase = p.selectExtent
+	return p.rewriter.Commit(usage)
+}
+
+// checkKeyFile looks for replaced records and due tombstones in the next chunk of the extent's key file.
+func (p *pass) checkKeyFile(usage *vfs.Usage) error {
+	chunk, err := readKeyChunk(p.rewriter.FS, p.getExtent(), p.chunkIndex, usage)
+	if err != nil {
+		p.keyWriter, p.runPhase = newKeyFileWriter(p.rewriter.FS, p.getExtent()), p.checkRecords
+		return p.checkRecords(usage)
+	}
+	needsRewrite := chunk.firstTombstone < p.getPurgePoint()
+	for prefixes := chunk.encodedPrefixes; !needsRewrite && len(prefixes) > 0; prefixes = prefixes[8:] {
+		needsRewrite = p.table.hasPrefix(binary.LittleEndian.Uint64(prefixes))
+	}
+	if p.chunkIndex++; needsRewrite || chunk.isLast {
+		return p.finishCheck(needsRewrite, usage)
+	}
+	return nil
+}
+
+// checkRecords is checkKeyFile from the extent's own records below the window. It builds the key file.
+func (p *pass) checkRecords(usage *vfs.Usage) error {
+	end := min(p.getExtent().End, p.window.Start)
+	if p.offset >= end { // deleted meanwhile
+		return p.finishCheck(false, usage)
+	}
+	needsRewrite := false
+	if err := p.readKeys(end, usage, func(record batch.KeyedRecord, hash keyHash) bool {
+		if p.keyWriter != nil {
+			p.keyWriter.addKey(hash.prefix, record.Offset, record.IsTombstone, usage)
+		}
+		needsRewrite = p.isPurged(record) || p.table.hasPrefix(hash.prefix)
+		return !needsRewrite
+	}); err != nil || !needsRewrite && p.offset < end {
+		return err
+	}
+	if !needsRewrite && p.keyWriter != nil {
+		p.keyWriter.writeChunk(true, usage)
+	}
+	return p.finishCheck(needsRewrite, usage)
+}
+
+func (p *pass) shouldKeep(record batch.KeyedRecord) bool {
+	return record.Key == nil || !p.isPurged(record) && p.table.getOffset(hashKey(record.Key)) <= record.Offset
+}
+
+// rewriteExtent copies the surviving records of the next blocks of the extent to the output.
+func (p *pass) rewriteExtent(usage *vfs.Usage) error {
+	end := min(p.getExtent().End, p.target.CompactionPoint)
+	if p.offset >= end {
+		p.extentIndex++
+		p.runPhase = p.selectExtent
+		return nil
+	}
+	return p.readBlocks(end, usage, func(block *segment.Block, raw []byte) (_ bool, err error) {
+		p.filtered = p.filtered[:0]
+		for contained := range batch.Split(raw) {
+			if p.filtered, err = contained.AppendFiltered(p.filtered, p.shouldKeep); err != nil {
+				return false, err
+			}
+		}
+		return true, p.rewriter.Append(block, p.filtered, max(block.CompactionPoint, p.target.CompactionPoint), p.progress, usage)
+	})
+}

@@ -1,0 +1,227 @@
+package segment
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/storage/vfs"
+)
+
+// A block is, in little-endian order:
+//
+//	 0 version (never 0, which is padding)   1 codec   2 payload size (4)   6 raw size (4)
+//	10 start   18 end   26 compaction point   34 max timestamp   42 append time
+//	50 digest before   58 digest after   66 payload, then the CRC-32C of all that (4)
+const (
+	blockVersion     = 1
+	blockHeaderBytes = 66
+	checksumBytes    = 4
+	codecRaw         = 0
+	codecZstd        = 1
+	maxBlockRawBytes = 2 * batch.MaxDecompressedBytes
+	noTimestamp      = -1
+	unknownDigest    = 0 // also the digest before offset 0, which has no neighbour to compare with
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Batch is a committed batch on its way from memory to a block.
+type Batch struct {
+	Data         batch.Batch
+	AppendTime   int64  // the leader's clock, in Unix milliseconds
+	DigestBefore uint64 // the log's running digest before Data; see batch.ExtendDigest
+}
+
+// Block is a checksummed, usually compressed run of batches, in the form that is both stored and sent.
+// It accounts for every offset of its Range; a compacted block may hold no batch.
+type Block struct {
+	Range
+	CompactionPoint int64 // 0, or the offset below which later records may have replaced this block's
+	RawBytes        int
+	AppendTime      int64  // no batch of the block was appended later, in Unix milliseconds
+	Encoded         []byte // self-describing
+
+	maxTimestamp              int64
+	digestBefore, digestAfter uint64
+}
+
+// EncodeBlocks packs batches, given in offset order, starting a new block at each discontinuity.
+func EncodeBlocks(batches []Batch, compress bool) []Block {
+	return Options{}.EncodeBlocks(batches, compress)
+}
+
+// EncodeBlocks is the package's EncodeBlocks with the block size of o.
+func (o Options) EncodeBlocks(batches []Batch, compress bool) []Block {
+	blockBytes := o.applyDefaults().BlockBytes
+	remainingBytes := 0
+	for _, entry := range batches {
+		remainingBytes += len(entry.Data)
+	}
+	scratch := acquireBuffer(0)
+	defer scratch.release()
+	var blocks []Block
+	for len(batches) > 0 {
+		// Equal shares avoid a short last block, which would compress badly.
+		targetBytes := remainingBytes / max(1, (remainingBytes+blockBytes/2)/blockBytes)
+		start := batches[0].Data.BaseOffset()
+		block := Block{Range: Range{start, start}, digestBefore: batches[0].DigestBefore}
+		raw := scratch.bytes[:0]
+		for len(batches) > 0 && len(raw) < targetBytes && batches[0].Data.BaseOffset() == block.End {
+			entry := batches[0]
+			raw = append(raw, entry.Data...)
+			block.End = entry.Data.NextOffset()
+			block.AppendTime = max(block.AppendTime, entry.AppendTime)
+			block.digestAfter = entry.Data.ExtendDigest(entry.DigestBefore)
+			batches = batches[1:]
+		}
+		remainingBytes -= len(raw)
+		blocks = append(blocks, block.encode(raw, compress))
+	}
+	return blocks
+}
+
+// EncodeEmptyBlock returns a block that declares the records of lost as gone for good.
+func EncodeEmptyBlock(lost Range) Block {
+	return Block{Range: lost, CompactionPoint: lost.End}.encode(nil, false)
+}
+
+// encode returns b with the concatenated batches raw as its content.
+func (b Block) encode(raw []byte, compress bool) Block {
+	b.RawBytes, b.maxTimestamp = len(raw), noTimestamp
+	for contained := range batch.Split(raw) {
+		b.maxTimestamp = max(b.maxTimestamp, contained.MaxTimestamp())
+	}
+	payload, codec := raw, byte(codecRaw)
+	if compress {
+		scratch := acquireBuffer(0)
+		defer scratch.release()
+		if compressed, isSmaller := appendCompressed(scratch.bytes[:0], raw); isSmaller {
+			payload, codec = compressed, codecZstd
+		}
+	}
+	encoded := append(make([]byte, 0, blockHeaderBytes+len(payload)+checksumBytes), blockVersion, codec)
+	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(len(payload)))
+	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(len(raw)))
+	for _, field := range [...]int64{b.Start, b.End, b.CompactionPoint, b.maxTimestamp, b.AppendTime, int64(b.digestBefore), int64(b.digestAfter)} {
+		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(field))
+	}
+	encoded = append(encoded, payload...)
+	b.Encoded = binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(encoded, castagnoliTable))
+	return b
+}
+
+// DecodeBlocks splits concatenated Block.Encoded values and verifies their checksums, without
+// decompressing. The blocks alias encoded.
+func DecodeBlocks(encoded []byte) ([]Block, error) {
+	var blocks []Block
+	for len(encoded) > 0 {
+		block, err := decodeBlock(encoded)
+		if err != nil {
+			return nil, err
+		}
+		blocks = append(blocks, block)
+		encoded = encoded[len(block.Encoded):]
+	}
+	return blocks, nil
+}
+
+// decodeBlock verifies the block at the start of data.
+func decodeBlock(data []byte) (Block, error) {
+	if len(data) < blockHeaderBytes+checksumBytes {
+		return Block{}, fmt.Errorf("%w: block is truncated at %d bytes", vfs.ErrDamaged, len(data))
+	}
+	payloadBytes := int(binary.LittleEndian.Uint32(data[2:]))
+	size := blockHeaderBytes + payloadBytes + checksumBytes
+	if size > len(data) {
+		return Block{}, fmt.Errorf("%w: block declares %d bytes, but %d are present", vfs.ErrDamaged, size, len(data))
+	}
+	if !hasValidChecksum(data[:size]) {
+		return Block{}, fmt.Errorf("%w: block of %d bytes fails its checksum", vfs.ErrDamaged, size)
+	}
+	if data[0] > blockVersion {
+		return Block{}, fmt.Errorf("%w: block version is %d, expected %d", vfs.ErrNewerFormat, data[0], blockVersion)
+	}
+	readField := func(position int) int64 { return int64(binary.LittleEndian.Uint64(data[position:])) }
+	block := Block{
+		Range:           Range{readField(10), readField(18)},
+		CompactionPoint: readField(26),
+		RawBytes:        int(binary.LittleEndian.Uint32(data[6:])),
+		AppendTime:      readField(42),
+		Encoded:         data[:size:size],
+		maxTimestamp:    readField(34),
+		digestBefore:    uint64(readField(50)),
+		digestAfter:     uint64(readField(58)),
+	}
+	isCodecValid := data[1] == codecZstd || data[1] == codecRaw && block.RawBytes == payloadBytes
+	if data[0] == 0 || !isCodecValid || block.Start < 0 || block.isEmpty() || block.CompactionPoint < 0 || block.RawBytes > maxBlockRawBytes {
+		return Block{}, fmt.Errorf("%w: block has version %d, codec %d, range %s, compaction point %d and %d raw bytes",
+			vfs.ErrDamaged, data[0], data[1], block.format(), block.CompactionPoint, block.RawBytes)
+	}
+	return block, nil
+}
+
+// hasValidChecksum reports whether data ends with the CRC-32C of its other bytes.
+func hasValidChecksum(data []byte) bool {
+	end := len(data) - checksumBytes
+	return crc32.Checksum(data[:end], castagnoliTable) == binary.LittleEndian.Uint32(data[end:])
+}
+
+func (b *Block) isCompressed() bool { return b.Encoded[1] == codecZstd }
+
+// AppendBatches appends the block's concatenated batches to destination.
+func (b *Block) AppendBatches(destination []byte) ([]byte, error) {
+	payload := b.Encoded[blockHeaderBytes : len(b.Encoded)-checksumBytes]
+	if !b.isCompressed() {
+		return append(destination, payload...), nil
+	}
+	destination, err := appendDecompressed(destination, payload, b.RawBytes)
+	if err != nil {
+		return nil, fmt.Errorf("%w: block %s: %w", vfs.ErrDamaged, b.format(), err)
+	}
+	return destination, nil
+}
+
+// trim returns the block for the part of b within bounds. A batch that straddles a bound, which only a
+// log start can cause, stays whole, and the digest on that side becomes unknown.
+func (b *Block) trim(bounds Range) (Block, error) {
+	trimmed := Block{Range: b.intersect(bounds), CompactionPoint: b.CompactionPoint, AppendTime: b.AppendTime}
+	if trimmed.Range == b.Range {
+		return *b, nil
+	}
+	scratch := acquireBuffer(0)
+	defer scratch.release()
+	raw, err := b.AppendBatches(scratch.bytes[:0])
+	if err != nil {
+		return Block{}, err
+	}
+	if b.CompactionPoint == 0 && (b.digestBefore != unknownDigest || b.Start == 0) {
+		digest := b.digestBefore
+		for contained := range batch.Split(raw) {
+			if contained.BaseOffset() == trimmed.Start {
+				trimmed.digestBefore = digest
+			}
+			digest = contained.ExtendDigest(digest)
+			if contained.NextOffset() == trimmed.End {
+				trimmed.digestAfter = digest
+			}
+		}
+	}
+	return trimmed.encode(selectBatches(raw, trimmed.Range), b.isCompressed()), nil
+}
+
+// selectBatches returns the part of the concatenated batches raw that overlaps bounds.
+func selectBatches(raw []byte, bounds Range) []byte {
+	start, end := 0, 0
+	for contained := range batch.Split(raw) {
+		if contained.BaseOffset() >= bounds.End {
+			break
+		}
+		end += len(contained)
+		if contained.NextOffset() <= bounds.Start {
+			start = end
+		}
+	}
+	return raw[start:end]
+}

@@ -1,0 +1,27 @@
+package segment
+
+import (
+	"sync"
+
+	"pacelog/internal/storage/vfs"
+)
+
+const pooledBufferBytes = 1 << 20
+
+type pooledBuffer struct{ bytes []byte }
+
+var bufferPool = sync.Pool{New: func() any { return &pooledBuffer{vfs.NewBuffer(pooledBufferBytes)} }}
+
+// acquireBuffer returns an aligned buffer of at least size bytes, with arbitrary content.
+func acquireBuffer(size int) *pooledBuffer {
+	if size > pooledBufferBytes {
+		return &pooledBuffer{vfs.NewBuffer(size)}
+	}
+	return bufferPool.Get().(*pooledBuffer)
+}
+
+func (b *pooledBuffer) release() {
+	if len(b.bytes) == pooledBufferBytes {
+		bufferPool.Put(b)
+	}
+}

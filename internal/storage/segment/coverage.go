@@ -1,0 +1,110 @@
+package segment
+
+import (
+	"math"
+
+	"pacelog/internal/storage/vfs"
+)
+
+// Coverage is an immutable description of what a store holds. Ranges are sorted and merged. The sizes of
+// a file that is only partly in use are prorated by offset.
+type Coverage struct {
+	Written          []Range // readable now
+	Durable          []Range // the part of Written that survives a power loss
+	StoredBytes      int64
+	RawBytes         int64 // uncompressed size of the batches held
+	UncompactedBytes int64 // the part of RawBytes that no compaction has processed
+	CompactedThrough int64 // below this offset, all content is durably compacted to at least this point
+	PurgedThrough    int64 // below this offset, no tombstone remains
+	DamageCount      int64 // ranges dropped since Open because they failed verification
+
+	// snapshots runs from the start of compacted content to its compaction point, merged where they
+	// overlap. A readable prefix cannot end inside one.
+	snapshots []Range
+}
+
+// GetReadableEnd returns the offset up to which reads are correct, when the replica holds everything
+// below heldEnd: compacted content is readable only once everything through its compaction point is held.
+func (c *Coverage) GetReadableEnd(heldEnd int64) int64 {
+	for _, snapshot := range c.snapshots {
+		if snapshot.Start < heldEnd && heldEnd < snapshot.End {
+			return snapshot.Start
+		}
+	}
+	return heldEnd
+}
+
+// GetCoverage is one atomic load. The pointer changes whenever the coverage does.
+func (s *Store) GetCoverage() *Coverage { return s.coverage.Load() }
+
+// computeCoverage requires the mutex.
+func (s *Store) computeCoverage() *Coverage {
+	coverage := &Coverage{DamageCount: s.damageCount}
+	through := marks{math.MaxInt64, math.MaxInt64}
+	var previousEnd int64
+	for index := range s.extents {
+		current := &s.extents[index]
+		written := current.file.written
+		coverage.Written = appendMerged(coverage.Written, current.Range)
+		coverage.Durable = appendMerged(coverage.Durable, current.intersect(current.file.durable.Range))
+		coverage.StoredBytes += current.prorate(vfs.AlignUp(written.endPosition), current.Range)
+		coverage.RawBytes += current.prorate(written.rawBytes, current.Range)
+		if last := len(coverage.snapshots) - 1; written.compactionPoint == 0 {
+			coverage.UncompactedBytes += current.prorate(written.rawBytes, Range{current.cleanPoint, current.End})
+		} else if last >= 0 && current.Start < coverage.snapshots[last].End {
+			coverage.snapshots[last].End = max(coverage.snapshots[last].End, written.compactionPoint)
+		} else {
+			coverage.snapshots = append(coverage.snapshots, Range{current.Start, written.compactionPoint})
+		}
+		established := current.marks
+		if index > 0 && current.Start > previousEnd {
+			established = marks{} // nothing is known about the records that will fill a gap
+		}
+		through.cleanPoint = min(through.cleanPoint, max(established.cleanPoint, previousEnd))
+		through.purgedPoint = min(through.purgedPoint, max(established.purgedPoint, previousEnd))
+		previousEnd = current.End
+	}
+	coverage.CompactedThrough = min(through.cleanPoint, previousEnd)
+	coverage.PurgedThrough = min(through.purgedPoint, previousEnd)
+	return coverage
+}
+
+// Estimate describes the contiguous part of a range that a store could send, from its start.
+type Estimate struct {
+	End          int64 // equals the range's start if nothing is held there
+	StoredBytes  int64
+	RawBytes     int64
+	CompactedEnd int64 // offsets below it would be sent as snapshot records
+}
+
+// EstimateRange reads nothing from disk.
+func (s *Store) EstimateRange(requested Range) Estimate {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	estimate := Estimate{End: requested.Start, CompactedEnd: requested.Start}
+	for index := s.findExtent(requested.Start); index < len(s.extents) && estimate.End < requested.End; index++ {
+		current := &s.extents[index]
+		if current.Start > estimate.End {
+			break
+		}
+		estimate.End = min(current.End, requested.End)
+		estimate.StoredBytes += current.prorate(current.file.written.blockBytes, requested)
+		estimate.RawBytes += current.prorate(current.file.written.rawBytes, requested)
+		if current.file.written.compactionPoint != 0 {
+			estimate.CompactedEnd = estimate.End
+		}
+	}
+	return estimate
+}
+
+// EstimateAppendTime returns about when offset was appended, in Unix milliseconds, or 0 if it is not held.
+func (s *Store) EstimateAppendTime(offset int64) int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	holder := s.getExtentAt(offset)
+	if holder == nil {
+		return 0
+	}
+	written := holder.file.written
+	return written.firstAppendTime + written.prorate(written.appendTime-written.firstAppendTime, Range{written.Start, offset + 1})
+}

@@ -1,0 +1,133 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"pacelog/internal/storage/vfs"
+)
+
+// errMoved reports that an extent was replaced or deleted during a read, which then starts again.
+var errMoved = errors.New("extent changed during the read")
+
+// retryIfMoved repeats read while concurrent changes invalidate it.
+func retryIfMoved(read func() error) error {
+	for {
+		if err := read(); !errors.Is(err, errMoved) {
+			return err
+		}
+	}
+}
+
+// view is a copy of an extent with its file's layout, for use without the mutex.
+type view struct {
+	extent
+	layout *layout
+}
+
+// listViews returns the extents that overlap bounds, at most maxCount, clipped to bounds.
+func (s *Store) listViews(bounds Range, maxCount int) []view {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var views []view
+	for index := s.findExtent(bounds.Start); index < len(s.extents) && len(views) < maxCount; index++ {
+		clipped := s.extents[index]
+		if clipped.Range = clipped.intersect(bounds); clipped.isEmpty() {
+			break
+		}
+		views = append(views, view{clipped, clipped.file.written})
+	}
+	return views
+}
+
+// dropDamagedRange requires the mutex.
+func (s *Store) dropDamagedRange(file *segmentFile, damaged Range) bool {
+	isDropped := s.dropRange(file, damaged)
+	if isDropped {
+		s.damageCount++
+	}
+	return isDropped
+}
+
+// reportDamage turns damaged into a gap and returns the error for the caller.
+func (s *Store) reportDamage(file *segmentFile, damaged Range, cause error) error {
+	var isDropped bool
+	s.update(func() { isDropped = s.dropDamagedRange(file, damaged) })
+	if !isDropped {
+		return errMoved
+	}
+	if !errors.Is(cause, vfs.ErrDamaged) {
+		cause = fmt.Errorf("%w: %w", vfs.ErrDamaged, cause)
+	}
+	return fmt.Errorf("dropped offsets %s of %s: %w", damaged.format(), s.getPath(file.id, segmentSuffix), cause)
+}
+
+// useView runs operation on the file of v. A file that is missing or has no valid header is dropped whole.
+func (s *Store) useView(v *view, usage *vfs.Usage, operation func(dataFile) error) error {
+	err := s.useSegment(v.file.id, usage, operation)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, vfs.ErrDamaged) {
+		return s.reportDamage(v.file, v.layout.Range, err)
+	}
+	return err
+}
+
+// loadIndex makes v.layout.spans available.
+func (s *Store) loadIndex(v *view, usage *vfs.Usage) error {
+	if v.layout.spans != nil {
+		return nil
+	}
+	var loaded *header
+	if err := s.useView(v, usage, func(file dataFile) (err error) {
+		loaded, err = file.loadHeader(s.options)
+		return err
+	}); err != nil {
+		return err
+	}
+	if loaded.Start != v.layout.Start || loaded.compactionPoint != v.layout.compactionPoint {
+		return s.reportDamage(v.file, v.layout.Range, fmt.Errorf("header describes offsets %s", loaded.format()))
+	}
+	if loaded.End < v.End {
+		return s.reportDamage(v.file, Range{loaded.End, v.layout.End}, fmt.Errorf("header ends at offset %d", loaded.End))
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if loaded.summary == v.file.written.summary && s.hasExtent(v.file) {
+		v.file.written, v.file.durable = loaded.layout, loaded.layout
+		s.markRecentlyUsed(v.file)
+		s.evictIndexes()
+	}
+	v.layout = loaded.layout
+	return nil
+}
+
+// readSpans returns the verified blocks of the spans [first, end) that overlap v, untrimmed.
+func (s *Store) readSpans(v *view, first, end int, usage *vfs.Usage) ([]Block, error) {
+	scanner := blockScanner{position: v.layout.getSpanPosition(first)}
+	if err := s.useView(v, usage, func(file dataFile) (err error) {
+		scanner.remaining, err = file.read(scanner.position, v.layout.getSpanPosition(end))
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	readEnd := scanner.position + int64(len(scanner.remaining))
+	var blocks []Block
+	for index := first; index < end; index++ {
+		for unread := v.layout.getSpanRange(index); !unread.isEmpty() && unread.Start < v.End; {
+			block, position, err := scanner.scanBlock()
+			if err == nil && (block.Start != unread.Start || block.End > unread.End) {
+				err = fmt.Errorf("block has offsets %s", block.format())
+			}
+			if err != nil {
+				if readEnd < v.layout.spans[index].endPosition {
+					unread.End = v.layout.End // the file is truncated
+				}
+				return nil, s.reportDamage(v.file, unread, fmt.Errorf("position %d: %w", position, err))
+			}
+			if unread.Start = block.End; block.End > v.Start {
+				blocks = append(blocks, block)
+			}
+		}
+	}
+	return blocks, nil
+}

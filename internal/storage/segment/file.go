@@ -1,0 +1,158 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"pacelog/internal/storage/vfs"
+)
+
+// dataFile is an open segment file that charges its I/O to usage. Files are open only for the length of
+// one operation, so a store holds no descriptor between calls.
+type dataFile struct {
+	file  vfs.File
+	usage *vfs.Usage
+}
+
+// useFile runs operation on the file at path.
+func useFile(fs vfs.FS, path string, mode vfs.Mode, usage *vfs.Usage, operation func(dataFile) error) error {
+	file, err := fs.Open(path, mode)
+	if err == nil {
+		err = errors.Join(operation(dataFile{file, usage}), file.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("segment file %s: %w", path, err)
+	}
+	return nil
+}
+
+// read returns the bytes at positions [start, end), or fewer if the file ends earlier.
+func (f dataFile) read(start, end int64) ([]byte, error) {
+	alignedStart := start &^ (vfs.Alignment - 1)
+	buffer := vfs.NewBuffer(int(end - alignedStart))
+	size, err := f.file.ReadAt(buffer, alignedStart)
+	f.usage.ReadBytes += int64(size)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	buffer = buffer[:min(int64(size), end-alignedStart)]
+	return buffer[min(int64(len(buffer)), start-alignedStart):], nil
+}
+
+func (f dataFile) write(buffer []byte, position int64) error {
+	f.usage.WrittenBytes += int64(len(buffer))
+	_, err := f.file.WriteAt(buffer, position)
+	return err
+}
+
+func (f dataFile) sync() error {
+	f.usage.SyncCount++
+	return f.file.Sync()
+}
+
+// writeHeader writes h to count slots from firstSlot.
+func (f dataFile) writeHeader(h header, firstSlot, count int) error {
+	buffer := acquireBuffer(dataPosition)
+	defer buffer.release()
+	for slot := range count {
+		h.encode(buffer.bytes[slot*vfs.Alignment:][:vfs.Alignment])
+	}
+	return f.write(buffer.bytes[:count*vfs.Alignment], int64(firstSlot)*vfs.Alignment)
+}
+
+// readHeaders returns each slot's header, or nil for a damaged slot.
+func (f dataFile) readHeaders() (headers [slotCount]*header, err error) {
+	data, err := f.read(0, dataPosition)
+	if err != nil {
+		return headers, err
+	}
+	for slot := range min(slotCount, len(data)/vfs.Alignment) {
+		if headers[slot], err = decodeHeader(data[slot*vfs.Alignment:][:vfs.Alignment]); errors.Is(err, vfs.ErrNewerFormat) {
+			return headers, err
+		}
+	}
+	return headers, nil
+}
+
+// loadHeader returns the newest header, extended by those blocks of an unconfirmed sync that verify. Its
+// pendingPosition is nonzero only if it was extended.
+func (f dataFile) loadHeader(options Options) (*header, error) {
+	headers, err := f.readHeaders()
+	if err != nil {
+		return nil, err
+	}
+	newest := headers[0]
+	if newest == nil || headers[1] != nil && headers[1].isNewerThan(newest) {
+		newest = headers[1]
+	}
+	if newest == nil {
+		return nil, fmt.Errorf("%w: both header slots are invalid", vfs.ErrDamaged)
+	}
+	start, end := newest.endPosition, newest.pendingPosition
+	newest.pendingPosition = 0
+	if end <= start {
+		return newest, nil
+	}
+	data, err := f.read(start, end)
+	if err != nil {
+		return nil, err
+	}
+	for scanner := (blockScanner{data, start}); len(scanner.remaining) > 0; {
+		block, position, scanErr := scanner.scanBlock()
+		if scanErr != nil || !newest.isContinuedBy(&block) {
+			break
+		}
+		newest.addBlock(&block, position, options)
+		newest.pendingPosition = end
+	}
+	return newest, nil
+}
+
+// appendBlocks writes as many of blocks as continue current and fit, starting on a new page so that no
+// durable page is ever rewritten. It returns the resulting layout and the blocks that remain.
+func (f dataFile) appendBlocks(current *layout, blocks []Block, options Options) (*layout, []Block, error) {
+	next, start, count := current.clone(), vfs.AlignUp(current.endPosition), 0
+	for position := start; count < len(blocks) && next.isContinuedBy(&blocks[count]) && !next.isFull(options); count++ {
+		next.addBlock(&blocks[count], position, options)
+		position = next.endPosition
+	}
+	if len(current.spans) == 0 {
+		start = 0 // the slots are allocated now, so that a sync needs no free space
+	}
+	size := int(vfs.AlignUp(next.endPosition) - start)
+	buffer := acquireBuffer(size)
+	defer buffer.release()
+	data := buffer.bytes[:0]
+	if start == 0 {
+		data = data[:dataPosition]
+		clear(data)
+		(&header{layout: current}).encode(data[:vfs.Alignment])
+	}
+	for index := range count {
+		data = append(data, blocks[index].Encoded...)
+	}
+	clear(data[len(data):size])
+	return next, blocks[count:], f.write(data[:size], start)
+}
+
+// blockScanner iterates over stored blocks and the zeros that pad each write to a page boundary.
+type blockScanner struct {
+	remaining []byte
+	position  int64 // of remaining in the file
+}
+
+func (s *blockScanner) skip(size int64) {
+	size = min(size, int64(len(s.remaining)))
+	s.remaining, s.position = s.remaining[size:], s.position+size
+}
+
+func (s *blockScanner) scanBlock() (block Block, position int64, err error) {
+	if len(s.remaining) > 0 && s.remaining[0] == 0 {
+		s.skip(vfs.AlignUp(s.position) - s.position)
+	}
+	position = s.position
+	block, err = decodeBlock(s.remaining)
+	s.skip(int64(len(block.Encoded)))
+	return block, position, err
+}

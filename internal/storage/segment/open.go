@@ -1,0 +1,205 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"pacelog/internal/storage/vfs"
+)
+
+// Open loads or creates the store in directory, reading a bounded amount however much is retained.
+func Open(fileSystem vfs.FS, directory string) (*Store, vfs.Usage, error) {
+	return OpenWithOptions(fileSystem, directory, Options{})
+}
+
+// OpenWithOptions is Open with other sizes than the defaults. Everything that the store holds on return
+// is durable. It needs no free disk space.
+func OpenWithOptions(fileSystem vfs.FS, directory string, options Options) (*Store, vfs.Usage, error) {
+	loader := storeLoader{
+		Store: &Store{fs: fileSystem, directory: directory, options: options.applyDefaults()},
+		files: map[int64]*segmentFile{},
+	}
+	if err := loader.load(); err != nil {
+		return nil, loader.usage, fmt.Errorf("open segment store %s: %w", directory, err)
+	}
+	return loader.Store, loader.usage, nil
+}
+
+// storeLoader has the only reference to its store, so it takes no lock. All files that it finds are
+// sealed: what lies beyond their verified end is then never overwritten or interpreted.
+type storeLoader struct {
+	*Store
+	usage              vfs.Usage
+	files              map[int64]*segmentFile
+	needsDirectorySync bool
+}
+
+func (l *storeLoader) load() error {
+	names, err := l.listDirectory()
+	if err != nil {
+		return err
+	}
+	var ids []int64
+	for _, name := range names {
+		if id, isSegment := parseID(name, segmentSuffix); isSegment {
+			ids = append(ids, id)
+			l.nextID = max(l.nextID, id+1)
+		}
+	}
+	slices.Sort(ids)
+	if slices.Contains(names, manifestName) {
+		if err = l.loadManifest(); err != nil {
+			return err
+		}
+	}
+	for _, id := range ids {
+		if file := l.files[id]; file == nil || !file.isInManifest {
+			if err = l.loadSegment(id); err != nil {
+				return err
+			}
+		}
+	}
+	l.dropMissingFiles(ids)
+	if err = l.removeUnusedFiles(names); err != nil {
+		return err
+	}
+	l.update(func() { l.obsoleteIDs = nil })
+	return nil
+}
+
+func (l *storeLoader) listDirectory() ([]string, error) {
+	names, err := l.fs.List(l.directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = l.fs.MakeDirectory(l.directory)
+	}
+	l.hasDirectory = err == nil
+	if errors.Is(err, syscall.ENOSPC) {
+		return nil, nil // Write creates the directory
+	}
+	return names, err
+}
+
+func parseID(name, suffix string) (int64, bool) {
+	digits, hasSuffix := strings.CutSuffix(name, suffix)
+	if !hasSuffix {
+		return 0, false
+	}
+	id, err := strconv.ParseUint(digits, 10, 62)
+	return int64(id), err == nil
+}
+
+func (l *storeLoader) loadManifest() error {
+	content, err := vfs.ReadSmallFile(l.fs, path.Join(l.directory, manifestName))
+	l.usage.ReadBytes += int64(vfs.AlignUp(len(content)))
+	var loaded manifest
+	if err == nil {
+		loaded, err = decodeManifest(content)
+	}
+	if errors.Is(err, vfs.ErrDamaged) {
+		l.isManifestStale = true
+		return nil
+	}
+	l.nextID = max(l.nextID, loaded.nextID)
+	l.extents = make([]extent, 0, len(loaded.entries))
+	for index := range loaded.entries {
+		entry := &loaded.entries[index]
+		file := l.files[entry.id]
+		if file == nil {
+			stored := &layout{summary: entry.summary}
+			file = &segmentFile{id: entry.id, written: stored, durable: stored, isSealed: true, isInManifest: entry.isFinal != 0}
+			l.files[entry.id] = file
+		}
+		l.extents = append(l.extents, extent{entry.served, entry.marks, file})
+	}
+	return err
+}
+
+// loadSegment adds what the file holds beyond its entries in the manifest.
+func (l *storeLoader) loadSegment(id int64) error {
+	var loaded *header
+	err := l.useSegment(id, &l.usage, func(file dataFile) (err error) {
+		if loaded, err = file.loadHeader(l.options); err != nil || loaded.pendingPosition == 0 {
+			return err
+		}
+		// The process may have died before the sync, with the blocks still in the device's cache.
+		l.needsDirectorySync = true
+		return file.sync()
+	})
+	file := l.files[id]
+	if errors.Is(err, vfs.ErrDamaged) || err == nil && loaded.isEmpty() {
+		if file != nil {
+			l.dropDamagedRange(file, file.written.Range)
+		}
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	added := loaded.Range
+	if file == nil {
+		file = &segmentFile{id: id, isSealed: true}
+		l.files[id] = file
+	} else {
+		added.Start = file.written.End
+		l.dropDamagedRange(file, Range{loaded.End, file.written.End})
+	}
+	file.written, file.durable = loaded.layout, loaded.layout
+	l.needsDirectorySync = l.needsDirectorySync || loaded.cleanPoint > 0 // the rename of a compaction output
+	l.overlayExtent(extent{added, loaded.marks, file})
+	if l.hasExtent(file) {
+		l.markRecentlyUsed(file)
+		l.evictIndexes()
+	}
+	return nil
+}
+
+// dropMissingFiles handles the manifest's files that are gone. At the start of the log that is the normal
+// result of DeleteStep, which does not save the manifest.
+func (l *storeLoader) dropMissingFiles(ids []int64) {
+	isMissing := func(candidate extent) bool {
+		_, isFound := slices.BinarySearch(ids, candidate.file.id)
+		return !isFound
+	}
+	for len(l.extents) > 0 && isMissing(l.extents[0]) {
+		l.extents = l.extents[1:]
+	}
+	extentCount := len(l.extents)
+	l.extents = slices.DeleteFunc(l.extents, isMissing)
+	l.damageCount += int64(extentCount - len(l.extents))
+}
+
+func (l *storeLoader) removeUnusedFiles(names []string) error {
+	isUsed := make(map[int64]bool, len(l.extents))
+	for index := range l.extents {
+		isUsed[l.extents[index].file.id] = true
+	}
+	var unusedNames []string
+	for _, name := range names {
+		id, isOwned := parseID(name, segmentSuffix)
+		if !isOwned {
+			id, isOwned = parseID(name, keysSuffix)
+		}
+		_, isOutput := parseID(name, temporarySuffix)
+		if isOwned && !isUsed[id] || isOutput || name != manifestName && strings.HasPrefix(name, manifestName) {
+			unusedNames = append(unusedNames, name)
+		}
+	}
+	// A file that replaces others must have a durable name before they are removed.
+	if l.needsDirectorySync || len(unusedNames) > 0 {
+		if err := l.syncDirectory(&l.usage); err != nil {
+			return err
+		}
+	}
+	for _, name := range unusedNames {
+		if err := l.fs.Remove(path.Join(l.directory, name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,26 @@
+package segment
+
+import "cmp"
+
+// Options holds the sizes of newly written data. A zero field selects its default. Stores with different
+// options read each other's files and blocks.
+type Options struct {
+	BlockBytes   int   // uncompressed size that a block aims for; default 128 KiB
+	SegmentBytes int64 // file size at which a segment is sealed, unless its index fills first; default 16 MiB
+}
+
+func (o Options) applyDefaults() Options {
+	return Options{BlockBytes: cmp.Or(o.BlockBytes, 128<<10), SegmentBytes: cmp.Or(o.SegmentBytes, 16<<20)}
+}
+
+// isSpanFull bounds both the disk read and the decompression that one lookup costs.
+func (o Options) isSpanFull(storedBytes, rawBytes int64) bool {
+	return storedBytes >= int64(o.BlockBytes)*3/4 || rawBytes >= int64(o.BlockBytes)*4
+}
+
+// isSmall holds only far below the size of a full file, whether its size or its index filled it.
+func (o Options) isSmall(file *summary) bool {
+	const divisor = 8
+	return file.blockBytes < min(o.SegmentBytes, maxSpanCount*int64(o.BlockBytes)*3/4)/divisor &&
+		file.rawBytes < maxSpanCount*int64(o.BlockBytes)*4/divisor
+}

@@ -1,0 +1,98 @@
+package segment
+
+import (
+	"errors"
+	"math"
+
+	"pacelog/internal/storage/vfs"
+)
+
+const (
+	scrubStepBytes = 256 << 10
+	// maxScrubFailureCount read errors in a row at one span, while the file's header stays readable,
+	// indicate a bad sector. Any other I/O error may be transient and must not cost a copy of the data.
+	maxScrubFailureCount = 8
+)
+
+// ScrubStep verifies the next chunk of stored data, indexes included, and reports the end of a full pass.
+// It repairs a damaged header slot from the other.
+func (s *Store) ScrubStep() (isPassDone bool, usage vfs.Usage, err error) {
+	s.scrubMutex.Lock()
+	defer s.scrubMutex.Unlock()
+	err = retryIfMoved(func() error {
+		views := s.listViews(Range{s.scrubOffset, math.MaxInt64}, 1)
+		if len(views) == 0 {
+			return nil
+		}
+		return s.scrubView(&views[0], &usage)
+	})
+	if err != nil || len(s.listViews(Range{s.scrubOffset, math.MaxInt64}, 1)) > 0 {
+		return false, usage, err
+	}
+	s.scrubOffset = 0
+	return true, usage, nil
+}
+
+func (s *Store) scrubView(v *view, usage *vfs.Usage) error {
+	if err := s.loadIndex(v, usage); err != nil {
+		return err
+	}
+	first := v.layout.findSpan(v.Start)
+	end := first + 1
+	for s.scrubFailureCount == 0 && v.layout.spans[end-1].end < v.End &&
+		v.layout.spans[end].endPosition-v.layout.getSpanPosition(first) <= scrubStepBytes {
+		end++
+	}
+	readEnd := min(v.layout.spans[end-1].end, v.End)
+	if readEnd == v.End || s.scrubFailureCount > 0 {
+		if err := s.useView(v, usage, func(file dataFile) error { return s.repairHeader(v, file) }); err != nil {
+			s.scrubFailureCount = 0
+			return err
+		}
+	}
+	_, err := s.readSpans(v, first, end, usage)
+	if err == nil {
+		s.scrubOffset = readEnd
+	} else if !errors.Is(err, vfs.ErrDamaged) && !errors.Is(err, errMoved) {
+		if s.scrubFailureCount++; s.scrubFailureCount < maxScrubFailureCount {
+			return err
+		}
+		err = s.reportDamage(v.file, v.layout.getSpanRange(first), err)
+	}
+	s.scrubFailureCount = 0
+	return err
+}
+
+// repairHeader rewrites each invalid header slot. It takes syncMutex only once a slot looks invalid,
+// which can also be a read that raced with a sync.
+func (s *Store) repairHeader(v *view, file dataFile) error {
+	headers, err := file.readHeaders()
+	if err != nil || headers[0] != nil && headers[1] != nil {
+		return err
+	}
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	s.mutex.Lock()
+	repaired, isDirty := header{layout: v.file.durable}, v.file.isDirty()
+	s.mutex.Unlock()
+	if isDirty {
+		return nil // the next Sync rewrites both slots
+	}
+	if repaired.spans == nil {
+		if repaired.summary != v.layout.summary {
+			return nil // left to the next pass
+		}
+		repaired.layout = v.layout
+	}
+	if headers, err = file.readHeaders(); err != nil {
+		return err
+	}
+	for slot, stored := range headers {
+		if stored == nil {
+			if err = errors.Join(file.writeHeader(repaired, slot, 1), file.sync()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

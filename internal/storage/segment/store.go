@@ -1,0 +1,140 @@
+// Package segment stores the committed record batches of one group, addressed by offset. A store may
+// hold any set of offset ranges: what it lacks between the log start and the log end is a gap.
+//
+// Methods that return vfs.Usage block on the disk and do a small, bounded amount of I/O (about 256 KiB
+// unless the arguments ask for more). All methods are safe for concurrent use, start no goroutine, read
+// no clock and do not depend on map order. Methods without vfs.Usage never wait for the disk.
+//
+// docs/segment-format.md describes the files and their recovery.
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"pacelog/internal/storage/vfs"
+)
+
+var (
+	// ErrNotHeld reports a read that starts at an offset which the store does not hold.
+	ErrNotHeld = errors.New("offset is not held")
+	// ErrDigestMismatch reports a block that belongs to a different log than its neighbour.
+	ErrDigestMismatch = errors.New("running digest contradicts the adjacent range")
+)
+
+const (
+	segmentSuffix   = ".seg"
+	keysSuffix      = ".keys"
+	temporarySuffix = ".tmp"
+
+	maxAppendableCount  = 8 // one for live data, the others for gaps; the least recently written is sealed
+	maxCachedIndexCount = 4 // of final segments, at most 4 KiB each
+)
+
+// segmentFile is the state of one file. Store.mutex guards it, except where noted.
+type segmentFile struct {
+	id               int64 // constant; where files overlap, the higher ID wins
+	written, durable *layout
+	isSealed         bool // takes no more blocks
+	isInManifest     bool // the manifest has its final summary
+	pendingSlot      int  // the header slot that is not known to be durable; guarded by Store.syncMutex
+}
+
+func (f *segmentFile) isDirty() bool { return f.written != f.durable }
+
+// isFinal reports that the file's content will not change.
+func (f *segmentFile) isFinal() bool { return f.isSealed && !f.isDirty() }
+
+// Store is the segment files of one group. Damage found by any method drops the damaged range from the
+// coverage, which makes it a gap, and returns vfs.ErrDamaged.
+type Store struct {
+	fs        vfs.FS
+	directory string
+	options   Options
+	coverage  atomic.Pointer[Coverage]
+
+	writeMutex   sync.Mutex // serializes Write
+	hasDirectory bool
+
+	syncMutex      sync.Mutex // serializes changes to header slots and to the manifest
+	isParentSynced bool
+
+	scrubMutex        sync.Mutex
+	scrubOffset       int64
+	scrubFailureCount int
+
+	mutex           sync.Mutex     // never held during I/O
+	extents         []extent       // sorted and disjoint
+	resident        []*segmentFile // the files whose index is in memory, least recently used first
+	obsoleteIDs     []int64        // files without an extent, to be deleted
+	nextID          int64
+	deletedEnd      int64 // DeleteStep has removed extents up to here
+	damageCount     int64
+	isManifestStale bool // a range was dropped that the files alone would restore
+}
+
+func (s *Store) getPath(id int64, suffix string) string {
+	return path.Join(s.directory, fmt.Sprintf("%010d%s", id, suffix))
+}
+
+func (s *Store) useSegment(id int64, usage *vfs.Usage, operation func(dataFile) error) error {
+	return useFile(s.fs, s.getPath(id, segmentSuffix), vfs.Existing, usage, operation)
+}
+
+// update runs change under the mutex and publishes the resulting coverage.
+func (s *Store) update(change func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	change()
+	s.evictIndexes()
+	s.coverage.Store(s.computeCoverage())
+}
+
+func (s *Store) allocateID() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.nextID++
+	return s.nextID - 1
+}
+
+// markRecentlyUsed requires the mutex and the index of file in memory.
+func (s *Store) markRecentlyUsed(file *segmentFile) {
+	s.resident = append(slices.DeleteFunc(s.resident, func(other *segmentFile) bool { return other == file }), file)
+}
+
+// evictIndexes enforces maxAppendableCount and maxCachedIndexCount. It requires the mutex.
+func (s *Store) evictIndexes() {
+	appendableCount, cachedCount := 0, 0
+	for index := len(s.resident) - 1; index >= 0; index-- {
+		file := s.resident[index]
+		if !file.isSealed {
+			appendableCount++
+			file.isSealed = appendableCount > maxAppendableCount
+		}
+		if !file.isFinal() {
+			continue
+		}
+		if cachedCount++; cachedCount > maxCachedIndexCount {
+			file.written = &layout{summary: file.written.summary}
+			file.durable = file.written
+			s.resident = slices.Delete(s.resident, index, index+1)
+		}
+	}
+}
+
+// sealBelow seals the files that start below offset. It requires the mutex.
+func (s *Store) sealBelow(offset int64) {
+	for _, file := range s.resident {
+		file.isSealed = file.isSealed || file.written.Start < offset
+	}
+}
+
+// Close releases the store. No other call may be running. It does not sync.
+func (s *Store) Close() error {
+	s.update(func() { s.extents, s.resident = nil, nil })
+	return nil
+}
