@@ -104,8 +104,10 @@ linters:
             - {pkg: pacelog/internal/transport, desc: consensus is a pure state machine}
             - {pkg: pacelog/internal/loop, desc: consensus is a pure state machine}
         no-fault-injection:
-          files: ["**/cmd/pacelog/**", "**/internal/**", "!**/internal/{lab,sim,testcluster}/**", "!$test"]
+          files: ["**/cmd/pacelog/**", "**/internal/**", "!**/internal/{lab,sim,testcluster,storage/vfs/memfs,loop/looptest}/**", "!$test"]
           deny:
             - {pkg: pacelog/internal/lab, desc: fault injection stays out of the shipped binary}
             - {pkg: pacelog/internal/sim, desc: fault injection stays out of the shipped binary}
             - {pkg: pacelog/internal/testcluster, desc: fault injection stays out of the shipped binary}
+            - {pkg: pacelog/internal/storage/vfs/memfs, desc: fault injection stays out of the shipped binary}
+            - {pkg: pacelog/internal/loop/looptest, desc: fault injection stays out of the shipped binary}

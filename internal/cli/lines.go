@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"unicode/utf8"
 
+	"github.com/spf13/cobra"
 	"github.com/tidwall/gjson"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -17,6 +19,19 @@ import (
 
 // maxLineBytes bounds the memory of one line. A topic's max.message.bytes is usually lower.
 const maxLineBytes = 16 << 20
+
+var (
+	errBinaryLine = errors.New("contains a NUL byte; the input must be text, and UTF-16 needs a byte order mark")
+	errNotUTF8    = errors.New("is not valid UTF-8; save the file as UTF-8")
+)
+
+// openInput opens a file, or standard input for "-".
+func openInput(command *cobra.Command, path string) (io.ReadCloser, error) {
+	if path == "-" {
+		return io.NopCloser(command.InOrStdin()), nil
+	}
+	return os.Open(path)
+}
 
 // lineReader reads the non-blank lines of a text file, whichever system saved it.
 type lineReader struct {
@@ -57,7 +72,7 @@ func (r *lineReader) readLine() ([]byte, error) {
 		// Concatenated files have a byte order mark at the start of each.
 		line := bytes.TrimPrefix(r.scanner.Bytes(), []byte("\ufeff"))
 		if bytes.IndexByte(line, 0) >= 0 {
-			return nil, errors.New("contains a NUL byte; the input must be text, and UTF-16 needs a byte order mark")
+			return nil, errBinaryLine
 		}
 		if len(bytes.TrimSpace(line)) > 0 {
 			return bytes.Clone(line), nil
@@ -71,13 +86,13 @@ func (r *lineReader) readLine() ([]byte, error) {
 	if errors.Is(err, bufio.ErrTooLong) {
 		return nil, fmt.Errorf("is longer than %d bytes", maxLineBytes)
 	}
-	return nil, err
+	return nil, fmt.Errorf("cannot be read: %w", err)
 }
 
 // validateJSON returns the reason why line is not one JSON value.
 func validateJSON(line []byte) error {
 	if !utf8.Valid(line) {
-		return errors.New("is not valid UTF-8, which JSON requires; save the file as UTF-8")
+		return errNotUTF8
 	}
 	if json.Valid(line) {
 		return nil

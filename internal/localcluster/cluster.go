@@ -28,8 +28,8 @@ type Options struct {
 	Directory string
 	// Command is the program and its leading arguments; the flags of `pacelog serve` are appended.
 	Command []string
-	// Environment is added to each process's environment, as NAME=VALUE.
-	Environment []string
+	// GetArguments, if set, returns further arguments for one node.
+	GetArguments func(ids.Node) []string
 	// NodeCount nodes, with IDs from 1, are assigned to RackCount racks in turn.
 	NodeCount, RackCount int
 	// The search for free ports starts at these; 0 means a random port.

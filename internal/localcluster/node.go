@@ -48,11 +48,21 @@ func (n *Node) GetLogPath() string { return n.GetDataDirectory() + ".log" }
 
 // GetCommand returns the command line that Start runs.
 func (n *Node) GetCommand() []string {
-	return slices.Concat(n.cluster.options.Command, []string{
+	var extraArguments []string
+	if getArguments := n.cluster.options.GetArguments; getArguments != nil {
+		extraArguments = getArguments(n.ID)
+	}
+	return slices.Concat(n.cluster.options.Command, extraArguments, []string{
 		"--node-id", strconv.Itoa(int(n.ID)), "--rack", n.Rack, "--data-dir", n.GetDataDirectory(),
 		"--seeds", strings.Join(n.cluster.seeds, ","),
 		"--kafka-addr", n.KafkaAddress, "--peer-addr", n.PeerAddress, "--http-addr", n.HTTPAddress,
 	})
+}
+
+// GetCleanEnvironment returns this process's environment without its PACELOG_ settings, which describe
+// another node or cluster.
+func GetCleanEnvironment() []string {
+	return slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "PACELOG_") })
 }
 
 // Start starts the node's process and returns without waiting for it to serve. The process is killed if
@@ -74,9 +84,7 @@ func (n *Node) Start() error {
 	arguments := n.GetCommand()
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
-	// The caller's PACELOG_ settings describe another node or cluster.
-	inherited := slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "PACELOG_") })
-	command.Env = append(inherited, n.cluster.options.Environment...)
+	command.Env = GetCleanEnvironment()
 	// A process group of its own keeps the terminal's Ctrl-C away: the caller decides how nodes stop.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	if err := command.Start(); err != nil {

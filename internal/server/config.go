@@ -1,30 +1,47 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
+	"regexp"
+	"strconv"
 
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/storage/vfs"
 )
 
-// DefaultMemoryLimitBytes suits a server with 170 replicas that leads 5,000 appends/s.
-const DefaultMemoryLimitBytes = 512 << 20
+// Defaults and bounds of Config.
+const (
+	DefaultKafkaAddress = "127.0.0.1:9092"
+	DefaultPeerAddress  = "127.0.0.1:9380"
+	DefaultHTTPAddress  = "127.0.0.1:9480"
+	// DefaultMemoryLimitBytes suits a server with 170 replicas that leads 5,000 appends/s.
+	DefaultMemoryLimitBytes = 512 << 20
+	minMemoryLimitBytes     = 64 << 20
+)
+
+var rackPattern = regexp.MustCompile(`^[\pL\pN._:/-]{0,64}$`)
 
 // Config is what an operator sets. An empty advertised address means the bound address.
 type Config struct {
 	NodeID                 ids.Node
 	Rack                   string
 	DataDirectory          string
-	Seeds                  []string
+	Seeds                  []string // empty means this node alone
 	KafkaAddress           string
 	PeerAddress            string
 	HTTPAddress            string
 	AdvertisedKafkaAddress string
 	AdvertisedPeerAddress  string
 	AdvertisedHTTPAddress  string
+	// TLSDirectory holds the node's certificates. It turns on TLS and authentication on every listener.
+	TLSDirectory string
 	// IsInsecure permits listeners beyond loopback without TLS and authentication.
 	IsInsecure bool
 	// MemoryLimitBytes is the budget of the whole process; 0 means DefaultMemoryLimitBytes.
@@ -41,4 +58,106 @@ type Dependencies struct {
 	Dial        func(ctx context.Context, address string) (net.Conn, error)
 	Experiments node.Experiments
 	Logger      *slog.Logger
+}
+
+func (d *Dependencies) setDefaults() {
+	if d.FS == nil {
+		d.FS = vfs.NewOS()
+	}
+	if d.Listen == nil {
+		d.Listen = func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+	}
+	if d.Dial == nil {
+		d.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	}
+	d.Logger = cmp.Or(d.Logger, slog.Default())
+}
+
+// endpoint is one listener's settings.
+type endpoint struct {
+	flagName          string
+	address           *string
+	advertisedAddress *string
+}
+
+// getEndpoints returns the peer, Kafka and HTTP endpoints, in the order in which they are bound.
+func (c *Config) getEndpoints() [3]endpoint {
+	return [3]endpoint{
+		{"peer-addr", &c.PeerAddress, &c.AdvertisedPeerAddress},
+		{"kafka-addr", &c.KafkaAddress, &c.AdvertisedKafkaAddress},
+		{"http-addr", &c.HTTPAddress, &c.AdvertisedHTTPAddress},
+	}
+}
+
+// validate names settings by their flags.
+func (c *Config) validate() error {
+	switch {
+	case c.NodeID < 0 || c.NodeID > ids.MaxNode:
+		return fmt.Errorf("--node-id %d is not between 0 and %d", c.NodeID, ids.MaxNode)
+	case !rackPattern.MatchString(c.Rack):
+		return fmt.Errorf("--rack %q must be at most 64 letters, digits and the characters . _ : / -", c.Rack)
+	case c.MemoryLimitBytes < minMemoryLimitBytes:
+		return fmt.Errorf("--memory-limit is %d bytes; the minimum is %dMiB", c.MemoryLimitBytes, minMemoryLimitBytes>>20)
+	case c.IsInsecure && c.TLSDirectory != "":
+		return errors.New("--insecure and --tls-dir exclude each other")
+	}
+	for _, seed := range c.Seeds {
+		if err := validateDialAddress(seed); err != nil {
+			return fmt.Errorf("--seeds %q %w", seed, err)
+		}
+	}
+	for _, e := range c.getEndpoints() {
+		if err := e.validate(c.IsInsecure || c.TLSDirectory != ""); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e endpoint) validate(mayLeaveLoopback bool) error {
+	host, _, err := splitAddress(*e.address)
+	switch {
+	case err != nil:
+		return fmt.Errorf("--%s %q %w", e.flagName, *e.address, err)
+	case !isLoopback(host) && !mayLeaveLoopback:
+		return fmt.Errorf("--%s %s is not a loopback address; set --tls-dir (see 'pacelog cert create'), or --insecure to serve without TLS and authentication", e.flagName, *e.address)
+	case *e.advertisedAddress != "":
+		if err := validateDialAddress(*e.advertisedAddress); err != nil {
+			return fmt.Errorf("--advertise-%s %q %w", e.flagName, *e.advertisedAddress, err)
+		}
+	case isWildcard(host):
+		return fmt.Errorf("--%s %s binds every interface; set --advertise-%[1]s to the HOST:PORT that others connect to", e.flagName, *e.address)
+	}
+	return nil
+}
+
+func validateDialAddress(address string) error {
+	host, port, err := splitAddress(address)
+	if err == nil && (isWildcard(host) || port == 0) {
+		return errors.New("is not an address that others can connect to")
+	}
+	return err
+}
+
+func splitAddress(address string) (host string, port uint64, err error) {
+	host, portText, err := net.SplitHostPort(address)
+	if err == nil {
+		port, err = strconv.ParseUint(portText, 10, 16)
+	}
+	if err != nil {
+		return "", 0, errors.New("is not of the form HOST:PORT")
+	}
+	return host, port, nil
+}
+
+func isLoopback(host string) bool {
+	address, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && address.IsLoopback()
+}
+
+func isWildcard(host string) bool {
+	address, err := netip.ParseAddr(host)
+	return host == "" || err == nil && address.IsUnspecified()
 }

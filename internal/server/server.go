@@ -2,7 +2,199 @@
 // connects the node to its Kafka, HTTP and peer front ends.
 package server
 
-import "context"
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"time"
 
-// Run serves until ctx is done, then transfers leadership away and returns nil.
-func Run(ctx context.Context, config Config, dependencies Dependencies) error { panic("unimplemented") }
+	"github.com/prometheus/client_golang/prometheus"
+
+	"pacelog/internal/admin"
+	"pacelog/internal/auth"
+	"pacelog/internal/httpapi"
+	"pacelog/internal/kafka"
+	"pacelog/internal/loop"
+	"pacelog/internal/node"
+	"pacelog/internal/transport"
+	"pacelog/internal/version"
+)
+
+const (
+	resignTimeout = 5 * time.Second
+	// redirectPeriod is how long a node that has resigned still tells clients the new leaders.
+	redirectPeriod = 500 * time.Millisecond
+	// stopTimeout ends the process even if the disk hangs. Everything acknowledged is already durable.
+	stopTimeout = 20 * time.Second
+)
+
+type server struct {
+	config       Config
+	dependencies Dependencies
+	certificates *auth.Certificates // nil without TLS
+}
+
+// Run serves until ctx is done, then transfers leadership away and returns nil. It sets the process's
+// garbage collection limits.
+func Run(ctx context.Context, config Config, dependencies Dependencies) error {
+	config.MemoryLimitBytes = cmp.Or(config.MemoryLimitBytes, DefaultMemoryLimitBytes)
+	if err := config.validate(); err != nil {
+		return err
+	}
+	dependencies.setDefaults()
+	s := &server{config: config, dependencies: dependencies}
+	if config.TLSDirectory != "" {
+		var err error
+		if s.certificates, err = auth.LoadCertificates(config.TLSDirectory, dependencies.Logger); err != nil {
+			return fmt.Errorf("--tls-dir: %w", err)
+		}
+	}
+	lock, err := lockDataDirectory(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	configureRuntime(config.MemoryLimitBytes)
+	for {
+		err := s.runNode(ctx)
+		if !errors.Is(err, node.ErrRestart) {
+			return err
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		dependencies.Logger.Warn("reopening the node", "cause", err)
+	}
+}
+
+// runNode opens the node and serves until ctx is done or something fails.
+func (s *server) runNode(ctx context.Context) error {
+	// Binding first reports a port in use at once, and makes clients wait for recovery instead of failing.
+	listeners, err := s.bindListeners()
+	if err != nil {
+		return err
+	}
+	defer listeners.close()
+	config, logger := &s.config, s.dependencies.Logger
+
+	eventLoop := loop.NewRealtime()
+	network := s.newNetwork(listeners.peer, eventLoop)
+	seeds := config.Seeds
+	if len(seeds) == 0 {
+		seeds = []string{config.AdvertisedPeerAddress}
+	}
+	n, err := node.Open(node.Config{
+		ID: config.NodeID, Rack: config.Rack, DataDirectory: config.DataDirectory, Seeds: seeds,
+		PeerAddress: config.AdvertisedPeerAddress, KafkaAddress: config.AdvertisedKafkaAddress, HTTPAddress: config.AdvertisedHTTPAddress,
+		MemoryLimitBytes: config.MemoryLimitBytes, Version: version.Get(), Experiments: s.dependencies.Experiments,
+	}, node.Environment{
+		Loop: eventLoop, FS: s.dependencies.FS, Network: network, Logger: logger,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	})
+	if err != nil {
+		network.Close()
+		eventLoop.Close()
+		return err
+	}
+	frontEndErrs, closeFrontEnds := s.startFrontEnds(n, listeners)
+	logger.Info("serving", "node", config.NodeID, "rack", config.Rack, "version", version.Get(), "tls", s.certificates != nil,
+		"kafka", config.AdvertisedKafkaAddress, "peer", config.AdvertisedPeerAddress, "http", config.AdvertisedHTTPAddress)
+
+	select {
+	case <-ctx.Done():
+		s.resign(n)
+	case err = <-frontEndErrs:
+		s.resign(n)
+	case <-n.Failed():
+		err = n.Err()
+	}
+
+	stopped := make(chan error, 1)
+	go func() {
+		stopErr, _ := node.Await(context.Background(), n.Stop)
+		closeFrontEnds()
+		network.Close()
+		eventLoop.Close()
+		stopped <- stopErr
+	}()
+	select {
+	case stopErr := <-stopped:
+		logger.Info("stopped")
+		return cmp.Or(err, stopErr)
+	case <-time.After(stopTimeout):
+		// The cause is not wrapped: files that are still open must not be opened again.
+		return fmt.Errorf("the node did not close its files within %s; is the disk stalled? (stopping for: %s)", stopTimeout, cmp.Or(err, context.Cause(ctx)).Error())
+	}
+}
+
+func (s *server) resign(n *node.Node) {
+	s.dependencies.Logger.Info("stopping; transferring leadership")
+	ctx, cancel := context.WithTimeout(context.Background(), 2*resignTimeout)
+	defer cancel()
+	resignErr, err := node.Await(ctx, func(done func(error)) { n.Resign(resignTimeout, done) })
+	if err = cmp.Or(resignErr, err); err != nil {
+		s.dependencies.Logger.Warn("some groups will elect a leader without a transfer", "cause", err)
+	}
+	if len(n.GetCatalog().Nodes) > 1 {
+		time.Sleep(redirectPeriod)
+	}
+}
+
+func (s *server) newNetwork(listener net.Listener, eventLoop loop.Loop) *transport.TCP {
+	dial := s.dependencies.Dial
+	if s.certificates != nil {
+		tlsConfig := s.certificates.GetPeerConfig()
+		listener = tls.NewListener(listener, tlsConfig)
+		dial = func(ctx context.Context, address string) (net.Conn, error) {
+			connection, err := s.dependencies.Dial(ctx, address)
+			if err != nil {
+				return nil, err
+			}
+			return tls.Client(connection, tlsConfig), nil
+		}
+	}
+	return transport.NewTCP(transport.TCPConfig{
+		NodeID: s.config.NodeID, AdvertisedAddress: s.config.AdvertisedPeerAddress,
+		Listener: listener, Dial: dial, Loop: eventLoop, Logger: s.dependencies.Logger,
+	})
+}
+
+// startFrontEnds serves Kafka and HTTP until closeAll. A listener that fails reports to errs.
+func (s *server) startFrontEnds(n *node.Node, listeners *listeners) (errs <-chan error, closeAll func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	logger, memoryLimitBytes := s.dependencies.Logger, s.config.MemoryLimitBytes
+	registry := prometheus.NewRegistry()
+	kafkaConfig := kafka.Config{Node: n, Logger: logger, Registerer: registry, Limits: kafka.Limits{MaxInflightBytes: max(memoryLimitBytes/4, minInflightBytes)}}
+	httpConfig := httpapi.Config{
+		Node: n, Logger: logger, Certificates: s.certificates, Collectors: []prometheus.Collector{registry},
+		AllowedHosts: []string{getHost(s.config.HTTPAddress), getHost(s.config.AdvertisedHTTPAddress)},
+		Limits:       httpapi.Limits{MaxInflightBytes: max(memoryLimitBytes/8, minInflightBytes)},
+	}
+	if s.certificates != nil {
+		authenticator := auth.NewAuthenticator(n.GetCatalog)
+		go authenticator.Run(ctx, n.WatchTopology)
+		kafkaConfig.TLS = s.certificates.GetServerConfig()
+		httpConfig.Authenticator = authenticator
+	}
+	kafkaServer := kafka.NewServer(kafkaConfig)
+	httpConfig.Admin = admin.New(n, nil)
+	httpServer := httpapi.New(httpConfig)
+
+	failures := make(chan error, 2)
+	serve := func(run func(net.Listener) error, listener net.Listener) {
+		if err := run(listener); err != nil {
+			failures <- fmt.Errorf("serve %s: %w", listener.Addr(), err)
+		}
+	}
+	go serve(kafkaServer.Serve, listeners.kafka)
+	go serve(httpServer.Serve, listeners.http)
+	return failures, func() {
+		kafkaServer.Close()
+		httpServer.Close()
+		cancel()
+	}
+}

@@ -1,0 +1,283 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// idlePollTimeout is how long a bounded read waits before it checks for a removed end of the log.
+const idlePollTimeout = time.Second
+
+type consumeOptions struct {
+	from        string
+	groups      []int32
+	isFollowing bool
+	maxCount    uint64
+	isJSON      bool
+}
+
+func newConsumeCommand() *cobra.Command {
+	var options consumeOptions
+	command := &cobra.Command{
+		Use:   "consume TOPIC",
+		Short: "Print a topic's records, one per line",
+		Long: `Print a topic's records, one per line, up to the end that the topic had when the command started.
+Each group is printed in order; different groups interleave.
+
+--json prints JSON Lines with group, offset, time, key and value. A key or value that is not UTF-8
+is given as key_base64 or value_base64. Use it for values that may contain line breaks.`,
+		Example: `  pacelog consume events
+  pacelog consume telemetry --from end --follow --json
+  pacelog consume telemetry --group 3 --from 1200 --count 10
+  pacelog consume telemetry --from 15m`,
+		Args: requireArguments("TOPIC"),
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.from, "from", "start", "`position`: start, end, an offset, an age such as 15m, or an RFC 3339 time")
+	flags.Int32SliceVar(&options.groups, "group", nil, "read only the groups with these `numbers` (default: all)")
+	flags.Lookup("group").DefValue = ""
+	flags.BoolVarP(&options.isFollowing, "follow", "f", false, "keep printing new records")
+	flags.Uint64VarP(&options.maxCount, "count", "n", 0, "stop after this `number` of records")
+	flags.BoolVar(&options.isJSON, "json", false, "print JSON Lines")
+	connection := addKafkaFlags(command)
+
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		client, topic, err := connection.openTopic(command.Context(), arguments[0])
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		c := &consumer{
+			client: client, topic: topic, options: options, timeout: connection.timeout,
+			output: bufio.NewWriterSize(command.OutOrStdout(), 256<<10),
+		}
+		if err := c.findRanges(command.Context()); err != nil {
+			return err
+		}
+		return c.run(command.Context())
+	}
+	return command
+}
+
+// offsetRange is what remains to be read of one group.
+type offsetRange struct{ next, end int64 }
+
+type consumer struct {
+	client       *kgo.Client
+	topic        *topicInfo
+	options      consumeOptions
+	timeout      time.Duration
+	output       *bufio.Writer
+	ranges       map[int32]*offsetRange // of the unfinished groups
+	printedCount uint64
+}
+
+func (c *consumer) findRanges(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	groups := c.options.groups
+	for _, group := range groups {
+		if err := c.topic.validateGroup(group); err != nil {
+			return err
+		}
+	}
+	if len(groups) == 0 {
+		groups = c.topic.groups
+	}
+	const startTimestamp, endTimestamp = -2, -1 // as in Kafka's ListOffsets
+	from, timestamp := c.options.from, int64(startTimestamp)
+	offset, offsetErr := strconv.ParseUint(from, 10, 63)
+	if age, err := time.ParseDuration(from); err == nil && offsetErr != nil && age >= 0 {
+		timestamp = max(0, time.Now().Add(-age).UnixMilli())
+	} else if instant, err := time.Parse(time.RFC3339, from); err == nil {
+		timestamp = max(0, instant.UnixMilli())
+	} else if from == "end" {
+		timestamp = endTimestamp
+	} else if from != "start" && offsetErr != nil {
+		return fmt.Errorf("--from %q is not start, end, an offset, an age such as 15m, or a time such as 2027-01-31T08:00:00Z", from)
+	}
+	starts, err := c.listOffsets(ctx, groups, timestamp)
+	if err != nil {
+		return err
+	}
+	ends, err := c.listOffsets(ctx, groups, endTimestamp)
+	if err != nil {
+		return err
+	}
+	c.ranges = map[int32]*offsetRange{}
+	for _, group := range groups {
+		remaining := &offsetRange{next: starts[group], end: ends[group]}
+		if offsetErr == nil {
+			if int64(offset) < remaining.next || int64(offset) > remaining.end {
+				return fmt.Errorf("--from %d is outside group %d, which starts at offset %d and ends at %d", offset, group, remaining.next, remaining.end)
+			}
+			remaining.next = int64(offset)
+		}
+		if c.options.isFollowing || remaining.next < remaining.end {
+			c.ranges[group] = remaining
+		}
+	}
+	return nil
+}
+
+// listOffsets retries until every one of groups has answered, because a group may be between leaders.
+func (c *consumer) listOffsets(ctx context.Context, groups []int32, timestamp int64) (map[int32]int64, error) {
+	offsets := map[int32]int64{}
+	for {
+		listed, err := kadm.NewClient(c.client).ListOffsetsAfterMilli(ctx, timestamp, c.topic.name)
+		var missing []int32
+		for _, group := range groups {
+			if answer, isListed := listed.Lookup(c.topic.name, group); isListed && answer.Err == nil && answer.Offset >= 0 {
+				offsets[group] = answer.Offset
+			} else if _, isKnown := offsets[group]; !isKnown {
+				missing = append(missing, group)
+			}
+		}
+		if len(missing) == 0 {
+			return offsets, nil
+		}
+		if authErr := new(kadm.AuthError); errors.As(err, &authErr) {
+			return nil, fmt.Errorf("no right to consume topic %s: %w", c.topic.name, err)
+		}
+		if sleep(ctx, retryInterval) != nil {
+			return nil, c.newTimeoutError(missing)
+		}
+	}
+}
+
+func (c *consumer) newTimeoutError(groups []int32) error {
+	return fmt.Errorf("no answer within --timeout %s from %s of topic %s (%s); see 'pacelog cluster status'",
+		c.timeout, formatCount(len(groups), "group"), c.topic.name, formatList(groups))
+}
+
+func (c *consumer) run(ctx context.Context) error {
+	offsets := map[int32]kgo.Offset{}
+	for group, remaining := range c.ranges {
+		offsets[group] = kgo.NewOffset().At(remaining.next)
+	}
+	c.client.AddConsumePartitions(map[string]map[int32]kgo.Offset{c.topic.name: offsets})
+	for progressTime := time.Now(); len(c.ranges) > 0; {
+		pollCtx, cancel := context.WithTimeout(ctx, idlePollTimeout)
+		fetches := c.client.PollFetches(pollCtx)
+		cancel()
+		if err := c.printRecords(fetches); err != nil || len(c.ranges) == 0 {
+			return err
+		}
+		for _, failure := range fetches.Errors() {
+			if failure.Topic != "" || !errors.Is(failure.Err, pollCtx.Err()) {
+				return fmt.Errorf("read group %d of topic %s: %w", failure.Partition, c.topic.name, failure.Err)
+			}
+		}
+		switch {
+		case ctx.Err() != nil && c.options.isFollowing:
+			return nil
+		case ctx.Err() != nil:
+			return errors.New("interrupted")
+		case c.options.isFollowing || !fetches.Empty():
+			progressTime = time.Now()
+		case time.Since(progressTime) > c.timeout:
+			return c.newTimeoutError(slices.Sorted(maps.Keys(c.ranges)))
+		default:
+			c.finishEmptyRanges(ctx)
+		}
+	}
+	return nil
+}
+
+func (c *consumer) printRecords(fetches kgo.Fetches) error {
+	encoder := json.NewEncoder(c.output)
+	encoder.SetEscapeHTML(false)
+	for record := range fetches.RecordsAll() {
+		remaining := c.ranges[record.Partition]
+		if remaining == nil {
+			continue
+		}
+		if c.options.isFollowing || record.Offset < remaining.end {
+			// The writer keeps its first error for Flush.
+			if c.options.isJSON {
+				_ = encoder.Encode(newPrintedRecord(record))
+			} else {
+				_, _ = c.output.Write(record.Value)
+				_ = c.output.WriteByte('\n')
+			}
+			if c.printedCount++; c.printedCount == c.options.maxCount {
+				clear(c.ranges)
+			}
+		}
+		c.advance(record.Partition, record.Offset+1)
+	}
+	return c.output.Flush()
+}
+
+func (c *consumer) advance(group int32, next int64) {
+	remaining := c.ranges[group]
+	if remaining == nil {
+		return
+	}
+	remaining.next = next
+	if next >= remaining.end && !c.options.isFollowing {
+		delete(c.ranges, group)
+		c.client.PauseFetchPartitions(map[string][]int32{c.topic.name: {group}})
+	}
+}
+
+// finishEmptyRanges ends the groups whose last records were removed by compaction. The client skips such
+// a range without delivering anything, so it is fetched once more here. Failures are left to the next call.
+func (c *consumer) finishEmptyRanges(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, idlePollTimeout)
+	defer cancel()
+	for group, remaining := range c.ranges {
+		leader, _, _ := c.client.PartitionLeader(c.topic.name, group)
+		partition := kmsg.NewFetchRequestTopicPartition()
+		partition.Partition, partition.FetchOffset, partition.PartitionMaxBytes = group, remaining.next, 1<<20
+		request := kmsg.NewPtrFetchRequest()
+		request.Topics = []kmsg.FetchRequestTopic{{Topic: c.topic.name, TopicID: c.topic.id, Partitions: []kmsg.FetchRequestTopicPartition{partition}}}
+		response, err := request.RequestWith(ctx, c.client.Broker(int(leader)))
+		if err != nil || len(response.Topics) != 1 || len(response.Topics[0].Partitions) != 1 {
+			continue
+		}
+		options := kgo.ProcessFetchPartitionOpts{Offset: remaining.next, Topic: c.topic.name, Partition: group}
+		fetched, next := kgo.ProcessFetchPartition(options, &response.Topics[0].Partitions[0], kgo.DefaultDecompressor(), nil)
+		if fetched.Err == nil && (len(fetched.Records) == 0 || fetched.Records[0].Offset >= remaining.end) {
+			c.advance(group, next)
+		}
+	}
+}
+
+// printedRecord is a line of --json. A missing key or a tombstone's value has neither of its fields.
+type printedRecord struct {
+	Group       int32     `json:"group"`
+	Offset      int64     `json:"offset"`
+	Time        time.Time `json:"time"`
+	Key         *string   `json:"key,omitempty"`
+	KeyBase64   []byte    `json:"key_base64,omitempty"`
+	Value       *string   `json:"value,omitempty"`
+	ValueBase64 []byte    `json:"value_base64,omitempty"`
+}
+
+func newPrintedRecord(record *kgo.Record) printedRecord {
+	printed := printedRecord{Group: record.Partition, Offset: record.Offset, Time: record.Timestamp.UTC()}
+	printed.Key, printed.KeyBase64 = splitText(record.Key)
+	printed.Value, printed.ValueBase64 = splitText(record.Value)
+	return printed
+}
+
+func splitText(content []byte) (text *string, binary []byte) {
+	if content == nil || !utf8.Valid(content) {
+		return nil, content
+	}
+	return new(string(content)), nil
+}

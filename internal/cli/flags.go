@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"pacelog/internal/ids"
+)
+
+// byteSize is a flag value such as 512MiB.
+type byteSize int64
+
+func (s *byteSize) Type() string   { return "size" }
+func (s *byteSize) String() string { return strings.ReplaceAll(formatBytes(int64(*s)), " ", "") }
+
+func (s *byteSize) Set(text string) error {
+	size, err := humanize.ParseBytes(text)
+	// ParseBytes drops commas, which would read 1,5GiB as 15GiB.
+	if err != nil || size > math.MaxInt64 || strings.Contains(text, ",") {
+		return errors.New("expected a size such as 512MiB or 1.5GiB")
+	}
+	*s = byteSize(size)
+	return nil
+}
+
+// choice is a flag value from a fixed list.
+type choice struct {
+	value   string
+	options []string
+}
+
+// newChoice returns a choice whose default is its first option.
+func newChoice(options ...string) *choice { return &choice{value: options[0], options: options} }
+
+func (c *choice) Type() string   { return strings.Join(c.options, "|") }
+func (c *choice) String() string { return c.value }
+
+func (c *choice) Set(text string) error {
+	text = strings.ToLower(text)
+	if !slices.Contains(c.options, text) {
+		return fmt.Errorf("expected one of %s", strings.Join(c.options, ", "))
+	}
+	c.value = text
+	return nil
+}
+
+// requireArguments accepts exactly the named positional arguments. A name in brackets is optional, and
+// one with "..." may repeat.
+func requireArguments(names ...string) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
+		isVariadic := len(names) > 0 && strings.Contains(names[len(names)-1], "...")
+		switch {
+		case len(arguments) < len(names) && !strings.HasPrefix(names[len(arguments)], "["):
+			return fmt.Errorf("missing %s; usage: %s", names[len(arguments)], command.UseLine())
+		case len(arguments) > len(names) && !isVariadic:
+			return fmt.Errorf("unexpected argument %q; usage: %s", arguments[len(names)], command.UseLine())
+		}
+		return nil
+	}
+}
+
+func parseNodeID(text string) (ids.Node, error) {
+	id, err := strconv.ParseUint(text, 10, 16)
+	if err != nil {
+		return ids.NoNode, fmt.Errorf("node ID %q is not a number from 0 to %d", text, ids.MaxNode)
+	}
+	return ids.Node(id), nil
+}
+
+// splitList separates items at commas and spaces, and drops empty ones.
+func splitList(items []string) []string {
+	return strings.Fields(strings.ReplaceAll(strings.Join(items, " "), ",", " "))
+}

@@ -1,0 +1,148 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"pacelog/internal/api"
+	"pacelog/internal/ids"
+)
+
+const groupNameHelp = "GROUP is TOPIC:NUMBER, or metadata for the metadata group."
+
+func newGroupCommand() *cobra.Command {
+	return newParentCommand("group", "Inspect and repair log groups (Kafka partitions)",
+		newGroupDescribeCommand(), newTransferLeaderCommand(), newGroupRecoverCommand())
+}
+
+func newGroupDescribeCommand() *cobra.Command {
+	return addWatchFlag(newAdminCommand(&cobra.Command{
+		Use:     "describe GROUP",
+		Short:   "Show a group's replicas, their lag and its leader changes",
+		Long:    "Show a group's replicas, their lag and its leader changes.\n" + groupNameHelp,
+		Example: "  pacelog group describe telemetry:17\n  pacelog group describe metadata",
+	}, func(s *session, arguments []string) error {
+		_, err := show(s, func() (*api.GroupDetail, error) { return s.client.DescribeGroup(s.ctx, arguments[0]) }, renderGroup)
+		return err
+	}))
+}
+
+func renderGroup(w io.Writer, group *api.GroupDetail) {
+	fmt.Fprintf(w, "Group %s (ID %d): %s, term %d\n", group.Name, group.ID, group.Health, group.Term)
+	if group.Leader != ids.NoNode {
+		fmt.Fprintf(w, "Log: start %d, compaction point %d, end %d; %s, %s on disk; %s\n", group.LogStart, group.CompactionPoint, group.LogEnd,
+			formatBytes(group.RawBytes), formatBytes(group.StoredBytes), formatRate(group.BytesPerSecond))
+		fmt.Fprintln(w, "Whole history:", describeHistory(group.WholeHistorySince))
+	}
+	if group.Health == api.GroupMoving || !slices.Equal(slices.Sorted(slices.Values(group.Voters)), slices.Sorted(slices.Values(group.TargetVoters))) {
+		fmt.Fprintf(w, "Moving from nodes %s to nodes %s\n", formatList(group.Voters), formatList(group.TargetVoters))
+	}
+	fmt.Fprintln(w)
+	writeRow(w, "NODE", "RACK", "ROLE", "IN STEP", "LAG", "GAPS", "NOTE")
+	for _, replica := range group.Replicas {
+		report := replica.Report
+		if report == nil {
+			writeRow(w, replica.Node, replica.Rack, "-", "no", "-", "-", "no report from this node")
+			continue
+		}
+		inStep, note := "no", ""
+		if report.IsInStep {
+			inStep = "yes"
+		}
+		if progress := report.CatchUp; progress != nil && progress.Source == ids.NoNode {
+			note = "queued for catch-up, " + formatBytes(progress.RemainingBytes)
+		} else if progress != nil {
+			note = fmt.Sprintf("%s from node %d, %s", progress.Form, progress.Source, formatBacklog(progress.RemainingBytes, progress.BytesPerSecond, progress.EstimatedSeconds))
+		} else if report.HeldTransfer != "" {
+			note = "keeps leading: " + report.HeldTransfer
+		}
+		writeRow(w, replica.Node, replica.Rack, report.Role, inStep, replica.LagOffsets, len(report.Gaps), note)
+	}
+	if len(group.LeaderChanges) > 0 {
+		fmt.Fprintln(w)
+		writeRow(w, "ELECTED", "TERM", "LEADER", "REASON", "DETAIL")
+		for _, change := range group.LeaderChanges {
+			writeRow(w, formatTime(change.Time), change.Term, change.Leader, change.Reason, change.Detail)
+		}
+	}
+}
+
+func newTransferLeaderCommand() *cobra.Command {
+	var request api.TransferRequest
+	var target string
+	command := newAdminCommand(&cobra.Command{
+		Use:     "transfer-leader GROUP",
+		Short:   "Move a group's leadership to another replica",
+		Long:    "Move a group's leadership to another replica that is in step.\n" + groupNameHelp,
+		Example: "  pacelog group transfer-leader telemetry:17\n  pacelog group transfer-leader telemetry:17 --to 4",
+	}, func(s *session, arguments []string) error {
+		if s.command.Flags().Changed("to") {
+			id, err := parseNodeID(target)
+			if err != nil {
+				return err
+			}
+			request.Target = &id
+		}
+		result, err := s.client.TransferLeader(s.ctx, arguments[0], request)
+		if err != nil {
+			return err
+		}
+		if result.Leader == result.PreviousLeader {
+			return s.printMessage(result, "Node %d already leads %s.", result.Leader, arguments[0])
+		}
+		return s.printMessage(result, "Moved the leadership of %s from node %d to node %d.", arguments[0], result.PreviousLeader, result.Leader)
+	})
+	command.Flags().StringVar(&target, "to", "", "`node` that takes over (default: the one with the most headroom)")
+	command.Flags().BoolVar(&request.Force, "force", false, "move even within a minute of the previous leader change")
+	return command
+}
+
+func newGroupRecoverCommand() *cobra.Command {
+	var isDryRun bool
+	command := addForceFlag(newAdminCommand(&cobra.Command{
+		Use:   "recover GROUP",
+		Short: "Restart a group that has lost its majority for good",
+		Long: `Restart a group that has lost its majority for good, from its best surviving replica. Acknowledged
+records that this replica lacks are lost, so first try to bring the other nodes back.
+` + groupNameHelp,
+		Example: "  pacelog group recover telemetry:17 --dry-run\n  pacelog group recover telemetry:17",
+	}, func(s *session, arguments []string) error {
+		plan, err := s.client.RecoverGroup(s.ctx, arguments[0], api.RecoverRequest{})
+		if err != nil {
+			return err
+		}
+		if isDryRun {
+			return s.printMessage(plan, "%s", describeRecovery(plan))
+		}
+		if err := s.confirm("%s", describeRecovery(plan)); err != nil {
+			return err
+		}
+		result, err := s.client.RecoverGroup(s.ctx, arguments[0], api.RecoverRequest{Confirmation: plan.Confirmation})
+		if err != nil {
+			return err
+		}
+		return s.printMessage(result, "Recovered %s from node %d. The other replicas are rebuilt from it.", result.Group, result.Source.Node)
+	}))
+	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only show the surviving replicas and what may be lost")
+	return command
+}
+
+func describeRecovery(plan *api.Recovery) string {
+	lines := []string{fmt.Sprintf("Recovery restarts %s from the replica on node %d.", plan.Group, plan.Source.Node)}
+	for _, candidate := range plan.Candidates {
+		line := fmt.Sprintf("  node %d: term %d, index %d, committed up to offset %d, %s missing", candidate.Node,
+			candidate.LastTerm, candidate.LastIndex, candidate.CommitOffset, formatCount(candidate.GapOffsets, "offset"))
+		if candidate.IsQuarantined {
+			line += " (quarantined data)"
+		}
+		lines = append(lines, line)
+	}
+	if len(plan.UnreachableNodes) > 0 {
+		lines = append(lines, "  unreachable: "+formatNodes(plan.UnreachableNodes))
+	}
+	return strings.Join(append(lines, plan.MayBeLost...), "\n")
+}

@@ -1,0 +1,151 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sasl/scram"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/server"
+)
+
+// defaultMaxBatchBytes applies when the user may not read the topic's max.message.bytes.
+const defaultMaxBatchBytes = 1 << 20
+
+// addKafkaFlags adds the connection flags of a command that speaks the Kafka protocol.
+func addKafkaFlags(command *cobra.Command) *connectionFlags {
+	c := newConnectionFlags()
+	c.flags.StringSliceVar(&c.brokers, "brokers", []string{server.DefaultKafkaAddress}, "Kafka `addresses` of any nodes ($PACELOG_BROKERS)")
+	c.flags.Lookup("server").Usage = "HTTP `URL` of any node, to ask for the Kafka addresses instead ($PACELOG_SERVER)"
+	c.flags.Lookup("server").DefValue = ""
+	command.Flags().AddFlagSet(c.flags)
+	return c
+}
+
+// loadBrokers is load, and then takes the brokers from --server if that was given more explicitly.
+func (c *connectionFlags) loadBrokers(ctx context.Context) error {
+	hasServerFlag, hasBrokersFlag := c.flags.Changed("server"), c.flags.Changed("brokers")
+	if err := c.load(); err != nil {
+		return err
+	}
+	if hasBrokersFlag || !hasServerFlag && (c.flags.Changed("brokers") || !c.flags.Changed("server")) {
+		c.brokers = splitList(c.brokers)
+		return nil
+	}
+	client, err := c.newAdminClient()
+	if err != nil {
+		return err
+	}
+	list, err := client.ListNodes(ctx)
+	if err != nil {
+		return fmt.Errorf("ask --server for the Kafka addresses, which --brokers can give instead: %w", err)
+	}
+	c.brokers = nil
+	for _, node := range list.Nodes {
+		if node.IsAlive {
+			c.brokers = append(c.brokers, node.KafkaAddress)
+		}
+	}
+	if len(c.brokers) == 0 {
+		return errors.New("the cluster has no node yet; run 'pacelog cluster init'")
+	}
+	return nil
+}
+
+// getKafkaOptions returns the client options for the flags, after loadBrokers.
+func (c *connectionFlags) getKafkaOptions() []kgo.Opt {
+	options := []kgo.Opt{kgo.SeedBrokers(c.brokers...), kgo.ClientID("pacelog"), kgo.DialTimeout(dialTimeout), kgo.MetadataMinAge(retryInterval)}
+	if c.tlsConfig != nil {
+		options = append(options, kgo.DialTLSConfig(c.tlsConfig))
+	}
+	if c.user != "" {
+		options = append(options, kgo.SASL(scram.Auth{User: c.user, Pass: c.password}.AsSha256Mechanism()))
+	}
+	return options
+}
+
+// topicInfo is what a Kafka client can learn about a topic.
+type topicInfo struct {
+	name          string
+	id            [16]byte
+	groups        []int32
+	isCompacted   bool
+	maxBatchBytes int
+}
+
+func (t *topicInfo) validateGroup(group int32) error {
+	if !slices.Contains(t.groups, group) {
+		return fmt.Errorf("--group %d does not exist: topic %s has the groups 0 to %d", group, t.name, len(t.groups)-1)
+	}
+	return nil
+}
+
+// openTopic connects, and fails at once if no broker is reachable or the topic does not exist.
+func (c *connectionFlags) openTopic(ctx context.Context, name string) (*kgo.Client, *topicInfo, error) {
+	if err := controller.ValidateTopicName(name); err != nil {
+		return nil, nil, err
+	}
+	if err := c.loadBrokers(ctx); err != nil {
+		return nil, nil, err
+	}
+	client, err := kgo.NewClient(c.getKafkaOptions()...)
+	if err != nil {
+		return nil, nil, fmt.Errorf("--brokers: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	var topic *topicInfo
+	if err = client.Ping(ctx); errors.Is(err, kerr.SaslAuthenticationFailed) {
+		err = fmt.Errorf("the password of user %s was refused", c.user)
+	} else if err != nil {
+		err = fmt.Errorf("cannot use the Kafka address %s (%w); check --brokers, and --tls-dir and --user for a cluster with TLS", strings.Join(c.brokers, ","), err)
+	} else {
+		topic, err = describeKafkaTopic(ctx, kadm.NewClient(client), name)
+	}
+	if err != nil {
+		client.Close()
+		return nil, nil, err
+	}
+	return client, topic, nil
+}
+
+func describeKafkaTopic(ctx context.Context, client *kadm.Client, name string) (*topicInfo, error) {
+	var detail kadm.TopicDetail
+	for len(detail.Partitions) == 0 {
+		details, err := client.ListTopicsWithInternal(ctx, name)
+		if detail = details[name]; err == nil {
+			err = detail.Err
+		}
+		switch {
+		case errors.Is(err, kerr.UnknownTopicOrPartition):
+			return nil, fmt.Errorf("topic %s does not exist; see 'pacelog topic list' and 'pacelog topic create'", name)
+		case errors.Is(err, kerr.TopicAuthorizationFailed):
+			return nil, fmt.Errorf("this user has no right on topic %s; see 'pacelog acl add'", name)
+		case len(detail.Partitions) == 0 && (!kerr.IsRetriable(err) || sleep(ctx, retryInterval) != nil):
+			return nil, fmt.Errorf("look up topic %s: %w", name, err)
+		}
+	}
+	topic := &topicInfo{name: name, id: detail.ID, groups: slices.Sorted(slices.Values(detail.Partitions.Numbers())), maxBatchBytes: defaultMaxBatchBytes}
+	// The settings only allow earlier error messages; the server enforces them.
+	resources, _ := client.DescribeTopicConfigs(ctx, name)
+	for _, resource := range resources {
+		for _, setting := range resource.Configs {
+			if setting.Key == controller.CleanupPolicySetting {
+				topic.isCompacted = strings.Contains(setting.MaybeValue(), "compact")
+			}
+			if size, err := strconv.Atoi(setting.MaybeValue()); err == nil && setting.Key == "max.message.bytes" {
+				topic.maxBatchBytes = size
+			}
+		}
+	}
+	return topic, nil
+}

@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"pacelog/internal/server"
+)
+
+// NewServeCommand returns `pacelog serve`, running with the given dependencies and its own logger.
+func NewServeCommand(dependencies server.Dependencies) *cobra.Command {
+	var (
+		config      server.Config
+		configPath  string
+		memoryLimit = byteSize(server.DefaultMemoryLimitBytes)
+		logLevel    = newChoice("info", "debug", "warn", "error")
+		logFormat   = newChoice("text", "json")
+	)
+	command := &cobra.Command{
+		Use:   "serve",
+		Short: "Run one node",
+		Long: `Run one node. A new cluster also needs 'pacelog cluster init', once.
+
+Each flag is also an environment variable (PACELOG_NODE_ID for --node-id) and a key of the YAML
+config file (node-id: 1). A flag overrides the environment, which overrides the file.
+
+SIGTERM transfers leadership to other nodes, then exits with code 0.`,
+		Example: `  mkdir data && pacelog serve --node-id 1 --data-dir data
+  pacelog serve --config /etc/pacelog/pacelog.yaml`,
+		Args: requireArguments(),
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.Int32Var((*int32)(&config.NodeID), "node-id", 0, "unique `number` of this node, from 0 to 65535 (required)")
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "existing `directory` for this node's data (required)")
+	flags.StringVar(&config.Rack, "rack", "", "`name` of the failure domain; replicas are spread over racks")
+	flags.StringSliceVar(&config.Seeds, "seeds", nil, "advertised peer `addresses` of a few nodes, the same on every node (default: this node alone)")
+	flags.StringVar(&config.KafkaAddress, "kafka-addr", server.DefaultKafkaAddress, "`address` to bind for Kafka clients")
+	flags.StringVar(&config.PeerAddress, "peer-addr", server.DefaultPeerAddress, "`address` to bind for other nodes")
+	flags.StringVar(&config.HTTPAddress, "http-addr", server.DefaultHTTPAddress, "`address` to bind for the HTTP API, dashboard and metrics")
+	flags.StringVar(&config.AdvertisedKafkaAddress, "advertise-kafka-addr", "", "`address` that Kafka clients connect to (default: --kafka-addr)")
+	flags.StringVar(&config.AdvertisedPeerAddress, "advertise-peer-addr", "", "`address` that other nodes connect to (default: --peer-addr)")
+	flags.StringVar(&config.AdvertisedHTTPAddress, "advertise-http-addr", "", "`address` that HTTP clients connect to (default: --http-addr)")
+	flags.StringVar(&config.TLSDirectory, "tls-dir", "", "`directory` with ca.crt, tls.crt and tls.key; turns on TLS and authentication")
+	flags.BoolVar(&config.IsInsecure, "insecure", false, "permit addresses beyond loopback without TLS and authentication")
+	flags.Var(&memoryLimit, "memory-limit", "memory budget of the process, which scales its caches and queues")
+	flags.Var(logLevel, "log-level", "lowest level that is logged")
+	flags.Var(logFormat, "log-format", "format of the log on standard error")
+	flags.StringVar(&configPath, "config", "", "YAML `file` whose keys are these flags' names")
+
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := applyEnvironment(flags); err != nil {
+			return err
+		}
+		if flags.Changed("config") {
+			if err := applyConfigFile(flags, configPath); err != nil {
+				return err
+			}
+		}
+		for _, name := range []string{"node-id", "data-dir"} {
+			if !flags.Changed(name) {
+				return fmt.Errorf("--%s is required; give it as a flag, as %s or in the config file", name, getVariableName(name))
+			}
+		}
+		if memoryLimit == 0 {
+			return errors.New("--memory-limit is 0; give a size such as 512MiB")
+		}
+		config.MemoryLimitBytes = int64(memoryLimit)
+		config.Seeds = splitList(config.Seeds)
+		var err error
+		if dependencies.Logger, err = newLogger(command.ErrOrStderr(), logLevel.value, logFormat.value); err != nil {
+			return err
+		}
+		return server.Run(command.Context(), config, dependencies)
+	}
+	return command
+}
+
+func newLogger(output io.Writer, levelName, format string) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(levelName)); err != nil {
+		return nil, err
+	}
+	options := &slog.HandlerOptions{Level: level}
+	if format == "json" {
+		return slog.New(slog.NewJSONHandler(output, options)), nil
+	}
+	return slog.New(slog.NewTextHandler(output, options)), nil
+}

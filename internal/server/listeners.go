@@ -1,0 +1,48 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+)
+
+type listeners struct{ peer, kafka, http net.Listener }
+
+// bindListeners binds all three addresses or none. It writes the chosen ports and the default advertised
+// addresses to the configuration, so that a later call binds the same ones.
+func (s *server) bindListeners() (*listeners, error) {
+	bound := &listeners{}
+	targets := [...]*net.Listener{&bound.peer, &bound.kafka, &bound.http}
+	for index, e := range s.config.getEndpoints() {
+		listener, err := s.dependencies.Listen(*e.address)
+		if err != nil {
+			bound.close()
+			if systemErr := new(os.SyscallError); errors.As(err, &systemErr) {
+				err = systemErr.Err
+			}
+			return nil, fmt.Errorf("--%s %s: %w", e.flagName, *e.address, err)
+		}
+		*targets[index] = listener
+		_, port, _ := net.SplitHostPort(listener.Addr().String())
+		*e.address = net.JoinHostPort(getHost(*e.address), port)
+		if *e.advertisedAddress == "" {
+			*e.advertisedAddress = *e.address
+		}
+	}
+	return bound, nil
+}
+
+func (l *listeners) close() {
+	for _, listener := range []net.Listener{l.peer, l.kafka, l.http} {
+		if listener != nil {
+			listener.Close()
+		}
+	}
+}
+
+// getHost returns the host of a validated address.
+func getHost(address string) string {
+	host, _, _ := net.SplitHostPort(address)
+	return host
+}
