@@ -50,7 +50,9 @@ type inboundStream struct {
 	lastSequence   uint64
 	requests       []reservation
 	requestedBytes int64
-	nextBlockBytes int64
+	// blockBytes is the size of the source's next block if it was too large for a request, or else of its
+	// last one. A smaller request would probably be answered without a block.
+	blockBytes int64
 	// waitStart is when the last answer arrived, or when the oldest request was sent if that is later.
 	waitStart time.Duration
 	// hasDelivered allows pipelining. Until then one request is outstanding, which nothing can overtake.
@@ -132,7 +134,7 @@ func (r *receiver) sendRequests() {
 		}
 		b := r.running[index]
 		stream := b.stream
-		bytes := max(chunkBytes, stream.nextBlockBytes)
+		bytes := max(chunkBytes, stream.blockBytes, min(stream.blockBytes*9/8, r.window.maxBytes))
 		// Only a single block that is larger than the cap may pass it, and then alone.
 		if inflight := r.getInflightBytes(); (inflight > 0 && inflight+bytes > r.window.maxBytes) || !r.window.hasRoom(bytes) {
 			return
@@ -219,9 +221,10 @@ func (r *receiver) handleChunk(peer ids.Node, chunk *message) {
 	stream.requestedBytes -= released
 	r.window.usedBytes -= released
 	r.recordSourceSpeed(peer, int64(len(chunk.blocks)), now-stream.waitStart).timeoutCount = 0
-	stream.waitStart, stream.nextBlockBytes = now, chunk.byteCount
+	stream.waitStart, stream.blockBytes = now, chunk.byteCount
 	if len(blocks) > 0 {
 		stream.hasDelivered = true
+		stream.blockBytes = max(stream.blockBytes, int64(len(blocks[len(blocks)-1].Encoded)))
 		r.acceptBlocks(b, blocks)
 	}
 	if b.stream == stream && b.gap.Start == stream.end {

@@ -24,7 +24,7 @@ type writer struct {
 func (w *writer) isIdle() bool { return !w.isWriting && len(w.unwritten) == 0 && w.unsyncedBytes == 0 }
 
 // writeBlocks starts the next write of b. It syncs when the stream has ended, and often enough that all
-// groups together repeat at most the cap after a power loss.
+// groups together lose at most half of the cap in a power loss.
 func (r *receiver) writeBlocks(b *backfill) {
 	if b.isWriting || b.isIdle() {
 		return
@@ -44,7 +44,7 @@ func (r *receiver) writeBlocks(b *backfill) {
 		count++
 	}
 	needsSync := (b.stream == nil && count == len(b.unwritten)) ||
-		b.unsyncedBytes+bytes >= min(r.window.maxBytes/min(streamCount, maxStreams), maxUnsyncedBytes)
+		b.unsyncedBytes+bytes >= min(r.window.maxBytes/2/min(streamCount, maxStreams), maxUnsyncedBytes)
 	if count == 0 && !needsSync {
 		return
 	}
