@@ -91,8 +91,12 @@ func (e *recordEncoder) encodeSectors(target []byte) {
 		e.payload = e.payload[byteCount:]
 		binary.LittleEndian.PutUint32(target[4:], e.id.checksum)
 		binary.LittleEndian.PutUint64(target[8:], uint64(e.id.position))
-		binary.LittleEndian.PutUint32(target, crc32.Checksum(target[4:sectorBytes], castagnoliTable))
+		sealSector(target)
 	}
+}
+
+func sealSector(sector []byte) {
+	binary.LittleEndian.PutUint32(sector, crc32.Checksum(sector[4:sectorBytes], castagnoliTable))
 }
 
 // decodeSector returns the write that produced sector. A sector of zeros is intact and has noPosition.
