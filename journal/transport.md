@@ -1,0 +1,40 @@
+# Peer transport
+
+## Problem
+
+At the fleet's rate most frames hold one append, so the cost per frame, in system calls and goroutine wakeups, is the cost per append. The transport also decides how soon a dead leader is noticed.
+
+## Writing
+
+`BenchmarkRoundTrip` echoes one 1 KiB frame at a time between two nodes in one process, on loopback, with `-cpu 4`, on a shared 32-vCPU machine. Three runs; figures are per round trip, which is two frames.
+
+| Option | Latency, µs | CPU, µs |
+|---|---|---|
+| `Send` queues the frame and wakes a writer goroutine | 97, 97, 101 | 146, 147, 150 |
+| **`Send` writes to the socket itself, without blocking** | 27, 27, 27 | 29, 30, 30 |
+
+Both ends share one Go scheduler here, so the second row parks no thread at all, and separate processes gain less. Both paths stay: the writer goroutine takes frames above 64 KiB, whatever the socket does not accept, and wrapped connections such as TLS. The inline write puts a system call on the loop, so callers send once per peer and lane per batch of tasks; under load the batches grow and the calls per append fall.
+
+## Reading
+
+A reader posts all frames of one read as one task, and runs that task itself if the loop is idle. It stops reading when 1 MiB is posted and not yet run.
+
+Go reads once more, and gets `EAGAIN`, before it parks. Parking directly after a short read would save that call. It was not built: with edge-triggered polling, a FIN that arrives together with the last data would go unnoticed, and fast failover depends on seeing it.
+
+## Simultaneous dials
+
+| Option | Outcome (by reasoning) |
+|---|---|
+| One connection per direction | No duplicates, but twice the sockets, and TCP acknowledgements cannot ride on replies. |
+| Only the lower ID dials | A node that is not yet known to its peer, or that has moved, cannot connect. |
+| The newest connection wins | Frames queued for a lazily dialed lane are lost on the connection that loses. |
+| **The lower ID decides within the handshake** | Half a round trip more. No frame is sent on the losing connection. |
+
+## Failure detection
+
+- A closed Control connection is redialed at once, and `ECONNREFUSED` is reported as a dead process. Retries start at 4 ms, because a killed process may close its listener after its connections.
+- Control has keepalives of its own and a 3 s read deadline. `TCP_USER_TIMEOUT` alone misses a half-open connection that has nothing to send, so it only covers the data lanes.
+- Data lanes close with Control, since they would otherwise stay half-open until their next write. For that reason `Close` ends the data lanes first, and waits until the peer has read them: a leadership transfer sent just before a shutdown must not be lost to the close of Control.
+- The keepalive carries the cluster ID. Two nodes that connect before either has joined a cluster are separated if they later join different ones.
+
+Bulk uses `TCP_NOTSENT_LOWAT` of 128 KiB and not a small `SO_SNDBUF`, which would also cap throughput on a long link.
