@@ -1,0 +1,106 @@
+package kafka
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/auth"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+)
+
+var (
+	errUnknownTopic     = refuse(kerr.UnknownTopicOrPartition, "the topic does not exist, and topics are not created automatically")
+	errUnknownPartition = refuse(kerr.UnknownTopicOrPartition, "the topic has no such partition")
+	errUnknownTopicID   = refuse(kerr.UnknownTopicID, "no topic has this ID")
+	errCatalogLoading   = refuse(kerr.NotLeaderForPartition, "this node is still loading the list of topics")
+	errInternalTopic    = refuse(kerr.InvalidTopicException, controller.OffsetsTopic+" is written by the server only")
+)
+
+// checkRight is called before a topic is looked up, so that a refusal does not reveal whether it exists.
+func (c *connection) checkRight(right auth.Right, topicName string) error {
+	if c.principal.IsAllowed(right, topicName) {
+		return nil
+	}
+	return refuse(kerr.TopicAuthorizationFailed, fmt.Sprintf("user %q lacks the %s right on this topic", c.principal.Name, right))
+}
+
+func (c *connection) checkDescribeRight(topicName string) error {
+	if c.principal.CanDescribe(topicName) {
+		return nil
+	}
+	return refuse(kerr.TopicAuthorizationFailed, fmt.Sprintf("user %q has no right on this topic", c.principal.Name))
+}
+
+// findTopic returns the topic on which the user has right.
+func (c *connection) findTopic(right auth.Right, name string) (*controller.Topic, error) {
+	if err := c.checkRight(right, name); err != nil {
+		return nil, err
+	}
+	return c.server.getTopic(name)
+}
+
+// findVisibleTopic returns the topic on which the user has any right.
+func (c *connection) findVisibleTopic(name string) (*controller.Topic, error) {
+	if err := c.checkDescribeRight(name); err != nil {
+		return nil, err
+	}
+	return c.server.getTopic(name)
+}
+
+func (s *Server) getTopic(name string) (*controller.Topic, error) {
+	if topic := s.node.GetCatalog().Topics[name]; topic != nil {
+		return topic, nil
+	}
+	// The catalog is read again because it may have become current since the first lookup.
+	if !s.node.IsCatalogCurrent() || s.node.GetCatalog().Topics[name] != nil {
+		return nil, errCatalogLoading
+	}
+	return nil, errUnknownTopic
+}
+
+// getGroup returns the log group of a partition, or topicErr if the topic was not found.
+func getGroup(topic *controller.Topic, topicErr error, partition int32) (ids.Group, error) {
+	if topicErr != nil {
+		return 0, topicErr
+	}
+	if partition < 0 || int(partition) >= len(topic.Groups) {
+		return 0, errUnknownPartition
+	}
+	return topic.Groups[partition], nil
+}
+
+// operationsNotRequested is the protocol's value of an authorized operations field that was not asked for.
+const operationsNotRequested = math.MinInt32
+
+// getTopicOperations returns the user's rights as the protocol's bit set of ACL operations.
+func (c *connection) getTopicOperations(name string) int32 {
+	var operations int32 = 1<<kmsg.ACLOperationDescribe | 1<<kmsg.ACLOperationDescribeConfigs
+	if c.principal.IsAllowed(auth.Produce, name) {
+		operations |= 1 << kmsg.ACLOperationWrite
+	}
+	if c.principal.IsAllowed(auth.Consume, name) {
+		operations |= 1 << kmsg.ACLOperationRead
+	}
+	if c.principal.IsAllowed(auth.Admin, name) {
+		operations |= 1<<kmsg.ACLOperationCreate | 1<<kmsg.ACLOperationDelete | 1<<kmsg.ACLOperationAlter | 1<<kmsg.ACLOperationAlterConfigs
+	}
+	return operations
+}
+
+func (c *connection) getClusterOperations(isRequested bool) int32 {
+	if !isRequested {
+		return operationsNotRequested
+	}
+	var operations int32 = 1<<kmsg.ACLOperationDescribe | 1<<kmsg.ACLOperationDescribeConfigs
+	if c.principal.IsAllowedAny(auth.Produce) {
+		operations |= 1 << kmsg.ACLOperationIdempotentWrite
+	}
+	if c.principal.IsAllowed(auth.Admin, "") {
+		operations |= 1 << kmsg.ACLOperationCreate
+	}
+	return operations
+}

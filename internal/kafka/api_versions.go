@@ -1,0 +1,30 @@
+package kafka
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+func (c *call) handleAPIVersions(*kmsg.ApiVersionsRequest) *kmsg.ApiVersionsResponse {
+	response := kmsg.NewPtrApiVersionsResponse()
+	for _, key := range slices.Sorted(maps.Keys(c.server.apis)) {
+		response.ApiKeys = append(response.ApiKeys, c.describeAPI(key))
+	}
+	return response
+}
+
+// refuseAPIVersions answers a version that is too new with the range that the client should retry in.
+func (c *call) refuseAPIVersions() *kmsg.ApiVersionsResponse {
+	return &kmsg.ApiVersionsResponse{
+		ErrorCode: kerr.UnsupportedVersion.Code,
+		ApiKeys:   []kmsg.ApiVersionsResponseApiKey{c.describeAPI(kmsg.ApiVersions.Int16())},
+	}
+}
+
+func (c *call) describeAPI(key int16) kmsg.ApiVersionsResponseApiKey {
+	description := c.server.apis[key]
+	return kmsg.ApiVersionsResponseApiKey{ApiKey: key, MinVersion: description.minVersion, MaxVersion: description.maxVersion}
+}

@@ -1,0 +1,57 @@
+package kafka
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
+)
+
+const (
+	// A client's timeout of 0 means "do not wait", but the answer here always reflects the outcome.
+	minCommandTimeout = 5 * time.Second
+	maxCommandTimeout = time.Minute
+	// maxLeaderWait bounds how long the creation of partitions waits for their first leaders.
+	maxLeaderWait = 10 * time.Second
+)
+
+// limitCommandTime gives all the commands of the request one deadline. The caller defers the result.
+func (c *call) limitCommandTime(timeoutMillis int32) (cancel func()) {
+	c.ctx, cancel = context.WithTimeout(c.ctx, clampTimeout(timeoutMillis, minCommandTimeout, maxCommandTimeout))
+	return cancel
+}
+
+// execute runs command within the deadline of limitCommandTime.
+func (c *call) execute(command controller.Command) error {
+	if c.ctx.Err() != nil {
+		return node.ErrUnavailable
+	}
+	deadline, _ := c.ctx.Deadline()
+	result, err := node.Await(c.ctx, func(done func(error)) { c.server.node.Execute(command, time.Until(deadline), done) })
+	if err != nil {
+		return node.ErrOutcomeUnknown
+	}
+	return result
+}
+
+// waitForLeaders spares the client a backoff on its first request to new partitions. It may give up.
+func (c *call) waitForLeaders(topicNames []string) {
+	ctx, cancel := context.WithTimeout(c.ctx, maxLeaderWait)
+	defer cancel()
+	lacksLeader := func(group ids.Group) bool { return c.server.node.GetGroupView(group).Leader == ids.NoNode }
+	for len(topicNames) > 0 {
+		_, changed := c.server.node.WatchTopology()
+		if topic := c.server.node.GetCatalog().Topics[topicNames[0]]; topic == nil || !slices.ContainsFunc(topic.Groups, lacksLeader) {
+			topicNames = topicNames[1:]
+			continue
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,89 @@
+// Package kafka serves the Kafka wire protocol on top of a node.
+//
+// Each connection has one goroutine, which reads requests. Produce requests are admitted in order, commit
+// concurrently, and are answered in order by a few writers that all connections share. Any other request
+// waits for the earlier responses and is then served by the connection's goroutine, as on a Kafka broker.
+package kafka
+
+import (
+	"cmp"
+	"crypto/tls"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"pacelog/internal/auth"
+	"pacelog/internal/ids"
+	"pacelog/internal/kafka/coordinator"
+)
+
+// Node is the part of *node.Node that the server uses.
+type Node interface {
+	coordinator.Node
+	GetCluster() ids.Cluster
+	IsCatalogCurrent() bool
+	IsNodeAlive(id ids.Node) bool
+	IsIsolated() bool
+	AllocateProducerID() (int64, error)
+	DeleteRecords(group ids.Group, offset int64, done func(error))
+}
+
+// Config describes a Server.
+type Config struct {
+	Node          Node
+	Authenticator *auth.Authenticator // nil turns authentication off
+	TLS           *tls.Config         // nil serves plaintext
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer // nil keeps the metrics unregistered
+	Limits        Limits
+}
+
+// Limits bounds what clients can hold. A zero field selects its default.
+type Limits struct {
+	// MaxConnections closes further connections as they are accepted. The default is 100,000.
+	MaxConnections int
+	// MaxInflightBytes bounds requests that are being received or committed; at the limit, connections are
+	// not read. Fetch responses have a separate budget of the same size. The default is 256 MiB.
+	MaxInflightBytes int64
+	// IdleTimeout closes a connection that sends no request. The default is 10 minutes.
+	IdleTimeout time.Duration
+}
+
+func (l Limits) fillDefaults() Limits {
+	return Limits{
+		MaxConnections:   cmp.Or(l.MaxConnections, 100_000),
+		MaxInflightBytes: max(cmp.Or(l.MaxInflightBytes, 256<<20), 2*maxProduceBytes),
+		IdleTimeout:      cmp.Or(l.IdleTimeout, 10*time.Minute),
+	}
+}
+
+const (
+	// maxProduceBytes bounds a Produce request; clients default to 1 MiB per request or per partition.
+	maxProduceBytes = 32 << 20
+	// maxPartitionListBytes bounds requests that list partitions or assignments: 20,000 fit several times.
+	maxPartitionListBytes = 4 << 20
+	// maxNameListBytes bounds requests that list topics, settings or consumer groups.
+	maxNameListBytes = 512 << 10
+	// maxSmallRequestBytes bounds the remaining requests, and every request before authentication.
+	maxSmallRequestBytes = 16 << 10
+	// maxProducePartitions bounds the batches of one Produce request.
+	maxProducePartitions = 20_000
+	// maxConnectionInflightBytes stops reading a connection whose Produce responses are outstanding.
+	maxConnectionInflightBytes = 16 << 20
+
+	// loginTimeout bounds the TLS handshake and SASL authentication together.
+	loginTimeout = 30 * time.Second
+	// stallTimeout closes a connection that makes no progress inside a request or a response.
+	stallTimeout = 30 * time.Second
+	// lingerTimeout is how long a closing connection discards input, so that the kernel does not reset it
+	// and drop the last responses.
+	lingerTimeout = 250 * time.Millisecond
+	// closeTimeout bounds the wait of Close for clients to take their responses.
+	closeTimeout = 5 * time.Second
+)
+
+// clampTimeout converts a client's timeout to a duration between minimum and maximum.
+func clampTimeout(millis int32, minimum, maximum time.Duration) time.Duration {
+	return min(max(time.Duration(millis)*time.Millisecond, minimum), maximum)
+}

@@ -1,0 +1,247 @@
+package kafka
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"golang.org/x/sync/semaphore"
+
+	"pacelog/internal/auth"
+	"pacelog/internal/node"
+)
+
+// Errors that close a connection and are logged, unlike those of the network.
+var (
+	errBadRequest  = errors.New("bad request")
+	errLoginFailed = errors.New("login failed")
+)
+
+// connection is one client. Fields without a note belong to its goroutine.
+type connection struct {
+	server *Server
+	socket *socket
+	stream io.ReadWriter // socket, or TLS on top of it
+	// deadline is the server's uptime at which the connection is aborted.
+	deadline  atomic.Int64
+	isAborted atomic.Bool
+	sizeField [4]byte
+	clientID  string // of the latest request
+
+	principal           *auth.Principal // nil until authenticated
+	conversation        *auth.Conversation
+	stopRevocationWatch func()
+
+	appendStream   node.Stream
+	pendingAppends []*node.AppendRequest // parsed from the current read, not yet passed to the node
+	responses      responseQueue         // shared with the node's loop and the writers
+	hasProduced    bool
+	fetchAllowance int
+}
+
+func newConnection(server *Server, conn *net.TCPConn) *connection {
+	c := &connection{server: server, fetchAllowance: initialFetchAllowance}
+	c.socket = newSocket(conn, c.submitAppends)
+	c.stream = c.socket
+	c.responses.changed.L = &c.responses.mutex
+	if server.config.Authenticator == nil {
+		c.principal = auth.Anonymous
+	}
+	c.setDeadline(loginTimeout)
+	return c
+}
+
+func (c *connection) serve() {
+	err := c.startTLS()
+	for err == nil {
+		err = c.serveRequest()
+	}
+	c.submitAppends()
+	c.responses.waitUntilEmpty()
+	if c.stopRevocationWatch != nil {
+		c.stopRevocationWatch()
+	}
+	if errors.Is(err, errBadRequest) {
+		c.reportFailure(closeBadRequest, err)
+	} else if errors.Is(err, errLoginFailed) {
+		c.reportFailure(closeLoginFailed, err)
+	}
+	c.reportDroppedRecords()
+	c.socket.closeGracefully()
+}
+
+func (c *connection) reportFailure(reason string, err error) {
+	c.server.metrics.countClose(reason)
+	c.server.logLimited("closed a Kafka connection", "address", c.socket.RemoteAddr().String(), "client_id", c.clientID, "error", err)
+}
+
+// abort closes the connection without writing outstanding responses. Any goroutine may call it.
+func (c *connection) abort(reason string) {
+	if !c.isAborted.Swap(true) {
+		c.server.metrics.countClose(reason)
+		c.socket.Close()
+	}
+}
+
+// stopReading makes the connection close after it has answered the requests that it has received.
+func (c *connection) stopReading() { _ = c.socket.SetReadDeadline(time.Unix(1, 0)) }
+
+func (c *connection) setDeadline(timeout time.Duration) {
+	c.deadline.Store(c.server.uptime.Load() + int64(timeout))
+}
+
+// extendDeadline is setDeadline, except that nothing extends the time to log in.
+func (c *connection) extendDeadline(timeout time.Duration) {
+	if c.principal != nil {
+		c.setDeadline(min(timeout, c.server.config.Limits.IdleTimeout))
+	}
+}
+
+// suspendDeadline exempts the connection from its deadline while it waits for the server.
+func (c *connection) suspendDeadline() {
+	if c.principal != nil {
+		c.deadline.Store(math.MaxInt64)
+	}
+}
+
+func (c *connection) startTLS() error {
+	if c.server.config.TLS == nil {
+		return nil
+	}
+	stream := tls.Server(c.socket, c.server.config.TLS)
+	c.stream, c.socket.cpuSlots = stream, c.server.cpuSlots
+	c.server.cpuSlots <- struct{}{}
+	err := stream.Handshake()
+	<-c.server.cpuSlots
+	c.socket.cpuSlots = nil
+	switch {
+	case errors.Is(err, io.EOF): // a port probe
+		return err
+	case err != nil:
+		return fmt.Errorf("%w: TLS handshake: %w", errLoginFailed, err)
+	}
+	if authenticator := c.server.config.Authenticator; authenticator != nil {
+		state := stream.ConnectionState()
+		if principal := authenticator.GetCertificatePrincipal(&state); principal != nil {
+			c.setPrincipal(principal)
+		}
+	}
+	return nil
+}
+
+func (c *connection) setPrincipal(principal *auth.Principal) {
+	if c.stopRevocationWatch != nil {
+		c.stopRevocationWatch()
+	}
+	c.principal = principal
+	c.stopRevocationWatch = c.server.config.Authenticator.WatchRevocation(principal, func() { c.abort(closeRevoked) })
+}
+
+func (c *connection) serveRequest() error {
+	c.extendDeadline(math.MaxInt64)
+	frame, err := c.readFrame()
+	if err != nil {
+		return err
+	}
+	if c.principal != nil && int16(binary.BigEndian.Uint16(frame)) == kmsg.Produce.Int16() {
+		return c.admitProduce(frame)
+	}
+	// These requests can wait for a long time, so they must not hold the budget of appends.
+	c.server.releaseRequestBytes(len(frame))
+	c.submitAppends()
+	c.suspendDeadline()
+	c.responses.waitUntilEmpty()
+	return c.dispatch(frame)
+}
+
+// readSize reads the length that precedes every request.
+func (c *connection) readSize(minimum, maximum int) (int, error) {
+	if _, err := io.ReadFull(c.stream, c.sizeField[:]); err != nil {
+		return 0, err
+	}
+	size := int(int32(binary.BigEndian.Uint32(c.sizeField[:])))
+	if size < minimum || size > maximum {
+		return 0, fmt.Errorf("%w: size is %d bytes, expected %d to %d (is the client's security protocol right?)",
+			errBadRequest, size, minimum, maximum)
+	}
+	return size, nil
+}
+
+// readFrame returns the next request, whose length the caller must pass to releaseRequestBytes. A client
+// must send the start of a large request before any budget is reserved for the rest.
+func (c *connection) readFrame() ([]byte, error) {
+	maxBytes := maxProduceBytes
+	if c.principal == nil {
+		maxBytes = maxSmallRequestBytes
+	}
+	size, err := c.readSize(minHeaderBytes, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	c.extendDeadline(stallTimeout)
+	start := make([]byte, min(size, maxSmallRequestBytes))
+	if _, err := io.ReadFull(c.stream, start); err != nil {
+		return nil, err
+	}
+	if err := c.server.checkHeader(start, size); err != nil {
+		return nil, err
+	}
+	if budget := c.server.getRequestBudget(size); !budget.TryAcquire(int64(size)) {
+		c.submitAppends()
+		c.suspendDeadline()
+		if err := budget.Acquire(c.server.ctx, int64(size)); err != nil {
+			return nil, err
+		}
+	}
+	if size == len(start) {
+		return start, nil
+	}
+	frame := make([]byte, size)
+	const progressBytes = 256 << 10 // must arrive within stallTimeout
+	for position := copy(frame, start); position < size; position += progressBytes {
+		c.extendDeadline(stallTimeout)
+		if _, err := io.ReadFull(c.stream, frame[position:min(size, position+progressBytes)]); err != nil {
+			c.server.releaseRequestBytes(size)
+			return nil, err
+		}
+	}
+	return frame, nil
+}
+
+func (s *Server) getRequestBudget(size int) *semaphore.Weighted {
+	if size <= maxSmallRequestBytes {
+		return s.smallRequestBytes
+	}
+	return s.largeRequestBytes
+}
+
+func (s *Server) releaseRequestBytes(size int) { s.getRequestBudget(size).Release(int64(size)) }
+
+// writeResponse blocks until the encoder's content is written.
+func (c *connection) writeResponse(e *encoder) error {
+	buffers := e.getBuffers()
+	if c.server.config.TLS == nil {
+		return c.socket.writeBuffers(buffers)
+	}
+	const maxBacklogBytes = 64 << 10
+	for _, buffer := range buffers {
+		for len(buffer) > 0 {
+			byteCount, err := c.stream.Write(buffer[:min(len(buffer), maxBacklogBytes)])
+			if err == nil {
+				err = c.socket.flush()
+			}
+			if err != nil {
+				return err
+			}
+			buffer = buffer[byteCount:]
+		}
+	}
+	return nil
+}

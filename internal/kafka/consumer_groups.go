@@ -1,0 +1,131 @@
+package kafka
+
+import (
+	"cmp"
+	"errors"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/auth"
+	"pacelog/internal/kafka/coordinator"
+)
+
+// These handlers check rights; the coordinator package implements the requests.
+
+// VisitCommittedOffsets visits, from memory, the offsets of the consumer groups that this node coordinates.
+func (s *Server) VisitCommittedOffsets(visit func(consumerGroup, topic string, partition int32, offset int64)) {
+	s.coordinator.VisitCommittedOffsets(visit)
+}
+
+// checkConsumerGroup returns an error code unless the user has the consume right on the group's name.
+func (c *call) checkConsumerGroup(groupID string) int16 {
+	if c.principal.IsAllowed(auth.Consume, groupID) {
+		return 0
+	}
+	return kerr.GroupAuthorizationFailed.Code
+}
+
+// getTopicCheck returns the check of the topics whose offsets a request changes.
+func (c *call) getTopicCheck(groupID string) coordinator.TopicCheck {
+	groupCode := c.checkConsumerGroup(groupID)
+	return func(topic string) int16 {
+		_, err := c.findTopic(auth.Consume, topic)
+		if errors.Is(err, errCatalogLoading) {
+			return cmp.Or(groupCode, kerr.CoordinatorLoadInProgress.Code)
+		}
+		return cmp.Or(groupCode, getReadErrorCode(err))
+	}
+}
+
+func (c *call) handleJoinGroup(request *kmsg.JoinGroupRequest) *kmsg.JoinGroupResponse {
+	if code := c.checkConsumerGroup(request.Group); code != 0 {
+		return coordinator.RefuseJoin(code, request.MemberID)
+	}
+	client := coordinator.Client{ID: c.clientID, Host: "/" + c.socket.RemoteAddr().(*net.TCPAddr).IP.String()}
+	return c.server.coordinator.JoinGroup(c.ctx, request, client)
+}
+
+func (c *call) handleSyncGroup(request *kmsg.SyncGroupRequest) *kmsg.SyncGroupResponse {
+	if code := c.checkConsumerGroup(request.Group); code != 0 {
+		return &kmsg.SyncGroupResponse{ErrorCode: code}
+	}
+	return c.server.coordinator.SyncGroup(c.ctx, request)
+}
+
+func (c *call) handleHeartbeat(request *kmsg.HeartbeatRequest) *kmsg.HeartbeatResponse {
+	if code := c.checkConsumerGroup(request.Group); code != 0 {
+		return &kmsg.HeartbeatResponse{ErrorCode: code}
+	}
+	return &kmsg.HeartbeatResponse{ErrorCode: c.server.coordinator.Heartbeat(c.ctx, request)}
+}
+
+func (c *call) handleLeaveGroup(request *kmsg.LeaveGroupRequest) *kmsg.LeaveGroupResponse {
+	if code := c.checkConsumerGroup(request.Group); code != 0 {
+		return &kmsg.LeaveGroupResponse{ErrorCode: code}
+	}
+	return c.server.coordinator.LeaveGroup(c.ctx, request)
+}
+
+func (c *call) handleOffsetCommit(request *kmsg.OffsetCommitRequest) *kmsg.OffsetCommitResponse {
+	return c.server.coordinator.CommitOffsets(c.ctx, request, c.getTopicCheck(request.Group))
+}
+
+func (c *call) handleOffsetDelete(request *kmsg.OffsetDeleteRequest) *kmsg.OffsetDeleteResponse {
+	if code := c.checkConsumerGroup(request.Group); code != 0 {
+		return &kmsg.OffsetDeleteResponse{ErrorCode: code}
+	}
+	return c.server.coordinator.DeleteOffsets(c.ctx, request, c.getTopicCheck(request.Group))
+}
+
+func (c *call) handleDescribeGroups(request *kmsg.DescribeGroupsRequest) *kmsg.DescribeGroupsResponse {
+	response := &kmsg.DescribeGroupsResponse{}
+	for _, groupID := range removeRepeats(request.Groups, func(groupID string) string { return groupID }) {
+		description := kmsg.DescribeGroupsResponseGroup{Group: groupID, ErrorCode: c.checkConsumerGroup(groupID)}
+		if description.ErrorCode == 0 {
+			description = c.server.coordinator.DescribeGroup(c.ctx, groupID)
+		}
+		description.AuthorizedOperations = operationsNotRequested
+		if request.IncludeAuthorizedOperations && description.ErrorCode == 0 {
+			description.AuthorizedOperations = 1<<kmsg.ACLOperationRead | 1<<kmsg.ACLOperationDescribe | 1<<kmsg.ACLOperationDelete
+		}
+		response.Groups = append(response.Groups, description)
+	}
+	return response
+}
+
+func (c *call) handleListGroups(request *kmsg.ListGroupsRequest) *kmsg.ListGroupsResponse {
+	matches := func(filter []string, value string) bool {
+		return len(filter) == 0 || slices.ContainsFunc(filter, func(name string) bool { return strings.EqualFold(name, value) })
+	}
+	groups, code := c.server.coordinator.ListGroups(c.ctx)
+	return &kmsg.ListGroupsResponse{ErrorCode: code, Groups: slices.DeleteFunc(groups, func(group kmsg.ListGroupsResponseGroup) bool {
+		return c.checkConsumerGroup(group.Group) != 0 || !matches(request.StatesFilter, group.GroupState) || !matches(request.TypesFilter, group.GroupType)
+	})}
+}
+
+func (c *call) handleDeleteGroups(request *kmsg.DeleteGroupsRequest) *kmsg.DeleteGroupsResponse {
+	response := &kmsg.DeleteGroupsResponse{}
+	for _, groupID := range request.Groups {
+		code := c.checkConsumerGroup(groupID)
+		if code == 0 {
+			code = c.server.coordinator.DeleteGroup(c.ctx, groupID)
+		}
+		response.Groups = append(response.Groups, kmsg.DeleteGroupsResponseGroup{Group: groupID, ErrorCode: code})
+	}
+	return response
+}
+
+// removeRepeats keeps the first item of each key, so that a small request cannot ask for a huge response.
+func removeRepeats[Item any, Key comparable](items []Item, getKey func(Item) Key) []Item {
+	isListed := map[Key]bool{}
+	return slices.DeleteFunc(items, func(item Item) bool {
+		key := getKey(item)
+		isRepeat := isListed[key]
+		isListed[key] = true
+		return isRepeat
+	})
+}

@@ -1,0 +1,226 @@
+// Package coordinator implements Kafka's classic consumer group protocol.
+//
+// Each log group of controller.OffsetsTopic is a shard. The node that leads it coordinates the consumer
+// groups that hash to it, from a copy in memory that is valid for one term. Writes are fenced by that term
+// and change the copy only after they commit; reads of offsets first confirm the term with a majority.
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"hash/fnv"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
+)
+
+const (
+	shardCount = 16
+	// offsetsRetainBytes keeps a shard's log, which a new coordinator reads whole, short.
+	offsetsRetainBytes = "1048576"
+
+	// maxShardBytes bounds the memory of one shard's consumer groups, members and offsets.
+	maxShardBytes = 64 << 20
+	// maxGroupBytes bounds one consumer group, so that its state or its tombstones fit in one batch.
+	maxGroupBytes          = 16 << 20
+	maxMemberCount         = 5000
+	maxProtocolCount       = 16
+	maxNameBytes           = 255 // of a consumer group, an instance ID or a protocol
+	maxOffsetMetadataBytes = 4096
+
+	minSessionTimeout   = 6 * time.Second
+	maxSessionTimeout   = 30 * time.Minute
+	maxRebalanceTimeout = 24 * time.Hour
+	// initialRebalanceDelay lets consumers that start together join the same first generation.
+	initialRebalanceDelay = 500 * time.Millisecond
+	// offsetRetention is how long a consumer group is kept without members or commits.
+	offsetRetention = 7 * 24 * time.Hour
+
+	// requestTimeout bounds a request's wait for a load or a commit.
+	requestTimeout = 5 * time.Second
+	tickInterval   = 100 * time.Millisecond
+	sweepInterval  = time.Minute
+)
+
+// Node is the part of *node.Node that the coordinator uses.
+type Node interface {
+	ID() ids.Node
+	GetCatalog() *controller.Catalog
+	GetGroupView(group ids.Group) node.GroupView
+	WatchTopology() (uint64, <-chan struct{})
+	Append(requests ...*node.AppendRequest)
+	Read(request *node.ReadRequest)
+	Look(lookup *node.Lookup)
+	Execute(command controller.Command, timeout time.Duration, done func(error))
+}
+
+// Coordinator serves the consumer groups of the shards that its node leads. It is safe for concurrent use.
+type Coordinator struct {
+	node   Node
+	logger *slog.Logger
+	// creation admits one attempt at a time to create the offsets topic.
+	creation chan struct{}
+
+	mutex    sync.Mutex
+	shards   map[ids.Group]*shard
+	isClosed bool
+}
+
+// New returns a coordinator, whose Run the caller must start.
+func New(n Node, logger *slog.Logger) *Coordinator {
+	return &Coordinator{node: n, logger: logger, creation: make(chan struct{}, 1), shards: map[ids.Group]*shard{}}
+}
+
+// Run follows leadership and expires sessions and offsets until ctx ends.
+func (c *Coordinator) Run(ctx context.Context) {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			for _, s := range c.listLedShards() {
+				s.expire(time.Now())
+			}
+		case <-ctx.Done():
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.isClosed = true
+			for _, s := range c.shards {
+				s.close()
+			}
+			return
+		}
+	}
+}
+
+func (c *Coordinator) listLedShards() []*shard {
+	var shards []*shard
+	if topic := c.node.GetCatalog().Topics[controller.OffsetsTopic]; topic != nil {
+		for _, logGroup := range topic.Groups {
+			if s := c.getShard(logGroup); s != nil {
+				shards = append(shards, s)
+			}
+		}
+	}
+	return shards
+}
+
+// getShard returns the shard of the current term, which may be loading, or nil if another node leads.
+func (c *Coordinator) getShard(logGroup ids.Group) *shard {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	view := c.node.GetGroupView(logGroup)
+	isLeader := view.Leader == c.node.ID() && !c.isClosed
+	if s := c.shards[logGroup]; s != nil {
+		if isLeader && s.term == view.Term && s.ctx.Err() == nil {
+			return s
+		}
+		s.close()
+		delete(c.shards, logGroup)
+	}
+	if !isLeader {
+		return nil
+	}
+	s := newShard(c.node, c.logger, logGroup, view.Term)
+	c.shards[logGroup] = s
+	go s.load()
+	return s
+}
+
+func chooseLogGroup(topic *controller.Topic, groupID string) ids.Group {
+	hash := fnv.New32a() // decides where offsets are stored, so it cannot change
+	hash.Write([]byte(groupID))
+	return topic.Groups[hash.Sum32()%uint32(len(topic.Groups))]
+}
+
+func isValidGroupID(groupID string) bool { return groupID != "" && len(groupID) <= maxNameBytes }
+
+// lockShard returns the loaded shard of a consumer group with its mutex held, or an error code.
+func (c *Coordinator) lockShard(ctx context.Context, groupID string) (*shard, int16) {
+	if !isValidGroupID(groupID) {
+		return nil, kerr.InvalidGroupID.Code
+	}
+	topic := c.node.GetCatalog().Topics[controller.OffsetsTopic]
+	if topic == nil {
+		return nil, kerr.NotCoordinator.Code
+	}
+	s := c.getShard(chooseLogGroup(topic, groupID))
+	if s == nil {
+		return nil, kerr.NotCoordinator.Code
+	}
+	return s, s.lockWhenLoaded(ctx)
+}
+
+// Locate returns the node that coordinates a consumer group, or ids.NoNode if none does by the end of a
+// short wait. The first call in a cluster creates the offsets topic.
+func (c *Coordinator) Locate(ctx context.Context, groupID string) ids.Node {
+	for {
+		_, changed := c.node.WatchTopology()
+		topic := c.node.GetCatalog().Topics[controller.OffsetsTopic]
+		if topic == nil {
+			if err := c.createOffsetsTopic(ctx); err != nil {
+				return ids.NoNode
+			}
+		} else if leader := c.node.GetGroupView(chooseLogGroup(topic, groupID)).Leader; leader != ids.NoNode {
+			return leader
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ids.NoNode
+		}
+	}
+}
+
+func (c *Coordinator) createOffsetsTopic(ctx context.Context) error {
+	select {
+	case c.creation <- struct{}{}:
+		defer func() { <-c.creation }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if c.node.GetCatalog().Topics[controller.OffsetsTopic] != nil {
+		return nil
+	}
+	command := controller.Command{CreateTopic: &controller.CreateTopic{
+		Name:         controller.OffsetsTopic,
+		GroupCount:   shardCount,
+		ReplicaCount: -1,
+		Config:       map[string]string{controller.CleanupPolicySetting: "compact", controller.CompactionRetainBytesSetting: offsetsRetainBytes},
+		IsInternal:   true,
+	}}
+	err, waitErr := node.Await(ctx, func(done func(error)) { c.node.Execute(command, requestTimeout, done) })
+	if refusal, isRefusal := errors.AsType[*controller.Error](err); isRefusal {
+		if refusal.Code == controller.CodeExists {
+			return nil
+		}
+		c.logger.Warn("cannot create the topic for consumer groups", "topic", controller.OffsetsTopic, "error", err)
+	}
+	return errors.Join(err, waitErr)
+}
+
+// VisitCommittedOffsets visits the offsets that this node holds in memory, without confirming its terms.
+func (c *Coordinator) VisitCommittedOffsets(visit func(groupID, topic string, partition int32, offset int64)) {
+	catalog := c.node.GetCatalog()
+	for _, s := range c.listLedShards() {
+		s.mutex.Lock()
+		if s.isLoaded {
+			for _, groupID := range slices.Sorted(maps.Keys(s.groups)) {
+				for key, offset := range s.groups[groupID].offsets {
+					if !offset.isOrphaned(catalog) {
+						visit(groupID, key.topic, key.partition, offset.offset)
+					}
+				}
+			}
+		}
+		s.mutex.Unlock()
+	}
+}

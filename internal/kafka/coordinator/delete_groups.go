@@ -1,0 +1,44 @@
+package coordinator
+
+import (
+	"context"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+)
+
+// DeleteGroup deletes a consumer group without members, with its offsets, and returns an error code or 0.
+func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string) int16 {
+	s, code := c.lockShard(ctx, groupID)
+	if code != 0 {
+		return code
+	}
+	g, code := s.findGroup(ctx, groupID)
+	switch {
+	case code != 0:
+	case g.state != stateEmpty:
+		code = kerr.NonEmptyGroup.Code
+	case g.pendingWriteCount > 0:
+		code = kerr.CoordinatorLoadInProgress.Code // retriable; the write may add offsets that need tombstones
+	default:
+		codes := g.writeDeletion()
+		s.mutex.Unlock()
+		return s.awaitWrite(ctx, codes)
+	}
+	s.mutex.Unlock()
+	return code
+}
+
+// findGroup returns an existing consumer group after confirming the term, or an error code.
+func (s *shard) findGroup(ctx context.Context, groupID string) (*group, int16) {
+	if code := s.relockAfterConfirming(ctx); code != 0 {
+		return nil, code
+	}
+	switch g := s.groups[groupID]; {
+	case g == nil:
+		return nil, kerr.GroupIDNotFound.Code
+	case g.state == stateDead:
+		return nil, kerr.CoordinatorNotAvailable.Code
+	default:
+		return g, 0
+	}
+}

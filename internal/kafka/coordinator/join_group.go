@@ -1,0 +1,184 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// RefuseJoin returns the response for a JoinGroup error.
+func RefuseJoin(code int16, memberID string) *kmsg.JoinGroupResponse {
+	return &kmsg.JoinGroupResponse{ErrorCode: code, Generation: -1, Protocol: new(""), MemberID: memberID}
+}
+
+// JoinGroup blocks until the member is part of a generation, or has been refused.
+func (c *Coordinator) JoinGroup(ctx context.Context, request *kmsg.JoinGroupRequest, client Client) *kmsg.JoinGroupResponse {
+	if code := validateJoin(request); code != 0 {
+		return RefuseJoin(code, request.MemberID)
+	}
+	s, code := c.lockShard(ctx, request.Group)
+	if code != 0 {
+		return RefuseJoin(code, request.MemberID)
+	}
+	responses := make(chan *kmsg.JoinGroupResponse, 1)
+	g := s.getOrCreateGroup(request.Group)
+	if response := g.join(request, client, responses); response != nil {
+		responses <- response
+	}
+	g.removeIfUnused()
+	s.mutex.Unlock()
+	if response, isDone := await(ctx, s, responses); isDone {
+		return response
+	}
+	return RefuseJoin(kerr.NotCoordinator.Code, request.MemberID)
+}
+
+func validateJoin(request *kmsg.JoinGroupRequest) int16 {
+	sessionTimeout := time.Duration(request.SessionTimeoutMillis) * time.Millisecond
+	switch {
+	case sessionTimeout < minSessionTimeout || sessionTimeout > maxSessionTimeout:
+		return kerr.InvalidSessionTimeout.Code
+	case request.ProtocolType == "" || len(request.Protocols) == 0:
+		return kerr.InconsistentGroupProtocol.Code
+	case len(request.Protocols) > maxProtocolCount || len(request.ProtocolType) > maxNameBytes,
+		request.InstanceID != nil && len(*request.InstanceID) > maxNameBytes,
+		slices.ContainsFunc(request.Protocols, func(p kmsg.JoinGroupRequestProtocol) bool { return len(p.Name) > maxNameBytes }):
+		return kerr.InvalidRequest.Code
+	}
+	return 0
+}
+
+// join returns the response, or nil if it is sent to responses.
+func (g *group) join(request *kmsg.JoinGroupRequest, client Client, responses chan *kmsg.JoinGroupResponse) *kmsg.JoinGroupResponse {
+	m, code := g.admitMember(request)
+	if code != 0 {
+		return RefuseJoin(code, request.MemberID)
+	}
+	now := time.Now()
+	sessionTimeout := time.Duration(request.SessionTimeoutMillis) * time.Millisecond
+	memberID := request.MemberID
+	if memberID == "" {
+		memberID = client.ID + "-" + rand.Text()
+		if request.InstanceID == nil && request.Version >= 4 {
+			// A retry of a first join that timed out then reuses the ID instead of adding another member.
+			g.invitedMembers[memberID] = now.Add(sessionTimeout)
+			g.addBytes(memberOverheadBytes)
+			return RefuseJoin(kerr.MemberIDRequired.Code, memberID)
+		}
+	}
+
+	isNew, oldLeaderID := m == nil, g.leaderID
+	isRestart := !isNew && m.id != memberID
+	if isNew {
+		g.deleteInvitation(memberID)
+		m = &member{id: memberID, instanceID: request.InstanceID}
+		if g.state == stateEmpty || now.Before(g.joinDelay) {
+			g.joinDelay = now.Add(initialRebalanceDelay)
+		}
+	} else if isRestart {
+		g.replaceMemberID(m, memberID)
+	}
+	m.failWaitingRequests(kerr.RebalanceInProgress)
+	isUnchanged, oldMetadata := m.hasProtocols(request.Protocols), m.getMetadata(g.protocol)
+	m.client, m.joinResponses, m.protocols = client, responses, cloneProtocols(request.Protocols)
+	m.sessionTimeout, m.rebalanceTimeout = sessionTimeout, sessionTimeout
+	if request.Version >= 1 {
+		m.rebalanceTimeout = min(time.Duration(request.RebalanceTimeoutMillis)*time.Millisecond, maxRebalanceTimeout)
+	}
+	g.protocolType = request.ProtocolType
+	g.putMember(m)
+
+	switch {
+	case isRestart && g.state == stateStable && g.chooseProtocol() == g.protocol && g.hasSameTopics(oldMetadata, m):
+		g.resumeStaticMember(m, oldLeaderID, request.Version)
+	case !isRestart && isUnchanged && (g.state == stateCompleting || (g.state == stateStable && m.id != g.leaderID)):
+		m.answerJoin(g.describeGeneration(m)) // the member missed the response
+	default:
+		g.rebalance(now)
+	}
+	return nil
+}
+
+// admitMember returns the member that a request continues, which is nil for a new one, or an error code.
+func (g *group) admitMember(request *kmsg.JoinGroupRequest) (*member, int16) {
+	if g.state == stateDead {
+		return nil, kerr.CoordinatorNotAvailable.Code
+	}
+	var m *member
+	_, isInvited := g.invitedMembers[request.MemberID]
+	isInvited = isInvited && request.InstanceID == nil
+	if request.MemberID != "" && !isInvited {
+		var code int16
+		if m, code = g.findMember(request.MemberID, request.InstanceID); code != 0 {
+			return nil, code
+		}
+	} else if request.InstanceID != nil {
+		m = g.staticMembers[*request.InstanceID]
+	}
+	isCommon := func(protocol kmsg.JoinGroupRequestProtocol) bool { return g.isSupported(protocol.Name, m) }
+	if len(g.members) > 0 && (request.ProtocolType != g.protocolType || !slices.ContainsFunc(request.Protocols, isCommon)) {
+		return nil, kerr.InconsistentGroupProtocol.Code
+	}
+	addedBytes := countProtocolBytes(request.Protocols) + memberOverheadBytes
+	if m != nil {
+		addedBytes -= countProtocolBytes(m.protocols) + memberOverheadBytes
+	}
+	if !g.hasRoom(addedBytes) || (m == nil && len(g.members) >= maxMemberCount) {
+		return nil, kerr.GroupMaxSizeReached.Code
+	}
+	return m, 0
+}
+
+// cloneProtocols keeps a member from holding its whole request.
+func cloneProtocols(protocols []kmsg.JoinGroupRequestProtocol) []kmsg.JoinGroupRequestProtocol {
+	clones := make([]kmsg.JoinGroupRequestProtocol, len(protocols))
+	for index, protocol := range protocols {
+		clones[index] = kmsg.JoinGroupRequestProtocol{Name: protocol.Name, Metadata: bytes.Clone(protocol.Metadata)}
+	}
+	return clones
+}
+
+// replaceMemberID fences the previous process of a static member.
+func (g *group) replaceMemberID(m *member, memberID string) {
+	m.failWaitingRequests(kerr.FencedInstanceID)
+	g.deleteMember(m)
+	if g.leaderID == m.id {
+		g.leaderID = memberID
+	}
+	m.id = memberID
+}
+
+// hasSameTopics is true for other protocol types than "consumer", whose metadata has no known meaning.
+func (g *group) hasSameTopics(oldMetadata []byte, m *member) bool {
+	oldTopics, _ := parseSubscription(oldMetadata)
+	newTopics, _ := parseSubscription(m.getMetadata(g.protocol))
+	return g.protocolType != consumerProtocolType || slices.Equal(oldTopics, newTopics)
+}
+
+// resumeStaticMember gives a restarted static member its assignment back without a rebalance, once its
+// new ID is stored.
+func (g *group) resumeStaticMember(m *member, oldLeaderID string, version int16) {
+	generation, responses := g.generation, m.joinResponses
+	g.storeState(func(code int16) {
+		if m.joinResponses != responses || g.state != stateStable || g.generation != generation {
+			return // a rebalance answers
+		}
+		if code != 0 {
+			m.answerJoin(RefuseJoin(code, ""))
+			return
+		}
+		response := g.describeGeneration(m)
+		if version >= 9 {
+			response.SkipAssignment = m.id == g.leaderID
+		} else if m.id == g.leaderID {
+			// An older client would compute an assignment that a stable group ignores.
+			response.LeaderID, response.Members = oldLeaderID, nil
+		}
+		m.answerJoin(response)
+	})
+}

@@ -1,0 +1,44 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// LeaveGroup removes members. An administrator may name a static member by its instance ID alone.
+func (c *Coordinator) LeaveGroup(ctx context.Context, request *kmsg.LeaveGroupRequest) *kmsg.LeaveGroupResponse {
+	s, code := c.lockShard(ctx, request.Group)
+	if code != 0 {
+		return &kmsg.LeaveGroupResponse{ErrorCode: code}
+	}
+	defer s.mutex.Unlock()
+	leaving := request.Members
+	if request.Version < 3 {
+		leaving = []kmsg.LeaveGroupRequestMember{{MemberID: request.MemberID}}
+	}
+	g, response, hasChanged := s.groups[request.Group], &kmsg.LeaveGroupResponse{}, false
+	for _, requested := range leaving {
+		memberID := requested.MemberID
+		if g != nil && memberID == "" && requested.InstanceID != nil && g.staticMembers[*requested.InstanceID] != nil {
+			memberID = g.staticMembers[*requested.InstanceID].id
+		}
+		m, code := g.findMember(memberID, requested.InstanceID)
+		if code == 0 {
+			g.deleteMember(m)
+			hasChanged = true
+		} else if g != nil && g.deleteInvitation(memberID) {
+			code = 0
+		}
+		response.Members = append(response.Members,
+			kmsg.LeaveGroupResponseMember{MemberID: requested.MemberID, InstanceID: requested.InstanceID, ErrorCode: code})
+	}
+	if hasChanged {
+		g.rebalance(time.Now())
+	}
+	if request.Version < 3 {
+		response.ErrorCode = response.Members[0].ErrorCode
+	}
+	return response
+}

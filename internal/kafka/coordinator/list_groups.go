@@ -1,0 +1,25 @@
+package coordinator
+
+import (
+	"context"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// ListGroups returns the consumer groups that this node coordinates, or an error code.
+func (c *Coordinator) ListGroups(ctx context.Context) ([]kmsg.ListGroupsResponseGroup, int16) {
+	var groups []kmsg.ListGroupsResponseGroup
+	for _, s := range c.listLedShards() {
+		if s.lockWhenLoaded(ctx) != 0 {
+			return nil, kerr.CoordinatorLoadInProgress.Code
+		}
+		for _, g := range s.groups {
+			groups = append(groups, kmsg.ListGroupsResponseGroup{
+				Group: g.id, ProtocolType: g.protocolType, GroupState: string(g.state), GroupType: "classic",
+			})
+		}
+		s.mutex.Unlock()
+	}
+	return groups, 0
+}

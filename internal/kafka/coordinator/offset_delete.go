@@ -1,0 +1,72 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// DeleteOffsets deletes committed offsets of topics to which no member subscribes.
+func (c *Coordinator) DeleteOffsets(ctx context.Context, request *kmsg.OffsetDeleteRequest, checkTopic TopicCheck) *kmsg.OffsetDeleteResponse {
+	s, code := c.lockShard(ctx, request.Group)
+	if code != 0 {
+		return &kmsg.OffsetDeleteResponse{ErrorCode: code}
+	}
+	g, code := s.findGroup(ctx, request.Group)
+	var subscribedTopics map[string]bool
+	if code == 0 {
+		subscribedTopics, code = g.getSubscribedTopics()
+	}
+	if code != 0 {
+		s.mutex.Unlock()
+		return &kmsg.OffsetDeleteResponse{ErrorCode: code}
+	}
+	catalog, response := c.node.GetCatalog(), &kmsg.OffsetDeleteResponse{}
+	var keys []topicPartition
+	for _, topic := range request.Topics {
+		results, topicCode := kmsg.OffsetDeleteResponseTopic{Topic: topic.Topic}, checkTopic(topic.Topic)
+		for _, partition := range topic.Partitions {
+			key, result := topicPartition{topic.Topic, partition.Partition}, kmsg.OffsetDeleteResponseTopicPartition{Partition: partition.Partition}
+			switch {
+			case topicCode != 0:
+				result.ErrorCode = topicCode
+			case findLogGroup(catalog, key) == 0:
+				result.ErrorCode = kerr.UnknownTopicOrPartition.Code
+			case subscribedTopics[topic.Topic]:
+				result.ErrorCode = kerr.GroupSubscribedToTopic.Code
+			case g.getOffsetBytes(key) > 0:
+				keys = append(keys, key)
+			}
+			results.Partitions = append(results.Partitions, result)
+		}
+		response.Topics = append(response.Topics, results)
+	}
+	if len(keys) == 0 {
+		s.mutex.Unlock()
+		return response
+	}
+	slices.SortFunc(keys, compareTopicPartitions)
+	codes := g.writeOffsetDeletion(slices.Compact(keys))
+	s.mutex.Unlock()
+	if code := s.awaitWrite(ctx, codes); code != 0 {
+		return &kmsg.OffsetDeleteResponse{ErrorCode: code}
+	}
+	return response
+}
+
+// getSubscribedTopics fails if there are members whose subscriptions cannot be read.
+func (g *group) getSubscribedTopics() (map[string]bool, int16) {
+	isSubscribed := map[string]bool{}
+	for _, m := range g.members {
+		topics, isValid := parseSubscription(m.protocols[0].Metadata)
+		if !isValid || g.protocolType != consumerProtocolType {
+			return nil, kerr.NonEmptyGroup.Code
+		}
+		for _, topic := range topics {
+			isSubscribed[topic] = true
+		}
+	}
+	return isSubscribed, 0
+}

@@ -1,0 +1,112 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+)
+
+// TopicCheck returns 0 if the caller may use a topic's offsets, and otherwise the error code.
+type TopicCheck func(topic string) int16
+
+type topicPartition struct {
+	topic     string
+	partition int32
+}
+
+type committedOffset struct {
+	offset       int64
+	leaderEpoch  int32
+	metadata     string
+	commitMillis int64
+	logGroup     ids.Group
+}
+
+// isOrphaned reports that the offset's topic was deleted, even if another now has its name. A catalog that
+// is behind never reports a live topic as deleted.
+func (o committedOffset) isOrphaned(catalog *controller.Catalog) bool {
+	return o.logGroup < catalog.NextGroup && catalog.Groups[o.logGroup] == nil
+}
+
+func countOffsetBytes(key topicPartition, offset committedOffset) int {
+	// A record's key also holds the consumer group's name.
+	return offsetOverheadBytes + maxNameBytes + len(key.topic) + len(offset.metadata)
+}
+
+func (g *group) getOffsetBytes(key topicPartition) int {
+	if offset, exists := g.offsets[key]; exists {
+		return countOffsetBytes(key, offset)
+	}
+	return 0
+}
+
+func (g *group) setOffset(key topicPartition, offset committedOffset) {
+	g.addBytes(countOffsetBytes(key, offset) - g.getOffsetBytes(key))
+	g.offsets[key] = offset
+}
+
+func (g *group) deleteOffset(key topicPartition) {
+	g.addBytes(-g.getOffsetBytes(key))
+	delete(g.offsets, key)
+}
+
+func (g *group) encodeOffsetTombstones(keys []topicPartition) []batch.Record {
+	records := make([]batch.Record, len(keys))
+	for index, key := range keys {
+		records[index].Key = encodeOffsetKey(g.id, key)
+	}
+	return records
+}
+
+func (g *group) writeOffsetDeletion(keys []topicPartition) <-chan int16 {
+	return g.write(g.encodeOffsetTombstones(keys), func(code int16) {
+		if code == 0 {
+			for _, key := range keys {
+				g.deleteOffset(key)
+			}
+		}
+	})
+}
+
+// writeDeletion deletes a consumer group that is empty and has no pending write.
+func (g *group) writeDeletion() <-chan int16 {
+	keys := slices.Collect(maps.Keys(g.offsets))
+	g.state = stateDead
+	return g.write(append(g.encodeOffsetTombstones(keys), batch.Record{Key: encodeGroupKey(g.id)}), func(code int16) {
+		g.state = stateEmpty
+		if code == 0 {
+			for _, key := range keys {
+				g.deleteOffset(key)
+			}
+			for memberID := range g.invitedMembers {
+				g.deleteInvitation(memberID)
+			}
+			g.isStored = false
+			g.removeIfUnused()
+		}
+	})
+}
+
+// expireOffsets deletes the offsets of deleted topics, and the consumer group after offsetRetention.
+func (g *group) expireOffsets(now time.Time) {
+	if g.pendingWriteCount > 0 {
+		return // a tombstone must not follow a commit that memory does not show yet
+	}
+	catalog, lastUse := g.shard.node.GetCatalog(), g.stateTime.UnixMilli()
+	var orphans []topicPartition
+	for key, offset := range g.offsets {
+		lastUse = max(lastUse, offset.commitMillis)
+		if offset.isOrphaned(catalog) {
+			orphans = append(orphans, key)
+		}
+	}
+	if g.state == stateEmpty && len(g.invitedMembers) == 0 && now.Sub(time.UnixMilli(lastUse)) > offsetRetention {
+		g.writeDeletion()
+	} else if len(orphans) > 0 {
+		g.writeOffsetDeletion(orphans)
+	}
+}

@@ -1,0 +1,137 @@
+package coordinator
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/ids"
+)
+
+// The records have Kafka's versioned formats, so tools that read the offsets topic understand them.
+const (
+	offsetKeyVersion   = 1
+	groupKeyVersion    = 2
+	offsetValueVersion = 4
+	groupValueVersion  = 3
+	// logGroupTag is a tagged field, unknown to Kafka, with the log group that an offset refers to.
+	logGroupTag = 10_000
+)
+
+var errBadRecord = errors.New("unreadable record in the offsets topic")
+
+func encodeOffsetKey(groupID string, key topicPartition) []byte {
+	return (&kmsg.OffsetCommitKey{Version: offsetKeyVersion, Group: groupID, Topic: key.topic, Partition: key.partition}).AppendTo(nil)
+}
+
+func encodeOffset(groupID string, key topicPartition, offset committedOffset) batch.Record {
+	value := kmsg.OffsetCommitValue{
+		Version: offsetValueVersion, Offset: offset.offset, LeaderEpoch: offset.leaderEpoch,
+		Metadata: offset.metadata, CommitTimestamp: offset.commitMillis,
+	}
+	value.UnknownTags.Set(logGroupTag, binary.BigEndian.AppendUint64(nil, uint64(offset.logGroup)))
+	return batch.Record{Key: encodeOffsetKey(groupID, key), Value: value.AppendTo(nil)}
+}
+
+func encodeGroupKey(groupID string) []byte {
+	return (&kmsg.GroupMetadataKey{Version: groupKeyVersion, Group: groupID}).AppendTo(nil)
+}
+
+// storeState writes the generation, the members and their assignments.
+func (g *group) storeState(finish func(code int16)) {
+	value := kmsg.GroupMetadataValue{
+		Version: groupValueVersion, ProtocolType: g.protocolType, Generation: g.generation,
+		CurrentStateTimestamp: g.stateTime.UnixMilli(),
+	}
+	if len(g.members) > 0 {
+		value.Protocol, value.Leader = &g.protocol, &g.leaderID
+	}
+	for _, m := range g.listMembers() {
+		value.Members = append(value.Members, kmsg.GroupMetadataValueMember{
+			MemberID: m.id, InstanceID: m.instanceID, ClientID: m.client.ID, ClientHost: m.client.Host,
+			RebalanceTimeoutMillis: int32(m.rebalanceTimeout.Milliseconds()), SessionTimeoutMillis: int32(m.sessionTimeout.Milliseconds()),
+			Subscription: m.getMetadata(g.protocol), Assignment: m.assignment,
+		})
+	}
+	g.isStored = true
+	g.write([]batch.Record{{Key: encodeGroupKey(g.id), Value: value.AppendTo(nil)}}, finish)
+}
+
+func (s *shard) replayRecord(record *batch.Record) error {
+	if len(record.Key) < 2 {
+		return fmt.Errorf("key has %d bytes", len(record.Key))
+	}
+	switch version := binary.BigEndian.Uint16(record.Key); version {
+	case offsetKeyVersion:
+		return s.replayOffset(record)
+	case groupKeyVersion:
+		return s.replayGroup(record)
+	default:
+		return fmt.Errorf("key has the unknown version %d", version)
+	}
+}
+
+func (s *shard) replayOffset(record *batch.Record) error {
+	var key kmsg.OffsetCommitKey
+	if err := key.ReadFrom(record.Key); err != nil {
+		return err
+	}
+	g := s.getOrCreateGroup(key.Group)
+	if record.Value == nil {
+		g.deleteOffset(topicPartition{key.Topic, key.Partition})
+		return nil
+	}
+	var value kmsg.OffsetCommitValue
+	if err := value.ReadFrom(record.Value); err != nil {
+		return err
+	}
+	offset := committedOffset{offset: value.Offset, leaderEpoch: value.LeaderEpoch, metadata: value.Metadata, commitMillis: value.CommitTimestamp}
+	value.UnknownTags.Each(func(tag uint32, data []byte) {
+		if tag == logGroupTag && len(data) == 8 {
+			offset.logGroup = ids.Group(binary.BigEndian.Uint64(data))
+		}
+	})
+	if offset.logGroup == 0 {
+		return errors.New("committed offset names no log group")
+	}
+	g.setOffset(topicPartition{key.Topic, key.Partition}, offset)
+	return nil
+}
+
+func (s *shard) replayGroup(record *batch.Record) error {
+	var key kmsg.GroupMetadataKey
+	if err := key.ReadFrom(record.Key); err != nil {
+		return err
+	}
+	var value kmsg.GroupMetadataValue
+	if record.Value != nil {
+		if err := value.ReadFrom(bytes.Clone(record.Value)); err != nil {
+			return err
+		}
+	}
+	g := s.getOrCreateGroup(key.Group)
+	for _, m := range g.members {
+		g.deleteMember(m)
+	}
+	g.isStored, g.state, g.stateTime = record.Value != nil, stateEmpty, time.UnixMilli(value.CurrentStateTimestamp)
+	g.protocolType, g.generation, g.protocol, g.leaderID = value.ProtocolType, value.Generation, "", ""
+	if value.Protocol == nil || value.Leader == nil {
+		return nil
+	}
+	g.state, g.protocol, g.leaderID = stateStable, *value.Protocol, *value.Leader
+	for _, stored := range value.Members {
+		g.putMember(&member{
+			id: stored.MemberID, instanceID: stored.InstanceID, client: Client{ID: stored.ClientID, Host: stored.ClientHost},
+			rebalanceTimeout: time.Duration(stored.RebalanceTimeoutMillis) * time.Millisecond,
+			sessionTimeout:   time.Duration(stored.SessionTimeoutMillis) * time.Millisecond,
+			protocols:        []kmsg.JoinGroupRequestProtocol{{Name: g.protocol, Metadata: stored.Subscription}},
+			assignment:       stored.Assignment,
+		})
+	}
+	return nil
+}

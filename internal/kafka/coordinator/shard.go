@@ -1,0 +1,255 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
+)
+
+// appendTimeout is far above the time after which a leader without a majority steps down, so that a write's
+// outcome is known for as long as the term lasts.
+const appendTimeout = time.Minute
+
+// shard is the state of one log group of the offsets topic during one term.
+type shard struct {
+	node     Node
+	logger   *slog.Logger
+	logGroup ids.Group
+	term     uint64
+	// ctx ends, under mutex, when the shard closes. A closed shard acknowledges nothing, because its
+	// replacement may have loaded the log before the write committed.
+	ctx    context.Context
+	cancel context.CancelFunc
+	loaded chan struct{}
+
+	mutex     sync.Mutex
+	isLoaded  bool
+	groups    map[string]*group
+	usedBytes int
+	lastWrite chan struct{} // closed once every write so far has been applied
+	nextSweep time.Time
+}
+
+func newShard(n Node, logger *slog.Logger, logGroup ids.Group, term uint64) *shard {
+	s := &shard{
+		node: n, logger: logger, logGroup: logGroup, term: term,
+		loaded: make(chan struct{}), groups: map[string]*group{}, lastWrite: make(chan struct{}),
+	}
+	close(s.lastWrite)
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+func (s *shard) close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.cancel()
+}
+
+// lockWhenLoaded returns 0 with the mutex held, or an error code without it.
+func (s *shard) lockWhenLoaded(ctx context.Context) int16 {
+	select {
+	case <-s.loaded:
+	case <-s.ctx.Done():
+	case <-ctx.Done():
+		return kerr.NotCoordinator.Code
+	case <-time.After(requestTimeout):
+		return kerr.CoordinatorLoadInProgress.Code
+	}
+	s.mutex.Lock()
+	if s.ctx.Err() != nil {
+		s.mutex.Unlock()
+		return kerr.NotCoordinator.Code
+	}
+	return 0
+}
+
+// confirmTerm returns the log's position once a majority has confirmed that this node leads in the term.
+func (s *shard) confirmTerm(ctx context.Context) (node.Position, error) {
+	result, err := node.Await(ctx, func(done func(node.LookupResult)) {
+		s.node.Look(&node.Lookup{Group: s.logGroup, Consistency: node.Linearizable, Term: int64(s.term), Done: done})
+	})
+	return result.Position, errors.Join(err, result.Err)
+}
+
+// relockAfterConfirming releases the mutex while it confirms the term. After it returns 0, memory reflects
+// every write that any coordinator acknowledged before the call. It holds the mutex again in any case.
+func (s *shard) relockAfterConfirming(ctx context.Context) int16 {
+	s.mutex.Unlock()
+	_, err := s.confirmTerm(ctx)
+	s.mutex.Lock()
+	if err != nil || s.ctx.Err() != nil {
+		return kerr.NotCoordinator.Code
+	}
+	return 0
+}
+
+// load reads the log, and retries until it succeeds or the shard closes.
+func (s *shard) load() {
+	for {
+		err := s.readLog()
+		if err == nil {
+			break
+		}
+		retryDelay := tickInterval
+		if errors.Is(err, errBadRecord) {
+			s.logger.Error("cannot load consumer groups", "group", s.logGroup, "error", err)
+			retryDelay = sweepInterval
+		}
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-time.After(retryDelay):
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, g := range s.groups {
+		for _, m := range g.members {
+			m.renewSession(time.Now())
+		}
+		g.removeIfUnused()
+	}
+	s.isLoaded = true
+	close(s.loaded)
+}
+
+func (s *shard) readLog() error {
+	position, err := s.confirmTerm(s.ctx)
+	if err != nil {
+		return err
+	}
+	// Nothing else reads these before isLoaded is set.
+	s.groups, s.usedBytes = map[string]*group{}, 0
+	const readBytes = 1 << 20
+	for offset := position.LogStart; offset < position.LogEnd; {
+		groups := []node.GroupRead{{Group: s.logGroup, Offset: offset, MaxBytes: readBytes, Term: int64(s.term)}}
+		if _, err := node.Await(s.ctx, func(done func(struct{})) {
+			s.node.Read(&node.ReadRequest{
+				Groups: groups, Consistency: node.Linearizable, MinBytes: 1, MaxBytes: readBytes, MaxWait: tickInterval,
+				Done: func() { done(struct{}{}) },
+			})
+		}); err != nil {
+			return err
+		}
+		if groups[0].Err != nil {
+			return groups[0].Err
+		}
+		for _, chunk := range groups[0].Chunks {
+			if err := s.replayChunk(chunk, offset); err != nil {
+				return fmt.Errorf("%w at or after offset %d: %w", errBadRecord, offset, err)
+			}
+		}
+		offset = max(offset, groups[0].NextOffset)
+	}
+	return nil
+}
+
+func (s *shard) replayChunk(chunk []byte, firstOffset int64) error {
+	for b := range batch.Split(chunk) {
+		var replayErr error
+		err := b.VisitRecords(func(record *batch.Record) bool {
+			if record.Offset >= firstOffset {
+				replayErr = s.replayRecord(record)
+			}
+			return replayErr == nil
+		})
+		if err := errors.Join(err, replayErr); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// write appends a consumer group's records atomically; the caller holds the mutex. Unless the shard closes
+// first, finish runs with the mutex held, in the order of the writes, and with code 0 if they committed.
+// The channel then receives the same code.
+func (g *group) write(records []batch.Record, finish func(code int16)) <-chan int16 {
+	s := g.shard
+	now := time.Now().UnixMilli()
+	for index := range records {
+		records[index].Timestamp = now
+	}
+	results, codes := make(chan node.AppendResult, 1), make(chan int16, 1)
+	previousWrite, thisWrite := s.lastWrite, make(chan struct{})
+	s.lastWrite = thisWrite
+	g.pendingWriteCount++
+	s.node.Append(&node.AppendRequest{
+		Group: s.logGroup, Batch: batch.Build(records), RequiredTerm: s.term, Timeout: appendTimeout,
+		Done: func(result node.AppendResult) { results <- result },
+	})
+	go func() {
+		defer close(thisWrite)
+		err := (<-results).Err
+		<-previousWrite
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if errors.Is(err, node.ErrOutcomeUnknown) {
+			s.cancel() // memory may differ from the log
+		}
+		if s.ctx.Err() != nil {
+			return
+		}
+		var code int16
+		if errors.Is(err, node.ErrNotLeader) {
+			code = kerr.NotCoordinator.Code
+		} else if err != nil {
+			code = kerr.CoordinatorNotAvailable.Code
+		}
+		g.pendingWriteCount--
+		finish(code)
+		codes <- code
+	}()
+	return codes
+}
+
+// awaitWrite returns the code of a write. The caller does not hold the mutex.
+func (s *shard) awaitWrite(ctx context.Context, codes <-chan int16) int16 {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if code, isDone := await(ctx, s, codes); isDone {
+		return code
+	}
+	return kerr.NotCoordinator.Code
+}
+
+// await receives from results, unless ctx ends or the shard closes first.
+func await[Result any](ctx context.Context, s *shard, results <-chan Result) (result Result, isDone bool) {
+	select {
+	case result = <-results:
+		return result, true
+	case <-ctx.Done():
+	case <-s.ctx.Done():
+	}
+	return result, false
+}
+
+func (s *shard) expire(now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isLoaded || s.ctx.Err() != nil {
+		return
+	}
+	isSweepDue := now.After(s.nextSweep)
+	if isSweepDue {
+		s.nextSweep = now.Add(sweepInterval)
+	}
+	for _, g := range s.groups {
+		if len(g.members)+len(g.invitedMembers) > 0 {
+			g.expireMembers(now)
+		}
+		if isSweepDue {
+			g.expireOffsets(now)
+		}
+		g.removeIfUnused()
+	}
+}

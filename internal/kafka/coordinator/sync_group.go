@@ -1,0 +1,95 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// SyncGroup blocks until the generation's assignment is committed, and returns the member's part.
+func (c *Coordinator) SyncGroup(ctx context.Context, request *kmsg.SyncGroupRequest) *kmsg.SyncGroupResponse {
+	s, code := c.lockShard(ctx, request.Group)
+	if code != 0 {
+		return &kmsg.SyncGroupResponse{ErrorCode: code}
+	}
+	responses := make(chan *kmsg.SyncGroupResponse, 1)
+	code = s.groups[request.Group].sync(request, responses)
+	s.mutex.Unlock()
+	if code != 0 {
+		return &kmsg.SyncGroupResponse{ErrorCode: code}
+	}
+	if response, isDone := await(ctx, s, responses); isDone {
+		return response
+	}
+	return &kmsg.SyncGroupResponse{ErrorCode: kerr.NotCoordinator.Code}
+}
+
+// sync returns an error code, or 0 if the response is sent to responses. g may be nil.
+func (g *group) sync(request *kmsg.SyncGroupRequest, responses chan *kmsg.SyncGroupResponse) int16 {
+	m, code := g.findCurrentMember(request.MemberID, request.InstanceID, request.Generation)
+	switch {
+	case code != 0:
+		return code
+	case request.ProtocolType != nil && *request.ProtocolType != g.protocolType,
+		request.Protocol != nil && *request.Protocol != g.protocol:
+		return kerr.InconsistentGroupProtocol.Code
+	case g.state == statePreparing:
+		return kerr.RebalanceInProgress.Code
+	}
+	m.answerSync(&kmsg.SyncGroupResponse{ErrorCode: kerr.RebalanceInProgress.Code})
+	m.syncResponses = responses
+	if g.state == stateStable {
+		g.sendAssignment(m)
+	} else if m.id == g.leaderID && !g.isStoringAssignment {
+		g.storeAssignment(request.GroupAssignment)
+	}
+	return 0
+}
+
+func (g *group) sendAssignment(m *member) {
+	m.answerSync(&kmsg.SyncGroupResponse{ProtocolType: new(g.protocolType), Protocol: new(g.protocol), MemberAssignment: m.assignment})
+}
+
+func (g *group) storeAssignment(assignments []kmsg.SyncGroupRequestGroupAssignment) {
+	generation := g.generation
+	finish := func(code int16) {
+		if g.state != stateCompleting || g.generation != generation {
+			return
+		}
+		if code != 0 {
+			for _, m := range g.members {
+				m.answerSync(&kmsg.SyncGroupResponse{ErrorCode: code})
+			}
+			g.rebalance(time.Now())
+			return
+		}
+		g.setState(stateStable, time.Now())
+		for _, m := range g.members {
+			g.sendAssignment(m)
+		}
+	}
+
+	assignmentByMember := make(map[string][]byte, len(g.members))
+	for _, assignment := range assignments {
+		if g.members[assignment.MemberID] != nil {
+			assignmentByMember[assignment.MemberID] = assignment.MemberAssignment
+		}
+	}
+	addedBytes := 0
+	for _, m := range g.members {
+		addedBytes += len(assignmentByMember[m.id]) - len(m.assignment)
+	}
+	if !g.hasRoom(addedBytes) {
+		finish(kerr.GroupMaxSizeReached.Code)
+		return
+	}
+	for _, m := range g.members {
+		m.assignment = bytes.Clone(assignmentByMember[m.id])
+		g.putMember(m)
+	}
+	g.isStoringAssignment = true
+	g.storeState(finish)
+}

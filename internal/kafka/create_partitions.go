@@ -1,0 +1,48 @@
+package kafka
+
+import (
+	"fmt"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/auth"
+	"pacelog/internal/controller"
+)
+
+func (c *call) handleCreatePartitions(request *kmsg.CreatePartitionsRequest) *kmsg.CreatePartitionsResponse {
+	defer c.limitCommandTime(request.TimeoutMillis)()
+	response := &kmsg.CreatePartitionsResponse{}
+	var grownNames []string
+	for _, requested := range request.Topics {
+		result := kmsg.CreatePartitionsResponseTopic{Topic: requested.Topic}
+		result.ErrorCode, result.ErrorMessage = describeAdminError(c.createPartitions(&requested, request.ValidateOnly))
+		if result.ErrorCode == 0 && !request.ValidateOnly {
+			grownNames = append(grownNames, requested.Topic)
+		}
+		response.Topics = append(response.Topics, result)
+	}
+	c.waitForLeaders(grownNames)
+	return response
+}
+
+func (c *call) createPartitions(requested *kmsg.CreatePartitionsRequestTopic, validateOnly bool) error {
+	if err := c.checkRight(auth.Admin, requested.Topic); err != nil {
+		return err
+	}
+	if len(requested.Assignment) > 0 {
+		return errManualAssignment
+	}
+	// AlterTopic treats 0 and the present count as no change, which Kafka refuses.
+	presentCount := 0
+	if topic := c.server.node.GetCatalog().Topics[requested.Topic]; topic != nil {
+		presentCount = len(topic.Groups)
+	}
+	if int(requested.Count) <= presentCount {
+		return refuse(kerr.InvalidPartitions, fmt.Sprintf("partition count is %d, expected more than the present %d", requested.Count, presentCount))
+	}
+	return c.execute(controller.Command{
+		ValidateOnly: validateOnly,
+		AlterTopic:   &controller.AlterTopic{Name: requested.Topic, GroupCount: int(requested.Count)},
+	})
+}

@@ -1,0 +1,45 @@
+package kafka
+
+import (
+	"errors"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/auth"
+	"pacelog/internal/controller"
+	"pacelog/internal/node"
+)
+
+func (c *call) handleDeleteTopics(request *kmsg.DeleteTopicsRequest) *kmsg.DeleteTopicsResponse {
+	defer c.limitCommandTime(request.TimeoutMillis)()
+	topics := request.Topics
+	for _, name := range request.TopicNames {
+		topics = append(topics, kmsg.DeleteTopicsRequestTopic{Topic: &name})
+	}
+	response := &kmsg.DeleteTopicsResponse{}
+	for _, requested := range topics {
+		result := kmsg.DeleteTopicsResponseTopic{Topic: requested.Topic, TopicID: requested.TopicID}
+		result.ErrorCode, result.ErrorMessage = describeAdminError(c.deleteTopic(&result))
+		response.Topics = append(response.Topics, result)
+	}
+	return response
+}
+
+// deleteTopic fills in the name of a topic that was given by its ID.
+func (c *call) deleteTopic(result *kmsg.DeleteTopicsResponseTopic) error {
+	name := result.Topic
+	if name == nil {
+		resolved, err := c.server.getTopicName(result.TopicID)
+		if errors.Is(err, errCatalogLoading) {
+			return node.ErrUnavailable
+		} else if err != nil {
+			return err
+		}
+		name = &resolved
+	}
+	if err := c.checkRight(auth.Admin, *name); err != nil {
+		return err
+	}
+	result.Topic = name
+	return c.execute(controller.Command{DeleteTopic: &controller.DeleteTopic{Name: *name}})
+}

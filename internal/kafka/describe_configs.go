@@ -1,0 +1,109 @@
+package kafka
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/controller"
+	"pacelog/internal/node"
+)
+
+var errResourceType = refuse(kerr.InvalidRequest, "only topics and brokers have settings")
+
+var configTypes = map[controller.ValueType]kmsg.ConfigType{
+	controller.TypeBoolean:  kmsg.ConfigTypeBoolean,
+	controller.TypeString:   kmsg.ConfigTypeString,
+	controller.TypeInt:      kmsg.ConfigTypeInt,
+	controller.TypeLong:     kmsg.ConfigTypeLong,
+	controller.TypeList:     kmsg.ConfigTypeList,
+	controller.TypeDuration: kmsg.ConfigTypeString,
+}
+
+func (c *call) handleDescribeConfigs(request *kmsg.DescribeConfigsRequest) *kmsg.DescribeConfigsResponse {
+	type resourceKey struct {
+		kind kmsg.ConfigResourceType
+		name string
+	}
+	response := &kmsg.DescribeConfigsResponse{}
+	for _, resource := range removeRepeats(request.Resources, func(resource kmsg.DescribeConfigsRequestResource) resourceKey {
+		return resourceKey{resource.ResourceType, resource.ResourceName}
+	}) {
+		result := kmsg.DescribeConfigsResponseResource{ResourceType: resource.ResourceType, ResourceName: resource.ResourceName}
+		settings, err := c.listSettings(resource.ResourceType, resource.ResourceName)
+		result.ErrorCode, result.ErrorMessage = describeAdminError(err)
+		for _, setting := range settings {
+			if len(resource.ConfigNames) == 0 || slices.Contains(resource.ConfigNames, setting.Name) {
+				result.Configs = append(result.Configs, describeSetting(request, resource.ResourceType, setting))
+			}
+		}
+		response.Resources = append(response.Resources, result)
+	}
+	return response
+}
+
+func (c *call) listSettings(kind kmsg.ConfigResourceType, name string) ([]controller.ConfigValue, error) {
+	switch kind {
+	case kmsg.ConfigResourceTypeTopic:
+		topic, err := c.findVisibleTopic(name)
+		if errors.Is(err, errCatalogLoading) {
+			return nil, node.ErrUnavailable
+		} else if err != nil {
+			return nil, err
+		}
+		return topic.DescribeConfig(), nil
+	case kmsg.ConfigResourceTypeBroker:
+		if name == "" {
+			return nil, nil // the cluster-wide dynamic defaults, of which there are none
+		}
+		return c.server.listBrokerSettings(), nil
+	}
+	return nil, errResourceType
+}
+
+// listBrokerSettings states pacelog's behaviour under the names of Kafka's broker settings, for tools.
+func (s *Server) listBrokerSettings() []controller.ConfigValue {
+	return []controller.ConfigValue{
+		{Name: "auto.create.topics.enable", Value: "false", Type: controller.TypeBoolean},
+		{Name: "connections.max.idle.ms", Value: strconv.FormatInt(s.config.Limits.IdleTimeout.Milliseconds(), 10), Type: controller.TypeLong},
+		{Name: "delete.topic.enable", Value: "true", Type: controller.TypeBoolean},
+		{Name: "max.connections", Value: strconv.Itoa(s.config.Limits.MaxConnections), Type: controller.TypeInt},
+		{Name: "message.max.bytes", Value: strconv.Itoa(batch.MaxBytes), Type: controller.TypeInt},
+		{Name: "socket.request.max.bytes", Value: strconv.Itoa(maxProduceBytes), Type: controller.TypeInt},
+	}
+}
+
+func getTopicConfigSource(setting controller.ConfigValue) kmsg.ConfigSource {
+	if setting.IsOverride {
+		return kmsg.ConfigSourceDynamicTopicConfig
+	}
+	return kmsg.ConfigSourceDefaultConfig
+}
+
+func describeSetting(request *kmsg.DescribeConfigsRequest, kind kmsg.ConfigResourceType, setting controller.ConfigValue) kmsg.DescribeConfigsResponseResourceConfig {
+	description := kmsg.DescribeConfigsResponseResourceConfig{
+		Name: setting.Name, Value: &setting.Value, IsDefault: !setting.IsOverride,
+		Source: getTopicConfigSource(setting), ConfigType: configTypes[setting.Type],
+	}
+	if kind == kmsg.ConfigResourceTypeBroker {
+		description.ReadOnly, description.Source = true, kmsg.ConfigSourceStaticBrokerConfig
+	}
+	if request.IncludeDocumentation && setting.Doc != "" {
+		description.Documentation = &setting.Doc
+	}
+	if request.IncludeSynonyms {
+		description.ConfigSynonyms = []kmsg.DescribeConfigsResponseResourceConfigConfigSynonym{
+			{Name: setting.Name, Value: &setting.Value, Source: description.Source},
+		}
+		if setting.IsOverride {
+			description.ConfigSynonyms = append(description.ConfigSynonyms, kmsg.DescribeConfigsResponseResourceConfigConfigSynonym{
+				Name: setting.Name, Value: &setting.Default, Source: kmsg.ConfigSourceDefaultConfig,
+			})
+		}
+	}
+	return description
+}

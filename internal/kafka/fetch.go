@@ -1,0 +1,245 @@
+package kafka
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/auth"
+	"pacelog/internal/batch"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
+)
+
+// A fetch reserves its response's bytes before it reads. A connection's allowance follows the size of its
+// responses, so a long poll reserves little and a replay soon gets the maximum.
+const (
+	minFetchAllowance     = 256 << 10
+	initialFetchAllowance = 4 << 20
+	maxFetchAllowance     = 16 << 20
+	// unreservedFetchBytes is what a fetch may read when the budget is exhausted.
+	unreservedFetchBytes = 64 << 10
+
+	maxFetchWait = 30 * time.Second
+)
+
+// fetchPartition is one requested partition: an error, or an index into the read's groups.
+type fetchPartition struct {
+	err              error
+	readIndex        int
+	preferredReplica ids.Node
+}
+
+var errRepeatedPartition = refuse(kerr.InvalidRequest, "the request lists the partition twice")
+
+// handleFetch serves full fetches; it declines fetch sessions by answering with session ID 0.
+func (c *call) handleFetch(request *kmsg.FetchRequest) error {
+	if request.SessionID != 0 {
+		c.output.writeMessage(&kmsg.FetchResponse{ErrorCode: kerr.FetchSessionIDNotFound.Code}, c.version)
+		return nil
+	}
+	partitions, read := c.planFetch(request)
+	reservedBytes := min(max(c.fetchAllowance, read.MinBytes), read.MaxBytes)
+	if !c.server.fetchBytes.TryAcquire(int64(reservedBytes)) {
+		read.MaxBytes, reservedBytes = min(read.MaxBytes, unreservedFetchBytes), 0
+	} else {
+		read.MaxBytes = reservedBytes
+	}
+	read.MinBytes = min(read.MinBytes, read.MaxBytes)
+	c.afterWrite = func() error {
+		c.server.fetchBytes.Release(int64(reservedBytes))
+		return nil
+	}
+
+	groups := c.awaitRead(read)
+	recordBytes := c.encodeFetch(request, partitions, groups)
+	c.fetchAllowance = min(max(4*recordBytes, minFetchAllowance), maxFetchAllowance)
+	return nil
+}
+
+func (c *call) planFetch(request *kmsg.FetchRequest) ([]fetchPartition, *node.ReadRequest) {
+	read := &node.ReadRequest{
+		Consistency: node.Linearizable,
+		MinBytes:    max(0, int(request.MinBytes)),
+		MaxBytes:    min(max(1, int(request.MaxBytes)), maxFetchAllowance),
+		MaxWait:     clampTimeout(request.MaxWaitMillis, 0, maxFetchWait),
+	}
+	// A client that names no rack expects the leader, whose reads reflect every acknowledged append.
+	if request.Rack != "" {
+		read.Consistency = node.LeaderOrFollower
+	}
+	partitionCount := 0
+	for _, requestedTopic := range request.Topics {
+		partitionCount += len(requestedTopic.Partitions)
+	}
+	partitions := make([]fetchPartition, 0, partitionCount)
+	read.Groups = make([]node.GroupRead, 0, partitionCount)
+	isRequested := make(map[ids.Group]bool, partitionCount)
+	for _, requestedTopic := range request.Topics {
+		topic, topicErr := c.findFetchTopic(&requestedTopic)
+		for _, requested := range requestedTopic.Partitions {
+			group, err := getGroup(topic, topicErr, requested.Partition)
+			if err == nil && isRequested[group] {
+				err = errRepeatedPartition
+			}
+			if err != nil {
+				partitions = append(partitions, fetchPartition{err: err})
+				read.MaxWait = 0
+				continue
+			}
+			isRequested[group] = true
+			groupRead := node.GroupRead{
+				Group:    group,
+				Offset:   requested.FetchOffset,
+				MaxBytes: max(1, int(requested.PartitionMaxBytes)),
+				Term:     getRequestedTerm(requested.CurrentLeaderEpoch),
+			}
+			preferredReplica := c.server.choosePreferredReplica(group, request.Rack)
+			if preferredReplica != ids.NoNode {
+				// The leader still checks the offset, because a follower may not call it out of range.
+				groupRead.MaxBytes, read.MaxWait = 1, 0
+			}
+			partitions = append(partitions, fetchPartition{readIndex: len(read.Groups), preferredReplica: preferredReplica})
+			read.Groups = append(read.Groups, groupRead)
+		}
+	}
+	return partitions, read
+}
+
+func (c *call) findFetchTopic(requested *kmsg.FetchRequestTopic) (*controller.Topic, error) {
+	if c.version < 13 {
+		return c.findTopic(auth.Consume, requested.Topic)
+	}
+	name, err := c.server.getTopicName(requested.TopicID)
+	if err != nil {
+		return nil, err
+	}
+	topic, err := c.findTopic(auth.Consume, name)
+	if err == nil && topic.ID != requested.TopicID {
+		return nil, errUnknownTopicID // recreated between the two lookups
+	}
+	return topic, err
+}
+
+func getRequestedTerm(leaderEpoch int32) int64 {
+	if leaderEpoch < 0 {
+		return node.NoTerm
+	}
+	return int64(leaderEpoch)
+}
+
+// choosePreferredReplica returns an in-step follower in rack if this node leads group from another rack.
+func (s *Server) choosePreferredReplica(group ids.Group, rack string) ids.Node {
+	if rack == "" {
+		return ids.NoNode
+	}
+	nodes := s.node.GetCatalog().Nodes
+	isInRack := func(id ids.Node) bool { return nodes[id] != nil && nodes[id].Rack == rack }
+	view := s.node.GetGroupView(group)
+	if view.Leader != s.node.ID() || isInRack(view.Leader) {
+		return ids.NoNode
+	}
+	index := slices.IndexFunc(view.InStep, func(id ids.Node) bool {
+		return isInRack(id) && nodes[id].State == controller.NodeActive && s.node.IsNodeAlive(id)
+	})
+	if index < 0 {
+		return ids.NoNode
+	}
+	return view.InStep[index]
+}
+
+// awaitRead returns the results of read, or a retriable error for each group if the server closes first.
+func (c *call) awaitRead(read *node.ReadRequest) []node.GroupRead {
+	if len(read.Groups) == 0 {
+		return nil
+	}
+	groupCount := len(read.Groups)
+	done := make(chan struct{})
+	read.Done = func() { close(done) }
+	c.server.node.Read(read)
+	select {
+	case <-done:
+		return read.Groups
+	case <-c.ctx.Done():
+		return slices.Repeat([]node.GroupRead{{Err: node.ErrNotLeader}}, groupCount)
+	}
+}
+
+// encodeFetch returns the number of record bytes in the response.
+func (c *call) encodeFetch(request *kmsg.FetchRequest, partitions []fetchPartition, groups []node.GroupRead) int {
+	e := c.output
+	e.writeInt32(0) // throttle time
+	if c.version >= 7 {
+		e.writeInt16(0) // error code
+		e.writeInt32(0) // session ID
+	}
+	var hints leaderHints
+	recordBytes := 0
+	e.writeLength(len(request.Topics))
+	for _, topic := range request.Topics {
+		if c.version >= 13 {
+			e.writeUUID(topic.TopicID)
+		} else {
+			e.writeString(topic.Topic)
+		}
+		e.writeLength(len(topic.Partitions))
+		for index, requested := range topic.Partitions {
+			partition := partitions[index]
+			result := &node.GroupRead{Err: partition.err}
+			if partition.err == nil {
+				result = &groups[partition.readIndex]
+			}
+			e.writeInt32(requested.Partition)
+			recordBytes += c.encodeFetchPartition(result, partition.preferredReplica, &hints)
+		}
+		partitions = partitions[len(topic.Partitions):]
+		e.writeNoTags()
+	}
+	if c.version >= 16 {
+		hints.writeEndpointsTag(e)
+	} else {
+		e.writeNoTags()
+	}
+	return recordBytes
+}
+
+func (c *call) encodeFetchPartition(result *node.GroupRead, preferredReplica ids.Node, hints *leaderHints) int {
+	e := c.output
+	code := getReadErrorCode(result.Err)
+	logStart, logEnd, chunks := result.Position.LogStart, result.Position.LogEnd, result.Chunks
+	switch {
+	case code != 0:
+		logStart, logEnd, chunks, preferredReplica = -1, -1, nil, ids.NoNode
+	case preferredReplica != ids.NoNode:
+		chunks = nil
+	case len(chunks) == 0 && result.NextOffset > result.Offset:
+		chunks = [][]byte{batch.BuildEmpty(result.Offset, result.NextOffset, -1)}
+	}
+	e.writeInt16(code)
+	e.writeInt64(logEnd) // high watermark
+	e.writeInt64(logEnd) // last stable offset
+	if c.version >= 5 {
+		e.writeInt64(logStart)
+	}
+	e.writeLength(0) // aborted transactions
+	if c.version >= 11 {
+		e.writeInt32(int32(preferredReplica))
+	}
+	recordBytes := 0
+	for _, chunk := range chunks {
+		recordBytes += len(chunk)
+	}
+	e.writeLength(recordBytes)
+	for _, chunk := range chunks {
+		e.writeShared(chunk)
+	}
+	if c.version >= 16 && result.Group != 0 && (code == kerr.NotLeaderForPartition.Code || code == kerr.FencedLeaderEpoch.Code) {
+		hints.writeLeaderTag(c.server, e, 1, result.Group)
+	} else {
+		e.writeNoTags()
+	}
+	return recordBytes
+}

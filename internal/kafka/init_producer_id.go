@@ -1,0 +1,23 @@
+package kafka
+
+import (
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/auth"
+)
+
+// handleInitProducerID always issues a new ID with epoch 0, as Kafka does without a transactional ID.
+func (c *call) handleInitProducerID(request *kmsg.InitProducerIDRequest) *kmsg.InitProducerIDResponse {
+	response := &kmsg.InitProducerIDResponse{ProducerID: -1, ProducerEpoch: -1}
+	if request.TransactionalID != nil {
+		response.ErrorCode = getAppendErrorCode(errTransactions)
+	} else if !c.principal.IsAllowedAny(auth.Produce) {
+		response.ErrorCode = kerr.ClusterAuthorizationFailed.Code
+	} else if id, err := c.server.node.AllocateProducerID(); err != nil {
+		response.ErrorCode = kerr.CoordinatorLoadInProgress.Code
+	} else {
+		response.ProducerID, response.ProducerEpoch = id, 0
+	}
+	return response
+}

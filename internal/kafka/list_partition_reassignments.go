@@ -1,0 +1,55 @@
+package kafka
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/ids"
+)
+
+// handleListPartitionReassignments reports the replica moves that pacelog makes by itself.
+func (c *call) handleListPartitionReassignments(request *kmsg.ListPartitionReassignmentsRequest) *kmsg.ListPartitionReassignmentsResponse {
+	catalog := c.server.node.GetCatalog()
+	isRequested := map[string]map[int32]bool{}
+	for _, topic := range request.Topics {
+		isRequested[topic.Topic] = map[int32]bool{}
+		for _, partition := range topic.Partitions {
+			isRequested[topic.Topic][partition] = true
+		}
+	}
+	response := &kmsg.ListPartitionReassignmentsResponse{}
+	for _, name := range slices.Sorted(maps.Keys(catalog.Topics)) {
+		if !c.principal.CanDescribe(name) {
+			continue
+		}
+		result := kmsg.ListPartitionReassignmentsResponseTopic{Topic: name}
+		for partition, group := range catalog.Topics[name].Groups {
+			if request.Topics != nil && !isRequested[name][int32(partition)] {
+				continue
+			}
+			present, target := c.server.node.GetGroupView(group).Voters, catalog.Groups[group].Voters
+			adding, removing := subtractNodes(target, present), subtractNodes(present, target)
+			if len(present) > 0 && len(adding)+len(removing) > 0 {
+				result.Partitions = append(result.Partitions, kmsg.ListPartitionReassignmentsResponseTopicPartition{
+					Partition: int32(partition), Replicas: append(subtractNodes(target, nil), removing...), AddingReplicas: adding, RemovingReplicas: removing,
+				})
+			}
+		}
+		if len(result.Partitions) > 0 {
+			response.Topics = append(response.Topics, result)
+		}
+	}
+	return response
+}
+
+func subtractNodes(nodes, excluded []ids.Node) []int32 {
+	var difference []int32
+	for _, id := range nodes {
+		if !slices.Contains(excluded, id) {
+			difference = append(difference, int32(id))
+		}
+	}
+	return difference
+}

@@ -1,0 +1,230 @@
+package kafka
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+)
+
+// Metadata for connections that have not produced yet is limited to a fifth of a 1 Gbit/s link, so that a
+// reconnect storm leaves the link to live appends. A producing connection is exempt: its appends would
+// wait behind the response.
+const (
+	metadataBytesPerSecond = 25 << 20
+	metadataBurstBytes     = 1 << 20
+)
+
+var errNoBrokers = errors.New("this node has not joined a cluster")
+
+type metadataTopic struct {
+	name  *string
+	id    [16]byte
+	topic *controller.Topic // nil with an error
+	err   error
+}
+
+func (c *call) handleMetadata(request *kmsg.MetadataRequest) error {
+	if !c.hasProduced {
+		if err := c.waitForMetadataBandwidth(request); err != nil {
+			return err
+		}
+	}
+	isCurrent := c.server.node.IsCatalogCurrent()
+	t := c.server.getTopology()
+	if len(t.brokers) == 0 {
+		return errNoBrokers // the protocol has no error for this, and a closed connection is retried
+	}
+	e := c.output
+	if c.version >= 3 {
+		e.writeInt32(0) // throttle time
+	}
+	e.writeBrokers(t.brokers, c.version >= 1)
+	if c.version >= 2 {
+		e.writeString(c.server.getClusterID())
+	}
+	if c.version >= 1 {
+		e.writeInt32(int32(c.server.getControllerID(t)))
+	}
+	topics := c.selectMetadataTopics(t, request, isCurrent)
+	e.writeLength(len(topics))
+	for _, topic := range topics {
+		c.writeMetadataTopic(t, topic, request.IncludeTopicAuthorizedOperations)
+	}
+	if c.version >= 8 && c.version <= 10 {
+		e.writeInt32(c.getClusterOperations(request.IncludeClusterAuthorizedOperations))
+	}
+	e.writeNoTags()
+	return nil
+}
+
+// getControllerID names this node, since every node serves administrative requests.
+func (s *Server) getControllerID(t *topology) ids.Node {
+	if _, isListed := t.findBroker(s.node.ID()); isListed {
+		return s.node.ID()
+	}
+	return ids.NoNode
+}
+
+// waitForMetadataBandwidth waits before the response is built, so that the response is fresh.
+func (c *call) waitForMetadataBandwidth(request *kmsg.MetadataRequest) error {
+	const bytesPerPartition, bytesPerBroker, maxDelay = 42, 40, 10 * time.Second
+	t := c.server.getTopology()
+	size := bytesPerBroker * len(t.brokers)
+	for _, topic := range c.selectMetadataTopics(t, request, true) {
+		if topic.topic != nil {
+			size += bytesPerPartition * len(topic.topic.Groups)
+		}
+	}
+	reservation := c.server.metadataBandwidth.ReserveN(time.Now(), min(size, metadataBurstBytes))
+	delay := reservation.Delay()
+	if delay == 0 {
+		return nil
+	}
+	if delay > maxDelay {
+		reservation.Cancel()
+		return errors.New("too many Metadata requests are waiting")
+	}
+	select {
+	case <-time.After(delay):
+	case <-c.ctx.Done():
+	}
+	return nil
+}
+
+func (c *call) selectMetadataTopics(t *topology, request *kmsg.MetadataRequest, isCatalogCurrent bool) []metadataTopic {
+	var topics []metadataTopic
+	if request.Topics == nil || (c.version == 0 && len(request.Topics) == 0) {
+		for _, name := range slices.Sorted(maps.Keys(t.catalog.Topics)) {
+			if topic := t.catalog.Topics[name]; c.principal.CanDescribe(name) {
+				topics = append(topics, metadataTopic{name: &topic.Name, id: topic.ID, topic: topic})
+			}
+		}
+		return topics
+	}
+	isListed := map[*controller.Topic]bool{} // a repeated name must not multiply the response
+	for _, requested := range request.Topics {
+		result := metadataTopic{name: requested.Topic, id: requested.TopicID}
+		var topic *controller.Topic
+		if requested.TopicID != [16]byte{} || requested.Topic == nil {
+			if topic = t.topicsByID[requested.TopicID]; topic == nil {
+				result.err = errUnknownTopicID
+			} else {
+				result.err = c.checkDescribeRight(topic.Name)
+			}
+		} else if result.err = c.checkDescribeRight(*requested.Topic); result.err == nil {
+			if topic = t.catalog.Topics[*requested.Topic]; topic == nil {
+				result.err = errUnknownTopic
+			}
+		}
+		switch {
+		case result.err == nil && isListed[topic]:
+			continue
+		case result.err == nil:
+			isListed[topic] = true
+			result = metadataTopic{name: &topic.Name, id: topic.ID, topic: topic}
+		case !isCatalogCurrent:
+			result.err = refuse(kerr.LeaderNotAvailable, errCatalogLoading.Error())
+		}
+		topics = append(topics, result)
+	}
+	return topics
+}
+
+func (c *call) writeMetadataTopic(t *topology, topic metadataTopic, includesOperations bool) {
+	e := c.output
+	e.writeInt16(getReadErrorCode(topic.err))
+	if topic.name == nil && c.version < 12 {
+		topic.name = new("")
+	}
+	e.writeNullableString(topic.name)
+	if c.version >= 10 {
+		e.writeUUID(topic.id)
+	}
+	if c.version >= 1 {
+		e.writeBool(topic.topic != nil && topic.topic.Name == controller.OffsetsTopic)
+	}
+	if topic.topic == nil {
+		e.writeLength(0)
+	} else {
+		e.writeShared(c.getEncodedPartitions(t, topic.topic))
+	}
+	if c.version >= 8 {
+		var operations int32 = operationsNotRequested
+		if includesOperations && topic.topic != nil {
+			operations = c.getTopicOperations(topic.topic.Name)
+		}
+		e.writeInt32(operations)
+	}
+	e.writeNoTags()
+}
+
+func (c *call) getEncodedPartitions(t *topology, topic *controller.Topic) []byte {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	key := encodingKey{topic, c.version}
+	if encoded, isCached := t.encodedPartitions[key]; isCached {
+		return encoded
+	}
+	e := &encoder{isFlexible: c.output.isFlexible}
+	e.writeLength(len(topic.Groups))
+	for partition, group := range topic.Groups {
+		state := c.server.describePartition(t, group)
+		if state.leader == ids.NoNode {
+			e.writeInt16(kerr.LeaderNotAvailable.Code)
+		} else {
+			e.writeInt16(0)
+		}
+		e.writeInt32(int32(partition))
+		e.writeInt32(int32(state.leader))
+		if c.version >= 7 {
+			e.writeInt32(int32(state.term))
+		}
+		e.writeNodes(state.replicas)
+		e.writeNodes(state.inStep)
+		if c.version >= 5 {
+			e.writeNodes(state.offline)
+		}
+		e.writeNoTags()
+	}
+	t.encodedPartitions[key] = e.data
+	return e.data
+}
+
+func (e *encoder) writeNodes(nodes []ids.Node) {
+	e.writeLength(len(nodes))
+	for _, id := range nodes {
+		e.writeInt32(int32(id))
+	}
+}
+
+type partitionState struct {
+	leader                    ids.Node // ids.NoNode unless it is one of the topology's brokers
+	term                      uint64
+	replicas, inStep, offline []ids.Node
+}
+
+func (s *Server) describePartition(t *topology, group ids.Group) partitionState {
+	view := s.node.GetGroupView(group)
+	state := partitionState{leader: ids.NoNode, term: view.Term, replicas: slices.Concat(view.Voters, view.Learners)}
+	if placement := t.catalog.Groups[group]; len(state.replicas) == 0 && placement != nil {
+		state.replicas = placement.Voters // no leader has announced itself yet
+	}
+	if _, isAlive := t.findBroker(view.Leader); isAlive {
+		state.leader = view.Leader
+	}
+	for _, id := range state.replicas {
+		if _, isAlive := t.findBroker(id); !isAlive {
+			state.offline = append(state.offline, id)
+		} else if id == view.Leader || slices.Contains(view.InStep, id) {
+			state.inStep = append(state.inStep, id)
+		}
+	}
+	return state
+}

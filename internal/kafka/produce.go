@@ -1,0 +1,262 @@
+package kafka
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"pacelog/internal/auth"
+	"pacelog/internal/batch"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
+)
+
+const (
+	// One waiting batch delays every later response of its connection, so a client's timeout is capped.
+	minAppendTimeout = 100 * time.Millisecond
+	maxAppendTimeout = 10 * time.Second
+	// partitionOverheadBytes is charged per batch for its bookkeeping and its response.
+	partitionOverheadBytes = 512
+)
+
+var (
+	errOldProduceVersion = refuse(kerr.UnsupportedVersion, "Produce versions below 3 are not supported")
+	errInvalidAcks       = refuse(kerr.InvalidRequiredAcks, "acks must be -1, 0 or 1")
+)
+
+// produce is a Produce request from its admission until its response is written.
+type produce struct {
+	connection *connection
+	header     requestHeader
+	acks       int16
+	clientID   string
+	frameBytes int
+	// pendingCount counts the batches that the node has yet to complete, plus one during admission.
+	pendingCount atomic.Int32
+	partitions   []producePartition
+	storage      [1]producePartition // backs partitions in the common case
+
+	// Guarded by the connection's responseQueue.
+	isComplete bool
+	next       *produce
+}
+
+type producePartition struct {
+	topicName   string
+	index       int32
+	recordCount int32
+	records     []byte // only during admission
+	group       ids.Group
+	result      node.AppendResult
+}
+
+// admitProduce validates a request and queues its batches for submitAppends. It takes over the frame's budget.
+func (c *connection) admitProduce(frame []byte) error {
+	c.hasProduced = true
+	c.server.metrics.produceRequests.Inc()
+	header, d := c.readHeader(frame)
+	p := &produce{connection: c, header: header, clientID: c.clientID, frameBytes: len(frame)}
+	timeout, isTransactional, err := p.decode(&d)
+	if err != nil {
+		c.server.releaseRequestBytes(len(frame))
+		return err
+	}
+	var requestErr error
+	switch {
+	case header.version < 3:
+		requestErr = errOldProduceVersion
+	case isTransactional:
+		requestErr = errTransactions
+	case p.acks < -1 || p.acks > 1:
+		requestErr = errInvalidAcks
+	}
+
+	p.pendingCount.Store(1)
+	isQueueFull := c.responses.push(p)
+	var topic *controller.Topic
+	var topicErr error
+	var topicName string
+	for index := range p.partitions {
+		partition := &p.partitions[index]
+		if index == 0 || partition.topicName != topicName {
+			if topic, topicErr = c.findProduceTopic(partition.topicName, requestErr); topic != nil {
+				topicName = topic.Name
+			} else {
+				topicName = strings.Clone(partition.topicName)
+			}
+		}
+		partition.topicName = topicName // must not keep the frame alive
+		if partition.group, partition.result.Err = getGroup(topic, topicErr, partition.index); partition.result.Err == nil {
+			partition.result.Err = c.queueAppend(p, partition, topic, timeout)
+		}
+		partition.records = nil
+	}
+	p.completeOne()
+
+	if isQueueFull {
+		c.submitAppends()
+		c.suspendDeadline()
+		c.responses.waitForRoom()
+	}
+	return nil
+}
+
+// decode reads the whole request before any of it is admitted, so that a malformed one writes nothing.
+func (p *produce) decode(d *decoder) (timeout time.Duration, isTransactional bool, err error) {
+	d.isFlexible = p.header.version >= 9
+	d.skipTags()
+	if p.header.version >= 3 {
+		transactionalID, _ := d.readNullableString()
+		isTransactional = transactionalID != ""
+	}
+	p.acks = d.Int16()
+	timeout = clampTimeout(d.Int32(), minAppendTimeout, maxAppendTimeout)
+	p.partitions = p.storage[:0]
+	for topicCount := d.readArrayLength(); topicCount > 0 && d.Ok(); topicCount-- {
+		topicName, _ := d.readNullableString()
+		partitionCount := d.readArrayLength()
+		if len(p.partitions)+partitionCount > maxProducePartitions {
+			return 0, false, fmt.Errorf("%w: Produce has more than %d partitions", errBadRequest, maxProducePartitions)
+		}
+		for ; partitionCount > 0 && d.Ok(); partitionCount-- {
+			partition := producePartition{topicName: topicName, index: d.Int32(), records: d.readNullableBytes(), recordCount: 1}
+			if len(partition.records) >= batch.HeaderBytes {
+				partition.recordCount = max(1, int32(batch.Batch(partition.records).RecordCount()))
+			}
+			p.partitions = append(p.partitions, partition)
+			d.skipTags()
+		}
+		d.skipTags()
+	}
+	if d.skipTags(); !d.Ok() || len(d.Src) > 0 {
+		return 0, false, fmt.Errorf("%w: Produce version %d is malformed", errBadRequest, p.header.version)
+	}
+	return timeout, isTransactional, nil
+}
+
+func (c *connection) findProduceTopic(name string, requestErr error) (*controller.Topic, error) {
+	if requestErr != nil {
+		return nil, requestErr
+	}
+	if name == controller.OffsetsTopic {
+		return nil, errInternalTopic
+	}
+	return c.findTopic(auth.Produce, name)
+}
+
+func (c *connection) queueAppend(p *produce, partition *producePartition, topic *controller.Topic, timeout time.Duration) error {
+	records := partition.records
+	if len(records) > topic.Config.MaxMessageBytes {
+		return fmt.Errorf("%w: %d bytes exceed max.message.bytes, which is %d", batch.ErrTooLarge, len(records), topic.Config.MaxMessageBytes)
+	}
+	validated, err := batch.Validate(records, topic.Config.Compact)
+	if err != nil {
+		return err
+	}
+	if len(records) < p.frameBytes/2 || len(p.partitions) > 1 {
+		validated = bytes.Clone(validated) // the node keeps the batch, which must not keep the rest of the frame
+	}
+	p.pendingCount.Add(1)
+	c.pendingAppends = append(c.pendingAppends, &node.AppendRequest{
+		Group:            partition.group,
+		Batch:            validated,
+		Owner:            c.principal.Owner,
+		Stream:           &c.appendStream,
+		Timeout:          timeout,
+		WaitForAdmission: p.acks == 0,
+		Done: func(result node.AppendResult) {
+			partition.result = result
+			p.completeOne()
+		},
+	})
+	return nil
+}
+
+// submitAppends passes the queued batches to the node. It runs before the connection's goroutine waits for
+// anything, so all requests of one read cost one handoff to the node's loop.
+func (c *connection) submitAppends() {
+	if len(c.pendingAppends) > 0 {
+		c.server.node.Append(c.pendingAppends...)
+		clear(c.pendingAppends)
+		c.pendingAppends = c.pendingAppends[:0]
+	}
+}
+
+// completeOne usually runs on the node's loop.
+func (p *produce) completeOne() {
+	if p.pendingCount.Add(-1) == 0 {
+		c := p.connection
+		c.server.releaseRequestBytes(p.frameBytes)
+		if c.responses.markComplete(p) {
+			c.server.writeQueue <- c
+		}
+	}
+}
+
+func (p *produce) getCost() int { return p.frameBytes + partitionOverheadBytes*(1+len(p.partitions)) }
+
+func (p *produce) encodeResponse(e *encoder) {
+	version := p.header.version
+	e.beginResponse(p.header.correlationID, version >= 9)
+	topicCount := 0
+	for rest := p.partitions; len(rest) > 0; rest = rest[countSameTopic(rest):] {
+		topicCount++
+	}
+	e.writeLength(topicCount)
+	var hints leaderHints
+	for rest := p.partitions; len(rest) > 0; {
+		partitionCount := countSameTopic(rest)
+		e.writeString(rest[0].topicName)
+		e.writeLength(partitionCount)
+		for index := range partitionCount {
+			p.encodePartition(e, &rest[index], &hints)
+		}
+		e.writeNoTags()
+		rest = rest[partitionCount:]
+	}
+	if version >= 1 {
+		e.writeInt32(0) // throttle time: clients would pause all their partitions
+	}
+	hints.writeEndpointsTag(e)
+	e.endResponse()
+}
+
+func countSameTopic(partitions []producePartition) int {
+	count := 1
+	for count < len(partitions) && partitions[count].topicName == partitions[0].topicName {
+		count++
+	}
+	return count
+}
+
+func (p *produce) encodePartition(e *encoder, partition *producePartition, hints *leaderHints) {
+	server, version, result := p.connection.server, p.header.version, partition.result
+	code := getAppendErrorCode(result.Err)
+	if code != 0 {
+		server.metrics.countProduceError(code)
+		result.BaseOffset, result.LogStart = -1, -1
+	}
+	e.writeInt32(partition.index)
+	e.writeInt16(code)
+	e.writeInt64(result.BaseOffset)
+	if version >= 2 {
+		e.writeInt64(-1) // log append time: records keep the producer's timestamps
+	}
+	if version >= 5 {
+		e.writeInt64(result.LogStart)
+	}
+	if version >= 8 {
+		e.writeLength(0) // errors of single records
+		e.writeNullableString(getMessage(result.Err))
+	}
+	if version >= 10 && code == kerr.NotLeaderForPartition.Code && partition.group != 0 {
+		hints.writeLeaderTag(server, e, 0, partition.group)
+	} else {
+		e.writeNoTags()
+	}
+}

@@ -1,0 +1,157 @@
+package kafka
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"pacelog/internal/replica"
+)
+
+// maxWriterCount bounds the goroutines that write Produce responses. One writes about 100,000 a second, and
+// each further one costs a wakeup per commit.
+const maxWriterCount = 4
+
+// dropGracePeriod is how long a connection is still read after it was told of a dropped batch, so that
+// what the client had already sent is written or counted.
+const dropGracePeriod = 5 * time.Second
+
+// responseQueue holds a connection's Produce requests in order until their responses are written.
+type responseQueue struct {
+	mutex      sync.Mutex
+	changed    sync.Cond // signalled when cost falls
+	head, tail *produce
+	cost       int  // of the queued requests and of those being written
+	isWriting  bool // the connection is in the server's writeQueue, or a writer has it
+
+	// The writer that has the connection owns these.
+	droppedRecordCount int
+	dropCause          error
+}
+
+// push reports whether the queue is full afterwards.
+func (q *responseQueue) push(p *produce) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.head == nil {
+		q.head = p
+	} else {
+		q.tail.next = p
+	}
+	q.tail = p
+	q.cost += p.getCost()
+	return q.cost > maxConnectionInflightBytes
+}
+
+// markComplete reports whether the caller must put the connection in the server's writeQueue.
+func (q *responseQueue) markComplete(p *produce) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	p.isComplete = true
+	if q.isWriting || p != q.head {
+		return false
+	}
+	q.isWriting = true
+	return true
+}
+
+// takeComplete removes the complete requests at the head, of which there is at least one, as a list.
+func (q *responseQueue) takeComplete() *produce {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	first, last := q.head, q.head
+	for last.next != nil && last.next.isComplete {
+		last = last.next
+	}
+	if q.head, last.next = last.next, nil; q.head == nil {
+		q.tail = nil
+	}
+	return first
+}
+
+// finishWrite reports whether the caller must put the connection back in the server's writeQueue.
+func (q *responseQueue) finishWrite(cost int) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.cost -= cost
+	q.isWriting = q.head != nil && q.head.isComplete
+	q.changed.Signal()
+	return q.isWriting
+}
+
+func (q *responseQueue) waitForRoom()    { q.waitForCost(maxConnectionInflightBytes) }
+func (q *responseQueue) waitUntilEmpty() { q.waitForCost(0) }
+
+func (q *responseQueue) waitForCost(maxCost int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for q.cost > maxCost {
+		q.changed.Wait()
+	}
+}
+
+func (s *Server) runWriter() {
+	for c := range s.writeQueue {
+		c.writeProduceResponses()
+	}
+}
+
+// writeProduceResponses writes all complete responses with one system call. It never blocks: a client that
+// does not take them gets a goroutine of its own.
+func (c *connection) writeProduceResponses() {
+	e := acquireEncoder()
+	cost := 0
+	for p := c.responses.takeComplete(); p != nil; p = p.next {
+		cost += p.getCost()
+		if p.acks == 0 {
+			c.countDroppedRecords(p)
+		} else {
+			p.encodeResponse(e)
+		}
+	}
+	var err error
+	if len(e.data) > 0 {
+		_, err = c.stream.Write(e.data)
+	}
+	e.release()
+	if err == nil && c.socket.hasBacklog.Load() {
+		go func() { c.finishWrite(cost, c.socket.flush()) }()
+		return
+	}
+	c.finishWrite(cost, err)
+}
+
+func (c *connection) finishWrite(cost int, err error) {
+	if err != nil {
+		c.stopReading()
+	}
+	if c.responses.finishWrite(cost) {
+		c.server.writeQueue <- c
+	}
+}
+
+// countDroppedRecords handles the errors of a request with acks=0. Closing the connection is the only
+// signal that the protocol has, and makes the client refresh its metadata.
+func (c *connection) countDroppedRecords(p *produce) {
+	for _, partition := range p.partitions {
+		err := partition.result.Err
+		if err == nil || errors.Is(err, replica.ErrDuplicate) {
+			continue
+		}
+		c.server.metrics.countDroppedRecords(p.clientID, int(partition.recordCount))
+		c.responses.droppedRecordCount += int(partition.recordCount)
+		if c.responses.dropCause == nil {
+			c.responses.dropCause = err
+			c.socket.closeWrite()
+			time.AfterFunc(dropGracePeriod, c.stopReading)
+		}
+	}
+}
+
+// reportDroppedRecords runs once the queue is empty for good.
+func (c *connection) reportDroppedRecords() {
+	if c.responses.dropCause != nil {
+		c.server.logLimited("dropped records that were sent with acks=0", "record_count", c.responses.droppedRecordCount,
+			"address", c.socket.RemoteAddr().String(), "client_id", c.clientID, "user", c.principal.Name, "error", c.responses.dropCause)
+	}
+}

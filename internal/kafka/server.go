@@ -1,0 +1,195 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"pacelog/internal/kafka/coordinator"
+)
+
+// Server serves Kafka clients.
+type Server struct {
+	config      Config
+	node        Node
+	apis        map[int16]api
+	metrics     *metrics
+	coordinator *coordinator.Coordinator
+	topology    topologyCache
+
+	// Small and large requests have separate budgets, so that slow senders of large ones delay no small one.
+	smallRequestBytes *semaphore.Weighted
+	largeRequestBytes *semaphore.Weighted
+	fetchBytes        *semaphore.Weighted
+	metadataBandwidth *rate.Limiter
+	// cpuSlots bounds the goroutines that compute TLS handshakes or decode large requests, which leaves most
+	// cores to live appends during a reconnect storm.
+	cpuSlots chan struct{}
+	// writeQueue holds connections with completed Produce responses. Each is in it at most once, so a send
+	// never blocks the node's loop.
+	writeQueue chan *connection
+
+	startTime time.Time
+	// uptime is a coarse clock for connection deadlines, which would otherwise cost a timer per request.
+	uptime atomic.Int64
+
+	ctx        context.Context // cancelled by Close
+	cancel     context.CancelFunc
+	closeOnce  sync.Once
+	background sync.WaitGroup
+	readers    sync.WaitGroup
+
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
+}
+
+// NewServer returns a server that is ready for Serve. The caller must call Close.
+func NewServer(config Config) *Server {
+	config.Limits = config.Limits.fillDefaults()
+	workerCount := max(1, runtime.GOMAXPROCS(0)/4)
+	s := &Server{
+		config:            config,
+		node:              config.Node,
+		apis:              listAPIs(),
+		metrics:           newMetrics(config.Registerer),
+		coordinator:       coordinator.New(config.Node, config.Logger),
+		smallRequestBytes: semaphore.NewWeighted(config.Limits.MaxInflightBytes / 2),
+		largeRequestBytes: semaphore.NewWeighted(config.Limits.MaxInflightBytes / 2),
+		fetchBytes:        semaphore.NewWeighted(config.Limits.MaxInflightBytes),
+		metadataBandwidth: rate.NewLimiter(metadataBytesPerSecond, metadataBurstBytes),
+		cpuSlots:          make(chan struct{}, workerCount),
+		writeQueue:        make(chan *connection, config.Limits.MaxConnections),
+		startTime:         time.Now(),
+		connections:       map[*connection]struct{}{},
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.background.Go(s.superviseConnections)
+	s.background.Go(func() { s.coordinator.Run(s.ctx) })
+	for range min(workerCount, maxWriterCount) {
+		s.background.Go(s.runWriter)
+	}
+	return s
+}
+
+// Serve accepts TCP connections until Close, which closes listener, and then returns nil.
+func (s *Server) Serve(listener net.Listener) error {
+	defer context.AfterFunc(s.ctx, func() { listener.Close() })()
+	for {
+		conn, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.startConnection(conn.(*net.TCPConn))
+		case s.ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			// Typically the limit on open files, which closing connections lifts.
+			s.metrics.countClose(closeAcceptError)
+			s.logLimited("cannot accept a Kafka connection", "error", err)
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
+}
+
+func (s *Server) startConnection(conn *net.TCPConn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case s.ctx.Err() != nil:
+	case len(s.connections) >= s.config.Limits.MaxConnections:
+		s.metrics.countClose(closeConnectionLimit)
+		s.logLimited("refused a Kafka connection at the connection limit", "limit", s.config.Limits.MaxConnections)
+	case s.node.IsIsolated():
+		s.metrics.countClose(closeIsolated)
+	default:
+		c := newConnection(s, conn)
+		s.connections[c] = struct{}{}
+		s.metrics.connections.Inc()
+		s.readers.Go(func() {
+			c.serve()
+			s.removeConnection(c)
+		})
+		return
+	}
+	conn.Close()
+}
+
+func (s *Server) removeConnection(c *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.connections, c)
+	s.metrics.connections.Dec()
+}
+
+func (s *Server) listConnections() []*connection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.AppendSeq(make([]*connection, 0, len(s.connections)), maps.Keys(s.connections))
+}
+
+// superviseConnections closes connections that pass their deadline, and all of them while the node is
+// isolated, so that clients ask another node.
+func (s *Server) superviseConnections() {
+	ticker := time.NewTicker(min(time.Second, s.config.Limits.IdleTimeout/4))
+	defer ticker.Stop()
+	for {
+		_, changed := s.node.WatchTopology()
+		if s.node.IsIsolated() {
+			for _, c := range s.listConnections() {
+				c.abort(closeIsolated)
+			}
+		}
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-changed:
+		case <-ticker.C:
+			now := int64(time.Since(s.startTime))
+			previous := s.uptime.Swap(now)
+			for _, c := range s.listConnections() {
+				// Comparing with the previous tick makes up for the clock's age when the deadline was set.
+				if c.deadline.Load() <= previous {
+					c.abort(closeTimedOut)
+				}
+			}
+		}
+	}
+}
+
+// Close stops reading requests, writes the outstanding responses and closes every connection. Appends that
+// the node has admitted must complete, so call it after the node's Stop or while the node still runs.
+func (s *Server) Close() {
+	s.closeOnce.Do(func() {
+		s.cancel()
+		connections := s.listConnections()
+		for _, c := range connections {
+			c.stopReading()
+		}
+		timer := time.AfterFunc(closeTimeout, func() {
+			for _, c := range connections {
+				c.socket.Close()
+			}
+		})
+		s.readers.Wait()
+		timer.Stop()
+		close(s.writeQueue)
+		s.background.Wait()
+	})
+}
+
+// logLimited logs a warning that clients can cause at any rate.
+func (s *Server) logLimited(message string, arguments ...any) {
+	if s.metrics.logRate.Allow() {
+		s.config.Logger.Warn(message, arguments...)
+	}
+}

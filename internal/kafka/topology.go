@@ -1,0 +1,156 @@
+package kafka
+
+import (
+	"cmp"
+	"encoding/base64"
+	"encoding/binary"
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+)
+
+// broker is a live node as clients see it.
+type broker struct {
+	id   ids.Node
+	host string
+	port int32
+	rack *string
+}
+
+// topology is what the server derives from one version of the node's topology.
+type topology struct {
+	version    uint64
+	catalog    *controller.Catalog
+	brokers    []broker // sorted by ID
+	topicsByID map[[16]byte]*controller.Topic
+
+	mutex sync.Mutex
+	// encodedPartitions caches the partition array of Metadata responses, which is nearly all their bytes.
+	encodedPartitions map[encodingKey][]byte
+}
+
+type encodingKey struct {
+	topic   *controller.Topic
+	version int16
+}
+
+type topologyCache struct {
+	mutex   sync.Mutex // lets one goroutine rebuild
+	current atomic.Pointer[topology]
+}
+
+func (s *Server) getTopology() *topology {
+	version, _ := s.node.WatchTopology()
+	if t := s.topology.current.Load(); t != nil && t.version == version && t.catalog == s.node.GetCatalog() {
+		return t
+	}
+	s.topology.mutex.Lock()
+	defer s.topology.mutex.Unlock()
+	version, _ = s.node.WatchTopology()
+	t := &topology{version: version, catalog: s.node.GetCatalog(), encodedPartitions: map[encodingKey][]byte{}}
+	if previous := s.topology.current.Load(); previous != nil && previous.catalog == t.catalog {
+		if previous.version == version {
+			return previous
+		}
+		t.topicsByID = previous.topicsByID
+	} else {
+		t.topicsByID = make(map[[16]byte]*controller.Topic, len(t.catalog.Topics))
+		for _, topic := range t.catalog.Topics {
+			t.topicsByID[topic.ID] = topic
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(t.catalog.Nodes)) {
+		if n := t.catalog.Nodes[id]; n.State != controller.NodeDecommissioned && s.node.IsNodeAlive(id) {
+			t.brokers = append(t.brokers, newBroker(n))
+		}
+	}
+	s.topology.current.Store(t)
+	return t
+}
+
+func newBroker(n *controller.Node) broker {
+	// The address was validated when the node started.
+	host, portText, _ := net.SplitHostPort(n.KafkaAddress)
+	port, _ := strconv.ParseUint(portText, 10, 16)
+	b := broker{id: n.ID, host: host, port: int32(port)}
+	if n.Rack != "" {
+		b.rack = &n.Rack
+	}
+	return b
+}
+
+func (t *topology) findBroker(id ids.Node) (broker, bool) {
+	index, isFound := slices.BinarySearchFunc(t.brokers, id, func(b broker, id ids.Node) int { return cmp.Compare(b.id, id) })
+	if !isFound {
+		return broker{}, false
+	}
+	return t.brokers[index], true
+}
+
+// getTopicName resolves a topic ID.
+func (s *Server) getTopicName(id [16]byte) (string, error) {
+	isCurrent := s.node.IsCatalogCurrent()
+	if topic := s.getTopology().topicsByID[id]; topic != nil {
+		return topic.Name, nil
+	}
+	if !isCurrent {
+		return "", errCatalogLoading
+	}
+	return "", errUnknownTopicID
+}
+
+// getClusterID returns the cluster's ID in the form of Kafka's: 16 bytes in URL-safe base64.
+func (s *Server) getClusterID() string {
+	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64([]byte("pacelog\x00"), uint64(s.node.GetCluster())))
+}
+
+func (e *encoder) writeBrokers(brokers []broker, hasRack bool) {
+	e.writeLength(len(brokers))
+	for _, b := range brokers {
+		e.writeInt32(int32(b.id))
+		e.writeString(b.host)
+		e.writeInt32(b.port)
+		if hasRack {
+			e.writeNullableString(b.rack)
+		}
+		e.writeNoTags()
+	}
+}
+
+// leaderHints collects the endpoints of the leaders that one response names (KIP-951).
+type leaderHints struct {
+	brokers []broker
+}
+
+// writeLeaderTag ends a partition's response with the group's elected leader, if that is known.
+func (h *leaderHints) writeLeaderTag(s *Server, e *encoder, tag byte, group ids.Group) {
+	view := s.node.GetGroupView(group)
+	leader, isAlive := s.getTopology().findBroker(view.Leader)
+	if !isAlive {
+		e.writeNoTags()
+		return
+	}
+	if !slices.ContainsFunc(h.brokers, func(b broker) bool { return b.id == leader.id }) {
+		h.brokers = append(h.brokers, leader)
+	}
+	e.writeOneTag(tag, func(field *encoder) {
+		field.writeInt32(int32(leader.id))
+		field.writeInt32(int32(view.Term))
+		field.writeNoTags()
+	})
+}
+
+// writeEndpointsTag ends a response with the endpoints of the hinted leaders.
+func (h *leaderHints) writeEndpointsTag(e *encoder) {
+	if len(h.brokers) == 0 {
+		e.writeNoTags()
+		return
+	}
+	e.writeOneTag(0, func(field *encoder) { field.writeBrokers(h.brokers, true) })
+}
