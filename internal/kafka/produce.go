@@ -163,12 +163,11 @@ func (c *connection) queueAppend(p *produce, partition *producePartition, topic 
 	}
 	p.pendingCount.Add(1)
 	c.pendingAppends = append(c.pendingAppends, &node.AppendRequest{
-		Group:            partition.group,
-		Batch:            validated,
-		Owner:            c.principal.Owner,
-		Stream:           &c.appendStream,
-		Timeout:          timeout,
-		WaitForAdmission: p.acks == 0,
+		Group:   partition.group,
+		Batch:   validated,
+		Owner:   c.principal.Owner,
+		Stream:  &c.appendStream,
+		Timeout: timeout,
 		Done: func(result node.AppendResult) {
 			partition.result = result
 			p.completeOne()

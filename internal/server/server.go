@@ -178,10 +178,10 @@ func (s *server) startFrontEnds(n *node.Node, listeners *listeners) (errs <-chan
 		authenticator := auth.NewAuthenticator(n.GetCatalog)
 		go authenticator.Run(ctx, n.WatchTopology)
 		kafkaConfig.TLS = s.certificates.GetServerConfig()
-		httpConfig.Authenticator = authenticator
+		kafkaConfig.Authenticator, httpConfig.Authenticator = authenticator, authenticator
 	}
 	kafkaServer := kafka.NewServer(kafkaConfig)
-	httpConfig.Admin = admin.New(n, nil)
+	httpConfig.Admin = admin.New(n, kafkaServer)
 	httpServer := httpapi.New(httpConfig)
 
 	failures := make(chan error, 2)
