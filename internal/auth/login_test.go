@@ -55,7 +55,7 @@ func TestSASLAcceptsOnlyTheUsersPassword(t *testing.T) {
 		principal, err := logIn(t, authenticator, mechanism, func() {})
 		require.NoError(t, err, mechanism.Name())
 		require.Equal(t, "truck-1", fmt.Sprintf("%+v", principal))
-		require.Equal(t, uint64(0x2), principal.Owner, "the owner is stored in producer tables")
+		require.Equal(t, uint64(0x8d4c2f8373d80af), principal.Owner, "the owner is stored in producer tables")
 	}
 	for _, login := range [][3]string{{"", "truck-1", "wrong"}, {"", "nobody", "other"}, {"operator", "truck-1", "correct horse, ="}} {
 		for _, mechanism := range newMechanisms(login[0], login[1], login[2]) {

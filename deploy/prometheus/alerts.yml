@@ -1,0 +1,91 @@
+# Alert rules for a scrape job named "pacelog". docs/metrics.md describes them.
+groups:
+  - name: pacelog
+    rules:
+      - alert: PacelogGroupsLeaderless
+        expr: pacelog_replicas_leaderless > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} have no leader"
+          description: A group has lost its majority, or this node is cut off. Run pacelog cluster status.
+      - alert: PacelogAppendLatencyHigh
+        expr: >-
+          histogram_quantile(0.99, rate(pacelog_append_duration_seconds_bucket[2m])) > pacelog_latency_target_seconds
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Append p99 on {{ $labels.instance }} is {{ $value | humanizeDuration }}"
+          description: Compare pacelog_wal_stalls_total and pacelog_node_overloaded between nodes.
+      - alert: PacelogAppendsRefused
+        expr: >-
+          rate(pacelog_append_refusals_total[2m])
+          / (rate(pacelog_append_refusals_total[2m]) + rate(pacelog_appends_total[2m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses {{ $value | humanizePercentage }} of appends"
+          description: The node is overloaded or its disk is full. pacelog cluster status gives the reason.
+      - alert: PacelogRecordsDropped
+        expr: >-
+          increase(pacelog_kafka_dropped_records_total[5m]) > 0
+          or (pacelog_kafka_dropped_records_total unless pacelog_kafka_dropped_records_total offset 5m) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} dropped records that were sent with acks=0"
+          description: The client_id label names the producer, which was not told. Give it acks=all.
+      - alert: PacelogDiskAlmostFull
+        expr: pacelog_disk_free_bytes / pacelog_disk_size_bytes < 0.1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has {{ $value | humanizePercentage }} free"
+          description: Appends are refused before the disk is full. Shorten retention or add nodes.
+      - alert: PacelogDiskFilling
+        expr: predict_linear(pacelog_disk_free_bytes[2h], 24 * 3600) < 0 and pacelog_disk_free_bytes / pacelog_disk_size_bytes < 0.4
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within a day"
+          description: Shorten retention or add nodes. A growing pacelog_uncompacted_bytes means that compaction is behind.
+      - alert: PacelogNodeDown
+        expr: up{job="pacelog"} == 0 or pacelog_node_responsive == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          description: Its groups run with one replica fewer. Run pacelog node safe-to-stop before stopping another.
+      - alert: PacelogGroupsUnderReplicated
+        expr: sum by (job) (pacelog_groups_under_replicated) > 0 unless on (job) pacelog_maintenance == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups have a voter out of step"
+          description: pacelog cluster status names the nodes, with the catch-up rate and an estimate.
+      - alert: PacelogCatchUpStalled
+        expr: pacelog_catchup_replicas > 0 and sum without (form) (rate(pacelog_catchup_received_bytes_total[5m])) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} receive no backfill"
+          description: No live replica holds the missing range, or the disk lacks space. Run pacelog group describe.
+      - alert: PacelogLeadershipUnstable
+        expr: >-
+          sum by (job) (increase(pacelog_leader_changes_total[15m])) / sum by (job) (pacelog_groups_led) > 3
+          unless on (job) pacelog_maintenance == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Groups changed leader {{ $value | humanize }} times each in 15 minutes"
+          description: The dashboard lists the changes with their reasons.
+      - alert: PacelogSegmentDamaged
+        expr: increase(pacelog_damaged_ranges_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found damaged data on its disk"
+          description: The range is fetched again from another replica. Check the disk.
+      - alert: PacelogCertificateExpiring
+        expr: pacelog_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days"
+          description: Run pacelog cert create again and copy the files. No restart is needed.

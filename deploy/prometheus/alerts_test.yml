@@ -1,0 +1,98 @@
+# Each alert is silent in one situation and fires in another. Run: promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: PacelogGroupsLeaderless
+    interval: 1m
+    input_series:
+      - {series: 'pacelog_replicas_leaderless{job="pacelog",instance="a"}', values: 0 7 0 0 7+0x10}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogGroupsLeaderless",alertstate="firing"})', eval_time: 2m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogGroupsLeaderless",alertstate="firing"})', eval_time: 6m, exp_samples: [{value: 1}]}
+  - name: PacelogAppendLatencyHigh
+    interval: 1m
+    input_series:
+      - {series: 'pacelog_append_duration_seconds_bucket{job="pacelog",instance="a",le="0.05"}', values: 0+100x20 2090+90x20}
+      - {series: 'pacelog_append_duration_seconds_bucket{job="pacelog",instance="a",le="0.1"}', values: 0+100x41}
+      - {series: 'pacelog_append_duration_seconds_bucket{job="pacelog",instance="a",le="+Inf"}', values: 0+100x41}
+      - {series: 'pacelog_latency_target_seconds{job="pacelog",instance="a"}', values: 0.05+0x41}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogAppendLatencyHigh",alertstate="firing"})', eval_time: 19m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogAppendLatencyHigh",alertstate="firing"})', eval_time: 30m, exp_samples: [{value: 1}]}
+  - name: PacelogAppendsRefused
+    interval: 1m
+    input_series:
+      - {series: 'pacelog_append_refusals_total{job="pacelog",instance="a"}', values: 0+1x20 120+100x20}
+      - {series: 'pacelog_appends_total{job="pacelog",instance="a"}', values: 0+900x41}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogAppendsRefused",alertstate="firing"})', eval_time: 19m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogAppendsRefused",alertstate="firing"})', eval_time: 30m, exp_samples: [{value: 1}]}
+  - name: PacelogRecordsDropped
+    interval: 1m
+    input_series:
+      - {series: 'pacelog_kafka_dropped_records_total{job="pacelog",instance="a"}', values: _x10 3+0x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogRecordsDropped",alertstate="firing"})', eval_time: 25m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogRecordsDropped",alertstate="firing"})', eval_time: 12m, exp_samples: [{value: 1}]}
+  - name: PacelogDiskAlmostFull
+    interval: 1m
+    input_series:
+      - {series: 'pacelog_disk_free_bytes{job="pacelog",instance="a"}', values: 20+0x10 5+0x10}
+      - {series: 'pacelog_disk_size_bytes{job="pacelog",instance="a"}', values: 100+0x21}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogDiskAlmostFull",alertstate="firing"})', eval_time: 10m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogDiskAlmostFull",alertstate="firing"})', eval_time: 20m, exp_samples: [{value: 1}]}
+  - name: PacelogDiskFilling
+    interval: 1m
+    input_series:
+      - {series: 'pacelog_disk_free_bytes{job="pacelog",instance="a"}', values: 1000-5x180}
+      - {series: 'pacelog_disk_size_bytes{job="pacelog",instance="a"}', values: 1000+0x180}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogDiskFilling",alertstate="firing"})', eval_time: 100m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogDiskFilling",alertstate="firing"})', eval_time: 170m, exp_samples: [{value: 1}]}
+  - name: PacelogNodeDown
+    interval: 1m
+    input_series:
+      - {series: 'up{job="pacelog",instance="a"}', values: 1 0+0x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogNodeDown",alertstate="firing"})', eval_time: 8m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogNodeDown",alertstate="firing"})', eval_time: 15m, exp_samples: [{value: 1}]}
+  - name: PacelogGroupsUnderReplicated
+    interval: 1m
+    input_series:
+      - {series: 'pacelog_groups_under_replicated{job="pacelog",instance="a"}', values: 4+0x150}
+      - {series: 'pacelog_maintenance{job="pacelog",instance="a"}', values: 1+0x70 0+0x79}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogGroupsUnderReplicated",alertstate="firing"})', eval_time: 70m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogGroupsUnderReplicated",alertstate="firing"})', eval_time: 140m, exp_samples: [{value: 1}]}
+  - name: PacelogCatchUpStalled
+    interval: 1m
+    input_series:
+      - {series: 'pacelog_catchup_replicas{job="pacelog",instance="a"}', values: 3+0x40}
+      - {series: 'pacelog_catchup_received_bytes_total{job="pacelog",instance="a",form="entries"}', values: 0+100x20 2000+0x19}
+      - {series: 'pacelog_catchup_received_bytes_total{job="pacelog",instance="a",form="snapshot"}', values: 0+0x40}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogCatchUpStalled",alertstate="firing"})', eval_time: 20m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogCatchUpStalled",alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  - name: PacelogLeadershipUnstable
+    interval: 1m
+    input_series:
+      - {series: 'pacelog_leader_changes_total{job="pacelog",instance="a",reason="overload"}', values: 0+1x20 30+10x20}
+      - {series: 'pacelog_groups_led{job="pacelog",instance="a"}', values: 10+0x41}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogLeadershipUnstable",alertstate="firing"})', eval_time: 20m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogLeadershipUnstable",alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 1}]}
+  - name: PacelogSegmentDamaged
+    interval: 1m
+    input_series:
+      - {series: 'pacelog_damaged_ranges_total{job="pacelog",instance="a"}', values: 0+0x10 1+0x10}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogSegmentDamaged",alertstate="firing"})', eval_time: 10m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogSegmentDamaged",alertstate="firing"})', eval_time: 15m, exp_samples: [{value: 1}]}
+  - name: PacelogCertificateExpiring
+    interval: 1m
+    input_series:
+      - {series: 'pacelog_certificate_expiry_timestamp_seconds{job="pacelog",instance="a"}', values: 2592600+0x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogCertificateExpiring",alertstate="firing"})', eval_time: 5m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogCertificateExpiring",alertstate="firing"})', eval_time: 15m, exp_samples: [{value: 1}]}
