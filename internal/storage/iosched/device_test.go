@@ -26,15 +26,23 @@ func newQueueDevice(bytesPerSecond float64, syncTime time.Duration) device {
 // newThrottledDevice is a fast device behind a write throttle that grants its budget once per 100 ms
 // slice and keeps up to two slices of it.
 func newThrottledDevice(getBytesPerSecond func(now time.Duration) float64) device {
+	return newTokenBucketDevice(getBytesPerSecond, func(usage vfs.Usage) float64 { return float64(usage.WrittenBytes) })
+}
+
+func newOperationThrottledDevice(operationsPerSecond float64) device {
+	return newTokenBucketDevice(getConstant(operationsPerSecond), func(vfs.Usage) float64 { return 1 })
+}
+
+func newTokenBucketDevice(getTokensPerSecond func(now time.Duration) float64, getTokens func(vfs.Usage) float64) device {
 	const slice = 100 * time.Millisecond
 	disk := newQueueDevice(2000*mebibyte, 200*time.Microsecond)
 	sliceStart := -slice
 	var tokens float64
 	return func(now time.Duration, usage vfs.Usage) time.Duration {
-		tokens -= float64(usage.WrittenBytes)
+		tokens -= getTokens(usage)
 		for sliceStart+slice <= now || tokens < 0 {
 			sliceStart += slice
-			budget := getBytesPerSecond(sliceStart) * slice.Seconds()
+			budget := getTokensPerSecond(sliceStart) * slice.Seconds()
 			tokens = min(tokens+budget, 2*budget)
 		}
 		return disk(max(now, sliceStart), usage)
@@ -86,7 +94,7 @@ func newTestNode(disk device, getLiveBytesPerSecond func(time.Duration) float64)
 		n.scheduler.ObserveWALStart()
 		n.clock.After(end-start, func() {
 			n.scheduler.ObserveWALDone(usage, end-start)
-			writeWAL()
+			n.clock.After(n.scheduler.GetWALDelay(), writeWAL)
 		})
 	}
 	writeWAL()

@@ -16,7 +16,7 @@ const (
 	// Each stall divides the growth by growthDecrease and each interval without one multiplies it by
 	// growthIncrease. Probing so slows down at a limit and speeds up when the limit has gone.
 	growthDecrease = 5
-	growthIncrease = 1.1
+	growthIncrease = 1.06
 	minGrowth      = 0.001
 	maxDecrease    = 0.5
 	// growthUtilization is the share of the rate that must be used for it to grow, so that the rate
@@ -73,7 +73,7 @@ func (c *rateController) update(sample rateSample) {
 	switch {
 	case sample.stall > 0:
 		if c.isLoaded(sample) {
-			c.rate *= 1 - min(float64(sample.stall)/float64(controlInterval), maxDecrease)
+			c.rate *= sample.getSustainableShare()
 			c.peakThroughput = min(c.peakThroughput, (c.peakThroughput+c.rate)/2)
 			c.growth = max(c.growth/growthDecrease, minGrowth)
 		}

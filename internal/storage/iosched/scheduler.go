@@ -28,6 +28,8 @@ type Status struct {
 	WriteBytesPerSecond float64 `json:"write_limit_bytes_per_second"`
 	// WALBaseline is the duration of a slow WAL write under light background load.
 	WALBaseline time.Duration `json:"wal_baseline_ns"`
+	// WALSpacing is the least time from the start of one WAL write to the next.
+	WALSpacing time.Duration `json:"wal_spacing_ns"`
 	// StallCount counts the control intervals in which background work delayed the WAL beyond its budget.
 	StallCount int64 `json:"stall_count"`
 }
@@ -38,6 +40,7 @@ type Scheduler struct {
 	queues   [ClassCount]classQueue
 	limiters [directionCount]limiter
 	detector stallDetector
+	spacing  walSpacing
 	status   Status
 
 	virtualTime  float64 // of the job that started last
@@ -71,8 +74,20 @@ func (s *Scheduler) Submit(job Job) {
 	s.dispatchJobs()
 }
 
+// GetWALDelay returns how long the next WAL write should wait. It is 0 unless the disk has stalled
+// or receives backfill.
+func (s *Scheduler) GetWALDelay() time.Duration { return s.spacing.getDelay(s.loop.Now()) }
+
 // ObserveWALStart is called when a WAL write starts. One runs at a time.
-func (s *Scheduler) ObserveWALStart() { s.walStartTime = s.loop.Now() }
+func (s *Scheduler) ObserveWALStart() {
+	s.walStartTime = s.loop.Now()
+	var minPeriod time.Duration
+	if backfill := &s.queues[BackfillWrite]; !backfill.isUnpaced && len(backfill.jobs)+backfill.runningCount > 0 {
+		// Each WAL write is padded to vfs.Alignment, so fewer of them leave more bytes to the backfill.
+		minPeriod = s.detector.getDelayBudget() / 4
+	}
+	s.spacing.recordStart(s.walStartTime, minPeriod)
+}
 
 // ObserveWALDone is called when that write has finished after duration.
 func (s *Scheduler) ObserveWALDone(usage vfs.Usage, duration time.Duration) {
@@ -109,7 +124,7 @@ func (s *Scheduler) GetWindowBytes(class Class) int64 {
 func (s *Scheduler) GetStatus() Status {
 	status := s.status
 	status.ReadBytesPerSecond, status.WriteBytesPerSecond = s.limiters[read].rate, s.limiters[write].rate
-	status.WALBaseline = s.detector.baseline
+	status.WALBaseline, status.WALSpacing = s.detector.baseline, s.spacing.period
 	return status
 }
 
@@ -254,7 +269,10 @@ func (s *Scheduler) finishInterval(now time.Duration) {
 	result := s.detector.judgeInterval(now, s.longestWALWrite, jobTime, isLightLoad)
 	if result.stall > 0 {
 		s.status.StallCount++
+		// The stalled jobs use the throttle's new slice, so they are paid for again.
+		s.limiters[write].charge(now, s.limiters[write].getWindowBytes(s.detector.getDelayBudget()))
 	}
+	s.spacing.update(now-s.intervalStart, result, s.detector.getDelayBudget()/2)
 	for index, sample := range samples {
 		sample.verdict = result
 		s.limiters[index].update(sample)

@@ -39,7 +39,8 @@ func TestPacingUsesSpareBandwidthWithinTheLatencyTarget(t *testing.T) {
 		{"slow throttle", newThrottledDevice(getConstant(20 * mebibyte)), getConstant(3 * mebibyte), BackfillWrite, 15, 20 * time.Millisecond, 40 * time.Millisecond},
 		{"throttle with tripling traffic", newThrottledDevice(throttle), getStep(15*mebibyte, 45*mebibyte, duration/2), BackfillWrite, 62, 12 * time.Millisecond, 40 * time.Millisecond},
 		{"throttle that halves", newThrottledDevice(getStep(100*mebibyte, 50*mebibyte, duration/2)), live, BackfillWrite, 52, 20 * time.Millisecond, 50 * time.Millisecond},
-		{"throttle with noise", addNoise(newThrottledDevice(throttle), 20*time.Millisecond, 300*time.Millisecond), live, BackfillWrite, 70, 30 * time.Millisecond, 45 * time.Millisecond},
+		{"throttle on operations", newOperationThrottledDevice(1000), live, BackfillWrite, 100, 25 * time.Millisecond, 50 * time.Millisecond},
+		{"throttle with noise", addNoise(newThrottledDevice(throttle), 20*time.Millisecond, 300*time.Millisecond), live, BackfillWrite, 70, 35 * time.Millisecond, 45 * time.Millisecond},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
@@ -62,6 +63,14 @@ func TestUnpacedClassStallsTheWAL(t *testing.T) {
 	node.saturateClass(BackfillWrite)
 	node.clock.RunFor(5 * time.Second)
 	require.Greater(t, node.getLatencyQuantile(0.99), 50*time.Millisecond)
+}
+
+func TestWALAloneStaysBelowAThrottleOnOperations(t *testing.T) {
+	node := newTestNode(newOperationThrottledDevice(1000), getConstant(15*mebibyte))
+	node.clock.RunFor(time.Second)
+	node.latencies = nil
+	node.clock.RunFor(time.Minute)
+	require.Less(t, node.getLatencyQuantile(0.99), defaultLatencyTarget/2)
 }
 
 func TestRateReachesTheDeviceLimitWithinTwoSeconds(t *testing.T) {

@@ -11,6 +11,11 @@ type verdict struct {
 	isSuspect bool          // a delay awaits confirmation at an unchanged rate
 }
 
+// getSustainableShare returns the share of the offered load that a throttle with this stall admits.
+func (v verdict) getSustainableShare() float64 {
+	return 1 - min(float64(v.stall)/float64(controlInterval), maxDecrease)
+}
+
 // stallDetector separates WAL delays that background work causes from those that occur without it.
 // Too high a rate delays the WAL again within one slice; a delay that does not repeat is noise.
 type stallDetector struct {
@@ -56,7 +61,8 @@ func (d *stallDetector) judgeInterval(now, longestWrite, jobTime time.Duration, 
 	if longestWrite > d.getThreshold(jobTime) {
 		d.delayTime, d.suspectWrite = now, 0
 		if isRepeat || longestWrite > d.baseline+d.latencyTarget/2 {
-			result.stall = longestWrite - d.baseline
+			// A third of the budget is ordinary queueing behind the window.
+			result.stall = longestWrite - d.baseline - d.getDelayBudget()/3
 		} else {
 			d.suspectWrite, result.isSuspect = longestWrite, true
 		}
