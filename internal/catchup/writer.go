@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -88,6 +89,9 @@ func (r *receiver) finishWrite(b *backfill, err error) {
 		r.logger.Warn("backfill write failed", "group", b.group, "error", err)
 		r.discardBlocks(b)
 		b.retryTime = r.loop.Now() + retryDelay
+	}
+	if errors.Is(err, segment.ErrDigestMismatch) {
+		r.recordSourceSpeed(b.lastSource, 0, retryDelay) // so that another source is tried
 	}
 	r.writeBlocks(b)
 	if err != nil || b.isIdle() {
