@@ -51,6 +51,18 @@ func (c *choice) Set(text string) error {
 	return nil
 }
 
+// nodeID is a flag value. Unlike an integer flag, it does not read 010 as octal.
+type nodeID ids.Node
+
+func (n *nodeID) Type() string   { return "number" }
+func (n *nodeID) String() string { return strconv.Itoa(int(*n)) }
+
+func (n *nodeID) Set(text string) error {
+	id, err := parseNodeID(text)
+	*n = nodeID(id)
+	return err
+}
+
 // requireArguments accepts exactly the named positional arguments. A name in brackets is optional, and
 // one with "..." may repeat.
 func requireArguments(names ...string) cobra.PositionalArgs {

@@ -73,7 +73,7 @@ func renderGroup(w io.Writer, group *api.GroupDetail) {
 
 func newTransferLeaderCommand() *cobra.Command {
 	var request api.TransferRequest
-	var target string
+	var target ids.Node
 	command := newAdminCommand(&cobra.Command{
 		Use:     "transfer-leader GROUP",
 		Short:   "Move a group's leadership to another replica",
@@ -81,11 +81,7 @@ func newTransferLeaderCommand() *cobra.Command {
 		Example: "  pacelog group transfer-leader telemetry:17\n  pacelog group transfer-leader telemetry:17 --to 4",
 	}, func(s *session, arguments []string) error {
 		if s.command.Flags().Changed("to") {
-			id, err := parseNodeID(target)
-			if err != nil {
-				return err
-			}
-			request.Target = &id
+			request.Target = &target
 		}
 		result, err := s.client.TransferLeader(s.ctx, arguments[0], request)
 		if err != nil {
@@ -96,7 +92,7 @@ func newTransferLeaderCommand() *cobra.Command {
 		}
 		return s.printMessage(result, "Moved the leadership of %s from node %d to node %d.", arguments[0], result.PreviousLeader, result.Leader)
 	})
-	command.Flags().StringVar(&target, "to", "", "`node` that takes over (default: the one with the most headroom)")
+	command.Flags().Var((*nodeID)(&target), "to", "`node` that takes over (default: the one with the most headroom)")
 	command.Flags().BoolVar(&request.Force, "force", false, "move even within a minute of the previous leader change")
 	return command
 }

@@ -35,13 +35,14 @@ func openInput(command *cobra.Command, path string) (io.ReadCloser, error) {
 
 // lineReader reads the non-blank lines of a text file, whichever system saved it.
 type lineReader struct {
-	scanner    *bufio.Scanner
-	lineNumber int // of the line that readLine last returned or failed on
-	isAfterCR  bool
+	scanner       *bufio.Scanner
+	lineNumber    int // of the line that readLine last returned or failed on
+	isAfterCR     bool
+	searchedBytes int // of an unfinished line; searching them again would take quadratic time
 }
 
 func newLineReader(input io.Reader) *lineReader {
-	r := &lineReader{scanner: bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))}
+	r := &lineReader{scanner: bufio.NewScanner(transform.NewReader(bufio.NewReaderSize(input, 256<<10), unicode.BOMOverride(transform.Nop)))}
 	r.scanner.Buffer(make([]byte, 256<<10), maxLineBytes+2)
 	r.scanner.Split(r.splitLine)
 	return r
@@ -53,15 +54,19 @@ func (r *lineReader) splitLine(data []byte, isAtEOF bool) (int, []byte, error) {
 	if r.isAfterCR && len(data) > 0 && data[0] == '\n' {
 		start = 1
 	}
-	line, _, isTerminated := bytes.Cut(data[start:], []byte{'\n'})
-	line, _, hasCR := bytes.Cut(line, []byte{'\r'})
+	searchStart := max(start, r.searchedBytes)
+	rest, _, isTerminated := bytes.Cut(data[searchStart:], []byte{'\n'})
+	rest, _, hasCR := bytes.Cut(rest, []byte{'\r'})
+	line := data[start : searchStart+len(rest)]
+	r.searchedBytes = 0
 	switch {
 	case isTerminated || hasCR:
 		r.isAfterCR = hasCR
 		return start + len(line) + 1, line, nil
-	case isAtEOF && len(line) > 0:
+	case isAtEOF && len(line) > 0 && r.scanner.Err() == nil: // a read error may have cut the line short
 		return len(data), line, nil
 	}
+	r.searchedBytes = len(data)
 	return 0, nil, nil
 }
 

@@ -35,7 +35,7 @@ SIGTERM transfers leadership to other nodes, then exits with code 0.`,
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
-	flags.Int32Var((*int32)(&config.NodeID), "node-id", 0, "unique `number` of this node, from 0 to 65535 (required)")
+	flags.Var((*nodeID)(&config.NodeID), "node-id", "unique `number` of this node, from 0 to 65535 (required)")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "existing `directory` for this node's data (required)")
 	flags.StringVar(&config.Rack, "rack", "", "`name` of the failure domain; replicas are spread over racks")
 	flags.StringSliceVar(&config.Seeds, "seeds", nil, "advertised peer `addresses` of a few nodes, the same on every node (default: this node alone)")
