@@ -79,7 +79,7 @@ func (s *Store) loadIndex(v *view, usage *vfs.Usage) error {
 	}
 	var loaded *header
 	if err := s.useView(v, usage, func(file dataFile) (err error) {
-		loaded, err = file.loadHeader(s.options)
+		loaded, err = file.loadHeader()
 		return err
 	}); err != nil {
 		return err
@@ -113,18 +113,16 @@ func (s *Store) readSpans(v *view, first, end int, usage *vfs.Usage) ([]Block, e
 	readEnd := scanner.position + int64(len(scanner.remaining))
 	var blocks []Block
 	for index := first; index < end; index++ {
-		for unread := v.layout.getSpanRange(index); !unread.isEmpty() && unread.Start < v.End; {
-			block, position, err := scanner.scanBlock()
-			if err == nil && (block.Start != unread.Start || block.End > unread.End) {
-				err = fmt.Errorf("block has offsets %s", block.format())
+		spanRange := v.layout.getSpanRange(index)
+		scanned, err := scanner.scanRange(spanRange, v.End)
+		if err != nil {
+			if readEnd < v.layout.spans[index].endPosition {
+				spanRange.End = v.layout.End // the file is truncated
 			}
-			if err != nil {
-				if readEnd < v.layout.spans[index].endPosition {
-					unread.End = v.layout.End // the file is truncated
-				}
-				return nil, s.reportDamage(v.file, unread, fmt.Errorf("position %d: %w", position, err))
-			}
-			if unread.Start = block.End; block.End > v.Start {
+			return nil, s.reportDamage(v.file, getUnreadRange(spanRange, scanned), err)
+		}
+		for _, block := range scanned {
+			if block.End > v.Start {
 				blocks = append(blocks, block)
 			}
 		}

@@ -75,9 +75,8 @@ func (f dataFile) readHeaders() (headers [slotCount]*header, err error) {
 	return headers, nil
 }
 
-// loadHeader returns the newest header, extended by those blocks of an unconfirmed sync that verify. Its
-// pendingPosition is nonzero only if it was extended.
-func (f dataFile) loadHeader(options Options) (*header, error) {
+// loadHeader returns the newest valid header.
+func (f dataFile) loadHeader() (*header, error) {
 	headers, err := f.readHeaders()
 	if err != nil {
 		return nil, err
@@ -89,24 +88,25 @@ func (f dataFile) loadHeader(options Options) (*header, error) {
 	if newest == nil {
 		return nil, fmt.Errorf("%w: both header slots are invalid", vfs.ErrDamaged)
 	}
-	start, end := newest.endPosition, newest.pendingPosition
-	newest.pendingPosition = 0
-	if end <= start {
-		return newest, nil
-	}
-	data, err := f.read(start, end)
+	return newest, nil
+}
+
+// findInvalidPending returns the sorted ranges that h announces and that fail verification.
+func (f dataFile) findInvalidPending(h *header) ([]Range, error) {
+	data, err := f.read(h.pendingPosition, h.endPosition)
 	if err != nil {
 		return nil, err
 	}
-	for scanner := (blockScanner{data, start}); len(scanner.remaining) > 0; {
-		block, position, scanErr := scanner.scanBlock()
-		if scanErr != nil || !newest.isContinuedBy(&block) {
-			break
+	var invalid []Range
+	for index := h.findSpan(h.pendingOffset); index < len(h.spans); index++ {
+		scanner := blockScanner{data, h.pendingPosition}
+		scanner.skip(max(0, h.getSpanPosition(index)-h.pendingPosition))
+		expected := h.getSpanRange(index).intersect(Range{h.pendingOffset, h.End})
+		if blocks, scanErr := scanner.scanRange(expected, expected.End); scanErr != nil {
+			invalid = append(invalid, getUnreadRange(expected, blocks))
 		}
-		newest.addBlock(&block, position, options)
-		newest.pendingPosition = end
 	}
-	return newest, nil
+	return invalid, nil
 }
 
 // appendBlocks writes as many of blocks as continue current and fit, starting on a new page so that no
@@ -147,12 +147,29 @@ func (s *blockScanner) skip(size int64) {
 	s.remaining, s.position = s.remaining[size:], s.position+size
 }
 
-func (s *blockScanner) scanBlock() (block Block, position int64, err error) {
-	if len(s.remaining) > 0 && s.remaining[0] == 0 {
-		s.skip(vfs.AlignUp(s.position) - s.position)
+// scanRange returns the blocks of expected that start below limit, as far as they verify.
+func (s *blockScanner) scanRange(expected Range, limit int64) (blocks []Block, err error) {
+	for expected.Start < min(expected.End, limit) {
+		if len(s.remaining) > 0 && s.remaining[0] == 0 {
+			s.skip(vfs.AlignUp(s.position) - s.position)
+		}
+		block, err := decodeBlock(s.remaining)
+		if err == nil && (block.Start != expected.Start || block.End > expected.End) {
+			err = fmt.Errorf("%w: block has offsets %s, expected the start of %s", vfs.ErrDamaged, block.format(), expected.format())
+		}
+		if err != nil {
+			return blocks, fmt.Errorf("position %d: %w", s.position, err)
+		}
+		s.skip(int64(len(block.Encoded)))
+		blocks, expected.Start = append(blocks, block), block.End
 	}
-	position = s.position
-	block, err = decodeBlock(s.remaining)
-	s.skip(int64(len(block.Encoded)))
-	return block, position, err
+	return blocks, nil
+}
+
+// getUnreadRange returns what follows blocks in expected.
+func getUnreadRange(expected Range, blocks []Block) Range {
+	if len(blocks) > 0 {
+		expected.Start = blocks[len(blocks)-1].End
+	}
+	return expected
 }

@@ -23,20 +23,22 @@ type marks struct {
 
 // header is the content of one slot.
 type header struct {
-	*layout // the blocks that are known to be durable
+	*layout
 	marks
-	pendingPosition int64 // a sync of the blocks up to here had started; they count if they verify
+	// A nonzero pendingPosition announces a sync: the blocks from there, which start at pendingOffset,
+	// count only if they verify.
+	pendingPosition, pendingOffset int64
 }
 
 func (h *header) listFields() []*int64 {
-	return append(h.layout.listFields(), &h.cleanPoint, &h.purgedPoint, &h.pendingPosition)
+	return append(h.layout.listFields(), &h.cleanPoint, &h.purgedPoint, &h.pendingPosition, &h.pendingOffset)
 }
 
 func (h *header) isNewerThan(other *header) bool {
 	if h.endPosition != other.endPosition {
 		return h.endPosition > other.endPosition
 	}
-	return h.pendingPosition > other.pendingPosition
+	return h.pendingPosition == 0
 }
 
 func (h *header) encode(slot []byte) {
@@ -71,7 +73,8 @@ func decodeHeader(slot []byte) (*header, error) {
 		isValid = reader.readFields(next.listFields()) && next.end > previous.end && next.endPosition > previous.endPosition
 		decoded.spans, previous = append(decoded.spans, next), next
 	}
-	if !isValid || previous.end != decoded.End || previous.endPosition != decoded.endPosition || decoded.pendingPosition > maxFileBytes {
+	if !isValid || previous.end != decoded.End || previous.endPosition != decoded.endPosition ||
+		decoded.pendingPosition < 0 || decoded.pendingPosition > decoded.endPosition {
 		return nil, fmt.Errorf("%w: segment header for %s is inconsistent", vfs.ErrDamaged, decoded.format())
 	}
 	return decoded, nil

@@ -99,7 +99,7 @@ func (l *layout) addBlock(block *Block, position int64, options Options) {
 	if len(l.spans) == 0 {
 		l.firstAppendTime, l.digestBefore = block.AppendTime, int64(block.digestBefore)
 	}
-	if l.needsNewSpan(options) && len(l.spans) < maxSpanCount {
+	if l.needsNewSpan(options) {
 		l.spans = append(l.spans, span{maxTimestamp: noTimestamp})
 	}
 	l.End, l.endPosition, l.digestAfter = block.End, position+int64(len(block.Encoded)), int64(block.digestAfter)

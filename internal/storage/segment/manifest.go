@@ -1,7 +1,9 @@
 package segment
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 
 	"pacelog/internal/storage/vfs"
@@ -64,6 +66,30 @@ func decodeManifest(content []byte) (manifest, error) {
 	}
 	return decoded, nil
 }
+
+func (s *Store) readManifest(usage *vfs.Usage) (manifest, error) {
+	content, err := vfs.ReadSmallFile(s.fs, path.Join(s.directory, manifestName))
+	usage.ReadBytes += int64(vfs.AlignUp(len(content)))
+	if err != nil {
+		return manifest{}, err
+	}
+	return decodeManifest(content)
+}
+
+func (s *Store) repairManifest(usage *vfs.Usage) error {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	_, err := s.readManifest(usage)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if errors.Is(err, vfs.ErrDamaged) {
+		return s.saveManifest(getCurrentMarks, usage)
+	}
+	return err
+}
+
+func getCurrentMarks(current extent) marks { return current.marks }
 
 func (s *Store) isManifestDue() bool {
 	s.mutex.Lock()

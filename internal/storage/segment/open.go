@@ -95,12 +95,7 @@ func parseID(name, suffix string) (int64, bool) {
 }
 
 func (l *storeLoader) loadManifest() error {
-	content, err := vfs.ReadSmallFile(l.fs, path.Join(l.directory, manifestName))
-	l.usage.ReadBytes += int64(vfs.AlignUp(len(content)))
-	var loaded manifest
-	if err == nil {
-		loaded, err = decodeManifest(content)
-	}
+	loaded, err := l.readManifest(&l.usage)
 	if errors.Is(err, vfs.ErrDamaged) {
 		l.isManifestStale = true
 		return nil
@@ -123,8 +118,12 @@ func (l *storeLoader) loadManifest() error {
 // loadSegment adds what the file holds beyond its entries in the manifest.
 func (l *storeLoader) loadSegment(id int64) error {
 	var loaded *header
+	var invalid []Range
 	err := l.useSegment(id, &l.usage, func(file dataFile) (err error) {
-		if loaded, err = file.loadHeader(l.options); err != nil || loaded.pendingPosition == 0 {
+		if loaded, err = file.loadHeader(); err != nil || loaded.pendingPosition == 0 {
+			return err
+		}
+		if invalid, err = file.findInvalidPending(loaded); err != nil {
 			return err
 		}
 		// The process may have died before the sync, with the blocks still in the device's cache.
@@ -151,7 +150,9 @@ func (l *storeLoader) loadSegment(id int64) error {
 	}
 	file.written, file.durable = loaded.layout, loaded.layout
 	l.needsDirectorySync = l.needsDirectorySync || loaded.cleanPoint > 0 // the rename of a compaction output
-	l.overlayExtent(extent{added, loaded.marks, file})
+	for _, intact := range added.subtract(invalid) {
+		l.overlayExtent(extent{intact, loaded.marks, file})
+	}
 	if l.hasExtent(file) {
 		l.markRecentlyUsed(file)
 		l.evictIndexes()

@@ -15,7 +15,7 @@ const (
 )
 
 // ScrubStep verifies the next chunk of stored data, indexes included, and reports the end of a full pass.
-// It repairs a damaged header slot from the other.
+// It repairs a damaged header slot or manifest without losing a range.
 func (s *Store) ScrubStep() (isPassDone bool, usage vfs.Usage, err error) {
 	s.scrubMutex.Lock()
 	defer s.scrubMutex.Unlock()
@@ -30,7 +30,8 @@ func (s *Store) ScrubStep() (isPassDone bool, usage vfs.Usage, err error) {
 		return false, usage, err
 	}
 	s.scrubOffset = 0
-	return true, usage, nil
+	err = s.repairManifest(&usage)
+	return err == nil, usage, err
 }
 
 func (s *Store) scrubView(v *view, usage *vfs.Usage) error {
@@ -89,6 +90,9 @@ func (s *Store) repairHeader(v *view, file dataFile) error {
 	}
 	for slot, stored := range headers {
 		if stored == nil {
+			if other := headers[1-slot]; other != nil && other.summary == repaired.summary {
+				repaired = *other // keeps an announcement from turning into a confirmation
+			}
 			if err = errors.Join(file.writeHeader(repaired, slot, 1), file.sync()); err != nil {
 				return err
 			}

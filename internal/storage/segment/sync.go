@@ -51,7 +51,7 @@ func (s *Store) Sync() (usage vfs.Usage, err error) {
 	}
 	if s.isManifestDue() {
 		// The data is durable without the manifest, and the next Sync tries again.
-		_ = s.saveManifest(func(current extent) marks { return current.marks }, &usage)
+		_ = s.saveManifest(getCurrentMarks, &usage)
 	}
 	return usage, nil
 }
@@ -60,7 +60,7 @@ func (s *Store) Sync() (usage vfs.Usage, err error) {
 // confirmation needs no sync of its own: if it is lost, Open verifies the announced blocks instead.
 func (r syncRequest) syncFile(opened dataFile) error {
 	slot := r.file.pendingSlot
-	err := opened.writeHeader(header{layout: r.durable, pendingPosition: r.written.endPosition}, slot, 1)
+	err := opened.writeHeader(header{layout: r.written, pendingPosition: r.durable.endPosition, pendingOffset: r.durable.End}, slot, 1)
 	if err == nil {
 		err = opened.sync()
 	}

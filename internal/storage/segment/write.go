@@ -101,7 +101,9 @@ func (s *Store) writeToOneFile(blocks []Block, usage *vfs.Usage) (remaining []Bl
 		case errors.Is(err, fs.ErrNotExist):
 			s.dropDamagedRange(file, current.Range)
 			remaining, err = blocks, nil
-		case err == nil:
+		case err != nil:
+			file.isSealed = true // so that the remains of a failed write never lie within the file's range
+		default:
 			file.written = next
 			file.isSealed = next.isFull(s.options) || s.getExtentAt(next.End) != nil
 			s.overlayExtent(extent{Range: Range{current.End, next.End}, file: file})
