@@ -24,9 +24,10 @@ var seedCount = flag.Int("seeds", 100, "number of seeds for the model test")
 const directory = "/store"
 
 type replica struct {
-	fs      *memfs.FS
-	options segment.Options
-	store   *segment.Store
+	fs       *memfs.FS
+	options  segment.Options
+	store    *segment.Store
+	logStart int64 // the highest that the replica has acted on; it never moves back
 }
 
 func newReplica(t testing.TB, seed uint64, options segment.Options) *replica {
@@ -231,9 +232,10 @@ func (m *groupModel) damageAndRepair() {
 
 // deleteUnusedFiles keeps damage that no scrub can see from reappearing after a restart.
 func (m *groupModel) deleteUnusedFiles(r *replica) {
+	r.logStart = m.getTarget().LogStart
 	for isDone := false; !isDone; {
 		var err error
-		isDone, _, err = r.store.DeleteStep(m.getTarget().LogStart)
+		isDone, _, err = r.store.DeleteStep(r.logStart)
 		require.NoError(m.t, err)
 	}
 	require.NoError(m.t, r.fs.SyncDirectory(directory))
@@ -242,6 +244,8 @@ func (m *groupModel) deleteUnusedFiles(r *replica) {
 func (m *groupModel) compactWithFaults() {
 	r := m.pickReplica()
 	target := m.targets[max(0, len(m.targets)-1-m.random.IntN(3))]
+	target.LogStart = max(target.LogStart, r.logStart)
+	r.logStart = target.LogStart
 	if m.random.IntN(2) == 0 {
 		m.backfillAll(r)
 	}
@@ -262,7 +266,8 @@ func (m *groupModel) compactWithFaults() {
 	}
 	_, err := runJob(r.store, target, 256<<m.random.IntN(12), func() {
 		if m.random.IntN(10) == 0 { // retention, which may be ahead of the job's target
-			_, _, _ = r.store.DeleteStep(m.getTarget().LogStart)
+			r.logStart = m.getTarget().LogStart
+			_, _, _ = r.store.DeleteStep(r.logStart)
 		}
 	})
 	if !errors.Is(err, memfs.ErrPowerLost) && !errors.Is(err, syscall.EIO) {
