@@ -1,7 +1,7 @@
 package controller
 
-// minRacksWithoutMajority is the number of racks from which no rack may hold a majority of a group.
-const minRacksWithoutMajority = 3
+// MinRacksWithoutMajority is the number of racks from which no rack may hold a majority of a group.
+const MinRacksWithoutMajority = 3
 
 // rackSizes counts nodes by rack.
 type rackSizes map[string]int
@@ -32,7 +32,7 @@ func (r rackSizes) checkReplicaCount(replicaCount int) *Error {
 	if nodeCount := r.getNodeCount(); nodeCount < replicaCount {
 		return newError(CodeInvalidReplicaCount, "%d replicas need %d nodes, and %d are available", replicaCount, replicaCount, nodeCount)
 	}
-	if limit := r.getRackLimit(replicaCount); replicaCount > 1 && len(r) >= minRacksWithoutMajority && limit > replicaCount/2 {
+	if limit := r.getRackLimit(replicaCount); replicaCount > 1 && len(r) >= MinRacksWithoutMajority && limit > replicaCount/2 {
 		return newError(CodeInvalidReplicaCount, "one of the %d racks would hold %d of %d replicas, which is a majority", len(r), limit, replicaCount)
 	}
 	return nil

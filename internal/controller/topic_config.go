@@ -107,6 +107,17 @@ func parseCleanupPolicy(config *TopicConfig, value string) error {
 // DescribeConfig returns every topic setting. On a zero Topic it returns the defaults.
 func (t *Topic) DescribeConfig() []ConfigValue { return describeOptions(topicOptions, t.Overrides) }
 
+// GetCleanupPolicy returns the effective value of CleanupPolicySetting.
+func (t *Topic) GetCleanupPolicy() string {
+	switch {
+	case t.Config.Compact && t.Config.Delete:
+		return "compact,delete"
+	case t.Config.Compact:
+		return "compact"
+	}
+	return "delete"
+}
+
 var topicNamePattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,249}$`)
 
 // ValidateTopicName applies Kafka's rule for topic names.

@@ -1,0 +1,130 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"pacelog/internal/api"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
+	"pacelog/internal/transport"
+)
+
+const (
+	defaultInitTimeout = 30 * time.Second
+	maxInitTimeout     = 20 * time.Minute
+	maxLeaderChanges   = 200
+)
+
+func (s *Service) initCluster(request *http.Request, body *api.InitRequest) (*api.InitResponse, error) {
+	if body.TimeoutSeconds < 0 || body.TimeoutSeconds > maxInitTimeout.Seconds() {
+		return nil, newError(controller.CodeInvalid, "timeout_seconds %v must be from 0 to %v", body.TimeoutSeconds, maxInitTimeout.Seconds())
+	}
+	timeout := cmp.Or(time.Duration(body.TimeoutSeconds*float64(time.Second)), defaultInitTimeout)
+	wasInitialized := s.node.GetCluster() != 0
+	if err := awaitError(request.Context(), func(done func(error)) { s.node.InitCluster(timeout, done) }); err != nil {
+		return nil, err
+	}
+	// The next request is usually a command, which needs the catalog.
+	s.waitUntil(request.Context(), leaderTimeout, func() bool {
+		_, err := s.getCatalog()
+		return err == nil
+	})
+	return &api.InitResponse{Cluster: s.node.GetCluster(), WasAlreadyInitialized: wasInitialized}, nil
+}
+
+func (s *Service) getSettings(*http.Request, *api.Empty) (*api.Settings, error) {
+	catalog, err := s.getCatalog()
+	if err != nil {
+		return nil, err
+	}
+	return &api.Settings{Settings: catalog.DescribeSettings()}, nil
+}
+
+func (s *Service) alterSettings(request *http.Request, body *api.AlterSettingsRequest) (*api.Settings, error) {
+	catalog, err := s.execute(request.Context(), controller.Command{AlterSettings: body})
+	if err != nil {
+		return nil, err
+	}
+	return &api.Settings{Settings: catalog.DescribeSettings()}, nil
+}
+
+func toMillis(duration time.Duration) float64 { return float64(duration) / float64(time.Millisecond) }
+
+func (s *Service) getSummary(request *http.Request, _ *api.Empty) (*api.Summary, error) {
+	catalog, err := s.getCatalog()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), statusTimeout)
+	defer cancel()
+	state := s.collectState(ctx, catalog, reportRequest{})
+	summary := &api.Summary{Time: state.now, LatencyTargetMillis: toMillis(catalog.Settings.LatencyTarget), CatchUp: state.sumCatchUp(), Nodes: []api.NodeSummary{}}
+	for _, bound := range node.LatencyBounds {
+		summary.LatencyBoundsMillis = append(summary.LatencyBoundsMillis, toMillis(bound))
+	}
+	for _, id := range catalog.GetNodeIDs() {
+		if report := state.reports[id]; report != nil {
+			counters := &report.Counters
+			summary.Nodes = append(summary.Nodes, api.NodeSummary{
+				ID: id, UptimeSeconds: report.Uptime.Seconds(), AppendCount: counters.AppendCount, AppendBytes: counters.AppendBytes,
+				RefusalCount: counters.RefusalCount, AppendLatency: counters.AppendLatency[:], CatchUp: getCatchUp(report),
+			})
+		}
+	}
+	return summary, nil
+}
+
+var leaderChangesMethod = method[api.Empty, api.LeaderChanges]{"admin.leader-changes", transport.Bulk, reportTimeout}
+
+func (s *Service) getLeaderChanges(request *http.Request, _ *api.Empty) (*api.LeaderChanges, error) {
+	catalog, err := s.getCatalog()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), statusTimeout)
+	defer cancel()
+	changes := []api.LeaderChange{}
+	for _, part := range leaderChangesMethod.callAll(ctx, s, s.getLocalState(catalog).getLiveNodes(), api.Empty{}) {
+		changes = append(changes, part.Changes...)
+	}
+	return keepLatestChanges(changes), nil
+}
+
+func (s *Service) getLocalLeaderChanges(ctx context.Context, _ api.Empty) (*api.LeaderChanges, error) {
+	report, err := s.getLocalReport(ctx, reportRequest{AllGroups: true, LeadersOnly: true})
+	if err != nil {
+		return nil, err
+	}
+	groups := s.node.GetCatalog().Groups
+	var changes []api.LeaderChange
+	for _, replica := range report.Replicas {
+		if group := groups[replica.Group]; group != nil {
+			for _, change := range replica.LeaderChanges {
+				changes = append(changes, api.LeaderChange{Group: group.GetName(), LeaderChange: change})
+			}
+		}
+	}
+	return keepLatestChanges(changes), nil
+}
+
+func keepLatestChanges(changes []api.LeaderChange) *api.LeaderChanges {
+	slices.SortFunc(changes, func(a, b api.LeaderChange) int { return cmp.Or(b.Time.Compare(a.Time), cmp.Compare(a.Group, b.Group)) })
+	changes = slices.CompactFunc(changes, func(a, b api.LeaderChange) bool { return a.Group == b.Group && a.Term == b.Term })
+	return &api.LeaderChanges{Changes: changes[:min(len(changes), maxLeaderChanges)]}
+}
+
+// countLeaderless counts the groups for which this node knows no leader.
+func (s *Service) countLeaderless(groups []ids.Group) int {
+	count := 0
+	for _, group := range groups {
+		if s.node.GetGroupView(group).Leader == ids.NoNode {
+			count++
+		}
+	}
+	return count
+}

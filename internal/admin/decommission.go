@@ -1,0 +1,130 @@
+package admin
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"pacelog/internal/api"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+)
+
+func (s *Service) startDecommission(request *http.Request, body *api.Empty) (*api.Decommission, error) {
+	if err := s.setPathNodeState(request, controller.SetNodeState{State: controller.NodeDecommissioning}); err != nil {
+		return nil, err
+	}
+	return s.getDecommission(request, body)
+}
+
+func (s *Service) cancelDecommission(request *http.Request, _ *api.Empty) (*api.Empty, error) {
+	return &api.Empty{}, s.setPathNodeState(request, controller.SetNodeState{From: controller.NodeDecommissioning, State: controller.NodeActive})
+}
+
+func (s *Service) setPathNodeState(request *http.Request, command controller.SetNodeState) error {
+	id, err := parsePathNode(request)
+	if err != nil {
+		return err
+	}
+	command.Nodes = []ids.Node{id}
+	_, err = s.execute(request.Context(), controller.Command{SetNodeState: &command})
+	return err
+}
+
+func (s *Service) getDecommission(request *http.Request, _ *api.Empty) (*api.Decommission, error) {
+	id, err := parsePathNode(request)
+	if err != nil {
+		return nil, err
+	}
+	catalog, nodes, err := s.selectNodes(api.NodeSelection{Nodes: []ids.Node{id}})
+	if err != nil {
+		return nil, err
+	}
+	switch state := catalog.Nodes[id].State; state {
+	case controller.NodeDecommissioned:
+		return &api.Decommission{Node: id, State: state, IsDone: true, StallReasons: []string{}}, nil
+	case controller.NodeDecommissioning:
+		groups := s.getLocalState(catalog).getGroupsOn(nodes)
+		return s.collectState(request.Context(), catalog, reportRequest{Groups: groups, OmitDetails: true}).measureDecommission(id, groups), nil
+	default:
+		return nil, newError(controller.CodeConflict, "node %d is %s, and not being decommissioned", id, state)
+	}
+}
+
+// measureDecommission reports on groups, which are those that the node still holds.
+func (c *clusterState) measureDecommission(id ids.Node, groups []ids.Group) *api.Decommission {
+	result := &api.Decommission{Node: id, State: controller.NodeDecommissioning, RemainingReplicas: len(groups)}
+	var leaderless []string
+	var receivers []ids.Node
+	for _, group := range c.describeGroups(groups) {
+		if group.Health == api.GroupLeaderless {
+			leaderless = append(leaderless, group.Name)
+		}
+		if slices.Contains(group.TargetVoters, id) {
+			result.RemainingBytes += group.StoredBytes
+			continue
+		}
+		result.MovingReplicas++
+		for _, receiver := range group.TargetVoters {
+			if slices.Contains(group.Voters, receiver) {
+				continue
+			}
+			receivers = append(receivers, receiver)
+			if replica := c.findReplica(receiver, group.ID); replica != nil && replica.CatchUp != nil {
+				result.RemainingBytes += replica.CatchUp.RemainingBytes
+				result.BytesPerSecond += replica.CatchUp.BytesPerSecond
+			} else if replica == nil || !replica.IsInStep {
+				result.RemainingBytes += group.StoredBytes
+			}
+		}
+	}
+	if result.BytesPerSecond >= 1 {
+		result.EstimatedSeconds = float64(result.RemainingBytes) / result.BytesPerSecond
+	}
+	result.StallReasons = c.explainStall(id, leaderless, sortNodes(receivers))
+	return result
+}
+
+func (c *clusterState) explainStall(id ids.Node, leaderless []string, receivers []ids.Node) []string {
+	reasons := []string{}
+	addGroups := func(condition string, names []string) {
+		if len(names) > 0 {
+			reasons = append(reasons, condition+": "+formatGroups(names))
+		}
+	}
+	if c.getView(ids.MetadataGroup).Leader == ids.NoNode {
+		reasons = append(reasons, "the metadata group has no leader, so no move can start")
+	}
+	addGroups("cannot move without a leader; restart the voters or run pacelog group recover", leaderless)
+	view := controller.View{GetGroup: c.getView, GetDowntime: func(node ids.Node) time.Duration {
+		if c.isAlive[node] {
+			return 0
+		}
+		return time.Nanosecond // only the metadata leader knows for how long
+	}}
+	var blocked, unknown []string
+	for _, group := range controller.GetBlockedGroups(c.catalog, view, id) {
+		if name := c.catalog.Groups[group].GetName(); !slices.Contains(leaderless, name) {
+			blocked = append(blocked, name)
+		}
+	}
+	addGroups("no live node in a suitable rack can take the replica", blocked)
+	for _, group := range c.catalog.GetGroupIDs() {
+		if len(c.getView(group).Voters) == 0 {
+			unknown = append(unknown, c.catalog.Groups[group].GetName())
+		}
+	}
+	addGroups("the membership is unknown until a leader announces it", unknown)
+	for _, receiver := range receivers {
+		report := c.reports[receiver]
+		if report == nil {
+			reasons = append(reasons, fmt.Sprintf("receiving node %d is down; restart or decommission it", receiver))
+			continue
+		}
+		for _, problem := range report.Problems {
+			reasons = append(reasons, fmt.Sprintf("receiving node %d: %s", receiver, problem))
+		}
+	}
+	return reasons
+}

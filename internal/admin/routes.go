@@ -1,0 +1,132 @@
+package admin
+
+import (
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+
+	"pacelog/internal/api"
+	"pacelog/internal/auth"
+	"pacelog/internal/controller"
+)
+
+// OpenAPI describes the admin endpoints, as a complete OpenAPI document in YAML.
+//
+//go:embed openapi.yaml
+var OpenAPI []byte
+
+// Limits on request bodies. The larger one holds controller.MaxUsersPerCommand users.
+const (
+	maxBodyBytes      = 1 << 20
+	maxUsersBodyBytes = 32 << 20
+)
+
+// ServeHTTP serves the paths under api.PathPrefix, and checks the rights of the authenticated caller.
+func (s *Service) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	s.mux.ServeHTTP(writer, request)
+}
+
+// getRoutes returns the handlers by pattern. A route with a {topic} needs the admin right on that topic;
+// every other needs it on the empty prefix.
+func (s *Service) getRoutes() map[string]http.Handler {
+	const prefix = " " + api.PathPrefix
+	return map[string]http.Handler{
+		"POST" + prefix + "/cluster/init":                   serveJSON(s.initCluster),
+		"GET" + prefix + "/cluster/status":                  serveJSON(s.getStatus),
+		"GET" + prefix + "/cluster/summary":                 serveJSON(s.getSummary),
+		"GET" + prefix + "/cluster/leader-changes":          serveJSON(s.getLeaderChanges),
+		"GET" + prefix + "/cluster/config":                  serveJSON(s.getSettings),
+		"PATCH" + prefix + "/cluster/config":                serveJSON(s.alterSettings),
+		"GET" + prefix + "/nodes":                           serveJSON(s.listNodes),
+		"POST" + prefix + "/nodes/drain":                    serveJSON(s.drainNodes),
+		"POST" + prefix + "/nodes/undrain":                  serveJSON(s.undrainNodes),
+		"POST" + prefix + "/nodes/safe-to-stop":             serveJSON(s.checkSafeToStop),
+		"GET" + prefix + "/nodes/{node}/report":             serveJSON(s.getNodeReport),
+		"PUT" + prefix + "/nodes/{node}/decommission":       serveJSON(s.startDecommission),
+		"GET" + prefix + "/nodes/{node}/decommission":       serveJSON(s.getDecommission),
+		"DELETE" + prefix + "/nodes/{node}/decommission":    serveJSON(s.cancelDecommission),
+		"GET" + prefix + "/topics":                          serveJSON(s.listTopics),
+		"PUT" + prefix + "/topics/{topic}":                  serveJSON(s.createTopic),
+		"GET" + prefix + "/topics/{topic}":                  serveJSON(s.describeTopic),
+		"PATCH" + prefix + "/topics/{topic}":                serveJSON(s.alterTopic),
+		"DELETE" + prefix + "/topics/{topic}":               serveJSON(s.deleteTopic),
+		"POST" + prefix + "/topics/{topic}/compact":         serveJSON(s.compactTopic),
+		"GET" + prefix + "/groups":                          serveJSON(s.listGroups),
+		"GET" + prefix + "/groups/{group}":                  serveJSON(s.describeGroup),
+		"POST" + prefix + "/groups/{group}/transfer-leader": serveJSON(s.transferLeader),
+		"POST" + prefix + "/groups/{group}/verify":          serveJSON(s.verifyGroup),
+		"POST" + prefix + "/groups/{group}/recover":         serveJSON(s.recoverGroup),
+		"GET" + prefix + "/users":                           serveJSON(s.listUsers),
+		"POST" + prefix + "/users":                          serveJSON(s.putUsers),
+		"DELETE" + prefix + "/users/{user}":                 serveJSON(s.revokeUser),
+		"GET" + prefix + "/acls":                            serveJSON(s.listACLs),
+		"POST" + prefix + "/acls":                           serveJSON(s.addACL),
+		"POST" + prefix + "/acls/remove":                    serveJSON(s.removeACL),
+	}
+}
+
+// jsonHandler checks the caller's right, decodes the body, which may be empty, and encodes the result.
+type jsonHandler[Body, Response any] func(*http.Request, *Body) (*Response, error)
+
+func serveJSON[Body, Response any](serve func(*http.Request, *Body) (*Response, error)) http.Handler {
+	return jsonHandler[Body, Response](serve)
+}
+
+func (h jsonHandler[Body, Response]) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	var response any
+	var body Body
+	err := checkRight(request)
+	if err == nil {
+		err = decodeBody(writer, request, &body)
+	}
+	if err == nil {
+		response, err = h(request, &body)
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	writer.Header().Set("Cache-Control", "no-store")
+	if err != nil {
+		apiError := toAPIError(err)
+		if apiError.StatusCode == http.StatusServiceUnavailable {
+			writer.Header().Set("Retry-After", "1")
+		}
+		writer.WriteHeader(apiError.StatusCode)
+		response = apiError
+	}
+	_ = json.NewEncoder(writer).Encode(response) // an error means that the client is gone
+}
+
+func checkRight(request *http.Request) error {
+	topic := request.PathValue("topic")
+	if principal := auth.GetPrincipal(request.Context()); principal != nil && principal.IsAllowed(controller.Admin, topic) {
+		return nil
+	}
+	if topic == "" {
+		return newError(codeForbidden, "the request needs the admin right on the empty prefix")
+	}
+	return newError(codeForbidden, "the request needs the admin right on topic %.260q", topic)
+}
+
+func decodeBody(writer http.ResponseWriter, request *http.Request, body any) error {
+	limit := int64(maxBodyBytes)
+	if _, isUsers := body.(*api.PutUsersRequest); isUsers {
+		limit = maxUsersBodyBytes
+	}
+	decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, limit))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(body)
+	if err == nil {
+		if _, err = decoder.Token(); err == nil {
+			err = errors.New("data follows the JSON value")
+		}
+	}
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return newError(codeTooLarge, "the request body exceeds %d bytes", limit)
+	}
+	if err != io.EOF {
+		return newError(controller.CodeInvalid, "invalid request body: %.300v", err)
+	}
+	return nil
+}

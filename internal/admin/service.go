@@ -1,0 +1,118 @@
+// Package admin implements the cluster-wide operations behind the HTTP admin API. The node that gets a
+// request calls the others and combines their answers; it keeps no state between requests.
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"pacelog/internal/api"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
+)
+
+const (
+	// statusTimeout keeps a status under a second when a node answers heartbeats but not calls.
+	statusTimeout  = 800 * time.Millisecond
+	reportTimeout  = 5 * time.Second
+	commandTimeout = 20 * time.Second
+	// leaderTimeout bounds the wait for the elections that a command has caused.
+	leaderTimeout = 10 * time.Second
+	// maxActiveCalls bounds the calls that a node serves at a time; further ones are refused.
+	maxActiveCalls = 256
+)
+
+// OffsetSource is the consumer group coordinator of this node.
+type OffsetSource interface {
+	// VisitCommittedOffsets visits, from memory, the offsets of the consumer groups that this node
+	// coordinates. It is called off the loop; visit does not block.
+	VisitCommittedOffsets(visit func(consumerGroup, topic string, partition int32, offset int64))
+}
+
+// Service answers admin requests for the whole cluster.
+type Service struct {
+	node        *node.Node
+	offsets     OffsetSource
+	mux         *http.ServeMux
+	activeCalls chan struct{}
+}
+
+// New registers the service's call handlers on n. offsets may be nil.
+func New(n *node.Node, offsets OffsetSource) *Service {
+	s := &Service{node: n, offsets: offsets, mux: http.NewServeMux(), activeCalls: make(chan struct{}, maxActiveCalls)}
+	for pattern, handler := range s.getRoutes() {
+		s.mux.Handle(pattern, handler)
+	}
+	s.mux.Handle("/", serveJSON(func(request *http.Request, _ *api.Empty) (*api.Empty, error) {
+		return nil, newError(controller.CodeNotFound, "no admin endpoint is %.20s %.200q", request.Method, request.URL.Path)
+	}))
+	for _, method := range []method[reportRequest, node.Report]{briefReportMethod, reportMethod} {
+		method.register(s, s.getLocalReport)
+	}
+	offsetsMethod.register(s, s.getLocalOffsets)
+	leaderChangesMethod.register(s, s.getLocalLeaderChanges)
+	transferMethod.register(s, s.transferLocalLeader)
+	compactMethod.register(s, s.compactLocalGroup)
+	copiesMethod.register(s, s.getLocalCopies)
+	recoverMethod.register(s, s.recoverLocalGroup)
+	hashMethod.register(s, s.hashLocalRecords)
+	return s
+}
+
+// getCatalog refuses to answer from a catalog that is missing or known to be old.
+func (s *Service) getCatalog() (*controller.Catalog, error) {
+	if s.node.GetCluster() == 0 {
+		return nil, newError(api.CodeUnavailable, "%s", describeNotInitialized(s.node.ID()))
+	}
+	catalog := s.node.GetCatalog()
+	if len(catalog.Nodes) == 0 || !s.node.IsCatalogCurrent() {
+		return nil, newError(api.CodeUnavailable, "node %d is still loading the cluster's metadata", s.node.ID())
+	}
+	return catalog, nil
+}
+
+func describeNotInitialized(id ids.Node) string {
+	return fmt.Sprintf("node %d has not joined a cluster; check its --seeds, or run pacelog cluster init for a new cluster", id)
+}
+
+// execute runs command, and returns a catalog that reflects it.
+func (s *Service) execute(ctx context.Context, command controller.Command) (*controller.Catalog, error) {
+	if s.node.GetCluster() == 0 {
+		return s.getCatalog()
+	}
+	err := awaitError(ctx, func(done func(error)) { s.node.Execute(command, commandTimeout, done) })
+	if errors.Is(err, node.ErrUnavailable) {
+		return nil, newError(api.CodeUnavailable, "the metadata group has no leader that node %d can reach; nothing was changed", s.node.ID())
+	}
+	return s.node.GetCatalog(), err
+}
+
+// awaitError is node.Await for an operation whose only result is an error.
+func awaitError(ctx context.Context, start func(done func(error))) error {
+	result, err := node.Await(ctx, start)
+	if err != nil {
+		return err
+	}
+	return result
+}
+
+// waitUntil waits for a topology in which isDone holds, and reports whether one came within timeout.
+func (s *Service) waitUntil(ctx context.Context, timeout time.Duration, isDone func() bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		_, changed := s.node.WatchTopology()
+		if isDone() {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}

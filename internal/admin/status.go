@@ -1,0 +1,156 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"pacelog/internal/api"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+)
+
+// diskWarningTime is the time until a disk is full below which the status warns.
+const diskWarningTime = 24 * time.Hour
+
+func (s *Service) getStatus(request *http.Request, _ *api.Empty) (*api.Status, error) {
+	catalog, err := s.getCatalog()
+	if err != nil {
+		return &api.Status{
+			Problems: []api.Problem{{Kind: api.ProblemNotInitialized, Message: err.Error()}}, Warnings: []api.Problem{}, Nodes: []api.Node{},
+			Cluster: s.node.GetCluster(), Time: time.Now(), AnsweredBy: s.node.ID(), MetadataLeader: ids.NoNode,
+		}, nil
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), statusTimeout)
+	defer cancel()
+	consumerWarnings := make(chan []api.Problem, 1)
+	go func() { consumerWarnings <- s.collectConsumerWarnings(ctx, catalog) }()
+	status := s.collectState(ctx, catalog, reportRequest{}).buildStatus()
+	status.Cluster, status.AnsweredBy = s.node.GetCluster(), s.node.ID()
+	status.Warnings = append(<-consumerWarnings, status.Warnings...)
+	return status, nil
+}
+
+// groupFindings holds group names by condition.
+type groupFindings struct {
+	leaderless, atRisk, moving, rackMajority []string
+	lagging                                  map[ids.Node][]string // by live voter that is not in step
+	isReceiving                              map[ids.Node]bool
+}
+
+func (c *clusterState) classifyGroups() groupFindings {
+	findings := groupFindings{lagging: map[ids.Node][]string{}, isReceiving: map[ids.Node]bool{}}
+	racks := map[string]bool{}
+	for _, node := range c.catalog.Nodes {
+		if node.State != controller.NodeDecommissioned {
+			racks[node.Rack] = true
+		}
+	}
+	for _, group := range c.describeGroups(c.catalog.GetGroupIDs()) {
+		if group.Health == api.GroupLeaderless {
+			findings.leaderless = append(findings.leaderless, group.Name)
+			continue
+		}
+		if group.Health == api.GroupAtRisk {
+			findings.atRisk = append(findings.atRisk, group.Name)
+		}
+		topic := c.catalog.Topics[group.Topic]
+		if c.catalog.Groups[group.ID].IsMoving(c.getView(group.ID)) || topic != nil && topic.ReplicaCount != len(group.Voters) {
+			findings.moving = append(findings.moving, group.Name)
+		} else if len(racks) >= controller.MinRacksWithoutMajority && c.hasRackMajority(group.Voters) {
+			findings.rackMajority = append(findings.rackMajority, group.Name)
+		}
+		for _, id := range group.Voters {
+			if c.isAlive[id] && !slices.Contains(group.InStep, id) {
+				findings.lagging[id] = append(findings.lagging[id], group.Name)
+			}
+		}
+		for _, id := range group.TargetVoters {
+			if !slices.Contains(group.Voters, id) {
+				findings.isReceiving[id] = true
+			}
+		}
+	}
+	return findings
+}
+
+func (c *clusterState) hasRackMajority(voters []ids.Node) bool {
+	counts := map[string]int{}
+	for _, id := range voters {
+		if node := c.catalog.Nodes[id]; node != nil {
+			counts[node.Rack]++
+		}
+	}
+	return len(voters) > 1 && slices.ContainsFunc(slices.Collect(maps.Values(counts)), func(count int) bool { return count > len(voters)/2 })
+}
+
+func (c *clusterState) buildStatus() *api.Status {
+	nodes := slices.DeleteFunc(c.catalog.GetNodeIDs(), func(id ids.Node) bool { return c.catalog.Nodes[id].State == controller.NodeDecommissioned })
+	findings := c.classifyGroups()
+	status := &api.Status{
+		Problems: []api.Problem{}, Warnings: []api.Problem{}, Time: c.now, MetadataLeader: c.describeGroup(c.catalog.Groups[ids.MetadataGroup], nil).Leader,
+		TopicCount: len(c.catalog.Topics), GroupCount: len(c.catalog.Groups) - 1, LeaderlessGroupCount: len(findings.leaderless),
+		AtRiskGroupCount: len(findings.atRisk), MovingGroupCount: len(findings.moving), CatchUp: c.sumCatchUp(), Nodes: c.describeNodes(nodes),
+	}
+	addGroups := func(list *[]api.Problem, kind api.ProblemKind, condition string, names []string) {
+		if len(names) > 0 {
+			*list = append(*list, api.Problem{Kind: kind, Message: condition + ": " + formatGroups(names), GroupCount: len(names), Groups: limitGroups(names)})
+		}
+	}
+	addNodes := func(list *[]api.Problem, kind api.ProblemKind, condition string, matches func(api.Node) bool) {
+		var matching []ids.Node
+		for _, node := range status.Nodes {
+			if matches(node) {
+				matching = append(matching, node.ID)
+			}
+		}
+		if len(matching) > 0 {
+			*list = append(*list, api.Problem{Kind: kind, Message: fmt.Sprintf("%s: %s (%s)", condition, formatCount(len(matching), "node"), formatList(matching)), Nodes: matching})
+		}
+	}
+	problems, warnings := &status.Problems, &status.Warnings
+	addGroups(problems, api.ProblemLeaderless, "no leader", findings.leaderless)
+	addGroups(problems, api.ProblemAtRisk, "one failure from losing quorum", findings.atRisk)
+	addNodes(problems, api.ProblemNodeDown, "down", func(node api.Node) bool { return !c.isAlive[node.ID] })
+	addNodes(problems, api.ProblemNodeDown, "no report within "+statusTimeout.String(), func(node api.Node) bool { return c.isAlive[node.ID] && !node.IsAlive })
+	addNodes(problems, api.ProblemNodeOverloaded, "overloaded", func(node api.Node) bool { return node.IsOverloaded })
+	for _, node := range status.Nodes {
+		for _, problem := range node.Problems {
+			*problems = append(*problems, api.Problem{Kind: api.ProblemNodeReported, Message: fmt.Sprintf("node %d: %s", node.ID, problem), Nodes: []ids.Node{node.ID}})
+		}
+		if names := findings.lagging[node.ID]; len(names) > 0 {
+			*problems = append(*problems, describeCatchUp(node, names))
+		}
+		if seconds := node.SecondsUntilDiskFull; seconds > 0 && seconds < diskWarningTime.Seconds() {
+			*warnings = append(*warnings, api.Problem{Kind: api.ProblemDiskFilling, Nodes: []ids.Node{node.ID}, Message: fmt.Sprintf(
+				"node %d has %s free, and its disk is full in %s at the present rate", node.ID, formatBytes(node.DiskFreeBytes), formatSeconds(seconds))})
+		}
+	}
+	addNodes(problems, api.ProblemNodeNotReady, "not every replica is a voter in step", func(node api.Node) bool {
+		return node.IsAlive && !node.IsReady && len(findings.lagging[node.ID]) == 0 && !findings.isReceiving[node.ID]
+	})
+	addNodes(warnings, api.ProblemNodeQuarantined, "barred from leading after a restart or failure", func(node api.Node) bool { return node.IsQuarantined })
+	addNodes(warnings, api.ProblemNodeDrained, "drained", func(node api.Node) bool { return node.State == controller.NodeDrained })
+	addNodes(warnings, api.ProblemMoving, "decommissioning", func(node api.Node) bool { return node.State == controller.NodeDecommissioning })
+	addGroups(warnings, api.ProblemMoving, "replicas are moving", findings.moving)
+	addGroups(warnings, api.ProblemRackMajority, "one rack holds a majority", findings.rackMajority)
+	if c.catalog.Settings.Maintenance {
+		*warnings = append(*warnings, api.Problem{Kind: api.ProblemMaintenance, Message: "maintenance is on: rebalancing and the replacement of dead nodes are suspended"})
+	}
+	status.IsHealthy = len(status.Problems) == 0
+	return status
+}
+
+func describeCatchUp(node api.Node, groups []string) api.Problem {
+	message := fmt.Sprintf("node %d is not in step in %s", node.ID, formatGroups(groups))
+	if progress := node.CatchUp; progress.RemainingBytes > 0 {
+		message += fmt.Sprintf(": %s left at %s/s", formatBytes(progress.RemainingBytes), formatBytes(progress.BytesPerSecond))
+		if progress.EstimatedSeconds > 0 {
+			message += ", about " + formatSeconds(progress.EstimatedSeconds)
+		}
+	}
+	return api.Problem{Kind: api.ProblemCatchingUp, Message: message, Nodes: []ids.Node{node.ID}, GroupCount: len(groups), Groups: limitGroups(groups)}
+}

@@ -1,0 +1,151 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"pacelog/internal/api"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/transport"
+)
+
+// compactConcurrency is the number of groups that commit a compaction point at a time.
+const compactConcurrency = 32
+
+func findTopic(catalog *controller.Catalog, name string) (*controller.Topic, error) {
+	if topic := catalog.Topics[name]; topic != nil {
+		return topic, nil
+	}
+	return nil, newError(controller.CodeNotFound, "topic %.260q does not exist", name)
+}
+
+// getPathTopic returns the topic that the request's path names.
+func (s *Service) getPathTopic(request *http.Request) (*controller.Catalog, *controller.Topic, error) {
+	catalog, err := s.getCatalog()
+	if err != nil {
+		return nil, nil, err
+	}
+	topic, err := findTopic(catalog, request.PathValue("topic"))
+	return catalog, topic, err
+}
+
+func (s *Service) summarizeTopic(topic *controller.Topic) api.Topic {
+	return api.Topic{
+		Name: topic.Name, GroupCount: len(topic.Groups), ReplicaCount: topic.ReplicaCount, CleanupPolicy: topic.GetCleanupPolicy(),
+		IsInternal: topic.Name == controller.OffsetsTopic, LeaderlessGroupCount: s.countLeaderless(topic.Groups),
+	}
+}
+
+func (s *Service) listTopics(*http.Request, *api.Empty) (*api.Topics, error) {
+	catalog, err := s.getCatalog()
+	if err != nil {
+		return nil, err
+	}
+	topics := []api.Topic{}
+	for _, name := range slices.Sorted(maps.Keys(catalog.Topics)) {
+		topics = append(topics, s.summarizeTopic(catalog.Topics[name]))
+	}
+	return &api.Topics{Topics: topics}, nil
+}
+
+func (s *Service) createTopic(request *http.Request, body *api.CreateTopicRequest) (*api.Topic, error) {
+	if _, isSet := body.Config[controller.CleanupPolicySetting]; !isSet {
+		return nil, newError(controller.CodeInvalidConfig, "%s is required: delete, compact or compact,delete", controller.CleanupPolicySetting)
+	}
+	if body.GroupCount < 0 || body.ReplicaCount < 0 {
+		return nil, newError(controller.CodeInvalid, "group count %d and replica count %d must not be negative", body.GroupCount, body.ReplicaCount)
+	}
+	return s.changeTopic(request, true, controller.Command{CreateTopic: &controller.CreateTopic{
+		Name: request.PathValue("topic"), GroupCount: cmp.Or(body.GroupCount, -1), ReplicaCount: cmp.Or(body.ReplicaCount, -1), Config: body.Config,
+	}})
+}
+
+func (s *Service) alterTopic(request *http.Request, body *api.AlterTopicRequest) (*api.Topic, error) {
+	return s.changeTopic(request, body.GroupCount != 0, controller.Command{AlterTopic: &controller.AlterTopic{
+		Name: request.PathValue("topic"), GroupCount: body.GroupCount, ReplicaCount: body.ReplicaCount, SetConfig: body.SetConfig, UnsetConfig: body.UnsetConfig,
+	}})
+}
+
+func (s *Service) changeTopic(request *http.Request, addsGroups bool, command controller.Command) (*api.Topic, error) {
+	catalog, err := s.execute(request.Context(), command)
+	if err != nil {
+		return nil, err
+	}
+	topic, err := findTopic(catalog, request.PathValue("topic"))
+	if err != nil {
+		return nil, err
+	}
+	if addsGroups { // a timeout shows in LeaderlessGroupCount
+		s.waitUntil(request.Context(), leaderTimeout, func() bool { return s.countLeaderless(topic.Groups) == 0 })
+	}
+	return new(s.summarizeTopic(topic)), nil
+}
+
+func (s *Service) deleteTopic(request *http.Request, _ *api.Empty) (*api.Empty, error) {
+	return s.runCommand(request, controller.Command{DeleteTopic: &controller.DeleteTopic{Name: request.PathValue("topic")}})
+}
+
+func (s *Service) describeTopic(request *http.Request, _ *api.Empty) (*api.TopicDetail, error) {
+	catalog, topic, err := s.getPathTopic(request)
+	if err != nil {
+		return nil, err
+	}
+	state := s.collectState(request.Context(), catalog, reportRequest{Groups: topic.Groups, LeadersOnly: true, OmitDetails: true})
+	detail := &api.TopicDetail{Topic: s.summarizeTopic(topic), Config: topic.DescribeConfig(), Groups: state.describeGroups(topic.Groups)}
+	for _, group := range detail.Groups {
+		detail.StoredBytes += group.StoredBytes
+		detail.RawBytes += group.RawBytes
+		if group.WholeHistorySince.After(detail.WholeHistorySince) {
+			detail.WholeHistorySince = group.WholeHistorySince
+		}
+	}
+	return detail, nil
+}
+
+type compactRequest struct {
+	Group       ids.Group `json:"group"`
+	RetainBytes int64     `json:"retain_bytes"`
+}
+
+var compactMethod = method[compactRequest, api.Empty]{"admin.compact", transport.Control, commandTimeout}
+
+func (s *Service) compactTopic(request *http.Request, body *api.CompactRequest) (*api.CompactResponse, error) {
+	catalog, topic, err := s.getPathTopic(request)
+	if err != nil {
+		return nil, err
+	}
+	if !topic.Config.Compact {
+		return nil, newError(controller.CodeConflict, "topic %q has %s=%s, so it cannot be compacted", topic.Name, controller.CleanupPolicySetting, topic.GetCleanupPolicy())
+	}
+	retainBytes := topic.Config.CompactionRetainBytes
+	if body.RetainBytes != nil {
+		retainBytes = *body.RetainBytes
+	}
+	if retainBytes < 0 {
+		return nil, newError(controller.CodeInvalid, "retain_bytes %d must not be negative", retainBytes)
+	}
+	workers, ctx := errgroup.WithContext(request.Context())
+	workers.SetLimit(compactConcurrency)
+	for _, group := range topic.Groups {
+		workers.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			if _, err := compactMethod.callLeader(ctx, s, group, compactRequest{Group: group, RetainBytes: retainBytes}); err != nil {
+				return newError(api.CodeOutcomeUnknown, "compact group %s: %v; other groups may have been compacted", catalog.Groups[group].GetName(), err)
+			}
+			return nil
+		})
+	}
+	return &api.CompactResponse{GroupCount: len(topic.Groups), RetainBytes: retainBytes}, workers.Wait()
+}
+
+func (s *Service) compactLocalGroup(ctx context.Context, request compactRequest) (*api.Empty, error) {
+	return &api.Empty{}, awaitError(ctx, func(done func(error)) { s.node.CompactGroup(request.Group, request.RetainBytes, done) })
+}
