@@ -1,0 +1,196 @@
+package kafka
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
+)
+
+// fakeNode is node 1 of three. It keeps logs in memory, leads every group unless told otherwise, and lets a
+// test decide the outcome and the time of each append.
+type fakeNode struct {
+	catalog          atomic.Pointer[controller.Catalog]
+	isCatalogLoading atomic.Bool
+	isIsolated       atomic.Bool
+	// isDeposed makes reads and appends fail while the views still name this node as the leader.
+	isDeposed  atomic.Bool
+	producerID atomic.Int64
+
+	mutex    sync.Mutex
+	version  uint64
+	changed  chan struct{}
+	leader   ids.Node
+	term     uint64
+	logs     map[ids.Group][]batch.Batch
+	onAppend func(*node.AppendRequest) // replaces commit
+}
+
+func newFakeNode() *fakeNode {
+	n := &fakeNode{changed: make(chan struct{}), leader: 1, term: 1, logs: map[ids.Group][]batch.Batch{}}
+	var seeds []controller.Node
+	for id := ids.Node(1); id <= 3; id++ {
+		seeds = append(seeds, controller.Node{
+			ID: id, Rack: fmt.Sprint("rack-", id), Incarnation: 1, State: controller.NodeActive,
+			PeerAddress: fmt.Sprint("127.0.0.1:", 10+id), KafkaAddress: fmt.Sprint("127.0.0.1:", 20+id), HTTPAddress: fmt.Sprint("127.0.0.1:", 30+id),
+		})
+	}
+	catalog, err := controller.NewCatalog().Apply(controller.Found(seeds, controller.ChooseFounders(seeds)))
+	if err != nil {
+		panic(err)
+	}
+	n.catalog.Store(catalog)
+	return n
+}
+
+func (n *fakeNode) changeTopology(change func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	change()
+	close(n.changed)
+	n.version, n.changed = n.version+1, make(chan struct{})
+}
+
+func (n *fakeNode) electLeader(leader ids.Node) {
+	n.changeTopology(func() { n.leader, n.term = leader, n.term+1 })
+}
+
+func (n *fakeNode) setAppendHandler(onAppend func(*node.AppendRequest)) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.onAppend = onAppend
+}
+
+// holdAppends sends later appends to the returned channel instead of committing them.
+func (n *fakeNode) holdAppends() <-chan *node.AppendRequest {
+	held := make(chan *node.AppendRequest, 100_000)
+	n.setAppendHandler(func(request *node.AppendRequest) { held <- request })
+	return held
+}
+
+func (n *fakeNode) ID() ids.Node                    { return 1 }
+func (n *fakeNode) GetCluster() ids.Cluster         { return 7 }
+func (n *fakeNode) GetCatalog() *controller.Catalog { return n.catalog.Load() }
+func (n *fakeNode) IsCatalogCurrent() bool          { return !n.isCatalogLoading.Load() }
+func (n *fakeNode) IsNodeAlive(ids.Node) bool       { return true }
+func (n *fakeNode) IsIsolated() bool                { return n.isIsolated.Load() }
+
+func (n *fakeNode) AllocateProducerID() (int64, error) { return n.producerID.Add(1), nil }
+
+func (n *fakeNode) DeleteRecords(_ ids.Group, _ int64, done func(error)) {
+	done(node.ErrOffsetOutOfRange)
+}
+
+func (n *fakeNode) GetGroupView(ids.Group) node.GroupView {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return node.GroupView{Leader: n.leader, Term: n.term, Voters: []ids.Node{1, 2, 3}, InStep: []ids.Node{1, 2}}
+}
+
+func (n *fakeNode) WatchTopology() (uint64, <-chan struct{}) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.version, n.changed
+}
+
+func (n *fakeNode) Execute(command controller.Command, _ time.Duration, done func(error)) {
+	view := controller.View{
+		Now: time.Now(), GetDowntime: func(ids.Node) time.Duration { return 0 }, GetGroup: n.GetGroupView, NewRandom: rand.Uint64,
+	}
+	records, refusal := controller.Plan(n.GetCatalog(), view, command)
+	if refusal != nil {
+		done(refusal)
+		return
+	}
+	var err error
+	if !command.ValidateOnly {
+		n.changeTopology(func() {
+			var catalog *controller.Catalog
+			if catalog, err = n.GetCatalog().Apply(records); err == nil {
+				n.catalog.Store(catalog)
+			}
+		})
+	}
+	done(err)
+}
+
+func (n *fakeNode) Append(requests ...*node.AppendRequest) {
+	n.mutex.Lock()
+	onAppend := n.onAppend
+	n.mutex.Unlock()
+	if onAppend == nil {
+		onAppend = n.commit
+	}
+	for _, request := range requests {
+		onAppend(request)
+	}
+}
+
+func (n *fakeNode) commit(request *node.AppendRequest) {
+	n.mutex.Lock()
+	position, err := n.getPosition(request.Group, node.NoTerm)
+	if request.RequiredTerm != 0 && request.RequiredTerm != n.term {
+		err = node.ErrNotLeader
+	}
+	if err == nil {
+		stored := batch.Batch(bytes.Clone(request.Batch))
+		stored.SetPosition(position.LogEnd, int32(n.term))
+		n.logs[request.Group] = append(n.logs[request.Group], stored)
+	}
+	n.mutex.Unlock()
+	request.Done(node.AppendResult{Err: err, BaseOffset: position.LogEnd})
+}
+
+func (n *fakeNode) getPosition(group ids.Group, term int64) (node.Position, error) {
+	position := node.Position{Term: n.term, IsLeader: true}
+	if log := n.logs[group]; len(log) > 0 {
+		position.LogEnd = log[len(log)-1].NextOffset()
+	}
+	switch {
+	case term != node.NoTerm && uint64(term) < n.term:
+		return position, node.ErrStaleTerm
+	case n.leader != 1 || n.isDeposed.Load():
+		return position, node.ErrNotLeader
+	}
+	return position, nil
+}
+
+func (n *fakeNode) countBatches(group ids.Group) int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return len(n.logs[group])
+}
+
+func (n *fakeNode) Read(request *node.ReadRequest) {
+	n.mutex.Lock()
+	for index := range request.Groups {
+		read := &request.Groups[index]
+		if read.Position, read.Err = n.getPosition(read.Group, read.Term); read.Err == nil && read.Offset > read.Position.LogEnd {
+			read.Err = node.ErrOffsetOutOfRange
+		}
+		read.NextOffset = read.Offset
+		log := n.logs[read.Group]
+		if first := slices.IndexFunc(log, func(b batch.Batch) bool { return b.NextOffset() > read.Offset }); read.Err == nil && first >= 0 {
+			for _, b := range log[first:] {
+				read.Chunks, read.NextOffset = append(read.Chunks, b), b.NextOffset()
+			}
+		}
+	}
+	n.mutex.Unlock()
+	request.Done()
+}
+
+func (n *fakeNode) Look(lookup *node.Lookup) {
+	n.mutex.Lock()
+	position, err := n.getPosition(lookup.Group, lookup.Term)
+	n.mutex.Unlock()
+	lookup.Done(node.LookupResult{Err: err, Position: position, Offset: -1})
+}

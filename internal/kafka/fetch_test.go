@@ -1,0 +1,85 @@
+package kafka
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/ids"
+)
+
+func TestFetchInEveryVersion(t *testing.T) {
+	h := startHarness(t)
+	c := h.connect()
+	var expected []byte
+	for offset, valueBytes := range []int{10, 100_000, 200_000, 10} { // copied and shared chunks
+		records := buildBatch(valueBytes)
+		c.produce(newProduce(11, testTopic, 1, records))
+		batch.Batch(records).SetPosition(int64(offset), 1)
+		expected = append(expected, records...)
+	}
+	for version := int16(4); version <= 16; version++ {
+		result := c.fetch(h.newFetch(version, 1, 0))
+		requireCode(t, nil, result.ErrorCode)
+		require.EqualValues(t, 4, result.HighWatermark)
+		require.True(t, slices.Equal(expected, result.RecordBatches))
+		requireCode(t, kerr.OffsetOutOfRange, c.fetch(h.newFetch(version, 1, 5)).ErrorCode)
+		requireCode(t, kerr.UnknownTopicOrPartition, c.fetch(h.newFetch(version, 3, 0)).ErrorCode)
+	}
+	require.True(t, h.server.fetchBytes.TryAcquire(h.server.config.Limits.MaxInflightBytes-initialFetchAllowance), "fetch budget leaked")
+}
+
+func TestFetchRedirectsOnlyToAFollowerInStepWithAValidOffset(t *testing.T) {
+	h := startHarness(t)
+	c := h.connect()
+	c.produce(newProduce(11, testTopic, 0, buildBatch(10)))
+	for rack, expected := range map[string]int32{"": -1, "rack-1": -1, "rack-2": 2, "rack-3": -1, "elsewhere": -1} {
+		request := h.newFetch(11, 0, 0)
+		request.Rack = rack
+		result := c.fetch(request)
+		require.Equal(t, expected, result.PreferredReadReplica, rack)
+		require.Equal(t, expected >= 0, len(result.RecordBatches) == 0, rack)
+	}
+	request := h.newFetch(11, 0, 9)
+	request.Rack = "rack-2"
+	result := c.fetch(request)
+	requireCode(t, kerr.OffsetOutOfRange, result.ErrorCode)
+	require.EqualValues(t, -1, result.PreferredReadReplica)
+}
+
+func TestMetadataInEveryVersionFollowsTheLeader(t *testing.T) {
+	h := startHarness(t)
+	c := h.connect()
+	for version := range int16(13) {
+		for _, leader := range []int32{2, 1} {
+			h.node.electLeader(ids.Node(leader))
+			response := exchange[*kmsg.MetadataResponse](c, newMetadata(version, testTopic, "missing", testTopic))
+			require.Len(t, response.Brokers, 3)
+			require.Len(t, response.Topics, 2)
+			require.Len(t, response.Topics[0].Partitions, 3)
+			partition := response.Topics[0].Partitions[2]
+			require.Equal(t, leader, partition.Leader)
+			require.Equal(t, []int32{1, 2, 3}, partition.Replicas)
+			require.Equal(t, []int32{1, 2}, partition.ISR)
+			requireCode(t, kerr.UnknownTopicOrPartition, response.Topics[1].ErrorCode)
+		}
+		require.Len(t, exchange[*kmsg.MetadataResponse](c, newMetadata(version)).Topics, 1)
+	}
+}
+
+func TestMissingTopicIsRetriableWhileTheCatalogLoads(t *testing.T) {
+	h := startHarness(t)
+	h.node.isCatalogLoading.Store(true)
+	c := h.connect()
+	requireCode(t, kerr.LeaderNotAvailable, exchange[*kmsg.MetadataResponse](c, newMetadata(12, "missing")).Topics[0].ErrorCode)
+	requireCode(t, kerr.NotLeaderForPartition, c.produce(newProduce(11, "missing", 0, buildBatch(10))).ErrorCode)
+	fetch := h.newFetch(16, 0, 0)
+	fetch.Topics[0].TopicID[0]++
+	requireCode(t, kerr.NotLeaderForPartition, c.fetch(fetch).ErrorCode)
+	h.node.isCatalogLoading.Store(false)
+	requireCode(t, kerr.UnknownTopicID, c.fetch(fetch).ErrorCode)
+}
