@@ -28,8 +28,8 @@ type Options struct {
 	Directory string
 	// Command is the program and its leading arguments; the flags of `pacelog serve` are appended.
 	Command []string
-	// GetArguments, if set, returns further arguments for one node.
-	GetArguments func(ids.Node) []string
+	// ConfigureNode, if set, may change each new node's addresses and command line.
+	ConfigureNode func(*Node)
 	// NodeCount nodes, with IDs from 1, are assigned to RackCount racks in turn.
 	NodeCount, RackCount int
 	// The search for free ports starts at these; 0 means a random port.
@@ -104,6 +104,9 @@ func (c *Cluster) AddNode(rack string) (*Node, error) {
 	node := &Node{
 		ID: ids.Node(len(c.Nodes) + 1), Rack: rack, cluster: c,
 		KafkaAddress: addresses[0], PeerAddress: addresses[1], HTTPAddress: addresses[2],
+	}
+	if c.options.ConfigureNode != nil {
+		c.options.ConfigureNode(node)
 	}
 	c.Nodes = append(c.Nodes, node)
 	content, err := json.MarshalIndent(c.Nodes, "", "  ")

@@ -26,6 +26,9 @@ type Node struct {
 	KafkaAddress string   `json:"kafka_address"`
 	PeerAddress  string   `json:"peer_address"`
 	HTTPAddress  string   `json:"http_address"`
+	// CommandPrefix precedes Options.Command, and Arguments follow it.
+	CommandPrefix []string `json:"-"`
+	Arguments     []string `json:"-"`
 
 	cluster *Cluster
 	mutex   sync.Mutex
@@ -48,11 +51,7 @@ func (n *Node) GetLogPath() string { return n.GetDataDirectory() + ".log" }
 
 // GetCommand returns the command line that Start runs.
 func (n *Node) GetCommand() []string {
-	var extraArguments []string
-	if getArguments := n.cluster.options.GetArguments; getArguments != nil {
-		extraArguments = getArguments(n.ID)
-	}
-	return slices.Concat(n.cluster.options.Command, extraArguments, []string{
+	return slices.Concat(n.CommandPrefix, n.cluster.options.Command, n.Arguments, []string{
 		"--node-id", strconv.Itoa(int(n.ID)), "--rack", n.Rack, "--data-dir", n.GetDataDirectory(),
 		"--seeds", strings.Join(n.cluster.seeds, ","),
 		"--kafka-addr", n.KafkaAddress, "--peer-addr", n.PeerAddress, "--http-addr", n.HTTPAddress,

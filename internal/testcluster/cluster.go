@@ -75,8 +75,8 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	if options.UseTLS {
 		c.CertificateDirectory = filepath.Join(directory, "certs")
-		localOptions.GetArguments = func(id ids.Node) []string {
-			return []string{"--tls-dir", auth.GetNodeDirectory(c.CertificateDirectory, id)}
+		localOptions.ConfigureNode = func(node *localcluster.Node) {
+			node.Arguments = []string{"--tls-dir", auth.GetNodeDirectory(c.CertificateDirectory, node.ID)}
 		}
 	}
 	var err error
