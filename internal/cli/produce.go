@@ -169,7 +169,7 @@ func (p *producer) run(ctx context.Context, input io.Reader, timeout time.Durati
 	}
 	slices.Sort(result.UnknownLines)
 	if err = errors.Join(p.failure, context.Cause(stalled), err); err != nil {
-		err = fmt.Errorf("%w\n%s", err, result.describeOutcome(p.options.firstLine))
+		err = fmt.Errorf("%w. %s", err, result.describeOutcome(p.options.firstLine))
 	}
 	return result, err
 }

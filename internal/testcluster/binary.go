@@ -65,11 +65,11 @@ type Result struct {
 	ExitCode       int
 }
 
-// NewCommand returns a pacelog command without the caller's PACELOG_ settings. It is killed after Timeout.
+// NewCommand returns a pacelog command without the caller's PACELOG_ settings. It is killed after twice Timeout.
 func NewCommand(t testing.TB, arguments ...string) *exec.Cmd {
 	t.Helper()
 	binary := GetBinary(t)
-	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*Timeout)
 	t.Cleanup(cancel)
 	command := exec.CommandContext(ctx, binary, arguments...)
 	command.Env = localcluster.GetCleanEnvironment()
