@@ -2,6 +2,7 @@ package auth_test
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"strings"
 	"testing"
@@ -148,7 +149,7 @@ func TestRightsFollowTheCatalog(t *testing.T) {
 
 func FuzzConversation(f *testing.F) {
 	catalog := authtest.NewCatalog(f)
-	catalog.PutUser("truck-1", auth.GeneratePassword())
+	catalog.PutUser("truck-1", rand.Text())
 	authenticator := catalog.StartAuthenticator()
 	f.Add(uint8(0), []byte("n,,n=truck-1,r=nonce"), []byte("c=biws,r=nonce,p=AAAA"))
 	f.Add(uint8(2), []byte("\x00truck-1\x00"), []byte("truck-1\x00truck-1\x00guess"))

@@ -2,7 +2,6 @@ package auth
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
 	"runtime"
@@ -104,14 +103,4 @@ func (c *passwordChecker) addCached(entry cachedPassword) {
 		}
 	}
 	c.cache[entry.principal.Name] = entry
-}
-
-// GeneratePassword returns a random password of 128 bits.
-func GeneratePassword() string { return rand.Text() }
-
-// DeriveUser returns the credentials of a name and password under a new salt. It takes a few milliseconds.
-func DeriveUser(name, password string) (controller.User, error) {
-	salt := make([]byte, controller.SaltBytes)
-	rand.Read(salt)
-	return controller.NewUser(name, password, salt)
 }

@@ -2,6 +2,7 @@
 package authtest
 
 import (
+	cryptorand "crypto/rand"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -69,7 +70,7 @@ func (c *Catalog) Execute(command controller.Command) {
 
 // PutUser creates a user or rotates its password.
 func (c *Catalog) PutUser(name, password string) {
-	user, err := auth.DeriveUser(name, password)
+	user, err := controller.NewUser(name, password, []byte(cryptorand.Text()))
 	require.NoError(c.t, err)
 	c.Execute(controller.Command{PutUsers: &controller.PutUsers{Users: []controller.User{user}, Mode: controller.PutUpsert}})
 }

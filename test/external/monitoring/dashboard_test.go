@@ -1,0 +1,155 @@
+//go:build external
+
+package monitoring
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"regexp"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/api"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/loadgen"
+	"pacelog/internal/loadgen/httpdriver"
+	"pacelog/internal/node"
+	"pacelog/internal/testcluster"
+)
+
+func TestDashboardTypes(t *testing.T) {
+	runTool(t, "", repositoryRoot+".cache/typescript/node_modules/.bin/tsc", "--project", repositoryRoot+"internal/httpapi/dashboard")
+}
+
+func TestDashboardFollowsARackRestart(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster.CreateTopic(api.CreateTopicRequest{Name: "telemetry", GroupCount: 12})
+	driver, err := httpdriver.Open(t.Context(), httpdriver.Config{Topic: "telemetry", URLs: []string{cluster.GetURL(1)}})
+	require.NoError(t, err)
+	defer driver.Close()
+	runner, err := loadgen.Start(t.Context(), driver, loadgen.Config{Workloads: []loadgen.Workload{{Rate: 100, KeyCount: 12}}})
+	require.NoError(t, err)
+	defer runner.Drain(t.Context())
+
+	page := openPage(t, cluster.GetURL(1))
+	page.waitForText("#health", "^Healthy$")
+	page.waitForText("#latency-value", `^[\d.,]+ mstarget 50 ms$`)
+	page.waitForText("#group-count", "1–13 of 13")
+
+	cluster.Kill(cluster.GetRackNodes("rack-3")...)
+	page.waitForText("#racks", `rack-3\s+Node 3\s+down`)
+	page.waitForText("#health", "problem")
+	page.waitForText("#groups", "at risk")
+	page.waitForText("#leader-changes", `telemetry:\d+\s+[12]\s+\w+`)
+	page.saveScreenshot("rack-down")
+
+	cluster.Restart(cluster.GetRackNodes("rack-3")...)
+	page.waitForText("#racks", `Node 3[^/]+13/13 in step`)
+	require.Equal(t, "", page.evaluate(`performance.getEntriesByType("resource").map(entry => entry.name).filter(name => !name.startsWith(location.origin))`))
+
+	runner.Drain(t.Context())
+	cluster.Kill(1)
+	page.waitForText("#connection-error", "does not answer")
+}
+
+const markup = `<img src=x onerror="document.title='injected'">`
+
+// newFleetAPI answers for 60 nodes and 2,000 groups, with markup in every text.
+func newFleetAPI() *http.ServeMux {
+	status := api.Status{GroupCount: 2000, Problems: []api.Problem{{Message: markup}}}
+	for id := range ids.Node(60) {
+		registered := controller.Node{ID: id, Rack: fmt.Sprint(id/4, markup), State: controller.NodeActive}
+		status.Nodes = append(status.Nodes, api.Node{Node: registered, IsAlive: true, IsReady: true, ReplicaCount: 100, InStepCount: 100})
+	}
+	var groups api.Groups
+	for index := range 2000 {
+		voters := []ids.Node{ids.Node(index % 20), ids.Node(20 + index%20), ids.Node(40 + index%20)}
+		groups.Groups = append(groups.Groups, api.Group{
+			ID: ids.Group(index), Name: fmt.Sprintf("fleet:%d", index), Health: api.GroupHealthy, Leader: voters[0], Voters: voters, InStep: voters,
+		})
+	}
+	groups.Groups[1999].Name, groups.Groups[1999].Health = markup, api.GroupAtRisk
+	changes := api.LeaderChanges{Changes: []api.LeaderChange{{Group: markup, LeaderChange: node.LeaderChange{Reason: markup, Detail: markup}}}}
+	var sampleCount atomic.Int64
+	getSummary := func() any {
+		count := sampleCount.Add(1)
+		return api.Summary{
+			Time: time.Unix(count, 0), LatencyTargetMillis: 50, LatencyBoundsMillis: []float64{10, 60, 100},
+			CatchUp: api.CatchUp{ReplicaCount: 400, RemainingBytes: 108e9, BytesPerSecond: 250e6},
+			Nodes: []api.NodeSummary{
+				{ID: 1, UptimeSeconds: float64(count), AppendCount: 1000 * count, AppendLatency: []int64{980 * count, 0, 20 * count, 0}},
+				{ID: 2, UptimeSeconds: 1 / float64(count), AppendCount: 7 * count, AppendLatency: []int64{0, 0, 0, 7 * count}}, // always restarted
+			},
+		}
+	}
+	router := http.NewServeMux()
+	for path, getBody := range map[string]func() any{
+		"/cluster/status": func() any { return status }, "/groups": func() any { return groups },
+		"/cluster/leader-changes": func() any { return changes }, "/cluster/summary": getSummary,
+	} {
+		router.HandleFunc(api.PathPrefix+path, func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(getBody()) })
+	}
+	return router
+}
+
+func TestDashboardShowsAFleetAndTextAsText(t *testing.T) {
+	nodeURL, err := url.Parse(testcluster.Start(t, testcluster.Options{NodeCount: 1, SkipInit: true}).GetURL(1))
+	require.NoError(t, err)
+	router := newFleetAPI()
+	router.Handle("/", httputil.NewSingleHostReverseProxy(nodeURL))
+	server := httptest.NewServer(router)
+	defer server.Close()
+
+	page := openPage(t, server.URL)
+	for _, selector := range []string{"#problems", "#racks", "#groups tr", "#leader-changes"} {
+		page.waitForText(selector, regexp.QuoteMeta(markup))
+	}
+	page.waitForText("#latency-value.bad", "^80 ms")
+	page.waitForText("#append-value", "^1,000/s")
+	page.waitForText("#backlog-value", "^108 GB")
+	require.Equal(t, "pacelog,0,60,50", page.evaluate(`[document.title, ...["main img", ".node", "#groups tr"].map(each => document.querySelectorAll(each).length)]`))
+	page.saveScreenshot("fleet")
+
+	require.NoError(t, chromedp.Do(page.ctx, chromedp.Click(chromedp.CSS("#next-page"))))
+	page.waitForText("#group-count", "^51–100 of 2,000$")
+	for search, expected := range map[string]string{"node:23": "^1–50 of 100$", "FLEET:12 leader:3": "^1–6 of 6$", "risk": "^1–1 of 1$", "leader:23": "none found"} {
+		page.searchGroups(search)
+		page.waitForText("#group-count", expected)
+	}
+	t.Logf("filtering and drawing 2,000 groups took %s ms", page.evaluate(`(() => {
+		const search = document.querySelector("#search"), start = performance.now();
+		search.value = "fleet";
+		search.dispatchEvent(new Event("input"));
+		document.body.getBoundingClientRect();
+		return (performance.now() - start).toFixed(1);
+	})()`))
+}
+
+func TestOnlyTheNodesOwnOriginCanAppend(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+	cluster.CreateTopic(api.CreateTopicRequest{Name: "events", GroupCount: 1, ReplicaCount: 1})
+	otherOrigin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "<html>") }))
+	defer otherOrigin.Close()
+	topicURL := cluster.GetURL(1) + "/v1/topics/events"
+
+	// An opaque response shows that the browser did send the request.
+	page := openPage(t, otherOrigin.URL)
+	require.Equal(t, "opaque", page.evaluate(fmt.Sprintf(`fetch(%q, {method: "POST", mode: "no-cors", body: "other origin"}).then(response => response.type)`, topicURL+"/records")))
+
+	require.NoError(t, chromedp.Do(page.ctx, chromedp.Navigate(cluster.GetURL(1))))
+	require.Equal(t, "0,own origin", page.evaluate(fmt.Sprintf(`new Promise(resolve => {
+		const events = new EventSource(%q);
+		events.onopen = () => fetch(%q, {method: "POST", body: "own origin"});
+		events.onmessage = event => resolve([event.lastEventId, JSON.parse(event.data).value]);
+	})`, topicURL+"/partitions/0/tail?offset=start", topicURL+"/records")))
+}

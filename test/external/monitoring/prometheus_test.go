@@ -1,0 +1,82 @@
+//go:build external
+
+// Package monitoring tests the metrics and alerts with promtool, and the dashboard in Chromium.
+package monitoring
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"pacelog/internal/api"
+	"pacelog/internal/testcluster"
+)
+
+const repositoryRoot = "../../../"
+
+func runTool(t *testing.T, stdin, name string, arguments ...string) {
+	command := exec.CommandContext(t.Context(), name, arguments...)
+	command.Stdin = strings.NewReader(stdin)
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+func readRepositoryFile(t *testing.T, path string) string {
+	content, err := os.ReadFile(repositoryRoot + path)
+	require.NoError(t, err)
+	return string(content)
+}
+
+func TestAlertRules(t *testing.T) {
+	runTool(t, "", "promtool", "check", "rules", repositoryRoot+"deploy/prometheus/alerts.yml")
+	runTool(t, "", "promtool", "test", "rules", repositoryRoot+"deploy/prometheus/alerts_test.yml")
+	for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(readRepositoryFile(t, "deploy/prometheus/alerts.yml"), -1) {
+		for _, path := range []string{"deploy/prometheus/alerts_test.yml", "docs/metrics.md"} {
+			require.True(t, strings.Contains(readRepositoryFile(t, path), match[1]), "%s lacks %s", path, match[1])
+		}
+	}
+}
+
+func TestMetricsOfARunningCluster(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{UseTLS: true})
+	cluster.CreateTopic(api.CreateTopicRequest{Name: "events", GroupCount: 300, Config: map[string]string{"cleanup.policy": "compact"}})
+	// A compacted topic refuses a record without a key, which makes the counter of dropped records appear.
+	client := cluster.NewKafkaClient(kgo.RequiredAcks(kgo.NoAck()), kgo.DisableIdempotentWrite())
+	require.NoError(t, client.ProduceSync(t.Context(), &kgo.Record{Topic: "events"}).FirstErr())
+
+	var expositions []string
+	cluster.WaitUntil("a node has counted the dropped record", func(context.Context) error {
+		expositions = nil
+		for _, node := range cluster.Nodes {
+			response, err := cluster.HTTPClient.Get(cluster.GetURL(node.ID) + "/metrics")
+			require.NoError(t, err)
+			body, err := io.ReadAll(response.Body)
+			require.NoError(t, errors.Join(err, response.Body.Close()))
+			expositions = append(expositions, string(body))
+		}
+		if !strings.Contains(strings.Join(expositions, ""), "pacelog_kafka_dropped_records_total{") {
+			return errors.New("no node has")
+		}
+		return nil
+	})
+	for _, exposition := range expositions {
+		runTool(t, exposition, "promtool", "check", "metrics")
+		require.Less(t, strings.Count(exposition, "\npacelog_"), 200, "series must not grow with the 300 groups")
+	}
+	namePattern, exported := regexp.MustCompile(`pacelog_\w+`), strings.Join(expositions, "")
+	for _, name := range namePattern.FindAllString(readRepositoryFile(t, "deploy/prometheus/alerts.yml"), -1) {
+		require.True(t, regexp.MustCompile(`\n`+name+`[ {]`).MatchString(exported), "an alert uses %s, which is not exported", name)
+	}
+	reference := readRepositoryFile(t, "docs/metrics.md")
+	for _, match := range regexp.MustCompile(`# TYPE (pacelog_\w+)`).FindAllStringSubmatch(exported, -1) {
+		require.True(t, strings.Contains(reference, "`"+match[1]+"`"), "docs/metrics.md lacks %s", match[1])
+	}
+}
