@@ -14,6 +14,9 @@ import (
 // LatencyTarget is the latency above which appends are counted separately.
 const LatencyTarget = 50 * time.Millisecond
 
+// DefaultWorkloadName names a workload that has no name.
+const DefaultWorkloadName = "fleet"
+
 // Payload is a kind of record value.
 type Payload string
 
@@ -137,7 +140,7 @@ func (c Config) withDefaults(groupCount int) (Config, error) {
 
 // SetDefaults fills in the zero fields for a topic of groupCount groups.
 func (w *Workload) SetDefaults(groupCount int) {
-	w.Name = cmp.Or(w.Name, "fleet")
+	w.Name = cmp.Or(w.Name, DefaultWorkloadName)
 	if len(w.Groups) == 0 {
 		w.Groups = make([]int, groupCount)
 		for group := range w.Groups {

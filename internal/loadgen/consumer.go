@@ -50,6 +50,11 @@ func (r *Runner) startConsumer(ctx context.Context, startOffsets []int64, visit 
 
 // stopAt stops the consumer once it has reached endOffsets, or has made no progress for timeout.
 func (c *consumer) stopAt(ctx context.Context, endOffsets []int64, timeout time.Duration) error {
+	defer c.stop()
+	return c.waitUntilAt(ctx, endOffsets, timeout)
+}
+
+func (c *consumer) waitUntilAt(ctx context.Context, endOffsets []int64, timeout time.Duration) error {
 	defer context.AfterFunc(ctx, c.cancel)()
 	var laggingGroup int
 	isComplete := waitForProgress(c.stopped, timeout, func() (remaining int64) {
@@ -61,11 +66,13 @@ func (c *consumer) stopAt(ctx context.Context, endOffsets []int64, timeout time.
 		}
 		return remaining
 	})
-	c.stop()
-	if isComplete {
-		return c.err
+	if c.stopped.Err() != nil {
+		return cmp.Or(c.err, context.Canceled)
 	}
-	return cmp.Or(c.err, ctx.Err(), fmt.Errorf("no progress for %v: group %d is at offset %d of %d",
+	if isComplete {
+		return nil
+	}
+	return cmp.Or(ctx.Err(), fmt.Errorf("no progress for %v: group %d is at offset %d of %d",
 		timeout, laggingGroup, c.positions[laggingGroup].Load(), endOffsets[laggingGroup]))
 }
 
@@ -117,29 +124,33 @@ func (r *Runner) replay(ctx context.Context) {
 	}
 }
 
-// finishReads lets the tailing consumers reach the end, then reads the whole run again for the verifier.
-func (r *Runner) finishReads(ctx context.Context) error {
-	defer func() {
-		for _, tail := range r.tails {
-			tail.stop()
-		}
-	}()
-	if len(r.tails) == 0 && r.verifier == nil {
-		return nil
-	}
+// waitForTails returns the present end offsets once the tailing consumers have reached them.
+func (r *Runner) waitForTails(ctx context.Context) ([]int64, error) {
 	offsetContext, cancel := context.WithTimeout(ctx, r.config.ReadTimeout)
 	defer cancel()
 	endOffsets, err := r.driver.GetEndOffsets(offsetContext)
 	if err != nil {
-		return fmt.Errorf("get end offsets: %w", err)
+		return nil, fmt.Errorf("get end offsets: %w", err)
 	}
 	for _, tail := range r.tails {
-		if err := tail.stopAt(ctx, endOffsets, r.config.ReadTimeout); err != nil {
-			return fmt.Errorf("tailing consumer: %w", err)
+		if err := tail.waitUntilAt(ctx, endOffsets, r.config.ReadTimeout); err != nil {
+			return nil, fmt.Errorf("tailing consumer: %w", err)
 		}
 	}
-	if r.verifier == nil {
+	return endOffsets, nil
+}
+
+// finishReads lets the tailing consumers reach the end, then reads the whole run again for the verifier.
+func (r *Runner) finishReads(ctx context.Context) error {
+	if len(r.tails) == 0 && r.verifier == nil {
 		return nil
+	}
+	endOffsets, err := r.waitForTails(ctx)
+	for _, tail := range r.tails {
+		tail.stop()
+	}
+	if err != nil || r.verifier == nil {
+		return err
 	}
 	final := r.startConsumer(ctx, r.startOffsets, func(group int, offset int64, record Record) {
 		r.verifier.recordRead(finalPass, group, offset, record)

@@ -145,6 +145,18 @@ func (r *Result) GetLongestGap() (longest Gap) {
 	return longest
 }
 
+// Err returns an error if the verification failed, or if no append was acknowledged, which would make it
+// meaningless.
+func (r *Result) Err() error {
+	if r.Verification != nil && r.Verification.Err() != nil {
+		return r.Verification.Err()
+	}
+	if total := r.Series[0].GetTotal(); total.ScheduledCount > 0 && total.AcknowledgedCount == 0 {
+		return fmt.Errorf("none of %d appends was acknowledged; retries: %s", total.ScheduledCount, FormatCounts(r.Retries))
+	}
+	return nil
+}
+
 // ParseResult decodes a Result from JSON.
 func ParseResult(data []byte) (*Result, error) {
 	var result Result

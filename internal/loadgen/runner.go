@@ -211,7 +211,7 @@ func (r *Runner) SetRate(workload string, rate float64) (float64, error) {
 }
 
 // Preload writes valueBytes through a workload whose rate is 0, as fast as the servers acknowledge them.
-// The records are verified but not measured.
+// It returns once the tailing consumers have them. The records are verified but not measured.
 func (r *Runner) Preload(ctx context.Context, workload string, valueBytes int64) error {
 	s, err := r.findSource(workload)
 	if err != nil {
@@ -229,7 +229,8 @@ func (r *Runner) Preload(ctx context.Context, workload string, valueBytes int64)
 	if failedCount := s.failedCount.Load() - failedBefore; failedCount > 0 {
 		return fmt.Errorf("preload: %d records failed", failedCount)
 	}
-	return nil
+	_, err = r.waitForTails(ctx)
+	return err
 }
 
 // waitForProgress polls getRemaining until it returns 0. It returns false if ctx ends, or if the value

@@ -1,0 +1,148 @@
+// Package throttle emulates disks and network links without privileges. The limits, queues and counters of
+// all machines are in one memory-mapped file, so every process sees a change at once, a link's limit is
+// shared by all processes that use it, and the counters survive a killed node.
+package throttle
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// Clients is the index of the machine of the load generator. Servers follow from 1.
+	Clients = 0
+	// MaxMachineCount includes Clients.
+	MaxMachineCount = 256
+	// pollInterval is how often an operation that a fault holds checks whether the fault has ended.
+	pollInterval = 2 * time.Millisecond
+)
+
+// Limits describes a machine's hardware. A zero value means no limit.
+type Limits struct {
+	DiskBytesPerSecond    int64
+	SyncLatency           time.Duration
+	NetworkBytesPerSecond int64         // in each direction
+	Delay                 time.Duration // one way; a link has the larger delay of its two ends
+}
+
+// DiskFault is a failure of a whole disk.
+type DiskFault int32
+
+// The disk faults.
+const (
+	DiskHealthy DiskFault = iota
+	DiskHangs
+	DiskFails // with EIO
+	DiskFull  // whatever needs new space fails with ENOSPC
+)
+
+// Usage counts a machine's disk work.
+type Usage struct {
+	ReadBytes, WrittenBytes, SyncCount int64
+	// HostExcess is the time by which the host's disk took longer than the emulated one, over all operations
+	// of a limited disk, and MaxHostExcess is the most for one operation.
+	HostExcess, MaxHostExcess time.Duration
+}
+
+// queue is a device that serves requests in order of arrival.
+type queue struct {
+	idleTime atomic.Int64 // Unix nanoseconds, which all processes share
+}
+
+// reserve returns the time at which a request that arrives now is complete.
+func (q *queue) reserve(now int64, serviceTime time.Duration) int64 {
+	if serviceTime == 0 {
+		return now
+	}
+	for {
+		idleTime := q.idleTime.Load()
+		if end := max(idleTime, now) + int64(serviceTime); q.idleTime.CompareAndSwap(idleTime, end) {
+			return end
+		}
+	}
+}
+
+func getTransferTime(byteCount int, bytesPerSecond int64) time.Duration {
+	if bytesPerSecond == 0 {
+		return 0
+	}
+	return time.Duration(int64(byteCount) * int64(time.Second) / bytesPerSecond)
+}
+
+type machine struct {
+	diskRate, syncLatency, networkRate, delay atomic.Int64
+	diskFault                                 atomic.Int32
+	disk, egress, ingress                     queue
+	readBytes, writtenBytes, syncCount        atomic.Int64
+	hostExcess, maxHostExcess                 atomic.Int64
+	isBlockedTo                               [MaxMachineCount]atomic.Bool
+}
+
+type sharedState struct {
+	machines    [MaxMachineCount]machine
+	isProfiling atomic.Bool
+}
+
+// Hardware is one process's handle on the emulated machines. It lasts until the process exits, because
+// connections may still be draining when their user is done.
+type Hardware struct {
+	*sharedState
+	clock *clock
+}
+
+// Open maps the state at path, and creates it, without any limit, if it is missing.
+func Open(path string) (*Hardware, error) {
+	const size = unsafe.Sizeof(sharedState{})
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	truncateErr := file.Truncate(int64(size))
+	memory, err := unix.Mmap(int(file.Fd()), 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err = errors.Join(truncateErr, err); err != nil {
+		return nil, fmt.Errorf("map %s: %w", path, err)
+	}
+	sharedClock, err := getClock()
+	return &Hardware{sharedState: (*sharedState)(unsafe.Pointer(&memory[0])), clock: sharedClock}, err
+}
+
+// SetLimits applies to the operations that start afterwards.
+func (h *Hardware) SetLimits(index int, limits Limits) {
+	m := &h.machines[index]
+	m.diskRate.Store(limits.DiskBytesPerSecond)
+	m.syncLatency.Store(int64(limits.SyncLatency))
+	m.networkRate.Store(limits.NetworkBytesPerSecond)
+	m.delay.Store(int64(limits.Delay))
+}
+
+// SetDiskFault starts or ends a fault.
+func (h *Hardware) SetDiskFault(index int, fault DiskFault) {
+	h.machines[index].diskFault.Store(int32(fault))
+}
+
+// SetBlocked holds or releases everything that one machine sends to another. As with TCP, no byte is lost.
+func (h *Hardware) SetBlocked(from, to int, isBlocked bool) {
+	h.machines[from].isBlockedTo[to].Store(isBlocked)
+}
+
+// GetUsage returns the totals since the state was created.
+func (h *Hardware) GetUsage(index int) Usage {
+	m := &h.machines[index]
+	return Usage{
+		ReadBytes: m.readBytes.Load(), WrittenBytes: m.writtenBytes.Load(), SyncCount: m.syncCount.Load(),
+		HostExcess: time.Duration(m.hostExcess.Load()), MaxHostExcess: time.Duration(m.maxHostExcess.Load()),
+	}
+}
+
+// SetProfiling asks the node processes to start or to finish their profiles.
+func (h *Hardware) SetProfiling(isProfiling bool) { h.isProfiling.Store(isProfiling) }
+
+// IsProfiling returns the last value of SetProfiling in any process.
+func (h *Hardware) IsProfiling() bool { return h.isProfiling.Load() }
