@@ -73,7 +73,7 @@ func newRootCommand() *cobra.Command {
 		root.AddCommand(commands...)
 	}
 	addSection("Run:", newDevCommand(), NewServeCommand(server.Dependencies{}))
-	addSection("Records:", newProduceCommand(), newConsumeCommand())
+	addSection("Records:", newProduceCommand(), newConsumeCommand(), newBenchCommand())
 	addSection("Operate:", newClusterCommand(), newNodeCommand(), newTopicCommand(), newGroupCommand())
 	addSection("Secure:", newCertCommand(), newUserCommand(), newACLCommand())
 	return root
