@@ -10,6 +10,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/loop"
 	"pacelog/internal/storage/vfs"
+	"pacelog/internal/storage/wal"
 	"pacelog/internal/transport"
 )
 
@@ -33,6 +34,14 @@ type Experiments struct {
 	// DisableCompression stores raw blocks. It saves the CPU of compression and multiplies disk and
 	// catch-up bytes by the compression ratio; see journal/block-compression.md.
 	DisableCompression bool `json:"disable_compression"`
+	// DisableAdmission admits appends up to the memory bound alone. It gains nothing but fewer refusals,
+	// and is off because one group can then delay all others; see journal/admission.md.
+	DisableAdmission bool `json:"disable_admission"`
+	// DisableOverloadTransfer keeps an overloaded leader. It avoids all voluntary changes, and is off
+	// because a slow node then slows its groups; see journal/stepdown.md.
+	DisableOverloadTransfer bool `json:"disable_overload_transfer"`
+	// DisableSuccessorChoice is leadership.Planner's switch of that name.
+	DisableSuccessorChoice bool `json:"disable_successor_choice"`
 }
 
 // Environment is everything outside the node that it can observe or affect.
@@ -42,4 +51,38 @@ type Environment struct {
 	Network transport.Network
 	Random  *rand.Rand
 	Logger  *slog.Logger
+}
+
+// limits are the node's byte bounds, derived from its memory limit.
+type limits struct {
+	// walTargetBytes is the most that a restart replays in steady state. At walLimitBytes the flush is
+	// stuck: the node refuses appends and stops acknowledging. Batches stay in memory as long as they stay
+	// in the WAL.
+	walTargetBytes int64
+	walLimitBytes  int64
+	// walQueueBytes bounds the records that wait for the disk. Beyond it, a follower drops appends.
+	walQueueBytes int
+	// uncommittedBytes bounds all groups that the node leads. Beyond it, appends are refused.
+	uncommittedBytes int
+	// tailBytes bounds the committed entries kept for followers. Beyond it, a follower rejoins at a checkpoint.
+	tailBytes int
+	// coldReadBytes bounds the reads of segments in progress. Beyond it, reads wait.
+	coldReadBytes   int
+	compactionBytes int
+	// flushBytes is the raw size of one segment write. A replica with less than copyBytes unsynced is
+	// copied forward in the WAL instead.
+	flushBytes  int
+	copyBytes   int
+	walGeometry wal.Geometry
+}
+
+func newLimits(memoryBytes int64) limits {
+	memory := int(memoryBytes)
+	return limits{
+		walTargetBytes: min(memoryBytes/10, 256<<20), walLimitBytes: min(memoryBytes/4, 640<<20),
+		walQueueBytes: min(memory/16, 64<<20), uncommittedBytes: memory / 16, tailBytes: memory / 8,
+		coldReadBytes: memory / 16, compactionBytes: memory / 16,
+		flushBytes: min(memory/512, 256<<10), copyBytes: min(memory/4096, 16<<10),
+		walGeometry: wal.Geometry{FileBytes: vfs.AlignUp(min(memoryBytes/64, 8<<20))},
+	}
 }

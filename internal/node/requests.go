@@ -13,10 +13,10 @@ import (
 // Errors of appends and reads. Unless stated, the attempt that got the error wrote nothing.
 var (
 	ErrUnknownGroup   = errors.New("group does not exist")
-	ErrNotLeader      = errors.New("this node does not lead the group")
+	ErrNotLeader      = replica.ErrNotLeader
 	ErrOverloaded     = errors.New("the leader is overloaded")
 	ErrDiskFull       = errors.New("the leader's disk is full")
-	ErrOutcomeUnknown = errors.New("timed out; the change may or may not have been written")
+	ErrOutcomeUnknown = replica.ErrOutcomeUnknown
 	// ErrUnavailable is a retriable read error: leadership could not be confirmed in time, or the offset
 	// lies in a gap, or a follower is not in step or cannot judge the offset.
 	ErrUnavailable      = errors.New("the replica cannot answer yet")
@@ -30,7 +30,8 @@ var (
 
 // Stream is the node's state for one client connection. The front end allocates it and never reads it.
 type Stream struct {
-	refusedGroups map[ids.Group]struct{}
+	// refusals holds, per group, the first refused append of a producer that may have expired.
+	refusals map[ids.Group]refusal
 }
 
 // AppendRequest appends one batch atomically.
@@ -46,9 +47,17 @@ type AppendRequest struct {
 	// RequiredTerm, if not 0, refuses the append with ErrNotLeader in any other term.
 	RequiredTerm uint64
 	Stream       *Stream // may be nil
-	Timeout      time.Duration
+	// WaitForAdmission keeps the append queued, in order, until Timeout instead of refusing it with
+	// ErrOverloaded. The caller bounds how many bytes it has waiting.
+	WaitForAdmission bool
+	Timeout          time.Duration
 	// Done is called exactly once, on the loop. It must not block.
 	Done func(AppendResult)
+
+	node        *Node
+	group       *group
+	arrivalTime time.Duration
+	proposeTime time.Duration
 }
 
 // AppendResult is the outcome of an append. Err may also be one of replica's producer errors.

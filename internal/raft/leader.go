@@ -49,7 +49,7 @@ func (g *Group) becomeLeader() {
 	if g.LastIndex() == 0 {
 		cause = Cause{Reason: ReasonFirstElection}
 	}
-	g.role, g.election = Leader, electionState{}
+	g.role, g.election = Leader, electionState{cause: cause}
 	g.follower.leaderNode = g.self.Node
 	g.leader = &leaderState{startIndex: g.LastIndex() + 1, startTime: g.host.Now()}
 	g.resetFollowers()
@@ -100,6 +100,9 @@ func (g *Group) IsEstablishedLeader() bool {
 
 // CanPropose reports whether the replica leads and is not handing over.
 func (g *Group) CanPropose() bool { return g.role == Leader && !g.leader.transfer.isActive() }
+
+// GetElectionCause returns why a leader was elected, or why another role has no leader.
+func (g *Group) GetElectionCause() Cause { return g.election.cause }
 
 // GetLeaderAge returns how long the replica has led.
 func (g *Group) GetLeaderAge() time.Duration { return g.host.Now() - g.leader.startTime }

@@ -114,6 +114,9 @@ func (r *Replica) ProposeRetention(retention Retention, deadline time.Duration, 
 	r.waiters = append(r.waiters, waiter{index: index, term: r.Raft.Term(), deadline: deadline, isOwnEntry: true, completer: completer})
 }
 
+// GetProposedOffset returns the offset of the leader's next append.
+func (r *Replica) GetProposedOffset() int64 { return r.proposedOffset }
+
 // GetWaiterCount returns the number of proposals without an outcome.
 func (r *Replica) GetWaiterCount() int { return len(r.waiters) }
 

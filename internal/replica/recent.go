@@ -135,12 +135,22 @@ func (r *Replica) DetachRecent() {
 	}
 }
 
+func (b *recentBatches) getFrom(offset int64) []segment.Batch {
+	return b.batches[sort.Search(len(b.batches), func(i int) bool { return b.batches[i].Data.NextOffset() > offset }):]
+}
+
+// GetRecentAppendTime returns when the first batch in memory at or after offset was appended, or 0.
+func (r *Replica) GetRecentAppendTime(offset int64) int64 {
+	if batches := r.recent.getFrom(offset); len(batches) > 0 {
+		return batches[0].AppendTime
+	}
+	return 0
+}
+
 // VisitRecent calls visit for consecutive batches in memory, from the one that contains offset, until it
 // returns false.
 func (r *Replica) VisitRecent(offset int64, visit func(batch.Batch) bool) {
-	batches := r.recent.batches
-	first := sort.Search(len(batches), func(i int) bool { return batches[i].Data.NextOffset() > offset })
-	for _, current := range batches[first:] {
+	for _, current := range r.recent.getFrom(offset) {
 		if current.Data.BaseOffset() > offset || !visit(current.Data) {
 			return
 		}

@@ -3,6 +3,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"pacelog/internal/batch"
@@ -145,4 +146,9 @@ func (r *Replica) recordPending(data batch.Batch, stamp *stamp, index uint64) {
 	}
 	pending.record(stamp, data.BaseOffset(), 0)
 	pending.lastIndex = index
+}
+
+// HasRecords reports whether any of entries holds a record batch.
+func HasRecords(entries []raft.Entry) bool {
+	return slices.ContainsFunc(entries, func(entry raft.Entry) bool { return entry.Kind == entryBatch || entry.Kind == entryNamedBatch })
 }

@@ -1,0 +1,220 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/raft"
+	"pacelog/internal/replica"
+)
+
+const (
+	// admissionDelay is how long an append waits for room before it is refused. Kafka answers in order on a
+	// connection, so a longer wait would delay other groups.
+	admissionDelay = 10 * time.Millisecond
+	// electionDelay is how long an append waits to learn the next leader, so that its refusal can name it.
+	electionDelay = 600 * time.Millisecond
+	// maxHeldAppends bounds the appends that wait per group, and maxWaiters those without an outcome,
+	// retries included. Further appends are refused.
+	maxHeldAppends = 1 << 14
+	maxWaiters     = 1 << 18
+	// compactionAllowanceBytes is added to 1.25 times compaction.retain.bytes. A group with more
+	// uncompacted data refuses appends until compaction has caught up.
+	compactionAllowanceBytes = 128 << 20
+)
+
+// refusal is an append that a connection's later appends must not overtake.
+type refusal struct {
+	producerID int64
+	sequence   int32
+}
+
+// Append admits requests in order. The slice may be reused once Append returns.
+func (n *Node) Append(requests ...*AppendRequest) {
+	if len(requests) == 1 {
+		request := requests[0]
+		n.loop.Post(func() { n.append(request) })
+		return
+	}
+	copied := slices.Clone(requests)
+	n.loop.Post(func() {
+		for _, request := range copied {
+			n.append(request)
+		}
+	})
+}
+
+func (n *Node) getMissingGroupError(id ids.Group) error {
+	if isDeleted(n.catalog.Load(), id) {
+		return ErrUnknownGroup
+	}
+	return ErrNotLeader
+}
+
+func (n *Node) append(request *AppendRequest) {
+	g := n.groups[request.Group]
+	request.node, request.group, request.arrivalTime, request.proposeTime = n, g, n.now(), 0
+	switch {
+	case g == nil:
+		request.Done(AppendResult{Err: n.getMissingGroupError(request.Group)})
+	case len(g.heldAppends) == 0 && g.tryAppend(request):
+	case len(g.heldAppends) >= maxHeldAppends,
+		g.Raft.CanPropose() && !request.WaitForAdmission && g.heldBytes >= n.leading.admission.ShareBytes():
+		n.counters.RefusalCount++
+		request.finish(replica.Outcome{Err: ErrOverloaded})
+	default:
+		g.heldAppends = append(g.heldAppends, request)
+		g.heldBytes += len(request.Batch)
+	}
+}
+
+// tryAppend proposes or refuses request, or returns false if it should wait.
+func (g *group) tryAppend(request *AppendRequest) bool {
+	n := g.node
+	waited := n.now() - request.arrivalTime
+	if g.isClosed || !g.Raft.CanPropose() {
+		if !g.isClosed && g.isElectionExpected() && waited < min(electionDelay, request.Timeout) {
+			return false
+		}
+		request.finish(replica.Outcome{Err: ErrNotLeader})
+		return true
+	}
+	if request.RequiredTerm != 0 && request.RequiredTerm != g.Raft.Term() {
+		request.finish(replica.Outcome{Err: ErrNotLeader})
+		return true
+	}
+	request.proposeTime = n.now()
+	size := len(request.Batch)
+	var reason error
+	proposal := replica.Proposal{
+		Batch: request.Batch, Named: request.Producer, Owner: request.Owner, MaxProducers: n.catalog.Load().Settings.MaxProducersPerGroup,
+		MayResume: request.mayResume(), Deadline: request.arrivalTime + request.Timeout, Completer: (*appendCompleter)(request),
+	}
+	if g.GetWaiterCount() < maxWaiters && g.Append(&proposal, func() bool { reason = g.checkAdmission(); return reason == nil }) {
+		g.uncommittedBytes += size
+		n.leading.uncommittedBytes += size
+		if request.Stream != nil && len(request.Stream.refusals) > 0 && proposal.MayResume {
+			delete(request.Stream.refusals, g.id)
+		}
+		g.RequestFlush()
+		return true
+	}
+	if reason == nil {
+		reason = ErrOverloaded
+	}
+	if errors.Is(reason, ErrOverloaded) && (waited < admissionDelay || request.WaitForAdmission && waited < request.Timeout) {
+		return false
+	}
+	n.counters.RefusalCount++
+	request.finish(replica.Outcome{Err: reason})
+	return true
+}
+
+// isElectionExpected reports whether a leader is about to be known.
+func (g *group) isElectionExpected() bool {
+	n := g.node
+	if g.Raft.Role() == raft.Leader {
+		return true
+	}
+	if entry := n.directory.entries[g.id]; entry != nil && entry.view.Leader != ids.NoNode && entry.view.Term >= g.Raft.Term() &&
+		entry.view.Leader != n.config.ID && n.getPeer(entry.view.Leader).link.IsAlive {
+		return false
+	}
+	return g.Raft.Membership().HasQuorum(func(member raft.Member) bool {
+		return member.Node == n.config.ID || n.getPeer(member.Node).link.IsAlive
+	})
+}
+
+// checkAdmission returns why the group cannot take another append now, or nil.
+func (g *group) checkAdmission() error {
+	n := g.node
+	switch {
+	case g.id == ids.MetadataGroup:
+		return nil // one command at a time, and deleting a topic must work on a full disk
+	case n.disk.isFull():
+		return ErrDiskFull
+	case !n.canSaveEntries(), n.leading.uncommittedBytes >= n.limits.uncommittedBytes && g.uncommittedBytes > 0, g.getCompactionDebt() >= 1:
+		return ErrOverloaded
+	case !n.leading.admission.Admit(g.uncommittedBytes) && !n.config.Experiments.DisableAdmission:
+		return ErrOverloaded
+	}
+	return nil
+}
+
+// getCompactionDebt returns how close the uncompacted log is to its bound, from 0 to 1.
+func (g *group) getCompactionDebt() float64 {
+	if g.config == nil || !g.config.Compact || len(g.GetGaps()) > 0 {
+		return 0
+	}
+	retainBytes := g.config.CompactionRetainBytes
+	excess := g.Coverage().UncompactedBytes - retainBytes
+	return max(0, min(1, float64(excess)/float64(retainBytes/4+compactionAllowanceBytes)))
+}
+
+func (g *group) countUncommittedBytes() {
+	size := 0
+	if g.ledTerm != 0 {
+		size = g.Raft.GetUncommittedBytes()
+	}
+	g.node.leading.uncommittedBytes += size - g.uncommittedBytes
+	g.uncommittedBytes = size
+}
+
+func (g *group) releaseHeldAppends() {
+	for len(g.heldAppends) > 0 {
+		request := g.heldAppends[0]
+		size := len(request.Batch)
+		if !g.tryAppend(request) {
+			return
+		}
+		g.heldAppends[0] = nil
+		g.heldAppends, g.heldBytes = g.heldAppends[1:], g.heldBytes-size
+	}
+}
+
+// mayResume reports that no earlier append of this producer was just refused on this connection.
+func (r *AppendRequest) mayResume() bool {
+	if r.Stream == nil || len(r.Stream.refusals) == 0 {
+		return true
+	}
+	refused, isRefused := r.Stream.refusals[r.Group]
+	return !isRefused || refused.producerID != r.Batch.ProducerID() || refused.sequence == r.Batch.BaseSequence()
+}
+
+// appendCompleter is an AppendRequest as the receiver of its outcome.
+type appendCompleter AppendRequest
+
+func (c *appendCompleter) Complete(outcome replica.Outcome) { (*AppendRequest)(c).finish(outcome) }
+
+func (r *AppendRequest) finish(outcome replica.Outcome) {
+	n, state := r.node, r.group.State()
+	switch {
+	case outcome.IsDuplicate:
+		n.counters.DuplicateCount++
+	case outcome.Err == nil:
+		n.leading.admission.ObserveCommit(n.now() - r.proposeTime)
+		n.counters.observeAppend(len(r.Batch), n.now()-r.arrivalTime)
+	case r.Stream != nil && r.Batch.ProducerID() >= 0 && r.Batch.ProducerID() <= state.MaxExpiredProducerID && r.mayResume():
+		if r.Stream.refusals == nil {
+			r.Stream.refusals = map[ids.Group]refusal{}
+		}
+		r.Stream.refusals[r.Group] = refusal{r.Batch.ProducerID(), r.Batch.BaseSequence()}
+	}
+	r.Done(AppendResult{Err: outcome.Err, BaseOffset: outcome.BaseOffset, LogStart: state.LogStart, IsDuplicate: outcome.IsDuplicate})
+}
+
+// tickRequests ends the group's requests that have waited too long.
+func (g *group) tickRequests() {
+	n := g.node
+	if g.GetWaiterCount() > 0 && n.isDue(100*time.Millisecond, uint64(g.id)) {
+		g.ExpireWaiters(n.now())
+		// A leader that is cut off will not learn the outcome, and its clients must look elsewhere.
+		if g.ledTerm == 0 && g.Raft.GetLeader() == ids.NoNode && !g.isElectionExpected() {
+			g.ExpireWaiters(n.now() + 24*time.Hour)
+		}
+	}
+	g.resolveConfirmations()
+	g.readers = slices.DeleteFunc(g.readers, func(read *pendingRead) bool { return !read.isWaiting })
+}

@@ -1,0 +1,188 @@
+package node
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/raft"
+)
+
+const (
+	catalogReadBytes  = 4 << 20
+	catalogRetryDelay = 50 * time.Millisecond
+	// metadataDownTimeout is how long a starting node waits for the metadata group before it trusts its
+	// own copy of the catalog.
+	metadataDownTimeout = 3 * time.Second
+)
+
+// metadataConfig compacts the catalog's log, so that a node loads it in bounded time.
+var metadataConfig = controller.TopicConfig{
+	Compact: true, RetentionBytes: -1, RetentionMillis: -1, CompactionRetainBytes: 4 << 20,
+	DeleteRetentionMillis: (24 * time.Hour).Milliseconds(),
+}
+
+// catalogReader follows the local replica of the metadata group.
+type catalogReader struct {
+	// generation changes when the replica is replaced, which abandons the reads in progress.
+	generation uint64
+	partial    *controller.Catalog
+	readOffset int64
+	// offset is where the published catalog ends. A prefix of a compacted log is not a past state, so a
+	// catalog is published only at the replica's applied offset.
+	offset int64
+	// placedCount is the number of groups whose voters should include this node.
+	placedCount int
+}
+
+// GetCatalog returns the latest local catalog with one atomic load. It is available while the metadata
+// group is down. Until it has loaded, its Nodes map is empty.
+func (n *Node) GetCatalog() *controller.Catalog { return n.catalog.Load() }
+
+// IsCatalogCurrent reports whether the catalog has caught up with the metadata group since the process
+// started, or the group is down. Until then a missing topic may exist.
+func (n *Node) IsCatalogCurrent() bool { return n.isCatalogCurrent.Load() }
+
+func (n *Node) restartCatalog() {
+	reader := &n.control.reader
+	reader.generation++
+	reader.partial, reader.readOffset, reader.offset = controller.NewCatalog(), 0, 0
+	n.readCatalog(reader.generation)
+}
+
+func (n *Node) readCatalog(generation uint64) {
+	reader := &n.control.reader
+	if n.isStopped || generation != reader.generation || n.groups[ids.MetadataGroup] == nil {
+		return
+	}
+	request := &ReadRequest{
+		Groups:      []GroupRead{{Group: ids.MetadataGroup, Offset: reader.readOffset, MaxBytes: catalogReadBytes, Term: NoTerm}},
+		Consistency: Local, MinBytes: 1, MaxBytes: catalogReadBytes, MaxWait: time.Minute,
+	}
+	request.Done = func() {
+		part := &request.Groups[0]
+		if part.Err != nil || part.NextOffset == part.Offset {
+			n.loop.After(catalogRetryDelay, func() { n.readCatalog(generation) })
+			return
+		}
+		catalog := reader.partial
+		var err error
+		n.loop.Go(func() { catalog, err = applyCatalogChunks(catalog, part) }, func() {
+			if n.isStopped || generation != reader.generation {
+				return
+			}
+			if err != nil {
+				n.halt()
+				n.err = err
+				close(n.failed)
+				return
+			}
+			if reader.partial, reader.readOffset = catalog, part.NextOffset; part.NextOffset >= part.Position.LogEnd {
+				reader.offset = part.NextOffset
+				n.publishCatalog(catalog)
+			}
+			n.readCatalog(generation)
+		})
+	}
+	n.read(request, true)
+}
+
+func applyCatalogChunks(catalog *controller.Catalog, part *GroupRead) (*controller.Catalog, error) {
+	var records []batch.Record
+	for _, chunk := range part.Chunks {
+		for data := range batch.Split(chunk) {
+			if err := data.VisitRecords(func(record *batch.Record) bool {
+				records = append(records, batch.Record{Offset: record.Offset, Key: bytes.Clone(record.Key), Value: bytes.Clone(record.Value)})
+				return true
+			}); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return catalog.Apply(records)
+}
+
+func (n *Node) publishCatalog(catalog *controller.Catalog) {
+	n.catalog.Store(catalog)
+	n.topology.update(func() {
+		maps.DeleteFunc(n.topology.views, func(id ids.Group, _ GroupView) bool { return isDeleted(catalog, id) })
+	})
+	maps.DeleteFunc(n.directory.entries, func(id ids.Group, _ *directoryEntry) bool { return isDeleted(catalog, id) })
+	maps.DeleteFunc(n.tombstones, func(id ids.Group, _ raft.ReplicaID) bool { return isDeleted(catalog, id) })
+	n.applySettings()
+	n.connectCatalogNodes()
+	for _, g := range n.groupList {
+		if g.applyCatalog(catalog); isDeleted(catalog, g.id) {
+			n.removeGroup(g, true)
+		}
+	}
+	var missing []ids.Group
+	n.control.reader.placedCount = 0
+	for id, placement := range catalog.Groups {
+		if slices.Contains(placement.Voters, n.config.ID) {
+			n.control.reader.placedCount++
+		}
+		if n.groups[id] == nil && slices.ContainsFunc(placement.Founders, func(f controller.Founder) bool { return f.Node == n.config.ID }) {
+			missing = append(missing, id)
+		}
+	}
+	slices.Sort(missing)
+	for _, id := range missing {
+		n.foundGroup(id, catalog.Groups[id].Founders)
+	}
+	n.checkCatalogCurrent()
+	n.releaseCatalogWaiters()
+}
+
+func (g *group) applyCatalog(catalog *controller.Catalog) {
+	g.placement, g.config = catalog.Groups[g.id], nil
+	if g.id == ids.MetadataGroup {
+		g.config = &metadataConfig
+	} else if g.placement != nil && catalog.Topics[g.placement.Topic] != nil {
+		g.config = &catalog.Topics[g.placement.Topic].Config
+	}
+}
+
+func (n *Node) applySettings() {
+	settings := n.catalog.Load().Settings
+	n.scheduler.SetLatencyTarget(settings.LatencyTarget)
+	n.backfill.SetLimits(settings.CatchUpMaxInflightBytes, settings.LatencyTarget)
+}
+
+func (n *Node) connectCatalogNodes() {
+	if n.networkStartTime == 0 {
+		return
+	}
+	nodes := n.catalog.Load().Nodes
+	for _, id := range slices.Sorted(maps.Keys(nodes)) {
+		p := n.getPeer(id)
+		switch {
+		case id == n.config.ID:
+		case nodes[id].State == controller.NodeDecommissioned:
+			n.network.SetPeerAddress(id, "")
+		case p.link.IsAlive:
+			n.network.SetPeerAddress(id, p.witness.address)
+		default:
+			n.network.SetPeerAddress(id, nodes[id].PeerAddress)
+		}
+	}
+}
+
+// isCatalogFresh reports whether the local catalog reflects the metadata group to within about a second.
+func (n *Node) isCatalogFresh() bool {
+	g := n.groups[ids.MetadataGroup]
+	return g != nil && g.Raft.IsInStep() && g.Raft.GetLeader() != ids.NoNode && n.control.reader.offset > 0 &&
+		n.control.reader.offset == g.State().NextOffset && (g.ledTerm == 0 || g.Raft.IsEstablishedLeader())
+}
+
+func (n *Node) checkCatalogCurrent() {
+	isMetadataDown := n.control.reader.offset > 0 && n.now()-n.startTime > metadataDownTimeout && n.GetGroupView(ids.MetadataGroup).Leader == ids.NoNode
+	if !n.isCatalogCurrent.Load() && (n.isCatalogFresh() || isMetadataDown) {
+		n.isCatalogCurrent.Store(true)
+		n.topology.update(func() {})
+	}
+}

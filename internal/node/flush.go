@@ -1,0 +1,218 @@
+package node
+
+import (
+	"time"
+
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+)
+
+const (
+	// maxEncodeCount bounds the compressions that run at once, and maxPieceCount those of one replica
+	// that are not yet written.
+	maxEncodeCount = 4
+	maxPieceCount  = 6
+	maxSyncCount   = 8
+	// maxUnsyncedAge is when a quiet replica's batches go to a segment, where retention can delete them.
+	maxUnsyncedAge = 30 * time.Second
+	// cacheRetention is how long batches stay in memory at least, for tailing consumers.
+	cacheRetention = 250 * time.Millisecond
+)
+
+// flushQueue is the replicas that have batches to compress, in order of arrival.
+type flushQueue struct {
+	waiting     []*group
+	encodeCount int
+	syncCount   int
+}
+
+// piece is one segment write. Pieces are compressed in parallel and written in order.
+type piece struct {
+	blocks      []segment.Block
+	isEncoded   bool
+	startOffset int64
+}
+
+// flushState moves one replica's committed batches from memory to its store: compress, write, sync, and
+// then save a base, which releases the WAL.
+type flushState struct {
+	pieces    []*piece
+	isQueued  bool
+	isWriting bool
+	isSyncing bool
+	// Everything below targetOffset is written even if it is less than a piece. takenOffset is how far
+	// pieces have been formed.
+	targetOffset int64
+	takenOffset  int64
+	// needsSync asks for a sync and a base once everything below syncOffset is written.
+	needsSync  bool
+	syncOffset int64
+	retryTime  time.Duration
+	syncTime   time.Duration
+
+	cachedOffset, markOffset int64
+	markTime                 time.Duration
+}
+
+func (g *group) tickFlush() {
+	n, f := g.node, &g.flushing
+	now := n.now()
+	if now-f.markTime >= cacheRetention {
+		f.cachedOffset, f.markOffset, f.markTime = f.markOffset, g.State().NextOffset, now
+		g.TrimRecent(f.cachedOffset)
+	}
+	if g.GetRecentBytes() == 0 {
+		f.syncTime = now
+	}
+	isPinOld := float64(n.wal.position-g.pin.position) > g.rebaseShare*float64(n.getWALTargetBytes())
+	switch {
+	case f.needsSync:
+		n.scheduleFlush(g)
+	case isPinOld && g.GetUnsyncedBytes() <= n.limits.copyBytes:
+		if g.pin.sequence <= n.wal.syncedSequence {
+			g.TrimRecent(g.State().NextOffset)
+			g.DetachRecent()
+			g.saveBase()
+		}
+	case isPinOld || now-f.syncTime > maxUnsyncedAge:
+		g.syncEverything()
+	}
+}
+
+// flushEverything writes all committed batches to the store soon.
+func (g *group) flushEverything() {
+	g.flushing.targetOffset = g.State().NextOffset
+	g.node.scheduleFlush(g)
+}
+
+// syncEverything makes all committed batches durable in the store soon, and then saves a base.
+func (g *group) syncEverything() {
+	f := &g.flushing
+	if f.needsSync || g.node.flushing.syncCount >= maxSyncCount || g.store == nil || g.node.now() < f.retryTime {
+		return
+	}
+	if len(f.pieces) == 0 {
+		// The store may have dropped a range that is still in memory.
+		g.RewindFlush()
+		f.takenOffset = 0
+	}
+	f.needsSync, f.syncOffset = true, g.State().NextOffset
+	g.node.flushing.syncCount++
+	g.flushEverything()
+}
+
+func (g *group) hasPieceToEncode() bool {
+	f, unflushedBytes := &g.flushing, g.GetUnflushedBytes()
+	return (unflushedBytes >= g.node.limits.flushBytes || unflushedBytes > 0 && f.takenOffset < f.targetOffset) && len(f.pieces) < maxPieceCount
+}
+
+// scheduleFlush starts whatever the replica's flush can do next.
+func (n *Node) scheduleFlush(g *group) {
+	f := &g.flushing
+	if g.isClosed || g.store == nil || n.now() < f.retryTime {
+		return
+	}
+	if !f.isQueued && g.hasPieceToEncode() {
+		f.isQueued = true
+		n.flushing.waiting = append(n.flushing.waiting, g)
+		n.startEncodes()
+	}
+	g.writeNextPiece()
+	g.syncIfWritten()
+}
+
+func (n *Node) startEncodes() {
+	q := &n.flushing
+	for q.encodeCount < maxEncodeCount && len(q.waiting) > 0 {
+		g := q.waiting[0]
+		q.waiting = q.waiting[1:]
+		if !g.isClosed && g.hasPieceToEncode() {
+			g.encodePiece()
+		}
+		if g.flushing.isQueued = !g.isClosed && g.hasPieceToEncode(); g.flushing.isQueued {
+			q.waiting = append(q.waiting, g)
+		}
+	}
+}
+
+func (g *group) encodePiece() {
+	n, f := g.node, &g.flushing
+	batches := g.TakeUnflushed(n.limits.flushBytes)
+	if len(batches) == 0 {
+		return
+	}
+	added := &piece{startOffset: batches[0].Data.BaseOffset()}
+	f.pieces, f.takenOffset = append(f.pieces, added), batches[len(batches)-1].Data.NextOffset()
+	n.flushing.encodeCount++
+	var blocks []segment.Block
+	n.loop.Go(func() { blocks = segment.EncodeBlocks(batches, !n.config.Experiments.DisableCompression) }, func() {
+		added.blocks, added.isEncoded = blocks, true
+		n.flushing.encodeCount--
+		n.scheduleFlush(g)
+		n.startEncodes()
+	})
+}
+
+func (g *group) writeNextPiece() {
+	f := &g.flushing
+	if f.isWriting || len(f.pieces) == 0 || !f.pieces[0].isEncoded {
+		return
+	}
+	f.isWriting = true
+	blocks, size := f.pieces[0].blocks, 0
+	for _, block := range blocks {
+		size += len(block.Encoded)
+	}
+	g.runStoreJob(iosched.Flush, size, func(store *segment.Store) (vfs.Usage, error) { return store.Write(blocks) }, func(err error) {
+		f.isWriting = false
+		if len(f.pieces) > 0 {
+			f.pieces[0] = nil
+			f.pieces = f.pieces[1:]
+		}
+		if err != nil {
+			g.restartFlush("write", err)
+		}
+		g.node.scheduleFlush(g)
+	})
+}
+
+// restartFlush writes everything that the store lacks again, after a delay. Memory and the WAL still hold it.
+func (g *group) restartFlush(operation string, err error) {
+	f := &g.flushing
+	g.noteStoreError(operation, err)
+	g.RewindFlush()
+	f.takenOffset, f.retryTime = 0, g.node.now()+storeRetryDelay
+	if f.pieces = f.pieces[:min(len(f.pieces), 1)]; !f.isWriting {
+		f.pieces = nil
+	}
+	g.endSync()
+}
+
+func (g *group) endSync() {
+	if f := &g.flushing; f.needsSync && !f.isSyncing {
+		f.needsSync = false
+		g.node.flushing.syncCount--
+	}
+}
+
+func (g *group) syncIfWritten() {
+	f := &g.flushing
+	if !f.needsSync || f.isSyncing || f.takenOffset < f.syncOffset && g.GetUnflushedBytes() > 0 {
+		return
+	}
+	if len(f.pieces) > 0 && f.pieces[0].startOffset < f.syncOffset {
+		return
+	}
+	f.isSyncing = true
+	g.runStoreJob(iosched.Flush, vfs.Alignment, (*segment.Store).Sync, func(err error) {
+		f.isSyncing = false
+		if g.endSync(); err != nil {
+			g.restartFlush("sync", err)
+		} else if !g.isClosed {
+			f.syncTime = g.node.now()
+			g.TrimRecent(f.cachedOffset)
+			g.saveBase()
+		}
+	})
+}

@@ -1,0 +1,136 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/transport"
+)
+
+const methodFound = "node.found"
+
+// InitCluster founds the cluster once all seeds are reachable, unless one of them already belongs to a
+// cluster. The error names the seeds that are still missing at timeout.
+func (n *Node) InitCluster(timeout time.Duration, done func(error)) {
+	n.loop.Post(func() { n.initCluster(n.now()+timeout, done) })
+}
+
+func (n *Node) initCluster(deadline time.Duration, done func(error)) {
+	seeds, missing := n.findSeeds()
+	catalog := n.catalog.Load()
+	switch {
+	case catalog.Nodes[n.config.ID] != nil && n.IsCatalogCurrent():
+		done(nil)
+		return
+	case n.isStopped || n.now() >= deadline && len(missing) == 0:
+		done(fmt.Errorf("the metadata group has no leader yet: %w", ErrUnavailable))
+		return
+	case n.now() >= deadline:
+		done(fmt.Errorf("seeds not reachable from node %d: %s: %w", n.config.ID, strings.Join(missing, ", "), ErrUnavailable))
+		return
+	case n.identity.Cluster == 0 && len(missing) == 0:
+		// One node founds, so that concurrent calls on several nodes cannot start two clusters.
+		n.call(seeds[0].ID, transport.Control, methodFound, nil, time.Second, func(CallResult) {})
+	}
+	n.loop.After(commandRetryDelay, func() { n.initCluster(deadline, done) })
+}
+
+// findSeeds returns the reachable seeds in order of ID, and the addresses of the others. A node without
+// seeds is its own.
+func (n *Node) findSeeds() (seeds []controller.Node, missing []string) {
+	if len(n.config.Seeds) == 0 {
+		return []controller.Node{n.describeSelf()}, nil
+	}
+	for _, address := range n.config.Seeds {
+		id := ids.NoNode
+		if n.networkStartTime != 0 {
+			id = n.network.GetSeedNode(address)
+		}
+		switch p := n.peers[id]; {
+		case id == n.config.ID:
+			seeds = append(seeds, n.describeSelf())
+		case p != nil && p.link.IsAlive:
+			seeds = append(seeds, p.description)
+		default:
+			missing = append(missing, address)
+		}
+	}
+	slices.SortFunc(seeds, func(a, b controller.Node) int { return int(a.ID - b.ID) })
+	return slices.Compact(seeds), missing
+}
+
+func (n *Node) foundCluster() {
+	seeds, missing := n.findSeeds()
+	if len(missing) > 0 || slices.ContainsFunc(n.peerList, func(p *peer) bool { return p.cluster != 0 }) {
+		return
+	}
+	// Nodes that have dialled in are registered from the start too, so that the first topic can use them.
+	for _, p := range n.peerList {
+		if p.link.IsAlive && !slices.Contains(seeds, p.description) {
+			seeds = append(seeds, p.description)
+		}
+	}
+	if self := n.describeSelf(); !slices.Contains(seeds, self) {
+		seeds = append(seeds, self)
+	}
+	n.joinCluster(founding{Cluster: ids.Cluster(n.random.Uint64() | 1), Founders: controller.ChooseFounders(seeds), Seeds: seeds})
+}
+
+// joinCluster stores the cluster's identity, before any peer is told of it.
+func (n *Node) joinCluster(joined founding) {
+	if n.identity.Cluster != 0 || n.control.isJoining {
+		return
+	}
+	n.control.isJoining = true
+	stored := n.identity
+	stored.founding = joined
+	var err error
+	n.loop.Go(func() { err = n.writeIdentity(stored) }, func() {
+		if n.control.isJoining = false; err != nil || n.isStopped {
+			n.logger.Error("could not store the cluster's identity", "error", err)
+			return
+		}
+		n.identity = stored
+		n.cluster.Store(uint64(joined.Cluster))
+		n.network.SetCluster(joined.Cluster)
+		n.logger.Info("joined cluster", "cluster", fmt.Sprintf("%016x", uint64(joined.Cluster)))
+		n.startQuarantine()
+		n.foundMetadataGroup()
+		for _, p := range n.peerList {
+			n.sendHeartbeat(p)
+		}
+	})
+}
+
+func (n *Node) foundMetadataGroup() {
+	if n.identity.Cluster != 0 {
+		n.foundGroup(ids.MetadataGroup, n.identity.Founders)
+	}
+}
+
+// registerSelf enters the node, or its new incarnation or addresses, in the catalog.
+func (n *Node) registerSelf() {
+	if n.identity.Cluster == 0 || n.control.isRegistering {
+		return
+	}
+	self := n.describeSelf()
+	if registered := n.catalog.Load().Nodes[self.ID]; registered != nil {
+		stored := *registered
+		if stored.State = ""; stored == self {
+			return
+		}
+	}
+	n.control.isRegistering = true
+	n.execute(encodeJSON(controller.Command{RegisterNode: &self}), n.now()+2*time.Second, func(err error) {
+		delay := time.Duration(0)
+		if refusal, isRefusal := err.(*controller.Error); isRefusal { //nolint:errorlint // execute does not wrap it
+			n.logger.Error("the cluster refused to register this node", "error", refusal)
+			delay = 10 * time.Second
+		}
+		n.loop.After(delay, func() { n.control.isRegistering = false })
+	})
+}

@@ -1,0 +1,175 @@
+package node
+
+import (
+	"encoding/binary"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/raft"
+	"pacelog/internal/transport"
+	"pacelog/internal/wire"
+)
+
+// A frame starts with the sender's boot ID and durable WAL sequence, followed by messages of these kinds.
+// The values are part of the peer protocol.
+const (
+	messageHeartbeat byte = iota + 1 // alone in its frame
+	messageRaft
+	messageAnnouncement
+	messagePing
+	messagePong
+	messageCatchUp // takes the rest of the frame
+	messageCall    // takes the rest of the frame
+	messageReply   // takes the rest of the frame
+)
+
+const (
+	// maxOutboxBytes is the size at which a frame is sent without waiting for the end of the batch.
+	maxOutboxBytes = 256 << 10
+	pingInterval   = 25 * time.Millisecond
+)
+
+// getOutbox returns the writer of the next frame to p on lane.
+func (n *Node) getOutbox(p *peer, lane transport.Lane) *wire.Writer {
+	if !p.isQueuedForSend {
+		p.isQueuedForSend = true
+		n.sendQueue = append(n.sendQueue, p)
+	}
+	if len(p.outboxes[lane].Buffer) >= maxOutboxBytes {
+		n.sendOutbox(p, lane)
+	}
+	return &p.outboxes[lane]
+}
+
+func (n *Node) sendFrames() {
+	for _, p := range n.sendQueue {
+		p.isQueuedForSend = false
+		for lane := range transport.LaneCount {
+			if len(p.outboxes[lane].Buffer) > 0 {
+				n.sendOutbox(p, lane)
+			}
+		}
+	}
+	n.sendQueue = n.sendQueue[:0]
+}
+
+func (n *Node) sendOutbox(p *peer, lane transport.Lane) {
+	outbox := &p.outboxes[lane]
+	// A frame with only a pong carries no ping, or idle peers would never stop.
+	if lane == transport.Live && n.now()-p.lastPing >= pingInterval && (outbox.Buffer[0] != messagePong || len(outbox.Buffer) > 1+binary.MaxVarintLen64) {
+		p.lastPing = n.now()
+		outbox.PutByte(messagePing)
+		outbox.PutInt(int64(n.loop.Now()))
+	}
+	n.sendFrame(p.id, lane, outbox.Buffer)
+	if outbox.Buffer = outbox.Buffer[:0]; cap(outbox.Buffer) > 4*maxOutboxBytes {
+		outbox.Buffer = nil
+	}
+}
+
+func (n *Node) sendFrame(to ids.Node, lane transport.Lane, parts ...[]byte) bool {
+	if n.isStopped || n.networkStartTime == 0 {
+		return false
+	}
+	header := &n.frameHeader
+	header.Buffer = header.Buffer[:0]
+	header.PutUint(n.getBoot().id)
+	header.PutUint(n.wal.syncedSequence)
+	n.frameParts = append(append(n.frameParts[:0], header.Buffer), parts...)
+	isSent := n.network.Send(to, lane, n.frameParts...)
+	clear(n.frameParts)
+	return isSent
+}
+
+func (n *Node) sendRaftMessage(id ids.Group, to ids.Node, message *raft.Message) {
+	lane := transport.Live
+	if message.Kind.IsElection() {
+		lane = transport.Control
+	}
+	if p := n.getPeer(to); p.acceptsUs {
+		w := n.getOutbox(p, lane)
+		w.PutByte(messageRaft)
+		w.PutUint(uint64(id))
+		message.Encode(w)
+	}
+}
+
+// frameHandler is the node as its network's handler.
+type frameHandler Node
+
+func (h *frameHandler) HandleConnect(id ids.Node, lane transport.Lane) {
+	n := (*Node)(h)
+	p := n.getPeer(id)
+	switch lane {
+	case transport.Control:
+		p.needsDirectory = true
+		n.sendHeartbeat(p)
+	case transport.Live:
+		p.link.Connection++
+	}
+}
+
+func (h *frameHandler) HandleRefusal(id ids.Node) {
+	n := (*Node)(h)
+	if p := n.getPeer(id); !n.isStopped {
+		p.lastHeard = 0
+		n.updateLiveness(p)
+	}
+}
+
+func (h *frameHandler) HandleFrame(id ids.Node, lane transport.Lane, payload []byte) {
+	n := (*Node)(h)
+	if n.isStopped || id == n.config.ID {
+		return
+	}
+	p := n.getPeer(id)
+	r := wire.Reader{Buffer: payload}
+	bootID, sequence := r.GetUint(), r.GetUint()
+	if len(r.Buffer) > 0 && r.Buffer[0] == messageHeartbeat {
+		n.handleHeartbeat(p, bootID, &wire.Reader{Buffer: r.Buffer[1:]})
+		r.Buffer = nil
+	}
+	if bootID != p.bootID || bootID == 0 {
+		return
+	}
+	p.witness.sequence = max(p.witness.sequence, sequence)
+	if p.lastHeard != 0 {
+		p.lastHeard = n.now()
+	}
+	for len(r.Buffer) > 0 && !n.isStopped {
+		n.handleMessage(p, lane, &r)
+	}
+	if r.Err != nil {
+		n.logger.Error("dropped the rest of a malformed frame", "peer", id)
+	}
+}
+
+func (n *Node) handleMessage(p *peer, lane transport.Lane, r *wire.Reader) {
+	switch kind := r.GetByte(); kind {
+	case messageRaft:
+		id := ids.Group(r.GetUint())
+		if n.decoded.Decode(r); r.Err == nil {
+			n.handleRaftMessage(p, id, &n.decoded)
+		}
+	case messageAnnouncement:
+		n.handleAnnouncement(p, r)
+	case messagePing:
+		sentTime := r.GetInt()
+		w := n.getOutbox(p, transport.Live)
+		w.PutByte(messagePong)
+		w.PutInt(sentTime)
+	case messagePong:
+		if roundTrip := n.loop.Now() - time.Duration(r.GetInt()); roundTrip >= 0 && roundTrip < time.Minute {
+			n.backfill.ObserveRoundTrip(p.id, roundTrip)
+		}
+	case messageCatchUp:
+		n.backfill.HandleMessage(p.id, r.Buffer)
+		r.Buffer = nil
+	case messageCall:
+		n.handleCall(p, lane, r)
+	case messageReply:
+		n.handleReply(p, r)
+	default:
+		r.Fail()
+	}
+}

@@ -1,0 +1,219 @@
+package node
+
+import (
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/raft"
+	"pacelog/internal/replica"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/wire"
+)
+
+// maxGroupTailBytes bounds the committed entries that one replica keeps for followers.
+const maxGroupTailBytes = 32 << 20
+
+// group is a local replica with the node's bookkeeping for it. It is the replica's host.
+type group struct {
+	*replica.Replica
+	node *Node
+	id   ids.Group
+	// placement and config are nil while the local catalog does not know the group.
+	placement *controller.Group
+	config    *controller.TopicConfig
+
+	isConfirmed bool // by the witnesses; until then the replica neither votes nor answers
+	isClosed    bool
+	isDirty     bool
+
+	pin             walPin
+	rebaseShare     float64
+	baseBytes       int
+	waitingSequence uint64
+
+	storeID        uint64
+	store          *segment.Store
+	storeUseCount  int
+	isStoreOpening bool
+	isStoreRemoved bool
+	damageCount    int64
+	flushing       flushState
+	maintaining    groupMaintenance
+	urgentUntil    time.Duration
+
+	ledTerm          uint64 // the term in which this replica leads, or 0
+	stepDownTerm     uint64 // the last term in which it led
+	stepDownTime     time.Duration
+	isLeaving        bool // a membership change waits for this leader to hand over
+	uncommittedBytes int  // as counted in the node's total
+	heldAppends      []*AppendRequest
+	heldBytes        int
+	heldTransfer     string
+	byteRate         rateMeter
+
+	confirmations []confirmation
+	readers       []*pendingRead
+	settledOffset int64
+	settledBytes  int64
+}
+
+func (g *group) Now() time.Duration { return g.node.now() }
+
+func (g *group) WallTime() time.Time { return g.node.getWallTime() }
+
+func (g *group) GetJitter(limit time.Duration) time.Duration {
+	return time.Duration(g.node.random.Int64N(int64(limit)))
+}
+
+func (g *group) GetLink(node ids.Node) *raft.Link { return &g.node.getPeer(node).link }
+
+func (g *group) GetFitness() raft.Fitness { return g.node.leading.fitness }
+
+func (g *group) Send(to ids.Node, message *raft.Message) { g.node.sendRaftMessage(g.id, to, message) }
+
+func (g *group) BeginRecord() *wire.Writer { return g.node.wal.beginRecord(recordRaft, uint64(g.id)) }
+
+func (g *group) EndRecord(isLazy bool) uint64 {
+	g.node.wal.endRecord(isLazy)
+	return g.waitForSync()
+}
+
+func (g *group) waitForSync() uint64 {
+	w := &g.node.wal
+	if g.waitingSequence != w.openSequence {
+		g.waitingSequence = w.openSequence
+		w.openWaiters.groups = append(w.openWaiters.groups, g)
+	}
+	return w.openSequence
+}
+
+func (g *group) RequestFlush() {
+	if !g.isDirty {
+		g.isDirty = true
+		g.node.dirtyGroups = append(g.node.dirtyGroups, g)
+	}
+}
+
+func (n *Node) handleRaftMessage(p *peer, id ids.Group, message *raft.Message) {
+	g := n.groups[id]
+	if g == nil || g.Raft.Self().ID < message.To {
+		if g = n.handleMessageForMissingReplica(p, id, message); g == nil {
+			return
+		}
+	}
+	if g.Raft.Self().ID != message.To || !g.checkConfirmed() {
+		return
+	}
+	// A follower that cannot keep up drops what it has no room for. The leader sends it again, or a checkpoint.
+	if (len(message.Entries) > 0 || message.Checkpoint != nil) && !n.canSaveEntries() && !g.isExempt(message) {
+		return
+	}
+	commit := g.Raft.CommitIndex()
+	if g.Raft.Step(p.id, message); message.Checkpoint != nil && g.Raft.CommitIndex() != commit {
+		n.counters.CheckpointInstallCount++
+	}
+	g.RequestFlush()
+}
+
+// isExempt lets small control entries through a full WAL, because they are what frees a full disk.
+func (g *group) isExempt(message *raft.Message) bool {
+	n := g.node
+	if n.wal.err != nil || n.wal.getQueuedBytes() >= n.limits.walQueueBytes || message.Checkpoint != nil {
+		return false
+	}
+	return g.id == ids.MetadataGroup || !replica.HasRecords(message.Entries)
+}
+
+func (g *group) checkConfirmed() bool {
+	if n := g.node; !g.isConfirmed {
+		// The replica's own membership may be so old that its majority no longer exists.
+		entry := n.directory.entries[g.id]
+		g.isConfirmed = n.isConfirmedBy(g.Raft.Membership()) || entry != nil && n.isConfirmedBy(entry.membership)
+	}
+	return g.isConfirmed
+}
+
+func (n *Node) tickGroups() {
+	n.isGroupTickPosted = false
+	maxTailBytes := min(maxGroupTailBytes, n.limits.tailBytes)
+	if n.tailBytes > n.limits.tailBytes && len(n.groups) > 0 {
+		maxTailBytes = 2 * n.limits.tailBytes / len(n.groups)
+		if n.tailBytes > n.limits.tailBytes*5/4 {
+			maxTailBytes /= 2
+		}
+	}
+	n.tailBytes = 0
+	for _, g := range n.groupList {
+		g.refresh()
+		if g.checkConfirmed() {
+			g.Raft.Tick(maxTailBytes)
+		}
+		n.tailBytes += g.Raft.GetTailBytes()
+		g.tickRequests()
+		g.tickFlush()
+		if (g.Raft.Role() == raft.Leader) != (g.ledTerm != 0) || len(g.heldAppends) > 0 {
+			g.RequestFlush()
+		}
+	}
+}
+
+// settle acts on everything that happened to the replica during a batch of tasks.
+func (g *group) settle() {
+	if g.isClosed {
+		return
+	}
+	g.refresh()
+	g.settleRole()
+	g.ResolveWaiters()
+	g.countUncommittedBytes()
+	g.releaseHeldAppends()
+	g.Raft.Flush()
+	g.isDirty = false
+	g.resolveConfirmations()
+	if g.State().NextOffset != g.settledOffset {
+		g.settledOffset = g.State().NextOffset
+		g.wakeReaders()
+		g.node.scheduleFlush(g)
+	}
+}
+
+// refresh updates the replica's gaps from its store.
+func (g *group) refresh() {
+	if g.store == nil {
+		g.Refresh(nil)
+		return
+	}
+	coverage := g.store.GetCoverage()
+	hadGap := len(g.GetGaps()) > 0
+	g.Refresh(coverage)
+	if coverage.DamageCount != g.damageCount {
+		g.node.logger.Error("dropped a damaged range of segments; it will be fetched from another replica", "group", g.id, "gaps", g.GetGaps())
+		g.node.counters.DamagedRangeCount += coverage.DamageCount - g.damageCount
+		g.damageCount = coverage.DamageCount
+	}
+	if hasGap := len(g.GetGaps()) > 0; hasGap && !hadGap {
+		g.node.backfill.AddGroup(g.id)
+	} else if hadGap && !hasGap {
+		g.wakeReaders()
+	}
+}
+
+func (g *group) settleRole() {
+	var term uint64
+	if g.Raft.Role() == raft.Leader {
+		term = g.Raft.Term()
+	}
+	if term == g.ledTerm {
+		return
+	}
+	wasLeader := g.ledTerm != 0
+	g.ledTerm, g.heldTransfer = term, ""
+	if wasLeader {
+		g.node.handleStepDown(g)
+		g.wakeReaders()
+	}
+	if term != 0 {
+		g.node.handleElection(g)
+	}
+}

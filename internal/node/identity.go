@@ -1,0 +1,144 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"strings"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/storage/vfs"
+	"pacelog/internal/storage/wal"
+)
+
+// A data directory holds the identity file and one directory per incarnation, each with a copy of the
+// identity, a WAL and the groups' stores. Every incarnation but the identity's is quarantined, so replacing
+// that one file quarantines atomically.
+const (
+	identityFileName  = "identity"
+	incarnationPrefix = "data-"
+	walDirectoryName  = "wal"
+	storesName        = "groups"
+)
+
+// founding is how a cluster began. Every node keeps it, to pass on to nodes that have no cluster yet.
+type founding struct {
+	Cluster  ids.Cluster          `json:"cluster,string"`
+	Founders []controller.Founder `json:"founders"`
+	Seeds    []controller.Node    `json:"seeds"`
+}
+
+type identity struct {
+	Node        ids.Node        `json:"node"`
+	Incarnation ids.Incarnation `json:"incarnation,string"`
+	founding
+	// ResetCause is set when the incarnation must be replaced at the next start.
+	ResetCause string `json:"reset_cause,omitempty"`
+}
+
+func (n *Node) getIncarnationDirectory(incarnation ids.Incarnation) string {
+	return path.Join(n.config.DataDirectory, fmt.Sprintf("%s%016x", incarnationPrefix, uint64(incarnation)))
+}
+
+func (n *Node) listIncarnationDirectories() ([]string, error) {
+	names, err := n.fs.List(n.config.DataDirectory)
+	var directories []string
+	for _, name := range names {
+		if strings.HasPrefix(name, incarnationPrefix) {
+			directories = append(directories, path.Join(n.config.DataDirectory, name))
+		}
+	}
+	return directories, err
+}
+
+func (n *Node) readIdentity(directory string) (identity, error) {
+	var stored identity
+	content, err := vfs.ReadSmallFile(n.fs, path.Join(directory, identityFileName))
+	if err != nil {
+		return stored, err
+	}
+	return stored, json.Unmarshal(content, &stored)
+}
+
+func (n *Node) writeIdentity(stored identity) error {
+	content, err := json.Marshal(stored)
+	if err != nil {
+		return err
+	}
+	if err := vfs.WriteSmallFile(n.fs, path.Join(n.getIncarnationDirectory(stored.Incarnation), identityFileName), content); err != nil {
+		return err
+	}
+	return vfs.WriteSmallFile(n.fs, path.Join(n.config.DataDirectory, identityFileName), content)
+}
+
+// loadIdentity returns the stored identity. If there is none that can be trusted, ResetCause says why.
+func (n *Node) loadIdentity() (identity, error) {
+	stored, err := n.readIdentity(n.config.DataDirectory)
+	if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, vfs.ErrDamaged) {
+		return stored, err
+	}
+	directories, err := n.listIncarnationDirectories()
+	for _, directory := range directories {
+		if copied, err := n.readIdentity(directory); err == nil && copied.Cluster != 0 {
+			copied.ResetCause = "the identity file is missing or damaged"
+			return copied, nil
+		}
+	}
+	return identity{Node: n.config.ID}, err
+}
+
+// recoverDataDirectory loads the identity and replays the WAL, or starts a new incarnation.
+func (n *Node) recoverDataDirectory() error {
+	var err error
+	if n.identity, err = n.loadIdentity(); err != nil {
+		return fmt.Errorf("read data directory %s: %w", n.config.DataDirectory, err)
+	}
+	if n.identity.Node != n.config.ID {
+		return fmt.Errorf("data directory %s belongs to node %d, not node %d", n.config.DataDirectory, n.identity.Node, n.config.ID)
+	}
+	if n.identity.Incarnation != 0 && n.identity.ResetCause == "" {
+		if err = n.replayWAL(); !errors.Is(err, vfs.ErrDamaged) {
+			return err
+		}
+		n.identity.ResetCause = err.Error()
+	}
+	if n.identity.ResetCause != "" {
+		n.logger.Warn("quarantining this node's data; its replicas will be rebuilt from their groups", "cause", n.identity.ResetCause)
+	}
+	n.identity.Incarnation, n.identity.ResetCause = ids.Incarnation(n.random.Uint64()|1), ""
+	if err := n.createIncarnation(); err != nil {
+		return fmt.Errorf("initialize data directory %s: %w", n.config.DataDirectory, err)
+	}
+	return n.replayWAL()
+}
+
+func (n *Node) createIncarnation() error {
+	directory := n.getIncarnationDirectory(n.identity.Incarnation)
+	for _, created := range []string{directory, path.Join(directory, storesName)} {
+		if err := errors.Join(n.fs.MakeDirectory(created), n.fs.SyncDirectory(path.Dir(created))); err != nil {
+			return err
+		}
+	}
+	if err := wal.CreateWithGeometry(n.fs, path.Join(directory, walDirectoryName), n.limits.walGeometry); err != nil {
+		return err
+	}
+	return n.writeIdentity(n.identity)
+}
+
+// resetIncarnation stops the node at once and has the next start quarantine its data.
+func (n *Node) resetIncarnation(cause string) {
+	n.logger.Error("this node's disk has lost confirmed writes", "cause", cause)
+	n.halt()
+	stored := n.identity
+	stored.ResetCause = cause
+	var err error
+	n.loop.Go(func() { err = n.writeIdentity(stored) }, func() {
+		if n.err = ErrRestart; err != nil {
+			n.err = fmt.Errorf("quarantine data directory %s: %w", n.config.DataDirectory, err)
+		}
+		close(n.failed)
+	})
+}

@@ -1,0 +1,92 @@
+package node
+
+import (
+	"pacelog/internal/batch"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+)
+
+// Look starts a lookup.
+func (n *Node) Look(lookup *Lookup) {
+	n.loop.Post(func() {
+		n.confirmAccess(lookup.Group, lookup.Consistency, lookup.Term, func(g *group, err error) {
+			result := LookupResult{Err: err, Offset: -1, Timestamp: -1}
+			if g != nil {
+				result.Position = g.getPosition(err == nil && lookup.Consistency != Local && g.ledTerm != 0)
+			}
+			if err != nil {
+				lookup.Done(result)
+				return
+			}
+			g.look(lookup, result)
+		})
+	})
+}
+
+func (g *group) look(lookup *Lookup, result LookupResult) {
+	switch lookup.Kind {
+	case LookupTermEnd:
+		result.OffsetTerm, result.Offset = g.Raft.TermStarts().FindTermEnd(lookup.OfTerm, g.State().NextOffset)
+	case LookupProducer:
+		result.Producer, result.Offset, result.Err = g.FindProducer(lookup.Producer, lookup.Owner)
+	case LookupTimestamp, LookupMaxTimestamp:
+		if _, appliedOffset := g.GetAppliedPoint(); g.store != nil && appliedOffset == g.State().NextOffset {
+			g.findTimestamp(lookup, result)
+			return
+		}
+		g.requireBackfill()
+		result.Err = ErrUnavailable
+	}
+	lookup.Done(result)
+}
+
+// findTimestamp searches the store, and then the batches in memory, off the loop.
+func (g *group) findTimestamp(lookup *Lookup, result LookupResult) {
+	logStart := result.Position.LogStart
+	stored := segment.Range{Start: logStart, End: g.GetStoredEnd(logStart)}
+	var recent []batch.Batch
+	end := stored.End
+	g.VisitRecent(stored.End, func(data batch.Batch) bool {
+		recent, end = append(recent, data), data.NextOffset()
+		return true
+	})
+	if end < result.Position.LogEnd {
+		g.flushEverything()
+		result.Err = ErrUnavailable
+		lookup.Done(result)
+		return
+	}
+	g.runStoreJob(iosched.ColdRead, coldChunkBytes/4, func(store *segment.Store) (usage vfs.Usage, err error) {
+		timestamp := lookup.Timestamp
+		if lookup.Kind == LookupMaxTimestamp {
+			if timestamp, usage, err = store.GetMaxTimestamp(logStart); err != nil {
+				return usage, err
+			}
+			for _, data := range recent {
+				timestamp = max(timestamp, data.MaxTimestamp())
+			}
+		}
+		if stored.Start < stored.End {
+			var searchUsage vfs.Usage
+			result.Offset, result.Timestamp, searchUsage, err = store.FindTimestamp(stored, timestamp)
+			usage.Add(searchUsage)
+		}
+		for _, data := range recent {
+			if err == nil && result.Offset < 0 && data.MaxTimestamp() >= timestamp {
+				err = data.VisitRecords(func(record *batch.Record) bool {
+					if record.Offset >= logStart && record.Timestamp >= timestamp {
+						result.Offset, result.Timestamp = record.Offset, record.Timestamp
+					}
+					return result.Offset < 0
+				})
+			}
+		}
+		return usage, err
+	}, func(err error) {
+		if result.OffsetTerm = g.Raft.TermStarts().GetTermAtOffset(result.Offset); err != nil {
+			result.Err = ErrUnavailable
+		}
+		lookup.Done(result)
+	})
+}

@@ -1,0 +1,223 @@
+package node
+
+import (
+	"path"
+	"time"
+
+	"pacelog/internal/storage/compaction"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+)
+
+const (
+	maintenanceInterval = 100 * time.Millisecond
+	maxCompactionCount  = 2
+	// stepBytes is the I/O of one step of compaction or scrubbing.
+	stepBytes = 256 << 10
+	// One scrub step per scrubInterval reads a terabyte in under two weeks. A store is scrubbed at most
+	// once per minScrubAge.
+	scrubInterval = 250 * time.Millisecond
+	minScrubAge   = time.Minute
+)
+
+// maintenanceState is the node's background work on stores. Each kind runs a bounded number of jobs.
+type maintenanceState struct {
+	compactionCount int
+	isDeleting      bool
+	isScrubbing     bool
+	scrubCursor     int
+	// deletedTrees are directories that wait to be deleted, a file at a time.
+	deletedTrees       []string
+	isQuarantineListed bool
+	isQuarantineEmpty  bool
+}
+
+type groupMaintenance struct {
+	isDeciding     bool
+	isCompacting   bool
+	compactionTime time.Duration // of the last attempt
+	deletedThrough int64
+	scrubTime      time.Duration
+}
+
+func (n *Node) tickMaintenance() {
+	n.pollDisk()
+	var next *group
+	var maxDebt float64
+	for _, g := range n.groupList {
+		if n.isDue(maintenanceInterval, uint64(g.id)) {
+			g.governGroup()
+			if g.store != nil {
+				g.startDeletion()
+			}
+			if len(g.GetGaps()) > 0 && n.isDue(time.Second, uint64(g.id)) {
+				n.backfill.AddGroup(g.id)
+			}
+		}
+		if g.config != nil && g.config.Compact && g.store != nil {
+			maxDebt = max(maxDebt, g.getCompactionDebt())
+			if g.needsCompaction() && (next == nil || g.maintaining.compactionTime < next.maintaining.compactionTime) {
+				next = g
+			}
+		}
+	}
+	n.scheduler.SetPressure(iosched.Compaction, maxDebt)
+	if next != nil && n.maintenance.compactionCount < maxCompactionCount {
+		next.startCompaction()
+	}
+	n.deleteNextFile()
+	if n.isDue(scrubInterval, 0) {
+		n.scrubNextChunk()
+	}
+	n.tickQuarantine()
+}
+
+func (g *group) getCompactionTarget() compaction.Target {
+	state := g.State()
+	return compaction.Target{LogStart: state.LogStart, CompactionPoint: state.CompactionPoint, PurgePoint: state.PurgePoint}
+}
+
+// needsCompaction reports whether the store lags the committed target. A replica never compacts past its
+// first gap, and first makes the range durable.
+func (g *group) needsCompaction() bool {
+	m, target := &g.maintaining, g.getCompactionTarget()
+	if m.isCompacting || g.node.now() < m.compactionTime || target.CompactionPoint <= target.LogStart || !compaction.IsNeeded(g.Coverage(), target) {
+		return false
+	}
+	if gaps := g.GetGaps(); len(gaps) > 0 && gaps[0].Start < target.CompactionPoint {
+		return false
+	}
+	if g.GetDurableEnd() < target.CompactionPoint {
+		g.syncEverything()
+		return false
+	}
+	return true
+}
+
+func (g *group) startCompaction() {
+	n, m := g.node, &g.maintaining
+	m.isCompacting = true
+	n.maintenance.compactionCount++
+	job := compaction.NewJob(g.store, g.getCompactionTarget(), n.limits.compactionBytes)
+	isDone := false
+	var runStep func()
+	runStep = func() {
+		isAbandoned := g.isClosed
+		g.runStoreJob(iosched.Compaction, stepBytes, func(*segment.Store) (usage vfs.Usage, err error) {
+			if isDone = isAbandoned; !isDone {
+				isDone, usage, err = job.Step()
+			}
+			if isDone || err != nil {
+				job.Close()
+			}
+			return usage, err
+		}, func(err error) {
+			if !isDone && err == nil {
+				runStep()
+				return
+			}
+			n.maintenance.compactionCount--
+			if m.isCompacting, m.compactionTime = false, n.now(); err != nil {
+				n.logger.Warn("compaction failed; retrying", "group", g.id, "error", err)
+				m.compactionTime += 5 * time.Second
+			}
+		})
+	}
+	runStep()
+}
+
+// startDeletion deletes the segments below the log start, one at a time on the whole node.
+func (g *group) startDeletion() {
+	n, logStart := g.node, g.State().LogStart
+	if n.maintenance.isDeleting || g.isClosed || g.maintaining.deletedThrough >= logStart {
+		return
+	}
+	n.maintenance.isDeleting = true
+	isDone := false
+	g.runStoreJob(iosched.Deletion, stepBytes, func(store *segment.Store) (usage vfs.Usage, err error) {
+		isDone, usage, err = store.DeleteStep(logStart)
+		return usage, err
+	}, func(err error) {
+		n.maintenance.isDeleting = false
+		if g.noteStoreError("delete", err); isDone && err == nil {
+			g.maintaining.deletedThrough = logStart
+		} else if err == nil {
+			g.startDeletion()
+		}
+	})
+}
+
+func (n *Node) deleteTree(directory string) {
+	n.maintenance.deletedTrees = append(n.maintenance.deletedTrees, directory)
+}
+
+func (n *Node) deleteNextFile() {
+	m := &n.maintenance
+	if m.isDeleting || len(m.deletedTrees) == 0 || n.isStopped {
+		return
+	}
+	m.isDeleting = true
+	directory := m.deletedTrees[0]
+	var isGone bool
+	var err error
+	n.scheduler.Submit(iosched.Job{Class: iosched.Deletion, EstimatedBytes: stepBytes, Run: func() vfs.Usage {
+		isGone, err = vfs.RemoveOneFile(n.fs, directory)
+		return vfs.Usage{SyncCount: 1}
+	}, Done: func() {
+		if m.isDeleting = false; err != nil {
+			n.logger.Warn("could not delete; will retry at the next start", "path", directory, "error", err)
+		}
+		if isGone || err != nil {
+			m.deletedTrees = m.deletedTrees[1:]
+		}
+		n.deleteNextFile()
+	}})
+}
+
+// findOrphanedStores deletes the stores of replicas that were removed just before the last stop.
+func (n *Node) findOrphanedStores() {
+	directory := n.getStoresDirectory()
+	var names []string
+	n.loop.Go(func() { names, _ = n.fs.List(directory) }, func() { // after an error, the next start looks again
+		isLive := map[string]bool{}
+		for _, g := range n.groupList {
+			isLive[formatStoreName(g.id, g.storeID)] = true
+		}
+		n.afterSync(func() {
+			for _, name := range names {
+				if !isLive[name] {
+					n.deleteTree(path.Join(directory, name))
+				}
+			}
+		})
+	})
+}
+
+// scrubNextChunk finds damage in data that nobody reads.
+func (n *Node) scrubNextChunk() {
+	m := &n.maintenance
+	for range n.groupList {
+		if m.isScrubbing {
+			return
+		}
+		m.scrubCursor %= len(n.groupList)
+		g := n.groupList[m.scrubCursor]
+		if g.store == nil || g.Coverage().StoredBytes == 0 || g.maintaining.scrubTime != 0 && n.now()-g.maintaining.scrubTime < minScrubAge {
+			m.scrubCursor++
+			continue
+		}
+		m.isScrubbing = true
+		isPassDone := false
+		g.runStoreJob(iosched.Scrub, stepBytes, func(store *segment.Store) (usage vfs.Usage, err error) {
+			isPassDone, usage, err = store.ScrubStep()
+			return usage, err
+		}, func(error) {
+			// Taking turns keeps a large store from delaying all others.
+			m.scrubCursor++
+			if m.isScrubbing = false; isPassDone {
+				g.maintaining.scrubTime = n.now()
+			}
+		})
+	}
+}

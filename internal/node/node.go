@@ -1,0 +1,259 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"pacelog/internal/catchup"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
+	"pacelog/internal/loop"
+	"pacelog/internal/raft"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/vfs"
+	"pacelog/internal/transport"
+	"pacelog/internal/wire"
+)
+
+const (
+	tickInterval = 25 * time.Millisecond
+	// pauseThreshold is the lateness of a tick from which the process counts as having been paused.
+	pauseThreshold = 150 * time.Millisecond
+)
+
+// Node is one server's groups. Its exported methods are safe to call from any goroutine. Callbacks run
+// on the loop, possibly before the method returns, and must not block; use Await to wait for one.
+type Node struct {
+	config  Config
+	limits  limits
+	loop    loop.Loop
+	fs      vfs.FS
+	network transport.Network
+	random  *rand.Rand
+	logger  *slog.Logger
+
+	// Shared with other goroutines.
+	cluster          atomic.Uint64
+	catalog          atomic.Pointer[controller.Catalog]
+	isCatalogCurrent atomic.Bool
+	producerCounter  atomic.Int64
+	topology         topology
+	failed           chan struct{}
+	err              error // written before failed is closed
+
+	// Everything below belongs to the loop.
+	cachedNow      time.Duration
+	cachedWallTime time.Time
+	startTime      time.Duration
+	lastTick       time.Duration
+	tickCount      uint64
+	identity       identity
+	boots          []boot
+	isStopped      bool
+	onStopped      func(error)
+	counters       Counters
+	decoded        raft.Message
+	logSummary     logSummary
+
+	groups      map[ids.Group]*group
+	groupList   []*group // in a deterministic order
+	dirtyGroups []*group
+	tombstones  map[ids.Group]raft.ReplicaID
+	tailBytes   int
+
+	peers             map[ids.Node]*peer
+	peerList          []*peer
+	sendQueue         []*peer
+	directory         directory
+	networkStartTime  time.Duration // 0 until this boot is durable
+	isGroupTickPosted bool
+	frameHeader       wire.Writer
+	frameParts        [][]byte
+	calls             callTable
+	control           controlPlane
+	reads             readQueues
+	leading           leadingState
+
+	wal         walWriter
+	disk        diskState
+	scheduler   *iosched.Scheduler
+	backfill    *catchup.Engine
+	flushing    flushQueue
+	maintenance maintenanceState
+}
+
+// Open recovers the node from its data directory, which blocks, and starts it.
+func Open(config Config, environment Environment) (*Node, error) {
+	if config.ID < 0 || config.ID > ids.MaxNode {
+		return nil, fmt.Errorf("node ID %d is outside 0 to %d", config.ID, ids.MaxNode)
+	}
+	n := &Node{
+		config: config, limits: newLimits(config.MemoryLimitBytes), loop: environment.Loop, fs: environment.FS,
+		network: environment.Network, random: environment.Random, logger: environment.Logger, failed: make(chan struct{}),
+		counters: Counters{LeaderChanges: map[string]int64{}, HeldTransfers: map[string]int64{}},
+	}
+	n.topology.initialize()
+	n.catalog.Store(controller.NewCatalog())
+	n.producerCounter.Store(n.random.Int64())
+	n.calls.initialize(n.random.Uint64())
+	n.leading.admission = leadership.NewAdmission()
+	n.leading.planner.DisableSuccessorChoice = config.Experiments.DisableSuccessorChoice
+	n.scheduler = iosched.New(n.loop)
+	n.backfill = catchup.NewEngine(n.loop, (*backfillHost)(n), n.scheduler, n.logger, config.Experiments.CatchUp)
+	if err := n.recoverDataDirectory(); err != nil {
+		return nil, err
+	}
+	n.cluster.Store(uint64(n.identity.Cluster))
+	n.cachedNow = 0
+	n.loop.SetFlush(n.flush)
+	n.loop.Post(n.start)
+	return n, nil
+}
+
+func (n *Node) start() {
+	n.startTime, n.lastTick = n.now(), n.now()
+	n.applySettings()
+	n.startControlPlane()
+	n.startQuarantine()
+	n.saveNodeState()
+	// Peers learn of this boot only once a later boot is certain to know of it too.
+	n.afterSync(n.startNetwork)
+	for _, g := range n.groupList {
+		g.openStore()
+	}
+	n.findOrphanedStores()
+	n.tick()
+}
+
+// now returns the same time for a whole batch of tasks.
+func (n *Node) now() time.Duration {
+	if n.cachedNow == 0 {
+		n.cachedNow = n.loop.Now()
+	}
+	return n.cachedNow
+}
+
+func (n *Node) getWallTime() time.Time {
+	if n.cachedWallTime.IsZero() {
+		n.cachedWallTime = n.loop.WallTime()
+	}
+	return n.cachedWallTime
+}
+
+// isDue reports whether a task with this period runs on the current tick. phase staggers tasks.
+func (n *Node) isDue(period time.Duration, phase uint64) bool {
+	return (n.tickCount+phase)%uint64(period/tickInterval) == 0
+}
+
+func (n *Node) tick() {
+	if n.isStopped {
+		return
+	}
+	n.loop.After(tickInterval, n.tick)
+	lateness := max(0, n.now()-n.lastTick-tickInterval)
+	n.lastTick = n.now()
+	n.tickCount++
+	n.leading.monitor.ObserveLoopDelay(lateness)
+	n.tickPeers(lateness)
+	n.tickWAL()
+	n.tickGroups()
+	n.tickDirectory()
+	n.tickReads()
+	n.tickLeadership()
+	n.tickControlPlane()
+	n.tickMaintenance()
+	n.backfill.Tick()
+	n.tickLog()
+}
+
+// flush runs after each batch of tasks, so that all groups share frames and WAL writes.
+func (n *Node) flush() {
+	for len(n.dirtyGroups) > 0 || len(n.reads.woken) > 0 {
+		for i := 0; i < len(n.dirtyGroups); i++ {
+			n.dirtyGroups[i].settle()
+		}
+		n.dirtyGroups = n.dirtyGroups[:0]
+		n.serveWokenReads()
+	}
+	n.announceChanges()
+	n.startWALWrite()
+	n.sendFrames()
+	n.topology.publish()
+	n.cachedNow, n.cachedWallTime = 0, time.Time{}
+}
+
+// Await starts a callback operation and waits for its result or for ctx.
+func Await[T any](ctx context.Context, start func(done func(T))) (T, error) {
+	results := make(chan T, 1)
+	start(func(result T) { results <- result })
+	select {
+	case result := <-results:
+		return result, nil
+	case <-ctx.Done():
+		var zero T
+		return zero, ctx.Err()
+	}
+}
+
+// ID returns the node's ID.
+func (n *Node) ID() ids.Node { return n.config.ID }
+
+// GetCluster returns the cluster's ID, or 0 before the node has joined one.
+func (n *Node) GetCluster() ids.Cluster { return ids.Cluster(n.cluster.Load()) }
+
+// Failed is closed when the node has stopped by itself; Err gives the cause. The caller still calls Stop.
+func (n *Node) Failed() <-chan struct{} { return n.failed }
+
+// Err returns ErrRestart or a fatal error, once Failed is closed.
+func (n *Node) Err() error { return n.err }
+
+// Stop fails all pending and later requests, and calls done once the files are closed. The order of
+// shutdown is Resign, Stop, close the front ends, close the network, close the loop.
+func (n *Node) Stop(done func(error)) {
+	n.loop.Post(func() {
+		n.halt()
+		n.onStopped = done
+		n.finishStop()
+	})
+}
+
+// halt ends all activity: the node no longer votes, answers or starts disk work.
+func (n *Node) halt() {
+	if n.isStopped {
+		return
+	}
+	n.isStopped = true
+	for _, g := range n.groupList {
+		g.close()
+	}
+	clear(n.groups)
+	n.groupList = nil
+	n.failCalls(func(ids.Node) bool { return true })
+	n.releaseCatalogWaiters()
+	n.finishResign()
+}
+
+func (n *Node) finishStop() {
+	if n.onStopped == nil || n.wal.isWriting || n.disk.openStoreCount > 0 {
+		return
+	}
+	done := n.onStopped
+	n.onStopped = nil
+	var err error
+	n.loop.Go(func() { err = n.wal.log.Close() }, func() { done(err) })
+}
+
+// producerCounterBits leaves 15 bits of a producer ID for the day on which it was issued.
+const producerCounterBits = 48
+
+// AllocateProducerID returns a new Kafka producer ID without the disk or the metadata group: the day, so
+// that expired IDs are lower than current ones, and a counter that starts at a random value in each process.
+func (n *Node) AllocateProducerID() (int64, error) {
+	day := n.loop.WallTime().Unix() / (24 * 60 * 60) & (1<<(63-producerCounterBits) - 1)
+	return day<<producerCounterBits | n.producerCounter.Add(1)&(1<<producerCounterBits-1), nil
+}

@@ -1,0 +1,251 @@
+package node
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
+	"pacelog/internal/raft"
+	"pacelog/internal/transport"
+	"pacelog/internal/wire"
+)
+
+const (
+	// Nodes that share a group exchange heartbeats often. The others only pass on who leads what.
+	closeHeartbeatInterval   = 100 * time.Millisecond
+	distantHeartbeatInterval = time.Second
+	// silenceTimeout is how long after an expected heartbeat a peer counts as down.
+	silenceTimeout = 600 * time.Millisecond
+)
+
+// peer is another node. Liveness is tracked here, once per pair of nodes, so an idle group costs nothing.
+type peer struct {
+	id   ids.Node
+	link raft.Link
+
+	witness       witness
+	savedSequence uint64
+	// bootID is the peer's current boot, once its history has passed the witness. Frames of any other boot
+	// are dropped.
+	bootID             uint64
+	contradictedBootID uint64
+	// acceptsUs means that the peer takes our frames. hasConfirmedUs stays set when the peer restarts.
+	acceptsUs      bool
+	hasConfirmedUs bool
+	hearsUs        bool
+
+	cluster     ids.Cluster
+	description controller.Node
+	health      leadership.Health
+
+	isClose         bool // shares a group, as far as this node knows
+	requestsFast    bool
+	interval        time.Duration // between the peer's heartbeats
+	lastHeard       time.Duration // 0 once the peer is taken for down
+	downSince       time.Duration
+	lastHeartbeat   time.Duration
+	isHeartbeatDue  bool
+	lastPing        time.Duration
+	needsDirectory  bool
+	outboxes        [transport.LaneCount]wire.Writer
+	isQueuedForSend bool
+}
+
+func (n *Node) getPeer(id ids.Node) *peer {
+	p := n.peers[id]
+	if p == nil {
+		p = &peer{id: id, downSince: n.now(), interval: distantHeartbeatInterval}
+		n.peers[id] = p
+		if id != n.config.ID {
+			n.peerList = append(n.peerList, p)
+		}
+	}
+	return p
+}
+
+func (n *Node) startNetwork() {
+	n.networkStartTime = n.now()
+	n.network.SetCluster(n.identity.Cluster)
+	n.network.Start((*frameHandler)(n), n.config.Seeds)
+	for _, p := range n.peerList {
+		if p.witness.address != "" {
+			n.network.SetPeerAddress(p.id, p.witness.address)
+		}
+	}
+	n.connectCatalogNodes()
+}
+
+func (n *Node) tickPeers(lateness time.Duration) {
+	if n.networkStartTime == 0 {
+		return
+	}
+	if n.isDue(250*time.Millisecond, 0) {
+		n.findClosePeers()
+	}
+	hasLivePeer := false
+	for _, p := range n.peerList {
+		// A peer was not silent while this process was not listening.
+		if lateness > pauseThreshold && p.lastHeard != 0 {
+			p.lastHeard = min(p.lastHeard+lateness, n.now())
+		}
+		if p.lastHeard != 0 && n.now()-p.lastHeard > p.interval+silenceTimeout {
+			p.lastHeard, p.isHeartbeatDue = 0, true
+			n.updateLiveness(p)
+		}
+		// Aligned intervals put the heartbeats to all peers on the same tick.
+		if interval := p.getSendInterval(); p.isHeartbeatDue || n.now()/interval != p.lastHeartbeat/interval {
+			n.sendHeartbeat(p)
+		}
+		hasLivePeer = hasLivePeer || p.link.IsAlive
+	}
+	hasPeers := len(n.catalog.Load().Groups) > 0 && len(n.catalog.Load().Groups[ids.MetadataGroup].Voters) > 1
+	n.topology.setIsolated(hasPeers && !hasLivePeer && n.now()-n.networkStartTime > 2*silenceTimeout)
+}
+
+func (n *Node) findClosePeers() {
+	for _, p := range n.peerList {
+		p.isClose = false
+	}
+	for _, g := range n.groupList {
+		members := g.Raft.Membership().Members
+		if self, _ := g.Raft.Membership().FindMember(g.Raft.Self().ID); self.CanVote() {
+			for _, member := range members {
+				if member.CanVote() {
+					n.getPeer(member.Node).isClose = true
+				}
+			}
+		}
+	}
+}
+
+func (p *peer) getSendInterval() time.Duration {
+	if p.isClose || p.requestsFast || !p.acceptsUs {
+		return closeHeartbeatInterval
+	}
+	return distantHeartbeatInterval
+}
+
+func (n *Node) updateLiveness(p *peer) {
+	isAlive := p.bootID != 0 && p.lastHeard != 0 && p.acceptsUs && p.hearsUs
+	if isAlive == p.link.IsAlive {
+		return
+	}
+	p.link.IsAlive = isAlive
+	p.link.Connection++
+	n.topology.setAlive(p.id, isAlive)
+	if isAlive {
+		p.needsDirectory = true
+		n.logger.Info("peer is up", "peer", p.id)
+	} else {
+		p.downSince = n.now()
+		n.logger.Warn("peer is down", "peer", p.id)
+		n.backfill.HandlePeerDown(p.id)
+		n.failCalls(func(target ids.Node) bool { return target == p.id })
+	}
+	// Elections and probes start now, not at the next tick.
+	if p.isClose && !n.isGroupTickPosted {
+		n.isGroupTickPosted = true
+		n.loop.Post(n.tickGroups)
+	}
+}
+
+// introduction is the part of a heartbeat that is sent only until the peer has it.
+type introduction struct {
+	Description controller.Node `json:"description"`
+	Founding    founding        `json:"founding"`
+}
+
+func (n *Node) describeSelf() controller.Node {
+	return controller.Node{
+		ID: n.config.ID, Rack: n.config.Rack, Incarnation: n.identity.Incarnation,
+		PeerAddress: n.config.PeerAddress, KafkaAddress: n.config.KafkaAddress, HTTPAddress: n.config.HTTPAddress,
+	}
+}
+
+func (n *Node) sendHeartbeat(p *peer) {
+	p.lastHeartbeat, p.isHeartbeatDue = n.now(), false
+	var w wire.Writer
+	w.PutByte(messageHeartbeat)
+	w.PutUint(uint64(n.identity.Cluster))
+	w.PutUint(p.bootID)
+	w.PutUint(p.contradictedBootID)
+	w.PutBool(p.lastHeard != 0)
+	w.PutBool(p.isClose)
+	w.PutInt(p.getSendInterval().Milliseconds())
+	n.leading.health.Encode(&w)
+	needsIntroduction := !p.acceptsUs || p.cluster != n.identity.Cluster
+	if w.PutBool(needsIntroduction); needsIntroduction {
+		encodeBoots(&w, n.boots)
+		introduced := introduction{Description: n.describeSelf()}
+		if p.bootID != 0 && p.cluster == 0 {
+			introduced.Founding = n.identity.founding
+		}
+		encoded, _ := json.Marshal(introduced) // plain data
+		w.PutBytes(encoded)
+	}
+	n.sendFrame(p.id, transport.Control, w.Buffer)
+}
+
+// handleHeartbeat is the only handler of frames from a boot that has not been accepted.
+func (n *Node) handleHeartbeat(p *peer, bootID uint64, r *wire.Reader) {
+	cluster, acceptedBootID, contradictedBootID := ids.Cluster(r.GetUint()), r.GetUint(), r.GetUint()
+	hearsUs, requestsFast, interval := r.GetBool(), r.GetBool(), time.Duration(r.GetInt())*time.Millisecond
+	health := leadership.DecodeHealth(r)
+	var boots []boot
+	var introduced introduction
+	if r.GetBool() {
+		if boots = decodeBoots(r); json.Unmarshal(r.GetBytes(), &introduced) != nil {
+			r.Fail()
+		}
+	}
+	if r.Err != nil || cluster != 0 && n.identity.Cluster != 0 && cluster != n.identity.Cluster {
+		return
+	}
+	if contradictedBootID == n.getBoot().id {
+		n.resetIncarnation(fmt.Sprintf("node %d has seen writes that this disk no longer holds", p.id))
+		return
+	}
+	if bootID != p.bootID && (boots == nil || !n.acceptBoot(p, introduced.Description, boots)) {
+		return
+	}
+	wasAccepted, wasHeard, wasFast := p.acceptsUs, p.lastHeard != 0, p.requestsFast
+	p.acceptsUs = acceptedBootID == n.getBoot().id
+	p.hasConfirmedUs = p.hasConfirmedUs || p.acceptsUs
+	p.cluster, p.health, p.hearsUs, p.requestsFast, p.interval, p.lastHeard = cluster, health, hearsUs, requestsFast, interval, n.now()
+	if wasAccepted != p.acceptsUs || !wasHeard || requestsFast && !wasFast {
+		n.sendHeartbeat(p)
+	}
+	n.updateLiveness(p)
+	if introduced.Founding.Cluster != 0 {
+		n.joinCluster(introduced.Founding)
+	}
+}
+
+// acceptBoot checks a peer's new boot against its witness.
+func (n *Node) acceptBoot(p *peer, description controller.Node, boots []boot) bool {
+	current := boots[len(boots)-1]
+	if p.witness.contradicts(description.Incarnation, boots) {
+		if p.contradictedBootID != current.id {
+			n.logger.Warn("peer's disk has lost confirmed writes; telling it to rebuild", "peer", p.id)
+			p.contradictedBootID = current.id
+			n.sendHeartbeat(p)
+		}
+		return false
+	}
+	if description.Incarnation != p.witness.incarnation && p.lastHeard != 0 {
+		return false // two processes claim one ID, or this frame is old
+	}
+	p.lastHeard, p.acceptsUs = 0, false
+	n.updateLiveness(p)
+	p.bootID, p.description = current.id, description
+	p.link.Incarnation = description.Incarnation
+	p.link.Session++
+	p.witness.address = description.PeerAddress
+	p.witness.advance(description.Incarnation, current)
+	n.saveWitness(p, false)
+	n.forgetLeader(p.id)
+	return true
+}

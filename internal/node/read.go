@@ -1,0 +1,257 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+)
+
+// coldChunkBytes is the most that one paced job reads from segments, uncompressed.
+const coldChunkBytes = 512 << 10
+
+type readQueues struct {
+	waiting   []*pendingRead // long polls; finished ones are removed at the next tick
+	woken     []*pendingRead
+	coldQueue []func()
+	coldBytes int
+}
+
+// pendingRead goes through three stages: confirm each group's leader, wait for data, and collect it.
+type pendingRead struct {
+	node      *Node
+	request   *ReadRequest
+	parts     []readPart
+	deadline  time.Duration
+	openCount int // confirmations, and later cold reads, in progress
+
+	isWaiting      bool
+	isWoken        bool
+	availableBytes int64
+}
+
+type readPart struct {
+	group *group
+	// leaderTerm is the term in which the replica was confirmed as leader, or 0 for a follower's read.
+	leaderTerm uint64
+}
+
+// Read starts a read.
+func (n *Node) Read(request *ReadRequest) { n.loop.Post(func() { n.read(request, false) }) }
+
+// read skips the check of the replica if isInternal, so that the catalog loads while its group is down.
+func (n *Node) read(request *ReadRequest, isInternal bool) {
+	read := &pendingRead{node: n, request: request, parts: make([]readPart, len(request.Groups)), deadline: n.now() + request.MaxWait}
+	read.openCount = len(request.Groups) + 1
+	for i := range request.Groups {
+		part := &request.Groups[i]
+		confirm := func(g *group, err error) {
+			part.Err, part.Chunks, part.NextOffset, read.parts[i].group = err, nil, part.Offset, g
+			if err == nil && request.Consistency != Local {
+				read.parts[i].leaderTerm = g.ledTerm
+			}
+			read.finishConfirmation()
+		}
+		if g := n.groups[part.Group]; isInternal && g != nil {
+			confirm(g, nil)
+		} else {
+			n.confirmAccess(part.Group, request.Consistency, part.Term, confirm)
+		}
+	}
+	read.finishConfirmation()
+}
+
+func (r *pendingRead) finishConfirmation() {
+	if r.openCount--; r.openCount > 0 {
+		return
+	}
+	n := r.node
+	if r.checkParts() || n.now() >= r.deadline {
+		r.collect()
+		return
+	}
+	r.isWaiting = true
+	n.reads.waiting = append(n.reads.waiting, r)
+	for _, part := range r.parts {
+		if len(part.group.readers) == 0 {
+			part.group.settledBytes = part.group.GetAppliedBytes()
+		}
+		part.group.readers = append(part.group.readers, r)
+	}
+	if wait := r.deadline - n.now(); wait < 4*tickInterval {
+		n.loop.After(wait, r.wake)
+	}
+}
+
+// checkParts sets each part's position and error, and reports whether the read has enough to return.
+func (r *pendingRead) checkParts() (isReady bool) {
+	minBytes := int64(r.request.MinBytes)
+	r.availableBytes = 0
+	for i, state := range r.parts {
+		part, g := &r.request.Groups[i], state.group
+		if g != nil {
+			part.Position = g.getPosition(state.leaderTerm != 0)
+		}
+		if part.Err == nil {
+			part.Err = g.checkRead(part, state.leaderTerm)
+		}
+		if part.Err != nil {
+			isReady = true
+		} else if part.Offset < min(part.Position.LogEnd, g.GetRecentStart()) {
+			r.availableBytes = max(minBytes, 1)
+		} else if part.Offset < part.Position.LogEnd {
+			g.VisitRecent(part.Offset, func(data batch.Batch) bool {
+				r.availableBytes += int64(len(data))
+				return r.availableBytes < minBytes
+			})
+		}
+	}
+	return isReady || r.availableBytes >= minBytes || len(r.parts) == 0
+}
+
+func (g *group) checkRead(part *GroupRead, leaderTerm uint64) error {
+	position := &part.Position
+	switch {
+	case g.isClosed || leaderTerm != 0 && leaderTerm != g.ledTerm:
+		return ErrNotLeader
+	case leaderTerm != 0 && (part.Offset < position.LogStart || part.Offset > position.LogEnd):
+		return ErrOffsetOutOfRange
+	case part.Offset < position.LogStart:
+		return ErrUnavailable
+	case part.Offset >= position.LogEnd && position.LogEnd == g.State().NextOffset:
+		return nil // nothing to read yet
+	case part.Offset < position.LogEnd && (g.isInMemory(part.Offset) || g.GetStoredEnd(part.Offset) > part.Offset):
+		return nil
+	}
+	g.requireBackfill()
+	return ErrUnavailable
+}
+
+func (g *group) isInMemory(offset int64) (isFound bool) {
+	g.VisitRecent(offset, func(batch.Batch) bool { isFound = true; return false })
+	return isFound
+}
+
+// wakeReaders has the waiting reads look again. Those that wait for more bytes than have arrived are skipped.
+func (g *group) wakeReaders() {
+	addedBytes := g.GetAppliedBytes() - g.settledBytes
+	g.settledBytes += addedBytes
+	for _, read := range g.readers {
+		if read.isWaiting {
+			if read.availableBytes += addedBytes; addedBytes == 0 || read.availableBytes >= int64(read.request.MinBytes) {
+				read.wake()
+			}
+		}
+	}
+}
+
+func (r *pendingRead) wake() {
+	if r.isWaiting && !r.isWoken {
+		r.isWoken = true
+		r.node.reads.woken = append(r.node.reads.woken, r)
+	}
+}
+
+func (n *Node) serveWokenReads() {
+	for i := 0; i < len(n.reads.woken); i++ {
+		read := n.reads.woken[i]
+		if read.isWoken = false; read.checkParts() || n.now() >= read.deadline {
+			read.isWaiting = false
+			read.collect()
+		}
+	}
+	clear(n.reads.woken)
+	n.reads.woken = n.reads.woken[:0]
+}
+
+func (n *Node) tickReads() {
+	n.reads.waiting = slices.DeleteFunc(n.reads.waiting, func(read *pendingRead) bool {
+		if n.now() >= read.deadline {
+			read.wake()
+		}
+		return !read.isWaiting
+	})
+}
+
+// collect gathers the batches of every part, within the request's limits.
+func (r *pendingRead) collect() {
+	r.openCount = 1
+	budget, isFirst := r.request.MaxBytes, true
+	for i, state := range r.parts {
+		part := &r.request.Groups[i]
+		if part.Err != nil || part.Offset >= part.Position.LogEnd || budget <= 0 && !isFirst {
+			continue
+		}
+		limit, size := min(part.MaxBytes, budget), 0
+		if g := state.group; g.isInMemory(part.Offset) {
+			g.VisitRecent(part.Offset, func(data batch.Batch) bool {
+				if data.BaseOffset() >= part.Position.LogEnd || size+len(data) > limit && (!isFirst || size > 0) {
+					return false
+				}
+				part.Chunks, part.NextOffset, size = append(part.Chunks, data), data.NextOffset(), size+len(data)
+				return true
+			})
+			r.node.counters.ReadBytes += int64(size)
+		} else {
+			r.openCount++
+			r.readColdChunk(g, part, limit, isFirst)
+			size = limit
+		}
+		budget, isFirst = budget-size, false
+	}
+	r.finishPart()
+}
+
+func (r *pendingRead) finishPart() {
+	if r.openCount--; r.openCount == 0 {
+		request := r.request
+		r.request, r.parts = nil, nil
+		request.Done()
+	}
+}
+
+// readColdChunk continues a part from segments. Only the first batch of a request may exceed limit.
+func (r *pendingRead) readColdChunk(g *group, part *GroupRead, limit int, isFirst bool) {
+	n := r.node
+	chunkBytes := max(1, min(limit, coldChunkBytes))
+	if n.reads.coldBytes >= n.limits.coldReadBytes {
+		n.reads.coldQueue = append(n.reads.coldQueue, func() { r.readColdChunk(g, part, limit, isFirst) })
+		return
+	}
+	requested := segment.Range{Start: part.NextOffset, End: min(part.Position.LogEnd, g.GetStoredEnd(part.NextOffset))}
+	if g.isClosed || requested.Start >= requested.End {
+		r.finishPart()
+		return
+	}
+	n.reads.coldBytes += chunkBytes
+	var data []byte
+	var nextOffset int64
+	g.runStoreJob(iosched.ColdRead, chunkBytes, func(store *segment.Store) (usage vfs.Usage, err error) {
+		data, nextOffset, usage, err = store.ReadBatches(requested, chunkBytes)
+		return usage, err
+	}, func(err error) {
+		n.reads.coldBytes -= chunkBytes
+		for len(n.reads.coldQueue) > 0 && n.reads.coldBytes < n.limits.coldReadBytes {
+			next := n.reads.coldQueue[0]
+			n.reads.coldQueue = n.reads.coldQueue[1:]
+			next()
+		}
+		isAccepted := err == nil && (len(data) <= limit || isFirst)
+		if isAccepted {
+			if part.NextOffset = nextOffset; len(data) > 0 {
+				part.Chunks = append(part.Chunks, data)
+				n.counters.ReadBytes += int64(len(data))
+			}
+		} else if err != nil && part.NextOffset == part.Offset {
+			part.Err = ErrUnavailable
+		}
+		if remaining := limit - len(data); isAccepted && (remaining >= coldChunkBytes/2 || len(part.Chunks) == 0) {
+			r.readColdChunk(g, part, remaining, isFirst && len(data) == 0)
+		} else {
+			r.finishPart()
+		}
+	})
+}

@@ -1,0 +1,114 @@
+package node
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/raft"
+)
+
+func (c *Counters) observeAppend(size int, latency time.Duration) {
+	c.AppendCount++
+	c.AppendBytes += int64(size)
+	c.AppendLatencySum += latency
+	c.AppendLatency[sort.Search(len(LatencyBounds), func(i int) bool { return latency <= LatencyBounds[i] })]++
+}
+
+// GetReport describes this node, and the replicas for which includeReplica, if not nil, returns true.
+func (n *Node) GetReport(includeReplica func(ids.Group) bool, done func(*Report)) {
+	n.loop.Post(func() { done(n.buildReport(includeReplica)) })
+}
+
+func (n *Node) buildReport(includeReplica func(ids.Group) bool) *Report {
+	health := n.leading.health
+	report := &Report{
+		ID: n.config.ID, Rack: n.config.Rack, Version: n.config.Version, Cluster: n.identity.Cluster, Incarnation: n.identity.Incarnation,
+		Uptime: n.now() - n.startTime, ReplicaCount: len(n.groupList), IsOverloaded: health.IsOverloaded, IsQuarantined: health.IsQuarantined,
+		DiskFreeBytes: n.disk.freeBytes, DiskTotalBytes: n.disk.totalBytes, DiskGrowthRate: n.disk.growth.perSecond,
+		WALBytes: n.wal.getLiveBytes(), Counters: n.counters, CatchUp: n.backfill.GetStatus(), Disk: n.scheduler.GetStatus(),
+	}
+	report.Counters.LeaderChanges, report.Counters.HeldTransfers = maps.Clone(n.counters.LeaderChanges), maps.Clone(n.counters.HeldTransfers)
+	readyCount, unconfirmedCount := 0, 0
+	for _, g := range n.groupList {
+		if g.ledTerm != 0 {
+			report.LeaderCount++
+		}
+		if g.Raft.IsInQuorum() {
+			report.QuorumCount++
+		}
+		if !g.isConfirmed {
+			unconfirmedCount++
+		} else if g.Raft.IsInStep() {
+			report.InStepCount++
+			if g.placement != nil && slices.Contains(g.placement.Voters, n.config.ID) && g.isVoter() {
+				readyCount++
+			}
+		}
+		if includeReplica != nil && includeReplica(g.id) {
+			report.Replicas = append(report.Replicas, g.buildReport())
+		}
+	}
+	report.IsReady = n.IsCatalogCurrent() && readyCount == n.control.reader.placedCount && !health.IsFailed && !n.isStopped
+	if n.leading.diskProblem != "" {
+		report.Problems = append(report.Problems, n.leading.diskProblem)
+	}
+	if health.IsOverloaded {
+		report.Problems = append(report.Problems, "overloaded: "+health.String())
+	}
+	if unconfirmedCount > 0 && report.Uptime > time.Second {
+		report.Problems = append(report.Problems, fmt.Sprintf("%d replicas wait for a majority of their group to confirm this node's disk", unconfirmedCount))
+	}
+	return report
+}
+
+func (g *group) buildReport() ReplicaReport {
+	state, coverage := g.State(), g.Coverage()
+	report := ReplicaReport{
+		Group: g.id, Role: "follower", Leader: g.Raft.GetLeader(), Position: g.getPosition(g.ledTerm != 0),
+		LastIndex: g.Raft.LastIndex(), LastTerm: g.Raft.LastTerm(), CommitIndex: g.Raft.CommitIndex(), CommitOffset: state.NextOffset,
+		Digest: state.Digest, CompactedThrough: coverage.CompactedThrough, PurgePoint: state.PurgePoint, PurgedThrough: coverage.PurgedThrough,
+		IsInStep: g.Raft.IsInStep(), Gaps: g.GetGaps(), CatchUp: g.node.backfill.GetProgress(g.id),
+		StoredBytes: coverage.StoredBytes, RawBytes: coverage.RawBytes + int64(g.GetUnflushedBytes()), UncompactedBytes: coverage.UncompactedBytes,
+		ProducerCount: g.GetProducerCount(), BytesPerSecond: g.byteRate.perSecond, HeldTransfer: g.heldTransfer,
+	}
+	wholeStart := max(state.LogStart, state.CompactionPoint)
+	if g.store != nil {
+		report.WholeHistoryTime = g.store.EstimateAppendTime(wholeStart)
+	}
+	if report.WholeHistoryTime == 0 {
+		report.WholeHistoryTime = g.GetRecentAppendTime(wholeStart)
+	}
+	for _, member := range g.Raft.Membership().Members {
+		report.Members = append(report.Members, MemberReport{Node: member.Node, Incarnation: member.Incarnation, IsVoter: member.CanVote()})
+	}
+	switch {
+	case g.Raft.Role() == raft.Leader:
+		report.Role = "leader"
+		g.addProgress(&report)
+	case g.Raft.Role() != raft.Follower:
+		report.Role = "candidate"
+	case !g.isVoter():
+		report.Role = "learner"
+	}
+	for _, change := range state.LeaderChanges {
+		report.LeaderChanges = append(report.LeaderChanges, LeaderChange{
+			Time: time.UnixMilli(change.Time), Term: change.Term, Leader: change.Node, Reason: change.Cause.Reason, Detail: change.Cause.Detail,
+		})
+	}
+	return report
+}
+
+func (g *group) addProgress(report *ReplicaReport) {
+	progress := map[raft.ReplicaID]raft.Progress{g.Raft.Self().ID: {
+		MatchIndex: g.Raft.LastIndex(), Status: raft.Status{IsComplete: len(report.Gaps) == 0}, IsInStep: report.IsInStep,
+	}}
+	g.Raft.VisitProgress(func(other raft.Progress) { progress[other.Member.ID] = other })
+	for i, member := range g.Raft.Membership().Members {
+		known := progress[member.ID]
+		report.Members[i].MatchIndex, report.Members[i].HasGap, report.Members[i].IsInStep = known.MatchIndex, !known.Status.IsComplete, known.IsInStep
+	}
+}

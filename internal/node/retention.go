@@ -1,0 +1,193 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/raft"
+	"pacelog/internal/replica"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+)
+
+const (
+	controlEntryTimeout = 10 * time.Second
+	// The compaction point advances once a fifth more than compaction.retain.bytes is uncompacted, and by
+	// at least minCompactionBytes.
+	minCompactionBytes = 256 << 10
+)
+
+// governGroup proposes the leader's decisions: membership steps, retention and producer expiry.
+func (g *group) governGroup() {
+	n := g.node
+	if !g.Raft.CanPropose() || !g.Raft.IsEstablishedLeader() || g.placement == nil || g.config == nil || !n.IsCatalogCurrent() {
+		return
+	}
+	now := n.getWallTime().UnixMilli()
+	g.isLeaving = g.Raft.Reconfigure(g.getPlacements(), now)
+	if !n.isDue(time.Second, uint64(g.id)) {
+		return
+	}
+	if settings := n.catalog.Load().Settings; n.isDue(10*time.Second, uint64(g.id)) {
+		expiry := replica.Expiry{KafkaBefore: now - settings.ProducerExpiry.Milliseconds()}
+		if settings.NamedProducerExpiry > 0 {
+			expiry.NamedBefore = now - settings.NamedProducerExpiry.Milliseconds()
+		}
+		g.ExpireProducers(expiry)
+	}
+	// Deleting under a stale configuration could not be undone.
+	isMetadataDown := n.GetGroupView(ids.MetadataGroup).Leader == ids.NoNode
+	if g.store != nil && len(g.GetGaps()) == 0 && !g.maintaining.isDeciding && (n.isCatalogFresh() || isMetadataDown) {
+		g.decideRetention(now)
+	}
+}
+
+// getPlacements returns where the group's replicas should be. A node that has taken a new incarnation gets
+// a new replica, without any change to the catalog.
+func (g *group) getPlacements() []raft.Placement {
+	n, catalog := g.node, g.node.catalog.Load()
+	nodes := g.placement.Voters
+	if g.id == ids.MetadataGroup {
+		nodes = nil
+		for id, registered := range catalog.Nodes {
+			if registered.State != controller.NodeDecommissioned || slices.Contains(g.placement.Voters, id) {
+				nodes = append(nodes, id)
+			}
+		}
+		slices.Sort(nodes)
+	}
+	placements := make([]raft.Placement, len(nodes))
+	for i, id := range nodes {
+		placement := raft.Placement{Node: id, IsVoter: slices.Contains(g.placement.Voters, id)}
+		if registered := catalog.Nodes[id]; registered != nil {
+			placement.Incarnation = registered.Incarnation
+		}
+		for _, member := range g.Raft.Membership().Members {
+			if member.Node == id {
+				placement.Incarnation = member.Incarnation
+			}
+		}
+		if p := n.getPeer(id); id == n.config.ID {
+			placement.Incarnation = n.identity.Incarnation
+		} else if p.link.IsAlive && p.cluster == n.identity.Cluster {
+			placement.Incarnation = p.link.Incarnation
+		}
+		placements[i] = placement
+	}
+	return placements
+}
+
+// getPurgePoint returns the next purge point if it is old enough and every member has compacted through
+// it. Otherwise a replica could copy a record from one source and miss its tombstone at the next.
+func (g *group) getPurgePoint(now int64) int64 {
+	state := g.State()
+	compactedThrough := max(g.Coverage().CompactedThrough, state.LogStart)
+	g.Raft.VisitProgress(func(progress raft.Progress) {
+		if compactedThrough = min(compactedThrough, progress.Status.CompactedThrough); !progress.Status.IsComplete {
+			compactedThrough = 0
+		}
+	})
+	if now-state.PurgeCandidateTime < g.config.DeleteRetentionMillis || compactedThrough < state.PurgeCandidate {
+		return 0
+	}
+	return state.PurgeCandidate
+}
+
+func (g *group) decideRetention(now int64) {
+	config, state, coverage := *g.config, g.State(), g.Coverage()
+	var proposed replica.Retention
+	if config.Compact {
+		proposed.PurgePoint = g.getPurgePoint(now)
+	}
+	retainBytes := config.CompactionRetainBytes
+	needsCompaction := config.Compact && max(coverage.CompactedThrough, state.LogStart) >= state.CompactionPoint &&
+		coverage.UncompactedBytes > retainBytes+max(retainBytes/5, minCompactionBytes)
+	isTooLarge := config.Delete && config.RetentionBytes >= 0 && coverage.RawBytes > config.RetentionBytes
+	oldestTime := g.store.EstimateAppendTime(state.LogStart)
+	isTooOld := config.Delete && config.RetentionMillis >= 0 && oldestTime != 0 && oldestTime < now-config.RetentionMillis
+	if !needsCompaction && !isTooLarge && !isTooOld && proposed.PurgePoint <= state.PurgePoint {
+		return
+	}
+	g.maintaining.isDeciding = true
+	g.runStoreJob(iosched.Flush, vfs.Alignment, func(store *segment.Store) (total vfs.Usage, err error) {
+		find := func(isNeeded bool, offset *int64, search func(int64) (int64, vfs.Usage, error), argument int64) {
+			if isNeeded && err == nil {
+				found, usage, searchErr := search(argument)
+				total.Add(usage)
+				*offset, err = max(*offset, found), searchErr
+			}
+		}
+		find(needsCompaction, &proposed.CompactionPoint, store.FindOffsetBySize, retainBytes)
+		find(isTooLarge, &proposed.LogStart, store.FindOffsetBySize, config.RetentionBytes)
+		find(isTooOld, &proposed.LogStart, store.FindOffsetByAge, now-config.RetentionMillis)
+		return total, err
+	}, func(err error) {
+		if err != nil {
+			proposed = replica.Retention{}
+		}
+		g.proposeRetention(proposed, func(error) { g.maintaining.isDeciding = false })
+	})
+}
+
+func (g *group) proposeRetention(proposed replica.Retention, done func(error)) {
+	switch current := g.State().Retention; {
+	case g.isClosed || !g.Raft.CanPropose():
+		done(ErrNotLeader)
+	case proposed.LogStart <= current.LogStart && proposed.CompactionPoint <= current.CompactionPoint && proposed.PurgePoint <= current.PurgePoint:
+		done(nil)
+	default:
+		g.ProposeRetention(proposed, g.node.now()+controlEntryTimeout, replica.CompleterFunc(func(outcome replica.Outcome) { done(outcome.Err) }))
+	}
+}
+
+// DeleteRecords, on the leader, commits a log start of at least offset; -1 means the log end.
+func (n *Node) DeleteRecords(id ids.Group, offset int64, done func(error)) {
+	n.loop.Post(func() {
+		n.confirmAccess(id, Linearizable, NoTerm, func(g *group, err error) {
+			switch {
+			case err != nil:
+				done(err)
+			case offset < -1 || offset > g.State().NextOffset:
+				done(ErrOffsetOutOfRange)
+			case offset == -1:
+				g.proposeRetention(replica.Retention{LogStart: g.State().NextOffset}, done)
+			default:
+				g.proposeRetention(replica.Retention{LogStart: offset}, done)
+			}
+		})
+	})
+}
+
+// CompactGroup, on the leader, commits a compaction point that keeps the newest retainBytes whole.
+func (n *Node) CompactGroup(id ids.Group, retainBytes int64, done func(error)) {
+	n.loop.Post(func() {
+		n.confirmAccess(id, Linearizable, NoTerm, func(g *group, err error) {
+			switch {
+			case err != nil:
+				done(err)
+			case g.config == nil || !g.config.Compact:
+				done(&controller.Error{Code: controller.CodeInvalidConfig, Message: "the topic's cleanup.policy does not include compact"})
+			case retainBytes == 0:
+				g.proposeRetention(replica.Retention{CompactionPoint: g.State().NextOffset}, done)
+			case g.store == nil || len(g.GetGaps()) > 0:
+				done(ErrUnavailable)
+			default:
+				var point int64
+				storedRetainBytes := max(0, retainBytes-int64(g.GetUnflushedBytes()))
+				g.runStoreJob(iosched.Flush, vfs.Alignment, func(store *segment.Store) (usage vfs.Usage, err error) {
+					point, usage, err = store.FindOffsetBySize(storedRetainBytes)
+					return usage, err
+				}, func(err error) {
+					if err != nil {
+						done(ErrUnavailable)
+						return
+					}
+					g.proposeRetention(replica.Retention{CompactionPoint: point}, done)
+				})
+			}
+		})
+	})
+}

@@ -1,0 +1,119 @@
+package node
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/raft"
+	"pacelog/internal/replica"
+	"pacelog/internal/storage/vfs"
+	"pacelog/internal/storage/wal"
+	"pacelog/internal/wire"
+)
+
+// replay rebuilds what a WAL holds. It touches no state of the node, so it also reads quarantined data.
+type replay struct {
+	node       *Node
+	onlyGroup  ids.Group // 0 for all groups
+	position   int64
+	nodePin    walPin
+	boots      []boot
+	witnesses  map[ids.Node]witness
+	tombstones map[ids.Group]raft.ReplicaID
+	// groups holds nil for a replica whose base has not been seen: its records precede its next base.
+	groups map[ids.Group]*group
+}
+
+func (n *Node) newReplay(onlyGroup ids.Group) *replay {
+	return &replay{
+		node: n, onlyGroup: onlyGroup, witnesses: map[ids.Node]witness{},
+		tombstones: map[ids.Group]raft.ReplicaID{}, groups: map[ids.Group]*group{},
+	}
+}
+
+func (r *replay) applyPayload(sequence uint64, payload []byte) error {
+	pin := walPin{sequence, r.position}
+	r.position += vfs.AlignUp(int64(len(payload)) + 1)
+	payload = bytes.Clone(payload)
+	for len(payload) > 0 {
+		if len(payload) < 4 || uint64(binary.LittleEndian.Uint32(payload)) > uint64(len(payload)-4) {
+			return fmt.Errorf("%w: WAL payload %d ends inside a record", vfs.ErrDamaged, sequence)
+		}
+		end := 4 + int(binary.LittleEndian.Uint32(payload))
+		if err := r.applyRecord(pin, &wire.Reader{Buffer: payload[4:end]}); err != nil {
+			return fmt.Errorf("%w: WAL payload %d: %w", vfs.ErrDamaged, sequence, err)
+		}
+		payload = payload[end:]
+	}
+	return nil
+}
+
+func (r *replay) applyRecord(pin walPin, record *wire.Reader) error {
+	kind, id := record.GetByte(), record.GetUint()
+	groupID := ids.Group(id)
+	if r.onlyGroup != 0 && (kind < recordTombstone || groupID != r.onlyGroup) {
+		return nil
+	}
+	switch kind {
+	case recordNodeState:
+		r.boots, r.nodePin = decodeBoots(record), pin
+	case recordWitness:
+		r.witnesses[ids.Node(id)] = decodeWitness(record)
+	case recordTombstone:
+		r.tombstones[groupID] = raft.ReplicaID(record.GetUint())
+		if g := r.groups[groupID]; g == nil || g.Raft.Self().ID <= r.tombstones[groupID] {
+			delete(r.groups, groupID)
+		}
+	case recordBase:
+		g := &group{node: r.node, id: groupID, storeID: record.GetUint(), pin: pin, rebaseShare: 1}
+		r.groups[groupID] = nil
+		var err error
+		if g.Replica, err = replica.DecodeBase(g, record); err != nil {
+			return fmt.Errorf("base of group %d: %w", id, err)
+		}
+		r.groups[groupID] = g
+	case recordRaft:
+		if g := r.groups[groupID]; g == nil {
+			r.groups[groupID] = nil
+		} else if err := g.Raft.Replay(record); err != nil {
+			return fmt.Errorf("group %d: %w", id, err)
+		}
+	default:
+		return fmt.Errorf("unknown record kind %d", kind)
+	}
+	return record.Err
+}
+
+func (n *Node) replayWAL() error {
+	r := n.newReplay(0)
+	log, err := wal.Open(n.fs, path.Join(n.getIncarnationDirectory(n.identity.Incarnation), walDirectoryName), r.applyPayload)
+	if err != nil {
+		return err
+	}
+	for id, g := range r.groups {
+		if g == nil {
+			_ = log.Close() // the damage is the error to report
+			return fmt.Errorf("%w: the WAL has records of group %d but no base", vfs.ErrDamaged, id)
+		}
+	}
+	n.wal = walWriter{
+		log: log, syncedSequence: log.LastSequence(), openSequence: log.LastSequence() + 1,
+		position: r.position, nodePin: r.nodePin, freeBytes: log.GetFreeBytes(),
+	}
+	n.boots, n.tombstones = r.boots, r.tombstones
+	n.groups, n.peers = map[ids.Group]*group{}, map[ids.Node]*peer{}
+	n.addBoot()
+	for _, id := range slices.Sorted(maps.Keys(r.witnesses)) {
+		p := n.getPeer(id)
+		p.witness, p.savedSequence = r.witnesses[id], r.witnesses[id].sequence
+	}
+	for _, id := range slices.Sorted(maps.Keys(r.groups)) {
+		n.registerGroup(r.groups[id])
+	}
+	return nil
+}

@@ -1,0 +1,267 @@
+package node
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/vfs"
+	"pacelog/internal/storage/wal"
+	"pacelog/internal/wire"
+)
+
+// A WAL payload is a run of records: a 32-bit length, a kind, a group or node ID, and a body. The values
+// are part of the WAL format.
+const (
+	recordNodeState byte = iota + 1 // boot history; followed by all witnesses and tombstones
+	recordWitness
+	recordTombstone
+	recordBase // a replica's whole state; supersedes its earlier records
+	recordRaft
+)
+
+const (
+	walRetryDelay = 250 * time.Millisecond
+	// walProbeInterval makes an idle node save its witnesses, and notice a failed disk.
+	walProbeInterval = time.Second
+	// walTargetSeconds of writes are kept, so a disk that sustains the rate replays them in under half that.
+	walTargetSeconds = 4
+	// maxKeptBufferBytes is the largest write buffer that is reused.
+	maxKeptBufferBytes = 4 << 20
+)
+
+// walPin is the oldest WAL write that a replica or the node's own state still needs.
+type walPin struct {
+	sequence uint64
+	position int64
+}
+
+// walWriter collects the records of all groups while one write is in progress, and writes them together.
+type walWriter struct {
+	log *wal.Log
+
+	open         wire.Writer
+	openSequence uint64
+	openWaiters  walWaiters
+	recordStart  int
+	isNeeded     bool
+
+	isWriting      bool
+	writing        []byte
+	writingWaiters walWaiters
+	writeStart     time.Duration
+	err            error // of the last attempt
+
+	syncedSequence uint64
+	position       int64 // bytes written, including those replayed
+	freeBytes      int64 // left in the files that the log has
+	nodePin        walPin
+	oldestPin      walPin
+	baseBytes      int64 // total size of the replicas' latest bases
+	byteRate       rateMeter
+}
+
+type walWaiters struct {
+	groups    []*group
+	callbacks []func()
+}
+
+func (w *walWriter) beginRecord(kind byte, id uint64) *wire.Writer {
+	w.recordStart = len(w.open.Buffer)
+	w.open.Buffer = append(w.open.Buffer, 0, 0, 0, 0, kind)
+	w.open.PutUint(id)
+	return &w.open
+}
+
+func (w *walWriter) endRecord(isLazy bool) (size int) {
+	size = len(w.open.Buffer) - w.recordStart
+	binary.LittleEndian.PutUint32(w.open.Buffer[w.recordStart:], uint32(size-4))
+	w.isNeeded = w.isNeeded || !isLazy
+	return size
+}
+
+func (w *walWriter) getOpenPin() walPin { return walPin{w.openSequence, w.position} }
+
+func (w *walWriter) getQueuedBytes() int { return len(w.open.Buffer) + len(w.writing) }
+
+func (w *walWriter) getLiveBytes() int64 { return w.position - w.oldestPin.position }
+
+// afterSync runs callback once everything saved so far is durable.
+func (n *Node) afterSync(callback func()) {
+	n.wal.openWaiters.callbacks = append(n.wal.openWaiters.callbacks, callback)
+	n.wal.isNeeded = true
+}
+
+func (n *Node) startWALWrite() {
+	w := &n.wal
+	if !w.isNeeded || w.isWriting || n.isStopped {
+		return
+	}
+	w.writing, w.open.Buffer = w.open.Buffer, w.writing
+	w.writingWaiters, w.openWaiters = w.openWaiters, w.writingWaiters
+	w.openSequence++
+	w.position += vfs.AlignUp(int64(len(w.writing)) + 1)
+	w.isNeeded, w.isWriting, w.writeStart = false, true, n.now()
+	n.attemptWALWrite(w.oldestPin.sequence)
+}
+
+func (n *Node) attemptWALWrite(releaseBefore uint64) {
+	w := &n.wal
+	var usage vfs.Usage
+	var duration time.Duration
+	var freeBytes int64
+	var err error
+	log, payload := w.log, w.writing
+	n.scheduler.ObserveWALStart()
+	n.loop.Go(func() {
+		start := n.loop.Now()
+		usage, err = log.Append(payload, releaseBefore)
+		duration, freeBytes = n.loop.Now()-start, log.GetFreeBytes()
+	}, func() {
+		n.scheduler.ObserveWALDone(usage, duration)
+		if err != nil && w.err == nil {
+			n.logger.Error("WAL write failed; retrying", "error", err)
+		}
+		w.err, w.freeBytes = err, freeBytes
+		switch {
+		case n.isStopped:
+			w.isWriting = false
+			n.finishStop()
+		case err != nil:
+			// Nothing of the failed attempt is trusted: the whole payload is written again.
+			n.loop.After(walRetryDelay, func() { n.attemptWALWrite(releaseBefore) })
+		default:
+			n.leading.monitor.ObserveDiskDelay(duration)
+			n.finishWALWrite()
+		}
+	})
+}
+
+func (n *Node) finishWALWrite() {
+	w := &n.wal
+	w.isWriting = false
+	w.syncedSequence++
+	if w.writing = w.writing[:0]; cap(w.writing) > maxKeptBufferBytes {
+		w.writing = nil
+	}
+	waiters := &w.writingWaiters
+	for _, g := range waiters.groups {
+		if !g.isClosed {
+			g.Raft.HandleSynced(w.syncedSequence)
+			g.RequestFlush()
+		}
+	}
+	for _, callback := range waiters.callbacks {
+		callback()
+	}
+	clear(waiters.groups)
+	waiters.groups, waiters.callbacks = waiters.groups[:0], nil
+}
+
+// getWALTargetBytes returns how far behind the end of the WAL a base may lie. Large producer tables
+// stretch it, so that bases stay a small part of what is written.
+func (n *Node) getWALTargetBytes() int64 {
+	target := int64(n.wal.byteRate.perSecond) * walTargetSeconds
+	return min(max(target, n.limits.walTargetBytes/4), n.limits.walTargetBytes) + 4*n.wal.baseBytes
+}
+
+// getWALPressure returns how close a lagging flush is to stopping appends, from 0 to 1.
+func (n *Node) getWALPressure() float64 {
+	excess := n.wal.getLiveBytes() - n.getWALTargetBytes()
+	return min(1, max(0, float64(excess)/float64(n.limits.walLimitBytes-n.limits.walTargetBytes)))
+}
+
+// canSaveEntries reports whether the WAL has room for more data.
+func (n *Node) canSaveEntries() bool {
+	return n.wal.getQueuedBytes() < n.limits.walQueueBytes && n.wal.err == nil && !n.disk.isWALFull
+}
+
+func (n *Node) tickWAL() {
+	w := &n.wal
+	if n.isDue(time.Second, 0) {
+		w.byteRate.update(n.now(), w.position)
+	}
+	if w.position-w.nodePin.position > n.getWALTargetBytes()/2 && w.nodePin.sequence <= w.syncedSequence {
+		n.saveNodeState()
+	}
+	if n.isDue(4*tickInterval, 0) && w.getQueuedBytes() < n.limits.walQueueBytes {
+		for _, p := range n.peerList {
+			if p.witness.sequence != p.savedSequence {
+				n.saveWitness(p, true)
+			}
+		}
+	}
+	if !w.isWriting && n.now()-w.writeStart >= walProbeInterval {
+		w.isNeeded = true
+	}
+	w.oldestPin = w.nodePin
+	for _, g := range n.groupList {
+		if g.pin.sequence < w.oldestPin.sequence {
+			w.oldestPin = g.pin
+		}
+	}
+	pressure := n.getWALPressure()
+	n.scheduler.SetPressure(iosched.Flush, min(1, 2*pressure))
+	// On a full disk the WAL cannot grow, and needs room left for the records that release its files.
+	isOutOfFiles := n.disk.isFull() && w.freeBytes-int64(w.getQueuedBytes()) < 2*n.limits.walGeometry.FileBytes
+	n.disk.isWALFull = pressure >= 1 || isOutOfFiles
+}
+
+func (n *Node) saveNodeState() {
+	n.wal.nodePin = n.wal.getOpenPin()
+	encodeBoots(n.wal.beginRecord(recordNodeState, 0), n.boots)
+	n.wal.endRecord(false)
+	for _, p := range n.peerList {
+		n.saveWitness(p, false)
+	}
+	for _, id := range slices.Sorted(maps.Keys(n.tombstones)) {
+		n.saveTombstone(id)
+	}
+}
+
+func (n *Node) saveWitness(p *peer, isLazy bool) {
+	if p.witness.incarnation != 0 {
+		p.witness.encode(n.wal.beginRecord(recordWitness, uint64(p.id)))
+		n.wal.endRecord(isLazy)
+		p.savedSequence = p.witness.sequence
+	}
+}
+
+func (n *Node) saveTombstone(id ids.Group) {
+	n.wal.beginRecord(recordTombstone, uint64(id)).PutUint(uint64(n.tombstones[id]))
+	n.wal.endRecord(false)
+}
+
+// saveBase writes the replica's whole state, which releases its earlier records.
+func (g *group) saveBase() {
+	n := g.node
+	g.pin = n.wal.getOpenPin()
+	// Random intervals keep the groups' segment syncs apart.
+	g.rebaseShare = 0.6 + 0.4*n.random.Float64()
+	w := n.wal.beginRecord(recordBase, uint64(g.id))
+	w.PutUint(g.storeID)
+	g.EncodeBase(w)
+	g.setBaseBytes(max(0, n.wal.endRecord(false)-g.GetUnsyncedBytes()-g.Raft.GetUncommittedBytes()))
+}
+
+func (g *group) setBaseBytes(size int) {
+	g.node.wal.baseBytes += int64(size - g.baseBytes)
+	g.baseBytes = size
+}
+
+// rateMeter smooths the rate of a growing counter.
+type rateMeter struct {
+	perSecond float64
+	lastValue int64
+	lastTime  time.Duration
+}
+
+func (m *rateMeter) update(now time.Duration, value int64) {
+	if m.lastTime != 0 && now > m.lastTime {
+		m.perSecond += (float64(value-m.lastValue)/(now-m.lastTime).Seconds() - m.perSecond) / 2
+	}
+	m.lastValue, m.lastTime = value, now
+}
