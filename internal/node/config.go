@@ -9,6 +9,7 @@ import (
 	"pacelog/internal/catchup"
 	"pacelog/internal/ids"
 	"pacelog/internal/loop"
+	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/storage/wal"
 	"pacelog/internal/transport"
@@ -74,11 +75,18 @@ type limits struct {
 	flushBytes  int
 	copyBytes   int
 	walGeometry wal.Geometry
+	// segments is zero, for the default sizes, unless memory is too small for those.
+	segments segment.Options
 }
 
 func newLimits(memoryBytes int64) limits {
 	memory := int(memoryBytes)
+	var segments segment.Options
+	if memory < 64<<20 {
+		segments = segment.Options{BlockBytes: memory / 1024, SegmentBytes: memoryBytes / 32}
+	}
 	return limits{
+		segments:       segments,
 		walTargetBytes: min(memoryBytes/10, 256<<20), walLimitBytes: min(memoryBytes/4, 640<<20),
 		walQueueBytes: min(memory/16, 64<<20), uncommittedBytes: memory / 16, tailBytes: memory / 8,
 		coldReadBytes: memory / 16, compactionBytes: memory / 16,

@@ -146,7 +146,7 @@ func (g *group) encodePiece() {
 	f.pieces, f.takenOffset = append(f.pieces, added), batches[len(batches)-1].Data.NextOffset()
 	n.flushing.encodeCount++
 	var blocks []segment.Block
-	n.loop.Go(func() { blocks = segment.EncodeBlocks(batches, !n.config.Experiments.DisableCompression) }, func() {
+	n.loop.Go(func() { blocks = n.limits.segments.EncodeBlocks(batches, !n.config.Experiments.DisableCompression) }, func() {
 		added.blocks, added.isEncoded = blocks, true
 		n.flushing.encodeCount--
 		n.scheduleFlush(g)

@@ -190,7 +190,7 @@ func (g *group) refresh() {
 	if coverage.DamageCount != g.damageCount {
 		g.node.logger.Error("dropped a damaged range of segments; it will be fetched from another replica", "group", g.id, "gaps", g.GetGaps())
 		g.node.counters.DamagedRangeCount += coverage.DamageCount - g.damageCount
-		g.damageCount = coverage.DamageCount
+		g.damageCount, g.maintaining.deletedThrough = coverage.DamageCount, -1
 	}
 	if hasGap := len(g.GetGaps()) > 0; hasGap && !hadGap {
 		g.node.backfill.AddGroup(g.id)

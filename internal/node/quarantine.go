@@ -97,7 +97,7 @@ func (n *Node) loadQuarantined(id ids.Group, done func([]quarantinedReplica)) {
 				continue
 			}
 			candidate := quarantinedReplica{g, path.Join(directory, storesName, formatStoreName(id, g.storeID))}
-			if store, _, err := segment.Open(n.fs, candidate.directory); err == nil {
+			if store, _, err := segment.OpenWithOptions(n.fs, candidate.directory, n.limits.segments); err == nil {
 				g.Refresh(store.GetCoverage())
 				_ = store.Close() // nothing was written
 			}

@@ -48,6 +48,7 @@ type walWriter struct {
 	openWaiters  walWaiters
 	recordStart  int
 	isNeeded     bool
+	isDelayed    bool // a timer will end the scheduler's delay
 
 	isWriting      bool
 	writing        []byte
@@ -98,6 +99,13 @@ func (n *Node) afterSync(callback func()) {
 func (n *Node) startWALWrite() {
 	w := &n.wal
 	if !w.isNeeded || w.isWriting || n.isStopped {
+		return
+	}
+	if delay := n.scheduler.GetWALDelay(); delay > 0 {
+		if !w.isDelayed {
+			w.isDelayed = true
+			n.loop.After(delay, func() { w.isDelayed = false })
+		}
 		return
 	}
 	w.writing, w.open.Buffer = w.open.Buffer, w.writing
