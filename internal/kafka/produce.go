@@ -163,11 +163,12 @@ func (c *connection) queueAppend(p *produce, partition *producePartition, topic 
 	}
 	p.pendingCount.Add(1)
 	c.pendingAppends = append(c.pendingAppends, &node.AppendRequest{
-		Group:   partition.group,
-		Batch:   validated,
-		Owner:   c.principal.Owner,
-		Stream:  &c.appendStream,
-		Timeout: timeout,
+		Group:            partition.group,
+		Batch:            validated,
+		Owner:            c.principal.Owner,
+		Stream:           &c.appendStream,
+		Timeout:          timeout,
+		WaitForAdmission: p.acks == 0,
 		Done: func(result node.AppendResult) {
 			partition.result = result
 			p.completeOne()
