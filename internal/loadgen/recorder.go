@@ -33,17 +33,24 @@ func (s *seriesRecorder) update(scheduled time.Duration, apply func(*Distributio
 	apply(s.windows[index])
 }
 
+// getWindow returns a copy, which is empty if nothing was scheduled.
+func (s *seriesRecorder) getWindow(index int) *Distribution {
+	copied := newDistribution()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if index < len(s.windows) {
+		copied.add(s.windows[index])
+	}
+	return copied
+}
+
 func (s *seriesRecorder) getSeries() *Series {
 	s.mutex.Lock()
-	windows := s.windows
+	windowCount := len(s.windows)
 	s.mutex.Unlock()
 	series := &Series{Name: s.name}
-	for _, window := range windows {
-		copied := newDistribution()
-		s.mutex.Lock() // per window, so that recording does not wait for the whole copy
-		copied.add(window)
-		s.mutex.Unlock()
-		series.Windows = append(series.Windows, copied)
+	for index := range windowCount {
+		series.Windows = append(series.Windows, s.getWindow(index))
 	}
 	return series
 }

@@ -272,6 +272,9 @@ func (r *Runner) GetResult() *Result {
 	return r.recorder.getResult(r.startTime, max(min(r.GetElapsed(), time.Duration(r.stopTime.Load())), 0))
 }
 
+// GetWindow returns one window of all traffic so far, which costs far less than GetResult.
+func (r *Runner) GetWindow(index int) *Distribution { return r.recorder.series[0].getWindow(index) }
+
 // Finish drains the run and verifies it. An error means that the verification could not be completed;
 // the result is valid even then.
 func (r *Runner) Finish(ctx context.Context) (*Result, error) {

@@ -84,16 +84,13 @@ type machine struct {
 	isBlockedTo                               [MaxMachineCount]atomic.Bool
 }
 
-type sharedState struct {
-	machines    [MaxMachineCount]machine
-	isProfiling atomic.Bool
-}
+type sharedState [MaxMachineCount]machine
 
 // Hardware is one process's handle on the emulated machines. It lasts until the process exits, because
 // connections may still be draining when their user is done.
 type Hardware struct {
-	*sharedState
-	clock *clock
+	machines *sharedState
+	clock    *clock
 }
 
 // Open maps the state at path, and creates it, without any limit, if it is missing.
@@ -110,7 +107,7 @@ func Open(path string) (*Hardware, error) {
 		return nil, fmt.Errorf("map %s: %w", path, err)
 	}
 	sharedClock, err := getClock()
-	return &Hardware{sharedState: (*sharedState)(unsafe.Pointer(&memory[0])), clock: sharedClock}, err
+	return &Hardware{machines: (*sharedState)(unsafe.Pointer(&memory[0])), clock: sharedClock}, err
 }
 
 // SetLimits applies to the operations that start afterwards.
@@ -140,9 +137,3 @@ func (h *Hardware) GetUsage(index int) Usage {
 		HostExcess: time.Duration(m.hostExcess.Load()), MaxHostExcess: time.Duration(m.maxHostExcess.Load()),
 	}
 }
-
-// SetProfiling asks the node processes to start or to finish their profiles.
-func (h *Hardware) SetProfiling(isProfiling bool) { h.isProfiling.Store(isProfiling) }
-
-// IsProfiling returns the last value of SetProfiling in any process.
-func (h *Hardware) IsProfiling() bool { return h.isProfiling.Load() }

@@ -1,0 +1,52 @@
+package lab
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"slices"
+
+	"pacelog/internal/cli"
+	"pacelog/internal/lab/throttle"
+	"pacelog/internal/node"
+	"pacelog/internal/server"
+	"pacelog/internal/storage/vfs"
+)
+
+// nodeCommandName is the first argument with which the lab starts its own executable as a node.
+const nodeCommandName = "node"
+
+// nodeConfig is what the lab tells its node processes.
+type nodeConfig struct {
+	StatePath   string
+	Machines    map[string]int // by Kafka and peer address
+	Experiments node.Experiments
+}
+
+// runNode is `pacelog serve` on emulated hardware. arguments are those after nodeCommandName.
+func runNode(ctx context.Context, arguments []string) error {
+	addressIndex := slices.Index(arguments, "--peer-addr") + 1
+	if addressIndex < 2 || addressIndex == len(arguments) {
+		return errors.New("the node command is started by the run command, not by hand")
+	}
+	content, err := os.ReadFile(arguments[0])
+	if err != nil {
+		return err
+	}
+	var config nodeConfig
+	if err := json.Unmarshal(content, &config); err != nil {
+		return err
+	}
+	state, err := throttle.Open(config.StatePath)
+	if err != nil {
+		return err
+	}
+	machine := config.Machines[arguments[addressIndex]]
+	command := cli.NewServeCommand(server.Dependencies{
+		FS: state.NewFS(machine, vfs.NewOS()), Dial: state.NewDialer(machine, config.Machines), Experiments: config.Experiments,
+	})
+	command.SetArgs(arguments[1:])
+	command.SilenceErrors, command.SilenceUsage = true, true
+	return command.ExecuteContext(ctx)
+}

@@ -1,0 +1,201 @@
+package lab
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"pacelog/internal/api"
+	"pacelog/internal/ids"
+	"pacelog/internal/lab/throttle"
+	"pacelog/internal/loadgen"
+	"pacelog/internal/node"
+)
+
+// ReturningNode is one node's part of a Recovery. Times are from the start of its process, and nil if the
+// state was not reached.
+type ReturningNode struct {
+	Node          ids.Node `json:"node"`
+	QuorumSeconds *float64 `json:"quorum_seconds"`
+	InStepSeconds *float64 `json:"in_step_seconds"`
+	// MissedBytes is the size of the values appended to its groups while it was down, and NeededBytes the
+	// part of that which compaction had left at the restart.
+	MissedBytes int64 `json:"missed_bytes"`
+	NeededBytes int64 `json:"needed_bytes"`
+	// StoredBytes is NeededBytes at the sources' own ratio of stored to raw bytes.
+	StoredBytes       int64 `json:"stored_bytes"`
+	ReceivedBytes     int64 `json:"received_bytes"`
+	SnapshotBytes     int64 `json:"snapshot_bytes"`
+	PeakInflightBytes int64 `json:"peak_inflight_bytes"`
+	SourceChangeCount int64 `json:"source_change_count"`
+
+	startTime time.Duration
+	isOver    bool // in step, or stopped again
+}
+
+// Recovery is the return of the nodes that one step started.
+type Recovery struct {
+	StartSeconds float64          `json:"start_seconds"`
+	Nodes        []*ReturningNode `json:"nodes"`
+	GroupCount   int              `json:"group_count"`
+	// Total has the slowest node's times, the highest peak, and the sums of the rest.
+	Total    ReturningNode `json:"total"`
+	Roofline *Roofline     `json:"roofline"` // nil without limits or without a backlog
+	// Latency covers the windows from the restart until all nodes were in step, by series.
+	Latency []PhaseLatency `json:"latency"`
+
+	groups []api.Group // at the restart; nil if the cluster could not list them
+	limits map[int]throttle.Limits
+}
+
+// PhaseLatency is one series during a part of the run.
+type PhaseLatency struct {
+	Name     string          `json:"name"`
+	WorstP99 loadgen.Millis  `json:"worst_window_p99_ms"`
+	Total    loadgen.Summary `json:"total"`
+}
+
+func (r *ReturningNode) observe(report *node.Report, now time.Duration) {
+	status, seconds := report.CatchUp, (now - r.startTime).Seconds()
+	r.ReceivedBytes, r.SnapshotBytes = status.ReceivedBytes, status.SnapshotBytes
+	r.PeakInflightBytes, r.SourceChangeCount = status.PeakInflightBytes, status.SourceChangeCount
+	if r.QuorumSeconds == nil && countsForQuorum(report) {
+		r.QuorumSeconds = &seconds
+	}
+	if isInStep(report) {
+		r.InStepSeconds, r.isOver = &seconds, true
+	}
+}
+
+// findReturningNode returns the node's recovery in progress, or nil. The caller holds the mutex.
+func (e *experiment) findReturningNode(m *member) *ReturningNode {
+	for _, recovery := range slices.Backward(e.recoveries) {
+		for _, returning := range recovery.Nodes {
+			if returning.Node == m.ID && !returning.isOver {
+				return returning
+			}
+		}
+	}
+	return nil
+}
+
+// isRecoveryImminent reports whether the node is about to count for quorum or to be in step.
+func (e *experiment) isRecoveryImminent(m *member, report *node.Report) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.findReturningNode(m) != nil && (!countsForQuorum(report) || report.CatchUp.EstimatedSeconds < 1)
+}
+
+// listGroupsOrWarn returns nil if the cluster is in no state to answer; backlog figures are then missing.
+func (e *experiment) listGroupsOrWarn(ctx context.Context) []api.Group {
+	groups, err := e.listGroups(ctx)
+	if err != nil {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		fmt.Fprintln(e.options.Progress, "the backlog is unknown:", err)
+	}
+	return groups
+}
+
+// recordDeparture notes where the logs end, unless a node still lacks the backlog of an earlier absence.
+func (e *experiment) recordDeparture(ctx context.Context, nodes []int) {
+	groups := e.listGroupsOrWarn(ctx)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, id := range nodes {
+		if returning := e.findReturningNode(e.getMember(id)); returning != nil {
+			returning.isOver = true
+		} else if e.getMember(id).shouldRun.Load() {
+			e.departures[id] = nil
+			for _, group := range groups {
+				e.departures[id] = append(e.departures[id], group.LogEnd)
+			}
+		}
+	}
+}
+
+func (e *experiment) recordWipe(nodes []int) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, id := range nodes {
+		e.departures[id] = make([]int64, e.scenario.GroupCount)
+	}
+}
+
+// beginRecovery sizes the backlog of nodes that are about to start, and returns the time of the start.
+func (e *experiment) beginRecovery(ctx context.Context, nodes []int) time.Duration {
+	groups := e.listGroupsOrWarn(ctx)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	now := e.runner.GetElapsed()
+	recovery := &Recovery{StartSeconds: now.Seconds(), groups: groups, limits: maps.Clone(e.currentLimits)}
+	involved := map[int]bool{}
+	for _, id := range nodes {
+		returning := &ReturningNode{Node: ids.Node(id), startTime: now}
+		for index, group := range groups {
+			if departure := e.departures[id]; departure != nil && slices.Contains(group.Voters, returning.Node) {
+				involved[index] = true
+				returning.addBacklog(e.scenario, group, departure[index])
+			}
+		}
+		recovery.Nodes = append(recovery.Nodes, returning)
+	}
+	recovery.GroupCount = len(involved)
+	e.recoveries = append(e.recoveries, recovery)
+	return now
+}
+
+// addBacklog adds one group's part, at the first workload's record size. Of the compacted range it counts
+// nothing unless keys are distinct: a key that is still in use has a later record, so this is a lower bound.
+func (r *ReturningNode) addBacklog(scenario *Scenario, group api.Group, departureOffset int64) {
+	workload := scenario.Workloads[0]
+	firstNeeded := max(departureOffset, group.LogStart)
+	if !workload.DistinctKeys {
+		firstNeeded = max(firstNeeded, group.CompactionPoint)
+	}
+	neededCount := max(group.LogEnd-firstNeeded, 0)
+	r.MissedBytes += max(group.LogEnd-departureOffset, 0) * int64(workload.RecordBytes)
+	r.NeededBytes += neededCount * int64(workload.RecordBytes)
+	if group.RawBytes > 0 {
+		r.StoredBytes += int64(float64(neededCount*int64(workload.RecordBytes)) * float64(group.StoredBytes) / float64(group.RawBytes))
+	}
+}
+
+// getSlowest returns nil if either time is unknown.
+func getSlowest(a, b *float64) *float64 {
+	if a == nil || b == nil {
+		return nil
+	}
+	return new(max(*a, *b))
+}
+
+// summarize fills in the totals, the latency and the roofline.
+func (r *Recovery) summarize(scenario *Scenario, load *loadgen.Result, compressionRatio float64, hasOneDiskQueue bool) {
+	total := &r.Total
+	*total = ReturningNode{Node: ids.NoNode, QuorumSeconds: new(0.0), InStepSeconds: new(0.0)}
+	for _, returning := range r.Nodes {
+		total.QuorumSeconds = getSlowest(total.QuorumSeconds, returning.QuorumSeconds)
+		total.InStepSeconds = getSlowest(total.InStepSeconds, returning.InStepSeconds)
+		total.MissedBytes += returning.MissedBytes
+		total.NeededBytes += returning.NeededBytes
+		total.StoredBytes += returning.StoredBytes
+		total.ReceivedBytes += returning.ReceivedBytes
+		total.SnapshotBytes += returning.SnapshotBytes
+		total.SourceChangeCount += returning.SourceChangeCount
+		total.PeakInflightBytes = max(total.PeakInflightBytes, returning.PeakInflightBytes)
+	}
+	window, endSeconds := load.Window.Seconds(), load.Duration.Seconds()
+	if total.InStepSeconds != nil {
+		endSeconds = min(endSeconds, r.StartSeconds+*total.InStepSeconds)
+	}
+	first, end := int(r.StartSeconds/window), int(endSeconds/window)+1
+	for _, series := range load.Series {
+		phase := series.GetWindows(first, end)
+		r.Latency = append(r.Latency, PhaseLatency{series.Name, phase.GetWorstP99(), phase.GetTotal().Summarize()})
+	}
+	if seconds := min(float64(end)*window, load.Duration.Seconds()) - float64(first)*window; seconds > 0 && total.NeededBytes > 0 {
+		r.Roofline = r.getRoofline(scenario, float64(r.Latency[0].Total.AcknowledgedCount)/seconds, compressionRatio, hasOneDiskQueue)
+	}
+}
