@@ -40,8 +40,9 @@ type action struct {
 	run                operation
 	undo               string // the action that ends it, with the step's target and peers
 	isFault            bool
-	// isSlow marks an action of unknown length. The schedule resumes at the start of the next window.
-	isSlow bool
+	// isSlow marks an action of unknown length, whose end is the base of the next step's time. With
+	// endsWithWindow the base is the end of that window, so that no window mixes two phases.
+	isSlow, endsWithWindow bool
 }
 
 var (
@@ -74,8 +75,9 @@ var actions = map[string]action{
 	"replay":       {optional: []string{"count"}, run: (*invocation).replay},
 	"compact":      {optional: []string{"bytes"}, run: (*invocation).compact},
 	"configure":    {required: []string{"settings"}, run: (*invocation).configure},
-	"preload":      {required: []string{"bytes"}, run: (*invocation).preload, isSlow: true},
-	"wait_in_step": {optional: []string{"timeout"}, run: (*invocation).waitInStep, isSlow: true},
+	"preload":      {required: []string{"bytes"}, run: (*invocation).preload, isSlow: true, endsWithWindow: true},
+	"wait_backlog": {required: []string{"share"}, optional: []string{"timeout"}, run: (*invocation).waitForBacklog, isSlow: true},
+	"wait_in_step": {optional: []string{"timeout"}, run: (*invocation).waitInStep, isSlow: true, endsWithWindow: true},
 }
 
 // forEachNode applies an operation to the targets at the same time.
@@ -201,6 +203,18 @@ func (i *invocation) configure(ctx context.Context) error {
 
 func (i *invocation) waitInStep(ctx context.Context) error {
 	return i.waitUntilReady(ctx, cmp.Or(i.Timeout, defaultWaitTimeout))
+}
+
+// waitForBacklog waits until the returning nodes have received a share of their backlog, or are in step.
+func (i *invocation) waitForBacklog(ctx context.Context) error {
+	i.detail = fmt.Sprintf("%g%% done", 100*i.Share)
+	timeout := cmp.Or(i.Timeout, defaultWaitTimeout)
+	for deadline := time.Now().Add(timeout); i.getBacklogShare() < i.Share; {
+		if time.Now().After(deadline) || !sleep(ctx, recoveryPollInterval) {
+			return cmp.Or(context.Cause(ctx), fmt.Errorf("%.0f%% of the backlog was done after %v", 100*i.getBacklogShare(), timeout))
+		}
+	}
+	return nil
 }
 
 // preload suspends the live load and the limits while it writes, and leaves its cost out of the report.

@@ -58,6 +58,7 @@ type experiment struct {
 
 	mutex         sync.Mutex
 	currentLimits map[int]throttle.Limits
+	timeline      *os.File
 	events        []Event
 	excludedCost  cost
 	observations
@@ -85,6 +86,10 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (report *Repo
 		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 16}}, observations: newObservations(),
 	}
 	defer e.httpClient.CloseIdleConnections()
+	if e.timeline, err = os.Create(filepath.Join(options.OutputDirectory, "nodes.jsonl")); err != nil {
+		return nil, err
+	}
+	defer e.timeline.Close()
 	e.lifetime, e.abort = context.WithCancelCause(ctx)
 	defer e.abort(nil)
 	if options.KernelBinary != "" {

@@ -38,7 +38,7 @@ type emulatedHardware struct {
 
 func newEmulatedHardware(scenario *Scenario, directory, executable string) (h *emulatedHardware, err error) {
 	h = &emulatedHardware{executable: executable, configPath: filepath.Join(directory, "lab.json")}
-	h.node.StatePath = filepath.Join(directory, "hardware.state")
+	h.node.StatePath, h.node.HasLinks = filepath.Join(directory, "hardware.state"), scenario.needsLinks()
 	if h.node.Experiments, err = scenario.getExperiments(); err == nil {
 		h.Hardware, err = throttle.Open(h.node.StatePath)
 	}
@@ -58,7 +58,7 @@ func (h *emulatedHardware) connect(cluster *localcluster.Cluster) (dialer, error
 	if err != nil {
 		return nil, err
 	}
-	return h.NewDialer(throttle.Clients, h.node.Machines), os.WriteFile(h.configPath, encoded, 0o600)
+	return h.node.getDialer(h.Hardware, throttle.Clients), os.WriteFile(h.configPath, encoded, 0o600)
 }
 
 func (h *emulatedHardware) setLimits(machine int, limits throttle.Limits) error {

@@ -2,6 +2,7 @@ package lab
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"sync"
@@ -103,6 +104,21 @@ func (e *experiment) monitorNode(ctx context.Context, m *member) {
 			collectedWinCount, replicaTime = getWinCount(report), time.Now()
 		}
 		e.observeReport(m, report)
+		e.logReport(report)
+	}
+}
+
+// logReport adds a line to the timeline of the nodes' own reports.
+func (e *experiment) logReport(report *node.Report) {
+	line := struct {
+		Seconds float64 `json:"seconds"`
+		node.Report
+	}{e.runner.GetElapsed().Seconds(), *report}
+	line.Replicas = nil
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if err := json.NewEncoder(e.timeline).Encode(line); err != nil {
+		e.abort(fmt.Errorf("write the nodes' timeline: %w", err))
 	}
 }
 

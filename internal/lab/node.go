@@ -21,7 +21,15 @@ const nodeCommandName = "node"
 type nodeConfig struct {
 	StatePath   string
 	Machines    map[string]int // by Kafka and peer address
+	HasLinks    bool           // false leaves the connections as plain sockets
 	Experiments node.Experiments
+}
+
+func (c nodeConfig) getDialer(state *throttle.Hardware, machine int) dialer {
+	if !c.HasLinks {
+		return nil
+	}
+	return state.NewDialer(machine, c.Machines)
 }
 
 // runNode is `pacelog serve` on emulated hardware. arguments are those after nodeCommandName.
@@ -44,7 +52,7 @@ func runNode(ctx context.Context, arguments []string) error {
 	}
 	machine := config.Machines[arguments[addressIndex]]
 	command := cli.NewServeCommand(server.Dependencies{
-		FS: state.NewFS(machine, vfs.NewOS()), Dial: state.NewDialer(machine, config.Machines), Experiments: config.Experiments,
+		FS: state.NewFS(machine, vfs.NewOS()), Dial: config.getDialer(state, machine), Experiments: config.Experiments,
 	})
 	command.SetArgs(arguments[1:])
 	command.SilenceErrors, command.SilenceUsage = true, true

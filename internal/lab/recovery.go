@@ -88,6 +88,26 @@ func (e *experiment) isRecoveryImminent(m *member, report *node.Report) bool {
 	return e.findReturningNode(m) != nil && (!countsForQuorum(report) || report.CatchUp.EstimatedSeconds < 1)
 }
 
+// getBacklogShare returns the part of the latest recovery's backlog that has been received.
+func (e *experiment) getBacklogShare() float64 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if len(e.recoveries) == 0 {
+		return 1
+	}
+	var receivedBytes, totalBytes int64
+	isOver := true
+	for _, returning := range e.recoveries[len(e.recoveries)-1].Nodes {
+		receivedBytes += returning.ReceivedBytes
+		totalBytes += max(returning.StoredBytes, returning.ReceivedBytes, 1)
+		isOver = isOver && returning.isOver
+	}
+	if isOver {
+		return 1
+	}
+	return float64(receivedBytes) / float64(totalBytes)
+}
+
 // listGroupsOrWarn returns nil if the cluster is in no state to answer; backlog figures are then missing.
 func (e *experiment) listGroupsOrWarn(ctx context.Context) []api.Group {
 	groups, err := e.listGroups(ctx)

@@ -169,6 +169,14 @@ func (s *Scenario) complete() error {
 
 func (s *Scenario) getLimits() throttle.Limits { return s.Limits.apply(profiles[s.Profile]) }
 
+// needsLinks reports whether the network is ever limited or cut.
+func (s *Scenario) needsLinks() bool {
+	limits := s.getLimits()
+	return limits.NetworkBytesPerSecond > 0 || limits.Delay > 0 || slices.ContainsFunc(flattenSteps(s.Steps), func(step *Step) bool {
+		return step.Action == "partition" || step.NetworkRate != nil || step.Delay != nil
+	})
+}
+
 // getExperiments refuses a name that node.Experiments lacks.
 func (s *Scenario) getExperiments() (experiments node.Experiments, err error) {
 	encoded, err := json.Marshal(s.Experiments)

@@ -89,7 +89,10 @@ func (e *experiment) runAction(ctx context.Context, step *Step, t *track) (err e
 		return err
 	}
 	if definition.isSlow {
-		t.cursor = e.runner.GetElapsed().Truncate(e.scenario.Window) + e.scenario.Window
+		t.cursor = e.runner.GetElapsed()
+	}
+	if definition.endsWithWindow {
+		t.cursor = t.cursor.Truncate(e.scenario.Window) + e.scenario.Window
 	}
 	if step.For == 0 {
 		return nil

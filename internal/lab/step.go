@@ -23,6 +23,7 @@ type Step struct {
 
 	LimitOverrides `yaml:",inline"`
 	Cores          float64           `yaml:"cores"`
+	Share          float64           `yaml:"share"`
 	Fault          string            `yaml:"fault"`
 	Peers          string            `yaml:"peers"`
 	Direction      string            `yaml:"direction"`
@@ -56,7 +57,7 @@ func (s *Step) getParameters() (keys []string) {
 		"network_rate": s.NetworkRate != nil, "delay": s.Delay != nil, "cores": s.Cores != 0, "fault": s.Fault != "",
 		"peers": s.Peers != "", "direction": s.Direction != "", "bytes": s.Bytes != nil, "workload": s.Workload != "",
 		"rate": s.Rate != nil, "count": s.Count != 0, "settings": s.Settings != nil, "timeout": s.Timeout != 0,
-		"steps": s.Steps != nil, "branches": s.Branches != nil,
+		"share": s.Share != 0, "steps": s.Steps != nil, "branches": s.Branches != nil,
 	} {
 		if isSet {
 			keys = append(keys, key)
@@ -125,6 +126,8 @@ func (s *Scenario) completeStep(step *Step, previous *target) (err error) {
 	switch {
 	case step.After < 0 || step.For < 0 || step.Timeout < 0 || step.Count < 0 || step.Cores < 0 || step.Rate != nil && *step.Rate < 0:
 		return errors.New("after, for, timeout, count, cores and rate must not be negative")
+	case !(step.Share >= 0 && step.Share < 1):
+		return fmt.Errorf("share %v is not between 0 and 1", step.Share)
 	case !isFault:
 		return fmt.Errorf("fault %q is not one of %v", step.Fault, slices.Sorted(maps.Keys(diskFaults)))
 	case !slices.Contains([]string{"", "both", "outgoing", "incoming"}, step.Direction):
