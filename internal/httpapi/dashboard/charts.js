@@ -73,7 +73,7 @@ class Chart {
       },
       axes: [
         { ...axis, size: 22, space: 70, grid: { show: false }, values: formatTicks((time) => formatTime(new Date(time * 1000))) },
-        { ...axis, size: 64, space: 26, grid: { stroke: () => getColor("--line"), width: 1 }, values: formatTicks(specification.formatValue) },
+        { ...axis, size: 72, space: 26, grid: { stroke: () => getColor("--line"), width: 1 }, values: formatTicks(specification.formatValue) },
       ],
       series: [
         {},
