@@ -3,15 +3,15 @@ package admin
 import (
 	"net/http"
 	"slices"
-	"time"
 
 	"pacelog/internal/api"
 	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
 	"pacelog/internal/node"
 )
 
-// leaderChangeInterval is the least time between two leader changes of a group.
-const leaderChangeInterval = time.Minute
+// maxFollowerLag is the number of entries that a follower with a gap may be behind and still be relied on.
+const maxFollowerLag = 1000
 
 func (s *Service) checkSafeToStop(request *http.Request, body *api.NodeSelection) (*api.SafeToStop, error) {
 	catalog, nodes, err := s.selectNodes(*body)
@@ -36,11 +36,11 @@ func (c *clusterState) checkSafeToStop(nodes []ids.Node, groups []ids.Group) *ap
 		}
 		if slices.Contains(nodes, leader.Leader) {
 			result.LeaderCount++
-			if last := len(leader.LeaderChanges) - 1; last >= 0 && leader.Position.Term > 1 { // the first election does not count
-				result.RecentChangeSeconds = max(result.RecentChangeSeconds, leader.LeaderChanges[last].Time.Add(leaderChangeInterval).Sub(c.now).Seconds())
+			if last := len(leader.LeaderChanges) - 1; last > 0 { // the first election does not count
+				result.RecentChangeSeconds = max(result.RecentChangeSeconds, leader.LeaderChanges[last].Time.Add(leadership.MinLeaderAge).Sub(c.now).Seconds())
 			}
 		}
-		voterCount, remainingVoterCount, completeCount := c.countRemaining(leader.Members, nodes)
+		voterCount, remainingVoterCount, completeCount := c.countRemaining(leader, nodes)
 		if remainingVoterCount <= voterCount/2 {
 			losingMajority = append(losingMajority, name)
 		} else if c.getView(id).IsChanging { // it needs two majorities, and the report does not tell the sides apart
@@ -67,14 +67,16 @@ func (c *clusterState) checkSafeToStop(nodes []ids.Node, groups []ids.Group) *ap
 
 // countRemaining counts a group's voters, those that would still acknowledge appends once stopped are
 // down, and the members that would still hold every record.
-func (c *clusterState) countRemaining(members []node.MemberReport, stopped []ids.Node) (voterCount, remainingVoterCount, completeCount int) {
-	for _, member := range members {
+func (c *clusterState) countRemaining(leader *node.ReplicaReport, stopped []ids.Node) (voterCount, remainingVoterCount, completeCount int) {
+	for _, member := range leader.Members {
 		report := c.reports[member.Node]
 		isRunning := report != nil && report.Incarnation == member.Incarnation && !slices.Contains(stopped, member.Node)
 		if member.IsVoter {
 			voterCount++
 		}
-		if isRunning && member.IsVoter && (member.IsInStep || member.HasGap) { // a replica with a gap counts for quorum
+		// A replica with a gap is not in step, but counts for quorum as long as it follows the tail.
+		isFollowing := member.IsInStep || member.HasGap && member.MatchIndex > 0 && member.MatchIndex+maxFollowerLag >= leader.CommitIndex
+		if isRunning && member.IsVoter && isFollowing {
 			remainingVoterCount++
 		}
 		if isRunning && member.IsInStep && !member.HasGap {

@@ -43,7 +43,7 @@ func newTestState(t testing.TB, nodeCount, groupCount int) *testState {
 		s.views[id] = &controller.GroupView{Leader: leader, Term: 1, Voters: group.Voters, InStep: slices.Clone(group.Voters)}
 		replica := node.ReplicaReport{Group: id, Role: leaderRole, Leader: leader, StoredBytes: 100}
 		for _, voter := range group.Voters {
-			replica.Members = append(replica.Members, node.MemberReport{Node: voter, Incarnation: 7, IsVoter: true, IsInStep: true})
+			replica.Members = append(replica.Members, node.MemberReport{Node: voter, Incarnation: 7, IsVoter: true, IsInStep: true, MatchIndex: 9})
 		}
 		s.reports[leader].Replicas = append(s.reports[leader].Replicas, replica)
 	}
@@ -116,9 +116,12 @@ func TestSafeToStopRules(t *testing.T) {
 		isSafe                           bool
 		majorityCount, completeCopyCount int
 	}{
-		"healthy":                   {func(*testState, []node.MemberReport) {}, true, 0, 0},
-		"another has a gap":         {func(_ *testState, m []node.MemberReport) { m[1].HasGap, m[1].IsInStep = true, false }, true, 0, 0},
-		"another does not follow":   {func(_ *testState, m []node.MemberReport) { m[1].IsInStep = false }, false, 1, 0},
+		"healthy":                 {func(*testState, []node.MemberReport) {}, true, 0, 0},
+		"another has a gap":       {func(_ *testState, m []node.MemberReport) { m[1].HasGap, m[1].IsInStep = true, false }, true, 0, 0},
+		"another does not follow": {func(_ *testState, m []node.MemberReport) { m[1].IsInStep = false }, false, 1, 0},
+		"another never answered": {func(_ *testState, m []node.MemberReport) {
+			m[1].HasGap, m[1].IsInStep, m[1].MatchIndex = true, false, 0
+		}, false, 1, 0},
 		"another was wiped":         {func(_ *testState, m []node.MemberReport) { m[1].Incarnation = 8 }, false, 1, 0},
 		"both others have gaps":     {func(_ *testState, m []node.MemberReport) { m[1].HasGap, m[2].HasGap = true, true }, false, 0, 1},
 		"another is down":           {func(s *testState, m []node.MemberReport) { s.stopNode(m[1].Node) }, false, 1, 0},
