@@ -6,10 +6,12 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -92,8 +94,7 @@ func New(config Config) *Server {
 		IdleTimeout:       config.Limits.IdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ConnContext:       attachConnection,
-		// Any client can fail a handshake, so these lines would flood the log at a higher level.
-		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+		ErrorLog:          log.New(errorLogWriter{config.Logger}, "", 0),
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          maxStreamsPerConnection,
 			MaxReadFrameSize:              64 << 10,
@@ -103,6 +104,19 @@ func New(config Config) *Server {
 	}
 	s.handleForwardedCalls()
 	return s
+}
+
+// errorLogWriter receives net/http's log. Any client can cause a line, such as for a failed handshake, so
+// only a handler's panic is logged as an error.
+type errorLogWriter struct{ logger *slog.Logger }
+
+func (w errorLogWriter) Write(line []byte) (int, error) {
+	if text := strings.TrimSpace(string(line)); strings.HasPrefix(text, "http: panic") || strings.HasPrefix(text, "http2: panic") {
+		w.logger.Error("an HTTP handler panicked", "detail", text)
+	} else {
+		w.logger.Debug("an HTTP connection failed", "detail", text)
+	}
+	return len(line), nil
 }
 
 // Serve accepts connections from a plain TCP listener, and adds TLS if it is configured. It returns nil
