@@ -181,6 +181,10 @@ func (n *Node) runNextCommand() {
 				finish(commandReply{IsUnavailable: true})
 				return
 			}
+			if offset == 0 {
+				n.planCommand(n.planFounding(), term, func(commandReply) { finish(commandReply{IsUnavailable: true}) })
+				return
+			}
 			n.planCommand(command.plan, term, finish)
 		}})
 		n.releaseCatalogWaiters()
@@ -232,11 +236,7 @@ func (n *Node) tickControlPlane() {
 	if g == nil || !g.Raft.IsEstablishedLeader() || n.control.isExecuting {
 		return
 	}
-	if seeds, founders := n.identity.Seeds, n.identity.Founders; g.State().NextOffset == 0 {
-		n.enqueueCommand(func(*controller.Catalog, controller.View) ([]batch.Record, *controller.Error) {
-			return controller.Found(seeds, founders), nil
-		}, func(commandReply) {})
-	} else if n.isDue(time.Second, 0) && g.Raft.GetLeaderAge() > distantHeartbeatInterval {
+	if n.isDue(time.Second, 0) && g.Raft.GetLeaderAge() > distantHeartbeatInterval {
 		n.enqueueCommand(func(catalog *controller.Catalog, view controller.View) ([]batch.Record, *controller.Error) {
 			return controller.Reconcile(catalog, view), nil
 		}, func(commandReply) {})

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/transport"
@@ -109,6 +110,14 @@ func (n *Node) joinCluster(joined founding) {
 func (n *Node) foundMetadataGroup() {
 	if n.identity.Cluster != 0 {
 		n.foundGroup(ids.MetadataGroup, n.identity.Founders)
+	}
+}
+
+// planFounding returns the catalog's first records, which go before the first node's registration.
+func (n *Node) planFounding() planFunction {
+	founded := n.identity.founding
+	return func(*controller.Catalog, controller.View) ([]batch.Record, *controller.Error) {
+		return controller.Found(founded.Seeds, founded.Founders), nil
 	}
 }
 
