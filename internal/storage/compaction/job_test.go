@@ -25,7 +25,7 @@ import (
 
 var shouldWriteFixture = flag.Bool("write-fixture", false, "create the fixture of a new format version")
 
-var smallOptions = segment.Options{BlockBytes: 4 << 10, SegmentBytes: 256 << 10}
+var smallOptions = segment.Options{BlockBytes: 32 << 10, SegmentBytes: 256 << 10}
 
 func generateLog(batchCount int, shape segmenttest.Shape) *segmenttest.Log {
 	log := &segmenttest.Log{}
@@ -73,10 +73,11 @@ func TestDistinctKeysAreNeitherRewrittenNorReread(t *testing.T) {
 		usage := r.compact(t, target)
 		require.Less(t, usage.WrittenBytes, advanceBytes/10)
 		// The new range, the previous one for its key files, and the segments at their edges.
-		require.Less(t, usage.ReadBytes, 2*advanceBytes+5*smallOptions.SegmentBytes)
-		r.fs.PowerCycle()
-		r.reopen(t)
-		require.False(t, IsNeeded(r.store.GetCoverage(), target), "progress is durable")
+		require.Less(t, usage.ReadBytes, 2*advanceBytes+3*smallOptions.SegmentBytes)
+		restarted := &replica{fs: r.fs.Clone()} // a copy, because key files do not survive a power loss
+		restarted.fs.PowerCycle()
+		restarted.reopen(t)
+		require.False(t, IsNeeded(restarted.store.GetCoverage(), target), "progress is durable")
 	}
 	require.Zero(t, r.store.GetCoverage().UncompactedBytes)
 
@@ -85,6 +86,15 @@ func TestDistinctKeysAreNeitherRewrittenNorReread(t *testing.T) {
 	r.write(t, log.Batches[len(log.Batches)-1:])
 	target.CompactionPoint = log.End
 	require.Less(t, r.compact(t, target).WrittenBytes, 2*smallOptions.SegmentBytes)
+	r.requireContent(t, log, target)
+}
+
+func TestFewKeysAreReadOnce(t *testing.T) {
+	log := generateLog(5000, segmenttest.Shape{KeyCount: 20, MaxRecordCount: 1, ValueBytes: 1000})
+	r, target := newReplica(t, 1, segment.Options{}), Target{CompactionPoint: log.End}
+	r.write(t, log.Batches)
+	storedBytes := r.store.GetCoverage().StoredBytes
+	require.Less(t, r.compact(t, target).ReadBytes, storedBytes*5/4)
 	r.requireContent(t, log, target)
 }
 

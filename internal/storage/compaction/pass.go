@@ -4,29 +4,27 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"sort"
 
 	"pacelog/internal/batch"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
 )
 
-const (
-	stepStoredBytes = 256 << 10
-	stepRawBytes    = 4 << 20 // bounds the CPU time of a step over highly compressible data
-)
+const stepRawBytes = 4 << 20 // bounds the CPU time of a step over highly compressible data
 
 // pass makes the log below window.End compact, given that the log below window.Start already is. Extents
 // are replaced in offset order, so a tombstone is never purged before the records that it replaced.
 type pass struct {
-	store    *segment.Store
-	rewriter *segment.Rewriter
-	target   Target
-	table    *keyTable // the latest offset of each key in window
+	store     *segment.Store
+	rewriter  *segment.Rewriter
+	target    Target
+	stepBytes int
+	table     *keyTable // the latest offset of each key in window
 
 	window       segment.Range
 	progress     segment.Progress
-	needsRewrite []bool // by index in rewriter.Extents
+	needsRewrite []bool   // by index in rewriter.Extents
+	regions      []region // sorted and disjoint
 	isDone       bool
 
 	runPhase      func(*vfs.Usage) error
@@ -45,9 +43,10 @@ func newPass(store *segment.Store, target Target, table *keyTable) (*pass, error
 	}
 	table.removeAll()
 	coverage := store.GetCoverage()
-	start := min(max(coverage.CompactedThrough, target.LogStart, rewriter.Extents[0].Start), target.CompactionPoint)
+	start := min(max(coverage.CompactedThrough, rewriter.Extents[0].Start), target.CompactionPoint)
 	p := &pass{
 		store: store, rewriter: rewriter, target: target, table: table, offset: start,
+		stepBytes:    rewriter.BlockBytes * 5 / 2, // two blocks, which are slightly larger than their target
 		window:       segment.Range{Start: start, End: target.CompactionPoint},
 		progress:     segment.Progress{CleanPoint: coverage.CompactedThrough, PurgedPoint: coverage.PurgedThrough},
 		needsRewrite: make([]bool, len(rewriter.Extents)),
@@ -68,7 +67,7 @@ func (p *pass) runStep(usage *vfs.Usage) error {
 
 // readBlocks calls visit for the next blocks below end, until it returns false, and advances p.offset.
 func (p *pass) readBlocks(end int64, usage *vfs.Usage, visit func(*segment.Block, []byte) (bool, error)) error {
-	blocks, readUsage, err := p.store.ReadBlocks(segment.Range{Start: p.offset, End: end}, stepStoredBytes)
+	blocks, readUsage, err := p.store.ReadBlocks(segment.Range{Start: p.offset, End: end}, p.stepBytes)
 	usage.Add(readUsage)
 	shouldContinue := err == nil
 	for index, rawBytes := 0, 0; shouldContinue && index < len(blocks) && rawBytes < stepRawBytes; index++ {
@@ -84,8 +83,8 @@ func (p *pass) readBlocks(end int64, usage *vfs.Usage, visit func(*segment.Block
 	return err
 }
 
-// readKeys is readBlocks for the keyed records of [p.offset, end).
-func (p *pass) readKeys(end int64, usage *vfs.Usage, visit func(batch.KeyedRecord, keyHash) bool) error {
+// readKeys is readBlocks for the records of [p.offset, end).
+func (p *pass) readKeys(end int64, usage *vfs.Usage, visit func(*segment.Block, batch.KeyedRecord) bool) error {
 	shouldContinue := true
 	return p.readBlocks(end, usage, func(block *segment.Block, raw []byte) (bool, error) {
 		for contained := range batch.Split(raw) {
@@ -93,8 +92,8 @@ func (p *pass) readKeys(end int64, usage *vfs.Usage, visit func(batch.KeyedRecor
 				return false, fmt.Errorf("the compaction point is inside the batch at offset %d", contained.BaseOffset())
 			}
 			if err := contained.VisitKeys(func(record batch.KeyedRecord) {
-				if shouldContinue && record.Key != nil && record.Offset >= block.Start && record.Offset < block.End {
-					shouldContinue = visit(record, hashKey(record.Key))
+				if shouldContinue && record.Offset >= block.Start && record.Offset < block.End {
+					shouldContinue = visit(block, record)
 				}
 			}); err != nil || !shouldContinue {
 				return false, err
@@ -108,35 +107,6 @@ func (p *pass) getPurgePoint() int64 { return min(p.target.PurgePoint, p.window.
 
 func (p *pass) isPurged(record batch.KeyedRecord) bool {
 	return record.IsTombstone && record.Offset < p.getPurgePoint()
-}
-
-func (p *pass) requestRewrite(offset int64) {
-	extents := p.rewriter.Extents
-	p.needsRewrite[sort.Search(len(extents), func(index int) bool { return extents[index].End > offset })] = true
-}
-
-// loadKeys fills the table, and ends the window early if the table is full.
-func (p *pass) loadKeys(usage *vfs.Usage) error {
-	if p.offset >= p.window.End {
-		p.progress.CleanPoint = max(p.progress.CleanPoint, p.window.End)
-		p.progress.PurgedPoint = max(p.progress.PurgedPoint, p.getPurgePoint())
-		p.runPhase = p.selectExtent
-		return nil
-	}
-	return p.readKeys(p.window.End, usage, func(record batch.KeyedRecord, hash keyHash) bool {
-		replacedOffset, isStored := p.table.putOffset(hash, record.Offset)
-		if !isStored {
-			p.window.End = record.Offset
-			return false
-		}
-		if replacedOffset != noOffset {
-			p.requestRewrite(replacedOffset)
-		}
-		if p.isPurged(record) {
-			p.requestRewrite(record.Offset)
-		}
-		return true
-	})
 }
 
 func (p *pass) getExtent() *segment.Extent { return &p.rewriter.Extents[p.extentIndex] }
@@ -205,7 +175,11 @@ func (p *pass) checkRecords(usage *vfs.Usage) error {
 		return p.finishCheck(false, usage)
 	}
 	needsRewrite := false
-	if err := p.readKeys(end, usage, func(record batch.KeyedRecord, hash keyHash) bool {
+	if err := p.readKeys(end, usage, func(_ *segment.Block, record batch.KeyedRecord) bool {
+		if record.Key == nil {
+			return true
+		}
+		hash := hashKey(record.Key)
 		if p.keyWriter != nil {
 			p.keyWriter.addKey(hash.prefix, record.Offset, record.IsTombstone, usage)
 		}
@@ -232,6 +206,13 @@ func (p *pass) rewriteExtent(usage *vfs.Usage) error {
 		p.runPhase = p.selectExtent
 		return nil
 	}
+	compactionPoint := max(p.getExtent().CompactionPoint, p.target.CompactionPoint)
+	if holder := p.findRegion(p.offset); holder != nil && holder.survivorCount == 0 {
+		// With few keys this is nearly the whole window, which is then read only once.
+		replaced := segment.Block{Range: segment.Range{Start: p.offset, End: min(holder.End, end)}, AppendTime: holder.appendTime}
+		p.offset = replaced.End
+		return p.rewriter.Append(&replaced, nil, compactionPoint, p.progress, usage)
+	}
 	return p.readBlocks(end, usage, func(block *segment.Block, raw []byte) (_ bool, err error) {
 		p.filtered = p.filtered[:0]
 		for contained := range batch.Split(raw) {
@@ -239,6 +220,6 @@ func (p *pass) rewriteExtent(usage *vfs.Usage) error {
 				return false, err
 			}
 		}
-		return true, p.rewriter.Append(block, p.filtered, max(block.CompactionPoint, p.target.CompactionPoint), p.progress, usage)
+		return true, p.rewriter.Append(block, p.filtered, compactionPoint, p.progress, usage)
 	})
 }

@@ -9,7 +9,6 @@ import (
 )
 
 const (
-	outputWriteBytes = 256 << 10
 	// Records of different intervals never share a rewritten block, or the newest would keep the others
 	// from ageing out.
 	appendTimeIntervalMillis = 10 * 60 * 1000
@@ -37,8 +36,9 @@ type Progress struct {
 // Rewriter replaces durable ranges by compacted ones, beside concurrent reads and writes. A store has at
 // most one at a time, and it is not safe for concurrent use.
 type Rewriter struct {
-	Extents []Extent // those that overlapped the range at the start, unclipped and contiguous
-	FS      vfs.FS   // for Extent.KeysPath
+	Extents    []Extent // contiguous from the start of the range; the last may extend beyond it
+	BlockBytes int
+	FS         vfs.FS // for Extent.KeysPath
 
 	store       *Store
 	damageCount int64
@@ -61,12 +61,12 @@ func (s *Store) NewRewriter(bounds Range) (*Rewriter, error) {
 		return nil, fmt.Errorf("compact %s of %s: range %s is not durable: %w", bounds.format(), s.directory, missing[0].format(), ErrNotHeld)
 	}
 	s.sealBelow(bounds.End)
-	rewriter := &Rewriter{FS: s.fs, store: s, damageCount: s.damageCount, idLimit: s.nextID}
+	rewriter := &Rewriter{BlockBytes: s.options.BlockBytes, FS: s.fs, store: s, damageCount: s.damageCount, idLimit: s.nextID}
 	for index := s.findExtent(bounds.Start); index < len(s.extents) && s.extents[index].overlaps(bounds); index++ {
 		current := &s.extents[index]
 		written := current.file.written
 		rewriter.Extents = append(rewriter.Extents, Extent{
-			Range:           current.Range,
+			Range:           Range{max(current.Start, bounds.Start), current.End},
 			CompactionPoint: written.compactionPoint,
 			PurgedPoint:     current.purgedPoint,
 			IsSmall:         s.options.isSmall(&written.summary),
@@ -116,7 +116,7 @@ func (r *Rewriter) Append(source *Block, batches []byte, compactionPoint int64, 
 	for index := range r.encoded {
 		encodedBytes += len(r.encoded[index].Encoded)
 	}
-	if encodedBytes < outputWriteBytes {
+	if encodedBytes < 2*r.BlockBytes {
 		return nil
 	}
 	return r.writeEncoded(usage)

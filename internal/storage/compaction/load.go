@@ -1,0 +1,62 @@
+package compaction
+
+import (
+	"sort"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+)
+
+// region is the part of the window that one step loaded. It ends at a block boundary.
+type region struct {
+	segment.Range
+	appendTime    int64
+	survivorCount int // its records that nothing loaded so far replaces
+}
+
+// findRegion returns nil if offset is in no region.
+func (p *pass) findRegion(offset int64) *region {
+	index := sort.Search(len(p.regions), func(index int) bool { return p.regions[index].End > offset })
+	if index == len(p.regions) || p.regions[index].Start > offset {
+		return nil
+	}
+	return &p.regions[index]
+}
+
+func (p *pass) requestRewrite(offset int64) {
+	extents := p.rewriter.Extents
+	p.needsRewrite[sort.Search(len(extents), func(index int) bool { return extents[index].End > offset })] = true
+}
+
+// loadKeys fills the table, and ends the window early if the table is full.
+func (p *pass) loadKeys(usage *vfs.Usage) error {
+	if p.offset >= p.window.End {
+		p.progress.CleanPoint = max(p.progress.CleanPoint, p.window.End)
+		p.progress.PurgedPoint = max(p.progress.PurgedPoint, p.getPurgePoint())
+		p.runPhase = p.selectExtent
+		return nil
+	}
+	p.regions = append(p.regions, region{Range: segment.Range{Start: p.offset, End: p.offset}})
+	loaded := &p.regions[len(p.regions)-1]
+	return p.readKeys(p.window.End, usage, func(block *segment.Block, record batch.KeyedRecord) bool {
+		loaded.End, loaded.appendTime = block.End, max(loaded.appendTime, block.AppendTime)
+		loaded.survivorCount++ // also for the record that does not fit, which stands for the rest of its block
+		if record.Key == nil {
+			return true
+		}
+		replacedOffset, isStored := p.table.putOffset(hashKey(record.Key), record.Offset)
+		if !isStored {
+			p.window.End = record.Offset
+			return false
+		}
+		if replacedOffset != noOffset {
+			p.findRegion(replacedOffset).survivorCount--
+			p.requestRewrite(replacedOffset)
+		}
+		if p.isPurged(record) {
+			p.requestRewrite(record.Offset)
+		}
+		return true
+	})
+}
