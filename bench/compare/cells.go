@@ -1,0 +1,198 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"pacelog/internal/loadgen"
+	"pacelog/internal/storage/vfs"
+)
+
+// cell is one comparison.
+type cell struct {
+	measure          func(*trial, context.Context) error
+	groupCount       int  // 0 selects --groups
+	isLimited        bool // by the kernel, to --disk-mib and --network-mbit
+	requiredFeatures features
+}
+
+var cells = map[string]cell{
+	"steady":   {measure: (*trial).measureSteadyState},
+	"rack":     {measure: (*trial).measureRackRestart, isLimited: true, requiredFeatures: hasRecovery},
+	"idle":     {measure: (*trial).measureIdleNodes, groupCount: 1000, requiredFeatures: hasRecovery},
+	"max-rate": {measure: rateSearch{rates: recordRates, limit: loadgen.LatencyTarget}.measure},
+	"hot-group": {groupCount: 1, measure: rateSearch{
+		rates: recordRates, limit: loadgen.LatencyTarget, workload: loadgen.Workload{KeyCount: 1000, Skew: new(0.0)},
+	}.measure},
+	"batch": {requiredFeatures: hasBatches, measure: rateSearch{
+		rates: batchRates, limit: 500 * time.Millisecond, workload: loadgen.Workload{RecordsPerBatch: 100, MaxPendingBytes: 1 << 30},
+	}.measure},
+}
+
+var (
+	recordRates = []float64{1e3, 2e3, 4e3, 8e3, 15e3, 30e3, 45e3, 60e3, 80e3, 100e3, 130e3, 160e3, 200e3, 250e3, 300e3, 400e3, 500e3}
+	batchRates  = []float64{25e3, 50e3, 100e3, 150e3, 200e3, 300e3, 450e3, 600e3, 800e3, 1000e3}
+)
+
+func (t *trial) measureSteadyState(ctx context.Context) error {
+	first := countWindows(t.warmUp)
+	end := first + countWindows(t.duration)
+	if err := t.startLoad(ctx, loadgen.Workload{Rate: t.rate}, t.isVerified); err != nil {
+		return err
+	}
+	t.runner.StopAt(time.Duration(end) * window)
+	var samples [2]usage
+	for index, windowIndex := range []int{first, end} {
+		err := t.waitForWindow(ctx, windowIndex)
+		if err == nil {
+			samples[index], err = t.cluster.getUsage()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	summary := t.finishLoad(ctx).GetWindows(first, end).GetTotal().Summarize()
+	t.addMetric("p50_ms", float64(summary.P50))
+	t.addMetric("p99_ms", float64(summary.P99))
+	t.addMetric("p99.9_ms", float64(summary.P999))
+	t.addMetric("cpu_us", 1e6*(samples[1].cpuSeconds-samples[0].cpuSeconds)/float64(summary.AcknowledgedCount))
+	t.addMetric("written_kB", 1e-3*(samples[1].writtenBytes-samples[0].writtenBytes)/float64(summary.AcknowledgedCount))
+	t.addMetric("rss_MiB", samples[1].peakRSSMiB)
+	return nil
+}
+
+func (t *trial) measureIdleNodes(ctx context.Context) error {
+	var samples [2]usage
+	for index, delay := range []time.Duration{t.warmUp, t.duration} {
+		err := sleep(ctx, delay)
+		if err == nil {
+			samples[index], err = t.cluster.getUsage()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	t.addMetric("cpu_percent", 100*(samples[1].cpuSeconds-samples[0].cpuSeconds)/samples[1].time.Sub(samples[0].time).Seconds()/nodeCount)
+	t.addMetric("rss_MiB", samples[1].peakRSSMiB)
+	return nil
+}
+
+func (t *trial) measureRackRestart(ctx context.Context) error {
+	const reportWindowCount = 5
+	rack := []int{rackCount - 1, 2*rackCount - 1}
+	killIndex := countWindows(t.warmUp) + reportWindowCount
+	restartIndex := killIndex + countWindows(t.downtime)
+	if err := t.startLoad(ctx, loadgen.Workload{Rate: t.rate}, t.isVerified); err != nil {
+		return err
+	}
+	if err := t.waitForWindow(ctx, killIndex); err != nil {
+		return err
+	}
+	t.cluster.killNodes(rack...)
+	if err := t.waitForWindow(ctx, restartIndex); err != nil {
+		return err
+	}
+	restartTime := time.Now()
+	if err := errors.Join(t.cluster.startNode(rack[0]), t.cluster.startNode(rack[1])); err != nil {
+		return err
+	}
+	// The time is that of the start of the successful check, which may itself wait for maxLag.
+	var seconds float64
+	err := waitUntil(ctx, t.catchUpTimeout, func(ctx context.Context) error {
+		seconds = time.Since(restartTime).Seconds()
+		return t.system.checkInStep(ctx, t.cluster, rack)
+	})
+	if err != nil {
+		seconds = math.Inf(1)
+		t.addNote("not in step after %v: %v", t.catchUpTimeout, err)
+	}
+	endIndex := restartIndex + (int(time.Since(restartTime)/window)/reportWindowCount+1)*reportWindowCount
+	t.runner.StopAt(time.Duration(endIndex) * window)
+	if err := t.waitForWindow(ctx, endIndex); err != nil {
+		return err
+	}
+	consumed, err := t.cluster.getUsage()
+	if err != nil {
+		return err
+	}
+	series := t.finishLoad(ctx)
+	var windowP99s []figure
+	for index := restartIndex; index < endIndex; index += reportWindowCount {
+		windowP99s = append(windowP99s, getP99(series, index, index+reportWindowCount))
+	}
+	t.addNote("p99 per 5 s %v", windowP99s)
+	t.addMetric("in_step_s", seconds)
+	t.addMetric("worst_p99_ms", float64(slices.Max(windowP99s)))
+	t.addMetric("p99.9_ms", float64(series.GetWindows(restartIndex, endIndex).GetTotal().GetQuantile(0.999)))
+	t.addMetric("p99_before_ms", float64(getP99(series, killIndex-reportWindowCount, killIndex-1)))
+	t.addMetric("p99_down_ms", float64(getP99(series, restartIndex-reportWindowCount, restartIndex)))
+	t.addMetric("rss_MiB", consumed.peakRSSMiB)
+	return nil
+}
+
+func getP99(series *loadgen.Series, first, end int) figure {
+	return figure(series.GetWindows(first, end).GetTotal().GetQuantile(0.99))
+}
+
+// rateSearch finds the highest of rates whose p99 is within limit. The search ends after two
+// failures in a row, so that one pause of the machine does not decide it.
+type rateSearch struct {
+	rates    []float64
+	limit    time.Duration
+	workload loadgen.Workload
+}
+
+const (
+	// stepWindowCount includes a first window that is not measured.
+	stepWindowCount = 4
+	// compilerWarmUpRate makes a JVM compile its request path.
+	compilerWarmUpRate = 20_000
+	minFreeBytes       = 15 << 30
+)
+
+func (s rateSearch) measure(t *trial, ctx context.Context) error { //nolint:revive // The signature is that of a method of trial.
+	rates := slices.DeleteFunc(slices.Clone(s.rates), func(rate float64) bool { return rate < t.firstRate })
+	if len(rates) == 0 {
+		return errors.New("--first-rate is above every step")
+	}
+	// The change never happens. It sizes the generator for the highest rate.
+	s.workload.RateChanges = []loadgen.RateChange{{At: 24 * time.Hour, Rate: slices.Max(rates)}}
+	s.workload.Rate = rates[0]
+	index := 2
+	if t.system.getFeatures().includes(hasCompiler) {
+		s.workload.Rate, index = max(rates[0], compilerWarmUpRate), countWindows(t.warmUp)
+	}
+	if err := t.startLoad(ctx, s.workload, false); err != nil {
+		return err
+	}
+	if err := t.waitForWindow(ctx, index); err != nil {
+		return err
+	}
+	bestRate, failureCount := 0.0, 0
+	for _, rate := range rates {
+		if freeBytes, _, err := vfs.NewOS().GetSpace(t.cluster.directory); err != nil || freeBytes < minFreeBytes {
+			t.addNote("stopped for lack of disk space")
+			break
+		}
+		if _, err := t.runner.SetRate(workloadName, rate); err != nil {
+			return err
+		}
+		index += stepWindowCount
+		// Appends that are unfinished after this wait count as infinite, and are above the limit anyway.
+		if !t.runner.WaitUntil(ctx, time.Duration(index)*window+s.limit+100*time.Millisecond) {
+			return ctx.Err()
+		}
+		p99 := getP99(t.runner.GetResult().Series[0], index-stepWindowCount+1, index)
+		t.addNote("%vk:%v", figure(rate/1e3), p99)
+		if failureCount++; float64(p99) <= float64(loadgen.ToMillis(s.limit)) {
+			bestRate, failureCount = rate, 0
+		} else if failureCount == 2 {
+			break
+		}
+	}
+	t.addMetric("records_per_s", bestRate)
+	return nil
+}

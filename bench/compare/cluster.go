@@ -1,0 +1,203 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"pacelog/bench/internal/appendrpc"
+	"pacelog/internal/lab/sandbox"
+)
+
+const (
+	nodeCount = appendrpc.NodeCount
+	rackCount = appendrpc.RackCount
+	// controllerNode is an extra host for Kafka's controller. It has no limits and is not measured.
+	controllerNode = nodeCount
+
+	// Each node has an IP address of its own. The ports are below the ephemeral range.
+	clientPort = 21001
+	peerPort   = 21002
+	httpPort   = 21003
+)
+
+// cluster is the hosts and processes of one trial. Nodes are numbered from 0.
+type cluster struct {
+	directory  string
+	groupCount int
+	coreCount  int
+	// sandbox is nil if the nodes run on loopback without limits.
+	sandbox   *sandbox.Sandbox
+	loopback  string
+	commands  [nodeCount + 1][]string
+	processes [nodeCount + 1]*exec.Cmd
+}
+
+// pinLoadGenerator keeps this process off the nodes' cores.
+func pinLoadGenerator(coreCount int) error {
+	firstCore, lastCore := nodeCount*coreCount, runtime.NumCPU()-1
+	if coreCount == 0 {
+		return nil
+	}
+	if coreCount < 0 || firstCore > lastCore {
+		return fmt.Errorf("--cores %d needs more than %d cores, and this machine has %d", coreCount, firstCore, lastCore+1)
+	}
+	return runCommand(context.Background(), "taskset", "-a", "-p", "-c", fmt.Sprintf("%d-%d", firstCore, lastCore), strconv.Itoa(os.Getpid()))
+}
+
+func runCommand(ctx context.Context, arguments ...string) error {
+	if output, err := exec.CommandContext(ctx, arguments[0], arguments[1:]...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", arguments[0], err, output)
+	}
+	return nil
+}
+
+func newCluster(o *options, groupCount int, isLimited bool) (*cluster, error) {
+	directory, err := os.MkdirTemp(o.dataDirectory, "pacelog-compare-")
+	if err != nil {
+		return nil, err
+	}
+	c := &cluster{directory: directory, groupCount: groupCount, coreCount: o.coreCount, loopback: fmt.Sprintf("127.88.%d.", os.Getpid()%256)}
+	if isLimited {
+		c.sandbox, err = sandbox.Create(len(c.processes), directory)
+	}
+	for node := 0; node < len(c.processes) && err == nil; node++ {
+		err = os.Mkdir(c.getDataDirectory(node), 0o700)
+		if err == nil && isLimited && node != controllerNode {
+			err = c.sandbox.SetLimits(node+1, sandbox.Limits{DiskBytesPerSecond: o.diskMiB << 20, NetworkBytesPerSecond: o.networkMbit * 125_000})
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.close())
+	}
+	return c, nil
+}
+
+func (c *cluster) getDataDirectory(node int) string {
+	return filepath.Join(c.directory, fmt.Sprint("node-", node))
+}
+
+func getRackName(node int) string { return fmt.Sprint("rack-", node%rackCount) }
+
+func (c *cluster) getAddress(node, port int) string {
+	host := c.loopback + strconv.Itoa(node+1)
+	if c.sandbox != nil {
+		host = c.sandbox.GetAddress(node + 1)
+	}
+	return net.JoinHostPort(host, strconv.Itoa(port))
+}
+
+func (c *cluster) getAddresses(port int) (addresses []string) {
+	for node := range nodeCount {
+		addresses = append(addresses, c.getAddress(node, port))
+	}
+	return addresses
+}
+
+// writeConfig stores a node's configuration file and returns its path.
+func (c *cluster) writeConfig(node int, content string) (string, error) {
+	path := c.getDataDirectory(node) + ".conf"
+	return path, os.WriteFile(path, []byte(content), 0o600)
+}
+
+// startNode runs the node's command, if it has one. Every prefix replaces itself, so the process ID is the server's.
+func (c *cluster) startNode(node int) error {
+	arguments := c.commands[node]
+	if arguments == nil {
+		return nil
+	}
+	if c.coreCount > 0 && node != controllerNode {
+		arguments = slices.Concat([]string{"taskset", "-c", fmt.Sprintf("%d-%d", node*c.coreCount, (node+1)*c.coreCount-1)}, arguments)
+	}
+	if c.sandbox != nil {
+		arguments = slices.Concat(c.sandbox.GetCommandPrefix(node+1), arguments)
+	}
+	logFile, err := os.OpenFile(c.getDataDirectory(node)+".log", os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	process := exec.CommandContext(context.Background(), arguments[0], arguments[1:]...)
+	process.Stdout, process.Stderr = logFile, logFile
+	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	if err := process.Start(); err != nil {
+		return err
+	}
+	c.processes[node] = process
+	return nil
+}
+
+func (c *cluster) killNodes(nodes ...int) {
+	for _, node := range nodes {
+		if process := c.processes[node]; process != nil {
+			_ = process.Process.Kill() // It may have exited.
+		}
+	}
+	for _, node := range nodes {
+		if process := c.processes[node]; process != nil {
+			_ = process.Wait() // Reports the kill.
+			c.processes[node] = nil
+		}
+	}
+}
+
+// getLogTail returns the end of the first node's output.
+func (c *cluster) getLogTail() string {
+	content, _ := os.ReadFile(c.getDataDirectory(0) + ".log") // A missing log has no tail.
+	return strings.TrimSpace(string(content[max(len(content)-300, 0):]))
+}
+
+func (c *cluster) close() error {
+	for node := range c.processes {
+		c.killNodes(node)
+	}
+	err := os.RemoveAll(c.directory)
+	if c.sandbox != nil {
+		err = errors.Join(err, c.sandbox.Close())
+	}
+	syscall.Sync() // The deletion must not compete with the next trial.
+	return err
+}
+
+// usage is what the running nodes have consumed since they started.
+type usage struct {
+	time         time.Time
+	cpuSeconds   float64 // of all nodes
+	writtenBytes float64 // of all nodes
+	peakRSSMiB   float64 // of the largest node
+}
+
+func (c *cluster) getUsage() (usage, error) {
+	total := usage{time: time.Now()}
+	for node, process := range c.processes[:nodeCount] {
+		proc, err := procfs.NewProc(process.Process.Pid)
+		if err != nil {
+			return total, err
+		}
+		stat, statErr := proc.Stat()
+		status, statusErr := proc.NewStatus()
+		transfers, transfersErr := proc.IO()
+		if stat.State == "Z" {
+			return total, fmt.Errorf("node %d has exited", node)
+		}
+		if err := errors.Join(statErr, statusErr, transfersErr); err != nil {
+			return total, err
+		}
+		total.cpuSeconds += stat.CPUTime()
+		total.writtenBytes += float64(transfers.WriteBytes)
+		total.peakRSSMiB = max(total.peakRSSMiB, float64(status.VmHWM)/(1<<20))
+	}
+	return total, nil
+}
