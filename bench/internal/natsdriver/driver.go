@@ -123,7 +123,7 @@ func (d *Driver) Send(request *loadgen.Append) {
 				case acknowledgement := <-future.Ok():
 					request.Acknowledge(int64(acknowledgement.Sequence))
 					return
-				case <-future.Err():
+				case err = <-future.Err():
 				case <-d.ctx.Done():
 				}
 			}
@@ -131,7 +131,7 @@ func (d *Driver) Send(request *loadgen.Append) {
 				request.Fail(loadgen.Uncertain)
 				return
 			}
-			request.CountRetry("publish", false)
+			request.CountRetry(err.Error(), false)
 			time.Sleep(retryBackoff)
 		}
 	}()
