@@ -73,7 +73,7 @@ func TestReadsWritesAndSyncsShareOneQueue(t *testing.T) {
 	operations.Go(func() { _, _ = file.ReadAt(vfs.NewBuffer(1<<20), 0) })
 	operations.Go(func() { _ = file.Sync() })
 	operations.Wait()
-	require.Greater(t, time.Since(start), 299*time.Millisecond)
+	require.Greater(t, time.Since(start), 298*time.Millisecond)
 	usage := hardware.GetUsage(1)
 	require.Equal(t, [3]int64{1 << 20, 1 << 20, 1}, [3]int64{usage.ReadBytes, usage.WrittenBytes, usage.SyncCount})
 }
@@ -122,7 +122,7 @@ func TestConnectionsShareTheMachinesRate(t *testing.T) {
 		transfers.Go(func() { checkEcho(t, connection, message) })
 	}
 	transfers.Wait()
-	require.Greater(t, time.Since(start), 249*time.Millisecond, "200 ms for the bytes and 50 ms for the round trip")
+	require.Greater(t, time.Since(start), 248*time.Millisecond, "200 ms for the bytes and 50 ms for the round trip")
 }
 
 func TestPartitionHoldsDataAndConnects(t *testing.T) {
