@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"pacelog/internal/api"
@@ -141,6 +143,25 @@ func TestHTTPReadSaysThatItsRangeWasCompacted(t *testing.T) {
 		return nil
 	})
 	require.False(t, caller.sendUntilAnswered(2, "GET state/partitions/0/records?offset=end", "", "").IsCompacted)
+}
+
+func TestHTTPReadBelowTheLogStart(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster.CreateTopic(api.CreateTopicRequest{Name: "events", GroupCount: 1})
+	caller := newHTTPCaller(t, cluster)
+	caller.sendUntilAnswered(1, "POST events/batches?producer=p&sequence=1", `{"records": [{"value": "a"}, {"value": "b"}]}`, "")
+	deleted, err := kadm.NewClient(cluster.NewKafkaClient()).DeleteRecords(t.Context(), kadm.Offsets{"events": {0: {Topic: "events", At: 1}}})
+	require.NoError(t, errors.Join(err, deleted.Error()))
+	for node := ids.Node(1); node <= 3; node++ {
+		for _, consistency := range []string{"linearizable", "local"} {
+			line := "GET events/partitions/0/records?consistency=" + consistency
+			caller.waitForCode(node, line+"&offset=0", "offset_out_of_range")
+			page := caller.sendUntilAnswered(node, line, "", "")
+			require.Len(t, page.Records, 1)
+			require.Equal(t, "b", page.Records[0].Value)
+		}
+	}
 }
 
 // The verifier checks the tailed and the replayed records against every acknowledgement and refusal.

@@ -76,6 +76,16 @@ func (d *dispatch) shouldRetry(err error) bool {
 		errors.Is(err, node.ErrUnavailable) || errors.Is(err, errBelowMinOffset)
 }
 
+func (d *dispatch) checkResponse(response *groupResponse) error {
+	switch {
+	case d.request.kind == readKind && d.request.offset < response.position.LogStart:
+		return node.ErrOffsetOutOfRange // A follower says only "unavailable", but a log start never decreases.
+	case response.err == nil && response.position.LogEnd < d.minLogEnd:
+		return fmt.Errorf("%w %d: the log on node %d ends before offset %d", errBelowMinOffset, d.minLogEnd-1, response.node, response.position.LogEnd)
+	}
+	return response.err
+}
+
 func (s *Server) runDispatch(ctx context.Context, d *dispatch) (groupResponse, *apiError) {
 	d.request.group = d.target.getGroup()
 	deadline := time.Now().Add(d.timeout)
@@ -84,10 +94,7 @@ func (s *Server) runDispatch(ctx context.Context, d *dispatch) (groupResponse, *
 	for delay := firstRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		attemptTimeout := max(time.Until(deadline), min(d.timeout, minAttemptTimeout))
 		response := s.runAttempt(d, attemptTimeout)
-		if response.err == nil && response.position.LogEnd < d.minLogEnd {
-			response.err = fmt.Errorf("%w %d: the log on node %d ends before offset %d", errBelowMinOffset, d.minLogEnd-1, response.node, response.position.LogEnd)
-		}
-		if response.err == nil {
+		if response.err = d.checkResponse(&response); response.err == nil {
 			return response, nil
 		}
 		failure := convertNodeError(response.err, d.target)
