@@ -42,6 +42,8 @@ var telemetryFields = []telemetryField{
 	{name: "acceleration_g", variation: noisy, spread: 4000, decimals: 4},
 	{name: "lateral_g", variation: noisy, spread: 3000, decimals: 4},
 	{name: "vertical_g", variation: noisy, minimum: 8000, spread: 4000, decimals: 4},
+	{name: "can_frame", variation: noisy, minimum: 1e18, spread: 8e18},
+	{name: "steering_angle_deg", variation: noisy, spread: 9000, decimals: 2},
 	{name: "gps_satellites", variation: noisy, minimum: 6, spread: 12},
 	{name: "gps_hdop", variation: noisy, minimum: 6, spread: 20, decimals: 1},
 	{name: "odometer_km", variation: drifting, minimum: 100000, spread: 9000000, decimals: 1},
