@@ -151,10 +151,10 @@ func (f *fetcher) run(ctx context.Context) error {
 				continue
 			}
 			claims[c.partition.index] = claim{c, offset}
-			partitions = append(partitions, kmsg.FetchRequestTopicPartition{
-				Partition: c.partition.index, CurrentLeaderEpoch: -1, LastFetchedEpoch: -1, LogStartOffset: -1,
-				FetchOffset: offset, PartitionMaxBytes: partitionFetchSize,
-			})
+			// A literal would send tagged fields of later versions, which Apache Kafka rejects.
+			requested := kmsg.NewFetchRequestTopicPartition()
+			requested.Partition, requested.FetchOffset, requested.PartitionMaxBytes = c.partition.index, offset, partitionFetchSize
+			partitions = append(partitions, requested)
 		}
 		request.Topics[0].Partitions, request.MaxWaitMillis = partitions, int32(wait.Milliseconds())
 		if len(partitions) == 0 {
