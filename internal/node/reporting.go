@@ -37,7 +37,9 @@ func (n *Node) buildReport(includeReplica func(ids.Group) bool) *Report {
 		if g.ledTerm != 0 {
 			report.LeaderCount++
 		}
-		if g.Raft.IsInQuorum() {
+		// Most nodes are learners of the metadata group for good, which no quorum waits for.
+		isMetadataLearner := g.id == ids.MetadataGroup && g.placement != nil && !slices.Contains(g.placement.Voters, n.config.ID)
+		if g.Raft.IsInQuorum() || isMetadataLearner {
 			report.QuorumCount++
 		}
 		if !g.isConfirmed {
