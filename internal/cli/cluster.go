@@ -31,9 +31,9 @@ func newClusterInitCommand() *cobra.Command {
 			return err
 		}
 		if result.WasAlreadyInitialized {
-			return s.printMessage(result, "Cluster %d is already initialized.", result.Cluster)
+			return s.printMessage(result, "Cluster %016x is already initialized.", result.Cluster)
 		}
-		return s.printMessage(result, "Initialized cluster %d.", result.Cluster)
+		return s.printMessage(result, "Initialized cluster %016x.", result.Cluster)
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
@@ -60,8 +61,13 @@ is given as key_base64 or value_base64. Use it for values that may contain line 
 			return err
 		}
 		defer client.Close()
+		poller, err := kgo.NewClient(connection.getKafkaOptions()...)
+		if err != nil {
+			return err
+		}
+		defer poller.Close()
 		c := &consumer{
-			client: client, topic: topic, options: options, timeout: connection.timeout,
+			client: client, poller: poller, topic: topic, options: options, timeout: connection.timeout,
 			output: bufio.NewWriterSize(command.OutOrStdout(), 256<<10),
 		}
 		if err := c.findRanges(command.Context()); err != nil {
@@ -77,6 +83,7 @@ type offsetRange struct{ next, end int64 }
 
 type consumer struct {
 	client       *kgo.Client
+	poller       *kgo.Client // separate, because its long polls hold up other fetches on their connections
 	topic        *topicInfo
 	options      consumeOptions
 	timeout      time.Duration
@@ -150,12 +157,16 @@ func (c *consumer) listOffsets(ctx context.Context, groups []int32, timestamp in
 			return offsets, nil
 		}
 		if authErr := new(kadm.AuthError); errors.As(err, &authErr) {
-			return nil, fmt.Errorf("no right to consume topic %s: %w", c.topic.name, err)
+			return nil, c.newAuthorizationError()
 		}
 		if sleep(ctx, retryInterval) != nil {
 			return nil, c.newTimeoutError(missing)
 		}
 	}
+}
+
+func (c *consumer) newAuthorizationError() error {
+	return fmt.Errorf("this user has no right to consume topic %s; see 'pacelog acl add'", c.topic.name)
 }
 
 func (c *consumer) newTimeoutError(groups []int32) error {
@@ -168,15 +179,18 @@ func (c *consumer) run(ctx context.Context) error {
 	for group, remaining := range c.ranges {
 		offsets[group] = kgo.NewOffset().At(remaining.next)
 	}
-	c.client.AddConsumePartitions(map[string]map[int32]kgo.Offset{c.topic.name: offsets})
+	c.poller.AddConsumePartitions(map[string]map[int32]kgo.Offset{c.topic.name: offsets})
 	for progressTime := time.Now(); len(c.ranges) > 0; {
 		pollCtx, cancel := context.WithTimeout(ctx, idlePollTimeout)
-		fetches := c.client.PollFetches(pollCtx)
+		fetches := c.poller.PollFetches(pollCtx)
 		cancel()
 		if err := c.printRecords(fetches); err != nil || len(c.ranges) == 0 {
 			return err
 		}
 		for _, failure := range fetches.Errors() {
+			if errors.Is(failure.Err, kerr.TopicAuthorizationFailed) {
+				return c.newAuthorizationError()
+			}
 			if failure.Topic != "" || !errors.Is(failure.Err, pollCtx.Err()) {
 				return fmt.Errorf("read group %d of topic %s: %w", failure.Partition, c.topic.name, failure.Err)
 			}
@@ -230,7 +244,7 @@ func (c *consumer) advance(group int32, next int64) {
 	remaining.next = next
 	if next >= remaining.end && !c.options.isFollowing {
 		delete(c.ranges, group)
-		c.client.PauseFetchPartitions(map[string][]int32{c.topic.name: {group}})
+		c.poller.PauseFetchPartitions(map[string][]int32{c.topic.name: {group}})
 	}
 }
 
@@ -240,7 +254,7 @@ func (c *consumer) finishEmptyRanges(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, idlePollTimeout)
 	defer cancel()
 	for group, remaining := range c.ranges {
-		leader, _, _ := c.client.PartitionLeader(c.topic.name, group)
+		leader, _, _ := c.poller.PartitionLeader(c.topic.name, group)
 		partition := kmsg.NewFetchRequestTopicPartition()
 		partition.Partition, partition.FetchOffset, partition.PartitionMaxBytes = group, remaining.next, 1<<20
 		request := kmsg.NewPtrFetchRequest()

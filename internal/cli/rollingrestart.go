@@ -115,7 +115,7 @@ func (r *rollingRestart) prepareState(status *api.Status) error {
 		if err != nil {
 			return fmt.Errorf("set --state-file: %w", err)
 		}
-		r.statePath = filepath.Join(directory, "pacelog", fmt.Sprintf("rolling-restart-%d.json", status.Cluster))
+		r.statePath = filepath.Join(directory, "pacelog", fmt.Sprintf("rolling-restart-%016x.json", status.Cluster))
 	}
 	content, err := os.ReadFile(r.statePath)
 	isContinued := r.isResume || r.isAbort
@@ -127,7 +127,7 @@ func (r *rollingRestart) prepareState(status *api.Status) error {
 	case err != nil:
 		return err
 	case json.Unmarshal(content, &r.state) != nil || r.state.Cluster != status.Cluster || r.state.ExecutedAt == nil:
-		return fmt.Errorf("%s is not the state of a rolling restart of cluster %d", r.statePath, status.Cluster)
+		return fmt.Errorf("%s is not the state of a rolling restart of cluster %016x", r.statePath, status.Cluster)
 	case !isContinued:
 		return fmt.Errorf("a rolling restart is unfinished (%s); give --resume or --abort", r.statePath)
 	}
