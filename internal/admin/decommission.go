@@ -103,7 +103,15 @@ func (c *clusterState) explainStall(id ids.Node, leaderless []string, receivers 
 		}
 		return time.Nanosecond // only the metadata leader knows for how long
 	}}
-	var blocked, unknown []string
+	var held, blocked, unknown []string
+	if report := c.reports[id]; report != nil {
+		for _, replica := range report.Replicas {
+			if group := c.catalog.Groups[replica.Group]; group != nil && replica.HeldTransfer != "" && c.getView(group.ID).IsChanging {
+				held = append(held, group.GetName())
+			}
+		}
+	}
+	addGroups("waiting to hand over leadership, which takes up to a minute after a leader change or restart", held)
 	for _, group := range controller.GetBlockedGroups(c.catalog, view, id) {
 		if name := c.catalog.Groups[group].GetName(); !slices.Contains(leaderless, name) {
 			blocked = append(blocked, name)

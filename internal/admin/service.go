@@ -70,7 +70,7 @@ func (s *Service) getCatalog() (*controller.Catalog, error) {
 	}
 	catalog := s.node.GetCatalog()
 	if len(catalog.Nodes) == 0 || !s.node.IsCatalogCurrent() {
-		return nil, newError(api.CodeUnavailable, "node %d is still loading the cluster's metadata", s.node.ID())
+		return nil, newError(api.CodeUnavailable, "node %d has not loaded the cluster's metadata yet; if this lasts, ask a node that has kept its data", s.node.ID())
 	}
 	return catalog, nil
 }

@@ -130,7 +130,7 @@ func (c *clusterState) buildStatus() *api.Status {
 		}
 	}
 	addNodes(problems, api.ProblemNodeNotReady, "not every replica is a voter in step", func(node api.Node) bool {
-		return node.IsAlive && !node.IsReady && len(findings.lagging[node.ID]) == 0 && !findings.isReceiving[node.ID]
+		return node.IsAlive && !node.IsReady && len(findings.leaderless) == 0 && len(findings.lagging[node.ID]) == 0 && !findings.isReceiving[node.ID]
 	})
 	addNodes(warnings, api.ProblemNodeQuarantined, "barred from leading after a restart or failure", func(node api.Node) bool { return node.IsQuarantined })
 	addNodes(warnings, api.ProblemNodeDrained, "drained", func(node api.Node) bool { return node.State == controller.NodeDrained })

@@ -102,6 +102,10 @@ func (n *Node) tickPeers(lateness time.Duration) {
 		hasLivePeer = hasLivePeer || p.link.IsAlive
 	}
 	hasPeers := len(n.catalog.Load().Groups) > 0 && len(n.catalog.Load().Groups[ids.MetadataGroup].Voters) > 1
+	// After a recovery this node is the metadata group's only voter, whatever the placement says.
+	if g := n.groups[ids.MetadataGroup]; g != nil && g.Raft.Membership().HasQuorum(func(member raft.Member) bool { return member.ID == g.Raft.Self().ID }) {
+		hasPeers = false
+	}
 	n.topology.setIsolated(hasPeers && !hasLivePeer && n.now()-n.networkStartTime > 2*silenceTimeout)
 }
 

@@ -1,0 +1,103 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/api"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/testcluster"
+)
+
+func formatNumberedLines(first, end int) string {
+	var lines strings.Builder
+	for number := first; number < end; number++ {
+		fmt.Fprintf(&lines, "record %d\n", number)
+	}
+	return lines.String()
+}
+
+// startWithRecords returns three nodes that all hold lines 0 to 99 in the only group of topic "t".
+func startWithRecords(t *testing.T) *testcluster.Cluster {
+	c := testcluster.Start(t, testcluster.Options{})
+	c.CreateTopic(api.CreateTopicRequest{Name: "t"})
+	c.MustRun(formatNumberedLines(0, 100), "produce", "t")
+	c.RequireEqualReplicas()
+	return c
+}
+
+// waitForRecoveryPlan waits until node 1 accepts a dry run, which it does once the group has no leader.
+func waitForRecoveryPlan(c *testcluster.Cluster, group string) (plan *api.Recovery) {
+	c.WaitUntil("group "+group+" can be recovered", func(ctx context.Context) (err error) {
+		plan, err = c.GetNodeClient(1).RecoverGroup(ctx, group, api.RecoverRequest{})
+		return err
+	})
+	return plan
+}
+
+func recoverGroups(c *testcluster.Cluster, groups ...string) {
+	for _, group := range groups {
+		waitForRecoveryPlan(c, group)
+		c.MustRun("", "group", "recover", group, "--force", "--server", c.GetURL(1))
+	}
+}
+
+func TestRecoverAfterTwoNodesAreGone(t *testing.T) {
+	t.Parallel()
+	c := startWithRecords(t)
+	_, err := c.GetClient().RecoverGroup(t.Context(), "t:0", api.RecoverRequest{})
+	require.ErrorContains(t, err, "needs no recovery")
+
+	c.Wipe(2, 3)
+	plan := waitForRecoveryPlan(c, "t:0")
+	require.False(t, plan.IsDone)
+	require.Equal(t, ids.Node(1), plan.Source.Node)
+	require.Equal(t, []ids.Node{2, 3}, plan.UnreachableNodes)
+	_, err = c.GetClient().RecoverGroup(t.Context(), "t:0", api.RecoverRequest{Confirmation: "yes"})
+	require.ErrorContains(t, err, "repeat the dry run")
+
+	recoverGroups(c, controller.MetadataGroupName, "t:0")
+	c.MustRun(formatNumberedLines(100, 200), "produce", "t")
+	c.AddNode("rack-2")
+	c.AddNode("rack-3")
+	for _, id := range []ids.Node{2, 3} {
+		c.WaitUntil("the lost node is being decommissioned", func(ctx context.Context) error {
+			_, err := c.GetClient().StartDecommission(ctx, id)
+			return err
+		})
+	}
+	c.MustRun("", "node", "decommission", "2", "--force")
+	c.MustRun("", "node", "decommission", "3", "--force")
+	c.RequireEqualReplicas()
+	c.Kill(1)
+	c.WaitForLeader("t:0")
+	require.Equal(t, formatNumberedLines(0, 200), c.MustRun("", "consume", "t"))
+}
+
+func TestRecoverAfterTwoDisksAreWiped(t *testing.T) {
+	t.Parallel()
+	c := startWithRecords(t)
+	c.Kill(1)
+	c.WaitForLeader("t:0")
+	c.MustRun("acknowledged, but only on the lost disks\n", "produce", "t")
+	c.Wipe(2, 3)
+	c.Restart(1, 2, 3)
+	recoverGroups(c, controller.MetadataGroupName)
+	require.Contains(t, waitForRecoveryPlan(c, "t:0").MayBeLost[0], "Acknowledged records")
+	recoverGroups(c, "t:0")
+	c.MustRun(formatNumberedLines(100, 200), "produce", "t")
+	c.WaitUntil("the group has three voters again", func(ctx context.Context) error {
+		group, err := c.GetClient().DescribeGroup(ctx, "t:0")
+		if err == nil && (group.Health != api.GroupHealthy || len(group.Voters) != 3) {
+			err = fmt.Errorf("group %+v", group.Group)
+		}
+		return err
+	})
+	c.RequireEqualReplicas()
+	require.Equal(t, formatNumberedLines(0, 200), c.MustRun("", "consume", "t"))
+}
