@@ -84,6 +84,11 @@ func (n *Node) readCatalog(generation uint64) {
 			if reader.partial, reader.readOffset = catalog, part.NextOffset; part.NextOffset >= part.Position.LogEnd {
 				reader.offset = part.NextOffset
 				n.publishCatalog(catalog)
+				// A node that restarts while the metadata group is down has only its saved commit index, and
+				// would otherwise forget recent topics and accept recently revoked users.
+				if g := n.groups[ids.MetadataGroup]; g != nil && g.Raft.SaveCommit() {
+					n.wal.isNeeded = true
+				}
 			}
 			n.readCatalog(generation)
 		})

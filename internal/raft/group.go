@@ -259,8 +259,8 @@ func (g *Group) Tick(maxTailBytes int) {
 		g.tickFollower(now)
 	}
 	g.tail.trim(now, min(neededIndex, g.savedIndex), min(g.commit, g.savedIndex), maxTailBytes)
-	if g.savedCommit < g.commit && g.savedIndex == g.LastIndex() && now-g.tail.lastAppendTime > tailRetention {
-		g.saveEntries(true)
+	if now-g.tail.lastAppendTime > tailRetention {
+		g.SaveCommit()
 	}
 }
 

@@ -33,6 +33,16 @@ func (g *Group) saveEntries(isLazy bool) {
 	}
 }
 
+// SaveCommit saves the commit index lazily, unless unsaved entries are about to carry it. It reports whether
+// it wrote a record.
+func (g *Group) SaveCommit() bool {
+	isNeeded := g.savedCommit < g.commit && g.savedIndex == g.LastIndex()
+	if isNeeded {
+		g.saveEntries(true)
+	}
+	return isNeeded
+}
+
 func (g *Group) encodeSuffix(w *wire.Writer, previousIndex uint64) {
 	w.PutUint(g.commit)
 	w.PutUint(previousIndex)

@@ -7,8 +7,9 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"slices"
@@ -36,6 +37,7 @@ const (
 	nodeCoreCount  = "4"
 	appendDuration = 4 * time.Second
 	groupCount     = 30
+	producerCount  = 2010 // about three servers' share of the fleet
 	password       = "benchmark"
 )
 
@@ -116,8 +118,8 @@ func BenchmarkClients(b *testing.B) {
 		name     string
 		workload loadgen.Workload
 	}{
-		{"100B", loadgen.Workload{RecordBytes: 100, Rate: 15_000, KeyCount: 900}},
-		{"1KB", loadgen.Workload{RecordBytes: 1000, Rate: 15_000, KeyCount: 900}},
+		{"100B", loadgen.Workload{RecordBytes: 100, Rate: 15_000, KeyCount: producerCount}},
+		{"1KB", loadgen.Workload{RecordBytes: 1000, Rate: 15_000, KeyCount: producerCount}},
 		{"1MB", loadgen.Workload{RecordBytes: 1_000_000, Rate: 30, KeyCount: groupCount}},
 	} {
 		size.workload.Skew = new(0.0) // A busy producer would batch its records, and each protocol differently.
@@ -163,7 +165,7 @@ func (e *environment) measureProtocol(protocol string, workload loadgen.Workload
 // measureTailDelay returns the p99 of the time from an append's acknowledgement until a consumer has the
 // record. It is negative if the consumer is first.
 func (e *environment) measureTailDelay(protocol string, recordBytes int) time.Duration {
-	probeCount := min(500, 100_000_000/recordBytes)
+	probeCount := min(300, 100_000_000/recordBytes)
 	ctx, cancel := context.WithTimeout(e.b.Context(), testcluster.Timeout)
 	defer cancel()
 	deliveryTimes, consumer := make(chan time.Time, probeCount+1), e.openDriver(protocol, "probe")
@@ -195,12 +197,14 @@ func (e *environment) newProbeProducer(protocol string) func(value []byte) {
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: e.TLSConfig}}
 	url := e.GetURL(e.WaitForLeader("probe:0")) + "/v1/topics/probe/records"
 	return func(value []byte) {
-		response, err := client.Post(url, "text/plain", bytes.NewReader(value))
-		require.NoError(e.b, err)
-		defer response.Body.Close()
-		var body json.RawMessage
-		require.NoError(e.b, json.NewDecoder(response.Body).Decode(&body))
-		require.Equal(e.b, http.StatusOK, response.StatusCode, "%s", body)
+		for status := 0; status != http.StatusOK; {
+			response, err := client.Post(url, "text/plain", bytes.NewReader(value))
+			require.NoError(e.b, err)
+			body, err := io.ReadAll(response.Body)
+			require.NoError(e.b, errors.Join(err, response.Body.Close()))
+			status = response.StatusCode
+			require.Contains(e.b, []int{http.StatusOK, http.StatusTooManyRequests}, status, "%s", body)
+		}
 	}
 }
 

@@ -131,7 +131,7 @@ func (e *environment) measureReconnect(protocol string, clientCount int) {
 	command.Env = append(os.Environ(), reconnectVariable+"="+string(encodedPlan), "GOMAXPROCS=16")
 
 	runner, err := loadgen.Start(b.Context(), e.openDriver(kafkaProtocol, "load"), loadgen.Config{
-		Workloads: []loadgen.Workload{{Rate: 15_000, KeyCount: 900}}, Window: window, Verify: true,
+		Workloads: []loadgen.Workload{{Rate: 15_000, KeyCount: producerCount}}, Window: window, Verify: true,
 	})
 	require.NoError(b, err)
 	runner.WaitUntil(b.Context(), warmupWindowCount*window)
