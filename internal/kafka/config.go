@@ -43,8 +43,9 @@ type Config struct {
 type Limits struct {
 	// MaxConnections closes further connections as they are accepted. The default is 100,000.
 	MaxConnections int
-	// MaxInflightBytes bounds requests that are being received or committed; at the limit, connections are
-	// not read. Fetch responses have a separate budget of the same size. The default is 256 MiB.
+	// MaxInflightBytes bounds Produce requests that are being received or committed; at the limit,
+	// connections are not read. Fetch responses get as much again, and other large requests an eighth.
+	// The default is 256 MiB, and the minimum 64 MiB.
 	MaxInflightBytes int64
 	// IdleTimeout closes a connection that sends no request. The default is 10 minutes.
 	IdleTimeout time.Duration

@@ -2,7 +2,6 @@ package kafka
 
 import (
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -10,9 +9,6 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
-
-	"github.com/twmb/franz-go/pkg/kmsg"
-	"golang.org/x/sync/semaphore"
 
 	"pacelog/internal/auth"
 	"pacelog/internal/node"
@@ -146,83 +142,19 @@ func (c *connection) setPrincipal(principal *auth.Principal) {
 
 func (c *connection) serveRequest() error {
 	c.extendDeadline(math.MaxInt64)
-	frame, err := c.readFrame()
+	frame, reserved, err := c.readFrame()
 	if err != nil {
 		return err
 	}
-	if c.principal != nil && int16(binary.BigEndian.Uint16(frame)) == kmsg.Produce.Int16() {
-		return c.admitProduce(frame)
+	if c.principal != nil && isProduce(frame) {
+		return c.admitProduce(frame, reserved)
 	}
-	// These requests can wait for a long time, so they must not hold the budget of appends.
-	c.server.releaseRequestBytes(len(frame))
+	defer reserved.release()
 	c.submitAppends()
 	c.suspendDeadline()
 	c.responses.waitUntilEmpty()
 	return c.dispatch(frame)
 }
-
-// readSize reads the length that precedes every request.
-func (c *connection) readSize(minimum, maximum int) (int, error) {
-	if _, err := io.ReadFull(c.stream, c.sizeField[:]); err != nil {
-		return 0, err
-	}
-	size := int(int32(binary.BigEndian.Uint32(c.sizeField[:])))
-	if size < minimum || size > maximum {
-		return 0, fmt.Errorf("%w: size is %d bytes, expected %d to %d (is the client's security protocol right?)",
-			errBadRequest, size, minimum, maximum)
-	}
-	return size, nil
-}
-
-// readFrame returns the next request, whose length the caller must pass to releaseRequestBytes. A client
-// must send the start of a large request before any budget is reserved for the rest.
-func (c *connection) readFrame() ([]byte, error) {
-	maxBytes := maxProduceBytes
-	if c.principal == nil {
-		maxBytes = maxSmallRequestBytes
-	}
-	size, err := c.readSize(minHeaderBytes, maxBytes)
-	if err != nil {
-		return nil, err
-	}
-	c.extendDeadline(stallTimeout)
-	start := make([]byte, min(size, maxSmallRequestBytes))
-	if _, err := io.ReadFull(c.stream, start); err != nil {
-		return nil, err
-	}
-	if err := c.server.checkHeader(start, size); err != nil {
-		return nil, err
-	}
-	if budget := c.server.getRequestBudget(size); !budget.TryAcquire(int64(size)) {
-		c.submitAppends()
-		c.suspendDeadline()
-		if err := budget.Acquire(c.server.ctx, int64(size)); err != nil {
-			return nil, err
-		}
-	}
-	if size == len(start) {
-		return start, nil
-	}
-	frame := make([]byte, size)
-	const progressBytes = 256 << 10 // must arrive within stallTimeout
-	for position := copy(frame, start); position < size; position += progressBytes {
-		c.extendDeadline(stallTimeout)
-		if _, err := io.ReadFull(c.stream, frame[position:min(size, position+progressBytes)]); err != nil {
-			c.server.releaseRequestBytes(size)
-			return nil, err
-		}
-	}
-	return frame, nil
-}
-
-func (s *Server) getRequestBudget(size int) *semaphore.Weighted {
-	if size <= maxSmallRequestBytes {
-		return s.smallRequestBytes
-	}
-	return s.largeRequestBytes
-}
-
-func (s *Server) releaseRequestBytes(size int) { s.getRequestBudget(size).Release(int64(size)) }
 
 // writeResponse blocks until the encoder's content is written.
 func (c *connection) writeResponse(e *encoder) error {

@@ -21,7 +21,8 @@ func addSize(body []byte) []byte {
 func (h *harness) requireRequestBudgetsFree() {
 	half := h.server.config.Limits.MaxInflightBytes / 2
 	require.Eventually(h.t, func() bool { return len(h.server.listConnections()) == 0 }, testTimeout, pollInterval)
-	require.True(h.t, h.server.smallRequestBytes.TryAcquire(half) && h.server.largeRequestBytes.TryAcquire(half), "request budget leaked")
+	require.True(h.t, h.server.smallProduceBytes.TryAcquire(half) && h.server.largeProduceBytes.TryAcquire(half) &&
+		h.server.otherRequestBytes.TryAcquire(half/4), "request budget leaked")
 }
 
 func TestMalformedRequestClosesItsConnectionAndWritesNothing(t *testing.T) {

@@ -156,7 +156,6 @@ func (c *call) awaitRead(read *node.ReadRequest) []node.GroupRead {
 	if len(read.Groups) == 0 {
 		return nil
 	}
-	groupCount := len(read.Groups)
 	done := make(chan struct{})
 	read.Done = func() { close(done) }
 	c.server.node.Read(read)
@@ -164,7 +163,11 @@ func (c *call) awaitRead(read *node.ReadRequest) []node.GroupRead {
 	case <-done:
 		return read.Groups
 	case <-c.ctx.Done():
-		return slices.Repeat([]node.GroupRead{{Err: node.ErrNotLeader}}, groupCount)
+		refusals := make([]node.GroupRead, len(read.Groups)) // the node still owns read.Groups
+		for index := range refusals {
+			refusals[index] = node.GroupRead{Group: read.Groups[index].Group, Err: node.ErrNotLeader}
+		}
+		return refusals
 	}
 }
 

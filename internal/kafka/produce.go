@@ -35,7 +35,7 @@ type produce struct {
 	header     requestHeader
 	acks       int16
 	clientID   string
-	frameBytes int
+	reserved   reservation // the request's size
 	// pendingCount counts the batches that the node has yet to complete, plus one during admission.
 	pendingCount atomic.Int32
 	partitions   []producePartition
@@ -55,15 +55,15 @@ type producePartition struct {
 	result      node.AppendResult
 }
 
-// admitProduce validates a request and queues its batches for submitAppends. It takes over the frame's budget.
-func (c *connection) admitProduce(frame []byte) error {
+// admitProduce validates a request and queues its batches for submitAppends. It takes over reserved.
+func (c *connection) admitProduce(frame []byte, reserved reservation) error {
 	c.hasProduced = true
 	c.server.metrics.produceRequests.Inc()
 	header, d := c.readHeader(frame)
-	p := &produce{connection: c, header: header, clientID: c.clientID, frameBytes: len(frame)}
+	p := &produce{connection: c, header: header, clientID: c.clientID, reserved: reserved}
 	timeout, isTransactional, err := p.decode(&d)
 	if err != nil {
-		c.server.releaseRequestBytes(len(frame))
+		reserved.release()
 		return err
 	}
 	var requestErr error
@@ -158,7 +158,7 @@ func (c *connection) queueAppend(p *produce, partition *producePartition, topic 
 	if err != nil {
 		return err
 	}
-	if len(records) < p.frameBytes/2 || len(p.partitions) > 1 {
+	if int64(len(records)) < p.reserved.byteCount/2 || len(p.partitions) > 1 {
 		validated = bytes.Clone(validated) // the node keeps the batch, which must not keep the rest of the frame
 	}
 	p.pendingCount.Add(1)
@@ -191,14 +191,16 @@ func (c *connection) submitAppends() {
 func (p *produce) completeOne() {
 	if p.pendingCount.Add(-1) == 0 {
 		c := p.connection
-		c.server.releaseRequestBytes(p.frameBytes)
+		p.reserved.release()
 		if c.responses.markComplete(p) {
 			c.server.writeQueue <- c
 		}
 	}
 }
 
-func (p *produce) getCost() int { return p.frameBytes + partitionOverheadBytes*(1+len(p.partitions)) }
+func (p *produce) getCost() int {
+	return int(p.reserved.byteCount) + partitionOverheadBytes*(1+len(p.partitions))
+}
 
 func (p *produce) encodeResponse(e *encoder) {
 	version := p.header.version

@@ -8,8 +8,8 @@ import (
 	"pacelog/internal/replica"
 )
 
-// maxWriterCount bounds the goroutines that write Produce responses. One writes about 100,000 a second, and
-// each further one costs a wakeup per commit.
+// maxWriterCount bounds the goroutines that write Produce responses. A write keeps one busy for about 10 µs, and
+// each further one can cost a wakeup per commit.
 const maxWriterCount = 4
 
 // dropGracePeriod is how long a connection is still read after it was told of a dropped batch, so that

@@ -28,8 +28,8 @@ func (c *call) handleSASLHandshake(request *kmsg.SASLHandshakeRequest) *kmsg.SAS
 	response := &kmsg.SASLHandshakeResponse{SupportedMechanisms: c.server.listMechanisms()}
 	var err error
 	switch {
-	case c.server.config.Authenticator == nil || c.conversation != nil:
-		response.ErrorCode, err = kerr.IllegalSaslState.Code, errors.New("unexpected SaslHandshake: authentication is off or has already begun")
+	case c.server.config.Authenticator == nil || c.conversation != nil || c.hasProduced:
+		response.ErrorCode, err = kerr.IllegalSaslState.Code, errors.New("unexpected SaslHandshake: authentication is off, or the connection is already in use")
 	case !slices.Contains(response.SupportedMechanisms, request.Mechanism):
 		response.ErrorCode, err = kerr.UnsupportedSaslMechanism.Code, fmt.Errorf("SASL mechanism %.40q is not supported", request.Mechanism)
 	default:

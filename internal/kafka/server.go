@@ -26,9 +26,11 @@ type Server struct {
 	coordinator *coordinator.Coordinator
 	topology    topologyCache
 
-	// Small and large requests have separate budgets, so that slow senders of large ones delay no small one.
-	smallRequestBytes *semaphore.Weighted
-	largeRequestBytes *semaphore.Weighted
+	// The budgets are separate so that slow senders of large batches delay no small one, and so that
+	// requests that wait for a long time, such as Fetch and JoinGroup, delay no append.
+	smallProduceBytes *semaphore.Weighted
+	largeProduceBytes *semaphore.Weighted
+	otherRequestBytes *semaphore.Weighted // only above maxSmallRequestBytes
 	fetchBytes        *semaphore.Weighted
 	metadataBandwidth *rate.Limiter
 	// cpuSlots bounds the goroutines that compute TLS handshakes or decode large requests, which leaves most
@@ -55,18 +57,18 @@ type Server struct {
 // NewServer returns a server that is ready for Serve. The caller must call Close.
 func NewServer(config Config) *Server {
 	config.Limits = config.Limits.fillDefaults()
-	workerCount := max(1, runtime.GOMAXPROCS(0)/4)
 	s := &Server{
 		config:            config,
 		node:              config.Node,
 		apis:              listAPIs(),
 		metrics:           newMetrics(config.Registerer),
 		coordinator:       coordinator.New(config.Node, config.Logger),
-		smallRequestBytes: semaphore.NewWeighted(config.Limits.MaxInflightBytes / 2),
-		largeRequestBytes: semaphore.NewWeighted(config.Limits.MaxInflightBytes / 2),
+		otherRequestBytes: semaphore.NewWeighted(config.Limits.MaxInflightBytes / 8),
+		smallProduceBytes: semaphore.NewWeighted(config.Limits.MaxInflightBytes / 2),
+		largeProduceBytes: semaphore.NewWeighted(config.Limits.MaxInflightBytes / 2),
 		fetchBytes:        semaphore.NewWeighted(config.Limits.MaxInflightBytes),
 		metadataBandwidth: rate.NewLimiter(metadataBytesPerSecond, metadataBurstBytes),
-		cpuSlots:          make(chan struct{}, workerCount),
+		cpuSlots:          make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
 		writeQueue:        make(chan *connection, config.Limits.MaxConnections),
 		startTime:         time.Now(),
 		connections:       map[*connection]struct{}{},
@@ -74,7 +76,7 @@ func NewServer(config Config) *Server {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.background.Go(s.superviseConnections)
 	s.background.Go(func() { s.coordinator.Run(s.ctx) })
-	for range min(workerCount, maxWriterCount) {
+	for range min(max(1, runtime.GOMAXPROCS(0)/2), maxWriterCount) {
 		s.background.Go(s.runWriter)
 	}
 	return s

@@ -1,0 +1,74 @@
+//go:build external
+
+package clients_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/testcluster"
+	"pacelog/test/clientcheck"
+)
+
+// The settings that docs/kafka-compatibility.md recommends for a short failover.
+var (
+	tunedJavaSettings    = []string{"request.timeout.ms=2000", "retry.backoff.ms=20", "retry.backoff.max.ms=100"}
+	tunedRdkafkaSettings = []string{"socket.timeout.ms=2000", "request.timeout.ms=1500", "retry.backoff.ms=20", "retry.backoff.max.ms=100"}
+	tunedFranzOptions    = []kgo.Opt{
+		kgo.ProduceRequestTimeout(time.Second), kgo.RequestTimeoutOverhead(time.Second), kgo.MetadataMinAge(100 * time.Millisecond),
+		kgo.RetryBackoffFn(func(attempt int) time.Duration {
+			return min(time.Duration(attempt)*20*time.Millisecond, 100*time.Millisecond)
+		}),
+	}
+)
+
+// BenchmarkFailover reports, per producer, the longest time between two acknowledgements of a partition
+// whose leader fails. SIGSTOP stands for a power loss: the sockets stay open and silent.
+func BenchmarkFailover(b *testing.B) {
+	for _, fault := range []struct {
+		name  string
+		apply func(*testcluster.Cluster, ...ids.Node)
+	}{
+		{"none", func(*testcluster.Cluster, ...ids.Node) {}},
+		{"SIGTERM", (*testcluster.Cluster).Terminate},
+		{"SIGKILL", (*testcluster.Cluster).Kill},
+		{"SIGSTOP", (*testcluster.Cluster).Pause},
+	} {
+		b.Run(fault.name, func(b *testing.B) {
+			cluster := testcluster.Start(b, testcluster.Options{})
+			var ledgers []*clientcheck.Ledger
+			addLedger := func(name string) *clientcheck.Ledger {
+				ledger := clientcheck.NewLedger(cluster, name)
+				clientcheck.StartFranzConsumer(b, cluster, ledger, append(tunedFranzOptions, kgo.FetchMaxWait(500*time.Millisecond))...)
+				ledgers = append(ledgers, ledger)
+				return ledger
+			}
+			finishers := []func(){
+				startJavaProducer(b, cluster, addLedger("java")),
+				startJavaProducer(b, cluster, addLedger("java-tuned"), tunedJavaSettings...),
+				startPythonProducer(b, cluster, addLedger("librdkafka")),
+				startPythonProducer(b, cluster, addLedger("librdkafka-tuned"), tunedRdkafkaSettings...),
+				clientcheck.StartFranzProducer(b, cluster, addLedger("franz")),
+				clientcheck.StartFranzProducer(b, cluster, addLedger("franz-tuned"), tunedFranzOptions...),
+				startSaramaProducer(b, cluster, addLedger("sarama")),
+			}
+			clientcheck.WaitForProgress(cluster, ledgers...)
+			leader := clientcheck.MoveLeadersTogether(cluster, ledgers...)
+			time.Sleep(6 * time.Second) // franz-go would otherwise still be inside its metadata interval
+			for _, ledger := range ledgers {
+				ledger.TakeLongestPause()
+			}
+			fault.apply(cluster, leader)
+			clientcheck.WaitForProgress(cluster, ledgers...)
+			for index, ledger := range ledgers {
+				b.ReportMetric(float64(ledger.TakeLongestPause().Milliseconds()), ledger.Name+"-ms")
+				finishers[index]()
+				ledger.RequireExactlyOnce(b, cluster)
+			}
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
