@@ -121,6 +121,9 @@ func (c *call) selectMetadataTopics(t *topology, request *kmsg.MetadataRequest, 
 		} else if result.err = c.checkDescribeRight(*requested.Topic); result.err == nil {
 			if topic = t.catalog.Topics[*requested.Topic]; topic == nil {
 				result.err = errUnknownTopic
+				if invalid := controller.ValidateTopicName(*requested.Topic); invalid != nil {
+					result.err = refuse(kerr.InvalidTopicException, invalid.Message)
+				}
 			}
 		}
 		switch {

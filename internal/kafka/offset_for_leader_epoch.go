@@ -31,7 +31,7 @@ func (c *call) handleOffsetForLeaderEpoch(request *kmsg.OffsetForLeaderEpochRequ
 				Term:        getRequestedTerm(requested.CurrentLeaderEpoch),
 				OfTerm:      uint64(requested.LeaderEpoch),
 			}, func(found node.LookupResult) {
-				if result.ErrorCode = getReadErrorCode(found.Err); found.Err == nil && found.Offset >= 0 {
+				if result.ErrorCode = getReadErrorCode(found.Err); found.Err == nil && uint64(requested.LeaderEpoch) <= found.Position.Term {
 					result.LeaderEpoch, result.EndOffset = int32(found.OffsetTerm), found.Offset
 				}
 			})

@@ -20,7 +20,7 @@ import (
 
 // Producers send the values 0, 1, 2 and so on at RecordsPerSecond, with the value modulo KeyCount as the key.
 const (
-	RecordsPerSecond = 300
+	RecordsPerSecond = 1000
 	KeyCount         = 60
 	PartitionCount   = 6
 )

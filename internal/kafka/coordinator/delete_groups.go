@@ -12,6 +12,11 @@ func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string) int16 {
 	if code != 0 {
 		return code
 	}
+	// The last member's departure may still be in flight.
+	earlierWrites := s.lastWrite
+	s.mutex.Unlock()
+	await(ctx, s, earlierWrites)
+	s.mutex.Lock()
 	g, code := s.findGroup(ctx, groupID)
 	switch {
 	case code != 0:

@@ -20,7 +20,7 @@ func TestKafkaTools(t *testing.T) {
 	}
 	const (
 		topics  = "org.apache.kafka.tools.TopicCommand"
-		configs = "kafka.admin.ConfigCommand"
+		configs = "org.apache.kafka.tools.ConfigCommand"
 		groups  = "org.apache.kafka.tools.consumer.group.ConsumerGroupCommand"
 	)
 	truncation := writeFile(t, `{"version":1,"partitions":[{"topic":"tools","partition":3,"offset":-1}]}`)
