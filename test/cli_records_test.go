@@ -3,6 +3,7 @@ package test
 import (
 	"bufio"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"pacelog/internal/api"
@@ -101,6 +103,40 @@ func TestConsumeCommandEndsAtAPurgedTombstone(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestConsumeCommandWarnsOfRecordsDeletedAheadOfIt(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+	c.CreateTopic(api.CreateTopicRequest{Name: "events"})
+	// More than the consumer can have fetched while its output is blocked.
+	const recordCount = 8000
+	var input strings.Builder
+	for range recordCount {
+		for range 80 {
+			input.WriteString(rand.Text())
+		}
+		input.WriteString("\n")
+	}
+	c.MustRun(input.String()+"last\n", "produce", "events")
+	consume := c.NewCommand("consume", "events")
+	var warnings strings.Builder
+	consume.Stderr = &warnings
+	output, err := consume.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, consume.Start())
+	_, err = output.Read(make([]byte, 1))
+	require.NoError(t, err)
+
+	var offsets kadm.Offsets
+	offsets.AddOffset("events", 0, recordCount, -1)
+	responses, err := kadm.NewClient(c.NewKafkaClient()).DeleteRecords(t.Context(), offsets)
+	require.NoError(t, errors.Join(err, responses.Error()))
+	rest, err := io.ReadAll(output)
+	require.NoError(t, errors.Join(err, consume.Wait()), warnings.String())
+	require.True(t, strings.HasSuffix(string(rest), "\nlast\n"))
+	readCount := strings.Count(string(rest), "\n") - 1
+	require.Equal(t, fmt.Sprintf("warning: offsets %d to %d of group 0 were deleted before they were read\n", readCount, recordCount-1), warnings.String())
 }
 
 func TestProduceAndConsumeCommandsSurviveLeaderFailures(t *testing.T) {

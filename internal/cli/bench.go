@@ -170,9 +170,10 @@ func printBenchResult(out *output, result *loadgen.Result) error {
 
 func newBenchMergeCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "merge FILE...",
-		Short: "Combine the --json results of bench processes that shared a --start-time",
-		Args:  requireArguments("FILE..."),
+		Use:     "merge FILE...",
+		Short:   "Combine the --json results of bench processes that shared a --start-time",
+		Example: "  pacelog bench merge host1.json host2.json",
+		Args:    requireArguments("FILE..."),
 	}
 	out := addOutputFlags(command)
 	command.RunE = func(_ *cobra.Command, paths []string) error {

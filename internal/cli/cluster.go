@@ -101,7 +101,7 @@ func renderStatus(w io.Writer, status *api.Status) {
 		fmt.Fprintln(w, "Catching up:", formatCatchUp(status.CatchUp))
 	}
 	fmt.Fprintln(w)
-	writeRow(w, "NODE", "RACK", "STATE", "LEADS", "IN STEP", "DISK FREE", "CATCHING UP")
+	writeRow(w, "NODE", "RACK", "STATE", "LEADS", "IN STEP", "DISK FREE (FULL IN)", "CATCHING UP")
 	for _, node := range status.Nodes {
 		if !node.IsAlive {
 			writeRow(w, node.ID, node.Rack, describeNodeState(node), "-", "-", "-", "-")

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strconv"
@@ -19,8 +20,14 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
-// idlePollTimeout is how long a bounded read waits before it checks for a removed end of the log.
-const idlePollTimeout = time.Second
+const (
+	// idlePollTimeout is how long a bounded read waits before it checks for a removed end of the log.
+	idlePollTimeout = time.Second
+	// fetchMaxWait bounds how long a long poll of idle groups holds up the other groups of its node.
+	fetchMaxWait = 250 * time.Millisecond
+
+	startTimestamp, endTimestamp = -2, -1 // as in Kafka's ListOffsets
+)
 
 type consumeOptions struct {
 	from        string
@@ -61,14 +68,14 @@ is given as key_base64 or value_base64. Use it for values that may contain line 
 			return err
 		}
 		defer client.Close()
-		poller, err := kgo.NewClient(connection.getKafkaOptions()...)
+		poller, err := kgo.NewClient(append(connection.getKafkaOptions(), kgo.FetchMaxWait(fetchMaxWait), kgo.ConsumeResetOffset(kgo.NoResetOffset()))...)
 		if err != nil {
 			return err
 		}
 		defer poller.Close()
 		c := &consumer{
 			client: client, poller: poller, topic: topic, options: options, timeout: connection.timeout,
-			output: bufio.NewWriterSize(command.OutOrStdout(), 256<<10),
+			output: bufio.NewWriterSize(command.OutOrStdout(), 256<<10), warnings: command.ErrOrStderr(),
 		}
 		if err := c.findRanges(command.Context()); err != nil {
 			return err
@@ -88,6 +95,7 @@ type consumer struct {
 	options      consumeOptions
 	timeout      time.Duration
 	output       *bufio.Writer
+	warnings     io.Writer
 	ranges       map[int32]*offsetRange // of the unfinished groups
 	printedCount uint64
 }
@@ -104,7 +112,6 @@ func (c *consumer) findRanges(ctx context.Context) error {
 	if len(groups) == 0 {
 		groups = c.topic.groups
 	}
-	const startTimestamp, endTimestamp = -2, -1 // as in Kafka's ListOffsets
 	from, timestamp := c.options.from, int64(startTimestamp)
 	offset, offsetErr := strconv.ParseUint(from, 10, 63)
 	if age, err := time.ParseDuration(from); err == nil && offsetErr != nil && age >= 0 {
@@ -188,11 +195,11 @@ func (c *consumer) run(ctx context.Context) error {
 			return err
 		}
 		for _, failure := range fetches.Errors() {
-			if errors.Is(failure.Err, kerr.TopicAuthorizationFailed) {
-				return c.newAuthorizationError()
+			if failure.Topic == "" && errors.Is(failure.Err, pollCtx.Err()) {
+				continue
 			}
-			if failure.Topic != "" || !errors.Is(failure.Err, pollCtx.Err()) {
-				return fmt.Errorf("read group %d of topic %s: %w", failure.Partition, c.topic.name, failure.Err)
+			if err := c.handleFetchError(ctx, failure.Partition, failure.Err); err != nil {
+				return err
 			}
 		}
 		switch {
@@ -209,6 +216,32 @@ func (c *consumer) run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// handleFetchError continues, with a warning, after records that were deleted before they could be read.
+func (c *consumer) handleFetchError(ctx context.Context, group int32, fetchErr error) error {
+	remaining := c.ranges[group]
+	switch {
+	case errors.Is(fetchErr, kerr.TopicAuthorizationFailed):
+		return c.newAuthorizationError()
+	case remaining == nil && group >= 0:
+		return nil
+	case errors.Is(fetchErr, kerr.OffsetOutOfRange):
+		ctx, cancel := context.WithTimeout(ctx, c.timeout)
+		defer cancel()
+		starts, err := c.listOffsets(ctx, []int32{group}, startTimestamp)
+		if err != nil {
+			return err
+		}
+		if start := starts[group]; start > remaining.next {
+			fmt.Fprintf(c.warnings, "warning: offsets %d to %d of group %d were deleted before they were read\n", remaining.next, start-1, group)
+			c.poller.RemoveConsumePartitions(map[string][]int32{c.topic.name: {group}})
+			c.poller.AddConsumePartitions(map[string]map[int32]kgo.Offset{c.topic.name: {group: kgo.NewOffset().At(start)}})
+			c.advance(group, start)
+			return nil
+		}
+	}
+	return fmt.Errorf("read group %d of topic %s: %w", group, c.topic.name, fetchErr)
 }
 
 func (c *consumer) printRecords(fetches kgo.Fetches) error {

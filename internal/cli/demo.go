@@ -24,9 +24,9 @@ const (
 	demoGroupCount  = 60
 	demoTopic       = "demo-telemetry"
 	demoRack        = "rack-3"
-	demoRatePerCore = 1000
+	demoRatePerCore = 500
 	maxDemoRate     = 8000
-	demoRetainBytes = 256 << 10
+	demoRetainBytes = 128 << 10
 
 	demoWindow = 2 * time.Second
 	// Each event follows the end of a window closely, so that it is printed between the right rows.

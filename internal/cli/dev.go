@@ -9,10 +9,12 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -62,6 +64,13 @@ func runDev(command *cobra.Command, options devOptions) error {
 	}
 	if options.isDemo && options.nodeCount < devRackCount {
 		return fmt.Errorf("--nodes %d is too few for --demo, which kills one of %d racks", options.nodeCount, devRackCount)
+	}
+	// A closed terminal or output pipe must not leave the temporary directory behind.
+	signal.Ignore(syscall.SIGPIPE)
+	if !signal.Ignored(syscall.SIGHUP) {
+		ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGHUP)
+		defer stop()
+		command.SetContext(ctx)
 	}
 	directory, err := prepareDevDirectory(options.directory)
 	if err != nil {
@@ -193,7 +202,7 @@ func superviseNodes(s *session, cluster *localcluster.Cluster) {
 			for index, word := range words {
 				words[index] = quoteForShell(word)
 			}
-			s.command.PrintErrf("\nNode %d exited; its log is %s. To start it again:\n  %s\n", node.ID, node.GetLogPath(), strings.Join(words, " "))
+			s.command.PrintErrf("\nNode %d exited; its log is %s. To start it again, as a process that you stop yourself:\n  %s\n", node.ID, node.GetLogPath(), strings.Join(words, " "))
 			return true
 		})
 	}

@@ -195,7 +195,7 @@ the work: Ctrl-C only ends the display, and repeating the command shows the prog
 		if err := s.client.CancelDecommission(s.ctx, id); err != nil {
 			return err
 		}
-		return s.printMessage(api.Empty{}, "Node %d is active again.", id)
+		return s.printMessage(api.Empty{}, "Node %d is not being decommissioned.", id)
 	}))
 	command.Flags().BoolVar(&isCancel, "cancel", false, "stop an unfinished decommissioning")
 	command.Flags().BoolVar(&isDetached, "detach", false, "print the progress once and return")

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -284,8 +283,13 @@ func (r produceResult) describeOutcome(firstLine int) string {
 	if len(r.RefusedLines)+len(r.UnknownLines) == 0 {
 		return fmt.Sprintf("%s. Not written: line %d and later. Continue with --from-line %[2]d.", written, r.LastSentLine+1)
 	}
-	return fmt.Sprintf("%s. Refused lines: %s. Lines that may or may not be written: %s. Not written: line %d and later.",
-		written, formatLineRanges(r.RefusedLines), formatLineRanges(r.UnknownLines), r.LastSentLine+1)
+	if len(r.RefusedLines) > 0 {
+		written += ". Refused among them: lines " + formatLineRanges(r.RefusedLines)
+	}
+	if len(r.UnknownLines) > 0 {
+		written += ". May or may not be written: lines " + formatLineRanges(r.UnknownLines)
+	}
+	return fmt.Sprintf("%s. Not written: line %d and later.", written, r.LastSentLine+1)
 }
 
 // formatLineRanges renders sorted line numbers as "3-5, 9".
@@ -305,5 +309,5 @@ func formatLineRanges(lines []int) string {
 	if len(lines) > 0 {
 		ranges = append(ranges, fmt.Sprintf("and %d more up to line %d (--json lists all)", len(lines), lines[len(lines)-1]))
 	}
-	return cmp.Or(strings.Join(ranges, ", "), "none")
+	return strings.Join(ranges, ", ")
 }

@@ -47,20 +47,21 @@ func TestReferencePagesAreCurrent(t *testing.T) {
 	}
 }
 
-func getLeafCommands(command *cobra.Command) []*cobra.Command {
-	if !command.HasSubCommands() {
-		return []*cobra.Command{command}
+// getActionCommands leaves out the commands that only hold others.
+func getActionCommands(command *cobra.Command) []*cobra.Command {
+	var commands []*cobra.Command
+	if !command.HasSubCommands() || command.HasFlags() {
+		commands = append(commands, command)
 	}
-	var leaves []*cobra.Command
 	for _, child := range command.Commands() {
-		leaves = append(leaves, getLeafCommands(child)...)
+		commands = append(commands, getActionCommands(child)...)
 	}
-	return leaves
+	return commands
 }
 
 func renderCommands(root *cobra.Command, connection *pflag.FlagSet) string {
 	var page strings.Builder
-	for _, command := range getLeafCommands(root) {
+	for _, command := range getActionCommands(root) {
 		fmt.Fprintf(&page, "## %s\n\n`%s`\n\n", command.CommandPath(), command.UseLine())
 		description := cmp.Or(command.Long, command.Short+".")
 		fmt.Fprintf(&page, "%s\n\n", strings.ReplaceAll(description, "\n  ", "\n    "))
@@ -103,7 +104,7 @@ func renderSettingTable(settings []controller.ConfigValue) string {
 }
 
 func TestEveryCommandHasAnExampleWithKnownFlags(t *testing.T) {
-	for _, command := range getLeafCommands(newRootCommand()) {
+	for _, command := range getActionCommands(newRootCommand()) {
 		require.Contains(t, command.Example, command.CommandPath())
 		for line := range strings.Lines(command.Example) {
 			_, arguments, _ := strings.Cut(line, command.CommandPath())

@@ -101,7 +101,8 @@ func TestUsageErrorsAreOneLine(t *testing.T) {
 	}
 }
 
-func TestFormatLineRanges(t *testing.T) {
-	require.Equal(t, "none", formatLineRanges(nil))
-	require.Equal(t, "3-5, 9, 11-12", formatLineRanges([]int{3, 4, 5, 9, 11, 12}))
+func TestProduceOutcomeAccountsForEveryLine(t *testing.T) {
+	result := produceResult{RecordCount: 5, LastSentLine: 12, RefusedLines: []int{3, 4, 5, 9}, UnknownLines: []int{11, 12}}
+	require.Equal(t, "Written: 5 records from lines 2-12. Refused among them: lines 3-5, 9. "+
+		"May or may not be written: lines 11-12. Not written: line 13 and later.", result.describeOutcome(2))
 }
