@@ -234,6 +234,9 @@ func (i *invocation) preload(ctx context.Context) (err error) {
 	errs = append(errs, i.setLimitsLifted(true), i.runner.Preload(ctx, preloadWorkload, int64(*i.Bytes)))
 	i.waitUntilDisksAreIdle(ctx)
 	i.excludeCost(before)
+	i.mutex.Lock()
+	i.preloadedBytes += int64(*i.Bytes)
+	i.mutex.Unlock()
 	return errors.Join(slices.Concat(errs, []error{i.setLimitsLifted(false)}, swapRates())...)
 }
 

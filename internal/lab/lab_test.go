@@ -80,6 +80,9 @@ func TestEveryFaultKeepsThePromises(t *testing.T) {
 	require.Empty(t, report.Failures)
 	require.Positive(t, report.Load.Verification.AcknowledgedCount)
 	require.NotEmpty(t, report.Leadership.Changes)
+	wiped := report.Recoveries[len(report.Recoveries)-1].Total
+	require.NotNil(t, wiped.InStepSeconds)
+	require.Positive(t, wiped.ReceivedBytes, "a wiped node cannot be in step without backfill")
 }
 
 func TestNodeThatCannotStartIsNamed(t *testing.T) {

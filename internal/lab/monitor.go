@@ -31,12 +31,13 @@ type observations struct {
 	backlog           []BacklogSample
 	peakInflightBytes map[ids.Node]int64
 	elections         map[election]node.LeaderChange
-	departures        map[int][]int64 // by node: each group's log end when the node stopped
+	departures        map[int]departure // by node
+	preloadedBytes    int64
 	recoveries        []*Recovery
 }
 
 func newObservations() observations {
-	return observations{peakInflightBytes: map[ids.Node]int64{}, elections: map[election]node.LeaderChange{}, departures: map[int][]int64{}}
+	return observations{peakInflightBytes: map[ids.Node]int64{}, elections: map[election]node.LeaderChange{}, departures: map[int]departure{}}
 }
 
 func (e *experiment) startMonitors(ctx context.Context, monitors *sync.WaitGroup) {

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"pacelog/internal/api"
+	"pacelog/internal/batch"
 	"pacelog/internal/ids"
 	"pacelog/internal/lab/throttle"
 	"pacelog/internal/loadgen"
@@ -24,7 +26,7 @@ type ReturningNode struct {
 	// part of that which compaction had left at the restart.
 	MissedBytes int64 `json:"missed_bytes"`
 	NeededBytes int64 `json:"needed_bytes"`
-	// StoredBytes is NeededBytes at the sources' own ratio of stored to raw bytes.
+	// StoredBytes estimates the needed records from the sources' own ratio of stored to raw bytes.
 	StoredBytes       int64 `json:"stored_bytes"`
 	ReceivedBytes     int64 `json:"received_bytes"`
 	SnapshotBytes     int64 `json:"snapshot_bytes"`
@@ -32,7 +34,7 @@ type ReturningNode struct {
 	SourceChangeCount int64 `json:"source_change_count"`
 
 	startTime time.Duration
-	isOver    bool // in step, or stopped again
+	endTime   time.Duration // when it was in step or stopped again, or 0
 }
 
 // Recovery is the return of the nodes that one step started.
@@ -65,7 +67,7 @@ func (r *ReturningNode) observe(report *node.Report, now time.Duration) {
 		r.QuorumSeconds = &seconds
 	}
 	if isInStep(report) {
-		r.InStepSeconds, r.isOver = &seconds, true
+		r.InStepSeconds, r.endTime = &seconds, now
 	}
 }
 
@@ -73,7 +75,7 @@ func (r *ReturningNode) observe(report *node.Report, now time.Duration) {
 func (e *experiment) findReturningNode(m *member) *ReturningNode {
 	for _, recovery := range slices.Backward(e.recoveries) {
 		for _, returning := range recovery.Nodes {
-			if returning.Node == m.ID && !returning.isOver {
+			if returning.Node == m.ID && returning.endTime == 0 {
 				return returning
 			}
 		}
@@ -100,7 +102,7 @@ func (e *experiment) getBacklogShare() float64 {
 	for _, returning := range e.recoveries[len(e.recoveries)-1].Nodes {
 		receivedBytes += returning.ReceivedBytes
 		totalBytes += max(returning.StoredBytes, returning.ReceivedBytes, 1)
-		isOver = isOver && returning.isOver
+		isOver = isOver && returning.endTime != 0
 	}
 	if isOver {
 		return 1
@@ -126,12 +128,13 @@ func (e *experiment) recordDeparture(ctx context.Context, nodes []int) {
 	defer e.mutex.Unlock()
 	for _, id := range nodes {
 		if returning := e.findReturningNode(e.getMember(id)); returning != nil {
-			returning.isOver = true
+			returning.endTime = e.runner.GetElapsed()
 		} else if e.getMember(id).shouldRun.Load() {
-			e.departures[id] = nil
+			state := departure{preloadedBytes: e.preloadedBytes}
 			for _, group := range groups {
-				e.departures[id] = append(e.departures[id], group.LogEnd)
+				state.logEnds = append(state.logEnds, group.LogEnd)
 			}
+			e.departures[id] = state
 		}
 	}
 }
@@ -140,7 +143,7 @@ func (e *experiment) recordWipe(nodes []int) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, id := range nodes {
-		e.departures[id] = make([]int64, e.scenario.GroupCount)
+		e.departures[id] = departure{logEnds: make([]int64, e.scenario.GroupCount)}
 	}
 }
 
@@ -154,10 +157,12 @@ func (e *experiment) beginRecovery(ctx context.Context, nodes []int) time.Durati
 	involved := map[int]bool{}
 	for _, id := range nodes {
 		returning := &ReturningNode{Node: ids.Node(id), startTime: now}
+		since := e.departures[id]
+		preloadShare := e.getPreloadShare(since, groups)
 		for index, group := range groups {
-			if departure := e.departures[id]; departure != nil && slices.Contains(group.Voters, returning.Node) {
+			if since.logEnds != nil && slices.Contains(group.Voters, returning.Node) {
 				involved[index] = true
-				returning.addBacklog(e.scenario, group, departure[index])
+				returning.addBacklog(e.scenario, group, since.logEnds[index], preloadShare)
 			}
 		}
 		recovery.Nodes = append(recovery.Nodes, returning)
@@ -167,20 +172,38 @@ func (e *experiment) beginRecovery(ctx context.Context, nodes []int) time.Durati
 	return now
 }
 
-// addBacklog adds one group's part, at the first workload's record size. Of the compacted range it counts
-// nothing unless keys are distinct: a key that is still in use has a later record, so this is a lower bound.
-func (r *ReturningNode) addBacklog(scenario *Scenario, group api.Group, departureOffset int64) {
+// addBacklog adds one group's part, at the first workload's record size and keys. Of the compacted range
+// it counts one record per key. preloadShare is the part of the missed records that preloads wrote.
+func (r *ReturningNode) addBacklog(scenario *Scenario, group api.Group, departureOffset int64, preloadShare float64) {
+	// The sources' raw size includes each record's key and framing, and each batch's header.
+	const recordOverheadBytes = 28
 	workload := scenario.Workloads[0]
-	firstNeeded := max(departureOffset, group.LogStart)
+	firstOffset := max(departureOffset, group.LogStart)
+	neededCount := max(group.LogEnd-firstOffset, 0)
 	if !workload.DistinctKeys {
-		firstNeeded = max(firstNeeded, group.CompactionPoint)
+		neededCount -= max(group.CompactionPoint-firstOffset-int64(workload.KeyCount/len(workload.Groups)), 0)
 	}
-	neededCount := max(group.LogEnd-firstNeeded, 0)
 	r.MissedBytes += max(group.LogEnd-departureOffset, 0) * int64(workload.RecordBytes)
 	r.NeededBytes += neededCount * int64(workload.RecordBytes)
 	if group.RawBytes > 0 {
-		r.StoredBytes += int64(float64(neededCount*int64(workload.RecordBytes)) * float64(group.StoredBytes) / float64(group.RawBytes))
+		batchesPerRecord := preloadShare/preloadBatchRecords + (1-preloadShare)/float64(workload.RecordsPerBatch)
+		rawRecordBytes := float64(workload.RecordBytes+recordOverheadBytes) + batch.HeaderBytes*batchesPerRecord
+		r.StoredBytes += int64(float64(neededCount) * rawRecordBytes * float64(group.StoredBytes) / float64(group.RawBytes))
 	}
+}
+
+// departure is the state of the topic when a node stopped.
+type departure struct {
+	logEnds        []int64 // by group; nil if unknown
+	preloadedBytes int64
+}
+
+func (e *experiment) getPreloadShare(since departure, groups []api.Group) float64 {
+	var recordCount int64
+	for index, logEnd := range since.logEnds[:min(len(since.logEnds), len(groups))] {
+		recordCount += groups[index].LogEnd - logEnd
+	}
+	return min(float64(e.preloadedBytes-since.preloadedBytes)/float64(max(recordCount, 1)*int64(e.scenario.Workloads[0].RecordBytes)), 1)
 }
 
 // getSlowest returns nil if either time is unknown.
@@ -198,6 +221,7 @@ func (r *Recovery) summarize(scenario *Scenario, load *loadgen.Result, compressi
 	for _, returning := range r.Nodes {
 		total.QuorumSeconds = getSlowest(total.QuorumSeconds, returning.QuorumSeconds)
 		total.InStepSeconds = getSlowest(total.InStepSeconds, returning.InStepSeconds)
+		total.endTime = max(total.endTime, cmp.Or(returning.endTime, load.Duration))
 		total.MissedBytes += returning.MissedBytes
 		total.NeededBytes += returning.NeededBytes
 		total.StoredBytes += returning.StoredBytes
@@ -206,11 +230,8 @@ func (r *Recovery) summarize(scenario *Scenario, load *loadgen.Result, compressi
 		total.SourceChangeCount += returning.SourceChangeCount
 		total.PeakInflightBytes = max(total.PeakInflightBytes, returning.PeakInflightBytes)
 	}
-	window, endSeconds := load.Window.Seconds(), load.Duration.Seconds()
-	if total.InStepSeconds != nil {
-		endSeconds = min(endSeconds, r.StartSeconds+*total.InStepSeconds)
-	}
-	first, end := int(r.StartSeconds/window), int(endSeconds/window)+1
+	window := load.Window.Seconds()
+	first, end := int(r.StartSeconds/window), int(total.endTime/load.Window)+1
 	for _, series := range load.Series {
 		phase := series.GetWindows(first, end)
 		r.Latency = append(r.Latency, PhaseLatency{series.Name, phase.GetWorstP99(), phase.GetTotal().Summarize()})

@@ -51,6 +51,9 @@ func (r *Recovery) format() string {
 		text += fmt.Sprintf("; received/stored %.2f", float64(total.ReceivedBytes)/float64(total.StoredBytes))
 	}
 	for _, phase := range r.Latency {
+		if phase.Total.ScheduledCount == 0 {
+			continue
+		}
 		text += fmt.Sprintf("\n  %s: worst window p99 %v  %v", phase.Name, phase.WorstP99, phase.Total)
 	}
 	return text
