@@ -63,6 +63,26 @@ func (e *experiment) listGroups(ctx context.Context) (groups []api.Group, err er
 	return groups, nil
 }
 
+// waitForGroups returns the groups once check accepts them.
+func (e *experiment) waitForGroups(ctx context.Context, timeout time.Duration, check func([]api.Group) error) ([]api.Group, error) {
+	for deadline := time.Now().Add(timeout); ; {
+		groups, err := e.listGroups(ctx)
+		if err == nil {
+			err = check(groups)
+		}
+		if err == nil || time.Now().After(deadline) || !sleep(ctx, readyPollInterval) {
+			return groups, err
+		}
+	}
+}
+
+func checkHealthy(groups []api.Group) error {
+	if index := slices.IndexFunc(groups, func(group api.Group) bool { return group.Health != api.GroupHealthy }); index >= 0 {
+		return fmt.Errorf("group %s is %s", groups[index].Name, groups[index].Health)
+	}
+	return nil
+}
+
 func (e *experiment) alterSettings(ctx context.Context, settings map[string]string) error {
 	return e.callAdmin(ctx, setupTimeout, func(ctx context.Context, client *api.Client) error {
 		_, err := client.AlterSettings(ctx, api.AlterSettingsRequest{Set: settings})

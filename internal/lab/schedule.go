@@ -11,6 +11,9 @@ import (
 	"pacelog/internal/api"
 )
 
+// targetTimeout is how long a step waits for the leader or the follower that it names to exist.
+const targetTimeout = time.Minute
+
 // track is the position of a sequence of steps.
 type track struct {
 	// cursor is the planned end of the previous step, so that the time that actions take does not accumulate.
@@ -64,21 +67,24 @@ func (e *experiment) runBranches(ctx context.Context, branches [][]*Step, t *tra
 }
 
 func (e *experiment) runAction(ctx context.Context, step *Step, t *track) (err error) {
-	var groups []api.Group
-	if step.target.needsGroups() || step.peers.needsGroups() {
-		if groups, err = e.listGroups(ctx); err != nil {
+	i := &invocation{Step: step, experiment: e}
+	resolve := func(groups []api.Group) (err error) {
+		if i.nodes, err = step.target.resolve(e.scenario, groups, t.previous); err != nil {
 			return err
 		}
-	}
-	i := &invocation{Step: step, experiment: e}
-	if i.nodes, err = step.target.resolve(e.scenario, groups, t.previous); err != nil {
+		reference := i.nodes
+		if step.peers.kind == previousTarget {
+			reference = t.previous
+		}
+		i.peers, err = step.peers.resolve(e.scenario, groups, reference)
 		return err
 	}
-	reference := i.nodes
-	if step.peers.kind == previousTarget {
-		reference = t.previous
+	if step.target.needsGroups() || step.peers.needsGroups() {
+		_, err = e.waitForGroups(ctx, targetTimeout, resolve)
+	} else {
+		err = resolve(nil)
 	}
-	if i.peers, err = step.peers.resolve(e.scenario, groups, reference); err != nil {
+	if err != nil {
 		return err
 	}
 	if step.Target != "" {

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// ratePerGenerator is about a quarter of what one goroutine can generate.
-	ratePerGenerator = 50_000
+	// ratePerGenerator leaves a generator mostly idle even on a busy host, where an append costs it 15 µs.
+	ratePerGenerator = 20_000
 	maxWorkloadCount = 256
 	pollInterval     = 5 * time.Millisecond
 )
