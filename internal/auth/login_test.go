@@ -182,3 +182,30 @@ func BenchmarkCheckWrongPassword(b *testing.B) {
 		}
 	}
 }
+
+func TestSCRAMProofIsValidInItsOwnConversationOnly(t *testing.T) {
+	catalog := authtest.NewCatalog(t)
+	catalog.PutUser("truck-1", "secret")
+	authenticator, mechanism := catalog.StartAuthenticator(), newMechanisms("", "truck-1", "secret")[0]
+	session, clientFirst, err := mechanism.Authenticate(t.Context(), "")
+	require.NoError(t, err)
+	start := func() (*auth.Conversation, []byte) {
+		conversation, err := authenticator.StartSASL(mechanism.Name())
+		require.NoError(t, err)
+		serverFirst, _, err := conversation.Step(t.Context(), clientFirst)
+		require.NoError(t, err)
+		return conversation, serverFirst
+	}
+	original, serverFirst := start()
+	_, clientFinal, err := session.Challenge(serverFirst)
+	require.NoError(t, err)
+	for _, message := range [][]byte{clientFinal, nil, []byte("c=biws,r=,p=")} {
+		other, _ := start()
+		_, _, err = other.Step(t.Context(), message)
+		require.Equal(t, auth.ErrBadCredentials, err)
+	}
+	for _, expected := range []error{nil, auth.ErrBadCredentials} {
+		_, _, err = original.Step(t.Context(), clientFinal)
+		require.Equal(t, expected, err)
+	}
+}

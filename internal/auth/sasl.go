@@ -25,7 +25,8 @@ var Mechanisms = []string{scramSHA256, scramSHA512, plain}
 type Conversation struct {
 	authenticator *Authenticator
 	scram         *scram.ServerConversation // nil for PLAIN
-	candidate     *Principal                // granted once the client has proved the password
+	exchange      scramExchange
+	candidate     *Principal // granted once the client has proved the password
 }
 
 // StartSASL begins a login with one of Mechanisms.
@@ -41,6 +42,7 @@ func (a *Authenticator) StartSASL(mechanism string) (*Conversation, error) {
 	if mechanism == scramSHA512 {
 		hash = scram.SHA512
 	}
+	conversation.exchange.newHash = hash
 	server, err := hash.NewServer(func(name string) (scram.StoredCredentials, error) {
 		return conversation.findCredentials(name, mechanism)
 	})
@@ -61,6 +63,7 @@ func (c *Conversation) findCredentials(name, mechanism string) (scram.StoredCred
 	if mechanism == scramSHA512 {
 		credential = user.SHA512
 	}
+	c.exchange.credential = credential
 	return scram.StoredCredentials{
 		KeyFactors: scram.KeyFactors{Salt: string(credential.Salt), Iters: credential.Iterations},
 		StoredKey:  credential.StoredKey,
@@ -82,6 +85,13 @@ func (c *Conversation) Step(ctx context.Context, message []byte) (reply []byte, 
 		principal, err = c.authenticator.CheckPassword(ctx, fields[1], fields[2])
 		return nil, principal, err
 	}
+	if c.exchange.serverFirst != "" {
+		reply, isValid := c.exchange.verifyProof(string(message))
+		if !isValid || c.candidate == nil || c.candidate.IsRevoked() {
+			return nil, nil, ErrBadCredentials
+		}
+		return reply, c.candidate, nil
+	}
 	// The library's errors are dropped because they can quote the message.
 	response, err := c.scram.Step(string(message))
 	switch {
@@ -89,12 +99,9 @@ func (c *Conversation) Step(ctx context.Context, message []byte) (reply []byte, 
 		return nil, nil, ErrBusy
 	case err != nil || !isOwnIdentity(c.scram.AuthzID(), c.scram.Username()):
 		return nil, nil, ErrBadCredentials
-	case !c.scram.Done():
-		return []byte(response), nil, nil
-	case !c.scram.Valid() || c.candidate == nil || c.candidate.IsRevoked():
-		return nil, nil, ErrBadCredentials
 	}
-	return []byte(response), c.candidate, nil
+	c.exchange.clientFirst, c.exchange.serverFirst = string(message), response
+	return []byte(response), nil, nil
 }
 
 // isOwnIdentity reports that a client does not ask to act as another user.

@@ -37,17 +37,28 @@ func (c *call) execute(command controller.Command) error {
 	return result
 }
 
-// waitForLeaders spares the client a backoff on its first request to new partitions. It may give up.
-func (c *call) waitForLeaders(topicNames []string) {
-	ctx, cancel := context.WithTimeout(c.ctx, maxLeaderWait)
-	defer cancel()
-	lacksLeader := func(group ids.Group) bool { return c.server.node.GetGroupView(group).Leader == ids.NoNode }
-	for len(topicNames) > 0 {
-		_, changed := c.server.node.WatchTopology()
-		if topic := c.server.node.GetCatalog().Topics[topicNames[0]]; topic == nil || !slices.ContainsFunc(topic.Groups, lacksLeader) {
-			topicNames = topicNames[1:]
-			continue
+// waitForFirstLeaders spares the client a backoff on its first request to new partitions.
+func (c *call) waitForFirstLeaders(topicNames []string) {
+	var groups []ids.Group
+	for _, name := range topicNames {
+		if topic := c.server.node.GetCatalog().Topics[name]; topic != nil {
+			groups = append(groups, topic.Groups...)
 		}
+	}
+	c.waitForLeaders(groups, time.Now().Add(maxLeaderWait))
+}
+
+// waitForLeaders returns when each of groups has had a known leader, or at deadline.
+func (c *call) waitForLeaders(groups []ids.Group, deadline time.Time) {
+	ctx, cancel := context.WithDeadline(c.ctx, deadline)
+	defer cancel()
+	for {
+		_, changed := c.server.node.WatchTopology()
+		index := slices.IndexFunc(groups, func(group ids.Group) bool { return c.server.node.GetGroupView(group).Leader == ids.NoNode })
+		if index < 0 {
+			return
+		}
+		groups = groups[index:]
 		select {
 		case <-changed:
 		case <-ctx.Done():

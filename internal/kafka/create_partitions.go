@@ -22,7 +22,7 @@ func (c *call) handleCreatePartitions(request *kmsg.CreatePartitionsRequest) *km
 		}
 		response.Topics = append(response.Topics, result)
 	}
-	c.waitForLeaders(grownNames)
+	c.waitForFirstLeaders(grownNames)
 	return response
 }
 

@@ -32,7 +32,7 @@ func (c *call) handleCreateTopics(request *kmsg.CreateTopicsRequest) *kmsg.Creat
 		}
 		response.Topics = append(response.Topics, result)
 	}
-	c.waitForLeaders(createdNames)
+	c.waitForFirstLeaders(createdNames)
 	return response
 }
 

@@ -35,6 +35,7 @@ func (c *call) handleMetadata(request *kmsg.MetadataRequest) error {
 		if err := c.waitForMetadataBandwidth(request); err != nil {
 			return err
 		}
+		c.waitForElections(request)
 	}
 	isCurrent := c.server.node.IsCatalogCurrent()
 	t := c.server.getTopology()
@@ -96,6 +97,24 @@ func (c *call) waitForMetadataBandwidth(request *kmsg.MetadataRequest) error {
 	case <-c.ctx.Done():
 	}
 	return nil
+}
+
+// waitForElections delays a response that would name no leader just after a node failed: some clients wait
+// for seconds before they ask again.
+func (c *call) waitForElections(request *kmsg.MetadataRequest) {
+	const maxElectionTime = time.Second
+	t := c.server.getTopology()
+	deadline := t.failureTime.Add(maxElectionTime)
+	if time.Now().After(deadline) {
+		return
+	}
+	var groups []ids.Group
+	for _, topic := range c.selectMetadataTopics(t, request, true) {
+		if topic.topic != nil {
+			groups = append(groups, topic.topic.Groups...)
+		}
+	}
+	c.waitForLeaders(groups, deadline)
 }
 
 func (c *call) selectMetadataTopics(t *topology, request *kmsg.MetadataRequest, isCatalogCurrent bool) []metadataTopic {

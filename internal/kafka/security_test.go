@@ -39,7 +39,7 @@ func startSecureHarness(t testing.TB) *secureHarness {
 	h.adminConfig, err = auth.LoadClientConfig(auth.GetAdminDirectory(directory))
 	require.NoError(t, err)
 	h.userConfig = &tls.Config{RootCAs: h.adminConfig.RootCAs}
-	user, err := auth.DeriveUser(testUser, testPassword)
+	user, err := controller.NewUser(testUser, testPassword, []byte("sixteen byte salt"))
 	require.NoError(t, err)
 	h.execute(controller.Command{PutUsers: &controller.PutUsers{Users: []controller.User{user}, Mode: controller.PutCreate}})
 	h.execute(controller.Command{AddACL: &controller.ACL{User: testUser, Right: auth.Produce, TopicPrefix: testTopic}})

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
@@ -29,6 +30,8 @@ type topology struct {
 	catalog    *controller.Catalog
 	brokers    []broker // sorted by ID
 	topicsByID map[[16]byte]*controller.Topic
+	// failureTime is when the server last saw the list of brokers shrink.
+	failureTime time.Time
 
 	mutex sync.Mutex
 	// encodedPartitions caches the partition array of Metadata responses, which is nearly all their bytes.
@@ -54,7 +57,8 @@ func (s *Server) getTopology() *topology {
 	defer s.topology.mutex.Unlock()
 	version, _ = s.node.WatchTopology()
 	t := &topology{version: version, catalog: s.node.GetCatalog(), encodedPartitions: map[encodingKey][]byte{}}
-	if previous := s.topology.current.Load(); previous != nil && previous.catalog == t.catalog {
+	previous := s.topology.current.Load()
+	if previous != nil && previous.catalog == t.catalog {
 		if previous.version == version {
 			return previous
 		}
@@ -68,6 +72,11 @@ func (s *Server) getTopology() *topology {
 	for _, id := range slices.Sorted(maps.Keys(t.catalog.Nodes)) {
 		if n := t.catalog.Nodes[id]; n.State != controller.NodeDecommissioned && s.node.IsNodeAlive(id) {
 			t.brokers = append(t.brokers, newBroker(n))
+		}
+	}
+	if previous != nil {
+		if t.failureTime = previous.failureTime; len(t.brokers) < len(previous.brokers) {
+			t.failureTime = time.Now()
 		}
 	}
 	s.topology.current.Store(t)

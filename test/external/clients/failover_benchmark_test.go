@@ -57,7 +57,7 @@ func BenchmarkFailover(b *testing.B) {
 			}
 			clientcheck.WaitForProgress(cluster, ledgers...)
 			leader := clientcheck.MoveLeadersTogether(cluster, ledgers...)
-			time.Sleep(6 * time.Second) // franz-go would otherwise still be inside its metadata interval
+			time.Sleep(16 * time.Second) // lets the refreshes that the transfers caused, 5 s apart in franz-go, end
 			for _, ledger := range ledgers {
 				ledger.TakeLongestPause()
 			}
