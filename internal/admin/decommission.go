@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"time"
 
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
@@ -73,16 +72,21 @@ func (c *clusterState) measureDecommission(id ids.Node, groups []ids.Group) *api
 			receivers = append(receivers, receiver)
 			if replica := c.findReplica(receiver, group.ID); replica != nil && replica.CatchUp != nil {
 				result.RemainingBytes += replica.CatchUp.RemainingBytes
-				result.BytesPerSecond += replica.CatchUp.BytesPerSecond
 			} else if replica == nil || !replica.IsInStep {
 				result.RemainingBytes += group.StoredBytes
 			}
 		}
 	}
+	receivers = sortNodes(receivers)
+	for _, receiver := range receivers {
+		if report := c.reports[receiver]; report != nil { // the node's rate also covers moves too short to sample
+			result.BytesPerSecond += report.CatchUp.BytesPerSecond
+		}
+	}
 	if result.BytesPerSecond >= 1 {
 		result.EstimatedSeconds = float64(result.RemainingBytes) / result.BytesPerSecond
 	}
-	result.StallReasons = c.explainStall(id, leaderless, sortNodes(receivers))
+	result.StallReasons = c.explainStall(id, leaderless, receivers)
 	return result
 }
 
@@ -97,12 +101,6 @@ func (c *clusterState) explainStall(id ids.Node, leaderless []string, receivers 
 		reasons = append(reasons, "the metadata group has no leader, so no move can start")
 	}
 	addGroups("cannot move without a leader; restart the voters or run pacelog group recover", leaderless)
-	view := controller.View{GetGroup: c.getView, GetDowntime: func(node ids.Node) time.Duration {
-		if c.isAlive[node] {
-			return 0
-		}
-		return time.Nanosecond // only the metadata leader knows for how long
-	}}
 	var held, blocked, unknown []string
 	if report := c.reports[id]; report != nil {
 		for _, replica := range report.Replicas {
@@ -112,7 +110,7 @@ func (c *clusterState) explainStall(id ids.Node, leaderless []string, receivers 
 		}
 	}
 	addGroups("waiting to hand over leadership, which takes up to a minute after a leader change or restart", held)
-	for _, group := range controller.GetBlockedGroups(c.catalog, view, id) {
+	for _, group := range controller.GetBlockedGroups(c.catalog, c.getControllerView(), id) {
 		if name := c.catalog.Groups[group].GetName(); !slices.Contains(leaderless, name) {
 			blocked = append(blocked, name)
 		}

@@ -86,6 +86,16 @@ func (c *clusterState) getLiveNodes() []ids.Node {
 	return slices.DeleteFunc(c.catalog.GetNodeIDs(), func(id ids.Node) bool { return !c.isAlive[id] })
 }
 
+// getControllerView treats no node as dead for long: only the metadata leader's count of downtime matters.
+func (c *clusterState) getControllerView() controller.View {
+	return controller.View{GetGroup: c.getView, GetDowntime: func(id ids.Node) time.Duration {
+		if c.isAlive[id] {
+			return 0
+		}
+		return time.Nanosecond
+	}}
+}
+
 // getLeaderReports returns, by group, the report of the leader with the highest term.
 func (c *clusterState) getLeaderReports() map[ids.Group]*node.ReplicaReport {
 	leaders := map[ids.Group]*node.ReplicaReport{}
@@ -122,13 +132,14 @@ func (c *clusterState) describeGroup(group *controller.Group, leader *node.Repli
 	if len(result.Voters) == 0 {
 		result.Voters = result.TargetVoters
 	}
-	liveVoters := slices.DeleteFunc(slices.Clone(result.Voters), func(id ids.Node) bool { return !c.isAlive[id] })
+	// A voter that is also a learner has lost its disk: its new replica does not vote yet.
+	liveVoters := slices.DeleteFunc(slices.Clone(result.Voters), func(id ids.Node) bool { return !c.isAlive[id] || slices.Contains(view.Learners, id) })
 	result.InStep = slices.DeleteFunc(slices.Clone(liveVoters), func(id ids.Node) bool { return !slices.Contains(view.InStep, id) })
 	majority := len(result.Voters)/2 + 1
 	switch {
 	case view.Leader == ids.NoNode || len(liveVoters) < majority && !view.IsChanging:
 		result.Health, result.Leader = api.GroupLeaderless, ids.NoNode
-	case len(liveVoters) < len(result.Voters) && len(liveVoters) <= majority:
+	case len(liveVoters) < max(len(result.Voters), len(group.Voters)) && len(liveVoters) <= majority:
 		result.Health = api.GroupAtRisk
 	case len(result.InStep) < len(result.Voters):
 		result.Health = api.GroupDegraded

@@ -100,6 +100,17 @@ func TestStatusIsUnhealthyWithoutANodesReport(t *testing.T) {
 	require.Equal(t, []api.ProblemKind{api.ProblemNodeDown}, getKinds(s.buildStatus().Problems))
 }
 
+func TestGroupWithMissingVotersIsAtRisk(t *testing.T) {
+	for name, view := range map[string]controller.GroupView{
+		"recovered":  {Leader: 1, Voters: []ids.Node{1}, Learners: []ids.Node{2, 3}, InStep: []ids.Node{1}},
+		"wiped disk": {Leader: 1, Voters: []ids.Node{1, 2, 3}, Learners: []ids.Node{3}, InStep: []ids.Node{1, 2, 3}},
+	} {
+		s := newTestState(t, 3, 1)
+		s.views[2] = &view
+		require.Equal(t, 1, s.buildStatus().AtRiskGroupCount, name)
+	}
+}
+
 func TestLateConsumers(t *testing.T) {
 	s := newTestState(t, 3, 1)
 	leader := s.getLeaderReports()[2]

@@ -49,6 +49,8 @@ func (c *clusterState) classifyGroups() groupFindings {
 			racks[node.Rack] = true
 		}
 	}
+	// Without the next moves, a rebalancing would seem to end after each round of moves.
+	nextMoves := controller.GetNextMoves(c.catalog, c.getControllerView())
 	for _, group := range c.describeGroups(c.catalog.GetGroupIDs()) {
 		if group.Health == api.GroupLeaderless {
 			findings.leaderless = append(findings.leaderless, group.Name)
@@ -57,8 +59,7 @@ func (c *clusterState) classifyGroups() groupFindings {
 		if group.Health == api.GroupAtRisk {
 			findings.atRisk = append(findings.atRisk, group.Name)
 		}
-		topic := c.catalog.Topics[group.Topic]
-		if c.catalog.Groups[group.ID].IsMoving(c.getView(group.ID)) || topic != nil && topic.ReplicaCount != len(group.Voters) {
+		if _, isNext := slices.BinarySearch(nextMoves, group.ID); isNext || c.catalog.Groups[group.ID].IsMoving(c.getView(group.ID)) {
 			findings.moving = append(findings.moving, group.Name)
 		} else if len(racks) >= controller.MinRacksWithoutMajority && c.hasRackMajority(group.Voters) {
 			findings.rackMajority = append(findings.rackMajority, group.Name)
@@ -124,14 +125,20 @@ func (c *clusterState) buildStatus() *api.Status {
 		if names := findings.lagging[node.ID]; len(names) > 0 {
 			*problems = append(*problems, describeCatchUp(node, names))
 		}
-		if seconds := node.SecondsUntilDiskFull; seconds > 0 && seconds < diskWarningTime.Seconds() {
-			*warnings = append(*warnings, api.Problem{Kind: api.ProblemDiskFilling, Nodes: []ids.Node{node.ID}, Message: fmt.Sprintf(
-				"node %d has %s free, and its disk is full in %s at the present rate", node.ID, formatBytes(node.DiskFreeBytes), formatSeconds(seconds))})
-		}
 	}
 	addNodes(problems, api.ProblemNodeNotReady, "not every replica is a voter in step", func(node api.Node) bool {
 		return node.IsAlive && !node.IsReady && len(findings.leaderless) == 0 && len(findings.lagging[node.ID]) == 0 && !findings.isReceiving[node.ID]
 	})
+	isFilling := func(node api.Node) bool {
+		return node.SecondsUntilDiskFull > 0 && node.SecondsUntilDiskFull < diskWarningTime.Seconds()
+	}
+	soonestSeconds := diskWarningTime.Seconds()
+	for _, node := range status.Nodes {
+		if isFilling(node) {
+			soonestSeconds = min(soonestSeconds, node.SecondsUntilDiskFull)
+		}
+	}
+	addNodes(warnings, api.ProblemDiskFilling, "disks are filling, and the first is full in "+formatSeconds(soonestSeconds), isFilling)
 	addNodes(warnings, api.ProblemNodeQuarantined, "barred from leading after a restart or failure", func(node api.Node) bool { return node.IsQuarantined })
 	addNodes(warnings, api.ProblemNodeDrained, "drained", func(node api.Node) bool { return node.State == controller.NodeDrained })
 	addNodes(warnings, api.ProblemMoving, "decommissioning", func(node api.Node) bool { return node.State == controller.NodeDecommissioning })

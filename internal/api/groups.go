@@ -16,7 +16,7 @@ type GroupHealth string
 // The conditions, worst first.
 const (
 	GroupLeaderless GroupHealth = "leaderless"
-	GroupAtRisk     GroupHealth = "at_risk"  // a voter is down, and one more failure loses the quorum
+	GroupAtRisk     GroupHealth = "at_risk"  // a voter is down or missing, and one more failure loses the quorum
 	GroupDegraded   GroupHealth = "degraded" // a voter is down or not in step
 	GroupMoving     GroupHealth = "moving"
 	GroupHealthy    GroupHealth = "healthy"

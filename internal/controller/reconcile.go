@@ -16,22 +16,9 @@ const imbalanceDivisor = 32
 // It keeps no state: a move is in progress exactly while a group's membership differs from its placement.
 func Reconcile(catalog *Catalog, view View) []batch.Record {
 	l := newLayout(catalog, view)
-	// Lost redundancy gets the receivers' capacity first.
-	for _, isUrgent := range []bool{true, false} {
-		for _, group := range l.groups {
-			if group.view.Leader != ids.NoNode && group.hasLostReplica() == isUrgent {
-				l.repairGroup(group)
-			}
-		}
-	}
-	if !catalog.Settings.Maintenance {
-		l.rebalance()
-	}
 	var records []batch.Record
-	for _, group := range l.groups {
-		if voters := getServerIDs(group.servers); !haveSameNodes(voters, group.Voters) {
-			records = append(records, newVotersRecord(group.ID, voters))
-		}
+	for _, group := range l.planMoves() {
+		records = append(records, newVotersRecord(group.ID, getServerIDs(group.servers)))
 	}
 	for _, s := range l.ring {
 		if s.State == NodeDecommissioning && l.isVacated(s) {
@@ -41,6 +28,31 @@ func Reconcile(catalog *Catalog, view View) []batch.Record {
 		}
 	}
 	return records
+}
+
+// GetNextMoves returns the groups that Reconcile would start to move, in ascending order.
+func GetNextMoves(catalog *Catalog, view View) []ids.Group {
+	var groups []ids.Group
+	for _, group := range newLayout(catalog, view).planMoves() {
+		groups = append(groups, group.ID)
+	}
+	return groups
+}
+
+// planMoves changes the planned placement, and returns the groups in which it differs from the catalog's.
+func (l *layout) planMoves() []*placedGroup {
+	// Lost redundancy gets the receivers' capacity first.
+	for _, isUrgent := range []bool{true, false} {
+		for _, group := range l.groups {
+			if group.view.Leader != ids.NoNode && group.hasLostReplica() == isUrgent {
+				l.repairGroup(group)
+			}
+		}
+	}
+	if !l.catalog.Settings.Maintenance {
+		l.rebalance()
+	}
+	return slices.DeleteFunc(slices.Clone(l.groups), func(group *placedGroup) bool { return haveSameNodes(getServerIDs(group.servers), group.Voters) })
 }
 
 // rebalance starts moves from more loaded to less loaded servers.
