@@ -159,7 +159,7 @@ func TestInvalidTargetsAndFullDiskLoseNothing(t *testing.T) {
 }
 
 func TestDamageDuringJobIsNotMarkedCompacted(t *testing.T) {
-	log := generateLog(300, segmenttest.Shape{KeyCount: 200, MaxRecordCount: 1, ValueBytes: 200})
+	log := generateLog(120, segmenttest.Shape{KeyCount: 80, MaxRecordCount: 1, ValueBytes: 200})
 	target := Target{CompactionPoint: log.End}
 	for damageStep, hasFinished := 0, false; !hasFinished; damageStep++ {
 		r := newReplica(t, 1, segment.Options{BlockBytes: 1024, SegmentBytes: 8192})

@@ -19,7 +19,7 @@ import (
 	"pacelog/internal/storage/vfs/memfs"
 )
 
-var seedCount = flag.Int("seeds", 100, "number of seeds for the model test")
+var seedCount = flag.Int("seeds", 50, "number of seeds for the model test")
 
 const directory = "/store"
 

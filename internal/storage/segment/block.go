@@ -59,7 +59,7 @@ func (o Options) EncodeBlocks(batches []Batch, compress bool) []Block {
 	for _, entry := range batches {
 		remainingBytes += len(entry.Data)
 	}
-	scratch := acquireBuffer(0)
+	scratch := acquireBuffer(min(remainingBytes, 2*blockBytes))
 	defer scratch.release()
 	var blocks []Block
 	for len(batches) > 0 {
@@ -95,7 +95,7 @@ func (b Block) encode(raw []byte, compress bool) Block {
 	}
 	payload, codec := raw, byte(codecRaw)
 	if compress {
-		scratch := acquireBuffer(0)
+		scratch := acquireBuffer(len(raw))
 		defer scratch.release()
 		if compressed, isSmaller := appendCompressed(scratch.bytes[:0], raw); isSmaller {
 			payload, codec = compressed, codecZstd
@@ -190,7 +190,7 @@ func (b *Block) trim(bounds Range) (Block, error) {
 	if trimmed.Range == b.Range {
 		return *b, nil
 	}
-	scratch := acquireBuffer(0)
+	scratch := acquireBuffer(b.RawBytes + decoderSlackBytes)
 	defer scratch.release()
 	raw, err := b.AppendBatches(scratch.bytes[:0])
 	if err != nil {

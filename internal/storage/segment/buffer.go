@@ -6,7 +6,10 @@ import (
 	"pacelog/internal/storage/vfs"
 )
 
-const pooledBufferBytes = 1 << 20
+const (
+	pooledBufferBytes = 1 << 20
+	minPooledBytes    = 32 << 10 // a smaller buffer costs less to allocate than a pool miss does
+)
 
 type pooledBuffer struct{ bytes []byte }
 
@@ -14,7 +17,7 @@ var bufferPool = sync.Pool{New: func() any { return &pooledBuffer{vfs.NewBuffer(
 
 // acquireBuffer returns an aligned buffer of at least size bytes, with arbitrary content.
 func acquireBuffer(size int) *pooledBuffer {
-	if size > pooledBufferBytes {
+	if size < minPooledBytes || size > pooledBufferBytes {
 		return &pooledBuffer{vfs.NewBuffer(size)}
 	}
 	return bufferPool.Get().(*pooledBuffer)

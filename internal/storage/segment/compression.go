@@ -11,11 +11,12 @@ import (
 
 // journal/block-compression.md has the measurements behind these values.
 const (
-	zstdWindowBytes    = 256 << 10
-	decoderSlackBytes  = 64 // lets the decoder use its faster, overshooting copies
-	minSavingDivisor   = 8  // compression must save an eighth to be worth decompressing on every read
-	entropySampleCount = 1024
-	maxEntropyBits     = 7.2 // per sampled byte; random 1 KB values with their batch headers measure about 7.6
+	zstdWindowBytes         = 256 << 10
+	decoderSlackBytes       = 64  // lets the decoder use its faster, overshooting copies
+	minSavingDivisor        = 8   // compression must save an eighth to be worth decompressing on every read
+	minCompressedInputBytes = 256 // below this, the saving is too small to repay the setup
+	entropySampleCount      = 1024
+	maxEntropyBits          = 7.2 // per sampled byte; random 1 KB values with their batch headers measure about 7.6
 )
 
 var encoderPool = sync.Pool{New: func() any {
@@ -56,7 +57,7 @@ func isHighEntropy(raw []byte) bool {
 
 // appendCompressed appends the zstd form of raw to destination and reports whether that is worth storing.
 func appendCompressed(destination, raw []byte) ([]byte, bool) {
-	if len(raw) == 0 || isHighEntropy(raw) {
+	if len(raw) < minCompressedInputBytes || isHighEntropy(raw) {
 		return destination, false
 	}
 	encoder := encoderPool.Get().(*zstd.Encoder)

@@ -106,5 +106,6 @@ func (s *Store) EstimateAppendTime(offset int64) int64 {
 		return 0
 	}
 	written := holder.file.written
-	return written.firstAppendTime + written.prorate(written.appendTime-written.firstAppendTime, Range{written.Start, offset + 1})
+	laterOffsets := Range{written.Start + 1, written.End}
+	return written.firstAppendTime + laterOffsets.prorate(written.appendTime-written.firstAppendTime, Range{written.Start, offset + 1})
 }

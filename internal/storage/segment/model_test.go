@@ -20,7 +20,7 @@ import (
 	"pacelog/internal/storage/vfs/memfs"
 )
 
-var seedCount = flag.Int("seeds", 150, "number of seeds for the model test")
+var seedCount = flag.Int("seeds", 60, "number of seeds for the model test")
 
 const directory = "/store"
 

@@ -96,13 +96,13 @@ func (s *Store) ReadBatches(requested Range, maxBytes int) (data []byte, nextOff
 			break
 		}
 	}
-	return data, requested.Start, usage, nil
+	return data, min(requested.Start, requested.End), usage, nil
 }
 
 // appendServedBatches appends the batches within served until data would exceed maxBytes, and returns the
 // offset at which it stopped.
 func appendServedBatches(data []byte, blocks []Block, served Range, maxBytes int) ([]byte, int64, error) {
-	data = growForBlocks(data, blocks, maxBytes)
+	data, nextOffset := growForBlocks(data, blocks, maxBytes), served.End
 	for index := range blocks {
 		start := len(data)
 		var err error
@@ -112,17 +112,15 @@ func appendServedBatches(data []byte, blocks []Block, served Range, maxBytes int
 		if blocks[index].intersect(served) != blocks[index].Range {
 			data = append(data[:start], selectBatches(data[start:], served)...)
 		}
-		if len(data) <= maxBytes {
-			continue
-		}
 		for contained := range batch.Split(data[start:]) {
 			if start > 0 && start+len(contained) > maxBytes {
 				return data[:start], contained.BaseOffset(), nil
 			}
-			start += len(contained)
+			// An extent can end inside a batch, at a former log start. That batch must not be returned twice.
+			start, nextOffset = start+len(contained), max(nextOffset, contained.NextOffset())
 		}
 	}
-	return data, served.End, nil
+	return data, nextOffset, nil
 }
 
 // growForBlocks reserves what appendServedBatches will append, so that decompression never reallocates.

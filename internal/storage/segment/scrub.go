@@ -30,7 +30,8 @@ func (s *Store) ScrubStep() (isPassDone bool, usage vfs.Usage, err error) {
 		return false, usage, err
 	}
 	s.scrubOffset = 0
-	err = s.repairManifest(&usage)
+	_, err = s.removeObsoleteFile()
+	err = errors.Join(err, s.repairManifest(&usage))
 	return err == nil, usage, err
 }
 

@@ -268,6 +268,18 @@ func TestLargestBatch(t *testing.T) {
 	}
 }
 
+func TestBatchAcrossFormerLogStartIsReadOnce(t *testing.T) {
+	log := &segmenttest.Log{}
+	for range 3 {
+		log.Append(make([]batch.Record, 4), 1)
+	}
+	source, store := openStore(t, memfs.New(1)), openStore(t, memfs.New(2))
+	writeAndSync(t, source, log.Batches)
+	require.NoError(t, segmenttest.CopyRange(store, source, segment.Range{Start: 6, End: 12}, 1<<20))
+	require.NoError(t, segmenttest.CopyRange(store, source, segment.Range{Start: 0, End: 6}, 1<<20))
+	requireContent(t, store, log)
+}
+
 func TestEmptyBlockAndReadableEnd(t *testing.T) {
 	log := generateLog(1, 30)
 	store := openStore(t, memfs.New(1))

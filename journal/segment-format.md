@@ -1,0 +1,58 @@
+# Segment format
+
+## Problem
+
+A store must take live writes and backfill at once, with direct I/O, on a device where a sync costs 1 to 4 ms
+and delays the WAL. A node opens 167 to 500 stores of up to 10 GB within about a second, on 100 MiB/s: under
+600 KB of reads each. docs/segment-format.md has the result and its figures.
+
+## Finding the durable end with one sync
+
+The alternatives were costed on paper and not built. The costs are for 167 groups of random values at
+150 KB/s, synced every 5 s.
+
+| Option | Syncs | Read at startup |
+|---|---|---|
+| A manifest that is synced after the data | 2 or 3 | Small |
+| Scan each open segment | 1 | About 1 GB |
+| Header written before the sync; verify what it covers | 1 | 125 MB |
+| Header written after the sync; scan beyond it | 1 | 62 MB, and a sync per store |
+| **Both: announce, sync, confirm** | 1 | 8 KiB per unlisted file; one sync's data only if the confirmation was lost |
+
+The two header writes add 8 KiB per sync, which is 0.08 ms of device time beside the sync's 1 ms or more.
+
+## The index is the header
+
+With at most 96 spans per file, the whole sparse index fits in a slot. So there is no footer, no sealing step
+and no index to rebuild, and the two slots are each other's backup. The price is that a read covers a whole
+span. Sequential readers that ask for 1 MiB read 1.00 to 1.04 times the stored bytes; on JSON, reads of
+256 KiB of records cost 3.1 times, reads of 64 KiB of records 10 times, and backfill reads of 64 KiB of blocks
+2.1 times. A per-reader position cache would remove that; it is not built.
+
+## The manifest is a cache
+
+Reading 1,000 headers would take 8 MB; the manifest takes 48 KiB. Files describe themselves and the higher ID
+wins an overlap, so a repair or a compaction commits by creating a file, and a damaged manifest loses no data.
+
+## No descriptor cache
+
+Each operation opens and closes its file. That removes reference counts and any limit shared between stores,
+and costs two system calls per 256 KiB. A reader that loses the race with a deletion looks its range up again.
+
+## Padding
+
+Each write is padded to a page, so that a torn write can never touch durable bytes. Padding and headers
+together add 8.4% to JSON blocks and 2.3% to raw ones. Keeping the partial page in memory would save only the
+padding of writes that no sync follows, and readers would have to merge it.
+
+## What the model tests found
+
+- The announcing slot first held the old index and only the new end position, and recovery rebuilt the index by
+  scanning. After a lost confirmation, one flipped bit then cost everything behind it, even in a file whose
+  damage had been repaired. The slot now holds the new index, and spans verify independently.
+- A damaged manifest went unnoticed until the next start, where it brought back ranges that had been dropped as
+  damaged. The scrubber now verifies it.
+
+Found by reasoning: a retry after a failed write could leave valid blocks with other boundaries inside the
+file's range, so a failed write seals the file. Treating every read error as damage would let a transient
+fault discard good copies on all replicas, so only a repeated failure at one span does.
