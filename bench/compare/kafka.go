@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -49,9 +50,8 @@ listener.security.protocol.map=CLIENT:PLAINTEXT,REPLICATION:PLAINTEXT,CONTROLLER
 // kafkaSystem is Apache Kafka in KRaft mode, with a dedicated controller.
 type kafkaSystem struct {
 	kafkaCluster
-	jarDirectory string
-	isSynced     bool
-	quotaBytes   int64 // per second and broker; 0 is unthrottled
+	*options
+	isSynced, hasQuota bool
 }
 
 func (*kafkaSystem) getFeatures() features { return hasReads | hasBatches | hasRecovery | hasCompiler }
@@ -59,7 +59,7 @@ func (*kafkaSystem) getFeatures() features { return hasReads | hasBatches | hasR
 // getJavaCommand has the collector flags that Kafka's operations guide recommends.
 func (s *kafkaSystem) getJavaCommand(arguments ...string) []string {
 	return append([]string{
-		"java", "-cp", filepath.Join(s.jarDirectory, "*"), "-Xms1g", "-Xmx4g", "-XX:MetaspaceSize=96m", "-XX:+UseG1GC",
+		"java", "-cp", filepath.Join(s.buildDirectory, "kafka", "*"), "-Xms1g", "-Xmx4g", "-XX:MetaspaceSize=96m", "-XX:+UseG1GC",
 		"-XX:MaxGCPauseMillis=20", "-XX:InitiatingHeapOccupancyPercent=35", "-XX:G1HeapRegionSize=16M",
 		"-XX:+ExplicitGCInvokesConcurrent", "-XX:+PerfDisableSharedMem", "-Dorg.slf4j.simpleLogger.defaultLogLevel=error",
 	}, arguments...)
@@ -69,6 +69,7 @@ func (s *kafkaSystem) configureNodes(ctx context.Context, c *cluster) error {
 	var formats errgroup.Group
 	for node := range c.commands {
 		config := fmt.Sprintf(kafkaBrokerConfig, c.getAddress(node, clientPort), c.getAddress(node, peerPort), getRackName(node))
+		config += strings.Join(s.kafkaSettings, "\n") + "\n"
 		if node == controllerNode {
 			config = "process.roles=controller\nlisteners=CONTROLLER://" + c.getAddress(node, peerPort) + "\n"
 		}
@@ -90,14 +91,14 @@ func (s *kafkaSystem) openDriver(ctx context.Context, c *cluster) (loadgen.Drive
 	if s.isSynced {
 		config["flush.messages"] = new("1")
 	}
-	if s.quotaBytes > 0 {
+	if s.hasQuota {
 		config["leader.replication.throttled.replicas"], config["follower.replication.throttled.replicas"] = new("*"), new("*")
 	}
 	if err := s.createTopic(ctx, c, config); err != nil {
 		return nil, err
 	}
-	for node := int32(0); node < nodeCount && s.quotaBytes > 0; node++ {
-		rate := new(strconv.FormatInt(s.quotaBytes, 10))
+	for node := int32(0); node < nodeCount && s.hasQuota; node++ {
+		rate := new(strconv.FormatInt(s.quotaMiB<<20, 10))
 		responses, err := s.admin.AlterBrokerConfigs(ctx, []kadm.AlterConfig{
 			{Name: "leader.replication.throttled.rate", Value: rate}, {Name: "follower.replication.throttled.rate", Value: rate},
 		}, node)

@@ -19,6 +19,7 @@ import (
 
 type options struct {
 	systemNames, cellNames         []string
+	kafkaSettings                  []string
 	runCount, groupCount           int
 	coreCount                      int
 	rate, firstRate                float64
@@ -49,6 +50,7 @@ func parseOptions() (*options, error) {
 	pflag.Int64Var(&o.diskMiB, "disk-mib", 100, "MiB/s of each node's disk in the cell rack")
 	pflag.Int64Var(&o.networkMbit, "network-mbit", 1000, "Mbit/s of each node's link in the cell rack")
 	pflag.Int64Var(&o.quotaMiB, "kafka-quota-mib", 70, "replication quota of kafka-quota and kafka-fsync-quota, in MiB/s per broker")
+	pflag.StringSliceVar(&o.kafkaSettings, "kafka-set", nil, "broker settings as NAME=VALUE, which override the tuned ones")
 	pflag.BoolVar(&o.isVerified, "verify", true, "read everything back after the cells steady and rack")
 	pflag.StringVar(&o.buildDirectory, "build-dir", "build", "directory of the built servers")
 	pflag.StringVar(&o.dataDirectory, "data-dir", os.TempDir(), "existing directory on the disk under test")
