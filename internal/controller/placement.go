@@ -48,6 +48,8 @@ func (l *layout) fillVoters(members []*server, voterCount int, getCost costFunc)
 func (l *layout) placeGroups(groups []*placedGroup, topic *Topic) *Error {
 	// These are indexed by ringIndex: a map lookup per candidate would dominate the time.
 	leaderCounts, topicLeaderCounts, topicLoads := make([]int, len(l.ring)), make([]int, len(l.ring)), make([]int, len(l.ring))
+	// followerCounts spreads each leader's groups over its peers, which take them over when it fails.
+	followerCounts := make([]int, len(l.ring)*len(l.ring))
 	for _, group := range l.groups {
 		if first := l.servers[group.Founders[0].Node]; first != nil && group.ID != ids.MetadataGroup {
 			leaderCounts[first.ringIndex]++
@@ -63,7 +65,8 @@ func (l *layout) placeGroups(groups []*placedGroup, topic *Topic) *Error {
 			if len(members) == 0 {
 				return cost{toInt(s.State != NodeActive), topicLeaderCounts[index], leaderCounts[index], topicLoads[index], len(s.groups)}, s.isAlive
 			}
-			return cost{toInt(!s.isAlive), l.getExcessDistance(s, members, nil), topicLoads[index], len(s.groups), hashPair(group.ID, s.ID)}, true
+			followerCount := followerCounts[members[0].ringIndex*len(l.ring)+index]
+			return cost{toInt(!s.isAlive), l.getExcessDistance(s, members, nil), topicLoads[index] + followerCount, len(s.groups), hashPair(group.ID, s.ID)}, true
 		})
 		if len(servers) < topic.ReplicaCount || !hasLiveMajority(servers) {
 			return newError(CodeInvalidReplicaCount, "too few nodes or racks are alive for a majority of %d replicas", topic.ReplicaCount)
@@ -73,6 +76,7 @@ func (l *layout) placeGroups(groups []*placedGroup, topic *Topic) *Error {
 		topicLeaderCounts[servers[0].ringIndex]++
 		for _, s := range servers {
 			topicLoads[s.ringIndex]++
+			followerCounts[servers[0].ringIndex*len(l.ring)+s.ringIndex]++
 		}
 	}
 	l.refinePlacement(topic.Name, groups[0].ID)

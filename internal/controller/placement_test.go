@@ -254,3 +254,27 @@ func TestRandomOperationsConverge(t *testing.T) {
 		}
 	})
 }
+
+// A failed leader's groups, and a returning node's catch-up, must spread over all nodes of the other racks.
+func TestGroupsSpreadOverAllPeers(t *testing.T) {
+	for _, rackSize := range []int{2, 3, 4} {
+		m := newModel(t, 1, 1, 1)
+		for i := range 3 * (rackSize - 1) {
+			m.addNode(i % 3)
+		}
+		const groupCount = 2000
+		m.createTopic("fleet", groupCount, 3)
+		followerCounts := map[[2]ids.Node]int{}
+		for _, id := range m.catalog.Topics["fleet"].Groups {
+			voters := m.catalog.Groups[id].Voters
+			for _, follower := range voters[1:] {
+				followerCounts[[2]ids.Node{voters[0], follower}]++
+			}
+		}
+		pairCount := 3 * rackSize * 2 * rackSize
+		require.Len(t, followerCounts, pairCount)
+		for pair, count := range followerCounts {
+			require.InEpsilon(t, 2*groupCount/pairCount, count, 0.1, "groups led by node %d with node %d", pair[0], pair[1])
+		}
+	}
+}
