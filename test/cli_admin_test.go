@@ -74,6 +74,12 @@ func TestUserAndACLCommands(t *testing.T) {
 		command.Env = append(command.Env, "PACELOG_PASSWORD="+login.Password)
 		return testcluster.RunCommand(t, command, stdin)
 	}
+	runWithoutTLS := func(arguments ...string) testcluster.Result {
+		return testcluster.RunCommand(t, testcluster.NewCommand(t, arguments...), "")
+	}
+	requireCommandError(t, runWithoutTLS("user", "list", "--server", c.GetNode(1).HTTPAddress), "--server uses TLS")
+	requireCommandError(t, runWithoutTLS("consume", "telemetry", "--brokers", c.GetNode(1).KafkaAddress), "--tls-dir")
+	requireCommandError(t, runAs(api.Login{Name: "reader", Password: "wrong"}, "", "user", "list"), "give --user")
 	truck := api.Login{Name: "truck-1", Password: "first-secret"}
 	requireCommandError(t, runAs(truck, "a\n", "produce", "telemetry"), "no right")
 	c.MustRun("", "acl", "add", "truck-*", "produce", "tele")

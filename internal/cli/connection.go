@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -158,6 +159,9 @@ type connectionError struct {
 func (e *connectionError) Unwrap() error { return e.err }
 
 func (e *connectionError) Error() string {
+	if errors.As(e.err, new(x509.HostnameError)) {
+		return fmt.Sprintf("the certificate of %s names another host; use a host that was given to 'pacelog cert create'", e.server)
+	}
 	if certificateErr := new(tls.CertificateVerificationError); errors.As(e.err, &certificateErr) {
 		return fmt.Sprintf("%s is not trusted (%v); --tls-dir must hold the cluster's ca.crt", e.server, certificateErr.Err)
 	}

@@ -195,6 +195,7 @@ func (d *demo) printSummary(result *loadgen.Result, replicas *api.Verification) 
 	return errors.Join(failure, d.print(nil, func(w io.Writer) {
 		writeRow(w, "Restart to in step", fmt.Sprintf("%.1f s; fetched %s, of which %s were snapshot records", (d.inStepTime-d.restartTime).Seconds(), formatBytes(receivedBytes), formatBytes(snapshotBytes)))
 		writeRow(w, "p99 during catch-up", fmt.Sprintf("%v ms in the worst %s window (target: %s)", catchUp.GetWorstP99(), demoWindow, loadgen.LatencyTarget))
+		writeRow(w, "", fmt.Sprintf("all nodes and the load share this machine's %s and one disk", formatCount(runtime.NumCPU(), "core")))
 		writeRow(w, "Whole run", fmt.Sprintf("p99 %v ms, maximum %v ms, %s above %s", total.P99, total.Max, formatCount(total.AboveTargetCount, "append"), loadgen.LatencyTarget))
 		writeRow(w, "Records", fmt.Sprintf("%s acknowledged, %d failed; %s", humanize.Comma(total.AcknowledgedCount), total.FailedCount, records))
 		fmt.Fprint(w, "Replicas\t")

@@ -106,8 +106,10 @@ func (c *connectionFlags) openTopic(ctx context.Context, name string) (*kgo.Clie
 	var topic *topicInfo
 	if err = client.Ping(ctx); errors.Is(err, kerr.SaslAuthenticationFailed) {
 		err = fmt.Errorf("the password of user %s was refused", c.user)
+	} else if errors.As(err, new(*kgo.ErrFirstReadEOF)) {
+		err = fmt.Errorf("%s closed the connection: either its cluster needs --tls-dir and --user, or it is not ready (see 'pacelog cluster status')", strings.Join(c.brokers, ","))
 	} else if err != nil {
-		err = fmt.Errorf("cannot use the Kafka address %s (%w); check --brokers, and --tls-dir and --user for a cluster with TLS", strings.Join(c.brokers, ","), err)
+		err = fmt.Errorf("cannot use the Kafka address %s (%w); start a node, or set --brokers to a node's Kafka address", strings.Join(c.brokers, ","), err)
 	} else {
 		topic, err = describeKafkaTopic(ctx, kadm.NewClient(client), name)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"os"
 	"os/signal"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pacelog/internal/api"
 	"pacelog/internal/server"
 	"pacelog/internal/version"
 )
@@ -44,11 +46,20 @@ func executeCommand(ctx context.Context, root *cobra.Command) int {
 	}
 }
 
-// describeError leaves out the request URL with which net/http wraps a failure.
+// describeError leaves out the request URL with which net/http wraps a failure, and names the flags that
+// fix a failed login.
 func describeError(err error) string {
 	text := err.Error()
 	if requestErr := new(url.Error); errors.As(err, &requestErr) {
 		text = strings.Replace(text, requestErr.Error(), requestErr.Err.Error(), 1)
+	}
+	if refusal := new(api.Error); errors.As(err, &refusal) {
+		switch {
+		case refusal.StatusCode == http.StatusUnauthorized:
+			text += "; give --user with its password, or the admin directory of 'pacelog cert create' as --tls-dir"
+		case refusal.Code == "" && strings.Contains(refusal.Message, "HTTPS server"):
+			text = "--server uses TLS; give --tls-dir, such as the admin directory of 'pacelog cert create'"
+		}
 	}
 	if errors.Is(err, context.Canceled) {
 		return "interrupted"
