@@ -99,7 +99,7 @@ func BenchmarkReconnectStorm(b *testing.B) {
 	require.NoError(b, cluster.GetClient().AddACL(b.Context(), api.ACL{User: user, Right: auth.Produce, TopicPrefix: "fleet"}))
 	cluster.CreateTopic(api.CreateTopicRequest{Name: "fleet", GroupCount: 2000})
 	cluster.CreateTopic(api.CreateTopicRequest{Name: "live", GroupCount: 8})
-	login, err := scram.SHA256.NewClient(user, password)
+	login, err := scram.SHA256.NewClient(user, password, "")
 	require.NoError(b, err)
 	address, config := cluster.GetKafkaAddresses()[0], &tls.Config{RootCAs: cluster.TLSConfig.RootCAs}
 	require.NoError(b, reconnect(address, config, login)) // derives the keys once
