@@ -51,10 +51,14 @@ func (r *receiver) writeBlocks(b *backfill) {
 	}
 	store, blocks := replica.AcquireStore(), slices.Clone(b.unwritten[:count])
 	b.isWriting = true
+	estimatedBytes := int(bytes)
+	if needsSync {
+		estimatedBytes += r.disk.GetSyncBytes()
+	}
 	var err error
 	r.disk.Submit(iosched.Job{
 		Class:          iosched.BackfillWrite,
-		EstimatedBytes: int(bytes),
+		EstimatedBytes: estimatedBytes,
 		Run: func() (usage vfs.Usage) {
 			usage, err = storeBlocks(store, blocks, needsSync)
 			return usage

@@ -205,7 +205,7 @@ func (g *group) syncIfWritten() {
 		return
 	}
 	f.isSyncing = true
-	g.runStoreJob(iosched.Flush, vfs.Alignment, (*segment.Store).Sync, func(err error) {
+	g.runStoreJob(iosched.Flush, g.node.scheduler.GetSyncBytes(), (*segment.Store).Sync, func(err error) {
 		f.isSyncing = false
 		if g.endSync(); err != nil {
 			g.restartFlush("sync", err)

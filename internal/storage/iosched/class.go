@@ -58,8 +58,6 @@ type Job struct {
 const (
 	// minJobCost is the least charge for a job in bytes, which bounds the rate of operations.
 	minJobCost = 16 << 10
-	// syncCost is the charge for one sync in bytes.
-	syncCost = 16 << 10
 	// guaranteedRate is the bytes per second that a waiting class gets however slow the WAL is.
 	guaranteedRate = 256 << 10
 	// maxPressureWeight multiplies the weight of a class at pressure 1.
@@ -90,8 +88,8 @@ func (q *classQueue) hasGuaranteedSlot() bool { return q.runningCount <= int(8*q
 
 func getEstimatedCost(job Job) int64 { return max(int64(job.EstimatedBytes), minJobCost) }
 
-func getCosts(usage vfs.Usage) [directionCount]int64 {
-	return [directionCount]int64{read: usage.ReadBytes, write: usage.WrittenBytes + usage.SyncCount*syncCost}
+func getCosts(usage vfs.Usage, syncBytes int64) [directionCount]int64 {
+	return [directionCount]int64{read: usage.ReadBytes, write: usage.WrittenBytes + usage.SyncCount*syncBytes}
 }
 
 func getTransferTime(bytes int64, bytesPerSecond float64) time.Duration {

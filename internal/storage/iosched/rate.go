@@ -77,6 +77,9 @@ func (c *rateController) update(sample rateSample) {
 			c.peakThroughput = min(c.peakThroughput, (c.peakThroughput+c.rate)/2)
 			c.growth = max(c.growth/growthDecrease, minGrowth)
 		}
+		if sample.isUnrelated {
+			c.growth = rampGrowth / 2 // the cuts found no limit, so the rate returns quickly once the stalls end
+		}
 	case !sample.isSuspect && sample.throughput > growthUtilization*c.rate:
 		c.growth = min(c.growth*growthIncrease, rampGrowth)
 		c.rate = max(c.rate*(1+c.growth), min(c.rate*(1+rampGrowth), recoveryShare*c.peakThroughput))

@@ -120,6 +120,13 @@ func (s *Scheduler) GetWindowBytes(class Class) int64 {
 	return s.limiters[classProperties[class].direction].getWindowBytes(s.detector.getDelayBudget())
 }
 
+// GetSyncBytes returns the charge for one sync: the bytes that could be written in its time. A job that
+// syncs adds it to EstimatedBytes.
+func (s *Scheduler) GetSyncBytes() int {
+	syncTime := min(s.detector.serviceTime, s.detector.getDelayBudget()/2)
+	return int(s.limiters[write].rate * syncTime.Seconds())
+}
+
 // GetStatus returns the current figures.
 func (s *Scheduler) GetStatus() Status {
 	status := s.status
@@ -215,7 +222,7 @@ func (s *Scheduler) startJob(now time.Duration, job Job) {
 // settleJob replaces the estimate that startJob charged by the measured usage.
 func (s *Scheduler) settleJob(job Job, usage vfs.Usage) {
 	s.status.UsageByClass[job.Class].Add(usage)
-	costs, estimate := getCosts(usage), getEstimatedCost(job)
+	costs, estimate := getCosts(usage, int64(s.GetSyncBytes())), getEstimatedCost(job)
 	own := classProperties[job.Class].direction
 	costs[own] = max(costs[own], minJobCost)
 	s.chargeClass(job.Class, costs[read]+costs[write]-estimate)

@@ -5,10 +5,14 @@ import "time"
 // confirmationPeriod covers the end of a throttle's next slice.
 const confirmationPeriod = controlInterval * 5 / 4
 
+// maxConsecutiveCuts satisfy any throttle. Stalls that continue after them have another cause.
+const maxConsecutiveCuts = 3
+
 // verdict is what the WAL writes of one interval say about the background load.
 type verdict struct {
-	stall     time.Duration // the delay that the load caused, or 0 if it is within the budget
-	isSuspect bool          // a delay awaits confirmation at an unchanged rate
+	stall       time.Duration // the delay that the load caused, or 0 if it is within the budget
+	isUnrelated bool          // the stalls have continued although the load was cut
+	isSuspect   bool          // a delay awaits confirmation at an unchanged rate
 }
 
 // getSustainableShare returns the share of the offered load that a throttle with this stall admits.
@@ -26,6 +30,7 @@ type stallDetector struct {
 	baseline time.Duration
 
 	delayTime    time.Duration // when the threshold was last passed
+	cutCount     int           // consecutive stalls
 	suspectWrite time.Duration // the duration of that write while it is unconfirmed, or 0
 }
 
@@ -57,12 +62,17 @@ func (d *stallDetector) judgeInterval(now, longestWrite, jobTime time.Duration, 
 		d.learnBaseline(d.suspectWrite, 3)
 		d.suspectWrite = 0
 	}
+	if !isRepeat {
+		d.cutCount = 0
+	}
 	result := verdict{isSuspect: d.suspectWrite > 0}
 	if longestWrite > d.getThreshold(jobTime) {
 		d.delayTime, d.suspectWrite = now, 0
 		if isRepeat || longestWrite > d.baseline+d.latencyTarget/2 {
 			// A third of the budget is ordinary queueing behind the window.
 			result.stall = longestWrite - d.baseline - d.getDelayBudget()/3
+			d.cutCount++
+			result.isUnrelated = d.cutCount > maxConsecutiveCuts
 		} else {
 			d.suspectWrite, result.isSuspect = longestWrite, true
 		}
@@ -71,6 +81,8 @@ func (d *stallDetector) judgeInterval(now, longestWrite, jobTime time.Duration, 
 	case longestWrite == 0:
 	case longestWrite < d.baseline:
 		d.learnBaseline(longestWrite, 32)
+	case result.isUnrelated:
+		d.learnBaseline(longestWrite, 3)
 	case isLightLoad:
 		d.learnBaseline(longestWrite, 8)
 	}
