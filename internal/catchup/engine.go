@@ -65,6 +65,9 @@ func (e *Engine) SetLimits(maxInflightBytes int64, latencyTarget time.Duration) 
 // AddGroup makes the engine backfill group until it has no gap or no replica. It is cheap to repeat.
 func (e *Engine) AddGroup(group ids.Group) { e.receiver.addGroup(group) }
 
+// IsReceiving reports whether any group is being backfilled.
+func (e *Engine) IsReceiving() bool { return len(e.receiver.backfills) > 0 }
+
 // HandleMessage processes what a peer's engine sent. payload may be kept.
 func (e *Engine) HandleMessage(peer ids.Node, payload []byte) {
 	m, err := decodeMessage(payload)
@@ -106,7 +109,12 @@ func (e *Engine) ObserveRoundTrip(peer ids.Node, roundTrip time.Duration) {
 func (e *Engine) Tick() {
 	now := e.loop.Now()
 	queueDelay := e.delays.getQueueDelay(now)
-	e.receiver.window.adjust(queueDelay, e.targetDelay)
+	if e.receiver.isDiskBacklogged() {
+		// A window that is larger than the disk needs would only make the sources read in bursts.
+		e.receiver.window.adjust(max(queueDelay, 2*e.targetDelay), e.targetDelay)
+	} else {
+		e.receiver.window.adjust(queueDelay, e.targetDelay)
+	}
 	e.sender.window.adjust(queueDelay, e.targetDelay)
 	e.receiver.handleTick(now)
 	e.sender.handleTick(now)
@@ -118,7 +126,7 @@ func (e *environment) sendMessage(peer ids.Node, m message) bool {
 }
 
 const (
-	minChunkBytes = 64 << 10
+	minChunkBytes = 128 << 10 // a smaller read would still cost a whole span of the store
 	maxChunkBytes = 1 << 20
 )
 

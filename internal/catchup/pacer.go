@@ -58,7 +58,7 @@ func (w *window) adjust(queueDelay, targetDelay time.Duration) {
 	}
 	headroom := 1 - float64(queueDelay)/float64(targetDelay)
 	switch {
-	case headroom < 0 && w.usedBytes > 0:
+	case headroom < 0 && w.idleTicks < 4:
 		w.bytes *= 1 + windowGain*max(headroom, -3)
 	case headroom > 0.75 && w.wasFull:
 		w.bytes *= 1 + rampGain

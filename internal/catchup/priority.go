@@ -32,7 +32,7 @@ func (p priority) isBefore(other priority) bool {
 
 // maxStreams is how many gaps transfer at once: enough to cover the pauses of single sources, and few
 // enough that groups finish one after another.
-const maxStreams = 6
+const maxStreams = 4
 
 // canStartStream reports whether a gap may start beside the running ones. It counts only those of its
 // own or a more important tier, so it never waits for a less important transfer.

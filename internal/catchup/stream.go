@@ -122,12 +122,15 @@ func (r *receiver) checkTimeout(b *backfill, now time.Duration) {
 	}
 }
 
+func (r *receiver) isDiskBacklogged() bool {
+	return r.unwrittenBytes >= 4*max(r.disk.GetWindowBytes(iosched.BackfillWrite), minChunkBytes)
+}
+
 // sendRequests fills the window, unless the disk has enough queued.
 func (r *receiver) sendRequests() {
-	maxUnwrittenBytes := max(4*r.disk.GetWindowBytes(iosched.BackfillWrite), 4*minChunkBytes)
 	chunkBytes := r.getChunkBytes(&r.window, iosched.BackfillWrite)
 	now := r.loop.Now()
-	for r.unwrittenBytes < maxUnwrittenBytes && now >= r.fixedRateTime {
+	for !r.isDiskBacklogged() && now >= r.fixedRateTime {
 		index := r.selectStream()
 		if index < 0 || !r.host.HasDiskSpace() {
 			return

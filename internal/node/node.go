@@ -167,7 +167,7 @@ func (n *Node) tick() {
 	n.tickLeadership()
 	n.tickControlPlane()
 	n.tickMaintenance()
-	n.backfill.Tick()
+	n.tickBackfill()
 	n.tickLog()
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"syscall"
 	"time"
 
@@ -223,4 +224,19 @@ func (b *backfillReplica) GetRedundancy() int {
 		}
 	}
 	return count
+}
+
+func (n *Node) tickBackfill() {
+	n.backfill.Tick()
+	if n.isDue(2*tickInterval, 0) {
+		n.scheduler.SetRedundant(n.backfill.IsReceiving() && !slices.ContainsFunc(n.groupList, (*group).isNeededForQuorum))
+	}
+}
+
+// isNeededForQuorum reports whether commits may have to wait for this replica's WAL.
+func (g *group) isNeededForQuorum() bool {
+	if g.id == ids.MetadataGroup {
+		return false // off the data path
+	}
+	return g.Raft.Role() == raft.Leader || g.placement == nil || (*backfillReplica)(g).GetRedundancy() <= len(g.placement.Voters)/2
 }

@@ -11,6 +11,7 @@ steps:
   - {after: 10s, action: kill, target: rack 3}
   - {after: 2s, action: preload, bytes: 9GB}
   - {after: 10s, action: start, target: rack 3}
-  - {after: 3s, action: set_rate, rate: 120000}
+  - {action: wait_backlog, share: 0.3}
+  - {action: set_rate, rate: 120000}
   - {action: wait_in_step}
   - {after: 5s}

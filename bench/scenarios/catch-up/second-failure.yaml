@@ -10,6 +10,7 @@ steps:
   - {after: 10s, action: kill, target: rack 3}
   - {after: 2s, action: preload, bytes: 9GB}
   - {after: 10s, action: start, target: rack 3}
-  - {after: 3s, action: kill, target: node 1}
+  - {action: wait_backlog, share: 0.3}
+  - {action: kill, target: node 1}
   - {action: wait_in_step}
   - {after: 5s}

@@ -17,8 +17,14 @@ const (
 	// growthIncrease. Probing so slows down at a limit and speeds up when the limit has gone.
 	growthDecrease = 5
 	growthIncrease = 1.06
-	minGrowth      = 0.001
-	maxDecrease    = 0.5
+	// The least growth of each direction. Reads stall the WAL only by queueing, which the window bounds.
+	minWriteGrowth = 0.001
+	minReadGrowth  = 0.04
+	// An unused rate returns to twice the throughput by idleDecay per interval, and its growth to
+	// idleGrowth, because the device may have changed by the time that it is needed again.
+	idleDecay   = 0.03
+	idleGrowth  = 0.04
+	maxDecrease = 0.5
 	// growthUtilization is the share of the rate that must be used for it to grow, so that the rate
 	// stays close to what the device is known to sustain.
 	growthUtilization = 0.7
@@ -32,7 +38,8 @@ type rateSample struct {
 	duration      time.Duration
 	throughput    float64 // bytes per second, the WAL's included
 	walThroughput float64
-	hasBacklog    bool // jobs were waiting at the end
+	hasBacklog    bool    // jobs were waiting at the end
+	growthFactor  float64 // multiplies all growth, because longer stalls are acceptable
 	verdict
 }
 
@@ -47,11 +54,11 @@ type rateController struct {
 	meanThroughput    float64 // over about one second
 	meanWALThroughput float64 // over about one second; one interval can be too short to tell
 	peakThroughput    float64 // slowly decaying maximum of meanThroughput
-	growth            float64
+	growth, minGrowth float64
 }
 
-func newRateController() rateController {
-	return rateController{rate: initialRate, growth: rampGrowth}
+func newRateController(minGrowth float64) rateController {
+	return rateController{rate: initialRate, growth: rampGrowth, minGrowth: minGrowth}
 }
 
 // isLoaded reports whether this direction may have caused the WAL delays of the interval.
@@ -59,9 +66,10 @@ func (c *rateController) isLoaded(sample rateSample) bool {
 	return sample.throughput > sample.walThroughput && (sample.hasBacklog || sample.throughput > growthUtilization*c.rate)
 }
 
-// isNearPeak reports whether the rate is close to the most that the device has recently sustained.
+// isNearPeak reports whether the rate is close to the most that the device has recently sustained, and
+// leaves background work a substantial share.
 func (c *rateController) isNearPeak() bool {
-	return c.rate > 0.75*c.peakThroughput && c.rate > 2*minRate
+	return c.rate > 0.75*c.peakThroughput && c.rate > 1.25*c.meanWALThroughput+2*minRate
 }
 
 func (c *rateController) update(sample rateSample) {
@@ -75,14 +83,18 @@ func (c *rateController) update(sample rateSample) {
 		if c.isLoaded(sample) {
 			c.rate *= sample.getSustainableShare()
 			c.peakThroughput = min(c.peakThroughput, (c.peakThroughput+c.rate)/2)
-			c.growth = max(c.growth/growthDecrease, minGrowth)
+			c.growth = max(c.growth/growthDecrease, c.minGrowth)
 		}
 		if sample.isUnrelated {
 			c.growth = rampGrowth / 2 // the cuts found no limit, so the rate returns quickly once the stalls end
 		}
 	case !sample.isSuspect && sample.throughput > growthUtilization*c.rate:
 		c.growth = min(c.growth*growthIncrease, rampGrowth)
-		c.rate = max(c.rate*(1+c.growth), min(c.rate*(1+rampGrowth), recoveryShare*c.peakThroughput))
+		c.rate = max(c.rate*(1+c.growth*sample.growthFactor), min(c.rate*(1+rampGrowth), recoveryShare*c.peakThroughput))
+	case !sample.hasBacklog && sample.throughput < c.rate/2:
+		intervalCount := float64(sample.duration) / float64(controlInterval)
+		c.rate += (max(2*c.meanThroughput, initialRate) - c.rate) * min(idleDecay*intervalCount, 1)
+		c.growth = max(c.growth, min(c.growth*(1+idleDecay*intervalCount), idleGrowth))
 	}
 	c.rate = max(c.rate, c.meanWALThroughput+minRate)
 }

@@ -16,7 +16,9 @@ const (
 	defaultLatencyTarget = 50 * time.Millisecond
 	// maxRunningJobs bounds the goroutines that block on the disk.
 	maxRunningJobs = 32
-	never          = time.Duration(math.MaxInt64)
+	// redundantTargetFactor multiplies the latency target while no commit waits for this node.
+	redundantTargetFactor = 2.5
+	never                 = time.Duration(math.MaxInt64)
 )
 
 // Status is a snapshot for reports and for the leadership policy.
@@ -43,6 +45,9 @@ type Scheduler struct {
 	spacing  walSpacing
 	status   Status
 
+	latencyTarget time.Duration
+	targetFactor  float64
+
 	virtualTime  float64 // of the job that started last
 	runningCount int
 	wakeupTime   time.Duration // of the earliest pending timer, or never
@@ -54,11 +59,10 @@ type Scheduler struct {
 
 // New returns an idle scheduler.
 func New(eventLoop loop.Loop) *Scheduler {
-	s := &Scheduler{loop: eventLoop, wakeupTime: never, intervalStart: eventLoop.Now()}
-	s.detector.latencyTarget = defaultLatencyTarget
-	for index := range s.limiters {
-		s.limiters[index].rateController = newRateController()
-	}
+	s := &Scheduler{loop: eventLoop, wakeupTime: never, targetFactor: 1, intervalStart: eventLoop.Now()}
+	s.SetLatencyTarget(defaultLatencyTarget)
+	s.limiters[read].rateController = newRateController(minReadGrowth)
+	s.limiters[write].rateController = newRateController(minWriteGrowth)
 	return s
 }
 
@@ -106,7 +110,19 @@ func (s *Scheduler) SetPressure(class Class, pressure float64) {
 }
 
 // SetLatencyTarget sets the append latency that must hold at p99.
-func (s *Scheduler) SetLatencyTarget(target time.Duration) { s.detector.latencyTarget = target }
+func (s *Scheduler) SetLatencyTarget(target time.Duration) {
+	s.latencyTarget = target
+	s.detector.latencyTarget = time.Duration(float64(target) * s.targetFactor)
+}
+
+// SetRedundant tells whether every group of this node has a quorum without it. Its WAL may then wait
+// longer, which takes fewer syncs and lets the rate grow faster.
+func (s *Scheduler) SetRedundant(isRedundant bool) {
+	if s.targetFactor = 1; isRedundant {
+		s.targetFactor = redundantTargetFactor
+	}
+	s.SetLatencyTarget(s.latencyTarget)
+}
 
 // DisablePacing makes the jobs of class start at once. It serves the comparisons of catchup.Options.
 func (s *Scheduler) DisablePacing(class Class) { s.queues[class].isUnpaced = true }
@@ -131,7 +147,7 @@ func (s *Scheduler) GetSyncBytes() int {
 func (s *Scheduler) GetStatus() Status {
 	status := s.status
 	status.ReadBytesPerSecond, status.WriteBytesPerSecond = s.limiters[read].rate, s.limiters[write].rate
-	status.WALBaseline, status.WALSpacing = s.detector.baseline, s.spacing.period
+	status.WALBaseline, status.WALSpacing = s.detector.getUsualDuration(), s.spacing.period
 	return status
 }
 
@@ -279,9 +295,9 @@ func (s *Scheduler) finishInterval(now time.Duration) {
 		// The stalled jobs use the throttle's new slice, so they are paid for again.
 		s.limiters[write].charge(now, s.limiters[write].getWindowBytes(s.detector.getDelayBudget()))
 	}
-	s.spacing.update(now-s.intervalStart, result, s.detector.getDelayBudget()/2)
+	s.spacing.update(now-s.intervalStart, result, s.latencyTarget/12)
 	for index, sample := range samples {
-		sample.verdict = result
+		sample.verdict, sample.growthFactor = result, s.targetFactor
 		s.limiters[index].update(sample)
 	}
 	s.intervalStart, s.longestWALWrite = now, 0

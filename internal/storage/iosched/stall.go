@@ -28,6 +28,9 @@ type stallDetector struct {
 	serviceTime time.Duration
 	// baseline follows the longest WAL write of an interval, without the delays of background work.
 	baseline time.Duration
+	// noise is what unconfirmed delays have added to the baseline. It decays whatever the samples are,
+	// or stalls just below the threshold would keep the threshold up.
+	noise time.Duration
 
 	delayTime    time.Duration // when the threshold was last passed
 	cutCount     int           // consecutive stalls
@@ -48,18 +51,22 @@ func (d *stallDetector) getDelayBudget() time.Duration {
 	return min(max(d.latencyTarget/6, 3*d.serviceTime), d.latencyTarget/4)
 }
 
+func (d *stallDetector) getUsualDuration() time.Duration {
+	return min(d.baseline+d.noise, d.latencyTarget/2)
+}
+
 // getThreshold returns the longest acceptable WAL write. jobTime is the device time of the largest
 // job, which no rate can keep a WAL write from waiting for.
 func (d *stallDetector) getThreshold(jobTime time.Duration) time.Duration {
-	budget := d.getDelayBudget()
-	return max(min(d.baseline+max(budget, jobTime), d.latencyTarget/2), d.baseline+budget/2)
+	budget, usual := d.getDelayBudget(), d.getUsualDuration()
+	return max(min(usual+max(budget, jobTime), d.latencyTarget/2), usual+budget/2)
 }
 
 // judgeInterval takes the longest WAL write of an interval, or 0 if there was none.
 func (d *stallDetector) judgeInterval(now, longestWrite, jobTime time.Duration, isLightLoad bool) verdict {
 	isRepeat := d.delayTime > 0 && now-longestWrite-d.delayTime < confirmationPeriod
 	if d.suspectWrite > 0 && !isRepeat {
-		d.learnBaseline(d.suspectWrite, 3)
+		d.learnNoise(d.suspectWrite)
 		d.suspectWrite = 0
 	}
 	if !isRepeat {
@@ -68,21 +75,22 @@ func (d *stallDetector) judgeInterval(now, longestWrite, jobTime time.Duration, 
 	result := verdict{isSuspect: d.suspectWrite > 0}
 	if longestWrite > d.getThreshold(jobTime) {
 		d.delayTime, d.suspectWrite = now, 0
-		if isRepeat || longestWrite > d.baseline+d.latencyTarget/2 {
+		if isRepeat || longestWrite > d.getUsualDuration()+d.latencyTarget/2 {
 			// A third of the budget is ordinary queueing behind the window.
-			result.stall = longestWrite - d.baseline - d.getDelayBudget()/3
+			result.stall = longestWrite - d.getUsualDuration() - d.getDelayBudget()/3
 			d.cutCount++
 			result.isUnrelated = d.cutCount > maxConsecutiveCuts
 		} else {
 			d.suspectWrite, result.isSuspect = longestWrite, true
 		}
 	}
+	d.noise -= d.noise / 24
 	switch {
 	case longestWrite == 0:
 	case longestWrite < d.baseline:
 		d.learnBaseline(longestWrite, 32)
 	case result.isUnrelated:
-		d.learnBaseline(longestWrite, 3)
+		d.learnNoise(longestWrite)
 	case isLightLoad:
 		d.learnBaseline(longestWrite, 8)
 	}
@@ -91,6 +99,10 @@ func (d *stallDetector) judgeInterval(now, longestWrite, jobTime time.Duration, 
 		d.serviceTime = min(d.serviceTime, d.latencyTarget)
 	}
 	return result
+}
+
+func (d *stallDetector) learnNoise(sample time.Duration) {
+	d.noise += max(min(sample, d.latencyTarget/2)-d.getUsualDuration(), 0) / 3
 }
 
 func (d *stallDetector) learnBaseline(sample, divisor time.Duration) {
