@@ -5,6 +5,8 @@ import (
 
 	"pacelog/internal/ids"
 	"pacelog/internal/raft"
+	"pacelog/internal/transport"
+	"pacelog/internal/wire"
 )
 
 // confirmationTimeout is how long a read waits for a majority to confirm its leader.
@@ -15,6 +17,59 @@ type confirmation struct {
 	term, round uint64
 	deadline    time.Duration
 	done        func(error)
+}
+
+// readRounds is the node's side of the protocol in raft/reads.go.
+type readRounds struct {
+	started     uint64
+	isNeeded    bool
+	hasProgress bool
+	waiting     []*group
+	epoch       uint64 // starts at a random value in each process
+}
+
+func (g *group) GetEpoch() uint64 { return g.node.rounds.epoch }
+
+func (g *group) AdvanceEpoch() { g.node.rounds.epoch++ }
+
+// advanceRounds starts a round for the reads that have arrived, and completes those that are confirmed.
+func (n *Node) advanceRounds() {
+	r := &n.rounds
+	if r.isNeeded {
+		r.started++
+		for _, p := range n.peerList {
+			if p.link.NeedsRound && p.link.IsAlive {
+				w := n.getOutbox(p, transport.Live)
+				w.PutByte(messageRound)
+				w.PutUint(r.started)
+			}
+			p.link.NeedsRound = false
+		}
+	}
+	waiting := r.waiting
+	r.isNeeded, r.hasProgress, r.waiting = false, false, nil
+	for _, g := range waiting {
+		if g.resolveConfirmations(); len(g.confirmations) > 0 {
+			r.waiting = append(r.waiting, g)
+		} else {
+			g.isConfirming = false
+		}
+	}
+}
+
+func (n *Node) handleRound(p *peer, r *wire.Reader) {
+	w := n.getOutbox(p, transport.Live)
+	w.PutByte(messageRoundReply)
+	w.PutUint(p.bootID)
+	w.PutUint(r.GetUint())
+	w.PutUint(n.rounds.epoch)
+}
+
+func (n *Node) handleRoundReply(p *peer, r *wire.Reader) {
+	// Rounds restart with the process, so a reply to an earlier boot says nothing.
+	if bootID, round, epoch := r.GetUint(), r.GetUint(), r.GetUint(); r.Err == nil && bootID == n.getBoot().id && round > p.link.Round {
+		p.link.Round, p.link.Epoch, n.rounds.hasProgress = round, epoch, true
+	}
 }
 
 // confirmAccess calls done with the replica once it may answer at the given consistency. The replica is
@@ -35,8 +90,13 @@ func (n *Node) confirmAccess(id ids.Group, consistency Consistency, clientTerm i
 	case consistency == Local:
 		done(g, nil)
 	case g.Raft.Role() == raft.Leader:
+		if g.Raft.RequestRound(); !g.isConfirming {
+			g.isConfirming = true
+			n.rounds.waiting = append(n.rounds.waiting, g)
+		}
+		n.rounds.isNeeded = true
 		g.confirmations = append(g.confirmations, confirmation{
-			term: g.Raft.Term(), round: g.Raft.RequestConfirmation(), deadline: n.now() + confirmationTimeout,
+			term: g.Raft.Term(), round: n.rounds.started + 1, deadline: n.now() + confirmationTimeout,
 			done: func(err error) { done(g, err) },
 		})
 	case g.Raft.IsInStep() && g.Raft.GetLeader() != ids.NoNode:
@@ -53,7 +113,7 @@ func (g *group) resolveConfirmations() {
 		switch {
 		case g.isClosed || g.Raft.Role() != raft.Leader || g.Raft.Term() != first.term:
 			err = ErrNotLeader
-		case g.Raft.IsEstablishedLeader() && g.Raft.ConfirmedRound() >= first.round:
+		case g.Raft.IsEstablishedLeader() && g.Raft.ConfirmRound(g.node.rounds.started) >= first.round:
 		case g.node.now() >= first.deadline:
 			err = ErrUnavailable
 		default:

@@ -59,10 +59,11 @@ func (n *Node) updateAnnouncement(g *group) {
 	}
 	var buffer [8]ids.Node
 	inStep := append(buffer[:0], n.config.ID)
-	isNew := old != nil && g.Raft.GetLeaderAge() < inheritedInStepAge
+	isNew := g.Raft.GetLeaderAge() < inheritedInStepAge
+	isEmpty := g.State().NextOffset == 0
 	g.Raft.VisitProgress(func(progress raft.Progress) {
 		if member, _ := membership.FindMember(progress.Member.ID); member.CanVote() && !slices.Contains(inStep, member.Node) &&
-			(progress.WasInStep || isNew && progress.IsAlive && slices.Contains(old.view.InStep, member.Node)) {
+			(progress.WasInStep || isNew && progress.IsAlive && (isEmpty || old != nil && slices.Contains(old.view.InStep, member.Node))) {
 			inStep = append(inStep, member.Node)
 		}
 	})

@@ -18,6 +18,8 @@ const (
 	messageAnnouncement
 	messagePing
 	messagePong
+	messageRound
+	messageRoundReply
 	messageCatchUp // takes the rest of the frame
 	messageCall    // takes the rest of the frame
 	messageReply   // takes the rest of the frame
@@ -42,15 +44,21 @@ func (n *Node) getOutbox(p *peer, lane transport.Lane) *wire.Writer {
 }
 
 func (n *Node) sendFrames() {
+	delayed := n.sendQueue[:0]
 	for _, p := range n.sendQueue {
-		p.isQueuedForSend = false
-		for lane := range transport.LaneCount {
-			if len(p.outboxes[lane].Buffer) > 0 {
-				n.sendOutbox(p, lane)
-			}
+		if len(p.outboxes[transport.Control].Buffer) > 0 {
+			n.sendOutbox(p, transport.Control)
+		}
+		size, readyTime := len(p.outboxes[transport.Live].Buffer), p.lastLiveSend+n.batching.interval
+		if p.isQueuedForSend = size > 0 && size < maxDelayedBytes && n.now() < readyTime; p.isQueuedForSend {
+			delayed = append(delayed, p)
+			n.flushAt(readyTime)
+		} else if size > 0 {
+			p.lastLiveSend = n.now()
+			n.sendOutbox(p, transport.Live)
 		}
 	}
-	n.sendQueue = n.sendQueue[:0]
+	n.sendQueue = delayed
 }
 
 func (n *Node) sendOutbox(p *peer, lane transport.Lane) {
@@ -149,6 +157,7 @@ func (n *Node) handleMessage(p *peer, lane transport.Lane, r *wire.Reader) {
 	case messageRaft:
 		id := ids.Group(r.GetUint())
 		if n.decoded.Decode(r); r.Err == nil {
+			n.batching.messageCount++
 			n.handleRaftMessage(p, id, &n.decoded)
 		}
 	case messageAnnouncement:
@@ -162,6 +171,10 @@ func (n *Node) handleMessage(p *peer, lane transport.Lane, r *wire.Reader) {
 		if roundTrip := n.loop.Now() - time.Duration(r.GetInt()); roundTrip >= 0 && roundTrip < time.Minute {
 			n.backfill.ObserveRoundTrip(p.id, roundTrip)
 		}
+	case messageRound:
+		n.handleRound(p, r)
+	case messageRoundReply:
+		n.handleRoundReply(p, r)
 	case messageCatchUp:
 		n.backfill.HandleMessage(p.id, r.Buffer)
 		r.Buffer = nil

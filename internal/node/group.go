@@ -53,6 +53,7 @@ type group struct {
 	byteRate         rateMeter
 
 	confirmations []confirmation
+	isConfirming  bool // listed in the node's read rounds
 	readers       []*pendingRead
 	settledOffset int64
 	settledBytes  int64
@@ -163,7 +164,9 @@ func (g *group) settle() {
 	if g.isClosed {
 		return
 	}
-	g.refresh()
+	if g.NeedsRefresh() {
+		g.refresh()
+	}
 	g.settleRole()
 	g.ResolveWaiters()
 	g.countUncommittedBytes()

@@ -72,11 +72,13 @@ type Node struct {
 	directory         directory
 	networkStartTime  time.Duration // 0 until this boot is durable
 	isGroupTickPosted bool
+	batching          batching
 	frameHeader       wire.Writer
 	frameParts        [][]byte
 	calls             callTable
 	control           controlPlane
 	reads             readQueues
+	rounds            readRounds
 	leading           leadingState
 
 	wal         walWriter
@@ -100,6 +102,7 @@ func Open(config Config, environment Environment) (*Node, error) {
 	n.topology.initialize()
 	n.catalog.Store(controller.NewCatalog())
 	n.producerCounter.Store(n.random.Int64())
+	n.rounds.epoch = n.random.Uint64()>>1 | 1
 	n.calls.initialize(n.random.Uint64())
 	n.leading.admission = leadership.NewAdmission()
 	n.leading.planner.DisableSuccessorChoice = config.Experiments.DisableSuccessorChoice
@@ -159,6 +162,7 @@ func (n *Node) tick() {
 	n.lastTick = n.now()
 	n.tickCount++
 	n.leading.monitor.ObserveLoopDelay(lateness)
+	n.batching.tick()
 	n.tickPeers(lateness)
 	n.tickWAL()
 	n.tickGroups()
@@ -173,11 +177,14 @@ func (n *Node) tick() {
 
 // flush runs after each batch of tasks, so that all groups share frames and WAL writes.
 func (n *Node) flush() {
-	for len(n.dirtyGroups) > 0 || len(n.reads.woken) > 0 {
+	for len(n.dirtyGroups) > 0 || len(n.reads.woken) > 0 || n.rounds.isNeeded || n.rounds.hasProgress {
 		for i := 0; i < len(n.dirtyGroups); i++ {
 			n.dirtyGroups[i].settle()
 		}
 		n.dirtyGroups = n.dirtyGroups[:0]
+		if n.rounds.isNeeded || n.rounds.hasProgress {
+			n.advanceRounds()
+		}
 		n.serveWokenReads()
 	}
 	n.announceChanges()

@@ -48,6 +48,7 @@ type peer struct {
 	downSince       time.Duration
 	lastHeartbeat   time.Duration
 	isHeartbeatDue  bool
+	lastLiveSend    time.Duration
 	lastPing        time.Duration
 	needsDirectory  bool
 	outboxes        [transport.LaneCount]wire.Writer

@@ -10,8 +10,8 @@ import (
 	"pacelog/internal/storage/vfs"
 )
 
-// coldChunkBytes is the most that one paced job reads from segments, uncompressed.
-const coldChunkBytes = 512 << 10
+// coldChunkBytes is about the most that one paced job reads from the disk.
+const coldChunkBytes = 384 << 10
 
 type readQueues struct {
 	waiting   []*pendingRead // long polls; finished ones are removed at the next tick
@@ -216,7 +216,8 @@ func (r *pendingRead) finishPart() {
 // readColdChunk continues a part from segments. Only the first batch of a request may exceed limit.
 func (r *pendingRead) readColdChunk(g *group, part *GroupRead, limit int, isFirst bool) {
 	n := r.node
-	chunkBytes := max(1, min(limit, coldChunkBytes))
+	ratio := int(min(max(g.Coverage().RawBytes/max(g.Coverage().StoredBytes, 1), 1), 6))
+	chunkBytes := max(1, min(limit, coldChunkBytes*ratio))
 	if n.reads.coldBytes >= n.limits.coldReadBytes {
 		n.reads.coldQueue = append(n.reads.coldQueue, func() { r.readColdChunk(g, part, limit, isFirst) })
 		return
@@ -229,7 +230,7 @@ func (r *pendingRead) readColdChunk(g *group, part *GroupRead, limit int, isFirs
 	n.reads.coldBytes += chunkBytes
 	var data []byte
 	var nextOffset int64
-	g.runStoreJob(iosched.ColdRead, chunkBytes, func(store *segment.Store) (usage vfs.Usage, err error) {
+	g.runStoreJob(iosched.ColdRead, chunkBytes/ratio, func(store *segment.Store) (usage vfs.Usage, err error) {
 		data, nextOffset, usage, err = store.ReadBatches(requested, chunkBytes)
 		return usage, err
 	}, func(err error) {
@@ -248,7 +249,7 @@ func (r *pendingRead) readColdChunk(g *group, part *GroupRead, limit int, isFirs
 		} else if err != nil && part.NextOffset == part.Offset {
 			part.Err = ErrUnavailable
 		}
-		if remaining := limit - len(data); isAccepted && (remaining >= coldChunkBytes/2 || len(part.Chunks) == 0) {
+		if remaining := limit - len(data); isAccepted && (remaining >= coldChunkBytes*ratio/2 || len(part.Chunks) == 0) {
 			r.readColdChunk(g, part, remaining, isFirst && len(data) == 0)
 		} else {
 			r.finishPart()

@@ -48,7 +48,6 @@ type walWriter struct {
 	openWaiters  walWaiters
 	recordStart  int
 	isNeeded     bool
-	isDelayed    bool // a timer will end the scheduler's delay
 
 	isWriting      bool
 	writing        []byte
@@ -101,11 +100,8 @@ func (n *Node) startWALWrite() {
 	if !w.isNeeded || w.isWriting || n.isStopped {
 		return
 	}
-	if delay := n.scheduler.GetWALDelay(); delay > 0 {
-		if !w.isDelayed {
-			w.isDelayed = true
-			n.loop.After(delay, func() { w.isDelayed = false })
-		}
+	if delay := max(n.scheduler.GetWALDelay(), w.writeStart+n.batching.interval-n.now()); delay > 0 {
+		n.flushAt(n.now() + delay)
 		return
 	}
 	w.writing, w.open.Buffer = w.open.Buffer, w.writing

@@ -125,6 +125,7 @@ func (g *Group) tickElection(now time.Duration) {
 func (g *Group) startElection(isTransfer bool) {
 	e := &g.election
 	g.term++
+	g.host.AdvanceEpoch()
 	g.role, g.vote, e.votes = Candidate, g.self.ID, e.votes[:0]
 	g.follower = followerState{leaderNode: g.follower.leaderNode, lag: lagTracker{caughtUpTime: g.follower.lag.caughtUpTime}}
 	window := voteWindow << min(e.failureCount, 3)

@@ -103,7 +103,7 @@ func (g *Group) handleLeaderMessage(from ids.Node, message *Message) {
 	case MessageHeartbeat:
 		g.commitThrough(min(message.Commit, message.Index, g.LastIndex()))
 		// This confirms only that no higher term is known, so it need not wait for the disk.
-		g.send(from, Message{Kind: MessageHeartbeatReply, To: message.From, Round: message.Round, Status: g.status})
+		g.send(from, Message{Kind: MessageHeartbeatReply, To: message.From, Round: message.Round, Epoch: g.host.GetEpoch(), Status: g.status})
 	case MessageTimeoutNow:
 		if g.isVoter() && g.host.GetFitness() != Unfit {
 			g.election.cause = message.Cause

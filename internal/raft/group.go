@@ -33,7 +33,8 @@ const (
 	maxDeferredMessages = 64
 )
 
-// Link is the state of one peer node, shared by all groups. The host maintains all but InflightBytes.
+// Link is the state of one peer node, shared by all groups. Leaders set InflightBytes and NeedsRound, and
+// the host the rest.
 type Link struct {
 	IsAlive     bool
 	Incarnation ids.Incarnation
@@ -41,6 +42,11 @@ type Link struct {
 	Session       uint64
 	Connection    uint64
 	InflightBytes int
+	// Round is the latest read round that the peer has answered, and Epoch was its Host.GetEpoch then.
+	// A leader sets NeedsRound to have the host ask. See reads.go.
+	Round      uint64
+	Epoch      uint64
+	NeedsRound bool
 }
 
 // Fitness is how suitable a replica's node is for leading.
@@ -61,6 +67,10 @@ type Host interface {
 	// GetLink returns the same pointer for every call with the same node.
 	GetLink(node ids.Node) *Link
 	GetFitness() Fitness
+	// GetEpoch returns a value that changes whenever any replica of the node leaves a term or is removed,
+	// or the node restarts. AdvanceEpoch reports the first of these.
+	GetEpoch() uint64
+	AdvanceEpoch()
 	// Send encodes message before it returns. Delivery may fail.
 	Send(to ids.Node, message *Message)
 	// BeginRecord and EndRecord enclose one WAL record. EndRecord returns the sequence that
@@ -323,6 +333,7 @@ func (g *Group) releaseMessage(to ids.Node, message *Message) {
 
 func (g *Group) enterTerm(term uint64, cause Cause) {
 	g.term, g.vote = term, 0
+	g.host.AdvanceEpoch()
 	g.saveVote()
 	g.becomeFollower(cause)
 }

@@ -29,10 +29,8 @@ type leaderState struct {
 	durableIndex uint64
 	transfer     transferState
 
-	round          uint64
-	confirmedRound uint64
-	isRoundNeeded  bool
-	lastHeartbeat  time.Duration
+	round         uint64 // the latest that has started and that a read of this group waits for
+	lastHeartbeat time.Duration
 }
 
 func (l *leaderState) findFollower(id ReplicaID) *follower {
@@ -115,17 +113,6 @@ func (g *Group) Propose(entry Entry) uint64 {
 	return entry.Index
 }
 
-// RequestConfirmation returns the round that, once ConfirmedRound reaches it in this term, proves that the
-// replica still led at the time of the call. It requires the Leader role.
-func (g *Group) RequestConfirmation() uint64 {
-	g.leader.isRoundNeeded = true
-	g.host.RequestFlush()
-	return g.leader.round + 1
-}
-
-// ConfirmedRound returns the latest round that a quorum has answered. It requires the Leader role.
-func (g *Group) ConfirmedRound() uint64 { return g.leader.confirmedRound }
-
 // Flush saves and sends what was proposed since the last call. The leader's write runs in parallel with
 // replication.
 func (g *Group) Flush() {
@@ -135,16 +122,6 @@ func (g *Group) Flush() {
 	}
 	for _, f := range l.followers {
 		g.replicate(f)
-	}
-	if l.isRoundNeeded {
-		l.isRoundNeeded = false
-		l.round++
-		for _, f := range l.followers {
-			if f.member.CanVote() {
-				g.sendHeartbeat(f)
-			}
-		}
-		g.advanceConfirmedRound()
 	}
 	if g.savedIndex < g.LastIndex() {
 		g.saveEntries(false)
@@ -163,16 +140,6 @@ func (g *Group) advanceCommit() {
 	if index >= l.startIndex {
 		g.commitThrough(index)
 	}
-}
-
-func (g *Group) advanceConfirmedRound() {
-	l := g.leader
-	l.confirmedRound = max(l.confirmedRound, g.membership.getQuorumValue(func(i int) uint64 {
-		if l.followers[i].isSelf {
-			return l.round
-		}
-		return l.followers[i].round
-	}))
 }
 
 // tickLeader returns the highest index that no follower needs from the tail.

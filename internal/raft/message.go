@@ -40,6 +40,7 @@ type Message struct {
 	Commit uint64
 	// Round numbers the heartbeats that confirm leadership for reads.
 	Round      uint64
+	Epoch      uint64 // of the replying node
 	IsRejected bool
 	IsMissing  bool // a rejection by a node that has no such replica yet
 	IsTransfer bool // a vote request that the previous leader asked for
@@ -74,6 +75,7 @@ func (m *Message) Encode(w *wire.Writer) {
 		w.PutBool(m.Status.IsComplete)
 	case MessageHeartbeatReply:
 		w.PutUint(m.Round)
+		w.PutUint(m.Epoch)
 		w.PutBool(m.Status.IsComplete)
 		w.PutInt(m.Status.CompactedThrough)
 	case MessagePreVote, MessageVote:
@@ -104,7 +106,7 @@ func (m *Message) Decode(r *wire.Reader) {
 	case MessageAppendReply:
 		m.IsRejected, m.IsMissing, m.Status.IsComplete = r.GetBool(), r.GetBool(), r.GetBool()
 	case MessageHeartbeatReply:
-		m.Round, m.Status = r.GetUint(), Status{IsComplete: r.GetBool(), CompactedThrough: r.GetInt()}
+		m.Round, m.Epoch, m.Status = r.GetUint(), r.GetUint(), Status{IsComplete: r.GetBool(), CompactedThrough: r.GetInt()}
 	case MessagePreVote, MessageVote:
 		m.LogTerm, m.IsTransfer = r.GetUint(), r.GetBool()
 	case MessagePreVoteReply, MessageVoteReply:

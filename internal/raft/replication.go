@@ -41,7 +41,9 @@ type follower struct {
 
 	status    Status
 	heldIndex uint64 // the follower durably holds every record through here
-	round     uint64
+	round     uint64 // the latest that the follower has answered for this group
+	sentRound uint64
+	epoch     uint64 // of its node, when it last answered a heartbeat in this term
 	lag       lagTracker
 
 	lastSend     time.Duration
@@ -125,7 +127,7 @@ func (g *Group) tickReplication(f *follower, now time.Duration, isHeartbeatDue b
 
 func (g *Group) sendHeartbeat(f *follower) {
 	if f.isAlive() {
-		f.sentCommit = max(f.sentCommit, min(g.commit, f.matchIndex))
+		f.sentCommit, f.sentRound = max(f.sentCommit, min(g.commit, f.matchIndex)), g.leader.round
 		g.send(f.member.Node, Message{Kind: MessageHeartbeat, To: f.member.ID, Index: f.matchIndex, Commit: g.commit, Round: g.leader.round})
 	}
 }
@@ -205,10 +207,7 @@ func (g *Group) handleFollowerReply(message *Message) {
 		if !f.status.IsComplete {
 			f.heldIndex = 0
 		}
-		if message.Round > f.round {
-			f.round = message.Round
-			g.advanceConfirmedRound()
-		}
+		f.round, f.epoch = max(f.round, message.Round), message.Epoch
 	case MessageAppendReply:
 		if message.Index > g.LastIndex() {
 			return

@@ -24,6 +24,9 @@ func (r *Replica) noteCheckpointInstall() {
 	r.holdings.isStale = true
 }
 
+// NeedsRefresh reports whether the gaps may have changed for another reason than the store.
+func (r *Replica) NeedsRefresh() bool { return r.holdings.isStale }
+
 // Refresh recomputes the gaps from the store's coverage, which is nil while the store is not open.
 func (r *Replica) Refresh(coverage *segment.Coverage) {
 	h := &r.holdings
