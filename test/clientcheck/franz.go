@@ -48,7 +48,7 @@ func StartFranzProducer(t testing.TB, cluster *testcluster.Cluster, ledger *Ledg
 		record := &kgo.Record{Topic: ledger.Name, Key: []byte(key), Value: []byte(strconv.Itoa(value))}
 		client.Produce(t.Context(), record, func(record *kgo.Record, err error) {
 			if err != nil {
-				ledger.AddFailure("send of %d: %v", value, err)
+				ledger.AddFailedSend(value, err.Error())
 			} else {
 				ledger.AddAcknowledged(value, &Position{record.Partition, record.Offset})
 			}

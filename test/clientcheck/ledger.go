@@ -35,9 +35,12 @@ type Position struct {
 type Ledger struct {
 	// Name is the topic's and the consumer group's.
 	Name string
+	// AllowsFailedSends makes a failed send acceptable. Its value may be stored, once.
+	AllowsFailedSends bool
 
 	mutex        sync.Mutex
 	acknowledged map[int]*Position
+	failedSends  map[int]bool
 	consumed     map[Position]int
 	consumedEnds [PartitionCount]int64
 	failures     []string
@@ -48,7 +51,7 @@ type Ledger struct {
 // NewLedger creates the topic called name.
 func NewLedger(cluster *testcluster.Cluster, name string) *Ledger {
 	cluster.CreateTopic(api.CreateTopicRequest{Name: name, GroupCount: PartitionCount})
-	return &Ledger{Name: name, acknowledged: map[int]*Position{}, consumed: map[Position]int{}}
+	return &Ledger{Name: name, acknowledged: map[int]*Position{}, failedSends: map[int]bool{}, consumed: map[Position]int{}}
 }
 
 // AddAcknowledged records a successful send. position is nil if the client does not report it.
@@ -62,6 +65,23 @@ func (l *Ledger) AddAcknowledged(value int, position *Position) {
 		}
 		l.lastAckTimes[position.Partition] = time.Now()
 	}
+}
+
+// AddFailedSend records a send on which the client gave up.
+func (l *Ledger) AddFailedSend(value int, cause string) {
+	if !l.AllowsFailedSends {
+		l.AddFailure("send of %d: %s", value, cause)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.failedSends[value] = true
+}
+
+// CountFailedSends returns the number of sends on which the client has given up.
+func (l *Ledger) CountFailedSends() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.failedSends)
 }
 
 // AddConsumed records a delivery, which may repeat an earlier one.
@@ -134,6 +154,8 @@ func (l *Ledger) RequireExactlyOnce(t testing.TB, cluster *testcluster.Cluster) 
 		_, isRepeat := positions[value]
 		require.False(t, isRepeat, "%s: value %d is stored twice", l.Name, value)
 		positions[value] = position
+		_, isAcknowledged := l.acknowledged[value]
+		require.True(t, isAcknowledged || l.failedSends[value], "%s: value %d is stored, but its send had no outcome", l.Name, value)
 		if position.Offset > 0 {
 			require.Less(t, stored[Position{position.Partition, position.Offset - 1}], value, "%s: order at %+v", l.Name, position)
 		}
@@ -146,9 +168,8 @@ func (l *Ledger) RequireExactlyOnce(t testing.TB, cluster *testcluster.Cluster) 
 			require.Equal(t, *reported, position, "%s: position of value %d", l.Name, value)
 		}
 	}
-	require.Equal(t, len(l.acknowledged), len(stored), "%s: acknowledged and stored records", l.Name)
 	require.True(t, maps.Equal(stored, l.consumed), "%s: %d records are stored, %d were consumed", l.Name, len(stored), len(l.consumed))
-	t.Logf("%s: %d records", l.Name, len(stored))
+	t.Logf("%s: %d records, %d failed sends", l.Name, len(stored), len(l.failedSends))
 }
 
 func (l *Ledger) readLog(t testing.TB, cluster *testcluster.Cluster) map[Position]int {

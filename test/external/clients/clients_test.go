@@ -135,7 +135,7 @@ func startSaramaProducer(t testing.TB, cluster *testcluster.Cluster, ledger *cli
 	})
 	readers.Go(func() {
 		for failure := range producer.Errors() {
-			ledger.AddFailure("send of %d: %v", failure.Msg.Metadata, failure.Err)
+			ledger.AddFailedSend(failure.Msg.Metadata.(int), failure.Err.Error())
 		}
 	})
 	stop := clientcheck.StartSending(t, func(key string, value int) {

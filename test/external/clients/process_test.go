@@ -132,7 +132,9 @@ func recordEvent(ledger *clientcheck.Ledger, line []byte) {
 		ledger.AddAcknowledged(value, &event.Position)
 	case "record_data":
 		ledger.AddConsumed(value, event.Position)
-	case "producer_send_error", "consumer_error":
+	case "producer_send_error":
+		ledger.AddFailedSend(value, string(line))
+	case "consumer_error":
 		ledger.AddFailure("%s", line)
 	}
 }
