@@ -1,0 +1,51 @@
+# Elections, membership and lost disks
+
+## Liveness per pair of nodes
+
+Nodes that share a group exchange a heartbeat every 100 ms, others every second. A link is alive only if each side
+hears the other, so a one-way partition looks the same from both ends. A group's own heartbeat runs once a second,
+for all groups on the same tick, and only catches a node that is alive without this replica.
+
+A process that was paused adds its pause to its peers' last-heard times. Without that, a 700 ms stall of one node
+would make it call every peer dead.
+
+## Ranked candidates
+
+Voters campaign in member order after the lost leader, 70 ms apart, and 300 ms later for each of a gap and a
+quarantined node. A voter whose log is ahead of a pre-vote's does not wait for its rank, because that candidate may be
+unable to win. Vote requests wait for the candidate's disk. Sending them at once would save one fsync, but a
+candidate that crashes, loses unsynced entries and campaigns in the same term again could count a vote that was
+granted for its longer log.
+
+## The one-minute rule needs no replicated clock
+
+Only a leader transfers voluntarily, and its own election is the group's previous change. Its monotonic clock is
+therefore enough. The replicated history (eight changes, with reasons) serves reports, and tells a first election.
+
+## Checkpoints are pipelined
+
+The plan was a third follower state that pins the tail until the checkpoint is acknowledged. Instead, entries follow
+the checkpoint at once on the same connection. If it was lost they are rejected, and the leader sends another.
+A timeout would have resent checkpoints to a follower with a slow disk, giving it a new gap each time.
+
+## Membership
+
+- A replica is a node, an incarnation and an ID. The group's leader replaces a replica whose node reports a new
+  incarnation by itself, so a wiped node is rebuilt while the metadata group is down.
+- Removed members never receive the entry that leaves the joint membership. Otherwise one of them could have the
+  longest log and no vote in it. They learn of their removal from the leader's announcement of the committed membership.
+- A leader that is being removed transfers first, and its successor leaves the joint membership.
+- Each learner that is in step replaces one voter, dead ones first. Waiting for all learners would let one
+  unreachable target block the repair of a wiped replica.
+
+## Rollback detection
+
+The protocol has the starting node ask its peers for their records. Here the starting node sends its boot history
+and the *peer* judges it, dropping every frame of a boot that it has not accepted. One message does both, and a
+contradicted node cannot be heard even if it ignores the answer. The history lives in the WAL, whose files are
+recycled, so a node can start on a full disk. It is announced only once durable: a boot that peers knew and the disk
+did not would look like a rollback.
+
+Every frame carries the sender's durable WAL sequence, so a leader has always witnessed what it counted. That
+also catches damage to the very last record, which recovery alone must take for a torn write. Witnesses reach the
+disk within a second, not before the frame is used.
