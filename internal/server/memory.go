@@ -9,7 +9,8 @@ import (
 
 const (
 	// gcPercent lets the heap grow to five times its live size, and the soft limit caps that growth. Go's
-	// default of 100 would spend CPU on collections while most of the budget stays unused.
+	// default of 100 would spend CPU on collections while half of the budget stays unused; see
+	// journal/garbage-collector.md.
 	gcPercent = 400
 	// runtimeLimitPercent leaves room for what the runtime does not count, such as the program's code.
 	runtimeLimitPercent = 90

@@ -1,0 +1,23 @@
+# Garbage collector settings
+
+**Problem.** A node has a memory budget (512 MiB by default), but its live heap is a fraction of that. With Go's default
+`GOGC=100` the collector runs several times a second while half of the budget is unused.
+
+**Method.** One node (`pacelog dev --nodes 1`), 100 groups, `pacelog bench --rate 15000 --duration 10s --producers 300`:
+the bytes that a server of the fleet writes. The soft limit was 90% of 512 MiB in every run. CPU is the node's user and
+system time per append, with startup and the verifying read. The three settings ran alternately, three times. The
+32-core machine was heavily shared (load average 78 to 252), so only figures within one round compare, and latency was
+not used.
+
+| `GOGC` | CPU per append, by round (µs) | Collections | Peak resident memory (MiB) |
+|---|---|---|---|
+| 100 | 217, 154, 109 | 37 to 51 | 210 to 237 |
+| 400 | 178, 126, 102 | 6 to 7 | 438 to 462 |
+| off | 205, 112, 98 | 3 | 450 to 459 |
+
+**Choice: 400.** It used 6 to 18% less CPU than 100 in each round. `off` cannot be told from 400 here, because both reach
+the soft limit under load; with `off`, a lightly loaded node would also grow to its whole budget, and `pacelog dev` runs
+several. The cost is that a busy node really uses its budget: a comparison of resident memory should set `GOGC=100`
+or a lower `memory-limit`.
+
+Not measured: the effect on p99, and a live heap close to the limit, where the collector runs continuously.
