@@ -4,10 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/node"
 )
@@ -281,5 +283,37 @@ func TestDeletionNeedsAnUnusedGroupAndIsDurable(t *testing.T) {
 		c.requireOffset(-1)
 		require.Equal(t, "Dead", c.describeGroup().State)
 		h.node.electLeader(1)
+	}
+}
+
+func TestOffsetsExpireOnlyWithoutMembers(t *testing.T) {
+	for _, hasMember := range []bool{true, false} {
+		h := startHarness(t)
+		c := h.newConsumer()
+		if hasMember {
+			c.formGroup()
+		}
+		// The log gets a commit from 1970, which the next coordinator loads.
+		h.node.setAppendHandler(func(request *node.AppendRequest) {
+			h.node.setAppendHandler(nil)
+			assert.NoError(t, request.Batch.VisitRecords(func(record *batch.Record) bool {
+				var value kmsg.OffsetCommitValue
+				assert.NoError(t, value.ReadFrom(record.Value))
+				value.CommitTimestamp = 1
+				request.Batch = batch.Build([]batch.Record{{Key: record.Key, Value: value.AppendTo(nil)}})
+				return false
+			}))
+			h.node.commit(request)
+		})
+		requireCode(t, nil, c.commit(3))
+		h.node.electLeader(1)
+		if hasMember {
+			c.requireOffset(3)
+			time.Sleep(500 * time.Millisecond) // a loaded shard is swept at the next tick
+			c.requireOffset(3)
+		} else {
+			require.Eventually(t, func() bool { return c.describeGroup().State == "Dead" }, testTimeout, pollInterval)
+			c.requireOffset(-1)
+		}
 	}
 }

@@ -24,6 +24,7 @@ type fakeNode struct {
 	// isDeposed makes reads and appends fail while the views still name this node as the leader.
 	isDeposed  atomic.Bool
 	producerID atomic.Int64
+	deadNode   atomic.Int32
 
 	mutex    sync.Mutex
 	version  uint64
@@ -80,7 +81,7 @@ func (n *fakeNode) ID() ids.Node                    { return 1 }
 func (n *fakeNode) GetCluster() ids.Cluster         { return 7 }
 func (n *fakeNode) GetCatalog() *controller.Catalog { return n.catalog.Load() }
 func (n *fakeNode) IsCatalogCurrent() bool          { return !n.isCatalogLoading.Load() }
-func (n *fakeNode) IsNodeAlive(ids.Node) bool       { return true }
+func (n *fakeNode) IsNodeAlive(id ids.Node) bool    { return id != ids.Node(n.deadNode.Load()) }
 func (n *fakeNode) IsIsolated() bool                { return n.isIsolated.Load() }
 
 func (n *fakeNode) AllocateProducerID() (int64, error) { return n.producerID.Add(1), nil }

@@ -83,3 +83,20 @@ func TestMissingTopicIsRetriableWhileTheCatalogLoads(t *testing.T) {
 	h.node.isCatalogLoading.Store(false)
 	requireCode(t, kerr.UnknownTopicID, c.fetch(fetch).ErrorCode)
 }
+
+func TestMetadataNamesNoDeadNodeAndDoesNotWaitForever(t *testing.T) {
+	h := startHarness(t)
+	c := h.connect()
+	exchange[*kmsg.MetadataResponse](c, newMetadata(12))
+	h.node.changeTopology(func() { h.node.deadNode.Store(2) })
+	for _, leader := range []ids.Node{ids.NoNode, 2} {
+		h.node.electLeader(leader)
+		response := exchange[*kmsg.MetadataResponse](c, newMetadata(12))
+		require.Len(t, response.Brokers, 2)
+		partition := response.Topics[0].Partitions[0]
+		requireCode(t, kerr.LeaderNotAvailable, partition.ErrorCode)
+		require.EqualValues(t, -1, partition.Leader)
+		require.Equal(t, []int32{1}, partition.ISR)
+		require.Equal(t, []int32{2}, partition.OfflineReplicas)
+	}
+}
