@@ -29,6 +29,7 @@ type election struct {
 type observations struct {
 	affectedCount     int
 	backlog           []BacklogSample
+	hostBusyShares    []float64 // of all cores, by window
 	peakInflightBytes map[ids.Node]int64
 	elections         map[election]node.LeaderChange
 	departures        map[int]departure // by node
@@ -57,6 +58,23 @@ func (e *experiment) startMonitors(ctx context.Context, monitors *sync.WaitGroup
 		}
 	})
 	monitors.Go(func() { e.printProgress(ctx) })
+	monitors.Go(func() { e.monitorHost(ctx) })
+}
+
+func (e *experiment) monitorHost(ctx context.Context) {
+	var previousBusy, previousTotal int64
+	for index, isRunning := 0, true; isRunning; index++ {
+		isRunning = e.runner.WaitUntil(ctx, time.Duration(index)*e.scenario.Window)
+		busy, total, err := readHostTicks()
+		if err != nil {
+			e.abort(fmt.Errorf("read the host's CPU use: %w", err))
+			return
+		}
+		if index > 0 && total > previousTotal {
+			e.hostBusyShares = append(e.hostBusyShares, float64(busy-previousBusy)/float64(total-previousTotal))
+		}
+		previousBusy, previousTotal = busy, total
+	}
 }
 
 func (e *experiment) getRemainingBytes() (total int64) {

@@ -83,6 +83,18 @@ func readCPUTime(processID int) (time.Duration, error) {
 	return time.Duration(value.Nano()), err
 }
 
+// readHostTicks returns the time that all cores of the host have spent busy, and in all.
+func readHostTicks() (busyTicks, totalTicks int64, err error) {
+	content, err := os.ReadFile("/proc/stat")
+	if err != nil {
+		return 0, 0, err
+	}
+	var user, nice, system, idle, ioWait, interrupt, softInterrupt, stolen int64
+	_, err = fmt.Sscanf(string(content), "cpu %d %d %d %d %d %d %d %d", &user, &nice, &system, &idle, &ioWait, &interrupt, &softInterrupt, &stolen)
+	busyTicks = user + nice + system + interrupt + softInterrupt + stolen
+	return busyTicks, busyTicks + idle + ioWait, err
+}
+
 // sampleUsage records the CPU time and the peak memory of the node's process, if it is running.
 func (m *member) sampleUsage() {
 	processID := m.GetProcessID()

@@ -18,6 +18,9 @@ import (
 	"pacelog/internal/node"
 )
 
+// maxHostBusyShare is the use of the host's cores beyond which waiting for one shows in a p99.
+const maxHostBusyShare = 0.75
+
 // Event is an action that the schedule took. Seconds count from the start of the load.
 type Event struct {
 	Seconds       float64 `json:"seconds"`
@@ -89,6 +92,7 @@ type Report struct {
 	Replicas           *api.Verification `json:"replica_comparison"`
 	Load               *loadgen.Result   `json:"load"`
 	Backlog            []BacklogSample   `json:"backlog"`
+	HostBusyShares     []float64         `json:"host_busy_shares"` // of all cores, by window
 	Nodes              []NodeUsage       `json:"nodes"`
 }
 
@@ -138,6 +142,20 @@ func (e *experiment) fillReport(r *Report, total cost) error {
 		r.Warnings = append(r.Warnings, fmt.Sprintf(
 			"the host was slower than the emulated disk: by %.2f s in %.0f s on one node, and by up to %.0f ms for one operation",
 			hostExcess, seconds, 1000*maxHostExcess))
+	}
+	r.HostBusyShares = e.hostBusyShares
+	var busyCount, loadedCount int
+	for index, window := range r.Load.Series[0].Windows[:min(len(r.Load.Series[0].Windows), len(r.HostBusyShares))] {
+		if window.ScheduledCount > 0 {
+			loadedCount++
+			if r.HostBusyShares[index] > maxHostBusyShare {
+				busyCount++
+			}
+		}
+	}
+	if busyCount > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("the host's cores were more than %.0f%% busy in %d of %d windows, so latency includes waiting for them",
+			100*maxHostBusyShare, busyCount, loadedCount))
 	}
 	compressionRatio, err := scenario.Workloads[0].GetCompressionRatio()
 	if err != nil {
