@@ -14,7 +14,7 @@ touch of a group, not instructions.
 
 | Change | CPU per append | Kept |
 |---|---|---|
-| First version | 323 µs | |
+| First version (this row alone with the profiler on, which overstates the next gains) | 323 µs | |
 | Frames and WAL writes at most every 500 µs | 277 µs | yes, while the node is busy |
 | The same at 1 ms | 267 µs, p50 1.1 ms higher | no |
 | 500 µs, but acknowledgements sent at once | 291 µs | no |
