@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"pacelog/internal/auth"
 )
@@ -40,6 +41,8 @@ type connection struct {
 	net.Conn
 	server   *Server
 	isExcess bool
+	// heldSlots is set while the connection computes a TLS handshake; see limitHandshakes.
+	heldSlots atomic.Pointer[handshakeSlots]
 
 	mutex     sync.Mutex
 	isClosed  bool
@@ -48,6 +51,7 @@ type connection struct {
 }
 
 func (c *connection) Close() error {
+	c.releaseHandshakeSlot()
 	c.mutex.Lock()
 	if !c.isClosed {
 		c.isClosed = true

@@ -124,7 +124,7 @@ func (w errorLogWriter) Write(line []byte) (int, error) {
 func (s *Server) Serve(listener net.Listener) error {
 	listener = &countingListener{Listener: listener, server: s}
 	if s.config.Certificates != nil {
-		listener = tls.NewListener(listener, s.config.Certificates.GetServerConfig("h2", "http/1.1"))
+		listener = tls.NewListener(listener, limitHandshakes(s.config.Certificates.GetServerConfig("h2", "http/1.1")))
 	}
 	if err := s.httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -12,6 +12,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -64,6 +65,7 @@ type environment struct {
 
 func startEnvironment(b *testing.B, useTLS bool) *environment {
 	b.Setenv("GOMAXPROCS", nodeCoreCount)
+	debug.SetGCPercent(1000) // The clients' own collections would count as the servers' latency.
 	e := &environment{Cluster: testcluster.Start(b, testcluster.Options{UseTLS: useTLS}), b: b}
 	if useTLS {
 		var err error
