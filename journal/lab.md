@@ -48,6 +48,14 @@ reserves the sender's and the receiver's queue at the same instant; reserving th
 would let one backlogged sender block an idle receiver. The lab process costs 140 to 195 µs per append with 4,000 or
 more emulated connections on a contended host, with a flat profile (system calls 20%, scheduler 14%).
 
+## The generator's own cost
+
+`BenchmarkGenerator` with `-cpu 4`, against a server in the same process that stores nothing, without consumer
+or verifier, three runs at a load average above 100: 300,000 appends/s on 8 connections cost 15 to 16 µs each, and
+60,000/s on 4,000 connections 63 to 65 µs, the server's system calls included. Both saturate four cores (p99 479
+to 778 ms, and 62 to 97 ms), so a measurement at those rates needs more. The profile is flat: system calls 26%,
+payloads 15%, mutexes 12%. It was not repeated on an idle machine.
+
 ## Preloading
 
 8 GB of telemetry in batches of 16, with 8 of 12 nodes up and the limits lifted, took 26.6 s including the
