@@ -24,14 +24,16 @@ const (
 	kafkaClusterID = "cGFjZWxvZy1iZW5jaC0wMQ"
 )
 
-// kafkaBrokerConfig raises the thread counts, because with flush.messages=1 each fsync blocks a
-// request handler or a replica fetcher, and an unclean restart recovers every partition.
+// kafkaThreadConfigs holds, by isSynced, the best thread counts that were found for 4 cores; see
+// journal/peer-comparison.md. With flush.messages=1, each fsync blocks a request handler or a fetcher.
+var kafkaThreadConfigs = map[bool]string{
+	false: "num.io.threads=4\nnum.network.threads=2\nnum.replica.fetchers=2\n",
+	true:  "num.io.threads=64\nnum.network.threads=8\nnum.replica.fetchers=4\n",
+}
+
 const kafkaBrokerConfig = `process.roles=broker
 listeners=CLIENT://%s,REPLICATION://%s
 broker.rack=%s
-num.network.threads=4
-num.io.threads=32
-num.replica.fetchers=8
 num.recovery.threads.per.data.dir=4
 socket.send.buffer.bytes=-1
 socket.receive.buffer.bytes=-1
@@ -69,7 +71,7 @@ func (s *kafkaSystem) configureNodes(ctx context.Context, c *cluster) error {
 	var formats errgroup.Group
 	for node := range c.commands {
 		config := fmt.Sprintf(kafkaBrokerConfig, c.getAddress(node, clientPort), c.getAddress(node, peerPort), getRackName(node))
-		config += strings.Join(s.kafkaSettings, "\n") + "\n"
+		config += kafkaThreadConfigs[s.isSynced] + strings.Join(s.kafkaSettings, "\n") + "\n"
 		if node == controllerNode {
 			config = "process.roles=controller\nlisteners=CONTROLLER://" + c.getAddress(node, peerPort) + "\n"
 		}

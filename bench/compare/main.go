@@ -43,7 +43,7 @@ func parseOptions() (*options, error) {
 	pflag.Float64Var(&o.rate, "rate", 30_000, "appends/s of the cells steady and rack")
 	pflag.Float64Var(&o.firstRate, "first-rate", 0, "skip the steps of a rate search below this rate")
 	pflag.StringVar(&o.payload, "payload", "telemetry", "telemetry or random")
-	pflag.DurationVar(&o.warmUp, "warm-up", 10*time.Second, "load before a measurement")
+	pflag.DurationVar(&o.warmUp, "warm-up", 20*time.Second, "load before a measurement; a JVM needs about 20s")
 	pflag.DurationVar(&o.duration, "duration", 10*time.Second, "measured time of the cells steady and idle")
 	pflag.DurationVar(&o.downtime, "downtime", time.Minute, "time from the kill of a rack to its restart")
 	pflag.DurationVar(&o.catchUpTimeout, "catch-up-timeout", 90*time.Second, "time after which a catch-up counts as infinite")
