@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
-	"runtime"
 	"sync"
 
 	"pacelog/internal/controller"
@@ -20,8 +19,7 @@ const (
 // passwordChecker bounds the cost of plain passwords. Deriving a key takes about a millisecond, and
 // HTTP sends the password with every request.
 type passwordChecker struct {
-	queueSlots  chan struct{}
-	workerSlots chan struct{}
+	queueSlots chan struct{}
 
 	mutex sync.RWMutex
 	cache map[string]cachedPassword
@@ -34,7 +32,6 @@ type cachedPassword struct {
 
 func (c *passwordChecker) initialize() {
 	c.queueSlots = make(chan struct{}, maxQueuedChecks)
-	c.workerSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
 	c.cache = map[string]cachedPassword{}
 }
 
@@ -48,10 +45,10 @@ func (a *Authenticator) CheckPassword(ctx context.Context, name, password string
 	if principal := a.passwords.findCached(name, digest); principal != nil {
 		return principal, nil
 	}
-	if err := a.passwords.acquireWorker(ctx); err != nil {
+	if err := a.passwords.waitForCore(ctx); err != nil {
 		return nil, err
 	}
-	defer a.passwords.releaseWorker()
+	defer ReleaseCore()
 	if principal := a.passwords.findCached(name, digest); principal != nil {
 		return principal, nil
 	}
@@ -66,22 +63,15 @@ func (a *Authenticator) CheckPassword(ctx context.Context, name, password string
 	return principal, nil
 }
 
-func (c *passwordChecker) acquireWorker(ctx context.Context) error {
+func (c *passwordChecker) waitForCore(ctx context.Context) error {
 	select {
 	case c.queueSlots <- struct{}{}:
+		defer func() { <-c.queueSlots }()
+		return AcquireCore(ctx)
 	default:
 		return ErrBusy
 	}
-	defer func() { <-c.queueSlots }()
-	select {
-	case c.workerSlots <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
-
-func (c *passwordChecker) releaseWorker() { <-c.workerSlots }
 
 func (c *passwordChecker) findCached(name string, digest [sha256.Size]byte) *Principal {
 	c.mutex.RLock()

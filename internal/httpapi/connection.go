@@ -41,8 +41,8 @@ type connection struct {
 	net.Conn
 	server   *Server
 	isExcess bool
-	// heldSlots is set while the connection computes a TLS handshake; see limitHandshakes.
-	heldSlots atomic.Pointer[handshakeSlots]
+	// holdsCore is set while the connection computes a TLS handshake; see limitHandshakes.
+	holdsCore atomic.Bool
 
 	mutex     sync.Mutex
 	isClosed  bool
@@ -51,7 +51,7 @@ type connection struct {
 }
 
 func (c *connection) Close() error {
-	c.releaseHandshakeSlot()
+	c.releaseCore()
 	c.mutex.Lock()
 	if !c.isClosed {
 		c.isClosed = true

@@ -1,49 +1,45 @@
 package httpapi
 
 import (
+	"context"
 	"crypto/tls"
-	"errors"
-	"runtime"
-	"time"
+	"fmt"
+
+	"pacelog/internal/auth"
 )
 
 // handshakeQueueTimeout leaves an admitted handshake the rest of headerTimeout to finish.
 const handshakeQueueTimeout = headerTimeout * 3 / 4
 
-type handshakeSlots chan struct{}
-
-// limitHandshakes lets TLS handshakes use a quarter of the cores. Otherwise, when a fleet reconnects, every
-// goroutine of an append waits in the run queue behind them (journal/authentication.md).
-//
-// A slot covers the key exchange and the signature: from the parsed ClientHello until the connection's
-// next read or write. A slow client therefore never holds one.
+// limitHandshakes makes a TLS handshake hold one of the cores for logins during the key exchange and the
+// signature: from the parsed ClientHello until the connection's next read or write. A slow client therefore
+// never holds one.
 func limitHandshakes(config *tls.Config) *tls.Config {
-	slots := make(handshakeSlots, max(1, runtime.GOMAXPROCS(0)/4))
 	getConfig := config.GetConfigForClient
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		select {
-		case slots <- struct{}{}:
-			hello.Conn.(*connection).heldSlots.Store(&slots)
-			return getConfig(hello)
-		case <-time.After(handshakeQueueTimeout):
-			return nil, errors.New("too many TLS handshakes are waiting")
+		ctx, cancel := context.WithTimeout(hello.Context(), handshakeQueueTimeout)
+		defer cancel()
+		if err := auth.AcquireCore(ctx); err != nil {
+			return nil, fmt.Errorf("too many logins are waiting: %w", err)
 		}
+		hello.Conn.(*connection).holdsCore.Store(true)
+		return getConfig(hello)
 	}
 	return config
 }
 
-func (c *connection) releaseHandshakeSlot() {
-	if slots := c.heldSlots.Swap(nil); slots != nil {
-		<-*slots
+func (c *connection) releaseCore() {
+	if c.holdsCore.Swap(false) {
+		auth.ReleaseCore()
 	}
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {
-	c.releaseHandshakeSlot()
+	c.releaseCore()
 	return c.Conn.Read(buffer)
 }
 
 func (c *connection) Write(buffer []byte) (int, error) {
-	c.releaseHandshakeSlot()
+	c.releaseCore()
 	return c.Conn.Write(buffer)
 }

@@ -13,7 +13,7 @@ import (
 	"pacelog/internal/ids"
 )
 
-func TestUnfinishedHandshakesHoldNoSlot(t *testing.T) {
+func TestUnfinishedHandshakesHoldNoCore(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, auth.CreateCertificates(directory, auth.CertificateRequest{Nodes: map[ids.Node][]string{1: {"localhost"}}}))
 	certificates, err := auth.LoadCertificates(auth.GetNodeDirectory(directory, 1), slog.Default())

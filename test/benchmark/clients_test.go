@@ -120,8 +120,8 @@ func BenchmarkClients(b *testing.B) {
 		name     string
 		workload loadgen.Workload
 	}{
-		{"100B", loadgen.Workload{RecordBytes: 100, Rate: 15_000, KeyCount: producerCount}},
-		{"1KB", loadgen.Workload{RecordBytes: 1000, Rate: 15_000, KeyCount: producerCount}},
+		{"100B", loadgen.Workload{RecordBytes: 100, Rate: 6000, KeyCount: producerCount}},
+		{"1KB", loadgen.Workload{RecordBytes: 1000, Rate: 6000, KeyCount: producerCount}},
 		{"1MB", loadgen.Workload{RecordBytes: 1_000_000, Rate: 30, KeyCount: groupCount}},
 	} {
 		size.workload.Skew = new(0.0) // A busy producer would batch its records, and each protocol differently.

@@ -144,6 +144,9 @@ func (e *environment) measureReconnect(protocol string, clientCount int) {
 	require.NoError(b, err)
 	require.NoError(b, result.Verification.Err())
 
+	if testing.Verbose() {
+		b.Log(result.FormatWindows())
+	}
 	during := result.Series[0].GetWindows(warmupWindowCount, endWindow).GetTotal().Summarize()
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(result.Series[0].GetWindows(warmupWindowCount/3, warmupWindowCount).GetTotal().Summarize().P99), "before-p99-ms")
