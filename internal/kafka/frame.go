@@ -80,7 +80,7 @@ func (c *connection) reserveRequest(isProduce bool, size int) (reservation, erro
 	case isProduce && isLarge:
 		reserved.budget = c.server.largeProduceBytes
 	case isProduce:
-		reserved.budget = c.server.smallProduceBytes
+		reserved = reservation{c.server.smallProduceBytes, int64(size + partitionOverheadBytes)}
 	case isLarge:
 		reserved.budget = c.server.otherRequestBytes
 	default:

@@ -20,6 +20,8 @@ const (
 	// One waiting batch delays every later response of its connection, so a client's timeout is capped.
 	minAppendTimeout = 100 * time.Millisecond
 	maxAppendTimeout = 10 * time.Second
+	// unacknowledgedTimeout applies to acks=0, which has no response to delay and is lost at the timeout.
+	unacknowledgedTimeout = 2 * time.Minute
 	// partitionOverheadBytes is charged per batch for its bookkeeping and its response.
 	partitionOverheadBytes = 512
 )
@@ -35,7 +37,8 @@ type produce struct {
 	header     requestHeader
 	acks       int16
 	clientID   string
-	reserved   reservation // the request's size
+	reserved   reservation
+	frameBytes int
 	// pendingCount counts the batches that the node has yet to complete, plus one during admission.
 	pendingCount atomic.Int32
 	partitions   []producePartition
@@ -60,7 +63,7 @@ func (c *connection) admitProduce(frame []byte, reserved reservation) error {
 	c.hasProduced = true
 	c.server.metrics.produceRequests.Inc()
 	header, d := c.readHeader(frame)
-	p := &produce{connection: c, header: header, clientID: c.clientID, reserved: reserved}
+	p := &produce{connection: c, header: header, clientID: c.clientID, reserved: reserved, frameBytes: len(frame)}
 	timeout, isTransactional, err := p.decode(&d)
 	if err != nil {
 		reserved.release()
@@ -115,7 +118,9 @@ func (p *produce) decode(d *decoder) (timeout time.Duration, isTransactional boo
 		isTransactional = transactionalID != ""
 	}
 	p.acks = d.Int16()
-	timeout = clampTimeout(d.Int32(), minAppendTimeout, maxAppendTimeout)
+	if timeout = clampTimeout(d.Int32(), minAppendTimeout, maxAppendTimeout); p.acks == 0 {
+		timeout = unacknowledgedTimeout
+	}
 	p.partitions = p.storage[:0]
 	for topicCount := d.readArrayLength(); topicCount > 0 && d.Ok(); topicCount-- {
 		topicName, _ := d.readNullableString()
@@ -158,7 +163,7 @@ func (c *connection) queueAppend(p *produce, partition *producePartition, topic 
 	if err != nil {
 		return err
 	}
-	if int64(len(records)) < p.reserved.byteCount/2 || len(p.partitions) > 1 {
+	if len(records) < p.frameBytes/2 || len(p.partitions) > 1 {
 		validated = bytes.Clone(validated) // the node keeps the batch, which must not keep the rest of the frame
 	}
 	p.pendingCount.Add(1)
@@ -199,7 +204,7 @@ func (p *produce) completeOne() {
 }
 
 func (p *produce) getCost() int {
-	return int(p.reserved.byteCount) + partitionOverheadBytes*(1+len(p.partitions))
+	return p.frameBytes + partitionOverheadBytes*(1+len(p.partitions))
 }
 
 func (p *produce) encodeResponse(e *encoder) {

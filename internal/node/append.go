@@ -60,7 +60,7 @@ func (n *Node) append(request *AppendRequest) {
 	case g == nil:
 		request.Done(AppendResult{Err: n.getMissingGroupError(request.Group)})
 	case len(g.heldAppends) == 0 && g.tryAppend(request):
-	case len(g.heldAppends) >= maxHeldAppends,
+	case len(g.heldAppends) >= maxHeldAppends && !request.WaitForAdmission, // its sender bounds the bytes
 		g.Raft.CanPropose() && !request.WaitForAdmission && g.heldBytes >= n.leading.admission.ShareBytes():
 		n.counters.RefusalCount++
 		request.finish(replica.Outcome{Err: ErrOverloaded})

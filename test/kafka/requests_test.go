@@ -40,7 +40,7 @@ func TestRequests(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	for name, run := range map[string]func(*testing.T, *testcluster.Cluster, string){
-		"codecs": checkCodecs, "timestamps": checkTimestampsAndDeletion, "follower": checkFollowerRead, "acks-zero": checkAcksZero,
+		"codecs": checkCodecs, "timestamps": checkTimestampsAndDeletion, "follower": checkFollowerRead,
 	} {
 		cluster.CreateTopic(api.CreateTopicRequest{Name: name, GroupCount: 1})
 		t.Run(name, func(t *testing.T) { run(t, cluster, name) })
@@ -115,9 +115,12 @@ func checkFollowerRead(t *testing.T, cluster *testcluster.Cluster, topic string)
 	}
 }
 
-// The burst is many times what the leader admits at once.
-func checkAcksZero(t *testing.T, cluster *testcluster.Cluster, topic string) {
-	const recordCount, valueBytes = 1000, 64 << 10
+// The burst is the node's whole memory budget. There is one node because a leader change may drop such records.
+func TestAcksZeroGetsBackpressureInsteadOfDrops(t *testing.T) {
+	t.Parallel()
+	const topic, recordCount, valueBytes = "burst", 1000, 64 << 10
+	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, RackCount: 1, Arguments: []string{"--memory-limit", "64MiB"}})
+	cluster.CreateTopic(api.CreateTopicRequest{Name: topic, GroupCount: 1})
 	client, ctx := cluster.NewKafkaClient(kgo.RequiredAcks(kgo.NoAck()), kgo.DisableIdempotentWrite(),
 		kgo.ProducerBatchCompression(kgo.NoCompression()), kgo.MaxProduceRequestsInflightPerBroker(100)), newContext(t)
 	value := make([]byte, valueBytes)

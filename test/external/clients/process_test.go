@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
@@ -117,10 +118,14 @@ func (p *process) terminate() {
 	p.waitForExit()
 }
 
+// shutdownPattern matches the error of a send that the Java tool begins while its shutdown hook closes the
+// producer. That record never leaves the process, and the ledger still requires that it is not stored.
+var shutdownPattern = regexp.MustCompile(`^(Producer closed while send in progress|Cannot perform operation after producer has been closed)`)
+
 // recordEvent interprets one line in the format of Kafka's verifiable producer and consumer.
 func recordEvent(ledger *clientcheck.Ledger, line []byte) {
 	var event struct {
-		Name, Value string
+		Name, Value, Message string
 		clientcheck.Position
 	}
 	if json.Unmarshal(line, &event) != nil {
@@ -133,7 +138,9 @@ func recordEvent(ledger *clientcheck.Ledger, line []byte) {
 	case "record_data":
 		ledger.AddConsumed(value, event.Position)
 	case "producer_send_error":
-		ledger.AddFailedSend(value, string(line))
+		if !shutdownPattern.MatchString(event.Message) {
+			ledger.AddFailedSend(value, string(line))
+		}
 	case "consumer_error":
 		ledger.AddFailure("%s", line)
 	}
