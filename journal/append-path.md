@@ -38,3 +38,6 @@ own heartbeats for one round.
 
 On separate machines, 2 ms of batching was expected to cut CPU by a third. It changed nothing measurable (1.0 core per
 server at 4,600 appends/s, before and after): the per-group read heartbeats hid the gain.
+
+A second attempt, after the read rounds were fixed, let the interval grow with the number of peers (200 µs each, 2.2 ms on
+12 machines) so that frames per second stay flat. CPU did not move (1.1 cores per server), and p50 rose from 14 to 17 ms. Dropped.
