@@ -168,8 +168,14 @@ func (n *Node) finishWALWrite() {
 // getWALTargetBytes returns how far behind the end of the WAL a base may lie. Large producer tables
 // stretch it, so that bases stay a small part of what is written.
 func (n *Node) getWALTargetBytes() int64 {
-	target := int64(n.wal.byteRate.perSecond) * walTargetSeconds
-	return min(max(target, n.limits.walTargetBytes/4), n.limits.walTargetBytes) + 4*n.wal.baseBytes
+	target := n.limits.walTargetBytes
+	switch {
+	case n.backfill.IsReceiving():
+		target += target / 2 // fewer segment syncs leave more disk time to the backfill
+	case n.tickCount > uint64(walTargetSeconds*time.Second/tickInterval): // until then the rate is unknown
+		target = min(max(int64(n.wal.byteRate.perSecond)*walTargetSeconds, target/4), target)
+	}
+	return target + 4*n.wal.baseBytes
 }
 
 // getWALPressure returns how close a lagging flush is to stopping appends, from 0 to 1.

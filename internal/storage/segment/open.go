@@ -66,6 +66,7 @@ func (l *storeLoader) load() error {
 		}
 	}
 	l.dropMissingFiles(ids)
+	l.isParentSynced = len(l.extents) > 0 // Sync announces blocks only after it has synced the parent
 	if err = l.removeUnusedFiles(names); err != nil {
 		return err
 	}
