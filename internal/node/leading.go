@@ -85,7 +85,10 @@ func (n *Node) findDiskProblem() (problem string, canVote bool) {
 func (n *Node) tickLeadership() {
 	l := &n.leading
 	latencyTarget := n.catalog.Load().Settings.LatencyTarget
-	n.updateHealth(latencyTarget)
+	n.updateHealth(n.scheduler.GetLatencyTarget())
+	if n.scheduler.HasDeferrableLoad() {
+		latencyTarget *= 2 // background work yields before appends are refused
+	}
 	l.admission.Update(n.now(), latencyTarget, n.getQuorumPressure())
 	if l.health.IsFailed && l.health.LeaderCount > 0 || n.isDue(leadership.PlanInterval, 0) {
 		n.planTransfers()

@@ -27,7 +27,7 @@ const (
 	maxDecrease = 0.5
 	// growthUtilization is the share of the rate that must be used for it to grow, so that the rate
 	// stays close to what the device is known to sustain.
-	growthUtilization = 0.7
+	growthUtilization = 0.8
 	// recoveryShare is the share of peakThroughput up to which the rate regrows by rampGrowth.
 	recoveryShare = 0.9
 	peakDecay     = 0.998

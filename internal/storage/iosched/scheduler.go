@@ -52,9 +52,11 @@ type Scheduler struct {
 	runningCount int
 	wakeupTime   time.Duration // of the earliest pending timer, or never
 
-	walStartTime    time.Duration // of the running WAL write, or 0
-	intervalStart   time.Duration
-	longestWALWrite time.Duration // in the current control interval
+	walStartTime         time.Duration // of the running WAL write, or 0
+	intervalStart        time.Duration
+	longestWALWrite      time.Duration // in the current control interval
+	deferrableBytes      int64         // likewise
+	deferrableThroughput float64       // over about one second
 }
 
 // New returns an idle scheduler.
@@ -122,6 +124,15 @@ func (s *Scheduler) SetRedundant(isRedundant bool) {
 		s.targetFactor = redundantTargetFactor
 	}
 	s.SetLatencyTarget(s.latencyTarget)
+}
+
+// GetLatencyTarget returns the target that the WAL is held to, which SetRedundant raises.
+func (s *Scheduler) GetLatencyTarget() time.Duration { return s.detector.latencyTarget }
+
+// HasDeferrableLoad reports whether classes other than Flush have lately used a substantial part of the
+// disk. The delay that they add to the WAL is then intended, and they yield if it grows.
+func (s *Scheduler) HasDeferrableLoad() bool {
+	return s.deferrableThroughput > max(s.limiters[write].meanWALThroughput/4, 2*minRate)
 }
 
 // DisablePacing makes the jobs of class start at once. It serves the comparisons of catchup.Options.
@@ -242,6 +253,9 @@ func (s *Scheduler) settleJob(job Job, usage vfs.Usage) {
 	own := classProperties[job.Class].direction
 	costs[own] = max(costs[own], minJobCost)
 	s.chargeClass(job.Class, costs[read]+costs[write]-estimate)
+	if job.Class != Flush {
+		s.deferrableBytes += costs[read] + costs[write]
+	}
 	for index, cost := range costs {
 		limiter := &s.limiters[index]
 		limiter.completedBytes += cost
@@ -300,5 +314,6 @@ func (s *Scheduler) finishInterval(now time.Duration) {
 		sample.verdict, sample.growthFactor = result, s.targetFactor
 		s.limiters[index].update(sample)
 	}
-	s.intervalStart, s.longestWALWrite = now, 0
+	s.deferrableThroughput = samples[write].getMovingAverage(s.deferrableThroughput, float64(s.deferrableBytes)/samples[write].duration.Seconds())
+	s.intervalStart, s.longestWALWrite, s.deferrableBytes = now, 0, 0
 }

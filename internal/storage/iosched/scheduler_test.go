@@ -136,3 +136,35 @@ func TestJobsOfOneClassStartInOrder(t *testing.T) {
 	require.Equal(t, expected, started)
 	require.EqualValues(t, 100, node.scheduler.GetStatus().UsageByClass[Deletion].SyncCount)
 }
+
+func TestRedundantNodeTradesLatencyForBandwidthUntilItIsNeeded(t *testing.T) {
+	const duration = 5 * time.Second
+	node := newTestNode(newQueueDevice(100*mebibyte, time.Millisecond), getConstant(15*mebibyte))
+	node.scheduler.SetRedundant(true)
+	node.saturateClass(BackfillWrite)
+	node.clock.RunFor(duration)
+	require.Greater(t, node.getBytes(BackfillWrite)/duration.Seconds(), 74.0*mebibyte)
+	require.Greater(t, node.getLatencyQuantile(0.99), 30*time.Millisecond)
+	node.scheduler.SetRedundant(false)
+	node.clock.RunFor(time.Second)
+	node.latencies = nil
+	node.clock.RunFor(duration)
+	require.Less(t, node.getLatencyQuantile(0.99), 25*time.Millisecond)
+}
+
+func TestUnusedRateIsForgotten(t *testing.T) {
+	node := newTestNode(newQueueDevice(100*mebibyte, time.Millisecond), getConstant(15*mebibyte))
+	node.scheduler.limiters[write].rate = 1000 * mebibyte
+	node.clock.RunFor(30 * time.Second)
+	require.InEpsilon(t, 30*mebibyte, node.scheduler.GetStatus().WriteBytesPerSecond, 0.1)
+}
+
+func TestOnlyClassesOtherThanFlushAreDeferrable(t *testing.T) {
+	node := newTestNode(newQueueDevice(100*mebibyte, time.Millisecond), getConstant(15*mebibyte))
+	node.saturateClass(Flush)
+	node.clock.RunFor(2 * time.Second)
+	require.False(t, node.scheduler.HasDeferrableLoad())
+	node.saturateClass(BackfillRead)
+	node.clock.RunFor(2 * time.Second)
+	require.True(t, node.scheduler.HasDeferrableLoad())
+}
