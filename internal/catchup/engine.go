@@ -35,6 +35,7 @@ type Engine struct {
 	receiver    *receiver
 	sender      *sender
 	delays      delayEstimator
+	replay      replayLimit
 	targetDelay time.Duration // the standing network queue that backfill may cause
 }
 
@@ -50,6 +51,7 @@ func NewEngine(eventLoop loop.Loop, host Host, disk *iosched.Scheduler, logger *
 		environment: shared,
 		receiver:    newReceiver(shared, initial),
 		sender:      &sender{environment: shared, window: initial},
+		replay:      replayLimit{bytes: minReplayBytes},
 		delays:      delayEstimator{byPeer: map[ids.Node]*pathDelay{}},
 	}
 	e.SetLimits(defaultMaxInflightBytes, defaultLatencyTarget)
@@ -105,6 +107,18 @@ func (e *Engine) ObserveRoundTrip(peer ids.Node, roundTrip time.Duration) {
 	e.delays.recordSample(e.loop.Now(), peer, roundTrip, e.receiver.window.isMinimal() && e.sender.window.isMinimal())
 }
 
+// GetBaseRoundTrip returns the typical round trip to a peer without queueing, or 0 without live traffic.
+func (e *Engine) GetBaseRoundTrip() time.Duration {
+	return e.delays.getMedian(e.loop.Now(), func(path *pathDelay) time.Duration { return path.baseline })
+}
+
+// TakeReplayBytes returns how many bytes from segments one response to a consumer may hold, since
+// those share the link with live traffic as backfill does.
+func (e *Engine) TakeReplayBytes() int {
+	e.replay.wasUsed = true
+	return int(e.replay.bytes)
+}
+
 // Tick is called every 25 ms.
 func (e *Engine) Tick() {
 	now := e.loop.Now()
@@ -116,6 +130,7 @@ func (e *Engine) Tick() {
 		e.receiver.window.adjust(queueDelay, e.targetDelay)
 	}
 	e.sender.window.adjust(queueDelay, e.targetDelay)
+	e.replay.adjust(queueDelay, e.targetDelay)
 	e.receiver.handleTick(now)
 	e.sender.handleTick(now)
 }

@@ -69,6 +69,35 @@ func (w *window) adjust(queueDelay, targetDelay time.Duration) {
 	w.wasFull = false
 }
 
+const (
+	// minReplayBytes is one span of a compressed store; smaller responses would read it repeatedly.
+	minReplayBytes = 512 << 10
+	maxReplayBytes = 16 << 20
+	replayGain     = 0.05
+)
+
+// replayLimit bounds the old records in one response to a consumer. A response enters the link at
+// once and the consumer waits for it, so this is the consumer's window. Bursts leave the queue empty
+// most of the time, so the limit follows the peak delay.
+type replayLimit struct {
+	bytes     float64
+	peakDelay time.Duration
+	wasUsed   bool // since the last tick
+}
+
+func (l *replayLimit) adjust(queueDelay, targetDelay time.Duration) {
+	l.peakDelay = max(queueDelay, l.peakDelay-l.peakDelay/32)
+	switch {
+	case l.peakDelay > 2*targetDelay:
+		l.bytes *= 1 - replayGain
+	case !l.wasUsed:
+		l.bytes *= 1 - replayGain/16
+	case l.peakDelay < targetDelay:
+		l.bytes *= 1 + replayGain
+	}
+	l.bytes, l.wasUsed = min(max(l.bytes, minReplayBytes), maxReplayBytes), false
+}
+
 type pathDelay struct {
 	peer       ids.Node
 	baseline   time.Duration // the round trip without queueing
@@ -101,10 +130,14 @@ func (d *delayEstimator) recordSample(now time.Duration, peer ids.Node, roundTri
 // getQueueDelay returns the median over peers: a queue on this node's link delays all of them, while a
 // busy peer delays only itself. Without live traffic it returns 0.
 func (d *delayEstimator) getQueueDelay(now time.Duration) time.Duration {
+	return d.getMedian(now, func(path *pathDelay) time.Duration { return max(path.latest-path.baseline, 0) })
+}
+
+func (d *delayEstimator) getMedian(now time.Duration, getValue func(*pathDelay) time.Duration) time.Duration {
 	d.scratch = d.scratch[:0]
 	for _, path := range d.paths {
 		if now-path.sampleTime <= sampleLifetime+path.latest {
-			d.scratch = append(d.scratch, max(path.latest-path.baseline, 0))
+			d.scratch = append(d.scratch, getValue(path))
 		}
 	}
 	if len(d.scratch) == 0 {

@@ -154,7 +154,6 @@ func (g *group) applyCatalog(catalog *controller.Catalog) {
 
 func (n *Node) applySettings() {
 	settings := n.catalog.Load().Settings
-	n.scheduler.SetLatencyTarget(settings.LatencyTarget)
 	n.backfill.SetLimits(settings.CatchUpMaxInflightBytes, settings.LatencyTarget)
 }
 

@@ -160,13 +160,18 @@ func (g *group) writeNextPiece() {
 		return
 	}
 	f.isWriting = true
-	blocks, size := f.pieces[0].blocks, 0
-	for _, block := range blocks {
-		size += len(block.Encoded)
+	// On a slow disk, a whole piece would delay the WAL for too long.
+	first, count, size := f.pieces[0], 0, 0
+	for _, block := range first.blocks {
+		if count > 0 && int64(size+len(block.Encoded)) > g.node.scheduler.GetWindowBytes(iosched.Flush) {
+			break
+		}
+		count, size = count+1, size+len(block.Encoded)
 	}
+	blocks := first.blocks[:count]
 	g.runStoreJob(iosched.Flush, size, func(store *segment.Store) (vfs.Usage, error) { return store.Write(blocks) }, func(err error) {
 		f.isWriting = false
-		if len(f.pieces) > 0 {
+		if first.blocks = first.blocks[count:]; len(f.pieces) > 0 && (len(first.blocks) == 0 || err != nil) {
 			f.pieces[0] = nil
 			f.pieces = f.pieces[1:]
 		}

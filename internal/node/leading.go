@@ -85,7 +85,7 @@ func (n *Node) findDiskProblem() (problem string, canVote bool) {
 func (n *Node) tickLeadership() {
 	l := &n.leading
 	latencyTarget := n.catalog.Load().Settings.LatencyTarget
-	n.updateHealth(n.scheduler.GetLatencyTarget())
+	n.updateHealth(max(latencyTarget, n.scheduler.GetLatencyTarget()))
 	if n.scheduler.HasDeferrableLoad() {
 		latencyTarget *= 2 // background work yields before appends are refused
 	}

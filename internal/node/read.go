@@ -179,7 +179,7 @@ func (n *Node) tickReads() {
 // collect gathers the batches of every part, within the request's limits.
 func (r *pendingRead) collect() {
 	r.openCount = 1
-	budget, isFirst := r.request.MaxBytes, true
+	budget, isFirst, coldBytes := r.request.MaxBytes, true, 0
 	for i, state := range r.parts {
 		part := &r.request.Groups[i]
 		if part.Err != nil || part.Offset >= part.Position.LogEnd || budget <= 0 && !isFirst {
@@ -195,10 +195,11 @@ func (r *pendingRead) collect() {
 				return true
 			})
 			r.node.counters.ReadBytes += int64(size)
-		} else {
+		} else if maxColdBytes := r.node.backfill.TakeReplayBytes(); coldBytes < maxColdBytes {
+			size = min(limit, maxColdBytes)
+			coldBytes += min(size, int(g.store.EstimateRange(segment.Range{Start: part.Offset, End: part.Position.LogEnd}).RawBytes))
 			r.openCount++
-			r.readColdChunk(g, part, limit, isFirst)
-			size = limit
+			r.readColdChunk(g, part, size, isFirst)
 		}
 		budget, isFirst = budget-size, false
 	}

@@ -229,6 +229,9 @@ func (b *backfillReplica) GetRedundancy() int {
 func (n *Node) tickBackfill() {
 	n.backfill.Tick()
 	if n.isDue(2*tickInterval, 0) {
+		// An append makes two round trips: the client's and the leader's.
+		target := n.catalog.Load().Settings.LatencyTarget
+		n.scheduler.SetLatencyTarget(max(target-2*n.backfill.GetBaseRoundTrip(), target/2))
 		n.scheduler.SetRedundant(n.backfill.IsReceiving() && !slices.ContainsFunc(n.groupList, (*group).isNeededForQuorum))
 	}
 }

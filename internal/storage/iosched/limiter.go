@@ -11,6 +11,7 @@ type limiter struct {
 	rateController
 	readyTime    time.Duration // when everything charged so far has been paid for
 	runningBytes int64
+	startTime    time.Duration // of the latest job
 
 	// The current control interval.
 	completedBytes  int64
@@ -27,8 +28,9 @@ func (l *limiter) getWindowBytes(delayBudget time.Duration) int64 {
 	return int64(l.rate * delayBudget.Seconds() * 0.75)
 }
 
-func (l *limiter) hasRoom(bytes int64, delayBudget time.Duration) bool {
-	return l.runningBytes == 0 || l.runningBytes+bytes <= l.getWindowBytes(delayBudget)
+// getWindowShare returns the part of the window that the running jobs and addedBytes take.
+func (l *limiter) getWindowShare(addedBytes int64, delayBudget time.Duration) float64 {
+	return float64(l.runningBytes+addedBytes) / float64(max(l.getWindowBytes(delayBudget), 1))
 }
 
 // finishInterval returns the interval's sample, without stall and hasBacklog, and starts the next.

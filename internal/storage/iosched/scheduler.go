@@ -53,6 +53,7 @@ type Scheduler struct {
 	wakeupTime   time.Duration // of the earliest pending timer, or never
 
 	walStartTime         time.Duration // of the running WAL write, or 0
+	finishedWALStartTime time.Duration // of the previous one
 	intervalStart        time.Duration
 	longestWALWrite      time.Duration // in the current control interval
 	deferrableBytes      int64         // likewise
@@ -97,7 +98,7 @@ func (s *Scheduler) ObserveWALStart() {
 
 // ObserveWALDone is called when that write has finished after duration.
 func (s *Scheduler) ObserveWALDone(usage vfs.Usage, duration time.Duration) {
-	s.walStartTime = 0
+	s.finishedWALStartTime, s.walStartTime = s.walStartTime, 0
 	s.status.WALUsage.Add(usage)
 	s.detector.recordWrite(duration)
 	s.longestWALWrite = max(s.longestWALWrite, duration)
@@ -111,7 +112,7 @@ func (s *Scheduler) SetPressure(class Class, pressure float64) {
 	s.queues[class].pressure = min(max(pressure, 0), 1)
 }
 
-// SetLatencyTarget sets the append latency that must hold at p99.
+// SetLatencyTarget sets the append latency that must hold at p99, less the time spent on the network.
 func (s *Scheduler) SetLatencyTarget(target time.Duration) {
 	s.latencyTarget = target
 	s.detector.latencyTarget = time.Duration(float64(target) * s.targetFactor)
@@ -203,13 +204,26 @@ func (s *Scheduler) selectClass(now time.Duration) (selected Class, startTime ti
 		return selected, startTime
 	}
 	for index, class := range nextByDirection {
-		limiter := &s.limiters[index]
-		if class != ClassCount && limiter.readyTime < startTime &&
-			limiter.hasRoom(getEstimatedCost(s.queues[class].jobs[0]), s.detector.getDelayBudget()) {
-			selected, startTime = class, limiter.readyTime
+		if class == ClassCount || !s.hasRoom(direction(index), getEstimatedCost(s.queues[class].jobs[0])) {
+			continue
+		}
+		readyTime := max(s.limiters[index].readyTime, now)
+		if readyTime < startTime || (readyTime == startTime && s.queues[class].virtualTime < s.queues[selected].virtualTime) {
+			selected, startTime = class, readyTime
 		}
 	}
 	return selected, startTime
+}
+
+// hasRoom makes both directions share one window, unless a WAL write has overtaken the other
+// direction's jobs, which shows that they wait in a queue of their own.
+func (s *Scheduler) hasRoom(own direction, bytes int64) bool {
+	budget, other := s.detector.getDelayBudget(), &s.limiters[directionCount-1-own]
+	var otherShare float64
+	if other.startTime >= s.finishedWALStartTime {
+		otherShare = other.getWindowShare(0, budget)
+	}
+	return (s.limiters[own].runningBytes == 0 && otherShare == 0) || s.limiters[own].getWindowShare(bytes, budget)+otherShare <= 1
 }
 
 func (s *Scheduler) scheduleWakeup(now, wakeupTime time.Duration) {
@@ -233,7 +247,7 @@ func (s *Scheduler) startJob(now time.Duration, job Job) {
 	queue.guaranteedTime = now + getTransferTime(estimate, s.getGuaranteedRate(job.Class))
 	queue.runningCount++
 	s.runningCount++
-	limiter.runningBytes += estimate
+	limiter.runningBytes, limiter.startTime = limiter.runningBytes+estimate, now
 	limiter.charge(now, estimate)
 	var usage vfs.Usage
 	s.loop.Go(func() { usage = job.Run() }, func() {

@@ -33,7 +33,7 @@ func TestPacingUsesSpareBandwidthWithinTheLatencyTarget(t *testing.T) {
 	}{
 		{"queue", newQueueDevice(100*mebibyte, time.Millisecond), live, BackfillWrite, 68, 20 * time.Millisecond, 25 * time.Millisecond},
 		{"queue with reads", newQueueDevice(100*mebibyte, time.Millisecond), live, BackfillRead, 64, 20 * time.Millisecond, 25 * time.Millisecond},
-		{"slow queue", newQueueDevice(20*mebibyte, 4*time.Millisecond), getConstant(3 * mebibyte), BackfillWrite, 11, 35 * time.Millisecond, 40 * time.Millisecond},
+		{"slow queue", newQueueDevice(20*mebibyte, 4*time.Millisecond), getConstant(3 * mebibyte), BackfillWrite, 7, 25 * time.Millisecond, 40 * time.Millisecond},
 		{"SSD", newQueueDevice(2000*mebibyte, 200*time.Microsecond), live, BackfillWrite, 1400, 15 * time.Millisecond, 20 * time.Millisecond},
 		{"throttle", newThrottledDevice(throttle), live, BackfillWrite, 78, 12 * time.Millisecond, 40 * time.Millisecond},
 		{"slow throttle", newThrottledDevice(getConstant(20 * mebibyte)), getConstant(3 * mebibyte), BackfillWrite, 15, 20 * time.Millisecond, 40 * time.Millisecond},
@@ -143,7 +143,7 @@ func TestRedundantNodeTradesLatencyForBandwidthUntilItIsNeeded(t *testing.T) {
 	node.scheduler.SetRedundant(true)
 	node.saturateClass(BackfillWrite)
 	node.clock.RunFor(duration)
-	require.Greater(t, node.getBytes(BackfillWrite)/duration.Seconds(), 74.0*mebibyte)
+	require.Greater(t, node.getBytes(BackfillWrite)/duration.Seconds(), 70.0*mebibyte)
 	require.Greater(t, node.getLatencyQuantile(0.99), 30*time.Millisecond)
 	node.scheduler.SetRedundant(false)
 	node.clock.RunFor(time.Second)

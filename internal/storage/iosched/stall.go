@@ -45,11 +45,8 @@ func (d *stallDetector) recordWrite(duration time.Duration) {
 }
 
 // getDelayBudget returns the delay that background work may add to one WAL write. An append can wait
-// for two writes, and the rest of the target is left to the network and to bursts. Slow syncs get a
-// larger budget, or they would take most of the device's time.
-func (d *stallDetector) getDelayBudget() time.Duration {
-	return min(max(d.latencyTarget/6, 3*d.serviceTime), d.latencyTarget/4)
-}
+// for two writes, and the rest of the target is left to their own time, the network and bursts.
+func (d *stallDetector) getDelayBudget() time.Duration { return d.latencyTarget / 6 }
 
 func (d *stallDetector) getUsualDuration() time.Duration {
 	return min(d.baseline+d.noise, d.latencyTarget/2)
