@@ -47,6 +47,8 @@ type Link struct {
 	Round      uint64
 	Epoch      uint64
 	NeedsRound bool
+
+	checkpointTime time.Duration // when the next checkpoint may be sent
 }
 
 // Fitness is how suitable a replica's node is for leading.

@@ -10,6 +10,11 @@ const (
 	maxFollowerInflightBytes = 8 << 20
 	maxLinkInflightBytes     = 12 << 20
 
+	// A returning node needs a checkpoint for every group at once. With large producer tables, an unpaced
+	// burst of them would queue ahead of the entries for the other followers.
+	checkpointBytesPerSecond = 24 << 20
+	checkpointBurst          = 25 * time.Millisecond
+
 	probeInterval = 100 * time.Millisecond
 	// retransmitTimeout is how long a follower may make no progress before it is asked what it lacks.
 	retransmitTimeout = 300 * time.Millisecond
@@ -188,7 +193,13 @@ func (g *Group) sendCheckpoint(f *follower) {
 		f.startProbing(f.nextIndex)
 		return
 	}
+	if now < f.link.checkpointTime {
+		f.startProbing(f.nextIndex)
+		f.lastSend = now - probeInterval // the next tick asks again
+		return
+	}
 	checkpoint := g.buildCheckpoint()
+	f.link.checkpointTime = max(f.link.checkpointTime, now-checkpointBurst) + time.Duration(len(checkpoint.State))*time.Second/checkpointBytesPerSecond
 	g.send(f.member.Node, Message{Kind: MessageCheckpoint, To: f.member.ID, Commit: g.commit, Checkpoint: checkpoint})
 	f.isReplicating, f.nextIndex, f.checkpointIndex = true, g.commit+1, g.commit
 	f.setInflightBytes(len(checkpoint.State) + entryOverheadBytes)
