@@ -70,6 +70,9 @@ func (e *Engine) AddGroup(group ids.Group) { e.receiver.addGroup(group) }
 // IsReceiving reports whether any group is being backfilled.
 func (e *Engine) IsReceiving() bool { return len(e.receiver.backfills) > 0 }
 
+// IsSending reports whether any peer is being served.
+func (e *Engine) IsSending() bool { return len(e.sender.streams) > 0 }
+
 // HandleMessage processes what a peer's engine sent. payload may be kept.
 func (e *Engine) HandleMessage(peer ids.Node, payload []byte) {
 	m, err := decodeMessage(payload)

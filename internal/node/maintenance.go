@@ -67,7 +67,7 @@ func (n *Node) tickMaintenance() {
 		next.startCompaction()
 	}
 	n.deleteNextFile()
-	if n.isDue(scrubInterval, 0) {
+	if n.isDue(scrubInterval, 0) && !n.backfill.IsReceiving() && !n.backfill.IsSending() {
 		n.scrubNextChunk()
 	}
 	n.tickQuarantine()

@@ -93,7 +93,7 @@ func (c *rateController) update(sample rateSample) {
 		c.rate = max(c.rate*(1+c.growth*sample.growthFactor), min(c.rate*(1+rampGrowth), recoveryShare*c.peakThroughput))
 	case sample.hasBacklog && !sample.isSuspect:
 		// The device is the limit. A higher rate would only move the queue there, where weights do not apply.
-		c.rate += min(max(sample.throughput, c.meanThroughput)/growthUtilization-c.rate, 0) / 8
+		c.rate += min(max(1.5*max(sample.throughput, c.meanThroughput), initialRate)-c.rate, 0) / 8
 	case !sample.hasBacklog && sample.throughput < c.rate/2:
 		intervalCount := float64(sample.duration) / float64(controlInterval)
 		c.rate += (max(2*c.meanThroughput, initialRate) - c.rate) * min(idleDecay*intervalCount, 1)
