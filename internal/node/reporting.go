@@ -9,6 +9,7 @@ import (
 
 	"pacelog/internal/ids"
 	"pacelog/internal/raft"
+	"pacelog/internal/replica"
 )
 
 func (c *Counters) observeAppend(size int, latency time.Duration) {
@@ -112,5 +113,13 @@ func (g *group) addProgress(report *ReplicaReport) {
 	for i, member := range g.Raft.Membership().Members {
 		known := progress[member.ID]
 		report.Members[i].MatchIndex, report.Members[i].HasGap, report.Members[i].IsInStep = known.MatchIndex, !known.Status.IsComplete, known.IsInStep
+	}
+}
+
+// VisitReplicas shows every local replica to an invariant checker. Unlike the other methods, it must be
+// called on the loop. visit does not modify the replica.
+func (n *Node) VisitReplicas(visit func(ids.Group, *replica.Replica)) {
+	for _, g := range n.groupList {
+		visit(g.id, g.Replica)
 	}
 }

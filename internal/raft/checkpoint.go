@@ -107,9 +107,9 @@ func (g *Group) installCheckpoint(checkpoint *Checkpoint) (isReplaced bool, err 
 }
 
 func (g *Group) resetToCheckpoint(checkpoint *Checkpoint, installState func()) {
+	installState() // first, so that the state machine still sees the commit index of its old state
 	g.tail = tail{baseIndex: checkpoint.Index, baseTerm: checkpoint.TermStarts.GetTermAt(checkpoint.Index)}
 	g.commit, g.savedCommit, g.savedIndex = checkpoint.Index, checkpoint.Index, checkpoint.Index
 	g.termStarts = slices.Clone(checkpoint.TermStarts)
 	g.membership, g.committedMembership = checkpoint.Membership, checkpoint.Membership
-	installState()
 }

@@ -150,5 +150,14 @@ func (r *Replica) recordPending(data batch.Batch, stamp *stamp, index uint64) {
 
 // HasRecords reports whether any of entries holds a record batch.
 func HasRecords(entries []raft.Entry) bool {
-	return slices.ContainsFunc(entries, func(entry raft.Entry) bool { return entry.Kind == entryBatch || entry.Kind == entryNamedBatch })
+	return slices.ContainsFunc(entries, func(entry raft.Entry) bool { return GetBatch(&entry) != nil })
+}
+
+// GetBatch returns the record batch of entry, or nil for a control entry.
+func GetBatch(entry *raft.Entry) batch.Batch {
+	if entry.Kind != entryBatch && entry.Kind != entryNamedBatch {
+		return nil
+	}
+	data, _ := decodeBatchEntry(entry)
+	return data
 }

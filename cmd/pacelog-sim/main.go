@@ -1,0 +1,18 @@
+// Command pacelog-sim runs the deterministic simulator; see docs/simulator.md.
+package main
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	root := &cobra.Command{Use: "pacelog-sim", Short: "Simulate pacelog clusters under faults, from seeds", SilenceUsage: true, SilenceErrors: true}
+	root.AddCommand(newRunCommand(), newTraceCommand())
+	if err := root.Execute(); err != nil {
+		fmt.Fprintln(os.Stderr, "pacelog-sim:", err)
+		os.Exit(1)
+	}
+}

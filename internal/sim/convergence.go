@@ -1,0 +1,188 @@
+package sim
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
+	"pacelog/internal/raft"
+	"pacelog/internal/replica"
+)
+
+// convergenceTimeout allows for a few membership changes in a row, each of which may wait a minute for a
+// leader to be allowed to hand over.
+const convergenceTimeout = 6 * time.Minute
+
+// awaitConvergence requires that, without faults, all requests end, every group reaches its placement, and
+// every replica serves exactly the committed content.
+func (c *cluster) awaitConvergence() {
+	for deadline := c.getTime() + convergenceTimeout; ; c.scheduler.RunFor(250 * time.Millisecond) {
+		problem := c.findUnfinishedWork()
+		if problem == "" {
+			problem = c.compareContent()
+		}
+		if problem == "" {
+			return
+		}
+		if c.getTime() > deadline {
+			c.fail(checkConvergence, "%v after the last fault, %s", convergenceTimeout, problem)
+		}
+	}
+}
+
+// findUnfinishedWork returns "" if the cluster is at rest.
+func (c *cluster) findUnfinishedWork() string {
+	for _, s := range c.getActiveServers() {
+		if problem := s.findUnfinishedWork(); problem != "" {
+			return fmt.Sprintf("node %d %s", s.config.ID, problem)
+		}
+	}
+	for _, id := range c.catalog.GetGroupIDs() {
+		if problem := c.findGroupProblem(c.getModel(id)); problem != "" {
+			return fmt.Sprintf("group %d %s", id, problem)
+		}
+	}
+	for _, p := range c.producers {
+		if len(p.window) > 0 {
+			return fmt.Sprintf("%v has no outcome", p.window[0])
+		}
+	}
+	for _, s := range c.getActiveServers() {
+		catalog := s.process.node.GetCatalog()
+		if !reflect.DeepEqual([]any{catalog.Nodes, catalog.Topics, catalog.Groups, catalog.Settings}, []any{c.catalog.Nodes, c.catalog.Topics, c.catalog.Groups, c.catalog.Settings}) {
+			return fmt.Sprintf("node %d has another catalog than the committed one", s.config.ID)
+		}
+		if report := s.process.report; !report.IsReady || len(report.Problems) > 0 {
+			return fmt.Sprintf("node %d is not ready, or has problems %q", s.config.ID, report.Problems)
+		}
+	}
+	return ""
+}
+
+func (s *server) findUnfinishedWork() (problem string) {
+	c, p := s.cluster, s.process
+	if p == nil || p.isResigning || p.isStopping {
+		return "is stopping or down"
+	}
+	if index := slices.IndexFunc(p.calls, func(pending *call) bool { return !pending.isDone }); index >= 0 {
+		return "has not called the callback of " + p.calls[index].name
+	}
+	if registered := c.catalog.Nodes[s.config.ID]; registered == nil || registered.Incarnation != s.getIncarnation() {
+		return "has not registered its incarnation"
+	}
+	p.node.VisitReplicas(func(id ids.Group, r *replica.Replica) {
+		if membership := c.getModel(id).membership; c.catalog.Groups[id] == nil || membership != nil && membership.HasRemoved(r.Raft.Self().ID) {
+			problem = fmt.Sprintf("keeps a removed replica of group %d", id)
+		}
+	})
+	return problem
+}
+
+// getReplica returns nil if the server is down or has no replica of the group.
+func (s *server) getReplica(group ids.Group) (found *replica.Replica) {
+	if s.process != nil {
+		s.process.node.VisitReplicas(func(id ids.Group, r *replica.Replica) {
+			if id == group {
+				found = r
+			}
+		})
+	}
+	return found
+}
+
+func (c *cluster) findGroupProblem(m *groupModel) string {
+	if m.membership == nil {
+		return "has never committed"
+	}
+	var voters []ids.Node
+	hasLeader := false
+	for _, member := range m.membership.Members {
+		r := c.getServer(member.Node).getReplica(m.id)
+		if r == nil || r.Raft.Self().ID != member.ID {
+			return fmt.Sprintf("has no replica for member %+v of %v", member, *m.membership)
+		}
+		coverage, retention := r.Coverage(), m.retention
+		switch {
+		case r.Raft.CommitIndex() != m.commitIndex || r.Raft.LastIndex() != m.commitIndex || !r.Raft.IsInStep():
+			return fmt.Sprintf("is not in step on node %d: commit index %d of %d, gaps %v", member.Node, r.Raft.CommitIndex(), m.commitIndex, r.GetGaps())
+		case max(coverage.CompactedThrough, retention.LogStart) < retention.CompactionPoint || max(coverage.PurgedThrough, retention.LogStart) < retention.PurgePoint:
+			return fmt.Sprintf("is not compacted to %+v on node %d: %+v", retention, member.Node, *coverage)
+		case member.IsVoter:
+			voters = append(voters, member.Node)
+		case m.id != ids.MetadataGroup:
+			return fmt.Sprintf("has a learner on node %d", member.Node)
+		}
+		hasLeader = hasLeader || r.Raft.Role() == raft.Leader
+	}
+	placed := c.catalog.Groups[m.id].Voters
+	if slices.Sort(voters); !hasLeader || m.membership.IsJoint() || !slices.Equal(voters, slices.Sorted(slices.Values(placed))) {
+		return fmt.Sprintf("has no leader, or has membership %v for placement %v", *m.membership, placed)
+	}
+	for _, s := range c.getActiveServers() {
+		if view := s.process.node.GetGroupView(m.id); view.Leader != m.changes[len(m.changes)-1].Node || len(view.InStep) != len(voters) {
+			return fmt.Sprintf("is known as %+v on node %d", view, s.config.ID)
+		}
+		if c.catalog.Nodes[s.config.ID].State == controller.NodeDecommissioning && len(controller.GetNextMoves(c.catalog, c.buildView(s))) > 0 {
+			return "waits for a move"
+		}
+	}
+	return ""
+}
+
+func (c *cluster) buildView(s *server) controller.View {
+	return controller.View{GetDowntime: func(ids.Node) time.Duration { return 0 }, GetGroup: s.process.node.GetGroupView}
+}
+
+// compareContent reads every replica. It returns a problem if the reads must be repeated: they can find
+// damage, and retention can advance meanwhile.
+func (c *cluster) compareContent() string {
+	for _, id := range c.catalog.GetGroupIDs() {
+		m := c.getModel(id)
+		commitIndex := m.commitIndex
+		for _, member := range m.membership.Members {
+			offsets, err := c.readOffsets(c.getServer(member.Node), m)
+			if err != nil || m.commitIndex != commitIndex {
+				return fmt.Sprintf("group %d changes, or is not readable on node %d: %v", id, member.Node, err)
+			}
+			// The check of each read has excluded wrong and missing records.
+			if index := slices.IndexFunc(offsets, func(offset int64) bool { return m.isRemovable(offset, m.getNextOffset()) }); index >= 0 {
+				if c.findGroupProblem(m) != "" {
+					return fmt.Sprintf("group %d is being repaired", id)
+				}
+				c.fail(checkAgreement, "node %d keeps offset %d of group %d, which %+v removes", member.Node, offsets[index], id, m.retention)
+			}
+		}
+	}
+	return ""
+}
+
+// readOffsets returns the offsets of all records that a replica serves.
+func (c *cluster) readOffsets(s *server, m *groupModel) (offsets []int64, err error) {
+	for offset := m.retention.LogStart; offset < m.getNextOffset(); {
+		part := c.readGroup(s, m.id, offset, node.Local)
+		if part.Err != nil || part.NextOffset == offset {
+			return nil, fmt.Errorf("no progress at offset %d, with position %+v and error %v", offset, part.Position, part.Err) //nolint:errorlint // may be nil
+		}
+		c.visitChunks(part, func(record *batch.Record) { offsets = append(offsets, record.Offset) })
+		offset = part.NextOffset
+	}
+	return offsets, nil
+}
+
+// readGroup runs one checked read to its end.
+func (c *cluster) readGroup(s *server, group ids.Group, offset int64, consistency node.Consistency) *node.GroupRead {
+	const maxBytes = 1 << 20
+	request := &node.ReadRequest{Consistency: consistency, MaxBytes: maxBytes, Groups: []node.GroupRead{
+		{Group: group, Offset: offset, MaxBytes: maxBytes, Term: node.NoTerm, Err: node.ErrUnavailable},
+	}}
+	if p, isDone := s.process, false; p != nil {
+		c.startRead(p, request, func() { isDone = true })
+		c.waitUntil("a read", time.Minute, func() bool { return isDone || p.isEnded })
+	}
+	return &request.Groups[0]
+}

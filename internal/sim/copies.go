@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/loop/looptest"
+	"pacelog/internal/node"
+	"pacelog/internal/raft"
+	"pacelog/internal/replica"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/transport"
+)
+
+// checkDurableCopies verifies rule 4: if all servers lost power now, a majority of each group's voters would
+// still hold every committed record. The victim of data loss counts as a holder.
+func (c *cluster) checkDurableCopies() {
+	recovered := map[ids.Node]map[ids.Group]*replica.Replica{}
+	for _, s := range c.servers {
+		if s != c.faults.victim {
+			recovered[s.config.ID] = s.recoverCopyOfDisk()
+		}
+	}
+	for _, id := range c.catalog.GetGroupIDs() {
+		if m := c.getModel(id); m.membership != nil {
+			c.checkGroupCopies(m, recovered)
+		}
+	}
+	c.counts["rule 4 checked"]++
+}
+
+func (c *cluster) checkGroupCopies(m *groupModel, recovered map[ids.Node]map[ids.Group]*replica.Replica) {
+	var missingRanges [][]segment.Range // per voter
+	for _, member := range m.membership.Members {
+		// The new voters of a joint membership need not hold everything yet.
+		if m.membership.IsJoint() && !member.WasVoter || !member.CanVote() {
+			continue
+		}
+		var missing []segment.Range
+		if replicas, isUndamaged := recovered[member.Node]; isUndamaged {
+			missing = m.findMissingRanges(replicas[m.id], member)
+		}
+		missingRanges = append(missingRanges, missing)
+	}
+	for _, candidate := range slices.Concat(missingRanges...) {
+		offset, holderCount := max(candidate.Start, m.retention.LogStart), 0
+		for _, missing := range missingRanges {
+			if !slices.ContainsFunc(missing, func(r segment.Range) bool { return r.Start <= offset && offset < r.End }) {
+				holderCount++
+			}
+		}
+		if holderCount <= len(missingRanges)/2 {
+			c.fail(checkCopies, "offset %d of group %d is durable on %d of %d voters, which lack %v of membership %v",
+				offset, m.id, holderCount, len(missingRanges), missingRanges, *m.membership)
+		}
+	}
+}
+
+// findMissingRanges returns the committed offsets that r, which may be nil, lacks as member.
+func (m *groupModel) findMissingRanges(r *replica.Replica, member raft.Member) []segment.Range {
+	if r == nil || r.Raft.Self().ID != member.ID {
+		return []segment.Range{{End: m.getNextOffset()}}
+	}
+	end := r.State().NextOffset
+	digest := r.State().Digest
+	for _, entry := range r.Raft.GetUncommittedEntries() {
+		if data := replica.GetBatch(&entry); data != nil {
+			if digest = data.ExtendDigest(digest); m.digests[data.NextOffset()] != digest {
+				break
+			}
+			end = data.NextOffset()
+		}
+	}
+	return append(slices.Clone(r.GetGaps()), segment.Range{Start: end, End: m.getNextOffset()})
+}
+
+// recoverCopyOfDisk returns the replicas that the server would have after a power loss.
+func (s *server) recoverCopyOfDisk() map[ids.Group]*replica.Replica {
+	disk, scheduler := s.disk.Clone(), looptest.NewScheduler()
+	disk.PowerCycle()
+	disk.SetCapacity(diskCapacityBytes)
+	recovered, err := node.Open(s.config, node.Environment{
+		Loop: scheduler.NewLoop(), FS: disk, Network: disconnectedNetwork{}, Random: rand.New(rand.NewPCG(0, 0)), Logger: slog.New(&logHandler{s, true}),
+	})
+	if err != nil {
+		s.cluster.fail(checkCopies, "node %d would not start after a power loss: %v", s.config.ID, err)
+	}
+	scheduler.RunFor(200 * time.Millisecond) // opens the stores
+	replicas := map[ids.Group]*replica.Replica{}
+	recovered.VisitReplicas(func(id ids.Group, r *replica.Replica) { replicas[id] = r })
+	return replicas
+}
+
+type disconnectedNetwork struct{}
+
+func (disconnectedNetwork) Start(transport.Handler, []string)             {}
+func (disconnectedNetwork) SetCluster(ids.Cluster)                        {}
+func (disconnectedNetwork) SetPeerAddress(ids.Node, string)               {}
+func (disconnectedNetwork) GetSeedNode(string) ids.Node                   { return ids.NoNode }
+func (disconnectedNetwork) Send(ids.Node, transport.Lane, ...[]byte) bool { return false }

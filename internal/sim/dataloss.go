@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/raft"
+	"pacelog/internal/storage/vfs/memfs"
+)
+
+// witnessDuration is long enough for a node to write its WAL, and for every peer to learn and save that.
+const witnessDuration = 5 * time.Second
+
+// dataLossState keeps data loss within the promises: one server at a time loses data, and the next only
+// once every group has replaced the lost replicas.
+type dataLossState struct {
+	victim *server
+	// hasLatentDamage means that the victim may hold damage or old data that it has not noticed.
+	hasLatentDamage bool
+	// isRollbackPending lasts from a disk's snapshot until the victim has left rolledBackIncarnation.
+	isRollbackPending     bool
+	rolledBackIncarnation ids.Incarnation
+}
+
+// chooseVictim returns the server that may lose data now.
+func (c *cluster) chooseVictim() *server {
+	if f := &c.faults; f.victim == nil || !f.hasLatentDamage && c.isLossRepaired() {
+		f.victim = c.drawFaultTarget()
+	}
+	c.logEvent("the victim is node %d", c.faults.victim.config.ID)
+	return c.faults.victim
+}
+
+// isLossRepaired reports that no group counts on an earlier incarnation of the victim.
+func (c *cluster) isLossRepaired() bool {
+	id, incarnation := c.faults.victim.config.ID, c.faults.victim.getIncarnation()
+	if registered := c.catalog.Nodes[id]; registered == nil || registered.Incarnation != incarnation {
+		return false
+	}
+	for group := range c.catalog.Groups {
+		membership := c.getModel(group).membership
+		if membership == nil || slices.ContainsFunc(membership.Members, func(m raft.Member) bool { return m.Node == id && m.Incarnation != incarnation }) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *cluster) flipBit() {
+	s := c.chooseVictim()
+	files := s.disk.ListFiles()
+	if c.drawChance(0.7) {
+		files = slices.DeleteFunc(files, func(file memfs.FileInfo) bool { return !strings.Contains(file.Path, "/groups/") })
+	}
+	if files = slices.DeleteFunc(files, func(file memfs.FileInfo) bool { return file.Size == 0 }); len(files) == 0 {
+		return
+	}
+	file := drawElement(c.random, files...)
+	bitOffset := c.random.Int64N(8 * file.Size)
+	c.logEvent("bit %d of %s flips", bitOffset, file.Path)
+	c.faults.hasLatentDamage = true
+	if err := s.disk.FlipBit(file.Path, bitOffset); err != nil {
+		panic(err)
+	}
+}
+
+func (c *cluster) wipeDisk() {
+	s := c.chooseVictim()
+	c.crashServers((*server).cutPower, s)
+	s.disk, c.faults.hasLatentDamage = memfs.New(c.random.Uint64()), false
+}
+
+// scheduleRollback takes a snapshot of a disk, and restores it once every peer has witnessed later writes.
+func (c *cluster) scheduleRollback() {
+	f := &c.faults
+	if f.isRollbackPending {
+		return
+	}
+	s := c.chooseVictim()
+	incarnation := s.getIncarnation()
+	if incarnation == 0 {
+		return
+	}
+	snapshot := s.disk.Clone()
+	snapshot.PowerCycle()
+	snapshot.SetCapacity(diskCapacityBytes)
+	f.isRollbackPending, f.hasLatentDamage, f.rolledBackIncarnation = true, true, incarnation
+	c.scheduler.After(c.drawInterval(c.profile.faultInterval), func() {
+		f.isSuspended = true
+		c.endFaults()
+		c.scheduler.After(witnessDuration, func() {
+			if f.isSuspended = false; c.isLoadStopped || s.getIncarnation() != incarnation {
+				f.isRollbackPending = false
+				return
+			}
+			c.logEvent("node %d is rolled back", s.config.ID)
+			c.counts["disk rolled back"]++
+			c.crashServers((*server).cutPower, s)
+			s.disk = snapshot
+		})
+	})
+}
+
+// trackRollback notices that the victim has detected its rollback.
+func (c *cluster) trackRollback() {
+	if f := &c.faults; f.isRollbackPending && f.victim.getIncarnation() != 0 && f.victim.getIncarnation() != f.rolledBackIncarnation {
+		f.isRollbackPending = false
+	}
+}

@@ -1,0 +1,244 @@
+package sim
+
+import (
+	"slices"
+	"syscall"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/storage/vfs/memfs"
+)
+
+const (
+	maxClockRate      = 1.25
+	diskCapacityBytes = 1 << 40
+)
+
+// faultState is the faults in effect.
+type faultState struct {
+	// undos end the temporary faults. Each may be called more than once.
+	undos []func()
+	// isSuspended keeps new faults away while the peers witness a disk that is about to be rolled back.
+	isSuspended bool
+	dataLossState
+}
+
+func listFaults() []action {
+	return []action{
+		{"message loss", func(c *cluster) { c.raiseRate(&c.network.lossRate) }},
+		{"message duplication", func(c *cluster) { c.raiseRate(&c.network.duplicateRate) }},
+		{"message reordering", func(c *cluster) { c.raiseRate(&c.network.reorderRate) }},
+		{"message delay", (*cluster).delayMessages},
+		{"connection reset", (*cluster).resetConnections},
+		{"partition", (*cluster).partitionNetwork},
+		{"partition", (*cluster).partitionNetwork},
+		{"one-way partition", (*cluster).partitionOneWay},
+		{"partial partition", (*cluster).partitionPartially},
+		{"pause", (*cluster).pauseProcess},
+		{"clock skew", (*cluster).skewClock},
+		{"graceful stop", (*cluster).stopGracefully},
+		{"kill", func(c *cluster) { c.crashServers((*server).kill, c.drawFaultTarget()) }},
+		{"power loss", func(c *cluster) { c.crashServers((*server).cutPower, c.drawFaultTarget()) }},
+		{"power loss on several nodes", func(c *cluster) { c.crashServers((*server).cutPower, c.drawServers()...) }},
+		{"power loss on all nodes", func(c *cluster) { c.crashServers((*server).cutPower, c.servers...) }},
+		{"interrupted storage call", (*cluster).interruptStorageCall},
+		{"I/O errors", (*cluster).injectIOErrors},
+		{"full disk", (*cluster).fillDisk},
+		{"slow disk", (*cluster).slowDisk},
+		{"hung disk", (*cluster).hangDisk},
+		{"bit flip", (*cluster).flipBit},
+		{"wiped disk", (*cluster).wipeDisk},
+		{"rolled-back disk", (*cluster).scheduleRollback},
+	}
+}
+
+// scheduleUndo ends a fault after a random time, or when all faults end.
+func (c *cluster) scheduleUndo(undo func()) {
+	isUndone, index := false, len(c.faults.undos)
+	undoOnce := func() {
+		if !isUndone {
+			isUndone = true
+			c.logEvent("undo %d runs", index)
+			undo()
+		}
+	}
+	c.logEvent("undo %d is scheduled", index)
+	c.faults.undos = append(c.faults.undos, undoOnce)
+	c.scheduler.After(c.drawDuration(c.profile.maxFaultDuration/30, c.profile.maxFaultDuration), undoOnce)
+}
+
+func (c *cluster) endFaults() {
+	for _, undo := range c.faults.undos {
+		undo()
+	}
+}
+
+// drawFaultTarget prefers leaders.
+func (c *cluster) drawFaultTarget() *server {
+	target := drawElement(c.random, c.getActiveServers()...)
+	if _, leader := c.drawLeader(); leader != nil && c.drawChance(0.5) {
+		target = leader.server
+	}
+	c.logEvent("the target is node %d", target.config.ID)
+	return target
+}
+
+// drawServers returns a fault target and up to half of the other servers.
+func (c *cluster) drawServers() []*server {
+	servers := []*server{c.drawFaultTarget()}
+	for range c.random.IntN(len(c.servers)/2 + 1) {
+		if s := drawElement(c.random, c.servers...); !slices.Contains(servers, s) {
+			c.logEvent("another target is node %d", s.config.ID)
+			servers = append(servers, s)
+		}
+	}
+	return servers
+}
+
+func (c *cluster) raiseRate(rate *float64) {
+	*rate = drawElement(c.random, 0.01, 0.1, 0.4)
+	c.scheduleUndo(func() { *rate = 0 })
+}
+
+func (c *cluster) delayMessages() {
+	s := c.drawFaultTarget()
+	s.extraNetworkDelay = c.drawDuration(5*time.Millisecond, time.Second)
+	c.scheduleUndo(func() { s.extraNetworkDelay = 0 })
+}
+
+func (c *cluster) resetConnections() {
+	if p := c.drawFaultTarget().process; p != nil {
+		for _, peer := range c.drawServers() {
+			p.endpoint.resetConnection(peer.config.ID)
+		}
+	}
+}
+
+func (c *cluster) partitionNetwork() { c.scheduleUndo(c.isolateServers(c.drawServers()...)) }
+
+func (c *cluster) partitionOneWay() {
+	outgoing, incoming := c.listRoutesAcross(c.drawServers()...)
+	c.scheduleUndo(c.blockRoutes(drawElement(c.random, outgoing, incoming)))
+}
+
+func (c *cluster) partitionPartially() {
+	var routes []route
+	outgoing, incoming := c.listRoutesAcross(c.drawServers()...)
+	for i := range outgoing {
+		if c.drawChance(0.5) {
+			routes = append(routes, outgoing[i], incoming[i])
+		}
+	}
+	c.logEvent("blocked routes: %v", routes)
+	c.scheduleUndo(c.blockRoutes(routes))
+}
+
+func (c *cluster) pauseProcess() {
+	if p := c.drawFaultTarget().process; p != nil {
+		p.loop.Pause()
+		c.scheduleUndo(p.loop.Resume)
+	}
+}
+
+// skewClock is never undone: nothing may depend on synchronized clocks.
+func (c *cluster) skewClock() {
+	s := c.drawFaultTarget()
+	s.clockRate = drawElement(c.random, 1/maxClockRate, 0.99, 1.01, maxClockRate)
+	s.wallOffset = drawElement[time.Duration](c.random, -1, 1) * c.drawDuration(time.Millisecond, 10*time.Hour)
+	if p := s.process; p != nil {
+		p.loop.SetClockRate(s.clockRate)
+		p.loop.SetWallOffset(s.wallOffset)
+	}
+}
+
+// keepDown prevents starts until the returned function is called.
+func (s *server) keepDown() (restart func()) {
+	s.downCount++
+	return func() {
+		s.downCount--
+		s.start()
+	}
+}
+
+func (c *cluster) crashServers(crash func(*server), servers ...*server) {
+	for _, s := range servers {
+		crash(s)
+		c.scheduleUndo(s.keepDown())
+	}
+}
+
+func (c *cluster) stopGracefully() {
+	if p := c.drawFaultTarget().process; p != nil && !p.isResigning {
+		p.isResigning = true
+		done := p.trackOperation("resignation")
+		p.node.Resign(2*time.Second, func(err error) {
+			done(err)
+			p.stop()
+		})
+		c.scheduleUndo(p.keepDown())
+	}
+}
+
+func (c *cluster) interruptStorageCall() {
+	s := c.drawFaultTarget()
+	s.disk.FailPowerAt(1 + c.random.IntN(drawElement(c.random, 5, 30, 100)))
+	c.scheduleUndo(func() { s.disk.FailPowerAt(0) })
+}
+
+func (c *cluster) injectIOErrors() {
+	s, rate := c.drawFaultTarget(), drawElement(c.random, 0.02, 0.2, 1)
+	failing := drawElement(c.random, "", "", memfs.Write, memfs.Sync, memfs.Read, memfs.Open, memfs.SyncDirectory, memfs.Rename)
+	c.logEvent("operations %q fail at rate %v", failing, rate)
+	s.disk.SetFaultHook(func(operation memfs.Operation, _ string) error {
+		if (failing == "" || operation == failing) && c.drawChance(rate) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	s.diskFaultCount++
+	c.scheduleUndo(func() {
+		s.diskFaultCount--
+		s.disk.SetFaultHook(nil)
+	})
+}
+
+func (c *cluster) fillDisk() {
+	s, usedBytes := c.drawFaultTarget(), int64(0)
+	for _, file := range s.disk.ListFiles() {
+		usedBytes += file.Size
+	}
+	s.disk.SetCapacity(usedBytes + drawElement[int64](c.random, 0, 16<<10, 128<<10))
+	s.diskFaultCount++
+	c.scheduleUndo(func() {
+		s.diskFaultCount--
+		s.disk.SetCapacity(diskCapacityBytes)
+	})
+}
+
+func (c *cluster) slowDisk() {
+	s := c.drawFaultTarget()
+	s.extraDiskDelay = c.drawDuration(10*time.Millisecond, 400*time.Millisecond)
+	c.scheduleUndo(func() { s.extraDiskDelay = 0 })
+}
+
+func (c *cluster) hangDisk() { c.scheduleUndo(c.drawFaultTarget().suspendDisk()) }
+
+// suspendDisk holds all work off the loop until the returned function is called.
+func (s *server) suspendDisk() (resume func()) {
+	s.isDiskHung = true
+	return func() {
+		work := s.hungWork
+		s.isDiskHung, s.hungWork = false, nil
+		for _, start := range work {
+			start()
+		}
+	}
+}
+
+// getIncarnation returns the incarnation of the running process as of its last report, or 0.
+func (s *server) getIncarnation() ids.Incarnation {
+	if s.process == nil || s.process.report == nil {
+		return 0
+	}
+	return s.process.report.Incarnation
+}

@@ -1,0 +1,220 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
+	"pacelog/internal/raft"
+	"pacelog/internal/replica"
+)
+
+// groupModel is a group's committed history, taken from whichever replica commits each entry first. Every
+// later commit, acknowledgement and read is compared with it.
+type groupModel struct {
+	id      ids.Group
+	records []recordModel // indexed by offset
+	batches []batch.Batch
+	digests map[int64]uint64 // by next offset
+	digest  uint64
+	commits map[uint64]commitModel // by index
+
+	commitIndex uint64
+	retention   replica.Retention
+	membership  *raft.Membership
+	elections   map[uint64]electionModel // by term
+	changes     []replica.LeaderChange
+
+	// visibleOffset is the highest log end that a client has learned from a leader.
+	visibleOffset int64
+	// maxLogStart is the highest log start that the topic's configuration or an operator allows.
+	maxLogStart int64
+	lastOffsets map[string]int64 // by key
+	// checkedCommits holds the commit index at which each server's replica was last compared.
+	checkedCommits map[ids.Node]uint64
+}
+
+type recordModel struct {
+	key, value []byte
+	timestamp  int64
+	// supersededAt is the offset of the next record with the same key, or 0.
+	supersededAt int64
+}
+
+// commitModel is the replicated state at one index.
+type commitModel struct {
+	term            uint64
+	nextOffset      int64
+	retention       replica.Retention
+	membershipIndex uint64
+	producerCount   int
+}
+
+type electionModel struct {
+	leader raft.Member
+	time   time.Duration
+}
+
+func (c *cluster) getModel(id ids.Group) *groupModel {
+	if c.models[id] == nil {
+		c.models[id] = &groupModel{
+			id: id, digests: map[int64]uint64{0: 0}, commits: map[uint64]commitModel{}, elections: map[uint64]electionModel{},
+			lastOffsets: map[string]int64{}, checkedCommits: map[ids.Node]uint64{},
+		}
+	}
+	return c.models[id]
+}
+
+func (m *groupModel) getNextOffset() int64 { return int64(len(m.records)) }
+
+// checkReplicas compares the process's replicas with the model, and extends the model.
+func (p *process) checkReplicas() {
+	c := p.cluster
+	if c.profile.skipsReplicaChecks {
+		return
+	}
+	heldBytes := 0
+	p.node.VisitReplicas(func(id ids.Group, r *replica.Replica) {
+		m := c.getModel(id)
+		heldBytes += r.Raft.GetTailBytes() + r.GetRecentBytes()
+		if r.Raft.Role() == raft.Leader {
+			c.recordElection(m, r)
+		}
+		if commit := r.Raft.CommitIndex(); commit != m.checkedCommits[p.config.ID] {
+			m.checkedCommits[p.config.ID] = commit
+			c.checkCommit(m, r)
+		}
+	})
+	if int64(heldBytes) > p.config.MemoryLimitBytes {
+		c.fail(checkBounds, "node %d holds %d bytes of entries in memory, above its limit of %d", p.config.ID, heldBytes, p.config.MemoryLimitBytes)
+	}
+}
+
+func (c *cluster) recordElection(m *groupModel, r *replica.Replica) {
+	self, term := r.Raft.Self(), r.Raft.Term()
+	election, isKnown := m.elections[term]
+	if !isKnown {
+		m.elections[term] = electionModel{self, c.getTime()}
+	} else if election.leader.ID != self.ID {
+		c.fail(checkElection, "nodes %d and %d both lead group %d in term %d", election.leader.Node, self.Node, m.id, term)
+	}
+}
+
+func (c *cluster) checkCommit(m *groupModel, r *replica.Replica) {
+	state, index, self := r.State(), r.Raft.CommitIndex(), r.Raft.Self().Node
+	if index > m.commitIndex {
+		c.extendModel(m, r)
+	}
+	if digest, isBoundary := m.digests[state.NextOffset]; !isBoundary || digest != state.Digest {
+		c.fail(checkAgreement, "node %d has committed other records of group %d below offset %d than the first replica did", self, m.id, state.NextOffset)
+	}
+	actual := commitModel{r.Raft.GetTermAt(index), state.NextOffset, state.Retention, r.Raft.CommittedMembership().Index, r.GetProducerCount()}
+	if expected, isKnown := m.commits[index]; !isKnown {
+		m.commits[index] = actual
+	} else if actual != expected {
+		c.fail(checkAgreement, "node %d has state %+v at index %d of group %d, expected %+v", self, actual, index, m.id, expected)
+	}
+}
+
+func (c *cluster) extendModel(m *groupModel, r *replica.Replica) {
+	state, membership := r.State(), r.Raft.CommittedMembership()
+	r.VisitRecent(m.getNextOffset(), func(data batch.Batch) bool {
+		c.recordBatch(m, bytes.Clone(data))
+		return true
+	})
+	if state.NextOffset != m.getNextOffset() {
+		c.fail(checkDurability, "node %d has committed group %d through offset %d at index %d, but offset %d was committed at index %d",
+			r.Raft.Self().Node, m.id, state.NextOffset, r.Raft.CommitIndex(), m.getNextOffset(), m.commitIndex)
+	}
+	if state.Retention != m.retention {
+		c.recordRetention(m, state.Retention)
+	}
+	if m.membership == nil || membership.Index != m.membership.Index {
+		if c.logEvent("group %d commits membership %v", m.id, *membership); membership.IsJoint() {
+			c.counts["joint membership"]++
+		}
+	}
+	m.commitIndex, m.membership = r.Raft.CommitIndex(), membership
+	for _, change := range state.LeaderChanges {
+		if len(m.changes) == 0 || change.Term > m.changes[len(m.changes)-1].Term {
+			c.recordLeaderChange(m, change)
+		}
+	}
+}
+
+func (c *cluster) recordBatch(m *groupModel, data batch.Batch) {
+	if data.BaseOffset() != m.getNextOffset() {
+		c.fail(checkAgreement, "group %d commits a batch at offset %d, expected %d", m.id, data.BaseOffset(), m.getNextOffset())
+	}
+	var records []batch.Record
+	c.visitRecords(data, func(record *batch.Record) {
+		records = append(records, *record) // the batch is not compressed, so the record aliases it
+		if previous, isKnown := m.lastOffsets[string(record.Key)]; isKnown {
+			m.records[previous].supersededAt = record.Offset
+		}
+		m.lastOffsets[string(record.Key)] = record.Offset
+		m.records = append(m.records, recordModel{key: record.Key, value: record.Value, timestamp: record.Timestamp})
+	})
+	m.batches, m.digest = append(m.batches, data), data.ExtendDigest(m.digest)
+	m.digests[data.NextOffset()] = m.digest
+	if m.id != ids.MetadataGroup {
+		c.recordCommittedAppend(m, data)
+		return
+	}
+	var err error
+	if c.catalog, err = c.catalog.Apply(records); err != nil {
+		c.fail(checkAgreement, "the metadata group commits invalid records at offset %d: %v", data.BaseOffset(), err)
+	}
+}
+
+func (c *cluster) visitRecords(data batch.Batch, visit func(*batch.Record)) {
+	if err := data.VisitRecords(func(record *batch.Record) bool { visit(record); return true }); err != nil {
+		c.fail(checkAgreement, "malformed batch at offset %d: %v", data.BaseOffset(), err)
+	}
+}
+
+func (c *cluster) recordRetention(m *groupModel, retention replica.Retention) {
+	c.logEvent("group %d commits retention %+v", m.id, retention)
+	if retention.LogStart < m.retention.LogStart || retention.CompactionPoint < m.retention.CompactionPoint || retention.PurgePoint < m.retention.PurgePoint {
+		c.fail(checkRetention, "group %d moves its retention back from %+v to %+v", m.id, m.retention, retention)
+	}
+	if group := c.catalog.Groups[m.id]; group != nil && group.Topic != "" {
+		config := c.catalog.Topics[group.Topic].Config
+		if !config.Delete && retention.LogStart > m.maxLogStart || !config.Compact && retention.CompactionPoint > 0 {
+			c.fail(checkRetention, "group %d commits %+v, which its configuration %+v does not allow", m.id, retention, config)
+		}
+	}
+	if retention.LogStart > m.retention.LogStart {
+		c.counts["log start advanced"]++
+	}
+	if retention.CompactionPoint > m.retention.CompactionPoint {
+		c.counts["compaction point advanced"]++
+	}
+	if retention.PurgePoint > m.retention.PurgePoint {
+		c.counts["purge point advanced"]++
+	}
+	m.retention = retention
+}
+
+var voluntaryReasons = []string{
+	leadership.ReasonOverload, leadership.ReasonGap, leadership.ReasonDrain, leadership.ReasonRemoval, leadership.ReasonBalance, leadership.ReasonOperator,
+}
+
+func (c *cluster) recordLeaderChange(m *groupModel, change replica.LeaderChange) {
+	c.counts["leader change: "+change.Cause.Reason]++
+	m.changes = append(m.changes, change)
+	isForced := change.Cause.Reason == leadership.ReasonOperator && c.profile.forcesTransfers
+	if len(m.changes) < 3 || isForced || !slices.Contains(voluntaryReasons, change.Cause.Reason) {
+		return
+	}
+	// A transfer whose first election fails leaves the group without a leader, like any failure.
+	if previous := m.changes[len(m.changes)-2]; change.Term == previous.Term+1 {
+		c.counts["voluntary change after a minute"]++
+		if age := m.elections[change.Term].time - m.elections[previous.Term].time; float64(age)*maxClockRate < float64(leadership.MinLeaderAge) {
+			c.fail(checkOneMinute, "group %d changed its leader for reason %q %v after its previous change", m.id, change.Cause.Reason, age)
+		}
+	}
+}

@@ -1,0 +1,193 @@
+package sim
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+)
+
+const (
+	commandTimeout = 5 * time.Second
+	maxServerCount = 7
+	maxTopicCount  = 3
+)
+
+func listOperations() []action {
+	return []action{
+		{"create topic", (*cluster).createRandomTopic},
+		{"delete topic", (*cluster).deleteTopic},
+		{"change replica count", (*cluster).changeReplicaCount},
+		{"compact", (*cluster).compactGroup},
+		{"compact", (*cluster).compactGroup},
+		{"delete records", (*cluster).deleteRecords},
+		{"transfer leader", (*cluster).transferLeader},
+		{"add node", (*cluster).addNode},
+		{"decommission node", (*cluster).decommissionNode},
+		{"drain node", (*cluster).drainNode},
+		{"shorten dead node timeout", (*cluster).shortenDeadNodeTimeout},
+		{"restart producer", (*cluster).restartProducer},
+		{"burst", (*cluster).startBurst},
+	}
+}
+
+// trackOperation returns the callback of an operator's request, which may fail.
+func (p *process) trackOperation(name string) func(error) {
+	finish := p.beginCall(name, func() {})
+	return func(err error) {
+		finish()
+		p.cluster.logEvent("%s on node %d: error %v", name, p.config.ID, err)
+	}
+}
+
+func (c *cluster) executeCommand(command controller.Command) {
+	if p := c.drawProcess(); p != nil {
+		encoded, _ := json.Marshal(command) // plain data
+		p.node.Execute(command, commandTimeout, p.trackOperation(string(encoded)))
+	}
+}
+
+func (c *cluster) drawTopicCommand() controller.Command {
+	config := map[string]string{
+		"cleanup.policy":          drawElement(c.random, "delete", "compact", "compact", "compact,delete"),
+		"retention.bytes":         drawElement(c.random, "-1", "20000", "200000"),
+		"retention.ms":            drawElement(c.random, "-1", "-1", "5000"),
+		"compaction.retain.bytes": drawElement(c.random, "0", "30000", "1000000000"),
+		"delete.retention.ms":     drawElement(c.random, "0", "0", "3000", "86400000"),
+	}
+	return controller.Command{CreateTopic: &controller.CreateTopic{
+		Name: fmt.Sprintf("topic%d", c.catalog.NextGroup), GroupCount: 1 + c.random.IntN(2), ReplicaCount: c.drawReplicaCount(), Config: config,
+	}}
+}
+
+func (c *cluster) drawReplicaCount() int {
+	if len(c.servers) >= 5 && c.drawChance(0.4) {
+		return 5
+	}
+	return 3
+}
+
+func (c *cluster) createRandomTopic() {
+	if len(c.catalog.Topics) < maxTopicCount {
+		c.executeCommand(c.drawTopicCommand())
+	}
+}
+
+// drawTopicName returns "" if there is no topic.
+func (c *cluster) drawTopicName() string {
+	if len(c.catalog.Topics) == 0 {
+		return ""
+	}
+	return drawElement(c.random, slices.Sorted(maps.Keys(c.catalog.Topics))...)
+}
+
+func (c *cluster) deleteTopic() {
+	if len(c.catalog.Topics) > 1 {
+		c.executeCommand(controller.Command{DeleteTopic: &controller.DeleteTopic{Name: c.drawTopicName()}})
+	}
+}
+
+func (c *cluster) changeReplicaCount() {
+	c.executeCommand(controller.Command{AlterTopic: &controller.AlterTopic{Name: c.drawTopicName(), ReplicaCount: c.drawReplicaCount()}})
+}
+
+// drawLeader returns a group, and its leader as some node knows it, or nil.
+func (c *cluster) drawLeader() (*groupModel, *process) {
+	id := drawElement(c.random, c.catalog.GetGroupIDs()...)
+	return c.getModel(id), c.findLeader(id)
+}
+
+func (c *cluster) compactGroup() {
+	if m, p := c.drawLeader(); p != nil {
+		p.node.CompactGroup(m.id, drawElement[int64](c.random, 0, 2000, 20000), p.trackOperation(fmt.Sprintf("compaction of group %d", m.id)))
+	}
+}
+
+func (c *cluster) deleteRecords() {
+	m, p := c.drawLeader()
+	if p == nil || m.id == ids.MetadataGroup {
+		return
+	}
+	offset := c.random.Int64N(m.getNextOffset() + 1)
+	if m.maxLogStart = max(m.maxLogStart, offset); c.drawChance(0.1) {
+		offset, m.maxLogStart = -1, math.MaxInt64
+	}
+	done := p.trackOperation(fmt.Sprintf("deletion below offset %d of group %d", offset, m.id))
+	p.node.DeleteRecords(m.id, offset, func(err error) {
+		done(err)
+		c.scheduler.After(c.profile.networkDelay, func() {
+			if err == nil && m.retention.LogStart < offset {
+				c.fail(checkRetention, "node %d confirmed log start %d of group %d, which is at %d", p.config.ID, offset, m.id, m.retention.LogStart)
+			}
+		})
+	})
+}
+
+func (c *cluster) transferLeader() {
+	if m, p := c.drawLeader(); p != nil {
+		target := drawElement(c.random, ids.NoNode, drawElement(c.random, c.servers...).config.ID)
+		p.node.TransferLeader(m.id, target, c.profile.forcesTransfers, p.trackOperation(fmt.Sprintf("transfer of group %d", m.id)))
+	}
+}
+
+func (c *cluster) addNode() {
+	// A new node would be no witness of a rollback.
+	if len(c.servers) < min(maxServerCount, c.profile.nodeCount+2) && !c.faults.isRollbackPending {
+		c.addServer()
+	}
+}
+
+func (c *cluster) setNodeState(id ids.Node, from, state controller.NodeState) {
+	c.executeCommand(controller.Command{SetNodeState: &controller.SetNodeState{Nodes: []ids.Node{id}, From: from, State: state}})
+}
+
+func (c *cluster) decommissionNode() {
+	id := drawElement(c.random, c.servers...).config.ID
+	if c.drawChance(0.2) {
+		c.setNodeState(id, controller.NodeDecommissioning, controller.NodeActive)
+	} else if id > 2 { // an empty node needs a running seed, also when one seed is the empty node
+		c.setNodeState(id, "", controller.NodeDecommissioning)
+	}
+}
+
+// retireDecommissionedServers switches off the servers that the catalog no longer needs.
+func (c *cluster) retireDecommissionedServers() {
+	for _, s := range c.getActiveServers() {
+		if registered := c.catalog.Nodes[s.config.ID]; registered != nil && registered.State == controller.NodeDecommissioned {
+			c.counts["node decommissioned"]++
+			s.isRetired = true
+			s.kill()
+		}
+	}
+}
+
+func (c *cluster) drainNode() {
+	if id := drawElement(c.random, c.servers...).config.ID; c.drawChance(0.5) {
+		c.setNodeState(id, controller.NodeActive, controller.NodeDrained)
+	} else {
+		c.setNodeState(id, controller.NodeDrained, controller.NodeActive)
+	}
+}
+
+func (c *cluster) shortenDeadNodeTimeout() {
+	c.executeCommand(controller.Command{AlterSettings: &controller.AlterSettings{Set: map[string]string{"dead.node.timeout": drawElement(c.random, "1s", "3s")}}})
+}
+
+func (c *cluster) restartProducer() { drawElement(c.random, c.producers...).bumpEpoch() }
+
+// startBurst sends large batches faster than a small node can write them.
+func (c *cluster) startBurst() {
+	const appendCount, interval = 150, time.Millisecond
+	if c.getTime() < c.burstEnd+c.profile.duration/3 {
+		return
+	}
+	c.burstEnd = c.getTime() + appendCount*interval
+	for i := range time.Duration(appendCount) {
+		c.scheduler.After(i*interval, func() { drawElement(c.random, c.producers...).produce(c.drawRecords()) })
+	}
+}

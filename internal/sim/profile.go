@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// profile is the shape of one run. Each seed enables its own subset of the faults and operations, because
+// a run with all of them at once makes too little progress to reach the rare states.
+type profile struct {
+	nodeCount, rackCount int
+	seedCount            int // the first nodes are the seeds
+	memoryBytes          int64
+	duration             time.Duration
+	// skipsReplicaChecks saves the checks after each batch, whose cost grows with the replicas per node.
+	skipsReplicaChecks bool
+
+	networkDelay          time.Duration
+	networkBytesPerSecond int64
+	syncDelay             time.Duration
+	diskBytesPerSecond    int64
+	batchDelay            time.Duration
+
+	topicCount       int
+	producerCount    int
+	appendInterval   time.Duration // per producer
+	readInterval     time.Duration
+	maxValueBytes    int
+	keyCount         int
+	responseLossRate float64
+	forcesTransfers  bool
+
+	faultInterval     time.Duration
+	maxFaultDuration  time.Duration
+	faults            []action
+	operationInterval time.Duration
+	operations        []action
+}
+
+// action is a fault or an operator's command.
+type action struct {
+	name string
+	run  func(*cluster)
+}
+
+// newPlainProfile describes healthy hardware without load.
+func newPlainProfile(nodeCount int) profile {
+	return profile{
+		nodeCount: nodeCount, rackCount: nodeCount, seedCount: min(nodeCount, 5), memoryBytes: 2 << 20,
+		networkDelay: 500 * time.Microsecond, networkBytesPerSecond: 125e6, syncDelay: time.Millisecond, diskBytesPerSecond: 100 << 20,
+		maxValueBytes: 200, keyCount: 20,
+	}
+}
+
+func drawProfile(random *rand.Rand) profile {
+	const millisecond = time.Millisecond
+	p := newPlainProfile(drawElement(random, 3, 3, 3, 4, 4, 5, 5, 6))
+	p.rackCount = drawElement(random, 1, p.nodeCount)
+	p.memoryBytes = drawElement[int64](random, 1<<20, 1<<20, 2<<20, 4<<20)
+	p.networkDelay = drawElement(random, millisecond/10, millisecond/2, 4*millisecond)
+	p.networkBytesPerSecond = drawElement[int64](random, 2e6, 40e6, 125e6)
+	p.syncDelay = drawElement(random, millisecond/5, millisecond, 4*millisecond, 10*millisecond)
+	p.diskBytesPerSecond = drawElement[int64](random, 5<<20, 20<<20, 100<<20)
+	p.batchDelay = drawElement(random, 0, millisecond/20, millisecond)
+
+	p.topicCount, p.producerCount = 1+random.IntN(2), 2+random.IntN(4)
+	p.maxValueBytes, p.keyCount = drawElement(random, 20, 200, 200, 1500), drawElement(random, 3, 30, 300)
+	p.responseLossRate = drawElement(random, 0, 0.02, 0.2)
+	p.forcesTransfers = random.IntN(2) == 0
+
+	p.duration = time.Duration(10+random.IntN(20)) * time.Second
+	p.faultInterval = drawElement(random, 300*millisecond, time.Second, time.Second, 3*time.Second)
+	p.maxFaultDuration = drawElement(random, time.Second, 4*time.Second, 10*time.Second)
+	p.operationInterval = drawElement(random, 300*millisecond, 1500*millisecond)
+	appendCount := drawElement(random, 400, 1200, 2500)
+	// Voluntary transfers, the end of a quarantine and a second scrub need more than a minute.
+	if random.IntN(12) == 0 {
+		p.duration, p.forcesTransfers = time.Duration(130+random.IntN(60))*time.Second, false
+		p.faultInterval, p.operationInterval = 8*p.faultInterval, 4*p.operationInterval
+		appendCount *= 2
+	}
+	p.appendInterval = p.duration * time.Duration(p.producerCount) / time.Duration(appendCount)
+	p.readInterval = p.duration / 400
+	p.faults, p.operations = drawSubset(random, listFaults()), drawSubset(random, listOperations())
+	return p
+}
+
+// drawSubset returns at least one action.
+func drawSubset(random *rand.Rand, actions []action) []action {
+	subset, share := []action{drawElement(random, actions...)}, drawElement(random, 0.15, 0.4, 0.8)
+	for _, candidate := range actions {
+		if random.Float64() < share {
+			subset = append(subset, candidate)
+		}
+	}
+	return subset
+}

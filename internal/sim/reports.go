@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	"pacelog/internal/node"
+)
+
+const sampleInterval = 500 * time.Millisecond
+
+// sampleReports checks the bounds that the node reports, and keeps the report for its counters.
+func (p *process) sampleReports() {
+	c := p.cluster
+	if p.isEnded {
+		return
+	}
+	c.scheduler.After(sampleInterval, p.sampleReports)
+	p.node.GetReport(nil, func(report *node.Report) {
+		p.report = report
+		if report.WALBytes > 4*p.config.MemoryLimitBytes {
+			c.fail(checkBounds, "node %d would replay %d WAL bytes, with a memory limit of %d", p.config.ID, report.WALBytes, p.config.MemoryLimitBytes)
+		}
+		if limit := c.catalog.Settings.CatchUpMaxInflightBytes; report.CatchUp.PeakInflightBytes > limit {
+			c.fail(checkBounds, "node %d had %d catch-up bytes in flight, above the cap of %d", p.config.ID, report.CatchUp.PeakInflightBytes, limit)
+		}
+	})
+}
+
+func (p *process) addReportCounts() {
+	if p.report == nil {
+		return
+	}
+	counts, counters, catchUp := p.cluster.counts, &p.report.Counters, &p.report.CatchUp
+	counts["append refused by admission"] += counters.RefusalCount
+	counts["checkpoint installed"] += counters.CheckpointInstallCount
+	counts["leader with a gap"] += counters.LeaderWithGapCount
+	counts["damaged range dropped"] += counters.DamagedRangeCount
+	counts["backfill source change"] += catchUp.SourceChangeCount
+	counts["backfill KiB of entries"] += (catchUp.ReceivedBytes - catchUp.SnapshotBytes) >> 10
+	counts["backfill KiB of snapshots"] += catchUp.SnapshotBytes >> 10
+	for reason, count := range counters.HeldTransfers {
+		counts["transfer held: "+reason] += count
+	}
+}
+
+// logEvents are the log messages that the simulator counts, by prefix. One that reports lost data is a
+// violation on any server whose disk the simulator has not damaged.
+var logEvents = []struct {
+	prefix, countName string
+	isDataLoss        bool
+}{
+	{"this node's disk has lost confirmed writes", "rollback detected", true},
+	{"quarantining this node's data", "data quarantined", true},
+	{"dropped a damaged range", "damage detected", true},
+	{"WAL write failed", "WAL write failed", false},
+	{"segment operation failed", "segment operation failed", false},
+	{"compaction failed", "compaction failed", false},
+}
+
+// forbiddenLogPrefixes start the messages about malformed input, which the simulated network never delivers.
+var forbiddenLogPrefixes = []string{"dropped the rest of a malformed frame", "dropped a malformed checkpoint", "dropped a backfill message"}
+
+// logHandler is the slog.Handler of one server's nodes.
+type logHandler struct {
+	server *server
+	isCopy bool // the node runs on a copy of the disk
+}
+
+func (h *logHandler) Enabled(context.Context, slog.Level) bool { return true }
+
+func (h *logHandler) WithAttrs([]slog.Attr) slog.Handler { return h }
+
+func (h *logHandler) WithGroup(string) slog.Handler { return h }
+
+func (h *logHandler) Handle(_ context.Context, record slog.Record) error {
+	c := h.server.cluster
+	if c.trace != nil && !h.isCopy {
+		c.logEvent("%s", h.formatRecord(&record))
+	}
+	for _, event := range logEvents {
+		if !strings.HasPrefix(record.Message, event.prefix) {
+			continue
+		}
+		if c.counts[event.countName]++; event.isDataLoss && c.faults.victim != h.server {
+			c.fail(checkDurability, "an undamaged disk lost data: %s", h.formatRecord(&record))
+		}
+	}
+	for _, prefix := range forbiddenLogPrefixes {
+		if strings.HasPrefix(record.Message, prefix) {
+			c.fail(checkNodeError, "%s", h.formatRecord(&record))
+		}
+	}
+	return nil
+}
+
+func (h *logHandler) formatRecord(record *slog.Record) string {
+	line := fmt.Sprintf("node %d: %s", h.server.config.ID, record.Message)
+	record.Attrs(func(attribute slog.Attr) bool {
+		line += " " + attribute.String()
+		return true
+	})
+	return line
+}

@@ -1,0 +1,236 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/loop/looptest"
+	"pacelog/internal/node"
+	"pacelog/internal/storage/vfs"
+	"pacelog/internal/storage/vfs/memfs"
+)
+
+const restartDelay = 200 * time.Millisecond
+
+// server is a machine. Its disk and clocks outlive its processes.
+type server struct {
+	cluster *cluster
+	config  node.Config
+	disk    *memfs.FS
+	process *process // nil while the server is down
+	// downCount is the number of faults that keep the server from starting.
+	downCount int
+	isRetired bool
+
+	clockRate         float64
+	wallOffset        time.Duration
+	extraNetworkDelay time.Duration
+
+	diskUsage      vfs.Usage
+	diskIdleTime   time.Duration
+	extraDiskDelay time.Duration
+	isDiskHung     bool
+	hungWork       []func()
+	// diskFaultCount is the number of faults that make operations fail, and so may fail a start.
+	diskFaultCount int
+}
+
+// process is one run of a node.
+type process struct {
+	*server
+	node     *node.Node
+	loop     *processLoop
+	endpoint *endpoint
+	calls    []*call
+	report   *node.Report // the latest sample
+
+	isResigning, isStopping, isEnded bool
+}
+
+// processLoop adds the disk's timing and the checks to a loop.
+type processLoop struct {
+	*looptest.Loop
+	process *process
+}
+
+func (l *processLoop) SetFlush(flush func()) {
+	l.Loop.SetFlush(func() {
+		flush()
+		l.process.checkBatch()
+	})
+}
+
+func (l *processLoop) Go(work, done func()) {
+	if s := l.process.server; s.isDiskHung {
+		s.hungWork = append(s.hungWork, func() { l.Loop.Go(work, done) })
+	} else {
+		l.Loop.Go(work, done)
+	}
+}
+
+func (c *cluster) addServer() *server {
+	id := ids.Node(len(c.servers) + 1)
+	s := &server{cluster: c, disk: memfs.New(c.random.Uint64()), clockRate: 1, config: node.Config{
+		ID: id, Rack: fmt.Sprintf("rack-%d", int(id)%c.profile.rackCount), DataDirectory: "/", MemoryLimitBytes: c.profile.memoryBytes,
+		PeerAddress: formatAddress(id, "peer"), KafkaAddress: formatAddress(id, "kafka"), HTTPAddress: formatAddress(id, "http"),
+	}}
+	for seed := range ids.Node(c.profile.seedCount) {
+		s.config.Seeds = append(s.config.Seeds, formatAddress(seed+1, "peer"))
+	}
+	c.servers = append(c.servers, s)
+	s.start()
+	return s
+}
+
+func formatAddress(id ids.Node, service string) string { return fmt.Sprintf("node%d:%s", id, service) }
+
+// start starts a process unless one runs or a fault prevents it.
+func (s *server) start() {
+	c := s.cluster
+	if s.process != nil || s.downCount > 0 || s.isRetired {
+		return
+	}
+	p := &process{server: s}
+	p.loop = &processLoop{c.scheduler.NewLoop(), p}
+	p.loop.SetClockRate(s.clockRate)
+	p.loop.SetWallOffset(s.wallOffset)
+	p.loop.GetWorkDelay = func() time.Duration { return c.drawInterval(c.profile.syncDelay/2 + s.extraDiskDelay) }
+	p.loop.GetDoneDelay = p.chargeDisk
+	p.loop.GetBatchDelay = func() time.Duration { return c.drawInterval(c.profile.batchDelay) }
+	p.endpoint = &endpoint{process: p, seedNodes: map[string]ids.Node{}, connections: map[ids.Node]*connection{}}
+	c.logEvent("node %d starts", s.config.ID)
+	var err error
+	p.node, err = node.Open(s.config, node.Environment{
+		Loop: p.loop, FS: s.disk, Network: p.endpoint, Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Logger: slog.New(&logHandler{server: s}),
+	})
+	s.diskUsage = s.disk.GetUsage()
+	s.process = p
+	switch {
+	case s.disk.IsPowerLost():
+		c.counts["crash during recovery"]++
+		s.crashInsideOperation()
+	case err != nil && s.diskFaultCount == 0:
+		c.fail(checkNodeError, "node %d does not start on a working disk: %v", s.config.ID, err)
+	case err != nil:
+		c.logEvent("node %d does not start: %v", s.config.ID, err)
+		s.kill()
+		c.scheduler.After(restartDelay, s.start)
+	default:
+		p.sampleReports()
+	}
+}
+
+// chargeDisk returns how long the work that has just run keeps the disk's one queue busy.
+func (p *process) chargeDisk() time.Duration {
+	c, before := p.cluster, p.diskUsage
+	if p.disk.IsPowerLost() {
+		c.counts["crash inside a storage call"]++
+		p.crashInsideOperation()
+		return 0
+	}
+	if p.diskUsage = p.disk.GetUsage(); p.diskUsage == before {
+		return 0
+	}
+	byteCount := p.diskUsage.ReadBytes + p.diskUsage.WrittenBytes - before.ReadBytes - before.WrittenBytes
+	p.diskIdleTime = max(p.diskIdleTime, c.getTime()) + getTransferTime(byteCount, c.profile.diskBytesPerSecond) +
+		time.Duration(p.diskUsage.SyncCount-before.SyncCount)*c.profile.syncDelay/2
+	return p.diskIdleTime - c.getTime()
+}
+
+// crashInsideOperation follows an operation that memfs has interrupted.
+func (s *server) crashInsideOperation() {
+	c := s.cluster
+	if c.drawChance(0.7) {
+		s.cutPower()
+	} else {
+		s.kill()
+	}
+	c.scheduler.After(c.drawDuration(time.Millisecond, time.Second), s.start)
+}
+
+// kill ends the process. What it has written stays readable, and unsynced.
+func (s *server) kill() {
+	s.endProcess(true)
+	s.disk.RestartProcess()
+}
+
+func (s *server) cutPower() {
+	s.cluster.logEvent("node %d loses power", s.config.ID)
+	s.endProcess(false)
+	s.disk.PowerCycle()
+}
+
+func (s *server) endProcess(isHostUp bool) {
+	p := s.process
+	if p == nil {
+		return
+	}
+	s.cluster.logEvent("node %d ends", s.config.ID)
+	s.process, p.isEnded = nil, true
+	p.loop.Kill()
+	p.endpoint.close(isHostUp)
+	p.addReportCounts()
+	for _, pending := range p.calls {
+		if !pending.isDone {
+			pending.abandon()
+		}
+	}
+}
+
+// stop follows the server's order of shutdown, and starts the next process unless a fault prevents that.
+func (p *process) stop() {
+	if p.isStopping {
+		return
+	}
+	c := p.cluster
+	p.isStopping = true
+	finish := p.beginCall("stop", func() {})
+	p.node.Stop(func(error) {
+		finish()
+		c.scheduler.After(time.Millisecond, func() {
+			if !p.isEnded {
+				p.kill()
+				p.start()
+			}
+		})
+	})
+}
+
+// checkBatch runs after each batch of the node's tasks.
+func (p *process) checkBatch() {
+	p.checkReplicas()
+	select {
+	case <-p.node.Failed():
+		if err := p.node.Err(); !errors.Is(err, node.ErrRestart) && p.cluster.faults.victim != p.server {
+			p.cluster.fail(checkNodeError, "node %d failed: %v", p.config.ID, err)
+		}
+		p.stop()
+	default:
+	}
+}
+
+// call is a request whose callback must run exactly once, unless its process ends first.
+type call struct {
+	name    string
+	isDone  bool
+	abandon func()
+}
+
+// beginCall returns the function that the request's callback calls. abandon runs if the process ends first.
+func (p *process) beginCall(name string, abandon func()) (finish func()) {
+	started := &call{name: name, abandon: abandon}
+	for len(p.calls) > 0 && p.calls[0].isDone {
+		p.calls = p.calls[1:]
+	}
+	p.calls = append(p.calls, started)
+	return func() {
+		if started.isDone {
+			p.cluster.fail(checkCallbacks, "node %d called the callback of %s twice", p.config.ID, name)
+		}
+		started.isDone = true
+	}
+}
