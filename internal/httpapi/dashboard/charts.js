@@ -14,7 +14,7 @@ import { formatBytes, formatCount, formatDuration, formatLatency, formatQuantity
  */
 
 const chartHeight = 140;
-const minimumSpanSeconds = 60;
+const minimumSpanSeconds = 30;
 
 /** @type {ChartSpecification[]} */
 const specifications = [

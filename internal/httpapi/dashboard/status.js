@@ -76,7 +76,7 @@ export function renderLeaderChanges({ changes }) {
       createElement("td", "muted", formatTime(new Date(change.time))),
       createElement("td", "", change.group),
       createElement("td", "", createElement("span", "replica leader", String(change.leader))),
-      createElement("td", "prose", change.reason.replaceAll("_", " "), " ", createElement("span", "muted", change.detail ?? "")),
+      createElement("td", "prose", change.reason, createElement("div", "muted", change.detail ?? "")),
     ),
   );
   getElement("leader-changes").replaceChildren(...rows);
