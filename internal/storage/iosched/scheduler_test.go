@@ -168,3 +168,14 @@ func TestOnlyClassesOtherThanFlushAreDeferrable(t *testing.T) {
 	node.clock.RunFor(2 * time.Second)
 	require.True(t, node.scheduler.HasDeferrableLoad())
 }
+
+func TestReadsAndWritesShareOneQueueByWeight(t *testing.T) {
+	node := newTestNode(newQueueDevice(100*mebibyte, time.Millisecond), getConstant(15*mebibyte))
+	node.saturateClass(Flush)
+	node.clock.RunFor(2 * time.Second)
+	flushedBytes := node.getBytes(Flush)
+	node.saturateClass(BackfillRead)
+	node.clock.RunFor(10 * time.Second)
+	require.InEpsilon(t, 0.5, node.getBytes(BackfillRead)/(node.getBytes(Flush)-flushedBytes), 0.3)
+	require.Less(t, node.getLatencyQuantile(0.99), 25*time.Millisecond)
+}

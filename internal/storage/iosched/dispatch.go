@@ -1,0 +1,153 @@
+package iosched
+
+import (
+	"math"
+	"time"
+
+	"pacelog/internal/storage/vfs"
+)
+
+func (s *Scheduler) dispatchJobs() {
+	now := s.loop.Now()
+	// A stall ends the interval early, or the next slice of a throttle would stall as well.
+	if elapsed := now - s.intervalStart; elapsed >= controlInterval || (elapsed >= minInterval && s.longestWALWrite > s.detector.getThreshold(s.getLargestJobTime())) {
+		s.finishInterval(now)
+	}
+	for s.runningCount < maxRunningJobs {
+		class, startTime := s.selectClass(now)
+		if startTime > now {
+			s.scheduleWakeup(now, startTime)
+			return
+		}
+		s.startJob(now, s.queues[class].popJob())
+	}
+}
+
+// selectClass returns the class whose job can start first and when, or never if only a completion can
+// change that.
+func (s *Scheduler) selectClass(now time.Duration) (selected Class, startTime time.Duration) {
+	startTime = never
+	nextByDirection := [directionCount]Class{ClassCount, ClassCount}
+	for class := range ClassCount {
+		queue := &s.queues[class]
+		if len(queue.jobs) == 0 {
+			continue
+		}
+		if queue.isUnpaced {
+			return class, now
+		}
+		if queue.hasGuaranteedSlot() && queue.guaranteedTime < startTime {
+			selected, startTime = class, queue.guaranteedTime
+		}
+		next := &nextByDirection[classProperties[class].direction]
+		if *next == ClassCount || queue.virtualTime < s.queues[*next].virtualTime {
+			*next = class
+		}
+	}
+	if s.walStartTime != 0 && now-s.walStartTime > s.detector.getThreshold(0) {
+		return selected, startTime
+	}
+	for index, class := range nextByDirection {
+		if class == ClassCount {
+			continue
+		}
+		own, rival := direction(index), nextByDirection[directionCount-1-direction(index)]
+		if !s.hasRoom(class, s.getRivalShare(own)) || (rival != ClassCount && s.isOwedWindow(now, rival, class)) {
+			continue
+		}
+		if s.limiters[own].readyTime < startTime {
+			selected, startTime = class, s.limiters[own].readyTime
+		}
+	}
+	return selected, startTime
+}
+
+// isOwedWindow reports that class is ahead of rival, which has the other direction, and that nothing but
+// rival's direction keeps it from starting. Without this, small jobs would keep a large one out for good.
+func (s *Scheduler) isOwedWindow(now time.Duration, class, rival Class) bool {
+	return s.queues[class].virtualTime < s.queues[rival].virtualTime &&
+		s.limiters[classProperties[class].direction].readyTime <= now && s.hasRoom(class, 0)
+}
+
+// getRivalShare returns the part of the window that the other direction takes. That is none once a WAL
+// write has overtaken its jobs, which shows that they wait in a queue of their own.
+func (s *Scheduler) getRivalShare(own direction) float64 {
+	rival := &s.limiters[directionCount-1-own]
+	if rival.startTime < s.finishedWALStartTime {
+		return 0
+	}
+	return rival.getWindowShare(0, s.detector.getDelayBudget())
+}
+
+// hasRoom admits a job of any size into an empty window.
+func (s *Scheduler) hasRoom(class Class, rivalShare float64) bool {
+	limiter := &s.limiters[classProperties[class].direction]
+	return (limiter.runningBytes == 0 && rivalShare == 0) ||
+		limiter.getWindowShare(getEstimatedCost(s.queues[class].jobs[0]), s.detector.getDelayBudget())+rivalShare <= 1
+}
+
+func (s *Scheduler) scheduleWakeup(now, wakeupTime time.Duration) {
+	if wakeupTime >= s.wakeupTime {
+		return
+	}
+	s.wakeupTime = wakeupTime
+	s.loop.After(wakeupTime-now, func() {
+		if s.wakeupTime == wakeupTime {
+			s.wakeupTime = never
+			s.dispatchJobs()
+		}
+	})
+}
+
+func (s *Scheduler) startJob(now time.Duration, job Job) {
+	queue, limiter := &s.queues[job.Class], &s.limiters[classProperties[job.Class].direction]
+	estimate := getEstimatedCost(job)
+	s.virtualTime = max(s.virtualTime, queue.virtualTime)
+	s.chargeClass(job.Class, estimate)
+	queue.guaranteedTime = now + getTransferTime(estimate, s.getGuaranteedRate(job.Class))
+	queue.runningCount++
+	s.runningCount++
+	limiter.runningBytes, limiter.startTime = limiter.runningBytes+estimate, now
+	limiter.charge(now, estimate)
+	var usage vfs.Usage
+	s.loop.Go(func() { usage = job.Run() }, func() {
+		queue.runningCount--
+		s.runningCount--
+		limiter.runningBytes -= estimate
+		s.settleJob(job, usage)
+		job.Done()
+		s.dispatchJobs()
+	})
+}
+
+// settleJob replaces the estimate that startJob charged by the measured usage.
+func (s *Scheduler) settleJob(job Job, usage vfs.Usage) {
+	s.status.UsageByClass[job.Class].Add(usage)
+	costs, estimate := getCosts(usage, int64(s.GetSyncBytes())), getEstimatedCost(job)
+	own := classProperties[job.Class].direction
+	costs[own] = max(costs[own], minJobCost)
+	s.chargeClass(job.Class, costs[read]+costs[write]-estimate)
+	if job.Class != Flush {
+		s.deferrableBytes += costs[read] + costs[write]
+	}
+	for index, cost := range costs {
+		limiter := &s.limiters[index]
+		limiter.completedBytes += cost
+		limiter.largestJobBytes = max(limiter.largestJobBytes, cost)
+		if direction(index) == own {
+			cost -= estimate
+		}
+		limiter.charge(s.loop.Now(), cost)
+	}
+}
+
+func (s *Scheduler) chargeClass(class Class, cost int64) {
+	queue := &s.queues[class]
+	queue.virtualTime += float64(cost) / (classProperties[class].weight * math.Pow(maxPressureWeight, queue.pressure))
+}
+
+// getGuaranteedRate lets a class under pressure keep up with the WAL, whose bytes are its input.
+func (s *Scheduler) getGuaranteedRate(class Class) float64 {
+	pressure := s.queues[class].pressure
+	return guaranteedRate + 4*pressure*pressure*max(s.limiters[write].meanWALThroughput, minRate)
+}
