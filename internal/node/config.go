@@ -32,6 +32,10 @@ type Config struct {
 // Experiments selects the designs that the defaults are measured against. Only the lab sets them.
 type Experiments struct {
 	CatchUp catchup.Options `json:"catch_up"`
+	// InOrderCatchUp counts a follower for commits only once it has no gap, as standard Raft does. Every
+	// acknowledging majority then holds the whole log. It is off because a second failure stops a group until
+	// its backfill ends. Turn it on only to measure that; see journal/catch-up-planning.md.
+	InOrderCatchUp bool `json:"in_order_catch_up"`
 	// DisableCompression stores raw blocks. It saves the CPU of compression and multiplies disk and
 	// catch-up bytes by the compression ratio; see journal/block-compression.md.
 	DisableCompression bool `json:"disable_compression"`

@@ -59,6 +59,7 @@ func (n *Node) getPeer(id ids.Node) *peer {
 	p := n.peers[id]
 	if p == nil {
 		p = &peer{id: id, downSince: n.now(), interval: distantHeartbeatInterval}
+		p.link.CountsOnlyIfComplete = n.config.Experiments.InOrderCatchUp
 		n.peers[id] = p
 		if id != n.config.ID {
 			n.peerList = append(n.peerList, p)

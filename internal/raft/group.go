@@ -47,6 +47,8 @@ type Link struct {
 	Round      uint64
 	Epoch      uint64
 	NeedsRound bool
+	// CountsOnlyIfComplete is node.Experiments.InOrderCatchUp.
+	CountsOnlyIfComplete bool
 
 	checkpointTime time.Duration // when the next checkpoint may be sent
 }

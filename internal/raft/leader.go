@@ -132,10 +132,14 @@ func (g *Group) Flush() {
 func (g *Group) advanceCommit() {
 	l := g.leader
 	index := g.membership.getQuorumValue(func(i int) uint64 {
-		if l.followers[i].isSelf {
+		switch f := l.followers[i]; {
+		case f.isSelf:
 			return l.durableIndex
+		case f.link.CountsOnlyIfComplete && !f.status.IsComplete:
+			return 0
+		default:
+			return f.matchIndex
 		}
-		return l.followers[i].matchIndex
 	})
 	if index >= l.startIndex {
 		g.commitThrough(index)
