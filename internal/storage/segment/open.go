@@ -161,19 +161,13 @@ func (l *storeLoader) loadSegment(id int64) error {
 	return nil
 }
 
-// dropMissingFiles handles the manifest's files that are gone. At the start of the log that is the normal
-// result of DeleteStep, which does not save the manifest.
+// dropMissingFiles handles the manifest's files that are gone. They do not count as damage: DeleteStep does
+// not save the manifest, and any subset of its deletions may survive a power loss.
 func (l *storeLoader) dropMissingFiles(ids []int64) {
-	isMissing := func(candidate extent) bool {
+	l.extents = slices.DeleteFunc(l.extents, func(candidate extent) bool {
 		_, isFound := slices.BinarySearch(ids, candidate.file.id)
 		return !isFound
-	}
-	for len(l.extents) > 0 && isMissing(l.extents[0]) {
-		l.extents = l.extents[1:]
-	}
-	extentCount := len(l.extents)
-	l.extents = slices.DeleteFunc(l.extents, isMissing)
-	l.damageCount += int64(extentCount - len(l.extents))
+	})
 }
 
 func (l *storeLoader) removeUnusedFiles(names []string) error {
