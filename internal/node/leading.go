@@ -174,7 +174,8 @@ func (g *group) describeLeadership() leadership.Group {
 			described.InStep = append(described.InStep, node)
 		}
 	})
-	if len(described.InStep) == 0 && g.node.leading.health.IsFailed {
+	// A drained node must lead if this replica cannot stay; otherwise a membership change would never end.
+	if len(described.InStep) == 0 && (g.node.leading.health.IsFailed || g.isLeaving) {
 		described.InStep = drained
 	}
 	return described

@@ -108,6 +108,7 @@ type Status struct {
 	// IsComplete means that every committed record from the log start is durable here: there is no gap.
 	IsComplete       bool
 	CompactedThrough int64
+	LogStart         int64
 }
 
 type deferredMessage struct {

@@ -78,6 +78,7 @@ func (m *Message) Encode(w *wire.Writer) {
 		w.PutUint(m.Epoch)
 		w.PutBool(m.Status.IsComplete)
 		w.PutInt(m.Status.CompactedThrough)
+		w.PutInt(m.Status.LogStart)
 	case MessagePreVote, MessageVote:
 		w.PutUint(m.LogTerm)
 		w.PutBool(m.IsTransfer)
@@ -106,7 +107,7 @@ func (m *Message) Decode(r *wire.Reader) {
 	case MessageAppendReply:
 		m.IsRejected, m.IsMissing, m.Status.IsComplete = r.GetBool(), r.GetBool(), r.GetBool()
 	case MessageHeartbeatReply:
-		m.Round, m.Epoch, m.Status = r.GetUint(), r.GetUint(), Status{IsComplete: r.GetBool(), CompactedThrough: r.GetInt()}
+		m.Round, m.Epoch, m.Status = r.GetUint(), r.GetUint(), Status{IsComplete: r.GetBool(), CompactedThrough: r.GetInt(), LogStart: r.GetInt()}
 	case MessagePreVote, MessageVote:
 		m.LogTerm, m.IsTransfer = r.GetUint(), r.GetBool()
 	case MessagePreVoteReply, MessageVoteReply:

@@ -186,7 +186,8 @@ func (g *Group) sendCheckpoint(f *follower) {
 		other := g.leader.findFollower(member.ID)
 		return other.isSelf || other != f && other.isReplicating && other.lag.isWithin(now, maxInStepLag)
 	})
-	if isHeldBack {
+	// With an old log start or membership it may wait for records or sources that are gone, so the hold expires.
+	if isHeldBack && f.status.LogStart >= g.status.LogStart && f.matchIndex >= g.committedMembership.Index {
 		f.lastFallOut = now
 	}
 	if !isCommittedMember || isHeldBack || f.link.InflightBytes >= maxLinkInflightBytes {

@@ -43,6 +43,7 @@ func (r *Replica) Refresh(coverage *segment.Coverage) {
 	r.Raft.SetStatus(raft.Status{
 		IsComplete:       len(subtractRanges(notInMemory, h.coverage.Durable)) == 0,
 		CompactedThrough: max(h.coverage.CompactedThrough, r.state.LogStart),
+		LogStart:         r.state.LogStart,
 	})
 }
 
