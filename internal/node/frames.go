@@ -21,8 +21,8 @@ const (
 	messageRound
 	messageRoundReply
 	messageCatchUp // takes the rest of the frame
-	messageCall
-	messageReply
+	messageCall    // takes the rest of the frame
+	messageReply   // takes the rest of the frame
 )
 
 const (
@@ -69,9 +69,7 @@ func (n *Node) sendOutbox(p *peer, lane transport.Lane) {
 		outbox.PutByte(messagePing)
 		outbox.PutInt(int64(n.loop.Now()))
 	}
-	if isSent := n.sendFrame(p.id, lane, outbox.Buffer); lane == transport.Live {
-		n.settleOutboxCalls(p, isSent)
-	}
+	n.sendFrame(p.id, lane, outbox.Buffer)
 	if outbox.Buffer = outbox.Buffer[:0]; cap(outbox.Buffer) > 4*maxOutboxBytes {
 		outbox.Buffer = nil
 	}
