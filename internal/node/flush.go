@@ -25,6 +25,7 @@ type flushQueue struct {
 	waiting     []*group
 	encodeCount int
 	syncCount   int
+	syncWaiting []*group // for one of the maxSyncCount slots
 }
 
 // piece is one segment write. Pieces are compressed in parallel and written in order.
@@ -37,10 +38,11 @@ type piece struct {
 // flushState moves one replica's committed batches from memory to its store: compress, write, sync, and
 // then save a base, which releases the WAL.
 type flushState struct {
-	pieces    []*piece
-	isQueued  bool
-	isWriting bool
-	isSyncing bool
+	pieces       []*piece
+	isQueued     bool
+	isSyncQueued bool
+	isWriting    bool
+	isSyncing    bool
 	// Everything below targetOffset is written even if it is less than a piece. takenOffset is how far
 	// pieces have been formed.
 	targetOffset int64
@@ -89,7 +91,11 @@ func (g *group) flushEverything() {
 // syncEverything makes all committed batches durable in the store soon, and then saves a base.
 func (g *group) syncEverything() {
 	f := &g.flushing
-	if f.needsSync || g.node.flushing.syncCount >= maxSyncCount || g.store == nil || g.node.now() < f.retryTime {
+	if f.needsSync || f.isSyncQueued || g.isClosed || g.store == nil || g.node.now() < f.retryTime {
+		return
+	}
+	if q := &g.node.flushing; q.syncCount >= maxSyncCount {
+		f.isSyncQueued, q.syncWaiting = true, append(q.syncWaiting, g)
 		return
 	}
 	if len(f.pieces) == 0 {
@@ -100,6 +106,15 @@ func (g *group) syncEverything() {
 	f.needsSync, f.syncOffset = true, g.State().NextOffset
 	g.node.flushing.syncCount++
 	g.flushEverything()
+}
+
+// startSyncs gives the free slots to the replicas that have waited longest.
+func (n *Node) startSyncs() {
+	for q := &n.flushing; q.syncCount < maxSyncCount && len(q.syncWaiting) > 0; {
+		g := q.syncWaiting[0]
+		q.syncWaiting, g.flushing.isSyncQueued = q.syncWaiting[1:], false
+		g.syncEverything()
+	}
 }
 
 func (g *group) hasPieceToEncode() bool {
@@ -219,5 +234,6 @@ func (g *group) syncIfWritten() {
 			g.TrimRecent(f.cachedOffset)
 			g.saveBase()
 		}
+		g.node.startSyncs()
 	})
 }

@@ -165,6 +165,7 @@ func (n *Node) tick() {
 	n.batching.tick()
 	n.tickPeers(lateness)
 	n.tickWAL()
+	n.startSyncs() // slots of failed or closed replicas
 	n.tickGroups()
 	n.tickDirectory()
 	n.tickReads()
