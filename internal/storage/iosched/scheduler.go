@@ -75,7 +75,8 @@ func (s *Scheduler) Submit(job Job) {
 	if len(queue.jobs) == 0 {
 		// An idle class saves no share, and waits for the limiters before it uses its guarantee.
 		queue.virtualTime = max(queue.virtualTime, s.virtualTime)
-		queue.guaranteedTime = max(queue.guaranteedTime, s.loop.Now()+s.detector.getDelayBudget())
+		wait := time.Duration((1 - queue.pressure) * (1 - queue.pressure) * float64(controlInterval))
+		queue.guaranteedTime = max(queue.guaranteedTime, s.loop.Now()+wait)
 	}
 	queue.jobs = append(queue.jobs, job)
 	s.dispatchJobs()
