@@ -243,6 +243,10 @@ func (r *pendingRead) readColdChunk(g *group, part *GroupRead, limit int, isFirs
 		}
 		isAccepted := err == nil && (len(data) <= limit || isFirst)
 		if isAccepted {
+			// Compaction may meanwhile have dropped records for later ones, which the position must cover.
+			if current := g.getPosition(part.Position.IsLeader); current.CompactionPoint > part.Position.LogEnd && current.LogEnd > part.Position.LogEnd {
+				part.Position.AppliedIndex, part.Position.LogEnd, part.Position.CompactionPoint = current.AppliedIndex, current.LogEnd, current.CompactionPoint
+			}
 			if part.NextOffset = nextOffset; len(data) > 0 {
 				part.Chunks = append(part.Chunks, data)
 				n.counters.ReadBytes += int64(len(data))

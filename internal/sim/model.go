@@ -33,8 +33,6 @@ type groupModel struct {
 	// maxLogStart is the highest log start that the topic's configuration or an operator allows.
 	maxLogStart int64
 	lastOffsets map[string]int64 // by key
-	// checkedCommits holds the commit index at which each server's replica was last compared.
-	checkedCommits map[ids.Node]uint64
 }
 
 type recordModel struct {
@@ -62,7 +60,7 @@ func (c *cluster) getModel(id ids.Group) *groupModel {
 	if c.models[id] == nil {
 		c.models[id] = &groupModel{
 			id: id, digests: map[int64]uint64{0: 0}, commits: map[uint64]commitModel{}, elections: map[uint64]electionModel{},
-			lastOffsets: map[string]int64{}, checkedCommits: map[ids.Node]uint64{},
+			lastOffsets: map[string]int64{},
 		}
 	}
 	return c.models[id]
@@ -76,20 +74,44 @@ func (p *process) checkReplicas() {
 	if c.profile.skipsReplicaChecks {
 		return
 	}
-	heldBytes := 0
+	heldBytes, count := 0, 0
 	p.node.VisitReplicas(func(id ids.Group, r *replica.Replica) {
-		m := c.getModel(id)
 		heldBytes += r.Raft.GetTailBytes() + r.GetRecentBytes()
-		if r.Raft.Role() == raft.Leader {
-			c.recordElection(m, r)
+		// Replicas keep their order. One that was removed in this batch may have committed in it too.
+		for count < len(p.replicas) && p.replicas[count].replica != r {
+			c.checkReplica(&p.replicas[count])
+			p.replicas = slices.Delete(p.replicas, count, count+1)
 		}
-		if commit := r.Raft.CommitIndex(); commit != m.checkedCommits[p.config.ID] {
-			m.checkedCommits[p.config.ID] = commit
-			c.checkCommit(m, r)
+		if count == len(p.replicas) {
+			p.replicas = append(p.replicas, checkedReplica{replica: r, model: c.getModel(id)})
 		}
+		count++
 	})
+	for i := range p.replicas {
+		c.checkReplica(&p.replicas[i])
+	}
+	p.replicas = p.replicas[:count]
 	if int64(heldBytes) > p.config.MemoryLimitBytes {
 		c.fail(checkBounds, "node %d holds %d bytes of entries in memory, above its limit of %d", p.config.ID, heldBytes, p.config.MemoryLimitBytes)
+	}
+}
+
+// checkedReplica is a replica with the state in which it was last checked.
+type checkedReplica struct {
+	replica              *replica.Replica
+	model                *groupModel
+	ledTerm, commitIndex uint64
+}
+
+func (c *cluster) checkReplica(checked *checkedReplica) {
+	group := checked.replica.Raft
+	if group.Role() == raft.Leader && group.Term() != checked.ledTerm {
+		checked.ledTerm = group.Term()
+		c.recordElection(checked.model, checked.replica)
+	}
+	if group.CommitIndex() != checked.commitIndex {
+		checked.commitIndex = group.CommitIndex()
+		c.checkCommit(checked.model, checked.replica)
 	}
 }
 

@@ -147,11 +147,18 @@ func (c *cluster) setNodeState(id ids.Node, from, state controller.NodeState) {
 }
 
 func (c *cluster) decommissionNode() {
-	id := drawElement(c.random, c.servers...).config.ID
+	s, stayingCount := drawElement(c.random, c.servers...), 0
+	for id := range c.catalog.Nodes {
+		if other := c.getServer(id); other != s && !other.isLeaving {
+			stayingCount++
+		}
+	}
+	// An empty node needs another seed that runs, and the metadata group needs three voters to survive a loss.
 	if c.drawChance(0.2) {
-		c.setNodeState(id, controller.NodeDecommissioning, controller.NodeActive)
-	} else if id > 2 { // an empty node needs a running seed, also when one seed is the empty node
-		c.setNodeState(id, "", controller.NodeDecommissioning)
+		c.setNodeState(s.config.ID, controller.NodeDecommissioning, controller.NodeActive)
+	} else if s.config.ID > 2 && stayingCount >= 3 {
+		s.isLeaving = true
+		c.setNodeState(s.config.ID, "", controller.NodeDecommissioning)
 	}
 }
 

@@ -24,7 +24,8 @@ type server struct {
 	process *process // nil while the server is down
 	// downCount is the number of faults that keep the server from starting.
 	downCount int
-	isRetired bool
+	// isLeaving means that an operator has asked to decommission the server, and isRetired that this is done.
+	isLeaving, isRetired bool
 
 	clockRate         float64
 	wallOffset        time.Duration
@@ -46,6 +47,7 @@ type process struct {
 	loop     *processLoop
 	endpoint *endpoint
 	calls    []*call
+	replicas []checkedReplica
 	report   *node.Report // the latest sample
 
 	isResigning, isStopping, isEnded bool

@@ -1,0 +1,30 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+)
+
+var seedCount = flag.Uint64("seeds", 100, "number of seeds that TestSeeds runs; a tenth with -short")
+
+func TestSeeds(t *testing.T) {
+	count := *seedCount
+	if testing.Short() {
+		count /= 10
+	}
+	for seed := uint64(1); seed <= count; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var result Result
+			if seed%5 == 0 {
+				result = RunTwice(seed)
+			} else {
+				result = Run(seed, nil)
+			}
+			if result.Violation != nil {
+				t.Fatalf("%v\nreplay: go run ./cmd/pacelog-sim trace %d", result.Violation, seed)
+			}
+		})
+	}
+}
