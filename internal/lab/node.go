@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 
@@ -22,6 +23,7 @@ type nodeConfig struct {
 	StatePath   string
 	Machines    map[string]int // by Kafka and peer address
 	HasLinks    bool           // false leaves the connections as plain sockets
+	IsVolatile  bool           // the disks can lose unsynced writes
 	Experiments node.Experiments
 }
 
@@ -51,8 +53,14 @@ func runNode(ctx context.Context, arguments []string) error {
 		return err
 	}
 	machine := config.Machines[arguments[addressIndex]]
+	disk := state.NewFS(machine, vfs.NewOS())
+	if config.IsVolatile {
+		if disk, err = state.NewVolatileFS(machine, fmt.Sprintf("%s.trash-%d", config.StatePath, machine)); err != nil {
+			return err
+		}
+	}
 	command := cli.NewServeCommand(server.Dependencies{
-		FS: state.NewFS(machine, vfs.NewOS()), Dial: config.getDialer(state, machine), Experiments: config.Experiments,
+		FS: disk, Dial: config.getDialer(state, machine), Experiments: config.Experiments,
 	})
 	command.SetArgs(arguments[1:])
 	command.SilenceErrors, command.SilenceUsage = true, true

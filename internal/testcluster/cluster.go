@@ -47,6 +47,9 @@ type Options struct {
 	SkipInit bool
 	// Arguments are added to every `pacelog serve`.
 	Arguments []string
+	// Command replaces `pacelog serve`, and BeforeStart sees the nodes before they first start.
+	Command     []string
+	BeforeStart func(*localcluster.Cluster) error
 }
 
 // Cluster is a running cluster. Node IDs count from 1, and racks are named rack-1, rack-2 and so on.
@@ -69,8 +72,11 @@ func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	directory := t.TempDir()
 	c := &Cluster{t: t}
+	if options.Command == nil {
+		options.Command = []string{GetBinary(t), "serve"}
+	}
 	localOptions := localcluster.Options{
-		Directory: directory, Command: append([]string{GetBinary(t), "serve"}, options.Arguments...),
+		Directory: directory, Command: slices.Concat(options.Command, options.Arguments),
 		NodeCount: cmp.Or(options.NodeCount, 3), RackCount: cmp.Or(options.RackCount, 3),
 	}
 	if options.UseTLS {
@@ -83,6 +89,9 @@ func Start(t testing.TB, options Options) *Cluster {
 	c.Cluster, err = localcluster.Open(localOptions)
 	require.NoError(t, err)
 	t.Cleanup(c.finish)
+	if options.BeforeStart != nil {
+		require.NoError(t, options.BeforeStart(c.Cluster))
+	}
 	c.issueCertificates(c.Nodes...)
 	if options.UseTLS {
 		c.TLSConfig, err = auth.LoadClientConfig(auth.GetAdminDirectory(c.CertificateDirectory))

@@ -18,6 +18,8 @@ type disk struct {
 	host    vfs.FS
 	machine *machine
 	clock   *clock
+	// forwardsSyncs is set if host is a volatileFS, which needs to see the syncs.
+	forwardsSyncs bool
 }
 
 // NewFS returns the disk of a machine, stored on host.
@@ -58,19 +60,27 @@ func (d *disk) serve(byteCount int, isSync bool, operation func()) {
 	d.clock.sleepUntil(end)
 }
 
-func (d *disk) sync(path string) error {
+func (d *disk) sync(path string, syncHost func() error) (err error) {
 	if err := d.checkFault("sync", path, false); err != nil {
 		return err
 	}
-	d.serve(0, true, func() {})
-	return nil
+	d.serve(0, true, func() {
+		if d.forwardsSyncs {
+			err = syncHost()
+		}
+	})
+	return err
 }
 
 func (d *disk) Open(path string, mode vfs.Mode) (vfs.File, error) {
 	if err := d.checkFault("open", path, false); err != nil {
 		return nil, err
 	}
-	hostFile, err := d.host.Open(path, mode&^vfs.SyncWrites)
+	hostMode := mode
+	if !d.forwardsSyncs {
+		hostMode &^= vfs.SyncWrites
+	}
+	hostFile, err := d.host.Open(path, hostMode)
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +115,9 @@ func (d *disk) List(directory string) ([]string, error) {
 	return d.host.List(directory)
 }
 
-func (d *disk) SyncDirectory(directory string) error { return d.sync(directory) }
+func (d *disk) SyncDirectory(directory string) error {
+	return d.sync(directory, func() error { return d.host.SyncDirectory(directory) })
+}
 
 func (d *disk) GetSpace(path string) (freeBytes, totalBytes int64, err error) {
 	if freeBytes, totalBytes, err = d.host.GetSpace(path); d.getFault() == DiskFull {
@@ -143,12 +155,15 @@ func (f *file) WriteAt(buffer []byte, offset int64) (byteCount int, err error) {
 	if err := f.disk.checkFault("write", f.path, f.lacksSpace(offset+int64(len(buffer)))); err != nil {
 		return 0, err
 	}
+	if f.disk.getFault() == DiskFailsLargeWrites && len(buffer) > vfs.Alignment {
+		return 0, &fs.PathError{Op: "write", Path: f.path, Err: syscall.EIO}
+	}
 	f.disk.serve(len(buffer), f.syncsWrites, func() { byteCount, err = f.File.WriteAt(buffer, offset) })
 	f.disk.machine.writtenBytes.Add(int64(byteCount))
 	return byteCount, err
 }
 
-func (f *file) Sync() error { return f.disk.sync(f.path) }
+func (f *file) Sync() error { return f.disk.sync(f.path, f.File.Sync) }
 
 func (f *file) Allocate(size int64) error {
 	if err := f.disk.checkFault("allocate", f.path, f.lacksSpace(size)); err != nil {

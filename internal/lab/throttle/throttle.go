@@ -38,13 +38,20 @@ type DiskFault int32
 const (
 	DiskHealthy DiskFault = iota
 	DiskHangs
-	DiskFails // with EIO
-	DiskFull  // whatever needs new space fails with ENOSPC
+	DiskFails            // with EIO
+	DiskFull             // whatever needs new space fails with ENOSPC
+	DiskFailsLargeWrites // writes of more than one page fail with EIO
+	// On a volatile disk, the next sync of a file or the next write with vfs.SyncWrites fails with EIO and
+	// loses data. The disk is then healthy again.
+	DiskLosesSync
+	DiskLosesSyncedWrite
 )
 
 // Usage counts a machine's disk work.
 type Usage struct {
 	ReadBytes, WrittenBytes, SyncCount int64
+	// LostBytes is the unsynced data that power losses and failed syncs have discarded.
+	LostBytes int64
 	// HostExcess is the time by which the host's disk took longer than the emulated one, over all operations
 	// of a limited disk, and MaxHostExcess is the most for one operation.
 	HostExcess, MaxHostExcess time.Duration
@@ -78,6 +85,8 @@ func getTransferTime(byteCount int, bytesPerSecond int64) time.Duration {
 type machine struct {
 	diskRate, syncLatency, networkRate, delay atomic.Int64
 	diskFault                                 atomic.Int32
+	isPowerCut                                atomic.Bool
+	lostBytes                                 atomic.Int64
 	disk, egress, ingress                     queue
 	readBytes, writtenBytes, syncCount        atomic.Int64
 	hostExcess, maxHostExcess                 atomic.Int64
@@ -124,6 +133,14 @@ func (h *Hardware) SetDiskFault(index int, fault DiskFault) {
 	h.machines[index].diskFault.Store(int32(fault))
 }
 
+// GetDiskFault returns the fault in force.
+func (h *Hardware) GetDiskFault(index int) DiskFault {
+	return DiskFault(h.machines[index].diskFault.Load())
+}
+
+// SetPowerCut makes the process on a volatile disk lose its unsynced writes and die, or restores the power.
+func (h *Hardware) SetPowerCut(index int, isCut bool) { h.machines[index].isPowerCut.Store(isCut) }
+
 // SetBlocked holds or releases everything that one machine sends to another. As with TCP, no byte is lost.
 func (h *Hardware) SetBlocked(from, to int, isBlocked bool) {
 	h.machines[from].isBlockedTo[to].Store(isBlocked)
@@ -133,7 +150,7 @@ func (h *Hardware) SetBlocked(from, to int, isBlocked bool) {
 func (h *Hardware) GetUsage(index int) Usage {
 	m := &h.machines[index]
 	return Usage{
-		ReadBytes: m.readBytes.Load(), WrittenBytes: m.writtenBytes.Load(), SyncCount: m.syncCount.Load(),
+		ReadBytes: m.readBytes.Load(), WrittenBytes: m.writtenBytes.Load(), SyncCount: m.syncCount.Load(), LostBytes: m.lostBytes.Load(),
 		HostExcess: time.Duration(m.hostExcess.Load()), MaxHostExcess: time.Duration(m.maxHostExcess.Load()),
 	}
 }
