@@ -7,6 +7,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"sort"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -285,19 +286,25 @@ func (c *checker) checkOmitted(read *Read, startOffset, endOffset int64) {
 	}
 }
 
-// checkAppliedIndexes requires that an applied index means the same log end on every replica.
+// checkAppliedIndexes requires that a read reflects everything up to its applied index. A leader's label
+// gives the exact log end of an index. A replica with a gap may reflect more than its index says.
 func (c *checker) checkAppliedIndexes() {
-	var labelled []*Read
+	var exact []*Read
 	for index := range c.Reads {
-		if c.Reads[index].AppliedIndex != 0 {
-			labelled = append(labelled, &c.Reads[index])
+		if read := &c.Reads[index]; read.AppliedIndex != 0 && read.IsLinearizable {
+			exact = append(exact, read)
 		}
 	}
-	slices.SortFunc(labelled, func(a, b *Read) int { return cmp.Compare(a.AppliedIndex, b.AppliedIndex) })
-	for index := 1; index < len(labelled); index++ {
-		earlier, later := labelled[index-1], labelled[index]
-		if earlier.LogEnd > later.LogEnd || earlier.AppliedIndex == later.AppliedIndex && earlier.LogEnd != later.LogEnd {
-			c.report(WrongLabel, "%v has applied index %d, but %v has %d", earlier, earlier.AppliedIndex, later, later.AppliedIndex)
+	slices.SortFunc(exact, func(a, b *Read) int {
+		return cmp.Or(cmp.Compare(a.AppliedIndex, b.AppliedIndex), cmp.Compare(a.LogEnd, b.LogEnd))
+	})
+	for index := range c.Reads {
+		read := &c.Reads[index]
+		coveredCount := sort.Search(len(exact), func(index int) bool { return exact[index].AppliedIndex > read.AppliedIndex })
+		for _, covered := range exact[max(0, coveredCount-2):coveredCount] {
+			if covered.LogEnd > read.LogEnd {
+				c.report(WrongLabel, "%v has applied index %d, but %v has %d", read, read.AppliedIndex, covered, covered.AppliedIndex)
+			}
 		}
 	}
 }

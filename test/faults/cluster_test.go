@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -87,6 +88,7 @@ func startCluster(t *testing.T, o options) *cluster {
 		clusterOptions.Command, clusterOptions.BeforeStart = c.hardware.Command, c.hardware.Connect
 	}
 	c.Cluster = testcluster.Start(t, clusterOptions)
+	t.Cleanup(c.saveLogs)
 	if o.settings != nil {
 		c.alterSettings(o.settings)
 	}
@@ -102,6 +104,15 @@ func startCluster(t *testing.T, o options) *cluster {
 	t.Cleanup(c.recorder.Close)
 	c.waitForAppends(10)
 	return c
+}
+
+// saveLogs keeps the nodes' whole logs if the test runs with -artifacts.
+func (c *cluster) saveLogs() {
+	for _, member := range c.Nodes {
+		content, err := os.ReadFile(member.GetLogPath())
+		require.NoError(c.t, err)
+		require.NoError(c.t, os.WriteFile(filepath.Join(c.t.ArtifactDir(), filepath.Base(member.GetLogPath())), content, 0o600))
+	}
 }
 
 func (c *cluster) logf(format string, arguments ...any) {
