@@ -27,14 +27,15 @@ type election struct {
 
 // observations is what the monitors collect, under the experiment's mutex.
 type observations struct {
-	affectedCount     int
-	backlog           []BacklogSample
-	hostBusyShares    []float64 // of all cores, by window
-	peakInflightBytes map[ids.Node]int64
-	elections         map[election]node.LeaderChange
-	departures        map[int]departure // by node
-	preloadedBytes    int64
-	recoveries        []*Recovery
+	affectedCount        int
+	backlog              []BacklogSample
+	hostBusyShares       []float64 // of all cores, by window
+	peakInflightBytes    map[ids.Node]int64
+	elections            map[election]node.LeaderChange
+	departures           map[int]departure // by node
+	preloadedBytes       int64
+	peakUncompactedBytes int64
+	recoveries           []*Recovery
 }
 
 func newObservations() observations {
@@ -171,6 +172,7 @@ func (e *experiment) observeReport(m *member, report *node.Report) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.peakInflightBytes[m.ID] = max(e.peakInflightBytes[m.ID], report.CatchUp.PeakInflightBytes)
+	e.peakUncompactedBytes = max(e.peakUncompactedBytes, report.MaxUncompactedBytes)
 	for _, replica := range report.Replicas {
 		for _, change := range replica.LeaderChanges {
 			key := election{replica.Group, change.Term}

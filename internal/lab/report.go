@@ -76,6 +76,8 @@ type Cost struct {
 	LabMicrosPerAppend float64 `json:"lab_cpu_us_per_append"`
 	PeakRSSBytes       int64   `json:"peak_rss_bytes"`
 	PeakInflightBytes  int64   `json:"peak_inflight_bytes"`
+	// PeakUncompactedBytes is the largest uncompacted log of any replica.
+	PeakUncompactedBytes int64 `json:"peak_uncompacted_bytes"`
 }
 
 // Report is the outcome of a scenario.
@@ -127,9 +129,10 @@ func (e *experiment) fillReport(r *Report, total cost) error {
 	appendCount := float64(max(r.Load.Series[0].GetTotal().AcknowledgedCount, 1))
 	r.Cost = Cost{
 		DiskReadBytes: total.ReadBytes, DiskWrittenBytes: total.WrittenBytes, SyncCount: total.SyncCount,
-		WriteAmplification: float64(total.WrittenBytes) / (appendCount * float64(scenario.Workloads[0].RecordBytes*scenario.ReplicaCount)),
-		CPUMicrosPerAppend: float64(total.NodeCPUTime.Microseconds()) / appendCount,
-		LabMicrosPerAppend: float64(total.LabCPUTime.Microseconds()) / appendCount,
+		WriteAmplification:   float64(total.WrittenBytes) / (appendCount * float64(scenario.Workloads[0].RecordBytes*scenario.ReplicaCount)),
+		PeakUncompactedBytes: e.peakUncompactedBytes,
+		CPUMicrosPerAppend:   float64(total.NodeCPUTime.Microseconds()) / appendCount,
+		LabMicrosPerAppend:   float64(total.LabCPUTime.Microseconds()) / appendCount,
 	}
 	var hostExcess, maxHostExcess float64
 	for _, usage := range r.Nodes {

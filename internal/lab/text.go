@@ -89,9 +89,9 @@ func (r *Report) FormatSummary() string {
 	}
 	lines = appendItems(append(lines, changes), r.Recoveries, "restarts")
 	lines = append(lines,
-		fmt.Sprintf("cost: disk %s written (amplification %.2f), %s read; CPU per append %.0f µs in the nodes, %.0f µs in the lab; peak RSS %s",
+		fmt.Sprintf("cost: disk %s written (amplification %.2f), %s read; CPU per append %.0f µs in the nodes, %.0f µs in the lab; peak RSS %s; largest uncompacted log %d MiB",
 			formatBytes(c.DiskWrittenBytes), c.WriteAmplification, formatBytes(c.DiskReadBytes), c.CPUMicrosPerAppend, c.LabMicrosPerAppend,
-			humanize.IBytes(uint64(c.PeakRSSBytes))),
+			humanize.IBytes(uint64(c.PeakRSSBytes)), c.PeakUncompactedBytes>>20),
 		strings.TrimSpace(r.Load.FormatSummary()))
 	if replicas := r.Replicas; replicas != nil && len(replicas.Findings) == 0 {
 		lines = append(lines, fmt.Sprintf("replicas are equal: %d groups, %d records", replicas.GroupCount, replicas.RecordCount))

@@ -3,68 +3,143 @@ package leadership
 import "time"
 
 const (
-	admissionInterval = 100 * time.Millisecond
-	// minShareBytes keeps every group moving under any overload.
-	minShareBytes = 16 << 10
-	// restingShareBytes is the share of a node without a queue. It holds 200 ms of a group at 30 times the
-	// fleet's mean rate, and delays other groups by only 10 ms on a 100 MiB/s disk when a flood begins.
-	restingShareBytes = 1 << 20
-	maxShareBytes     = 16 << 20
-	// baseLatencyWindow is how long the lowest commit latency is taken for the latency without a queue.
-	baseLatencyWindow = 30 * time.Second
+	// maxBurstBytes is what a group may append at once, on top of its share. It covers the appends that
+	// arrive together after a stall of 300 ms at 3,000 appends/s.
+	maxBurstBytes = 1 << 20
+	burstDuration = 250 * time.Millisecond
+	// A connection is light while it sends less than 1/lightClientDivisor of a share, in bursts of at most
+	// lightBurstBytes. Light connections go first in a throttled group, for up to half of its share.
+	lightClientDivisor = 8
+	lightBurstBytes    = 24 << 10
+	// A group is quiet while it uses less than 1/quietDivisor of its share and is not throttled.
+	quietDivisor = 4
+	// maxQuietBatchBytes is the batch size above which a producer is taken to prefer throughput to latency.
+	maxQuietBatchBytes = 64 << 10
+	// recentDuration is how long a throttled append, or a connection's quiet append, is remembered.
+	recentDuration = time.Second
+	// windowDivisor exempts the groups with less than that part of the node's window from it.
+	windowDivisor = 64
+
+	// MaxDelay is how long an append may wait for admission. Waiting slows a client to the node's rate,
+	// whereas a refusal costs it a backoff and the node a second copy of the batch.
+	MaxDelay = time.Second
+	// maxSharedDelay replaces MaxDelay on a connection that also carries quiet groups, because Kafka
+	// answers in order.
+	maxSharedDelay = 10 * time.Millisecond
 )
 
-// Admission bounds each group's uncommitted bytes by one share, equal for all groups of a node. The share
-// shrinks while commits queue, so the groups with the most in flight are refused first and a quiet group
-// never is.
-type Admission struct {
-	shareBytes int
-	peakBytes  int
-	latency    average
-	updateTime time.Duration
-	wasQueued  bool
+// bucket is a leaky bucket of bytes. Its rate may change between calls.
+type bucket struct {
+	level     float64
+	drainTime time.Duration
+}
 
-	baseLatency, nextBaseLatency time.Duration
-	baseTime                     time.Duration
+func (b *bucket) drain(now time.Duration, bytesPerSecond float64) float64 {
+	b.level, b.drainTime = max(0, b.level-bytesPerSecond*(now-b.drainTime).Seconds()), now
+	return b.level
+}
+
+// Flow is the admission state of one group. The zero value is ready to use.
+type Flow struct {
+	all, light bucket
+	// The group counts as throttled, and its light connections too, until these times.
+	throttledUntil, lightThrottledUntil time.Duration
+
+	interval                     uint64
+	intervalBytes, previousBytes int
+}
+
+// IsThrottled reports whether an append of the group had to wait recently.
+func (f *Flow) IsThrottled(now time.Duration) bool { return now < f.throttledUntil }
+
+// Client is the admission state of one connection. The zero value is ready to use.
+type Client struct {
+	sent        bucket
+	sharedUntil time.Duration
+}
+
+// GetMaxDelay returns how long an append of the connection may wait. The receiver may be nil.
+func (c *Client) GetMaxDelay(now time.Duration) time.Duration {
+	if c != nil && now < c.sharedUntil {
+		return maxSharedDelay
+	}
+	return MaxDelay
+}
+
+// Append is a batch that asks for admission.
+type Append struct {
+	Flow   *Flow
+	Client *Client // nil without a connection
+	Bytes  int
+	// IsOvertaking means that appends of other connections wait before this one.
+	IsOvertaking                                bool
+	GroupUncommittedBytes, NodeUncommittedBytes int
+}
+
+// Admission limits each group of a node to one byte rate, the share. It is equal for all groups, so the
+// busiest are throttled first and a quiet one never is.
+type Admission struct {
+	shareController
 }
 
 // NewAdmission returns the admission control of an idle node.
-func NewAdmission() *Admission { return &Admission{shareBytes: restingShareBytes} }
+func NewAdmission() *Admission { return &Admission{newShareController()} }
 
-// ShareBytes returns the current share.
-func (a *Admission) ShareBytes() int { return a.shareBytes }
-
-// Admit reports whether a group with uncommittedBytes may take another append.
-func (a *Admission) Admit(uncommittedBytes int) bool {
-	a.peakBytes = max(a.peakBytes, uncommittedBytes)
-	return uncommittedBytes < a.shareBytes
+func (a *Admission) getBurstBytes() float64 {
+	return max(min(maxBurstBytes, a.share*burstDuration.Seconds()), a.share*maxSharedDelay.Seconds())
 }
 
-// ObserveCommit records the time from a proposal to its commit.
-func (a *Admission) ObserveCommit(latency time.Duration) {
-	a.latency.add(latency)
-	if a.nextBaseLatency == 0 || latency < a.nextBaseLatency {
-		a.nextBaseLatency = latency
+// Admit charges the append and returns true, or returns false if it must wait. isQuiet marks an append
+// whose commit latency belongs in ObserveCommit.
+func (a *Admission) Admit(now time.Duration, request Append) (isAdmitted, isQuiet bool) {
+	flow, client, size, burstBytes := request.Flow, request.Client, float64(request.Bytes), a.getBurstBytes()
+	isLight := client != nil && client.sent.drain(now, a.share/lightClientDivisor)+size <= lightBurstBytes
+	isOverShare := flow.all.drain(now, a.share) > burstBytes
+	windowBytes := a.getWindowBytes()
+	isOverWindow := request.NodeUncommittedBytes >= windowBytes && request.GroupUncommittedBytes >= windowBytes/windowDivisor
+	if isOverShare || isOverWindow || request.IsOvertaking {
+		if isLight && flow.light.drain(now, a.share/2) > burstBytes/2 {
+			isLight, flow.lightThrottledUntil = false, now+recentDuration
+		}
+		if !isLight {
+			flow.throttledUntil, a.current.isThrottled = now+recentDuration, true
+			return false, false
+		}
+		flow.light.level += size
 	}
-	if a.baseLatency == 0 || latency < a.baseLatency {
-		a.baseLatency = latency
+	flow.all.level += size
+	recentBytes := a.countBytes(flow, request.Bytes, flow.IsThrottled(now))
+	isQuietGroup := !flow.IsThrottled(now) && request.Bytes <= maxQuietBatchBytes &&
+		float64(recentBytes) < a.share*2*shareInterval.Seconds()/quietDivisor
+	if client != nil {
+		// The bound lets a connection become light again soon after its flood.
+		client.sent.level = min(client.sent.level+size, 4*lightBurstBytes)
+		if isQuietGroup {
+			client.sharedUntil = now + recentDuration
+		}
 	}
+	return true, isQuietGroup || isLight && now >= flow.lightThrottledUntil
 }
 
-// Update adjusts the share. pressure is the backlog of the replicas that commits depend on, from 0 to 1.
-func (a *Admission) Update(now, latencyTarget time.Duration, pressure float64) {
-	if now-a.updateTime < admissionInterval {
-		return
+// countBytes returns the flow's bytes in the current and the previous interval.
+func (a *Admission) countBytes(flow *Flow, size int, isThrottled bool) int {
+	if flow.interval != a.intervalCount {
+		if flow.previousBytes = 0; flow.interval+1 == a.intervalCount {
+			flow.previousBytes = flow.intervalBytes
+		}
+		flow.interval, flow.intervalBytes = a.intervalCount, 0
 	}
-	isQueued := a.latency.take()-a.baseLatency > latencyTarget*3/10 || pressure > slowPressure/2
-	switch {
-	case isQueued && a.wasQueued:
-		a.shareBytes = max(minShareBytes, min(a.shareBytes, max(a.peakBytes, a.shareBytes/2))*3/4)
-	case !isQueued:
-		a.shareBytes = min(a.shareBytes+a.shareBytes/8, max(restingShareBytes, 2*a.peakBytes), maxShareBytes)
+	flow.intervalBytes += size
+	a.current.totalBytes += size
+	a.current.peakBytes = max(a.current.peakBytes, flow.intervalBytes)
+	if !isThrottled {
+		a.current.unthrottledPeakBytes = max(a.current.unthrottledPeakBytes, flow.intervalBytes)
 	}
-	a.updateTime, a.wasQueued, a.peakBytes = now, isQueued, 0
-	if now-a.baseTime > baseLatencyWindow && a.shareBytes >= restingShareBytes || now-a.baseTime > 10*baseLatencyWindow {
-		a.baseTime, a.baseLatency, a.nextBaseLatency = now, a.nextBaseLatency, 0
-	}
+	return flow.previousBytes + flow.intervalBytes
+}
+
+// EstimateDelay returns how long the share makes an append wait behind queuedBytes of its group.
+func (a *Admission) EstimateDelay(now time.Duration, flow *Flow, queuedBytes int) time.Duration {
+	excess := flow.all.drain(now, a.share) + float64(queuedBytes) - a.getBurstBytes()
+	return time.Duration(max(0, excess) / a.share * float64(time.Second))
 }

@@ -11,31 +11,32 @@ import (
 )
 
 const (
-	// MinLeaderAge is how long after a group's previous leader change a voluntary transfer must wait.
-	MinLeaderAge = time.Minute
-	// minQuarantine is how long a node must be well after a failure or a restart before it is given
-	// leadership. It doubles with each failure that follows within failureMemory, up to maxQuarantine.
-	minQuarantine = time.Minute
-	maxQuarantine = 16 * time.Minute
-	failureMemory = 10 * time.Minute
-
-	// A node is overloaded once overloadEnterCount of the last sampleCount samples were slow, until at
-	// most overloadExitCount are. A stall of a few hundred milliseconds is therefore never overload.
+	// A node is overloaded once overloadEnterCount of the last 16 samples were slow, until at most
+	// overloadExitCount are. A stall of a few hundred milliseconds is therefore never overload.
 	sampleInterval     = 100 * time.Millisecond
-	sampleCount        = 16
 	overloadEnterCount = 12
 	overloadExitCount  = 4
+	// A node is busy while busyCount of the last 16 samples were over a lower threshold. The distance
+	// between the two thresholds keeps leadership from moving between nodes that are almost equally slow.
+	busyCount = 8
 	// slowPressure is the backlog, as a share of its bound, at which a sample is slow.
-	slowPressure = 0.75
+	slowPressure = 0.5
+	// maxHeadroomAge bounds Health.HeadroomAge.
+	maxHeadroomAge = time.Minute
 )
 
 // Health is what a node tells its peers about its fitness to lead.
 type Health struct {
 	// IsFailed means that the node must not lead: its disk is failed, stalled or full, or it is stopping.
-	IsFailed     bool
+	IsFailed bool
+	// IsOverloaded means that its disk or processor has been too slow for over a second.
 	IsOverloaded bool
+	// IsShedding means that admission control has throttled groups for over a second.
+	IsShedding bool
 	// IsQuarantined means that the node is catching up, or has not been well for long enough.
 	IsQuarantined bool
+	// HeadroomAge is how long the node has been neither busy nor shedding.
+	HeadroomAge time.Duration
 	// Delay is the recent time that the node's disk and processor add to an append.
 	Delay time.Duration
 	// Pressure is the unflushed backlog as a share of its bound.
@@ -48,7 +49,9 @@ type Health struct {
 func (h Health) Encode(w *wire.Writer) {
 	w.PutBool(h.IsFailed)
 	w.PutBool(h.IsOverloaded)
+	w.PutBool(h.IsShedding)
 	w.PutBool(h.IsQuarantined)
+	w.PutInt(h.HeadroomAge.Milliseconds())
 	w.PutInt(h.Delay.Microseconds())
 	w.PutByte(byte(min(h.Pressure, 1) * 100))
 	w.PutInt(int64(h.LeaderCount))
@@ -58,41 +61,58 @@ func (h Health) Encode(w *wire.Writer) {
 // DecodeHealth reads what Encode wrote.
 func DecodeHealth(r *wire.Reader) Health {
 	return Health{
-		IsFailed: r.GetBool(), IsOverloaded: r.GetBool(), IsQuarantined: r.GetBool(), Delay: time.Duration(r.GetInt()) * time.Microsecond,
+		IsFailed: r.GetBool(), IsOverloaded: r.GetBool(), IsShedding: r.GetBool(), IsQuarantined: r.GetBool(),
+		HeadroomAge: time.Duration(r.GetInt()) * time.Millisecond, Delay: time.Duration(r.GetInt()) * time.Microsecond,
 		Pressure: float64(r.GetByte()) / 100, LeaderCount: int(r.GetInt()), BytesPerSecond: r.GetInt(),
 	}
 }
 
 // String gives the measurements behind a decision.
 func (h Health) String() string {
-	return fmt.Sprintf("delay %v, backlog %.0f%%, leading %d groups at %d kB/s",
+	text := fmt.Sprintf("delay %v, backlog %.0f%%, leading %d groups at %d kB/s",
 		h.Delay.Round(100*time.Microsecond), h.Pressure*100, h.LeaderCount, h.BytesPerSecond/1000)
+	if h.IsShedding {
+		text += ", shedding load"
+	}
+	return text
 }
 
-// Monitor turns a node's measurements into its Health.
+// delayMean weights each delay by its length, which is how likely an append is to meet it. A kernel
+// throttle stalls one operation in fifty, and a plain mean would hide that.
+type delayMean struct{ sum, squareSum float64 }
+
+func (m *delayMean) add(delay time.Duration) {
+	m.sum += float64(delay)
+	m.squareSum += float64(float64(delay) * float64(delay)) // the conversion forbids a fused operation
+}
+
+func (m *delayMean) take() time.Duration {
+	mean := m.squareSum / max(m.sum, 1)
+	*m = delayMean{}
+	return time.Duration(mean)
+}
+
+// history holds one bit for each of the last 16 samples, newest lowest.
+type history uint16
+
+func (h *history) add(isSet bool) {
+	if *h <<= 1; isSet {
+		*h |= 1
+	}
+}
+
+func (h history) countSamples() int { return bits.OnesCount16(uint16(h)) }
+
+// Monitor turns a node's measurements into its Health. The zero value is a node that has always been well.
 type Monitor struct {
-	diskDelay, loopDelay average
+	Quarantine
+
+	diskDelay, loopDelay delayMean
 	sampleTime           time.Duration
-	slowSamples          uint16 // one bit per sample, newest lowest
+	slow, busy, shedding history
 	delay                time.Duration
 	isOverloaded         bool
-
-	quarantine      time.Duration
-	quarantineEnd   time.Duration
-	lastFailureTime time.Duration
-}
-
-type average struct {
-	sum   time.Duration
-	count int
-}
-
-func (a *average) add(value time.Duration) { a.sum, a.count = a.sum+value, a.count+1 }
-
-func (a *average) take() time.Duration {
-	mean := a.sum / time.Duration(max(a.count, 1))
-	*a = average{}
-	return mean
+	fullHeadroomTime     time.Duration // when HeadroomAge reaches its bound
 }
 
 // ObserveDiskDelay records the duration of a WAL write.
@@ -101,23 +121,6 @@ func (m *Monitor) ObserveDiskDelay(delay time.Duration) { m.diskDelay.add(delay)
 // ObserveLoopDelay records how late a timer ran.
 func (m *Monitor) ObserveLoopDelay(delay time.Duration) { m.loopDelay.add(delay) }
 
-// RecordFailure starts a quarantine. Failures during one outage count once.
-func (m *Monitor) RecordFailure(now time.Duration) {
-	switch sinceFailure := now - m.lastFailureTime; {
-	case m.quarantine == 0 || sinceFailure > failureMemory+m.quarantine:
-		m.quarantine = minQuarantine
-	case sinceFailure > 5*time.Second:
-		m.quarantine = min(2*m.quarantine, maxQuarantine)
-	}
-	m.lastFailureTime, m.quarantineEnd = now, now+m.quarantine
-}
-
-// RecordRestart starts the quarantine of a process that was started recentBootCount times shortly before.
-func (m *Monitor) RecordRestart(now time.Duration, recentBootCount int) {
-	m.quarantine = min(minQuarantine<<min(max(recentBootCount-1, 0), 8), maxQuarantine)
-	m.lastFailureTime, m.quarantineEnd = now, now+m.quarantine
-}
-
 // Conditions is what the node knows at the time of an update.
 type Conditions struct {
 	LatencyTarget   time.Duration
@@ -125,6 +128,7 @@ type Conditions struct {
 	Pressure        float64
 	IsFailed        bool
 	IsCatchingUp    bool
+	IsShedding      bool
 	LeaderCount     int
 	LeaderByteRate  int64
 }
@@ -133,25 +137,30 @@ type Conditions struct {
 func (m *Monitor) Update(now time.Duration, c Conditions) Health {
 	if elapsed := now - m.sampleTime; elapsed >= sampleInterval {
 		m.sampleTime = now
-		delay := max(m.diskDelay.take(), c.PendingWriteAge) + m.loopDelay.take()
+		// A pause of the process also lengthens the write that it interrupts, so the two are not added.
+		delay := max(m.diskDelay.take(), c.PendingWriteAge, m.loopDelay.take())
 		m.delay += (delay - m.delay) / 4
 		// A starved process takes fewer samples, so a late one counts for up to three.
-		for range min(elapsed/sampleInterval, 3) {
-			if m.slowSamples <<= 1; delay > c.LatencyTarget/2 || c.Pressure > slowPressure {
-				m.slowSamples |= 1
-			}
+		for range min((elapsed+sampleInterval/2)/sampleInterval, 3) {
+			m.slow.add(delay > c.LatencyTarget/2 || c.Pressure > slowPressure)
+			m.busy.add(delay > c.LatencyTarget*3/10 || c.Pressure > slowPressure/2)
+			m.shedding.add(c.IsShedding)
 		}
-		slowCount := bits.OnesCount16(m.slowSamples & (1<<sampleCount - 1))
+		slowCount := m.slow.countSamples()
 		m.isOverloaded = slowCount >= overloadEnterCount || m.isOverloaded && slowCount > overloadExitCount
 	}
-	if c.IsFailed || m.isOverloaded {
+	if m.busy.countSamples() >= busyCount || m.shedding.countSamples() >= overloadExitCount {
+		m.fullHeadroomTime = now + maxHeadroomAge
+	}
+	if c.IsFailed {
 		m.RecordFailure(now)
 	}
-	if c.IsCatchingUp && now < m.quarantineEnd {
-		m.quarantineEnd = now + m.quarantine
+	if c.IsCatchingUp {
+		m.Extend(now)
 	}
 	return Health{
-		IsFailed: c.IsFailed, IsOverloaded: m.isOverloaded, IsQuarantined: now < m.quarantineEnd,
+		IsFailed: c.IsFailed, IsOverloaded: m.isOverloaded, IsShedding: m.shedding.countSamples() >= overloadEnterCount,
+		IsQuarantined: m.IsActive(now), HeadroomAge: maxHeadroomAge - max(0, m.fullHeadroomTime-now),
 		Delay: m.delay, Pressure: c.Pressure, LeaderCount: c.LeaderCount, BytesPerSecond: c.LeaderByteRate,
 	}
 }

@@ -28,17 +28,20 @@ const (
 )
 
 const (
+	// MinLeaderAge is how long after a group's previous leader change a voluntary transfer must wait.
+	MinLeaderAge = time.Minute
 	// PlanInterval is how often voluntary transfers are planned. Peers' health reflects a round by the next.
 	PlanInterval = 250 * time.Millisecond
-	// A successor takes at most 1/overloadRoundCount of an overloaded node's load per round, so that its
-	// own health can object before it is overloaded in turn.
-	overloadRoundCount = 4
-	// Balancing toward a peer starts when its load has been below balanceStartRatio of this node's for
-	// balanceDelay, and goes on, a group per balanceInterval, until it reaches balanceStopRatio.
-	balanceStartRatio = 0.6
-	balanceStopRatio  = 0.9
-	balanceDelay      = 3 * time.Second
-	balanceInterval   = time.Second
+	// Per round, a successor takes at most 1/overloadRoundCount of the larger of the two nodes' loads, in at
+	// most maxRoundGroupCount groups, so that its own health can object before it is overloaded in turn.
+	overloadRoundCount = 6
+	maxRoundGroupCount = 48
+	// minHeadroomAge keeps leadership from moving to the node that recovers first from a common overload.
+	minHeadroomAge = 5 * time.Second
+	// A successor's delay must be below 1/delayRatio of an overloaded leader's. A busy node is a successor
+	// too if its delay is below 1/busyDelayRatio of it.
+	delayRatio     = 3
+	busyDelayRatio = 10
 	// minGroupWeight is the least load, in bytes per second, that a group counts for.
 	minGroupWeight = 10_000
 )
@@ -48,10 +51,11 @@ type Group struct {
 	ID             ids.Group
 	BytesPerSecond int64
 	// MayMove means that the previous leader change is old enough, or was the first election.
-	MayMove   bool
-	HasGap    bool
-	IsRemoved bool       // the membership change in progress removes this replica
-	InStep    []ids.Node // the other voters that are in step, on nodes that are not drained
+	MayMove     bool
+	HasGap      bool
+	IsThrottled bool
+	IsRemoved   bool       // the membership change in progress removes this replica
+	InStep      []ids.Node // the other voters that are in step, on nodes that are not drained
 }
 
 // Situation is the input of one planning round.
@@ -79,21 +83,27 @@ type Decision struct {
 
 // Planner chooses the leaderships that a node hands over. Its only state is the hysteresis of balancing.
 type Planner struct {
-	// DisableSuccessorChoice hands an overloaded leader's groups to any replica at once. It reacts a round
+	// DisableSuccessorChoice hands an overloaded leader's groups to any replica at once. It reacts a few rounds
 	// sooner and is off because leadership cycles under uniform overload. Turn it on only to measure the
 	// policy; see journal/stepdown.md.
 	DisableSuccessorChoice bool
 
-	imbalances map[ids.Node]imbalance
+	nextBalanceTimes map[ids.Node]time.Duration // of the peers that carry too little
 }
 
-type imbalance struct{ nextMove time.Duration }
+// assignment is what one round has given to one peer.
+type assignment struct {
+	weight     int64
+	groupCount int
+}
 
 // round tracks the load that one round of planning has assigned.
 type round struct {
 	Situation
 	peers    map[ids.Node]*Health
-	assigned map[ids.Node]int64
+	assigned map[ids.Node]assignment
+	// keptBytesPerSecond is this node's traffic without the groups that the round has assigned.
+	keptBytesPerSecond int64
 }
 
 func (r *round) getPeer(node ids.Node) *Health {
@@ -145,12 +155,29 @@ func (r *round) assign(group *Group, target ids.Node, reason, detail string) Dec
 	decision := Decision{Group: group.ID, Target: target, Reason: reason, Detail: fmt.Sprintf("%s; node %d: %v", detail, target, *health)}
 	health.LeaderCount++
 	health.BytesPerSecond += group.BytesPerSecond
-	r.assigned[target] += r.getWeight(group.BytesPerSecond, 1)
+	r.assigned[target] = assignment{r.assigned[target].weight + r.getWeight(group.BytesPerSecond, 1), r.assigned[target].groupCount + 1}
+	r.keptBytesPerSecond -= group.BytesPerSecond
 	return decision
 }
 
-func (r *round) hasHeadroom(health *Health) bool {
-	return !health.IsOverloaded && !health.IsQuarantined && health.Delay < r.LatencyTarget*2/5 && health.Pressure < slowPressure/2
+func hasHeadroom(_ ids.Node, health *Health) bool {
+	return !health.IsOverloaded && !health.IsQuarantined && health.HeadroomAge >= minHeadroomAge
+}
+
+// isFaster reports whether a peer would serve the groups of this overloaded node clearly better.
+func (r *round) isFaster(node ids.Node, health *Health) bool {
+	if hasHeadroom(node, health) {
+		return delayRatio*health.Delay < r.Self.Delay || r.Self.Pressure > slowPressure && delayRatio*health.Pressure < r.Self.Pressure
+	}
+	return !health.IsOverloaded && !health.IsShedding && !health.IsQuarantined && health.Pressure < slowPressure/2 &&
+		busyDelayRatio*health.Delay < r.Self.Delay
+}
+
+// hasBudget reports whether a peer may take a further group in this round.
+func (r *round) hasBudget(node ids.Node, health *Health) bool {
+	assigned := r.assigned[node]
+	return assigned.groupCount < maxRoundGroupCount &&
+		assigned.weight < max(r.getLoad(&r.Self), r.getLoad(health)-assigned.weight)/overloadRoundCount
 }
 
 func acceptAny(ids.Node, *Health) bool { return true }
@@ -163,7 +190,7 @@ func ChooseSuccessor(situation Situation, group *Group) ids.Node {
 
 // Plan returns a decision for every group that should move, whether or not it can.
 func (p *Planner) Plan(situation Situation) []Decision {
-	r := &round{Situation: situation, peers: map[ids.Node]*Health{}, assigned: map[ids.Node]int64{}}
+	r := &round{Situation: situation, peers: map[ids.Node]*Health{}, assigned: map[ids.Node]assignment{}, keptBytesPerSecond: situation.Self.BytesPerSecond}
 	slices.SortStableFunc(r.Groups, func(a, b Group) int { return cmp.Compare(b.BytesPerSecond, a.BytesPerSecond) })
 	var decisions []Decision
 	for i := range r.Groups {
@@ -171,17 +198,16 @@ func (p *Planner) Plan(situation Situation) []Decision {
 			decisions = append(decisions, decision)
 		}
 	}
-	if len(decisions) == 0 && r.MayBalance && !r.Self.IsOverloaded {
+	if len(decisions) == 0 && r.MayBalance && r.Self.HeadroomAge >= minHeadroomAge {
 		return p.planBalance(r)
 	}
-	p.imbalances = nil
+	p.nextBalanceTimes = nil
 	return decisions
 }
 
 func (p *Planner) planGroup(r *round, group *Group) Decision {
 	decision := Decision{Group: group.ID, Target: ids.NoNode}
 	isAcceptable := acceptAny
-	isRateLimited := false
 	switch {
 	case r.ForcedReason != "":
 		decision.Reason = r.ForcedReason
@@ -192,18 +218,14 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 	case r.Self.IsOverloaded && p.DisableSuccessorChoice:
 		decision.Reason, group.MayMove = ReasonOverload, true
 	case r.Self.IsOverloaded:
-		decision.Reason = ReasonOverload
-		isAcceptable = func(node ids.Node, health *Health) bool {
-			if !r.hasHeadroom(health) || 2*health.Delay > r.Self.Delay && r.Self.Pressure < slowPressure {
-				return false
-			}
-			hasBudget := r.assigned[node] < r.getLoad(&r.Self)/overloadRoundCount || r.assigned[node] < r.getLoad(health)/overloadRoundCount
-			isRateLimited = isRateLimited || !hasBudget
-			return hasBudget
+		decision.Reason, isAcceptable = ReasonOverload, r.isFaster
+	case r.Self.IsShedding && group.IsThrottled:
+		// The peer must end with less traffic than this node, so a single flooded group stays where it is.
+		decision.Reason, isAcceptable = ReasonOverload, func(node ids.Node, health *Health) bool {
+			return hasHeadroom(node, health) && health.BytesPerSecond+group.BytesPerSecond/2 < r.keptBytesPerSecond-group.BytesPerSecond
 		}
 	case group.HasGap:
-		decision.Reason = ReasonGap
-		isAcceptable = func(_ ids.Node, health *Health) bool { return r.hasHeadroom(health) }
+		decision.Reason, isAcceptable = ReasonGap, hasHeadroom
 	default:
 		return Decision{}
 	}
@@ -212,43 +234,16 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 		decision.Hold = HoldRecentChange
 		return decision
 	}
-	if target := r.chooseSuccessor(group, isAcceptable); target != ids.NoNode {
-		return r.assign(group, target, decision.Reason, decision.Detail)
+	if r.chooseSuccessor(group, isAcceptable) == ids.NoNode {
+		decision.Hold = HoldNoSuccessor
+		return decision
 	}
-	if isRateLimited {
-		return Decision{}
+	isPaced := decision.Reason == ReasonOverload && !p.DisableSuccessorChoice
+	target := r.chooseSuccessor(group, func(node ids.Node, health *Health) bool {
+		return isAcceptable(node, health) && (!isPaced || r.hasBudget(node, health))
+	})
+	if target == ids.NoNode {
+		return Decision{} // until a later round
 	}
-	decision.Hold = HoldNoSuccessor
-	return decision
-}
-
-// planBalance moves at most one group to each peer that carries much less than this node.
-func (p *Planner) planBalance(r *round) []Decision {
-	var decisions []Decision
-	imbalances := map[ids.Node]imbalance{}
-	load := r.getLoad(&r.Self)
-	for i := range r.Groups {
-		group := &r.Groups[i]
-		weight := r.getWeight(group.BytesPerSecond, 1)
-		target := r.chooseSuccessor(group, func(node ids.Node, health *Health) bool {
-			state, isKnown := p.imbalances[node]
-			ratio := float64(r.getLoad(health)) / float64(load)
-			if r.assigned[node] > 0 || !r.hasHeadroom(health) || ratio >= balanceStopRatio || !isKnown && ratio >= balanceStartRatio {
-				return false
-			}
-			if !isKnown {
-				state.nextMove = r.Now + balanceDelay
-			}
-			imbalances[node] = state
-			// The move must leave the peer with less than this node, or it would be undone.
-			return group.MayMove && r.Now >= state.nextMove && r.getLoad(health)+weight <= load-weight
-		})
-		if target != ids.NoNode {
-			decisions = append(decisions, r.assign(group, target, ReasonBalance, "leader: "+r.Self.String()))
-			imbalances[target] = imbalance{r.Now + balanceInterval}
-			load -= weight
-		}
-	}
-	p.imbalances = imbalances
-	return decisions
+	return r.assign(group, target, decision.Reason, decision.Detail)
 }

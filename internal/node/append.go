@@ -11,18 +11,12 @@ import (
 )
 
 const (
-	// admissionDelay is how long an append waits for room before it is refused. Kafka answers in order on a
-	// connection, so a longer wait would delay other groups.
-	admissionDelay = 10 * time.Millisecond
 	// electionDelay is how long an append waits to learn the next leader, so that its refusal can name it.
 	electionDelay = 600 * time.Millisecond
 	// maxHeldAppends bounds the appends that wait per group, and maxWaiters those without an outcome,
 	// retries included. Further appends are refused.
 	maxHeldAppends = 1 << 14
 	maxWaiters     = 1 << 18
-	// compactionAllowanceBytes is added to 1.25 times compaction.retain.bytes. A group with more
-	// uncompacted data refuses appends until compaction has caught up.
-	compactionAllowanceBytes = 128 << 20
 )
 
 // refusal is an append that a connection's later appends must not overtake.
@@ -59,19 +53,18 @@ func (n *Node) append(request *AppendRequest) {
 	switch {
 	case g == nil:
 		request.Done(AppendResult{Err: n.getMissingGroupError(request.Group)})
-	case len(g.heldAppends) == 0 && g.tryAppend(request):
-	case len(g.heldAppends) >= maxHeldAppends && !request.WaitForAdmission, // its sender bounds the bytes
-		g.Raft.CanPropose() && !request.WaitForAdmission && g.heldBytes >= n.leading.admission.ShareBytes():
+	case len(g.heldAppends) == 0 && g.tryAppend(request, false):
+	case len(g.heldAppends) > 0 && g.mayOvertake(request) && g.tryAppend(request, true):
+	case g.mayHold(request):
+		g.holdAppend(request)
+	default:
 		n.counters.RefusalCount++
 		request.finish(replica.Outcome{Err: ErrOverloaded})
-	default:
-		g.heldAppends = append(g.heldAppends, request)
-		g.heldBytes += len(request.Batch)
 	}
 }
 
 // tryAppend proposes or refuses request, or returns false if it should wait.
-func (g *group) tryAppend(request *AppendRequest) bool {
+func (g *group) tryAppend(request *AppendRequest, isOvertaking bool) bool {
 	n := g.node
 	waited := n.now() - request.arrivalTime
 	if g.isClosed || !g.Raft.CanPropose() {
@@ -86,15 +79,12 @@ func (g *group) tryAppend(request *AppendRequest) bool {
 		return true
 	}
 	request.proposeTime = n.now()
-	size := len(request.Batch)
 	var reason error
 	proposal := replica.Proposal{
 		Batch: request.Batch, Named: request.Producer, Owner: request.Owner, MaxProducers: n.catalog.Load().Settings.MaxProducersPerGroup,
 		MayResume: request.mayResume(), Deadline: request.arrivalTime + request.Timeout, Completer: (*appendCompleter)(request),
 	}
-	if g.GetWaiterCount() < maxWaiters && g.Append(&proposal, func() bool { reason = g.checkAdmission(); return reason == nil }) {
-		g.uncommittedBytes += size
-		n.leading.uncommittedBytes += size
+	if g.GetWaiterCount() < maxWaiters && g.Append(&proposal, func() bool { reason = g.checkAdmission(request, isOvertaking); return reason == nil }) {
 		if request.Stream != nil && len(request.Stream.refusals) > 0 && proposal.MayResume {
 			delete(request.Stream.refusals, g.id)
 		}
@@ -104,7 +94,7 @@ func (g *group) tryAppend(request *AppendRequest) bool {
 	if reason == nil {
 		reason = ErrOverloaded
 	}
-	if errors.Is(reason, ErrOverloaded) && (waited < admissionDelay || request.WaitForAdmission && waited < request.Timeout) {
+	if errors.Is(reason, ErrOverloaded) && waited < request.getMaxDelay() {
 		return false
 	}
 	n.counters.RefusalCount++
@@ -127,53 +117,6 @@ func (g *group) isElectionExpected() bool {
 	})
 }
 
-// checkAdmission returns why the group cannot take another append now, or nil.
-func (g *group) checkAdmission() error {
-	n := g.node
-	switch {
-	case g.id == ids.MetadataGroup:
-		return nil // one command at a time, and deleting a topic must work on a full disk
-	case n.disk.isFull():
-		return ErrDiskFull
-	case !n.canSaveEntries(), n.leading.uncommittedBytes >= n.limits.uncommittedBytes && g.uncommittedBytes > 0, g.getCompactionDebt() >= 1:
-		return ErrOverloaded
-	case !n.leading.admission.Admit(g.uncommittedBytes) && !n.config.Experiments.DisableAdmission:
-		return ErrOverloaded
-	}
-	return nil
-}
-
-// getCompactionDebt returns how close the uncompacted log is to its bound, from 0 to 1.
-func (g *group) getCompactionDebt() float64 {
-	if g.config == nil || !g.config.Compact || len(g.GetGaps()) > 0 {
-		return 0
-	}
-	retainBytes := g.config.CompactionRetainBytes
-	excess := g.Coverage().UncompactedBytes - retainBytes
-	return max(0, min(1, float64(excess)/float64(retainBytes/4+compactionAllowanceBytes)))
-}
-
-func (g *group) countUncommittedBytes() {
-	size := 0
-	if g.ledTerm != 0 {
-		size = g.Raft.GetUncommittedBytes()
-	}
-	g.node.leading.uncommittedBytes += size - g.uncommittedBytes
-	g.uncommittedBytes = size
-}
-
-func (g *group) releaseHeldAppends() {
-	for len(g.heldAppends) > 0 {
-		request := g.heldAppends[0]
-		size := len(request.Batch)
-		if !g.tryAppend(request) {
-			return
-		}
-		g.heldAppends[0] = nil
-		g.heldAppends, g.heldBytes = g.heldAppends[1:], g.heldBytes-size
-	}
-}
-
 // mayResume reports that no earlier append of this producer was just refused on this connection.
 func (r *AppendRequest) mayResume() bool {
 	if r.Stream == nil || len(r.Stream.refusals) == 0 {
@@ -194,7 +137,9 @@ func (r *AppendRequest) finish(outcome replica.Outcome) {
 	case outcome.IsDuplicate:
 		n.counters.DuplicateCount++
 	case outcome.Err == nil:
-		n.leading.admission.ObserveCommit(n.now() - r.proposeTime)
+		if r.isQuiet {
+			n.leading.admission.ObserveCommit(n.now() - r.proposeTime)
+		}
 		n.counters.observeAppend(len(r.Batch), n.now()-r.arrivalTime)
 	case r.Stream != nil && r.Batch.ProducerID() >= 0 && r.Batch.ProducerID() <= state.MaxExpiredProducerID && r.mayResume():
 		if r.Stream.refusals == nil {

@@ -5,6 +5,7 @@ import (
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
 	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/segment"
@@ -49,6 +50,8 @@ type group struct {
 	uncommittedBytes int  // as counted in the node's total
 	heldAppends      []*AppendRequest
 	heldBytes        int
+	isRetryScheduled bool
+	flow             leadership.Flow
 	heldTransfer     string
 	byteRate         rateMeter
 

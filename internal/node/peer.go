@@ -40,6 +40,7 @@ type peer struct {
 	cluster     ids.Cluster
 	description controller.Node
 	health      leadership.Health
+	quarantine  leadership.Quarantine
 
 	isClose         bool // shares a group, as far as this node knows
 	requestsFast    bool
@@ -101,6 +102,9 @@ func (n *Node) tickPeers(lateness time.Duration) {
 		if interval := p.getSendInterval(); p.isHeartbeatDue || n.now()/interval != p.lastHeartbeat/interval {
 			n.sendHeartbeat(p)
 		}
+		if !p.link.IsAlive {
+			p.quarantine.Extend(n.now())
+		}
 		hasLivePeer = hasLivePeer || p.link.IsAlive
 	}
 	hasPeers := len(n.catalog.Load().Groups) > 0 && len(n.catalog.Load().Groups[ids.MetadataGroup].Voters) > 1
@@ -147,6 +151,7 @@ func (n *Node) updateLiveness(p *peer) {
 		n.logger.Info("peer is up", "peer", p.id)
 	} else {
 		p.downSince = n.now()
+		p.quarantine.RecordFailure(n.now())
 		n.logger.Warn("peer is down", "peer", p.id)
 		n.backfill.HandlePeerDown(p.id)
 		n.failCalls(func(target ids.Node) bool { return target == p.id })
@@ -182,6 +187,7 @@ func (n *Node) sendHeartbeat(p *peer) {
 	w.PutBool(p.isClose)
 	w.PutInt(p.getSendInterval().Milliseconds())
 	n.leading.health.Encode(&w)
+	w.PutBool(!n.canSaveEntries())
 	needsIntroduction := !p.acceptsUs || p.cluster != n.identity.Cluster
 	if w.PutBool(needsIntroduction); needsIntroduction {
 		encodeBoots(&w, n.boots)
@@ -199,7 +205,7 @@ func (n *Node) sendHeartbeat(p *peer) {
 func (n *Node) handleHeartbeat(p *peer, bootID uint64, r *wire.Reader) {
 	cluster, acceptedBootID, contradictedBootID := ids.Cluster(r.GetUint()), r.GetUint(), r.GetUint()
 	hearsUs, requestsFast, interval := r.GetBool(), r.GetBool(), time.Duration(r.GetInt())*time.Millisecond
-	health := leadership.DecodeHealth(r)
+	health, isFull := leadership.DecodeHealth(r), r.GetBool()
 	var boots []boot
 	var introduced introduction
 	if r.GetBool() {
@@ -219,6 +225,7 @@ func (n *Node) handleHeartbeat(p *peer, bootID uint64, r *wire.Reader) {
 	}
 	wasAccepted, wasHeard, wasFast := p.acceptsUs, p.lastHeard != 0, p.requestsFast
 	p.acceptsUs = acceptedBootID == n.getBoot().id
+	p.link.IsFull = isFull
 	p.hasConfirmedUs = p.hasConfirmedUs || p.acceptsUs
 	p.cluster, p.health, p.hearsUs, p.requestsFast, p.interval, p.lastHeard = cluster, health, hearsUs, requestsFast, interval, n.now()
 	if wasAccepted != p.acceptsUs || !wasHeard || requestsFast && !wasFast {

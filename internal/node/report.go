@@ -97,6 +97,12 @@ type Report struct {
 	LeaderCount   int  `json:"leader_count"`
 	IsOverloaded  bool `json:"is_overloaded"`
 	IsQuarantined bool `json:"is_quarantined"` // barred from leading after a failure or a restart
+	// Health gives the measurements that the node tells its peers.
+	Health string `json:"health"`
+	// ShareBytesPerSecond is the rate to which admission control limits each group.
+	ShareBytesPerSecond int64 `json:"share_bytes_per_second"`
+	// MaxUncompactedBytes is the largest uncompacted log of a replica.
+	MaxUncompactedBytes int64 `json:"max_uncompacted_bytes"`
 	// Problems are sentences about the disk, the load or the identity of this node.
 	Problems       []string        `json:"problems,omitempty"`
 	DiskFreeBytes  int64           `json:"disk_free_bytes"`

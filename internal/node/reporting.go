@@ -28,7 +28,8 @@ func (n *Node) buildReport(includeReplica func(ids.Group) bool) *Report {
 	health := n.leading.health
 	report := &Report{
 		ID: n.config.ID, Rack: n.config.Rack, Version: n.config.Version, Cluster: n.identity.Cluster, Incarnation: n.identity.Incarnation,
-		Uptime: n.now() - n.startTime, ReplicaCount: len(n.groupList), IsOverloaded: health.IsOverloaded, IsQuarantined: health.IsQuarantined,
+		Uptime: n.now() - n.startTime, ReplicaCount: len(n.groupList), IsOverloaded: health.IsOverloaded || health.IsShedding,
+		IsQuarantined: health.IsQuarantined, Health: health.String(), ShareBytesPerSecond: n.leading.admission.GetShare(),
 		DiskFreeBytes: n.disk.freeBytes, DiskTotalBytes: n.disk.totalBytes, DiskGrowthRate: n.disk.growth.perSecond,
 		WALBytes: n.wal.getLiveBytes(), Counters: n.counters, CatchUp: n.backfill.GetStatus(), Disk: n.scheduler.GetStatus(),
 	}
@@ -38,6 +39,7 @@ func (n *Node) buildReport(includeReplica func(ids.Group) bool) *Report {
 		if g.ledTerm != 0 {
 			report.LeaderCount++
 		}
+		report.MaxUncompactedBytes = max(report.MaxUncompactedBytes, g.Coverage().UncompactedBytes)
 		// Most nodes are learners of the metadata group for good, which no quorum waits for.
 		isMetadataLearner := g.id == ids.MetadataGroup && g.placement != nil && !slices.Contains(g.placement.Voters, n.config.ID)
 		if g.Raft.IsInQuorum() || isMetadataLearner {
@@ -59,7 +61,7 @@ func (n *Node) buildReport(includeReplica func(ids.Group) bool) *Report {
 	if n.leading.diskProblem != "" {
 		report.Problems = append(report.Problems, n.leading.diskProblem)
 	}
-	if health.IsOverloaded {
+	if report.IsOverloaded {
 		report.Problems = append(report.Problems, "overloaded: "+health.String())
 	}
 	if unconfirmedCount > 0 && report.Uptime > time.Second {

@@ -7,6 +7,7 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
 	"pacelog/internal/replica"
 )
 
@@ -31,7 +32,9 @@ var (
 // Stream is the node's state for one client connection. The front end allocates it and never reads it.
 type Stream struct {
 	// refusals holds, per group, the first refused append of a producer that may have expired.
-	refusals map[ids.Group]refusal
+	refusals  map[ids.Group]refusal
+	client    leadership.Client
+	heldCount int // appends that wait, in any group
 }
 
 // AppendRequest appends one batch atomically.
@@ -58,6 +61,7 @@ type AppendRequest struct {
 	group       *group
 	arrivalTime time.Duration
 	proposeTime time.Duration
+	isQuiet     bool
 }
 
 // AppendResult is the outcome of an append. Err may also be one of replica's producer errors.

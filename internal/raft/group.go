@@ -47,6 +47,8 @@ type Link struct {
 	Round      uint64
 	Epoch      uint64
 	NeedsRound bool
+	// IsFull means that the peer drops records and checkpoints, because its WAL has no room.
+	IsFull bool
 	// CountsOnlyIfComplete is node.Experiments.InOrderCatchUp.
 	CountsOnlyIfComplete bool
 

@@ -150,7 +150,8 @@ func (g *Group) sendAppend(f *follower, entries []Entry) {
 // replicate sends a replicating follower what its windows allow.
 func (g *Group) replicate(f *follower) {
 	for f.isReplicating && f.nextIndex <= g.LastIndex() {
-		if f.inflightBytes > 0 && (f.inflightBytes >= maxFollowerInflightBytes || f.link.InflightBytes >= maxLinkInflightBytes) {
+		// A full follower gets one entry at a time, or the whole window would be resent after each rejection.
+		if f.inflightBytes > 0 && (f.link.IsFull || f.inflightBytes >= maxFollowerInflightBytes || f.link.InflightBytes >= maxLinkInflightBytes) {
 			return
 		}
 		if f.nextIndex <= g.tail.baseIndex {
@@ -165,7 +166,7 @@ func (g *Group) replicate(f *follower) {
 		}
 		entries := g.tail.getFrom(f.nextIndex)
 		start, count := g.tail.getPosition(f.nextIndex-1), 1
-		for count < len(entries) && entries[count].endPosition-start <= maxMessageBytes {
+		for count < len(entries) && !f.link.IsFull && entries[count].endPosition-start <= maxMessageBytes {
 			count++
 		}
 		f.setInflightBytes(f.inflightBytes + entries[count-1].endPosition - start)
@@ -190,7 +191,7 @@ func (g *Group) sendCheckpoint(f *follower) {
 	if isHeldBack && f.status.LogStart >= g.status.LogStart && f.matchIndex >= g.committedMembership.Index {
 		f.lastFallOut = now
 	}
-	if !isCommittedMember || isHeldBack || f.link.InflightBytes >= maxLinkInflightBytes {
+	if !isCommittedMember || isHeldBack || f.link.IsFull || f.link.InflightBytes >= maxLinkInflightBytes {
 		f.startProbing(f.nextIndex)
 		return
 	}

@@ -4,6 +4,7 @@ description: >
 nodes: 3
 groups: 1
 profile: slow
+append_timeout: 2s
 workloads:
   - {rate: 2500, keys: 400, skew: 0, payload: random, max_pending_bytes: 67108864}
 steps:

@@ -5,6 +5,7 @@ nodes: 3
 groups: 30
 profile: slow
 topic_config: {compaction.retain.bytes: "33554432"}
+append_timeout: 2s
 workloads:
   - {rate: 2500, payload: random, max_pending_bytes: 67108864}
 steps:

@@ -127,9 +127,6 @@ func (s *Scheduler) settleJob(job Job, usage vfs.Usage) {
 	own := classProperties[job.Class].direction
 	costs[own] = max(costs[own], minJobCost)
 	s.chargeClass(job.Class, costs[read]+costs[write]-estimate)
-	if job.Class != Flush {
-		s.deferrableBytes += costs[read] + costs[write]
-	}
 	for index, cost := range costs {
 		limiter := &s.limiters[index]
 		limiter.completedBytes += cost

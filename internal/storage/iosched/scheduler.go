@@ -56,8 +56,6 @@ type Scheduler struct {
 	finishedWALStartTime time.Duration // of the previous one
 	intervalStart        time.Duration
 	longestWALWrite      time.Duration // in the current control interval
-	deferrableBytes      int64         // likewise
-	deferrableThroughput float64       // over about one second
 }
 
 // New returns an idle scheduler.
@@ -131,12 +129,6 @@ func (s *Scheduler) SetRedundant(isRedundant bool) {
 // GetLatencyTarget returns the target that the WAL is held to, which SetRedundant raises.
 func (s *Scheduler) GetLatencyTarget() time.Duration { return s.detector.latencyTarget }
 
-// HasDeferrableLoad reports whether classes other than Flush have lately used a substantial part of the
-// disk. The delay that they add to the WAL is then intended, and they yield if it grows.
-func (s *Scheduler) HasDeferrableLoad() bool {
-	return s.deferrableThroughput > max(s.limiters[write].meanWALThroughput/4, 2*minRate)
-}
-
 // DisablePacing makes the jobs of class start at once. It serves the comparisons of catchup.Options.
 func (s *Scheduler) DisablePacing(class Class) { s.queues[class].isUnpaced = true }
 
@@ -200,6 +192,5 @@ func (s *Scheduler) finishInterval(now time.Duration) {
 		sample.verdict, sample.growthFactor = result, s.targetFactor
 		s.limiters[index].update(sample)
 	}
-	s.deferrableThroughput = samples[write].getMovingAverage(s.deferrableThroughput, float64(s.deferrableBytes)/samples[write].duration.Seconds())
-	s.intervalStart, s.longestWALWrite, s.deferrableBytes = now, 0, 0
+	s.intervalStart, s.longestWALWrite = now, 0
 }

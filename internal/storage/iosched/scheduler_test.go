@@ -159,16 +159,6 @@ func TestUnusedRateIsForgotten(t *testing.T) {
 	require.InEpsilon(t, 30*mebibyte, node.scheduler.GetStatus().WriteBytesPerSecond, 0.1)
 }
 
-func TestOnlyClassesOtherThanFlushAreDeferrable(t *testing.T) {
-	node := newTestNode(newQueueDevice(100*mebibyte, time.Millisecond), getConstant(15*mebibyte))
-	node.saturateClass(Flush)
-	node.clock.RunFor(2 * time.Second)
-	require.False(t, node.scheduler.HasDeferrableLoad())
-	node.saturateClass(BackfillRead)
-	node.clock.RunFor(2 * time.Second)
-	require.True(t, node.scheduler.HasDeferrableLoad())
-}
-
 func TestReadsAndWritesShareOneQueueByWeight(t *testing.T) {
 	node := newTestNode(newQueueDevice(100*mebibyte, time.Millisecond), getConstant(15*mebibyte))
 	node.saturateClass(Flush)

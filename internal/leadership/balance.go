@@ -1,0 +1,51 @@
+package leadership
+
+import (
+	"time"
+
+	"pacelog/internal/ids"
+)
+
+const (
+	// Balancing toward a peer starts when its load has been below balanceStartRatio of this node's for
+	// balanceDelay, and goes on until it reaches balanceStopRatio. Each balanceInterval it moves one group,
+	// and one more for every balanceGroupDivisor that this node leads.
+	balanceStartRatio   = 0.6
+	balanceStopRatio    = 0.9
+	balanceDelay        = 10 * time.Second
+	balanceInterval     = time.Second
+	balanceGroupDivisor = 32
+)
+
+// planBalance moves groups to the peers that carry much less than this node. A peer must have had headroom
+// for a minute, so a disk that is slow every so often gets none.
+func (p *Planner) planBalance(r *round) []Decision {
+	var decisions []Decision
+	nextTimes := map[ids.Node]time.Duration{}
+	load := r.getLoad(&r.Self)
+	for i := range r.Groups {
+		group := &r.Groups[i]
+		weight := r.getWeight(group.BytesPerSecond, 1)
+		target := r.chooseSuccessor(group, func(node ids.Node, health *Health) bool {
+			nextTime, isKnown := p.nextBalanceTimes[node]
+			ratio := float64(r.getLoad(health)) / float64(load)
+			if r.assigned[node].groupCount > r.Self.LeaderCount/balanceGroupDivisor || !hasHeadroom(node, health) ||
+				health.HeadroomAge < maxHeadroomAge || ratio >= balanceStopRatio || !isKnown && ratio >= balanceStartRatio {
+				return false
+			}
+			if !isKnown {
+				nextTime = r.Now + balanceDelay
+			}
+			nextTimes[node] = max(nextTimes[node], nextTime)
+			// The move must leave the peer with less than this node, or it would be undone.
+			return group.MayMove && r.Now >= nextTime && r.getLoad(health)+weight <= load-weight
+		})
+		if target != ids.NoNode {
+			decisions = append(decisions, r.assign(group, target, ReasonBalance, "leader: "+r.Self.String()))
+			nextTimes[target] = r.Now + balanceInterval
+			load -= weight
+		}
+	}
+	p.nextBalanceTimes = nextTimes
+	return decisions
+}

@@ -1,0 +1,153 @@
+package leadership
+
+import "time"
+
+const (
+	shareInterval = 100 * time.Millisecond
+	// minShare, in bytes per second, keeps every group moving under any overload.
+	minShare = 16 << 10
+	// restingShare is the share of a node that throttles nothing, unless a group uses over half of it. It
+	// is 70 times the fleet's mean rate, and a flood that begins at this rate delays no other group.
+	restingShare = 10 << 20
+	// The share grows by minGrowth per interval after a cut, and faster the longer no cut follows.
+	minGrowth          = 0.01
+	maxGrowth          = 0.25
+	growthAcceleration = 1.15
+	cutFactor          = 0.85
+	// peakDecay smooths the busiest group's rate, which large batches make uneven.
+	peakDecay = 0.8
+
+	// The window bounds the node's uncommitted bytes when many groups flood at once. It holds
+	// windowDuration of the usual rate, so a stall does not fill it.
+	minWindowBytes = 2 << 20
+	windowDuration = 250 * time.Millisecond
+	// usualRateIntervals is the time constant of the usual rate.
+	usualRateIntervals = 50
+
+	// baseLatencyIntervals is how long the lowest commit latency is taken for the latency without a queue.
+	baseLatencyIntervals = 20
+	// A node that throttles a group cuts its share from throttledPressure on, and any other from
+	// unthrottledPressure on, so that the leader of a flood yields before those that share its followers.
+	throttledPressure   = 0.3
+	unthrottledPressure = 0.6
+	// sheddingIntervals is how long after a cut throttling counts as overload rather than as a ramp.
+	sheddingIntervals = 30
+)
+
+// intervalSample is what happened in one shareInterval.
+type intervalSample struct {
+	totalBytes           int
+	peakBytes            int // of one group
+	unthrottledPeakBytes int
+	isThrottled          bool
+	commitCount          int // of quiet appends, as are the latencies
+	latencySum           time.Duration
+	maxLatency           time.Duration
+}
+
+// Backlog is the node's unfinished work at the time of an update.
+type Backlog struct {
+	UncommittedBytes int
+	// Pressure is the unflushed backlog of the replicas that commits depend on, as a share of its bound.
+	Pressure float64
+}
+
+// shareController finds the highest share at which the backlogs stay bounded and quiet appends keep their
+// latency. Latency alone never starts throttling: a stall, a slow link or a starved processor raises it at
+// any load. All rates are bytes per second.
+type shareController struct {
+	share, growth                            float64
+	usualRate, peakRate, unthrottledPeakRate float64
+
+	current            intervalSample
+	intervalCount      uint64
+	intervalStart      time.Duration
+	sheddingUntil      uint64                              // an intervalCount
+	minLatencies       [baseLatencyIntervals]time.Duration // by intervalCount; 0 without a commit
+	previousBacklog    Backlog
+	throttledUntilTime time.Duration
+}
+
+func newShareController() shareController {
+	return shareController{share: restingShare, growth: maxGrowth}
+}
+
+// GetShare returns the bytes per second that each group may append.
+func (c *shareController) GetShare() int64 { return int64(c.share) }
+
+// IsShedding reports whether groups are throttled because the node is at its capacity.
+func (c *shareController) IsShedding(now time.Duration) bool {
+	return now < c.throttledUntilTime && c.intervalCount < c.sheddingUntil
+}
+
+func (c *shareController) getWindowBytes() int {
+	return minWindowBytes + int(c.usualRate*windowDuration.Seconds())
+}
+
+// ObserveCommit records the time from the admission of a quiet append to its commit.
+func (c *shareController) ObserveCommit(latency time.Duration) {
+	c.current.commitCount++
+	c.current.latencySum += latency
+	c.current.maxLatency = max(c.current.maxLatency, latency)
+	if lowest := &c.minLatencies[c.intervalCount%baseLatencyIntervals]; *lowest == 0 || latency < *lowest {
+		*lowest = latency
+	}
+}
+
+// isLatencyHigh reports whether quiet appends have queued in this interval. The maximum catches a kernel
+// throttle, which passes most writes at once and stalls the last of each slice.
+func (c *shareController) isLatencyHigh(latencyTarget time.Duration) bool {
+	sample := &c.current
+	if sample.commitCount == 0 {
+		return false
+	}
+	base := sample.maxLatency
+	for _, lowest := range c.minLatencies {
+		if lowest != 0 {
+			base = min(base, lowest)
+		}
+	}
+	return sample.latencySum/time.Duration(sample.commitCount)-base > max(latencyTarget/5, base) ||
+		sample.maxLatency-base > max(latencyTarget/2, 2*base)
+}
+
+// Update adjusts the share. It is called several times per shareInterval.
+func (c *shareController) Update(now, latencyTarget time.Duration, backlog Backlog) {
+	elapsed := now - c.intervalStart
+	if elapsed < shareInterval {
+		return
+	}
+	sample, previous := &c.current, c.previousBacklog
+	c.usualRate += (float64(sample.totalBytes)/elapsed.Seconds() - c.usualRate) / usualRateIntervals
+	c.peakRate = max(c.peakRate*peakDecay, float64(sample.peakBytes)/elapsed.Seconds())
+	c.unthrottledPeakRate = max(c.unthrottledPeakRate*peakDecay, float64(sample.unthrottledPeakBytes)/elapsed.Seconds())
+	pressureLimit := unthrottledPressure
+	if sample.isThrottled {
+		c.throttledUntilTime, pressureLimit = now+recentDuration, throttledPressure
+	}
+	isWindowFull := min(backlog.UncommittedBytes, previous.UncommittedBytes) >= c.getWindowBytes()
+	switch {
+	case isWindowFull && backlog.UncommittedBytes >= previous.UncommittedBytes*9/10,
+		backlog.Pressure > pressureLimit && backlog.Pressure > previous.Pressure:
+		c.cutShare(minShare)
+	case sample.isThrottled && c.isLatencyHigh(latencyTarget):
+		// Latency is no reason to throttle a further group.
+		c.cutShare(max(minShare, 2*c.unthrottledPeakRate))
+	case isWindowFull, backlog.Pressure > unthrottledPressure:
+	default:
+		c.share = min(c.share*(1+c.growth), max(restingShare, 2*c.peakRate))
+		c.growth = min(c.growth*growthAcceleration, maxGrowth)
+	}
+	c.intervalCount++
+	c.minLatencies[c.intervalCount%baseLatencyIntervals] = 0
+	c.current, c.intervalStart, c.previousBacklog = intervalSample{}, now, backlog
+}
+
+func (c *shareController) cutShare(floor float64) {
+	if c.share > floor {
+		c.share, c.growth = max(floor, min(c.share, max(c.peakRate, c.share/2))*cutFactor), minGrowth
+	} else {
+		c.share *= 1 + minGrowth
+	}
+	c.sheddingUntil = c.intervalCount + sheddingIntervals
+}

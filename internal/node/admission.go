@@ -1,0 +1,158 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
+)
+
+const (
+	// compactionAllowanceBytes is added to 1.25 times compaction.retain.bytes. A group with more
+	// uncompacted data refuses appends until compaction has caught up.
+	compactionAllowanceBytes = 128 << 20
+	// Held appends are tried again when their group's share allows, but within these bounds.
+	minRetryDelay = time.Millisecond
+	maxRetryDelay = 10 * time.Millisecond
+)
+
+// checkAdmission returns why the group cannot take request now, or charges it and returns nil.
+func (g *group) checkAdmission(request *AppendRequest, isOvertaking bool) error {
+	n, l, size := g.node, &g.node.leading, len(request.Batch)
+	switch {
+	case g.id == ids.MetadataGroup:
+		// One command runs at a time, and deleting a topic must work on a full disk.
+	case n.disk.isFull():
+		return ErrDiskFull
+	case !n.canSaveEntries(), l.uncommittedBytes >= n.limits.uncommittedBytes && g.uncommittedBytes > 0, g.getCompactionDebt() >= 1:
+		return ErrOverloaded
+	case !n.config.Experiments.DisableAdmission:
+		var isAdmitted bool
+		isAdmitted, request.isQuiet = l.admission.Admit(n.now(), leadership.Append{
+			Flow: &g.flow, Client: request.getClient(), Bytes: size, IsOvertaking: isOvertaking,
+			GroupUncommittedBytes: g.uncommittedBytes, NodeUncommittedBytes: l.uncommittedBytes,
+		})
+		if !isAdmitted {
+			return ErrOverloaded
+		}
+	}
+	g.uncommittedBytes += size
+	l.uncommittedBytes += size
+	return nil
+}
+
+// getCompactionDebt returns how close the uncompacted log is to its bound, from 0 to 1.
+func (g *group) getCompactionDebt() float64 {
+	if g.config == nil || !g.config.Compact || len(g.GetGaps()) > 0 {
+		return 0
+	}
+	retainBytes := g.config.CompactionRetainBytes
+	excess := g.Coverage().UncompactedBytes - retainBytes
+	return max(0, min(1, float64(excess)/float64(retainBytes/4+compactionAllowanceBytes)))
+}
+
+func (g *group) countUncommittedBytes() {
+	size := 0
+	if g.ledTerm != 0 {
+		size = g.Raft.GetUncommittedBytes()
+	}
+	g.node.leading.uncommittedBytes += size - g.uncommittedBytes
+	g.uncommittedBytes = size
+}
+
+// getQuorumPressure returns this node's backlog, or that of the median peer if it is higher: one slow
+// follower does not hold back commits, but several do.
+func (n *Node) getQuorumPressure() float64 {
+	var pressures []float64
+	for _, p := range n.peerList {
+		if p.isClose && p.link.IsAlive && !p.health.IsFailed {
+			pressures = append(pressures, p.health.Pressure)
+		}
+	}
+	if slices.Sort(pressures); len(pressures) == 0 {
+		return n.leading.health.Pressure
+	}
+	return max(n.leading.health.Pressure, pressures[(len(pressures)-1)/2])
+}
+
+func (r *AppendRequest) getClient() *leadership.Client {
+	if r.Stream == nil {
+		return nil
+	}
+	return &r.Stream.client
+}
+
+// getMaxDelay returns how long the append may wait for admission.
+func (r *AppendRequest) getMaxDelay() time.Duration {
+	if r.WaitForAdmission {
+		return r.Timeout
+	}
+	return min(r.Timeout, r.getClient().GetMaxDelay(r.node.now()))
+}
+
+// mayOvertake reports whether request can pass the group's held appends without reordering its connection.
+func (g *group) mayOvertake(request *AppendRequest) bool {
+	return request.Stream != nil && request.Stream.heldCount == 0 && g.Raft.CanPropose()
+}
+
+// mayHold reports whether request should wait. One that the share would delay for too long is refused now.
+func (g *group) mayHold(request *AppendRequest) bool {
+	n := g.node
+	switch {
+	case request.WaitForAdmission:
+		return true // its sender bounds the bytes
+	case len(g.heldAppends) >= maxHeldAppends:
+		return false
+	case !g.Raft.CanPropose():
+		return true
+	case g.heldBytes > 0 && n.leading.heldBytes >= n.limits.uncommittedBytes:
+		return false
+	}
+	return n.leading.admission.EstimateDelay(n.now(), &g.flow, g.heldBytes) <= request.getMaxDelay()
+}
+
+func (g *group) holdAppend(request *AppendRequest) {
+	g.heldAppends = append(g.heldAppends, request)
+	g.countHeldAppend(request.Stream, 1, len(request.Batch))
+	g.scheduleRetry()
+}
+
+func (g *group) countHeldAppend(stream *Stream, count, size int) {
+	g.heldBytes += size
+	g.node.leading.heldBytes += size
+	if stream != nil {
+		stream.heldCount += count
+	}
+}
+
+func (g *group) releaseHeldAppends() {
+	for len(g.heldAppends) > 0 {
+		request := g.heldAppends[0]
+		stream, size := request.Stream, len(request.Batch) // the request may be reused once it is done
+		if !g.tryAppend(request, false) {
+			g.scheduleRetry()
+			return
+		}
+		g.heldAppends[0] = nil
+		g.heldAppends = g.heldAppends[1:]
+		g.countHeldAppend(stream, -1, -size)
+	}
+}
+
+// scheduleRetry paces a throttled group more finely than the node's tick.
+func (g *group) scheduleRetry() {
+	n := g.node
+	if g.isRetryScheduled || !g.Raft.CanPropose() {
+		return
+	}
+	g.isRetryScheduled = true
+	delay := n.leading.admission.EstimateDelay(n.now(), &g.flow, 0)
+	if delay == 0 {
+		delay = maxRetryDelay // another bound holds the append, and a commit tries it again too
+	}
+	n.loop.After(min(max(delay, minRetryDelay), maxRetryDelay), func() {
+		g.isRetryScheduled = false
+		g.RequestFlush()
+	})
+}

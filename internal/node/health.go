@@ -1,0 +1,116 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
+	"pacelog/internal/raft"
+	"pacelog/internal/storage/iosched"
+)
+
+const (
+	// A WAL write counts as stalled after stallTimeout, plus the time that its size takes on a very slow disk.
+	stallTimeout           = time.Second
+	slowDiskBytesPerSecond = 4 << 20
+	// stuckFlushTimeout is how long the WAL may stay at its bound without a segment write before the disk
+	// counts as failed. A disk that is only slow must not force a leader change.
+	stuckFlushTimeout = 5 * time.Second
+	// recentBootAge is how long a start counts toward a crash loop.
+	recentBootAge = 5 * time.Minute
+)
+
+// startQuarantine bars a node from leading until it has been in step for a while, unless it is founding
+// its cluster.
+func (n *Node) startQuarantine() {
+	isFounder := n.getBoot().number == 1 && slices.Contains(n.identity.Seeds, n.describeSelf())
+	if n.identity.Cluster == 0 || isFounder {
+		return
+	}
+	recentCount := 0
+	for _, earlier := range n.boots[:len(n.boots)-1] {
+		if n.getBoot().time-earlier.time < int64(recentBootAge.Seconds()) && earlier.number > 1 {
+			recentCount++
+		}
+	}
+	n.leading.monitor.RecordRestart(n.now(), recentCount)
+	n.leading.fitness, n.leading.health.IsQuarantined = raft.Reluctant, true
+}
+
+// findDiskProblem returns why the disk cannot take appends, and whether it can still take votes.
+func (n *Node) findDiskProblem() (problem string, canVote bool) {
+	l, w := &n.leading, &n.wal
+	if flushedBytes := n.scheduler.GetStatus().UsageByClass[iosched.Flush].WrittenBytes; !n.disk.isWALFull || flushedBytes != l.flushedBytes {
+		l.flushProgressTime, l.flushedBytes = n.now(), flushedBytes
+	}
+	writeAge := n.now() - w.writeStart
+	switch {
+	case w.err != nil:
+		return fmt.Sprintf("WAL write failed: %v", w.err), false
+	case w.isWriting && writeAge > stallTimeout+time.Duration(len(w.writing))*time.Second/slowDiskBytesPerSecond:
+		return "WAL write stalled for more than " + stallTimeout.String(), false
+	case n.disk.isFull():
+		return "disk is full", true
+	case n.disk.storeErr != nil:
+		return fmt.Sprintf("segment write failed: %v", n.disk.storeErr), true
+	case n.now()-l.flushProgressTime > stuckFlushTimeout:
+		return "segment flush is stuck and the WAL is at its limit", true
+	}
+	return "", true
+}
+
+func (n *Node) updateHealth(latencyTarget time.Duration) {
+	l := &n.leading
+	problem, canVote := n.findDiskProblem()
+	if problem != l.diskProblem && problem == "" {
+		n.logger.Info("the disk works again")
+	} else if problem != l.diskProblem {
+		n.logger.Error("this node cannot lead", "cause", problem)
+	}
+	l.diskProblem = problem
+	conditions := leadership.Conditions{LatencyTarget: latencyTarget, Pressure: n.getWALPressure(), IsFailed: problem != "" || l.isResigning}
+	conditions.IsShedding = l.admission.IsShedding(n.now())
+	if n.wal.isWriting {
+		conditions.PendingWriteAge = n.now() - n.wal.writeStart
+	}
+	isRateDue := n.isDue(500*time.Millisecond, 0)
+	for _, g := range n.groupList {
+		if isRateDue {
+			g.byteRate.update(n.now(), g.GetAppliedBytes())
+		}
+		if g.ledTerm != 0 {
+			conditions.LeaderCount++
+			conditions.LeaderByteRate += int64(g.byteRate.perSecond)
+		}
+		conditions.IsCatchingUp = conditions.IsCatchingUp || len(g.GetGaps()) > 0 && g.isVoter()
+	}
+	old := l.health
+	l.health = l.monitor.Update(n.now(), conditions)
+	if l.health.IsOverloaded != old.IsOverloaded || l.health.IsShedding != old.IsShedding {
+		n.logger.Warn("overload state changed", "is_overloaded", l.health.IsOverloaded, "health", l.health.String(),
+			"share_bytes_per_second", l.admission.GetShare())
+	}
+	switch {
+	case !canVote || l.isResigning:
+		l.fitness = raft.Unfit
+	case l.health.IsFailed || l.health.IsQuarantined || l.health.IsOverloaded || n.isDrained(n.config.ID):
+		l.fitness = raft.Reluctant
+	default:
+		l.fitness = raft.Fit
+	}
+}
+
+func (g *group) isVoter() bool {
+	self, _ := g.Raft.Membership().FindMember(g.Raft.Self().ID)
+	return self.CanVote()
+}
+
+// getPeerHealth returns what a peer reports, and what this node has seen of its link.
+func (n *Node) getPeerHealth(id ids.Node) leadership.Health {
+	p := n.getPeer(id)
+	health := p.health
+	health.IsQuarantined = health.IsQuarantined || p.quarantine.IsActive(n.now())
+	return health
+}

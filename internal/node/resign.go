@@ -1,0 +1,40 @@
+package node
+
+import (
+	"time"
+
+	"pacelog/internal/raft"
+)
+
+// Resign transfers every leadership away, for shutdown, and calls done when none is left or at timeout.
+func (n *Node) Resign(timeout time.Duration, done func(error)) {
+	n.loop.Post(func() {
+		l := &n.leading
+		l.isResigning, l.resignDeadline, l.onResigned = true, n.now()+timeout, done
+		if n.isStopped {
+			n.finishResign()
+			return
+		}
+		// Peers that stop at the same time must not hand their groups to each other.
+		n.updateHealth(n.catalog.Load().Settings.LatencyTarget)
+		for _, p := range n.peerList {
+			n.sendHeartbeat(p)
+		}
+	})
+}
+
+// isHandingOver reports whether stopping now would fail requests that a moment's wait can answer.
+func (g *group) isHandingOver() bool {
+	if g.Raft.Role() == raft.Leader {
+		return g.heldTransfer == "" || g.GetWaiterCount() > 0
+	}
+	// The successor needs this replica's vote if the group has no other majority.
+	return g.GetWaiterCount() > 0 || len(g.heldAppends) > 0 || g.stepDownTime != 0 && g.node.now()-g.stepDownTime < 100*time.Millisecond
+}
+
+func (n *Node) finishResign() {
+	if done := n.leading.onResigned; done != nil {
+		n.leading.onResigned = nil
+		done(nil)
+	}
+}
