@@ -97,7 +97,10 @@ func (a *Admission) Admit(now time.Duration, request Append) (isAdmitted, isQuie
 	isOverShare := flow.all.drain(now, a.share) > burstBytes
 	windowBytes := a.getWindowBytes()
 	isOverWindow := request.NodeUncommittedBytes >= windowBytes && request.GroupUncommittedBytes >= windowBytes/windowDivisor
-	if isOverShare || isOverWindow || request.IsOvertaking {
+	isHeavy := flow.IsThrottled(now) || float64(flow.previousBytes) > restingShare*shareInterval.Seconds()
+	isQueueing := isHeavy && a.floodWindowBytes > 0 && request.GroupUncommittedBytes >= a.floodWindowBytes
+	a.current.isWindowFull = a.current.isWindowFull || isOverWindow
+	if isOverShare || isOverWindow || isQueueing || request.IsOvertaking {
 		if isLight && flow.light.drain(now, a.share/2) > burstBytes/2 {
 			isLight, flow.lightThrottledUntil = false, now+recentDuration
 		}

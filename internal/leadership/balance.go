@@ -38,7 +38,9 @@ func (p *Planner) planBalance(r *round) []Decision {
 			}
 			nextTimes[node] = max(nextTimes[node], nextTime)
 			// The move must leave the peer with less than this node, or it would be undone.
-			return group.MayMove && r.Now >= nextTime && r.getLoad(health)+weight <= load-weight
+			// A peer whose groups are busier than this node's gets quiet ones, which evens count and traffic together.
+			isTooHot := group.BytesPerSecond > r.getWeight(0, 1) && health.BytesPerSecond > r.getWeight(0, health.LeaderCount)
+			return group.MayMove && r.Now >= nextTime && !isTooHot && r.getLoad(health)+weight <= load-weight
 		})
 		if target != ids.NoNode {
 			decisions = append(decisions, r.assign(group, target, ReasonBalance, "leader: "+r.Self.String()))

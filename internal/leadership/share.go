@@ -19,8 +19,9 @@ const (
 
 	// The window bounds the node's uncommitted bytes when many groups flood at once. It holds
 	// windowDuration of the usual rate, so a stall does not fill it.
-	minWindowBytes = 2 << 20
-	windowDuration = 250 * time.Millisecond
+	minWindowBytes      = 2 << 20
+	windowDuration      = 250 * time.Millisecond
+	minFloodWindowBytes = 64 << 10
 	// usualRateIntervals is the time constant of the usual rate.
 	usualRateIntervals = 50
 
@@ -40,6 +41,7 @@ type intervalSample struct {
 	peakBytes            int // of one group
 	unthrottledPeakBytes int
 	isThrottled          bool
+	isWindowFull         bool
 	commitCount          int // of quiet appends, as are the latencies
 	latencySum           time.Duration
 	maxLatency           time.Duration
@@ -59,7 +61,11 @@ type shareController struct {
 	share, growth                            float64
 	usualRate, peakRate, unthrottledPeakRate float64
 
-	current            intervalSample
+	// floodWindowBytes, unless 0, bounds the uncommitted bytes of a group that is throttled or above
+	// restingShare, while the node has quiet appends too. It keeps the queue short until a cut of the share takes effect.
+	floodWindowBytes int
+
+	current, previous  intervalSample
 	intervalCount      uint64
 	intervalStart      time.Duration
 	sheddingUntil      uint64                              // an intervalCount
@@ -94,21 +100,20 @@ func (c *shareController) ObserveCommit(latency time.Duration) {
 	}
 }
 
-// isLatencyHigh reports whether quiet appends have queued in this interval. The maximum catches a kernel
-// throttle, which passes most writes at once and stalls the last of each slice.
-func (c *shareController) isLatencyHigh(latencyTarget time.Duration) bool {
-	sample := &c.current
-	if sample.commitCount == 0 {
-		return false
-	}
-	base := sample.maxLatency
+func (c *shareController) getBaseLatency() (base time.Duration) {
 	for _, lowest := range c.minLatencies {
-		if lowest != 0 {
-			base = min(base, lowest)
+		if lowest != 0 && (base == 0 || lowest < base) {
+			base = lowest
 		}
 	}
-	return sample.latencySum/time.Duration(sample.commitCount)-base > max(latencyTarget/5, base) ||
-		sample.maxLatency-base > max(latencyTarget/2, 2*base)
+	return base
+}
+
+// isLatencyHigh reports whether quiet appends have queued in this interval. The maximum catches a kernel
+// throttle, which passes most writes at once and stalls the last of each slice.
+func (s *intervalSample) isLatencyHigh(base, latencyTarget time.Duration) bool {
+	return s.commitCount > 0 && (s.latencySum/time.Duration(s.commitCount)-base > max(latencyTarget/5, base) ||
+		s.maxLatency-base > max(latencyTarget*2/5, 2*base))
 }
 
 // Update adjusts the share. It is called several times per shareInterval.
@@ -125,12 +130,14 @@ func (c *shareController) Update(now, latencyTarget time.Duration, backlog Backl
 	if sample.isThrottled {
 		c.throttledUntilTime, pressureLimit = now+recentDuration, throttledPressure
 	}
-	isWindowFull := min(backlog.UncommittedBytes, previous.UncommittedBytes) >= c.getWindowBytes()
+	// The burst that follows a stall passes within one interval.
+	isFlooded, isWindowFull := sample.isThrottled && c.previous.isThrottled, sample.isWindowFull && c.previous.isWindowFull
+	base := c.getBaseLatency()
 	switch {
 	case isWindowFull && backlog.UncommittedBytes >= previous.UncommittedBytes*9/10,
 		backlog.Pressure > pressureLimit && backlog.Pressure > previous.Pressure:
 		c.cutShare(minShare)
-	case sample.isThrottled && c.isLatencyHigh(latencyTarget):
+	case isFlooded && sample.isLatencyHigh(base, latencyTarget):
 		// Latency is no reason to throttle a further group.
 		c.cutShare(max(minShare, 2*c.unthrottledPeakRate))
 	case isWindowFull, backlog.Pressure > unthrottledPressure:
@@ -138,9 +145,12 @@ func (c *shareController) Update(now, latencyTarget time.Duration, backlog Backl
 		c.share = min(c.share*(1+c.growth), max(restingShare, 2*c.peakRate))
 		c.growth = min(c.growth*growthAcceleration, maxGrowth)
 	}
+	if c.floodWindowBytes = 0; (isFlooded || c.share > restingShare) && base > 0 {
+		c.floodWindowBytes = max(minFloodWindowBytes, int(c.share*(base+latencyTarget/4).Seconds()))
+	}
 	c.intervalCount++
 	c.minLatencies[c.intervalCount%baseLatencyIntervals] = 0
-	c.current, c.intervalStart, c.previousBacklog = intervalSample{}, now, backlog
+	c.previous, c.current, c.intervalStart, c.previousBacklog = c.current, intervalSample{}, now, backlog
 }
 
 func (c *shareController) cutShare(floor float64) {

@@ -60,9 +60,8 @@ type Group struct {
 
 // Situation is the input of one planning round.
 type Situation struct {
-	Now           time.Duration
-	LatencyTarget time.Duration
-	Self          Health
+	Now  time.Duration
+	Self Health
 	// ForcedReason, if set, makes every group move regardless of its previous change.
 	ForcedReason string
 	ForcedDetail string

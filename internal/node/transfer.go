@@ -45,7 +45,7 @@ func (g *group) describeLeadership() leadership.Group {
 func (n *Node) describeSituation() leadership.Situation {
 	l, settings := &n.leading, n.catalog.Load().Settings
 	situation := leadership.Situation{
-		Now: n.now(), LatencyTarget: settings.LatencyTarget, Self: l.health, IsDrained: n.isDrained(n.config.ID),
+		Now: n.now(), Self: l.health, IsDrained: n.isDrained(n.config.ID),
 		MayBalance: !settings.Maintenance && n.IsCatalogCurrent(),
 		GetHealth:  n.getPeerHealth,
 	}

@@ -1,0 +1,194 @@
+package leadership
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/ids"
+)
+
+type modelGroup struct {
+	Group
+	leader     ids.Node
+	changeTime time.Duration
+}
+
+// clusterModel is three nodes that hold every group, and carry out each other's plans at once.
+type clusterModel struct {
+	now       time.Duration
+	planners  [3]Planner
+	healths   [3]Health
+	forced    [3]string
+	groups    []*modelGroup
+	transfers []Decision
+	holds     map[string]int
+}
+
+var (
+	wellHealth       = Health{HeadroomAge: maxHeadroomAge, Delay: 2 * time.Millisecond}
+	overloadedHealth = Health{IsOverloaded: true, Delay: 100 * time.Millisecond}
+	sheddingHealth   = Health{IsShedding: true, Delay: 2 * time.Millisecond}
+)
+
+func newClusterModel(groupCount int) *clusterModel {
+	c := &clusterModel{now: time.Hour, healths: [3]Health{wellHealth, wellHealth, wellHealth}, holds: map[string]int{}}
+	for i := range groupCount {
+		c.groups = append(c.groups, &modelGroup{Group: Group{ID: ids.Group(i), BytesPerSecond: 150_000}, leader: ids.Node(i % 3)})
+	}
+	return c
+}
+
+func (c *clusterModel) getHealth(node ids.Node) Health {
+	health := c.healths[node]
+	for _, group := range c.groups {
+		if group.leader == node {
+			health.LeaderCount++
+			health.BytesPerSecond += group.BytesPerSecond
+		}
+	}
+	return health
+}
+
+func (c *clusterModel) getLeaderCounts() []int {
+	return []int{c.getHealth(0).LeaderCount, c.getHealth(1).LeaderCount, c.getHealth(2).LeaderCount}
+}
+
+func (c *clusterModel) runFor(duration time.Duration) {
+	for end := c.now + duration; c.now < end; c.now += PlanInterval {
+		// Every node plans from the same reports, as if the rounds were simultaneous.
+		var decisions []Decision
+		for node := range ids.Node(3) {
+			situation := Situation{Now: c.now, Self: c.getHealth(node), ForcedReason: c.forced[node], MayBalance: true, GetHealth: c.getHealth}
+			for _, group := range c.groups {
+				if group.leader == node {
+					group.MayMove, group.InStep = c.now-group.changeTime >= MinLeaderAge, []ids.Node{(node + 1) % 3, (node + 2) % 3}
+					situation.Groups = append(situation.Groups, group.Group)
+				}
+			}
+			decisions = append(decisions, c.planners[node].Plan(situation)...)
+		}
+		for _, decision := range decisions {
+			if decision.Target == ids.NoNode {
+				c.holds[decision.Hold]++
+				continue
+			}
+			c.groups[decision.Group].leader, c.groups[decision.Group].changeTime = decision.Target, c.now
+			c.transfers = append(c.transfers, decision)
+		}
+	}
+}
+
+func TestOverloadedLeaderSpreadsItsGroupsOverSeveralRounds(t *testing.T) {
+	c := newClusterModel(99)
+	c.healths[0] = overloadedHealth
+	c.runFor(PlanInterval)
+	require.Less(t, len(c.transfers), 16)
+	c.runFor(3 * PlanInterval)
+	require.ElementsMatch(t, []int{0, 49, 50}, c.getLeaderCounts())
+	require.Equal(t, ReasonOverload, c.transfers[0].Reason)
+	require.Contains(t, c.transfers[0].Detail, "delay 100ms")
+}
+
+func TestSuccessorCanObjectBeforeItHasEverything(t *testing.T) {
+	c := newClusterModel(2000)
+	c.healths[0], c.healths[1].IsQuarantined = overloadedHealth, true
+	c.runFor(time.Second)
+	require.Len(t, c.transfers, 4*maxRoundGroupCount)
+	c.healths[2] = Health{Delay: 20 * time.Millisecond}
+	c.runFor(time.Minute)
+	require.Len(t, c.transfers, 4*maxRoundGroupCount)
+	require.Positive(t, c.holds[HoldNoSuccessor])
+}
+
+func TestOverloadedLeaderWaitsForAMinuteAfterAChange(t *testing.T) {
+	c := newClusterModel(3)
+	c.healths[0], c.groups[0].changeTime = overloadedHealth, c.now
+	c.runFor(MinLeaderAge)
+	require.Empty(t, c.transfers)
+	require.Positive(t, c.holds[HoldRecentChange])
+	c.runFor(PlanInterval)
+	require.Len(t, c.transfers, 1)
+}
+
+func TestNoLeaderMovesWithoutAClearlyBetterNode(t *testing.T) {
+	for name, peer := range map[string]Health{
+		"overloaded too":   overloadedHealth,
+		"almost as slow":   {Delay: 20 * time.Millisecond},
+		"just recovered":   {Delay: 11 * time.Millisecond, HeadroomAge: time.Second},
+		"shedding":         sheddingHealth,
+		"with a backlog":   {Delay: 2 * time.Millisecond, Pressure: 0.4},
+		"recently failing": {Delay: 2 * time.Millisecond, HeadroomAge: maxHeadroomAge, IsQuarantined: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterModel(30)
+			c.healths = [3]Health{overloadedHealth, peer, peer}
+			c.runFor(10 * time.Minute)
+			require.Empty(t, c.transfers)
+			require.Positive(t, c.holds[HoldNoSuccessor])
+		})
+	}
+}
+
+func TestStepdownWithoutSuccessorChoiceCycles(t *testing.T) {
+	c := newClusterModel(3)
+	for node := range c.planners {
+		c.planners[node].DisableSuccessorChoice, c.healths[node] = true, overloadedHealth
+	}
+	c.runFor(10 * time.Second)
+	require.Greater(t, len(c.transfers), 30)
+}
+
+func TestOnlyAsManyHotGroupsMoveAsNeeded(t *testing.T) {
+	for hotCount, expected := range map[int]int{1: 0, 9: 6} {
+		c := newClusterModel(30)
+		c.healths[0] = sheddingHealth
+		for i := range hotCount {
+			c.groups[3*i].BytesPerSecond, c.groups[3*i].IsThrottled = 5e6, true
+		}
+		c.runFor(5 * time.Second)
+		require.Len(t, c.transfers, expected)
+	}
+}
+
+func TestForcedStepdownIgnoresThePreviousChange(t *testing.T) {
+	c := newClusterModel(300)
+	for _, group := range c.groups {
+		group.changeTime = c.now
+	}
+	c.forced[0], c.healths[1].IsFailed, c.healths[2] = ReasonDisk, true, overloadedHealth
+	c.runFor(PlanInterval)
+	require.Equal(t, []int{0, 100, 200}, c.getLeaderCounts())
+}
+
+func TestLeaderWithAGapHandsOver(t *testing.T) {
+	c := newClusterModel(3)
+	c.groups[0].HasGap = true
+	c.runFor(PlanInterval)
+	require.Len(t, c.transfers, 1)
+	require.Equal(t, ReasonGap, c.transfers[0].Reason)
+}
+
+func TestLeadershipSpreadsBackByLoadOnce(t *testing.T) {
+	c := newClusterModel(100)
+	for i, group := range c.groups {
+		group.leader, group.BytesPerSecond = ids.Node(1+i%2), 2e6/int64(i+1)
+	}
+	for _, unfit := range []Health{{HeadroomAge: maxHeadroomAge, IsQuarantined: true}, {HeadroomAge: 30 * time.Second}} {
+		c.healths[0] = unfit
+		c.runFor(time.Minute)
+		require.False(t, slices.ContainsFunc(c.transfers, func(transfer Decision) bool { return transfer.Target == 0 }))
+	}
+	c.healths[0] = wellHealth
+	c.runFor(time.Minute)
+	total := c.getHealth(0).BytesPerSecond + c.getHealth(1).BytesPerSecond + c.getHealth(2).BytesPerSecond
+	for node := range ids.Node(3) {
+		require.InEpsilon(t, total/3, c.getHealth(node).BytesPerSecond, 0.3)
+		require.InEpsilon(t, 33, c.getHealth(node).LeaderCount, 0.4)
+	}
+	transferCount := len(c.transfers)
+	c.runFor(10 * time.Minute)
+	require.Len(t, c.transfers, transferCount)
+}
