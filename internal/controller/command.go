@@ -74,6 +74,8 @@ type AlterTopic struct {
 // DeleteTopic deletes a topic and its data.
 type DeleteTopic struct {
 	Name string `json:"name"`
+	// ID, unless zero, protects a topic that was created again under the same name.
+	ID [16]byte `json:"id,omitzero"`
 }
 
 // SetNodeState drains, undrains or decommissions nodes, or cancels their decommissioning.

@@ -23,7 +23,7 @@ func planCommand(catalog *Catalog, view View, command Command) ([]batch.Record, 
 	case command.AlterTopic != nil:
 		return planAlterTopic(catalog, view, command.AlterTopic)
 	case command.DeleteTopic != nil:
-		return planDeleteTopic(catalog, command.DeleteTopic.Name)
+		return planDeleteTopic(catalog, *command.DeleteTopic)
 	case command.AlterSettings != nil:
 		return planAlterSettings(catalog, command.AlterSettings)
 	case command.PutUsers != nil:

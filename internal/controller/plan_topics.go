@@ -87,9 +87,10 @@ func planAlterTopic(catalog *Catalog, view View, command *AlterTopic) ([]batch.R
 	return append(records, newTopicRecord(&topic)), err
 }
 
-func planDeleteTopic(catalog *Catalog, name string) ([]batch.Record, *Error) {
+func planDeleteTopic(catalog *Catalog, command DeleteTopic) ([]batch.Record, *Error) {
+	name := command.Name
 	topic := catalog.Topics[name]
-	if topic == nil {
+	if topic == nil || command.ID != [16]byte{} && command.ID != topic.ID {
 		return nil, newError(CodeNotFound, "topic %.260q does not exist", name)
 	}
 	if name == OffsetsTopic {

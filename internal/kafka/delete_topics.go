@@ -41,5 +41,5 @@ func (c *call) deleteTopic(result *kmsg.DeleteTopicsResponseTopic) error {
 		return err
 	}
 	result.Topic = name
-	return c.execute(controller.Command{DeleteTopic: &controller.DeleteTopic{Name: *name}})
+	return c.execute(controller.Command{DeleteTopic: &controller.DeleteTopic{Name: *name, ID: result.TopicID}})
 }

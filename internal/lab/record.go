@@ -29,7 +29,7 @@ func newRecordCommand() *cobra.Command {
 		Short: "Record clients' operations against a running cluster, and check the history",
 		Long: `Create a topic on a running cluster without TLS, record Kafka and HTTP clients while you inject faults,
 read every replica, and check the history. An interrupt ends the load early.`,
-		Example: `  pacelog-lab record --server http://node1:9480 --rate 5000 --duration 10m`,
+		Example: `  pacelog-lab record --server http://127.0.0.1:9480 --rate 5000 --duration 10m`,
 		Args:    cobra.NoArgs,
 	}
 	var options recordOptions

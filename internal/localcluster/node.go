@@ -85,7 +85,7 @@ func (n *Node) Start() error {
 	command.Stdout, command.Stderr = logFile, logFile
 	command.Env = GetCleanEnvironment()
 	// A process group of its own keeps the terminal's Ctrl-C away: the caller decides how nodes stop.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	command.SysProcAttr = newProcessAttributes()
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start node %d: %w", n.ID, err)
 	}
