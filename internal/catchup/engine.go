@@ -42,11 +42,11 @@ type Engine struct {
 // NewEngine returns an idle engine.
 func NewEngine(eventLoop loop.Loop, host Host, disk *iosched.Scheduler, logger *slog.Logger, options Options) *Engine {
 	shared := &environment{loop: eventLoop, host: host, disk: disk, logger: logger, options: options}
-	if !options.isAdaptive() {
+	if options.getFixedWindowBytes() > 0 {
 		disk.DisablePacing(iosched.BackfillRead)
 		disk.DisablePacing(iosched.BackfillWrite)
 	}
-	initial := window{bytes: initialWindowBytes, isFixed: !options.isAdaptive()}
+	initial := window{bytes: initialWindowBytes, fixedBytes: options.getFixedWindowBytes()}
 	e := &Engine{
 		environment: shared,
 		receiver:    newReceiver(shared, initial),

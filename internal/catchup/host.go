@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"math"
+
 	"pacelog/internal/ids"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/transport"
@@ -59,4 +61,14 @@ type Options struct {
 	FairSharing bool `json:"fair_sharing"`
 }
 
-func (o Options) isAdaptive() bool { return !o.DisablePacing && o.FixedBytesPerSecond <= 0 }
+// getFixedWindowBytes returns 0 if the window follows the feedback. A fixed rate gets a window of 20 ms.
+func (o Options) getFixedWindowBytes() int64 {
+	switch {
+	case o.DisablePacing:
+		return math.MaxInt64
+	case o.FixedBytesPerSecond > 0:
+		return max(o.FixedBytesPerSecond/50, initialWindowBytes)
+	default:
+		return 0
+	}
+}

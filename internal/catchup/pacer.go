@@ -23,17 +23,17 @@ const (
 // window bounds the bulk bytes in the network in one direction. The queue that live traffic waits in is
 // the part of the window that the path does not hold, so the window follows the queueing delay.
 type window struct {
-	bytes     float64
-	maxBytes  int64
-	usedBytes int64
-	isFixed   bool // at maxBytes
-	wasFull   bool // since the last tick
-	idleTicks int
+	bytes      float64
+	maxBytes   int64
+	usedBytes  int64
+	fixedBytes int64 // replaces bytes if positive; see Options
+	wasFull    bool  // since the last tick
+	idleTicks  int
 }
 
 func (w *window) getBytes() int64 {
-	if w.isFixed {
-		return w.maxBytes
+	if w.fixedBytes > 0 {
+		return min(w.fixedBytes, w.maxBytes)
 	}
 	return min(int64(w.bytes), w.maxBytes)
 }

@@ -62,6 +62,11 @@ func renderGroup(w io.Writer, group *api.GroupDetail) {
 		}
 		writeRow(w, replica.Node, replica.Rack, report.Role, inStep, replica.LagOffsets, len(report.Gaps), note)
 	}
+	for _, replica := range group.Replicas {
+		if report := replica.Report; report != nil && report.CatchUp != nil && report.CatchUp.Decision != "" {
+			fmt.Fprintf(w, "\nCatch-up plan of node %d: %s\n", replica.Node, report.CatchUp.Decision)
+		}
+	}
 	if len(group.LeaderChanges) > 0 {
 		fmt.Fprintln(w)
 		writeRow(w, "ELECTED", "TERM", "LEADER", "REASON", "DETAIL")

@@ -231,8 +231,10 @@ func (n *Node) tickBackfill() {
 	if n.isDue(2*tickInterval, 0) {
 		// An append makes two round trips: the client's and the leader's.
 		target := n.catalog.Load().Settings.LatencyTarget
-		n.scheduler.SetLatencyTarget(max(target-2*n.backfill.GetBaseRoundTrip(), target/2))
-		n.scheduler.SetRedundant(n.backfill.IsReceiving() && !slices.ContainsFunc(n.groupList, (*group).isNeededForQuorum))
+		networkTime := 2 * n.backfill.GetBaseRoundTrip()
+		n.scheduler.SetLatencyTarget(max(target-networkTime, target/2))
+		// A prompt third replica hides the slowest writes of the other two, which a slow network has no room for.
+		n.scheduler.SetRedundant(n.backfill.IsReceiving() && networkTime < target/4 && !slices.ContainsFunc(n.groupList, (*group).isNeededForQuorum))
 	}
 }
 
