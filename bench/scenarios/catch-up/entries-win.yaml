@@ -14,5 +14,6 @@ steps:
   - {action: kill, target: node 4}
   - {after: 1s, action: compact, bytes: 10MB}
   - {after: 20s, action: limit, target: "node 1, 2, 3", disk_rate: 5MiB}
-  - {action: start, target: "node 4, 5"}
+  - {action: start, target: node 4}
+  - {after: 1s, action: start, target: node 5}
   - {action: wait_in_step}

@@ -13,5 +13,6 @@ steps:
   - {after: 1s, action: preload, bytes: 400MB}
   - {action: kill, target: node 4}
   - {after: 1s, action: compact, bytes: 10MB}
-  - {after: 15s, action: start, target: "node 4, 5"}
+  - {after: 15s, action: start, target: node 4}
+  - {after: 1s, action: start, target: node 5}
   - {action: wait_in_step}
