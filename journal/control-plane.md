@@ -46,6 +46,29 @@ runs on 2 cores of a shared AMD EPYC machine
 | Apply one user, with 40,000 present | 1.6 to 2.1 ms |
 | Apply one move, with 40,000 users and 2,000 groups present | 0.04 to 0.05 ms |
 
+## On real processes
+
+Single runs on loopback, without disk or network limits, on a shared 32-core machine with a load average of 30 to 60.
+
+| Operation | Result |
+|---|---|
+| Create 2,000 groups on 6 nodes, until all have leaders | 0.41 s |
+| Status with 2,000 groups | 32 to 49 ms; 15 to 39 ms with a node dead; 702 ms just after a node was paused |
+| Import 40,000 users, deriving the credentials on 6 cores | 35 s |
+| Rebuild a dead node's replica of a 10 GB group (1.3 GiB compressed), under 1,000 appends/s | 8.3 s; worst window p99 20 ms, maximum 31 ms |
+| Verify that group: 10 million records on each of 3 replicas | 63 s |
+| Rolling restart of 6 nodes in 3 racks under load (`TestRollingRestartFailsNoAppend`) | 131 s, no failed append |
+
+Following the runbooks found what the tests of the pure functions had not:
+
+- A recovered group with one voter of three was reported healthy, because the status looked only at the current
+  voters. It now compares them with the placement, and does not count a voter that has lost its disk.
+- A recovered node whose peers were all gone took itself for isolated, and closed every Kafka connection.
+- The warning about moves disappeared between two rounds of a rebalancing. The status now plans the next round too.
+- A decommissioning stood still for up to a minute without a reason: the leaving node still led groups, and had to
+  respect the one-minute rule. That is now a stall reason.
+- A command sent just after the metadata leader died ended with an unknown outcome. Idempotent ones are repeated once.
+
 ## Status
 
 Every node already knows each group's leader and in-step replicas from the leaders' announcements, so a status

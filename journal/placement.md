@@ -10,7 +10,7 @@ moves little data, because a replica is 2 to 10 GB. It must be deterministic, an
 
 | Option | Verdict |
 |---|---|
-| Least loaded nodes, no bound | Built (distance "none" below). Nearly every node becomes a peer: 55 of 59, and 191 of 199. |
+| Least loaded nodes, no bound | Built (distance "none" below). Nearly every node becomes a peer: 56 of 59, and over 190 of 199. |
 | Fixed cells of about 15 nodes | Not built. The bound is strict, but growth needs a stored cell per node, and splitting a cell moves half of its data. |
 | A budget of peers per node, filled greedily | Not built. The 3-replica topics use up the budget with triangles, and a later 5-replica topic finds no five mutual peers. |
 | A ring, with a group's members at most a distance D apart | Chosen. At most 2D peers, no stored state, and a new node changes only its neighbourhood. |
@@ -31,26 +31,47 @@ joins, one node stays dead, then it returns and the cluster doubles. Ranges are 
 
 | D | Peers | Replicas | Join: moves | Dead node: moves, replicas | Doubling: moves, peers |
 |---|---|---|---|---|---|
-| 4 | 8 | 115 to 118 | 137 | 173, 109 to 123 | 3,476, 8 to 15 |
-| **8** | 16 | 116 to 117 | 121 | 160, 112 to 120 | 3,511, 15 to 27 |
-| 16 | 30 | 116 to 117 | 111 | 115, 114 to 118 | 3,595, 32 to 47 |
-| none | 55 to 56 | 116 to 117 | 111 | 115, 115 to 117 | 3,639, 74 to 97 |
+| 4 | 8 | 116 to 117 | 136 | 181, 109 to 124 | 3,469, 8 to 14 |
+| **8** | 16 | 116 to 117 | 113 | 157, 113 to 120 | 3,513, 16 to 28 |
+| 16 | 30 | 116 to 117 | 111 | 115, 114 to 118 | 3,595, 31 to 46 |
+| none | 56 | 116 to 117 | 111 | 115, 115 to 117 | 3,639, 73 to 97 |
 
-With 3 racks of 20, D = 4 is worse: a dead node causes 261 moves and leaves 108 to 131 replicas, against 169 and
-113 to 121 with D = 8.
+With 3 racks of 20, D = 4 is worse: a dead node causes 264 moves and leaves 108 to 129 replicas, against 164 and
+112 to 121 with D = 8.
 
-200 servers in 50 racks, 20,000 groups, D = 8: 16 peers (191 to 196 without a bound), 348 to 352 replicas and
-exactly 100 first leaders per node. A join takes 345 moves, a dead node 376, and doubling 34,608.
+200 servers in 50 racks, 20,000 groups, D = 8: 16 peers, 349 to 351 replicas and exactly 100 first leaders per
+node. A join takes 340 moves, a dead node 369, and doubling 34,622.
 
 A smaller D concentrates a failure: the dead node's leaderships and replicas go to 2D neighbours, and the
 excess then spreads in a second wave of moves. A returning node has 2D catch-up sources; since the receiver's
 disk is the bottleneck, 16 sources each give a sixteenth of one disk's bandwidth.
 
+## What a peer costs
+
+Real processes in the lab, without limits: 30 nodes in 15 racks, 990 groups, 15,000 appends/s for 5 s, data on
+tmpfs, `peerDistance` changed at build time. The three variants ran alternately, three times.
+
+| D | Peers, at most | CPU per append, µs | p99, ms |
+|---|---|---|---|
+| 2 | 4 | 813, 1,317, 1,244 | 92, 30, 25 |
+| 8 | 16 | 635, 1,343, 1,633 | 623, 33, 47 |
+| none | 28 | 1,119, 1,688, 1,578 | 124, 35, 129 |
+
+The medians point the expected way (no bound costs 27% more CPU than 4 peers, and 16 peers 8% more), but the ranges
+overlap: the 32-core machine was shared, with a load average above 100. A single run at 30,000 appends/s in the
+lab profile, on the same saturated machine, showed no such order in CPU (657, 670 and 615 µs). So D = 8 rests on the
+simulation above, as the smallest distance whose moves stay near the minimum. The CPU gain is not established,
+and needs a quiet machine.
+
 ## What each change gained
 
+- **A follower's cost includes the groups that it already shares with the leader.** On 6 nodes with 2,000 groups,
+  a leader shared 80 to 253 of its groups with a peer, so its failure would load the successors unevenly. As a
+  tie-break after load this was worse (60 to 273), because load alone decides every second group. Added to the
+  load, it gives 166 to 168, and a join at 60 servers fell from 121 moves to 113.
 - **No move to a node above the mean while one below it still receives.** Without this rule, old nodes traded
   replicas among themselves whenever the new ones were at their limit of concurrent moves, and passed them on
-  later. Doubling 60 servers took 4,517 moves, and takes 3,511 with it (no bound on peers: 5,457 and 3,639;
+  later. Doubling 60 servers took 4,517 moves, and 3,511 with it (no bound on peers: 5,457 and 3,639;
   200 servers: 38,790 and 34,608). The first guess was that the ring forced the extra hops; the unbounded
   placement being the worst showed otherwise.
 - **Load within the topic is compared before total load.** By total load alone, a new and busy topic would land
@@ -61,5 +82,5 @@ disk is the bottleneck, 16 sources each give a sixteenth of one disk's bandwidth
 
 - Load is the count of replicas, not bytes or traffic. Leader balancing handles traffic.
 - Two neighbours may differ by one replica plus 1/32, and such differences add up along the ring: a node that
-  joins 200 others settles at 327 replicas beside a maximum of 352.
-- Growth stretches old groups, which are not moved just to shorten them: doubling leaves up to 28 peers.
+  joins 200 others settles at 328 replicas beside a maximum of 351.
+- Growth stretches old groups, which are not moved just to shorten them: doubling leaves up to 29 peers.

@@ -76,8 +76,8 @@ func TestDecommissionDeadMetadataVoter(t *testing.T) {
 func TestDeadNodeIsReplacedAndReturns(t *testing.T) {
 	t.Parallel()
 	c := startLoadedCluster(t, 4)
-	c.Kill(1)
-	c.setSetting("dead.node.timeout", "5s")
+	c.Kill(1) // the metadata leader: the next command may be sent to it, and must succeed anyway
+	c.MustRun("", "cluster", "config", "dead.node.timeout=5s")
 	c.waitUntilVacated(1)
 	c.setSetting("dead.node.timeout", "2h")
 	c.Restart(1)

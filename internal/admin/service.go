@@ -84,7 +84,12 @@ func (s *Service) execute(ctx context.Context, command controller.Command) (*con
 	if s.node.GetCluster() == 0 {
 		return s.getCatalog()
 	}
-	err := awaitError(ctx, func(done func(error)) { s.node.Execute(command, commandTimeout, done) })
+	start := func(done func(error)) { s.node.Execute(command, commandTimeout, done) }
+	err := awaitError(ctx, start)
+	// An operator often acts just after a node has died, and it may have led the metadata group.
+	if errors.Is(err, node.ErrOutcomeUnknown) && command.IsIdempotent() && awaitError(ctx, start) == nil {
+		err = nil
+	}
 	if errors.Is(err, node.ErrUnavailable) {
 		return nil, newError(api.CodeUnavailable, "the metadata group has no leader that node %d can reach; nothing was changed", s.node.ID())
 	}

@@ -50,6 +50,12 @@ type Command struct {
 	RemoveACL     *ACL           `json:"remove_acl,omitempty"`
 }
 
+// IsIdempotent reports whether the command succeeds again, with the same result, after it has succeeded.
+func (c *Command) IsIdempotent() bool {
+	isCreation := c.CreateTopic != nil || c.PutUsers != nil && c.PutUsers.Mode == PutCreate
+	return !isCreation && c.DeleteTopic == nil && c.DeleteUser == nil && c.RemoveACL == nil
+}
+
 // CreateTopic creates a topic. A count of -1 selects the default.
 type CreateTopic struct {
 	Name         string            `json:"name"`
