@@ -38,10 +38,10 @@ runs on 2 cores of a shared AMD EPYC machine
 
 | Operation | Time |
 |---|---|
-| Place 20,000 groups (off the event loop) | 272 to 395 ms |
+| Place 20,000 groups (off the event loop) | 379 to 435 ms |
 | Apply their records | 27 to 30 ms |
-| One `Reconcile` with nothing to do (off the event loop) | 36 to 60 ms |
-| Build a status from the nodes' reports | 91 to 130 ms |
+| One `Reconcile` with nothing to do (off the event loop) | 38 to 47 ms |
+| Build a status from the nodes' reports | 127 to 158 ms |
 | Apply 40,000 users in one batch | 61 to 171 ms |
 | Apply one user, with 40,000 present | 1.6 to 2.1 ms |
 | Apply one move, with 40,000 users and 2,000 groups present | 0.04 to 0.05 ms |
