@@ -869,6 +869,8 @@ components:
           type: number
         disk_total_bytes:
           type: integer
+        health:
+          type: string
         id:
           type: integer
         in_step_count:
@@ -882,6 +884,8 @@ components:
         is_ready:
           type: boolean
         leader_count:
+          type: integer
+        max_uncompacted_bytes:
           type: integer
         problems:
           items:
@@ -897,6 +901,8 @@ components:
           items:
             $ref: '#/components/schemas/node.ReplicaReport'
           type: array
+        share_bytes_per_second:
+          type: integer
         uptime_ns:
           type: integer
         version:

@@ -172,5 +172,5 @@ func TestOpenAPIMatchesTheRoutes(t *testing.T) {
 		require.NoError(t, os.WriteFile("openapi.yaml", expected.Bytes(), 0o644))
 		return
 	}
-	require.Equal(t, expected.String(), string(OpenAPI), "run: go test ./internal/admin -run OpenAPI -update")
+	require.True(t, bytes.Equal(expected.Bytes(), OpenAPI), "openapi.yaml is out of date; run: go test ./internal/admin -run OpenAPI -update")
 }
