@@ -13,6 +13,9 @@ import (
 // maxServedCalls bounds the calls from peers that have no reply yet. Further calls are refused.
 const maxServedCalls = 1 << 15
 
+// maxSharedPayloadBytes is the largest payload that is copied into an outbox.
+const maxSharedPayloadBytes = 16 << 10
+
 // CallResult is the answer to a Call. Err is ErrUnavailable if the request was not sent or was not
 // accepted, and ErrOutcomeUnknown at the timeout.
 type CallResult struct {
@@ -60,14 +63,47 @@ func (n *Node) call(target ids.Node, lane transport.Lane, method string, payload
 	if p := n.peers[target]; target == n.config.ID {
 		isSent = n.serveCall(method, payload, func(reply []byte) { n.completeCall(id, CallResult{Payload: reply}) })
 	} else if p != nil && p.link.IsAlive {
-		w := wire.Writer{Buffer: []byte{messageCall}}
-		w.PutUint(id)
-		w.PutString(method)
-		isSent = n.sendFrame(target, lane, w.Buffer, payload)
+		isSent = n.sendCallMessage(p, lane, payload, func(w *wire.Writer) {
+			w.PutByte(messageCall)
+			w.PutUint(id)
+			w.PutString(method)
+		})
+		if isSent && isSharingFrame(lane, payload) {
+			p.outboxCallIDs = append(p.outboxCallIDs, id)
+		}
 	}
 	if !isSent {
 		n.completeCall(id, CallResult{Err: ErrUnavailable})
 	}
+}
+
+// isSharingFrame reports whether a call or reply joins the replication messages of the next frame, which
+// saves a write and a read per forwarded append.
+func isSharingFrame(lane transport.Lane, payload []byte) bool {
+	return lane == transport.Live && len(payload) <= maxSharedPayloadBytes
+}
+
+func (n *Node) sendCallMessage(p *peer, lane transport.Lane, payload []byte, putHeader func(*wire.Writer)) bool {
+	if isSharingFrame(lane, payload) {
+		w := n.getOutbox(p, lane)
+		putHeader(w)
+		w.PutBytes(payload)
+		return true
+	}
+	var header wire.Writer
+	putHeader(&header)
+	header.PutCount(len(payload))
+	return n.sendFrame(p.id, lane, header.Buffer, payload)
+}
+
+// settleOutboxCalls fails the calls of a live frame that was not sent, which their callers may then repeat.
+func (n *Node) settleOutboxCalls(p *peer, isSent bool) {
+	if !isSent {
+		for _, id := range p.outboxCallIDs {
+			n.loop.Post(func() { n.completeCall(id, CallResult{Err: ErrUnavailable}) })
+		}
+	}
+	p.outboxCallIDs = p.outboxCallIDs[:0]
 }
 
 func (n *Node) serveCall(method string, payload []byte, reply func([]byte)) bool {
@@ -86,13 +122,13 @@ func (n *Node) serveCall(method string, payload []byte, reply func([]byte)) bool
 }
 
 func (n *Node) handleCall(p *peer, lane transport.Lane, r *wire.Reader) {
-	id, method, payload := r.GetUint(), r.GetString(), r.Buffer
-	r.Buffer = nil
+	id, method, payload := r.GetUint(), r.GetString(), r.GetBytes()
 	sendReply := func(isAccepted bool, reply []byte) {
-		w := wire.Writer{Buffer: []byte{messageReply}}
-		w.PutUint(id)
-		w.PutBool(isAccepted)
-		n.sendFrame(p.id, lane, w.Buffer, reply)
+		n.sendCallMessage(p, lane, reply, func(w *wire.Writer) {
+			w.PutByte(messageReply)
+			w.PutUint(id)
+			w.PutBool(isAccepted)
+		})
 	}
 	if r.Err == nil && !n.serveCall(method, payload, func(reply []byte) { sendReply(true, reply) }) {
 		sendReply(false, nil)
@@ -101,8 +137,8 @@ func (n *Node) handleCall(p *peer, lane transport.Lane, r *wire.Reader) {
 
 func (n *Node) handleReply(p *peer, r *wire.Reader) {
 	id, isAccepted := r.GetUint(), r.GetBool()
-	result := CallResult{Payload: r.Buffer}
-	if r.Buffer = nil; !isAccepted {
+	result := CallResult{Payload: r.GetBytes()}
+	if !isAccepted {
 		result.Err = ErrUnavailable
 	}
 	if r.Err == nil && n.calls.pending[id].target == p.id {

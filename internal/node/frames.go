@@ -21,8 +21,8 @@ const (
 	messageRound
 	messageRoundReply
 	messageCatchUp // takes the rest of the frame
-	messageCall    // takes the rest of the frame
-	messageReply   // takes the rest of the frame
+	messageCall
+	messageReply
 )
 
 const (
@@ -69,7 +69,9 @@ func (n *Node) sendOutbox(p *peer, lane transport.Lane) {
 		outbox.PutByte(messagePing)
 		outbox.PutInt(int64(n.loop.Now()))
 	}
-	n.sendFrame(p.id, lane, outbox.Buffer)
+	if isSent := n.sendFrame(p.id, lane, outbox.Buffer); lane == transport.Live {
+		n.settleOutboxCalls(p, isSent)
+	}
 	if outbox.Buffer = outbox.Buffer[:0]; cap(outbox.Buffer) > 4*maxOutboxBytes {
 		outbox.Buffer = nil
 	}

@@ -53,6 +53,7 @@ type peer struct {
 	lastPing        time.Duration
 	needsDirectory  bool
 	outboxes        [transport.LaneCount]wire.Writer
+	outboxCallIDs   []uint64 // of the calls in the live outbox
 	isQueuedForSend bool
 }
 
