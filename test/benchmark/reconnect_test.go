@@ -3,6 +3,7 @@ package benchmark
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -68,14 +69,23 @@ func connectClients(encodedPlan string) error {
 			if err != nil {
 				return err
 			}
-			response, err := (&kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{{Topic: new("fleet")}}}).RequestWith(ctx, client)
-			if err == nil && len(response.Topics[0].Partitions) == 0 {
-				err = fmt.Errorf("the metadata has error code %d and no partition", response.Topics[0].ErrorCode)
-			}
-			return err
+			return fetchMetadata(ctx, client)
 		})
 	}
 	return clients.Wait()
+}
+
+// fetchMetadata tries again after a timeout, as a producer does.
+func fetchMetadata(ctx context.Context, client *kgo.Client) error {
+	for {
+		response, err := (&kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{{Topic: new("fleet")}}}).RequestWith(ctx, client)
+		if err == nil && len(response.Topics[0].Partitions) == 0 {
+			return fmt.Errorf("the metadata has error code %d and no partition", response.Topics[0].ErrorCode)
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+	}
 }
 
 // fetchTopic obeys Retry-After.
