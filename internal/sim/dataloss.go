@@ -88,10 +88,10 @@ func (c *cluster) scheduleRollback() {
 	snapshot.SetCapacity(diskCapacityBytes)
 	f.isRollbackPending, f.hasLatentDamage, f.rolledBackIncarnation = true, true, incarnation
 	c.scheduler.After(c.drawInterval(c.profile.faultInterval), func() {
-		f.isSuspended = true
+		f.isEnabled = false
 		c.endFaults()
 		c.scheduler.After(witnessDuration, func() {
-			if f.isSuspended = false; c.isLoadStopped || s.getIncarnation() != incarnation {
+			if f.isEnabled = true; c.isLoadStopped || s.getIncarnation() != incarnation {
 				f.isRollbackPending = false
 				return
 			}

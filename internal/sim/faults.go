@@ -7,6 +7,7 @@ import (
 
 	"pacelog/internal/ids"
 	"pacelog/internal/storage/vfs/memfs"
+	"pacelog/internal/transport"
 )
 
 const (
@@ -18,8 +19,9 @@ const (
 type faultState struct {
 	// undos end the temporary faults. Each may be called more than once.
 	undos []func()
-	// isSuspended keeps new faults away while the peers witness a disk that is about to be rolled back.
-	isSuspended bool
+	// isEnabled is false during setup, and while the peers witness a disk that is about to be rolled back.
+	isEnabled       bool
+	preferredTarget *server
 	dataLossState
 }
 
@@ -34,6 +36,8 @@ func listFaults() []action {
 		{"partition", (*cluster).partitionNetwork},
 		{"one-way partition", (*cluster).partitionOneWay},
 		{"partial partition", (*cluster).partitionPartially},
+		{"blocked lane", (*cluster).blockLane},
+		{"rolling outage", (*cluster).startRollingOutage},
 		{"pause", (*cluster).pauseProcess},
 		{"clock skew", (*cluster).skewClock},
 		{"graceful stop", (*cluster).stopGracefully},
@@ -49,6 +53,25 @@ func listFaults() []action {
 		{"bit flip", (*cluster).flipBit},
 		{"wiped disk", (*cluster).wipeDisk},
 		{"rolled-back disk", (*cluster).scheduleRollback},
+	}
+}
+
+func (c *cluster) canInjectFault() bool { return c.faults.isEnabled && !c.isLoadStopped }
+
+func (c *cluster) injectFault() {
+	if c.canInjectFault() {
+		c.runAction("fault: ", c.profile.faults)
+	}
+}
+
+// noteTransition sometimes aims a fault at a server that has just been elected or changed a membership.
+func (c *cluster) noteTransition(id ids.Node) {
+	if c.drawChance(c.profile.transitionFaultRate) {
+		c.scheduler.After(c.drawDuration(10*time.Microsecond, 200*time.Millisecond), func() {
+			c.faults.preferredTarget = c.getServer(id)
+			c.injectFault()
+			c.faults.preferredTarget = nil
+		})
 	}
 }
 
@@ -78,6 +101,9 @@ func (c *cluster) drawFaultTarget() *server {
 	target := drawElement(c.random, c.getActiveServers()...)
 	if _, leader := c.drawLeader(); leader != nil && c.drawChance(0.5) {
 		target = leader.server
+	}
+	if c.faults.preferredTarget != nil && c.drawChance(0.7) {
+		target = c.faults.preferredTarget
 	}
 	c.logEvent("the target is node %d", target.config.ID)
 	return target
@@ -132,6 +158,39 @@ func (c *cluster) partitionPartially() {
 	c.logEvent("blocked routes: %v", routes)
 	c.scheduleUndo(c.blockRoutes(routes))
 }
+
+// blockLane mostly stops backfill, so that gaps last.
+func (c *cluster) blockLane() {
+	blocked, target := drawElement(c.random, transport.Bulk, transport.Bulk, transport.Live, transport.Control), c.drawFaultTarget().config.ID
+	c.logEvent("lane %d is blocked", blocked)
+	c.network.shouldDrop = func(path route, lane transport.Lane) bool {
+		return lane == blocked && (lane == transport.Bulk || path.to == target)
+	}
+	c.scheduleUndo(func() { c.network.shouldDrop = nil })
+}
+
+// startRollingOutage takes one server after the other down while backfill is blocked, so that all replicas
+// get gaps, in different ranges.
+func (c *cluster) startRollingOutage() {
+	const outageDuration = 1200 * time.Millisecond
+	var stopNext func(remaining []int)
+	stopNext = func(remaining []int) {
+		if c.network.shouldDrop = nil; len(remaining) == 0 || !c.canInjectFault() {
+			return
+		}
+		c.network.shouldDrop = isBulkFrame
+		s := c.servers[remaining[0]]
+		s.cutPower()
+		restart := s.keepDown()
+		c.scheduler.After(outageDuration, restart)
+		c.scheduler.After(outageDuration+c.drawInterval(outageDuration/2), func() { stopNext(remaining[1:]) })
+	}
+	if c.network.shouldDrop == nil {
+		stopNext(c.random.Perm(len(c.servers)))
+	}
+}
+
+func isBulkFrame(_ route, lane transport.Lane) bool { return lane == transport.Bulk }
 
 func (c *cluster) pauseProcess() {
 	if p := c.drawFaultTarget().process; p != nil {

@@ -120,6 +120,7 @@ func (c *cluster) recordElection(m *groupModel, r *replica.Replica) {
 	election, isKnown := m.elections[term]
 	if !isKnown {
 		m.elections[term] = electionModel{self, c.getTime()}
+		c.noteTransition(self.Node)
 	} else if election.leader.ID != self.ID {
 		c.fail(checkElection, "nodes %d and %d both lead group %d in term %d", election.leader.Node, self.Node, m.id, term)
 	}
@@ -158,6 +159,7 @@ func (c *cluster) extendModel(m *groupModel, r *replica.Replica) {
 		if c.logEvent("group %d commits membership %v", m.id, *membership); membership.IsJoint() {
 			c.counts["joint membership"]++
 		}
+		c.noteTransition(r.Raft.Self().Node)
 	}
 	m.commitIndex, m.membership = r.Raft.CommitIndex(), membership
 	for _, change := range state.LeaderChanges {

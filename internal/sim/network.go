@@ -22,7 +22,7 @@ type network struct {
 	// blockCounts holds the number of faults that drop all frames in one direction.
 	blockCounts                          map[route]int
 	lossRate, duplicateRate, reorderRate float64
-	// shouldDrop, if set, lets a directed test lose chosen frames.
+	// shouldDrop, if set, selects further frames to lose.
 	shouldDrop func(route, transport.Lane) bool
 
 	frameCount, byteCount int64

@@ -9,7 +9,8 @@ import (
 // a run with all of them at once makes too little progress to reach the rare states.
 type profile struct {
 	nodeCount, rackCount int
-	seedCount            int // the first nodes are the seeds
+	seedCount            int  // the first nodes are the seeds
+	skipsCompression     bool // which is a fifth of a run's processor time
 	memoryBytes          int64
 	duration             time.Duration
 	// skipsReplicaChecks saves the checks after each batch, whose cost grows with the replicas per node.
@@ -30,11 +31,13 @@ type profile struct {
 	responseLossRate float64
 	forcesTransfers  bool
 
-	faultInterval     time.Duration
-	maxFaultDuration  time.Duration
-	faults            []action
-	operationInterval time.Duration
-	operations        []action
+	faultInterval    time.Duration
+	maxFaultDuration time.Duration
+	faults           []action
+	// transitionFaultRate is the probability of a fault just after an election or a membership change.
+	transitionFaultRate float64
+	operationInterval   time.Duration
+	operations          []action
 }
 
 // action is a fault or an operator's command.
@@ -57,6 +60,7 @@ func drawProfile(random *rand.Rand) profile {
 	p := newPlainProfile(drawElement(random, 3, 3, 3, 4, 4, 5, 5, 6))
 	p.rackCount = drawElement(random, 1, p.nodeCount)
 	p.memoryBytes = drawElement[int64](random, 1<<20, 1<<20, 2<<20, 4<<20)
+	p.skipsCompression = random.IntN(4) > 0
 	p.networkDelay = drawElement(random, millisecond/10, millisecond/2, 4*millisecond)
 	p.networkBytesPerSecond = drawElement[int64](random, 2e6, 40e6, 125e6)
 	p.syncDelay = drawElement(random, millisecond/5, millisecond, 4*millisecond, 10*millisecond)
@@ -71,6 +75,7 @@ func drawProfile(random *rand.Rand) profile {
 	p.duration = time.Duration(10+random.IntN(20)) * time.Second
 	p.faultInterval = drawElement(random, 300*millisecond, time.Second, time.Second, 3*time.Second)
 	p.maxFaultDuration = drawElement(random, time.Second, 4*time.Second, 10*time.Second)
+	p.transitionFaultRate = drawElement(random, 0, 0, 0.1, 0.4)
 	p.operationInterval = drawElement(random, 300*millisecond, 1500*millisecond)
 	appendCount := drawElement(random, 400, 1200, 2500)
 	// Voluntary transfers, the end of a quarantine and a second scrub need more than a minute.

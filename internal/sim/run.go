@@ -71,11 +71,8 @@ func (c *cluster) runRandomScenario() {
 	c.repeatAction(p.readInterval, c.startRandomRead)
 	c.repeatAction(p.duration/3, c.checkDurableCopies)
 	c.repeatAction(p.operationInterval, func() { c.runAction("operation: ", p.operations) })
-	c.repeatAction(p.faultInterval, func() {
-		if !c.faults.isSuspended {
-			c.runAction("fault: ", p.faults)
-		}
-	})
+	c.faults.isEnabled = true
+	c.repeatAction(p.faultInterval, c.injectFault)
 	c.scheduler.RunFor(p.duration)
 
 	c.logEvent("faults and load end")

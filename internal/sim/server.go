@@ -79,6 +79,7 @@ func (c *cluster) addServer() *server {
 	s := &server{cluster: c, disk: memfs.New(c.random.Uint64()), clockRate: 1, config: node.Config{
 		ID: id, Rack: fmt.Sprintf("rack-%d", int(id)%c.profile.rackCount), DataDirectory: "/", MemoryLimitBytes: c.profile.memoryBytes,
 		PeerAddress: formatAddress(id, "peer"), KafkaAddress: formatAddress(id, "kafka"), HTTPAddress: formatAddress(id, "http"),
+		Experiments: node.Experiments{DisableCompression: c.profile.skipsCompression},
 	}}
 	for seed := range ids.Node(c.profile.seedCount) {
 		s.config.Seeds = append(s.config.Seeds, formatAddress(seed+1, "peer"))

@@ -1,0 +1,41 @@
+package main
+
+// mutation is a planted bug. It exists only in the overlay that the mutate command builds.
+type mutation struct {
+	name  string
+	edits []edit
+}
+
+// edit replaces the one occurrence of original in a package under internal/. Each edit of a mutation is in another file.
+type edit struct{ packagePath, original, replacement string }
+
+var ignoreWitness = edit{"node", "if p.witness.contradicts(", "if false && p.witness.contradicts("}
+
+var mutations = []mutation{
+	{"acknowledge-before-fsync", []edit{{"raft", "if g.lastWrite <= g.syncedSequence {", "if g.lastWrite <= g.syncedSequence || message.Kind == MessageAppendReply {"}}},
+	{"release-wal-before-segment-sync", []edit{{"replica", "encodeUnsynced(w, r.holdings.coverage.Durable,", "encodeUnsynced(w, r.holdings.coverage.Written,"}}},
+	{"vote-with-wiped-disk", []edit{ignoreWitness, {"node", "ids.Incarnation(n.random.Uint64()|1)", "1"}}},
+	{"vote-with-rolled-back-disk", []edit{ignoreWitness}},
+	{"vote-for-shorter-log", []edit{{"raft", " && g.LastIndex() > candidate.Index", " && false"}}},
+	{"vote-twice-in-a-term", []edit{{"raft", "if g.vote != 0 && g.vote != message.From || ", "if "}}},
+	{"checkpoint-without-producers", []edit{{"replica", "r.state, r.producers = state, producers", "r.state, _ = state, producers"}}},
+	{"forget-uncommitted-producers", []edit{{"replica", "r.recordPending(data, &stamp, entry.Index)", "r.proposedOffset, _ = data.NextOffset(), stamp"}}},
+	{"acknowledge-replaced-entry", []edit{{"replica", "case w.index <= commit && term == w.term:", "case w.index <= commit:"}}},
+	{"read-without-read-index", []edit{{"node", " && g.Raft.ConfirmRound(g.node.rounds.started) >= first.round:", ":"}}},
+	{"read-before-first-commit", []edit{{"node", "case g.Raft.IsEstablishedLeader() && g.Raft.ConfirmRound", "case g.Raft.ConfirmRound"}}},
+	{"read-confirmed-by-live-node", []edit{{"raft", "case f.epoch == f.link.Epoch && f.epoch != 0:", "case f.epoch != 0:"}}},
+	{"leader-reports-applied-index", []edit{{"node", "if !isLeader {", "if true {"}}},
+	{"label-with-checkpoint-index", []edit{{"replica", "return h.indexBeforeGap, offset", "return r.Raft.CommitIndex(), offset"}}},
+	{"label-before-compaction", []edit{{"node", "current.CompactionPoint > part.Position.LogEnd &&", "false &&"}}},
+	{"discard-unverified-suffix", []edit{{"raft", "prefix := min(g.LastIndex(), checkpoint.Index)", "prefix := g.commit"}}},
+	{"read-incomplete-snapshot", []edit{{"replica", "return r.holdings.coverage.GetReadableEnd(heldEnd)", "return heldEnd"}}},
+	{"purge-without-all-members", []edit{{"node", " || compactedThrough < state.PurgeCandidate {", " {"}}},
+	{"leave-joint-without-gap", []edit{{"raft", "findFollower(member.ID).heldIndex >= g.membership.Index", "findFollower(member.ID).status.IsComplete"}}},
+	{"drop-tail-at-restart", []edit{{"node", "n.registerGroup(r.groups[id])", "r.groups[id].Raft.DropTail()\n\t\tn.registerGroup(r.groups[id])"},
+		{"raft", "// EncodeBase writes", "func (g *Group) DropTail() { g.truncateFrom(g.commit + 1) }\n\n// EncodeBase writes"}}},
+	{"never-hold-back-follower", []edit{{"raft", "isHeldBack := f.fallOutCount >= 2 &&", "isHeldBack := false &&"}}},
+	{"hold-back-follower-forever", []edit{{"raft", "if isHeldBack && f.status.LogStart >= g.status.LogStart &&", "if isHeldBack &&"}}},
+	{"transfer-within-a-minute", []edit{{"node", "g.Raft.GetLeaderAge() >= leadership.MinLeaderAge", "g.Raft.GetLeaderAge() >= leadership.MinLeaderAge/6"}}},
+	{"keep-the-whole-tail", []edit{{"raft", "\tt.dropThrough(index)\n", "\t_ = index\n"}}},
+	{"lose-callbacks-of-removed-replica", []edit{{"node", "g.ExpireWaiters(math.MaxInt64)", "_ = math.MaxInt64"}}},
+}
