@@ -1,5 +1,5 @@
 description: >
-  As snapshot-wins.yaml, but most keys occur once and the nodes that hold the snapshot have slow disks, so
+  As snapshot-wins.yaml, but the nodes that hold the snapshot have very slow disks, so
   the larger entries arrive sooner. The decision is in node-5.log.
 nodes: 5
 racks: 5
@@ -13,7 +13,7 @@ steps:
   - {after: 1s, action: preload, bytes: 400MB}
   - {action: kill, target: node 4}
   - {after: 1s, action: compact, bytes: 10MB}
-  - {after: 20s, action: limit, target: "node 1, 2, 3", disk_rate: 5MiB}
+  - {after: 20s, action: limit, target: "node 1, 2, 3", disk_rate: 2MiB}
   - {action: start, target: node 4}
   - {after: 1s, action: start, target: node 5}
   - {action: wait_in_step}
