@@ -87,7 +87,8 @@ TLS handshakes may use a quarter of the cores, and Metadata for connections that
 25 MiB/s. In `BenchmarkReconnectStorm` (667 logins against a node with 4 cores), the storm took 2.2 s, as the
 pacing predicts, and the p99 of live appends rose from 7 to 13 ms to 75, 84 and 149 ms. That misses the goal of
 50 ms, but the load average was 125 and the storm's clients share a process with the measured producer, so the
-server's part is unknown. Neither limit was measured by itself.
+server's part is unknown. Neither limit was measured by itself. On 8 quiet cores, with the clients in
+another process (`BenchmarkReconnect`), the p99 was 49, 31 and 45 ms; see [authentication.md](authentication.md).
 
 ## What real clients showed
 

@@ -1,0 +1,60 @@
+# HTTP data API
+
+## Shape
+
+**Forward or redirect.** A redirect costs a truck a second TLS handshake and needs every node to be reachable from
+outside, so nodes forward over the peer connection. The receiving node authenticates, partitions and builds the batch;
+the leader only validates and appends it. Clients that want to skip the hop can list the leaders.
+
+**Two append routes.** Choosing between a raw value and an envelope by `Content-Type` fails for the main case, where
+the value itself is JSON. So `/records` is always raw and `/batches` always an envelope.
+
+**Unwritten or unknown.** The node retries refusals until the timeout, and unknown outcomes only for named producers.
+Once an attempt is unknown, the request stays unknown whatever later attempts say: "overloaded" from the new leader
+proves nothing about the old one. A named append leaves its leader as soon as another is announced. It may then find
+its own first attempt and report `is_duplicate`; calling that a new write could misreport a real duplicate.
+
+**JSON.** `encoding/json` replaces invalid UTF-8 and lone surrogates, accepts duplicate members and ignores case, all
+of which alter a record silently. `jsontext` refuses them. Decoding token by token also stops 8 MiB of `{},` from
+becoming millions of allocated records.
+
+**Memory.** Reserving `Content-Length` would let eight stalled uploads take the whole budget, so the reservation grows
+with the bytes received. A page is rendered before it is written, so a stalled reader holds that page and no
+decompressed batch. Reads and appends have separate budgets. Neither is shared out per user.
+
+## CPU per append
+
+The goal was at most twice the Kafka path. The expectation was that `net/http` would miss it and need a hand-written
+parser. It did not: replication and the WAL dominate both paths. In a profile at 15,000 appends/s, `net/http`'s
+goroutines were 42% of a node, including the loop's work that they run inline, and system calls 36%. The first
+version measured 1.2 to 1.5 times Kafka on a shared machine. [The current figures](../docs/client-benchmarks.md) are lower.
+
+## Forwarded calls inside replication frames
+
+Each forwarded append cost a write for the call and one for the reply. They now join the peer's next live frame.
+
+| 1 KB, through any node | Own frames | Shared frames |
+|---|---|---|
+| Shared machine, 15,000/s: CPU per append, µs | 541, 513, 433 | 499, 447, 538 |
+| 8 saturated cores, 15,000/s: p99, ms (one run) | 88 | 134 |
+| 8 quiet cores, 6,000/s: CPU per append, µs | 680, 678, 654 | 684, 657, 612 |
+| 8 quiet cores, 6,000/s: p99, ms | 22.0, 19.3, 17.8 | 14.9, 14.4, 7.5 |
+
+The change was dropped (6ffc39d) on the first two rows and the first run of the third, and restored when the
+alternated runs were complete. It gains little CPU; the gain is in p99.
+
+## Benchmark mistakes
+
+- At 15,000 appends/s on 8 cores, HTTP's p99 was 88 ms against Kafka's 18. The HTTP clients used 3 cores, 4% was idle,
+  and the starved leaders refused appends. The benchmark now runs at 6,000/s, which measures the servers.
+- With 900 producers on a busy machine, a quarter of the HTTP appends waited for the previous one and were batched, which flattered their
+  CPU. With 2,010 uniform producers it is under 0.2%, and the benchmark reports the share.
+
+## Dashboard
+
+The server keeps no history: the page subtracts successive counter samples, so a dashboard that nobody watches costs
+nothing, and a reload starts the charts again. Only 50 groups are in the document; filtering and drawing 2,000 took
+15 ms in headless Chromium. Text enters through `append` alone, and Trusted Types makes the browser refuse anything else.
+
+The image in docs/ shows a real lab run (6 nodes, 200 groups, 6,000 appends/s of random bytes, 3 GB missed by one rack).
+Its machine had no browser, so the admin API's responses were recorded each second and served to the page afterwards.
