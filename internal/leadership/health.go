@@ -20,7 +20,7 @@ const (
 	// between the two thresholds keeps leadership from moving between nodes that are almost equally slow.
 	busyCount = 8
 	// slowPressure is the backlog, as a share of its bound, at which a sample is slow.
-	slowPressure = 0.5
+	slowPressure = 0.6
 	// maxHeadroomAge bounds Health.HeadroomAge.
 	maxHeadroomAge = time.Minute
 )
@@ -44,6 +44,9 @@ type Health struct {
 	LeaderCount    int
 	BytesPerSecond int64 // appended as leader
 }
+
+// IsServing reports whether the node leads groups that take appends.
+func (h Health) IsServing() bool { return h.BytesPerSecond >= minGroupWeight }
 
 // Encode appends the health to w.
 func (h Health) Encode(w *wire.Writer) {

@@ -13,7 +13,11 @@ const (
 	minGrowth          = 0.01
 	maxGrowth          = 0.25
 	growthAcceleration = 1.15
-	cutFactor          = 0.85
+	// cautiousGrowth applies from half the pressure limit on.
+	cautiousGrowth = 0.03
+	// A backlog follows a cut more slowly than latency does, so it is cut more gently.
+	queueCutFactor    = 0.85
+	pressureCutFactor = 0.93
 	// peakDecay smooths the busiest group's rate, which large batches make uneven.
 	peakDecay = 0.8
 
@@ -27,10 +31,12 @@ const (
 
 	// baseLatencyIntervals is how long the lowest commit latency is taken for the latency without a queue.
 	baseLatencyIntervals = 20
-	// A node that throttles a group cuts its share from throttledPressure on, and any other from
-	// unthrottledPressure on, so that the leader of a flood yields before those that share its followers.
-	throttledPressure   = 0.3
-	unthrottledPressure = 0.6
+	// The pressure from which the share is cut, on a node where one throttled group has most of the traffic,
+	// on any other that throttles, and on the rest. The leader of a flood so yields before the leaders that
+	// share its followers.
+	dominantPressure    = 0.3
+	throttledPressure   = 0.5
+	unthrottledPressure = 0.7
 	// sheddingIntervals is how long after a cut throttling counts as overload rather than as a ramp.
 	sheddingIntervals = 30
 )
@@ -52,6 +58,8 @@ type Backlog struct {
 	UncommittedBytes int
 	// Pressure is the unflushed backlog of the replicas that commits depend on, as a share of its bound.
 	Pressure float64
+	// OtherLeaderPressure is the highest pressure of a peer that has groups of its own to serve.
+	OtherLeaderPressure float64
 }
 
 // shareController finds the highest share at which the backlogs stay bounded and quiet appends keep their
@@ -126,22 +134,28 @@ func (c *shareController) Update(now, latencyTarget time.Duration, backlog Backl
 	c.usualRate += (float64(sample.totalBytes)/elapsed.Seconds() - c.usualRate) / usualRateIntervals
 	c.peakRate = max(c.peakRate*peakDecay, float64(sample.peakBytes)/elapsed.Seconds())
 	c.unthrottledPeakRate = max(c.unthrottledPeakRate*peakDecay, float64(sample.unthrottledPeakBytes)/elapsed.Seconds())
-	pressureLimit := unthrottledPressure
-	if sample.isThrottled {
-		c.throttledUntilTime, pressureLimit = now+recentDuration, throttledPressure
-	}
 	// The burst that follows a stall passes within one interval.
 	isFlooded, isWindowFull := sample.isThrottled && c.previous.isThrottled, sample.isWindowFull && c.previous.isWindowFull
-	base := c.getBaseLatency()
+	if isFlooded && c.share > restingShare {
+		backlog.Pressure = max(backlog.Pressure, backlog.OtherLeaderPressure)
+	}
+	if sample.isThrottled {
+		c.throttledUntilTime = now + recentDuration
+	}
+	base, pressureLimit := c.getBaseLatency(), sample.getPressureLimit()
 	switch {
-	case isWindowFull && backlog.UncommittedBytes >= previous.UncommittedBytes*9/10,
-		backlog.Pressure > pressureLimit && backlog.Pressure > previous.Pressure:
-		c.cutShare(minShare)
-	case isFlooded && sample.isLatencyHigh(base, latencyTarget):
+	case isWindowFull && backlog.UncommittedBytes >= previous.UncommittedBytes*9/10:
+		c.cutShare(queueCutFactor, minShare)
+	case isFlooded && sample.isLatencyHigh(base, latencyTarget) && c.share > 2*c.unthrottledPeakRate:
 		// Latency is no reason to throttle a further group.
-		c.cutShare(max(minShare, 2*c.unthrottledPeakRate))
-	case isWindowFull, backlog.Pressure > unthrottledPressure:
+		c.cutShare(queueCutFactor, 2*c.unthrottledPeakRate)
+	case backlog.Pressure > pressureLimit && backlog.Pressure >= previous.Pressure && sample.totalBytes > 0:
+		c.cutShare(pressureCutFactor, minShare)
+	case isWindowFull, backlog.Pressure > pressureLimit:
 	default:
+		if backlog.Pressure > pressureLimit/2 {
+			c.growth = min(c.growth, cautiousGrowth)
+		}
 		c.share = min(c.share*(1+c.growth), max(restingShare, 2*c.peakRate))
 		c.growth = min(c.growth*growthAcceleration, maxGrowth)
 	}
@@ -153,11 +167,18 @@ func (c *shareController) Update(now, latencyTarget time.Duration, backlog Backl
 	c.previous, c.current, c.intervalStart, c.previousBacklog = c.current, intervalSample{}, now, backlog
 }
 
-func (c *shareController) cutShare(floor float64) {
-	if c.share > floor {
-		c.share, c.growth = max(floor, min(c.share, max(c.peakRate, c.share/2))*cutFactor), minGrowth
-	} else {
-		c.share *= 1 + minGrowth
+func (s *intervalSample) getPressureLimit() float64 {
+	switch {
+	case !s.isThrottled:
+		return unthrottledPressure
+	case 2*s.peakBytes > s.totalBytes && s.commitCount > 0:
+		return dominantPressure
 	}
-	c.sheddingUntil = c.intervalCount + sheddingIntervals
+	return throttledPressure
+}
+
+// cutShare cuts from the busiest group's rate, because a share above that has no effect.
+func (c *shareController) cutShare(factor, floor float64) {
+	c.share = max(minShare, floor, min(c.share, max(c.peakRate, c.share/2))*factor)
+	c.growth, c.sheddingUntil = minGrowth, c.intervalCount+sheddingIntervals
 }

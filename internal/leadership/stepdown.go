@@ -63,12 +63,13 @@ type Situation struct {
 	Now  time.Duration
 	Self Health
 	// ForcedReason, if set, makes every group move regardless of its previous change.
-	ForcedReason string
-	ForcedDetail string
-	IsDrained    bool
-	MayBalance   bool
-	Groups       []Group
-	GetHealth    func(ids.Node) Health
+	ForcedReason   string
+	ForcedDetail   string
+	IsDrained      bool
+	IsTransferring bool // a transfer that an earlier round began has not ended
+	MayBalance     bool
+	Groups         []Group
+	GetHealth      func(ids.Node) Health
 }
 
 // Decision is a transfer, or a record of why there is none.
@@ -80,14 +81,16 @@ type Decision struct {
 	Hold   string // why the leader stays
 }
 
-// Planner chooses the leaderships that a node hands over. Its only state is the hysteresis of balancing.
+// Planner chooses the leaderships that a node hands over. Its only state is hysteresis.
 type Planner struct {
 	// DisableSuccessorChoice hands an overloaded leader's groups to any replica at once. It reacts a few rounds
 	// sooner and is off because leadership cycles under uniform overload. Turn it on only to measure the
 	// policy; see journal/stepdown.md.
 	DisableSuccessorChoice bool
 
-	nextBalanceTimes map[ids.Node]time.Duration // of the peers that carry too little
+	imbalances map[ids.Node]imbalance // the peers that carry too little
+	// settledTime is when the peers' health will reflect the latest transfer.
+	settledTime time.Duration
 }
 
 // assignment is what one round has given to one peer.
@@ -191,16 +194,21 @@ func ChooseSuccessor(situation Situation, group *Group) ids.Node {
 func (p *Planner) Plan(situation Situation) []Decision {
 	r := &round{Situation: situation, peers: map[ids.Node]*Health{}, assigned: map[ids.Node]assignment{}, keptBytesPerSecond: situation.Self.BytesPerSecond}
 	slices.SortStableFunc(r.Groups, func(a, b Group) int { return cmp.Compare(b.BytesPerSecond, a.BytesPerSecond) })
+	if r.IsTransferring {
+		p.settledTime = r.Now + PlanInterval
+	}
 	var decisions []Decision
 	for i := range r.Groups {
 		if decision := p.planGroup(r, &r.Groups[i]); decision.Reason != "" {
 			decisions = append(decisions, decision)
 		}
 	}
-	if len(decisions) == 0 && r.MayBalance && r.Self.HeadroomAge >= minHeadroomAge {
+	if len(decisions) == 0 && r.MayBalance && !r.IsTransferring && r.Self.HeadroomAge >= minHeadroomAge {
 		return p.planBalance(r)
 	}
-	p.nextBalanceTimes = nil
+	if len(decisions) > 0 || !r.IsTransferring {
+		p.imbalances = nil
+	}
 	return decisions
 }
 
@@ -238,8 +246,9 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 		return decision
 	}
 	isPaced := decision.Reason == ReasonOverload && !p.DisableSuccessorChoice
+	isUnsettled := isPaced && !r.Self.IsOverloaded && r.Now < p.settledTime
 	target := r.chooseSuccessor(group, func(node ids.Node, health *Health) bool {
-		return isAcceptable(node, health) && (!isPaced || r.hasBudget(node, health))
+		return isAcceptable(node, health) && !isUnsettled && (!isPaced || r.hasBudget(node, health))
 	})
 	if target == ids.NoNode {
 		return Decision{} // until a later round

@@ -61,19 +61,22 @@ func (g *group) countUncommittedBytes() {
 	g.uncommittedBytes = size
 }
 
-// getQuorumPressure returns this node's backlog, or that of the median peer if it is higher: one slow
-// follower does not hold back commits, but several do.
-func (n *Node) getQuorumPressure() float64 {
+// getBacklog takes this node's pressure, or that of the median peer if it is higher: one slow follower does
+// not hold back commits, but several do.
+func (n *Node) getBacklog() leadership.Backlog {
+	backlog := leadership.Backlog{UncommittedBytes: n.leading.uncommittedBytes, Pressure: n.leading.health.Pressure}
 	var pressures []float64
 	for _, p := range n.peerList {
 		if p.isClose && p.link.IsAlive && !p.health.IsFailed {
-			pressures = append(pressures, p.health.Pressure)
+			if pressures = append(pressures, p.health.Pressure); p.health.IsServing() {
+				backlog.OtherLeaderPressure = max(backlog.OtherLeaderPressure, p.health.Pressure)
+			}
 		}
 	}
-	if slices.Sort(pressures); len(pressures) == 0 {
-		return n.leading.health.Pressure
+	if slices.Sort(pressures); len(pressures) > 0 {
+		backlog.Pressure = max(backlog.Pressure, pressures[(len(pressures)-1)/2])
 	}
-	return max(n.leading.health.Pressure, pressures[(len(pressures)-1)/2])
+	return backlog
 }
 
 func (r *AppendRequest) getClient() *leadership.Client {

@@ -14,6 +14,8 @@ const (
 	maxEncodeCount = 4
 	maxPieceCount  = 6
 	maxSyncCount   = 8
+	// flushQueueSeconds of WAL writes that wait for their segments are a full backlog.
+	flushQueueSeconds = 2
 	// maxUnsyncedAge is when a quiet replica's batches go to a segment, where retention can delete them.
 	maxUnsyncedAge = 30 * time.Second
 	// cacheRetention is how long batches stay in memory at least, for tailing consumers.
@@ -25,6 +27,7 @@ type flushQueue struct {
 	waiting     []*group
 	encodeCount int
 	syncCount   int
+	queuedBytes int      // ready to be written, as of the last tick
 	syncWaiting []*group // for one of the maxSyncCount slots
 }
 
@@ -33,10 +36,11 @@ type piece struct {
 	blocks      []segment.Block
 	isEncoded   bool
 	startOffset int64
+	rawBytes    int
 }
 
 // flushState moves one replica's committed batches from memory to its store: compress, write, sync, and
-// then save a base, which releases the WAL.
+// then release the WAL.
 type flushState struct {
 	pieces       []*piece
 	isQueued     bool
@@ -47,9 +51,12 @@ type flushState struct {
 	// pieces have been formed.
 	targetOffset int64
 	takenOffset  int64
-	// needsSync asks for a sync and a base once everything below syncOffset is written.
+	// needsSync asks for a sync once everything below syncOffset is written.
 	needsSync  bool
 	syncOffset int64
+	// basePin, unless zero, is a base that replaces the pin once the batches below baseOffset are durable.
+	basePin    walPin
+	baseOffset int64
 	retryTime  time.Duration
 	syncTime   time.Duration
 
@@ -63,6 +70,10 @@ func (g *group) tickFlush() {
 	if now-f.markTime >= cacheRetention {
 		f.cachedOffset, f.markOffset, f.markTime = f.markOffset, g.State().NextOffset, now
 		g.TrimRecent(f.cachedOffset)
+	}
+	n.flushing.queuedBytes += max(0, g.GetUnflushedBytes()-n.limits.flushBytes)
+	for _, queued := range f.pieces {
+		n.flushing.queuedBytes += queued.rawBytes
 	}
 	if g.GetRecentBytes() == 0 {
 		f.syncTime = now
@@ -82,13 +93,20 @@ func (g *group) tickFlush() {
 	}
 }
 
+// getFlushPressure returns the batches that wait for a segment write, as a share of flushQueueSeconds of
+// the WAL's rate. It rises sooner and more smoothly than the WAL's size, which falls only with the last sync.
+func (n *Node) getFlushPressure() float64 {
+	limit := min(max(n.wal.byteRate.perSecond*flushQueueSeconds, float64(n.limits.walTargetBytes/2)), float64(n.limits.walLimitBytes/2))
+	return min(1, float64(n.flushing.queuedBytes)/limit)
+}
+
 // flushEverything writes all committed batches to the store soon.
 func (g *group) flushEverything() {
 	g.flushing.targetOffset = g.State().NextOffset
 	g.node.scheduleFlush(g)
 }
 
-// syncEverything makes all committed batches durable in the store soon, and then saves a base.
+// syncEverything makes all committed batches durable in the store soon, and then releases the WAL.
 func (g *group) syncEverything() {
 	f := &g.flushing
 	if f.needsSync || f.isSyncQueued || g.isClosed || g.store == nil || g.node.now() < f.retryTime {
@@ -101,7 +119,11 @@ func (g *group) syncEverything() {
 	if len(f.pieces) == 0 {
 		// The store may have dropped a range that is still in memory.
 		g.RewindFlush()
+		g.SkipWritten()
 		f.takenOffset = 0
+	}
+	if f.basePin == (walPin{}) {
+		g.saveSyncBase()
 	}
 	f.needsSync, f.syncOffset = true, g.State().NextOffset
 	g.node.flushing.syncCount++
@@ -158,6 +180,9 @@ func (g *group) encodePiece() {
 		return
 	}
 	added := &piece{startOffset: batches[0].Data.BaseOffset()}
+	for _, taken := range batches {
+		added.rawBytes += len(taken.Data)
+	}
 	f.pieces, f.takenOffset = append(f.pieces, added), batches[len(batches)-1].Data.NextOffset()
 	n.flushing.encodeCount++
 	var blocks []segment.Block
@@ -232,7 +257,9 @@ func (g *group) syncIfWritten() {
 		} else if !g.isClosed {
 			f.syncTime = g.node.now()
 			g.TrimRecent(f.cachedOffset)
-			g.saveBase()
+			if g.IsSyncedBelow(f.baseOffset) {
+				g.movePin(f.basePin)
+			}
 		}
 		g.node.startSyncs()
 	})

@@ -147,7 +147,7 @@ func (n *Node) tickGroups() {
 			maxTailBytes /= 2
 		}
 	}
-	n.tailBytes = 0
+	n.tailBytes, n.flushing.queuedBytes = 0, 0
 	for _, g := range n.groupList {
 		g.refresh()
 		if g.checkConfirmed() {

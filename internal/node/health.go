@@ -18,6 +18,8 @@ const (
 	// stuckFlushTimeout is how long the WAL may stay at its bound without a segment write before the disk
 	// counts as failed. A disk that is only slow must not force a leader change.
 	stuckFlushTimeout = 5 * time.Second
+	// rateInterval is how often the groups' byte rates are sampled.
+	rateInterval = 500 * time.Millisecond
 	// recentBootAge is how long a start counts toward a crash loop.
 	recentBootAge = 5 * time.Minute
 )
@@ -70,12 +72,15 @@ func (n *Node) updateHealth(latencyTarget time.Duration) {
 		n.logger.Error("this node cannot lead", "cause", problem)
 	}
 	l.diskProblem = problem
-	conditions := leadership.Conditions{LatencyTarget: latencyTarget, Pressure: n.getWALPressure(), IsFailed: problem != "" || l.isResigning}
+	conditions := leadership.Conditions{LatencyTarget: latencyTarget, Pressure: max(n.getWALPressure(), n.getFlushPressure()), IsFailed: problem != "" || l.isResigning}
 	conditions.IsShedding = l.admission.IsShedding(n.now())
 	if n.wal.isWriting {
 		conditions.PendingWriteAge = n.now() - n.wal.writeStart
 	}
-	isRateDue := n.isDue(500*time.Millisecond, 0)
+	isRateDue := n.now()-l.rateTime >= rateInterval
+	if isRateDue {
+		l.rateTime = n.now()
+	}
 	for _, g := range n.groupList {
 		if isRateDue {
 			g.byteRate.update(n.now(), g.GetAppliedBytes())

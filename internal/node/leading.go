@@ -19,7 +19,9 @@ type leadingState struct {
 	fitness           raft.Fitness
 	diskProblem       string
 	flushProgressTime time.Duration
-	flushedBytes      int64
+	// A starved loop has few ticks, so these periods go by the clock.
+	rateTime, planTime time.Duration
+	flushedBytes       int64
 
 	isResigning    bool
 	resignDeadline time.Duration
@@ -30,8 +32,9 @@ func (n *Node) tickLeadership() {
 	l := &n.leading
 	latencyTarget := n.catalog.Load().Settings.LatencyTarget
 	n.updateHealth(max(latencyTarget, n.scheduler.GetLatencyTarget()))
-	l.admission.Update(n.now(), latencyTarget, leadership.Backlog{UncommittedBytes: l.uncommittedBytes, Pressure: n.getQuorumPressure()})
-	if l.health.IsFailed && l.health.LeaderCount > 0 || n.isDue(leadership.PlanInterval, 0) {
+	l.admission.Update(n.now(), latencyTarget, n.getBacklog())
+	if l.health.IsFailed && l.health.LeaderCount > 0 || n.now()-l.planTime >= leadership.PlanInterval {
+		l.planTime = n.now()
 		n.planTransfers()
 	}
 	if l.onResigned != nil && (n.now() >= l.resignDeadline || !slices.ContainsFunc(n.groupList, (*group).isHandingOver)) {

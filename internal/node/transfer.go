@@ -64,6 +64,7 @@ func (n *Node) planTransfers() {
 	situation := n.describeSituation()
 	wasHeld := map[ids.Group]bool{}
 	for _, g := range n.groupList {
+		situation.IsTransferring = situation.IsTransferring || g.Raft.Role() == raft.Leader && !g.Raft.CanPropose()
 		if g.Raft.CanPropose() && g.Raft.IsEstablishedLeader() || g.Raft.CanPropose() && situation.ForcedReason != "" {
 			situation.Groups = append(situation.Groups, g.describeLeadership())
 			if g.heldTransfer != "" {

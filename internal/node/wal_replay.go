@@ -69,7 +69,10 @@ func (r *replay) applyRecord(pin walPin, record *wire.Reader) error {
 		if g := r.groups[groupID]; g == nil || g.Raft.Self().ID <= r.tombstones[groupID] {
 			delete(r.groups, groupID)
 		}
-	case recordBase:
+	case recordBase, recordSyncBase:
+		if kind == recordSyncBase && r.groups[groupID] != nil {
+			break
+		}
 		g := &group{node: r.node, id: groupID, storeID: record.GetUint(), pin: pin, rebaseShare: 1}
 		r.groups[groupID] = nil
 		var err error

@@ -21,6 +21,9 @@ const (
 	recordTombstone
 	recordBase // a replica's whole state; supersedes its earlier records
 	recordRaft
+	// recordSyncBase is a base without batches, written before a segment sync. Replay starts from it only
+	// if the earlier base was released, which happens once the store holds those batches.
+	recordSyncBase
 )
 
 const (
@@ -214,7 +217,7 @@ func (n *Node) tickWAL() {
 		}
 	}
 	pressure := n.getWALPressure()
-	n.scheduler.SetPressure(iosched.Flush, min(1, 2*pressure))
+	n.scheduler.SetPressure(iosched.Flush, max(2*pressure, n.getFlushPressure()))
 	// On a full disk the WAL cannot grow, and needs room left for the records that release its files.
 	isOutOfFiles := n.disk.isFull() && w.freeBytes-int64(w.getQueuedBytes()) < 2*n.limits.walGeometry.FileBytes
 	n.disk.isWALFull = pressure >= 1 || isOutOfFiles
@@ -248,13 +251,28 @@ func (n *Node) saveTombstone(id ids.Group) {
 // saveBase writes the replica's whole state, which releases its earlier records.
 func (g *group) saveBase() {
 	n := g.node
-	g.pin = n.wal.getOpenPin()
-	// Random intervals keep the groups' segment syncs apart.
-	g.rebaseShare = 0.6 + 0.4*n.random.Float64()
+	g.movePin(n.wal.getOpenPin())
 	w := n.wal.beginRecord(recordBase, uint64(g.id))
 	w.PutUint(g.storeID)
 	g.EncodeBase(w)
 	g.setBaseBytes(max(0, n.wal.endRecord(false)-g.GetUnsyncedBytes()-g.Raft.GetUncommittedBytes()))
+}
+
+// saveSyncBase writes the base that will release the earlier records once the batches committed so far are
+// durable in the store. A base written after the sync would copy all that arrived meanwhile.
+func (g *group) saveSyncBase() {
+	n := g.node
+	g.flushing.basePin, g.flushing.baseOffset = n.wal.getOpenPin(), g.State().NextOffset
+	w := n.wal.beginRecord(recordSyncBase, uint64(g.id))
+	w.PutUint(g.storeID)
+	g.EncodeBaseWithoutBatches(w)
+	g.setBaseBytes(max(0, n.wal.endRecord(false)-g.Raft.GetUncommittedBytes()))
+}
+
+func (g *group) movePin(pin walPin) {
+	g.pin, g.flushing.basePin = pin, walPin{}
+	// Random intervals keep the groups' segment syncs apart.
+	g.rebaseShare = 0.6 + 0.4*g.node.random.Float64()
 }
 
 func (g *group) setBaseBytes(size int) {

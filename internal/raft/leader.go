@@ -8,15 +8,20 @@ import (
 // ErrBadTransferTarget reports a transfer to a replica that is not another voter, or during a transfer.
 var ErrBadTransferTarget = errors.New("the target is not another voter, or a transfer is in progress")
 
-// transferTimeout is how long appends are held for a transfer.
-const transferTimeout = 500 * time.Millisecond
+const (
+	// transferTimeout is how long appends are held for a transfer.
+	transferTimeout = 500 * time.Millisecond
+	// minTransferTicks keeps a starved leader from giving up before it has read the target's answers.
+	minTransferTicks = 5
+)
 
 type transferState struct {
-	target   ReplicaID
-	cause    Cause
-	deadline time.Duration
-	isForced bool // step down at the deadline
-	isSent   bool
+	target    ReplicaID
+	cause     Cause
+	deadline  time.Duration
+	isForced  bool // step down at the deadline
+	isSent    bool
+	tickCount int
 }
 
 func (t *transferState) isActive() bool { return t.target != 0 }
@@ -158,7 +163,8 @@ func (g *Group) tickLeader(now time.Duration) uint64 {
 		g.StepDown(Cause{Reason: ReasonLostMajority})
 		return g.commit
 	}
-	if l.transfer.isActive() && now >= l.transfer.deadline {
+	l.transfer.tickCount++
+	if l.transfer.isActive() && now >= l.transfer.deadline && l.transfer.tickCount >= minTransferTicks {
 		if l.transfer.isForced {
 			g.StepDown(l.transfer.cause)
 			return g.commit

@@ -83,6 +83,21 @@ func (r *Replica) GetUnsyncedBytes() int {
 	return size
 }
 
+// IsSyncedBelow reports whether every batch in memory that starts below offset is durable in the store.
+func (r *Replica) IsSyncedBelow(offset int64) bool {
+	return !slices.ContainsFunc(r.recent.batches, func(current segment.Batch) bool {
+		return current.Data.BaseOffset() < offset && !isCovered(current.Data, r.holdings.coverage.Durable, r.state.LogStart)
+	})
+}
+
+// SkipWritten passes the next batches that the store holds already, so that they do not count as unflushed.
+func (r *Replica) SkipWritten() {
+	b := &r.recent
+	for ; b.flushedCount < len(b.batches) && isCovered(b.batches[b.flushedCount].Data, r.holdings.coverage.Written, r.state.LogStart); b.flushedCount++ {
+		b.unflushedBytes -= len(b.batches[b.flushedCount].Data)
+	}
+}
+
 // TakeUnflushed returns about maxBytes of the next batches that the store lacks, for the caller to write.
 func (r *Replica) TakeUnflushed(maxBytes int) []segment.Batch {
 	b := &r.recent

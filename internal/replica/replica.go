@@ -62,6 +62,12 @@ func (r *Replica) EncodeBase(w *wire.Writer) {
 	r.Raft.EncodeBase(w)
 }
 
+// EncodeBaseWithoutBatches is EncodeBase as if the store held every committed batch.
+func (r *Replica) EncodeBaseWithoutBatches(w *wire.Writer) {
+	new(recentBatches).encodeUnsynced(w, nil, 0)
+	r.Raft.EncodeBase(w)
+}
+
 // DecodeBase restores a replica from what EncodeBase wrote. Batches alias reader's buffer.
 func DecodeBase(host Host, reader *wire.Reader) (*Replica, error) {
 	r := newReplica(host)

@@ -4,9 +4,8 @@ description: >
 nodes: 3
 groups: 1
 profile: slow
-append_timeout: 2s
 workloads:
-  - {rate: 2500, keys: 400, skew: 0, payload: random, max_pending_bytes: 67108864}
+  - {rate: 2500, keys: 400, skew: 0, payload: random, max_pending_bytes: 16777216}
 steps:
   - {action: preload, bytes: 2100MB}
   - {after: 5s, action: set_rate, rate: 50000}
