@@ -10,7 +10,7 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "pacelog-sim", Short: "Simulate pacelog clusters under faults, from seeds", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(newRunCommand(), newTraceCommand(), newMutateCommand())
+	root.AddCommand(newRunCommand(), newTraceCommand(), newMutateCommand(), newScaleCommand())
 	if err := root.Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "pacelog-sim:", err)
 		os.Exit(1)

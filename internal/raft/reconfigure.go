@@ -78,6 +78,15 @@ func (g *Group) planJointMembership(next *Membership, placements []Placement) bo
 			surplusCount++
 		}
 	}
+	// A new incarnation replaces the old one even while the group grows, or one node would hold two votes.
+	for i := range next.Members {
+		if member := &next.Members[i]; member.IsVoter && slices.ContainsFunc(next.Members, func(other Member) bool {
+			return other.IsVoter && other.Node == member.Node && other.ID > member.ID
+		}) {
+			member.IsVoter = false
+			surplusCount--
+		}
+	}
 	for _, isAlive := range []bool{false, true} {
 		for i := range next.Members {
 			member := &next.Members[i]

@@ -27,20 +27,21 @@ func (v *Violation) Error() string { return fmt.Sprintf("%s at %v: %s", v.Check,
 
 // The names of the checks.
 const (
-	checkDurability  = "P1"
-	checkAgreement   = "P2"
-	checkReads       = "P3"
-	checkAtMostOnce  = "P4"
-	checkCopies      = "rule 4"
-	checkElection    = "one leader per term"
-	checkOneMinute   = "one-minute rule"
-	checkRetention   = "retention"
-	checkBounds      = "bounded queues"
-	checkCallbacks   = "callbacks"
-	checkNodeError   = "node error"
-	checkConvergence = "convergence"
-	checkPanic       = "panic"
-	checkDeterminism = "determinism"
+	checkDurability   = "P1"
+	checkAgreement    = "P2"
+	checkReads        = "P3"
+	checkAtMostOnce   = "P4"
+	checkCopies       = "rule 4"
+	checkElection     = "one leader per term"
+	checkOneMinute    = "one-minute rule"
+	checkRetention    = "retention"
+	checkBounds       = "bounded queues"
+	checkCallbacks    = "callbacks"
+	checkNodeError    = "node error"
+	checkAvailability = "availability"
+	checkConvergence  = "convergence"
+	checkPanic        = "panic"
+	checkDeterminism  = "determinism"
 )
 
 // cluster is the simulated world, and the model that it is checked against.

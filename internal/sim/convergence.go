@@ -18,6 +18,31 @@ import (
 // leader to be allowed to hand over.
 const convergenceTimeout = 6 * time.Minute
 
+// availabilityTimeout is several times the longest timeout after which a group replaces a faulty leader.
+const availabilityTimeout = 30 * time.Second
+
+// checkAvailability requires that every group acknowledges an append while one server stays faulty. The
+// others are still recovering from earlier faults, unless one of those lost data.
+func (c *cluster) checkAvailability() {
+	if c.faults.victim != nil {
+		c.awaitConvergence()
+	}
+	c.faults.soleTarget = c.drawFaultTarget()
+	c.runAction("lasting fault: ", listServerFaults())
+	c.scheduler.RunFor(c.drawDuration(10*time.Millisecond, 3*time.Second))
+	deadline := c.getTime() + availabilityTimeout
+	for _, id := range c.catalog.GetGroupIDs() {
+		if id == ids.MetadataGroup {
+			continue
+		}
+		sent := c.addProducer(kafkaProducer, id).produce(c.drawRecords())
+		if !c.scheduler.RunUntil(func() bool { return sent.isFinished || c.catalog.Groups[id] == nil }, deadline-c.getTime()) {
+			c.fail(checkAvailability, "group %d acknowledges nothing for %v while only node %d is faulty", id, availabilityTimeout, c.faults.soleTarget.config.ID)
+		}
+	}
+	c.endFaults()
+}
+
 // awaitConvergence requires that, without faults, all requests end, every group reaches its placement, and
 // every replica serves exactly the committed content.
 func (c *cluster) awaitConvergence() {

@@ -33,28 +33,32 @@ func (c *cluster) checkDurableCopies() {
 }
 
 func (c *cluster) checkGroupCopies(m *groupModel, recovered map[ids.Node]map[ids.Group]*replica.Replica) {
-	var missingRanges [][]segment.Range // per voter
-	for _, member := range m.membership.Members {
-		// The new voters of a joint membership need not hold everything yet.
-		if m.membership.IsJoint() && !member.WasVoter || !member.CanVote() {
-			continue
-		}
-		var missing []segment.Range
+	members := m.membership.Members
+	missingRanges := make([][]segment.Range, len(members))
+	for i, member := range members {
 		if replicas, isUndamaged := recovered[member.Node]; isUndamaged {
-			missing = m.findMissingRanges(replicas[m.id], member)
+			missingRanges[i] = m.findMissingRanges(replicas[m.id], member)
 		}
-		missingRanges = append(missingRanges, missing)
 	}
+	// The number of holders falls only where a missing range starts.
 	for _, candidate := range slices.Concat(missingRanges...) {
-		offset, holderCount := max(candidate.Start, m.retention.LogStart), 0
-		for _, missing := range missingRanges {
-			if !slices.ContainsFunc(missing, func(r segment.Range) bool { return r.Start <= offset && offset < r.End }) {
-				holderCount++
+		offset := max(candidate.Start, m.retention.LogStart)
+		hasMajority := func(isVoter func(raft.Member) bool) bool {
+			balance := 0
+			for i, member := range members {
+				isMissing := slices.ContainsFunc(missingRanges[i], func(r segment.Range) bool { return r.Start <= offset && offset < r.End })
+				if isVoter(member) && isMissing {
+					balance--
+				} else if isVoter(member) {
+					balance++
+				}
 			}
+			return balance > 0
 		}
-		if holderCount <= len(missingRanges)/2 {
-			c.fail(checkCopies, "offset %d of group %d is durable on %d of %d voters, which lack %v of membership %v",
-				offset, m.id, holderCount, len(missingRanges), missingRanges, *m.membership)
+		// In a joint membership, old records may be on the old voters only, and those that commit after the
+		// exit entry was appended on the new voters only.
+		if !hasMajority(func(m raft.Member) bool { return m.IsVoter }) && !hasMajority(func(m raft.Member) bool { return m.WasVoter }) {
+			c.fail(checkCopies, "offset %d of group %d is not durable on a majority: members %v lack %v", offset, m.id, members, missingRanges)
 		}
 	}
 }

@@ -48,7 +48,8 @@ func (c *cluster) isLossRepaired() bool {
 	return true
 }
 
-func (c *cluster) flipBit() {
+// damageFile flips a bit of a file, or truncates or removes it.
+func (c *cluster) damageFile() {
 	s := c.chooseVictim()
 	files := s.disk.ListFiles()
 	if c.drawChance(0.7) {
@@ -59,10 +60,14 @@ func (c *cluster) flipBit() {
 	}
 	file := drawElement(c.random, files...)
 	bitOffset := c.random.Int64N(8 * file.Size)
-	c.logEvent("bit %d of %s flips", bitOffset, file.Path)
 	c.faults.hasLatentDamage = true
-	if err := s.disk.FlipBit(file.Path, bitOffset); err != nil {
-		panic(err)
+	switch c.random.IntN(6) {
+	case 0:
+		c.logEvent("%s is removed: error %v", file.Path, s.disk.Remove(file.Path))
+	case 1:
+		c.logEvent("%s is truncated to %d bytes: error %v", file.Path, bitOffset/8, s.disk.TruncateFile(file.Path, bitOffset/8))
+	default:
+		c.logEvent("bit %d of %s flips: error %v", bitOffset, file.Path, s.disk.FlipBit(file.Path, bitOffset))
 	}
 }
 
@@ -80,7 +85,7 @@ func (c *cluster) scheduleRollback() {
 	}
 	s := c.chooseVictim()
 	incarnation := s.getIncarnation()
-	if incarnation == 0 {
+	if incarnation == 0 || len(c.catalog.Nodes) < len(c.servers) { // an unregistered node may not know its peers
 		return
 	}
 	snapshot := s.disk.Clone()

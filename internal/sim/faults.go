@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"syscall"
 	"time"
@@ -22,38 +23,45 @@ type faultState struct {
 	// isEnabled is false during setup, and while the peers witness a disk that is about to be rolled back.
 	isEnabled       bool
 	preferredTarget *server
+	// soleTarget, if set, takes every fault, and keeps it until endFaults.
+	soleTarget *server
 	dataLossState
 }
 
-func listFaults() []action {
+// listServerFaults returns the faults that can be confined to one server, and that last until they are undone.
+func listServerFaults() []action {
 	return []action{
-		{"message loss", func(c *cluster) { c.raiseRate(&c.network.lossRate) }},
-		{"message duplication", func(c *cluster) { c.raiseRate(&c.network.duplicateRate) }},
-		{"message reordering", func(c *cluster) { c.raiseRate(&c.network.reorderRate) }},
 		{"message delay", (*cluster).delayMessages},
-		{"connection reset", (*cluster).resetConnections},
-		{"partition", (*cluster).partitionNetwork},
 		{"partition", (*cluster).partitionNetwork},
 		{"one-way partition", (*cluster).partitionOneWay},
 		{"partial partition", (*cluster).partitionPartially},
 		{"blocked lane", (*cluster).blockLane},
-		{"rolling outage", (*cluster).startRollingOutage},
 		{"pause", (*cluster).pauseProcess},
-		{"clock skew", (*cluster).skewClock},
 		{"graceful stop", (*cluster).stopGracefully},
 		{"kill", func(c *cluster) { c.crashServers((*server).kill, c.drawFaultTarget()) }},
 		{"power loss", func(c *cluster) { c.crashServers((*server).cutPower, c.drawFaultTarget()) }},
-		{"power loss on several nodes", func(c *cluster) { c.crashServers((*server).cutPower, c.drawServers()...) }},
-		{"power loss on all nodes", func(c *cluster) { c.crashServers((*server).cutPower, c.servers...) }},
-		{"interrupted storage call", (*cluster).interruptStorageCall},
 		{"I/O errors", (*cluster).injectIOErrors},
 		{"full disk", (*cluster).fillDisk},
 		{"slow disk", (*cluster).slowDisk},
 		{"hung disk", (*cluster).hangDisk},
-		{"bit flip", (*cluster).flipBit},
+	}
+}
+
+func listFaults() []action {
+	return append(listServerFaults(), []action{
+		{"message loss", func(c *cluster) { c.raiseRate(&c.network.lossRate) }},
+		{"message duplication", func(c *cluster) { c.raiseRate(&c.network.duplicateRate) }},
+		{"message reordering", func(c *cluster) { c.raiseRate(&c.network.reorderRate) }},
+		{"connection reset", (*cluster).resetConnections},
+		{"rolling outage", (*cluster).startRollingOutage},
+		{"clock skew", (*cluster).skewClock},
+		{"power loss on several nodes", func(c *cluster) { c.crashServers((*server).cutPower, c.drawServers()...) }},
+		{"power loss on all nodes", func(c *cluster) { c.crashServers((*server).cutPower, c.servers...) }},
+		{"interrupted storage call", (*cluster).interruptStorageCall},
+		{"damaged file", (*cluster).damageFile},
 		{"wiped disk", (*cluster).wipeDisk},
 		{"rolled-back disk", (*cluster).scheduleRollback},
-	}
+	}...)
 }
 
 func (c *cluster) canInjectFault() bool { return c.faults.isEnabled && !c.isLoadStopped }
@@ -87,7 +95,9 @@ func (c *cluster) scheduleUndo(undo func()) {
 	}
 	c.logEvent("undo %d is scheduled", index)
 	c.faults.undos = append(c.faults.undos, undoOnce)
-	c.scheduler.After(c.drawDuration(c.profile.maxFaultDuration/30, c.profile.maxFaultDuration), undoOnce)
+	if c.faults.soleTarget == nil {
+		c.scheduler.After(c.drawDuration(c.profile.maxFaultDuration/30, c.profile.maxFaultDuration), undoOnce)
+	}
 }
 
 func (c *cluster) endFaults() {
@@ -105,6 +115,7 @@ func (c *cluster) drawFaultTarget() *server {
 	if c.faults.preferredTarget != nil && c.drawChance(0.7) {
 		target = c.faults.preferredTarget
 	}
+	target = cmp.Or(c.faults.soleTarget, target)
 	c.logEvent("the target is node %d", target.config.ID)
 	return target
 }
@@ -113,7 +124,7 @@ func (c *cluster) drawFaultTarget() *server {
 func (c *cluster) drawServers() []*server {
 	servers := []*server{c.drawFaultTarget()}
 	for range c.random.IntN(len(c.servers)/2 + 1) {
-		if s := drawElement(c.random, c.servers...); !slices.Contains(servers, s) {
+		if s := drawElement(c.random, c.servers...); !slices.Contains(servers, s) && c.faults.soleTarget == nil {
 			c.logEvent("another target is node %d", s.config.ID)
 			servers = append(servers, s)
 		}

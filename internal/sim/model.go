@@ -71,9 +71,6 @@ func (m *groupModel) getNextOffset() int64 { return int64(len(m.records)) }
 // checkReplicas compares the process's replicas with the model, and extends the model.
 func (p *process) checkReplicas() {
 	c := p.cluster
-	if c.profile.skipsReplicaChecks {
-		return
-	}
 	heldBytes, count := 0, 0
 	p.node.VisitReplicas(func(id ids.Group, r *replica.Replica) {
 		heldBytes += r.Raft.GetTailBytes() + r.GetRecentBytes()

@@ -52,6 +52,15 @@ func (c *cluster) executeCommand(command controller.Command) {
 	}
 }
 
+// continueSetup founds the cluster and creates the first topics, from any node, as far as the faults allow.
+func (c *cluster) continueSetup() {
+	if p := c.drawProcess(); p != nil && len(c.catalog.Nodes) == 0 {
+		p.node.InitCluster(time.Second, p.trackOperation("cluster init"))
+	} else if len(c.catalog.Topics) < c.profile.topicCount {
+		c.createRandomTopic()
+	}
+}
+
 func (c *cluster) drawTopicCommand() controller.Command {
 	config := map[string]string{
 		"cleanup.policy":          drawElement(c.random, "delete", "compact", "compact", "compact,delete"),
@@ -98,6 +107,9 @@ func (c *cluster) changeReplicaCount() {
 
 // drawLeader returns a group, and its leader as some node knows it, or nil.
 func (c *cluster) drawLeader() (*groupModel, *process) {
+	if len(c.catalog.Groups) == 0 {
+		return nil, nil
+	}
 	id := drawElement(c.random, c.catalog.GetGroupIDs()...)
 	return c.getModel(id), c.findLeader(id)
 }
@@ -185,12 +197,16 @@ func (c *cluster) shortenDeadNodeTimeout() {
 	c.executeCommand(controller.Command{AlterSettings: &controller.AlterSettings{Set: map[string]string{"dead.node.timeout": drawElement(c.random, "1s", "3s")}}})
 }
 
-func (c *cluster) restartProducer() { drawElement(c.random, c.producers...).bumpEpoch() }
+func (c *cluster) restartProducer() {
+	if len(c.producers) > 0 {
+		drawElement(c.random, c.producers...).bumpEpoch()
+	}
+}
 
 // startBurst sends large batches faster than a small node can write them.
 func (c *cluster) startBurst() {
 	const appendCount, interval = 150, time.Millisecond
-	if c.getTime() < c.burstEnd+c.profile.duration/3 {
+	if len(c.producers) == 0 || c.getTime() < c.burstEnd+c.profile.duration/3 {
 		return
 	}
 	c.burstEnd = c.getTime() + appendCount*interval

@@ -13,8 +13,6 @@ type profile struct {
 	skipsCompression     bool // which is a fifth of a run's processor time
 	memoryBytes          int64
 	duration             time.Duration
-	// skipsReplicaChecks saves the checks after each batch, whose cost grows with the replicas per node.
-	skipsReplicaChecks bool
 
 	networkDelay          time.Duration
 	networkBytesPerSecond int64
@@ -31,9 +29,10 @@ type profile struct {
 	responseLossRate float64
 	forcesTransfers  bool
 
-	faultInterval    time.Duration
-	maxFaultDuration time.Duration
-	faults           []action
+	hasFaultsDuringSetup bool
+	faultInterval        time.Duration
+	maxFaultDuration     time.Duration
+	faults               []action
 	// transitionFaultRate is the probability of a fault just after an election or a membership change.
 	transitionFaultRate float64
 	operationInterval   time.Duration
@@ -75,6 +74,7 @@ func drawProfile(random *rand.Rand) profile {
 	p.duration = time.Duration(10+random.IntN(20)) * time.Second
 	p.faultInterval = drawElement(random, 300*millisecond, time.Second, time.Second, 3*time.Second)
 	p.maxFaultDuration = drawElement(random, time.Second, 4*time.Second, 10*time.Second)
+	p.hasFaultsDuringSetup = random.IntN(6) == 0
 	p.transitionFaultRate = drawElement(random, 0, 0, 0.1, 0.4)
 	p.operationInterval = drawElement(random, 300*millisecond, 1500*millisecond)
 	appendCount := drawElement(random, 400, 1200, 2500)

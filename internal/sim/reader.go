@@ -13,6 +13,9 @@ import (
 // startRandomRead reads from a leader as some node knows it, or from any node.
 func (c *cluster) startRandomRead() {
 	groups := c.getGroupIDs()
+	if len(groups) == 0 {
+		return
+	}
 	m := c.models[drawElement(c.random, groups...)]
 	consistency := drawElement(c.random, node.Linearizable, node.Linearizable, node.LeaderOrFollower, node.Local)
 	target := c.drawProcess()

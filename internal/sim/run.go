@@ -60,9 +60,9 @@ func (c *cluster) catchViolation(scenario func()) (violation *Violation) {
 
 func (c *cluster) runRandomScenario() {
 	p := &c.profile
-	c.initialize()
-	for range p.topicCount {
-		c.awaitCall("topic creation", func(done func(error)) { c.servers[0].process.node.Execute(c.drawTopicCommand(), commandTimeout, done) })
+	c.repeatAction(200*time.Millisecond, c.continueSetup)
+	if !p.hasFaultsDuringSetup {
+		c.waitUntil("the first topics", time.Minute, func() bool { return len(c.catalog.Topics) >= p.topicCount })
 	}
 	for range p.producerCount {
 		c.startProducing()
@@ -78,6 +78,10 @@ func (c *cluster) runRandomScenario() {
 	c.logEvent("faults and load end")
 	c.isLoadStopped = true
 	c.endFaults()
+	for deadline := c.getTime() + time.Minute; len(c.catalog.Nodes) == 0 && c.getTime() < deadline; c.scheduler.RunFor(time.Second) {
+		c.continueSetup()
+	}
+	c.checkAvailability()
 	c.awaitConvergence()
 	c.checkDurableCopies()
 }
@@ -100,7 +104,6 @@ func (c *cluster) startProducing() {
 			current.produce(c.drawRecords())
 		}
 	})
-	current = c.addRandomProducer()
 }
 
 // addRandomProducer returns nil if there is no topic.

@@ -28,3 +28,9 @@ func TestSeeds(t *testing.T) {
 		})
 	}
 }
+
+func TestScaleScenario(t *testing.T) {
+	if err := RunScale(t.Output(), MinScaleServerCount, 100); err != nil {
+		t.Fatal(err)
+	}
+}

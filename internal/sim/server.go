@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"pacelog/internal/ids"
@@ -191,16 +192,26 @@ func (p *process) stop() {
 	}
 	c := p.cluster
 	p.isStopping = true
-	finish := p.beginCall("stop", func() {})
+	calls, finish := p.calls, p.beginCall("stop", func() {})
 	p.node.Stop(func(error) {
 		finish()
 		c.scheduler.After(time.Millisecond, func() {
 			if !p.isEnded {
+				p.checkRequestsEnded(calls)
 				p.kill()
 				p.start()
 			}
 		})
 	})
+}
+
+// checkRequestsEnded requires that a stopped node has answered the clients' requests among calls.
+func (p *process) checkRequestsEnded(calls []*call) {
+	for _, pending := range calls {
+		if !pending.isDone && slices.Contains([]string{"append", "read", "lookup"}, pending.name) {
+			p.cluster.fail(checkCallbacks, "node %d has stopped without the callback of %s", p.config.ID, pending.name)
+		}
+	}
 }
 
 // checkBatch runs after each batch of the node's tasks.
