@@ -44,11 +44,10 @@ func (s *Scheduler) selectClass(now time.Duration) (selected Class, startTime ti
 			*next = class
 		}
 	}
-	if s.walStartTime != 0 && now-s.walStartTime > s.detector.getThreshold(0) {
-		return selected, startTime
-	}
+	// Nothing is added behind a late WAL write, except a lagging flush.
+	isWALLate := s.walStartTime != 0 && now-s.walStartTime > s.detector.getThreshold(0)
 	for index, class := range nextByDirection {
-		if class == ClassCount {
+		if class == ClassCount || (isWALLate && (class != Flush || s.queues[Flush].pressure == 0)) {
 			continue
 		}
 		own, rival := direction(index), nextByDirection[directionCount-1-direction(index)]
@@ -146,5 +145,5 @@ func (s *Scheduler) chargeClass(class Class, cost int64) {
 // getGuaranteedRate lets a class under pressure keep up with the WAL, whose bytes are its input.
 func (s *Scheduler) getGuaranteedRate(class Class) float64 {
 	pressure := s.queues[class].pressure
-	return guaranteedRate + 4*pressure*pressure*max(s.limiters[write].meanWALThroughput, minRate)
+	return guaranteedRate + 4*pressure*pressure*max(s.limiters[write].meanWALThroughput, initialRate/4)
 }

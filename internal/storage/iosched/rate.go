@@ -40,6 +40,7 @@ type rateSample struct {
 	walThroughput float64
 	hasBacklog    bool    // jobs were waiting at the end
 	growthFactor  float64 // multiplies all growth, because longer stalls are acceptable
+	flushPressure float64 // 0 for reads
 	verdict
 }
 
@@ -69,7 +70,7 @@ func (c *rateController) isLoaded(sample rateSample) bool {
 // isNearPeak reports whether the rate is close to the most that the device has recently sustained, and
 // leaves background work a substantial share.
 func (c *rateController) isNearPeak() bool {
-	return c.rate > 0.75*c.peakThroughput && c.rate > 1.25*c.meanWALThroughput+2*minRate
+	return c.rate > 0.75*c.peakThroughput && c.rate > 1.5*c.meanWALThroughput+2*minRate
 }
 
 func (c *rateController) update(sample rateSample) {
@@ -79,14 +80,15 @@ func (c *rateController) update(sample rateSample) {
 		c.peakThroughput = max(c.peakThroughput*peakDecay, c.meanThroughput)
 	}
 	switch {
+	case sample.isUnrelated:
+		// The cuts found no limit. The rate only settles at the throughput, and returns quickly afterwards.
+		c.rate += min(c.meanThroughput-c.rate, 0) / 8
+		c.growth = rampGrowth / 2
 	case sample.stall > 0:
 		if c.isLoaded(sample) {
 			c.rate *= sample.getSustainableShare()
 			c.peakThroughput = min(c.peakThroughput, (c.peakThroughput+c.rate)/2)
 			c.growth = max(c.growth/growthDecrease, c.minGrowth)
-		}
-		if sample.isUnrelated {
-			c.growth = rampGrowth / 2 // the cuts found no limit, so the rate returns quickly once the stalls end
 		}
 	case !sample.isSuspect && sample.throughput > growthUtilization*c.rate:
 		c.growth = min(c.growth*growthIncrease, rampGrowth)
@@ -99,5 +101,7 @@ func (c *rateController) update(sample rateSample) {
 		c.rate += (max(2*c.meanThroughput, initialRate) - c.rate) * min(idleDecay*intervalCount, 1)
 		c.growth = max(c.growth, min(c.growth*(1+idleDecay*intervalCount), idleGrowth))
 	}
-	c.rate = max(c.rate, c.meanWALThroughput+minRate)
+	// However slow the WAL is, background work keeps a quarter of its rate. A lagging flush gets all that it
+	// needs: it is live traffic too, and holding it back would end in refused appends.
+	c.rate = max(c.rate, 1.25*c.meanWALThroughput+minRate+min(4*sample.flushPressure, 1)*max(c.meanWALThroughput, initialRate/4))
 }

@@ -175,6 +175,7 @@ func (s *Scheduler) finishInterval(now time.Duration) {
 			samples[classProperties[class].direction].hasBacklog = true
 		}
 	}
+	samples[write].flushPressure = s.queues[Flush].pressure
 	isLightLoad := true
 	for index, sample := range samples {
 		if s.limiters[index].isLoaded(sample) && s.limiters[index].isNearPeak() {

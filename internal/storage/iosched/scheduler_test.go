@@ -169,3 +169,12 @@ func TestReadsAndWritesShareOneQueueByWeight(t *testing.T) {
 	require.InEpsilon(t, 0.5, node.getBytes(BackfillRead)/(node.getBytes(Flush)-flushedBytes), 0.3)
 	require.Less(t, node.getLatencyQuantile(0.99), 25*time.Millisecond)
 }
+
+func TestRateFollowsALimitThatFallsTenfold(t *testing.T) {
+	node := newTestNode(newThrottledDevice(getStep(200*mebibyte, 20*mebibyte, 5*time.Second)), getConstant(3*mebibyte))
+	node.saturateClass(BackfillWrite)
+	node.clock.RunFor(10 * time.Second)
+	node.latencies = nil
+	node.clock.RunFor(20 * time.Second)
+	require.Less(t, node.getLatencyQuantile(0.99), 30*time.Millisecond)
+}
