@@ -51,6 +51,8 @@ func newBitFlip(name, suffix string) randomFault {
 	}}
 }
 
+const segmentBitFlips = "bit flips in segments"
+
 var randomFaults = []randomFault{
 	{name: "kill", start: func(c *cluster, id ids.Node, _ *rand.Rand) { c.Kill(id) }},
 	{name: "terminate", start: func(c *cluster, id ids.Node, _ *rand.Rand) { c.Terminate(id) }},
@@ -82,7 +84,7 @@ var randomFaults = []randomFault{
 		c.waitUntilInStep(id)
 		rollBack()
 	}},
-	newBitFlip("bit flips in segments", ".seg"),
+	newBitFlip(segmentBitFlips, ".seg"),
 	newBitFlip("bit flips in the WAL", ".wal"),
 }
 
@@ -111,7 +113,7 @@ func TestRandomFaults(t *testing.T) {
 	c.setLimits(labProfile, c.nodes...)
 	random := rand.New(rand.NewPCG(*randomSeed, 0))
 	sleepUpTo := func(limit time.Duration) { time.Sleep(time.Duration(random.Int64N(int64(limit)))) }
-	faultCounts := map[string]int{}
+	faultCounts, hasHiddenDamage := map[string]int{}, false
 	for c.recorder.GetElapsed() < *randomDuration {
 		targets := random.Perm(len(c.nodes))[:1+random.IntN(3)/2]
 		for index, target := range targets {
@@ -120,7 +122,10 @@ func TestRandomFaults(t *testing.T) {
 				break
 			}
 			if fault.losesData {
-				c.waitUntilRedundant()
+				if c.waitUntilInStep(); hasHiddenDamage {
+					c.waitUntilRepaired()
+				}
+				hasHiddenDamage = fault.name == segmentBitFlips
 			}
 			c.logf("%s, node %d; %d acknowledged", fault.name, id, c.recorder.GetAcknowledgedCount())
 			faultCounts[fault.name]++
@@ -142,9 +147,8 @@ func TestRandomFaults(t *testing.T) {
 	c.checkHistory()
 }
 
-// waitUntilRedundant waits until every replica is a complete voter and equal to the others. The comparison
-// reads all segments, and so also finds earlier bit flips.
-func (c *cluster) waitUntilRedundant() {
+// waitUntilRepaired compares the replicas, which reads all segments, until no damaged range is left.
+func (c *cluster) waitUntilRepaired() {
 	c.t.Helper()
 	c.WaitUntil("all replicas are complete", func(ctx context.Context) error {
 		c.waitUntilInStep()
