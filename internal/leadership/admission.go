@@ -7,14 +7,14 @@ const (
 	// arrive together after a stall of 300 ms at 3,000 appends/s.
 	maxBurstBytes = 1 << 20
 	burstDuration = 250 * time.Millisecond
-	// A connection is light while it sends less than 1/lightClientDivisor of a share, in bursts of at most
-	// lightBurstBytes. Light connections go first in a throttled group, for up to half of its share.
+	// A connection is light while it sends less than 1/lightClientDivisor of the light share, in bursts of at
+	// most lightBurstBytes. In a throttled group, light connections go first and have that share to themselves.
 	lightClientDivisor = 8
 	lightBurstBytes    = 24 << 10
 	// A group is quiet while it uses less than 1/quietDivisor of its share and is not throttled.
 	quietDivisor = 4
 	// maxQuietBatchBytes is the batch size above which a producer is taken to prefer throughput to latency.
-	maxQuietBatchBytes = 64 << 10
+	maxQuietBatchBytes = 32 << 10
 	// recentDuration is how long a throttled append, or a connection's quiet append, is remembered.
 	recentDuration = time.Second
 	// windowDivisor exempts the groups with less than that part of the node's window from it.
@@ -41,7 +41,7 @@ func (b *bucket) drain(now time.Duration, bytesPerSecond float64) float64 {
 
 // Flow is the admission state of one group. The zero value is ready to use.
 type Flow struct {
-	all, light bucket
+	shared, light bucket
 	// The group counts as throttled, and its light connections too, until these times.
 	throttledUntil, lightThrottledUntil time.Duration
 
@@ -85,23 +85,23 @@ type Admission struct {
 // NewAdmission returns the admission control of an idle node.
 func NewAdmission() *Admission { return &Admission{newShareController()} }
 
-func (a *Admission) getBurstBytes() float64 {
-	return max(min(maxBurstBytes, a.share*burstDuration.Seconds()), a.share*maxSharedDelay.Seconds())
+func getBurstBytes(share float64) float64 {
+	return max(min(maxBurstBytes, share*burstDuration.Seconds()), share*maxSharedDelay.Seconds())
 }
 
 // Admit charges the append and returns true, or returns false if it must wait. isQuiet marks an append
 // whose commit latency belongs in ObserveCommit.
 func (a *Admission) Admit(now time.Duration, request Append) (isAdmitted, isQuiet bool) {
-	flow, client, size, burstBytes := request.Flow, request.Client, float64(request.Bytes), a.getBurstBytes()
-	isLight := client != nil && client.sent.drain(now, a.share/lightClientDivisor)+size <= lightBurstBytes
-	isOverShare := flow.all.drain(now, a.share) > burstBytes
+	flow, client, size := request.Flow, request.Client, float64(request.Bytes)
+	isLight := client != nil && client.sent.drain(now, a.lightShare/lightClientDivisor)+size <= lightBurstBytes
+	isOverShare := flow.shared.drain(now, a.share) > getBurstBytes(a.share)
 	windowBytes := a.getWindowBytes()
 	isOverWindow := request.NodeUncommittedBytes >= windowBytes && request.GroupUncommittedBytes >= windowBytes/windowDivisor
 	isHeavy := flow.IsThrottled(now) || float64(flow.previousBytes) > restingShare*shareInterval.Seconds()
 	isQueueing := isHeavy && a.floodWindowBytes > 0 && request.GroupUncommittedBytes >= a.floodWindowBytes
 	a.current.isWindowFull = a.current.isWindowFull || isOverWindow
 	if isOverShare || isOverWindow || isQueueing || request.IsOvertaking {
-		if isLight && flow.light.drain(now, a.share/2) > burstBytes/2 {
+		if isLight && flow.light.drain(now, a.lightShare) > getBurstBytes(a.lightShare) {
 			isLight, flow.lightThrottledUntil = false, now+recentDuration
 		}
 		if !isLight {
@@ -109,11 +109,14 @@ func (a *Admission) Admit(now time.Duration, request Append) (isAdmitted, isQuie
 			return false, false
 		}
 		flow.light.level += size
+		a.current.lightBytes += request.Bytes
+	} else {
+		flow.shared.level += size
+		a.countBytes(flow, request.Bytes, flow.IsThrottled(now))
 	}
-	flow.all.level += size
-	recentBytes := a.countBytes(flow, request.Bytes, flow.IsThrottled(now))
+	a.current.totalBytes += request.Bytes
 	isQuietGroup := !flow.IsThrottled(now) && request.Bytes <= maxQuietBatchBytes &&
-		float64(recentBytes) < a.share*2*shareInterval.Seconds()/quietDivisor
+		float64(flow.previousBytes+flow.intervalBytes) < a.share*2*shareInterval.Seconds()/quietDivisor
 	if client != nil {
 		// The bound lets a connection become light again soon after its flood.
 		client.sent.level = min(client.sent.level+size, 4*lightBurstBytes)
@@ -124,8 +127,7 @@ func (a *Admission) Admit(now time.Duration, request Append) (isAdmitted, isQuie
 	return true, isQuietGroup || isLight && now >= flow.lightThrottledUntil
 }
 
-// countBytes returns the flow's bytes in the current and the previous interval.
-func (a *Admission) countBytes(flow *Flow, size int, isThrottled bool) int {
+func (a *Admission) countBytes(flow *Flow, size int, isThrottled bool) {
 	if flow.interval != a.intervalCount {
 		if flow.previousBytes = 0; flow.interval+1 == a.intervalCount {
 			flow.previousBytes = flow.intervalBytes
@@ -133,16 +135,14 @@ func (a *Admission) countBytes(flow *Flow, size int, isThrottled bool) int {
 		flow.interval, flow.intervalBytes = a.intervalCount, 0
 	}
 	flow.intervalBytes += size
-	a.current.totalBytes += size
 	a.current.peakBytes = max(a.current.peakBytes, flow.intervalBytes)
 	if !isThrottled {
 		a.current.unthrottledPeakBytes = max(a.current.unthrottledPeakBytes, flow.intervalBytes)
 	}
-	return flow.previousBytes + flow.intervalBytes
 }
 
 // EstimateDelay returns how long the share makes an append wait behind queuedBytes of its group.
 func (a *Admission) EstimateDelay(now time.Duration, flow *Flow, queuedBytes int) time.Duration {
-	excess := flow.all.drain(now, a.share) + float64(queuedBytes) - a.getBurstBytes()
+	excess := flow.shared.drain(now, a.share) + float64(queuedBytes) - getBurstBytes(a.share)
 	return time.Duration(max(0, excess) / a.share * float64(time.Second))
 }

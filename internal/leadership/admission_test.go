@@ -70,13 +70,18 @@ func TestFloodedGroupLeavesOthersUndisturbed(t *testing.T) {
 }
 
 func TestFloodingProducerLeavesOthersOfItsGroupsUndisturbed(t *testing.T) {
-	m := newLeaderModel(50e6)
+	m := newLeaderModel(10e6)
 	fleet, client := m.addFleet(10), &Client{}
-	for _, quiet := range fleet {
+	// The producers of one group together need more than the share that the flood is cut to.
+	for range 30 {
+		hot := m.addSource(30_000, 1000)
+		hot.flow, fleet = fleet[0].flow, append(fleet, hot)
+	}
+	for _, quiet := range fleet[:10] {
 		flood := m.addSource(20e6, 64_000)
 		flood.flow, flood.client = quiet.flow, client
 	}
-	m.runFor(2 * time.Second)
+	m.runFor(5 * time.Second)
 	m.resetResults()
 	m.runFor(20 * time.Second)
 	requireUndisturbed(t, fleet)

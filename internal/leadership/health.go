@@ -21,6 +21,8 @@ const (
 	busyCount = 8
 	// slowPressure is the backlog, as a share of its bound, at which a sample is slow.
 	slowPressure = 0.6
+	// overloadMemory keeps leadership from moving to the node that recovers first from a common overload.
+	overloadMemory = 15 * time.Second
 	// maxHeadroomAge bounds Health.HeadroomAge.
 	maxHeadroomAge = time.Minute
 )
@@ -33,6 +35,8 @@ type Health struct {
 	IsOverloaded bool
 	// IsShedding means that admission control has throttled groups for over a second.
 	IsShedding bool
+	// WasOverloaded means that it was overloaded or shedding within overloadMemory.
+	WasOverloaded bool
 	// IsQuarantined means that the node is catching up, or has not been well for long enough.
 	IsQuarantined bool
 	// HeadroomAge is how long the node has been neither busy nor shedding.
@@ -53,6 +57,7 @@ func (h Health) Encode(w *wire.Writer) {
 	w.PutBool(h.IsFailed)
 	w.PutBool(h.IsOverloaded)
 	w.PutBool(h.IsShedding)
+	w.PutBool(h.WasOverloaded)
 	w.PutBool(h.IsQuarantined)
 	w.PutInt(h.HeadroomAge.Milliseconds())
 	w.PutInt(h.Delay.Microseconds())
@@ -64,7 +69,7 @@ func (h Health) Encode(w *wire.Writer) {
 // DecodeHealth reads what Encode wrote.
 func DecodeHealth(r *wire.Reader) Health {
 	return Health{
-		IsFailed: r.GetBool(), IsOverloaded: r.GetBool(), IsShedding: r.GetBool(), IsQuarantined: r.GetBool(),
+		IsFailed: r.GetBool(), IsOverloaded: r.GetBool(), IsShedding: r.GetBool(), WasOverloaded: r.GetBool(), IsQuarantined: r.GetBool(),
 		HeadroomAge: time.Duration(r.GetInt()) * time.Millisecond, Delay: time.Duration(r.GetInt()) * time.Microsecond,
 		Pressure: float64(r.GetByte()) / 100, LeaderCount: int(r.GetInt()), BytesPerSecond: r.GetInt(),
 	}
@@ -115,6 +120,7 @@ type Monitor struct {
 	slow, busy, shedding history
 	delay                time.Duration
 	isOverloaded         bool
+	overloadMemoryEnd    time.Duration
 	fullHeadroomTime     time.Duration // when HeadroomAge reaches its bound
 }
 
@@ -155,6 +161,10 @@ func (m *Monitor) Update(now time.Duration, c Conditions) Health {
 	if m.busy.countSamples() >= busyCount || m.shedding.countSamples() >= overloadExitCount {
 		m.fullHeadroomTime = now + maxHeadroomAge
 	}
+	isShedding := m.shedding.countSamples() >= overloadEnterCount
+	if m.isOverloaded || isShedding {
+		m.overloadMemoryEnd = now + overloadMemory
+	}
 	if c.IsFailed {
 		m.RecordFailure(now)
 	}
@@ -162,7 +172,7 @@ func (m *Monitor) Update(now time.Duration, c Conditions) Health {
 		m.Extend(now)
 	}
 	return Health{
-		IsFailed: c.IsFailed, IsOverloaded: m.isOverloaded, IsShedding: m.shedding.countSamples() >= overloadEnterCount,
+		IsFailed: c.IsFailed, IsOverloaded: m.isOverloaded, IsShedding: isShedding, WasOverloaded: now < m.overloadMemoryEnd,
 		IsQuarantined: m.IsActive(now), HeadroomAge: maxHeadroomAge - max(0, m.fullHeadroomTime-now),
 		Delay: m.delay, Pressure: c.Pressure, LeaderCount: c.LeaderCount, BytesPerSecond: c.LeaderByteRate,
 	}

@@ -52,6 +52,9 @@ func TestSustainedSlownessIsOverloadWithinTwoSeconds(t *testing.T) {
 			require.False(t, d.health.IsQuarantined, "overload alone is no failure")
 			d.runFor(2*time.Second, observeNothing)
 			require.False(t, d.health.IsOverloaded)
+			require.True(t, d.health.WasOverloaded)
+			d.runFor(overloadMemory, observeNothing)
+			require.False(t, d.health.WasOverloaded)
 		})
 	}
 }

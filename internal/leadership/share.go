@@ -8,12 +8,13 @@ const (
 	minShare = 16 << 10
 	// restingShare is the share of a node that throttles nothing, unless a group uses over half of it. It
 	// is 70 times the fleet's mean rate, and a flood that begins at this rate delays no other group.
-	restingShare = 10 << 20
+	restingShare      = 10 << 20
+	restingLightShare = 2 << 20
 	// The share grows by minGrowth per interval after a cut, and faster the longer no cut follows.
 	minGrowth          = 0.01
 	maxGrowth          = 0.25
 	growthAcceleration = 1.15
-	// cautiousGrowth applies from half the pressure limit on.
+	// cautiousGrowth applies from half the pressure limit on, unless that is the highest.
 	cautiousGrowth = 0.03
 	// A backlog follows a cut more slowly than latency does, so it is cut more gently.
 	queueCutFactor    = 0.85
@@ -23,7 +24,7 @@ const (
 
 	// The window bounds the node's uncommitted bytes when many groups flood at once. It holds
 	// windowDuration of the usual rate, so a stall does not fill it.
-	minWindowBytes      = 2 << 20
+	minWindowBytes      = 3 << 20
 	windowDuration      = 250 * time.Millisecond
 	minFloodWindowBytes = 64 << 10
 	// usualRateIntervals is the time constant of the usual rate.
@@ -31,8 +32,8 @@ const (
 
 	// baseLatencyIntervals is how long the lowest commit latency is taken for the latency without a queue.
 	baseLatencyIntervals = 20
-	// The pressure from which the share is cut, on a node where one throttled group has most of the traffic,
-	// on any other that throttles, and on the rest. The leader of a flood so yields before the leaders that
+	// The pressure from which the share is cut, on a node where one throttled group crowds out others,
+	// on one that throttles several, and on the rest. The leader of a flood so yields before the leaders that
 	// share its followers.
 	dominantPressure    = 0.3
 	throttledPressure   = 0.5
@@ -44,6 +45,7 @@ const (
 // intervalSample is what happened in one shareInterval.
 type intervalSample struct {
 	totalBytes           int
+	lightBytes           int // admitted on the light share
 	peakBytes            int // of one group
 	unthrottledPeakBytes int
 	isThrottled          bool
@@ -60,13 +62,15 @@ type Backlog struct {
 	Pressure float64
 	// OtherLeaderPressure is the highest pressure of a peer that has groups of its own to serve.
 	OtherLeaderPressure float64
+	HasOtherLeader      bool
 }
 
 // shareController finds the highest share at which the backlogs stay bounded and quiet appends keep their
 // latency. Latency alone never starts throttling: a stall, a slow link or a starved processor raises it at
 // any load. All rates are bytes per second.
 type shareController struct {
-	share, growth                            float64
+	// lightShare is cut only while the appends that use it are most of the traffic.
+	share, lightShare, growth                float64
 	usualRate, peakRate, unthrottledPeakRate float64
 
 	// floodWindowBytes, unless 0, bounds the uncommitted bytes of a group that is throttled or above
@@ -83,7 +87,7 @@ type shareController struct {
 }
 
 func newShareController() shareController {
-	return shareController{share: restingShare, growth: maxGrowth}
+	return shareController{share: restingShare, lightShare: restingLightShare, growth: maxGrowth}
 }
 
 // GetShare returns the bytes per second that each group may append.
@@ -142,7 +146,8 @@ func (c *shareController) Update(now, latencyTarget time.Duration, backlog Backl
 	if sample.isThrottled {
 		c.throttledUntilTime = now + recentDuration
 	}
-	base, pressureLimit := c.getBaseLatency(), sample.getPressureLimit()
+	base := c.getBaseLatency()
+	pressureLimit := sample.getPressureLimit(base > 0 || backlog.HasOtherLeader)
 	switch {
 	case isWindowFull && backlog.UncommittedBytes >= previous.UncommittedBytes*9/10:
 		c.cutShare(queueCutFactor, minShare)
@@ -153,10 +158,11 @@ func (c *shareController) Update(now, latencyTarget time.Duration, backlog Backl
 		c.cutShare(pressureCutFactor, minShare)
 	case isWindowFull, backlog.Pressure > pressureLimit:
 	default:
-		if backlog.Pressure > pressureLimit/2 {
+		if backlog.Pressure > pressureLimit/2 && pressureLimit < unthrottledPressure {
 			c.growth = min(c.growth, cautiousGrowth)
 		}
 		c.share = min(c.share*(1+c.growth), max(restingShare, 2*c.peakRate))
+		c.lightShare = min(c.lightShare*(1+c.growth), restingLightShare)
 		c.growth = min(c.growth*growthAcceleration, maxGrowth)
 	}
 	if c.floodWindowBytes = 0; (isFlooded || c.share > restingShare) && base > 0 {
@@ -167,11 +173,11 @@ func (c *shareController) Update(now, latencyTarget time.Duration, backlog Backl
 	c.previous, c.current, c.intervalStart, c.previousBacklog = c.current, intervalSample{}, now, backlog
 }
 
-func (s *intervalSample) getPressureLimit() float64 {
-	switch {
-	case !s.isThrottled:
+func (s *intervalSample) getPressureLimit(hasOtherTraffic bool) float64 {
+	switch isDominated := 2*s.peakBytes > s.totalBytes; {
+	case !s.isThrottled, isDominated && !hasOtherTraffic:
 		return unthrottledPressure
-	case 2*s.peakBytes > s.totalBytes && s.commitCount > 0:
+	case isDominated:
 		return dominantPressure
 	}
 	return throttledPressure
@@ -180,5 +186,8 @@ func (s *intervalSample) getPressureLimit() float64 {
 // cutShare cuts from the busiest group's rate, because a share above that has no effect.
 func (c *shareController) cutShare(factor, floor float64) {
 	c.share = max(minShare, floor, min(c.share, max(c.peakRate, c.share/2))*factor)
+	if 2*c.current.lightBytes > c.current.totalBytes {
+		c.lightShare = max(minShare, c.lightShare*queueCutFactor)
+	}
 	c.growth, c.sheddingUntil = minGrowth, c.intervalCount+sheddingIntervals
 }

@@ -36,11 +36,11 @@ const (
 	// most maxRoundGroupCount groups, so that its own health can object before it is overloaded in turn.
 	overloadRoundCount = 6
 	maxRoundGroupCount = 48
-	// minHeadroomAge keeps leadership from moving to the node that recovers first from a common overload.
+	// minHeadroomAge is how long a successor must not have been busy.
 	minHeadroomAge = 5 * time.Second
 	// A successor's delay must be below 1/delayRatio of an overloaded leader's. A busy node is a successor
 	// too if its delay is below 1/busyDelayRatio of it.
-	delayRatio     = 3
+	delayRatio     = 5
 	busyDelayRatio = 10
 	// minGroupWeight is the least load, in bytes per second, that a group counts for.
 	minGroupWeight = 10_000
@@ -163,7 +163,7 @@ func (r *round) assign(group *Group, target ids.Node, reason, detail string) Dec
 }
 
 func hasHeadroom(_ ids.Node, health *Health) bool {
-	return !health.IsOverloaded && !health.IsQuarantined && health.HeadroomAge >= minHeadroomAge
+	return !health.WasOverloaded && !health.IsQuarantined && health.HeadroomAge >= minHeadroomAge
 }
 
 // isFaster reports whether a peer would serve the groups of this overloaded node clearly better.
@@ -171,7 +171,7 @@ func (r *round) isFaster(node ids.Node, health *Health) bool {
 	if hasHeadroom(node, health) {
 		return delayRatio*health.Delay < r.Self.Delay || r.Self.Pressure > slowPressure && delayRatio*health.Pressure < r.Self.Pressure
 	}
-	return !health.IsOverloaded && !health.IsShedding && !health.IsQuarantined && health.Pressure < slowPressure/2 &&
+	return !health.WasOverloaded && !health.IsQuarantined && health.Pressure < slowPressure/2 &&
 		busyDelayRatio*health.Delay < r.Self.Delay
 }
 

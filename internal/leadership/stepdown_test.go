@@ -29,8 +29,8 @@ type clusterModel struct {
 
 var (
 	wellHealth       = Health{HeadroomAge: maxHeadroomAge, Delay: 2 * time.Millisecond}
-	overloadedHealth = Health{IsOverloaded: true, Delay: 100 * time.Millisecond}
-	sheddingHealth   = Health{IsShedding: true, Delay: 2 * time.Millisecond}
+	overloadedHealth = Health{IsOverloaded: true, WasOverloaded: true, Delay: 100 * time.Millisecond}
+	sheddingHealth   = Health{IsShedding: true, WasOverloaded: true, Delay: 2 * time.Millisecond}
 )
 
 func newClusterModel(groupCount int) *clusterModel {
@@ -117,7 +117,7 @@ func TestNoLeaderMovesWithoutAClearlyBetterNode(t *testing.T) {
 	for name, peer := range map[string]Health{
 		"overloaded too":   overloadedHealth,
 		"almost as slow":   {Delay: 20 * time.Millisecond},
-		"just recovered":   {Delay: 11 * time.Millisecond, HeadroomAge: time.Second},
+		"just recovered":   {Delay: 2 * time.Millisecond, HeadroomAge: 10 * time.Second, WasOverloaded: true},
 		"shedding":         sheddingHealth,
 		"with a backlog":   {Delay: 2 * time.Millisecond, Pressure: 0.4},
 		"recently failing": {Delay: 2 * time.Millisecond, HeadroomAge: maxHeadroomAge, IsQuarantined: true},

@@ -69,7 +69,7 @@ func (n *Node) getBacklog() leadership.Backlog {
 	for _, p := range n.peerList {
 		if p.isClose && p.link.IsAlive && !p.health.IsFailed {
 			if pressures = append(pressures, p.health.Pressure); p.health.IsServing() {
-				backlog.OtherLeaderPressure = max(backlog.OtherLeaderPressure, p.health.Pressure)
+				backlog.HasOtherLeader, backlog.OtherLeaderPressure = true, max(backlog.OtherLeaderPressure, p.health.Pressure)
 			}
 		}
 	}

@@ -1,10 +1,10 @@
 description: >
-  The groups of one leader become hot together, and need 1.6 times its link to replicate. Spread over all
+  The groups of one leader become hot together, and need 1.5 times its link for followers and the consumer. Spread over all
   three nodes they fit. The first leaders go to the nodes in turn, so every third group has the same one.
 nodes: 3
 groups: 30
 window: 1s
-limits: {network_rate: 200Mbit}
+limits: {network_rate: 300Mbit}
 workloads:
   - rate: 3000
   - {name: hot, groups: [0, 3, 6, 9, 12, 15, 18, 21, 24, 27], skew: 0, records_per_batch: 4}
