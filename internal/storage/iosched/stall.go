@@ -91,6 +91,9 @@ func (d *stallDetector) judgeInterval(now, longestWrite, jobTime time.Duration, 
 	case isLightLoad:
 		d.learnBaseline(longestWrite, 8)
 	}
+	if floor := d.serviceTime + d.getDelayBudget()/2; !isLightLoad && d.baseline > floor {
+		d.learnBaseline(floor, 80) // under load, nothing confirms a high baseline
+	}
 	if isLightLoad {
 		d.serviceTime += d.serviceTime / 16 // recordWrite lowers it again unless the device has slowed
 		d.serviceTime = min(d.serviceTime, d.latencyTarget)
