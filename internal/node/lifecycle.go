@@ -86,14 +86,15 @@ func isDeleted(catalog *controller.Catalog, id ids.Group) bool {
 // removeGroup ends a replica for good. Its files go once its tombstone is durable, so that it never
 // answers again without them.
 func (n *Node) removeGroup(g *group, deletesStore bool) {
+	// Stepping down can save entries. After the tombstone, a replay would take them for damage.
+	if g.Raft.Role() == raft.Leader {
+		g.Raft.StepDown(raft.Cause{Reason: raft.ReasonLeaderLost})
+	}
 	n.tombstones[g.id] = g.Raft.Self().ID
 	n.saveTombstone(g.id)
 	delete(n.groups, g.id)
 	n.groupList = slices.DeleteFunc(slices.Clone(n.groupList), func(other *group) bool { return other == g })
 	g.setBaseBytes(0)
-	if g.Raft.Role() == raft.Leader {
-		g.Raft.StepDown(raft.Cause{Reason: raft.ReasonLeaderLost})
-	}
 	g.close()
 	if deletesStore {
 		n.afterSync(func() {

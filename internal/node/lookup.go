@@ -43,7 +43,7 @@ func (g *group) look(lookup *Lookup, result LookupResult) {
 
 // findTimestamp searches the store, and then the batches in memory, off the loop.
 func (g *group) findTimestamp(lookup *Lookup, result LookupResult) {
-	logStart := result.Position.LogStart
+	logStart, damageCount := result.Position.LogStart, g.Coverage().DamageCount
 	stored := segment.Range{Start: logStart, End: g.GetStoredEnd(logStart)}
 	var recent []batch.Batch
 	end := stored.End
@@ -84,7 +84,9 @@ func (g *group) findTimestamp(lookup *Lookup, result LookupResult) {
 		}
 		return usage, err
 	}, func(err error) {
-		if result.OffsetTerm = g.Raft.TermStarts().GetTermAtOffset(result.Offset); err != nil {
+		// The search skips any range that the store has dropped meanwhile.
+		isIntact := g.Coverage().DamageCount == damageCount && g.GetStoredEnd(logStart) >= stored.End
+		if result.OffsetTerm = g.Raft.TermStarts().GetTermAtOffset(result.Offset); err != nil || !isIntact {
 			result.Err = ErrUnavailable
 		}
 		lookup.Done(result)

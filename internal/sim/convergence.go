@@ -170,6 +170,9 @@ func (c *cluster) compareContent() string {
 		m := c.getModel(id)
 		commitIndex := m.commitIndex
 		for _, member := range m.membership.Members {
+			if problem := c.findGroupProblem(m); problem != "" {
+				return fmt.Sprintf("group %d %s", id, problem)
+			}
 			offsets, err := c.readOffsets(c.getServer(member.Node), m)
 			if err != nil || m.commitIndex != commitIndex {
 				return fmt.Sprintf("group %d changes, or is not readable on node %d: %v", id, member.Node, err)

@@ -203,25 +203,3 @@ func TestSlowFollowerCollectsAtMostTwoGaps(t *testing.T) {
 		s.followers[1].start()
 	})
 }
-
-func TestHeldBackFollowerRejoinsAfterItsGapWasDeleted(t *testing.T) {
-	runScenario(t, 3, 3, func(s *scenario) {
-		s.fallOutRepeatedly(s.followers[0])
-		s.compactEverything()
-		s.getDataModel().maxLogStart = s.getDataModel().getNextOffset()
-		s.awaitCall("deletion", func(done func(error)) { s.leader.process.node.DeleteRecords(dataGroup, -1, done) })
-		s.scheduler.RunFor(tailExpiry)
-	})
-}
-
-func TestRemovedLeaderHandsOverToADrainedNode(t *testing.T) {
-	runScenario(t, 4, 3, func(s *scenario) {
-		others := slices.DeleteFunc(s.catalog.GetNodeIDs(), func(id ids.Node) bool { return id == s.leader.config.ID })
-		s.execute(controller.Command{SetNodeState: &controller.SetNodeState{Nodes: others, State: controller.NodeDrained}})
-		s.execute(controller.Command{SetNodeState: &controller.SetNodeState{Nodes: []ids.Node{s.leader.config.ID}, State: controller.NodeDecommissioning}})
-		s.waitUntil("the decommissioning", 5*time.Minute, func() bool {
-			s.retireDecommissionedServers()
-			return s.leader.isRetired
-		})
-	})
-}

@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
+	"pacelog/internal/storage/vfs/memfs"
+	"pacelog/internal/transport"
+)
+
+func TestHeldBackFollowerRejoinsAfterItsGapWasDeleted(t *testing.T) {
+	runScenario(t, 3, 3, func(s *scenario) {
+		s.fallOutRepeatedly(s.followers[0])
+		s.compactEverything()
+		s.getDataModel().maxLogStart = s.getDataModel().getNextOffset()
+		s.awaitCall("deletion", func(done func(error)) { s.leader.process.node.DeleteRecords(dataGroup, -1, done) })
+		s.scheduler.RunFor(tailExpiry)
+	})
+}
+
+func TestTopicDeletionUnderLoadLeavesAReplayableWAL(t *testing.T) {
+	runScenario(t, 3, 3, func(s *scenario) {
+		// Each batch of the leader's tasks then starts with an append, which is saved only at its end.
+		leader := s.leader.process
+		leader.loop.GetBatchDelay = func() time.Duration { return time.Millisecond }
+		for step := range time.Duration(1000) {
+			s.scheduler.After(step*50*time.Microsecond, func() {
+				if sent := s.sendRecord(s.leader, "a", "value"); sent.attemptCount == 0 {
+					sent.producer.sendAttempt(sent) // the producer knows of the deletion
+				}
+			})
+		}
+		s.execute(controller.Command{DeleteTopic: &controller.DeleteTopic{Name: topicName}})
+		s.scheduler.RunFor(50 * time.Millisecond)
+		s.leader.cutPower()
+		s.leader.start()
+	})
+}
+
+// startSlowDiskRequest runs start, and delays the disk work that its request causes on the leader.
+func (s *scenario) startSlowDiskRequest(start func()) {
+	loop := s.leader.process.loop
+	getDelay := loop.GetWorkDelay
+	loop.GetWorkDelay = func() time.Duration { return 5 * time.Second }
+	start()
+	s.scheduler.RunFor(0)
+	loop.GetWorkDelay = getDelay
+}
+
+func TestColdReadIsLabelledWithConcurrentCompaction(t *testing.T) {
+	runScenario(t, 3, 3, func(s *scenario) {
+		s.appendKeys(s.leader, "x", "a")
+		s.compactEverything()
+		s.scheduler.RunFor(time.Second + 10*time.Millisecond)
+		request := &node.ReadRequest{Consistency: node.Local, MaxBytes: 1000, Groups: []node.GroupRead{{Group: dataGroup, MaxBytes: 1000, Term: node.NoTerm}}}
+		isDone := false
+		s.startSlowDiskRequest(func() { s.startRead(s.leader.process, request, func() { isDone = true }) })
+		s.appendKeys(s.leader, "x")
+		s.compactEverything()
+		if isDone {
+			t.Fatal("the read ended before the compaction, so it tests nothing")
+		}
+		s.waitUntil("the read", time.Minute, func() bool { return isDone })
+		if part := request.Groups[0]; part.Err != nil || part.Position.LogEnd != 3 {
+			t.Errorf("read has error %v and position %+v, expected log end 3: x@0 was dropped for x@2", part.Err, part.Position)
+		}
+	})
+}
+
+func TestTimestampLookupDoesNotSkipADamagedRange(t *testing.T) {
+	runScenario(t, 3, 3, func(s *scenario) {
+		s.appendKeys(s.leader, "x")
+		s.compactEverything()
+		s.scheduler.RunFor(time.Second + 10*time.Millisecond)
+		s.blockBackfill()
+		var result *node.LookupResult
+		s.startSlowDiskRequest(func() {
+			s.leader.process.node.Look(&node.Lookup{
+				Group: dataGroup, Kind: node.LookupTimestamp, Consistency: node.Local, Term: node.NoTerm, Done: func(r node.LookupResult) { result = &r },
+			})
+		})
+		s.faults.victim = s.leader
+		for _, file := range s.leader.disk.ListFiles() {
+			if strings.Contains(file.Path, "/groups/2-") && strings.HasSuffix(file.Path, ".seg") {
+				require.NoError(t, s.leader.disk.Remove(file.Path))
+			}
+		}
+		s.waitUntil("the scrubber", time.Minute, func() bool { return len(s.leader.getReplica(dataGroup).GetGaps()) > 0 })
+		require.Nil(t, result, "the lookup ended before the damage was found")
+		s.waitUntil("the lookup", time.Minute, func() bool { return result != nil })
+		require.ErrorIs(t, result.Err, node.ErrUnavailable)
+	})
+}
+
+func TestGrowingGroupReplacesAWipedVoter(t *testing.T) {
+	runScenario(t, 5, 3, func(s *scenario) {
+		wiped := s.followers[0]
+		s.appendKeys(s.leader, "a")
+		// Only the wiped node can backfill, so it is promoted before the two new ones.
+		s.network.shouldDrop = func(path route, lane transport.Lane) bool {
+			return lane == transport.Bulk && path.to != wiped.config.ID
+		}
+		s.execute(controller.Command{AlterTopic: &controller.AlterTopic{Name: topicName, ReplicaCount: 5}})
+		s.scheduler.RunFor(tailExpiry)
+		for range 2 {
+			wiped.cutPower()
+			wiped.disk = memfs.New(0)
+			wiped.start()
+			s.scheduler.RunFor(5 * time.Second)
+			s.appendKeys(s.leader, "b")
+		}
+	})
+}
+
+func TestRemovedLeaderHandsOverToADrainedNode(t *testing.T) {
+	runScenario(t, 4, 3, func(s *scenario) {
+		others := slices.DeleteFunc(s.catalog.GetNodeIDs(), func(id ids.Node) bool { return id == s.leader.config.ID })
+		s.execute(controller.Command{SetNodeState: &controller.SetNodeState{Nodes: others, State: controller.NodeDrained}})
+		s.execute(controller.Command{SetNodeState: &controller.SetNodeState{Nodes: []ids.Node{s.leader.config.ID}, State: controller.NodeDecommissioning}})
+		s.waitUntil("the decommissioning", 5*time.Minute, func() bool {
+			s.retireDecommissionedServers()
+			return s.leader.isRetired
+		})
+	})
+}
