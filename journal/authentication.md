@@ -40,7 +40,7 @@ second was that handshakes needed their own limit, but two of four cores for log
 need about one and a half. One shared core is the design; it costs a quarter to a half more time to reconnect.
 
 Kafka logins with SCRAM cost the server no PBKDF2, and have their own limits ([kafka-front-end.md](kafka-front-end.md)).
-Their p99 was 49, 31 and 45 ms with 667 clients. With 5,000, one run took 27 s at a p99 of 101 ms, and in two others a
+Their p99 was 49, 31 and 45 ms with 667 clients. With 5,000, two runs took 27 s at a p99 of 101 and 107 ms. In two others a
 client timed out, which ended the run; the clients now retry.
 
 A dozen runs on a machine with a load average of 80 to 260 ordered the variants at random and were discarded.

@@ -41,7 +41,8 @@ Each forwarded append cost a write for the call and one for the reply. They now 
 | 8 quiet cores, 6,000/s: p99, ms | 22.0, 19.3, 17.8 | 14.9, 14.4, 7.5 |
 
 The change was dropped (6ffc39d) on the first two rows and the first run of the third, and restored when the
-alternated runs were complete. It gains little CPU; the gain is in p99.
+alternated runs were complete. It gains little CPU. The gain in p99 is uncertain: three later runs with shared frames,
+on a newer node and without a control, gave 22.5, 12.5 and 27.3 ms.
 
 ## Benchmark mistakes
 
@@ -49,6 +50,13 @@ alternated runs were complete. It gains little CPU; the gain is in p99.
   and the starved leaders refused appends. The benchmark now runs at 6,000/s, which measures the servers.
 - With 900 producers on a busy machine, a quarter of the HTTP appends waited for the previous one and were batched, which flattered their
   CPU. With 2,010 uniform producers it is under 0.2%, and the benchmark reports the share.
+
+## Open gaps
+
+Replay from a limited disk reaches 40% of its rate with one consumer (three nodes: 107 MB/s in all). Both protocols
+read faster than that without the limit, so the front ends are not the cause; the cold-read path was not profiled.
+A 1 MB record reaches an HTTP tail 6 to 9 ms after its acknowledgement; the split between encoding, forwarding and
+the client's decoding was not measured.
 
 ## Dashboard
 
