@@ -49,6 +49,7 @@ func (n *Node) getMissingGroupError(id ids.Group) error {
 
 func (n *Node) append(request *AppendRequest) {
 	g := n.groups[request.Group]
+	n.noteActivity()
 	request.node, request.group, request.arrivalTime, request.proposeTime = n, g, n.now(), 0
 	switch {
 	case g == nil:

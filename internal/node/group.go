@@ -80,6 +80,7 @@ func (g *group) BeginRecord() *wire.Writer { return g.node.wal.beginRecord(recor
 
 func (g *group) EndRecord(isLazy bool) uint64 {
 	g.node.wal.endRecord(isLazy)
+	g.node.noteActivity()
 	return g.waitForSync()
 }
 
@@ -105,6 +106,9 @@ func (n *Node) handleRaftMessage(p *peer, id ids.Group, message *raft.Message) {
 		if g = n.handleMessageForMissingReplica(p, id, message); g == nil {
 			return
 		}
+	}
+	if message.Kind.IsElection() {
+		n.noteActivity()
 	}
 	if g.Raft.Self().ID != message.To || !g.checkConfirmed() {
 		return

@@ -20,12 +20,6 @@ import (
 	"pacelog/internal/wire"
 )
 
-const (
-	tickInterval = 25 * time.Millisecond
-	// pauseThreshold is the lateness of a tick from which the process counts as having been paused.
-	pauseThreshold = 150 * time.Millisecond
-)
-
 // Node is one server's groups. Its exported methods are safe to call from any goroutine. Callbacks run
 // on the loop, possibly before the method returns, and must not block; use Await to wait for one.
 type Node struct {
@@ -49,16 +43,15 @@ type Node struct {
 	// Everything below belongs to the loop.
 	cachedNow      time.Duration
 	cachedWallTime time.Time
-	startTime      time.Duration
-	lastTick       time.Duration
-	tickCount      uint64
-	identity       identity
-	boots          []boot
-	isStopped      bool
-	onStopped      func(error)
-	counters       Counters
-	decoded        raft.Message
-	logSummary     logSummary
+	ticker
+	startTime  time.Duration
+	identity   identity
+	boots      []boot
+	isStopped  bool
+	onStopped  func(error)
+	counters   Counters
+	decoded    raft.Message
+	logSummary logSummary
 
 	groups      map[ids.Group]*group
 	groupList   []*group // in a deterministic order
@@ -119,7 +112,8 @@ func Open(config Config, environment Environment) (*Node, error) {
 }
 
 func (n *Node) start() {
-	n.startTime, n.lastTick = n.now(), n.now()
+	n.startTime, n.tickDeadline = n.now(), n.now()
+	n.noteActivity()
 	n.applySettings()
 	n.startControlPlane()
 	n.startQuarantine()
@@ -146,34 +140,6 @@ func (n *Node) getWallTime() time.Time {
 		n.cachedWallTime = n.loop.WallTime()
 	}
 	return n.cachedWallTime
-}
-
-// isDue reports whether a task with this period runs on the current tick. phase staggers tasks.
-func (n *Node) isDue(period time.Duration, phase uint64) bool {
-	return (n.tickCount+phase)%uint64(period/tickInterval) == 0
-}
-
-func (n *Node) tick() {
-	if n.isStopped {
-		return
-	}
-	n.loop.After(tickInterval, n.tick)
-	lateness := max(0, n.now()-n.lastTick-tickInterval)
-	n.lastTick = n.now()
-	n.tickCount++
-	n.leading.monitor.ObserveLoopDelay(lateness)
-	n.batching.tick()
-	n.tickPeers(lateness)
-	n.tickWAL()
-	n.startSyncs() // slots of failed or closed replicas
-	n.tickGroups()
-	n.tickDirectory()
-	n.tickReads()
-	n.tickLeadership()
-	n.tickControlPlane()
-	n.tickMaintenance()
-	n.tickBackfill()
-	n.tickLog()
 }
 
 // flush runs after each batch of tasks, so that all groups share frames and WAL writes.

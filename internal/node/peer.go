@@ -86,9 +86,6 @@ func (n *Node) tickPeers(lateness time.Duration) {
 	if n.networkStartTime == 0 {
 		return
 	}
-	if n.isDue(250*time.Millisecond, 0) {
-		n.findClosePeers()
-	}
 	hasLivePeer := false
 	for _, p := range n.peerList {
 		// A peer was not silent while this process was not listening.
@@ -144,6 +141,7 @@ func (n *Node) updateLiveness(p *peer) {
 	if isAlive == p.link.IsAlive {
 		return
 	}
+	n.noteActivity()
 	p.link.IsAlive = isAlive
 	p.link.Connection++
 	n.topology.setAlive(p.id, isAlive)
