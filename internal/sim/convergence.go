@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"pacelog/internal/batch"
@@ -100,11 +101,22 @@ func (s *server) findUnfinishedWork() (problem string) {
 	if registered := c.catalog.Nodes[s.config.ID]; registered == nil || registered.Incarnation != s.getIncarnation() {
 		return "has not registered its incarnation"
 	}
+	// A directory per replica, and a WAL, in the directory of the current incarnation.
+	expectedPrefixes := []string{"/identity"}
+	for _, name := range []string{"identity", "wal/"} {
+		expectedPrefixes = append(expectedPrefixes, fmt.Sprintf("/data-%016x/%s", s.getIncarnation(), name))
+	}
 	p.node.VisitReplicas(func(id ids.Group, r *replica.Replica) {
+		expectedPrefixes = append(expectedPrefixes, fmt.Sprintf("/data-%016x/groups/%d-", s.getIncarnation(), id))
 		if membership := c.getModel(id).membership; c.catalog.Groups[id] == nil || membership != nil && membership.HasRemoved(r.Raft.Self().ID) {
 			problem = fmt.Sprintf("keeps a removed replica of group %d", id)
 		}
 	})
+	for _, file := range s.disk.ListFiles() {
+		if !slices.ContainsFunc(expectedPrefixes, func(prefix string) bool { return strings.HasPrefix(file.Path, prefix) }) {
+			return "keeps the unused file " + file.Path
+		}
+	}
 	return problem
 }
 

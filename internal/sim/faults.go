@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -58,10 +59,15 @@ func listFaults() []action {
 		{"power loss on several nodes", func(c *cluster) { c.crashServers((*server).cutPower, c.drawServers()...) }},
 		{"power loss on all nodes", func(c *cluster) { c.crashServers((*server).cutPower, c.servers...) }},
 		{"interrupted storage call", (*cluster).interruptStorageCall},
+	}...)
+}
+
+func listDataLossFaults() []action {
+	return []action{
 		{"damaged file", (*cluster).damageFile},
 		{"wiped disk", (*cluster).wipeDisk},
 		{"rolled-back disk", (*cluster).scheduleRollback},
-	}...)
+	}
 }
 
 func (c *cluster) canInjectFault() bool { return c.faults.isEnabled && !c.isLoadStopped }
@@ -257,10 +263,11 @@ func (c *cluster) interruptStorageCall() {
 
 func (c *cluster) injectIOErrors() {
 	s, rate := c.drawFaultTarget(), drawElement(c.random, 0.02, 0.2, 1)
-	failing := drawElement(c.random, "", "", memfs.Write, memfs.Sync, memfs.Read, memfs.Open, memfs.SyncDirectory, memfs.Rename)
-	c.logEvent("operations %q fail at rate %v", failing, rate)
-	s.disk.SetFaultHook(func(operation memfs.Operation, _ string) error {
-		if (failing == "" || operation == failing) && c.drawChance(rate) {
+	failing := drawElement(c.random, "", "", memfs.Write, memfs.Sync, memfs.Read, memfs.Open, memfs.SyncDirectory, memfs.Rename, memfs.Remove)
+	pathPart := drawElement(c.random, "", "/groups", "/wal")
+	c.logEvent("operations %q on paths with %q fail at rate %v", failing, pathPart, rate)
+	s.disk.SetFaultHook(func(operation memfs.Operation, path string) error {
+		if (failing == "" || operation == failing) && strings.Contains(path, pathPart) && c.drawChance(rate) {
 			return syscall.EIO
 		}
 		return nil

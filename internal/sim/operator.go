@@ -75,6 +75,9 @@ func (c *cluster) drawTopicCommand() controller.Command {
 }
 
 func (c *cluster) drawReplicaCount() int {
+	if c.profile.allowsSmallGroups {
+		return min(drawElement(c.random, 1, 1, 3), len(c.servers))
+	}
 	if len(c.servers) >= 5 && c.drawChance(0.4) {
 		return 5
 	}

@@ -20,14 +20,16 @@ type profile struct {
 	diskBytesPerSecond    int64
 	batchDelay            time.Duration
 
-	topicCount       int
-	producerCount    int
-	appendInterval   time.Duration // per producer
-	readInterval     time.Duration
-	maxValueBytes    int
-	keyCount         int
-	responseLossRate float64
-	forcesTransfers  bool
+	// allowsSmallGroups permits groups of one or two voters, which survive no loss of a server or its data.
+	allowsSmallGroups bool
+	topicCount        int
+	producerCount     int
+	appendInterval    time.Duration // per producer
+	readInterval      time.Duration
+	maxValueBytes     int
+	keyCount          int
+	responseLossRate  float64
+	forcesTransfers   bool
 
 	hasFaultsDuringSetup bool
 	faultInterval        time.Duration
@@ -56,7 +58,11 @@ func newPlainProfile(nodeCount int) profile {
 
 func drawProfile(random *rand.Rand) profile {
 	const millisecond = time.Millisecond
-	p := newPlainProfile(drawElement(random, 3, 3, 3, 4, 4, 5, 5, 6))
+	p, faults := newPlainProfile(drawElement(random, 3, 3, 3, 4, 4, 5, 5, 6)), append(listFaults(), listDataLossFaults()...)
+	if random.IntN(8) == 0 {
+		p, faults = newPlainProfile(1+random.IntN(4)), listFaults()
+		p.allowsSmallGroups = true
+	}
 	p.rackCount = drawElement(random, 1, p.nodeCount)
 	p.memoryBytes = drawElement[int64](random, 1<<20, 1<<20, 2<<20, 4<<20)
 	p.skipsCompression = random.IntN(4) > 0
@@ -86,7 +92,7 @@ func drawProfile(random *rand.Rand) profile {
 	}
 	p.appendInterval = p.duration * time.Duration(p.producerCount) / time.Duration(appendCount)
 	p.readInterval = p.duration / 400
-	p.faults, p.operations = drawSubset(random, listFaults()), drawSubset(random, listOperations())
+	p.faults, p.operations = drawSubset(random, faults), drawSubset(random, listOperations())
 	return p
 }
 

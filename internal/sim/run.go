@@ -81,7 +81,9 @@ func (c *cluster) runRandomScenario() {
 	for deadline := c.getTime() + time.Minute; len(c.catalog.Nodes) == 0 && c.getTime() < deadline; c.scheduler.RunFor(time.Second) {
 		c.continueSetup()
 	}
-	c.checkAvailability()
+	if !p.allowsSmallGroups {
+		c.checkAvailability()
+	}
 	c.awaitConvergence()
 	c.checkDurableCopies()
 }
