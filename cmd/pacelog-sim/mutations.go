@@ -14,6 +14,7 @@ var ignoreWitness = edit{"node", "if p.witness.contradicts(", "if false && p.wit
 var mutations = []mutation{
 	{"acknowledge-before-fsync", []edit{{"raft", "if g.lastWrite <= g.syncedSequence {", "if g.lastWrite <= g.syncedSequence || message.Kind == MessageAppendReply {"}}},
 	{"release-wal-before-segment-sync", []edit{{"replica", "encodeUnsynced(w, r.holdings.coverage.Durable,", "encodeUnsynced(w, r.holdings.coverage.Written,"}}},
+	{"sync-base-without-commit-index", []edit{{"node", "g.Raft.SaveCommit()\n\tg.flushing.basePin", "g.flushing.basePin"}}},
 	{"vote-with-wiped-disk", []edit{ignoreWitness, {"node", "ids.Incarnation(n.random.Uint64()|1)", "1"}}},
 	{"vote-with-rolled-back-disk", []edit{ignoreWitness}},
 	{"vote-for-shorter-log", []edit{{"raft", " && g.LastIndex() > candidate.Index", " && false"}}},

@@ -262,6 +262,9 @@ func (g *group) saveBase() {
 // durable in the store. A base written after the sync would copy all that arrived meanwhile.
 func (g *group) saveSyncBase() {
 	n := g.node
+	// A replay that skips this base must reach its commit index too. Otherwise the next process releases
+	// the WAL for a lower offset, and a later replay that starts here lacks the batches in between.
+	g.Raft.SaveCommit()
 	g.flushing.basePin, g.flushing.baseOffset = n.wal.getOpenPin(), g.State().NextOffset
 	w := n.wal.beginRecord(recordSyncBase, uint64(g.id))
 	w.PutUint(g.storeID)
