@@ -74,10 +74,14 @@ func (n *Node) writeIdentity(stored identity) error {
 	return vfs.WriteSmallFile(n.fs, path.Join(n.config.DataDirectory, identityFileName), content)
 }
 
+func isMissingOrDamaged(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, vfs.ErrDamaged)
+}
+
 // loadIdentity returns the stored identity. If there is none that can be trusted, ResetCause says why.
 func (n *Node) loadIdentity() (identity, error) {
 	stored, err := n.readIdentity(n.config.DataDirectory)
-	if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, vfs.ErrDamaged) {
+	if !isMissingOrDamaged(err) {
 		return stored, err
 	}
 	directories, err := n.listIncarnationDirectories()
@@ -123,6 +127,10 @@ func (n *Node) createIncarnation() error {
 		}
 	}
 	if err := wal.CreateWithGeometry(n.fs, path.Join(directory, walDirectoryName), n.limits.walGeometry); err != nil {
+		// Otherwise each attempt on a nearly full disk would keep the space that the next one needs.
+		for isGone, removeErr := false, error(nil); !isGone && removeErr == nil; {
+			isGone, removeErr = vfs.RemoveOneFile(n.fs, directory)
+		}
 		return err
 	}
 	return n.writeIdentity(n.identity)

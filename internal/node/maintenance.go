@@ -12,6 +12,7 @@ import (
 
 const (
 	maintenanceInterval = 100 * time.Millisecond
+	deletionRetryDelay  = time.Minute
 	maxCompactionCount  = 2
 	// stepBytes is the I/O of one step of compaction or scrubbing.
 	stepBytes = 256 << 10
@@ -166,7 +167,8 @@ func (n *Node) deleteNextFile() {
 		return vfs.Usage{SyncCount: 1}
 	}, Done: func() {
 		if m.isDeleting = false; err != nil {
-			n.logger.Warn("could not delete; will retry at the next start", "path", directory, "error", err)
+			n.logger.Warn("could not delete; will retry", "path", directory, "error", err)
+			n.loop.After(deletionRetryDelay, func() { n.deleteTree(directory) })
 		}
 		if isGone || err != nil {
 			m.deletedTrees = m.deletedTrees[1:]
@@ -179,7 +181,15 @@ func (n *Node) deleteNextFile() {
 func (n *Node) findOrphanedStores() {
 	directory := n.getStoresDirectory()
 	var names []string
-	n.loop.Go(func() { names, _ = n.fs.List(directory) }, func() { // after an error, the next start looks again
+	var err error
+	n.loop.Go(func() { names, err = n.fs.List(directory) }, func() {
+		if n.isStopped {
+			return // its list of replicas is empty
+		}
+		if err != nil {
+			n.loop.After(deletionRetryDelay, n.findOrphanedStores)
+			return
+		}
 		isLive := map[string]bool{}
 		for _, g := range n.groupList {
 			isLive[formatStoreName(g.id, g.storeID)] = true

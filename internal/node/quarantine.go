@@ -18,17 +18,19 @@ import (
 
 const quarantineInterval = 5 * time.Second
 
-// listQuarantined returns the directories of this cluster's earlier incarnations. It blocks.
-func (n *Node) listQuarantined(current identity) []string {
-	directories, _ := n.listIncarnationDirectories() // an unreadable directory is looked at again later
-	var quarantined []string
+// listQuarantined returns the directories of this cluster's earlier incarnations. It blocks. A directory
+// without a valid identity counts: an interrupted creation or deletion leaves one.
+func (n *Node) listQuarantined(current identity) (quarantined []string, err error) {
+	directories, err := n.listIncarnationDirectories()
 	for _, directory := range directories {
-		if stored, err := n.readIdentity(directory); err == nil && stored.Incarnation != current.Incarnation &&
-			(stored.Cluster == current.Cluster || stored.Cluster == 0) {
+		stored, readErr := n.readIdentity(directory)
+		if readErr != nil && !isMissingOrDamaged(readErr) {
+			err = readErr
+		} else if directory != n.getIncarnationDirectory(current.Incarnation) && (stored.Cluster == current.Cluster || stored.Cluster == 0) {
 			quarantined = append(quarantined, directory)
 		}
 	}
-	return quarantined
+	return quarantined, err
 }
 
 // tickQuarantine deletes quarantined data group by group, once a majority holds the group without it.
@@ -41,13 +43,14 @@ func (n *Node) tickQuarantine() {
 	current := n.identity
 	var directories []string
 	stores := map[string][]string{}
+	var err error
 	n.loop.Go(func() {
-		directories = n.listQuarantined(current)
+		directories, err = n.listQuarantined(current)
 		for _, directory := range directories {
 			stores[directory], _ = n.fs.List(path.Join(directory, storesName)) // missing once deletion has begun
 		}
 	}, func() {
-		m.isQuarantineListed, m.isQuarantineEmpty = false, len(directories) == 0
+		m.isQuarantineListed, m.isQuarantineEmpty = false, len(directories) == 0 && err == nil
 		for _, directory := range directories {
 			if len(stores[directory]) == 0 && n.areAllGroupsHeld() {
 				n.deleteTree(path.Join(directory, walDirectoryName))
@@ -88,7 +91,8 @@ func (n *Node) loadQuarantined(id ids.Group, done func([]quarantinedReplica)) {
 	current := n.identity
 	var found []quarantinedReplica
 	n.loop.Go(func() {
-		for _, directory := range n.listQuarantined(current) {
+		directories, _ := n.listQuarantined(current) // what is readable can still be recovered
+		for _, directory := range directories {
 			r := n.newReplay(id)
 			// A damaged WAL still yields what precedes the damage.
 			_ = wal.Read(n.fs, path.Join(directory, walDirectoryName), r.applyPayload)
