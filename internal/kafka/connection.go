@@ -28,6 +28,8 @@ type connection struct {
 	// deadline is the server's uptime at which the connection is aborted.
 	deadline  atomic.Int64
 	isAborted atomic.Bool
+	// backoff is how long to wait before the next request is read. The node's loop sets it.
+	backoff   atomic.Int64
 	sizeField [4]byte
 	clientID  string // of the latest request
 
@@ -140,7 +142,18 @@ func (c *connection) setPrincipal(principal *auth.Principal) {
 	c.stopRevocationWatch = c.server.config.Authenticator.WatchRevocation(principal, func() { c.abort(closeRevoked) })
 }
 
+// waitForBackoff leaves the requests of an overloading client in its socket for a while.
+func (c *connection) waitForBackoff() {
+	if backoff := c.backoff.Load(); backoff > 0 {
+		c.submitAppends()
+		c.suspendDeadline()
+		time.Sleep(time.Duration(backoff))
+		c.backoff.Store(0)
+	}
+}
+
 func (c *connection) serveRequest() error {
+	c.waitForBackoff()
 	c.extendDeadline(math.MaxInt64)
 	frame, reserved, err := c.readFrame()
 	if err != nil {

@@ -175,7 +175,9 @@ func (c *connection) queueAppend(p *produce, partition *producePartition, topic 
 		Timeout:          timeout,
 		WaitForAdmission: p.acks == 0,
 		Done: func(result node.AppendResult) {
-			partition.result = result
+			if partition.result = result; result.Backoff > 0 {
+				c.backoff.Store(int64(result.Backoff))
+			}
 			p.completeOne()
 		},
 	})

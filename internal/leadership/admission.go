@@ -9,8 +9,8 @@ const (
 	burstDuration = 250 * time.Millisecond
 	// A connection is light while it sends less than 1/lightClientDivisor of the light share, in bursts of at
 	// most lightBurstBytes. In a throttled group, light connections go first and have that share to themselves.
-	lightClientDivisor = 8
-	lightBurstBytes    = 24 << 10
+	lightClientDivisor = 2
+	lightBurstBytes    = 48 << 10
 	// A group is quiet while it uses less than 1/quietDivisor of its share and is not throttled.
 	quietDivisor = 4
 	// maxQuietBatchBytes is the batch size above which a producer is taken to prefer throughput to latency.
@@ -54,13 +54,16 @@ func (f *Flow) IsThrottled(now time.Duration) bool { return now < f.throttledUnt
 
 // Client is the admission state of one connection. The zero value is ready to use.
 type Client struct {
-	sent        bucket
-	sharedUntil time.Duration
+	sent           bucket
+	throttledUntil time.Duration
+	// quietFlow is the group of the latest quiet append, until quietUntil.
+	quietFlow  *Flow
+	quietUntil time.Duration
 }
 
-// GetMaxDelay returns how long an append of the connection may wait. The receiver may be nil.
-func (c *Client) GetMaxDelay(now time.Duration) time.Duration {
-	if c != nil && now < c.sharedUntil {
+// GetMaxDelay returns how long an append of the connection to flow may wait. The receiver may be nil.
+func (c *Client) GetMaxDelay(now time.Duration, flow *Flow) time.Duration {
+	if c != nil && now < c.quietUntil && c.quietFlow != flow {
 		return maxSharedDelay
 	}
 	return MaxDelay
@@ -106,6 +109,9 @@ func (a *Admission) Admit(now time.Duration, request Append) (isAdmitted, isQuie
 		}
 		if !isLight {
 			flow.throttledUntil, a.current.isThrottled = now+recentDuration, true
+			if client != nil {
+				client.throttledUntil = now + recentDuration
+			}
 			return false, false
 		}
 		flow.light.level += size
@@ -116,15 +122,15 @@ func (a *Admission) Admit(now time.Duration, request Append) (isAdmitted, isQuie
 	}
 	a.current.totalBytes += request.Bytes
 	isQuietGroup := !flow.IsThrottled(now) && request.Bytes <= maxQuietBatchBytes &&
-		float64(flow.previousBytes+flow.intervalBytes) < a.share*2*shareInterval.Seconds()/quietDivisor
+		float64(max(flow.previousBytes, flow.intervalBytes)) < a.share*shareInterval.Seconds()/quietDivisor
 	if client != nil {
 		// The bound lets a connection become light again soon after its flood.
 		client.sent.level = min(client.sent.level+size, 4*lightBurstBytes)
 		if isQuietGroup {
-			client.sharedUntil = now + recentDuration
+			client.quietFlow, client.quietUntil = flow, now+recentDuration
 		}
 	}
-	return true, isQuietGroup || isLight && now >= flow.lightThrottledUntil
+	return true, isQuietGroup || isLight && now >= max(flow.lightThrottledUntil, client.throttledUntil)
 }
 
 func (a *Admission) countBytes(flow *Flow, size int, isThrottled bool) {

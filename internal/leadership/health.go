@@ -21,6 +21,8 @@ const (
 	busyCount = 8
 	// slowPressure is the backlog, as a share of its bound, at which a sample is slow.
 	slowPressure = 0.6
+	// minQueueBytes of uncommitted appends are no queue at any rate.
+	minQueueBytes = 128 << 10
 	// overloadMemory keeps leadership from moving to the node that recovers first from a common overload.
 	overloadMemory = 15 * time.Second
 	// maxHeadroomAge bounds Health.HeadroomAge.
@@ -35,6 +37,9 @@ type Health struct {
 	IsOverloaded bool
 	// IsShedding means that admission control has throttled groups for over a second.
 	IsShedding bool
+	// IsQueueing means that commits have taken longer than the latency target for over a second. The cause
+	// may be a saturated link, or only a long one.
+	IsQueueing bool
 	// WasOverloaded means that it was overloaded or shedding within overloadMemory.
 	WasOverloaded bool
 	// IsQuarantined means that the node is catching up, or has not been well for long enough.
@@ -57,6 +62,7 @@ func (h Health) Encode(w *wire.Writer) {
 	w.PutBool(h.IsFailed)
 	w.PutBool(h.IsOverloaded)
 	w.PutBool(h.IsShedding)
+	w.PutBool(h.IsQueueing)
 	w.PutBool(h.WasOverloaded)
 	w.PutBool(h.IsQuarantined)
 	w.PutInt(h.HeadroomAge.Milliseconds())
@@ -69,8 +75,8 @@ func (h Health) Encode(w *wire.Writer) {
 // DecodeHealth reads what Encode wrote.
 func DecodeHealth(r *wire.Reader) Health {
 	return Health{
-		IsFailed: r.GetBool(), IsOverloaded: r.GetBool(), IsShedding: r.GetBool(), WasOverloaded: r.GetBool(), IsQuarantined: r.GetBool(),
-		HeadroomAge: time.Duration(r.GetInt()) * time.Millisecond, Delay: time.Duration(r.GetInt()) * time.Microsecond,
+		IsFailed: r.GetBool(), IsOverloaded: r.GetBool(), IsShedding: r.GetBool(), IsQueueing: r.GetBool(), WasOverloaded: r.GetBool(),
+		IsQuarantined: r.GetBool(), HeadroomAge: time.Duration(r.GetInt()) * time.Millisecond, Delay: time.Duration(r.GetInt()) * time.Microsecond,
 		Pressure: float64(r.GetByte()) / 100, LeaderCount: int(r.GetInt()), BytesPerSecond: r.GetInt(),
 	}
 }
@@ -79,6 +85,9 @@ func DecodeHealth(r *wire.Reader) Health {
 func (h Health) String() string {
 	text := fmt.Sprintf("delay %v, backlog %.0f%%, leading %d groups at %d kB/s",
 		h.Delay.Round(100*time.Microsecond), h.Pressure*100, h.LeaderCount, h.BytesPerSecond/1000)
+	if h.IsQueueing {
+		text += ", commits above the latency target"
+	}
 	if h.IsShedding {
 		text += ", shedding load"
 	}
@@ -115,13 +124,13 @@ func (h history) countSamples() int { return bits.OnesCount16(uint16(h)) }
 type Monitor struct {
 	Quarantine
 
-	diskDelay, loopDelay delayMean
-	sampleTime           time.Duration
-	slow, busy, shedding history
-	delay                time.Duration
-	isOverloaded         bool
-	overloadMemoryEnd    time.Duration
-	fullHeadroomTime     time.Duration // when HeadroomAge reaches its bound
+	diskDelay, loopDelay           delayMean
+	sampleTime                     time.Duration
+	slow, busy, shedding, queueing history
+	delay                          time.Duration
+	isOverloaded                   bool
+	overloadMemoryEnd              time.Duration
+	fullHeadroomTime               time.Duration // when HeadroomAge reaches its bound
 }
 
 // ObserveDiskDelay records the duration of a WAL write.
@@ -132,14 +141,15 @@ func (m *Monitor) ObserveLoopDelay(delay time.Duration) { m.loopDelay.add(delay)
 
 // Conditions is what the node knows at the time of an update.
 type Conditions struct {
-	LatencyTarget   time.Duration
-	PendingWriteAge time.Duration // of the WAL write in progress
-	Pressure        float64
-	IsFailed        bool
-	IsCatchingUp    bool
-	IsShedding      bool
-	LeaderCount     int
-	LeaderByteRate  int64
+	LatencyTarget    time.Duration
+	PendingWriteAge  time.Duration // of the WAL write in progress
+	Pressure         float64
+	IsFailed         bool
+	IsCatchingUp     bool
+	IsShedding       bool
+	LeaderCount      int
+	UncommittedBytes int
+	LeaderByteRate   int64
 }
 
 // Update returns the node's health. It is called several times per sampleInterval.
@@ -154,6 +164,7 @@ func (m *Monitor) Update(now time.Duration, c Conditions) Health {
 			m.slow.add(delay > c.LatencyTarget/2 || c.Pressure > slowPressure)
 			m.busy.add(delay > c.LatencyTarget*3/10 || c.Pressure > slowPressure/2)
 			m.shedding.add(c.IsShedding)
+			m.queueing.add(float64(c.UncommittedBytes) > minQueueBytes+float64(c.LeaderByteRate)*c.LatencyTarget.Seconds())
 		}
 		slowCount := m.slow.countSamples()
 		m.isOverloaded = slowCount >= overloadEnterCount || m.isOverloaded && slowCount > overloadExitCount
@@ -174,6 +185,7 @@ func (m *Monitor) Update(now time.Duration, c Conditions) Health {
 	return Health{
 		IsFailed: c.IsFailed, IsOverloaded: m.isOverloaded, IsShedding: isShedding, WasOverloaded: now < m.overloadMemoryEnd,
 		IsQuarantined: m.IsActive(now), HeadroomAge: maxHeadroomAge - max(0, m.fullHeadroomTime-now),
-		Delay: m.delay, Pressure: c.Pressure, LeaderCount: c.LeaderCount, BytesPerSecond: c.LeaderByteRate,
+		IsQueueing: m.queueing.countSamples() >= overloadEnterCount,
+		Delay:      m.delay, Pressure: c.Pressure, LeaderCount: c.LeaderCount, BytesPerSecond: c.LeaderByteRate,
 	}
 }

@@ -110,7 +110,7 @@ func (m *leaderModel) tryAppend(s *source, arrivalTime time.Duration) bool {
 }
 
 func (m *leaderModel) offerAppends(s *source) {
-	maxDelay := s.client.GetMaxDelay(m.now)
+	maxDelay := s.client.GetMaxDelay(m.now, s.flow)
 	for len(s.held) > 0 {
 		if !m.tryAppend(s, s.held[0]) {
 			if m.now-s.held[0] < maxDelay {

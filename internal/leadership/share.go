@@ -14,8 +14,12 @@ const (
 	minGrowth          = 0.01
 	maxGrowth          = 0.25
 	growthAcceleration = 1.15
-	// cautiousGrowth applies from half the pressure limit on, unless that is the highest.
+	// cautiousGrowth applies from half the pressure limit on.
 	cautiousGrowth = 0.03
+	// unsharedGrowth applies to a group whose queue delays nobody else.
+	unsharedGrowth = 1
+	// Below recoveryRatio of the usual rate, the load has dropped or a cut went too far.
+	recoveryRatio = 0.6
 	// A backlog follows a cut more slowly than latency does, so it is cut more gently.
 	queueCutFactor    = 0.85
 	pressureCutFactor = 0.93
@@ -147,7 +151,8 @@ func (c *shareController) Update(now, latencyTarget time.Duration, backlog Backl
 		c.throttledUntilTime = now + recentDuration
 	}
 	base := c.getBaseLatency()
-	pressureLimit := sample.getPressureLimit(base > 0 || backlog.HasOtherLeader)
+	isAlone := sample.totalBytes == sample.peakBytes+sample.lightBytes && !backlog.HasOtherLeader
+	pressureLimit := sample.getPressureLimit(isAlone)
 	switch {
 	case isWindowFull && backlog.UncommittedBytes >= previous.UncommittedBytes*9/10:
 		c.cutShare(queueCutFactor, minShare)
@@ -158,8 +163,13 @@ func (c *shareController) Update(now, latencyTarget time.Duration, backlog Backl
 		c.cutShare(pressureCutFactor, minShare)
 	case isWindowFull, backlog.Pressure > pressureLimit:
 	default:
-		if backlog.Pressure > pressureLimit/2 && pressureLimit < unthrottledPressure {
+		switch {
+		case backlog.Pressure > pressureLimit/2:
 			c.growth = min(c.growth, cautiousGrowth)
+		case isAlone && sample.commitCount == 0:
+			c.growth = unsharedGrowth
+		case float64(sample.totalBytes) < elapsed.Seconds()*c.usualRate*recoveryRatio && backlog.UncommittedBytes < minWindowBytes/4:
+			c.growth = maxGrowth
 		}
 		c.share = min(c.share*(1+c.growth), max(restingShare, 2*c.peakRate))
 		c.lightShare = min(c.lightShare*(1+c.growth), restingLightShare)
@@ -173,11 +183,11 @@ func (c *shareController) Update(now, latencyTarget time.Duration, backlog Backl
 	c.previous, c.current, c.intervalStart, c.previousBacklog = c.current, intervalSample{}, now, backlog
 }
 
-func (s *intervalSample) getPressureLimit(hasOtherTraffic bool) float64 {
-	switch isDominated := 2*s.peakBytes > s.totalBytes; {
-	case !s.isThrottled, isDominated && !hasOtherTraffic:
+func (s *intervalSample) getPressureLimit(isAlone bool) float64 {
+	switch {
+	case !s.isThrottled, isAlone:
 		return unthrottledPressure
-	case isDominated:
+	case 2*s.peakBytes > s.totalBytes:
 		return dominantPressure
 	}
 	return throttledPressure

@@ -175,6 +175,14 @@ func (r *round) isFaster(node ids.Node, health *Health) bool {
 		busyDelayRatio*health.Delay < r.Self.Delay
 }
 
+// isConcentrated reports whether group is a busy one, and one of its replicas has under half of this node's
+// traffic. Without such a difference, slow commits are not taken for the result of this node's load.
+func (r *round) isConcentrated(group *Group) bool {
+	return 2*group.BytesPerSecond > r.getWeight(0, 1) && slices.ContainsFunc(group.InStep, func(node ids.Node) bool {
+		return 2*r.GetHealth(node).BytesPerSecond < r.Self.BytesPerSecond
+	})
+}
+
 // hasBudget reports whether a peer may take a further group in this round.
 func (r *round) hasBudget(node ids.Node, health *Health) bool {
 	assigned := r.assigned[node]
@@ -226,10 +234,11 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 		decision.Reason, group.MayMove = ReasonOverload, true
 	case r.Self.IsOverloaded:
 		decision.Reason, isAcceptable = ReasonOverload, r.isFaster
-	case r.Self.IsShedding && group.IsThrottled:
+	case r.Self.IsShedding && group.IsThrottled, r.Self.IsQueueing && r.isConcentrated(group):
 		// The peer must end with less traffic than this node, so a single flooded group stays where it is.
 		decision.Reason, isAcceptable = ReasonOverload, func(node ids.Node, health *Health) bool {
-			return hasHeadroom(node, health) && health.BytesPerSecond+group.BytesPerSecond/2 < r.keptBytesPerSecond-group.BytesPerSecond
+			return hasHeadroom(node, health) && !health.IsQueueing &&
+				health.BytesPerSecond+group.BytesPerSecond/2 < r.keptBytesPerSecond-group.BytesPerSecond
 		}
 	case group.HasGap:
 		decision.Reason, isAcceptable = ReasonGap, hasHeadroom

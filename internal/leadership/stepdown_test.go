@@ -153,6 +153,20 @@ func TestOnlyAsManyHotGroupsMoveAsNeeded(t *testing.T) {
 	}
 }
 
+func TestSlowCommitsMoveGroupsOnlyFromTheBusiestNode(t *testing.T) {
+	c := newClusterModel(30)
+	c.healths[0].IsQueueing = true
+	c.runFor(time.Minute)
+	require.Empty(t, c.transfers, "a long link is no overload")
+	for i := range 10 {
+		c.groups[3*i].BytesPerSecond = 2e6
+	}
+	c.runFor(time.Second)
+	require.NotEmpty(t, c.transfers)
+	require.Equal(t, ReasonOverload, c.transfers[0].Reason)
+	require.Less(t, c.getHealth(0).BytesPerSecond, 2*c.getHealth(1).BytesPerSecond+1)
+}
+
 func TestForcedStepdownIgnoresThePreviousChange(t *testing.T) {
 	c := newClusterModel(300)
 	for _, group := range c.groups {

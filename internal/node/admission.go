@@ -91,7 +91,7 @@ func (r *AppendRequest) getMaxDelay() time.Duration {
 	if r.WaitForAdmission {
 		return r.Timeout
 	}
-	return min(r.Timeout, r.getClient().GetMaxDelay(r.node.now()))
+	return min(r.Timeout, r.getClient().GetMaxDelay(r.node.now(), &r.group.flow))
 }
 
 // mayOvertake reports whether request can pass the group's held appends without reordering its connection.

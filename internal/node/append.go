@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
 	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 )
@@ -148,7 +149,11 @@ func (r *AppendRequest) finish(outcome replica.Outcome) {
 		}
 		r.Stream.refusals[r.Group] = refusal{r.Batch.ProducerID(), r.Batch.BaseSequence()}
 	}
-	r.Done(AppendResult{Err: outcome.Err, BaseOffset: outcome.BaseOffset, LogStart: state.LogStart, IsDuplicate: outcome.IsDuplicate})
+	result := AppendResult{Err: outcome.Err, BaseOffset: outcome.BaseOffset, LogStart: state.LogStart, IsDuplicate: outcome.IsDuplicate}
+	if errors.Is(outcome.Err, ErrOverloaded) && r.getMaxDelay() == leadership.MaxDelay {
+		result.Backoff = max(0, r.arrivalTime+leadership.MaxDelay-n.now())
+	}
+	r.Done(result)
 }
 
 // tickRequests ends the group's requests that have waited too long.

@@ -73,7 +73,7 @@ func (n *Node) updateHealth(latencyTarget time.Duration) {
 	}
 	l.diskProblem = problem
 	conditions := leadership.Conditions{LatencyTarget: latencyTarget, Pressure: max(n.getWALPressure(), n.getFlushPressure()), IsFailed: problem != "" || l.isResigning}
-	conditions.IsShedding = l.admission.IsShedding(n.now())
+	conditions.IsShedding, conditions.UncommittedBytes = l.admission.IsShedding(n.now()), l.uncommittedBytes
 	if n.wal.isWriting {
 		conditions.PendingWriteAge = n.now() - n.wal.writeStart
 	}

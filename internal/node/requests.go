@@ -70,6 +70,9 @@ type AppendResult struct {
 	BaseOffset  int64
 	LogStart    int64
 	IsDuplicate bool // an earlier attempt wrote the batch, at BaseOffset
+	// Backoff, with ErrOverloaded, is how long the front end should stop reading the connection. Otherwise the
+	// retries of a flood can fill the link that all other traffic needs.
+	Backoff time.Duration
 }
 
 // Consistency selects which replica may answer a read.

@@ -50,7 +50,7 @@ func (n *Node) describeSituation() leadership.Situation {
 		GetHealth:  n.getPeerHealth,
 	}
 	if n.config.Experiments.DisableOverloadTransfer {
-		situation.Self.IsOverloaded, situation.Self.IsShedding = false, false
+		situation.Self.IsOverloaded, situation.Self.IsShedding, situation.Self.IsQueueing = false, false, false
 	}
 	if l.isResigning {
 		situation.ForcedReason = leadership.ReasonShutdown
