@@ -63,6 +63,8 @@ func (n *Node) readCatalog(generation uint64) {
 		Groups:      []GroupRead{{Group: ids.MetadataGroup, Offset: reader.readOffset, MaxBytes: catalogReadBytes, Term: NoTerm}},
 		Consistency: Local, MinBytes: 1, MaxBytes: catalogReadBytes, MaxWait: time.Minute,
 	}
+	// The prefix below a gap can be older than a catalog that this node has already acted on.
+	commitOffset := n.groups[ids.MetadataGroup].State().NextOffset
 	request.Done = func() {
 		part := &request.Groups[0]
 		if part.Err != nil || part.NextOffset == part.Offset {
@@ -81,7 +83,7 @@ func (n *Node) readCatalog(generation uint64) {
 				close(n.failed)
 				return
 			}
-			if reader.partial, reader.readOffset = catalog, part.NextOffset; part.NextOffset >= part.Position.LogEnd {
+			if reader.partial, reader.readOffset = catalog, part.NextOffset; part.NextOffset >= max(part.Position.LogEnd, commitOffset) {
 				reader.offset = part.NextOffset
 				n.publishCatalog(catalog)
 				// A node that restarts while the metadata group is down has only its saved commit index, and

@@ -15,7 +15,8 @@ import (
 
 const (
 	methodExecute = "node.execute"
-	// methodRelay reaches the metadata leader through a seed, from a node that does not know it yet.
+	// methodRelay reaches the metadata leader through any node: a new node hears only its seeds, so it may
+	// know no leader, or a former one.
 	methodRelay       = "node.relay"
 	commandRetryDelay = 50 * time.Millisecond
 	commandTimeout    = 10 * time.Second
@@ -93,11 +94,11 @@ func (n *Node) Execute(command controller.Command, timeout time.Duration, done f
 }
 
 func (n *Node) execute(payload []byte, deadline time.Duration, done func(error)) {
-	target, method := n.GetGroupView(ids.MetadataGroup).Leader, methodExecute
+	target := n.GetGroupView(ids.MetadataGroup).Leader
 	if target == ids.NoNode && len(n.peerList) > 0 {
-		target, method = n.peerList[n.random.IntN(len(n.peerList))].id, methodRelay
+		target = n.peerList[n.random.IntN(len(n.peerList))].id
 	}
-	n.sendCommand(target, method, payload, func(reply commandReply) {
+	n.sendCommand(target, methodRelay, payload, func(reply commandReply) {
 		switch {
 		case reply.IsUnavailable && !n.isStopped && n.now()+commandRetryDelay < deadline:
 			n.loop.After(commandRetryDelay, func() { n.execute(payload, deadline, done) })

@@ -209,11 +209,16 @@ func (g *group) refresh() {
 	}
 }
 
-func (g *group) settleRole() {
-	var term uint64
-	if g.Raft.Role() == raft.Leader {
-		term = g.Raft.Term()
+// getLeaderTerm returns the term in which the replica leads, or 0. ledTerm follows only at the end of a batch.
+func (g *group) getLeaderTerm() uint64 {
+	if g.Raft.Role() != raft.Leader {
+		return 0
 	}
+	return g.Raft.Term()
+}
+
+func (g *group) settleRole() {
+	term := g.getLeaderTerm()
 	if term == g.ledTerm {
 		return
 	}

@@ -13,7 +13,7 @@ func (n *Node) Look(lookup *Lookup) {
 		n.confirmAccess(lookup.Group, lookup.Consistency, lookup.Term, func(g *group, err error) {
 			result := LookupResult{Err: err, Offset: -1, Timestamp: -1}
 			if g != nil {
-				result.Position = g.getPosition(err == nil && lookup.Consistency != Local && g.ledTerm != 0)
+				result.Position = g.getPosition(err == nil && lookup.Consistency != Local && g.getLeaderTerm() != 0)
 			}
 			if err != nil {
 				lookup.Done(result)

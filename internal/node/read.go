@@ -51,7 +51,7 @@ func (n *Node) read(request *ReadRequest, isInternal bool) {
 		confirm := func(g *group, err error) {
 			part.Err, part.Chunks, part.NextOffset, read.parts[i].group = err, nil, part.Offset, g
 			if err == nil && request.Consistency != Local {
-				read.parts[i].leaderTerm = g.ledTerm
+				read.parts[i].leaderTerm = g.getLeaderTerm()
 			}
 			read.finishConfirmation()
 		}
@@ -115,7 +115,7 @@ func (r *pendingRead) checkParts() (isReady bool) {
 func (g *group) checkRead(part *GroupRead, leaderTerm uint64) error {
 	position := &part.Position
 	switch {
-	case g.isClosed || leaderTerm != 0 && leaderTerm != g.ledTerm:
+	case g.isClosed || leaderTerm != 0 && leaderTerm != g.getLeaderTerm():
 		return ErrNotLeader
 	case leaderTerm != 0 && (part.Offset < position.LogStart || part.Offset > position.LogEnd):
 		return ErrOffsetOutOfRange

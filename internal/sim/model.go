@@ -73,7 +73,8 @@ func (p *process) checkReplicas() {
 	c := p.cluster
 	heldBytes, count := 0, 0
 	p.node.VisitReplicas(func(id ids.Group, r *replica.Replica) {
-		heldBytes += r.Raft.GetTailBytes() + r.GetRecentBytes()
+		// The committed part of the tail shares its batches with the recent ones.
+		heldBytes += max(r.Raft.GetTailBytes(), r.GetRecentBytes()+r.Raft.GetUncommittedBytes())
 		// Replicas keep their order. One that was removed in this batch may have committed in it too.
 		for count < len(p.replicas) && p.replicas[count].replica != r {
 			c.checkReplica(&p.replicas[count])
@@ -88,6 +89,11 @@ func (p *process) checkReplicas() {
 		c.checkReplica(&p.replicas[i])
 	}
 	p.replicas = p.replicas[:count]
+	if nextGroup := p.node.GetCatalog().NextGroup; nextGroup < p.nextGroup {
+		c.fail(checkAgreement, "node %d returns to an older catalog: its next group is %d, and was %d", p.config.ID, nextGroup, p.nextGroup)
+	} else {
+		p.nextGroup = nextGroup
+	}
 	if int64(heldBytes) > p.config.MemoryLimitBytes {
 		c.fail(checkBounds, "node %d holds %d bytes of entries in memory, above its limit of %d", p.config.ID, heldBytes, p.config.MemoryLimitBytes)
 	}

@@ -99,6 +99,64 @@ func TestTimestampLookupDoesNotSkipADamagedRange(t *testing.T) {
 	})
 }
 
+func TestDeposedLeaderAnswersAsAFollower(t *testing.T) {
+	runScenario(t, 3, 3, func(s *scenario) {
+		s.appendKeys(s.leader, "a")
+		old, successor := s.leader.process, s.followers[0]
+		old.node.TransferLeader(dataGroup, successor.config.ID, true, func(error) {})
+		s.scheduler.RunUntil(func() bool { return !s.leader.getReplica(dataGroup).Raft.CanPropose() }, time.Second)
+		s.scheduler.RunFor(100 * time.Microsecond)
+		// The old leader then learns of its successor and gets the read in one batch of tasks.
+		old.loop.Pause()
+		s.waitUntil("the transfer", time.Second, func() bool { return s.isLeader(successor) })
+		s.appendKeys(successor, "b")
+		require.True(t, s.isLeader(s.leader))
+		s.scheduler.After(time.Millisecond, old.loop.Resume)
+		part := s.readGroup(s.leader, dataGroup, 0, node.LeaderOrFollower)
+		require.NoError(t, part.Err)
+		require.False(t, part.Position.IsLeader)
+	})
+}
+
+func TestDamagedCatalogDoesNotRefoundADeletedGroup(t *testing.T) {
+	runScenario(t, 3, 3, func(s *scenario) {
+		damaged := s.followers[0]
+		// A restart begins a new segment file, and a quiet group's batches are synced after 30 s.
+		s.scheduler.RunFor(time.Minute)
+		damaged.kill()
+		damaged.start()
+		oldFiles := damaged.disk.ListFiles()
+		s.execute(controller.Command{DeleteTopic: &controller.DeleteTopic{Name: topicName}})
+		s.scheduler.RunFor(time.Minute)
+		damaged.kill()
+		s.faults.victim = damaged
+		for _, file := range damaged.disk.ListFiles() {
+			if strings.Contains(file.Path, "/groups/1-") && !slices.Contains(oldFiles, file) {
+				require.NoError(t, damaged.disk.Remove(file.Path))
+			}
+		}
+		s.blockBackfill()
+		damaged.start()
+		s.scheduler.RunFor(tailExpiry)
+		require.NotEmpty(t, damaged.getReplica(ids.MetadataGroup).GetGaps())
+		require.Nil(t, damaged.getReplica(dataGroup))
+		require.Empty(t, damaged.process.node.GetCatalog().Topics)
+	})
+}
+
+func TestNewNodeRegistersThroughAFormerLeader(t *testing.T) {
+	runScenario(t, 3, 3, func(s *scenario) {
+		// The new node's only seed is the metadata leader, which hands over before the node registers.
+		s.profile.seedCount = 1
+		added := s.addServer()
+		s.scheduler.RunUntil(func() bool { return added.process.node.GetGroupView(ids.MetadataGroup).Leader == 1 }, time.Second)
+		added.process.loop.Pause()
+		s.awaitCall("a transfer", func(done func(error)) { s.getServer(1).process.node.TransferLeader(ids.MetadataGroup, 2, true, done) })
+		require.Nil(t, s.catalog.Nodes[added.config.ID])
+		added.process.loop.Resume()
+	})
+}
+
 func TestGrowingGroupReplacesAWipedVoter(t *testing.T) {
 	runScenario(t, 5, 3, func(s *scenario) {
 		wiped := s.followers[0]

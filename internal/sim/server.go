@@ -44,12 +44,13 @@ type server struct {
 // process is one run of a node.
 type process struct {
 	*server
-	node     *node.Node
-	loop     *processLoop
-	endpoint *endpoint
-	calls    []*call
-	replicas []checkedReplica
-	report   *node.Report // the latest sample
+	node      *node.Node
+	loop      *processLoop
+	endpoint  *endpoint
+	calls     []*call
+	replicas  []checkedReplica
+	nextGroup ids.Group    // of the last catalog
+	report    *node.Report // the latest sample
 
 	isResigning, isStopping, isEnded bool
 }
