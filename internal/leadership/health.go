@@ -40,6 +40,8 @@ type Health struct {
 	// IsQueueing means that commits have taken longer than the latency target for over a second. The cause
 	// may be a saturated link, or only a long one.
 	IsQueueing bool
+	// WasQueueing means that they did for more than a moment of the last 16 samples.
+	WasQueueing bool
 	// WasOverloaded means that it was overloaded or shedding within overloadMemory.
 	WasOverloaded bool
 	// IsQuarantined means that the node is catching up, or has not been well for long enough.
@@ -63,6 +65,7 @@ func (h Health) Encode(w *wire.Writer) {
 	w.PutBool(h.IsOverloaded)
 	w.PutBool(h.IsShedding)
 	w.PutBool(h.IsQueueing)
+	w.PutBool(h.WasQueueing)
 	w.PutBool(h.WasOverloaded)
 	w.PutBool(h.IsQuarantined)
 	w.PutInt(h.HeadroomAge.Milliseconds())
@@ -75,8 +78,8 @@ func (h Health) Encode(w *wire.Writer) {
 // DecodeHealth reads what Encode wrote.
 func DecodeHealth(r *wire.Reader) Health {
 	return Health{
-		IsFailed: r.GetBool(), IsOverloaded: r.GetBool(), IsShedding: r.GetBool(), IsQueueing: r.GetBool(), WasOverloaded: r.GetBool(),
-		IsQuarantined: r.GetBool(), HeadroomAge: time.Duration(r.GetInt()) * time.Millisecond, Delay: time.Duration(r.GetInt()) * time.Microsecond,
+		IsFailed: r.GetBool(), IsOverloaded: r.GetBool(), IsShedding: r.GetBool(), IsQueueing: r.GetBool(), WasQueueing: r.GetBool(),
+		WasOverloaded: r.GetBool(), IsQuarantined: r.GetBool(), HeadroomAge: time.Duration(r.GetInt()) * time.Millisecond, Delay: time.Duration(r.GetInt()) * time.Microsecond,
 		Pressure: float64(r.GetByte()) / 100, LeaderCount: int(r.GetInt()), BytesPerSecond: r.GetInt(),
 	}
 }
@@ -185,7 +188,7 @@ func (m *Monitor) Update(now time.Duration, c Conditions) Health {
 	return Health{
 		IsFailed: c.IsFailed, IsOverloaded: m.isOverloaded, IsShedding: isShedding, WasOverloaded: now < m.overloadMemoryEnd,
 		IsQuarantined: m.IsActive(now), HeadroomAge: maxHeadroomAge - max(0, m.fullHeadroomTime-now),
-		IsQueueing: m.queueing.countSamples() >= overloadEnterCount,
-		Delay:      m.delay, Pressure: c.Pressure, LeaderCount: c.LeaderCount, BytesPerSecond: c.LeaderByteRate,
+		IsQueueing: m.queueing.countSamples() >= overloadEnterCount, WasQueueing: m.queueing.countSamples() >= overloadExitCount,
+		Delay: m.delay, Pressure: c.Pressure, LeaderCount: c.LeaderCount, BytesPerSecond: c.LeaderByteRate,
 	}
 }

@@ -237,7 +237,7 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 	case r.Self.IsShedding && group.IsThrottled, r.Self.IsQueueing && r.isConcentrated(group):
 		// The peer must end with less traffic than this node, so a single flooded group stays where it is.
 		decision.Reason, isAcceptable = ReasonOverload, func(node ids.Node, health *Health) bool {
-			return hasHeadroom(node, health) && !health.IsQueueing &&
+			return hasHeadroom(node, health) && !health.WasQueueing &&
 				health.BytesPerSecond+group.BytesPerSecond/2 < r.keptBytesPerSecond-group.BytesPerSecond
 		}
 	case group.HasGap:

@@ -161,6 +161,10 @@ func TestSlowCommitsMoveGroupsOnlyFromTheBusiestNode(t *testing.T) {
 	for i := range 10 {
 		c.groups[3*i].BytesPerSecond = 2e6
 	}
+	c.healths[1].WasQueueing, c.healths[2].WasQueueing = true, true
+	c.runFor(5 * time.Second)
+	require.Empty(t, c.transfers, "the commits of every node are slow")
+	c.healths[1], c.healths[2] = wellHealth, wellHealth
 	c.runFor(time.Second)
 	require.NotEmpty(t, c.transfers)
 	require.Equal(t, ReasonOverload, c.transfers[0].Reason)
