@@ -15,6 +15,8 @@ const (
 	// A WAL write counts as stalled after stallTimeout, plus the time that its size takes on a very slow disk.
 	stallTimeout           = time.Second
 	slowDiskBytesPerSecond = 4 << 20
+	// maxQueueingTime bounds the time that does not count because the disk completed other work.
+	maxQueueingTime = 10 * time.Second
 	// stuckFlushTimeout is how long the WAL may stay at its bound without a segment write before the disk
 	// counts as failed. A disk that is only slow must not force a leader change.
 	stuckFlushTimeout = 5 * time.Second
@@ -44,10 +46,15 @@ func (n *Node) startQuarantine() {
 // findDiskProblem returns why the disk cannot take appends, and whether it can still take votes.
 func (n *Node) findDiskProblem() (problem string, canVote bool) {
 	l, w := &n.leading, &n.wal
-	if flushedBytes := n.scheduler.GetStatus().UsageByClass[iosched.Flush].WrittenBytes; !n.disk.isWALFull || flushedBytes != l.flushedBytes {
-		l.flushProgressTime, l.flushedBytes = n.now(), flushedBytes
+	usages := n.scheduler.GetStatus().UsageByClass
+	if !n.disk.isWALFull || usages[iosched.Flush].WrittenBytes != l.usages[iosched.Flush].WrittenBytes {
+		l.flushProgressTime = n.now()
 	}
-	writeAge := n.now() - w.writeStart
+	if usages != l.usages {
+		l.diskProgressTime, l.usages = n.now(), usages
+	}
+	// A write that waits behind this node's own background work is slow, not stalled.
+	writeAge := n.now() - max(w.writeStart, min(l.diskProgressTime, w.writeStart+maxQueueingTime))
 	switch {
 	case w.err != nil:
 		return fmt.Sprintf("WAL write failed: %v", w.err), false
@@ -110,6 +117,14 @@ func (n *Node) updateHealth(latencyTarget time.Duration) {
 func (g *group) isVoter() bool {
 	self, _ := g.Raft.Membership().FindMember(g.Raft.Self().ID)
 	return self.CanVote()
+}
+
+// isFullVoter reports whether the replica votes on every side of the committed membership. Until a joint
+// membership ends, the group still needs a majority of the old voters, to which a new one adds nothing.
+func (g *group) isFullVoter() bool {
+	membership := g.Raft.CommittedMembership()
+	self, _ := membership.FindMember(g.Raft.Self().ID)
+	return self.IsVoter && (self.WasVoter || !membership.IsJoint())
 }
 
 // getPeerHealth returns what a peer reports, and what this node has seen of its link.

@@ -22,6 +22,9 @@ const (
 	incarnationPrefix = "data-"
 	walDirectoryName  = "wal"
 	storesName        = "groups"
+	// dataFormat versions the directory's layout and the node's WAL records. It must rise with any record that
+	// older builds cannot replay, because they would take that record for damage and quarantine the data.
+	dataFormat = 1
 )
 
 // founding is how a cluster began. Every node keeps it, to pass on to nodes that have no cluster yet.
@@ -32,6 +35,7 @@ type founding struct {
 }
 
 type identity struct {
+	Format      int             `json:"format"`
 	Node        ids.Node        `json:"node"`
 	Incarnation ids.Incarnation `json:"incarnation,string"`
 	founding
@@ -60,10 +64,15 @@ func (n *Node) readIdentity(directory string) (identity, error) {
 	if err != nil {
 		return stored, err
 	}
-	return stored, json.Unmarshal(content, &stored)
+	// A newer format may have changed the other fields, so it explains a decoding error.
+	if err = json.Unmarshal(content, &stored); stored.Format > dataFormat {
+		err = fmt.Errorf("%w: version %d, supported %d; run the newer build again", vfs.ErrNewerFormat, stored.Format, dataFormat)
+	}
+	return stored, err
 }
 
 func (n *Node) writeIdentity(stored identity) error {
+	stored.Format = dataFormat
 	content, err := json.Marshal(stored)
 	if err != nil {
 		return err
@@ -86,7 +95,9 @@ func (n *Node) loadIdentity() (identity, error) {
 	}
 	directories, err := n.listIncarnationDirectories()
 	for _, directory := range directories {
-		if copied, err := n.readIdentity(directory); err == nil && copied.Cluster != 0 {
+		if copied, err := n.readIdentity(directory); errors.Is(err, vfs.ErrNewerFormat) {
+			return copied, err
+		} else if err == nil && copied.Cluster != 0 {
 			copied.ResetCause = "the identity file is missing or damaged"
 			return copied, nil
 		}
@@ -119,7 +130,25 @@ func (n *Node) recoverDataDirectory() error {
 	return n.replayWAL()
 }
 
+// removeUnfinishedIncarnations deletes what failed or interrupted calls of createIncarnation left. Each holds a
+// preallocated WAL, so a node that restarts on a nearly full disk would otherwise fill it for good.
+func (n *Node) removeUnfinishedIncarnations() error {
+	directories, err := n.listIncarnationDirectories()
+	for _, directory := range directories {
+		_, identityErr := n.readIdentity(directory)
+		stores, storesErr := n.fs.List(path.Join(directory, storesName))
+		isUnfinished := errors.Is(identityErr, fs.ErrNotExist) && len(stores) == 0 && (storesErr == nil || errors.Is(storesErr, fs.ErrNotExist))
+		for isGone := !isUnfinished; !isGone && err == nil; {
+			isGone, err = vfs.RemoveOneFile(n.fs, directory)
+		}
+	}
+	return err
+}
+
 func (n *Node) createIncarnation() error {
+	if err := n.removeUnfinishedIncarnations(); err != nil {
+		return err
+	}
 	directory := n.getIncarnationDirectory(n.identity.Incarnation)
 	for _, created := range []string{directory, path.Join(directory, storesName)} {
 		if err := errors.Join(n.fs.MakeDirectory(created), n.fs.SyncDirectory(path.Dir(created))); err != nil {

@@ -6,6 +6,8 @@ import (
 
 	"pacelog/internal/leadership"
 	"pacelog/internal/raft"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/vfs"
 )
 
 // leadingState is the node's admission control and its fitness to lead.
@@ -21,7 +23,9 @@ type leadingState struct {
 	flushProgressTime time.Duration
 	// A starved loop has few ticks, so these periods go by the clock.
 	rateTime, planTime time.Duration
-	flushedBytes       int64
+	// usages is the background work completed so far, which last changed at diskProgressTime.
+	usages           [iosched.ClassCount]vfs.Usage
+	diskProgressTime time.Duration
 
 	isResigning    bool
 	resignDeadline time.Duration

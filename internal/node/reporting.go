@@ -49,7 +49,7 @@ func (n *Node) buildReport(includeReplica func(ids.Group) bool) *Report {
 			unconfirmedCount++
 		} else if g.Raft.IsInStep() {
 			report.InStepCount++
-			if g.placement != nil && slices.Contains(g.placement.Voters, n.config.ID) && g.isVoter() {
+			if g.placement != nil && slices.Contains(g.placement.Voters, n.config.ID) && g.isFullVoter() {
 				readyCount++
 			}
 		}

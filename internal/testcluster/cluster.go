@@ -47,6 +47,8 @@ type Options struct {
 	SkipInit bool
 	// Arguments are added to every `pacelog serve`.
 	Arguments []string
+	// ConfigureNode, without UseTLS, may change each node's addresses.
+	ConfigureNode func(*localcluster.Node)
 	// Command replaces `pacelog serve`, and BeforeStart sees the nodes before they first start.
 	Command     []string
 	BeforeStart func(*localcluster.Cluster) error
@@ -77,7 +79,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	localOptions := localcluster.Options{
 		Directory: directory, Command: slices.Concat(options.Command, options.Arguments),
-		NodeCount: cmp.Or(options.NodeCount, 3), RackCount: cmp.Or(options.RackCount, 3),
+		NodeCount: cmp.Or(options.NodeCount, 3), RackCount: cmp.Or(options.RackCount, 3), ConfigureNode: options.ConfigureNode,
 	}
 	if options.UseTLS {
 		c.CertificateDirectory = filepath.Join(directory, "certs")

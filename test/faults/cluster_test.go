@@ -66,6 +66,8 @@ type cluster struct {
 	recorder *history.Recorder
 	nodes    []ids.Node
 	groupIDs map[string]ids.Group
+	// damagedGroups may have a flipped bit that no node has noticed yet.
+	damagedGroups []string
 }
 
 // startCluster starts the nodes and the load, and returns once every group has acknowledged appends.

@@ -123,6 +123,17 @@ func TestF14ReplicaWithoutItsWritesDoesNotVote(t *testing.T) {
 	}
 }
 
+// An operator replaces one disk after another, each as soon as the previous node is ready.
+func TestF14ReadyNodeSurvivesTheNextEmptyDisk(t *testing.T) {
+	c := startCluster(t, options{groupCount: 30, producerCount: 1})
+	for _, id := range slices.Repeat(c.nodes, 2) {
+		c.Wipe(id)
+		c.Restart(id)
+		c.waitUntilInStep(id)
+	}
+	c.checkHistory()
+}
+
 func TestF15SyncFailsOnce(t *testing.T) {
 	for name, fault := range map[string]throttle.DiskFault{"WAL": throttle.DiskLosesSyncedWrite, "segment": throttle.DiskLosesSync} {
 		t.Run(name, func(t *testing.T) {

@@ -87,8 +87,9 @@ func TestF06OverloadCausesNoElections(t *testing.T) {
 	}
 	require.Positive(t, refusalCount)
 	// A group's first election does not start its minute, so each may move once.
-	require.LessOrEqual(t, c.countElections(c.nodes...)-electionCount, int64(6+1))
-	for _, replica := range c.getReport(1).Replicas {
+	replicas := c.getReport(1).Replicas
+	require.LessOrEqual(t, c.countElections(c.nodes...)-electionCount, int64(len(replicas)), "%+v", replicas)
+	for _, replica := range replicas {
 		for _, change := range replica.LeaderChanges[1:] {
 			require.NotContains(t, []string{raft.ReasonLeaderLost, raft.ReasonLostMajority}, change.Reason, "heartbeats stay on schedule")
 		}

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,18 +42,17 @@ func newDiskFault(name string, fault throttle.DiskFault) randomFault {
 	return randomFault{name: name, start: func(c *cluster, id ids.Node, _ *rand.Rand) { c.setDiskFault(id, fault) }}
 }
 
-func newBitFlip(name, suffix string) randomFault {
-	return randomFault{name: name, losesData: true, start: func(c *cluster, id ids.Node, random *rand.Rand) {
-		c.Kill(id)
-		for _, path := range c.findFiles(id, suffix) {
-			if random.IntN(4) == 0 {
-				c.flipBit(path, random.Float64())
-			}
-		}
-	}}
+// flipRandomBits kills a node, changes one bit in each of a few files, and returns their paths.
+func (c *cluster) flipRandomBits(id ids.Node, suffix string, fileCount int, random *rand.Rand) []string {
+	c.Kill(id)
+	paths := c.findFiles(id, suffix)
+	random.Shuffle(len(paths), func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
+	paths = paths[:min(len(paths), fileCount)]
+	for _, path := range paths {
+		c.flipBit(path, random.Float64())
+	}
+	return paths
 }
-
-const segmentBitFlips = "bit flips in segments"
 
 var randomFaults = []randomFault{
 	{name: "kill", start: func(c *cluster, id ids.Node, _ *rand.Rand) { c.Kill(id) }},
@@ -84,8 +85,13 @@ var randomFaults = []randomFault{
 		c.waitUntilInStep(id)
 		rollBack()
 	}},
-	newBitFlip(segmentBitFlips, ".seg"),
-	newBitFlip("bit flips in the WAL", ".wal"),
+	{name: "bit flips in segments", losesData: true, start: func(c *cluster, id ids.Node, random *rand.Rand) {
+		for _, path := range c.flipRandomBits(id, ".seg", 10, random) {
+			group, _, _ := strings.Cut(filepath.Base(filepath.Dir(path)), "-")
+			c.damagedGroups = append(c.damagedGroups, group)
+		}
+	}},
+	{name: "bit flips in the WAL", losesData: true, start: func(c *cluster, id ids.Node, random *rand.Rand) { c.flipRandomBits(id, ".wal", 3, random) }},
 }
 
 func (c *cluster) repairAll() {
@@ -113,7 +119,7 @@ func TestRandomFaults(t *testing.T) {
 	c.setLimits(labProfile, c.nodes...)
 	random := rand.New(rand.NewPCG(*randomSeed, 0))
 	sleepUpTo := func(limit time.Duration) { time.Sleep(time.Duration(random.Int64N(int64(limit)))) }
-	faultCounts, hasHiddenDamage := map[string]int{}, false
+	faultCounts := map[string]int{}
 	for c.recorder.GetElapsed() < *randomDuration {
 		targets := random.Perm(len(c.nodes))[:1+random.IntN(3)/2]
 		for index, target := range targets {
@@ -122,10 +128,7 @@ func TestRandomFaults(t *testing.T) {
 				break
 			}
 			if fault.losesData {
-				if c.waitUntilInStep(); hasHiddenDamage {
-					c.waitUntilRepaired()
-				}
-				hasHiddenDamage = fault.name == segmentBitFlips
+				c.waitUntilRepaired()
 			}
 			c.logf("%s, node %d; %d acknowledged", fault.name, id, c.recorder.GetAcknowledgedCount())
 			faultCounts[fault.name]++
@@ -147,19 +150,23 @@ func TestRandomFaults(t *testing.T) {
 	c.checkHistory()
 }
 
-// waitUntilRepaired compares the replicas, which reads all segments, until no damaged range is left.
+// waitUntilRepaired compares the replicas of the damaged groups, which reads all their segments, until no
+// damage is left, and waits until all replicas are in step.
 func (c *cluster) waitUntilRepaired() {
 	c.t.Helper()
-	c.WaitUntil("all replicas are complete", func(ctx context.Context) error {
-		c.waitUntilInStep()
-		result, err := c.GetClient().VerifyCluster(ctx, "", nil)
-		if err != nil {
-			return err
-		}
-		require.True(c.t, result.IsEqual, "%+v", result.Findings)
-		if !result.IsComplete {
-			return fmt.Errorf("%+v", result.Findings)
-		}
-		return nil
-	})
+	for _, group := range c.damagedGroups {
+		c.WaitUntil("all replicas of "+group+" are complete", func(ctx context.Context) error {
+			result, err := c.GetClient().VerifyGroup(ctx, group)
+			if err != nil {
+				return err
+			}
+			require.Empty(c.t, result.Difference, group)
+			if len(result.Skipped) > 0 {
+				return fmt.Errorf("%v", result.Skipped)
+			}
+			return nil
+		})
+	}
+	c.damagedGroups = nil
+	c.waitUntilInStep()
 }

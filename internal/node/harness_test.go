@@ -1,0 +1,111 @@
+package node
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/loop/looptest"
+	"pacelog/internal/replica"
+	"pacelog/internal/storage/vfs/memfs"
+	"pacelog/internal/transport"
+)
+
+const testGroup = ids.MetadataGroup + 1
+
+var testSeeds = []string{"1", "2", "3"}
+
+// testCluster is three nodes in memory, on a perfect network.
+type testCluster struct {
+	scheduler *looptest.Scheduler
+	members   []*testMember // the node with ID n is at index n-1
+}
+
+type testMember struct {
+	cluster *testCluster
+	id      ids.Node
+	fs      *memfs.FS
+	loop    *looptest.Loop
+	node    *Node
+	handler transport.Handler
+	// received holds every frame that the node has handled.
+	received [][]byte
+}
+
+func (m *testMember) Start(handler transport.Handler, _ []string) {
+	m.handler = handler
+	for _, peer := range m.cluster.members {
+		if peer != m && peer.handler != nil {
+			m.loop.Post(func() { handler.HandleConnect(peer.id, transport.Control) })
+			peer.loop.Post(func() { peer.handler.HandleConnect(m.id, transport.Control) })
+		}
+	}
+}
+
+func (m *testMember) SetCluster(ids.Cluster)              {}
+func (m *testMember) SetPeerAddress(ids.Node, string)     {}
+func (m *testMember) GetSeedNode(address string) ids.Node { return ids.Node(address[0] - '0') }
+
+func (m *testMember) Send(to ids.Node, lane transport.Lane, parts ...[]byte) bool {
+	if to < 1 || int(to) > len(m.cluster.members) || m.cluster.members[to-1].handler == nil {
+		return false
+	}
+	peer, frame := m.cluster.members[to-1], bytes.Join(parts, nil)
+	peer.loop.After(time.Millisecond, func() {
+		peer.received = append(peer.received, frame)
+		peer.handler.HandleFrame(m.id, lane, frame)
+	})
+	return true
+}
+
+func (m *testMember) open() (err error) {
+	m.loop = m.cluster.scheduler.NewLoop()
+	m.node, err = Open(Config{
+		ID: m.id, DataDirectory: "/", Seeds: testSeeds, MemoryLimitBytes: 2 << 20,
+		PeerAddress: fmt.Sprint(m.id), KafkaAddress: fmt.Sprint("kafka:", m.id), HTTPAddress: fmt.Sprint("http:", m.id),
+	}, Environment{Loop: m.loop, FS: m.fs, Network: m, Random: rand.New(rand.NewPCG(uint64(m.id), uint64(m.fs.GetUsage().WrittenBytes))), Logger: slog.New(slog.DiscardHandler)})
+	return err
+}
+
+func newTestCluster() *testCluster {
+	c := &testCluster{scheduler: looptest.NewScheduler()}
+	for index := range testSeeds {
+		c.members = append(c.members, &testMember{cluster: c, id: ids.Node(index + 1), fs: memfs.New(1)})
+	}
+	return c
+}
+
+// startTestCluster returns a cluster that has committed batches and served a linearizable read.
+func startTestCluster(t testing.TB) *testCluster {
+	c := newTestCluster()
+	for _, member := range c.members {
+		require.NoError(t, member.open())
+	}
+	await := func(start func(done func(error))) {
+		isDone := false
+		start(func(err error) { require.NoError(t, err); isDone = true })
+		require.True(t, c.scheduler.RunUntil(func() bool { return isDone }, time.Minute))
+	}
+	first := c.members[0].node
+	await(func(done func(error)) { first.InitCluster(time.Minute, done) })
+	topic := &controller.CreateTopic{Name: "topic", GroupCount: 1, ReplicaCount: 3, Config: map[string]string{controller.CleanupPolicySetting: "compact"}}
+	await(func(done func(error)) { first.Execute(controller.Command{CreateTopic: topic}, time.Minute, done) })
+	require.True(t, c.scheduler.RunUntil(func() bool { return first.GetGroupView(testGroup).Leader != ids.NoNode }, time.Minute))
+	leader := c.members[first.GetGroupView(testGroup).Leader-1].node
+	await(func(done func(error)) {
+		leader.Append(&AppendRequest{
+			Group: testGroup, Batch: batch.Build([]batch.Record{{Key: []byte("key")}}), Producer: &replica.NamedProducer{Name: "named"},
+			Timeout: time.Second, Done: func(result AppendResult) { done(result.Err) },
+		})
+	})
+	await(func(done func(error)) { leader.CompactGroup(testGroup, 0, done) })
+	return c
+}

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"path"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/storage/vfs"
+)
+
+func TestNewerDataFormatIsRefused(t *testing.T) {
+	for name, hasRootIdentity := range map[string]bool{"identity": true, "only the copy of the identity": false} {
+		t.Run(name, func(t *testing.T) {
+			member := startTestCluster(t).members[0]
+			for _, directory := range []string{"/", member.node.getIncarnationDirectory(member.node.identity.Incarnation)} {
+				require.NoError(t, vfs.WriteSmallFile(member.fs, path.Join(directory, identityFileName), []byte(`{"node": "changed", "format": 2}`)))
+			}
+			if !hasRootIdentity {
+				require.NoError(t, member.fs.Remove("/"+identityFileName))
+			}
+			before := member.fs.GetUsage().WrittenBytes
+			require.EqualError(t, member.open(),
+				"read data directory /: stored data has a newer format than this build supports: version 2, supported 1; run the newer build again")
+			require.Equal(t, before, member.fs.GetUsage().WrittenBytes)
+		})
+	}
+}
+
+func TestFailedInitializationLeavesNoFiles(t *testing.T) {
+	member := newTestCluster().members[0]
+	member.fs.SetCapacity(100 << 10)
+	for range 3 {
+		require.ErrorIs(t, member.open(), syscall.ENOSPC)
+	}
+	member.fs.SetCapacity(1 << 30)
+	require.NoError(t, member.open())
+	directories, err := member.node.listIncarnationDirectories()
+	require.NoError(t, err)
+	require.Len(t, directories, 1)
+}
