@@ -72,7 +72,7 @@ func (w *window) adjust(queueDelay, targetDelay time.Duration) {
 const (
 	// minReplayBytes is one span of a compressed store; smaller responses would read it repeatedly.
 	minReplayBytes = 512 << 10
-	maxReplayBytes = 16 << 20
+	maxReplayBytes = 4 << 20
 	replayGain     = 0.05
 )
 

@@ -5,19 +5,14 @@ import (
 	"time"
 
 	"pacelog/internal/batch"
-	"pacelog/internal/storage/iosched"
-	"pacelog/internal/storage/segment"
-	"pacelog/internal/storage/vfs"
 )
 
-// coldChunkBytes is about the most that one paced job reads from the disk.
-const coldChunkBytes = 384 << 10
-
 type readQueues struct {
-	waiting   []*pendingRead // long polls; finished ones are removed at the next tick
-	woken     []*pendingRead
-	coldQueue []func()
-	coldBytes int
+	waiting    []*pendingRead // long polls; finished ones are removed at the next tick
+	woken      []*pendingRead
+	coldQueue  []func()
+	coldBytes  int
+	readAheads []*coldRead
 }
 
 // pendingRead goes through three stages: confirm each group's leader, wait for data, and collect it.
@@ -168,6 +163,7 @@ func (n *Node) serveWokenReads() {
 }
 
 func (n *Node) tickReads() {
+	n.reads.readAheads = slices.DeleteFunc(n.reads.readAheads, func(read *coldRead) bool { return n.now() > read.expiry })
 	n.reads.waiting = slices.DeleteFunc(n.reads.waiting, func(read *pendingRead) bool {
 		if n.now() >= read.deadline {
 			read.wake()
@@ -196,10 +192,8 @@ func (r *pendingRead) collect() {
 			})
 			r.node.counters.ReadBytes += int64(size)
 		} else if maxColdBytes := r.node.backfill.TakeReplayBytes(); coldBytes < maxColdBytes {
-			size = min(limit, maxColdBytes)
-			coldBytes += min(size, int(g.store.EstimateRange(segment.Range{Start: part.Offset, End: part.Position.LogEnd}).RawBytes))
-			r.openCount++
-			r.readColdChunk(g, part, size, isFirst)
+			size = r.readColdPart(g, part, limit, min(limit, maxColdBytes), isFirst)
+			coldBytes += size
 		}
 		budget, isFirst = budget-size, false
 	}
@@ -212,52 +206,4 @@ func (r *pendingRead) finishPart() {
 		r.request, r.parts = nil, nil
 		request.Done()
 	}
-}
-
-// readColdChunk continues a part from segments. Only the first batch of a request may exceed limit.
-func (r *pendingRead) readColdChunk(g *group, part *GroupRead, limit int, isFirst bool) {
-	n := r.node
-	ratio := int(min(max(g.Coverage().RawBytes/max(g.Coverage().StoredBytes, 1), 1), 6))
-	chunkBytes := max(1, min(limit, coldChunkBytes*ratio))
-	if n.reads.coldBytes >= n.limits.coldReadBytes {
-		n.reads.coldQueue = append(n.reads.coldQueue, func() { r.readColdChunk(g, part, limit, isFirst) })
-		return
-	}
-	requested := segment.Range{Start: part.NextOffset, End: min(part.Position.LogEnd, g.GetStoredEnd(part.NextOffset))}
-	if g.isClosed || requested.Start >= requested.End {
-		r.finishPart()
-		return
-	}
-	n.reads.coldBytes += chunkBytes
-	var data []byte
-	var nextOffset int64
-	g.runStoreJob(iosched.ColdRead, chunkBytes/ratio, func(store *segment.Store) (usage vfs.Usage, err error) {
-		data, nextOffset, usage, err = store.ReadBatches(requested, chunkBytes)
-		return usage, err
-	}, func(err error) {
-		n.reads.coldBytes -= chunkBytes
-		for len(n.reads.coldQueue) > 0 && n.reads.coldBytes < n.limits.coldReadBytes {
-			next := n.reads.coldQueue[0]
-			n.reads.coldQueue = n.reads.coldQueue[1:]
-			next()
-		}
-		isAccepted := err == nil && (len(data) <= limit || isFirst)
-		if isAccepted {
-			// Compaction may meanwhile have dropped records for later ones, which the position must cover.
-			if current := g.getPosition(part.Position.IsLeader); current.CompactionPoint > part.Position.LogEnd && current.LogEnd > part.Position.LogEnd {
-				part.Position.AppliedIndex, part.Position.LogEnd, part.Position.CompactionPoint = current.AppliedIndex, current.LogEnd, current.CompactionPoint
-			}
-			if part.NextOffset = nextOffset; len(data) > 0 {
-				part.Chunks = append(part.Chunks, data)
-				n.counters.ReadBytes += int64(len(data))
-			}
-		} else if err != nil && part.NextOffset == part.Offset {
-			part.Err = ErrUnavailable
-		}
-		if remaining := limit - len(data); isAccepted && (remaining >= coldChunkBytes*ratio/2 || len(part.Chunks) == 0) {
-			r.readColdChunk(g, part, remaining, isFirst && len(data) == 0)
-		} else {
-			r.finishPart()
-		}
-	})
 }
