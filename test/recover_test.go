@@ -3,6 +3,8 @@ package test
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -99,5 +101,23 @@ func TestRecoverAfterTwoDisksAreWiped(t *testing.T) {
 		return err
 	})
 	c.RequireEqualReplicas()
+	require.Equal(t, formatNumberedLines(0, 200), c.MustRun("", "consume", "t"))
+}
+
+func TestRecoverAfterEveryNodeWasQuarantined(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 1, RackCount: 1})
+	c.CreateTopic(api.CreateTopicRequest{Name: "t", ReplicaCount: 1})
+	c.MustRun(formatNumberedLines(0, 100), "produce", "t")
+	c.Terminate(1)
+	paths, err := filepath.Glob(filepath.Join(c.GetNode(1).GetDataDirectory(), "data-*", "wal", "*.wal"))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(paths[len(paths)-1]))
+	c.Restart(1)
+
+	require.True(t, waitForRecoveryPlan(c, controller.MetadataGroupName).Source.IsQuarantined)
+	recoverGroups(c, controller.MetadataGroupName, "t:0")
+	c.MustRun(formatNumberedLines(100, 200), "produce", "t")
+	c.WaitUntilHealthy()
 	require.Equal(t, formatNumberedLines(0, 200), c.MustRun("", "consume", "t"))
 }

@@ -20,16 +20,12 @@ type groupCopies struct {
 	Incarnation ids.Incarnation      `json:"incarnation,string"`
 	Current     []node.ReplicaReport `json:"current"` // at most one
 	Quarantined []node.ReplicaReport `json:"quarantined"`
-}
-
-type recoverRequest struct {
-	Group          ids.Group `json:"group"`
-	FromQuarantine bool      `json:"from_quarantine"`
+	KnownTerm   uint64               `json:"known_term"` // the last that a leader announced
 }
 
 var (
 	copiesMethod  = method[ids.Group, groupCopies]{"admin.copies", transport.Bulk, commandTimeout}
-	recoverMethod = method[recoverRequest, api.Empty]{"admin.recover", transport.Control, 10 * commandTimeout}
+	recoverMethod = method[node.RecoveryRequest, api.Empty]{"admin.recover", transport.Control, 10 * commandTimeout}
 )
 
 func (s *Service) getLocalCopies(ctx context.Context, group ids.Group) (*groupCopies, error) {
@@ -38,20 +34,24 @@ func (s *Service) getLocalCopies(ctx context.Context, group ids.Group) (*groupCo
 		return nil, err
 	}
 	quarantined, err := node.Await(ctx, func(done func([]node.ReplicaReport)) { s.node.GetQuarantinedReplicas(group, done) })
-	return &groupCopies{Incarnation: report.Incarnation, Current: report.Replicas, Quarantined: quarantined}, err
+	return &groupCopies{Incarnation: report.Incarnation, Current: report.Replicas, Quarantined: quarantined, KnownTerm: s.node.GetGroupView(group).Term}, err
 }
 
-func (s *Service) recoverLocalGroup(ctx context.Context, request recoverRequest) (*api.Empty, error) {
-	return &api.Empty{}, awaitError(ctx, func(done func(error)) { s.node.RecoverGroup(request.Group, request.FromQuarantine, done) })
+func (s *Service) recoverLocalGroup(ctx context.Context, request node.RecoveryRequest) (*api.Empty, error) {
+	return &api.Empty{}, awaitError(ctx, func(done func(error)) { s.node.RecoverGroup(request, done) })
 }
 
 func (s *Service) recoverGroup(request *http.Request, body *api.RecoverRequest) (*api.Recovery, error) {
-	catalog, group, err := s.getPathGroup(request)
+	_, group, err := s.getPathGroup(request)
+	if err != nil && request.PathValue("group") == controller.MetadataGroupName && s.node.GetCluster() != 0 {
+		// If every copy of the catalog is quarantined, no node can load one before this recovery.
+		group, err = &controller.Group{ID: ids.MetadataGroup}, nil
+	}
 	if err != nil {
 		return nil, err
 	}
-	state := s.getLocalState(catalog)
-	recovery, err := planRecovery(group, copiesMethod.callAll(request.Context(), s, state.getLiveNodes(), group.ID))
+	copies := copiesMethod.callAll(request.Context(), s, s.node.GetLiveNodes(), group.ID)
+	recovery, err := planRecovery(group, copies)
 	if err != nil || body.Confirmation == "" {
 		return recovery, err
 	}
@@ -59,7 +59,11 @@ func (s *Service) recoverGroup(request *http.Request, body *api.RecoverRequest) 
 		return nil, newError(controller.CodeConflict, "confirmation %.100q does not match the best surviving replica of group %s; repeat the dry run", body.Confirmation, recovery.Group)
 	}
 	source := recovery.Source
-	if _, err := recoverMethod.call(request.Context(), s, source.Node, recoverRequest{Group: group.ID, FromQuarantine: source.IsQuarantined}); err != nil {
+	command := node.RecoveryRequest{Group: group.ID, FromQuarantine: source.IsQuarantined}
+	for _, answer := range copies {
+		command.KnownTerm = max(command.KnownTerm, answer.KnownTerm)
+	}
+	if _, err := recoverMethod.call(request.Context(), s, source.Node, command); err != nil {
 		return nil, fmt.Errorf("recover group %s: %w", recovery.Group, err)
 	}
 	s.waitUntil(request.Context(), leaderTimeout, func() bool { return s.node.GetGroupView(group.ID).Leader == source.Node })
@@ -90,7 +94,7 @@ func rankSurvivors(copies map[ids.Node]*groupCopies) []survivor {
 			for _, gap := range report.Gaps {
 				candidate.GapOffsets += gap.End - gap.Start
 			}
-			if report.LastIndex > 0 {
+			if report.LastIndex > 0 || report.CommitOffset > 0 {
 				survivors = append(survivors, survivor{candidate, &report})
 			}
 		}
@@ -100,7 +104,8 @@ func rankSurvivors(copies map[ids.Node]*groupCopies) []survivor {
 	})
 	for i, other := range survivors {
 		if other.GapOffsets > 0 && other.estimateHeldOffsets() > survivors[0].estimateHeldOffsets() {
-			survivors[0], survivors[i] = other, survivors[0]
+			copy(survivors[1:], survivors[:i])
+			survivors[0] = other
 		}
 	}
 	return survivors
@@ -114,6 +119,14 @@ func planRecovery(group *controller.Group, copies map[ids.Node]*groupCopies) (*a
 		return nil, newError(controller.CodeConflict, "no reachable node holds a copy of group %s; it was placed on nodes %s", name, formatList(sortNodes(group.Voters)))
 	}
 	source := survivors[0]
+	if group.ID == ids.MetadataGroup {
+		// Nodes delete the replicas of a group whose record is missing from the middle of the catalog's log.
+		i := slices.IndexFunc(survivors, func(other survivor) bool { return other.GapOffsets == 0 })
+		if i < 0 {
+			return nil, newError(controller.CodeConflict, "every reachable copy of group %s has a gap, and recovering from one would delete the topics created in it; start a node that has a whole copy", name)
+		}
+		source = survivors[i]
+	}
 	recovery := &api.Recovery{
 		Group: name, Source: source.RecoveryCandidate,
 		Confirmation: fmt.Sprintf("%d-%d-%d-%d-%t", group.ID, source.Node, source.LastTerm, source.LastIndex, source.IsQuarantined),
@@ -131,7 +144,13 @@ func planRecovery(group *controller.Group, copies map[ids.Node]*groupCopies) (*a
 	}
 	var intact, unreachable []ids.Node
 	voterCount := 0
-	for _, member := range newest.Members {
+	members := newest.Members
+	if len(members) == 0 { // only segments have survived
+		for _, id := range group.Voters {
+			members = append(members, node.MemberReport{Node: id, IsVoter: true})
+		}
+	}
+	for _, member := range members {
 		if !member.IsVoter {
 			continue
 		}

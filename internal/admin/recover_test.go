@@ -51,3 +51,17 @@ func TestRecoveryPlan(t *testing.T) {
 		})
 	}
 }
+
+func TestMetadataIsNeverRecoveredFromACopyWithAGap(t *testing.T) {
+	group := &controller.Group{ID: ids.MetadataGroup, Voters: []ids.Node{1, 2, 3}}
+	copies := map[ids.Node]*groupCopies{
+		4: {Current: []node.ReplicaReport{{LastIndex: 100, CommitIndex: 100, CommitOffset: 100, Gaps: []segment.Range{{Start: 10, End: 20}}}}},
+	}
+	_, err := planRecovery(group, copies)
+	require.ErrorContains(t, err, "has a gap")
+
+	copies[5] = &groupCopies{Current: []node.ReplicaReport{{LastIndex: 50, CommitIndex: 50, CommitOffset: 50}}}
+	recovery, err := planRecovery(group, copies)
+	require.NoError(t, err)
+	require.Equal(t, ids.Node(5), recovery.Source.Node)
+}

@@ -84,6 +84,11 @@ func (c *Catalog) applyRecord(kind, name string, value []byte) error {
 		err := json.Unmarshal(value, &nextGroup)
 		c.NextGroup = max(c.NextGroup, nextGroup)
 		return err
+	case kindSkipped:
+		var skipped groupRange
+		err := json.Unmarshal(value, &skipped)
+		c.skippedGroups = append(slices.Clip(c.skippedGroups), skipped)
+		return err
 	case kindSettings:
 		return c.applySettings(value)
 	case kindUser:

@@ -95,18 +95,32 @@ type Catalog struct {
 	Topics   map[string]*Topic
 	Groups   map[ids.Group]*Group // includes the metadata group once the cluster is founded
 	Settings Settings
-	// NextGroup is above every group ID ever assigned: a lower ID that is not in Groups was deleted.
+	// NextGroup is above every group ID ever assigned.
 	NextGroup ids.Group
 	// SettingOverrides holds the cluster settings that were given explicitly.
 	SettingOverrides map[string]string
 
 	topicsByID map[[16]byte]*Topic
+	// skippedGroups may have been assigned by records that a recovery of the metadata group lost.
+	skippedGroups []groupRange
 	// users holds undecoded records, so that applying an import parses nothing.
 	users      map[string]string
 	exactACLs  map[string][]ACL // by user name
 	prefixACLs []ACL
 	// UserVersion changes whenever a user or an ACL does. It is local to this process.
 	UserVersion uint64
+}
+
+// groupRange is the IDs from Start up to End.
+type groupRange struct {
+	Start ids.Group `json:"start"`
+	End   ids.Group `json:"end"`
+}
+
+// IsDeleted reports whether the group's topic was deleted, so that its replicas can be.
+func (c *Catalog) IsDeleted(id ids.Group) bool {
+	return id != ids.MetadataGroup && id < c.NextGroup && c.Groups[id] == nil &&
+		!slices.ContainsFunc(c.skippedGroups, func(skipped groupRange) bool { return id >= skipped.Start && id < skipped.End })
 }
 
 // GetTopicByID returns nil if no topic has id.

@@ -38,6 +38,7 @@ type placedGroup struct {
 // layout is the working state of one planning step.
 type layout struct {
 	catalog          *Catalog
+	generation       uint64
 	ring             []*server
 	servers          map[ids.Node]*server
 	groups           []*placedGroup // by ID
@@ -54,7 +55,7 @@ func newAllAliveView() View {
 }
 
 func newLayout(catalog *Catalog, view View) *layout {
-	l := &layout{catalog: catalog, servers: map[ids.Node]*server{}, rackSizes: rackSizes{}, stayingRackSizes: rackSizes{}}
+	l := &layout{catalog: catalog, generation: view.Generation, servers: map[ids.Node]*server{}, rackSizes: rackSizes{}, stayingRackSizes: rackSizes{}}
 	for index, node := range buildRing(catalog) {
 		downtime := view.GetDowntime(node.ID)
 		isStaying := node.State != NodeDecommissioning

@@ -16,7 +16,12 @@ const (
 	MaxMeanReplicasPerNode = 5000
 )
 
-const defaultReplicaCount = 3
+const (
+	defaultReplicaCount = 3
+	// Each View.Generation has its own range of group IDs, because the groups that a recovery has forgotten
+	// may still have replicas.
+	generationShift = 32
+)
 
 func planCreateTopic(catalog *Catalog, view View, command *CreateTopic) ([]batch.Record, *Error) {
 	if err := ValidateTopicName(command.Name); err != nil {
@@ -151,18 +156,22 @@ func (l *layout) addGroups(topic *Topic, groupCount int) ([]batch.Record, *Error
 	}
 	groups := make([]*placedGroup, groupCount-len(topic.Groups))
 	topic.Groups = slices.Clone(topic.Groups)
+	firstID := max(l.catalog.NextGroup, ids.Group(l.generation<<generationShift))
 	for i := range groups {
-		id := l.catalog.NextGroup + ids.Group(i)
+		id := firstID + ids.Group(i)
 		groups[i] = &placedGroup{Group: &Group{ID: id, Topic: topic.Name, Partition: int32(len(topic.Groups))}}
 		topic.Groups = append(topic.Groups, id)
 	}
 	if err := l.placeGroups(groups, topic); err != nil {
 		return nil, err
 	}
-	records := make([]batch.Record, 0, len(groups)+2)
+	records := make([]batch.Record, 0, len(groups)+3)
+	if start := l.catalog.NextGroup; start < firstID {
+		records = append(records, newRecord(kindSkipped, formatGroupID(start), encodeJSON(groupRange{start, firstID})))
+	}
 	for _, group := range groups {
 		group.Founders = getFounders(group.servers)
 		records = append(records, newGroupRecord(group.Group))
 	}
-	return append(records, newRecord(kindNextGroup, "", encodeJSON(l.catalog.NextGroup+ids.Group(len(groups))))), nil
+	return append(records, newRecord(kindNextGroup, "", encodeJSON(firstID+ids.Group(len(groups))))), nil
 }

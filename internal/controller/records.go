@@ -22,6 +22,7 @@ const (
 	kindGroup     = "group"
 	kindVoters    = "voters"
 	kindNextGroup = "next-group"
+	kindSkipped   = "skipped-groups" // the name is the range's first ID
 	kindSettings  = "settings"
 	kindUser      = "user"
 	kindACL       = "acl" // the name is the ACL's JSON

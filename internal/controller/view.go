@@ -24,6 +24,8 @@ type View struct {
 	GetDowntime func(ids.Node) time.Duration
 	GetGroup    func(ids.Group) GroupView
 	NewRandom   func() uint64
+	// Generation grows with each recovery of the metadata group.
+	Generation uint64
 }
 
 // IsMoving reports whether the group's known membership differs from its placement.

@@ -42,7 +42,7 @@ func (n *Node) Append(requests ...*AppendRequest) {
 }
 
 func (n *Node) getMissingGroupError(id ids.Group) error {
-	if isDeleted(n.catalog.Load(), id) {
+	if n.catalog.Load().IsDeleted(id) {
 		return ErrUnknownGroup
 	}
 	return ErrNotLeader

@@ -117,14 +117,14 @@ func (n *Node) publishCatalog(catalog *controller.Catalog) {
 	n.noteActivity()
 	n.catalog.Store(catalog)
 	n.topology.update(func() {
-		maps.DeleteFunc(n.topology.views, func(id ids.Group, _ GroupView) bool { return isDeleted(catalog, id) })
+		maps.DeleteFunc(n.topology.views, func(id ids.Group, _ GroupView) bool { return catalog.IsDeleted(id) })
 	})
-	maps.DeleteFunc(n.directory.entries, func(id ids.Group, _ *directoryEntry) bool { return isDeleted(catalog, id) })
-	maps.DeleteFunc(n.tombstones, func(id ids.Group, _ raft.ReplicaID) bool { return isDeleted(catalog, id) })
+	maps.DeleteFunc(n.directory.entries, func(id ids.Group, _ *directoryEntry) bool { return catalog.IsDeleted(id) })
+	maps.DeleteFunc(n.tombstones, func(id ids.Group, _ raft.ReplicaID) bool { return catalog.IsDeleted(id) })
 	n.applySettings()
 	n.connectCatalogNodes()
 	for _, g := range n.groupList {
-		if g.applyCatalog(catalog); isDeleted(catalog, g.id) {
+		if g.applyCatalog(catalog); catalog.IsDeleted(g.id) {
 			n.removeGroup(g, true)
 		}
 	}

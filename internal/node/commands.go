@@ -10,6 +10,7 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/raft"
 	"pacelog/internal/transport"
 )
 
@@ -193,7 +194,7 @@ func (n *Node) runNextCommand() {
 }
 
 func (n *Node) planCommand(plan planFunction, term uint64, finish func(commandReply)) {
-	catalog, view, offset := n.catalog.Load(), n.buildView(), n.control.reader.offset
+	catalog, view, offset := n.catalog.Load(), n.buildView(term), n.control.reader.offset
 	var data batch.Batch
 	var refusal *controller.Error
 	n.loop.Go(func() {
@@ -213,7 +214,7 @@ func (n *Node) planCommand(plan planFunction, term uint64, finish func(commandRe
 	})
 }
 
-func (n *Node) buildView() controller.View {
+func (n *Node) buildView(term uint64) controller.View {
 	downtimes := map[ids.Node]time.Duration{}
 	for _, p := range n.peerList {
 		if !p.link.IsAlive {
@@ -222,7 +223,7 @@ func (n *Node) buildView() controller.View {
 	}
 	return controller.View{
 		Now: n.getWallTime(), GetDowntime: func(id ids.Node) time.Duration { return downtimes[id] }, GetGroup: n.GetGroupView,
-		NewRandom: rand.New(rand.NewPCG(n.random.Uint64(), n.random.Uint64())).Uint64,
+		NewRandom: rand.New(rand.NewPCG(n.random.Uint64(), n.random.Uint64())).Uint64, Generation: raft.GetGeneration(term),
 	}
 }
 

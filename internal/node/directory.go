@@ -160,7 +160,7 @@ func (n *Node) handleAnnouncement(p *peer, r *wire.Reader) {
 		inStep[i] = ids.Node(r.GetInt())
 	}
 	old := n.directory.entries[id]
-	if r.Err != nil || p.cluster != n.identity.Cluster || isDeleted(n.catalog.Load(), id) {
+	if r.Err != nil || p.cluster != n.identity.Cluster || n.catalog.Load().IsDeleted(id) {
 		return
 	}
 	g := n.groups[id]

@@ -56,7 +56,7 @@ func (n *Node) foundGroup(id ids.Group, founders []controller.Founder) {
 
 // handleMessageForMissingReplica asks for a checkpoint, and creates the replica from it.
 func (n *Node) handleMessageForMissingReplica(p *peer, id ids.Group, message *raft.Message) *group {
-	if message.To <= n.tombstones[id] || isDeleted(n.catalog.Load(), id) || p.cluster != n.identity.Cluster {
+	if message.To <= n.tombstones[id] || n.catalog.Load().IsDeleted(id) || p.cluster != n.identity.Cluster {
 		return nil
 	}
 	if message.Kind == raft.MessageAppend {
@@ -77,10 +77,6 @@ func (n *Node) handleMessageForMissingReplica(p *peer, id ids.Group, message *ra
 		n.removeGroup(old, true)
 	}
 	return n.createGroup(id, self, message.Checkpoint)
-}
-
-func isDeleted(catalog *controller.Catalog, id ids.Group) bool {
-	return id != ids.MetadataGroup && id < catalog.NextGroup && catalog.Groups[id] == nil
 }
 
 // removeGroup ends a replica for good. Its files go once its tombstone is durable, so that it never

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"path"
 	"time"
 
 	"pacelog/internal/storage/compaction"
@@ -175,33 +174,6 @@ func (n *Node) deleteNextFile() {
 		}
 		n.deleteNextFile()
 	}})
-}
-
-// findOrphanedStores deletes the stores of replicas that were removed just before the last stop.
-func (n *Node) findOrphanedStores() {
-	directory := n.getStoresDirectory()
-	var names []string
-	var err error
-	n.loop.Go(func() { names, err = n.fs.List(directory) }, func() {
-		if n.isStopped {
-			return // its list of replicas is empty
-		}
-		if err != nil {
-			n.loop.After(deletionRetryDelay, n.findOrphanedStores)
-			return
-		}
-		isLive := map[string]bool{}
-		for _, g := range n.groupList {
-			isLive[formatStoreName(g.id, g.storeID)] = true
-		}
-		n.afterSync(func() {
-			for _, name := range names {
-				if !isLive[name] {
-					n.deleteTree(path.Join(directory, name))
-				}
-			}
-		})
-	})
 }
 
 // scrubNextChunk finds damage in data that nobody reads.

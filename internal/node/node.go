@@ -123,7 +123,6 @@ func (n *Node) start() {
 	for _, g := range n.groupList {
 		g.openStore()
 	}
-	n.findOrphanedStores()
 	n.tick()
 }
 

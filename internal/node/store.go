@@ -79,6 +79,11 @@ func formatStoreName(id ids.Group, storeID uint64) string {
 	return fmt.Sprintf("%d-%016x", id, storeID)
 }
 
+func parseStoreName(name string) (id ids.Group, storeID uint64, isStore bool) {
+	_, err := fmt.Sscanf(name, "%d-%x", &id, &storeID)
+	return id, storeID, err == nil
+}
+
 func (n *Node) getStoresDirectory() string {
 	return path.Join(n.getIncarnationDirectory(n.identity.Incarnation), storesName)
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -65,6 +66,20 @@ func (n *Node) IsNodeAlive(id ids.Node) bool {
 	n.topology.mutex.RLock()
 	defer n.topology.mutex.RUnlock()
 	return id == n.config.ID || n.topology.alive[id]
+}
+
+// GetLiveNodes returns this node and the peers that answer heartbeats. It needs no catalog.
+func (n *Node) GetLiveNodes() []ids.Node {
+	n.topology.mutex.RLock()
+	defer n.topology.mutex.RUnlock()
+	nodes := []ids.Node{n.config.ID}
+	for id, isAlive := range n.topology.alive {
+		if isAlive {
+			nodes = append(nodes, id)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
 }
 
 // IsIsolated reports that the node has peers and has heard from none for the election timeout. Front

@@ -133,20 +133,3 @@ func (g *Group) proposeMembership(next *Membership, time int64) {
 	g.Propose(Entry{Kind: EntryMembership, Time: time, Data: w.Buffer})
 	g.resetFollowers()
 }
-
-// recoveryGeneration is added to the replica IDs and the term of a recovered group, which puts them above
-// anything that the lost majority can have issued.
-const recoveryGeneration = 1 << 16
-
-// PlanRecovery returns the checkpoint from which a new replica on node becomes the group's only voter. It
-// treats every entry of g as committed, so g must be discarded.
-func (g *Group) PlanRecovery(node ids.Node, incarnation ids.Incarnation) (Member, *Checkpoint) {
-	g.commitThrough(g.LastIndex())
-	self := Member{ID: g.membership.NextID + recoveryGeneration, Node: node, Incarnation: incarnation, IsVoter: true}
-	checkpoint := g.buildCheckpoint()
-	checkpoint.Membership = &Membership{Index: g.commit, NextID: self.ID + 1, Members: []Member{self}}
-	return self, checkpoint
-}
-
-// SkipTermsAfterRecovery moves a recovered replica past oldTerm and the terms of its lost majority.
-func (g *Group) SkipTermsAfterRecovery(oldTerm uint64) { g.term = oldTerm + recoveryGeneration }

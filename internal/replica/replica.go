@@ -77,20 +77,6 @@ func DecodeBase(host Host, reader *wire.Reader) (*Replica, error) {
 	return r, err
 }
 
-// PlanRecovery returns a replica that starts from everything r holds, as the only voter of the group, on
-// the given node. r must be discarded. The new replica uses r's segments.
-func (r *Replica) PlanRecovery(host Host, node raft.Member) (*Replica, error) {
-	self, checkpoint := r.Raft.PlanRecovery(node.Node, node.Incarnation)
-	recovered, err := New(host, self, checkpoint)
-	if err != nil {
-		return nil, err
-	}
-	recovered.Raft.SkipTermsAfterRecovery(r.Raft.Term())
-	recovered.recent = r.recent
-	recovered.RewindFlush()
-	return recovered, nil
-}
-
 // Apply implements raft.StateMachine.
 func (r *Replica) Apply(entry *raft.Entry) int64 {
 	switch entry.Kind {

@@ -118,7 +118,7 @@ func (p *producer) pumpWindow() {
 	for len(p.window) > 0 && p.window[0].isFinished {
 		p.window = p.window[1:]
 	}
-	if p.group < c.catalog.NextGroup && c.catalog.Groups[p.group] == nil {
+	if c.catalog.IsDeleted(p.group) {
 		p.window = nil
 	}
 	if p.target == nil || p.target.isEnded {

@@ -29,7 +29,7 @@ type committedOffset struct {
 // isOrphaned reports that the offset's topic was deleted, even if another now has its name. A catalog that
 // is behind never reports a live topic as deleted.
 func (o committedOffset) isOrphaned(catalog *controller.Catalog) bool {
-	return o.logGroup < catalog.NextGroup && catalog.Groups[o.logGroup] == nil
+	return catalog.IsDeleted(o.logGroup)
 }
 
 func countOffsetBytes(key topicPartition, offset committedOffset) int {

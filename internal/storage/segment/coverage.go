@@ -17,6 +17,8 @@ type Coverage struct {
 	CompactedThrough int64 // below this offset, all content is durably compacted to at least this point
 	PurgedThrough    int64 // below this offset, no tombstone remains
 	DamageCount      int64 // ranges dropped since Open because they failed verification
+	// EndDigest is the log's running digest at the end of Written, or 0 if that is unknown.
+	EndDigest uint64
 
 	// snapshots runs from the start of compacted content to its compaction point, merged where they
 	// overlap. A readable prefix cannot end inside one.
@@ -62,7 +64,10 @@ func (s *Store) computeCoverage() *Coverage {
 		}
 		through.cleanPoint = min(through.cleanPoint, max(established.cleanPoint, previousEnd))
 		through.purgedPoint = min(through.purgedPoint, max(established.purgedPoint, previousEnd))
-		previousEnd = current.End
+		previousEnd, coverage.EndDigest = current.End, unknownDigest
+		if current.End == written.End {
+			coverage.EndDigest = uint64(written.digestAfter)
+		}
 	}
 	coverage.CompactedThrough = min(through.cleanPoint, previousEnd)
 	coverage.PurgedThrough = min(through.purgedPoint, previousEnd)

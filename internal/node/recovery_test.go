@@ -1,0 +1,217 @@
+package node
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/loop/looptest"
+	"pacelog/internal/raft"
+	"pacelog/internal/storage/vfs"
+	"pacelog/internal/storage/vfs/memfs"
+	"pacelog/internal/transport"
+)
+
+const dataGroup ids.Group = 2
+
+// emptyNetwork has no peers.
+type emptyNetwork struct{}
+
+func (emptyNetwork) Start(transport.Handler, []string)             {}
+func (emptyNetwork) SetCluster(ids.Cluster)                        {}
+func (emptyNetwork) SetPeerAddress(ids.Node, string)               {}
+func (emptyNetwork) GetSeedNode(string) ids.Node                   { return ids.NoNode }
+func (emptyNetwork) Send(ids.Node, transport.Lane, ...[]byte) bool { return false }
+
+// soleNode is a cluster of one node in virtual time. The simulator cannot run recoveries, because they
+// rewrite the history that it checks.
+type soleNode struct {
+	*Node
+	t           *testing.T
+	scheduler   *looptest.Scheduler
+	processLoop *looptest.Loop
+	files       *memfs.FS
+	startCount  uint64
+}
+
+func newSoleNode(t *testing.T) *soleNode {
+	s := &soleNode{t: t, scheduler: looptest.NewScheduler(), files: memfs.New(1)}
+	s.startProcess()
+	s.awaitCall(func(done func(error)) { s.InitCluster(time.Minute, done) })
+	s.createTopic("events")
+	return s
+}
+
+func (s *soleNode) startProcess() {
+	s.startCount++
+	s.processLoop = s.scheduler.NewLoop()
+	var err error
+	s.Node, err = Open(Config{ID: 1, Rack: "rack", DataDirectory: "/", MemoryLimitBytes: 64 << 20}, Environment{
+		Loop: s.processLoop, FS: s.files, Network: emptyNetwork{}, Random: rand.New(rand.NewPCG(s.startCount, 0)), Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(s.t, err)
+	s.scheduler.RunFor(time.Second)
+}
+
+func (s *soleNode) cutPower() {
+	s.processLoop.Kill()
+	s.files.PowerCycle()
+}
+
+func (s *soleNode) awaitCall(start func(done func(error))) {
+	s.t.Helper()
+	isDone := false
+	start(func(err error) {
+		require.NoError(s.t, err)
+		isDone = true
+	})
+	require.True(s.t, s.scheduler.RunUntil(func() bool { return isDone }, time.Minute))
+}
+
+func (s *soleNode) createTopic(name string) {
+	s.awaitCall(func(done func(error)) {
+		s.Execute(controller.Command{CreateTopic: &controller.CreateTopic{Name: name, GroupCount: 1, ReplicaCount: 1}}, time.Minute, done)
+	})
+	s.scheduler.RunFor(time.Second)
+}
+
+func (s *soleNode) appendValues(values ...string) {
+	s.t.Helper()
+	for _, value := range values {
+		s.awaitCall(func(done func(error)) {
+			data := batch.Build([]batch.Record{{Value: []byte(value)}})
+			s.Append(&AppendRequest{Group: dataGroup, Batch: data, Timeout: time.Minute, Done: func(result AppendResult) { done(result.Err) }})
+		})
+	}
+}
+
+// syncSegments makes the records durable in the store, and removes them from memory.
+func (s *soleNode) syncSegments() {
+	s.loop.Post(func() {
+		for _, g := range s.groupList {
+			g.syncEverything()
+		}
+	})
+	s.scheduler.RunFor(time.Second)
+}
+
+func (s *soleNode) readValues() (values []string) {
+	s.t.Helper()
+	for part := (GroupRead{Position: Position{LogEnd: 1}}); part.NextOffset < part.Position.LogEnd; {
+		request := &ReadRequest{MaxBytes: 1 << 20, Groups: []GroupRead{{Group: dataGroup, Offset: part.NextOffset, MaxBytes: 1 << 20, Term: NoTerm}}}
+		s.awaitCall(func(done func(error)) {
+			request.Done = func() { done(request.Groups[0].Err) }
+			s.Read(request)
+		})
+		part = request.Groups[0]
+		for data := range batch.Split(bytes.Join(part.Chunks, nil)) {
+			require.NoError(s.t, data.VisitRecords(func(record *batch.Record) bool {
+				values = append(values, string(record.Value))
+				return true
+			}))
+		}
+	}
+	return values
+}
+
+// restartWithDamagedWAL flips a bit of the first WAL page that holds text, and so quarantines the data.
+func (s *soleNode) restartWithDamagedWAL(text string) {
+	s.cutPower()
+	for _, info := range s.files.ListFiles() {
+		if strings.HasSuffix(info.Path, "000000.wal") {
+			file, err := s.files.Open(info.Path, vfs.Existing)
+			require.NoError(s.t, err)
+			content := vfs.NewBuffer(int(info.Size))
+			_, err = file.ReadAt(content, 0)
+			require.NoError(s.t, err)
+			require.NoError(s.t, file.Close())
+			require.NoError(s.t, s.files.FlipBit(info.Path, 8*int64(bytes.Index(content, []byte(text)))))
+		}
+	}
+	s.startProcess()
+	require.Empty(s.t, s.groups)
+}
+
+func (s *soleNode) recoverFromQuarantine(groups ...ids.Group) {
+	s.t.Helper()
+	for _, id := range groups {
+		s.awaitCall(func(done func(error)) { s.RecoverGroup(RecoveryRequest{Group: id, FromQuarantine: true}, done) })
+	}
+	s.scheduler.RunFor(2 * time.Second)
+}
+
+func TestRecoveryKeepsSegmentsThatAreAheadOfADamagedWAL(t *testing.T) {
+	// The topic's name is in the catalog's log, which precedes the group's first base.
+	for _, damagedText := range []string{"second", "events"} {
+		t.Run(damagedText, func(t *testing.T) {
+			s := newSoleNode(t)
+			s.loop.Post(func() { s.groups[ids.MetadataGroup].flushing.retryTime = time.Hour }) // keeps the WAL unreleased
+			s.appendValues("first", "second", "third")
+			s.syncSegments()
+			s.restartWithDamagedWAL(damagedText)
+			s.recoverFromQuarantine(dataGroup)
+			s.appendValues("fourth")
+			s.syncSegments()
+			require.Equal(t, []string{"first", "second", "third", "fourth"}, s.readValues())
+		})
+	}
+}
+
+func TestInterruptedRecoveryCanBeRepeated(t *testing.T) {
+	s := newSoleNode(t)
+	s.appendValues("first")
+	s.syncSegments()
+	s.appendValues("second", "third")
+	s.restartWithDamagedWAL("third")
+	s.recoverFromQuarantine(ids.MetadataGroup)
+
+	s.files.SetFaultHook(func(_ memfs.Operation, name string) error {
+		if strings.HasSuffix(name, ".wal") && strings.HasPrefix(name, s.getIncarnationDirectory(s.identity.Incarnation)) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	s.RecoverGroup(RecoveryRequest{Group: dataGroup, FromQuarantine: true}, func(error) { t.Error("the recovery ended without a WAL") })
+	s.scheduler.RunFor(time.Second)
+	s.files.SetFaultHook(nil)
+	s.cutPower()
+	s.startProcess()
+	s.scheduler.RunFor(3 * quarantineInterval)
+
+	s.recoverFromQuarantine(dataGroup)
+	require.Equal(t, []string{"first", "second"}, s.readValues())
+}
+
+func TestRecoveryPassesTheKnownTerm(t *testing.T) {
+	s := newSoleNode(t)
+	const knownTerm = 200_000
+	s.awaitCall(func(done func(error)) { s.RecoverGroup(RecoveryRequest{Group: dataGroup, KnownTerm: knownTerm}, done) })
+	s.appendValues("first")
+	require.Greater(t, raft.GetGeneration(s.GetGroupView(dataGroup).Term), raft.GetGeneration(knownTerm))
+	require.Greater(t, s.groups[dataGroup].Raft.Self().ID, raft.ReplicaID(knownTerm))
+}
+
+func TestRecoveredCatalogNeitherReusesNorDeletesForgottenGroups(t *testing.T) {
+	s := newSoleNode(t)
+	const forgottenGroup = dataGroup + 1
+	s.loop.Post(func() {
+		s.foundGroup(forgottenGroup, []controller.Founder{{Node: 1, Incarnation: s.identity.Incarnation}})
+	})
+	s.awaitCall(func(done func(error)) { s.RecoverGroup(RecoveryRequest{Group: ids.MetadataGroup}, done) })
+	for i := range 2 {
+		s.createTopic(fmt.Sprint("later", i))
+	}
+	require.Len(t, s.GetCatalog().Groups, 4)
+	require.NotContains(t, s.GetCatalog().Groups, forgottenGroup)
+	require.Contains(t, s.groups, forgottenGroup)
+}

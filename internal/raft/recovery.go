@@ -1,0 +1,28 @@
+package raft
+
+import "pacelog/internal/ids"
+
+// generationLength is added to the replica IDs and the term of a recovered group, which puts them above
+// anything that the lost majority can have issued. Terms stay Kafka leader epochs for 32,767 recoveries.
+const generationLength = 1 << 16
+
+// GetGeneration returns a number that grows with each recovery of the group that has reached term.
+func GetGeneration(term uint64) uint64 { return term / generationLength }
+
+// DiscardUncommitted removes the entries above the commit index, from a replica that is being recovered.
+func (g *Group) DiscardUncommitted() { g.truncateFrom(g.commit + 1) }
+
+// PlanRecovery returns the checkpoint from which a new replica on node becomes the group's only voter. It
+// treats every entry of g as committed, so g must be discarded. knownTerm is the highest term that anyone has
+// seen, which is above g's if g predates an earlier recovery.
+func (g *Group) PlanRecovery(node ids.Node, incarnation ids.Incarnation, knownTerm uint64) (Member, *Checkpoint) {
+	g.commitThrough(g.LastIndex())
+	id := max(g.membership.NextID, ReplicaID(knownTerm)) + generationLength
+	self := Member{ID: id, Node: node, Incarnation: incarnation, IsVoter: true}
+	checkpoint := g.buildCheckpoint()
+	checkpoint.Membership = &Membership{Index: g.commit, NextID: id + 1, Members: []Member{self}}
+	return self, checkpoint
+}
+
+// SkipTermsAfterRecovery moves a recovered replica past knownTerm and the terms of its lost majority.
+func (g *Group) SkipTermsAfterRecovery(knownTerm uint64) { g.term = knownTerm + generationLength }

@@ -1,0 +1,51 @@
+package replica
+
+import "pacelog/internal/raft"
+
+// AdoptStoredRecords extends the log to the end of the store, which is ahead if the WAL has lost its newest
+// records. A recovered group would otherwise assign those offsets again, and read the old records there.
+// It is only for a replica that no longer takes part in its group.
+func (r *Replica) AdoptStoredRecords() {
+	coverage, state := r.holdings.coverage, &r.state
+	if len(coverage.Written) == 0 {
+		return
+	}
+	storedEnd := coverage.Written[len(coverage.Written)-1].End
+	if storedEnd <= state.NextOffset || r.hasUncommittedPrefix(storedEnd, coverage.EndDigest) {
+		return
+	}
+	r.Raft.DiscardUncommitted()
+	state.NextOffset, state.Digest = storedEnd, coverage.EndDigest
+	state.CompactionPoint, state.PurgePoint = max(state.CompactionPoint, coverage.CompactedThrough), max(state.PurgePoint, coverage.PurgedThrough)
+	r.holdings.isStale = true
+	r.Refresh(coverage)
+}
+
+// hasUncommittedPrefix reports whether the uncommitted entries reach offset with the expected digest.
+func (r *Replica) hasUncommittedPrefix(offset int64, expectedDigest uint64) bool {
+	digest := r.state.Digest
+	for _, entry := range r.Raft.GetUncommittedEntries() {
+		if data := GetBatch(&entry); data != nil {
+			if digest = data.ExtendDigest(digest); data.NextOffset() == offset {
+				return digest == expectedDigest
+			}
+		}
+	}
+	return false
+}
+
+// PlanRecovery returns a replica that starts from everything r holds, as the only voter of the group, on
+// the given node and after knownTerm. r must be discarded. The new replica uses r's segments.
+func (r *Replica) PlanRecovery(host Host, node raft.Member, knownTerm uint64) (*Replica, error) {
+	r.AdoptStoredRecords()
+	knownTerm = max(knownTerm, r.Raft.Term())
+	self, checkpoint := r.Raft.PlanRecovery(node.Node, node.Incarnation, knownTerm)
+	recovered, err := New(host, self, checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	recovered.Raft.SkipTermsAfterRecovery(knownTerm)
+	recovered.recent = r.recent
+	recovered.RewindFlush()
+	return recovered, nil
+}
