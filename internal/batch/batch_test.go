@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/snappy"
@@ -140,11 +141,39 @@ func TestValidateRefusesMalformedBatches(t *testing.T) {
 		"record count":        {setByte(60, 2), ErrInvalidRecord},
 		"offset delta":        {setByte(HeaderBytes+4, 2), ErrInvalidRecord},
 		"producer, no epoch":  {setByte(43, 0), ErrInvalidRecord},
+		"too many headers":    {func(Batch) Batch { return Build([]Record{{Headers: make([]Header, MaxHeaderCount+1)}}) }, ErrInvalidRecord},
 		"bytes after records": {func(b Batch) Batch { b = append(b, 0); b.finishHeader(3, 3000); return b }, ErrInvalidRecord},
 	} {
 		_, err := Validate(c.change(Build(sampleRecords)), false)
 		require.ErrorIs(t, err, c.expected, name)
 	}
+}
+
+func TestOnlyCompressedBatchesWaitForADecompressionSlot(t *testing.T) {
+	slots := decompressionSlots
+	defer func() { decompressionSlots = slots }()
+	synctest.Test(t, func(t *testing.T) {
+		decompressionSlots = make(chan struct{}, 1)
+		decompressionSlots <- struct{}{}
+		results := make(chan error, len(codecCases))
+		compressedCount := 0
+		for _, c := range codecCases {
+			data := c.build(sampleRecords)
+			if data.getAttributes()&attributeCodec != codecNone {
+				compressedCount++
+			}
+			go func() {
+				_, err := Validate(data, false)
+				results <- err
+			}()
+		}
+		synctest.Wait()
+		require.Len(t, results, len(codecCases)-compressedCount)
+		<-decompressionSlots
+		for range codecCases {
+			require.NoError(t, <-results)
+		}
+	})
 }
 
 func TestValidateCorrectsMaxTimestamp(t *testing.T) {

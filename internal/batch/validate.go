@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
 )
 
 // MaxBytes is the largest batch that is accepted from a client, as encoded. MaxDecompressedBytes bounds
@@ -12,6 +13,13 @@ const (
 	MaxBytes             = 4 << 20
 	MaxDecompressedBytes = 32 << 20
 )
+
+// MaxHeaderCount bounds the headers of one record. A header takes 2 bytes when encoded, and 40 when decoded.
+const MaxHeaderCount = 1 << 16
+
+// decompressionSlots bounds the validations that hold decompressed records, which can be a thousand times the
+// size of their requests. Further ones wait.
+var decompressionSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
 
 // Validation errors. Each is wrapped with the offending value.
 var (
@@ -29,12 +37,18 @@ func Validate(data []byte, requireKeys bool) (Batch, error) {
 	if err := b.validateHeader(); err != nil {
 		return nil, err
 	}
+	if b.getAttributes()&attributeCodec != codecNone {
+		decompressionSlots <- struct{}{}
+		defer func() { <-decompressionSlots }()
+	}
 	var recordErr error
 	index, maxTimestamp := int64(0), int64(math.MinInt64)
 	err := b.scanRecords(func(record parsedRecord) bool {
 		switch {
 		case record.offsetDelta != index:
 			recordErr = fmt.Errorf("%w: record %d has offset delta %d", ErrInvalidRecord, index, record.offsetDelta)
+		case record.headerCount > MaxHeaderCount:
+			recordErr = fmt.Errorf("%w: record %d has %d headers, above the limit of %d", ErrInvalidRecord, index, record.headerCount, MaxHeaderCount)
 		case requireKeys && record.key == nil:
 			recordErr = fmt.Errorf("%w: record %d has no key, which a compacted topic requires", ErrInvalidRecord, index)
 		}
