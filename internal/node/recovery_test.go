@@ -155,7 +155,6 @@ func TestRecoveryKeepsSegmentsThatAreAheadOfADamagedWAL(t *testing.T) {
 	for _, damagedText := range []string{"second", "events"} {
 		t.Run(damagedText, func(t *testing.T) {
 			s := newSoleNode(t)
-			s.loop.Post(func() { s.groups[ids.MetadataGroup].flushing.retryTime = time.Hour }) // keeps the WAL unreleased
 			s.appendValues("first", "second", "third")
 			s.syncSegments()
 			s.restartWithDamagedWAL(damagedText)
@@ -169,10 +168,9 @@ func TestRecoveryKeepsSegmentsThatAreAheadOfADamagedWAL(t *testing.T) {
 
 func TestInterruptedRecoveryCanBeRepeated(t *testing.T) {
 	s := newSoleNode(t)
-	s.appendValues("first")
+	s.appendValues("first", "second")
 	s.syncSegments()
-	s.appendValues("second", "third")
-	s.restartWithDamagedWAL("third")
+	s.restartWithDamagedWAL("second")
 	s.recoverFromQuarantine(ids.MetadataGroup)
 
 	s.files.SetFaultHook(func(_ memfs.Operation, name string) error {
