@@ -120,7 +120,8 @@ func (s *server) findUnfinishedWork() (problem string) {
 	return problem
 }
 
-// getReplica returns nil if the server is down or has no replica of the group.
+// getReplica returns nil if the server is down or has no replica of the group. Callers avoid the methods that
+// read the clock: the node would keep that time for its next batch.
 func (s *server) getReplica(group ids.Group) (found *replica.Replica) {
 	if s.process != nil {
 		s.process.node.VisitReplicas(func(id ids.Group, r *replica.Replica) {
@@ -145,7 +146,7 @@ func (c *cluster) findGroupProblem(m *groupModel) string {
 		}
 		coverage, retention := r.Coverage(), m.retention
 		switch {
-		case r.Raft.CommitIndex() != m.commitIndex || r.Raft.LastIndex() != m.commitIndex || !r.Raft.IsInStep():
+		case r.Raft.CommitIndex() != m.commitIndex || r.Raft.LastIndex() != m.commitIndex || len(r.GetGaps()) > 0:
 			return fmt.Sprintf("is not in step on node %d: commit index %d of %d, gaps %v", member.Node, r.Raft.CommitIndex(), m.commitIndex, r.GetGaps())
 		case max(coverage.CompactedThrough, retention.LogStart) < retention.CompactionPoint || max(coverage.PurgedThrough, retention.LogStart) < retention.PurgePoint:
 			return fmt.Sprintf("is not compacted to %+v on node %d: %+v", retention, member.Node, *coverage)

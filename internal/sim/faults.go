@@ -55,6 +55,7 @@ func listFaults() []action {
 		{"message reordering", func(c *cluster) { c.raiseRate(&c.network.reorderRate) }},
 		{"connection reset", (*cluster).resetConnections},
 		{"rolling outage", (*cluster).startRollingOutage},
+		{"starved loop", (*cluster).starveLoop},
 		{"clock skew", (*cluster).skewClock},
 		{"power loss on several nodes", func(c *cluster) { c.crashServers((*server).cutPower, c.drawServers()...) }},
 		{"power loss on all nodes", func(c *cluster) { c.crashServers((*server).cutPower, c.servers...) }},
@@ -216,6 +217,13 @@ func (c *cluster) pauseProcess() {
 	}
 }
 
+// starveLoop makes batches of tasks large, which exposes state that is updated only at the end of a batch.
+func (c *cluster) starveLoop() {
+	s := c.drawFaultTarget()
+	s.extraBatchDelay = c.drawDuration(5*time.Millisecond, 300*time.Millisecond)
+	c.scheduleUndo(func() { s.extraBatchDelay = 0 })
+}
+
 // skewClock is never undone: nothing may depend on synchronized clocks.
 func (c *cluster) skewClock() {
 	s := c.drawFaultTarget()
@@ -294,7 +302,7 @@ func (c *cluster) fillDisk() {
 
 func (c *cluster) slowDisk() {
 	s := c.drawFaultTarget()
-	s.extraDiskDelay = c.drawDuration(10*time.Millisecond, 400*time.Millisecond)
+	s.extraDiskDelay = c.drawDuration(5*time.Millisecond, 300*time.Millisecond)
 	c.scheduleUndo(func() { s.extraDiskDelay = 0 })
 }
 

@@ -55,11 +55,12 @@ type producer struct {
 	epoch, nextSequence int64
 	window              []*appendModel
 	lastCommitted       *appendModel
+	acknowledgedOffset  int64 // the highest base offset, or -1
 	isPumpScheduled     bool
 }
 
 func (c *cluster) addProducer(kind producerKind, group ids.Group) *producer {
-	p := &producer{cluster: c, id: int64(len(c.producers) + 1), kind: kind, group: group}
+	p := &producer{cluster: c, id: int64(len(c.producers) + 1), kind: kind, group: group, acknowledgedOffset: -1}
 	c.producers = append(c.producers, p)
 	return p
 }
@@ -175,7 +176,7 @@ func (p *producer) handleResult(a *appendModel, source *process, result node.App
 		c.counts["retry deduplicated"]++
 		fallthrough
 	case err == nil:
-		m.visibleOffset = max(m.visibleOffset, a.offset+a.data.OffsetCount())
+		m.visibleOffset, p.acknowledgedOffset = max(m.visibleOffset, a.offset+a.data.OffsetCount()), max(p.acknowledgedOffset, a.offset)
 	case errors.Is(err, node.ErrOutcomeUnknown):
 		c.counts["append with unknown outcome"]++
 	default:

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"pacelog/internal/batch"
-	"pacelog/internal/ids"
 	"pacelog/internal/node"
 )
 
@@ -25,8 +24,8 @@ func (c *cluster) startRandomRead() {
 	if target == nil {
 		return
 	}
-	if c.drawChance(0.15) {
-		c.startLookup(target, m)
+	if c.drawChance(0.2) && len(c.producers) > 0 {
+		c.startRandomLookup(target, consistency)
 		return
 	}
 	request := &node.ReadRequest{Consistency: consistency, MaxBytes: drawElement(c.random, 1, 4<<10, 64<<10)}
@@ -134,32 +133,4 @@ func (m *groupModel) isRemovable(offset, logEnd int64) bool {
 	record := &m.records[offset]
 	return offset < m.retention.LogStart || record.value == nil && offset < m.retention.PurgePoint ||
 		record.supersededAt != 0 && record.supersededAt < min(m.retention.CompactionPoint, logEnd)
-}
-
-// startLookup checks a leader's search by timestamp.
-func (c *cluster) startLookup(target *process, m *groupModel) {
-	if m.id == ids.MetadataGroup {
-		return
-	}
-	visibleOffset, timestamp := m.visibleOffset, c.random.Int64N(int64(len(c.appends))+1)
-	finish := target.beginCall("lookup", func() {})
-	check := func(result node.LookupResult) {
-		c.checkPosition(target, m, node.Linearizable, result.Position, visibleOffset)
-		end := result.Offset
-		if end < 0 {
-			end = result.Position.LogEnd
-		} else if end >= m.getNextOffset() || m.records[end].timestamp != result.Timestamp || result.Timestamp < timestamp {
-			c.fail(checkReads, "node %d answers %+v for timestamp %d in group %d", target.config.ID, result, timestamp, m.id)
-		}
-		for offset := result.Position.LogStart; offset < end; offset++ {
-			if m.records[offset].timestamp >= timestamp && !m.isRemovable(offset, m.getNextOffset()) {
-				c.fail(checkReads, "node %d answers %+v for timestamp %d in group %d, expected offset %d", target.config.ID, result, timestamp, m.id, offset)
-			}
-		}
-	}
-	target.node.Look(&node.Lookup{Group: m.id, Kind: node.LookupTimestamp, Term: node.NoTerm, Timestamp: timestamp, Done: func(result node.LookupResult) {
-		if finish(); result.Err == nil {
-			c.scheduler.After(c.profile.networkDelay, func() { check(result) })
-		}
-	}})
 }

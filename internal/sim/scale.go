@@ -53,7 +53,7 @@ func RunScale(output io.Writer, serverCount, groupCount int) error {
 		}, func() bool { return c.countLeaders() == groupCount+1 })
 		measure("another append acknowledged in every group", c.appendToEveryGroup, c.areAppendsFinished)
 		c.scheduler.RunFor(2 * time.Second)
-		measure("the rack is in step after its restart", func() {
+		measure("the rack holds every record after its restart", func() {
 			for _, s := range rack {
 				s.start()
 			}
@@ -107,7 +107,7 @@ func (c *cluster) areAppendsFinished() bool {
 
 func (s *server) isBehind() (isBehind bool) {
 	s.process.node.VisitReplicas(func(id ids.Group, r *replica.Replica) {
-		isBehind = isBehind || !r.Raft.IsInStep() || r.State().NextOffset < s.cluster.getModel(id).getNextOffset()
+		isBehind = isBehind || len(r.GetGaps()) > 0 || r.State().NextOffset < s.cluster.getModel(id).getNextOffset()
 	})
 	return isBehind
 }

@@ -31,6 +31,7 @@ type server struct {
 	clockRate         float64
 	wallOffset        time.Duration
 	extraNetworkDelay time.Duration
+	extraBatchDelay   time.Duration
 
 	diskUsage      vfs.Usage
 	diskIdleTime   time.Duration
@@ -58,7 +59,16 @@ type process struct {
 // processLoop adds the disk's timing and the checks to a loop.
 type processLoop struct {
 	*looptest.Loop
-	process *process
+	process   *process
+	isWorking bool
+}
+
+// Now lets work measure its own I/O, although that takes no virtual time until the work has returned.
+func (l *processLoop) Now() time.Duration {
+	if l.isWorking {
+		return l.Loop.Now() + l.process.getDiskDelay()
+	}
+	return l.Loop.Now()
 }
 
 func (l *processLoop) SetFlush(flush func()) {
@@ -70,10 +80,14 @@ func (l *processLoop) SetFlush(flush func()) {
 
 func (l *processLoop) Go(work, done func()) {
 	if s := l.process.server; s.isDiskHung {
-		s.hungWork = append(s.hungWork, func() { l.Loop.Go(work, done) })
-	} else {
-		l.Loop.Go(work, done)
+		s.hungWork = append(s.hungWork, func() { l.Go(work, done) })
+		return
 	}
+	l.Loop.Go(func() {
+		l.isWorking = true
+		work()
+		l.isWorking = false
+	}, done)
 }
 
 func (c *cluster) addServer() *server {
@@ -100,12 +114,12 @@ func (s *server) start() {
 		return
 	}
 	p := &process{server: s}
-	p.loop = &processLoop{c.scheduler.NewLoop(), p}
+	p.loop = &processLoop{Loop: c.scheduler.NewLoop(), process: p}
 	p.loop.SetClockRate(s.clockRate)
 	p.loop.SetWallOffset(s.wallOffset)
-	p.loop.GetWorkDelay = func() time.Duration { return c.drawInterval(c.profile.syncDelay/2 + s.extraDiskDelay) }
+	p.loop.GetWorkDelay = func() time.Duration { return c.drawInterval(c.profile.syncDelay / 2) }
 	p.loop.GetDoneDelay = p.chargeDisk
-	p.loop.GetBatchDelay = func() time.Duration { return c.drawInterval(c.profile.batchDelay) }
+	p.loop.GetBatchDelay = func() time.Duration { return c.drawInterval(c.profile.batchDelay + s.extraBatchDelay) }
 	p.endpoint = &endpoint{process: p, seedNodes: map[string]ids.Node{}, connections: map[ids.Node]*connection{}}
 	c.logEvent("node %d starts", s.config.ID)
 	var err error
@@ -129,21 +143,27 @@ func (s *server) start() {
 	}
 }
 
-// chargeDisk returns how long the work that has just run keeps the disk's one queue busy.
-func (p *process) chargeDisk() time.Duration {
-	c, before := p.cluster, p.diskUsage
-	if p.disk.IsPowerLost() {
-		c.counts["crash inside a storage call"]++
-		p.crashInsideOperation()
+// getDiskDelay returns how long the I/O of the current work takes, including its wait in the disk's one queue.
+func (s *server) getDiskDelay() time.Duration {
+	c, before, after := s.cluster, s.diskUsage, s.disk.GetUsage()
+	if after == before {
 		return 0
 	}
-	if p.diskUsage = p.disk.GetUsage(); p.diskUsage == before {
+	byteCount := after.ReadBytes + after.WrittenBytes - before.ReadBytes - before.WrittenBytes
+	return max(0, s.diskIdleTime-c.getTime()) + getTransferTime(byteCount, c.profile.diskBytesPerSecond) +
+		time.Duration(after.SyncCount-before.SyncCount)*c.profile.syncDelay/2 + s.extraDiskDelay
+}
+
+// chargeDisk returns the time from the work that has just run until its completion.
+func (s *server) chargeDisk() time.Duration {
+	if s.disk.IsPowerLost() {
+		s.cluster.counts["crash inside a storage call"]++
+		s.crashInsideOperation()
 		return 0
 	}
-	byteCount := p.diskUsage.ReadBytes + p.diskUsage.WrittenBytes - before.ReadBytes - before.WrittenBytes
-	p.diskIdleTime = max(p.diskIdleTime, c.getTime()) + getTransferTime(byteCount, c.profile.diskBytesPerSecond) +
-		time.Duration(p.diskUsage.SyncCount-before.SyncCount)*c.profile.syncDelay/2
-	return p.diskIdleTime - c.getTime()
+	delay := s.getDiskDelay()
+	s.diskUsage, s.diskIdleTime = s.disk.GetUsage(), max(s.diskIdleTime, s.cluster.getTime()+delay)
+	return delay
 }
 
 // crashInsideOperation follows an operation that memfs has interrupted.

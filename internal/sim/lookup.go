@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"slices"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/node"
+)
+
+// startRandomLookup asks about the group of a random producer, and checks the answer if a leader gives it.
+func (c *cluster) startRandomLookup(target *process, consistency node.Consistency) {
+	p := drawElement(c.random, c.producers...)
+	m := c.getModel(p.group)
+	visibleOffset, acknowledgedOffset := m.visibleOffset, p.acknowledgedOffset
+	lookup := &node.Lookup{
+		Group: m.id, Kind: drawElement(c.random, node.LookupTimestamp, node.LookupTermEnd, node.LookupProducer), Consistency: consistency, Term: node.NoTerm,
+		Timestamp: c.random.Int64N(int64(len(c.appends)) + 1), OfTerm: 1 + c.random.Uint64N(uint64(len(m.elections))+1), Producer: p.getName(),
+	}
+	check := func(result node.LookupResult) {
+		c.checkPosition(target, m, consistency, result.Position, visibleOffset)
+		isCorrect := true
+		switch {
+		case !result.Position.IsLeader:
+		case lookup.Kind == node.LookupTimestamp:
+			isCorrect = m.isFirstAtTimestamp(lookup.Timestamp, &result)
+		case lookup.Kind == node.LookupTermEnd:
+			isCorrect = m.isTermEnd(lookup.OfTerm, &result)
+		case p.kind == namedProducer:
+			isCorrect = result.Offset >= acknowledgedOffset && (result.Producer == nil || slices.ContainsFunc(c.appends, func(a *appendModel) bool {
+				return a.producer == p && a.offset == result.Offset && a.epoch == result.Producer.Epoch && a.sequence == result.Producer.Sequence
+			}))
+		}
+		if !isCorrect {
+			c.fail(checkReads, "node %d answers %+v with %+v", target.config.ID, *lookup, result)
+		}
+	}
+	finish := target.beginCall("lookup", func() {})
+	lookup.Done = func(result node.LookupResult) {
+		if finish(); result.Err == nil {
+			c.scheduler.After(c.profile.networkDelay, func() { check(result) })
+		}
+	}
+	target.node.Look(lookup)
+}
+
+func (m *groupModel) isFirstAtTimestamp(timestamp int64, result *node.LookupResult) bool {
+	end := result.Offset
+	if end < 0 {
+		end = result.Position.LogEnd
+	} else if end >= m.getNextOffset() || m.records[end].timestamp != result.Timestamp || result.Timestamp < timestamp {
+		return false
+	}
+	for offset := result.Position.LogStart; offset < end; offset++ {
+		if m.records[offset].timestamp >= timestamp && !m.isRemovable(offset, m.getNextOffset()) {
+			return false
+		}
+	}
+	return true
+}
+
+// isTermEnd reports whether the result divides the retained batches into those up to term and the later ones.
+func (m *groupModel) isTermEnd(term uint64, result *node.LookupResult) bool {
+	return !slices.ContainsFunc(m.batches, func(data batch.Batch) bool {
+		offset := data.BaseOffset()
+		return offset >= result.Position.LogStart && offset < result.Position.LogEnd && (offset < result.Offset) != (uint64(data.LeaderEpoch()) <= term)
+	})
+}
