@@ -150,6 +150,8 @@ func (c *cluster) findGroupProblem(m *groupModel) string {
 			return fmt.Sprintf("is not in step on node %d: commit index %d of %d, gaps %v", member.Node, r.Raft.CommitIndex(), m.commitIndex, r.GetGaps())
 		case max(coverage.CompactedThrough, retention.LogStart) < retention.CompactionPoint || max(coverage.PurgedThrough, retention.LogStart) < retention.PurgePoint:
 			return fmt.Sprintf("is not compacted to %+v on node %d: %+v", retention, member.Node, *coverage)
+		case max(r.GetRecentStart(), retention.LogStart) < retention.CompactionPoint:
+			return fmt.Sprintf("still serves uncompacted batches from the memory of node %d", member.Node)
 		case member.IsVoter:
 			voters = append(voters, member.Node)
 		case m.id != ids.MetadataGroup:
