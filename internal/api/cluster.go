@@ -132,16 +132,6 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 	return call[Status](ctx, c, http.MethodGet, "/cluster/status", nil)
 }
 
-// GetSummary returns a sample of the cluster's counters.
-func (c *Client) GetSummary(ctx context.Context) (*Summary, error) {
-	return call[Summary](ctx, c, http.MethodGet, "/cluster/summary", nil)
-}
-
-// GetLeaderChanges returns the latest elections with their reasons.
-func (c *Client) GetLeaderChanges(ctx context.Context) (*LeaderChanges, error) {
-	return call[LeaderChanges](ctx, c, http.MethodGet, "/cluster/leader-changes", nil)
-}
-
 // GetSettings returns the cluster settings.
 func (c *Client) GetSettings(ctx context.Context) (*Settings, error) {
 	return call[Settings](ctx, c, http.MethodGet, "/cluster/config", nil)

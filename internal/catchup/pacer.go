@@ -99,7 +99,6 @@ func (l *replayLimit) adjust(queueDelay, targetDelay time.Duration) {
 }
 
 type pathDelay struct {
-	peer       ids.Node
 	baseline   time.Duration // the round trip without queueing
 	latest     time.Duration
 	sampleTime time.Duration
@@ -116,7 +115,7 @@ type delayEstimator struct {
 func (d *delayEstimator) recordSample(now time.Duration, peer ids.Node, roundTrip time.Duration, isUnloaded bool) {
 	path := d.byPeer[peer]
 	if path == nil {
-		path = &pathDelay{peer: peer, baseline: roundTrip}
+		path = &pathDelay{baseline: roundTrip}
 		d.paths, d.byPeer[peer] = append(d.paths, path), path
 	}
 	path.latest, path.sampleTime = roundTrip, now

@@ -116,8 +116,5 @@ func (c *Catalog) GetUser(name string) *User {
 // It is empty if the user does not exist. It must not be logged.
 func (c *Catalog) GetUserStamp(name string) string { return c.users[name] }
 
-// GetUserCount returns the number of users.
-func (c *Catalog) GetUserCount() int { return len(c.users) }
-
 // GetUserNames returns all user names in ascending order.
 func (c *Catalog) GetUserNames() []string { return slices.Sorted(maps.Keys(c.users)) }

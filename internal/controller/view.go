@@ -19,7 +19,6 @@ type GroupView struct {
 
 // View is the live state of the cluster as the metadata leader sees it.
 type View struct {
-	Now time.Time
 	// GetDowntime returns how long this process has not heard from a node, or 0 if the node is alive.
 	GetDowntime func(ids.Node) time.Duration
 	GetGroup    func(ids.Group) GroupView

@@ -7,7 +7,7 @@ type Node int32
 const (
 	// NoNode stands for an unknown node, as -1 does in the Kafka protocol.
 	NoNode Node = -1
-	// MaxNode is the largest node ID: a producer ID reserves 16 bits for it.
+	// MaxNode is the largest node ID, which bounds the tables of peers.
 	MaxNode Node = 65535
 )
 

@@ -18,8 +18,8 @@ type decoder struct {
 	isFlexible bool
 }
 
-// readNullableString reports whether the string is present.
-func (d *decoder) readNullableString() (string, bool) {
+// readNullableString returns "" for null.
+func (d *decoder) readNullableString() string {
 	var length int
 	if d.isFlexible {
 		length = int(d.Uvarint()) - 1
@@ -27,9 +27,9 @@ func (d *decoder) readNullableString() (string, bool) {
 		length = int(d.Int16())
 	}
 	if length < 0 {
-		return "", false
+		return ""
 	}
-	return kbin.UnsafeString(d.Span(length)), true
+	return kbin.UnsafeString(d.Span(length))
 }
 
 func (d *decoder) readNullableBytes() []byte {

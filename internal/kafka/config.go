@@ -25,7 +25,7 @@ type Node interface {
 	IsCatalogCurrent() bool
 	IsNodeAlive(id ids.Node) bool
 	IsIsolated() bool
-	AllocateProducerID() (int64, error)
+	AllocateProducerID() int64
 	DeleteRecords(group ids.Group, offset int64, done func(error))
 }
 

@@ -113,7 +113,7 @@ func (c *connection) readHeader(frame []byte) (requestHeader, decoder) {
 	d := decoder{Reader: kbin.Reader{Src: frame}}
 	header := requestHeader{key: d.Int16(), version: d.Int16(), correlationID: d.Int32()}
 	const maxClientIDBytes = 256 // it is kept per connection and per consumer group member
-	clientID, _ := d.readNullableString()
+	clientID := d.readNullableString()
 	if clientID = clientID[:min(len(clientID), maxClientIDBytes)]; clientID != c.clientID {
 		c.clientID = strings.Clone(clientID)
 	}

@@ -84,7 +84,7 @@ func (n *fakeNode) IsCatalogCurrent() bool          { return !n.isCatalogLoading
 func (n *fakeNode) IsNodeAlive(id ids.Node) bool    { return id != ids.Node(n.deadNode.Load()) }
 func (n *fakeNode) IsIsolated() bool                { return n.isIsolated.Load() }
 
-func (n *fakeNode) AllocateProducerID() (int64, error) { return n.producerID.Add(1), nil }
+func (n *fakeNode) AllocateProducerID() int64 { return n.producerID.Add(1) }
 
 func (n *fakeNode) DeleteRecords(_ ids.Group, _ int64, done func(error)) {
 	done(node.ErrOffsetOutOfRange)
@@ -104,7 +104,7 @@ func (n *fakeNode) WatchTopology() (uint64, <-chan struct{}) {
 
 func (n *fakeNode) Execute(command controller.Command, _ time.Duration, done func(error)) {
 	view := controller.View{
-		Now: time.Now(), GetDowntime: func(ids.Node) time.Duration { return 0 }, GetGroup: n.GetGroupView, NewRandom: rand.Uint64,
+		GetDowntime: func(ids.Node) time.Duration { return 0 }, GetGroup: n.GetGroupView, NewRandom: rand.Uint64,
 	}
 	records, refusal := controller.Plan(n.GetCatalog(), view, command)
 	if refusal != nil {

@@ -14,10 +14,8 @@ func (c *call) handleInitProducerID(request *kmsg.InitProducerIDRequest) *kmsg.I
 		response.ErrorCode = getAppendErrorCode(errTransactions)
 	} else if !c.principal.IsAllowedAny(auth.Produce) {
 		response.ErrorCode = kerr.ClusterAuthorizationFailed.Code
-	} else if id, err := c.server.node.AllocateProducerID(); err != nil {
-		response.ErrorCode = kerr.CoordinatorLoadInProgress.Code
 	} else {
-		response.ProducerID, response.ProducerEpoch = id, 0
+		response.ProducerID, response.ProducerEpoch = c.server.node.AllocateProducerID(), 0
 	}
 	return response
 }

@@ -114,7 +114,7 @@ func (p *produce) decode(d *decoder) (timeout time.Duration, isTransactional boo
 	d.isFlexible = p.header.version >= 9
 	d.skipTags()
 	if p.header.version >= 3 {
-		transactionalID, _ := d.readNullableString()
+		transactionalID := d.readNullableString()
 		isTransactional = transactionalID != ""
 	}
 	p.acks = d.Int16()
@@ -123,7 +123,7 @@ func (p *produce) decode(d *decoder) (timeout time.Duration, isTransactional boo
 	}
 	p.partitions = p.storage[:0]
 	for topicCount := d.readArrayLength(); topicCount > 0 && d.Ok(); topicCount-- {
-		topicName, _ := d.readNullableString()
+		topicName := d.readNullableString()
 		partitionCount := d.readArrayLength()
 		if len(p.partitions)+partitionCount > maxProducePartitions {
 			return 0, false, fmt.Errorf("%w: Produce has more than %d partitions", errBadRequest, maxProducePartitions)

@@ -63,15 +63,15 @@ func (e *experiment) listGroups(ctx context.Context) (groups []api.Group, err er
 	return groups, nil
 }
 
-// waitForGroups returns the groups once check accepts them.
-func (e *experiment) waitForGroups(ctx context.Context, timeout time.Duration, check func([]api.Group) error) ([]api.Group, error) {
+// waitForGroups returns once check accepts the groups.
+func (e *experiment) waitForGroups(ctx context.Context, timeout time.Duration, check func([]api.Group) error) error {
 	for deadline := time.Now().Add(timeout); ; {
 		groups, err := e.listGroups(ctx)
 		if err == nil {
 			err = check(groups)
 		}
 		if err == nil || time.Now().After(deadline) || !sleep(ctx, readyPollInterval) {
-			return groups, err
+			return err
 		}
 	}
 }

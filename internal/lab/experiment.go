@@ -172,7 +172,7 @@ func (e *experiment) startCluster(cluster *localcluster.Cluster) (*kafkadriver.D
 	if _, err := client.CreateTopic(setupContext, request); err != nil {
 		return nil, fmt.Errorf("create the topic: %w", err)
 	}
-	if _, err := e.waitForGroups(setupContext, setupTimeout, checkHealthy); err != nil {
+	if err := e.waitForGroups(setupContext, setupTimeout, checkHealthy); err != nil {
 		return nil, err
 	}
 	return kafkadriver.Open(ctx, kafkadriver.Config{

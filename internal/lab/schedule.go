@@ -80,7 +80,7 @@ func (e *experiment) runAction(ctx context.Context, step *Step, t *track) (err e
 		return err
 	}
 	if step.target.needsGroups() || step.peers.needsGroups() {
-		_, err = e.waitForGroups(ctx, targetTimeout, resolve)
+		err = e.waitForGroups(ctx, targetTimeout, resolve)
 	} else {
 		err = resolve(nil)
 	}

@@ -226,7 +226,7 @@ const producerCounterBits = 48
 
 // AllocateProducerID returns a new Kafka producer ID without the disk or the metadata group: the day, so
 // that expired IDs are lower than current ones, and a counter that starts at a random value in each process.
-func (n *Node) AllocateProducerID() (int64, error) {
+func (n *Node) AllocateProducerID() int64 {
 	day := n.loop.WallTime().Unix() / (24 * 60 * 60) & (1<<(63-producerCounterBits) - 1)
-	return day<<producerCounterBits | n.producerCounter.Add(1)&(1<<producerCounterBits-1), nil
+	return day<<producerCounterBits | n.producerCounter.Add(1)&(1<<producerCounterBits-1)
 }
