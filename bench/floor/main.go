@@ -70,7 +70,7 @@ func main() {
 
 func runServer(node int, peerAddresses []string, clientAddress, directory string) error {
 	s := &server{loop: loop.NewRealtime(), connected: make(chan struct{}, appendrpc.NodeCount)}
-	err := wal.Create(vfs.NewOS(), directory)
+	err := wal.Create(vfs.NewOS(), directory, wal.Geometry{})
 	if err == nil {
 		s.wal, err = wal.Open(vfs.NewOS(), directory, func(uint64, []byte) error { return nil })
 	}

@@ -86,7 +86,7 @@ func (r *testReplica) RequestFlush() {
 }
 
 func (r *testReplica) writeBatches(batches []segment.Batch) {
-	_, err := r.store.Write(segment.EncodeBlocks(batches, false))
+	_, err := r.store.Write(segment.Options{}.EncodeBlocks(batches, false))
 	require.NoError(r.node.cluster.t, err)
 	_, err = r.store.Sync()
 	require.NoError(r.node.cluster.t, err)
@@ -165,7 +165,7 @@ func (n *testNode) kill() {
 }
 
 func (n *testNode) openReplica(group ids.Group, endOffset int64) *testReplica {
-	store, _, err := segment.Open(n.fs, fmt.Sprintf("/%d", group))
+	store, _, err := segment.Open(n.fs, fmt.Sprintf("/%d", group), segment.Options{})
 	require.NoError(n.cluster.t, err)
 	n.replicas[group] = &testReplica{node: n, store: store, log: segment.Range{End: endOffset}, redundancy: 2}
 	return n.replicas[group]

@@ -155,7 +155,7 @@ func (n *Node) createIncarnation() error {
 			return err
 		}
 	}
-	if err := wal.CreateWithGeometry(n.fs, path.Join(directory, walDirectoryName), n.limits.walGeometry); err != nil {
+	if err := wal.Create(n.fs, path.Join(directory, walDirectoryName), n.limits.walGeometry); err != nil {
 		// Otherwise each attempt on a nearly full disk would keep the space that the next one needs.
 		for isGone, removeErr := false, error(nil); !isGone && removeErr == nil; {
 			isGone, removeErr = vfs.RemoveOneFile(n.fs, directory)

@@ -73,7 +73,7 @@ func (n *Node) loadQuarantined(id ids.Group, done func([]quarantinedReplica)) {
 		n.loop.Go(func() {
 			for _, storeID := range slices.Sorted(maps.Keys(found)) {
 				candidate := found[storeID]
-				store, _, err := segment.OpenWithOptions(n.fs, candidate.directory, n.limits.segments)
+				store, _, err := segment.Open(n.fs, candidate.directory, n.limits.segments)
 				if err != nil {
 					n.logger.Error("skipped a quarantined replica", "group", id, "error", err)
 					continue

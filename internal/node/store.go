@@ -104,7 +104,7 @@ func (g *group) openStore() {
 	var store *segment.Store
 	var err error
 	n.scheduler.Submit(iosched.Job{Class: iosched.Flush, EstimatedBytes: 4 * vfs.Alignment, Run: func() (usage vfs.Usage) {
-		store, usage, err = segment.OpenWithOptions(n.fs, directory, n.limits.segments)
+		store, usage, err = segment.Open(n.fs, directory, n.limits.segments)
 		return usage
 	}, Done: func() {
 		g.isStoreOpening = false

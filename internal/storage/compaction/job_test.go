@@ -250,7 +250,7 @@ func TestKeyFileOfSeveralChunks(t *testing.T) {
 	log := generateLog(400, segmenttest.Shape{MaxRecordCount: 200, ValueBytes: 1})
 	require.Greater(t, log.End, int64(2*maxChunkPrefixes))
 	r := newReplica(t, 1, segment.Options{SegmentBytes: 512 << 10})
-	_, err := r.store.Write(segment.EncodeBlocks(log.Batches, false))
+	_, err := r.store.Write(segment.Options{}.EncodeBlocks(log.Batches, false))
 	require.NoError(t, err)
 	r.write(t, nil)
 	r.compact(t, Target{CompactionPoint: log.End})
@@ -272,18 +272,18 @@ func TestFormatVersion1Fixture(t *testing.T) {
 	}
 	target := Target{CompactionPoint: 20}
 	if *shouldWriteFixture {
-		store, _, err := segment.Open(vfs.NewOS(), fixturePath)
+		store, _, err := segment.Open(vfs.NewOS(), fixturePath, segment.Options{})
 		require.NoError(t, err)
 		r := &replica{store: store}
 		r.write(t, log.Batches[:40])
 		r.compact(t, target)
-		_, err = store.Write(segment.EncodeBlocks(log.Batches[40:], false))
+		_, err = store.Write(segment.Options{}.EncodeBlocks(log.Batches[40:], false))
 		require.NoError(t, err)
 		r.write(t, nil)
 	}
 	path := t.TempDir()
 	require.NoError(t, os.CopyFS(path, os.DirFS(fixturePath)))
-	store, _, err := segment.Open(vfs.NewOS(), path)
+	store, _, err := segment.Open(vfs.NewOS(), path, segment.Options{})
 	require.NoError(t, err)
 	require.False(t, IsNeeded(store.GetCoverage(), target))
 	(&replica{store: store}).requireContent(t, log, target)

@@ -38,7 +38,7 @@ func newReplica(t testing.TB, seed uint64, options segment.Options) *replica {
 
 func (r *replica) reopen(t testing.TB) {
 	var err error
-	r.store, _, err = segment.OpenWithOptions(r.fs, directory, r.options)
+	r.store, _, err = segment.Open(r.fs, directory, r.options)
 	require.NoError(t, err)
 }
 

@@ -39,10 +39,10 @@ func runWithPayloads(b *testing.B, batchCount int, run func(*testing.B, *segment
 
 // fillStore writes as a live group does, with a sync after every third write.
 func fillStore(b *testing.B, log *segmenttest.Log) (store *segment.Store, total vfs.Usage) {
-	store, _, err := segment.Open(vfs.NewOS(), b.TempDir())
+	store, _, err := segment.Open(vfs.NewOS(), b.TempDir(), segment.Options{})
 	require.NoError(b, err)
 	for index, batches := range slices.Collect(slices.Chunk(log.Batches, batchesPerWrite)) {
-		usage, err := store.Write(segment.EncodeBlocks(batches, true))
+		usage, err := store.Write(segment.Options{}.EncodeBlocks(batches, true))
 		require.NoError(b, err)
 		if total.Add(usage); index%3 == 2 {
 			usage, err = store.Sync()
@@ -58,7 +58,7 @@ func BenchmarkEncodeBlocks(b *testing.B) {
 		b.SetBytes(int64(len(log.GetBytes(segment.Range{End: log.End}))))
 		var blocks []segment.Block
 		for b.Loop() {
-			blocks = segment.EncodeBlocks(log.Batches, true)
+			blocks = segment.Options{}.EncodeBlocks(log.Batches, true)
 		}
 		b.ReportMetric(float64(blocks[0].RawBytes)/float64(len(blocks[0].Encoded)), "ratio")
 	})
@@ -111,7 +111,7 @@ func BenchmarkRead(b *testing.B) {
 // BenchmarkOpen uses 1,000 tiny files, which is the file count of a store of about 12 GB.
 func BenchmarkOpen(b *testing.B) {
 	fs, options := memfs.New(1), segment.Options{SegmentBytes: 1}
-	store, _, err := segment.OpenWithOptions(fs, directory, options)
+	store, _, err := segment.Open(fs, directory, options)
 	require.NoError(b, err)
 	for batches := range slices.Chunk(generateLog(1, 1000).Batches, 1) {
 		writeAndSync(b, store, batches)
@@ -125,7 +125,7 @@ func BenchmarkOpen(b *testing.B) {
 	}
 	var usage vfs.Usage
 	for b.Loop() {
-		store, usage, err = segment.Open(fs, directory)
+		store, usage, err = segment.Open(fs, directory, segment.Options{})
 		require.NoError(b, err)
 	}
 	heapBytes := getHeapBytes()

@@ -48,11 +48,6 @@ type Block struct {
 }
 
 // EncodeBlocks packs batches, given in offset order, starting a new block at each discontinuity.
-func EncodeBlocks(batches []Batch, compress bool) []Block {
-	return Options{}.EncodeBlocks(batches, compress)
-}
-
-// EncodeBlocks is the package's EncodeBlocks with the block size of o.
 func (o Options) EncodeBlocks(batches []Batch, compress bool) []Block {
 	blockBytes := o.applyDefaults().BlockBytes
 	remainingBytes := 0

@@ -30,7 +30,7 @@ func encodeSampleBlock(compress bool) Block {
 		data.SetPosition(offset, 1)
 		batches = append(batches, Batch{Data: data})
 	}
-	return EncodeBlocks(batches, compress)[0]
+	return Options{}.EncodeBlocks(batches, compress)[0]
 }
 
 func encodeSampleHeader() []byte {
@@ -62,13 +62,13 @@ func TestNewerFormatsAreRefused(t *testing.T) {
 	require.NoError(t, useFile(fs, "/0000000000.seg", vfs.Create, &vfs.Usage{}, func(file dataFile) error {
 		return file.write(append(vfs.NewBuffer(vfs.Alignment)[:0], repairChecksum(slot)...), 0)
 	}))
-	_, _, err = Open(fs, "/")
+	_, _, err = Open(fs, "/", Options{})
 	require.ErrorIs(t, err, vfs.ErrNewerFormat)
 	require.Len(t, fs.ListFiles(), 1)
 
 	fs = memfs.New(1)
 	require.NoError(t, vfs.WriteSmallFile(fs, "/manifest", []byte{manifestVersion + 1}))
-	_, _, err = Open(fs, "/")
+	_, _, err = Open(fs, "/", Options{})
 	require.ErrorIs(t, err, vfs.ErrNewerFormat)
 }
 
@@ -98,7 +98,7 @@ func FuzzOpenSegment(f *testing.F) {
 		copy(content, repairChecksum(content[:vfs.Alignment]))
 		copy(content[dataPosition:], encodeSampleBlock(false).Encoded)
 		require.NoError(t, useFile(fs, "/0000000000.seg", vfs.Create, &vfs.Usage{}, func(file dataFile) error { return file.write(content, 0) }))
-		store, _, err := Open(fs, "/")
+		store, _, err := Open(fs, "/", Options{})
 		if err != nil {
 			require.ErrorIs(t, err, vfs.ErrNewerFormat)
 			return

@@ -99,7 +99,7 @@ func (m *storeModel) reopen() {
 		durable = m.store.GetCoverage().Durable
 	}
 	var err error
-	m.store, _, err = segment.OpenWithOptions(m.fs, directory, m.options)
+	m.store, _, err = segment.Open(m.fs, directory, m.options)
 	require.NoError(m.t, err)
 	coverage := m.store.GetCoverage()
 	require.Equal(m.t, coverage.Written, coverage.Durable)
@@ -153,7 +153,7 @@ func (m *storeModel) runWithCrash() {
 	for m.random.IntN(2) == 0 { // crashes during recovery, and power losses after it
 		m.restart()
 		m.fs.FailPowerAt(1 + m.random.IntN(40))
-		if store, _, err := segment.OpenWithOptions(m.fs, directory, m.options); m.check(err) {
+		if store, _, err := segment.Open(m.fs, directory, m.options); m.check(err) {
 			m.requireHeld(m.store.GetCoverage().Durable, store.GetCoverage().Durable)
 			m.store = store
 		}
@@ -250,7 +250,7 @@ func (m *storeModel) checkRead() {
 	source, maxBytes := m.store, 1<<m.random.IntN(16)
 	if m.random.IntN(2) == 0 {
 		var err error
-		source, _, err = segment.Open(memfs.New(1), directory)
+		source, _, err = segment.Open(memfs.New(1), directory, segment.Options{})
 		require.NoError(m.t, err)
 		if !m.check(segmenttest.CopyRange(source, m.store, bounds, maxBytes)) {
 			return

@@ -14,13 +14,8 @@ import (
 )
 
 // Open loads or creates the store in directory, reading a bounded amount however much is retained.
-func Open(fileSystem vfs.FS, directory string) (*Store, vfs.Usage, error) {
-	return OpenWithOptions(fileSystem, directory, Options{})
-}
-
-// OpenWithOptions is Open with other sizes than the defaults. Everything that the store holds on return
-// is durable. It needs no free disk space.
-func OpenWithOptions(fileSystem vfs.FS, directory string, options Options) (*Store, vfs.Usage, error) {
+// Everything that the store holds on return is durable. It needs no free disk space.
+func Open(fileSystem vfs.FS, directory string, options Options) (*Store, vfs.Usage, error) {
 	loader := storeLoader{
 		Store: &Store{fs: fileSystem, directory: directory, options: options.applyDefaults()},
 		files: map[int64]*segmentFile{},

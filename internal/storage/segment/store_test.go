@@ -28,7 +28,7 @@ func generateLog(seed uint64, batchCount int) *segmenttest.Log {
 }
 
 func openStore(t testing.TB, fs vfs.FS) *segment.Store {
-	store, _, err := segment.OpenWithOptions(fs, directory, smallOptions)
+	store, _, err := segment.Open(fs, directory, smallOptions)
 	require.NoError(t, err)
 	return store
 }
@@ -90,7 +90,7 @@ func TestWriteRefusesAnotherLog(t *testing.T) {
 	writeAndSync(t, store, slices.Concat(log.Batches[:10], log.Batches[20:]))
 	store = openStore(t, fs)
 	for _, bounds := range []segment.Range{{10, 15}, {15, 20}, {8, 12}, {18, 22}} {
-		_, err := store.Write(segment.EncodeBlocks(otherLog.GetBatches(bounds), true))
+		_, err := store.Write(segment.Options{}.EncodeBlocks(otherLog.GetBatches(bounds), true))
 		require.ErrorIs(t, err, segment.ErrDigestMismatch, bounds)
 	}
 	require.Equal(t, []segment.Range{{0, 10}, {20, 30}}, store.GetCoverage().Written)
@@ -102,7 +102,7 @@ func TestFailedSyncIsNeverDurable(t *testing.T) {
 	fs, log := memfs.New(1), generateLog(1, 20)
 	store := openStore(t, fs)
 	writeAndSync(t, store, log.Batches[:10])
-	_, err := store.Write(segment.EncodeBlocks(log.Batches[10:], true))
+	_, err := store.Write(segment.Options{}.EncodeBlocks(log.Batches[10:], true))
 	require.NoError(t, err)
 	fs.SetFaultHook(func(operation memfs.Operation, _ string) error {
 		return map[memfs.Operation]error{memfs.Sync: syscall.EIO}[operation]
@@ -261,7 +261,7 @@ func TestLargestBatch(t *testing.T) {
 	for _, compress := range []bool{false, true} {
 		fs := memfs.New(1)
 		store := openStore(t, fs)
-		_, err := store.Write(segment.EncodeBlocks(log.Batches, compress))
+		_, err := store.Write(segment.Options{}.EncodeBlocks(log.Batches, compress))
 		require.NoError(t, err)
 		writeAndSync(t, store, nil)
 		requireContent(t, openStore(t, fs), log)
@@ -300,7 +300,7 @@ func TestEmptyBlockAndReadableEnd(t *testing.T) {
 
 func TestConcurrentUseOnRealDisk(t *testing.T) {
 	log, path := generateLog(1, 3000), t.TempDir()+"/store"
-	store, _, err := segment.OpenWithOptions(vfs.NewOS(), path, smallOptions)
+	store, _, err := segment.Open(vfs.NewOS(), path, smallOptions)
 	require.NoError(t, err)
 	var writers, readers sync.WaitGroup
 	errs := make([]error, 6)
@@ -346,7 +346,7 @@ func TestConcurrentUseOnRealDisk(t *testing.T) {
 	readers.Wait()
 	require.NoError(t, errors.Join(errs...))
 	require.Zero(t, store.GetCoverage().DamageCount)
-	store, _, err = segment.Open(vfs.NewOS(), path)
+	store, _, err = segment.Open(vfs.NewOS(), path, segment.Options{})
 	require.NoError(t, err)
 	require.Empty(t, segmenttest.ListMissing(segment.Range{Start: 500, End: log.End}, store.GetCoverage().Durable))
 }
@@ -355,7 +355,7 @@ func TestCompressionIsSkippedForRandomValues(t *testing.T) {
 	for _, isCompressible := range []bool{false, true} {
 		log := &segmenttest.Log{}
 		log.AppendRandom(rand.New(rand.NewPCG(1, 0)), 250, segmenttest.Shape{MaxRecordCount: 1, ValueBytes: 1000, IsCompressible: isCompressible})
-		blocks := segment.EncodeBlocks(log.Batches, true)
+		blocks := segment.Options{}.EncodeBlocks(log.Batches, true)
 		require.Len(t, blocks, 2)
 		require.Equal(t, isCompressible, len(blocks[0].Encoded) < blocks[0].RawBytes)
 	}

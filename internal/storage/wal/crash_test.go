@@ -29,9 +29,9 @@ func newHarness(t *testing.T, seed uint64) *harness {
 	h := &harness{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 1)), fs: memfs.New(seed), releaseBefore: 1}
 	geometry := Geometry{FileBytes: int64(1+h.random.IntN(8)) * pageBytes, FileCount: 1 + h.random.IntN(4)}
 	h.fs.FailPowerAt(1 + h.random.IntN(30))
-	if CreateWithGeometry(h.fs, testDirectory, geometry) != nil {
+	if Create(h.fs, testDirectory, geometry) != nil {
 		h.fs.PowerCycle()
-		require.NoError(t, CreateWithGeometry(h.fs, testDirectory, geometry))
+		require.NoError(t, Create(h.fs, testDirectory, geometry))
 	}
 	h.fs.PowerCycle()
 	h.reopen(nil)

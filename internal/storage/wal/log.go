@@ -40,10 +40,7 @@ type Log struct {
 }
 
 // Create makes an empty log in directory, durably, replacing any log there. It may be repeated after a crash.
-func Create(fs vfs.FS, directory string) error { return CreateWithGeometry(fs, directory, Geometry{}) }
-
-// CreateWithGeometry is Create with other sizes, which the log stores.
-func CreateWithGeometry(fs vfs.FS, directory string, geometry Geometry) error {
+func Create(fs vfs.FS, directory string, geometry Geometry) error {
 	fileBytes, fileCount := cmp.Or(geometry.FileBytes, defaultFileBytes), cmp.Or(geometry.FileCount, defaultFileCount)
 	if !isValidFileSize(fileBytes) || fileCount < 0 {
 		return fmt.Errorf("invalid WAL geometry: %d files of %d bytes", fileCount, fileBytes)

@@ -16,7 +16,7 @@ import (
 func ignorePayload(uint64, []byte) error { return nil }
 
 func createLog(t testing.TB, fs vfs.FS, directory string, geometry Geometry) *Log {
-	require.NoError(t, CreateWithGeometry(fs, directory, geometry))
+	require.NoError(t, Create(fs, directory, geometry))
 	log, err := Open(fs, directory, ignorePayload)
 	require.NoError(t, err)
 	return log
