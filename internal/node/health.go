@@ -96,7 +96,7 @@ func (n *Node) updateHealth(latencyTarget time.Duration) {
 			conditions.LeaderCount++
 			conditions.LeaderByteRate += int64(g.byteRate.perSecond)
 		}
-		conditions.IsCatchingUp = conditions.IsCatchingUp || len(g.GetGaps()) > 0 && g.isVoter()
+		conditions.IsCatchingUp = conditions.IsCatchingUp || len(g.GetGaps()) > 0 && g.Raft.IsVoter()
 	}
 	old := l.health
 	l.health = l.monitor.Update(n.now(), conditions)
@@ -112,11 +112,6 @@ func (n *Node) updateHealth(latencyTarget time.Duration) {
 	default:
 		l.fitness = raft.Fit
 	}
-}
-
-func (g *group) isVoter() bool {
-	self, _ := g.Raft.Membership().FindMember(g.Raft.Self().ID)
-	return self.CanVote()
 }
 
 // isFullVoter reports whether the replica votes on every side of the committed membership. Until a joint

@@ -118,9 +118,8 @@ func (n *Node) findClosePeers() {
 		p.isClose = false
 	}
 	for _, g := range n.groupList {
-		members := g.Raft.Membership().Members
-		if self, _ := g.Raft.Membership().FindMember(g.Raft.Self().ID); self.CanVote() {
-			for _, member := range members {
+		if g.Raft.IsVoter() {
+			for _, member := range g.Raft.Membership().Members {
 				if member.CanVote() {
 					n.getPeer(member.Node).isClose = true
 				}

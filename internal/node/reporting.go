@@ -96,7 +96,7 @@ func (g *group) buildReport() ReplicaReport {
 		g.addProgress(&report)
 	case g.Raft.Role() != raft.Follower:
 		report.Role = "candidate"
-	case !g.isVoter():
+	case !g.Raft.IsVoter():
 		report.Role = "learner"
 	}
 	for _, change := range state.LeaderChanges {

@@ -206,7 +206,7 @@ func (b *backfillReplica) GetSources() []catchup.Source {
 	for _, member := range b.Raft.Membership().Members {
 		link := &b.node.getPeer(member.Node).link
 		// The metadata group has a learner on every node; its voters are enough.
-		if link.IsAlive && link.Incarnation == member.Incarnation && (member.CanVote() || b.id != ids.MetadataGroup) {
+		if link.CanReach(member) && (member.CanVote() || b.id != ids.MetadataGroup) {
 			sources = append(sources, catchup.Source{Node: member.Node, IsLeader: member.Node == b.Raft.GetLeader()})
 		}
 	}

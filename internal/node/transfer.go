@@ -99,7 +99,7 @@ func (g *group) canOthersElect() bool {
 	n := g.node
 	return g.Raft.Membership().HasQuorum(func(member raft.Member) bool {
 		p := n.getPeer(member.Node)
-		return p.link.IsAlive && p.link.Incarnation == member.Incarnation && !p.health.IsFailed
+		return p.link.CanReach(member) && !p.health.IsFailed
 	})
 }
 

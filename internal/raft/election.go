@@ -40,17 +40,8 @@ type electionState struct {
 
 func (e *electionState) isScheduled() bool { return e.deadline != 0 }
 
-func (g *Group) isVoter() bool {
-	self, _ := g.membership.FindMember(g.self.ID)
-	return self.CanVote()
-}
-
 func (g *Group) isMemberAlive(member Member) bool {
-	if member.ID == g.self.ID {
-		return true
-	}
-	link := g.host.GetLink(member.Node)
-	return link.IsAlive && link.Incarnation == member.Incarnation
+	return member.ID == g.self.ID || g.host.GetLink(member.Node).CanReach(member)
 }
 
 // getRank orders the live voters, starting after the previous leader so that its groups spread over all
@@ -102,7 +93,7 @@ func (g *Group) tickElection(now time.Duration) {
 	if !e.isScheduled() {
 		g.scheduleElection(Cause{Reason: ReasonNoLeader}, 0)
 	}
-	if now < e.deadline || !g.isVoter() {
+	if now < e.deadline || !g.IsVoter() {
 		return
 	}
 	if g.host.GetFitness() == Unfit || !g.membership.HasQuorum(g.isMemberAlive) {

@@ -51,8 +51,7 @@ func (g *Group) hasLiveLeader() bool {
 
 // IsInQuorum reports whether the replica leads, or is a voter that acknowledges a leader's tail.
 func (g *Group) IsInQuorum() bool {
-	self, _ := g.membership.FindMember(g.self.ID)
-	return g.role == Leader || self.CanVote() && g.hasLiveLeader() && g.follower.lag.isWithin(g.host.Now(), maxInStepLag)
+	return g.role == Leader || g.IsVoter() && g.hasLiveLeader() && g.follower.lag.isWithin(g.host.Now(), maxInStepLag)
 }
 
 // IsInStep reports whether the replica has no gap and is durable to within a second of the commit index.
@@ -105,7 +104,7 @@ func (g *Group) handleLeaderMessage(from ids.Node, message *Message) {
 		// This confirms only that no higher term is known, so it need not wait for the disk.
 		g.send(from, Message{Kind: MessageHeartbeatReply, To: message.From, Round: message.Round, Epoch: g.host.GetEpoch(), Status: g.status})
 	case MessageTimeoutNow:
-		if g.isVoter() && g.host.GetFitness() != Unfit {
+		if g.IsVoter() && g.host.GetFitness() != Unfit {
 			g.election.cause = message.Cause
 			g.startElection(true)
 		}

@@ -55,6 +55,9 @@ type Link struct {
 	checkpointTime time.Duration // when the next checkpoint may be sent
 }
 
+// CanReach reports whether the peer is alive and still has the disk on which member was created.
+func (l *Link) CanReach(member Member) bool { return l.IsAlive && l.Incarnation == member.Incarnation }
+
 // Fitness is how suitable a replica's node is for leading.
 type Fitness uint8
 
@@ -163,6 +166,12 @@ func NewGroup(host Host, machine StateMachine, self Member, checkpoint *Checkpoi
 
 // Self returns this replica's identity.
 func (g *Group) Self() Member { return g.self }
+
+// IsVoter reports whether the replica counts toward a quorum of the membership in effect.
+func (g *Group) IsVoter() bool {
+	self, _ := g.membership.FindMember(g.self.ID)
+	return self.CanVote()
+}
 
 // Role returns the current role.
 func (g *Group) Role() Role { return g.role }

@@ -57,7 +57,7 @@ type follower struct {
 }
 
 func (f *follower) isAlive() bool {
-	return !f.isSelf && f.link.IsAlive && f.link.Incarnation == f.member.Incarnation
+	return !f.isSelf && f.link.CanReach(f.member)
 }
 
 func (f *follower) setInflightBytes(bytes int) {

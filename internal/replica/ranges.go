@@ -19,18 +19,7 @@ func findRangeEnd(ranges []segment.Range, offset int64) int64 {
 func subtractRanges(ranges, removed []segment.Range) []segment.Range {
 	var remaining []segment.Range
 	for _, current := range ranges {
-		for _, hole := range removed {
-			if hole.End <= current.Start || hole.Start >= current.End {
-				continue
-			}
-			if hole.Start > current.Start {
-				remaining = append(remaining, segment.Range{Start: current.Start, End: hole.Start})
-			}
-			current.Start = hole.End
-		}
-		if current.Start < current.End {
-			remaining = append(remaining, current)
-		}
+		remaining = append(remaining, current.Subtract(removed)...)
 	}
 	return remaining
 }

@@ -53,7 +53,7 @@ func (s *Store) cutExtents(removed Range, matches func(*segmentFile) bool) bool 
 			kept = append(kept, current)
 			continue
 		}
-		for _, part := range current.subtract([]Range{removed}) {
+		for _, part := range current.Subtract([]Range{removed}) {
 			kept = append(kept, extent{part, current.marks, current.file})
 		}
 		if !slices.Contains(cutFiles, current.file) {
@@ -83,7 +83,7 @@ func (s *Store) overlayExtent(added extent) {
 	for index := s.findExtent(added.Start); index < len(s.extents) && s.extents[index].Start < added.End; index++ {
 		held = append(held, s.extents[index].Range)
 	}
-	for _, part := range added.subtract(held) {
+	for _, part := range added.Subtract(held) {
 		index := s.findExtent(part.Start)
 		if index > 0 && s.extents[index-1].file == added.file && s.extents[index-1].End == part.Start {
 			s.extents[index-1].End = part.End

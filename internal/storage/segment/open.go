@@ -146,7 +146,7 @@ func (l *storeLoader) loadSegment(id int64) error {
 	}
 	file.written, file.durable = loaded.layout, loaded.layout
 	l.needsDirectorySync = l.needsDirectorySync || loaded.cleanPoint > 0 // the rename of a compaction output
-	for _, intact := range added.subtract(invalid) {
+	for _, intact := range added.Subtract(invalid) {
 		l.overlayExtent(extent{intact, loaded.marks, file})
 	}
 	if l.hasExtent(file) {

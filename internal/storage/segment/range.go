@@ -33,8 +33,8 @@ func (r Range) prorate(total int64, part Range) int64 {
 	return int64(float64(total) * float64(part.End-part.Start) / float64(r.End-r.Start))
 }
 
-// subtract returns the parts of r outside excluded, which is sorted by Start.
-func (r Range) subtract(excluded []Range) []Range {
+// Subtract returns the parts of r outside excluded, which is sorted by Start.
+func (r Range) Subtract(excluded []Range) []Range {
 	var parts []Range
 	for _, other := range excluded {
 		if !r.overlaps(other) {

@@ -57,7 +57,7 @@ func (s *Store) NewRewriter(bounds Range) (*Rewriter, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	bounds.Start = max(bounds.Start, s.deletedEnd)
-	if missing := bounds.subtract(s.GetCoverage().Durable); len(missing) > 0 {
+	if missing := bounds.Subtract(s.GetCoverage().Durable); len(missing) > 0 {
 		return nil, fmt.Errorf("compact %s of %s: range %s is not durable: %w", bounds.format(), s.directory, missing[0].format(), ErrNotHeld)
 	}
 	s.sealBelow(bounds.End)

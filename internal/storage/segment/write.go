@@ -31,7 +31,7 @@ func trimHeldRanges(blocks []Block, held []Range) ([]Block, error) {
 	held = slices.Clone(held)
 	missing := make([]Block, 0, len(blocks))
 	for index := range blocks {
-		for _, part := range blocks[index].subtract(held) {
+		for _, part := range blocks[index].Subtract(held) {
 			trimmed, err := blocks[index].trim(part)
 			if err != nil {
 				return nil, err
