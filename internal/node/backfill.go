@@ -1,0 +1,88 @@
+package node
+
+import (
+	"slices"
+
+	"pacelog/internal/catchup"
+	"pacelog/internal/ids"
+	"pacelog/internal/raft"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/transport"
+)
+
+// backfillHost is the node as the catch-up engine's host.
+type backfillHost Node
+
+func (h *backfillHost) GetReplica(id ids.Group) catchup.Replica {
+	if g := h.groups[id]; g != nil && g.store != nil && g.isConfirmed {
+		return (*backfillReplica)(g)
+	}
+	return nil
+}
+
+func (h *backfillHost) SendCatchUp(peer ids.Node, lane transport.Lane, parts ...[]byte) bool {
+	return (*Node)(h).sendFrame(peer, lane, append([][]byte{{messageCatchUp}}, parts...)...)
+}
+
+func (h *backfillHost) HasDiskSpace() bool { return !h.disk.isFull() }
+
+// backfillReplica is a group as the catch-up engine sees it.
+type backfillReplica group
+
+func (b *backfillReplica) AcquireStore() *segment.Store { return (*group)(b).AcquireStore() }
+
+func (b *backfillReplica) ReleaseStore() { (*group)(b).ReleaseStore() }
+
+func (b *backfillReplica) RequestFlush() { (*group)(b).flushEverything() }
+
+func (b *backfillReplica) IsUrgent() bool { return b.ledTerm != 0 || b.node.now() < b.urgentUntil }
+
+func (b *backfillReplica) GetSources() []catchup.Source {
+	var sources []catchup.Source
+	for _, member := range b.Raft.Membership().Members {
+		link := &b.node.getPeer(member.Node).link
+		// The metadata group has a learner on every node; its voters are enough.
+		if link.CanReach(member) && (member.CanVote() || b.id != ids.MetadataGroup) {
+			sources = append(sources, catchup.Source{Node: member.Node, IsLeader: member.Node == b.Raft.GetLeader()})
+		}
+	}
+	return sources
+}
+
+func (b *backfillReplica) GetRedundancy() int {
+	count := 0
+	if b.Raft.Role() == raft.Leader {
+		b.Raft.VisitProgress(func(progress raft.Progress) {
+			if progress.IsInStep {
+				count++
+			}
+		})
+	} else if entry := b.node.directory.entries[b.id]; entry != nil {
+		for _, id := range entry.view.InStep {
+			if id != b.node.config.ID && b.node.getPeer(id).link.IsAlive {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func (n *Node) tickBackfill() {
+	n.backfill.Tick()
+	if n.isDue(2*tickInterval, 0) {
+		// An append makes two round trips: the client's and the leader's.
+		target := n.catalog.Load().Settings.LatencyTarget
+		networkTime := 2 * n.backfill.GetBaseRoundTrip()
+		n.scheduler.SetLatencyTarget(max(target-networkTime, target/2))
+		// A prompt third replica hides the slowest writes of the other two, which a slow network has no room for.
+		n.scheduler.SetRedundant(n.backfill.IsReceiving() && networkTime < target/4 && !slices.ContainsFunc(n.groupList, (*group).isNeededForQuorum))
+	}
+}
+
+// isNeededForQuorum reports whether commits may have to wait for this replica's WAL.
+func (g *group) isNeededForQuorum() bool {
+	if g.id == ids.MetadataGroup {
+		return false // off the data path
+	}
+	return g.Raft.Role() == raft.Leader || g.placement == nil || (*backfillReplica)(g).GetRedundancy() <= len(g.placement.Voters)/2
+}

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"errors"
+	"syscall"
+	"time"
+
+	"pacelog/internal/storage/vfs"
+)
+
+const (
+	// A disk is full when less than a twentieth of it, at most maxReserveBytes, is free. The reserve takes
+	// the appends in flight and the compactions and deletions that free space.
+	maxReserveBytes   = 1 << 30
+	spacePollInterval = 250 * time.Millisecond
+	// storeErrorMemory is how long a failed segment write keeps the disk marked as failed.
+	storeErrorMemory = 2 * time.Second
+)
+
+// diskState is what the node knows of its disk, apart from the WAL.
+type diskState struct {
+	freeBytes, totalBytes int64
+	growth                rateMeter
+	isPolling             bool
+	isWALFull             bool
+	storeErr              error
+	storeErrTime          time.Duration
+	openStoreCount        int
+}
+
+func (d *diskState) isFull() bool {
+	return d.totalBytes > 0 && d.freeBytes < min(d.totalBytes/20, maxReserveBytes) || errors.Is(d.storeErr, syscall.ENOSPC)
+}
+
+func (n *Node) pollDisk() {
+	d := &n.disk
+	if d.storeErr != nil && n.now()-d.storeErrTime > storeErrorMemory {
+		d.storeErr = nil
+	}
+	if d.isPolling || !n.isDue(spacePollInterval, 0) && d.totalBytes != 0 {
+		return
+	}
+	d.isPolling = true
+	var freeBytes, totalBytes int64
+	var err error
+	n.loop.Go(func() { freeBytes, totalBytes, err = n.fs.GetSpace(n.config.DataDirectory) }, func() {
+		if d.isPolling = false; err == nil {
+			d.freeBytes, d.totalBytes = freeBytes, totalBytes
+			if n.now()-d.growth.lastTime >= 10*time.Second || d.growth.lastTime == 0 {
+				d.growth.update(n.now(), totalBytes-freeBytes)
+			}
+		}
+	})
+}
+
+// noteStoreError marks the disk as failed. Damage is not a failure of the disk: it only opens a gap.
+func (g *group) noteStoreError(operation string, err error) {
+	n := g.node
+	if err == nil || errors.Is(err, vfs.ErrDamaged) || g.isClosed {
+		return
+	}
+	if n.disk.storeErr == nil {
+		n.logger.Error("segment operation failed; retrying", "operation", operation, "group", g.id, "error", err)
+	}
+	n.disk.storeErr, n.disk.storeErrTime = err, n.now()
+}
