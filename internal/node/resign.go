@@ -1,12 +1,15 @@
 package node
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"pacelog/internal/raft"
 )
 
-// Resign transfers every leadership away, for shutdown, and calls done when none is left or at timeout.
+// Resign transfers every leadership away, for shutdown, and calls done when none is left, or with an
+// error at timeout.
 func (n *Node) Resign(timeout time.Duration, done func(error)) {
 	n.loop.Post(func() {
 		l := &n.leading
@@ -35,6 +38,10 @@ func (g *group) isHandingOver() bool {
 func (n *Node) finishResign() {
 	if done := n.leading.onResigned; done != nil {
 		n.leading.onResigned = nil
-		done(nil)
+		if i := slices.IndexFunc(n.groupList, (*group).isHandingOver); i >= 0 {
+			done(fmt.Errorf("group %d was still being handed over at the timeout", n.groupList[i].id))
+		} else {
+			done(nil)
+		}
 	}
 }
