@@ -1,0 +1,176 @@
+package main
+
+import (
+	"io/fs"
+	"log"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// A fault starts on the given nodes and returns the function that ends it.
+type fault func(c *cluster, nodes ...*node) (undo func())
+
+// transientFaults lose nothing that was synced, so any number of nodes may have them at once.
+var transientFaults = map[string]fault{
+	"kill":         stopWith(syscall.SIGKILL),
+	"terminate":    stopWith(syscall.SIGTERM),
+	"power-loss":   cutPower,
+	"pause":        pauseNodes,
+	"partition":    cutLinks(true, true),
+	"cut-outbound": cutLinks(true, false),
+	"cut-inbound":  cutLinks(false, true),
+	"slow-network": delayLinks,
+	"slow-disk":    delaySyncs,
+	"disk-full":    fillDisks,
+	"write-errors": failWrites,
+}
+
+func (c *cluster) injectFault(name string, nodes ...*node) (undo func()) {
+	log.Printf("%v %s %v", c.history.getTime().Round(time.Millisecond), name, nodes)
+	end := transientFaults[name](c, nodes...)
+	return func() {
+		end()
+		log.Printf("%v end of %s %v", c.history.getTime().Round(time.Millisecond), name, nodes)
+	}
+}
+
+// applyToEach starts a fault on each node, and returns the function that ends it on each.
+func applyToEach(nodes []*node, start, end func(*node)) func() {
+	for _, n := range nodes {
+		start(n)
+	}
+	return func() {
+		for _, n := range nodes {
+			end(n)
+		}
+	}
+}
+
+func stopWith(signal syscall.Signal) fault {
+	return func(c *cluster, nodes ...*node) func() {
+		return applyToEach(nodes, func(n *node) { c.stopNode(n, signal) }, c.startNode)
+	}
+}
+
+// cutPower slows the syncs first, so that the power fails with writes in the cache.
+func cutPower(c *cluster, nodes ...*node) func() {
+	restoreSpeed := setSyncDelay(nodes, 30*time.Millisecond)
+	time.Sleep(200 * time.Millisecond)
+	defer restoreSpeed()
+	return applyToEach(nodes, func(n *node) {
+		n.mayExit.Store(true)
+		n.disk.cutPower(func() { n.sendSignal(syscall.SIGKILL) })
+	}, func(n *node) {
+		<-n.exited
+		n.disk.restorePower()
+		c.startNode(n)
+	})
+}
+
+// failWrites fails every write and then reboots the machine, as an operator would after the file system aborts.
+func failWrites(c *cluster, nodes ...*node) func() {
+	for _, n := range nodes {
+		n.mayExit.Store(true)
+		n.disk.failsIO.Store(true)
+	}
+	return func() { cutPower(c, nodes...)() }
+}
+
+func pauseNodes(_ *cluster, nodes ...*node) func() {
+	return applyToEach(nodes, func(n *node) { n.sendSignal(syscall.SIGSTOP) }, func(n *node) { n.sendSignal(syscall.SIGCONT) })
+}
+
+func (c *cluster) visitLinks(inside []*node, visit func(outbound, inbound *link)) {
+	for _, n := range inside {
+		for _, other := range c.nodes {
+			if !slices.Contains(inside, other) {
+				visit(&n.links[other.id], &other.links[n.id])
+			}
+		}
+	}
+}
+
+func cutLinks(cutsOutbound, cutsInbound bool) fault {
+	return func(c *cluster, nodes ...*node) func() {
+		c.visitLinks(nodes, func(outbound, inbound *link) { outbound.isCut.Store(cutsOutbound); inbound.isCut.Store(cutsInbound) })
+		return func() { cutLinks(false, false)(c, nodes...) }
+	}
+}
+
+func delayLinks(c *cluster, nodes ...*node) func() {
+	setDelay := func(delay time.Duration) {
+		c.visitLinks(nodes, func(outbound, inbound *link) { outbound.delay.Store(int64(delay)); inbound.delay.Store(int64(delay)) })
+	}
+	setDelay(20*time.Millisecond + rand.N(300*time.Millisecond))
+	return func() { setDelay(0) }
+}
+
+func setSyncDelay(nodes []*node, delay time.Duration) func() {
+	return applyToEach(nodes, func(n *node) { n.disk.syncDelay.Store(int64(delay)) }, func(n *node) { n.disk.syncDelay.Store(0) })
+}
+
+func delaySyncs(_ *cluster, nodes ...*node) func() {
+	return setSyncDelay(nodes, 50*time.Millisecond+rand.N(800*time.Millisecond))
+}
+
+func fillDisks(_ *cluster, nodes ...*node) func() {
+	getPath := func(n *node) string { return filepath.Join(n.disk.getMountPoint(), "filler") }
+	return applyToEach(nodes,
+		func(n *node) { _ = runCommand("fallocate", "-l", "5G", getPath(n)) }, // Takes all space, then fails with ENOSPC.
+		func(n *node) { mustSucceed(os.RemoveAll(getPath(n))) })
+}
+
+// The functions below destroy data, and need a stopped node.
+
+func wipeData(n *node) {
+	log.Printf("wipe %v", n)
+	mustSucceed(runCommand("find", n.getDataDirectory(), "-mindepth", "1", "-delete"))
+	mustSucceed(runCommand("sync", "-f", n.getDataDirectory()))
+}
+
+// copyData copies the data directory of a briefly paused node, and returns the function that restores the copy.
+func (c *cluster) copyData(n *node) (restore func()) {
+	backup := filepath.Join(n.disk.directory, "backup")
+	resume := c.injectFault("pause", n)
+	time.Sleep(100 * time.Millisecond)
+	mustSucceed(runCommand("cp", "-a", "--sparse=never", n.getDataDirectory(), backup))
+	resume()
+	return func() {
+		log.Printf("roll back %v", n)
+		mustSucceed(os.RemoveAll(n.getDataDirectory()))
+		mustSucceed(runCommand("mv", backup, n.getDataDirectory()))
+		mustSucceed(runCommand("sync", "-f", n.getDataDirectory()))
+	}
+}
+
+// damageFiles overwrites bytes of, truncates or deletes a share of the files whose path contains pattern.
+func damageFiles(n *node, pattern string, share float64) {
+	mustSucceed(filepath.WalkDir(n.getDataDirectory(), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || !strings.Contains(strings.TrimPrefix(path, n.getDataDirectory()), pattern) || rand.Float64() >= share {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		if err != nil || len(content) == 0 {
+			return err
+		}
+		switch rand.N(6) {
+		case 0:
+			log.Printf("delete %s", path)
+			return os.Remove(path)
+		case 1:
+			log.Printf("truncate %s", path)
+			return os.Truncate(path, int64(rand.N(len(content))))
+		}
+		log.Printf("flip bits in %s", path)
+		for range 3 {
+			content[rand.N(len(content))] ^= 1 << rand.N(8)
+		}
+		return os.WriteFile(path, content, 0o600)
+	}))
+	mustSucceed(runCommand("sync", "-f", n.getDataDirectory()))
+}

@@ -1,0 +1,92 @@
+// Command audit checks a pacelog binary against its documented promises, as a black box. It starts a cluster on
+// emulated disks and proxied links, records what clients send and receive during faults, and checks that history.
+// It shares no code with the server. It needs root, for FUSE and loop devices:
+//
+//	go build -o /tmp/bin/ ./cmd/pacelog ./test/audit
+//	sudo unshare --mount /tmp/bin/audit -binary /tmp/bin/pacelog -scenario mixed -output /tmp/audit-mixed
+//
+// The exit code is 1 if a promise is violated.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"log"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+type options struct {
+	binary, outputDirectory string
+	nodeCount, subnet       int
+}
+
+func main() {
+	var o options
+	flag.StringVar(&o.binary, "binary", "pacelog", "path of the binary to audit")
+	flag.StringVar(&o.outputDirectory, "output", "audit-output", "new directory for the disks, the logs and the history")
+	flag.IntVar(&o.nodeCount, "nodes", 3, "number of nodes, at least 3; from 5, one topic has 5 replicas")
+	flag.IntVar(&o.subnet, "subnet", 77, "the nodes use the addresses 127.0.SUBNET.NODE")
+	scenarioName := flag.String("scenario", "mixed", fmt.Sprint("one of ", slices.Sorted(maps.Keys(scenarios))))
+	duration := flag.Duration("duration", 2*time.Minute, "time after which no further round of faults starts")
+	historyPath := flag.String("check", "", "check this history.json.gz instead of running a scenario")
+	flag.Parse()
+	log.SetFlags(log.Ltime | log.Lmicroseconds | log.LUTC)
+
+	var history *History
+	if *historyPath != "" {
+		var err error
+		history, err = loadHistory(*historyPath)
+		mustSucceed(err)
+	} else {
+		runScenario, exists := scenarios[*scenarioName]
+		if !exists || o.nodeCount < 3 {
+			log.Fatalf("invalid -scenario %q or -nodes %d; see -help", *scenarioName, o.nodeCount)
+		}
+		history = recordHistory(o, runScenario, *duration)
+	}
+	printSummary(history)
+	result := checkHistory(history)
+	result.writeReport(os.Stdout)
+	if len(result.violations) > 0 {
+		os.Exit(1)
+	}
+}
+
+func recordHistory(o options, runScenario scenario, duration time.Duration) *History {
+	mustSucceed(os.Mkdir(o.outputDirectory, 0o755))
+	history := &History{StartTime: time.Now()}
+	c := startCluster(o, history)
+	w := startWorkload(c)
+	time.Sleep(5 * time.Second)
+	runScenario(c, time.Now().Add(duration))
+	w.finishWorkload()
+	c.stopCluster()
+	mustSucceed(history.saveFile(filepath.Join(o.outputDirectory, "history.json.gz")))
+	return history
+}
+
+// printSummary shows what the run exercised, so that a run without traffic or elections is recognizable.
+func printSummary(history *History) {
+	recordCounts, readCounts, changeCounts := map[string]int{}, map[string]int{}, map[string]int{}
+	for _, attempt := range history.Appends {
+		recordCounts[attempt.Outcome] += len(attempt.Records)
+	}
+	for _, read := range history.Reads {
+		readCounts[read.Client]++
+	}
+	for _, change := range history.LeaderChanges {
+		changeCounts[change.Reason]++
+	}
+	fmt.Printf("records sent: %v\nreads: %v\nleader changes: %v\n", recordCounts, readCounts, changeCounts)
+}
+
+// mustSucceed ends the run when the audit's own setup fails.
+func mustSucceed(err error) {
+	if err != nil {
+		log.Panic(err)
+	}
+}

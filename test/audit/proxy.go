@@ -1,0 +1,100 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// link holds the conditions of the traffic from one node to another. A cut link holds its bytes and delivers
+// them when it heals, as TCP does.
+type link struct {
+	isCut atomic.Bool
+	delay atomic.Int64 // Nanoseconds.
+}
+
+// serveProxy forwards connections from a node's advertised address to its bound address.
+func (c *cluster) serveProxy(target *node, port int) {
+	listener, err := net.Listen("tcp", target.getAddress(port+proxyPortOffset))
+	mustSucceed(err)
+	go func() {
+		for {
+			client, err := listener.Accept()
+			mustSucceed(err)
+			go c.forwardConnection(client, target, port)
+		}
+	}()
+}
+
+func (c *cluster) forwardConnection(client net.Conn, target *node, port int) {
+	defer client.Close()
+	server, err := net.Dial("tcp", target.getAddress(port))
+	if err != nil {
+		return
+	}
+	defer server.Close()
+	source := c.findSourceNode(client)
+	if source == nil {
+		return
+	}
+	done := make(chan struct{}, 2)
+	go copyOverLink(server, client, &source.links[target.id], done)
+	go copyOverLink(client, server, &target.links[source.id], done)
+	<-done
+}
+
+func copyOverLink(destination, source net.Conn, conditions *link, done chan<- struct{}) {
+	type chunk struct {
+		data    []byte
+		dueTime time.Time
+	}
+	chunks := make(chan chunk, 64)
+	go func() {
+		defer close(chunks)
+		buffer := make([]byte, 64<<10)
+		for {
+			count, err := source.Read(buffer)
+			chunks <- chunk{append([]byte(nil), buffer[:count]...), time.Now().Add(time.Duration(conditions.delay.Load()))}
+			if err != nil {
+				return
+			}
+		}
+	}()
+	for next := range chunks {
+		time.Sleep(time.Until(next.dueTime))
+		for conditions.isCut.Load() {
+			time.Sleep(20 * time.Millisecond)
+		}
+		_, _ = destination.Write(next.data) // The opposite direction's read fails too, and closes both connections.
+	}
+	done <- struct{}{}
+}
+
+// findSourceNode returns the node whose process owns the other end of connection, or nil.
+func (c *cluster) findSourceNode(connection net.Conn) *node {
+	table, err := os.ReadFile("/proc/net/tcp")
+	mustSucceed(err)
+	sourcePort := fmt.Sprintf(":%04X", connection.RemoteAddr().(*net.TCPAddr).Port)
+	local := connection.LocalAddr().(*net.TCPAddr)
+	ip := local.IP.To4()
+	destination := fmt.Sprintf("%s %02X%02X%02X%02X:%04X", sourcePort, ip[3], ip[2], ip[1], ip[0], local.Port)
+	_, rest, isFound := strings.Cut(string(table), destination)
+	if !isFound {
+		return nil
+	}
+	line, _, _ := strings.Cut(rest, "\n")
+	socket := "socket:[" + strings.Fields(line)[6] + "]"
+	for _, candidate := range c.nodes {
+		descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", candidate.processID.Load()))
+		for _, descriptor := range descriptors {
+			if name, _ := os.Readlink(descriptor); name == socket {
+				return candidate
+			}
+		}
+	}
+	return nil
+}

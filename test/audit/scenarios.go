@@ -1,0 +1,161 @@
+package main
+
+import (
+	"log"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// A scenario injects faults until the deadline, and ends them all before it returns.
+type scenario func(c *cluster, deadline time.Time)
+
+var scenarios = map[string]scenario{
+	"mixed":     repeatRound(injectOverlappingFaults),
+	"power":     repeatRound(cutPowerOfMany),
+	"catch-up":  repeatRound(interruptCatchUp),
+	"data-loss": repeatRound(destroyOneReplica),
+	"wipe":      repeatRound(func(c *cluster) { loseAcknowledgingReplica(c, func(n *node) func() { return func() { wipeData(n) } }) }),
+	"rollback":  repeatRound(func(c *cluster) { loseAcknowledgingReplica(c, c.copyData) }),
+	"flapping":  flapOneNode,
+	"overload":  overloadCluster,
+}
+
+func repeatRound(runRound func(*cluster)) scenario {
+	return func(c *cluster, deadline time.Time) {
+		for time.Now().Before(deadline) {
+			runRound(c)
+		}
+	}
+}
+
+func sleepRandomly(limit time.Duration) { time.Sleep(rand.N(limit)) }
+
+func pickFaultName() string {
+	names := slices.Sorted(maps.Keys(transientFaults))
+	return names[rand.N(len(names))]
+}
+
+func (c *cluster) shuffleNodes() []*node {
+	nodes := slices.Clone(c.nodes)
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
+}
+
+// injectOverlappingFaults gives up to three nodes a fault each, and ends the faults in random order.
+func injectOverlappingFaults(c *cluster) {
+	var undos []func()
+	for _, n := range c.shuffleNodes()[:1+rand.N(3)] {
+		undos = append(undos, c.injectFault(pickFaultName(), n))
+		sleepRandomly(2500 * time.Millisecond)
+	}
+	for _, index := range rand.Perm(len(undos)) {
+		sleepRandomly(2500 * time.Millisecond)
+		undos[index]()
+	}
+	sleepRandomly(3 * time.Second)
+}
+
+// cutPowerOfMany cuts the power of all nodes or of all but one, sometimes again during their recovery.
+func cutPowerOfMany(c *cluster) {
+	c.injectFault("power-loss", c.shuffleNodes()[rand.N(2):]...)()
+	if rand.N(3) > 0 {
+		time.Sleep(2 * time.Second)
+		sleepRandomly(6 * time.Second)
+	}
+}
+
+// interruptCatchUp keeps a node away across compactions, then fails its sources and the node itself during catch-up.
+func interruptCatchUp(c *cluster) {
+	nodes := c.shuffleNodes()
+	undo := c.injectFault([]string{"kill", "power-loss", "partition"}[rand.N(3)], nodes[0])
+	time.Sleep(18 * time.Second)
+	undo()
+	for range 5 {
+		restoreSpeed := setSyncDelay(nodes[:1], 40*time.Millisecond) // Lengthens the catch-up.
+		sleepRandomly(1500 * time.Millisecond)
+		undo := c.injectFault(pickFaultName(), nodes[rand.N(3)])
+		sleepRandomly(2500 * time.Millisecond)
+		restoreSpeed()
+		undo()
+	}
+}
+
+// destroyOneReplica wipes, rolls back or damages one node, and injects further faults while it recovers.
+func destroyOneReplica(c *cluster) {
+	n := c.pickNode()
+	destroy := []func(){
+		func() { wipeData(n) },
+		func() { damageFiles(n, ".seg", 0.6) },
+		func() { damageFiles(n, "/wal/", 0.3) },
+		func() { damageFiles(n, "", 0.15) },
+		nil,
+	}[rand.N(5)]
+	isRollback := destroy == nil
+	if isRollback {
+		destroy = c.copyData(n)
+		time.Sleep(5 * time.Second)
+	}
+	restart := c.injectFault("kill", n)
+	destroy()
+	restart()
+	if isRollback {
+		time.Sleep(2 * time.Second) // The scenario "rollback" covers a rollback that no live peer has witnessed.
+	}
+	injectOverlappingFaults(c)
+	c.waitUntilHealthy()
+	// A scan of every replica finds the remaining damage, before the next round destroys another copy.
+	waitUntil(recoveryTimeout/3, func() bool {
+		_, err := c.runCLI("cluster verify")
+		if err != nil {
+			log.Print(err)
+		}
+		return err == nil
+	})
+}
+
+// loseAcknowledgingReplica lets only the leader and one follower acknowledge appends, stops both, and destroys
+// the follower's data. The follower and the stale third replica must not form a majority without those appends.
+func loseAcknowledgingReplica(c *cluster, prepareLoss func(*node) (destroy func())) {
+	description := c.describeGroup(Group{consumerGroupTopic, rand.N[int32](3)})
+	followers := slices.DeleteFunc(description.Voters, func(id int) bool { return id == description.Leader })
+	leader, follower, stale := c.nodes[description.Leader-1], c.nodes[followers[0]-1], c.nodes[followers[1]-1]
+	destroy := prepareLoss(follower)
+	time.Sleep(time.Second)
+	heal := c.injectFault("partition", stale)
+	time.Sleep(4 * time.Second)
+	restartStale := c.injectFault("kill", stale) // Discards the messages that the cut links hold.
+	restartLeader, restartFollower := c.injectFault("kill", leader), c.injectFault("kill", follower)
+	destroy()
+	heal()
+	restartStale()
+	restartFollower()
+	time.Sleep(10 * time.Second)
+	restartLeader()
+	c.waitUntilHealthy()
+	time.Sleep(3 * time.Second)
+}
+
+// flapOneNode fails the same node every few seconds. Its groups need one election each, and no more.
+func flapOneNode(c *cluster, deadline time.Time) {
+	c.history.HasStrictLeadership = true
+	n := c.nodes[c.describeGroup(Group{consumerGroupTopic, 0}).Leader-1]
+	for time.Now().Before(deadline) {
+		undo := c.injectFault(pickFaultName(), n)
+		time.Sleep(time.Second + rand.N(4*time.Second))
+		undo()
+		time.Sleep(time.Second + rand.N(8*time.Second))
+	}
+}
+
+// overloadCluster slows every disk and floods another topic with large batches.
+func overloadCluster(c *cluster, deadline time.Time) {
+	c.history.HasStrictLeadership = true
+	c.mustRunCLI("topic create " + floodTopic + " --groups 3 --policy delete --set retention.bytes=33554432")
+	defer setSyncDelay(c.nodes, 150*time.Millisecond)()
+	output, err := c.runCLI("bench " + floodTopic + " --rate 2000 --record-bytes 16000 --batch-records 10 --producers 16 --payload random" +
+		" --verify=false --tail-consumers 0 --duration " + time.Until(deadline).String())
+	log.Printf("%s", output)
+	c.history.addAssertion(promiseRecovery, "flood", nil, err)
+}

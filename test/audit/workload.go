@@ -1,0 +1,177 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"regexp"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+// workload runs the clients, about 2,000 records/s in total.
+type workload struct {
+	*cluster
+	writeContext, readContext context.Context // Producers stop first; retries and consumers continue until readContext ends.
+	stopWrites, stopReads     context.CancelFunc
+	writers, readers          sync.WaitGroup
+	mutex                     sync.Mutex
+	acknowledgedEnds          map[Group]int64
+	isChangeRecorded          map[string]bool
+}
+
+func startWorkload(c *cluster) *workload {
+	w := &workload{cluster: c, acknowledgedEnds: map[Group]int64{}, isChangeRecorded: map[string]bool{}}
+	w.writeContext, w.stopWrites = context.WithCancel(context.Background())
+	w.readContext, w.stopReads = context.WithCancel(context.Background())
+	codecs := []kgo.CompressionCodec{kgo.NoCompression(), kgo.ZstdCompression(), kgo.SnappyCompression(), kgo.Lz4Compression(), kgo.GzipCompression()}
+	for i, group := range listGroups() {
+		topic := getTopic(group.Topic)
+		w.writers.Go(func() { w.runKafkaProducer(fmt.Sprintf("kafka%d", i), group, codecs[i%len(codecs)]) })
+		for j := range 2 {
+			w.writers.Go(func() { w.runNamedProducer(fmt.Sprintf("named%d-%d", i, j), group) })
+		}
+		if !topic.isCompacted {
+			w.writers.Go(func() { w.runAnonymousProducer(fmt.Sprintf("anonymous%d", i), group) })
+		}
+		if !topic.isTruncated {
+			w.writers.Go(func() { w.runTail(group, []string{"linearizable", "local"}[i%2]) })
+		}
+	}
+	consumerGroups := []string{"offsets-a", "offsets-b", "offsets-c"}
+	for _, name := range consumerGroups {
+		w.writers.Go(func() { w.runOffsetClient(name) })
+	}
+	for _, n := range c.nodes {
+		w.writers.Go(func() { w.runPageReader(n, true) })
+		w.writers.Go(func() { w.runPageReader(n, false) })
+		w.writers.Go(func() { w.runBrokerReader(n, consumerGroups) })
+		w.readers.Go(func() { w.runMonitor(n) })
+	}
+	w.writers.Go(w.runCompactions)
+	for _, rack := range []string{"", "rack-2"} {
+		w.readers.Go(func() { w.runKafkaConsumer(rack) })
+		w.readers.Go(w.runGroupMember)
+	}
+	return w
+}
+
+// finishWorkload ends the load, waits for retries and consumers, and reads every replica.
+func (w *workload) finishWorkload() {
+	w.stopWrites()
+	isHealthy := w.waitUntilHealthy()
+	timer := time.AfterFunc(recoveryTimeout/2, w.stopReads)
+	w.writers.Wait()
+	timer.Stop()
+	var scans sync.WaitGroup
+	for _, group := range listGroups() {
+		scans.Go(func() {
+			for _, id := range w.describeGroup(group).Voters {
+				w.scanReplica(w.nodes[id-1], group)
+			}
+		})
+	}
+	scans.Wait()
+	if isHealthy {
+		output, err := w.runCLI("cluster verify")
+		log.Printf("%s", output)
+		w.history.addAssertion(promiseReplicasEqual, "cluster verify", nil, err)
+	}
+	waitUntil(recoveryTimeout/2, w.hasConsumerGroupFinished) // The checker reports what is missing.
+	w.stopReads()
+	w.readers.Wait()
+}
+
+func (w *workload) hasConsumerGroupFinished() bool {
+	positions := map[Group]int64{}
+	w.history.mutex.Lock()
+	for _, read := range w.history.Reads {
+		if read.Client == consumerGroupClient {
+			positions[read.Group] = max(positions[read.Group], read.Next)
+		}
+	}
+	w.history.mutex.Unlock()
+	for _, group := range listGroups() {
+		if group.Topic == consumerGroupTopic && positions[group] < w.getAcknowledgedEnd(group) {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *workload) addAppend(attempt Append) {
+	addEvent(w.history, &w.history.Appends, attempt)
+	if attempt.Outcome == outcomeAcknowledged {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.acknowledgedEnds[attempt.Group] = max(w.acknowledgedEnds[attempt.Group], attempt.Offset+int64(len(attempt.Records)))
+	}
+}
+
+func (w *workload) getAcknowledgedEnd(group Group) int64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.acknowledgedEnds[group]
+}
+
+func (w *workload) pickGroup() (group Group, acknowledgedEnd int64) {
+	groups := listGroups()
+	group = groups[rand.N(len(groups))]
+	return group, w.getAcknowledgedEnd(group)
+}
+
+// pickOffset returns an offset up to end, usually a recent one.
+func pickOffset(end int64) int64 {
+	if rand.N(4) == 0 {
+		return rand.N(end + 1)
+	}
+	return max(0, end-rand.N[int64](4))
+}
+
+func (w *workload) runCompactions() {
+	for sleepUnlessDone(w.writeContext, 8*time.Second) {
+		for _, topic := range topics {
+			if topic.isCompacted {
+				_, _ = w.runCLI("topic compact --force --retain 256KiB --timeout 2s " + topic.name) // May fail during a fault.
+			}
+		}
+	}
+}
+
+var inflightPattern = regexp.MustCompile(`(?m)^pacelog_catchup_inflight_bytes (\S+)`)
+
+// runMonitor records a node's catch-up bytes in flight and the leader changes that it reports.
+func (w *workload) runMonitor(n *node) {
+	for round := 0; sleepUnlessDone(w.readContext, 200*time.Millisecond); round++ {
+		_, metrics := fetchBody(n, "/metrics", nil, requestTimeout)
+		if match := inflightPattern.FindSubmatch(metrics); match != nil && string(match[1]) != "0" {
+			byteCount, err := strconv.ParseFloat(string(match[1]), 64)
+			w.history.addAssertion(promiseInflightCap, fmt.Sprintf("node %d with %s bytes is within the cap", n.id, match[1]), true, err == nil && byteCount <= inflightCapBytes)
+		}
+		if round%10 != 0 {
+			continue
+		}
+		for _, change := range sendRequest(n, "/v1/admin/cluster/leader-changes", nil, requestTimeout).Changes {
+			key := fmt.Sprint(change.Group, "/", change.Term)
+			w.mutex.Lock()
+			if !w.isChangeRecorded[key] {
+				w.isChangeRecorded[key] = true
+				addEvent(w.history, &w.history.LeaderChanges, change)
+			}
+			w.mutex.Unlock()
+		}
+	}
+}
+
+func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
