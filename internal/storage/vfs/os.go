@@ -67,7 +67,7 @@ func (osFS) GetSpace(path string) (freeBytes, totalBytes int64, err error) {
 	if err := unix.Statfs(path, &status); err != nil {
 		return 0, 0, &fs.PathError{Op: "statfs", Path: path, Err: err}
 	}
-	return int64(status.Bavail * uint64(status.Bsize)), int64(status.Blocks * uint64(status.Bsize)), nil
+	return int64(status.Bavail * getBlockBytes(&status)), int64(status.Blocks * getBlockBytes(&status)), nil
 }
 
 // osFile holds the methods that all platforms share.

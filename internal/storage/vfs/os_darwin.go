@@ -39,3 +39,5 @@ func (f darwinFile) Allocate(size int64) error {
 	}
 	return f.Truncate(size)
 }
+
+func getBlockBytes(status *unix.Statfs_t) uint64 { return uint64(status.Bsize) }

@@ -25,3 +25,6 @@ func (f linuxFile) Sync() error { return f.callWithDescriptor("fdatasync", unix.
 func (f linuxFile) Allocate(size int64) error {
 	return f.callWithDescriptor("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, size) })
 }
+
+// getBlockBytes returns the unit of the block counts. Bsize is the preferred transfer size, which can be larger.
+func getBlockBytes(status *unix.Statfs_t) uint64 { return uint64(status.Frsize) }
