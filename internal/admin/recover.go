@@ -82,6 +82,13 @@ func (s survivor) estimateHeldOffsets() int64 {
 	return s.CommitOffset - s.GapOffsets + int64(s.LastIndex-s.report.CommitIndex)
 }
 
+// isSoleLeaderWithGap reports that no other voter can fill a gap, which stops readers and retention for good.
+// A damaged segment of an unreplicated group leaves one, and so does an interrupted recovery.
+func (s survivor) isSoleLeaderWithGap() bool {
+	return !s.IsQuarantined && s.report.Role == leaderRole && s.GapOffsets > 0 &&
+		!slices.ContainsFunc(s.report.Members, func(member node.MemberReport) bool { return member.IsVoter && member.Node != s.Node })
+}
+
 // rankSurvivors puts the best copy first. Among copies without gaps that is the one which an election would
 // pick; a copy with gaps wins only if it holds more.
 func rankSurvivors(copies map[ids.Node]*groupCopies) []survivor {
@@ -119,6 +126,16 @@ func planRecovery(group *controller.Group, copies map[ids.Node]*groupCopies) (*a
 		return nil, newError(controller.CodeConflict, "no reachable node holds a copy of group %s; it was placed on nodes %s", name, formatList(sortNodes(group.Voters)))
 	}
 	source := survivors[0]
+	soleLeaderIndex := slices.IndexFunc(survivors, survivor.isSoleLeaderWithGap)
+	if soleLeaderIndex >= 0 && group.ID != ids.MetadataGroup {
+		source = survivors[soleLeaderIndex]
+		return &api.Recovery{
+			Group: name, Source: source.RecoveryCandidate, Candidates: []api.RecoveryCandidate{source.RecoveryCandidate},
+			// The log end is left out, because appends continue.
+			Confirmation: fmt.Sprintf("%d-%d-%d-gaps-%d", group.ID, source.Node, source.LastTerm, source.GapOffsets),
+			MayBeLost:    describeGaps(source),
+		}, nil
+	}
 	if group.ID == ids.MetadataGroup {
 		// Nodes delete the replicas of a group whose record is missing from the middle of the catalog's log.
 		i := slices.IndexFunc(survivors, func(other survivor) bool { return other.GapOffsets == 0 })
@@ -170,14 +187,19 @@ func planRecovery(group *controller.Group, copies map[ids.Node]*groupCopies) (*a
 	return recovery, nil
 }
 
+func describeGaps(source survivor) (losses []string) {
+	for _, gap := range source.report.Gaps {
+		losses = append(losses, fmt.Sprintf("Offsets %d to %d are lost: node %d does not hold them.", gap.Start, gap.End-1, source.Node))
+	}
+	return losses
+}
+
 func describeLoss(group *controller.Group, source survivor, committedEnd int64, unreachable []ids.Node) []string {
 	losses := []string{fmt.Sprintf("Acknowledged records from offset %d on are lost unless node %d holds them; their offsets will be reused.", source.CommitOffset, source.Node)}
 	if committedEnd > source.CommitOffset {
 		losses = append(losses, fmt.Sprintf("Another replica knows that the log was committed up to offset %d.", committedEnd))
 	}
-	for _, gap := range source.report.Gaps {
-		losses = append(losses, fmt.Sprintf("Offsets %d to %d are lost: node %d had not backfilled them.", gap.Start, gap.End-1, source.Node))
-	}
+	losses = append(losses, describeGaps(source)...)
 	if source.IsQuarantined {
 		losses = append(losses, "The source was quarantined because its disk was rolled back or damaged, so it may be old or incomplete.")
 	}

@@ -26,18 +26,23 @@ func TestRecoveryPlan(t *testing.T) {
 	}
 	leading := newCopies(1, 10)
 	leading.Current[0].Role = leaderRole
+	soleLeader, leaderWithGap := newCopies(1, 10, segment.Range{Start: 2, End: 4}), newCopies(1, 10, segment.Range{Start: 2, End: 4})
+	soleLeader.Current[0].Role, leaderWithGap.Current[0].Role = leaderRole, leaderRole
+	soleLeader.Current[0].Members = soleLeader.Current[0].Members[:1]
 	for name, test := range map[string]struct {
 		copies map[ids.Node]*groupCopies
 		source ids.Node // 0 if refused
 		text   string
 	}{
-		"higher term":      {map[ids.Node]*groupCopies{1: newCopies(1, 100), 2: newCopies(2, 90)}, 2, "Unreachable voters (3, 4, 5)"},
-		"small gap":        {map[ids.Node]*groupCopies{1: newCopies(1, 50), 2: newCopies(1, 100, segment.Range{Start: 50, End: 60})}, 2, "Offsets 50 to 59"},
-		"large gap":        {map[ids.Node]*groupCopies{1: newCopies(1, 90), 2: newCopies(1, 100, segment.Range{End: 95})}, 1, "committed up to offset 100"},
-		"quarantined":      {map[ids.Node]*groupCopies{1: newCopies(1, 10), 2: {Incarnation: 8, Quarantined: newReports(1, 20)}, 3: {}}, 2, "quarantined"},
-		"no copy":          {map[ids.Node]*groupCopies{1: newCopies(0, 0), 2: {}}, 0, "no reachable node"},
-		"leader":           {map[ids.Node]*groupCopies{1: leading}, 0, "node 1 leads it"},
-		"majority remains": {map[ids.Node]*groupCopies{1: newCopies(1, 10), 2: newCopies(1, 10), 3: newCopies(1, 9)}, 0, "can elect a leader"},
+		"higher term":          {map[ids.Node]*groupCopies{1: newCopies(1, 100), 2: newCopies(2, 90)}, 2, "Unreachable voters (3, 4, 5)"},
+		"small gap":            {map[ids.Node]*groupCopies{1: newCopies(1, 50), 2: newCopies(1, 100, segment.Range{Start: 50, End: 60})}, 2, "Offsets 50 to 59"},
+		"large gap":            {map[ids.Node]*groupCopies{1: newCopies(1, 90), 2: newCopies(1, 100, segment.Range{End: 95})}, 1, "committed up to offset 100"},
+		"quarantined":          {map[ids.Node]*groupCopies{1: newCopies(1, 10), 2: {Incarnation: 8, Quarantined: newReports(1, 20)}, 3: {}}, 2, "quarantined"},
+		"no copy":              {map[ids.Node]*groupCopies{1: newCopies(0, 0), 2: {}}, 0, "no reachable node"},
+		"leader":               {map[ids.Node]*groupCopies{1: leading}, 0, "node 1 leads it"},
+		"leader with gap":      {map[ids.Node]*groupCopies{1: leaderWithGap}, 0, "node 1 leads it"},
+		"sole leader with gap": {map[ids.Node]*groupCopies{1: soleLeader}, 1, "Offsets 2 to 3"},
+		"majority remains":     {map[ids.Node]*groupCopies{1: newCopies(1, 10), 2: newCopies(1, 10), 3: newCopies(1, 9)}, 0, "can elect a leader"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			recovery, err := planRecovery(group, test.copies)

@@ -106,3 +106,24 @@ func TestRecoveredCatalogNeitherReusesNorDeletesForgottenGroups(t *testing.T) {
 	require.NotContains(t, s.GetCatalog().Groups, forgottenGroup)
 	require.Contains(t, s.groups, forgottenGroup)
 }
+
+func TestRecoveryLetsReadersPassALostSegment(t *testing.T) {
+	s := newSoleNode(t)
+	s.appendValues("first")
+	s.syncSegments()
+	s.loop.Post(s.groups[dataGroup].saveBase) // replay no longer restores the record
+	s.appendValues("second")
+	directory := s.groups[dataGroup].getStoreDirectory()
+	s.cutPower()
+	for _, info := range s.files.ListFiles() {
+		if strings.HasPrefix(info.Path, directory) {
+			require.NoError(t, s.files.Remove(info.Path))
+		}
+	}
+	s.startProcess()
+	require.NotEmpty(t, s.groups[dataGroup].GetGaps())
+
+	s.awaitCall(func(done func(error)) { s.RecoverGroup(RecoveryRequest{Group: dataGroup}, done) })
+	s.appendValues("third")
+	require.Equal(t, []string{"second", "third"}, s.readValues())
+}
