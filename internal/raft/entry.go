@@ -63,6 +63,15 @@ func decodeEntries(r *wire.Reader, previousIndex uint64, entries []Entry) []Entr
 	return entries
 }
 
+func (g *Group) areWellFormed(entries []Entry) bool {
+	for i := range entries {
+		if !g.machine.IsWellFormed(&entries[i]) {
+			return false
+		}
+	}
+	return true
+}
+
 // tailRetention is how long a committed entry stays in memory at least, within the byte bound, so that a
 // new leader can serve a follower that is slightly behind.
 const tailRetention = 400 * time.Millisecond

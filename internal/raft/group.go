@@ -92,6 +92,8 @@ type Host interface {
 
 // StateMachine consumes the committed log.
 type StateMachine interface {
+	// IsWellFormed reports whether Apply can read an entry from a peer or from the WAL.
+	IsWellFormed(entry *Entry) bool
 	// Apply is called for each committed entry in order, and returns the log's next offset.
 	Apply(entry *Entry) (nextOffset int64)
 	// EncodeState returns the state after the last applied entry.
@@ -248,6 +250,10 @@ func (g *Group) Step(from ids.Node, message *Message) {
 	case MessagePreVoteReply:
 		g.handlePreVoteReply(message)
 		return
+	case MessageAppend:
+		if !g.areWellFormed(message.Entries) {
+			return
+		}
 	case MessageVote:
 		if !message.IsTransfer && g.GetLeader() != ids.NoNode {
 			return

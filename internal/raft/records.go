@@ -53,8 +53,8 @@ func (g *Group) replaySuffix(r *wire.Reader) error {
 	commit, previousIndex := r.GetUint(), r.GetUint()
 	entries := decodeEntries(r, previousIndex, nil)
 	lastIndex := previousIndex + uint64(len(entries))
-	if r.Err != nil {
-		return r.Err
+	if r.Err != nil || !g.areWellFormed(entries) {
+		return wire.ErrMalformed
 	}
 	if previousIndex > g.LastIndex() || previousIndex < g.commit || commit > lastIndex {
 		return fmt.Errorf("entries (%d, %d] with commit index %d do not fit a log with commit index %d and last index %d",

@@ -56,13 +56,18 @@ func encodeBatchEntry(data batch.Batch, named *NamedProducer) (raft.EntryKind, [
 	return entryNamedBatch, append(w.Buffer, data...)
 }
 
-func decodeBatchEntry(entry *raft.Entry) (batch.Batch, stamp) {
+func splitBatchEntry(entry *raft.Entry) (batch.Batch, *NamedProducer) {
 	if entry.Kind == entryBatch {
-		return entry.Data, newStamp(entry.Data, nil, entry.Owner)
+		return entry.Data, nil
 	}
 	r := wire.Reader{Buffer: entry.Data}
-	named := NamedProducer{Name: r.GetString(), Epoch: r.GetInt(), Sequence: r.GetInt(), Fingerprint: r.GetUint()}
-	return r.Buffer, newStamp(r.Buffer, &named, entry.Owner)
+	named := &NamedProducer{Name: r.GetString(), Epoch: r.GetInt(), Sequence: r.GetInt(), Fingerprint: r.GetUint()}
+	return r.Buffer, named
+}
+
+func decodeBatchEntry(entry *raft.Entry) (batch.Batch, stamp) {
+	data, named := splitBatchEntry(entry)
+	return data, newStamp(data, named, entry.Owner)
 }
 
 type rememberedAppend struct {

@@ -77,6 +77,15 @@ func DecodeBase(host Host, reader *wire.Reader) (*Replica, error) {
 	return r, err
 }
 
+// IsWellFormed implements raft.StateMachine. The leader has validated the records themselves.
+func (r *Replica) IsWellFormed(entry *raft.Entry) bool {
+	if entry.Kind != entryBatch && entry.Kind != entryNamedBatch {
+		return true
+	}
+	data, _ := splitBatchEntry(entry)
+	return len(data) >= batch.HeaderBytes && data.Size() == len(data) && data.OffsetCount() > 0
+}
+
 // Apply implements raft.StateMachine.
 func (r *Replica) Apply(entry *raft.Entry) int64 {
 	switch entry.Kind {
