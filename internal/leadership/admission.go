@@ -15,6 +15,9 @@ const (
 	quietDivisor = 4
 	// maxQuietBatchBytes is the batch size above which a producer is taken to prefer throughput to latency.
 	maxQuietBatchBytes = 32 << 10
+	// bulkDuration is how long such a batch keeps its group from being quiet. The small batches that a bulk
+	// loader sends in between must not make its connection count as shared.
+	bulkDuration = 10 * time.Second
 	// recentDuration is how long a throttled append, or a connection's quiet append, is remembered.
 	recentDuration = time.Second
 	// windowDivisor exempts the groups with less than that part of the node's window from it.
@@ -44,9 +47,11 @@ type Flow struct {
 	shared, light bucket
 	// The group counts as throttled, and its light connections too, until these times.
 	throttledUntil, lightThrottledUntil time.Duration
+	bulkUntil                           time.Duration
 
 	interval                     uint64
 	intervalBytes, previousBytes int
+	protectedBytes               int // the part of intervalBytes that a cut for latency must leave room for
 }
 
 // IsThrottled reports whether an append of the group had to wait recently.
@@ -63,7 +68,7 @@ type Client struct {
 
 // GetMaxDelay returns how long an append of the connection to flow may wait. The receiver may be nil.
 func (c *Client) GetMaxDelay(now time.Duration, flow *Flow) time.Duration {
-	if c != nil && now < c.quietUntil && c.quietFlow != flow {
+	if c != nil && now < c.quietUntil && c.quietFlow != flow && now >= c.quietFlow.bulkUntil {
 		return maxSharedDelay
 	}
 	return MaxDelay
@@ -96,6 +101,9 @@ func getBurstBytes(share float64) float64 {
 // whose commit latency belongs in ObserveCommit.
 func (a *Admission) Admit(now time.Duration, request Append) (isAdmitted, isQuiet bool) {
 	flow, client, size := request.Flow, request.Client, float64(request.Bytes)
+	if request.Bytes > maxQuietBatchBytes {
+		flow.bulkUntil = now + bulkDuration
+	}
 	isLight := client != nil && client.sent.drain(now, a.lightShare/lightClientDivisor)+size <= lightBurstBytes
 	isOverShare := flow.shared.drain(now, a.share) > getBurstBytes(a.share)
 	windowBytes := a.getWindowBytes()
@@ -118,10 +126,10 @@ func (a *Admission) Admit(now time.Duration, request Append) (isAdmitted, isQuie
 		a.current.lightBytes += request.Bytes
 	} else {
 		flow.shared.level += size
-		a.countBytes(flow, request.Bytes, flow.IsThrottled(now))
+		a.countBytes(flow, request.Bytes, flow.IsThrottled(now), isLight)
 	}
 	a.current.totalBytes += request.Bytes
-	isQuietGroup := !flow.IsThrottled(now) && request.Bytes <= maxQuietBatchBytes &&
+	isQuietGroup := now >= max(flow.throttledUntil, flow.bulkUntil) &&
 		float64(max(flow.previousBytes, flow.intervalBytes)) < a.share*shareInterval.Seconds()/quietDivisor
 	if client != nil {
 		// The bound lets a connection become light again soon after its flood.
@@ -133,18 +141,25 @@ func (a *Admission) Admit(now time.Duration, request Append) (isAdmitted, isQuie
 	return true, isQuietGroup || isLight && now >= max(flow.lightThrottledUntil, client.throttledUntil)
 }
 
-func (a *Admission) countBytes(flow *Flow, size int, isThrottled bool) {
+func (a *Admission) countBytes(flow *Flow, size int, isThrottled, isLight bool) {
 	if flow.interval != a.intervalCount {
 		if flow.previousBytes = 0; flow.interval+1 == a.intervalCount {
 			flow.previousBytes = flow.intervalBytes
 		}
-		flow.interval, flow.intervalBytes = a.intervalCount, 0
+		flow.interval, flow.intervalBytes, flow.protectedBytes = a.intervalCount, 0, 0
 	}
 	flow.intervalBytes += size
 	a.current.peakBytes = max(a.current.peakBytes, flow.intervalBytes)
-	if !isThrottled {
-		a.current.unthrottledPeakBytes = max(a.current.unthrottledPeakBytes, flow.intervalBytes)
+	switch {
+	case size > maxQuietBatchBytes:
+		a.current.bulkBytes += size
+	case isThrottled:
+	case isLight:
+		flow.protectedBytes += size / 2 // it has the light share too
+	default:
+		flow.protectedBytes += size
 	}
+	a.current.protectedPeakBytes = max(a.current.protectedPeakBytes, flow.protectedBytes)
 }
 
 // EstimateDelay returns how long the share makes an append wait behind queuedBytes of its group.

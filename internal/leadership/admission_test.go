@@ -70,13 +70,14 @@ func TestFloodedGroupLeavesOthersUndisturbed(t *testing.T) {
 }
 
 func TestFloodingProducerLeavesOthersOfItsGroupsUndisturbed(t *testing.T) {
-	m := newLeaderModel(10e6)
+	m := newLeaderModel(15e6)
 	fleet, client := m.addFleet(10), &Client{}
 	// The producers of one group together need more than the share that the flood is cut to.
 	for range 30 {
 		hot := m.addSource(30_000, 1000)
 		hot.flow, fleet = fleet[0].flow, append(fleet, hot)
 	}
+	m.runFor(5 * time.Second)
 	for _, quiet := range fleet[:10] {
 		flood := m.addSource(20e6, 64_000)
 		flood.flow, flood.client = quiet.flow, client
@@ -143,6 +144,17 @@ func TestUniformOverloadKeepsThroughputAndRecovers(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestConnectionIsSharedOnlyWithAQuietGroup(t *testing.T) {
+	admission, client, first, second := NewAdmission(), &Client{}, &Flow{}, &Flow{}
+	admission.Admit(time.Second, Append{Flow: first, Client: client, Bytes: 1000})
+	require.Equal(t, MaxDelay, client.GetMaxDelay(time.Second, first))
+	require.Equal(t, maxSharedDelay, client.GetMaxDelay(time.Second, second))
+	require.Equal(t, MaxDelay, client.GetMaxDelay(time.Second+recentDuration, second))
+	admission.Admit(time.Second, Append{Flow: first, Client: client, Bytes: 500_000})
+	admission.Admit(time.Second, Append{Flow: first, Client: client, Bytes: 1000})
+	require.Equal(t, MaxDelay, client.GetMaxDelay(time.Second, second), "a bulk loader has no quiet group")
 }
 
 func TestOnlyALightConnectionOvertakes(t *testing.T) {

@@ -18,7 +18,11 @@ const (
 	overloadExitCount  = 4
 	// A node is busy while busyCount of the last 16 samples were over a lower threshold. The distance
 	// between the two thresholds keeps leadership from moving between nodes that are almost equally slow.
-	busyCount = 8
+	busyCount = 6
+	// That threshold is at least serviceTimeFactor times the fastest recent write, so a disk with slow syncs
+	// is not busy for that alone. The fastest is forgotten by 1/serviceTimeDecay per sample.
+	serviceTimeFactor = 3
+	serviceTimeDecay  = 1000
 	// slowPressure is the backlog, as a share of its bound, at which a sample is slow.
 	slowPressure = 0.6
 	// minQueueBytes of uncommitted appends are no queue at any rate.
@@ -131,13 +135,19 @@ type Monitor struct {
 	sampleTime                     time.Duration
 	slow, busy, shedding, queueing history
 	delay                          time.Duration
+	serviceTime                    time.Duration // of the disk; 0 before the first write
 	isOverloaded                   bool
 	overloadMemoryEnd              time.Duration
 	fullHeadroomTime               time.Duration // when HeadroomAge reaches its bound
 }
 
 // ObserveDiskDelay records the duration of a WAL write.
-func (m *Monitor) ObserveDiskDelay(delay time.Duration) { m.diskDelay.add(delay) }
+func (m *Monitor) ObserveDiskDelay(delay time.Duration) {
+	m.diskDelay.add(delay)
+	if m.serviceTime == 0 || delay < m.serviceTime {
+		m.serviceTime = delay
+	}
+}
 
 // ObserveLoopDelay records how late a timer ran.
 func (m *Monitor) ObserveLoopDelay(delay time.Duration) { m.loopDelay.add(delay) }
@@ -157,15 +167,16 @@ type Conditions struct {
 
 // Update returns the node's health. It is called several times per sampleInterval.
 func (m *Monitor) Update(now time.Duration, c Conditions) Health {
+	busyDelay := max(c.LatencyTarget*3/10, min(serviceTimeFactor*m.serviceTime, c.LatencyTarget/2))
 	if elapsed := now - m.sampleTime; elapsed >= sampleInterval {
-		m.sampleTime = now
+		m.sampleTime, m.serviceTime = now, m.serviceTime+m.serviceTime/serviceTimeDecay
 		// A pause of the process also lengthens the write that it interrupts, so the two are not added.
 		delay := max(m.diskDelay.take(), c.PendingWriteAge, m.loopDelay.take())
 		m.delay += (delay - m.delay) / 4
 		// A starved process takes fewer samples, so a late one counts for up to three.
 		for range min((elapsed+sampleInterval/2)/sampleInterval, 3) {
 			m.slow.add(delay > c.LatencyTarget/2 || c.Pressure > slowPressure)
-			m.busy.add(delay > c.LatencyTarget*3/10 || c.Pressure > slowPressure/2)
+			m.busy.add(delay > busyDelay || c.Pressure > slowPressure/2)
 			m.shedding.add(c.IsShedding)
 			m.queueing.add(float64(c.UncommittedBytes) > minQueueBytes+float64(c.LeaderByteRate)*c.LatencyTarget.Seconds())
 		}
@@ -185,9 +196,13 @@ func (m *Monitor) Update(now time.Duration, c Conditions) Health {
 	if c.IsCatchingUp {
 		m.Extend(now)
 	}
+	headroomAge := maxHeadroomAge - max(0, m.fullHeadroomTime-now)
+	if m.delay > busyDelay {
+		headroomAge = 0 // for now: it may be a stall, or the start of an overload
+	}
 	return Health{
 		IsFailed: c.IsFailed, IsOverloaded: m.isOverloaded, IsShedding: isShedding, WasOverloaded: now < m.overloadMemoryEnd,
-		IsQuarantined: m.IsActive(now), HeadroomAge: maxHeadroomAge - max(0, m.fullHeadroomTime-now),
+		IsQuarantined: m.IsActive(now), HeadroomAge: headroomAge,
 		IsQueueing: m.queueing.countSamples() >= overloadEnterCount, WasQueueing: m.queueing.countSamples() >= overloadExitCount,
 		Delay: m.delay, Pressure: c.Pressure, LeaderCount: c.LeaderCount, BytesPerSecond: c.LeaderByteRate,
 	}

@@ -74,6 +74,20 @@ func TestShortStallsAreNotOverload(t *testing.T) {
 	}
 }
 
+func TestOnlyAnUnusualDelayEndsHeadroom(t *testing.T) {
+	for serviceTime, hasHeadroom := range map[time.Duration]bool{time.Millisecond: false, 15 * time.Millisecond: true} {
+		var monitor Monitor
+		var health Health
+		monitor.ObserveDiskDelay(serviceTime)
+		for now := modelTick; now < 10*time.Second; now += modelTick {
+			monitor.ObserveDiskDelay(20 * time.Millisecond)
+			health = monitor.Update(now, Conditions{LatencyTarget: latencyTarget})
+		}
+		require.False(t, health.IsOverloaded)
+		require.Equal(t, hasHeadroom, health.HeadroomAge > 0)
+	}
+}
+
 func TestQuarantineDoublesPerOutageAndIsForgotten(t *testing.T) {
 	var quarantine Quarantine
 	now := time.Hour

@@ -36,9 +36,9 @@ const (
 
 	// baseLatencyIntervals is how long the lowest commit latency is taken for the latency without a queue.
 	baseLatencyIntervals = 20
-	// The pressure from which the share is cut, on a node where one throttled group crowds out others,
-	// on one that throttles several, and on the rest. The leader of a flood so yields before the leaders that
-	// share its followers.
+	// The pressure from which the share is cut: where one throttled group or large batches crowd out other
+	// appends, where several groups are throttled, and elsewhere. The leader of a flood so yields before the
+	// leaders that share its followers.
 	dominantPressure    = 0.3
 	throttledPressure   = 0.5
 	unthrottledPressure = 0.7
@@ -48,15 +48,16 @@ const (
 
 // intervalSample is what happened in one shareInterval.
 type intervalSample struct {
-	totalBytes           int
-	lightBytes           int // admitted on the light share
-	peakBytes            int // of one group
-	unthrottledPeakBytes int
-	isThrottled          bool
-	isWindowFull         bool
-	commitCount          int // of quiet appends, as are the latencies
-	latencySum           time.Duration
-	maxLatency           time.Duration
+	totalBytes         int
+	bulkBytes          int // in batches above maxQuietBatchBytes
+	lightBytes         int // admitted on the light share
+	peakBytes          int // of one group
+	protectedPeakBytes int // of one unthrottled group with small batches
+	isThrottled        bool
+	isWindowFull       bool
+	commitCount        int // of quiet appends, as are the latencies
+	latencySum         time.Duration
+	maxLatency         time.Duration
 }
 
 // Backlog is the node's unfinished work at the time of an update.
@@ -74,8 +75,8 @@ type Backlog struct {
 // any load. All rates are bytes per second.
 type shareController struct {
 	// lightShare is cut only while the appends that use it are most of the traffic.
-	share, lightShare, growth                float64
-	usualRate, peakRate, unthrottledPeakRate float64
+	share, lightShare, growth              float64
+	usualRate, peakRate, protectedPeakRate float64
 
 	// floodWindowBytes, unless 0, bounds the uncommitted bytes of a group that is throttled or above
 	// restingShare, while the node has quiet appends too. It keeps the queue short until a cut of the share takes effect.
@@ -141,9 +142,9 @@ func (c *shareController) Update(now, latencyTarget time.Duration, backlog Backl
 	sample, previous := &c.current, c.previousBacklog
 	c.usualRate += (float64(sample.totalBytes)/elapsed.Seconds() - c.usualRate) / usualRateIntervals
 	c.peakRate = max(c.peakRate*peakDecay, float64(sample.peakBytes)/elapsed.Seconds())
-	c.unthrottledPeakRate = max(c.unthrottledPeakRate*peakDecay, float64(sample.unthrottledPeakBytes)/elapsed.Seconds())
+	c.protectedPeakRate = max(c.protectedPeakRate*peakDecay, float64(sample.protectedPeakBytes)/elapsed.Seconds())
 	// The burst that follows a stall passes within one interval.
-	isFlooded, isWindowFull := sample.isThrottled && c.previous.isThrottled, sample.isWindowFull && c.previous.isWindowFull
+	isFlooded, isWindowFull := sample.isPressing(c.share) && c.previous.isPressing(c.share), sample.isWindowFull && c.previous.isWindowFull
 	if isFlooded && c.share > restingShare {
 		backlog.Pressure = max(backlog.Pressure, backlog.OtherLeaderPressure)
 	}
@@ -152,13 +153,18 @@ func (c *shareController) Update(now, latencyTarget time.Duration, backlog Backl
 	}
 	base := c.getBaseLatency()
 	isAlone := sample.totalBytes == sample.peakBytes+sample.lightBytes && !backlog.HasOtherLeader
-	pressureLimit := sample.getPressureLimit(isAlone)
+	pressureLimit := sample.getPressureLimit(sample.isPressing(c.share), isAlone)
 	switch {
+	case base > 0 && c.share >= restingShare && 2*sample.peakBytes < sample.bulkBytes &&
+		float64(sample.bulkBytes) > max(restingShare, 3*c.usualRate)*elapsed.Seconds():
+		// A flood that is spread over many groups starts from a low total too.
+		c.share = max(minShare, 2*c.protectedPeakRate, restingShare/2*float64(sample.peakBytes)/float64(sample.bulkBytes))
+		c.growth = cautiousGrowth
 	case isWindowFull && backlog.UncommittedBytes >= previous.UncommittedBytes*9/10:
 		c.cutShare(queueCutFactor, minShare)
-	case isFlooded && sample.isLatencyHigh(base, latencyTarget) && c.share > 2*c.unthrottledPeakRate:
+	case isFlooded && sample.isLatencyHigh(base, latencyTarget) && c.share > 2*c.protectedPeakRate:
 		// Latency is no reason to throttle a further group.
-		c.cutShare(queueCutFactor, 2*c.unthrottledPeakRate)
+		c.cutShare(queueCutFactor, 2*c.protectedPeakRate)
 	case backlog.Pressure > pressureLimit && backlog.Pressure >= previous.Pressure && sample.totalBytes > 0:
 		c.cutShare(pressureCutFactor, minShare)
 	case isWindowFull, backlog.Pressure > pressureLimit:
@@ -183,11 +189,16 @@ func (c *shareController) Update(now, latencyTarget time.Duration, backlog Backl
 	c.previous, c.current, c.intervalStart, c.previousBacklog = c.current, intervalSample{}, now, backlog
 }
 
-func (s *intervalSample) getPressureLimit(isAlone bool) float64 {
+// isPressing reports whether a group was throttled, or large batches keep arriving after a cut.
+func (s *intervalSample) isPressing(share float64) bool {
+	return s.isThrottled || share < restingShare && 2*s.bulkBytes > s.totalBytes
+}
+
+func (s *intervalSample) getPressureLimit(isPressing, isAlone bool) float64 {
 	switch {
-	case !s.isThrottled, isAlone:
+	case !isPressing, isAlone:
 		return unthrottledPressure
-	case 2*s.peakBytes > s.totalBytes:
+	case 2*s.peakBytes > s.totalBytes, 2*s.bulkBytes > s.totalBytes && s.commitCount > 0:
 		return dominantPressure
 	}
 	return throttledPressure

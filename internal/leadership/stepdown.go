@@ -34,14 +34,12 @@ const (
 	PlanInterval = 250 * time.Millisecond
 	// Per round, a successor takes at most 1/overloadRoundCount of the larger of the two nodes' loads, in at
 	// most maxRoundGroupCount groups, so that its own health can object before it is overloaded in turn.
-	overloadRoundCount = 6
+	overloadRoundCount = 4
 	maxRoundGroupCount = 48
 	// minHeadroomAge is how long a successor must not have been busy.
 	minHeadroomAge = 5 * time.Second
-	// A successor's delay must be below 1/delayRatio of an overloaded leader's. A busy node is a successor
-	// too if its delay is below 1/busyDelayRatio of it.
-	delayRatio     = 5
-	busyDelayRatio = 10
+	// A successor's delay or backlog must be below 1/delayRatio of an overloaded leader's.
+	delayRatio = 5
 	// minGroupWeight is the least load, in bytes per second, that a group counts for.
 	minGroupWeight = 10_000
 )
@@ -168,11 +166,8 @@ func hasHeadroom(_ ids.Node, health *Health) bool {
 
 // isFaster reports whether a peer would serve the groups of this overloaded node clearly better.
 func (r *round) isFaster(node ids.Node, health *Health) bool {
-	if hasHeadroom(node, health) {
-		return delayRatio*health.Delay < r.Self.Delay || r.Self.Pressure > slowPressure && delayRatio*health.Pressure < r.Self.Pressure
-	}
-	return !health.WasOverloaded && !health.IsQuarantined && health.Pressure < slowPressure/2 &&
-		busyDelayRatio*health.Delay < r.Self.Delay
+	return hasHeadroom(node, health) &&
+		(delayRatio*health.Delay < r.Self.Delay || r.Self.Pressure > slowPressure && delayRatio*health.Pressure < r.Self.Pressure)
 }
 
 // isConcentrated reports whether group is a busy one, and one of its replicas has under half of this node's

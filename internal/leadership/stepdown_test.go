@@ -85,7 +85,7 @@ func TestOverloadedLeaderSpreadsItsGroupsOverSeveralRounds(t *testing.T) {
 	c := newClusterModel(99)
 	c.healths[0] = overloadedHealth
 	c.runFor(PlanInterval)
-	require.Less(t, len(c.transfers), 16)
+	require.Len(t, c.transfers, 18, "a quarter of the load for each peer")
 	c.runFor(3 * PlanInterval)
 	require.ElementsMatch(t, []int{0, 49, 50}, c.getLeaderCounts())
 	require.Equal(t, ReasonOverload, c.transfers[0].Reason)
@@ -116,7 +116,8 @@ func TestOverloadedLeaderWaitsForAMinuteAfterAChange(t *testing.T) {
 func TestNoLeaderMovesWithoutAClearlyBetterNode(t *testing.T) {
 	for name, peer := range map[string]Health{
 		"overloaded too":   overloadedHealth,
-		"almost as slow":   {Delay: 20 * time.Millisecond},
+		"almost as slow":   {Delay: 22 * time.Millisecond, HeadroomAge: maxHeadroomAge},
+		"busy":             {Delay: 5 * time.Millisecond},
 		"just recovered":   {Delay: 2 * time.Millisecond, HeadroomAge: 10 * time.Second, WasOverloaded: true},
 		"shedding":         sheddingHealth,
 		"with a backlog":   {Delay: 2 * time.Millisecond, Pressure: 0.4},
