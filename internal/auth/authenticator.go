@@ -54,7 +54,8 @@ func (a *Authenticator) GetCertificatePrincipal(state *tls.ConnectionState) *Pri
 }
 
 // findUser returns a user and the principal to grant for the user's password. For an unknown name it
-// returns a decoy that no password matches, so that a login does not reveal which names exist.
+// returns a decoy that no password matches, so that one login does not reveal which names exist. The decoy's
+// salt differs between processes, so comparing the logins on two nodes does.
 func (a *Authenticator) findUser(name string) (*controller.User, *Principal, error) {
 	catalog := a.getCatalog()
 	if len(catalog.Nodes) == 0 {

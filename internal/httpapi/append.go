@@ -66,6 +66,9 @@ func (s *Server) appendBody(w http.ResponseWriter, r *http.Request, principal *a
 	if failure != nil {
 		return failure
 	}
+	if failure := reserveRecords(records, len(body), &memory); failure != nil {
+		return failure
+	}
 	target, failure := choosePartition(topic, index, records, producer != nil)
 	if failure != nil {
 		return failure
@@ -147,6 +150,21 @@ func readBody(r *http.Request, maxBytes int, memory *reservation) ([]byte, *apiE
 			return nil, newError(errInvalid, "the body ended after %d bytes: %v", len(body), err)
 		}
 	}
+}
+
+// reserveRecords covers records that are larger than their body, because they all repeat the key parameter.
+func reserveRecords(records []batch.Record, bodyBytes int, memory *reservation) *apiError {
+	recordBytes := 0
+	for index := range records {
+		recordBytes += len(records[index].Key) + len(records[index].Value)
+	}
+	switch {
+	case recordBytes <= bodyBytes:
+		return nil
+	case recordBytes > batch.MaxBytes:
+		return newError(errTooLarge, "the keys and values have %d bytes; a batch holds at most %d", recordBytes, batch.MaxBytes)
+	}
+	return memory.resize(bodyBytes + recordBytes)
 }
 
 // choosePartition returns the named partition, or else the one that all keys map to, or else a random one.

@@ -76,6 +76,8 @@ func TestInvalidAppendsAreRefusedUnwritten(t *testing.T) {
 		{batchPath, `{"records":[{"value":"","timestamp_ms":-1}]}`, errInvalid, "non-negative"},
 		{batchPath, `{"records":[{"value":"","headers":[{"value":""}]}]}`, errInvalid, "header needs a key"},
 		{batchPath, `{"records":[` + strings.Repeat(`{"value":""},`, maxBatchRecords) + `{"value":""}]}`, errTooLarge, "50000 records"},
+		{batchPath, `{"records":[{"value":"","headers":[` + strings.Repeat(`{"key":"","value":""},`, batch.MaxHeaderCount) + `{}]}]}`, errInvalid, "65536 headers"},
+		{strings.Split(batchPath, "?")[0] + "?key=" + strings.Repeat("k", 8000), `{"records":[` + strings.Repeat(`{"value":""},`, 999) + `{"value":""}]}`, errTooLarge, "keys and values have 8000000 bytes"},
 	} {
 		require.Equal(t, "unwritten", server.sendPost(test.path, test.body).requireError(test.expected, test.message).Outcome)
 	}

@@ -67,6 +67,9 @@ func (d recordDecoder) decodeRecord(defaultKey []byte) (batch.Record, error) {
 			return d.decodeTimestamp(&record.Timestamp)
 		case "headers":
 			return d.visitElements(func() error {
+				if len(record.Headers) == batch.MaxHeaderCount {
+					return fmt.Errorf("a record holds at most %d headers", batch.MaxHeaderCount)
+				}
 				header, err := d.decodeHeader()
 				record.Headers = append(record.Headers, header)
 				return err
