@@ -116,7 +116,8 @@ func (g *Group) handleLeaderMessage(from ids.Node, message *Message) {
 
 func (g *Group) handleAppend(message *Message) {
 	previousIndex, entries := message.Index, message.Entries
-	if previousIndex > g.commit && g.GetTermAt(previousIndex) != message.LogTerm {
+	// The term is 0 both beyond this log and where the leader has trimmed it, which is no match.
+	if previousIndex > g.LastIndex() || previousIndex > g.commit && g.GetTermAt(previousIndex) != message.LogTerm {
 		possibleMatch := max(g.commit, g.follower.verifiedIndex)
 		if previousIndex > g.LastIndex() {
 			possibleMatch = g.LastIndex()

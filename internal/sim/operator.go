@@ -70,7 +70,7 @@ func (c *cluster) drawTopicCommand() controller.Command {
 		"delete.retention.ms":     drawElement(c.random, "0", "0", "3000", "86400000"),
 	}
 	return controller.Command{CreateTopic: &controller.CreateTopic{
-		Name: fmt.Sprintf("topic%d", c.catalog.NextGroup), GroupCount: 1 + c.random.IntN(2), ReplicaCount: c.drawReplicaCount(), Config: config,
+		Name: fmt.Sprintf("topic%d", c.catalog.NextGroup), GroupCount: 1 + c.random.IntN(c.profile.maxGroupsPerTopic), ReplicaCount: c.drawReplicaCount(), Config: config,
 	}}
 }
 

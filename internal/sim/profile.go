@@ -23,6 +23,7 @@ type profile struct {
 	// allowsSmallGroups permits groups of one or two voters, which survive no loss of a server or its data.
 	allowsSmallGroups bool
 	topicCount        int
+	maxGroupsPerTopic int
 	producerCount     int
 	appendInterval    time.Duration // per producer
 	readInterval      time.Duration
@@ -73,6 +74,9 @@ func drawProfile(random *rand.Rand) profile {
 	p.batchDelay = drawElement(random, 0, millisecond/20, millisecond)
 
 	p.topicCount, p.producerCount = 1+random.IntN(2), 2+random.IntN(4)
+	if p.maxGroupsPerTopic = 2; random.IntN(16) == 0 {
+		p.maxGroupsPerTopic, p.producerCount = 12, 24 // more groups than a node syncs or backfills at once
+	}
 	p.maxValueBytes, p.keyCount = drawElement(random, 20, 200, 200, 1500), drawElement(random, 3, 30, 300)
 	p.responseLossRate = drawElement(random, 0, 0.02, 0.2)
 	p.forcesTransfers = random.IntN(2) == 0

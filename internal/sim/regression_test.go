@@ -11,6 +11,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/internal/raft"
 	"pacelog/internal/storage/vfs/memfs"
 	"pacelog/internal/transport"
 )
@@ -154,6 +155,21 @@ func TestNewNodeRegistersThroughAFormerLeader(t *testing.T) {
 		s.awaitCall("a transfer", func(done func(error)) { s.getServer(1).process.node.TransferLeader(ids.MetadataGroup, 2, true, done) })
 		require.Nil(t, s.catalog.Nodes[added.config.ID])
 		added.process.loop.Resume()
+	})
+}
+
+// A leader sends term 0 for an entry whose term it has trimmed with the log start.
+func TestFollowerRejectsAnUnknownTermBeyondItsLog(t *testing.T) {
+	runScenario(t, 3, 3, func(s *scenario) {
+		leader, follower := s.leader.getReplica(dataGroup).Raft, s.followers[0].getReplica(dataGroup).Raft
+		lastIndex := follower.LastIndex()
+		s.followers[0].process.loop.Post(func() {
+			follower.Step(s.leader.config.ID, &raft.Message{
+				Kind: raft.MessageAppend, From: leader.Self().ID, To: follower.Self().ID, Term: leader.Term(), Index: lastIndex + 5, Commit: lastIndex + 5,
+			})
+		})
+		s.scheduler.RunFor(time.Second)
+		require.Equal(t, lastIndex, follower.CommitIndex())
 	})
 }
 
