@@ -133,7 +133,11 @@ func (t *trial) measureRackRestart(ctx context.Context) error {
 	return nil
 }
 
+// getP99 is infinite if the generator is so late that it has issued nothing of the last window.
 func getP99(series *loadgen.Series, first, end int) figure {
+	if series.GetWindows(end-1, end).GetTotal().ScheduledCount == 0 {
+		return figure(math.Inf(1))
+	}
 	return figure(series.GetWindows(first, end).GetTotal().GetQuantile(0.99))
 }
 

@@ -32,7 +32,7 @@ type source struct {
 	appendPool   sync.Pool
 }
 
-// generator schedules the appends of a subset of a source's groups, so no two share a stream.
+// generator schedules the appends of a subset of a source's streams; no two share a stream.
 type generator struct {
 	source *source
 	// mutex makes Preload and the schedule take turns.
@@ -57,7 +57,11 @@ func newSource(runner *Runner, index, generatorCount int) *source {
 	}
 	for key, share := range s.workload.getKeyShares() {
 		if group := s.workload.getGroup(key); runner.servesGroup(group) {
-			g := generators[group/config.ProcessCount%generatorCount]
+			shard := group / config.ProcessCount
+			if runner.driver.GetGroupCount() < generatorCount {
+				shard += s.workload.getProducer(key) // One generator would limit the rate of a hot group.
+			}
+			g := generators[shard%generatorCount]
 			g.cumulativeShares = append(g.cumulativeShares, g.getShare()+share)
 			g.keys = append(g.keys, key)
 			g.nextSequences = append(g.nextSequences, 0)
