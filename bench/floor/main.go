@@ -146,7 +146,7 @@ func (s *server) flushOutput() {
 }
 
 func (s *server) writeBatch() {
-	if _, err := s.wal.Append(s.writing.content, s.wal.LastSequence()+1); err != nil {
+	if _, err := s.wal.Append(s.writing.content, s.wal.GetLastSequence()+1); err != nil {
 		log.Fatal(err)
 	}
 }

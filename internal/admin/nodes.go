@@ -70,7 +70,7 @@ func (s *Service) getNodeReport(request *http.Request, _ *api.Empty) (*node.Repo
 		return nil, newError(controller.CodeInvalid, "replicas=%.20q must be true or false", replicas)
 	}
 	selection := reportRequest{AllGroups: replicas == "true"}
-	if id == s.node.ID() { // also before it has joined a cluster
+	if id == s.node.GetID() { // also before it has joined a cluster
 		return s.getLocalReport(request.Context(), selection)
 	}
 	if _, _, err := s.selectNodes(api.NodeSelection{Nodes: []ids.Node{id}}); err != nil {

@@ -66,11 +66,11 @@ func New(n *node.Node, offsets OffsetSource) *Service {
 // getCatalog refuses to answer from a catalog that is missing or known to be old.
 func (s *Service) getCatalog() (*controller.Catalog, error) {
 	if s.node.GetCluster() == 0 {
-		return nil, newError(api.CodeUnavailable, "%s", describeNotInitialized(s.node.ID()))
+		return nil, newError(api.CodeUnavailable, "%s", describeNotInitialized(s.node.GetID()))
 	}
 	catalog := s.node.GetCatalog()
 	if len(catalog.Nodes) == 0 || !s.node.IsCatalogCurrent() {
-		return nil, newError(api.CodeUnavailable, "node %d has not loaded the cluster's metadata yet; if this lasts, ask a node that has kept its data", s.node.ID())
+		return nil, newError(api.CodeUnavailable, "node %d has not loaded the cluster's metadata yet; if this lasts, ask a node that has kept its data", s.node.GetID())
 	}
 	return catalog, nil
 }
@@ -91,7 +91,7 @@ func (s *Service) execute(ctx context.Context, command controller.Command) (*con
 		err = nil
 	}
 	if errors.Is(err, node.ErrUnavailable) {
-		return nil, newError(api.CodeUnavailable, "the metadata group has no leader that node %d can reach; nothing was changed", s.node.ID())
+		return nil, newError(api.CodeUnavailable, "the metadata group has no leader that node %d can reach; nothing was changed", s.node.GetID())
 	}
 	return s.node.GetCatalog(), err
 }

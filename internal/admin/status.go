@@ -21,7 +21,7 @@ func (s *Service) getStatus(request *http.Request, _ *api.Empty) (*api.Status, e
 	if err != nil {
 		return &api.Status{
 			Problems: []api.Problem{{Kind: api.ProblemNotInitialized, Message: err.Error()}}, Warnings: []api.Problem{}, Nodes: []api.Node{},
-			Cluster: s.node.GetCluster(), Time: time.Now(), AnsweredBy: s.node.ID(), MetadataLeader: ids.NoNode,
+			Cluster: s.node.GetCluster(), Time: time.Now(), AnsweredBy: s.node.GetID(), MetadataLeader: ids.NoNode,
 		}, nil
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), statusTimeout)
@@ -29,7 +29,7 @@ func (s *Service) getStatus(request *http.Request, _ *api.Empty) (*api.Status, e
 	consumerWarnings := make(chan []api.Problem, 1)
 	go func() { consumerWarnings <- s.collectConsumerWarnings(ctx, catalog) }()
 	status := s.collectState(ctx, catalog, reportRequest{}).buildStatus()
-	status.Cluster, status.AnsweredBy = s.node.GetCluster(), s.node.ID()
+	status.Cluster, status.AnsweredBy = s.node.GetCluster(), s.node.GetID()
 	status.Warnings = append(<-consumerWarnings, status.Warnings...)
 	return status, nil
 }

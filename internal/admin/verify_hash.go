@@ -123,7 +123,7 @@ func (h *recordHashes) addRead(read *node.GroupRead, endOffset int64) error {
 				return err
 			}
 			h.ReadBytes += int64(len(current))
-			h.NextOffset = min(max(h.NextOffset, current.NextOffset()), endOffset)
+			h.NextOffset = min(max(h.NextOffset, current.GetNextOffset()), endOffset)
 		}
 	}
 	h.NextOffset = min(read.NextOffset, endOffset)
@@ -137,8 +137,8 @@ func hashRecord(encoded *wire.Writer, container batch.Batch, record *batch.Recor
 		encoded.PutBytes(value)
 	}
 	encoded.Buffer = encoded.Buffer[:0]
-	encoded.PutInt(int64(container.LeaderEpoch()))
-	encoded.PutInt(container.ProducerID())
+	encoded.PutInt(int64(container.GetLeaderEpoch()))
+	encoded.PutInt(container.GetProducerID())
 	encoded.PutInt(record.Timestamp)
 	putNullable(record.Key)
 	putNullable(record.Value)

@@ -63,7 +63,7 @@ func (c codecCase) build(records []Record) Batch {
 	plain := Build(records)
 	b := append(plain[:HeaderBytes:HeaderBytes], c.compress(plain[HeaderBytes:])...)
 	b[attributesPosition+1] = c.codec
-	b.finishHeader(b.RecordCount(), b.MaxTimestamp())
+	b.finishHeader(b.GetRecordCount(), b.GetMaxTimestamp())
 	return b
 }
 
@@ -107,7 +107,7 @@ func TestBuildMatchesIndependentDecoder(t *testing.T) {
 	var decoded kmsg.RecordBatch
 	require.NoError(t, decoded.ReadFrom(b))
 	require.Equal(t, kmsg.RecordBatch{
-		FirstOffset: 40, Length: int32(len(b) - 12), PartitionLeaderEpoch: 7, Magic: 2, CRC: int32(b.Checksum()), LastOffsetDelta: 2,
+		FirstOffset: 40, Length: int32(len(b) - 12), PartitionLeaderEpoch: 7, Magic: 2, CRC: int32(b.GetChecksum()), LastOffsetDelta: 2,
 		FirstTimestamp: 1000, MaxTimestamp: 3000, ProducerID: -1, ProducerEpoch: -1, FirstSequence: -1, NumRecords: 3, Records: b[HeaderBytes:],
 	}, decoded)
 	var first kmsg.Record
@@ -205,18 +205,18 @@ func TestAppendFiltered(t *testing.T) {
 		filtered := filter(b, 1, 2)
 		require.Equal(t, filtered, filter(filter(b, 2), 1))
 		require.Equal(t, sampleRecords[:1], listRecords(t, filtered))
-		require.Equal(t, filtered.computeChecksum(), filtered.Checksum())
+		require.Equal(t, filtered.computeChecksum(), filtered.GetChecksum())
 		require.Equal(t, []int64{3, 7, 9, 2, 5, 1000}, []int64{
-			filtered.NextOffset(), int64(filtered.LeaderEpoch()), filtered.ProducerID(), int64(filtered.ProducerEpoch()),
-			int64(filtered.BaseSequence()), filtered.MaxTimestamp(),
+			filtered.GetNextOffset(), int64(filtered.GetLeaderEpoch()), filtered.GetProducerID(), int64(filtered.GetProducerEpoch()),
+			int64(filtered.GetBaseSequence()), filtered.GetMaxTimestamp(),
 		})
 	}
 }
 
 func TestBuildEmptyAndSplit(t *testing.T) {
 	short, long := BuildEmpty(5, 9, 3), BuildEmpty(9, math.MaxInt64, 3)
-	require.Equal(t, int64(9), short.NextOffset())
-	require.Equal(t, int64(9+math.MaxInt32), long.NextOffset())
+	require.Equal(t, int64(9), short.GetNextOffset())
+	require.Equal(t, int64(9+math.MaxInt32), long.GetNextOffset())
 	require.Empty(t, listRecords(t, short))
 	require.Equal(t, []Batch{short, long}, slices.Collect(Split(slices.Concat(short, long, Build(sampleRecords)[:100]))))
 }
@@ -229,10 +229,10 @@ func FuzzValidate(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		data = bytes.Clone(data)
 		for contained := range Split(data) {
-			require.Equal(t, len(contained), contained.Size())
+			require.Equal(t, len(contained), contained.GetSize())
 		}
 		if b := Batch(data); len(b) >= HeaderBytes {
-			b.finishHeader(b.RecordCount(), b.MaxTimestamp())
+			b.finishHeader(b.GetRecordCount(), b.GetMaxTimestamp())
 		}
 		b, err := Validate(data, false)
 		if err != nil {
@@ -240,7 +240,7 @@ func FuzzValidate(f *testing.F) {
 		}
 		b.SetPosition(0, 0)
 		records := listRecords(t, b)
-		require.Len(t, records, int(b.OffsetCount()))
+		require.Len(t, records, int(b.GetOffsetCount()))
 		require.Equal(t, records, listRecords(t, Build(records)))
 	})
 }

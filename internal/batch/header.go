@@ -28,32 +28,32 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 // Batch is one encoded record batch. Its accessors require at least HeaderBytes bytes.
 type Batch []byte
 
-// BaseOffset returns the first offset that the batch covers.
-func (b Batch) BaseOffset() int64 { return int64(binary.BigEndian.Uint64(b)) }
+// GetBaseOffset returns the first offset that the batch covers.
+func (b Batch) GetBaseOffset() int64 { return int64(binary.BigEndian.Uint64(b)) }
 
-// OffsetCount returns the number of offsets that the batch covers. Compaction does not change it.
-func (b Batch) OffsetCount() int64 { return int64(int32(binary.BigEndian.Uint32(b[23:]))) + 1 }
+// GetOffsetCount returns the number of offsets that the batch covers. Compaction does not change it.
+func (b Batch) GetOffsetCount() int64 { return int64(int32(binary.BigEndian.Uint32(b[23:]))) + 1 }
 
-// NextOffset returns the offset after the batch.
-func (b Batch) NextOffset() int64 { return b.BaseOffset() + b.OffsetCount() }
+// GetNextOffset returns the offset after the batch.
+func (b Batch) GetNextOffset() int64 { return b.GetBaseOffset() + b.GetOffsetCount() }
 
-// LeaderEpoch returns the term in which the batch was appended.
-func (b Batch) LeaderEpoch() int32 { return int32(binary.BigEndian.Uint32(b[12:])) }
+// GetLeaderEpoch returns the term in which the batch was appended.
+func (b Batch) GetLeaderEpoch() int32 { return int32(binary.BigEndian.Uint32(b[12:])) }
 
-// Checksum returns the CRC-32C of everything but the base offset, length, leader epoch and magic.
-func (b Batch) Checksum() uint32 { return binary.BigEndian.Uint32(b[17:]) }
+// GetChecksum returns the CRC-32C of everything but the base offset, length, leader epoch and magic.
+func (b Batch) GetChecksum() uint32 { return binary.BigEndian.Uint32(b[17:]) }
 
-// MaxTimestamp returns the largest record timestamp, in Unix milliseconds.
-func (b Batch) MaxTimestamp() int64 { return int64(binary.BigEndian.Uint64(b[35:])) }
+// GetMaxTimestamp returns the largest record timestamp, in Unix milliseconds.
+func (b Batch) GetMaxTimestamp() int64 { return int64(binary.BigEndian.Uint64(b[35:])) }
 
-// ProducerID returns the idempotent producer's ID, or a negative number.
-func (b Batch) ProducerID() int64 { return int64(binary.BigEndian.Uint64(b[43:])) }
+// GetProducerID returns the idempotent producer's ID, or a negative number.
+func (b Batch) GetProducerID() int64 { return int64(binary.BigEndian.Uint64(b[43:])) }
 
-// ProducerEpoch returns the idempotent producer's epoch.
-func (b Batch) ProducerEpoch() int16 { return int16(binary.BigEndian.Uint16(b[51:])) }
+// GetProducerEpoch returns the idempotent producer's epoch.
+func (b Batch) GetProducerEpoch() int16 { return int16(binary.BigEndian.Uint16(b[51:])) }
 
-// BaseSequence returns the sequence number of the first record.
-func (b Batch) BaseSequence() int32 { return int32(binary.BigEndian.Uint32(b[53:])) }
+// GetBaseSequence returns the sequence number of the first record.
+func (b Batch) GetBaseSequence() int32 { return int32(binary.BigEndian.Uint32(b[53:])) }
 
 // SetPosition writes the two fields that the leader assigns. The checksum does not cover them.
 func (b Batch) SetPosition(baseOffset int64, leaderEpoch int32) {
@@ -64,16 +64,16 @@ func (b Batch) SetPosition(baseOffset int64, leaderEpoch int32) {
 // ExtendDigest returns the running digest of a log after b, given the digest before it.
 func (b Batch) ExtendDigest(digest uint64) uint64 {
 	const multiplier = 0x9e3779b97f4a7c15
-	digest = (digest ^ uint64(b.BaseOffset())) * multiplier
-	digest = (digest ^ digest>>32 ^ uint64(b.Checksum()) ^ uint64(b.LeaderEpoch())<<32) * multiplier
+	digest = (digest ^ uint64(b.GetBaseOffset())) * multiplier
+	digest = (digest ^ digest>>32 ^ uint64(b.GetChecksum()) ^ uint64(b.GetLeaderEpoch())<<32) * multiplier
 	return digest ^ digest>>32
 }
 
-// RecordCount returns the number of records, which compaction may have reduced below OffsetCount.
-func (b Batch) RecordCount() int { return int(int32(binary.BigEndian.Uint32(b[57:]))) }
+// GetRecordCount returns the number of records, which compaction may have reduced below OffsetCount.
+func (b Batch) GetRecordCount() int { return int(int32(binary.BigEndian.Uint32(b[57:]))) }
 
-// Size returns the encoded size that the header declares.
-func (b Batch) Size() int { return lengthEnd + int(binary.BigEndian.Uint32(b[8:])) }
+// GetSize returns the encoded size that the header declares.
+func (b Batch) GetSize() int { return lengthEnd + int(binary.BigEndian.Uint32(b[8:])) }
 
 func (b Batch) getAttributes() uint16 { return binary.BigEndian.Uint16(b[attributesPosition:]) }
 
@@ -96,7 +96,7 @@ func (b Batch) finishHeader(recordCount int, maxTimestamp int64) {
 func Split(data []byte) iter.Seq[Batch] {
 	return func(yield func(Batch) bool) {
 		for remaining := data; len(remaining) >= HeaderBytes; {
-			size := Batch(remaining).Size()
+			size := Batch(remaining).GetSize()
 			if size < HeaderBytes || size > len(remaining) || !yield(remaining[:size:size]) {
 				return
 			}

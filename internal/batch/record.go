@@ -109,7 +109,7 @@ func (b Batch) scanRecords(visit func(parsedRecord) bool) error {
 			return err
 		}
 	}
-	recordCount := b.RecordCount()
+	recordCount := b.GetRecordCount()
 	var record parsedRecord
 	for index := range recordCount {
 		if !record.parse(data) {
@@ -134,7 +134,7 @@ func (b Batch) VisitRecords(visit func(*Record) bool) error {
 	record := recordPool.Get().(*Record)
 	err := b.scanRecords(func(parsed parsedRecord) bool {
 		*record = Record{
-			Offset:    b.BaseOffset() + parsed.offsetDelta,
+			Offset:    b.GetBaseOffset() + parsed.offsetDelta,
 			Timestamp: b.getBaseTimestamp() + parsed.timestampDelta,
 			Key:       parsed.key,
 			Value:     parsed.value,
@@ -158,7 +158,7 @@ type KeyedRecord struct {
 }
 
 func (b Batch) getKeyedRecord(parsed *parsedRecord) KeyedRecord {
-	return KeyedRecord{Offset: b.BaseOffset() + parsed.offsetDelta, Key: parsed.key, IsTombstone: parsed.value == nil}
+	return KeyedRecord{Offset: b.GetBaseOffset() + parsed.offsetDelta, Key: parsed.key, IsTombstone: parsed.value == nil}
 }
 
 // VisitKeys calls visit for each record. The key is valid during the call only.
@@ -187,7 +187,7 @@ func (b Batch) AppendFiltered(destination []byte, shouldKeep func(KeyedRecord) b
 	if err != nil || keptCount == 0 {
 		return destination[:start], err
 	}
-	if keptCount == b.RecordCount() {
+	if keptCount == b.GetRecordCount() {
 		return append(destination[:start], b...), nil
 	}
 	filtered := Batch(destination[start:])

@@ -62,8 +62,8 @@ func Validate(data []byte, requireKeys bool) (Batch, error) {
 	if recordErr != nil {
 		return nil, recordErr
 	}
-	if maxTimestamp != b.MaxTimestamp() {
-		b.finishHeader(b.RecordCount(), maxTimestamp)
+	if maxTimestamp != b.GetMaxTimestamp() {
+		b.finishHeader(b.GetRecordCount(), maxTimestamp)
 	}
 	return b, nil
 }
@@ -76,21 +76,21 @@ func (b Batch) validateHeader() error {
 		return fmt.Errorf("%w: magic is %d, expected %d", ErrUnsupported, b[magicPosition], supportedMagic)
 	case len(b) < HeaderBytes:
 		return fmt.Errorf("%w: %d bytes are less than the %d-byte header", ErrCorrupt, len(b), HeaderBytes)
-	case b.Size() < HeaderBytes || b.Size() > len(b):
-		return fmt.Errorf("%w: the header declares %d bytes, but %d are present", ErrCorrupt, b.Size(), len(b))
-	case b.Size() < len(b):
-		return fmt.Errorf("%w: %d bytes follow the batch, expected exactly one batch", ErrInvalidRecord, len(b)-b.Size())
-	case b.Checksum() != b.computeChecksum():
-		return fmt.Errorf("%w: checksum is %#08x, computed %#08x", ErrCorrupt, b.Checksum(), b.computeChecksum())
+	case b.GetSize() < HeaderBytes || b.GetSize() > len(b):
+		return fmt.Errorf("%w: the header declares %d bytes, but %d are present", ErrCorrupt, b.GetSize(), len(b))
+	case b.GetSize() < len(b):
+		return fmt.Errorf("%w: %d bytes follow the batch, expected exactly one batch", ErrInvalidRecord, len(b)-b.GetSize())
+	case b.GetChecksum() != b.computeChecksum():
+		return fmt.Errorf("%w: checksum is %#08x, computed %#08x", ErrCorrupt, b.GetChecksum(), b.computeChecksum())
 	case b.getAttributes()&(attributeTransactional|attributeControl) != 0:
 		return fmt.Errorf("%w: attributes %#04x mark a transactional or control batch", ErrUnsupported, b.getAttributes())
 	case b.getAttributes()&attributeLogAppendTime != 0:
 		return fmt.Errorf("%w: attributes %#04x select LogAppendTime, which a producer may not set", ErrInvalidRecord, b.getAttributes())
-	case b.RecordCount() < 1 || int64(b.RecordCount()) != b.OffsetCount():
-		return fmt.Errorf("%w: record count is %d, but the last offset delta is %d", ErrInvalidRecord, b.RecordCount(), b.OffsetCount()-1)
-	case b.ProducerID() >= 0 && (b.ProducerEpoch() < 0 || b.BaseSequence() < 0):
+	case b.GetRecordCount() < 1 || int64(b.GetRecordCount()) != b.GetOffsetCount():
+		return fmt.Errorf("%w: record count is %d, but the last offset delta is %d", ErrInvalidRecord, b.GetRecordCount(), b.GetOffsetCount()-1)
+	case b.GetProducerID() >= 0 && (b.GetProducerEpoch() < 0 || b.GetBaseSequence() < 0):
 		return fmt.Errorf("%w: producer %d has epoch %d and base sequence %d, expected neither to be negative",
-			ErrInvalidRecord, b.ProducerID(), b.ProducerEpoch(), b.BaseSequence())
+			ErrInvalidRecord, b.GetProducerID(), b.GetProducerEpoch(), b.GetBaseSequence())
 	}
 	return nil
 }

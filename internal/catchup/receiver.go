@@ -66,7 +66,7 @@ func newReceiver(shared *environment, initial window) *receiver {
 		environment: shared, window: initial, tickTime: shared.loop.Now(),
 		backfillsByGroup: map[ids.Group]*backfill{}, sourceSpeeds: map[ids.Node]*sourceSpeed{},
 		// A source may still hold streams of this node's previous process.
-		lastStreamID: uint64(shared.loop.WallTime().UnixMicro()),
+		lastStreamID: uint64(shared.loop.GetWallTime().UnixMicro()),
 	}
 }
 

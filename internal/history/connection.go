@@ -175,7 +175,7 @@ func (c *Connection) Fetch(p TopicPartition, offset int64, maxBytes int32, allow
 		}); err != nil {
 			return page, fmt.Errorf("%w: %w", errDamagedBatch, err)
 		}
-		page.NextOffset = max(page.NextOffset, stored.NextOffset())
+		page.NextOffset = max(page.NextOffset, stored.GetNextOffset())
 	}
 	return page, kerr.ErrorForCode(answer.ErrorCode)
 }

@@ -69,7 +69,7 @@ func (c *fakeCluster) update(change func()) {
 func (c *fakeCluster) getPosition(group ids.Group, id ids.Node) node.Position {
 	position := node.Position{Term: 4, IsLeader: id == c.leader, AppliedIndex: uint64(len(c.logs[group])) + 1, CompactionPoint: c.compactionPoint}
 	if log := c.logs[group]; len(log) > 0 {
-		position.LogEnd = log[len(log)-1].NextOffset()
+		position.LogEnd = log[len(log)-1].GetNextOffset()
 	}
 	return position
 }
@@ -79,7 +79,7 @@ type fakeNode struct {
 	id ids.Node
 }
 
-func (n fakeNode) ID() ids.Node            { return n.id }
+func (n fakeNode) GetID() ids.Node         { return n.id }
 func (fakeNode) IsCatalogCurrent() bool    { return true }
 func (fakeNode) IsNodeAlive(ids.Node) bool { return true }
 
@@ -130,7 +130,7 @@ func (n fakeNode) Append(requests ...*node.AppendRequest) {
 	request.Done(result)
 }
 
-func (n fakeNode) Look(lookup *node.Lookup) {
+func (n fakeNode) StartLookup(lookup *node.Lookup) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	lookup.Done(node.LookupResult{Position: n.getPosition(lookup.Group, n.id)})
@@ -157,8 +157,8 @@ func (n fakeNode) Read(request *node.ReadRequest) {
 	}
 	byteCount := 0
 	for _, stored := range n.logs[read.Group] {
-		if stored.NextOffset() > read.Offset && byteCount < read.MaxBytes {
-			read.Chunks, read.NextOffset = append(read.Chunks, stored), stored.NextOffset()
+		if stored.GetNextOffset() > read.Offset && byteCount < read.MaxBytes {
+			read.Chunks, read.NextOffset = append(read.Chunks, stored), stored.GetNextOffset()
 			byteCount += len(stored)
 		}
 	}

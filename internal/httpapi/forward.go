@@ -130,8 +130,8 @@ func (s *Server) chooseNode(request *groupRequest) ids.Node {
 	if group := s.node.GetCatalog().Groups[request.group]; len(voters) == 0 && group != nil {
 		voters = group.Voters // No leader has announced the members since this node started.
 	}
-	if slices.Contains(voters, s.node.ID()) {
-		return s.node.ID()
+	if slices.Contains(voters, s.node.GetID()) {
+		return s.node.GetID()
 	}
 	if index := slices.IndexFunc(voters, s.node.IsNodeAlive); view.Leader == ids.NoNode && index >= 0 {
 		return voters[index]
@@ -152,7 +152,7 @@ func (s *Server) runAttempt(d *dispatch, timeout time.Duration) groupResponse {
 	switch target {
 	case ids.NoNode:
 		response.err = node.ErrNotLeader
-	case s.node.ID():
+	case s.node.GetID():
 		response = s.runLocally(&request)
 		if response.err != nil {
 			d.request.batch = bytes.Clone(request.batch) // The node may still hold the first copy.

@@ -75,7 +75,7 @@ func (r *groupRequest) start(local Node, done func(groupResponse)) {
 		if r.kind == producerKind {
 			lookup.Kind, lookup.Producer = node.LookupProducer, r.producer.Name
 		}
-		local.Look(lookup)
+		local.StartLookup(lookup)
 	}
 }
 

@@ -28,7 +28,7 @@ import (
 
 // Node is the part of *node.Node that the server uses.
 type Node interface {
-	ID() ids.Node
+	GetID() ids.Node
 	GetCatalog() *controller.Catalog
 	IsCatalogCurrent() bool
 	GetGroupView(ids.Group) node.GroupView
@@ -36,7 +36,7 @@ type Node interface {
 	WatchTopology() (uint64, <-chan struct{})
 	Append(...*node.AppendRequest)
 	Read(*node.ReadRequest)
-	Look(*node.Lookup)
+	StartLookup(*node.Lookup)
 	GetReport(includeReplica func(ids.Group) bool, done func(*node.Report))
 	HandleCalls(method string, handler node.CallHandler)
 	Call(target ids.Node, lane transport.Lane, method string, payload []byte, timeout time.Duration, done func(node.CallResult))

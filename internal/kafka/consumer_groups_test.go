@@ -76,16 +76,16 @@ func (c *consumer) formGroup() {
 	requireCode(c.t, nil, c.sync(c).ErrorCode)
 }
 
-func (c *consumer) heartbeat() int16 {
+func (c *consumer) sendHeartbeat() int16 {
 	return exchange[*kmsg.HeartbeatResponse](c.client,
 		&kmsg.HeartbeatRequest{Version: 4, Group: testGroup, Generation: c.generation, MemberID: c.memberID, InstanceID: c.instanceID}).ErrorCode
 }
 
 func (c *consumer) waitForRebalance() {
-	for c.heartbeat() == 0 { // the connection's deadline ends the loop
+	for c.sendHeartbeat() == 0 { // the connection's deadline ends the loop
 		time.Sleep(pollInterval)
 	}
-	requireCode(c.t, kerr.RebalanceInProgress, c.heartbeat())
+	requireCode(c.t, kerr.RebalanceInProgress, c.sendHeartbeat())
 }
 
 func (c *consumer) leave() int16 {
@@ -150,7 +150,7 @@ func TestRebalanceFencesTheOldGeneration(t *testing.T) {
 	first.requireOffset(2)
 
 	requireCode(t, nil, second.leave())
-	requireCode(t, kerr.RebalanceInProgress, first.heartbeat())
+	requireCode(t, kerr.RebalanceInProgress, first.sendHeartbeat())
 	require.Len(t, first.join().Members, 1)
 }
 
@@ -208,11 +208,11 @@ func TestGroupSurvivesACoordinatorChange(t *testing.T) {
 
 	h.node.electLeader(2)
 	requireCode(t, kerr.NotCoordinator, waiting.finishJoin().ErrorCode)
-	requireCode(t, kerr.NotCoordinator, c.heartbeat())
+	requireCode(t, kerr.NotCoordinator, c.sendHeartbeat())
 	requireCode(t, kerr.NotCoordinator, c.commit(6))
 
 	h.node.electLeader(1)
-	requireCode(t, nil, c.heartbeat())
+	requireCode(t, nil, c.sendHeartbeat())
 	require.Equal(t, c.memberID, string(c.describeGroup().Members[0].MemberAssignment))
 	c.requireOffset(5)
 }

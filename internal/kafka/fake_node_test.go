@@ -77,7 +77,7 @@ func (n *fakeNode) holdAppends() <-chan *node.AppendRequest {
 	return held
 }
 
-func (n *fakeNode) ID() ids.Node                    { return 1 }
+func (n *fakeNode) GetID() ids.Node                 { return 1 }
 func (n *fakeNode) GetCluster() ids.Cluster         { return 7 }
 func (n *fakeNode) GetCatalog() *controller.Catalog { return n.catalog.Load() }
 func (n *fakeNode) IsCatalogCurrent() bool          { return !n.isCatalogLoading.Load() }
@@ -153,7 +153,7 @@ func (n *fakeNode) commit(request *node.AppendRequest) {
 func (n *fakeNode) getPosition(group ids.Group, term int64) (node.Position, error) {
 	position := node.Position{Term: n.term, IsLeader: true}
 	if log := n.logs[group]; len(log) > 0 {
-		position.LogEnd = log[len(log)-1].NextOffset()
+		position.LogEnd = log[len(log)-1].GetNextOffset()
 	}
 	switch {
 	case term != node.NoTerm && uint64(term) < n.term:
@@ -179,9 +179,9 @@ func (n *fakeNode) Read(request *node.ReadRequest) {
 		}
 		read.NextOffset = read.Offset
 		log := n.logs[read.Group]
-		if first := slices.IndexFunc(log, func(b batch.Batch) bool { return b.NextOffset() > read.Offset }); read.Err == nil && first >= 0 {
+		if first := slices.IndexFunc(log, func(b batch.Batch) bool { return b.GetNextOffset() > read.Offset }); read.Err == nil && first >= 0 {
 			for _, b := range log[first:] {
-				read.Chunks, read.NextOffset = append(read.Chunks, b), b.NextOffset()
+				read.Chunks, read.NextOffset = append(read.Chunks, b), b.GetNextOffset()
 			}
 		}
 	}
@@ -189,7 +189,7 @@ func (n *fakeNode) Read(request *node.ReadRequest) {
 	request.Done()
 }
 
-func (n *fakeNode) Look(lookup *node.Lookup) {
+func (n *fakeNode) StartLookup(lookup *node.Lookup) {
 	n.mutex.Lock()
 	position, err := n.getPosition(lookup.Group, lookup.Term)
 	n.mutex.Unlock()

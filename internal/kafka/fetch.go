@@ -139,7 +139,7 @@ func (s *Server) choosePreferredReplica(group ids.Group, rack string) ids.Node {
 	nodes := s.node.GetCatalog().Nodes
 	isInRack := func(id ids.Node) bool { return nodes[id] != nil && nodes[id].Rack == rack }
 	view := s.node.GetGroupView(group)
-	if view.Leader != s.node.ID() || isInRack(view.Leader) {
+	if view.Leader != s.node.GetID() || isInRack(view.Leader) {
 		return ids.NoNode
 	}
 	index := slices.IndexFunc(view.InStep, func(id ids.Node) bool {

@@ -67,8 +67,8 @@ func (c *call) handleMetadata(request *kmsg.MetadataRequest) error {
 
 // getControllerID names this node, since every node serves administrative requests.
 func (s *Server) getControllerID(t *topology) ids.Node {
-	if _, isListed := t.findBroker(s.node.ID()); isListed {
-		return s.node.ID()
+	if _, isListed := t.findBroker(s.node.GetID()); isListed {
+		return s.node.GetID()
 	}
 	return ids.NoNode
 }

@@ -41,6 +41,6 @@ func (p *pendingResults) waitForAll() {
 func (c *call) startLookup(pending *pendingResults, lookup node.Lookup, apply func(node.LookupResult)) {
 	startOperation(pending, func(done func(node.LookupResult)) {
 		lookup.Done = done
-		c.server.node.Look(&lookup)
+		c.server.node.StartLookup(&lookup)
 	}, apply)
 }

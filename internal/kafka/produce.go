@@ -131,7 +131,7 @@ func (p *produce) decode(d *decoder) (timeout time.Duration, isTransactional boo
 		for ; partitionCount > 0 && d.Ok(); partitionCount-- {
 			partition := producePartition{topicName: topicName, index: d.Int32(), records: d.readNullableBytes(), recordCount: 1}
 			if len(partition.records) >= batch.HeaderBytes {
-				partition.recordCount = max(1, int32(batch.Batch(partition.records).RecordCount()))
+				partition.recordCount = max(1, int32(batch.Batch(partition.records).GetRecordCount()))
 			}
 			p.partitions = append(p.partitions, partition)
 			d.skipTags()

@@ -155,7 +155,7 @@ func TestRightsAreDeniedByDefault(t *testing.T) {
 		requireCode(t, kerr.TopicAuthorizationFailed, code)
 	}
 	outsider := &consumer{client: c, generation: -1}
-	for _, code := range []int16{outsider.join().ErrorCode, outsider.heartbeat(), outsider.commit(1), outsider.leave(), outsider.deleteGroup()} {
+	for _, code := range []int16{outsider.join().ErrorCode, outsider.sendHeartbeat(), outsider.commit(1), outsider.leave(), outsider.deleteGroup()} {
 		requireCode(t, kerr.GroupAuthorizationFailed, code)
 	}
 

@@ -203,13 +203,13 @@ func (v *verifier) isExpected(id recordID, groupIndex int, key []byte) bool {
 func (v *verifier) getVerification(hasTail bool) *Verification {
 	for workload := range v.keys {
 		for key := range v.keys[workload] {
-			v.judgeKey(recordID{workload: workload, key: key}, hasTail)
+			v.checkKey(recordID{workload: workload, key: key}, hasTail)
 		}
 	}
 	return &v.verification
 }
 
-func (v *verifier) judgeKey(id recordID, hasTail bool) {
+func (v *verifier) checkKey(id recordID, hasTail bool) {
 	group, key := v.lockLedgers(id)
 	defer group.mutex.Unlock()
 	totals := &v.verification

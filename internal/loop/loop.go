@@ -9,8 +9,8 @@ import "time"
 type Loop interface {
 	// Now returns monotonic time since an arbitrary origin. It is always positive.
 	Now() time.Duration
-	// WallTime returns the calendar time, which may jump.
-	WallTime() time.Time
+	// GetWallTime returns the calendar time, which may jump.
+	GetWallTime() time.Time
 	// Post queues task from any goroutine. Tasks run in the order of their Post calls. The task may
 	// run on the calling goroutine before Post returns, so the caller must hold no lock that it takes.
 	Post(task func())

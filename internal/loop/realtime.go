@@ -34,8 +34,8 @@ func NewRealtime() *Realtime {
 // Now implements Loop.
 func (l *Realtime) Now() time.Duration { return time.Since(l.origin) }
 
-// WallTime implements Loop.
-func (l *Realtime) WallTime() time.Time { return time.Now() }
+// GetWallTime implements Loop.
+func (l *Realtime) GetWallTime() time.Time { return time.Now() }
 
 // SetFlush implements Loop. It must be called before the first Post.
 func (l *Realtime) SetFlush(flush func()) { l.flush = flush }

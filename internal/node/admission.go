@@ -48,7 +48,7 @@ func (g *group) getCompactionDebt() float64 {
 		return 0
 	}
 	retainBytes := g.config.CompactionRetainBytes
-	excess := g.Coverage().UncompactedBytes - retainBytes
+	excess := g.GetCoverage().UncompactedBytes - retainBytes
 	return max(0, min(1, float64(excess)/float64(retainBytes/4+compactionAllowanceBytes)))
 }
 

@@ -76,7 +76,7 @@ func (g *group) tryAppend(request *AppendRequest, isOvertaking bool) bool {
 		request.finish(replica.Outcome{Err: ErrNotLeader})
 		return true
 	}
-	if request.RequiredTerm != 0 && request.RequiredTerm != g.Raft.Term() {
+	if request.RequiredTerm != 0 && request.RequiredTerm != g.Raft.GetTerm() {
 		request.finish(replica.Outcome{Err: ErrNotLeader})
 		return true
 	}
@@ -107,14 +107,14 @@ func (g *group) tryAppend(request *AppendRequest, isOvertaking bool) bool {
 // isElectionExpected reports whether a leader is about to be known.
 func (g *group) isElectionExpected() bool {
 	n := g.node
-	if g.Raft.Role() == raft.Leader {
+	if g.Raft.GetRole() == raft.Leader {
 		return true
 	}
-	if entry := n.directory.entries[g.id]; entry != nil && entry.view.Leader != ids.NoNode && entry.view.Term >= g.Raft.Term() &&
+	if entry := n.directory.entries[g.id]; entry != nil && entry.view.Leader != ids.NoNode && entry.view.Term >= g.Raft.GetTerm() &&
 		entry.view.Leader != n.config.ID && n.getPeer(entry.view.Leader).link.IsAlive {
 		return false
 	}
-	return g.Raft.Membership().HasQuorum(func(member raft.Member) bool {
+	return g.Raft.GetMembership().HasQuorum(func(member raft.Member) bool {
 		return member.Node == n.config.ID || n.getPeer(member.Node).link.IsAlive
 	})
 }
@@ -125,7 +125,7 @@ func (r *AppendRequest) mayResume() bool {
 		return true
 	}
 	refused, isRefused := r.Stream.refusals[r.Group]
-	return !isRefused || refused.producerID != r.Batch.ProducerID() || refused.sequence == r.Batch.BaseSequence()
+	return !isRefused || refused.producerID != r.Batch.GetProducerID() || refused.sequence == r.Batch.GetBaseSequence()
 }
 
 // appendCompleter is an AppendRequest as the receiver of its outcome.
@@ -134,7 +134,7 @@ type appendCompleter AppendRequest
 func (c *appendCompleter) Complete(outcome replica.Outcome) { (*AppendRequest)(c).finish(outcome) }
 
 func (r *AppendRequest) finish(outcome replica.Outcome) {
-	n, state := r.node, r.group.State()
+	n, state := r.node, r.group.GetState()
 	switch {
 	case outcome.IsDuplicate:
 		n.counters.DuplicateCount++
@@ -143,11 +143,11 @@ func (r *AppendRequest) finish(outcome replica.Outcome) {
 			n.leading.admission.ObserveCommit(n.now() - r.proposeTime)
 		}
 		n.counters.observeAppend(len(r.Batch), n.now()-r.arrivalTime)
-	case r.Stream != nil && r.Batch.ProducerID() >= 0 && r.Batch.ProducerID() <= state.MaxExpiredProducerID && r.mayResume():
+	case r.Stream != nil && r.Batch.GetProducerID() >= 0 && r.Batch.GetProducerID() <= state.MaxExpiredProducerID && r.mayResume():
 		if r.Stream.refusals == nil {
 			r.Stream.refusals = map[ids.Group]refusal{}
 		}
-		r.Stream.refusals[r.Group] = refusal{r.Batch.ProducerID(), r.Batch.BaseSequence()}
+		r.Stream.refusals[r.Group] = refusal{r.Batch.GetProducerID(), r.Batch.GetBaseSequence()}
 	}
 	result := AppendResult{Err: outcome.Err, BaseOffset: outcome.BaseOffset, LogStart: state.LogStart, IsDuplicate: outcome.IsDuplicate}
 	if errors.Is(outcome.Err, ErrOverloaded) && r.getMaxDelay() == leadership.MaxDelay {

@@ -39,7 +39,7 @@ func (b *backfillReplica) IsUrgent() bool { return b.ledTerm != 0 || b.node.now(
 
 func (b *backfillReplica) GetSources() []catchup.Source {
 	var sources []catchup.Source
-	for _, member := range b.Raft.Membership().Members {
+	for _, member := range b.Raft.GetMembership().Members {
 		link := &b.node.getPeer(member.Node).link
 		// The metadata group has a learner on every node; its voters are enough.
 		if link.CanReach(member) && (member.CanVote() || b.id != ids.MetadataGroup) {
@@ -51,7 +51,7 @@ func (b *backfillReplica) GetSources() []catchup.Source {
 
 func (b *backfillReplica) GetRedundancy() int {
 	count := 0
-	if b.Raft.Role() == raft.Leader {
+	if b.Raft.GetRole() == raft.Leader {
 		b.Raft.VisitProgress(func(progress raft.Progress) {
 			if progress.IsInStep {
 				count++
@@ -84,5 +84,5 @@ func (g *group) isNeededForQuorum() bool {
 	if g.id == ids.MetadataGroup {
 		return false // off the data path
 	}
-	return g.Raft.Role() == raft.Leader || g.placement == nil || (*backfillReplica)(g).GetRedundancy() <= len(g.placement.Voters)/2
+	return g.Raft.GetRole() == raft.Leader || g.placement == nil || (*backfillReplica)(g).GetRedundancy() <= len(g.placement.Voters)/2
 }

@@ -64,7 +64,7 @@ func (n *Node) readCatalog(generation uint64) {
 		Consistency: Local, MinBytes: 1, MaxBytes: catalogReadBytes, MaxWait: time.Minute,
 	}
 	// The prefix below a gap can be older than a catalog that this node has already acted on.
-	commitOffset := n.groups[ids.MetadataGroup].State().NextOffset
+	commitOffset := n.groups[ids.MetadataGroup].GetState().NextOffset
 	request.Done = func() {
 		part := &request.Groups[0]
 		if part.Err != nil || part.NextOffset == part.Offset {
@@ -183,7 +183,7 @@ func (n *Node) connectCatalogNodes() {
 func (n *Node) isCatalogFresh() bool {
 	g := n.groups[ids.MetadataGroup]
 	return g != nil && g.Raft.IsInStep() && g.Raft.GetLeader() != ids.NoNode && n.control.reader.offset > 0 &&
-		n.control.reader.offset == g.State().NextOffset && (g.ledTerm == 0 || g.Raft.IsEstablishedLeader())
+		n.control.reader.offset == g.GetState().NextOffset && (g.ledTerm == 0 || g.Raft.IsEstablishedLeader())
 }
 
 func (n *Node) checkCatalogCurrent() {

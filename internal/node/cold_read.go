@@ -56,7 +56,7 @@ func (c *coldRead) readChunk() {
 		c.finish()
 		return
 	}
-	ratio := int(min(max(g.Coverage().RawBytes/max(g.Coverage().StoredBytes, 1), 1), 6))
+	ratio := int(min(max(g.GetCoverage().RawBytes/max(g.GetCoverage().StoredBytes, 1), 1), 6))
 	chunkBytes := max(1, min(c.limitBytes-c.bytes, coldChunkBytes*ratio))
 	n.reads.coldBytes += chunkBytes
 	var data []byte

@@ -177,7 +177,7 @@ func (n *Node) runNextCommand() {
 			finish(commandReply{IsUnavailable: true})
 			return
 		}
-		offset, term := g.State().NextOffset, g.Raft.Term()
+		offset, term := g.GetState().NextOffset, g.Raft.GetTerm()
 		c.waiters = append(c.waiters, catalogWaiter{offset, n.now() + commandTimeout, func() {
 			if c.reader.offset != offset || g.GetProposedOffset() != offset {
 				finish(commandReply{IsUnavailable: true})
@@ -209,7 +209,7 @@ func (n *Node) planCommand(plan planFunction, term uint64, finish func(commandRe
 		}
 		n.append(&AppendRequest{Group: ids.MetadataGroup, Batch: data, RequiredTerm: term, Timeout: commandTimeout, Done: func(result AppendResult) {
 			isUnknown := result.Err == ErrOutcomeUnknown
-			finish(commandReply{Offset: offset + data.OffsetCount(), IsUnknown: isUnknown, IsUnavailable: result.Err != nil && !isUnknown})
+			finish(commandReply{Offset: offset + data.GetOffsetCount(), IsUnknown: isUnknown, IsUnavailable: result.Err != nil && !isUnknown})
 		}})
 	})
 }

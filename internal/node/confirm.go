@@ -81,22 +81,22 @@ func (n *Node) confirmAccess(id ids.Group, consistency Consistency, clientTerm i
 		done(nil, n.getMissingGroupError(id))
 	case !g.isConfirmed && consistency == Local:
 		done(nil, ErrUnavailable)
-	case !g.isConfirmed || consistency == Linearizable && g.Raft.Role() != raft.Leader:
+	case !g.isConfirmed || consistency == Linearizable && g.Raft.GetRole() != raft.Leader:
 		done(nil, ErrNotLeader)
-	case clientTerm != NoTerm && clientTerm < int64(g.Raft.Term()):
+	case clientTerm != NoTerm && clientTerm < int64(g.Raft.GetTerm()):
 		done(g, ErrStaleTerm)
-	case clientTerm > int64(g.Raft.Term()):
+	case clientTerm > int64(g.Raft.GetTerm()):
 		done(g, ErrFutureTerm)
 	case consistency == Local:
 		done(g, nil)
-	case g.Raft.Role() == raft.Leader:
+	case g.Raft.GetRole() == raft.Leader:
 		if g.Raft.RequestRound(); !g.isConfirming {
 			g.isConfirming = true
 			n.rounds.waiting = append(n.rounds.waiting, g)
 		}
 		n.rounds.isNeeded = true
 		g.confirmations = append(g.confirmations, confirmation{
-			term: g.Raft.Term(), round: n.rounds.started + 1, deadline: n.now() + confirmationTimeout,
+			term: g.Raft.GetTerm(), round: n.rounds.started + 1, deadline: n.now() + confirmationTimeout,
 			done: func(err error) { done(g, err) },
 		})
 	case g.Raft.IsInStep() && g.Raft.GetLeader() != ids.NoNode:
@@ -111,7 +111,7 @@ func (g *group) resolveConfirmations() {
 		first := g.confirmations[0]
 		var err error
 		switch {
-		case g.isClosed || g.Raft.Role() != raft.Leader || g.Raft.Term() != first.term:
+		case g.isClosed || g.Raft.GetRole() != raft.Leader || g.Raft.GetTerm() != first.term:
 			err = ErrNotLeader
 		case g.Raft.IsEstablishedLeader() && g.Raft.ConfirmRound(g.node.rounds.started) >= first.round:
 		case g.node.now() >= first.deadline:
@@ -128,9 +128,9 @@ func (g *group) resolveConfirmations() {
 // getPosition labels a read. A leader reports its commit point even across a gap, because anything less
 // would hide acknowledged appends.
 func (g *group) getPosition(isLeader bool) Position {
-	state := g.State()
+	state := g.GetState()
 	position := Position{
-		Term: g.Raft.Term(), IsLeader: isLeader, AppliedIndex: g.Raft.CommitIndex(),
+		Term: g.Raft.GetTerm(), IsLeader: isLeader, AppliedIndex: g.Raft.GetCommitIndex(),
 		LogStart: state.LogStart, LogEnd: state.NextOffset, CompactionPoint: state.CompactionPoint,
 	}
 	if !isLeader {

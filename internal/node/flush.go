@@ -68,7 +68,7 @@ func (g *group) tickFlush() {
 	n, f := g.node, &g.flushing
 	now := n.now()
 	if now-f.markTime >= cacheRetention {
-		f.cachedOffset, f.markOffset, f.markTime = f.markOffset, g.State().NextOffset, now
+		f.cachedOffset, f.markOffset, f.markTime = f.markOffset, g.GetState().NextOffset, now
 		g.TrimRecent(f.cachedOffset)
 	}
 	n.flushing.queuedBytes += max(0, g.GetUnflushedBytes()-n.limits.flushBytes)
@@ -84,7 +84,7 @@ func (g *group) tickFlush() {
 		n.scheduleFlush(g)
 	case isPinOld && g.GetUnsyncedBytes() <= n.limits.copyBytes:
 		if g.pin.sequence <= n.wal.syncedSequence {
-			g.TrimRecent(g.State().NextOffset)
+			g.TrimRecent(g.GetState().NextOffset)
 			g.DetachRecent()
 			g.saveBase()
 		}
@@ -102,7 +102,7 @@ func (n *Node) getFlushPressure() float64 {
 
 // flushEverything writes all committed batches to the store soon.
 func (g *group) flushEverything() {
-	g.flushing.targetOffset = g.State().NextOffset
+	g.flushing.targetOffset = g.GetState().NextOffset
 	g.node.scheduleFlush(g)
 }
 
@@ -125,7 +125,7 @@ func (g *group) syncEverything() {
 	if f.basePin == (walPin{}) {
 		g.saveSyncBase()
 	}
-	f.needsSync, f.syncOffset = true, g.State().NextOffset
+	f.needsSync, f.syncOffset = true, g.GetState().NextOffset
 	g.node.flushing.syncCount++
 	g.flushEverything()
 }
@@ -179,11 +179,11 @@ func (g *group) encodePiece() {
 	if len(batches) == 0 {
 		return
 	}
-	added := &piece{startOffset: batches[0].Data.BaseOffset()}
+	added := &piece{startOffset: batches[0].Data.GetBaseOffset()}
 	for _, taken := range batches {
 		added.rawBytes += len(taken.Data)
 	}
-	f.pieces, f.takenOffset = append(f.pieces, added), batches[len(batches)-1].Data.NextOffset()
+	f.pieces, f.takenOffset = append(f.pieces, added), batches[len(batches)-1].Data.GetNextOffset()
 	n.flushing.encodeCount++
 	var blocks []segment.Block
 	n.loop.Go(func() { blocks = n.limits.segments.EncodeBlocks(batches, !n.config.Experiments.DisableCompression) }, func() {

@@ -64,7 +64,7 @@ type group struct {
 
 func (g *group) Now() time.Duration { return g.node.now() }
 
-func (g *group) WallTime() time.Time { return g.node.getWallTime() }
+func (g *group) GetWallTime() time.Time { return g.node.getWallTime() }
 
 func (g *group) GetJitter(limit time.Duration) time.Duration {
 	return time.Duration(g.node.random.Int64N(int64(limit)))
@@ -102,7 +102,7 @@ func (g *group) RequestFlush() {
 
 func (n *Node) handleRaftMessage(p *peer, id ids.Group, message *raft.Message) {
 	g := n.groups[id]
-	if g == nil || g.Raft.Self().ID < message.To {
+	if g == nil || g.Raft.GetSelf().ID < message.To {
 		if g = n.handleMessageForMissingReplica(p, id, message); g == nil {
 			return
 		}
@@ -110,15 +110,15 @@ func (n *Node) handleRaftMessage(p *peer, id ids.Group, message *raft.Message) {
 	if message.Kind.IsElection() {
 		n.noteActivity()
 	}
-	if g.Raft.Self().ID != message.To || !g.checkConfirmed() {
+	if g.Raft.GetSelf().ID != message.To || !g.checkConfirmed() {
 		return
 	}
 	// A follower that cannot keep up drops what it has no room for. The leader sends it again, or a checkpoint.
 	if (len(message.Entries) > 0 || message.Checkpoint != nil) && !n.canSaveEntries() && !g.isExempt(message) {
 		return
 	}
-	commit := g.Raft.CommitIndex()
-	if g.Raft.Step(p.id, message); message.Checkpoint != nil && g.Raft.CommitIndex() != commit {
+	commit := g.Raft.GetCommitIndex()
+	if g.Raft.Step(p.id, message); message.Checkpoint != nil && g.Raft.GetCommitIndex() != commit {
 		n.counters.CheckpointInstallCount++
 	}
 	g.RequestFlush()
@@ -137,7 +137,7 @@ func (g *group) checkConfirmed() bool {
 	if n := g.node; !g.isConfirmed {
 		// The replica's own membership may be so old that its majority no longer exists.
 		entry := n.directory.entries[g.id]
-		g.isConfirmed = n.isConfirmedBy(g.Raft.Membership()) || entry != nil && n.isConfirmedBy(entry.membership)
+		g.isConfirmed = n.isConfirmedBy(g.Raft.GetMembership()) || entry != nil && n.isConfirmedBy(entry.membership)
 	}
 	return g.isConfirmed
 }
@@ -160,7 +160,7 @@ func (n *Node) tickGroups() {
 		n.tailBytes += g.Raft.GetTailBytes()
 		g.tickRequests()
 		g.tickFlush()
-		if (g.Raft.Role() == raft.Leader) != (g.ledTerm != 0) || len(g.heldAppends) > 0 {
+		if (g.Raft.GetRole() == raft.Leader) != (g.ledTerm != 0) || len(g.heldAppends) > 0 {
 			g.RequestFlush()
 		}
 	}
@@ -181,8 +181,8 @@ func (g *group) settle() {
 	g.Raft.Flush()
 	g.isDirty = false
 	g.resolveConfirmations()
-	if g.State().NextOffset != g.settledOffset {
-		g.settledOffset = g.State().NextOffset
+	if g.GetState().NextOffset != g.settledOffset {
+		g.settledOffset = g.GetState().NextOffset
 		g.wakeReaders()
 		g.node.scheduleFlush(g)
 	}
@@ -211,10 +211,10 @@ func (g *group) refresh() {
 
 // getLeaderTerm returns the term in which the replica leads, or 0. ledTerm follows only at the end of a batch.
 func (g *group) getLeaderTerm() uint64 {
-	if g.Raft.Role() != raft.Leader {
+	if g.Raft.GetRole() != raft.Leader {
 		return 0
 	}
-	return g.Raft.Term()
+	return g.Raft.GetTerm()
 }
 
 func (g *group) settleRole() {

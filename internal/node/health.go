@@ -117,8 +117,8 @@ func (n *Node) updateHealth(latencyTarget time.Duration) {
 // isFullVoter reports whether the replica votes on every side of the committed membership. Until a joint
 // membership ends, the group still needs a majority of the old voters, to which a new one adds nothing.
 func (g *group) isFullVoter() bool {
-	membership := g.Raft.CommittedMembership()
-	self, _ := membership.FindMember(g.Raft.Self().ID)
+	membership := g.Raft.GetCommittedMembership()
+	self, _ := membership.FindMember(g.Raft.GetSelf().ID)
 	return self.IsVoter && (self.WasVoter || !membership.IsJoint())
 }
 

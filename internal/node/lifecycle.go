@@ -71,7 +71,7 @@ func (n *Node) handleMessageForMissingReplica(p *peer, id ids.Group, message *ra
 		return nil
 	}
 	if old := n.groups[id]; old != nil {
-		if !membership.HasRemoved(old.Raft.Self().ID) {
+		if !membership.HasRemoved(old.Raft.GetSelf().ID) {
 			return nil
 		}
 		n.removeGroup(old, true)
@@ -83,10 +83,10 @@ func (n *Node) handleMessageForMissingReplica(p *peer, id ids.Group, message *ra
 // answers again without them.
 func (n *Node) removeGroup(g *group, deletesStore bool) {
 	// Stepping down can save entries. After the tombstone, a replay would take them for damage.
-	if g.Raft.Role() == raft.Leader {
+	if g.Raft.GetRole() == raft.Leader {
 		g.Raft.StepDown(raft.Cause{Reason: raft.ReasonLeaderLost})
 	}
-	n.tombstones[g.id] = g.Raft.Self().ID
+	n.tombstones[g.id] = g.Raft.GetSelf().ID
 	n.saveTombstone(g.id)
 	delete(n.groups, g.id)
 	n.groupList = slices.DeleteFunc(slices.Clone(n.groupList), func(other *group) bool { return other == g })

@@ -7,8 +7,8 @@ import (
 	"pacelog/internal/storage/vfs"
 )
 
-// Look starts a lookup.
-func (n *Node) Look(lookup *Lookup) {
+// StartLookup starts a lookup.
+func (n *Node) StartLookup(lookup *Lookup) {
 	n.loop.Post(func() {
 		n.confirmAccess(lookup.Group, lookup.Consistency, lookup.Term, func(g *group, err error) {
 			result := LookupResult{Err: err, Offset: -1, Timestamp: -1}
@@ -19,19 +19,19 @@ func (n *Node) Look(lookup *Lookup) {
 				lookup.Done(result)
 				return
 			}
-			g.look(lookup, result)
+			g.answerLookup(lookup, result)
 		})
 	})
 }
 
-func (g *group) look(lookup *Lookup, result LookupResult) {
+func (g *group) answerLookup(lookup *Lookup, result LookupResult) {
 	switch lookup.Kind {
 	case LookupTermEnd:
-		result.OffsetTerm, result.Offset = g.Raft.TermStarts().FindTermEnd(lookup.OfTerm, g.State().NextOffset)
+		result.OffsetTerm, result.Offset = g.Raft.GetTermStarts().FindTermEnd(lookup.OfTerm, g.GetState().NextOffset)
 	case LookupProducer:
 		result.Producer, result.Offset, result.Err = g.FindProducer(lookup.Producer, lookup.Owner)
 	case LookupTimestamp, LookupMaxTimestamp:
-		if _, appliedOffset := g.GetAppliedPoint(); g.store != nil && appliedOffset == g.State().NextOffset {
+		if _, appliedOffset := g.GetAppliedPoint(); g.store != nil && appliedOffset == g.GetState().NextOffset {
 			g.findTimestamp(lookup, result)
 			return
 		}
@@ -43,12 +43,12 @@ func (g *group) look(lookup *Lookup, result LookupResult) {
 
 // findTimestamp searches the store, and then the batches in memory, off the loop.
 func (g *group) findTimestamp(lookup *Lookup, result LookupResult) {
-	logStart, damageCount := result.Position.LogStart, g.Coverage().DamageCount
+	logStart, damageCount := result.Position.LogStart, g.GetCoverage().DamageCount
 	stored := segment.Range{Start: logStart, End: g.GetStoredEnd(logStart)}
 	var recent []batch.Batch
 	end := stored.End
 	g.VisitRecent(stored.End, func(data batch.Batch) bool {
-		recent, end = append(recent, data), data.NextOffset()
+		recent, end = append(recent, data), data.GetNextOffset()
 		return true
 	})
 	if end < result.Position.LogEnd {
@@ -64,7 +64,7 @@ func (g *group) findTimestamp(lookup *Lookup, result LookupResult) {
 				return usage, err
 			}
 			for _, data := range recent {
-				timestamp = max(timestamp, data.MaxTimestamp())
+				timestamp = max(timestamp, data.GetMaxTimestamp())
 			}
 		}
 		if stored.Start < stored.End {
@@ -73,7 +73,7 @@ func (g *group) findTimestamp(lookup *Lookup, result LookupResult) {
 			usage.Add(searchUsage)
 		}
 		for _, data := range recent {
-			if err == nil && result.Offset < 0 && data.MaxTimestamp() >= timestamp {
+			if err == nil && result.Offset < 0 && data.GetMaxTimestamp() >= timestamp {
 				err = data.VisitRecords(func(record *batch.Record) bool {
 					if record.Offset >= logStart && record.Timestamp >= timestamp {
 						result.Offset, result.Timestamp = record.Offset, record.Timestamp
@@ -85,8 +85,8 @@ func (g *group) findTimestamp(lookup *Lookup, result LookupResult) {
 		return usage, err
 	}, func(err error) {
 		// The search skips any range that the store has dropped meanwhile.
-		isIntact := g.Coverage().DamageCount == damageCount && g.GetStoredEnd(logStart) >= stored.End
-		if result.OffsetTerm = g.Raft.TermStarts().GetTermAtOffset(result.Offset); err != nil || !isIntact {
+		isIntact := g.GetCoverage().DamageCount == damageCount && g.GetStoredEnd(logStart) >= stored.End
+		if result.OffsetTerm = g.Raft.GetTermStarts().GetTermAtOffset(result.Offset); err != nil || !isIntact {
 			result.Err = ErrUnavailable
 		}
 		lookup.Done(result)

@@ -47,7 +47,7 @@ func (n *Node) tickMaintenance() {
 	var maxDebt float64
 	for _, g := range n.groupList {
 		if n.isDue(maintenanceInterval, uint64(g.id)) {
-			g.governGroup()
+			g.proposeDecisions()
 			if g.store != nil {
 				g.startDeletion()
 			}
@@ -74,7 +74,7 @@ func (n *Node) tickMaintenance() {
 }
 
 func (g *group) getCompactionTarget() compaction.Target {
-	state := g.State()
+	state := g.GetState()
 	return compaction.Target{LogStart: state.LogStart, CompactionPoint: state.CompactionPoint, PurgePoint: state.PurgePoint}
 }
 
@@ -82,7 +82,7 @@ func (g *group) getCompactionTarget() compaction.Target {
 // first gap, and first makes the range durable.
 func (g *group) needsCompaction() bool {
 	m, target := &g.maintaining, g.getCompactionTarget()
-	if m.isCompacting || g.node.now() < m.compactionTime || target.CompactionPoint <= target.LogStart || !compaction.IsNeeded(g.Coverage(), target) {
+	if m.isCompacting || g.node.now() < m.compactionTime || target.CompactionPoint <= target.LogStart || !compaction.IsNeeded(g.GetCoverage(), target) {
 		return false
 	}
 	if gaps := g.GetGaps(); len(gaps) > 0 && gaps[0].Start < target.CompactionPoint {
@@ -129,7 +129,7 @@ func (g *group) startCompaction() {
 
 // startDeletion deletes the segments below the log start, one at a time on the whole node.
 func (g *group) startDeletion() {
-	n, logStart := g.node, g.State().LogStart
+	n, logStart := g.node, g.GetState().LogStart
 	if n.maintenance.isDeleting || g.isClosed || g.maintaining.deletedThrough >= logStart {
 		return
 	}
@@ -185,7 +185,7 @@ func (n *Node) scrubNextChunk() {
 		}
 		m.scrubCursor %= len(n.groupList)
 		g := n.groupList[m.scrubCursor]
-		if g.store == nil || g.Coverage().StoredBytes == 0 || g.maintaining.scrubTime != 0 && n.now()-g.maintaining.scrubTime < minScrubAge {
+		if g.store == nil || g.GetCoverage().StoredBytes == 0 || g.maintaining.scrubTime != 0 && n.now()-g.maintaining.scrubTime < minScrubAge {
 			m.scrubCursor++
 			continue
 		}

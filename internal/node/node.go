@@ -136,7 +136,7 @@ func (n *Node) now() time.Duration {
 
 func (n *Node) getWallTime() time.Time {
 	if n.cachedWallTime.IsZero() {
-		n.cachedWallTime = n.loop.WallTime()
+		n.cachedWallTime = n.loop.GetWallTime()
 	}
 	return n.cachedWallTime
 }
@@ -173,16 +173,16 @@ func Await[T any](ctx context.Context, start func(done func(T))) (T, error) {
 	}
 }
 
-// ID returns the node's ID.
-func (n *Node) ID() ids.Node { return n.config.ID }
+// GetID returns the node's ID.
+func (n *Node) GetID() ids.Node { return n.config.ID }
 
 // GetCluster returns the cluster's ID, or 0 before the node has joined one.
 func (n *Node) GetCluster() ids.Cluster { return ids.Cluster(n.cluster.Load()) }
 
-// Failed is closed when the node has stopped by itself; Err gives the cause. The caller still calls Stop.
-func (n *Node) Failed() <-chan struct{} { return n.failed }
+// WatchFailure returns a channel that is closed when the node has stopped by itself; Err gives the cause. The caller still calls Stop.
+func (n *Node) WatchFailure() <-chan struct{} { return n.failed }
 
-// Err returns ErrRestart or a fatal error, once Failed is closed.
+// Err returns ErrRestart or a fatal error, once the channel of WatchFailure is closed.
 func (n *Node) Err() error { return n.err }
 
 // Stop fails all pending and later requests, and calls done once the files are closed. The order of
@@ -227,6 +227,6 @@ const producerCounterBits = 48
 // AllocateProducerID returns a new Kafka producer ID without the disk or the metadata group: the day, so
 // that expired IDs are lower than current ones, and a counter that starts at a random value in each process.
 func (n *Node) AllocateProducerID() int64 {
-	day := n.loop.WallTime().Unix() / (24 * 60 * 60) & (1<<(63-producerCounterBits) - 1)
+	day := n.loop.GetWallTime().Unix() / (24 * 60 * 60) & (1<<(63-producerCounterBits) - 1)
 	return day<<producerCounterBits | n.producerCounter.Add(1)&(1<<producerCounterBits-1)
 }

@@ -116,7 +116,7 @@ func (g *group) checkRead(part *GroupRead, leaderTerm uint64) error {
 		return ErrOffsetOutOfRange
 	case part.Offset < position.LogStart:
 		return ErrUnavailable
-	case part.Offset >= position.LogEnd && position.LogEnd == g.State().NextOffset:
+	case part.Offset >= position.LogEnd && position.LogEnd == g.GetState().NextOffset:
 		return nil // nothing to read yet
 	case part.Offset < position.LogEnd && (g.isInMemory(part.Offset) || g.GetStoredEnd(part.Offset) > part.Offset):
 		return nil
@@ -184,10 +184,10 @@ func (r *pendingRead) collect() {
 		limit, size := min(part.MaxBytes, budget), 0
 		if g := state.group; g.isInMemory(part.Offset) {
 			g.VisitRecent(part.Offset, func(data batch.Batch) bool {
-				if data.BaseOffset() >= part.Position.LogEnd || size+len(data) > limit && (!isFirst || size > 0) {
+				if data.GetBaseOffset() >= part.Position.LogEnd || size+len(data) > limit && (!isFirst || size > 0) {
 					return false
 				}
-				part.Chunks, part.NextOffset, size = append(part.Chunks, data), data.NextOffset(), size+len(data)
+				part.Chunks, part.NextOffset, size = append(part.Chunks, data), data.GetNextOffset(), size+len(data)
 				return true
 			})
 			r.node.counters.ReadBytes += int64(size)

@@ -90,7 +90,7 @@ func (n *Node) loadQuarantined(id ids.Group, done func([]quarantinedReplica)) {
 }
 
 func isLogLonger(a, b *raft.Group) bool {
-	return a.LastTerm() > b.LastTerm() || a.LastTerm() == b.LastTerm() && a.LastIndex() > b.LastIndex()
+	return a.GetLastTerm() > b.GetLastTerm() || a.GetLastTerm() == b.GetLastTerm() && a.GetLastIndex() > b.GetLastIndex()
 }
 
 // GetQuarantinedReplicas describes the replicas in this node's quarantined data, reading it from disk.
@@ -160,7 +160,7 @@ func (n *Node) recoverGroup(source *group, knownTerm uint64, done func(error)) {
 		done(err)
 		return
 	}
-	n.logger.Warn("recovering a group from this node's replica alone", "group", g.id, "next_offset", g.State().NextOffset)
+	n.logger.Warn("recovering a group from this node's replica alone", "group", g.id, "next_offset", g.GetState().NextOffset)
 	// The new replica takes over the segments once the old one has closed them.
 	g.isStoreOpening = true
 	n.addGroup(g)

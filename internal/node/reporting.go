@@ -39,7 +39,7 @@ func (n *Node) buildReport(includeReplica func(ids.Group) bool) *Report {
 		if g.ledTerm != 0 {
 			report.LeaderCount++
 		}
-		report.MaxUncompactedBytes = max(report.MaxUncompactedBytes, g.Coverage().UncompactedBytes)
+		report.MaxUncompactedBytes = max(report.MaxUncompactedBytes, g.GetCoverage().UncompactedBytes)
 		// Most nodes are learners of the metadata group for good, which no quorum waits for.
 		isMetadataLearner := g.id == ids.MetadataGroup && g.placement != nil && !slices.Contains(g.placement.Voters, n.config.ID)
 		if g.Raft.IsInQuorum() || isMetadataLearner {
@@ -71,10 +71,10 @@ func (n *Node) buildReport(includeReplica func(ids.Group) bool) *Report {
 }
 
 func (g *group) buildReport() ReplicaReport {
-	state, coverage := g.State(), g.Coverage()
+	state, coverage := g.GetState(), g.GetCoverage()
 	report := ReplicaReport{
 		Group: g.id, Role: "follower", Leader: g.Raft.GetLeader(), Position: g.getPosition(g.ledTerm != 0),
-		LastIndex: g.Raft.LastIndex(), LastTerm: g.Raft.LastTerm(), CommitIndex: g.Raft.CommitIndex(), CommitOffset: state.NextOffset,
+		LastIndex: g.Raft.GetLastIndex(), LastTerm: g.Raft.GetLastTerm(), CommitIndex: g.Raft.GetCommitIndex(), CommitOffset: state.NextOffset,
 		Digest: state.Digest, CompactedThrough: coverage.CompactedThrough, PurgePoint: state.PurgePoint, PurgedThrough: coverage.PurgedThrough,
 		IsInStep: g.Raft.IsInStep(), Gaps: g.GetGaps(), CatchUp: g.node.backfill.GetProgress(g.id),
 		StoredBytes: coverage.StoredBytes, RawBytes: coverage.RawBytes + int64(g.GetUnflushedBytes()), UncompactedBytes: coverage.UncompactedBytes,
@@ -87,14 +87,14 @@ func (g *group) buildReport() ReplicaReport {
 	if report.WholeHistoryTime == 0 {
 		report.WholeHistoryTime = g.GetRecentAppendTime(wholeStart)
 	}
-	for _, member := range g.Raft.Membership().Members {
+	for _, member := range g.Raft.GetMembership().Members {
 		report.Members = append(report.Members, MemberReport{Node: member.Node, Incarnation: member.Incarnation, IsVoter: member.CanVote()})
 	}
 	switch {
-	case g.Raft.Role() == raft.Leader:
+	case g.Raft.GetRole() == raft.Leader:
 		report.Role = "leader"
 		g.addProgress(&report)
-	case g.Raft.Role() != raft.Follower:
+	case g.Raft.GetRole() != raft.Follower:
 		report.Role = "candidate"
 	case !g.Raft.IsVoter():
 		report.Role = "learner"
@@ -108,11 +108,11 @@ func (g *group) buildReport() ReplicaReport {
 }
 
 func (g *group) addProgress(report *ReplicaReport) {
-	progress := map[raft.ReplicaID]raft.Progress{g.Raft.Self().ID: {
-		MatchIndex: g.Raft.LastIndex(), Status: raft.Status{IsComplete: len(report.Gaps) == 0}, IsInStep: report.IsInStep,
+	progress := map[raft.ReplicaID]raft.Progress{g.Raft.GetSelf().ID: {
+		MatchIndex: g.Raft.GetLastIndex(), Status: raft.Status{IsComplete: len(report.Gaps) == 0}, IsInStep: report.IsInStep,
 	}}
 	g.Raft.VisitProgress(func(other raft.Progress) { progress[other.Member.ID] = other })
-	for i, member := range g.Raft.Membership().Members {
+	for i, member := range g.Raft.GetMembership().Members {
 		known := progress[member.ID]
 		report.Members[i].MatchIndex, report.Members[i].HasGap, report.Members[i].IsInStep = known.MatchIndex, !known.Status.IsComplete, known.IsInStep
 	}

@@ -20,8 +20,8 @@ const (
 	minCompactionBytes = 256 << 10
 )
 
-// governGroup proposes the leader's decisions: membership steps, retention and producer expiry.
-func (g *group) governGroup() {
+// proposeDecisions proposes the leader's decisions: membership steps, retention and producer expiry.
+func (g *group) proposeDecisions() {
 	n := g.node
 	if !g.Raft.CanPropose() || !g.Raft.IsEstablishedLeader() || g.placement == nil || g.config == nil || !n.IsCatalogCurrent() {
 		return
@@ -65,7 +65,7 @@ func (g *group) getPlacements() []raft.Placement {
 		if registered := catalog.Nodes[id]; registered != nil {
 			placement.Incarnation = registered.Incarnation
 		}
-		for _, member := range g.Raft.Membership().Members {
+		for _, member := range g.Raft.GetMembership().Members {
 			if member.Node == id {
 				placement.Incarnation = member.Incarnation
 			}
@@ -83,8 +83,8 @@ func (g *group) getPlacements() []raft.Placement {
 // getPurgePoint returns the next purge point if it is old enough and every member has compacted through
 // it. Otherwise a replica could copy a record from one source and miss its tombstone at the next.
 func (g *group) getPurgePoint(now int64) int64 {
-	state := g.State()
-	compactedThrough := max(g.Coverage().CompactedThrough, state.LogStart)
+	state := g.GetState()
+	compactedThrough := max(g.GetCoverage().CompactedThrough, state.LogStart)
 	g.Raft.VisitProgress(func(progress raft.Progress) {
 		if compactedThrough = min(compactedThrough, progress.Status.CompactedThrough); !progress.Status.IsComplete {
 			compactedThrough = 0
@@ -97,7 +97,7 @@ func (g *group) getPurgePoint(now int64) int64 {
 }
 
 func (g *group) decideRetention(now int64) {
-	config, state, coverage := *g.config, g.State(), g.Coverage()
+	config, state, coverage := *g.config, g.GetState(), g.GetCoverage()
 	var proposed replica.Retention
 	if config.Compact {
 		proposed.PurgePoint = g.getPurgePoint(now)
@@ -133,7 +133,7 @@ func (g *group) decideRetention(now int64) {
 }
 
 func (g *group) proposeRetention(proposed replica.Retention, done func(error)) {
-	switch current := g.State().Retention; {
+	switch current := g.GetState().Retention; {
 	case g.isClosed || !g.Raft.CanPropose():
 		done(ErrNotLeader)
 	case proposed.LogStart <= current.LogStart && proposed.CompactionPoint <= current.CompactionPoint && proposed.PurgePoint <= current.PurgePoint:
@@ -150,10 +150,10 @@ func (n *Node) DeleteRecords(id ids.Group, offset int64, done func(error)) {
 			switch {
 			case err != nil:
 				done(err)
-			case offset < -1 || offset > g.State().NextOffset:
+			case offset < -1 || offset > g.GetState().NextOffset:
 				done(ErrOffsetOutOfRange)
 			case offset == -1:
-				g.proposeRetention(replica.Retention{LogStart: g.State().NextOffset}, done)
+				g.proposeRetention(replica.Retention{LogStart: g.GetState().NextOffset}, done)
 			default:
 				g.proposeRetention(replica.Retention{LogStart: offset}, done)
 			}
@@ -171,7 +171,7 @@ func (n *Node) CompactGroup(id ids.Group, retainBytes int64, done func(error)) {
 			case g.config == nil || !g.config.Compact:
 				done(&controller.Error{Code: controller.CodeInvalidConfig, Message: "the topic's cleanup.policy does not include compact"})
 			case retainBytes == 0:
-				g.proposeRetention(replica.Retention{CompactionPoint: g.State().NextOffset}, done)
+				g.proposeRetention(replica.Retention{CompactionPoint: g.GetState().NextOffset}, done)
 			case g.store == nil || len(g.GetGaps()) > 0:
 				done(ErrUnavailable)
 			default:

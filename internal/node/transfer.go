@@ -18,7 +18,7 @@ func (n *Node) isDrained(id ids.Node) bool {
 }
 
 func (g *group) mayMove() bool {
-	changes := g.State().LeaderChanges
+	changes := g.GetState().LeaderChanges
 	return g.Raft.IsEstablishedLeader() && (len(changes) == 1 || g.Raft.GetLeaderAge() >= leadership.MinLeaderAge)
 }
 
@@ -64,7 +64,7 @@ func (n *Node) planTransfers() {
 	situation := n.describeSituation()
 	wasHeld := map[ids.Group]bool{}
 	for _, g := range n.groupList {
-		situation.IsTransferring = situation.IsTransferring || g.Raft.Role() == raft.Leader && !g.Raft.CanPropose()
+		situation.IsTransferring = situation.IsTransferring || g.Raft.GetRole() == raft.Leader && !g.Raft.CanPropose()
 		if g.Raft.CanPropose() && g.Raft.IsEstablishedLeader() || g.Raft.CanPropose() && situation.ForcedReason != "" {
 			situation.Groups = append(situation.Groups, g.describeLeadership())
 			if g.heldTransfer != "" {
@@ -97,7 +97,7 @@ func (n *Node) planTransfers() {
 // canOthersElect reports whether the group could have a working leader without this node.
 func (g *group) canOthersElect() bool {
 	n := g.node
-	return g.Raft.Membership().HasQuorum(func(member raft.Member) bool {
+	return g.Raft.GetMembership().HasQuorum(func(member raft.Member) bool {
 		p := n.getPeer(member.Node)
 		return p.link.CanReach(member) && !p.health.IsFailed
 	})
@@ -105,7 +105,7 @@ func (g *group) canOthersElect() bool {
 
 func (g *group) transferTo(target ids.Node, cause raft.Cause, isForced bool) error {
 	link := g.GetLink(target)
-	for _, member := range g.Raft.Membership().Members {
+	for _, member := range g.Raft.GetMembership().Members {
 		if member.Node == target && member.Incarnation == link.Incarnation {
 			return g.Raft.Transfer(member.ID, cause, isForced)
 		}

@@ -66,7 +66,7 @@ func (r *replay) applyRecord(pin walPin, record *wire.Reader) error {
 		r.witnesses[ids.Node(id)] = decodeWitness(record)
 	case recordTombstone:
 		r.tombstones[groupID] = raft.ReplicaID(record.GetUint())
-		if g := r.groups[groupID]; g == nil || g.Raft.Self().ID <= r.tombstones[groupID] {
+		if g := r.groups[groupID]; g == nil || g.Raft.GetSelf().ID <= r.tombstones[groupID] {
 			delete(r.groups, groupID)
 		}
 	case recordBase, recordSyncBase:
@@ -105,7 +105,7 @@ func (n *Node) replayWAL() error {
 		}
 	}
 	n.wal = walWriter{
-		log: log, syncedSequence: log.LastSequence(), openSequence: log.LastSequence() + 1,
+		log: log, syncedSequence: log.GetLastSequence(), openSequence: log.GetLastSequence() + 1,
 		position: r.position, nodePin: r.nodePin, freeBytes: log.GetFreeBytes(),
 	}
 	n.boots, n.tombstones = r.boots, r.tombstones

@@ -265,7 +265,7 @@ func (g *group) saveSyncBase() {
 	// A replay that skips this base must reach its commit index too. Otherwise the next process releases
 	// the WAL for a lower offset, and a later replay that starts here lacks the batches in between.
 	g.Raft.SaveCommit()
-	g.flushing.basePin, g.flushing.baseOffset = n.wal.getOpenPin(), g.State().NextOffset
+	g.flushing.basePin, g.flushing.baseOffset = n.wal.getOpenPin(), g.GetState().NextOffset
 	w := n.wal.beginRecord(recordSyncBase, uint64(g.id))
 	w.PutUint(g.storeID)
 	g.EncodeBaseWithoutBatches(w)

@@ -49,7 +49,7 @@ func decodeBoots(r *wire.Reader) []boot {
 func (n *Node) getBoot() boot { return n.boots[len(n.boots)-1] }
 
 func (n *Node) addBoot() {
-	current := boot{number: 1, id: n.random.Uint64() | 1, startSequence: n.wal.openSequence, time: n.loop.WallTime().Unix()}
+	current := boot{number: 1, id: n.random.Uint64() | 1, startSequence: n.wal.openSequence, time: n.loop.GetWallTime().Unix()}
 	if len(n.boots) > 0 {
 		current.number = n.getBoot().number + 1
 	}

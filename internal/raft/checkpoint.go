@@ -90,7 +90,7 @@ func (g *Group) buildCheckpoint() *Checkpoint {
 func (g *Group) installCheckpoint(checkpoint *Checkpoint) (isReplaced bool, err error) {
 	// Entries that match the leader's term boundaries are committed. Discarding them would destroy one of
 	// the majority's copies.
-	prefix := min(g.LastIndex(), checkpoint.Index)
+	prefix := min(g.GetLastIndex(), checkpoint.Index)
 	for prefix > g.commit && g.GetTermAt(prefix) != checkpoint.TermStarts.GetTermAt(prefix) {
 		prefix--
 	}

@@ -107,7 +107,7 @@ func (g *Group) tickElection(now time.Duration) {
 	g.role, e.votes = PreCandidate, e.votes[:0]
 	for _, member := range g.membership.Members {
 		if member.CanVote() && member.ID != g.self.ID {
-			g.send(member.Node, Message{Kind: MessagePreVote, To: member.ID, Term: g.term + 1, Index: g.LastIndex(), LogTerm: g.LastTerm()})
+			g.send(member.Node, Message{Kind: MessagePreVote, To: member.ID, Term: g.term + 1, Index: g.GetLastIndex(), LogTerm: g.GetLastTerm()})
 		}
 	}
 	g.countVote(PreCandidate, g.self.ID)
@@ -127,15 +127,15 @@ func (g *Group) startElection(isTransfer bool) {
 	// must not count for the same term.
 	for _, member := range g.membership.Members {
 		if member.CanVote() && member.ID != g.self.ID {
-			g.sendDurably(member.Node, Message{Kind: MessageVote, To: member.ID, Index: g.LastIndex(), LogTerm: g.LastTerm(), IsTransfer: isTransfer})
+			g.sendDurably(member.Node, Message{Kind: MessageVote, To: member.ID, Index: g.GetLastIndex(), LogTerm: g.GetLastTerm(), IsTransfer: isTransfer})
 		}
 	}
 	g.sendDurably(g.self.Node, Message{Kind: MessageVoteReply, To: g.self.ID})
 }
 
 func (g *Group) isLogAheadOf(candidate *Message) bool {
-	lastTerm := g.LastTerm()
-	return lastTerm > candidate.LogTerm || lastTerm == candidate.LogTerm && g.LastIndex() > candidate.Index
+	lastTerm := g.GetLastTerm()
+	return lastTerm > candidate.LogTerm || lastTerm == candidate.LogTerm && g.GetLastIndex() > candidate.Index
 }
 
 func (g *Group) handlePreVote(from ids.Node, message *Message) {
@@ -155,7 +155,7 @@ func (g *Group) handlePreVote(from ids.Node, message *Message) {
 			g.tickElection(g.host.Now())
 		}
 		return
-	case g.role == PreCandidate && message.From > g.self.ID && message.Index == g.LastIndex() && e.preVoteCount < 3:
+	case g.role == PreCandidate && message.From > g.self.ID && message.Index == g.GetLastIndex() && e.preVoteCount < 3:
 		return // of two simultaneous, equal candidates only one proceeds
 	case g.role != Candidate:
 		g.role, e.deadline = Follower, max(e.deadline, g.host.Now()+2*rankInterval)

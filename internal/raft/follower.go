@@ -100,7 +100,7 @@ func (g *Group) handleLeaderMessage(from ids.Node, message *Message) {
 	case MessageCheckpoint:
 		g.handleCheckpoint(message.Checkpoint)
 	case MessageHeartbeat:
-		g.commitThrough(min(message.Commit, message.Index, g.LastIndex()))
+		g.commitThrough(min(message.Commit, message.Index, g.GetLastIndex()))
 		// This confirms only that no higher term is known, so it need not wait for the disk.
 		g.send(from, Message{Kind: MessageHeartbeatReply, To: message.From, Round: message.Round, Epoch: g.host.GetEpoch(), Status: g.status})
 	case MessageTimeoutNow:
@@ -117,10 +117,10 @@ func (g *Group) handleLeaderMessage(from ids.Node, message *Message) {
 func (g *Group) handleAppend(message *Message) {
 	previousIndex, entries := message.Index, message.Entries
 	// The term is 0 both beyond this log and where the leader has trimmed it, which is no match.
-	if previousIndex > g.LastIndex() || previousIndex > g.commit && g.GetTermAt(previousIndex) != message.LogTerm {
+	if previousIndex > g.GetLastIndex() || previousIndex > g.commit && g.GetTermAt(previousIndex) != message.LogTerm {
 		possibleMatch := max(g.commit, g.follower.verifiedIndex)
-		if previousIndex > g.LastIndex() {
-			possibleMatch = g.LastIndex()
+		if previousIndex > g.GetLastIndex() {
+			possibleMatch = g.GetLastIndex()
 		}
 		g.send(g.follower.leaderNode, Message{
 			Kind: MessageAppendReply, To: message.From, Index: previousIndex, Commit: possibleMatch, IsRejected: true, Status: g.status,
@@ -131,7 +131,7 @@ func (g *Group) handleAppend(message *Message) {
 	for len(entries) > 0 && (entries[0].Index <= g.commit || g.GetTermAt(entries[0].Index) == entries[0].Term) {
 		entries = entries[1:]
 	}
-	if len(entries) > 0 && entries[0].Index <= g.LastIndex() {
+	if len(entries) > 0 && entries[0].Index <= g.GetLastIndex() {
 		g.truncateFrom(entries[0].Index)
 	}
 	for _, entry := range entries {

@@ -166,8 +166,8 @@ func NewGroup(host Host, machine StateMachine, self Member, checkpoint *Checkpoi
 	return g, nil
 }
 
-// Self returns this replica's identity.
-func (g *Group) Self() Member { return g.self }
+// GetSelf returns this replica's identity.
+func (g *Group) GetSelf() Member { return g.self }
 
 // IsVoter reports whether the replica counts toward a quorum of the membership in effect.
 func (g *Group) IsVoter() bool {
@@ -175,43 +175,43 @@ func (g *Group) IsVoter() bool {
 	return self.CanVote()
 }
 
-// Role returns the current role.
-func (g *Group) Role() Role { return g.role }
+// GetRole returns the current role.
+func (g *Group) GetRole() Role { return g.role }
 
-// Term returns the current term.
-func (g *Group) Term() uint64 { return g.term }
+// GetTerm returns the current term.
+func (g *Group) GetTerm() uint64 { return g.term }
 
-// CommitIndex returns the index of the last committed and applied entry.
-func (g *Group) CommitIndex() uint64 { return g.commit }
+// GetCommitIndex returns the index of the last committed and applied entry.
+func (g *Group) GetCommitIndex() uint64 { return g.commit }
 
-// LastIndex returns the index of the last entry.
-func (g *Group) LastIndex() uint64 { return g.tail.getLastIndex() }
+// GetLastIndex returns the index of the last entry.
+func (g *Group) GetLastIndex() uint64 { return g.tail.getLastIndex() }
 
-// LastTerm returns the term of the last entry.
-func (g *Group) LastTerm() uint64 { return g.GetTermAt(g.LastIndex()) }
+// GetLastTerm returns the term of the last entry.
+func (g *Group) GetLastTerm() uint64 { return g.GetTermAt(g.GetLastIndex()) }
 
-// Membership returns the membership in effect. It is immutable.
-func (g *Group) Membership() *Membership { return g.membership }
+// GetMembership returns the membership in effect. It is immutable.
+func (g *Group) GetMembership() *Membership { return g.membership }
 
-// CommittedMembership returns the membership at the commit index. It is immutable.
-func (g *Group) CommittedMembership() *Membership { return g.committedMembership }
+// GetCommittedMembership returns the membership at the commit index. It is immutable.
+func (g *Group) GetCommittedMembership() *Membership { return g.committedMembership }
 
-// TermStarts returns the boundaries of the committed terms.
-func (g *Group) TermStarts() TermStarts { return g.termStarts }
+// GetTermStarts returns the boundaries of the committed terms.
+func (g *Group) GetTermStarts() TermStarts { return g.termStarts }
 
 // GetUncommittedEntries returns the entries above the commit index, valid until the next mutation.
 func (g *Group) GetUncommittedEntries() []Entry { return g.tail.getFrom(g.commit + 1) }
 
 // GetUncommittedBytes returns the size of the entries above the commit index.
-func (g *Group) GetUncommittedBytes() int { return g.tail.countBytes(g.commit, g.LastIndex()) }
+func (g *Group) GetUncommittedBytes() int { return g.tail.countBytes(g.commit, g.GetLastIndex()) }
 
 // GetTailBytes returns the size of all entries in memory.
-func (g *Group) GetTailBytes() int { return g.tail.countBytes(g.tail.baseIndex, g.LastIndex()) }
+func (g *Group) GetTailBytes() int { return g.tail.countBytes(g.tail.baseIndex, g.GetLastIndex()) }
 
 // GetTermAt returns the term of the entry at index, or 0 if that is unknown.
 func (g *Group) GetTermAt(index uint64) uint64 {
 	switch {
-	case index > g.LastIndex():
+	case index > g.GetLastIndex():
 		return 0
 	case index > g.tail.baseIndex:
 		return g.tail.getEntry(index).Term

@@ -28,7 +28,7 @@ func TestPartialPartitionDoesNotDisturbTheLeader(t *testing.T) {
 	c.setConnected(1, 3, true)
 	c.nodes[1].propose("a")
 	c.runFor(time.Second)
-	require.EqualValues(t, 1, c.nodes[3].Term())
+	require.EqualValues(t, 1, c.nodes[3].GetTerm())
 	require.Equal(t, "a", string(c.nodes[3].state))
 }
 
@@ -38,7 +38,7 @@ func TestIsolatedLeaderStepsDownAndLosesItsUncommittedEntry(t *testing.T) {
 	c.setConnected(1, 3, false)
 	c.nodes[1].propose("lost")
 	c.runFor(100 * time.Millisecond)
-	require.Equal(t, Follower, c.nodes[1].Role())
+	require.Equal(t, Follower, c.nodes[1].GetRole())
 	require.True(t, c.nodes[2].IsEstablishedLeader())
 
 	c.nodes[2].propose("kept")
@@ -46,8 +46,8 @@ func TestIsolatedLeaderStepsDownAndLosesItsUncommittedEntry(t *testing.T) {
 	c.runFor(time.Second)
 	require.Equal(t, "kept", string(c.nodes[1].state))
 	c.nodes[1].restart()
-	require.Equal(t, c.nodes[2].LastIndex(), c.nodes[1].LastIndex())
-	require.EqualValues(t, 2, c.nodes[1].LastTerm())
+	require.Equal(t, c.nodes[2].GetLastIndex(), c.nodes[1].GetLastIndex())
+	require.EqualValues(t, 2, c.nodes[1].GetLastTerm())
 }
 
 func TestFollowerBehindTheTailRejoinsAtACheckpointAndVotes(t *testing.T) {
@@ -65,7 +65,7 @@ func TestFollowerBehindTheTailRejoinsAtACheckpointAndVotes(t *testing.T) {
 	require.False(t, c.nodes[3].IsInStep())
 
 	c.nodes[3].restart()
-	require.GreaterOrEqual(t, c.nodes[3].CommitIndex(), uint64(2), "the commit index never restarts below a checkpoint")
+	require.GreaterOrEqual(t, c.nodes[3].GetCommitIndex(), uint64(2), "the commit index never restarts below a checkpoint")
 }
 
 func TestCheckpointKeepsTheMatchingUncommittedPrefix(t *testing.T) {
@@ -76,7 +76,7 @@ func TestCheckpointKeepsTheMatchingUncommittedPrefix(t *testing.T) {
 
 	var applied []byte
 	follower.machine = applyRecorder{follower, &applied}
-	isReplaced, err := follower.installCheckpoint(&Checkpoint{Index: 9, TermStarts: TermStarts{{1, 1, 0}, {2, 5, 3}}, Membership: follower.Membership()})
+	isReplaced, err := follower.installCheckpoint(&Checkpoint{Index: 9, TermStarts: TermStarts{{1, 1, 0}, {2, 5, 3}}, Membership: follower.GetMembership()})
 	require.NoError(t, err)
 	require.True(t, isReplaced)
 	require.Equal(t, "a", string(applied))
@@ -99,7 +99,7 @@ func TestTransferElectsTheTargetInTheNextTerm(t *testing.T) {
 	require.False(t, c.nodes[1].CanPropose())
 	c.settle()
 	require.True(t, c.nodes[4].IsEstablishedLeader())
-	require.EqualValues(t, 2, c.nodes[4].Term())
+	require.EqualValues(t, 2, c.nodes[4].GetTerm())
 	require.Equal(t, "test", c.nodes[4].GetElectionCause().Reason)
 }
 
@@ -137,7 +137,7 @@ func TestJointMembershipEndsOnlyWhenTheNewVotersHoldTheLog(t *testing.T) {
 			require.False(t, c.nodes[1].Reconfigure(placements, 0))
 			c.runFor(time.Second)
 		}
-		return c.nodes[1].CommittedMembership()
+		return c.nodes[1].GetCommittedMembership()
 	}
 	require.True(t, reconfigure().IsJoint())
 

@@ -49,12 +49,12 @@ func (l *leaderState) findFollower(id ReplicaID) *follower {
 
 func (g *Group) becomeLeader() {
 	cause := g.election.cause
-	if g.LastIndex() == 0 {
+	if g.GetLastIndex() == 0 {
 		cause = Cause{Reason: ReasonFirstElection}
 	}
 	g.role, g.election = Leader, electionState{cause: cause}
 	g.follower.leaderNode = g.self.Node
-	g.leader = &leaderState{startIndex: g.LastIndex() + 1, startTime: g.host.Now()}
+	g.leader = &leaderState{startIndex: g.GetLastIndex() + 1, startTime: g.host.Now()}
 	g.resetFollowers()
 	// The voters' logs most likely match, so the first entry goes out without a probe.
 	for _, f := range g.leader.followers {
@@ -64,7 +64,7 @@ func (g *Group) becomeLeader() {
 }
 
 func (g *Group) stopLeading() {
-	if g.savedIndex < g.LastIndex() {
+	if g.savedIndex < g.GetLastIndex() {
 		g.saveEntries(false)
 	}
 	for _, f := range g.leader.followers {
@@ -82,7 +82,7 @@ func (g *Group) resetFollowers() {
 			link := g.host.GetLink(member.Node)
 			followers[i] = &follower{
 				link: link, connection: link.Connection, session: link.Session, isSelf: member.ID == g.self.ID,
-				nextIndex: g.LastIndex() + 1, lastHeard: g.host.Now(), lastProgress: g.host.Now(),
+				nextIndex: g.GetLastIndex() + 1, lastHeard: g.host.Now(), lastProgress: g.host.Now(),
 			}
 		}
 		followers[i].member = member
@@ -112,7 +112,7 @@ func (g *Group) GetLeaderAge() time.Duration { return g.host.Now() - g.leader.st
 
 // Propose appends entry in the current term and returns its index. It requires CanPropose.
 func (g *Group) Propose(entry Entry) uint64 {
-	entry.Index, entry.Term = g.LastIndex()+1, g.term
+	entry.Index, entry.Term = g.GetLastIndex()+1, g.term
 	g.appendEntry(entry)
 	g.host.RequestFlush()
 	return entry.Index
@@ -128,9 +128,9 @@ func (g *Group) Flush() {
 	for _, f := range l.followers {
 		g.replicate(f)
 	}
-	if g.savedIndex < g.LastIndex() {
+	if g.savedIndex < g.GetLastIndex() {
 		g.saveEntries(false)
-		g.sendDurably(g.self.Node, Message{Kind: MessageAppendReply, To: g.self.ID, Index: g.LastIndex()})
+		g.sendDurably(g.self.Node, Message{Kind: MessageAppendReply, To: g.self.ID, Index: g.GetLastIndex()})
 	}
 }
 
@@ -211,7 +211,7 @@ func (g *Group) Transfer(target ReplicaID, cause Cause, isForced bool) error {
 }
 
 func (g *Group) continueTransfer(f *follower) {
-	if t := &g.leader.transfer; t.target == f.member.ID && !t.isSent && f.matchIndex == g.LastIndex() {
+	if t := &g.leader.transfer; t.target == f.member.ID && !t.isSent && f.matchIndex == g.GetLastIndex() {
 		t.isSent = true
 		g.send(f.member.Node, Message{Kind: MessageTimeoutNow, To: t.target, Cause: t.cause})
 	}

@@ -127,7 +127,7 @@ func (g *Group) leaveJointMembership(time int64) (needsTransfer bool) {
 }
 
 func (g *Group) proposeMembership(next *Membership, time int64) {
-	next.Index = g.LastIndex() + 1
+	next.Index = g.GetLastIndex() + 1
 	var w wire.Writer
 	next.Encode(&w)
 	g.Propose(Entry{Kind: EntryMembership, Time: time, Data: w.Buffer})

@@ -27,7 +27,7 @@ func (g *Group) saveEntries(isLazy bool) {
 	w := g.host.BeginRecord()
 	w.PutByte(recordEntries)
 	g.encodeSuffix(w, g.savedIndex)
-	g.savedIndex, g.savedCommit = g.LastIndex(), g.commit
+	g.savedIndex, g.savedCommit = g.GetLastIndex(), g.commit
 	if sequence := g.host.EndRecord(isLazy); !isLazy {
 		g.lastWrite, g.tail.lastAppendTime = sequence, g.host.Now()
 	}
@@ -36,7 +36,7 @@ func (g *Group) saveEntries(isLazy bool) {
 // SaveCommit saves the commit index lazily, unless unsaved entries are about to carry it. It reports whether
 // it wrote a record.
 func (g *Group) SaveCommit() bool {
-	isNeeded := g.savedCommit < g.commit && g.savedIndex == g.LastIndex()
+	isNeeded := g.savedCommit < g.commit && g.savedIndex == g.GetLastIndex()
 	if isNeeded {
 		g.saveEntries(true)
 	}
@@ -56,11 +56,11 @@ func (g *Group) replaySuffix(r *wire.Reader) error {
 	if r.Err != nil || !g.areWellFormed(entries) {
 		return wire.ErrMalformed
 	}
-	if previousIndex > g.LastIndex() || previousIndex < g.commit || commit > lastIndex {
+	if previousIndex > g.GetLastIndex() || previousIndex < g.commit || commit > lastIndex {
 		return fmt.Errorf("entries (%d, %d] with commit index %d do not fit a log with commit index %d and last index %d",
-			previousIndex, lastIndex, commit, g.commit, g.LastIndex())
+			previousIndex, lastIndex, commit, g.commit, g.GetLastIndex())
 	}
-	if previousIndex < g.LastIndex() {
+	if previousIndex < g.GetLastIndex() {
 		g.truncateFrom(previousIndex + 1)
 	}
 	for _, entry := range entries {

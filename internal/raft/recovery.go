@@ -16,7 +16,7 @@ func (g *Group) DiscardUncommitted() { g.truncateFrom(g.commit + 1) }
 // treats every entry of g as committed, so g must be discarded. knownTerm is the highest term that anyone has
 // seen, which is above g's if g predates an earlier recovery.
 func (g *Group) PlanRecovery(node ids.Node, incarnation ids.Incarnation, knownTerm uint64) (Member, *Checkpoint) {
-	g.commitThrough(g.LastIndex())
+	g.commitThrough(g.GetLastIndex())
 	id := max(g.membership.NextID, ReplicaID(knownTerm)) + generationLength
 	self := Member{ID: id, Node: node, Incarnation: incarnation, IsVoter: true}
 	checkpoint := g.buildCheckpoint()

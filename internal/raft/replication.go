@@ -103,7 +103,7 @@ func (g *Group) tickReplication(f *follower, now time.Duration, isHeartbeatDue b
 		}
 		f.session, f.connection = f.link.Session, f.link.Connection
 		f.lastHeard, f.lastSend = now, 0
-		f.startProbing(g.LastIndex() + 1)
+		f.startProbing(g.GetLastIndex() + 1)
 		if !f.isAlive() {
 			return
 		}
@@ -149,7 +149,7 @@ func (g *Group) sendAppend(f *follower, entries []Entry) {
 
 // replicate sends a replicating follower what its windows allow.
 func (g *Group) replicate(f *follower) {
-	for f.isReplicating && f.nextIndex <= g.LastIndex() {
+	for f.isReplicating && f.nextIndex <= g.GetLastIndex() {
 		// A full follower gets one entry at a time, or the whole window would be resent after each rejection.
 		if f.inflightBytes > 0 && (f.link.IsFull || f.inflightBytes >= maxFollowerInflightBytes || f.link.InflightBytes >= maxLinkInflightBytes) {
 			return
@@ -222,7 +222,7 @@ func (g *Group) handleFollowerReply(message *Message) {
 		}
 		f.round, f.epoch = max(f.round, message.Round), message.Epoch
 	case MessageAppendReply:
-		if message.Index > g.LastIndex() {
+		if message.Index > g.GetLastIndex() {
 			return
 		}
 		if message.IsRejected {

@@ -58,9 +58,9 @@ type waiter struct {
 // Raft.CanPropose.
 func (r *Replica) Append(p *Proposal, admit func() bool) bool {
 	stamp := newStamp(p.Batch, p.Named, p.Owner)
-	if outcome, isPending := r.judge(p, &stamp); outcome != nil {
+	if outcome, isPending := r.checkSequence(p, &stamp); outcome != nil {
 		if isPending && !errors.Is(outcome.Err, ErrSequenceGap) {
-			r.waiters = append(r.waiters, waiter{r.Raft.LastIndex(), r.Raft.Term(), p.Deadline, *outcome, false, p.Completer})
+			r.waiters = append(r.waiters, waiter{r.Raft.GetLastIndex(), r.Raft.GetTerm(), p.Deadline, *outcome, false, p.Completer})
 		} else {
 			p.Completer.Complete(*outcome)
 		}
@@ -70,24 +70,24 @@ func (r *Replica) Append(p *Proposal, admit func() bool) bool {
 		return false
 	}
 	offset := r.proposedOffset
-	p.Batch.SetPosition(offset, int32(r.Raft.Term()))
+	p.Batch.SetPosition(offset, int32(r.Raft.GetTerm()))
 	kind, data := encodeBatchEntry(p.Batch, p.Named)
-	index := r.Raft.Propose(raft.Entry{Kind: kind, Time: r.host.WallTime().UnixMilli(), Owner: p.Owner, Data: data})
+	index := r.Raft.Propose(raft.Entry{Kind: kind, Time: r.host.GetWallTime().UnixMilli(), Owner: p.Owner, Data: data})
 	r.recordPending(p.Batch, &stamp, index)
-	r.waiters = append(r.waiters, waiter{index, r.Raft.Term(), p.Deadline, Outcome{BaseOffset: offset}, true, p.Completer})
+	r.waiters = append(r.waiters, waiter{index, r.Raft.GetTerm(), p.Deadline, Outcome{BaseOffset: offset}, true, p.Completer})
 	return true
 }
 
-// judge returns nil if the append is new. isPending means that the outcome rests on uncommitted entries.
-func (r *Replica) judge(p *Proposal, stamp *stamp) (outcome *Outcome, isPending bool) {
+// checkSequence returns nil if the append is new. isPending means that the outcome rests on uncommitted entries.
+func (r *Replica) checkSequence(p *Proposal, stamp *stamp) (outcome *Outcome, isPending bool) {
 	if !stamp.isIdempotent() {
 		return nil, false
 	}
 	if pending := r.pendingProducers[stamp.key]; pending != nil {
-		return pending.judge(stamp), true
+		return pending.checkSequence(stamp), true
 	}
 	if committed := r.producers.byKey[stamp.key]; committed != nil {
-		return committed.judge(stamp), false
+		return committed.checkSequence(stamp), false
 	}
 	// Accepting a later batch of a new producer would make clients report the refused first one as written.
 	if !stamp.isNamed() && stamp.sequence != 0 && (stamp.key.id > r.state.MaxExpiredProducerID || !p.MayResume) {
@@ -110,8 +110,8 @@ func (r *Replica) judge(p *Proposal, stamp *stamp) (outcome *Outcome, isPending 
 func (r *Replica) ProposeRetention(retention Retention, deadline time.Duration, completer Completer) {
 	var w wire.Writer
 	retention.encode(&w)
-	index := r.Raft.Propose(raft.Entry{Kind: entryRetention, Time: r.host.WallTime().UnixMilli(), Data: w.Buffer})
-	r.waiters = append(r.waiters, waiter{index: index, term: r.Raft.Term(), deadline: deadline, isOwnEntry: true, completer: completer})
+	index := r.Raft.Propose(raft.Entry{Kind: entryRetention, Time: r.host.GetWallTime().UnixMilli(), Data: w.Buffer})
+	r.waiters = append(r.waiters, waiter{index: index, term: r.Raft.GetTerm(), deadline: deadline, isOwnEntry: true, completer: completer})
 }
 
 // GetProposedOffset returns the offset of the leader's next append.
@@ -123,7 +123,7 @@ func (r *Replica) GetWaiterCount() int { return len(r.waiters) }
 // ResolveWaiters completes the proposals that the commit index has decided. That holds for a former leader
 // too: its entry either commits under a successor or is replaced.
 func (r *Replica) ResolveWaiters() {
-	commit := r.Raft.CommitIndex()
+	commit := r.Raft.GetCommitIndex()
 	for len(r.waiters) > 0 {
 		w := r.waiters[0]
 		term := r.Raft.GetTermAt(min(w.index, commit))

@@ -19,7 +19,7 @@ type holdings struct {
 
 func (r *Replica) noteCheckpointInstall() {
 	if h := &r.holdings; r.Raft != nil && len(h.gaps) == 0 {
-		h.indexBeforeGap, h.offsetBeforeGap = r.Raft.CommitIndex(), r.state.NextOffset
+		h.indexBeforeGap, h.offsetBeforeGap = r.Raft.GetCommitIndex(), r.state.NextOffset
 	}
 	r.holdings.isStale = true
 }
@@ -47,8 +47,8 @@ func (r *Replica) Refresh(coverage *segment.Coverage) {
 	})
 }
 
-// Coverage returns the store's coverage as of the last Refresh.
-func (r *Replica) Coverage() *segment.Coverage { return r.holdings.coverage }
+// GetCoverage returns the store's coverage as of the last Refresh.
+func (r *Replica) GetCoverage() *segment.Coverage { return r.holdings.coverage }
 
 // GetGaps returns the committed ranges that the replica lacks, as of the last Refresh.
 func (r *Replica) GetGaps() []segment.Range { return r.holdings.gaps }
@@ -81,7 +81,7 @@ func (r *Replica) GetAppliedPoint() (index uint64, offset int64) {
 	offset = max(r.state.LogStart, r.getReadableEnd(r.state.LogStart))
 	switch {
 	case offset == r.state.NextOffset:
-		return r.Raft.CommitIndex(), offset
+		return r.Raft.GetCommitIndex(), offset
 	case offset >= h.offsetBeforeGap:
 		return h.indexBeforeGap, offset
 	}

@@ -41,7 +41,7 @@ func newStamp(data batch.Batch, named *NamedProducer, owner uint64) stamp {
 	if named != nil {
 		return stamp{producerKey{-1, named.Name}, owner, named.Epoch, named.Sequence, named.Fingerprint}
 	}
-	return stamp{producerKey{id: data.ProducerID()}, owner, int64(data.ProducerEpoch()), int64(data.BaseSequence()), uint64(data.OffsetCount())}
+	return stamp{producerKey{id: data.GetProducerID()}, owner, int64(data.GetProducerEpoch()), int64(data.GetBaseSequence()), uint64(data.GetOffsetCount())}
 }
 
 func encodeBatchEntry(data batch.Batch, named *NamedProducer) (raft.EntryKind, []byte) {
@@ -102,8 +102,8 @@ func (p *producer) record(s *stamp, offset, time int64) {
 	}
 }
 
-// judge returns nil if s is the producer's next append, and otherwise the outcome of s.
-func (p *producer) judge(s *stamp) *Outcome {
+// checkSequence returns nil if s is the producer's next append, and otherwise the outcome of s.
+func (p *producer) checkSequence(s *stamp) *Outcome {
 	switch {
 	case p.owner != s.owner:
 		return &Outcome{Err: ErrProducerOwner}

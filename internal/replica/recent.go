@@ -23,7 +23,7 @@ type recentBatches struct {
 }
 
 func (b *recentBatches) add(added segment.Batch) {
-	start, end := added.Data.BaseOffset(), added.Data.NextOffset()
+	start, end := added.Data.GetBaseOffset(), added.Data.GetNextOffset()
 	if count := len(b.ranges); count > 0 && b.ranges[count-1].End == start {
 		b.ranges[count-1].End = end
 	} else {
@@ -37,7 +37,7 @@ func (b *recentBatches) add(added segment.Batch) {
 
 // isCovered reports whether the part of data from logStart on lies within ranges.
 func isCovered(data batch.Batch, ranges []segment.Range, logStart int64) bool {
-	return findRangeEnd(ranges, max(data.BaseOffset(), logStart)) >= data.NextOffset()
+	return findRangeEnd(ranges, max(data.GetBaseOffset(), logStart)) >= data.GetNextOffset()
 }
 
 func (b *recentBatches) encodeUnsynced(w *wire.Writer, durable []segment.Range, logStart int64) {
@@ -86,7 +86,7 @@ func (r *Replica) GetUnsyncedBytes() int {
 // IsSyncedBelow reports whether every batch in memory that starts below offset is durable in the store.
 func (r *Replica) IsSyncedBelow(offset int64) bool {
 	return !slices.ContainsFunc(r.recent.batches, func(current segment.Batch) bool {
-		return current.Data.BaseOffset() < offset && !isCovered(current.Data, r.holdings.coverage.Durable, r.state.LogStart)
+		return current.Data.GetBaseOffset() < offset && !isCovered(current.Data, r.holdings.coverage.Durable, r.state.LogStart)
 	})
 }
 
@@ -122,7 +122,7 @@ func (r *Replica) TrimRecent(offset int64) {
 	count := 0
 	for ; count < len(b.batches); count++ {
 		data := b.batches[count].Data
-		if data.BaseOffset() >= offset || !isCovered(data, r.holdings.coverage.Durable, r.state.LogStart) {
+		if data.GetBaseOffset() >= offset || !isCovered(data, r.holdings.coverage.Durable, r.state.LogStart) {
 			break
 		}
 		b.bytes -= len(data)
@@ -133,7 +133,7 @@ func (r *Replica) TrimRecent(offset int64) {
 	if count == 0 {
 		return
 	}
-	b.ranges = subtractRanges(b.ranges, []segment.Range{{End: b.batches[count-1].Data.NextOffset()}})
+	b.ranges = subtractRanges(b.ranges, []segment.Range{{End: b.batches[count-1].Data.GetNextOffset()}})
 	clear(b.batches[:count])
 	if b.batches, b.flushedCount = b.batches[count:], max(0, b.flushedCount-count); len(b.batches) == 0 {
 		b.batches = nil
@@ -151,7 +151,7 @@ func (r *Replica) DetachRecent() {
 }
 
 func (b *recentBatches) getFrom(offset int64) []segment.Batch {
-	return b.batches[sort.Search(len(b.batches), func(i int) bool { return b.batches[i].Data.NextOffset() > offset }):]
+	return b.batches[sort.Search(len(b.batches), func(i int) bool { return b.batches[i].Data.GetNextOffset() > offset }):]
 }
 
 // GetRecentAppendTime returns when the first batch in memory at or after offset was appended, or 0.
@@ -166,10 +166,10 @@ func (r *Replica) GetRecentAppendTime(offset int64) int64 {
 // returns false.
 func (r *Replica) VisitRecent(offset int64, visit func(batch.Batch) bool) {
 	for _, current := range r.recent.getFrom(offset) {
-		if current.Data.BaseOffset() > offset || !visit(current.Data) {
+		if current.Data.GetBaseOffset() > offset || !visit(current.Data) {
 			return
 		}
-		offset = current.Data.NextOffset()
+		offset = current.Data.GetNextOffset()
 	}
 }
 

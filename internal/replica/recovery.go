@@ -26,7 +26,7 @@ func (r *Replica) hasUncommittedPrefix(offset int64, expectedDigest uint64) bool
 	digest := r.state.Digest
 	for _, entry := range r.Raft.GetUncommittedEntries() {
 		if data := GetBatch(&entry); data != nil {
-			if digest = data.ExtendDigest(digest); data.NextOffset() == offset {
+			if digest = data.ExtendDigest(digest); data.GetNextOffset() == offset {
 				return digest == expectedDigest
 			}
 		}
@@ -38,7 +38,7 @@ func (r *Replica) hasUncommittedPrefix(offset int64, expectedDigest uint64) bool
 // the given node and after knownTerm. r must be discarded. The new replica uses r's segments.
 func (r *Replica) PlanRecovery(host Host, node raft.Member, knownTerm uint64) (*Replica, error) {
 	r.AdoptStoredRecords()
-	knownTerm = max(knownTerm, r.Raft.Term())
+	knownTerm = max(knownTerm, r.Raft.GetTerm())
 	self, checkpoint := r.Raft.PlanRecovery(node.Node, node.Incarnation, knownTerm)
 	recovered, err := New(host, self, checkpoint)
 	if err != nil {

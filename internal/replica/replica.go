@@ -15,7 +15,7 @@ import (
 // Host is the node around a replica.
 type Host interface {
 	raft.Host
-	WallTime() time.Time
+	GetWallTime() time.Time
 }
 
 // Replica belongs to the node's loop.
@@ -52,8 +52,8 @@ func NewFirstCheckpoint(membership *raft.Membership) *raft.Checkpoint {
 	return &raft.Checkpoint{Membership: membership, State: empty.EncodeState()}
 }
 
-// State returns the replicated state at the commit index. The caller does not modify it.
-func (r *Replica) State() *State { return &r.state }
+// GetState returns the replicated state at the commit index. The caller does not modify it.
+func (r *Replica) GetState() *State { return &r.state }
 
 // EncodeBase writes everything that the WAL must keep for this replica: the consensus state, and the
 // committed batches that are not durable in segments.
@@ -83,7 +83,7 @@ func (r *Replica) IsWellFormed(entry *raft.Entry) bool {
 		return true
 	}
 	data, _ := splitBatchEntry(entry)
-	return len(data) >= batch.HeaderBytes && data.Size() == len(data) && data.OffsetCount() > 0
+	return len(data) >= batch.HeaderBytes && data.GetSize() == len(data) && data.GetOffsetCount() > 0
 }
 
 // Apply implements raft.StateMachine.
@@ -105,13 +105,13 @@ func (r *Replica) Apply(entry *raft.Entry) int64 {
 func (r *Replica) applyBatch(entry *raft.Entry) {
 	data, stamp := decodeBatchEntry(entry)
 	if stamp.isIdempotent() {
-		r.producers.getOrCreate(stamp.key).record(&stamp, data.BaseOffset(), entry.Time)
+		r.producers.getOrCreate(stamp.key).record(&stamp, data.GetBaseOffset(), entry.Time)
 		if pending := r.pendingProducers[stamp.key]; pending != nil && pending.lastIndex <= entry.Index {
 			delete(r.pendingProducers, stamp.key)
 		}
 	}
 	r.recent.add(segment.Batch{Data: data, AppendTime: entry.Time, DigestBefore: r.state.Digest})
-	r.state.NextOffset, r.state.Digest = data.NextOffset(), data.ExtendDigest(r.state.Digest)
+	r.state.NextOffset, r.state.Digest = data.GetNextOffset(), data.ExtendDigest(r.state.Digest)
 }
 
 // NewLeaderEntry implements raft.StateMachine. The new leader's uncommitted entries will commit, so
@@ -126,14 +126,14 @@ func (r *Replica) NewLeaderEntry(cause raft.Cause) raft.Entry {
 		}
 	}
 	var w wire.Writer
-	w.PutInt(int64(r.Raft.Self().Node))
+	w.PutInt(int64(r.Raft.GetSelf().Node))
 	w.PutString(cause.Reason)
 	w.PutString(cause.Detail)
-	return raft.Entry{Kind: raft.EntryLeader, Time: r.host.WallTime().UnixMilli(), Data: w.Buffer}
+	return raft.Entry{Kind: raft.EntryLeader, Time: r.host.GetWallTime().UnixMilli(), Data: w.Buffer}
 }
 
 func (r *Replica) recordPending(data batch.Batch, stamp *stamp, index uint64) {
-	r.proposedOffset = data.NextOffset()
+	r.proposedOffset = data.GetNextOffset()
 	if !stamp.isIdempotent() {
 		return
 	}
@@ -145,7 +145,7 @@ func (r *Replica) recordPending(data batch.Batch, stamp *stamp, index uint64) {
 		}
 		r.pendingProducers[stamp.key] = pending
 	}
-	pending.record(stamp, data.BaseOffset(), 0)
+	pending.record(stamp, data.GetBaseOffset(), 0)
 	pending.lastIndex = index
 }
 

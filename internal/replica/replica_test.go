@@ -23,7 +23,7 @@ type testHost struct {
 }
 
 func (h *testHost) Now() time.Duration                    { return time.Hour }
-func (h *testHost) WallTime() time.Time                   { return time.UnixMilli(1000) }
+func (h *testHost) GetWallTime() time.Time                { return time.UnixMilli(1000) }
 func (h *testHost) GetJitter(time.Duration) time.Duration { return 0 }
 func (h *testHost) GetLink(ids.Node) *raft.Link           { return &raft.Link{} }
 func (h *testHost) GetFitness() raft.Fitness              { return raft.Fit }
@@ -102,7 +102,7 @@ func TestRetryOfAnUncommittedBatchWaitsForIt(t *testing.T) {
 	h.commit()
 	require.Equal(t, Outcome{}, *first)
 	require.Equal(t, Outcome{IsDuplicate: true}, *retry)
-	require.EqualValues(t, 1, h.State().NextOffset)
+	require.EqualValues(t, 1, h.GetState().NextOffset)
 }
 
 func TestExpiredProducerResumesAndWraps(t *testing.T) {
@@ -146,7 +146,7 @@ func TestNamedProducerSurvivesABase(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, &NamedProducer{"truck", 1, 5, 4}, producer)
 	require.EqualValues(t, 2, offset)
-	require.Equal(t, h.State(), restored.State())
+	require.Equal(t, h.GetState(), restored.GetState())
 	require.Equal(t, h.GetRecentBytes(), restored.GetRecentBytes())
 }
 

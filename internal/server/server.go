@@ -109,7 +109,7 @@ func (s *server) runNode(ctx context.Context) error {
 		s.resign(n)
 	case err = <-frontEndErrs:
 		s.resign(n)
-	case <-n.Failed():
+	case <-n.WatchFailure():
 		err = n.Err()
 	}
 

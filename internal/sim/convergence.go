@@ -108,7 +108,7 @@ func (s *server) findUnfinishedWork() (problem string) {
 	}
 	p.node.VisitReplicas(func(id ids.Group, r *replica.Replica) {
 		expectedPrefixes = append(expectedPrefixes, fmt.Sprintf("/data-%016x/groups/%d-", s.getIncarnation(), id))
-		if membership := c.getModel(id).membership; c.catalog.Groups[id] == nil || membership != nil && membership.HasRemoved(r.Raft.Self().ID) {
+		if membership := c.getModel(id).membership; c.catalog.Groups[id] == nil || membership != nil && membership.HasRemoved(r.Raft.GetSelf().ID) {
 			problem = fmt.Sprintf("keeps a removed replica of group %d", id)
 		}
 	})
@@ -141,13 +141,13 @@ func (c *cluster) findGroupProblem(m *groupModel) string {
 	hasLeader := false
 	for _, member := range m.membership.Members {
 		r := c.getServer(member.Node).getReplica(m.id)
-		if r == nil || r.Raft.Self().ID != member.ID {
+		if r == nil || r.Raft.GetSelf().ID != member.ID {
 			return fmt.Sprintf("has no replica for member %+v of %v", member, *m.membership)
 		}
-		coverage, retention := r.Coverage(), m.retention
+		coverage, retention := r.GetCoverage(), m.retention
 		switch {
-		case r.Raft.CommitIndex() != m.commitIndex || r.Raft.LastIndex() != m.commitIndex || len(r.GetGaps()) > 0:
-			return fmt.Sprintf("is not in step on node %d: commit index %d of %d, gaps %v", member.Node, r.Raft.CommitIndex(), m.commitIndex, r.GetGaps())
+		case r.Raft.GetCommitIndex() != m.commitIndex || r.Raft.GetLastIndex() != m.commitIndex || len(r.GetGaps()) > 0:
+			return fmt.Sprintf("is not in step on node %d: commit index %d of %d, gaps %v", member.Node, r.Raft.GetCommitIndex(), m.commitIndex, r.GetGaps())
 		case max(coverage.CompactedThrough, retention.LogStart) < retention.CompactionPoint || max(coverage.PurgedThrough, retention.LogStart) < retention.PurgePoint:
 			return fmt.Sprintf("is not compacted to %+v on node %d: %+v", retention, member.Node, *coverage)
 		case max(r.GetRecentStart(), retention.LogStart) < retention.CompactionPoint:
@@ -157,7 +157,7 @@ func (c *cluster) findGroupProblem(m *groupModel) string {
 		case m.id != ids.MetadataGroup:
 			return fmt.Sprintf("has a learner on node %d", member.Node)
 		}
-		hasLeader = hasLeader || r.Raft.Role() == raft.Leader
+		hasLeader = hasLeader || r.Raft.GetRole() == raft.Leader
 	}
 	placed := c.catalog.Groups[m.id].Voters
 	if slices.Sort(voters); !hasLeader || m.membership.IsJoint() || !slices.Equal(voters, slices.Sorted(slices.Values(placed))) {

@@ -65,17 +65,17 @@ func (c *cluster) checkGroupCopies(m *groupModel, recovered map[ids.Node]map[ids
 
 // findMissingRanges returns the committed offsets that r, which may be nil, lacks as member.
 func (m *groupModel) findMissingRanges(r *replica.Replica, member raft.Member) []segment.Range {
-	if r == nil || r.Raft.Self().ID != member.ID {
+	if r == nil || r.Raft.GetSelf().ID != member.ID {
 		return []segment.Range{{End: m.getNextOffset()}}
 	}
-	end := r.State().NextOffset
-	digest := r.State().Digest
+	end := r.GetState().NextOffset
+	digest := r.GetState().Digest
 	for _, entry := range r.Raft.GetUncommittedEntries() {
 		if data := replica.GetBatch(&entry); data != nil {
-			if digest = data.ExtendDigest(digest); m.digests[data.NextOffset()] != digest {
+			if digest = data.ExtendDigest(digest); m.digests[data.GetNextOffset()] != digest {
 				break
 			}
-			end = data.NextOffset()
+			end = data.GetNextOffset()
 		}
 	}
 	return append(slices.Clone(r.GetGaps()), segment.Range{Start: end, End: m.getNextOffset()})

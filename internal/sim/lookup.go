@@ -40,7 +40,7 @@ func (c *cluster) startRandomLookup(target *process, consistency node.Consistenc
 			c.scheduler.After(c.profile.networkDelay, func() { check(result) })
 		}
 	}
-	target.node.Look(lookup)
+	target.node.StartLookup(lookup)
 }
 
 func (m *groupModel) isFirstAtTimestamp(timestamp int64, result *node.LookupResult) bool {
@@ -61,7 +61,7 @@ func (m *groupModel) isFirstAtTimestamp(timestamp int64, result *node.LookupResu
 // isTermEnd reports whether the result divides the retained batches into those up to term and the later ones.
 func (m *groupModel) isTermEnd(term uint64, result *node.LookupResult) bool {
 	return !slices.ContainsFunc(m.batches, func(data batch.Batch) bool {
-		offset := data.BaseOffset()
-		return offset >= result.Position.LogStart && offset < result.Position.LogEnd && (offset < result.Offset) != (uint64(data.LeaderEpoch()) <= term)
+		offset := data.GetBaseOffset()
+		return offset >= result.Position.LogStart && offset < result.Position.LogEnd && (offset < result.Offset) != (uint64(data.GetLeaderEpoch()) <= term)
 	})
 }

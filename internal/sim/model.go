@@ -108,18 +108,18 @@ type checkedReplica struct {
 
 func (c *cluster) checkReplica(checked *checkedReplica) {
 	group := checked.replica.Raft
-	if group.Role() == raft.Leader && group.Term() != checked.ledTerm {
-		checked.ledTerm = group.Term()
+	if group.GetRole() == raft.Leader && group.GetTerm() != checked.ledTerm {
+		checked.ledTerm = group.GetTerm()
 		c.recordElection(checked.model, checked.replica)
 	}
-	if group.CommitIndex() != checked.commitIndex {
-		checked.commitIndex = group.CommitIndex()
+	if group.GetCommitIndex() != checked.commitIndex {
+		checked.commitIndex = group.GetCommitIndex()
 		c.checkCommit(checked.model, checked.replica)
 	}
 }
 
 func (c *cluster) recordElection(m *groupModel, r *replica.Replica) {
-	self, term := r.Raft.Self(), r.Raft.Term()
+	self, term := r.Raft.GetSelf(), r.Raft.GetTerm()
 	election, isKnown := m.elections[term]
 	if !isKnown {
 		m.elections[term] = electionModel{self, c.getTime()}
@@ -130,14 +130,14 @@ func (c *cluster) recordElection(m *groupModel, r *replica.Replica) {
 }
 
 func (c *cluster) checkCommit(m *groupModel, r *replica.Replica) {
-	state, index, self := r.State(), r.Raft.CommitIndex(), r.Raft.Self().Node
+	state, index, self := r.GetState(), r.Raft.GetCommitIndex(), r.Raft.GetSelf().Node
 	if index > m.commitIndex {
 		c.extendModel(m, r)
 	}
 	if digest, isBoundary := m.digests[state.NextOffset]; !isBoundary || digest != state.Digest {
 		c.fail(checkAgreement, "node %d has committed other records of group %d below offset %d than the first replica did", self, m.id, state.NextOffset)
 	}
-	actual := commitModel{r.Raft.GetTermAt(index), state.NextOffset, state.Retention, r.Raft.CommittedMembership().Index, r.GetProducerCount()}
+	actual := commitModel{r.Raft.GetTermAt(index), state.NextOffset, state.Retention, r.Raft.GetCommittedMembership().Index, r.GetProducerCount()}
 	if expected, isKnown := m.commits[index]; !isKnown {
 		m.commits[index] = actual
 	} else if actual != expected {
@@ -146,14 +146,14 @@ func (c *cluster) checkCommit(m *groupModel, r *replica.Replica) {
 }
 
 func (c *cluster) extendModel(m *groupModel, r *replica.Replica) {
-	state, membership := r.State(), r.Raft.CommittedMembership()
+	state, membership := r.GetState(), r.Raft.GetCommittedMembership()
 	r.VisitRecent(m.getNextOffset(), func(data batch.Batch) bool {
 		c.recordBatch(m, bytes.Clone(data))
 		return true
 	})
 	if state.NextOffset != m.getNextOffset() {
 		c.fail(checkDurability, "node %d has committed group %d through offset %d at index %d, but offset %d was committed at index %d",
-			r.Raft.Self().Node, m.id, state.NextOffset, r.Raft.CommitIndex(), m.getNextOffset(), m.commitIndex)
+			r.Raft.GetSelf().Node, m.id, state.NextOffset, r.Raft.GetCommitIndex(), m.getNextOffset(), m.commitIndex)
 	}
 	if state.Retention != m.retention {
 		c.recordRetention(m, state.Retention)
@@ -162,9 +162,9 @@ func (c *cluster) extendModel(m *groupModel, r *replica.Replica) {
 		if c.logEvent("group %d commits membership %v", m.id, *membership); membership.IsJoint() {
 			c.counts["joint membership"]++
 		}
-		c.noteTransition(r.Raft.Self().Node)
+		c.noteTransition(r.Raft.GetSelf().Node)
 	}
-	m.commitIndex, m.membership = r.Raft.CommitIndex(), membership
+	m.commitIndex, m.membership = r.Raft.GetCommitIndex(), membership
 	for _, change := range state.LeaderChanges {
 		if len(m.changes) == 0 || change.Term > m.changes[len(m.changes)-1].Term {
 			c.recordLeaderChange(m, change)
@@ -173,8 +173,8 @@ func (c *cluster) extendModel(m *groupModel, r *replica.Replica) {
 }
 
 func (c *cluster) recordBatch(m *groupModel, data batch.Batch) {
-	if data.BaseOffset() != m.getNextOffset() {
-		c.fail(checkAgreement, "group %d commits a batch at offset %d, expected %d", m.id, data.BaseOffset(), m.getNextOffset())
+	if data.GetBaseOffset() != m.getNextOffset() {
+		c.fail(checkAgreement, "group %d commits a batch at offset %d, expected %d", m.id, data.GetBaseOffset(), m.getNextOffset())
 	}
 	var records []batch.Record
 	c.visitRecords(data, func(record *batch.Record) {
@@ -186,20 +186,20 @@ func (c *cluster) recordBatch(m *groupModel, data batch.Batch) {
 		m.records = append(m.records, recordModel{key: record.Key, value: record.Value, timestamp: record.Timestamp})
 	})
 	m.batches, m.digest = append(m.batches, data), data.ExtendDigest(m.digest)
-	m.digests[data.NextOffset()] = m.digest
+	m.digests[data.GetNextOffset()] = m.digest
 	if m.id != ids.MetadataGroup {
 		c.recordCommittedAppend(m, data)
 		return
 	}
 	var err error
 	if c.catalog, err = c.catalog.Apply(records); err != nil {
-		c.fail(checkAgreement, "the metadata group commits invalid records at offset %d: %v", data.BaseOffset(), err)
+		c.fail(checkAgreement, "the metadata group commits invalid records at offset %d: %v", data.GetBaseOffset(), err)
 	}
 }
 
 func (c *cluster) visitRecords(data batch.Batch, visit func(*batch.Record)) {
 	if err := data.VisitRecords(func(record *batch.Record) bool { visit(record); return true }); err != nil {
-		c.fail(checkAgreement, "malformed batch at offset %d: %v", data.BaseOffset(), err)
+		c.fail(checkAgreement, "malformed batch at offset %d: %v", data.GetBaseOffset(), err)
 	}
 }
 

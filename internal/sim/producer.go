@@ -99,7 +99,7 @@ func (p *producer) produce(records []batch.Record) *appendModel {
 		setProducerFields(added.data, p.id, added.epoch, added.sequence)
 	}
 	c.appends, p.window = append(c.appends, added), append(p.window, added)
-	p.pumpWindow()
+	p.fillWindow()
 	return added
 }
 
@@ -113,8 +113,8 @@ func setProducerFields(data batch.Batch, id, epoch, sequence int64) {
 // bumpEpoch abandons the appends in flight, as a restarted client does.
 func (p *producer) bumpEpoch() { p.epoch, p.nextSequence, p.window = p.epoch+1, 0, nil }
 
-// pumpWindow sends the appends that are due, in order.
-func (p *producer) pumpWindow() {
+// fillWindow sends the appends that are due, in order.
+func (p *producer) fillWindow() {
 	c := p.cluster
 	for len(p.window) > 0 && p.window[0].isFinished {
 		p.window = p.window[1:]
@@ -137,7 +137,7 @@ func (p *producer) pumpWindow() {
 			if len(p.window) > 0 && p.window[0].attemptCount > 0 && c.getTime() >= p.window[0].retryTime {
 				p.target = nil
 			}
-			p.pumpWindow()
+			p.fillWindow()
 		})
 	}
 }
@@ -149,7 +149,7 @@ func (p *producer) sendAttempt(a *appendModel) {
 	a.retryTime, a.isFinished = c.getTime()+c.drawDuration(100*time.Millisecond, requestTimeout), p.kind == plainProducer
 	request := &node.AppendRequest{Group: p.group, Batch: bytes.Clone(a.data), Stream: p.stream, Timeout: appendTimeout}
 	if p.kind == namedProducer {
-		request.Producer = &replica.NamedProducer{Name: p.getName(), Epoch: a.epoch, Sequence: a.sequence, Fingerprint: uint64(a.data.Checksum())}
+		request.Producer = &replica.NamedProducer{Name: p.getName(), Epoch: a.epoch, Sequence: a.sequence, Fingerprint: uint64(a.data.GetChecksum())}
 	}
 	request.WaitForAdmission = p.kind == plainProducer && p.id%2 == 0
 	finish := target.beginCall("append", func() { a.retryTime = 0 })
@@ -176,7 +176,7 @@ func (p *producer) handleResult(a *appendModel, source *process, result node.App
 		c.counts["retry deduplicated"]++
 		fallthrough
 	case err == nil:
-		m.visibleOffset, p.acknowledgedOffset = max(m.visibleOffset, a.offset+a.data.OffsetCount()), max(p.acknowledgedOffset, a.offset)
+		m.visibleOffset, p.acknowledgedOffset = max(m.visibleOffset, a.offset+a.data.GetOffsetCount()), max(p.acknowledgedOffset, a.offset)
 	case errors.Is(err, node.ErrOutcomeUnknown):
 		c.counts["append with unknown outcome"]++
 	default:
@@ -190,7 +190,7 @@ func (p *producer) handleResult(a *appendModel, source *process, result node.App
 	a.retryTime = c.getTime() + retryDelay/2
 	if err == nil || slices.ContainsFunc([]error{replica.ErrDuplicate, replica.ErrSequenceTooOld}, func(final error) bool { return errors.Is(err, final) }) {
 		a.isFinished = true
-		p.pumpWindow()
+		p.fillWindow()
 	} else if errors.Is(err, node.ErrNotLeader) && p.target == source {
 		p.target = nil
 	}
@@ -198,29 +198,29 @@ func (p *producer) handleResult(a *appendModel, source *process, result node.App
 
 func (a *appendModel) String() string {
 	return fmt.Sprintf("append %d (group %d, producer %d, epoch %d, sequence %d, committed at offset %d)",
-		a.data.MaxTimestamp(), a.producer.group, a.producer.id, a.epoch, a.sequence, a.offset)
+		a.data.GetMaxTimestamp(), a.producer.group, a.producer.id, a.epoch, a.sequence, a.offset)
 }
 
 // recordCommittedAppend checks a batch that a data group has just committed.
 func (c *cluster) recordCommittedAppend(m *groupModel, data batch.Batch) {
 	const checksumPosition = 17
-	a := c.appends[data.MaxTimestamp()]
+	a := c.appends[data.GetMaxTimestamp()]
 	p, previous := a.producer, a.producer.lastCommitted
 	isInOrder := p.kind != kafkaProducer || a.sequence == 0
 	if previous != nil && p.kind != plainProducer && a.epoch <= previous.epoch {
-		expected := previous.sequence + previous.data.OffsetCount()
+		expected := previous.sequence + previous.data.GetOffsetCount()
 		isInOrder = a.epoch == previous.epoch && (a.sequence == expected || p.kind == namedProducer && a.sequence > expected)
 	}
 	switch {
 	case p.group != m.id || !bytes.Equal(data[checksumPosition:], a.data[checksumPosition:]):
-		c.fail(checkAtMostOnce, "group %d commits at offset %d a batch that differs from %v", m.id, data.BaseOffset(), a)
+		c.fail(checkAtMostOnce, "group %d commits at offset %d a batch that differs from %v", m.id, data.GetBaseOffset(), a)
 	case a.offset >= 0:
-		c.fail(checkAtMostOnce, "%v is committed again at offset %d", a, data.BaseOffset())
+		c.fail(checkAtMostOnce, "%v is committed again at offset %d", a, data.GetBaseOffset())
 	case a.possibleWriteCount == 0:
-		c.fail(checkAtMostOnce, "%v was refused, and is committed at offset %d", a, data.BaseOffset())
+		c.fail(checkAtMostOnce, "%v was refused, and is committed at offset %d", a, data.GetBaseOffset())
 	case !isInOrder:
 		c.fail(checkAtMostOnce, "%v is committed out of order, after %v", a, previous)
 	}
-	a.offset, p.lastCommitted = data.BaseOffset(), a
+	a.offset, p.lastCommitted = data.GetBaseOffset(), a
 	c.counts["append committed"]++
 }

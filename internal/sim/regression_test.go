@@ -83,7 +83,7 @@ func TestTimestampLookupDoesNotSkipADamagedRange(t *testing.T) {
 		s.blockBackfill()
 		var result *node.LookupResult
 		s.startSlowDiskRequest(func() {
-			s.leader.process.node.Look(&node.Lookup{
+			s.leader.process.node.StartLookup(&node.Lookup{
 				Group: dataGroup, Kind: node.LookupTimestamp, Consistency: node.Local, Term: node.NoTerm, Done: func(r node.LookupResult) { result = &r },
 			})
 		})
@@ -162,14 +162,14 @@ func TestNewNodeRegistersThroughAFormerLeader(t *testing.T) {
 func TestFollowerRejectsAnUnknownTermBeyondItsLog(t *testing.T) {
 	runScenario(t, 3, 3, func(s *scenario) {
 		leader, follower := s.leader.getReplica(dataGroup).Raft, s.followers[0].getReplica(dataGroup).Raft
-		lastIndex := follower.LastIndex()
+		lastIndex := follower.GetLastIndex()
 		s.followers[0].process.loop.Post(func() {
 			follower.Step(s.leader.config.ID, &raft.Message{
-				Kind: raft.MessageAppend, From: leader.Self().ID, To: follower.Self().ID, Term: leader.Term(), Index: lastIndex + 5, Commit: lastIndex + 5,
+				Kind: raft.MessageAppend, From: leader.GetSelf().ID, To: follower.GetSelf().ID, Term: leader.GetTerm(), Index: lastIndex + 5, Commit: lastIndex + 5,
 			})
 		})
 		s.scheduler.RunFor(time.Second)
-		require.Equal(t, lastIndex, follower.CommitIndex())
+		require.Equal(t, lastIndex, follower.GetCommitIndex())
 	})
 }
 

@@ -139,7 +139,7 @@ func (c *cluster) logReplicas() {
 func (c *cluster) logReplica(s *server, id ids.Group) {
 	if r := s.getReplica(id); r != nil {
 		c.logEvent("  node %d: replica %d, role %d, term %d, leader %d, commit index %d, last index %d of term %d, gaps %v, membership %v, coverage %+v",
-			s.config.ID, r.Raft.Self().ID, r.Raft.Role(), r.Raft.Term(), r.Raft.GetLeader(), r.Raft.CommitIndex(), r.Raft.LastIndex(), r.Raft.LastTerm(),
-			r.GetGaps(), *r.Raft.Membership(), *r.Coverage())
+			s.config.ID, r.Raft.GetSelf().ID, r.Raft.GetRole(), r.Raft.GetTerm(), r.Raft.GetLeader(), r.Raft.GetCommitIndex(), r.Raft.GetLastIndex(), r.Raft.GetLastTerm(),
+			r.GetGaps(), *r.Raft.GetMembership(), *r.GetCoverage())
 	}
 }

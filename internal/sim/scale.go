@@ -107,7 +107,7 @@ func (c *cluster) areAppendsFinished() bool {
 
 func (s *server) isBehind() (isBehind bool) {
 	s.process.node.VisitReplicas(func(id ids.Group, r *replica.Replica) {
-		isBehind = isBehind || len(r.GetGaps()) > 0 || r.State().NextOffset < s.cluster.getModel(id).getNextOffset()
+		isBehind = isBehind || len(r.GetGaps()) > 0 || r.GetState().NextOffset < s.cluster.getModel(id).getNextOffset()
 	})
 	return isBehind
 }

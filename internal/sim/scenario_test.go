@@ -108,7 +108,9 @@ func (s *scenario) awaitAcknowledgement(sent *appendModel) {
 func (s *scenario) restartAndRejoin(returning *server) *replica.Replica {
 	s.scheduler.RunFor(tailExpiry)
 	returning.start()
-	s.waitUntil("a rejoin", 10*time.Second, func() bool { return returning.getReplica(dataGroup).Raft.CommitIndex() == s.getDataModel().commitIndex })
+	s.waitUntil("a rejoin", 10*time.Second, func() bool {
+		return returning.getReplica(dataGroup).Raft.GetCommitIndex() == s.getDataModel().commitIndex
+	})
 	s.scheduler.RunFor(100 * time.Millisecond)
 	return returning.getReplica(dataGroup)
 }
@@ -129,10 +131,10 @@ func (s *scenario) blockBackfill() { s.network.shouldDrop = isBulkFrame }
 func (s *scenario) compactEverything() {
 	s.awaitCall("compaction", func(done func(error)) { s.leader.process.node.CompactGroup(dataGroup, 0, done) })
 	s.waitUntil("compacted segments", time.Minute, func() bool {
-		return s.leader.getReplica(dataGroup).Coverage().CompactedThrough == s.getDataModel().getNextOffset()
+		return s.leader.getReplica(dataGroup).GetCoverage().CompactedThrough == s.getDataModel().getNextOffset()
 	})
 }
 
 func (s *scenario) isLeader(candidate *server) bool {
-	return candidate.getReplica(dataGroup).Raft.Role() == raft.Leader
+	return candidate.getReplica(dataGroup).Raft.GetRole() == raft.Leader
 }

@@ -239,7 +239,7 @@ func (p *process) checkRequestsEnded(calls []*call) {
 func (p *process) checkBatch() {
 	p.checkReplicas()
 	select {
-	case <-p.node.Failed():
+	case <-p.node.WatchFailure():
 		if err := p.node.Err(); !errors.Is(err, node.ErrRestart) && p.cluster.faults.victim != p.server {
 			p.cluster.fail(checkNodeError, "node %d failed: %v", p.config.ID, err)
 		}

@@ -52,13 +52,13 @@ const (
 
 // Node is the part of *node.Node that the coordinator uses.
 type Node interface {
-	ID() ids.Node
+	GetID() ids.Node
 	GetCatalog() *controller.Catalog
 	GetGroupView(group ids.Group) node.GroupView
 	WatchTopology() (uint64, <-chan struct{})
 	Append(requests ...*node.AppendRequest)
 	Read(request *node.ReadRequest)
-	Look(lookup *node.Lookup)
+	StartLookup(lookup *node.Lookup)
 	Execute(command controller.Command, timeout time.Duration, done func(error))
 }
 
@@ -118,7 +118,7 @@ func (c *Coordinator) getShard(logGroup ids.Group) *shard {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	view := c.node.GetGroupView(logGroup)
-	isLeader := view.Leader == c.node.ID() && !c.isClosed
+	isLeader := view.Leader == c.node.GetID() && !c.isClosed
 	if s := c.shards[logGroup]; s != nil {
 		if isLeader && s.term == view.Term && s.ctx.Err() == nil {
 			return s

@@ -76,7 +76,7 @@ func (s *shard) lockWhenLoaded(ctx context.Context) int16 {
 // confirmTerm returns the log's position once a majority has confirmed that this node leads in the term.
 func (s *shard) confirmTerm(ctx context.Context) (node.Position, error) {
 	result, err := node.Await(ctx, func(done func(node.LookupResult)) {
-		s.node.Look(&node.Lookup{Group: s.logGroup, Consistency: node.Linearizable, Term: int64(s.term), Done: done})
+		s.node.StartLookup(&node.Lookup{Group: s.logGroup, Consistency: node.Linearizable, Term: int64(s.term), Done: done})
 	})
 	return result.Position, errors.Join(err, result.Err)
 }

@@ -194,7 +194,7 @@ func (d *Driver) Send(request *loadgen.Append) {
 	s.partition.mutex.Lock()
 	defer s.partition.mutex.Unlock()
 	s.waiting = append(s.waiting, request)
-	s.pump(time.Now())
+	s.sendReadyAppends(time.Now())
 }
 
 // sweep drives all timeouts and delayed retries, so that an append needs no timer.

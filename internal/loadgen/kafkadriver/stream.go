@@ -114,7 +114,7 @@ func (a attempt) finish(result reply) {
 	case b.isInFlight && a.number == b.attemptCount:
 		s.failAttempt(b, result, now)
 	}
-	s.pump(now)
+	s.sendReadyAppends(now)
 }
 
 func (s *stream) endAttempt(b *batch) {
@@ -153,8 +153,8 @@ func (s *stream) failAttempt(b *batch, result reply, now time.Time) {
 	}
 }
 
-// pump sends whatever the window allows.
-func (s *stream) pump(now time.Time) {
+// sendReadyAppends sends whatever the window allows.
+func (s *stream) sendReadyAppends(now time.Time) {
 	node := s.partition.getLeader().node
 	if s.needsResend {
 		hasNewLeader := len(s.window) > 0 && s.window[0].node != node
@@ -252,5 +252,5 @@ func (s *stream) checkTimeouts(now time.Time) {
 			}
 		}
 	}
-	s.pump(now)
+	s.sendReadyAppends(now)
 }

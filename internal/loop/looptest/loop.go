@@ -42,8 +42,8 @@ func (l *Loop) Now() time.Duration {
 	return l.clockBase + time.Duration(float64(l.scheduler.now-l.schedulerBase)*l.clockRate)
 }
 
-// WallTime implements loop.Loop.
-func (l *Loop) WallTime() time.Time { return wallOrigin.Add(l.scheduler.now + l.wallOffset) }
+// GetWallTime implements loop.Loop.
+func (l *Loop) GetWallTime() time.Time { return wallOrigin.Add(l.scheduler.now + l.wallOffset) }
 
 // SetFlush implements loop.Loop.
 func (l *Loop) SetFlush(flush func()) { l.flush = flush }

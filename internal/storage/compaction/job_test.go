@@ -103,7 +103,7 @@ func TestQuietGroupShrinksToOneFile(t *testing.T) {
 	r := newReplica(t, 1, segment.Options{})
 	for batches := range slices.Chunk(log.Batches, 50) {
 		r.write(t, batches)
-		r.compact(t, Target{CompactionPoint: batches[49].Data.NextOffset()})
+		r.compact(t, Target{CompactionPoint: batches[49].Data.GetNextOffset()})
 		require.Equal(t, 1, r.countFiles(".seg"))
 	}
 	r.requireContent(t, log, Target{CompactionPoint: log.End})
@@ -208,7 +208,7 @@ func TestConcurrentReadsSeeSurvivingRecords(t *testing.T) {
 				}
 			}
 			if readErr == nil && len(missing) > 0 {
-				readErr = fmt.Errorf("offset %d is missing", missing[0].BaseOffset())
+				readErr = fmt.Errorf("offset %d is missing", missing[0].GetBaseOffset())
 			}
 		}
 	})

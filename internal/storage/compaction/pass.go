@@ -88,8 +88,8 @@ func (p *pass) readKeys(end int64, usage *vfs.Usage, visit func(*segment.Block, 
 	shouldContinue := true
 	return p.readBlocks(end, usage, func(block *segment.Block, raw []byte) (bool, error) {
 		for contained := range batch.Split(raw) {
-			if contained.NextOffset() > p.target.CompactionPoint {
-				return false, fmt.Errorf("the compaction point is inside the batch at offset %d", contained.BaseOffset())
+			if contained.GetNextOffset() > p.target.CompactionPoint {
+				return false, fmt.Errorf("the compaction point is inside the batch at offset %d", contained.GetBaseOffset())
 			}
 			if err := contained.VisitKeys(func(record batch.KeyedRecord) {
 				if shouldContinue && record.Offset >= block.Start && record.Offset < block.End {

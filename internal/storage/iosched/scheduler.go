@@ -182,7 +182,7 @@ func (s *Scheduler) finishInterval(now time.Duration) {
 			isLightLoad = false
 		}
 	}
-	result := s.detector.judgeInterval(now, s.longestWALWrite, jobTime, isLightLoad)
+	result := s.detector.classifyInterval(now, s.longestWALWrite, jobTime, isLightLoad)
 	if result.stall > 0 {
 		s.status.StallCount++
 		// The stalled jobs use the throttle's new slice, so they are paid for again.

@@ -59,8 +59,8 @@ func (d *stallDetector) getThreshold(jobTime time.Duration) time.Duration {
 	return max(min(usual+max(budget, jobTime), d.latencyTarget/2), usual+budget/2)
 }
 
-// judgeInterval takes the longest WAL write of an interval, or 0 if there was none.
-func (d *stallDetector) judgeInterval(now, longestWrite, jobTime time.Duration, isLightLoad bool) verdict {
+// classifyInterval takes the longest WAL write of an interval, or 0 if there was none.
+func (d *stallDetector) classifyInterval(now, longestWrite, jobTime time.Duration, isLightLoad bool) verdict {
 	isRepeat := d.delayTime > 0 && now-longestWrite-d.delayTime < confirmationPeriod
 	if d.suspectWrite > 0 && !isRepeat {
 		d.learnNoise(d.suspectWrite)

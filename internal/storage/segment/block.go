@@ -60,13 +60,13 @@ func (o Options) EncodeBlocks(batches []Batch, compress bool) []Block {
 	for len(batches) > 0 {
 		// Equal shares avoid a short last block, which would compress badly.
 		targetBytes := remainingBytes / max(1, (remainingBytes+blockBytes/2)/blockBytes)
-		start := batches[0].Data.BaseOffset()
+		start := batches[0].Data.GetBaseOffset()
 		block := Block{Range: Range{start, start}, digestBefore: batches[0].DigestBefore}
 		raw := scratch.bytes[:0]
-		for len(batches) > 0 && len(raw) < targetBytes && batches[0].Data.BaseOffset() == block.End {
+		for len(batches) > 0 && len(raw) < targetBytes && batches[0].Data.GetBaseOffset() == block.End {
 			entry := batches[0]
 			raw = append(raw, entry.Data...)
-			block.End = entry.Data.NextOffset()
+			block.End = entry.Data.GetNextOffset()
 			block.AppendTime = max(block.AppendTime, entry.AppendTime)
 			block.digestAfter = entry.Data.ExtendDigest(entry.DigestBefore)
 			batches = batches[1:]
@@ -86,7 +86,7 @@ func EncodeEmptyBlock(lost Range) Block {
 func (b Block) encode(raw []byte, compress bool) Block {
 	b.RawBytes, b.maxTimestamp = len(raw), noTimestamp
 	for contained := range batch.Split(raw) {
-		b.maxTimestamp = max(b.maxTimestamp, contained.MaxTimestamp())
+		b.maxTimestamp = max(b.maxTimestamp, contained.GetMaxTimestamp())
 	}
 	payload, codec := raw, byte(codecRaw)
 	if compress {
@@ -194,11 +194,11 @@ func (b *Block) trim(bounds Range) (Block, error) {
 	if b.CompactionPoint == 0 && (b.digestBefore != unknownDigest || b.Start == 0) {
 		digest := b.digestBefore
 		for contained := range batch.Split(raw) {
-			if contained.BaseOffset() == trimmed.Start {
+			if contained.GetBaseOffset() == trimmed.Start {
 				trimmed.digestBefore = digest
 			}
 			digest = contained.ExtendDigest(digest)
-			if contained.NextOffset() == trimmed.End {
+			if contained.GetNextOffset() == trimmed.End {
 				trimmed.digestAfter = digest
 			}
 		}
@@ -210,11 +210,11 @@ func (b *Block) trim(bounds Range) (Block, error) {
 func selectBatches(raw []byte, bounds Range) []byte {
 	start, end := 0, 0
 	for contained := range batch.Split(raw) {
-		if contained.BaseOffset() >= bounds.End {
+		if contained.GetBaseOffset() >= bounds.End {
 			break
 		}
 		end += len(contained)
-		if contained.NextOffset() <= bounds.Start {
+		if contained.GetNextOffset() <= bounds.Start {
 			start = end
 		}
 	}

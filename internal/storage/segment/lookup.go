@@ -35,7 +35,7 @@ func (s *Store) visitRecordsFrom(v *view, minTimestamp *int64, usage *vfs.Usage,
 			return err
 		}
 		for contained := range batch.Split(raw) {
-			if !shouldContinue || contained.MaxTimestamp() < *minTimestamp {
+			if !shouldContinue || contained.GetMaxTimestamp() < *minTimestamp {
 				continue
 			}
 			if err = contained.VisitRecords(func(record *batch.Record) bool {

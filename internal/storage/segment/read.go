@@ -114,10 +114,10 @@ func appendServedBatches(data []byte, blocks []Block, served Range, maxBytes int
 		}
 		for contained := range batch.Split(data[start:]) {
 			if start > 0 && start+len(contained) > maxBytes {
-				return data[:start], contained.BaseOffset(), nil
+				return data[:start], contained.GetBaseOffset(), nil
 			}
 			// An extent can end inside a batch, at a former log start. That batch must not be returned twice.
-			start, nextOffset = start+len(contained), max(nextOffset, contained.NextOffset())
+			start, nextOffset = start+len(contained), max(nextOffset, contained.GetNextOffset())
 		}
 	}
 	return data, nextOffset, nil

@@ -98,11 +98,11 @@ func (h *harness) reopen(failedCall *appendCall) (hasSurvived bool) {
 	var err error
 	h.log, err = Open(h.fs, testDirectory, result.add)
 	require.NoError(h.t, err, "seed %d", h.seed)
-	hasSurvived = failedCall != nil && h.log.LastSequence() > uint64(len(h.payloads))
+	hasSurvived = failedCall != nil && h.log.GetLastSequence() > uint64(len(h.payloads))
 	if hasSurvived {
 		h.recordAppend(failedCall)
 	}
-	require.Equal(h.t, uint64(len(h.payloads)), h.log.LastSequence(), "seed %d", h.seed)
+	require.Equal(h.t, uint64(len(h.payloads)), h.log.GetLastSequence(), "seed %d", h.seed)
 	h.checkReplay(result)
 	return hasSurvived
 }
@@ -145,7 +145,7 @@ func TestRepeatedAppendAfterIOErrorIsDurable(t *testing.T) {
 			})
 			for range 8 {
 				for call := h.drawAppend(); !h.tryAppend(call); {
-					require.Equal(t, uint64(len(h.payloads)), h.log.LastSequence())
+					require.Equal(t, uint64(len(h.payloads)), h.log.GetLastSequence())
 				}
 			}
 			h.fs.SetFaultHook(nil)

@@ -64,8 +64,8 @@ func Create(fs vfs.FS, directory string, geometry Geometry) error {
 	return errors.Join(err, l.Close())
 }
 
-// LastSequence returns the sequence of the last durable payload, or 0.
-func (l *Log) LastSequence() uint64 { return l.last.sequence }
+// GetLastSequence returns the sequence of the last durable payload, or 0.
+func (l *Log) GetLastSequence() uint64 { return l.last.sequence }
 
 // GetFreeBytes returns how much the log can write before it must add a file. A payload takes 3.3%
 // more than its length, rounded up to vfs.Alignment.

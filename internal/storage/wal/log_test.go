@@ -107,7 +107,7 @@ func TestSteadyStateOnlyWritesAndWorksOnFullDisk(t *testing.T) {
 		return nil
 	})
 	for range 100 {
-		usage := appendPayload(t, log, []byte("payload"), log.LastSequence())
+		usage := appendPayload(t, log, []byte("payload"), log.GetLastSequence())
 		require.Equal(t, vfs.Usage{WrittenBytes: pageBytes, SyncCount: 1}, usage)
 	}
 	require.Equal(t, map[memfs.Operation]int{memfs.Write: 100}, operationCounts)
@@ -132,11 +132,11 @@ func TestPayloadThatLooksLikeRecordsIsNeverReplayed(t *testing.T) {
 		encoder.encodeSectors(forged[shift:])
 		appendPayload(t, log, forged, 0)
 		for log.end < 9*pageBytes {
-			appendPayload(t, log, nil, log.LastSequence()+1)
+			appendPayload(t, log, nil, log.GetLastSequence()+1)
 		}
 		reopened, err := Open(fs, testDirectory, ignorePayload)
 		require.NoError(t, err)
-		require.Equal(t, log.LastSequence(), reopened.LastSequence())
+		require.Equal(t, log.GetLastSequence(), reopened.GetLastSequence())
 	}
 }
 
@@ -216,11 +216,11 @@ func BenchmarkAppend(b *testing.B) {
 		b.Run(fmt.Sprintf("recycled=%t", isRecycled), func(b *testing.B) {
 			log := createLog(b, vfs.NewOS(), b.TempDir(), Geometry{})
 			for isRecycled && log.end < defaultFileBytes*defaultFileCount {
-				appendPayload(b, log, make([]byte, 4<<20), log.LastSequence())
+				appendPayload(b, log, make([]byte, 4<<20), log.GetLastSequence())
 			}
 			payload := make([]byte, 15000)
 			for b.Loop() {
-				appendPayload(b, log, payload, log.LastSequence())
+				appendPayload(b, log, payload, log.GetLastSequence())
 			}
 			require.NoError(b, log.Close())
 		})

@@ -22,7 +22,7 @@ func (l *Log) Append(records []batch.Record, appendTime int64) {
 	data := batch.Build(records)
 	data.SetPosition(l.End, int32(len(l.Batches)/100))
 	l.Batches = append(l.Batches, segment.Batch{Data: data, AppendTime: appendTime, DigestBefore: l.digest})
-	l.End, l.digest = data.NextOffset(), data.ExtendDigest(l.digest)
+	l.End, l.digest = data.GetNextOffset(), data.ExtendDigest(l.digest)
 }
 
 // Shape describes the batches that AppendRandom generates.
@@ -68,12 +68,12 @@ func (l *Log) GetBoundary(index int) int64 {
 	if index >= len(l.Batches) {
 		return l.End
 	}
-	return l.Batches[index].Data.BaseOffset()
+	return l.Batches[index].Data.GetBaseOffset()
 }
 
 // FindBatch returns the index of the batch that covers offset.
 func (l *Log) FindBatch(offset int64) int {
-	return sort.Search(len(l.Batches), func(index int) bool { return l.Batches[index].Data.NextOffset() > offset })
+	return sort.Search(len(l.Batches), func(index int) bool { return l.Batches[index].Data.GetNextOffset() > offset })
 }
 
 // GetBatches returns the batches that overlap bounds.
@@ -98,7 +98,7 @@ func ReadRange(store *segment.Store, bounds segment.Range, maxBytes int) ([]byte
 		if err != nil {
 			return nil, err
 		}
-		if nextOffset <= bounds.Start || nextOffset > bounds.End || len(data) > maxBytes && batch.Batch(data).Size() != len(data) {
+		if nextOffset <= bounds.Start || nextOffset > bounds.End || len(data) > maxBytes && batch.Batch(data).GetSize() != len(data) {
 			return nil, fmt.Errorf("read of %v with maxBytes %d returned %d bytes and next offset %d", bounds, maxBytes, len(data), nextOffset)
 		}
 		result, bounds.Start = append(result, data...), nextOffset
