@@ -81,6 +81,7 @@ type shareController struct {
 	// floodWindowBytes, unless 0, bounds the uncommitted bytes of a group that is throttled or above
 	// restingShare, while the node has quiet appends too. It keeps the queue short until a cut of the share takes effect.
 	floodWindowBytes int
+	usualLatency     usualLatency
 
 	current, previous  intervalSample
 	intervalCount      uint64
@@ -151,6 +152,9 @@ func (c *shareController) Update(now, latencyTarget time.Duration, backlog Backl
 	if sample.isThrottled {
 		c.throttledUntilTime = now + recentDuration
 	}
+	if !sample.isPressing(c.share) && c.share <= restingShare*2 {
+		c.usualLatency.observe(sample)
+	}
 	base := c.getBaseLatency()
 	isAlone := sample.totalBytes == sample.peakBytes+sample.lightBytes && !backlog.HasOtherLeader
 	pressureLimit := sample.getPressureLimit(sample.isPressing(c.share), isAlone)
@@ -162,7 +166,7 @@ func (c *shareController) Update(now, latencyTarget time.Duration, backlog Backl
 		c.growth = cautiousGrowth
 	case isWindowFull && backlog.UncommittedBytes >= previous.UncommittedBytes*9/10:
 		c.cutShare(queueCutFactor, minShare)
-	case isFlooded && sample.isLatencyHigh(base, latencyTarget) && c.share > 2*c.protectedPeakRate:
+	case isFlooded && sample.isLatencyHigh(base, latencyTarget) && c.usualLatency.isExceededBy(sample) && c.share > 2*c.protectedPeakRate:
 		// Latency is no reason to throttle a further group.
 		c.cutShare(queueCutFactor, 2*c.protectedPeakRate)
 	case backlog.Pressure > pressureLimit && backlog.Pressure >= previous.Pressure && sample.totalBytes > 0:
