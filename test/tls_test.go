@@ -28,7 +28,7 @@ func TestListenersRefuseWhatTheyDoNotTrust(t *testing.T) {
 	}
 	for _, config := range []*tls.Config{cluster.userTLS, cluster.TLSConfig} {
 		connection, err := tls.Dial("tcp", cluster.GetNode(1).PeerAddress, config)
-		require.NoError(t, err) // In TLS 1.3 the server judges the client after the client has finished.
+		require.NoError(t, err) // In TLS 1.3 the server verifies the client after the client has finished.
 		require.NoError(t, connection.SetDeadline(time.Now().Add(testcluster.Timeout)))
 		_, err = io.ReadAll(connection)
 		connection.Close()

@@ -22,8 +22,8 @@ func (s *Service) checkSafeToStop(request *http.Request, body *api.NodeSelection
 	return s.collectState(request.Context(), catalog, reportRequest{Groups: groups, LeadersOnly: true}).checkSafeToStop(nodes, groups), nil
 }
 
-// checkSafeToStop judges from what the leaders report now, because a view keeps a replica in step for a
-// few seconds after it has fallen behind. What cannot be judged is unsafe.
+// checkSafeToStop decides from what the leaders report now, because a view keeps a replica in step for a
+// few seconds after it has fallen behind. What cannot be determined is unsafe.
 func (c *clusterState) checkSafeToStop(nodes []ids.Node, groups []ids.Group) *api.SafeToStop {
 	result := &api.SafeToStop{Nodes: nodes, Reasons: []string{}}
 	leaders := c.getLeaderReports()

@@ -127,7 +127,7 @@ func compareHashes(hashes map[ids.Node]*recordHashes, result *api.GroupVerificat
 	}
 }
 
-// findDifference judges the record at offset, which is the first of each holder's Records.
+// findDifference compares the record at offset, which is the first of each holder's Records.
 func findDifference(hashes map[ids.Node]*recordHashes, offset int64, holders, lackers []ids.Node) string {
 	for _, id := range holders {
 		holder := hashes[id]

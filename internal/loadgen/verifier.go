@@ -199,7 +199,7 @@ func (v *verifier) isExpected(id recordID, groupIndex int, key []byte) bool {
 	return key == nil || bytes.Equal(key, group.keyBuffer)
 }
 
-// getVerification judges every record, once the reads have ended.
+// getVerification checks every record, once the reads have ended.
 func (v *verifier) getVerification(hasTail bool) *Verification {
 	for workload := range v.keys {
 		for key := range v.keys[workload] {

@@ -19,7 +19,7 @@ var (
 	ErrDiskFull       = errors.New("the leader's disk is full")
 	ErrOutcomeUnknown = replica.ErrOutcomeUnknown
 	// ErrUnavailable is a retriable read error: leadership could not be confirmed in time, or the offset
-	// lies in a gap, or a follower is not in step or cannot judge the offset.
+	// lies in a gap, or a follower is not in step or cannot validate the offset.
 	ErrUnavailable      = errors.New("the replica cannot answer yet")
 	ErrOffsetOutOfRange = errors.New("offset is out of range") // only from a confirmed leader
 	ErrStaleTerm        = errors.New("the request's leader epoch is older than the group's")

@@ -49,7 +49,7 @@ type waiter struct {
 	index, term uint64
 	deadline    time.Duration
 	outcome     Outcome
-	isOwnEntry  bool // otherwise the outcome was judged against earlier, uncommitted entries
+	isOwnEntry  bool // otherwise the outcome rests on earlier, uncommitted entries
 	completer   Completer
 }
 
