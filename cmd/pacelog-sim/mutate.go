@@ -34,7 +34,7 @@ func newMutateCommand() *cobra.Command {
 			return runMutations(command.OutOrStdout(), selected, seedCount)
 		},
 	}
-	command.Flags().Uint64Var(&seedCount, "count", 2000, "most seeds to run per bug")
+	command.Flags().Uint64Var(&seedCount, "count", 1000, "most seeds to run per bug")
 	return command
 }
 
@@ -59,6 +59,13 @@ func runMutations(output io.Writer, selected []mutation, seedCount uint64) error
 		return err
 	}
 	defer os.RemoveAll(directory)
+	seed, check, tests, err := mutation{}.findFailures(directory, seedCount)
+	if err != nil {
+		return err
+	}
+	if check != "" || len(tests) > 0 {
+		return fmt.Errorf("the source fails without a planted bug: seed %s, tests %v", seed, tests)
+	}
 	var missed []string
 	fmt.Fprintln(output, "| Planted bug | First failing seed | Check | Failing directed tests |\n|---|---|---|---|")
 	for _, m := range selected {

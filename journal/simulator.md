@@ -1,0 +1,58 @@
+# Simulator
+
+## Problem
+
+The node, consensus, storage, catch-up and control plane were written in parallel, and passed their tests on real processes. Those tests inject few faults and cannot replay one. P1 to P4 are pass or fail, so the rare interleavings matter.
+
+## Decisions
+
+| Choice | Alternative | Why |
+|---|---|---|
+| Run the whole node | Simulate `raft` alone | Only 4 of the 15 fixes below are in `raft`. The others are in the node and in storage. |
+| Take the history from the first replica that commits | Check client histories with a linearizability checker | The run stops at the faulty event, and each check is a comparison. It needs one read-only hook, `Node.VisitReplicas`. |
+| Check rule 4 by opening power-cycled copies of all disks | Wait for a fault to expose the loss | A missing copy shows although the leader still has the record. It costs 6% of a run, and was the first check to catch bug 9. |
+| Draw a subset of faults per seed | All faults in every run | Not compared. With everything on, a cluster would rarely get as far as a purge or a finished move. |
+| Compress blocks in a quarter of the runs | Always | Compression was 17% of the processor time. The rest of the profile is flat. |
+
+The first 100 seeds never had a leader with a gap: backfill on these small logs ends in milliseconds. With a blocked bulk lane, a rolling outage and faults aimed at transitions, 74 of 500 had one.
+
+Groups with one replica were added late and should have been there from the start. With three or five replicas, about 8 of 30,000 seeds violated rule 4 until bug 9 was fixed. It failed 2 of the first 800 once an eighth of the runs had single replicas.
+
+## Bugs found
+
+The rate is failed seeds of those run at the time. A test named here fails without its fix; a name in lower case is a planted bug that restores the fault.
+
+| # | Effect | Cause | Rate | Kept as |
+|---|---|---|---|---|
+| 1 | A follower with a gap labelled reads with an index that it had not applied | The commit index was replaced before the state machine noted the old one | 6 of 100 | `label-with-checkpoint-index` |
+| 2 | False damage alarm after a power loss | Any subset of unsynced segment deletions survives, and a missing file in the middle counted as damage | 9 of 100 | The CI seeds |
+| 3 | A membership change never ended | The leader had to leave, and all successors were drained | 1 of 1,000 | `TestRemovedLeaderHandsOverToADrainedNode` |
+| 4 | A follower never caught up | It was held back until it filled a gap that retention had deleted, and never learned the new log start | 1 of 1,000 | `hold-back-follower-forever` |
+| 5 | A read omitted a record whose successor lay beyond its label | Compaction ran while the read waited for the disk | 1 of 2,000 | `label-before-compaction` |
+| 6 | A group lost its majority after two losses of one disk | While growing to five, it kept the old incarnation as a voter beside the new one | 2 of 600 | `TestGrowingGroupReplacesAWipedVoter` |
+| 7 | **A restart after a topic deletion quarantined the whole disk** | The leader stepped down after saving the tombstone, which wrote entries that replay took for damage | 1 of 24,000 | `TestTopicDeletionUnderLoadLeavesAReplayableWAL` |
+| 8 | A timestamp lookup skipped records | Damage was dropped while the search waited, and the search passed over the hole | 1 of 24,000 | `TestTimestampLookupDoesNotSkipADamagedRange` |
+| 9 | **A replica lost acknowledged records after two crashes** | A replay that skipped a sync base ended below that base's commit index. The next process released the WAL for the lower offset, and the next replay started from the skipped base | 2 of 800 | `sync-base-without-commit-index` |
+| 10 | Disk space was never freed | A failed creation or an interrupted deletion left a data directory without an identity, which nothing listed | 7 of 800 | The check for unused files |
+| 11 | Disk space was kept until a restart | A failed deletion was not retried | 1 of 800 | The check for unused files |
+| 12 | **A deposed leader answered as leader, with stale data** | Reads took the role from a field that is updated at the end of the batch of tasks | 2 of 60,000 | `TestDeposedLeaderAnswersAsAFollower` |
+| 13 | A node returned to an old catalog and founded a deleted group again: two leaders in one term | The prefix below a gap in the metadata log was published | 1 of 30,000 | `TestDamagedCatalogDoesNotRefoundADeletedGroup` |
+| 14 | A new node never registered | It heard only its seeds, and kept calling the one that had been the metadata leader | 1 of 30,000 | `TestNewNodeRegistersThroughAFormerLeader` |
+| 15 | **A follower panicked** | The leader sends term 0 for a trimmed term, which matched the 0 for an index beyond the follower's log | 1 of 36,000 | `TestFollowerRejectsAnUnknownTermBeyondItsLog` |
+
+Bugs 7, 8 and 12 to 15 would each pass a CI sample of 100 seeds more than 99 times in 100. Run tens of thousands after any change to the WAL, the flush or consensus.
+
+Seeds proved useless as regression tests: one more timer in the node changes every later random choice.
+
+## Wrong checks
+
+These failures were the simulator's own.
+
+| Failure | Mistake | Correction |
+|---|---|---|
+| Acknowledged append not in the history | A replica committed and was removed in one batch, before the check saw it | Check removed replicas once more |
+| Metadata group lost after one rollback | The operator had shrunk the cluster to two nodes, hence one voter | Keep three nodes |
+| Rule 4 in a joint membership | Required a majority of the old voters, but the exit entry takes effect when appended | A majority of either side |
+| Memory above the limit | Counted batches twice that the tail and the cache share | Count them once |
+| Uncompacted record at the end | A purge committed during the comparison, or the record was still in the half-second cache | Wait for both |
+| An idle node stayed overloaded | The check called `IsInStep` off the loop, and the node cached that time for its next tick | Checks do not read the node's clock |
