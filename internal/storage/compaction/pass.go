@@ -214,12 +214,22 @@ func (p *pass) rewriteExtent(usage *vfs.Usage) error {
 		return p.rewriter.Append(&replaced, nil, compactionPoint, p.progress, usage)
 	}
 	return p.readBlocks(end, usage, func(block *segment.Block, raw []byte) (_ bool, err error) {
+		remaining := *block
 		p.filtered = p.filtered[:0]
 		for contained := range batch.Split(raw) {
+			// Filtering decompresses a client's batches, so the survivors may be far too large for one block.
+			if len(p.filtered) >= 2*p.rewriter.BlockBytes {
+				full := remaining
+				full.End, remaining.Start = contained.GetBaseOffset(), contained.GetBaseOffset()
+				if err = p.rewriter.Append(&full, p.filtered, compactionPoint, p.progress, usage); err != nil {
+					return false, err
+				}
+				p.filtered = p.filtered[:0]
+			}
 			if p.filtered, err = contained.AppendFiltered(p.filtered, p.shouldKeep); err != nil {
 				return false, err
 			}
 		}
-		return true, p.rewriter.Append(block, p.filtered, compactionPoint, p.progress, usage)
+		return true, p.rewriter.Append(&remaining, p.filtered, compactionPoint, p.progress, usage)
 	})
 }
