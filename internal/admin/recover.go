@@ -82,7 +82,7 @@ func (s survivor) estimateHeldOffsets() int64 {
 	return s.CommitOffset - s.GapOffsets + int64(s.LastIndex-s.report.CommitIndex)
 }
 
-// isSoleLeaderWithGap reports that no other voter can fill a gap, which stops readers and retention for good.
+// isSoleLeaderWithGap reports that no other voter can fill a gap, which stops readers and compaction.
 // A damaged segment of an unreplicated group leaves one, and so does an interrupted recovery.
 func (s survivor) isSoleLeaderWithGap() bool {
 	return !s.IsQuarantined && s.report.Role == leaderRole && s.GapOffsets > 0 &&

@@ -107,7 +107,8 @@ func TestRecoveredCatalogNeitherReusesNorDeletesForgottenGroups(t *testing.T) {
 	require.Contains(t, s.groups, forgottenGroup)
 }
 
-func TestRecoveryLetsReadersPassALostSegment(t *testing.T) {
+// startWithLostSegment returns a node that holds only the second of two records.
+func startWithLostSegment(t *testing.T) *soleNode {
 	s := newSoleNode(t)
 	s.appendValues("first")
 	s.syncSegments()
@@ -122,7 +123,24 @@ func TestRecoveryLetsReadersPassALostSegment(t *testing.T) {
 	}
 	s.startProcess()
 	require.NotEmpty(t, s.groups[dataGroup].GetGaps())
+	return s
+}
 
+func TestRetentionPassesALostSegment(t *testing.T) {
+	s := startWithLostSegment(t)
+	s.syncSegments()
+	s.awaitCall(func(done func(error)) {
+		s.Execute(controller.Command{AlterTopic: &controller.AlterTopic{Name: "events", SetConfig: map[string]string{"retention.ms": "60000"}}}, time.Minute, done)
+	})
+	s.scheduler.RunFor(30 * time.Second)
+	require.Zero(t, s.groups[dataGroup].GetState().LogStart)
+	s.scheduler.RunFor(time.Minute)
+	require.EqualValues(t, 2, s.groups[dataGroup].GetState().LogStart)
+	require.Empty(t, s.groups[dataGroup].GetGaps())
+}
+
+func TestRecoveryLetsReadersPassALostSegment(t *testing.T) {
+	s := startWithLostSegment(t)
 	s.awaitCall(func(done func(error)) { s.RecoverGroup(RecoveryRequest{Group: dataGroup}, done) })
 	s.appendValues("third")
 	require.Equal(t, []string{"second", "third"}, s.readValues())

@@ -40,7 +40,7 @@ func (g *group) proposeDecisions() {
 	}
 	// Deleting under a stale configuration could not be undone.
 	isMetadataDown := n.GetGroupView(ids.MetadataGroup).Leader == ids.NoNode
-	if g.store != nil && len(g.GetGaps()) == 0 && !g.maintaining.isDeciding && (n.isCatalogFresh() || isMetadataDown) {
+	if g.store != nil && !g.maintaining.isDeciding && (n.isCatalogFresh() || isMetadataDown) {
 		g.decideRetention(now)
 	}
 }
@@ -99,14 +99,20 @@ func (g *group) getPurgePoint(now int64) int64 {
 func (g *group) decideRetention(now int64) {
 	config, state, coverage := *g.config, g.GetState(), g.GetCoverage()
 	var proposed replica.Retention
-	if config.Compact {
+	// A gap only makes the store look smaller and younger, so deletion goes on; the gap may never be filled.
+	mayCompact := config.Compact && len(g.GetGaps()) == 0
+	if mayCompact {
 		proposed.PurgePoint = g.getPurgePoint(now)
 	}
 	retainBytes := config.CompactionRetainBytes
-	needsCompaction := config.Compact && max(coverage.CompactedThrough, state.LogStart) >= state.CompactionPoint &&
+	needsCompaction := mayCompact && max(coverage.CompactedThrough, state.LogStart) >= state.CompactionPoint &&
 		coverage.UncompactedBytes > retainBytes+max(retainBytes/5, minCompactionBytes)
 	isTooLarge := config.Delete && config.RetentionBytes >= 0 && coverage.RawBytes > config.RetentionBytes
-	oldestTime := g.store.EstimateAppendTime(state.LogStart)
+	oldestOffset := state.LogStart
+	if gaps := g.GetGaps(); len(gaps) > 0 && gaps[0].Start == oldestOffset {
+		oldestOffset = gaps[0].End
+	}
+	oldestTime := g.store.EstimateAppendTime(oldestOffset)
 	isTooOld := config.Delete && config.RetentionMillis >= 0 && oldestTime != 0 && oldestTime < now-config.RetentionMillis
 	if !needsCompaction && !isTooLarge && !isTooOld && proposed.PurgePoint <= state.PurgePoint {
 		return
