@@ -126,8 +126,10 @@ func startWithLostSegment(t *testing.T) *soleNode {
 	return s
 }
 
-func TestRetentionPassesALostSegment(t *testing.T) {
-	s := startWithLostSegment(t)
+func TestRetentionPassesALostSegment(t *testing.T) { startWithLostSegment(t).requireDeletionByAge() }
+
+func (s *soleNode) requireDeletionByAge() {
+	t := s.t
 	s.syncSegments()
 	s.awaitCall(func(done func(error)) {
 		s.Execute(controller.Command{AlterTopic: &controller.AlterTopic{Name: "events", SetConfig: map[string]string{"retention.ms": "60000"}}}, time.Minute, done)
@@ -144,4 +146,10 @@ func TestRecoveryLetsReadersPassALostSegment(t *testing.T) {
 	s.awaitCall(func(done func(error)) { s.RecoverGroup(RecoveryRequest{Group: dataGroup}, done) })
 	s.appendValues("third")
 	require.Equal(t, []string{"second", "third"}, s.readValues())
+}
+
+func TestRetentionPassesAnAbandonedGap(t *testing.T) {
+	s := startWithLostSegment(t)
+	s.awaitCall(func(done func(error)) { s.RecoverGroup(RecoveryRequest{Group: dataGroup}, done) })
+	s.requireDeletionByAge()
 }

@@ -77,9 +77,10 @@ func (o Options) EncodeBlocks(batches []Batch, compress bool) []Block {
 	return blocks
 }
 
-// EncodeEmptyBlock returns a block that declares the records of lost as gone for good.
-func EncodeEmptyBlock(lost Range) Block {
-	return Block{Range: lost, CompactionPoint: lost.End}.encode(nil, false)
+// EncodeEmptyBlock returns a block that declares the records of lost as gone for good. Retention takes
+// appendTime for its age.
+func EncodeEmptyBlock(lost Range, appendTime int64) Block {
+	return Block{Range: lost, CompactionPoint: lost.End, AppendTime: appendTime}.encode(nil, false)
 }
 
 // encode returns b with the concatenated batches raw as its content.

@@ -286,7 +286,7 @@ func TestEmptyBlockAndReadableEnd(t *testing.T) {
 	writeAndSync(t, store, slices.Concat(log.Batches[:10], log.Batches[20:]))
 	_, _, _, err := store.ReadBatches(segment.Range{Start: 10, End: 30}, 1<<20)
 	require.ErrorIs(t, err, segment.ErrNotHeld)
-	_, err = store.Write([]segment.Block{segment.EncodeEmptyBlock(segment.Range{Start: 5, End: 25})})
+	_, err = store.Write([]segment.Block{segment.EncodeEmptyBlock(segment.Range{Start: 5, End: 25}, 0)})
 	require.NoError(t, err)
 	data, nextOffset, _, err := store.ReadBatches(segment.Range{Start: 10, End: 20}, 1<<20)
 	require.NoError(t, err)
