@@ -273,6 +273,9 @@ func (c *checker) checkRead(read *Read) {
 func (c *checker) checkOmitted(read *Read, startOffset, endOffset int64) {
 	for offset := startOffset; offset < endOffset; offset++ {
 		if c.mayBeCompacted(offset) && c.successors[offset] < min(read.LogEnd, c.CompactionPoint) {
+			if read.IsLabelled && offset >= read.CompactionPoint {
+				c.report(WrongLabel, "%v lacks offset %d, but gives the compaction point as %d", read, offset, read.CompactionPoint)
+			}
 			continue
 		}
 		kind, id := Gap, c.log[offset]

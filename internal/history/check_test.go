@@ -61,6 +61,7 @@ func TestCheckFindsEachViolation(t *testing.T) {
 			omit(scan, 0)
 		}},
 		{"compaction", "", func(h *History, p *Partition, scan *Read) { compact(h, p); omit(scan, 4) }},
+		{"compaction that the label hides", WrongLabel, func(h *History, p *Partition, scan *Read) { compact(h, p); omit(scan, 4); scan.IsLabelled = true }},
 		{"compaction of a unique key", Lost, func(h *History, p *Partition, scan *Read) { compact(h, p); omit(scan, uniqueKeyPeriod) }},
 		{"compaction for a record past the compaction point", Lost, func(h *History, p *Partition, scan *Read) { compact(h, p); omit(scan, 10) }},
 		{"compaction for a record past the label", Lost, func(h *History, p *Partition, _ *Read) { compact(h, p); p.Reads[1].Records = nil }},

@@ -56,11 +56,13 @@ type Read struct {
 	// Records is everything that the answer holds of the offsets [StartOffset, NextOffset).
 	Records                 []Record
 	StartOffset, NextOffset int64
-	// LogEnd is the answer's high watermark or label, and AppliedIndex is 0 if the protocol has none.
-	LogEnd         int64
-	AppliedIndex   uint64
-	Node           ids.Node
-	IsLinearizable bool
+	LogEnd                  int64 // the answer's high watermark or label
+	// Only an HTTP read has a label with these.
+	AppliedIndex    uint64
+	CompactionPoint int64
+	IsLabelled      bool
+	Node            ids.Node
+	IsLinearizable  bool
 	// IsOutOfRange means that the answer only says that StartOffset is outside the log. Readers ask only for
 	// offsets up to a log end that they have seen.
 	IsOutOfRange bool

@@ -24,6 +24,7 @@ type coldRead struct {
 	requested  segment.Range
 	limitBytes int // only the first batch may exceed it
 	expiry     time.Duration
+	coverage   *segment.Coverage // at the start
 
 	chunks     [][]byte
 	bytes      int
@@ -34,9 +35,16 @@ type coldRead struct {
 }
 
 func (g *group) startColdRead(requested segment.Range, limitBytes int) *coldRead {
-	read := &coldRead{group: g, requested: requested, limitBytes: limitBytes, nextOffset: requested.Start}
+	read := &coldRead{group: g, requested: requested, limitBytes: limitBytes, coverage: g.GetCoverage(), nextOffset: requested.Start}
 	read.readChunk()
 	return read
+}
+
+// predatesCompaction reports whether the read may hold records that the store has since removed.
+func (c *coldRead) predatesCompaction() bool {
+	current := c.group.GetCoverage()
+	return c.requested.Start < current.CompactedThrough &&
+		(current.CompactedThrough != c.coverage.CompactedThrough || current.PurgedThrough != c.coverage.PurgedThrough)
 }
 
 func (c *coldRead) finish() {
@@ -115,7 +123,7 @@ func (r *pendingRead) readColdPart(g *group, part *GroupRead, limitBytes, prefer
 		}
 		n.reads.readAheads = slices.Delete(n.reads.readAheads, i, i+1)
 	}
-	if read == nil || read.limitBytes > limitBytes || read.requested.End > part.Position.LogEnd {
+	if read == nil || read.limitBytes > limitBytes || read.requested.End > part.Position.LogEnd || read.predatesCompaction() {
 		read = g.startColdRead(segment.Range{Start: part.Offset, End: part.Position.LogEnd}, preferredBytes)
 	}
 	size := min(read.limitBytes, int(g.store.EstimateRange(read.requested).RawBytes))
@@ -129,9 +137,11 @@ func (r *pendingRead) readColdPart(g *group, part *GroupRead, limitBytes, prefer
 			return
 		}
 		// Compaction may meanwhile have dropped records for later ones, which the position must cover.
-		if current := g.getPosition(part.Position.IsLeader); current.CompactionPoint > part.Position.LogEnd && current.LogEnd > part.Position.LogEnd {
-			part.Position.AppliedIndex, part.Position.LogEnd, part.Position.CompactionPoint = current.AppliedIndex, current.LogEnd, current.CompactionPoint
+		current := g.getPosition(part.Position.IsLeader)
+		if current.CompactionPoint > part.Position.LogEnd && current.LogEnd > part.Position.LogEnd {
+			part.Position.AppliedIndex, part.Position.LogEnd = current.AppliedIndex, current.LogEnd
 		}
+		part.Position.CompactionPoint = current.CompactionPoint
 		part.Chunks, part.NextOffset = read.chunks, read.nextOffset
 		n.counters.ReadBytes += int64(read.bytes)
 		g.readAhead(segment.Range{Start: read.nextOffset, End: part.Position.LogEnd}, preferredBytes)

@@ -131,7 +131,9 @@ func (g *group) getPosition(isLeader bool) Position {
 	state := g.GetState()
 	position := Position{
 		Term: g.Raft.GetTerm(), IsLeader: isLeader, AppliedIndex: g.Raft.GetCommitIndex(),
-		LogStart: state.LogStart, LogEnd: state.NextOffset, CompactionPoint: state.CompactionPoint,
+		LogStart: state.LogStart, LogEnd: state.NextOffset,
+		// A backfill can bring compacted content before the entry that announces its compaction point.
+		CompactionPoint: max(state.CompactionPoint, g.GetCoverage().GetCompactionPoint()),
 	}
 	if !isLeader {
 		position.AppliedIndex, position.LogEnd = g.GetAppliedPoint()

@@ -118,6 +118,7 @@ func (g *group) startCompaction() {
 				return
 			}
 			n.maintenance.compactionCount--
+			g.TrimRecent(g.GetCoverage().CompactedThrough) // memory is never compacted
 			if m.isCompacting, m.compactionTime = false, n.now(); err != nil {
 				n.logger.Warn("compaction failed; retrying", "group", g.id, "error", err)
 				m.compactionTime += 5 * time.Second

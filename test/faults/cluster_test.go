@@ -5,11 +5,13 @@ package faults
 import (
 	"cmp"
 	"context"
+	"flag"
 	"fmt"
 	"maps"
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -36,6 +38,8 @@ const (
 // TestMain lets the test binary serve as a node on emulated hardware.
 func TestMain(m *testing.M) {
 	if len(os.Args) < 2 || os.Args[1] != "node" {
+		// The cases mostly wait, so even two cores run several at once. -parallel overrides this.
+		_ = flag.Set("test.parallel", strconv.Itoa(min(max(runtime.GOMAXPROCS(0), 4), 12))) // the flag exists
 		os.Exit(m.Run())
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)

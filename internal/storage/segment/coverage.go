@@ -36,6 +36,14 @@ func (c *Coverage) GetReadableEnd(heldEnd int64) int64 {
 	return heldEnd
 }
 
+// GetCompactionPoint returns the highest compaction point of any content, or 0.
+func (c *Coverage) GetCompactionPoint() int64 {
+	if len(c.snapshots) == 0 {
+		return 0
+	}
+	return c.snapshots[len(c.snapshots)-1].End
+}
+
 // GetCoverage is one atomic load. The pointer changes whenever the coverage does.
 func (s *Store) GetCoverage() *Coverage { return s.coverage.Load() }
 

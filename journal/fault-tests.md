@@ -1,0 +1,75 @@
+# Fault tests on real processes
+
+The simulator runs the node from a seed, but not the front ends, the TCP transport, the real event loop or the
+operating system's files. The tests in `test/faults` cover those. They were written after the product, by a model that
+had written none of it.
+
+## Checking a history of tens of millions of operations
+
+| Option | Verdict |
+|---|---|
+| The load generator's verifier | Has no times, so it cannot find a stale read, and it reads leaders only |
+| porcupine over a whole partition | Each cached search state holds a bit per operation, so memory grows with the square of the length. Not tried: a partition of the long run has about 300,000 operations |
+| A sweep that compares each read with the appends acknowledged before it | Linear, but a second checker of our own with nothing to check it |
+| porcupine over windows of 256 operations, in offset order | Chosen |
+
+Offsets fix the order of all appends, so a window only has to know the latest start of any earlier operation, which it
+includes as one more read. That is exact, and a test moves a stale read across every position of three windows.
+
+An append with an unknown outcome would stay open for ever and slow the search. It ends instead when a reader first
+returns it. It also starts only with its first attempt that was not refused, which turns "a refusal wrote nothing" into
+a checked property for producers that retry until they succeed.
+
+Wrong guess: that a follower's applied index determines its log end. The first run failed on that. Segments are
+addressed by offset, so inside a gap a replica knows its offset but not its index, and reports the last index that it is
+sure of. The label never overstates, which is what the check now requires, and the HTTP documentation says so.
+
+## Losing unsynced writes in a real process
+
+| Option | Verdict |
+|---|---|
+| SIGKILL | Loses nothing |
+| Power loss of a virtual machine | Used for the runs on separate machines. Its disk keeps direct writes and whole 4 KiB blocks, so it tears nothing, and CI cannot do it |
+| A device-mapper target or FUSE | Needs root |
+| An undo log on disk, applied after the kill | Doubles the writes |
+| An undo log in memory, which the process applies before it kills itself | Chosen. A synced write needs no undo record, so the WAL costs nothing extra |
+
+## Bugs found
+
+| Found by | Bug | Fix |
+|---|---|---|
+| The long run, after 38 s: WAL damage on node 1, and on node 2 as soon as node 1 was ready | A rebuilt node reported ready while some groups were still in a joint membership, whose old majority does not include it. Losing the next disk stopped those groups until an operator would recover them. Nothing was lost, but `/readyz` is what an operator waits for between disks | Ready only as a voter on both sides of the committed membership. `TestF14ReadyNodeSurvivesTheNextEmptyDisk` fails without the fix |
+| F06: 11, 16, 19 and 22 elections for 7 groups in about half a minute, on 4 MiB/s disks | A WAL write that queued behind the node's own flush for a second counted as a stalled disk, on every node in turn, and forced transfers that ignore the one-minute rule | The stall timer restarts whenever background I/O completes, for at most 10 s. No election in 4 runs |
+| `FuzzWALRecords` | An entry with a truncated batch caused a panic when it was applied. It takes a faulty peer, since checksums catch damage | Entries from peers and from the WAL are checked first |
+| The audit in `test/audit` | A cold read that a compaction overtook kept its old `compaction_point`, and so called a compacted page whole. The history had compared omissions with the final compaction point only | The label is taken after the read, and covers backfilled content. The history now checks it |
+| The same | `cluster verify` once reported a difference that was none. Likely cause, reproduced in a unit test: a read ahead from before a compaction was served after it | Such a read is repeated, and compacted records leave memory |
+| Reading the code | The node's WAL records had no version of their own, and an unknown record counts as damage. After a downgrade every node would have quarantined its data | `identity` has a format version, and a higher one is refused |
+| Reading the code | Each failed initialization left its preallocated WAL behind, so restarts on a nearly full disk filled it for good | Unfinished incarnations are deleted first |
+
+None of the runs below found a lost, duplicated or reordered record, or a stale read, in the unmodified product.
+
+Mistakes in the tests themselves: F08's first round stored more than a fifth of its second, so the sizes were changed to
+give the intended factor of ten. F20 demanded a label where the case also allows a refusal. The long run first compared
+all replicas before each fault that destroys a copy; that took over a minute at full size, left little time for faults,
+and then timed out. It now compares the groups whose segments it damaged.
+
+## The tests can fail
+
+Each defect was compiled in with `go build -overlay`.
+
+| Defect | Failed |
+|---|---|
+| The WAL is written without `O_DSYNC` | Both cases of F12, and F15: the nodes find their WALs damaged and no group gets a leader |
+| A leader answers reads without a confirmation round | F20: offset 0 after offset 0 was acknowledged; a valid offset out of range |
+| Witnesses never contradict | F14 with a rolled-back disk: a leader without the records |
+| No deduplication | F17, and the history of F04: `P4 duplicated` |
+
+## Runs on separate machines
+
+Five virtual machines with 2 cores each ran the shipped binary, and `pacelog-lab record` ran on a sixth. Topics had 30
+groups and were compacted. A power loss killed the process and dropped the unsynced writes of its ext4 volume.
+
+| Commit | Length | Faults | Replicas | Acknowledged appends | Linearizable reads | Violations |
+|---|---|---|---|---|---|---|
+| c63caa6 | 15 min 40 s | Power loss of one node, of two (for 3 min), and three times of all five; a 2:3 partition; a one-way partition of one node; a 96 s pause | 3 | 3,574,056 | 519,900 | 0 |
+| The same run | | | 5 | 1,922,880 | 526,586 | 0 |
