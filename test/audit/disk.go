@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"log"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -107,6 +108,23 @@ func (d *disk) restorePower() {
 	d.mutex.Unlock()
 	d.failsIO.Store(false)
 	d.mountFileSystem()
+}
+
+// takeSnapshot copies the durable state of the device. The returned function restores it under a stopped node.
+func (d *disk) takeSnapshot() (restore func()) {
+	snapshot := filepath.Join(d.directory, "snapshot")
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	mustSucceed(runCommand("cp", d.image.Name(), snapshot))
+	return func() {
+		log.Printf("restore the snapshot of %s", d.directory)
+		mustSucceed(runCommand("umount", d.getMountPoint()))
+		d.mutex.Lock()
+		d.cache = nil
+		mustSucceed(runCommand("cp", snapshot, d.image.Name()))
+		d.mutex.Unlock()
+		d.mountFileSystem()
+	}
 }
 
 func (d *disk) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {

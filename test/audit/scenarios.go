@@ -18,6 +18,7 @@ var scenarios = map[string]scenario{
 	"data-loss": repeatRound(destroyOneReplica),
 	"wipe":      repeatRound(func(c *cluster) { loseAcknowledgingReplica(c, func(n *node) func() { return func() { wipeData(n) } }) }),
 	"rollback":  repeatRound(func(c *cluster) { loseAcknowledgingReplica(c, c.copyData) }),
+	"snapshot":  repeatRound(func(c *cluster) { loseAcknowledgingReplica(c, func(n *node) func() { return n.disk.takeSnapshot() }) }),
 	"flapping":  flapOneNode,
 	"overload":  overloadCluster,
 }
@@ -94,14 +95,14 @@ func destroyOneReplica(c *cluster) {
 	}[rand.N(5)]
 	isRollback := destroy == nil
 	if isRollback {
-		destroy = c.copyData(n)
+		destroy = n.disk.takeSnapshot()
 		time.Sleep(5 * time.Second)
 	}
 	restart := c.injectFault("kill", n)
 	destroy()
 	restart()
 	if isRollback {
-		time.Sleep(2 * time.Second) // The scenario "rollback" covers a rollback that no live peer has witnessed.
+		time.Sleep(2 * time.Second) // The scenario "snapshot" covers a rollback that no live peer has witnessed.
 	}
 	injectOverlappingFaults(c)
 	c.waitUntilHealthy()
