@@ -59,7 +59,7 @@ func createDisk(directory string) *disk {
 	mustSucceed(err)
 	root := &fs.Inode{}
 	d.server, err = fs.Mount(filepath.Join(directory, "fuse"), root, &fs.Options{
-		MountOptions: fuse.MountOptions{DirectMountStrict: true, MaxWrite: 1 << 20},
+		MountOptions: fuse.MountOptions{DirectMountStrict: true, MaxWrite: 512 << 10},
 		OnAdd: func(ctx context.Context) {
 			root.AddChild("device", root.NewPersistentInode(ctx, d, fs.StableAttr{}), false)
 		},

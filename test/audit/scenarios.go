@@ -1,10 +1,14 @@
 package main
 
 import (
+	"bytes"
+	"fmt"
 	"log"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -12,15 +16,18 @@ import (
 type scenario func(c *cluster, deadline time.Time)
 
 var scenarios = map[string]scenario{
-	"mixed":     repeatRound(injectOverlappingFaults),
-	"power":     repeatRound(cutPowerOfMany),
-	"catch-up":  repeatRound(interruptCatchUp),
-	"data-loss": repeatRound(destroyOneReplica),
-	"wipe":      repeatRound(func(c *cluster) { loseAcknowledgingReplica(c, func(n *node) func() { return func() { wipeData(n) } }) }),
-	"rollback":  repeatRound(func(c *cluster) { loseAcknowledgingReplica(c, c.copyData) }),
-	"snapshot":  repeatRound(func(c *cluster) { loseAcknowledgingReplica(c, func(n *node) func() { return n.disk.takeSnapshot() }) }),
-	"flapping":  flapOneNode,
-	"overload":  overloadCluster,
+	"mixed":         repeatRound(injectOverlappingFaults),
+	"power":         repeatRound(cutPowerOfMany),
+	"catch-up":      repeatRound(interruptCatchUp),
+	"data-loss":     repeatRound(destroyOneReplica),
+	"wipe":          repeatRound(func(c *cluster) { loseAcknowledgingReplica(c, func(n *node) func() { return func() { wipeData(n) } }) }),
+	"rollback":      repeatRound(func(c *cluster) { loseAcknowledgingReplica(c, c.copyData) }),
+	"snapshot":      repeatRound(func(c *cluster) { loseAcknowledgingReplica(c, func(n *node) func() { return n.disk.takeSnapshot() }) }),
+	"replace-disks": repeatRound(replaceDisk),
+	"live-damage":   repeatRound(damageRunningNode),
+	"moves":         repeatRound(moveReplicas),
+	"flapping":      flapOneNode,
+	"overload":      overloadCluster,
 }
 
 func repeatRound(runRound func(*cluster)) scenario {
@@ -105,15 +112,69 @@ func destroyOneReplica(c *cluster) {
 		time.Sleep(2 * time.Second) // The scenario "snapshot" covers a rollback that no live peer has witnessed.
 	}
 	injectOverlappingFaults(c)
+	c.waitUntilRepaired()
+}
+
+// waitUntilRepaired reads every replica, which finds the remaining damage before another copy is destroyed.
+func (c *cluster) waitUntilRepaired() {
 	c.waitUntilHealthy()
-	// A scan of every replica finds the remaining damage, before the next round destroys another copy.
 	waitUntil(recoveryTimeout/3, func() bool {
-		_, err := c.runCLI("cluster verify")
+		output, err := c.runCLI("cluster verify")
 		if err != nil {
 			log.Print(err)
 		}
+		c.history.addAssertion(promiseReplicasEqual, "cluster verify under load reports a difference", false, bytes.HasPrefix(output, []byte("DIFFERENT")))
 		return err == nil
 	})
+}
+
+// damageRunningNode damages segments under a running node.
+func damageRunningNode(c *cluster) {
+	n := c.pickNode()
+	resume := c.injectFault("pause", n)
+	time.Sleep(100 * time.Millisecond)
+	damageFiles(n, ".seg", 0.7)
+	resume()
+	injectOverlappingFaults(c)
+	c.waitUntilRepaired()
+}
+
+// replaceDisk wipes a node and returns as soon as its /readyz succeeds, which docs/guarantees.md names as the
+// signal that the next disk may be lost. It also repeats 'cluster init', which must change nothing.
+func replaceDisk(c *cluster) {
+	nodes := c.shuffleNodes()
+	restart := c.injectFault("kill", nodes[0])
+	wipeData(nodes[0])
+	restart()
+	undo := c.injectFault([]string{"slow-network", "slow-disk", "pause", "kill"}[rand.N(4)], nodes[1])
+	time.Sleep(300 * time.Millisecond)
+	_, _ = c.runCLI("cluster init --timeout 1s --server " + nodes[0].getAddress(httpPort)) // A refusal is correct too.
+	sleepRandomly(2 * time.Second)
+	undo()
+	isReady := waitUntil(recoveryTimeout, func() bool {
+		status, _ := fetchBody(nodes[0], "/readyz", nil, requestTimeout)
+		return status == http.StatusOK
+	})
+	c.history.addAssertion(promiseRecovery, "readiness of wiped node "+nodes[0].String(), true, isReady)
+}
+
+// moveReplicas changes memberships and leaders during faults. It needs five nodes. Commands may fail during a fault.
+func moveReplicas(c *cluster) {
+	for _, topic := range topics {
+		if rand.N(2) == 0 {
+			_, err := c.runCLI(fmt.Sprintf("topic alter %s --force --timeout 3s --replicas %d", topic.name, 3+2*rand.N(2)))
+			log.Printf("alter %s: %v", topic.name, err)
+		}
+	}
+	var transfers sync.WaitGroup
+	for _, group := range listGroups() {
+		transfers.Go(func() {
+			sleepRandomly(5 * time.Second)
+			_, _ = c.runCLI("group transfer-leader --force --timeout 2s " + group.String())
+		})
+	}
+	injectOverlappingFaults(c)
+	transfers.Wait()
 }
 
 // loseAcknowledgingReplica lets only the leader and one follower acknowledge appends, stops both, and destroys

@@ -67,6 +67,7 @@ func (w *workload) finishWorkload() {
 	timer := time.AfterFunc(recoveryTimeout/2, w.stopReads)
 	w.writers.Wait()
 	timer.Stop()
+	w.mustRunCLI("cluster config maintenance=true") // Replicas must not move during the scans.
 	var scans sync.WaitGroup
 	for _, group := range listGroups() {
 		scans.Go(func() {
