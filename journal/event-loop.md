@@ -37,7 +37,8 @@ before the first gap opened, or 0 after a restart). The applied offset is exact.
 
 A base is one record with a replica's vote, checkpoint, uncommitted entries and the committed batches that are
 not durable in a segment. The oldest base pins the WAL. A replica whose base is older than a random 60 to 100%
-of the target (4 s of writes, at most a tenth of the memory limit) syncs its segments and writes a new base; with
+of the target (4 s of writes, at most a tenth of the memory limit) writes a new base without batches, syncs its segments, and only then
+releases the WAL up to that base (admission.md tells why in this order); with
 under 16 KiB unsynced it skips the sync and is copied forward. The target grows by four times the size of all
 bases, so that large producer tables stay under a quarter of the writes.
 
