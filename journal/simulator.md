@@ -8,7 +8,7 @@ The node, consensus, storage, catch-up and control plane were written in paralle
 
 | Choice | Alternative | Why |
 |---|---|---|
-| Run the whole node | Simulate `raft` alone | Only 4 of the 15 fixes below are in `raft`. The others are in the node and in storage. |
+| Run the whole node | Simulate `raft` alone | Only 6 of the 18 fixes below are in `raft`. The others are in the node and in storage. |
 | Take the history from the first replica that commits | Check client histories with a linearizability checker | The run stops at the faulty event, and each check is a comparison. It needs one read-only hook, `Node.VisitReplicas`. |
 | Check rule 4 by opening power-cycled copies of all disks | Wait for a fault to expose the loss | A missing copy shows although the leader still has the record. It costs 6% of a run, and was the first check to catch bug 9. |
 | Draw a subset of faults per seed | All faults in every run | Not compared. With everything on, a cluster would rarely get as far as a purge or a finished move. |
@@ -39,8 +39,11 @@ The rate is failed seeds of those run at the time. A test named here fails witho
 | 13 | A node returned to an old catalog and founded a deleted group again: two leaders in one term | The prefix below a gap in the metadata log was published | 1 of 30,000 | `TestDamagedCatalogDoesNotRefoundADeletedGroup` |
 | 14 | A new node never registered | It heard only its seeds, and kept calling the one that had been the metadata leader | 1 of 30,000 | `TestNewNodeRegistersThroughAFormerLeader` |
 | 15 | **A follower panicked** | The leader sends term 0 for a trimmed term, which matched the 0 for an index beyond the follower's log | 1 of 36,000 | `TestFollowerRejectsAnUnknownTermBeyondItsLog` |
+| 16 | A leader that received no replies stepped down and was elected again, for good | Its node's heartbeats still worked, and its log was the longest | 4 of 50,000 | `TestLeaderThatHearsNoRepliesIsNotElectedAgain` |
+| 17 | No leader while one disk hung | The hung node granted pre-votes, so two shorter logs took turns as candidates, and each new term postponed the longest | 2 of 50,000 | `TestLongestLogCampaignsAfterAShorterOne` |
+| 18 | No leader with two of three voters up | A restarted voter waited for a majority of its obsolete membership to confirm its disk | 1 of 50,000 | `TestReplicaWithAnObsoleteMembershipVotes` |
 
-Bugs 7, 8 and 12 to 15 would each pass a CI sample of 100 seeds more than 99 times in 100. Run tens of thousands after any change to the WAL, the flush or consensus.
+Bugs 7, 8 and 12 to 18 would each pass a CI sample of 100 seeds more than 99 times in 100. Run tens of thousands after any change to the WAL, the flush or consensus.
 
 Seeds proved useless as regression tests: one more timer in the node changes every later random choice.
 
@@ -55,4 +58,6 @@ These failures were the simulator's own.
 | Rule 4 in a joint membership | Required a majority of the old voters, but the exit entry takes effect when appended | A majority of either side |
 | Memory above the limit | Counted batches twice that the tail and the cache share | Count them once |
 | Uncompacted record at the end | A purge committed during the comparison, or the record was still in the half-second cache | Wait for both |
+| No append for 30 s on a leader with a slow disk | The one-minute rule lets it shed load for longer | A slow disk is not a lasting fault |
+| No append for 30 s with a blocked bulk lane | The fault blocked all servers' lanes, not one server's | Confine it |
 | An idle node stayed overloaded | The check called `IsInStep` off the loop, and the node cached that time for its next tick | Checks do not read the node's clock |

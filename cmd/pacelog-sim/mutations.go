@@ -18,7 +18,7 @@ var mutations = []mutation{
 	{"vote-with-wiped-disk", []edit{ignoreWitness, {"node", "ids.Incarnation(n.random.Uint64()|1)", "1"}}},
 	{"vote-with-rolled-back-disk", []edit{ignoreWitness}},
 	{"vote-for-shorter-log", []edit{{"raft", " && g.GetLastIndex() > candidate.Index", " && false"}}},
-	{"vote-twice-in-a-term", []edit{{"raft", "if g.vote != 0 && g.vote != message.From || ", "if "}}},
+	{"vote-twice-in-a-term", []edit{{"raft", "if g.vote != 0 && g.vote != message.From {", "if false {"}}},
 	{"checkpoint-without-producers", []edit{{"replica", "r.state, r.producers = state, producers", "r.state, _ = state, producers"}}},
 	{"forget-uncommitted-producers", []edit{{"replica", "r.recordPending(data, &stamp, entry.Index)", "r.proposedOffset, _ = data.GetNextOffset(), stamp"}}},
 	{"acknowledge-replaced-entry", []edit{{"replica", "case w.index <= commit && term == w.term:", "case w.index <= commit:"}}},

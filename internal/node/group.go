@@ -135,9 +135,11 @@ func (g *group) isExempt(message *raft.Message) bool {
 
 func (g *group) checkConfirmed() bool {
 	if n := g.node; !g.isConfirmed {
-		// The replica's own membership may be so old that its majority no longer exists.
+		// The replica's own membership may be so old that its majority no longer exists, and without its vote
+		// there may be no leader to announce a newer one.
 		entry := n.directory.entries[g.id]
-		g.isConfirmed = n.isConfirmedBy(g.Raft.GetMembership()) || entry != nil && n.isConfirmedBy(entry.membership)
+		g.isConfirmed = n.isConfirmedBy(g.Raft.GetMembership()) || entry != nil && n.isConfirmedBy(entry.membership) ||
+			g.placement != nil && n.isConfirmedBy(newPlacedMembership(g.placement))
 	}
 	return g.isConfirmed
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/raft"
 	"pacelog/internal/wire"
@@ -106,6 +107,14 @@ func decodeWitness(r *wire.Reader) witness {
 		w.retired = append(w.retired, ids.Incarnation(r.GetUint()))
 	}
 	return w
+}
+
+func newPlacedMembership(placement *controller.Group) *raft.Membership {
+	membership := &raft.Membership{}
+	for _, id := range placement.Voters {
+		membership.Members = append(membership.Members, raft.Member{Node: id, IsVoter: true})
+	}
+	return membership
 }
 
 // isConfirmedBy reports whether a majority of membership, counting this node, has found no contradiction

@@ -26,12 +26,16 @@ const (
 	// voteWindow is how long an election may take before a second one starts. It doubles with each
 	// consecutive failure, so that slow disks elect a leader too.
 	voteWindow = 500 * time.Millisecond
+	// barDuration keeps a leader that heard nothing from live followers out of the next election. Its log
+	// is the longest, so it would win every time.
+	barDuration = 3 * time.Second
 	// founderInterval gives the first founder time to win, which spreads the first leaders as planned.
 	founderInterval = 3 * time.Second
 )
 
 type electionState struct {
 	deadline     time.Duration // of the next pre-vote, or 0
+	barredUntil  time.Duration
 	cause        Cause
 	votes        []ReplicaID
 	preVoteCount int
@@ -93,7 +97,7 @@ func (g *Group) tickElection(now time.Duration) {
 	if !e.isScheduled() {
 		g.scheduleElection(Cause{Reason: ReasonNoLeader}, 0)
 	}
-	if now < e.deadline || !g.IsVoter() {
+	if now < max(e.deadline, e.barredUntil) || !g.IsVoter() {
 		return
 	}
 	if g.host.GetFitness() == Unfit || !g.membership.HasQuorum(g.isMemberAlive) {
@@ -174,7 +178,13 @@ func (g *Group) handlePreVoteReply(message *Message) {
 }
 
 func (g *Group) handleVote(from ids.Node, message *Message) {
-	if g.vote != 0 && g.vote != message.From || g.isLogAheadOf(message) {
+	if g.isLogAheadOf(message) {
+		// If that candidate loses, this replica goes next. Otherwise shorter logs could take turns forever,
+		// each new term postponing the only replica that can win.
+		g.election.deadline = min(g.election.deadline, g.host.Now()+voteWindow-rankInterval)
+		return
+	}
+	if g.vote != 0 && g.vote != message.From {
 		return
 	}
 	if g.vote == 0 {

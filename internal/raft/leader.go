@@ -160,7 +160,9 @@ func (g *Group) tickLeader(now time.Duration) uint64 {
 		}
 		return 0
 	}) == 0 {
-		g.StepDown(Cause{Reason: ReasonLostMajority})
+		if g.StepDown(Cause{Reason: ReasonLostMajority}); g.membership.HasQuorum(g.isMemberAlive) {
+			g.election.barredUntil = now + barDuration
+		}
 		return g.commit
 	}
 	l.transfer.tickCount++

@@ -29,7 +29,8 @@ type faultState struct {
 	dataLossState
 }
 
-// listServerFaults returns the faults that can be confined to one server, and that last until they are undone.
+// listServerFaults returns the faults that can be confined to one server, and that its groups must get around
+// at once. A slow disk is not among them: its leaders may shed load for a minute or more before they move.
 func listServerFaults() []action {
 	return []action{
 		{"message delay", (*cluster).delayMessages},
@@ -43,7 +44,6 @@ func listServerFaults() []action {
 		{"power loss", func(c *cluster) { c.crashServers((*server).cutPower, c.drawFaultTarget()) }},
 		{"I/O errors", (*cluster).injectIOErrors},
 		{"full disk", (*cluster).fillDisk},
-		{"slow disk", (*cluster).slowDisk},
 		{"hung disk", (*cluster).hangDisk},
 	}
 }
@@ -55,6 +55,7 @@ func listFaults() []action {
 		{"message reordering", func(c *cluster) { c.raiseRate(&c.network.reorderRate) }},
 		{"connection reset", (*cluster).resetConnections},
 		{"rolling outage", (*cluster).startRollingOutage},
+		{"slow disk", (*cluster).slowDisk},
 		{"starved loop", (*cluster).starveLoop},
 		{"clock skew", (*cluster).skewClock},
 		{"power loss on several nodes", func(c *cluster) { c.crashServers((*server).cutPower, c.drawServers()...) }},
@@ -182,7 +183,7 @@ func (c *cluster) blockLane() {
 	blocked, target := drawElement(c.random, transport.Bulk, transport.Bulk, transport.Live, transport.Control), c.drawFaultTarget().config.ID
 	c.logEvent("lane %d is blocked", blocked)
 	c.network.shouldDrop = func(path route, lane transport.Lane) bool {
-		return lane == blocked && (lane == transport.Bulk || path.to == target)
+		return lane == blocked && (lane == transport.Bulk && c.faults.soleTarget == nil || path.to == target)
 	}
 	c.scheduleUndo(func() { c.network.shouldDrop = nil })
 }

@@ -173,6 +173,74 @@ func TestFollowerRejectsAnUnknownTermBeyondItsLog(t *testing.T) {
 	})
 }
 
+func TestLeaderThatHearsNoRepliesIsNotElectedAgain(t *testing.T) {
+	for _, behind := range []int{0, 1} {
+		runScenario(t, 3, 3, func(s *scenario) {
+			// Restarted followers campaign as late as a failed leader does. All three logs differ.
+			for _, follower := range s.followers {
+				follower.kill()
+				follower.start()
+				s.scheduler.RunFor(tailExpiry)
+			}
+			require.True(t, s.isLeader(s.leader))
+			dropped := []ids.Node{s.leader.config.ID}
+			s.network.shouldDrop = func(path route, lane transport.Lane) bool {
+				return lane == transport.Live && slices.Contains(dropped, path.to)
+			}
+			for _, follower := range []*server{s.followers[behind], s.followers[1-behind]} {
+				dropped = append(dropped, follower.config.ID)
+				s.sendRecord(s.leader, "a", "value")
+				s.scheduler.RunFor(50 * time.Millisecond)
+			}
+			dropped = dropped[:1]
+			s.scheduler.RunFor(8 * time.Second)
+			require.False(t, s.isLeader(s.leader))
+			s.appendKeys(s.awaitLeader(), "b")
+		})
+	}
+}
+
+func TestLongestLogCampaignsAfterAShorterOne(t *testing.T) {
+	runScenario(t, 5, 5, func(s *scenario) {
+		// The longest log is on a restarted node, which campaigns late. The hung one grants only pre-votes.
+		longest, hung := s.followers[0], s.followers[1]
+		reconnect := s.isolateServers(s.leader, longest)
+		s.sendRecord(s.leader, "a", "value")
+		s.scheduler.RunFor(50 * time.Millisecond)
+		resume := hung.suspendDisk()
+		s.leader.cutPower()
+		longest.cutPower()
+		reconnect()
+		s.scheduler.RunFor(tailExpiry)
+		longest.start()
+		s.scheduler.RunFor(5 * time.Second)
+		require.True(t, s.isLeader(longest))
+		resume()
+		s.leader.start()
+	})
+}
+
+func TestReplicaWithAnObsoleteMembershipVotes(t *testing.T) {
+	runScenario(t, 4, 3, func(s *scenario) {
+		absent, removed := s.followers[0], s.followers[1]
+		absent.kill()
+		s.execute(controller.Command{SetNodeState: &controller.SetNodeState{Nodes: []ids.Node{removed.config.ID}, State: controller.NodeDecommissioning}})
+		s.waitUntil("the move", time.Minute, func() bool {
+			membership := s.getDataModel().membership
+			return len(membership.Members) == 3 && membership.Index > 0
+		})
+		s.scheduler.RunFor(tailExpiry)
+		// The absent node learns the placement from the metadata group.
+		removed.kill()
+		s.leader.kill()
+		absent.start()
+		s.appendKeys(s.awaitLeader(), "a")
+		s.leader.start()
+		removed.start()
+		s.superviseServers()
+	})
+}
+
 func TestGrowingGroupReplacesAWipedVoter(t *testing.T) {
 	runScenario(t, 5, 3, func(s *scenario) {
 		wiped := s.followers[0]
