@@ -49,7 +49,10 @@ sure of. The label never overstates, which is what the check now requires, and t
 None of the runs below found a lost, duplicated or reordered record, or a stale read, in the unmodified product.
 
 Mistakes in the tests themselves: F08's first round stored more than a fifth of its second, so the sizes were changed to
-give the intended factor of ten. F20 demanded a label where the case also allows a refusal. The long run first compared
+give the intended factor of ten. F06 waited for the overload flag to clear on disks that were still throttled. That flag
+means a WAL delay above 25 ms, which a 4 MiB/s disk on a busy host has at any load, so the wait took from 20 s to more
+than 3 minutes. It now requires that refusals end on the slow disks, and that the flag clears on fast ones.
+F20 demanded a label where the case also allows a refusal. The long run first compared
 all replicas before each fault that destroys a copy; that took over a minute at full size, left little time for faults,
 and then timed out. It now compares the groups whose segments it damaged.
 

@@ -1,6 +1,8 @@
 package faults
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -74,16 +76,19 @@ func TestF06OverloadCausesNoElections(t *testing.T) {
 	electionCount := c.countElections(c.nodes...)
 	c.setLimits(throttle.Limits{DiskBytesPerSecond: diskRate, SyncLatency: time.Millisecond}, c.nodes...)
 	c.recorder.SetRate(3 * diskRate / recordBytes)
+	countRefusals := func() (count int64) {
+		for _, id := range c.nodes {
+			report := c.getReport(id)
+			require.Less(t, report.WALBytes, int64(smallMemoryBytes/3), "WAL of node %d", id)
+			count += report.Counters.RefusalCount
+		}
+		return count
+	}
 	var refusalCount int64
 	for range 4 {
 		time.Sleep(observationPeriod)
 		c.waitForAppends(10)
-		refusalCount = 0
-		for _, id := range c.nodes {
-			report := c.getReport(id)
-			require.Less(t, report.WALBytes, int64(smallMemoryBytes/3), "WAL of node %d", id)
-			refusalCount += report.Counters.RefusalCount
-		}
+		refusalCount = countRefusals()
 	}
 	require.Positive(t, refusalCount)
 	// A group's first election does not start its minute, so each may move once.
@@ -95,11 +100,18 @@ func TestF06OverloadCausesNoElections(t *testing.T) {
 		}
 	}
 	c.recorder.SetRate(50)
+	c.WaitUntil("the slow disks take the reduced load without a refusal", func(context.Context) error {
+		before := countRefusals()
+		if c.waitForAppends(40); countRefusals() > before {
+			return errors.New("appends were refused")
+		}
+		return nil
+	})
+	c.requireBoundedMemory(smallMemoryBytes, c.nodes...)
+	c.setLimits(throttle.Limits{}, c.nodes...)
 	for _, id := range c.nodes {
 		c.waitForReport(id, "is not overloaded", func(report *node.Report) bool { return !report.IsOverloaded })
 	}
-	c.requireBoundedMemory(smallMemoryBytes, c.nodes...)
-	c.setLimits(throttle.Limits{}, c.nodes...)
 	c.checkHistory()
 }
 
