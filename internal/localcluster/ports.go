@@ -8,11 +8,11 @@ import (
 	"strconv"
 )
 
-// Random ports lie below Linux's ephemeral range, so that no outgoing connection takes the port of a
-// stopped node.
+// Random ports lie below the ephemeral range, which some hosts start at 16,384, so that no outgoing
+// connection takes the port of a stopped node.
 const (
-	minRandomPort = 12000
-	maxRandomPort = 32000
+	minRandomPort = 10000
+	maxRandomPort = 15800
 	maxPortTries  = 500
 )
 
