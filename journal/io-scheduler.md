@@ -69,3 +69,13 @@ nothing is known yet.
   now last at least 25 ms, and the floor follows a one-second average.
 - That returning quickly to 90% of the best throughput is always safe. After the limit halved it
   overshot again and again (model p99 34 ms). A confirmed stall now lowers the remembered peak (14 ms).
+- That a baseline may follow whatever passes without a stall. Under a throttle, stalls just below the
+  threshold raised the baseline, and so the threshold, to 24 ms. What noise adds now decays regardless of the
+  samples, and so does a high baseline under load. In the noisy model this trades 83 MiB/s at a p99 of 29 ms
+  for 74 MiB/s at 23 ms.
+- That slow syncs deserve a larger budget (see above). With 4 ms of network delay as well, appends passed
+  50 ms, so the budget is again a sixth of the target, and the model's slow disk gives 7.5 MiB/s at a p99 of 17 ms.
+- That a learned rate stays true. One learned while limits were lifted was eight times too high afterwards.
+  An unused rate now returns to twice the throughput.
+
+The changes that the whole system needed are in [catch-up-pacing.md](catch-up-pacing.md).

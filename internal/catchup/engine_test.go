@@ -236,7 +236,11 @@ func TestBackfillWaitsForDiskSpaceAndSurvivesWriteErrors(t *testing.T) {
 }
 
 func TestBackfillSurvivesAnUnreliableNetwork(t *testing.T) {
-	for seed := range uint64(20) {
+	seedCount := uint64(20)
+	if testing.Short() {
+		seedCount = 4
+	}
+	for seed := range seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			const capBytes = mebibyte
 			cluster := newTestCluster(t, 3, Options{})
@@ -298,6 +302,9 @@ func TestGapsFinishInPriorityOrder(t *testing.T) {
 }
 
 func TestWindowFillsALinkWithAShortQueue(t *testing.T) {
+	if testing.Short() {
+		t.Skip("moves 320 MiB")
+	}
 	const backlogBytes, linkBytesPerSecond = 80 * mebibyte, 36 * mebibyte
 	runTransfer := func(options Options, limitLinks func(*testCluster)) (seconds float64, p99 time.Duration) {
 		cluster := newTestCluster(t, 2, options)

@@ -108,3 +108,21 @@ func TestQueueDelayIgnoresOneBusyPeerAndFollowsPathChanges(t *testing.T) {
 	require.Equal(t, 5*time.Millisecond, recordSamples(false, 6, 6, 13))
 	require.Zero(t, recordSamples(true, 6, 6, 13))
 }
+
+func TestReplayLimitFollowsBurstsOfQueueing(t *testing.T) {
+	const targetDelay = 4 * time.Millisecond
+	limit := replayLimit{bytes: minReplayBytes}
+	adjustRepeatedly := func(burstDelay time.Duration) float64 {
+		for tick := range 400 {
+			limit.wasUsed = true
+			if tick%10 == 0 {
+				limit.adjust(burstDelay, targetDelay)
+			} else {
+				limit.adjust(0, targetDelay)
+			}
+		}
+		return limit.bytes
+	}
+	require.EqualValues(t, maxReplayBytes, adjustRepeatedly(time.Millisecond))
+	require.EqualValues(t, minReplayBytes, adjustRepeatedly(30*time.Millisecond))
+}
