@@ -42,7 +42,8 @@ sure of. The label never overstates, which is what the check now requires, and t
 | F06: 11, 16, 19 and 22 elections for 7 groups in about half a minute, on 4 MiB/s disks | A WAL write that queued behind the node's own flush for a second counted as a stalled disk, on every node in turn, and forced transfers that ignore the one-minute rule | The stall timer restarts whenever background I/O completes, for at most 10 s. No election in 4 runs |
 | `FuzzWALRecords` | An entry with a truncated batch caused a panic when it was applied. It takes a faulty peer, since checksums catch damage | Entries from peers and from the WAL are checked first |
 | The audit in `test/audit` | A cold read that a compaction overtook kept its old `compaction_point`, and so called a compacted page whole. The history had compared omissions with the final compaction point only | The label is taken after the read, and covers backfilled content. The history now checks it |
-| The same | `cluster verify` once reported a difference that was none. Likely cause, reproduced in a unit test: a read ahead from before a compaction was served after it | Such a read is repeated, and compacted records leave memory |
+| The same | `cluster verify` reported differences that were none, in 2 of 28 runs. Likely cause, reproduced in a unit test: a read ahead from before a compaction was served after it | Such a read is repeated, compacted records leave memory, and a replica counts as compacted only if it was so before and after the read |
+| The long run, after 17 min | Local clusters chose ports up to 32,000. On a host whose ephemeral range starts at 16,384, a stopped node's port was in use when it restarted, which ended the run before its history was checked | Ports stay below 16,384 |
 | Reading the code | The node's WAL records had no version of their own, and an unknown record counts as damage. After a downgrade every node would have quarantined its data | `identity` has a format version, and a higher one is refused |
 | Reading the code | Each failed initialization left its preallocated WAL behind, so restarts on a nearly full disk filled it for good | Unfinished incarnations are deleted first |
 

@@ -80,8 +80,10 @@ func (s *Service) hashLocalRecords(ctx context.Context, request hashRequest) (*r
 	if err != nil {
 		return nil, err
 	}
-	result.LogStart, result.CompactionPoint, result.PurgePoint = after.Position.LogStart, after.Position.CompactionPoint, after.PurgePoint
-	result.IsCompacted = before.CompactedThrough >= result.CompactionPoint && before.PurgedThrough >= result.PurgePoint
+	result.LogStart, result.CompactionPoint, result.PurgePoint = after.Position.LogStart, after.Position.CompactionPoint, max(after.PurgePoint, after.PurgedThrough)
+	// A repair during the read can bring back content that is less compacted.
+	result.IsCompacted = min(before.CompactedThrough, after.CompactedThrough) >= result.CompactionPoint &&
+		min(before.PurgedThrough, after.PurgedThrough) >= result.PurgePoint
 	return result, nil
 }
 
