@@ -15,7 +15,7 @@ const MaintenanceSetting = "maintenance"
 var clusterOptions = []option[Settings]{
 	{
 		"catchup.max.inflight.bytes", TypeLong, "33554432",
-		"Hard cap on the catch-up bytes in flight per node. The pacer chooses the window below it.",
+		"Cap on the catch-up bytes in flight per node; only a single larger block passes it, alone. The pacer chooses the window below it.",
 		func(s *Settings, value string) error {
 			return parseInteger(&s.CatchUpMaxInflightBytes, value, 256<<10, 1<<30)
 		},
