@@ -77,3 +77,13 @@ or not rejoining until the gap is filled, which gives up the quorum. Neither was
 
 Telemetry is short enough for startup to matter: 0.75 s to start and replay the WAL, and 0.3 s for peers to
 contradict the node's disk, against a roofline of 4.5 s.
+
+## Jitter looked like a queue
+
+On 60 machines behind software tunnels, four returning nodes with the same backlog fetched at about 60, 40, 15 and 5 MB/s. The slowest
+had round trips of 8 to 18 ms against a minimum of 1 to 4, with or without backfill. Baselines follow the lowest samples, so that
+jitter counted as queueing delay and held its window near 100 KB.
+
+The engine now learns the delay that remains while the window is at most 128 KiB, up to three times the target, and subtracts one and a
+half times that. Restarted with this change in mid-transfer, the same node fetched its remaining 1.6 GB in 39 s (41 MB/s; one run). A
+further filter, the minimum of four ticks, raised the mean window of a model from 0.9 to 1.0 MB and was not kept.

@@ -36,6 +36,7 @@ type Engine struct {
 	sender      *sender
 	delays      delayEstimator
 	replay      replayLimit
+	jitter      jitterFilter
 	targetDelay time.Duration // the standing network queue that backfill may cause
 }
 
@@ -125,7 +126,8 @@ func (e *Engine) TakeReplayBytes() int {
 // Tick is called every 25 ms.
 func (e *Engine) Tick() {
 	now := e.loop.Now()
-	queueDelay := e.delays.getQueueDelay(now)
+	isBulkSmall := e.receiver.window.isSmall() && e.sender.window.isSmall()
+	queueDelay := e.jitter.filter(e.delays.getQueueDelay(now), e.targetDelay, isBulkSmall)
 	if e.receiver.isDiskBacklogged() {
 		// A window that is larger than the disk needs would only make the sources read in bursts.
 		e.receiver.window.adjust(max(queueDelay, 2*e.targetDelay), e.targetDelay)

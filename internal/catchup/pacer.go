@@ -50,6 +50,9 @@ func (w *window) hasRoom(bytes int64) bool {
 // isMinimal reports that this window cannot be the cause of a standing queue.
 func (w *window) isMinimal() bool { return w.idleTicks > 0 || w.bytes <= minWindowBytes }
 
+// isSmall reports that this window is too small to explain a queue of the target delay on a usable link.
+func (w *window) isSmall() bool { return w.idleTicks > 0 || w.bytes <= 2*minWindowBytes }
+
 func (w *window) adjust(queueDelay, targetDelay time.Duration) {
 	if w.usedBytes > 0 {
 		w.idleTicks = 0
@@ -96,6 +99,20 @@ func (l *replayLimit) adjust(queueDelay, targetDelay time.Duration) {
 		l.bytes *= 1 + replayGain
 	}
 	l.bytes, l.wasUsed = min(max(l.bytes, minReplayBytes), maxReplayBytes), false
+}
+
+// jitterFilter removes the delay that the network has without backfill. Baselines follow the lowest round
+// trips, so jitter would otherwise look like a queue and hold the window at its minimum.
+type jitterFilter struct{ jitter time.Duration }
+
+func (f *jitterFilter) filter(queueDelay, targetDelay time.Duration, isBulkSmall bool) time.Duration {
+	if isBulkSmall {
+		f.jitter = min(f.jitter+(queueDelay-f.jitter)/16, 3*targetDelay)
+	} else {
+		f.jitter -= f.jitter / 2048 // a window that shrinks again measures it anew
+	}
+	// Half as much again covers the spread of the samples around their mean.
+	return max(queueDelay-f.jitter*3/2, 0)
 }
 
 type pathDelay struct {
