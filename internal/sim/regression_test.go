@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -238,6 +239,34 @@ func TestReplicaWithAnObsoleteMembershipVotes(t *testing.T) {
 		s.leader.start()
 		removed.start()
 		s.superviseServers()
+	})
+}
+
+func TestSingleReplicaSurvivesCrashesDuringSyncs(t *testing.T) {
+	runScenario(t, 1, 1, func(s *scenario) {
+		for range 200 {
+			// The power fails between the WAL write of a sync base and the end of the sync.
+			isSyncing := false
+			s.leader.disk.SetFaultHook(func(operation memfs.Operation, path string) error {
+				if operation == memfs.Sync && strings.Contains(path, "/groups/2-") {
+					isSyncing = true
+					return syscall.EIO
+				}
+				return nil
+			})
+			for !isSyncing {
+				s.sendRecord(s.leader, "a", strings.Repeat("value", 100))
+				s.scheduler.RunFor(s.drawDuration(time.Millisecond, 30*time.Millisecond))
+			}
+			s.scheduler.RunFor(s.drawDuration(100*time.Microsecond, 5*time.Millisecond))
+			s.leader.disk.SetFaultHook(nil)
+			for range 2 {
+				s.leader.cutPower()
+				s.leader.start()
+				s.scheduler.RunFor(s.drawDuration(10*time.Millisecond, time.Second))
+			}
+			s.awaitLeader()
+		}
 	})
 }
 
