@@ -64,7 +64,7 @@ type group struct {
 
 func (g *group) Now() time.Duration { return g.node.now() }
 
-func (g *group) GetWallTime() time.Time { return g.node.getWallTime() }
+func (g *group) GetWallTime() time.Time { return g.node.getClusterTime().latest }
 
 func (g *group) GetJitter(limit time.Duration) time.Duration {
 	return time.Duration(g.node.random.Int64N(int64(limit)))

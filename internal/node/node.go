@@ -42,6 +42,7 @@ type Node struct {
 
 	// Everything below belongs to the loop.
 	cachedNow      time.Duration
+	clusterClock   clusterClock
 	cachedWallTime time.Time
 	ticker
 	startTime  time.Duration

@@ -40,6 +40,7 @@ type peer struct {
 	cluster     ids.Cluster
 	description controller.Node
 	health      leadership.Health
+	clock       peerClock
 	quarantine  leadership.Quarantine
 
 	isClose         bool // shares a group, as far as this node knows
@@ -184,6 +185,7 @@ func (n *Node) sendHeartbeat(p *peer) {
 	w.PutBool(p.lastHeard != 0)
 	w.PutBool(p.isClose)
 	w.PutInt(p.getSendInterval().Milliseconds())
+	w.PutInt(n.getWallTime().UnixMilli())
 	n.leading.health.Encode(&w)
 	w.PutBool(!n.canSaveEntries())
 	needsIntroduction := !p.acceptsUs || p.cluster != n.identity.Cluster
@@ -203,7 +205,7 @@ func (n *Node) sendHeartbeat(p *peer) {
 func (n *Node) handleHeartbeat(p *peer, bootID uint64, r *wire.Reader) {
 	cluster, acceptedBootID, contradictedBootID := ids.Cluster(r.GetUint()), r.GetUint(), r.GetUint()
 	hearsUs, requestsFast, interval := r.GetBool(), r.GetBool(), time.Duration(r.GetInt())*time.Millisecond
-	health, isFull := leadership.DecodeHealth(r), r.GetBool()
+	clock, health, isFull := time.UnixMilli(r.GetInt()), leadership.DecodeHealth(r), r.GetBool()
 	var boots []boot
 	var introduced introduction
 	if r.GetBool() {
@@ -221,6 +223,7 @@ func (n *Node) handleHeartbeat(p *peer, bootID uint64, r *wire.Reader) {
 	if bootID != p.bootID && (boots == nil || !n.acceptBoot(p, introduced.Description, boots)) {
 		return
 	}
+	p.clock = peerClock{clock, n.now()}
 	wasAccepted, wasHeard, wasFast := p.acceptsUs, p.lastHeard != 0, p.requestsFast
 	p.acceptsUs = acceptedBootID == n.getBoot().id
 	p.link.IsFull = isFull

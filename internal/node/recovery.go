@@ -188,7 +188,7 @@ func (g *group) abandonGaps(done func(error)) {
 	g.refresh()
 	var blocks []segment.Block
 	for _, gap := range g.GetGaps() {
-		blocks = append(blocks, segment.EncodeEmptyBlock(gap, g.node.getWallTime().UnixMilli()))
+		blocks = append(blocks, segment.EncodeEmptyBlock(gap, g.GetWallTime().UnixMilli()))
 	}
 	g.runStoreJob(iosched.Flush, vfs.Alignment, func(store *segment.Store) (vfs.Usage, error) {
 		if usage, err := store.Write(blocks); err != nil {

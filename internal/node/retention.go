@@ -26,7 +26,7 @@ func (g *group) proposeDecisions() {
 	if !g.Raft.CanPropose() || !g.Raft.IsEstablishedLeader() || g.placement == nil || g.config == nil || !n.IsCatalogCurrent() {
 		return
 	}
-	now := n.getWallTime().UnixMilli()
+	now := n.getClusterTime().earliest.UnixMilli()
 	g.isLeaving = g.Raft.Reconfigure(g.getPlacements(), now)
 	if !n.isDue(time.Second, uint64(g.id)) {
 		return

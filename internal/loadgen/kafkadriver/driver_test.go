@@ -106,7 +106,8 @@ func TestRetriesWriteOnceAcrossLostResponsesAndLeaderChanges(t *testing.T) {
 	})
 	result := runVerified(t, driver, loadgen.Workload{KeyCount: 12})
 	require.Positive(t, result.Retries["connection lost"])
-	require.Positive(t, result.Retries[kerr.NotLeaderForPartition.Message])
+	// A refusal and a metadata refresh race to reveal a new leader.
+	require.Positive(t, result.Retries[kerr.NotLeaderForPartition.Message]+result.Retries["leader changed"])
 }
 
 func TestRefusedAppendsAreAbandonedAndLaterOnesSucceed(t *testing.T) {
