@@ -8,7 +8,7 @@ The node, consensus, storage, catch-up and control plane were written in paralle
 
 | Choice | Alternative | Why |
 |---|---|---|
-| Run the whole node | Simulate `raft` alone | Only 6 of the 18 fixes below are in `raft`. The others are in the node and in storage. |
+| Run the whole node | Simulate `raft` alone | Only 7 of the 19 fixes below are in `raft`. The others are in the node and in storage. |
 | Take the history from the first replica that commits | Check client histories with a linearizability checker | The run stops at the faulty event, and each check is a comparison. It needs one read-only hook, `Node.VisitReplicas`. |
 | Check rule 4 by opening power-cycled copies of all disks | Wait for a fault to expose the loss | A missing copy shows although the leader still has the record. It costs 6% of a run, and was the first check to catch bug 9. |
 | Draw a subset of faults per seed | All faults in every run | Not compared. With everything on, a cluster would rarely get as far as a purge or a finished move. |
@@ -32,7 +32,7 @@ The rate is failed seeds of those run at the time. A test named here fails witho
 | 6 | A group lost its majority after two losses of one disk | While growing to five, it kept the old incarnation as a voter beside the new one | 2 of 600 | `TestGrowingGroupReplacesAWipedVoter` |
 | 7 | **A restart after a topic deletion quarantined the whole disk** | The leader stepped down after saving the tombstone, which wrote entries that replay took for damage | 1 of 24,000 | `TestTopicDeletionUnderLoadLeavesAReplayableWAL` |
 | 8 | A timestamp lookup skipped records | Damage was dropped while the search waited, and the search passed over the hole | 1 of 24,000 | `TestTimestampLookupDoesNotSkipADamagedRange` |
-| 9 | **A replica lost acknowledged records after two crashes** | A replay that skipped a sync base ended below that base's commit index. The next process released the WAL for the lower offset, and the next replay started from the skipped base | 2 of 800 | `sync-base-without-commit-index` |
+| 9 | **A replica lost acknowledged records after two crashes** | A replay that skipped a sync base ended below that base's commit index. The next process released the WAL for the lower offset, and the next replay started from the skipped base | 2 of 800 | `TestSingleReplicaSurvivesCrashesDuringSyncs` |
 | 10 | Disk space was never freed | A failed creation or an interrupted deletion left a data directory without an identity, which nothing listed | 7 of 800 | The check for unused files |
 | 11 | Disk space was kept until a restart | A failed deletion was not retried | 1 of 800 | The check for unused files |
 | 12 | **A deposed leader answered as leader, with stale data** | Reads took the role from a field that is updated at the end of the batch of tasks | 2 of 60,000 | `TestDeposedLeaderAnswersAsAFollower` |
@@ -42,8 +42,11 @@ The rate is failed seeds of those run at the time. A test named here fails witho
 | 16 | A leader that received no replies stepped down and was elected again, for good | Its node's heartbeats still worked, and its log was the longest | 4 of 50,000 | `TestLeaderThatHearsNoRepliesIsNotElectedAgain` |
 | 17 | No leader while one disk hung | The hung node granted pre-votes, so two shorter logs took turns as candidates, and each new term postponed the longest | 2 of 50,000 | `TestLongestLogCampaignsAfterAShorterOne` |
 | 18 | No leader with two of three voters up | A restarted voter waited for a majority of its obsolete membership to confirm its disk | 1 of 50,000 | `TestReplicaWithAnObsoleteMembershipVotes` |
+| 19 | A new node had no catalog for a minute, so groups placed on it could not survive one fault | No learner was added during a joint membership, which waited for the one-minute rule | 1 of 35,000 | `TestLearnerJoinsWhileARemovedLeaderWaits` |
 
-Bugs 7, 8 and 12 to 18 would each pass a CI sample of 100 seeds more than 99 times in 100. Run tens of thousands after any change to the WAL, the flush or consensus.
+The simulator also failed on a read-ahead that outlived a compaction (1 of 50,000), shortly after a test on real processes had found it.
+
+Bugs 7, 8 and 12 to 19 would each pass a CI sample of 100 seeds more than 99 times in 100. Run tens of thousands after any change to the WAL, the flush or consensus.
 
 Seeds proved useless as regression tests: one more timer in the node changes every later random choice.
 

@@ -30,12 +30,9 @@ func (g *Group) Reconfigure(placements []Placement, time int64) (needsTransfer b
 	if !g.IsEstablishedLeader() || g.leader.transfer.isActive() || g.membership.Index > g.commit {
 		return false
 	}
-	if g.membership.IsJoint() {
-		return g.leaveJointMembership(time)
-	}
 	next := &Membership{NextID: g.membership.NextID}
 	for _, member := range g.membership.Members {
-		if _, isPlaced := findPlacement(placements, member); isPlaced || member.IsVoter {
+		if _, isPlaced := findPlacement(placements, member); isPlaced || member.CanVote() {
 			next.Members = append(next.Members, member)
 		}
 	}
@@ -47,7 +44,13 @@ func (g *Group) Reconfigure(placements []Placement, time int64) (needsTransfer b
 			next.NextID++
 		}
 	}
-	if !slices.Equal(next.Members, g.membership.Members) || g.planJointMembership(next, placements) {
+	switch {
+	case !slices.Equal(next.Members, g.membership.Members):
+		// Learners change no quorum, so they need not wait for a joint membership, which can last a minute.
+		g.proposeMembership(next, time)
+	case g.membership.IsJoint():
+		return g.leaveJointMembership(time)
+	case g.planJointMembership(next, placements):
 		g.proposeMembership(next, time)
 	}
 	return false

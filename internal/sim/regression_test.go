@@ -270,6 +270,21 @@ func TestSingleReplicaSurvivesCrashesDuringSyncs(t *testing.T) {
 	})
 }
 
+func TestLearnerJoinsWhileARemovedLeaderWaits(t *testing.T) {
+	runScenario(t, 4, 3, func(s *scenario) {
+		// After a transfer, the leader that the move removes may not hand over for a minute.
+		leaving, wiped := s.followers[0], s.followers[1]
+		s.awaitCall("a transfer", func(done func(error)) { s.leader.process.node.TransferLeader(dataGroup, leaving.config.ID, true, done) })
+		s.execute(controller.Command{SetNodeState: &controller.SetNodeState{Nodes: []ids.Node{leaving.config.ID}, State: controller.NodeDecommissioning}})
+		s.waitUntil("a joint membership", 10*time.Second, func() bool { return s.getDataModel().membership.IsJoint() })
+		wiped.cutPower()
+		wiped.disk = memfs.New(0)
+		wiped.start()
+		s.waitUntil("a new replica", 10*time.Second, func() bool { return wiped.getReplica(dataGroup) != nil })
+		s.superviseServers()
+	})
+}
+
 func TestGrowingGroupReplacesAWipedVoter(t *testing.T) {
 	runScenario(t, 5, 3, func(s *scenario) {
 		wiped := s.followers[0]
