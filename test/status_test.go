@@ -56,7 +56,8 @@ func TestAdminRightsFollowTheTopicPrefix(t *testing.T) {
 	require.NoError(t, operator.AddACL(ctx, api.ACL{User: "truck", Right: controller.Produce}))
 	withoutCertificate := c.TLSConfig.Clone()
 	withoutCertificate.Certificates, withoutCertificate.GetClientCertificate = nil, nil
-	client := api.NewClient(c.GetURL(1), &http.Client{Transport: &http.Transport{TLSClientConfig: withoutCertificate}})
+	// Rotation closes the user's open connections, which would race with the next request.
+	client := api.NewClient(c.GetURL(1), &http.Client{Transport: &http.Transport{TLSClientConfig: withoutCertificate, DisableKeepAlives: true}})
 	depot, truck := client.WithBasicAuth("depot", "first password"), client.WithBasicAuth("truck", "second password")
 	createTopic := func(client *api.Client, name string) error {
 		_, err := client.CreateTopic(ctx, api.CreateTopicRequest{Name: name, Config: map[string]string{controller.CleanupPolicySetting: "delete"}})

@@ -169,7 +169,7 @@ func (n *Node) connectCatalogNodes() {
 		p := n.getPeer(id)
 		switch {
 		case id == n.config.ID:
-		case nodes[id].State == controller.NodeDecommissioned:
+		case nodes[id].State == controller.NodeDecommissioned && !p.link.IsAlive:
 			n.network.SetPeerAddress(id, "")
 		case p.link.IsAlive:
 			n.network.SetPeerAddress(id, p.witness.address)

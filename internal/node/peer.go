@@ -153,6 +153,9 @@ func (n *Node) updateLiveness(p *peer) {
 		p.quarantine.RecordFailure(n.now())
 		n.logger.Warn("peer is down", "peer", p.id)
 		n.backfill.HandlePeerDown(p.id)
+		if registered := n.catalog.Load().Nodes[p.id]; registered != nil && registered.State == controller.NodeDecommissioned {
+			n.network.SetPeerAddress(p.id, "")
+		}
 		n.failCalls(func(target ids.Node) bool { return target == p.id })
 	}
 	// Elections and probes start now, not at the next tick.

@@ -53,7 +53,8 @@ func (g *group) getPlacements() []raft.Placement {
 	if g.id == ids.MetadataGroup {
 		nodes = nil
 		for id, registered := range catalog.Nodes {
-			if registered.State != controller.NodeDecommissioned || slices.Contains(g.placement.Voters, id) {
+			// A decommissioned node stays a learner while it runs, or it might never learn that it is done.
+			if registered.State != controller.NodeDecommissioned || slices.Contains(g.placement.Voters, id) || n.getPeer(id).link.IsAlive {
 				nodes = append(nodes, id)
 			}
 		}
