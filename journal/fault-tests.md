@@ -77,3 +77,6 @@ groups and were compacted. A power loss killed the process and dropped the unsyn
 |---|---|---|---|---|---|---|
 | c63caa6 | 15 min 40 s | Power loss of one node, of two (for 3 min), and three times of all five; a 2:3 partition; a one-way partition of one node; a 96 s pause | 3 | 3,574,056 | 519,900 | 0 |
 | The same run | | | 5 | 1,922,880 | 526,586 | 0 |
+| 899863d | 14 min | Power loss of two nodes, of one while another was paused, and twice of all five; a 2:3 partition | 3 | 4,391,827 | 546,283 | 0 |
+
+No node took a power loss for damage.
