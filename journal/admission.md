@@ -37,7 +37,7 @@ changes below were made in groups, so a row's gain is the scenario's that it was
 | The WAL's size fell only with the last group's sync, so it stayed at 100% for seconds and then dropped to 0. The share collapsed to its minimum meanwhile | Use the bytes that wait for a segment write | With the row above, and a bound on a flooded group's bytes in flight: `flood` 1,622 to 29 ms (the scenario also went from 64 to 8 producers), `overload` 5,500 to 6,700/s over the whole run |
 | Producers that shared a group with a flood waited in its queue | A separate rate for light connections. At 256 KiB/s per connection it missed the busiest keys and gained nothing; at 1 MiB/s it works | `flood-producer`, once settled: 5 s to 30 ms |
 | A flood spread over 10 groups per node began at 10 times the resting share | Large batches start from a total, not per group | Its first seconds: 600 ms for 4 s, to 125 ms for 1 s |
-| 400 refused connections retried at about 120 MB/s, which filled the link. The latency cut the share further | Stop reading a refused connection for 1 s | `flood-connections`, kernel limits: others 4,325 to 42 ms; the flood's own throughput rose about sevenfold |
+| 400 refused connections retried at about 120 MB/s, which filled the link. The latency cut the share further | Stop reading a refused connection for 1 s | `flood-connections`, kernel limits: others 4,325 to 42 ms; the flood's own throughput rose about sixfold |
 | A group that was alone ramped for 3 s and was cut early | Double the share per interval when nobody else can be delayed | `large-batches`: 187 to 259 MB/s |
 | A follower with a failed disk rejected appends, and got its whole window again every 300 ms | It reports that it is full, and gets one entry at a time | `disk-failure` with `error`: p99 of the run 93 to 17 ms |
 
@@ -63,5 +63,4 @@ wrote 400 MB to 1 and to 24 groups with no refusal.
 ## Still open
 
 - The first 100 ms of a flood over many groups pass at the resting share.
-- One group writes its segments one at a time, so on the slow profile it uses about 60% of the disk.
 - Compaction debt left by a long overload is paid at the cost of some latency.
