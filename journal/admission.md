@@ -56,6 +56,10 @@ wrote 400 MB to 1 and to 24 groups with no refusal.
   stayed uncommitted on a 6 MB/s disk in the unit model.
 - Counting every light connection as quiet. In a common overload, throttled connections become light, their latency cut the share,
   and throughput was 85% of the capacity in the model.
+- Pausing a refused connection for the whole second. A hot group whose clients had more queued than the node holds was refused after
+  every pause, and the node idled in between: `one-hot-group` stayed at 47,000 appends/s. The pause is now three quarters of the
+  group's queue, and three runs reached 100,000. It costs `flood-connections`: 41 and 55 ms before, 64 ms after; under kernel
+  limits 42 and 48 ms before, 44 ms after.
 - Shared connections with 64 flooding producers. Their 10 MB in flight take 80 ms on a 1 Gbit/s link, ahead of the other groups'
   requests in the same sockets, whatever the server does. Measured with the first version of the rate: 56 ms, and 142 ms under
   kernel limits.

@@ -151,7 +151,9 @@ func (r *AppendRequest) finish(outcome replica.Outcome) {
 	}
 	result := AppendResult{Err: outcome.Err, BaseOffset: outcome.BaseOffset, LogStart: state.LogStart, IsDuplicate: outcome.IsDuplicate}
 	if errors.Is(outcome.Err, ErrOverloaded) && r.getMaxDelay() == leadership.MaxDelay {
-		result.Backoff = max(0, r.arrivalTime+leadership.MaxDelay-n.now())
+		// The pause ends before the group's queue does, or the node would idle while its clients wait.
+		queueDelay := n.leading.admission.EstimateDelay(n.now(), &r.group.flow, r.group.heldBytes)
+		result.Backoff = max(0, min(queueDelay*3/4, r.arrivalTime+leadership.MaxDelay-n.now()))
 	}
 	r.Done(result)
 }

@@ -1,0 +1,59 @@
+# Stepdown
+
+## Problem
+
+A leader that cannot keep up should hand over, but only to a node that will do better, and at most once a minute. The
+difficulty is telling "I am slow" from "we are all slow", from measurements that are noisy and a heartbeat old.
+
+Figures are single runs of bench/scenarios/leadership on one 8-vCPU virtual machine, with three nodes and emulated limits.
+
+## The three designs
+
+| | Threshold alone | Admission alone | Both, with a chosen successor |
+|---|---|---|---|
+| `--experiment` | `disable_admission=true`, `disable_successor_choice=true` | `disable_overload_transfer=true` | |
+| `slow-disk`: groups moved after | 1.3 s | Never | 1.3 to 1.6 s |
+| p99 of the run; failed appends | 18 ms; 0 | Infinite; 12,066 | 18 ms; 0 |
+| `hot-groups`: leader changes | 24: all 10 hot groups, then 14 by balancing | 3, by balancing | 6 |
+| Appends above 50 ms, of 450,000 | 55,151 | 293,341 | 39,522 |
+| `flood`: leader changes; most of one group in 60 s | 1,795; 182 | Not run | 0 |
+| Other groups' worst p99; refusals | 410 ms; 783 | Not run | 26 ms; 0 |
+| `overload` for 45 s: leader changes; most in 60 s | 831; 41 | 0 | 0 |
+| Acknowledged per second | 9,681 | 8,886 | 8,678 |
+| Longest time without an acknowledgement in a group | 12.3 s | 2.7 s | 2.1 s |
+
+The threshold is the same health signal in all three; without a choice of successor it also ignores the one-minute rule. It is as
+good as the full design when one node is slow, and cycles whenever the load is the cause. Its 12% more throughput in a short
+overload is above the disks' steady capacity in every column, so it comes at least partly from a fuller backlog. Admission alone
+never cycles, and leaves a slow node's groups failing beside two idle replicas. The full design was chosen.
+
+## What went wrong on the way
+
+| Failure | Cause | Change |
+|---|---|---|
+| 666 groups went to one node within a second | The budget per round was a share of the load, with no bound on the count | At most 48 groups per successor and round |
+| Leaders moved between equally starved nodes: 34 in `stalls` | A peer needed only half the leader's delay, at that instant | It must not have been busy for 5 s, at a lower threshold than overload, and have a fifth of the delay |
+| Leaders moved just as a common overload ended: 10 in `overload` | One node recovers first | No successor that was overloaded in the last 15 s |
+| A busy node took 31 groups and was overloaded in turn | An exception let a busy peer take over if it was ten times faster, for clusters whose syncs are all slow | Removed. "Busy" now starts at three times the node's own fastest write |
+| Every node was quarantined after a common overload | Overload counted as a failure | Only handing over because of it does |
+| A slow disk forced 13 changes 30 s after the previous one | A WAL at its limit for 5 s counted as a failed disk | It must also see no segment write for that time |
+| A starved leader needed 10 s to hand over | One pass of its loop took longer than the transfer's timeout, and planning ran every tenth tick | The timeout needs five ticks too, and planning goes by the clock: 2.0 to 2.4 s |
+| A saturated link went unnoticed, at a p50 of 889 ms | Health measured only the disk and the loop, and the queue stayed under the admission window | Uncommitted bytes per rate are part of health. They move groups only toward a peer with half the traffic |
+| 200 ms of delay on every link then moved 13 groups | A peer's measure dipped for a moment | The peer must have had fewer than 4 slow samples of 16 |
+| All 10 hot groups left their node, which overloaded both successors | The next round was planned while transfers were under way, from stale rates | Wait until they have ended and peers have reported: 6 move |
+| Balancing moved groups at ratios far above its threshold | An imbalance seen for a moment at the start of the load stayed armed | The threshold must hold for the whole delay, now 10 s |
+
+Two changes were made on reasoning, without a run that shows the failure:
+
+- Delays are averaged by their own length. A kernel throttle stalls one write in fifty, and a plain mean stays low.
+- Each node also quarantines a peer whose link it saw fail. A node that leads nothing does not notice its own partition, and
+  would be given groups just before its next one.
+
+Balancing by the hottest group first gave a returning node 14 groups with 43% of the traffic in the unit model. A peer whose groups
+are already busier than the leader's now gets quiet ones.
+
+## Still open
+
+- A leader that must wait for the minute sheds nearly all its load, because its backlog as a follower cuts its share.
+- A follower that recovers from a slow spell gets up to 12 MB at once per leader. That is the likely cause of the windows with a p99 of
+  up to 287 ms in `alternating-disk`; it was not confirmed.
