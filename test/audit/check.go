@@ -6,7 +6,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -110,7 +109,7 @@ func checkLeaderChanges(v *verdict, history *History) {
 			if change.Leader == previous.Leader {
 				continue
 			}
-			isTransfer := strings.Contains(change.Reason, "balanc") || strings.Contains(change.Reason, "overload")
+			isTransfer := slices.Contains([]string{"balance", "overload", "gap", "drain", "replica removal"}, change.Reason)
 			if (isTransfer || history.HasStrictLeadership) && previous.Reason != "first election" {
 				interval := change.Time.Sub(previous.Time)
 				v.require(promiseOneMinute, interval >= minimumInterval, "%s at %v: node %d (%s) to node %d (%s) after %v", change.Group,

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -19,6 +20,7 @@ import (
 
 const (
 	diskBytes   = 4 << 30
+	blockBytes  = 4096
 	sectorBytes = 512
 )
 
@@ -53,7 +55,7 @@ func createDisk(directory string) *disk {
 	mustSucceed(os.MkdirAll(d.getMountPoint(), 0o755))
 	mustSucceed(os.MkdirAll(filepath.Join(directory, "fuse"), 0o755))
 	path := filepath.Join(directory, "image")
-	mustSucceed(runCommand("mkfs.ext4", "-q", "-m0", "-b4096", "-Elazy_itable_init=0", path, fmt.Sprintf("%dk", diskBytes>>10)))
+	mustSucceed(runCommand("mkfs.ext4", "-q", "-m0", fmt.Sprint("-b", blockBytes), "-Elazy_itable_init=0", path, fmt.Sprintf("%dk", diskBytes>>10)))
 	var err error
 	d.image, err = os.OpenFile(path, os.O_RDWR, 0)
 	mustSucceed(err)
@@ -65,8 +67,23 @@ func createDisk(directory string) *disk {
 		},
 	})
 	mustSucceed(err)
+	closeFUSEOnExec()
 	d.mountFileSystem()
 	return d
+}
+
+// closeFUSEOnExec keeps the /dev/fuse descriptors, which go-fuse opens without O_CLOEXEC, from child processes.
+// A node that inherited one would keep the connection open after the audit exits, and block in I/O for ever.
+func closeFUSEOnExec() {
+	entries, err := os.ReadDir("/proc/self/fd")
+	mustSucceed(err)
+	for _, entry := range entries {
+		if name, _ := os.Readlink("/proc/self/fd/" + entry.Name()); name == "/dev/fuse" {
+			descriptor, err := strconv.Atoi(entry.Name())
+			mustSucceed(err)
+			syscall.CloseOnExec(descriptor)
+		}
+	}
 }
 
 func (d *disk) getMountPoint() string { return filepath.Join(d.directory, "volume") }
@@ -92,7 +109,8 @@ func (d *disk) cutPower(killProcess func()) {
 	keptShare := []float64{0, 0.5, 0.95}[rand.N(3)]
 	for _, write := range d.cache {
 		for start := 0; start < len(write.data); start += sectorBytes {
-			if rand.Float64() < keptShare {
+			// ext4 needs e2fsck after a torn write of its superblock, which is in the first block.
+			if write.position+int64(start) >= blockBytes && rand.Float64() < keptShare {
 				_, err := d.image.WriteAt(write.data[start:min(start+sectorBytes, len(write.data))], write.position+int64(start))
 				mustSucceed(err)
 			}

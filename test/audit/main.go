@@ -3,9 +3,10 @@
 // It shares no code with the server. It needs root, for FUSE and loop devices:
 //
 //	go build -o /tmp/bin/ ./cmd/pacelog ./test/audit
-//	sudo unshare --mount /tmp/bin/audit -binary /tmp/bin/pacelog -scenario mixed -output /tmp/audit-mixed
+//	sudo unshare --mount --fork /tmp/bin/audit -binary /tmp/bin/pacelog -scenario mixed -output /tmp/audit-mixed
 //
-// The exit code is 1 if a promise is violated.
+// The exit code is 1 if a promise is violated. The mount namespace removes the disks after a crash; --fork keeps it
+// until the FUSE server has exited, without which the kernel deadlocks while it unmounts them.
 package main
 
 import (
