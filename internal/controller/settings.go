@@ -17,7 +17,7 @@ var clusterOptions = []option[Settings]{
 		"catchup.max.inflight.bytes", TypeLong, "33554432",
 		"Cap on the catch-up bytes in flight per node; only a single larger block passes it, alone. The pacer chooses the window below it.",
 		func(s *Settings, value string) error {
-			return parseInteger(&s.CatchUpMaxInflightBytes, value, 256<<10, 1<<30)
+			return parseInteger(&s.CatchUpMaxInflightBytes, value, MinCatchUpInflightBytes, 1<<30)
 		},
 	},
 	{
@@ -82,3 +82,6 @@ func planAlterSettings(catalog *Catalog, command *AlterSettings) ([]batch.Record
 	}
 	return []batch.Record{newRecord(kindSettings, "", encodeJSON(overrides))}, nil
 }
+
+// MinCatchUpInflightBytes is the lowest value of catchup.max.inflight.bytes.
+const MinCatchUpInflightBytes = 256 << 10

@@ -157,6 +157,9 @@ func (g *group) applyCatalog(catalog *controller.Catalog) {
 
 func (n *Node) applySettings() {
 	settings := n.catalog.Load().Settings
+	if len(n.catalog.Load().Nodes) == 0 {
+		settings.CatchUpMaxInflightBytes = controller.MinCatchUpInflightBytes // the cluster's cap is not known yet
+	}
 	n.backfill.SetLimits(settings.CatchUpMaxInflightBytes, settings.LatencyTarget)
 }
 
