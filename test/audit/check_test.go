@@ -65,6 +65,7 @@ func TestAlteredHistoryFails(t *testing.T) {
 		{"acknowledged record is replaced", promiseDurable, func(h *History) { h.Appends[2].Records[0].ID = "lost" }},
 		{"replicas differ", promiseSameOrder, func(h *History) { h.Reads[plainScan].Records[1].ID = "other" }},
 		{"read skips an offset", promiseNoGaps, func(h *History) { h.Reads[plainScan].Records = h.Reads[plainScan].Records[1:] }},
+		{"compaction point is stale", promiseNoGaps, func(h *History) { h.Reads[compactedScan].CompactionPoint = 0 }},
 		{"value is corrupt", promiseIntact, func(h *History) { h.Reads[plainScan].Records[0].IsCorrupt = true }},
 		{"leader read is stale", promiseLinearizable, func(h *History) { h.Reads[leaderRead].LogEnd = 3 }},
 		{"valid offset is out of range", promiseLinearizable, func(h *History) { h.Reads[leaderRead].IsOutOfRange = true }},

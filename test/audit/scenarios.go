@@ -26,6 +26,7 @@ var scenarios = map[string]scenario{
 	"replace-disks": repeatRound(replaceDisk),
 	"live-damage":   repeatRound(damageRunningNode),
 	"moves":         repeatRound(moveReplicas),
+	"slow-leader":   repeatRound(slowLeaderDisk),
 	"flapping":      flapOneNode,
 	"overload":      overloadCluster,
 }
@@ -209,6 +210,14 @@ func flapOneNode(c *cluster, deadline time.Time) {
 		undo()
 		time.Sleep(time.Second + rand.N(8*time.Second))
 	}
+}
+
+// slowLeaderDisk slows the disk of whichever node leads one group, which invites a transfer in every round.
+func slowLeaderDisk(c *cluster) {
+	leader := c.describeGroup(Group{consumerGroupTopic, 0}).Leader
+	log.Printf("slow syncs on node %d", leader)
+	defer setSyncDelay(c.nodes[leader-1:leader], 120*time.Millisecond)()
+	time.Sleep(10 * time.Second)
 }
 
 // overloadCluster slows every disk and floods another topic with large batches.
