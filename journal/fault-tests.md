@@ -80,3 +80,16 @@ groups and were compacted. A power loss killed the process and dropped the unsyn
 | 899863d | 14 min | Power loss of two nodes, of one while another was paused, and twice of all five; a 2:3 partition | 3 | 4,391,827 | 546,283 | 0 |
 
 No node took a power loss for damage.
+
+## Runs with random faults
+
+`TestRandomFaults` on one 8-core virtual machine, with 100 groups of 3 replicas, the lab profile and
+`-retain-bytes 12000000`. It draws from 19 kinds of fault, one or two at a time.
+
+| Commit | Nodes, appends/s each | Seed | Length | Faults | Acknowledged appends | Linearizable reads | Result |
+|---|---|---|---|---|---|---|---|
+| cdf2782 | 3, 5,000 (16 MB retained) | 11 | 38 s | | | | Stopped by the readiness bug |
+| 49f4bdc | 3, 5,000 | 11 | 17 min | 152 | 15.3 million | | Stopped by the port clash; history not checked |
+| 49f4bdc | 5, 1,000 | 12 | 30 min | 275 | 9,321,257 | 3,953,574 | No violation; replicas equal |
+
+The whole package passes in 307 s on 2 cores, and in 219 s on 32 cores at a load average of 150.
