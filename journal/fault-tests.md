@@ -57,6 +57,40 @@ F20 demanded a label where the case also allows a refusal. The long run first co
 all replicas before each fault that destroys a copy; that took over a minute at full size, left little time for faults,
 and then timed out. It now compares the groups whose segments it damaged.
 
+## Second review of the corrected tests
+
+A model that wrote none of these changes read them against the failure cases and P1 to P4, and ran nothing. The first
+versions of F08 and F20 were never committed, so their verdicts rest on the account above.
+
+**Four replacements are weaker than the rule of "as strict" allows**, although each old check had a real mistake:
+
+| Change | The old check's mistake | What now passes | A strict replacement |
+|---|---|---|---|
+| F06's last assertion (f6c8888) | The case promises throughput, not a WAL delay below 25 ms. That the host caused the delay is not shown: the node's own background I/O could | A node that stays slow or keeps its backlog on the throttled disk, given one window of 40 appends per group without a refusal. Neither version measures throughput | On the throttled disks, require the offered rate without refusals over a fixed period |
+| Applied indexes (c63caa6) | A replica with a gap knows only a lower bound of its index | Any follower that understates its index, also without a gap. And only the last two leader labels are compared, so (index 5, end 100) followed by (6, 90) twice passes this check | Exempt only replicas with a gap; compare with the running maximum of the log ends |
+| Simulator: slow disk as a lasting fault (652f9b3) | 30 s contradicts the one-minute rule | A group that acknowledges nothing for as long as one disk is slow, even a follower's. `TestF04SlowDisk` covers one slow leader | Keep the fault, with a timeout above the one-minute rule |
+| Simulator: rule 4 in a joint membership (331ba4c) | After the exit entry is appended, the new voters alone commit | A record held by the new majority alone before the exit entry exists | Accept the new side alone only once the exit entry is appended |
+
+The other changes are accepted:
+
+| Change | Old test wrong? | As strict about the promise? |
+|---|---|---|
+| F20 accepts status 503 | Yes: the case allows a refusal | Yes. Any other answer needs a follower's label below the gap's end |
+| F08's sizes | Yes: the data missed the test's own precondition | Yes. Reads may grow by less than a tenth of the added data; the asserted size ratio is 5, not 10 |
+| The long run compares only damaged groups between faults | Too slow, not wrong | At the end, yes. A difference that a later wipe erases is found only if a client read it |
+| Simulator: removed replicas | Yes | Stricter |
+| Simulator: three nodes stay | Yes: P1 does not cover the loss of a sole voter | Yes. Decommissioning below three nodes is no longer drawn |
+| Simulator: memory | Yes: it counted shared batches twice | Yes, with the same limit |
+| Simulator: uncompacted records | Yes: compaction is not promised to be immediate | Yes. The wait is bounded by the convergence timeout |
+| Simulator: blocked bulk lane | Yes: it was not one server's fault | Yes. The random phase still blocks all bulk lanes |
+| Simulator: `IsInStep` | Yes: the check changed the node's state | Yes. Readiness and every node's in-step view are still required |
+| `TestAdminRightsFollowTheTopicPrefix` without keep-alive | Yes: it raced with the documented closing of connections | Yes. It still requires 401, and `TestRevocationAndRotationCloseConnections` covers open connections |
+| The Kafka driver's test accepts "leader changed" | Yes: after a 100 ms stall, metadata can reveal the leader first | Yes, the verification is unchanged. No test of the driver is now certain to receive `NOT_LEADER_OR_FOLLOWER` |
+
+Two fault limits of the simulator were narrowed without an entry in its journal, and the history does not say whether a
+seed had failed: a slow disk adds 5 to 300 ms instead of 10 to 400 ms (39d651e, which also moved that delay into the
+disk's queue), and no disk is rolled back while a node is unregistered (331ba4c).
+
 ## The tests can fail
 
 Each defect was compiled in with `go build -overlay`.
