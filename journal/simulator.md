@@ -8,7 +8,7 @@ The node, consensus, storage, catch-up and control plane were written in paralle
 
 | Choice | Alternative | Why |
 |---|---|---|
-| Run the whole node | Simulate `raft` alone | Only 7 of the 19 fixes below are in `raft`. The others are in the node and in storage. |
+| Run the whole node | Simulate `raft` alone | Only 7 of the 20 fixes below are in `raft`. The others are in the node and in storage. |
 | Take the history from the first replica that commits | Check client histories with a linearizability checker | The run stops at the faulty event, and each check is a comparison. It needs one read-only hook, `Node.VisitReplicas`. |
 | Check rule 4 by opening power-cycled copies of all disks | Wait for a fault to expose the loss | A missing copy shows although the leader still has the record. It costs 6% of a run, and was the first check to catch bug 9. |
 | Draw a subset of faults per seed | All faults in every run | Not compared. With everything on, a cluster would rarely get as far as a purge or a finished move. |
@@ -43,10 +43,11 @@ The rate is failed seeds of those run at the time. A test named here fails witho
 | 17 | No leader while one disk hung | The hung node granted pre-votes, so two shorter logs took turns as candidates, and each new term postponed the longest | 2 of 50,000 | `TestLongestLogCampaignsAfterAShorterOne` |
 | 18 | No leader with two of three voters up | A restarted voter waited for a majority of its obsolete membership to confirm its disk | 1 of 50,000 | `TestReplicaWithAnObsoleteMembershipVotes` |
 | 19 | A new node had no catalog for a minute, so groups placed on it could not survive one fault | No learner was added during a joint membership, which waited for the one-minute rule | 1 of 35,000 | `TestLearnerJoinsWhileARemovedLeaderWaits` |
+| 20 | A leader never sent the checkpoint that its only follower needed | The follower's heartbeats were lost, its other frames kept it alive, and its last report of a full disk held forever. The TCP transport would have closed all lanes after 3 s | 1 of about 60,000 | `TestPeerWithoutHeartbeatsIsDownDespiteOtherFrames` |
 
 The simulator also failed on a read-ahead that outlived a compaction (1 of 50,000), shortly after a test on real processes had found it.
 
-Bugs 7, 8 and 12 to 19 would each pass a CI sample of 100 seeds more than 99 times in 100. Run tens of thousands after any change to the WAL, the flush or consensus.
+Bugs 7, 8 and 12 to 20 would each pass a CI sample of 100 seeds more than 99 times in 100. Run tens of thousands after any change to the WAL, the flush or consensus.
 
 Seeds proved useless as regression tests: one more timer in the node changes every later random choice.
 

@@ -143,7 +143,7 @@ func (h *frameHandler) HandleFrame(id ids.Node, lane transport.Lane, payload []b
 		return
 	}
 	p.witness.sequence = max(p.witness.sequence, sequence)
-	if p.lastHeard != 0 {
+	if p.lastHeard != 0 && n.now() < p.healthExpiry {
 		p.lastHeard = n.now()
 	}
 	for len(r.Buffer) > 0 && !n.isStopped {

@@ -19,6 +19,9 @@ const (
 	distantHeartbeatInterval = time.Second
 	// silenceTimeout is how long after an expected heartbeat a peer counts as down.
 	silenceTimeout = 600 * time.Millisecond
+	// maxHealthAge is how long other frames keep a peer alive without a heartbeat. Otherwise its last
+	// reported health, such as a full disk, would hold forever.
+	maxHealthAge = 5 * time.Second
 )
 
 // peer is another node. Liveness is tracked here, once per pair of nodes, so an idle group costs nothing.
@@ -47,6 +50,7 @@ type peer struct {
 	requestsFast    bool
 	interval        time.Duration // between the peer's heartbeats
 	lastHeard       time.Duration // 0 once the peer is taken for down
+	healthExpiry    time.Duration
 	downSince       time.Duration
 	lastHeartbeat   time.Duration
 	isHeartbeatDue  bool
@@ -230,6 +234,7 @@ func (n *Node) handleHeartbeat(p *peer, bootID uint64, r *wire.Reader) {
 	wasAccepted, wasHeard, wasFast := p.acceptsUs, p.lastHeard != 0, p.requestsFast
 	p.acceptsUs = acceptedBootID == n.getBoot().id
 	p.link.IsFull = isFull
+	p.healthExpiry = n.now() + maxHealthAge
 	p.hasConfirmedUs = p.hasConfirmedUs || p.acceptsUs
 	p.cluster, p.health, p.hearsUs, p.requestsFast, p.interval, p.lastHeard = cluster, health, hearsUs, requestsFast, interval, n.now()
 	if wasAccepted != p.acceptsUs || !wasHeard || requestsFast && !wasFast {

@@ -285,6 +285,20 @@ func TestLearnerJoinsWhileARemovedLeaderWaits(t *testing.T) {
 	})
 }
 
+func TestPeerWithoutHeartbeatsIsDownDespiteOtherFrames(t *testing.T) {
+	runScenario(t, 3, 3, func(s *scenario) {
+		silent := s.followers[0].config.ID
+		s.network.shouldDrop = func(path route, lane transport.Lane) bool {
+			return lane == transport.Control && path == route{silent, s.leader.config.ID}
+		}
+		for range 80 {
+			s.appendKeys(s.leader, "a")
+			s.scheduler.RunFor(100 * time.Millisecond)
+		}
+		require.False(t, s.leader.process.node.IsNodeAlive(silent))
+	})
+}
+
 func TestGrowingGroupReplacesAWipedVoter(t *testing.T) {
 	runScenario(t, 5, 3, func(s *scenario) {
 		wiped := s.followers[0]
