@@ -127,3 +127,11 @@ No node took a power loss for damage.
 | 49f4bdc | 5, 1,000 | 12 | 30 min | 275 | 9,321,257 | 3,953,574 | No violation; replicas equal |
 
 The whole package passes in 307 s on 2 cores, and in 219 s on 32 cores at a load average of 150.
+
+### After that review
+
+- F06 again judges the throttled disks: for a fixed period there is no refusal, and the acknowledged rate is 0.8 to 1.25 times the offered one.
+- The simulator's slow disk is a lasting fault again, with the one-minute rule added to its timeout.
+- Rule 4 accepts the new voters alone only once a replica holds the entry that ends the joint membership, or a member's disk is damaged.
+- The applied-index check compares with the highest log end of all lower indexes. It still lets a follower understate its index,
+  because a history does not show which replicas had a gap; the simulator checks that label against its model.

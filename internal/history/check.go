@@ -301,10 +301,16 @@ func (c *checker) checkAppliedIndexes() {
 	slices.SortFunc(exact, func(a, b *Read) int {
 		return cmp.Or(cmp.Compare(a.AppliedIndex, b.AppliedIndex), cmp.Compare(a.LogEnd, b.LogEnd))
 	})
+	furthest := slices.Clone(exact) // furthest[i] has the highest log end of exact[:i+1]
+	for index := 1; index < len(furthest); index++ {
+		if furthest[index-1].LogEnd > furthest[index].LogEnd {
+			furthest[index] = furthest[index-1]
+		}
+	}
 	for index := range c.Reads {
 		read := &c.Reads[index]
 		coveredCount := sort.Search(len(exact), func(index int) bool { return exact[index].AppliedIndex > read.AppliedIndex })
-		for _, covered := range exact[max(0, coveredCount-2):coveredCount] {
+		for _, covered := range furthest[max(0, coveredCount-1):coveredCount] {
 			if covered.LogEnd > read.LogEnd {
 				c.report(WrongLabel, "%v has applied index %d, but %v has %d", read, read.AppliedIndex, covered, covered.AppliedIndex)
 			}

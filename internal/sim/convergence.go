@@ -10,6 +10,7 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
 	"pacelog/internal/node"
 	"pacelog/internal/raft"
 	"pacelog/internal/replica"
@@ -31,14 +32,18 @@ func (c *cluster) checkAvailability() {
 	c.faults.soleTarget = c.drawFaultTarget()
 	c.runAction("lasting fault: ", listServerFaults())
 	c.scheduler.RunFor(c.drawDuration(10*time.Millisecond, 3*time.Second))
-	deadline := c.getTime() + availabilityTimeout
+	timeout := availabilityTimeout
+	if c.faults.soleTarget.extraDiskDelay > 0 {
+		timeout += leadership.MinLeaderAge // a slow leader sheds load until it may move
+	}
+	deadline := c.getTime() + timeout
 	for _, id := range c.catalog.GetGroupIDs() {
 		if id == ids.MetadataGroup {
 			continue
 		}
 		sent := c.addProducer(kafkaProducer, id).produce(c.drawRecords())
 		if !c.scheduler.RunUntil(func() bool { return sent.isFinished || c.catalog.Groups[id] == nil }, deadline-c.getTime()) {
-			c.fail(checkAvailability, "group %d acknowledges nothing for %v while only node %d is faulty", id, availabilityTimeout, c.faults.soleTarget.config.ID)
+			c.fail(checkAvailability, "group %d acknowledges nothing for %v while only node %d is faulty", id, timeout, c.faults.soleTarget.config.ID)
 		}
 	}
 	c.endFaults()

@@ -35,6 +35,11 @@ func (c *cluster) checkDurableCopies() {
 func (c *cluster) checkGroupCopies(m *groupModel, recovered map[ids.Node]map[ids.Group]*replica.Replica) {
 	members := m.membership.Members
 	missingRanges := make([][]segment.Range, len(members))
+	// A damaged disk may hold the exit entry unseen.
+	mayCountNewVoters := !m.membership.IsJoint() || slices.ContainsFunc(members, func(member raft.Member) bool {
+		replicas, isUndamaged := recovered[member.Node]
+		return !isUndamaged || replicas[m.id] != nil && replicas[m.id].Raft.GetMembership().Index > m.membership.Index
+	})
 	for i, member := range members {
 		if replicas, isUndamaged := recovered[member.Node]; isUndamaged {
 			missingRanges[i] = m.findMissingRanges(replicas[m.id], member)
@@ -57,7 +62,8 @@ func (c *cluster) checkGroupCopies(m *groupModel, recovered map[ids.Node]map[ids
 		}
 		// In a joint membership, old records may be on the old voters only, and those that commit after the
 		// exit entry was appended on the new voters only.
-		if !hasMajority(func(m raft.Member) bool { return m.IsVoter }) && !hasMajority(func(m raft.Member) bool { return m.WasVoter }) {
+		isOnNewVoters := mayCountNewVoters && hasMajority(func(m raft.Member) bool { return m.IsVoter })
+		if !isOnNewVoters && !hasMajority(func(m raft.Member) bool { return m.WasVoter }) {
 			c.fail(checkCopies, "offset %d of group %d is not durable on a majority: members %v lack %v", offset, m.id, members, missingRanges)
 		}
 	}

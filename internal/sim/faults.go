@@ -29,10 +29,10 @@ type faultState struct {
 	dataLossState
 }
 
-// listServerFaults returns the faults that can be confined to one server, and that its groups must get around
-// at once. A slow disk is not among them: its leaders may shed load for a minute or more before they move.
+// listServerFaults returns the faults that can be confined to one server, and that last until they are undone.
 func listServerFaults() []action {
 	return []action{
+		{"slow disk", (*cluster).slowDisk},
 		{"message delay", (*cluster).delayMessages},
 		{"partition", (*cluster).partitionNetwork},
 		{"one-way partition", (*cluster).partitionOneWay},
@@ -55,7 +55,6 @@ func listFaults() []action {
 		{"message reordering", func(c *cluster) { c.raiseRate(&c.network.reorderRate) }},
 		{"connection reset", (*cluster).resetConnections},
 		{"rolling outage", (*cluster).startRollingOutage},
-		{"slow disk", (*cluster).slowDisk},
 		{"starved loop", (*cluster).starveLoop},
 		{"clock skew", (*cluster).skewClock},
 		{"power loss on several nodes", func(c *cluster) { c.crashServers((*server).cutPower, c.drawServers()...) }},

@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -100,10 +101,21 @@ func TestF06OverloadCausesNoElections(t *testing.T) {
 		}
 	}
 	c.recorder.SetRate(50)
+	countAcknowledged := func() (total int64) {
+		for _, count := range c.recorder.GetAcknowledgedCounts() {
+			total += count
+		}
+		return total
+	}
 	c.WaitUntil("the slow disks take the reduced load without a refusal", func(context.Context) error {
-		before := countRefusals()
-		if c.waitForAppends(40); countRefusals() > before {
+		refusedBefore, acknowledgedBefore := countRefusals(), countAcknowledged()
+		time.Sleep(observationPeriod)
+		if countRefusals() > refusedBefore {
 			return errors.New("appends were refused")
+		}
+		// More than the offered number means that a backlog is still draining.
+		if ratio := float64(countAcknowledged()-acknowledgedBefore) / (50 * observationPeriod.Seconds()); ratio < 0.8 || ratio > 1.25 {
+			return fmt.Errorf("%.2f times the offered appends were acknowledged", ratio)
 		}
 		return nil
 	})
