@@ -135,3 +135,8 @@ The whole package passes in 307 s on 2 cores, and in 219 s on 32 cores at a load
 - Rule 4 accepts the new voters alone only once a replica holds the entry that ends the joint membership, or a member's disk is damaged.
 - The applied-index check compares with the highest log end of all lower indexes. It still lets a follower understate its index,
   because a history does not show which replicas had a gap; the simulator checks that label against its model.
+
+A third review of 1a077c7, by a model that wrote none of it and ran no test: **two of the four checks are as strict as asked, and two only in part.**
+F06 is (one 6 s window within 3 minutes must pass; the rate is summed over all groups), and so is the slow disk (timeout 90 s; its delay range is still the narrowed one).
+Rule 4 is not while any member, even a learner, is on `faults.victim`: the new voters alone then count without an exit entry, and `victim` is never cleared after a repair. Limit that exemption to unrepaired damage.
+Applied indexes have the running maximum, but a follower without a gap may still understate its index. Contrary to the last item above, the simulator's `checkPosition` rejects only overstatement; it should require the exact log end from a replica without a gap.
