@@ -8,31 +8,31 @@ or its tests, listed the promises and wrote `test/audit`. [docs/fault-tests.md](
 
 ## Result
 
-On commit 7d61dc8: 6 runs with 161 faults, 1,206 leader changes and 745,331 record acknowledgements. The runs
-shared 8 cores of a busy machine, three or four at a time, and their faults lasted 10 to 110 s each run.
+On commit 1a077c7: 14 runs with 152 faults, 1,101 leader changes and 1,100,308 record acknowledgements. The runs
+shared 8 cores of a busy machine, four at a time. Every scenario ran, for 10 to 90 s.
 
 | Promise | Checks | Violations |
 |---|---|---|
-| P1: an acknowledged append is at its reported offset, on every replica | 1,145,800 | 0 |
-| P2: all readers and replicas see the same record at an offset | 4,403,358 | 0 |
-| P2: no read or tail skips or repeats an offset above its `compaction_point` | 301,744 | 0 |
-| P2: only sent records are served, and no damaged one | 4,415,162 | 0 |
-| `cluster verify` finds no difference | 38 | 0 |
-| P3: HTTP reads, Fetch and ListOffsets at any node reflect every acknowledgement; no valid offset is out of range | 46,366 | 0 |
-| P3: a local read stays within its labels, and obeys `min_offset` | 41,532 | 0 |
-| P4: a record is written at most once | 5,148,689 | 0 |
-| P4: an HTTP batch is written whole or not at all | 246,670 | 0 |
-| P4: the outcome `unwritten` wrote nothing | 35,111 | 0 |
-| Appends keep producer order and real-time order | 402,808 | 0 |
-| Named producers: duplicates, conflicts, old sequences, fencing and the stored state | 86,646 | 0 |
-| Compaction drops only replaced records, and tombstones only on the topic with a short `delete.retention.ms` | 1,020,230 | 0 |
-| No replica ends with a deleted or replaced value | 134,716 | 0 |
-| OffsetFetch at any node reflects every acknowledged commit | 11,326 | 0 |
-| A consumer group with changing members receives every record | 293,440 | 0 |
-| A term has one leader | 22,559 | 0 |
-| S3: a transfer waits a minute. In `flapping` and `overload`, so does any second change | 0 | 0 |
-| S1: `pacelog_catchup_inflight_bytes` stays within a cap of 4 MiB | 922 | 0 |
-| No node exits, franz-go fails no record, and all replicas get in step within 90 s of the last fault | 247 | 0 |
+| P1: an acknowledged append is at its reported offset, on every replica | 1,692,499 | 0 |
+| P2: all readers and replicas see the same record at an offset | 6,491,824 | 0 |
+| P2: no read or tail skips or repeats an offset above its `compaction_point` | 447,751 | 0 |
+| P2: only sent records are served, and no damaged one | 6,510,618 | 0 |
+| `cluster verify` finds no difference | 31 | 0 |
+| P3: HTTP reads, Fetch and ListOffsets at any node reflect every acknowledgement; no valid offset is out of range | 71,291 | 0 |
+| P3: a local read stays within its labels, and obeys `min_offset` | 58,647 | 0 |
+| P4: a record is written at most once | 7,592,132 | 0 |
+| P4: an HTTP batch is written whole or not at all | 380,078 | 0 |
+| P4: the outcome `unwritten` wrote nothing | 49,539 | 0 |
+| Appends keep producer order and real-time order | 571,810 | 0 |
+| Named producers: duplicates, conflicts, old sequences, fencing and the stored state | 133,504 | 0 |
+| Compaction drops only replaced records, and tombstones only on the topic with a short `delete.retention.ms` | 1,262,598 | 0 |
+| No replica ends with a deleted or replaced value | 216,457 | 0 |
+| OffsetFetch at any node reflects every acknowledged commit | 19,188 | 0 |
+| A consumer group with changing members receives every record | 432,788 | 0 |
+| A term has one leader | 33,327 | 0 |
+| S3: a transfer waits a minute. In `flapping` and `overload`, so does any second change | 4 | 0 |
+| S1: `pacelog_catchup_inflight_bytes` stays within a cap of 4 MiB | 474 | 0 |
+| No node exits, franz-go fails no record, and all replicas get in step within 90 s of the last fault | 502 | 0 |
 
 Checked once, by command, on earlier commits:
 
