@@ -1,6 +1,6 @@
 # Comparison with Kafka, NATS, Dragonboat and the floor program
 
-The method and its inequalities are in [bench/README.md](../bench/README.md). All runs below used an otherwise idle VM with 32 AMD EPYC vCPUs and one virtual ext4 disk: 6 nodes pinned to 4 cores each, 200 groups, 4,000 producer connections, telemetry records, and `--verify=false`. Entries list every run in order.
+The method and its inequalities are in [bench/README.md](../bench/README.md). Except in the last section, all runs used an otherwise idle VM with 32 AMD EPYC vCPUs and one virtual ext4 disk: 6 nodes pinned to 4 cores each, 200 groups, 4,000 producer connections, telemetry records, and `--verify=false`. Entries list every run in order.
 
 The VM's host had other tenants. † marks a run from a group of runs during which the vCPUs together waited more than 100 s for the host, at least 5% of their time.
 
@@ -59,9 +59,21 @@ Commit 588306a, 30,000 appends/s, 60 s of downtime (0.9 GB of records per return
 
 Kafka's time includes the start of the JVM and log recovery. Its writes go through background writeback, which cgroup v1 does not limit, so in effect only the network limit applied to it. Dragonboat's queue limits of 64 MiB did not bound its memory; smaller ones were not tried.
 
-## Not measured here
+## Later runs of pacelog
 
-- Kafka without fsync in steady state with the final settings, three times, and the highest rate of either Kafka variant.
-- The rack restart with a replication quota (so the default of 70 MiB/s is a guess), with Kafka's fsync, with NATS, and with random bytes. Kafka with fsync and NATS do not sustain the rate even without a restart.
-- The cells `hot-group`, `batch` and `idle`.
-- pacelog in any cell but the steady state, and any later commit.
+[docs/performance.md](../docs/performance.md) has the runs of commits d5ab82b and be771c5, and lists what was not measured. Kafka's replication quota was never tuned, so the default of 70 MiB/s is a guess.
+
+p99 in ms at each step of the rate search, commit d5ab82b, with the systems alternating:
+
+| Thousand appends/s | 30 | 45 | 60 | 80 | 100 | 130 | 160 | 200 | 250 | 300 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| pacelog, run 1 | 7.4 | 8.8 | 11.4 | 10.8 | 13.4 | 332 | 385 | | | |
+| pacelog, run 2 | 5.1 | 6.8 | 10.4 | 13.8 | 15.9 | 18.0 | 17.2 | 31.5 | unfinished | unfinished |
+| pacelog, run 3 | 6.0 | 6.8 | 8.3 | 9.5 | 14.2 | 17.7 | 19.3 | 30.3 | 40.2 | unfinished |
+| Kafka, no fsync, run 1 | 21.0 | 27.3 | 36.9 | 49.4 | 66.6 | 762 | | | | |
+| Kafka, no fsync, run 2 | 15.5 | 56.6 | 29.1 | 38.9 | 48.1 | 65.5 | unfinished | | | |
+| Kafka, no fsync, run 3 | 15.4 | 21.2 | 28.0 | 34.6 | 42.2 | 52.5 | 71.7 | | | |
+
+The first runs of pacelog and Kafka here, and those of both systems in `batch`, all failed at 130,000 to 150,000 records/s, each on a new VM. A limit of the VM, such as the first touch of its memory or disk blocks, would explain that; it was not tested. Kafka with fsync has no later run in `batch`, so pacelog's second run has no fair counterpart.
+
+**A false pass.** The first trial of `hot-group` reported 500,000 appends/s with a p99 of 0. One goroutine generated the whole group's load and fell so far behind that the measured windows were empty. A step whose last window is empty now fails, and a topic with few groups is spread over the generators by producer. The earlier searches above all ended on failed steps, so none ran away like this.
