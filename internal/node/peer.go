@@ -150,6 +150,8 @@ func (n *Node) updateLiveness(p *peer) {
 	p.link.Connection++
 	n.topology.setAlive(p.id, isAlive)
 	if isAlive {
+		// Not left to the next tick: the front ends refuse clients while the flag is set.
+		n.topology.setIsolated(false)
 		p.needsDirectory = true
 		n.logger.Info("peer is up", "peer", p.id)
 	} else {

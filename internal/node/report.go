@@ -89,7 +89,7 @@ type Report struct {
 	Cluster     ids.Cluster     `json:"cluster,string"`
 	Incarnation ids.Incarnation `json:"incarnation,string"`
 	Uptime      time.Duration   `json:"uptime_ns"`
-	// IsReady means that the node has joined, and that every replica placed on it is a voter in step.
+	// IsReady means that the node has joined and is not isolated, and that every replica placed on it is a voter in step.
 	IsReady       bool `json:"is_ready"`
 	ReplicaCount  int  `json:"replica_count"`
 	InStepCount   int  `json:"in_step_count"`

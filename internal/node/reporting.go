@@ -57,7 +57,7 @@ func (n *Node) buildReport(includeReplica func(ids.Group) bool) *Report {
 			report.Replicas = append(report.Replicas, g.buildReport())
 		}
 	}
-	report.IsReady = n.IsCatalogCurrent() && readyCount == n.control.reader.placedCount && !health.IsFailed && !n.isStopped
+	report.IsReady = !n.IsIsolated() && n.IsCatalogCurrent() && readyCount == n.control.reader.placedCount && !health.IsFailed && !n.isStopped
 	if n.leading.diskProblem != "" {
 		report.Problems = append(report.Problems, n.leading.diskProblem)
 	}
