@@ -125,6 +125,7 @@ No node took a power loss for damage.
 | cdf2782 | 3, 5,000 (16 MB retained) | 11 | 38 s | | | | Stopped by the readiness bug |
 | 49f4bdc | 3, 5,000 | 11 | 17 min | 152 | 15.3 million | | Stopped by the port clash; history not checked |
 | 49f4bdc | 5, 1,000 | 12 | 30 min | 275 | 9,321,257 | 3,953,574 | No violation; replicas equal |
+| ee30523 | 3, 5,000 | 11 | 30 min | 244 | 27,450,621 | 3,831,987 | No violation |
 
 The whole package passes in 307 s on 2 cores, and in 219 s on 32 cores at a load average of 150.
 
@@ -140,3 +141,10 @@ A third review of 1a077c7, by a model that wrote none of it and ran no test: **t
 F06 is (one 6 s window within 3 minutes must pass; the rate is summed over all groups), and so is the slow disk (timeout 90 s; its delay range is still the narrowed one).
 Rule 4 is not while any member, even a learner, is on `faults.victim`: the new voters alone then count without an exit entry, and `victim` is never cleared after a repair. Limit that exemption to unrepaired damage.
 Applied indexes have the running maximum, but a follower without a gap may still understate its index. Contrary to the last item above, the simulator's `checkPosition` rejects only overstatement; it should require the exact log end from a replica without a gap.
+
+### A ready node refused clients
+
+`TestF20ResumedLeaderServesNoStaleRead` failed in a full run at 512f257: a new connection to a node that had just reported itself ready was closed.
+With eight copies of the test at once it failed 27 times in at most 40 runs. The flag that makes an isolated node refuse clients was cleared only at
+the next tick, up to 25 ms after a peer returned, and readiness ignored it. Since d4375ba the flag is cleared when a peer comes up, and an isolated node
+is not ready. The unchanged test then passed 60 of 60 runs, twelve at once. The audit and the 100,100 simulator seeds ran before this change.
