@@ -148,3 +148,8 @@ Applied indexes have the running maximum, but a follower without a gap may still
 With eight copies of the test at once it failed 27 times in at most 40 runs. The flag that makes an isolated node refuse clients was cleared only at
 the next tick, up to 25 ms after a peer returned, and readiness ignored it. Since d4375ba the flag is cleared when a peer comes up, and an isolated node
 is not ready. The unchanged test then passed 60 of 60 runs, twelve at once. The audit and the 100,100 simulator seeds ran before this change.
+
+### The slow disk's range is restored
+
+The simulator's slow disk adds 10 to 400 ms again. Seeds 1 to 5,000 pass with it; the run of 100,100 seeds had the narrower range.
+The other narrowed limit stands: no disk is rolled back while a node is unregistered.

@@ -302,7 +302,7 @@ func (c *cluster) fillDisk() {
 
 func (c *cluster) slowDisk() {
 	s := c.drawFaultTarget()
-	s.extraDiskDelay = c.drawDuration(5*time.Millisecond, 300*time.Millisecond)
+	s.extraDiskDelay = c.drawDuration(10*time.Millisecond, 400*time.Millisecond)
 	c.scheduleUndo(func() { s.extraDiskDelay = 0 })
 }
 
