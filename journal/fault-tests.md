@@ -153,3 +153,8 @@ is not ready. The unchanged test then passed 60 of 60 runs, twelve at once. The 
 
 The simulator's slow disk adds 10 to 400 ms again. Seeds 1 to 5,000 pass with it; the run of 100,100 seeds had the narrower range.
 The other narrowed limit stands: no disk is rolled back while a node is unregistered.
+
+### Verification right after a decommission
+
+`TestRecoverAfterTwoNodesAreGone` failed in 4 of 61 runs: `cluster verify` reported the metadata group as incomplete, because it still
+asked the two lost nodes. It reported no difference. Skipping nodes that the catalog lists as decommissioned did not help (3 of those failures).
