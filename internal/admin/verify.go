@@ -38,6 +38,10 @@ func (s *Service) verifyGroup(request *http.Request, body *api.VerifyRequest) (*
 	result := &api.GroupVerification{Group: group.GetName(), NextOffset: body.StartOffset, EndOffset: body.EndOffset}
 	var replicas []ids.Node
 	for _, id := range members {
+		// The metadata group drops a learner only after the catalog has recorded its decommissioning.
+		if registered := catalog.Nodes[id]; registered != nil && registered.State == controller.NodeDecommissioned {
+			continue
+		}
 		switch report := state.findReplica(id, group.ID); {
 		case state.reports[id] == nil:
 			result.Skipped = append(result.Skipped, fmt.Sprintf("node %d did not answer", id))
