@@ -157,4 +157,5 @@ The other narrowed limit stands: no disk is rolled back while a node is unregist
 ### Verification right after a decommission
 
 `TestRecoverAfterTwoNodesAreGone` failed in 4 of 61 runs: `cluster verify` reported the metadata group as incomplete, because it still
-asked the two lost nodes. It reported no difference. Skipping nodes that the catalog lists as decommissioned did not help (3 of those failures).
+asked the two lost nodes. It reported no difference. Verification now leaves out decommissioned nodes, and the unchanged test passed 120 of 120 runs.
+A first trial of that fix seemed to fail, because `go test -overlay` does not reach the server binary that the test builds.
