@@ -11,13 +11,14 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
+	"pacelog/internal/version"
 )
 
 // NewCatalog returns the catalog before any record, with default settings.
 func NewCatalog() *Catalog {
 	catalog := &Catalog{
 		Nodes: map[ids.Node]*Node{}, Topics: map[string]*Topic{}, Groups: map[ids.Group]*Group{},
-		SettingOverrides: map[string]string{}, NextGroup: ids.MetadataGroup + 1,
+		SettingOverrides: map[string]string{}, NextGroup: ids.MetadataGroup + 1, ClusterVersion: version.NewestCluster,
 		topicsByID: map[[16]byte]*Topic{}, users: map[string]string{}, exactACLs: map[string][]ACL{},
 	}
 	if err := parseOptions(clusterOptions, "cluster", nil, &catalog.Settings); err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/version"
 )
 
 // OffsetsTopic is the internal, compacted topic that holds consumer groups' state.
@@ -100,6 +101,8 @@ type Catalog struct {
 	Topics   map[string]*Topic
 	Groups   map[ids.Group]*Group // includes the metadata group once the cluster is founded
 	Settings Settings
+	// ClusterVersion bounds the records, commands and settings that the catalog accepts.
+	ClusterVersion version.Cluster
 	// NextGroup is above every group ID ever assigned.
 	NextGroup ids.Group
 	// SettingOverrides holds the cluster settings that were given explicitly, the decoy secret, and reserved names.

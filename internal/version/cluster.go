@@ -1,0 +1,16 @@
+package version
+
+// Cluster selects the file formats, log entries and peer messages that nodes may write. It equals the format of
+// their data directories, and never decreases.
+type Cluster int
+
+// The cluster versions.
+const (
+	Cluster2 Cluster = 2 // what release 0.2.0 understands
+	Cluster3 Cluster = 3 // what release 0.3.0 understands
+
+	// OldestCluster is the version of a cluster that has not stored one.
+	OldestCluster = Cluster2
+	// NewestCluster is the version of a new cluster.
+	NewestCluster = Cluster3
+)
