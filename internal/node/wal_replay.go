@@ -2,6 +2,7 @@ package node
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -14,6 +15,10 @@ import (
 	"pacelog/internal/storage/wal"
 	"pacelog/internal/wire"
 )
+
+// errUndecodableWAL is a failure to replay records whose checksums are correct. That is a software error, which
+// other nodes are likely to have too, so it must not quarantine the data as vfs.ErrDamaged does.
+var errUndecodableWAL = errors.New("this build cannot replay an intact WAL; keep the data directory for a corrected build")
 
 // replay rebuilds what a WAL holds. It touches no state of the node, so it also reads quarantined data.
 type replay struct {
@@ -38,17 +43,17 @@ func (n *Node) newReplay(salvagedGroup ids.Group) *replay {
 func (r *replay) applyPayload(sequence uint64, stored []byte) error {
 	payload, err := expandWALPayload(stored)
 	if err != nil {
-		return fmt.Errorf("%w: compressed WAL payload %d: %w", vfs.ErrDamaged, sequence, err)
+		return fmt.Errorf("%w: compressed WAL payload %d: %w", errUndecodableWAL, sequence, err)
 	}
 	pin := walPin{sequence, r.position}
 	r.position += vfs.AlignUp(int64(len(payload)) + 1)
 	for len(payload) > 0 {
 		if len(payload) < 4 || uint64(binary.LittleEndian.Uint32(payload)) > uint64(len(payload)-4) {
-			return fmt.Errorf("%w: WAL payload %d ends inside a record", vfs.ErrDamaged, sequence)
+			return fmt.Errorf("%w: WAL payload %d ends inside a record", errUndecodableWAL, sequence)
 		}
 		end := 4 + int(binary.LittleEndian.Uint32(payload))
 		if err := r.applyRecord(pin, &wire.Reader{Buffer: payload[4:end]}); err != nil {
-			return fmt.Errorf("%w: WAL payload %d: %w", vfs.ErrDamaged, sequence, err)
+			return fmt.Errorf("%w: WAL payload %d: %w", errUndecodableWAL, sequence, err)
 		}
 		payload = payload[end:]
 	}
@@ -114,8 +119,8 @@ func (n *Node) replayWAL() error {
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.groups)) {
 		if r.groups[id] == nil {
-			_ = log.Close() // the damage is the error to report
-			return fmt.Errorf("%w: the WAL has records of group %d but no base", vfs.ErrDamaged, id)
+			_ = log.Close() // nothing was written
+			return fmt.Errorf("%w: the WAL has records of group %d but no base", errUndecodableWAL, id)
 		}
 	}
 	if err := n.openMarker(directory, log.GetLastSequence(), r.boots); err != nil {

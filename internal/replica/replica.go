@@ -3,6 +3,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -93,7 +94,7 @@ func DecodeBase(host Host, reader *wire.Reader) (*Replica, error) {
 // IsWellFormed implements raft.StateMachine. The leader has validated the records themselves.
 func (r *Replica) IsWellFormed(entry *raft.Entry) bool {
 	if entry.Kind != entryBatch && entry.Kind != entryNamedBatch {
-		return true
+		return entry.Kind >= raft.EntryLeader && entry.Kind < entryKindEnd
 	}
 	data, _ := splitBatchEntry(entry)
 	return len(data) >= batch.HeaderBytes && data.GetSize() == len(data) && data.GetOffsetCount() > 0
@@ -115,6 +116,9 @@ func (r *Replica) Apply(entry *raft.Entry) int64 {
 		r.applyGroupCount(entry)
 	case raft.EntryLeader:
 		r.state.applyLeaderChange(entry)
+	case raft.EntryMembership: // consensus applies it
+	default:
+		panic(fmt.Sprintf("replica: entry %d has kind %d, which Apply does not handle", entry.Index, entry.Kind))
 	}
 	return r.state.NextOffset
 }

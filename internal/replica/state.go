@@ -14,6 +14,8 @@ const (
 	entryExpiry                                  // the times before which idle producers expire
 	entrySettings                                // a Settings
 	entryGroupCount                              // a Version whose Number is the topic's group count
+
+	entryKindEnd // kinds from here on are never stored or acknowledged
 )
 
 // leaderHistoryLength is how many leader changes the replicated state keeps.

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/raft"
+)
+
+func TestUndecodableRecordStopsTheStartAndKeepsTheData(t *testing.T) {
+	for name, writeRecord := range map[string]func(*group){
+		"consensus record kind": func(g *group) {
+			g.BeginRecord().PutByte(200)
+			g.EndRecord(false)
+		},
+		"truncated record": func(g *group) {
+			g.BeginRecord()
+			g.EndRecord(false)
+		},
+		"entry kind": func(g *group) { g.Raft.Propose(raft.Entry{Kind: 200}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			m, commitIndex := s.leader, s.leader.getGroup().Raft.GetCommitIndex()
+			m.loop.Post(func() { writeRecord(m.getGroup()) })
+			s.runFor(50 * time.Millisecond)
+			require.Equal(t, commitIndex, m.getGroup().Raft.GetCommitIndex())
+
+			s.cutPower(m)
+			files := m.fs.ListFiles()
+			require.ErrorIs(t, m.open(), errUndecodableWAL)
+			require.Equal(t, files, m.fs.ListFiles())
+			s.cutPower(m)
+			s.appendKeys("after")
+		})
+	}
+}
