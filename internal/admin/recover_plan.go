@@ -166,6 +166,9 @@ func planRecovery(group *controller.Group, copies map[ids.Node]*node.GroupCopies
 	for _, other := range survivors {
 		recovery.Candidates = append(recovery.Candidates, other.RecoveryCandidate)
 		request.KnownTerm = max(request.KnownTerm, other.report.Position.Term)
+		if other != source && copies[other.Node].CanShareState {
+			request.Donors = append(request.Donors, node.Donor{Node: other.Node, StoreID: other.report.StoreID})
+		}
 	}
 	for _, gap := range lost {
 		recovery.LostOffsetCount += gap.End - gap.Start

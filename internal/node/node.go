@@ -129,6 +129,7 @@ func (n *Node) start() {
 	n.calls.handlers[methodGetVoterStates] = n.serveVoterStates
 	n.calls.handlers[methodCompareHistories] = n.compareHistories
 	n.calls.handlers[methodReadCopy] = n.serveCopyRead
+	n.calls.handlers[methodReadState] = n.serveStateRead
 	n.saveNodeState()
 	// Peers learn of this boot only once a later boot is certain to know of it too.
 	n.afterSync(n.startNetwork)

@@ -22,6 +22,7 @@ type RecoveryRequest struct {
 	StoreID        uint64    `json:"store_id,string"` // of that replica, or 0 for the most complete
 	KnownTerm      uint64    `json:"known_term"`      // the group's highest term on any reachable node
 	Fills          []Fill    `json:"fills"`           // for the replica's gaps
+	Donors         []Donor   `json:"donors"`
 }
 
 // CopyReport describes a current or quarantined replica for the planning of a recovery.
@@ -43,6 +44,8 @@ type GroupCopies struct {
 	KnownTerm   uint64          `json:"known_term"` // the last that a leader announced
 	// IsRecovering means that a recovery is running on the node. No copy is listed then.
 	IsRecovering bool `json:"is_recovering"`
+	// CanShareState means that the node's copies can be a Donor. Older releases omit it.
+	CanShareState bool `json:"can_share_state"`
 }
 
 type quarantinedReplica struct {
@@ -121,6 +124,7 @@ func (g *group) buildCopyReport() CopyReport {
 func (n *Node) GetGroupCopies(id ids.Group, done func(*GroupCopies)) {
 	n.loop.Post(func() {
 		copies := &GroupCopies{Incarnation: n.identity.Incarnation, KnownTerm: n.GetGroupView(id).Term, IsRecovering: slices.Contains(n.recoveringGroups, id)}
+		copies.CanShareState = true
 		if copies.IsRecovering {
 			done(copies)
 			return
@@ -192,31 +196,39 @@ func (n *Node) RecoverGroup(request RecoveryRequest, done func(error)) {
 		case g == nil || g.store == nil:
 			finish(fmt.Errorf("node %d has no open replica of group %d", n.config.ID, request.Group))
 		default:
-			g.prepareRecovery(request.Fills, func(err error) {
+			g.prepareRecovery(request, func(states []replica.SharedState, err error) {
 				if err != nil {
 					finish(err)
 				} else {
-					n.recoverGroup(g, request.KnownTerm, finish)
+					n.recoverGroup(g, states, request.KnownTerm, finish)
 				}
 			})
 		}
 	})
 }
 
-// prepareRecovery fills the replica's gaps, which can take minutes, and checks that the recovery is still safe.
-func (g *group) prepareRecovery(fills []Fill, done func(error)) {
+// prepareRecovery fills the replica's gaps, which can take minutes, fetches the state that it lacks, and checks
+// that the recovery is still safe.
+func (g *group) prepareRecovery(request RecoveryRequest, done func([]replica.SharedState, error)) {
 	n := g.node
-	g.fillGaps(fills, func(err error) {
+	finish := func(states []replica.SharedState, err error) {
 		switch leader := n.GetGroupView(g.id).Leader; {
 		case err != nil:
 		case g.isClosed:
 			err = ErrUnavailable
-		case len(fills) > 0 && leader != ids.NoNode && leader != n.config.ID:
+		case len(request.Fills)+len(states) > 0 && leader != ids.NoNode && leader != n.config.ID:
 			err = fmt.Errorf("node %d has become the leader of group %d, which needs no recovery", leader, g.id)
 		case g.id == ids.MetadataGroup && len(g.GetGaps()) > 0:
 			err = fmt.Errorf("the catalog on node %d lacks offsets %v, and recovering from it would delete the topics created there", n.config.ID, g.GetGaps())
 		}
-		done(err)
+		done(states, err)
+	}
+	g.fillGaps(request.Fills, func(err error) {
+		if err != nil {
+			finish(nil, err)
+		} else {
+			g.fetchSharedStates(request.Donors, nil, finish)
+		}
 	})
 }
 
@@ -238,14 +250,16 @@ func (n *Node) recoverQuarantined(request RecoveryRequest, done func(error)) {
 				return
 			}
 			source.group.store = store
-			source.group.prepareRecovery(request.Fills, func(err error) { n.adoptQuarantined(source, err, request.KnownTerm, done) })
+			source.group.prepareRecovery(request, func(states []replica.SharedState, err error) {
+				n.adoptQuarantined(source, states, err, request.KnownTerm, done)
+			})
 		})
 	})
 }
 
 // adoptQuarantined closes the store of source. Unless err is set, it moves the store out of the quarantine and
 // recovers the group from it.
-func (n *Node) adoptQuarantined(source quarantinedReplica, err error, knownTerm uint64, done func(error)) {
+func (n *Node) adoptQuarantined(source quarantinedReplica, states []replica.SharedState, err error, knownTerm uint64, done func(error)) {
 	store, destination := source.group.store, source.group.getStoreDirectory()
 	source.group.store = nil
 	n.loop.Go(func() {
@@ -264,13 +278,13 @@ func (n *Node) adoptQuarantined(source quarantinedReplica, err error, knownTerm 
 		if err != nil {
 			done(err)
 		} else {
-			n.recoverGroup(source.group, knownTerm, done)
+			n.recoverGroup(source.group, states, knownTerm, done)
 		}
 	})
 }
 
 // recoverGroup replaces the local replica by a new one that starts from source's log and segments.
-func (n *Node) recoverGroup(source *group, knownTerm uint64, done func(error)) {
+func (n *Node) recoverGroup(source *group, states []replica.SharedState, knownTerm uint64, done func(error)) {
 	if n.isStopped {
 		done(ErrUnavailable)
 		return
@@ -280,7 +294,7 @@ func (n *Node) recoverGroup(source *group, knownTerm uint64, done func(error)) {
 		n.removeGroup(old, old != source)
 	}
 	var err error
-	if g.Replica, err = source.PlanRecovery(g, raft.Member{Node: n.config.ID, Incarnation: n.identity.Incarnation}, knownTerm); err != nil {
+	if g.Replica, err = source.PlanRecovery(g, raft.Member{Node: n.config.ID, Incarnation: n.identity.Incarnation}, knownTerm, states...); err != nil {
 		done(err)
 		return
 	}

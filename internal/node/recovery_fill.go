@@ -23,9 +23,9 @@ const (
 	fillTimeout    = time.Minute
 )
 
-// The first byte of a reply to methodReadCopy.
+// The first byte of a reply to methodReadCopy or methodReadState.
 const (
-	replyBlocks byte = iota
+	replyContent byte = iota
 	replyError
 )
 
@@ -87,16 +87,31 @@ func (g *group) writeDurably(blocks []segment.Block, estimatedBytes int, done fu
 	}, done)
 }
 
-func decodeCopyReply(result CallResult, requested segment.Range) ([]segment.Block, error) {
+func wrapCopyReply(content []byte, err error) []byte {
+	if err != nil {
+		return append([]byte{replyError}, err.Error()...)
+	}
+	return append([]byte{replyContent}, content...)
+}
+
+func unwrapCopyReply(result CallResult) ([]byte, error) {
 	switch {
 	case result.Err != nil:
 		return nil, fmt.Errorf("no answer: %w", ErrUnavailable)
 	case len(result.Payload) == 0:
 		return nil, errors.New("empty answer")
-	case result.Payload[0] != replyBlocks:
+	case result.Payload[0] != replyContent:
 		return nil, fmt.Errorf("%.500s", result.Payload[1:])
 	}
-	blocks, err := segment.DecodeBlocks(result.Payload[1:])
+	return result.Payload[1:], nil
+}
+
+func decodeCopyReply(result CallResult, requested segment.Range) ([]segment.Block, error) {
+	content, err := unwrapCopyReply(result)
+	if err != nil {
+		return nil, err
+	}
+	blocks, err := segment.DecodeBlocks(content)
 	if err == nil && (len(blocks) == 0 || blocks[0].Start > requested.Start || blocks[len(blocks)-1].End <= requested.Start) {
 		err = fmt.Errorf("the answer lacks offset %d", requested.Start)
 	}
@@ -108,14 +123,11 @@ func (n *Node) serveCopyRead(payload []byte, reply func([]byte)) {
 	var request copyRead
 	var blocks []segment.Block
 	finish := func(err error) {
-		answer := []byte{replyBlocks}
+		var content []byte
 		for index := range blocks {
-			answer = append(answer, blocks[index].Encoded...)
+			content = append(content, blocks[index].Encoded...)
 		}
-		if err != nil {
-			answer = append([]byte{replyError}, err.Error()...)
-		}
-		reply(answer)
+		reply(wrapCopyReply(content, err))
 	}
 	err := json.Unmarshal(payload, &request)
 	g, current := n.groups[request.Group], n.identity
@@ -168,5 +180,9 @@ func (n *Node) encodeSalvaged(g *group, request copyRead) ([]segment.Block, erro
 	if g != nil && g.storeID == request.StoreID {
 		return n.limits.segments.EncodeBlocks(g.GetBatchesInMemory(request.Offsets, fillChunkBytes), true), nil
 	}
-	return nil, fmt.Errorf("no copy of group %d has store ID %016x", request.Group, request.StoreID)
+	return nil, newMissingCopyError(request.Group, request.StoreID)
+}
+
+func newMissingCopyError(id ids.Group, storeID uint64) error {
+	return fmt.Errorf("no copy of group %d has store ID %016x", id, storeID)
 }

@@ -9,19 +9,25 @@ import (
 // records. A recovered group would otherwise assign those offsets again, and read the old records there.
 // It is only for a replica that no longer takes part in its group.
 func (r *Replica) AdoptStoredRecords() {
+	if !r.isStoreAheadOfLog() {
+		return
+	}
 	coverage, state := r.holdings.coverage, &r.state
-	if len(coverage.Written) == 0 {
-		return
-	}
-	storedEnd := coverage.Written[len(coverage.Written)-1].End
-	if storedEnd <= state.NextOffset || r.hasUncommittedPrefix(storedEnd, coverage.EndDigest) {
-		return
-	}
+	r.noteUnappliedEntries(state.NextOffset)
 	r.Raft.DiscardUncommitted()
-	state.NextOffset, state.Digest = storedEnd, coverage.EndDigest
+	state.NextOffset, state.Digest = coverage.Written[len(coverage.Written)-1].End, coverage.EndDigest
 	state.CompactionPoint, state.PurgePoint = max(state.CompactionPoint, coverage.CompactedThrough), max(state.PurgePoint, coverage.PurgedThrough)
 	r.holdings.isStale = true
 	r.RefreshGaps(coverage)
+}
+
+func (r *Replica) isStoreAheadOfLog() bool {
+	coverage := r.holdings.coverage
+	if len(coverage.Written) == 0 {
+		return false
+	}
+	storedEnd := coverage.Written[len(coverage.Written)-1].End
+	return storedEnd > r.state.NextOffset && !r.hasUncommittedPrefix(storedEnd, coverage.EndDigest)
 }
 
 // hasUncommittedPrefix reports whether the uncommitted entries reach offset with the expected digest.
@@ -37,10 +43,14 @@ func (r *Replica) hasUncommittedPrefix(offset int64, expectedDigest uint64) bool
 	return false
 }
 
-// PlanRecovery returns a replica that starts from everything r holds, as the only voter of the group, on
+// PlanRecovery returns a replica that starts from everything in r and states, as the only voter of the group, on
 // the given node and after knownTerm. r must be discarded. The new replica uses r's segments.
-func (r *Replica) PlanRecovery(host Host, node raft.Member, knownTerm uint64) (*Replica, error) {
+func (r *Replica) PlanRecovery(host Host, node raft.Member, knownTerm uint64, states ...SharedState) (*Replica, error) {
 	r.AdoptStoredRecords()
+	r.Raft.CommitAll()
+	for _, state := range states {
+		r.mergeState(state)
+	}
 	knownTerm = max(knownTerm, r.Raft.GetTerm())
 	self, checkpoint := r.Raft.PlanRecovery(node.Node, node.Incarnation, knownTerm)
 	recovered, err := New(host, self, checkpoint)

@@ -36,6 +36,8 @@ type Replica struct {
 	bypass    walBypass
 	// hasLostEntries means that SalvageRecord has skipped some.
 	hasLostEntries bool
+	// firstUnappliedOffset is nil unless a salvage or AdoptStoredRecords has skipped entries.
+	firstUnappliedOffset *int64
 
 	// Leader only: the log's end, the newest values in it, and the producers with entries above the commit index.
 	proposedOffset     int64

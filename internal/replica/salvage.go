@@ -10,8 +10,12 @@ import (
 // SalvageRecord applies a record of a WAL that may have lost earlier ones; see raft.Group.SalvageRecord. The
 // batches of skipped entries become a gap. FinishSalvage follows the last record.
 func (r *Replica) SalvageRecord(record *wire.Reader, canSkip bool) error {
+	offset := r.state.NextOffset
 	hasSkipped, err := r.Raft.SalvageRecord(record, canSkip)
-	r.hasLostEntries = r.hasLostEntries || hasSkipped
+	if hasSkipped {
+		r.hasLostEntries = true
+		r.noteUnappliedEntries(offset)
+	}
 	return err
 }
 

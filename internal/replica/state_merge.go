@@ -1,0 +1,163 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A replica that is being recovered can hold records whose entries it never applied: its WAL has lost them, and
+// its segments or another survivor supply the records. The state that those entries produced comes from the
+// other survivors.
+
+// StateRequest asks a survivor for the replicated state that a replica being recovered may lack.
+type StateRequest struct {
+	History History // of the requester
+	// FirstUnappliedOffset is where the requester's state stops reflecting every entry.
+	FirstUnappliedOffset int64
+	GroupCount           Version // of the requester
+	// Digest is the requester's at CommitOffset. It confirms entries of which the requester has only the records.
+	CommitOffset int64
+	Digest       uint64
+}
+
+// noteUnappliedEntries records that entries at or after offset were skipped.
+func (r *Replica) noteUnappliedEntries(offset int64) {
+	if r.firstUnappliedOffset == nil {
+		r.firstUnappliedOffset = &offset
+	}
+}
+
+// NewStateRequest returns nil if the replica has applied the entry of every record that it holds.
+func (r *Replica) NewStateRequest() *StateRequest {
+	offset := r.firstUnappliedOffset
+	if offset == nil && r.isStoreAheadOfLog() {
+		offset = &r.state.NextOffset
+	}
+	if offset == nil {
+		return nil
+	}
+	return &StateRequest{r.GetWholeHistory(), *offset, r.state.GroupCount, r.state.NextOffset, r.state.Digest}
+}
+
+// EncodeSharedState answers request with the state of the entries, uncommitted ones included, that belong to the
+// requester's log too. It does not modify r.
+func (r *Replica) EncodeSharedState(request *StateRequest) ([]byte, error) {
+	shared, err := r.decodeDetachedState(r.EncodeState())
+	if err != nil {
+		return nil, err
+	}
+	history := r.GetWholeHistory()
+	sharedEnd := request.History.FindSharedEnd(&history, r.state.NextOffset)
+	if r.hasUncommittedPrefix(request.CommitOffset, request.Digest) {
+		sharedEnd = max(sharedEnd, request.CommitOffset)
+	}
+	for _, entry := range r.Raft.GetUncommittedEntries() {
+		if term, isKnown := request.History.findTermAt(entry.Index); !isKnown || term.Term != entry.Term {
+			// The requester's WAL may have lost the start of the term. The records still fill its gaps.
+			if shared.state.NextOffset >= sharedEnd {
+				break
+			}
+		}
+		shared.Apply(&entry)
+	}
+	if r.state.NextOffset > sharedEnd {
+		shared.state = State{MaxExpiredProducerID: -1} // it results from another history
+	}
+	needsPreviousAppends := request.GroupCount.IsBefore(shared.state.GroupCount)
+	var producers producerTable
+	for _, p := range shared.producers.list {
+		p.truncateWindow(sharedEnd)
+		if !needsPreviousAppends {
+			p.beforeGroupCount = nil
+		}
+		if p.windowCount > 0 && (p.window[0].offset >= request.FirstUnappliedOffset || p.beforeGroupCount != nil) {
+			*producers.getOrCreate(p.key) = *p
+		}
+	}
+	shared.producers = producers
+	return shared.EncodeState(), nil
+}
+
+// decodeDetachedState returns a replica that has only the encoded state, and no consensus.
+func (r *Replica) decodeDetachedState(encoded []byte) (*Replica, error) {
+	detached := newReplica(r.host)
+	install, err := detached.DecodeState(encoded)
+	if err == nil {
+		install()
+	}
+	return detached, err
+}
+
+// SharedState is a survivor's answer to a StateRequest.
+type SharedState struct{ replica *Replica }
+
+// DecodeSharedState reads what EncodeSharedState returned.
+func (r *Replica) DecodeSharedState(encoded []byte) (SharedState, error) {
+	detached, err := r.decodeDetachedState(encoded)
+	return SharedState{detached}, err
+}
+
+// mergeState adds shared to a replica that has committed its whole log.
+func (r *Replica) mergeState(shared SharedState) {
+	state, other := &r.state, &shared.replica.state
+	state.LogStart = max(state.LogStart, min(other.LogStart, state.NextOffset))
+	state.CompactionPoint = max(state.CompactionPoint, min(other.CompactionPoint, state.NextOffset))
+	state.PurgePoint = max(state.PurgePoint, min(other.PurgePoint, state.CompactionPoint))
+	state.MaxExpiredProducerID = max(state.MaxExpiredProducerID, other.MaxExpiredProducerID)
+	if state.Settings.Version.IsBefore(other.Settings.Version) {
+		state.Settings = other.Settings
+	}
+	hasNewerGroupCount := state.GroupCount.IsBefore(other.GroupCount)
+	if hasNewerGroupCount {
+		state.GroupCount = other.GroupCount
+	}
+	for _, p := range shared.replica.producers.list {
+		if p.truncateWindow(state.NextOffset); p.windowCount == 0 {
+			continue
+		}
+		own := r.producers.getOrCreate(p.key)
+		beforeGroupCount := own.beforeGroupCount
+		if hasNewerGroupCount {
+			beforeGroupCount = p.beforeGroupCount
+		}
+		*own = mergeProducers(*own, *p)
+		own.beforeGroupCount = beforeGroupCount
+	}
+}
+
+// truncateWindow forgets the appends at or after endOffset.
+func (p *producer) truncateWindow(endOffset int64) {
+	for p.windowCount > 0 && p.window[0].offset >= endOffset {
+		if p.key.name == "" {
+			p.sequenceCount -= p.getLastOffsetCount()
+		}
+		p.windowCount = copy(p.window[:], p.window[1:p.windowCount])
+	}
+}
+
+// getLastOffsetCount returns how many sequences a Kafka producer's last batch took.
+func (p *producer) getLastOffsetCount() int64 { return int64(p.window[0].check) }
+
+// mergeProducers combines two states of one producer that result from different entries of one log.
+func mergeProducers(newer, older producer) producer {
+	if newer.windowCount == 0 || newer.window[0].offset < older.window[0].offset {
+		newer, older = older, newer
+	}
+	if older.windowCount == 0 || older.epoch != newer.epoch || older.owner != newer.owner {
+		return newer
+	}
+	distance := newer.window[0].sequence - older.window[0].sequence
+	isKafka := newer.key.name == ""
+	if isKafka && distance&sequenceMask > sequenceMask/2 || !isKafka && distance < 0 {
+		return newer // the producer expired, and started again at a lower sequence
+	}
+	if isKafka {
+		addedCount := distance&sequenceMask + newer.getLastOffsetCount() - older.getLastOffsetCount()
+		newer.sequenceCount = max(newer.sequenceCount, older.sequenceCount+addedCount)
+	}
+	window := slices.Concat(newer.window[:newer.windowCount], older.window[:older.windowCount])
+	slices.SortStableFunc(window, func(a, b rememberedAppend) int { return cmp.Compare(b.offset, a.offset) })
+	window = slices.CompactFunc(window, func(a, b rememberedAppend) bool { return a.offset == b.offset })
+	newer.windowCount = copy(newer.window[:], window)
+	return newer
+}
