@@ -80,6 +80,7 @@ func (g *group) tryAppend(request *AppendRequest, isOvertaking bool) bool {
 		request.finish(replica.Outcome{Err: ErrNotLeader})
 		return true
 	}
+	g.ProposeClusterVersion(n.GetClusterVersion())
 	request.proposeTime = n.now()
 	var reason error
 	proposal := replica.Proposal{

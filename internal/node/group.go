@@ -178,6 +178,9 @@ func (n *Node) tickGroups() {
 			g.Raft.Tick(maxTailBytes)
 		}
 		n.tailBytes += g.Raft.GetTailBytes()
+		if g.Raft.CanPropose() {
+			g.ProposeClusterVersion(n.GetClusterVersion())
+		}
 		g.tickRequests()
 		g.tickFlush()
 		if (g.Raft.GetRole() == raft.Leader) != (g.ledTerm != 0) || len(g.heldAppends) > 0 {

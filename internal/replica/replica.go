@@ -11,6 +11,7 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/raft"
 	"pacelog/internal/storage/segment"
+	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
@@ -40,11 +41,12 @@ type Replica struct {
 	firstUnappliedOffset *int64
 
 	// Leader only: the log's end, the newest values in it, and the producers with entries above the commit index.
-	proposedOffset     int64
-	proposedSettings   Settings
-	proposedGroupCount Version
-	pendingProducers   map[producerKey]*producer
-	waiters            []waiter
+	proposedOffset         int64
+	proposedSettings       Settings
+	proposedGroupCount     Version
+	proposedClusterVersion version.Cluster
+	pendingProducers       map[producerKey]*producer
+	waiters                []waiter
 }
 
 // pendingProducerPool recycles the elements of pendingProducers, of which most appends need one.
@@ -116,6 +118,8 @@ func (r *Replica) Apply(entry *raft.Entry) int64 {
 		r.state.Settings.applyEntry(entry)
 	case entryGroupCount:
 		r.applyGroupCount(entry)
+	case entryClusterVersion:
+		r.applyClusterVersion(entry)
 	case raft.EntryLeader:
 		r.state.applyLeaderChange(entry)
 	case raft.EntryMembership: // consensus applies it
@@ -143,11 +147,14 @@ func (r *Replica) applyBatch(entry *raft.Entry) {
 func (r *Replica) NewLeaderEntry(cause raft.Cause) raft.Entry {
 	r.proposedOffset, r.pendingProducers = r.state.NextOffset, map[producerKey]*producer{}
 	r.proposedSettings, r.proposedGroupCount = r.state.Settings, r.state.GroupCount
+	r.proposedClusterVersion = r.state.GetClusterVersion()
 	entries := r.Raft.GetUncommittedEntries()
 	for i := range entries {
 		switch entry := &entries[i]; entry.Kind {
 		case entrySettings:
 			r.proposedSettings.applyEntry(entry)
+		case entryClusterVersion:
+			r.proposedClusterVersion = decodeClusterVersion(entry)
 		case entryGroupCount:
 			r.proposedGroupCount = decodeVersion(&wire.Reader{Buffer: entry.Data})
 		case entryBatch, entryNamedBatch:

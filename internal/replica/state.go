@@ -3,17 +3,19 @@ package replica
 import (
 	"pacelog/internal/ids"
 	"pacelog/internal/raft"
+	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
 // The entry kinds of a replica. The values are part of the WAL format.
 const (
-	entryBatch      = raft.FirstUserEntry + iota // a record batch
-	entryNamedBatch                              // a NamedProducer, then a record batch
-	entryRetention                               // a Retention
-	entryExpiry                                  // the times before which idle producers expire
-	entrySettings                                // a Settings
-	entryGroupCount                              // a Version whose Number is the topic's group count
+	entryBatch          = raft.FirstUserEntry + iota // a record batch
+	entryNamedBatch                                  // a NamedProducer, then a record batch
+	entryRetention                                   // a Retention
+	entryExpiry                                      // the times before which idle producers expire
+	entrySettings                                    // a Settings
+	entryGroupCount                                  // a Version whose Number is the topic's group count
+	entryClusterVersion                              // a version.Cluster
 
 	entryKindEnd // kinds from here on are never stored or acknowledged
 )
@@ -49,6 +51,8 @@ type State struct {
 	LeaderChanges        []LeaderChange
 	Settings             Settings
 	GroupCount           Version
+
+	clusterVersion version.Cluster // 0 until the group has committed one
 }
 
 func (t Retention) encode(w *wire.Writer) {
@@ -101,6 +105,7 @@ func (r *Replica) EncodeState() []byte {
 	s.Settings.encode(&w)
 	s.GroupCount.encode(&w)
 	r.producers.encodePreviousAppends(&w)
+	s.encodeSections(&w)
 	return w.Buffer
 }
 
@@ -123,6 +128,7 @@ func (r *Replica) DecodeState(encoded []byte) (func(), error) {
 		state.Settings, state.GroupCount = decodeSettings(&reader), decodeVersion(&reader)
 		producers.decodePreviousAppends(&reader)
 	}
+	state.decodeSections(&reader)
 	return func() {
 		r.noteCheckpointInstall()
 		r.state, r.producers = state, producers
