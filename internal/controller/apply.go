@@ -18,7 +18,7 @@ import (
 func NewCatalog() *Catalog {
 	catalog := &Catalog{
 		Nodes: map[ids.Node]*Node{}, Topics: map[string]*Topic{}, Groups: map[ids.Group]*Group{},
-		SettingOverrides: map[string]string{}, NextGroup: ids.MetadataGroup + 1, ClusterVersion: version.NewestCluster,
+		SettingOverrides: map[string]string{}, NextGroup: ids.MetadataGroup + 1, ClusterVersion: version.OldestCluster,
 		topicsByID: map[[16]byte]*Topic{}, users: map[string]string{}, exactACLs: map[string][]ACL{},
 	}
 	if err := parseOptions(clusterOptions, "cluster", nil, &catalog.Settings); err != nil {
@@ -67,10 +67,7 @@ func (c *Catalog) copyMaps(kind string) {
 func (c *Catalog) applyRecord(kind, name string, value []byte) error {
 	switch kind {
 	case kindFormat:
-		if string(value) != strconv.Itoa(formatVersion) {
-			return fmt.Errorf("the catalog has format %.20q, and this build reads format %d", value, formatVersion)
-		}
-		return nil
+		return c.applyFormat(value)
 	case kindNode:
 		node := &Node{}
 		err := json.Unmarshal(value, node)

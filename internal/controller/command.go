@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/version"
 )
 
 // ErrorCode classifies a refused command.
@@ -52,6 +53,8 @@ type Command struct {
 	DeleteUser    *DeleteUser    `json:"delete_user,omitempty"`
 	AddACL        *ACL           `json:"add_acl,omitempty"`
 	RemoveACL     *ACL           `json:"remove_acl,omitempty"`
+
+	FinalizeUpgrade *version.Cluster `json:"finalize_upgrade,omitempty"`
 
 	OfferDecoySecret *string `json:"offer_decoy_secret,omitempty"` // has no effect once the catalog has one
 }

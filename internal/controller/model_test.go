@@ -11,6 +11,7 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
+	"pacelog/internal/version"
 )
 
 // model is a cluster in which every started move finishes when the test calls finishMoves.
@@ -41,7 +42,7 @@ func newModel(t testing.TB, sizes ...int) *model {
 			seeds = append(seeds, newTestNode(len(seeds)+1, formatRack(rack)))
 		}
 	}
-	m.apply(Found(seeds, ChooseFounders(seeds)))
+	m.apply(Found(seeds, ChooseFounders(seeds), version.NewestCluster))
 	m.finishMoves()
 	return m
 }

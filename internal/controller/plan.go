@@ -30,6 +30,8 @@ func planCommand(catalog *Catalog, view View, command Command) ([]batch.Record, 
 		return planUnskip(catalog, view, command.DeleteForgotten.Groups)
 	case command.AlterSettings != nil:
 		return planAlterSettings(catalog, command.AlterSettings)
+	case command.FinalizeUpgrade != nil:
+		return planFinalizeUpgrade(catalog, view, *command.FinalizeUpgrade)
 	case command.PutUsers != nil:
 		return planPutUsers(catalog, command.PutUsers)
 	case command.DeleteUser != nil:

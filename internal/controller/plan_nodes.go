@@ -6,6 +6,7 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
+	"pacelog/internal/version"
 )
 
 // ChooseFounders picks the first voters of the metadata group from the seeds.
@@ -23,8 +24,8 @@ func ChooseFounders(seeds []Node) []Founder {
 }
 
 // Found returns the first records of a cluster: its seeds, and the metadata group's placement.
-func Found(seeds []Node, founders []Founder) []batch.Record {
-	records := []batch.Record{newRecord(kindFormat, "", encodeJSON(formatVersion))}
+func Found(seeds []Node, founders []Founder, clusterVersion version.Cluster) []batch.Record {
+	records := []batch.Record{newFormatRecord(clusterVersion)}
 	for _, seed := range seeds {
 		seed.State = NodeActive
 		records = append(records, newNodeRecord(seed))

@@ -178,8 +178,8 @@ func TestNoPrefixOfTheCompactedLogDeletesALiveGroup(t *testing.T) {
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
-	_, err := NewCatalog().Apply([]batch.Record{newRecord(kindFormat, "", []byte("2"))})
-	require.ErrorContains(t, err, "this build reads format 1")
+	_, err := NewCatalog().Apply([]batch.Record{newRecord(kindFormat, "", []byte("4"))})
+	require.ErrorContains(t, err, "this build reads formats up to 3")
 }
 
 func FuzzApply(f *testing.F) {

@@ -66,27 +66,10 @@ func (l *layout) newTopic(view View, command *CreateTopic) (*Topic, *Error) {
 	return topic, nil
 }
 
-// CheckVersions refuses to add groups while one of outdatedNodes belongs to the cluster. Such a node would send a
-// named producer's retry to its key's new group without asking the previous one, and so write it twice.
-func (c *AlterTopic) CheckVersions(catalog *Catalog, outdatedNodes []ids.Node) *Error {
-	if topic := catalog.Topics[c.Name]; c.GroupCount == 0 || topic != nil && c.GroupCount <= len(topic.Groups) {
-		return nil
-	}
-	for _, id := range outdatedNodes {
-		if node := catalog.Nodes[id]; node != nil && node.State != NodeDecommissioned {
-			return newError(CodeConflict, "topic %.260q cannot grow to %d groups while node %d runs version 0.1.0; finish the upgrade first", c.Name, c.GroupCount, id)
-		}
-	}
-	return nil
-}
-
 func planAlterTopic(catalog *Catalog, view View, command *AlterTopic) ([]batch.Record, *Error) {
 	previous := catalog.Topics[command.Name]
 	if previous == nil {
 		return nil, newError(CodeNotFound, "topic %.260q does not exist", command.Name)
-	}
-	if err := command.CheckVersions(catalog, view.OutdatedNodes); err != nil {
-		return nil, err
 	}
 	topic := *previous
 	if command.ReplicaCount != 0 {

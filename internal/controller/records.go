@@ -28,9 +28,6 @@ const (
 	kindACL       = "acl" // the name is the ACL's JSON
 )
 
-// formatVersion is the value of the format record.
-const formatVersion = 1
-
 func newRecord(kind, name string, value []byte) batch.Record {
 	return batch.Record{Key: []byte(kind + "/" + name), Value: value}
 }

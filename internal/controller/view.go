@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/version"
 )
 
 // GroupView is what a group's leader last announced.
@@ -25,8 +26,8 @@ type View struct {
 	NewRandom   func() uint64
 	// Generation grows with each recovery of the metadata group.
 	Generation uint64
-	// OutdatedNodes were running version 0.1.0 when they were last heard.
-	OutdatedNodes []ids.Node
+	// MaxClusterVersions holds the newest version that each running node supports.
+	MaxClusterVersions map[ids.Node]version.Cluster
 	// FullNodes have no memory for more producers, which a moved replica would bring.
 	FullNodes []ids.Node
 }

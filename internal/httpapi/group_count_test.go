@@ -23,7 +23,8 @@ import (
 type emptyNetwork struct{}
 
 func (emptyNetwork) Start(transport.Handler, []string)             {}
-func (emptyNetwork) SetCluster(ids.Cluster)                        {}
+func (emptyNetwork) SetCluster(transport.Cluster)                  {}
+func (emptyNetwork) GetMismatch(ids.Node) error                    { return nil }
 func (emptyNetwork) SetPeerAddress(ids.Node, string)               {}
 func (emptyNetwork) GetSeedNode(string) ids.Node                   { return ids.NoNode }
 func (emptyNetwork) Send(ids.Node, transport.Lane, ...[]byte) bool { return false }

@@ -118,7 +118,7 @@ func decodeGroupRequest(payload []byte) (*groupRequest, error) {
 		maxBytes:    int(min(r.GetUint(), maxReadBytes)),
 		batch:       bytes.Clone(r.GetBytes()),
 	}
-	if request.producer != nil && len(r.Buffer) > 0 { // Version 0.1.0 ends before it.
+	if request.producer != nil {
 		request.producer.GroupCount = int(min(r.GetUint(), controller.MaxGroups))
 	}
 	switch {

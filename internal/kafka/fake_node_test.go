@@ -13,6 +13,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/internal/version"
 )
 
 // fakeNode is node 1 of three. It keeps logs in memory, leads every group unless told otherwise, and lets a
@@ -48,7 +49,7 @@ func newFakeNode() *fakeNode {
 			PeerAddress: fmt.Sprint("127.0.0.1:", 10+id), KafkaAddress: fmt.Sprint("127.0.0.1:", 20+id), HTTPAddress: fmt.Sprint("127.0.0.1:", 30+id),
 		})
 	}
-	catalog, err := controller.NewCatalog().Apply(controller.Found(seeds, controller.ChooseFounders(seeds)))
+	catalog, err := controller.NewCatalog().Apply(controller.Found(seeds, controller.ChooseFounders(seeds), version.NewestCluster))
 	if err != nil {
 		panic(err)
 	}

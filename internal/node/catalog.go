@@ -118,6 +118,7 @@ func applyCatalogChunks(catalog *controller.Catalog, part *GroupRead) (*controll
 func (n *Node) publishCatalog(catalog *controller.Catalog) {
 	n.noteActivity()
 	n.catalog.Store(catalog)
+	n.raiseClusterVersion(catalog.ClusterVersion)
 	n.topology.update(func() {
 		maps.DeleteFunc(n.topology.views, func(id ids.Group, _ GroupView) bool { return catalog.IsDeleted(id) })
 	})

@@ -137,12 +137,8 @@ func (n *Node) requestCatalogEnd(leader ids.Node) {
 	if len(checks) == 0 {
 		return
 	}
-	method, payload := methodGetCatalogEnd, []byte(nil)
-	if n.getPeer(leader).isOutdated { // Version 0.1.0 refuses an empty command with the same offset, but queues it.
-		method, payload = methodExecute, encodeJSON(controller.Command{})
-	}
 	n.control.checks.isCatalogEndRequested = true
-	n.call(leader, transport.Control, method, payload, confirmationTimeout, func(result CallResult) {
+	n.call(leader, transport.Control, methodGetCatalogEnd, nil, confirmationTimeout, func(result CallResult) {
 		n.control.checks.isCatalogEndRequested = false
 		var reply commandReply
 		if json.Unmarshal(result.Payload, &reply) == nil {

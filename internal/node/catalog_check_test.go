@@ -55,25 +55,17 @@ func (m *testMember) requireConfirmedID(t *testing.T, name string, expectedID [1
 }
 
 func TestCatalogCheckWaitsForWhatTheLeaderHasCommitted(t *testing.T) {
-	for name, isOutdated := range map[string]bool{"current leader": false, "leader of version 0.1.0": true} {
-		t.Run(name, func(t *testing.T) {
-			c := startTestCluster(t)
-			leader, lagging, _ := c.getMetadataRoles()
-			if leader.isOutdated = isOutdated; isOutdated {
-				delete(leader.node.calls.handlers, methodGetCatalogEnd)
-				delete(leader.node.calls.handlers, methodConfirmLeaders)
-			}
-			c.scheduler.RunFor(time.Second)
-			lagging.node.control.reader.generation++ // stops the reader
-			newID := leader.recreateTopic(t)
-			require.True(t, lagging.confirmTopics(t, false, "topic").IsCatalogBehind)
-			lagging.requireConfirmedID(t, "topic", [16]byte{})
+	c := startTestCluster(t)
+	leader, lagging, _ := c.getMetadataRoles()
+	c.scheduler.RunFor(time.Second)
+	lagging.node.control.reader.generation++ // stops the reader
+	newID := leader.recreateTopic(t)
+	require.True(t, lagging.confirmTopics(t, false, "topic").IsCatalogBehind)
+	lagging.requireConfirmedID(t, "topic", [16]byte{})
 
-			lagging.loop.After(100*time.Millisecond, lagging.node.restartCatalog)
-			require.True(t, lagging.confirmTopics(t, false).IsCatalogConfirmed)
-			require.Equal(t, newID, lagging.node.GetCatalog().Topics["topic"].ID)
-		})
-	}
+	lagging.loop.After(100*time.Millisecond, lagging.node.restartCatalog)
+	require.True(t, lagging.confirmTopics(t, false).IsCatalogConfirmed)
+	require.Equal(t, newID, lagging.node.GetCatalog().Topics["topic"].ID)
 }
 
 func TestStartingNodeConfirmsNoDeletedTopicBeforeItHearsTheMetadataLeader(t *testing.T) {

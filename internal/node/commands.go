@@ -133,8 +133,8 @@ func encodeJSON(value any) []byte {
 func (n *Node) Execute(command controller.Command, timeout time.Duration, done func(error)) {
 	payload := encodeJSON(command)
 	n.loop.Post(func() {
-		if command.AlterTopic != nil { // An outdated metadata leader would not check this.
-			if refusal := command.AlterTopic.CheckVersions(n.catalog.Load(), n.listOutdatedNodes()); refusal != nil {
+		if target := command.FinalizeUpgrade; target != nil { // An older metadata leader could not name the cause.
+			if refusal := n.catalog.Load().CheckUpgrade(*target, n.getMaxClusterVersions()); refusal != nil {
 				done(refusal)
 				return
 			}
@@ -286,7 +286,7 @@ func (n *Node) buildView(term uint64) controller.View {
 	return controller.View{
 		GetDowntime: func(id ids.Node) time.Duration { return downtimes[id] }, GetGroup: n.GetGroupView,
 		NewRandom: rand.New(rand.NewPCG(n.random.Uint64(), n.random.Uint64())).Uint64, Generation: raft.GetGeneration(term),
-		OutdatedNodes: n.listOutdatedNodes(), FullNodes: n.listNodesWithFullProducerMemory(),
+		MaxClusterVersions: n.getMaxClusterVersions(), FullNodes: n.listNodesWithFullProducerMemory(),
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/storage/wal"
 	"pacelog/internal/transport"
+	"pacelog/internal/version"
 )
 
 // Config describes a node. Addresses are the advertised ones.
@@ -27,6 +28,10 @@ type Config struct {
 	MemoryLimitBytes int64 // scales every byte bound of the node
 	Version          string
 	Experiments      Experiments
+	// Cluster, unless 0, is the only cluster that the node joins. It then never founds one.
+	Cluster ids.Cluster
+	// MaxClusterVersion, unless 0, makes the node act as an older build, for tests of upgrades.
+	MaxClusterVersion version.Cluster
 }
 
 // Experiments selects the designs that the defaults are measured against. Only the lab sets them.

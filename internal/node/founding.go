@@ -12,6 +12,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/transport"
+	"pacelog/internal/version"
 )
 
 const (
@@ -19,6 +20,9 @@ const (
 	methodFoundGroup = "node.found-group"
 	// foundingReminderInterval is how often a replica without a leader reminds the group's other founders.
 	foundingReminderInterval = 3 * time.Second
+	// memberRedialTime is how long a node listens before it founds a cluster. Any member of an existing cluster that
+	// can reach the node's address has dialled it by then, also after one lost SYN.
+	memberRedialTime = 1250 * time.Millisecond
 )
 
 // InitCluster founds the cluster once all seeds are reachable, unless one of them already belongs to a
@@ -33,6 +37,10 @@ func (n *Node) initCluster(deadline time.Duration, done func(error)) {
 	switch {
 	case catalog.Nodes[n.config.ID] != nil && n.IsCatalogCurrent():
 		done(nil)
+		return
+	case n.now() >= deadline && n.identity.Cluster == 0 && n.config.Cluster != 0:
+		done(fmt.Errorf("node %d has cluster-id %016x, so it founds no cluster, and it has reached no member of that one: %w",
+			n.config.ID, uint64(n.config.Cluster), ErrUnavailable))
 		return
 	case n.isStopped || n.now() >= deadline && len(missing) == 0:
 		done(fmt.Errorf("the metadata group has no leader yet: %w", ErrUnavailable))
@@ -72,6 +80,9 @@ func (n *Node) findSeeds() (seeds []controller.Node, missing []string) {
 }
 
 func (n *Node) foundCluster() {
+	if n.config.Cluster != 0 || n.networkStartTime == 0 || n.now()-n.networkStartTime < memberRedialTime {
+		return
+	}
 	seeds, missing := n.findSeeds()
 	if len(missing) > 0 || slices.ContainsFunc(n.peerList, func(p *peer) bool { return p.cluster != 0 }) {
 		return
@@ -85,7 +96,11 @@ func (n *Node) foundCluster() {
 	if self := n.describeSelf(); !slices.Contains(seeds, self) {
 		seeds = append(seeds, self)
 	}
-	n.joinCluster(newFounding(seeds))
+	clusterVersion, maxVersions := version.NewestCluster, n.getMaxClusterVersions()
+	for _, seed := range seeds {
+		clusterVersion = min(clusterVersion, maxVersions[seed.ID])
+	}
+	n.joinCluster(newFounding(seeds), clusterVersion)
 }
 
 // newFounding derives the cluster's ID from the founders' addresses and random incarnations. Two processes from one
@@ -100,28 +115,25 @@ func newFounding(seeds []controller.Node) founding {
 }
 
 // joinCluster stores the cluster's identity, before any peer is told of it.
-func (n *Node) joinCluster(joined founding) {
-	if n.identity.Cluster != 0 || n.control.isJoining {
+func (n *Node) joinCluster(joined founding, clusterVersion version.Cluster) {
+	if n.identity.Cluster != 0 || n.isForeignCluster(joined.Cluster) || n.control.isJoining {
 		return
 	}
 	n.control.isJoining = true
-	stored := n.identity
-	stored.founding = joined
-	var err error
-	n.loop.Go(func() { err = n.writeIdentity(stored) }, func() {
+	n.updateIdentity(func(stored *identity) {
+		stored.founding, stored.Format = joined, max(stored.Format, clusterVersion)
+	}, func(err error) {
 		if n.control.isJoining = false; err != nil || n.isStopped {
 			n.logger.Error("could not store the cluster's identity", "error", err)
 			return
 		}
-		n.identity = stored
-		n.cluster.Store(uint64(joined.Cluster))
-		n.network.SetCluster(joined.Cluster)
 		n.logger.Info("joined cluster", "cluster", fmt.Sprintf("%016x", uint64(joined.Cluster)))
 		n.startQuarantine()
 		n.foundMetadataGroup()
 		for _, p := range n.peerList {
 			n.sendHeartbeat(p)
 		}
+		n.handleDeferredFrames()
 	})
 }
 
@@ -180,9 +192,9 @@ func (n *Node) serveGroupFounding(payload []byte, reply func([]byte)) {
 
 // planFounding returns the catalog's first records, which go before the first node's registration.
 func (n *Node) planFounding() planFunction {
-	founded := n.identity.founding
+	founded, clusterVersion := n.identity.founding, n.GetClusterVersion()
 	return func(*controller.Catalog, controller.View) ([]batch.Record, *controller.Error) {
-		return controller.Found(founded.Seeds, founded.Founders), nil
+		return controller.Found(founded.Seeds, founded.Founders, clusterVersion), nil
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/raft"
 	"pacelog/internal/transport"
+	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
@@ -23,6 +24,7 @@ const (
 	messageCatchUp // takes the rest of the frame
 	messageCall
 	messageReply
+	messageVersion // the sender's cluster version; first in every frame from version.Cluster3 on
 )
 
 const (
@@ -84,6 +86,10 @@ func (n *Node) sendFrame(to ids.Node, lane transport.Lane, parts ...[]byte) bool
 	header.Buffer = header.Buffer[:0]
 	header.PutUint(n.getBoot().id)
 	header.PutUint(n.wal.syncedSequence)
+	if n.identity.Format >= version.Cluster3 {
+		header.PutByte(messageVersion)
+		header.PutByte(byte(n.identity.Format))
+	}
 	n.frameParts = append(append(n.frameParts[:0], header.Buffer), parts...)
 	isSent := n.network.Send(to, lane, n.frameParts...)
 	clear(n.frameParts)
@@ -134,8 +140,15 @@ func (h *frameHandler) HandleFrame(id ids.Node, lane transport.Lane, payload []b
 	p := n.getPeer(id)
 	r := wire.Reader{Buffer: payload}
 	bootID, sequence := r.GetUint(), r.GetUint()
+	peerVersion := version.OldestCluster
+	if len(r.Buffer) > 1 && r.Buffer[0] == messageVersion {
+		peerVersion, r.Buffer = version.Cluster(r.Buffer[1]), r.Buffer[2:]
+	}
+	if peerVersion > n.getMaxClusterVersion() {
+		return
+	}
 	if len(r.Buffer) > 0 && r.Buffer[0] == messageHeartbeat {
-		n.handleHeartbeat(p, bootID, &wire.Reader{Buffer: r.Buffer[1:]})
+		n.handleHeartbeat(p, bootID, peerVersion, &wire.Reader{Buffer: r.Buffer[1:]})
 		r.Buffer = nil
 	}
 	if bootID != p.bootID || bootID == 0 {
@@ -144,6 +157,13 @@ func (h *frameHandler) HandleFrame(id ids.Node, lane transport.Lane, payload []b
 	p.witness.sequence = max(p.witness.sequence, sequence)
 	if p.lastHeard != 0 && n.now() < p.healthExpiry {
 		p.lastHeard = n.now()
+	}
+	if peerVersion > n.identity.Format && (n.identity.Cluster != 0 || n.control.isJoining) {
+		if len(r.Buffer) > 0 {
+			n.version.deferFrame(deferredFrame{id, lane, payload})
+		}
+		n.raiseClusterVersion(peerVersion)
+		return
 	}
 	for len(r.Buffer) > 0 && !n.isStopped {
 		n.handleMessage(p, lane, &r)

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/ids"
-	"pacelog/internal/storage/vfs"
 	"pacelog/internal/storage/wal"
 	"pacelog/internal/transport"
 	"pacelog/internal/wire"
@@ -69,7 +68,7 @@ func FuzzWALRecords(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		for _, salvagedGroup := range []ids.Group{0, testGroup} {
 			if err := n.newReplay(salvagedGroup).applyPayload(1, payload); err != nil {
-				require.ErrorIs(t, err, vfs.ErrDamaged)
+				require.ErrorIs(t, err, errUndecodableWAL)
 			}
 		}
 	})

@@ -18,6 +18,7 @@ import (
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/vfs/memfs"
 	"pacelog/internal/transport"
+	"pacelog/internal/version"
 )
 
 const testGroup = ids.MetadataGroup + 1
@@ -42,8 +43,9 @@ type testMember struct {
 	loop    *looptest.Loop
 	node    *Node
 	handler transport.Handler
-	// isOutdated ends the member's heartbeats where those of version 0.1.0 end.
-	isOutdated bool
+	// maxClusterVersion and expectedCluster configure the next start.
+	maxClusterVersion version.Cluster
+	expectedCluster   ids.Cluster
 	// received holds every frame that the node has handled.
 	received [][]byte
 }
@@ -63,7 +65,8 @@ func (m *testMember) canReach(peer *testMember) bool {
 	return peer.id != m.id && peer.handler != nil && (isBlocked == nil || !isBlocked(m, peer) && !isBlocked(peer, m))
 }
 
-func (m *testMember) SetCluster(ids.Cluster)              {}
+func (m *testMember) SetCluster(transport.Cluster)        {}
+func (m *testMember) GetMismatch(ids.Node) error          { return nil }
 func (m *testMember) SetPeerAddress(ids.Node, string)     {}
 func (m *testMember) GetSeedNode(address string) ids.Node { return ids.Node(address[0] - '0') }
 
@@ -73,10 +76,6 @@ func (m *testMember) Send(to ids.Node, lane transport.Lane, parts ...[]byte) boo
 		return false
 	}
 	peer, frame := m.cluster.members[index], bytes.Join(parts, nil)
-	if m.isOutdated && len(parts) == 2 && parts[1][0] == messageHeartbeat {
-		const newFlagCount = 3
-		frame = frame[:len(frame)-newFlagCount]
-	}
 	peer.loop.After(time.Millisecond, func() {
 		peer.received = append(peer.received, frame)
 		peer.handler.HandleFrame(m.id, lane, frame)
@@ -89,6 +88,7 @@ func (m *testMember) open() (err error) {
 	m.loop = m.cluster.scheduler.NewLoop()
 	m.node, err = Open(Config{
 		ID: m.id, DataDirectory: "/", Seeds: testSeeds, MemoryLimitBytes: m.cluster.memoryBytes,
+		MaxClusterVersion: m.maxClusterVersion, Cluster: m.expectedCluster,
 		PeerAddress: fmt.Sprint(m.id), KafkaAddress: fmt.Sprint("kafka:", m.id), HTTPAddress: fmt.Sprint("http:", m.id),
 	}, Environment{Loop: m.loop, FS: m.fs, Network: m, Random: rand.New(rand.NewPCG(uint64(m.id), m.cluster.openCount)), Logger: slog.New(slog.DiscardHandler)})
 	return err

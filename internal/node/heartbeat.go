@@ -9,6 +9,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/leadership"
 	"pacelog/internal/transport"
+	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
@@ -17,6 +18,8 @@ type introduction struct {
 	Description controller.Node `json:"description"`
 	Founding    founding        `json:"founding"`
 	IsCopy      bool            `json:"is_copy,omitempty"` // when this boot started
+	// MaxClusterVersion is absent from release 0.2.0.
+	MaxClusterVersion version.Cluster `json:"max_cluster_version,omitempty"`
 }
 
 func (n *Node) describeSelf() controller.Node {
@@ -43,7 +46,7 @@ func (n *Node) sendHeartbeat(p *peer) {
 	needsIntroduction := !p.acceptsUs || p.lastHeard == 0 || p.cluster != n.identity.Cluster
 	if w.PutBool(needsIntroduction); needsIntroduction {
 		encodeBoots(&w, n.boots)
-		introduced := introduction{Description: n.describeSelf(), IsCopy: n.marker.wasCopy}
+		introduced := introduction{Description: n.describeSelf(), IsCopy: n.marker.wasCopy, MaxClusterVersion: n.getMaxClusterVersion()}
 		if p.bootID != 0 && p.cluster == 0 && n.mayShareFounding(p) {
 			introduced.Founding = n.identity.founding
 		}
@@ -57,7 +60,7 @@ func (n *Node) sendHeartbeat(p *peer) {
 }
 
 // handleHeartbeat is the only handler of frames from a boot that has not been accepted.
-func (n *Node) handleHeartbeat(p *peer, bootID uint64, r *wire.Reader) {
+func (n *Node) handleHeartbeat(p *peer, bootID uint64, peerVersion version.Cluster, r *wire.Reader) {
 	cluster, acceptedBootID, contradictedBootID := ids.Cluster(r.GetUint()), r.GetUint(), r.GetUint()
 	hearsUs, requestsFast, interval := r.GetBool(), r.GetBool(), time.Duration(r.GetInt())*time.Millisecond
 	clock, health, isFull := time.UnixMilli(r.GetInt()), leadership.DecodeHealth(r), r.GetBool()
@@ -68,11 +71,8 @@ func (n *Node) handleHeartbeat(p *peer, bootID uint64, r *wire.Reader) {
 			r.Fail()
 		}
 	}
-	isOutdated := len(r.Buffer) == 0
-	isProducerMemoryFull := !isOutdated && r.GetBool()
-	isVerifying := len(r.Buffer) > 0 && r.GetBool()
-	isDiskFull := len(r.Buffer) > 0 && r.GetBool()
-	if r.Err != nil || cluster != 0 && n.identity.Cluster != 0 && cluster != n.identity.Cluster {
+	isProducerMemoryFull, isVerifying, isDiskFull := r.GetBool(), r.GetBool(), r.GetBool()
+	if r.Err != nil || n.isForeignCluster(cluster) {
 		return
 	}
 	if contradictedBootID == n.getBoot().id {
@@ -85,7 +85,7 @@ func (n *Node) handleHeartbeat(p *peer, bootID uint64, r *wire.Reader) {
 	p.clock = peerClock{clock, n.now()}
 	wasAccepted, wasHeard, wasFast := p.acceptsUs, p.lastHeard != 0, p.requestsFast
 	p.acceptsUs = acceptedBootID == n.getBoot().id
-	p.link.IsFull, p.isProducerMemoryFull, p.isOutdated = isFull, isProducerMemoryFull, isOutdated
+	p.link.IsFull, p.isProducerMemoryFull = isFull, isProducerMemoryFull
 	p.link.IsFailed, p.link.IsDiskFull = health.IsFailed, isDiskFull
 	p.healthExpiry = n.now() + maxHealthAge
 	if p.acceptsUs && !isVerifying {
@@ -97,7 +97,7 @@ func (n *Node) handleHeartbeat(p *peer, bootID uint64, r *wire.Reader) {
 	}
 	n.updateLiveness(p)
 	if introduced.Founding.Cluster != 0 {
-		n.joinCluster(introduced.Founding)
+		n.joinCluster(introduced.Founding, peerVersion)
 	}
 }
 
@@ -114,6 +114,7 @@ func (n *Node) acceptBoot(p *peer, introduced introduction, boots []boot) bool {
 	p.lastHeard, p.acceptsUs = 0, false
 	n.updateLiveness(p)
 	p.bootID, p.description = current.id, description
+	p.maxClusterVersion = max(introduced.MaxClusterVersion, version.OldestCluster)
 	p.link.Incarnation = description.Incarnation
 	p.link.Session++
 	p.witness.address = description.PeerAddress

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,8 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/storage/wal"
+	"pacelog/internal/transport"
+	"pacelog/internal/version"
 )
 
 // A data directory holds the identity file and one directory per incarnation, each with a copy of the
@@ -22,9 +25,6 @@ const (
 	incarnationPrefix = "data-"
 	walDirectoryName  = "wal"
 	storesName        = "groups"
-	// dataFormat versions the directory's layout and the node's WAL records. It must rise with any record that
-	// older builds cannot replay, because they would take that record for damage and quarantine the data.
-	dataFormat = 2
 	// firstMarkerFormat is the format from which a missing marker means that the directory is a copy.
 	firstMarkerFormat = 2
 )
@@ -37,7 +37,8 @@ type founding struct {
 }
 
 type identity struct {
-	Format      int             `json:"format"`
+	// Format is the cluster version. It rises before anything is written that an older build cannot read.
+	Format      version.Cluster `json:"format"`
 	Node        ids.Node        `json:"node"`
 	Incarnation ids.Incarnation `json:"incarnation,string"`
 	founding
@@ -67,14 +68,13 @@ func (n *Node) readIdentity(directory string) (identity, error) {
 		return stored, err
 	}
 	// A newer format may have changed the other fields, so it explains a decoding error.
-	if err = json.Unmarshal(content, &stored); stored.Format > dataFormat {
-		err = fmt.Errorf("%w: version %d, supported %d; run the newer build again", vfs.ErrNewerFormat, stored.Format, dataFormat)
+	if err = json.Unmarshal(content, &stored); stored.Format > n.getMaxClusterVersion() {
+		err = fmt.Errorf("%w: version %d, supported %d; run the newer build again", vfs.ErrNewerFormat, stored.Format, n.getMaxClusterVersion())
 	}
 	return stored, err
 }
 
 func (n *Node) writeIdentity(stored identity) error {
-	stored.Format = dataFormat
 	content, err := json.Marshal(stored)
 	if err != nil {
 		return err
@@ -83,6 +83,57 @@ func (n *Node) writeIdentity(stored identity) error {
 		return err
 	}
 	return vfs.WriteSmallFile(n.fs, path.Join(n.config.DataDirectory, identityFileName), content)
+}
+
+type identityUpdate struct {
+	change func(*identity)
+	done   func(error)
+}
+
+// updateIdentity changes the identity file, one update at a time. The node acts on a change once it is durable.
+func (n *Node) updateIdentity(change func(*identity), done func(error)) {
+	n.identityUpdates = append(n.identityUpdates, identityUpdate{change, done})
+	if len(n.identityUpdates) == 1 {
+		n.startIdentityUpdate()
+	}
+}
+
+func (n *Node) startIdentityUpdate() {
+	update, stored := n.identityUpdates[0], n.identity
+	update.change(&stored)
+	var err error
+	n.loop.Go(func() { err = n.writeIdentity(stored) }, func() {
+		if err == nil {
+			n.identity = stored
+			n.publishIdentity()
+		}
+		n.identityUpdates = n.identityUpdates[1:]
+		if len(n.identityUpdates) > 0 {
+			n.startIdentityUpdate()
+		}
+		update.done(err)
+		n.finishStop()
+	})
+}
+
+func (n *Node) publishIdentity() {
+	n.cluster.Store(uint64(n.identity.Cluster))
+	n.version.current.Store(int64(n.identity.Format))
+	if n.networkStartTime != 0 {
+		n.configureNetwork()
+	}
+}
+
+func (n *Node) configureNetwork() {
+	n.network.SetCluster(transport.Cluster{ID: n.getExpectedCluster(), Version: n.identity.Format})
+}
+
+// getExpectedCluster returns 0 if the node may join any cluster.
+func (n *Node) getExpectedCluster() ids.Cluster { return cmp.Or(n.identity.Cluster, n.config.Cluster) }
+
+func (n *Node) isForeignCluster(cluster ids.Cluster) bool {
+	expected := n.getExpectedCluster()
+	return cluster != 0 && expected != 0 && cluster != expected
 }
 
 func isMissingOrDamaged(err error) bool {
@@ -116,6 +167,10 @@ func (n *Node) recoverDataDirectory() error {
 	if n.identity.Node != n.config.ID {
 		return fmt.Errorf("data directory %s belongs to node %d, not node %d", n.config.DataDirectory, n.identity.Node, n.config.ID)
 	}
+	if n.config.Cluster != 0 && n.identity.Cluster != 0 && n.identity.Cluster != n.config.Cluster {
+		return fmt.Errorf("data directory %s belongs to cluster %016x, not to cluster-id %016x",
+			n.config.DataDirectory, uint64(n.identity.Cluster), uint64(n.config.Cluster))
+	}
 	if n.identity.Incarnation != 0 && n.identity.ResetCause == "" {
 		// The previous process may have replaced the identity file, and ended before it synced the directory.
 		if err := n.fs.SyncDirectory(n.config.DataDirectory); err != nil {
@@ -132,6 +187,7 @@ func (n *Node) recoverDataDirectory() error {
 		n.logger.Warn("quarantining this node's data; its replicas will be rebuilt from their groups", "cause", n.identity.ResetCause)
 	}
 	n.identity.Incarnation, n.identity.ResetCause = ids.Incarnation(n.random.Uint64()|1), ""
+	n.identity.Format = max(n.identity.Format, version.OldestCluster)
 	if err := n.createIncarnation(); err != nil {
 		return fmt.Errorf("initialize data directory %s: %w", n.config.DataDirectory, err)
 	}
@@ -140,11 +196,12 @@ func (n *Node) recoverDataDirectory() error {
 
 // upgradeFormat makes older builds refuse the directory, before the WAL gets a record that they cannot replay.
 func (n *Node) upgradeFormat() error {
-	if n.identity.Format == dataFormat {
+	if n.identity.Format >= version.OldestCluster {
 		return nil
 	}
+	n.identity.Format = version.OldestCluster
 	if err := n.writeIdentity(n.identity); err != nil {
-		return errors.Join(fmt.Errorf("upgrade data directory %s to format %d: %w", n.config.DataDirectory, dataFormat, err), n.wal.log.Close())
+		return errors.Join(fmt.Errorf("upgrade data directory %s to format %d: %w", n.config.DataDirectory, n.identity.Format, err), n.wal.log.Close())
 	}
 	return nil
 }
@@ -191,10 +248,7 @@ func (n *Node) createIncarnation() error {
 func (n *Node) resetIncarnation(cause string) {
 	n.logger.Error("this node's disk has lost confirmed writes", "cause", cause)
 	n.halt()
-	stored := n.identity
-	stored.ResetCause = cause
-	var err error
-	n.loop.Go(func() { err = n.writeIdentity(stored) }, func() {
+	n.updateIdentity(func(stored *identity) { stored.ResetCause = cause }, func(err error) {
 		if n.err = ErrRestart; err != nil {
 			n.err = fmt.Errorf("quarantine data directory %s: %w", n.config.DataDirectory, err)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/storage/vfs"
+	"pacelog/internal/version"
 )
 
 func TestNewerDataFormatIsRefused(t *testing.T) {
@@ -16,14 +17,14 @@ func TestNewerDataFormatIsRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			member := startTestCluster(t).members[0]
 			for _, directory := range []string{"/", member.node.getIncarnationDirectory(member.node.identity.Incarnation)} {
-				require.NoError(t, vfs.WriteSmallFile(member.fs, path.Join(directory, identityFileName), []byte(`{"node": "changed", "format": 3}`)))
+				require.NoError(t, vfs.WriteSmallFile(member.fs, path.Join(directory, identityFileName), []byte(`{"node": "changed", "format": 4}`)))
 			}
 			if !hasRootIdentity {
 				require.NoError(t, member.fs.Remove("/"+identityFileName))
 			}
 			before := member.fs.GetUsage().WrittenBytes
 			require.EqualError(t, member.open(),
-				"read data directory /: stored data has a newer format than this build supports: version 3, supported 2; run the newer build again")
+				"read data directory /: stored data has a newer format than this build supports: version 4, supported 3; run the newer build again")
 			require.Equal(t, before, member.fs.GetUsage().WrittenBytes)
 		})
 	}
@@ -43,7 +44,7 @@ func TestFailedInitializationLeavesNoFiles(t *testing.T) {
 }
 
 func TestMissingMarkerMeansACopyExceptInFormat1(t *testing.T) {
-	for _, format := range []int{1, dataFormat} {
+	for _, format := range []version.Cluster{1, version.NewestCluster} {
 		s := newScenario(t)
 		m, stored := s.second, s.second.node.identity
 		directory := m.node.getIncarnationDirectory(stored.Incarnation)
@@ -56,9 +57,9 @@ func TestMissingMarkerMeansACopyExceptInFormat1(t *testing.T) {
 		stored.Format = format
 		require.NoError(t, vfs.WriteSmallFile(m.fs, "/"+identityFileName, encodeJSON(stored)))
 		s.start(m)
-		require.Equal(t, format == dataFormat, m.node.marker.isCopy)
+		require.Equal(t, format > 1, m.node.marker.isCopy)
 		upgraded, err := m.node.readIdentity("/")
 		require.NoError(t, err)
-		require.Equal(t, dataFormat, upgraded.Format)
+		require.Equal(t, max(format, version.OldestCluster), upgraded.Format)
 	}
 }

@@ -38,6 +38,7 @@ type Node struct {
 	isMetadataDown   atomic.Bool
 	producers        producerState
 	topology         topology
+	version          versionState
 	failed           chan struct{}
 	err              error // written before failed is closed
 
@@ -46,15 +47,16 @@ type Node struct {
 	clusterClock   clusterClock
 	cachedWallTime time.Time
 	ticker
-	startTime  time.Duration
-	identity   identity
-	boots      []boot
-	marker     markerState
-	isStopped  bool
-	onStopped  func(error)
-	counters   Counters
-	decoded    raft.Message
-	logSummary logSummary
+	startTime       time.Duration
+	identity        identity
+	identityUpdates []identityUpdate // the first is being written
+	boots           []boot
+	marker          markerState
+	isStopped       bool
+	onStopped       func(error)
+	counters        Counters
+	decoded         raft.Message
+	logSummary      logSummary
 
 	groups           map[ids.Group]*group
 	groupList        []*group // in a deterministic order
@@ -112,7 +114,7 @@ func Open(config Config, environment Environment) (*Node, error) {
 	if err := n.recoverDataDirectory(); err != nil {
 		return nil, err
 	}
-	n.cluster.Store(uint64(n.identity.Cluster))
+	n.publishIdentity()
 	n.cachedNow = 0
 	n.loop.SetFlush(n.flush)
 	n.loop.Post(n.start)
@@ -231,7 +233,7 @@ func (n *Node) haltWithError(err error) {
 }
 
 func (n *Node) finishStop() {
-	if n.onStopped == nil || n.wal.isWriting || n.disk.openStoreCount > 0 {
+	if n.onStopped == nil || n.wal.isWriting || n.disk.openStoreCount > 0 || len(n.identityUpdates) > 0 {
 		return
 	}
 	done := n.onStopped

@@ -226,7 +226,8 @@ func TestLargeGroupIsCompactedInShortPasses(t *testing.T) {
 	s.waitUntil("a pass starts", func() bool { return g.maintaining.isCompacting })
 	startDebt := g.getCompactionDebt()
 	s.waitUntil("it has read most of its range", func() bool { return g.maintaining.passRawBytes > 1<<20 })
-	require.Less(t, g.node.maintenance.maxDebt, startDebt, "the pressure falls during the pass")
+	s.waitUntil("the pressure falls", func() bool { return g.node.maintenance.maxDebt < startDebt })
+	require.True(t, g.maintaining.isCompacting, "the pressure falls during the pass")
 	require.Less(t, g.getBytesAfterPass(1<<20), 1<<20+g.getMaxExcessBytes(1<<20), "one pass ends the refusals after a change of the setting")
 }
 

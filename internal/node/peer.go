@@ -8,6 +8,7 @@ import (
 	"pacelog/internal/leadership"
 	"pacelog/internal/raft"
 	"pacelog/internal/transport"
+	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
@@ -50,7 +51,7 @@ type peer struct {
 	quarantine  leadership.Quarantine
 
 	isProducerMemoryFull bool
-	isOutdated           bool // its last heartbeat was that of version 0.1.0
+	maxClusterVersion    version.Cluster // that the process of bootID supports
 
 	isClose         bool // shares a group, as far as this node knows
 	requestsFast    bool
@@ -80,18 +81,9 @@ func (n *Node) getPeer(id ids.Node) *peer {
 	return p
 }
 
-func (n *Node) listOutdatedNodes() (outdated []ids.Node) {
-	for _, p := range n.peerList {
-		if p.isOutdated {
-			outdated = append(outdated, p.id)
-		}
-	}
-	return outdated
-}
-
 func (n *Node) startNetwork() {
 	n.networkStartTime = n.now()
-	n.network.SetCluster(n.identity.Cluster)
+	n.configureNetwork()
 	n.network.Start((*frameHandler)(n), n.config.Seeds)
 	for _, p := range n.peerList {
 		if p.witness.address != "" {

@@ -7,6 +7,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
+	"pacelog/internal/version"
 )
 
 // LatencyBounds are the upper bounds of the buckets of Counters.AppendLatency.
@@ -89,6 +90,8 @@ type Report struct {
 	Cluster     ids.Cluster     `json:"cluster,string"`
 	Incarnation ids.Incarnation `json:"incarnation,string"`
 	Uptime      time.Duration   `json:"uptime_ns"`
+	// ClusterVersion is the newest version whose formats the node writes.
+	ClusterVersion version.Cluster `json:"cluster_version"`
 	// IsReady means that the node has joined and is not isolated, and that every replica placed on it is a voter in step.
 	IsReady       bool `json:"is_ready"`
 	ReplicaCount  int  `json:"replica_count"`

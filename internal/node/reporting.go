@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"sort"
@@ -26,7 +27,8 @@ func (n *Node) GetReport(includeReplica func(ids.Group) bool, done func(*Report)
 func (n *Node) buildReport(includeReplica func(ids.Group) bool) *Report {
 	health := n.leading.health
 	report := &Report{
-		ID: n.config.ID, Rack: n.config.Rack, Version: n.config.Version, Cluster: n.identity.Cluster, Incarnation: n.identity.Incarnation,
+		ID: n.config.ID, Rack: n.config.Rack, Version: n.config.Version, ClusterVersion: n.GetClusterVersion(),
+		Cluster: n.identity.Cluster, Incarnation: n.identity.Incarnation,
 		Uptime: n.now() - n.startTime, ReplicaCount: len(n.groupList), IsOverloaded: health.IsOverloaded || health.IsShedding,
 		IsQuarantined: health.IsQuarantined, Health: health.String(), ShareBytesPerSecond: n.leading.admission.GetShare(),
 		DiskFreeBytes: n.disk.freeBytes, DiskTotalBytes: n.disk.totalBytes, DiskGrowthRate: n.disk.growth.getRate(n.disk.freeBytes),
@@ -66,6 +68,14 @@ func (n *Node) buildReport(includeReplica func(ids.Group) bool) *Report {
 		report.Problems = append(report.Problems, "overloaded: "+health.String())
 	}
 	report.Problems = append(report.Problems, n.describeDivergence()...)
+	for _, p := range n.peerList {
+		if p.link.IsAlive {
+			continue
+		}
+		if mismatch := n.network.GetMismatch(p.id); mismatch != nil {
+			report.Problems = append(report.Problems, fmt.Sprintf("at the address of node %d: %v", p.id, mismatch))
+		}
+	}
 	if unconfirmedCount > 0 && report.Uptime > time.Second {
 		report.Problems = append(report.Problems, n.describeUnconfirmed(unconfirmedCount))
 	}

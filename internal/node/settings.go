@@ -112,7 +112,7 @@ func (d *settingsDistribution) runRound() {
 	}
 	if n.isStopped || n.now() >= d.deadline {
 		d.done(unconfirmedError(fmt.Sprintf("the settings are changed, but %s has not stored them and may still delete by the previous ones (unconfirmed groups: %d); "+
-			"repeat the command once each group has a leader and no node runs version 0.1.0", d.catalog.Groups[groups[0]].GetName(), len(groups))))
+			"repeat the command once each group has a leader", d.catalog.Groups[groups[0]].GetName(), len(groups))))
 		return
 	}
 	type destination struct {

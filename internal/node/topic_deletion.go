@@ -49,7 +49,7 @@ func (d *topicDeletion) listAwaitedNodes() (awaited []ids.Node) {
 	for _, voters := range d.VoterSets {
 		unconfirmed := slices.DeleteFunc(slices.Clone(voters), func(id ids.Node) bool {
 			isGone := nodes[id] != nil && nodes[id].State == controller.NodeDecommissioned
-			return d.isConfirmed[id] || isGone || d.node.getPeer(id).isOutdated // version 0.1.0 cannot confirm
+			return d.isConfirmed[id] || isGone
 		})
 		if len(unconfirmed) > len(voters)/2 {
 			awaited = append(awaited, unconfirmed...)

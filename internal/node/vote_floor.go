@@ -113,11 +113,7 @@ func (n *Node) tickVoteFloors() {
 		}
 	}
 	for _, p := range n.peerList {
-		switch {
-		case requests[p.id] == nil:
-		case p.isOutdated:
-			answers[p.id] = map[ids.Group]voterState{} // version 0.1.0 cannot answer
-		default:
+		if requests[p.id] != nil {
 			openCount++
 			n.call(p.id, transport.Control, methodGetVoterStates, requests[p.id], voterPollTimeout, func(result CallResult) {
 				if result.Err == nil && (n.marker.isCopy || !p.link.IsFailed) {

@@ -60,7 +60,10 @@ func (e *endpoint) Start(handler transport.Handler, seeds []string) {
 	e.dialPeers()
 }
 
-func (e *endpoint) SetCluster(id ids.Cluster) { e.clusterID = id }
+func (e *endpoint) SetCluster(cluster transport.Cluster) { e.clusterID = cluster.ID }
+
+// GetMismatch finds none, because dialPeers fails the run at a second cluster.
+func (e *endpoint) GetMismatch(ids.Node) error { return nil }
 
 func (e *endpoint) SetPeerAddress(peer ids.Node, address string) {
 	if index := slices.Index(e.dialed, peer); address == "" && index >= 0 {

@@ -456,7 +456,7 @@ func TestWipedFounderStartsNoSecondCluster(t *testing.T) {
 	c := newCluster(rand.New(rand.NewPCG(1, 0)), p, nil)
 	require.Nil(t, c.catchViolation(func() {
 		founder, outsider := c.servers[0], c.servers[3]
-		c.scheduler.RunFor(time.Second)
+		c.scheduler.RunFor(2 * time.Second) // a node first listens for members of an existing cluster
 		reconnect := c.blockRoutes([]route{{1, 2}, {1, 3}, {4, 2}, {4, 3}})
 		founder.process.node.InitCluster(time.Second, func(error) {})
 		c.scheduler.RunFor(300 * time.Millisecond)

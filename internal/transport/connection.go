@@ -189,7 +189,7 @@ func (t *TCP) readPayloads(c *connection) (payloads [][]byte, err error) {
 
 func (c *connection) checkCluster(local ids.Cluster) error {
 	if remote := c.remoteCluster.Load(); local != 0 && remote != 0 && uint64(local) != remote {
-		return fmt.Errorf("node %d belongs to cluster %016x, not to cluster %016x", c.remote.node, remote, uint64(local))
+		return fmt.Errorf("%w: node %d belongs to cluster %016x, not to cluster %016x", errForeignCluster, c.remote.node, remote, uint64(local))
 	}
 	return nil
 }

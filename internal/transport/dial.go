@@ -138,6 +138,10 @@ func (t *TCP) recordDialFailure(p *peer, lane Lane, address string, err error) i
 		slot.queue = nil
 	}
 	slot.failureCount++
+	p.mismatch = nil
+	if errors.Is(err, errForeignCluster) || errors.Is(err, errIncompatibleProtocol) {
+		p.mismatch = err
+	}
 	isRefusal := p.isRefusalExpected && address == p.learnedAddress && errors.Is(err, syscall.ECONNREFUSED)
 	if isRefusal {
 		p.isRefusalExpected = false

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
@@ -15,8 +16,21 @@ import (
 const (
 	helloMagic         = "pacelog-peer"
 	minProtocolVersion = 1
-	maxProtocolVersion = 1
+	maxProtocolVersion = uint64(version.NewestCluster)
 )
+
+var (
+	errForeignCluster       = errors.New("foreign cluster")
+	errIncompatibleProtocol = errors.New("incompatible peer protocol")
+)
+
+// getMinProtocolVersion returns 1 through version.Cluster2, and from then on the cluster version.
+func (t *TCP) getMinProtocolVersion() uint64 {
+	if current := version.Cluster(t.clusterVersion.Load()); current > version.Cluster2 {
+		return uint64(current)
+	}
+	return minProtocolVersion
+}
 
 const (
 	handshakeTimeout       = 3 * time.Second
@@ -51,15 +65,15 @@ func (h hello) encode() []byte {
 }
 
 // decodeHello ignores trailing bytes, which later versions may add.
-func decodeHello(payload []byte) (hello, error) {
+func decodeHello(payload []byte, minVersion uint64) (hello, error) {
 	reader := wire.Reader{Buffer: payload}
 	if reader.GetString() != helloMagic {
 		return hello{}, fmt.Errorf("%w: wrong magic", errMalformedFrame)
 	}
 	h := hello{minVersion: reader.GetUint(), maxVersion: reader.GetUint()}
-	if h.minVersion > maxProtocolVersion || h.maxVersion < minProtocolVersion {
-		return h, fmt.Errorf("incompatible peer protocol: the peer supports versions %d to %d, this node %d to %d",
-			h.minVersion, h.maxVersion, minProtocolVersion, maxProtocolVersion)
+	if h.minVersion > maxProtocolVersion || h.maxVersion < minVersion {
+		return h, fmt.Errorf("%w: the peer supports versions %d to %d, this node %d to %d",
+			errIncompatibleProtocol, h.minVersion, h.maxVersion, minVersion, maxProtocolVersion)
 	}
 	node := reader.GetUint()
 	h.node, h.process, h.cluster = ids.Node(node), reader.GetUint(), ids.Cluster(reader.GetUint())
@@ -91,6 +105,9 @@ func (t *TCP) runHandshake(c *connection) error {
 		return t.installConnection(c)
 	}
 	if err := c.receiveVerdict(); err != nil {
+		if c.checkCluster(t.getCluster()) != nil {
+			return fmt.Errorf("%w: %w", errForeignCluster, err)
+		}
 		return err
 	}
 	return c.sendVerdict(t.installConnection(c))
@@ -98,7 +115,7 @@ func (t *TCP) runHandshake(c *connection) error {
 
 func (t *TCP) exchangeHellos(c *connection) error {
 	c.sentCluster = t.getCluster()
-	local := hello{minProtocolVersion, maxProtocolVersion, t.config.NodeID, t.process, c.sentCluster, c.lane, t.config.AdvertisedAddress}
+	local := hello{t.getMinProtocolVersion(), maxProtocolVersion, t.config.NodeID, t.process, c.sentCluster, c.lane, t.config.AdvertisedAddress}
 	if _, err := c.conn.Write(appendFrame(nil, helloFrame, local.encode())); err != nil {
 		return err
 	}
@@ -106,7 +123,7 @@ func (t *TCP) exchangeHellos(c *connection) error {
 	if err != nil {
 		return err
 	}
-	if c.remote, err = decodeHello(payload); err != nil {
+	if c.remote, err = decodeHello(payload, local.minVersion); err != nil {
 		return err
 	}
 	if !c.isDialed() {

@@ -24,6 +24,8 @@ type peer struct {
 	// configuredAddress comes from SetPeerAddress, and learnedAddress from the latest connection.
 	configuredAddress, learnedAddress string
 	process                           uint64
+	// mismatch is the error of the latest dial, if it wraps errForeignCluster or errIncompatibleProtocol.
+	mismatch error
 	// isRefusalExpected is set from the loss of Control until HandleRefusal or the next connection.
 	isRefusalExpected bool
 	lanes             [LaneCount]laneSlot
@@ -138,7 +140,7 @@ func (t *TCP) installConnection(c *connection) error {
 		p.lanes[lane].failureCount = 0
 	}
 	if c.lane == Control {
-		p.isRefusalExpected = false
+		p.isRefusalExpected, p.mismatch = false, nil
 	}
 	if c.sentCluster != t.getCluster() {
 		t.announceCluster(c)

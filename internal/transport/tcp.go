@@ -37,10 +37,11 @@ type TCPConfig struct {
 
 // TCP implements Network with one connection per peer and lane, which carries both directions.
 type TCP struct {
-	config    TCPConfig
-	process   uint64
-	startTime time.Time
-	cluster   atomic.Uint64
+	config         TCPConfig
+	process        uint64
+	startTime      time.Time
+	cluster        atomic.Uint64
+	clusterVersion atomic.Int64
 	// openContext ends when Close begins, and connectionContext when Close has flushed.
 	openContext, connectionContext context.Context
 	stopOpen, stopConnections      context.CancelFunc
@@ -102,12 +103,13 @@ func (t *TCP) Start(handler Handler, seeds []string) {
 }
 
 // SetCluster implements Network.
-func (t *TCP) SetCluster(cluster ids.Cluster) {
-	if t.cluster.Swap(uint64(cluster)) == uint64(cluster) {
+func (t *TCP) SetCluster(cluster Cluster) {
+	t.clusterVersion.Store(int64(cluster.Version))
+	if t.cluster.Swap(uint64(cluster.ID)) == uint64(cluster.ID) {
 		return
 	}
 	for _, c := range t.getConnections() {
-		if c.checkCluster(cluster) == nil {
+		if c.checkCluster(cluster.ID) == nil {
 			t.announceCluster(c)
 		} else {
 			t.removeConnection(c)
@@ -130,6 +132,16 @@ func (t *TCP) SetPeerAddress(node ids.Node, address string) {
 		p.closeLanes()
 	}
 	t.startDialers(p)
+}
+
+// GetMismatch implements Network.
+func (t *TCP) GetMismatch(node ids.Node) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if p := t.peers[node]; p != nil && t.getDialAddress(p, Control) != "" {
+		return p.mismatch
+	}
+	return nil
 }
 
 // GetSeedNode implements Network.

@@ -91,8 +91,8 @@ func TestOtherClusterIsRefusedWithOneLogLine(t *testing.T) {
 		}
 	})
 	b := newTestNode(t, 2)
-	a.SetCluster(0xa)
-	b.SetCluster(0xb)
+	a.SetCluster(Cluster{ID: 0xa})
+	b.SetCluster(Cluster{ID: 0xb})
 	b.start()
 	a.start(b.address)
 	waitUntil(t, "redials", func() bool { return dialCount.Load() > 4 })
@@ -106,10 +106,10 @@ func TestOtherClusterIsRefusedWithOneLogLine(t *testing.T) {
 func TestNodesThatJoinDifferentClustersAreSeparated(t *testing.T) {
 	a, b := newTestNode(t, 1), newTestNode(t, 2)
 	connectNodes(t, a, b)
-	a.SetCluster(0xa)
+	a.SetCluster(Cluster{ID: 0xa})
 	require.True(t, a.Send(2, Control, []byte("accepted by cluster 0")))
 	b.waitForFrames(t, Control, 1)
-	b.SetCluster(0xb)
+	b.SetCluster(Cluster{ID: 0xb})
 	a.Send(2, Control, []byte("refused"))
 	b.waitForLog(t, "belongs to cluster")
 	require.Len(t, b.getFrames(Control), 1)
@@ -242,8 +242,8 @@ func FuzzReadFrame(f *testing.F) {
 func FuzzDecodeHello(f *testing.F) {
 	f.Add(hello{1, 1, 7, 99, 5, Bulk, "host:1"}.encode())
 	f.Fuzz(func(t *testing.T, input []byte) {
-		if decoded, err := decodeHello(input); err == nil {
-			again, err := decodeHello(decoded.encode())
+		if decoded, err := decodeHello(input, minProtocolVersion); err == nil {
+			again, err := decodeHello(decoded.encode(), minProtocolVersion)
 			require.NoError(t, err)
 			require.Equal(t, decoded, again)
 		}

@@ -1,7 +1,10 @@
 // Package transport carries frames between nodes.
 package transport
 
-import "pacelog/internal/ids"
+import (
+	"pacelog/internal/ids"
+	"pacelog/internal/version"
+)
 
 // Lane is a traffic class with its own connection, so that one cannot queue behind another.
 type Lane uint8
@@ -16,6 +19,12 @@ const (
 
 // MaxFrameBytes is the largest payload.
 const MaxFrameBytes = 64 << 20
+
+// Cluster is what two nodes must agree on.
+type Cluster struct {
+	ID      ids.Cluster
+	Version version.Cluster
+}
 
 // Handler receives a network's events, on the loop. Events of different lanes have no defined order.
 type Handler interface {
@@ -32,8 +41,11 @@ type Handler interface {
 type Network interface {
 	// Start begins to accept and dial. Seeds are peer addresses whose node IDs are not known yet.
 	Start(handler Handler, seeds []string)
-	// SetCluster makes the network refuse peers of any other cluster. Peers with cluster 0 are accepted.
-	SetCluster(cluster ids.Cluster)
+	// SetCluster makes the network refuse peers of any other cluster, and builds that lack its version. Peers with
+	// cluster ID 0 are accepted.
+	SetCluster(cluster Cluster)
+	// GetMismatch returns why the process at peer's address is refused, if its cluster or version is the cause.
+	GetMismatch(peer ids.Node) error
 	// SetPeerAddress makes the network keep peer connected, or stop if address is empty. Seeds and nodes
 	// that dial in are kept connected without this call.
 	SetPeerAddress(peer ids.Node, address string)

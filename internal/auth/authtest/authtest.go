@@ -13,6 +13,7 @@ import (
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/version"
 )
 
 // Catalog is the changing catalog of a cluster with nodes 1 to 3.
@@ -29,7 +30,7 @@ func NewCatalog(t testing.TB) *Catalog {
 	for id := ids.Node(1); id <= 3; id++ {
 		seeds = append(seeds, controller.Node{ID: id, Rack: string('a' + rune(id)), Incarnation: 1, State: controller.NodeActive})
 	}
-	founded, err := controller.NewCatalog().Apply(controller.Found(seeds, controller.ChooseFounders(seeds)))
+	founded, err := controller.NewCatalog().Apply(controller.Found(seeds, controller.ChooseFounders(seeds), version.NewestCluster))
 	require.NoError(t, err)
 	return &Catalog{t: t, current: founded, changed: make(chan struct{})}
 }
