@@ -168,30 +168,3 @@ func (b Batch) VisitKeys(visit func(KeyedRecord)) error {
 		return true
 	})
 }
-
-// AppendFiltered appends to destination the batch of those records that shouldKeep accepts: b itself if
-// it accepts all, nothing if it accepts none, and otherwise an uncompressed batch with the offset range,
-// epoch and producer fields of b. Filtering in several steps gives the same bytes as filtering in one.
-func (b Batch) AppendFiltered(destination []byte, shouldKeep func(KeyedRecord) bool) ([]byte, error) {
-	start := len(destination)
-	destination = append(destination, b[:HeaderBytes]...)
-	keptCount, maxTimestamp := 0, int64(math.MinInt64)
-	err := b.scanRecords(func(parsed parsedRecord) bool {
-		if shouldKeep(b.getKeyedRecord(&parsed)) {
-			destination = append(destination, parsed.encoded...)
-			keptCount++
-			maxTimestamp = max(maxTimestamp, b.getBaseTimestamp()+parsed.timestampDelta)
-		}
-		return true
-	})
-	if err != nil || keptCount == 0 {
-		return destination[:start], err
-	}
-	if keptCount == b.GetRecordCount() {
-		return append(destination[:start], b...), nil
-	}
-	filtered := Batch(destination[start:])
-	binary.BigEndian.PutUint16(filtered[attributesPosition:], b.getAttributes()&^attributeCodec)
-	filtered.finishHeader(keptCount, maxTimestamp)
-	return destination, nil
-}

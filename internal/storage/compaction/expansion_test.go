@@ -1,12 +1,9 @@
 package compaction
 
 import (
-	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"testing"
 
-	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/batch"
@@ -15,18 +12,15 @@ import (
 
 // compressBatch returns plain as a client with compression.type=zstd sends it.
 func compressBatch(t *testing.T, plain batch.Batch) batch.Batch {
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+	const zstdCodec = 4
+	data, err := plain.Compress(zstdCodec)
 	require.NoError(t, err)
-	data := encoder.EncodeAll(plain[batch.HeaderBytes:], plain[:batch.HeaderBytes:batch.HeaderBytes])
-	data[22] = 4
-	binary.BigEndian.PutUint32(data[8:], uint32(len(data)-12))
-	binary.BigEndian.PutUint32(data[17:], crc32.Checksum(data[21:], crc32.MakeTable(crc32.Castagnoli)))
 	validated, err := batch.Validate(data, true)
 	require.NoError(t, err)
 	return validated
 }
 
-// A batch that loses a record is stored uncompressed, so one small block can grow past the largest valid one.
+// When decompressed, the survivors of one small block are larger than the largest valid block.
 func TestBlockThatExpandsPastTheBlockLimit(t *testing.T) {
 	const batchCount, valueBytes = 5, 16 << 20
 	var batches []segment.Batch

@@ -215,9 +215,11 @@ func (p *pass) rewriteExtent(usage *vfs.Usage) error {
 	}
 	return p.readBlocks(end, usage, func(block *segment.Block, raw []byte) (_ bool, err error) {
 		remaining := *block
+		// A batch may straddle the log start. If it is split, no part of it may lie wholly outside the block.
+		shouldKeep := func(record batch.KeyedRecord) bool { return record.Offset >= block.Start && p.shouldKeep(record) }
 		p.filtered = p.filtered[:0]
 		for contained := range batch.Split(raw) {
-			// Filtering decompresses a client's batches, so the survivors may be far too large for one block.
+			// Filtering compresses a client's batches again, so the survivors may be too large for one block.
 			if len(p.filtered) >= 2*p.rewriter.BlockBytes {
 				full := remaining
 				full.End, remaining.Start = contained.GetBaseOffset(), contained.GetBaseOffset()
@@ -226,7 +228,7 @@ func (p *pass) rewriteExtent(usage *vfs.Usage) error {
 				}
 				p.filtered = p.filtered[:0]
 			}
-			if p.filtered, err = contained.AppendFiltered(p.filtered, p.shouldKeep); err != nil {
+			if p.filtered, err = contained.AppendFiltered(p.filtered, shouldKeep); err != nil {
 				return false, err
 			}
 		}
