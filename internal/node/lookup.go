@@ -62,33 +62,19 @@ func (g *group) findTimestamp(lookup *Lookup, result LookupResult) {
 		lookup.Done(result)
 		return
 	}
-	g.runStoreJob(iosched.ColdRead, coldChunkBytes/4, func(store *segment.Store) (usage vfs.Usage, err error) {
-		timestamp := lookup.Timestamp
-		if lookup.Kind == LookupMaxTimestamp {
-			if timestamp, usage, err = store.GetMaxTimestamp(logStart); err != nil {
-				return usage, err
-			}
-			for _, data := range recent {
-				timestamp = max(timestamp, data.GetMaxTimestamp())
-			}
-		}
-		if stored.Start < stored.End {
-			var searchUsage vfs.Usage
-			result.Offset, result.Timestamp, searchUsage, err = store.FindTimestamp(stored, timestamp)
-			usage.Add(searchUsage)
-		}
-		for _, data := range recent {
-			if err == nil && result.Offset < 0 && data.GetMaxTimestamp() >= timestamp {
-				err = data.VisitRecords(func(record *batch.Record) bool {
-					if record.Offset >= logStart && record.Timestamp >= timestamp {
-						result.Offset, result.Timestamp = record.Offset, record.Timestamp
-					}
-					return result.Offset < 0
-				})
-			}
+	within := segment.Range{Start: logStart, End: result.Position.LogEnd}
+	search := segment.NewTimestampSearch(within, lookup.Timestamp)
+	if lookup.Kind == LookupMaxTimestamp {
+		search = segment.NewMaxTimestampSearch(within)
+	}
+	g.runStoreJob(iosched.ColdRead, coldChunkBytes/4, func(store *segment.Store) (vfs.Usage, error) {
+		usage, err := search.SearchStore(store)
+		if err == nil {
+			err = search.SearchBatches(recent)
 		}
 		return usage, err
 	}, func(err error) {
+		result.Offset, result.Timestamp = search.Offset, search.Timestamp
 		// The search skips any range that the store has dropped meanwhile. A closed replica's coverage is stale.
 		isIntact := !g.isClosed && g.GetCoverage().DamageCount == damageCount && g.GetStoredEnd(logStart) >= stored.End
 		if result.OffsetTerm = g.Raft.GetTermStarts().GetTermAtOffset(result.Offset); err != nil || !isIntact {

@@ -277,17 +277,16 @@ func (m *storeModel) checkLookups() {
 			}))
 		}
 	}
-	maximum, _, err := m.store.GetMaxTimestamp(start)
-	if !m.check(err) {
-		return
+	within := segment.Range{Start: start, End: math.MaxInt64}
+	maximum, first := segment.NewMaxTimestampSearch(within), segment.NewTimestampSearch(within, timestamp)
+	for _, search := range []*segment.TimestampSearch{maximum, first} {
+		if _, err := search.SearchStore(m.store); !m.check(err) {
+			return
+		}
 	}
-	require.Equal(m.t, expectedMaximum, maximum)
-	offset, found, _, err := m.store.FindTimestamp(segment.Range{Start: start, End: math.MaxInt64}, timestamp)
-	if !m.check(err) {
-		return
-	}
-	require.Equal(m.t, []int64{expectedOffset, expectedTimestamp}, []int64{offset, found})
-	if offset, _, err = m.store.FindOffsetByAge(timestamp); m.check(err) && offset > 0 {
+	require.Equal(m.t, expectedMaximum, maximum.Timestamp)
+	require.Equal(m.t, []int64{expectedOffset, expectedTimestamp}, []int64{first.Offset, first.Timestamp})
+	if offset, _, err := m.store.FindOffsetByAge(timestamp); m.check(err) && offset > 0 {
 		require.Less(m.t, m.log.Batches[m.log.FindBatch(offset-1)].AppendTime, timestamp)
 	}
 }
