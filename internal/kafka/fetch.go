@@ -84,7 +84,7 @@ func (c *call) handleFetch(request *kmsg.FetchRequest) error {
 	}
 
 	groups := c.awaitRead(read)
-	recordBytes := countRecordBytes(groups)
+	recordBytes := node.CountRecordBytes(groups)
 	if recordBytes+len(partitions)*fetchPartitionBytes > maxLoopResponseBytes {
 		c.socket.LeaveLoop()
 	}
@@ -105,6 +105,8 @@ func (c *call) planFetch(request *kmsg.FetchRequest) *fetchPlan {
 		MinBytes:    max(0, int(request.MinBytes)),
 		MaxBytes:    min(max(1, int(request.MaxBytes)), maxFetchAllowance),
 		MaxWait:     clampTimeout(request.MaxWaitMillis, 0, maxFetchWait),
+		// KafkaJS and kafka-go do not advance past a batch without records, and would repeat the fetch at once.
+		WaitAtCompactedEnd: true,
 	}
 	// A client that names no rack expects the leader, whose reads reflect every acknowledged append.
 	if request.Rack != "" {
@@ -206,16 +208,6 @@ func (c *call) awaitRead(read *node.ReadRequest) []node.GroupRead {
 		c.socket.WaitForSignal()
 	}
 	return read.Groups
-}
-
-// countRecordBytes returns the size of all records that a read has found.
-func countRecordBytes(groups []node.GroupRead) (byteCount int) {
-	for index := range groups {
-		for _, chunk := range groups[index].Chunks {
-			byteCount += len(chunk)
-		}
-	}
-	return byteCount
 }
 
 func (c *call) encodeFetch(request *kmsg.FetchRequest, partitions []fetchPartition, groups []node.GroupRead) {

@@ -116,7 +116,7 @@ func (g *group) readAhead(requested segment.Range, limitBytes int) {
 func (r *pendingRead) readColdPart(g *group, part *GroupRead, limitBytes, preferredBytes int, isFirst bool) int {
 	n := r.node
 	var read *coldRead
-	if i := slices.IndexFunc(n.reads.readAheads, func(read *coldRead) bool { return read.group == g && read.requested.Start == part.Offset }); i >= 0 {
+	if i := slices.IndexFunc(n.reads.readAheads, func(read *coldRead) bool { return read.group == g && read.requested.Start == part.NextOffset }); i >= 0 {
 		read = n.reads.readAheads[i]
 		if read.limitBytes > limitBytes && !isFirst {
 			return 0 // it will fit a later fetch
@@ -124,16 +124,16 @@ func (r *pendingRead) readColdPart(g *group, part *GroupRead, limitBytes, prefer
 		n.reads.readAheads = slices.Delete(n.reads.readAheads, i, i+1)
 	}
 	if read == nil || read.limitBytes > limitBytes || read.requested.End > part.Position.LogEnd || read.predatesCompaction() {
-		read = g.startColdRead(segment.Range{Start: part.Offset, End: part.Position.LogEnd}, preferredBytes)
+		read = g.startColdRead(segment.Range{Start: part.NextOffset, End: part.Position.LogEnd}, preferredBytes)
 	}
 	size := min(read.limitBytes, int(g.store.EstimateRange(read.requested).RawBytes))
 	r.openCount++
 	read.onDone = func() {
 		defer r.finishPart()
-		if read.err != nil && read.nextOffset == part.Offset {
+		if read.err != nil && read.nextOffset == part.NextOffset {
 			part.Err = ErrUnavailable
 		}
-		if read.nextOffset == part.Offset || read.bytes > limitBytes && !isFirst {
+		if read.nextOffset == part.NextOffset || read.bytes > limitBytes && !isFirst {
 			return
 		}
 		// Compaction may meanwhile have dropped records for later ones, which the position must cover.
@@ -143,6 +143,7 @@ func (r *pendingRead) readColdPart(g *group, part *GroupRead, limitBytes, prefer
 		}
 		part.Position.CompactionPoint = current.CompactionPoint
 		part.Chunks, part.NextOffset = read.chunks, read.nextOffset
+		r.hasEmptyRange = r.hasEmptyRange || read.bytes == 0
 		n.counters.ReadBytes += int64(read.bytes)
 		g.readAhead(segment.Range{Start: read.nextOffset, End: part.Position.LogEnd}, preferredBytes)
 	}

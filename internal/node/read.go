@@ -7,6 +7,10 @@ import (
 	"pacelog/internal/batch"
 )
 
+// compactedEndDelay extends the wait of a read that has passed only removed records. kafka-go rewinds to offset 1
+// if a batch without records arrives before its deadline, which it rounds down to milliseconds in the request.
+const compactedEndDelay = 5 * time.Millisecond
+
 type readQueues struct {
 	waiting    []*pendingRead // long polls; finished ones are removed at the next tick
 	woken      []*pendingRead
@@ -15,7 +19,8 @@ type readQueues struct {
 	readAheads []*coldRead
 }
 
-// pendingRead goes through three stages: confirm each group's leader, wait for data, and collect it.
+// pendingRead goes through three stages: confirm each group's leader, wait for data, and collect it. It repeats
+// the last two from each part's NextOffset if compaction has removed everything that a part read.
 type pendingRead struct {
 	node      *Node
 	request   *ReadRequest
@@ -26,6 +31,8 @@ type pendingRead struct {
 	isWaiting      bool
 	isWoken        bool
 	availableBytes int64
+	// hasEmptyRange is set when a part has advanced without finding a batch.
+	hasEmptyRange bool
 }
 
 type readPart struct {
@@ -60,9 +67,12 @@ func (n *Node) read(request *ReadRequest, isInternal bool) {
 }
 
 func (r *pendingRead) finishConfirmation() {
-	if r.openCount--; r.openCount > 0 {
-		return
+	if r.openCount--; r.openCount == 0 {
+		r.collectOrWait()
 	}
+}
+
+func (r *pendingRead) collectOrWait() {
 	n := r.node
 	if r.checkParts() || n.now() >= r.deadline {
 		r.collect()
@@ -95,10 +105,10 @@ func (r *pendingRead) checkParts() (isReady bool) {
 		}
 		if part.Err != nil {
 			isReady = true
-		} else if part.Offset < min(part.Position.LogEnd, g.GetRecentStart()) {
+		} else if part.NextOffset < min(part.Position.LogEnd, g.GetRecentStart()) {
 			r.availableBytes = max(minBytes, 1)
-		} else if part.Offset < part.Position.LogEnd {
-			g.VisitRecent(part.Offset, func(data batch.Batch) bool {
+		} else if part.NextOffset < part.Position.LogEnd {
+			g.VisitRecent(part.NextOffset, func(data batch.Batch) bool {
 				r.availableBytes += int64(len(data))
 				return r.availableBytes < minBytes
 			})
@@ -112,13 +122,13 @@ func (g *group) checkRead(part *GroupRead, leaderTerm uint64) error {
 	switch {
 	case g.isClosed || leaderTerm != 0 && leaderTerm != g.getLeaderTerm():
 		return ErrNotLeader
-	case leaderTerm != 0 && (part.Offset < position.LogStart || part.Offset > position.LogEnd):
+	case leaderTerm != 0 && (part.NextOffset < position.LogStart || part.NextOffset > position.LogEnd):
 		return ErrOffsetOutOfRange
-	case part.Offset < position.LogStart:
+	case part.NextOffset < position.LogStart:
 		return ErrUnavailable
-	case part.Offset >= position.LogEnd && position.LogEnd == g.GetState().NextOffset:
+	case part.NextOffset >= position.LogEnd && position.LogEnd == g.GetState().NextOffset:
 		return nil // nothing to read yet
-	case part.Offset < position.LogEnd && (g.isInMemory(part.Offset) || g.GetStoredEnd(part.Offset) > part.Offset):
+	case part.NextOffset < position.LogEnd && (g.isInMemory(part.NextOffset) || g.GetStoredEnd(part.NextOffset) > part.NextOffset):
 		return nil
 	}
 	g.requireBackfill()
@@ -175,15 +185,19 @@ func (n *Node) tickReads() {
 // collect gathers the batches of every part, within the request's limits.
 func (r *pendingRead) collect() {
 	r.openCount = 1
-	budget, isFirst, coldBytes := r.request.MaxBytes, true, 0
+	collectedBytes := CountRecordBytes(r.request.Groups)
+	budget, isFirst, coldBytes := r.request.MaxBytes-collectedBytes, collectedBytes == 0, 0
 	for i, state := range r.parts {
 		part := &r.request.Groups[i]
-		if part.Err != nil || part.Offset >= part.Position.LogEnd || budget <= 0 && !isFirst {
+		if part.Err != nil || part.NextOffset >= part.Position.LogEnd || budget <= 0 && !isFirst {
 			continue
 		}
+		if len(part.Chunks) > 0 || collectedBytes > 0 && part.NextOffset == part.Offset || state.group.isClosed {
+			continue // settled by an earlier call
+		}
 		limit, size := min(part.MaxBytes, budget), 0
-		if g := state.group; g.isInMemory(part.Offset) {
-			g.VisitRecent(part.Offset, func(data batch.Batch) bool {
+		if g := state.group; g.isInMemory(part.NextOffset) {
+			g.VisitRecent(part.NextOffset, func(data batch.Batch) bool {
 				if data.GetBaseOffset() >= part.Position.LogEnd || size+len(data) > limit && (!isFirst || size > 0) {
 					return false
 				}
@@ -200,10 +214,30 @@ func (r *pendingRead) collect() {
 	r.finishPart()
 }
 
+// CountRecordBytes returns the size of all batches that a read has found.
+func CountRecordBytes(groups []GroupRead) (byteCount int) {
+	for i := range groups {
+		for _, chunk := range groups[i].Chunks {
+			byteCount += len(chunk)
+		}
+	}
+	return byteCount
+}
+
 func (r *pendingRead) finishPart() {
-	if r.openCount--; r.openCount == 0 {
-		request := r.request
+	if r.openCount--; r.openCount > 0 {
+		return
+	}
+	request, hasEmptyRange := r.request, r.hasEmptyRange
+	r.hasEmptyRange = false
+	switch {
+	case !hasEmptyRange:
 		r.request, r.parts = nil, nil
 		request.Done()
+	case request.WaitAtCompactedEnd && request.MaxWait > 0 && CountRecordBytes(request.Groups) == 0:
+		r.deadline += compactedEndDelay
+		r.collectOrWait()
+	default:
+		r.collect()
 	}
 }

@@ -123,6 +123,9 @@ type ReadRequest struct {
 	MinBytes    int
 	MaxBytes    int
 	MaxWait     time.Duration
+	// WaitAtCompactedEnd makes a read that has passed only removed records wait on, as one at the log end does.
+	// Without it, such a read returns its NextOffset at once.
+	WaitAtCompactedEnd bool
 	// Done is called exactly once, on the loop. It must not block.
 	Done func()
 }
