@@ -45,8 +45,9 @@ func newConsumeCommand() *cobra.Command {
 		Long: `Print a topic's records, one per line, up to the end that the topic had when the command started.
 Each group is printed in order; different groups interleave.
 
---json prints JSON Lines with group, offset, time, key and value. A key or value that is not UTF-8
-is given as key_base64 or value_base64. Use it for values that may contain line breaks.`,
+--json prints JSON Lines with group, offset, time, timestamp_ms, key and value. time is null for a
+timestamp outside the years 0 to 9999. A key or value that is not UTF-8 is given as key_base64 or
+value_base64. Use it for values that may contain line breaks.`,
 		Example: `  pacelog consume events
   pacelog consume telemetry --from end --follow --json
   pacelog consume telemetry --group 3 --from 1200 --count 10
@@ -253,12 +254,8 @@ func (c *consumer) printRecords(fetches kgo.Fetches) error {
 			continue
 		}
 		if c.options.isFollowing || record.Offset < remaining.end {
-			// The writer keeps its first error for Flush.
-			if c.options.isJSON {
-				_ = encoder.Encode(newPrintedRecord(record))
-			} else {
-				_, _ = c.output.Write(record.Value)
-				_ = c.output.WriteByte('\n')
+			if err := c.printRecord(encoder, record); err != nil {
+				return fmt.Errorf("print offset %d of group %d: %w", record.Offset, record.Partition, err)
 			}
 			if c.printedCount++; c.printedCount == c.options.maxCount {
 				clear(c.ranges)
@@ -267,6 +264,16 @@ func (c *consumer) printRecords(fetches kgo.Fetches) error {
 		c.advance(record.Partition, record.Offset+1)
 	}
 	return c.output.Flush()
+}
+
+func (c *consumer) printRecord(encoder *json.Encoder, record *kgo.Record) error {
+	if c.options.isJSON {
+		return encoder.Encode(newPrintedRecord(record))
+	}
+	if _, err := c.output.Write(record.Value); err != nil {
+		return err
+	}
+	return c.output.WriteByte('\n')
 }
 
 func (c *consumer) advance(group int32, next int64) {
@@ -306,17 +313,21 @@ func (c *consumer) finishEmptyRanges(ctx context.Context) {
 
 // printedRecord is a line of --json. A missing key or a tombstone's value has neither of its fields.
 type printedRecord struct {
-	Group       int32     `json:"group"`
-	Offset      int64     `json:"offset"`
-	Time        time.Time `json:"time"`
-	Key         *string   `json:"key,omitempty"`
-	KeyBase64   []byte    `json:"key_base64,omitempty"`
-	Value       *string   `json:"value,omitempty"`
-	ValueBase64 []byte    `json:"value_base64,omitempty"`
+	Group           int32      `json:"group"`
+	Offset          int64      `json:"offset"`
+	Time            *time.Time `json:"time"` // nil if RFC 3339 cannot express it
+	TimestampMillis int64      `json:"timestamp_ms"`
+	Key             *string    `json:"key,omitempty"`
+	KeyBase64       []byte     `json:"key_base64,omitempty"`
+	Value           *string    `json:"value,omitempty"`
+	ValueBase64     []byte     `json:"value_base64,omitempty"`
 }
 
 func newPrintedRecord(record *kgo.Record) printedRecord {
-	printed := printedRecord{Group: record.Partition, Offset: record.Offset, Time: record.Timestamp.UTC()}
+	printed := printedRecord{Group: record.Partition, Offset: record.Offset, TimestampMillis: record.Timestamp.UnixMilli()}
+	if instant := record.Timestamp.UTC(); instant.Year() >= 0 && instant.Year() <= 9999 {
+		printed.Time = &instant
+	}
 	printed.Key, printed.KeyBase64 = splitText(record.Key)
 	printed.Value, printed.ValueBase64 = splitText(record.Value)
 	return printed
