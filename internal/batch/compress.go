@@ -10,7 +10,7 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/gzip"
-	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/snappy/xerial"
 	"github.com/klauspost/compress/zstd"
 	"github.com/pierrec/lz4/v4"
 )
@@ -67,7 +67,7 @@ func appendCompressed(destination, records []byte, codec uint16) ([]byte, error)
 	case codecGzip:
 		return appendStream(destination, records, &gzipWriterPool)
 	case codecSnappy:
-		return appendXerial(destination, records), nil
+		return append(destination, xerial.Encode(nil, records)...), nil
 	case codecLZ4:
 		return appendStream(destination, records, &lz4WriterPool)
 	case codecZstd:
@@ -76,18 +76,6 @@ func appendCompressed(destination, records []byte, codec uint16) ([]byte, error)
 		return writer.EncodeAll(records, destination), nil
 	}
 	return nil, fmt.Errorf("%w: unknown compression codec %d", ErrUnsupported, codec)
-}
-
-// appendXerial replaces the library's xerial.Encode, whose blocks use S2's extensions of snappy.
-func appendXerial(destination, records []byte) []byte {
-	const versions, frameBytes = "\x00\x00\x00\x01\x00\x00\x00\x01", 64 << 10
-	destination = append(destination, xerialMagic+versions...)
-	var block []byte
-	for frame := range slices.Chunk(records, frameBytes) {
-		block = snappy.Encode(block[:cap(block)], frame)
-		destination = append(binary.BigEndian.AppendUint32(destination, uint32(len(block))), block...)
-	}
-	return destination
 }
 
 func appendStream(destination, records []byte, pool *sync.Pool) ([]byte, error) {
