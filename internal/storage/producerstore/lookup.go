@@ -1,0 +1,113 @@
+package producerstore
+
+import (
+	"errors"
+	"maps"
+	"time"
+
+	"pacelog/internal/storage/iosched"
+)
+
+// Errors of FindRecord.
+var (
+	// ErrLoading means that the caller should ask again after Host.HandleChange or a few milliseconds.
+	ErrLoading = errors.New("the producer's state is being read from disk")
+	// ErrIncomplete lasts until the store's gaps are filled.
+	ErrIncomplete = errors.New("the leader lacks part of the group's producer state, and is fetching it from other replicas")
+)
+
+const (
+	// maxRunningLookups bounds the reads of a node. Further callers ask again.
+	maxRunningLookups = 64
+	// lookupRetention is how long a result waits for its caller. With the rate of the disk, it bounds the results.
+	lookupRetention = 2 * time.Second
+)
+
+type lookup struct {
+	record  *Record
+	endTime time.Duration // 0 while the read runs
+}
+
+// FindRecord returns the newest record of key, or nil if the producer was never evicted or has been dropped.
+func (s *Store) FindRecord(key Key) (*Record, error) {
+	record, err := s.findNewest(key)
+	if err != nil || record == nil || s.dropped.isDropped(record) {
+		return nil, err
+	}
+	return record, nil
+}
+
+func (s *Store) findNewest(key Key) (*Record, error) {
+	switch known := s.lookups[key]; {
+	case s.isClosed, s.HasGaps() && s.isLoaded:
+		return nil, ErrIncomplete
+	case s.HasGaps(), known != nil && known.endTime == 0:
+		return nil, ErrLoading
+	case known != nil:
+		return known.record, nil
+	}
+	var newest *Record
+	for _, e := range s.unwritten {
+		newest = selectNewer(newest, e.findRecord(key))
+	}
+	target := Record{Key: key, hash: key.computeHash()}
+	var candidates []header
+	for _, held := range s.runs {
+		if held.filter.mayContain(target.hash) {
+			candidates = append(candidates, held.header)
+		}
+	}
+	if len(candidates) == 0 {
+		return newest, nil
+	}
+	if s.budget.lookupCount < maxRunningLookups && s.host.Now() >= s.lookupRetryTime {
+		s.startLookup(target, newest, candidates)
+	}
+	return nil, ErrLoading
+}
+
+func (e *eviction) findRecord(key Key) *Record {
+	if e.indexes == nil {
+		e.indexes = make(map[Key]int, len(e.records))
+		for i := range e.records {
+			e.indexes[e.records[i].Key] = i
+		}
+	}
+	if index, isFound := e.indexes[key]; isFound {
+		return &e.records[index]
+	}
+	return nil
+}
+
+// startLookup searches candidates for a newer record than newest. An eviction of the key removes the lookup from
+// s.lookups, so that its outdated result reaches nobody.
+func (s *Store) startLookup(target Record, newest *Record, candidates []header) {
+	started := &lookup{}
+	s.lookups[target.Key] = started
+	s.budget.lookupCount++
+	s.host.StartJob(s.newJob(iosched.ColdRead, 2*len(candidates)*blockBytes, func(d *directory) error {
+		for _, candidate := range candidates {
+			found, err := d.findRecord(candidate, target)
+			if err != nil {
+				return err
+			}
+			newest = selectNewer(newest, found)
+		}
+		return nil
+	}, func(err error) {
+		if s.budget.lookupCount--; s.isClosed {
+			return
+		}
+		started.record, started.endTime = newest, s.host.Now()
+		if err != nil {
+			delete(s.lookups, target.Key)
+			s.lookupRetryTime = s.host.Now() + s.handleError(err)
+		}
+		s.host.HandleChange()
+	}))
+}
+
+func (s *Store) expireLookups() {
+	oldestKept := s.host.Now() - lookupRetention
+	maps.DeleteFunc(s.lookups, func(_ Key, known *lookup) bool { return known.endTime != 0 && known.endTime < oldestKept })
+}
