@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	_ "embed"
 	"encoding/json"
 	"errors"
@@ -78,7 +79,8 @@ func serveJSON[Body, Response any](serve func(*http.Request, *Body) (*Response, 
 }
 
 func (h jsonHandler[Body, Response]) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	var response any
+	var response *Response
+	var encoded bytes.Buffer
 	var body Body
 	err := checkRight(request)
 	if err == nil {
@@ -86,6 +88,9 @@ func (h jsonHandler[Body, Response]) ServeHTTP(writer http.ResponseWriter, reque
 	}
 	if err == nil {
 		response, err = h(request, &body)
+	}
+	if err == nil {
+		err = json.NewEncoder(&encoded).Encode(response) // before the status is sent, so that it can report a failure
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
@@ -96,9 +101,9 @@ func (h jsonHandler[Body, Response]) ServeHTTP(writer http.ResponseWriter, reque
 			writer.Header().Set("Retry-After", "1")
 		}
 		writer.WriteHeader(apiError.StatusCode)
-		response = apiError
+		_ = json.NewEncoder(&encoded).Encode(apiError) // only strings
 	}
-	_ = json.NewEncoder(writer).Encode(response) // an error means that the client is gone
+	_, _ = encoded.WriteTo(writer) // an error means that the client is gone
 }
 
 func checkRight(request *http.Request) error {

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"io"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
@@ -21,6 +22,16 @@ func TestEveryRouteRefusesACallerWithoutRights(t *testing.T) {
 		handler.ServeHTTP(response, httptest.NewRequest(method, path, nil))
 		require.Equal(t, http.StatusForbidden, response.Code, pattern)
 	}
+}
+
+func TestResponseThatCannotBeEncodedIsAnError(t *testing.T) {
+	handler := serveJSON(func(*http.Request, *api.Empty) (*api.CatchUp, error) {
+		return &api.CatchUp{BytesPerSecond: math.NaN()}, nil
+	})
+	response, ctx := httptest.NewRecorder(), auth.WithPrincipal(t.Context(), auth.Anonymous)
+	handler.ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil))
+	require.GreaterOrEqual(t, response.Code, http.StatusBadRequest)
+	require.Contains(t, response.Body.String(), "NaN")
 }
 
 func TestBodyDecoding(t *testing.T) {
