@@ -52,6 +52,10 @@ var mutations = []mutation{
 	{"never-hold-back-follower", []edit{{"raft", "isHeldBack := f.fallOutCount >= 2 &&", "isHeldBack := false &&"}}},
 	{"hold-back-follower-forever", []edit{{"raft", "if isHeldBack && f.status.LogStart >= g.status.LogStart &&", "if isHeldBack &&"}}},
 	{"transfer-within-a-minute", []edit{{"node", "g.Raft.GetLeaderAge() >= leadership.MinLeaderAge", "g.Raft.GetLeaderAge() >= leadership.MinLeaderAge/6"}}},
+	{"take-max-timestamp-from-header", []edit{{"storage/segment", "\treturn data.VisitRecords(func(record *batch.Record) bool {",
+		"if t.isForMaximum { t.minTimestamp = data.GetMaxTimestamp() }; return data.VisitRecords(func(record *batch.Record) bool {"}}},
+	{"decompress-in-compaction", []edit{{"batch", "if !b.IsCompressed() {\n\t\treturn destination, nil", "if true {\n\t\treturn destination, nil"}}},
+	{"end-read-at-compacted-range", []edit{{"node", "r.hasEmptyRange || read.bytes == 0", "false"}}},
 	{"keep-the-whole-tail", []edit{{"raft", "\tt.dropThrough(index)\n", "\t_ = index\n"}}},
 	{"lose-callbacks-of-removed-replica", []edit{{"node", "g.ExpireWaiters(math.MaxInt64)", "_ = math.MaxInt64"}}},
 }

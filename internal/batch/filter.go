@@ -5,8 +5,8 @@ import (
 	"math"
 )
 
-// minSplitBytes is the size up to which a batch is not split: a codec's framing alone can make it grow.
-const minSplitBytes = 1 << 10
+// MinSplitBytes is the size up to which a batch is not split: a codec's framing alone can make it grow.
+const MinSplitBytes = 1 << 10
 
 // AppendFiltered appends to destination those records of b that shouldKeep accepts: b itself if it accepts all,
 // and nothing if it accepts none. Otherwise the result keeps the offset range, epoch and producer of b, and its
@@ -14,7 +14,7 @@ const minSplitBytes = 1 << 10
 //
 // A consumer that could receive b must be able to receive the result. If the client's compressor was the
 // stronger one, the records are therefore divided among consecutive batches, of which only one with a single
-// record can be larger than both b and minSplitBytes.
+// record can be larger than both b and MinSplitBytes.
 func (b Batch) AppendFiltered(destination []byte, shouldKeep func(KeyedRecord) bool) ([]byte, error) {
 	// The records are collected at the position that they have in an uncompressed result, which needs no copy.
 	start, keptCount := len(destination), 0
@@ -40,7 +40,7 @@ func (b Batch) AppendFiltered(destination []byte, shouldKeep func(KeyedRecord) b
 	if !b.IsCompressed() {
 		return destination, nil
 	}
-	compressed, err := filtered.appendWithinSize(nil, b.getAttributes()&attributeCodec, max(len(b), minSplitBytes))
+	compressed, err := filtered.appendWithinSize(nil, b.getAttributes()&attributeCodec, max(len(b), MinSplitBytes))
 	return append(destination[:start], compressed...), err
 }
 

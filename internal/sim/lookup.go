@@ -7,22 +7,31 @@ import (
 	"pacelog/internal/node"
 )
 
-// startRandomLookup asks about the group of a random producer, and checks the answer if a leader gives it.
+// startRandomLookup asks about the group of a random producer.
 func (c *cluster) startRandomLookup(target *process, consistency node.Consistency) {
 	p := drawElement(c.random, c.producers...)
 	m := c.getModel(p.group)
-	start, acknowledgedOffset := target.captureReadStart(m), p.acknowledgedOffset
 	lookup := &node.Lookup{
-		Group: m.id, Kind: drawElement(c.random, node.LookupTimestamp, node.LookupTermEnd, node.LookupProducer), Consistency: consistency, Term: node.NoTerm,
+		Group: m.id, Kind: drawElement(c.random, node.LookupTimestamp, node.LookupMaxTimestamp, node.LookupTermEnd, node.LookupProducer),
+		Consistency: consistency, Term: node.NoTerm,
 		Timestamp: c.random.Int64N(int64(len(c.appends)) + 1), OfTerm: 1 + c.random.Uint64N(uint64(len(m.elections))+1), Producer: p.getName(),
 	}
+	c.startLookup(target, p, lookup)
+}
+
+// startLookup sends a lookup about the group of p, and checks the answer if a leader gives it.
+func (c *cluster) startLookup(target *process, p *producer, lookup *node.Lookup) {
+	m := c.getModel(p.group)
+	start, acknowledgedOffset := target.captureReadStart(m), p.acknowledgedOffset
 	check := func(result node.LookupResult) {
-		c.checkPosition(target, m, consistency, result.Position, start)
+		c.checkPosition(target, m, lookup.Consistency, result.Position, start)
 		isCorrect := true
 		switch {
 		case !result.Position.IsLeader:
 		case lookup.Kind == node.LookupTimestamp:
 			isCorrect = m.isFirstAtTimestamp(lookup.Timestamp, &result)
+		case lookup.Kind == node.LookupMaxTimestamp:
+			isCorrect = m.isFirstAtMaxTimestamp(&result)
 		case lookup.Kind == node.LookupTermEnd:
 			isCorrect = m.isTermEnd(lookup.OfTerm, &result)
 		case p.kind == namedProducer:
@@ -47,7 +56,7 @@ func (m *groupModel) isFirstAtTimestamp(timestamp int64, result *node.LookupResu
 	end := result.Offset
 	if end < 0 {
 		end = result.Position.LogEnd
-	} else if end >= m.getNextOffset() || m.records[end].timestamp != result.Timestamp || result.Timestamp < timestamp {
+	} else if end < result.Position.LogStart || end >= m.getNextOffset() || m.records[end].timestamp != result.Timestamp || result.Timestamp < timestamp {
 		return false
 	}
 	for offset := result.Position.LogStart; offset < end; offset++ {
@@ -56,6 +65,11 @@ func (m *groupModel) isFirstAtTimestamp(timestamp int64, result *node.LookupResu
 		}
 	}
 	return true
+}
+
+func (m *groupModel) isFirstAtMaxTimestamp(result *node.LookupResult) bool {
+	noRecord := &node.LookupResult{Offset: -1, Position: result.Position}
+	return m.isFirstAtTimestamp(result.Timestamp, result) && m.isFirstAtTimestamp(result.Timestamp+1, noRecord)
 }
 
 // isTermEnd reports whether the result divides the retained batches into those up to term and the later ones.

@@ -201,7 +201,10 @@ func (c *cluster) recordBatch(m *groupModel, data batch.Batch) {
 	}
 	var records []batch.Record
 	c.visitRecords(data, func(record *batch.Record) {
-		records = append(records, *record) // the batch is not compressed, so the record aliases it
+		if data.IsCompressed() { // otherwise the record aliases the batch
+			record.Key, record.Value = slices.Clone(record.Key), slices.Clone(record.Value)
+		}
+		records = append(records, *record)
 		if previous, isKnown := m.lastOffsets[string(record.Key)]; isKnown {
 			m.records[previous].supersededAt = record.Offset
 		}

@@ -88,16 +88,31 @@ func (c *cluster) drawRecords() []batch.Record {
 	return records
 }
 
+// buildBatch encodes the next append. Its index in c.appends is the timestamp of the first record, and the
+// largest, so that a deletion inside the batch changes the maximum. Some of the longer batches are compressed.
+func (c *cluster) buildBatch(records []batch.Record) batch.Batch {
+	index := len(c.appends)
+	for i := range records {
+		records[i].Timestamp = int64(max(0, index-i))
+	}
+	data, codec := batch.Build(records), index%(3*batch.CodecCount)
+	if len(records) <= 2 || codec >= batch.CodecCount {
+		return data
+	}
+	data, err := data.Compress(uint16(codec))
+	if err != nil {
+		panic(fmt.Sprintf("compress append %d with codec %d: %v", index, codec, err))
+	}
+	return data
+}
+
 // produce appends records, and retries until it knows the outcome. It returns nil if the pipeline is full.
 func (p *producer) produce(records []batch.Record) *appendModel {
 	c := p.cluster
 	if len(p.window) >= pipelineDepth {
 		return nil
 	}
-	for i := range records {
-		records[i].Timestamp = int64(len(c.appends))
-	}
-	added := &appendModel{producer: p, data: batch.Build(records), epoch: p.epoch, sequence: p.nextSequence, offset: -1, createdTime: c.getTime()}
+	added := &appendModel{producer: p, data: c.buildBatch(records), epoch: p.epoch, sequence: p.nextSequence, offset: -1, createdTime: c.getTime()}
 	added.groupCount = 1 + c.getModel(p.group).addedGroupCount
 	if p.nextSequence += int64(len(records)); p.kind == kafkaProducer {
 		setProducerFields(added.data, p.id, added.epoch, added.sequence)

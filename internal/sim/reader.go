@@ -33,6 +33,7 @@ func (c *cluster) startRandomRead() {
 	request := &node.ReadRequest{Consistency: consistency, MaxBytes: drawElement(c.random, 1, 4<<10, 64<<10)}
 	if c.drawChance(0.3) {
 		request.MinBytes, request.MaxWait = drawElement(c.random, 1, 2000), c.drawDuration(time.Millisecond, time.Second)
+		request.WaitAtCompactedEnd = consistency != node.Local // as in a Kafka fetch
 	}
 	for range 1 + c.random.IntN(2) {
 		start, end := m.retention.LogStart, m.getNextOffset()
@@ -92,6 +93,7 @@ func (c *cluster) startRead(target *process, request *node.ReadRequest, done fun
 			for i := range request.Groups {
 				c.checkReadPart(target, request.Consistency, &request.Groups[i], starts[i])
 			}
+			c.checkEmptyAnswer(target, request, starts)
 			done()
 		})
 	}
@@ -128,6 +130,7 @@ func (c *cluster) checkReadPart(source *process, consistency node.Consistency, p
 		expectedOffset++
 	})
 	skipTo(part.NextOffset)
+	c.checkBatchSizes(source, m, part)
 }
 
 // visitChunks visits the records from the requested offset on.

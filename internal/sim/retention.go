@@ -90,7 +90,7 @@ func (c *cluster) recordAppendTime(m *groupModel, appendTime time.Duration) {
 	}
 	m.appendTimes = append(m.appendTimes, appendTime)
 	if clockError, isBounded := c.getClockError(); isBounded && m.id != ids.MetadataGroup {
-		if appended := c.appends[m.records[len(m.records)-1].timestamp]; appendTime < appended.createdTime-clockError-c.clocks.maxFrameAge {
+		if appended := c.appends[m.batches[len(m.batches)-1].GetMaxTimestamp()]; appendTime < appended.createdTime-clockError-c.clocks.maxFrameAge {
 			c.fail(checkRetention, "%v is dated %v, but was created at %v", appended, appendTime, appended.createdTime)
 		}
 	}
