@@ -63,7 +63,7 @@ func TestStalledHTTPReadersDoNotStopAppends(t *testing.T) {
 			_, err = io.WriteString(socket, "GET /v1/topics/"+largePage+" HTTP/1.1\r\nHost: localhost\r\n\r\n")
 			require.NoError(t, err)
 		}
-		if reply := caller.send(1, "GET "+largePage, ""); reply.Code != "overloaded" {
+		if reply := caller.send(1, "GET "+largePage+"&timeout_ms=1", ""); reply.Code != "overloaded" {
 			return fmt.Errorf("with %d stalled readers, a read has status %d", len(sockets), reply.Status)
 		}
 		return nil

@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 	"testing"
-	"testing/synctest"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/snappy"
@@ -147,33 +146,6 @@ func TestValidateRefusesMalformedBatches(t *testing.T) {
 		_, err := Validate(c.change(Build(sampleRecords)), false)
 		require.ErrorIs(t, err, c.expected, name)
 	}
-}
-
-func TestOnlyCompressedBatchesWaitForADecompressionSlot(t *testing.T) {
-	slots := decompressionSlots
-	defer func() { decompressionSlots = slots }()
-	synctest.Test(t, func(t *testing.T) {
-		decompressionSlots = make(chan struct{}, 1)
-		decompressionSlots <- struct{}{}
-		results := make(chan error, len(codecCases))
-		compressedCount := 0
-		for _, c := range codecCases {
-			data := c.build(sampleRecords)
-			if data.getAttributes()&attributeCodec != codecNone {
-				compressedCount++
-			}
-			go func() {
-				_, err := Validate(data, false)
-				results <- err
-			}()
-		}
-		synctest.Wait()
-		require.Len(t, results, len(codecCases)-compressedCount)
-		<-decompressionSlots
-		for range codecCases {
-			require.NoError(t, <-results)
-		}
-	})
 }
 
 func TestValidateCorrectsMaxTimestamp(t *testing.T) {

@@ -6,13 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"sync"
+	"weak"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/snappy"
 	"github.com/klauspost/compress/zstd"
 	"github.com/pierrec/lz4/v4"
+
+	"pacelog/internal/memory"
 )
 
 const (
@@ -24,42 +25,43 @@ const (
 )
 
 const (
-	maxPooledBufferBytes = 2 << 20 // a rare large batch must not pin its buffer in the pool
-	xerialMagic          = "\x82SNAPPY\x00"
-	xerialHeaderBytes    = 16 // the magic and two version numbers
-	maxSnappyExpansion   = 32 // a 3-byte copy element yields at most 64 bytes
+	// maxZstdWindowBytes is the most that the reference encoder declares. No window is allocated.
+	maxZstdWindowBytes = 1 << 31
+	xerialMagic        = "\x82SNAPPY\x00"
+	xerialHeaderBytes  = 16 // the magic and two version numbers
+	maxSnappyExpansion = 32 // a 3-byte copy element yields at most 64 bytes
 )
+
+var codecNames = [...]string{codecGzip: "gzip", codecSnappy: "snappy", codecLZ4: "lz4", codecZstd: "zstd"}
 
 var errDecompressedTooLarge = fmt.Errorf("%w: records exceed %d bytes when decompressed", ErrTooLarge, MaxDecompressedBytes)
 
 // decompressor holds the reusable state of every codec.
 type decompressor struct {
 	input      bytes.Reader
-	output     []byte
+	output     []byte // never reallocated
 	gzipReader gzip.Reader
 	lz4Reader  *lz4.Reader
 	zstdReader *zstd.Decoder
+
+	pool        *decompressorPool
+	reservation memory.Reservation
+	weakSelf    weak.Pointer[decompressor]
 }
 
-var decompressorPool = sync.Pool{New: func() any {
-	zstdReader, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1),
-		zstd.WithDecoderMaxMemory(MaxDecompressedBytes))
+func newDecompressor(pool *decompressorPool) *decompressor {
+	zstdReader, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true),
+		zstd.WithDecoderMaxMemory(maxZstdWindowBytes), zstd.WithDecoderMaxWindow(maxZstdWindowBytes))
 	if err != nil {
 		panic(fmt.Sprintf("invalid zstd decoder options: %v", err))
 	}
-	return &decompressor{lz4Reader: lz4.NewReader(nil), zstdReader: zstdReader}
-}}
-
-func (d *decompressor) release() {
-	d.input.Reset(nil)
-	if cap(d.output) > maxPooledBufferBytes {
-		d.output = nil
-	}
-	decompressorPool.Put(d)
+	d := &decompressor{output: make([]byte, 0, pool.outputBytes), lz4Reader: lz4.NewReader(nil), zstdReader: zstdReader, pool: pool}
+	d.weakSelf = weak.Make(d)
+	return d
 }
 
-// decompress returns at most MaxDecompressedBytes, valid until release.
-func (d *decompressor) decompress(codec uint16, compressed []byte) ([]byte, error) {
+// decompress sets d.output. It returns ErrTooLarge if the records exceed the capacity of d.output.
+func (d *decompressor) decompress(codec uint16, compressed []byte) error {
 	d.input.Reset(compressed)
 	d.output = d.output[:0]
 	var err error
@@ -73,27 +75,48 @@ func (d *decompressor) decompress(codec uint16, compressed []byte) ([]byte, erro
 	case codecLZ4:
 		d.lz4Reader.Reset(&d.input)
 		err = d.readStream(d.lz4Reader)
+		d.lz4Reader.Reset(nil) // releases its block buffers
 	case codecZstd:
-		if d.output, err = d.zstdReader.DecodeAll(compressed, d.output); errors.Is(err, zstd.ErrDecoderSizeExceeded) {
+		var output []byte
+		if output, err = d.zstdReader.DecodeAll(compressed, d.output); err == nil {
+			d.output = output
+		} else if errors.Is(err, zstd.ErrDecoderSizeExceeded) {
 			err = errDecompressedTooLarge
 		}
 	default:
-		return nil, fmt.Errorf("%w: unknown compression codec %d", ErrUnsupported, codec)
+		return fmt.Errorf("%w: unknown compression codec %d", ErrUnsupported, codec)
 	}
 	if err != nil && !errors.Is(err, ErrTooLarge) {
-		err = fmt.Errorf("%w: decompression with codec %d failed: %w", ErrInvalidRecord, codec, err)
+		err = fmt.Errorf("%w: %s decompression failed: %w", ErrInvalidRecord, codecNames[codec], err)
 	}
-	return d.output, err
+	return err
 }
 
 func (d *decompressor) readStream(reader io.Reader) error {
-	buffer := bytes.NewBuffer(d.output)
-	size, err := buffer.ReadFrom(io.LimitReader(reader, MaxDecompressedBytes+1))
-	d.output = buffer.Bytes()
-	if size > MaxDecompressedBytes {
-		return errDecompressedTooLarge
+	var err error
+	for err == nil && len(d.output) < cap(d.output) {
+		var byteCount int
+		byteCount, err = reader.Read(d.output[len(d.output):cap(d.output)])
+		d.output = d.output[:len(d.output)+byteCount]
+	}
+	if err == nil {
+		if _, err = io.ReadFull(reader, make([]byte, 1)); err == nil {
+			return errDecompressedTooLarge
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
 	}
 	return err
+}
+
+// GetZstdWindowBytes returns the window that the first zstd frame of b declares, or 0 if there is none.
+func (b Batch) GetZstdWindowBytes() uint64 {
+	var header zstd.Header
+	if b.getAttributes()&attributeCodec != codecZstd || header.Decode(b[HeaderBytes:]) != nil {
+		return 0
+	}
+	return header.WindowSize
 }
 
 // readSnappy accepts one raw block (librdkafka, franz-go) or xerial framing (Java).
@@ -120,12 +143,12 @@ func (d *decompressor) readSnappyBlock(block []byte) error {
 	switch {
 	case err != nil:
 		return err
-	case size > MaxDecompressedBytes-start:
+	case size > cap(d.output)-start:
 		return errDecompressedTooLarge
 	case size > len(block)*maxSnappyExpansion:
 		return fmt.Errorf("snappy block of %d bytes declares %d", len(block), size)
 	}
-	d.output = slices.Grow(d.output, size)[:start+size]
+	d.output = d.output[:start+size]
 	_, err = snappy.DecodeStrict(d.output[start:], block)
 	return err
 }

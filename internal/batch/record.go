@@ -102,12 +102,12 @@ func (p *parsedRecord) parse(data []byte) bool {
 func (b Batch) scanRecords(visit func(parsedRecord) bool) error {
 	data := b[HeaderBytes:]
 	if codec := b.getAttributes() & attributeCodec; codec != codecNone {
-		decoder := decompressorPool.Get().(*decompressor)
-		defer decoder.release()
-		var err error
-		if data, err = decoder.decompress(codec, data); err != nil {
+		decoder, err := decompressRecords(codec, data)
+		if err != nil {
 			return err
 		}
+		defer decoder.release()
+		data = decoder.output
 	}
 	recordCount := b.GetRecordCount()
 	var record parsedRecord
@@ -129,7 +129,7 @@ func (b Batch) scanRecords(visit func(parsedRecord) bool) error {
 var recordPool = sync.Pool{New: func() any { return new(Record) }}
 
 // VisitRecords calls visit for each record until it returns false. The record's slices are valid
-// during the call only.
+// during the call only. visit must not block or read another batch: it holds memory that others wait for.
 func (b Batch) VisitRecords(visit func(*Record) bool) error {
 	record := recordPool.Get().(*Record)
 	err := b.scanRecords(func(parsed parsedRecord) bool {

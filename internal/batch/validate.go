@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"runtime"
 )
 
 // MaxBytes is the largest batch that is accepted from a client, as encoded. MaxDecompressedBytes bounds
@@ -16,10 +15,6 @@ const (
 
 // MaxHeaderCount bounds the headers of one record. A header takes 2 bytes when encoded, and 40 when decoded.
 const MaxHeaderCount = 1 << 16
-
-// decompressionSlots bounds the validations that hold decompressed records, which can be a thousand times the
-// size of their requests. Further ones wait.
-var decompressionSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
 
 // Validation errors. Each is wrapped with the offending value.
 var (
@@ -36,10 +31,6 @@ func Validate(data []byte, requireKeys bool) (Batch, error) {
 	b := Batch(data)
 	if err := b.validateHeader(); err != nil {
 		return nil, err
-	}
-	if b.IsCompressed() {
-		decompressionSlots <- struct{}{}
-		defer func() { <-decompressionSlots }()
 	}
 	var recordErr error
 	index, maxTimestamp := int64(0), int64(math.MinInt64)

@@ -2,12 +2,9 @@ package httpapi
 
 import (
 	"context"
-	"errors"
-	"io"
 	"math"
 	"math/rand/v2"
 	"net/http"
-	"os"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -17,6 +14,7 @@ import (
 	"pacelog/internal/auth"
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
+	"pacelog/internal/memory"
 	"pacelog/internal/replica"
 )
 
@@ -34,19 +32,15 @@ type appendResponse struct {
 
 // appendRecord appends the request's body as one value, whatever its content type.
 func (s *Server) appendRecord(w http.ResponseWriter, r *http.Request, principal *auth.Principal) *apiError {
-	return s.appendBody(w, r, principal, batch.MaxBytes, func(body, key []byte) ([]batch.Record, *apiError) {
-		return []batch.Record{{Key: key, Value: body, Timestamp: noTimestamp}}, nil
-	})
+	return s.appendBody(w, r, principal, &valueFormat)
 }
 
 // appendBatch appends the records of a JSON body atomically.
 func (s *Server) appendBatch(w http.ResponseWriter, r *http.Request, principal *auth.Principal) *apiError {
-	return s.appendBody(w, r, principal, maxBatchBodyBytes, decodeRecords)
+	return s.appendBody(w, r, principal, &jsonFormat)
 }
 
-func (s *Server) appendBody(w http.ResponseWriter, r *http.Request, principal *auth.Principal, maxBodyBytes int,
-	decodeBody func(body, defaultKey []byte) ([]batch.Record, *apiError),
-) *apiError {
+func (s *Server) appendBody(w http.ResponseWriter, r *http.Request, principal *auth.Principal, format *bodyFormat) *apiError {
 	topic, failure := s.findTopic(r.PathValue("topic"), principal, auth.Produce)
 	if failure != nil {
 		return failure
@@ -57,17 +51,17 @@ func (s *Server) appendBody(w http.ResponseWriter, r *http.Request, principal *a
 	if query.failure != nil {
 		return query.failure
 	}
-	memory := reservation{budget: s.appendBudget}
-	defer memory.release()
-	body, failure := readBody(r, maxBodyBytes, &memory)
+	reserved := s.newExchange(s.config.Memory.Appends, w, timeout)
+	defer reserved.Release()
+	body, failure := reserved.readBody(r, format)
 	if failure != nil {
 		return failure
 	}
-	records, failure := decodeBody(body, key)
+	records, failure := format.decodeRecords(body, key)
 	if failure != nil {
 		return failure
 	}
-	if failure := reserveRecords(records, len(body), &memory); failure != nil {
+	if failure := reserveRecords(records, len(body), reserved); failure != nil {
 		return failure
 	}
 	if producer != nil {
@@ -122,46 +116,8 @@ func (p *parameters) checkProducerName(name string) string {
 	return name
 }
 
-// readBody grows the buffer, and the reservation with it, as bytes arrive: a client that declares a
-// large body and stalls holds little.
-func readBody(r *http.Request, maxBytes int, memory *reservation) ([]byte, *apiError) {
-	const firstBufferBytes, growthFactor = 16 << 10, 8
-	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
-		return nil, newError(errContentEncoding, "Content-Encoding %s is not supported", quoteInput(encoding))
-	}
-	if r.ContentLength > int64(maxBytes) {
-		return nil, newError(errTooLarge, "the body has %d bytes; the limit is %d", r.ContentLength, maxBytes)
-	}
-	finalBufferBytes := maxBytes + 1 // One more byte reveals the end of the body, or an excess.
-	if r.ContentLength >= 0 {
-		finalBufferBytes = int(r.ContentLength) + 1
-	}
-	var body []byte
-	for {
-		if len(body) == cap(body) {
-			size := min(max(firstBufferBytes, growthFactor*len(body)), finalBufferBytes)
-			if failure := memory.resize(2 * size); failure != nil { // the body, and the batch built from it
-				return nil, failure
-			}
-			body = slices.Grow(body, size-len(body))
-		}
-		byteCount, err := r.Body.Read(body[len(body):cap(body)])
-		body = body[:len(body)+byteCount]
-		switch {
-		case len(body) > maxBytes:
-			return nil, newError(errTooLarge, "the body exceeds the limit of %d bytes", maxBytes)
-		case err == io.EOF:
-			return body, nil
-		case errors.Is(err, os.ErrDeadlineExceeded):
-			return nil, newError(errRequestTimeout, "the body stalled after %d bytes", len(body))
-		case err != nil:
-			return nil, newError(errInvalid, "the body ended after %d bytes: %v", len(body), err)
-		}
-	}
-}
-
 // reserveRecords covers records that are larger than their body, because they all repeat the key parameter.
-func reserveRecords(records []batch.Record, bodyBytes int, memory *reservation) *apiError {
+func reserveRecords(records []batch.Record, bodyBytes int, reserved *exchange) *apiError {
 	recordBytes := 0
 	for index := range records {
 		recordBytes += len(records[index].Key) + len(records[index].Value)
@@ -171,8 +127,10 @@ func reserveRecords(records []batch.Record, bodyBytes int, memory *reservation) 
 		return nil
 	case recordBytes > batch.MaxBytes:
 		return newError(errTooLarge, "the keys and values have %d bytes; a batch holds at most %d", recordBytes, batch.MaxBytes)
+	case !reserved.TryGrow(2 * (bodyBytes + recordBytes)): // This exceeds the upload's claim, so it may not wait.
+		return convertMemoryError(memory.ErrExhausted)
 	}
-	return memory.resize(bodyBytes + recordBytes)
+	return nil
 }
 
 // choosePartition returns the named partition, or else the one that all keys map to, or else a random one.

@@ -81,7 +81,7 @@ func TestInvalidAppendsAreRefusedUnwritten(t *testing.T) {
 	} {
 		require.Equal(t, "unwritten", server.sendPost(test.path, test.body).requireError(test.expected, test.message).Outcome)
 	}
-	server.sendPost(appendPath, "v", "Content-Encoding", "gzip").requireError(errContentEncoding, "gzip")
+	server.sendPost(appendPath, "v", "Content-Encoding", "br").requireError(errContentEncoding, "br")
 	require.Empty(t, cluster.appendRequests)
 }
 

@@ -154,7 +154,8 @@ func encodeJSON(value any) []byte {
 }
 
 func writeJSON(w http.ResponseWriter, status int, value any) {
-	writeEncodedJSON(w, status, append(encodeJSON(value), '\n'))
+	writeJSONHeader(w, status)
+	_, _ = w.Write(append(encodeJSON(value), '\n')) // An error means that the client is gone.
 }
 
 var (
@@ -162,10 +163,9 @@ var (
 	noSniffing      = []string{"nosniff"}
 )
 
-func writeEncodedJSON(w http.ResponseWriter, status int, body []byte) {
+func writeJSONHeader(w http.ResponseWriter, status int) {
 	header := w.Header()
 	header["Content-Type"] = jsonContentType
 	header["X-Content-Type-Options"] = noSniffing
 	w.WriteHeader(status)
-	_, _ = w.Write(body) // An error means that the client is gone.
 }

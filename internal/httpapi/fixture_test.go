@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"encoding/json"
 	"io"
 	"log/slog"
@@ -19,6 +20,7 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/memory"
 	"pacelog/internal/node"
 	"pacelog/internal/transport"
 )
@@ -182,6 +184,7 @@ func (c *fakeCluster) startServer(id ids.Node, config Config) testServer {
 }
 
 func startTestServer(t *testing.T, config Config) testServer {
+	config.Memory = cmp.Or(config.Memory, memory.NewClientBudgets(512<<20))
 	config.Logger = slog.New(slog.DiscardHandler)
 	config.Admin = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		writeJSON(w, http.StatusOK, auth.GetPrincipal(r.Context()).Name)

@@ -45,13 +45,27 @@ func (s *Server) serveForwardedCall(payload []byte, reply func([]byte)) {
 		reply((&groupResponse{err: err}).encode())
 		return
 	}
-	request.start(s.node, func(response groupResponse) {
-		if len(response.chunks) > 0 {
-			go func() { reply(response.encode()) }()
-		} else {
+	if request.kind == readKind {
+		go s.serveForwardedRead(request, reply)
+		return
+	}
+	request.start(s.node, func(response groupResponse) { reply(response.encode()) })
+}
+
+// serveForwardedRead reserves the records and their encoding until the transport, which is bounded, has taken them.
+func (s *Server) serveForwardedRead(request *groupRequest, reply func([]byte)) {
+	reserved := s.newExchange(s.config.Memory.Responses, nil, minAttemptTimeout)
+	defer reserved.Release()
+	for request.memory = reserved; ; request.timeout = 0 {
+		if response := s.runLocally(request); !response.isMemoryRefused && reserved.TryGrow(2*response.countChunkBytes()) {
 			reply(response.encode())
+			return
 		}
-	})
+		if _, err := reserved.RetryRefused(); err != nil {
+			reply((&groupResponse{err: fmt.Errorf("%w: node %d: %w", node.ErrOverloaded, s.node.GetID(), err)}).encode())
+			return
+		}
+	}
 }
 
 // dispatch runs a groupRequest where it belongs, and retries it across elections.

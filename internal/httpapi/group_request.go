@@ -34,6 +34,7 @@ type groupRequest struct {
 	batch       batch.Batch
 	offset      int64
 	maxBytes    int
+	memory      node.ReadMemory // of a read on this node; not encoded
 }
 
 // groupResponse answers a groupRequest.
@@ -45,6 +46,15 @@ type groupResponse struct {
 	producer    *replica.NamedProducer
 	position    node.Position
 	chunks      [][]byte
+	// isMemoryRefused is set if a read on this node found no memory for its records. It is not encoded.
+	isMemoryRefused bool
+}
+
+func (r *groupResponse) countChunkBytes() (byteCount int) {
+	for _, chunk := range r.chunks {
+		byteCount += len(chunk)
+	}
+	return byteCount
 }
 
 // start runs the request on the local node. done is called on the loop.
@@ -60,11 +70,14 @@ func (r *groupRequest) start(local Node, done func(groupResponse)) {
 	case readKind:
 		read := &node.ReadRequest{
 			Groups:      []node.GroupRead{{Group: r.group, Offset: r.offset, MaxBytes: r.maxBytes, Term: node.NoTerm}},
-			Consistency: r.consistency, MinBytes: 1, MaxBytes: r.maxBytes, MaxWait: r.timeout,
+			Consistency: r.consistency, MinBytes: 1, MaxBytes: r.maxBytes, MaxWait: r.timeout, Memory: r.memory,
 		}
 		read.Done = func() {
 			result := &read.Groups[0]
-			done(groupResponse{err: result.Err, offset: result.NextOffset, position: result.Position, chunks: result.Chunks})
+			done(groupResponse{
+				err: result.Err, offset: result.NextOffset, position: result.Position, chunks: result.Chunks,
+				isMemoryRefused: read.IsMemoryRefused,
+			})
 		}
 		local.Read(read)
 	default:

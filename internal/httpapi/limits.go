@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"pacelog/internal/batch"
 )
 
@@ -32,41 +30,17 @@ const (
 type Limits struct {
 	// MaxConnections is the number of open connections past which requests on new ones get 503.
 	MaxConnections int
-	// MaxInflightBytes bounds the memory of pending appends, and separately that of pending reads and
-	// tails. Past it, requests get 429.
-	MaxInflightBytes int64
 	// IdleTimeout closes a connection without requests.
 	IdleTimeout time.Duration
-	// StallTimeout is the time that a client has to send a request or to receive a response.
+	// StallTimeout ends a request whose body or response makes no progress.
 	StallTimeout time.Duration
 }
 
 func (l *Limits) fillDefaults() {
 	l.MaxConnections = cmp.Or(l.MaxConnections, 10_000)
-	l.MaxInflightBytes = cmp.Or(l.MaxInflightBytes, 64<<20)
 	l.IdleTimeout = cmp.Or(l.IdleTimeout, 10*time.Minute)
 	l.StallTimeout = cmp.Or(l.StallTimeout, 30*time.Second)
 }
 
-// reservation is one request's part of a memory budget.
-type reservation struct {
-	budget    *semaphore.Weighted
-	heldBytes int64
-}
-
-// resize makes the reservation cover payloadBytes and the request's overhead, without waiting.
-func (r *reservation) resize(payloadBytes int) *apiError {
-	neededBytes := int64(payloadBytes) + requestOverheadBytes
-	if neededBytes <= r.heldBytes {
-		r.budget.Release(r.heldBytes - neededBytes)
-	} else if !r.budget.TryAcquire(neededBytes - r.heldBytes) {
-		return newError(errOverloaded, "this node's memory for pending HTTP requests is in use")
-	}
-	r.heldBytes = neededBytes
-	return nil
-}
-
-func (r *reservation) release() {
-	r.budget.Release(r.heldBytes)
-	r.heldBytes = 0
-}
+// getResponseTimeout returns the time from the end of a request to the end of a small response.
+func (l *Limits) getResponseTimeout() time.Duration { return 2 * (maxWait + l.StallTimeout) }

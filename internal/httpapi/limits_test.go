@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"pacelog/internal/batch"
+	"pacelog/internal/memory"
 )
 
 func (s testServer) openSocket(request string) net.Conn {
@@ -34,14 +34,6 @@ func readSocketResponse(t *testing.T, socket net.Conn) testResponse {
 
 func formatAppendHeader(contentLength int) string {
 	return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n", appendPath, contentLength)
-}
-
-func hasFreeBytes(budget *semaphore.Weighted, byteCount int64) bool {
-	if !budget.TryAcquire(byteCount) {
-		return false
-	}
-	budget.Release(byteCount)
-	return true
 }
 
 func TestOversizedRequestsAreRefused(t *testing.T) {
@@ -76,24 +68,29 @@ func TestConnectionLimitIsExplainedAndRecovers(t *testing.T) {
 }
 
 func TestStalledUploadsHoldOnlyWhatTheySent(t *testing.T) {
-	const budgetBytes = 1 << 20
-	server := newFakeCluster(t).startServer(1, Config{Limits: Limits{MaxInflightBytes: budgetBytes}})
+	budgets := memory.NewClientBudgets(8 << 20)
+	server := newFakeCluster(t).startServer(1, Config{Memory: budgets})
 	var sockets []net.Conn
 	for range 10 {
-		// The interim response follows the reservation. Polling with hasFreeBytes could make that reservation fail.
+		// The interim response follows the reservation.
 		socket := server.openSocket(strings.Replace(formatAppendHeader(batch.MaxBytes), "\r\n", "\r\nExpect: 100-continue\r\n", 1) + "v")
 		require.Equal(t, http.StatusContinue, readSocketResponse(t, socket).status)
 		sockets = append(sockets, socket)
 	}
-	require.False(t, hasFreeBytes(server.appendBudget, budgetBytes*2/3))
+	require.Equal(t, len(sockets)*(16<<10+requestOverheadBytes), budgets.Appends.GetUsage().UsedBytes)
 	server.sendPost(appendPath, "small").requireOK()
+	large := strings.Repeat("v", 300_000)
+	server.sendPost(appendPath, large).requireOK()
 
-	require.Equal(t, "unwritten", server.sendPost(appendPath, strings.Repeat("v", budgetBytes/3)).requireError(errOverloaded, "memory").Outcome)
+	committing := budgets.Appends.NewReservation(nil)
+	require.NoError(t, committing.Resize(8<<20))
+	require.Equal(t, "unwritten", server.sendPost(appendPath+"?timeout_ms=1", large[:100_000]).requireError(errOverloaded, "memory").Outcome)
+	committing.Release()
 	server.sendGet(readPath + "?max_bytes=900000").requireOK()
 	for _, socket := range sockets {
 		socket.Close()
 	}
-	require.Eventually(t, func() bool { return hasFreeBytes(server.appendBudget, budgetBytes) }, conditionTimeout, pollInterval)
+	require.Eventually(t, func() bool { return budgets.Appends.GetUsage().UsedBytes == 0 }, conditionTimeout, pollInterval)
 }
 
 func TestStalledAndIdleClientsAreDisconnected(t *testing.T) {
@@ -111,6 +108,6 @@ func TestStalledAndIdleClientsAreDisconnected(t *testing.T) {
 
 	readSocketResponse(t, upload).requireError(errRequestTimeout, "after 5 bytes")
 	require.Eventually(t, func() bool {
-		return server.connectionCount.Load() == 0 && hasFreeBytes(server.readBudget, server.config.Limits.MaxInflightBytes)
+		return server.connectionCount.Load() == 0 && server.config.Memory.Responses.GetUsage().UsedBytes == 0
 	}, conditionTimeout, pollInterval)
 }

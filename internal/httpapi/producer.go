@@ -34,9 +34,9 @@ func (s *Server) getProducer(w http.ResponseWriter, r *http.Request, principal *
 	if query.failure != nil {
 		return query.failure
 	}
-	memory := reservation{budget: s.appendBudget}
-	defer memory.release()
-	if failure := memory.resize(0); failure != nil {
+	reserved := s.newExchange(s.config.Memory.Appends, w, timeout)
+	defer reserved.Release()
+	if failure := reserved.reserveBytes(0); failure != nil {
 		return failure
 	}
 	// Every stored append precedes this one, so previous partitions answer with their last.

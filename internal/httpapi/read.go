@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"math"
 	"net/http"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"pacelog/internal/auth"
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
+	"pacelog/internal/memory"
 	"pacelog/internal/node"
 )
 
@@ -32,7 +34,7 @@ type cursor struct {
 	minLogEnd   int64
 	timeout     time.Duration
 	forceBase64 bool
-	memory      reservation
+	memory      *exchange
 	nextOffset  int64
 }
 
@@ -59,7 +61,7 @@ type pageLabel struct {
 }
 
 // newCursor reads the path and the parameters that ranges and tails share.
-func (s *Server) newCursor(r *http.Request, principal *auth.Principal, query *parameters, defaultOffset int64) (*cursor, *apiError) {
+func (s *Server) newCursor(w http.ResponseWriter, r *http.Request, principal *auth.Principal, query *parameters, defaultOffset int64) (*cursor, *apiError) {
 	topic, failure := s.findTopic(r.PathValue("topic"), principal, auth.Consume)
 	if failure != nil {
 		return nil, failure
@@ -69,8 +71,8 @@ func (s *Server) newCursor(r *http.Request, principal *auth.Principal, query *pa
 		minLogEnd:   query.getInteger("min_offset", -1, 0, math.MaxInt64-1) + 1,
 		timeout:     query.getDuration("timeout_ms", defaultTimeout, time.Millisecond),
 		forceBase64: query.getChoice("encoding", "auto", "base64") == "base64",
-		memory:      reservation{budget: s.readBudget},
 	}
+	c.memory = s.newExchange(s.config.Memory.Responses, w, c.timeout)
 	if query.getChoice("consistency", "linearizable", "local") == "local" {
 		c.consistency = node.Local
 	}
@@ -91,7 +93,7 @@ func (s *Server) newCursor(r *http.Request, principal *auth.Principal, query *pa
 }
 
 func (c *cursor) runRequest(ctx context.Context, request groupRequest) (groupResponse, *apiError) {
-	request.consistency = c.consistency
+	request.consistency, request.memory = c.consistency, c.memory
 	response, failure := c.server.runDispatch(ctx, &dispatch{request: request, target: c.target, timeout: c.timeout, minLogEnd: c.minLogEnd})
 	if failure != nil && failure.kind == errOffsetOutOfRange {
 		failure = newError(errOffsetOutOfRange, "offset %d is outside topic %q partition %d, whose log starts at %d and ends before %d",
@@ -113,38 +115,42 @@ func (c *cursor) resolveOffset(ctx context.Context) *apiError {
 	return failure
 }
 
-// readPage appends the next records to buffer with appendRecord. On success the cursor advances, and
-// its reservation covers the buffer, which is all that a stalled client then holds.
-func (c *cursor) readPage(ctx context.Context, buffer []byte, limits pageLimits, appendRecord func([]byte, *batch.Record) []byte) ([]byte, pageLabel, *apiError) {
+// readPage appends the next records to prefix with appendRecord. On success the cursor advances, and
+// its reservation covers the page, which is all that a stalled client then holds.
+func (c *cursor) readPage(ctx context.Context, prefix string, limits pageLimits, appendRecord func([]byte, *batch.Record) []byte) ([]byte, pageLabel, *apiError) {
 	// A read that may wait is usually at the end of the log, and then returns little.
 	expectedBytes := limits.maxBytes
 	if limits.wait > 0 {
 		expectedBytes = 0
 	}
-	if failure := c.memory.resize(expectedBytes); failure != nil {
+	c.memory.Release()
+	if failure := c.memory.reserveBytes(expectedBytes); failure != nil {
 		return nil, pageLabel{}, failure
 	}
 	if failure := c.resolveOffset(ctx); failure != nil {
 		return nil, pageLabel{}, failure
 	}
-	response, failure := c.runRequest(ctx, groupRequest{kind: readKind, offset: c.nextOffset, maxBytes: limits.maxBytes, timeout: limits.wait})
-	if failure != nil {
-		return nil, pageLabel{}, failure
+	// An attempt that lacks memory drops what it has read, and waits for a larger reservation.
+	for ; ; limits.wait = 0 {
+		response, failure := c.runRequest(ctx, groupRequest{kind: readKind, offset: c.nextOffset, maxBytes: limits.maxBytes, timeout: limits.wait})
+		if failure != nil {
+			return nil, pageLabel{}, failure
+		}
+		page, nextOffset, err := c.renderRecords(prefix, &response, limits, appendRecord)
+		if err == nil {
+			return page, c.advanceOffset(&response, nextOffset), c.memory.reserveBytes(cap(page))
+		}
+		if !errors.Is(err, memory.ErrExhausted) {
+			return nil, pageLabel{}, convertNodeError(err, c.target)
+		}
+		if _, err := c.memory.RetryRefused(); err != nil {
+			return nil, pageLabel{}, convertMemoryError(err)
+		}
 	}
-	expectedBytes = 0
-	for _, chunk := range response.chunks {
-		expectedBytes += len(chunk) + len(chunk)/2
-	}
-	if failure := c.memory.resize(expectedBytes); failure != nil {
-		return nil, pageLabel{}, failure
-	}
-	buffer, nextOffset, err := renderRecords(slices.Grow(buffer, expectedBytes), &response, c.nextOffset, limits, appendRecord)
-	if err != nil {
-		return nil, pageLabel{}, convertNodeError(err, c.target)
-	}
-	if failure := c.memory.resize(cap(buffer)); failure != nil {
-		return nil, pageLabel{}, failure
-	}
+}
+
+// advanceOffset moves the cursor past a page, and returns the page's label.
+func (c *cursor) advanceOffset(response *groupResponse, nextOffset int64) pageLabel {
 	position := response.position
 	label := pageLabel{
 		Partition: c.target.index, NextOffset: nextOffset, IsCompacted: c.nextOffset < position.CompactionPoint,
@@ -152,28 +158,51 @@ func (c *cursor) readPage(ctx context.Context, buffer []byte, limits pageLimits,
 		LogStart: position.LogStart, LogEnd: position.LogEnd, CompactionPoint: position.CompactionPoint,
 	}
 	c.nextOffset = nextOffset
-	return buffer, label, nil
+	return label
 }
 
-// renderRecords appends the records from offset on, and returns the offset at which to continue.
-func renderRecords(buffer []byte, response *groupResponse, offset int64, limits pageLimits, appendRecord func([]byte, *batch.Record) []byte) ([]byte, int64, error) {
-	recordCount, isFull := 0, false
+// renderRecords returns the page, and the offset at which to continue. A page ends early if no more memory is free;
+// the error is memory.ErrExhausted if it would then have no record.
+func (c *cursor) renderRecords(prefix string, response *groupResponse, limits pageLimits, appendRecord func([]byte, *batch.Record) []byte) ([]byte, int64, error) {
+	const labelBytes = 512 // the callers append the label
+	chunkBytes, page := response.countChunkBytes(), []byte(prefix)
+	growPage := func(byteCount int) bool {
+		if size := len(page) + byteCount + labelBytes; size > cap(page) {
+			size = max(size, min(2*cap(page), limits.maxBytes+byteCount+labelBytes))
+			if !c.memory.TryGrow(chunkBytes + size) {
+				return false
+			}
+			page = append(make([]byte, 0, size), page...)
+		}
+		return true
+	}
+	if response.isMemoryRefused || !growPage(min(chunkBytes, limits.maxBytes)*3/2) {
+		return nil, 0, memory.ErrExhausted
+	}
+	offset, recordCount, isFull := c.nextOffset, 0, false
 	visitRecord := func(record *batch.Record) bool {
-		if record.Offset >= offset {
-			buffer, offset = appendRecord(buffer, record), record.Offset+1
+		if record.Offset < offset {
+			return true
+		}
+		if isFull = !growPage(getMaxJSONBytes(record)); !isFull {
+			page, offset = appendRecord(page, record), record.Offset+1
 			recordCount++
-			isFull = recordCount >= limits.maxRecords || len(buffer) >= limits.maxBytes
+			isFull = recordCount >= limits.maxRecords || len(page) >= limits.maxBytes
 		}
 		return !isFull
 	}
 	for _, chunk := range response.chunks {
 		for stored := range batch.Split(chunk) {
-			if err := stored.VisitRecords(visitRecord); err != nil || isFull {
-				return buffer, offset, err
+			err := stored.VisitRecords(visitRecord)
+			if isFull && offset == c.nextOffset {
+				return nil, 0, memory.ErrExhausted
+			}
+			if err != nil || isFull {
+				return page, offset, err
 			}
 		}
 	}
-	return buffer, max(offset, response.offset), nil
+	return page, max(offset, response.offset), nil
 }
 
 // readRecords returns one page of a partition.
@@ -184,27 +213,23 @@ func (s *Server) readRecords(w http.ResponseWriter, r *http.Request, principal *
 		maxBytes:   int(query.getInteger("max_bytes", defaultReadBytes, 1, maxReadBytes)),
 		wait:       query.getDuration("wait_ms", 0, 0),
 	}
-	c, failure := s.newCursor(r, principal, &query, startOffset)
+	c, failure := s.newCursor(w, r, principal, &query, startOffset)
 	if failure != nil {
 		return failure
 	}
-	defer c.memory.release()
-	separator := ""
-	body, label, failure := c.readPage(r.Context(), []byte(`{"records":[`), limits, func(buffer []byte, record *batch.Record) []byte {
-		buffer, separator = append(buffer, separator...), ",\n"
+	defer c.memory.Release()
+	const prefix = `{"records":[`
+	body, label, failure := c.readPage(r.Context(), prefix, limits, func(buffer []byte, record *batch.Record) []byte {
+		if len(buffer) > len(prefix) {
+			buffer = append(buffer, ",\n"...)
+		}
 		return appendRecordJSON(buffer, record, c.forceBase64)
 	})
 	if failure != nil {
 		return failure
 	}
 	body = append(append(body, "],"...), encodeJSON(&label)[1:]...) // The label's members follow the records.
-	if s.limitWriteTime(w) == nil {
-		writeEncodedJSON(w, http.StatusOK, append(body, '\n'))
-	}
+	writeJSONHeader(w, http.StatusOK)
+	_ = c.memory.sendBody(w, append(body, '\n')) // An error means that the client is gone.
 	return nil
-}
-
-// limitWriteTime gives the client Limits.StallTimeout to receive the next write.
-func (s *Server) limitWriteTime(w http.ResponseWriter) error {
-	return http.NewResponseController(w).SetWriteDeadline(time.Now().Add(s.config.Limits.StallTimeout))
 }

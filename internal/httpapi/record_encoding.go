@@ -3,11 +3,22 @@ package httpapi
 import (
 	"encoding/base64"
 	"strconv"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"pacelog/internal/batch"
 )
+
+// getMaxJSONBytes bounds the output of appendRecordJSON, with the separator or event fields around it.
+func getMaxJSONBytes(record *batch.Record) int {
+	const recordSyntaxBytes, headerSyntaxBytes, maxEscapeFactor = 192, 48, 2
+	fieldBytes := len(record.Key) + len(record.Value)
+	for _, header := range record.Headers {
+		fieldBytes += len(header.Key) + len(header.Value)
+	}
+	return recordSyntaxBytes + headerSyntaxBytes*len(record.Headers) + maxEscapeFactor*fieldBytes
+}
 
 // appendRecordJSON appends record as a JSON object on one line.
 func appendRecordJSON(buffer []byte, record *batch.Record, forceBase64 bool) []byte {
@@ -34,7 +45,7 @@ func appendField(buffer, field []byte, forceBase64 bool) []byte {
 		if field == nil {
 			return append(buffer, `":null`...)
 		}
-		if !hasControlByte(field) {
+		if !hasControlByte(field) && utf8.Valid(field) {
 			if quoted, err := jsontext.AppendQuote(append(buffer, `":`...), field); err == nil {
 				return quoted
 			}

@@ -16,12 +16,12 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"pacelog/internal/admin"
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/memory"
 	"pacelog/internal/node"
 	"pacelog/internal/transport"
 )
@@ -57,20 +57,20 @@ type Config struct {
 	AllowedHosts []string
 	// Collectors are exported at /metrics in addition to the node's figures.
 	Collectors []prometheus.Collector
-	Limits     Limits
-	Logger     *slog.Logger
+	// Memory is shared with the Kafka front end.
+	Memory *memory.ClientBudgets
+	Limits Limits
+	Logger *slog.Logger
 }
 
 // Server is one node's HTTP front end.
 type Server struct {
-	config          Config
-	node            Node
-	httpServer      *http.Server
-	metrics         *serverMetrics
-	connectionCount atomic.Int64
-	// Appends and reads have separate budgets, so that stalled consumers cannot refuse producers.
-	appendBudget *semaphore.Weighted
-	readBudget   *semaphore.Weighted
+	config            Config
+	node              Node
+	httpServer        *http.Server
+	metrics           *serverMetrics
+	connectionCount   atomic.Int64
+	memoryWaiterCount atomic.Int64
 
 	previousAppends previousAppendCache
 	// stopContext ends tails and long polls at Close.
@@ -81,19 +81,14 @@ type Server struct {
 // New returns a server and registers the handlers of forwarded requests with the node.
 func New(config Config) *Server {
 	config.Limits.fillDefaults()
-	s := &Server{
-		config:       config,
-		node:         config.Node,
-		appendBudget: semaphore.NewWeighted(config.Limits.MaxInflightBytes),
-		readBudget:   semaphore.NewWeighted(config.Limits.MaxInflightBytes),
-	}
+	s := &Server{config: config, node: config.Node}
 	s.stopContext, s.stop = context.WithCancel(context.Background())
 	s.metrics = newServerMetrics(s)
 	s.httpServer = &http.Server{
 		Handler:           s.guardRequests(s.newRouter()),
 		ReadHeaderTimeout: min(headerTimeout, config.Limits.StallTimeout),
 		ReadTimeout:       config.Limits.StallTimeout,
-		WriteTimeout:      2 * (maxWait + config.Limits.StallTimeout), // handlers of large responses set a shorter one
+		WriteTimeout:      config.Limits.getResponseTimeout(), // an exchange moves both with its progress
 		IdleTimeout:       config.Limits.IdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ConnContext:       attachConnection,

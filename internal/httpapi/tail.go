@@ -27,11 +27,11 @@ func (s *Server) tailRecords(w http.ResponseWriter, r *http.Request, principal *
 	if lastEventID != "" {
 		resumeOffset = query.parseInteger("Last-Event-ID", lastEventID, -1, math.MaxInt64-1) + 1
 	}
-	c, failure := s.newCursor(r, principal, &query, endOffset)
+	c, failure := s.newCursor(w, r, principal, &query, endOffset)
 	if failure != nil {
 		return failure
 	}
-	defer c.memory.release()
+	defer c.memory.Release()
 	if lastEventID != "" {
 		c.nextOffset = resumeOffset
 	}
@@ -48,7 +48,7 @@ func (s *Server) tailRecords(w http.ResponseWriter, r *http.Request, principal *
 	}
 	s.metrics.tails.Inc()
 	defer s.metrics.tails.Dec()
-	for failure == nil && s.sendEvents(w, events) == nil && r.Context().Err() == nil {
+	for failure == nil && c.sendEvents(w, events) == nil && r.Context().Err() == nil {
 		events, label, failure = c.awaitEvents(r.Context(), label)
 		if failure == nil {
 			failure = checkTailRights(principal, c.target)
@@ -56,7 +56,7 @@ func (s *Server) tailRecords(w http.ResponseWriter, r *http.Request, principal *
 	}
 	if failure != nil {
 		s.metrics.errors.WithLabelValues(failure.kind.code).Inc()
-		_ = s.sendEvents(w, appendEvent(nil, "failure", &errorResponse{Code: failure.kind.code, Message: failure.message})) // The stream ends either way.
+		_ = c.sendEvents(w, appendEvent(nil, "failure", &errorResponse{Code: failure.kind.code, Message: failure.message})) // The stream ends either way.
 	}
 	return nil
 }
@@ -85,7 +85,7 @@ func (c *cursor) awaitEvents(ctx context.Context, previous pageLabel) ([]byte, p
 // readEvents returns an unnamed event for each record of a page, and then a position event.
 func (c *cursor) readEvents(ctx context.Context, limits pageLimits) ([]byte, pageLabel, *apiError) {
 	limits.maxRecords = math.MaxInt
-	events, label, failure := c.readPage(ctx, nil, limits, func(buffer []byte, record *batch.Record) []byte {
+	events, label, failure := c.readPage(ctx, "", limits, func(buffer []byte, record *batch.Record) []byte {
 		buffer = append(appendEventID(buffer, record.Offset), "data: "...)
 		return append(appendRecordJSON(buffer, record, c.forceBase64), "\n\n"...)
 	})
@@ -104,11 +104,8 @@ func appendEvent(buffer []byte, name string, data any) []byte {
 	return append(append(buffer, encodeJSON(data)...), "\n\n"...)
 }
 
-func (s *Server) sendEvents(w http.ResponseWriter, events []byte) error {
-	if err := s.limitWriteTime(w); err != nil {
-		return err
-	}
-	if _, err := w.Write(events); err != nil {
+func (c *cursor) sendEvents(w http.ResponseWriter, events []byte) error {
+	if err := c.memory.sendBody(w, events); err != nil {
 		return err
 	}
 	controller := http.NewResponseController(w)

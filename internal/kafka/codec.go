@@ -3,6 +3,7 @@ package kafka
 import (
 	"encoding/binary"
 	"net"
+	"slices"
 	"sync"
 
 	"github.com/twmb/franz-go/pkg/kbin"
@@ -63,6 +64,10 @@ type encoder struct {
 	// shared holds slices that are written from where they are, each before data[position:].
 	shared      []sharedSlice
 	sharedBytes int
+	// retainedBytes is the memory besides data that only this response keeps alive.
+	retainedBytes int
+	// borrowed holds the encoder's own buffer while data is one of recordBuffers.
+	borrowed *[]byte
 	// The sizes of data and shared where the current response began.
 	responseStart, responseSharedBytes int
 }
@@ -76,8 +81,29 @@ var encoders = sync.Pool{New: func() any { return new(encoder) }}
 
 func acquireEncoder() *encoder { return encoders.Get().(*encoder) }
 
+// recordBuffers is separate from encoders so that a long poll holds no large buffer.
+var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// borrowBuffer makes room for byteCount more bytes. It is called at most once before release.
+func (e *encoder) borrowBuffer(byteCount int) {
+	size := len(e.data) + byteCount
+	if size <= cap(e.data) {
+		return
+	}
+	e.borrowed = recordBuffers.Get().(*[]byte)
+	buffer := (*e.borrowed)[:0]
+	if cap(buffer) > max(2*size, maxLoopResponseBytes) {
+		buffer = nil // it would exceed the response's reservation
+	}
+	e.data, *e.borrowed = append(slices.Grow(buffer, size), e.data...), e.data
+}
+
 func (e *encoder) release() {
-	const maxPooledBytes = 2 << 20
+	const maxPooledBytes, maxRecordBufferBytes = 8 << 10, 2 << 20
+	if e.borrowed != nil && cap(e.data) <= maxRecordBufferBytes {
+		e.data, *e.borrowed = *e.borrowed, e.data
+		recordBuffers.Put(e.borrowed)
+	}
 	if cap(e.data) <= maxPooledBytes {
 		clear(e.shared)
 		*e = encoder{data: e.data[:0], shared: e.shared[:0]}
@@ -109,10 +135,11 @@ func (e *encoder) getBuffers() net.Buffers {
 	return append(buffers, e.data[position:])
 }
 
+const minSharedBytes = 16 << 10
+
 // writeShared appends immutable data. Only small slices are copied: each slice that is written by itself
 // costs an I/O vector entry, or a TLS record and a system call.
 func (e *encoder) writeShared(data []byte) {
-	const minSharedBytes = 16 << 10
 	if len(data) < minSharedBytes {
 		e.data = append(e.data, data...)
 		return

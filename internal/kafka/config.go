@@ -19,6 +19,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/kafka/coordinator"
 	"pacelog/internal/loop"
+	"pacelog/internal/memory"
 	"pacelog/internal/node"
 )
 
@@ -42,6 +43,7 @@ type Config struct {
 	TLS           *tls.Config         // nil serves plaintext
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer // nil keeps the metrics unregistered
+	Memory        *memory.ClientBudgets // shared with the HTTP front end
 	Limits        Limits
 }
 
@@ -49,19 +51,14 @@ type Config struct {
 type Limits struct {
 	// MaxConnections closes further connections as they are accepted. The default is 100,000.
 	MaxConnections int
-	// MaxInflightBytes bounds Produce requests that are being received or committed; at the limit,
-	// connections are not read. Fetch responses get as much again, and other large requests an eighth.
-	// The default is 256 MiB, and the minimum 64 MiB.
-	MaxInflightBytes int64
 	// IdleTimeout closes a connection that sends no request. The default is 10 minutes.
 	IdleTimeout time.Duration
 }
 
 func (l Limits) fillDefaults() Limits {
 	return Limits{
-		MaxConnections:   cmp.Or(l.MaxConnections, 100_000),
-		MaxInflightBytes: max(cmp.Or(l.MaxInflightBytes, 256<<20), 2*maxProduceBytes),
-		IdleTimeout:      cmp.Or(l.IdleTimeout, 10*time.Minute),
+		MaxConnections: cmp.Or(l.MaxConnections, 100_000),
+		IdleTimeout:    cmp.Or(l.IdleTimeout, 10*time.Minute),
 	}
 }
 

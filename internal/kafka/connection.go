@@ -14,6 +14,7 @@ import (
 
 	"pacelog/internal/auth"
 	"pacelog/internal/loop"
+	"pacelog/internal/memory"
 	"pacelog/internal/node"
 )
 
@@ -34,9 +35,9 @@ type connection struct {
 	deadline  atomic.Int64
 	isAborted atomic.Bool
 	// backoff is how long to wait before the next request is read. The node's loop sets it.
-	backoff   atomic.Int64
-	sizeField [4]byte
-	clientID  string // of the latest request
+	backoff                  atomic.Int64
+	sizeField, keyAndVersion [4]byte
+	clientID                 string // of the latest request
 
 	principal           *auth.Principal // nil until authenticated
 	conversation        *auth.Conversation
@@ -46,12 +47,20 @@ type connection struct {
 	pendingAppends []*node.AppendRequest // parsed from the current read, not yet passed to the node
 	responses      responseQueue         // shared with the node's loop and the writers
 	hasProduced    bool
-	fetchAllowance int
+
+	// The reservations of the current request. An admitted Produce takes the bytes of appendMemory with it.
+	appendMemory, requestMemory, responseMemory memory.Reservation
+	// uploadMemory is the reservation that is receiving a request of uploadBytes, or nil.
+	uploadMemory *memory.Reservation
+	uploadBytes  int
 }
 
 func newConnection(server *Server, conn *loop.Socket) *connection {
-	c := &connection{server: server, fetchAllowance: initialFetchAllowance}
-	c.socket = &socket{Socket: conn, onInputDrained: c.submitAppends}
+	c := &connection{server: server}
+	c.appendMemory = server.config.Memory.Appends.NewReservation(c)
+	c.requestMemory = server.config.Memory.Requests.NewReservation(c)
+	c.responseMemory = server.config.Memory.Responses.NewReservation(c)
+	c.socket = &socket{Socket: conn, onInputDrained: c.handleInputDrained}
 	c.stream, c.output = c.socket, conn
 	c.responses.changed.L = &c.responses.mutex
 	if server.config.Authenticator == nil {
@@ -120,6 +129,7 @@ func (c *connection) extendDeadline(timeout time.Duration) {
 func (c *connection) prepareToBlock() {
 	c.submitAppends()
 	c.socket.LeaveLoop()
+	c.socket.shrinkBuffer()
 	c.suspendDeadline()
 }
 
@@ -180,25 +190,14 @@ func (c *connection) serveRequest() error {
 	}
 	c.socket.ChargeTurn(requestTurnBytes)
 	if c.principal != nil && getKey(frame) == kmsg.Produce {
-		return c.admitProduce(frame, reserved)
+		return c.admitProduce(frame, reserved.Detach())
 	}
-	defer reserved.release()
+	if reserved != nil {
+		defer reserved.Release()
+	}
 	if getKey(frame) != kmsg.Fetch || !c.responses.isEmpty() {
 		c.prepareToBlock()
 		c.responses.waitUntilEmpty()
 	}
 	return c.dispatch(frame)
-}
-
-// writeResponse returns once the encoder's content is written.
-func (c *connection) writeResponse(e *encoder) error {
-	if len(e.shared) > 0 || len(e.data) > maxLoopResponseBytes {
-		c.socket.LeaveLoop()
-		return c.socket.WriteAll(c.output, e.getBuffers()...)
-	}
-	if _, err := c.output.Write(e.data); err != nil || !c.socket.HasBacklog() {
-		return err
-	}
-	c.socket.LeaveLoop()
-	return c.socket.Flush()
 }

@@ -24,10 +24,11 @@ func (h *harness) requireRequestBudgetsFree() {
 	last := h.connect()
 	require.NoError(h.t, last.Conn.(*net.TCPConn).CloseWrite())
 	last.requireClosed()
-	half := h.server.config.Limits.MaxInflightBytes / 2
 	require.Eventually(h.t, func() bool { return len(h.server.listConnections()) == 0 }, testTimeout, pollInterval)
-	require.True(h.t, h.server.smallProduceBytes.TryAcquire(half) && h.server.largeProduceBytes.TryAcquire(half) &&
-		h.server.otherRequestBytes.TryAcquire(half/4), "request budget leaked")
+	budgets := h.server.config.Memory
+	require.Zero(h.t, budgets.Appends.GetUsage().UsedBytes)
+	require.Zero(h.t, budgets.Requests.GetUsage().UsedBytes)
+	require.Zero(h.t, budgets.Responses.GetUsage().UsedBytes)
 }
 
 func TestMalformedRequestClosesItsConnectionAndWritesNothing(t *testing.T) {

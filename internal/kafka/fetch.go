@@ -17,17 +17,16 @@ import (
 	"pacelog/internal/node"
 )
 
-// A fetch reserves its response's bytes before it reads. A connection's allowance follows the size of its
-// responses, so a long poll reserves little and a replay soon gets the maximum.
 const (
-	minFetchAllowance     = 256 << 10
-	initialFetchAllowance = 4 << 20
-	maxFetchAllowance     = 16 << 20
-	// unreservedFetchBytes is what a fetch may read when the budget is exhausted.
-	unreservedFetchBytes = 64 << 10
+	// A fetch reads at most a quarter of the free memory for responses, within these bounds. Responses therefore
+	// shrink before any fetch waits, and the smallest ones fit the budget's small pool.
+	minFetchLimitBytes = 32 << 10
+	maxFetchLimitBytes = 16 << 20
 
 	// fetchPartitionBytes is the size of a partition in a response, without its records.
 	fetchPartitionBytes = 42
+	// fetchTopicBytes is typical for a topic in a response, without its partitions.
+	fetchTopicBytes = 64
 
 	maxFetchWait = 30 * time.Second
 )
@@ -70,30 +69,55 @@ func (c *call) handleFetch(request *kmsg.FetchRequest) error {
 		return nil
 	}
 	plan := c.planFetch(request)
-	partitions, read := plan.partitions, &plan.read
-	reservedBytes := min(max(c.fetchAllowance, read.MinBytes), read.MaxBytes)
-	if !c.server.fetchBytes.TryAcquire(int64(reservedBytes)) {
-		read.MaxBytes, reservedBytes = min(read.MaxBytes, unreservedFetchBytes), 0
-	} else {
-		read.MaxBytes = reservedBytes
+	groups, copiedBytes, err := c.readWithinBudget(&plan.read)
+	if err != nil {
+		return err
 	}
-	read.MinBytes = min(read.MinBytes, read.MaxBytes)
-	c.afterWrite = func() error {
-		c.server.fetchBytes.Release(int64(reservedBytes))
-		return nil
-	}
-
-	groups := c.awaitRead(read)
-	recordBytes := node.CountRecordBytes(groups)
-	if recordBytes+len(partitions)*fetchPartitionBytes > maxLoopResponseBytes {
+	copiedBytes += len(plan.partitions)*fetchPartitionBytes + len(request.Topics)*fetchTopicBytes
+	if copiedBytes > maxLoopResponseBytes {
 		c.socket.LeaveLoop()
 	}
-	c.encodeFetch(request, partitions, groups)
-	c.fetchAllowance = min(max(4*recordBytes, minFetchAllowance), maxFetchAllowance)
+	c.output.borrowBuffer(copiedBytes)
+	c.encodeFetch(request, plan.partitions, groups)
+	c.output.retainedBytes = c.output.sharedBytes
 	if c.ctx.Err() == nil { // otherwise awaitRead may have left the read with the node
 		plan.release()
 	}
 	return nil
+}
+
+// readWithinBudget returns the results of read once responseMemory covers them, and how many of their bytes the
+// encoder will copy. A long poll reserves nothing. Records that do not fit are dropped, and read again after a wait.
+func (c *call) readWithinBudget(read *node.ReadRequest) ([]node.GroupRead, int, error) {
+	reservation := &c.responseMemory
+	c.afterWrite = func() error {
+		reservation.Release()
+		return nil
+	}
+	freeBytes := c.server.config.Memory.Responses.GetUsage().FreeLargeBytes
+	read.MaxBytes = min(read.MaxBytes, max(freeBytes/4, minFetchLimitBytes))
+	read.MinBytes = min(read.MinBytes, read.MaxBytes)
+	read.Memory = reservation
+	for {
+		groups := c.awaitRead(read)
+		copiedBytes, sharedBytes := countEncodedBytes(groups)
+		if copiedBytes+sharedBytes == 0 {
+			if c.ctx.Err() != nil || !read.IsMemoryRefused {
+				return groups, 0, nil
+			}
+		} else if reservation.TryGrow(copiedBytes + sharedBytes) {
+			return groups, copiedBytes, nil
+		}
+		for index := range groups {
+			groups[index].Chunks = nil
+		}
+		reservedBytes, err := reservation.RetryRefused()
+		if err != nil {
+			reservation.Release()
+			return nil, 0, err
+		}
+		read.MaxWait, read.MaxBytes = 0, min(read.MaxBytes, reservedBytes) // the log may have grown meanwhile
+	}
 }
 
 func (c *call) planFetch(request *kmsg.FetchRequest) *fetchPlan {
@@ -103,7 +127,7 @@ func (c *call) planFetch(request *kmsg.FetchRequest) *fetchPlan {
 		Groups:      read.Groups,
 		Consistency: node.Linearizable,
 		MinBytes:    max(0, int(request.MinBytes)),
-		MaxBytes:    min(max(1, int(request.MaxBytes)), maxFetchAllowance),
+		MaxBytes:    min(max(1, int(request.MaxBytes)), maxFetchLimitBytes),
 		MaxWait:     clampTimeout(request.MaxWaitMillis, 0, maxFetchWait),
 		// KafkaJS and kafka-go do not advance past a batch without records, and would repeat the fetch at once.
 		WaitAtCompactedEnd: true,
@@ -208,6 +232,20 @@ func (c *call) awaitRead(read *node.ReadRequest) []node.GroupRead {
 		c.socket.WaitForSignal()
 	}
 	return read.Groups
+}
+
+// countEncodedBytes returns the size of the records that a read has found, by how writeShared treats them.
+func countEncodedBytes(groups []node.GroupRead) (copiedBytes, sharedBytes int) {
+	for index := range groups {
+		for _, chunk := range groups[index].Chunks {
+			if len(chunk) < minSharedBytes {
+				copiedBytes += len(chunk)
+			} else {
+				sharedBytes += len(chunk)
+			}
+		}
+	}
+	return copiedBytes, sharedBytes
 }
 
 func (c *call) encodeFetch(request *kmsg.FetchRequest, partitions []fetchPartition, groups []node.GroupRead) {

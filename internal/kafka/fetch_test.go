@@ -31,7 +31,8 @@ func TestFetchInEveryVersion(t *testing.T) {
 		requireCode(t, kerr.OffsetOutOfRange, c.fetch(h.newFetch(version, 1, 5)).ErrorCode)
 		requireCode(t, kerr.UnknownTopicOrPartition, c.fetch(h.newFetch(version, 3, 0)).ErrorCode)
 	}
-	require.True(t, h.server.fetchBytes.TryAcquire(h.server.config.Limits.MaxInflightBytes-initialFetchAllowance), "fetch budget leaked")
+	c.Close()
+	h.requireRequestBudgetsFree()
 }
 
 func TestFetchRedirectsOnlyToAFollowerInStepWithAValidOffset(t *testing.T) {

@@ -6,20 +6,9 @@ import (
 	"io"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
-	"golang.org/x/sync/semaphore"
+
+	"pacelog/internal/memory"
 )
-
-// reservation is the share of one of the server's byte budgets that a request holds. It may be zero.
-type reservation struct {
-	budget    *semaphore.Weighted
-	byteCount int64
-}
-
-func (r reservation) release() {
-	if r.budget != nil {
-		r.budget.Release(r.byteCount)
-	}
-}
 
 func getKey(frame []byte) kmsg.Key { return kmsg.Key(binary.BigEndian.Uint16(frame)) }
 
@@ -36,61 +25,67 @@ func (c *connection) readSize(minimum, maximum int) (int, error) {
 	return size, nil
 }
 
-// readFrame returns the next request. A client must send the start of a large request before any budget is
-// reserved for the rest.
-func (c *connection) readFrame() ([]byte, reservation, error) {
+// readFrame returns the next request, and its reservation unless it needs none.
+func (c *connection) readFrame() ([]byte, *memory.Reservation, error) {
 	maxBytes := maxProduceBytes
 	if c.principal == nil {
 		maxBytes = maxSmallRequestBytes
 	}
 	size, err := c.readSize(minHeaderBytes, maxBytes)
 	if err != nil {
-		return nil, reservation{}, err
+		return nil, nil, err
 	}
 	c.extendDeadline(stallTimeout)
-	start := make([]byte, min(size, maxSmallRequestBytes))
-	if _, err := io.ReadFull(c.stream, start); err != nil {
-		return nil, reservation{}, err
+	prefix := c.keyAndVersion[:]
+	if _, err := io.ReadFull(c.stream, prefix); err != nil {
+		return nil, nil, err
 	}
-	if err := c.server.checkHeader(start, size); err != nil {
-		return nil, reservation{}, err
+	if err := c.server.checkHeader(prefix, size); err != nil {
+		return nil, nil, err
 	}
-	reserved, err := c.reserveRequest(getKey(start) == kmsg.Produce, size)
-	if err != nil || size == len(start) {
-		return start, reserved, err
+	reservation, decodedBytes := c.planReservation(getKey(prefix), size)
+	if reservation == nil {
+		frame := make([]byte, size)
+		_, err := io.ReadFull(c.stream, frame[copy(frame, prefix):])
+		return frame, nil, err
 	}
-	c.socket.LeaveLoop() // a large request is allocated, decoded and validated off the loop
-	frame := make([]byte, size)
-	const progressBytes = 256 << 10 // must arrive within stallTimeout
-	for position := copy(frame, start); position < size; position += progressBytes {
-		c.extendDeadline(stallTimeout)
-		if _, err := io.ReadFull(c.stream, frame[position:min(size, position+progressBytes)]); err != nil {
-			reserved.release()
-			return nil, reservation{}, err
-		}
+	upload := memory.Upload{Size: size, Prefix: prefix, OverheadBytes: partitionOverheadBytes, ClaimBytes: decodedBytes}
+	frame, err := c.receiveUpload(reservation, upload)
+	if err != nil {
+		reservation.Release()
+		return nil, nil, err
 	}
-	c.socket.LeaveLoop()
-	return frame, reserved, nil
+	return frame, reservation, nil
 }
 
-// reserveRequest blocks while the request's budget is exhausted.
-func (c *connection) reserveRequest(isProduce bool, size int) (reservation, error) {
-	reserved := reservation{byteCount: int64(size)}
-	switch isLarge := size > maxSmallRequestBytes; {
-	case isProduce && isLarge:
-		reserved.budget = c.server.largeProduceBytes
-	case isProduce:
-		reserved = reservation{c.server.smallProduceBytes, int64(size + partitionOverheadBytes)}
-	case isLarge:
-		reserved.budget = c.server.otherRequestBytes
-	default:
-		return reservation{}, nil // a connection has one at a time
+// receiveUpload leaves reservation at upload.ClaimBytes.
+func (c *connection) receiveUpload(reservation *memory.Reservation, upload memory.Upload) ([]byte, error) {
+	reader := c.stream
+	if upload.Size > maxSmallRequestBytes {
+		reader = offLoopReader{c}
 	}
-	if !reserved.budget.TryAcquire(reserved.byteCount) {
-		c.prepareToBlock()
-		if err := reserved.budget.Acquire(c.server.ctx, reserved.byteCount); err != nil {
-			return reservation{}, err
-		}
+	c.uploadMemory, c.uploadBytes = reservation, upload.Size
+	frame, err := reservation.Receive(reader, upload)
+	c.uploadMemory = nil
+	if err == nil && upload.ClaimBytes != upload.Size+upload.OverheadBytes {
+		err = reservation.Resize(upload.ClaimBytes)
 	}
-	return reserved, nil
+	return frame, err
+}
+
+// offLoopReader reads a large request, which is allocated, decoded and validated off the loop.
+type offLoopReader struct{ connection *connection }
+
+func (r offLoopReader) Read(buffer []byte) (int, error) {
+	defer r.connection.socket.LeaveLoop()
+	return r.connection.stream.Read(buffer)
+}
+
+// handleInputDrained runs before the reader waits for input.
+func (c *connection) handleInputDrained() {
+	c.submitAppends()
+	if c.uploadMemory != nil {
+		c.extendDeadline(stallTimeout)
+		c.uploadMemory.BeginUpload(c.uploadBytes)
+	}
 }

@@ -20,6 +20,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/loop"
+	"pacelog/internal/memory"
 )
 
 const (
@@ -44,7 +45,7 @@ func startHarness(t testing.TB, configure ...func(*fakeNode, *Config)) *harness 
 	eventLoop, err := loop.NewRealtime()
 	require.NoError(t, err)
 	t.Cleanup(eventLoop.Close)
-	config := Config{Node: h.node, Loop: eventLoop, Logger: slog.New(slog.DiscardHandler)}
+	config := Config{Node: h.node, Loop: eventLoop, Memory: memory.NewClientBudgets(512 << 20), Logger: slog.New(slog.DiscardHandler)}
 	for _, apply := range configure {
 		apply(h.node, &config)
 	}

@@ -19,6 +19,8 @@ const (
 	closeStarting        = "starting"
 	closeCatalogBehind   = "catalog_behind"
 	closeRevoked         = "revoked"
+	closeSlowTransfer    = "slow_transfer"
+	closeResponseMemory  = "response_memory"
 	closeBadRequest      = "bad_request"
 	closeLoginFailed     = "login_failed"
 )

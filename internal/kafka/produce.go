@@ -13,7 +13,9 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/memory"
 	"pacelog/internal/node"
+	"pacelog/internal/version"
 )
 
 const (
@@ -37,7 +39,7 @@ type produce struct {
 	header     requestHeader
 	acks       int16
 	clientID   string
-	reserved   reservation
+	reserved   memory.Reservation
 	frameBytes int
 	// pendingCount counts the batches that the node has yet to complete, plus one during admission.
 	pendingCount atomic.Int32
@@ -59,15 +61,20 @@ type producePartition struct {
 }
 
 // admitProduce validates a request and queues its batches for submitAppends. It takes over reserved.
-func (c *connection) admitProduce(frame []byte, reserved reservation) error {
+func (c *connection) admitProduce(frame []byte, reserved memory.Reservation) error {
 	c.hasProduced = true
 	c.server.metrics.produceRequests.Inc()
 	header, d := c.readHeader(frame)
 	p := &produce{connection: c, header: header, clientID: c.clientID, reserved: reserved, frameBytes: len(frame)}
 	timeout, isTransactional, err := p.decode(&d)
 	if err != nil {
-		reserved.release()
+		p.reserved.Release()
 		return err
+	}
+	// The batches of several partitions are copied. That is counted unless it is small, and therefore brief.
+	isCopyCounted := len(p.partitions) > 1 && p.getCost() > maxSmallRequestBytes
+	if isCopyCounted {
+		p.reserved.ForceResize(p.getCost() + p.frameBytes)
 	}
 	var requestErr error
 	switch {
@@ -98,6 +105,9 @@ func (c *connection) admitProduce(frame []byte, reserved reservation) error {
 			partition.result.Err = c.queueAppend(p, partition, topic, timeout)
 		}
 		partition.records = nil
+	}
+	if isCopyCounted {
+		p.reserved.ForceResize(p.getCost())
 	}
 	p.completeOne()
 
@@ -160,6 +170,9 @@ func (c *connection) queueAppend(p *produce, partition *producePartition, topic 
 	}
 	if len(records) >= batch.HeaderBytes && batch.Batch(records).IsCompressed() {
 		c.socket.LeaveLoop() // decompression may take long, or wait for its turn
+		if err := c.server.checkZstdWindow(records); err != nil {
+			return err
+		}
 	}
 	validated, err := batch.Validate(records, topic.Config.Compact)
 	if err != nil {
@@ -186,6 +199,16 @@ func (c *connection) queueAppend(p *produce, partition *producePartition, topic 
 	return nil
 }
 
+// checkZstdWindow refuses a batch that a node of the previous release could not decompress.
+func (s *Server) checkZstdWindow(records batch.Batch) error {
+	windowBytes := records.GetZstdWindowBytes()
+	if windowBytes <= batch.MaxDecompressedBytes || s.node.GetCatalog().ClusterVersion >= version.Cluster3 {
+		return nil
+	}
+	return fmt.Errorf("%w: its zstd window of %d bytes needs `pacelog cluster finalize-upgrade`; until then use compression level 20 or lower",
+		batch.ErrInvalidRecord, windowBytes)
+}
+
 // submitAppends passes the queued batches to the node. It runs before the connection's reader waits for
 // anything, so all requests of one read cost one handoff to the node's loop.
 func (c *connection) submitAppends() {
@@ -200,7 +223,7 @@ func (c *connection) submitAppends() {
 func (p *produce) completeOne() {
 	if p.pendingCount.Add(-1) == 0 {
 		c := p.connection
-		p.reserved.release()
+		p.reserved.Release()
 		if c.responses.markComplete(p) {
 			c.server.scheduleWrite(c)
 		}

@@ -150,12 +150,18 @@ func (c *connection) writeProduceResponses() {
 	if len(e.data) > 0 {
 		_, err = c.output.Write(e.data)
 	}
+	backlogBytes := len(e.data)
 	e.release()
 	if err == nil && c.socket.HasBacklog() {
-		go func() { c.finishWrite(cost, c.socket.Flush()) }()
+		go c.flushResponses(cost, backlogBytes)
 		return
 	}
 	c.finishWrite(cost, err)
+}
+
+func (c *connection) flushResponses(cost, backlogBytes int) {
+	reservation := c.server.config.Memory.Responses.NewReservation(c)
+	c.finishWrite(cost, c.sendBuffers(&reservation, backlogBytes))
 }
 
 func (c *connection) finishWrite(cost int, err error) {

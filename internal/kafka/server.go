@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"pacelog/internal/kafka/coordinator"
@@ -26,12 +25,6 @@ type Server struct {
 	coordinator *coordinator.Coordinator
 	topology    topologyCache
 
-	// The budgets are separate so that slow senders of large batches delay no small one, and so that
-	// requests that wait for a long time, such as Fetch and JoinGroup, delay no append.
-	smallProduceBytes *semaphore.Weighted
-	largeProduceBytes *semaphore.Weighted
-	otherRequestBytes *semaphore.Weighted // only above maxSmallRequestBytes
-	fetchBytes        *semaphore.Weighted
 	metadataBandwidth *rate.Limiter
 	// cpuSlots bounds the goroutines that compute TLS handshakes or decode large requests, which leaves most
 	// cores to live appends during a reconnect storm.
@@ -66,10 +59,6 @@ func NewServer(config Config) *Server {
 		apis:              listAPIs(),
 		metrics:           newMetrics(config.Registerer),
 		coordinator:       coordinator.New(config.Node, config.Logger),
-		otherRequestBytes: semaphore.NewWeighted(config.Limits.MaxInflightBytes / 8),
-		smallProduceBytes: semaphore.NewWeighted(config.Limits.MaxInflightBytes / 2),
-		largeProduceBytes: semaphore.NewWeighted(config.Limits.MaxInflightBytes / 2),
-		fetchBytes:        semaphore.NewWeighted(config.Limits.MaxInflightBytes),
 		metadataBandwidth: rate.NewLimiter(metadataBytesPerSecond, metadataBurstBytes),
 		cpuSlots:          make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
 		writeQueue:        make(chan *connection, config.Limits.MaxConnections),

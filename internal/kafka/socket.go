@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"bytes"
 	"io"
 	"sync"
 	"time"
@@ -44,9 +45,18 @@ func (s *socket) Read(p []byte) (int, error) {
 }
 
 func (s *socket) setUnread(unread []byte) {
-	if s.unread = unread; len(unread) == 0 {
+	if s.unread = unread; len(unread) == 0 && s.readBuffer != nil {
 		readBuffers.Put(s.readBuffer)
 		s.readBuffer, s.unread = nil, nil
+	}
+}
+
+// shrinkBuffer keeps a connection that waits for the server from holding a whole buffer for little input.
+func (s *socket) shrinkBuffer() {
+	if s.readBuffer != nil && len(s.unread) <= readBufferBytes/4 {
+		unread := bytes.Clone(s.unread)
+		s.setUnread(nil)
+		s.unread = unread
 	}
 }
 

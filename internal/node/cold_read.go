@@ -12,6 +12,8 @@ import (
 const (
 	// coldChunkBytes is about the most that one paced job reads from the disk.
 	coldChunkBytes = 384 << 10
+	// maxColdSlackBytes of unused capacity are left in a chunk. More remain if a large batch did not fit it.
+	maxColdSlackBytes = 128 << 10
 	// readAheadTimeout is how long a range that was read ahead waits for its consumer.
 	readAheadTimeout = 2 * time.Second
 )
@@ -71,6 +73,9 @@ func (c *coldRead) readChunk() {
 	var nextOffset int64
 	g.runStoreJob(iosched.ColdRead, chunkBytes/ratio, func(store *segment.Store) (usage vfs.Usage, err error) {
 		data, nextOffset, usage, err = store.ReadBatches(requested, chunkBytes)
+		if cap(data)-len(data) > max(len(data)/2, maxColdSlackBytes) {
+			data = slices.Clone(data) // a response is accounted by its length
+		}
 		return usage, err
 	}, func(err error) {
 		n.reads.coldBytes -= chunkBytes
@@ -97,10 +102,7 @@ func (c *coldRead) readChunk() {
 // readAhead starts the read that is expected next, if the memory for such reads has room.
 func (g *group) readAhead(requested segment.Range, limitBytes int) {
 	n := g.node
-	totalBytes := limitBytes
-	for _, read := range n.reads.readAheads {
-		totalBytes += max(read.limitBytes, read.bytes)
-	}
+	totalBytes := n.reads.countReadAheadBytes() + limitBytes
 	// The lower bound on their size keeps the list short enough to search.
 	if totalBytes > n.limits.coldReadBytes || limitBytes < n.limits.coldReadBytes/512 || g.isClosed || g.isInMemory(requested.Start) ||
 		min(requested.End, g.GetStoredEnd(requested.Start)) <= requested.Start {
@@ -109,6 +111,29 @@ func (g *group) readAhead(requested segment.Range, limitBytes int) {
 	read := g.startColdRead(requested, limitBytes)
 	read.expiry = n.now() + readAheadTimeout
 	n.reads.readAheads = append(n.reads.readAheads, read)
+	read.onDone = func() {
+		if n.reads.countReadAheadBytes() > n.limits.coldReadBytes { // its first batch exceeds limitBytes
+			n.reads.readAheads = slices.DeleteFunc(n.reads.readAheads, func(other *coldRead) bool { return other == read })
+		}
+	}
+}
+
+func (q *readQueues) countReadAheadBytes() (byteCount int) {
+	for _, read := range q.readAheads {
+		byteCount += max(read.limitBytes, read.bytes)
+	}
+	return byteCount
+}
+
+// reserveColdPart reports whether the request's memory covers a read of up to limitBytes besides collectedBytes.
+func (r *pendingRead) reserveColdPart(g *group, part *GroupRead, collectedBytes, limitBytes int) bool {
+	if r.request.Memory == nil {
+		return true
+	}
+	storedBytes := int(g.store.EstimateRange(segment.Range{Start: part.NextOffset, End: part.Position.LogEnd}).RawBytes)
+	isReserved := r.request.Memory.TryGrow(collectedBytes + min(limitBytes, storedBytes))
+	r.isMemoryRefused = r.isMemoryRefused || !isReserved
+	return isReserved
 }
 
 // readColdPart serves a part from segments, and returns about how many bytes that takes. limitBytes is the

@@ -32,7 +32,8 @@ type pendingRead struct {
 	isWoken        bool
 	availableBytes int64
 	// hasEmptyRange is set when a part has advanced without finding a batch.
-	hasEmptyRange bool
+	hasEmptyRange   bool
+	isMemoryRefused bool
 }
 
 type readPart struct {
@@ -206,6 +207,9 @@ func (r *pendingRead) collect() {
 			})
 			r.node.counters.ReadBytes += int64(size)
 		} else if maxColdBytes := r.node.backfill.TakeReplayBytes(); coldBytes < maxColdBytes {
+			if !r.reserveColdPart(g, part, r.request.MaxBytes-budget, min(limit, maxColdBytes)) {
+				continue
+			}
 			size = r.readColdPart(g, part, limit, min(limit, maxColdBytes), isFirst)
 			coldBytes += size
 		}
@@ -233,6 +237,7 @@ func (r *pendingRead) finishPart() {
 	switch {
 	case !hasEmptyRange:
 		r.request, r.parts = nil, nil
+		request.IsMemoryRefused = r.isMemoryRefused && CountRecordBytes(request.Groups) == 0
 		request.Done()
 	case request.WaitAtCompactedEnd && request.MaxWait > 0 && CountRecordBytes(request.Groups) == 0:
 		r.deadline += compactedEndDelay

@@ -115,6 +115,12 @@ type GroupRead struct {
 	NextOffset int64
 }
 
+// ReadMemory is the reservation that covers the records of a read.
+type ReadMemory interface {
+	// TryGrow reports whether the reservation now has at least size bytes. It runs on the loop and must not block.
+	TryGrow(size int) bool
+}
+
 // ReadRequest reads several groups. It completes when MinBytes are available, a group has an error, or
 // MaxWait has passed. The first batch is returned even if it is above the limits.
 type ReadRequest struct {
@@ -126,6 +132,10 @@ type ReadRequest struct {
 	// WaitAtCompactedEnd makes a read that has passed only removed records wait on, as one at the log end does.
 	// Without it, such a read returns its NextOffset at once.
 	WaitAtCompactedEnd bool
+	// Memory, if set, must grow before a group is read from segments. If it cannot, the group returns no records.
+	// The node sets IsMemoryRefused if the whole read has none for that reason.
+	Memory          ReadMemory
+	IsMemoryRefused bool
 	// Done is called exactly once, on the loop. It must not block.
 	Done func()
 }

@@ -4,7 +4,10 @@ import (
 	"os"
 	"runtime/debug"
 
-	"pacelog/internal/batch"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"pacelog/internal/memory"
 )
 
 const (
@@ -14,8 +17,6 @@ const (
 	gcPercent = 400
 	// runtimeLimitPercent leaves room for what the runtime does not count, such as the program's code.
 	runtimeLimitPercent = 90
-	// minInflightBytes lets a front end hold a request with the largest batch.
-	minInflightBytes = 4 * batch.MaxBytes
 )
 
 // configureRuntime fits the garbage collector to the memory budget. GOGC and GOMEMLIMIT take precedence.
@@ -25,5 +26,17 @@ func configureRuntime(memoryLimitBytes int64) {
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
+	}
+}
+
+func registerBudgetMetrics(registerer prometheus.Registerer, budgets *memory.ClientBudgets) {
+	for name, budget := range map[string]*memory.Budget{"appends": budgets.Appends, "requests": budgets.Requests, "responses": budgets.Responses} {
+		factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"budget": name}, registerer))
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "pacelog_client_memory_bytes", Help: "Memory that client requests have reserved."},
+			func() float64 { return float64(budget.GetUsage().UsedBytes) })
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "pacelog_client_memory_waiters", Help: "Client requests that wait for memory."},
+			func() float64 { return float64(budget.GetUsage().WaiterCount) })
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: "pacelog_client_memory_revocations_total", Help: "Slow transfers that were ended to free memory."},
+			func() float64 { return float64(budget.GetUsage().RevocationCount) })
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"pacelog/internal/httpapi"
 	"pacelog/internal/kafka"
 	"pacelog/internal/loop"
+	"pacelog/internal/memory"
 	"pacelog/internal/node"
 	"pacelog/internal/transport"
 	"pacelog/internal/version"
@@ -162,11 +163,13 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 	ctx, cancel := context.WithCancel(context.Background())
 	logger, memoryLimitBytes := s.dependencies.Logger, s.config.MemoryLimitBytes
 	registry := prometheus.NewRegistry()
-	kafkaConfig := kafka.Config{Node: n, Loop: eventLoop, Logger: logger, Registerer: registry, Limits: kafka.Limits{MaxInflightBytes: max(memoryLimitBytes/4, minInflightBytes)}}
+	budgets := memory.NewClientBudgets(memoryLimitBytes)
+	registerBudgetMetrics(registry, budgets)
+	kafkaConfig := kafka.Config{Node: n, Loop: eventLoop, Logger: logger, Registerer: registry, Memory: budgets}
 	httpConfig := httpapi.Config{
 		Node: n, Logger: logger, Certificates: s.certificates, Collectors: []prometheus.Collector{registry},
 		AllowedHosts: []string{getHost(s.config.HTTPAddress), getHost(s.config.AdvertisedHTTPAddress)},
-		Limits:       httpapi.Limits{MaxInflightBytes: max(memoryLimitBytes/8, minInflightBytes)},
+		Memory:       budgets,
 	}
 	if s.certificates != nil {
 		authenticator := auth.NewAuthenticator(n.GetCatalog)

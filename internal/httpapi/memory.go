@@ -1,0 +1,110 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"pacelog/internal/memory"
+)
+
+// maxMemoryWaiterCount bounds the requests that wait for memory, because their goroutines hold some meanwhile.
+const maxMemoryWaiterCount = 1024
+
+// exchange is one request's reservation, and the deadlines of its body and its response.
+type exchange struct {
+	memory.Reservation
+	server *Server
+	// controller is nil for a request that another node has forwarded, which transfers nothing.
+	controller *http.ResponseController
+	// timeout bounds each wait for memory.
+	timeout time.Duration
+
+	mutex                sync.Mutex // keeps an extension of a deadline from undoing AbortTransfer
+	isSending, isAborted bool
+}
+
+func (s *Server) newExchange(budget *memory.Budget, w http.ResponseWriter, timeout time.Duration) *exchange {
+	e := &exchange{server: s, timeout: timeout}
+	if w != nil {
+		e.controller = http.NewResponseController(w)
+	}
+	e.Reservation = budget.NewReservation(e)
+	return e
+}
+
+// PrepareToWait implements memory.Client.
+func (e *exchange) PrepareToWait() (context.Context, func()) {
+	ctx, cancel := context.WithTimeout(e.server.stopContext, e.timeout)
+	if e.server.memoryWaiterCount.Add(1) > maxMemoryWaiterCount {
+		cancel()
+	}
+	return ctx, func() {
+		e.server.memoryWaiterCount.Add(-1)
+		cancel()
+	}
+}
+
+// AbortTransfer implements memory.Client. An aborted upload can still be told why.
+func (e *exchange) AbortTransfer() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isAborted = true
+	setDeadline := e.controller.SetReadDeadline
+	if e.isSending {
+		setDeadline = e.controller.SetWriteDeadline
+	}
+	_ = setDeadline(time.Unix(1, 0)) // An error means that the connection is closed already.
+}
+
+// extendDeadline gives the client Limits.StallTimeout to make progress in one direction.
+func (e *exchange) extendDeadline(isSending bool) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isAborted {
+		return memory.ErrRevoked
+	}
+	limits, now := &e.server.config.Limits, time.Now()
+	if e.isSending = isSending; isSending {
+		return e.controller.SetWriteDeadline(now.Add(limits.StallTimeout))
+	}
+	// net/http counts the time for the response from the request's header.
+	if err := e.controller.SetWriteDeadline(now.Add(limits.getResponseTimeout())); err != nil {
+		return err
+	}
+	return e.controller.SetReadDeadline(now.Add(limits.StallTimeout))
+}
+
+// reserveBytes makes the reservation cover payloadBytes and the request's overhead.
+func (e *exchange) reserveBytes(payloadBytes int) *apiError {
+	return convertMemoryError(e.Resize(payloadBytes + requestOverheadBytes))
+}
+
+// TryGrow adds the request's overhead to Reservation.TryGrow. It implements node.ReadMemory.
+func (e *exchange) TryGrow(payloadBytes int) bool {
+	return e.Reservation.TryGrow(payloadBytes + requestOverheadBytes)
+}
+
+// sendBody writes data, which the reservation covers.
+func (e *exchange) sendBody(w http.ResponseWriter, data []byte) error {
+	// An abort must fail the connection's writes from the start, or a truncated body would look complete.
+	if err := e.extendDeadline(true); err != nil {
+		return err
+	}
+	return e.Send(func(parts ...[]byte) error {
+		for _, part := range parts {
+			if _, err := w.Write(part); err != nil {
+				return err
+			}
+		}
+		return e.extendDeadline(true)
+	}, data)
+}
+
+func convertMemoryError(err error) *apiError {
+	if err == nil {
+		return nil
+	}
+	return newError(errOverloaded, "%v", err)
+}

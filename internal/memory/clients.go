@@ -1,0 +1,25 @@
+package memory
+
+import "time"
+
+// ClientBudgets are the budgets that a node's Kafka and HTTP front ends share. They are separate so that long polls
+// and stalled consumers delay no append. A request waits for Responses while it holds Requests, never the reverse.
+type ClientBudgets struct {
+	// Appends covers an append from its first byte until its result is known.
+	Appends *Budget
+	// Requests covers the other Kafka requests, encoded and decoded, until they are answered.
+	Requests *Budget
+	// Responses covers records from when they are read, and responses until the kernel has taken them.
+	Responses *Budget
+}
+
+// NewClientBudgets returns the budgets of a process that is limited to memoryLimitBytes.
+func NewClientBudgets(memoryLimitBytes int64) *ClientBudgets {
+	const slowUpload, slowDownload = 500 * time.Millisecond, 2 * time.Second
+	total := int(memoryLimitBytes)
+	return &ClientBudgets{
+		Appends:   NewBudget(Limits{SmallPoolBytes: total / 8, LargePoolBytes: total / 16 * 3, SlowDuration: slowUpload}),
+		Requests:  NewBudget(Limits{SmallPoolBytes: total / 32, LargePoolBytes: total / 16, SlowDuration: slowUpload}),
+		Responses: NewBudget(Limits{SmallPoolBytes: total / 8, LargePoolBytes: total / 8, SlowDuration: slowDownload}),
+	}
+}
