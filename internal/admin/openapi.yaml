@@ -645,6 +645,23 @@ components:
         start_offset:
           type: integer
       type: object
+    appendhealth.Failure:
+      properties:
+        cause:
+          type: string
+        duration_ns:
+          type: integer
+        groups:
+          items:
+            type: integer
+          type: array
+        is_client_error:
+          type: boolean
+        is_persistent:
+          type: boolean
+        message:
+          type: string
+      type: object
     catchup.Progress:
       properties:
         bytes_per_second:
@@ -909,10 +926,16 @@ components:
       type: object
     node.Report:
       properties:
+        append_failures:
+          items:
+            $ref: '#/components/schemas/appendhealth.Failure'
+          type: array
         catch_up:
           $ref: '#/components/schemas/catchup.Status'
         cluster:
           type: string
+        cluster_version:
+          type: integer
         counters:
           $ref: '#/components/schemas/node.Counters'
         disk:

@@ -138,6 +138,9 @@ func (r *AppendRequest) finish(outcome replica.Outcome) {
 	n, state := r.node, r.group.GetState()
 	n.leading.admission.ReleaseTicket(r.ticket, n.now()-r.proposeTime, outcome.Err == nil)
 	r.ticket = leadership.Ticket{}
+	if outcome.Err != nil {
+		r.group.recordAppendFailure(outcome.Err)
+	}
 	switch {
 	case outcome.IsDuplicate:
 		n.counters.DuplicateCount++

@@ -150,12 +150,13 @@ func (n *Node) publishCatalog(catalog *controller.Catalog) {
 }
 
 func (g *group) applyCatalog(catalog *controller.Catalog) {
-	g.placement, g.config = catalog.Groups[g.id], nil
-	if g.id == ids.MetadataGroup {
-		g.config = &metadataConfig
+	var config *controller.TopicConfig
+	if g.placement = catalog.Groups[g.id]; g.id == ids.MetadataGroup {
+		config = &metadataConfig
 	} else if g.placement != nil && catalog.Topics[g.placement.Topic] != nil {
-		g.config = &catalog.Topics[g.placement.Topic].Config
+		config = &catalog.Topics[g.placement.Topic].Config
 	}
+	g.selectSettings(config)
 }
 
 func (n *Node) applySettings() {

@@ -107,7 +107,7 @@ func (n *Node) selectConfirmingGroup(topic *controller.Topic) (group ids.Group, 
 	leader, firstIndex := ids.NoNode, n.random.IntN(len(topic.Groups))
 	for index := range topic.Groups {
 		candidate := topic.Groups[(firstIndex+index)%len(topic.Groups)]
-		if view := n.GetGroupView(candidate); view.Leader != ids.NoNode {
+		if view := (ClientView{n}).GetGroupView(candidate); view.Leader != ids.NoNode {
 			if group, leader = candidate, view.Leader; !n.control.checks.isLeaderAsked[leader] {
 				break
 			}
@@ -168,7 +168,7 @@ func (n *Node) requestLeaderConfirmations(leader ids.Node, groups []ids.Group, t
 	}
 	checks := slices.Clone(n.control.checks.waiting)
 	n.control.checks.isLeaderAsked[leader] = true
-	n.call(leader, transport.Control, methodConfirmLeaders, request.Buffer, confirmationTimeout, func(result CallResult) {
+	ClientView{n}.call(leader, transport.Control, methodConfirmLeaders, request.Buffer, confirmationTimeout, func(result CallResult) {
 		delete(n.control.checks.isLeaderAsked, leader)
 		reply, isConfirmed := wire.Reader{Buffer: result.Payload}, map[[16]byte]bool{}
 		for _, id := range groups {

@@ -22,7 +22,8 @@ type group struct {
 	id   ids.Group
 	// placement and config are nil while the local catalog does not know the group.
 	placement *controller.Group
-	config    *controller.TopicConfig
+	config    *controller.TopicConfig // points into settings
+	settings  effectiveSettings
 
 	isConfirmed bool // by the witnesses; until then the replica neither votes nor answers
 	isDiverged  bool // never confirmed again
@@ -198,6 +199,7 @@ func (g *group) settleChanges() {
 		g.refreshFromStore()
 	}
 	g.settleRole()
+	g.refreshSettings()
 	g.ResolveWaiters()
 	g.countUncommittedBytes()
 	g.node.releaseWindowWaiters()

@@ -107,6 +107,7 @@ func (n *Node) removeGroup(g *group, deletesStore bool) {
 func (g *group) close() {
 	g.ResolveWaiters()
 	g.isClosed, g.ledTerm = true, 0
+	g.node.newerConfigs.Delete(g.id)
 	g.AdvanceEpoch()
 	g.countUncommittedBytes()
 	g.ExpireWaiters(math.MaxInt64)

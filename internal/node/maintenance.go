@@ -20,10 +20,6 @@ const (
 	// that discards freed blocks stalls the WAL otherwise. deletedFileBytes is the size of a full segment.
 	minDeletionRate  = 64 << 20
 	deletedFileBytes = 16 << 20
-	// One scrub step per scrubInterval reads a terabyte in under two weeks. A store is scrubbed at most
-	// once per minScrubAge.
-	scrubInterval = 250 * time.Millisecond
-	minScrubAge   = time.Minute
 )
 
 // maintenanceState is the node's background work on stores. Each kind runs a bounded number of jobs.
@@ -31,8 +27,7 @@ type maintenanceState struct {
 	compactionCount int
 	maxDebt         float64 // of compaction, among the replicas
 	isDeleting      bool
-	isScrubbing     bool
-	scrubCursor     int
+	scrubber        scrubber
 	// deletedTrees are directories that wait to be deleted, a file at a time.
 	deletedTrees       []string
 	isQuarantineListed bool
@@ -82,8 +77,8 @@ func (n *Node) tickMaintenance() {
 		next.startCompaction()
 	}
 	n.deleteNextFile()
-	if n.isDue(scrubInterval, 0) && !n.backfill.IsReceiving() && !n.backfill.IsSending() {
-		n.scrubNextChunk()
+	if n.isDue(scrubPollInterval, 0) {
+		n.maintenance.scrubber.advance(n)
 	}
 	n.tickQuarantine()
 }
@@ -240,32 +235,4 @@ func (n *Node) deleteNextFile() {
 		}
 		n.deleteNextFile()
 	}})
-}
-
-// scrubNextChunk finds damage in data that nobody reads.
-func (n *Node) scrubNextChunk() {
-	m := &n.maintenance
-	for range n.groupList {
-		if m.isScrubbing {
-			return
-		}
-		m.scrubCursor %= len(n.groupList)
-		g := n.groupList[m.scrubCursor]
-		if g.store == nil || g.GetCoverage().StoredBytes == 0 || g.maintaining.scrubTime != 0 && n.now()-g.maintaining.scrubTime < minScrubAge {
-			m.scrubCursor++
-			continue
-		}
-		m.isScrubbing = true
-		isPassDone := false
-		g.runStoreJob(iosched.Scrub, stepBytes, func(store *segment.Store) (usage vfs.Usage, err error) {
-			isPassDone, usage, err = store.ScrubStep()
-			return usage, err
-		}, func(error) {
-			// Taking turns keeps a large store from delaying all others.
-			m.scrubCursor++
-			if m.isScrubbing = false; isPassDone {
-				g.maintaining.scrubTime = n.now()
-			}
-		})
-	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,6 +40,8 @@ type Node struct {
 	producers        producerState
 	topology         topology
 	version          versionState
+	indirect         indirectRoutes
+	newerConfigs     sync.Map // by ids.Group, the *controller.TopicConfig of a log that is ahead of the catalog
 	failed           chan struct{}
 	err              error // written before failed is closed
 
@@ -82,6 +85,7 @@ type Node struct {
 	livenessChecks    []livenessCheck
 	rounds            readRounds
 	leading           leadingState
+	appendMonitor     appendMonitor
 
 	wal           walWriter
 	disk          diskState
@@ -126,6 +130,7 @@ func (n *Node) start() {
 	n.noteActivity()
 	n.applySettings()
 	n.startControlPlane()
+	n.indirect.start(n)
 	n.startQuarantine()
 	n.calls.handlers[methodGetWitness] = n.serveWitness
 	n.calls.handlers[methodGetVoterStates] = n.serveVoterStates

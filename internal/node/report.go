@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"pacelog/internal/appendhealth"
 	"pacelog/internal/catchup"
 	"pacelog/internal/ids"
 	"pacelog/internal/storage/iosched"
@@ -106,6 +107,8 @@ type Report struct {
 	ShareBytesPerSecond int64 `json:"share_bytes_per_second"`
 	// MaxUncompactedBytes is the largest uncompacted log of a replica.
 	MaxUncompactedBytes int64 `json:"max_uncompacted_bytes"`
+	// AppendFailures are the causes for which appends were recently refused, stalled or not committed.
+	AppendFailures []appendhealth.Failure `json:"append_failures,omitempty"`
 	// Problems are sentences about the disk, the load or the identity of this node.
 	Problems       []string        `json:"problems,omitempty"`
 	DiskFreeBytes  int64           `json:"disk_free_bytes"`

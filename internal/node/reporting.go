@@ -67,6 +67,8 @@ func (n *Node) buildReport(includeReplica func(ids.Group) bool) *Report {
 	if report.IsOverloaded {
 		report.Problems = append(report.Problems, "overloaded: "+health.String())
 	}
+	report.AppendFailures = n.appendMonitor.ListFailures(n.now(), n.describeAppendFailure)
+	report.Problems = append(report.Problems, n.indirect.describeBrokenLinks(n.now())...)
 	report.Problems = append(report.Problems, n.describeDivergence()...)
 	for _, p := range n.peerList {
 		if p.link.IsAlive {

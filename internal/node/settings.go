@@ -39,19 +39,6 @@ func (n *Node) getCatalogVersion() replica.Version {
 
 func (g *group) GetCatalogGeneration() uint64 { return g.node.getCatalogVersion().Generation }
 
-// getDeletionSettings requires a leader whose catalog knows the group.
-func (g *group) getDeletionSettings() deletionSettings {
-	stored := g.GetProposedSettings()
-	if !g.node.getCatalogVersion().IsBefore(stored.Version) {
-		return newDeletionSettings(g.node.catalog.Load(), g.config)
-	}
-	var settings deletionSettings
-	if err := json.Unmarshal([]byte(stored.Data), &settings); err != nil {
-		panic(fmt.Sprintf("node: decode the settings %q of group %d: %v", stored.Data, g.id, err))
-	}
-	return settings
-}
-
 // settingsUpdate asks a node to store settings in the groups that it leads.
 type settingsUpdate struct {
 	Version  replica.Version  `json:"version"`

@@ -78,6 +78,8 @@ func (n *Node) tick() {
 	n.startSyncs() // slots of failed or closed replicas
 	n.tickGroups()
 	n.tickDirectory()
+	n.indirect.tick(n)
+	n.appendMonitor.sampleStalls(n.now(), n.groupList)
 	n.tickLeadership()
 	n.tickControlPlane()
 	n.tickMaintenance()

@@ -14,6 +14,21 @@ const (
 	maxScrubFailureCount = 8
 )
 
+// SetScrubRange sets what remains of the current pass. By default a pass runs until it reaches the newest block.
+// It waits for a running ScrubStep.
+func (s *Store) SetScrubRange(remaining Range) {
+	s.scrubMutex.Lock()
+	defer s.scrubMutex.Unlock()
+	s.scrubOffset, s.scrubEnd = remaining.Start, remaining.End
+}
+
+// GetScrubOffset returns where the next ScrubStep starts. It waits for a running one.
+func (s *Store) GetScrubOffset() int64 {
+	s.scrubMutex.Lock()
+	defer s.scrubMutex.Unlock()
+	return s.scrubOffset
+}
+
 // ScrubStep verifies the next chunk of stored data, indexes included, and reports the end of a full pass.
 // It repairs a damaged header slot or manifest without losing a range.
 func (s *Store) ScrubStep() (isPassDone bool, usage vfs.Usage, err error) {
@@ -26,10 +41,11 @@ func (s *Store) ScrubStep() (isPassDone bool, usage vfs.Usage, err error) {
 		}
 		return s.scrubView(&views[0], &usage)
 	})
-	if err != nil || len(s.listViews(Range{s.scrubOffset, math.MaxInt64}, 1)) > 0 {
+	isAtEnd := s.scrubEnd != 0 && s.scrubOffset >= s.scrubEnd
+	if err != nil || !isAtEnd && len(s.listViews(Range{s.scrubOffset, math.MaxInt64}, 1)) > 0 {
 		return false, usage, err
 	}
-	s.scrubOffset = 0
+	s.scrubOffset, s.scrubEnd = 0, 0
 	_, err = s.removeObsoleteFile()
 	err = errors.Join(err, s.repairManifest(&usage))
 	return err == nil, usage, err

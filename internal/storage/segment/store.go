@@ -65,6 +65,7 @@ type Store struct {
 
 	scrubMutex        sync.Mutex
 	scrubOffset       int64
+	scrubEnd          int64 // 0 means no limit
 	scrubFailureCount int
 
 	mutex           sync.Mutex     // never held during I/O

@@ -1,0 +1,78 @@
+package node
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/appendhealth"
+	"pacelog/internal/batch"
+	"pacelog/internal/ids"
+	"pacelog/internal/transport"
+)
+
+func (m *testMember) listOutages() []appendhealth.Failure {
+	return slices.DeleteFunc(m.node.buildReport(nil).AppendFailures, func(f appendhealth.Failure) bool { return !f.IsOutage() })
+}
+
+func (m *testMember) submitBatch(data batch.Batch, timeout time.Duration) {
+	m.node.Append(&AppendRequest{Group: testGroup, Batch: data, Timeout: timeout, Done: func(AppendResult) {}})
+}
+
+func buildOneKeyBatch() batch.Batch { return batch.Build([]batch.Record{{Key: []byte("key")}}) }
+
+func TestStalledCommitIsReportedWithoutFurtherAppends(t *testing.T) {
+	s := newScenario(t)
+	s.droppedLanes = []transport.Lane{transport.Live}
+	s.leader.submitBatch(buildOneKeyBatch(), time.Hour)
+	s.waitUntil("the stall is reported", func() bool { return len(s.leader.listOutages()) > 0 })
+	outages := s.leader.listOutages()
+	require.Len(t, outages, 1)
+	require.Equal(t, "not_committing", outages[0].Cause)
+	require.Contains(t, outages[0].Groups, testGroup)
+	require.Contains(t, outages[0].Message, fmt.Sprintf("node %d answers heartbeats but does not acknowledge", s.second.id))
+
+	s.droppedLanes = nil
+	s.appendKeys("a")
+	s.runFor(appendhealth.QuietPeriod)
+	require.Empty(t, s.leader.node.buildReport(nil).AppendFailures)
+}
+
+func TestRepeatedRefusalIsReported(t *testing.T) {
+	s := newScenario(t)
+	producerID := s.leader.node.AllocateProducerID()
+	for _, sequence := range []uint32{0, 5, 5, 5} {
+		require.Empty(t, s.leader.listOutages())
+		data := buildOneKeyBatch()
+		binary.BigEndian.PutUint64(data[43:], uint64(producerID))
+		binary.BigEndian.PutUint16(data[51:], 0)
+		binary.BigEndian.PutUint32(data[53:], sequence)
+		s.leader.submitBatch(data, time.Second)
+		s.runFor(2 * time.Second)
+	}
+	outages := s.leader.listOutages()
+	require.Len(t, outages, 1)
+	require.Equal(t, "sequence_gap", outages[0].Cause)
+	require.Equal(t, []ids.Group{testGroup}, outages[0].Groups)
+}
+
+func TestRedirectionsAndSuccessesAreNotFailures(t *testing.T) {
+	s := newScenario(t)
+	for range 500 {
+		s.leader.submitBatch(buildOneKeyBatch(), time.Second)
+		s.second.submitBatch(buildOneKeyBatch(), time.Second)
+		s.runFor(10 * time.Millisecond)
+	}
+	for _, m := range s.members {
+		require.Empty(t, m.node.buildReport(nil).AppendFailures)
+	}
+}
+
+func TestUnlistedAppendErrorIsNotAClientError(t *testing.T) {
+	require.Equal(t, appendhealth.Cause{Name: "other"}, classifyAppendError(errors.New("new error")))
+}
