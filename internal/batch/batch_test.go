@@ -82,7 +82,8 @@ func listRecords(t testing.TB, b Batch) (records []Record) {
 func TestEveryCodec(t *testing.T) {
 	for _, c := range codecCases {
 		t.Run(c.name, func(t *testing.T) {
-			b, err := Validate(c.build(sampleRecords), true)
+			b := c.build(sampleRecords)
+			_, err := Validate(b, true)
 			require.NoError(t, err)
 			require.Equal(t, sampleRecords, listRecords(t, b))
 
@@ -151,9 +152,9 @@ func TestValidateRefusesMalformedBatches(t *testing.T) {
 func TestValidateCorrectsMaxTimestamp(t *testing.T) {
 	b := Build(sampleRecords)
 	b.finishHeader(3, -1)
-	validated, err := Validate(b, false)
+	_, err := Validate(b, false)
 	require.NoError(t, err)
-	require.Equal(t, Build(sampleRecords), validated)
+	require.Equal(t, Build(sampleRecords), b)
 }
 
 func TestValidateDoesNotAllocate(t *testing.T) {
@@ -206,7 +207,8 @@ func FuzzValidate(f *testing.F) {
 		if b := Batch(data); len(b) >= HeaderBytes {
 			b.finishHeader(b.GetRecordCount(), b.GetMaxTimestamp())
 		}
-		b, err := Validate(data, false)
+		b := Batch(data)
+		_, err := Validate(b, false)
 		if err != nil {
 			return
 		}

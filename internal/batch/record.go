@@ -67,6 +67,7 @@ func (r *fieldReader) readBytes() []byte {
 // parsedRecord aliases the encoded records of a batch.
 type parsedRecord struct {
 	encoded        []byte // the whole record, with its length prefix
+	content        []byte // the key, the value and the headers
 	offsetDelta    int64
 	timestampDelta int64
 	key, value     []byte
@@ -85,6 +86,7 @@ func (p *parsedRecord) parse(data []byte) bool {
 	fields := fieldReader{remaining: body[1:]} // body[0] is the unused attributes byte
 	p.timestampDelta = fields.readVarlong()
 	p.offsetDelta = fields.readVarint()
+	p.content = fields.remaining
 	p.key = fields.readBytes()
 	p.value = fields.readBytes()
 	p.headerCount = fields.readVarint()

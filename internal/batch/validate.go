@@ -24,15 +24,16 @@ var (
 	ErrUnsupported   = errors.New("unsupported record batch") // old magic, transactional or control
 )
 
-// Validate checks that data is exactly one well-formed batch from a client, in any codec. The result
-// aliases data. Some clients leave the header's maximum timestamp unset; time lookups depend on it, so
+// Validate checks that data is exactly one well-formed batch from a client, in any codec. It returns the
+// batch's fingerprint. Some clients leave the header's maximum timestamp unset; time lookups depend on it, so
 // Validate corrects it in place.
-func Validate(data []byte, requireKeys bool) (Batch, error) {
+func Validate(data []byte, requireKeys bool) (Fingerprint, error) {
 	b := Batch(data)
 	if err := b.validateHeader(); err != nil {
-		return nil, err
+		return 0, err
 	}
 	var recordErr error
+	var content fingerprinter
 	index, maxTimestamp := int64(0), int64(math.MinInt64)
 	err := b.scanRecords(func(record parsedRecord) bool {
 		switch {
@@ -44,19 +45,20 @@ func Validate(data []byte, requireKeys bool) (Batch, error) {
 			recordErr = fmt.Errorf("%w: record %d has no key, which a compacted topic requires", ErrInvalidRecord, index)
 		}
 		index++
+		content.addRecord(&record)
 		maxTimestamp = max(maxTimestamp, b.getBaseTimestamp()+record.timestampDelta)
 		return recordErr == nil
 	})
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	if recordErr != nil {
-		return nil, recordErr
+		return 0, recordErr
 	}
 	if maxTimestamp != b.GetMaxTimestamp() {
 		b.finishHeader(b.GetRecordCount(), maxTimestamp)
 	}
-	return b, nil
+	return content.getFingerprint(), nil
 }
 
 func (b Batch) validateHeader() error {

@@ -5,9 +5,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
+	"pacelog/internal/version"
 )
 
 // reservedNamePrefix starts the key of a Deletion among the settings, for the same reason as decoySecretKey.
@@ -60,11 +62,14 @@ func newReservationRecord(catalog *Catalog, deletion Deletion) batch.Record {
 }
 
 // PlanNameRelease frees the name of a deletion that has been confirmed, but not that of a later deletion.
-func PlanNameRelease(catalog *Catalog, confirmed Deletion) []batch.Record {
+func PlanNameRelease(catalog *Catalog, confirmed Deletion, now time.Time) []batch.Record {
 	if !slices.ContainsFunc(catalog.ListDeletions(), func(d Deletion) bool { return d.Group == confirmed.Group }) {
 		return nil
 	}
 	overrides := maps.Clone(catalog.SettingOverrides)
 	delete(overrides, reservedNamePrefix+confirmed.Name)
+	if catalog.ClusterVersion >= version.Cluster3 {
+		recordNameRelease(overrides, confirmed.Name, now)
+	}
 	return []batch.Record{newRecord(kindSettings, "", encodeJSON(overrides))}
 }

@@ -29,8 +29,9 @@ type errorMapping struct {
 	kind  *kerr.Error
 }
 
-// appendErrors never yields OUT_OF_ORDER_SEQUENCE_NUMBER, UNKNOWN_PRODUCER_ID, THROTTLING_QUOTA_EXCEEDED or
-// UNKNOWN_SERVER_ERROR: they make clients renumber batches of unknown outcome, which writes duplicates.
+// appendErrors never yields UNKNOWN_PRODUCER_ID, THROTTLING_QUOTA_EXCEEDED or UNKNOWN_SERVER_ERROR: they make
+// clients renumber batches of unknown outcome, which writes duplicates. So does OUT_OF_ORDER_SEQUENCE_NUMBER,
+// which is left for a batch that partly overlaps a stored one: its producer can continue only in a new epoch.
 var appendErrors = []errorMapping{
 	{node.ErrNotLeader, kerr.NotLeaderForPartition},
 	{node.ErrUnknownGroup, kerr.NotLeaderForPartition},
@@ -38,6 +39,9 @@ var appendErrors = []errorMapping{
 	{node.ErrOverloaded, kerr.NotEnoughReplicas},
 	{node.ErrDiskFull, kerr.KafkaStorageError},
 	{replica.ErrSequenceGap, kerr.NotEnoughReplicas},
+	{replica.ErrSequenceReused, kerr.NotEnoughReplicas},
+	{replica.ErrSequenceConflict, kerr.OutOfOrderSequenceNumber},
+	{replica.ErrSequenceTooOld, kerr.InvalidRecord},
 	{replica.ErrProducerMemory, kerr.NotEnoughReplicas},
 	{replica.ErrDuplicate, kerr.DuplicateSequenceNumber},
 	{replica.ErrFencedEpoch, kerr.InvalidProducerEpoch},

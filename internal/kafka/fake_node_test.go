@@ -141,7 +141,7 @@ func (n *fakeNode) Execute(command controller.Command, _ time.Duration, done fun
 			var catalog *controller.Catalog
 			catalog, err = n.GetCatalog().Apply(records)
 			if err == nil && command.DeleteTopic != nil { // The real node frees the name once the groups have confirmed.
-				catalog, err = catalog.Apply(controller.PlanNameRelease(catalog, catalog.ListDeletions()[0]))
+				catalog, err = catalog.Apply(controller.PlanNameRelease(catalog, catalog.ListDeletions()[0], time.Now()))
 			}
 			if err == nil {
 				n.catalog.Store(catalog)

@@ -101,8 +101,12 @@ func (c *connection) admitProduce(frame []byte, reserved memory.Reservation) err
 			}
 		}
 		partition.topicName = topicName // must not keep the frame alive
-		if partition.group, partition.result.Err = getGroup(topic, topicErr, partition.index); partition.result.Err == nil {
-			partition.result.Err = c.queueAppend(p, partition, topic, timeout)
+		if partition.group, err = getGroup(topic, topicErr, partition.index); err == nil {
+			err = c.queueAppend(p, partition, topic, timeout)
+		}
+		if err != nil {
+			partition.result.Err = err
+			c.appendStream.NoteRefusal()
 		}
 		partition.records = nil
 	}
@@ -174,17 +178,18 @@ func (c *connection) queueAppend(p *produce, partition *producePartition, topic 
 			return err
 		}
 	}
-	validated, err := batch.Validate(records, topic.Config.Compact)
+	fingerprint, err := batch.Validate(records, topic.Config.Compact)
 	if err != nil {
 		return err
 	}
 	if len(records) < p.frameBytes/2 || len(p.partitions) > 1 {
-		validated = bytes.Clone(validated) // the node keeps the batch, which must not keep the rest of the frame
+		records = bytes.Clone(records) // the node keeps the batch, which must not keep the rest of the frame
 	}
 	p.pendingCount.Add(1)
 	c.pendingAppends = append(c.pendingAppends, &node.AppendRequest{
 		Group:            partition.group,
-		Batch:            validated,
+		Batch:            records,
+		Fingerprint:      fingerprint,
 		Owner:            c.principal.Owner,
 		Stream:           &c.appendStream,
 		Timeout:          timeout,

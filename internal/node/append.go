@@ -20,12 +20,6 @@ const (
 	maxWaiters     = 1 << 18
 )
 
-// refusal is an append that a connection's later appends must not overtake.
-type refusal struct {
-	producerID int64
-	sequence   int32
-}
-
 // Append admits requests in order. The slice may be reused once Append returns.
 func (n *Node) Append(requests ...*AppendRequest) {
 	if len(requests) == 1 {
@@ -52,8 +46,10 @@ func (n *Node) append(request *AppendRequest) {
 	g := n.groups[request.Group]
 	n.noteActivity()
 	request.node, request.group, request.arrivalTime, request.proposeTime = n, g, n.now(), 0
+	request.isResend = request.getRefusals().recordArrival(request)
 	switch {
 	case g == nil:
+		request.getRefusals().recordRefusal(request, replica.Outcome{})
 		request.Done(AppendResult{Err: n.getMissingGroupError(request.Group)})
 	case len(g.heldAppends) == 0 && g.tryAppend(request, false):
 	case len(g.heldAppends) > 0 && g.mayOvertake(request) && g.tryAppend(request, true):
@@ -85,12 +81,17 @@ func (g *group) tryAppend(request *AppendRequest, isOvertaking bool) bool {
 	var reason error
 	proposal := replica.Proposal{
 		Batch: request.Batch, Named: request.Producer, Owner: request.Owner, MaxProducers: n.catalog.Load().Settings.MaxProducersPerGroup,
-		MayResume: request.mayResume(), Deadline: request.arrivalTime + request.Timeout, Completer: (*appendCompleter)(request),
+		Fingerprint: request.Fingerprint, Deadline: request.arrivalTime + request.Timeout, Completer: (*appendCompleter)(request),
 	}
-	if g.GetWaiterCount() < maxWaiters && g.Append(&proposal, func() bool { reason = g.checkAdmission(request, isOvertaking); return reason == nil }) {
-		if request.Stream != nil && len(request.Stream.refusals) > 0 && proposal.MayResume {
-			delete(request.Stream.refusals, g.id)
-		}
+	request.getRefusals().describeOrder(request, &proposal)
+	disposition := replica.NotAdmitted
+	if g.GetWaiterCount() < maxWaiters {
+		disposition = g.Append(&proposal, func() bool { reason = g.checkAdmission(request, isOvertaking); return reason == nil })
+	}
+	if disposition == replica.Proposed {
+		request.getRefusals().recordProposal(request)
+	}
+	if disposition != replica.NotAdmitted {
 		g.RequestFlush()
 		return true
 	}
@@ -120,15 +121,6 @@ func (g *group) isElectionExpected() bool {
 	})
 }
 
-// mayResume reports that no earlier append of this producer was just refused on this connection.
-func (r *AppendRequest) mayResume() bool {
-	if r.Stream == nil || len(r.Stream.refusals) == 0 {
-		return true
-	}
-	refused, isRefused := r.Stream.refusals[r.Group]
-	return !isRefused || refused.producerID != r.Batch.GetProducerID() || refused.sequence == r.Batch.GetBaseSequence()
-}
-
 // appendCompleter is an AppendRequest as the receiver of its outcome.
 type appendCompleter AppendRequest
 
@@ -147,11 +139,8 @@ func (r *AppendRequest) finish(outcome replica.Outcome) {
 	case outcome.Err == nil:
 		n.counters.observeAppend(len(r.Batch), n.now()-r.arrivalTime)
 		n.backfill.ObserveCommit(n.now() - r.proposeTime)
-	case r.Stream != nil && r.Batch.GetProducerID() >= 0 && r.group.MayHaveExpired(r.Batch.GetProducerID()) && r.mayResume():
-		if r.Stream.refusals == nil {
-			r.Stream.refusals = map[ids.Group]refusal{}
-		}
-		r.Stream.refusals[r.Group] = refusal{r.Batch.GetProducerID(), r.Batch.GetBaseSequence()}
+	default:
+		r.getRefusals().recordRefusal(r, outcome)
 	}
 	result := AppendResult{Err: outcome.Err, BaseOffset: outcome.BaseOffset, LogStart: state.LogStart, IsDuplicate: outcome.IsDuplicate}
 	if errors.Is(outcome.Err, ErrOverloaded) && r.getMaxDelay() == leadership.MaxDelay {

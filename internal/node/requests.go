@@ -31,8 +31,7 @@ var (
 
 // Stream is the node's state for one client connection. The front end allocates it and never reads it.
 type Stream struct {
-	// refusals holds, per group, the first refused append of a producer that may have expired.
-	refusals  map[ids.Group]refusal
+	refusals  refusalTable
 	client    leadership.Client
 	heldCount int // appends that wait, in any group
 }
@@ -43,6 +42,8 @@ type AppendRequest struct {
 	// Batch has passed batch.Validate. The node modifies and keeps it, so its memory must not be reused,
 	// and should not be a small part of a large allocation.
 	Batch batch.Batch
+	// Fingerprint is the result of batch.Validate. Without it, a Kafka retry is compared by its record count.
+	Fingerprint batch.Fingerprint
 	// Owner identifies the authenticated user (a hash of the name), or is 0. A producer belongs to one owner.
 	Owner uint64
 	// Producer, if set, replaces the batch's Kafka producer fields for deduplication.
@@ -62,6 +63,7 @@ type AppendRequest struct {
 	arrivalTime time.Duration
 	proposeTime time.Duration
 	ticket      leadership.Ticket
+	isResend    bool // see replica.Proposal
 }
 
 // AppendResult is the outcome of an append. Err may also be one of replica's producer errors.

@@ -31,7 +31,7 @@ func (n *Node) completeDeletion(deletion controller.Deletion, timeout time.Durat
 			return
 		}
 		n.enqueueCommand(func(catalog *controller.Catalog, _ controller.View) ([]batch.Record, *controller.Error) {
-			return controller.PlanNameRelease(catalog, deletion), nil
+			return controller.PlanNameRelease(catalog, deletion, n.getClusterTime().latest), nil
 		}, func(release commandReply) { done("", release.Offset) })
 	})
 }

@@ -17,6 +17,9 @@ const (
 	FirstUserEntry
 )
 
+// hasFingerprint is set in the encoded kind of an entry whose fingerprint follows.
+const hasFingerprint EntryKind = 0x80
+
 // entryOverheadBytes is charged per entry beside its data, so that byte bounds also bound counts.
 const entryOverheadBytes = 64
 
@@ -28,6 +31,8 @@ type Entry struct {
 	Time  int64  // the leader's clock, in Unix milliseconds
 	Owner uint64 // the user who appended it, or 0
 	Data  []byte
+	// Fingerprint is the state machine's hash of Data, or 0. Peers below cluster version 3 cannot decode any other value.
+	Fingerprint uint64
 
 	endPosition int // total size of the tail's entries through this one
 }
@@ -37,7 +42,12 @@ func encodeEntries(w *wire.Writer, entries []Entry) {
 	for i := range entries {
 		entry := &entries[i]
 		w.PutUint(entry.Term)
-		w.PutByte(byte(entry.Kind))
+		if entry.Fingerprint == 0 {
+			w.PutByte(byte(entry.Kind))
+		} else {
+			w.PutByte(byte(entry.Kind | hasFingerprint))
+			w.PutUint(entry.Fingerprint)
+		}
 		w.PutInt(entry.Time)
 		w.PutUint(entry.Owner)
 		w.PutBytes(entry.Data)
@@ -48,10 +58,11 @@ func encodeEntries(w *wire.Writer, entries []Entry) {
 func decodeEntries(r *wire.Reader, previousIndex uint64, entries []Entry) []Entry {
 	for count := r.GetCount(); count > 0 && r.Err == nil; count-- {
 		previousIndex++
-		entry := Entry{
-			Index: previousIndex, Term: r.GetUint(), Kind: EntryKind(r.GetByte()),
-			Time: r.GetInt(), Owner: r.GetUint(), Data: r.GetBytes(),
+		entry := Entry{Index: previousIndex, Term: r.GetUint(), Kind: EntryKind(r.GetByte())}
+		if entry.Kind&hasFingerprint != 0 {
+			entry.Kind, entry.Fingerprint = entry.Kind&^hasFingerprint, r.GetUint()
 		}
+		entry.Time, entry.Owner, entry.Data = r.GetInt(), r.GetUint(), r.GetBytes()
 		if entry.Kind == EntryMembership {
 			nested := wire.Reader{Buffer: entry.Data}
 			if DecodeMembership(&nested); nested.Err != nil {

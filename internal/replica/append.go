@@ -7,6 +7,7 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/raft"
+	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
@@ -35,14 +36,31 @@ func (f CompleterFunc) Complete(outcome Outcome) { f(outcome) }
 // Proposal is a batch to append.
 type Proposal struct {
 	Batch        batch.Batch
+	Fingerprint  batch.Fingerprint
 	Named        *NamedProducer
 	Owner        uint64
 	MaxProducers int
 	// MayResume lets a Kafka producer that may have expired continue at any sequence.
 	MayResume bool
-	Deadline  time.Duration
-	Completer Completer
+	// IsResend means that a Kafka client has returned to this sequence after a refusal on the same connection, so
+	// the batch is its oldest without an outcome.
+	IsResend bool
+	// ConflictOffset is Outcome.BaseOffset of the producer's last ErrSequenceReused on this connection, or nil.
+	ConflictOffset *int64
+	Deadline       time.Duration
+	Completer      Completer
 }
+
+// Disposition is what Append did with a proposal.
+type Disposition uint8
+
+// The dispositions. The proposal's Completer gets an outcome, at once or later, unless it is NotAdmitted.
+const (
+	NotAdmitted Disposition = iota
+	Proposed
+	Duplicate // an earlier attempt is in the log
+	Refused   // by the producer's state or a limit on producers
+)
 
 // waiter holds an outcome until the entry (index, term) commits.
 type waiter struct {
@@ -54,28 +72,42 @@ type waiter struct {
 }
 
 // Append proposes a batch, unless its producer's state decides otherwise. A new entry is proposed only if
-// admit returns true; Append returns false, and completes nothing, if it did not. It requires
-// Raft.CanPropose.
-func (r *Replica) Append(p *Proposal, admit func() bool) bool {
-	stamp := newStamp(p.Batch, p.Named, p.Owner)
+// admit returns true. It requires Raft.CanPropose.
+func (r *Replica) Append(p *Proposal, admit func() bool) Disposition {
+	var fingerprint batch.Fingerprint
+	if p.Named == nil && p.Batch.GetProducerID() >= 0 && r.proposedClusterVersion >= version.Cluster3 {
+		fingerprint = p.Fingerprint
+	}
+	stamp := newStamp(p.Batch, fingerprint, p.Named, p.Owner)
 	if outcome, isPending := r.checkSequence(p, &stamp); outcome != nil {
-		if isPending && !errors.Is(outcome.Err, ErrSequenceGap) {
-			r.waiters = append(r.waiters, waiter{r.Raft.GetLastIndex(), r.Raft.GetTerm(), p.Deadline, *outcome, false, p.Completer})
-		} else {
-			p.Completer.Complete(*outcome)
-		}
-		return true
+		return r.completeUnproposed(p, *outcome, isPending)
 	}
 	if !admit() {
-		return false
+		return NotAdmitted
 	}
 	offset := r.proposedOffset
 	p.Batch.SetPosition(offset, int32(r.Raft.GetTerm()))
 	kind, data := encodeBatchEntry(p.Batch, p.Named)
-	index := r.Raft.Propose(raft.Entry{Kind: kind, Time: r.host.GetWallTime().UnixMilli(), Owner: p.Owner, Data: data})
+	index := r.Raft.Propose(raft.Entry{
+		Kind: kind, Time: r.host.GetWallTime().UnixMilli(), Owner: p.Owner, Data: data, Fingerprint: uint64(fingerprint),
+	})
 	r.recordPending(p.Batch, &stamp, index)
 	r.waiters = append(r.waiters, waiter{index, r.Raft.GetTerm(), p.Deadline, Outcome{BaseOffset: offset}, true, p.Completer})
-	return true
+	return Proposed
+}
+
+// completeUnproposed holds a final outcome until the entries on which it rests have committed.
+func (r *Replica) completeUnproposed(p *Proposal, outcome Outcome, isPending bool) Disposition {
+	isRetriable := errors.Is(outcome.Err, ErrSequenceGap) || errors.Is(outcome.Err, ErrSequenceReused)
+	if isPending && !isRetriable {
+		r.waiters = append(r.waiters, waiter{r.Raft.GetLastIndex(), r.Raft.GetTerm(), p.Deadline, outcome, false, p.Completer})
+	} else {
+		p.Completer.Complete(outcome)
+	}
+	if outcome.IsDuplicate || errors.Is(outcome.Err, ErrDuplicate) {
+		return Duplicate
+	}
+	return Refused
 }
 
 // checkSequence returns nil if the append is new. isPending means that the outcome rests on uncommitted entries.
@@ -87,13 +119,12 @@ func (r *Replica) checkSequence(p *Proposal, stamp *stamp) (outcome *Outcome, is
 		return &Outcome{Err: ErrStaleGroupCount}, false
 	}
 	if pending := r.pendingProducers[stamp.key]; pending != nil {
-		return pending.checkSequence(stamp), true
+		return r.checkKnownProducer(pending, p, stamp), true
 	}
 	if committed := r.producers.byKey[stamp.key]; committed != nil {
-		return committed.checkSequence(stamp), false
+		return r.checkKnownProducer(committed, p, stamp), false
 	}
-	// Accepting a later batch of a new producer would make clients report the refused first one as written.
-	if !stamp.isNamed() && stamp.sequence != 0 && (!r.MayHaveExpired(stamp.key.id) || !p.MayResume) {
+	if !stamp.isNamed() && stamp.sequence != 0 && !r.maySkipSequences(p, stamp.key.id) {
 		return &Outcome{Err: ErrSequenceGap}, false
 	}
 	if count := len(r.producers.list); count+len(r.pendingProducers) >= p.MaxProducers {

@@ -30,6 +30,7 @@ func (r *Replica) ProposeClusterVersion(target version.Cluster) {
 
 func (r *Replica) applyClusterVersion(entry *raft.Entry) {
 	r.state.clusterVersion = max(r.state.clusterVersion, decodeClusterVersion(entry))
+	r.state.detectRecovery(entry)
 }
 
 func decodeClusterVersion(entry *raft.Entry) version.Cluster {

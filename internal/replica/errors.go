@@ -8,6 +8,7 @@ var (
 	ErrDuplicate        = errors.New("the batch was written before, at an offset that is no longer recorded")
 	ErrFencedEpoch      = errors.New("the producer's epoch is older than the stored one")
 	ErrSequenceConflict = errors.New("the sequence is stored with different content")
+	ErrSequenceReused   = errors.New("other records are stored at this sequence; a retry on this connection confirms the new ones")
 	ErrSequenceTooOld   = errors.New("the sequence is below the last stored one and cannot be compared")
 	ErrProducerLimit    = errors.New("the group has reached its limit of producers")
 	ErrProducerMemory   = errors.New("the producer tables have no room for a new producer")

@@ -55,7 +55,7 @@ func (r *Replica) FindPreviousAppend(next *NamedProducer, owner uint64) (previou
 		}
 		return previous, false, nil
 	}
-	stamp := newStamp(nil, next, owner)
+	stamp := newStamp(nil, 0, next, owner)
 	p := r.producers.byKey[stamp.key]
 	switch {
 	case p == nil || p.beforeGroupCount == nil:

@@ -32,7 +32,7 @@ type stamp struct {
 	owner    uint64
 	epoch    int64
 	sequence int64
-	// check tells a retry from another append: a Kafka batch's offset count, or a named producer's fingerprint.
+	// check tells a retry from another append: a kafkaCheck, or a named producer's fingerprint.
 	check uint64
 }
 
@@ -40,11 +40,12 @@ func (s *stamp) isNamed() bool { return s.key.name != "" }
 
 func (s *stamp) isIdempotent() bool { return s.key.id >= 0 || s.isNamed() }
 
-func newStamp(data batch.Batch, named *NamedProducer, owner uint64) stamp {
+func newStamp(data batch.Batch, fingerprint batch.Fingerprint, named *NamedProducer, owner uint64) stamp {
 	if named != nil {
 		return stamp{producerKey{-1, named.Name}, owner, named.Epoch, named.Sequence, named.Fingerprint}
 	}
-	return stamp{producerKey{id: data.GetProducerID()}, owner, int64(data.GetProducerEpoch()), int64(data.GetBaseSequence()), uint64(data.GetOffsetCount())}
+	check := newKafkaCheck(data.GetOffsetCount(), fingerprint)
+	return stamp{producerKey{id: data.GetProducerID()}, owner, int64(data.GetProducerEpoch()), int64(data.GetBaseSequence()), uint64(check)}
 }
 
 func encodeBatchEntry(data batch.Batch, named *NamedProducer) (raft.EntryKind, []byte) {
@@ -70,7 +71,7 @@ func splitBatchEntry(entry *raft.Entry) (batch.Batch, *NamedProducer) {
 
 func decodeBatchEntry(entry *raft.Entry) (batch.Batch, stamp) {
 	data, named := splitBatchEntry(entry)
-	return data, newStamp(data, named, entry.Owner)
+	return data, newStamp(data, batch.Fingerprint(entry.Fingerprint), named, entry.Owner)
 }
 
 type rememberedAppend struct {
@@ -98,13 +99,14 @@ func (p *producer) record(s *stamp, offset, appendTime int64) {
 	if p.epoch != s.epoch {
 		p.windowCount, p.sequenceCount = 0, 0
 	}
+	if !s.isNamed() {
+		p.moveToSequence(s.sequence)
+		p.sequenceCount += kafkaCheck(s.check).getOffsetCount()
+	}
 	p.owner, p.epoch, p.lastTime = s.owner, s.epoch, appendTime
 	copy(p.window[1:], p.window[:])
 	p.window[0] = rememberedAppend{s.sequence, s.check, offset}
 	p.windowCount = min(p.windowCount+1, windowLength)
-	if !s.isNamed() {
-		p.sequenceCount += int64(s.check)
-	}
 }
 
 // checkSequence returns nil if s is the producer's next append, and otherwise the outcome of s.
@@ -118,30 +120,19 @@ func (p *producer) checkSequence(s *stamp) *Outcome {
 		return nil
 	case s.epoch > p.epoch:
 		return &Outcome{Err: ErrSequenceGap}
-	}
-	last := p.window[0]
-	nextSequence := (last.sequence + int64(last.check)) & sequenceMask
-	if s.isNamed() && s.sequence > last.sequence || !s.isNamed() && s.sequence == nextSequence {
+	case !s.isNamed():
+		return p.checkKafkaSequence(s)
+	case s.sequence > p.window[0].sequence:
 		return nil
 	}
-	for _, remembered := range p.window[:p.windowCount] {
-		if remembered.sequence == s.sequence && remembered.check == s.check {
-			return &Outcome{BaseOffset: remembered.offset, IsDuplicate: true}
-		}
-		if remembered.sequence == s.sequence && s.isNamed() {
-			return &Outcome{Err: ErrSequenceConflict}
-		}
-	}
-	if s.isNamed() {
+	switch index := p.findSequence(s.sequence); {
+	case index < 0:
 		return &Outcome{Err: ErrSequenceTooOld}
+	case p.window[index].check != s.check:
+		return &Outcome{Err: ErrSequenceConflict}
+	default:
+		return &Outcome{BaseOffset: p.window[index].offset, IsDuplicate: true}
 	}
-	// Clients take ErrDuplicate for success, so it requires that the whole range was written, before the window.
-	distance := (nextSequence - s.sequence) & sequenceMask
-	windowDistance := (nextSequence - p.window[p.windowCount-1].sequence) & sequenceMask
-	if distance-int64(s.check) >= windowDistance && distance <= min(p.sequenceCount, sequenceMask/2) {
-		return &Outcome{Err: ErrDuplicate}
-	}
-	return &Outcome{Err: ErrSequenceGap}
 }
 
 // producerTable is the committed producers, in order of their first append.
@@ -164,41 +155,53 @@ func (t *producerTable) getOrCreate(key producerKey) *producer {
 	return p
 }
 
-// encode writes each window as differences from its previous element, which are small.
+// encode writes each element of the window as differences from the previous one, which are small.
+func (p *producer) encode(w *wire.Writer) {
+	w.PutInt(p.key.id)
+	w.PutString(p.key.name)
+	w.PutUint(p.owner)
+	w.PutInt(p.epoch)
+	w.PutInt(p.lastTime)
+	w.PutInt(p.sequenceCount)
+	w.PutCount(p.windowCount)
+	var newer rememberedAppend
+	for _, remembered := range p.window[:p.windowCount] {
+		w.PutInt(remembered.sequence - newer.sequence)
+		w.PutUint(remembered.check)
+		w.PutInt(remembered.offset - newer.offset)
+		newer = remembered
+	}
+}
+
+func decodeProducer(r *wire.Reader) producer {
+	p := producer{
+		key:   producerKey{id: r.GetInt(), name: r.GetString()},
+		owner: r.GetUint(), epoch: r.GetInt(), lastTime: r.GetInt(), sequenceCount: r.GetInt(), windowCount: r.GetCount(),
+	}
+	if p.windowCount < 1 || p.windowCount > windowLength {
+		r.Fail()
+		return producer{}
+	}
+	var newer rememberedAppend
+	for i := range p.windowCount {
+		newer = rememberedAppend{sequence: newer.sequence + r.GetInt(), check: r.GetUint(), offset: newer.offset + r.GetInt()}
+		p.window[i] = newer
+	}
+	return p
+}
+
 func (t *producerTable) encode(w *wire.Writer) {
 	w.PutCount(len(t.list))
 	for _, p := range t.list {
-		w.PutInt(p.key.id)
-		w.PutString(p.key.name)
-		w.PutUint(p.owner)
-		w.PutInt(p.epoch)
-		w.PutInt(p.lastTime)
-		w.PutInt(p.sequenceCount)
-		w.PutCount(p.windowCount)
-		var newer rememberedAppend
-		for _, remembered := range p.window[:p.windowCount] {
-			w.PutInt(remembered.sequence - newer.sequence)
-			w.PutUint(remembered.check)
-			w.PutInt(remembered.offset - newer.offset)
-			newer = remembered
-		}
+		p.encode(w)
 	}
 }
 
 func decodeProducerTable(r *wire.Reader) producerTable {
 	var t producerTable
 	for count := r.GetCount(); count > 0 && r.Err == nil; count-- {
-		p := t.getOrCreate(producerKey{id: r.GetInt(), name: r.GetString()})
-		p.owner, p.epoch, p.lastTime, p.sequenceCount, p.windowCount = r.GetUint(), r.GetInt(), r.GetInt(), r.GetInt(), r.GetCount()
-		if p.windowCount < 1 || p.windowCount > windowLength {
-			r.Fail()
-			break
-		}
-		var newer rememberedAppend
-		for i := range p.windowCount {
-			newer = rememberedAppend{sequence: newer.sequence + r.GetInt(), check: r.GetUint(), offset: newer.offset + r.GetInt()}
-			p.window[i] = newer
-		}
+		p := decodeProducer(r)
+		*t.getOrCreate(p.key) = p
 	}
 	return t
 }

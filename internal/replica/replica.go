@@ -21,6 +21,9 @@ type Host interface {
 	GetWallTime() time.Time
 	// GetCatalogGeneration returns Version.Generation of the node's catalog.
 	GetCatalogGeneration() uint64
+	// GetPredecessorEndTime returns the time, in Unix milliseconds, until which an earlier group of the same topic
+	// name and partition may have acknowledged appends, or 0.
+	GetPredecessorEndTime() int64
 	// ReserveProducerMemory admits a new producer, or returns an error that wraps ErrProducerMemory.
 	ReserveProducerMemory(byteCount int) error
 }

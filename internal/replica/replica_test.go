@@ -18,10 +18,11 @@ import (
 // testHost runs the only voter of a group. Entries commit when the test calls commit.
 type testHost struct {
 	*Replica
-	sequence     uint64
-	maxProducers int
-	generation   uint64
-	wallTime     time.Time
+	sequence           uint64
+	maxProducers       int
+	generation         uint64
+	wallTime           time.Time
+	predecessorEndTime int64
 }
 
 func (h *testHost) Now() time.Duration                    { return time.Hour }
@@ -33,6 +34,7 @@ func (h *testHost) GetFitness() raft.Fitness              { return raft.Fit }
 func (h *testHost) GetEpoch() uint64                      { return 1 }
 func (h *testHost) GetCatalogGeneration() uint64          { return h.generation }
 func (h *testHost) ReserveProducerMemory(int) error       { return nil }
+func (h *testHost) GetPredecessorEndTime() int64          { return h.predecessorEndTime }
 func (h *testHost) AdvanceEpoch()                         {}
 func (h *testHost) Send(ids.Node, *raft.Message)          {}
 func (h *testHost) BeginRecord() *wire.Writer             { return &wire.Writer{} }
@@ -92,7 +94,7 @@ func TestKafkaSequences(t *testing.T) {
 	}
 	require.Equal(t, Outcome{BaseOffset: 4, IsDuplicate: true}, h.appendKafka(7, 0, 4, 2))
 	require.Equal(t, Outcome{Err: ErrDuplicate}, h.appendKafka(7, 0, 2, 2), "outside the window")
-	require.Equal(t, Outcome{Err: ErrSequenceGap}, h.appendKafka(7, 0, 12, 3), "partly unwritten")
+	require.Equal(t, Outcome{Err: ErrSequenceReused, BaseOffset: 12}, h.appendKafka(7, 0, 12, 3), "partly unwritten")
 	require.Equal(t, Outcome{Err: ErrSequenceGap}, h.appendKafka(7, 0, 15, 1))
 	require.Equal(t, Outcome{Err: ErrSequenceGap}, h.appendKafka(7, 1, 14, 1), "a new epoch starts at 0")
 	require.Equal(t, Outcome{BaseOffset: 14}, h.appendKafka(7, 1, 0, 1))
@@ -119,7 +121,7 @@ func TestExpiredProducerResumesAndWraps(t *testing.T) {
 	require.Equal(t, Outcome{Err: ErrSequenceGap}, h.append(Proposal{Batch: buildBatch(7, 0, 9, 1)}), "after a refusal on its connection")
 	require.Equal(t, Outcome{BaseOffset: 1}, h.appendKafka(7, 0, math.MaxInt32-1, 3))
 	require.Equal(t, Outcome{BaseOffset: 4}, h.appendKafka(7, 0, 1, 1))
-	require.Equal(t, Outcome{Err: ErrSequenceGap}, h.appendKafka(7, 0, math.MaxInt32-5, 1), "before what is known to be written")
+	require.Equal(t, Outcome{Err: ErrSequenceTooOld}, h.appendKafka(7, 0, math.MaxInt32-5, 1), "before what is known to be written")
 }
 
 func TestProducerLimitRefusesOnlyNewProducers(t *testing.T) {

@@ -51,6 +51,7 @@ type State struct {
 	LeaderChanges        []LeaderChange
 	Settings             Settings
 	GroupCount           Version
+	LastRecovery         Recovery // zero if there was none
 
 	clusterVersion version.Cluster // 0 until the group has committed one
 }
@@ -76,6 +77,7 @@ func (s *State) applyRetention(entry *raft.Entry) {
 }
 
 func (s *State) applyLeaderChange(entry *raft.Entry) {
+	s.detectRecovery(entry)
 	r := wire.Reader{Buffer: entry.Data}
 	kept := s.LeaderChanges[max(0, len(s.LeaderChanges)+1-leaderHistoryLength):]
 	s.LeaderChanges = append(kept, LeaderChange{

@@ -135,9 +135,6 @@ func (p *producer) truncateWindow(endOffset int64) {
 	}
 }
 
-// getLastOffsetCount returns how many sequences a Kafka producer's last batch took.
-func (p *producer) getLastOffsetCount() int64 { return int64(p.window[0].check) }
-
 // mergeProducers combines two states of one producer that result from different entries of one log.
 func mergeProducers(newer, older producer) producer {
 	if newer.windowCount == 0 || newer.window[0].offset < older.window[0].offset {

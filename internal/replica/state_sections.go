@@ -13,7 +13,9 @@ type stateSection struct {
 }
 
 // stateSections is ordered by tag. A section that an encoding lacks keeps its zero value.
-var stateSections = []stateSection{}
+var stateSections = []stateSection{
+	{1, (*State).encodeLastRecovery, (*State).decodeLastRecovery},
+}
 
 // encodeSections follows the fields of version.Cluster2, and writes nothing in that version.
 func (s *State) encodeSections(w *wire.Writer) {

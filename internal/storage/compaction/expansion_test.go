@@ -15,9 +15,9 @@ func compressBatch(t *testing.T, plain batch.Batch) batch.Batch {
 	const zstdCodec = 4
 	data, err := plain.Compress(zstdCodec)
 	require.NoError(t, err)
-	validated, err := batch.Validate(data, true)
+	_, err = batch.Validate(data, true)
 	require.NoError(t, err)
-	return validated
+	return data
 }
 
 // When decompressed, the survivors of one small block are larger than the largest valid block.
