@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
@@ -153,12 +154,17 @@ func planRecovery(group *controller.Group, copies map[ids.Node]*node.GroupCopies
 	if err != nil {
 		return nil, nil, err
 	}
+	readErrors := describeReadErrors(copies)
 	source, err := chooseSource(group, survivors)
+	if err != nil && len(readErrors) > 0 {
+		err = fmt.Errorf("%w. %s", err, strings.Join(readErrors, " "))
+	}
 	if err != nil {
 		return nil, nil, err
 	}
 	fills, lost := planFills(source, survivors)
 	request := &node.RecoveryRequest{Group: group.ID, FromQuarantine: source.IsQuarantined, StoreID: source.report.StoreID, Fills: fills}
+	request.MinOffsetCount = source.report.CountHeldOffsets()
 	for _, answer := range copies {
 		request.KnownTerm = max(request.KnownTerm, answer.KnownTerm)
 	}
@@ -174,6 +180,7 @@ func planRecovery(group *controller.Group, copies map[ids.Node]*node.GroupCopies
 		recovery.LostOffsetCount += gap.End - gap.Start
 		recovery.MayBeLost = append(recovery.MayBeLost, fmt.Sprintf("Offsets %d to %d are lost: no reachable node holds them.", gap.Start, gap.End-1))
 	}
+	recovery.MayBeLost = append(recovery.MayBeLost, readErrors...)
 	if source.isLeader() {
 		// The log end is left out, because appends continue.
 		recovery.Confirmation = fmt.Sprintf("%d-%d-%d-gaps-%d", group.ID, source.Node, source.LastTerm, recovery.LostOffsetCount)
@@ -186,6 +193,15 @@ func planRecovery(group *controller.Group, copies map[ids.Node]*node.GroupCopies
 	tailLoss := fmt.Sprintf("Acknowledged records from offset %d on are lost, if there are any; their offsets will be reused.", source.report.History.EndOffset)
 	recovery.MayBeLost = slices.Concat([]string{tailLoss}, recovery.MayBeLost, describeRisks(group, source, survivors, recovery.UnreachableNodes))
 	return recovery, request, nil
+}
+
+func describeReadErrors(copies map[ids.Node]*node.GroupCopies) (descriptions []string) {
+	for _, id := range slices.Sorted(maps.Keys(copies)) {
+		if text := copies[id].ReadError; text != "" {
+			descriptions = append(descriptions, fmt.Sprintf("Node %d may hold more records, but could not read them: %q.", id, text))
+		}
+	}
+	return descriptions
 }
 
 func describeRisks(group *controller.Group, source survivor, survivors []survivor, unreachable []ids.Node) (risks []string) {

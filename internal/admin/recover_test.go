@@ -59,6 +59,8 @@ func TestRecoveryPlan(t *testing.T) {
 		"other history":        {map[ids.Node]*node.GroupCopies{1: newCopies(1, 100), 2: newCopies(2, 90)}, 2, "Node 1 has committed offsets 80 to 99"},
 		"unconfirmed copy":     {map[ids.Node]*node.GroupCopies{1: newCopies(1, 10), 2: newCopies(1, 10), 3: blocked}, 1, "Unreachable voters (4, 5)"},
 		"running":              {map[ids.Node]*node.GroupCopies{1: newCopies(1, 10), 2: {IsRecovering: true}}, 0, "node 2 is recovering"},
+		"read error":           {map[ids.Node]*node.GroupCopies{1: newCopies(1, 10), 2: {ReadError: "EIO"}}, 1, "Node 2 may hold more"},
+		"only a read error":    {map[ids.Node]*node.GroupCopies{2: {ReadError: "EIO"}}, 0, "EIO"},
 		"no copy":              {map[ids.Node]*node.GroupCopies{1: newCopies(0, 0), 2: {}}, 0, "no reachable node"},
 		"leader":               {map[ids.Node]*node.GroupCopies{1: leading}, 0, "node 1 leads it"},
 		"leader with gap":      {map[ids.Node]*node.GroupCopies{1: leaderWithGap}, 0, "node 1 leads it"},

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"errors"
+	"io/fs"
 	"path"
 	"time"
 
@@ -24,6 +26,15 @@ func (n *Node) listQuarantined(current identity) (quarantined []string, err erro
 	return quarantined, err
 }
 
+// listStores returns the names of the stores in an incarnation's directory. It blocks.
+func (n *Node) listStores(directory string) ([]string, error) {
+	names, err := n.fs.List(path.Join(directory, storesName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil // its deletion has begun
+	}
+	return names, err
+}
+
 // tickQuarantine deletes quarantined data group by group, once a majority holds the group without it.
 func (n *Node) tickQuarantine() {
 	m := &n.maintenance
@@ -38,11 +49,16 @@ func (n *Node) tickQuarantine() {
 	n.loop.Go(func() {
 		directories, err = n.listQuarantined(current)
 		for _, directory := range directories {
-			stores[directory], _ = n.fs.List(path.Join(directory, storesName)) // missing once deletion has begun
+			names, listErr := n.listStores(directory)
+			stores[directory], err = names, errors.Join(err, listErr)
 		}
 	}, func() {
 		if m.isQuarantineListed, m.isQuarantineEmpty = false, len(directories) == 0 && err == nil; m.isQuarantineEmpty {
 			n.deleteOrphanedStores()
+		}
+		if err != nil {
+			n.logger.Warn("could not list quarantined data; will retry", "error", err)
+			return
 		}
 		for _, directory := range directories {
 			if len(stores[directory]) == 0 && n.areAllGroupsHeld() {

@@ -23,6 +23,8 @@ type RecoveryRequest struct {
 	KnownTerm      uint64    `json:"known_term"`      // the group's highest term on any reachable node
 	Fills          []Fill    `json:"fills"`           // for the replica's gaps
 	Donors         []Donor   `json:"donors"`
+	// MinOffsetCount is what the plan found in a quarantined replica. A read error must not reduce it.
+	MinOffsetCount int64 `json:"min_offset_count"`
 }
 
 // CopyReport describes a current or quarantined replica for the planning of a recovery.
@@ -36,6 +38,15 @@ type CopyReport struct {
 	WALRanges []segment.Range `json:"wal_ranges"`
 }
 
+// CountHeldOffsets returns the number of offsets below the copy's end that are in none of its gaps.
+func (r *CopyReport) CountHeldOffsets() int64 {
+	offsetCount := r.History.EndOffset
+	for _, gap := range r.Gaps {
+		offsetCount -= gap.End - gap.Start
+	}
+	return offsetCount
+}
+
 // GroupCopies is what one node holds of a group.
 type GroupCopies struct {
 	Incarnation ids.Incarnation `json:"incarnation,string"`
@@ -46,6 +57,8 @@ type GroupCopies struct {
 	IsRecovering bool `json:"is_recovering"`
 	// CanShareState means that the node's copies can be a Donor. Older releases omit it.
 	CanShareState bool `json:"can_share_state"`
+	// ReadError, unless empty, is why the node may hold more than it lists.
+	ReadError string `json:"read_error"`
 }
 
 type quarantinedReplica struct {
@@ -54,12 +67,13 @@ type quarantinedReplica struct {
 }
 
 // findQuarantined returns the quarantined replicas of a group by store ID, with their stores not yet read.
-// It blocks.
-func (n *Node) findQuarantined(id ids.Group, current identity) map[uint64]quarantinedReplica {
+// After an error it returns what was readable. It blocks.
+func (n *Node) findQuarantined(id ids.Group, current identity) (map[uint64]quarantinedReplica, error) {
 	found := map[uint64]quarantinedReplica{}
-	directories, _ := n.listQuarantined(current) // what is readable can still be recovered
+	directories, err := n.listQuarantined(current)
 	for _, directory := range directories {
-		if g := n.salvageReplica(directory, id); g != nil {
+		g, salvageErr := n.salvageReplica(directory, id)
+		if err = errors.Join(err, salvageErr); g != nil {
 			found[g.storeID] = quarantinedReplica{g, path.Join(directory, storesName, formatStoreName(id, g.storeID))}
 		}
 	}
@@ -68,7 +82,8 @@ func (n *Node) findQuarantined(id ids.Group, current identity) map[uint64]quaran
 		directories = append(directories, n.getIncarnationDirectory(current.Incarnation))
 	}
 	for _, directory := range directories {
-		names, _ := n.fs.List(path.Join(directory, storesName)) // missing once deletion has begun
+		names, listErr := n.listStores(directory)
+		err = errors.Join(err, listErr)
 		for _, name := range names {
 			if owner, storeID, isStore := parseStoreName(name); isStore && owner == id {
 				g := found[storeID].group
@@ -83,15 +98,17 @@ func (n *Node) findQuarantined(id ids.Group, current identity) map[uint64]quaran
 			}
 		}
 	}
-	return found
+	return found, err
 }
 
-// loadQuarantined calls done with the quarantined replicas of a group, the most complete first.
-func (n *Node) loadQuarantined(id ids.Group, done func([]quarantinedReplica)) {
+// loadQuarantined calls done with the quarantined replicas of a group, the most complete first, and the
+// errors that may have hidden or shortened any.
+func (n *Node) loadQuarantined(id ids.Group, done func([]quarantinedReplica, error)) {
 	current := n.identity
 	var found map[uint64]quarantinedReplica
 	var loaded []quarantinedReplica
-	n.loop.Go(func() { found = n.findQuarantined(id, current) }, func() {
+	var readErr error
+	n.loop.Go(func() { found, readErr = n.findQuarantined(id, current) }, func() {
 		if g := n.groups[id]; g != nil {
 			delete(found, g.storeID) // a store must not be opened twice
 		}
@@ -100,7 +117,7 @@ func (n *Node) loadQuarantined(id ids.Group, done func([]quarantinedReplica)) {
 				candidate := found[storeID]
 				store, _, err := segment.Open(n.fs, candidate.directory, n.limits.segments)
 				if err != nil {
-					n.logger.Error("skipped a quarantined replica", "group", id, "error", err)
+					readErr = errors.Join(readErr, err)
 					continue
 				}
 				candidate.group.RefreshGaps(store.GetCoverage())
@@ -111,7 +128,7 @@ func (n *Node) loadQuarantined(id ids.Group, done func([]quarantinedReplica)) {
 					loaded[0], loaded[len(loaded)-1] = candidate, loaded[0]
 				}
 			}
-		}, func() { done(loaded) })
+		}, func() { done(loaded, readErr) })
 	})
 }
 
@@ -129,13 +146,19 @@ func (n *Node) GetGroupCopies(id ids.Group, done func(*GroupCopies)) {
 			done(copies)
 			return
 		}
-		n.loadQuarantined(id, func(found []quarantinedReplica) {
+		n.loadQuarantined(id, func(found []quarantinedReplica, readErr error) {
 			for _, candidate := range found {
 				copies.Quarantined = append(copies.Quarantined, candidate.group.buildCopyReport())
 			}
+			finish := func() {
+				if readErr != nil {
+					copies.ReadError = readErr.Error()
+				}
+				done(copies)
+			}
 			g := n.groups[id]
 			if g == nil {
-				done(copies)
+				finish()
 				return
 			}
 			copies.Current = []CopyReport{g.buildCopyReport()}
@@ -144,10 +167,11 @@ func (n *Node) GetGroupCopies(id ids.Group, done func(*GroupCopies)) {
 				if len(report.Gaps) == 0 {
 					return
 				}
-				if salvaged := n.salvageReplica(directory, id); salvaged != nil && salvaged.storeID == report.StoreID {
+				salvaged, err := n.salvageReplica(directory, id)
+				if readErr = errors.Join(readErr, err); salvaged != nil && salvaged.storeID == report.StoreID {
 					report.WALRanges = salvaged.GetRecentRanges()
 				}
-			}, func() { done(copies) })
+			}, finish)
 		})
 	})
 }
@@ -164,14 +188,18 @@ func (n *Node) GetUnplacedReplicas(done func([]CopyReport)) {
 		}
 		current := n.identity
 		n.loop.Go(func() {
-			directories, _ := n.listQuarantined(current) // what is readable can still be listed
+			directories, err := n.listQuarantined(current)
 			for _, directory := range directories {
-				names, _ := n.fs.List(path.Join(directory, storesName)) // missing once deletion has begun
+				names, listErr := n.listStores(directory)
+				err = errors.Join(err, listErr)
 				for _, name := range names {
 					if id, _, isStore := parseStoreName(name); isStore && n.GetCatalog().Groups[id] == nil {
 						reports = append(reports, CopyReport{ReplicaReport: ReplicaReport{Group: id}})
 					}
 				}
+			}
+			if err != nil {
+				n.logger.Error("could not list all quarantined replicas", "error", err)
 			}
 		}, func() { done(reports) })
 	})
@@ -233,15 +261,20 @@ func (g *group) prepareRecovery(request RecoveryRequest, done func([]replica.Sha
 }
 
 func (n *Node) recoverQuarantined(request RecoveryRequest, done func(error)) {
-	n.loadQuarantined(request.Group, func(found []quarantinedReplica) {
+	n.loadQuarantined(request.Group, func(found []quarantinedReplica, readErr error) {
 		index := slices.IndexFunc(found, func(candidate quarantinedReplica) bool {
 			return request.StoreID == 0 || candidate.group.storeID == request.StoreID
 		})
 		if index < 0 {
-			done(fmt.Errorf("node %d has no quarantined replica of group %d", n.config.ID, request.Group))
+			done(errors.Join(fmt.Errorf("node %d has no quarantined replica of group %d", n.config.ID, request.Group), readErr))
 			return
 		}
 		source := found[index]
+		if report := source.group.buildCopyReport(); readErr != nil && report.CountHeldOffsets() < request.MinOffsetCount {
+			done(fmt.Errorf("node %d can read %d of the %d offsets that the plan found in its copy: %w",
+				n.config.ID, report.CountHeldOffsets(), request.MinOffsetCount, readErr))
+			return
+		}
 		var store *segment.Store
 		var err error
 		n.loop.Go(func() { store, _, err = segment.Open(n.fs, source.directory, n.limits.segments) }, func() {

@@ -151,7 +151,8 @@ func (n *Node) serveCopyRead(payload []byte, reply func([]byte)) {
 				return
 			}
 			n.loop.Go(func() {
-				blocks, err = n.encodeSalvaged(n.salvageReplica(n.getIncarnationDirectory(current.Incarnation), request.Group), request)
+				salvaged, readErr := n.salvageReplica(n.getIncarnationDirectory(current.Incarnation), request.Group)
+				blocks, err = n.encodeSalvaged(salvaged, readErr, request)
 			}, func() { finish(err) })
 		})
 	}
@@ -172,15 +173,21 @@ func (n *Node) readQuarantined(request copyRead, current identity) ([]segment.Bl
 			return blocks, err
 		}
 	}
-	return n.encodeSalvaged(n.findQuarantined(request.Group, current)[request.StoreID].group, request)
+	found, readErr := n.findQuarantined(request.Group, current)
+	return n.encodeSalvaged(found[request.StoreID].group, readErr, request)
 }
 
-// encodeSalvaged answers request from a replica that was read from a WAL. g may be nil.
-func (n *Node) encodeSalvaged(g *group, request copyRead) ([]segment.Block, error) {
+// encodeSalvaged answers request from a replica that was read from a WAL. g may be nil. readErr, from that
+// read, is returned if nothing was found.
+func (n *Node) encodeSalvaged(g *group, readErr error, request copyRead) ([]segment.Block, error) {
 	if g != nil && g.storeID == request.StoreID {
-		return n.limits.segments.EncodeBlocks(g.GetBatchesInMemory(request.Offsets, fillChunkBytes), true), nil
+		batches := g.GetBatchesInMemory(request.Offsets, fillChunkBytes)
+		if len(batches) == 0 {
+			return nil, readErr
+		}
+		return n.limits.segments.EncodeBlocks(batches, true), nil
 	}
-	return nil, newMissingCopyError(request.Group, request.StoreID)
+	return nil, errors.Join(newMissingCopyError(request.Group, request.StoreID), readErr)
 }
 
 func newMissingCopyError(id ids.Group, storeID uint64) error {

@@ -67,5 +67,12 @@ func (n *Node) serveStateRead(payload []byte, reply func([]byte)) {
 	}
 	var answer []byte
 	current := n.identity
-	n.loop.Go(func() { answer = encodeState(n.findQuarantined(read.Group, current)[read.StoreID].group) }, func() { reply(answer) })
+	n.loop.Go(func() {
+		found, err := n.findQuarantined(read.Group, current)
+		if g := found[read.StoreID].group; g == nil && err != nil {
+			answer = wrapCopyReply(nil, err)
+		} else {
+			answer = encodeState(g)
+		}
+	}, func() { reply(answer) })
 }

@@ -12,12 +12,11 @@ import (
 )
 
 // salvageReplica returns what the WAL files of an incarnation's directory still hold of a group, or nil. Its
-// store ID is 0 if they hold no base. It blocks.
-func (n *Node) salvageReplica(directory string, id ids.Group) *group {
+// store ID is 0 if they hold no base. After an I/O error it returns what preceded the error. It blocks.
+func (n *Node) salvageReplica(directory string, id ids.Group) (*group, error) {
 	r := n.newReplay(id)
 	var lastSequence uint64
-	// What precedes an error can still be recovered.
-	_ = wal.SalvagePayloads(n.fs, path.Join(directory, walDirectoryName), func(sequence uint64, payload []byte) error {
+	err := wal.SalvagePayloads(n.fs, path.Join(directory, walDirectoryName), func(sequence uint64, payload []byte) error {
 		if g := r.groups[id]; g != nil && sequence != lastSequence+1 {
 			g.Raft.NoteLostWrite()
 		}
@@ -28,7 +27,11 @@ func (n *Node) salvageReplica(directory string, id ids.Group) *group {
 	if g != nil {
 		g.FinishSalvage()
 	}
-	return g
+	if err == nil || isMissingOrDamaged(err) {
+		return g, nil
+	}
+	n.logger.Error("could not read a WAL to its end", "directory", directory, "group", id, "error", err)
+	return g, err
 }
 
 // newGroupWithoutBase returns an empty replica that stands for one whose base the WAL has lost.
