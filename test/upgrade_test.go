@@ -15,7 +15,7 @@ import (
 )
 
 // releasedCommit is the latest release, from which a cluster must be able to upgrade while it runs.
-const releasedCommit = "4b75c91"
+const releasedCommit = "3d63ece"
 
 func buildReleasedBinary(t *testing.T) string {
 	if exec.Command("git", "cat-file", "-e", releasedCommit+"^{commit}").Run() != nil {
@@ -49,9 +49,20 @@ func TestRollingUpgradeFromTheRelease(t *testing.T) {
 		c.Restart(id)
 		c.WaitUntilHealthy()
 	}
+	getIncarnation := func(id ids.Node) ids.Incarnation {
+		report, err := c.GetNodeClient(id).GetNodeReport(t.Context(), id, false)
+		require.NoError(t, err)
+		return report.Incarnation
+	}
 	for id := ids.Node(1); id <= 3; id++ {
+		incarnation := getIncarnation(id)
+		restartWithBacklog(id, current)
+		restartWithBacklog(id, released) // a rollback keeps the data
+		require.Equal(t, incarnation, getIncarnation(id))
 		restartWithBacklog(id, current)
 		if id < 3 {
+			_, err := c.GetNodeClient(1).FinalizeUpgrade(t.Context())
+			require.ErrorContains(t, err, "supports cluster version 2, not 3")
 			restartWithBacklog(3, released) // it fetches from upgraded nodes
 		}
 		topic := fmt.Sprint("after-", id)
@@ -60,6 +71,7 @@ func TestRollingUpgradeFromTheRelease(t *testing.T) {
 		require.Equal(t, formatNumberedLines(0, 100), c.MustRun("", "consume", topic))
 		c.RequireEqualReplicas()
 	}
-	c.MustRun("", "topic", "alter", operationsTopic, "--set", "retention.ms=86400000", "--force") // needs every node upgraded
+	require.Equal(t, "The cluster version is 3.\n", c.MustRun("", "cluster", "finalize-upgrade"))
+	restartWithBacklog(1, current)
 	c.finishLoad()
 }

@@ -12,6 +12,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/transport"
+	"pacelog/internal/version"
 )
 
 const (
@@ -36,6 +37,13 @@ func (s *Service) initCluster(request *http.Request, body *api.InitRequest) (*ap
 		return err == nil
 	})
 	return &api.InitResponse{Cluster: s.node.GetCluster(), WasAlreadyInitialized: wasInitialized}, nil
+}
+
+func (s *Service) finalizeUpgrade(request *http.Request, _ *api.Empty) (*api.FinalizeUpgradeResponse, error) {
+	if _, err := s.execute(request.Context(), controller.Command{FinalizeUpgrade: new(version.NewestCluster)}); err != nil {
+		return nil, err
+	}
+	return &api.FinalizeUpgradeResponse{ClusterVersion: version.NewestCluster}, nil
 }
 
 func (s *Service) getSettings(*http.Request, *api.Empty) (*api.Settings, error) {

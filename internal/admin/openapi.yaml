@@ -121,6 +121,11 @@ components:
         message:
           type: string
       type: object
+    FinalizeUpgradeResponse:
+      properties:
+        cluster_version:
+          type: integer
+      type: object
     ForgottenGroup:
       properties:
         id:
@@ -517,6 +522,8 @@ components:
           $ref: '#/components/schemas/CatchUp'
         cluster:
           type: string
+        cluster_version:
+          type: integer
         group_count:
           type: integer
         is_healthy:
@@ -1090,6 +1097,18 @@ paths:
         default:
           $ref: '#/components/responses/Error'
       summary: Set or unset cluster settings
+  /v1/admin/cluster/finalize-upgrade:
+    post:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/FinalizeUpgradeResponse'
+          description: Success
+        default:
+          $ref: '#/components/responses/Error'
+      summary: Raise the cluster version once every node runs this release; idempotent
   /v1/admin/cluster/init:
     post:
       requestBody:

@@ -22,6 +22,7 @@ var shouldUpdate = flag.Bool("update", false, "rewrite openapi.yaml from the rou
 
 var routeSummaries = map[string]string{
 	"POST /cluster/init":                   "Found the cluster once all seeds are reachable; idempotent",
+	"POST /cluster/finalize-upgrade":       "Raise the cluster version once every node runs this release; idempotent",
 	"GET /cluster/status":                  "Whether the cluster is healthy, and why not",
 	"GET /cluster/summary":                 "Each node's counters; subtract two samples for rates and percentiles",
 	"GET /cluster/leader-changes":          "The latest 200 elections with their reasons, newest first",

@@ -35,6 +35,7 @@ func (s *Service) getRoutes() map[string]http.Handler {
 	const prefix = " " + api.PathPrefix
 	return map[string]http.Handler{
 		"POST" + prefix + "/cluster/init":                   serveJSON(s.initCluster),
+		"POST" + prefix + "/cluster/finalize-upgrade":       serveJSON(s.finalizeUpgrade),
 		"GET" + prefix + "/cluster/status":                  serveJSON(s.getStatus),
 		"GET" + prefix + "/cluster/summary":                 serveJSON(s.getSummary),
 		"GET" + prefix + "/cluster/leader-changes":          serveJSON(s.getLeaderChanges),

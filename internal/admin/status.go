@@ -12,6 +12,7 @@ import (
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/version"
 )
 
 // diskWarningTime is the time until a disk is full below which the status warns.
@@ -153,6 +154,13 @@ func (c *clusterState) buildStatus() *api.Status {
 	addGroups(warnings, api.ProblemRackMajority, "one rack holds a majority", findings.rackMajority)
 	if c.catalog.Settings.Maintenance {
 		*warnings = append(*warnings, api.Problem{Kind: api.ProblemMaintenance, Message: "maintenance is on: rebalancing and the replacement of dead nodes are suspended"})
+	}
+	status.ClusterVersion = c.catalog.ClusterVersion
+	if status.ClusterVersion < version.NewestCluster {
+		*warnings = append(*warnings, api.Problem{
+			Kind:    api.ProblemUpgradeNotFinalized,
+			Message: "the upgrade is not finalized, so new formats and settings are off; run pacelog cluster finalize-upgrade",
+		})
 	}
 	status.IsHealthy = len(status.Problems) == 0
 	return status

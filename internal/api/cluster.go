@@ -8,6 +8,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/internal/version"
 )
 
 // InitRequest founds the cluster.
@@ -21,26 +22,32 @@ type InitResponse struct {
 	WasAlreadyInitialized bool        `json:"was_already_initialized"`
 }
 
+// FinalizeUpgradeResponse gives the cluster version that is now in effect.
+type FinalizeUpgradeResponse struct {
+	ClusterVersion version.Cluster `json:"cluster_version"`
+}
+
 // ProblemKind classifies a Problem.
 type ProblemKind string
 
 // The problem kinds.
 const (
-	ProblemNotInitialized  ProblemKind = "not_initialized"
-	ProblemNodeDown        ProblemKind = "node_down"
-	ProblemNodeNotReady    ProblemKind = "node_not_ready"
-	ProblemNodeOverloaded  ProblemKind = "node_overloaded"
-	ProblemNodeQuarantined ProblemKind = "node_quarantined"
-	ProblemNodeReported    ProblemKind = "node_reported" // one of node.Report.Problems
-	ProblemDiskFilling     ProblemKind = "disk_filling"
-	ProblemLeaderless      ProblemKind = "leaderless"
-	ProblemAtRisk          ProblemKind = "at_risk" // one more failure loses the quorum
-	ProblemCatchingUp      ProblemKind = "catching_up"
-	ProblemConsumerBehind  ProblemKind = "consumer_behind"
-	ProblemMaintenance     ProblemKind = "maintenance"
-	ProblemNodeDrained     ProblemKind = "node_drained"
-	ProblemMoving          ProblemKind = "moving"
-	ProblemRackMajority    ProblemKind = "rack_majority"
+	ProblemNotInitialized      ProblemKind = "not_initialized"
+	ProblemNodeDown            ProblemKind = "node_down"
+	ProblemNodeNotReady        ProblemKind = "node_not_ready"
+	ProblemNodeOverloaded      ProblemKind = "node_overloaded"
+	ProblemNodeQuarantined     ProblemKind = "node_quarantined"
+	ProblemNodeReported        ProblemKind = "node_reported" // one of node.Report.Problems
+	ProblemDiskFilling         ProblemKind = "disk_filling"
+	ProblemLeaderless          ProblemKind = "leaderless"
+	ProblemAtRisk              ProblemKind = "at_risk" // one more failure loses the quorum
+	ProblemCatchingUp          ProblemKind = "catching_up"
+	ProblemConsumerBehind      ProblemKind = "consumer_behind"
+	ProblemMaintenance         ProblemKind = "maintenance"
+	ProblemNodeDrained         ProblemKind = "node_drained"
+	ProblemMoving              ProblemKind = "moving"
+	ProblemRackMajority        ProblemKind = "rack_majority"
+	ProblemUpgradeNotFinalized ProblemKind = "upgrade_not_finalized"
 )
 
 // MaxListedGroups bounds the group names in one Problem, SafeToStop list or stall.
@@ -61,17 +68,18 @@ type Status struct {
 	Problems  []Problem `json:"problems"`   // the worst first
 	Warnings  []Problem `json:"warnings"`
 
-	Cluster              ids.Cluster `json:"cluster,string"` // 0 before initialization
-	Time                 time.Time   `json:"time"`
-	AnsweredBy           ids.Node    `json:"answered_by"`
-	MetadataLeader       ids.Node    `json:"metadata_leader"`
-	TopicCount           int         `json:"topic_count"`
-	GroupCount           int         `json:"group_count"` // without the metadata group
-	LeaderlessGroupCount int         `json:"leaderless_group_count"`
-	AtRiskGroupCount     int         `json:"at_risk_group_count"`
-	MovingGroupCount     int         `json:"moving_group_count"`
-	CatchUp              CatchUp     `json:"catch_up"`
-	Nodes                []Node      `json:"nodes"` // without decommissioned ones
+	Cluster              ids.Cluster     `json:"cluster,string"` // 0 before initialization
+	ClusterVersion       version.Cluster `json:"cluster_version"`
+	Time                 time.Time       `json:"time"`
+	AnsweredBy           ids.Node        `json:"answered_by"`
+	MetadataLeader       ids.Node        `json:"metadata_leader"`
+	TopicCount           int             `json:"topic_count"`
+	GroupCount           int             `json:"group_count"` // without the metadata group
+	LeaderlessGroupCount int             `json:"leaderless_group_count"`
+	AtRiskGroupCount     int             `json:"at_risk_group_count"`
+	MovingGroupCount     int             `json:"moving_group_count"`
+	CatchUp              CatchUp         `json:"catch_up"`
+	Nodes                []Node          `json:"nodes"` // without decommissioned ones
 }
 
 // CatchUp is the backfill of a node or of the cluster.
@@ -127,6 +135,11 @@ type AlterSettingsRequest = controller.AlterSettings
 // InitCluster founds the cluster. It is idempotent.
 func (c *Client) InitCluster(ctx context.Context, request InitRequest) (*InitResponse, error) {
 	return call[InitResponse](ctx, c, http.MethodPost, "/cluster/init", request)
+}
+
+// FinalizeUpgrade raises the cluster version to the server's newest. It is idempotent.
+func (c *Client) FinalizeUpgrade(ctx context.Context) (*FinalizeUpgradeResponse, error) {
+	return call[FinalizeUpgradeResponse](ctx, c, http.MethodPost, "/cluster/finalize-upgrade", nil)
 }
 
 // GetStatus returns the cluster's health. An unhealthy cluster is not an error.

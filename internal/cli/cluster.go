@@ -16,7 +16,7 @@ import (
 func newClusterCommand() *cobra.Command {
 	return newParentCommand("cluster", "Initialize, inspect, configure, restart and verify the cluster",
 		newClusterInitCommand(), newClusterStatusCommand(), newClusterConfigCommand(),
-		newRollingRestartCommand(), newClusterVerifyCommand())
+		newRollingRestartCommand(), newFinalizeUpgradeCommand(), newClusterVerifyCommand())
 }
 
 func newClusterInitCommand() *cobra.Command {
@@ -33,7 +33,23 @@ func newClusterInitCommand() *cobra.Command {
 		if result.WasAlreadyInitialized {
 			return s.printMessage(result, "Cluster %016x is already initialized.", result.Cluster)
 		}
-		return s.printMessage(result, "Initialized cluster %016x.", result.Cluster)
+		return s.printMessage(result, "Initialized cluster %016x.\nAdd this line to every node's config file:\n  cluster-id: \"%016[1]x\"", result.Cluster)
+	})
+}
+
+func newFinalizeUpgradeCommand() *cobra.Command {
+	return newAdminCommand(&cobra.Command{
+		Use:   "finalize-upgrade",
+		Short: "Turn on the formats and settings of the installed release",
+		Long: `Turn on the formats and settings of the installed release. Every node that is not decommissioned
+must be running that release. Afterwards no node can return to the previous one.`,
+		Example: "  pacelog cluster finalize-upgrade",
+	}, func(s *session, _ []string) error {
+		result, err := s.client.FinalizeUpgrade(s.ctx)
+		if err != nil {
+			return err
+		}
+		return s.printMessage(result, "The cluster version is %d.", result.ClusterVersion)
 	})
 }
 

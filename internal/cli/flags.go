@@ -90,3 +90,23 @@ func parseNodeID(text string) (ids.Node, error) {
 func splitList(items []string) []string {
 	return strings.Fields(strings.ReplaceAll(strings.Join(items, " "), ",", " "))
 }
+
+type clusterID ids.Cluster
+
+func (c *clusterID) Type() string { return "ID" }
+
+func (c *clusterID) String() string {
+	if *c == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%016x", uint64(*c))
+}
+
+func (c *clusterID) Set(text string) error {
+	id, err := strconv.ParseUint(text, 16, 64)
+	if err != nil || id == 0 || len(text) != 16 {
+		return errors.New("expected the 16 hexadecimal digits that 'pacelog cluster init' prints")
+	}
+	*c = clusterID(id)
+	return nil
+}

@@ -39,6 +39,7 @@ SIGTERM transfers leadership to other nodes, then exits with code 0.`,
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "existing `directory` for this node's data (required)")
 	flags.StringVar(&config.Rack, "rack", "", "`name` of the failure domain; replicas are spread over racks")
 	flags.StringSliceVar(&config.Seeds, "seeds", nil, "advertised peer `addresses` of a few nodes, the same on every node (default: this node alone)")
+	flags.Var((*clusterID)(&config.Cluster), "cluster-id", "`ID` that 'cluster init' printed; the node then joins no other cluster and never founds one")
 	flags.StringVar(&config.KafkaAddress, "kafka-addr", server.DefaultKafkaAddress, "`address` to bind for Kafka clients")
 	flags.StringVar(&config.PeerAddress, "peer-addr", server.DefaultPeerAddress, "`address` to bind for other nodes")
 	flags.StringVar(&config.HTTPAddress, "http-addr", server.DefaultHTTPAddress, "`address` to bind for the HTTP API, dashboard and metrics")

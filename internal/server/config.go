@@ -33,7 +33,8 @@ type Config struct {
 	NodeID                 ids.Node
 	Rack                   string
 	DataDirectory          string
-	Seeds                  []string // empty means this node alone
+	Seeds                  []string    // empty means this node alone
+	Cluster                ids.Cluster // 0 permits any
 	KafkaAddress           string
 	PeerAddress            string
 	HTTPAddress            string

@@ -91,7 +91,7 @@ func (s *server) runNode(ctx context.Context) error {
 		seeds = []string{config.AdvertisedPeerAddress}
 	}
 	n, err := node.Open(node.Config{
-		ID: config.NodeID, Rack: config.Rack, DataDirectory: config.DataDirectory, Seeds: seeds,
+		ID: config.NodeID, Rack: config.Rack, DataDirectory: config.DataDirectory, Seeds: seeds, Cluster: config.Cluster,
 		PeerAddress: config.AdvertisedPeerAddress, KafkaAddress: config.AdvertisedKafkaAddress, HTTPAddress: config.AdvertisedHTTPAddress,
 		MemoryLimitBytes: config.MemoryLimitBytes, Version: version.Get(), Experiments: s.dependencies.Experiments,
 	}, node.Environment{

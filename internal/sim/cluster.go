@@ -46,6 +46,7 @@ const (
 
 // cluster is the simulated world, and the model that it is checked against.
 type cluster struct {
+	upgrade   upgradePhase
 	profile   profile
 	scheduler *looptest.Scheduler
 	random    *rand.Rand

@@ -33,6 +33,8 @@ type profile struct {
 	forcesTransfers   bool
 	// alternatesWALBypass covers the bypass far more often than the small backlogs of a run would.
 	alternatesWALBypass bool
+	// startsAsLastRelease makes the nodes write the previous formats until the upgrade is finalized.
+	startsAsLastRelease bool
 
 	hasFaultsDuringSetup bool
 	faultInterval        time.Duration
@@ -100,6 +102,7 @@ func drawProfile(random *rand.Rand) profile {
 	p.readInterval = p.duration / 400
 	p.faults, p.operations = drawSubset(random, faults), drawSubset(random, listOperations())
 	p.alternatesWALBypass = random.IntN(3) == 0
+	p.startsAsLastRelease = random.IntN(5) == 0
 	return p
 }
 

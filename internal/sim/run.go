@@ -68,6 +68,7 @@ func (c *cluster) runRandomScenario() {
 		c.startProducing()
 	}
 	c.superviseServers()
+	c.scheduleUpgrade()
 	c.repeatAction(p.readInterval, c.startRandomRead)
 	c.repeatAction(p.duration/3, c.checkDurableCopies)
 	c.repeatAction(p.operationInterval, func() { c.runAction("operation: ", p.operations) })

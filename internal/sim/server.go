@@ -124,6 +124,7 @@ func (s *server) start() {
 	p.loop.GetDoneDelay = p.chargeDisk
 	p.loop.GetBatchDelay = func() time.Duration { return c.drawInterval(c.profile.batchDelay + s.extraBatchDelay) }
 	p.endpoint = &endpoint{process: p, seedNodes: map[string]ids.Node{}, connections: map[ids.Node]*connection{}, lastPeers: map[ids.Node]*endpoint{}}
+	s.config.MaxClusterVersion = c.drawMaxClusterVersion()
 	c.logEvent("node %d starts", s.config.ID)
 	var err error
 	p.node, err = node.Open(s.config, node.Environment{
@@ -244,6 +245,7 @@ func (p *process) checkRequestsEnded(calls []*call) {
 // checkBatch runs after each batch of the node's tasks.
 func (p *process) checkBatch() {
 	p.checkReplicas()
+	p.checkClusterVersion()
 	select {
 	case <-p.node.WatchFailure():
 		if err := p.node.Err(); !errors.Is(err, node.ErrRestart) && !p.damage.mayQuarantine {
