@@ -420,6 +420,10 @@ components:
       type: object
     RecoverRequest:
       properties:
+        abandoned_nodes:
+          items:
+            type: integer
+          type: array
         confirmation:
           type: string
       type: object
@@ -434,6 +438,8 @@ components:
         group:
           type: string
         is_done:
+          type: boolean
+        keeps_replicas:
           type: boolean
         lost_offset_count:
           type: integer

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
@@ -34,13 +35,22 @@ func (s *Service) recoverGroup(request *http.Request, body *api.RecoverRequest) 
 	if err != nil {
 		return nil, err
 	}
-	copies := copiesMethod.callAll(request.Context(), s, s.node.GetLiveNodes(), group.ID)
-	recovery, command, err := planRecovery(group, copies)
+	abandoned := slices.Clone(body.AbandonedNodes)
+	for id, registered := range s.node.GetCatalog().Nodes {
+		if registered.State == controller.NodeDecommissioned {
+			abandoned = append(abandoned, id)
+		}
+	}
+	copies, err := s.collectCopies(request.Context(), group, abandoned)
+	if err != nil {
+		return nil, err
+	}
+	recovery, command, err := planRecovery(group, copies, abandoned...)
 	if err != nil || body.Confirmation == "" {
 		return recovery, err
 	}
 	if body.Confirmation != recovery.Confirmation {
-		return nil, newError(controller.CodeConflict, "confirmation %.100q does not match the best surviving replica of group %s; repeat the dry run", body.Confirmation, recovery.Group)
+		return nil, newError(controller.CodeConflict, "confirmation %.100q does not match the surviving replicas of group %s; repeat the dry run", body.Confirmation, recovery.Group)
 	}
 	source := recovery.Source
 	if _, err := recoverMethod.call(request.Context(), s, source.Node, *command); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -22,11 +23,16 @@ type survivor struct {
 
 func (s survivor) isLeader() bool { return !s.IsQuarantined && s.report.Role == leaderRole }
 
-// isSoleLeaderWithGap reports that no other voter can fill a gap, which stops readers and compaction.
-// A damaged segment of an unreplicated group leaves one, and so does an interrupted recovery.
-func (s survivor) isSoleLeaderWithGap() bool {
-	return s.isLeader() && s.GapOffsets > 0 &&
-		!slices.ContainsFunc(s.report.Members, func(member node.MemberReport) bool { return member.IsVoter && member.Node != s.Node })
+func (s survivor) isSoleVoter() bool {
+	return !slices.ContainsFunc(s.report.Members, func(member node.MemberReport) bool { return member.IsVoter && member.Node != s.Node })
+}
+
+// findStaleEnd returns the offset below which other may hold records whose tombstones the log of s has purged.
+func (s survivor) findStaleEnd(other *node.CopyReport) int64 {
+	if max(other.CompactedThrough, other.Position.LogStart) < s.report.PurgePoint {
+		return s.report.PurgePoint
+	}
+	return 0
 }
 
 // findSharedEnd returns the offset below which the records of other belong to the log of s too.
@@ -72,7 +78,8 @@ func rankSurvivors(copies map[ids.Node]*node.GroupCopies) ([]survivor, error) {
 }
 
 // planFills assigns the gaps of source to the survivors that hold them, and returns the ranges that none holds.
-func planFills(source survivor, survivors []survivor) (fills []node.Fill, lost []segment.Range) {
+// staleFills is the part of fills that may bring back deleted keys.
+func planFills(source survivor, survivors []survivor) (fills, staleFills []node.Fill, lost []segment.Range) {
 	lost = source.report.Gaps
 	assignGaps := func(getMissing func(*node.CopyReport) []segment.Range) (assigned []node.Fill) {
 		for _, other := range survivors {
@@ -89,12 +96,16 @@ func planFills(source survivor, survivors []survivor) (fills []node.Fill, lost [
 		}
 		return assigned
 	}
-	fills = assignGaps(func(report *node.CopyReport) []segment.Range { return report.Gaps })
+	fills = assignGaps(func(report *node.CopyReport) []segment.Range {
+		whole := segment.Range{End: math.MaxInt64}
+		return whole.Subtract(segment.Range{Start: source.findStaleEnd(report), End: whole.End}.Subtract(report.Gaps))
+	})
+	staleFills = assignGaps(func(report *node.CopyReport) []segment.Range { return report.Gaps })
 	// Running nodes overwrite their WAL files, so those are the last choice, and are copied first.
 	walFills := assignGaps(func(report *node.CopyReport) []segment.Range {
 		return segment.Range{End: report.History.EndOffset}.Subtract(report.WALRanges)
 	})
-	return append(walFills, fills...), lost
+	return slices.Concat(walFills, fills, staleFills), staleFills, lost
 }
 
 // chooseSource returns the survivor to recover from, or an error if the group needs no recovery or allows none.
@@ -104,14 +115,14 @@ func chooseSource(group *controller.Group, survivors []survivor) (survivor, erro
 		return survivor{}, newError(controller.CodeConflict, "no reachable node holds a copy of group %s; it was placed on nodes %s", name, formatList(sortNodes(group.Voters)))
 	}
 	if i := slices.IndexFunc(survivors, survivor.isLeader); i >= 0 {
-		if !survivors[i].isSoleLeaderWithGap() {
+		if survivors[i].GapOffsets == 0 {
 			return survivor{}, newError(controller.CodeConflict, "group %s needs no recovery: node %d leads it", name, survivors[i].Node)
 		}
 		survivors = append([]survivor{survivors[i]}, survivors...)
 	}
 	for _, candidate := range survivors {
 		// Nodes delete the replicas of a group whose record is missing from the middle of the catalog's log.
-		if _, lost := planFills(candidate, survivors); group.ID != ids.MetadataGroup || len(lost) == 0 {
+		if _, _, lost := planFills(candidate, survivors); group.ID != ids.MetadataGroup || len(lost) == 0 {
 			return candidate, nil
 		} else if candidate.isLeader() {
 			break
@@ -149,7 +160,7 @@ func findUnreachableVoters(group *controller.Group, survivors []survivor, copies
 }
 
 // planRecovery returns the description for the operator, and the request for the source's node.
-func planRecovery(group *controller.Group, copies map[ids.Node]*node.GroupCopies) (*api.Recovery, *node.RecoveryRequest, error) {
+func planRecovery(group *controller.Group, copies map[ids.Node]*node.GroupCopies, abandoned ...ids.Node) (*api.Recovery, *node.RecoveryRequest, error) {
 	survivors, err := rankSurvivors(copies)
 	if err != nil {
 		return nil, nil, err
@@ -162,7 +173,7 @@ func planRecovery(group *controller.Group, copies map[ids.Node]*node.GroupCopies
 	if err != nil {
 		return nil, nil, err
 	}
-	fills, lost := planFills(source, survivors)
+	fills, staleFills, lost := planFills(source, survivors)
 	request := &node.RecoveryRequest{Group: group.ID, FromQuarantine: source.IsQuarantined, StoreID: source.report.StoreID, Fills: fills}
 	request.MinOffsetCount = source.report.CountHeldOffsets()
 	for _, answer := range copies {
@@ -181,15 +192,26 @@ func planRecovery(group *controller.Group, copies map[ids.Node]*node.GroupCopies
 		recovery.MayBeLost = append(recovery.MayBeLost, fmt.Sprintf("Offsets %d to %d are lost: no reachable node holds them.", gap.Start, gap.End-1))
 	}
 	recovery.MayBeLost = append(recovery.MayBeLost, readErrors...)
+	if len(lost) > 0 {
+		recovery.MayBeLost = append(recovery.MayBeLost, "In a compacted topic, a key whose latest record or tombstone is lost may keep an older value.")
+	}
+	for _, fill := range staleFills {
+		recovery.MayBeLost = append(recovery.MayBeLost, fmt.Sprintf("Deleted keys may return in offsets %d to %d: "+
+			"only node %d holds them, in a copy that may predate the purge of their tombstones.", fill.Offsets.Start, fill.Offsets.End-1, fill.Node))
+	}
 	if source.isLeader() {
+		recovery.KeepsReplicas, request.KeepsMembership, request.LostRanges = true, true, lost
+		if err := checkGapRepair(recovery, source, copies, abandoned); err != nil {
+			return nil, nil, err
+		}
 		// The log end is left out, because appends continue.
-		recovery.Confirmation = fmt.Sprintf("%d-%d-%d-gaps-%d", group.ID, source.Node, source.LastTerm, recovery.LostOffsetCount)
+		recovery.Confirmation = formatConfirmation(group, recovery, "gaps")
 		return recovery, request, nil
 	}
 	if recovery.UnreachableNodes, err = findUnreachableVoters(group, survivors, copies); err != nil {
 		return nil, nil, err
 	}
-	recovery.Confirmation = fmt.Sprintf("%d-%d-%d-%d-%t-%d", group.ID, source.Node, source.LastTerm, source.LastIndex, source.IsQuarantined, recovery.LostOffsetCount)
+	recovery.Confirmation = formatConfirmation(group, recovery, fmt.Sprintf("%d-%t", source.LastIndex, source.IsQuarantined))
 	tailLoss := fmt.Sprintf("Acknowledged records from offset %d on are lost, if there are any; their offsets will be reused.", source.report.History.EndOffset)
 	recovery.MayBeLost = slices.Concat([]string{tailLoss}, recovery.MayBeLost, describeRisks(group, source, survivors, recovery.UnreachableNodes))
 	return recovery, request, nil
@@ -202,6 +224,44 @@ func describeReadErrors(copies map[ids.Node]*node.GroupCopies) (descriptions []s
 		}
 	}
 	return descriptions
+}
+
+// formatConfirmation identifies what the operator has agreed to lose.
+func formatConfirmation(group *controller.Group, recovery *api.Recovery, logEnd string) string {
+	confirmation := fmt.Appendf(nil, "%d-%d-%d-%s-%d", group.ID, recovery.Source.Node, recovery.Source.LastTerm, logEnd, recovery.LostOffsetCount)
+	for _, id := range recovery.UnreachableNodes {
+		confirmation = fmt.Appendf(confirmation, "-%d", id)
+	}
+	return string(confirmation)
+}
+
+// checkGapRepair adds the unreachable voters to the recovery of a group that leader still leads. Such a group
+// takes appends, so its records are not given up merely because a node is stopped.
+func checkGapRepair(recovery *api.Recovery, leader survivor, copies map[ids.Node]*node.GroupCopies, abandoned []ids.Node) error {
+	// An older release would make itself the only voter.
+	if !copies[leader.Node].CanShareState && !leader.isSoleVoter() {
+		return newError(controller.CodeConflict, "node %d leads group %s and runs a version that cannot close its gaps; upgrade it", leader.Node, recovery.Group)
+	}
+	var unreachable []ids.Node
+	for _, member := range leader.report.Members {
+		if member.IsVoter && copies[member.Node] == nil {
+			unreachable = append(unreachable, member.Node)
+		}
+	}
+	if recovery.UnreachableNodes = sortNodes(unreachable); recovery.LostOffsetCount == 0 || len(unreachable) == 0 {
+		return nil
+	}
+	if slices.ContainsFunc(unreachable, func(id ids.Node) bool { return !slices.Contains(abandoned, id) }) {
+		return newError(controller.CodeConflict, "group %s lacks records that its unreachable voters (%s) may hold, and node %d leads it; "+
+			"start them, or give up their data with --abandon-nodes", recovery.Group, formatList(recovery.UnreachableNodes), leader.Node)
+	}
+	recovery.MayBeLost = append(recovery.MayBeLost, describeUnreachable(recovery.UnreachableNodes))
+	return nil
+}
+
+func describeUnreachable(voters []ids.Node) string {
+	return fmt.Sprintf("Unreachable voters (%s) may hold what is lost. "+
+		"Recover only if they are gone for good; never start them again with their old data.", formatList(voters))
 }
 
 func describeRisks(group *controller.Group, source survivor, survivors []survivor, unreachable []ids.Node) (risks []string) {
@@ -219,7 +279,7 @@ func describeRisks(group *controller.Group, source survivor, survivors []survivo
 			"`pacelog group forgotten list` will show the groups of lost topics.")
 	}
 	if len(unreachable) > 0 {
-		risks = append(risks, fmt.Sprintf("Unreachable voters (%s) may hold what is lost. Recover only if they are gone for good; never start them again with their old data.", formatList(unreachable)))
+		risks = append(risks, describeUnreachable(unreachable))
 	}
 	return risks
 }

@@ -36,7 +36,7 @@ func TestRecoveryPlan(t *testing.T) {
 		return []node.CopyReport{report}
 	}
 	newCopies := func(term, index uint64, gaps ...segment.Range) *node.GroupCopies {
-		return &node.GroupCopies{Incarnation: 7, Current: newReports(term, index, gaps...)}
+		return &node.GroupCopies{Incarnation: 7, Current: newReports(term, index, gaps...), CanShareState: true}
 	}
 	blocked := newCopies(1, 10)
 	blocked.Current[0].IsBlocked = true

@@ -78,10 +78,12 @@ type TransferResponse struct {
 	Leader         ids.Node `json:"leader"`
 }
 
-// RecoverRequest restores a group that has lost its majority for good.
+// RecoverRequest restores a group that has lost its majority, or every copy of some records, for good.
 type RecoverRequest struct {
 	// Confirmation is empty for a dry run, and otherwise the Confirmation that the dry run returned.
 	Confirmation string `json:"confirmation,omitempty"`
+	// AbandonedNodes are not waited for. What only they hold is lost unless they answer.
+	AbandonedNodes []ids.Node `json:"abandoned_nodes,omitempty"`
 }
 
 // RecoveryCandidate is a surviving copy of a group.
@@ -104,7 +106,9 @@ type Recovery struct {
 	LostOffsetCount  int64      `json:"lost_offset_count"`
 	UnreachableNodes []ids.Node `json:"unreachable_nodes"`
 	MayBeLost        []string   `json:"may_be_lost"`  // sentences for the operator
-	Confirmation     string     `json:"confirmation"` // valid while the source is unchanged
+	Confirmation     string     `json:"confirmation"` // valid while the source and UnreachableNodes are unchanged
+	// KeepsReplicas means that the source leads the group, and only its gaps are filled or given up.
+	KeepsReplicas bool `json:"keeps_replicas"`
 }
 
 func getGroupPath(group string) string { return "/groups/" + url.PathEscape(group) }

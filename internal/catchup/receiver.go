@@ -23,6 +23,9 @@ const (
 	maxProgressAge = 2 * time.Second
 )
 
+// NoOfferDecision is the Progress.Decision of a gap without a source.
+const NoOfferDecision = "no live member has offered the start of the gap"
+
 // backfill is the receiver's state for one group.
 type backfill struct {
 	group       ids.Group
@@ -243,7 +246,7 @@ func (r *receiver) updatePlan(b *backfill, replica Replica) {
 	if b.hasPlan = hasPlan; hasPlan {
 		b.plan = chosen
 	} else {
-		b.plan.decision = "no live member has offered the start of the gap"
+		b.plan.decision = NoOfferDecision
 	}
 	if b.stream != nil && (!hasPlan || chosen.source != current) {
 		r.closeStream(b)

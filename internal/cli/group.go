@@ -104,16 +104,24 @@ func newTransferLeaderCommand() *cobra.Command {
 
 func newGroupRecoverCommand() *cobra.Command {
 	var isDryRun bool
+	var abandonedNodes []string
 	command := addForceFlag(newAdminCommand(&cobra.Command{
 		Use:   "recover GROUP",
-		Short: "Restart a group that has lost its majority for good",
+		Short: "Restart a group that has lost its majority, or some of its records, for good",
 		Long: `Restart a group that has lost its majority for good, from the longest surviving log. Its gaps are
 filled from the other survivors, quarantined data included. Acknowledged records that none of them holds are
-lost, so first try to bring the other nodes back.
+lost, so first try to bring the other nodes back. A group whose leader has a gap keeps its replicas: only the gap
+is filled or given up. Even with --force, the command refuses while a running node has not reported its copy.
 ` + groupNameHelp,
 		Example: "  pacelog group recover telemetry:17 --dry-run\n  pacelog group recover telemetry:17",
 	}, func(s *session, arguments []string) error {
-		plan, err := s.client.RecoverGroup(s.ctx, arguments[0], api.RecoverRequest{})
+		request := api.RecoverRequest{AbandonedNodes: make([]ids.Node, len(abandonedNodes))}
+		for index, text := range abandonedNodes {
+			if err := (*nodeID)(&request.AbandonedNodes[index]).Set(text); err != nil {
+				return fmt.Errorf("--abandon-nodes: %w", err)
+			}
+		}
+		plan, err := s.client.RecoverGroup(s.ctx, arguments[0], request)
 		if err != nil {
 			return err
 		}
@@ -124,18 +132,26 @@ lost, so first try to bring the other nodes back.
 		if err := s.confirm("This cannot be undone."); err != nil {
 			return err
 		}
-		result, err := s.client.RecoverGroup(s.ctx, arguments[0], api.RecoverRequest{Confirmation: plan.Confirmation})
+		request.Confirmation = plan.Confirmation
+		result, err := s.client.RecoverGroup(s.ctx, arguments[0], request)
 		if err != nil {
 			return err
+		}
+		if result.KeepsReplicas {
+			return s.printMessage(result, "Closed the gaps of %s on node %d. The other replicas catch up from it.", result.Group, result.Source.Node)
 		}
 		return s.printMessage(result, "Recovered %s from node %d. The other replicas are rebuilt from it.", result.Group, result.Source.Node)
 	}))
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only show the surviving replicas and what may be lost")
+	command.Flags().StringSliceVar(&abandonedNodes, "abandon-nodes", nil, "comma-separated `IDs` of nodes whose data is given up unless they answer")
 	return command
 }
 
 func describeRecovery(plan *api.Recovery) string {
 	lines := []string{fmt.Sprintf("Recovery restarts %s from the replica on node %d.", plan.Group, plan.Source.Node)}
+	if plan.KeepsReplicas {
+		lines[0] = fmt.Sprintf("Recovery closes the gaps of %s on node %d, which leads it.", plan.Group, plan.Source.Node)
+	}
 	for _, candidate := range plan.Candidates {
 		line := fmt.Sprintf("  node %d: term %d, index %d, committed up to offset %d, %s missing", candidate.Node,
 			candidate.LastTerm, candidate.LastIndex, candidate.CommitOffset, formatCount(candidate.GapOffsets, "offset"))

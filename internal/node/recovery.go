@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"path"
 	"slices"
 
@@ -12,7 +13,6 @@ import (
 	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/segment"
-	"pacelog/internal/storage/vfs"
 )
 
 // RecoveryRequest asks a node to make its replica the group's only voter.
@@ -25,6 +25,9 @@ type RecoveryRequest struct {
 	Donors         []Donor   `json:"donors"`
 	// MinOffsetCount is what the plan found in a quarantined replica. A read error must not reduce it.
 	MinOffsetCount int64 `json:"min_offset_count"`
+	// KeepsMembership limits the request to the current replica's gaps: it takes Fills, and gives up LostRanges.
+	KeepsMembership bool            `json:"keeps_membership"`
+	LostRanges      []segment.Range `json:"lost_ranges"`
 }
 
 // CopyReport describes a current or quarantined replica for the planning of a recovery.
@@ -55,7 +58,9 @@ type GroupCopies struct {
 	KnownTerm   uint64          `json:"known_term"` // the last that a leader announced
 	// IsRecovering means that a recovery is running on the node. No copy is listed then.
 	IsRecovering bool `json:"is_recovering"`
-	// CanShareState means that the node's copies can be a Donor. Older releases omit it.
+	// HasUnreadStore means that the segments of the current replica are not open yet, or failed to open.
+	HasUnreadStore bool `json:"has_unread_store"`
+	// CanShareState means that the node knows Donor and RecoveryRequest.KeepsMembership. Older releases omit it.
 	CanShareState bool `json:"can_share_state"`
 	// ReadError, unless empty, is why the node may hold more than it lists.
 	ReadError string `json:"read_error"`
@@ -162,6 +167,7 @@ func (n *Node) GetGroupCopies(id ids.Group, done func(*GroupCopies)) {
 				return
 			}
 			copies.Current = []CopyReport{g.buildCopyReport()}
+			copies.HasUnreadStore = g.store == nil
 			report, directory := &copies.Current[0], n.getIncarnationDirectory(n.identity.Incarnation)
 			n.loop.Go(func() {
 				if len(report.Gaps) == 0 {
@@ -223,6 +229,8 @@ func (n *Node) RecoverGroup(request RecoveryRequest, done func(error)) {
 			n.recoverQuarantined(request, finish)
 		case g == nil || g.store == nil:
 			finish(fmt.Errorf("node %d has no open replica of group %d", n.config.ID, request.Group))
+		case request.KeepsMembership:
+			g.repairGaps(request, finish)
 		default:
 			g.prepareRecovery(request, func(states []replica.SharedState, err error) {
 				if err != nil {
@@ -338,7 +346,9 @@ func (n *Node) recoverGroup(source *group, states []replica.SharedState, knownTe
 	n.waitUntil(func() bool { return source.store == nil && source.storeUseCount == 0 }, func() {
 		g.isStoreOpening = false
 		g.openStore()
-		n.waitUntil(func() bool { return g.store != nil || g.isClosed }, func() { g.abandonGaps(done) })
+		n.waitUntil(func() bool { return g.store != nil || g.isClosed }, func() {
+			g.abandonRanges([]segment.Range{{End: math.MaxInt64}}, done)
+		})
 	})
 }
 
@@ -348,18 +358,4 @@ func (n *Node) waitUntil(condition func() bool, action func()) {
 	} else {
 		n.loop.After(tickInterval, func() { n.waitUntil(condition, action) })
 	}
-}
-
-// abandonGaps declares the records that no replica holds any more as lost, so that reads can pass them.
-func (g *group) abandonGaps(done func(error)) {
-	if g.isClosed {
-		done(ErrUnavailable)
-		return
-	}
-	g.refreshFromStore()
-	var blocks []segment.Block
-	for _, gap := range g.GetGaps() {
-		blocks = append(blocks, segment.EncodeEmptyBlock(gap, g.GetWallTime().UnixMilli()))
-	}
-	g.writeDurably(blocks, vfs.Alignment, func(err error) { g.node.afterSync(func() { done(err) }) })
 }

@@ -168,7 +168,13 @@ func (n *Node) readQuarantined(request copyRead, current identity) ([]segment.Bl
 			continue
 		}
 		blocks, _, err := store.ReadBlocks(request.Offsets, fillChunkBytes)
-		_ = store.Close() // nothing was written
+		if errors.Is(err, vfs.ErrDamaged) {
+			// The gap must be durable, or every later plan would choose the same block again.
+			_, syncErr := store.Sync()
+			_, _, deleteErr := store.DeleteStep(0) // a file without any intact range
+			err = errors.Join(fmt.Errorf("%w; repeat the command", err), syncErr, deleteErr)
+		}
+		_ = store.Close() // nothing is unsynced
 		if !errors.Is(err, segment.ErrNotHeld) {
 			return blocks, err
 		}
