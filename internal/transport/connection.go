@@ -91,8 +91,8 @@ func (c *connection) leaveLoop() {
 func (c *connection) isDialed() bool { return c.dialedAddress != "" }
 
 // startConnection runs the handshake, and then starts the writer and the reader of c.
-func (t *TCP) startConnection(c *connection) error {
-	err := t.runHandshake(c)
+func (t *TCP) startConnection(c *connection, handshakeTimeout time.Duration) error {
+	err := t.runHandshake(c, handshakeTimeout)
 	if err == nil {
 		err = c.conn.SetDeadline(time.Time{})
 	}

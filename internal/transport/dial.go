@@ -50,13 +50,13 @@ func (t *TCP) acceptConnections() {
 		failureCount = 0
 		handshakes <- struct{}{}
 		t.goroutines.Go(func() {
-			_ = t.startConnection(c) // Logged there; the peer redials.
+			_ = t.startConnection(c, maxHandshakeTimeout) // Logged there; the peer redials.
 			<-handshakes
 		})
 	}
 }
 
-func (t *TCP) dialOnce(address string, expectedNode ids.Node, lane Lane) error {
+func (t *TCP) dialOnce(address string, expectedNode ids.Node, lane Lane, failureCount int) error {
 	ctx, cancel := context.WithTimeout(t.openContext, dialTimeout)
 	defer cancel()
 	var c *connection
@@ -69,13 +69,13 @@ func (t *TCP) dialOnce(address string, expectedNode ids.Node, lane Lane) error {
 		return err
 	}
 	c.expectedNode, c.lane = expectedNode, lane
-	return t.startConnection(c)
+	return t.startConnection(c, min(minHandshakeTimeout<<min(failureCount, 10), maxHandshakeTimeout))
 }
 
 // dialSeed dials address until the node there is known, and then leaves it to that peer's dialer.
 func (t *TCP) dialSeed(address string) {
 	for failureCount := 0; ; failureCount++ {
-		_ = t.dialOnce(address, ids.NoNode, Control) // Logged there.
+		_ = t.dialOnce(address, ids.NoNode, Control, failureCount) // Logged there.
 		if node := t.GetSeedNode(address); node != ids.NoNode {
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
@@ -117,13 +117,13 @@ func (t *TCP) startDialers(p *peer) {
 func (t *TCP) dialLane(p *peer, lane Lane) {
 	for {
 		t.mutex.Lock()
-		address := t.getDialAddress(p, lane)
+		address, failureCount := t.getDialAddress(p, lane), p.lanes[lane].failureCount
 		p.lanes[lane].isDialing = address != ""
 		t.mutex.Unlock()
 		if address == "" {
 			return
 		}
-		if err := t.dialOnce(address, p.node, lane); err != nil {
+		if err := t.dialOnce(address, p.node, lane, failureCount); err != nil {
 			t.waitForBackoff(t.recordDialFailure(p, lane, address, err))
 		}
 	}

@@ -33,7 +33,10 @@ func (t *TCP) getMinProtocolVersion() uint64 {
 }
 
 const (
-	handshakeTimeout       = 3 * time.Second
+	// A handshake needs several turns of both processes, which a starved host delays. A dialer therefore doubles
+	// its timeout with each failure, or it would abandon every attempt. The accepting end leaves that to the dialer.
+	minHandshakeTimeout    = 3 * time.Second
+	maxHandshakeTimeout    = 8 * minHandshakeTimeout
 	maxHandshakeFrameBytes = 1024
 )
 
@@ -87,8 +90,8 @@ func decodeHello(payload []byte, minVersion uint64) (hello, error) {
 // runHandshake installs c as its lane's connection, or returns why not. Both ends send a hello, then
 // the higher node ID sends its verdict, then the lower one. The lower one thus decides alone which of
 // two simultaneous connections stays, and no frame is ever sent on the other.
-func (t *TCP) runHandshake(c *connection) error {
-	if err := c.conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+func (t *TCP) runHandshake(c *connection, timeout time.Duration) error {
+	if err := c.conn.SetDeadline(time.Now().Add(timeout)); err != nil {
 		return err
 	}
 	if err := t.exchangeHellos(c); err != nil {
