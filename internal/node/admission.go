@@ -24,7 +24,7 @@ func (g *group) checkAdmission(request *AppendRequest, isOvertaking bool) error 
 		// One command runs at a time, and deleting a topic must work on a full disk.
 	case n.disk.isFull(), g.Raft.IsOutOfSpace():
 		return ErrDiskFull
-	case !n.canSaveEntries(), l.uncommittedBytes >= n.limits.uncommittedBytes && g.uncommittedBytes > 0, g.getCompactionDebt() >= 1:
+	case !n.canSaveEntries(), l.uncommittedBytes >= n.limits.uncommittedBytes && g.uncommittedBytes > 0, g.isAtLeaderBound():
 		return ErrOverloaded
 	case !n.config.Experiments.DisableAdmission:
 		var isAdmitted bool

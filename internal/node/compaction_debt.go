@@ -67,9 +67,21 @@ func (n *Node) getCompactionStepCount() int {
 // the retained size plus twice the allowance. A catch-up stays below that: it adds the leader's log to an old one.
 // A full disk has its own rules, under which the records in flight must arrive.
 func (g *group) isOverFollowerBound() bool {
-	n := g.node
-	return g.config != nil && g.config.Compact && (g.GetCoverage().UncompactedBytes-2*n.limits.compactionAllowanceBytes)/3 > g.config.CompactionRetainBytes &&
-		g.ledTerm == 0 && !n.disk.isFull() && compaction.IsNeeded(g.GetCoverage(), g.getCompactionTarget())
+	return g.exceedsCatchUpBound() && g.ledTerm == 0 && !g.node.disk.isFull() && compaction.IsNeeded(g.GetCoverage(), g.getCompactionTarget())
+}
+
+func (g *group) exceedsCatchUpBound() bool {
+	return g.config != nil && g.config.Compact &&
+		(g.GetCoverage().UncompactedBytes-2*g.node.limits.compactionAllowanceBytes)/3 > g.config.CompactionRetainBytes
+}
+
+// isAtLeaderBound reports that appends must wait for compaction. A leader with a gap cannot compact, and may
+// still be catching up, so it has a follower's bound.
+func (g *group) isAtLeaderBound() bool {
+	if len(g.GetGaps()) > 0 {
+		return g.exceedsCatchUpBound()
+	}
+	return g.getCompactionDebt() >= 1
 }
 
 func (g *group) isCompactionBlocked() bool {
