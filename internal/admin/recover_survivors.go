@@ -76,7 +76,7 @@ func findPendingNodes(
 		}
 		return slices.ContainsFunc(addresses.UnidentifiedSeeds, probe)
 	}
-	candidates = slices.Compact(sortNodes(candidates))
+	candidates = sortNodes(candidates)
 	var probes sync.WaitGroup
 	for index, id := range candidates {
 		probes.Go(func() {
@@ -92,9 +92,11 @@ func findPendingNodes(
 // isListening reports whether a process has address open. The kernel accepts a connection even if that process
 // gets no CPU time. A proxy accepts one too, but closes it if its target is gone.
 func isListening(ctx context.Context, address string) bool {
+	startTime := time.Now()
 	conn, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
-		return false
+		// A late timeout shows that this process was paused, and says nothing about the other.
+		return os.IsTimeout(err) && time.Since(startTime) > probeTimeout*11/10
 	}
 	defer conn.Close()
 	if err = conn.SetReadDeadline(time.Now().Add(probeTimeout)); err == nil {

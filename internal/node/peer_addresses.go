@@ -1,11 +1,6 @@
 package node
 
-import (
-	"maps"
-	"slices"
-
-	"pacelog/internal/ids"
-)
+import "pacelog/internal/ids"
 
 // PeerAddresses is where other nodes may listen, whether or not they are connected.
 type PeerAddresses struct {
@@ -18,18 +13,20 @@ type PeerAddresses struct {
 func (n *Node) GetPeerAddresses(done func(PeerAddresses)) {
 	n.loop.Post(func() {
 		addresses := PeerAddresses{ByNode: map[ids.Node]string{}}
-		for id, registered := range n.GetCatalog().Nodes {
-			addresses.ByNode[id] = registered.PeerAddress
+		isKnown := map[string]bool{}
+		setAddress := func(id ids.Node, address string) { addresses.ByNode[id], isKnown[address] = address, true }
+		catalog := n.GetCatalog()
+		for _, id := range catalog.GetNodeIDs() {
+			setAddress(id, catalog.Nodes[id].PeerAddress)
 		}
 		for _, p := range n.peerList {
 			if p.witness.address != "" {
-				addresses.ByNode[p.id] = p.witness.address
+				setAddress(p.id, p.witness.address)
 			}
 		}
-		addresses.ByNode[n.config.ID] = n.config.PeerAddress
-		known := slices.Collect(maps.Values(addresses.ByNode))
+		setAddress(n.config.ID, n.config.PeerAddress)
 		for _, seed := range n.config.Seeds {
-			if id := n.network.GetSeedNode(seed); id == ids.NoNode && !slices.Contains(known, seed) {
+			if id := n.network.GetSeedNode(seed); id == ids.NoNode && !isKnown[seed] {
 				addresses.UnidentifiedSeeds = append(addresses.UnidentifiedSeeds, seed)
 			} else if id != ids.NoNode && addresses.ByNode[id] == "" {
 				addresses.ByNode[id] = seed
