@@ -295,45 +295,23 @@ func startOnFullDisk(c *cluster) {
 
 // recoverGroups wipes the stopped nodes in lost, and recovers the metadata group and then all others.
 func (c *cluster) recoverGroups(survivor *node, lost []*node) {
+	command := "group recover --force "
 	for _, n := range lost {
 		wipeData(n)
+		command += fmt.Sprintf("--abandon-nodes %d ", n.id) // Its proxy still listens.
 	}
 	time.Sleep(3 * time.Second)
 	server := " --server " + survivor.getAddress(httpPort)
-	var err error
-	waitUntil(commandRetryTimeout, func() bool { err = c.recoverGroup(metadataGroup.String(), server, lost); return err == nil })
-	mustSucceed(err)
+	c.mustRunCLI(command + metadataGroup.String() + server)
 	var commands sync.WaitGroup
 	for _, group := range c.listGroupSummaries(server) {
 		commands.Go(func() {
-			c.history.addAssertion(promiseRecovery, "recovery of "+group.Name, nil, c.recoverGroup(group.Name, server, lost))
+			_, err := c.runCLI(command + group.Name + server)
+			c.history.addAssertion(promiseRecovery, "recovery of "+group.Name, nil, err)
 		})
 	}
 	commands.Wait()
 	time.Sleep(2 * time.Second)
-}
-
-// recoverGroup waits until a dry run reaches every voter outside lost, and then recovers the group. An earlier
-// recovery would abandon the records that only an unreachable survivor holds.
-func (c *cluster) recoverGroup(name, serverFlag string, lost []*node) error {
-	var output []byte
-	var err error
-	isFinished := waitUntil(recoveryTimeout, func() bool {
-		var plan struct {
-			UnreachableNodes []int `json:"unreachable_nodes"`
-		}
-		if output, err = c.runCLI("group recover --dry-run --json " + name + serverFlag); err == nil {
-			err = json.Unmarshal(output, &plan)
-		}
-		return err != nil || !slices.ContainsFunc(plan.UnreachableNodes, func(id int) bool { return !slices.Contains(lost, c.nodes[id-1]) })
-	})
-	if !isFinished {
-		return fmt.Errorf("a survivor of group %s is unreachable after %v: %s", name, recoveryTimeout, output)
-	}
-	if err == nil {
-		_, err = c.runCLI("group recover --force " + name + serverFlag)
-	}
-	return err
 }
 
 func (c *cluster) listTopicNames(serverFlag string) []string {
