@@ -89,6 +89,7 @@ func TestUnfillableGapIsReportedAndBoundsTheLog(t *testing.T) {
 	leader := s.findLeader()
 	alter := &controller.AlterTopic{Name: "topic", SetConfig: map[string]string{"compaction.retain.bytes": fmt.Sprint(retainBytes)}}
 	s.awaitCall(func(done func(error)) { leader.node.Execute(controller.Command{AlterTopic: alter}, time.Minute, done) })
+	require.Contains(t, fmt.Sprint(leader.node.buildReport(nil).Problems), "run `pacelog group recover topic:0`")
 
 	load := s.startOpenLoop(&openLoop{
 		groups: []ids.Group{testGroup}, bytesPerSecond: 200e3, batchBytes: 2000, randomBytes: 1, maxPendingBytes: 64 << 10, timeout: time.Minute,

@@ -70,6 +70,7 @@ func (n *Node) buildReport(includeReplica func(ids.Group) bool) *Report {
 	report.AppendFailures = n.appendMonitor.ListFailures(n.now(), n.describeAppendFailure)
 	report.Problems = append(report.Problems, n.indirect.describeBrokenLinks(n.now())...)
 	report.Problems = append(report.Problems, n.describeDivergence()...)
+	report.Problems = append(report.Problems, n.describeUnfillableGaps()...)
 	for _, p := range n.peerList {
 		if p.link.IsAlive {
 			continue

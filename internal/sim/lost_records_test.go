@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -99,6 +100,7 @@ func TestGapWithoutAnyCopyIsReportedAndAbandoned(t *testing.T) {
 
 		s.leader = s.awaitLeader()
 		s.appendKeys(s.leader, "lost-key")
+		require.Contains(t, fmt.Sprint(s.leader.process.report.Problems), "pacelog group recover")
 		request := node.RecoveryRequest{Group: dataGroup, KeepsMembership: true, LostRanges: s.leader.getReplica(dataGroup).GetGaps()}
 		s.awaitCall("the recovery", func(done func(error)) { s.leader.process.node.RecoverGroup(request, done) })
 		s.compactEverything()
