@@ -5,9 +5,14 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
+	"pacelog/internal/logqueue"
 	"pacelog/internal/server"
 )
 
@@ -72,13 +77,28 @@ SIGTERM transfers leadership to other nodes, then exits with code 0.`,
 		}
 		config.MemoryLimitBytes = int64(memoryLimit)
 		config.Seeds = splitList(config.Seeds)
-		var err error
-		if dependencies.Logger, err = newLogger(command.ErrOrStderr(), logLevel.value, logFormat.value); err != nil {
-			return err
-		}
-		return server.Run(command.Context(), config, dependencies)
+		return runServer(command, config, dependencies, logLevel.value, logFormat.value)
 	}
 	return command
+}
+
+// runServer keeps the node independent of its terminal and of the reader of its log.
+func runServer(command *cobra.Command, config server.Config, dependencies server.Dependencies, logLevel, logFormat string) (err error) {
+	ignoredSignals := make(chan os.Signal, 1)
+	signal.Notify(ignoredSignals, syscall.SIGHUP, syscall.SIGPIPE)
+	defer signal.Stop(ignoredSignals)
+	output := logqueue.New(command.ErrOrStderr(), func(lineCount int64) {
+		dependencies.Logger.Error("log lines were dropped because standard error was blocked or closed", "line_count", lineCount)
+	})
+	defer output.PrepareForExit()
+	command.Root().SetErr(output) // printing a fatal error must not keep the process from exiting
+	if dependencies.Logger, err = newLogger(output, logLevel, logFormat); err != nil {
+		return err
+	}
+	dependencies.Collectors = append(dependencies.Collectors, prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "pacelog_log_dropped_lines_total", Help: "Log lines that were dropped because standard error was blocked or closed.",
+	}, func() float64 { return float64(output.GetDroppedCount()) }))
+	return server.Run(command.Context(), config, dependencies)
 }
 
 func newLogger(output io.Writer, levelName, format string) (*slog.Logger, error) {

@@ -11,6 +11,8 @@ import (
 	"regexp"
 	"strconv"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/storage/vfs"
@@ -59,6 +61,8 @@ type Dependencies struct {
 	Dial        func(ctx context.Context, address string) (net.Conn, error)
 	Experiments node.Experiments
 	Logger      *slog.Logger
+	// Collectors are exported with the node's metrics.
+	Collectors []prometheus.Collector
 }
 
 func (d *Dependencies) setDefaults() {

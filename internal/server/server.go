@@ -163,11 +163,13 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 	ctx, cancel := context.WithCancel(context.Background())
 	logger, memoryLimitBytes := s.dependencies.Logger, s.config.MemoryLimitBytes
 	registry := prometheus.NewRegistry()
+	registry.MustRegister(s.dependencies.Collectors...)
+	clientView := node.ClientView{Node: n}
 	budgets := memory.NewClientBudgets(memoryLimitBytes)
 	registerBudgetMetrics(registry, budgets)
-	kafkaConfig := kafka.Config{Node: n, Loop: eventLoop, Logger: logger, Registerer: registry, Memory: budgets}
+	kafkaConfig := kafka.Config{Node: clientView, Loop: eventLoop, Logger: logger, Registerer: registry, Memory: budgets}
 	httpConfig := httpapi.Config{
-		Node: n, Logger: logger, Certificates: s.certificates, Collectors: []prometheus.Collector{registry},
+		Node: clientView, Logger: logger, Certificates: s.certificates, Collectors: []prometheus.Collector{registry},
 		AllowedHosts: []string{getHost(s.config.HTTPAddress), getHost(s.config.AdvertisedHTTPAddress)},
 		Memory:       budgets,
 	}
