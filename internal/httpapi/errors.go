@@ -77,6 +77,8 @@ var nodeErrors = []struct {
 	{errBelowMinOffset, errReplicaBehind},
 	{replica.ErrProducerMemory, errProducerMemory},
 	{replica.ErrStaleGroupCount, errStaleGroupCount},
+	{replica.ErrProducerLoading, errUnavailable},
+	{replica.ErrProducerUnavailable, errUnavailable},
 }
 
 // apiError is a refusal or a failure of a request.

@@ -42,6 +42,8 @@ var appendErrors = []errorMapping{
 	{replica.ErrSequenceReused, kerr.NotEnoughReplicas},
 	{replica.ErrSequenceConflict, kerr.OutOfOrderSequenceNumber},
 	{replica.ErrSequenceTooOld, kerr.InvalidRecord},
+	{replica.ErrProducerLoading, kerr.NotEnoughReplicas},
+	{replica.ErrProducerUnavailable, kerr.NotEnoughReplicas},
 	{replica.ErrProducerMemory, kerr.NotEnoughReplicas},
 	{replica.ErrDuplicate, kerr.DuplicateSequenceNumber},
 	{replica.ErrFencedEpoch, kerr.InvalidProducerEpoch},

@@ -54,6 +54,7 @@ func (n *Node) append(request *AppendRequest) {
 	case len(g.heldAppends) == 0 && g.tryAppend(request, false):
 	case len(g.heldAppends) > 0 && g.mayOvertake(request) && g.tryAppend(request, true):
 	case g.mayHold(request):
+		g.PrefetchProducer(request.Batch, request.Producer)
 		g.holdAppend(request)
 	default:
 		n.counters.RefusalCount++
@@ -91,7 +92,9 @@ func (g *group) tryAppend(request *AppendRequest, isOvertaking bool) bool {
 	if disposition == replica.Proposed {
 		request.getRefusals().recordProposal(request)
 	}
-	if disposition != replica.NotAdmitted {
+	if disposition == replica.Loading {
+		reason = replica.ErrProducerLoading
+	} else if disposition != replica.NotAdmitted {
 		g.RequestFlush()
 		return true
 	}
@@ -99,6 +102,9 @@ func (g *group) tryAppend(request *AppendRequest, isOvertaking bool) bool {
 		reason = ErrOverloaded
 	}
 	if errors.Is(reason, ErrOverloaded) && waited < request.getMaxDelay() {
+		return false
+	}
+	if disposition == replica.Loading && waited < min(maxProducerLoadDelay, request.Timeout) {
 		return false
 	}
 	n.counters.RefusalCount++

@@ -24,6 +24,9 @@ var appendCauses = []struct {
 }{
 	{appendhealth.Cause{Name: "overloaded"}, []error{ErrOverloaded}},
 	{appendhealth.Cause{Name: "sequence_gap"}, []error{replica.ErrSequenceGap}},
+	{appendhealth.Cause{Name: "producer_state"}, []error{
+		replica.ErrProducerUnavailable, replica.ErrProducerLoading, replica.ErrProducerMemory,
+	}},
 	{appendhealth.Cause{Name: "disk_full"}, []error{ErrDiskFull}},
 	{appendhealth.Cause{Name: "not_committing"}, []error{errCommitStalled}},
 	{appendhealth.Cause{Name: "timed_out"}, []error{ErrOutcomeUnknown}},

@@ -42,6 +42,7 @@ type group struct {
 	storeUseCount  int
 	isStoreOpening bool
 	isStoreRemoved bool
+	producerHost   producerStoreHost
 	damageCount    int64
 	flushing       flushState
 	maintaining    groupMaintenance

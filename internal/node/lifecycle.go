@@ -115,5 +115,6 @@ func (g *group) close() {
 	g.resolveConfirmations()
 	g.wakeReaders()
 	g.endSync()
+	g.GetProducerStore().Close()
 	g.closeUnusedStore()
 }

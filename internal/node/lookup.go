@@ -28,13 +28,9 @@ func (g *group) answerLookup(lookup *Lookup, result LookupResult) {
 	switch lookup.Kind {
 	case LookupTermEnd:
 		result.OffsetTerm, result.Offset = g.Raft.GetTermStarts().FindTermEnd(lookup.OfTerm, g.GetState().NextOffset)
-	case LookupProducer:
-		result.Producer, result.Offset, result.Err = g.FindProducer(lookup.Producer, lookup.Owner, lookup.GroupCount)
-	case LookupPreviousAppend:
-		previous, isReady, err := g.FindPreviousAppend(lookup.Append, lookup.Owner)
-		if result.Producer, result.Offset, result.IsDuplicate, result.Err = previous.Last, previous.Offset, previous.IsDuplicate, err; !isReady {
-			result.Err = ErrUnavailable
-		}
+	case LookupProducer, LookupPreviousAppend:
+		g.answerProducerLookup(lookup, result, g.node.now()+maxProducerLoadDelay)
+		return
 	case LookupTimestamp, LookupMaxTimestamp:
 		if _, appliedOffset := g.GetAppliedPoint(); g.store != nil && appliedOffset == g.GetState().NextOffset {
 			g.findTimestamp(lookup, result)

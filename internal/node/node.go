@@ -137,6 +137,7 @@ func (n *Node) start() {
 	n.calls.handlers[methodCompareHistories] = n.compareHistories
 	n.calls.handlers[methodReadCopy] = n.serveCopyRead
 	n.calls.handlers[methodReadState] = n.serveStateRead
+	n.startProducers()
 	n.saveNodeState()
 	// Peers learn of this boot only once a later boot is certain to know of it too.
 	n.afterSync(n.startNetwork)

@@ -11,6 +11,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/replica"
+	"pacelog/internal/version"
 )
 
 func (c *testCluster) awaitError(t *testing.T, start func(done func(error))) (result error) {
@@ -20,8 +21,9 @@ func (c *testCluster) awaitError(t *testing.T, start func(done func(error))) (re
 	return result
 }
 
-func TestNodeBoundsTheProducersOfAllItsGroups(t *testing.T) {
-	c := startTestCluster(t)
+func TestFullProducerTablesRefuseNewProducersOnlyUntilTheUpgrade(t *testing.T) {
+	c := newScenarioOfLastRelease(t)
+	c.restartWithVersion(version.NewestCluster, c.members...)
 	first := c.members[0].node
 	execute := func(command controller.Command) {
 		require.NoError(t, c.awaitError(t, func(done func(error)) { first.Execute(command, time.Minute, done) }))
@@ -66,9 +68,16 @@ func TestNodeBoundsTheProducersOfAllItsGroups(t *testing.T) {
 	require.NoError(t, appendAs(fullGroups[0], "truck-0", 1))
 	require.Equal(t, count-1, full.groups[fullGroups[0]].GetProducerCount()+full.groups[fullGroups[1]].GetProducerCount())
 
-	execute(controller.Command{AlterSettings: &controller.AlterSettings{Set: map[string]string{"named.producer.expiry": "1s"}}})
-	c.scheduler.RunFor(15 * time.Second)
+	require.NoError(t, c.finalizeUpgrade(c.leader))
+	c.scheduler.RunFor(3 * time.Second)
 	require.NoError(t, appendAs(testGroup, "new", 0))
+	duplicateCount := full.counters.DuplicateCount
+	for index := range 3 * count {
+		require.NoError(t, appendAs(fullGroups[index%2], fmt.Sprint("truck-", index), 0))
+		c.scheduler.RunFor(time.Millisecond)
+	}
+	require.EqualValues(t, count-1, full.counters.DuplicateCount-duplicateCount, "each earlier producer's append is a retry")
+	require.Less(t, full.producers.memoryBytes, full.limits.producerBytes/2)
 }
 
 func TestProducerIDIsDatedByTheClusterClock(t *testing.T) {

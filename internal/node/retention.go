@@ -30,13 +30,7 @@ func (g *group) proposeDecisions() {
 		now = 0 // Nothing is old by one unconfirmed clock. Limits on size still apply.
 	}
 	settings := g.getDeletionSettings()
-	if n.isDue(10*time.Second, uint64(g.id)) {
-		expiry := replica.Expiry{KafkaBefore: now - settings.ProducerExpiry.Milliseconds()}
-		if settings.NamedProducerExpiry > 0 {
-			expiry.NamedBefore = now - settings.NamedProducerExpiry.Milliseconds()
-		}
-		g.ExpireProducers(expiry)
-	}
+	g.proposeProducerExpiry(now, settings.ProducerExpiry, settings.NamedProducerExpiry)
 	// A catalog that is catching up may be about to bring settings that the group has not stored yet.
 	isMetadataDown := n.GetGroupView(ids.MetadataGroup).Leader == ids.NoNode
 	if g.store != nil && !g.maintaining.isDeciding && (n.isCatalogFresh() || isMetadataDown) {

@@ -39,7 +39,7 @@ type Proposal struct {
 	Fingerprint  batch.Fingerprint
 	Named        *NamedProducer
 	Owner        uint64
-	MaxProducers int
+	MaxProducers int // until the group uses the producer store
 	// MayResume lets a Kafka producer that may have expired continue at any sequence.
 	MayResume bool
 	// IsResend means that a Kafka client has returned to this sequence after a refusal on the same connection, so
@@ -54,11 +54,13 @@ type Proposal struct {
 // Disposition is what Append did with a proposal.
 type Disposition uint8
 
-// The dispositions. The proposal's Completer gets an outcome, at once or later, unless it is NotAdmitted.
+// The dispositions. The proposal's Completer gets an outcome, at once or later, unless it is NotAdmitted
+// or Loading.
 const (
 	NotAdmitted Disposition = iota
 	Proposed
 	Duplicate // an earlier attempt is in the log
+	Loading   // the producer's state is being read from disk
 	Refused   // by the producer's state or a limit on producers
 )
 
@@ -79,12 +81,23 @@ func (r *Replica) Append(p *Proposal, admit func() bool) Disposition {
 		fingerprint = p.Fingerprint
 	}
 	stamp := newStamp(p.Batch, fingerprint, p.Named, p.Owner)
-	if outcome, isPending := r.checkSequence(p, &stamp); outcome != nil {
+	if p.Named != nil && r.isStaleGroupCount(p.Named.GroupCount) {
+		return r.completeUnproposed(p, Outcome{Err: ErrStaleGroupCount}, false)
+	}
+	known, isPending, err := r.findNewest(&stamp)
+	if errors.Is(err, ErrProducerLoading) {
+		return Loading
+	}
+	if err != nil {
+		return r.completeUnproposed(p, Outcome{Err: err}, false)
+	}
+	if outcome := r.checkSequence(known, p, &stamp); outcome != nil {
 		return r.completeUnproposed(p, *outcome, isPending)
 	}
 	if !admit() {
 		return NotAdmitted
 	}
+	r.proposeRestore(known)
 	offset := r.proposedOffset
 	p.Batch.SetPosition(offset, int32(r.Raft.GetTerm()))
 	kind, data := encodeBatchEntry(p.Batch, p.Named)
@@ -110,37 +123,55 @@ func (r *Replica) completeUnproposed(p *Proposal, outcome Outcome, isPending boo
 	return Refused
 }
 
-// checkSequence returns nil if the append is new. isPending means that the outcome rests on uncommitted entries.
-func (r *Replica) checkSequence(p *Proposal, stamp *stamp) (outcome *Outcome, isPending bool) {
+// findNewest returns the producer's state at the end of the leader's log, or nil. isPending means that it rests on
+// uncommitted entries.
+func (r *Replica) findNewest(stamp *stamp) (known *producer, isPending bool, err error) {
 	if !stamp.isIdempotent() {
-		return nil, false
-	}
-	if p.Named != nil && r.isStaleGroupCount(p.Named.GroupCount) {
-		return &Outcome{Err: ErrStaleGroupCount}, false
+		return nil, false, nil
 	}
 	if pending := r.pendingProducers[stamp.key]; pending != nil {
-		return r.checkKnownProducer(pending, p, stamp), true
+		return pending, true, nil
 	}
-	if committed := r.producers.byKey[stamp.key]; committed != nil {
-		return r.checkKnownProducer(committed, p, stamp), false
-	}
-	if !stamp.isNamed() && stamp.sequence != 0 && !r.maySkipSequences(p, stamp.key.id) {
-		return &Outcome{Err: ErrSequenceGap}, false
-	}
-	if count := len(r.producers.list); count+len(r.pendingProducers) >= p.MaxProducers {
-		for key := range r.pendingProducers {
-			if r.producers.byKey[key] == nil {
-				count++
-			}
-		}
-		if count >= p.MaxProducers {
-			return &Outcome{Err: ErrProducerLimit}, false
-		}
+	known, err = r.findCommitted(stamp.key)
+	return known, false, err
+}
+
+// PrefetchProducer starts the read, if any, that the append of data will need.
+func (r *Replica) PrefetchProducer(data batch.Batch, named *NamedProducer) {
+	stamp := newStamp(data, 0, named, 0)
+	_, _, _ = r.findNewest(&stamp) // Append reports the error
+}
+
+// checkSequence returns nil if the append is new. known is from findNewest.
+func (r *Replica) checkSequence(known *producer, p *Proposal, stamp *stamp) *Outcome {
+	switch {
+	case !stamp.isIdempotent():
+		return nil
+	case known != nil:
+		return r.checkKnownProducer(known, p, stamp)
+	case !stamp.isNamed() && stamp.sequence != 0 && !r.maySkipSequences(p, stamp.key.id):
+		return &Outcome{Err: ErrSequenceGap}
+	case !r.UsesProducerStore() && r.hasProducerCount(p.MaxProducers):
+		return &Outcome{Err: ErrProducerLimit}
 	}
 	if err := r.host.ReserveProducerMemory(producerBytes + len(stamp.key.name)); err != nil {
-		return &Outcome{Err: err}, false
+		return &Outcome{Err: err}
 	}
-	return nil, false
+	return nil
+}
+
+// hasProducerCount reports whether the leader's log has at least minCount producers.
+func (r *Replica) hasProducerCount(minCount int) bool {
+	count := len(r.producers.list)
+	if count+len(r.pendingProducers) < minCount {
+		return false
+	}
+	for key := range r.pendingProducers {
+		if r.producers.byKey[key] == nil {
+			count++
+		}
+	}
+	return count >= minCount
 }
 
 // ProposeRetention raises the offsets that are above the current ones. It requires Raft.CanPropose.

@@ -1,19 +1,25 @@
 package replica
 
-import "errors"
+import (
+	"errors"
+
+	"pacelog/internal/storage/producerstore"
+)
 
 // Producer errors. The attempt that got one wrote nothing.
 var (
-	ErrSequenceGap      = errors.New("an earlier sequence of this producer is missing")
-	ErrDuplicate        = errors.New("the batch was written before, at an offset that is no longer recorded")
-	ErrFencedEpoch      = errors.New("the producer's epoch is older than the stored one")
-	ErrSequenceConflict = errors.New("the sequence is stored with different content")
-	ErrSequenceReused   = errors.New("other records are stored at this sequence; a retry on this connection confirms the new ones")
-	ErrSequenceTooOld   = errors.New("the sequence is below the last stored one and cannot be compared")
-	ErrProducerLimit    = errors.New("the group has reached its limit of producers")
-	ErrProducerMemory   = errors.New("the producer tables have no room for a new producer")
-	ErrStaleGroupCount  = errors.New("the key was mapped with an outdated group count of the topic")
-	ErrProducerOwner    = errors.New("the producer belongs to another user")
+	ErrSequenceGap         = errors.New("an earlier sequence of this producer is missing")
+	ErrDuplicate           = errors.New("the batch was written before, at an offset that is no longer recorded")
+	ErrFencedEpoch         = errors.New("the producer's epoch is older than the stored one")
+	ErrSequenceConflict    = errors.New("the sequence is stored with different content")
+	ErrSequenceReused      = errors.New("other records are stored at this sequence; a retry on this connection confirms the new ones")
+	ErrSequenceTooOld      = errors.New("the sequence is below the last stored one and cannot be compared")
+	ErrProducerLimit       = errors.New("the group has reached its limit of producers")
+	ErrProducerMemory      = errors.New("the producer tables have no room for a new producer")
+	ErrStaleGroupCount     = errors.New("the key was mapped with an outdated group count of the topic")
+	ErrProducerOwner       = errors.New("the producer belongs to another user")
+	ErrProducerLoading     = producerstore.ErrLoading
+	ErrProducerUnavailable = producerstore.ErrIncomplete
 )
 
 // MaxProducerNameBytes bounds NamedProducer.Name.

@@ -26,9 +26,14 @@ func (r *Replica) isStaleGroupCount(groupCount int) bool {
 func (r *Replica) applyGroupCount(entry *raft.Entry) {
 	r.state.GroupCount = decodeVersion(&wire.Reader{Buffer: entry.Data})
 	for _, p := range r.producers.list {
-		if p.key.name != "" {
-			p.beforeGroupCount = &storedAppend{p.epoch, p.window[0].sequence, p.window[0].offset}
-		}
+		p.savePreviousAppend()
+	}
+	r.state.noteGroupCountOffset()
+}
+
+func (p *producer) savePreviousAppend() {
+	if p.key.name != "" {
+		p.beforeGroupCount = &storedAppend{p.epoch, p.window[0].sequence, p.window[0].offset}
 	}
 }
 
@@ -56,10 +61,10 @@ func (r *Replica) FindPreviousAppend(next *NamedProducer, owner uint64) (previou
 		return previous, false, nil
 	}
 	stamp := newStamp(nil, 0, next, owner)
-	p := r.producers.byKey[stamp.key]
+	p, err := r.findCommitted(stamp.key)
 	switch {
 	case p == nil || p.beforeGroupCount == nil:
-		return previous, true, nil
+		return previous, true, err
 	case p.owner != owner:
 		return previous, true, ErrProducerOwner
 	}
@@ -72,20 +77,28 @@ func (r *Replica) FindPreviousAppend(next *NamedProducer, owner uint64) (previou
 	return PreviousAppend{Last: last, Offset: outcome.BaseOffset, IsDuplicate: outcome.IsDuplicate}, true, outcome.Err
 }
 
+func (p *producer) encodePreviousAppend(w *wire.Writer) {
+	if w.PutBool(p.beforeGroupCount != nil); p.beforeGroupCount != nil {
+		w.PutInt(p.beforeGroupCount.epoch)
+		w.PutInt(p.beforeGroupCount.sequence)
+		w.PutInt(p.beforeGroupCount.offset)
+	}
+}
+
+func (p *producer) decodePreviousAppend(r *wire.Reader) {
+	if r.GetBool() {
+		p.beforeGroupCount = &storedAppend{epoch: r.GetInt(), sequence: r.GetInt(), offset: r.GetInt()}
+	}
+}
+
 func (t *producerTable) encodePreviousAppends(w *wire.Writer) {
 	for _, p := range t.list {
-		if w.PutBool(p.beforeGroupCount != nil); p.beforeGroupCount != nil {
-			w.PutInt(p.beforeGroupCount.epoch)
-			w.PutInt(p.beforeGroupCount.sequence)
-			w.PutInt(p.beforeGroupCount.offset)
-		}
+		p.encodePreviousAppend(w)
 	}
 }
 
 func (t *producerTable) decodePreviousAppends(r *wire.Reader) {
 	for _, p := range t.list {
-		if r.GetBool() {
-			p.beforeGroupCount = &storedAppend{epoch: r.GetInt(), sequence: r.GetInt(), offset: r.GetInt()}
-		}
+		p.decodePreviousAppend(r)
 	}
 }

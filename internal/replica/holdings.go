@@ -40,8 +40,9 @@ func (r *Replica) RefreshGaps(coverage *segment.Coverage) {
 	notInMemory := subtractRanges([]segment.Range{{Start: r.state.LogStart, End: r.state.NextOffset}}, r.recent.ranges)
 	h.gaps = subtractRanges(notInMemory, h.coverage.Written)
 	r.Raft.TrimTermStarts(r.state.LogStart)
+	hasDurableRecords := len(subtractRanges(notInMemory, h.coverage.Durable)) == 0
 	r.Raft.SetStatus(raft.Status{
-		IsComplete:       len(subtractRanges(notInMemory, h.coverage.Durable)) == 0 && !r.HasSkippedBatches(),
+		IsComplete:       hasDurableRecords && r.evicted.IsComplete() && !r.HasSkippedBatches(),
 		CompactedThrough: max(h.coverage.CompactedThrough, r.state.LogStart),
 		LogStart:         r.state.LogStart,
 	})

@@ -7,6 +7,7 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/raft"
+	"pacelog/internal/storage/producerstore"
 	"pacelog/internal/wire"
 )
 
@@ -135,7 +136,7 @@ func (p *producer) checkSequence(s *stamp) *Outcome {
 	}
 }
 
-// producerTable is the committed producers, in order of their first append.
+// producerTable is the committed producers that are not evicted, in the order in which they entered it.
 type producerTable struct {
 	list      []*producer
 	byKey     map[producerKey]*producer
@@ -206,42 +207,52 @@ func decodeProducerTable(r *wire.Reader) producerTable {
 	return t
 }
 
-// Expiry holds the leader times, in Unix milliseconds, before which an idle producer is forgotten.
-type Expiry struct {
-	KafkaBefore int64
-	NamedBefore int64
+// Expiry holds the leader times before which an idle producer has expired.
+type Expiry = producerstore.Expiry
+
+func (p *producer) hasExpired(expiry Expiry) bool {
+	return expiry.Covers(p.key.toStoreKey(), p.lastTime)
 }
 
-func (e Expiry) covers(p *producer) bool {
-	if p.key.name != "" {
-		return p.lastTime < e.NamedBefore
-	}
-	return p.lastTime < e.KafkaBefore
-}
-
-// ExpireProducers proposes expiry if it covers any producer. It requires Raft.CanPropose.
+// ExpireProducers proposes to evict the producers that expiry covers, or to forget them unless UsesProducerStore. It
+// requires Raft.CanPropose.
 func (r *Replica) ExpireProducers(expiry Expiry) {
-	if slices.ContainsFunc(r.producers.list, expiry.covers) {
+	var bound int64
+	for _, p := range r.producers.list {
+		if p.hasExpired(expiry) {
+			bound = max(bound, p.getLastOffset()+1)
+		}
+	}
+	switch {
+	case bound == 0:
+	case r.UsesProducerStore():
+		r.proposeEviction(bound)
+	default:
 		var w wire.Writer
-		w.PutInt(expiry.KafkaBefore)
-		w.PutInt(expiry.NamedBefore)
+		expiry.Encode(&w)
 		r.Raft.Propose(raft.Entry{Kind: entryExpiry, Data: w.Buffer})
 	}
 }
 
 func (r *Replica) applyExpiry(entry *raft.Entry) {
-	reader := wire.Reader{Buffer: entry.Data}
-	expiry := Expiry{KafkaBefore: reader.GetInt(), NamedBefore: reader.GetInt()}
-	t := &r.producers
+	expiry := producerstore.DecodeExpiry(&wire.Reader{Buffer: entry.Data})
+	r.producers.deleteMatching(func(p *producer) bool {
+		hasExpired := p.hasExpired(expiry)
+		if hasExpired && mayBeIssued(p.key.id, time.UnixMilli(p.lastTime)) {
+			r.state.MaxExpiredProducerID = max(r.state.MaxExpiredProducerID, p.key.id)
+		}
+		return hasExpired
+	})
+}
+
+// deleteMatching calls isMatch once for each producer, in order.
+func (t *producerTable) deleteMatching(isMatch func(*producer) bool) {
 	t.list = slices.DeleteFunc(t.list, func(p *producer) bool {
-		if !expiry.covers(p) {
+		if !isMatch(p) {
 			return false
 		}
 		delete(t.byKey, p.key)
 		t.nameBytes -= len(p.key.name)
-		if mayBeIssued(p.key.id, time.UnixMilli(p.lastTime)) {
-			r.state.MaxExpiredProducerID = max(r.state.MaxExpiredProducerID, p.key.id)
-		}
 		return true
 	})
 	if len(t.list) < cap(t.list)/4 { // Neither a map nor a slice releases memory by itself.
@@ -252,12 +263,12 @@ func (r *Replica) applyExpiry(entry *raft.Entry) {
 	}
 }
 
-// GetProducerCount returns the number of committed producers.
+// GetProducerCount returns the number of committed producers in memory.
 func (r *Replica) GetProducerCount() int { return len(r.producers.list) }
 
 // GetProducerBytes estimates the memory of the producers, a leader's uncommitted ones included.
 func (r *Replica) GetProducerBytes() int {
-	count := len(r.producers.list)
+	count := len(r.producers.list) + r.evicted.GetStatus().UnwrittenCount
 	if r.Raft.GetRole() == raft.Leader {
 		count += len(r.pendingProducers)
 	}
@@ -267,12 +278,12 @@ func (r *Replica) GetProducerBytes() int {
 // FindProducer returns the last committed append of a named producer and its base offset, or nil. groupCount
 // is as in NamedProducer.
 func (r *Replica) FindProducer(name string, owner uint64, groupCount int) (*NamedProducer, int64, error) {
-	p := r.producers.byKey[producerKey{-1, name}]
+	p, err := r.findCommitted(producerKey{-1, name})
 	switch {
 	case r.isStaleGroupCount(groupCount):
 		return nil, -1, ErrStaleGroupCount
 	case p == nil:
-		return nil, -1, nil
+		return nil, -1, err
 	case p.owner != owner:
 		return nil, -1, ErrProducerOwner
 	}

@@ -58,6 +58,7 @@ func (r *Replica) PlanRecovery(host Host, node raft.Member, knownTerm uint64, st
 		return nil, err
 	}
 	recovered.Raft.SkipTermsAfterRecovery(knownTerm)
+	recovered.inheritEvictions(r)
 	recovered.recent = r.recent
 	recovered.RewindFlush()
 	return recovered, nil

@@ -10,6 +10,7 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/raft"
+	"pacelog/internal/storage/producerstore"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/version"
 	"pacelog/internal/wire"
@@ -35,6 +36,7 @@ type Replica struct {
 	host      Host
 	state     State
 	producers producerTable
+	evicted   producerstore.Store
 	recent    recentBatches
 	holdings  holdings
 	bypass    walBypass
@@ -48,6 +50,7 @@ type Replica struct {
 	proposedSettings       Settings
 	proposedGroupCount     Version
 	proposedClusterVersion version.Cluster
+	proposedEviction       proposedEviction
 	pendingProducers       map[producerKey]*producer
 	waiters                []waiter
 }
@@ -77,16 +80,18 @@ func NewFirstCheckpoint(membership *raft.Membership) *raft.Checkpoint {
 func (r *Replica) GetState() *State { return &r.state }
 
 // EncodeBase writes everything that the WAL must keep for this replica: the consensus state, and the
-// committed batches that are not durable in segments.
+// committed batches and evicted producers that are not durable in the stores.
 func (r *Replica) EncodeBase(w *wire.Writer) {
 	r.recent.encodeUnsynced(w, r.holdings.coverage.Durable, r.state.LogStart)
 	r.Raft.EncodeBase(w)
+	r.evicted.EncodeUnwritten(w)
 }
 
 // EncodeBaseWithoutBatches is EncodeBase as if the store held every committed batch.
 func (r *Replica) EncodeBaseWithoutBatches(w *wire.Writer) {
 	new(recentBatches).encodeUnsynced(w, nil, 0)
 	r.Raft.EncodeBase(w)
+	r.evicted.EncodeUnwritten(w)
 }
 
 // DecodeBase restores a replica from what EncodeBase wrote. Batches alias reader's buffer.
@@ -94,16 +99,25 @@ func DecodeBase(host Host, reader *wire.Reader) (*Replica, error) {
 	r := newReplica(host)
 	r.recent.decode(reader)
 	var err error
-	r.Raft, err = raft.DecodeBase(host, r, reader)
-	return r, err
+	if r.Raft, err = raft.DecodeBase(host, r, reader); err != nil {
+		return r, err
+	}
+	r.evicted.DecodeUnwritten(reader)
+	return r, reader.Err
 }
 
 // IsWellFormed implements raft.StateMachine. The leader has validated the records themselves.
 func (r *Replica) IsWellFormed(entry *raft.Entry) bool {
+	if entry.Kind == entryRestore {
+		return isWellFormedRestore(entry)
+	}
 	if entry.Kind != entryBatch && entry.Kind != entryNamedBatch {
 		return entry.Kind >= raft.EntryLeader && entry.Kind < entryKindEnd
 	}
-	data, _ := splitBatchEntry(entry)
+	data, named := splitBatchEntry(entry)
+	if named != nil && len(named.Name) > MaxProducerNameBytes {
+		return false
+	}
 	return len(data) >= batch.HeaderBytes && data.GetSize() == len(data) && data.GetOffsetCount() > 0
 }
 
@@ -123,6 +137,12 @@ func (r *Replica) Apply(entry *raft.Entry) int64 {
 		r.applyGroupCount(entry)
 	case entryClusterVersion:
 		r.applyClusterVersion(entry)
+	case entryEviction:
+		r.applyEviction(entry)
+	case entryRestore:
+		r.applyRestore(entry)
+	case entryDrop:
+		r.applyDrop(entry)
 	case raft.EntryLeader:
 		r.state.applyLeaderChange(entry)
 	case raft.EntryMembership: // consensus applies it
@@ -136,13 +156,17 @@ func (r *Replica) applyBatch(entry *raft.Entry) {
 	data, stamp := decodeBatchEntry(entry)
 	if stamp.isIdempotent() {
 		r.producers.getOrCreate(stamp.key).record(&stamp, data.GetBaseOffset(), entry.Time)
-		if pending := r.pendingProducers[stamp.key]; pending != nil && pending.lastIndex <= entry.Index {
-			delete(r.pendingProducers, stamp.key)
-			pendingProducerPool.Put(pending)
-		}
+		r.releasePending(stamp.key, entry.Index)
 	}
 	r.recent.add(segment.Batch{Data: data, AppendTime: entry.Time, DigestBefore: r.state.Digest})
 	r.state.NextOffset, r.state.Digest = data.GetNextOffset(), data.ExtendDigest(r.state.Digest)
+}
+
+func (r *Replica) releasePending(key producerKey, appliedIndex uint64) {
+	if pending := r.pendingProducers[key]; pending != nil && pending.lastIndex <= appliedIndex {
+		delete(r.pendingProducers, key)
+		pendingProducerPool.Put(pending)
+	}
 }
 
 // NewLeaderEntry implements raft.StateMachine. The new leader's uncommitted entries will commit, so
@@ -151,6 +175,7 @@ func (r *Replica) NewLeaderEntry(cause raft.Cause) raft.Entry {
 	r.proposedOffset, r.pendingProducers = r.state.NextOffset, map[producerKey]*producer{}
 	r.proposedSettings, r.proposedGroupCount = r.state.Settings, r.state.GroupCount
 	r.proposedClusterVersion = r.state.GetClusterVersion()
+	r.proposedEviction = proposedEviction{bound: r.state.evictions.bound}
 	entries := r.Raft.GetUncommittedEntries()
 	for i := range entries {
 		switch entry := &entries[i]; entry.Kind {
@@ -160,6 +185,10 @@ func (r *Replica) NewLeaderEntry(cause raft.Cause) raft.Entry {
 			r.proposedClusterVersion = decodeClusterVersion(entry)
 		case entryGroupCount:
 			r.proposedGroupCount = decodeVersion(&wire.Reader{Buffer: entry.Data})
+		case entryEviction:
+			r.noteProposedEviction(entry)
+		case entryRestore:
+			r.noteProposedRestore(entry)
 		case entryBatch, entryNamedBatch:
 			data, stamp := decodeBatchEntry(entry)
 			r.recordPending(data, &stamp, entry.Index)

@@ -16,6 +16,9 @@ const (
 	entrySettings                                    // a Settings
 	entryGroupCount                                  // a Version whose Number is the topic's group count
 	entryClusterVersion                              // a version.Cluster
+	entryEviction                                    // its number, and the offset below which a last append is evicted
+	entryRestore                                     // the whole state of one producer
+	entryDrop                                        // the Expiry of the evicted producers that are forgotten
 
 	entryKindEnd // kinds from here on are never stored or acknowledged
 )
@@ -51,6 +54,7 @@ type State struct {
 	LeaderChanges        []LeaderChange
 	Settings             Settings
 	GroupCount           Version
+	evictions            evictionState
 	LastRecovery         Recovery // zero if there was none
 
 	clusterVersion version.Cluster // 0 until the group has committed one
@@ -134,5 +138,6 @@ func (r *Replica) DecodeState(encoded []byte) (func(), error) {
 	return func() {
 		r.noteCheckpointInstall()
 		r.state, r.producers = state, producers
+		r.evicted.SetCommitted(state.evictions.count, state.evictions.dropped)
 	}, reader.Err
 }

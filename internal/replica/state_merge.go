@@ -63,6 +63,8 @@ func (r *Replica) EncodeSharedState(request *StateRequest) ([]byte, error) {
 	if r.state.NextOffset > sharedEnd {
 		shared.state = State{MaxExpiredProducerID: -1} // it results from another history
 	}
+	shared.producers.addUnwrittenProducers(&shared.evicted)
+	shared.producers.addUnwrittenProducers(&r.evicted)
 	needsPreviousAppends := request.GroupCount.IsBefore(shared.state.GroupCount)
 	var producers producerTable
 	for _, p := range shared.producers.list {
@@ -104,6 +106,7 @@ func (r *Replica) mergeState(shared SharedState) {
 	state.CompactionPoint = max(state.CompactionPoint, min(other.CompactionPoint, state.NextOffset))
 	state.PurgePoint = max(state.PurgePoint, min(other.PurgePoint, state.CompactionPoint))
 	state.MaxExpiredProducerID = max(state.MaxExpiredProducerID, other.MaxExpiredProducerID)
+	state.evictions.mergeState(other.evictions)
 	if state.Settings.Version.IsBefore(other.Settings.Version) {
 		state.Settings = other.Settings
 	}

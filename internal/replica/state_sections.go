@@ -15,6 +15,7 @@ type stateSection struct {
 // stateSections is ordered by tag. A section that an encoding lacks keeps its zero value.
 var stateSections = []stateSection{
 	{1, (*State).encodeLastRecovery, (*State).decodeLastRecovery},
+	{2, encodeEvictionState, decodeEvictionState},
 }
 
 // encodeSections follows the fields of version.Cluster2, and writes nothing in that version.

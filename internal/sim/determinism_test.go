@@ -23,7 +23,7 @@ var orderIndependentFunctions = strings.Fields(`
 	controller.GetACLs controller.checkCapacity controller.getNodeCount controller.getRackLimit
 	memfs.copyEntries
 	node.GetLiveNodes node.areAllGroupsHeld node.getPlacements node.publishCatalog
-	replica.checkSequence
+	replica.hasProducerCount
 	sim.addReportCounts sim.decommissionNode sim.noteIncarnation sim.recordTopicConfigs
 `)
 

@@ -141,6 +141,9 @@ func (s *Store) refreshGaps() {
 // HasGaps reports whether the store lacks a committed eviction. Runs count once it has loaded them.
 func (s *Store) HasGaps() bool { return len(s.gaps) > 0 }
 
+// GetGaps returns the committed evictions that the store lacks.
+func (s *Store) GetGaps() []segment.Range { return s.gaps }
+
 // IsComplete reports whether every committed eviction is in a run or in the WAL.
 func (s *Store) IsComplete() bool {
 	return !s.HasGaps() && !slices.ContainsFunc(s.unwritten, func(e *eviction) bool { return e.isVolatile })

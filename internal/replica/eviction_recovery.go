@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"math"
+
+	"pacelog/internal/storage/producerstore"
+	"pacelog/internal/version"
+)
+
+// addUnwrittenProducers extends a table that is shared with a replica being recovered by the producers that source
+// has evicted but cannot serve from a file.
+func (t *producerTable) addUnwrittenProducers(source *producerstore.Store) {
+	source.VisitUnwritten(func(record *producerstore.Record) {
+		if p, err := decodeEvicted(record); err == nil && t.byKey[p.key] == nil {
+			*t.getOrCreate(p.key) = *p
+		}
+	})
+}
+
+// RequireSharedEvictions makes the producer store of a replica being recovered fetch the evictions that only states
+// know of too. It reports whether the store is needed.
+func (r *Replica) RequireSharedEvictions(states []SharedState) bool {
+	count := r.state.evictions.count
+	for _, shared := range states {
+		count = max(count, shared.replica.state.evictions.count)
+	}
+	r.evicted.SetCommitted(count, r.state.evictions.dropped)
+	return count > 0 || r.NewStateRequest() != nil
+}
+
+func (s *evictionState) mergeState(other evictionState) {
+	s.count, s.bound, s.maxID = max(s.count, other.count), max(s.bound, other.bound), max(s.maxID, other.maxID)
+	s.mergeDropped(other.dropped)
+}
+
+// inheritEvictions gives a recovered replica the producer store of source, whose directory it takes over.
+func (r *Replica) inheritEvictions(source *Replica) {
+	state := &r.state.evictions
+	count, hasLoss := r.evicted.InheritEvictions(&source.evicted)
+	if count == 0 {
+		return
+	}
+	r.state.clusterVersion = max(r.state.clusterVersion, version.Cluster3) // a salvaged WAL may lack that entry
+	hasUnappliedEntries := count > state.count || source.firstUnappliedOffset != nil
+	if state.count = count; hasUnappliedEntries {
+		// Those entries may have evicted any producer, in a newer state than the table has. The store selects the newer.
+		state.bound, state.maxID = r.state.NextOffset, math.MaxInt64
+		for range (len(r.producers.list) + maxEvictionLength - 1) / maxEvictionLength {
+			r.moveToStore(state.count, state.bound, source.Raft.GetLastTerm())
+		}
+	}
+	if hasLoss {
+		r.permitResuming(r.host.GetWallTime())
+	}
+}
