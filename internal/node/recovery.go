@@ -263,7 +263,7 @@ func (g *group) prepareRecovery(request RecoveryRequest, done func([]replica.Sha
 		if err != nil {
 			finish(nil, err)
 		} else {
-			g.fetchSharedStates(request.Donors, nil, finish)
+			g.collectLostState(request.Donors, finish)
 		}
 	})
 }

@@ -168,12 +168,7 @@ func (n *Node) readQuarantined(request copyRead, current identity) ([]segment.Bl
 			continue
 		}
 		blocks, _, err := store.ReadBlocks(request.Offsets, fillChunkBytes)
-		if errors.Is(err, vfs.ErrDamaged) {
-			// The gap must be durable, or every later plan would choose the same block again.
-			_, syncErr := store.Sync()
-			_, _, deleteErr := store.DeleteStep(0) // a file without any intact range
-			err = errors.Join(fmt.Errorf("%w; repeat the command", err), syncErr, deleteErr)
-		}
+		err = saveDamage(store, err)
 		_ = store.Close() // nothing is unsynced
 		if !errors.Is(err, segment.ErrNotHeld) {
 			return blocks, err
@@ -198,4 +193,14 @@ func (n *Node) encodeSalvaged(g *group, readErr error, request copyRead) ([]segm
 
 func newMissingCopyError(id ids.Group, storeID uint64) error {
 	return fmt.Errorf("no copy of group %d has store ID %016x", id, storeID)
+}
+
+// saveDamage makes the gap durable if err reports one, so that the next plan does not count on that range.
+func saveDamage(store *segment.Store, err error) error {
+	if !errors.Is(err, vfs.ErrDamaged) {
+		return err
+	}
+	_, syncErr := store.Sync()
+	_, _, deleteErr := store.DeleteStep(0) // a file without any intact range
+	return errors.Join(fmt.Errorf("%w; repeat the command", err), syncErr, deleteErr)
 }

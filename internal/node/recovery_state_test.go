@@ -100,3 +100,25 @@ func TestRecoveryTakesNoSequenceFromReplacedEntries(t *testing.T) {
 	require.False(t, s.appendIdempotently(true, 0, "replaced").IsDuplicate)
 	s.requireConvergence("late", "replaced")
 }
+
+func TestRecoveryTakesKafkaSequencesFromSegments(t *testing.T) {
+	s := newScenarioWithMemory(t, 128<<20)
+	source := s.third
+	s.appendIdempotently(false, 0, "value-0")
+	s.runFor(time.Second)
+	source.loop.Post(source.getGroup().syncEverything)
+	s.runFor(time.Second)
+	s.cutPower(s.members...)
+	s.leader.fs, s.second.fs = memfs.New(2), memfs.New(2)
+	damageWAL(t, source.fs, "value-0")
+	s.start(s.members...)
+	for _, id := range []ids.Group{ids.MetadataGroup, testGroup} {
+		s.awaitCall(func(done func(error)) {
+			source.node.RecoverGroup(RecoveryRequest{Group: id, FromQuarantine: true}, done)
+		})
+		s.runFor(2 * time.Second)
+	}
+	require.True(t, s.appendIdempotently(false, 0, "value-0").IsDuplicate)
+	s.appendIdempotently(false, 1, "value-1")
+	s.requireConvergence("value-0", "value-1")
+}

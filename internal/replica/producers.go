@@ -113,7 +113,7 @@ func (p *producer) record(s *stamp, offset, appendTime int64) {
 // checkSequence returns nil if s is the producer's next append, and otherwise the outcome of s.
 func (p *producer) checkSequence(s *stamp) *Outcome {
 	switch {
-	case p.owner != s.owner:
+	case !p.isOwnedBy(s.owner):
 		return &Outcome{Err: ErrProducerOwner}
 	case s.epoch < p.epoch:
 		return &Outcome{Err: ErrFencedEpoch}

@@ -143,21 +143,27 @@ func mergeProducers(newer, older producer) producer {
 	if newer.windowCount == 0 || newer.window[0].offset < older.window[0].offset {
 		newer, older = older, newer
 	}
-	if older.windowCount == 0 || older.epoch != newer.epoch || older.owner != newer.owner {
+	if older.windowCount > 0 && newer.owner == unknownOwner {
+		newer.owner = older.owner
+	}
+	if older.windowCount == 0 || older.epoch != newer.epoch || !older.isOwnedBy(newer.owner) {
 		return newer
 	}
-	distance := newer.window[0].sequence - older.window[0].sequence
-	isKafka := newer.key.name == ""
-	if isKafka && distance&sequenceMask > sequenceMask/2 || !isKafka && distance < 0 {
-		return newer // the producer expired, and started again at a lower sequence
+	appends := slices.Concat(newer.window[:newer.windowCount], older.window[:older.windowCount])
+	// Of two checks of one append, the higher has a fingerprint.
+	slices.SortFunc(appends, func(a, b rememberedAppend) int {
+		return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(b.check, a.check))
+	})
+	// record forgets what precedes a batch that neither has, so the retry of a lost batch is no duplicate.
+	merged := newer
+	merged.windowCount, merged.sequenceCount = 0, 0
+	for _, next := range slices.CompactFunc(appends, func(a, b rememberedAppend) bool { return a.offset == b.offset }) {
+		merged.record(&stamp{newer.key, newer.owner, newer.epoch, next.sequence, next.check}, next.offset, newer.lastTime)
+		for _, part := range []*producer{&newer, &older} {
+			if part.window[0].offset == next.offset {
+				merged.sequenceCount = max(merged.sequenceCount, part.sequenceCount)
+			}
+		}
 	}
-	if isKafka {
-		addedCount := distance&sequenceMask + newer.getLastOffsetCount() - older.getLastOffsetCount()
-		newer.sequenceCount = max(newer.sequenceCount, older.sequenceCount+addedCount)
-	}
-	window := slices.Concat(newer.window[:newer.windowCount], older.window[:older.windowCount])
-	slices.SortStableFunc(window, func(a, b rememberedAppend) int { return cmp.Compare(b.offset, a.offset) })
-	window = slices.CompactFunc(window, func(a, b rememberedAppend) bool { return a.offset == b.offset })
-	newer.windowCount = copy(newer.window[:], window)
-	return newer
+	return merged
 }
