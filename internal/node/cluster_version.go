@@ -57,7 +57,7 @@ func (n *Node) getMaxClusterVersions() map[ids.Node]version.Cluster {
 
 // raiseClusterVersion follows the catalog or a peer, whichever shows a finalization first.
 func (n *Node) raiseClusterVersion(target version.Cluster) {
-	if target <= n.GetClusterVersion() || n.version.isRaising || n.control.isJoining || n.isStopped {
+	if target <= n.GetClusterVersion() || n.version.isRaising || n.identity.Cluster == 0 || n.isStopped {
 		return
 	}
 	n.version.isRaising = true

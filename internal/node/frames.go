@@ -158,7 +158,7 @@ func (h *frameHandler) HandleFrame(id ids.Node, lane transport.Lane, payload []b
 	if p.lastHeard != 0 && n.now() < p.healthExpiry {
 		p.lastHeard = n.now()
 	}
-	if peerVersion > n.identity.Format && (n.identity.Cluster != 0 || n.control.isJoining) {
+	if peerVersion > n.identity.Format {
 		if len(r.Buffer) > 0 {
 			n.version.deferFrame(deferredFrame{id, lane, payload})
 		}
