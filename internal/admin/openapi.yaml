@@ -902,6 +902,8 @@ components:
           type: integer
         held_transfer:
           type: string
+        is_changing:
+          type: boolean
         is_in_step:
           type: boolean
         last_index:
@@ -979,6 +981,8 @@ components:
           type: integer
         max_uncompacted_bytes:
           type: integer
+        not_ready_reason:
+          type: string
         problems:
           items:
             type: string

@@ -10,9 +10,6 @@ import (
 	"pacelog/internal/node"
 )
 
-// maxFollowerLag is the number of entries that a follower with a gap may be behind and still be relied on.
-const maxFollowerLag = 1000
-
 func (s *Service) checkSafeToStop(request *http.Request, body *api.NodeSelection) (*api.SafeToStop, error) {
 	catalog, nodes, err := s.selectNodes(*body)
 	if err != nil {
@@ -43,7 +40,8 @@ func (c *clusterState) checkSafeToStop(nodes []ids.Node, groups []ids.Group) *ap
 		voterCount, remainingVoterCount, completeCount := c.countRemaining(leader, nodes)
 		if remainingVoterCount <= voterCount/2 {
 			losingMajority = append(losingMajority, name)
-		} else if c.getView(id).IsChanging { // it needs two majorities, and the report does not tell the sides apart
+		} else if leader.IsChanging || c.getView(id).IsChanging {
+			// It needs two majorities, and the report does not tell the sides apart.
 			changing = append(changing, name)
 		}
 		if completeCount == 0 {
@@ -65,8 +63,8 @@ func (c *clusterState) checkSafeToStop(nodes []ids.Node, groups []ids.Group) *ap
 	return result
 }
 
-// countRemaining counts a group's voters, those that would still acknowledge appends once stopped are
-// down, and the members that would still hold every record.
+// countRemaining counts a group's voters, and the voters and members that would still hold everything durably once
+// stopped are down. A voter with a gap does not count: the disk of a stopped node may never return.
 func (c *clusterState) countRemaining(leader *node.ReplicaReport, stopped []ids.Node) (voterCount, remainingVoterCount, completeCount int) {
 	for _, member := range leader.Members {
 		report := c.reports[member.Node]
@@ -74,12 +72,11 @@ func (c *clusterState) countRemaining(leader *node.ReplicaReport, stopped []ids.
 		if member.IsVoter {
 			voterCount++
 		}
-		// A replica with a gap is not in step, but counts for quorum as long as it follows the tail.
-		isFollowing := member.IsInStep || member.HasGap && member.MatchIndex > 0 && member.MatchIndex+maxFollowerLag >= leader.CommitIndex
-		if isRunning && member.IsVoter && isFollowing {
+		holdsLog := isRunning && member.IsInStep
+		if holdsLog && member.IsVoter {
 			remainingVoterCount++
 		}
-		if isRunning && member.IsInStep && !member.HasGap {
+		if holdsLog {
 			completeCount++
 		}
 	}

@@ -139,13 +139,15 @@ func TestSafeToStopRules(t *testing.T) {
 		majorityCount, completeCopyCount int
 	}{
 		"healthy":                 {func(*testState, []node.MemberReport) {}, true, 0, 0},
-		"another has a gap":       {func(_ *testState, m []node.MemberReport) { m[1].HasGap, m[1].IsInStep = true, false }, true, 0, 0},
+		"another has a gap":       {func(_ *testState, m []node.MemberReport) { m[1].HasGap, m[1].IsInStep = true, false }, false, 1, 0},
 		"another does not follow": {func(_ *testState, m []node.MemberReport) { m[1].IsInStep = false }, false, 1, 0},
 		"another never answered": {func(_ *testState, m []node.MemberReport) {
 			m[1].HasGap, m[1].IsInStep, m[1].MatchIndex = true, false, 0
 		}, false, 1, 0},
-		"another was wiped":         {func(_ *testState, m []node.MemberReport) { m[1].Incarnation = 8 }, false, 1, 0},
-		"both others have gaps":     {func(_ *testState, m []node.MemberReport) { m[1].HasGap, m[2].HasGap = true, true }, false, 0, 1},
+		"another was wiped": {func(_ *testState, m []node.MemberReport) { m[1].Incarnation = 8 }, false, 1, 0},
+		"both others have gaps": {func(_ *testState, m []node.MemberReport) {
+			m[1].HasGap, m[1].IsInStep, m[2].HasGap, m[2].IsInStep = true, false, true, false
+		}, false, 1, 1},
 		"another is down":           {func(s *testState, m []node.MemberReport) { s.stopNode(m[1].Node) }, false, 1, 0},
 		"the leader did not answer": {func(s *testState, m []node.MemberReport) { s.stopNode(m[0].Node) }, false, 0, 0},
 		"the membership is joint":   {func(s *testState, _ []node.MemberReport) { s.views[2].IsChanging = true }, false, 0, 0},

@@ -58,6 +58,8 @@ func (r *testReplica) ReleaseStore()                { r.acquiredCount-- }
 func (r *testReplica) GetRedundancy() int           { return r.redundancy }
 func (r *testReplica) IsUrgent() bool               { return r.isUrgent }
 
+func (r *testReplica) CanServeAs(replicaID uint64) bool { return replicaID == uint64(r.node.id)+1 }
+
 func (r *testReplica) GetGaps() (gaps []segment.Range) {
 	next, end := r.log.Start, r.log.End-int64(len(r.unflushed))
 	for _, held := range append(slices.Clone(r.store.GetCoverage().Written), segment.Range{Start: end}) {
@@ -72,7 +74,7 @@ func (r *testReplica) GetGaps() (gaps []segment.Range) {
 func (r *testReplica) GetSources() (sources []Source) {
 	for _, node := range r.node.cluster.nodes {
 		if node != r.node && !node.isDown {
-			sources = append(sources, Source{Node: node.id, IsLeader: node.id == leaderID})
+			sources = append(sources, Source{Node: node.id, ReplicaID: uint64(node.id) + 1, IsLeader: node.id == leaderID})
 		}
 	}
 	return sources

@@ -10,8 +10,17 @@ import (
 
 // Source is a live member of a group on another node.
 type Source struct {
-	Node     ids.Node
-	IsLeader bool
+	Node ids.Node
+	// ReplicaID names the member. Its node may still hold a removed replica, with keys whose tombstones are purged.
+	ReplicaID uint64
+	IsVoter   bool
+	IsLeader  bool
+}
+
+// isSenderOf reports whether o comes from this member. An offer of version 0.2.0 names no replica; the node of a
+// voter has replaced any earlier one.
+func (s Source) isSenderOf(o offer) bool {
+	return s.Node == o.Node && (s.ReplicaID == o.ReplicaID || o.ReplicaID == 0 && s.IsVoter)
 }
 
 // Replica is a local replica whose store is open, as the engine sees it on the loop.
@@ -21,6 +30,8 @@ type Replica interface {
 	ReleaseStore()
 	// GetGaps returns the committed ranges that are neither in memory nor written to the store, oldest first.
 	GetGaps() []segment.Range
+	// CanServeAs reports whether this is the replica that a receiver addresses. Version 0.2.0 sends replicaID 0.
+	CanServeAs(replicaID uint64) bool
 	// GetSources returns the other members that are alive.
 	GetSources() []Source
 	// GetRedundancy returns how many other live members are known to be complete.

@@ -35,7 +35,9 @@ type message struct {
 	byteCount   int64
 	estimate    segment.Estimate
 	streamCount int64
-	blocks      []byte
+	// replicaID is the source's replica. It takes the place of blocks, which version 0.2.0 ignores outside a chunk.
+	replicaID uint64
+	blocks    []byte
 }
 
 // encodeHeader returns everything but blocks, which follow it to the end of the payload.
@@ -47,6 +49,9 @@ func (m *message) encodeHeader() []byte {
 	writer.PutUint(m.sequence)
 	for _, field := range m.getIntegerFields() {
 		writer.PutInt(*field)
+	}
+	if m.replicaID != 0 {
+		writer.PutUint(m.replicaID)
 	}
 	return writer.Buffer
 }
@@ -70,6 +75,9 @@ func decodeMessage(payload []byte) (message, error) {
 	if m.kind == 0 || m.kind >= kindLimit || m.offsets.Start > m.offsets.End ||
 		m.byteCount > transport.MaxFrameBytes || m.estimate.StoredBytes > maxStoredBytes {
 		reader.Fail()
+	}
+	if m.kind != kindChunk && len(reader.Buffer) > 0 {
+		m.replicaID = reader.GetUint()
 	}
 	m.blocks = reader.Buffer
 	return m, reader.Err

@@ -43,12 +43,13 @@ type candidate struct {
 
 // plan is the source and form for the rest of a gap.
 type plan struct {
-	source   ids.Node
-	form     string
-	bytes    int64
-	seconds  float64
-	cost     float64
-	decision string
+	source    ids.Node
+	replicaID uint64
+	form      string
+	bytes     int64
+	seconds   float64
+	cost      float64
+	decision  string
 	// compactedEnd is the end of the source's snapshot records.
 	compactedEnd int64
 }
@@ -92,7 +93,10 @@ func choosePlan(gap segment.Range, candidates []candidate, current ids.Node) (pl
 
 func estimatePlan(gap segment.Range, c candidate, bytesPerOffset float64) plan {
 	bytes := c.getBytesFrom(gap.Start) + bytesPerOffset*float64(max(gap.End-c.estimate.End, 0))
-	p := plan{source: c.Node, form: formEntries, bytes: int64(min(bytes, 1<<47)), compactedEnd: c.estimate.CompactedEnd}
+	p := plan{
+		source: c.Node, replicaID: c.ReplicaID, form: formEntries,
+		bytes: int64(min(bytes, 1<<47)), compactedEnd: c.estimate.CompactedEnd,
+	}
 	if c.estimate.CompactedEnd > gap.Start {
 		p.form = formSnapshot
 	}

@@ -179,11 +179,14 @@ func (r *receiver) refreshBackfill(b *backfill) {
 	b.sources = slices.DeleteFunc(slices.Clone(replica.GetSources()), func(source Source) bool {
 		return r.options.LeaderOnly && !source.IsLeader
 	})
+	if b.stream != nil && !slices.ContainsFunc(b.sources, b.stream.isServedBy) {
+		r.closeStream(b)
+	}
 	if now >= b.getNextQueryTime() {
 		b.queryTime, b.missingOffers = now, len(b.sources)
 		b.queryInterval = min(max(2*b.queryInterval, minQueryInterval), maxQueryInterval)
 		for _, source := range b.sources {
-			r.sendMessage(source.Node, message{kind: kindQuery, group: b.group, offsets: b.gap})
+			r.sendMessage(source.Node, message{kind: kindQuery, group: b.group, offsets: b.gap, replicaID: source.ReplicaID})
 		}
 	}
 	r.updatePlan(b, replica)
@@ -220,7 +223,9 @@ func (r *receiver) handleOffer(peer ids.Node, m *message) {
 		return
 	}
 	b.removeOffer(peer)
-	b.offers = append(b.offers, offer{Source: Source{Node: peer}, start: m.offsets.Start, estimate: m.estimate, streamCount: m.streamCount})
+	b.offers = append(b.offers, offer{
+		Source: Source{Node: peer, ReplicaID: m.replicaID}, start: m.offsets.Start, estimate: m.estimate, streamCount: m.streamCount,
+	})
 	if b.missingOffers--; b.missingOffers <= 0 {
 		r.updatePlan(b, replica)
 		r.startStreams()
@@ -260,7 +265,7 @@ func (r *receiver) updatePlan(b *backfill, replica Replica) {
 func (r *receiver) getCandidates(b *backfill) []candidate {
 	candidates := make([]candidate, 0, len(b.offers))
 	for _, o := range b.offers {
-		index := slices.IndexFunc(b.sources, func(source Source) bool { return source.Node == o.Node })
+		index := slices.IndexFunc(b.sources, func(source Source) bool { return source.isSenderOf(o) })
 		if index < 0 {
 			continue
 		}

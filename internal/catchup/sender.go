@@ -27,6 +27,7 @@ const (
 type outboundStream struct {
 	peer         ids.Node
 	group        ids.Group
+	replicaID    uint64
 	id           uint64
 	unread       segment.Range
 	blocks       []segment.Block // read and not sent
@@ -80,14 +81,23 @@ func (s *sender) findStream(peer ids.Node, m *message) *outboundStream {
 	return nil
 }
 
+// findReplica returns nil unless the local replica of group is the one that the receiver addresses.
+func (s *sender) findReplica(group ids.Group, replicaID uint64) Replica {
+	if replica := s.host.GetReplica(group); replica != nil && replica.CanServeAs(replicaID) {
+		return replica
+	}
+	return nil
+}
+
 func (s *sender) handleQuery(peer ids.Node, query *message) {
 	reply := message{kind: kindOffer, group: query.group, offsets: query.offsets, estimate: segment.Estimate{End: query.offsets.Start}}
+	reply.replicaID = query.replicaID
 	for _, stream := range s.streams {
 		if stream.peer != peer || stream.group != query.group {
 			reply.streamCount++
 		}
 	}
-	if replica := s.host.GetReplica(query.group); replica != nil {
+	if replica := s.findReplica(query.group, query.replicaID); replica != nil {
 		reply.estimate = replica.AcquireStore().EstimateRange(query.offsets)
 		replica.ReleaseStore()
 		heldEnd := reply.estimate.End
@@ -107,7 +117,9 @@ func (s *sender) handleRequest(peer ids.Node, request *message) {
 			s.sendMessage(peer, message{kind: kindRefusal, group: request.group, stream: request.stream})
 			return
 		}
-		stream = &outboundStream{peer: peer, group: request.group, id: request.stream, unread: request.offsets}
+		stream = &outboundStream{
+			peer: peer, group: request.group, replicaID: request.replicaID, id: request.stream, unread: request.offsets,
+		}
 		s.streams = append(s.streams, stream)
 	}
 	stream.activeTime = s.loop.Now()
@@ -203,7 +215,7 @@ func (s *sender) startReads() {
 }
 
 func (s *sender) readBlocks(stream *outboundStream, readBytes int64) {
-	replica := s.host.GetReplica(stream.group)
+	replica := s.findReplica(stream.group, stream.replicaID)
 	if stream.isExhausted = replica == nil || stream.unread.Start >= stream.unread.End; stream.isExhausted {
 		return
 	}

@@ -53,6 +53,7 @@ func releaseReservations(reservations *[]reservation, sequence uint64) (bytes in
 // inboundStream is the receiver's end of a transfer. Its position is the start of the backfill's gap.
 type inboundStream struct {
 	source         ids.Node
+	replicaID      uint64
 	id             uint64
 	end            int64
 	lastSequence   uint64
@@ -65,6 +66,10 @@ type inboundStream struct {
 	waitStart time.Duration
 	// hasDelivered allows pipelining. Until then one request is outstanding, which nothing can overtake.
 	hasDelivered bool
+}
+
+func (s *inboundStream) isServedBy(source Source) bool {
+	return source.Node == s.source && source.ReplicaID == s.replicaID
 }
 
 // sourceSpeed is a decaying sum of what a source delivered and of the time spent waiting for it.
@@ -113,7 +118,7 @@ func (r *receiver) getSourceSpeed(source ids.Node) float64 {
 
 func (r *receiver) openStream(b *backfill) {
 	r.lastStreamID++
-	b.stream = &inboundStream{source: b.plan.source, id: r.lastStreamID, end: b.gap.End}
+	b.stream = &inboundStream{source: b.plan.source, replicaID: b.plan.replicaID, id: r.lastStreamID, end: b.gap.End}
 	r.running = append(r.running, b)
 	if b.lastSource == b.plan.source {
 		return
@@ -182,7 +187,7 @@ func (r *receiver) sendRequests() {
 		stream.lastSequence++
 		if !r.sendMessage(stream.source, message{
 			kind: kindRequest, group: b.group, stream: stream.id, sequence: stream.lastSequence,
-			offsets: segment.Range{Start: b.gap.Start, End: stream.end}, byteCount: bytes,
+			offsets: segment.Range{Start: b.gap.Start, End: stream.end}, byteCount: bytes, replicaID: stream.replicaID,
 		}) {
 			b.removeOffer(stream.source)
 			r.closeStream(b)

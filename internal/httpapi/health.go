@@ -26,10 +26,8 @@ func (s *Server) getReadiness(w http.ResponseWriter, r *http.Request, _ *auth.Pr
 	case report.IsReady:
 		writeJSON(w, http.StatusOK, &healthResponse{Status: "ready"})
 		return nil
-	case report.Cluster == 0:
-		return newError(errUnavailable, "the node has not joined a cluster")
 	default:
-		return newError(errUnavailable, "the node is catching up: %d of %d replicas are in step", report.InStepCount, report.ReplicaCount)
+		return newError(errUnavailable, "%s", report.NotReadyReason)
 	}
 }
 

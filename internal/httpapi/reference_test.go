@@ -48,8 +48,7 @@ func TestOpenAPIListsEveryRouteAndParameter(t *testing.T) {
 func TestReadinessFollowsTheReport(t *testing.T) {
 	cluster := newFakeCluster(t)
 	server := cluster.startServer(1, Config{})
-	server.sendGet("/readyz").requireError(errUnavailable, "not joined")
-	cluster.update(func() { cluster.report = node.Report{Cluster: 1, ReplicaCount: 5, InStepCount: 3} })
+	cluster.update(func() { cluster.report = node.Report{NotReadyReason: "3 of 5 replicas are in step"} })
 	server.sendGet("/readyz").requireError(errUnavailable, "3 of 5")
 	cluster.update(func() { cluster.report.IsReady = true })
 	server.sendGet("/readyz").requireOK()

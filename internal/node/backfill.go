@@ -38,6 +38,14 @@ func (b *backfillReplica) RequestFlush() { (*group)(b).flushEverything() }
 
 func (b *backfillReplica) IsUrgent() bool { return b.ledTerm != 0 || b.node.now() < b.urgentUntil }
 
+// CanServeAs takes a live leader as the proof of membership if the receiver names no replica.
+func (b *backfillReplica) CanServeAs(replicaID uint64) bool {
+	if replicaID == 0 {
+		return b.Raft.GetLeader() != ids.NoNode
+	}
+	return replicaID == uint64(b.Raft.GetSelf().ID)
+}
+
 func (b *backfillReplica) GetSources() []catchup.Source {
 	if (*group)(b).mustPauseBackfill() {
 		return nil
@@ -48,7 +56,9 @@ func (b *backfillReplica) GetSources() []catchup.Source {
 		// The metadata group has a learner on every node; its voters are enough. After a recovery, a learner's
 		// node may still answer from an old replica, with other records at the same offsets.
 		if link.CanReach(member) && (member.CanVote() || b.id != ids.MetadataGroup && raft.GetGeneration(b.Raft.GetTerm()) == 0) {
-			sources = append(sources, catchup.Source{Node: member.Node, IsLeader: member.Node == b.Raft.GetLeader()})
+			sources = append(sources, catchup.Source{
+				Node: member.Node, ReplicaID: uint64(member.ID), IsVoter: member.CanVote(), IsLeader: member.Node == b.Raft.GetLeader(),
+			})
 		}
 	}
 	return sources

@@ -160,15 +160,19 @@ func (n *Node) serveCatalogEnd(_ []byte, reply func([]byte)) {
 	})
 }
 
-func (n *Node) requestLeaderConfirmations(leader ids.Node, groups []ids.Group, topicIDs map[ids.Group][16]byte) {
+func encodeGroupIDs(groups []ids.Group) []byte {
 	var request wire.Writer
 	request.PutCount(len(groups))
 	for _, id := range groups {
 		request.PutUint(uint64(id))
 	}
+	return request.Buffer
+}
+
+func (n *Node) requestLeaderConfirmations(leader ids.Node, groups []ids.Group, topicIDs map[ids.Group][16]byte) {
 	checks := slices.Clone(n.control.checks.waiting)
 	n.control.checks.isLeaderAsked[leader] = true
-	ClientView{n}.call(leader, transport.Control, methodConfirmLeaders, request.Buffer, confirmationTimeout, func(result CallResult) {
+	ClientView{n}.call(leader, transport.Control, methodConfirmLeaders, encodeGroupIDs(groups), confirmationTimeout, func(result CallResult) {
 		delete(n.control.checks.isLeaderAsked, leader)
 		reply, isConfirmed := wire.Reader{Buffer: result.Payload}, map[[16]byte]bool{}
 		for _, id := range groups {
@@ -188,6 +192,12 @@ func (n *Node) requestLeaderConfirmations(leader ids.Node, groups []ids.Group, t
 
 // serveLeaderConfirmations replies with one flag for each group: whether a majority has confirmed this node as its leader.
 func (n *Node) serveLeaderConfirmations(payload []byte, reply func([]byte)) {
+	n.confirmLedGroups(payload, func(*group) bool { return true }, reply)
+}
+
+// confirmLedGroups replies with one flag for each group in payload: whether a majority has confirmed this node as
+// its leader, and condition then holds.
+func (n *Node) confirmLedGroups(payload []byte, condition func(*group) bool, reply func([]byte)) {
 	request := wire.Reader{Buffer: payload}
 	flags := make([]byte, request.GetCount())
 	openCount := len(flags)
@@ -195,8 +205,8 @@ func (n *Node) serveLeaderConfirmations(payload []byte, reply func([]byte)) {
 		reply(nil)
 	}
 	for index := range flags {
-		n.confirmAccess(ids.Group(request.GetUint()), Linearizable, NoTerm, func(_ *group, err error) {
-			if err == nil {
+		n.confirmAccess(ids.Group(request.GetUint()), Linearizable, NoTerm, func(g *group, err error) {
+			if err == nil && condition(g) {
 				flags[index] = 1
 			}
 			if openCount--; openCount == 0 {

@@ -90,7 +90,7 @@ func (n *Node) confirmAccess(id ids.Group, consistency Consistency, clientTerm i
 	case clientTerm > int64(g.Raft.GetTerm()):
 		done(g, ErrFutureTerm)
 	case consistency == Local:
-		done(g, nil)
+		g.confirmCurrentReplica(done)
 	case g.Raft.GetRole() == raft.Leader:
 		if g.Raft.RequestRound(); !g.isConfirming {
 			g.isConfirming = true
@@ -101,7 +101,7 @@ func (n *Node) confirmAccess(id ids.Group, consistency Consistency, clientTerm i
 			term: g.Raft.GetTerm(), round: n.rounds.started + 1, deadline: n.now() + confirmationTimeout, done: done,
 		})
 	case g.Raft.IsInStep() && g.Raft.GetLeader() != ids.NoNode:
-		done(g, nil)
+		g.confirmCurrentReplica(done)
 	default:
 		done(g, ErrNotLeader)
 	}

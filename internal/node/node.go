@@ -82,6 +82,8 @@ type Node struct {
 	calls             callTable
 	control           controlPlane
 	reads             readQueues
+	absence           absenceCheck
+	lostVoters        lostVoterCheck
 	livenessChecks    []livenessCheck
 	rounds            readRounds
 	leading           leadingState
@@ -137,6 +139,7 @@ func (n *Node) start() {
 	n.calls.handlers[methodCompareHistories] = n.compareHistories
 	n.calls.handlers[methodReadCopy] = n.serveCopyRead
 	n.calls.handlers[methodReadState] = n.serveStateRead
+	n.calls.handlers[methodConfirmMajorities] = n.serveMajorityConfirmations
 	n.startProducers()
 	n.saveNodeState()
 	// Peers learn of this boot only once a later boot is certain to know of it too.
@@ -228,6 +231,7 @@ func (n *Node) halt() {
 	n.groupList = nil
 	n.failCalls(func(ids.Node) bool { return true })
 	n.releaseCatalogWaiters()
+	n.absence.releaseReads()
 	n.finishResign()
 }
 

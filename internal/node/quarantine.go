@@ -3,13 +3,21 @@ package node
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"path"
+	"slices"
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/transport"
+	"pacelog/internal/wire"
 )
 
-const quarantineInterval = 5 * time.Second
+const (
+	quarantineInterval = 5 * time.Second
+	// A leader of version 0.2.0 refuses methodConfirmMajorities, so the quarantine stays until it is upgraded.
+	methodConfirmMajorities = "node.confirm-majorities"
+)
 
 // listQuarantined returns the directories of this cluster's earlier incarnations. It blocks. A directory
 // without a valid identity counts: an interrupted creation or deletion leaves one.
@@ -53,40 +61,75 @@ func (n *Node) tickQuarantine() {
 			stores[directory], err = names, errors.Join(err, listErr)
 		}
 	}, func() {
-		if m.isQuarantineListed, m.isQuarantineEmpty = false, len(directories) == 0 && err == nil; m.isQuarantineEmpty {
-			n.deleteOrphanedStores()
-		}
 		if err != nil {
 			n.logger.Warn("could not list quarantined data; will retry", "error", err)
+		}
+		if len(directories) == 0 || err != nil {
+			if m.isQuarantineListed, m.isQuarantineEmpty = false, err == nil; m.isQuarantineEmpty {
+				n.deleteOrphanedStores()
+			}
 			return
 		}
-		for _, directory := range directories {
-			if len(stores[directory]) == 0 && n.areAllGroupsHeld() {
-				n.deleteTree(path.Join(directory, walDirectoryName))
-				n.deleteTree(directory)
+		n.confirmMajorities(func(isHeld map[ids.Group]bool) {
+			m.isQuarantineListed = false
+			for _, directory := range directories {
+				n.deleteQuarantined(directory, stores[directory], isHeld)
 			}
-			for _, name := range stores[directory] {
-				if id, _, isStore := parseStoreName(name); isStore && n.isHeldByMajority(id) {
-					n.deleteTree(path.Join(directory, storesName, name))
-				}
-			}
-		}
+		})
 	})
 }
 
-func (n *Node) isHeldByMajority(id ids.Group) bool {
-	view := n.GetGroupView(id)
-	return n.catalog.Load().IsDeleted(id) || view.Leader != ids.NoNode && len(view.InStep) > len(view.Voters)/2
+// deleteQuarantined deletes the stores of the groups in isHeld, and the rest of directory once it has no store.
+func (n *Node) deleteQuarantined(directory string, storeNames []string, isHeld map[ids.Group]bool) {
+	if n.isStopped {
+		return
+	}
+	if len(storeNames) == 0 && n.areAllGroupsHeld(isHeld) {
+		n.deleteTree(path.Join(directory, walDirectoryName))
+		n.deleteTree(directory)
+	}
+	for _, name := range storeNames {
+		if id, _, isStore := parseStoreName(name); isStore && (isHeld[id] || n.catalog.Load().IsDeleted(id)) {
+			n.deleteTree(path.Join(directory, storesName, name))
+		}
+	}
 }
 
 // areAllGroupsHeld reports that no group can need a quarantined WAL, which holds the newest entries of all.
-func (n *Node) areAllGroupsHeld() bool {
+func (n *Node) areAllGroupsHeld(isHeld map[ids.Group]bool) bool {
 	for id := range n.catalog.Load().Groups {
-		if !n.isHeldByMajority(id) {
+		if !isHeld[id] {
 			return false
 		}
 	}
 	return true
+}
+
+// confirmMajorities asks the leaders of all groups whether a majority durably holds everything. The announced in-step
+// set cannot tell: it is Kafka's ISR, which always has the leader and keeps a replica that has just fallen behind.
+func (n *Node) confirmMajorities(done func(isHeld map[ids.Group]bool)) {
+	groupsByLeader, isHeld := map[ids.Node][]ids.Group{}, map[ids.Group]bool{}
+	for _, id := range n.catalog.Load().GetGroupIDs() {
+		leader := n.GetGroupView(id).Leader // a call to ids.NoNode fails at once
+		groupsByLeader[leader] = append(groupsByLeader[leader], id)
+	}
+	openCount := len(groupsByLeader)
+	for _, leader := range slices.Sorted(maps.Keys(groupsByLeader)) {
+		groups := groupsByLeader[leader]
+		n.call(leader, transport.Control, methodConfirmMajorities, encodeGroupIDs(groups), quarantineInterval, func(result CallResult) {
+			reply := wire.Reader{Buffer: result.Payload}
+			for _, id := range groups {
+				isHeld[id] = reply.GetBool() // false without an answer
+			}
+			if openCount--; openCount == 0 {
+				done(isHeld)
+			}
+		})
+	}
+}
+
+func (n *Node) serveMajorityConfirmations(payload []byte, reply func([]byte)) {
+	n.confirmLedGroups(payload, func(g *group) bool { return g.Raft.IsLogHeldByMajority() }, reply)
 }
 
 // deleteOrphanedStores deletes the stores of replicas that were removed just before the last stop. It runs

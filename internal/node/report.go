@@ -79,6 +79,7 @@ type ReplicaReport struct {
 	ProducerCount    int               `json:"producer_count"`
 	BytesPerSecond   float64           `json:"bytes_per_second"`
 	Members          []MemberReport    `json:"members,omitempty"`
+	IsChanging       bool              `json:"is_changing,omitempty"`    // the membership is joint
 	LeaderChanges    []LeaderChange    `json:"leader_changes,omitempty"` // the latest few, oldest first
 	HeldTransfer     string            `json:"held_transfer,omitempty"`  // why an unfit leader stays
 }
@@ -93,14 +94,16 @@ type Report struct {
 	Uptime      time.Duration   `json:"uptime_ns"`
 	// ClusterVersion is the newest version whose formats the node writes.
 	ClusterVersion version.Cluster `json:"cluster_version"`
-	// IsReady means that the node has joined and is not isolated, and that every replica placed on it is a voter in step.
-	IsReady       bool `json:"is_ready"`
-	ReplicaCount  int  `json:"replica_count"`
-	InStepCount   int  `json:"in_step_count"`
-	QuorumCount   int  `json:"quorum_count"` // replicas that lead, or that acknowledge a leader's tail
-	LeaderCount   int  `json:"leader_count"`
-	IsOverloaded  bool `json:"is_overloaded"`
-	IsQuarantined bool `json:"is_quarantined"` // barred from leading after a failure or a restart
+	// IsReady means that the node has joined and is not isolated, that every replica placed on it is a voter in step,
+	// and that no group counts on data that the node lacks.
+	IsReady        bool   `json:"is_ready"`
+	NotReadyReason string `json:"not_ready_reason,omitempty"`
+	ReplicaCount   int    `json:"replica_count"`
+	InStepCount    int    `json:"in_step_count"`
+	QuorumCount    int    `json:"quorum_count"` // replicas that lead, or that acknowledge a leader's tail
+	LeaderCount    int    `json:"leader_count"`
+	IsOverloaded   bool   `json:"is_overloaded"`
+	IsQuarantined  bool   `json:"is_quarantined"` // barred from leading after a failure or a restart
 	// Health gives the measurements that the node tells its peers.
 	Health string `json:"health"`
 	// ShareBytesPerSecond is the rate to which admission control limits each busy group, or 16 GiB/s without a limit.

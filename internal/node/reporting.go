@@ -36,7 +36,7 @@ func (n *Node) buildReport(includeReplica func(ids.Group) bool) *Report {
 		IsProducerMemoryFull: n.isProducerMemoryFull(),
 	}
 	report.Counters.LeaderChanges, report.Counters.HeldTransfers = maps.Clone(n.counters.LeaderChanges), maps.Clone(n.counters.HeldTransfers)
-	readyCount, unconfirmedCount := 0, 0
+	unconfirmedCount := 0
 	for _, g := range n.groupList {
 		if g.ledTerm != 0 {
 			report.LeaderCount++
@@ -51,16 +51,13 @@ func (n *Node) buildReport(includeReplica func(ids.Group) bool) *Report {
 			unconfirmedCount++
 		} else if g.isConfirmed && g.Raft.IsInStep() {
 			report.InStepCount++
-			if g.placement != nil && slices.Contains(g.placement.Voters, n.config.ID) && g.isFullVoter() {
-				readyCount++
-			}
 		}
 		if includeReplica != nil && includeReplica(g.id) {
 			report.Replicas = append(report.Replicas, g.buildReport())
 		}
 	}
-	report.IsReady = !n.IsIsolated() && n.IsCatalogCurrent() && readyCount == n.control.reader.placedCount && !health.IsFailed && !n.isStopped &&
-		!n.marker.mayRestartAsCopy()
+	report.NotReadyReason = n.findReadinessObstacle()
+	report.IsReady = report.NotReadyReason == ""
 	if n.leading.diskProblem != "" {
 		report.Problems = append(report.Problems, n.leading.diskProblem)
 	}
@@ -95,6 +92,7 @@ func (g *group) buildReport() ReplicaReport {
 		StoredBytes: coverage.StoredBytes, RawBytes: coverage.RawBytes + int64(g.GetUnflushedBytes()), UncompactedBytes: coverage.UncompactedBytes,
 		ProducerCount: g.GetProducerCount(), BytesPerSecond: g.byteRate.perSecond, HeldTransfer: g.heldTransfer,
 	}
+	report.IsChanging = g.Raft.GetMembership().IsJoint() || g.Raft.GetCommittedMembership().IsJoint()
 	wholeStart := max(state.LogStart, state.CompactionPoint)
 	if g.store != nil {
 		report.WholeHistoryTime = g.store.EstimateAppendTime(wholeStart)
@@ -123,9 +121,7 @@ func (g *group) buildReport() ReplicaReport {
 }
 
 func (g *group) addProgress(report *ReplicaReport) {
-	progress := map[raft.ReplicaID]raft.Progress{g.Raft.GetSelf().ID: {
-		MatchIndex: g.Raft.GetLastIndex(), Status: raft.Status{IsComplete: len(report.Gaps) == 0}, IsInStep: report.IsInStep,
-	}}
+	progress := map[raft.ReplicaID]raft.Progress{g.Raft.GetSelf().ID: g.Raft.GetOwnProgress()}
 	g.Raft.VisitProgress(func(other raft.Progress) { progress[other.Member.ID] = other })
 	for i, member := range g.Raft.GetMembership().Members {
 		known := progress[member.ID]

@@ -64,6 +64,7 @@ func (n *Node) tick() {
 	n.leading.monitor.ObserveLoopDelay(lateness)
 	n.batching.tick()
 	n.tickPeers(lateness)
+	n.tickAbsence(lateness)
 	n.tickReads()
 	if n.isIdle && time.Duration(n.tickCount-n.visitedCount)*tickInterval < idleVisitInterval {
 		return
@@ -80,6 +81,9 @@ func (n *Node) tick() {
 	n.tickDirectory()
 	n.indirect.tick(n)
 	n.appendMonitor.sampleStalls(n.now(), n.groupList)
+	if n.isDue(lostVoterCheckInterval, 0) {
+		n.checkLostVoters()
+	}
 	n.tickLeadership()
 	n.tickControlPlane()
 	n.tickMaintenance()

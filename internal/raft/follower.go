@@ -51,6 +51,9 @@ func (g *Group) hasLiveLeader() bool {
 		g.host.Now()-f.lastContact < f.leaderLink.getGroupTimeout()
 }
 
+// HasHadLeader reports whether the replica has led, or been addressed by a leader, in this process.
+func (g *Group) HasHadLeader() bool { return g.hasHadLeader }
+
 // IsInQuorum reports whether the replica leads, or is a voter that acknowledges a leader's tail.
 func (g *Group) IsInQuorum() bool {
 	return g.role == Leader || g.IsVoter() && g.hasLiveLeader() && g.follower.lag.isWithin(g.host.Now(), maxInStepLag)
@@ -89,6 +92,7 @@ func (g *Group) handleLeaderMessage(from ids.Node, message *Message) {
 	f := &g.follower
 	if f.leaderID != message.From {
 		f.leaderID, f.leaderNode, f.leaderLink = message.From, from, g.host.GetLink(from)
+		g.hasHadLeader = true
 	}
 	f.leaderSession = f.leaderLink.Session // A leader's session changes without a restart if a twin interrupts it.
 	f.lastContact, f.leaderCommit = g.host.Now(), max(f.leaderCommit, message.Commit)

@@ -158,6 +158,7 @@ type Group struct {
 
 	voteFloor            LogEnd // see SuspendVoting
 	hasUnverifiedEntries bool   // see NoteLostWrite
+	hasHadLeader         bool
 
 	role     Role
 	follower followerState

@@ -53,7 +53,7 @@ func (g *Group) becomeLeader() {
 		cause = Cause{Reason: ReasonFirstElection}
 	}
 	g.role, g.election = Leader, electionState{cause: cause}
-	g.follower.leaderNode = g.self.Node
+	g.follower.leaderNode, g.hasHadLeader = g.self.Node, true
 	g.leader = &leaderState{startIndex: g.GetLastIndex() + 1, startTime: g.host.Now()}
 	g.resetFollowers()
 	// The voters' logs most likely match, so the first entry goes out without a probe.
@@ -182,6 +182,7 @@ func (g *Group) tickLeader(now time.Duration) uint64 {
 	neededIndex := g.commit
 	for _, f := range l.followers {
 		if f.isSelf {
+			f.lag.update(now, l.durableIndex, g.commit)
 			continue
 		}
 		g.tickReplication(f, now, isHeartbeatDue)

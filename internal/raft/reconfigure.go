@@ -32,7 +32,9 @@ func (g *Group) Reconfigure(placements []Placement, time int64) (needsTransfer b
 	}
 	next := &Membership{NextID: g.membership.NextID}
 	for _, member := range g.membership.Members {
-		if _, isPlaced := findPlacement(placements, member); isPlaced || member.CanVote() {
+		// A removed learner deletes its data, which may be the only copy of a range that the voters have lost.
+		isNeeded := member.CanVote() || g.getHeldIndex(g.leader.findFollower(member.ID)) > 0 && !g.IsLogHeldByMajority()
+		if _, isPlaced := findPlacement(placements, member); isPlaced || isNeeded {
 			next.Members = append(next.Members, member)
 		}
 	}
@@ -74,7 +76,7 @@ func (g *Group) planJointMembership(next *Membership, placements []Placement) bo
 		member, follower := &next.Members[i], g.leader.followers[i]
 		member.WasVoter = member.IsVoter
 		if placement, _ := findPlacement(placements, *member); placement.IsVoter && !member.IsVoter &&
-			g.isFollowerInStep(follower) && follower.heldIndex >= g.membership.Index {
+			g.isMemberInStep(follower) && g.getHeldIndex(follower) >= g.membership.Index {
 			member.IsVoter, isChanged = true, true
 		}
 		if member.IsVoter {
@@ -112,13 +114,7 @@ func (g *Group) leaveJointMembership(time int64) (needsTransfer bool) {
 			next.Members = append(next.Members, member)
 		}
 	}
-	// "No gap" is not enough: a short log has no gap either.
-	if !next.HasQuorum(func(member Member) bool {
-		if member.ID == g.self.ID {
-			return g.status.IsComplete && g.leader.durableIndex >= g.membership.Index
-		}
-		return g.leader.findFollower(member.ID).heldIndex >= g.membership.Index
-	}) {
+	if !g.isHeldByMajority(next, g.membership.Index) {
 		return false
 	}
 	if next.HasRemoved(g.self.ID) {

@@ -71,10 +71,6 @@ func (f *follower) startProbing(nextIndex uint64) {
 	f.setInflightBytes(0)
 }
 
-func (g *Group) isFollowerInStep(f *follower) bool {
-	return f.isAlive() && f.status.IsComplete && f.lag.isWithin(g.host.Now(), maxInStepLag)
-}
-
 // Progress is the leader's knowledge of another member.
 type Progress struct {
 	Member     Member
@@ -90,7 +86,7 @@ func (g *Group) VisitProgress(visit func(Progress)) {
 	for _, f := range g.leader.followers {
 		if !f.isSelf {
 			visit(Progress{
-				Member: f.member, MatchIndex: f.matchIndex, Status: f.status, IsAlive: f.isAlive(), IsInStep: g.isFollowerInStep(f),
+				Member: f.member, MatchIndex: f.matchIndex, Status: f.status, IsAlive: f.isAlive(), IsInStep: g.isMemberInStep(f),
 				WasInStep: f.status.IsComplete && f.lag.isWithin(g.host.Now(), inStepHysteresis),
 			})
 		}

@@ -32,6 +32,7 @@ const (
 	checkReads        = "P3"
 	checkAtMostOnce   = "P4"
 	checkCopies       = "rule 4"
+	checkReadiness    = "readiness"
 	checkElection     = "one leader per term"
 	checkOneMinute    = "one-minute rule"
 	checkRetention    = "retention"

@@ -89,6 +89,10 @@ func (p *process) checkReplicas() {
 		}
 		if count == len(p.replicas) {
 			p.replicas = append(p.replicas, checkedReplica{replica: r, model: c.getModel(id)})
+			if !r.Raft.HasHadLeader() && c.isStaleReplica(id, r) {
+				c.counts["stale replica returned"]++
+				p.staleReplicas = append(p.staleReplicas, r)
+			}
 		}
 		count++
 	})

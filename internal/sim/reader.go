@@ -89,6 +89,11 @@ func (c *cluster) startRead(target *process, request *node.ReadRequest, done fun
 	finish := target.beginCall("read", func() {})
 	request.Done = func() {
 		finish()
+		for _, part := range request.Groups {
+			if part.Err == nil {
+				target.checkReadSource(part.Group, target.getReplica(part.Group))
+			}
+		}
 		c.scheduler.After(c.profile.networkDelay, func() {
 			for i := range request.Groups {
 				c.checkReadPart(target, request.Consistency, &request.Groups[i], starts[i])

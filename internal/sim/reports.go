@@ -26,6 +26,7 @@ func (p *process) sampleReports() {
 			p.recordDiskLoss() // either of the two may displace the other
 		}
 		p.damage.noteIncarnation(report.Incarnation)
+		c.checkReadyNode(report)
 		if report.WALBytes > 4*p.config.MemoryLimitBytes {
 			c.fail(checkBounds, "node %d would replay %d WAL bytes, with a memory limit of %d", p.config.ID, report.WALBytes, p.config.MemoryLimitBytes)
 		}

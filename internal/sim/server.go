@@ -11,6 +11,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/loop/looptest"
 	"pacelog/internal/node"
+	"pacelog/internal/replica"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/storage/vfs/memfs"
 )
@@ -48,13 +49,14 @@ type server struct {
 // process is one run of a node.
 type process struct {
 	*server
-	node      *node.Node
-	loop      *processLoop
-	endpoint  *endpoint
-	calls     []*call
-	replicas  []checkedReplica
-	nextGroup ids.Group    // of the last catalog
-	report    *node.Report // the latest sample
+	node          *node.Node
+	loop          *processLoop
+	endpoint      *endpoint
+	calls         []*call
+	replicas      []checkedReplica
+	staleReplicas []*replica.Replica // see isStaleReplica
+	nextGroup     ids.Group          // of the last catalog
+	report        *node.Report       // the latest sample
 
 	isResigning, isStopping, isEnded bool
 }
