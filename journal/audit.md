@@ -113,8 +113,8 @@ Between the last two passes, one `recover-gaps` on a development build **lost ac
 all 32 recoveries ran without it. That loss is the documented result of recovering without a voter.
 
 The run does not show whether the command warned, because the audit discarded its output; the node's log names no lost offsets. A repetition with
-that survivor partitioned showed that it did not: see the findings. Why the connection took so long is not established. The audit's proxy is a candidate:
-it now logs its own delays, which reached 2.5 s per connection beside the busy loops. No run was repeated at that load.
+that survivor partitioned showed that it did not: see the findings. A handshake that took over 3 s was always abandoned: see [recovery](recovery.md#survivors-that-run-but-have-not-answered).
+The audit's proxy now logs its own delays, which reached 2.5 s per connection beside the busy loops. No run was repeated at that load.
 
 Checked once, by command, on earlier commits:
 

@@ -42,8 +42,72 @@ that it had written seconds before, because a base had released them. They were 
 - The catalog still ends at its first lost entry, unless a base follows: a copy with a gap would be refused, and a single
   node could not be recovered at all.
 
-Not done: the files' order without the manifest, reading past an I/O error, and the producer sequences of the damaged
-write. Segments hold neither a producer's owner nor its name.
+Not done: the files' order without the manifest, and reading past an I/O error.
+
+## The state of lost entries
+
+Filling a gap restored its records but not what their entries had done to the replicated state, so a retry of one was
+written twice. Retention offsets, stored settings and the group count could be lost in the same way.
+
+| Option | Why not, or why |
+|---|---|
+| Copy the lost entries from a survivor | It keeps only its tail as entries |
+| Take the survivor's state whole | It lacks the source's newer entries, and may hold entries that were replaced |
+| Read the batch headers in the segments | They hold neither an owner nor a producer's name. Used in addition, for the newest 64 MiB; the producer's next append sets the owner |
+| **Merge each survivor's state, cut at the end of the shared log** | Offsets order the remembered appends of both. Only producers that appended after the first lost entry are sent |
+
+The first merge joined the two windows and computed the count of written sequences from their distance. That counted a
+batch which neither side had as written. The merge now replays the remembered appends through the code that applies entries.
+
+## A gap that no replica can fill
+
+With one disk lost, a gap on the second replica and a damaged block on the third, the group kept its leader, so the
+command declined. Reads and compaction stopped at the gap, and a leader with a gap had no size bound.
+
+| Option | Why not, or why |
+|---|---|
+| The usual recovery, from the leader | The majority is alive. If the leader stopped before announcing the new generation, the others would elect, acknowledge, and be deleted later |
+| Give up the range automatically | A stopped node or a backup may hold it, and nobody would learn of the loss |
+| Compact beyond the gap | Correct for records that held ones replace, but the store has one compaction point, and readers still stop |
+| **Fill from all survivors, and write an empty block for the rest on the leader** | No term or membership changes. The other replicas backfill that block |
+
+Until then the leader has a follower's size bound. Its own would refuse appends during an ordinary catch-up, which adds
+a whole log to an old one. A voter that returns after its data was given up keeps the records, and `cluster verify` reports that.
+
+Siblings: a damaged block of a quarantined copy was planned again at each attempt, because its gap was never saved. A copy
+from before a purge could bring back deleted keys; it is now the last choice, and the dry run says so.
+
+Not done: the source's segments are not verified before the other survivors are deleted. A terabyte takes three hours at
+100 MiB/s, during which the groups would stay down.
+
+## Survivors that run but have not answered
+
+An audit run on a starved host recovered 32 groups without a survivor that connected 34 s after its start. Both ends
+abandoned a handshake after a fixed 3 s, and the next attempt began from nothing, so a slower peer connected only by chance.
+The witness exchange is not involved: a peer counts as up before it. The dialer now doubles its timeout with each failure, up to 24 s.
+
+Seconds until a restarted node was up at its peer, three runs each, on a shared 32-core machine. Each delay varied by 30%.
+The original load was not repeated.
+
+| Fault | Fixed 3 s | Doubling |
+|---|---|---|
+| A proxy delays each new connection by 2 s | 1.5, 1.9, 1.9 | 1.9, 1.9, 2.0 |
+| By 4 s | 6.2, 15.0, 24.4 | 2.8, 2.9, 3.5 |
+| By 6 s | Not within 45, after about 100 connections each | 6.6, 6.6, 7.7 |
+| One process runs for 20 ms between stops of 4 s | 4.5, 4.9, 4.9 | 3.0, 4.4, 4.6 |
+| Both, with stops of 2 s | 4.8, 7.0, 29.9 | 5.0, 6.2, 9.3 |
+| Both, with stops of 4 s | Not within 45 | 9.2, 9.8, 26.5 |
+
+No timeout makes the command safe, so it also has to tell a slow node from a lost one.
+
+| Option | Why not, or why |
+|---|---|
+| Require the IDs of all lost nodes | Breaks the documented `--force` scripts |
+| Use the transport's last dial result | It can predate the node's start |
+| **Connect to the peer address of each node that has not answered** | The kernel accepts for a process that is stopped or still replays its WAL. A host that drops packets costs 1.2 s per request, and counts as lost |
+
+A live node whose answer failed, and a replica whose segments were not open yet, were also taken for empty. The command
+waits 10 s for all three kinds, and then refuses. The simulator has no handshake, so this is tested on sockets and processes.
 
 ## Backfill after a recovery
 

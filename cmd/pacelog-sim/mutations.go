@@ -61,6 +61,8 @@ var mutations = []mutation{
 		"if t.isForMaximum { t.minTimestamp = data.GetMaxTimestamp() }; return data.VisitRecords(func(record *batch.Record) bool {"}}},
 	{"decompress-in-compaction", []edit{{"batch", "if !b.IsCompressed() {\n\t\treturn destination, nil", "if true {\n\t\treturn destination, nil"}}},
 	{"end-read-at-compacted-range", []edit{{"node", "r.hasEmptyRange || read.bytes == 0", "false"}}},
+	{"recover-without-lost-state", []edit{{"replica", "r.mergeState(state)", "_ = state"}}},
+	{"keep-unfillable-gap", []edit{{"node", "g.abandonRanges(request.LostRanges, done)", "g.abandonRanges(nil, done)"}}},
 	{"keep-the-whole-tail", []edit{{"raft", "\tt.dropThrough(index)\n", "\t_ = index\n"}}},
 	{"lose-callbacks-of-removed-replica", []edit{{"node", "g.ExpireWaiters(math.MaxInt64)", "_ = math.MaxInt64"}}},
 }
