@@ -67,7 +67,7 @@ func appendCompressed(destination, records []byte, codec uint16) ([]byte, error)
 	case codecGzip:
 		return appendStream(destination, records, &gzipWriterPool)
 	case codecSnappy:
-		return append(destination, xerial.Encode(nil, records)...), nil
+		return append(destination, xerial.EncodeBetter(nil, records)...), nil
 	case codecLZ4:
 		return appendStream(destination, records, &lz4WriterPool)
 	case codecZstd:
