@@ -263,7 +263,9 @@ func (g *group) prepareRecovery(request RecoveryRequest, done func([]replica.Sha
 		if err != nil {
 			finish(nil, err)
 		} else {
-			g.collectLostState(request.Donors, finish)
+			g.collectLostState(request.Donors, func(states []replica.SharedState, err error) {
+				g.collectProducers(request.Donors, states, func() { finish(states, err) })
+			})
 		}
 	})
 }
@@ -291,6 +293,7 @@ func (n *Node) recoverQuarantined(request RecoveryRequest, done func(error)) {
 				return
 			}
 			source.group.store = store
+			source.group.startProducerStore(source.directory)
 			source.group.prepareRecovery(request, func(states []replica.SharedState, err error) {
 				n.adoptQuarantined(source, states, err, request.KnownTerm, done)
 			})

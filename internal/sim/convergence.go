@@ -168,6 +168,8 @@ func (c *cluster) findGroupProblem(m *groupModel) string {
 		switch {
 		case r.Raft.GetCommitIndex() != m.commitIndex || r.Raft.GetLastIndex() != m.commitIndex || len(r.GetGaps()) > 0:
 			return fmt.Sprintf("is not in step on node %d: commit index %d of %d, gaps %v", member.Node, r.Raft.GetCommitIndex(), m.commitIndex, r.GetGaps())
+		case !r.GetProducerStore().IsComplete() || !r.GetProducerStore().GetStatus().IsSettled:
+			return fmt.Sprintf("has incomplete or unverified producer state on node %d: gaps %v", member.Node, r.GetProducerStore().GetGaps())
 		case max(coverage.CompactedThrough, retention.LogStart) < retention.CompactionPoint || max(coverage.PurgedThrough, retention.LogStart) < retention.PurgePoint:
 			return fmt.Sprintf("is not compacted to %+v on node %d: %+v", retention, member.Node, *coverage)
 		case max(r.GetRecentStart(), retention.LogStart) < retention.CompactionPoint:

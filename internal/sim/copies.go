@@ -25,6 +25,7 @@ func (c *cluster) checkDurableCopies() {
 	for _, id := range c.catalog.GetGroupIDs() {
 		if m := c.getModel(id); m.membership != nil {
 			c.checkGroupCopies(m, recovered)
+			c.checkEvictionCopies(m, recovered)
 		}
 	}
 	c.counts["rule 4 checked"]++

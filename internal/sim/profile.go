@@ -33,6 +33,7 @@ type profile struct {
 	forcesTransfers   bool
 	// alternatesWALBypass covers the bypass far more often than the small backlogs of a run would.
 	alternatesWALBypass bool
+	evictsProducers     bool
 	// startsAsLastRelease makes the nodes write the previous formats until the upgrade is finalized.
 	startsAsLastRelease bool
 
@@ -103,6 +104,7 @@ func drawProfile(random *rand.Rand) profile {
 	p.faults, p.operations = drawSubset(random, faults), drawSubset(random, listOperations())
 	p.alternatesWALBypass = random.IntN(3) == 0
 	p.startsAsLastRelease = random.IntN(5) == 0
+	p.evictsProducers = random.IntN(3) == 0
 	return p
 }
 

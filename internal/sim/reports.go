@@ -65,6 +65,7 @@ var logEvents = []struct {
 	{"this node's disk has lost confirmed writes", "rollback detected", (*damage).explainsQuarantine},
 	{"quarantining this node's data", "data quarantined", (*damage).explainsQuarantine},
 	{"dropped a damaged range", "damage detected", (*damage).explainsDroppedRange},
+	{"dropped a damaged file of producer state", "damaged producer state detected", (*damage).explainsDroppedProducers},
 	{"all voters have confirmed the copied", "copy confirmed", nil},
 	{"WAL write failed", "WAL write failed", nil},
 	{"segment operation failed", "segment operation failed", nil},

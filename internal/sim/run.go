@@ -67,6 +67,9 @@ func (c *cluster) runRandomScenario() {
 	for range p.producerCount {
 		c.startProducing()
 	}
+	if p.evictsProducers {
+		c.startEvictions()
+	}
 	c.superviseServers()
 	c.scheduleUpgrade()
 	c.repeatAction(p.readInterval, c.startRandomRead)
