@@ -9,6 +9,14 @@ groups:
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} have no leader"
           description: A group has lost its majority, or this node is cut off. Run pacelog cluster status.
+      - alert: PacelogAppendsFailing
+        # Over the cluster, because a failure may move with the leadership.
+        expr: max by (job, cause) (pacelog_appends_failing{cause!="producer_error"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Appends are refused, stalled or not committed: {{ $labels.cause }}"
+          description: pacelog cluster status names the groups, the nodes and the reason.
       - alert: PacelogAppendLatencyHigh
         expr: >-
           histogram_quantile(0.99, rate(pacelog_append_duration_seconds_bucket[2m])) > pacelog_latency_target_seconds
@@ -55,6 +63,26 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
           description: Its groups run with one replica fewer. Run pacelog node safe-to-stop before stopping another.
+      - alert: PacelogNodeProblem
+        expr: pacelog_node_problems > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reports a problem with its disk, its load, its data or a peer link"
+          description: pacelog cluster status prints it.
+      - alert: PacelogProducerErrors
+        expr: pacelog_appends_failing{cause="producer_error"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing a producer's epoch, sequence or owner"
+          description: pacelog cluster status names the groups and the error. Two clients may share one producer identity.
+      - alert: PacelogLogLinesDropped
+        expr: increase(pacelog_log_dropped_lines_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} drops log lines"
+          description: The process that reads its standard error has stopped or exited. The node keeps serving.
       - alert: PacelogGroupsUnderReplicated
         expr: sum by (job) (pacelog_groups_under_replicated) > 0 unless on (job) pacelog_maintenance == 1
         for: 1h

@@ -9,6 +9,36 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="PacelogGroupsLeaderless",alertstate="firing"})', eval_time: 2m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="PacelogGroupsLeaderless",alertstate="firing"})', eval_time: 6m, exp_samples: [{value: 1}]}
+  - name: PacelogAppendsFailing
+    interval: 1m
+    input_series:
+      - {series: 'pacelog_appends_failing{job="pacelog",instance="a",cause="not_committing"}', values: 0 1 0 0 1 0 1 0}
+      - {series: 'pacelog_appends_failing{job="pacelog",instance="b",cause="not_committing"}', values: 0 0 0 0 0 1 0 1}
+      - {series: 'pacelog_appends_failing{job="pacelog",instance="a",cause="producer_error"}', values: 1+0x7}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogAppendsFailing",alertstate="firing"})', eval_time: 2m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogAppendsFailing",alertstate="firing"})', eval_time: 6m, exp_samples: [{value: 1}]}
+  - name: PacelogNodeProblem
+    interval: 1m
+    input_series:
+      - {series: 'pacelog_node_problems{job="pacelog",instance="a"}', values: 1 1 0 1+0x10}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogNodeProblem",alertstate="firing"})', eval_time: 6m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogNodeProblem",alertstate="firing"})', eval_time: 9m, exp_samples: [{value: 1}]}
+  - name: PacelogProducerErrors
+    interval: 1m
+    input_series:
+      - {series: 'pacelog_appends_failing{job="pacelog",instance="a",cause="producer_error"}', values: 1 1 0 1+0x10}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogProducerErrors",alertstate="firing"})', eval_time: 6m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogProducerErrors",alertstate="firing"})', eval_time: 9m, exp_samples: [{value: 1}]}
+  - name: PacelogLogLinesDropped
+    interval: 1m
+    input_series:
+      - {series: 'pacelog_log_dropped_lines_total{job="pacelog",instance="a"}', values: 0+0x5 9+0x5}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogLogLinesDropped",alertstate="firing"})', eval_time: 5m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogLogLinesDropped",alertstate="firing"})', eval_time: 7m, exp_samples: [{value: 1}]}
   - name: PacelogAppendLatencyHigh
     interval: 1m
     input_series:

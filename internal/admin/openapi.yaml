@@ -403,6 +403,8 @@ components:
       type: object
     Problem:
       properties:
+        cause:
+          type: string
         group_count:
           type: integer
         groups:

@@ -12,6 +12,7 @@ import (
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node"
 	"pacelog/internal/version"
 )
 
@@ -30,7 +31,9 @@ func (s *Service) getStatus(request *http.Request, _ *api.Empty) (*api.Status, e
 	defer cancel()
 	consumerWarnings := make(chan []api.Problem, 1)
 	go func() { consumerWarnings <- s.collectConsumerWarnings(ctx, catalog) }()
-	status := s.collectState(ctx, catalog, reportRequest{}).buildStatus()
+	state := s.collectState(ctx, catalog, reportRequest{})
+	state.getView = node.ClientView{Node: s.node}.GetGroupView
+	status := state.buildStatus()
 	status.Cluster, status.AnsweredBy = s.node.GetCluster(), s.node.GetID()
 	status.Warnings = append(<-consumerWarnings, status.Warnings...)
 	return status, nil
@@ -116,6 +119,8 @@ func (c *clusterState) buildStatus() *api.Status {
 	}
 	problems, warnings := &status.Problems, &status.Warnings
 	addGroups(problems, api.ProblemLeaderless, "no leader", findings.leaderless)
+	appendProblems, appendWarnings := c.describeAppendFailures()
+	*problems, *warnings = append(*problems, appendProblems...), append(*warnings, appendWarnings...)
 	addGroups(problems, api.ProblemAtRisk, "one failure from losing quorum", findings.atRisk)
 	addNodes(problems, api.ProblemNodeDown, "down", func(node api.Node) bool { return !c.isAlive[node.ID] })
 	addNodes(problems, api.ProblemNodeDown, "no report within "+statusTimeout.String(), func(node api.Node) bool { return c.isAlive[node.ID] && !node.IsAlive })

@@ -40,6 +40,7 @@ const (
 	ProblemNodeReported        ProblemKind = "node_reported" // one of node.Report.Problems
 	ProblemDiskFilling         ProblemKind = "disk_filling"
 	ProblemLeaderless          ProblemKind = "leaderless"
+	ProblemAppendsFailing      ProblemKind = "appends_failing"
 	ProblemAtRisk              ProblemKind = "at_risk" // one more failure loses the quorum
 	ProblemCatchingUp          ProblemKind = "catching_up"
 	ProblemConsumerBehind      ProblemKind = "consumer_behind"
@@ -56,7 +57,8 @@ const MaxListedGroups = 20
 // Problem is one reason why the cluster is unhealthy, or a warning.
 type Problem struct {
 	Kind       ProblemKind `json:"kind"`
-	Message    string      `json:"message"` // complete in itself
+	Message    string      `json:"message"`         // complete in itself
+	Cause      string      `json:"cause,omitempty"` // of ProblemAppendsFailing
 	Nodes      []ids.Node  `json:"nodes,omitempty"`
 	GroupCount int         `json:"group_count,omitempty"`
 	Groups     []string    `json:"groups,omitempty"` // the first MaxListedGroups

@@ -20,6 +20,7 @@ import (
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node"
 )
 
 // restartState is the progress of a rolling restart. It is saved before each change to the cluster that
@@ -144,8 +145,9 @@ func (r *rollingRestart) prepareState(status *api.Status) error {
 }
 
 func (r *rollingRestart) planSteps(status *api.Status) error {
-	if !status.IsHealthy {
-		return fmt.Errorf("the cluster is unhealthy, so nothing was restarted: %s", status.Problems[0].Message)
+	// One client that repeats a wrong sequence must not prevent maintenance.
+	if index := slices.IndexFunc(status.Problems, func(p api.Problem) bool { return p.Cause != node.CauseSequenceGap }); index >= 0 {
+		return fmt.Errorf("the cluster is unhealthy, so nothing was restarted: %s", status.Problems[index].Message)
 	}
 	settings, err := r.client.GetSettings(r.ctx)
 	if err != nil {

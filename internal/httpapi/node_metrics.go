@@ -2,10 +2,12 @@ package httpapi
 
 import (
 	"context"
+	"slices"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"pacelog/internal/appendhealth"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/storage/iosched"
@@ -74,6 +76,10 @@ func (s metricSink) addState(report *node.Report) {
 	s.addGauge("admission_share_bytes_per_second", "The rate to which admission control limits each busy group that the node leads, or 16 GiB/s without a limit.", float64(report.ShareBytesPerSecond))
 	s.addGauge("node_quarantined", "1 if the node is barred from leading after a failure or a restart.", convertBool(report.IsQuarantined))
 	s.addGauge("node_problems", "Problems that the node reports; cluster status lists them.", float64(len(report.Problems)))
+	for _, cause := range node.ListAppendFailureCauses() {
+		isFailing := slices.ContainsFunc(report.AppendFailures, func(f appendhealth.Failure) bool { return f.Cause == cause && f.IsPersistent })
+		s.addGauge("appends_failing", "1 while appends are persistently refused, stalled or not committed, by cause.", convertBool(isFailing), "cause", cause)
+	}
 }
 
 func (s metricSink) addReplicas(report *node.Report) {

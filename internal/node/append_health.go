@@ -17,13 +17,27 @@ const stallSampleInterval = time.Second
 
 var errCommitStalled = errors.New("entries have not committed within " + stallSampleInterval.String())
 
+// CauseSequenceGap is the cause of the failures of producers that wait for an earlier batch of their own.
+const CauseSequenceGap = "sequence_gap"
+
+var frontEndCause, otherCause = appendhealth.Cause{Name: "front_end"}, appendhealth.Cause{Name: "other"}
+
+// ListAppendFailureCauses returns every value of appendhealth.Failure.Cause.
+func ListAppendFailureCauses() []string {
+	names := []string{frontEndCause.Name, otherCause.Name}
+	for _, candidate := range appendCauses {
+		names = append(names, candidate.cause.Name)
+	}
+	return names
+}
+
 // appendCauses names the errors of appends. An error that is not listed is reported as "other".
 var appendCauses = []struct {
 	cause appendhealth.Cause
 	errs  []error
 }{
 	{appendhealth.Cause{Name: "overloaded"}, []error{ErrOverloaded}},
-	{appendhealth.Cause{Name: "sequence_gap"}, []error{replica.ErrSequenceGap}},
+	{appendhealth.Cause{Name: CauseSequenceGap}, []error{replica.ErrSequenceGap}},
 	{appendhealth.Cause{Name: "producer_state"}, []error{
 		replica.ErrProducerUnavailable, replica.ErrProducerLoading, replica.ErrProducerMemory,
 	}},
@@ -49,7 +63,7 @@ type appendMonitor struct {
 // reaches Append. A front end repeats the call each second while an append waits.
 func (n *Node) RecordFrontEndFailure(err error) {
 	n.loop.Post(func() {
-		n.appendMonitor.Record(n.now(), appendhealth.Event{Cause: appendhealth.Cause{Name: "front_end"}, Err: err})
+		n.appendMonitor.Record(n.now(), appendhealth.Event{Cause: frontEndCause, Err: err})
 	})
 }
 
@@ -70,7 +84,7 @@ func classifyAppendError(err error) appendhealth.Cause {
 			}
 		}
 	}
-	return appendhealth.Cause{Name: "other"}
+	return otherCause
 }
 
 // sampleStalls records the groups in which an append has waited since the previous sample. It needs no client, so
