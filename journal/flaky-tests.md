@@ -19,7 +19,7 @@ inside a block, and also requires that the damage was counted.
 | SIGSTOP for up to 1.5 s, of the test or one of its children | Timeouts of 1 s in the transport and the load generator, the lab's missing backlog, unbounded log lines |
 | An overlay that stalls all nodes' writes and syncs together, for 0.4 to 2.2 s of every 5.3 s | The most: six causes in the external tests. A WAL stall above 1 s moves every leader, and quarantines the node |
 | Two runs of each simulated package, comparing the execution count of every statement | Nothing. Counts differ only where a `sync.Pool` allocates, and in one early exit from a loop over a map |
-| The placement property with 200,000 random cases instead of 100 | Nothing. Its seed is now fixed unless `-rapid.seed` is given |
+| The placement property with 200,000 random cases instead of 100 | Nothing. Its seed was fixed for a time, which only reduced coverage; it is random again, and 30,000 more cases pass |
 | Logging both sides of every ordering assertion over repeated runs, and ranking the margins by their spread | Nothing. The close ones are structural bounds, such as a cap or a sleep |
 
 The host's load average was 100 to 550 on 32 cores throughout.

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -218,9 +217,6 @@ func TestThirdRackEndsRackMajorities(t *testing.T) {
 
 // Any sequence of operations converges, once all nodes are alive, to a placement that meets the rules.
 func TestRandomOperationsConverge(t *testing.T) {
-	if seed := flag.Lookup("rapid.seed").Value; seed.String() == "0" { // rapid's default is a random seed
-		require.NoError(t, seed.Set("1"))
-	}
 	rapid.Check(t, func(r *rapid.T) {
 		m := newModel(t, rapid.SliceOfN(rapid.IntRange(1, 6), 1, 6).Draw(r, "rackSizes")...)
 		drawNode := func() ids.Node { return ids.Node(rapid.IntRange(1, len(m.catalog.Nodes)).Draw(r, "node")) }

@@ -26,8 +26,17 @@ func (c *cluster) newKafkaClient(extra ...kgo.Opt) *kgo.Client {
 	return c.newKafkaClientAs(auditLogin, extra...)
 }
 
-// newKafkaClientAs uses the tuned settings of docs/kafka-compatibility.md. Every node is a seed, spares included.
+// newKafkaClientAs uses the tuned settings of docs/kafka-compatibility.md.
 func (c *cluster) newKafkaClientAs(user login, extra ...kgo.Opt) *kgo.Client {
+	return c.newDefaultKafkaClient(user, append([]kgo.Opt{
+		kgo.RecordPartitioner(kgo.ManualPartitioner()),
+		kgo.ProduceRequestTimeout(time.Second), kgo.RequestTimeoutOverhead(time.Second), kgo.FetchMaxWait(300 * time.Millisecond),
+		kgo.MetadataMinAge(100 * time.Millisecond), kgo.RetryBackoffFn(func(int) time.Duration { return 50 * time.Millisecond }),
+	}, extra...)...)
+}
+
+// newDefaultKafkaClient makes every node a seed, spares included.
+func (c *cluster) newDefaultKafkaClient(user login, extra ...kgo.Opt) *kgo.Client {
 	var seeds []string
 	for _, index := range rand.Perm(len(c.nodes)) {
 		seeds = append(seeds, c.nodes[index].getAddress(kafkaPort))
@@ -38,11 +47,7 @@ func (c *cluster) newKafkaClientAs(user login, extra ...kgo.Opt) *kgo.Client {
 			extra = append(extra, kgo.SASL(scram.Auth{User: user.name, Pass: user.password}.AsSha256Mechanism()))
 		}
 	}
-	client, err := kgo.NewClient(append([]kgo.Opt{
-		kgo.SeedBrokers(seeds...), kgo.RecordPartitioner(kgo.ManualPartitioner()),
-		kgo.ProduceRequestTimeout(time.Second), kgo.RequestTimeoutOverhead(time.Second), kgo.FetchMaxWait(300 * time.Millisecond),
-		kgo.MetadataMinAge(100 * time.Millisecond), kgo.RetryBackoffFn(func(int) time.Duration { return 50 * time.Millisecond }),
-	}, extra...)...)
+	client, err := kgo.NewClient(append([]kgo.Opt{kgo.SeedBrokers(seeds...)}, extra...)...)
 	mustSucceed(err)
 	return client
 }

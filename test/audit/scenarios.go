@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
 )
 
 // A scenario injects faults until the deadline, and ends them all before it returns.
@@ -263,13 +266,24 @@ func loseAcknowledgingReplica(c *cluster, prepareLoss func(*node) (destroy func(
 
 // isolateAllNodes leaves no majority for longer than the minute after which clients give up on some errors. A node
 // must refuse Kafka connections with a reset, because franz-go may fail its records after an orderly close.
+// It never fails a batch that it has sent, so one producer, with default settings, is idle until the outage.
 func isolateAllNodes(c *cluster) {
+	c.mustRunCLI("topic create " + floodTopic + " --policy delete")
+	defer c.mustRunCLI("topic delete --force " + floodTopic)
+	client := c.newDefaultKafkaClient(auditLogin, kgo.DefaultProduceTopic(floodTopic))
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), 2*recoveryTimeout)
+	defer cancel()
+	mustSucceed(client.ProduceSync(ctx, kgo.StringRecord("before")).FirstErr())
 	var undos []func()
 	for _, n := range c.nodes {
 		undos = append(undos, c.injectFault("partition", n))
 	}
 	time.Sleep(5 * time.Second)
-	for range 150 {
+	client.Produce(ctx, kgo.StringRecord("during"), func(_ *kgo.Record, err error) {
+		c.history.addAssertion(promiseRecovery, "produce during the outage", nil, err)
+	})
+	for range 170 {
 		err := c.sendAPIVersions(c.pickNode())
 		c.history.addAssertion(promiseRecovery, "an isolated node closes a new connection in order", false, errors.Is(err, io.EOF))
 		time.Sleep(500 * time.Millisecond)
@@ -278,6 +292,7 @@ func isolateAllNodes(c *cluster) {
 		undo()
 	}
 	c.waitUntilHealthy()
+	c.history.addAssertion(promiseRecovery, "flush after the outage", nil, client.Flush(ctx))
 }
 
 // flapOneNode fails the same node every few seconds. Its groups need one election each, and no more.

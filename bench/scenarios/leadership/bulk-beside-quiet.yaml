@@ -1,5 +1,5 @@
 description: >
-  A bulk load of 80 MB/s begins beside quiet traffic, on unlimited hardware that has room for both. It must
+  A bulk load of 150 MB/s begins beside quiet traffic, on unlimited hardware that has room for both. It must
   not be throttled, and the quiet appends must keep p99 at 50 ms.
 nodes: 3
 groups: 30
@@ -9,5 +9,5 @@ workloads:
   - {rate: 2000, clients: 16}
   - {name: bulk, producers: 4, skew: 0, records_per_batch: 500}
 steps:
-  - {after: 4s, action: set_rate, workload: bulk, rate: 80000}
+  - {after: 4s, action: set_rate, workload: bulk, rate: 150000}
   - {after: 12s}

@@ -8,6 +8,6 @@ workloads:
   - {rate: 2500, keys: 400, skew: 0, payload: random, max_pending_bytes: 16777216}
 steps:
   - {action: preload, bytes: 2100MB}
-  - {after: 5s, action: set_rate, rate: 40000}
+  - {after: 5s, action: set_rate, rate: 75000}
   - {after: 10m, action: set_rate, rate: 2500}
   - {after: 30s}

@@ -1,5 +1,5 @@
 description: >
-  The load needs more processor time than the host has. Run it under `taskset -c 0,1`.
+  The load needs more processor time than the host has. Run it under `taskset -c 0,1` and `taskset -c 0`.
   No leader may change.
 nodes: 6
 groups: 200
