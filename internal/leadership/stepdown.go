@@ -13,6 +13,8 @@ import (
 const (
 	ReasonShutdown = "shutdown"
 	ReasonDisk     = "disk failure"
+	ReasonStall    = "commits stalled"
+	ReasonSlowLink = "slow link"
 	ReasonOverload = "overload"
 	ReasonGap      = "gap"
 	ReasonDrain    = "drain"
@@ -57,8 +59,10 @@ type Group struct {
 	InStep      []ids.Node // the other voters that are in step, on nodes that are not drained
 	// HasOtherMajority means that the other nodes with a working disk are a majority. It matters only on a full disk.
 	HasOtherMajority bool
-	// ExpectsSpace means that the full disk will probably be freed soon, so the group waits for MinLeaderAge.
-	ExpectsSpace bool
+	// FasterLeaders are the voters that are shown to commit much sooner without this node; see LinkProber.
+	FasterLeaders []ids.Node
+	// IsStalled means that entries have waited for StallTimeout without any commit.
+	IsStalled bool
 }
 
 // Situation is the input of one planning round.
@@ -71,7 +75,7 @@ type Situation struct {
 	// ForcedDeadline, if set, spreads the moves of the busy groups over the time until then. Each makes
 	// its clients connect to the successor, and all of that at once would delay every append there.
 	ForcedDeadline time.Duration
-	// IsDiskFull means that the forced reason is only a full disk, with which a leader still serves reads and deletions.
+	// IsDiskFull means that the forced reason is only a full disk, with which a leader commits through its followers.
 	IsDiskFull     bool
 	IsDrained      bool
 	IsTransferring bool // a transfer that an earlier round began has not ended
@@ -87,6 +91,8 @@ type Decision struct {
 	Reason string
 	Detail string
 	Hold   string // why the leader stays
+	// MustStepDown means that the leader resigns without a Target, and stays out of the election.
+	MustStepDown bool
 }
 
 // Planner chooses the leaderships that a node hands over. Its only state is hysteresis.
@@ -231,6 +237,11 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 	decision := Decision{Group: group.ID, Target: ids.NoNode}
 	isAcceptable := acceptAny
 	switch {
+	case group.IsStalled && len(group.FasterLeaders) > 0:
+		// A transfer would have to deliver the tail first.
+		decision.Reason, decision.MustStepDown = ReasonStall, true
+		decision.Detail = fmt.Sprintf("no commit for %v; nodes %v reach a majority", StallTimeout, group.FasterLeaders)
+		return decision
 	case r.ForcedReason != "":
 		decision.Reason = r.ForcedReason
 	case r.IsDrained:
@@ -241,6 +252,10 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 		decision.Reason, group.MayMove = ReasonOverload, true
 	case r.Self.IsOverloaded:
 		decision.Reason, isAcceptable = ReasonOverload, r.isFaster
+	case len(group.FasterLeaders) > 0:
+		decision.Reason, isAcceptable = ReasonSlowLink, func(node ids.Node, health *Health) bool {
+			return hasHeadroom(node, health) && !health.WasQueueing && slices.Contains(group.FasterLeaders, node)
+		}
 	case r.Self.IsShedding && group.IsThrottled, r.Self.IsQueueing && r.isConcentrated(group):
 		// The peer must end with less traffic than this node, so a single flooded group stays where it is.
 		decision.Reason, isAcceptable = ReasonOverload, func(node ids.Node, health *Health) bool {
@@ -257,7 +272,10 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 		decision.Hold = HoldNoSpace // a successor would refuse appends too
 		return decision
 	}
-	if !group.MayMove && (r.ForcedReason == "" || r.IsDiskFull && group.ExpectsSpace) {
+	if r.IsDiskFull && group.IsStalled {
+		decision.Reason = ReasonStall // the followers alone do not commit for this leader
+	}
+	if !group.MayMove && (r.ForcedReason == "" || r.IsDiskFull && !group.IsStalled) {
 		decision.Hold = HoldRecentChange
 		return decision
 	}
@@ -272,6 +290,7 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 	}
 	isPaced := decision.Reason == ReasonOverload && !p.DisableSuccessorChoice
 	isUnsettled := isPaced && !r.Self.IsOverloaded && r.Now < p.settledTime
+	isPaced = isPaced || decision.Reason == ReasonSlowLink
 	target := r.chooseSuccessor(group, func(node ids.Node, health *Health) bool {
 		return isAcceptable(node, health) && !isUnsettled && (!isPaced || r.hasBudget(node, health))
 	})

@@ -19,12 +19,13 @@ const (
 // checkAdmission returns why the group cannot take request now, or charges it and returns nil.
 func (g *group) checkAdmission(request *AppendRequest, isOvertaking bool) error {
 	n, l, size := g.node, &g.node.leading, len(request.Batch)
+	needsDisk := !g.updateDisklessMode()
 	switch {
 	case g.id == ids.MetadataGroup:
 		// One command runs at a time, and deleting a topic must work on a full disk.
-	case n.disk.isFull(), g.Raft.IsOutOfSpace():
+	case needsDisk && n.disk.isFull(), g.Raft.IsOutOfSpace():
 		return ErrDiskFull
-	case !n.canSaveEntries(), l.uncommittedBytes >= n.limits.uncommittedBytes && g.uncommittedBytes > 0, g.isAtLeaderBound():
+	case needsDisk && !n.canSaveEntries(), l.uncommittedBytes >= n.limits.uncommittedBytes && g.uncommittedBytes > 0, g.isAtLeaderBound():
 		return ErrOverloaded
 	case !n.config.Experiments.DisableAdmission:
 		var isAdmitted bool
@@ -54,7 +55,9 @@ func (g *group) countUncommittedBytes() {
 // One slow follower so holds back nothing, while nodes that are equally loaded act on the same figure.
 func (n *Node) getBacklog() leadership.Backlog {
 	backlog := leadership.Backlog{UncommittedBytes: n.leading.uncommittedBytes, OwnPressure: n.leading.health.Pressure}
-	if n.leading.prefersLedGroups {
+	if n.disk.isFull() {
+		backlog.OwnPressure = 0 // whatever is admitted commits without this disk
+	} else if n.leading.prefersLedGroups {
 		// No commit waits for this disk, and what it took as a follower is no measure of the led groups.
 		backlog.OwnPressure = max(0, backlog.OwnPressure-followerPressure)
 	}

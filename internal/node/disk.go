@@ -24,6 +24,7 @@ type diskState struct {
 	growth                diskGrowth
 	isPolling             bool
 	isWALFull             bool
+	isWALOutOfSpace       bool
 	storeErr              error
 	storeErrTime          time.Duration
 	openStoreCount        int
@@ -32,7 +33,11 @@ type diskState struct {
 func (d *diskState) getReserveBytes() int64 { return min(d.totalBytes/20, maxReserveBytes) }
 
 func (d *diskState) isBelow(freeBytes int64) bool {
-	return d.totalBytes > 0 && d.freeBytes < freeBytes || errors.Is(d.storeErr, syscall.ENOSPC)
+	return d.totalBytes > 0 && d.freeBytes < freeBytes || isOutOfSpace(d.storeErr) || d.isWALOutOfSpace
+}
+
+func isOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 func (d *diskState) isFull() bool { return d.isBelow(d.getReserveBytes()) }
@@ -41,6 +46,7 @@ func (g *group) CanFillDisk() bool { return g.id != ids.MetadataGroup }
 
 func (n *Node) pollDisk() {
 	d := &n.disk
+	d.isWALOutOfSpace = isOutOfSpace(n.wal.err)
 	if d.storeErr != nil && n.now()-d.storeErrTime > storeErrorMemory {
 		d.storeErr = nil
 	}

@@ -78,7 +78,7 @@ func (g *group) tickFlush() {
 		f.cachedOffset, f.markOffset, f.markTime = f.markOffset, g.GetState().NextOffset, now
 		g.TrimRecent(f.cachedOffset)
 	}
-	n.flushing.queuedBytes += max(0, g.GetUnflushedBytes()-n.limits.flushBytes)
+	n.flushing.queuedBytes += max(0, g.GetUnflushedBytes()-g.GetOptionalBytes()-n.limits.flushBytes)
 	for _, queued := range f.pieces {
 		n.flushing.queuedBytes += queued.rawBytes
 	}

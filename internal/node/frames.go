@@ -24,7 +24,8 @@ const (
 	messageCatchUp // takes the rest of the frame
 	messageCall
 	messageReply
-	messageVersion // the sender's cluster version; first in every frame from version.Cluster3 on
+	messageVersion   // the sender's cluster version; first in every frame from version.Cluster3 on
+	messageLinkProbe // from version.Cluster3 on
 )
 
 const (
@@ -192,6 +193,8 @@ func (n *Node) handleMessage(p *peer, lane transport.Lane, r *wire.Reader) {
 		if roundTrip := n.loop.Now() - time.Duration(r.GetInt()); roundTrip >= 0 && roundTrip < time.Minute {
 			n.backfill.ObserveRoundTrip(p.id, roundTrip)
 		}
+	case messageLinkProbe:
+		n.leading.links.HandleMessage(n.loop.Now(), p.id, r)
 	case messageRound:
 		n.handleRound(p, r)
 	case messageRoundReply:

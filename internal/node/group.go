@@ -48,19 +48,19 @@ type group struct {
 	maintaining    groupMaintenance
 	urgentUntil    time.Duration
 
-	ledTerm           uint64 // the term in which this replica leads, or 0
-	stepDownTerm      uint64 // the last term in which it led
-	stepDownTime      time.Duration
-	isLeaving         bool // a membership change waits for this leader to hand over
-	uncommittedBytes  int  // as counted in the node's total
-	heldAppends       []*AppendRequest
-	heldBytes         int
-	isRetryScheduled  bool
-	isWindowWaiter    bool
-	flow              leadership.Flow
-	sharedFullDiskEnd time.Duration
-	heldTransfer      string
-	byteRate          rateMeter
+	ledTerm          uint64 // the term in which this replica leads, or 0
+	stepDownTerm     uint64 // the last term in which it led
+	stepDownTime     time.Duration
+	isLeaving        bool // a membership change waits for this leader to hand over
+	uncommittedBytes int  // as counted in the node's total
+	heldAppends      []*AppendRequest
+	heldBytes        int
+	isRetryScheduled bool
+	isWindowWaiter   bool
+	flow             leadership.Flow
+	commitProgress   leadership.CommitProgress
+	heldTransfer     string
+	byteRate         rateMeter
 
 	confirmations []confirmation
 	isConfirming  bool // listed in the node's read rounds
@@ -184,6 +184,7 @@ func (n *Node) tickGroups() {
 			g.ProposeClusterVersion(n.GetClusterVersion())
 		}
 		g.tickRequests()
+		g.tickDiskless()
 		g.tickFlush()
 		if (g.Raft.GetRole() == raft.Leader) != (g.ledTerm != 0) || len(g.heldAppends) > 0 {
 			g.RequestFlush()

@@ -59,6 +59,8 @@ func (n *Node) findDiskProblem() (problem string, canVote bool) {
 	// A write that waits behind this node's own background work is slow, not stalled.
 	writeAge := n.now() - max(w.writeStart, min(l.diskProgressTime, w.writeStart+maxQueueingTime))
 	switch {
+	case isOutOfSpace(w.err):
+		return problemDiskFull, false
 	case w.err != nil:
 		return fmt.Sprintf("WAL write failed: %v", w.err), false
 	case w.isWriting && writeAge > stallTimeout+l.monitor.GetTimeoutExtension()+time.Duration(len(w.writing))*time.Second/slowDiskBytesPerSecond:
@@ -96,16 +98,12 @@ func (n *Node) updateHealth(latencyTarget time.Duration) {
 			g.byteRate.update(n.now(), g.GetAppliedBytes())
 		}
 		if g.ledTerm != 0 {
+			g.commitProgress.Observe(n.now(), g.Raft.GetCommitIndex(), g.Raft.GetLastIndex(), latencyTarget)
 			conditions.LeaderCount++
 			conditions.LeaderByteRate += int64(g.byteRate.perSecond)
-			// Disks that are full together are freed together, by the same deletion or compaction.
-			if problem == problemDiskFull && g.hasFullPeer() && !g.canOthersElect() {
-				g.sharedFullDiskEnd = n.now() + leadership.FullDiskDelay
-			}
 		}
 		conditions.IsCatchingUp = conditions.IsCatchingUp || len(g.GetGaps()) > 0 && g.Raft.IsVoter()
 	}
-	l.fullDisks.RecordState(n.now(), n.disk.isFull())
 	old := l.health
 	l.health = l.monitor.UpdateHealth(n.now(), conditions)
 	if l.health.IsOverloaded != old.IsOverloaded || l.health.IsShedding != old.IsShedding {
@@ -120,12 +118,6 @@ func (n *Node) updateHealth(latencyTarget time.Duration) {
 	default:
 		l.fitness = raft.Fit
 	}
-}
-
-func (g *group) hasFullPeer() bool {
-	return slices.ContainsFunc(g.Raft.GetMembership().Members, func(member raft.Member) bool {
-		return member.CanVote() && g.GetLink(member.Node).IsDiskFull
-	})
 }
 
 // isFullVoter reports whether the replica votes on every side of the committed membership. Until a joint

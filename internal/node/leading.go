@@ -21,7 +21,7 @@ type leadingState struct {
 	health            leadership.Health
 	fitness           raft.Fitness
 	diskProblem       string
-	fullDisks         leadership.FullDiskHistory
+	links             *leadership.LinkProber
 	prefersLedGroups  bool
 	flushProgressTime time.Duration
 	// A starved loop has few ticks, so these periods go by the clock.
@@ -40,6 +40,9 @@ type leadingState struct {
 func (n *Node) tickLeadership() {
 	l := &n.leading
 	latencyTarget := n.catalog.Load().Settings.LatencyTarget
+	if l.links.CheckDegraded(n.now()) {
+		l.monitor.RecordFailure(n.now())
+	}
 	n.updateHealth(max(latencyTarget, n.scheduler.GetLatencyTarget()))
 	l.prefersLedGroups = n.shouldPreferLedGroups(latencyTarget)
 	l.admission.UpdateLimits(n.now(), latencyTarget, n.getBacklog())

@@ -114,6 +114,7 @@ func Open(config Config, environment Environment) (*Node, error) {
 	n.rounds.epoch = n.random.Uint64()>>1 | 1
 	n.calls.initialize(n.random.Uint64())
 	n.leading.admission = leadership.NewAdmission()
+	n.leading.links = leadership.NewLinkProber(config.ID, (*probeHost)(n))
 	n.leading.planner.DisableSuccessorChoice = config.Experiments.DisableSuccessorChoice
 	n.scheduler = iosched.New(n.loop)
 	n.backfill = catchup.NewEngine(n.loop, (*backfillHost)(n), n.scheduler, n.logger, config.Experiments.CatchUp)

@@ -12,7 +12,6 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
-	"pacelog/internal/leadership"
 	"pacelog/internal/storage/iosched"
 )
 
@@ -129,10 +128,9 @@ func (s *scenario) getChangeTimes(duration time.Duration, isFull func(index int,
 func TestDisksThatKeepFillingChangeALeaderOnceAMinute(t *testing.T) {
 	for name, test := range map[string]struct {
 		shift, fullDuration time.Duration
-		firstFailureCount   int
 	}{
-		"together": {time.Second, 8 * time.Second, 1},
-		"in turn":  {5 * time.Second, 4 * time.Second, 3},
+		"together": {time.Second, 8 * time.Second},
+		"in turn":  {5 * time.Second, 4 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t)
@@ -141,7 +139,7 @@ func TestDisksThatKeepFillingChangeALeaderOnceAMinute(t *testing.T) {
 				return elapsed >= 0 && elapsed%(15*time.Second) < test.fullDuration
 			})
 			require.Zero(t, times[0], "the first failure moves the group at once")
-			for index := test.firstFailureCount; index < len(times); index++ {
+			for index := 1; index < len(times); index++ {
 				require.GreaterOrEqual(t, times[index]-times[index-1], time.Minute, "changes at %v", times)
 			}
 			for _, m := range s.members {
@@ -158,14 +156,6 @@ func TestFullLeaderStaysUntilAMajorityHasSpace(t *testing.T) {
 	require.Empty(t, s.getChangeTimes(10*time.Second, func(index int, elapsed time.Duration) bool { return index == 1 || index == 0 && elapsed > 0 }))
 	require.Contains(t, s.leader.getGroup().heldTransfer, "no majority with free space")
 	require.Len(t, s.getChangeTimes(3*time.Second, func(index int, _ time.Duration) bool { return index == 0 }), 1)
-	s.appendKeys("a")
-}
-
-func TestDiskThatStaysFullLosesItsGroupsWithinTheMinute(t *testing.T) {
-	s := newScenario(t)
-	s.getChangeTimes(6*time.Second, func(index int, elapsed time.Duration) bool { return index == 1 && elapsed < 2*time.Second })
-	s.awaitCall(func(done func(error)) { s.leader.node.TransferLeader(testGroup, s.second.id, true, done) })
-	require.Equal(t, []time.Duration{leadership.FullDiskDelay}, s.getChangeTimes(30*time.Second, func(index int, _ time.Duration) bool { return index == 1 }))
 	s.appendKeys("a")
 }
 

@@ -26,7 +26,6 @@ func (g *group) describeLeadership() leadership.Group {
 	described := leadership.Group{
 		ID: g.id, BytesPerSecond: int64(g.byteRate.perSecond), MayMove: g.mayMove(), HasGap: len(g.GetGaps()) > 0, IsRemoved: g.isLeaving,
 		IsThrottled: g.flow.IsThrottled(g.node.now()), HasOtherMajority: g.node.leading.health.IsFailed && g.canOthersElect(),
-		ExpectsSpace: g.node.leading.fullDisks.IsRecurring(g.node.now()) || g.node.now() < g.sharedFullDiskEnd,
 	}
 	var drained []ids.Node
 	g.Raft.VisitProgress(func(progress raft.Progress) {
@@ -70,8 +69,10 @@ func (n *Node) planTransfers() {
 	wasHeld := map[ids.Group]bool{}
 	for _, g := range n.groupList {
 		situation.IsTransferring = situation.IsTransferring || g.Raft.GetRole() == raft.Leader && !g.Raft.CanPropose()
-		if g.Raft.CanPropose() && g.Raft.IsEstablishedLeader() || g.Raft.CanPropose() && situation.ForcedReason != "" {
-			situation.Groups = append(situation.Groups, g.describeLeadership())
+		if g.Raft.CanPropose() && (g.Raft.IsEstablishedLeader() || situation.ForcedReason != "" || g.isCommitStalled()) {
+			described := g.describeLeadership()
+			described.IsStalled, described.FasterLeaders = g.isCommitStalled(), g.findFasterLeaders()
+			situation.Groups = append(situation.Groups, described)
 			if g.heldTransfer != "" {
 				wasHeld[g.id], g.heldTransfer = true, ""
 			}
@@ -80,8 +81,18 @@ func (n *Node) planTransfers() {
 	for _, decision := range n.leading.planner.PlanTransfers(situation) {
 		g, cause := n.groups[decision.Group], raft.Cause{Reason: decision.Reason, Detail: decision.Detail}
 		switch {
+		case decision.MustStepDown:
+			n.leading.links.MarkDegraded(n.now(), g.describeSlowGroup())
+			n.logSummary.add("stepped down", decision.Reason, g.id)
+			g.Raft.StepDown(cause)
+			g.Raft.AbstainFromElection()
+			g.RequestFlush()
 		case decision.Target != ids.NoNode:
 			_ = g.transferTo(decision.Target, cause, situation.ForcedReason != "") // the target is a voter and no transfer runs
+			if decision.Reason == leadership.ReasonSlowLink {
+				n.leading.links.MarkDegraded(n.now(), g.describeSlowGroup())
+				g.Raft.ExtendTransfer(min(2*g.commitProgress.GetDelay(), maxTransferExtension))
+			}
 			// Only a node that is slower than its peers is quarantined, so a common overload marks none.
 			if decision.Reason == leadership.ReasonOverload && situation.Self.IsOverloaded {
 				n.leading.monitor.RecordFailure(n.now())
@@ -128,6 +139,7 @@ func (n *Node) handleElection(g *group) {
 		n.backfill.AddGroup(g.id)
 	}
 	g.stepDownTerm, g.isLeaving = g.ledTerm, false
+	g.commitProgress = leadership.CommitProgress{}
 	n.updateAnnouncement(g)
 }
 

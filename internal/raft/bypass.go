@@ -43,7 +43,9 @@ func (g *Group) GetSkippedBytes() int64 { return g.bypass.skippedBytes }
 // IsCommitWaiting reports that a held entry has recently failed to commit without this replica.
 func (g *Group) IsCommitWaiting() bool { return g.host.Now() < g.bypass.promptSaveUntil }
 
-func (g *Group) hasHeldEntries() bool { return g.role != Leader && g.savedIndex < g.GetLastIndex() }
+func (g *Group) hasHeldEntries() bool {
+	return (g.role != Leader || g.IsDiskless()) && g.savedIndex < g.GetLastIndex()
+}
 
 // canHoldEntries is false until the leader has its first acknowledgement, without which it only probes.
 func (g *Group) canHoldEntries() bool {
@@ -70,10 +72,10 @@ func (g *Group) SaveHeldEntries() {
 }
 
 // skipCommittedEntries saves a checkpoint in place of the held entries that have committed, unless that
-// would save little.
+// would save little and the tail still has them.
 func (g *Group) skipCommittedEntries() {
 	b, size := &g.bypass, g.tail.countBytes(g.savedIndex, g.commit)
-	if size <= 2*b.checkpointBytes {
+	if size <= 2*b.checkpointBytes && g.savedIndex >= g.tail.baseIndex {
 		return
 	}
 	checkpoint := g.buildCheckpoint()

@@ -306,7 +306,7 @@ func (g *Group) Tick(maxTailBytes int) {
 		g.tickBypass(now)
 		g.tickFollower(now)
 	}
-	g.tail.trim(now, min(neededIndex, g.savedIndex), min(g.commit, g.savedIndex), maxTailBytes)
+	g.tail.trim(now, min(neededIndex, g.getTrimLimit()), min(g.commit, g.getTrimLimit()), maxTailBytes)
 	if now-g.tail.lastAppendTime > tailRetention {
 		g.SaveCommit()
 	}

@@ -31,8 +31,12 @@ type leaderState struct {
 	followers    []*follower
 	startIndex   uint64
 	startTime    time.Duration
+	flushedIndex uint64 // the last index at the latest Flush
 	durableIndex uint64
 	transfer     transferState
+
+	isDiskless      bool
+	lastStoredIndex uint64 // when isDiskless was set
 
 	round         uint64 // the latest that has started and that a read of this group waits for
 	lastHeartbeat time.Duration
@@ -54,7 +58,7 @@ func (g *Group) becomeLeader() {
 	}
 	g.role, g.election = Leader, electionState{cause: cause}
 	g.follower.leaderNode, g.hasHadLeader = g.self.Node, true
-	g.leader = &leaderState{startIndex: g.GetLastIndex() + 1, startTime: g.host.Now()}
+	g.leader = &leaderState{startIndex: g.GetLastIndex() + 1, startTime: g.host.Now(), flushedIndex: g.GetLastIndex()}
 	g.resetFollowers()
 	// The voters' logs most likely match, so the first entry goes out without a probe.
 	for _, f := range g.leader.followers {
@@ -64,6 +68,7 @@ func (g *Group) becomeLeader() {
 }
 
 func (g *Group) stopLeading() {
+	g.SaveHeldEntries()
 	if g.savedIndex < g.GetLastIndex() {
 		g.saveEntries(false)
 	}
@@ -127,14 +132,19 @@ func (g *Group) Flush() {
 	}
 	for _, f := range l.followers {
 		if f.isReplicating && f.nextIndex <= g.commit {
-			f.link.chargeBacklog(g.host.Now(), -g.tail.countBytes(g.savedIndex, g.GetLastIndex()))
+			f.link.chargeBacklog(g.host.Now(), -g.tail.countBytes(l.flushedIndex, g.GetLastIndex()))
 		}
 		g.replicate(f)
 	}
-	if g.savedIndex < g.GetLastIndex() {
+	l.flushedIndex = g.GetLastIndex()
+	if g.savedIndex < g.GetLastIndex() && !l.isDiskless {
 		g.saveEntries(false)
-		g.sendDurably(g.self.Node, Message{Kind: MessageAppendReply, To: g.self.ID, Index: g.GetLastIndex()})
+		g.acknowledgeOwnEntries()
 	}
+}
+
+func (g *Group) acknowledgeOwnEntries() {
+	g.sendDurably(g.self.Node, Message{Kind: MessageAppendReply, To: g.self.ID, Index: g.GetLastIndex()})
 }
 
 func (g *Group) advanceCommit() {
@@ -164,7 +174,7 @@ func (g *Group) tickLeader(now time.Duration) uint64 {
 		return 0
 	}) == 0 {
 		if g.StepDown(Cause{Reason: ReasonLostMajority}); g.membership.HasQuorum(g.isMemberAlive) {
-			g.election.barredUntil = now + barDuration
+			g.AbstainFromElection()
 		}
 		return g.commit
 	}
@@ -202,6 +212,12 @@ func (g *Group) StepDown(cause Cause) {
 	}
 	g.becomeFollower(cause)
 }
+
+// AbstainFromElection keeps a replica that has just stepped down out of the next election.
+func (g *Group) AbstainFromElection() { g.election.barredUntil = g.host.Now() + barDuration }
+
+// ExtendTransfer gives the transfer in progress more time to deliver the tail. It requires the Leader role.
+func (g *Group) ExtendTransfer(extension time.Duration) { g.leader.transfer.deadline += extension }
 
 // Transfer hands leadership to target as soon as it holds the whole tail. If that takes too long, a forced
 // transfer steps down and any other is abandoned. It requires the Leader role.

@@ -151,6 +151,9 @@ func (g *Group) sendAppend(f *follower, entries []Entry) {
 
 // replicate sends a replicating follower what its windows allow.
 func (g *Group) replicate(f *follower) {
+	if f.connection != f.link.Connection && f.inflightBytes > 0 {
+		return // the entries in flight may be lost, and later ones would only delay the next tick's probe
+	}
 	for f.isReplicating && f.nextIndex <= g.GetLastIndex() && !g.skipFullFollower(f) {
 		// A full follower gets one entry at a time, or the whole window would be resent after each rejection.
 		if f.inflightBytes > 0 && (f.link.IsFull || f.inflightBytes >= maxFollowerInflightBytes || f.link.InflightBytes >= maxLinkInflightBytes) {
@@ -297,7 +300,7 @@ func (g *Group) handleAcknowledgement(f *follower, message *Message) {
 	if f.matchIndex > g.commit {
 		g.advanceCommit()
 	}
-	if f.nextIndex <= g.savedIndex {
+	if f.nextIndex <= g.leader.flushedIndex {
 		g.replicate(f)
 	}
 	g.continueTransfer(f)

@@ -19,6 +19,7 @@ type recentBatches struct {
 	// batches[:flushedCount] have been handed to the store.
 	flushedCount   int
 	unflushedBytes int
+	optionalBytes  int
 	totalBytes     int64 // ever added
 }
 
@@ -26,6 +27,7 @@ type recentBatches struct {
 type recentBatch struct {
 	segment.Batch
 	start, end int64
+	isOptional bool // see diskless.go
 }
 
 func (b *recentBatches) add(added segment.Batch) {
@@ -35,15 +37,15 @@ func (b *recentBatches) add(added segment.Batch) {
 	} else {
 		b.ranges = append(b.ranges, segment.Range{Start: start, End: end})
 	}
-	b.batches = append(b.batches, recentBatch{added, start, end})
+	b.batches = append(b.batches, recentBatch{Batch: added, start: start, end: end})
 	b.bytes += len(added.Data)
 	b.unflushedBytes += len(added.Data)
 	b.totalBytes += int64(len(added.Data))
 }
 
-// isCovered reports whether the part of the batch from logStart on lies within ranges.
+// isCovered reports whether the part of the batch from logStart on lies within ranges, or need not be stored.
 func (b *recentBatch) isCovered(ranges []segment.Range, logStart int64) bool {
-	return findRangeEnd(ranges, max(b.start, logStart)) >= b.end
+	return b.isOptional || findRangeEnd(ranges, max(b.start, logStart)) >= b.end
 }
 
 func (b *recentBatches) encodeUnsynced(w *wire.Writer, durable []segment.Range, logStart int64) {
@@ -130,7 +132,7 @@ func (r *Replica) TrimRecent(offset int64) {
 	count := 0
 	for ; count < len(b.batches); count++ {
 		current := &b.batches[count]
-		if current.start >= offset || !current.isCovered(r.holdings.coverage.Durable, r.state.LogStart) {
+		if current.start >= offset || current.isOptional || !current.isCovered(r.holdings.coverage.Durable, r.state.LogStart) {
 			break
 		}
 		b.bytes -= len(current.Data)

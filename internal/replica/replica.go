@@ -159,6 +159,7 @@ func (r *Replica) applyBatch(entry *raft.Entry) {
 		r.releasePending(stamp.key, entry.Index)
 	}
 	r.recent.add(segment.Batch{Data: data, AppendTime: entry.Time, DigestBefore: r.state.Digest})
+	r.markIfOptional(entry.Index)
 	r.state.NextOffset, r.state.Digest = data.GetNextOffset(), data.ExtendDigest(r.state.Digest)
 }
 
