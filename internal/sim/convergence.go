@@ -41,7 +41,9 @@ func (c *cluster) checkAvailability() {
 		if id == ids.MetadataGroup {
 			continue
 		}
-		sent := c.addProducer(kafkaProducer, id).produce(c.drawRecords())
+		records := c.drawRecords()
+		records[0].Value = make([]byte, maxPacketBytes) // a link may carry heartbeats and nothing larger
+		sent := c.addProducer(kafkaProducer, id).produce(records)
 		isDone := func() bool { return sent.isFinished || c.catalog.Groups[id] == nil }
 		c.scheduler.RunUntil(isDone, min(availabilityTimeout, deadline-c.getTime()))
 		if c.getModel(id).hasLedSince(target.config.ID, startTime) {

@@ -38,6 +38,8 @@ func listServerFaults() []action {
 		{"one-way partition", (*cluster).partitionOneWay},
 		{"partial partition", (*cluster).partitionPartially},
 		{"blocked lane", (*cluster).blockLane},
+		{"large packets dropped", (*cluster).dropLargePackets},
+		{"slow uplink", (*cluster).slowUplink},
 		{"pause", (*cluster).pauseProcess},
 		{"graceful stop", (*cluster).stopGracefully},
 		{"kill", func(c *cluster) { c.crashServers((*server).kill, c.drawFaultTarget()) }},
@@ -55,6 +57,7 @@ func listFaults() []action {
 		{"message reordering", func(c *cluster) { c.raiseRate(&c.network.reorderRate) }},
 		{"connection reset", (*cluster).resetConnections},
 		{"rolling outage", (*cluster).startRollingOutage},
+		{"disks full in turn", (*cluster).fillDisksInTurn},
 		{"starved loop", (*cluster).starveLoop},
 		{"clock skew", (*cluster).skewClock},
 		{"power loss on several nodes", func(c *cluster) { c.crashServers((*server).cutPower, c.drawServers()...) }},
@@ -290,19 +293,6 @@ func (c *cluster) injectIOErrors() {
 	c.scheduleUndo(func() {
 		s.diskFaultCount--
 		s.disk.SetFaultHook(nil)
-	})
-}
-
-func (c *cluster) fillDisk() {
-	s, usedBytes := c.drawFaultTarget(), int64(0)
-	for _, file := range s.disk.ListFiles() {
-		usedBytes += file.Size
-	}
-	s.disk.SetCapacity(usedBytes + drawElement[int64](c.random, 0, 16<<10, 128<<10))
-	s.diskFaultCount++
-	c.scheduleUndo(func() {
-		s.diskFaultCount--
-		s.disk.SetCapacity(diskCapacityBytes)
 	})
 }
 

@@ -235,6 +235,7 @@ func (c *cluster) visitRecords(data batch.Batch, visit func(*batch.Record)) {
 }
 
 var voluntaryReasons = []string{
+	leadership.ReasonSlowLink,
 	leadership.ReasonOverload, leadership.ReasonGap, leadership.ReasonDrain, leadership.ReasonRemoval, leadership.ReasonBalance, leadership.ReasonOperator,
 }
 
@@ -242,7 +243,8 @@ func (c *cluster) recordLeaderChange(m *groupModel, change replica.LeaderChange)
 	c.counts["leader change: "+change.Cause.Reason]++
 	m.changes = append(m.changes, change)
 	isForced := change.Cause.Reason == leadership.ReasonOperator && c.profile.forcesTransfers
-	if len(m.changes) < 3 || isForced || !slices.Contains(voluntaryReasons, change.Cause.Reason) {
+	isVoluntary := slices.Contains(voluntaryReasons, change.Cause.Reason) || isFullDiskCause(change.Cause)
+	if len(m.changes) < 3 || isForced || !isVoluntary {
 		return
 	}
 	// A transfer whose first election fails leaves the group without a leader, like any failure.

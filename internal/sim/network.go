@@ -29,9 +29,10 @@ type route struct{ from, to ids.Node }
 
 // connection is one direction of the lanes between two processes.
 type connection struct {
-	peer     *endpoint
-	isClosed bool
-	lanes    [transport.LaneCount]struct{ idleTime, arrivalTime time.Duration }
+	peer        *endpoint
+	isClosed    bool
+	isLaneStuck [transport.LaneCount]bool
+	lanes       [transport.LaneCount]struct{ idleTime, arrivalTime time.Duration }
 }
 
 // endpoint implements transport.Network for one process.
@@ -160,7 +161,11 @@ func (e *endpoint) Send(peer ids.Node, lane transport.Lane, parts ...[]byte) boo
 	if n.blockCounts[path] > 0 || c.drawChance(n.lossRate) || n.shouldDrop != nil && n.shouldDrop(path, lane) {
 		return true
 	}
-	queue.idleTime = max(queue.idleTime, now) + getTransferTime(int64(len(payload)), c.profile.networkBytesPerSecond)
+	if e.checkLaneStuck(outgoing, lane, len(payload)) {
+		return true
+	}
+	departureTime := e.process.uplink.sendFrame(now, lane, len(payload))
+	queue.idleTime = max(queue.idleTime, departureTime) + getTransferTime(int64(len(payload)), c.profile.networkBytesPerSecond)
 	delay := c.profile.networkDelay + c.drawInterval(c.profile.networkDelay/8) + e.process.extraNetworkDelay
 	queue.arrivalTime = max(queue.arrivalTime, queue.idleTime+delay)
 	delay = queue.arrivalTime - now

@@ -35,6 +35,7 @@ type server struct {
 	clockRate         float64
 	wallOffset        time.Duration
 	extraNetworkDelay time.Duration
+	uplink            uplink
 	extraBatchDelay   time.Duration
 
 	diskUsage      vfs.Usage

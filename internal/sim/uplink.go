@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"time"
+
+	"pacelog/internal/transport"
+)
+
+const (
+	maxPacketBytes = 1400
+	// maxReplyBytes is the size up to which a frame does not wait for other connections, as under fair queueing.
+	maxReplyBytes = 128
+	// stuckLaneTimeout is when the kernel ends a connection whose data stays unacknowledged.
+	stuckLaneTimeout = 3 * time.Second
+)
+
+// uplink is the faults of a server's outgoing link, which heartbeats survive.
+type uplink struct {
+	dropsLargePackets bool
+	// bytesPerSecond, unless 0, is shared by the Live and Bulk lanes to all peers.
+	bytesPerSecond int64
+	idleTime       time.Duration
+}
+
+// sendFrame returns when the frame has left the server.
+func (u *uplink) sendFrame(now time.Duration, lane transport.Lane, size int) time.Duration {
+	if u.bytesPerSecond == 0 || lane == transport.Control || size <= maxReplyBytes {
+		return now
+	}
+	u.idleTime = max(u.idleTime, now) + getTransferTime(int64(size), u.bytesPerSecond)
+	return u.idleTime
+}
+
+// checkLaneStuck reports whether a frame is lost to a large packet. As in TCP, such a packet holds back all later
+// frames of its lane, until the lane is connected again.
+func (e *endpoint) checkLaneStuck(via *connection, lane transport.Lane, size int) bool {
+	if e.process.uplink.dropsLargePackets && size > maxPacketBytes && !via.isLaneStuck[lane] {
+		via.isLaneStuck[lane] = true
+		e.process.cluster.scheduler.After(stuckLaneTimeout, func() {
+			if via.isLaneStuck[lane] = false; e.connections[via.peer.process.config.ID] == via {
+				e.process.loop.Post(func() { e.handler.HandleConnect(via.peer.process.config.ID, lane) })
+				via.peer.process.loop.Post(func() { via.peer.handler.HandleConnect(e.process.config.ID, lane) })
+			}
+		})
+	}
+	return via.isLaneStuck[lane]
+}
+
+func (c *cluster) dropLargePackets() {
+	s := c.drawFaultTarget()
+	s.uplink.dropsLargePackets = true
+	c.scheduleUndo(func() { s.uplink.dropsLargePackets = false })
+}
+
+func (c *cluster) slowUplink() {
+	s := c.drawFaultTarget()
+	s.uplink.bytesPerSecond = drawElement[int64](c.random, 20e3, 100e3, 1250e3)
+	c.scheduleUndo(func() { s.uplink.bytesPerSecond = 0 })
+}
