@@ -48,7 +48,7 @@ type SafeToStop struct {
 	IsSafe  bool       `json:"is_safe"`
 	Nodes   []ids.Node `json:"nodes"`
 	Reasons []string   `json:"reasons"` // empty if safe
-	// LosingMajority names the first MaxListedGroups groups that would be left without a majority.
+	// LosingMajority names the first MaxListedGroups groups that would be left without a majority in step.
 	LosingMajority      []string `json:"losing_majority"`
 	LosingMajorityCount int      `json:"losing_majority_count"`
 	// LosingCompleteCopy does so for the groups that would be left without a replica that has no gap.

@@ -88,7 +88,8 @@ func newSafeToStopCommand() *cobra.Command {
 		Use:   "safe-to-stop [NODE...]",
 		Short: "Say whether nodes or a rack can be stopped now",
 		Long: `Say whether the nodes can be stopped together now, or which groups would lose their majority or
-their only complete copy. The exit code is 2 if they cannot.`,
+their only complete copy. Only voters that hold every record count toward the majority.
+The exit code is 2 if the nodes cannot be stopped.`,
 		Example: "  pacelog node safe-to-stop 4\n  pacelog node safe-to-stop --rack rack-2",
 	}, func(s *session, selection api.NodeSelection) error {
 		answer, err := show(s, func() (*api.SafeToStop, error) { return s.client.CheckSafeToStop(s.ctx, selection) }, renderSafeToStop)
