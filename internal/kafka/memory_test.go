@@ -1,0 +1,82 @@
+package kafka
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/memory"
+	"pacelog/internal/version"
+)
+
+func startHarnessWithMemory(t *testing.T, memoryLimitBytes int64) (*harness, *memory.ClientBudgets) {
+	budgets := memory.NewClientBudgets(memoryLimitBytes)
+	return startHarness(t, func(_ *fakeNode, config *Config) { config.Memory = budgets }), budgets
+}
+
+func TestIncompleteUploadsBlockNoProduce(t *testing.T) {
+	h, budgets := startHarnessWithMemory(t, 8<<20)
+	large := newProduce(11, testTopic, 0, buildBatch(1_000_000))
+	announced, stalled, healthy := h.connect(), h.connect(), h.connect()
+	_, err := announced.Write(encodeRequest(large, 0)[:8])
+	require.NoError(t, err)
+	_, err = stalled.Write(encodeRequest(large, 0)[:50_000])
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return budgets.Appends.GetUsage().UsedBytes > 1_000_000 }, testTimeout, pollInterval)
+
+	require.Zero(t, healthy.produce(newProduce(11, testTopic, 0, buildBatch(20_000))).ErrorCode)
+	require.Zero(t, budgets.Appends.GetUsage().RevocationCount)
+	require.Zero(t, healthy.produce(large).ErrorCode)
+	require.Equal(t, 1, budgets.Appends.GetUsage().RevocationCount)
+	stalled.requireClosed()
+
+	announced.Close()
+	healthy.Close()
+	h.requireRequestBudgetsFree()
+	require.Equal(t, 2, h.node.countBatches(h.getGroup(0)))
+}
+
+func TestFetchOfALargeBatchWaitsForMemory(t *testing.T) {
+	h, budgets := startHarnessWithMemory(t, 8<<20)
+	waiting, other, large := h.connect(), h.connect(), buildBatch(1_000_000)
+	other.produce(newProduce(11, testTopic, 0, large))
+	other.produce(newProduce(11, testTopic, 1, buildBatch(10)))
+	holder := budgets.Responses.NewReservation(nil)
+	require.NoError(t, holder.Resize(1<<20))
+
+	request := h.newFetch(12, 0, 0)
+	request.MaxBytes = 1 // the first batch is returned whatever its size
+	waiting.send(request)
+	require.Eventually(t, func() bool { return budgets.Responses.GetUsage().WaiterCount == 1 }, testTimeout, pollInterval)
+	require.NotEmpty(t, other.fetch(h.newFetch(12, 1, 0)).RecordBatches)
+	holder.Release()
+	require.Len(t, receive[*kmsg.FetchResponse](waiting, request).Topics[0].Partitions[0].RecordBatches, len(large))
+}
+
+func TestLargeZstdWindowNeedsAFinalizedUpgrade(t *testing.T) {
+	plain := buildBatch(10)
+	records := plain[batch.HeaderBytes:]
+	const windowLog, isLastBlock = 27, 1
+	frameHeader := []byte{0x28, 0xb5, 0x2f, 0xfd, 0, (windowLog - 10) << 3, byte(len(records)<<3 | isLastBlock), 0, 0} // one raw block
+	var decoded kmsg.RecordBatch
+	require.NoError(t, decoded.ReadFrom(plain))
+	decoded.Attributes, decoded.Length = 4, decoded.Length+int32(len(frameHeader))
+	decoded.Records = append(frameHeader, records...)
+	compressed := decoded.AppendTo(nil)
+	binary.BigEndian.PutUint32(compressed[17:], crc32.Checksum(compressed[21:], crc32.MakeTable(crc32.Castagnoli)))
+
+	h := startHarness(t)
+	c, request := h.connect(), newProduce(11, testTopic, 0, compressed)
+	require.Zero(t, c.produce(request).ErrorCode)
+	catalog := *h.node.GetCatalog()
+	catalog.ClusterVersion = version.Cluster3 - 1
+	h.node.catalog.Store(&catalog)
+	result := c.produce(request)
+	requireCode(t, kerr.InvalidRecord, result.ErrorCode)
+	require.Contains(t, *result.ErrorMessage, "zstd window of 134217728 bytes")
+}
