@@ -60,7 +60,7 @@ func newConnection(server *Server, conn *loop.Socket) *connection {
 	c.appendMemory = server.config.Memory.Appends.NewReservation(c)
 	c.requestMemory = server.config.Memory.Requests.NewReservation(c)
 	c.responseMemory = server.config.Memory.Responses.NewReservation(c)
-	c.socket = &socket{Socket: conn, onInputDrained: c.handleInputDrained}
+	c.socket = &socket{Socket: conn, onInputDrained: c.handleInputDrained, totalRetainedBytes: &server.retainedInputBytes}
 	c.stream, c.output = c.socket, conn
 	c.responses.changed.L = &c.responses.mutex
 	if server.config.Authenticator == nil {
@@ -129,7 +129,7 @@ func (c *connection) extendDeadline(timeout time.Duration) {
 func (c *connection) prepareToBlock() {
 	c.submitAppends()
 	c.socket.LeaveLoop()
-	c.socket.shrinkBuffer()
+	c.socket.retainInput()
 	c.suspendDeadline()
 }
 

@@ -47,12 +47,14 @@ func (c *connection) planReservation(key kmsg.Key, frameBytes int) (*memory.Rese
 func (c *connection) writeResponse(e *encoder) error {
 	if len(e.shared) > 0 || len(e.data) > maxLoopResponseBytes {
 		c.socket.LeaveLoop()
+		c.socket.retainInput()
 		return c.sendBuffers(&c.responseMemory, cap(e.data)+e.retainedBytes, e.getBuffers()...)
 	}
 	if _, err := c.output.Write(e.data); err != nil || !c.socket.HasBacklog() {
 		return err
 	}
 	c.socket.LeaveLoop()
+	c.socket.retainInput()
 	return c.sendBuffers(&c.responseMemory, cap(e.data)+len(e.data))
 }
 

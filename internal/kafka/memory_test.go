@@ -41,6 +41,34 @@ func TestIncompleteUploadsBlockNoProduce(t *testing.T) {
 	require.Equal(t, 2, h.node.countBatches(h.getGroup(0)))
 }
 
+func TestWaitingConnectionsLeaveTheirInputInTheKernel(t *testing.T) {
+	h, budgets := startHarnessWithMemory(t, 64<<20)
+	holder := budgets.Appends.NewReservation(nil)
+	require.NoError(t, holder.Resize(64<<20))
+	request := newProduce(11, testTopic, 0, buildBatch(200_000))
+	frame := encodeRequest(request, 0)
+	const sentBytes = 50_000
+	startUpload := func(expectedWaiterCount int) *client {
+		c := h.connect()
+		_, err := c.Write(frame[:sentBytes])
+		require.NoError(t, err)
+		require.Eventually(t, func() bool { return budgets.Appends.GetUsage().WaiterCount == expectedWaiterCount }, testTimeout, pollInterval)
+		return c
+	}
+	buffered := startUpload(1)
+	retainedBytes := h.server.retainedInputBytes.Add(maxRetainedInputBytes + 1) // as many more such connections would
+	unbuffered := startUpload(2)
+	require.Equal(t, retainedBytes, h.server.retainedInputBytes.Load())
+
+	holder.Release()
+	for _, c := range []*client{buffered, unbuffered} {
+		_, err := c.Write(frame[sentBytes:])
+		require.NoError(t, err)
+		require.Zero(t, receive[*kmsg.ProduceResponse](c, request).Topics[0].Partitions[0].ErrorCode)
+	}
+	require.EqualValues(t, maxRetainedInputBytes+1, h.server.retainedInputBytes.Load())
+}
+
 func TestFetchOfALargeBatchWaitsForMemory(t *testing.T) {
 	h, budgets := startHarnessWithMemory(t, 8<<20)
 	waiting, other, large := h.connect(), h.connect(), buildBatch(1_000_000)

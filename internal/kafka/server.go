@@ -25,7 +25,8 @@ type Server struct {
 	coordinator *coordinator.Coordinator
 	topology    topologyCache
 
-	metadataBandwidth *rate.Limiter
+	retainedInputBytes atomic.Int64 // see maxRetainedInputBytes
+	metadataBandwidth  *rate.Limiter
 	// cpuSlots bounds the goroutines that compute TLS handshakes or decode large requests, which leaves most
 	// cores to live appends during a reconnect storm.
 	cpuSlots chan struct{}

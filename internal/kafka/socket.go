@@ -4,12 +4,18 @@ import (
 	"bytes"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pacelog/internal/loop"
 )
 
-const readBufferBytes = 64 << 10
+const (
+	readBufferBytes = 64 << 10
+	// maxRetainedInputBytes bounds the input that connections have read ahead before they had to wait. Past it,
+	// sockets read only what is asked for, and the rest stays in the kernel.
+	maxRetainedInputBytes = 8 << 20
+)
 
 var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
 
@@ -20,6 +26,9 @@ type socket struct {
 	cpuSlots       chan struct{} // if set, the reader holds a slot, which it releases while it waits for input
 	readBuffer     *[readBufferBytes]byte
 	unread         []byte
+	// retainedBytes is the size of the copy that unread is part of, if any. The total is that of all sockets.
+	retainedBytes      int64
+	totalRetainedBytes *atomic.Int64
 }
 
 func (s *socket) Read(p []byte) (int, error) {
@@ -27,7 +36,7 @@ func (s *socket) Read(p []byte) (int, error) {
 		if err := s.waitForInput(); err != nil {
 			return 0, err
 		}
-		if len(p) >= readBufferBytes {
+		if len(p) >= readBufferBytes || len(p) > 0 && s.totalRetainedBytes.Load() > maxRetainedInputBytes {
 			if byteCount, err := s.TryRead(p); byteCount > 0 || err != nil {
 				return byteCount, err
 			}
@@ -45,18 +54,24 @@ func (s *socket) Read(p []byte) (int, error) {
 }
 
 func (s *socket) setUnread(unread []byte) {
-	if s.unread = unread; len(unread) == 0 && s.readBuffer != nil {
-		readBuffers.Put(s.readBuffer)
-		s.readBuffer, s.unread = nil, nil
+	if s.unread = unread; len(unread) > 0 {
+		return
 	}
+	if s.readBuffer != nil {
+		readBuffers.Put(s.readBuffer)
+	} else {
+		s.totalRetainedBytes.Add(-s.retainedBytes)
+	}
+	s.readBuffer, s.unread, s.retainedBytes = nil, nil, 0
 }
 
-// shrinkBuffer keeps a connection that waits for the server from holding a whole buffer for little input.
-func (s *socket) shrinkBuffer() {
-	if s.readBuffer != nil && len(s.unread) <= readBufferBytes/4 {
+// retainInput replaces the read buffer by a counted copy of its content, before the reader waits for the server.
+func (s *socket) retainInput() {
+	if s.readBuffer != nil {
 		unread := bytes.Clone(s.unread)
 		s.setUnread(nil)
-		s.unread = unread
+		s.unread, s.retainedBytes = unread, int64(len(unread))
+		s.totalRetainedBytes.Add(s.retainedBytes)
 	}
 }
 
@@ -81,6 +96,7 @@ func (s *socket) waitForInput() error {
 
 // closeGracefully closes the socket once the client has closed its side, or after lingerTimeout.
 func (s *socket) closeGracefully() {
+	s.setUnread(nil)
 	s.CloseWrite()
 	if s.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
 		_, _ = io.Copy(io.Discard, s.Socket)

@@ -153,16 +153,17 @@ func (r *Reservation) RetryRefused() (int, error) {
 }
 
 // ForceResize sets the reservation to size without waiting, for memory that is already allocated. It returns false if
-// others have overdrawn the pool by half; the caller should then drop the memory if it can.
+// it grew in a pool that others have overdrawn by half; the caller should then drop the memory if it can.
 func (r *Reservation) ForceResize(size int) bool {
 	r.budget.mutex.Lock()
 	defer r.budget.mutex.Unlock()
 	target := r.choosePool(size)
+	isGrowing := size > r.size
 	r.applySize(target, size)
 	if target.getOverdraft() > 0 {
 		r.budget.scheduleRevocation(0)
 	}
-	return target.usedBytes-size <= target.capacityBytes+target.capacityBytes/2
+	return !isGrowing || target.usedBytes-size <= target.capacityBytes+target.capacityBytes/2
 }
 
 // Release returns all bytes of the reservation. It must also follow a failed Resize.

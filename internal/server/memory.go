@@ -15,8 +15,9 @@ const (
 	// default of 100 would spend CPU on collections while half of the budget stays unused; see
 	// journal/garbage-collector.md.
 	gcPercent = 400
-	// runtimeLimitPercent leaves room for what the runtime does not count, such as the program's code.
-	runtimeLimitPercent = 90
+	// runtimeLimitPercent leaves room for what the runtime does not count, such as the program's code, and for
+	// the large buffers that clients make it allocate during a collection; see journal/client-memory.md.
+	runtimeLimitPercent = 80
 )
 
 // configureRuntime fits the garbage collector to the memory budget. GOGC and GOMEMLIMIT take precedence.

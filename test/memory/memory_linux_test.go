@@ -3,18 +3,18 @@
 package memory
 
 import (
-	"slices"
-	"maps"
 	"bytes"
 	"compress/gzip"
 	"context"
 	"crypto/rand"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -149,6 +149,10 @@ var loads = map[string]func(*scenario){
 		produce, post := encodeProduce(batch.Build([]batch.Record{{Value: value}})), encodePost("records", "identity", value)
 		s.startClients(s.KafkaAddress, 150, sendOnce(produce[:len(produce)-1]))
 		s.startClients(s.HTTPAddress, 150, sendOnce(post[:len(post)-1]))
+	},
+	"thousands of incomplete uploads": func(s *scenario) {
+		produce := encodeProduce(batch.Build([]batch.Record{{Value: make([]byte, 1_000_000)}}))
+		s.startClients(s.KafkaAddress, 3000, sendOnce(produce[:70_000]))
 	},
 	"consumers of large batches that read nothing": func(s *scenario) {
 		s.produceLargeBatches()
