@@ -902,6 +902,8 @@ components:
           type: array
         group:
           type: integer
+        has_producer_gap:
+          type: boolean
         held_transfer:
           type: string
         is_changing:
@@ -925,6 +927,8 @@ components:
         position:
           $ref: '#/components/schemas/node.Position'
         producer_count:
+          type: integer
+        producer_store_bytes:
           type: integer
         purge_point:
           type: integer

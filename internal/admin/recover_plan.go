@@ -115,7 +115,7 @@ func chooseSource(group *controller.Group, survivors []survivor) (survivor, erro
 		return survivor{}, newError(controller.CodeConflict, "no reachable node holds a copy of group %s; it was placed on nodes %s", name, formatList(sortNodes(group.Voters)))
 	}
 	if i := slices.IndexFunc(survivors, survivor.isLeader); i >= 0 {
-		if survivors[i].GapOffsets == 0 {
+		if survivors[i].GapOffsets == 0 && !survivors[i].report.HasProducerGap {
 			return survivor{}, newError(controller.CodeConflict, "group %s needs no recovery: node %d leads it", name, survivors[i].Node)
 		}
 		survivors = append([]survivor{survivors[i]}, survivors...)
@@ -199,6 +199,11 @@ func planRecovery(group *controller.Group, copies map[ids.Node]*node.GroupCopies
 		recovery.MayBeLost = append(recovery.MayBeLost, fmt.Sprintf("Deleted keys may return in offsets %d to %d: "+
 			"only node %d holds them, in a copy that may predate the purge of their tombstones.", fill.Offsets.Start, fill.Offsets.End-1, fill.Node))
 	}
+	// The files of a quarantined copy have not been read yet.
+	if request.AbandonsProducers = source.report.HasProducerGap && !source.IsQuarantined; request.AbandonsProducers {
+		recovery.MayBeLost = append(recovery.MayBeLost, fmt.Sprintf("Node %d lacks the sequences of some idle producers. "+
+			"Unless another reachable node holds them, a retry of their earlier appends may be written again.", source.Node))
+	}
 	if source.isLeader() {
 		recovery.KeepsReplicas, request.KeepsMembership, request.LostRanges = true, true, lost
 		if err := checkGapRepair(recovery, source, copies, abandoned); err != nil {
@@ -248,7 +253,8 @@ func checkGapRepair(recovery *api.Recovery, leader survivor, copies map[ids.Node
 			unreachable = append(unreachable, member.Node)
 		}
 	}
-	if recovery.UnreachableNodes = sortNodes(unreachable); recovery.LostOffsetCount == 0 || len(unreachable) == 0 {
+	mayLoseData := recovery.LostOffsetCount > 0 || leader.report.HasProducerGap
+	if recovery.UnreachableNodes = sortNodes(unreachable); !mayLoseData || len(unreachable) == 0 {
 		return nil
 	}
 	if slices.ContainsFunc(unreachable, func(id ids.Node) bool { return !slices.Contains(abandoned, id) }) {

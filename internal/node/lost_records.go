@@ -16,7 +16,13 @@ func (g *group) repairGaps(request RecoveryRequest, done func(error)) {
 		if err != nil {
 			done(err)
 		} else {
-			g.abandonRanges(request.LostRanges, done)
+			g.abandonRanges(request.LostRanges, func(err error) {
+				if err == nil && request.AbandonsProducers {
+					g.repairProducers(request.Donors, done)
+				} else {
+					done(err)
+				}
+			})
 		}
 	})
 }

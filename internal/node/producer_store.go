@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
-	"pacelog/internal/replica"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/producerstore"
 	"pacelog/internal/transport"
@@ -22,7 +21,8 @@ const (
 // producerStoreHost is a group as the host of its producer store.
 type producerStoreHost struct {
 	*group
-	donors []Donor // replace the members as sources during a recovery
+	donors  []Donor // replace the members as sources during a recovery
+	lastErr error
 }
 
 func (g *group) tickProducerStore() {
@@ -40,7 +40,10 @@ func (g *group) startProducerStore(directory string) {
 
 func (h *producerStoreHost) NewNonce() uint64 { return h.node.random.Uint64() }
 
-func (h *producerStoreHost) HasDiskSpace() bool { return (*backfillHost)(h.node).HasDiskSpace(true) }
+// HasDiskSpace lets a recovery use the whole reserve.
+func (h *producerStoreHost) HasDiskSpace() bool {
+	return len(h.donors) > 0 || (*backfillHost)(h.node).HasDiskSpace(true)
+}
 
 func (h *producerStoreHost) SubmitJob(job iosched.Job) {
 	job.Done = h.holdStoreUntil(job.Done)
@@ -72,7 +75,10 @@ func (h *producerStoreHost) HandleDamage(path string, err error) {
 	h.node.counters.DamagedRangeCount++
 }
 
-func (h *producerStoreHost) HandleError(err error) { h.noteStoreError("producer state", err) }
+func (h *producerStoreHost) HandleError(err error) {
+	h.lastErr = err
+	h.noteStoreError("producer state", err)
+}
 
 func (h *producerStoreHost) ListSources() (sources []producerstore.Source) {
 	for _, donor := range h.donors {
@@ -123,26 +129,4 @@ func (n *Node) serveCopyProducers(payload []byte, reply func([]byte)) {
 			}
 		}
 	}, func() { reply(chunk) })
-}
-
-// collectProducers copies from donors the evicted producers that a replica being recovered lacks.
-func (g *group) collectProducers(donors []Donor, states []replica.SharedState, done func()) {
-	n, store := g.node, g.GetProducerStore()
-	if g.isClosed || !g.RequireSharedEvictions(states) {
-		done()
-		return
-	}
-	g.producerHost.donors = donors
-	store.RetrySources()
-	n.waitUntil(func() bool {
-		g.tickProducerStore()
-		return g.isClosed || n.isStopped || store.HasTriedSources()
-	}, func() {
-		if g.producerHost.donors = nil; n.groups[g.id] == g {
-			done()
-			return
-		}
-		store.Close() // The directory of a quarantined copy is moved next.
-		n.waitUntil(func() bool { return g.storeUseCount == 0 }, done)
-	})
 }

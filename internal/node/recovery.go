@@ -28,6 +28,8 @@ type RecoveryRequest struct {
 	// KeepsMembership limits the request to the current replica's gaps: it takes Fills, and gives up LostRanges.
 	KeepsMembership bool            `json:"keeps_membership"`
 	LostRanges      []segment.Range `json:"lost_ranges"`
+	// AbandonsProducers, with KeepsMembership, gives up the evicted producers that no donor holds.
+	AbandonsProducers bool `json:"abandons_producers"`
 }
 
 // CopyReport describes a current or quarantined replica for the planning of a recovery.
@@ -264,7 +266,11 @@ func (g *group) prepareRecovery(request RecoveryRequest, done func([]replica.Sha
 			finish(nil, err)
 		} else {
 			g.collectLostState(request.Donors, func(states []replica.SharedState, err error) {
-				g.collectProducers(request.Donors, states, func() { finish(states, err) })
+				if err != nil {
+					finish(nil, err)
+					return
+				}
+				g.collectProducers(request.Donors, states, func(err error) { finish(states, err) })
 			})
 		}
 	})

@@ -68,6 +68,7 @@ func (n *Node) buildReport(includeReplica func(ids.Group) bool) *Report {
 	report.Problems = append(report.Problems, n.indirect.describeBrokenLinks(n.now())...)
 	report.Problems = append(report.Problems, n.describeDivergence()...)
 	report.Problems = append(report.Problems, n.describeUnfillableGaps()...)
+	report.Problems = append(report.Problems, n.describeLostProducers()...)
 	for _, p := range n.peerList {
 		if p.link.IsAlive {
 			continue
@@ -91,6 +92,7 @@ func (g *group) buildReport() ReplicaReport {
 		IsInStep: g.Raft.IsInStep(), Gaps: g.GetGaps(), CatchUp: g.node.backfill.GetProgress(g.id),
 		StoredBytes: coverage.StoredBytes, RawBytes: coverage.RawBytes + int64(g.GetUnflushedBytes()), UncompactedBytes: coverage.UncompactedBytes,
 		ProducerCount: g.GetProducerCount(), BytesPerSecond: g.byteRate.perSecond, HeldTransfer: g.heldTransfer,
+		ProducerStoreBytes: g.GetProducerStore().GetStatus().StoredBytes, HasProducerGap: g.GetProducerStore().HasGaps(),
 	}
 	report.IsChanging = g.Raft.GetMembership().IsJoint() || g.Raft.GetCommittedMembership().IsJoint()
 	wholeStart := max(state.LogStart, state.CompactionPoint)

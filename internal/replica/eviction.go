@@ -256,6 +256,10 @@ func (r *Replica) applyDrop(entry *raft.Entry) {
 	if next.KafkaBefore > state.dropped.KafkaBefore {
 		r.permitResuming(time.UnixMilli(next.KafkaBefore))
 	}
+	if entry.Time != 0 { // from AbandonProducers
+		r.permitResuming(time.UnixMilli(entry.Time))
+		r.state.LastRecovery.Offset = max(r.state.LastRecovery.Offset, state.bound)
+	}
 	state.mergeDropped(next)
 	r.evicted.SetCommitted(state.count, state.dropped)
 }

@@ -2,9 +2,12 @@ package replica
 
 import (
 	"math"
+	"time"
 
+	"pacelog/internal/raft"
 	"pacelog/internal/storage/producerstore"
 	"pacelog/internal/version"
+	"pacelog/internal/wire"
 )
 
 // addUnwrittenProducers extends a table that is shared with a replica being recovered by the producers that source
@@ -52,4 +55,20 @@ func (r *Replica) inheritEvictions(source *Replica) {
 	if hasLoss {
 		r.permitResuming(r.host.GetWallTime())
 	}
+}
+
+// AbandonProducers gives up the gaps of the producer store. It first commits that the evicted producers may continue
+// at a later sequence than the store has. It requires Raft.CanPropose.
+func (r *Replica) AbandonProducers(deadline time.Duration, done func(error)) {
+	var w wire.Writer
+	r.state.evictions.dropped.Encode(&w)
+	index := r.Raft.Propose(raft.Entry{Kind: entryDrop, Time: r.host.GetWallTime().UnixMilli(), Data: w.Buffer})
+	complete := CompleterFunc(func(outcome Outcome) {
+		if outcome.Err == nil {
+			r.evicted.AbandonGaps()
+			r.holdings.isStale = true
+		}
+		done(outcome.Err)
+	})
+	r.waiters = append(r.waiters, waiter{index: index, term: r.Raft.GetTerm(), deadline: deadline, isOwnEntry: true, completer: complete})
 }

@@ -219,11 +219,19 @@ func (s *Store) InheritEvictions(earlier *Store) (evictionCount int64, hasLoss b
 	for _, evictions := range held {
 		s.evictionCount = max(s.evictionCount, evictions.End)
 	}
+	s.gaps = nil
 	if earlier.isLoaded {
-		for _, gap := range subtractRanges(segment.Range{End: s.evictionCount}, held) {
-			s.unwritten, hasLoss = append(s.unwritten, &eviction{Range: gap}), true
-		}
+		s.gaps = subtractRanges(segment.Range{End: s.evictionCount}, held)
+	}
+	hasLoss = s.HasGaps()
+	s.AbandonGaps()
+	return s.evictionCount, hasLoss
+}
+
+// AbandonGaps declares that the missing evictions have no records.
+func (s *Store) AbandonGaps() {
+	for _, gap := range s.gaps {
+		s.unwritten = append(s.unwritten, &eviction{Range: gap})
 	}
 	s.refreshGaps()
-	return s.evictionCount, hasLoss
 }
