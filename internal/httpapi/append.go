@@ -86,7 +86,7 @@ func (s *Server) appendRecords(ctx context.Context, o *routedOperation) (*append
 	if routingFailure != nil {
 		return nil, routingFailure
 	}
-	built, failure := buildBatch(o.topic, o.records)
+	built, failure := buildBatch(o.topic, s.node.GetGroupConfig(o.topic, target.getGroup()), o.records)
 	if failure != nil {
 		return nil, failure
 	}
@@ -190,10 +190,10 @@ func computeFingerprint(records []batch.Record) uint64 {
 	return hash
 }
 
-func buildBatch(topic *controller.Topic, records []batch.Record) (batch.Batch, *apiError) {
+func buildBatch(topic *controller.Topic, config *controller.TopicConfig, records []batch.Record) (batch.Batch, *apiError) {
 	now := time.Now().UnixMilli()
 	for index := range records {
-		if records[index].Key == nil && topic.Config.Compact {
+		if records[index].Key == nil && config.Compact {
 			return nil, newError(errInvalid, "topic %q is compacted, so record %d needs a key", topic.Name, index)
 		}
 		if records[index].Timestamp == noTimestamp {
@@ -201,7 +201,7 @@ func buildBatch(topic *controller.Topic, records []batch.Record) (batch.Batch, *
 		}
 	}
 	built := batch.Build(records)
-	if limit := min(topic.Config.MaxMessageBytes, batch.MaxBytes); len(built) > limit {
+	if limit := min(config.MaxMessageBytes, batch.MaxBytes); len(built) > limit {
 		return nil, newError(errTooLarge, "the encoded batch has %d bytes; max.message.bytes of topic %q is %d", len(built), topic.Name, limit)
 	}
 	return built, nil

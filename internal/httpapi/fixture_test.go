@@ -272,3 +272,7 @@ func decodeResponse[T any](r testResponse) (decoded T) {
 	require.NoError(r.t, json.Unmarshal([]byte(r.requireOK()), &decoded))
 	return decoded
 }
+
+func (fakeNode) GetGroupConfig(topic *controller.Topic, _ ids.Group) *controller.TopicConfig {
+	return &topic.Config
+}

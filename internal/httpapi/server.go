@@ -33,6 +33,7 @@ type Node interface {
 	IsCatalogCurrent() bool
 	IsMetadataDown() bool
 	GetGroupView(ids.Group) node.GroupView
+	GetGroupConfig(topic *controller.Topic, group ids.Group) *controller.TopicConfig
 	IsNodeAlive(ids.Node) bool
 	WatchTopology() (uint64, <-chan struct{})
 	Append(...*node.AppendRequest)

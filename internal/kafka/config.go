@@ -28,6 +28,7 @@ type Node interface {
 	coordinator.Node
 	GetCluster() ids.Cluster
 	IsCatalogCurrent() bool
+	GetGroupConfig(topic *controller.Topic, group ids.Group) *controller.TopicConfig
 	IsNodeAlive(id ids.Node) bool
 	ConfirmLiveness(done func(error))
 	ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(node.TopicConfirmation))

@@ -223,3 +223,7 @@ func (n *fakeNode) StartLookup(lookup *node.Lookup) {
 	n.mutex.Unlock()
 	lookup.Done(node.LookupResult{Err: err, Position: position, Offset: -1})
 }
+
+func (n *fakeNode) GetGroupConfig(topic *controller.Topic, _ ids.Group) *controller.TopicConfig {
+	return &topic.Config
+}

@@ -168,9 +168,9 @@ func (c *connection) findProduceTopic(name string, requestErr error) (*controlle
 }
 
 func (c *connection) queueAppend(p *produce, partition *producePartition, topic *controller.Topic, timeout time.Duration) error {
-	records := partition.records
-	if len(records) > topic.Config.MaxMessageBytes {
-		return fmt.Errorf("%w: %d bytes exceed max.message.bytes, which is %d", batch.ErrTooLarge, len(records), topic.Config.MaxMessageBytes)
+	records, config := partition.records, c.server.node.GetGroupConfig(topic, partition.group)
+	if len(records) > config.MaxMessageBytes {
+		return fmt.Errorf("%w: %d bytes exceed max.message.bytes, which is %d", batch.ErrTooLarge, len(records), config.MaxMessageBytes)
 	}
 	if len(records) >= batch.HeaderBytes && batch.Batch(records).IsCompressed() {
 		c.socket.LeaveLoop() // decompression may take long, or wait for its turn
@@ -178,7 +178,7 @@ func (c *connection) queueAppend(p *produce, partition *producePartition, topic 
 			return err
 		}
 	}
-	fingerprint, err := batch.Validate(records, topic.Config.Compact)
+	fingerprint, err := batch.Validate(records, config.Compact)
 	if err != nil {
 		return err
 	}
