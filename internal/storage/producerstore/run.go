@@ -10,7 +10,6 @@ import (
 	"math"
 	"path"
 	"slices"
-	"syscall"
 
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
@@ -177,8 +176,8 @@ func (d *directory) readBlocks(id runID, index, count int64) ([]byte, error) {
 	switch {
 	case byteCount == len(blocks):
 		err = nil
-	case errors.Is(err, io.EOF), errors.Is(err, syscall.EIO):
-		err = &damageError{id, index, "is unreadable: " + err.Error()}
+	case errors.Is(err, io.EOF):
+		err = &damageError{id, index, "is beyond the end of the file"}
 	}
 	return blocks, errors.Join(err, file.Close())
 }
