@@ -36,10 +36,11 @@ func TestSizeAndProducerLimitsOnBothProtocols(t *testing.T) {
 	caller.sendUntilAnswered(1, "POST events/records", strings.Repeat("v", batch.MaxBytes), "too_large")
 	largest := strings.Repeat("v", batch.MaxBytes-100)
 	require.Zero(t, caller.sendUntilAnswered(1, "POST events/records?producer=first&sequence=1", largest, "").Offset)
-	require.Equal(t, "unwritten", caller.sendUntilAnswered(1, "POST events/records?producer=second&sequence=1", "v", "producer_limit").Outcome)
-	require.ErrorIs(t, produceZeros(1), kerr.PolicyViolation)
+	require.EqualValues(t, 1, caller.sendUntilAnswered(1, "POST events/records?producer=second&sequence=1", "v", "").Offset)
+	require.NoError(t, produceZeros(1))
+	require.Zero(t, caller.sendUntilAnswered(1, "POST events/records?producer=first&sequence=1", largest, "").Offset)
 	page := caller.sendUntilAnswered(1, "GET events/partitions/0/records", "", "")
-	require.EqualValues(t, 1, page.LogEnd)
+	require.EqualValues(t, 3, page.LogEnd)
 	require.True(t, page.Records[0].Value == largest)
 }
 

@@ -37,19 +37,19 @@ var clusterOptions = []option[Settings]{
 	},
 	{
 		"producers.max.per.group", TypeInt, "100000",
-		"Producers that one group remembers. At the limit, new producers are refused.",
+		"Producers that one group keeps in memory, at most 4,096; the rest are on disk. Until the upgrade from 0.2.0 is finalized, the count from which new producers are refused.",
 		func(s *Settings, value string) error { return parseInteger(&s.MaxProducersPerGroup, value, 1, 200_000) },
 	},
 	{
 		producerExpirySetting, TypeDuration, "168h",
-		"Idle time after which a Kafka producer's sequence numbers are forgotten.",
+		"Idle time after which a Kafka producer moves to disk. It is forgotten only while its group's producers take more than 1 GiB.",
 		func(s *Settings, value string) error {
 			return parseDuration(&s.ProducerExpiry, value, time.Second, false)
 		},
 	},
 	{
 		namedProducerExpirySetting, TypeDuration, "0",
-		"Idle time after which a named HTTP producer is forgotten; 0 means never.",
+		"As producer.expiry, for a named HTTP producer; 0 means never.",
 		func(s *Settings, value string) error {
 			return parseDuration(&s.NamedProducerExpiry, value, time.Second, true)
 		},

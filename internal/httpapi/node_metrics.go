@@ -84,6 +84,7 @@ func (s metricSink) addState(report *node.Report) {
 
 func (s metricSink) addReplicas(report *node.Report) {
 	var leaderlessCount, underReplicatedCount, maxProducerCount int
+	var maxProducerStoreBytes int64
 	var storedBytes, uncompactedBytes int64
 	for index := range report.Replicas {
 		replica := &report.Replicas[index]
@@ -94,6 +95,7 @@ func (s metricSink) addReplicas(report *node.Report) {
 			underReplicatedCount++
 		}
 		maxProducerCount = max(maxProducerCount, replica.ProducerCount)
+		maxProducerStoreBytes = max(maxProducerStoreBytes, replica.ProducerStoreBytes)
 		storedBytes += replica.StoredBytes
 		uncompactedBytes += replica.UncompactedBytes
 	}
@@ -104,6 +106,7 @@ func (s metricSink) addReplicas(report *node.Report) {
 	s.addGauge("groups_led", "Groups that this node leads.", float64(report.LeaderCount))
 	s.addGauge("groups_under_replicated", "Groups led by this node that have a voter out of step.", float64(underReplicatedCount))
 	s.addGauge("group_producers_max", "The largest producer table among this node's replicas.", float64(maxProducerCount))
+	s.addGauge("group_producer_store_max_bytes", "The most disk space that the producers of one replica take.", float64(maxProducerStoreBytes))
 	s.addGauge("stored_bytes", "Size of this node's segments.", float64(storedBytes))
 	s.addGauge("uncompacted_bytes", "Uncompressed size of the stored records that no compaction has processed, in topics of any policy.", float64(uncompactedBytes))
 }

@@ -2,12 +2,9 @@ package main
 
 import (
 	"fmt"
-	"log"
 	"math/rand/v2"
 	"sync"
 	"time"
-
-	"github.com/twmb/franz-go/pkg/kerr"
 )
 
 // probeTopic takes appends that are not part of the history, because some of them are rightly written twice.
@@ -56,8 +53,8 @@ func (c *cluster) injectFaultsDuring(task func()) {
 	}
 }
 
-// expireProducers shortens one expiry after the other. A retry is a duplicate until its own expiry has passed since
-// the producer's last append, also once retention has deleted the record. Later the producer is forgotten, and continues.
+// expireProducers shortens one expiry after the other. A retry stays a duplicate after the expiry, also once retention
+// has deleted the record, and the producer continues.
 func expireProducers(c *cluster) {
 	const expiry = 30 * time.Second // Longer than any pause of the workload's producers in injectFaultsDuring.
 	c.mustRunCLI("topic create " + probeTopic + " --policy delete --set retention.ms=3000")
@@ -95,26 +92,19 @@ func (c *cluster) requireDuplicate(promise, subject string, send probe, sequence
 	c.history.addAssertion(promise, subject, []any{expectedOffset, ""}, []any{offset, refusal})
 }
 
-// checkExpiry repeats a producer's second append until it is written again.
+// checkExpiry repeats a producer's second append until long after its expiry.
 func (c *cluster) checkExpiry(name string, send probe, expiry time.Duration) {
 	send(0)
-	sleepRandomly(expiry / 2) // The idle time must run from the second append.
-	start := time.Now()
-	original, refusal := send(1)
-	offset := original
-	for offset == original && refusal == "" && time.Since(start) < expiry+recoveryTimeout {
-		time.Sleep(time.Second)
-		offset, refusal = send(1)
+	sleepRandomly(expiry / 2)
+	original, _ := send(1)
+	for start := time.Now(); time.Since(start) < 2*expiry; time.Sleep(time.Second) {
+		c.requireDuplicate(promiseExpiry, "retry of "+name, send, 1, original)
 	}
-	idleTime := time.Since(start)
-	log.Printf("%s: offset %d, then %d after %v", name, original, offset, idleTime)
-	c.history.addAssertion(promiseExpiry, fmt.Sprintf("%s after %v: refusal, forgotten, and past the expiry", name, idleTime),
-		[]any{"", true, true}, []any{refusal, offset > original, idleTime >= expiry})
 	next, refusal := send(2)
-	c.history.addAssertion(promiseExpiry, name+" continues", []any{"", true}, []any{refusal, next > offset})
+	c.history.addAssertion(promiseExpiry, name+" continues", []any{"", true}, []any{refusal, next > original})
 }
 
-// limitProducers starts more producers than a group remembers. Exactly the surplus is refused, and stays so.
+// limitProducers starts more producers than a group keeps in memory.
 func limitProducers(c *cluster) {
 	const limit = 30
 	c.mustRunCLI(fmt.Sprintf("cluster config producers.max.per.group=%d", limit))
@@ -123,9 +113,9 @@ func limitProducers(c *cluster) {
 	w := newWorkload(c, nil)
 	defer w.stopReads()
 	for i := range 2 * limit {
-		newProbe, expectedRefusal := w.newNamedProbe, "producer_limit"
+		newProbe := w.newNamedProbe
 		if i%2 == 0 {
-			newProbe, expectedRefusal = w.newKafkaProbe, kerr.PolicyViolation.Error()
+			newProbe = w.newKafkaProbe
 		}
 		w.writers.Go(func() {
 			name := fmt.Sprint("limited", i)
@@ -133,15 +123,11 @@ func limitProducers(c *cluster) {
 			send := newProbe(name)
 			offset, refusal := send(0)
 			sleepRandomly(15 * time.Second)
-			if refusal == "" {
-				c.requireDuplicate(promiseProducerLimit, "retry of "+name, send, 0, offset)
-				return
-			}
-			_, secondRefusal := send(0)
-			c.history.addAssertion(promiseProducerLimit, "refusals of "+name, []string{expectedRefusal, expectedRefusal}, []string{refusal, secondRefusal})
+			c.history.addAssertion(promiseProducerLimit, "refusal of "+name, "", refusal)
+			c.requireDuplicate(promiseProducerLimit, "retry of "+name, send, 0, offset)
 		})
 	}
 	c.injectFaultsDuring(w.writers.Wait)
 	c.waitUntilHealthy()
-	c.history.addAssertion(promiseProducerLimit, "stored records", limit, c.readLabels(probeTopic).LogEnd)
+	c.history.addAssertion(promiseProducerLimit, "stored records", 2*limit, c.readLabels(probeTopic).LogEnd)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 	"testing"
 	"time"
 
@@ -175,18 +174,18 @@ func TestF19ExpiredProducerContinues(t *testing.T) {
 	c.checkHistory()
 }
 
-func TestF19ManyProducersEvictNobody(t *testing.T) {
-	const limit, requestCount = 20000, 500
-	c := startCluster(t, options{isLong: true, memoryLimit: smallMemory, settings: map[string]string{"producers.max.per.group": strconv.Itoa(limit)}})
+func TestF19NoProducerIsForgottenAmongMany(t *testing.T) {
+	const producerCount, requestCount = 20000, 500
+	c := startCluster(t, options{isLong: true, memoryLimit: smallMemory})
 	nodeA, _, nodeC := c.createProbeTopic(nil)
 	longLivedID := c.allocateProducerID()
 	original := newProbeAppend(longLivedID, 0, "key", []byte("original"))
 	require.Equal(t, []int64{0}, c.produce(c.nodes, original))
 	c.Kill(nodeC)
 	survivors := c.getOthers(nodeC)
-	for firstID := int64(1); firstID < limit; firstID += requestCount {
+	for firstID := int64(1); firstID < producerCount; firstID += requestCount {
 		var requests []kmsg.Request
-		for id := firstID; id < min(firstID+requestCount, limit); id++ {
+		for id := firstID; id < min(firstID+requestCount, producerCount); id++ {
 			requests = append(requests, newProbeAppend(id, 0, "key", []byte("once")))
 		}
 		c.produce(survivors, requests...)
@@ -194,12 +193,9 @@ func TestF19ManyProducersEvictNobody(t *testing.T) {
 	}
 	c.Restart(nodeC)
 	c.transferLeader(probeGroup, nodeC)
-	require.Equal(t, []int64{0, limit}, c.produce([]ids.Node{nodeC}, original, newProbeAppend(longLivedID, 1, "key", []byte("next"))))
-	response, err := c.connect(nodeC).Call(newProbeAppend(limit, 0, "key", []byte("one too many")))
-	require.NoError(t, err)
-	_, err = history.GetProducedOffset(response)
-	require.ErrorIs(t, err, kerr.PolicyViolation)
-	require.Equal(t, limit, c.getReplica(nodeA, probeGroup).ProducerCount)
+	require.Equal(t, []int64{0, producerCount}, c.produce([]ids.Node{nodeC}, original, newProbeAppend(longLivedID, 1, "key", []byte("next"))))
+	require.Equal(t, []int64{producerCount + 1}, c.produce([]ids.Node{nodeC}, newProbeAppend(producerCount, 0, "key", []byte("new"))))
+	require.Less(t, c.getReplica(nodeA, probeGroup).ProducerCount, producerCount/2)
 	c.requireBoundedMemory(smallMemoryBytes, c.nodes...)
 	c.checkHistory()
 }
