@@ -47,7 +47,7 @@ var appendCauses = []struct {
 	{appendhealth.Cause{Name: "not_leading"}, []error{ErrNotLeader}},
 	{appendhealth.Cause{Name: "producer_error", IsClientError: true}, []error{
 		replica.ErrFencedEpoch, replica.ErrSequenceConflict, replica.ErrSequenceTooOld, replica.ErrProducerOwner,
-		replica.ErrStaleGroupCount,
+		replica.ErrStaleGroupCount, replica.ErrSequenceReused,
 	}},
 }
 

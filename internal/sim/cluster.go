@@ -64,6 +64,7 @@ type cluster struct {
 	models          map[ids.Group]*groupModel
 	catalog         *controller.Catalog // as committed
 	appends         []*appendModel      // indexed by the timestamp of the batch
+	kafkaClient     *kafkaClient        // nil in a scripted scenario
 	producers       []*producer
 	configHistories map[string]*configHistory // by topic
 	// isLoadStopped ends the workload; producers only finish their retries.

@@ -95,6 +95,9 @@ func (c *cluster) findUnfinishedWork() string {
 			return fmt.Sprintf("group %d %s", id, problem)
 		}
 	}
+	if problem := c.kafkaClient.findUnfinishedWork(); problem != "" {
+		return problem
+	}
 	for _, p := range c.producers {
 		if len(p.window) > 0 {
 			return fmt.Sprintf("%v has no outcome", p.window[0])

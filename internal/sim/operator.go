@@ -23,6 +23,7 @@ func listOperations() []action {
 	return []action{
 		{"create topic", (*cluster).createRandomTopic},
 		{"delete topic", (*cluster).deleteTopic},
+		{"recreate topic", (*cluster).recreateTopic},
 		{"change replica count", (*cluster).changeReplicaCount},
 		{"compact", (*cluster).compactGroup},
 		{"compact", (*cluster).compactGroup},
@@ -74,7 +75,7 @@ func (c *cluster) drawTopicCommand() controller.Command {
 		"delete.retention.ms":     drawElement(c.random, "0", "0", "3000", "86400000"),
 	}
 	return controller.Command{CreateTopic: &controller.CreateTopic{
-		Name: fmt.Sprintf("topic%d", c.catalog.NextGroup), GroupCount: 1 + c.random.IntN(c.profile.maxGroupsPerTopic), ReplicaCount: c.drawReplicaCount(), Config: config,
+		Name: c.chooseNewTopicName(), GroupCount: 1 + c.random.IntN(c.profile.maxGroupsPerTopic), ReplicaCount: c.drawReplicaCount(), Config: config,
 	}}
 }
 

@@ -29,6 +29,7 @@ const (
 	namedProducer
 	plainProducer // not idempotent, so it never retries
 	producerKindCount
+	orderedKafkaProducer // belongs to a kafkaClient, which checks the order of its appends
 )
 
 // appendModel is one batch, with all attempts to append it.
@@ -45,6 +46,7 @@ type appendModel struct {
 	attemptCount       int
 	createdTime        time.Duration
 	retryTime          time.Duration
+	response           *node.AppendResult // to a kafkaClient's current attempt
 }
 
 type producer struct {
@@ -58,7 +60,8 @@ type producer struct {
 	epoch, nextSequence int64
 	window              []*appendModel
 	lastCommitted       *appendModel
-	acknowledgedOffset  int64 // the highest base offset, or -1
+	lastAcknowledged    *appendModel // to a kafkaClient
+	acknowledgedOffset  int64        // the highest base offset, or -1
 	isPumpScheduled     bool
 }
 
@@ -108,17 +111,25 @@ func (c *cluster) buildBatch(records []batch.Record) batch.Batch {
 
 // produce appends records, and retries until it knows the outcome. It returns nil if the pipeline is full.
 func (p *producer) produce(records []batch.Record) *appendModel {
-	c := p.cluster
 	if len(p.window) >= pipelineDepth {
 		return nil
 	}
-	added := &appendModel{producer: p, data: c.buildBatch(records), epoch: p.epoch, sequence: p.nextSequence, offset: -1, createdTime: c.getTime()}
+	added := p.newAppend(records, p.nextSequence)
+	p.nextSequence += int64(len(records))
+	p.window = append(p.window, added)
+	p.fillWindow()
+	return added
+}
+
+// newAppend registers a batch with the model.
+func (p *producer) newAppend(records []batch.Record, sequence int64) *appendModel {
+	c := p.cluster
+	added := &appendModel{producer: p, data: c.buildBatch(records), epoch: p.epoch, sequence: sequence, offset: -1, createdTime: c.getTime()}
 	added.groupCount = 1 + c.getModel(p.group).addedGroupCount
-	if p.nextSequence += int64(len(records)); p.kind == kafkaProducer {
+	if p.kind == kafkaProducer || p.kind == orderedKafkaProducer {
 		setProducerFields(added.data, p.id, added.epoch, added.sequence)
 	}
-	c.appends, p.window = append(c.appends, added), append(p.window, added)
-	p.fillWindow()
+	c.appends = append(c.appends, added)
 	return added
 }
 
@@ -186,14 +197,16 @@ func (a *appendModel) buildNamedProducer(groupCount int) *replica.NamedProducer 
 
 func (p *producer) getName() string { return fmt.Sprintf("producer%d", p.id) }
 
-func (p *producer) handleResult(a *appendModel, source *process, result node.AppendResult) {
+// checkResult compares the result of one attempt with the model.
+func (p *producer) checkResult(a *appendModel, source *process, result node.AppendResult) {
 	c, m, err := p.cluster, p.cluster.getModel(p.group), result.Err
 	switch {
 	case err == nil && result.BaseOffset != a.offset:
 		c.fail(checkDurability, "node %d acknowledged %v at offset %d", source.config.ID, a, result.BaseOffset)
 	case errors.Is(err, replica.ErrDuplicate) && a.offset < 0:
 		c.fail(checkDurability, "node %d reported %v as a duplicate", source.config.ID, a)
-	case errors.Is(err, replica.ErrSequenceConflict), errors.Is(err, replica.ErrProducerOwner), errors.Is(err, replica.ErrFencedEpoch) && a.epoch == p.epoch:
+	case p.kind != orderedKafkaProducer && (errors.Is(err, replica.ErrSequenceConflict) || errors.Is(err, replica.ErrSequenceReused)),
+		errors.Is(err, replica.ErrProducerOwner), errors.Is(err, replica.ErrFencedEpoch) && a.epoch == p.epoch:
 		c.fail(checkAtMostOnce, "node %d refused %v: %v", source.config.ID, a, err)
 	case err == nil && result.IsDuplicate:
 		c.counts["retry deduplicated"]++
@@ -207,6 +220,11 @@ func (p *producer) handleResult(a *appendModel, source *process, result node.App
 			c.fail(checkAtMostOnce, "every attempt of %v was refused, the last by node %d: %v", a, source.config.ID, err)
 		}
 	}
+}
+
+func (p *producer) handleResult(a *appendModel, source *process, result node.AppendResult) {
+	c, err := p.cluster, result.Err
+	p.checkResult(a, source, result)
 	if c.drawChance(c.profile.responseLossRate) && !c.isLoadStopped {
 		return
 	}
@@ -230,7 +248,7 @@ func (c *cluster) recordCommittedAppend(m *groupModel, data batch.Batch) {
 	a := c.appends[data.GetMaxTimestamp()]
 	p, previous := a.producer, a.producer.lastCommitted
 	isInOrder := p.kind != kafkaProducer || a.sequence == 0
-	if previous != nil && p.kind != plainProducer && a.epoch <= previous.epoch {
+	if previous != nil && (p.kind == kafkaProducer || p.kind == namedProducer) && a.epoch <= previous.epoch {
 		expected := previous.sequence + previous.data.GetOffsetCount()
 		isInOrder = a.epoch == previous.epoch && (a.sequence == expected || p.kind == namedProducer && a.sequence > expected)
 	}

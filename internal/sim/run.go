@@ -70,6 +70,7 @@ func (c *cluster) runRandomScenario() {
 	if p.evictsProducers {
 		c.startEvictions()
 	}
+	c.startKafkaClient()
 	c.superviseServers()
 	c.scheduleUpgrade()
 	c.repeatAction(p.readInterval, c.startRandomRead)
@@ -118,7 +119,11 @@ func (c *cluster) addRandomProducer() *producer {
 	if name == "" {
 		return nil
 	}
-	return c.addProducer(producerKind(c.random.IntN(int(producerKindCount))), drawElement(c.random, c.catalog.Topics[name].Groups...))
+	kind := producerKind(c.random.IntN(int(producerKindCount)))
+	if kind == kafkaProducer && c.catalog.GetNameReleaseTime(name) != 0 {
+		kind = namedProducer // a recreated topic relies on the order of a kafkaClient's retries
+	}
+	return c.addProducer(kind, drawElement(c.random, c.catalog.Topics[name].Groups...))
 }
 
 func (c *cluster) superviseServers() {

@@ -78,6 +78,14 @@ type process struct {
 
 // startProcess passes the program's output to ledger, unless that is nil. A failed test shows its errors.
 func startProcess(t testing.TB, command *exec.Cmd, ledger *clientcheck.Ledger) *process {
+	return startProcessWithOutput(t, command, func(line []byte) {
+		if ledger != nil {
+			recordEvent(ledger, line)
+		}
+	})
+}
+
+func startProcessWithOutput(t testing.TB, command *exec.Cmd, handleLine func([]byte)) *process {
 	p := &process{t: t, command: command, exited: make(chan struct{})}
 	var stderr strings.Builder
 	command.Stderr = &stderr
@@ -89,9 +97,7 @@ func startProcess(t testing.TB, command *exec.Cmd, ledger *clientcheck.Ledger) *
 	go func() {
 		defer close(p.exited)
 		for lines := bufio.NewScanner(stdout); lines.Scan(); {
-			if ledger != nil {
-				recordEvent(ledger, lines.Bytes())
-			}
+			handleLine(lines.Bytes())
 		}
 		_ = command.Wait() // callers that need the exit code read ProcessState
 	}()

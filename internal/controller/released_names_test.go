@@ -1,0 +1,26 @@
+package controller
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEvictedReleaseTimeAppliesToEveryName(t *testing.T) {
+	catalog := &Catalog{SettingOverrides: map[string]string{}}
+	releaseNames := func(first, last int64) {
+		for number := first; number <= last; number++ {
+			recordNameRelease(catalog.SettingOverrides, strconv.FormatInt(number, 10), time.UnixMilli(number))
+		}
+	}
+	releaseNames(1, maxReleasedNameCount)
+	require.EqualValues(t, 1, catalog.GetNameReleaseTime("1"))
+	require.Zero(t, catalog.GetNameReleaseTime("unused"))
+
+	releaseNames(maxReleasedNameCount+1, maxReleasedNameCount+10)
+	require.Len(t, catalog.SettingOverrides, maxReleasedNameCount+1)
+	require.EqualValues(t, 10, catalog.GetNameReleaseTime("1"))
+	require.EqualValues(t, 11, catalog.GetNameReleaseTime("11"))
+}
