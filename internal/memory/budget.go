@@ -40,6 +40,7 @@ type Budget struct {
 	transfers             []*transfer
 	isRevocationScheduled bool
 	revocationCount       int
+	timeoutCount          int // waits that ended with ErrExhausted
 }
 
 type pool struct {
@@ -60,6 +61,7 @@ type demand struct {
 type waiter struct {
 	demand
 	expectedDuration time.Duration // of the client's transfer
+	startTime        time.Time
 	priorityTime     time.Time
 	granted          chan struct{}
 }

@@ -91,7 +91,7 @@ func (r *Reservation) resizeWithClaim(size, claim int) error {
 		return nil
 	}
 	now, target := time.Now(), r.choosePool(claim)
-	w := &waiter{d, expectedDuration, now.Add(revocationRatio * expectedDuration), make(chan struct{})}
+	w := &waiter{d, expectedDuration, now, now.Add(revocationRatio * expectedDuration), make(chan struct{})}
 	target.addWaiter(w)
 	b.scheduleRevocation(0)
 	var revoked <-chan struct{}
@@ -106,6 +106,9 @@ func (r *Reservation) resizeWithClaim(size, claim int) error {
 	defer b.mutex.Unlock()
 	if r.transfer != nil {
 		r.transfer.resumeClock()
+	}
+	if err == ErrExhausted {
+		b.timeoutCount++
 	}
 	if err != nil {
 		target.waiters = slices.DeleteFunc(target.waiters, func(other *waiter) bool { return other == w })

@@ -167,6 +167,9 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 	clientView := node.ClientView{Node: n}
 	budgets := memory.NewClientBudgets(memoryLimitBytes)
 	registerBudgetMetrics(registry, budgets)
+	go budgets.Appends.WatchShortage(ctx, func(err error) {
+		n.RecordFrontEndFailure(fmt.Errorf("the part of --memory-limit for incoming appends is in use: %w", err))
+	})
 	kafkaConfig := kafka.Config{Node: clientView, Loop: eventLoop, Logger: logger, Registerer: registry, Memory: budgets}
 	httpConfig := httpapi.Config{
 		Node: clientView, Logger: logger, Certificates: s.certificates, Collectors: []prometheus.Collector{registry},
