@@ -46,7 +46,7 @@ func (g *group) abandonRanges(lost []segment.Range, done func(error)) {
 
 // hasUnfillableGap reports that the replica leads with a gap that no live member offers.
 func (g *group) hasUnfillableGap() bool {
-	if g.ledTerm == 0 || g.store == nil || len(g.GetGaps()) == 0 {
+	if g.getLeaderTerm() == 0 || g.store == nil || len(g.GetGaps()) == 0 {
 		return false
 	}
 	hasCompleteFollower := false
