@@ -188,6 +188,7 @@ func (p *producer) sendAttempt(a *appendModel) {
 		// The model learns of the commit at the end of the node's batch.
 		c.scheduler.After(c.profile.networkDelay, func() { p.handleResult(a, target, result) })
 	}
+	target.observeAppend(request)
 	target.node.Append(request)
 }
 

@@ -21,6 +21,7 @@ func (p *process) sampleReports() {
 	c.scheduler.After(sampleInterval, p.sampleReports)
 	p.node.GetReport(nil, func(report *node.Report) {
 		p.report = report
+		p.checkStallsAreReported(report)
 		p.isUnconfirmedCopy = p.isUnconfirmedCopy && !report.IsReady
 		if twin := c.faults.twin; twin != nil && twin.config.ID == p.config.ID {
 			p.recordDiskLoss() // either of the two may displace the other

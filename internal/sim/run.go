@@ -91,6 +91,7 @@ func (c *cluster) runRandomScenario() {
 	}
 	c.awaitConvergence()
 	c.checkDurableCopies()
+	c.checkBrokenLink()
 }
 
 func (c *cluster) runAction(prefix string, actions []action) {

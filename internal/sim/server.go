@@ -58,6 +58,7 @@ type process struct {
 	staleReplicas []*replica.Replica // see isStaleReplica
 	nextGroup     ids.Group          // of the last catalog
 	report        *node.Report       // the latest sample
+	stallModel    stallModel
 
 	isResigning, isStopping, isEnded bool
 }
