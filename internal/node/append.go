@@ -143,7 +143,9 @@ func (r *AppendRequest) finish(outcome replica.Outcome) {
 	case outcome.IsDuplicate:
 		n.counters.DuplicateCount++
 	case outcome.Err == nil:
-		n.counters.observeAppend(len(r.Batch), n.now()-r.arrivalTime)
+		appended := Traffic{RecordCount: r.Batch.GetOffsetCount(), Bytes: int64(len(r.Batch))}
+		r.group.acknowledged.Add(appended)
+		n.counters.observeAppend(appended, n.now()-r.arrivalTime)
 		n.backfill.ObserveCommit(n.now() - r.proposeTime)
 	default:
 		r.getRefusals().recordRefusal(r, outcome)

@@ -61,6 +61,8 @@ type group struct {
 	commitProgress   leadership.CommitProgress
 	heldTransfer     string
 	byteRate         rateMeter
+	recordRate       rateMeter
+	acknowledged     Traffic
 
 	confirmations []confirmation
 	isConfirming  bool // listed in the node's read rounds

@@ -96,6 +96,7 @@ func (n *Node) updateHealth(latencyTarget time.Duration) {
 	for _, g := range n.groupList {
 		if isRateDue {
 			g.byteRate.update(n.now(), g.GetAppliedBytes())
+			g.recordRate.update(n.now(), g.GetAppliedRecordCount())
 		}
 		if g.ledTerm != 0 {
 			g.commitProgress.Observe(n.now(), g.Raft.GetCommitIndex(), g.Raft.GetLastIndex(), latencyTarget)

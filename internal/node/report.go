@@ -21,7 +21,8 @@ var LatencyBounds = [...]time.Duration{
 
 // Counters count from the start of the process.
 type Counters struct {
-	AppendCount    int64 `json:"append_count"`
+	AppendCount    int64 `json:"append_count"` // batches
+	RecordCount    int64 `json:"record_count"`
 	AppendBytes    int64 `json:"append_bytes"`
 	DuplicateCount int64 `json:"duplicate_count"`
 	RefusalCount   int64 `json:"refusal_count"` // by admission control
@@ -34,6 +35,12 @@ type Counters struct {
 	DamagedRangeCount      int64                         `json:"damaged_range_count"`
 	LeaderChanges          map[string]int64              `json:"leader_changes"` // elections won here, by reason
 	HeldTransfers          map[string]int64              `json:"held_transfers"` // decisions not to move, by reason
+}
+
+// Traffic counts appended records and their size.
+type Traffic struct {
+	RecordCount int64 `json:"record_count"`
+	Bytes       int64 `json:"bytes"`
 }
 
 // LeaderChange is one election of a group.
@@ -80,6 +87,8 @@ type ReplicaReport struct {
 	ProducerStoreBytes int64             `json:"producer_store_bytes"`
 	HasProducerGap     bool              `json:"has_producer_gap"`
 	BytesPerSecond     float64           `json:"bytes_per_second"`
+	RecordsPerSecond   float64           `json:"records_per_second"`
+	Acknowledged       Traffic           `json:"acknowledged,omitzero"` // as leader, since the replica was opened
 	Members            []MemberReport    `json:"members,omitempty"`
 	IsChanging         bool              `json:"is_changing,omitempty"`    // the membership is joint
 	LeaderChanges      []LeaderChange    `json:"leader_changes,omitempty"` // the latest few, oldest first

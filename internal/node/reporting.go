@@ -12,9 +12,16 @@ import (
 	"pacelog/internal/replica"
 )
 
-func (c *Counters) observeAppend(size int, latency time.Duration) {
+// Add increases t by other.
+func (t *Traffic) Add(other Traffic) {
+	t.RecordCount += other.RecordCount
+	t.Bytes += other.Bytes
+}
+
+func (c *Counters) observeAppend(appended Traffic, latency time.Duration) {
 	c.AppendCount++
-	c.AppendBytes += int64(size)
+	c.RecordCount += appended.RecordCount
+	c.AppendBytes += appended.Bytes
 	c.AppendLatencySum += latency
 	c.AppendLatency[sort.Search(len(LatencyBounds), func(i int) bool { return latency <= LatencyBounds[i] })]++
 }
@@ -92,6 +99,7 @@ func (g *group) buildReport() ReplicaReport {
 		IsInStep: g.Raft.IsInStep(), Gaps: g.GetGaps(), CatchUp: g.node.backfill.GetProgress(g.id),
 		StoredBytes: coverage.StoredBytes, RawBytes: coverage.RawBytes + int64(g.GetUnflushedBytes()), UncompactedBytes: coverage.UncompactedBytes,
 		ProducerCount: g.GetProducerCount(), BytesPerSecond: g.byteRate.perSecond, HeldTransfer: g.heldTransfer,
+		RecordsPerSecond: g.recordRate.perSecond, Acknowledged: g.acknowledged,
 		ProducerStoreBytes: g.GetProducerStore().GetStatus().StoredBytes, HasProducerGap: g.GetProducerStore().HasGaps(),
 	}
 	report.IsChanging = g.Raft.GetMembership().IsJoint() || g.Raft.GetCommittedMembership().IsJoint()

@@ -21,6 +21,7 @@ type recentBatches struct {
 	unflushedBytes int
 	optionalBytes  int
 	totalBytes     int64 // ever added
+	totalRecords   int64
 }
 
 // recentBatch repeats the offsets of its header, which is unlikely to be in the CPU's cache.
@@ -41,6 +42,7 @@ func (b *recentBatches) add(added segment.Batch) {
 	b.bytes += len(added.Data)
 	b.unflushedBytes += len(added.Data)
 	b.totalBytes += int64(len(added.Data))
+	b.totalRecords += end - start
 }
 
 // isCovered reports whether the part of the batch from logStart on lies within ranges, or need not be stored.
@@ -79,6 +81,9 @@ func (r *Replica) GetUnflushedBytes() int { return r.recent.unflushedBytes }
 
 // GetAppliedBytes returns the size of all batches applied since the process started.
 func (r *Replica) GetAppliedBytes() int64 { return r.recent.totalBytes }
+
+// GetAppliedRecordCount returns the number of records applied since the process started.
+func (r *Replica) GetAppliedRecordCount() int64 { return r.recent.totalRecords }
 
 // CountUnsyncedBytes returns the size of the batches that only the WAL keeps durable. It stops counting above limit.
 func (r *Replica) CountUnsyncedBytes(limit int) int {
