@@ -181,3 +181,14 @@ func TestFullLeaderStoresEverythingOnceItHasSpace(t *testing.T) {
 		require.Equal(t, []string{leadership.ReasonOperator}, s.listChangeReasons(dataGroup))
 	})
 }
+
+func TestSingleStalledAppendMovesItsGroup(t *testing.T) {
+	runScenario(t, 3, 3, func(s *scenario) {
+		s.leader.uplink.dropsLargePackets = true
+		sent := s.addProducer(kafkaProducer, dataGroup).produce([]batch.Record{{Key: []byte("key"), Value: make([]byte, 16_000)}})
+		s.scheduler.RunFor(3 * time.Second)
+		require.Equal(t, []string{leadership.ReasonStall}, s.listChangeReasons(dataGroup))
+		s.awaitAcknowledgement(sent)
+		s.leader.uplink = uplink{}
+	})
+}
