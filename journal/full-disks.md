@@ -48,3 +48,21 @@ Every full disk forced a transfer. In a test with three disks that fill every 15
 | Every full disk waits for the minute | Not built. A healthy leader's first failure must move within 2 s. |
 | A disk that is full again, or was full with its peers, waits for the minute (`c27ccda`) | 5 and 6 changes. But simulator seed 2246 failed the availability check: one faulty node stopped a group for over 30 s. |
 | The same, for at most 15 s | Chosen. A disk that stays full beside a healthy majority has failed like any other. |
+
+## Committing through the followers
+
+The 15 s rule still moved a group five times a minute when each new leader's disk filled for the first time. Both
+earlier options assumed that a full leader must refuse appends. It need not: its followers are a majority.
+
+| Option | Verdict |
+|---|---|
+| Write into the reserve for the minute | Not built. A minute at 5 MB/s is 300 MB, and the reserve is what deletion and compaction need. |
+| The follower's WAL bypass, on the leader | Not built. It writes a checkpoint every 250 ms, and the segments. |
+| The leader neither saves nor acknowledges new entries, and caches the committed batches | Chosen. It replaces the 15 s rule and both of its histories. One checkpoint is saved when the mode ends. |
+
+| Failure on the way | Cause | Change |
+|---|---|---|
+| 58% of the appends committed within 50 ms | Cached batches counted as flush backlog, which cut the share to 16 kB/s | They do not count, and neither does a full disk's own backlog |
+| 98.4% just after the disk was freed | Probably the whole cache, flushed at once | A quarter is kept, and backfill fetches the rest. Both changes together gave 100% |
+
+The price: for up to a minute, records have one copy less, and a consumer behind the cache waits.

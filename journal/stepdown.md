@@ -101,3 +101,35 @@ lost its groups to a "stalled" disk. It now takes only a prefix of the message.
 | d42749b, pinned to 8 | 2.0, 2.1 s | 214, 231 ms |
 
 So the core count decides. The node reported its overload after 2 s with a delay of 0.6 s, and needed another 2 s for the transfer. It was not fixed.
+
+## A leader that cannot commit
+
+With packets above 1,400 bytes dropped on its uplink, a leader acknowledged nothing for 90 s: heartbeats passed, and
+each reconnection renewed the followers' timeout. At 10 Mbit/s its commits took about 450 ms, but slow commits moved
+groups only toward a peer with half the traffic, and a throttled leader has the least.
+
+| Option | Verdict |
+|---|---|
+| Step down after a time without a commit | Not built. It cycles whenever the followers or the load are the cause. |
+| Compare commit latencies in heartbeats | Not built. A peer that leads nothing has none, and an idle link always beats a flooded one. |
+| Pad the heartbeats | Not built. It costs bandwidth all the time, and finds no slow link. |
+| On slow commits, have the other voters time 64 KiB to each other, and then time the leader's own links | Chosen. One comparison serves stalled and slow commits: would the successor's link deliver the leader's whole queue in a fifth of the delay? |
+
+On three real nodes in network namespaces, at a load average near 100 (single runs): the groups of the leader that
+dropped large packets moved after 3 s. At 10 Mbit/s the first group moved after 9 and 11 s, probably because a successor
+must not have been busy for 5 s. An earlier build needed 7 s for the dropped packets; the cause was not found.
+
+| Failure on the way, with every uplink degraded alike in the simulator | Change |
+|---|---|
+| After a reconnection a large entry went first and blocked the lane again, so the followers elected another leader | With entries in flight on a lost connection, the empty append goes first. The first guess, the leader's own probes, was not the whole cause; they now wait for a faster majority anyway |
+| At 25 kB/s the peers' probes delayed their acknowledgements beyond the group timeout | The simulated uplink was one queue for all connections. Small frames now pass, as under fair queueing. A real link that slow with one deep queue would still change leaders |
+
+A node that leads nothing looks healthy, and balancing would return its groups after the quarantine. It therefore stays
+quarantined until its own probes pass the test that its successor's passed.
+
+## Backlogs are no longer compared
+
+A successor also counted as faster with a fifth of the backlog. Near the disks' limit, backlogs rise at different times,
+and nodes handed their groups to peers that were as busy. Only the delay is compared now. In the in-memory cluster at
+8 MB/s of random bytes, a node with a disk of 8 or 14 MB/s lost its groups after 2 and 5 s with or without that clause.
+That cluster did not reproduce the needless moves, which were seen on 12 machines, so the gain is not measured.

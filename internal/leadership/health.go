@@ -72,9 +72,10 @@ type Health struct {
 // IsServing reports whether the node leads groups that take appends.
 func (h Health) IsServing() bool { return h.BytesPerSecond >= minGroupWeight }
 
-// IsMuchFasterThan reports whether the difference from a slow node is too large to be noise.
+// IsMuchFasterThan reports whether the difference from a slow node is too large to be noise. Backlogs do not
+// count: those of equally loaded disks rise and fall at different times, and a transfer removes no write.
 func (h Health) IsMuchFasterThan(slow Health) bool {
-	return delayRatio*h.Delay < slow.Delay || slow.Pressure > slowPressure && delayRatio*h.Pressure < slow.Pressure
+	return delayRatio*h.Delay < slow.Delay
 }
 
 // Encode appends the health to w.

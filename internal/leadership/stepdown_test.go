@@ -241,3 +241,11 @@ func TestIdleGroupsAndFailedDisksMoveAtOnce(t *testing.T) {
 		require.Len(t, new(Planner).PlanTransfers(situation), 30)
 	}
 }
+
+func TestBacklogAloneMovesNoLeader(t *testing.T) {
+	c := newClusterModel(30)
+	c.healths[0] = Health{IsOverloaded: true, WasOverloaded: true, Delay: 2 * wellHealth.Delay, Pressure: 0.9}
+	c.runFor(time.Minute)
+	require.Empty(t, c.transfers)
+	require.Positive(t, c.holds[HoldNoSuccessor])
+}
