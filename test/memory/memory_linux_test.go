@@ -51,6 +51,7 @@ func (s *scenario) startClients(address string, clientCount int, use func(net.Co
 	for range clientCount {
 		socket, err := net.Dial("tcp", address)
 		require.NoError(s.t, err)
+		require.NoError(s.t, socket.(*net.TCPConn).SetReadBuffer(4096)) // or the kernel would take whole responses
 		s.sockets = append(s.sockets, socket)
 		s.clients.Go(func() { use(socket) })
 	}
@@ -157,8 +158,8 @@ var loads = map[string]func(*scenario){
 	"consumers of large batches that read nothing": func(s *scenario) {
 		s.produceLargeBatches()
 		for offset := range int64(20) {
-			s.startClients(s.KafkaAddress, 10, sendOnce(encodeFetch(offset, 100_000, 1)))
-			s.startClients(s.KafkaAddress, 10, sendOnce(encodeFetch(offset, 50<<20, 1)))
+			s.startClients(s.KafkaAddress, 10, sendOnce(bytes.Repeat(encodeFetch(offset, 100_000, 1), 4)))
+			s.startClients(s.KafkaAddress, 10, sendOnce(bytes.Repeat(encodeFetch(offset, 50<<20, 1), 4)))
 			s.startClients(s.HTTPAddress, 10, sendOnce(encodeGet(fmt.Sprint("records?wait_ms=1&offset=", offset))))
 		}
 	},
