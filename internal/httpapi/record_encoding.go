@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"encoding/base64"
 	"strconv"
 	"unicode/utf8"
@@ -12,12 +13,25 @@ import (
 
 // getMaxJSONBytes bounds the output of appendRecordJSON, with the separator or event fields around it.
 func getMaxJSONBytes(record *batch.Record) int {
-	const recordSyntaxBytes, headerSyntaxBytes, maxEscapeFactor = 192, 48, 2
-	fieldBytes := len(record.Key) + len(record.Value)
+	const recordSyntaxBytes, headerSyntaxBytes = 192, 48
+	size := recordSyntaxBytes + getMaxFieldBytes(record.Key) + getMaxFieldBytes(record.Value)
 	for _, header := range record.Headers {
-		fieldBytes += len(header.Key) + len(header.Value)
+		size += headerSyntaxBytes + getMaxFieldBytes([]byte(header.Key)) + getMaxFieldBytes(header.Value)
 	}
-	return recordSyntaxBytes + headerSyntaxBytes*len(record.Headers) + maxEscapeFactor*fieldBytes
+	return size
+}
+
+// getMaxFieldBytes bounds a field as text or base64, except for padding. Only a large one is worth a scan.
+func getMaxFieldBytes(field []byte) int {
+	const minScannedBytes, escapedCharacters = 64 << 10, "\"\\\n\r\t"
+	if len(field) < minScannedBytes {
+		return 2 * len(field)
+	}
+	textBytes := len(field)
+	for _, character := range []byte(escapedCharacters) {
+		textBytes += bytes.Count(field, []byte{character})
+	}
+	return max(textBytes, base64.StdEncoding.EncodedLen(len(field)))
 }
 
 // appendRecordJSON appends record as a JSON object on one line.

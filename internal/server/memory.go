@@ -17,7 +17,7 @@ const (
 	gcPercent = 400
 	// runtimeLimitPercent leaves room for what the runtime does not count, such as the program's code, and for
 	// the large buffers that clients make it allocate during a collection; see journal/client-memory.md.
-	runtimeLimitPercent = 80
+	runtimeLimitPercent = 75
 )
 
 // configureRuntime fits the garbage collector to the memory budget. GOGC and GOMEMLIMIT take precedence.

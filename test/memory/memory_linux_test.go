@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"io"
 	"maps"
@@ -80,12 +79,6 @@ func (s *scenario) produceValues(value []byte, recordCount int, codec kgo.Compre
 	}
 }
 
-func (s *scenario) produceLargeBatches() {
-	value := make([]byte, batch.MaxBytes-1000)
-	_, _ = rand.Read(value)
-	s.produceValues(value, 20, kgo.NoCompression())
-}
-
 func (s *scenario) waitUntilReservationsAreReleased() {
 	s.cluster.WaitUntil("all client memory is released", func(ctx context.Context) error {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.cluster.GetURL(s.ID)+"/metrics", nil)
@@ -156,7 +149,7 @@ var loads = map[string]func(*scenario){
 		s.startClients(s.KafkaAddress, 3000, sendOnce(produce[:70_000]))
 	},
 	"consumers of large batches that read nothing": func(s *scenario) {
-		s.produceLargeBatches()
+		s.produceValues(make([]byte, batch.MaxBytes-1000), 20, kgo.NoCompression()) // small on disk, so read fast
 		for offset := range int64(20) {
 			s.startClients(s.KafkaAddress, 10, sendOnce(bytes.Repeat(encodeFetch(offset, 100_000, 1), 4)))
 			s.startClients(s.KafkaAddress, 10, sendOnce(bytes.Repeat(encodeFetch(offset, 50<<20, 1), 4)))
