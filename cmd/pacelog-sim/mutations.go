@@ -74,6 +74,9 @@ var mutations = []mutation{
 	{"end-read-at-compacted-range", []edit{{"node", "r.hasEmptyRange || read.bytes == 0", "false"}}},
 	{"recover-without-lost-state", []edit{{"replica", "r.mergeState(state)", "_ = state"}}},
 	{"keep-unfillable-gap", []edit{{"node", "g.abandonRanges(request.LostRanges, ", "g.abandonRanges(nil, "}}},
+	{"leave-a-full-disk-at-once", []edit{{"leadership", " || r.IsDiskFull && !group.IsStalled)", ")"}}},
+	{"count-a-diskless-leader", []edit{{"raft", "l.flushedIndex = g.GetLastIndex()", "if l.flushedIndex = g.GetLastIndex(); l.isDiskless {\ng.acknowledgeOwnEntries()\n}"}}},
+	{"keep-a-stalled-leader", []edit{{"leadership", "case group.IsStalled && len(", "case false && len("}}},
 	{"keep-the-whole-tail", []edit{{"raft", "\tt.dropThrough(index)\n", "\t_ = index\n"}}},
 	{"lose-callbacks-of-removed-replica", []edit{{"node", "g.ExpireWaiters(math.MaxInt64)", "_ = math.MaxInt64"}}},
 }
