@@ -833,6 +833,8 @@ components:
           type: integer
         read_bytes:
           type: integer
+        record_count:
+          type: integer
         refusal_count:
           type: integer
       type: object
@@ -882,6 +884,8 @@ components:
       type: object
     node.ReplicaReport:
       properties:
+        acknowledged:
+          $ref: '#/components/schemas/node.Traffic'
         bytes_per_second:
           type: number
         catch_up:
@@ -936,6 +940,8 @@ components:
           type: integer
         raw_bytes:
           type: integer
+        records_per_second:
+          type: number
         role:
           type: string
         stored_bytes:
@@ -1010,6 +1016,13 @@ components:
         version:
           type: string
         wal_bytes:
+          type: integer
+      type: object
+    node.Traffic:
+      properties:
+        bytes:
+          type: integer
+        record_count:
           type: integer
       type: object
     segment.Range:
