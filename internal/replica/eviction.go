@@ -116,10 +116,11 @@ func (r *Replica) noteProposedEviction(entry *raft.Entry) {
 
 func (r *Replica) applyEviction(entry *raft.Entry) {
 	number, bound := decodeEviction(entry)
-	r.moveToStore(number, bound, entry.Term)
+	isVolatile := r.bypass.isEnabled || r.Raft != nil && r.Raft.IsCopyOptional(entry.Index)
+	r.moveToStore(number, bound, entry.Term, isVolatile)
 }
 
-func (r *Replica) moveToStore(number, bound int64, term uint64) {
+func (r *Replica) moveToStore(number, bound int64, term uint64, isVolatile bool) {
 	state := &r.state.evictions
 	var records []producerstore.Record
 	var values wire.Writer
@@ -139,7 +140,7 @@ func (r *Replica) moveToStore(number, bound int64, term uint64) {
 		return true
 	})
 	state.count, state.bound = number+1, max(state.bound, bound)
-	r.evicted.AddEviction(number, records, r.bypass.isEnabled)
+	r.evicted.AddEviction(number, records, isVolatile)
 	r.holdings.isStale = true
 }
 

@@ -49,7 +49,7 @@ func (r *Replica) inheritEvictions(source *Replica) {
 		// Those entries may have evicted any producer, in a newer state than the table has. The store selects the newer.
 		state.bound, state.maxID = r.state.NextOffset, math.MaxInt64
 		for range (len(r.producers.list) + maxEvictionLength - 1) / maxEvictionLength {
-			r.moveToStore(state.count, state.bound, source.Raft.GetLastTerm())
+			r.moveToStore(state.count, state.bound, source.Raft.GetLastTerm(), false)
 		}
 	}
 	if hasLoss {

@@ -39,10 +39,14 @@ func (c *cluster) startEvictions() {
 // retryLastAppend makes an idle producer send its last committed append again.
 func (p *producer) retryLastAppend() {
 	if a := p.lastCommitted; a != nil && a.epoch == p.epoch && p.kind != plainProducer && len(p.window) == 0 {
-		a.isFinished, a.retryTime, p.window = false, 0, []*appendModel{a}
-		p.cluster.counts["finished append retried"]++
-		p.fillWindow()
+		p.retryAppend(a)
 	}
+}
+
+func (p *producer) retryAppend(a *appendModel) {
+	a.isFinished, a.retryTime, p.window = false, 0, []*appendModel{a}
+	p.cluster.counts["finished append retried"]++
+	p.fillWindow()
 }
 
 // checkEvictionCopies is checkGroupCopies for the producer stores: no gap may remove one of the majority's copies.

@@ -34,9 +34,13 @@ func (s *scenario) requireDeduplication(producers []*producer) {
 	for _, p := range producers {
 		p.retryLastAppend()
 		s.waitUntil("the retry", time.Minute, func() bool { return len(p.window) == 0 })
+		evicted := p.lastCommitted
 		s.awaitAcknowledgement(p.produce(s.drawRecords()))
+		duplicateCount := s.counts["retry deduplicated"]
+		p.retryAppend(evicted)
+		s.waitUntil("the retry after the restore", time.Minute, func() bool { return len(p.window) == 0 })
+		require.Greater(s.t, s.counts["retry deduplicated"], duplicateCount)
 	}
-	require.GreaterOrEqual(s.t, int(s.counts["retry deduplicated"]), len(producers))
 }
 
 func (s *server) listProducerFiles() []memfs.FileInfo {
