@@ -172,6 +172,7 @@ func (c *cursor) renderRecords(prefix string, response *groupResponse, limits pa
 			if !c.memory.TryGrow(chunkBytes + size) {
 				return false
 			}
+			memory.WaitForCollector(size)
 			page = append(make([]byte, 0, size), page...)
 		}
 		return true

@@ -86,8 +86,10 @@ func (r *Reservation) resizeWithClaim(size, claim int) error {
 	b.mutex.Lock()
 	expectedDuration := r.estimateDuration(size)
 	d := demand{reservation: r, size: size, claim: claim, isSlow: expectedDuration > b.slowDuration}
+	addedBytes := size - r.size
 	if r.tryDemand(d) {
 		b.mutex.Unlock()
+		r.waitForCollector(addedBytes)
 		return nil
 	}
 	now, target := time.Now(), r.choosePool(claim)
@@ -101,6 +103,9 @@ func (r *Reservation) resizeWithClaim(size, claim int) error {
 	b.mutex.Unlock()
 
 	err := r.waitForGrant(w, revoked)
+	if err == nil {
+		r.waitForCollector(addedBytes)
+	}
 
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

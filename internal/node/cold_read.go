@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pacelog/internal/memory"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
@@ -73,6 +74,7 @@ func (c *coldRead) readChunk() {
 	var nextOffset int64
 	g.runStoreJob(iosched.ColdRead, chunkBytes/ratio, func(store *segment.Store) (usage vfs.Usage, err error) {
 		data, nextOffset, usage, err = store.ReadBatches(requested, chunkBytes)
+		memory.WaitForCollector(cap(data) - chunkBytes) // a batch above the limit has no reservation yet
 		if cap(data)-len(data) > max(len(data)/2, maxColdSlackBytes) {
 			data = slices.Clone(data) // a response is accounted by its length
 		}
