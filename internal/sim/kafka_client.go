@@ -97,8 +97,20 @@ func (k *kafkaClient) pollConnection() {
 	}
 	if k.target == nil && len(k.window) > 0 {
 		k.target, k.stream = c.findLeader(k.group), &node.Stream{}
+		if k.target != nil && !k.hasFingerprints && c.drawChance(0.5) {
+			k.sendAllButOldestBatch()
+		}
 	}
 	k.sendBatches()
+}
+
+// sendAllButOldestBatch acts as Java does when its oldest batch has gone to a former leader. Java reuses no sequence,
+// so this requires that no batch has been abandoned in the group.
+func (k *kafkaClient) sendAllButOldestBatch() {
+	for _, a := range k.window[1:] {
+		k.sendBatch(a)
+	}
+	k.endRound()
 }
 
 // refreshMetadata moves the window, with its sequences, to the topic's current group.
@@ -190,7 +202,7 @@ func (k *kafkaClient) completeOldestBatch() {
 	k.lastAcknowledged, k.window = a, slices.Delete(k.window, 0, 1)
 	k.sentCount--
 	k.isPipelining, k.progressTime = true, c.getTime()
-	if r := k.target.server.getReplica(k.group); r != nil && len(k.window) == 0 {
+	if r := k.target.getReplica(k.group); r != nil && len(k.window) == 0 {
 		k.hasFingerprints = r.GetState().GetClusterVersion() >= version.Cluster3
 	}
 }
