@@ -105,6 +105,17 @@ groups:
         annotations:
           summary: "Groups changed leader {{ $value | humanize }} times each in 15 minutes"
           description: The dashboard lists the changes with their reasons.
+      - alert: PacelogConsumerLagGrowing
+        # Lag rises and falls between commits, so the recent minimum is compared with the earlier maximum.
+        # Over the cluster, because the series moves with the coordinator.
+        expr: >-
+          min by (job, consumer_group, topic) (min_over_time(pacelog_consumer_group_lag[5m])) > 1000
+          > max by (job, consumer_group, topic) (max_over_time(pacelog_consumer_group_lag[5m] offset 10m))
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Consumer group {{ $labels.consumer_group }} is {{ $value | humanize }} offsets behind in {{ $labels.topic }}"
+          description: It has stopped, or is slower than the producers. Run pacelog consumer-group describe.
       - alert: PacelogSegmentDamaged
         expr: increase(pacelog_damaged_ranges_total[1h]) > 0
         labels: {severity: warning}

@@ -112,6 +112,18 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="PacelogLeadershipUnstable",alertstate="firing"})', eval_time: 20m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="PacelogLeadershipUnstable",alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 1}]}
+  - name: PacelogConsumerLagGrowing
+    interval: 1m
+    input_series:
+      - {series: 'pacelog_consumer_group_lag{job="pacelog",instance="a",consumer_group="stopped",topic="t"}', values: 0+500x20 stale}
+      - {series: 'pacelog_consumer_group_lag{job="pacelog",instance="b",consumer_group="stopped",topic="t"}', values: _x21 10500+500x20}
+      - {series: 'pacelog_consumer_group_lag{job="pacelog",instance="a",consumer_group="steady",topic="t"}', values: 50000+0x41}
+      - {series: 'pacelog_consumer_group_lag{job="pacelog",instance="a",consumer_group="restarted",topic="t"}', values: 0+0x10 9000+9000x4 0+0x26}
+      - {series: 'pacelog_consumer_group_lag{job="pacelog",instance="a",consumer_group="replaying",topic="t"}', values: 900000-9000x41}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogConsumerLagGrowing",alertstate="firing"})', eval_time: 20m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogConsumerLagGrowing",alertstate="firing"})', eval_time: 30m, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname="PacelogConsumerLagGrowing",alertstate="firing",consumer_group="stopped"})', eval_time: 30m, exp_samples: [{value: 1}]}
   - name: PacelogSegmentDamaged
     interval: 1m
     input_series:

@@ -87,10 +87,19 @@ func (m method[Request, Response]) call(ctx context.Context, s *Service, target 
 
 // callAll calls the live ones of targets in parallel, and returns the answers of those that succeeded.
 func (m method[Request, Response]) callAll(ctx context.Context, s *Service, targets []ids.Node, request Request) map[ids.Node]*Response {
+	requests := make(map[ids.Node]Request, len(targets))
+	for _, target := range targets {
+		requests[target] = request
+	}
+	return m.callEach(ctx, s, requests)
+}
+
+// callEach is callAll with a request for each target.
+func (m method[Request, Response]) callEach(ctx context.Context, s *Service, requests map[ids.Node]Request) map[ids.Node]*Response {
 	responses := map[ids.Node]*Response{}
 	var mutex sync.Mutex
 	var workers sync.WaitGroup
-	for _, target := range targets {
+	for target, request := range requests {
 		if !s.node.IsNodeAlive(target) {
 			continue
 		}

@@ -4,22 +4,18 @@ import (
 	"cmp"
 	"context"
 	"net/http"
-	"slices"
 	"time"
 
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
-	"pacelog/internal/transport"
 	"pacelog/internal/version"
 )
 
 const (
 	defaultInitTimeout = 30 * time.Second
 	maxInitTimeout     = 20 * time.Minute
-	maxLeaderChanges   = 200
-	recentChangePeriod = 10 * time.Minute
 )
 
 func (s *Service) initCluster(request *http.Request, body *api.InitRequest) (*api.InitResponse, error) {
@@ -81,57 +77,12 @@ func (s *Service) getSummary(request *http.Request, _ *api.Empty) (*api.Summary,
 			counters := &report.Counters
 			summary.Nodes = append(summary.Nodes, api.NodeSummary{
 				ID: id, UptimeSeconds: report.Uptime.Seconds(), AppendCount: counters.AppendCount, AppendBytes: counters.AppendBytes,
-				RefusalCount: counters.RefusalCount, AppendLatency: counters.AppendLatency[:], CatchUp: getCatchUp(report),
+				RecordCount: counters.RecordCount, RefusalCount: counters.RefusalCount, AppendLatency: counters.AppendLatency[:],
+				CatchUp: getCatchUp(report),
 			})
 		}
 	}
 	return summary, nil
-}
-
-var leaderChangesMethod = method[api.Empty, api.LeaderChanges]{"admin.leader-changes", transport.Bulk, reportTimeout}
-
-func (s *Service) getLeaderChanges(request *http.Request, _ *api.Empty) (*api.LeaderChanges, error) {
-	catalog, err := s.getCatalog()
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(request.Context(), statusTimeout)
-	defer cancel()
-	changes, counts := []api.LeaderChange{}, map[string]int{}
-	for _, part := range leaderChangesMethod.callAll(ctx, s, s.getLocalState(catalog).getLiveNodes(), api.Empty{}) {
-		changes = append(changes, part.Changes...)
-		for reason, count := range part.RecentCounts {
-			counts[reason] += count
-		}
-	}
-	return &api.LeaderChanges{Changes: keepLatestChanges(changes), RecentCounts: counts}, nil
-}
-
-func (s *Service) getLocalLeaderChanges(ctx context.Context, _ api.Empty) (*api.LeaderChanges, error) {
-	report, err := s.getLocalReport(ctx, reportRequest{AllGroups: true, LeadersOnly: true})
-	if err != nil {
-		return nil, err
-	}
-	groups := s.node.GetCatalog().Groups
-	var changes []api.LeaderChange
-	counts := map[string]int{}
-	for _, replica := range report.Replicas {
-		if group := groups[replica.Group]; group != nil {
-			for _, change := range replica.LeaderChanges {
-				changes = append(changes, api.LeaderChange{Group: group.GetName(), LeaderChange: change})
-				if time.Since(change.Time) < recentChangePeriod {
-					counts[change.Reason]++
-				}
-			}
-		}
-	}
-	return &api.LeaderChanges{Changes: keepLatestChanges(changes), RecentCounts: counts}, nil
-}
-
-func keepLatestChanges(changes []api.LeaderChange) []api.LeaderChange {
-	slices.SortFunc(changes, func(a, b api.LeaderChange) int { return cmp.Or(b.Time.Compare(a.Time), cmp.Compare(a.Group, b.Group)) })
-	changes = slices.CompactFunc(changes, func(a, b api.LeaderChange) bool { return a.Group == b.Group && a.Term == b.Term })
-	return changes[:min(len(changes), maxLeaderChanges)]
 }
 
 // countLeaderless counts the groups for which this node knows no leader.

@@ -45,6 +45,13 @@ components:
             type: string
           type: array
       type: object
+    AppendRate:
+      properties:
+        bytes_per_second:
+          type: number
+        records_per_second:
+          type: number
+      type: object
     CatchUp:
       properties:
         bytes_per_second:
@@ -69,6 +76,99 @@ components:
           type: integer
         retain_bytes:
           type: integer
+      type: object
+    ConsumerGroup:
+      properties:
+        coordinator:
+          type: integer
+        lag:
+          type: integer
+        last_commit_time:
+          format: date-time
+          type: string
+        member_count:
+          type: integer
+        name:
+          type: string
+        state:
+          type: string
+        topics:
+          items:
+            $ref: '#/components/schemas/TopicLag'
+          type: array
+        unreported_partition_count:
+          type: integer
+      type: object
+    ConsumerGroupDetail:
+      properties:
+        coordinator:
+          type: integer
+        lag:
+          type: integer
+        last_commit_time:
+          format: date-time
+          type: string
+        member_count:
+          type: integer
+        members:
+          items:
+            $ref: '#/components/schemas/ConsumerMember'
+          type: array
+        name:
+          type: string
+        partitions:
+          items:
+            $ref: '#/components/schemas/ConsumerPartition'
+          type: array
+        state:
+          type: string
+        topics:
+          items:
+            $ref: '#/components/schemas/TopicLag'
+          type: array
+        unreported_partition_count:
+          type: integer
+      type: object
+    ConsumerGroups:
+      properties:
+        consumer_groups:
+          items:
+            $ref: '#/components/schemas/ConsumerGroup'
+          type: array
+        is_incomplete:
+          type: boolean
+      type: object
+    ConsumerMember:
+      properties:
+        client_id:
+          type: string
+        host:
+          type: string
+        id:
+          type: string
+      type: object
+    ConsumerPartition:
+      properties:
+        committed_offset:
+          oneOf:
+            - type: integer
+            - type: "null"
+        group:
+          type: integer
+        lag:
+          oneOf:
+            - type: integer
+            - type: "null"
+        log_end:
+          oneOf:
+            - type: integer
+            - type: "null"
+        member_id:
+          type: string
+        partition:
+          type: integer
+        topic:
+          type: string
       type: object
     CreateTopicRequest:
       properties:
@@ -178,6 +278,8 @@ components:
           type: integer
         raw_bytes:
           type: integer
+        records_per_second:
+          type: number
         stored_bytes:
           type: integer
         target_voters:
@@ -226,6 +328,8 @@ components:
           type: integer
         raw_bytes:
           type: integer
+        records_per_second:
+          type: number
         replicas:
           items:
             $ref: '#/components/schemas/Replica'
@@ -314,6 +418,8 @@ components:
           additionalProperties:
             type: integer
           type: object
+        unreported_group_count:
+          type: integer
       type: object
     Node:
       properties:
@@ -388,6 +494,8 @@ components:
         catch_up:
           $ref: '#/components/schemas/CatchUp'
         id:
+          type: integer
+        record_count:
           type: integer
         refusal_count:
           type: integer
@@ -590,6 +698,10 @@ components:
           type: integer
         name:
           type: string
+        rate:
+          oneOf:
+            - $ref: '#/components/schemas/AppendRate'
+            - type: "null"
         replica_count:
           type: integer
       type: object
@@ -613,6 +725,10 @@ components:
           type: integer
         name:
           type: string
+        rate:
+          oneOf:
+            - $ref: '#/components/schemas/AppendRate'
+            - type: "null"
         raw_bytes:
           type: integer
         replica_count:
@@ -622,6 +738,15 @@ components:
         whole_history_since:
           format: date-time
           type: string
+      type: object
+    TopicLag:
+      properties:
+        lag:
+          type: integer
+        topic:
+          type: string
+        unreported_partition_count:
+          type: integer
       type: object
     Topics:
       properties:
@@ -1191,6 +1316,37 @@ paths:
         default:
           $ref: '#/components/responses/Error'
       summary: Each node's counters; subtract two samples for rates and percentiles
+  /v1/admin/consumer-groups:
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/ConsumerGroups'
+          description: Success
+        default:
+          $ref: '#/components/responses/Error'
+      summary: All consumer groups, with their lag by topic
+  /v1/admin/consumer-groups/detail:
+    get:
+      parameters:
+        - description: A consumer group's name; required.
+          in: query
+          name: name
+          required: false
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/ConsumerGroupDetail'
+          description: Success
+        default:
+          $ref: '#/components/responses/Error'
+      summary: A consumer group's members, and its lag in each partition
   /v1/admin/forgotten-groups:
     get:
       responses:

@@ -47,6 +47,8 @@ var routeSummaries = map[string]string{
 	"POST /groups/{group}/transfer-leader": "Move a group's leadership",
 	"POST /groups/{group}/verify":          "Compare the replicas' records for about 5 s; repeat from next_offset until end_offset",
 	"POST /groups/{group}/recover":         "Restore a group that has lost its majority for good; a dry run without confirmation",
+	"GET /consumer-groups":                 "All consumer groups, with their lag by topic",
+	"GET /consumer-groups/detail":          "A consumer group's members, and its lag in each partition",
 	"GET /forgotten-groups":                "Groups that have replicas but no topic, after a recovery of the metadata group",
 	"POST /forgotten-groups/adopt":         "Create a topic from forgotten groups; config must set cleanup.policy",
 	"POST /forgotten-groups/delete":        "Delete forgotten groups and their records",
@@ -58,10 +60,10 @@ var routeSummaries = map[string]string{
 	"POST /acls/remove":                    "Remove an ACL",
 }
 
-var queryParameters = map[string]string{"GET /groups": "topic", "GET /nodes/{node}/report": "replicas"}
+var queryParameters = map[string]string{"GET /groups": "topic", "GET /consumer-groups/detail": "name", "GET /nodes/{node}/report": "replicas"}
 
 var parameterDescriptions = map[string]string{
-	"node": "A node ID.", "topic": "A topic name.", "user": "A user name.",
+	"node": "A node ID.", "topic": "A topic name.", "user": "A user name.", "name": "A consumer group's name; required.",
 	"group": "TOPIC:PARTITION, a group ID, or metadata.", "replicas": "true includes every replica's report.",
 }
 

@@ -60,6 +60,8 @@ func (s *Service) getRoutes() map[string]http.Handler {
 		"POST" + prefix + "/groups/{group}/transfer-leader": serveJSON(s.transferLeader),
 		"POST" + prefix + "/groups/{group}/verify":          serveJSON(s.verifyGroup),
 		"POST" + prefix + "/groups/{group}/recover":         serveJSON(s.recoverGroup),
+		"GET" + prefix + "/consumer-groups":                 serveJSON(s.listConsumerGroups),
+		"GET" + prefix + "/consumer-groups/detail":          serveJSON(s.describeConsumerGroup),
 		"GET" + prefix + "/forgotten-groups":                serveJSON(s.listForgottenGroups),
 		"POST" + prefix + "/forgotten-groups/adopt":         serveJSON(s.adoptTopic),
 		"POST" + prefix + "/forgotten-groups/delete":        serveJSON(s.deleteForgottenGroups),

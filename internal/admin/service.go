@@ -31,6 +31,9 @@ type OffsetSource interface {
 	// VisitCommittedOffsets visits, from memory, the offsets of the consumer groups that this node
 	// coordinates. It is called off the loop; visit does not block.
 	VisitCommittedOffsets(visit func(consumerGroup, topic string, partition int32, offset int64))
+	// InspectShard describes, without lag, the consumer groups in one group of the offsets topic: all of them, or the
+	// one called name. isLoaded is false if this node cannot answer for the shard.
+	InspectShard(shard ids.Group, name string) (groups []api.ConsumerGroupDetail, isLoaded bool)
 }
 
 // Service answers admin requests for the whole cluster.
@@ -54,6 +57,8 @@ func New(n *node.Node, offsets OffsetSource) *Service {
 		method.register(s, s.getLocalReport)
 	}
 	offsetsMethod.register(s, s.getLocalOffsets)
+	lagMethod.register(s, s.getLocalLag)
+	logEndsMethod.register(s, s.getLocalLogEnds)
 	leaderChangesMethod.register(s, s.getLocalLeaderChanges)
 	transferMethod.register(s, s.transferLocalLeader)
 	compactMethod.register(s, s.compactLocalGroup)

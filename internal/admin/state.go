@@ -157,6 +157,7 @@ func (c *clusterState) describeGroup(group *controller.Group, leader *node.Repli
 	if leader != nil {
 		result.LogStart, result.LogEnd, result.CompactionPoint = leader.Position.LogStart, leader.Position.LogEnd, leader.Position.CompactionPoint
 		result.StoredBytes, result.RawBytes, result.BytesPerSecond = leader.StoredBytes, leader.RawBytes, leader.BytesPerSecond
+		result.RecordsPerSecond = leader.RecordsPerSecond
 		if max(result.LogStart, result.CompactionPoint) > 0 {
 			result.WholeHistorySince = c.now.UTC() // the whole history is empty
 			if leader.WholeHistoryTime > 0 {

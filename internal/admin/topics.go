@@ -12,7 +12,9 @@ import (
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node"
 	"pacelog/internal/transport"
+	"pacelog/internal/version"
 )
 
 // compactConcurrency is the number of groups that commit a compaction point at a time.
@@ -42,16 +44,39 @@ func (s *Service) summarizeTopic(topic *controller.Topic) api.Topic {
 	}
 }
 
-func (s *Service) listTopics(*http.Request, *api.Empty) (*api.Topics, error) {
+func (s *Service) listTopics(request *http.Request, _ *api.Empty) (*api.Topics, error) {
 	catalog, err := s.getCatalog()
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(request.Context(), statusTimeout)
+	defer cancel()
+	state := s.collectState(ctx, catalog, reportRequest{AllGroups: true, LeadersOnly: true, OmitDetails: true})
+	leaders := state.getLeaderReports()
 	topics := []api.Topic{}
 	for _, name := range slices.Sorted(maps.Keys(catalog.Topics)) {
-		topics = append(topics, s.summarizeTopic(catalog.Topics[name]))
+		topic := s.summarizeTopic(catalog.Topics[name])
+		topic.Rate = state.sumRates(catalog.Topics[name], leaders)
+		topics = append(topics, topic)
 	}
 	return &api.Topics{Topics: topics}, nil
+}
+
+// sumRates returns nil if the leader of one of the topic's groups is missing from leaders.
+func (c *clusterState) sumRates(topic *controller.Topic, leaders map[ids.Group]*node.ReplicaReport) *api.AppendRate {
+	if c.catalog.ClusterVersion < version.Cluster3 {
+		return nil // a node of release 0.2.0 does not count records
+	}
+	var total api.AppendRate
+	for _, group := range topic.Groups {
+		if leader := leaders[group]; leader != nil {
+			total.RecordsPerSecond += leader.RecordsPerSecond
+			total.BytesPerSecond += leader.BytesPerSecond
+		} else if c.getView(group).Leader != ids.NoNode {
+			return nil
+		}
+	}
+	return &total
 }
 
 func checkPolicyIsSet(config map[string]string) error {
@@ -105,6 +130,7 @@ func (s *Service) describeTopic(request *http.Request, _ *api.Empty) (*api.Topic
 	}
 	state := s.collectState(request.Context(), catalog, reportRequest{Groups: topic.Groups, LeadersOnly: true, OmitDetails: true})
 	detail := &api.TopicDetail{Topic: s.summarizeTopic(topic), Config: topic.DescribeConfig(), Groups: state.describeGroups(topic.Groups)}
+	detail.Rate = state.sumRates(topic, state.getLeaderReports())
 	for _, group := range detail.Groups {
 		detail.StoredBytes += group.StoredBytes
 		detail.RawBytes += group.RawBytes

@@ -106,7 +106,8 @@ type Summary struct {
 type NodeSummary struct {
 	ID            ids.Node `json:"id"`
 	UptimeSeconds float64  `json:"uptime_seconds"` // a decrease means that the counters were reset
-	AppendCount   int64    `json:"append_count"`
+	AppendCount   int64    `json:"append_count"`   // batches
+	RecordCount   int64    `json:"record_count"`
 	AppendBytes   int64    `json:"append_bytes"`
 	RefusalCount  int64    `json:"refusal_count"`
 	AppendLatency []int64  `json:"append_latency"`
@@ -124,6 +125,8 @@ type LeaderChanges struct {
 	Changes []LeaderChange `json:"changes"`
 	// RecentCounts counts the elections of the last 10 minutes by reason, including those beyond Changes.
 	RecentCounts map[string]int `json:"recent_counts"`
+	// UnreportedGroupCount counts the groups whose history is missing because no replica reported it.
+	UnreportedGroupCount int `json:"unreported_group_count"`
 }
 
 // Settings holds every cluster setting.

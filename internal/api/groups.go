@@ -42,6 +42,7 @@ type Group struct {
 	StoredBytes       int64     `json:"stored_bytes"`
 	RawBytes          int64     `json:"raw_bytes"`
 	BytesPerSecond    float64   `json:"bytes_per_second"`
+	RecordsPerSecond  float64   `json:"records_per_second"`
 	WholeHistorySince time.Time `json:"whole_history_since,omitzero"`
 }
 

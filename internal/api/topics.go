@@ -33,6 +33,14 @@ type Topic struct {
 	CleanupPolicy        string `json:"cleanup_policy"`
 	IsInternal           bool   `json:"is_internal"`
 	LeaderlessGroupCount int    `json:"leaderless_group_count"`
+	// Rate is set in a list or a description, if the leaders of all groups have answered.
+	Rate *AppendRate `json:"rate,omitempty"`
+}
+
+// AppendRate is the committed traffic of the last few seconds.
+type AppendRate struct {
+	RecordsPerSecond float64 `json:"records_per_second"`
+	BytesPerSecond   float64 `json:"bytes_per_second"`
 }
 
 // Topics lists topics by name.

@@ -86,7 +86,7 @@ func NewRootCommand() *cobra.Command {
 	}
 	addSection("Run:", newDevCommand(), NewServeCommand(server.Dependencies{}))
 	addSection("Records:", newProduceCommand(), newConsumeCommand(), newBenchCommand())
-	addSection("Operate:", newClusterCommand(), newNodeCommand(), newTopicCommand(), newGroupCommand())
+	addSection("Operate:", newClusterCommand(), newNodeCommand(), newTopicCommand(), newGroupCommand(), newConsumerGroupCommand())
 	addSection("Secure:", newCertCommand(), newUserCommand(), newACLCommand())
 	return root
 }

@@ -103,13 +103,17 @@ func summarizeTopic(topic *api.Topic) string {
 func newTopicListCommand() *cobra.Command {
 	return newAdminCommand(&cobra.Command{
 		Use:     "list",
-		Short:   "List the topics",
+		Short:   "List the topics with their append rates",
 		Example: "  pacelog topic list",
 	}, func(s *session, _ []string) error {
 		_, err := show(s, func() (*api.Topics, error) { return s.client.ListTopics(s.ctx) }, func(w io.Writer, list *api.Topics) {
-			writeRow(w, "TOPIC", "GROUPS", "REPLICAS", "POLICY", "LEADERLESS")
+			writeRow(w, "TOPIC", "GROUPS", "REPLICAS", "POLICY", "LEADERLESS", "RECORDS/S", "RATE")
 			for _, topic := range list.Topics {
-				writeRow(w, topic.Name, topic.GroupCount, topic.ReplicaCount, topic.CleanupPolicy, topic.LeaderlessGroupCount)
+				recordRate, byteRate := "-", "-"
+				if rate := topic.Rate; rate != nil {
+					recordRate, byteRate = formatRecordRate(rate.RecordsPerSecond), formatRate(rate.BytesPerSecond)
+				}
+				writeRow(w, topic.Name, topic.GroupCount, topic.ReplicaCount, topic.CleanupPolicy, topic.LeaderlessGroupCount, recordRate, byteRate)
 			}
 		})
 		return err
@@ -137,6 +141,9 @@ func renderTopic(w io.Writer, topic *api.TopicDetail, showsAll bool) {
 	if topic.LeaderlessGroupCount > 0 {
 		fmt.Fprintln(w, "Size and history cover only the groups that have a leader.")
 	}
+	if rate := topic.Rate; rate != nil {
+		fmt.Fprintf(w, "Appends: %s records/s, %s\n", formatRecordRate(rate.RecordsPerSecond), formatRate(rate.BytesPerSecond))
+	}
 	fmt.Fprintf(w, "Whole history: %s\n\n", describeHistory(topic.WholeHistorySince))
 
 	writeRow(w, "SETTING", "VALUE")
@@ -153,19 +160,22 @@ func renderTopic(w io.Writer, topic *api.TopicDetail, showsAll bool) {
 		groups = append(unhealthy, healthy...)[:maxListedItemCount]
 	}
 	fmt.Fprintln(w)
-	writeRow(w, "GROUP", "HEALTH", "LEADER", "VOTERS", "IN STEP", "START", "END", "SIZE", "RATE")
+	writeRow(w, "GROUP", "HEALTH", "LEADER", "VOTERS", "IN STEP", "START", "END", "SIZE", "RATE", "RECORDS/S")
 	for _, group := range groups {
 		cells := []any{group.Name, group.Health, formatNodeID(group.Leader), formatList(group.Voters), formatList(group.InStep)}
 		if group.Health == api.GroupLeaderless {
-			writeRow(w, append(cells, "-", "-", "-", "-")...)
+			writeRow(w, append(cells, "-", "-", "-", "-", "-")...)
 		} else {
-			writeRow(w, append(cells, group.LogStart, group.LogEnd, formatBytes(group.RawBytes), formatRate(group.BytesPerSecond))...)
+			cells = append(cells, group.LogStart, group.LogEnd, formatBytes(group.RawBytes))
+			writeRow(w, append(cells, formatRate(group.BytesPerSecond), formatRecordRate(group.RecordsPerSecond))...)
 		}
 	}
 	if len(groups) < len(topic.Groups) {
 		fmt.Fprintf(w, "... and %d more; unhealthy groups come first, then the busiest; --all shows the rest\n", len(topic.Groups)-len(groups))
 	}
 }
+
+func formatRecordRate(recordsPerSecond float64) string { return fmt.Sprintf("%.0f", recordsPerSecond) }
 
 // isRetentionSetting reports whether a setting decides what a topic with the given policy discards.
 func isRetentionSetting(name, policy string) bool {

@@ -18,7 +18,7 @@ func TestTopicDescriptionShowsUnhealthyAndBusyGroups(t *testing.T) {
 	topic.Groups[1500].BytesPerSecond, topic.Groups[1999].Health = 1e6, api.GroupDegraded
 	var text strings.Builder
 	renderTopic(&text, &topic, false)
-	require.Regexp(t, `RATE\nt:1999\t.*\nt:1500\t.*\nt:0\t`, text.String())
+	require.Regexp(t, `RECORDS/S\nt:1999\t.*\nt:1500\t.*\nt:0\t`, text.String())
 }
 
 func TestTopicSizeNamesGroupsWithoutALeader(t *testing.T) {

@@ -134,7 +134,8 @@ func (s *Server) writeError(w http.ResponseWriter, r *http.Request, failure *api
 	s.metrics.errors.WithLabelValues(failure.kind.code).Inc()
 	if failure.kind.isRetriable() {
 		w.Header().Set("Retry-After", "1")
-	} else if failure.kind == errUnauthenticated {
+	} else if failure.kind == errUnauthenticated && r.Header.Get("X-Requested-With") != "pacelog-dashboard" {
+		// A browser holds a challenged request behind its login dialog, so the dashboard would see a timeout.
 		w.Header().Set("WWW-Authenticate", `Basic realm="pacelog", charset="UTF-8"`)
 	}
 	response := errorResponse{Code: failure.kind.code, Message: failure.message}

@@ -21,12 +21,14 @@ type nodeCollector struct{ server *Server }
 // Describe sends nothing: the metrics are described where they are collected.
 func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
 
-func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
-	sink := metricSink(metrics)
+func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) { c.collectReport(metrics) }
+
+// collectReport returns the report that it exported, or nil if the node did not answer.
+func (c nodeCollector) collectReport(sink metricSink) *node.Report {
 	report, err := c.server.getReport(context.Background(), func(ids.Group) bool { return true })
 	sink.addGauge("node_responsive", "1 if the node's event loop answered this scrape.", convertBool(err == nil))
 	if err != nil {
-		return
+		return nil
 	}
 	sink.addState(report)
 	sink.addReplicas(report)
@@ -36,6 +38,7 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	catalog := c.server.node.GetCatalog()
 	sink.addGauge("latency_target_seconds", "The append latency that background work must preserve at p99.", catalog.Settings.LatencyTarget.Seconds())
 	sink.addGauge("maintenance", "1 if the cluster is in maintenance mode.", convertBool(catalog.Settings.Maintenance))
+	return report
 }
 
 type metricSink chan<- prometheus.Metric
@@ -122,6 +125,7 @@ func hasLaggingVoter(replica *node.ReplicaReport) bool {
 
 func (s metricSink) addTraffic(counters *node.Counters) {
 	s.addCounter("appends_total", "Batches acknowledged by this node as leader.", counters.AppendCount)
+	s.addCounter("append_records_total", "Records acknowledged by this node as leader.", counters.RecordCount)
 	s.addCounter("append_bytes_total", "Bytes acknowledged by this node as leader.", counters.AppendBytes)
 	s.addCounter("append_duplicates_total", "Retries that were recognized and not written again.", counters.DuplicateCount)
 	s.addCounter("append_refusals_total", "Appends refused by admission control.", counters.RefusalCount)

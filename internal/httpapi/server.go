@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"pacelog/internal/admin"
+	"pacelog/internal/api"
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
@@ -53,6 +54,8 @@ type Config struct {
 	Certificates *auth.Certificates
 	// Admin serves /v1/admin/. It finds the caller with auth.GetPrincipal and checks the rights itself.
 	Admin http.Handler
+	// ListConsumerGroups, if not nil, returns the consumer groups whose lag this node exports.
+	ListConsumerGroups func(context.Context) []api.ConsumerGroup
 	// AllowedHosts are the host names, besides localhost and IP addresses, by which a plain HTTP server
 	// may be addressed.
 	AllowedHosts []string
@@ -170,7 +173,7 @@ func (s *Server) getDataRoutes() []route {
 		{"tail", "GET /v1/topics/{topic}/partitions/{partition}/tail", userAccess, s.tailRecords},
 		{"health", "GET /healthz", publicAccess, getHealth},
 		{"health", "GET /readyz", publicAccess, s.getReadiness},
-		{"metrics", "GET /metrics", userAccess, adaptHandler(s.metrics.handler)},
+		{"metrics", "GET /metrics", userAccess, s.metrics.serveScrape},
 	}
 }
 

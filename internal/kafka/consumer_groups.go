@@ -10,7 +10,9 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	adminapi "pacelog/internal/api"
 	"pacelog/internal/auth"
+	"pacelog/internal/ids"
 	"pacelog/internal/kafka/coordinator"
 )
 
@@ -19,6 +21,11 @@ import (
 // VisitCommittedOffsets visits, from memory, the offsets of the consumer groups that this node coordinates.
 func (s *Server) VisitCommittedOffsets(visit func(consumerGroup, topic string, partition int32, offset int64)) {
 	s.coordinator.VisitCommittedOffsets(visit)
+}
+
+// InspectShard describes consumer groups for the admin API; see coordinator.Coordinator.InspectShard.
+func (s *Server) InspectShard(shard ids.Group, name string) (groups []adminapi.ConsumerGroupDetail, isLoaded bool) {
+	return s.coordinator.InspectShard(shard, name)
 }
 
 // checkConsumerGroup returns an error code unless the user has the consume right on the group's name.

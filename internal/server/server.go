@@ -184,7 +184,8 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 		kafkaConfig.Authenticator, httpConfig.Authenticator = authenticator, authenticator
 	}
 	kafkaServer := kafka.NewServer(kafkaConfig)
-	httpConfig.Admin = admin.New(n, kafkaServer)
+	adminService := admin.New(n, kafkaServer)
+	httpConfig.Admin, httpConfig.ListConsumerGroups = adminService, adminService.ListLocalConsumerGroups
 	httpServer := httpapi.New(httpConfig)
 
 	failures := make(chan error, 2)

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"pacelog/internal/api"
@@ -52,8 +53,13 @@ func TestMetricsOfARunningCluster(t *testing.T) {
 	client := cluster.NewKafkaClient(kgo.RequiredAcks(kgo.NoAck()), kgo.DisableIdempotentWrite())
 	require.NoError(t, client.ProduceSync(t.Context(), &kgo.Record{Topic: "events"}).FirstErr())
 
+	var offsets kadm.Offsets
+	offsets.AddOffset("events", 0, 0, -1)
+	adminClient := kadm.NewClient(cluster.NewKafkaClient())
+	cluster.WaitUntil("an offset is committed", func(ctx context.Context) error { return adminClient.CommitAllOffsets(ctx, "billing", offsets) })
+
 	var expositions []string
-	cluster.WaitUntil("a node has counted the dropped record", func(context.Context) error {
+	cluster.WaitUntil("the dropped record and the lag are exported", func(context.Context) error {
 		expositions = nil
 		for _, node := range cluster.Nodes {
 			response, err := cluster.HTTPClient.Get(cluster.GetURL(node.ID) + "/metrics")
@@ -62,8 +68,10 @@ func TestMetricsOfARunningCluster(t *testing.T) {
 			require.NoError(t, errors.Join(err, response.Body.Close()))
 			expositions = append(expositions, string(body))
 		}
-		if !strings.Contains(strings.Join(expositions, ""), "pacelog_kafka_dropped_records_total{") {
-			return errors.New("no node has")
+		for _, name := range []string{"pacelog_kafka_dropped_records_total", "pacelog_consumer_group_lag"} {
+			if !strings.Contains(strings.Join(expositions, ""), name+"{") {
+				return errors.New("no node exports " + name)
+			}
 		}
 		return nil
 	})
