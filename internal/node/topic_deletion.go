@@ -30,8 +30,9 @@ func (n *Node) completeDeletion(deletion controller.Deletion, timeout time.Durat
 			done(unconfirmed, 0)
 			return
 		}
+		releaseTime := n.getClusterTime().latest // the plan runs off the loop
 		n.enqueueCommand(func(catalog *controller.Catalog, _ controller.View) ([]batch.Record, *controller.Error) {
-			return controller.PlanNameRelease(catalog, deletion, n.getClusterTime().latest), nil
+			return controller.PlanNameRelease(catalog, deletion, releaseTime), nil
 		}, func(release commandReply) { done("", release.Offset) })
 	})
 }
