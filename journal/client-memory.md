@@ -1,0 +1,62 @@
+# Memory of client requests
+
+## Problem
+
+A Produce request reserved its announced size for as long as it took to arrive, so seventy uploads of 1 MB at 50 kB/s
+blocked every request above 16 KiB. Decompression was limited to one batch per core, not in bytes. A Fetch that found
+its budget exhausted still got its first batch, of up to 4 MiB, and an HTTP page was counted after it was built. HTTP
+had its own reservation type, ended every upload after 30 s and refused gzip. A zstd frame that declared a window above
+32 MiB was refused, although no window is allocated.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A larger budget, or one more size class | Not built: it moves the number of slow clients at which appends stop |
+| Write slow uploads to disk | Not built: unpaced writes beside the WAL |
+| Reserve in small steps as bytes arrive | Not built: with more uploads than memory, all hold a part and hardly any finishes |
+| Revoke the oldest transfer | Not built: under lasting pressure, none lives long enough to finish |
+| Read 16 KiB, measure the client, then reserve a usual request whole; revoke only much slower transfers | Chosen |
+
+`internal/memory` serves both front ends and decompression:
+
+- A reservation grows only if all that it may still need is free. That is the banker's rule, and excludes a deadlock.
+- Slow clients leave an eighth of a pool free and block no fast one. They wait for each other.
+- A waiter revokes transfers that need over four times its own time, slowest first.
+- A long poll reserves no records. A read from segments reserves before it starts. Records that do not fit are
+  dropped, and read again after a wait.
+- Decompression tries a 1 MiB buffer, then the single 32 MiB one. Idle buffers are weakly referenced.
+- A gzip body is decompressed twice, first only to learn its size.
+
+## Results
+
+Peak RSS in MiB with a limit of 512, from `test/memory`, on a shared 32-core machine. "Before" is one run; "after" is
+the range of four, in a cgroup, with `GOMAXPROCS` 2 and 32 and a soft limit of 80%.
+
+| Load | Before | After |
+|---|---|---|
+| Batches that expand, in every codec | 3,363 | 180 to 210 |
+| HTTP readers of a record that expands to 30 MB | 1,401 | 412 to 453 |
+| Requests that expand when decoded | 507 | 133 to 267 |
+| All loads at once | 1,888 | 436 to 501 |
+
+Consumers of 4 MiB batches that read nothing took the old node to 2,900 MiB in 20 s, but only with the batches in
+segments. The first version of that test read them at once, and passed on the old node too.
+
+Beside 1,000 uploads at 50 kB/s, 20 KB appends had a maximum latency of 36 ms. `BenchmarkProduce` still makes 4
+allocations per request. Its CPU time, pipelined, was 14.3, 15.1 and 12.9 µs before and 15.0, 13.4 and 12.7 after; with
+200 connections, 32.8, 37.1 and 31.3 before and 38.3, 36.7 and 34.7 after. The machine was too busy to resolve that.
+
+## Wrong guess: bounded live bytes bound RSS
+
+Released buffers stay resident until a collection ends, and allocating them costs the collector no work, so it hardly
+slows their goroutines. Single loads reached 490 MiB with the soft limit at 90%, and 468 at 80%. It is now 75%.
+With three nodes under all loads at once, 7 of 12 runs still passed the limit. Making large allocations wait for a
+collector that is behind (`WaitForCollector`) left 2 of 12. The CPU cost of the lower soft limit was not measured.
+
+## Not solved
+
+- All loads at once can still pass the limit, and a cgroup then kills the node. The budgets add up to 336 MiB besides
+  decompression and the node's own queues, and collections marked up to 455 MB. They need a common ceiling.
+- A connection's fixed cost, consumer groups' state and admin requests have their own bounds, outside the budgets.
+- The decompression buffers do not scale with `memory-limit`.
