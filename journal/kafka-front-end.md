@@ -56,7 +56,7 @@ A Metadata response for 2,000 partitions takes 1.4 µs from the cache and 1.3 ms
 Small batches, large batches, other large requests and Fetch responses have separate budgets. With one budget, a
 few clients that announce 32 MiB and stall would stop all appends. A Fetch reserves before it reads; reserving the
 client's limit (50 MB by default) would let five long polls take everything, so a connection's allowance is four
-times its last response, from 256 KiB to 16 MiB.
+times its last response, from 256 KiB to 16 MiB. [client-memory.md](client-memory.md) replaced this design.
 
 ## acks=0
 
