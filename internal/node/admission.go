@@ -106,6 +106,8 @@ func (g *group) mayHold(request *AppendRequest) bool {
 		return true // its sender bounds the bytes
 	case len(g.heldAppends) >= maxHeldAppends:
 		return false
+	case g.exceedsCatchUpBound() && g.hasUnfillableGap():
+		return false // only an operator can end that
 	case !g.Raft.CanPropose():
 		return true
 	case g.heldBytes > 0 && n.leading.heldBytes >= n.limits.uncommittedBytes:
