@@ -50,8 +50,10 @@ func (c *pacedClient) transferBytes(byteCount int) error {
 	if c.position += byteCount; c.stallPosition > 0 && c.position > c.stallPosition {
 		delay, err = 30*time.Second, context.DeadlineExceeded
 	}
+	timer, cancel := context.WithTimeout(context.Background(), delay)
+	defer cancel()
 	select {
-	case <-time.After(delay):
+	case <-timer.Done():
 		return err
 	case <-c.aborted:
 		return io.ErrClosedPipe
