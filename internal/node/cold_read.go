@@ -83,6 +83,7 @@ func (c *coldRead) readChunk() {
 		n.reads.coldBytes -= chunkBytes
 		for len(n.reads.coldQueue) > 0 && n.reads.coldBytes < n.limits.coldReadBytes {
 			next := n.reads.coldQueue[0]
+			n.reads.coldQueue[0] = nil // or the array would keep the records of every finished read
 			n.reads.coldQueue = n.reads.coldQueue[1:]
 			next()
 		}
