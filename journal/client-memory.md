@@ -47,16 +47,20 @@ Beside 1,000 uploads at 50 kB/s, 20 KB appends had a maximum latency of 36 ms. `
 allocations per request. Its CPU time, pipelined, was 14.3, 15.1 and 12.9 µs before and 15.0, 13.4 and 12.7 after; with
 200 connections, 32.8, 37.1 and 31.3 before and 38.3, 36.7 and 34.7 after. The machine was too busy to resolve that.
 
-## Wrong guess: bounded live bytes bound RSS
+## Garbage, and a leak that looked like it
 
 Released buffers stay resident until a collection ends, and allocating them costs the collector no work, so it hardly
 slows their goroutines. Single loads reached 490 MiB with the soft limit at 90%, and 468 at 80%. It is now 75%.
 With three nodes under all loads at once, 7 of 12 runs still passed the limit. Making large allocations wait for a
-collector that is behind (`WaitForCollector`) left 2 of 12. The CPU cost of the lower soft limit was not measured.
+collector that is behind (`WaitForCollector`) left 2 of 12.
+
+Blaming garbage alone was a wrong guess. The queue of cold reads did not clear the entries that it had started, so its
+array kept their records: up to 2,270 MiB once the test read from segments. With that fixed, stalled consumers peaked at
+390 to 402 MiB in 12 runs, and all loads at once at 424 to 454 in 9. Whether the lower soft limit and
+`WaitForCollector` are both still needed, and what they cost in CPU, was not measured.
 
 ## Not solved
 
-- All loads at once can still pass the limit, and a cgroup then kills the node. The budgets add up to 336 MiB besides
-  decompression and the node's own queues, and collections marked up to 455 MB. They need a common ceiling.
+- The budgets add up to 336 MiB besides decompression and the node's own queues, and have no common ceiling.
 - A connection's fixed cost, consumer groups' state and admin requests have their own bounds, outside the budgets.
 - The decompression buffers do not scale with `memory-limit`.

@@ -208,14 +208,11 @@ func TestClientsStayWithinTheMemoryLimit(t *testing.T) {
 		t.Skip("offers gigabytes of requests")
 	}
 	scenarios := maps.Clone(loads)
-	// This scenario fails in some runs: the budgets have no common ceiling. See journal/client-memory.md.
-	if os.Getenv("PACELOG_TEST_ALL_MEMORY_LOADS") != "" {
-		scenarios["all at once"] = func(s *scenario) {
-			loads[stalledConsumerLoad](s) // first, because it restarts the node
-			for _, name := range slices.Sorted(maps.Keys(loads)) {
-				if name != stalledConsumerLoad {
-					loads[name](s)
-				}
+	scenarios["all at once"] = func(s *scenario) {
+		loads[stalledConsumerLoad](s) // first, because it restarts the node
+		for _, name := range slices.Sorted(maps.Keys(loads)) {
+			if name != stalledConsumerLoad {
+				loads[name](s)
 			}
 		}
 	}
