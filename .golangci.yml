@@ -47,7 +47,7 @@ linters:
         - name: var-naming
     depguard:
       # Imports point one way:
-      #   cli, lab, sim -> server -> kafka, httpapi -> admin, auth -> node
+      #   cli -> server -> kafka, httpapi -> admin, auth -> node
       #   -> controller, catchup, leadership -> replica -> raft, storage, transport -> batch, wire, loop, ids
       # Each rule names the packages at or below a layer, and denies the layer above.
       rules:
@@ -55,9 +55,6 @@ linters:
           files: ["**/internal/{server,kafka,httpapi,admin,auth,node,controller,catchup,leadership,replica,raft,storage,transport,batch,wire,loop,ids}/**", "!$test"]
           deny:
             - {pkg: pacelog/internal/cli, desc: is in a higher layer}
-            - {pkg: pacelog/internal/lab, desc: is in a higher layer}
-            - {pkg: pacelog/internal/sim, desc: is in a higher layer}
-            - {pkg: pacelog/internal/testcluster, desc: is in a higher layer}
         front-ends:
           files: ["**/internal/{kafka,httpapi,admin,auth,node,controller,catchup,leadership,replica,raft,storage,transport,batch,wire,loop,ids}/**", "!$test"]
           deny:
@@ -104,10 +101,7 @@ linters:
             - {pkg: pacelog/internal/transport, desc: consensus is a pure state machine}
             - {pkg: pacelog/internal/loop, desc: consensus is a pure state machine}
         no-fault-injection:
-          files: ["**/cmd/pacelog/**", "**/internal/**", "!**/internal/{lab,sim,testcluster,storage/vfs/memfs,loop/looptest}/**", "!$test"]
+          files: ["**/cmd/pacelog/**", "**/internal/**", "!**/internal/{storage/vfs/memfs,loop/looptest}/**", "!$test"]
           deny:
-            - {pkg: pacelog/internal/lab, desc: fault injection stays out of the shipped binary}
-            - {pkg: pacelog/internal/sim, desc: fault injection stays out of the shipped binary}
-            - {pkg: pacelog/internal/testcluster, desc: fault injection stays out of the shipped binary}
             - {pkg: pacelog/internal/storage/vfs/memfs, desc: fault injection stays out of the shipped binary}
             - {pkg: pacelog/internal/loop/looptest, desc: fault injection stays out of the shipped binary}

@@ -71,8 +71,11 @@ require (
 	golang.org/x/sys v0.51.0 // indirect
 	golang.org/x/text v0.45.0 // indirect
 	golang.org/x/time v0.16.0 // indirect
+	pacelog/test v0.0.0
 )
 
 replace pacelog => ../
 
 tool github.com/nats-io/nats-server/v2
+
+replace pacelog/test => ../test

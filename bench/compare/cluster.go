@@ -18,7 +18,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"pacelog/bench/internal/appendrpc"
-	"pacelog/internal/lab/sandbox"
+	"pacelog/test/lab/sandbox"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/ids"
-	"pacelog/internal/lab/throttle"
 	"pacelog/internal/node"
+	"pacelog/test/lab/throttle"
 )
 
 const (

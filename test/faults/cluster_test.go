@@ -22,11 +22,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/api"
-	"pacelog/internal/history"
 	"pacelog/internal/ids"
-	"pacelog/internal/lab"
 	"pacelog/internal/node"
 	"pacelog/internal/testcluster"
+	"pacelog/test/history"
+	"pacelog/test/lab"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/ids"
-	"pacelog/internal/lab/throttle"
 	"pacelog/internal/node"
+	"pacelog/test/lab/throttle"
 )
 
 func (c *cluster) getIncarnations() (incarnations []ids.Incarnation) {

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/ids"
-	"pacelog/internal/lab/throttle"
+	"pacelog/test/lab/throttle"
 )
 
 func (c *cluster) getOthers(excluded ...ids.Node) []ids.Node {

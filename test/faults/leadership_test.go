@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/ids"
-	"pacelog/internal/lab/throttle"
 	"pacelog/internal/node"
 	"pacelog/internal/raft"
+	"pacelog/test/lab/throttle"
 )
 
 // observationPeriod is several times the longest timeout that can start an election.

@@ -14,9 +14,9 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/batch"
-	"pacelog/internal/history"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/test/history"
 )
 
 // The probe topic has one group, which a case addresses request by request, beside the load.

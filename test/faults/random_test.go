@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/ids"
-	"pacelog/internal/lab/throttle"
+	"pacelog/test/lab/throttle"
 )
 
 var (

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
 
-	"pacelog/internal/history"
 	"pacelog/internal/ids"
-	"pacelog/internal/lab/throttle"
 	"pacelog/internal/node"
+	"pacelog/test/history"
+	"pacelog/test/lab/throttle"
 )
 
 // receiveLatestOffset requires a retriable error, which it returns, or an offset of at least minOffset.

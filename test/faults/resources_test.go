@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/lab/throttle"
 	"pacelog/internal/node"
+	"pacelog/test/lab/throttle"
 )
 
 func TestF09NoQuorum(t *testing.T) {

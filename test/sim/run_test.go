@@ -23,7 +23,7 @@ func TestSeeds(t *testing.T) {
 				result = Run(seed, nil)
 			}
 			if result.Violation != nil {
-				t.Fatalf("%v\nreplay: go run ./cmd/pacelog-sim trace %d", result.Violation, seed)
+				t.Fatalf("%v\nreplay: go run ./test/cmd/pacelog-sim trace %d", result.Violation, seed)
 			}
 		})
 	}

@@ -3,8 +3,8 @@ package lab
 import (
 	"path/filepath"
 
-	"pacelog/internal/lab/throttle"
 	"pacelog/internal/localcluster"
+	"pacelog/test/lab/throttle"
 )
 
 // Emulator is emulated hardware, with volatile disks, for a cluster that the caller runs. Machine numbers are

@@ -8,7 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"pacelog/internal/lab/throttle"
+	"pacelog/test/lab/throttle"
 )
 
 // Size is a number of bytes, written as 8GB, 100MiB or 300Mbit. As a rate it is per second.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pacelog/internal/sim"
+	"pacelog/test/sim"
 )
 
 func newScaleCommand() *cobra.Command {

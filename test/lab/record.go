@@ -11,7 +11,7 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
-	"pacelog/internal/history"
+	"pacelog/test/history"
 )
 
 const recordProgressPeriod = 5 * time.Second

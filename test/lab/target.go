@@ -8,7 +8,7 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/ids"
-	"pacelog/internal/lab/throttle"
+	"pacelog/test/lab/throttle"
 )
 
 type targetKind string

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"pacelog/internal/lab/throttle"
 	"pacelog/internal/loadgen"
+	"pacelog/test/lab/throttle"
 )
 
 // Step is one entry of the schedule.

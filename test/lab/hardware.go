@@ -9,9 +9,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"pacelog/internal/lab/sandbox"
-	"pacelog/internal/lab/throttle"
 	"pacelog/internal/localcluster"
+	"pacelog/test/lab/sandbox"
+	"pacelog/test/lab/throttle"
 )
 
 type dialer = func(ctx context.Context, address string) (net.Conn, error)

@@ -18,10 +18,10 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"pacelog/internal/lab/sandbox"
-	"pacelog/internal/lab/throttle"
 	"pacelog/internal/loadgen"
 	"pacelog/internal/node"
+	"pacelog/test/lab/sandbox"
+	"pacelog/test/lab/throttle"
 )
 
 // Scenario is the content of a scenario file. docs/lab.md describes each key.

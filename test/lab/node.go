@@ -9,10 +9,10 @@ import (
 	"slices"
 
 	"pacelog/internal/cli"
-	"pacelog/internal/lab/throttle"
 	"pacelog/internal/node"
 	"pacelog/internal/server"
 	"pacelog/internal/storage/vfs"
+	"pacelog/test/lab/throttle"
 )
 
 // nodeCommandName is the first argument with which the lab starts its own executable as a node.

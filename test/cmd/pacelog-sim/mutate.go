@@ -46,7 +46,7 @@ func selectMutations(names []string) ([]mutation, error) {
 	for _, name := range names {
 		index := slices.IndexFunc(mutations, func(m mutation) bool { return m.name == name })
 		if index < 0 {
-			return nil, fmt.Errorf("cmd/pacelog-sim/mutations.go has no mutation %q", name)
+			return nil, fmt.Errorf("test/cmd/pacelog-sim/mutations.go has no mutation %q", name)
 		}
 		selected = append(selected, mutations[index])
 	}
@@ -91,7 +91,7 @@ func (m mutation) findFailures(directory string, seedCount uint64) (seed, check 
 		return "", "", nil, err
 	}
 	binary := filepath.Join(directory, "pacelog-sim")
-	if output, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, "./cmd/pacelog-sim").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, "./test/cmd/pacelog-sim").CombinedOutput(); err != nil {
 		return "", "", nil, fmt.Errorf("build: %w\n%s", err, output)
 	}
 	failedSeeds, err := findMatches(failedSeedPattern, binary, "run", "--count", strconv.FormatUint(seedCount, 10), "--max-failures", "1")
@@ -104,7 +104,7 @@ func (m mutation) findFailures(directory string, seedCount uint64) (seed, check 
 			seed, check = match[1], match[2]
 		}
 	}
-	failedTests, err := findMatches(failedTestPattern, "go", "test", "-overlay", overlay, "-vet", "off", "./internal/sim", "-seeds", "0")
+	failedTests, err := findMatches(failedTestPattern, "go", "test", "-overlay", overlay, "-vet", "off", "./test/sim", "-seeds", "0")
 	for _, match := range failedTests {
 		tests = append(tests, match[1])
 	}
@@ -156,7 +156,7 @@ func (e edit) findSource(root string) (foundPath, foundSource string, err error)
 		}
 	}
 	if matchCount != 1 {
-		err = fmt.Errorf("internal/%s has %d occurrences of %q, expected 1; update cmd/pacelog-sim/mutations.go", e.packagePath, matchCount, e.original)
+		err = fmt.Errorf("internal/%s has %d occurrences of %q, expected 1; update test/cmd/pacelog-sim/mutations.go", e.packagePath, matchCount, e.original)
 	}
 	return foundPath, foundSource, err
 }

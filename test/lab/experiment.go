@@ -15,10 +15,10 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/ids"
-	"pacelog/internal/lab/throttle"
 	"pacelog/internal/loadgen"
 	"pacelog/internal/loadgen/kafkadriver"
 	"pacelog/internal/localcluster"
+	"pacelog/test/lab/throttle"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"pacelog/internal/api"
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
-	"pacelog/internal/lab/throttle"
 	"pacelog/internal/loadgen"
 	"pacelog/internal/node"
+	"pacelog/test/lab/throttle"
 )
 
 // ReturningNode is one node's part of a Recovery. Times are from the start of its process, and nil if the

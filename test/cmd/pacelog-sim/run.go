@@ -17,7 +17,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pacelog/internal/sim"
+	"pacelog/test/sim"
 )
 
 type runOptions struct {

@@ -8,8 +8,8 @@ import (
 	"os/signal"
 	"syscall"
 
-	"pacelog/internal/lab"
 	"pacelog/internal/loadgen"
+	"pacelog/test/lab"
 )
 
 func main() {

@@ -8,8 +8,8 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/ids"
-	"pacelog/internal/lab/throttle"
 	"pacelog/internal/node"
+	"pacelog/test/lab/throttle"
 )
 
 func TestRoofline(t *testing.T) {

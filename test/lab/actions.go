@@ -13,7 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"pacelog/internal/api"
-	"pacelog/internal/lab/throttle"
+	"pacelog/test/lab/throttle"
 )
 
 const (
