@@ -80,7 +80,7 @@ func (r *testReplica) GetSources() (sources []Source) {
 	return sources
 }
 
-func (r *testReplica) RequestFlush() {
+func (r *testReplica) FlushBatches() {
 	r.node.loop.After(10*time.Millisecond, func() {
 		r.writeBatches(r.unflushed)
 		r.unflushed = nil

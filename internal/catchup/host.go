@@ -38,8 +38,8 @@ type Replica interface {
 	GetRedundancy() int
 	// IsUrgent reports that the replica leads, or that a read waits for a gap.
 	IsUrgent() bool
-	// RequestFlush asks for the committed batches in memory to be written to the store soon.
-	RequestFlush()
+	// FlushBatches asks for the committed batches in memory to be written to the store soon.
+	FlushBatches()
 }
 
 // Host is the node around the engine.

@@ -104,7 +104,7 @@ func (s *sender) handleQuery(peer ids.Node, query *message) {
 		if heldEnd < query.offsets.End && !slices.ContainsFunc(replica.GetGaps(), func(gap segment.Range) bool {
 			return gap.Start <= heldEnd && heldEnd < gap.End
 		}) {
-			replica.RequestFlush()
+			replica.FlushBatches()
 		}
 	}
 	s.sendMessage(peer, reply)

@@ -16,36 +16,56 @@ const (
 	maxPressureSpread = 0.2
 )
 
-// checkAdmission returns why the group cannot take request now, or charges it and returns nil.
-func (g *group) checkAdmission(request *AppendRequest, isOvertaking bool) error {
-	n, l, size := g.node, &g.node.leading, len(request.Batch)
+// admissionDemand describes a new batch that asks for admission.
+type admissionDemand struct {
+	Client       *leadership.Client // nil without a connection
+	Bytes        int
+	Delay        time.Duration // since its arrival
+	IsOvertaking bool          // other appends of its group are held
+}
+
+// admissionDecision is the result of admitAppend.
+type admissionDecision uint8
+
+// The decisions.
+const (
+	admissionGranted    admissionDecision = iota
+	admissionOverloaded                   // the append may wait and ask again
+	admissionDiskFull
+)
+
+// admitAppend charges demand only if it is granted. The caller then proposes it, and later releases the ticket.
+func (g *group) admitAppend(demand admissionDemand) (admissionDecision, leadership.Ticket) {
+	n, l := g.node, &g.node.leading
+	var ticket leadership.Ticket
 	needsDisk := !g.updateDisklessMode()
+	isWindowFull := l.uncommittedBytes >= n.limits.uncommittedBytes && g.uncommittedBytes > 0
 	switch {
 	case g.id == ids.MetadataGroup:
 		// One command runs at a time, and deleting a topic must work on a full disk.
-	case needsDisk && n.disk.isFull(), g.Raft.IsOutOfSpace():
-		return ErrDiskFull
-	case needsDisk && !n.canSaveEntries(), l.uncommittedBytes >= n.limits.uncommittedBytes && g.uncommittedBytes > 0, g.isAtLeaderBound():
-		return ErrOverloaded
+	case needsDisk && n.disk.isFull(), g.IsOutOfSpace():
+		return admissionDiskFull, ticket
+	case needsDisk && !n.canSaveEntries(), isWindowFull, g.isAtLeaderBound():
+		return admissionOverloaded, ticket
 	case !n.config.Experiments.DisableAdmission:
 		var isAdmitted bool
-		request.ticket, isAdmitted = l.admission.Admit(n.now(), leadership.Append{
-			Flow: &g.flow, Client: request.getClient(), Bytes: size, Delay: n.now() - request.arrivalTime, IsOvertaking: isOvertaking,
+		ticket, isAdmitted = l.admission.Admit(n.now(), leadership.Append{
+			Flow: &g.flow, Client: demand.Client, Bytes: demand.Bytes, Delay: demand.Delay, IsOvertaking: demand.IsOvertaking,
 			GroupUncommittedBytes: g.uncommittedBytes, NodeUncommittedBytes: l.uncommittedBytes,
 		})
 		if !isAdmitted {
-			return ErrOverloaded
+			return admissionOverloaded, ticket
 		}
 	}
-	g.uncommittedBytes += size
-	l.uncommittedBytes += size
-	return nil
+	g.uncommittedBytes += demand.Bytes
+	l.uncommittedBytes += demand.Bytes
+	return admissionGranted, ticket
 }
 
 func (g *group) countUncommittedBytes() {
 	size := 0
 	if g.ledTerm != 0 {
-		size = g.Raft.GetUncommittedBytes()
+		size = g.GetUncommittedBytes()
 	}
 	g.node.leading.uncommittedBytes += size - g.uncommittedBytes
 	g.uncommittedBytes = size
@@ -95,7 +115,7 @@ func (r *AppendRequest) getMaxDelay() time.Duration {
 
 // mayOvertake reports whether request can pass the group's held appends without reordering its connection.
 func (g *group) mayOvertake(request *AppendRequest) bool {
-	return request.Stream != nil && request.Stream.heldCount == 0 && g.Raft.CanPropose()
+	return request.Stream != nil && request.Stream.heldCount == 0 && g.CanPropose()
 }
 
 // mayHold reports whether request should wait. One that the share would delay for too long is refused now.
@@ -108,7 +128,7 @@ func (g *group) mayHold(request *AppendRequest) bool {
 		return false
 	case g.exceedsCatchUpBound() && g.hasUnfillableGap():
 		return false // only an operator can end that
-	case !g.Raft.CanPropose():
+	case !g.CanPropose():
 		return true
 	case g.heldBytes > 0 && n.leading.heldBytes >= n.limits.uncommittedBytes:
 		return false
@@ -134,7 +154,7 @@ func (g *group) releaseHeldAppends() {
 	for len(g.heldAppends) > 0 {
 		request := g.heldAppends[0]
 		stream, size := request.Stream, len(request.Batch) // the request may be reused once it is done
-		if !g.tryAppend(request, false) {
+		if g.attemptAppend(request, false) == appendDeferred {
 			g.scheduleRetry()
 			return
 		}
@@ -161,7 +181,7 @@ func (g *group) scheduleRetry() {
 	if l := &n.leading; !g.isWindowWaiter && !l.admission.HasHeavyRoom(n.now()) {
 		l.windowWaiters, g.isWindowWaiter = append(l.windowWaiters, g), true
 	}
-	if g.isRetryScheduled || !g.Raft.CanPropose() {
+	if g.isRetryScheduled || !g.CanPropose() {
 		return
 	}
 	g.isRetryScheduled = true

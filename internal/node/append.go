@@ -42,87 +42,152 @@ func (n *Node) getMissingGroupError(id ids.Group) error {
 	return ErrNotLeader
 }
 
+// attemptOutcome is the result of one pass of an append through the steps of attemptAppend.
+type attemptOutcome uint8
+
+const (
+	appendProposed  attemptOutcome = iota // it is answered when its entry commits or is lost
+	appendDuplicate                       // it is answered with the offset of an earlier attempt
+	appendRefused                         // it is answered with an error, and wrote nothing
+	appendDeferred                        // it has no answer; the caller holds or refuses it
+)
+
+// append takes request on the loop.
 func (n *Node) append(request *AppendRequest) {
 	g := n.groups[request.Group]
 	n.noteActivity()
-	request.node, request.group, request.arrivalTime, request.proposeTime = n, g, n.now(), 0
+	request.node, request.group = n, g
+	request.arrivalTime, request.proposeTime = n.now(), 0
 	request.isResend = request.getRefusals().recordArrival(request)
-	switch {
-	case g == nil:
+	if g == nil {
 		request.getRefusals().recordRefusal(request, replica.Outcome{})
 		request.Done(AppendResult{Err: n.getMissingGroupError(request.Group)})
-	case len(g.heldAppends) == 0 && g.tryAppend(request, false):
-	case len(g.heldAppends) > 0 && g.mayOvertake(request) && g.tryAppend(request, true):
+		return
+	}
+	outcome := appendDeferred
+	if isOvertaking := len(g.heldAppends) > 0; !isOvertaking || g.mayOvertake(request) {
+		outcome = g.attemptAppend(request, isOvertaking)
+	}
+	switch {
+	case outcome != appendDeferred:
 	case g.mayHold(request):
 		g.PrefetchProducer(request.Batch, request.Producer)
 		g.holdAppend(request)
 	default:
-		n.counters.RefusalCount++
-		request.finish(replica.Outcome{Err: ErrOverloaded})
+		request.refuseForLoad(ErrOverloaded)
 	}
 }
 
-// tryAppend proposes or refuses request, or returns false if it should wait.
-func (g *group) tryAppend(request *AppendRequest, isOvertaking bool) bool {
+// attemptAppend validates, deduplicates, admits and proposes request. Only the last step writes.
+func (g *group) attemptAppend(request *AppendRequest, isOvertaking bool) attemptOutcome {
 	n := g.node
-	waited := n.now() - request.arrivalTime
-	if g.isClosed || !g.Raft.CanPropose() {
-		if !g.isClosed && g.isElectionExpected() && waited < min(electionDelay, request.Timeout) {
-			return false
-		}
-		request.finish(replica.Outcome{Err: ErrNotLeader})
-		return true
+	delay := n.now() - request.arrivalTime
+	switch g.validateLeader(request, delay) {
+	case leaderPending:
+		return appendDeferred
+	case leaderElsewhere:
+		request.sendAnswer(replica.Outcome{Err: ErrNotLeader})
+		return appendRefused
+	case leaderHere:
 	}
-	if request.RequiredTerm != 0 && request.RequiredTerm != g.Raft.GetTerm() {
-		request.finish(replica.Outcome{Err: ErrNotLeader})
-		return true
-	}
+
 	g.ProposeClusterVersion(n.GetClusterVersion())
 	request.proposeTime = n.now()
-	var reason error
-	proposal := replica.Proposal{
-		Batch: request.Batch, Named: request.Producer, Owner: request.Owner, MaxProducers: n.catalog.Load().Settings.MaxProducersPerGroup,
-		Fingerprint: request.Fingerprint, Deadline: request.arrivalTime + request.Timeout, Completer: (*appendCompleter)(request),
+	if g.GetWaiterCount() >= maxWaiters {
+		return request.deferOrRefuse(request.getMaxDelay(), ErrOverloaded)
 	}
-	request.getRefusals().describeOrder(request, &proposal)
-	disposition := replica.NotAdmitted
-	if g.GetWaiterCount() < maxWaiters {
-		disposition = g.Append(&proposal, func() bool { reason = g.checkAdmission(request, isOvertaking); return reason == nil })
-	}
-	if disposition == replica.Proposed {
-		request.getRefusals().recordProposal(request)
-	}
-	if disposition == replica.Loading {
-		reason = replica.ErrProducerLoading
-	} else if disposition != replica.NotAdmitted {
+	proposal := request.buildProposal()
+	checked := g.Deduplicate(&proposal)
+	switch checked.Classification {
+	case replica.ProducerLoading:
+		return request.deferOrRefuse(min(maxProducerLoadDelay, request.Timeout), replica.ErrProducerLoading)
+	case replica.DuplicateBatch:
+		g.AnswerUnproposed(&proposal, &checked)
 		g.RequestFlush()
-		return true
+		return appendDuplicate
+	case replica.RefusedBatch:
+		g.AnswerUnproposed(&proposal, &checked)
+		g.RequestFlush()
+		return appendRefused
+	case replica.NewBatch:
 	}
-	if reason == nil {
-		reason = ErrOverloaded
+
+	demand := admissionDemand{Client: request.getClient(), Bytes: len(request.Batch), Delay: delay, IsOvertaking: isOvertaking}
+	switch decision, ticket := g.admitAppend(demand); decision {
+	case admissionDiskFull:
+		request.refuseForLoad(ErrDiskFull)
+		return appendRefused
+	case admissionOverloaded:
+		return request.deferOrRefuse(request.getMaxDelay(), ErrOverloaded)
+	case admissionGranted:
+		request.ticket = ticket
 	}
-	if errors.Is(reason, ErrOverloaded) && waited < request.getMaxDelay() {
-		return false
+
+	g.Propose(&proposal, &checked)
+	request.getRefusals().recordProposal(request)
+	g.RequestFlush()
+	return appendProposed
+}
+
+// leaderValidation says whether this replica may take an append.
+type leaderValidation uint8
+
+const (
+	leaderHere      leaderValidation = iota
+	leaderPending                    // an election or a transfer is about to end
+	leaderElsewhere                  // or unknown, or not in the required term
+)
+
+// validateLeader takes the delay since the arrival of request.
+func (g *group) validateLeader(request *AppendRequest, delay time.Duration) leaderValidation {
+	switch {
+	case g.isClosed:
+	case !g.CanPropose():
+		if g.isElectionExpected() && delay < min(electionDelay, request.Timeout) {
+			return leaderPending
+		}
+	case request.RequiredTerm == 0 || request.RequiredTerm == g.GetTerm():
+		return leaderHere
 	}
-	if disposition == replica.Loading && waited < min(maxProducerLoadDelay, request.Timeout) {
-		return false
+	return leaderElsewhere
+}
+
+func (r *AppendRequest) buildProposal() replica.Proposal {
+	proposal := replica.Proposal{
+		Batch: r.Batch, Fingerprint: r.Fingerprint, Named: r.Producer, Owner: r.Owner,
+		MaxProducers: r.node.catalog.Load().Settings.MaxProducersPerGroup,
+		Deadline:     r.arrivalTime + r.Timeout, Completer: (*appendCompleter)(r),
 	}
-	n.counters.RefusalCount++
-	request.finish(replica.Outcome{Err: reason})
-	return true
+	r.getRefusals().describeOrder(r, &proposal)
+	return proposal
+}
+
+// deferOrRefuse refuses the append with err once it has waited for maxDelay.
+func (r *AppendRequest) deferOrRefuse(maxDelay time.Duration, err error) attemptOutcome {
+	if r.node.now()-r.arrivalTime < maxDelay {
+		return appendDeferred
+	}
+	r.refuseForLoad(err)
+	return appendRefused
+}
+
+// refuseForLoad answers an append for which the node lacks a resource.
+func (r *AppendRequest) refuseForLoad(err error) {
+	r.node.counters.RefusalCount++
+	r.sendAnswer(replica.Outcome{Err: err})
 }
 
 // isElectionExpected reports whether a leader is about to be known.
 func (g *group) isElectionExpected() bool {
 	n := g.node
-	if g.Raft.GetRole() == raft.Leader {
+	if g.GetRole() == raft.Leader {
 		return true
 	}
-	if entry := n.directory.entries[g.id]; entry != nil && entry.view.Leader != ids.NoNode && entry.view.Term >= g.Raft.GetTerm() &&
+	if entry := n.directory.entries[g.id]; entry != nil && entry.view.Leader != ids.NoNode && entry.view.Term >= g.GetTerm() &&
 		entry.view.Leader != n.config.ID && n.getPeer(entry.view.Leader).link.IsAlive {
 		return false
 	}
-	return g.Raft.GetMembership().HasQuorum(func(member raft.Member) bool {
+	return g.GetMembership().HasQuorum(func(member raft.Member) bool {
 		return member.Node == n.config.ID || n.getPeer(member.Node).link.IsAlive
 	})
 }
@@ -130,9 +195,10 @@ func (g *group) isElectionExpected() bool {
 // appendCompleter is an AppendRequest as the receiver of its outcome.
 type appendCompleter AppendRequest
 
-func (c *appendCompleter) Complete(outcome replica.Outcome) { (*AppendRequest)(c).finish(outcome) }
+func (c *appendCompleter) Complete(outcome replica.Outcome) { (*AppendRequest)(c).sendAnswer(outcome) }
 
-func (r *AppendRequest) finish(outcome replica.Outcome) {
+// sendAnswer is the last step of every append to a local replica.
+func (r *AppendRequest) sendAnswer(outcome replica.Outcome) {
 	n, state := r.node, r.group.GetState()
 	n.leading.admission.ReleaseTicket(r.ticket, n.now()-r.proposeTime, outcome.Err == nil)
 	r.ticket = leadership.Ticket{}
@@ -167,7 +233,7 @@ func (g *group) tickRequests() {
 	if g.GetWaiterCount() > 0 && n.isDue(100*time.Millisecond, uint64(g.id)) {
 		g.ExpireWaiters(n.now())
 		// A leader that is cut off will not learn the outcome, and its clients must look elsewhere.
-		if g.ledTerm == 0 && g.Raft.GetLeader() == ids.NoNode && !g.isElectionExpected() {
+		if g.ledTerm == 0 && g.GetLeader() == ids.NoNode && !g.isElectionExpected() {
 			g.ExpireWaiters(n.now() + 24*time.Hour)
 		}
 	}

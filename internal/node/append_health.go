@@ -97,8 +97,8 @@ func (m *appendMonitor) sampleStalls(now time.Duration, groups []*group) {
 	previousTime, previousIndexes := m.sampleTime, m.lastIndexes
 	m.sampleTime, m.lastIndexes = now, map[ids.Group]uint64{}
 	for _, g := range groups {
-		commitIndex := g.Raft.GetCommitIndex()
-		if lastIndex := g.Raft.GetLastIndex(); lastIndex > commitIndex {
+		commitIndex := g.GetCommitIndex()
+		if lastIndex := g.GetLastIndex(); lastIndex > commitIndex {
 			m.lastIndexes[g.id] = lastIndex
 		}
 		// A leader that cannot commit may step down and be elected again between two samples.
@@ -145,7 +145,7 @@ func (g *group) describeLaggingVoters() (details []string) {
 	if n.leading.diskProblem != "" {
 		details = append(details, fmt.Sprintf("on node %d, %s", n.config.ID, n.leading.diskProblem))
 	}
-	g.Raft.VisitProgress(func(progress raft.Progress) {
+	g.VisitProgress(func(progress raft.Progress) {
 		var condition string
 		switch link := g.GetLink(progress.Member.Node); {
 		case !progress.Member.CanVote():
@@ -155,7 +155,7 @@ func (g *group) describeLaggingVoters() (details []string) {
 			condition = "has a full disk"
 		case link.IsFull:
 			condition = "takes no more entries into its WAL"
-		case n.appendMonitor.lastIndexes[g.id] > max(progress.MatchIndex, g.Raft.GetCommitIndex()):
+		case n.appendMonitor.lastIndexes[g.id] > max(progress.MatchIndex, g.GetCommitIndex()):
 			condition = "answers heartbeats but does not acknowledge entries (check its link and disk)"
 		}
 		if condition != "" {

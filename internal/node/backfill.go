@@ -34,16 +34,16 @@ func (b *backfillReplica) AcquireStore() *segment.Store { return (*group)(b).Acq
 
 func (b *backfillReplica) ReleaseStore() { (*group)(b).ReleaseStore() }
 
-func (b *backfillReplica) RequestFlush() { (*group)(b).flushEverything() }
+func (b *backfillReplica) FlushBatches() { (*group)(b).flushEverything() }
 
 func (b *backfillReplica) IsUrgent() bool { return b.ledTerm != 0 || b.node.now() < b.urgentUntil }
 
 // CanServeAs takes a live leader as the proof of membership if the receiver names no replica.
 func (b *backfillReplica) CanServeAs(replicaID uint64) bool {
 	if replicaID == 0 {
-		return b.Raft.GetLeader() != ids.NoNode
+		return b.GetLeader() != ids.NoNode
 	}
-	return replicaID == uint64(b.Raft.GetSelf().ID)
+	return replicaID == uint64(b.GetSelf().ID)
 }
 
 func (b *backfillReplica) GetSources() []catchup.Source {
@@ -51,13 +51,13 @@ func (b *backfillReplica) GetSources() []catchup.Source {
 		return nil
 	}
 	var sources []catchup.Source
-	for _, member := range b.Raft.GetMembership().Members {
+	for _, member := range b.GetMembership().Members {
 		link := &b.node.getPeer(member.Node).link
 		// The metadata group has a learner on every node; its voters are enough. After a recovery, a learner's
 		// node may still answer from an old replica, with other records at the same offsets.
-		if link.CanReach(member) && (member.CanVote() || b.id != ids.MetadataGroup && raft.GetGeneration(b.Raft.GetTerm()) == 0) {
+		if link.CanReach(member) && (member.CanVote() || b.id != ids.MetadataGroup && raft.GetGeneration(b.GetTerm()) == 0) {
 			sources = append(sources, catchup.Source{
-				Node: member.Node, ReplicaID: uint64(member.ID), IsVoter: member.CanVote(), IsLeader: member.Node == b.Raft.GetLeader(),
+				Node: member.Node, ReplicaID: uint64(member.ID), IsVoter: member.CanVote(), IsLeader: member.Node == b.GetLeader(),
 			})
 		}
 	}
@@ -66,8 +66,8 @@ func (b *backfillReplica) GetSources() []catchup.Source {
 
 func (b *backfillReplica) GetRedundancy() int {
 	count := 0
-	if b.Raft.GetRole() == raft.Leader {
-		b.Raft.VisitProgress(func(progress raft.Progress) {
+	if b.GetRole() == raft.Leader {
+		b.VisitProgress(func(progress raft.Progress) {
 			if progress.IsInStep {
 				count++
 			}

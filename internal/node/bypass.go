@@ -23,12 +23,12 @@ func (n *Node) tickBypass() {
 	isForced := n.config.Experiments.AlternateWALBypass && n.now()-n.startTime < alternationLength && n.now()%(alternationPeriod*time.Duration(2+n.config.ID%2)) < alternationPeriod
 	var totalRate, promptRate, blockedPressure float64
 	for _, g := range n.groupList {
-		g.setWALBypass((isForced || isAllowed && g.canBypassWAL()) && g.store != nil && g.Raft.GetRole() != raft.Leader && n.disk.storeErr == nil)
+		g.setWALBypass((isForced || isAllowed && g.canBypassWAL()) && g.store != nil && g.GetRole() != raft.Leader && n.disk.storeErr == nil)
 		if g.config != nil && g.config.Compact && g.hasGapBelow(g.GetState().CompactionPoint) {
 			blockedPressure = max(blockedPressure, g.getCompactionPressure())
 		}
 		totalRate += g.byteRate.perSecond
-		if g.Raft.IsVoter() && !g.IsBypassingWAL() {
+		if g.IsVoter() && !g.IsBypassingWAL() {
 			promptRate += g.byteRate.perSecond
 		}
 	}
@@ -49,7 +49,7 @@ func (n *Node) tickBypass() {
 // canBypassWAL never takes a replica out of step, because others may count on it. A voter goes on after its
 // own gap is filled, while a learner must become complete to be promoted.
 func (g *group) canBypassWAL() bool {
-	return g.id != ids.MetadataGroup && !g.isPartOfEveryQuorum() && (len(g.GetGaps()) > 0 || g.IsBypassingWAL() && g.Raft.IsVoter())
+	return g.id != ids.MetadataGroup && !g.isPartOfEveryQuorum() && (len(g.GetGaps()) > 0 || g.IsBypassingWAL() && g.IsVoter())
 }
 
 func (g *group) setWALBypass(isEnabled bool) {
@@ -61,18 +61,18 @@ func (g *group) setWALBypass(isEnabled bool) {
 		g.syncEverything()
 	}
 	// Skipped bytes count as WAL bytes, which bounds their memory and schedules their syncs in the same way.
-	skippedBytes := g.Raft.GetSkippedBytes()
+	skippedBytes := g.GetSkippedBytes()
 	g.node.wal.position += skippedBytes - g.skippedBytes
 	g.skippedBytes = skippedBytes
 }
 
 // isNeededForQuorum reports whether commits may have to wait for this replica's WAL.
-func (g *group) isNeededForQuorum() bool { return g.isPartOfEveryQuorum() || g.Raft.IsCommitWaiting() }
+func (g *group) isNeededForQuorum() bool { return g.isPartOfEveryQuorum() || g.IsCommitWaiting() }
 
 // isPartOfEveryQuorum reports that the replica leads, or that too few others are in step.
 func (g *group) isPartOfEveryQuorum() bool {
 	if g.id == ids.MetadataGroup {
 		return false // off the data path
 	}
-	return g.Raft.GetRole() == raft.Leader || g.placement == nil || (*backfillReplica)(g).GetRedundancy() <= len(g.placement.Voters)/2
+	return g.GetRole() == raft.Leader || g.placement == nil || (*backfillReplica)(g).GetRedundancy() <= len(g.placement.Voters)/2
 }

@@ -90,7 +90,7 @@ func (n *Node) readCatalog(generation uint64) {
 				n.publishCatalog(catalog)
 				// A node that restarts while the metadata group is down has only its saved commit index, and
 				// would otherwise forget recent topics and accept recently revoked users.
-				if g := n.groups[ids.MetadataGroup]; g != nil && g.Raft.SaveCommit() {
+				if g := n.groups[ids.MetadataGroup]; g != nil && g.SaveCommit() {
 					n.wal.isNeeded = true
 				}
 			}
@@ -189,8 +189,8 @@ func (n *Node) connectCatalogNodes() {
 // isCatalogFresh reports whether the local catalog reflects the metadata group to within about a second.
 func (n *Node) isCatalogFresh() bool {
 	g := n.groups[ids.MetadataGroup]
-	return g != nil && g.Raft.IsInStep() && g.Raft.GetLeader() != ids.NoNode && n.control.reader.offset > 0 &&
-		n.control.reader.offset == g.GetState().NextOffset && (g.ledTerm == 0 || g.Raft.IsEstablishedLeader())
+	return g != nil && g.IsInStep() && g.GetLeader() != ids.NoNode && n.control.reader.offset > 0 &&
+		n.control.reader.offset == g.GetState().NextOffset && (g.ledTerm == 0 || g.IsEstablishedLeader())
 }
 
 func (n *Node) checkCatalogCurrent() {

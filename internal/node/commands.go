@@ -239,7 +239,7 @@ func (n *Node) runNextCommand() {
 			finish(commandReply{IsUnavailable: true})
 			return
 		}
-		offset, term := g.GetState().NextOffset, g.Raft.GetTerm()
+		offset, term := g.GetState().NextOffset, g.GetTerm()
 		c.waiters = append(c.waiters, catalogWaiter{offset, n.now() + commandTimeout, func() {
 			if c.reader.offset != offset || g.GetProposedOffset() != offset {
 				finish(commandReply{IsUnavailable: true})
@@ -298,10 +298,10 @@ func (n *Node) tickControlPlane() {
 		n.registerSelf()
 	}
 	g := n.groups[ids.MetadataGroup]
-	if g == nil || !g.Raft.IsEstablishedLeader() || n.control.isExecuting {
+	if g == nil || !g.IsEstablishedLeader() || n.control.isExecuting {
 		return
 	}
-	if n.isDue(time.Second, 0) && g.Raft.GetLeaderAge() > distantHeartbeatInterval {
+	if n.isDue(time.Second, 0) && g.GetLeaderAge() > distantHeartbeatInterval {
 		n.enqueueCommand(func(catalog *controller.Catalog, view controller.View) ([]batch.Record, *controller.Error) {
 			return controller.Reconcile(catalog, view), nil
 		}, func(commandReply) {})

@@ -83,24 +83,24 @@ func (n *Node) confirmAccess(id ids.Group, consistency Consistency, clientTerm i
 		done(nil, n.getMissingGroupError(id))
 	case !g.isConfirmed && consistency == Local:
 		done(nil, ErrUnavailable)
-	case !g.isConfirmed || consistency == Linearizable && g.Raft.GetRole() != raft.Leader:
+	case !g.isConfirmed || consistency == Linearizable && g.GetRole() != raft.Leader:
 		done(nil, ErrNotLeader)
-	case clientTerm != NoTerm && clientTerm < int64(g.Raft.GetTerm()):
+	case clientTerm != NoTerm && clientTerm < int64(g.GetTerm()):
 		done(g, ErrStaleTerm)
-	case clientTerm > int64(g.Raft.GetTerm()):
+	case clientTerm > int64(g.GetTerm()):
 		done(g, ErrFutureTerm)
 	case consistency == Local:
 		g.confirmCurrentReplica(done)
-	case g.Raft.GetRole() == raft.Leader:
-		if g.Raft.RequestRound(); !g.isConfirming {
+	case g.GetRole() == raft.Leader:
+		if g.RequestRound(); !g.isConfirming {
 			g.isConfirming = true
 			n.rounds.waiting = append(n.rounds.waiting, g)
 		}
 		n.rounds.isNeeded = true
 		g.confirmations = append(g.confirmations, confirmation{
-			term: g.Raft.GetTerm(), round: n.rounds.started + 1, deadline: n.now() + confirmationTimeout, done: done,
+			term: g.GetTerm(), round: n.rounds.started + 1, deadline: n.now() + confirmationTimeout, done: done,
 		})
-	case g.Raft.IsInStep() && g.Raft.GetLeader() != ids.NoNode:
+	case g.IsInStep() && g.GetLeader() != ids.NoNode:
 		g.confirmCurrentReplica(done)
 	default:
 		done(g, ErrNotLeader)
@@ -112,9 +112,9 @@ func (g *group) resolveConfirmations() {
 		first := g.confirmations[0]
 		var err error
 		switch {
-		case g.isClosed || g.Raft.GetRole() != raft.Leader || g.Raft.GetTerm() != first.term:
+		case g.isClosed || g.GetRole() != raft.Leader || g.GetTerm() != first.term:
 			err = ErrNotLeader
-		case first.round <= g.node.rounds.started && g.Raft.IsEstablishedLeader() && g.Raft.ConfirmRound(g.node.rounds.started) >= first.round:
+		case first.round <= g.node.rounds.started && g.IsEstablishedLeader() && g.ConfirmRound(g.node.rounds.started) >= first.round:
 		case g.node.now() >= first.deadline:
 			err = ErrUnavailable
 		default:
@@ -135,7 +135,7 @@ func (g *group) resolveConfirmations() {
 func (g *group) getPosition(isLeader bool) Position {
 	state := g.GetState()
 	position := Position{
-		Term: g.Raft.GetTerm(), IsLeader: isLeader, HasLeaderRole: g.getLeaderTerm() != 0, AppliedIndex: g.Raft.GetCommitIndex(),
+		Term: g.GetTerm(), IsLeader: isLeader, HasLeaderRole: g.getLeaderTerm() != 0, AppliedIndex: g.GetCommitIndex(),
 		LogStart: state.LogStart, LogEnd: state.NextOffset,
 		// A backfill can bring compacted content before the entry that announces its compaction point.
 		CompactionPoint: max(state.CompactionPoint, g.GetCoverage().GetCompactionPoint()),

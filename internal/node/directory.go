@@ -53,15 +53,15 @@ func (n *Node) setDirectoryEntry(id ids.Group, entry *directoryEntry) {
 
 // updateAnnouncement announces the leader's group if anything in it has changed.
 func (n *Node) updateAnnouncement(g *group) {
-	old, term, membership := n.directory.entries[g.id], g.Raft.GetTerm(), g.Raft.GetCommittedMembership()
+	old, term, membership := n.directory.entries[g.id], g.GetTerm(), g.GetCommittedMembership()
 	if old != nil && old.view.Term > term {
 		return
 	}
 	var buffer [8]ids.Node
 	inStep := append(buffer[:0], n.config.ID)
-	isNew := g.Raft.GetLeaderAge() < inheritedInStepAge
+	isNew := g.GetLeaderAge() < inheritedInStepAge
 	isEmpty := g.GetState().NextOffset == 0
-	g.Raft.VisitProgress(func(progress raft.Progress) {
+	g.VisitProgress(func(progress raft.Progress) {
 		if member, _ := membership.FindMember(progress.Member.ID); member.CanVote() && !slices.Contains(inStep, member.Node) &&
 			(progress.WasInStep || isNew && progress.IsAlive && (isEmpty || old != nil && slices.Contains(old.view.InStep, member.Node))) {
 			inStep = append(inStep, member.Node)
@@ -99,7 +99,7 @@ func (n *Node) tickDirectory() {
 	if n.isDue(100*time.Millisecond, 0) {
 		for _, g := range n.groupList {
 			entry := n.directory.entries[g.id]
-			if g.Raft.GetRole() == raft.Leader {
+			if g.GetRole() == raft.Leader {
 				n.updateAnnouncement(g)
 			} else if entry != nil && entry.view.Leader == n.config.ID && n.now()-g.stepDownTime > 100*time.Millisecond {
 				// After a transfer the successor's announcement comes first, and clients never see a gap.
@@ -165,7 +165,7 @@ func (n *Node) handleAnnouncement(p *peer, r *wire.Reader) {
 	}
 	g := n.groups[id]
 	// An announced membership is committed, so a replica that it has left out is no longer needed.
-	if g != nil && membership.HasRemoved(g.Raft.GetSelf().ID) {
+	if g != nil && membership.HasRemoved(g.GetSelf().ID) {
 		n.logSummary.add("replicas removed from this node", "", id)
 		n.removeGroup(g, true)
 	}

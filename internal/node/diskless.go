@@ -9,10 +9,10 @@ const keptBytesDivisor = 4
 // updateDisklessMode makes a leader whose disk is full commit through its followers, if they are a majority with
 // working disks. It reports whether the replica does so.
 func (g *group) updateDisklessMode() bool {
-	if g.Raft.GetRole() == raft.Leader {
-		g.Raft.SetDiskless(g.node.disk.isFull() && g.CanFillDisk() && g.canOthersElect())
+	if g.GetRole() == raft.Leader {
+		g.SetDiskless(g.node.disk.isFull() && g.CanFillDisk() && g.canOthersElect())
 	}
-	return g.Raft.IsDiskless()
+	return g.IsDiskless()
 }
 
 // tickDiskless bounds the batches that only memory holds, and stores those that remain once the disk has space.

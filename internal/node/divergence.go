@@ -35,9 +35,9 @@ func (n *Node) tickDivergence() {
 func (n *Node) sendHistories(p *peer) {
 	var w wire.Writer
 	for _, g := range n.groupList {
-		for _, member := range g.Raft.GetMembership().Members {
+		for _, member := range g.GetMembership().Members {
 			// Learners of the metadata group are on every node, and need not compare with each other.
-			if member.Node == p.id && (member.CanVote() || g.Raft.IsVoter()) {
+			if member.Node == p.id && (member.CanVote() || g.IsVoter()) {
 				w.PutUint(uint64(g.id))
 				w.PutUint(uint64(member.ID))
 				history := g.GetRecentHistory()
@@ -54,7 +54,7 @@ func (n *Node) compareHistories(payload []byte, reply func([]byte)) {
 	for r := (wire.Reader{Buffer: payload}); len(r.Buffer) > 0 && r.Err == nil; {
 		g, to, other := n.groups[ids.Group(r.GetUint())], raft.ReplicaID(r.GetUint()), replica.DecodeRecentHistory(&r)
 		// A recovery changes the history on purpose, and gives every replica a new ID.
-		if r.Err == nil && g != nil && g.Raft.GetSelf().ID == to {
+		if r.Err == nil && g != nil && g.GetSelf().ID == to {
 			own := g.GetRecentHistory()
 			if _, isForked := own.FindFork(&other); isForked {
 				g.stopDiverged()
@@ -71,8 +71,8 @@ func (g *group) stopDiverged() {
 	}
 	g.node.logger.Error("stopped a replica whose committed log differs from another replica's", "group", g.id)
 	g.isDiverged, g.isConfirmed, g.node.hasDiverged = true, false, true
-	if g.Raft.GetRole() == raft.Leader {
-		g.Raft.StepDown(raft.Cause{Reason: raft.ReasonLeaderLost})
+	if g.GetRole() == raft.Leader {
+		g.StepDown(raft.Cause{Reason: raft.ReasonLeaderLost})
 	}
 	g.RequestFlush()
 }

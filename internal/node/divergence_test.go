@@ -72,9 +72,9 @@ func TestLeaderCannotContinueAnotherCommittedHistory(t *testing.T) {
 	s.second.fs = snapshot
 	s.start(s.second, s.third)
 	g := s.third.getGroup()
-	lastIndex := g.Raft.GetLastIndex()
+	lastIndex := g.GetLastIndex()
 	require.True(t, s.scheduler.RunUntil(func() bool {
-		return g.Raft.GetLastIndex() > lastIndex && g.waitingSequence <= s.third.node.wal.syncedSequence
+		return g.GetLastIndex() > lastIndex && g.waitingSequence <= s.third.node.wal.syncedSequence
 	}, time.Minute))
 	s.cutPower(s.second, s.third)
 

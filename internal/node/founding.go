@@ -170,7 +170,7 @@ type groupFounding struct {
 // replica, whose vote the group may need.
 func (g *group) remindFounders() {
 	n := g.node
-	if g.id == ids.MetadataGroup || g.placement == nil || !n.isDue(foundingReminderInterval, uint64(g.id)) || g.Raft.GetLeader() != ids.NoNode {
+	if g.id == ids.MetadataGroup || g.placement == nil || !n.isDue(foundingReminderInterval, uint64(g.id)) || g.GetLeader() != ids.NoNode {
 		return
 	}
 	for _, founder := range g.placement.Founders {

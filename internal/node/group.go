@@ -81,7 +81,7 @@ func (g *group) GetJitter(limit time.Duration) time.Duration {
 
 func (g *group) GetLink(node ids.Node) *raft.Link { return &g.node.getPeer(node).link }
 
-func (g *group) GetFitness() raft.Fitness { return g.node.leading.fitness }
+func (g *group) GetElectionPriority() raft.ElectionPriority { return g.node.leading.fitness }
 
 func (g *group) Send(to ids.Node, message *raft.Message) { g.node.sendRaftMessage(g.id, to, message) }
 
@@ -111,7 +111,7 @@ func (g *group) RequestFlush() {
 
 func (n *Node) handleRaftMessage(p *peer, id ids.Group, message *raft.Message) {
 	g := n.groups[id]
-	if g == nil || g.Raft.GetSelf().ID < message.To {
+	if g == nil || g.GetSelf().ID < message.To {
 		if g = n.handleMessageForMissingReplica(p, id, message); g == nil {
 			return
 		}
@@ -119,10 +119,10 @@ func (n *Node) handleRaftMessage(p *peer, id ids.Group, message *raft.Message) {
 	if message.Kind.IsElection() {
 		n.noteActivity()
 	}
-	if g.Raft.GetSelf().ID != message.To || !g.checkConfirmed() {
+	if g.GetSelf().ID != message.To || !g.checkConfirmed() {
 		return
 	}
-	if g.Raft.ContradictsCommitted(message) {
+	if g.ContradictsCommitted(message) {
 		g.stopDiverged()
 		return
 	}
@@ -134,8 +134,8 @@ func (n *Node) handleRaftMessage(p *peer, id ids.Group, message *raft.Message) {
 		return
 	}
 	message.Entries = n.limitFollowerEntries(message.Entries)
-	commit := g.Raft.GetCommitIndex()
-	if g.Raft.Step(p.id, message); message.Checkpoint != nil && g.Raft.GetCommitIndex() != commit {
+	commit := g.GetCommitIndex()
+	if g.Step(p.id, message); message.Checkpoint != nil && g.GetCommitIndex() != commit {
 		n.counters.CheckpointInstallCount++
 	}
 	g.RequestFlush()
@@ -162,7 +162,7 @@ func (g *group) checkConfirmed() bool {
 func (g *group) isBootConfirmed() bool {
 	n := g.node
 	entry := n.directory.entries[g.id]
-	return n.isConfirmedBy(g.Raft.GetMembership()) || entry != nil && n.isConfirmedBy(entry.membership) ||
+	return n.isConfirmedBy(g.GetMembership()) || entry != nil && n.isConfirmedBy(entry.membership) ||
 		g.placement != nil && n.isConfirmedBy(newPlacedMembership(g.placement))
 }
 
@@ -179,16 +179,16 @@ func (n *Node) tickGroups() {
 	for _, g := range n.groupList {
 		g.refreshFromStore()
 		if g.checkConfirmed() {
-			g.Raft.Tick(maxTailBytes)
+			g.Tick(maxTailBytes)
 		}
-		n.tailBytes += g.Raft.GetTailBytes()
-		if g.Raft.CanPropose() {
+		n.tailBytes += g.GetTailBytes()
+		if g.CanPropose() {
 			g.ProposeClusterVersion(n.GetClusterVersion())
 		}
 		g.tickRequests()
 		g.tickDiskless()
 		g.tickFlush()
-		if (g.Raft.GetRole() == raft.Leader) != (g.ledTerm != 0) || len(g.heldAppends) > 0 {
+		if (g.GetRole() == raft.Leader) != (g.ledTerm != 0) || len(g.heldAppends) > 0 {
 			g.RequestFlush()
 		}
 	}
@@ -208,7 +208,7 @@ func (g *group) settleChanges() {
 	g.countUncommittedBytes()
 	g.node.releaseWindowWaiters()
 	g.releaseHeldAppends()
-	g.Raft.Flush()
+	g.Flush()
 	g.isDirty = false
 	g.resolveConfirmations()
 	if g.GetState().NextOffset != g.settledOffset {
@@ -242,10 +242,10 @@ func (g *group) refreshFromStore() {
 
 // getLeaderTerm returns the term in which the replica leads, or 0. ledTerm follows only at the end of a batch.
 func (g *group) getLeaderTerm() uint64 {
-	if g.Raft.GetRole() != raft.Leader {
+	if g.GetRole() != raft.Leader {
 		return 0
 	}
-	return g.Raft.GetTerm()
+	return g.GetTerm()
 }
 
 func (g *group) settleRole() {

@@ -43,7 +43,7 @@ func (n *Node) startQuarantine() {
 		}
 	}
 	n.leading.monitor.RecordRestart(n.now(), recentCount)
-	n.leading.fitness, n.leading.health.IsQuarantined = raft.Reluctant, true
+	n.leading.fitness, n.leading.health.IsQuarantined = raft.LowPriority, true
 }
 
 // findDiskProblem returns why the disk cannot take appends, and whether it can still take votes.
@@ -99,11 +99,11 @@ func (n *Node) updateHealth(latencyTarget time.Duration) {
 			g.recordRate.update(n.now(), g.GetAppliedRecordCount())
 		}
 		if g.ledTerm != 0 {
-			g.commitProgress.Observe(n.now(), g.Raft.GetCommitIndex(), g.Raft.GetLastIndex(), latencyTarget)
+			g.commitProgress.Observe(n.now(), g.GetCommitIndex(), g.GetLastIndex(), latencyTarget)
 			conditions.LeaderCount++
 			conditions.LeaderByteRate += int64(g.byteRate.perSecond)
 		}
-		conditions.IsCatchingUp = conditions.IsCatchingUp || len(g.GetGaps()) > 0 && g.Raft.IsVoter()
+		conditions.IsCatchingUp = conditions.IsCatchingUp || len(g.GetGaps()) > 0 && g.IsVoter()
 	}
 	old := l.health
 	l.health = l.monitor.UpdateHealth(n.now(), conditions)
@@ -113,19 +113,19 @@ func (n *Node) updateHealth(latencyTarget time.Duration) {
 	}
 	switch {
 	case !canVote || l.isResigning:
-		l.fitness = raft.Unfit
+		l.fitness = raft.Ineligible
 	case l.health.IsFailed || l.health.IsQuarantined || l.health.IsOverloaded || n.isDrained(n.config.ID):
-		l.fitness = raft.Reluctant
+		l.fitness = raft.LowPriority
 	default:
-		l.fitness = raft.Fit
+		l.fitness = raft.NormalPriority
 	}
 }
 
 // isFullVoter reports whether the replica votes on every side of the committed membership. Until a joint
 // membership ends, the group still needs a majority of the old voters, to which a new one adds nothing.
 func (g *group) isFullVoter() bool {
-	membership := g.Raft.GetCommittedMembership()
-	self, _ := membership.FindMember(g.Raft.GetSelf().ID)
+	membership := g.GetCommittedMembership()
+	self, _ := membership.FindMember(g.GetSelf().ID)
 	return self.IsVoter && (self.WasVoter || !membership.IsJoint())
 }
 

@@ -19,7 +19,7 @@ type leadingState struct {
 	monitor           leadership.Monitor
 	planner           leadership.Planner
 	health            leadership.Health
-	fitness           raft.Fitness
+	fitness           raft.ElectionPriority
 	diskProblem       string
 	links             *leadership.LinkProber
 	prefersLedGroups  bool

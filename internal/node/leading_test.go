@@ -113,7 +113,7 @@ func TestGroupsTakeTurnsInTheWindowOfHeavyAppends(t *testing.T) {
 
 func TestStarvedHostChangesNoLeader(t *testing.T) {
 	s, random := newScenario(t), rand.New(rand.NewPCG(1, 0))
-	term, start := s.leader.getGroup().Raft.GetTerm(), s.scheduler.Now()
+	term, start := s.leader.getGroup().GetTerm(), s.scheduler.Now()
 	for _, m := range s.members {
 		// Every fifth turn waits for a processor for up to 1.5 s, after a rise of 3 s.
 		m.loop.GetBatchDelay = func() time.Duration {
@@ -126,7 +126,7 @@ func TestStarvedHostChangesNoLeader(t *testing.T) {
 	s.runFor(2 * time.Minute)
 	for _, m := range s.members {
 		m.loop.GetBatchDelay = nil
-		require.Equal(t, term, m.getGroup().Raft.GetTerm())
+		require.Equal(t, term, m.getGroup().GetTerm())
 	}
 
 	s.runFor(10 * time.Second)

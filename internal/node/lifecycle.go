@@ -14,16 +14,16 @@ func (n *Node) registerGroup(g *group) {
 	n.groups[g.id] = g
 	n.groupList = append(n.groupList, g)
 	g.applyCatalog(n.catalog.Load())
-	g.Raft.HandleSynced(n.wal.syncedSequence)
+	g.HandleSynced(n.wal.syncedSequence)
 }
 
 // addGroup registers a new replica. It sends no vote or acknowledgement before its base is durable.
 func (n *Node) addGroup(g *group) {
 	if n.registerGroup(g); n.marker.isCopy {
-		g.Raft.SuspendVoting() // the original may have created this replica too
+		g.SuspendVoting() // the original may have created this replica too
 	}
 	g.saveBase()
-	g.Raft.WaitForRecord(g.waitForSync())
+	g.WaitForRecord(g.waitForSync())
 	// Backfill must first drop the blocks that it has received for an earlier replica of the group.
 	n.waitUntil(func() bool { return g.isClosed || n.backfill.GetProgress(g.id) == nil }, g.openStore)
 	if g.id == ids.MetadataGroup {
@@ -74,7 +74,7 @@ func (n *Node) handleMessageForMissingReplica(p *peer, id ids.Group, message *ra
 		return nil
 	}
 	if old := n.groups[id]; old != nil {
-		if !membership.HasRemoved(old.Raft.GetSelf().ID) {
+		if !membership.HasRemoved(old.GetSelf().ID) {
 			return nil
 		}
 		n.removeGroup(old, true)
@@ -86,10 +86,10 @@ func (n *Node) handleMessageForMissingReplica(p *peer, id ids.Group, message *ra
 // answers again without them.
 func (n *Node) removeGroup(g *group, deletesStore bool) {
 	// Stepping down can save entries. After the tombstone, a replay would take them for damage.
-	if g.Raft.GetRole() == raft.Leader {
-		g.Raft.StepDown(raft.Cause{Reason: raft.ReasonLeaderLost})
+	if g.GetRole() == raft.Leader {
+		g.StepDown(raft.Cause{Reason: raft.ReasonLeaderLost})
 	}
-	n.tombstones[g.id] = g.Raft.GetSelf().ID
+	n.tombstones[g.id] = g.GetSelf().ID
 	n.saveTombstone(g.id)
 	delete(n.groups, g.id)
 	n.groupList = slices.DeleteFunc(slices.Clone(n.groupList), func(other *group) bool { return other == g })

@@ -46,7 +46,7 @@ func (g *group) findFasterLeaders() []ids.Node {
 }
 
 func (g *group) describeSlowGroup() leadership.SlowGroup {
-	l, membership := &g.node.leading, g.Raft.GetMembership()
+	l, membership := &g.node.leading, g.GetMembership()
 	slow := leadership.SlowGroup{
 		Delay: g.commitProgress.GetDelay(), QueuedBytes: float64(l.uncommittedBytes),
 		HasQuorum: func(condition func(ids.Node) bool) bool {

@@ -27,7 +27,7 @@ func (n *Node) StartLookup(lookup *Lookup) {
 func (g *group) answerLookup(lookup *Lookup, result LookupResult) {
 	switch lookup.Kind {
 	case LookupTermEnd:
-		result.OffsetTerm, result.Offset = g.Raft.GetTermStarts().FindTermEnd(lookup.OfTerm, g.GetState().NextOffset)
+		result.OffsetTerm, result.Offset = g.GetTermStarts().FindTermEnd(lookup.OfTerm, g.GetState().NextOffset)
 	case LookupProducer, LookupPreviousAppend:
 		g.answerProducerLookup(lookup, result, g.node.now()+maxProducerLoadDelay)
 		return
@@ -73,7 +73,7 @@ func (g *group) findTimestamp(lookup *Lookup, result LookupResult) {
 		result.Offset, result.Timestamp = search.Offset, search.Timestamp
 		// The search skips any range that the store has dropped meanwhile. A closed replica's coverage is stale.
 		isIntact := !g.isClosed && g.GetCoverage().DamageCount == damageCount && g.GetStoredEnd(logStart) >= stored.End
-		if result.OffsetTerm = g.Raft.GetTermStarts().GetTermAtOffset(result.Offset); err != nil || !isIntact {
+		if result.OffsetTerm = g.GetTermStarts().GetTermAtOffset(result.Offset); err != nil || !isIntact {
 			result.Err = ErrUnavailable
 		}
 		lookup.Done(result)

@@ -45,7 +45,7 @@ func (g *group) repairProducers(donors []Donor, done func(error)) {
 		switch {
 		case err != nil || !store.HasGaps():
 			done(err)
-		case g.isClosed || !g.Raft.CanPropose():
+		case g.isClosed || !g.CanPropose():
 			done(ErrNotLeader)
 		default:
 			g.AbandonProducers(n.now()+controlEntryTimeout, func(err error) {

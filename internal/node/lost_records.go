@@ -50,7 +50,7 @@ func (g *group) hasUnfillableGap() bool {
 		return false
 	}
 	hasCompleteFollower := false
-	g.Raft.VisitProgress(func(progress raft.Progress) {
+	g.VisitProgress(func(progress raft.Progress) {
 		hasCompleteFollower = hasCompleteFollower || progress.IsAlive && progress.IsInStep
 	})
 	progress := g.node.backfill.GetProgress(g.id)

@@ -135,7 +135,7 @@ func (n *Node) tickMarker() {
 		return
 	}
 	// Only the whole catalog shows which replicas the original may have founded since the copy.
-	if m.isCopy && n.isCatalogFresh() && len(n.groups[ids.MetadataGroup].Raft.GetUncommittedEntries()) == 0 &&
+	if m.isCopy && n.isCatalogFresh() && len(n.groups[ids.MetadataGroup].GetUncommittedEntries()) == 0 &&
 		!slices.ContainsFunc(n.groupList, (*group).isUnconfirmedCopy) {
 		n.logger.Info("all voters have confirmed the copied data directory")
 		m.isCopy, m.confirmedSequence, n.wal.isNeeded = false, n.wal.openSequence, true

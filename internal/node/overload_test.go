@@ -113,12 +113,12 @@ func (m *testMember) setDiskFull(isFull bool) {
 
 // getChangeTimes runs for duration, and returns when the test group's term changed.
 func (s *scenario) getChangeTimes(duration time.Duration, isFull func(index int, elapsed time.Duration) bool) (times []time.Duration) {
-	term := s.leader.getGroup().Raft.GetTerm()
+	term := s.leader.getGroup().GetTerm()
 	for elapsed := time.Duration(0); elapsed < duration; elapsed += time.Second {
 		for index, m := range []*testMember{s.leader, s.second, s.third} {
 			m.setDiskFull(isFull(index, elapsed))
 		}
-		for s.runFor(time.Second); term < s.leader.getGroup().Raft.GetTerm(); term++ {
+		for s.runFor(time.Second); term < s.leader.getGroup().GetTerm(); term++ {
 			times = append(times, elapsed)
 		}
 	}
@@ -259,7 +259,7 @@ func TestFollowerThatCannotCompactBoundsItsLog(t *testing.T) {
 		acknowledgedBytes := load.acknowledgedBytes
 		s.runFor(5 * time.Second)
 		require.InEpsilon(t, 1e6, load.acknowledgedBytes-acknowledgedBytes, 0.01)
-		require.True(t, stuck[0].node.groups[id].Raft.IsInStep())
+		require.True(t, stuck[0].node.groups[id].IsInStep())
 	}
 }
 

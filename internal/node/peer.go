@@ -119,7 +119,7 @@ func (n *Node) tickPeers(lateness time.Duration) {
 	}
 	hasPeers := len(n.catalog.Load().Groups) > 0 && len(n.catalog.Load().Groups[ids.MetadataGroup].Voters) > 1
 	// After a recovery this node is the metadata group's only voter, whatever the placement says.
-	if g := n.groups[ids.MetadataGroup]; g != nil && g.Raft.GetMembership().HasQuorum(func(member raft.Member) bool { return member.ID == g.Raft.GetSelf().ID }) {
+	if g := n.groups[ids.MetadataGroup]; g != nil && g.GetMembership().HasQuorum(func(member raft.Member) bool { return member.ID == g.GetSelf().ID }) {
 		hasPeers = false
 	}
 	n.topology.setIsolated(hasPeers && !hasLivePeer && n.now()-n.networkStartTime > 2*silenceTimeout)
@@ -130,8 +130,8 @@ func (n *Node) findClosePeers() {
 		p.isClose = false
 	}
 	for _, g := range n.groupList {
-		if g.Raft.IsVoter() {
-			for _, member := range g.Raft.GetMembership().Members {
+		if g.IsVoter() {
+			for _, member := range g.GetMembership().Members {
 				if member.CanVote() {
 					n.getPeer(member.Node).isClose = true
 				}

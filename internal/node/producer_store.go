@@ -84,7 +84,7 @@ func (h *producerStoreHost) ListSources() (sources []producerstore.Source) {
 	for _, donor := range h.donors {
 		sources = append(sources, h.newSource(donor.Node, methodReadCopyProducers, donor.StoreID))
 	}
-	for _, member := range h.Raft.GetMembership().Members {
+	for _, member := range h.GetMembership().Members {
 		if len(h.donors) == 0 && member.Node != h.node.config.ID && h.GetLink(member.Node).CanReach(member) {
 			sources = append(sources, h.newSource(member.Node, methodReadProducers, uint64(member.ID)))
 		}
@@ -107,7 +107,7 @@ func (h *producerStoreHost) newSource(target ids.Node, method string, copyID uin
 func (n *Node) serveProducers(payload []byte, reply func([]byte)) {
 	r := wire.Reader{Buffer: payload}
 	g, replicaID := n.groups[ids.Group(r.GetUint())], r.GetUint()
-	if g == nil || !g.isConfirmed || uint64(g.Raft.GetSelf().ID) != replicaID {
+	if g == nil || !g.isConfirmed || uint64(g.GetSelf().ID) != replicaID {
 		reply(nil)
 		return
 	}

@@ -50,7 +50,7 @@ func (n *Node) tickProducers() {
 		if g.store != nil && g.HasEvictedProducers() {
 			g.tickProducerStore()
 		}
-		if g.Raft.CanPropose() && g.UsesProducerStore() {
+		if g.CanPropose() && g.UsesProducerStore() {
 			g.proposeEviction()
 		}
 	}
@@ -141,7 +141,7 @@ func (g *group) ReserveProducerMemory(byteCount int) error {
 
 func (g *group) findFullMember() ids.Node {
 	n := g.node
-	for _, member := range g.Raft.GetMembership().Members {
+	for _, member := range g.GetMembership().Members {
 		p := n.getPeer(member.Node)
 		if member.Node == n.config.ID && n.isProducerMemoryFull() || p.link.IsAlive && p.isProducerMemoryFull {
 			return member.Node

@@ -129,7 +129,7 @@ func (n *Node) confirmMajorities(done func(isHeld map[ids.Group]bool)) {
 }
 
 func (n *Node) serveMajorityConfirmations(payload []byte, reply func([]byte)) {
-	n.confirmLedGroups(payload, func(g *group) bool { return g.Raft.IsLogHeldByMajority() }, reply)
+	n.confirmLedGroups(payload, func(g *group) bool { return g.IsLogHeldByMajority() }, reply)
 }
 
 // deleteOrphanedStores deletes the stores of replicas that were removed just before the last stop. It runs

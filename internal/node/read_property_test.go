@@ -57,7 +57,7 @@ func (l *modelledLog) appendBatch(codec uint16, records ...batch.Record) {
 	})
 	for _, record := range records {
 		record.Offset = l.logEnd
-		l.records = append(l.records, newModelRecord(&record, l.getGroup().Raft.GetTerm()))
+		l.records = append(l.records, newModelRecord(&record, l.getGroup().GetTerm()))
 		l.logEnd++
 	}
 }

@@ -92,11 +92,11 @@ func (n *Node) countReadyReplicas() (readyCount, requiredCount int) {
 			continue
 		}
 		isPlaced := slices.Contains(g.placement.Voters, n.config.ID)
-		isLeaving := !isPlaced && g.Raft.IsVoter()
+		isLeaving := !isPlaced && g.IsVoter()
 		if isLeaving {
 			requiredCount++
 		}
-		isInStep := g.isConfirmed && !g.isUnconfirmedCopy() && g.Raft.IsInStep()
+		isInStep := g.isConfirmed && !g.isUnconfirmedCopy() && g.IsInStep()
 		if isInStep && (isLeaving || isPlaced && g.isFullVoter()) {
 			readyCount++
 		}

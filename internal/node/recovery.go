@@ -131,7 +131,7 @@ func (n *Node) loadQuarantined(id ids.Group, done func([]quarantinedReplica, err
 				candidate.group.AdoptStoredRecords()
 				candidate.group.TrimRecent(candidate.group.GetState().NextOffset)
 				_ = store.Close() // nothing was written
-				if loaded = append(loaded, candidate); candidate.group.Raft.GetLogEnd().IsAfter(loaded[0].group.Raft.GetLogEnd()) {
+				if loaded = append(loaded, candidate); candidate.group.GetLogEnd().IsAfter(loaded[0].group.GetLogEnd()) {
 					loaded[0], loaded[len(loaded)-1] = candidate, loaded[0]
 				}
 			}

@@ -106,9 +106,9 @@ func TestNewReplicaWaitsForTheBackfillOfItsPredecessor(t *testing.T) {
 	old := s.third.getGroup()
 	s.third.loop.Post(func() {
 		s.third.node.removeGroup(old, true)
-		self := old.Raft.GetSelf()
+		self := old.GetSelf()
 		self.ID += 100
-		s.third.node.createGroup(testGroup, self, replica.NewFirstCheckpoint(old.Raft.GetMembership()))
+		s.third.node.createGroup(testGroup, self, replica.NewFirstCheckpoint(old.GetMembership()))
 	})
 	require.True(t, s.scheduler.RunUntil(func() bool { return s.third.getGroup() != old && s.third.getGroup().isStoreOpening }, time.Minute))
 	require.Nil(t, s.third.node.backfill.GetProgress(testGroup))

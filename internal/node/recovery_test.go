@@ -99,7 +99,7 @@ func TestRecoveryPassesTheKnownTerm(t *testing.T) {
 	s.awaitCall(func(done func(error)) { s.RecoverGroup(RecoveryRequest{Group: dataGroup, KnownTerm: knownTerm}, done) })
 	s.appendValues("first")
 	require.Greater(t, raft.GetGeneration(s.GetGroupView(dataGroup).Term), raft.GetGeneration(knownTerm))
-	require.Greater(t, s.groups[dataGroup].Raft.GetSelf().ID, raft.ReplicaID(knownTerm))
+	require.Greater(t, s.groups[dataGroup].GetSelf().ID, raft.ReplicaID(knownTerm))
 }
 
 func TestRecoveredCatalogNeitherReusesNorDeletesForgottenGroups(t *testing.T) {

@@ -51,12 +51,12 @@ func (n *Node) buildReport(includeReplica func(ids.Group) bool) *Report {
 		report.MaxUncompactedBytes = max(report.MaxUncompactedBytes, g.GetCoverage().UncompactedBytes)
 		// Most nodes are learners of the metadata group for good, which no quorum waits for.
 		isMetadataLearner := g.id == ids.MetadataGroup && g.placement != nil && !slices.Contains(g.placement.Voters, n.config.ID)
-		if g.Raft.IsInQuorum() || isMetadataLearner {
+		if g.IsInQuorum() || isMetadataLearner {
 			report.QuorumCount++
 		}
 		if (!g.isConfirmed || g.isUnconfirmedCopy()) && !g.isDiverged {
 			unconfirmedCount++
-		} else if g.isConfirmed && g.Raft.IsInStep() {
+		} else if g.isConfirmed && g.IsInStep() {
 			report.InStepCount++
 		}
 		if includeReplica != nil && includeReplica(g.id) {
@@ -93,16 +93,16 @@ func (n *Node) buildReport(includeReplica func(ids.Group) bool) *Report {
 func (g *group) buildReport() ReplicaReport {
 	state, coverage := g.GetState(), g.GetCoverage()
 	report := ReplicaReport{
-		Group: g.id, Role: "follower", Leader: g.Raft.GetLeader(), Position: g.getPosition(g.ledTerm != 0),
-		LastIndex: g.Raft.GetLastIndex(), LastTerm: g.Raft.GetLastTerm(), CommitIndex: g.Raft.GetCommitIndex(), CommitOffset: state.NextOffset,
+		Group: g.id, Role: "follower", Leader: g.GetLeader(), Position: g.getPosition(g.ledTerm != 0),
+		LastIndex: g.GetLastIndex(), LastTerm: g.GetLastTerm(), CommitIndex: g.GetCommitIndex(), CommitOffset: state.NextOffset,
 		Digest: state.Digest, CompactedThrough: coverage.CompactedThrough, PurgePoint: state.PurgePoint, PurgedThrough: coverage.PurgedThrough,
-		IsInStep: g.Raft.IsInStep(), Gaps: g.GetGaps(), CatchUp: g.node.backfill.GetProgress(g.id),
+		IsInStep: g.IsInStep(), Gaps: g.GetGaps(), CatchUp: g.node.backfill.GetProgress(g.id),
 		StoredBytes: coverage.StoredBytes, RawBytes: coverage.RawBytes + int64(g.GetUnflushedBytes()), UncompactedBytes: coverage.UncompactedBytes,
 		ProducerCount: g.GetProducerCount(), BytesPerSecond: g.byteRate.perSecond, HeldTransfer: g.heldTransfer,
 		RecordsPerSecond: g.recordRate.perSecond, Acknowledged: g.acknowledged,
 		ProducerStoreBytes: g.GetProducerStore().GetStatus().StoredBytes, HasProducerGap: g.GetProducerStore().HasGaps(),
 	}
-	report.IsChanging = g.Raft.GetMembership().IsJoint() || g.Raft.GetCommittedMembership().IsJoint()
+	report.IsChanging = g.GetMembership().IsJoint() || g.GetCommittedMembership().IsJoint()
 	wholeStart := max(state.LogStart, state.CompactionPoint)
 	if g.store != nil {
 		report.WholeHistoryTime = g.store.EstimateAppendTime(wholeStart)
@@ -110,16 +110,16 @@ func (g *group) buildReport() ReplicaReport {
 	if report.WholeHistoryTime == 0 {
 		report.WholeHistoryTime = g.GetRecentAppendTime(wholeStart)
 	}
-	for _, member := range g.Raft.GetMembership().Members {
+	for _, member := range g.GetMembership().Members {
 		report.Members = append(report.Members, MemberReport{Node: member.Node, Incarnation: member.Incarnation, IsVoter: member.CanVote()})
 	}
 	switch {
-	case g.Raft.GetRole() == raft.Leader:
+	case g.GetRole() == raft.Leader:
 		report.Role = "leader"
 		g.addProgress(&report)
-	case g.Raft.GetRole() != raft.Follower:
+	case g.GetRole() != raft.Follower:
 		report.Role = "candidate"
-	case !g.Raft.IsVoter():
+	case !g.IsVoter():
 		report.Role = "learner"
 	}
 	for _, change := range state.LeaderChanges {
@@ -131,9 +131,9 @@ func (g *group) buildReport() ReplicaReport {
 }
 
 func (g *group) addProgress(report *ReplicaReport) {
-	progress := map[raft.ReplicaID]raft.Progress{g.Raft.GetSelf().ID: g.Raft.GetOwnProgress()}
-	g.Raft.VisitProgress(func(other raft.Progress) { progress[other.Member.ID] = other })
-	for i, member := range g.Raft.GetMembership().Members {
+	progress := map[raft.ReplicaID]raft.Progress{g.GetSelf().ID: g.GetOwnProgress()}
+	g.VisitProgress(func(other raft.Progress) { progress[other.Member.ID] = other })
+	for i, member := range g.GetMembership().Members {
 		known := progress[member.ID]
 		report.Members[i].MatchIndex, report.Members[i].HasGap, report.Members[i].IsInStep = known.MatchIndex, !known.Status.IsComplete, known.IsInStep
 	}

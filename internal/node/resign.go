@@ -32,7 +32,7 @@ func (n *Node) Resign(timeout time.Duration, done func(error)) {
 
 // isHandingOver reports whether stopping now would fail requests that a moment's wait can answer.
 func (g *group) isHandingOver() bool {
-	if g.Raft.GetRole() == raft.Leader {
+	if g.GetRole() == raft.Leader {
 		return g.heldTransfer == "" || g.GetWaiterCount() > 0
 	}
 	// The successor needs this replica's vote if the group has no other majority.

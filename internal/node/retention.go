@@ -18,11 +18,11 @@ const controlEntryTimeout = 10 * time.Second
 // proposeDecisions proposes the leader's decisions: membership steps, retention and producer expiry.
 func (g *group) proposeDecisions() {
 	n := g.node
-	if !g.Raft.CanPropose() || !g.Raft.IsEstablishedLeader() || g.placement == nil || g.config == nil || !n.IsCatalogCurrent() {
+	if !g.CanPropose() || !g.IsEstablishedLeader() || g.placement == nil || g.config == nil || !n.IsCatalogCurrent() {
 		return
 	}
 	now := n.getClusterTime().earliest.UnixMilli()
-	g.isLeaving = g.Raft.Reconfigure(g.getPlacements(), now)
+	g.isLeaving = g.Reconfigure(g.getPlacements(), now)
 	if !n.isDue(time.Second, uint64(g.id)) {
 		return
 	}
@@ -59,7 +59,7 @@ func (g *group) getPlacements() []raft.Placement {
 		if registered := catalog.Nodes[id]; registered != nil {
 			placement.Incarnation = registered.Incarnation
 		}
-		for _, member := range g.Raft.GetMembership().Members {
+		for _, member := range g.GetMembership().Members {
 			if member.Node == id {
 				placement.Incarnation = member.Incarnation
 			}
@@ -79,7 +79,7 @@ func (g *group) getPlacements() []raft.Placement {
 func (g *group) getPurgePoint(now, deleteRetentionMillis int64) int64 {
 	state := g.GetState()
 	compactedThrough := max(g.GetCoverage().CompactedThrough, state.LogStart)
-	g.Raft.VisitProgress(func(progress raft.Progress) {
+	g.VisitProgress(func(progress raft.Progress) {
 		if compactedThrough = min(compactedThrough, progress.Status.CompactedThrough); !progress.Status.IsComplete {
 			compactedThrough = 0
 		}
@@ -136,7 +136,7 @@ func (g *group) decideRetention(now int64, config controller.TopicConfig) {
 
 func (g *group) proposeRetention(proposed replica.Retention, done func(error)) {
 	switch current := g.GetState().Retention; {
-	case g.isClosed || !g.Raft.CanPropose():
+	case g.isClosed || !g.CanPropose():
 		done(ErrNotLeader)
 	case proposed.LogStart <= current.LogStart && proposed.CompactionPoint <= current.CompactionPoint && proposed.PurgePoint <= current.PurgePoint:
 		done(nil)

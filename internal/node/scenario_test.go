@@ -87,7 +87,7 @@ func (m *testMember) getGroup() *group {
 
 func (s *scenario) findLeader() *testMember {
 	for _, m := range s.members {
-		if g := m.getGroup(); g != nil && g.Raft.IsEstablishedLeader() {
+		if g := m.getGroup(); g != nil && g.IsEstablishedLeader() {
 			return m
 		}
 	}

@@ -34,7 +34,7 @@ func (n *Node) getCatalogVersion() replica.Version {
 	if g == nil {
 		return replica.Version{}
 	}
-	return replica.Version{Generation: raft.GetGeneration(g.Raft.GetTerm()), Number: n.control.reader.offset}
+	return replica.Version{Generation: raft.GetGeneration(g.GetTerm()), Number: n.control.reader.offset}
 }
 
 func (g *group) GetCatalogGeneration() uint64 { return g.node.getCatalogVersion().Generation }
@@ -60,7 +60,7 @@ func (n *Node) handleSettingsUpdate(payload []byte, reply func([]byte)) {
 		case g == nil:
 		case !g.GetState().Settings.Version.IsBefore(update.Version):
 			confirmed = append(confirmed, id)
-		case g.Raft.CanPropose():
+		case g.CanPropose():
 			g.ProposeSettings(settings)
 		}
 	}

@@ -12,12 +12,12 @@ import (
 
 // isCurrentReplica reports whether a leader has addressed the replica since this process started. A leader addresses
 // only members, and a topic's name is not reused while one of its groups can have a leader.
-func (g *group) isCurrentReplica() bool { return g.Raft.HasHadLeader() || g.isAwaitingRecovery() }
+func (g *group) isCurrentReplica() bool { return g.HasHadLeader() || g.isAwaitingRecovery() }
 
 // isAwaitingRecovery reports that too many voters have lost their disks for the group to have a leader again.
 func (g *group) isAwaitingRecovery() bool {
 	n := g.node
-	mayElect := g.Raft.GetMembership().HasQuorum(func(member raft.Member) bool {
+	mayElect := g.GetMembership().HasQuorum(func(member raft.Member) bool {
 		incarnation := n.getPeer(member.Node).confirmingIncarnation
 		return incarnation == 0 || incarnation == member.Incarnation
 	})

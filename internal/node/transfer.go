@@ -19,7 +19,7 @@ func (n *Node) isDrained(id ids.Node) bool {
 
 func (g *group) mayMove() bool {
 	changes := g.GetState().LeaderChanges
-	return g.Raft.IsEstablishedLeader() && (len(changes) == 1 || g.Raft.GetLeaderAge() >= leadership.MinLeaderAge)
+	return g.IsEstablishedLeader() && (len(changes) == 1 || g.GetLeaderAge() >= leadership.MinLeaderAge)
 }
 
 func (g *group) describeLeadership() leadership.Group {
@@ -28,7 +28,7 @@ func (g *group) describeLeadership() leadership.Group {
 		IsThrottled: g.flow.IsThrottled(g.node.now()), HasOtherMajority: g.node.leading.health.IsFailed && g.canOthersElect(),
 	}
 	var drained []ids.Node
-	g.Raft.VisitProgress(func(progress raft.Progress) {
+	g.VisitProgress(func(progress raft.Progress) {
 		if node := progress.Member.Node; progress.IsInStep && progress.Member.IsVoter && g.node.isDrained(node) {
 			drained = append(drained, node)
 		} else if progress.IsInStep && progress.Member.IsVoter {
@@ -68,8 +68,8 @@ func (n *Node) planTransfers() {
 	situation := n.describeSituation()
 	wasHeld := map[ids.Group]bool{}
 	for _, g := range n.groupList {
-		situation.IsTransferring = situation.IsTransferring || g.Raft.GetRole() == raft.Leader && !g.Raft.CanPropose()
-		if g.Raft.CanPropose() && (g.Raft.IsEstablishedLeader() || situation.ForcedReason != "" || g.isCommitStalled()) {
+		situation.IsTransferring = situation.IsTransferring || g.GetRole() == raft.Leader && !g.CanPropose()
+		if g.CanPropose() && (g.IsEstablishedLeader() || situation.ForcedReason != "" || g.isCommitStalled()) {
 			described := g.describeLeadership()
 			described.IsStalled, described.FasterLeaders = g.isCommitStalled(), g.findFasterLeaders()
 			situation.Groups = append(situation.Groups, described)
@@ -84,21 +84,21 @@ func (n *Node) planTransfers() {
 		case decision.MustStepDown:
 			n.leading.links.MarkDegraded(n.now(), g.describeSlowGroup())
 			n.logSummary.add("stepped down", decision.Reason, g.id)
-			g.Raft.StepDown(cause)
-			g.Raft.AbstainFromElection()
+			g.StepDown(cause)
+			g.AbstainFromElection()
 			g.RequestFlush()
 		case decision.Target != ids.NoNode:
 			_ = g.transferTo(decision.Target, cause, situation.ForcedReason != "") // the target is a voter and no transfer runs
 			if decision.Reason == leadership.ReasonSlowLink {
 				n.leading.links.MarkDegraded(n.now(), g.describeSlowGroup())
-				g.Raft.ExtendTransfer(min(2*g.commitProgress.GetDelay(), maxTransferExtension))
+				g.ExtendTransfer(min(2*g.commitProgress.GetDelay(), maxTransferExtension))
 			}
 			// Only a node that is slower than its peers is quarantined, so a common overload marks none.
 			if decision.Reason == leadership.ReasonOverload && situation.Self.IsOverloaded {
 				n.leading.monitor.RecordFailure(n.now())
 			}
 		case situation.ForcedReason != "" && decision.Hold == leadership.HoldNoSuccessor && g.canOthersElect():
-			g.Raft.StepDown(cause)
+			g.StepDown(cause)
 			g.RequestFlush()
 		default:
 			g.heldTransfer = fmt.Sprintf("%s: %s (%s)", decision.Reason, decision.Hold, decision.Detail)
@@ -113,7 +113,7 @@ func (n *Node) planTransfers() {
 // canOthersElect reports whether the group could have a working leader without this node.
 func (g *group) canOthersElect() bool {
 	n := g.node
-	return g.Raft.GetMembership().HasQuorum(func(member raft.Member) bool {
+	return g.GetMembership().HasQuorum(func(member raft.Member) bool {
 		p := n.getPeer(member.Node)
 		return p.link.CanReach(member) && !p.health.IsFailed
 	})
@@ -121,16 +121,16 @@ func (g *group) canOthersElect() bool {
 
 func (g *group) transferTo(target ids.Node, cause raft.Cause, isForced bool) error {
 	link := g.GetLink(target)
-	for _, member := range g.Raft.GetMembership().Members {
+	for _, member := range g.GetMembership().Members {
 		if member.Node == target && member.Incarnation == link.Incarnation {
-			return g.Raft.Transfer(member.ID, cause, isForced)
+			return g.Transfer(member.ID, cause, isForced)
 		}
 	}
 	return raft.ErrBadTransferTarget
 }
 
 func (n *Node) handleElection(g *group) {
-	cause := g.Raft.GetElectionCause()
+	cause := g.GetElectionCause()
 	n.counters.LeaderChanges[cause.Reason]++
 	n.logSummary.add("became leader", cause.Reason, g.id)
 	n.logger.Debug("became leader", "group", g.id, "term", g.ledTerm, "reason", cause.Reason, "detail", cause.Detail)
@@ -145,7 +145,7 @@ func (n *Node) handleElection(g *group) {
 
 func (n *Node) handleStepDown(g *group) {
 	g.stepDownTime = n.now()
-	if g.Raft.GetElectionCause().Reason == raft.ReasonLostMajority {
+	if g.GetElectionCause().Reason == raft.ReasonLostMajority {
 		n.logSummary.add("stepped down", raft.ReasonLostMajority, g.id)
 		n.leading.monitor.RecordFailure(n.now())
 	}
@@ -167,7 +167,7 @@ func (n *Node) TransferLeader(id ids.Group, target ids.Node, force bool, done fu
 			switch {
 			case !described.MayMove && !force:
 				done(fmt.Errorf("the leader changed %v ago; wait until %v have passed, or force the transfer",
-					g.Raft.GetLeaderAge().Round(time.Second), leadership.MinLeaderAge))
+					g.GetLeaderAge().Round(time.Second), leadership.MinLeaderAge))
 			case target == ids.NoNode:
 				done(errors.New("no other replica is in step"))
 			case !slices.Contains(described.InStep, target):

@@ -49,7 +49,7 @@ type voteFloorState struct {
 }
 
 func (g *group) getVoterState() voterState {
-	return voterState{g.node.config.ID, g.Raft.GetSelf().ID, g.Raft.GetTerm(), g.Raft.GetLogEnd(), g.Raft.GetMembership()}
+	return voterState{g.node.config.ID, g.GetSelf().ID, g.GetTerm(), g.GetLogEnd(), g.GetMembership()}
 }
 
 // serveVoterStates answers only an accepted boot, so no other process with the caller's ID can extend these logs.
@@ -88,7 +88,7 @@ func (n *Node) tickVoteFloors() {
 	}
 	var groups []*group
 	for _, g := range n.groupList {
-		if g.Raft.HasVoteFloor() && !g.isDiverged && (g.isConfirmed || g.isBootConfirmed()) {
+		if g.HasVoteFloor() && !g.isDiverged && (g.isConfirmed || g.isBootConfirmed()) {
 			groups = append(groups, g)
 		}
 	}
@@ -128,7 +128,7 @@ func (n *Node) tickVoteFloors() {
 
 // listPolledNodes returns the voters of every membership that may be the current one, in ascending order.
 func (g *group) listPolledNodes() (nodes []ids.Node) {
-	members := g.Raft.GetMembership().Members
+	members := g.GetMembership().Members
 	if entry := g.node.directory.entries[g.id]; entry != nil {
 		members = slices.Concat(members, entry.membership.Members)
 	}
@@ -161,12 +161,12 @@ func (g *group) updateVoteFloor(answers voterStates) {
 	}
 	switch {
 	case !n.marker.isCopy && n.now()-f.firstPollTime >= voteFloorTimeout:
-		g.Raft.LowerVoteFloor(raft.LogEnd{})
+		g.LowerVoteFloor(raft.LogEnd{})
 	case len(f.awaitedNodes) == 0:
 		if n.marker.isCopy && !f.isKnown {
-			g.Raft.AbstainThrough(highestTerm)
+			g.AbstainThrough(highestTerm)
 		}
-		g.Raft.LowerVoteFloor(longest.logEnd)
+		g.LowerVoteFloor(longest.logEnd)
 		f.isKnown, f.awaitedNodes = true, []ids.Node{longest.node}
 	}
 }
@@ -174,10 +174,10 @@ func (g *group) updateVoteFloor(answers voterStates) {
 // findLongestLog skips the replicas that have removed this one or were removed by it. After a recovery, they have
 // another history.
 func (g *group) findLongestLog(answers voterStates) (longest voterState, highestTerm uint64) {
-	longest, highestTerm = g.getVoterState(), g.Raft.GetTerm()
+	longest, highestTerm = g.getVoterState(), g.GetTerm()
 	for _, p := range g.node.peerList {
 		state, hasReplica := answers[p.id][g.id]
-		if !hasReplica || state.membership.HasRemoved(g.Raft.GetSelf().ID) || g.Raft.GetCommittedMembership().HasRemoved(state.replica) {
+		if !hasReplica || state.membership.HasRemoved(g.GetSelf().ID) || g.GetCommittedMembership().HasRemoved(state.replica) {
 			continue
 		}
 		if highestTerm = max(highestTerm, state.term); state.logEnd.IsAfter(longest.logEnd) {
@@ -196,10 +196,10 @@ func (g *group) isAnswerMissing(member raft.Member, answers voterStates) bool {
 		return answers[member.Node] == nil && link.CanReach(member) && !link.IsFailed
 	}
 	state, hasReplica := answers[member.Node][g.id]
-	return answers[member.Node] == nil || n.isAwaitedByCopy(member) || hasReplica && state.membership.HasRemoved(g.Raft.GetSelf().ID)
+	return answers[member.Node] == nil || n.isAwaitedByCopy(member) || hasReplica && state.membership.HasRemoved(g.GetSelf().ID)
 }
 
 // isUnconfirmedCopy reports that the replica is in a copied directory, and may still lack what the original wrote.
 func (g *group) isUnconfirmedCopy() bool {
-	return g.node.marker.isCopy && (!g.isConfirmed || g.Raft.HasVoteFloor())
+	return g.node.marker.isCopy && (!g.isConfirmed || g.HasVoteFloor())
 }

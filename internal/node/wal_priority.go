@@ -30,7 +30,7 @@ func (n *Node) shouldPreferLedGroups(latencyTarget time.Duration) bool {
 		return p.link.CanReach(member) && !p.health.IsFailed && !p.health.WasOverloaded && p.health.IsMuchFasterThan(health)
 	}
 	return !slices.ContainsFunc(n.groupList, func(g *group) bool {
-		return g.ledTerm == 0 && g.id != ids.MetadataGroup && !g.Raft.GetMembership().HasQuorum(isFaster)
+		return g.ledTerm == 0 && g.id != ids.MetadataGroup && !g.GetMembership().HasQuorum(isFaster)
 	})
 }
 

@@ -84,7 +84,7 @@ func (r *replay) applyRecord(pin walPin, record *wire.Reader) error {
 		}
 	case recordTombstone:
 		r.tombstones[groupID] = raft.ReplicaID(record.GetUint())
-		if g := r.groups[groupID]; g == nil || g.Raft.GetSelf().ID <= r.tombstones[groupID] {
+		if g := r.groups[groupID]; g == nil || g.GetSelf().ID <= r.tombstones[groupID] {
 			delete(r.groups, groupID)
 		}
 	case recordBase, recordSyncBase:
@@ -101,7 +101,7 @@ func (r *replay) applyRecord(pin walPin, record *wire.Reader) error {
 	case recordRaft:
 		if g := r.groups[groupID]; g == nil {
 			r.groups[groupID] = nil
-		} else if err := g.Raft.Replay(record); err != nil {
+		} else if err := g.Replay(record); err != nil {
 			return fmt.Errorf("group %d: %w", id, err)
 		}
 	default:
@@ -140,7 +140,7 @@ func (n *Node) replayWAL() error {
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.groups)) {
 		n.registerGroup(r.groups[id])
-		r.groups[id].Raft.SuspendVoting()
+		r.groups[id].SuspendVoting()
 	}
 	return nil
 }

@@ -19,14 +19,14 @@ func TestUndecodableRecordStopsTheStartAndKeepsTheData(t *testing.T) {
 			g.BeginRecord()
 			g.EndRecord(false)
 		},
-		"entry kind": func(g *group) { g.Raft.Propose(raft.Entry{Kind: 200}) },
+		"entry kind": func(g *group) { (*accessField[*raft.Group](g.Replica, "consensus")).Propose(raft.Entry{Kind: 200}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t)
-			m, commitIndex := s.leader, s.leader.getGroup().Raft.GetCommitIndex()
+			m, commitIndex := s.leader, s.leader.getGroup().GetCommitIndex()
 			m.loop.Post(func() { writeRecord(m.getGroup()) })
 			s.runFor(50 * time.Millisecond)
-			require.Equal(t, commitIndex, m.getGroup().Raft.GetCommitIndex())
+			require.Equal(t, commitIndex, m.getGroup().GetCommitIndex())
 
 			s.cutPower(m)
 			files := m.fs.ListFiles()

@@ -18,7 +18,7 @@ func (n *Node) salvageReplica(directory string, id ids.Group) (*group, error) {
 	var lastSequence uint64
 	err := wal.SalvagePayloads(n.fs, path.Join(directory, walDirectoryName), func(sequence uint64, payload []byte) error {
 		if g := r.groups[id]; g != nil && sequence != lastSequence+1 {
-			g.Raft.NoteLostWrite()
+			g.NoteLostWrite()
 		}
 		lastSequence = sequence
 		return r.applyPayload(sequence, payload)

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -178,7 +177,7 @@ func (n *Node) finishWALWrite() {
 	waiters := &w.writingWaiters
 	for _, g := range waiters.groups {
 		if !g.isClosed {
-			g.Raft.HandleSynced(w.syncedSequence)
+			g.HandleSynced(w.syncedSequence)
 			g.RequestFlush()
 		}
 	}
@@ -258,29 +257,30 @@ func (n *Node) saveTombstone(id ids.Group) {
 
 // saveBase writes the replica's whole state, which releases its earlier records.
 func (g *group) saveBase() {
-	n := g.node
-	g.Raft.SaveHeldEntries()
-	g.movePin(n.wal.getOpenPin())
-	w := n.wal.beginRecord(recordBase, uint64(g.id))
-	w.PutUint(g.storeID)
-	g.EncodeBase(w)
-	g.setBaseBytes(max(0, n.wal.endRecord(false)-g.CountUnsyncedBytes(math.MaxInt)-g.Raft.GetUncommittedBytes()))
+	g.movePin(g.node.wal.getOpenPin())
+	g.setBaseBytes(g.SaveBase(g))
 }
 
 // saveSyncBase writes the base that will release the earlier records once the batches committed so far are
 // durable in the store. A base written after the sync would copy all that arrived meanwhile.
 func (g *group) saveSyncBase() {
-	n := g.node
-	g.Raft.SaveHeldEntries()
-	// A replay that skips this base must reach its commit index too. Otherwise the next process releases
-	// the WAL for a lower offset, and a later replay that starts here lacks the batches in between.
-	g.Raft.SaveCommit()
-	g.flushing.basePin, g.flushing.baseOffset = n.wal.getOpenPin(), g.GetState().NextOffset
-	w := n.wal.beginRecord(recordSyncBase, uint64(g.id))
-	w.PutUint(g.storeID)
-	g.EncodeBaseWithoutBatches(w)
-	g.setBaseBytes(max(0, n.wal.endRecord(false)-g.Raft.GetUncommittedBytes()))
+	g.flushing.basePin, g.flushing.baseOffset = g.node.wal.getOpenPin(), g.GetState().NextOffset
+	g.setBaseBytes(g.SaveSyncBase(g))
 }
+
+// BeginBase implements replica.BaseWriter.
+func (g *group) BeginBase(hasBatches bool) *wire.Writer {
+	kind := recordSyncBase
+	if hasBatches {
+		kind = recordBase
+	}
+	record := g.node.wal.beginRecord(kind, uint64(g.id))
+	record.PutUint(g.storeID)
+	return record
+}
+
+// EndBase implements replica.BaseWriter.
+func (g *group) EndBase() (recordBytes int) { return g.node.wal.endRecord(false) }
 
 func (g *group) movePin(pin walPin) {
 	g.pin, g.flushing.basePin = pin, walPin{}

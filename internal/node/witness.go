@@ -227,8 +227,8 @@ func (p *peer) mergeContradiction(shown witness, boots []boot) witness {
 // listCommonVoters returns the other live nodes that vote in a group together with this node and id.
 func (n *Node) listCommonVoters(id ids.Node) (voters []*peer) {
 	for _, g := range n.groupList {
-		members := g.Raft.GetMembership().Members
-		if !g.Raft.IsVoter() || !slices.ContainsFunc(members, func(member raft.Member) bool { return member.Node == id && member.CanVote() }) {
+		members := g.GetMembership().Members
+		if !g.IsVoter() || !slices.ContainsFunc(members, func(member raft.Member) bool { return member.Node == id && member.CanVote() }) {
 			continue
 		}
 		for _, member := range members {
@@ -289,10 +289,10 @@ func (n *Node) describeUnconfirmed(replicaCount int) string {
 	}
 	var awaited []ids.Node
 	for _, g := range n.groupList {
-		if g.Raft.HasVoteFloor() {
+		if g.HasVoteFloor() {
 			awaited = append(awaited, g.voteFloor.awaitedNodes...)
 		}
-		for _, member := range g.Raft.GetMembership().Members {
+		for _, member := range g.GetMembership().Members {
 			if !g.isConfirmed && n.isAwaitedByCopy(member) {
 				awaited = append(awaited, member.Node)
 			}

@@ -19,8 +19,8 @@ const (
 const (
 	// rankInterval separates the candidates of one election, so that votes do not split.
 	rankInterval = 70 * time.Millisecond
-	// reluctanceDelay is added once for a gap and once for a reluctant node.
-	reluctanceDelay = 300 * time.Millisecond
+	// lowPriorityDelay is added once for a gap and once for a node of LowPriority.
+	lowPriorityDelay = 300 * time.Millisecond
 	// preVoteInterval is short: a voter may notice a silent leader's failure a heartbeat after the candidate.
 	preVoteInterval = 60 * time.Millisecond
 	// voteWindow is how long an election may take before a second one starts. It doubles with each
@@ -69,13 +69,13 @@ func (g *Group) getRank() int {
 	return rank
 }
 
-func (g *Group) getReluctance() time.Duration {
+func (g *Group) getElectionDelay() time.Duration {
 	var delay time.Duration
 	if !g.status.IsComplete {
-		delay += reluctanceDelay
+		delay += lowPriorityDelay
 	}
-	if g.host.GetFitness() != Fit {
-		delay += reluctanceDelay
+	if g.host.GetElectionPriority() != NormalPriority {
+		delay += lowPriorityDelay
 	}
 	return delay
 }
@@ -84,7 +84,7 @@ func (g *Group) scheduleElection(cause Cause, delay time.Duration) {
 	if g.term == 0 {
 		delay = time.Duration(g.getRank()) * founderInterval
 	} else {
-		delay += time.Duration(g.getRank())*rankInterval + g.getReluctance()
+		delay += time.Duration(g.getRank())*rankInterval + g.getElectionDelay()
 	}
 	if g.election.isScheduled() && cause.Reason == ReasonHigherTerm {
 		cause = g.election.cause
@@ -173,7 +173,7 @@ func (g *Group) handlePreVote(from ids.Node, message *Message) {
 	case g.isLogAheadOf(message):
 		// That candidate may be unable to win, so this replica does not wait for its rank.
 		if g.role == Follower {
-			e.deadline = min(e.deadline, g.host.Now()+g.getReluctance()/4)
+			e.deadline = min(e.deadline, g.host.Now()+g.getElectionDelay()/4)
 			g.tickElection(g.host.Now())
 		}
 		return

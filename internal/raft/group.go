@@ -65,14 +65,14 @@ func (l *Link) getGroupTimeout() time.Duration { return groupTimeout + 4*l.Timeo
 // CanReach reports whether the peer is alive and still has the disk on which member was created.
 func (l *Link) CanReach(member Member) bool { return l.IsAlive && l.Incarnation == member.Incarnation }
 
-// Fitness is how suitable a replica's node is for leading.
-type Fitness uint8
+// ElectionPriority is how suitable a replica's node is for leading.
+type ElectionPriority uint8
 
-// The fitness levels.
+// The election priorities.
 const (
-	Fit       Fitness = iota
-	Reluctant         // campaigns only after every fit replica has had its turn
-	Unfit             // never campaigns
+	NormalPriority ElectionPriority = iota
+	LowPriority                     // campaigns only after every replica of NormalPriority has had its turn
+	Ineligible                      // never campaigns
 )
 
 // Host is the node around one replica.
@@ -82,7 +82,7 @@ type Host interface {
 	GetJitter(limit time.Duration) time.Duration
 	// GetLink returns the same pointer for every call with the same node.
 	GetLink(node ids.Node) *Link
-	GetFitness() Fitness
+	GetElectionPriority() ElectionPriority
 	// CanFillDisk is false for a small group, whose followers get entries even with a full disk.
 	CanFillDisk() bool
 	// GetEpoch returns a value that changes whenever any replica of the node leaves a term or is removed,

@@ -64,13 +64,13 @@ func (n *testNode) Now() time.Duration { return n.cluster.now }
 func (n *testNode) GetJitter(limit time.Duration) time.Duration {
 	return limit * time.Duration(n.id) / 8
 }
-func (n *testNode) CanFillDisk() bool        { return true }
-func (n *testNode) GetFitness() Fitness      { return Fit }
-func (n *testNode) GetEpoch() uint64         { return n.epoch }
-func (n *testNode) AdvanceEpoch()            { n.epoch++ }
-func (n *testNode) RequestFlush()            {}
-func (n *testNode) EncodeState() []byte      { return slices.Clone(n.state) }
-func (n *testNode) IsWellFormed(*Entry) bool { return true }
+func (n *testNode) CanFillDisk() bool                     { return true }
+func (n *testNode) GetElectionPriority() ElectionPriority { return NormalPriority }
+func (n *testNode) GetEpoch() uint64                      { return n.epoch }
+func (n *testNode) AdvanceEpoch()                         { n.epoch++ }
+func (n *testNode) RequestFlush()                         {}
+func (n *testNode) EncodeState() []byte                   { return slices.Clone(n.state) }
+func (n *testNode) IsWellFormed(*Entry) bool              { return true }
 
 func (n *testNode) NewLeaderEntry(Cause) Entry { return Entry{Kind: EntryLeader} }
 

@@ -46,5 +46,5 @@ func (g *Group) AbstainThrough(term uint64) {
 }
 
 func (g *Group) canCampaign() bool {
-	return g.host.GetFitness() != Unfit && !g.voteFloor.IsAfter(g.GetLogEnd())
+	return g.host.GetElectionPriority() != Ineligible && !g.voteFloor.IsAfter(g.GetLogEnd())
 }

@@ -51,18 +51,27 @@ type Proposal struct {
 	Completer      Completer
 }
 
-// Disposition is what Append did with a proposal.
-type Disposition uint8
+// Classification is what the producer's state says about a proposal.
+type Classification uint8
 
-// The dispositions. The proposal's Completer gets an outcome, at once or later, unless it is NotAdmitted
-// or Loading.
+// The classifications.
 const (
-	NotAdmitted Disposition = iota
-	Proposed
-	Duplicate // an earlier attempt is in the log
-	Loading   // the producer's state is being read from disk
-	Refused   // by the producer's state or a limit on producers
+	NewBatch        Classification = iota // may be passed to Propose
+	DuplicateBatch                        // an earlier attempt is in the log; see AnswerUnproposed
+	RefusedBatch                          // by the producer's state or a limit on producers; see AnswerUnproposed
+	ProducerLoading                       // the producer's state is being read from disk
 )
+
+// Deduplication is the result of Deduplicate. It is valid until the replica's log or producers change.
+type Deduplication struct {
+	Classification Classification
+
+	stamp       stamp
+	fingerprint batch.Fingerprint
+	known       *producer
+	outcome     Outcome // of a batch that is not proposed
+	isPending   bool    // outcome rests on uncommitted entries
+}
 
 // waiter holds an outcome until the entry (index, term) commits.
 type waiter struct {
@@ -73,54 +82,61 @@ type waiter struct {
 	completer   Completer
 }
 
-// Append proposes a batch, unless its producer's state decides otherwise. A new entry is proposed only if
-// admit returns true. It requires Raft.CanPropose.
-func (r *Replica) Append(p *Proposal, admit func() bool) Disposition {
-	var fingerprint batch.Fingerprint
+// Deduplicate compares p with its producer's state at the end of the leader's log. It writes nothing, and does not
+// complete p. It requires CanPropose.
+func (r *Replica) Deduplicate(p *Proposal) (result Deduplication) {
 	if p.Named == nil && p.Batch.GetProducerID() >= 0 && r.proposedClusterVersion >= version.Cluster3 {
-		fingerprint = p.Fingerprint
+		result.fingerprint = p.Fingerprint
 	}
-	stamp := newStamp(p.Batch, fingerprint, p.Named, p.Owner)
+	result.stamp = newStamp(p.Batch, result.fingerprint, p.Named, p.Owner)
 	if p.Named != nil && r.isStaleGroupCount(p.Named.GroupCount) {
-		return r.completeUnproposed(p, Outcome{Err: ErrStaleGroupCount}, false)
+		return classifyUnproposed(Outcome{Err: ErrStaleGroupCount}, false)
 	}
-	known, isPending, err := r.findNewest(&stamp)
+	known, isPending, err := r.findNewest(&result.stamp)
 	if errors.Is(err, ErrProducerLoading) {
-		return Loading
+		return Deduplication{Classification: ProducerLoading}
 	}
 	if err != nil {
-		return r.completeUnproposed(p, Outcome{Err: err}, false)
+		return classifyUnproposed(Outcome{Err: err}, false)
 	}
-	if outcome := r.checkSequence(known, p, &stamp); outcome != nil {
-		return r.completeUnproposed(p, *outcome, isPending)
+	if outcome := r.checkSequence(known, p, &result.stamp); outcome != nil {
+		return classifyUnproposed(*outcome, isPending)
 	}
-	if !admit() {
-		return NotAdmitted
-	}
-	r.proposeRestore(known)
-	offset := r.proposedOffset
-	p.Batch.SetPosition(offset, int32(r.Raft.GetTerm()))
-	kind, data := encodeBatchEntry(p.Batch, p.Named)
-	index := r.Raft.Propose(raft.Entry{
-		Kind: kind, Time: r.host.GetWallTime().UnixMilli(), Owner: p.Owner, Data: data, Fingerprint: uint64(fingerprint),
-	})
-	r.recordPending(p.Batch, &stamp, index)
-	r.waiters = append(r.waiters, waiter{index, r.Raft.GetTerm(), p.Deadline, Outcome{BaseOffset: offset}, true, p.Completer})
-	return Proposed
+	result.Classification, result.known = NewBatch, known
+	return result
 }
 
-// completeUnproposed holds a final outcome until the entries on which it rests have committed.
-func (r *Replica) completeUnproposed(p *Proposal, outcome Outcome, isPending bool) Disposition {
+func classifyUnproposed(outcome Outcome, isPending bool) Deduplication {
+	result := Deduplication{Classification: RefusedBatch, outcome: outcome, isPending: isPending}
+	if outcome.IsDuplicate || errors.Is(outcome.Err, ErrDuplicate) {
+		result.Classification = DuplicateBatch
+	}
+	return result
+}
+
+// Propose assigns the offsets of a NewBatch and adds it to the log. p.Completer gets the outcome later.
+func (r *Replica) Propose(p *Proposal, checked *Deduplication) {
+	r.proposeRestore(checked.known)
+	offset, term := r.proposedOffset, r.consensus.GetTerm()
+	p.Batch.SetPosition(offset, int32(term))
+	kind, data := encodeBatchEntry(p.Batch, p.Named)
+	index := r.consensus.Propose(raft.Entry{
+		Kind: kind, Time: r.host.GetWallTime().UnixMilli(), Owner: p.Owner, Data: data, Fingerprint: uint64(checked.fingerprint),
+	})
+	r.recordPending(p.Batch, &checked.stamp, index)
+	r.waiters = append(r.waiters, waiter{index, term, p.Deadline, Outcome{BaseOffset: offset}, true, p.Completer})
+}
+
+// AnswerUnproposed completes a DuplicateBatch or a RefusedBatch. A final outcome waits until the entries on which
+// it rests have committed.
+func (r *Replica) AnswerUnproposed(p *Proposal, checked *Deduplication) {
+	outcome := checked.outcome
 	isRetriable := errors.Is(outcome.Err, ErrSequenceGap) || errors.Is(outcome.Err, ErrSequenceReused)
-	if isPending && !isRetriable {
-		r.waiters = append(r.waiters, waiter{r.Raft.GetLastIndex(), r.Raft.GetTerm(), p.Deadline, outcome, false, p.Completer})
+	if checked.isPending && !isRetriable {
+		r.waiters = append(r.waiters, waiter{r.GetLastIndex(), r.GetTerm(), p.Deadline, outcome, false, p.Completer})
 	} else {
 		p.Completer.Complete(outcome)
 	}
-	if outcome.IsDuplicate || errors.Is(outcome.Err, ErrDuplicate) {
-		return Duplicate
-	}
-	return Refused
 }
 
 // findNewest returns the producer's state at the end of the leader's log, or nil. isPending means that it rests on
@@ -139,7 +155,7 @@ func (r *Replica) findNewest(stamp *stamp) (known *producer, isPending bool, err
 // PrefetchProducer starts the read, if any, that the append of data will need.
 func (r *Replica) PrefetchProducer(data batch.Batch, named *NamedProducer) {
 	stamp := newStamp(data, 0, named, 0)
-	_, _, _ = r.findNewest(&stamp) // Append reports the error
+	_, _, _ = r.findNewest(&stamp) // Deduplicate reports the error
 }
 
 // checkSequence returns nil if the append is new. known is from findNewest.
@@ -174,12 +190,12 @@ func (r *Replica) hasProducerCount(minCount int) bool {
 	return count >= minCount
 }
 
-// ProposeRetention raises the offsets that are above the current ones. It requires Raft.CanPropose.
+// ProposeRetention raises the offsets that are above the current ones. It requires CanPropose.
 func (r *Replica) ProposeRetention(retention Retention, deadline time.Duration, completer Completer) {
 	var w wire.Writer
 	retention.encode(&w)
-	index := r.Raft.Propose(raft.Entry{Kind: entryRetention, Time: r.host.GetWallTime().UnixMilli(), Data: w.Buffer})
-	r.waiters = append(r.waiters, waiter{index: index, term: r.Raft.GetTerm(), deadline: deadline, isOwnEntry: true, completer: completer})
+	index := r.consensus.Propose(raft.Entry{Kind: entryRetention, Time: r.host.GetWallTime().UnixMilli(), Data: w.Buffer})
+	r.waiters = append(r.waiters, waiter{index: index, term: r.consensus.GetTerm(), deadline: deadline, isOwnEntry: true, completer: completer})
 }
 
 // GetProposedOffset returns the offset of the leader's next append.
@@ -191,10 +207,10 @@ func (r *Replica) GetWaiterCount() int { return len(r.waiters) }
 // ResolveWaiters completes the proposals that the commit index has decided. That holds for a former leader
 // too: its entry either commits under a successor or is replaced.
 func (r *Replica) ResolveWaiters() {
-	commit := r.Raft.GetCommitIndex()
+	commit := r.consensus.GetCommitIndex()
 	for len(r.waiters) > 0 {
 		w := r.waiters[0]
-		term := r.Raft.GetTermAt(min(w.index, commit))
+		term := r.consensus.GetTermAt(min(w.index, commit))
 		if w.index > commit && term <= w.term {
 			return
 		}

@@ -13,8 +13,8 @@ type walBypass struct {
 func (r *Replica) SetWALBypass(isEnabled bool) {
 	b := &r.bypass
 	b.isEnabled = isEnabled
-	r.Raft.SetWALBypass(isEnabled)
-	if skippedBytes := r.Raft.GetSkippedBytes(); skippedBytes != b.skippedBytes {
+	r.consensus.SetWALBypass(isEnabled)
+	if skippedBytes := r.consensus.GetSkippedBytes(); skippedBytes != b.skippedBytes {
 		b.skippedBytes, b.skippedEnd = skippedBytes, r.state.NextOffset
 	}
 	r.holdings.isStale = true

@@ -17,14 +17,14 @@ func (s *State) GetClusterVersion() version.Cluster {
 // GetProposedClusterVersion returns the version under which the leader's next entry will be applied.
 func (r *Replica) GetProposedClusterVersion() version.Cluster { return r.proposedClusterVersion }
 
-// ProposeClusterVersion proposes target unless the leader's log has reached it. It requires Raft.CanPropose.
+// ProposeClusterVersion proposes target unless the leader's log has reached it. It requires CanPropose.
 func (r *Replica) ProposeClusterVersion(target version.Cluster) {
 	if r.proposedClusterVersion >= target {
 		return
 	}
 	var w wire.Writer
 	w.PutUint(uint64(target))
-	r.Raft.Propose(raft.Entry{Kind: entryClusterVersion, Time: r.host.GetWallTime().UnixMilli(), Data: w.Buffer})
+	r.consensus.Propose(raft.Entry{Kind: entryClusterVersion, Time: r.host.GetWallTime().UnixMilli(), Data: w.Buffer})
 	r.proposedClusterVersion = target
 }
 

@@ -16,10 +16,10 @@ func TestStateEncodingChangesWhenTheClusterVersionCommits(t *testing.T) {
 	h.ProposeClusterVersion(version.Cluster3)
 	require.Equal(t, oldEncoding, h.EncodeState())
 
-	lastIndex := h.Raft.GetLastIndex()
+	lastIndex := h.consensus.GetLastIndex()
 	h.NewLeaderEntry(raft.Cause{})
 	h.ProposeClusterVersion(version.Cluster3)
-	require.Equal(t, lastIndex, h.Raft.GetLastIndex(), "a new leader finds the uncommitted entry")
+	require.Equal(t, lastIndex, h.consensus.GetLastIndex(), "a new leader finds the uncommitted entry")
 
 	h.commit()
 	newEncoding := h.EncodeState()

@@ -11,7 +11,7 @@ import (
 
 // markIfOptional follows the application of the batch at index.
 func (r *Replica) markIfOptional(index uint64) {
-	if r.Raft == nil || !r.Raft.IsCopyOptional(index) {
+	if r.consensus == nil || !r.consensus.IsCopyOptional(index) {
 		return
 	}
 	last := &r.recent.batches[len(r.recent.batches)-1]

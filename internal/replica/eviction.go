@@ -69,7 +69,7 @@ func (r *Replica) HandleProducerStoreChange() {
 func (r *Replica) UsesProducerStore() bool { return r.GetProposedClusterVersion() >= version.Cluster3 }
 
 // EvictProducers proposes an eviction that leaves about three quarters of maxCount and maxBytes, if the table is above
-// either. It requires Raft.CanPropose and UsesProducerStore.
+// either. It requires CanPropose and UsesProducerStore.
 func (r *Replica) EvictProducers(maxCount, maxBytes int) {
 	list := r.producers.list
 	limit := min(maxCount, maxBytes/(producerBytes+r.producers.nameBytes/max(len(list), 1)))
@@ -87,14 +87,14 @@ func (r *Replica) EvictProducers(maxCount, maxBytes int) {
 
 // proposeEviction does nothing while the previous eviction is uncommitted.
 func (r *Replica) proposeEviction(bound int64) {
-	if r.proposedEviction.index > r.Raft.GetCommitIndex() {
+	if r.proposedEviction.index > r.consensus.GetCommitIndex() {
 		return
 	}
 	var w wire.Writer
 	w.PutInt(r.state.evictions.count)
 	w.PutInt(bound)
 	entry := raft.Entry{Kind: entryEviction, Data: w.Buffer}
-	entry.Index = r.Raft.Propose(entry)
+	entry.Index = r.consensus.Propose(entry)
 	r.noteProposedEviction(&entry)
 }
 
@@ -116,7 +116,7 @@ func (r *Replica) noteProposedEviction(entry *raft.Entry) {
 
 func (r *Replica) applyEviction(entry *raft.Entry) {
 	number, bound := decodeEviction(entry)
-	isVolatile := r.bypass.isEnabled || r.Raft != nil && r.Raft.IsCopyOptional(entry.Index)
+	isVolatile := r.bypass.isEnabled || r.consensus != nil && r.consensus.IsCopyOptional(entry.Index)
 	r.moveToStore(number, bound, entry.Term, isVolatile)
 }
 
@@ -203,7 +203,7 @@ func (r *Replica) proposeRestore(known *producer) {
 	var w wire.Writer
 	known.encodeWhole(&w)
 	entry := raft.Entry{Kind: entryRestore, Data: w.Buffer}
-	entry.Index = r.Raft.Propose(entry)
+	entry.Index = r.consensus.Propose(entry)
 	r.noteProposedRestore(&entry)
 }
 
@@ -227,7 +227,7 @@ func (r *Replica) applyRestore(entry *raft.Entry) {
 }
 
 // DropProducers proposes to forget the oldest evicted producers that expiry covers, if the store is above maxBytes.
-// now is in Unix milliseconds. It requires Raft.CanPropose.
+// now is in Unix milliseconds. It requires CanPropose.
 func (r *Replica) DropProducers(maxBytes, now int64, expiry Expiry) {
 	status, dropped := r.evicted.GetStatus(), r.state.evictions.dropped
 	if status.StoredBytes <= maxBytes || !status.IsSettled {
@@ -248,7 +248,7 @@ func (r *Replica) DropProducers(maxBytes, now int64, expiry Expiry) {
 	if next != dropped {
 		var w wire.Writer
 		next.Encode(&w)
-		r.Raft.Propose(raft.Entry{Kind: entryDrop, Data: w.Buffer})
+		r.consensus.Propose(raft.Entry{Kind: entryDrop, Data: w.Buffer})
 	}
 }
 

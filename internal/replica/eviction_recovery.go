@@ -49,7 +49,7 @@ func (r *Replica) inheritEvictions(source *Replica) {
 		// Those entries may have evicted any producer, in a newer state than the table has. The store selects the newer.
 		state.bound, state.maxID = r.state.NextOffset, math.MaxInt64
 		for range (len(r.producers.list) + maxEvictionLength - 1) / maxEvictionLength {
-			r.moveToStore(state.count, state.bound, source.Raft.GetLastTerm(), false)
+			r.moveToStore(state.count, state.bound, source.consensus.GetLastTerm(), false)
 		}
 	}
 	if hasLoss {
@@ -58,11 +58,11 @@ func (r *Replica) inheritEvictions(source *Replica) {
 }
 
 // AbandonProducers gives up the gaps of the producer store. It first commits that the evicted producers may continue
-// at a later sequence than the store has. It requires Raft.CanPropose.
+// at a later sequence than the store has. It requires CanPropose.
 func (r *Replica) AbandonProducers(deadline time.Duration, done func(error)) {
 	var w wire.Writer
 	r.state.evictions.dropped.Encode(&w)
-	index := r.Raft.Propose(raft.Entry{Kind: entryDrop, Time: r.host.GetWallTime().UnixMilli(), Data: w.Buffer})
+	index := r.consensus.Propose(raft.Entry{Kind: entryDrop, Time: r.host.GetWallTime().UnixMilli(), Data: w.Buffer})
 	complete := CompleterFunc(func(outcome Outcome) {
 		if outcome.Err == nil {
 			r.evicted.AbandonGaps()
@@ -70,5 +70,5 @@ func (r *Replica) AbandonProducers(deadline time.Duration, done func(error)) {
 		}
 		done(outcome.Err)
 	})
-	r.waiters = append(r.waiters, waiter{index: index, term: r.Raft.GetTerm(), deadline: deadline, isOwnEntry: true, completer: complete})
+	r.waiters = append(r.waiters, waiter{index: index, term: r.consensus.GetTerm(), deadline: deadline, isOwnEntry: true, completer: complete})
 }

@@ -94,7 +94,7 @@ func TestUnwrittenEvictionIsInABaseButNotInACheckpoint(t *testing.T) {
 	h.append(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: &NamedProducer{Name: "truck", Sequence: 5}})
 	h.evictAll()
 	var w wire.Writer
-	h.EncodeBaseWithoutBatches(&w)
+	h.encodeBaseWithoutBatches(&w)
 	restored, err := DecodeBase(h, &wire.Reader{Buffer: w.Buffer})
 	require.NoError(t, err)
 	last, _, err := restored.FindProducer("truck", 0, 0)
@@ -168,7 +168,7 @@ func TestRecoveryPrefersAStoredProducerToTheStateOfATruncatedWAL(t *testing.T) {
 	h, storeHost := newEvictingLeader(t), &testStoreHost{t: t, fs: memfs.New(1)}
 	h.appendKafka(7, 0, 0, 1)
 	var w wire.Writer
-	h.EncodeBase(&w)
+	h.encodeBase(&w)
 	h.appendKafka(7, 0, 1, 1)
 	h.evictAll()
 	storeHost.startStore(h.Replica)

@@ -52,10 +52,10 @@ func (r *Replica) FindPreviousAppend(next *NamedProducer, owner uint64) (previou
 		return previous, true, ErrStaleGroupCount
 	}
 	if version := r.getGroupCountVersion(next.GroupCount); version != r.state.GroupCount {
-		if r.proposedGroupCount.IsBefore(version) && r.Raft.CanPropose() {
+		if r.proposedGroupCount.IsBefore(version) && r.consensus.CanPropose() {
 			var w wire.Writer
 			version.encode(&w)
-			r.Raft.Propose(raft.Entry{Kind: entryGroupCount, Data: w.Buffer})
+			r.consensus.Propose(raft.Entry{Kind: entryGroupCount, Data: w.Buffer})
 			r.proposedGroupCount = version
 		}
 		return previous, false, nil

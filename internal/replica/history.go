@@ -24,7 +24,7 @@ type History struct {
 }
 
 func (r *Replica) getHistory(starts raft.TermStarts) History {
-	history := History{LastIndex: r.Raft.GetCommitIndex(), EndOffset: r.state.NextOffset}
+	history := History{LastIndex: r.consensus.GetCommitIndex(), EndOffset: r.state.NextOffset}
 	for _, start := range starts {
 		term := Term{TermStart: start}
 		for _, change := range r.state.LeaderChanges {
@@ -39,14 +39,14 @@ func (r *Replica) getHistory(starts raft.TermStarts) History {
 
 // GetRecentHistory describes the last few terms of the committed log.
 func (r *Replica) GetRecentHistory() History {
-	starts := r.Raft.GetTermStarts()
+	starts := r.consensus.GetTermStarts()
 	return r.getHistory(starts[max(0, len(starts)-leaderHistoryLength):])
 }
 
 // GetWholeHistory describes the log with its uncommitted entries.
 func (r *Replica) GetWholeHistory() History {
-	history := r.getHistory(r.Raft.GetTermStarts())
-	for _, entry := range r.Raft.GetUncommittedEntries() {
+	history := r.getHistory(r.consensus.GetTermStarts())
+	for _, entry := range r.consensus.GetUncommittedEntries() {
 		history.LastIndex = entry.Index
 		if data := GetBatch(&entry); data != nil {
 			history.EndOffset = data.GetNextOffset()

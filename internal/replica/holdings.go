@@ -18,8 +18,8 @@ type holdings struct {
 }
 
 func (r *Replica) noteCheckpointInstall() {
-	if h := &r.holdings; r.Raft != nil && len(h.gaps) == 0 {
-		h.indexBeforeGap, h.offsetBeforeGap = r.Raft.GetCommitIndex(), r.state.NextOffset
+	if h := &r.holdings; r.consensus != nil && len(h.gaps) == 0 {
+		h.indexBeforeGap, h.offsetBeforeGap = r.consensus.GetCommitIndex(), r.state.NextOffset
 	}
 	r.holdings.isStale = true
 }
@@ -39,9 +39,9 @@ func (r *Replica) RefreshGaps(coverage *segment.Coverage) {
 	h.isStale = false
 	notInMemory := subtractRanges([]segment.Range{{Start: r.state.LogStart, End: r.state.NextOffset}}, r.recent.ranges)
 	h.gaps = subtractRanges(notInMemory, h.coverage.Written)
-	r.Raft.TrimTermStarts(r.state.LogStart)
+	r.consensus.TrimTermStarts(r.state.LogStart)
 	hasDurableRecords := len(subtractRanges(notInMemory, h.coverage.Durable)) == 0
-	r.Raft.SetStatus(raft.Status{
+	r.consensus.SetStatus(raft.Status{
 		IsComplete:       hasDurableRecords && r.evicted.IsComplete() && !r.HasSkippedBatches(),
 		CompactedThrough: max(h.coverage.CompactedThrough, r.state.LogStart),
 		LogStart:         r.state.LogStart,
@@ -82,7 +82,7 @@ func (r *Replica) GetAppliedPoint() (index uint64, offset int64) {
 	offset = max(r.state.LogStart, r.getReadableEnd(r.state.LogStart))
 	switch {
 	case offset == r.state.NextOffset:
-		return r.Raft.GetCommitIndex(), offset
+		return r.consensus.GetCommitIndex(), offset
 	case offset >= h.offsetBeforeGap:
 		return h.indexBeforeGap, offset
 	}

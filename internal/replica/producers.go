@@ -215,7 +215,7 @@ func (p *producer) hasExpired(expiry Expiry) bool {
 }
 
 // ExpireProducers proposes to evict the producers that expiry covers, or to forget them unless UsesProducerStore. It
-// requires Raft.CanPropose.
+// requires CanPropose.
 func (r *Replica) ExpireProducers(expiry Expiry) {
 	var bound int64
 	for _, p := range r.producers.list {
@@ -230,7 +230,7 @@ func (r *Replica) ExpireProducers(expiry Expiry) {
 	default:
 		var w wire.Writer
 		expiry.Encode(&w)
-		r.Raft.Propose(raft.Entry{Kind: entryExpiry, Data: w.Buffer})
+		r.consensus.Propose(raft.Entry{Kind: entryExpiry, Data: w.Buffer})
 	}
 }
 
@@ -269,7 +269,7 @@ func (r *Replica) GetProducerCount() int { return len(r.producers.list) }
 // GetProducerBytes estimates the memory of the producers, a leader's uncommitted ones included.
 func (r *Replica) GetProducerBytes() int {
 	count := len(r.producers.list) + r.evicted.GetStatus().UnwrittenCount
-	if r.Raft.GetRole() == raft.Leader {
+	if r.consensus.GetRole() == raft.Leader {
 		count += len(r.pendingProducers)
 	}
 	return count*producerBytes + r.producers.nameBytes

@@ -54,7 +54,7 @@ func TestGroupCountIsOrderedWithAppendsAndSurvivesABase(t *testing.T) {
 	h.commit()
 
 	var w wire.Writer
-	h.EncodeBase(&w)
+	h.encodeBase(&w)
 	restored, err := DecodeBase(h, &wire.Reader{Buffer: w.Buffer})
 	require.NoError(t, err)
 	require.Equal(t, h.GetState(), restored.GetState())

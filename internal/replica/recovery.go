@@ -14,7 +14,7 @@ func (r *Replica) AdoptStoredRecords() {
 	}
 	coverage, state := r.holdings.coverage, &r.state
 	r.noteUnappliedEntries(state.NextOffset)
-	r.Raft.DiscardUncommitted()
+	r.consensus.DiscardUncommitted()
 	state.NextOffset, state.Digest = coverage.Written[len(coverage.Written)-1].End, coverage.EndDigest
 	state.CompactionPoint, state.PurgePoint = max(state.CompactionPoint, coverage.CompactedThrough), max(state.PurgePoint, coverage.PurgedThrough)
 	r.holdings.isStale = true
@@ -33,7 +33,7 @@ func (r *Replica) isStoreAheadOfLog() bool {
 // hasUncommittedPrefix reports whether the uncommitted entries reach offset with the expected digest.
 func (r *Replica) hasUncommittedPrefix(offset int64, expectedDigest uint64) bool {
 	digest := r.state.Digest
-	for _, entry := range r.Raft.GetUncommittedEntries() {
+	for _, entry := range r.consensus.GetUncommittedEntries() {
 		if data := GetBatch(&entry); data != nil {
 			if digest = data.ExtendDigest(digest); data.GetNextOffset() == offset {
 				return digest == expectedDigest
@@ -47,17 +47,17 @@ func (r *Replica) hasUncommittedPrefix(offset int64, expectedDigest uint64) bool
 // the given node and after knownTerm. r must be discarded. The new replica uses r's segments.
 func (r *Replica) PlanRecovery(host Host, node raft.Member, knownTerm uint64, states ...SharedState) (*Replica, error) {
 	r.AdoptStoredRecords()
-	r.Raft.CommitAll()
+	r.consensus.CommitAll()
 	for _, state := range states {
 		r.mergeState(state)
 	}
-	knownTerm = max(knownTerm, r.Raft.GetTerm())
-	self, checkpoint := r.Raft.PlanRecovery(node.Node, node.Incarnation, knownTerm)
+	knownTerm = max(knownTerm, r.consensus.GetTerm())
+	self, checkpoint := r.consensus.PlanRecovery(node.Node, node.Incarnation, knownTerm)
 	recovered, err := New(host, self, checkpoint)
 	if err != nil {
 		return nil, err
 	}
-	recovered.Raft.SkipTermsAfterRecovery(knownTerm)
+	recovered.consensus.SkipTermsAfterRecovery(knownTerm)
 	recovered.inheritEvictions(r)
 	recovered.recent = r.recent
 	recovered.RewindFlush()
@@ -76,7 +76,7 @@ func (r *Replica) GetBatchesInMemory(offsets segment.Range, maxBytes int) (batch
 		add(committed.Batch)
 	}
 	digest := r.state.Digest
-	for _, entry := range r.Raft.GetUncommittedEntries() {
+	for _, entry := range r.consensus.GetUncommittedEntries() {
 		if data := GetBatch(&entry); data != nil {
 			add(segment.Batch{Data: data, AppendTime: entry.Time, DigestBefore: digest})
 			digest = data.ExtendDigest(digest)

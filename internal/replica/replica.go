@@ -31,8 +31,7 @@ type Host interface {
 
 // Replica belongs to the node's loop.
 type Replica struct {
-	Raft *raft.Group
-
+	consensus *raft.Group
 	host      Host
 	state     State
 	producers producerTable
@@ -58,11 +57,11 @@ type Replica struct {
 // pendingProducerPool recycles the elements of pendingProducers, of which most appends need one.
 var pendingProducerPool = sync.Pool{New: func() any { return new(producer) }}
 
-// New returns the replica self at checkpoint. The caller saves it with EncodeBase before anything else.
+// New returns the replica self at checkpoint. The caller saves it with SaveBase before anything else.
 func New(host Host, self raft.Member, checkpoint *raft.Checkpoint) (*Replica, error) {
 	r := newReplica(host)
 	var err error
-	r.Raft, err = raft.NewGroup(host, r, self, checkpoint)
+	r.consensus, err = raft.NewGroup(host, r, self, checkpoint)
 	return r, err
 }
 
@@ -78,33 +77,6 @@ func NewFirstCheckpoint(membership *raft.Membership) *raft.Checkpoint {
 
 // GetState returns the replicated state at the commit index. The caller does not modify it.
 func (r *Replica) GetState() *State { return &r.state }
-
-// EncodeBase writes everything that the WAL must keep for this replica: the consensus state, and the
-// committed batches and evicted producers that are not durable in the stores.
-func (r *Replica) EncodeBase(w *wire.Writer) {
-	r.recent.encodeUnsynced(w, r.holdings.coverage.Durable, r.state.LogStart)
-	r.Raft.EncodeBase(w)
-	r.evicted.EncodeUnwritten(w)
-}
-
-// EncodeBaseWithoutBatches is EncodeBase as if the store held every committed batch.
-func (r *Replica) EncodeBaseWithoutBatches(w *wire.Writer) {
-	new(recentBatches).encodeUnsynced(w, nil, 0)
-	r.Raft.EncodeBase(w)
-	r.evicted.EncodeUnwritten(w)
-}
-
-// DecodeBase restores a replica from what EncodeBase wrote. Batches alias reader's buffer.
-func DecodeBase(host Host, reader *wire.Reader) (*Replica, error) {
-	r := newReplica(host)
-	r.recent.decode(reader)
-	var err error
-	if r.Raft, err = raft.DecodeBase(host, r, reader); err != nil {
-		return r, err
-	}
-	r.evicted.DecodeUnwritten(reader)
-	return r, reader.Err
-}
 
 // IsWellFormed implements raft.StateMachine. The leader has validated the records themselves.
 func (r *Replica) IsWellFormed(entry *raft.Entry) bool {
@@ -177,7 +149,7 @@ func (r *Replica) NewLeaderEntry(cause raft.Cause) raft.Entry {
 	r.proposedSettings, r.proposedGroupCount = r.state.Settings, r.state.GroupCount
 	r.proposedClusterVersion = r.state.GetClusterVersion()
 	r.proposedEviction = proposedEviction{bound: r.state.evictions.bound}
-	entries := r.Raft.GetUncommittedEntries()
+	entries := r.consensus.GetUncommittedEntries()
 	for i := range entries {
 		switch entry := &entries[i]; entry.Kind {
 		case entrySettings:
@@ -196,7 +168,7 @@ func (r *Replica) NewLeaderEntry(cause raft.Cause) raft.Entry {
 		}
 	}
 	var w wire.Writer
-	w.PutInt(int64(r.Raft.GetSelf().Node))
+	w.PutInt(int64(r.consensus.GetSelf().Node))
 	w.PutString(cause.Reason)
 	w.PutString(cause.Detail)
 	return raft.Entry{Kind: raft.EntryLeader, Time: r.host.GetWallTime().UnixMilli(), Data: w.Buffer}

@@ -25,21 +25,21 @@ type testHost struct {
 	predecessorEndTime int64
 }
 
-func (h *testHost) Now() time.Duration                    { return time.Hour }
-func (h *testHost) GetWallTime() time.Time                { return h.wallTime }
-func (h *testHost) GetJitter(time.Duration) time.Duration { return 0 }
-func (h *testHost) GetLink(ids.Node) *raft.Link           { return &raft.Link{} }
-func (h *testHost) CanFillDisk() bool                     { return true }
-func (h *testHost) GetFitness() raft.Fitness              { return raft.Fit }
-func (h *testHost) GetEpoch() uint64                      { return 1 }
-func (h *testHost) GetCatalogGeneration() uint64          { return h.generation }
-func (h *testHost) ReserveProducerMemory(int) error       { return nil }
-func (h *testHost) GetPredecessorEndTime() int64          { return h.predecessorEndTime }
-func (h *testHost) AdvanceEpoch()                         {}
-func (h *testHost) Send(ids.Node, *raft.Message)          {}
-func (h *testHost) BeginRecord() *wire.Writer             { return &wire.Writer{} }
-func (h *testHost) RequestFlush()                         {}
-func (h *testHost) EndRecord(bool) uint64                 { h.sequence++; return h.sequence }
+func (h *testHost) Now() time.Duration                         { return time.Hour }
+func (h *testHost) GetWallTime() time.Time                     { return h.wallTime }
+func (h *testHost) GetJitter(time.Duration) time.Duration      { return 0 }
+func (h *testHost) GetLink(ids.Node) *raft.Link                { return &raft.Link{} }
+func (h *testHost) CanFillDisk() bool                          { return true }
+func (h *testHost) GetElectionPriority() raft.ElectionPriority { return raft.NormalPriority }
+func (h *testHost) GetEpoch() uint64                           { return 1 }
+func (h *testHost) GetCatalogGeneration() uint64               { return h.generation }
+func (h *testHost) ReserveProducerMemory(int) error            { return nil }
+func (h *testHost) GetPredecessorEndTime() int64               { return h.predecessorEndTime }
+func (h *testHost) AdvanceEpoch()                              {}
+func (h *testHost) Send(ids.Node, *raft.Message)               {}
+func (h *testHost) BeginRecord() *wire.Writer                  { return &wire.Writer{} }
+func (h *testHost) RequestFlush()                              {}
+func (h *testHost) EndRecord(bool) uint64                      { h.sequence++; return h.sequence }
 
 func newLeader(t testing.TB) *testHost {
 	h := &testHost{maxProducers: 100, wallTime: time.UnixMilli(1000)}
@@ -47,16 +47,16 @@ func newLeader(t testing.TB) *testHost {
 	var err error
 	h.Replica, err = New(h, self, NewFirstCheckpoint(&raft.Membership{NextID: 2, Members: []raft.Member{self}}))
 	require.NoError(t, err)
-	h.Raft.Tick(math.MaxInt)
-	h.Raft.HandleSynced(h.sequence)
+	h.consensus.Tick(math.MaxInt)
+	h.consensus.HandleSynced(h.sequence)
 	h.commit()
-	require.True(t, h.Raft.IsEstablishedLeader())
+	require.True(t, h.consensus.IsEstablishedLeader())
 	return h
 }
 
 func (h *testHost) commit() {
-	h.Raft.Flush()
-	h.Raft.HandleSynced(h.sequence)
+	h.consensus.Flush()
+	h.consensus.HandleSynced(h.sequence)
 	h.ResolveWaiters()
 }
 
@@ -72,7 +72,12 @@ func buildBatch(producerID int64, epoch int16, sequence int32, recordCount int) 
 func (h *testHost) start(proposal Proposal) *Outcome {
 	result := &Outcome{BaseOffset: -1}
 	proposal.MaxProducers, proposal.Completer = h.maxProducers, CompleterFunc(func(outcome Outcome) { *result = outcome })
-	h.Append(&proposal, func() bool { return true })
+	switch checked := h.Deduplicate(&proposal); checked.Classification {
+	case NewBatch:
+		h.Propose(&proposal, &checked)
+	case DuplicateBatch, RefusedBatch:
+		h.AnswerUnproposed(&proposal, &checked)
+	}
 	return result
 }
 
@@ -146,7 +151,7 @@ func TestNamedProducerSurvivesABase(t *testing.T) {
 	require.Equal(t, Outcome{BaseOffset: 2}, appendNamed(1, 5, 4))
 
 	var w wire.Writer
-	h.EncodeBase(&w)
+	h.encodeBase(&w)
 	restored, err := DecodeBase(h, &wire.Reader{Buffer: w.Buffer})
 	require.NoError(t, err)
 	producer, offset, err := restored.FindProducer("truck", 0, 0)
@@ -187,7 +192,7 @@ func FuzzBase(f *testing.F) {
 	h := newLeader(f)
 	h.appendKafka(7, 0, 0, 1)
 	var w wire.Writer
-	h.EncodeBase(&w)
+	h.encodeBase(&w)
 	f.Add(w.Buffer)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		decoded, err := DecodeBase(h, &wire.Reader{Buffer: encoded})

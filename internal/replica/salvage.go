@@ -11,7 +11,7 @@ import (
 // batches of skipped entries become a gap. FinishSalvage follows the last record.
 func (r *Replica) SalvageRecord(record *wire.Reader, canSkip bool) error {
 	offset := r.state.NextOffset
-	hasSkipped, err := r.Raft.SalvageRecord(record, canSkip)
+	hasSkipped, err := r.consensus.SalvageRecord(record, canSkip)
 	if hasSkipped {
 		r.hasLostEntries = true
 		r.noteUnappliedEntries(offset)
@@ -22,14 +22,14 @@ func (r *Replica) SalvageRecord(record *wire.Reader, canSkip bool) error {
 // InheritBatches gives a replica that was decoded from a base the committed batches of the WAL records before
 // that base, from which earlier was salvaged: the newest, up to maxBytes. earlier must be discarded.
 func (r *Replica) InheritBatches(earlier *Replica, maxBytes int) {
-	earlier.Raft.CommitAll()
+	earlier.consensus.CommitAll()
 	earlier.FinishSalvage()
 	inherited := earlier.recent.batches
 	for size := earlier.recent.bytes; size > maxBytes; inherited = inherited[1:] {
 		size -= len(inherited[0].Data)
 	}
 	inherited = slices.DeleteFunc(inherited, func(b recentBatch) bool {
-		isCommitted := b.end <= r.state.NextOffset && b.Data.GetLeaderEpoch() == int32(r.Raft.GetTermStarts().GetTermAtOffset(b.start))
+		isCommitted := b.end <= r.state.NextOffset && b.Data.GetLeaderEpoch() == int32(r.consensus.GetTermStarts().GetTermAtOffset(b.start))
 		// Below the purge point, a record could outlive its tombstone.
 		return !isCommitted || b.end <= max(r.state.LogStart, r.state.PurgePoint)
 	})
@@ -39,7 +39,7 @@ func (r *Replica) InheritBatches(earlier *Replica, maxBytes int) {
 // FinishSalvage makes the batches in memory consistent. Of two that overlap, the one that was saved later stays.
 func (r *Replica) FinishSalvage() {
 	if r.hasLostEntries {
-		r.Raft.CommitAll()
+		r.consensus.CommitAll()
 		r.state.Digest = segment.UnknownDigest
 	}
 	var kept []segment.Batch

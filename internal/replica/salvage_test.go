@@ -38,12 +38,12 @@ func TestSalvageDropsEntriesThatALostWriteReplaced(t *testing.T) {
 			data.SetPosition(offset, int32(term))
 			entry.Kind, entry.Data = entryBatch, data
 		}
-		follower.Raft.Step(2, &raft.Message{
-			Kind: raft.MessageAppend, From: 2, To: 1, Term: term, Index: index - 1, LogTerm: follower.Raft.GetTermAt(index - 1),
+		follower.consensus.Step(2, &raft.Message{
+			Kind: raft.MessageAppend, From: 2, To: 1, Term: term, Index: index - 1, LogTerm: follower.consensus.GetTermAt(index - 1),
 			Commit: min(index, 2), Entries: []raft.Entry{entry},
 		})
-		follower.Raft.Flush()
-		require.Equal(t, index, follower.Raft.GetLastIndex())
+		follower.consensus.Flush()
+		require.Equal(t, index, follower.consensus.GetLastIndex())
 	}
 	receiveEntry(1, 1, leaderEntry)
 	for offset := range int64(3) {
@@ -68,8 +68,8 @@ func TestSalvageDropsEntriesThatALostWriteReplaced(t *testing.T) {
 	require.EqualValues(t, 2, salvaged.recent.batches[1].Data.GetLeaderEpoch())
 
 	var base wire.Writer
-	follower.Raft.CommitAll()
-	follower.EncodeBaseWithoutBatches(&base)
+	follower.consensus.CommitAll()
+	follower.encodeBaseWithoutBatches(&base)
 	for maxBytes, expected := range map[int][]segment.Range{1 << 20: {{End: 1}}, 0: nil} {
 		restored, err := DecodeBase(h, &wire.Reader{Buffer: base.Buffer})
 		require.NoError(t, err)

@@ -52,12 +52,12 @@ func (s *Settings) applyEntry(entry *raft.Entry) {
 }
 
 // ProposeSettings proposes settings unless the leader's log has that version or a newer one. They are in
-// effect once GetState has them. It requires Raft.CanPropose.
+// effect once GetState has them. It requires CanPropose.
 func (r *Replica) ProposeSettings(settings Settings) {
 	if r.proposedSettings.Version.IsBefore(settings.Version) {
 		var w wire.Writer
 		settings.encode(&w)
-		r.Raft.Propose(raft.Entry{Kind: entrySettings, Data: w.Buffer})
+		r.consensus.Propose(raft.Entry{Kind: entrySettings, Data: w.Buffer})
 		r.proposedSettings = settings
 	}
 }

@@ -51,7 +51,7 @@ func (r *Replica) EncodeSharedState(request *StateRequest) ([]byte, error) {
 	if r.hasUncommittedPrefix(request.CommitOffset, request.Digest) {
 		sharedEnd = max(sharedEnd, request.CommitOffset)
 	}
-	for _, entry := range r.Raft.GetUncommittedEntries() {
+	for _, entry := range r.consensus.GetUncommittedEntries() {
 		if term, isKnown := request.History.findTermAt(entry.Index); !isKnown || term.Term != entry.Term {
 			// The requester's WAL may have lost the start of the term. The records still fill its gaps.
 			if shared.state.NextOffset >= sharedEnd {

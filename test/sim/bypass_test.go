@@ -32,7 +32,7 @@ func (s *scenario) startBypass(returning *server) *replica.Replica {
 	s.blockBackfill()
 	r := returning.getReplica(dataGroup)
 	s.appendRandomValues(20)
-	s.waitUntil("skipped entries", time.Second, func() bool { return r.Raft.GetSkippedBytes() > 0 })
+	s.waitUntil("skipped entries", time.Second, func() bool { return r.GetSkippedBytes() > 0 })
 	return r
 }
 
@@ -67,12 +67,12 @@ func TestBypassingReplicaIsInStepOnlyOnceItsSegmentsAreSynced(t *testing.T) {
 		returning.kill()
 		returning.config.Experiments.AlternateWALBypass = true // a bypass that outlasts the replica's gap
 		r := s.restartAndRejoin(returning)
-		s.waitUntil("a prompt replica", time.Minute, func() bool { return r.Raft.IsInStep() && !r.IsBypassingWAL() })
+		s.waitUntil("a prompt replica", time.Minute, func() bool { return r.IsInStep() && !r.IsBypassingWAL() })
 		s.waitUntil("a bypass", time.Minute, r.IsBypassingWAL)
 		s.appendRandomValues(20)
-		s.waitUntil("skipped entries", time.Second, func() bool { return r.Raft.GetSkippedBytes() > 0 })
+		s.waitUntil("skipped entries", time.Second, func() bool { return r.GetSkippedBytes() > 0 })
 		s.scheduler.RunFor(20 * time.Millisecond) // saves the checkpoint
-		s.waitUntil("in step", time.Minute, r.Raft.IsInStep)
+		s.waitUntil("in step", time.Minute, r.IsInStep)
 		require.Empty(t, returning.recoverCopyOfDisk()[dataGroup].GetGaps())
 	})
 }

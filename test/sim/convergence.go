@@ -133,7 +133,7 @@ func (s *server) findUnfinishedWork() (problem string) {
 	}
 	p.node.VisitReplicas(func(id ids.Group, r *replica.Replica) {
 		expectedPrefixes = append(expectedPrefixes, fmt.Sprintf("/data-%016x/groups/%d-", s.getIncarnation(), id))
-		if membership := c.getModel(id).membership; c.catalog.Groups[id] == nil || membership != nil && membership.HasRemoved(r.Raft.GetSelf().ID) {
+		if membership := c.getModel(id).membership; c.catalog.Groups[id] == nil || membership != nil && membership.HasRemoved(r.GetSelf().ID) {
 			problem = fmt.Sprintf("keeps a removed replica of group %d", id)
 		}
 	})
@@ -166,13 +166,13 @@ func (c *cluster) findGroupProblem(m *groupModel) string {
 	hasLeader := false
 	for _, member := range m.membership.Members {
 		r := c.getServer(member.Node).getReplica(m.id)
-		if r == nil || r.Raft.GetSelf().ID != member.ID {
+		if r == nil || r.GetSelf().ID != member.ID {
 			return fmt.Sprintf("has no replica for member %+v of %v", member, *m.membership)
 		}
 		coverage, retention := r.GetCoverage(), m.retention
 		switch {
-		case r.Raft.GetCommitIndex() != m.commitIndex || r.Raft.GetLastIndex() != m.commitIndex || len(r.GetGaps()) > 0:
-			return fmt.Sprintf("is not in step on node %d: commit index %d of %d, gaps %v", member.Node, r.Raft.GetCommitIndex(), m.commitIndex, r.GetGaps())
+		case r.GetCommitIndex() != m.commitIndex || r.GetLastIndex() != m.commitIndex || len(r.GetGaps()) > 0:
+			return fmt.Sprintf("is not in step on node %d: commit index %d of %d, gaps %v", member.Node, r.GetCommitIndex(), m.commitIndex, r.GetGaps())
 		case !r.GetProducerStore().IsComplete() || !r.GetProducerStore().GetStatus().IsSettled:
 			return fmt.Sprintf("has incomplete or unverified producer state on node %d: gaps %v", member.Node, r.GetProducerStore().GetGaps())
 		case max(coverage.CompactedThrough, retention.LogStart) < retention.CompactionPoint || max(coverage.PurgedThrough, retention.LogStart) < retention.PurgePoint:
@@ -184,7 +184,7 @@ func (c *cluster) findGroupProblem(m *groupModel) string {
 		case m.id != ids.MetadataGroup:
 			return fmt.Sprintf("has a learner on node %d", member.Node)
 		}
-		hasLeader = hasLeader || r.Raft.GetRole() == raft.Leader
+		hasLeader = hasLeader || r.GetRole() == raft.Leader
 	}
 	placed := c.catalog.Groups[m.id].Voters
 	if slices.Sort(voters); !hasLeader || m.membership.IsJoint() || !slices.Equal(voters, slices.Sorted(slices.Values(placed))) {

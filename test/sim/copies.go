@@ -67,12 +67,12 @@ func (c *cluster) checkGroupCopies(m *groupModel, recovered map[ids.Node]map[ids
 
 // findMissingRanges returns the committed offsets that r, which may be nil, lacks as member.
 func (m *groupModel) findMissingRanges(r *replica.Replica, member raft.Member, areGapsExcused bool) []segment.Range {
-	if r == nil || r.Raft.GetSelf().ID != member.ID {
+	if r == nil || r.GetSelf().ID != member.ID {
 		return []segment.Range{{End: m.getNextOffset()}}
 	}
 	end := r.GetState().NextOffset
 	digest := r.GetState().Digest
-	for _, entry := range r.Raft.GetUncommittedEntries() {
+	for _, entry := range r.GetUncommittedEntries() {
 		if data := replica.GetBatch(&entry); data != nil {
 			if digest = data.ExtendDigest(digest); m.digests[data.GetNextOffset()] != digest {
 				break

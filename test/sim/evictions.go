@@ -54,7 +54,7 @@ func (c *cluster) checkEvictionCopies(m *groupModel, recovered map[ids.Node]map[
 	getGaps := func(member raft.Member) []segment.Range {
 		r, destroyed := recovered[member.Node][m.id], &c.getServer(member.Node).damage
 		isExcused := destroyed.incarnations[member.Incarnation] || destroyed.stores[store{member.Incarnation, m.id}]
-		if r == nil || r.Raft.GetSelf().ID != member.ID || isExcused || m.membership.IsJoint() {
+		if r == nil || r.GetSelf().ID != member.ID || isExcused || m.membership.IsJoint() {
 			return nil
 		}
 		return r.GetProducerStore().GetGaps()

@@ -102,10 +102,10 @@ func TestReplicaIsNotInStepUntilItsLostProducerFileIsReplaced(t *testing.T) {
 		s.scheduler.RunFor(5 * time.Second)
 		r := damaged.getReplica(dataGroup)
 		require.Empty(t, r.GetGaps())
-		require.False(t, r.Raft.IsInStep())
+		require.False(t, r.IsInStep())
 		require.False(t, damaged.process.report.IsReady)
 		s.network.shouldDrop = nil
-		s.waitUntil("the transfer", time.Minute, r.Raft.IsInStep)
+		s.waitUntil("the transfer", time.Minute, r.IsInStep)
 		require.NotEmpty(t, damaged.listProducerFiles())
 	})
 }

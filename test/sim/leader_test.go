@@ -75,7 +75,7 @@ func TestGroupsLeaveADegradedUplinkOnceAndReturnAfterItsRepair(t *testing.T) {
 				}})
 				s.scheduler.RunFor(5 * time.Second)
 				groups := append([]ids.Group{dataGroup}, s.catalog.Topics["more"].Groups...)
-				isLed := func(id ids.Group) bool { return s.leader.getReplica(id).Raft.IsEstablishedLeader() }
+				isLed := func(id ids.Group) bool { return s.leader.getReplica(id).IsEstablishedLeader() }
 				expected := map[ids.Group][]string{}
 				for _, id := range groups {
 					if isLed(id) {

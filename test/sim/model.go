@@ -81,7 +81,7 @@ func (p *process) checkReplicas() {
 	heldBytes, count := 0, 0
 	p.node.VisitReplicas(func(id ids.Group, r *replica.Replica) {
 		// The committed part of the tail shares its batches with the recent ones.
-		heldBytes += max(r.Raft.GetTailBytes(), r.GetRecentBytes()+r.Raft.GetUncommittedBytes())
+		heldBytes += max(r.GetTailBytes(), r.GetRecentBytes()+r.GetUncommittedBytes())
 		// Replicas keep their order. One that was removed in this batch may have committed in it too.
 		for count < len(p.replicas) && p.replicas[count].replica != r {
 			c.checkReplica(&p.replicas[count])
@@ -89,7 +89,7 @@ func (p *process) checkReplicas() {
 		}
 		if count == len(p.replicas) {
 			p.replicas = append(p.replicas, checkedReplica{replica: r, model: c.getModel(id)})
-			if !r.Raft.HasHadLeader() && c.isStaleReplica(id, r) {
+			if !r.HasHadLeader() && c.isStaleReplica(id, r) {
 				c.counts["stale replica returned"]++
 				p.staleReplicas = append(p.staleReplicas, r)
 			}
@@ -121,7 +121,7 @@ type checkedReplica struct {
 }
 
 func (c *cluster) checkReplica(checked *checkedReplica) {
-	group, hadGap := checked.replica.Raft, checked.hadGap
+	group, hadGap := checked.replica, checked.hadGap
 	if checked.hadGap = hasGap(checked.replica); checked.hadGap || hadGap {
 		checked.lastGapTime = c.getTime()
 	}
@@ -144,7 +144,7 @@ func hasGap(r *replica.Replica) bool {
 }
 
 func (c *cluster) recordElection(m *groupModel, r *replica.Replica) {
-	self, term := r.Raft.GetSelf(), r.Raft.GetTerm()
+	self, term := r.GetSelf(), r.GetTerm()
 	election, isKnown := m.elections[term]
 	if !isKnown {
 		m.elections[term] = electionModel{self, c.getTime()}
@@ -155,14 +155,14 @@ func (c *cluster) recordElection(m *groupModel, r *replica.Replica) {
 }
 
 func (c *cluster) checkCommit(m *groupModel, r *replica.Replica) {
-	state, index, self := r.GetState(), r.Raft.GetCommitIndex(), r.Raft.GetSelf().Node
+	state, index, self := r.GetState(), r.GetCommitIndex(), r.GetSelf().Node
 	if index > m.commitIndex {
 		c.extendModel(m, r)
 	}
 	if digest, isBoundary := m.digests[state.NextOffset]; !isBoundary || digest != state.Digest {
 		c.fail(checkAgreement, "node %d has committed other records of group %d below offset %d than the first replica did", self, m.id, state.NextOffset)
 	}
-	actual := commitModel{r.Raft.GetTermAt(index), state.NextOffset, state.Retention, r.Raft.GetCommittedMembership().Index, r.GetProducerCount()}
+	actual := commitModel{r.GetTermAt(index), state.NextOffset, state.Retention, r.GetCommittedMembership().Index, r.GetProducerCount()}
 	if expected, isKnown := m.commits[index]; !isKnown {
 		m.commits[index] = actual
 	} else if actual != expected {
@@ -171,7 +171,7 @@ func (c *cluster) checkCommit(m *groupModel, r *replica.Replica) {
 }
 
 func (c *cluster) extendModel(m *groupModel, r *replica.Replica) {
-	state, membership := r.GetState(), r.Raft.GetCommittedMembership()
+	state, membership := r.GetState(), r.GetCommittedMembership()
 	r.VisitRecent(m.getNextOffset(), func(data batch.Batch) bool {
 		c.recordBatch(m, bytes.Clone(data))
 		c.recordAppendTime(m, convertWallTime(r.GetRecentAppendTime(data.GetBaseOffset())))
@@ -179,7 +179,7 @@ func (c *cluster) extendModel(m *groupModel, r *replica.Replica) {
 	})
 	if state.NextOffset != m.getNextOffset() {
 		c.fail(checkDurability, "node %d has committed group %d through offset %d at index %d, but offset %d was committed at index %d",
-			r.Raft.GetSelf().Node, m.id, state.NextOffset, r.Raft.GetCommitIndex(), m.getNextOffset(), m.commitIndex)
+			r.GetSelf().Node, m.id, state.NextOffset, r.GetCommitIndex(), m.getNextOffset(), m.commitIndex)
 	}
 	if state.Retention != m.retention {
 		c.recordRetention(m, state.Retention)
@@ -189,9 +189,9 @@ func (c *cluster) extendModel(m *groupModel, r *replica.Replica) {
 			m.jointIndex = membership.Index
 			c.counts["joint membership"]++
 		}
-		c.noteTransition(r.Raft.GetSelf().Node)
+		c.noteTransition(r.GetSelf().Node)
 	}
-	m.commitIndex, m.membership = r.Raft.GetCommitIndex(), membership
+	m.commitIndex, m.membership = r.GetCommitIndex(), membership
 	for _, change := range state.LeaderChanges {
 		if len(m.changes) == 0 || change.Term > m.changes[len(m.changes)-1].Term {
 			c.recordLeaderChange(m, change)

@@ -161,9 +161,9 @@ func TestLiveNodeDoesNotConfirmADeposedLeader(t *testing.T) {
 		successor := s.followers[0]
 		s.appendKeys(s.leader, "a")
 		s.scheduler.RunFor(tailExpiry)
-		term := s.leader.getReplica(dataGroup).Raft.GetTerm()
+		term := s.leader.getReplica(dataGroup).GetTerm()
 		s.leader.process.node.TransferLeader(dataGroup, successor.config.ID, true, func(error) {})
-		s.scheduler.RunUntil(func() bool { return successor.getReplica(dataGroup).Raft.GetTerm() > term }, time.Second)
+		s.scheduler.RunUntil(func() bool { return successor.getReplica(dataGroup).GetTerm() > term }, time.Second)
 		// The third node keeps answering the old leader's heartbeats and read rounds.
 		unblock := s.blockRoutes([]route{{successor.config.ID, s.leader.config.ID}})
 		s.appendKeys(successor, "b")

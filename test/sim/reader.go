@@ -55,7 +55,7 @@ type readStart struct {
 func (p *process) captureReadStart(m *groupModel) readStart {
 	start := readStart{time: p.cluster.getTime(), visibleOffset: m.visibleOffset, replica: p.getReplica(m.id)}
 	if start.replica != nil {
-		start.commitIndex = start.replica.Raft.GetCommitIndex()
+		start.commitIndex = start.replica.GetCommitIndex()
 	}
 	return start
 }

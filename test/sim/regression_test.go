@@ -122,7 +122,7 @@ func TestDeposedLeaderAnswersAsAFollower(t *testing.T) {
 		s.appendKeys(s.leader, "a")
 		old, successor := s.leader.process, s.followers[0]
 		old.node.TransferLeader(dataGroup, successor.config.ID, true, func(error) {})
-		s.scheduler.RunUntil(func() bool { return !s.leader.getReplica(dataGroup).Raft.CanPropose() }, time.Second)
+		s.scheduler.RunUntil(func() bool { return !s.leader.getReplica(dataGroup).CanPropose() }, time.Second)
 		s.scheduler.RunFor(100 * time.Microsecond)
 		// The old leader then learns of its successor and gets the read in one batch of tasks.
 		old.loop.Pause()
@@ -178,7 +178,7 @@ func TestNewNodeRegistersThroughAFormerLeader(t *testing.T) {
 // A leader sends term 0 for an entry whose term it has trimmed with the log start.
 func TestFollowerRejectsAnUnknownTermBeyondItsLog(t *testing.T) {
 	runScenario(t, 3, 3, func(s *scenario) {
-		leader, follower := s.leader.getReplica(dataGroup).Raft, s.followers[0].getReplica(dataGroup).Raft
+		leader, follower := s.leader.getReplica(dataGroup), s.followers[0].getReplica(dataGroup)
 		lastIndex := follower.GetLastIndex()
 		s.followers[0].process.loop.Post(func() {
 			follower.Step(s.leader.config.ID, &raft.Message{
@@ -370,7 +370,7 @@ func TestHeartbeatCommitsNoUnverifiedEntry(t *testing.T) {
 		s.waitUntil("a new leader", time.Minute, func() bool { return !s.isLeader(s.leader) && slices.ContainsFunc(s.followers, s.isLeader) })
 		successor := s.awaitLeader()
 		s.appendKeys(successor, "a")
-		leader, deposed := successor.getReplica(dataGroup).Raft, s.leader.getReplica(dataGroup).Raft
+		leader, deposed := successor.getReplica(dataGroup), s.leader.getReplica(dataGroup)
 		commitIndex := deposed.GetCommitIndex()
 		require.Greater(t, deposed.GetLastIndex(), commitIndex)
 		// The leader sends this if a twin of the deposed node has acknowledged its entries.
@@ -416,7 +416,7 @@ func TestStopAnswersALongPollBelowItsMinimum(t *testing.T) {
 			Consistency: node.Local, MinBytes: 1 << 20, MaxBytes: 1 << 20, MaxWait: time.Minute, Groups: []node.GroupRead{{Group: dataGroup, MaxBytes: 1 << 20, Term: node.NoTerm}},
 		}, func() {})
 		s.sendRecord(s.leader, "a", "value")
-		s.scheduler.RunUntil(func() bool { return s.followers[0].getReplica(dataGroup).Raft.GetUncommittedBytes() > 0 }, time.Second)
+		s.scheduler.RunUntil(func() bool { return s.followers[0].getReplica(dataGroup).GetUncommittedBytes() > 0 }, time.Second)
 		// The commit and the stop fall into one batch of tasks.
 		p.loop.Pause()
 		s.scheduler.RunFor(50 * time.Millisecond)

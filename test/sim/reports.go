@@ -39,7 +39,7 @@ func (p *process) sampleReports() {
 
 func (p *process) addReportCounts() {
 	for _, checked := range p.replicas {
-		p.cluster.counts["KiB that bypassed the WAL"] += checked.replica.Raft.GetSkippedBytes() >> 10
+		p.cluster.counts["KiB that bypassed the WAL"] += checked.replica.GetSkippedBytes() >> 10
 	}
 	if p.report == nil {
 		return

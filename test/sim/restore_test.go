@@ -21,7 +21,7 @@ func (s *scenario) suspendLeaderWrite() (sent *appendModel, resume func()) {
 	}
 	resume, sent = s.leader.suspendDisk(), s.sendRecord(s.leader, "a", "value")
 	s.scheduler.RunFor(50 * time.Millisecond)
-	require.Positive(s.t, s.followers[0].getReplica(dataGroup).Raft.GetUncommittedBytes())
+	require.Positive(s.t, s.followers[0].getReplica(dataGroup).GetUncommittedBytes())
 	return sent, resume
 }
 
@@ -103,7 +103,7 @@ func TestRestartedMajorityDoesNotWaitForALostLongerLog(t *testing.T) {
 		s.restartAllServers(resume)
 		s.network.shouldDrop = func(_ route, lane transport.Lane) bool { return lane == transport.Live }
 		s.scheduler.RunFor(500 * time.Millisecond)
-		require.True(t, s.leader.getReplica(dataGroup).Raft.HasVoteFloor())
+		require.True(t, s.leader.getReplica(dataGroup).HasVoteFloor())
 		s.followers[0].cutPower()
 		s.network.shouldDrop = nil
 		failureTime := s.getTime()
@@ -139,7 +139,7 @@ func (s *scenario) contradictConfirmedTwin(restartedServers []*server) {
 	s.scheduler.RunFor(witnessDuration)
 	s.appendKeys(s.awaitLeader(), "a")
 	s.scheduler.RunFor(100 * time.Millisecond)
-	require.Equal(s.t, s.getDataModel().commitIndex, s.faults.twin.getReplica(dataGroup).Raft.GetLastIndex())
+	require.Equal(s.t, s.getDataModel().commitIndex, s.faults.twin.getReplica(dataGroup).GetLastIndex())
 	for _, restarted := range restartedServers {
 		restarted.kill()
 		restarted.start()

@@ -148,7 +148,7 @@ func (c *cluster) logReplicas() {
 func (c *cluster) logReplica(s *server, id ids.Group) {
 	if r := s.getReplica(id); r != nil {
 		c.logEvent("  node %d: replica %d, role %d, term %d, leader %d, commit index %d, last index %d of term %d, gaps %v, membership %v, coverage %+v",
-			s.config.ID, r.Raft.GetSelf().ID, r.Raft.GetRole(), r.Raft.GetTerm(), r.Raft.GetLeader(), r.Raft.GetCommitIndex(), r.Raft.GetLastIndex(), r.Raft.GetLastTerm(),
-			r.GetGaps(), *r.Raft.GetMembership(), *r.GetCoverage())
+			s.config.ID, r.GetSelf().ID, r.GetRole(), r.GetTerm(), r.GetLeader(), r.GetCommitIndex(), r.GetLastIndex(), r.GetLastTerm(),
+			r.GetGaps(), *r.GetMembership(), *r.GetCoverage())
 	}
 }

@@ -78,7 +78,7 @@ func (c *cluster) countLeaders() (count int) {
 	for _, s := range c.servers {
 		if s.process != nil {
 			s.process.node.VisitReplicas(func(_ ids.Group, r *replica.Replica) {
-				if r.Raft.IsEstablishedLeader() {
+				if r.IsEstablishedLeader() {
 					count++
 				}
 			})

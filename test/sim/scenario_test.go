@@ -71,7 +71,7 @@ func (s *scenario) getDataModel() *groupModel { return s.getModel(dataGroup) }
 func (s *scenario) awaitLeader() (leader *server) {
 	s.waitUntil("a leader", time.Minute, func() bool {
 		for _, candidate := range s.servers {
-			if r := candidate.getReplica(dataGroup); r != nil && r.Raft.IsEstablishedLeader() {
+			if r := candidate.getReplica(dataGroup); r != nil && r.IsEstablishedLeader() {
 				leader = candidate
 			}
 		}
@@ -109,7 +109,7 @@ func (s *scenario) restartAndRejoin(returning *server) *replica.Replica {
 	s.scheduler.RunFor(tailExpiry)
 	returning.start()
 	s.waitUntil("a rejoin", 10*time.Second, func() bool {
-		return returning.getReplica(dataGroup).Raft.GetCommitIndex() == s.getDataModel().commitIndex
+		return returning.getReplica(dataGroup).GetCommitIndex() == s.getDataModel().commitIndex
 	})
 	s.scheduler.RunFor(100 * time.Millisecond)
 	return returning.getReplica(dataGroup)
@@ -136,5 +136,5 @@ func (s *scenario) compactEverything() {
 }
 
 func (s *scenario) isLeader(candidate *server) bool {
-	return candidate.getReplica(dataGroup).Raft.GetRole() == raft.Leader
+	return candidate.getReplica(dataGroup).GetRole() == raft.Leader
 }

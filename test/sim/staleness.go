@@ -12,14 +12,14 @@ import (
 // isStaleReplica reports that r was removed from its group, or that its topic's name may be in use again, and that
 // no deposed leader can still tell r otherwise.
 func (c *cluster) isStaleReplica(id ids.Group, r *replica.Replica) bool {
-	self, membership := r.Raft.GetSelf().ID, c.getModel(id).membership
+	self, membership := r.GetSelf().ID, c.getModel(id).membership
 	isDeleted := c.catalog.IsDeleted(id) && len(c.catalog.ListDeletions()) == 0
 	if !isDeleted && (membership == nil || !membership.HasRemoved(self)) {
 		return false
 	}
 	return c.faults.twin == nil && !slices.ContainsFunc(c.servers, func(s *server) bool {
 		other := s.getReplica(id)
-		return other != nil && other.Raft.GetRole() != raft.Follower && !other.Raft.GetMembership().HasRemoved(self)
+		return other != nil && other.GetRole() != raft.Follower && !other.GetMembership().HasRemoved(self)
 	})
 }
 
@@ -30,7 +30,7 @@ func (p *process) checkReadSource(id ids.Group, source *replica.Replica) {
 		return
 	}
 	// The survivor of a majority of lost disks has nobody to ask.
-	if source.Raft.GetMembership().HasQuorum(func(member raft.Member) bool {
+	if source.GetMembership().HasQuorum(func(member raft.Member) bool {
 		registered := c.catalog.Nodes[member.Node]
 		isLost := c.getServer(member.Node).damage.incarnations[member.Incarnation]
 		return !isLost && registered != nil && registered.Incarnation == member.Incarnation

@@ -41,7 +41,7 @@ func TestRemovedReplicaServesNoBackfillAndNoRead(t *testing.T) {
 		s.waitUntil("a purged tombstone", time.Minute, func() bool { return m.retention.PurgePoint == m.getNextOffset() })
 		s.scheduler.RunFor(10 * time.Second)
 
-		if s.leader = s.awaitLeader(); s.leader.getReplica(ids.MetadataGroup).Raft.IsEstablishedLeader() {
+		if s.leader = s.awaitLeader(); s.leader.getReplica(ids.MetadataGroup).IsEstablishedLeader() {
 			s.awaitCall("a transfer", func(done func(error)) {
 				s.leader.process.node.TransferLeader(ids.MetadataGroup, ids.NoNode, true, done)
 			})
@@ -55,7 +55,7 @@ func TestRemovedReplicaServesNoBackfillAndNoRead(t *testing.T) {
 		setReplicaCount(5)
 		s.scheduler.RunFor(20 * time.Second)
 		require.Len(t, m.membership.Members, 5)
-		require.True(t, m.membership.HasRemoved(stale.getReplica(dataGroup).Raft.GetSelf().ID))
+		require.True(t, m.membership.HasRemoved(stale.getReplica(dataGroup).GetSelf().ID))
 		reconnect() // convergence compares the content of all replicas
 	})
 }

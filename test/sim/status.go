@@ -45,8 +45,8 @@ func (p *process) checkStallsAreReported(report *node.Report) {
 	}
 	p.stallModel = stallModel{c.getTime(), map[ids.Group]stall{}}
 	p.node.VisitReplicas(func(id ids.Group, r *replica.Replica) {
-		current := stall{commitIndex: r.Raft.GetCommitIndex()}
-		if r.Raft.GetRole() != raft.Leader || r.Raft.GetLastIndex() == current.commitIndex {
+		current := stall{commitIndex: r.GetCommitIndex()}
+		if r.GetRole() != raft.Leader || r.GetLastIndex() == current.commitIndex {
 			return
 		}
 		if earlier := previous.stalls[id]; earlier.commitIndex == current.commitIndex {

@@ -21,7 +21,7 @@ func TestDeletionIsNotConfirmedWhileAGroupCanCommit(t *testing.T) {
 		heal := s.isolateServers(s.leader, s.followers[0])
 		s.scheduler.RunFor(3 * time.Second)
 		err := s.executeOn(metadataLeader, deleteCommand)
-		require.True(t, s.awaitLeader().getReplica(dataGroup).Raft.CanPropose())
+		require.True(t, s.awaitLeader().getReplica(dataGroup).CanPropose())
 		require.ErrorIs(t, err, node.ErrOutcomeUnknown)
 		require.ErrorContains(t, err, "is deleted, but nodes")
 
