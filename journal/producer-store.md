@@ -43,8 +43,20 @@ One run each on a shared, loaded 32-core machine, so the times are upper bounds.
 The largest table, 4,096 producers with 5 appends each, takes 1.8 ms to encode and 4.3 ms to decode
 (`BenchmarkFullTable`).
 
+The worst case is one group with 40,000 uniformly active producers, so that about nine appends in ten need the disk.
+Three local nodes, `pacelog bench --rate 5000 --record-bytes 200 --keys 40000 --producers 40000 --clients 200 --skew 0`,
+in alternating runs of 30 s:
+
+| Build | p50, ms | p99, ms |
+|---|---|---|
+| 3d63ece, all producers in memory | 1.3 / 1.8 / 1.3 | 7.5 / 15.0 / 2.6 |
+| With the store | 1.8 / 1.7 / 1.8 | 4.4 / 4.7 / 5.0 |
+
 ## What failed
 
+- Lookups beyond the 64 that run at once were first left for their callers to repeat, which held appends do one at a
+  time. One run of the worst case then had a p99 of 61 ms around a 55 ms stall. They are queued now. The host was also
+  busier in that run, so the queue's own gain is not isolated.
 - A read that fails with EIO was first treated as damage. The simulator's transient errors then deleted intact files in
   4 of 600 seeds. Only a wrong checksum, a short file or a missing one is damage now.
 - With a 1 s expiry, the simulator's new retries of finished appends found duplicates in runs that had not finalized the
@@ -53,6 +65,6 @@ The largest table, 4,096 producers with 5 appends each, takes 1.8 ms to encode a
 ## Costs
 
 - A group with more active producers than its table holds pays a read on the leader and a restore entry for many
-  appends. Such a workload has not been measured.
+  appends.
 - A transfer copies whole files, so a short absence can cost a large merged file. It is paced by the disks' schedulers
   and 256 KiB in flight per node, not by the catch-up pacer.

@@ -35,6 +35,7 @@ type Budget struct {
 
 	filterBytes   int
 	lookupCount   int
+	queuedLookups []func()
 	transferCount int
 	mergeCount    int
 }

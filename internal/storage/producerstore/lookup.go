@@ -17,8 +17,9 @@ var (
 )
 
 const (
-	// maxRunningLookups bounds the reads of a node. Further callers ask again.
+	// maxRunningLookups bounds the reads of a node, and maxQueuedLookups those that wait. Further callers ask again.
 	maxRunningLookups = 64
+	maxQueuedLookups  = 1 << 14
 	// lookupRetention is how long a result waits for its caller. With the rate of the disk, it bounds the results.
 	lookupRetention = 2 * time.Second
 )
@@ -60,7 +61,7 @@ func (s *Store) findNewest(key Key) (*Record, error) {
 	if len(candidates) == 0 {
 		return newest, nil
 	}
-	if s.budget.lookupCount < maxRunningLookups && s.host.Now() >= s.lookupRetryTime {
+	if len(s.budget.queuedLookups) < maxQueuedLookups && s.host.Now() >= s.lookupRetryTime {
 		s.startLookup(target, newest, candidates)
 	}
 	return nil, ErrLoading
@@ -84,8 +85,7 @@ func (e *eviction) findRecord(key Key) *Record {
 func (s *Store) startLookup(target Record, newest *Record, candidates []header) {
 	started := &lookup{}
 	s.lookups[target.Key] = started
-	s.budget.lookupCount++
-	s.host.StartJob(s.newJob(iosched.ColdRead, 2*len(candidates)*blockBytes, func(d *directory) error {
+	job := s.newJob(iosched.ColdRead, 2*len(candidates)*blockBytes, func(d *directory) error {
 		for _, candidate := range candidates {
 			found, err := d.findRecord(candidate, target)
 			if err != nil {
@@ -95,7 +95,7 @@ func (s *Store) startLookup(target Record, newest *Record, candidates []header) 
 		}
 		return nil
 	}, func(err error) {
-		if s.budget.lookupCount--; s.isClosed {
+		if s.budget.finishLookup(); s.isClosed {
 			return
 		}
 		started.record, started.endTime = newest, s.host.Now()
@@ -104,7 +104,27 @@ func (s *Store) startLookup(target Record, newest *Record, candidates []header) 
 			s.lookupRetryTime = s.host.Now() + s.handleError(err)
 		}
 		s.host.HandleChange()
-	}))
+	})
+	s.budget.queuedLookups = append(s.budget.queuedLookups, func() {
+		if !s.isClosed {
+			s.budget.lookupCount++
+			s.host.StartJob(job)
+		}
+	})
+	s.budget.startLookups()
+}
+
+func (b *Budget) startLookups() {
+	for b.lookupCount < maxRunningLookups && len(b.queuedLookups) > 0 {
+		start := b.queuedLookups[0]
+		b.queuedLookups[0], b.queuedLookups = nil, b.queuedLookups[1:]
+		start()
+	}
+}
+
+func (b *Budget) finishLookup() {
+	b.lookupCount--
+	b.startLookups()
 }
 
 func (s *Store) expireLookups() {

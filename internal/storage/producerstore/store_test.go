@@ -95,7 +95,8 @@ func (r *testReplica) restartAfterPowerLoss() {
 	previous := r.Store
 	previous.EncodeUnwritten(&base)
 	previous.Close()
-	require.Equal(r.t, Budget{MaxFilterBytes: r.nodeBudget.MaxFilterBytes}, r.nodeBudget)
+	b := &r.nodeBudget
+	require.Zero(r.t, [...]int{b.filterBytes, b.lookupCount, b.transferCount, b.mergeCount})
 	r.fs.PowerCycle()
 	r.Store = &Store{}
 	r.SetCommitted(previous.evictionCount, previous.dropped)
@@ -194,6 +195,20 @@ func TestEvictionInvalidatesARunningAndAFinishedLookup(t *testing.T) {
 		r.scheduler.RunFor(delay)
 		m.evictKeys([]int{0}, r)
 		m.requireEqual(r)
+	}
+}
+
+func TestLookupsBeyondTheRunningLimitStartByThemselves(t *testing.T) {
+	r, m := newTestReplicas(t, 1, 1)[0], newModel(3*maxRunningLookups)
+	m.evictRandomKeys(m.keyCount, r)
+	r.waitUntilSettled()
+	for _, expected := range []error{ErrLoading, nil} {
+		for index := range m.keyCount {
+			_, err := r.FindRecord(newKey(index))
+			require.Equal(t, expected, err)
+		}
+		require.LessOrEqual(t, r.nodeBudget.lookupCount, maxRunningLookups)
+		r.scheduler.RunFor(time.Second)
 	}
 }
 
