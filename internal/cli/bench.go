@@ -22,7 +22,6 @@ type benchFlags struct {
 	config        loadgen.Config
 	driver        kafkadriver.Config
 	workload      loadgen.Workload
-	payload       *choice
 	duration      time.Duration
 	startTime     string
 	rateChanges   []string
@@ -44,14 +43,16 @@ The records stay in the topic. Ctrl-C ends the load early and still verifies.`,
   pacelog bench fleet --payload random --producers 16 --batch-records 100 --json`,
 		Args: requireArguments("TOPIC"),
 	}
-	b := &benchFlags{payload: newChoice(string(loadgen.Telemetry), string(loadgen.Random))}
+	b := &benchFlags{}
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.Float64Var(&b.workload.Rate, "rate", 1000, "records per second, over all processes")
 	flags.DurationVar(&b.duration, "duration", 30*time.Second, "length of the load")
 	flags.StringSliceVar(&b.rateChanges, "rate-change", nil, "`TIME=RATE` pairs, such as 30s=90000")
-	flags.Var(b.payload, "payload", "vehicle telemetry JSON or random bytes")
-	flags.IntVar(&b.workload.RecordBytes, "record-bytes", 1000, "size of a record's value")
+	flags.StringVar((*string)(&b.workload.Payload), "payload", string(loadgen.Telemetry),
+		"`kind` of values: telemetry (vehicle JSON), random, or file:PATH with one per line")
+	flags.BoolVar(&b.workload.RepeatFile, "repeat-file", false, "let a group receive the payload file more than once")
+	flags.IntVar(&b.workload.RecordBytes, "record-bytes", 1000, "size of a generated value")
 	flags.IntVar(&b.workload.RecordsPerBatch, "batch-records", 1, "records per batch")
 	flags.IntVar(&b.workload.KeyCount, "keys", 0, "number of keys (default 20 per group)")
 	b.workload.Skew = flags.Float64("skew", 0.8, "Zipf exponent of key popularity; 0 is uniform")
@@ -102,7 +103,7 @@ func (b *benchFlags) load() (err error) {
 		}
 		b.workload.RateChanges = append(b.workload.RateChanges, loadgen.RateChange{At: at, Rate: rate})
 	}
-	b.workload.Name, b.workload.Payload = loadgen.DefaultWorkloadName, loadgen.Payload(b.payload.value)
+	b.workload.Name = loadgen.DefaultWorkloadName
 	b.config.Workloads = []loadgen.Workload{b.workload}
 	if b.subset != nil {
 		b.config.Selections = []loadgen.Selection{{Name: "subset", Groups: b.subset}}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -17,10 +18,10 @@ const LatencyTarget = 50 * time.Millisecond
 // DefaultWorkloadName names a workload that has no name.
 const DefaultWorkloadName = "fleet"
 
-// Payload is a kind of record value.
+// Payload is a kind of generated record value, or "file:" followed by the path of a file of records.
 type Payload string
 
-// The payloads.
+// The generated payloads.
 const (
 	Telemetry Payload = "telemetry"
 	Random    Payload = "random"
@@ -56,11 +57,16 @@ type Workload struct {
 	// SharesClients makes the workload use the clients of the first workload instead of its own.
 	SharesClients   bool    `yaml:"shares_clients"`
 	Payload         Payload `yaml:"payload"`
-	RecordBytes     int     `yaml:"record_bytes"`      // size of a value, default 1000
+	RecordBytes     int     `yaml:"record_bytes"`      // size of a value, default 1000; the mean of a payload file
 	RecordsPerBatch int     `yaml:"records_per_batch"` // default 1
 	// MaxPendingBytes bounds the values that wait for an outcome, default 256 MiB. Past it, scheduled
 	// appends are shed and count as failed.
 	MaxPendingBytes int64 `yaml:"max_pending_bytes"`
+	// RepeatFile lets a group that has received every record of a payload file receive them again. Otherwise
+	// that ends the run with an error, because repeated records overstate compression.
+	RepeatFile bool `yaml:"repeat_file"`
+
+	file *payloadFile // set by LoadPayload
 }
 
 // Selection names a part of the traffic that gets its own latency series.
@@ -119,6 +125,9 @@ func (c Config) withDefaults(groupCount int) (Config, error) {
 	for index := range c.Workloads {
 		workload := &c.Workloads[index]
 		workload.SetDefaults(groupCount)
+		if err := workload.LoadPayload(); err != nil {
+			return c, err
+		}
 		if names[workload.Name] {
 			return c, fmt.Errorf("workload name %q is used twice", workload.Name)
 		}
@@ -159,7 +168,20 @@ func (w *Workload) SetDefaults(groupCount int) {
 	w.MaxPendingBytes = cmp.Or(w.MaxPendingBytes, 256<<20)
 }
 
-// Validate checks a workload whose defaults are set.
+// LoadPayload reads the file that Payload names, if any, and sets RecordBytes to the mean size of its values.
+func (w *Workload) LoadPayload() (err error) {
+	path, isFile := strings.CutPrefix(string(w.Payload), filePayloadPrefix)
+	if !isFile || w.file != nil {
+		return nil
+	}
+	if w.file, err = readPayloadFile(path); err != nil {
+		return fmt.Errorf("payload %q: %w", w.Payload, err)
+	}
+	w.RecordBytes = w.file.getMeanValueBytes()
+	return nil
+}
+
+// Validate checks a workload after SetDefaults and LoadPayload.
 func (w *Workload) Validate(groupCount int) error {
 	err := errors.Join(validateGroups(w.Groups, groupCount), validateRate(w.Rate))
 	for _, change := range w.RateChanges {
@@ -167,8 +189,11 @@ func (w *Workload) Validate(groupCount int) error {
 	}
 	switch {
 	case err != nil:
-	case w.Payload != Telemetry && w.Payload != Random:
-		err = fmt.Errorf("payload %q is neither %q nor %q", w.Payload, Telemetry, Random)
+	case w.file == nil && w.Payload != Telemetry && w.Payload != Random:
+		err = fmt.Errorf("payload %q is not %s, %s or %sPATH", w.Payload, Telemetry, Random, filePayloadPrefix)
+	case w.file != nil && w.RepeatFile && !w.file.isRepeatable():
+		err = fmt.Errorf("payload %q cannot repeat: its values must be all JSON objects or all protobuf messages, "+
+			"without repetition numbers", w.Payload)
 	case w.KeyCount < 1 || w.KeyCount > maxKeyCount:
 		err = fmt.Errorf("key count %d is outside 1 to %d", w.KeyCount, maxKeyCount)
 	case w.ProducerCount < 1 || w.ProducerCount > w.KeyCount:
@@ -177,7 +202,7 @@ func (w *Workload) Validate(groupCount int) error {
 		err = fmt.Errorf("client count %d is below 1", w.ClientCount)
 	case !(*w.Skew >= 0 && *w.Skew <= 10):
 		err = fmt.Errorf("skew %v is outside 0 to 10", *w.Skew)
-	case w.RecordBytes <= stampBytes || w.RecordBytes > maxBatchBytes:
+	case (w.file == nil && w.RecordBytes <= stampBytes) || w.RecordBytes > maxBatchBytes:
 		err = fmt.Errorf("record size %d is outside %d to %d bytes", w.RecordBytes, stampBytes+1, maxBatchBytes)
 	case w.RecordsPerBatch < 1 || int64(w.RecordsPerBatch) > min(maxBatchBytes, w.MaxPendingBytes)/int64(w.RecordBytes):
 		err = fmt.Errorf("a batch of %d records of %d bytes is outside 1 to %d bytes",

@@ -84,12 +84,12 @@ func (c *consumer) stop() {
 func (r *Runner) startTails(ctx context.Context) {
 	for index := range r.config.TailCount {
 		r.tails = append(r.tails, r.startConsumer(ctx, r.startOffsets, func(group int, offset int64, record Record) {
-			identity, isIntact, ok := parseStamp(record.Value)
-			if ok && isIntact && identity.run == r.run && identity.scheduled > 0 {
-				r.recorder.recordDelivery(identity.scheduled, r.GetElapsed())
+			identified := r.identifyRecord(group, record)
+			if identified.isOwn && identified.isIntact && identified.scheduled > 0 {
+				r.recorder.recordDelivery(identified.scheduled, r.GetElapsed())
 			}
 			if index == 0 && r.verifier != nil {
-				r.verifier.recordRead(tailPass, group, offset, record)
+				r.verifier.recordRead(tailPass, group, offset, identified)
 			}
 		}))
 	}
@@ -153,7 +153,7 @@ func (r *Runner) finishReads(ctx context.Context) error {
 		return err
 	}
 	final := r.startConsumer(ctx, r.startOffsets, func(group int, offset int64, record Record) {
-		r.verifier.recordRead(finalPass, group, offset, record)
+		r.verifier.recordRead(finalPass, group, offset, r.identifyRecord(group, record))
 	})
 	if err := final.stopAt(ctx, endOffsets, r.config.ReadTimeout); err != nil {
 		return fmt.Errorf("final read: %w", err)

@@ -53,7 +53,8 @@ const (
 	Uncertain                // possibly written
 )
 
-// Append is a batch of records of one key. It is recycled by Acknowledge and Fail.
+// Append is a batch of records of one workload key; a payload file replaces the records' own keys. It is recycled
+// by Acknowledge and Fail.
 type Append struct {
 	Stream   int // index into the argument of Prepare
 	Group    int

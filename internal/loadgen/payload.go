@@ -3,6 +3,7 @@ package loadgen
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"time"
 
@@ -176,19 +177,28 @@ func (w *Workload) GetCompressionRatio() (float64, error) {
 	if err != nil {
 		return 0, err
 	}
+	sample, compressedBytes := w.buildSample(blockCount*blockBytes), 0
+	for block := range slices.Chunk(sample, blockBytes) {
+		compressedBytes += len(encoder.EncodeAll(block, nil))
+	}
+	return max(float64(len(sample))/float64(compressedBytes), 1), nil
+}
+
+// buildSample returns about byteCount bytes of one group's keys and values, or fewer if the payload file ends.
+func (w *Workload) buildSample(byteCount int) (sample []byte) {
+	if w.file != nil {
+		for index := 0; index < len(w.file.records) && len(sample) < byteCount; index++ {
+			record := w.file.records[index]
+			sample = append(append(sample, w.file.keys[record.keyIndex]...), record.value...)
+		}
+		return sample
+	}
 	random := rand.NewPCG(1, 2)
 	keysPerGroup := uint64(max(w.KeyCount/len(w.Groups), 1))
-	var identity stamp
-	var block, compressed []byte
-	rawBytes, compressedBytes := 0, 0
-	for range blockCount {
-		for block = block[:0]; len(block) < blockBytes; identity.id.sequence++ {
-			identity.id.key = int(random.Uint64() % keysPerGroup)
-			identity.scheduled += time.Duration(random.Uint64() % uint64(13*time.Millisecond))
-			block = appendValue(appendKey(block, w, 0, identity.id), w, identity, time.Unix(1.8e9, 0).Add(identity.scheduled), random)
-		}
-		compressed = encoder.EncodeAll(block, compressed[:0])
-		rawBytes, compressedBytes = rawBytes+len(block), compressedBytes+len(compressed)
+	for identity := (stamp{}); len(sample) < byteCount; identity.id.sequence++ {
+		identity.id.key = int(random.Uint64() % keysPerGroup)
+		identity.scheduled += time.Duration(random.Uint64() % uint64(13*time.Millisecond))
+		sample = appendValue(appendKey(sample, w, 0, identity.id), w, identity, time.Unix(1.8e9, 0).Add(identity.scheduled), random)
 	}
-	return max(float64(rawBytes)/float64(compressedBytes), 1), nil
+	return sample
 }

@@ -32,7 +32,10 @@ type Runner struct {
 	startOffsets []int64
 	sources      []*source
 	recorder     *recorder
-	verifier     *verifier // nil unless config.Verify
+	verifier     *verifier      // nil unless config.Verify
+	fileCursors  []*fileCursors // by workload; nil for a generated payload
+	// exhaustion is the error of the first group that reached the end of a payload file.
+	exhaustion atomic.Pointer[error]
 
 	generators    sync.WaitGroup
 	rateTimers    []*time.Timer
@@ -65,6 +68,7 @@ func Start(ctx context.Context, driver Driver, config Config) (*Runner, error) {
 	config.Seed = cmp.Or(config.Seed, rand.Uint64())
 	r := &Runner{config: config, driver: driver, run: rand.Uint32()}
 	r.stopTime.Store(math.MaxInt64)
+	r.fileCursors = newFileCursors(config.Workloads, r.run, driver.GetGroupCount())
 	for index := range config.Workloads {
 		r.sources = append(r.sources, newSource(r, index, r.getGeneratorCount(&config.Workloads[index])))
 	}
@@ -85,7 +89,7 @@ func Start(ctx context.Context, driver Driver, config Config) (*Runner, error) {
 	}
 	r.recorder = newRecorder(&r.config, driver.GetGroupCount())
 	if config.Verify {
-		r.verifier = newVerifier(&r.config, r.run, r.startOffsets)
+		r.verifier = newVerifier(&r.config, r.run, r.startOffsets, r.fileCursors)
 	}
 	if err := r.startGenerators(); err != nil {
 		r.StopAt(0)
@@ -190,7 +194,19 @@ func (r *Runner) WaitUntil(ctx context.Context, elapsed time.Duration) bool {
 
 // StopAt ends the schedule at a time since the start, unless it already ends earlier.
 func (r *Runner) StopAt(elapsed time.Duration) {
-	r.stopTime.Store(min(r.stopTime.Load(), int64(elapsed)))
+	for {
+		previous := r.stopTime.Load()
+		if r.stopTime.CompareAndSwap(previous, min(previous, int64(elapsed))) {
+			return
+		}
+	}
+}
+
+func (r *Runner) getExhaustionError() error {
+	if err := r.exhaustion.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 func (r *Runner) findSource(workload string) (*source, error) {
@@ -230,7 +246,7 @@ func (r *Runner) Preload(ctx context.Context, workload string, valueBytes int64)
 		return fmt.Errorf("preload: %d records failed", failedCount)
 	}
 	_, err = r.waitForTails(ctx)
-	return err
+	return cmp.Or(err, r.getExhaustionError())
 }
 
 // waitForProgress polls getRemaining until it returns 0. It returns false if ctx ends, or if the value
@@ -275,8 +291,8 @@ func (r *Runner) GetResult() *Result {
 // GetWindow returns one window of all traffic so far, which costs far less than GetResult.
 func (r *Runner) GetWindow(index int) *Distribution { return r.recorder.series[0].getWindow(index) }
 
-// Finish drains the run and verifies it. An error means that the verification could not be completed;
-// the result is valid even then.
+// Finish drains the run and verifies it. An error means that the verification could not be completed, or
+// that the end of a payload file stopped the load; the result is valid even then.
 func (r *Runner) Finish(ctx context.Context) (*Result, error) {
 	r.Drain(ctx)
 	if r.verifier != nil {
@@ -287,5 +303,5 @@ func (r *Runner) Finish(ctx context.Context) (*Result, error) {
 	if r.verifier != nil && err == nil {
 		result.Verification = r.verifier.getVerification(len(r.tails) > 0)
 	}
-	return result, err
+	return result, cmp.Or(err, r.getExhaustionError())
 }

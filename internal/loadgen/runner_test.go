@@ -172,11 +172,9 @@ func TestVerifierFindsViolations(t *testing.T) {
 func TestVerifierRequiresDeliveredRecordsToStay(t *testing.T) {
 	config, err := Config{Workloads: []Workload{{KeyCount: 1}}}.withDefaults(1)
 	require.NoError(t, err)
-	v := newVerifier(&config, 7, []int64{0})
-	v.recordSend(recordID{}, 1)
-	value := make([]byte, 100)
-	stamp{run: 7}.write(value)
-	v.recordRead(tailPass, 0, 0, Record{Value: value})
+	v := newVerifier(&config, 7, []int64{0}, make([]*fileCursors, 1))
+	v.recordSend(recordID{}, 1, 0)
+	v.recordRead(tailPass, 0, 0, identifiedRecord{isOwn: true, isIntact: true})
 	require.Equal(t, map[Violation]int64{Lost: 1}, v.getVerification(true).Violations)
 }
 

@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -24,6 +25,7 @@ type source struct {
 	runner       *Runner
 	index        int
 	workload     *Workload
+	fileCursors  *fileCursors // nil for a generated payload
 	rateBits     atomic.Uint64
 	keyStreams   []int // by key
 	generators   []*generator
@@ -46,7 +48,7 @@ type generator struct {
 
 func newSource(runner *Runner, index, generatorCount int) *source {
 	config := &runner.config
-	s := &source{runner: runner, index: index, workload: &config.Workloads[index]}
+	s := &source{runner: runner, index: index, workload: &config.Workloads[index], fileCursors: runner.fileCursors[index]}
 	s.setRate(s.workload.Rate)
 	s.keyStreams = make([]int, s.workload.KeyCount)
 	s.appendPool.New = func() any { return &Append{source: s} }
@@ -88,6 +90,23 @@ func (s *source) reserve() bool {
 			return true
 		}
 	}
+}
+
+// reserveFileRecords follows reserve, and returns the position of the append's records in the payload file, if
+// there is one. At the end of the file it undoes reserve, stops the schedule and returns false.
+func (s *source) reserveFileRecords(group int) (filePosition int, ok bool) {
+	if s.fileCursors == nil {
+		return 0, true
+	}
+	filePosition, ok = s.fileCursors.reservePositions(group, s.workload.RecordsPerBatch, s.workload.RepeatFile)
+	if !ok {
+		err := fmt.Errorf("the load stopped because group %d reached the end of the %d records of payload %q; "+
+			"send fewer records per group, or set repeat_file (--repeat-file)", group, len(s.workload.file.records), s.workload.Payload)
+		s.runner.exhaustion.CompareAndSwap(nil, &err)
+		s.runner.StopAt(s.runner.GetElapsed())
+		s.pendingBytes.Add(-s.getBatchBytes())
+	}
+	return filePosition, ok
 }
 
 func (s *source) release(request *Append, isAcknowledged bool) {
@@ -148,10 +167,13 @@ func (g *generator) issue(scheduled time.Duration) {
 	s := g.source
 	position := g.pickKey()
 	group := s.workload.getGroup(g.keys[position])
-	isShed := !s.reserve()
-	s.runner.recorder.recordSchedule(s.index, group, s.workload.RecordsPerBatch, scheduled, isShed)
-	if !isShed {
-		g.send(position, scheduled, true)
+	if !s.reserve() {
+		s.runner.recorder.recordSchedule(s.index, group, s.workload.RecordsPerBatch, scheduled, true)
+		return
+	}
+	if filePosition, ok := s.reserveFileRecords(group); ok {
+		s.runner.recorder.recordSchedule(s.index, group, s.workload.RecordsPerBatch, scheduled, false)
+		g.send(position, filePosition, scheduled, true)
 	}
 }
 
@@ -163,13 +185,19 @@ func (g *generator) preload(ctx context.Context, batchCount int64) {
 			continue
 		}
 		g.mutex.Lock()
-		g.send(g.pickKey(), g.source.runner.GetElapsed(), false)
+		position := g.pickKey()
+		filePosition, ok := g.source.reserveFileRecords(g.source.workload.getGroup(g.keys[position]))
+		if !ok {
+			g.mutex.Unlock()
+			return
+		}
+		g.send(position, filePosition, g.source.runner.GetElapsed(), false)
 		g.mutex.Unlock()
 		batchCount--
 	}
 }
 
-func (g *generator) send(position int, scheduled time.Duration, isMeasured bool) {
+func (g *generator) send(position, filePosition int, scheduled time.Duration, isMeasured bool) {
 	s, runner := g.source, g.source.runner
 	request := s.appendPool.Get().(*Append)
 	request.key = g.keys[position]
@@ -188,17 +216,33 @@ func (g *generator) send(position int, scheduled time.Duration, isMeasured bool)
 	if isMeasured {
 		identity.scheduled = max(scheduled, time.Microsecond) // 0 µs marks a record that is not measured
 	}
-	for range s.workload.RecordsPerBatch {
-		keyStart := len(buffer)
-		buffer = appendKey(buffer, s.workload, runner.run, identity.id)
-		valueStart := len(buffer)
-		buffer = appendValue(buffer, s.workload, identity, scheduledTime, g.bits)
-		request.Records = append(request.Records, Record{Key: buffer[keyStart:valueStart], Value: buffer[valueStart:]})
+	for index := range s.workload.RecordsPerBatch {
+		var record Record
+		buffer, record = g.appendRecord(buffer, identity, filePosition+index, scheduledTime)
+		request.Records = append(request.Records, record)
 		identity.id.sequence++
 	}
 	request.buffer = buffer
 	if runner.verifier != nil {
-		runner.verifier.recordSend(request.getID(), len(request.Records))
+		runner.verifier.recordSend(request.getID(), len(request.Records), filePosition)
 	}
 	runner.driver.Send(request)
+}
+
+// appendRecord returns the extended buffer and the record within it.
+func (g *generator) appendRecord(buffer []byte, identity stamp, filePosition int, now time.Time) ([]byte, Record) {
+	s, keyStart := g.source, len(buffer)
+	var valueStart int
+	if s.fileCursors == nil {
+		buffer = appendKey(buffer, s.workload, identity.run, identity.id)
+		valueStart = len(buffer)
+		buffer = appendValue(buffer, s.workload, identity, now, g.bits)
+	} else {
+		group := s.workload.getGroup(identity.id.key)
+		s.fileCursors.storeStamp(group, filePosition, identity)
+		buffer = s.fileCursors.appendKey(buffer, group, filePosition, s.workload.DistinctKeys)
+		valueStart = len(buffer)
+		buffer = s.fileCursors.appendValue(buffer, group, filePosition)
+	}
+	return buffer, Record{Key: buffer[keyStart:valueStart], Value: buffer[valueStart:]}
 }

@@ -41,6 +41,13 @@ type keyLedger struct {
 	chunks    []*[cellsPerChunk]cell
 	sentCount uint32
 	readEnd   [passCount]uint32 // the highest sequence read, plus 1
+	fileKeys  []uint32          // by sequence: the index of the key that the payload file gave the record
+}
+
+// fileKey is a key of a payload file.
+type fileKey struct {
+	cursors *fileCursors
+	index   uint32
 }
 
 func (k *keyLedger) getCell(sequence uint32) *cell {
@@ -55,26 +62,30 @@ type groupLedger struct {
 	// readOffsets has one bit per offset that a pass returned. Compaction leaves the offset of a removed
 	// record empty, while a lost record's offset is taken by another.
 	readOffsets [passCount][]uint64
-	keyBuffer   []byte
+	// fileKeyOffsets has the highest offset that a pass returned for each key of a payload file.
+	fileKeyOffsets [passCount]map[fileKey]int64
+	keyBuffer      []byte
 }
 
 type verifier struct {
 	config         *Config
 	run            uint32
 	groups         []groupLedger
-	keys           [][]keyLedger // by workload and key
+	keys           [][]keyLedger  // by workload and key
+	fileCursors    []*fileCursors // by workload
 	ignoreOutcomes atomic.Bool
 
 	mutex        sync.Mutex
 	verification Verification
 }
 
-func newVerifier(config *Config, run uint32, startOffsets []int64) *verifier {
-	v := &verifier{config: config, run: run, groups: make([]groupLedger, len(startOffsets))}
+func newVerifier(config *Config, run uint32, startOffsets []int64, cursors []*fileCursors) *verifier {
+	v := &verifier{config: config, run: run, fileCursors: cursors, groups: make([]groupLedger, len(startOffsets))}
 	v.verification.Violations = map[Violation]int64{}
 	for group, offset := range startOffsets {
 		v.groups[group].startOffset = offset
 		v.groups[group].nextOffset = [passCount]int64{offset, offset}
+		v.groups[group].fileKeyOffsets = [passCount]map[fileKey]int64{{}, {}}
 	}
 	for _, workload := range config.Workloads {
 		v.keys = append(v.keys, make([]keyLedger, workload.KeyCount))
@@ -103,13 +114,27 @@ func (v *verifier) describe(id recordID) string {
 	return fmt.Sprintf("group %d workload %s key %d sequence %d", v.getGroup(id), v.config.Workloads[id.workload].Name, id.key, id.sequence)
 }
 
-func (v *verifier) recordSend(first recordID, recordCount int) {
+func (v *verifier) recordSend(first recordID, recordCount, filePosition int) {
 	group, key := v.lockLedgers(first)
 	defer group.mutex.Unlock()
 	key.sentCount = first.sequence + uint32(recordCount)
 	for len(key.chunks)*cellsPerChunk < int(key.sentCount) {
 		key.chunks = append(key.chunks, new([cellsPerChunk]cell))
 	}
+	if cursors := v.fileCursors[first.workload]; cursors != nil && v.config.IsCompacted {
+		for index := range recordCount {
+			key.fileKeys = append(key.fileKeys, cursors.getKeyIndex(v.getGroup(first), filePosition+index))
+		}
+	}
+}
+
+// getFileKey returns false for a generated payload, and for a topic without compaction. The group's mutex is held.
+func (v *verifier) getFileKey(id recordID) (fileKey, bool) {
+	indexes := v.keys[id.workload][id.key].fileKeys
+	if indexes == nil {
+		return fileKey{}, false
+	}
+	return fileKey{v.fileCursors[id.workload], indexes[id.sequence]}, true
 }
 
 // ignoreLaterOutcomes is called before the end offsets are fetched: a record that is acknowledged after
@@ -150,8 +175,7 @@ func (v *verifier) matchOffset(group *groupLedger, state *cell, id recordID, off
 	}
 }
 
-func (v *verifier) recordRead(pass readPass, groupIndex int, offset int64, record Record) {
-	identity, isIntact, hasStamp := parseStamp(record.Value)
+func (v *verifier) recordRead(pass readPass, groupIndex int, offset int64, record identifiedRecord) {
 	group := &v.groups[groupIndex]
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
@@ -165,11 +189,11 @@ func (v *verifier) recordRead(pass readPass, groupIndex int, offset int64, recor
 		}
 		group.readOffsets[pass][relative/64] |= 1 << (relative % 64)
 	}
-	if !hasStamp || identity.run != v.run {
+	if !record.isOwn {
 		return // another writer's record; if it is a damaged one of this run, that one is reported as lost
 	}
-	id := identity.id
-	if !isIntact || !v.isExpected(id, groupIndex, record.Key) {
+	id := record.id
+	if !record.isIntact || !v.isExpected(id, groupIndex, record.Key) {
 		v.report(Corrupted, "group %d offset %d: the %s got a record that was not sent to this group, with key %q",
 			groupIndex, offset, passNames[pass], record.Key)
 		return
@@ -186,6 +210,9 @@ func (v *verifier) recordRead(pass readPass, groupIndex int, offset int64, recor
 	}
 	key.readEnd[pass] = max(key.readEnd[pass], id.sequence+1)
 	v.matchOffset(group, state, id, offset, passNames[pass])
+	if recordKey, ok := v.getFileKey(id); ok {
+		group.fileKeyOffsets[pass][recordKey] = offset
+	}
 }
 
 // isExpected reports whether id was sent to the group with this key. The group's mutex is held.
@@ -193,6 +220,9 @@ func (v *verifier) isExpected(id recordID, groupIndex int, key []byte) bool {
 	if id.workload >= len(v.keys) || id.key >= len(v.keys[id.workload]) || v.getGroup(id) != groupIndex ||
 		id.sequence >= v.keys[id.workload][id.key].sentCount {
 		return false
+	}
+	if v.fileCursors[id.workload] != nil {
+		return true // identifyRecord has compared the key
 	}
 	group := &v.groups[groupIndex]
 	group.keyBuffer = appendKey(group.keyBuffer[:0], &v.config.Workloads[id.workload], v.run, id)
@@ -252,9 +282,20 @@ func (v *verifier) checkKey(id recordID, hasTail bool) {
 	}
 }
 
+// hasReadSuccessor reports whether a pass returned a later record with the same key.
+func (v *verifier) hasReadSuccessor(pass readPass, id recordID, state cell) bool {
+	recordKey, ok := v.getFileKey(id)
+	if !ok {
+		return id.sequence < v.keys[id.workload][id.key].readEnd[pass]
+	}
+	// Several producers write each key of a file, so only offsets order its records. A cell without an offset has 0.
+	group := &v.groups[v.getGroup(id)]
+	return group.fileKeyOffsets[pass][recordKey] > group.startOffset+int64(state&offsetMask)
+}
+
 // isSuperseded reports whether compaction explains that a pass did not return a record.
 func (v *verifier) isSuperseded(pass readPass, id recordID, state cell) bool {
-	if !v.config.IsCompacted || v.config.Workloads[id.workload].DistinctKeys || id.sequence >= v.keys[id.workload][id.key].readEnd[pass] {
+	if !v.config.IsCompacted || v.config.Workloads[id.workload].DistinctKeys || !v.hasReadSuccessor(pass, id, state) {
 		return false
 	}
 	group := &v.groups[v.getGroup(id)]

@@ -53,11 +53,12 @@ func newRunCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.SortFlags = false
 	shorthands := map[string]*string{
-		"payload":    flags.String("payload", "", "telemetry or random, for every workload"),
+		"payload":    flags.String("payload", "", "telemetry, random or file:PATH, for every workload"),
 		"profile":    flags.String("profile", "", "hardware of each node: lab, slow or none"),
 		"duration":   flags.String("duration", "", "least length of the load, and the end of a repeat without a count"),
 		"load_scale": flags.String("load-scale", "", "factor for every rate"),
 	}
+	repeatsFile := flags.Bool("repeat-file", false, "let a group receive the payload file more than once")
 	experiments := flags.StringArray("experiment", nil, "`PATH=VALUE` of an alternative design, such as catch_up.leader_only=true")
 	overrides := flags.StringArray("set", nil, "`PATH=VALUE` of any key of the scenario, such as workloads.0.rate=1000")
 	usesKernel := flags.Bool("kernel", false, "run the shipped binary under limits that the kernel enforces (needs root)")
@@ -73,6 +74,9 @@ func newRunCommand() *cobra.Command {
 			if *value != "" {
 				*overrides = append(*overrides, key+"="+*value)
 			}
+		}
+		if *repeatsFile {
+			*overrides = append(*overrides, "repeat_file=true")
 		}
 		for _, experiment := range *experiments {
 			*overrides = append(*overrides, "experiments."+experiment)

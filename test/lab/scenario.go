@@ -43,6 +43,7 @@ type Scenario struct {
 
 	Workloads      []loadgen.Workload  `yaml:"workloads"`
 	Payload        loadgen.Payload     `yaml:"payload"`
+	RepeatFile     bool                `yaml:"repeat_file"`
 	LoadScale      float64             `yaml:"load_scale"`
 	Selections     []loadgen.Selection `yaml:"selections"`
 	TailCount      int                 `yaml:"tail_consumers"`
@@ -161,7 +162,11 @@ func (s *Scenario) complete() error {
 		}
 		workload.Payload = cmp.Or(s.Payload, workload.Payload)
 		workload.Rate *= s.LoadScale
+		workload.RepeatFile = workload.RepeatFile || s.RepeatFile
 		workload.SetDefaults(s.GroupCount)
+		if err := workload.LoadPayload(); err != nil {
+			return err
+		}
 		if err := workload.Validate(s.GroupCount); err != nil {
 			return err
 		}
