@@ -3,6 +3,7 @@ import { formatBytes, formatCount, formatDuration, formatLatency, formatQuantity
 
 /**
  * @typedef {import("./history.js").Sample} Sample
+ * @typedef {import("./history.js").Point} Point
  * @typedef {object} ChartSpecification
  * @property {string} id
  * @property {string} color a CSS variable
@@ -16,6 +17,8 @@ import { formatBytes, formatCount, formatDuration, formatLatency, formatQuantity
 
 const chartHeight = 140;
 const minimumSpanSeconds = 30;
+// A tap moves the cursor, but no event follows that would remove it.
+const tapCursorMillis = 3000;
 const binarySteps = Array.from({ length: 51 }, (_, exponent) => 2 ** exponent);
 
 /** @type {ChartSpecification[]} */
@@ -39,7 +42,7 @@ const specifications = [
   {
     id: "append", color: "--muted", minimumTop: 10,
     formatValue: (value) => `${formatCount(value)}/s`,
-    getValue: (sample) => sample.appendRate,
+    getValue: (sample) => sample.recordRate,
     formatNote: (sample) => formatRate(sample.byteRate) + (sample.refusalRate ? `, ${formatCount(sample.refusalRate)}/s refused` : ""),
   },
 ];
@@ -51,8 +54,8 @@ function getColor(variable) {
 
 /** A time series, under a figure that shows the latest sample or the one at the pointer. */
 class Chart {
-  /** @type {Sample[]} */
-  #samples = [];
+  /** @type {Point[]} */
+  #points = [];
   #specification;
   #plot;
 
@@ -88,28 +91,35 @@ class Chart {
   }
 
   #getTimeRange() {
-    const start = this.#samples[0]?.time ?? Date.now() / 1000;
-    return [start, Math.max(this.#samples.at(-1)?.time ?? start, start + minimumSpanSeconds)];
+    const start = this.#points[0]?.time ?? Date.now() / 1000;
+    return [start, Math.max(this.#points.at(-1)?.time ?? start, start + minimumSpanSeconds)];
   }
 
-  /** @param {Sample[]} samples */
-  setSamples(samples) {
-    const { getValue, getLimit } = this.#specification;
-    this.#samples = samples;
-    this.#plot.setData([samples.map((sample) => sample.time), samples.map(getValue), samples.map((sample) => getLimit?.(sample) ?? null)]);
+  /** @param {Point[]} points */
+  setPoints(points) {
+    const { getValue, getLimit = () => null } = this.#specification;
+    this.#points = points;
+    const series = [getValue, getLimit].map((getSeriesValue) => points.map(({ sample }) => sample && getSeriesValue(sample)));
+    this.#plot.setData([points.map((point) => point.time), ...series]);
     this.#renderFigure(this.#plot.cursor.idx);
+  }
+
+  removeCursor() {
+    this.#plot.setCursor({ left: -10, top: -10 });
   }
 
   /** @param {number | null | undefined} pointerIndex */
   #renderFigure(pointerIndex) {
     const { id, getValue, getLimit, formatValue, formatNote } = this.#specification;
-    const sample = this.#samples.at(pointerIndex ?? -1);
-    if (!sample) return;
-    const value = getValue(sample);
-    const note = typeof pointerIndex === "number" ? `at ${formatTime(new Date(sample.time * 1000))}` : formatNote(sample);
+    const point = this.#points.at(pointerIndex ?? -1);
+    if (!point) return;
+    const { time, sample } = point;
+    const value = sample && getValue(sample);
+    const text = value === null ? (sample ? "no appends" : "no data") : formatValue(value);
+    const note = typeof pointerIndex === "number" || !sample ? `at ${formatTime(new Date(time * 1000))}` : formatNote(sample);
     const figure = getElement(`${id}-value`);
-    figure.replaceChildren(value === null ? "no appends" : formatValue(value), createElement("span", "muted", note));
-    figure.classList.toggle("bad", (value ?? 0) > (getLimit?.(sample) ?? Infinity));
+    figure.replaceChildren(text, createElement("span", "muted", note));
+    figure.classList.toggle("bad", sample !== null && (value ?? 0) > (getLimit?.(sample) ?? Infinity));
   }
 }
 
@@ -119,5 +129,12 @@ function formatTicks(formatValue) {
 }
 
 export function createCharts() {
-  return specifications.map((specification) => new Chart(specification));
+  const charts = specifications.map((specification) => new Chart(specification));
+  let cursorTimer = 0;
+  getElement("charts-card").addEventListener("pointerup", (event) => {
+    if (event.pointerType === "mouse") return;
+    clearTimeout(cursorTimer);
+    cursorTimer = setTimeout(() => charts.forEach((chart) => chart.removeCursor()), tapCursorMillis);
+  });
+  return charts;
 }

@@ -42,3 +42,21 @@ export function formatDuration(seconds) {
 export function formatTime(time) {
   return time.toLocaleTimeString("en-GB");
 }
+
+/**
+ * Adds the date unless it is today's.
+ * @param {string} timestamp in RFC 3339
+ */
+export function formatTimestamp(timestamp) {
+  const time = new Date(timestamp);
+  if (time.toDateString() === new Date().toDateString()) return formatTime(time);
+  return `${time.toLocaleDateString("en-GB", { day: "numeric", month: "short" })} ${formatTime(time)}`;
+}
+
+/**
+ * Joins short phrases so that a line breaks only between them.
+ * @param {string[]} facts
+ */
+export function formatFacts(facts) {
+  return facts.map((fact) => fact.replaceAll(" ", "\u00a0")).join(" · ");
+}

@@ -1,46 +1,57 @@
-import { createElement, getElement } from "./dom.js";
+import { createDetailLink, createElement, getElement } from "./dom.js";
 import { formatBytes, formatCount, formatRate } from "./format.js";
-
-// Only one page is in the document, so the cost of drawing does not grow with the cluster.
-const pageRowCount = 50;
+import { createNumberColumn, SortableTable } from "./table.js";
 
 /** The health values, worst first, with their tones. */
 const healthTones = new Map([["leaderless", "bad"], ["at_risk", "warning"], ["degraded", "warning"], ["moving", "busy"], ["healthy", "good"]]);
+const healthOrder = [...healthTones.keys()];
 
-/** The searchable list of groups, unhealthy ones first. */
+/** @param {"term" | "log_end" | "stored_bytes" | "records_per_second" | "bytes_per_second"} field */
+function selectLeaderField(field) {
+  return (/** @type {Group} */ group) => (group.leader < 0 ? null : group[field]);
+}
+
+/** @type {import("./table.js").Column<Group>[]} */
+const columns = [
+  { title: "Group", className: "name", getSortKey: (group) => group.name, createContent: (group) => createDetailLink("group", group.name) },
+  { title: "Health", className: "", getSortKey: (group) => healthOrder.indexOf(group.health), createContent: createHealthBadge },
+  { title: "Replicas", className: "secondary", createContent: createReplicas },
+  createNumberColumn("Term", selectLeaderField("term"), formatCount, "secondary"),
+  createNumberColumn("Log end", selectLeaderField("log_end"), formatCount, "secondary"),
+  createNumberColumn("Stored", selectLeaderField("stored_bytes"), formatBytes, "secondary"),
+  createNumberColumn("Records/s", selectLeaderField("records_per_second"), formatCount),
+  createNumberColumn("Rate", selectLeaderField("bytes_per_second"), formatRate, "secondary"),
+];
+
+/** The searchable list of groups. A group whose whole name is a search term comes first. */
 export class GroupTable {
   /** @type {Group[]} */
   #groups = [];
-  #pageIndex = 0;
+  #table = new SortableTable("group", columns, "Health");
   #search = /** @type {HTMLInputElement} */ (getElement("search"));
 
   constructor() {
-    this.#search.addEventListener("input", () => this.#showPage(0));
-    getElement("previous-page").addEventListener("click", () => this.#showPage(this.#pageIndex - 1));
-    getElement("next-page").addEventListener("click", () => this.#showPage(this.#pageIndex + 1));
+    this.#search.addEventListener("input", () => this.#applySearch());
   }
 
   /** @param {Group[]} groups */
   setGroups(groups) {
-    const healthOrder = [...healthTones.keys()];
-    this.#groups = groups.toSorted((a, b) => healthOrder.indexOf(a.health) - healthOrder.indexOf(b.health) || a.id - b.id);
-    this.#showPage(this.#pageIndex);
+    this.#groups = groups;
+    const terms = this.#search.value.toLowerCase().split(/\s+/);
+    const matches = groups.filter((group) => terms.every((term) => matchesTerm(group, term)));
+    this.#table.setRows(matches, (group) => terms.includes(group.name.toLowerCase()));
   }
 
-  /** @param {number} pageIndex */
-  #showPage(pageIndex) {
-    const terms = this.#search.value.toLowerCase().split(/\s+/);
-    const matches = this.#groups.filter((group) => terms.every((term) => matchesTerm(group, term)));
-    const lastPageIndex = Math.max(Math.ceil(matches.length / pageRowCount) - 1, 0);
-    this.#pageIndex = Math.min(pageIndex, lastPageIndex);
-    const start = this.#pageIndex * pageRowCount;
-    const page = matches.slice(start, start + pageRowCount);
-    getElement("groups").replaceChildren(...page.map(createRow));
-    getElement("group-count").textContent = page.length
-      ? `${formatCount(start + 1)}–${formatCount(start + page.length)} of ${formatCount(matches.length)}`
-      : "none found";
-    getElement("previous-page").toggleAttribute("disabled", this.#pageIndex === 0);
-    getElement("next-page").toggleAttribute("disabled", this.#pageIndex === lastPageIndex);
+  /** @param {string} topic */
+  showTopic(topic) {
+    this.#search.value = `topic:${topic}`;
+    this.#applySearch();
+    getElement("groups-card").scrollIntoView({ block: "nearest" });
+  }
+
+  #applySearch() {
+    this.setGroups(this.#groups);
+    this.#table.showPage(0);
   }
 }
 
@@ -52,28 +63,22 @@ function matchesTerm(group, term) {
   return (
     group.name.toLowerCase().includes(term) ||
     group.health.includes(term) ||
+    term === `topic:${group.topic.toLowerCase()}` ||
     term === `leader:${group.leader}` ||
     (group.voters ?? []).some((node) => term === `node:${node}`)
   );
 }
 
-/**
- * @param {Group} group
- * @param {number} node
- */
-function createReplica(group, node) {
-  const condition = node === group.leader ? "leader" : group.in_step?.includes(node) ? "" : "behind";
-  return createElement("span", `replica ${condition}`, String(node));
+/** @param {Group} group */
+export function createHealthBadge(group) {
+  return createElement("span", `badge ${healthTones.get(group.health)}`, group.health.replace("_", " "));
 }
 
 /** @param {Group} group */
-function createRow(group) {
-  const figures = [formatCount(group.term), formatCount(group.log_end), formatBytes(group.stored_bytes), formatRate(group.bytes_per_second)];
-  return createElement(
-    "tr", "",
-    createElement("td", "", group.name),
-    createElement("td", "", createElement("span", `badge ${healthTones.get(group.health)}`, group.health.replace("_", " "))),
-    createElement("td", "", ...(group.voters ?? []).map((node) => createReplica(group, node))),
-    ...figures.map((figure) => createElement("td", "number", group.leader < 0 ? "–" : figure)),
-  );
+function createReplicas(group) {
+  const replicas = (group.voters ?? []).map((node) => {
+    const condition = node === group.leader ? "leader" : group.in_step?.includes(node) ? "" : "behind";
+    return createElement("span", `replica ${condition}`, String(node));
+  });
+  return createElement("span", "", ...replicas);
 }

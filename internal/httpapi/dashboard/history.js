@@ -1,16 +1,19 @@
 const retainedSeconds = 600;
 const windowSeconds = 5;
+// Summaries are a second apart. An average over a longer interval would show traffic during an outage.
+const maxIntervalSeconds = 2.5;
 
 /**
  * What the nodes counted between two summaries.
- * @typedef {{endTime: number, seconds: number, appendCount: number, appendBytes: number, refusalCount: number, buckets: number[]}} Interval
- * @typedef {{time: number, latencyP99: number | null, latencyTarget: number, appendRate: number, byteRate: number, refusalRate: number, catchUp: CatchUp}} Sample
+ * @typedef {{endTime: number, seconds: number, recordCount: number, appendBytes: number, refusalCount: number, buckets: number[]}} Interval
+ * @typedef {{latencyP99: number | null, latencyTarget: number, recordRate: number, byteRate: number, refusalRate: number, catchUp: CatchUp}} Sample
+ * @typedef {{time: number, sample: Sample | null}} Point without a sample during a gap
  */
 
 /** The server keeps no history, so the page derives one from consecutive summaries. */
 export class SampleHistory {
-  /** @type {Sample[]} */
-  samples = [];
+  /** @type {Point[]} */
+  points = [];
   /** @type {Interval[]} */
   #window = [];
   /** @type {Summary | undefined} */
@@ -24,21 +27,33 @@ export class SampleHistory {
     const interval = subtractSummaries(summary, previous);
     if (interval.seconds <= 0) return;
     const time = interval.endTime;
+    this.points = this.points.filter((point) => point.time > time - retainedSeconds);
+    if (interval.seconds > maxIntervalSeconds) {
+      this.#addGap(interval);
+      return;
+    }
     this.#window = [...this.#window.filter((earlier) => earlier.endTime > time - windowSeconds), interval];
     /** @param {(interval: Interval) => number} getValue */
     const sumWindow = (getValue) => this.#window.reduce((sum, each) => sum + getValue(each), 0);
     const seconds = sumWindow((each) => each.seconds);
     const buckets = interval.buckets.map((_, index) => sumWindow((each) => each.buckets[index]));
-    this.samples = this.samples.filter((sample) => sample.time > time - retainedSeconds);
-    this.samples.push({
-      time,
+    const sample = {
       latencyP99: estimateQuantile(0.99, buckets, summary.latency_bounds_ms),
       latencyTarget: summary.latency_target_ms,
-      appendRate: sumWindow((each) => each.appendCount) / seconds,
+      recordRate: sumWindow((each) => each.recordCount) / seconds,
       byteRate: sumWindow((each) => each.appendBytes) / seconds,
       refusalRate: sumWindow((each) => each.refusalCount) / seconds,
       catchUp: summary.catch_up,
-    });
+    };
+    this.points.push({ time, sample });
+  }
+
+  /** @param {Interval} interval */
+  #addGap({ endTime, seconds }) {
+    this.#window = [];
+    for (let time = endTime - Math.min(seconds, retainedSeconds) + 1; time < endTime; time++) {
+      this.points.push({ time, sample: null });
+    }
   }
 }
 
@@ -53,7 +68,7 @@ function subtractSummaries(summary, previous) {
   const interval = {
     endTime,
     seconds: endTime - Date.parse(previous.time) / 1000,
-    appendCount: 0,
+    recordCount: 0,
     appendBytes: 0,
     refusalCount: 0,
     buckets: Array(summary.latency_bounds_ms.length + 1).fill(0),
@@ -61,8 +76,8 @@ function subtractSummaries(summary, previous) {
   const previousNodes = new Map(previous.nodes?.map((node) => [node.id, node]));
   for (const node of summary.nodes ?? []) {
     const before = previousNodes.get(node.id);
-    if (!before || before.uptime_seconds > node.uptime_seconds || before.append_count > node.append_count) continue;
-    interval.appendCount += node.append_count - before.append_count;
+    if (!before || before.uptime_seconds > node.uptime_seconds || before.record_count > node.record_count) continue;
+    interval.recordCount += node.record_count - before.record_count;
     interval.appendBytes += node.append_bytes - before.append_bytes;
     interval.refusalCount += node.refusal_count - before.refusal_count;
     node.append_latency.forEach((count, index) => (interval.buckets[index] += count - before.append_latency[index]));

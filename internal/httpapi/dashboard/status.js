@@ -1,23 +1,29 @@
 import { createElement, getElement } from "./dom.js";
-import { formatBytes, formatCount, formatQuantity, formatRate, formatTime } from "./format.js";
+import { formatBytes, formatCount, formatFacts, formatQuantity, formatRate } from "./format.js";
 
 /** The warnings that do not end without an operator. */
 const urgentWarningKinds = new Set(["disk_filling", "consumer_behind", "rack_majority"]);
 
 /** @param {ClusterStatus} status */
+export function getHealth(status) {
+  // The count of leaderless groups includes the metadata group, and group_count does not.
+  const leaderlessDataCount = status.leaderless_group_count - Number(status.metadata_leader < 0);
+  if (status.leaderless_group_count) return { label: leaderlessDataCount < status.group_count ? "Partly unavailable" : "Unavailable", tone: "bad" };
+  if (status.is_healthy) return { label: "Healthy", tone: "good" };
+  return { label: formatQuantity(status.problems?.length ?? 0, "problem"), tone: "warning" };
+}
+
+/** @param {ClusterStatus} status */
 export function renderStatus(status) {
   const nodes = status.nodes ?? [];
   const problems = status.problems ?? [];
-  const tone = status.leaderless_group_count > 0 ? "bad" : "warning";
-  const health = getElement("health");
-  health.className = `badge ${status.is_healthy ? "good" : tone}`;
-  health.textContent = status.is_healthy ? "Healthy" : formatQuantity(problems.length, "problem");
-  getElement("cluster").textContent = [
+  const { tone } = getHealth(status);
+  getElement("cluster").textContent = formatFacts([
     `${nodes.filter((node) => node.is_alive).length} of ${formatQuantity(nodes.length, "node")} up`,
     formatQuantity(status.topic_count, "topic"),
     formatQuantity(status.group_count, "group"),
     `served by node ${status.answered_by}`,
-  ].join(" · ");
+  ]);
   getElement("problems").replaceChildren(
     ...problems.map((problem) => createElement("li", `notice ${tone}`, problem.message)),
     ...(status.warnings ?? []).map((warning) => createElement("li", `notice ${urgentWarningKinds.has(warning.kind) ? "warning" : "busy"}`, warning.message)),
@@ -81,25 +87,4 @@ function createNode(node) {
   const element = createElement("div", `node ${tone}`, title, progress, ...describeNode(node).map((line) => createElement("div", "muted", line)));
   element.title = `${node.http_address} ${node.version}`;
   return element;
-}
-
-/** @param {LeaderChange} change */
-function createChangeRow(change) {
-  const reason = createElement("td", "prose", change.reason, createElement("span", "muted", change.detail ?? ""));
-  reason.title = change.detail ?? "";
-  return createElement(
-    "tr", "",
-    createElement("td", "muted", formatTime(new Date(change.time))),
-    createElement("td", "", change.group),
-    createElement("td", "", createElement("span", "replica leader", String(change.leader))),
-    reason,
-  );
-}
-
-/** @param {{changes: LeaderChange[] | null, recent_counts: Record<string, number> | null}} response */
-export function renderLeaderChanges({ changes, recent_counts }) {
-  getElement("leader-changes").replaceChildren(...(changes ?? []).map(createChangeRow));
-  const counts = Object.entries(recent_counts ?? {}).sort(([, a], [, b]) => b - a);
-  const badges = counts.map(([reason, count]) => createElement("span", "badge", `${reason} ${formatCount(count)}`));
-  getElement("change-counts").replaceChildren("Last 10 minutes:", ...(badges.length ? badges : [" none"]));
 }

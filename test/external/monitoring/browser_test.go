@@ -26,6 +26,7 @@ type page struct {
 func openPage(t *testing.T, url string) page {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath("chromium"), chromedp.WSURLReadTimeout(testcluster.Timeout),
 		chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
+		chromedp.Flag("ignore-certificate-errors", true), // Each test cluster has its own authority.
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost"))
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox)
@@ -51,13 +52,29 @@ func (p page) evaluate(expression string) string {
 // waitForText waits until the visible text of an element matches pattern.
 func (p page) waitForText(selector, pattern string) {
 	p.t.Helper()
+	p.waitForResult(fmt.Sprintf("(element => element?.checkVisibility() ? element.innerText : '')(document.querySelector(%q))", selector), pattern)
+}
+
+// waitForResult waits until the value of a JavaScript expression matches pattern.
+func (p page) waitForResult(expression, pattern string) {
+	p.t.Helper()
 	for deadline := time.Now().Add(testcluster.Timeout); ; time.Sleep(100 * time.Millisecond) {
-		text := p.evaluate(fmt.Sprintf("(element => element?.checkVisibility() ? element.innerText : '')(document.querySelector(%q))", selector))
-		if regexp.MustCompile(pattern).MatchString(text) {
+		result := p.evaluate(expression)
+		if regexp.MustCompile(pattern).MatchString(result) {
 			return
 		}
-		require.True(p.t, time.Now().Before(deadline), "%s has the text %q; expected %s", selector, text, pattern)
+		require.True(p.t, time.Now().Before(deadline), "%s is %q; expected %s", expression, result, pattern)
 	}
+}
+
+func (p page) openURL(url string) {
+	require.NoError(p.t, chromedp.Do(p.ctx, chromedp.Navigate(url)))
+}
+
+// clickElement finds and clicks an element in one step, because each refresh replaces the rows of a table.
+func (p page) clickElement(selector string) {
+	p.t.Helper()
+	p.evaluate(fmt.Sprintf("document.querySelector(%q).click()", selector))
 }
 
 func (p page) searchGroups(text string) {

@@ -3,6 +3,7 @@
 package monitoring
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -33,15 +35,23 @@ func TestDashboardTypes(t *testing.T) {
 	runTool(t, "", repositoryRoot+".cache/typescript/node_modules/.bin/tsc", "--project", repositoryRoot+"internal/httpapi/dashboard")
 }
 
+// startLoad appends to the topic telemetry until stopLoad is called or the test ends.
+func startLoad(t *testing.T, cluster *testcluster.Cluster) (stopLoad func()) {
+	ctx := context.WithoutCancel(t.Context())
+	driver, err := httpdriver.Open(ctx, httpdriver.Config{Topic: "telemetry", URLs: []string{cluster.GetURL(1), cluster.GetURL(2), cluster.GetURL(3)}})
+	require.NoError(t, err)
+	t.Cleanup(func() { driver.Close() })
+	runner, err := loadgen.Start(ctx, driver, loadgen.Config{Workloads: []loadgen.Workload{{Rate: 100, KeyCount: 2000, ClientCount: 4}}})
+	require.NoError(t, err)
+	stopLoad = sync.OnceFunc(func() { runner.Drain(ctx) })
+	t.Cleanup(stopLoad)
+	return stopLoad
+}
+
 func TestDashboardFollowsARackRestartOf2000Groups(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	cluster.CreateTopic(api.CreateTopicRequest{Name: "telemetry", GroupCount: 2000})
-	driver, err := httpdriver.Open(t.Context(), httpdriver.Config{Topic: "telemetry", URLs: []string{cluster.GetURL(1), cluster.GetURL(2), cluster.GetURL(3)}})
-	require.NoError(t, err)
-	defer driver.Close()
-	runner, err := loadgen.Start(t.Context(), driver, loadgen.Config{Workloads: []loadgen.Workload{{Rate: 100, KeyCount: 2000, ClientCount: 4}}})
-	require.NoError(t, err)
-	defer runner.Drain(t.Context())
+	stopLoad := startLoad(t, cluster)
 
 	page := openPage(t, cluster.GetURL(1))
 	page.waitForText("#health", "^Healthy$")
@@ -82,7 +92,7 @@ func TestDashboardFollowsARackRestartOf2000Groups(t *testing.T) {
 		return (performance.now() - start).toFixed(1);
 	})()`))
 
-	runner.Drain(t.Context())
+	stopLoad()
 	cluster.Kill(observer)
 	page.waitForText("#connection-error", "does not answer")
 }
@@ -126,8 +136,8 @@ func newFleetAPI() *http.ServeMux {
 			Time: time.Unix(count, 0), LatencyTargetMillis: 50, LatencyBoundsMillis: []float64{10, 60, 100},
 			CatchUp: api.CatchUp{ReplicaCount: 400, RemainingBytes: 108 << 30, BytesPerSecond: 250e6},
 			Nodes: []api.NodeSummary{
-				{ID: 1, UptimeSeconds: float64(count), AppendCount: 1000 * count, AppendLatency: []int64{980 * count, 0, 20 * count, 0}},
-				{ID: 2, UptimeSeconds: 1 / float64(count), AppendCount: 7 * count, AppendLatency: []int64{0, 0, 0, 7 * count}}, // always restarted
+				{ID: 1, UptimeSeconds: float64(count), AppendCount: 1000 * count, RecordCount: 2000 * count, AppendLatency: []int64{980 * count, 0, 20 * count, 0}},
+				{ID: 2, UptimeSeconds: 1 / float64(count), RecordCount: 7 * count, AppendLatency: []int64{0, 0, 0, 7 * count}}, // always restarted
 			},
 		}
 	}
@@ -154,12 +164,21 @@ func TestDashboardShowsAFleetAndTextAsText(t *testing.T) {
 		page.waitForText(selector, regexp.QuoteMeta(markup))
 	}
 	page.waitForText("#latency-value.bad", "^80 ms")
-	page.waitForText("#append-value", "^1,000/s")
+	page.waitForText("#append-value", "^2,000/s")
 	page.waitForText("#backlog-value", "^108 GiB")
 	require.Equal(t, "pacelog,0,60,50", page.evaluate(`[document.title, ...["main img", ".node", "#groups tr"].map(each => document.querySelectorAll(each).length)]`))
 	page.saveScreenshot("fleet")
 
-	require.NoError(t, chromedp.Do(page.ctx, chromedp.Click(chromedp.CSS("#next-page"))))
+	// A tap sends these events, and no mouseleave.
+	require.Contains(t, page.evaluate(`(() => {
+		const area = document.querySelector("#append-chart .u-over"), {left, top} = area.getBoundingClientRect();
+		area.dispatchEvent(new PointerEvent("pointerup", {pointerType: "touch", bubbles: true}));
+		area.dispatchEvent(new MouseEvent("mousemove", {clientX: left + 5, clientY: top + 5}));
+		return document.querySelector("#latency-value").innerText;
+	})()`), "msat ")
+	page.waitForText("#latency-value", "target 50 ms$")
+
+	require.NoError(t, chromedp.Do(page.ctx, chromedp.Click(chromedp.CSS(`#group-pages [aria-label="Next page"]`))))
 	page.waitForText("#group-count", "^51–100 of 2,000$")
 	for search, expected := range map[string]string{"node:23": "^1–50 of 100$", "FLEET:12 leader:3": "^1–6 of 6$", "risk": "^1–1 of 1$", "leader:23": "none found"} {
 		page.searchGroups(search)

@@ -1,0 +1,49 @@
+const requestTimeoutMillis = 10_000;
+
+/** Reads the admin API of the node that served the page. */
+export class AdminClient {
+  /** The time of the node's latest answer, even an error, on the clock of performance.now. */
+  answerTime = performance.now();
+  /** @type {string | undefined} why the node refuses the login; once it is set, polling ends */
+  loginFailure;
+
+  /**
+   * Requests path, one request at a time, while the page is visible.
+   * @template Body
+   * @param {string} path
+   * @param {number} intervalMillis
+   * @param {{onBody: (body: Body) => void, onError: (message: string) => void, signal?: AbortSignal}} receiver
+   */
+  async pollPath(path, intervalMillis, { onBody, onError, signal }) {
+    while (!signal?.aborted && !this.loginFailure) {
+      const intervalEnd = new Promise((resolve) => setTimeout(resolve, intervalMillis));
+      try {
+        const body = await this.#fetchBody(path);
+        if (!signal?.aborted) onBody(body);
+      } catch (error) {
+        if (!signal?.aborted) onError(error instanceof Error ? error.message : String(error));
+      }
+      await intervalEnd;
+      if (document.hidden) await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
+    }
+  }
+
+  /** @param {string} path */
+  async #fetchBody(path) {
+    const response = await fetch(new URL(`v1/admin/${path}`, getPageURL()), {
+      headers: { "X-Requested-With": "pacelog-dashboard" }, // The server then sends no login challenge.
+      signal: AbortSignal.timeout(requestTimeoutMillis),
+    });
+    if (response.status === 401) this.loginFailure = "The node no longer accepts your login";
+    if (response.status === 403) this.loginFailure = "Your user no longer has the admin right";
+    const body = await response.json();
+    this.answerTime = performance.now();
+    if (!response.ok) throw new Error(body.message);
+    return body;
+  }
+}
+
+/** Returns the page's URL without a password, which fetch would refuse. */
+export function getPageURL() {
+  return location.origin + location.pathname;
+}
