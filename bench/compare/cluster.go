@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"pacelog/bench/internal/appendrpc"
+	"pacelog/internal/localcluster"
 	"pacelog/test/lab/sandbox"
 )
 
@@ -42,7 +43,7 @@ type cluster struct {
 	sandbox   *sandbox.Sandbox
 	loopback  string
 	commands  [nodeCount + 1][]string
-	processes [nodeCount + 1]*exec.Cmd
+	processes [nodeCount + 1]*localcluster.Process
 }
 
 // pinLoadGenerator keeps this process off the nodes' cores.
@@ -114,7 +115,7 @@ func (c *cluster) writeConfig(node int, content string) (string, error) {
 }
 
 // startNode runs the node's command, if it has one. Every prefix replaces itself, so the process ID is the server's.
-func (c *cluster) startNode(node int) error {
+func (c *cluster) startNode(node int) (err error) {
 	arguments := c.commands[node]
 	if arguments == nil {
 		return nil
@@ -125,33 +126,16 @@ func (c *cluster) startNode(node int) error {
 	if c.sandbox != nil {
 		arguments = slices.Concat(c.sandbox.GetCommandPrefix(node+1), arguments)
 	}
-	logFile, err := os.OpenFile(c.getDataDirectory(node)+".log", os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	defer logFile.Close()
-	process := exec.CommandContext(context.Background(), arguments[0], arguments[1:]...)
-	process.Stdout, process.Stderr = logFile, logFile
-	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	if err := process.Start(); err != nil {
-		return err
-	}
-	c.processes[node] = process
-	return nil
+	c.processes[node], err = localcluster.StartProcess(arguments, c.getDataDirectory(node)+".log")
+	return err
 }
 
 func (c *cluster) killNodes(nodes ...int) {
+	var processes []*localcluster.Process
 	for _, node := range nodes {
-		if process := c.processes[node]; process != nil {
-			_ = process.Process.Kill() // It may have exited.
-		}
+		processes = append(processes, c.processes[node])
 	}
-	for _, node := range nodes {
-		if process := c.processes[node]; process != nil {
-			_ = process.Wait() // Reports the kill.
-			c.processes[node] = nil
-		}
-	}
+	localcluster.KillProcesses(processes...)
 }
 
 // getLogTail returns the end of the first node's output.
@@ -161,9 +145,7 @@ func (c *cluster) getLogTail() string {
 }
 
 func (c *cluster) close() error {
-	for node := range c.processes {
-		c.killNodes(node)
-	}
+	localcluster.KillProcesses(c.processes[:]...)
 	err := os.RemoveAll(c.directory)
 	if c.sandbox != nil {
 		err = errors.Join(err, c.sandbox.Close())
@@ -199,16 +181,16 @@ func (c *cluster) getUsage() (usage, error) {
 	}
 	total := usage{time: time.Now(), generatorCPUSeconds: time.Duration(own.Utime.Nano() + own.Stime.Nano()).Seconds()}
 	for node, process := range c.processes[:nodeCount] {
-		proc, err := procfs.NewProc(process.Process.Pid)
+		if !process.IsRunning() {
+			return total, fmt.Errorf("node %d has exited", node)
+		}
+		proc, err := procfs.NewProc(process.GetID())
 		if err != nil {
 			return total, err
 		}
 		stat, statErr := proc.Stat()
 		status, statusErr := proc.NewStatus()
 		transfers, transfersErr := proc.IO()
-		if stat.State == "Z" {
-			return total, fmt.Errorf("node %d has exited", node)
-		}
 		if err := errors.Join(statErr, statusErr, transfersErr); err != nil {
 			return total, err
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/auth"
+	"pacelog/internal/kafka/kafkatest"
 	"pacelog/internal/node"
 )
 
@@ -57,7 +58,7 @@ func BenchmarkProduce(b *testing.B) {
 			request := newProduce(11, testTopic, 0, buildBatch(1000))
 			var requests []byte
 			for range shape.pipelineDepth {
-				requests = append(requests, encodeRequest(request, 0)...)
+				requests = append(requests, kafkatest.EncodeRequest(request, 0)...)
 			}
 			clients := make([]*client, shape.connectionCount)
 			var responseBytes int
@@ -130,7 +131,7 @@ func BenchmarkIdleConnection(b *testing.B) {
 		c := h.connect()
 		exchange[*kmsg.MetadataResponse](c, newMetadata(12))
 		c.produce(newProduce(11, testTopic, 0, buildBatch(1000)))
-		c.reader = nil
+		c.Reader = nil
 	}
 	b.ReportMetric(float64(getUsedBytes()-before)/connectionCount, "bytes/connection")
 	b.ReportMetric(0, "ns/op")

@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"bufio"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"pacelog/internal/kafka/kafkatest"
 	"pacelog/internal/node"
 )
 
@@ -55,7 +55,7 @@ func (h *harness) runPipeline(config *tls.Config, random *rand.Rand) error {
 	firstID := random.Int32N(1 << 30)
 	var input []byte
 	for index := range int32(requestCount) {
-		input = append(input, encodeRequest(requests[random.IntN(len(requests))], firstID+index)...)
+		input = append(input, kafkatest.EncodeRequest(requests[random.IntN(len(requests))], firstID+index)...)
 	}
 	socket, err := net.Dial("tcp", h.address)
 	if err != nil {
@@ -81,9 +81,9 @@ func (h *harness) runPipeline(config *tls.Config, random *rand.Rand) error {
 			}
 		}
 	})
-	c := &client{reader: bufio.NewReader(conn)}
+	c := kafkatest.NewClient(conn)
 	for index := range min(random.Int32N(2*requestCount), requestCount) {
-		frame, err := c.readFrame()
+		frame, err := c.ReadFrame()
 		if err != nil {
 			return fmt.Errorf("response %d: %w", index, err)
 		}

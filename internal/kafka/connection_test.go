@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"pacelog/internal/kafka/kafkatest"
 	"pacelog/internal/node"
 )
 
@@ -35,16 +36,16 @@ func TestMalformedRequestClosesItsConnectionAndWritesNothing(t *testing.T) {
 	h := startHarness(t)
 	twoBatches := newProduce(11, testTopic, 0, buildBatch(10))
 	twoBatches.Topics = append(twoBatches.Topics, newProduce(11, testTopic, 0, buildBatch(50_000)).Topics...)
-	body := encodeRequest(twoBatches, 0)[4:]
-	metadata := encodeRequest(newMetadata(12, testTopic), 0)[4:]
+	body := kafkatest.EncodeRequest(twoBatches, 0)[4:]
+	metadata := kafkatest.EncodeRequest(newMetadata(12, testTopic), 0)[4:]
 	for name, input := range map[string][]byte{
 		"HTTP":                []byte("GET / HTTP/1.1\r\n\r\n"),
 		"negative size":       {0xff, 0xff, 0xff, 0xff},
 		"empty":               addSize(nil),
 		"unknown API":         addSize([]byte{0x7f, 0, 0, 0, 0, 0, 0, 0, 0, 0}),
-		"unsupported API":     encodeRequest(kmsg.NewPtrEndTxnRequest(), 0),
-		"unsupported version": encodeRequest(newProduce(13, testTopic, 0, buildBatch(10)), 0),
-		"oversized for API":   encodeRequest(&kmsg.HeartbeatRequest{Group: string(make([]byte, 20_000))}, 0),
+		"unsupported API":     kafkatest.EncodeRequest(kmsg.NewPtrEndTxnRequest(), 0),
+		"unsupported version": kafkatest.EncodeRequest(newProduce(13, testTopic, 0, buildBatch(10)), 0),
+		"oversized for API":   kafkatest.EncodeRequest(&kmsg.HeartbeatRequest{Group: string(make([]byte, 20_000))}, 0),
 		"truncated Produce":   addSize(body[:len(body)-20]),
 		"trailing bytes":      addSize(append(body, 1)),
 		"truncated Metadata":  addSize(metadata[:len(metadata)-6]),
@@ -66,7 +67,7 @@ func TestMalformedRequestClosesItsConnectionAndWritesNothing(t *testing.T) {
 
 func TestNewerAPIVersionsGetsTheSupportedRange(t *testing.T) {
 	c := startHarness(t).connect()
-	frame := encodeRequest(&kmsg.ApiVersionsRequest{Version: 4}, 0)
+	frame := kafkatest.EncodeRequest(&kmsg.ApiVersionsRequest{Version: 4}, 0)
 	frame[7] = 99
 	_, err := c.Write(frame)
 	require.NoError(t, err)
@@ -111,7 +112,7 @@ func TestConnectionLimit(t *testing.T) {
 func TestIdleAndStalledConnectionsAreClosed(t *testing.T) {
 	h := startHarness(t, func(_ *fakeNode, config *Config) { config.Limits.IdleTimeout = 200 * time.Millisecond })
 	idle, stalled := h.connect(), h.connect()
-	_, err := stalled.Write(encodeRequest(newProduce(11, testTopic, 0, buildBatch(100_000)), 0)[:50_000])
+	_, err := stalled.Write(kafkatest.EncodeRequest(newProduce(11, testTopic, 0, buildBatch(100_000)), 0)[:50_000])
 	require.NoError(t, err)
 	idle.requireClosed()
 	stalled.requireClosed()
@@ -154,7 +155,7 @@ func TestCloseDeliversOutstandingResponses(t *testing.T) {
 // FuzzRequest requires that any frame is followed by an orderly close, without a panic.
 func FuzzRequest(f *testing.F) {
 	for _, request := range append(listEmptyRequests(), newProduce(11, testTopic, 0, buildBatch(10)), newProduce(3, testTopic, 0, buildBatch(10))) {
-		f.Add(encodeRequest(request, 0)[4:])
+		f.Add(kafkatest.EncodeRequest(request, 0)[4:])
 	}
 	h := startHarness(f)
 	f.Fuzz(func(t *testing.T, body []byte) {

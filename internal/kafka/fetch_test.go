@@ -78,7 +78,7 @@ func TestNewClientGetsNoMetadataFromACatalogThatIsBehind(t *testing.T) {
 	h.node.isCatalogBehind.Store(true)
 	c := h.connect()
 	c.send(newMetadata(12))
-	_, err := c.readFrame()
+	_, err := c.ReadFrame()
 	require.ErrorIs(t, err, syscall.ECONNRESET)
 }
 

@@ -1,10 +1,7 @@
 package kafka
 
 import (
-	"bufio"
 	"bytes"
-	"encoding/binary"
-	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -19,6 +16,7 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/kafka/kafkatest"
 	"pacelog/internal/loop"
 	"pacelog/internal/memory"
 )
@@ -76,10 +74,8 @@ func (h *harness) getGroup(partition int) ids.Group {
 
 // client sends kmsg's encodings and decodes with kmsg, which checks the server's own codecs.
 type client struct {
-	net.Conn
-	t                        testing.TB
-	reader                   *bufio.Reader
-	sentCount, receivedCount int32
+	*kafkatest.Client
+	t testing.TB
 }
 
 func (h *harness) connect() *client {
@@ -91,41 +87,19 @@ func (h *harness) connect() *client {
 func newClient(t testing.TB, conn net.Conn) *client {
 	require.NoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
 	t.Cleanup(func() { conn.Close() })
-	return &client{Conn: conn, t: t, reader: bufio.NewReader(conn)}
-}
-
-func encodeRequest(request kmsg.Request, correlationID int32) []byte {
-	return kmsg.NewRequestFormatter(kmsg.FormatterClientID("test")).AppendRequest(nil, request, correlationID)
+	return &client{Client: kafkatest.NewClient(conn), t: t}
 }
 
 func (c *client) send(request kmsg.Request) {
 	c.t.Helper()
-	_, err := c.Write(encodeRequest(request, c.sentCount))
-	require.NoError(c.t, err)
-	c.sentCount++
-}
-
-func (c *client) readFrame() ([]byte, error) {
-	var size int32
-	if err := binary.Read(c.reader, binary.BigEndian, &size); err != nil {
-		return nil, err
-	}
-	frame := make([]byte, size)
-	_, err := io.ReadFull(c.reader, frame)
-	return frame, err
+	require.NoError(c.t, c.SendRequests(request))
 }
 
 // receive requires the next response to be in order, and to be the canonical encoding of its content.
 func receive[Response kmsg.Response](c *client, request kmsg.Request) Response {
 	c.t.Helper()
-	frame, err := c.readFrame()
+	body, err := c.ReceiveBody(request)
 	require.NoError(c.t, err)
-	require.Equal(c.t, c.receivedCount, int32(binary.BigEndian.Uint32(frame)), "correlation ID")
-	c.receivedCount++
-	body := frame[4:]
-	if request.IsFlexible() && request.Key() != kmsg.ApiVersions.Int16() {
-		body = body[1:]
-	}
 	response := request.ResponseKind()
 	require.NoError(c.t, response.ReadFrom(body))
 	require.True(c.t, bytes.Equal(body, response.AppendTo(nil)), "%T version %d is not canonical", response, request.GetVersion())
@@ -140,7 +114,7 @@ func exchange[Response kmsg.Response](c *client, request kmsg.Request) Response 
 
 func (c *client) requireClosed() {
 	c.t.Helper()
-	frame, err := c.readFrame()
+	frame, err := c.ReadFrame()
 	require.Error(c.t, err, "received %x", frame)
 	require.NotErrorIs(c.t, err, os.ErrDeadlineExceeded)
 }

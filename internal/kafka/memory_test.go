@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/batch"
+	"pacelog/internal/kafka/kafkatest"
 	"pacelog/internal/memory"
 	"pacelog/internal/version"
 )
@@ -23,9 +24,9 @@ func TestIncompleteUploadsBlockNoProduce(t *testing.T) {
 	h, budgets := startHarnessWithMemory(t, 8<<20)
 	large := newProduce(11, testTopic, 0, buildBatch(1_000_000))
 	announced, stalled, healthy := h.connect(), h.connect(), h.connect()
-	_, err := announced.Write(encodeRequest(large, 0)[:8])
+	_, err := announced.Write(kafkatest.EncodeRequest(large, 0)[:8])
 	require.NoError(t, err)
-	_, err = stalled.Write(encodeRequest(large, 0)[:50_000])
+	_, err = stalled.Write(kafkatest.EncodeRequest(large, 0)[:50_000])
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return budgets.Appends.GetUsage().UsedBytes > 1_000_000 }, testTimeout, pollInterval)
 
@@ -46,7 +47,7 @@ func TestWaitingConnectionsLeaveTheirInputInTheKernel(t *testing.T) {
 	holder := budgets.Appends.NewReservation(nil)
 	require.NoError(t, holder.Resize(64<<20))
 	request := newProduce(11, testTopic, 0, buildBatch(200_000))
-	frame := encodeRequest(request, 0)
+	frame := kafkatest.EncodeRequest(request, 0)
 	const sentBytes = 50_000
 	startUpload := func(expectedWaiterCount int) *client {
 		c := h.connect()

@@ -13,6 +13,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/controller"
+	"pacelog/internal/kafka/kafkatest"
 	"pacelog/internal/node"
 	"pacelog/internal/replica"
 )
@@ -157,7 +158,7 @@ func TestAcksZeroCountsDropsAndKeepsReadingAfterTheClose(t *testing.T) {
 		c.send(request)
 	}
 	send(0)
-	c.receivedCount++
+	c.SkipResponse()
 	exchange[*kmsg.MetadataResponse](c, newMetadata(12))
 	require.Equal(t, 1, h.node.countBatches(h.getGroup(0)))
 
@@ -174,7 +175,7 @@ func TestConnectionIsNotReadPastItsInflightLimit(t *testing.T) {
 	h := startHarness(t)
 	c, held := h.connect(), h.node.holdAppends()
 	const batchBytes, requestCount = 1 << 20, 40
-	frame := encodeRequest(newProduce(11, testTopic, 0, buildBatch(batchBytes)), 0)
+	frame := kafkatest.EncodeRequest(newProduce(11, testTopic, 0, buildBatch(batchBytes)), 0)
 	go func() {
 		for range requestCount {
 			_, _ = c.Write(frame) // a failure leaves appends missing below
@@ -205,7 +206,7 @@ func TestClientThatDoesNotReadDelaysNobody(t *testing.T) {
 	const requestCount = 12
 	go func() {
 		for index := range int32(requestCount) {
-			_, _ = stalled.Write(encodeRequest(request, index)) // a failure leaves responses missing below
+			_, _ = stalled.Write(kafkatest.EncodeRequest(request, index)) // a failure leaves responses missing below
 		}
 	}()
 	require.Eventually(t, func() bool {

@@ -63,7 +63,7 @@ func (c *client) logIn(mechanism sasl.Mechanism, handshakeVersion int16) int16 {
 		if handshakeVersion == 0 {
 			_, err = c.Write(addSize(message))
 			require.NoError(c.t, err)
-			reply, err = c.readFrame()
+			reply, err = c.ReadFrame()
 			require.NoError(c.t, err)
 		} else {
 			response := exchange[*kmsg.SASLAuthenticateResponse](c, &kmsg.SASLAuthenticateRequest{Version: 2, SASLAuthBytes: message})

@@ -2,17 +2,14 @@ package localcluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"pacelog/internal/ids"
@@ -32,13 +29,7 @@ type Node struct {
 
 	cluster *Cluster
 	mutex   sync.Mutex
-	process *process // the latest, which may have exited
-}
-
-type process struct {
-	command *exec.Cmd
-	exited  chan struct{}
-	err     error // set before exited is closed
+	process *Process // the latest, which may have exited
 }
 
 // GetDataDirectory returns the node's --data-dir.
@@ -58,74 +49,36 @@ func (n *Node) GetCommand() []string {
 	})
 }
 
-// GetCleanEnvironment returns this process's environment without its PACELOG_ settings, which describe
-// another node or cluster.
-func GetCleanEnvironment() []string {
-	return slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "PACELOG_") })
-}
-
 // Start starts the node's process and returns without waiting for it to serve. The process is killed if
 // the calling process dies.
 func (n *Node) Start() error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.process.isRunning() {
+	if n.process.IsRunning() {
 		return fmt.Errorf("node %d is already running", n.ID)
 	}
 	if err := os.MkdirAll(n.GetDataDirectory(), 0o700); err != nil {
 		return err
 	}
-	logFile, err := os.OpenFile(n.GetLogPath(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	started, err := StartProcess(n.GetCommand(), n.GetLogPath())
 	if err != nil {
-		return err
-	}
-	defer logFile.Close()
-	arguments := n.GetCommand()
-	command := exec.Command(arguments[0], arguments[1:]...)
-	command.Stdout, command.Stderr = logFile, logFile
-	command.Env = GetCleanEnvironment()
-	// A process group of its own keeps the terminal's Ctrl-C away: the caller decides how nodes stop.
-	command.SysProcAttr = newProcessAttributes()
-	if err := command.Start(); err != nil {
 		return fmt.Errorf("start node %d: %w", n.ID, err)
 	}
-	started := &process{command: command, exited: make(chan struct{})}
-	go func() {
-		started.err = command.Wait()
-		close(started.exited)
-	}()
 	n.process = started
 	return nil
 }
 
-func (p *process) isRunning() bool {
-	if p == nil {
-		return false
-	}
-	select {
-	case <-p.exited:
-		return false
-	default:
-		return true
-	}
-}
-
-func (n *Node) getProcess() *process {
+func (n *Node) getProcess() *Process {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return n.process
 }
 
 // IsRunning reports whether the node has a live, possibly paused, process.
-func (n *Node) IsRunning() bool { return n.getProcess().isRunning() }
+func (n *Node) IsRunning() bool { return n.getProcess().IsRunning() }
 
 // GetProcessID returns the ID of the node's latest process, or 0 if it was never started.
-func (n *Node) GetProcessID() int {
-	if latest := n.getProcess(); latest != nil {
-		return latest.command.Process.Pid
-	}
-	return 0
-}
+func (n *Node) GetProcessID() int { return n.getProcess().GetID() }
 
 // WaitUntilListening waits until the node accepts connections, or fails if its process exits.
 func (n *Node) WaitUntilListening(ctx context.Context) error {
@@ -142,42 +95,6 @@ func (n *Node) WaitUntilListening(ctx context.Context) error {
 			return fmt.Errorf("node %d does not listen on %s: %w", n.ID, n.HTTPAddress, ctx.Err())
 		case <-time.After(10 * time.Millisecond):
 		}
-	}
-}
-
-// Signal sends a signal to the node's process.
-func (n *Node) Signal(signal syscall.Signal) error {
-	latest := n.getProcess()
-	if !latest.isRunning() {
-		return fmt.Errorf("node %d is not running", n.ID)
-	}
-	return latest.command.Process.Signal(signal)
-}
-
-// Kill ends the node's process, if it has one, with SIGKILL, and waits for its exit.
-func (n *Node) Kill() {
-	if latest := n.getProcess(); latest != nil {
-		_ = latest.command.Process.Kill() // fails only if the process has exited
-		<-latest.exited
-	}
-}
-
-// Stop sends SIGTERM and waits for the exit. It fails if the exit code is not 0, or if the process had to
-// be killed at timeout.
-func (n *Node) Stop(timeout time.Duration) error {
-	latest := n.getProcess()
-	if err := errors.Join(n.Signal(syscall.SIGCONT), n.Signal(syscall.SIGTERM)); err != nil {
-		return err
-	}
-	select {
-	case <-latest.exited:
-		if latest.err != nil {
-			return fmt.Errorf("node %d stopped with %w: %s", n.ID, latest.err, n.GetLogTail(1))
-		}
-		return nil
-	case <-time.After(timeout):
-		n.Kill()
-		return fmt.Errorf("node %d was killed: it did not exit within %s of SIGTERM", n.ID, timeout)
 	}
 }
 

@@ -13,8 +13,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -64,8 +62,7 @@ type Cluster struct {
 	// HTTPClient uses TLSConfig.
 	HTTPClient *http.Client
 
-	t           testing.TB
-	pausedNodes sync.Map
+	t testing.TB
 }
 
 // Start starts a cluster and waits until it is healthy. At the end of the test the nodes are killed, a
@@ -189,10 +186,7 @@ func (c *Cluster) Terminate(nodes ...ids.Node) {
 // Restart starts nodes again, killing those that still run, and waits until they accept connections.
 func (c *Cluster) Restart(nodes ...ids.Node) {
 	c.t.Helper()
-	for _, id := range nodes {
-		c.Kill(id)
-		c.pausedNodes.Delete(id)
-	}
+	c.Kill(nodes...)
 	c.startNodes(c.getNodes(nodes)...)
 }
 
@@ -200,8 +194,7 @@ func (c *Cluster) Restart(nodes ...ids.Node) {
 func (c *Cluster) Pause(nodes ...ids.Node) {
 	c.t.Helper()
 	for _, id := range nodes {
-		c.pausedNodes.Store(id, true)
-		require.NoError(c.t, c.GetNode(id).Signal(syscall.SIGSTOP))
+		require.NoError(c.t, c.GetNode(id).SetPaused(true))
 	}
 }
 
@@ -209,22 +202,15 @@ func (c *Cluster) Pause(nodes ...ids.Node) {
 func (c *Cluster) Resume(nodes ...ids.Node) {
 	c.t.Helper()
 	for _, id := range nodes {
-		require.NoError(c.t, c.GetNode(id).Signal(syscall.SIGCONT))
-		c.pausedNodes.Delete(id)
+		require.NoError(c.t, c.GetNode(id).SetPaused(false))
 	}
-}
-
-func (c *Cluster) isPaused(id ids.Node) bool {
-	_, isPaused := c.pausedNodes.Load(id)
-	return isPaused
 }
 
 // Wipe kills nodes and deletes their data. Restart then starts them with an empty directory.
 func (c *Cluster) Wipe(nodes ...ids.Node) {
 	c.t.Helper()
 	for _, id := range nodes {
-		c.Kill(id)
-		require.NoError(c.t, os.RemoveAll(c.GetNode(id).GetDataDirectory()))
+		require.NoError(c.t, c.GetNode(id).WipeData())
 	}
 }
 
@@ -259,7 +245,7 @@ func (c *Cluster) GetClient() *api.Client {
 func (c *Cluster) getActiveNodes() []ids.Node {
 	var nodes []ids.Node
 	for _, node := range c.Nodes {
-		if node.IsRunning() && !c.isPaused(node.ID) {
+		if node.IsRunning() && !node.IsPaused() {
 			nodes = append(nodes, node.ID)
 		}
 	}

@@ -1,13 +1,11 @@
 package history
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"net"
 	"time"
 
@@ -15,46 +13,39 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/batch"
+	"pacelog/internal/kafka/kafkatest"
 )
-
-const maxResponseBytes = 64 << 20
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// Connection is a Kafka connection to one server, without retries or routing, so that the caller sees every
-// answer. It connects on demand and closes after an error. Requests use versions without tagged fields.
+// Connection is a kafkatest.Client with timeouts, which connects on demand and closes after an error.
 type Connection struct {
 	Address string
 	Timeout time.Duration // of each Send and Receive
 
-	socket net.Conn
-	reader *bufio.Reader
+	client *kafkatest.Client
 }
 
 // Close abandons the requests that have no response yet.
 func (c *Connection) Close() {
-	if c.socket != nil {
-		c.socket.Close()
-		c.socket = nil
+	if c.client != nil {
+		c.client.Close()
+		c.client = nil
 	}
 }
 
 // Send writes requests without waiting for their responses.
 func (c *Connection) Send(requests ...kmsg.Request) error {
-	if c.socket == nil {
+	if c.client == nil {
 		socket, err := net.DialTimeout("tcp", c.Address, c.Timeout)
 		if err != nil {
 			return err
 		}
-		c.socket, c.reader = socket, bufio.NewReader(socket)
+		c.client = kafkatest.NewClient(socket)
 	}
-	frames := make(net.Buffers, len(requests))
-	for index, request := range requests {
-		frames[index] = kmsg.NewRequestFormatter(kmsg.FormatterClientID("history")).AppendRequest(nil, request, 0)
-	}
-	err := c.socket.SetWriteDeadline(time.Now().Add(c.Timeout))
+	err := c.client.SetWriteDeadline(time.Now().Add(c.Timeout))
 	if err == nil {
-		_, err = frames.WriteTo(c.socket)
+		err = c.client.SendRequests(requests...)
 	}
 	if err != nil {
 		c.Close()
@@ -69,23 +60,10 @@ func (c *Connection) Receive(request kmsg.Request) (response kmsg.Response, err 
 			c.Close()
 		}
 	}()
-	if err := c.socket.SetReadDeadline(time.Now().Add(c.Timeout)); err != nil {
+	if err := c.client.SetReadDeadline(time.Now().Add(c.Timeout)); err != nil {
 		return nil, err
 	}
-	var header [8]byte // the size and the correlation ID
-	if _, err := io.ReadFull(c.reader, header[:]); err != nil {
-		return nil, err
-	}
-	size := binary.BigEndian.Uint32(header[:]) - 4
-	if size > maxResponseBytes {
-		return nil, fmt.Errorf("%s sent a response of %d bytes", c.Address, size)
-	}
-	body := make([]byte, size)
-	if _, err := io.ReadFull(c.reader, body); err != nil {
-		return nil, err
-	}
-	response = request.ResponseKind()
-	return response, response.ReadFrom(body)
+	return c.client.ReceiveResponse(request)
 }
 
 // Call sends one request and returns its response.

@@ -1,5 +1,6 @@
 // Package history records what real clients send to a cluster and receive from it, and checks the record
-// against the promises P1 to P4 of docs/guarantees.md.
+// against the promises P1 to P4 of docs/guarantees.md. A Recorder runs its own clients and sees every attempt. A
+// Ledger takes the outcomes that a stock client library reports.
 package history
 
 import (

@@ -8,13 +8,13 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"pacelog/internal/testcluster"
-	"pacelog/test/clientcheck"
+	"pacelog/test/history"
 )
 
 func TestClientsLoseAndDuplicateNothingAcrossFailover(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
-	var ledgers []*clientcheck.Ledger
+	var ledgers []*history.Ledger
 	var finishers []func()
 	for name, getOptions := range map[string]func(member string) []kgo.Opt{
 		"cooperative": func(string) []kgo.Opt { return nil },
@@ -22,19 +22,19 @@ func TestClientsLoseAndDuplicateNothingAcrossFailover(t *testing.T) {
 		"static":      func(member string) []kgo.Opt { return []kgo.Opt{kgo.InstanceID(member)} },
 		"same-rack":   func(member string) []kgo.Opt { return []kgo.Opt{kgo.Rack(member)} },
 	} {
-		ledger := clientcheck.NewLedger(cluster, name)
+		ledger := history.NewLedger(cluster, name)
 		ledgers = append(ledgers, ledger)
-		finishers = append(finishers, clientcheck.StartFranzProducer(t, cluster, ledger))
+		finishers = append(finishers, history.StartFranzProducer(t, cluster, ledger))
 		for _, member := range []string{"rack-1", "rack-2"} {
 			options := append(getOptions(member), kgo.AutoCommitInterval(200*time.Millisecond), kgo.HeartbeatInterval(300*time.Millisecond),
 				kgo.MetadataMinAge(100*time.Millisecond), kgo.FetchMaxWait(500*time.Millisecond))
-			clientcheck.StartFranzConsumer(t, cluster, ledger, options...)
+			history.StartFranzConsumer(t, cluster, ledger, options...)
 		}
 	}
-	clientcheck.RunFaults(t, cluster, ledgers...)
+	history.RunFaults(t, cluster, ledgers...)
 	for index, ledger := range ledgers {
 		finishers[index]()
 		ledger.RequireExactlyOnce(t, cluster)
-		clientcheck.WaitForCommittedOffsets(cluster, ledger)
+		history.WaitForCommittedOffsets(cluster, ledger)
 	}
 }

@@ -2,10 +2,7 @@ package kafka_test
 
 import (
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
-	"io"
-	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -19,26 +16,21 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/auth"
+	"pacelog/internal/kafka/kafkatest"
 	"pacelog/internal/testcluster"
 )
 
-// exchange sends a request in a version without flexible headers.
-func exchange(conn net.Conn, request kmsg.Request, response kmsg.Response) error {
-	if _, err := conn.Write(kmsg.NewRequestFormatter().AppendRequest(nil, request, 0)); err != nil {
+// exchange does not decode the answer if response is nil, to leave the CPU to the server.
+func exchange(client *kafkatest.Client, request kmsg.Request, response kmsg.Response) error {
+	if err := client.SendRequests(request); err != nil {
 		return err
 	}
-	var header struct{ Size, CorrelationID int32 }
-	if err := binary.Read(conn, binary.BigEndian, &header); err != nil {
+	body, err := client.ReceiveBody(request)
+	if err != nil || response == nil {
 		return err
 	}
-	if response == nil {
-		_, err := io.CopyN(io.Discard, conn, int64(header.Size-4))
-		return err
-	}
-	body := make([]byte, header.Size-4)
-	_, err := io.ReadFull(conn, body)
 	response.SetVersion(request.GetVersion())
-	return errors.Join(err, response.ReadFrom(body))
+	return response.ReadFrom(body)
 }
 
 // reconnect does what a producer does before its first append.
@@ -48,14 +40,15 @@ func reconnect(address string, config *tls.Config, login *scram.Client) error {
 		return err
 	}
 	defer conn.Close()
-	err = errors.Join(exchange(conn, &kmsg.ApiVersionsRequest{}, nil), exchange(conn, &kmsg.SASLHandshakeRequest{Version: 1, Mechanism: "SCRAM-SHA-256"}, nil))
+	client := kafkatest.NewClient(conn)
+	err = errors.Join(exchange(client, &kmsg.ApiVersionsRequest{}, nil), exchange(client, &kmsg.SASLHandshakeRequest{Version: 1, Mechanism: "SCRAM-SHA-256"}, nil))
 	var response kmsg.SASLAuthenticateResponse
 	for conversation := login.NewConversation(); err == nil; {
 		var message string
 		if message, err = conversation.Step(string(response.SASLAuthBytes)); conversation.Valid() {
-			return errors.Join(exchange(conn, &kmsg.MetadataRequest{Version: 8}, nil), exchange(conn, &kmsg.InitProducerIDRequest{}, nil))
+			return errors.Join(exchange(client, &kmsg.MetadataRequest{Version: 8}, nil), exchange(client, &kmsg.InitProducerIDRequest{}, nil))
 		}
-		err = errors.Join(err, exchange(conn, &kmsg.SASLAuthenticateRequest{SASLAuthBytes: []byte(message)}, &response), kerr.ErrorForCode(response.ErrorCode))
+		err = errors.Join(err, exchange(client, &kmsg.SASLAuthenticateRequest{SASLAuthBytes: []byte(message)}, &response), kerr.ErrorForCode(response.ErrorCode))
 	}
 	return err
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -110,7 +109,7 @@ func (i *invocation) wipe(ctx context.Context) error {
 		return err
 	}
 	i.recordWipe(i.nodes)
-	return i.forEachNode(func(m *member) error { return os.RemoveAll(m.GetDataDirectory()) })
+	return i.forEachNode((*member).WipeData)
 }
 
 func (i *invocation) start(ctx context.Context) error {
@@ -119,11 +118,11 @@ func (i *invocation) start(ctx context.Context) error {
 }
 
 func (i *invocation) pause(context.Context) error {
-	return i.forEachNode(func(m *member) error { return m.setPaused(true) })
+	return i.forEachNode(func(m *member) error { return m.SetPaused(true) })
 }
 
 func (i *invocation) resume(context.Context) error {
-	return i.forEachNode(func(m *member) error { return m.setPaused(false) })
+	return i.forEachNode(func(m *member) error { return m.SetPaused(false) })
 }
 
 func (i *invocation) limit(context.Context) error {

@@ -293,7 +293,7 @@ func (e *experiment) restoreCluster(ctx context.Context) error {
 		if !m.shouldRun.Load() {
 			return m.start()
 		}
-		return m.setPaused(false)
+		return m.SetPaused(false)
 	}))
 	if err != nil {
 		return err

@@ -35,7 +35,6 @@ type member struct {
 	client *api.Client
 	// shouldRun is false from just before the lab stops the node until it has started it again.
 	shouldRun atomic.Bool
-	isPaused  atomic.Bool
 	isMember  atomic.Bool                 // from its first start until it is decommissioned
 	report    atomic.Pointer[node.Report] // the latest of the running process, or nil
 
@@ -45,14 +44,13 @@ type member struct {
 	endCPULimit  func()
 }
 
-func (m *member) isResponsive() bool { return m.shouldRun.Load() && !m.isPaused.Load() }
+func (m *member) isResponsive() bool { return m.shouldRun.Load() && !m.IsPaused() }
 
 func (m *member) start() error {
 	m.report.Store(nil)
 	if err := m.Start(); err != nil {
 		return err
 	}
-	m.isPaused.Store(false)
 	m.isMember.Store(true)
 	m.shouldRun.Store(true)
 	return nil
@@ -67,14 +65,6 @@ func (m *member) stop(isGraceful bool) error {
 	}
 	m.Kill()
 	return nil
-}
-
-func (m *member) setPaused(isPaused bool) error {
-	m.isPaused.Store(isPaused)
-	if isPaused {
-		return m.Signal(syscall.SIGSTOP)
-	}
-	return m.Signal(syscall.SIGCONT)
 }
 
 // readCPUTime reads a process's CPU clock, whose ID clock_getcpuclockid(3) forms in the same way.
@@ -155,11 +145,11 @@ func (m *member) limitCPU(ctx context.Context, cores float64) {
 		previousCPUTime, previousTime = cpuTime, now
 		if balance < 0 {
 			_ = m.Signal(syscall.SIGSTOP)
-		} else if !m.isPaused.Load() {
+		} else if !m.IsPaused() {
 			_ = m.Signal(syscall.SIGCONT)
 		}
 	}
-	if !m.isPaused.Load() {
+	if !m.IsPaused() {
 		_ = m.Signal(syscall.SIGCONT)
 	}
 }

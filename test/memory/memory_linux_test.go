@@ -27,6 +27,7 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/localcluster"
 	"pacelog/internal/server"
+	"pacelog/internal/kafka/kafkatest"
 	"pacelog/internal/testcluster"
 )
 
@@ -110,7 +111,7 @@ func (s *scenario) waitUntilReservationsAreReleased() {
 }
 
 func encodeRequest(request kmsg.Request) []byte {
-	return kmsg.NewRequestFormatter().AppendRequest(nil, request, 0)
+	return kafkatest.EncodeRequest(request, 0)
 }
 
 func encodeProduce(records []byte) []byte {

@@ -17,6 +17,8 @@ import (
 	"pacelog/internal/loadgen"
 )
 
+const topic = "fleet"
+
 // getCannedResponses returns, by key, the answers of a server that stores nothing.
 func getCannedResponses(port int32, partitionCount int32) map[int16][]byte {
 	versions := &kmsg.ApiVersionsResponse{}

@@ -13,7 +13,7 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/testcluster"
-	"pacelog/test/clientcheck"
+	"pacelog/test/history"
 )
 
 // The server answers a sequence gap with a retriable error. A producer that gave up on a batch would retry
@@ -21,24 +21,24 @@ import (
 func TestProducersContinueAfterAbandoningABatch(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
-	var ledgers []*clientcheck.Ledger
-	addLedger := func(name string) *clientcheck.Ledger {
-		ledger := clientcheck.NewLedger(cluster, name)
+	var ledgers []*history.Ledger
+	addLedger := func(name string) *history.Ledger {
+		ledger := history.NewLedger(cluster, name)
 		ledger.AllowsFailedSends = true
 		ledger.ResendsInNewEpoch = name == "librdkafka" // It raises its epoch whenever it gives up on a message.
-		clientcheck.StartFranzConsumer(t, cluster, ledger, tunedFranzOptions...)
+		history.StartFranzConsumer(t, cluster, ledger, tunedFranzOptions...)
 		ledgers = append(ledgers, ledger)
 		return ledger
 	}
 	finishers := []func(){
 		startJavaProducer(t, cluster, addLedger("java"), "delivery.timeout.ms=4000", "request.timeout.ms=2000"),
 		startPythonProducer(t, cluster, addLedger("librdkafka"), "message.timeout.ms=4000"),
-		clientcheck.StartFranzProducer(t, cluster, addLedger("franz"), append(tunedFranzOptions, kgo.RecordDeliveryTimeout(4*time.Second))...),
+		history.StartFranzProducer(t, cluster, addLedger("franz"), append(tunedFranzOptions, kgo.RecordDeliveryTimeout(4*time.Second))...),
 		startSaramaProducer(t, cluster, addLedger("sarama")),
 	}
 	// applyFault lasts until each of failing has given up on another send.
-	applyFault := func(start, end func(), failing ...*clientcheck.Ledger) {
-		clientcheck.WaitForProgress(cluster, ledgers...)
+	applyFault := func(start, end func(), failing ...*history.Ledger) {
+		history.WaitForProgress(cluster, ledgers...)
 		var counts []int
 		for _, ledger := range failing {
 			counts = append(counts, ledger.CountFailedSends())
@@ -66,7 +66,7 @@ func TestProducersContinueAfterAbandoningABatch(t *testing.T) {
 	applyFault(limitBatchBytes("61"), limitBatchBytes("1000000"), ledgers...)
 	// franz-go and sarama do not time out a batch whose outcome is unknown.
 	applyFault(func() { cluster.Pause(1, 2) }, func() { cluster.Resume(1, 2) }, ledgers[:2]...)
-	clientcheck.WaitForProgress(cluster, ledgers...)
+	history.WaitForProgress(cluster, ledgers...)
 	for index, ledger := range ledgers {
 		finishers[index]()
 		ledger.RequireExactlyOnce(t, cluster)

@@ -16,16 +16,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/testcluster"
-	"pacelog/test/clientcheck"
+	"pacelog/test/history"
 )
 
 // startProducer starts a producer with extra settings. The result stops it and waits for its sends.
-type startProducer func(t testing.TB, cluster *testcluster.Cluster, ledger *clientcheck.Ledger, settings ...string) (finish func())
+type startProducer func(t testing.TB, cluster *testcluster.Cluster, ledger *history.Ledger, settings ...string) (finish func())
 
 // startConsumer starts a member of the ledger's consumer group. The result makes it commit and leave.
-type startConsumer func(t testing.TB, cluster *testcluster.Cluster, ledger *clientcheck.Ledger) (finish func())
+type startConsumer func(t testing.TB, cluster *testcluster.Cluster, ledger *history.Ledger) (finish func())
 
-var rateArgument, keyCountArgument = strconv.Itoa(clientcheck.RecordsPerSecond), strconv.Itoa(clientcheck.KeyCount)
+var rateArgument, keyCountArgument = strconv.Itoa(history.RecordsPerSecond), strconv.Itoa(history.KeyCount)
 
 func TestClientsLoseAndDuplicateNothingAcrossFailover(t *testing.T) {
 	t.Parallel()
@@ -41,23 +41,23 @@ func TestClientsLoseAndDuplicateNothingAcrossFailover(t *testing.T) {
 		{name: "kcat", startProducer: startKcatProducer, startConsumer: startKcatConsumer},
 		{name: "sarama", startProducer: startSaramaProducer, startConsumer: startSaramaConsumer},
 	}
-	var ledgers []*clientcheck.Ledger
+	var ledgers []*history.Ledger
 	for index := range clients {
 		client := &clients[index]
-		ledger := clientcheck.NewLedger(cluster, client.name)
+		ledger := history.NewLedger(cluster, client.name)
 		ledgers = append(ledgers, ledger)
 		client.finishProducer, client.finishConsumer = client.startProducer(t, cluster, ledger), client.startConsumer(t, cluster, ledger)
 	}
-	clientcheck.RunFaults(t, cluster, ledgers...)
+	history.RunFaults(t, cluster, ledgers...)
 	for index, client := range clients {
 		client.finishProducer()
 		ledgers[index].RequireExactlyOnce(t, cluster)
-		clientcheck.WaitForCommittedOffsets(cluster, ledgers[index])
+		history.WaitForCommittedOffsets(cluster, ledgers[index])
 		client.finishConsumer()
 	}
 }
 
-func startJavaProducer(t testing.TB, cluster *testcluster.Cluster, ledger *clientcheck.Ledger, settings ...string) func() {
+func startJavaProducer(t testing.TB, cluster *testcluster.Cluster, ledger *history.Ledger, settings ...string) func() {
 	// The tool sets retries to 0; this restores the library's default.
 	settings = append(settings, "retries=2147483647")
 	return startProcess(t, newJavaCommand("org.apache.kafka.tools.VerifiableProducer", "--bootstrap-server", getBootstrap(cluster),
@@ -65,7 +65,7 @@ func startJavaProducer(t testing.TB, cluster *testcluster.Cluster, ledger *clien
 		"--command-config", writeFile(t, settings...)), ledger).terminate
 }
 
-func startJavaConsumer(t testing.TB, cluster *testcluster.Cluster, ledger *clientcheck.Ledger) func() {
+func startJavaConsumer(t testing.TB, cluster *testcluster.Cluster, ledger *history.Ledger) func() {
 	return startProcess(t, newJavaCommand("org.apache.kafka.tools.VerifiableConsumer", "--bootstrap-server", getBootstrap(cluster),
 		"--topic", ledger.Name, "--group-id", ledger.Name, "--reset-policy", "earliest", "--verbose", "--enable-autocommit"), ledger).terminate
 }
@@ -75,11 +75,11 @@ func newPythonCommand(cluster *testcluster.Cluster, mode, topic string, settings
 		append([]string{"verifiable_client.py", mode, topic, rateArgument, keyCountArgument, "bootstrap.servers=" + getBootstrap(cluster)}, settings...)...)
 }
 
-func startPythonProducer(t testing.TB, cluster *testcluster.Cluster, ledger *clientcheck.Ledger, settings ...string) func() {
+func startPythonProducer(t testing.TB, cluster *testcluster.Cluster, ledger *history.Ledger, settings ...string) func() {
 	return startProcess(t, newPythonCommand(cluster, "produce", ledger.Name, append(settings, "enable.idempotence=true")...), ledger).terminate
 }
 
-func startPythonConsumer(t testing.TB, cluster *testcluster.Cluster, ledger *clientcheck.Ledger) func() {
+func startPythonConsumer(t testing.TB, cluster *testcluster.Cluster, ledger *history.Ledger) func() {
 	return startProcess(t, newPythonCommand(cluster, "consume", ledger.Name, "partition.assignment.strategy=cooperative-sticky"), ledger).terminate
 }
 
@@ -92,9 +92,9 @@ func newKcatCommand(cluster *testcluster.Cluster, settings []string, arguments .
 }
 
 // kcat reports deliveries only through its exit code. -E keeps it running when a connection fails.
-func startKcatProducer(t testing.TB, cluster *testcluster.Cluster, ledger *clientcheck.Ledger, settings ...string) func() {
+func startKcatProducer(t testing.TB, cluster *testcluster.Cluster, ledger *history.Ledger, settings ...string) func() {
 	p := startProcess(t, newKcatCommand(cluster, append(settings, "enable.idempotence=true"), "-P", "-E", "-K:", "-z", "lz4", "-t", ledger.Name), nil)
-	stop := clientcheck.StartSending(t, func(key string, value int) {
+	stop := history.StartSending(t, func(key string, value int) {
 		if _, err := fmt.Fprintf(p.stdin, "%s:%d\n", key, value); err != nil {
 			ledger.AddFailure("input of %d: %v", value, err)
 		}
@@ -110,7 +110,7 @@ func startKcatProducer(t testing.TB, cluster *testcluster.Cluster, ledger *clien
 	}
 }
 
-func startKcatConsumer(t testing.TB, cluster *testcluster.Cluster, ledger *clientcheck.Ledger) func() {
+func startKcatConsumer(t testing.TB, cluster *testcluster.Cluster, ledger *history.Ledger) func() {
 	return startProcess(t, newKcatCommand(cluster, []string{"auto.offset.reset=earliest"}, "-E", "-u", "-q",
 		"-f", `{"name":"record_data","value":"%s","partition":%p,"offset":%o}\n`, "-G", ledger.Name, ledger.Name), ledger).terminate
 }
@@ -125,14 +125,14 @@ func newSaramaConfig() *sarama.Config {
 	return config
 }
 
-func startSaramaProducer(t testing.TB, cluster *testcluster.Cluster, ledger *clientcheck.Ledger, _ ...string) func() {
+func startSaramaProducer(t testing.TB, cluster *testcluster.Cluster, ledger *history.Ledger, _ ...string) func() {
 	producer, err := sarama.NewAsyncProducer(cluster.GetKafkaAddresses(), newSaramaConfig())
 	require.NoError(t, err)
 	var readers sync.WaitGroup
 	var outcomeCount atomic.Int64
 	readers.Go(func() {
 		for message := range producer.Successes() {
-			ledger.AddAcknowledged(message.Metadata.(int), &clientcheck.Position{Partition: message.Partition, Offset: message.Offset})
+			ledger.AddAcknowledged(message.Metadata.(int), &history.Position{Partition: message.Partition, Offset: message.Offset})
 			outcomeCount.Add(1)
 		}
 	})
@@ -142,7 +142,7 @@ func startSaramaProducer(t testing.TB, cluster *testcluster.Cluster, ledger *cli
 			outcomeCount.Add(1)
 		}
 	})
-	stop := clientcheck.StartSending(t, func(key string, value int) {
+	stop := history.StartSending(t, func(key string, value int) {
 		producer.Input() <- &sarama.ProducerMessage{
 			Topic: ledger.Name, Key: sarama.StringEncoder(key), Value: sarama.StringEncoder(strconv.Itoa(value)), Metadata: value,
 		}
@@ -161,7 +161,7 @@ func startSaramaProducer(t testing.TB, cluster *testcluster.Cluster, ledger *cli
 	}
 }
 
-type saramaHandler struct{ ledger *clientcheck.Ledger }
+type saramaHandler struct{ ledger *history.Ledger }
 
 func (saramaHandler) Setup(sarama.ConsumerGroupSession) error   { return nil }
 func (saramaHandler) Cleanup(sarama.ConsumerGroupSession) error { return nil }
@@ -169,13 +169,13 @@ func (saramaHandler) Cleanup(sarama.ConsumerGroupSession) error { return nil }
 func (h saramaHandler) ConsumeClaim(session sarama.ConsumerGroupSession, claim sarama.ConsumerGroupClaim) error {
 	for message := range claim.Messages() {
 		value, _ := strconv.Atoi(string(message.Value)) // a wrong value differs from the log
-		h.ledger.AddConsumed(value, clientcheck.Position{Partition: message.Partition, Offset: message.Offset})
+		h.ledger.AddConsumed(value, history.Position{Partition: message.Partition, Offset: message.Offset})
 		session.MarkMessage(message, "")
 	}
 	return nil
 }
 
-func startSaramaConsumer(t testing.TB, cluster *testcluster.Cluster, ledger *clientcheck.Ledger) func() {
+func startSaramaConsumer(t testing.TB, cluster *testcluster.Cluster, ledger *history.Ledger) func() {
 	client, err := sarama.NewClient(cluster.GetKafkaAddresses(), newSaramaConfig())
 	require.NoError(t, err)
 	group, err := sarama.NewConsumerGroupFromClient(ledger.Name, client)

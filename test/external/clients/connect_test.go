@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"pacelog/internal/testcluster"
-	"pacelog/test/clientcheck"
+	"pacelog/test/history"
 )
 
 // A distributed worker keeps its settings, offsets and status in compacted topics, and forms a group with a
@@ -19,7 +19,7 @@ import (
 func TestConnectPipelineAcrossFailoverAndWorkerRestart(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
-	ledger, address := clientcheck.NewLedger(cluster, "pipeline"), reserveAddress(t)
+	ledger, address := history.NewLedger(cluster, "pipeline"), reserveAddress(t)
 	settings := writeFile(t, "bootstrap.servers="+getBootstrap(cluster), "group.id=connect", "listeners=http://"+address,
 		"config.storage.topic=connect-configs", "offset.storage.topic=connect-offsets", "status.storage.topic=connect-status",
 		"key.converter=org.apache.kafka.connect.storage.StringConverter", "value.converter=org.apache.kafka.connect.storage.StringConverter",
@@ -51,17 +51,17 @@ func TestConnectPipelineAcrossFailoverAndWorkerRestart(t *testing.T) {
 	worker := startWorker()
 	put("source/config", `{"connector.class": "CounterSource", "topic": "pipeline"}`)
 	put("sink/config", `{"connector.class": "PrintSink", "topics": "pipeline"}`)
-	clientcheck.WaitForProgress(cluster, ledger)
+	history.WaitForProgress(cluster, ledger)
 	leader := cluster.WaitForLeader("pipeline:0")
 	cluster.Kill(leader)
-	clientcheck.WaitForProgress(cluster, ledger)
+	history.WaitForProgress(cluster, ledger)
 	cluster.Restart(leader)
 	cluster.WaitUntilHealthy()
 
 	// The next worker must find the connectors, and resume both where they stopped.
 	worker.terminate()
 	startWorker()
-	clientcheck.WaitForProgress(cluster, ledger)
+	history.WaitForProgress(cluster, ledger)
 	put("source/stop", "")
 	cluster.WaitUntil("the source has stopped", func(ctx context.Context) error {
 		status, err := call(ctx, http.MethodGet, "source/status", "")

@@ -10,7 +10,7 @@ import (
 
 	"pacelog/internal/ids"
 	"pacelog/internal/testcluster"
-	"pacelog/test/clientcheck"
+	"pacelog/test/history"
 )
 
 // The settings that docs/kafka-compatibility.md recommends for a short failover.
@@ -39,10 +39,10 @@ func BenchmarkFailover(b *testing.B) {
 	} {
 		b.Run(fault.name, func(b *testing.B) {
 			cluster := testcluster.Start(b, testcluster.Options{})
-			var ledgers []*clientcheck.Ledger
-			addLedger := func(name string) *clientcheck.Ledger {
-				ledger := clientcheck.NewLedger(cluster, name)
-				clientcheck.StartFranzConsumer(b, cluster, ledger, append(tunedFranzOptions, kgo.FetchMaxWait(500*time.Millisecond))...)
+			var ledgers []*history.Ledger
+			addLedger := func(name string) *history.Ledger {
+				ledger := history.NewLedger(cluster, name)
+				history.StartFranzConsumer(b, cluster, ledger, append(tunedFranzOptions, kgo.FetchMaxWait(500*time.Millisecond))...)
 				ledgers = append(ledgers, ledger)
 				return ledger
 			}
@@ -51,18 +51,18 @@ func BenchmarkFailover(b *testing.B) {
 				startJavaProducer(b, cluster, addLedger("java-tuned"), tunedJavaSettings...),
 				startPythonProducer(b, cluster, addLedger("librdkafka")),
 				startPythonProducer(b, cluster, addLedger("librdkafka-tuned"), tunedRdkafkaSettings...),
-				clientcheck.StartFranzProducer(b, cluster, addLedger("franz")),
-				clientcheck.StartFranzProducer(b, cluster, addLedger("franz-tuned"), tunedFranzOptions...),
+				history.StartFranzProducer(b, cluster, addLedger("franz")),
+				history.StartFranzProducer(b, cluster, addLedger("franz-tuned"), tunedFranzOptions...),
 				startSaramaProducer(b, cluster, addLedger("sarama")),
 			}
-			clientcheck.WaitForProgress(cluster, ledgers...)
-			leader := clientcheck.MoveLeadersTogether(cluster, ledgers...)
+			history.WaitForProgress(cluster, ledgers...)
+			leader := history.MoveLeadersTogether(cluster, ledgers...)
 			time.Sleep(16 * time.Second) // lets the refreshes that the transfers caused, 5 s apart in franz-go, end
 			for _, ledger := range ledgers {
 				ledger.TakeLongestPause()
 			}
 			fault.apply(cluster, leader)
-			clientcheck.WaitForProgress(cluster, ledgers...)
+			history.WaitForProgress(cluster, ledgers...)
 			for index, ledger := range ledgers {
 				b.ReportMetric(float64(ledger.TakeLongestPause().Milliseconds()), ledger.Name+"-ms")
 				finishers[index]()

@@ -15,7 +15,7 @@ import (
 	"pacelog/internal/api"
 	"pacelog/internal/auth"
 	"pacelog/internal/testcluster"
-	"pacelog/test/clientcheck"
+	"pacelog/test/history"
 )
 
 func TestClientsLogInOverTLS(t *testing.T) {
@@ -26,7 +26,7 @@ func TestClientsLogInOverTLS(t *testing.T) {
 	for _, right := range []auth.Right{auth.Produce, auth.Consume} {
 		require.NoError(t, cluster.GetClient().AddACL(t.Context(), api.ACL{User: user, Right: right, TopicPrefix: "fleet."}))
 	}
-	ledger := clientcheck.NewLedger(cluster, "fleet.events")
+	ledger := history.NewLedger(cluster, "fleet.events")
 	cluster.CreateTopic(api.CreateTopicRequest{Name: "fleet.kcat", GroupCount: 1})
 	cluster.CreateTopic(api.CreateTopicRequest{Name: "payroll", GroupCount: 1})
 	authority := filepath.Join(auth.GetAdminDirectory(cluster.CertificateDirectory), "ca.crt")
@@ -55,7 +55,7 @@ func TestClientsLogInOverTLS(t *testing.T) {
 		"sasl.mechanism=SCRAM-SHA-512",
 		fmt.Sprintf("sasl.jaas.config=org.apache.kafka.common.security.scram.ScramLoginModule required username=%q password=%q;", user, password))
 	startProcess(t, newPythonCommand(cluster, "consume", ledger.Name, getRdkafkaSettings("SCRAM-SHA-256", password)...), ledger)
-	clientcheck.WaitForProgress(cluster, ledger)
+	history.WaitForProgress(cluster, ledger)
 	finish()
 	ledger.RequireExactlyOnce(t, cluster)
 }

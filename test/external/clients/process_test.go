@@ -23,7 +23,7 @@ import (
 
 	"pacelog/internal/localcluster"
 	"pacelog/internal/testcluster"
-	"pacelog/test/clientcheck"
+	"pacelog/test/history"
 )
 
 const cacheDirectory = "../../../.cache/clients"
@@ -77,7 +77,7 @@ type process struct {
 }
 
 // startProcess passes the program's output to ledger, unless that is nil. A failed test shows its errors.
-func startProcess(t testing.TB, command *exec.Cmd, ledger *clientcheck.Ledger) *process {
+func startProcess(t testing.TB, command *exec.Cmd, ledger *history.Ledger) *process {
 	return startProcessWithOutput(t, command, func(line []byte) {
 		if ledger != nil {
 			recordEvent(ledger, line)
@@ -129,10 +129,10 @@ func (p *process) terminate() {
 var shutdownPattern = regexp.MustCompile(`^(Producer closed while send in progress|Cannot perform operation after producer has been closed)`)
 
 // recordEvent interprets one line in the format of Kafka's verifiable producer and consumer.
-func recordEvent(ledger *clientcheck.Ledger, line []byte) {
+func recordEvent(ledger *history.Ledger, line []byte) {
 	var event struct {
 		Name, Value, Message string
-		clientcheck.Position
+		history.Position
 	}
 	if json.Unmarshal(line, &event) != nil {
 		return

@@ -1,4 +1,4 @@
-package kafkadriver
+package loadgen_test
 
 import (
 	"context"
@@ -20,6 +20,7 @@ import (
 
 	recordbatch "pacelog/internal/batch"
 	"pacelog/internal/loadgen"
+	"pacelog/internal/loadgen/kafkadriver"
 )
 
 const topic = "fleet"
@@ -31,9 +32,9 @@ func startCluster(t *testing.T, options ...kfake.Opt) *kfake.Cluster {
 	return cluster
 }
 
-func openDriver(t *testing.T, cluster *kfake.Cluster, config Config) *Driver {
+func openDriver(t *testing.T, cluster *kfake.Cluster, config kafkadriver.Config) *kafkadriver.Driver {
 	config.Seeds, config.Topic, config.TrustNotLeader = cluster.ListenAddrs(), topic, true
-	driver, err := Open(t.Context(), config)
+	driver, err := kafkadriver.Open(t.Context(), config)
 	require.NoError(t, err)
 	t.Cleanup(driver.Close)
 	return driver
@@ -41,7 +42,7 @@ func openDriver(t *testing.T, cluster *kfake.Cluster, config Config) *Driver {
 
 // runVerified runs until over 1,000 appends are scheduled and all conditions hold. It checks that every append was
 // acknowledged, delivered and verified.
-func runVerified(t *testing.T, driver *Driver, workload loadgen.Workload, conditions ...func(*loadgen.Result) bool) {
+func runVerified(t *testing.T, driver *kafkadriver.Driver, workload loadgen.Workload, conditions ...func(*loadgen.Result) bool) {
 	workload.Rate, workload.RecordBytes = 2000, 200
 	config := loadgen.Config{Workloads: []loadgen.Workload{workload}, TailCount: 1, Verify: true, Timeout: time.Minute}
 	runner, err := loadgen.Start(t.Context(), driver, config)
@@ -62,8 +63,8 @@ func runVerified(t *testing.T, driver *Driver, workload loadgen.Workload, condit
 func TestAppendsAreVerified(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	runVerified(t, openDriver(t, cluster, Config{}), loadgen.Workload{})
-	runVerified(t, openDriver(t, cluster, Config{}), loadgen.Workload{ProducerCount: 3, ClientCount: 2, RecordsPerBatch: 5, Payload: loadgen.Random})
+	runVerified(t, openDriver(t, cluster, kafkadriver.Config{}), loadgen.Workload{})
+	runVerified(t, openDriver(t, cluster, kafkadriver.Config{}), loadgen.Workload{ProducerCount: 3, ClientCount: 2, RecordsPerBatch: 5, Payload: loadgen.Random})
 }
 
 func TestTLSAndSCRAM(t *testing.T) {
@@ -72,14 +73,14 @@ func TestTLSAndSCRAM(t *testing.T) {
 	defer server.Close()
 	cluster := startCluster(t, kfake.TLS(&tls.Config{Certificates: server.TLS.Certificates}),
 		kfake.EnableSASL(), kfake.Superuser("SCRAM-SHA-256", "truck", "secret"))
-	config := Config{
+	config := kafkadriver.Config{
 		TLS: server.Client().Transport.(*http.Transport).TLSClientConfig, RequestTimeout: time.Minute,
 		SASL: scram.Auth{User: "truck", Pass: "secret"}.AsSha256Mechanism(),
 	}
 	runVerified(t, openDriver(t, cluster, config), loadgen.Workload{ClientCount: 2})
 
 	config.Seeds, config.Topic, config.SASL = cluster.ListenAddrs(), topic, scram.Auth{User: "truck", Pass: "wrong"}.AsSha256Mechanism()
-	_, err := Open(t.Context(), config)
+	_, err := kafkadriver.Open(t.Context(), config)
 	require.Error(t, err)
 }
 
@@ -111,7 +112,7 @@ func TestRetriesWriteOnceAcrossLostResponsesAndLeaderChanges(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	var readCounts readCounts
-	driver := openDriver(t, cluster, Config{Dial: func(ctx context.Context, address string) (net.Conn, error) {
+	driver := openDriver(t, cluster, kafkadriver.Config{Dial: func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		return &lossyConn{Conn: conn, readCounts: &readCounts}, err
 	}})
@@ -145,7 +146,7 @@ func TestRefusedAppendsAreAbandonedAndLaterOnesSucceed(t *testing.T) {
 		}}
 		return response, nil, true
 	})
-	runner, err := loadgen.Start(t.Context(), openDriver(t, cluster, Config{}), loadgen.Config{
+	runner, err := loadgen.Start(t.Context(), openDriver(t, cluster, kafkadriver.Config{}), loadgen.Config{
 		Workloads: []loadgen.Workload{{Rate: 500, KeyCount: 6}}, Timeout: 300 * time.Millisecond, Verify: true,
 	})
 	require.NoError(t, err)
@@ -163,6 +164,6 @@ func TestRefusedAppendsAreAbandonedAndLaterOnesSucceed(t *testing.T) {
 
 func TestMissingTopicIsNamed(t *testing.T) {
 	t.Parallel()
-	_, err := Open(t.Context(), Config{Seeds: startCluster(t).ListenAddrs(), Topic: "absent"})
+	_, err := kafkadriver.Open(t.Context(), kafkadriver.Config{Seeds: startCluster(t).ListenAddrs(), Topic: "absent"})
 	require.ErrorContains(t, err, `topic "absent": UNKNOWN_TOPIC_OR_PARTITION`)
 }

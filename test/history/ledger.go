@@ -1,5 +1,4 @@
-// Package clientcheck checks what Kafka clients report against a cluster's content, across node failures.
-package clientcheck
+package history
 
 import (
 	"context"

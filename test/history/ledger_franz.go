@@ -1,4 +1,4 @@
-package clientcheck
+package history
 
 import (
 	"context"
