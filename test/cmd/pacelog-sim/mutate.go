@@ -9,11 +9,16 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"pacelog/test/sim"
 )
 
 var (
@@ -21,8 +26,13 @@ var (
 	failedTestPattern = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
 )
 
+type mutateOptions struct {
+	seedCount   uint64
+	workerCount int
+}
+
 func newMutateCommand() *cobra.Command {
-	var seedCount uint64
+	var options mutateOptions
 	command := &cobra.Command{
 		Use:   "mutate [NAME...]",
 		Short: "Plant bugs one at a time, and require that a seed or a directed test catches each; run it in the repository root",
@@ -31,10 +41,14 @@ func newMutateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return runMutations(command.OutOrStdout(), selected, seedCount)
+			if options.seedCount < 1 || options.workerCount < 1 {
+				return errors.New("--count and --workers must be at least 1")
+			}
+			return runMutations(command.OutOrStdout(), selected, options)
 		},
 	}
-	command.Flags().Uint64Var(&seedCount, "count", 1000, "most seeds to run per bug")
+	command.Flags().Uint64Var(&options.seedCount, "count", 5000, "most seeds to run for a bug that no directed test catches")
+	command.Flags().IntVar(&options.workerCount, "workers", runtime.GOMAXPROCS(0), "bugs, and then seeds, that run at once")
 	return command
 }
 
@@ -53,62 +67,119 @@ func selectMutations(names []string) ([]mutation, error) {
 	return selected, nil
 }
 
-func runMutations(output io.Writer, selected []mutation, seedCount uint64) error {
+// runMutations runs the directed tests of several mutants at once, and then the seeds of each survivor.
+func runMutations(output io.Writer, selected []mutation, options mutateOptions) error {
 	directory, err := os.MkdirTemp("", "pacelog-mutate")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	seed, check, tests, err := mutation{}.findFailures(directory, seedCount)
-	if err != nil {
+	if test, err := (mutation{}).findFailingTest(directory); err != nil {
 		return err
+	} else if test != "" {
+		return fmt.Errorf("%s fails without a planted bug", test)
 	}
-	if check != "" || len(tests) > 0 {
-		return fmt.Errorf("the source fails without a planted bug: seed %s, tests %v", seed, tests)
-	}
-	var missed []string
-	fmt.Fprintln(output, "| Planted bug | First failing seed | Check | Failing directed tests |\n|---|---|---|---|")
-	for _, m := range selected {
-		seed, check, tests, err := m.findFailures(directory, seedCount)
+	fmt.Fprintln(output, "| Planted bug | Caught by |\n|---|---|")
+	survivors, err := runDirectedTests(output, directory, selected, options.workerCount)
+	errs := []error{err}
+	for _, m := range survivors {
+		seed, check, err := m.findFailingSeed(directory, options)
 		if err != nil {
-			return fmt.Errorf("mutation %s: %w", m.name, err)
+			errs = append(errs, fmt.Errorf("mutation %s: %w", m.name, err))
+			continue
 		}
-		fmt.Fprintf(output, "| %s | %s | %s | %s |\n", m.name, seed, check, strings.Join(tests, ", "))
-		if check == "" && len(tests) == 0 {
-			missed = append(missed, m.name)
-		}
+		fmt.Fprintf(output, "| %s | seed %d: %s |\n", m.name, seed, check)
 	}
-	if len(missed) > 0 {
-		return fmt.Errorf("nothing caught %s", strings.Join(missed, ", "))
-	}
-	return nil
+	return errors.Join(errs...)
 }
 
-// findFailures builds the mutant in directory, and returns its lowest failing seed and its failing tests.
-func (m mutation) findFailures(directory string, seedCount uint64) (seed, check string, tests []string, err error) {
+// runDirectedTests prints the mutations that a directed test catches, and returns the others.
+func runDirectedTests(output io.Writer, directory string, selected []mutation, workerCount int) ([]mutation, error) {
+	var survivors []mutation
+	var mutex sync.Mutex
+	var workers errgroup.Group
+	workers.SetLimit(workerCount)
+	for _, m := range selected {
+		workers.Go(func() error {
+			test, err := m.findFailingTest(directory)
+			if err != nil {
+				return fmt.Errorf("mutation %s: %w", m.name, err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if test == "" {
+				survivors = append(survivors, m)
+			} else {
+				fmt.Fprintf(output, "| %s | %s |\n", m.name, test)
+			}
+			return nil
+		})
+	}
+	err := workers.Wait()
+	return survivors, err
+}
+
+// buildMutant compiles packagePath with goCommand, in a new subdirectory of parentDirectory.
+func (m mutation) buildMutant(parentDirectory, packagePath string, goCommand ...string) (binary string, err error) {
+	directory, err := os.MkdirTemp(parentDirectory, m.name)
+	if err != nil {
+		return "", err
+	}
 	overlay, err := m.writeOverlay(".", directory)
 	if err != nil {
-		return "", "", nil, err
+		return "", err
 	}
-	binary := filepath.Join(directory, "pacelog-sim")
-	if output, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, "./test/cmd/pacelog-sim").CombinedOutput(); err != nil {
-		return "", "", nil, fmt.Errorf("build: %w\n%s", err, output)
+	binary = filepath.Join(directory, "mutant")
+	arguments := append(goCommand, "-overlay", overlay, "-ldflags=-s", "-o", binary, packagePath)
+	if output, err := exec.Command("go", arguments...).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build: %w\n%s", err, output)
 	}
-	failedSeeds, err := findMatches(failedSeedPattern, binary, "run", "--count", strconv.FormatUint(seedCount, 10), "--max-failures", "1")
+	return binary, nil
+}
+
+// findFailingTest returns the first directed test that fails with the mutation, or "".
+func (m mutation) findFailingTest(directory string) (string, error) {
+	binary, err := m.buildMutant(directory, "./test/sim", "test", "-c", "-vet=off")
 	if err != nil {
-		return "", "", nil, err
+		return "", err
 	}
-	seed = fmt.Sprintf("none of %d", seedCount)
-	for index, match := range failedSeeds {
-		if index == 0 || len(match[1]) < len(seed) || len(match[1]) == len(seed) && match[1] < seed {
-			seed, check = match[1], match[2]
+	defer os.Remove(binary)
+	// TestMapOrderReachesNoRun reads the source without the overlay.
+	matches, err := findMatches(failedTestPattern, binary, "-test.failfast", "-test.timeout=10m",
+		"-test.skip=^(TestSeeds|TestMapOrderReachesNoRun)$")
+	if len(matches) == 0 {
+		return "", err
+	}
+	return matches[0][1], nil
+}
+
+// findFailingSeed returns a seed that fails with the mutation and passes in this unmodified program.
+func (m mutation) findFailingSeed(directory string, options mutateOptions) (seed uint64, check string, err error) {
+	binary, err := m.buildMutant(directory, "./test/cmd/pacelog-sim", "build")
+	if err != nil {
+		return 0, "", err
+	}
+	defer os.Remove(binary)
+	for firstSeed := uint64(1); firstSeed <= options.seedCount; {
+		matches, err := findMatches(failedSeedPattern, binary, "run", "--max-failures=1", fmt.Sprint("--first=", firstSeed),
+			fmt.Sprint("--count=", options.seedCount-firstSeed+1), fmt.Sprint("--workers=", options.workerCount))
+		if err != nil {
+			return 0, "", err
+		}
+		if len(matches) == 0 {
+			break
+		}
+		for _, match := range matches {
+			if seed, err = strconv.ParseUint(match[1], 10, 64); err != nil {
+				return 0, "", err
+			}
+			if sim.RunTwice(seed).Violation == nil {
+				return seed, match[2], nil
+			}
+			firstSeed = max(firstSeed, seed+1)
 		}
 	}
-	failedTests, err := findMatches(failedTestPattern, "go", "test", "-overlay", overlay, "-vet", "off", "./test/sim", "-seeds", "0")
-	for _, match := range failedTests {
-		tests = append(tests, match[1])
-	}
-	return seed, check, tests, err
+	return 0, "", fmt.Errorf("no directed test and none of %d seeds catches it", options.seedCount)
 }
 
 // findMatches runs a command. Its failure is an error only if its output does not match pattern.
