@@ -14,6 +14,7 @@ require (
 	golang.org/x/sync v0.25.0
 	gonum.org/v1/plot v0.17.0
 	pacelog v0.0.0
+	pacelog/test v0.0.0
 )
 
 require (
@@ -72,11 +73,11 @@ require (
 	golang.org/x/text v0.45.0 // indirect
 	golang.org/x/time v0.16.0 // indirect
 	google.golang.org/protobuf v1.36.12 // indirect
-	pacelog/test v0.0.0
 )
 
-replace pacelog => ../
+replace (
+	pacelog => ../
+	pacelog/test => ../test
+)
 
 tool github.com/nats-io/nats-server/v2
-
-replace pacelog/test => ../test

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/api"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 func TestAdminCommands(t *testing.T) {

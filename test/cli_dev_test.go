@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 // startDev runs `pacelog dev` and returns its first node's URL, and a function that presses Ctrl-C.

@@ -18,7 +18,7 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/ids"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 type printedRecord struct {

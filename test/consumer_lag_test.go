@@ -14,7 +14,7 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 func TestConsumerLagInTheCommandLineAndMetrics(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/loadgen"
 	"pacelog/internal/loadgen/httpdriver"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 func TestHTTPAndKafkaShareKeysAndBytes(t *testing.T) {

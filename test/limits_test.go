@@ -14,7 +14,7 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/batch"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 func TestSizeAndProducerLimitsOnBothProtocols(t *testing.T) {

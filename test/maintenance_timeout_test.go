@@ -9,7 +9,7 @@ import (
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 func TestMaintenanceSuspendsTheDeadNodeTimeout(t *testing.T) {

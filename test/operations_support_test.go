@@ -13,7 +13,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/loadgen"
 	"pacelog/internal/loadgen/kafkadriver"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 const (

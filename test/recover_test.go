@@ -16,7 +16,7 @@ import (
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 func formatNumberedLines(first, end int) string {

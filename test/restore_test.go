@@ -12,7 +12,7 @@ import (
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 func copyDirectory(t *testing.T, source, destination string) {

@@ -18,7 +18,7 @@ import (
 
 	"pacelog/internal/auth"
 	"pacelog/internal/ids"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 func TestOlderAdminCertificatesAreRevoked(t *testing.T) {

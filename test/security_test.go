@@ -26,7 +26,7 @@ import (
 	"pacelog/internal/api"
 	"pacelog/internal/auth"
 	"pacelog/internal/ids"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 // securedCluster has TLS, and a topic "telemetry" with one partition.

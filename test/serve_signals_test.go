@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/localcluster"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 func TestServeSurvivesItsLogPipeAndSIGHUP(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/auth"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 func TestListenersRefuseWhatTheyDoNotTrust(t *testing.T) {

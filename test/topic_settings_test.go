@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/api"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 func TestTopicAlterNamesAGroupThatHasNotStoredTheSettings(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/ids"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 // releasedCommit is the latest release, from which a cluster must be able to upgrade while it runs.

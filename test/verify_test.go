@@ -15,7 +15,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/loadgen"
 	"pacelog/internal/loadgen/kafkadriver"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 // Two topics have records of equal keys and sizes, and different values. Swapping their segment directories

@@ -30,7 +30,7 @@ import (
 	"pacelog/internal/loadgen"
 	"pacelog/internal/loadgen/httpdriver"
 	"pacelog/internal/loadgen/kafkadriver"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 const (

@@ -22,7 +22,7 @@ import (
 	"pacelog/internal/api"
 	"pacelog/internal/auth"
 	"pacelog/internal/loadgen"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 // reconnectVariable makes the test binary run the reconnecting clients, whose CPU use would otherwise

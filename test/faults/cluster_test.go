@@ -24,9 +24,9 @@ import (
 	"pacelog/internal/api"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
-	"pacelog/internal/testcluster"
 	"pacelog/test/history"
 	"pacelog/test/lab"
+	"pacelog/test/testcluster"
 )
 
 const (

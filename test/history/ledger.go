@@ -14,7 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"pacelog/internal/api"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 // Producers send the values 0, 1, 2 and so on at RecordsPerSecond, with the value modulo KeyCount as the key.

@@ -10,7 +10,7 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/ids"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 // WaitForProgress waits until every ledger's producer and consumer work on every partition.

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 // StartSending calls send with 0, 1, 2 and so on at RecordsPerSecond. The result stops it and returns the count.

@@ -17,7 +17,7 @@ import (
 	"pacelog/internal/api"
 	"pacelog/internal/auth"
 	"pacelog/internal/kafka/kafkatest"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 // exchange does not decode the answer if response is nil, to leave the CPU to the server.

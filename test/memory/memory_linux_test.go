@@ -25,10 +25,10 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/batch"
+	"pacelog/internal/kafka/kafkatest"
 	"pacelog/internal/localcluster"
 	"pacelog/internal/server"
-	"pacelog/internal/kafka/kafkatest"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"pacelog/internal/api"
-	"pacelog/internal/testcluster"
 	"pacelog/test/history"
+	"pacelog/test/testcluster"
 )
 
 // The server answers a sequence gap with a retriable error. A producer that gave up on a batch would retry

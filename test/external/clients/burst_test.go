@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/api"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 // Each burst is the size of a node's whole memory budget, and is sent in requests as large as possible.

@@ -15,8 +15,8 @@ import (
 	"github.com/IBM/sarama"
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/testcluster"
 	"pacelog/test/history"
+	"pacelog/test/testcluster"
 )
 
 // startProducer starts a producer with extra settings. The result stops it and waits for its sends.

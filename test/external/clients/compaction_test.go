@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/api"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 func TestConsumersReadAcrossCompactedBatchesOfEveryCodec(t *testing.T) {

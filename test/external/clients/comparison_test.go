@@ -19,7 +19,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kversion"
 
 	"pacelog/internal/batch"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 // intendedDifferences has pacelog's answers where they differ from Kafka's; docs/kafka-compatibility.md says why.

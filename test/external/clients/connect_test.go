@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"pacelog/internal/testcluster"
 	"pacelog/test/history"
+	"pacelog/test/testcluster"
 )
 
 // A distributed worker keeps its settings, offsets and status in compacted topics, and forms a group with a

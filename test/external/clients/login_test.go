@@ -14,8 +14,8 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/auth"
-	"pacelog/internal/testcluster"
 	"pacelog/test/history"
+	"pacelog/test/testcluster"
 )
 
 func TestClientsLogInOverTLS(t *testing.T) {

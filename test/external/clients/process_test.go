@@ -22,8 +22,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/localcluster"
-	"pacelog/internal/testcluster"
 	"pacelog/test/history"
+	"pacelog/test/testcluster"
 )
 
 const cacheDirectory = "../../../.cache/clients"

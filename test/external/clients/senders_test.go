@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 // startSender starts one idempotent producer for any number of topics. It calls report once for each value.

@@ -20,7 +20,7 @@ import (
 	"pacelog/internal/api"
 	"pacelog/internal/batch"
 	"pacelog/internal/localcluster"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 // The producer's sequences stop matching the log of affectedTopic, while it also writes to otherTopic.

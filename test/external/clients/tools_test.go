@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 func TestKafkaTools(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 // page is a tab of a headless Chromium.

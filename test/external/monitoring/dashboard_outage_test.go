@@ -12,7 +12,7 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 func TestDashboardShowsAnOutageOfItsOwnNode(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"pacelog/internal/api"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 func TestDashboardTablesAndDetailViews(t *testing.T) {

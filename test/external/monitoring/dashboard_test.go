@@ -28,7 +28,7 @@ import (
 	"pacelog/internal/loadgen"
 	"pacelog/internal/loadgen/httpdriver"
 	"pacelog/internal/node"
-	"pacelog/internal/testcluster"
+	"pacelog/test/testcluster"
 )
 
 func TestDashboardTypes(t *testing.T) {
