@@ -63,3 +63,32 @@ memory, but leaves the same peak in the plots. The limit does not decide the rat
 The driver of Dragonboat and the floor program got the same connections; that of NATS did not. The floor program's p99 at 30,000/s was 3.8 to
 5.7 ms on uncontended VMs in this round, against 2.9 to 3.2 ms before, which flatters pacelog's ratio. No cause was found. On one machine, the old
 generator gave it 2.5 / 2.6 ms and the new one 3.0 / 2.5 ms. With `GOGC=2000` in the floor program it had 4.2 / 4.5 ms, and 4.7 / 3.9 ms without.
+
+## Payload files
+
+Compression has to be measured on real records, and the three real streams of `block-compression.md` have only 2,375 to 24,000
+each. Two things would falsify such a measurement: records that repeat within a group, and the verifier's stamp.
+
+Compressed bytes per record, for keys and values in 64 KiB blocks under zstd's default level, one pass over each file:
+
+| Identity | bus JSON | bus protobuf | car JSON | car protobuf | OBD JSON | OBD protobuf |
+|---|---|---|---|---|---|---|
+| None | 67.9 | 71.5 | 202.9 | 107.1 | 28.0 | 18.8 |
+| A constant 4-byte key prefix (chosen) | 68.1 | 72.1 | 204.1 | 107.1 | 28.1 | 18.9 |
+| The prefix and a repetition number (`repeat_file`) | 68.9 | 72.7 | 204.9 | 107.4 | 28.4 | 19.2 |
+| The prefix and a counter in each value | 71.1 | 75.7 | 206.8 | 109.5 | 31.2 | 22.3 |
+| The prefix and the stamp of generated payloads | 84.3 | 90.8 | 222.2 | 130.2 | 45.3 | 38.4 |
+
+The stamp would double the smallest stream, and even a counter adds 19%. But a group that receives each distinct value once needs
+no identifier: the value gives the position in the file, and the position selects a stamp that stays in the generator's memory. That
+costs 16 bytes per record sent, and compares the whole value instead of a checksum. The key prefix remains because another run's records
+would otherwise compact this run's. Only the chosen design was built; the last two rows were computed on the files.
+
+The file's keys do not select producers, since 1,460 keys in each of 200 groups would need 292,000 of them. So several producers
+write one key, and the verifier judges compaction by offsets instead of sequences.
+
+A group that exhausts the file stops the run. Wrapping silently would keep blocks honest, but a dictionary trained on the group's earlier
+records would already contain the later ones. Groups still share records with each other, from evenly spaced starts.
+
+Generated telemetry is valid JSON at every size, and keeps its stamp so that results stay comparable with earlier ones. On the files above
+that stamp costs 16 to 23 compressed bytes.
