@@ -868,6 +868,8 @@ components:
           type: string
         doc:
           type: string
+        has_no_effect:
+          type: boolean
         is_override:
           type: boolean
         name:

@@ -157,6 +157,7 @@ func (c *clusterState) buildStatus() *api.Status {
 	addNodes(warnings, api.ProblemMoving, "decommissioning", func(node api.Node) bool { return node.State == controller.NodeDecommissioning })
 	addGroups(warnings, api.ProblemMoving, "replicas are moving", findings.moving)
 	addGroups(warnings, api.ProblemRackMajority, "one rack holds a majority", findings.rackMajority)
+	*warnings = append(*warnings, describeSingleReplicaTopics(c.catalog, len(nodes))...)
 	if c.catalog.Settings.Maintenance {
 		*warnings = append(*warnings, api.Problem{Kind: api.ProblemMaintenance, Message: "maintenance is on: rebalancing and the replacement of dead nodes are suspended"})
 	}

@@ -48,6 +48,7 @@ const (
 	ProblemNodeDrained         ProblemKind = "node_drained"
 	ProblemMoving              ProblemKind = "moving"
 	ProblemRackMajority        ProblemKind = "rack_majority"
+	ProblemSingleReplica       ProblemKind = "single_replica"
 	ProblemUpgradeNotFinalized ProblemKind = "upgrade_not_finalized"
 )
 

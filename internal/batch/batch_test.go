@@ -137,7 +137,6 @@ func TestValidateRefusesMalformedBatches(t *testing.T) {
 		"transactional":       {setByte(22, attributeTransactional), ErrUnsupported},
 		"control":             {setByte(22, attributeControl), ErrUnsupported},
 		"unknown codec":       {setByte(22, 5), ErrUnsupported},
-		"log append time":     {setByte(22, attributeLogAppendTime), ErrInvalidRecord},
 		"record count":        {setByte(60, 2), ErrInvalidRecord},
 		"offset delta":        {setByte(HeaderBytes+4, 2), ErrInvalidRecord},
 		"producer, no epoch":  {setByte(43, 0), ErrInvalidRecord},

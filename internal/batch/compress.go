@@ -55,6 +55,26 @@ func (b Batch) Compress(codec uint16) (Batch, error) {
 	return compressed, nil
 }
 
+// Decompress returns an uncompressed copy of a client's compressed batch, or b itself if mayAllocate refuses the
+// size of the copy. It checks the header and the checksum of b, so that Validate need only see the result.
+func (b Batch) Decompress(mayAllocate func(size int) bool) (Batch, error) {
+	if err := b.validateHeader(); err != nil {
+		return nil, err
+	}
+	decoder, err := decompressRecords(b.getAttributes()&attributeCodec, b[HeaderBytes:])
+	if err != nil {
+		return nil, err
+	}
+	defer decoder.release()
+	if !mayAllocate(HeaderBytes + len(decoder.output)) {
+		return b, nil
+	}
+	plain := slices.Concat(b[:HeaderBytes], decoder.output)
+	plain.setCodec(codecNone)
+	plain.finishHeader(b.GetRecordCount(), b.GetMaxTimestamp())
+	return plain, nil
+}
+
 func (b Batch) setCodec(codec uint16) {
 	binary.BigEndian.PutUint16(b[attributesPosition:], b.getAttributes()&^attributeCodec|codec)
 }

@@ -24,7 +24,7 @@ func (b Batch) AppendFiltered(destination []byte, shouldKeep func(KeyedRecord) b
 		if shouldKeep(b.getKeyedRecord(&parsed)) {
 			destination = append(destination, parsed.encoded...)
 			keptCount++
-			maxTimestamp = max(maxTimestamp, b.getBaseTimestamp()+parsed.timestampDelta)
+			maxTimestamp = max(maxTimestamp, b.getTimestamp(&parsed))
 		}
 		return true
 	})
@@ -74,7 +74,7 @@ func (b Batch) splitInHalves() (first, second Batch, err error) {
 	var firstOffsetCount int64
 	var body []byte
 	err = b.scanRecords(func(parsed parsedRecord) bool {
-		timestamp := b.getBaseTimestamp() + parsed.timestampDelta
+		timestamp := b.getTimestamp(&parsed)
 		if index++; index <= firstRecordCount {
 			first, firstOffsetCount = append(first, parsed.encoded...), parsed.offsetDelta+1
 			firstMaxTimestamp = max(firstMaxTimestamp, timestamp)

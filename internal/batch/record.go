@@ -137,7 +137,7 @@ func (b Batch) VisitRecords(visit func(*Record) bool) error {
 	err := b.scanRecords(func(parsed parsedRecord) bool {
 		*record = Record{
 			Offset:    b.GetBaseOffset() + parsed.offsetDelta,
-			Timestamp: b.getBaseTimestamp() + parsed.timestampDelta,
+			Timestamp: b.getTimestamp(&parsed),
 			Key:       parsed.key,
 			Value:     parsed.value,
 		}

@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -46,7 +47,7 @@ func Validate(data []byte, requireKeys bool) (Fingerprint, error) {
 		}
 		index++
 		content.addRecord(&record)
-		maxTimestamp = max(maxTimestamp, b.getBaseTimestamp()+record.timestampDelta)
+		maxTimestamp = max(maxTimestamp, b.getTimestamp(&record))
 		return recordErr == nil
 	})
 	if err != nil {
@@ -59,6 +60,19 @@ func Validate(data []byte, requireKeys bool) (Fingerprint, error) {
 		b.finishHeader(b.GetRecordCount(), maxTimestamp)
 	}
 	return content.getFingerprint(), nil
+}
+
+// CheckRecordSizes requires each record to have at most maxBytes when decompressed.
+func (b Batch) CheckRecordSizes(maxBytes int) error {
+	var recordErr error
+	err := b.scanRecords(func(record parsedRecord) bool {
+		if len(record.encoded) > maxBytes {
+			recordErr = fmt.Errorf("%w: record %d has %d bytes, and max.decompressed.message.bytes is %d",
+				ErrInvalidRecord, record.offsetDelta, len(record.encoded), maxBytes)
+		}
+		return recordErr == nil
+	})
+	return cmp.Or(err, recordErr)
 }
 
 func (b Batch) validateHeader() error {
@@ -77,8 +91,6 @@ func (b Batch) validateHeader() error {
 		return fmt.Errorf("%w: checksum is %#08x, computed %#08x", ErrCorrupt, b.GetChecksum(), b.computeChecksum())
 	case b.getAttributes()&(attributeTransactional|attributeControl) != 0:
 		return fmt.Errorf("%w: attributes %#04x mark a transactional or control batch", ErrUnsupported, b.getAttributes())
-	case b.getAttributes()&attributeLogAppendTime != 0:
-		return fmt.Errorf("%w: attributes %#04x select LogAppendTime, which a producer may not set", ErrInvalidRecord, b.getAttributes())
 	case b.GetRecordCount() < 1 || int64(b.GetRecordCount()) != b.GetOffsetCount():
 		return fmt.Errorf("%w: record count is %d, but the last offset delta is %d", ErrInvalidRecord, b.GetRecordCount(), b.GetOffsetCount()-1)
 	case b.GetProducerID() >= 0 && (b.GetProducerEpoch() < 0 || b.GetBaseSequence() < 0):

@@ -97,8 +97,16 @@ func renderFlagTable(flags *pflag.FlagSet, prefix string, omitted *pflag.FlagSet
 
 func renderSettingTable(settings []controller.ConfigValue) string {
 	table := "| Name | Default | Meaning |\n|---|---|---|\n"
+	var ineffective []string
 	for _, setting := range settings {
+		if setting.HasNoEffect {
+			ineffective = append(ineffective, "`"+setting.Name+"`")
+			continue
+		}
 		table += fmt.Sprintf("| `%s` | %s | %s |\n", setting.Name, setting.Default, setting.Doc)
+	}
+	if len(ineffective) > 0 {
+		table += "\nThese settings of Kafka are stored and have no effect: " + strings.Join(ineffective, ", ") + ".\n"
 	}
 	return table
 }

@@ -149,6 +149,9 @@ func renderTopic(w io.Writer, topic *api.TopicDetail, showsAll bool) {
 	writeRow(w, "SETTING", "VALUE")
 	for _, setting := range topic.Config {
 		if showsAll || setting.IsOverride || isRetentionSetting(setting.Name, topic.CleanupPolicy) {
+			if setting.HasNoEffect {
+				setting.Value += " (no effect)"
+			}
 			writeRow(w, setting.Name, setting.Value)
 		}
 	}
@@ -214,7 +217,9 @@ func newTopicAlterCommand() *cobra.Command {
 		}
 		var consequences []string
 		for _, name := range append(slices.Sorted(maps.Keys(config)), unset...) {
-			if isRetentionSetting(name, current.CleanupPolicy) && getSettingValue(current.Config, name) != "" {
+			isLag := name == controller.MinCompactionLagSetting || name == controller.MaxCompactionLagSetting
+			mayDiscard := isRetentionSetting(name, current.CleanupPolicy) || isLag && strings.Contains(current.CleanupPolicy, "compact")
+			if mayDiscard && getSettingValue(current.Config, name) != "" {
 				consequences = append(consequences, fmt.Sprintf("Changing %s from %s can discard records for good.", name, getSettingValue(current.Config, name)))
 			}
 		}

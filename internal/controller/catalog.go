@@ -49,6 +49,15 @@ type TopicConfig struct {
 	CompactionRetainBytes int64 `json:"compaction_retain_bytes"`
 	DeleteRetentionMillis int64 `json:"delete_retention_ms"`
 	MaxMessageBytes       int   `json:"max_message_bytes"`
+
+	// The remaining fields are zero by default, and before version.Cluster3.
+	MinCompactionLagMillis     int64          `json:"min_compaction_lag_ms,omitzero"`
+	MaxCompactionLagMillis     int64          `json:"max_compaction_lag_ms,omitzero"`         // 0 means no deadline
+	MaxDecompressedRecordBytes int            `json:"max_decompressed_record_bytes,omitzero"` // 0 means no limit
+	DecompressesBatches        bool           `json:"decompresses_batches,omitzero"`
+	UsesLogAppendTime          bool           `json:"uses_log_append_time,omitzero"`
+	TimestampBefore            TimestampLimit `json:"timestamp_before,omitzero"`
+	TimestampAfter             TimestampLimit `json:"timestamp_after,omitzero"`
 }
 
 // Topic is a named list of groups, indexed by Kafka partition.

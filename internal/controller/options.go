@@ -18,6 +18,7 @@ const (
 	TypeString   ValueType = "string"
 	TypeInt      ValueType = "int"
 	TypeLong     ValueType = "long"
+	TypeDouble   ValueType = "double"
 	TypeList     ValueType = "list"
 	TypeDuration ValueType = "duration" // as in "50ms" or "2h"
 )
@@ -30,6 +31,8 @@ type ConfigValue struct {
 	IsOverride bool      `json:"is_override"`
 	Type       ValueType `json:"type"`
 	Doc        string    `json:"doc"`
+	// HasNoEffect marks a Kafka setting that is only stored.
+	HasNoEffect bool `json:"has_no_effect,omitempty"`
 }
 
 // option defines one setting of a T.

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -58,7 +59,7 @@ func (l *layout) newTopic(view View, command *CreateTopic) (*Topic, *Error) {
 	if _, isSet := command.Config[CompactionRetainBytesSetting]; isSet {
 		implied[CleanupPolicySetting] = "compact"
 	}
-	if err := topic.changeConfig(implied, command.Config, nil); err != nil {
+	if err := topic.changeConfig(l.catalog, implied, command.Config, nil); err != nil {
 		return nil, err
 	}
 	binary.BigEndian.PutUint64(topic.ID[:], view.NewRandom())
@@ -79,7 +80,7 @@ func planAlterTopic(catalog *Catalog, view View, command *AlterTopic) ([]batch.R
 	if command.ReplaceConfig {
 		overrides = nil
 	}
-	if err := topic.changeConfig(overrides, command.SetConfig, command.UnsetConfig); err != nil {
+	if err := topic.changeConfig(catalog, overrides, command.SetConfig, command.UnsetConfig); err != nil {
 		return nil, err
 	}
 	isResized := command.GroupCount != 0 && command.GroupCount != len(previous.Groups)
@@ -138,13 +139,25 @@ func planDeleteTopic(catalog *Catalog, view View, command DeleteTopic) ([]batch.
 	return records, nil
 }
 
-// changeConfig sets Overrides and Config, and checks them against ReplicaCount.
-func (t *Topic) changeConfig(overrides, set map[string]string, unset []string) (err *Error) {
+// changeConfig sets Overrides and Config, and checks them against ReplicaCount, which it rounds up.
+func (t *Topic) changeConfig(catalog *Catalog, overrides, set map[string]string, unset []string) (err *Error) {
+	if t.ReplicaCount == 2 || t.ReplicaCount == 4 {
+		t.ReplicaCount++ // An even count tolerates no more failures than the odd count below it.
+	}
 	if t.ReplicaCount != 1 && t.ReplicaCount != 3 && t.ReplicaCount != maxReplicaCount {
-		return newError(CodeInvalidReplicaCount, "replica count %d is not one of 1, 3 and 5", t.ReplicaCount)
+		return newError(CodeInvalidReplicaCount, "replica count %d is not from 1 to 5", t.ReplicaCount)
 	}
 	if t.Overrides, t.Config, err = changeOverrides(topicOptions, "topic", overrides, set, unset); err != nil {
 		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(set)) {
+		feature := fmt.Sprintf("topic setting %s=%.80q", name, set[name])
+		if err := catalog.CheckClusterVersion(getRequiredVersion(name, set[name]), feature); err != nil {
+			return err
+		}
+	}
+	if minLag, maxLag := t.Config.MinCompactionLagMillis, t.Config.MaxCompactionLagMillis; maxLag != 0 && minLag > maxLag {
+		return newError(CodeInvalidConfig, "topic setting %s=%d exceeds %s=%d", MinCompactionLagSetting, minLag, MaxCompactionLagSetting, maxLag)
 	}
 	majority := t.ReplicaCount/2 + 1
 	if minimum, err := strconv.Atoi(t.Overrides[minInSyncReplicasSetting]); err == nil && minimum > majority {

@@ -1,23 +1,28 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 
 	"pacelog/internal/batch"
+	"pacelog/internal/version"
 )
 
 // Names of the topic settings that other settings or packages refer to.
 const (
 	CleanupPolicySetting         = "cleanup.policy"
 	CompactionRetainBytesSetting = "compaction.retain.bytes"
+	MinCompactionLagSetting      = "min.compaction.lag.ms"
+	MaxCompactionLagSetting      = "max.compaction.lag.ms"
 	minInSyncReplicasSetting     = "min.insync.replicas"
 )
 
-var topicOptions = []option[TopicConfig]{
+var cluster2TopicOptions = []option[TopicConfig]{
 	{
 		CleanupPolicySetting, TypeList, "delete",
 		"delete, compact or compact,delete. A compacted topic keeps only the latest record per key of its older history, and refuses records without a key.",
@@ -53,9 +58,11 @@ var topicOptions = []option[TopicConfig]{
 	},
 	{
 		"max.message.bytes", TypeInt, "4194304",
-		"The largest record batch, as the producer encoded it.",
+		"The largest record batch, as the producer encoded it. A value above the default acts as the default.",
 		func(c *TopicConfig, value string) error {
-			return parseInteger(&c.MaxMessageBytes, value, batch.HeaderBytes, batch.MaxBytes)
+			err := parseInteger(&c.MaxMessageBytes, value, 0, math.MaxInt32)
+			c.MaxMessageBytes = min(c.MaxMessageBytes, batch.MaxBytes)
+			return err
 		},
 	},
 	{
@@ -73,21 +80,117 @@ var topicOptions = []option[TopicConfig]{
 		"Any value is met: every append is synced before it is acknowledged.",
 		func(_ *TopicConfig, value string) error { return parseInteger(new(int64), value, 0, math.MaxInt64) },
 	},
-	newFixedOption("compression.type", TypeString, "producer", "Consumers get batches as the producer compressed them."),
-	newFixedOption("message.timestamp.type", TypeString, "CreateTime", "Records keep the producer's timestamps."),
-	newFixedOption("unclean.leader.election.enable", TypeBoolean, "false", "A replica that lacks acknowledged records is never elected."),
+	{
+		"compression.type", TypeString, "producer",
+		"producer stores batches as they were sent. With uncompressed, gzip, snappy, lz4 or zstd, the node decompresses them and compresses whole blocks, which stores small batches in far less space; consumers get them uncompressed.",
+		func(c *TopicConfig, value string) error {
+			c.DecompressesBatches = value != "producer"
+			return checkChoice(value, "producer", "uncompressed", "gzip", "snappy", "lz4", "zstd")
+		},
+	},
+	{
+		"message.timestamp.type", TypeString, "CreateTime",
+		"CreateTime keeps the producer's timestamps. LogAppendTime replaces them with the leader's time of the append.",
+		func(c *TopicConfig, value string) error {
+			c.UsesLogAppendTime = value == "LogAppendTime"
+			return checkChoice(value, "CreateTime", "LogAppendTime")
+		},
+	},
+	{
+		"unclean.leader.election.enable", TypeBoolean, "false",
+		"Only false is accepted. A replica that lacks acknowledged records is never elected.",
+		func(_ *TopicConfig, value string) error {
+			if value != "false" {
+				return errors.New("only false is supported, because an unclean election loses acknowledged records")
+			}
+			return nil
+		},
+	},
 }
+
+// The values by which Kafka's settings say that there is no limit.
+const (
+	noLimit       = "9223372036854775807"
+	noRecordLimit = "2147483639"
+)
+
+var cluster3TopicOptions = []option[TopicConfig]{
+	{
+		MinCompactionLagSetting, TypeLong, "0",
+		"With the compact policy, the time after its append for which a record is not compacted, even beyond compaction.retain.bytes.",
+		func(c *TopicConfig, value string) error {
+			return parseInteger(&c.MinCompactionLagMillis, value, 0, math.MaxInt64)
+		},
+	},
+	{
+		MaxCompactionLagSetting, TypeLong, noLimit,
+		"With the compact policy, the time after its append by which a record erases the older values of its key, even within compaction.retain.bytes.",
+		func(c *TopicConfig, value string) error {
+			if value == noLimit {
+				return nil
+			}
+			return parseInteger(&c.MaxCompactionLagMillis, value, 1, math.MaxInt64)
+		},
+	},
+	{
+		"max.decompressed.message.bytes", TypeInt, noRecordLimit,
+		"The largest record of a compressed batch, once decompressed. All records of a batch have at most 32 MiB.",
+		func(c *TopicConfig, value string) error {
+			if value == noRecordLimit {
+				return nil
+			}
+			return parseInteger(&c.MaxDecompressedRecordBytes, value, 1, math.MaxInt32)
+		},
+	},
+	{
+		"message.timestamp.before.max.ms", TypeLong, noLimit,
+		"With CreateTime, a batch is refused if a timestamp is further than this before the node's clock.",
+		func(c *TopicConfig, value string) error { return c.TimestampBefore.parse(value) },
+	},
+	{
+		"message.timestamp.after.max.ms", TypeLong, noLimit,
+		"With CreateTime, a batch is refused if a timestamp is further than this after the node's clock.",
+		func(c *TopicConfig, value string) error { return c.TimestampAfter.parse(value) },
+	},
+	{
+		"message.timestamp.difference.max.ms", TypeLong, noLimit,
+		"Both of the previous limits, as in Kafka 3. The stricter value applies.",
+		func(c *TopicConfig, value string) error {
+			return cmp.Or(c.TimestampBefore.parse(value), c.TimestampAfter.parse(value))
+		},
+	},
+}
+
+var topicOptions = slices.Concat(cluster2TopicOptions, cluster3TopicOptions, ineffectiveTopicOptions)
 
 const maxReplicaCount = 5
 
-// newFixedOption defines a Kafka setting of which only one value is implemented.
-func newFixedOption(name string, valueType ValueType, onlyValue, doc string) option[TopicConfig] {
-	return option[TopicConfig]{name, valueType, onlyValue, "Only " + onlyValue + " is accepted. " + doc, func(_ *TopicConfig, value string) error {
-		if value != onlyValue {
-			return fmt.Errorf("only %s is supported", onlyValue)
-		}
-		return nil
-	}}
+// getRequiredVersion returns the oldest cluster version whose nodes all accept a valid topic setting.
+func getRequiredVersion(name, value string) version.Cluster {
+	isKnown := hasOption(cluster2TopicOptions, name)
+	switch name {
+	case "compression.type":
+		isKnown = value == "producer"
+	case "message.timestamp.type":
+		isKnown = value == "CreateTime"
+	case "max.message.bytes":
+		isKnown = parseInteger(new(int), value, batch.HeaderBytes, batch.MaxBytes) == nil
+	}
+	if isKnown {
+		return version.Cluster2
+	}
+	return version.Cluster3
+}
+
+func hasOption(options []option[TopicConfig], name string) bool {
+	return slices.ContainsFunc(options, func(o option[TopicConfig]) bool { return o.name == name })
+}
+
+func checkChoice(value string, choices ...string) error {
+	if !slices.Contains(choices, value) {
+		return fmt.Errorf("expected one of %s", strings.Join(choices, ", "))
+	}
+	return nil
 }
 
 func parseCleanupPolicy(config *TopicConfig, value string) error {
@@ -105,7 +208,13 @@ func parseCleanupPolicy(config *TopicConfig, value string) error {
 }
 
 // DescribeConfig returns every topic setting. On a zero Topic it returns the defaults.
-func (t *Topic) DescribeConfig() []ConfigValue { return describeOptions(topicOptions, t.Overrides) }
+func (t *Topic) DescribeConfig() []ConfigValue {
+	values := describeOptions(topicOptions, t.Overrides)
+	for index := range values {
+		values[index].HasNoEffect = hasOption(ineffectiveTopicOptions, values[index].Name)
+	}
+	return values
+}
 
 // GetCleanupPolicy returns the effective value of CleanupPolicySetting.
 func (t *Topic) GetCleanupPolicy() string {

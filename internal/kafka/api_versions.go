@@ -8,10 +8,13 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
-func (c *call) handleAPIVersions(*kmsg.ApiVersionsRequest) *kmsg.ApiVersionsResponse {
+func (c *call) handleAPIVersions(request *kmsg.ApiVersionsRequest) *kmsg.ApiVersionsResponse {
+	c.isLibrdkafka = isFromLibrdkafka(request)
 	response := kmsg.NewPtrApiVersionsResponse()
 	for _, key := range slices.Sorted(maps.Keys(c.server.apis)) {
-		response.ApiKeys = append(response.ApiKeys, c.describeAPI(key))
+		if !slices.Contains(transactionKeys, kmsg.Key(key)) {
+			response.ApiKeys = append(response.ApiKeys, c.describeAPI(key))
+		}
 	}
 	return response
 }

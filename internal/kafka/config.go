@@ -33,6 +33,7 @@ type Node interface {
 	ConfirmLiveness(done func(error))
 	ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(node.TopicConfirmation))
 	AllocateProducerID() int64
+	GetReport(includeReplica func(ids.Group) bool, done func(*node.Report))
 	DeleteRecords(group ids.Group, offset int64, done func(error))
 }
 

@@ -38,6 +38,7 @@ type connection struct {
 	backoff                  atomic.Int64
 	sizeField, keyAndVersion [4]byte
 	clientID                 string // of the latest request
+	isLibrdkafka             bool
 
 	principal           *auth.Principal // nil until authenticated
 	conversation        *auth.Conversation

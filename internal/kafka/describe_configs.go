@@ -20,6 +20,7 @@ var configTypes = map[controller.ValueType]kmsg.ConfigType{
 	controller.TypeString:   kmsg.ConfigTypeString,
 	controller.TypeInt:      kmsg.ConfigTypeInt,
 	controller.TypeLong:     kmsg.ConfigTypeLong,
+	controller.TypeDouble:   kmsg.ConfigTypeDouble,
 	controller.TypeList:     kmsg.ConfigTypeList,
 	controller.TypeDuration: kmsg.ConfigTypeString,
 }

@@ -21,9 +21,6 @@ func (r *refusal) Error() string { return r.message }
 
 func refuse(kind *kerr.Error, message string) error { return &refusal{kind.Code, message} }
 
-// errTransactions uses the one code that makes every client fail at once; librdkafka retries the others.
-var errTransactions = refuse(kerr.TransactionalIDAuthorizationFailed, "pacelog does not support transactions: unset transactional.id")
-
 type errorMapping struct {
 	cause error
 	kind  *kerr.Error
@@ -50,6 +47,7 @@ var appendErrors = []errorMapping{
 	{replica.ErrProducerLimit, kerr.PolicyViolation},
 	{replica.ErrProducerOwner, kerr.PolicyViolation},
 	{batch.ErrCorrupt, kerr.CorruptMessage},
+	{batch.ErrInvalidTimestamp, kerr.InvalidTimestamp},
 	{batch.ErrInvalidRecord, kerr.InvalidRecord},
 	{batch.ErrTooLarge, kerr.MessageTooLarge},
 	{batch.ErrUnsupported, kerr.UnsupportedForMessageFormat},

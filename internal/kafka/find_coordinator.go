@@ -43,7 +43,7 @@ func (c *call) handleFindCoordinator(request *kmsg.FindCoordinatorRequest) *kmsg
 func (c *call) findCoordinator(ctx context.Context, coordinatorType int8, key string) (broker, error) {
 	switch {
 	case coordinatorType == coordinatorTypeTransaction:
-		return broker{}, errTransactions
+		return broker{}, c.getTransactionsError()
 	case coordinatorType != coordinatorTypeGroup:
 		return broker{}, refuse(kerr.InvalidRequest, "only consumer groups have coordinators")
 	case c.checkConsumerGroup(key) != 0:

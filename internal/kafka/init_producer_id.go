@@ -11,7 +11,7 @@ import (
 func (c *call) handleInitProducerID(request *kmsg.InitProducerIDRequest) *kmsg.InitProducerIDResponse {
 	response := &kmsg.InitProducerIDResponse{ProducerID: -1, ProducerEpoch: -1}
 	if request.TransactionalID != nil {
-		response.ErrorCode = getAppendErrorCode(errTransactions)
+		response.ErrorCode = getAppendErrorCode(c.getTransactionsError())
 	} else if !c.principal.IsAllowedAny(auth.Produce) {
 		response.ErrorCode = kerr.ClusterAuthorizationFailed.Code
 	} else {

@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"bytes"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -15,7 +14,6 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/memory"
 	"pacelog/internal/node"
-	"pacelog/internal/version"
 )
 
 const (
@@ -41,6 +39,8 @@ type produce struct {
 	clientID   string
 	reserved   memory.Reservation
 	frameBytes int
+	// copyBytes are reserved during admission for copies of batches, and expandedBytes for decompressed batches.
+	copyBytes, expandedBytes int
 	// pendingCount counts the batches that the node has yet to complete, plus one during admission.
 	pendingCount atomic.Int32
 	partitions   []producePartition
@@ -58,6 +58,7 @@ type producePartition struct {
 	records     []byte // only during admission
 	group       ids.Group
 	result      node.AppendResult
+	appendTime  int64 // -1 unless this request wrote the batch with LogAppendTime
 }
 
 // admitProduce validates a request and queues its batches for submitAppends. It takes over reserved.
@@ -72,16 +73,16 @@ func (c *connection) admitProduce(frame []byte, reserved memory.Reservation) err
 		return err
 	}
 	// The batches of several partitions are copied. That is counted unless it is small, and therefore brief.
-	isCopyCounted := len(p.partitions) > 1 && p.getCost() > maxSmallRequestBytes
-	if isCopyCounted {
-		p.reserved.ForceResize(p.getCost() + p.frameBytes)
+	if len(p.partitions) > 1 && p.getCost() > maxSmallRequestBytes {
+		p.copyBytes = p.frameBytes
+		p.reserved.ForceResize(p.getCost() + p.copyBytes)
 	}
 	var requestErr error
 	switch {
 	case header.version < 3:
 		requestErr = errOldProduceVersion
 	case isTransactional:
-		requestErr = errTransactions
+		requestErr = c.getTransactionsError()
 	case p.acks < -1 || p.acks > 1:
 		requestErr = errInvalidAcks
 	}
@@ -110,7 +111,10 @@ func (c *connection) admitProduce(frame []byte, reserved memory.Reservation) err
 		}
 		partition.records = nil
 	}
-	if isCopyCounted {
+	if p.expandedBytes > 0 {
+		isQueueFull = c.responses.addCost(p.expandedBytes)
+	}
+	if p.copyBytes > 0 {
 		p.reserved.ForceResize(p.getCost())
 	}
 	p.completeOne()
@@ -142,7 +146,7 @@ func (p *produce) decode(d *decoder) (timeout time.Duration, isTransactional boo
 			return 0, false, fmt.Errorf("%w: Produce has more than %d partitions", errBadRequest, maxProducePartitions)
 		}
 		for ; partitionCount > 0 && d.Ok(); partitionCount-- {
-			partition := producePartition{topicName: topicName, index: d.Int32(), records: d.readNullableBytes(), recordCount: 1}
+			partition := producePartition{topicName: topicName, index: d.Int32(), records: d.readNullableBytes(), recordCount: 1, appendTime: -1}
 			if len(partition.records) >= batch.HeaderBytes {
 				partition.recordCount = max(1, int32(batch.Batch(partition.records).GetRecordCount()))
 			}
@@ -168,22 +172,9 @@ func (c *connection) findProduceTopic(name string, requestErr error) (*controlle
 }
 
 func (c *connection) queueAppend(p *produce, partition *producePartition, topic *controller.Topic, timeout time.Duration) error {
-	records, config := partition.records, c.server.node.GetGroupConfig(topic, partition.group)
-	if len(records) > config.MaxMessageBytes {
-		return fmt.Errorf("%w: %d bytes exceed max.message.bytes, which is %d", batch.ErrTooLarge, len(records), config.MaxMessageBytes)
-	}
-	if len(records) >= batch.HeaderBytes && batch.Batch(records).IsCompressed() {
-		c.socket.LeaveLoop() // decompression may take long, or wait for its turn
-		if err := c.server.checkZstdWindow(records); err != nil {
-			return err
-		}
-	}
-	fingerprint, err := batch.Validate(records, config.Compact)
+	records, fingerprint, err := p.prepareBatch(partition.records, c.server.node.GetGroupConfig(topic, partition.group))
 	if err != nil {
 		return err
-	}
-	if len(records) < p.frameBytes/2 || len(p.partitions) > 1 {
-		records = bytes.Clone(records) // the node keeps the batch, which must not keep the rest of the frame
 	}
 	p.pendingCount.Add(1)
 	c.pendingAppends = append(c.pendingAppends, &node.AppendRequest{
@@ -198,20 +189,13 @@ func (c *connection) queueAppend(p *produce, partition *producePartition, topic 
 			if partition.result = result; result.Backoff > 0 {
 				c.backoff.Store(int64(result.Backoff))
 			}
+			if result.Err == nil && !result.IsDuplicate && records.HasLogAppendTime() {
+				partition.appendTime = records.GetMaxTimestamp()
+			}
 			p.completeOne()
 		},
 	})
 	return nil
-}
-
-// checkZstdWindow refuses a batch that a node of the previous release could not decompress.
-func (s *Server) checkZstdWindow(records batch.Batch) error {
-	windowBytes := records.GetZstdWindowBytes()
-	if windowBytes <= batch.MaxDecompressedBytes || s.node.GetCatalog().ClusterVersion >= version.Cluster3 {
-		return nil
-	}
-	return fmt.Errorf("%w: its zstd window of %d bytes needs `pacelog cluster finalize-upgrade`; until then use compression level 20 or lower",
-		batch.ErrInvalidRecord, windowBytes)
 }
 
 // submitAppends passes the queued batches to the node. It runs before the connection's reader waits for
@@ -236,7 +220,7 @@ func (p *produce) completeOne() {
 }
 
 func (p *produce) getCost() int {
-	return p.frameBytes + partitionOverheadBytes*(1+len(p.partitions))
+	return p.frameBytes + p.expandedBytes + partitionOverheadBytes*(1+len(p.partitions))
 }
 
 func (p *produce) encodeResponse(e *encoder) {
@@ -284,7 +268,7 @@ func (p *produce) encodePartition(e *encoder, partition *producePartition, hints
 	e.writeInt16(code)
 	e.writeInt64(result.BaseOffset)
 	if version >= 2 {
-		e.writeInt64(-1) // log append time: records keep the producer's timestamps
+		e.writeInt64(partition.appendTime)
 	}
 	if version >= 5 {
 		e.writeInt64(result.LogStart)

@@ -131,7 +131,7 @@ func TestTransactionsAreRefused(t *testing.T) {
 		exchange[*kmsg.InitProducerIDResponse](c, &kmsg.InitProducerIDRequest{Version: 4, TransactionalID: new("t")}).ErrorCode,
 		exchange[*kmsg.FindCoordinatorResponse](c, &kmsg.FindCoordinatorRequest{Version: 3, CoordinatorKey: "t", CoordinatorType: 1}).ErrorCode,
 	} {
-		requireCode(t, kerr.TransactionalIDAuthorizationFailed, code)
+		requireCode(t, kerr.UnsupportedVersion, code)
 	}
 }
 

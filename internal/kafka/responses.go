@@ -47,6 +47,14 @@ func (q *responseQueue) push(p *produce) bool {
 	return q.cost > maxConnectionInflightBytes
 }
 
+// addCost follows the growth of a queued request, and reports whether the queue is full afterwards.
+func (q *responseQueue) addCost(cost int) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.cost += cost
+	return q.cost > maxConnectionInflightBytes
+}
+
 // markComplete reports whether the caller must call scheduleWrite.
 func (q *responseQueue) markComplete(p *produce) bool {
 	q.mutex.Lock()

@@ -1,0 +1,73 @@
+package kafka
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/controller"
+	"pacelog/internal/version"
+)
+
+// maxExpandedBatchBytes bounds a batch that compression.type decompresses. It is below the smallest default fetch
+// limit of a client, 1,000,000 bytes. A larger batch compresses well by itself.
+const maxExpandedBatchBytes = 960 << 10
+
+var errProducerSetAppendTime = fmt.Errorf("%w: the batch selects LogAppendTime, which a producer may not set", batch.ErrInvalidRecord)
+
+// prepareBatch validates one batch of the request, and returns it as the node is to store it.
+func (p *produce) prepareBatch(records batch.Batch, config *controller.TopicConfig) (batch.Batch, batch.Fingerprint, error) {
+	if len(records) > config.MaxMessageBytes {
+		return nil, 0, fmt.Errorf("%w: %d bytes exceed max.message.bytes, which is %d", batch.ErrTooLarge, len(records), config.MaxMessageBytes)
+	}
+	// The node keeps the batch, which must not keep the rest of the frame.
+	needsCopy := len(records) < p.frameBytes/2 || len(p.partitions) > 1
+	isSentCompressed := len(records) >= batch.HeaderBytes && records.IsCompressed()
+	if isSentCompressed {
+		p.connection.socket.LeaveLoop() // decompression may take long, or wait for its turn
+		err := p.connection.server.checkZstdWindow(records)
+		if err == nil && config.DecompressesBatches {
+			records, err = records.Decompress(func(size int) bool {
+				return size <= min(config.MaxMessageBytes, maxExpandedBatchBytes) && p.reserveExpansion(size)
+			})
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		needsCopy = needsCopy && records.IsCompressed()
+	}
+	fingerprint, err := batch.Validate(records, config.Compact)
+	if err == nil && isSentCompressed && config.MaxDecompressedRecordBytes > 0 {
+		err = records.CheckRecordSizes(config.MaxDecompressedRecordBytes)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	if records.HasLogAppendTime() {
+		return nil, 0, errProducerSetAppendTime
+	}
+	if needsCopy {
+		records = bytes.Clone(records)
+	}
+	return records, fingerprint, config.ApplyTimestampRules(records, time.Now)
+}
+
+// reserveExpansion covers a decompressed batch. The request already holds memory, so it may not wait for more.
+func (p *produce) reserveExpansion(size int) bool {
+	if !p.reserved.TryGrow(p.getCost() + p.copyBytes + size) {
+		return false
+	}
+	p.expandedBytes += size
+	return true
+}
+
+// checkZstdWindow refuses a batch that a node of the previous release could not decompress.
+func (s *Server) checkZstdWindow(records batch.Batch) error {
+	windowBytes := records.GetZstdWindowBytes()
+	if windowBytes <= batch.MaxDecompressedBytes || s.node.GetCatalog().ClusterVersion >= version.Cluster3 {
+		return nil
+	}
+	return fmt.Errorf("%w: its zstd window of %d bytes needs `pacelog cluster finalize-upgrade`; until then use compression level 20 or lower",
+		batch.ErrInvalidRecord, windowBytes)
+}
