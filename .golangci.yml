@@ -17,7 +17,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(node|controller|catchup|leadership|replica|raft)/
+        path-except: ^internal/(storage|node|controller|catchup|leadership|replica|raft)/
       - linters: [forbidigo]
         path: _test\.go$
   settings:

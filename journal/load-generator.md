@@ -66,7 +66,7 @@ generator gave it 2.5 / 2.6 ms and the new one 3.0 / 2.5 ms. With `GOGC=2000` in
 
 ## Payload files
 
-Compression has to be measured on real records, and the three real streams of `block-compression.md` have only 2,375 to 24,000
+Compression has to be measured on real records, and the three streams at hand (bus positions, car tracks, OBD-II readings) have only 2,375 to 24,000
 each. Two things would falsify such a measurement: records that repeat within a group, and the verifier's stamp.
 
 Compressed bytes per record, for keys and values in 64 KiB blocks under zstd's default level, one pass over each file:

@@ -29,3 +29,6 @@ Each bug used to run seeds and then every directed test, one bug at a time, afte
 for several bugs at once, and stop at the first failure. Only survivors run seeds. A catching seed is replayed on the unmodified source, which replaces
 the 1,000 baseline seeds. The seed limit rose from 1,000 to 5,000: it costs nothing once a bug is caught, and since every change to the node changes
 what a seed does, a bug that 1 seed in 250 catches would escape 1,000 seeds in 2% of commits.
+
+Directed tests caught 52 of the 64 bugs, and seeds up to 72 caught the other 12. The run took 26 CPU-minutes, and 5 minutes with 4 workers on a busy machine.
+The earlier procedure was not timed.
