@@ -142,7 +142,9 @@ func (c *Catalog) applySettings(value []byte) error {
 	if err := parseOptions(clusterOptions, "cluster", c.SettingOverrides, &c.Settings); err != nil {
 		return err
 	}
-	return nil
+	var err error
+	c.Restore, err = decodeRestoreState(c.SettingOverrides)
+	return err
 }
 
 func (c *Catalog) applyACL(name string, isPresent bool) error {

@@ -116,6 +116,7 @@ type Catalog struct {
 	NextGroup ids.Group
 	// SettingOverrides holds the cluster settings that were given explicitly, the decoy secret, and reserved names.
 	SettingOverrides map[string]string
+	Restore          RestoreState
 
 	topicsByID map[[16]byte]*Topic
 	// skippedGroups may have been assigned by records that a recovery of the metadata group lost.

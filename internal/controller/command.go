@@ -55,6 +55,7 @@ type Command struct {
 	RemoveACL     *ACL           `json:"remove_acl,omitempty"`
 
 	FinalizeUpgrade *version.Cluster `json:"finalize_upgrade,omitempty"`
+	Restore         *RestoreStep     `json:"restore,omitempty"`
 
 	OfferDecoySecret *string `json:"offer_decoy_secret,omitempty"` // has no effect once the catalog has one
 }

@@ -32,6 +32,8 @@ func planCommand(catalog *Catalog, view View, command Command) ([]batch.Record, 
 		return planAlterSettings(catalog, command.AlterSettings)
 	case command.FinalizeUpgrade != nil:
 		return planFinalizeUpgrade(catalog, view, *command.FinalizeUpgrade)
+	case command.Restore != nil:
+		return planRestoreStep(catalog, view, command.Restore)
 	case command.PutUsers != nil:
 		return planPutUsers(catalog, command.PutUsers)
 	case command.DeleteUser != nil:

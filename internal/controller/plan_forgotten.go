@@ -37,12 +37,17 @@ type DeleteForgotten struct {
 
 // IsForgotten reports whether id may have been assigned by a record that a recovery of the metadata group lost.
 func (c *Catalog) IsForgotten(id ids.Group, generation uint64) bool {
-	return id > ids.MetadataGroup && id < ids.Group(generation<<generationShift) && c.Groups[id] == nil && !c.IsDeleted(id)
+	return id > ids.MetadataGroup && id < c.getFirstGroupID(generation) && c.Groups[id] == nil && !c.IsDeleted(id)
 }
 
 // getSkippedRange returns the IDs between the catalog's next one and the first of generation. It may be empty.
 func (c *Catalog) getSkippedRange(generation uint64) groupRange {
-	return groupRange{c.NextGroup, max(c.NextGroup, ids.Group(generation<<generationShift))}
+	return groupRange{c.NextGroup, max(c.NextGroup, c.getFirstGroupID(generation))}
+}
+
+// getFirstGroupID continues the generations of the cluster whose backup was restored.
+func (c *Catalog) getFirstGroupID(generation uint64) ids.Group {
+	return (c.Restore.NextGroup>>generationShift + ids.Group(generation)) << generationShift
 }
 
 func (c *Catalog) applySkipped(value []byte) error {

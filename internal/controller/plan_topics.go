@@ -103,11 +103,14 @@ func planAlterTopic(catalog *Catalog, view View, command *AlterTopic) ([]batch.R
 
 // awaitsReplicas reports whether the topic is unreplicated only because the cluster was too small for the default.
 func (t *Topic) awaitsReplicas() bool {
-	isDefault := t.Name == OffsetsTopic
+	return t.hasDefaultReplicaCount() && t.ReplicaCount < defaultReplicaCount
+}
+
+func (t *Topic) hasDefaultReplicaCount() bool {
 	if t.IsReplicaCountDefault != nil {
-		isDefault = *t.IsReplicaCountDefault
+		return *t.IsReplicaCountDefault
 	}
-	return isDefault && t.ReplicaCount < defaultReplicaCount
+	return t.Name == OffsetsTopic
 }
 
 // planDefaultReplicaCount gives one such topic the default once the cluster can hold it.
@@ -185,6 +188,10 @@ func (l *layout) checkCapacity(topic *Topic, groupCount int) *Error {
 			totalReplicas += len(other.Groups) * other.ReplicaCount
 		}
 	}
+	return l.checkTotals(totalGroups, totalReplicas)
+}
+
+func (l *layout) checkTotals(totalGroups, totalReplicas int) *Error {
 	if nodeCount := l.rackSizes.getNodeCount(); totalGroups > MaxGroups || totalReplicas > MaxMeanReplicasPerNode*nodeCount {
 		return newError(CodeInvalidPartitions, "%d groups with %d replicas on %d nodes would exceed the limit of %d groups, or of %d replicas per node",
 			totalGroups, totalReplicas, nodeCount, MaxGroups, MaxMeanReplicasPerNode)

@@ -7,12 +7,13 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"pacelog/internal/storage/vfs"
 )
 
-// lockDataDirectory excludes other processes until the returned file is closed. It locks the directory
-// itself, so an empty directory stays empty and the lock cannot be deleted.
+// lockDataDirectory excludes other processes until the returned file is closed.
 func lockDataDirectory(path string) (*os.File, error) {
-	directory, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	directory, err := vfs.LockDirectory(path, true)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("--data-dir %q does not exist; mount its volume, or create it for a new node", path)
 	}
@@ -22,13 +23,6 @@ func lockDataDirectory(path string) (*os.File, error) {
 	if err := unix.Faccessat(unix.AT_FDCWD, path, unix.W_OK, unix.AT_EACCESS); err != nil {
 		directory.Close()
 		return nil, fmt.Errorf("--data-dir %q is not writable by user ID %d: %w", path, os.Geteuid(), err)
-	}
-	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		directory.Close()
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			return nil, fmt.Errorf("--data-dir %q is locked by another pacelog process", path)
-		}
-		return nil, fmt.Errorf("lock --data-dir %q: %w", path, err)
 	}
 	return directory, nil
 }

@@ -1,0 +1,205 @@
+package controller
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/ids"
+	"pacelog/internal/version"
+)
+
+// restoreKey holds a RestoreState among the settings.
+const restoreKey = "restore.state"
+
+// Export is what a backup keeps of a catalog: everything that does not depend on the nodes.
+type Export struct {
+	Topics    []Topic           `json:"topics"` // by name
+	NextGroup ids.Group         `json:"next_group"`
+	Settings  map[string]string `json:"settings"`
+	Users     []User            `json:"users"`
+	ACLs      []ACL             `json:"acls"`
+}
+
+// BuildExport shares slices and maps with the catalog.
+func (c *Catalog) BuildExport() Export {
+	export := Export{NextGroup: c.NextGroup, Settings: map[string]string{}, ACLs: c.GetACLs()}
+	for _, name := range slices.Sorted(maps.Keys(c.Topics)) {
+		export.Topics = append(export.Topics, *c.Topics[name])
+	}
+	for _, setting := range c.DescribeSettings() {
+		if setting.IsOverride && setting.Name != MaintenanceSetting {
+			export.Settings[setting.Name] = setting.Value
+		}
+	}
+	for _, name := range c.GetUserNames() {
+		export.Users = append(export.Users, *c.GetUser(name))
+	}
+	return export
+}
+
+// RestoreState is zero unless the cluster was started from a backup.
+type RestoreState struct {
+	BackupID string `json:"backup_id"`
+	// NextGroup is above the IDs of the restored groups. They keep their IDs, which committed offsets refer to.
+	NextGroup  ids.Group `json:"next_group"`
+	IsFinished bool      `json:"is_finished"`
+}
+
+// IsRunning reports whether a restore has begun and not finished.
+func (r RestoreState) IsRunning() bool { return r.BackupID != "" && !r.IsFinished }
+
+// HasGroup reports whether the group's founders start from a snapshot. None of them may create an empty replica.
+func (r RestoreState) HasGroup(id ids.Group) bool { return id != ids.MetadataGroup && id < r.NextGroup }
+
+// CheckRunning refuses a step that does not belong to the running restore.
+func (r RestoreState) CheckRunning(backupID string) *Error {
+	if !r.IsRunning() || r.BackupID != backupID {
+		return newError(CodeConflict, "the cluster is not restoring backup %.64q", backupID)
+	}
+	return nil
+}
+
+func decodeRestoreState(overrides map[string]string) (state RestoreState, err error) {
+	if encoded, isSet := overrides[restoreKey]; isSet {
+		err = json.Unmarshal([]byte(encoded), &state)
+	}
+	return state, err
+}
+
+func newRestoreRecord(overrides map[string]string, state RestoreState) batch.Record {
+	overrides = maps.Clone(overrides)
+	overrides[restoreKey] = string(encodeJSON(state))
+	return newRecord(kindSettings, "", encodeJSON(overrides))
+}
+
+// RestoreStep is one idempotent step of a restore. One field besides BackupID is set.
+type RestoreStep struct {
+	BackupID string         `json:"backup_id"`
+	Begin    *BeginRestore  `json:"begin,omitempty"`
+	Users    []User         `json:"users,omitempty"` // an existing user, who may be running the restore, stays as it is
+	ACLs     []ACL          `json:"acls,omitempty"`
+	Finish   *FinishRestore `json:"finish,omitempty"`
+}
+
+// BeginRestore places the groups of a backup in a cluster that has never had a topic.
+type BeginRestore struct {
+	Topics    []Topic   `json:"topics"`
+	NextGroup ids.Group `json:"next_group"`
+	// ReplicaCount, unless 0, replaces that of every topic. SetConfig applies to all topics but OffsetsTopic.
+	ReplicaCount int               `json:"replica_count"`
+	SetConfig    map[string]string `json:"set_config"`
+}
+
+// FinishRestore ends a restore, and adds the cluster settings that the new cluster has not set itself.
+type FinishRestore struct {
+	Settings map[string]string `json:"settings"`
+}
+
+func planRestoreStep(catalog *Catalog, view View, step *RestoreStep) ([]batch.Record, *Error) {
+	state := catalog.Restore
+	switch {
+	case step.BackupID == "":
+		return nil, newError(CodeInvalid, "backup_id is empty")
+	case state.BackupID == step.BackupID && (step.Begin != nil || step.Finish != nil && state.IsFinished):
+		return nil, nil
+	case step.Begin != nil:
+		return planBeginRestore(catalog, view, step.BackupID, step.Begin)
+	}
+	if err := state.CheckRunning(step.BackupID); err != nil {
+		return nil, err
+	}
+	switch {
+	case step.Finish != nil:
+		overrides, _, err := changeOverrides(clusterOptions, "cluster", nil, step.Finish.Settings, nil)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(overrides, catalog.SettingOverrides)
+		state.IsFinished = true
+		return []batch.Record{newRestoreRecord(overrides, state)}, nil
+	case len(step.Users) > 0:
+		added := slices.DeleteFunc(slices.Clone(step.Users), func(user User) bool { return catalog.users[user.Name] != "" })
+		return planPutUsers(catalog, &PutUsers{Users: added, Mode: PutCreate})
+	}
+	var records []batch.Record
+	for _, acl := range step.ACLs {
+		added, err := planAddACL(catalog, acl)
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, added...)
+	}
+	return records, nil
+}
+
+func planBeginRestore(catalog *Catalog, view View, backupID string, command *BeginRestore) ([]batch.Record, *Error) {
+	if err := catalog.CheckClusterVersion(version.Cluster3, "a restore"); err != nil {
+		return nil, err
+	}
+	switch {
+	case catalog.Restore.BackupID != "":
+		return nil, newError(CodeConflict, "the cluster was started from backup %s, not %.64s; restore into a new cluster",
+			catalog.Restore.BackupID, backupID)
+	case catalog.NextGroup > ids.MetadataGroup+1 || view.Generation > 0:
+		return nil, newError(CodeConflict, "the cluster has or had topics; restore into a new cluster, before any client connects")
+	}
+	layout, isUsed := newLayout(catalog, view), map[ids.Group]bool{}
+	state := RestoreState{BackupID: backupID, NextGroup: command.NextGroup}
+	records := []batch.Record{newRestoreRecord(catalog.SettingOverrides, state)}
+	var groups []*placedGroup
+	for index, saved := range command.Topics {
+		if index > 0 && saved.Name <= command.Topics[index-1].Name {
+			return nil, newError(CodeInvalid, "topic %.260q is repeated or out of order", saved.Name)
+		}
+		var added []*placedGroup
+		for partition, id := range saved.Groups {
+			if id == 0 || !state.HasGroup(id) || isUsed[id] {
+				return nil, newError(CodeInvalid, "group ID %d is repeated, or outside 2 to %d", id, command.NextGroup-1)
+			}
+			isUsed[id] = true
+			added = append(added, &placedGroup{Group: &Group{ID: id, Topic: saved.Name, Partition: int32(partition)}})
+		}
+		topic, err := layout.placeRestoredTopic(view, saved, added, command)
+		if err != nil {
+			return nil, newError(err.Code, "topic %.260q: %s", saved.Name, err.Message)
+		}
+		groups, records = append(groups, added...), append(records, newTopicRecord(topic))
+	}
+	slices.SortFunc(groups, func(a, b *placedGroup) int { return int(a.ID) - int(b.ID) })
+	replicaCount := 0
+	for _, group := range groups {
+		group.Founders = getFounders(group.servers)
+		records, replicaCount = append(records, newGroupRecord(group.Group)), replicaCount+len(group.servers)
+	}
+	if err := layout.checkTotals(len(groups), replicaCount); err != nil {
+		return nil, err
+	}
+	return append(records, newRecord(kindNextGroup, "", encodeJSON(command.NextGroup))), nil
+}
+
+func (l *layout) placeRestoredTopic(view View, saved Topic, groups []*placedGroup, command *BeginRestore) (*Topic, *Error) {
+	creation := &CreateTopic{Name: saved.Name, ReplicaCount: saved.ReplicaCount, Config: map[string]string{}}
+	maps.Copy(creation.Config, saved.Overrides)
+	if creation.IsInternal = saved.Name == OffsetsTopic; !creation.IsInternal {
+		maps.Copy(creation.Config, command.SetConfig)
+	}
+	if _, isSet := creation.Config[CleanupPolicySetting]; !isSet && !saved.Config.Compact {
+		creation.Config[CleanupPolicySetting] = "delete" // in a new topic, other settings imply compaction
+	}
+	if command.ReplicaCount != 0 {
+		creation.ReplicaCount = command.ReplicaCount
+	} else if saved.hasDefaultReplicaCount() {
+		creation.ReplicaCount = -1
+	}
+	topic, err := l.newTopic(view, creation)
+	if err != nil {
+		return nil, err
+	}
+	topic.ID, topic.Groups, topic.PreviousGroupCounts = saved.ID, saved.Groups, saved.PreviousGroupCounts
+	if err := l.checkCapacity(topic, len(groups)); err != nil {
+		return nil, err
+	}
+	return topic, l.placeGroups(groups, topic)
+}

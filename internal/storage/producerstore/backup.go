@@ -1,0 +1,129 @@
+package producerstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/vfs"
+	"pacelog/internal/wire"
+)
+
+// ErrRunUnavailable means that a run was merged into another, or could not be read.
+var ErrRunUnavailable = errors.New("the file of producer state was replaced or is unreadable")
+
+// RunFile describes a run to a backup. The content of a name never changes.
+type RunFile struct {
+	Name      string `json:"name"`
+	SizeBytes int64  `json:"size_bytes"`
+}
+
+// ListRunFiles returns the runs, the newest first, because that is the next to be merged away.
+func (s *Store) ListRunFiles() (files []RunFile) {
+	for _, held := range slices.Backward(s.runs) {
+		files = append(files, RunFile{held.formatName(), held.blockCount * blockBytes})
+	}
+	return files
+}
+
+// ReadRunFile calls done with the next verified part of a run from position, which is a multiple of vfs.Alignment.
+func (s *Store) ReadRunFile(name string, position int64, done func([]byte, error)) {
+	id, isRun := parseName(name)
+	if !isRun || position%blockBytes != 0 {
+		done(nil, fmt.Errorf("invalid producer file %.100q or position %d", name, position))
+		return
+	}
+	var request wire.Writer
+	request.PutInt(position / blockBytes)
+	id.encode(&request)
+	s.ServeChunk(request.Buffer, func(reply []byte) {
+		if r := (wire.Reader{Buffer: reply}); decodeRunID(&r) == id && len(r.Buffer) > 0 {
+			done(r.Buffer, nil)
+		} else {
+			done(nil, ErrRunUnavailable)
+		}
+	})
+}
+
+// WriteRunFile stores the next part of a run from a backup. The last part makes the run durable and closes its gap.
+func (s *Store) WriteRunFile(name string, position int64, content []byte, done func(error)) {
+	id, isRun := parseName(name)
+	switch {
+	case !isRun || position < 0 || position%blockBytes != 0 || len(content) == 0:
+		done(fmt.Errorf("invalid producer file %.100q, position %d or size %d", name, position, len(content)))
+		return
+	case !s.isLoaded || s.isClosed || slices.Contains(s.obsoleteNames, name) || slices.Contains(s.obsoleteNames, name+temporarySuffix):
+		done(ErrLoading)
+		return
+	case slices.Equal(id.Subtract(s.gaps), id.Subtract(nil)):
+		done(nil)
+		return
+	}
+	var completed *run
+	s.host.SubmitJob(s.newJob(iosched.BackfillWrite, len(content), func(d *directory) (err error) {
+		completed, err = d.writeRunPart(id, position, content)
+		return err
+	}, func(err error) {
+		if err == nil && completed != nil && !s.isClosed {
+			// A repeated request must not make the file obsolete under its own name.
+			s.runs = slices.DeleteFunc(s.runs, func(held *run) bool {
+				if held.runID == id {
+					completed = held
+				}
+				return held.runID == id
+			})
+			s.addRun(completed)
+			s.refreshGaps()
+			s.host.HandleChange()
+		}
+		done(err)
+	}))
+}
+
+// writeRunPart returns the run once it is whole.
+func (d *directory) writeRunPart(id runID, position int64, content []byte) (*run, error) {
+	for start := 0; start < len(content); start += blockBytes {
+		if _, err := id.decodeBlock(content[start:], (position+int64(start))/blockBytes); err != nil {
+			return nil, err
+		}
+	}
+	finalPath := d.getPath(id)
+	file, err := d.fs.Open(finalPath+temporarySuffix, vfs.Create)
+	if err != nil {
+		return nil, err
+	}
+	h, err := d.extendRun(file, id, position, content)
+	isWhole := err == nil && position+int64(len(content)) == h.blockCount*blockBytes
+	if isWhole {
+		d.usage.SyncCount++
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil || !isWhole {
+		return nil, err
+	}
+	if err := d.fs.Rename(finalPath+temporarySuffix, finalPath); err != nil {
+		return nil, err
+	}
+	return &run{header: h}, d.syncNames()
+}
+
+func (d *directory) extendRun(file vfs.File, id runID, position int64, content []byte) (header, error) {
+	size, err := file.GetSize()
+	if err != nil {
+		return header{}, err
+	}
+	if size < position { // a restart has deleted the earlier parts
+		return header{}, ErrRunUnavailable
+	}
+	buffer := vfs.NewBuffer(len(content))
+	copy(buffer, content)
+	d.usage.Add(vfs.Usage{WrittenBytes: int64(len(buffer)), ReadBytes: blockBytes})
+	if _, err := file.WriteAt(buffer, position); err != nil {
+		return header{}, err
+	}
+	if _, err := file.ReadAt(buffer[:blockBytes], 0); err != nil {
+		return header{}, err
+	}
+	return id.decodeHeader(buffer)
+}
