@@ -10,6 +10,7 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/ids"
+	"pacelog/internal/raft"
 )
 
 const groupNameHelp = "GROUP is TOPIC:NUMBER, or metadata for the metadata group."
@@ -134,6 +135,9 @@ is filled or given up. Even with --force, the command refuses while a running no
 		}
 		request.Confirmation = plan.Confirmation
 		result, err := s.client.RecoverGroup(s.ctx, arguments[0], request)
+		if isTransient(err) && !plan.KeepsReplicas {
+			result, err = s.waitForRecovery(plan, request.AbandonedNodes)
+		}
 		if err != nil {
 			return err
 		}
@@ -145,6 +149,24 @@ is filled or given up. Even with --force, the command refuses while a running no
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only show the surviving replicas and what may be lost")
 	command.Flags().StringSliceVar(&abandonedNodes, "abandon-nodes", nil, "comma-separated `IDs` of nodes whose data is given up unless they answer")
 	return command
+}
+
+// waitForRecovery follows a recovery that has outlasted its request.
+func (s *session) waitForRecovery(plan *api.Recovery, abandonedNodes []ids.Node) (*api.Recovery, error) {
+	failure := fmt.Errorf("node %d has not recovered %s; see its log, and repeat the command", plan.Source.Node, plan.Group)
+	return plan, s.waitUntil(0, func() (string, error) {
+		if group, err := s.client.DescribeGroup(s.ctx, plan.Group); err == nil && group.Leader != ids.NoNode {
+			if plan.IsDone = raft.GetGeneration(group.Term) > raft.GetGeneration(plan.Source.LastTerm); !plan.IsDone {
+				return "", failure
+			}
+			return "", nil
+		}
+		// A dry run is refused while the recovery runs.
+		if _, err := s.client.RecoverGroup(s.ctx, plan.Group, api.RecoverRequest{AbandonedNodes: abandonedNodes}); err != nil {
+			return describeError(err), nil
+		}
+		return "", failure
+	})
 }
 
 func describeRecovery(plan *api.Recovery) string {

@@ -88,6 +88,9 @@ func (d *directory) writeRunPart(id runID, position int64, content []byte) (*run
 			return nil, err
 		}
 	}
+	if err := d.fs.MakeDirectory(d.path); err != nil {
+		return nil, err
+	}
 	finalPath := d.getPath(id)
 	file, err := d.fs.Open(finalPath+temporarySuffix, vfs.Create)
 	if err != nil {
