@@ -1,10 +1,20 @@
 package kafka
 
-import "github.com/twmb/franz-go/pkg/kmsg"
+import (
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+const endpointTypeBrokers = 1
 
 func (c *call) handleDescribeCluster(request *kmsg.DescribeClusterRequest) *kmsg.DescribeClusterResponse {
+	if c.version >= 1 && request.EndpointType != endpointTypeBrokers {
+		code, message := describeAdminError(refuse(kerr.MismatchedEndpointType, "pacelog has only broker endpoints"))
+		return &kmsg.DescribeClusterResponse{ErrorCode: code, ErrorMessage: message, EndpointType: endpointTypeBrokers, ControllerID: -1}
+	}
 	t := c.server.getTopology()
 	response := &kmsg.DescribeClusterResponse{
+		EndpointType:                endpointTypeBrokers,
 		ClusterID:                   c.server.getClusterID(),
 		ControllerID:                int32(c.server.getControllerID(t)),
 		ClusterAuthorizedOperations: c.getClusterOperations(request.IncludeClusterAuthorizedOperations),

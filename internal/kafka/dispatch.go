@@ -67,7 +67,7 @@ func listAPIs() map[int16]api {
 		kmsg.IncrementalAlterConfigs:    {0, 1, names, respondWith((*call).handleIncrementalAlterConfigs)},
 		kmsg.ListPartitionReassignments: {0, 0, names, respondWith((*call).handleListPartitionReassignments)},
 		kmsg.OffsetDelete:               {0, 0, names, respondWith((*call).handleOffsetDelete)},
-		kmsg.DescribeCluster:            {0, 0, small, respondWith((*call).handleDescribeCluster)},
+		kmsg.DescribeCluster:            {0, 1, small, respondWith((*call).handleDescribeCluster)},
 		kmsg.DescribeLogDirs:            {0, 4, names, respondWith((*call).handleDescribeLogDirs)},
 		kmsg.DescribeClientQuotas:       {0, 1, small, respondWith((*call).handleDescribeClientQuotas)},
 

@@ -42,6 +42,12 @@ func (c *call) handleFindCoordinator(request *kmsg.FindCoordinatorRequest) *kmsg
 
 func (c *call) findCoordinator(ctx context.Context, coordinatorType int8, key string) (broker, error) {
 	switch {
+	case coordinatorType == coordinatorTypeTransaction && c.version < 3 && !c.isLibrdkafka:
+		// KafkaJS hides every error of this request, so the refusal is left to InitProducerId.
+		if b, isAlive := c.server.getTopology().findBroker(c.server.node.GetID()); isAlive {
+			return b, nil
+		}
+		fallthrough
 	case coordinatorType == coordinatorTypeTransaction:
 		return broker{}, c.getTransactionsError()
 	case coordinatorType != coordinatorTypeGroup:

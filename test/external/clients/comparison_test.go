@@ -29,8 +29,8 @@ var intendedDifferences = map[string]string{
 	"produce new epoch without sequence 0": "NOT_ENOUGH_REPLICAS",
 }
 
-func TestAnswersMatchApacheKafka(t *testing.T) {
-	t.Parallel()
+// startApacheKafka returns the address of a single broker, which is still starting.
+func startApacheKafka(t *testing.T) string {
 	address, controllerAddress := reserveAddress(t), reserveAddress(t)
 	settings := writeFile(t, "process.roles=broker,controller", "node.id=1", "log.dirs="+t.TempDir(), "controller.listener.names=CONTROLLER",
 		"listeners=PLAINTEXT://"+address+",CONTROLLER://"+controllerAddress, "controller.quorum.voters=1@"+controllerAddress,
@@ -38,6 +38,12 @@ func TestAnswersMatchApacheKafka(t *testing.T) {
 		"group.initial.rebalance.delay.ms=0", "log.cleaner.enable=false")
 	mustRun(t, newJavaCommand("kafka.tools.StorageTool", "format", "--cluster-id", "AAAAAAAAAAAAAAAAAAAAAg", "--config", settings), "")
 	startProcess(t, newJavaCommand("kafka.Kafka", settings), nil)
+	return address
+}
+
+func TestAnswersMatchApacheKafka(t *testing.T) {
+	t.Parallel()
+	address := startApacheKafka(t)
 	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, RackCount: 1})
 
 	expected, actual := collectAnswers(t, address), collectAnswers(t, getBootstrap(cluster))

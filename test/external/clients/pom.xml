@@ -4,7 +4,7 @@
   <artifactId>kafka-tools-classpath</artifactId>
   <version>1</version>
   <packaging>pom</packaging>
-  <description>Resolves Apache Kafka's tools, Connect and broker for the client tests.</description>
+  <description>Resolves Apache Kafka's tools, Connect, MirrorMaker, Streams and broker for the client tests.</description>
   <properties>
     <kafka.version>4.4.0</kafka.version>
   </properties>
@@ -22,6 +22,16 @@
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>connect-runtime</artifactId>
+      <version>${kafka.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>connect-mirror</artifactId>
+      <version>${kafka.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-streams</artifactId>
       <version>${kafka.version}</version>
     </dependency>
     <dependency>

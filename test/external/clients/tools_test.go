@@ -29,7 +29,7 @@ func TestKafkaTools(t *testing.T) {
 		isRefused                         bool
 	}{
 		{topics, "--create --topic tools --partitions 2 --config retention.ms=3600000", `Created topic tools`, false},
-		{topics, "--create --topic other --config remote.storage.enable=true", `remote.storage.enable" is not supported`, true},
+		{topics, "--create --topic other --config unclean.leader.election.enable=true", `loses acknowledged records`, true},
 		{topics, "--alter --topic tools --partitions 4", ``, false},
 		{topics, "--describe --topic tools", `(?s)PartitionCount: 4.*retention.ms=3600000.*Partition: 3\s+Leader: 1\s+Replicas: 1\s+Isr: 1`, false},
 		{configs, "--alter --topic tools --add-config retention.bytes=1000000000 --delete-config retention.ms", `Completed`, false},
@@ -37,13 +37,14 @@ func TestKafkaTools(t *testing.T) {
 		{configs, "--describe --all --broker 1", `auto.create.topics.enable=false`, false},
 		{"org.apache.kafka.tools.ProducerPerformance", "--topic tools --num-records 5000 --record-size 1000 --throughput -1", `5000 records sent`, false},
 		{"org.apache.kafka.tools.consumer.ConsoleConsumer", "--topic tools --group readers --from-beginning --max-messages 5000", `total of 5000 messages`, false},
+		{"org.apache.kafka.tools.LogDirsCommand", "--describe --topic-list tools", `"partition":"tools-3"`, false},
 		{groups, "--list --state", `readers\s+Empty`, false},
 		{groups, "--describe --group readers", `readers\s+tools\s+3\s+\d+\s+\d+\s+0\s`, false},
 		{groups, "--reset-offsets --group readers --topic tools --to-earliest --execute", `readers\s+tools\s+0\s+0`, false},
 		{groups, "--delete-offsets --group readers --topic tools:0", `Successful`, false},
 		{groups, "--delete --group readers", `was successful`, false},
 		{"org.apache.kafka.tools.DeleteRecordsCommand", "--offset-json-file " + truncation, `tools-3\s+low_watermark: \d+`, false},
-		{"org.apache.kafka.tools.ProducerPerformance", "--topic tools --num-records 1 --record-size 1 --throughput -1 --transactional-id t", `TransactionalIdAuthorizationException`, true},
+		{"org.apache.kafka.tools.ProducerPerformance", "--topic tools --num-records 1 --record-size 1 --throughput -1 --transactional-id t", `pacelog does not support transactions`, true},
 		{topics, "--delete --topic tools", ``, false},
 		{topics, "--list", `^__consumer_offsets\s*$`, false},
 	} {

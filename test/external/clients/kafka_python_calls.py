@@ -1,0 +1,111 @@
+"""Runs kafka-python's producer, consumer and every method of its admin client. Argument: a bootstrap server."""
+
+import inspect
+import re
+import sys
+
+import kafka  # type: ignore[import-untyped]
+from kafka import admin
+
+TOPIC = GROUP = "python"
+PARTITION = kafka.TopicPartition(TOPIC, 0)
+CODECS = [None, "gzip", "snappy", "lz4", "zstd"]
+client = kafka.KafkaAdminClient(bootstrap_servers=sys.argv[1])
+uncalled_methods = {name for name, _ in inspect.getmembers(type(client), inspect.isfunction) if name[0] != "_"}
+failures: list[str] = []
+
+
+def check_call(method: str, expected_pattern: str, *arguments: object) -> None:
+    """Matches expected_pattern against "returned RESULT" or "raised ERROR"."""
+    uncalled_methods.discard(method)
+    try:
+        outcome = f"returned {getattr(client, method)(*arguments)}"
+    except kafka.errors.KafkaError as error:
+        outcome = f"raised {error}"
+    if not re.match(expected_pattern, outcome, re.DOTALL):
+        failures.append(f"{method} {outcome[:1000]}, expected {expected_pattern}")
+
+
+def check_records() -> None:
+    values = [f"{codec} ".encode() * 100 for codec in CODECS]
+    for codec, value in zip(CODECS, values, strict=True):
+        producer = kafka.KafkaProducer(bootstrap_servers=sys.argv[1], compression_type=codec)
+        producer.send(TOPIC, value, partition=0, timestamp_ms=1).get()
+        producer.close()
+    consumer = kafka.KafkaConsumer(TOPIC, bootstrap_servers=sys.argv[1], group_id=GROUP, auto_offset_reset="earliest")
+    for value in values:
+        record = next(consumer)
+        assert record.value == value and record.timestamp > 1, record
+    consumer.commit()
+    consumer.close()
+
+
+def new_resource(settings: object = None) -> object:
+    return admin.ConfigResource("TOPIC", TOPIC, settings)
+
+
+def check_topic_calls() -> None:
+    check_call("list_topics", "returned .*'python'")
+    check_call("create_partitions", "returned .*error_code=0", {TOPIC: 2})
+    check_call("describe_topics", "returned .*'partition_index': 1", [TOPIC])
+    check_call("alter_configs", "returned .*OK", [new_resource({"segment.ms": "1000"})])
+    check_call("describe_configs", "returned .*segment.ms", [new_resource()])
+    check_call("reset_configs", "returned .*OK", [new_resource(["segment.ms"])])
+    check_call("list_partition_offsets", "returned .*offset=5", {PARTITION: admin.OffsetSpec.LATEST})
+    check_call("delete_records", "returned .*'low_watermark': 1", {PARTITION: 1})
+    check_call("describe_log_dirs", "returned .*'python'.*partition_size")
+    check_call("list_partition_reassignments", "returned {}")
+    check_call("describe_cluster", "returned .*'controller_id': 1")
+    check_call("describe_features", "returned {}")
+    check_call("api_versions", "returned .*Produce")
+    check_call("get_broker_version_data", "returned .*BrokerVersionData", 1)
+
+
+def check_consumer_group_calls() -> None:
+    check_call("list_groups", "returned .*'python'")
+    check_call("describe_groups", "returned .*Empty", [GROUP])
+    check_call("list_group_offsets", "returned .*offset=5", GROUP)
+    check_call("alter_group_offsets", "returned .*NoError", GROUP, {PARTITION: kafka.OffsetAndMetadata(2, "", -1)})
+    check_call("reset_group_offsets", "returned .*NoError.*'offset': 1", GROUP, {PARTITION: admin.OffsetSpec.EARLIEST})
+    check_call("remove_group_members", "returned .*UnknownMemberId", GROUP, [admin.MemberToRemove("absent")])
+    check_call("delete_group_offsets", "returned .*NoError", GROUP, [PARTITION])
+    check_call("delete_groups", "returned .*OK", [GROUP])
+
+
+def check_refused_calls() -> None:
+    pattern = admin.ResourcePattern(admin.ResourceType.TOPIC, TOPIC)
+    acl = admin.ACL("User:a", "*", admin.ACLOperation.READ, admin.ACLPermissionType.ALLOW, pattern)
+    check_call("describe_acls", "raised .*SecurityDisabled", acl)
+    check_call("create_acls", ".*SecurityDisabled", [acl])
+    check_call("delete_acls", ".*SecurityDisabled", [acl])
+    check_call("describe_user_scram_credentials", "raised .*pacelog user")
+    deletion = admin.UserScramCredentialDeletion("a", admin.ScramMechanism.SCRAM_SHA_256)
+    check_call("alter_user_scram_credentials", ".*pacelog user", [deletion])
+    check_call("elect_leaders", "raised .*transfer-leader", 0)
+    check_call("alter_partition_reassignments", "raised .*places replicas itself", {PARTITION: [1]})
+    for method, request, *arguments in [
+        ("abort_transaction", "WriteTxnMarkers", admin.AbortTransactionSpec(PARTITION, 1, 0)),
+        ("alter_replica_log_dirs", "AlterReplicaLogDirs", {(TOPIC, 0, 1): "/other"}),
+        ("describe_metadata_quorum", "DescribeQuorum"),
+        ("describe_producers", "DescribeProducers", [PARTITION]),
+        ("describe_topic_partitions", "DescribeTopicPartitions", [TOPIC]),
+        ("describe_transactions", "UnsupportedVersion", ["a"]),
+        ("find_hanging_transactions", "ListTransactions"),
+        ("list_config_resources", "ListConfigResources"),
+        ("list_transactions", "ListTransactions"),
+        ("update_features", "UpdateFeatures", {"metadata.version": 1}),
+    ]:
+        check_call(str(method), f"raised .*{request}", *arguments)
+
+
+topic_settings = {"compression.type": "lz4", "message.timestamp.type": "LogAppendTime"}
+check_call("create_topics", "returned .*'error_code': 0", {TOPIC: {"configs": topic_settings}})
+check_call("wait_for_topics", "returned None", [TOPIC])
+check_records()
+check_topic_calls()
+check_consumer_group_calls()
+check_refused_calls()
+check_call("delete_topics", "returned .*'error_code': 0", [TOPIC])
+check_call("close", "returned None")
+assert not failures, "\n".join(failures)
+assert not uncalled_methods, uncalled_methods
