@@ -17,7 +17,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(storage|node|controller|catchup|leadership|replica|raft)/
+        path-except: ^internal/(storage|node|controller|catchup|leadership|replica|raft|storage)/
       - linters: [forbidigo]
         path: _test\.go$
   settings:
@@ -69,6 +69,59 @@ linters:
           deny:
             - {pkg: pacelog/internal/admin, desc: is in a higher layer}
             - {pkg: pacelog/internal/auth, desc: is in a higher layer}
+        # The layers within internal/node, from the lowest. Each rule denies the next layer to all those below it.
+        node-context:
+          files: ["**/internal/node/{attachment,nodeerr,stats,process}/**", "!$test"]
+          deny:
+            - {pkg: pacelog/internal/node/datadir, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/walwriter, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/diskspace, desc: is in a higher layer}
+        node-disk:
+          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskspace}/**", "!$test"]
+          deny:
+            - {pkg: pacelog/internal/node/peers, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/rpc, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/rounds, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/batching, desc: is in a higher layer}
+        node-network:
+          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskspace,peers,rpc,rounds,batching}/**", "!$test"]
+          deny:
+            - {pkg: pacelog/internal/node/group, desc: is in a higher layer}
+        node-group:
+          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskspace,peers,rpc,rounds,batching,group}/**", "!$test"]
+          deny:
+            - {pkg: pacelog/internal/node/routing, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/indirect, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/rollback, desc: is in a higher layer}
+        node-cluster:
+          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskspace,peers,rpc,rounds,batching,group,routing,indirect,rollback}/**", "!$test"]
+          deny:
+            - {pkg: pacelog/internal/node/stores, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/flush, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/compactor, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/scrub, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/backfill, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/producers, desc: is in a higher layer}
+        node-stores:
+          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskspace,peers,rpc,rounds,batching,group,routing,indirect,rollback,stores,flush,compactor,scrub,backfill,producers}/**", "!$test"]
+          deny:
+            - {pkg: pacelog/internal/node/health, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/access, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/admission, desc: is in a higher layer}
+        node-checks:
+          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskspace,peers,rpc,rounds,batching,group,routing,indirect,rollback,stores,flush,compactor,scrub,backfill,producers,health,access,admission}/**", "!$test"]
+          deny:
+            - {pkg: pacelog/internal/node/appends, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/reads, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/retention, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/leaders, desc: is in a higher layer}
+        node-requests:
+          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskspace,peers,rpc,rounds,batching,group,routing,indirect,rollback,stores,flush,compactor,scrub,backfill,producers,health,access,admission,appends,reads,retention,leaders}/**", "!$test"]
+          deny:
+            - {pkg: pacelog/internal/node/metadata, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/replicas, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/status, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/recovery, desc: is in a higher layer}
         policies:
           files: ["**/internal/{controller,catchup,leadership,replica,raft,storage,transport,batch,wire,loop,ids}/**", "!$test"]
           deny:

@@ -90,6 +90,9 @@ func (s schemaSet) getSchema(t reflect.Type) object {
 		return object{"type": "object", "additionalProperties": s.getSchema(t.Elem())}
 	case kind == reflect.Struct:
 		name := strings.TrimPrefix(t.String(), "api.")
+		if strings.HasPrefix(t.PkgPath(), "pacelog/internal/node/") {
+			name = "node." + t.Name() // generated clients use these names, so they do not follow the package layout
+		}
 		s[name] = object{"type": "object", "properties": s.getProperties(t)}
 		return object{"$ref": "#/components/schemas/" + name}
 	case kind == reflect.String:

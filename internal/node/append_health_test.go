@@ -2,7 +2,6 @@ package node
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -17,7 +16,7 @@ import (
 )
 
 func (m *testMember) listOutages() []appendhealth.Failure {
-	return slices.DeleteFunc(m.node.buildReport(nil).AppendFailures, func(f appendhealth.Failure) bool { return !f.IsOutage() })
+	return slices.DeleteFunc(m.node.status.BuildReport(nil).AppendFailures, func(f appendhealth.Failure) bool { return !f.IsOutage() })
 }
 
 func (m *testMember) submitBatch(data batch.Batch, timeout time.Duration) {
@@ -40,7 +39,7 @@ func TestStalledCommitIsReportedWithoutFurtherAppends(t *testing.T) {
 	s.droppedLanes = nil
 	s.appendKeys("a")
 	s.runFor(appendhealth.QuietPeriod)
-	require.Empty(t, s.leader.node.buildReport(nil).AppendFailures)
+	require.Empty(t, s.leader.node.status.BuildReport(nil).AppendFailures)
 }
 
 func TestRepeatedRefusalIsReported(t *testing.T) {
@@ -69,10 +68,6 @@ func TestRedirectionsAndSuccessesAreNotFailures(t *testing.T) {
 		s.runFor(10 * time.Millisecond)
 	}
 	for _, m := range s.members {
-		require.Empty(t, m.node.buildReport(nil).AppendFailures)
+		require.Empty(t, m.node.status.BuildReport(nil).AppendFailures)
 	}
-}
-
-func TestUnlistedAppendErrorIsNotAClientError(t *testing.T) {
-	require.Equal(t, appendhealth.Cause{Name: "other"}, classifyAppendError(errors.New("new error")))
 }

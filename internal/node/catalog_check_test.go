@@ -58,12 +58,12 @@ func TestCatalogCheckWaitsForWhatTheLeaderHasCommitted(t *testing.T) {
 	c := startTestCluster(t)
 	leader, lagging, _ := c.getMetadataRoles()
 	c.scheduler.RunFor(time.Second)
-	lagging.node.control.reader.generation++ // stops the reader
+	*accessField[uint64](&lagging.node.metadata, "reader.generation")++ // stops the reader
 	newID := leader.recreateTopic(t)
 	require.True(t, lagging.confirmTopics(t, false, "topic").IsCatalogBehind)
 	lagging.requireConfirmedID(t, "topic", [16]byte{})
 
-	lagging.loop.After(100*time.Millisecond, lagging.node.restartCatalog)
+	lagging.loop.After(100*time.Millisecond, lagging.node.metadata.RestartCatalog)
 	require.True(t, lagging.confirmTopics(t, false).IsCatalogConfirmed)
 	require.Equal(t, newID, lagging.node.GetCatalog().Topics["topic"].ID)
 }
@@ -115,7 +115,7 @@ func TestDeposedLeaderConfirmsNoDeletedTopic(t *testing.T) {
 			c.scheduler.RunFor(3 * time.Second)
 			c.members[deposed.id%3].recreateTopic(t)
 			deposed.loop.Resume()
-			require.NotZero(t, deposed.node.groups[group].getLeaderTerm())
+			require.NotZero(t, deposed.node.groups.FindGroup(group).GetLeaderTerm())
 			deposed.requireConfirmedID(t, "topic", [16]byte{})
 		})
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/node/reads"
 )
 
 type fixedReadMemory int
@@ -38,9 +40,9 @@ func TestColdReadStartsOnlyWithMemory(t *testing.T) {
 func TestReadAheadIsDroppedIfItsBatchExceedsTheMemoryLimit(t *testing.T) {
 	for coldReadBytes, expectedCount := range map[int]int{500: 0, 5000: 1} {
 		l := newColdLog(t)
-		l.node.limits.coldReadBytes = coldReadBytes
+		l.node.process.Limits.ColdReadBytes = coldReadBytes
 		l.readWithMemory(100, nil)
-		l.cluster.scheduler.RunFor(readAheadTimeout - time.Second)
-		require.Len(t, l.node.reads.readAheads, expectedCount)
+		l.cluster.scheduler.RunFor(reads.ReadAheadTimeout - time.Second)
+		require.Equal(t, expectedCount, findField(&l.node.reads, "readAheads").Len())
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/batch"
+	"pacelog/internal/node/flush"
 )
 
 // coldLog is a leader whose records, all with one key, are in segments only.
@@ -27,7 +28,7 @@ func newColdLog(t *testing.T) coldLog {
 		})
 		c.scheduler.RunFor(10 * time.Millisecond)
 	}
-	c.scheduler.RunFor(2 * maxUnsyncedAge)
+	c.scheduler.RunFor(2 * flush.MaxUnsyncedAge)
 	return l
 }
 
@@ -51,26 +52,27 @@ func (l coldLog) startRead(offset int64) (finish func() GroupRead) {
 
 func (l coldLog) compact() {
 	l.node.CompactGroup(testGroup, 0, func(err error) { require.NoError(l.t, err) })
-	l.waitUntil(func() bool { return l.node.groups[testGroup].GetCoverage().CompactedThrough == coldLogEnd })
+	l.waitUntil(func() bool { return l.node.groups.FindGroup(testGroup).GetCoverage().CompactedThrough == coldLogEnd })
 }
 
 func TestReadAheadDoesNotOutliveACompaction(t *testing.T) {
 	l := newColdLog(t)
 	offset := l.startRead(1)().NextOffset
 	l.compact()
-	require.Len(t, l.node.reads.readAheads, 1)
+	require.Equal(t, 1, findField(&l.node.reads, "readAheads").Len())
 	require.EqualValues(t, coldLogEnd, l.startRead(offset)().NextOffset, "only the last record is left")
 }
 
 func TestColdReadReportsACompactionThatOvertookIt(t *testing.T) {
 	l := newColdLog(t)
-	reads := &l.node.reads
-	reads.coldBytes = l.node.limits.coldReadBytes // the read waits for memory
+	coldBytes := accessField[int](&l.node.reads, "coldBytes")
+	coldQueue := accessField[[]func()](&l.node.reads, "coldQueue")
+	*coldBytes = l.node.process.Limits.ColdReadBytes // the read waits for memory
 	finish := l.startRead(1)
 	l.compact()
-	require.Len(t, reads.coldQueue, 1)
-	l.loop.Post(reads.coldQueue[0])
-	reads.coldBytes, reads.coldQueue = 0, nil
+	require.Len(t, *coldQueue, 1)
+	l.loop.Post((*coldQueue)[0])
+	*coldBytes, *coldQueue = 0, nil
 	read := finish()
 	require.EqualValues(t, coldLogEnd, read.NextOffset)
 	require.EqualValues(t, coldLogEnd, read.Position.CompactionPoint)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
+	"pacelog/internal/node/stores"
 	"pacelog/internal/storage/vfs/memfs"
 )
 
@@ -16,7 +17,7 @@ func TestDeletionPausesAfterEachSegment(t *testing.T) {
 	s := newSoleNode(t)
 	value := make([]byte, 512<<10)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
-	for range 3*deletedFileBytes/len(value) + 4 {
+	for range 3*stores.DeletedFileBytes/len(value) + 4 {
 		s.appendValues(string(value))
 		s.scheduler.RunFor(100 * time.Millisecond)
 	}

@@ -47,8 +47,8 @@ func TestLateContradictionStopsTheGroup(t *testing.T) {
 			s.start(s.leader)
 			s.runFor(3 * time.Second)
 			for _, m := range []*testMember{s.leader, s.third} {
-				require.False(t, m.getGroup().isConfirmed)
-				require.Contains(t, strings.Join(m.node.buildReport(nil).Problems, " "), "run `pacelog group recover`")
+				require.False(t, m.node.rollback.IsVerified(m.getGroup()))
+				require.Contains(t, strings.Join(m.node.status.BuildReport(nil).Problems, " "), "run `pacelog group recover`")
 			}
 			require.EqualValues(t, 3, s.leader.getGroup().GetState().NextOffset, "the histories were mixed")
 
@@ -74,12 +74,12 @@ func TestLeaderCannotContinueAnotherCommittedHistory(t *testing.T) {
 	g := s.third.getGroup()
 	lastIndex := g.GetLastIndex()
 	require.True(t, s.scheduler.RunUntil(func() bool {
-		return g.GetLastIndex() > lastIndex && g.waitingSequence <= s.third.node.wal.syncedSequence
+		return g.GetLastIndex() > lastIndex && *accessField[uint64](g, "waitingSequence") <= s.third.node.wal.GetSyncedSequence()
 	}, time.Minute))
 	s.cutPower(s.second, s.third)
 
 	s.start(s.leader, s.third)
 	s.runFor(10 * time.Second)
-	require.True(t, s.leader.getGroup().isDiverged)
+	require.True(t, s.leader.node.rollback.IsDiverged(s.leader.getGroup()))
 	require.Nil(t, s.findLeader())
 }

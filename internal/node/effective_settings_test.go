@@ -37,7 +37,7 @@ func TestReplicaWithAStaleCatalogUsesTheSettingsInItsLog(t *testing.T) {
 					s.runFor(time.Second)
 				}
 				for _, m := range s.members {
-					m.node.limits.compactionAllowanceBytes = 1 << 20
+					m.node.process.Limits.CompactionAllowanceBytes = 1 << 20
 				}
 				alterTopic(map[string]string{controller.CompactionRetainBytesSetting: "1048576", "max.message.bytes": "1000"})
 				s.isBlocked = func(a, b *testMember) bool { return a == stale && b == metadataLeader }
@@ -46,7 +46,7 @@ func TestReplicaWithAStaleCatalogUsesTheSettingsInItsLog(t *testing.T) {
 
 				staleTopic, expected := stale.node.GetCatalog().Topics["topic"], connected.node.GetCatalog().Topics["topic"].Config
 				require.NotEqual(t, expected, staleTopic.Config)
-				require.Equal(t, expected, *stale.getGroup().config)
+				require.Equal(t, expected, *stale.getGroup().Config)
 				require.Equal(t, expected, *stale.node.GetGroupConfig(staleTopic, testGroup))
 
 				s.isBlocked = nil

@@ -9,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/ids"
+	"pacelog/internal/node/datadir"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/walwriter"
 	"pacelog/internal/storage/wal"
 	"pacelog/internal/transport"
 	"pacelog/internal/wire"
@@ -43,8 +45,8 @@ func FuzzPeerFrame(f *testing.F) {
 		c := startTestCluster(t)
 		receiver, sender := c.members[receiverIndex%3], c.members[(receiverIndex%3+1+senderDistance%2)%3]
 		var frame wire.Writer
-		frame.PutUint(sender.node.getBoot().id)
-		frame.PutUint(sender.node.wal.syncedSequence)
+		frame.PutUint(sender.node.directory.GetBoot().ID)
+		frame.PutUint(sender.node.wal.GetSyncedSequence())
 		defer allowInvariantPanic()
 		receiver.loop.Post(func() { receiver.handler.HandleFrame(sender.id, transport.Live, append(frame.Buffer, messages...)) })
 		c.scheduler.RunFor(300 * time.Millisecond)
@@ -56,20 +58,26 @@ func FuzzWALRecords(f *testing.F) {
 	member := startTestCluster(f).members[1]
 	n := member.node
 	var whole []byte
-	require.NoError(f, wal.SalvagePayloads(member.fs, path.Join(n.getIncarnationDirectory(n.identity.Incarnation), walDirectoryName), func(_ uint64, payload []byte) error {
+	require.NoError(f, wal.SalvagePayloads(member.fs, path.Join(n.directory.GetCurrentDirectory(), datadir.WALDirectoryName), func(_ uint64, payload []byte) error {
 		whole = append(whole, payload...)
 		f.Add(bytes.Clone(whole))
 		return nil
 	}))
-	n.groups[testGroup].saveBase()
-	n.groups[testGroup].saveSyncBase()
-	n.saveTombstone(testGroup + 1)
-	f.Add(bytes.Clone(n.wal.open.Buffer))
+	n.groups.FindGroup(testGroup).SaveBase()
+	n.groups.FindGroup(testGroup).SaveSyncBase()
+	n.replicas.SaveTombstone(testGroup + 1)
+	f.Add(bytes.Clone(*accessField[[]byte](&n.wal, "open.Buffer")))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		for _, salvagedGroup := range []ids.Group{0, testGroup} {
-			if err := n.newReplay(salvagedGroup).applyPayload(1, payload); err != nil {
-				require.ErrorIs(t, err, errUndecodableWAL)
-			}
+		if err := n.replicas.NewReplay().ApplyPayload(1, payload); err != nil {
+			require.ErrorIs(t, err, walwriter.ErrUndecodable)
+		}
+		var salvaged *group.Group
+		err := new(walwriter.Decoder).VisitRecords(1, payload, func(record walwriter.Record) (err error) {
+			salvaged, err = n.recovery.SalvageRecord(testGroup, salvaged, record)
+			return err
+		})
+		if err != nil {
+			require.ErrorIs(t, err, walwriter.ErrUndecodable)
 		}
 	})
 }

@@ -65,9 +65,12 @@ func (m *testMember) canReach(peer *testMember) bool {
 	return peer.id != m.id && peer.handler != nil && (isBlocked == nil || !isBlocked(m, peer) && !isBlocked(peer, m))
 }
 
-func (m *testMember) SetCluster(transport.Cluster)        {}
-func (m *testMember) GetMismatch(ids.Node) error          { return nil }
-func (m *testMember) SetPeerAddress(ids.Node, string)     {}
+func (m *testMember) SetCluster(transport.Cluster) {}
+
+func (m *testMember) GetMismatch(ids.Node) error { return nil }
+
+func (m *testMember) SetPeerAddress(ids.Node, string) {}
+
 func (m *testMember) GetSeedNode(address string) ids.Node { return ids.Node(address[0] - '0') }
 
 func (m *testMember) Send(to ids.Node, lane transport.Lane, parts ...[]byte) bool {
@@ -117,7 +120,9 @@ func (c *testCluster) initCluster(t testing.TB) *testCluster {
 	first := c.members[0].node
 	await(func(done func(error)) { first.InitCluster(time.Minute, done) })
 	topic := &controller.CreateTopic{Name: "topic", GroupCount: 1, ReplicaCount: 3, Config: map[string]string{controller.CleanupPolicySetting: "compact"}}
-	await(func(done func(error)) { first.Execute(controller.Command{CreateTopic: topic}, time.Minute, done) })
+	await(func(done func(error)) {
+		first.Execute(controller.Command{CreateTopic: topic}, time.Minute, done)
+	})
 	require.True(t, c.scheduler.RunUntil(func() bool { return first.GetGroupView(testGroup).Leader != ids.NoNode }, time.Minute))
 	leader := c.members[first.GetGroupView(testGroup).Leader-1].node
 	await(func(done func(error)) {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/node/datadir"
+	"pacelog/internal/node/rpc"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/version"
 )
@@ -16,11 +18,11 @@ func TestNewerDataFormatIsRefused(t *testing.T) {
 	for name, hasRootIdentity := range map[string]bool{"identity": true, "only the copy of the identity": false} {
 		t.Run(name, func(t *testing.T) {
 			member := startTestCluster(t).members[0]
-			for _, directory := range []string{"/", member.node.getIncarnationDirectory(member.node.identity.Incarnation)} {
-				require.NoError(t, vfs.WriteSmallFile(member.fs, path.Join(directory, identityFileName), []byte(`{"node": "changed", "format": 4}`)))
+			for _, directory := range []string{"/", member.node.directory.GetIncarnationDirectory(member.node.directory.GetIncarnation())} {
+				require.NoError(t, vfs.WriteSmallFile(member.fs, path.Join(directory, datadir.IdentityFileName), []byte(`{"node": "changed", "format": 4}`)))
 			}
 			if !hasRootIdentity {
-				require.NoError(t, member.fs.Remove("/"+identityFileName))
+				require.NoError(t, member.fs.Remove("/"+datadir.IdentityFileName))
 			}
 			before := member.fs.GetUsage().WrittenBytes
 			require.EqualError(t, member.open(),
@@ -38,7 +40,7 @@ func TestFailedInitializationLeavesNoFiles(t *testing.T) {
 	}
 	member.fs.SetCapacity(1 << 30)
 	require.NoError(t, member.open())
-	directories, err := member.node.listIncarnationDirectories()
+	directories, err := member.node.directory.ListIncarnationDirectories()
 	require.NoError(t, err)
 	require.Len(t, directories, 1)
 }
@@ -46,8 +48,8 @@ func TestFailedInitializationLeavesNoFiles(t *testing.T) {
 func TestMissingMarkerMeansACopyExceptInFormat1(t *testing.T) {
 	for _, format := range []version.Cluster{1, version.NewestCluster} {
 		s := newScenario(t)
-		m, stored := s.second, s.second.node.identity
-		directory := m.node.getIncarnationDirectory(stored.Incarnation)
+		m, stored := s.second, s.second.node.directory.GetIdentity()
+		directory := m.node.directory.GetIncarnationDirectory(stored.Incarnation)
 		s.cutPower(m)
 		for _, info := range m.fs.ListFiles() {
 			if strings.HasPrefix(info.Path, directory+"/marker") {
@@ -55,10 +57,10 @@ func TestMissingMarkerMeansACopyExceptInFormat1(t *testing.T) {
 			}
 		}
 		stored.Format = format
-		require.NoError(t, vfs.WriteSmallFile(m.fs, "/"+identityFileName, encodeJSON(stored)))
+		require.NoError(t, vfs.WriteSmallFile(m.fs, "/"+datadir.IdentityFileName, rpc.EncodeJSON(stored)))
 		s.start(m)
-		require.Equal(t, format > 1, m.node.marker.isCopy)
-		upgraded, err := m.node.readIdentity("/")
+		require.Equal(t, format > 1, *accessField[bool](&m.node.rollback, "marker.isCopy"))
+		upgraded, err := m.node.directory.ReadIdentity("/")
 		require.NoError(t, err)
 		require.Equal(t, max(format, version.OldestCluster), upgraded.Format)
 	}

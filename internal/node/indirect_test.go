@@ -32,7 +32,7 @@ func TestLeaderBehindABrokenLinkIsVisibleToClients(t *testing.T) {
 	require.False(t, observer.node.IsNodeAlive(successor.id))
 	require.True(t, view.IsNodeAlive(successor.id))
 	require.Equal(t, successor.id, view.GetGroupView(testGroup).Leader)
-	require.Contains(t, strings.Join(observer.node.buildReport(nil).Problems, "\n"), fmt.Sprintf("links to nodes [%d]", successor.id))
+	require.Contains(t, strings.Join(observer.node.status.BuildReport(nil).Problems, "\n"), fmt.Sprintf("links to nodes [%d]", successor.id))
 
 	successor.node.HandleCalls("echo", func(payload []byte, reply func([]byte)) { reply(payload) })
 	for method, expected := range map[string]CallResult{"echo": {Payload: []byte("text")}, "unknown": {Err: ErrUnavailable}} {

@@ -9,6 +9,7 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
+	"pacelog/internal/node/appends"
 	"pacelog/internal/replica"
 )
 
@@ -130,9 +131,9 @@ func TestAppendWithoutAFingerprintIsComparedByCount(t *testing.T) {
 func TestBatchOfAForgottenProducerDoesNotOvertakeARefusedOne(t *testing.T) {
 	for name, refuseBatch := range map[string]func(*kafkaConnection){
 		"producer memory": func(c *kafkaConnection) {
-			limits := &c.leader.node.limits
-			defer func(original int) { limits.producerBytes = original }(limits.producerBytes)
-			limits.producerBytes = 0
+			limits := &c.leader.node.process.Limits
+			defer func(original int) { limits.ProducerBytes = original }(limits.ProducerBytes)
+			limits.ProducerBytes = 0
 			c.requireResult(replica.ErrProducerMemory, 1, "a")
 		},
 		"not leader": func(c *kafkaConnection) {
@@ -141,11 +142,11 @@ func TestBatchOfAForgottenProducerDoesNotOvertakeARefusedOne(t *testing.T) {
 		"front end": func(c *kafkaConnection) { c.stream.NoteRefusal() },
 		"full table": func(c *kafkaConnection) {
 			request := c.buildRequest(1, "a")
-			for range maxRefusalCount + 1 {
-				c.stream.refusals.recordRefusal(request, replica.Outcome{})
+			for range appends.MaxRefusalCount + 1 {
+				require.ErrorIs(c.t, c.sendRequest(c.second, request), ErrNotLeader)
 				request.Group++
 			}
-			require.Len(c.t, c.stream.refusals.entries, 1)
+			require.Equal(c.t, 1, findField(request.Stream, "refusals.entries").Len())
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -11,12 +11,16 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/leadership"
+	"pacelog/internal/node/admission"
+	"pacelog/internal/node/process"
 )
 
 // addGroups creates a topic and moves its groups to leader, which must then keep them for a minute.
 func (s *scenario) addGroups(leader *testMember, name string, count int) (groups []ids.Group) {
 	topic := &controller.CreateTopic{Name: name, GroupCount: count, ReplicaCount: 3, Config: map[string]string{controller.CleanupPolicySetting: "delete"}}
-	s.awaitCall(func(done func(error)) { leader.node.Execute(controller.Command{CreateTopic: topic}, time.Minute, done) })
+	s.awaitCall(func(done func(error)) {
+		leader.node.Execute(controller.Command{CreateTopic: topic}, time.Minute, done)
+	})
 	s.runFor(2 * time.Second)
 	groups = leader.node.GetCatalog().Topics[name].Groups
 	for _, id := range groups {
@@ -55,7 +59,7 @@ func (m *testMember) startLoad(id ids.Group, valueBytes int, interval time.Durat
 
 func (s *scenario) setMemoryLimit(memoryBytes int64) {
 	for _, m := range s.members {
-		m.node.limits = newLimits(memoryBytes)
+		m.node.process.Limits = process.NewLimits(memoryBytes)
 	}
 }
 
@@ -69,7 +73,7 @@ func TestSlowLeaderServesItsGroupsWhileItMustKeepThem(t *testing.T) {
 	s.runFor(5 * time.Second)
 	for range 300 {
 		s.runFor(50 * time.Millisecond)
-		require.Less(t, len(s.leader.node.wal.writing), 125_000, "a write takes under half of stallTimeout")
+		require.Less(t, s.leader.node.wal.GetWritingBytes(), 125_000, "a write takes under half of stallTimeout")
 	}
 	require.Equal(t, s.leader.id, s.second.node.GetGroupView(led).Leader)
 	require.Zero(t, ledLoad.failedCount)
@@ -79,16 +83,16 @@ func TestSlowLeaderServesItsGroupsWhileItMustKeepThem(t *testing.T) {
 	// Without a majority of faster nodes, the other group needs this disk too.
 	s.cutPower(s.third)
 	s.runFor(2 * time.Second)
-	require.False(t, s.leader.node.leading.prefersLedGroups)
+	require.False(t, s.leader.node.health.PrefersLedGroups())
 }
 
 func TestOneSlowPeerAddsNoBacklog(t *testing.T) {
 	s := newScenario(t)
-	slow := s.leader.node.getPeer(s.second.id)
-	slow.health = leadership.Health{Pressure: 1, IsOverloaded: true, BytesPerSecond: 1e6}
-	require.Equal(t, leadership.Backlog{Pressure: maxPressureSpread}, s.leader.node.getBacklog())
-	s.leader.node.getPeer(s.third.id).health = slow.health
-	require.InDelta(t, 1, s.leader.node.getBacklog().Pressure, 0)
+	slow := s.leader.node.peers.EnsurePeer(s.second.id)
+	slow.Health = leadership.Health{Pressure: 1, IsOverloaded: true, BytesPerSecond: 1e6}
+	require.Equal(t, leadership.Backlog{Pressure: admission.MaxPressureSpread}, s.leader.node.admission.GetBacklog())
+	s.leader.node.peers.EnsurePeer(s.third.id).Health = slow.Health
+	require.InDelta(t, 1, s.leader.node.admission.GetBacklog().Pressure, 0)
 }
 
 func TestGroupsTakeTurnsInTheWindowOfHeavyAppends(t *testing.T) {

@@ -10,6 +10,8 @@ import (
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node/datadir"
+	"pacelog/internal/node/recovery"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs/memfs"
 )
@@ -17,9 +19,9 @@ import (
 // moveToSegments leaves the committed records of m in its segments alone.
 func (s *scenario) moveToSegments(m *testMember) {
 	s.runFor(2 * time.Second)
-	m.loop.Post(m.getGroup().syncEverything)
+	m.loop.Post(func() { m.node.flusher.SyncEverything(m.getGroup()) })
 	s.runFor(time.Second)
-	m.loop.Post(m.getGroup().saveBase)
+	m.loop.Post(m.getGroup().SaveBase)
 	s.runFor(time.Second)
 }
 
@@ -30,7 +32,7 @@ func newScenarioWithLostRecord(t *testing.T) *scenario {
 	s.appendKeys("lost")
 	s.moveToSegments(s.leader)
 	s.appendKeys("kept")
-	directory := s.leader.getGroup().getStoreDirectory()
+	directory := s.leader.node.stores.GetStoreDirectory(s.leader.getGroup())
 	s.cutPower(s.leader, s.second)
 	s.second.fs = memfs.New(2)
 	removeFiles(t, s.leader.fs, directory)
@@ -73,11 +75,11 @@ func TestDamagedBlockOfAQuarantinedCopyIsNotOfferedAgain(t *testing.T) {
 	s.quarantine(donor)
 	report := getCopyReport(donor.node, s.awaitCall)
 	for _, file := range donor.fs.ListFiles() {
-		if strings.Contains(file.Path, formatStoreName(testGroup, report.StoreID)) && strings.HasSuffix(file.Path, ".seg") {
+		if strings.Contains(file.Path, datadir.FormatStoreName(testGroup, report.StoreID)) && strings.HasSuffix(file.Path, ".seg") {
 			require.NoError(t, donor.fs.FlipBit(file.Path, 8*8200)) // in the first block
 		}
 	}
-	_, err := donor.node.readQuarantined(copyRead{testGroup, Fill{donor.id, report.StoreID, segment.Range{Start: 1, End: 2}}}, donor.node.identity)
+	_, err := donor.node.recovery.ReadQuarantined(recovery.CopyRead{Group: testGroup, Fill: Fill{Node: donor.id, StoreID: report.StoreID, Offsets: segment.Range{Start: 1, End: 2}}}, donor.node.directory.GetIdentity())
 	require.ErrorContains(t, err, "repeat the command")
 	require.Less(t, getCopyReport(donor.node, s.awaitCall).StoredBytes, report.StoredBytes)
 }
@@ -88,8 +90,10 @@ func TestUnfillableGapIsReportedAndBoundsTheLog(t *testing.T) {
 	s.setCompactionAllowance(allowanceBytes)
 	leader := s.findLeader()
 	alter := &controller.AlterTopic{Name: "topic", SetConfig: map[string]string{"compaction.retain.bytes": fmt.Sprint(retainBytes)}}
-	s.awaitCall(func(done func(error)) { leader.node.Execute(controller.Command{AlterTopic: alter}, time.Minute, done) })
-	require.Contains(t, fmt.Sprint(leader.node.buildReport(nil).Problems), "run `pacelog group recover topic:0`")
+	s.awaitCall(func(done func(error)) {
+		leader.node.Execute(controller.Command{AlterTopic: alter}, time.Minute, done)
+	})
+	require.Contains(t, fmt.Sprint(leader.node.status.BuildReport(nil).Problems), "run `pacelog group recover topic:0`")
 
 	load := s.startOpenLoop(&openLoop{
 		groups: []ids.Group{testGroup}, bytesPerSecond: 200e3, batchBytes: 2000, randomBytes: 1, maxPendingBytes: 64 << 10, timeout: time.Minute,
@@ -97,12 +101,12 @@ func TestUnfillableGapIsReportedAndBoundsTheLog(t *testing.T) {
 	s.runFor(30 * time.Second)
 	require.Greater(t, load.acknowledgedBytes, 3*retainBytes+allowanceBytes)
 	require.Less(t, leader.getGroup().GetCoverage().UncompactedBytes, int64(3*retainBytes+2*allowanceBytes+inFlightBytes))
-	require.Empty(t, leader.getGroup().heldAppends, "appends are refused without a wait")
+	require.Empty(t, *accessGroupField[[]*AppendRequest](leader.getGroup(), "appends", "heldAppends"), "appends are refused without a wait")
 
 	s.abandonLeaderGaps()
 	s.runFor(10 * time.Second)
 	acknowledgedBytes := load.acknowledgedBytes
 	s.runFor(5 * time.Second)
 	require.InEpsilon(t, 1e6, load.acknowledgedBytes-acknowledgedBytes, 0.01)
-	require.Empty(t, leader.node.buildReport(nil).Problems)
+	require.Empty(t, leader.node.status.BuildReport(nil).Problems)
 }

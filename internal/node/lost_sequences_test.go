@@ -36,7 +36,7 @@ func TestProducersContinueAfterARecoveryLostTheirAppends(t *testing.T) {
 		require.NoError(t, bumped.sendRequest(s.leader, bumped.buildRequest(0, "lost", "lost")))
 		require.NoError(t, unknown.sendRequest(s.leader, unknown.buildRequest(0, "lost", "lost")))
 	}, testGroup)
-	s.second.loop.Post(s.second.getGroup().saveBase)
+	s.second.loop.Post(s.second.getGroup().SaveBase)
 	s.runFor(time.Second)
 	s.cutPower(s.second)
 	s.start(s.second)

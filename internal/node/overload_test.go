@@ -12,6 +12,9 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node/compactor"
+	"pacelog/internal/node/process"
+	"pacelog/internal/node/stats"
 	"pacelog/internal/storage/iosched"
 )
 
@@ -95,9 +98,9 @@ func (s *scenario) appendUntil(deadline time.Duration, id ids.Group, data batch.
 
 // getPeakPressure runs for duration, and returns the highest backlog of any node.
 func (s *scenario) getPeakPressure(duration time.Duration) (pressure float64) {
-	for end := s.scheduler.Now() + duration; s.scheduler.Now() < end; s.runFor(tickInterval) {
+	for end := s.scheduler.Now() + duration; s.scheduler.Now() < end; s.runFor(process.TickInterval) {
 		for _, m := range s.members {
-			pressure = max(pressure, m.node.leading.health.Pressure)
+			pressure = max(pressure, m.node.health.GetHealth().Pressure)
 		}
 	}
 	return pressure
@@ -154,7 +157,7 @@ func TestDisksThatKeepFillingChangeALeaderOnceAMinute(t *testing.T) {
 func TestFullLeaderStaysUntilAMajorityHasSpace(t *testing.T) {
 	s := newScenario(t)
 	require.Empty(t, s.getChangeTimes(10*time.Second, func(index int, elapsed time.Duration) bool { return index == 1 || index == 0 && elapsed > 0 }))
-	require.Contains(t, s.leader.getGroup().heldTransfer, "no majority with free space")
+	require.Contains(t, s.leader.node.leaders.GetHeldTransfer(s.leader.getGroup()), "no majority with free space")
 	require.Len(t, s.getChangeTimes(3*time.Second, func(index int, _ time.Duration) bool { return index == 0 }), 1)
 	s.appendKeys("a")
 }
@@ -169,7 +172,7 @@ func TestNewLoadIsNoBacklogOnAFastDisk(t *testing.T) {
 			s := newScenarioWithMemory(t, 512<<20)
 			groups := s.createCompactedTopic(1, 2<<30)
 			s.emulateDisks(1500e6, 300*time.Microsecond)
-			s.runFor(time.Second + age - (s.leader.node.now() - s.leader.node.wal.byteRate.lastTime))
+			s.runFor(time.Second + age - (s.leader.node.process.Now() - *accessField[time.Duration](&s.leader.node.wal, "byteRate.LastTime")))
 			s.startOpenLoop(&openLoop{groups: groups, bytesPerSecond: 100e6, batchBytes: 20_000, randomBytes: test.randomBytes, maxPendingBytes: 1 << 30, timeout: time.Second})
 			require.Less(t, s.getPeakPressure(400*time.Millisecond), test.maxPressure, "age %v, randomBytes %d", age, test.randomBytes)
 		}
@@ -181,19 +184,19 @@ func TestFallingWALTargetIsNoBacklog(t *testing.T) {
 	groups := s.createCompactedTopic(100, 2<<30)
 	load := s.startOpenLoop(&openLoop{groups: groups, bytesPerSecond: 3e6, batchBytes: 20_000, randomBytes: 1, maxPendingBytes: 1 << 30, timeout: time.Second})
 	s.waitUntil("the WAL is near its largest target", func() bool {
-		return s.scheduler.Now() > 10*time.Second && s.leader.node.wal.getLiveBytes() > s.leader.node.limits.walTargetBytes*9/10
+		return s.scheduler.Now() > 10*time.Second && s.leader.node.wal.GetLiveBytes() > s.leader.node.process.Limits.WALTargetBytes*9/10
 	})
 	// As after a catch-up, the target falls at once, and the syncs of all replicas take several seconds.
 	load.maxPendingBytes = 0
 	s.emulateDisks(100e6, 10*time.Millisecond)
 	for _, m := range s.members {
-		m.node.wal.byteRate, m.node.wal.recentRate = rateMeter{}, rateMeter{}
+		*accessField[stats.RateMeter](&m.node.wal, "byteRate"), *accessField[stats.RateMeter](&m.node.wal, "recentRate") = stats.RateMeter{}, stats.RateMeter{}
 	}
 	for range 300 {
 		s.runFor(100 * time.Millisecond)
-		require.Less(t, s.leader.node.getWALPressure(), 0.15)
+		require.Less(t, s.leader.node.wal.GetPressure(), 0.15)
 	}
-	require.LessOrEqual(t, s.leader.node.wal.allowedBytes, s.leader.node.limits.walTargetBytes/2, "the WAL still shrinks")
+	require.LessOrEqual(t, *accessField[int64](&s.leader.node.wal, "allowedBytes"), s.leader.node.process.Limits.WALTargetBytes/2, "the WAL still shrinks")
 }
 
 func TestLargeGroupIsCompactedInShortPasses(t *testing.T) {
@@ -204,7 +207,8 @@ func TestLargeGroupIsCompactedInShortPasses(t *testing.T) {
 		groups: s.createCompactedTopic(1, retainBytes), bytesPerSecond: 300e3, batchBytes: 4000, randomBytes: 1, maxPendingBytes: 256 << 10, timeout: time.Minute,
 	})
 	s.waitUntil("the log is about to be compacted", func() bool { return load.acknowledgedBytes > retainBytes*23/20 })
-	g := s.members[s.leader.node.GetGroupView(load.groups[0]).Leader-1].node.groups[load.groups[0]]
+	leader := s.members[s.leader.node.GetGroupView(load.groups[0]).Leader-1].node
+	g := leader.groups.FindGroup(load.groups[0])
 	// A pass of a fifth of the retained size would read 3.2 MiB before the debt fell.
 	for range 3 {
 		point := g.GetCoverage().CompactedThrough
@@ -213,17 +217,17 @@ func TestLargeGroupIsCompactedInShortPasses(t *testing.T) {
 		require.Less(t, g.GetCoverage().UncompactedBytes, int64(retainBytes*5/4))
 	}
 	s.emulateDisks(5e6, 0)
-	s.waitUntil("a pass starts", func() bool { return g.maintaining.isCompacting })
-	startDebt := g.getCompactionDebt()
-	s.waitUntil("it has read most of its range", func() bool { return g.maintaining.passRawBytes > 1<<20 })
-	s.waitUntil("the pressure falls", func() bool { return g.node.maintenance.maxDebt < startDebt })
-	require.True(t, g.maintaining.isCompacting, "the pressure falls during the pass")
-	require.Less(t, g.getBytesAfterPass(1<<20), 1<<20+g.getMaxExcessBytes(1<<20), "one pass ends the refusals after a change of the setting")
+	s.waitUntil("a pass starts", func() bool { return *accessGroupField[bool](g, "compactor", "isCompacting") })
+	startDebt := leader.compactor.GetCompactionDebt(g)
+	s.waitUntil("it has read most of its range", func() bool { return *accessGroupField[int64](g, "compactor", "passRawBytes") > 1<<20 })
+	s.waitUntil("the pressure falls", func() bool { return *accessField[float64](&leader.compactor, "maxDebt") < startDebt })
+	require.True(t, *accessGroupField[bool](g, "compactor", "isCompacting"), "the pressure falls during the pass")
+	require.Less(t, leader.compactor.GetBytesAfterPass(g, 1<<20), 1<<20+leader.compactor.GetMaxExcessBytes(g, 1<<20), "one pass ends the refusals after a change of the setting")
 }
 
 func (s *scenario) setCompactionAllowance(allowanceBytes int64) {
 	for _, m := range s.members {
-		m.node.limits.compactionAllowanceBytes = allowanceBytes
+		m.node.process.Limits.CompactionAllowanceBytes = allowanceBytes
 	}
 }
 
@@ -231,11 +235,11 @@ func (s *scenario) setCompactionAllowance(allowanceBytes int64) {
 func suspendCompaction(members []*testMember) (resume func()) {
 	addJobs := func(count int) {
 		for _, m := range members {
-			m.node.maintenance.compactionCount += count
+			*accessField[int](&m.node.compactor, "compactionCount") += count
 		}
 	}
-	addJobs(maxCompactionCount)
-	return func() { addJobs(-maxCompactionCount) }
+	addJobs(compactor.MaxCompactionCount)
+	return func() { addJobs(-compactor.MaxCompactionCount) }
 }
 
 func TestFollowerThatCannotCompactBoundsItsLog(t *testing.T) {
@@ -244,12 +248,12 @@ func TestFollowerThatCannotCompactBoundsItsLog(t *testing.T) {
 		s := newScenarioWithMemory(t, 8<<20)
 		s.setCompactionAllowance(allowanceBytes)
 		id := s.createCompactedTopic(1, retainBytes)[0]
-		stuck := slices.DeleteFunc(slices.Clone(s.members), func(m *testMember) bool { return m.node.groups[id].ledTerm != 0 })[:stuckCount]
+		stuck := slices.DeleteFunc(slices.Clone(s.members), func(m *testMember) bool { return m.node.groups.FindGroup(id).LedTerm != 0 })[:stuckCount]
 		resumeCompaction := suspendCompaction(stuck)
 		load := s.startOpenLoop(&openLoop{groups: []ids.Group{id}, bytesPerSecond: 200e3, batchBytes: 2000, randomBytes: 1, maxPendingBytes: 64 << 10, timeout: time.Minute})
 		s.runFor(40 * time.Second)
 		for _, m := range stuck {
-			require.Less(t, m.node.groups[id].GetCoverage().UncompactedBytes, int64(3*retainBytes+2*allowanceBytes+inFlightBytes))
+			require.Less(t, m.node.groups.FindGroup(id).GetCoverage().UncompactedBytes, int64(3*retainBytes+2*allowanceBytes+inFlightBytes))
 		}
 		resumeCompaction()
 		if stuckCount == 1 {
@@ -259,7 +263,7 @@ func TestFollowerThatCannotCompactBoundsItsLog(t *testing.T) {
 		acknowledgedBytes := load.acknowledgedBytes
 		s.runFor(5 * time.Second)
 		require.InEpsilon(t, 1e6, load.acknowledgedBytes-acknowledgedBytes, 0.01)
-		require.True(t, stuck[0].node.groups[id].IsInStep())
+		require.True(t, stuck[0].node.groups.FindGroup(id).IsInStep())
 	}
 }
 
@@ -270,7 +274,7 @@ func TestCompactionKeepsUpWithAnOverload(t *testing.T) {
 	s.emulateDisks(20<<20, 4*time.Millisecond)
 	resumeCompaction := suspendCompaction(s.members)
 	s.startOpenLoop(&openLoop{groups: groups, bytesPerSecond: 20e6, batchBytes: 16_000, randomBytes: 16_000, maxPendingBytes: 4 << 20, timeout: 2 * time.Second})
-	s.waitUntil("the debt is urgent", func() bool { return s.leader.node.maintenance.maxDebt > 0.7 })
+	s.waitUntil("the debt is urgent", func() bool { return *accessField[float64](&s.leader.node.compactor, "maxDebt") > 0.7 })
 	resumeCompaction()
 	s.runFor(2 * time.Second)
 	before := s.leader.node.scheduler.GetStatus().UsageByClass

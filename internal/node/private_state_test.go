@@ -3,11 +3,14 @@ package node
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
+
+	"pacelog/internal/node/group"
 )
 
 // accessField returns the unexported field at the dotted fieldPath of the struct that owner points to. A whole-node
-// test injects faults through it, so that the packages below export nothing for tests alone.
+// test injects faults through it, so that the components need no setters.
 func accessField[T any](owner any, fieldPath string) *T {
 	field := findField(owner, fieldPath)
 	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*T)
@@ -22,4 +25,11 @@ func findField(owner any, fieldPath string) reflect.Value {
 		}
 	}
 	return field
+}
+
+// accessGroupField is accessField for the state that the package packageName attaches to g.
+func accessGroupField[T any](g *group.Group, packageName, fieldPath string) *T {
+	states := *accessField[[]any](&g.Attachments, "values")
+	index := slices.IndexFunc(states, func(state any) bool { return fmt.Sprintf("%T", state) == "*"+packageName+".groupState" })
+	return accessField[T](states[index], fieldPath)
 }

@@ -55,29 +55,29 @@ func TestFullProducerTablesRefuseNewProducersOnlyUntilTheUpgrade(t *testing.T) {
 		err = appendAs(fullGroups[count%2], fmt.Sprint("truck-", count), 0)
 	}
 	require.ErrorIs(t, err, replica.ErrProducerMemory)
-	require.InEpsilon(t, full.limits.producerBytes, full.producers.memoryBytes, 0.01)
+	require.InEpsilon(t, full.process.Limits.ProducerBytes, *accessField[int](&full.producers, "memoryBytes"), 0.01)
 	c.scheduler.RunFor(time.Second)
 	for _, m := range c.members {
-		require.Equal(t, []ids.Node{full.GetID()}, m.node.listNodesWithFullProducerMemory())
-		require.Equal(t, m.node == full, m.node.buildReport(nil).IsProducerMemoryFull)
+		require.Equal(t, []ids.Node{full.GetID()}, m.node.producers.ListNodesWithFullProducerMemory())
+		require.Equal(t, m.node == full, m.node.status.BuildReport(nil).IsProducerMemoryFull)
 	}
 	err = appendAs(testGroup, "new", 0)
 	require.ErrorIs(t, err, replica.ErrProducerMemory)
 	require.ErrorContains(t, err, fmt.Sprint("node ", full.GetID()))
 	require.NoError(t, appendAs(testGroup, "named", 1))
 	require.NoError(t, appendAs(fullGroups[0], "truck-0", 1))
-	require.Equal(t, count-1, full.groups[fullGroups[0]].GetProducerCount()+full.groups[fullGroups[1]].GetProducerCount())
+	require.Equal(t, count-1, full.groups.FindGroup(fullGroups[0]).GetProducerCount()+full.groups.FindGroup(fullGroups[1]).GetProducerCount())
 
 	require.NoError(t, c.finalizeUpgrade(c.leader))
 	c.scheduler.RunFor(3 * time.Second)
 	require.NoError(t, appendAs(testGroup, "new", 0))
-	duplicateCount := full.counters.DuplicateCount
+	duplicateCount := full.process.Counters.DuplicateCount
 	for index := range 3 * count {
 		require.NoError(t, appendAs(fullGroups[index%2], fmt.Sprint("truck-", index), 0))
 		c.scheduler.RunFor(time.Millisecond)
 	}
-	require.EqualValues(t, count-1, full.counters.DuplicateCount-duplicateCount, "each earlier producer's append is a retry")
-	require.Less(t, full.producers.memoryBytes, full.limits.producerBytes/2)
+	require.EqualValues(t, count-1, full.process.Counters.DuplicateCount-duplicateCount, "each earlier producer's append is a retry")
+	require.Less(t, *accessField[int](&full.producers, "memoryBytes"), full.process.Limits.ProducerBytes/2)
 }
 
 func TestProducerIDIsDatedByTheClusterClock(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
+	"pacelog/internal/node/group"
 )
 
 type modelRecord struct {
@@ -47,7 +48,7 @@ func newModelRecord(record *batch.Record, term uint64) modelRecord {
 	return modelRecord{record.Offset, record.Timestamp, term, string(record.Key), string(record.Value), record.Value == nil}
 }
 
-func (l *modelledLog) getGroup() *group { return l.groups[modelledGroup] }
+func (l *modelledLog) getGroup() *group.Group { return l.groups.FindGroup(modelledGroup) }
 
 func (l *modelledLog) appendBatch(codec uint16, records ...batch.Record) {
 	data, err := batch.Build(records).Compress(codec)
@@ -72,7 +73,7 @@ func (l *modelledLog) deleteBelow(offset int64) {
 func (l *modelledLog) compactAndPurge() {
 	l.awaitCall(func(done func(error)) { l.CompactGroup(modelledGroup, 0, done) })
 	require.True(l.t, l.scheduler.RunUntil(func() bool {
-		return max(l.getGroup().GetCoverage().PurgedThrough, l.logStart) == l.logEnd && !l.getGroup().maintaining.isCompacting
+		return max(l.getGroup().GetCoverage().PurgedThrough, l.logStart) == l.logEnd && !*accessGroupField[bool](l.getGroup(), "compactor", "isCompacting")
 	}, time.Minute))
 	latestOffsets := map[string]int64{}
 	for _, record := range l.records {
@@ -86,7 +87,7 @@ func (l *modelledLog) compactAndPurge() {
 func (l *modelledLog) evictFromMemory() {
 	l.syncSegments()
 	l.awaitCall(func(done func(error)) {
-		l.loop.Post(func() {
+		l.process.Loop.Post(func() {
 			l.getGroup().TrimRecent(l.logEnd)
 			done(nil)
 		})
@@ -237,19 +238,19 @@ func TestLongPollWaitsAtACompactedLogEnd(t *testing.T) {
 	l := newLogWithCompactedEnd(t)
 	request := ReadRequest{MinBytes: 1, MaxBytes: 1 << 20, MaxWait: 5 * time.Second}
 	for _, request.WaitAtCompactedEnd = range []bool{false, true} {
-		startTime := l.now()
+		startTime := l.process.Now()
 		records, nextOffset := l.startRead(1, request)()
 		require.Empty(t, records)
 		require.EqualValues(t, 2, nextOffset)
-		require.Equal(t, request.WaitAtCompactedEnd, l.now()-startTime > request.MaxWait)
+		require.Equal(t, request.WaitAtCompactedEnd, l.process.Now()-startTime > request.MaxWait)
 	}
 
-	startTime, finish := l.now(), l.startRead(1, request)
+	startTime, finish := l.process.Now(), l.startRead(1, request)
 	l.scheduler.RunFor(time.Second)
 	l.appendBatch(0, batch.Record{Key: []byte("new"), Value: []byte("v")})
 	records, _ := finish()
 	require.Equal(t, l.records[1:], records)
-	require.Less(t, l.now()-startTime, request.MaxWait)
+	require.Less(t, l.process.Now()-startTime, request.MaxWait)
 }
 
 func TestCompactedLogEndDoesNotStarveAnotherGroup(t *testing.T) {

@@ -10,6 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/node/datadir"
+	"pacelog/internal/node/recovery"
+	"pacelog/internal/node/stores"
 	"pacelog/internal/storage/vfs/memfs"
 )
 
@@ -26,7 +29,7 @@ func (s *soleNode) failOperation(operation memfs.Operation, prefix string) {
 // newNodeWithQuarantine returns a node whose two records are only in the WAL under directory.
 func newNodeWithQuarantine(t *testing.T) (s *soleNode, directory string) {
 	s = newSoleNode(t)
-	directory = s.getIncarnationDirectory(s.identity.Incarnation)
+	directory = s.directory.GetIncarnationDirectory(s.directory.GetIdentity().Incarnation)
 	s.appendValues("first", "second", "third")
 	s.scheduler.RunFor(time.Second)
 	s.restartWithDamagedWAL("third")
@@ -36,13 +39,13 @@ func newNodeWithQuarantine(t *testing.T) (s *soleNode, directory string) {
 func TestQuarantineThatCannotBeListedIsNotDeleted(t *testing.T) {
 	s, directory := newNodeWithQuarantine(t)
 	const forgottenGroup = 99
-	store := path.Join(directory, storesName, formatStoreName(forgottenGroup, 1))
+	store := path.Join(directory, datadir.StoresName, datadir.FormatStoreName(forgottenGroup, 1))
 	require.NoError(t, s.files.MakeDirectory(store))
 	s.recoverFromQuarantine(ids.MetadataGroup, dataGroup)
-	s.failOperation(memfs.List, path.Join(directory, storesName))
-	s.scheduler.RunFor(4 * quarantineInterval)
+	s.failOperation(memfs.List, path.Join(directory, datadir.StoresName))
+	s.scheduler.RunFor(4 * recovery.QuarantineInterval)
 	s.files.SetFaultHook(nil)
-	s.scheduler.RunFor(2 * deletionRetryDelay)
+	s.scheduler.RunFor(2 * stores.DeletionRetryDelay)
 	_, err := s.files.List(store)
 	require.NoError(t, err)
 }
@@ -60,7 +63,7 @@ func TestRecoveryReportsAndRefusesACopyThatAnIOErrorShortened(t *testing.T) {
 	request := RecoveryRequest{Group: dataGroup, FromQuarantine: true, MinOffsetCount: planned.Quarantined[0].CountHeldOffsets()}
 	require.EqualValues(t, 2, request.MinOffsetCount)
 
-	s.failOperation(memfs.Read, path.Join(directory, walDirectoryName))
+	s.failOperation(memfs.Read, path.Join(directory, datadir.WALDirectoryName))
 	require.Contains(t, getCopies().ReadError, syscall.EIO.Error())
 	s.awaitCall(func(done func(error)) {
 		s.RecoverGroup(request, func(err error) {

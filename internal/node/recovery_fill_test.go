@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/node/datadir"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs/memfs"
@@ -15,7 +16,7 @@ import (
 
 func (s *scenario) quarantine(m *testMember) {
 	s.cutPower(m)
-	require.NoError(s.t, m.fs.FlipBit("/"+identityFileName, 200))
+	require.NoError(s.t, m.fs.FlipBit("/"+datadir.IdentityFileName, 200))
 	s.start(m)
 }
 
@@ -40,7 +41,7 @@ func TestRecoveryFillsGapsFromAnotherSurvivor(t *testing.T) {
 			s.cutPower(source)
 			s.appendKeys("stored")
 			s.runFor(2 * time.Second)
-			donor.loop.Post(donor.getGroup().syncEverything)
+			donor.loop.Post(func() { donor.node.flusher.SyncEverything(donor.getGroup()) })
 			s.runFor(time.Second)
 			s.appendKeys("committed")
 			s.appendKeys("uncommitted")
@@ -67,7 +68,7 @@ func TestRecoveryFillsGapsFromAnotherSurvivor(t *testing.T) {
 			require.NotEmpty(t, recovered.Gaps)
 			require.Less(t, other.CommitOffset, other.History.EndOffset)
 			require.EqualValues(t, 4, recovered.History.FindSharedEnd(other.History, other.CommitOffset))
-			fills := []Fill{{donor.id, other.StoreID, segment.Range{Start: recovered.Gaps[0].Start, End: 4}}}
+			fills := []Fill{{Node: donor.id, StoreID: other.StoreID, Offsets: segment.Range{Start: recovered.Gaps[0].Start, End: 4}}}
 			for _, request := range []RecoveryRequest{{Group: testGroup, Fills: fills}, {Group: ids.MetadataGroup}} {
 				request.FromQuarantine = test.isSourceQuarantined
 				s.awaitCall(func(done func(error)) { source.node.RecoverGroup(request, done) })
@@ -88,7 +89,7 @@ func TestBackfillAfterRecoveryIgnoresAnOldReplica(t *testing.T) {
 	s.recoverGroups(s.third, ids.MetadataGroup, testGroup)
 	s.appendKeys("new")
 	s.runFor(3 * time.Second)
-	s.second.loop.Post(s.second.getGroup().syncEverything)
+	s.second.loop.Post(func() { s.second.node.flusher.SyncEverything(s.second.getGroup()) })
 	s.start(s.leader)
 	s.runFor(10 * time.Second)
 	s.isBlocked = nil
@@ -102,14 +103,16 @@ func TestNewReplicaWaitsForTheBackfillOfItsPredecessor(t *testing.T) {
 	s.runFor(3 * time.Second)
 	s.droppedLanes = []transport.Lane{transport.Bulk}
 	s.start(s.third)
-	s.waitUntil("the backfill starts", func() bool { return s.third.node.backfill.GetProgress(testGroup) != nil })
+	s.waitUntil("the backfill starts", func() bool { return s.third.node.catchUp.GetProgress(testGroup) != nil })
 	old := s.third.getGroup()
 	s.third.loop.Post(func() {
-		s.third.node.removeGroup(old, true)
+		s.third.node.replicas.RemoveGroup(old, true)
 		self := old.GetSelf()
 		self.ID += 100
-		s.third.node.createGroup(testGroup, self, replica.NewFirstCheckpoint(old.GetMembership()))
+		s.third.node.replicas.CreateGroup(testGroup, self, replica.NewFirstCheckpoint(old.GetMembership()))
 	})
-	require.True(t, s.scheduler.RunUntil(func() bool { return s.third.getGroup() != old && s.third.getGroup().isStoreOpening }, time.Minute))
-	require.Nil(t, s.third.node.backfill.GetProgress(testGroup))
+	require.True(t, s.scheduler.RunUntil(func() bool {
+		return s.third.getGroup() != old && *accessGroupField[bool](s.third.getGroup(), "stores", "isStoreOpening")
+	}, time.Minute))
+	require.Nil(t, s.third.node.catchUp.GetProgress(testGroup))
 }

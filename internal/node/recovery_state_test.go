@@ -49,10 +49,10 @@ func (s *scenario) recoverFromDamagedWAL(damagedText string, isDonorQuarantined 
 	}
 	s.runFor(2 * time.Second)
 	recovered, other := getCopyReport(source.node, s.awaitCall), getCopyReport(donor.node, s.awaitCall)
-	request := RecoveryRequest{Group: testGroup, FromQuarantine: true, Donors: []Donor{{donor.id, other.StoreID}}}
+	request := RecoveryRequest{Group: testGroup, FromQuarantine: true, Donors: []Donor{{Node: donor.id, StoreID: other.StoreID}}}
 	for _, gap := range recovered.Gaps {
 		if gap.End = min(gap.End, recovered.History.FindSharedEnd(other.History, other.CommitOffset)); gap.Start < gap.End {
-			request.Fills = append(request.Fills, Fill{donor.id, other.StoreID, gap})
+			request.Fills = append(request.Fills, Fill{Node: donor.id, StoreID: other.StoreID, Offsets: gap})
 		}
 	}
 	for _, request := range []RecoveryRequest{request, {Group: ids.MetadataGroup, FromQuarantine: true}} {
@@ -92,7 +92,7 @@ func TestRecoveryTakesNoSequenceFromReplacedEntries(t *testing.T) {
 		Group: testGroup, Batch: batch.Build([]batch.Record{{Key: []byte("replaced")}}),
 		Producer: &replica.NamedProducer{Name: "truck"}, Timeout: time.Second, Done: func(AppendResult) {},
 	})
-	s.waitUntil("another node leads", func() bool { return deposed.getGroup().ledTerm == 0 && s.findLeader() != nil })
+	s.waitUntil("another node leads", func() bool { return deposed.getGroup().LedTerm == 0 && s.findLeader() != nil })
 	s.cutPower(deposed)
 	s.appendKeys("damaged", "late")
 	s.leader, s.second, s.isBlocked = s.second, deposed, nil
@@ -106,7 +106,7 @@ func TestRecoveryTakesKafkaSequencesFromSegments(t *testing.T) {
 	source := s.third
 	s.appendIdempotently(false, 0, "value-0")
 	s.runFor(time.Second)
-	source.loop.Post(source.getGroup().syncEverything)
+	source.loop.Post(func() { source.node.flusher.SyncEverything(source.getGroup()) })
 	s.runFor(time.Second)
 	s.cutPower(s.members...)
 	s.leader.fs, s.second.fs = memfs.New(2), memfs.New(2)

@@ -11,6 +11,7 @@ import (
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node/recovery"
 	"pacelog/internal/raft"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/storage/vfs/memfs"
@@ -48,13 +49,15 @@ func (s *soleNode) restartWithDamagedWAL(text string) {
 	s.cutPower()
 	damageWAL(s.t, s.files, text)
 	s.startProcess()
-	require.Empty(s.t, s.groups)
+	require.Empty(s.t, s.groups.ListGroups())
 }
 
 func (s *soleNode) recoverFromQuarantine(groups ...ids.Group) {
 	s.t.Helper()
 	for _, id := range groups {
-		s.awaitCall(func(done func(error)) { s.RecoverGroup(RecoveryRequest{Group: id, FromQuarantine: true}, done) })
+		s.awaitCall(func(done func(error)) {
+			s.RecoverGroup(RecoveryRequest{Group: id, FromQuarantine: true}, done)
+		})
 	}
 	s.scheduler.RunFor(2 * time.Second)
 }
@@ -83,11 +86,11 @@ func TestInterruptedRecoveryCanBeRepeated(t *testing.T) {
 	s.recoverFromQuarantine(ids.MetadataGroup)
 
 	s.RecoverGroup(RecoveryRequest{Group: dataGroup, FromQuarantine: true}, func(error) { t.Error("the recovery ended without a WAL write") })
-	require.True(t, s.scheduler.RunUntil(func() bool { return s.groups[dataGroup] != nil }, time.Second))
+	require.True(t, s.scheduler.RunUntil(func() bool { return s.groups.FindGroup(dataGroup) != nil }, time.Second))
 	s.cutPower()
 	s.startProcess()
-	s.scheduler.RunFor(3 * quarantineInterval)
-	require.NotContains(t, s.groups, dataGroup)
+	s.scheduler.RunFor(3 * recovery.QuarantineInterval)
+	require.Nil(t, s.groups.FindGroup(dataGroup))
 
 	s.recoverFromQuarantine(dataGroup)
 	require.Equal(t, []string{"first", "second"}, s.readValues())
@@ -96,17 +99,19 @@ func TestInterruptedRecoveryCanBeRepeated(t *testing.T) {
 func TestRecoveryPassesTheKnownTerm(t *testing.T) {
 	s := newSoleNode(t)
 	const knownTerm = 200_000
-	s.awaitCall(func(done func(error)) { s.RecoverGroup(RecoveryRequest{Group: dataGroup, KnownTerm: knownTerm}, done) })
+	s.awaitCall(func(done func(error)) {
+		s.RecoverGroup(RecoveryRequest{Group: dataGroup, KnownTerm: knownTerm}, done)
+	})
 	s.appendValues("first")
 	require.Greater(t, raft.GetGeneration(s.GetGroupView(dataGroup).Term), raft.GetGeneration(knownTerm))
-	require.Greater(t, s.groups[dataGroup].GetSelf().ID, raft.ReplicaID(knownTerm))
+	require.Greater(t, s.groups.FindGroup(dataGroup).GetSelf().ID, raft.ReplicaID(knownTerm))
 }
 
 func TestRecoveredCatalogNeitherReusesNorDeletesForgottenGroups(t *testing.T) {
 	s := newSoleNode(t)
 	const forgottenGroup = dataGroup + 1
-	s.loop.Post(func() {
-		s.foundGroup(forgottenGroup, []controller.Founder{{Node: 1, Incarnation: s.identity.Incarnation}})
+	s.process.Loop.Post(func() {
+		s.replicas.BootstrapGroup(forgottenGroup, []controller.Founder{{Node: 1, Incarnation: s.directory.GetIdentity().Incarnation}})
 	})
 	s.awaitCall(func(done func(error)) { s.RecoverGroup(RecoveryRequest{Group: ids.MetadataGroup}, done) })
 	for i := range 2 {
@@ -114,7 +119,7 @@ func TestRecoveredCatalogNeitherReusesNorDeletesForgottenGroups(t *testing.T) {
 	}
 	require.Len(t, s.GetCatalog().Groups, 4)
 	require.NotContains(t, s.GetCatalog().Groups, forgottenGroup)
-	require.Contains(t, s.groups, forgottenGroup)
+	require.NotNil(t, s.groups.FindGroup(forgottenGroup))
 }
 
 // startWithLostSegment returns a node that holds only the second of two records.
@@ -122,13 +127,13 @@ func startWithLostSegment(t *testing.T) *soleNode {
 	s := newSoleNode(t)
 	s.appendValues("first")
 	s.syncSegments()
-	s.loop.Post(s.groups[dataGroup].saveBase) // replay no longer restores the record
+	s.process.Loop.Post(s.groups.FindGroup(dataGroup).SaveBase) // replay no longer restores the record
 	s.appendValues("second")
-	directory := s.groups[dataGroup].getStoreDirectory()
+	directory := s.stores.GetStoreDirectory(s.groups.FindGroup(dataGroup))
 	s.cutPower()
 	removeFiles(t, s.files, directory)
 	s.startProcess()
-	require.NotEmpty(t, s.groups[dataGroup].GetGaps())
+	require.NotEmpty(t, s.groups.FindGroup(dataGroup).GetGaps())
 	return s
 }
 
@@ -141,10 +146,10 @@ func (s *soleNode) requireDeletionByAge() {
 		s.Execute(controller.Command{AlterTopic: &controller.AlterTopic{Name: "events", SetConfig: map[string]string{"retention.ms": "60000"}}}, time.Minute, done)
 	})
 	s.scheduler.RunFor(30 * time.Second)
-	require.Zero(t, s.groups[dataGroup].GetState().LogStart)
+	require.Zero(t, s.groups.FindGroup(dataGroup).GetState().LogStart)
 	s.scheduler.RunFor(time.Minute)
-	require.EqualValues(t, 2, s.groups[dataGroup].GetState().LogStart)
-	require.Empty(t, s.groups[dataGroup].GetGaps())
+	require.EqualValues(t, 2, s.groups.FindGroup(dataGroup).GetState().LogStart)
+	require.Empty(t, s.groups.FindGroup(dataGroup).GetGaps())
 }
 
 func TestRecoveryLetsReadersPassALostSegment(t *testing.T) {

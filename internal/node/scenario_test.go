@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/batch"
+	"pacelog/internal/node/group"
 )
 
 // scenario scripts faults on a test cluster whose only data group has a replica on each node.
@@ -78,11 +79,11 @@ func (s *scenario) awaitCall(start func(done func(error))) {
 }
 
 // getGroup returns nil if the node is down or has no replica.
-func (m *testMember) getGroup() *group {
+func (m *testMember) getGroup() *group.Group {
 	if m.node == nil {
 		return nil
 	}
-	return m.node.groups[testGroup]
+	return m.node.groups.FindGroup(testGroup)
 }
 
 func (s *scenario) findLeader() *testMember {
@@ -119,7 +120,7 @@ func (s *scenario) requireConvergence(values ...string) {
 	s.t.Helper()
 	s.runFor(2 * time.Second)
 	s.waitUntil("all nodes are ready", func() bool {
-		return !slices.ContainsFunc(s.members, func(m *testMember) bool { return !m.node.buildReport(nil).IsReady })
+		return !slices.ContainsFunc(s.members, func(m *testMember) bool { return !m.node.status.BuildReport(nil).IsReady })
 	})
 	for _, m := range s.members {
 		// The first record, from startTestCluster, has no value.

@@ -13,6 +13,7 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
+	"pacelog/internal/node/scrub"
 	"pacelog/internal/storage/vfs/memfs"
 )
 
@@ -36,10 +37,10 @@ func (s *scenario) appendIncompressible(m *testMember, batchCount int) {
 // newScenarioWithUnreadDamage flips a bit on the third node that the scrubber reaches after 6 s.
 func newScenarioWithUnreadDamage(t *testing.T) *scenario {
 	s := newScenarioWithMemory(t, 64<<20)
-	s.third.node.maintenance.scrubber.isBusy = true
+	*accessField[bool](&s.third.node.scrubber, "isBusy") = true
 	s.appendIncompressible(s.leader, 250)
 	s.runFor(35 * time.Second)
-	directory := s.third.getGroup().getStoreDirectory()
+	directory := s.third.node.stores.GetStoreDirectory(s.third.getGroup())
 	names, err := s.third.fs.List(directory)
 	require.NoError(t, err)
 	names = slices.DeleteFunc(names, func(name string) bool { return path.Ext(name) != ".seg" })
@@ -54,7 +55,7 @@ func TestScrubResumesAfterShortBoots(t *testing.T) {
 		s.cutPower(s.third)
 		s.start(s.third)
 		s.runFor(3 * time.Second)
-		damageCounts = append(damageCounts, s.third.node.counters.DamagedRangeCount)
+		damageCounts = append(damageCounts, s.third.node.process.Counters.DamagedRangeCount)
 	}
 	require.Zero(t, damageCounts[0], "one boot must be too short to reach the damage")
 	require.Positive(t, slices.Max(damageCounts))
@@ -65,8 +66,8 @@ func TestUnreadableStoreAndDamagedCursorDoNotStopTheScrubber(t *testing.T) {
 	s.cutPower(s.third)
 	s.start(s.third)
 	s.runFor(3 * time.Second)
-	unreadable := s.third.node.groups[ids.MetadataGroup].getStoreDirectory()
-	require.NoError(t, s.third.fs.FlipBit(s.third.node.getScrubPath(), 200))
+	unreadable := s.third.node.stores.GetStoreDirectory(s.third.node.groups.FindGroup(ids.MetadataGroup))
+	require.NoError(t, s.third.fs.FlipBit(s.third.node.scrubber.GetScrubPath(), 200))
 	s.cutPower(s.third)
 	s.start(s.third)
 	s.runFor(100 * time.Millisecond)
@@ -79,21 +80,6 @@ func TestUnreadableStoreAndDamagedCursorDoNotStopTheScrubber(t *testing.T) {
 		return nil
 	})
 	s.runFor(30 * time.Second)
-	require.GreaterOrEqual(t, errorCount, maxScrubErrorCount)
-	require.Positive(t, s.third.getGroup().damageCount)
-}
-
-func TestScrubSweepTakesLessThanAWeekDuringEndlessBackfill(t *testing.T) {
-	const week = 7 * 24 * time.Hour
-	var pause scrubPause
-	var runningTime time.Duration
-	require.True(t, pause.shouldPause(0, true))
-	for now := time.Duration(0); now < week; now += time.Second {
-		if !pause.shouldPause(now, true) {
-			runningTime += time.Second
-		}
-	}
-	for _, storedBytes := range []int64{1 << 30, 1 << 40, 4 << 40} {
-		require.Less(t, time.Duration(storedBytes/stepBytes)*getScrubStepTime(stepBytes, storedBytes), runningTime)
-	}
+	require.GreaterOrEqual(t, errorCount, scrub.MaxScrubErrorCount)
+	require.Positive(t, *accessGroupField[int64](s.third.getGroup(), "stores", "damageCount"))
 }

@@ -22,11 +22,16 @@ const dataGroup ids.Group = 2
 // emptyNetwork has no peers.
 type emptyNetwork struct{}
 
-func (emptyNetwork) Start(transport.Handler, []string)             {}
-func (emptyNetwork) SetCluster(transport.Cluster)                  {}
-func (emptyNetwork) GetMismatch(ids.Node) error                    { return nil }
-func (emptyNetwork) SetPeerAddress(ids.Node, string)               {}
-func (emptyNetwork) GetSeedNode(string) ids.Node                   { return ids.NoNode }
+func (emptyNetwork) Start(transport.Handler, []string) {}
+
+func (emptyNetwork) SetCluster(transport.Cluster) {}
+
+func (emptyNetwork) GetMismatch(ids.Node) error { return nil }
+
+func (emptyNetwork) SetPeerAddress(ids.Node, string) {}
+
+func (emptyNetwork) GetSeedNode(string) ids.Node { return ids.NoNode }
+
 func (emptyNetwork) Send(ids.Node, transport.Lane, ...[]byte) bool { return false }
 
 // soleNode is a cluster of one node in virtual time. The simulator cannot run recoveries, because they
@@ -93,9 +98,9 @@ func (s *soleNode) appendValues(values ...string) {
 
 // syncSegments makes the records durable in the store, and removes them from memory.
 func (s *soleNode) syncSegments() {
-	s.loop.Post(func() {
-		for _, g := range s.groupList {
-			g.syncEverything()
+	s.process.Loop.Post(func() {
+		for _, g := range s.groups.ListGroups() {
+			s.flusher.SyncEverything(g)
 		}
 	})
 	s.scheduler.RunFor(time.Second)

@@ -1,95 +1,78 @@
 package node
 
-import "time"
-
-const (
-	tickInterval = 25 * time.Millisecond
-	// A node without writes, elections or backfill for idleDelay wakes only for its heartbeats, and visits
-	// its groups every idleVisitInterval.
-	idleDelay         = 2 * time.Second
-	idleVisitInterval = 300 * time.Millisecond
-	// pauseThreshold is the lateness of a tick from which the process counts as having been paused.
-	pauseThreshold = 150 * time.Millisecond
-)
-
-// ticker drives everything periodic from one timer.
-type ticker struct {
-	tickDeadline time.Duration
-	timerID      uint64 // a timer with another ID has been replaced
-	// tickCount counts tickIntervals. visitedCount is its value at the last visit of the groups.
-	tickCount    uint64
-	visitedCount uint64
-	lastActivity time.Duration
-	isIdle       bool
-}
-
-// noteActivity ends idleness.
-func (n *Node) noteActivity() {
-	if n.lastActivity = n.now(); n.isIdle {
-		n.isIdle = false
-		n.scheduleTick(tickInterval)
-	}
-}
-
-func (n *Node) scheduleTick(delay time.Duration) {
-	n.timerID++
-	n.tickDeadline = n.now() + delay
-	timerID := n.timerID
-	n.loop.After(delay, func() {
-		if timerID == n.timerID {
-			n.tickCount += uint64(delay / tickInterval)
-			n.tick()
-		}
-	})
-}
-
-// isDue reports whether a task with this period has come up since the last visit. phase staggers tasks.
-func (n *Node) isDue(period time.Duration, phase uint64) bool {
-	return (n.tickCount+phase)%uint64(period/tickInterval) < n.tickCount-n.visitedCount
-}
-
+// tick runs all periodic work. Each stage reads what the earlier ones have updated in this tick, and what the later
+// ones computed in the previous tick.
 func (n *Node) tick() {
-	if n.isStopped {
+	if n.process.IsStopped() {
 		return
 	}
-	lateness := max(0, n.now()-n.tickDeadline)
-	if n.leading.health.IsFailed || n.backfill.IsReceiving() || n.backfill.IsSending() {
-		n.lastActivity = n.now()
-	}
-	if n.isIdle = n.now()-n.lastActivity > idleDelay; n.isIdle {
-		n.scheduleTick(closeHeartbeatInterval)
-	} else {
-		n.scheduleTick(tickInterval)
-	}
-	n.leading.monitor.ObserveLoopDelay(lateness)
-	n.batching.tick()
-	n.tickPeers(lateness)
-	n.tickAbsence(lateness)
-	n.tickReads()
-	if n.isIdle && time.Duration(n.tickCount-n.visitedCount)*tickInterval < idleVisitInterval {
+	lateness := n.process.BeginTick(n.health.GetHealth().IsFailed || n.catchUp.IsReceiving() || n.catchUp.IsSending())
+
+	// 1. Liveness and timeouts, also on an idle node. The loop's delay extends the peers' timeouts, which decide
+	// isolation, whose end starts an absence check.
+	n.health.ObserveLoopDelay(lateness)
+	n.batching.TickBatching()
+	n.peers.TickPeers(lateness)
+	n.routes.TickIsolation()
+	n.access.TickAbsence(lateness)
+	n.reads.TickReads()
+	if !n.process.IsVisitDue() {
 		return
 	}
-	if n.isDue(250*time.Millisecond, 0) {
-		n.findClosePeers()
+	n.groups.TickSharedGroups()
+
+	// 2. What the replicas may do: the WAL's room, and the verification of the data directory.
+	n.replicas.TickWAL()
+	n.rollback.TickChecks()
+
+	// 3. Consensus and the flush. Replicas that wait for a sync slot get the free ones before others ask.
+	n.flusher.StartSyncs()
+	n.replicas.TickGroups()
+
+	// 4. The roles from stage 3 are announced and checked.
+	n.routes.TickAnnouncements()
+	n.indirect.TickIndirect()
+	n.appends.SampleStalls()
+	n.status.TickReadiness()
+
+	// 5. Health, from the backlogs of stages 2 and 3, and then the decisions that read it. Admission reads the WAL's
+	// priority.
+	latencyTarget := n.metadata.GetCatalog().Settings.LatencyTarget
+	n.leaders.MeasureLeaders(max(latencyTarget, n.scheduler.GetLatencyTarget()))
+	n.health.UpdateWALPriority(latencyTarget)
+	n.admission.UpdateLimits(latencyTarget)
+	n.leaders.TickTransfers()
+
+	// 6. Background work. Leaders propose decisions only if the metadata service finds the catalog current.
+	n.metadata.TickCatalog()
+	n.calls.TickCalls()
+	n.metadata.TickCommands()
+	n.disk.PollDisk()
+	n.replicas.TickMaintenance()
+	n.stores.DeleteNextFile()
+	n.scrubber.TickScrubber()
+	n.recovery.TickQuarantine()
+	n.producers.TickProducers()
+	n.peers.RefreshClusterTime()
+	n.backfill.TickBackfill()
+
+	n.process.TickLog(n.health.GetHealth())
+	n.process.EndVisit()
+}
+
+// finishBatch runs after each batch of tasks, so that all groups share frames and WAL writes. Each step of its loop
+// can give the others work. Output follows once none is left.
+func (n *Node) finishBatch() {
+	for n.groups.HasDirtyGroups() || n.reads.HasWokenReads() || n.rounds.HasRoundWork() {
+		n.replicas.SettleGroups()
+		if n.rounds.HasRoundWork() {
+			n.rounds.StartRound()
+			n.access.ResolveAllConfirmations()
+		}
+		n.reads.ServeWokenReads()
 	}
-	n.tickWAL()
-	n.tickMarker()
-	n.tickVoteFloors()
-	n.tickDivergence()
-	n.startSyncs() // slots of failed or closed replicas
-	n.tickGroups()
-	n.tickDirectory()
-	n.indirect.tick(n)
-	n.appendMonitor.sampleStalls(n.now(), n.groupList)
-	if n.isDue(lostVoterCheckInterval, 0) {
-		n.checkLostVoters()
-	}
-	n.tickLeadership()
-	n.tickControlPlane()
-	n.tickMaintenance()
-	n.tickProducers()
-	n.getClusterTime() // publishes it
-	n.tickBackfill()
-	n.tickLog()
-	n.visitedCount = n.tickCount
+	n.routes.AnnounceChanges()
+	n.batching.StartOutput()
+	n.routes.PublishTopology()
+	n.process.ClearCachedTime()
 }

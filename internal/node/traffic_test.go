@@ -11,7 +11,7 @@ import (
 
 func TestReportsCountRecordsAndBatchesSeparately(t *testing.T) {
 	s := newScenario(t)
-	countersBefore, replicaBefore := s.leader.node.buildReport(nil).Counters, s.leader.getGroup().buildReport()
+	countersBefore, replicaBefore := s.leader.node.status.BuildReport(nil).Counters, s.leader.node.status.BuildReplicaReport(s.leader.getGroup())
 	for range 200 {
 		s.leader.node.Append(&AppendRequest{
 			Group: testGroup, Batch: batch.Build(make([]batch.Record, 100)), Timeout: time.Minute,
@@ -19,11 +19,11 @@ func TestReportsCountRecordsAndBatchesSeparately(t *testing.T) {
 		})
 		s.runFor(50 * time.Millisecond)
 	}
-	counters, leader := s.leader.node.buildReport(nil).Counters, s.leader.getGroup().buildReport()
+	counters, leader := s.leader.node.status.BuildReport(nil).Counters, s.leader.node.status.BuildReplicaReport(s.leader.getGroup())
 	require.EqualValues(t, 200, counters.AppendCount-countersBefore.AppendCount)
 	require.EqualValues(t, 20_000, counters.RecordCount-countersBefore.RecordCount)
 	require.EqualValues(t, 20_000, leader.Acknowledged.RecordCount-replicaBefore.Acknowledged.RecordCount)
 	require.Equal(t, counters.AppendBytes-countersBefore.AppendBytes, leader.Acknowledged.Bytes-replicaBefore.Acknowledged.Bytes)
 	require.InEpsilon(t, 2000, leader.RecordsPerSecond, 0.05)
-	require.InEpsilon(t, 2000, s.second.getGroup().buildReport().RecordsPerSecond, 0.05)
+	require.InEpsilon(t, 2000, s.second.node.status.BuildReplicaReport(s.second.getGroup()).RecordsPerSecond, 0.05)
 }

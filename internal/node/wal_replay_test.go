@@ -6,20 +6,24 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/walwriter"
 	"pacelog/internal/raft"
 )
 
 func TestUndecodableRecordStopsTheStartAndKeepsTheData(t *testing.T) {
-	for name, writeRecord := range map[string]func(*group){
-		"consensus record kind": func(g *group) {
+	for name, writeRecord := range map[string]func(*group.Group){
+		"consensus record kind": func(g *group.Group) {
 			g.BeginRecord().PutByte(200)
 			g.EndRecord(false)
 		},
-		"truncated record": func(g *group) {
+		"truncated record": func(g *group.Group) {
 			g.BeginRecord()
 			g.EndRecord(false)
 		},
-		"entry kind": func(g *group) { (*accessField[*raft.Group](g.Replica, "consensus")).Propose(raft.Entry{Kind: 200}) },
+		"entry kind": func(g *group.Group) {
+			(*accessField[*raft.Group](g.Replica, "consensus")).Propose(raft.Entry{Kind: 200})
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t)
@@ -30,7 +34,7 @@ func TestUndecodableRecordStopsTheStartAndKeepsTheData(t *testing.T) {
 
 			s.cutPower(m)
 			files := m.fs.ListFiles()
-			require.ErrorIs(t, m.open(), errUndecodableWAL)
+			require.ErrorIs(t, m.open(), walwriter.ErrUndecodable)
 			require.Equal(t, files, m.fs.ListFiles())
 			s.cutPower(m)
 			s.appendKeys("after")

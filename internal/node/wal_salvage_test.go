@@ -11,6 +11,7 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
+	"pacelog/internal/node/datadir"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
@@ -50,21 +51,21 @@ func TestDamagedWALWriteLosesAtMostItsOwnRecord(t *testing.T) {
 	s.cutPower()
 	s.startProcess()
 	s.appendValues(values[4:]...)
-	filePath, pageCount := path.Join(s.getIncarnationDirectory(s.identity.Incarnation), walDirectoryName, "000000.wal"), int64(s.wal.syncedSequence)+1
+	filePath, pageCount := path.Join(s.directory.GetIncarnationDirectory(s.directory.GetIdentity().Incarnation), datadir.WALDirectoryName, "000000.wal"), int64(s.wal.GetSyncedSequence())+1
 	s.cutPower()
 	original := s.files
 	var lostValues []string
 	for pageIndex := range pageCount {
 		s.files = original.Clone()
 		require.NoError(t, s.files.FlipBit(filePath, 8*(pageIndex*vfs.Alignment+20)))
-		require.NoError(t, s.files.FlipBit("/"+identityFileName, 200)) // damage to a released write quarantines nothing
+		require.NoError(t, s.files.FlipBit("/"+datadir.IdentityFileName, 200)) // damage to a released write quarantines nothing
 		s.startProcess()
 		s.recoverFromQuarantine(dataGroup)
 		s.appendValues("new")
 		s.syncSegments()
 		s.cutPower()
 		s.startProcess()
-		require.Empty(t, s.groups[dataGroup].GetGaps())
+		require.Empty(t, s.groups.FindGroup(dataGroup).GetGaps())
 		actual, expected := s.readValues(), append(slices.Clone(values), "new")
 		if index := slices.IndexFunc(values, func(value string) bool { return !slices.Contains(actual, value) }); index >= 0 {
 			lostValues, expected = append(lostValues, values[index]), slices.Delete(expected, index, index+1)
@@ -91,7 +92,7 @@ func TestGapFromWALDamageIsFilledByAnotherSurvivor(t *testing.T) {
 	recovered, other := getCopyReport(source.node, s.awaitCall), getCopyReport(donor.node, s.awaitCall)
 	require.Len(t, recovered.Gaps, 1)
 	require.Equal(t, recovered.Gaps[0].End, recovered.History.FindSharedEnd(other.History, other.CommitOffset))
-	for _, request := range []RecoveryRequest{{Group: testGroup, Fills: []Fill{{donor.id, other.StoreID, recovered.Gaps[0]}}}, {Group: ids.MetadataGroup}} {
+	for _, request := range []RecoveryRequest{{Group: testGroup, Fills: []Fill{{Node: donor.id, StoreID: other.StoreID, Offsets: recovered.Gaps[0]}}}, {Group: ids.MetadataGroup}} {
 		request.FromQuarantine = true
 		s.awaitCall(func(done func(error)) { source.node.RecoverGroup(request, done) })
 	}
@@ -114,7 +115,7 @@ func TestLostSegmentIsFilledFromWALRecordsBeforeTheBase(t *testing.T) {
 	report := getCopyReport(s.Node, s.awaitCall)
 	require.Empty(t, report.Gaps[0].Subtract(report.WALRanges))
 	s.awaitCall(func(done func(error)) {
-		s.RecoverGroup(RecoveryRequest{Group: dataGroup, Fills: []Fill{{1, report.StoreID, report.Gaps[0]}}}, done)
+		s.RecoverGroup(RecoveryRequest{Group: dataGroup, Fills: []Fill{{Node: 1, StoreID: report.StoreID, Offsets: report.Gaps[0]}}}, done)
 	})
 	s.appendValues("third")
 	require.Equal(t, []string{"first", "second", "third"}, s.readValues())
@@ -132,7 +133,7 @@ func TestWALDamageRestoresNoReplacedEntry(t *testing.T) {
 		for range 3 {
 			startAppend(deposed)
 		}
-		s.waitUntil("another node leads", func() bool { return deposed.getGroup().ledTerm == 0 && s.findLeader() != nil })
+		s.waitUntil("another node leads", func() bool { return deposed.getGroup().LedTerm == 0 && s.findLeader() != nil })
 		s.appendKeys("damaged")
 		// Only the deposed leader's write can commit the next entry.
 		leader := s.findLeader()

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/node/rollback"
+	"pacelog/internal/node/walwriter"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/storage/vfs/memfs"
 )
@@ -31,26 +33,26 @@ func TestRestoredFilesDoNotVoteWithoutTheirWitness(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t)
-			incarnation := s.second.node.identity.Incarnation
+			incarnation := s.second.node.directory.GetIncarnation()
 			s.cutPower(s.third)
 			backup := s.second.fs.CopyFiles()
 			backup.PowerCycle()
 			s.appendKeys("acknowledged")
-			s.runFor(2 * markerInterval)
-			require.NoError(t, s.second.fs.SyncDirectory(s.second.node.getIncarnationDirectory(incarnation))) // as the journal does
+			s.runFor(2 * rollback.MarkerInterval)
+			require.NoError(t, s.second.fs.SyncDirectory(s.second.node.directory.GetIncarnationDirectory(incarnation))) // as the journal does
 			s.cutPower(s.leader, s.second)
 
 			restore(t, s.second, backup)
 			s.start(s.second, s.third)
 			s.requireNoLeaderFor(10 * time.Second)
 			// A marker that is ahead of the WAL needs no peer to prove the loss.
-			require.Equal(t, name == "in place", s.second.node.identity.Incarnation != incarnation)
+			require.Equal(t, name == "in place", s.second.node.directory.GetIncarnation() != incarnation)
 			s.cutPower(s.second)
 			s.start(s.second)
 			s.requireNoLeaderFor(10 * time.Second)
 			s.start(s.leader)
 			s.requireConvergence("acknowledged")
-			require.NotEqual(t, incarnation, s.second.node.identity.Incarnation)
+			require.NotEqual(t, incarnation, s.second.node.directory.GetIncarnation())
 		})
 	}
 }
@@ -64,7 +66,7 @@ func TestWipedWitnessDoesNotConfirmACopy(t *testing.T) {
 	s.second.fs, s.leader.fs = backup, memfs.New(2)
 	s.start(s.members...)
 	s.requireNoLeaderFor(10 * time.Second)
-	require.Contains(t, s.second.node.buildReport(nil).Problems[0], "the data directory is a copy")
+	require.Contains(t, s.second.node.status.BuildReport(nil).Problems[0], "the data directory is a copy")
 }
 
 func TestMovedDirectoriesOpenWhole(t *testing.T) {
@@ -73,7 +75,7 @@ func TestMovedDirectoriesOpenWhole(t *testing.T) {
 		s.appendKeys("first")
 		var incarnations []ids.Incarnation
 		for _, m := range s.members[:movedCount] {
-			incarnations = append(incarnations, m.node.identity.Incarnation)
+			incarnations = append(incarnations, m.node.directory.GetIncarnation())
 			// A first pass of rsync while the node runs leaves an older marker in the destination.
 			destination := m.fs.CopyFiles()
 			s.runFor(2 * time.Second)
@@ -84,7 +86,7 @@ func TestMovedDirectoriesOpenWhole(t *testing.T) {
 		s.start(s.members[:movedCount]...)
 		s.requireConvergence("first")
 		for index, incarnation := range incarnations {
-			require.Equal(t, incarnation, s.members[index].node.identity.Incarnation)
+			require.Equal(t, incarnation, s.members[index].node.directory.GetIncarnation())
 		}
 
 		// A majority is enough from now on.
@@ -97,11 +99,11 @@ func TestMovedDirectoriesOpenWhole(t *testing.T) {
 func TestWitnessSurvivesAPowerLoss(t *testing.T) {
 	for name, finishAppends := range map[string]func(*scenario){
 		"in the next write": func(s *scenario) { s.appendKeys("next") },
-		"without one":       func(s *scenario) { s.runFor(2 * witnessSaveDelay) },
+		"without one":       func(s *scenario) { s.runFor(2 * walwriter.LazySaveDelay) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t)
-			incarnation := s.second.node.identity.Incarnation
+			incarnation := s.second.node.directory.GetIncarnation()
 			s.cutPower(s.third)
 			s.runFor(3 * time.Second)
 			snapshot := s.second.fs.Clone()
@@ -111,7 +113,7 @@ func TestWitnessSurvivesAPowerLoss(t *testing.T) {
 			s.second.fs = snapshot
 			s.start(s.members...)
 			s.runFor(time.Second)
-			require.NotEqual(t, incarnation, s.second.node.identity.Incarnation)
+			require.NotEqual(t, incarnation, s.second.node.directory.GetIncarnation())
 		})
 	}
 }
@@ -136,7 +138,7 @@ func TestTwinsDoNotBothVote(t *testing.T) {
 			s.start(s.second, twin)
 			original, copied := s.second.getGroup(), twin.getGroup()
 			s.runFor(10 * time.Second)
-			require.False(t, original.isConfirmed && copied.isConfirmed)
+			require.False(t, s.second.node.rollback.IsVerified(original) && twin.node.rollback.IsVerified(copied))
 		})
 	}
 }
@@ -152,9 +154,9 @@ func TestBootIsConfirmedOnlyOnceItsWitnessIsDurable(t *testing.T) {
 	})
 	s.start(s.second)
 	s.runFor(3 * time.Second)
-	require.False(t, s.second.getGroup().isConfirmed)
+	require.False(t, s.second.node.rollback.IsVerified(s.second.getGroup()))
 	s.leader.fs.SetFaultHook(nil)
-	s.waitUntil("the boot is confirmed", func() bool { return s.second.getGroup().isConfirmed })
+	s.waitUntil("the boot is confirmed", func() bool { return s.second.node.rollback.IsVerified(s.second.getGroup()) })
 }
 
 // The original reaches only a node that has never met the copy.
@@ -176,7 +178,7 @@ func TestBootOfACopyIsRelayed(t *testing.T) {
 		s.start(s.third, s.second)
 		original := s.second.getGroup()
 		s.runFor(3 * time.Second)
-		require.False(t, original.isConfirmed)
+		require.False(t, s.second.node.rollback.IsVerified(original))
 	}
 }
 
@@ -185,8 +187,8 @@ func TestReadyNodeIsNoCopyAfterAPowerLoss(t *testing.T) {
 	s.cutPower(s.second)
 	s.second.fs = s.second.fs.CopyFiles()
 	s.start(s.second)
-	s.waitUntil("the node is ready", func() bool { return s.second.node.buildReport(nil).IsReady })
+	s.waitUntil("the node is ready", func() bool { return s.second.node.status.BuildReport(nil).IsReady })
 	s.cutPower(s.second)
 	s.start(s.second)
-	require.False(t, s.second.node.marker.isCopy)
+	require.False(t, *accessField[bool](&s.second.node.rollback, "marker.isCopy"))
 }

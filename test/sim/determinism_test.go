@@ -22,7 +22,7 @@ import (
 var orderIndependentFunctions = strings.Fields(`
 	controller.GetACLs controller.checkCapacity controller.getNodeCount controller.getRackLimit
 	memfs.copyEntries
-	node.GetLiveNodes node.areAllGroupsHeld node.getPlacements node.publishCatalog
+	leaders.getPlacements recovery.areAllGroupsHeld replicas.ReconcileGroups routing.GetLiveNodes
 	replica.hasProducerCount
 	sim.addReportCounts sim.decommissionNode sim.noteIncarnation sim.recordTopicConfigs
 `)
@@ -53,6 +53,9 @@ func TestMapOrderReachesNoRun(t *testing.T) {
 		for _, file := range files {
 			for _, declaration := range file.Decls {
 				function, isFunction := declaration.(*ast.FuncDecl)
+				if isFunction && strings.HasPrefix(importPath, "pacelog/internal/node") && startsGoroutine(function) {
+					t.Errorf("%s.%s starts a goroutine; use Loop.Go", importPath, function.Name.Name)
+				}
 				if !isFunction || !usesMapOrder(function, info) {
 					continue
 				}
@@ -79,4 +82,13 @@ func usesMapOrder(function *ast.FuncDecl, info *types.Info) (isFound bool) {
 		return true
 	})
 	return isFound
+}
+
+func startsGoroutine(function *ast.FuncDecl) bool {
+	for node := range ast.Preorder(function) {
+		if _, isGo := node.(*ast.GoStmt); isGo {
+			return true
+		}
+	}
+	return false
 }

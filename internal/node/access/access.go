@@ -1,0 +1,33 @@
+// Package access decides whether a replica may answer a request at a given consistency.
+package access
+
+import (
+	"pacelog/internal/node/attachment"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/process"
+)
+
+// Verifier holds the requests that wait for a read round or for a current catalog.
+type Verifier struct {
+	*process.Context
+	Dependencies
+
+	waiting []*group.Group // with confirmations
+	spare   []*group.Group // the other buffer of waiting
+	absence absenceCheck
+}
+
+// Init must precede any other call.
+func (v *Verifier) Init(context *process.Context, dependencies Dependencies) {
+	v.Context, v.Dependencies = context, dependencies
+}
+
+// groupState is this package's state for one replica.
+type groupState struct {
+	confirmations []confirmation
+	isConfirming  bool // listed in the node's read rounds
+}
+
+var groupKey = attachment.Register[groupState](&group.Registry)
+
+func getState(g *group.Group) *groupState { return groupKey.Get(g.Attachments) }

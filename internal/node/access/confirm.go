@@ -1,0 +1,147 @@
+package access
+
+import (
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/nodeerr"
+	"pacelog/internal/raft"
+	"pacelog/internal/wire"
+)
+
+// ConfirmationTimeout is how long a read waits for a majority to confirm its leader.
+const ConfirmationTimeout = 2 * time.Second
+
+// NoTerm in GroupRead.Term skips the leader epoch check.
+const NoTerm = -1
+
+// Consistency selects which replica may answer a read.
+type Consistency uint8
+
+// The consistency levels.
+const (
+	Linearizable     Consistency = iota // the leader only, after confirming its term with a majority
+	LeaderOrFollower                    // as Linearizable on the leader; also a follower that is in step
+	Local                               // any replica, up to its applied offset, without confirmation
+)
+
+// confirmation is a read that waits for a round of heartbeats that started after it arrived.
+type confirmation struct {
+	term, round uint64
+	deadline    time.Duration
+	done        func(*group.Group, error)
+}
+
+// ResolveAllConfirmations follows the start of a round and each reply.
+func (v *Verifier) ResolveAllConfirmations() {
+	waiting := v.waiting
+	v.waiting = v.spare
+	for _, g := range waiting {
+		v.ResolveConfirmations(g)
+		if len(getState(g).confirmations) > 0 {
+			v.waiting = append(v.waiting, g)
+		} else {
+			getState(g).isConfirming = false
+		}
+	}
+	clear(waiting)
+	v.spare = waiting[:0]
+}
+
+// ConfirmAccess calls done with the replica once it may answer at the given consistency. The replica is
+// also passed with an error, if there is one.
+func (v *Verifier) ConfirmAccess(
+	id ids.Group, consistency Consistency, clientTerm int64, done func(*group.Group, error),
+) {
+	g := v.Groups.FindGroup(id)
+	switch {
+	case g == nil:
+		done(nil, v.Groups.GetMissingGroupError(id))
+	case !v.Rollback.IsVerified(g) && consistency == Local:
+		done(nil, nodeerr.ErrUnavailable)
+	case !v.Rollback.IsVerified(g) || (consistency == Linearizable && g.GetRole() != raft.Leader):
+		done(nil, nodeerr.ErrNotLeader)
+	case clientTerm != NoTerm && clientTerm < int64(g.GetTerm()):
+		done(g, nodeerr.ErrStaleTerm)
+	case clientTerm > int64(g.GetTerm()):
+		done(g, nodeerr.ErrFutureTerm)
+	case consistency == Local:
+		v.confirmCurrentReplica(g, done)
+	case g.GetRole() == raft.Leader:
+		g.RequestRound()
+		if !getState(g).isConfirming {
+			getState(g).isConfirming = true
+			v.waiting = append(v.waiting, g)
+		}
+		getState(g).confirmations = append(getState(g).confirmations, confirmation{
+			term: g.GetTerm(), round: v.Rounds.RequestRound(), deadline: v.Now() + ConfirmationTimeout, done: done,
+		})
+	case g.IsInStep() && g.GetLeader() != ids.NoNode:
+		v.confirmCurrentReplica(g, done)
+	default:
+		done(g, nodeerr.ErrNotLeader)
+	}
+}
+
+// ConfirmLeader is ConfirmAccess for a Linearizable request in any term.
+func (v *Verifier) ConfirmLeader(id ids.Group, done func(*group.Group, error)) {
+	v.ConfirmAccess(id, Linearizable, NoTerm, done)
+}
+
+func (v *Verifier) ResolveConfirmations(g *group.Group) {
+	state := getState(g)
+	for len(state.confirmations) > 0 {
+		first := state.confirmations[0]
+		var err error
+		switch {
+		case g.IsClosed || g.GetRole() != raft.Leader || g.GetTerm() != first.term:
+			err = nodeerr.ErrNotLeader
+		case first.round <= v.Rounds.GetStartedRound() && g.IsEstablishedLeader() &&
+			g.ConfirmRound(v.Rounds.GetStartedRound()) >= first.round:
+		case v.Now() >= first.deadline:
+			err = nodeerr.ErrUnavailable
+		default:
+			return
+		}
+		state.confirmations[0] = confirmation{}
+		if len(state.confirmations) == 1 {
+			state.confirmations = state.confirmations[:0] // keeps the capacity
+		} else {
+			state.confirmations = state.confirmations[1:]
+		}
+		first.done(g, err)
+	}
+}
+
+// EncodeGroupIDs returns a payload for ConfirmLedGroups.
+func EncodeGroupIDs(groups []ids.Group) []byte {
+	var request wire.Writer
+	request.PutCount(len(groups))
+	for _, id := range groups {
+		request.PutUint(uint64(id))
+	}
+	return request.Buffer
+}
+
+// ConfirmLedGroups replies with one flag for each group in payload: whether a majority has confirmed this node as
+// its leader, and condition then holds.
+func (v *Verifier) ConfirmLedGroups(payload []byte, condition func(*group.Group) bool, reply func([]byte)) {
+	request := wire.Reader{Buffer: payload}
+	flags := make([]byte, request.GetCount())
+	openCount := len(flags)
+	if openCount == 0 {
+		reply(nil)
+	}
+	for index := range flags {
+		v.ConfirmLeader(ids.Group(request.GetUint()), func(g *group.Group, err error) {
+			if err == nil && condition(g) {
+				flags[index] = 1
+			}
+			openCount--
+			if openCount == 0 {
+				reply(flags)
+			}
+		})
+	}
+}

@@ -1,0 +1,48 @@
+package admission
+
+import (
+	"pacelog/internal/leadership"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/peers"
+)
+
+// Dependencies is everything outside this package that it may call.
+type Dependencies struct {
+	WAL       WAL
+	Disk      Disk
+	Peers     Peers
+	Flusher   Flusher
+	Compactor Compactor
+	Health    Health
+}
+
+// WAL is implemented by walwriter.Writer.
+type WAL interface {
+	CanSaveEntries() bool
+}
+
+// Disk is implemented by diskspace.Monitor.
+type Disk interface {
+	IsFull() bool
+}
+
+// Peers is implemented by peers.Table.
+type Peers interface {
+	ListPeers() []*peers.Peer
+}
+
+// Flusher is implemented by flush.Flusher.
+type Flusher interface {
+	UpdateDisklessMode(g *group.Group) bool
+}
+
+// Compactor is implemented by compactor.Runner.
+type Compactor interface {
+	IsAtLeaderBound(g *group.Group) bool
+}
+
+// Health is implemented by health.Monitor.
+type Health interface {
+	GetHealth() leadership.Health
+	PrefersLedGroups() bool
+}

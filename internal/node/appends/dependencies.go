@@ -1,0 +1,93 @@
+package appends
+
+import (
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
+	"pacelog/internal/node/admission"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/peers"
+	"pacelog/internal/node/routing"
+	"pacelog/internal/version"
+)
+
+// Dependencies is everything outside this package that it may call.
+type Dependencies struct {
+	CatchUp   CatchUp
+	Directory Directory
+	WAL       WAL
+	Peers     Peers
+	Groups    Groups
+	Routes    Routes
+	Compactor Compactor
+	Backfill  Backfill
+	Health    Health
+	Admission Admission
+	Metadata  Metadata
+}
+
+// CatchUp is implemented by catchup.Engine.
+type CatchUp interface {
+	ObserveCommit(duration time.Duration)
+}
+
+// Directory is implemented by datadir.Directory.
+type Directory interface {
+	GetClusterVersion() version.Cluster
+}
+
+// WAL is implemented by walwriter.Writer.
+type WAL interface {
+	CanSaveEntries() bool
+}
+
+// Peers is implemented by peers.Table.
+type Peers interface {
+	EnsurePeer(id ids.Node) *peers.Peer
+}
+
+// Groups is implemented by group.Table.
+type Groups interface {
+	FindGroup(id ids.Group) *group.Group
+	GetMissingGroupError(id ids.Group) error
+	ListGroups() []*group.Group
+}
+
+// Routes is implemented by routing.Table.
+type Routes interface {
+	FindRoute(id ids.Group) *routing.Route
+	GetGroupView(group ids.Group) controller.GroupView
+}
+
+// Compactor is implemented by compactor.Runner.
+type Compactor interface {
+	ExceedsCatchUpBound(g *group.Group) bool
+	GetCompactionDebt(g *group.Group) float64
+}
+
+// Backfill is implemented by backfill.Coordinator.
+type Backfill interface {
+	HasUnfillableGap(g *group.Group) bool
+}
+
+// Health is implemented by health.Monitor.
+type Health interface {
+	GetDiskProblem() string
+	GetHealth() leadership.Health
+}
+
+// Admission is implemented by admission.Controller.
+type Admission interface {
+	AdmitAppend(g *group.Group, demand admission.Demand) (admission.Decision, leadership.Ticket)
+	EstimateDelay(g *group.Group, queuedBytes int) time.Duration
+	GetMaxDelay(g *group.Group, client *leadership.Client) time.Duration
+	HasWindowRoom() bool
+	ReleaseTicket(ticket leadership.Ticket, latency time.Duration, isCommitted bool)
+}
+
+// Metadata is implemented by metadata.Service.
+type Metadata interface {
+	GetCatalog() *controller.Catalog
+}

@@ -1,0 +1,238 @@
+package appends
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
+	"pacelog/internal/node/admission"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/nodeerr"
+	"pacelog/internal/node/producers"
+	"pacelog/internal/node/stats"
+	"pacelog/internal/raft"
+	"pacelog/internal/replica"
+)
+
+const (
+	// electionDelay is how long an append waits to learn the next leader, so that its refusal can name it.
+	electionDelay = 600 * time.Millisecond
+	// maxWaiters bounds the appends of a group without an outcome, retries included. Further appends wait.
+	maxWaiters = 1 << 18
+)
+
+// Append admits requests in order. The slice may be reused once Append returns.
+func (s *Service) Append(requests ...*Request) {
+	if len(requests) == 1 {
+		request := requests[0]
+		s.Loop.Post(func() { s.StartAppend(request) })
+		return
+	}
+	copied := slices.Clone(requests)
+	s.Loop.Post(func() {
+		for _, request := range copied {
+			s.StartAppend(request)
+		}
+	})
+}
+
+// attemptOutcome is the result of one pass of an append through the steps of attemptAppend.
+type attemptOutcome uint8
+
+const (
+	appendProposed  attemptOutcome = iota // it is answered when its entry commits or is lost
+	appendDuplicate                       // it is answered with the offset of an earlier attempt
+	appendRefused                         // it is answered with an error, and wrote nothing
+	appendDeferred                        // it has no answer; the caller holds or refuses it
+)
+
+// StartAppend takes request on the loop.
+func (s *Service) StartAppend(request *Request) {
+	g := s.Groups.FindGroup(request.Group)
+	s.NoteActivity()
+	request.service, request.group = s, g
+	request.arrivalTime, request.proposeTime = s.Now(), 0
+	request.isResend = request.getRefusals().recordArrival(request)
+	if g == nil {
+		request.getRefusals().recordRefusal(request, replica.Outcome{})
+		request.Done(Result{Err: s.Groups.GetMissingGroupError(request.Group)})
+		return
+	}
+	outcome := appendDeferred
+	if isOvertaking := len(getState(g).heldAppends) > 0; !isOvertaking || s.mayOvertake(g, request) {
+		outcome = s.attemptAppend(g, request, isOvertaking)
+	}
+	switch {
+	case outcome != appendDeferred:
+	case s.mayHold(g, request):
+		g.PrefetchProducer(request.Batch, request.Producer)
+		s.holdAppend(g, request)
+	default:
+		request.refuseForLoad(nodeerr.ErrOverloaded)
+	}
+}
+
+// attemptAppend validates, deduplicates, admits and proposes request. Only the last step writes.
+func (s *Service) attemptAppend(g *group.Group, request *Request, isOvertaking bool) attemptOutcome {
+	delay := s.Now() - request.arrivalTime
+	switch s.validateLeader(g, request, delay) {
+	case leaderPending:
+		return appendDeferred
+	case leaderElsewhere:
+		request.sendAnswer(replica.Outcome{Err: nodeerr.ErrNotLeader})
+		return appendRefused
+	case leaderHere:
+	}
+
+	g.ProposeClusterVersion(s.Directory.GetClusterVersion())
+	request.proposeTime = s.Now()
+	if g.GetWaiterCount() >= maxWaiters {
+		return request.deferOrRefuse(request.getMaxDelay(), nodeerr.ErrOverloaded)
+	}
+	proposal := request.buildProposal()
+	checked := g.Deduplicate(&proposal)
+	switch checked.Classification {
+	case replica.ProducerLoading:
+		return request.deferOrRefuse(min(producers.MaxProducerLoadDelay, request.Timeout), replica.ErrProducerLoading)
+	case replica.DuplicateBatch:
+		g.AnswerUnproposed(&proposal, &checked)
+		g.RequestFlush()
+		return appendDuplicate
+	case replica.RefusedBatch:
+		g.AnswerUnproposed(&proposal, &checked)
+		g.RequestFlush()
+		return appendRefused
+	case replica.NewBatch:
+	}
+
+	demand := admission.Demand{
+		Client: request.getClient(), Bytes: len(request.Batch), Delay: delay, IsOvertaking: isOvertaking,
+	}
+	switch decision, ticket := s.Admission.AdmitAppend(g, demand); decision {
+	case admission.DiskFull:
+		request.refuseForLoad(nodeerr.ErrDiskFull)
+		return appendRefused
+	case admission.Overloaded:
+		return request.deferOrRefuse(request.getMaxDelay(), nodeerr.ErrOverloaded)
+	case admission.Granted:
+		request.ticket = ticket
+	}
+
+	g.Propose(&proposal, &checked)
+	request.getRefusals().recordProposal(request)
+	g.RequestFlush()
+	return appendProposed
+}
+
+// leaderValidation says whether this replica may take an append.
+type leaderValidation uint8
+
+const (
+	leaderHere      leaderValidation = iota
+	leaderPending                    // an election or a transfer is about to end
+	leaderElsewhere                  // or unknown, or not in the required term
+)
+
+// validateLeader takes the delay since the arrival of request.
+func (s *Service) validateLeader(g *group.Group, request *Request, delay time.Duration) leaderValidation {
+	switch {
+	case g.IsClosed:
+	case !g.CanPropose():
+		if s.isElectionExpected(g) && delay < min(electionDelay, request.Timeout) {
+			return leaderPending
+		}
+	case request.RequiredTerm == 0 || request.RequiredTerm == g.GetTerm():
+		return leaderHere
+	}
+	return leaderElsewhere
+}
+
+func (r *Request) buildProposal() replica.Proposal {
+	proposal := replica.Proposal{
+		Batch: r.Batch, Fingerprint: r.Fingerprint, Named: r.Producer, Owner: r.Owner,
+		MaxProducers: r.service.Metadata.GetCatalog().Settings.MaxProducersPerGroup,
+		Deadline:     r.arrivalTime + r.Timeout, Completer: (*appendCompleter)(r),
+	}
+	r.getRefusals().describeOrder(r, &proposal)
+	return proposal
+}
+
+// deferOrRefuse refuses the append with err once it has waited for maxDelay.
+func (r *Request) deferOrRefuse(maxDelay time.Duration, err error) attemptOutcome {
+	if r.service.Now()-r.arrivalTime < maxDelay {
+		return appendDeferred
+	}
+	r.refuseForLoad(err)
+	return appendRefused
+}
+
+// refuseForLoad answers an append for which the node lacks a resource.
+func (r *Request) refuseForLoad(err error) {
+	r.service.Counters.RefusalCount++
+	r.sendAnswer(replica.Outcome{Err: err})
+}
+
+// isElectionExpected reports whether a leader is about to be known.
+func (s *Service) isElectionExpected(g *group.Group) bool {
+	if g.GetRole() == raft.Leader {
+		return true
+	}
+	if entry := s.Routes.FindRoute(g.ID); entry != nil && entry.View.Leader != ids.NoNode &&
+		entry.View.Term >= g.GetTerm() &&
+		entry.View.Leader != s.Config.ID && s.Peers.EnsurePeer(entry.View.Leader).Link.IsAlive {
+		return false
+	}
+	return g.GetMembership().HasQuorum(func(member raft.Member) bool {
+		return member.Node == s.Config.ID || s.Peers.EnsurePeer(member.Node).Link.IsAlive
+	})
+}
+
+// appendCompleter is a Request as the receiver of its outcome.
+type appendCompleter Request
+
+func (c *appendCompleter) Complete(outcome replica.Outcome) { (*Request)(c).sendAnswer(outcome) }
+
+// sendAnswer is the last step of every append to a local replica.
+func (r *Request) sendAnswer(outcome replica.Outcome) {
+	state := r.group.GetState()
+	r.service.Admission.ReleaseTicket(r.ticket, r.service.Now()-r.proposeTime, outcome.Err == nil)
+	r.ticket = leadership.Ticket{}
+	if outcome.Err != nil {
+		r.service.recordAppendFailure(r.group, outcome.Err)
+	}
+	switch {
+	case outcome.IsDuplicate:
+		r.service.Counters.DuplicateCount++
+	case outcome.Err == nil:
+		appended := stats.Traffic{RecordCount: r.Batch.GetOffsetCount(), Bytes: int64(len(r.Batch))}
+		getState(r.group).acknowledged.Add(appended)
+		r.service.Counters.ObserveAppend(appended, r.service.Now()-r.arrivalTime)
+		r.service.CatchUp.ObserveCommit(r.service.Now() - r.proposeTime)
+	default:
+		r.getRefusals().recordRefusal(r, outcome)
+	}
+	result := Result{
+		Err: outcome.Err, BaseOffset: outcome.BaseOffset, LogStart: state.LogStart, IsDuplicate: outcome.IsDuplicate,
+	}
+	if errors.Is(outcome.Err, nodeerr.ErrOverloaded) && r.getMaxDelay() == leadership.MaxDelay {
+		// The pause ends before the group's queue does, or the node would idle while its clients wait.
+		queueDelay := r.service.Admission.EstimateDelay(r.group, getState(r.group).heldBytes)
+		pause := max(0, min(queueDelay, r.arrivalTime+leadership.MaxDelay-r.service.Now()))
+		// Connections that resumed together would fill the link with their retries.
+		result.Backoff = pause/2 + r.group.GetJitter(pause/2+1)
+	}
+	r.Done(result)
+}
+
+// ExpireAppends ends the group's proposals that have waited too long.
+func (s *Service) ExpireAppends(g *group.Group) {
+	if g.GetWaiterCount() > 0 && s.IsDue(100*time.Millisecond, uint64(g.ID)) {
+		g.ExpireWaiters(s.Now())
+		// A leader that is cut off will not learn the outcome, and its clients must look elsewhere.
+		if g.LedTerm == 0 && g.GetLeader() == ids.NoNode && !s.isElectionExpected(g) {
+			g.ExpireWaiters(s.Now() + 24*time.Hour)
+		}
+	}
+}

@@ -1,0 +1,34 @@
+// Package backfill connects the replicas to the catch-up engine, and decides which of them bypass the WAL meanwhile.
+package backfill
+
+import (
+	"time"
+
+	"pacelog/internal/node/attachment"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/process"
+)
+
+// Coordinator is the engine's catchup.Host.
+type Coordinator struct {
+	*process.Context
+	Dependencies
+
+	isNetworkSlow bool // round trips take a quarter of the latency target
+}
+
+// Init must precede any other call.
+func (c *Coordinator) Init(context *process.Context, dependencies Dependencies) {
+	c.Context, c.Dependencies = context, dependencies
+}
+
+// groupState is this package's state for one replica.
+type groupState struct {
+	skippedBytes int64 // as counted in the WAL's position
+	urgentUntil  time.Duration
+	engineView   backfillReplica
+}
+
+var groupKey = attachment.Register[groupState](&group.Registry)
+
+func getState(g *group.Group) *groupState { return groupKey.Get(g.Attachments) }

@@ -1,0 +1,85 @@
+package backfill
+
+import (
+	"slices"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/raft"
+	"pacelog/internal/storage/iosched"
+)
+
+// Experiments.AlternateWALBypass bypasses for alternationPeriod at a time, until alternationLength after the start.
+const (
+	alternationPeriod = 1500 * time.Millisecond
+	alternationLength = 30 * time.Second
+)
+
+// tickBypass decides which replicas keep live records out of the WAL, and whether the WAL still limits
+// background writes.
+func (c *Coordinator) tickBypass() {
+	// The bypass ends just before the backfill, so that the last transfers overlap the syncs that it owes.
+	isAllowed := !c.isNetworkSlow && !c.Config.Experiments.DisableWALBypass &&
+		c.CatchUp.GetMovingBytes() > c.Limits.WALTargetBytes/4
+	isForced := c.Config.Experiments.AlternateWALBypass && c.Now()-c.GetStartTime() < alternationLength &&
+		c.Now()%(alternationPeriod*time.Duration(2+c.Config.ID%2)) < alternationPeriod
+	var totalRate, promptRate, blockedPressure float64
+	for _, g := range c.Groups.ListGroups() {
+		c.setWALBypass(g, (isForced || (isAllowed && c.canBypassWAL(g))) && c.Stores.HasOpenStore(g) &&
+			g.GetRole() != raft.Leader && c.Disk.GetStoreError() == nil)
+		if g.Config != nil && g.Config.Compact && g.HasGapBelow(g.GetState().CompactionPoint) {
+			blockedPressure = max(blockedPressure, c.Compactor.GetCompactionPressure(g))
+		}
+		totalRate += g.ByteRate.PerSecond
+		if g.IsVoter() && !g.IsBypassingWAL() {
+			promptRate += g.ByteRate.PerSecond
+		}
+	}
+	isNeeded := !c.CatchUp.IsReceiving() || slices.ContainsFunc(c.Groups.ListGroups(), c.isNeededForQuorum)
+	if isNeeded {
+		blockedPressure = 0
+	}
+	// Live records alone can fill a slow disk, and would pile up behind gaps that are never filled.
+	c.Scheduler.SetPressure(iosched.BackfillWrite, blockedPressure)
+	isRedundant := !c.isNetworkSlow && !isNeeded
+	c.Scheduler.SetRedundant(isRedundant)
+	// Late commits are common on a jittery network, where the link most needs this allowance.
+	c.CatchUp.SetRedundant(isAllowed && !slices.ContainsFunc(c.Groups.ListGroups(), c.IsPartOfEveryQuorum))
+	// Other nodes may be redundant because of the replicas that are in step here, so those must be idle.
+	c.Scheduler.SetWALIgnored(isRedundant && isAllowed && promptRate <= totalRate/100)
+}
+
+// canBypassWAL never takes a replica out of step, because others may count on it. A voter goes on after its
+// own gap is filled, while a learner must become complete to be promoted.
+func (c *Coordinator) canBypassWAL(g *group.Group) bool {
+	return g.ID != ids.MetadataGroup && !c.IsPartOfEveryQuorum(g) &&
+		(len(g.GetGaps()) > 0 || (g.IsBypassingWAL() && g.IsVoter()))
+}
+
+func (c *Coordinator) setWALBypass(g *group.Group, isEnabled bool) {
+	state := getState(g)
+	isChanged := isEnabled != g.IsBypassingWAL()
+	if isChanged {
+		g.SetWALBypass(isEnabled)
+	}
+	if !isEnabled && g.HasSkippedBatches() && (isChanged || len(g.GetGaps()) == 0) {
+		c.Flusher.SyncEverything(g)
+	}
+	skippedBytes := g.GetSkippedBytes()
+	c.WAL.AddSkippedBytes(skippedBytes - state.skippedBytes)
+	state.skippedBytes = skippedBytes
+}
+
+// isNeededForQuorum reports whether commits may have to wait for this replica's WAL.
+func (c *Coordinator) isNeededForQuorum(g *group.Group) bool {
+	return c.IsPartOfEveryQuorum(g) || g.IsCommitWaiting()
+}
+
+// IsPartOfEveryQuorum reports that the replica leads, or that too few others are in step.
+func (c *Coordinator) IsPartOfEveryQuorum(g *group.Group) bool {
+	if g.ID == ids.MetadataGroup {
+		return false // off the data path
+	}
+	return g.GetRole() == raft.Leader || g.Placement == nil || c.countOthersInStep(g) <= len(g.Placement.Voters)/2
+}

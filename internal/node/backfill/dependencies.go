@@ -1,0 +1,107 @@
+package backfill
+
+import (
+	"time"
+
+	"pacelog/internal/catchup"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/peers"
+	"pacelog/internal/node/routing"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/transport"
+)
+
+// Dependencies is everything outside this package that it may call.
+type Dependencies struct {
+	CatchUp   CatchUp
+	Scheduler Scheduler
+	WAL       WAL
+	Disk      Disk
+	Peers     Peers
+	Groups    Groups
+	Routes    Routes
+	Rollback  Rollback
+	Stores    Stores
+	Flusher   Flusher
+	Compactor Compactor
+	Metadata  Metadata
+}
+
+// CatchUp is implemented by catchup.Engine.
+type CatchUp interface {
+	AddGroup(group ids.Group)
+	GetBaseRoundTrip() time.Duration
+	GetMovingBytes() int64
+	GetProgress(group ids.Group) *catchup.Progress
+	HandleTick()
+	IsReceiving() bool
+	SetRedundant(isRedundant bool)
+}
+
+// Scheduler is implemented by iosched.Scheduler.
+type Scheduler interface {
+	SetLatencyTarget(target time.Duration)
+	SetPressure(class iosched.Class, pressure float64)
+	SetRedundant(isRedundant bool)
+	SetWALIgnored(isIgnored bool)
+}
+
+// WAL is implemented by walwriter.Writer.
+type WAL interface {
+	AddSkippedBytes(byteCount int64)
+}
+
+// Disk is implemented by diskspace.Monitor.
+type Disk interface {
+	GetStoreError() error
+	HasBackfillSpace(isSnapshot bool) bool
+}
+
+// Peers is implemented by peers.Table.
+type Peers interface {
+	EnsurePeer(id ids.Node) *peers.Peer
+	SendFrame(to ids.Node, lane transport.Lane, parts ...[]byte) bool
+}
+
+// Groups is implemented by group.Table.
+type Groups interface {
+	FindGroup(id ids.Group) *group.Group
+	ListGroups() []*group.Group
+}
+
+// Routes is implemented by routing.Table.
+type Routes interface {
+	FindRoute(id ids.Group) *routing.Route
+}
+
+// Rollback is implemented by rollback.Detector.
+type Rollback interface {
+	IsVerified(g *group.Group) bool
+}
+
+// Stores is implemented by stores.Manager.
+type Stores interface {
+	AcquireStore(g *group.Group) *segment.Store
+	HasOpenStore(g *group.Group) bool
+	ReleaseStore(g *group.Group)
+}
+
+// Flusher is implemented by flush.Flusher.
+type Flusher interface {
+	FlushEverything(g *group.Group)
+	SyncEverything(g *group.Group)
+}
+
+// Compactor is implemented by compactor.Runner.
+type Compactor interface {
+	GetCompactionPressure(g *group.Group) float64
+	MustPauseBackfill(g *group.Group) bool
+}
+
+// Metadata is implemented by metadata.Service.
+type Metadata interface {
+	GetCatalog() *controller.Catalog
+}

@@ -1,0 +1,27 @@
+// Package batching decides when a node sends its frames and starts a WAL write.
+package batching
+
+import (
+	"time"
+
+	"pacelog/internal/node/process"
+)
+
+// Pacer makes a busy node work in cycles.
+type Pacer struct {
+	*process.Context
+	Dependencies
+
+	isBusy       bool
+	messageCount int // received since the last tick
+	// cycleStart is the last output at which a WAL write could start, and outputTime the last of any kind.
+	cycleStart    time.Duration
+	outputTime    time.Duration
+	inputTime     time.Duration // the end of the last Loop.DeferInput
+	batchDeadline time.Duration
+}
+
+// Init must precede any other call.
+func (b *Pacer) Init(context *process.Context, dependencies Dependencies) {
+	b.Context, b.Dependencies = context, dependencies
+}

@@ -1,0 +1,38 @@
+// Package compactor runs key compaction toward each group's committed target, and bounds the uncompacted log.
+package compactor
+
+import (
+	"time"
+
+	"pacelog/internal/node/attachment"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/process"
+	"pacelog/internal/storage/compaction"
+)
+
+// Runner selects and runs the passes of all replicas.
+type Runner struct {
+	*process.Context
+	Dependencies
+
+	compactionCount int
+	maxDebt         float64 // of compaction, among the replicas
+}
+
+// Init must precede any other call.
+func (c *Runner) Init(context *process.Context, dependencies Dependencies) {
+	c.Context, c.Dependencies = context, dependencies
+}
+
+// groupState is this package's state for one replica.
+type groupState struct {
+	isCompacting   bool
+	passRawBytes   int64         // an estimate of what the running pass has read
+	compactionTime time.Duration // of the last attempt
+	// earlierTarget is a committed target that a gap has kept the store from reaching.
+	earlierTarget compaction.Target
+}
+
+var groupKey = attachment.Register[groupState](&group.Registry)
+
+func getState(g *group.Group) *groupState { return groupKey.Get(g.Attachments) }

@@ -1,0 +1,103 @@
+package compactor
+
+import (
+	"pacelog/internal/node/group"
+	"pacelog/internal/storage/compaction"
+)
+
+const (
+	minCompactionBytes = 256 << 10
+	// A pass covers at most the largest of the allowance, passSeconds of the group's appends, and
+	// passSnapshotFactor times the snapshot, which each pass may have to rewrite.
+	passSeconds        = 5
+	passSnapshotFactor = 16
+	// At urgentDebt, the I/O scheduler guarantees compaction the rate of the WAL.
+	urgentDebt = 0.5
+	// overloadPressure is between the backlogs that admission holds in a flood and in a common overload.
+	overloadPressure  = 0.4
+	overloadStepCount = 2
+)
+
+// GetCompactionSlack returns by how much the uncompacted log exceeds retainBytes before a pass starts.
+func GetCompactionSlack(retainBytes int64) int64 { return max(retainBytes/5, minCompactionBytes) }
+
+// GetMaxExcessBytes returns by how much it may exceed retainBytes before the leader refuses appends.
+func (c *Runner) GetMaxExcessBytes(g *group.Group, retainBytes int64) int64 {
+	return retainBytes/4 + c.Limits.CompactionAllowanceBytes
+}
+
+// getMaxPassBytes keeps passes short. Only its end shortens the log, so a pass that is larger than the room below
+// the bound must outrun the appends, and their rate alternates between a high and a low one.
+func (c *Runner) getMaxPassBytes(g *group.Group) int64 {
+	snapshotBytes := g.GetCoverage().RawBytes - g.GetCoverage().UncompactedBytes
+	return max(c.Limits.CompactionAllowanceBytes, passSeconds*int64(g.ByteRate.PerSecond),
+		passSnapshotFactor*snapshotBytes)
+}
+
+// GetBytesAfterPass returns what the next pass leaves uncompacted. That is always within the bound.
+func (c *Runner) GetBytesAfterPass(g *group.Group, retainBytes int64) int64 {
+	excess := min(g.GetCoverage().UncompactedBytes-retainBytes, c.GetMaxExcessBytes(g, retainBytes))
+	return retainBytes + max(0, excess-c.getMaxPassBytes(g))
+}
+
+// GetCompactionDebt is 0 for the uncompacted log that a prompt pass leaves, and 1 at the leader's bound.
+func (c *Runner) GetCompactionDebt(g *group.Group) float64 { return c.getDebtAfterReading(g, 0) }
+
+// getDebtAfterReading credits a short pass with the rawBytes that it has read, so that it runs at a steady rate.
+func (c *Runner) getDebtAfterReading(g *group.Group, rawBytes int64) float64 {
+	if g.Config == nil || !g.Config.Compact || len(g.GetGaps()) > 0 {
+		return 0
+	}
+	retainBytes := g.Config.CompactionRetainBytes
+	excess := g.GetCoverage().UncompactedBytes - retainBytes
+	if excess <= 0 {
+		return 0
+	}
+	usualExcess := max(0, GetCompactionSlack(retainBytes)-c.getMaxPassBytes(g))
+	excess -= min(rawBytes, usualExcess, c.getMaxPassBytes(g))
+	return max(0, min(1, float64(excess-usualExcess)/float64(c.GetMaxExcessBytes(g, retainBytes)-usualExcess)))
+}
+
+// getCompactionStepCount lets compaction reach its guaranteed rate in an overload, where each of its jobs waits
+// in a long disk queue.
+func (c *Runner) getCompactionStepCount() int {
+	if c.maxDebt > urgentDebt && c.Health.GetHealth().Pressure > overloadPressure {
+		return overloadStepCount
+	}
+	return 1
+}
+
+// isOverFollowerBound reports that a follower is behind the committed compaction point, with more than three times
+// the retained size plus twice the allowance. A catch-up stays below that: it adds the leader's log to an old one.
+// A full disk has its own rules, under which the records in flight must arrive.
+func (c *Runner) isOverFollowerBound(g *group.Group) bool {
+	return c.ExceedsCatchUpBound(g) && g.LedTerm == 0 && !c.Disk.IsFull() &&
+		compaction.IsNeeded(g.GetCoverage(), c.getCompactionTarget(g))
+}
+
+func (c *Runner) ExceedsCatchUpBound(g *group.Group) bool {
+	return g.Config != nil && g.Config.Compact &&
+		(g.GetCoverage().UncompactedBytes-2*c.Limits.CompactionAllowanceBytes)/3 > g.Config.CompactionRetainBytes
+}
+
+// IsAtLeaderBound reports that appends must wait for compaction. A leader with a gap cannot compact, and may
+// still be catching up, so it has a follower's bound.
+func (c *Runner) IsAtLeaderBound(g *group.Group) bool {
+	if len(g.GetGaps()) > 0 {
+		return c.ExceedsCatchUpBound(g)
+	}
+	return c.GetCompactionDebt(g) >= 1
+}
+
+func (c *Runner) isCompactionBlocked(g *group.Group) bool {
+	return g.HasGapBelow(c.getCompactionTarget(g).CompactionPoint)
+}
+
+// MustDropRecords never makes commits wait for a gap, which may have no source.
+func (c *Runner) MustDropRecords(g *group.Group) bool {
+	return c.isOverFollowerBound(g) && (!c.isCompactionBlocked(g) || !c.Backfill.IsPartOfEveryQuorum(g))
+}
+
+func (c *Runner) MustPauseBackfill(g *group.Group) bool {
+	return c.isOverFollowerBound(g) && !c.isCompactionBlocked(g)
+}

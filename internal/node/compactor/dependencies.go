@@ -1,0 +1,53 @@
+package compactor
+
+import (
+	"pacelog/internal/leadership"
+	"pacelog/internal/node/group"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+)
+
+// Dependencies is everything outside this package that it may call.
+type Dependencies struct {
+	Scheduler Scheduler
+	Disk      Disk
+	Stores    Stores
+	Flusher   Flusher
+	Backfill  Backfill
+	Health    Health
+}
+
+// Scheduler is implemented by iosched.Scheduler.
+type Scheduler interface {
+	SetPressure(class iosched.Class, pressure float64)
+}
+
+// Disk is implemented by diskspace.Monitor.
+type Disk interface {
+	IsFull() bool
+}
+
+// Stores is implemented by stores.Manager.
+type Stores interface {
+	GetStore(g *group.Group) *segment.Store
+	HasOpenStore(g *group.Group) bool
+	PauseForDeletion(g *group.Group, byteCount int64, resume func())
+	RunStoreJob(g *group.Group, class iosched.Class, estimatedBytes int, run func(*segment.Store) (vfs.Usage, error),
+		done func(error))
+}
+
+// Flusher is implemented by flush.Flusher.
+type Flusher interface {
+	SyncEverything(g *group.Group)
+}
+
+// Backfill is implemented by backfill.Coordinator.
+type Backfill interface {
+	IsPartOfEveryQuorum(g *group.Group) bool
+}
+
+// Health is implemented by health.Monitor.
+type Health interface {
+	GetHealth() leadership.Health
+}

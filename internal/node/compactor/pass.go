@@ -1,0 +1,140 @@
+package compactor
+
+import (
+	"cmp"
+	"time"
+
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/stores"
+	"pacelog/internal/storage/compaction"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+)
+
+// MaxCompactionCount bounds the passes that run at once.
+const MaxCompactionCount = 2
+
+// Survey is the result of SurveyCompaction for all replicas in one tick.
+type Survey struct {
+	next    *group.Group
+	maxDebt float64
+}
+
+// SurveyCompaction adds a replica to survey.
+func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
+	state := getState(g)
+	if g.Config == nil || !g.Config.Compact || !c.Stores.HasOpenStore(g) {
+		return
+	}
+	survey.maxDebt = max(survey.maxDebt, c.getDebtAfterReading(g, state.passRawBytes))
+	isReady := c.prepareCompaction(g)
+	if isReady && (survey.next == nil || c.isCompactedBefore(g, survey.next)) {
+		survey.next = g
+	}
+	if len(g.GetGaps()) > 0 && (isReady || state.isCompacting) {
+		survey.maxDebt = max(survey.maxDebt, c.GetCompactionPressure(g))
+	}
+}
+
+// StartNextCompaction starts the pass that survey has selected, if fewer than MaxCompactionCount run.
+func (c *Runner) StartNextCompaction(survey *Survey) {
+	c.maxDebt = survey.maxDebt
+	c.Scheduler.SetPressure(iosched.Compaction, survey.maxDebt)
+	if survey.next != nil && c.compactionCount < MaxCompactionCount {
+		c.startCompaction(survey.next)
+	}
+}
+
+// getCompactionTarget returns the committed target, or an earlier one while a gap lies below that. A slow
+// follower may always have such a gap, but it fills those below any fixed point.
+func (c *Runner) getCompactionTarget(g *group.Group) compaction.Target {
+	state := getState(g)
+	committed := g.GetState()
+	state.earlierTarget.LogStart = committed.LogStart
+	if !g.HasGapBelow(committed.CompactionPoint) || !compaction.IsNeeded(g.GetCoverage(), state.earlierTarget) {
+		state.earlierTarget.CompactionPoint, state.earlierTarget.PurgePoint = committed.CompactionPoint, committed.PurgePoint
+	}
+	return state.earlierTarget
+}
+
+// GetCompactionPressure is 0 up to twice the retained size, and 1 at three times. From there on, compaction
+// and the backfill that it waits for compete with live records.
+func (c *Runner) GetCompactionPressure(g *group.Group) float64 {
+	return max(float64(g.GetCoverage().UncompactedBytes)/float64(g.Config.CompactionRetainBytes+minCompactionBytes)-2,
+		0)
+}
+
+// isCompactedBefore lets replicas take turns, unless one is far behind: on a slow disk a round takes minutes.
+func (c *Runner) isCompactedBefore(g *group.Group, other *group.Group) bool {
+	return cmp.Or(cmp.Compare(c.GetCompactionPressure(other), c.GetCompactionPressure(g)),
+		cmp.Compare(max(c.GetCompactionDebt(other), urgentDebt), max(c.GetCompactionDebt(g), urgentDebt)),
+		cmp.Compare(getState(g).compactionTime, getState(other).compactionTime)) < 0
+}
+
+// prepareCompaction reports whether a pass can start toward the committed target, and starts the sync that it
+// needs first. A replica never compacts past its first gap.
+func (c *Runner) prepareCompaction(g *group.Group) bool {
+	state := getState(g)
+	target := c.getCompactionTarget(g)
+	if state.isCompacting || c.Now() < state.compactionTime || target.CompactionPoint <= target.LogStart ||
+		!compaction.IsNeeded(g.GetCoverage(), target) {
+		return false
+	}
+	if g.HasGapBelow(target.CompactionPoint) {
+		return false
+	}
+	if g.GetDurableEnd() < target.CompactionPoint {
+		c.Flusher.SyncEverything(g)
+		return false
+	}
+	return true
+}
+
+func (c *Runner) startCompaction(g *group.Group) {
+	state := getState(g)
+	state.isCompacting = true
+	c.compactionCount++
+	job := compaction.NewJob(c.Stores.GetStore(g), c.getCompactionTarget(g), c.Limits.CompactionBytes)
+	isDone := false
+	var obsoleteBytes int64 // replaced, and not yet deleted
+	var runStep func()
+	runStep = func() {
+		isAbandoned, storedBytes := g.IsClosed, g.GetCoverage().StoredBytes
+		stepCount := c.getCompactionStepCount()
+		var total vfs.Usage
+		c.Stores.RunStoreJob(g, iosched.Compaction, stepCount*stores.StepBytes,
+			func(*segment.Store) (_ vfs.Usage, err error) {
+				for isDone = isAbandoned; !isDone && err == nil && stepCount > 0; stepCount-- {
+					var usage vfs.Usage
+					isDone, usage, err = job.Step()
+					total.Add(usage)
+					if usage.SyncCount > 0 {
+						break // a deletion may follow
+					}
+				}
+				if isDone || err != nil {
+					job.Close()
+				}
+				return total, err
+			}, func(err error) {
+				if !isDone && err == nil {
+					state.passRawBytes += int64(float64(total.ReadBytes) * float64(g.GetCoverage().RawBytes) /
+						float64(max(g.GetCoverage().StoredBytes, 1)))
+					obsoleteBytes += max(storedBytes-g.GetCoverage().StoredBytes, 0)
+					deletedBytes := min(obsoleteBytes, stores.DeletedFileBytes) // by the next step
+					obsoleteBytes -= deletedBytes
+					c.Stores.PauseForDeletion(g, deletedBytes, runStep)
+					return
+				}
+				c.compactionCount--
+				g.TrimRecent(g.GetCoverage().CompactedThrough) // memory is never compacted
+				state.isCompacting, state.passRawBytes, state.compactionTime = false, 0, c.Now()
+				if err != nil {
+					c.Logger.Warn("compaction failed; retrying", "group", g.ID, "error", err)
+					state.compactionTime += 5 * time.Second
+				}
+			})
+	}
+	runStep()
+}

@@ -1,0 +1,183 @@
+package node
+
+import (
+	"pacelog/internal/catchup"
+	"pacelog/internal/node/access"
+	"pacelog/internal/node/admission"
+	"pacelog/internal/node/appends"
+	"pacelog/internal/node/backfill"
+	"pacelog/internal/node/batching"
+	"pacelog/internal/node/compactor"
+	"pacelog/internal/node/datadir"
+	"pacelog/internal/node/diskspace"
+	"pacelog/internal/node/flush"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/health"
+	"pacelog/internal/node/indirect"
+	"pacelog/internal/node/leaders"
+	"pacelog/internal/node/metadata"
+	"pacelog/internal/node/peers"
+	"pacelog/internal/node/process"
+	"pacelog/internal/node/producers"
+	"pacelog/internal/node/reads"
+	"pacelog/internal/node/recovery"
+	"pacelog/internal/node/replicas"
+	"pacelog/internal/node/retention"
+	"pacelog/internal/node/rollback"
+	"pacelog/internal/node/rounds"
+	"pacelog/internal/node/routing"
+	"pacelog/internal/node/rpc"
+	"pacelog/internal/node/scrub"
+	"pacelog/internal/node/status"
+	"pacelog/internal/node/stores"
+	"pacelog/internal/node/walwriter"
+	"pacelog/internal/storage/iosched"
+)
+
+// components are the parts of a node, in the order in which their packages may import each other.
+type components struct {
+	process   *process.Context
+	scheduler *iosched.Scheduler
+	catchUp   *catchup.Engine
+
+	directory datadir.Directory
+	wal       walwriter.Writer
+	disk      diskspace.Monitor
+	peers     peers.Table
+	calls     rpc.Endpoint
+	rounds    rounds.Tracker
+	batching  batching.Pacer
+	groups    group.Table
+	routes    routing.Table
+	indirect  indirect.Router
+	rollback  rollback.Detector
+	stores    stores.Manager
+	flusher   flush.Flusher
+	compactor compactor.Runner
+	scrubber  scrub.Scrubber
+	backfill  backfill.Coordinator
+	producers producers.Manager
+	health    health.Monitor
+	access    access.Verifier
+	admission admission.Controller
+	appends   appends.Service
+	reads     reads.Service
+	retention retention.Planner
+	leaders   leaders.Supervisor
+	metadata  metadata.Service
+	replicas  replicas.Driver
+	status    status.Reporter
+	recovery  recovery.Service
+}
+
+// connectComponents gives each component its dependencies. No Init calls another component.
+func (n *Node) connectComponents(config Config, environment Environment) {
+	n.events = events{n}
+	n.process = process.NewContext(config, environment.Loop, environment.Random, environment.Logger)
+	n.scheduler = iosched.New(environment.Loop)
+	n.catchUp = catchup.NewEngine(environment.Loop, &n.backfill, n.scheduler, environment.Logger,
+		config.Experiments.CatchUp)
+
+	n.producers.Init(n.process, producers.Dependencies{
+		FS: environment.FS, Scheduler: n.scheduler, Directory: &n.directory, WAL: &n.wal, Disk: &n.disk,
+		Peers: &n.peers, Calls: &n.calls, Groups: &n.groups, Rollback: &n.rollback, Stores: &n.stores,
+		Metadata: &n.metadata,
+	})
+	n.rounds.Init(n.process, rounds.Dependencies{Directory: &n.directory, Peers: &n.peers})
+	n.calls.Init(n.process, rpc.Dependencies{Peers: &n.peers})
+	n.directory.Init(n.process, datadir.Dependencies{FS: environment.FS, Events: n.events})
+	n.wal.Init(n.process, walwriter.Dependencies{CatchUp: n.catchUp, Scheduler: n.scheduler, Events: n.events})
+	n.disk.Init(n.process, diskspace.Dependencies{FS: environment.FS, WAL: &n.wal})
+	n.peers.Init(n.process, peers.Dependencies{
+		CatchUp: n.catchUp, Network: environment.Network, Directory: &n.directory, WAL: &n.wal, Disk: &n.disk,
+		Rollback: &n.rollback, Producers: &n.producers, Health: &n.health, Metadata: &n.metadata, Events: n.events,
+	})
+	n.batching.Init(n.process, batching.Dependencies{WAL: &n.wal, Peers: &n.peers})
+	n.groups.Init(n.process, group.Dependencies{
+		WAL: &n.wal, Peers: &n.peers, Rounds: &n.rounds, Producers: &n.producers, Health: &n.health,
+		Metadata: &n.metadata,
+	})
+	n.routes.Init(n.process, routing.Dependencies{
+		Directory: &n.directory, Peers: &n.peers, Groups: &n.groups, Metadata: &n.metadata, Events: n.events,
+	})
+	n.indirect.Init(n.process, indirect.Dependencies{
+		Directory: &n.directory, Peers: &n.peers, Calls: &n.calls, Groups: &n.groups, Routes: &n.routes,
+		Metadata: &n.metadata,
+	})
+	n.rollback.Init(n.process, rollback.Dependencies{
+		FS: environment.FS, Directory: &n.directory, WAL: &n.wal, Peers: &n.peers, Calls: &n.calls, Groups: &n.groups,
+		Routes: &n.routes, Metadata: &n.metadata,
+	})
+	n.stores.Init(n.process, stores.Dependencies{
+		FS: environment.FS, Scheduler: n.scheduler, Directory: &n.directory, WAL: &n.wal, Disk: &n.disk,
+		Events: n.events,
+	})
+	n.flusher.Init(n.process, flush.Dependencies{
+		Scheduler: n.scheduler, WAL: &n.wal, Disk: &n.disk, Stores: &n.stores, Health: &n.health,
+	})
+	n.compactor.Init(n.process, compactor.Dependencies{
+		Scheduler: n.scheduler, Disk: &n.disk, Stores: &n.stores, Flusher: &n.flusher, Backfill: &n.backfill,
+		Health: &n.health,
+	})
+	n.scrubber.Init(n.process, scrub.Dependencies{
+		CatchUp: n.catchUp, FS: environment.FS, Directory: &n.directory, Disk: &n.disk, Groups: &n.groups,
+		Stores: &n.stores,
+	})
+	n.backfill.Init(n.process, backfill.Dependencies{
+		CatchUp: n.catchUp, Scheduler: n.scheduler, WAL: &n.wal, Disk: &n.disk, Peers: &n.peers, Groups: &n.groups,
+		Routes: &n.routes, Rollback: &n.rollback, Stores: &n.stores, Flusher: &n.flusher, Compactor: &n.compactor,
+		Metadata: &n.metadata,
+	})
+	n.health.Init(n.process, health.Dependencies{
+		Scheduler: n.scheduler, Directory: &n.directory, WAL: &n.wal, Disk: &n.disk, Peers: &n.peers,
+		Groups: &n.groups, Flusher: &n.flusher, Admission: &n.admission, Metadata: &n.metadata,
+	})
+	n.access.Init(n.process, access.Dependencies{
+		Peers: &n.peers, Rounds: &n.rounds, Groups: &n.groups, Routes: &n.routes, Rollback: &n.rollback,
+		Metadata: &n.metadata,
+	})
+	n.admission.Init(n.process, admission.Dependencies{
+		WAL: &n.wal, Disk: &n.disk, Peers: &n.peers, Flusher: &n.flusher, Compactor: &n.compactor, Health: &n.health,
+	})
+	n.appends.Init(n.process, appends.Dependencies{
+		CatchUp: n.catchUp, Directory: &n.directory, WAL: &n.wal, Peers: &n.peers, Groups: &n.groups,
+		Routes: &n.routes, Compactor: &n.compactor, Backfill: &n.backfill, Health: &n.health, Admission: &n.admission,
+		Metadata: &n.metadata,
+	})
+	n.reads.Init(n.process, reads.Dependencies{
+		CatchUp: n.catchUp, Groups: &n.groups, Stores: &n.stores, Flusher: &n.flusher, Backfill: &n.backfill,
+		Access: &n.access,
+	})
+	n.retention.Init(n.process, retention.Dependencies{
+		Peers: &n.peers, Routes: &n.routes, Stores: &n.stores, Compactor: &n.compactor, Producers: &n.producers,
+		Access: &n.access, Metadata: &n.metadata,
+	})
+	n.leaders.Init(n.process, leaders.Dependencies{
+		Directory: &n.directory, Peers: &n.peers, Groups: &n.groups, Routes: &n.routes, Health: &n.health,
+		Access: &n.access, Admission: &n.admission, Appends: &n.appends, Metadata: &n.metadata,
+	})
+	n.metadata.Init(n.process, metadata.Dependencies{
+		Network: environment.Network, Directory: &n.directory, WAL: &n.wal, Peers: &n.peers, Calls: &n.calls,
+		Groups: &n.groups, Routes: &n.routes, Indirect: &n.indirect, Producers: &n.producers, Access: &n.access,
+		Appends: &n.appends, Reads: &n.reads, Replicas: &n.replicas, Events: n.events,
+	})
+	n.replicas.Init(n.process, replicas.Dependencies{
+		CatchUp: n.catchUp, FS: environment.FS, Scheduler: n.scheduler, Directory: &n.directory, WAL: &n.wal,
+		Disk: &n.disk, Peers: &n.peers, Batching: &n.batching, Groups: &n.groups, Routes: &n.routes,
+		Rollback: &n.rollback, Stores: &n.stores, Flusher: &n.flusher, Compactor: &n.compactor, Health: &n.health,
+		Access: &n.access, Admission: &n.admission, Appends: &n.appends, Reads: &n.reads, Retention: &n.retention,
+		Leaders: &n.leaders, Metadata: &n.metadata,
+	})
+	n.status.Init(n.process, status.Dependencies{
+		CatchUp: n.catchUp, Network: environment.Network, Scheduler: n.scheduler, Directory: &n.directory,
+		WAL: &n.wal, Disk: &n.disk, Peers: &n.peers, Groups: &n.groups, Routes: &n.routes, Indirect: &n.indirect,
+		Rollback: &n.rollback, Stores: &n.stores, Backfill: &n.backfill, Producers: &n.producers, Health: &n.health,
+		Admission: &n.admission, Appends: &n.appends, Leaders: &n.leaders, Metadata: &n.metadata,
+		Replicas: &n.replicas,
+	})
+	n.recovery.Init(n.process, recovery.Dependencies{
+		FS: environment.FS, Directory: &n.directory, WAL: &n.wal, Calls: &n.calls, Groups: &n.groups,
+		Routes: &n.routes, Rollback: &n.rollback, Stores: &n.stores, Producers: &n.producers, Access: &n.access,
+		Metadata: &n.metadata, Replicas: &n.replicas, Status: &n.status,
+	})
+}

@@ -1,0 +1,32 @@
+// Package datadir owns the layout of the data directory, the identity file and the history of boots.
+package datadir
+
+import (
+	"sync/atomic"
+
+	"pacelog/internal/node/process"
+)
+
+// Directory is one node's data directory.
+type Directory struct {
+	*process.Context
+	Dependencies
+
+	// Shared with other goroutines.
+	cluster atomic.Uint64
+
+	// Everything below belongs to the loop.
+	clusterVersion  atomic.Int64
+	identity        Identity
+	identityUpdates []identityUpdate // the first is being written
+	boots           []Boot
+}
+
+// Init must precede any other call.
+func (d *Directory) Init(context *process.Context, dependencies Dependencies) {
+	d.Context, d.Dependencies = context, dependencies
+}
+
+func (d *Directory) GetBoots() []Boot { return d.boots }
+
+func (d *Directory) GetIdentity() Identity { return d.identity }

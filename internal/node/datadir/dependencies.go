@@ -1,0 +1,17 @@
+package datadir
+
+import (
+	"pacelog/internal/storage/vfs"
+)
+
+// Dependencies is everything outside this package that it may call.
+type Dependencies struct {
+	FS     vfs.FS
+	Events Events
+}
+
+// Events is implemented by the node, which passes each event to the components that act on it.
+type Events interface {
+	FinishStop()
+	HandleIdentityChange()
+}

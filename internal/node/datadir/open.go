@@ -1,0 +1,119 @@
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/storage/vfs"
+	"pacelog/internal/storage/wal"
+	"pacelog/internal/version"
+)
+
+// loadIdentity returns the stored identity. If there is none that can be trusted, ResetCause says why.
+func (d *Directory) loadIdentity() (Identity, error) {
+	stored, err := d.ReadIdentity(d.Config.DataDirectory)
+	if !IsMissingOrDamaged(err) {
+		return stored, err
+	}
+	directories, err := d.ListIncarnationDirectories()
+	for _, directory := range directories {
+		if copied, err := d.ReadIdentity(directory); errors.Is(err, vfs.ErrNewerFormat) {
+			return copied, err
+		} else if err == nil && copied.Cluster != 0 {
+			copied.ResetCause = "the identity file is missing or damaged"
+			return copied, nil
+		}
+	}
+	return Identity{Node: d.Config.ID}, err
+}
+
+// RecoverDataDirectory loads the identity and calls ReplayWAL. Without an identity, or after vfs.ErrDamaged from
+// ReplayWAL, it first creates a new incarnation, in whose directory it calls createMarker.
+func (d *Directory) RecoverDataDirectory(createMarker func(directory string) error, replayWAL func() error) error {
+	var err error
+	if d.identity, err = d.loadIdentity(); err != nil {
+		return fmt.Errorf("read data directory %s: %w", d.Config.DataDirectory, err)
+	}
+	if d.identity.Node != d.Config.ID {
+		return fmt.Errorf("data directory %s belongs to node %d, not node %d",
+			d.Config.DataDirectory, d.identity.Node, d.Config.ID)
+	}
+	if d.Config.Cluster != 0 && d.identity.Cluster != 0 && d.identity.Cluster != d.Config.Cluster {
+		return fmt.Errorf("data directory %s belongs to cluster %016x, not to cluster-id %016x",
+			d.Config.DataDirectory, uint64(d.identity.Cluster), uint64(d.Config.Cluster))
+	}
+	if d.identity.Incarnation != 0 && d.identity.ResetCause == "" {
+		// The previous process may have replaced the identity file, and ended before it synced the directory.
+		if err := d.FS.SyncDirectory(d.Config.DataDirectory); err != nil {
+			return fmt.Errorf("sync data directory %s: %w", d.Config.DataDirectory, err)
+		}
+		if err = replayWAL(); !errors.Is(err, vfs.ErrDamaged) {
+			return err
+		}
+		d.identity.ResetCause = err.Error()
+	}
+	if d.identity.ResetCause != "" {
+		d.Logger.Warn("quarantining this node's data; its replicas will be rebuilt from their groups",
+			"cause", d.identity.ResetCause)
+	}
+	d.identity.Incarnation, d.identity.ResetCause = ids.Incarnation(d.Random.Uint64()|1), ""
+	d.identity.Format = max(d.identity.Format, version.OldestCluster)
+	if err := d.createIncarnation(createMarker); err != nil {
+		return fmt.Errorf("initialize data directory %s: %w", d.Config.DataDirectory, err)
+	}
+	return replayWAL()
+}
+
+// UpgradeFormat makes older builds refuse the directory, before the WAL gets a record that they cannot replay.
+func (d *Directory) UpgradeFormat() error {
+	if d.identity.Format >= version.OldestCluster {
+		return nil
+	}
+	d.identity.Format = version.OldestCluster
+	if err := d.writeIdentity(d.identity); err != nil {
+		return fmt.Errorf("upgrade data directory %s to format %d: %w", d.Config.DataDirectory, d.identity.Format, err)
+	}
+	return nil
+}
+
+// removeUnfinishedIncarnations deletes what failed or interrupted calls of createIncarnation left. Each holds a
+// preallocated WAL, so a node that restarts on a nearly full disk would otherwise fill it for good.
+func (d *Directory) removeUnfinishedIncarnations() error {
+	directories, err := d.ListIncarnationDirectories()
+	for _, directory := range directories {
+		_, identityErr := d.ReadIdentity(directory)
+		stores, storesErr := d.FS.List(path.Join(directory, StoresName))
+		isUnfinished := errors.Is(identityErr, fs.ErrNotExist) && len(stores) == 0 &&
+			(storesErr == nil || errors.Is(storesErr, fs.ErrNotExist))
+		for isGone := !isUnfinished; !isGone && err == nil; {
+			isGone, err = vfs.RemoveOneFile(d.FS, directory)
+		}
+	}
+	return err
+}
+
+func (d *Directory) createIncarnation(createMarker func(directory string) error) error {
+	if err := d.removeUnfinishedIncarnations(); err != nil {
+		return err
+	}
+	directory := d.GetIncarnationDirectory(d.identity.Incarnation)
+	for _, created := range []string{directory, path.Join(directory, StoresName)} {
+		if err := errors.Join(d.FS.MakeDirectory(created), d.FS.SyncDirectory(path.Dir(created))); err != nil {
+			return err
+		}
+	}
+	if err := wal.Create(d.FS, path.Join(directory, WALDirectoryName), d.Limits.WALGeometry); err != nil {
+		// Otherwise each attempt on a nearly full disk would keep the space that the next one needs.
+		for isGone, removeErr := false, error(nil); !isGone && removeErr == nil; {
+			isGone, removeErr = vfs.RemoveOneFile(d.FS, directory)
+		}
+		return err
+	}
+	if err := createMarker(directory); err != nil {
+		return err
+	}
+	return d.writeIdentity(d.identity)
+}

@@ -1,0 +1,67 @@
+package diskspace
+
+import (
+	"errors"
+	"syscall"
+	"time"
+
+	"pacelog/internal/ids"
+)
+
+const (
+	// A disk is full when less than a twentieth of it, at most maxReserveBytes, is free. The reserve takes
+	// the appends in flight and the compactions and deletions that free space.
+	maxReserveBytes   = 1 << 30
+	spacePollInterval = 250 * time.Millisecond
+	// storeErrorMemory is how long a failed segment write keeps the disk marked as failed.
+	storeErrorMemory = 2 * time.Second
+)
+
+func (m *Monitor) getReserveBytes() int64 { return min(m.totalBytes/20, maxReserveBytes) }
+
+func (m *Monitor) isBelow(freeBytes int64) bool {
+	return (m.totalBytes > 0 && m.freeBytes < freeBytes) || IsOutOfSpace(m.storeError) || m.isWALOutOfSpace
+}
+
+// IsOutOfSpace also recognises an exceeded quota.
+func IsOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+func (m *Monitor) IsFull() bool { return m.isBelow(m.getReserveBytes()) }
+
+func (m *Monitor) PollDisk() {
+	m.isWALOutOfSpace = IsOutOfSpace(m.WAL.GetWriteError())
+	if m.storeError != nil && m.Now()-m.storeErrTime > storeErrorMemory {
+		m.storeError = nil
+	}
+	if m.isPolling || (!m.IsDue(spacePollInterval, 0) && m.totalBytes != 0) {
+		return
+	}
+	m.isPolling = true
+	var freeBytes, totalBytes int64
+	var err error
+	m.Loop.Go(func() { freeBytes, totalBytes, err = m.FS.GetSpace(m.Config.DataDirectory) }, func() {
+		m.isPolling = false
+		if err == nil {
+			m.freeBytes, m.totalBytes = freeBytes, totalBytes
+			m.growth.observeUsage(m.Now(), totalBytes-freeBytes)
+		}
+	})
+}
+
+// RecordStoreError marks the disk as failed for storeErrorMemory.
+func (m *Monitor) RecordStoreError(id ids.Group, operation string, err error) {
+	if m.storeError == nil {
+		m.Logger.Error("segment operation failed; retrying", "operation", operation, "group", id, "error", err)
+	}
+	m.storeError, m.storeErrTime = err, m.Now()
+}
+
+// HasBackfillSpace gives snapshots half of the reserve: a gap below the compaction point blocks compaction.
+func (m *Monitor) HasBackfillSpace(isSnapshot bool) bool {
+	return !m.IsFull() || (isSnapshot && !m.isBelow(m.getReserveBytes()/2))
+}
+
+// GetGrowthRate returns the growth of the used space in bytes per second.
+func (m *Monitor) GetGrowthRate() float64 { return m.growth.getRate(m.freeBytes) }

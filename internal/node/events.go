@@ -1,0 +1,139 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/peers"
+	"pacelog/internal/raft"
+	"pacelog/internal/transport"
+	"pacelog/internal/wire"
+)
+
+// events implements the Events interface of each component, on the loop. A component reports what has happened, and
+// this file says who acts on it, in which order.
+type events struct{ *Node }
+
+// HandlePeerMessage consumes the body of one message of a frame from an accepted boot.
+func (n events) HandlePeerMessage(p *peers.Peer, lane transport.Lane, kind byte, r *wire.Reader) {
+	switch kind {
+	case peers.MessageRaft:
+		n.replicas.ReceiveRaftMessage(p, r)
+	case peers.MessageAnnouncement:
+		n.routes.HandleAnnouncement(p, r)
+	case peers.MessageLinkProbe:
+		n.leaders.HandleLinkProbe(p.ID, r)
+	case peers.MessageRound:
+		n.rounds.HandleRound(p, r)
+	case peers.MessageRoundReply:
+		n.rounds.HandleRoundReply(p, r)
+	case peers.MessageCatchUp:
+		n.catchUp.HandleMessage(p.ID, r.Buffer)
+		r.Buffer = nil
+	case peers.MessageCall:
+		n.calls.HandleCall(p, lane, r)
+	case peers.MessageReply:
+		n.calls.HandleReply(p, r)
+	default:
+		r.Fail()
+	}
+}
+
+func (n events) HandleLiveFrameEnd(p *peers.Peer, isSent bool) { n.calls.SettleOutboxCalls(p, isSent) }
+
+func (n events) HandleControlConnect(p *peers.Peer) { n.routes.RepeatAnnouncements(p) }
+
+func (n events) HandlePeerRestart(p *peers.Peer) { n.routes.ForgetLeader(p.ID) }
+
+func (n events) HandleLivenessChange(p *peers.Peer) {
+	n.routes.PublishLiveness(p)
+	if p.Link.IsAlive {
+		n.rollback.RelayCopyBoots(p)
+		n.rollback.SendHistories(p)
+	} else {
+		n.catchUp.HandlePeerDown(p.ID)
+		n.calls.FailCalls(func(target ids.Node) bool { return target == p.ID })
+	}
+	if p.SharesGroup {
+		n.replicas.PostGroupTick() // elections and probes start now, not at the next tick
+	}
+}
+
+func (n events) HandleIdentityChange() { n.peers.ConfigureNetwork() }
+
+// HandleClusterJoin follows the durable storage of the cluster's ID.
+func (n events) HandleClusterJoin() {
+	n.health.StartElectionBackoff()
+	n.metadata.BootstrapMetadataGroup()
+	n.peers.SendHeartbeats()
+	n.peers.HandleDeferredFrames()
+}
+
+func (n events) HandleCatalogChange(catalog *controller.Catalog) {
+	n.peers.RaiseClusterVersion(catalog.ClusterVersion)
+	n.routes.DropDeletedRoutes(catalog)
+	n.applyCatchUpLimits()
+	n.peers.ConnectCatalogNodes()
+	n.replicas.ReconcileGroups(catalog)
+}
+
+// HandleMembershipAnnouncement takes a committed membership, which may be older than the known one.
+func (n events) HandleMembershipAnnouncement(id ids.Group, membership *raft.Membership) {
+	n.replicas.RemoveIfExcluded(id, membership)
+}
+
+// HandleRouteChange lets the appends that wait for an election name the new leader.
+func (n events) HandleRouteChange(id ids.Group) {
+	if g := n.groups.FindGroup(id); g != nil && n.appends.HasHeldAppends(g) {
+		g.RequestFlush()
+	}
+}
+
+// HandleWALWriteStart may add records to the write.
+func (n events) HandleWALWriteStart() { n.rollback.SaveChangedSequences() }
+
+func (n events) HandleWALWriteEnd(duration time.Duration) { n.health.ObserveDiskDelay(duration) }
+
+func (n events) HandleStoreOpen(g *group.Group) {
+	n.catchUp.AddGroup(g.ID)
+	n.flusher.ScheduleFlush(g)
+	n.reads.WakeReaders(g)
+}
+
+func (n events) HandleFirstGap(g *group.Group) { n.catchUp.AddGroup(g.ID) }
+
+func (n events) HandleGapsFilled(g *group.Group) { n.reads.WakeReaders(g) }
+
+// FinishStop completes Stop once no file is in use.
+func (n events) FinishStop() {
+	if n.onStopped == nil || n.wal.IsWriting() || n.stores.GetOpenStoreCount() > 0 || n.directory.IsUpdatingIdentity() {
+		return
+	}
+	done := n.onStopped
+	n.onStopped = nil
+	var err error
+	n.process.Loop.Go(func() { err = n.wal.CloseLog() }, func() { done(err) })
+}
+
+// HaltWithError stops a running node by itself; see WatchFailure.
+func (n events) HaltWithError(err error) {
+	n.stopComponents()
+	n.err = err
+	close(n.failed)
+}
+
+// ResetIncarnation stops the node at once and has the next start quarantine its data.
+func (n events) ResetIncarnation(cause string) {
+	n.process.Logger.Error("this node's disk has lost confirmed writes", "cause", cause)
+	n.stopComponents()
+	n.directory.StoreResetCause(cause, func(err error) {
+		n.err = ErrRestart
+		if err != nil {
+			n.err = fmt.Errorf("quarantine data directory %s: %w", n.process.Config.DataDirectory, err)
+		}
+		close(n.failed)
+	})
+}

@@ -1,0 +1,49 @@
+package flush
+
+import (
+	"pacelog/internal/leadership"
+	"pacelog/internal/node/group"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+)
+
+// Dependencies is everything outside this package that it may call.
+type Dependencies struct {
+	Scheduler Scheduler
+	WAL       WAL
+	Disk      Disk
+	Stores    Stores
+	Health    Health
+}
+
+// Scheduler is implemented by iosched.Scheduler.
+type Scheduler interface {
+	GetSyncBytes() int
+	GetWindowBytes(class iosched.Class) int64
+}
+
+// WAL is implemented by walwriter.Writer.
+type WAL interface {
+	GetOpenBytes() int
+	GetRate() float64
+	GetSyncedSequence() uint64
+}
+
+// Disk is implemented by diskspace.Monitor.
+type Disk interface {
+	IsFull() bool
+}
+
+// Stores is implemented by stores.Manager.
+type Stores interface {
+	HasOpenStore(g *group.Group) bool
+	NoteStoreError(g *group.Group, operation string, err error)
+	RunStoreJob(g *group.Group, class iosched.Class, estimatedBytes int, run func(*segment.Store) (vfs.Usage, error),
+		done func(error))
+}
+
+// Health is implemented by health.Monitor.
+type Health interface {
+	GetHealth() leadership.Health
+}

@@ -1,0 +1,35 @@
+// Package flush moves committed batches from memory to the stores, and then lets their replicas release the WAL.
+package flush
+
+import (
+	"time"
+
+	"pacelog/internal/node/attachment"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/process"
+)
+
+// Flusher shares the slots for compression and syncs among the replicas, in order of arrival.
+type Flusher struct {
+	*process.Context
+	Dependencies
+
+	waiting     []*group.Group
+	encodeCount int
+	syncCount   int
+	queuedBytes int            // ready to be written, as of the last tick
+	syncWaiting []*group.Group // for one of the maxSyncCount slots
+
+	// deferredSequence is the oldest pin whose base found no room in the WAL, until deferralExpiry.
+	deferredSequence uint64
+	deferralExpiry   time.Duration
+}
+
+// Init must precede any other call.
+func (q *Flusher) Init(context *process.Context, dependencies Dependencies) {
+	q.Context, q.Dependencies = context, dependencies
+}
+
+var groupKey = attachment.Register[groupState](&group.Registry)
+
+func getState(g *group.Group) *groupState { return groupKey.Get(g.Attachments) }

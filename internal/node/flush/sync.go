@@ -1,0 +1,87 @@
+package flush
+
+import (
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/process"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+)
+
+const maxSyncCount = 8
+
+// admitBase keeps the bases of many replicas from forming one payload. The oldest pin that found no room goes
+// first afterwards: replicas with large uncommitted tails could otherwise fill every write, and the WAL would only
+// grow.
+func (q *Flusher) admitBase(g *group.Group) bool {
+	if q.Now() < q.deferralExpiry && g.Pin.Sequence > q.deferredSequence {
+		return false
+	}
+	hasRoom := q.WAL.GetOpenBytes() < 2*q.Limits.WALQueueBytes
+	q.deferredSequence, q.deferralExpiry = g.Pin.Sequence, 0
+	if !hasRoom {
+		q.deferralExpiry = q.Now() + 4*process.TickInterval
+	}
+	return hasRoom
+}
+
+// SyncEverything makes all committed batches durable in the store soon, and then releases the WAL.
+func (q *Flusher) SyncEverything(g *group.Group) {
+	f := getState(g)
+	if f.needsSync || f.isSyncQueued || g.IsClosed || !q.Stores.HasOpenStore(g) || q.Now() < f.retryTime ||
+		!q.admitBase(g) {
+		return
+	}
+	if q.syncCount >= q.scaleFlushSlots(maxSyncCount) {
+		f.isSyncQueued, q.syncWaiting = true, append(q.syncWaiting, g)
+		return
+	}
+	if len(f.writes) == 0 {
+		// The store may have dropped a range that is still in memory.
+		g.RewindFlush()
+		g.SkipWritten()
+		f.takenOffset = 0
+	}
+	g.SaveSyncBase()
+	f.needsSync, f.syncOffset = true, g.GetState().NextOffset
+	q.syncCount++
+	q.FlushEverything(g)
+}
+
+// StartSyncs gives the free slots to the replicas that have waited longest.
+func (q *Flusher) StartSyncs() {
+	for q.syncCount < q.scaleFlushSlots(maxSyncCount) && len(q.syncWaiting) > 0 {
+		g := q.syncWaiting[0]
+		q.syncWaiting, getState(g).isSyncQueued = q.syncWaiting[1:], false
+		q.SyncEverything(g)
+	}
+}
+
+func (q *Flusher) EndSync(g *group.Group) {
+	if f := getState(g); f.needsSync && !f.isSyncing {
+		f.needsSync = false
+		q.syncCount--
+	}
+}
+
+func (q *Flusher) syncIfWritten(g *group.Group) {
+	f := getState(g)
+	if !f.needsSync || f.isSyncing || (f.takenOffset < f.syncOffset && g.GetUnflushedBytes() > 0) {
+		return
+	}
+	if len(f.writes) > 0 && f.writes[0].startOffset < f.syncOffset {
+		return
+	}
+	f.isSyncing = true
+	q.Stores.RunStoreJob(g, iosched.Flush, q.Scheduler.GetSyncBytes(), (*segment.Store).Sync, func(err error) {
+		f.isSyncing = false
+		q.EndSync(g)
+		if err != nil {
+			q.restartFlush(g, "sync", err)
+		} else if !g.IsClosed {
+			f.syncTime = q.Now()
+			g.TrimRecent(f.cachedOffset)
+			g.ActivateSyncBase()
+		}
+		q.StartSyncs()
+	})
+}

@@ -1,0 +1,233 @@
+package flush
+
+import (
+	"slices"
+	"time"
+
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/stores"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+)
+
+const (
+	// maxEncodeCount bounds the compressions that run at once, and maxWriteCount those of one replica
+	// that are not yet written.
+	maxEncodeCount = 4
+	maxWriteCount  = 6
+	// minMergedWriteRate is the segmentWrites per second from which a job for each may be too slow.
+	minMergedWriteRate = 50
+	// flushQueueSeconds of WAL writes that wait for their segments are a full backlog.
+	flushQueueSeconds = 2
+	// MaxUnsyncedAge is when a quiet replica's batches go to a segment, where retention can delete them.
+	MaxUnsyncedAge = 30 * time.Second
+	// cacheRetention is how long batches stay in memory at least, for tailing consumers.
+	cacheRetention = 250 * time.Millisecond
+)
+
+// segmentWrite is about Limits.FlushBytes of batches. Several are compressed in parallel and written in order.
+type segmentWrite struct {
+	blocks      []segment.Block
+	isEncoded   bool
+	startOffset int64
+	rawBytes    int
+}
+
+// groupState moves one replica's committed batches from memory to its store: compress, write, sync, and
+// then release the WAL.
+type groupState struct {
+	writes       []*segmentWrite
+	isQueued     bool
+	isSyncQueued bool
+	isWriting    bool
+	isSyncing    bool
+	// Everything below targetOffset is written even if it is less than FlushBytes. takenOffset is how far
+	// writes have been formed.
+	targetOffset int64
+	takenOffset  int64
+	// needsSync asks for a sync once everything below syncOffset is written.
+	needsSync  bool
+	syncOffset int64
+	retryTime  time.Duration
+	syncTime   time.Duration
+
+	cachedOffset, markOffset int64
+	markTime                 time.Duration
+}
+
+// ResetFlushBacklog precedes the calls of TickFlush for all replicas, which add up queuedBytes.
+func (q *Flusher) ResetFlushBacklog() { q.queuedBytes = 0 }
+
+func (q *Flusher) TickFlush(g *group.Group) {
+	f := getState(g)
+	now := q.Now()
+	if now-f.markTime >= cacheRetention {
+		f.cachedOffset, f.markOffset, f.markTime = f.markOffset, g.GetState().NextOffset, now
+		g.TrimRecent(f.cachedOffset)
+	}
+	q.queuedBytes += max(0, g.GetUnflushedBytes()-g.GetOptionalBytes()-q.Limits.FlushBytes)
+	for _, queued := range f.writes {
+		q.queuedBytes += queued.rawBytes
+	}
+	if g.GetRecentBytes() == 0 {
+		f.syncTime = now
+	}
+	isPinOld := g.IsPinOld()
+	switch {
+	case f.needsSync:
+		q.ScheduleFlush(g)
+	case isPinOld && g.CountUnsyncedBytes(q.Limits.CopyBytes) <= q.Limits.CopyBytes:
+		if g.Pin.Sequence <= q.WAL.GetSyncedSequence() && q.admitBase(g) {
+			g.TrimRecent(g.GetState().NextOffset)
+			g.DetachRecent()
+			g.SaveBase()
+		}
+	case isPinOld || now-f.syncTime > MaxUnsyncedAge:
+		q.SyncEverything(g)
+	}
+}
+
+// GetFlushPressure returns the batches that wait for a segment write, as a share of flushQueueSeconds of
+// the WAL's rate. It rises sooner and more smoothly than the WAL's size, which falls only with the last sync.
+func (q *Flusher) GetFlushPressure() float64 {
+	limit := min(max(q.WAL.GetRate()*flushQueueSeconds, float64(q.Limits.WALTargetBytes/2)),
+		float64(q.Limits.WALLimitBytes/2))
+	return min(1, float64(q.queuedBytes)/limit)
+}
+
+// scaleFlushSlots gives a lagging flush up to four times the slots. Each step of a job waits for a turn of the
+// loop, so on a busy node the slots would limit the flush before the disk or the processors do.
+func (q *Flusher) scaleFlushSlots(count int) int {
+	return count + int(float64(count)*min(10*q.Health.GetHealth().Pressure, 3))
+}
+
+// FlushEverything writes all committed batches to the store soon.
+func (q *Flusher) FlushEverything(g *group.Group) {
+	getState(g).targetOffset = g.GetState().NextOffset
+	q.ScheduleFlush(g)
+}
+
+func (q *Flusher) hasWriteToEncode(g *group.Group) bool {
+	f, unflushedBytes := getState(g), g.GetUnflushedBytes()
+	return (unflushedBytes >= q.Limits.FlushBytes || (unflushedBytes > 0 && f.takenOffset < f.targetOffset)) &&
+		len(f.writes) < q.scaleFlushSlots(maxWriteCount)
+}
+
+// ScheduleFlush starts whatever the replica's flush can do next.
+func (q *Flusher) ScheduleFlush(g *group.Group) {
+	f := getState(g)
+	if g.IsClosed || !q.Stores.HasOpenStore(g) || q.Now() < f.retryTime {
+		return
+	}
+	if !f.isQueued && q.hasWriteToEncode(g) {
+		f.isQueued = true
+		q.waiting = append(q.waiting, g)
+		q.startEncodes()
+	}
+	q.startNextWrite(g)
+	q.syncIfWritten(g)
+}
+
+func (q *Flusher) startEncodes() {
+	for q.encodeCount < q.scaleFlushSlots(maxEncodeCount) && len(q.waiting) > 0 {
+		g := q.waiting[0]
+		q.waiting = q.waiting[1:]
+		if !g.IsClosed && q.hasWriteToEncode(g) {
+			q.encodeWrite(g)
+		}
+		getState(g).isQueued = !g.IsClosed && q.hasWriteToEncode(g)
+		if getState(g).isQueued {
+			q.waiting = append(q.waiting, g)
+		}
+	}
+}
+
+func (q *Flusher) encodeWrite(g *group.Group) {
+	f := getState(g)
+	batches := g.TakeUnflushed(q.Limits.FlushBytes)
+	if len(batches) == 0 {
+		return
+	}
+	added := &segmentWrite{startOffset: batches[0].Data.GetBaseOffset()}
+	for _, taken := range batches {
+		added.rawBytes += len(taken.Data)
+	}
+	f.writes, f.takenOffset = append(f.writes, added), batches[len(batches)-1].Data.GetNextOffset()
+	q.encodeCount++
+	var blocks []segment.Block
+	q.Loop.Go(func() {
+		blocks = q.Limits.Segments.EncodeBlocks(batches, !q.Config.Experiments.DisableCompression)
+	}, func() {
+		added.blocks, added.isEncoded = blocks, true
+		q.encodeCount--
+		q.ScheduleFlush(g)
+		q.startEncodes()
+	})
+}
+
+func (p *segmentWrite) countEncodedBytes() (size int64) {
+	for _, block := range p.blocks {
+		size += int64(len(block.Encoded))
+	}
+	return size
+}
+
+// mergeWrites joins the first writes as far as one job takes them whole. Each job waits for a turn of the
+// loop, so single writes would limit a hot group's rate.
+func (f *groupState) mergeWrites(maxBytes int64) {
+	first := f.writes[0]
+	for len(f.writes) > 1 && f.writes[1].isEncoded &&
+		first.countEncodedBytes()+f.writes[1].countEncodedBytes() <= maxBytes {
+		first.blocks, first.rawBytes = append(first.blocks, f.writes[1].blocks...), first.rawBytes+f.writes[1].rawBytes
+		f.writes = slices.Delete(f.writes, 1, 2)
+	}
+}
+
+func (q *Flusher) startNextWrite(g *group.Group) {
+	f := getState(g)
+	if f.isWriting || len(f.writes) == 0 || !f.writes[0].isEncoded {
+		return
+	}
+	f.isWriting = true
+	windowBytes := q.Scheduler.GetWindowBytes(iosched.Flush)
+	if q.WAL.GetRate() > float64(minMergedWriteRate*q.Limits.FlushBytes) {
+		f.mergeWrites(windowBytes)
+	}
+	// On a slow disk, a whole segmentWrite would delay the WAL for too long.
+	first, count, size := f.writes[0], 0, 0
+	for _, block := range first.blocks {
+		if count > 0 && int64(size+len(block.Encoded)) > windowBytes {
+			break
+		}
+		count, size = count+1, size+len(block.Encoded)
+	}
+	blocks := first.blocks[:count]
+	q.Stores.RunStoreJob(g, iosched.Flush, size, func(store *segment.Store) (vfs.Usage, error) {
+		return store.Write(blocks)
+	}, func(err error) {
+		f.isWriting = false
+		first.blocks = first.blocks[count:]
+		if len(f.writes) > 0 && (len(first.blocks) == 0 || err != nil) {
+			f.writes[0] = nil
+			f.writes = f.writes[1:]
+		}
+		if err != nil {
+			q.restartFlush(g, "write", err)
+		}
+		q.ScheduleFlush(g)
+	})
+}
+
+// restartFlush writes everything that the store lacks again, after a delay. Memory and the WAL still hold it.
+func (q *Flusher) restartFlush(g *group.Group, operation string, err error) {
+	f := getState(g)
+	q.Stores.NoteStoreError(g, operation, err)
+	g.RewindFlush()
+	f.takenOffset, f.retryTime = 0, q.Now()+stores.StoreRetryDelay
+	f.writes = f.writes[:min(len(f.writes), 1)]
+	if !f.isWriting {
+		f.writes = nil
+	}
+	q.EndSync(g)
+}

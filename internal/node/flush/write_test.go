@@ -1,0 +1,26 @@
+package flush
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/storage/segment"
+)
+
+func TestMergeStopsAtTheWindowAndAtAnUnencodedPiece(t *testing.T) {
+	var f groupState
+	for offset := range int64(5) {
+		block := segment.Block{Range: segment.Range{Start: offset, End: offset + 1}, Encoded: make([]byte, 100)}
+		f.writes = append(f.writes, &segmentWrite{blocks: []segment.Block{block}, isEncoded: offset != 3, startOffset: offset, rawBytes: 1000})
+	}
+	f.mergeWrites(299)
+	require.Len(t, f.writes, 4)
+	f.mergeWrites(1000)
+	require.Len(t, f.writes, 3)
+	require.Equal(t, 3000, f.writes[0].rawBytes)
+	require.EqualValues(t, 3, f.writes[1].startOffset)
+	for index, block := range f.writes[0].blocks {
+		require.EqualValues(t, index, block.Start)
+	}
+}

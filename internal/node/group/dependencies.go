@@ -1,0 +1,65 @@
+package group
+
+import (
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/peers"
+	"pacelog/internal/node/walwriter"
+	"pacelog/internal/raft"
+	"pacelog/internal/replica"
+	"pacelog/internal/wire"
+)
+
+// Dependencies is everything outside this package that it may call.
+type Dependencies struct {
+	WAL       WAL
+	Peers     Peers
+	Rounds    Rounds
+	Producers Producers
+	Health    Health
+	Metadata  Metadata
+}
+
+// WAL is implemented by walwriter.Writer.
+type WAL interface {
+	AddBaseBytes(byteCount int64)
+	AddSyncWaiter(waiter walwriter.SyncWaiter)
+	BeginRecord(kind byte, id uint64) *wire.Writer
+	EndRecord(isLazy bool) (size int)
+	GetOpenPin() walwriter.Pin
+	GetOpenSequence() uint64
+	GetPosition() int64
+	GetSyncedSequence() uint64
+	GetTargetBytes() int64
+}
+
+// Peers is implemented by peers.Table.
+type Peers interface {
+	ClearSharedGroups()
+	EnsurePeer(id ids.Node) *peers.Peer
+	GetTimeBounds() peers.TimeBounds
+	MarkSharedGroup(id ids.Node)
+	SendRaftMessage(id ids.Group, to ids.Node, message *raft.Message)
+}
+
+// Rounds is implemented by rounds.Tracker.
+type Rounds interface {
+	AdvanceEpoch()
+	GetEpoch() uint64
+}
+
+// Producers is implemented by producers.Manager.
+type Producers interface {
+	ReserveTableMemory(g *Group, byteCount int) error
+}
+
+// Health is implemented by health.Monitor.
+type Health interface {
+	GetElectionPriority() raft.ElectionPriority
+}
+
+// Metadata is implemented by metadata.Service.
+type Metadata interface {
+	GetCatalog() *controller.Catalog
+	GetCatalogVersion() replica.Version
+}

@@ -1,0 +1,31 @@
+// Package group holds a node's replicas, and connects each to the WAL, the peers and its settings.
+package group
+
+import (
+	"sync"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/node/process"
+)
+
+// Table holds the replicas that are open.
+type Table struct {
+	*process.Context
+	Dependencies
+
+	newerConfigs sync.Map // by ids.Group, the *controller.TopicConfig of a log that is ahead of the catalog
+
+	groups      map[ids.Group]*Group
+	groupList   []*Group // in a deterministic order
+	dirtyGroups []*Group
+	takenCount  int // of dirtyGroups
+}
+
+// Init must precede any other call.
+func (t *Table) Init(context *process.Context, dependencies Dependencies) {
+	t.Context, t.Dependencies = context, dependencies
+	t.groups = map[ids.Group]*Group{}
+}
+
+// ListGroups returns the replicas in a deterministic order. The caller does not modify the slice.
+func (t *Table) ListGroups() []*Group { return t.groupList }

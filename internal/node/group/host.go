@@ -1,0 +1,70 @@
+package group
+
+import (
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/walwriter"
+	"pacelog/internal/raft"
+	"pacelog/internal/wire"
+)
+
+func (g *Group) Now() time.Duration { return g.table.Now() }
+
+func (g *Group) GetWallTime() time.Time { return g.table.Peers.GetTimeBounds().Latest }
+
+func (g *Group) GetJitter(limit time.Duration) time.Duration {
+	return time.Duration(g.table.Random.Int64N(int64(limit)))
+}
+
+func (g *Group) GetLink(node ids.Node) *raft.Link { return &g.table.Peers.EnsurePeer(node).Link }
+
+func (g *Group) GetElectionPriority() raft.ElectionPriority {
+	return g.table.Health.GetElectionPriority()
+}
+
+func (g *Group) Send(to ids.Node, message *raft.Message) {
+	g.table.Peers.SendRaftMessage(g.ID, to, message)
+}
+
+func (g *Group) BeginRecord() *wire.Writer {
+	return g.table.WAL.BeginRecord(walwriter.RecordRaft, uint64(g.ID))
+}
+
+func (g *Group) EndRecord(isLazy bool) uint64 {
+	g.table.WAL.EndRecord(isLazy)
+	g.table.NoteActivity()
+	return g.WaitForSync()
+}
+
+func (g *Group) RequestFlush() {
+	if !g.isDirty {
+		g.isDirty = true
+		g.table.dirtyGroups = append(g.table.dirtyGroups, g)
+	}
+}
+
+func (g *Group) GetEpoch() uint64 { return g.table.Rounds.GetEpoch() }
+
+func (g *Group) AdvanceEpoch() { g.table.Rounds.AdvanceEpoch() }
+
+func (g *Group) CanFillDisk() bool { return g.ID != ids.MetadataGroup }
+
+func (g *Group) GetCatalogGeneration() uint64 { return g.table.Metadata.GetCatalogVersion().Generation }
+
+// GetPredecessorEndTime implements replica.Host. An earlier group of the same name ended when its topic was
+// deleted, or when a recovery of the metadata group forgot it.
+func (g *Group) GetPredecessorEndTime() (endTime int64) {
+	if g.Placement != nil {
+		endTime = g.table.Metadata.GetCatalog().GetNameReleaseTime(g.Placement.Topic)
+	}
+	if metadata := g.table.FindGroup(ids.MetadataGroup); metadata != nil && controller.IsCreatedAfterRecovery(g.ID) {
+		endTime = max(endTime, metadata.GetState().LastRecovery.Time)
+	}
+	return endTime
+}
+
+func (g *Group) ReserveProducerMemory(byteCount int) error {
+	return g.table.Producers.ReserveTableMemory(g, byteCount)
+}

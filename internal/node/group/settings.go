@@ -1,0 +1,103 @@
+package group
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/replica"
+)
+
+// DeletionSettings decides what a group's leader deletes. A command that changes it succeeds only once each
+// affected group has committed a copy. Leaders use the newer of that copy and their own catalog, so they
+// need no metadata group to delete.
+type DeletionSettings struct {
+	Config              controller.TopicConfig `json:"config"`
+	ProducerExpiry      time.Duration          `json:"producer_expiry"`
+	NamedProducerExpiry time.Duration          `json:"named_producer_expiry"`
+}
+
+// NewDeletionSettings combines a topic's config with the cluster's settings.
+func NewDeletionSettings(catalog *controller.Catalog, config *controller.TopicConfig) DeletionSettings {
+	return DeletionSettings{*config, catalog.Settings.ProducerExpiry, catalog.Settings.NamedProducerExpiry}
+}
+
+// metadataConfig compacts the catalog's log, so that a node loads it in bounded time.
+var metadataConfig = controller.TopicConfig{
+	Compact: true, RetentionBytes: -1, RetentionMillis: -1, CompactionRetainBytes: 4 << 20,
+	DeleteRetentionMillis: (24 * time.Hour).Milliseconds(),
+}
+
+// effectiveSettings is the newer of the local catalog's settings and those in the group's log. Admission, compaction
+// and retention all read it, through group.config: a bound from one source with a decision from the other stops
+// appends.
+type effectiveSettings struct {
+	DeletionSettings
+	catalogConfig *controller.TopicConfig // nil while the local catalog does not know the group
+	storedVersion replica.Version
+}
+
+func (g *Group) getStoredSettings() replica.Settings {
+	if g.GetLeaderTerm() != 0 {
+		return g.GetProposedSettings()
+	}
+	return g.GetState().Settings
+}
+
+// selectSettings runs whenever the catalog or the stored settings change.
+func (g *Group) selectSettings(catalogConfig *controller.TopicConfig) {
+	if g.IsClosed {
+		return
+	}
+	stored := g.getStoredSettings()
+	g.settings, g.Config = effectiveSettings{
+		catalogConfig: catalogConfig, storedVersion: stored.Version,
+	}, &g.settings.Config
+	switch {
+	case catalogConfig == nil:
+		g.Config = nil
+		g.table.newerConfigs.Delete(g.ID)
+	case g.table.Metadata.GetCatalogVersion().IsBefore(stored.Version):
+		if err := json.Unmarshal([]byte(stored.Data), &g.settings.DeletionSettings); err != nil {
+			panic(fmt.Sprintf("node: decode the settings %q of group %d: %v", stored.Data, g.ID, err))
+		}
+		g.table.newerConfigs.Store(g.ID, new(g.settings.Config))
+	default:
+		g.settings.DeletionSettings = NewDeletionSettings(g.table.Metadata.GetCatalog(), catalogConfig)
+		g.table.newerConfigs.Delete(g.ID)
+	}
+}
+
+// RefreshSettings follows the settings in the group's log.
+func (g *Group) RefreshSettings() {
+	if g.getStoredSettings().Version != g.settings.storedVersion {
+		g.selectSettings(g.settings.catalogConfig)
+	}
+}
+
+// ReloadDeletionSettings requires a catalog that knows the group.
+func (g *Group) ReloadDeletionSettings() DeletionSettings {
+	g.selectSettings(g.settings.catalogConfig) // a deletion must not wait for the end of the batch to see a change
+	return g.settings.DeletionSettings
+}
+
+// GetGroupConfig returns the configuration by which a front end validates requests for a group of topic.
+func (t *Table) GetGroupConfig(topic *controller.Topic, group ids.Group) *controller.TopicConfig {
+	if config, isNewer := t.newerConfigs.Load(group); isNewer {
+		return config.(*controller.TopicConfig)
+	}
+	return &topic.Config
+}
+
+func (g *Group) ApplyCatalog(catalog *controller.Catalog) {
+	var config *controller.TopicConfig
+	g.Placement = catalog.Groups[g.ID]
+	if g.ID == ids.MetadataGroup {
+		config = &metadataConfig
+	} else if g.Placement != nil && catalog.Topics[g.Placement.Topic] != nil {
+		config = &catalog.Topics[g.Placement.Topic].Config
+	}
+	g.selectSettings(config)
+}

@@ -1,0 +1,88 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/node/nodeerr"
+	"pacelog/internal/node/walwriter"
+	"pacelog/internal/replica"
+)
+
+// NewGroup returns the host of the replica that build creates. It is not in the table, so any goroutine may call this.
+func (t *Table) NewGroup(
+	id ids.Group, storeID uint64, build func(replica.Host) (*replica.Replica, error),
+) (*Group, error) {
+	g := &Group{table: t, ID: id, StoreID: storeID, Attachments: Registry.NewSet()}
+	var err error
+	g.Replica, err = build(g)
+	return g, err
+}
+
+// DecodeGroup is NewGroup from a replayed base.
+func (t *Table) DecodeGroup(base walwriter.Record) (*Group, error) {
+	g, err := t.NewGroup(ids.Group(base.ID), base.Body.GetUint(), func(host replica.Host) (*replica.Replica, error) {
+		return replica.DecodeBase(host, base.Body)
+	})
+	g.Pin, g.rebaseShare = base.Pin, 1
+	return g, err
+}
+
+// FindGroup returns nil if this node has no replica of the group.
+func (t *Table) FindGroup(id ids.Group) *Group { return t.groups[id] }
+
+// UnregisterGroup leaves earlier results of ListGroups intact, so it may be called while iterating over one.
+func (t *Table) UnregisterGroup(g *Group) {
+	delete(t.groups, g.ID)
+	t.groupList = slices.DeleteFunc(slices.Clone(t.groupList), func(other *Group) bool { return other == g })
+	g.setBaseBytes(0)
+}
+
+func (t *Table) UnregisterAllGroups() {
+	clear(t.groups)
+	t.groupList = nil
+}
+
+func (t *Table) HasDirtyGroups() bool { return len(t.dirtyGroups) > 0 }
+
+// TakeDirtyGroup returns the replicas in the order of their RequestFlush, and then nil.
+func (t *Table) TakeDirtyGroup() *Group {
+	if t.takenCount == len(t.dirtyGroups) {
+		t.dirtyGroups, t.takenCount = t.dirtyGroups[:0], 0
+		return nil
+	}
+	t.takenCount++
+	return t.dirtyGroups[t.takenCount-1]
+}
+
+func (t *Table) RegisterGroup(g *Group) {
+	t.groups[g.ID] = g
+	t.groupList = append(t.groupList, g)
+	g.ApplyCatalog(t.Metadata.GetCatalog())
+	g.HandleSynced(t.WAL.GetSyncedSequence())
+}
+
+func (t *Table) GetMissingGroupError(id ids.Group) error {
+	if t.Metadata.GetCatalog().IsDeleted(id) {
+		return nodeerr.ErrUnknownGroup
+	}
+	return nodeerr.ErrNotLeader
+}
+
+// TickSharedGroups tells the peer table which nodes vote in a group together with this one.
+func (t *Table) TickSharedGroups() {
+	if !t.IsDue(250*time.Millisecond, 0) {
+		return
+	}
+	t.Peers.ClearSharedGroups()
+	for _, g := range t.groupList {
+		if g.IsVoter() {
+			for _, member := range g.GetMembership().Members {
+				if member.CanVote() {
+					t.Peers.MarkSharedGroup(member.Node)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package group
+
+import (
+	"pacelog/internal/node/walwriter"
+	"pacelog/internal/wire"
+)
+
+func (g *Group) WaitForSync() uint64 {
+	t := g.table
+	if g.waitingSequence != t.WAL.GetOpenSequence() {
+		g.waitingSequence = t.WAL.GetOpenSequence()
+		t.WAL.AddSyncWaiter(g)
+	}
+	return t.WAL.GetOpenSequence()
+}
+
+// SaveBase writes the replica's whole state, which releases its earlier records.
+func (g *Group) SaveBase() {
+	g.movePin(g.table.WAL.GetOpenPin())
+	g.setBaseBytes(g.Replica.SaveBase(g))
+}
+
+// SaveSyncBase writes the base that will release the earlier records once the batches committed so far are
+// durable in the store. A base written after the sync would copy all that arrived meanwhile.
+func (g *Group) SaveSyncBase() {
+	if g.basePin != (walwriter.Pin{}) {
+		return // the previous one is still pending
+	}
+	g.basePin, g.baseOffset = g.table.WAL.GetOpenPin(), g.GetState().NextOffset
+	g.setBaseBytes(g.Replica.SaveSyncBase(g))
+}
+
+// BeginBase implements replica.BaseWriter.
+func (g *Group) BeginBase(hasBatches bool) *wire.Writer {
+	kind := walwriter.RecordSyncBase
+	if hasBatches {
+		kind = walwriter.RecordBase
+	}
+	record := g.table.WAL.BeginRecord(kind, uint64(g.ID))
+	record.PutUint(g.StoreID)
+	return record
+}
+
+// EndBase implements replica.BaseWriter.
+func (g *Group) EndBase() (recordBytes int) { return g.table.WAL.EndRecord(false) }
+
+func (g *Group) movePin(pin walwriter.Pin) {
+	g.Pin, g.basePin = pin, walwriter.Pin{}
+	// Random intervals keep the groups' segment syncs apart.
+	g.rebaseShare = 0.6 + 0.4*g.table.Random.Float64()
+}
+
+func (g *Group) setBaseBytes(size int) {
+	g.table.WAL.AddBaseBytes(int64(size - g.baseBytes))
+	g.baseBytes = size
+}
+
+// HandleWALSync implements walwriter.SyncWaiter.
+func (g *Group) HandleWALSync(sequence uint64) {
+	if !g.IsClosed {
+		g.HandleSynced(sequence)
+		g.RequestFlush()
+	}
+}
+
+// ActivateSyncBase follows a sync of the store. It moves the pin to the pending sync base if its batches are durable.
+func (g *Group) ActivateSyncBase() {
+	if g.IsSyncedBelow(g.baseOffset) {
+		g.movePin(g.basePin)
+	}
+}
+
+// IsPinOld reports that the replica keeps too much of the WAL, and needs a new base.
+func (g *Group) IsPinOld() bool {
+	return float64(g.table.WAL.GetPosition()-g.Pin.Position) > g.rebaseShare*float64(g.table.WAL.GetTargetBytes())
+}

@@ -1,0 +1,84 @@
+package health
+
+import (
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/datadir"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/peers"
+	"pacelog/internal/storage/iosched"
+)
+
+// Dependencies is everything outside this package that it may call.
+type Dependencies struct {
+	Scheduler Scheduler
+	Directory Directory
+	WAL       WAL
+	Disk      Disk
+	Peers     Peers
+	Groups    Groups
+	Flusher   Flusher
+	Admission Admission
+	Metadata  Metadata
+}
+
+// Scheduler is implemented by iosched.Scheduler.
+type Scheduler interface {
+	GetStatus() iosched.Status
+}
+
+// Directory is implemented by datadir.Directory.
+type Directory interface {
+	DescribeSelf() controller.Node
+	GetBoot() datadir.Boot
+	GetBoots() []datadir.Boot
+	GetCluster() ids.Cluster
+	GetIdentity() datadir.Identity
+}
+
+// WAL is implemented by walwriter.Writer.
+type WAL interface {
+	CanSaveEntries() bool
+	GetPressure() float64
+	GetQueuedBytes() int
+	GetWriteError() error
+	GetWriteStart() time.Duration
+	GetWritingBytes() int
+	IsFull() bool
+	IsWriting() bool
+}
+
+// Disk is implemented by diskspace.Monitor.
+type Disk interface {
+	GetStoreError() error
+	IsFull() bool
+}
+
+// Peers is implemented by peers.Table.
+type Peers interface {
+	EnsurePeer(id ids.Node) *peers.Peer
+}
+
+// Groups is implemented by group.Table.
+type Groups interface {
+	ListGroups() []*group.Group
+}
+
+// Flusher is implemented by flush.Flusher.
+type Flusher interface {
+	GetFlushPressure() float64
+}
+
+// Admission is implemented by admission.Controller.
+type Admission interface {
+	GetShare() int64
+	GetUncommittedBytes() int
+	IsShedding() bool
+}
+
+// Metadata is implemented by metadata.Service.
+type Metadata interface {
+	GetCatalog() *controller.Catalog
+}

@@ -1,0 +1,146 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
+	"pacelog/internal/node/diskspace"
+	"pacelog/internal/raft"
+	"pacelog/internal/storage/iosched"
+)
+
+const (
+	// A WAL write counts as stalled after stallTimeout, plus the time that its size takes on a very slow disk.
+	stallTimeout           = time.Second
+	slowDiskBytesPerSecond = 4 << 20
+	// maxQueueingTime bounds the time that does not count because the disk completed other work.
+	maxQueueingTime = 10 * time.Second
+	// stuckFlushTimeout is how long the WAL may stay at its bound without a segment write before the disk
+	// counts as failed. A disk that is only slow must not force a leader change.
+	stuckFlushTimeout = 5 * time.Second
+	// rateInterval is how often the groups' byte rates are sampled.
+	rateInterval = 500 * time.Millisecond
+	// recentBootAge is how long a start counts toward a crash loop.
+	recentBootAge = 5 * time.Minute
+
+	// ProblemDiskFull is the result of GetDiskProblem for a lack of space.
+	ProblemDiskFull = "disk is full"
+)
+
+// StartElectionBackoff bars a node from leading until it has been in step for a while, unless it is bootstrapping
+// its cluster.
+func (m *Monitor) StartElectionBackoff() {
+	isInitialNode := m.Directory.GetBoot().Number == 1 &&
+		slices.Contains(m.Directory.GetIdentity().Seeds, m.Directory.DescribeSelf())
+	if m.Directory.GetCluster() == 0 || isInitialNode {
+		return
+	}
+	recentCount := 0
+	for _, earlier := range m.Directory.GetBoots()[:len(m.Directory.GetBoots())-1] {
+		if m.Directory.GetBoot().Time-earlier.Time < int64(recentBootAge.Seconds()) && earlier.Number > 1 {
+			recentCount++
+		}
+	}
+	m.monitor.RecordRestart(m.Now(), recentCount)
+	m.electionPriority, m.health.IsQuarantined = raft.LowPriority, true
+}
+
+// checkDisk records the progress of background I/O, and returns why the disk cannot take appends, and whether it can
+// still take votes.
+func (m *Monitor) checkDisk() (problem string, canVote bool) {
+	usages := m.Scheduler.GetStatus().UsageByClass
+	if !m.WAL.IsFull() || m.Disk.IsFull() ||
+		usages[iosched.Flush].WrittenBytes != m.usages[iosched.Flush].WrittenBytes {
+		m.flushProgressTime = m.Now()
+	}
+	if usages != m.usages {
+		m.diskProgressTime, m.usages = m.Now(), usages
+	}
+	// A write that waits behind this node's own background work is slow, not stalled.
+	writeAge := m.Now() - max(m.WAL.GetWriteStart(), min(m.diskProgressTime, m.WAL.GetWriteStart()+maxQueueingTime))
+	switch {
+	case diskspace.IsOutOfSpace(m.WAL.GetWriteError()):
+		return ProblemDiskFull, false
+	case m.WAL.GetWriteError() != nil:
+		return fmt.Sprintf("WAL write failed: %v", m.WAL.GetWriteError()), false
+	case m.WAL.IsWriting() &&
+		writeAge > stallTimeout+m.monitor.GetTimeoutExtension()+time.Duration(m.WAL.GetWritingBytes())*time.Second/
+			slowDiskBytesPerSecond:
+		return "WAL write stalled for more than " + stallTimeout.String(), false
+	case m.Disk.IsFull():
+		return ProblemDiskFull, true
+	case m.Disk.GetStoreError() != nil:
+		return fmt.Sprintf("segment write failed: %v", m.Disk.GetStoreError()), true
+	case m.Now()-m.flushProgressTime > stuckFlushTimeout:
+		return "segment flush is stuck and the WAL is at its limit", true
+	}
+	return "", true
+}
+
+func (m *Monitor) UpdateHealth(latencyTarget time.Duration) {
+	problem, canVote := m.checkDisk()
+	if problem != m.diskProblem && problem == "" {
+		m.Logger.Info("the disk works again")
+	} else if problem != m.diskProblem {
+		m.Logger.Error("this node cannot lead", "cause", problem)
+	}
+	m.diskProblem = problem
+	conditions := leadership.Conditions{
+		LatencyTarget: latencyTarget, Pressure: max(m.WAL.GetPressure(), m.Flusher.GetFlushPressure()),
+		IsFailed: problem != "" || m.isResigning,
+	}
+	conditions.IsShedding, conditions.UncommittedBytes = m.Admission.IsShedding(), m.Admission.GetUncommittedBytes()
+	if m.WAL.IsWriting() {
+		conditions.PendingWriteAge = m.Now() - m.WAL.GetWriteStart()
+	}
+	isRateDue := m.Now()-m.rateTime >= rateInterval
+	if isRateDue {
+		m.rateTime = m.Now()
+	}
+	for _, g := range m.Groups.ListGroups() {
+		if isRateDue {
+			g.SampleRates()
+		}
+		if g.LedTerm != 0 {
+			conditions.LeaderCount++
+			conditions.LeaderByteRate += int64(g.ByteRate.PerSecond)
+		}
+		conditions.IsCatchingUp = conditions.IsCatchingUp || (len(g.GetGaps()) > 0 && g.IsVoter())
+	}
+	old := m.health
+	m.health = m.monitor.UpdateHealth(m.Now(), conditions)
+	if m.health.IsOverloaded != old.IsOverloaded || m.health.IsShedding != old.IsShedding {
+		m.Logger.Warn("overload state changed", "is_overloaded", m.health.IsOverloaded, "health", m.health.String(),
+			"share_bytes_per_second", m.Admission.GetShare())
+	}
+	switch {
+	case !canVote || m.isResigning:
+		m.electionPriority = raft.Ineligible
+	case m.health.IsFailed || m.health.IsQuarantined || m.health.IsOverloaded || m.IsDrained(m.Config.ID):
+		m.electionPriority = raft.LowPriority
+	default:
+		m.electionPriority = raft.NormalPriority
+	}
+}
+
+func (m *Monitor) ObserveLoopDelay(lateness time.Duration) { m.monitor.ObserveLoopDelay(lateness) }
+
+func (m *Monitor) ObserveDiskDelay(duration time.Duration) { m.monitor.ObserveDiskDelay(duration) }
+
+// GetTimeoutExtension returns how much longer timeouts are because the processors are starved.
+func (m *Monitor) GetTimeoutExtension() time.Duration { return m.monitor.GetTimeoutExtension() }
+
+// RecordLeaderFailure starts or extends the election backoff.
+func (m *Monitor) RecordLeaderFailure() { m.monitor.RecordFailure(m.Now()) }
+
+// MarkResigning makes the node ineligible for the rest of the process.
+func (m *Monitor) MarkResigning() { m.isResigning = true }
+
+func (m *Monitor) IsDrained(id ids.Node) bool {
+	registered := m.Metadata.GetCatalog().Nodes[id]
+	return registered != nil && registered.State != controller.NodeActive
+}

@@ -1,0 +1,57 @@
+package indirect
+
+import (
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/peers"
+	"pacelog/internal/node/rpc"
+	"pacelog/internal/transport"
+	"pacelog/internal/version"
+)
+
+// Dependencies is everything outside this package that it may call.
+type Dependencies struct {
+	Directory Directory
+	Peers     Peers
+	Calls     Calls
+	Groups    Groups
+	Routes    Routes
+	Metadata  Metadata
+}
+
+// Directory is implemented by datadir.Directory.
+type Directory interface {
+	GetClusterVersion() version.Cluster
+}
+
+// Peers is implemented by peers.Table.
+type Peers interface {
+	ListPeers() []*peers.Peer
+}
+
+// Calls is implemented by rpc.Endpoint.
+type Calls interface {
+	RegisterHandler(method string, handler rpc.Handler)
+	StartCall(target ids.Node, lane transport.Lane, method string, payload []byte, timeout time.Duration,
+		done func(rpc.Result))
+}
+
+// Groups is implemented by group.Table.
+type Groups interface {
+	ListGroups() []*group.Group
+}
+
+// Routes is implemented by routing.Table.
+type Routes interface {
+	AdvanceTopologyVersion()
+	GetGroupView(group ids.Group) controller.GroupView
+	IsNodeAlive(id ids.Node) bool
+}
+
+// Metadata is implemented by metadata.Service.
+type Metadata interface {
+	GetCatalog() *controller.Catalog
+}

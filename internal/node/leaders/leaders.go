@@ -1,0 +1,76 @@
+// Package leaders moves the leadership and the members of the groups that a node leads.
+package leaders
+
+import (
+	"slices"
+	"time"
+
+	"pacelog/internal/leadership"
+	"pacelog/internal/node/attachment"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/process"
+)
+
+// Supervisor describes those groups to leadership.Planner, and carries out its decisions.
+type Supervisor struct {
+	*process.Context
+	Dependencies
+
+	planner        leadership.Planner
+	links          *leadership.LinkProber
+	planTime       time.Duration // a starved loop has few ticks, so plans go by the clock
+	resignDeadline time.Duration
+	// handoverDeadline is when the last transfer of a resignation begins.
+	handoverDeadline time.Duration
+	onResigned       func(error)
+}
+
+// Init must precede any other call.
+func (s *Supervisor) Init(context *process.Context, dependencies Dependencies) {
+	s.Context, s.Dependencies = context, dependencies
+	s.links = leadership.NewLinkProber(s.Config.ID, s)
+	s.planner.DisableSuccessorChoice = s.Config.Experiments.DisableSuccessorChoice
+}
+
+// groupState is this package's state for one replica.
+type groupState struct {
+	isLeaving      bool // a membership change waits for this leader to hand over
+	commitProgress leadership.CommitProgress
+	heldTransfer   string
+}
+
+var groupKey = attachment.Register[groupState](&group.Registry)
+
+func getState(g *group.Group) *groupState { return groupKey.Get(g.Attachments) }
+
+// MeasureLeaders updates the state of the links, the progress of commits and the node's health.
+func (s *Supervisor) MeasureLeaders(latencyTarget time.Duration) {
+	if s.links.CheckDegraded(s.Now()) {
+		s.Health.RecordLeaderFailure()
+	}
+	s.measureCommits(latencyTarget)
+}
+
+func (s *Supervisor) measureCommits(latencyTarget time.Duration) {
+	for _, g := range s.Groups.ListGroups() {
+		if g.LedTerm != 0 {
+			getState(g).commitProgress.Observe(s.Now(), g.GetCommitIndex(), g.GetLastIndex(), latencyTarget)
+		}
+	}
+	s.Health.UpdateHealth(latencyTarget)
+}
+
+// TickTransfers moves leaderships, and completes Resign.
+func (s *Supervisor) TickTransfers() {
+	if (s.Health.GetHealth().IsFailed && s.Health.GetHealth().LeaderCount > 0) ||
+		s.Now()-s.planTime >= leadership.PlanInterval {
+		s.planTime = s.Now()
+		s.planTransfers()
+	}
+	if s.onResigned != nil && (s.Now() >= s.resignDeadline ||
+		!slices.ContainsFunc(s.Groups.ListGroups(), s.isHandingOver)) {
+		s.FinishResign()
+	}
+}
+
+func (s *Supervisor) GetHeldTransfer(g *group.Group) string { return getState(g).heldTransfer }

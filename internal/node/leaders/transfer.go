@@ -1,0 +1,183 @@
+package leaders
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/health"
+	"pacelog/internal/raft"
+)
+
+func (s *Supervisor) mayMove(g *group.Group) bool {
+	changes := g.GetState().LeaderChanges
+	return g.IsEstablishedLeader() && (len(changes) == 1 || g.GetLeaderAge() >= leadership.MinLeaderAge)
+}
+
+func (s *Supervisor) describeLeadership(g *group.Group) leadership.Group {
+	state := getState(g)
+	described := leadership.Group{
+		ID: g.ID, BytesPerSecond: int64(g.ByteRate.PerSecond), MayMove: s.mayMove(g), HasGap: len(g.GetGaps()) > 0,
+		IsRemoved:   state.isLeaving,
+		IsThrottled: s.Admission.IsThrottled(g), HasOtherMajority: s.Health.GetHealth().IsFailed && g.CanOthersElect(),
+	}
+	var drained []ids.Node
+	g.VisitProgress(func(progress raft.Progress) {
+		if node := progress.Member.Node; progress.IsInStep && progress.Member.IsVoter && s.Health.IsDrained(node) {
+			drained = append(drained, node)
+		} else if progress.IsInStep && progress.Member.IsVoter {
+			described.InStep = append(described.InStep, node)
+		}
+	})
+	// A drained node must lead if this replica cannot stay; otherwise a membership change would never end.
+	if len(described.InStep) == 0 && (s.Health.GetHealth().IsFailed || state.isLeaving) {
+		described.InStep = drained
+	}
+	return described
+}
+
+func (s *Supervisor) describeSituation() leadership.Situation {
+	settings := s.Metadata.GetCatalog().Settings
+	situation := leadership.Situation{
+		Now: s.Now(), Self: s.Health.GetHealth(), IsDrained: s.Health.IsDrained(s.Config.ID),
+		MayBalance: !settings.Maintenance && s.Metadata.IsCatalogCurrent(),
+		GetHealth:  s.Peers.GetPeerHealth,
+	}
+	if s.Config.Experiments.DisableOverloadTransfer {
+		situation.Self.IsOverloaded, situation.Self.IsShedding, situation.Self.IsQueueing = false, false, false
+	}
+	if s.Health.IsResigning() {
+		situation.ForcedReason = leadership.ReasonShutdown
+		if s.Health.GetDiskProblem() == "" {
+			situation.ForcedDeadline = s.handoverDeadline
+		}
+	} else if s.Health.GetDiskProblem() != "" {
+		situation.ForcedReason, situation.ForcedDetail = leadership.ReasonDisk, s.Health.GetDiskProblem()
+		situation.IsDiskFull = s.Health.GetDiskProblem() == health.ProblemDiskFull
+	}
+	return situation
+}
+
+func (s *Supervisor) planTransfers() {
+	situation := s.describeSituation()
+	wasHeld := map[ids.Group]bool{}
+	for _, g := range s.Groups.ListGroups() {
+		situation.IsTransferring = situation.IsTransferring || (g.GetRole() == raft.Leader && !g.CanPropose())
+		if g.CanPropose() && (g.IsEstablishedLeader() || situation.ForcedReason != "" || s.isCommitStalled(g)) {
+			described := s.describeLeadership(g)
+			described.IsStalled, described.FasterLeaders = s.isCommitStalled(g), s.findFasterLeaders(g)
+			situation.Groups = append(situation.Groups, described)
+			if getState(g).heldTransfer != "" {
+				wasHeld[g.ID], getState(g).heldTransfer = true, ""
+			}
+		}
+	}
+	for _, decision := range s.planner.PlanTransfers(situation) {
+		g, cause := s.Groups.FindGroup(decision.Group), raft.Cause{Reason: decision.Reason, Detail: decision.Detail}
+		switch {
+		case decision.MustStepDown:
+			s.links.MarkDegraded(s.Now(), s.describeSlowGroup(g))
+			s.LogSummary.AddEvent("stepped down", decision.Reason, g.ID)
+			g.StepDown(cause)
+			g.AbstainFromElection()
+			g.RequestFlush()
+		case decision.Target != ids.NoNode:
+			_ = s.transferTo(g, decision.Target, cause, situation.ForcedReason != "") // the target is a voter and no transfer runs
+			if decision.Reason == leadership.ReasonSlowLink {
+				s.links.MarkDegraded(s.Now(), s.describeSlowGroup(g))
+				g.ExtendTransfer(min(2*getState(g).commitProgress.GetDelay(), maxTransferExtension))
+			}
+			// Only a node that is slower than its peers is quarantined, so a common overload marks none.
+			if decision.Reason == leadership.ReasonOverload && situation.Self.IsOverloaded {
+				s.Health.RecordLeaderFailure()
+			}
+		case situation.ForcedReason != "" && decision.Hold == leadership.HoldNoSuccessor && g.CanOthersElect():
+			g.StepDown(cause)
+			g.RequestFlush()
+		default:
+			getState(g).heldTransfer = fmt.Sprintf("%s: %s (%s)", decision.Reason, decision.Hold, decision.Detail)
+			if !wasHeld[g.ID] {
+				s.Counters.HeldTransfers[decision.Hold]++
+				s.LogSummary.AddEvent("leaders stay and shed load", decision.Reason+": "+decision.Hold, g.ID)
+			}
+		}
+	}
+}
+
+func (s *Supervisor) transferTo(g *group.Group, target ids.Node, cause raft.Cause, isForced bool) error {
+	link := g.GetLink(target)
+	for _, member := range g.GetMembership().Members {
+		if member.Node == target && member.Incarnation == link.Incarnation {
+			return g.Transfer(member.ID, cause, isForced)
+		}
+	}
+	return raft.ErrBadTransferTarget
+}
+
+func (s *Supervisor) HandleElection(g *group.Group) {
+	state := getState(g)
+	cause := g.GetElectionCause()
+	s.Counters.LeaderChanges[cause.Reason]++
+	s.LogSummary.AddEvent("became leader", cause.Reason, g.ID)
+	s.Logger.Debug("became leader", "group", g.ID, "term", g.LedTerm, "reason", cause.Reason, "detail", cause.Detail)
+	if len(g.GetGaps()) > 0 {
+		s.Counters.LeaderWithGapCount++
+	}
+	state.heldTransfer, state.isLeaving = "", false
+	state.commitProgress = leadership.CommitProgress{}
+}
+
+func (s *Supervisor) HandleStepDown(g *group.Group) {
+	getState(g).heldTransfer = ""
+	if g.GetElectionCause().Reason == raft.ReasonLostMajority {
+		s.LogSummary.AddEvent("stepped down", raft.ReasonLostMajority, g.ID)
+		s.Health.RecordLeaderFailure()
+	}
+}
+
+// TransferLeader moves a group that this node leads to target, or to the best replica if that is
+// ids.NoNode. Unless force is set, it is refused within a minute of the previous change.
+func (s *Supervisor) TransferLeader(id ids.Group, target ids.Node, force bool, done func(error)) {
+	s.Loop.Post(func() {
+		s.Access.ConfirmLeader(id, func(g *group.Group, err error) {
+			if err != nil || target == s.Config.ID {
+				done(err)
+				return
+			}
+			described := s.describeLeadership(g)
+			if target == ids.NoNode {
+				target = leadership.ChooseSuccessor(s.describeSituation(), &described)
+			}
+			switch {
+			case !described.MayMove && !force:
+				done(fmt.Errorf("the leader changed %v ago; wait until %v have passed, or force the transfer",
+					g.GetLeaderAge().Round(time.Second), leadership.MinLeaderAge))
+			case target == ids.NoNode:
+				done(errors.New("no other replica is in step"))
+			case !slices.Contains(described.InStep, target):
+				done(fmt.Errorf("node %d is not an active voter of the group that is in step", target))
+			default:
+				if err := s.transferTo(g, target, raft.Cause{Reason: leadership.ReasonOperator}, false); err != nil {
+					done(err)
+					return
+				}
+				s.awaitLeader(id, target, s.Now()+3*time.Second, done)
+			}
+		})
+	})
+}
+
+func (s *Supervisor) awaitLeader(id ids.Group, target ids.Node, deadline time.Duration, done func(error)) {
+	switch {
+	case s.Routes.GetGroupView(id).Leader == target:
+		done(nil)
+	case s.Now() >= deadline:
+		done(fmt.Errorf("node %d did not take over in time", target))
+	default:
+		s.Loop.After(5*time.Millisecond, func() { s.awaitLeader(id, target, deadline, done) })
+	}
+}

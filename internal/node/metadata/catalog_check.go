@@ -1,0 +1,212 @@
+package metadata
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/access"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/rounds"
+	"pacelog/internal/node/rpc"
+	"pacelog/internal/transport"
+	"pacelog/internal/wire"
+)
+
+const (
+	methodGetCatalogEnd  = "node.catalog-end"
+	methodConfirmLeaders = "node.confirm-leaders"
+)
+
+// TopicConfirmation is the result of ConfirmTopics.
+type TopicConfirmation struct {
+	// IsCatalogConfirmed means that the catalog holds every change that had committed before the call, and
+	// IsCatalogBehind that it lacks one. Neither is set without an answer from the metadata leader.
+	IsCatalogConfirmed, IsCatalogBehind bool
+	// ConfirmedIDs holds the topics that one of their own groups has confirmed.
+	ConfirmedIDs map[[16]byte]bool
+}
+
+// IsConfirmed reports that no newer topic had the name of topic when ConfirmTopics was called. topic must come from
+// a catalog that was read after the result.
+func (c TopicConfirmation) IsConfirmed(topic *controller.Topic) bool {
+	return c.IsCatalogConfirmed || c.ConfirmedIDs[topic.ID]
+}
+
+// topicCheck is one call of ConfirmTopics. It counts only the answers to requests that were sent after it began.
+type topicCheck struct {
+	unconfirmed  []*controller.Topic
+	confirmedIDs map[[16]byte]bool
+	catalogEnd   int64 // 0 until the metadata leader has answered
+	isUrgent     bool
+	usesGroups   bool
+	startTime    time.Duration
+	deadline     time.Duration
+	done         func(TopicConfirmation)
+}
+
+// topicChecks share their requests: at most one of each method is open to a node.
+type topicChecks struct {
+	waiting               []*topicCheck
+	isPolling             bool
+	isCatalogEndRequested bool
+	isLeaderAsked         map[ids.Node]bool
+}
+
+// ConfirmTopics finds out which of topics have not been deleted and created again. The proof is a leader that a
+// majority confirms after the call: of the metadata group, or of one of the topic's groups, because a name is reserved
+// until each group has lost its majority. Groups are asked if there is no metadata leader, or after LivenessTimeout.
+// With isUrgent they are asked at once, and no election is awaited. done is called within ConfirmationTimeout.
+func (s *Service) ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(TopicConfirmation)) {
+	check := &topicCheck{
+		unconfirmed: slices.Clone(topics), confirmedIDs: map[[16]byte]bool{}, isUrgent: isUrgent, done: done,
+	}
+	s.Loop.Post(func() {
+		check.startTime, check.deadline = s.Now(), s.Now()+access.ConfirmationTimeout
+		s.checks.waiting = append(s.checks.waiting, check)
+		if !s.checks.isPolling {
+			s.pollTopicChecks()
+		}
+	})
+}
+
+// ConfirmCatalog is ConfirmTopics without any topic.
+func (s *Service) ConfirmCatalog(done func(isConfirmed, isBehind bool)) {
+	s.ConfirmTopics(nil, false, func(result TopicConfirmation) {
+		done(result.IsCatalogConfirmed, result.IsCatalogBehind)
+	})
+}
+
+func (s *Service) pollTopicChecks() {
+	checks := &s.checks
+	checks.isPolling = len(checks.waiting) > 0
+	if !checks.isPolling {
+		return
+	}
+	s.Loop.After(rounds.LivenessPollInterval, s.pollTopicChecks)
+	metadataLeader := s.Routes.GetGroupView(ids.MetadataGroup).Leader
+	expectsCatalog := metadataLeader != ids.NoNode || !s.IsCatalogCurrent() // a starting node may not have heard the leader yet
+	groupsByLeader, hasLeader := map[ids.Node][]ids.Group{}, map[*controller.Topic]bool{}
+	topicIDs := map[ids.Group][16]byte{}
+	for _, check := range checks.waiting {
+		check.usesGroups = check.isUrgent || !expectsCatalog || s.Now()-check.startTime >= rounds.LivenessTimeout
+		if !check.usesGroups {
+			continue
+		}
+		expectsAnswer := expectsCatalog
+		for _, topic := range check.unconfirmed {
+			if _, isVisited := hasLeader[topic]; !isVisited {
+				group, leader := s.selectConfirmingGroup(topic)
+				hasLeader[topic] = leader != ids.NoNode
+				if hasLeader[topic] && !checks.isLeaderAsked[leader] {
+					groupsByLeader[leader], topicIDs[group] = append(groupsByLeader[leader], group), topic.ID
+				}
+			}
+			expectsAnswer = expectsAnswer || hasLeader[topic]
+		}
+		// A topic without any leader must not delay the others.
+		if !expectsAnswer && (check.isUrgent || len(check.confirmedIDs) > 0) {
+			check.deadline = s.Now()
+		}
+	}
+	s.requestCatalogEnd(metadataLeader)
+	for _, leader := range slices.Sorted(maps.Keys(groupsByLeader)) {
+		s.requestLeaderConfirmations(leader, groupsByLeader[leader], topicIDs)
+	}
+	s.completeTopicChecks()
+}
+
+// selectConfirmingGroup prefers a leader without an open request, so that a silent one delays nothing.
+func (s *Service) selectConfirmingGroup(topic *controller.Topic) (group ids.Group, leader ids.Node) {
+	leader, firstIndex := ids.NoNode, s.Random.IntN(len(topic.Groups))
+	for index := range topic.Groups {
+		candidate := topic.Groups[(firstIndex+index)%len(topic.Groups)]
+		if view := s.Indirect.GetClientGroupView(candidate); view.Leader != ids.NoNode {
+			group, leader = candidate, view.Leader
+			if !s.checks.isLeaderAsked[leader] {
+				break
+			}
+		}
+	}
+	return group, leader
+}
+
+func (s *Service) completeTopicChecks() {
+	s.checks.waiting = slices.DeleteFunc(s.checks.waiting, func(check *topicCheck) bool {
+		isBehind := s.reader.offset < check.catalogEnd
+		result := TopicConfirmation{IsCatalogConfirmed: check.catalogEnd > 0 &&
+			!isBehind, IsCatalogBehind: isBehind, ConfirmedIDs: check.confirmedIDs}
+		isDone := result.IsCatalogConfirmed || (check.usesGroups && len(check.unconfirmed) == 0) ||
+			s.Now() >= check.deadline || s.IsStopped()
+		if isDone {
+			check.unconfirmed = nil // a late answer must not change the result
+			check.done(result)
+		}
+		return isDone
+	})
+}
+
+func (s *Service) requestCatalogEnd(leader ids.Node) {
+	if leader == ids.NoNode || s.checks.isCatalogEndRequested {
+		return
+	}
+	checks := slices.DeleteFunc(slices.Clone(s.checks.waiting), func(check *topicCheck) bool {
+		return check.catalogEnd > 0
+	})
+	if len(checks) == 0 {
+		return
+	}
+	s.checks.isCatalogEndRequested = true
+	s.Calls.StartCall(leader, transport.Control, methodGetCatalogEnd, nil, access.ConfirmationTimeout,
+		func(result rpc.Result) {
+			s.checks.isCatalogEndRequested = false
+			var reply commandReply
+			if json.Unmarshal(result.Payload, &reply) == nil {
+				for _, check := range checks {
+					check.catalogEnd = reply.Offset
+				}
+				s.completeTopicChecks()
+			}
+		})
+}
+
+func (s *Service) serveCatalogEnd(_ []byte, reply func([]byte)) {
+	s.Access.ConfirmLeader(ids.MetadataGroup, func(g *group.Group, err error) {
+		if err != nil {
+			reply(nil)
+			return
+		}
+		reply(rpc.EncodeJSON(commandReply{Offset: g.GetState().NextOffset}))
+	})
+}
+
+func (s *Service) requestLeaderConfirmations(leader ids.Node, groups []ids.Group, topicIDs map[ids.Group][16]byte) {
+	checks := slices.Clone(s.checks.waiting)
+	s.checks.isLeaderAsked[leader] = true
+	s.Indirect.CallByAnyRoute(leader, transport.Control, methodConfirmLeaders, access.EncodeGroupIDs(groups),
+		access.ConfirmationTimeout, func(result rpc.Result) {
+			delete(s.checks.isLeaderAsked, leader)
+			reply, isConfirmed := wire.Reader{Buffer: result.Payload}, map[[16]byte]bool{}
+			for _, id := range groups {
+				isConfirmed[topicIDs[id]] = reply.GetBool() // false without an answer
+			}
+			for _, check := range checks {
+				check.unconfirmed = slices.DeleteFunc(check.unconfirmed, func(topic *controller.Topic) bool {
+					if isConfirmed[topic.ID] {
+						check.confirmedIDs[topic.ID] = true
+					}
+					return isConfirmed[topic.ID]
+				})
+			}
+			s.completeTopicChecks()
+		})
+}
+
+// serveLeaderConfirmations replies with one flag for each group: whether a majority has confirmed this node as its
+// leader.
+func (s *Service) serveLeaderConfirmations(payload []byte, reply func([]byte)) {
+	s.Access.ConfirmLedGroups(payload, func(*group.Group) bool { return true }, reply)
+}

@@ -1,0 +1,35 @@
+// Package metadata follows the metadata group's log to publish the catalog, runs commands on it, and bootstraps a
+// cluster.
+package metadata
+
+import (
+	"sync/atomic"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/process"
+)
+
+// Service is a node's part in the metadata group.
+type Service struct {
+	*process.Context
+	Dependencies
+
+	reader           catalogReader
+	waiters          []catalogWaiter
+	checks           topicChecks
+	queue            []queuedCommand
+	isExecuting      bool
+	isRegistering    bool
+	isJoining        bool
+	catalog          atomic.Pointer[controller.Catalog]
+	isCatalogCurrent atomic.Bool
+	isMetadataDown   atomic.Bool
+}
+
+// Init must precede any other call.
+func (s *Service) Init(context *process.Context, dependencies Dependencies) {
+	s.Context, s.Dependencies = context, dependencies
+	s.catalog.Store(controller.NewCatalog())
+	s.checks.isLeaderAsked = map[ids.Node]bool{}
+}

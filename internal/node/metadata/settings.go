@@ -1,0 +1,116 @@
+package metadata
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/rpc"
+	"pacelog/internal/replica"
+	"pacelog/internal/transport"
+)
+
+const methodStoreSettings = "node.store-settings"
+
+// settingsUpdate asks a node to store settings in the groups that it leads.
+type settingsUpdate struct {
+	Version  replica.Version        `json:"version"`
+	Settings group.DeletionSettings `json:"settings"`
+	Groups   []ids.Group            `json:"groups"`
+}
+
+// handleSettingsUpdate replies with the groups that have committed the update or a newer one.
+func (s *Service) handleSettingsUpdate(payload []byte, reply func([]byte)) {
+	var update settingsUpdate
+	var confirmed []ids.Group
+	if err := json.Unmarshal(payload, &update); err != nil {
+		reply(nil)
+		return
+	}
+	settings := replica.Settings{Version: update.Version, Data: string(rpc.EncodeJSON(update.Settings))}
+	for _, id := range update.Groups {
+		switch g := s.Groups.FindGroup(id); {
+		case g == nil:
+		case !g.GetState().Settings.Version.IsBefore(update.Version):
+			confirmed = append(confirmed, id)
+		case g.CanPropose():
+			g.ProposeSettings(settings)
+		}
+	}
+	reply(rpc.EncodeJSON(confirmed))
+}
+
+// settingsDistribution brings one version of the catalog to the groups that a command affects.
+type settingsDistribution struct {
+	service     *Service
+	catalog     *controller.Catalog
+	version     replica.Version
+	unconfirmed map[ids.Group]bool
+	deadline    time.Duration
+	done        func(error)
+}
+
+// distributeSettings completes a committed command that the local catalog reflects.
+func (s *Service) distributeSettings(command *controller.Command, deadline time.Duration, done func(error)) {
+	d := &settingsDistribution{s, s.GetCatalog(), s.GetCatalogVersion(), map[ids.Group]bool{}, deadline, done}
+	for _, name := range slices.Sorted(maps.Keys(d.catalog.Topics)) {
+		if command.AlterTopic == nil || command.AlterTopic.Name == name {
+			for _, id := range d.catalog.Topics[name].Groups {
+				d.unconfirmed[id] = true
+			}
+		}
+	}
+	d.runRound()
+}
+
+func (d *settingsDistribution) runRound() {
+	s := d.service
+	groups := slices.DeleteFunc(slices.Sorted(maps.Keys(d.unconfirmed)), s.GetCatalog().IsDeleted)
+	if len(groups) == 0 {
+		d.done(nil)
+		return
+	}
+	if s.IsStopped() || s.Now() >= d.deadline {
+		d.done(unconfirmedError(fmt.Sprintf("the settings are changed, but %s has not stored them and may still delete by the previous ones (unconfirmed groups: %d); "+
+			"repeat the command once each group has a leader", d.catalog.Groups[groups[0]].GetName(), len(groups))))
+		return
+	}
+	type destination struct {
+		leader ids.Node
+		topic  string
+	}
+	var destinations []destination
+	groupsByDestination := map[destination][]ids.Group{}
+	for _, id := range groups {
+		to := destination{s.Routes.GetGroupView(id).Leader, d.catalog.Groups[id].Topic}
+		if groupsByDestination[to] == nil {
+			destinations = append(destinations, to)
+		}
+		groupsByDestination[to] = append(groupsByDestination[to], id)
+	}
+	openCount, timeout := len(destinations), min(propagationCallTimeout, d.deadline-s.Now())
+	for _, to := range destinations {
+		update := settingsUpdate{
+			d.version, group.NewDeletionSettings(d.catalog, &d.catalog.Topics[to.topic].Config),
+			groupsByDestination[to],
+		}
+		s.Calls.StartCall(to.leader, transport.Live, methodStoreSettings, rpc.EncodeJSON(update), timeout,
+			func(result rpc.Result) {
+				var confirmed []ids.Group
+				if result.Err == nil && json.Unmarshal(result.Payload, &confirmed) == nil {
+					for _, id := range confirmed {
+						delete(d.unconfirmed, id)
+					}
+				}
+				openCount--
+				if openCount == 0 {
+					s.Loop.After(propagationRetryDelay, d.runRound)
+				}
+			})
+	}
+}

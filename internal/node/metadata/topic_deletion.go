@@ -1,0 +1,102 @@
+package metadata
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/rpc"
+	"pacelog/internal/transport"
+	"pacelog/internal/wire"
+)
+
+const methodConfirmDeletion = "node.confirm-deletion"
+
+// topicDeletion is one attempt of the metadata leader to confirm a deletion and free its name.
+type topicDeletion struct {
+	controller.Deletion
+	service     *Service
+	isConfirmed map[ids.Node]bool
+	isAsked     map[ids.Node]bool // a call is open
+}
+
+// completeDeletion requires that deletion has committed. It waits until no group has a majority left, and frees the
+// name.
+func (s *Service) completeDeletion(
+	deletion controller.Deletion, timeout time.Duration, done func(unconfirmed unconfirmedError, offset int64),
+) {
+	d := &topicDeletion{Deletion: deletion, service: s, isConfirmed: map[ids.Node]bool{}, isAsked: map[ids.Node]bool{}}
+	d.awaitRemoval(s.Now()+timeout, func(unconfirmed unconfirmedError) {
+		if unconfirmed != "" {
+			done(unconfirmed, 0)
+			return
+		}
+		releaseTime := s.Peers.GetTimeBounds().Latest // the plan runs off the loop
+		s.enqueueCommand(func(catalog *controller.Catalog, _ controller.View) ([]batch.Record, *controller.Error) {
+			return controller.PlanNameRelease(catalog, deletion, releaseTime), nil
+		}, func(release commandReply) { done("", release.Offset) })
+	})
+}
+
+// retryDeletions continues the deletions that timed out, or whose metadata leader failed.
+func (s *Service) retryDeletions(timeout time.Duration) {
+	for _, deletion := range s.GetCatalog().ListDeletions() {
+		s.completeDeletion(deletion, timeout, func(unconfirmedError, int64) {})
+	}
+}
+
+// listAwaitedNodes returns the unconfirmed voters of the groups in which those are still a majority.
+func (d *topicDeletion) listAwaitedNodes() (awaited []ids.Node) {
+	nodes := d.service.GetCatalog().Nodes
+	for _, voters := range d.VoterSets {
+		unconfirmed := slices.DeleteFunc(slices.Clone(voters), func(id ids.Node) bool {
+			isGone := nodes[id] != nil && nodes[id].State == controller.NodeDecommissioned
+			return d.isConfirmed[id] || isGone
+		})
+		if len(unconfirmed) > len(voters)/2 {
+			awaited = append(awaited, unconfirmed...)
+		}
+	}
+	slices.Sort(awaited)
+	return slices.Compact(awaited)
+}
+
+// awaitRemoval passes done "" once no group has a majority left.
+func (d *topicDeletion) awaitRemoval(deadline time.Duration, done func(unconfirmedError)) {
+	awaited := d.listAwaitedNodes()
+	switch {
+	case len(awaited) == 0:
+		done("")
+		return
+	case d.service.IsStopped() || d.service.Now() >= deadline:
+		done(unconfirmedError(fmt.Sprintf("topic %q is deleted, but nodes %v have not confirmed that; "+
+			"if they are running, they acknowledge appends to it until they reconnect, and then delete those too",
+			d.Name, awaited)))
+		return
+	}
+	var request wire.Writer
+	request.PutUint(uint64(d.Group))
+	for _, id := range awaited {
+		if !d.isAsked[id] {
+			d.isAsked[id] = true
+			d.service.Calls.StartCall(id, transport.Control, methodConfirmDeletion, request.Buffer,
+				propagationCallTimeout, func(result rpc.Result) {
+					d.isAsked[id], d.isConfirmed[id] = false, len(result.Payload) > 0
+				})
+		}
+	}
+	d.service.Loop.After(propagationRetryDelay, func() { d.awaitRemoval(deadline, done) })
+}
+
+// confirmDeletion replies with one byte if the group is deleted here, once its replica's tombstone is durable.
+func (s *Service) confirmDeletion(payload []byte, reply func([]byte)) {
+	r := wire.Reader{Buffer: payload}
+	if id := ids.Group(r.GetUint()); r.Err != nil || !s.GetCatalog().IsDeleted(id) {
+		reply(nil)
+		return
+	}
+	s.WAL.AfterSync(func() { reply([]byte{1}) })
+}

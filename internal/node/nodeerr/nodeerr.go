@@ -1,0 +1,26 @@
+// Package nodeerr holds the errors that several components of a node return.
+package nodeerr
+
+import (
+	"errors"
+
+	"pacelog/internal/replica"
+)
+
+// Errors of appends and reads. Unless stated, the attempt that got the error wrote nothing.
+var (
+	ErrUnknownGroup   = errors.New("group does not exist")
+	ErrNotLeader      = replica.ErrNotLeader
+	ErrOverloaded     = errors.New("the leader is overloaded")
+	ErrDiskFull       = errors.New("the disk of the leader, or of a replica that its majority needs, is full")
+	ErrOutcomeUnknown = replica.ErrOutcomeUnknown
+	// ErrUnavailable is a retriable read error: leadership could not be confirmed in time, or the offset
+	// lies in a gap, or a follower is not in step or cannot validate the offset.
+	ErrUnavailable      = errors.New("the replica cannot answer yet")
+	ErrOffsetOutOfRange = errors.New("offset is out of range") // only from a confirmed leader
+	ErrStaleTerm        = errors.New("the request's leader epoch is older than the group's")
+	ErrFutureTerm       = errors.New("the request's leader epoch is newer than the group's")
+	// ErrRestart is returned by Node.Err when the data directory was quarantined: close everything and
+	// call Open again.
+	ErrRestart = errors.New("the node must restart with a new incarnation")
+)

@@ -1,0 +1,106 @@
+package peers
+
+import (
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
+	"pacelog/internal/node/datadir"
+	"pacelog/internal/transport"
+	"pacelog/internal/version"
+	"pacelog/internal/wire"
+)
+
+// Dependencies is everything outside this package that it may call.
+type Dependencies struct {
+	CatchUp   CatchUp
+	Network   Network
+	Directory Directory
+	WAL       WAL
+	Disk      Disk
+	Rollback  Rollback
+	Producers Producers
+	Health    Health
+	Metadata  Metadata
+	Events    Events
+}
+
+// CatchUp is implemented by catchup.Engine.
+type CatchUp interface {
+	ObserveRoundTrip(peer ids.Node, roundTrip time.Duration)
+}
+
+// Network is implemented by transport.Network.
+type Network interface {
+	GetSeedNode(address string) ids.Node
+	Send(peer ids.Node, lane transport.Lane, parts ...[]byte) bool
+	SetCluster(cluster transport.Cluster)
+	SetPeerAddress(peer ids.Node, address string)
+	Start(handler transport.Handler, seeds []string)
+}
+
+// Directory is implemented by datadir.Directory.
+type Directory interface {
+	DescribeSelf() controller.Node
+	GetBoot() datadir.Boot
+	GetBoots() []datadir.Boot
+	GetCluster() ids.Cluster
+	GetClusterVersion() version.Cluster
+	GetExpectedCluster() ids.Cluster
+	GetIdentity() datadir.Identity
+	IsForeignCluster(cluster ids.Cluster) bool
+	StoreClusterVersion(target version.Cluster, done func(error))
+}
+
+// WAL is implemented by walwriter.Writer.
+type WAL interface {
+	GetSyncedSequence() uint64
+}
+
+// Disk is implemented by diskspace.Monitor.
+type Disk interface {
+	IsFull() bool
+}
+
+// Rollback is implemented by rollback.Detector.
+type Rollback interface {
+	CheckBoot(p *Peer, incarnation ids.Incarnation, boots []datadir.Boot) bool
+	GetContradictedBootID(p *Peer) uint64
+	GetKnownAddress(p *Peer) string
+	GetKnownIncarnation(p *Peer) ids.Incarnation
+	IsVerifyingBoot(p *Peer) bool
+	ObserveSequence(p *Peer, sequence uint64)
+	RecordConfirmation(p *Peer)
+	VerifyBoot(p *Peer, boots []datadir.Boot, isCopy bool)
+	WasCopy() bool
+}
+
+// Producers is implemented by producers.Manager.
+type Producers interface {
+	IsProducerMemoryFull() bool
+}
+
+// Health is implemented by health.Monitor.
+type Health interface {
+	CanSaveAsFollower() bool
+	GetHealth() leadership.Health
+	GetTimeoutExtension() time.Duration
+}
+
+// Metadata is implemented by metadata.Service.
+type Metadata interface {
+	GetCatalog() *controller.Catalog
+	JoinCluster(joined datadir.Bootstrap, clusterVersion version.Cluster)
+	MayShareBootstrap(p *Peer) bool
+}
+
+// Events is implemented by the node, which passes each event to the components that act on it.
+type Events interface {
+	HandleControlConnect(p *Peer)
+	HandleLiveFrameEnd(p *Peer, isSent bool)
+	HandleLivenessChange(p *Peer)
+	HandlePeerMessage(p *Peer, lane transport.Lane, kind byte, r *wire.Reader)
+	HandlePeerRestart(p *Peer)
+	ResetIncarnation(cause string)
+}

@@ -1,0 +1,194 @@
+package peers
+
+import (
+	"encoding/binary"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/raft"
+	"pacelog/internal/transport"
+	"pacelog/internal/version"
+	"pacelog/internal/wire"
+)
+
+// maxDelayedBytes is the frame size from which waiting gains nothing.
+const maxDelayedBytes = 32 << 10
+
+// A frame starts with the sender's boot ID and durable WAL sequence, followed by messages of these kinds.
+// The values are part of the peer protocol.
+const (
+	messageHeartbeat byte = iota + 1 // alone in its frame
+	MessageRaft
+	MessageAnnouncement
+	messagePing
+	messagePong
+	MessageRound
+	MessageRoundReply
+	MessageCatchUp // takes the rest of the frame
+	MessageCall
+	MessageReply
+	messageVersion   // the sender's cluster version; first in every frame from version.Cluster3 on
+	MessageLinkProbe // from version.Cluster3 on
+)
+
+const (
+	// maxOutboxBytes is the size at which a frame is sent without waiting for the end of the batch.
+	maxOutboxBytes = 256 << 10
+	pingInterval   = 25 * time.Millisecond
+)
+
+// GetOutbox returns the writer of the next frame to p on lane.
+func (t *Table) GetOutbox(p *Peer, lane transport.Lane) *wire.Writer {
+	if !p.isQueuedForSend {
+		p.isQueuedForSend = true
+		t.sendQueue = append(t.sendQueue, p)
+	}
+	if len(p.outboxes[lane].Buffer) >= maxOutboxBytes {
+		t.sendOutbox(p, lane)
+	}
+	return &p.outboxes[lane]
+}
+
+// SendFrames keeps small frames of the live lane unless IsDue.
+func (t *Table) SendFrames(isDue bool) {
+	delayed := t.sendQueue[:0]
+	for _, p := range t.sendQueue {
+		if len(p.outboxes[transport.Control].Buffer) > 0 {
+			t.sendOutbox(p, transport.Control)
+		}
+		size := len(p.outboxes[transport.Live].Buffer)
+		p.isQueuedForSend = size > 0 && size < maxDelayedBytes && !isDue
+		if p.isQueuedForSend {
+			delayed = append(delayed, p)
+		} else if size > 0 {
+			t.sendOutbox(p, transport.Live)
+		}
+	}
+	t.sendQueue = delayed
+}
+
+func (t *Table) sendOutbox(p *Peer, lane transport.Lane) {
+	outbox := &p.outboxes[lane]
+	// A frame with only a pong carries no ping, or idle peers would never stop.
+	if lane == transport.Live && t.Now()-p.lastPing >= pingInterval &&
+		(outbox.Buffer[0] != messagePong || len(outbox.Buffer) > 1+binary.MaxVarintLen64) {
+		p.lastPing = t.Now()
+		outbox.PutByte(messagePing)
+		outbox.PutInt(int64(t.Loop.Now()))
+	}
+	if isSent := t.SendFrame(p.ID, lane, outbox.Buffer); lane == transport.Live {
+		t.Events.HandleLiveFrameEnd(p, isSent)
+	}
+	outbox.Buffer = outbox.Buffer[:0]
+	if cap(outbox.Buffer) > 4*maxOutboxBytes {
+		outbox.Buffer = nil
+	}
+}
+
+func (t *Table) SendFrame(to ids.Node, lane transport.Lane, parts ...[]byte) bool {
+	if t.IsStopped() || t.networkStartTime == 0 {
+		return false
+	}
+	header := &t.frameHeader
+	header.Buffer = header.Buffer[:0]
+	header.PutUint(t.Directory.GetBoot().ID)
+	header.PutUint(t.WAL.GetSyncedSequence())
+	if t.Directory.GetClusterVersion() >= version.Cluster3 {
+		header.PutByte(messageVersion)
+		header.PutByte(byte(t.Directory.GetClusterVersion()))
+	}
+	t.frameParts = append(append(t.frameParts[:0], header.Buffer), parts...)
+	isSent := t.Network.Send(to, lane, t.frameParts...)
+	clear(t.frameParts)
+	return isSent
+}
+
+func (t *Table) SendRaftMessage(id ids.Group, to ids.Node, message *raft.Message) {
+	lane := transport.Live
+	if message.Kind.IsElection() {
+		lane = transport.Control
+	}
+	if p := t.EnsurePeer(to); p.HasAcceptedBoot {
+		w := t.GetOutbox(p, lane)
+		w.PutByte(MessageRaft)
+		w.PutUint(uint64(id))
+		message.Encode(w)
+	}
+}
+
+// HandleConnect implements transport.Handler.
+func (t *Table) HandleConnect(id ids.Node, lane transport.Lane) {
+	p := t.EnsurePeer(id)
+	switch lane {
+	case transport.Control:
+		t.Events.HandleControlConnect(p)
+		t.SendHeartbeat(p)
+	case transport.Live:
+		p.Link.Connection++
+	}
+}
+
+// HandleRefusal implements transport.Handler.
+func (t *Table) HandleRefusal(id ids.Node) {
+	if p := t.EnsurePeer(id); !t.IsStopped() {
+		p.LastHeard = 0
+		t.updateLiveness(p)
+	}
+}
+
+// HandleFrame implements transport.Handler.
+func (t *Table) HandleFrame(id ids.Node, lane transport.Lane, payload []byte) {
+	if t.IsStopped() || id == t.Config.ID {
+		return
+	}
+	p := t.EnsurePeer(id)
+	r := wire.Reader{Buffer: payload}
+	bootID, sequence := r.GetUint(), r.GetUint()
+	peerVersion := version.OldestCluster
+	if len(r.Buffer) > 1 && r.Buffer[0] == messageVersion {
+		peerVersion, r.Buffer = version.Cluster(r.Buffer[1]), r.Buffer[2:]
+	}
+	if peerVersion > t.GetMaxClusterVersion() {
+		return
+	}
+	if len(r.Buffer) > 0 && r.Buffer[0] == messageHeartbeat {
+		t.handleHeartbeat(p, bootID, peerVersion, &wire.Reader{Buffer: r.Buffer[1:]})
+		r.Buffer = nil
+	}
+	if bootID != p.BootID || bootID == 0 {
+		return
+	}
+	t.Rollback.ObserveSequence(p, sequence)
+	if p.LastHeard != 0 && t.Now() < p.healthExpiry {
+		p.LastHeard = t.Now()
+	}
+	if peerVersion > t.Directory.GetClusterVersion() {
+		if len(r.Buffer) > 0 {
+			t.deferFrame(deferredFrame{id, lane, payload})
+		}
+		t.RaiseClusterVersion(peerVersion)
+		return
+	}
+	for len(r.Buffer) > 0 && !t.IsStopped() {
+		t.handleMessage(p, lane, &r)
+	}
+	if r.Err != nil {
+		t.Logger.Error("dropped the rest of a malformed frame", "peer", id)
+	}
+}
+
+func (t *Table) handleMessage(p *Peer, lane transport.Lane, r *wire.Reader) {
+	switch kind := r.GetByte(); kind {
+	case messagePing:
+		sentTime := r.GetInt()
+		w := t.GetOutbox(p, transport.Live)
+		w.PutByte(messagePong)
+		w.PutInt(sentTime)
+	case messagePong:
+		if roundTrip := t.Loop.Now() - time.Duration(r.GetInt()); roundTrip >= 0 && roundTrip < time.Minute {
+			t.CatchUp.ObserveRoundTrip(p.ID, roundTrip)
+		}
+	default:
+		t.Events.HandlePeerMessage(p, lane, kind, r)
+	}
+}

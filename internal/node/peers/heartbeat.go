@@ -1,0 +1,128 @@
+package peers
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
+	"pacelog/internal/node/datadir"
+	"pacelog/internal/transport"
+	"pacelog/internal/version"
+	"pacelog/internal/wire"
+)
+
+// handshake is the part of a heartbeat that is sent only until the peer has it.
+type handshake struct {
+	Description controller.Node   `json:"description"`
+	Bootstrap   datadir.Bootstrap `json:"founding"`
+	IsCopy      bool              `json:"is_copy,omitempty"` // when this boot started
+	// MaxClusterVersion is absent from release 0.2.0.
+	MaxClusterVersion version.Cluster `json:"max_cluster_version,omitempty"`
+}
+
+func (t *Table) SendHeartbeat(p *Peer) {
+	p.lastHeartbeat, p.isHeartbeatDue = t.Now(), false
+	var w wire.Writer
+	w.PutByte(messageHeartbeat)
+	w.PutUint(uint64(t.Directory.GetCluster()))
+	w.PutUint(p.BootID)
+	w.PutUint(t.Rollback.GetContradictedBootID(p))
+	w.PutBool(p.LastHeard != 0)
+	w.PutBool(p.SharesGroup)
+	w.PutInt(p.getSendInterval().Milliseconds())
+	w.PutInt(t.GetWallTime().UnixMilli())
+	t.Health.GetHealth().Encode(&w)
+	w.PutBool(!t.Health.CanSaveAsFollower())
+	// HasAcceptedBoot may be stale while the peer is silent: it may have accepted another process with this ID.
+	needsHandshake := !p.HasAcceptedBoot || p.LastHeard == 0 || p.Cluster != t.Directory.GetCluster()
+	w.PutBool(needsHandshake)
+	if needsHandshake {
+		datadir.EncodeBoots(&w, t.Directory.GetBoots())
+		own := handshake{
+			Description: t.Directory.DescribeSelf(), IsCopy: t.Rollback.WasCopy(),
+			MaxClusterVersion: t.GetMaxClusterVersion(),
+		}
+		if p.BootID != 0 && p.Cluster == 0 && t.Metadata.MayShareBootstrap(p) {
+			own.Bootstrap = t.Directory.GetIdentity().Bootstrap
+		}
+		encoded, _ := json.Marshal(own) // plain data
+		w.PutBytes(encoded)
+	}
+	w.PutBool(t.Producers.IsProducerMemoryFull())
+	w.PutBool(t.Rollback.IsVerifyingBoot(p))
+	w.PutBool(t.Health.GetHealth().IsFailed && t.Disk.IsFull())
+	t.SendFrame(p.ID, transport.Control, w.Buffer)
+}
+
+// handleHeartbeat is the only handler of frames from a boot that has not been accepted.
+func (t *Table) handleHeartbeat(p *Peer, bootID uint64, peerVersion version.Cluster, r *wire.Reader) {
+	cluster, acceptedBootID, contradictedBootID := ids.Cluster(r.GetUint()), r.GetUint(), r.GetUint()
+	receivesHeartbeats, requestsFast, interval := r.GetBool(), r.GetBool(), time.Duration(r.GetInt())*time.Millisecond
+	clock, health, isFull := time.UnixMilli(r.GetInt()), leadership.DecodeHealth(r), r.GetBool()
+	var boots []datadir.Boot
+	var received handshake
+	if r.GetBool() {
+		boots = datadir.DecodeBoots(r)
+		if json.Unmarshal(r.GetBytes(), &received) != nil {
+			r.Fail()
+		}
+	}
+	isProducerMemoryFull, isVerifying, isDiskFull := r.GetBool(), r.GetBool(), r.GetBool()
+	if r.Err != nil || t.Directory.IsForeignCluster(cluster) {
+		return
+	}
+	if contradictedBootID == t.Directory.GetBoot().ID {
+		t.Events.ResetIncarnation(fmt.Sprintf("node %d has seen writes that this disk no longer holds", p.ID))
+		return
+	}
+	if bootID != p.BootID && (boots == nil || !t.acceptBoot(p, received, boots)) {
+		return
+	}
+	p.clock = peerClock{clock, t.Now()}
+	wasAccepted, wasHeard, wasFast := p.HasAcceptedBoot, p.LastHeard != 0, p.requestsFast
+	p.HasAcceptedBoot = acceptedBootID == t.Directory.GetBoot().ID
+	p.Link.IsFull, p.IsProducerMemoryFull = isFull, isProducerMemoryFull
+	p.Link.IsFailed, p.Link.IsDiskFull = health.IsFailed, isDiskFull
+	p.healthExpiry = t.Now() + maxHealthAge
+	if p.HasAcceptedBoot && !isVerifying {
+		t.Rollback.RecordConfirmation(p)
+	}
+	p.Cluster, p.Health, p.receivesHeartbeats, p.requestsFast, p.interval, p.LastHeard = cluster, health, receivesHeartbeats, requestsFast, interval, t.Now()
+	if wasAccepted != p.HasAcceptedBoot || !wasHeard || (requestsFast && !wasFast) {
+		t.SendHeartbeat(p)
+	}
+	t.updateLiveness(p)
+	if received.Bootstrap.Cluster != 0 {
+		t.Metadata.JoinCluster(received.Bootstrap, peerVersion)
+	}
+}
+
+// acceptBoot checks a peer's new boot against its recorded WAL position.
+func (t *Table) acceptBoot(p *Peer, received handshake, boots []datadir.Boot) bool {
+	description, current := received.Description, boots[len(boots)-1]
+	if !t.Rollback.CheckBoot(p, description.Incarnation, boots) {
+		return false
+	}
+	if description.Incarnation != t.Rollback.GetKnownIncarnation(p) && p.LastHeard != 0 {
+		return false // two processes claim one ID, or this frame is old
+	}
+	p.LastHeard, p.HasAcceptedBoot = 0, false
+	t.updateLiveness(p)
+	p.BootID, p.Description = current.ID, description
+	p.maxClusterVersion = max(received.MaxClusterVersion, version.OldestCluster)
+	p.Link.Incarnation = description.Incarnation
+	p.Link.Session++
+	t.Rollback.VerifyBoot(p, boots, received.IsCopy)
+	t.Events.HandlePeerRestart(p)
+	return true
+}
+
+// SendHeartbeats tells every peer of a change at once.
+func (t *Table) SendHeartbeats() {
+	for _, p := range t.peerList {
+		t.SendHeartbeat(p)
+	}
+}

@@ -1,0 +1,173 @@
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
+	"pacelog/internal/node/attachment"
+	"pacelog/internal/node/process"
+	"pacelog/internal/raft"
+	"pacelog/internal/transport"
+	"pacelog/internal/version"
+	"pacelog/internal/wire"
+)
+
+const maxHeadroomReportAge = 3 * fastHeartbeatInterval
+
+const (
+	// Nodes that share a group exchange heartbeats often. The others only pass on who leads what.
+	fastHeartbeatInterval = process.IdleTickInterval
+	// SlowHeartbeatInterval applies between those other nodes.
+	SlowHeartbeatInterval = time.Second
+	// SilenceTimeout is how long after an expected heartbeat a peer counts as down.
+	SilenceTimeout = 600 * time.Millisecond
+	// maxHealthAge is how long other frames keep a peer alive without a heartbeat. Otherwise its last
+	// reported health, such as a full disk, would hold forever.
+	maxHealthAge = 5 * time.Second
+)
+
+// PeerConnectTimeout is how long a node that has never been heard may still be running.
+const PeerConnectTimeout = 3 * time.Second
+
+// Registry lists the types in Peer.Attachments.
+var Registry attachment.Registry
+
+// Peer is another node. Liveness is tracked here, once per pair of nodes, so an idle group costs nothing.
+// Other packages only read its fields, except for those of link that consensus and the read rounds own.
+type Peer struct {
+	ID   ids.Node
+	Link raft.Link
+	// BootID is the peer's current boot, once its history has passed Rollback.CheckBoot. Frames of any other boot
+	// are dropped.
+	BootID          uint64
+	HasAcceptedBoot bool // the peer takes our frames
+
+	Cluster     ids.Cluster
+	Description controller.Node
+	Health      leadership.Health
+
+	IsProducerMemoryFull bool
+
+	SharesGroup bool          // shares a group, as far as this node knows
+	LastHeard   time.Duration // 0 once the peer is taken for down
+	DownSince   time.Duration
+	Attachments attachment.Set
+
+	receivesHeartbeats bool
+	clock              peerClock
+	electionBackoff    leadership.Quarantine
+	maxClusterVersion  version.Cluster // that the process of bootID supports
+	requestsFast       bool
+	interval           time.Duration // between the peer's heartbeats
+	healthExpiry       time.Duration
+	lastHeartbeat      time.Duration
+	isHeartbeatDue     bool
+	lastPing           time.Duration
+	outboxes           [transport.LaneCount]wire.Writer
+	isQueuedForSend    bool
+}
+
+// EnsurePeer adds id to the table, for good, if it is missing.
+func (t *Table) EnsurePeer(id ids.Node) *Peer {
+	p := t.peers[id]
+	if p == nil {
+		p = &Peer{ID: id, DownSince: t.Now(), interval: SlowHeartbeatInterval, Attachments: Registry.NewSet()}
+		p.Link.CountsOnlyIfComplete = t.Config.Experiments.InOrderCatchUp
+		t.peers[id] = p
+		if id != t.Config.ID {
+			t.peerList = append(t.peerList, p)
+		}
+	}
+	return p
+}
+
+func (t *Table) TickPeers(lateness time.Duration) {
+	if t.networkStartTime == 0 {
+		return
+	}
+	for _, p := range t.peerList {
+		p.Link.TimeoutExtension = t.Health.GetTimeoutExtension()
+		// A peer was not silent while this process was not listening.
+		if lateness > process.PauseThreshold && p.LastHeard != 0 {
+			p.LastHeard = min(p.LastHeard+lateness, t.Now())
+		}
+		if p.LastHeard != 0 && t.Now()-p.LastHeard > p.interval+SilenceTimeout+p.Link.TimeoutExtension {
+			p.LastHeard, p.isHeartbeatDue = 0, true
+			t.updateLiveness(p)
+		}
+		// Aligned intervals put the heartbeats to all peers on the same tick.
+		if interval := p.getSendInterval(); p.isHeartbeatDue || t.Now()/interval != p.lastHeartbeat/interval {
+			t.SendHeartbeat(p)
+		}
+		if !p.Link.IsAlive {
+			p.electionBackoff.Extend(t.Now())
+		}
+	}
+}
+
+// ClearSharedGroups precedes the calls of MarkSharedGroup for all groups.
+func (t *Table) ClearSharedGroups() {
+	for _, p := range t.peerList {
+		p.SharesGroup = false
+	}
+}
+
+func (t *Table) MarkSharedGroup(id ids.Node) { t.EnsurePeer(id).SharesGroup = true }
+
+func (p *Peer) getSendInterval() time.Duration {
+	if p.SharesGroup || p.requestsFast || !p.HasAcceptedBoot {
+		return fastHeartbeatInterval
+	}
+	return SlowHeartbeatInterval
+}
+
+func (t *Table) updateLiveness(p *Peer) {
+	isAlive := p.BootID != 0 && p.LastHeard != 0 && p.HasAcceptedBoot && p.receivesHeartbeats
+	if isAlive == p.Link.IsAlive {
+		return
+	}
+	t.NoteActivity()
+	p.Link.IsAlive = isAlive
+	t.clusterClock.earliest.asOf = 0 // the cached median may be this node's clock alone
+	p.Link.Connection++
+	if isAlive {
+		t.Logger.Info("peer is up", "peer", p.ID)
+	} else {
+		p.DownSince = t.Now()
+		p.electionBackoff.RecordFailure(t.Now())
+		t.Logger.Warn("peer is down", "peer", p.ID)
+		if registered := t.Metadata.GetCatalog().Nodes[p.ID]; registered != nil &&
+			registered.State == controller.NodeDecommissioned {
+			t.Network.SetPeerAddress(p.ID, "")
+		}
+	}
+	t.Events.HandleLivenessChange(p)
+}
+
+// RejectBoot drops the accepted boot of p, and with it all further frames of that boot.
+func (t *Table) RejectBoot(p *Peer) {
+	p.BootID, p.LastHeard = 0, 0
+	t.updateLiveness(p)
+}
+
+// FindPeer returns nil if id is not in the table.
+func (t *Table) FindPeer(id ids.Node) *Peer { return t.peers[id] }
+
+func (t *Table) HasLivePeer() bool {
+	return slices.ContainsFunc(t.peerList, func(p *Peer) bool { return p.Link.IsAlive })
+}
+
+// GetPeerHealth returns what a peer reports, and what this node has seen of its link.
+func (t *Table) GetPeerHealth(id ids.Node) leadership.Health {
+	p := t.EnsurePeer(id)
+	health := p.Health
+	health.IsQuarantined = health.IsQuarantined || p.electionBackoff.IsActive(t.Now())
+	// A peer whose heartbeats are late may have become as slow as this node since its last one.
+	if t.Now()-(p.healthExpiry-maxHealthAge) > maxHeadroomReportAge {
+		health.HeadroomAge = 0
+	}
+	return health
+}

@@ -1,0 +1,41 @@
+// Package peers owns the frames between nodes, their heartbeats and liveness, and the cluster's clock. Only it sends to
+// the network.
+package peers
+
+import (
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/node/process"
+	"pacelog/internal/wire"
+)
+
+// Table holds every node that this one knows of. It is the network's transport.Handler.
+type Table struct {
+	*process.Context
+	Dependencies
+
+	isRaising          bool
+	deferredFrames     []deferredFrame
+	deferredFrameBytes int
+	clusterClock       clusterClock
+
+	peers            map[ids.Node]*Peer
+	peerList         []*Peer
+	sendQueue        []*Peer
+	networkStartTime time.Duration // 0 until this boot is durable
+	frameHeader      wire.Writer
+	frameParts       [][]byte
+}
+
+// Init must precede any other call.
+func (t *Table) Init(context *process.Context, dependencies Dependencies) {
+	t.Context, t.Dependencies = context, dependencies
+	t.peers = map[ids.Node]*Peer{}
+}
+
+// GetNetworkStartTime returns 0 until this boot is durable.
+func (t *Table) GetNetworkStartTime() time.Duration { return t.networkStartTime }
+
+// ListPeers returns the other nodes in a deterministic order. The caller does not modify the slice.
+func (t *Table) ListPeers() []*Peer { return t.peerList }

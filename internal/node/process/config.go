@@ -1,0 +1,112 @@
+package process
+
+import (
+	"cmp"
+
+	"pacelog/internal/catchup"
+	"pacelog/internal/ids"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+	"pacelog/internal/storage/wal"
+	"pacelog/internal/version"
+)
+
+// Config describes a node. Addresses are the advertised ones.
+type Config struct {
+	ID               ids.Node
+	Rack             string
+	DataDirectory    string // must exist; the caller holds its lock
+	Seeds            []string
+	PeerAddress      string
+	KafkaAddress     string
+	HTTPAddress      string
+	MemoryLimitBytes int64 // scales every byte bound of the node
+	Version          string
+	Experiments      Experiments
+	// Cluster, unless 0, is the only cluster that the node joins. It then never bootstraps one.
+	Cluster ids.Cluster
+	// MaxClusterVersion, unless 0, makes the node act as an older build, for tests of upgrades.
+	MaxClusterVersion version.Cluster
+}
+
+// Experiments selects the designs that the defaults are measured against. Only the lab sets them.
+type Experiments struct {
+	CatchUp catchup.Options `json:"catch_up"`
+	// InOrderCatchUp counts a follower for commits only once it has no gap, as standard Raft does. Every
+	// acknowledging majority then holds the whole log. It is off because a second failure stops a group until
+	// its backfill ends. Turn it on only to measure that; see journal/catch-up-planning.md.
+	InOrderCatchUp bool `json:"in_order_catch_up"`
+	// DisableWALBypass makes a returning node write live records to its WAL too. Its acknowledgements then
+	// hide a slow replica, but backfill gets less of the disk. Turn it on only to measure that; see
+	// journal/wal-bypass.md.
+	DisableWALBypass bool `json:"disable_wal_bypass"`
+	// AlternateWALBypass makes every follower bypass its WAL again and again after a start, whatever its state. It
+	// gains nothing and delays commits. Only the simulator turns it on, to cover the bypass; see
+	// journal/wal-bypass.md.
+	AlternateWALBypass bool `json:"-"`
+	// DisableCompression stores raw blocks. It saves the CPU of compression and multiplies disk and
+	// catch-up bytes by the compression ratio; see journal/block-compression.md.
+	DisableCompression bool `json:"disable_compression"`
+	// DisableAdmission admits appends up to the memory bound alone. It gains nothing but fewer refusals,
+	// and is off because one group can then delay all others; see journal/admission.md.
+	DisableAdmission bool `json:"disable_admission"`
+	// DisableOverloadTransfer keeps an overloaded leader. It avoids all voluntary changes, and is off
+	// because a slow node then slows its groups; see journal/stepdown.md.
+	DisableOverloadTransfer bool `json:"disable_overload_transfer"`
+	// DisableSuccessorChoice is leadership.Planner's switch of that name.
+	DisableSuccessorChoice bool `json:"disable_successor_choice"`
+}
+
+// Limits are the node's byte bounds, derived from its memory limit.
+type Limits struct {
+	// WALTargetBytes is the most that a restart replays in steady state. At WALLimitBytes the flush is
+	// stuck: the node refuses appends and stops acknowledging. Batches stay in memory as long as they stay
+	// in the WAL.
+	WALTargetBytes int64
+	WALLimitBytes  int64
+	// WALQueueBytes bounds the records that wait for the disk. Beyond it, a follower drops appends.
+	WALQueueBytes int
+	// uncommittedBytes bounds all groups that the node leads. Beyond it, appends are refused.
+	UncommittedBytes int
+	// tailBytes bounds the committed entries kept for followers. Beyond it, a follower rejoins at a checkpoint.
+	TailBytes int
+	// ColdReadBytes bounds the reads of segments in progress. Beyond it, reads wait.
+	ColdReadBytes   int
+	CompactionBytes int
+	// CompactionAllowanceBytes is the fixed part of the bounds on a replica's uncompacted log.
+	CompactionAllowanceBytes int64
+	// ProducerBytes bounds the producer tables of all replicas. Beyond it, their groups refuse new producers.
+	ProducerBytes int
+	// FlushBytes is the raw size of one segment write. A replica with less than CopyBytes unsynced is
+	// copied forward in the WAL instead.
+	FlushBytes int
+	CopyBytes  int
+	// WALCompressBytes is the smallest WAL payload that may be compressed.
+	WALCompressBytes int
+	WALGeometry      wal.Geometry
+	// segments is zero, for the default sizes, unless memory is too small for those.
+	Segments segment.Options
+}
+
+// NewLimits divides memoryBytes among the components.
+func NewLimits(memoryBytes int64) Limits {
+	memory := int(memoryBytes)
+	var segments segment.Options
+	if memory < 64<<20 {
+		segments = segment.Options{BlockBytes: memory / 1024, SegmentBytes: memoryBytes / 32}
+	}
+	return Limits{
+		Segments:       segments,
+		WALTargetBytes: min(memoryBytes/10, 256<<20), WALLimitBytes: min(memoryBytes/4, 640<<20),
+		WALQueueBytes: min(memory/16, 64<<20), UncommittedBytes: memory / 16, TailBytes: memory / 8,
+		ColdReadBytes: memory / 16, CompactionBytes: memory / 16, ProducerBytes: memory / 4,
+		CompactionAllowanceBytes: 128 << 20,
+		FlushBytes:               min(memory/512, 256<<10), CopyBytes: min(memory/4096, 16<<10),
+		WALCompressBytes: min(memory/4096, 128<<10),
+		WALGeometry:      wal.Geometry{FileBytes: vfs.AlignUp(min(memoryBytes/64, 8<<20))},
+	}
+}
+
+func (c *Context) GetMaxClusterVersion() version.Cluster {
+	return cmp.Or(c.Config.MaxClusterVersion, version.NewestCluster)
+}

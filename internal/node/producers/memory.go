@@ -1,0 +1,112 @@
+package producers
+
+import (
+	"fmt"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/replica"
+)
+
+const (
+	// maxTableLength bounds the producers that a group keeps in memory, and so the time that its bases and
+	// checkpoints take on the loop.
+	maxTableLength = 4096
+	// maxProducerStoreBytes is the size of a replica's evicted producers from which the oldest expired ones are
+	// dropped.
+	maxProducerStoreBytes = 1 << 30
+	// MaxProducerLoadDelay is how long a request waits for the read of an evicted producer.
+	MaxProducerLoadDelay = time.Second
+)
+
+// AllocateProducerID returns a new Kafka producer ID without the disk or the metadata group. Its counter
+// starts at a random value in each process.
+func (m *Manager) AllocateProducerID() int64 {
+	return replica.NewProducerID(m.Peers.GetClusterTime(), m.counter.Add(1))
+}
+
+func (m *Manager) StartProducers() {
+	m.budget.MaxFilterBytes = m.Limits.ProducerBytes / 2
+	m.Calls.RegisterHandler(methodReadProducers, m.serveProducers)
+	m.Calls.RegisterHandler(methodReadCopyProducers, m.serveCopyProducers)
+}
+
+func (m *Manager) TickProducers() {
+	m.memoryBytes = 0
+	for _, g := range m.Groups.ListGroups() {
+		m.memoryBytes += g.GetProducerBytes()
+		if m.Stores.HasOpenStore(g) && g.HasEvictedProducers() {
+			m.tickProducerStore(g)
+		}
+		if g.CanPropose() && g.UsesProducerStore() {
+			m.proposeEviction(g)
+		}
+	}
+	isFull := m.IsProducerMemoryFull()
+	if isFull && !m.wasFull {
+		m.Logger.Warn("producer tables are full; this node's groups refuse new producers until some are evicted or --memory-limit is raised",
+			"bytes", m.memoryBytes, "limit", m.Limits.ProducerBytes)
+	}
+	m.wasFull = isFull
+}
+
+// proposeEviction keeps the tables at half of their bound, so that only a failing disk lets them reach it.
+func (m *Manager) proposeEviction(g *group.Group) {
+	maxBytes := m.Limits.ProducerBytes / 2 / len(m.Groups.ListGroups())
+	if m.IsDue(time.Second, uint64(g.ID)) && m.findFullMember(g) != ids.NoNode {
+		maxBytes = min(maxBytes, g.GetProducerBytes()/2) // that node has less memory per replica
+	}
+	g.EvictProducers(min(maxTableLength, m.Metadata.GetCatalog().Settings.MaxProducersPerGroup), maxBytes)
+}
+
+// ProposeProducerExpiry takes now in Unix milliseconds. A namedExpiry of 0 means never.
+func (m *Manager) ProposeProducerExpiry(g *group.Group, now int64, kafkaExpiry, namedExpiry time.Duration) {
+	const minPeriod = 10 * time.Second
+	expiry, shortest := replica.Expiry{KafkaBefore: now - kafkaExpiry.Milliseconds()}, kafkaExpiry
+	if namedExpiry > 0 {
+		expiry.NamedBefore, shortest = now-namedExpiry.Milliseconds(), min(shortest, namedExpiry)
+	}
+	// Each eviction writes a file, so a long expiry is checked rarely.
+	if period := min(max(shortest/100, minPeriod), time.Hour); m.IsDue(period.Truncate(minPeriod), uint64(g.ID)) {
+		g.ExpireProducers(expiry)
+	}
+	if m.IsDue(minPeriod, uint64(g.ID)) {
+		g.DropProducers(maxProducerStoreBytes, now, expiry)
+	}
+}
+
+func (m *Manager) IsProducerMemoryFull() bool { return m.memoryBytes >= m.Limits.ProducerBytes }
+
+func (m *Manager) ListNodesWithFullProducerMemory() (nodes []ids.Node) {
+	if m.IsProducerMemoryFull() {
+		nodes = append(nodes, m.Config.ID)
+	}
+	for _, p := range m.Peers.ListPeers() {
+		if p.IsProducerMemoryFull {
+			nodes = append(nodes, p.ID)
+		}
+	}
+	return nodes
+}
+
+// ReserveTableMemory admits a new producer. Only a leader decides, from its own tables and its live
+// members' heartbeats. Followers apply whatever commits, so all tables of a group stay equal.
+func (m *Manager) ReserveTableMemory(g *group.Group, byteCount int) error {
+	if full := m.findFullMember(g); full != ids.NoNode {
+		return fmt.Errorf("%w: on node %d they have reached a quarter of --memory-limit; retry once idle producers have left memory or the limit is raised",
+			replica.ErrProducerMemory, full)
+	}
+	m.memoryBytes += byteCount
+	return nil
+}
+
+func (m *Manager) findFullMember(g *group.Group) ids.Node {
+	for _, member := range g.GetMembership().Members {
+		p := m.Peers.EnsurePeer(member.Node)
+		if (member.Node == m.Config.ID && m.IsProducerMemoryFull()) || (p.Link.IsAlive && p.IsProducerMemoryFull) {
+			return member.Node
+		}
+	}
+	return ids.NoNode
+}

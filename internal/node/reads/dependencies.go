@@ -1,0 +1,53 @@
+package reads
+
+import (
+	"pacelog/internal/ids"
+	"pacelog/internal/node/access"
+	"pacelog/internal/node/group"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+)
+
+// Dependencies is everything outside this package that it may call.
+type Dependencies struct {
+	CatchUp  CatchUp
+	Groups   Groups
+	Stores   Stores
+	Flusher  Flusher
+	Backfill Backfill
+	Access   Access
+}
+
+// CatchUp is implemented by catchup.Engine.
+type CatchUp interface {
+	TakeReplayBytes() int
+}
+
+// Groups is implemented by group.Table.
+type Groups interface {
+	FindGroup(id ids.Group) *group.Group
+}
+
+// Stores is implemented by stores.Manager.
+type Stores interface {
+	GetStore(g *group.Group) *segment.Store
+	HasOpenStore(g *group.Group) bool
+	RunStoreJob(g *group.Group, class iosched.Class, estimatedBytes int, run func(*segment.Store) (vfs.Usage, error),
+		done func(error))
+}
+
+// Flusher is implemented by flush.Flusher.
+type Flusher interface {
+	FlushEverything(g *group.Group)
+}
+
+// Backfill is implemented by backfill.Coordinator.
+type Backfill interface {
+	RequireBackfill(g *group.Group)
+}
+
+// Access is implemented by access.Verifier.
+type Access interface {
+	ConfirmAccess(id ids.Group, consistency access.Consistency, clientTerm int64, done func(*group.Group, error))
+}

@@ -1,0 +1,120 @@
+package reads
+
+import (
+	"errors"
+	"time"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/node/access"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/nodeerr"
+	"pacelog/internal/node/producers"
+	"pacelog/internal/replica"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+)
+
+const producerPollInterval = time.Millisecond
+
+// StartLookup starts a lookup.
+func (s *Service) StartLookup(lookup *Lookup) {
+	s.Loop.Post(func() {
+		s.Access.ConfirmAccess(lookup.Group, lookup.Consistency, lookup.Term, func(g *group.Group, err error) {
+			result := LookupResult{Err: err, Offset: -1, Timestamp: -1}
+			if g != nil {
+				result.Position = g.GetPosition(err == nil && lookup.Consistency != access.Local &&
+					g.GetLeaderTerm() != 0)
+			}
+			if err != nil {
+				lookup.Done(result)
+				return
+			}
+			s.answerLookup(g, lookup, result)
+		})
+	})
+}
+
+func (s *Service) answerLookup(g *group.Group, lookup *Lookup, result LookupResult) {
+	switch lookup.Kind {
+	case LookupTermEnd:
+		result.OffsetTerm, result.Offset = g.GetTermStarts().FindTermEnd(lookup.OfTerm, g.GetState().NextOffset)
+	case LookupProducer, LookupPreviousAppend:
+		s.answerProducerLookup(g, lookup, result, s.Now()+producers.MaxProducerLoadDelay)
+		return
+	case LookupTimestamp, LookupMaxTimestamp:
+		if _, appliedOffset := g.GetAppliedPoint(); s.Stores.HasOpenStore(g) &&
+			appliedOffset == g.GetState().NextOffset {
+			s.findTimestamp(g, lookup, result)
+			return
+		}
+		s.Backfill.RequireBackfill(g)
+		result.Err = nodeerr.ErrUnavailable
+	}
+	lookup.Done(result)
+}
+
+// findTimestamp searches the store, and then the batches in memory, off the loop.
+func (s *Service) findTimestamp(g *group.Group, lookup *Lookup, result LookupResult) {
+	logStart, damageCount := result.Position.LogStart, g.GetCoverage().DamageCount
+	stored := segment.Range{Start: logStart, End: g.GetStoredEnd(logStart)}
+	var recent []batch.Batch
+	end := stored.End
+	g.VisitRecent(stored.End, func(data batch.Batch) bool {
+		recent, end = append(recent, data), data.GetNextOffset()
+		return true
+	})
+	if end < result.Position.LogEnd {
+		s.Flusher.FlushEverything(g)
+		result.Err = nodeerr.ErrUnavailable
+		lookup.Done(result)
+		return
+	}
+	within := segment.Range{Start: logStart, End: result.Position.LogEnd}
+	search := segment.NewTimestampSearch(within, lookup.Timestamp)
+	if lookup.Kind == LookupMaxTimestamp {
+		search = segment.NewMaxTimestampSearch(within)
+	}
+	s.Stores.RunStoreJob(g, iosched.ColdRead, coldChunkBytes/4, func(store *segment.Store) (vfs.Usage, error) {
+		usage, err := search.SearchStore(store)
+		if err == nil {
+			err = search.SearchBatches(recent)
+		}
+		return usage, err
+	}, func(err error) {
+		result.Offset, result.Timestamp = search.Offset, search.Timestamp
+		// The search skips any range that the store has dropped meanwhile. A closed replica's coverage is stale.
+		isIntact := !g.IsClosed && g.GetCoverage().DamageCount == damageCount && g.GetStoredEnd(logStart) >= stored.End
+		result.OffsetTerm = g.GetTermStarts().GetTermAtOffset(result.Offset)
+		if err != nil || !isIntact {
+			result.Err = nodeerr.ErrUnavailable
+		}
+		lookup.Done(result)
+	})
+}
+
+func (s *Service) answerProducerLookup(g *group.Group, lookup *Lookup, result LookupResult, deadline time.Duration) {
+	isReady := true
+	if lookup.Kind == LookupProducer {
+		result.Producer, result.Offset, result.Err = g.FindProducer(lookup.Producer, lookup.Owner, lookup.GroupCount)
+	} else {
+		var previous replica.PreviousAppend
+		previous, isReady, result.Err = g.FindPreviousAppend(lookup.Append, lookup.Owner)
+		result.Producer, result.Offset, result.IsDuplicate = previous.Last, previous.Offset, previous.IsDuplicate
+	}
+	isLoading := errors.Is(result.Err, replica.ErrProducerLoading)
+	if isLoading || !isReady || errors.Is(result.Err, replica.ErrProducerUnavailable) {
+		result.Err = nodeerr.ErrUnavailable
+	}
+	if !isLoading || s.Now() >= deadline {
+		lookup.Done(result)
+		return
+	}
+	s.Loop.After(producerPollInterval, func() {
+		if g.IsClosed {
+			lookup.Done(result)
+		} else {
+			s.answerProducerLookup(g, lookup, result, deadline)
+		}
+	})
+}

@@ -1,0 +1,259 @@
+package reads
+
+import (
+	"slices"
+	"time"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/node/access"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/nodeerr"
+	"pacelog/internal/node/process"
+)
+
+// compactedEndDelay extends the wait of a read that has passed only removed records. kafka-go rewinds to offset 1
+// if a batch without records arrives before its deadline, which it rounds down to milliseconds in the request.
+const compactedEndDelay = 5 * time.Millisecond
+
+// pendingRead goes through three stages: confirm each group's leader, wait for data, and collect it. It repeats
+// the last two from each part's NextOffset if compaction has removed everything that a part read.
+type pendingRead struct {
+	service   *Service
+	request   *Request
+	parts     []readPart
+	deadline  time.Duration
+	openCount int // confirmations, and later cold reads, in progress
+
+	isWaiting      bool
+	isWoken        bool
+	availableBytes int64
+	// hasEmptyRange is set when a part has advanced without finding a batch.
+	hasEmptyRange   bool
+	isMemoryRefused bool
+}
+
+type readPart struct {
+	group *group.Group
+	// leaderTerm is the term in which the replica was confirmed as leader, or 0 for a follower's read.
+	leaderTerm uint64
+}
+
+// Read starts a read.
+func (s *Service) Read(request *Request) { s.Loop.Post(func() { s.StartRead(request, false) }) }
+
+// StartRead skips the check of the replica if isInternal, so that the catalog loads while its group is down.
+func (s *Service) StartRead(request *Request, isInternal bool) {
+	read := &pendingRead{
+		service: s, request: request, parts: make([]readPart, len(request.Groups)), deadline: s.Now() + request.MaxWait,
+	}
+	read.openCount = len(request.Groups) + 1
+	for i := range request.Groups {
+		part := &request.Groups[i]
+		confirm := func(g *group.Group, err error) {
+			part.Err, part.Chunks, part.NextOffset, read.parts[i].group = err, nil, part.Offset, g
+			if err == nil && request.Consistency != access.Local {
+				read.parts[i].leaderTerm = g.GetLeaderTerm()
+			}
+			read.finishConfirmation()
+		}
+		if g := s.Groups.FindGroup(part.Group); isInternal && g != nil {
+			confirm(g, nil)
+		} else {
+			s.Access.ConfirmAccess(part.Group, request.Consistency, part.Term, confirm)
+		}
+	}
+	read.finishConfirmation()
+}
+
+func (r *pendingRead) finishConfirmation() {
+	r.openCount--
+	if r.openCount == 0 {
+		r.collectOrWait()
+	}
+}
+
+func (r *pendingRead) collectOrWait() {
+	s := r.service
+	if r.checkParts() || s.Now() >= r.deadline {
+		r.collect()
+		return
+	}
+	r.isWaiting = true
+	s.waiting = append(s.waiting, r)
+	for _, part := range r.parts {
+		if len(getState(part.group).readers) == 0 {
+			getState(part.group).settledBytes = part.group.GetAppliedBytes()
+		}
+		getState(part.group).readers = append(getState(part.group).readers, r)
+	}
+	if wait := r.deadline - s.Now(); wait < 4*process.TickInterval {
+		s.Loop.After(wait, r.wake)
+	}
+}
+
+// checkParts sets each part's position and error, and reports whether the read has enough to return.
+func (r *pendingRead) checkParts() (isReady bool) {
+	minBytes := int64(r.request.MinBytes)
+	r.availableBytes = 0
+	for i, state := range r.parts {
+		part, g := &r.request.Groups[i], state.group
+		if g != nil {
+			part.Position = g.GetPosition(state.leaderTerm != 0)
+		}
+		if part.Err == nil {
+			part.Err = r.service.checkRead(g, part, state.leaderTerm)
+		}
+		if part.Err != nil {
+			isReady = true
+		} else if part.NextOffset < min(part.Position.LogEnd, g.GetRecentStart()) {
+			r.availableBytes = max(minBytes, 1)
+		} else if part.NextOffset < part.Position.LogEnd {
+			g.VisitRecent(part.NextOffset, func(data batch.Batch) bool {
+				r.availableBytes += int64(len(data))
+				return r.availableBytes < minBytes
+			})
+		}
+	}
+	return isReady || r.availableBytes >= minBytes || len(r.parts) == 0
+}
+
+func (s *Service) checkRead(g *group.Group, part *GroupRead, leaderTerm uint64) error {
+	position := &part.Position
+	switch {
+	case g.IsClosed || (leaderTerm != 0 && leaderTerm != g.GetLeaderTerm()):
+		return nodeerr.ErrNotLeader
+	case leaderTerm != 0 && (part.NextOffset < position.LogStart || part.NextOffset > position.LogEnd):
+		return nodeerr.ErrOffsetOutOfRange
+	case part.NextOffset < position.LogStart:
+		return nodeerr.ErrUnavailable
+	case part.NextOffset >= position.LogEnd && position.LogEnd == g.GetState().NextOffset:
+		return nil // nothing to read yet
+	case part.NextOffset < position.LogEnd &&
+		(s.isInMemory(g, part.NextOffset) || g.GetStoredEnd(part.NextOffset) > part.NextOffset):
+		return nil
+	}
+	s.Backfill.RequireBackfill(g)
+	return nodeerr.ErrUnavailable
+}
+
+func (s *Service) isInMemory(g *group.Group, offset int64) (isFound bool) {
+	g.VisitRecent(offset, func(batch.Batch) bool { isFound = true; return false })
+	return isFound
+}
+
+// WakeReaders has the waiting reads look again. Those that wait for more bytes than have arrived are skipped.
+func (s *Service) WakeReaders(g *group.Group) {
+	state := getState(g)
+	addedBytes := g.GetAppliedBytes() - state.settledBytes
+	state.settledBytes += addedBytes
+	for _, read := range state.readers {
+		if read.isWaiting {
+			read.availableBytes += addedBytes
+			if addedBytes == 0 || g.IsClosed || read.availableBytes >= int64(read.request.MinBytes) {
+				read.wake()
+			}
+		}
+	}
+}
+
+func (r *pendingRead) wake() {
+	if r.isWaiting && !r.isWoken {
+		r.isWoken = true
+		r.service.woken = append(r.service.woken, r)
+	}
+}
+
+func (s *Service) ServeWokenReads() {
+	for i := 0; i < len(s.woken); i++ {
+		read := s.woken[i]
+		read.isWoken = false
+		if read.checkParts() || s.Now() >= read.deadline {
+			read.isWaiting = false
+			read.collect()
+		}
+	}
+	clear(s.woken)
+	s.woken = s.woken[:0]
+}
+
+func (s *Service) TickReads() {
+	s.readAheads = slices.DeleteFunc(s.readAheads, func(read *coldRead) bool { return s.Now() > read.expiry })
+	s.waiting = slices.DeleteFunc(s.waiting, func(read *pendingRead) bool {
+		if s.Now() >= read.deadline {
+			read.wake()
+		}
+		return !read.isWaiting
+	})
+}
+
+// collect gathers the batches of every part, within the request's limits.
+func (r *pendingRead) collect() {
+	r.openCount = 1
+	collectedBytes := CountRecordBytes(r.request.Groups)
+	budget, isFirst, coldBytes := r.request.MaxBytes-collectedBytes, collectedBytes == 0, 0
+	for i, state := range r.parts {
+		part := &r.request.Groups[i]
+		if part.Err != nil || part.NextOffset >= part.Position.LogEnd || (budget <= 0 && !isFirst) {
+			continue
+		}
+		if len(part.Chunks) > 0 || (collectedBytes > 0 && part.NextOffset == part.Offset) || state.group.IsClosed {
+			continue // settled by an earlier call
+		}
+		limit, size := min(part.MaxBytes, budget), 0
+		if g := state.group; r.service.isInMemory(g, part.NextOffset) {
+			g.VisitRecent(part.NextOffset, func(data batch.Batch) bool {
+				if data.GetBaseOffset() >= part.Position.LogEnd || (size+len(data) > limit && (!isFirst || size > 0)) {
+					return false
+				}
+				part.Chunks, part.NextOffset, size = append(part.Chunks, data), data.GetNextOffset(), size+len(data)
+				return true
+			})
+			r.service.Counters.ReadBytes += int64(size)
+		} else if maxColdBytes := r.service.CatchUp.TakeReplayBytes(); coldBytes < maxColdBytes {
+			if !r.reserveColdPart(g, part, r.request.MaxBytes-budget, min(limit, maxColdBytes)) {
+				continue
+			}
+			size = r.readColdPart(g, part, limit, min(limit, maxColdBytes), isFirst)
+			coldBytes += size
+		}
+		budget, isFirst = budget-size, false
+	}
+	r.finishPart()
+}
+
+// CountRecordBytes returns the size of all batches that a read has found.
+func CountRecordBytes(groups []GroupRead) (byteCount int) {
+	for i := range groups {
+		for _, chunk := range groups[i].Chunks {
+			byteCount += len(chunk)
+		}
+	}
+	return byteCount
+}
+
+func (r *pendingRead) finishPart() {
+	r.openCount--
+	if r.openCount > 0 {
+		return
+	}
+	request, hasEmptyRange := r.request, r.hasEmptyRange
+	r.hasEmptyRange = false
+	switch {
+	case !hasEmptyRange:
+		r.request, r.parts = nil, nil
+		request.IsMemoryRefused = r.isMemoryRefused && CountRecordBytes(request.Groups) == 0
+		request.Done()
+	case request.WaitAtCompactedEnd && request.MaxWait > 0 && CountRecordBytes(request.Groups) == 0:
+		r.deadline += compactedEndDelay
+		r.collectOrWait()
+	default:
+		r.collect()
+	}
+}
+
+func (s *Service) HasWokenReads() bool { return len(s.woken) > 0 }
+
+func (s *Service) DropFinishedReads(g *group.Group) {
+	state := getState(g)
+	state.readers = slices.DeleteFunc(state.readers, func(read *pendingRead) bool { return !read.isWaiting })
+}

@@ -1,0 +1,35 @@
+// Package reads serves reads and lookups from memory and from segments.
+package reads
+
+import (
+	"pacelog/internal/node/attachment"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/process"
+)
+
+// Service holds the reads that wait for records or for memory.
+type Service struct {
+	*process.Context
+	Dependencies
+
+	waiting    []*pendingRead // long polls; finished ones are removed at the next tick
+	woken      []*pendingRead
+	coldQueue  []func()
+	coldBytes  int
+	readAheads []*coldRead
+}
+
+// Init must precede any other call.
+func (s *Service) Init(context *process.Context, dependencies Dependencies) {
+	s.Context, s.Dependencies = context, dependencies
+}
+
+// groupState is this package's state for one replica.
+type groupState struct {
+	readers      []*pendingRead
+	settledBytes int64
+}
+
+var groupKey = attachment.Register[groupState](&group.Registry)
+
+func getState(g *group.Group) *groupState { return groupKey.Get(g.Attachments) }

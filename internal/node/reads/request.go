@@ -1,0 +1,91 @@
+package reads
+
+import (
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/node/access"
+	"pacelog/internal/node/group"
+	"pacelog/internal/replica"
+)
+
+// GroupRead is one group's part of a read. The node fills in the fields from Err on.
+type GroupRead struct {
+	Group    ids.Group
+	Offset   int64
+	MaxBytes int
+	Term     int64 // the client's leader epoch, or NoTerm
+
+	Err      error
+	Position group.Position
+	// Chunks are shared and immutable; each holds one or more whole batches. The first batch may begin
+	// below Offset. NextOffset can pass Offset with no chunk, where compaction removed everything.
+	Chunks     [][]byte
+	NextOffset int64
+}
+
+// ReadMemory is the reservation that covers the records of a read.
+type ReadMemory interface {
+	// TryGrow reports whether the reservation now has at least size bytes. It runs on the loop and must not block.
+	TryGrow(size int) bool
+}
+
+// Request reads several groups. It completes when MinBytes are available, a group has an error, or
+// MaxWait has passed. The first batch is returned even if it is above the limits.
+type Request struct {
+	Groups      []GroupRead
+	Consistency access.Consistency
+	MinBytes    int
+	MaxBytes    int
+	MaxWait     time.Duration
+	// WaitAtCompactedEnd makes a read that has passed only removed records wait on, as one at the log end does.
+	// Without it, such a read returns its NextOffset at once.
+	WaitAtCompactedEnd bool
+	// Memory, if set, must grow before a group is read from segments. If it cannot, the group returns no records.
+	// The node sets IsMemoryRefused if the whole read has none for that reason.
+	Memory          ReadMemory
+	IsMemoryRefused bool
+	// Done is called exactly once, on the loop. It must not block.
+	Done func()
+}
+
+// LookupKind selects what a Lookup finds.
+type LookupKind uint8
+
+// The lookup kinds.
+const (
+	LookupPosition       LookupKind = iota // only Position
+	LookupTimestamp                        // the first record at or after Timestamp; Offset is -1 if none
+	LookupMaxTimestamp                     // the first record with the largest timestamp; Offset is -1 if none
+	LookupTermEnd                          // OffsetForLeaderEpoch for OfTerm
+	LookupProducer                         // the last stored append of Producer
+	LookupPreviousAppend                   // replica.FindPreviousAppend for Append; it must be Linearizable
+)
+
+// Lookup asks about one group without returning records.
+type Lookup struct {
+	Group       ids.Group
+	Kind        LookupKind
+	Consistency access.Consistency
+	Term        int64 // the client's leader epoch, or NoTerm
+	Timestamp   int64
+	OfTerm      uint64
+	Producer    string
+	GroupCount  int // with Producer, as in replica.NamedProducer
+	Append      *replica.NamedProducer
+	Owner       uint64
+	// Done is called exactly once, on the loop. It must not block.
+	Done func(LookupResult)
+}
+
+// LookupResult answers a Lookup.
+type LookupResult struct {
+	Err       error
+	Position  group.Position
+	Offset    int64
+	Timestamp int64
+	// OffsetTerm is the term of Offset. For LookupTermEnd it is the largest term at or below OfTerm.
+	OffsetTerm  uint64
+	Producer    *replica.NamedProducer // nil if the producer is unknown; Offset is that append's base offset
+	IsDuplicate bool                   // Lookup.Append is stored at Offset
+}

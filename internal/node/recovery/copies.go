@@ -1,0 +1,206 @@
+package recovery
+
+import (
+	"errors"
+	"maps"
+	"path"
+	"slices"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/node/datadir"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/status"
+	"pacelog/internal/replica"
+	"pacelog/internal/storage/segment"
+)
+
+// CopyReport describes a current or quarantined replica for the planning of a recovery.
+type CopyReport struct {
+	status.ReplicaReport
+	StoreID uint64           `json:"store_id,string"`
+	History *replica.History `json:"history"` // nil from version 0.1.0
+	// IsBlocked means that the replica has diverged, or belongs to a copied directory that is not confirmed.
+	IsBlocked bool `json:"is_blocked"`
+	// WALRanges is what the WAL files still hold of a current replica that has gaps.
+	WALRanges []segment.Range `json:"wal_ranges"`
+}
+
+// CountHeldOffsets returns the number of offsets below the copy's end that are in none of its gaps.
+func (r *CopyReport) CountHeldOffsets() int64 {
+	offsetCount := r.History.EndOffset
+	for _, gap := range r.Gaps {
+		offsetCount -= gap.End - gap.Start
+	}
+	return offsetCount
+}
+
+// GroupCopies is what one node holds of a group.
+type GroupCopies struct {
+	Incarnation ids.Incarnation `json:"incarnation,string"`
+	Current     []CopyReport    `json:"current"` // at most one
+	Quarantined []CopyReport    `json:"quarantined"`
+	KnownTerm   uint64          `json:"known_term"` // the last that a leader announced
+	// IsRecovering means that a recovery is running on the node. No copy is listed then.
+	IsRecovering bool `json:"is_recovering"`
+	// HasUnreadStore means that the segments of the current replica are not open yet, or failed to open.
+	HasUnreadStore bool `json:"has_unread_store"`
+	// CanShareState means that the node knows Donor and Request.KeepsMembership. Older releases omit it.
+	CanShareState bool `json:"can_share_state"`
+	// ReadError, unless empty, is why the node may hold more than it lists.
+	ReadError string `json:"read_error"`
+}
+
+type quarantinedReplica struct {
+	group     *group.Group
+	directory string // of its store
+}
+
+// findQuarantined returns the quarantined replicas of a group by store ID, with their stores not yet read.
+// After an error it returns what was readable. It blocks.
+func (s *Service) findQuarantined(id ids.Group, current datadir.Identity) (map[uint64]quarantinedReplica, error) {
+	found := map[uint64]quarantinedReplica{}
+	directories, err := s.Directory.ListQuarantined(current)
+	for _, directory := range directories {
+		g, salvageErr := s.salvageReplica(directory, id)
+		err = errors.Join(err, salvageErr)
+		if g != nil {
+			found[g.StoreID] = quarantinedReplica{
+				g, path.Join(directory, datadir.StoresName, datadir.FormatStoreName(id, g.StoreID)),
+			}
+		}
+	}
+	if len(directories) > 0 {
+		// An interrupted recovery has already moved its store.
+		directories = append(directories, s.Directory.GetIncarnationDirectory(current.Incarnation))
+	}
+	for _, directory := range directories {
+		names, listErr := s.Directory.ListStores(directory)
+		err = errors.Join(err, listErr)
+		for _, name := range names {
+			if owner, storeID, isStore := datadir.ParseStoreName(name); isStore && owner == id {
+				g := found[storeID].group
+				if g == nil && path.Dir(found[0].directory) == path.Join(directory, datadir.StoresName) { // the WAL has lost the store's ID
+					g = found[0].group
+					delete(found, 0)
+				} else if g == nil { // the segments are all that is left
+					g = s.newGroupWithoutBase(id)
+				}
+				g.AssignStore(storeID)
+				found[storeID] = quarantinedReplica{g, path.Join(directory, datadir.StoresName, name)}
+			}
+		}
+	}
+	return found, err
+}
+
+// loadQuarantined calls done with the quarantined replicas of a group, the most complete first, and the
+// errors that may have hidden or shortened any.
+func (s *Service) loadQuarantined(id ids.Group, done func([]quarantinedReplica, error)) {
+	current := s.Directory.GetIdentity()
+	var found map[uint64]quarantinedReplica
+	var loaded []quarantinedReplica
+	var readErr error
+	s.Loop.Go(func() { found, readErr = s.findQuarantined(id, current) }, func() {
+		if g := s.Groups.FindGroup(id); g != nil {
+			delete(found, g.StoreID) // a store must not be opened twice
+		}
+		s.Loop.Go(func() {
+			for _, storeID := range slices.Sorted(maps.Keys(found)) {
+				candidate := found[storeID]
+				store, _, err := segment.Open(s.FS, candidate.directory, s.Limits.Segments)
+				if err != nil {
+					readErr = errors.Join(readErr, err)
+					continue
+				}
+				candidate.group.RefreshGaps(store.GetCoverage())
+				candidate.group.AdoptStoredRecords()
+				candidate.group.TrimRecent(candidate.group.GetState().NextOffset)
+				_ = store.Close() // nothing was written
+				loaded = append(loaded, candidate)
+				if candidate.group.GetLogEnd().IsAfter(loaded[0].group.GetLogEnd()) {
+					loaded[0], loaded[len(loaded)-1] = candidate, loaded[0]
+				}
+			}
+		}, func() { done(loaded, readErr) })
+	})
+}
+
+func (s *Service) buildCopyReport(g *group.Group) CopyReport {
+	history := g.GetWholeHistory()
+	return CopyReport{s.Status.BuildReplicaReport(g), g.StoreID, &history, s.Rollback.IsDiverged(g) ||
+		s.Rollback.IsUnconfirmedCopy(g), nil}
+}
+
+// GetGroupCopies describes this node's replicas of a group, reading the quarantined ones from disk.
+func (s *Service) GetGroupCopies(id ids.Group, done func(*GroupCopies)) {
+	s.Loop.Post(func() {
+		copies := &GroupCopies{
+			Incarnation: s.Directory.GetIncarnation(), KnownTerm: s.Routes.GetGroupView(id).Term,
+			IsRecovering: slices.Contains(s.recoveringGroups, id),
+		}
+		copies.CanShareState = true
+		if copies.IsRecovering {
+			done(copies)
+			return
+		}
+		s.loadQuarantined(id, func(found []quarantinedReplica, readErr error) {
+			for _, candidate := range found {
+				copies.Quarantined = append(copies.Quarantined, s.buildCopyReport(candidate.group))
+			}
+			finish := func() {
+				if readErr != nil {
+					copies.ReadError = readErr.Error()
+				}
+				done(copies)
+			}
+			g := s.Groups.FindGroup(id)
+			if g == nil {
+				finish()
+				return
+			}
+			copies.Current = []CopyReport{s.buildCopyReport(g)}
+			copies.HasUnreadStore = !s.Stores.HasOpenStore(g)
+			report, directory := &copies.Current[0], s.Directory.GetCurrentDirectory()
+			s.Loop.Go(func() {
+				if len(report.Gaps) == 0 {
+					return
+				}
+				salvaged, err := s.salvageReplica(directory, id)
+				readErr = errors.Join(readErr, err)
+				if salvaged != nil && salvaged.StoreID == report.StoreID {
+					report.WALRanges = salvaged.GetRecentRanges()
+				}
+			}, finish)
+		})
+	})
+}
+
+// GetUnplacedReplicas describes the replicas whose group the local catalog lacks. Of a quarantined one it gives
+// only the group.
+func (s *Service) GetUnplacedReplicas(done func([]CopyReport)) {
+	s.Loop.Post(func() {
+		var reports []CopyReport
+		for _, g := range s.Groups.ListGroups() {
+			if g.Placement == nil {
+				reports = append(reports, s.buildCopyReport(g))
+			}
+		}
+		current := s.Directory.GetIdentity()
+		s.Loop.Go(func() {
+			directories, err := s.Directory.ListQuarantined(current)
+			for _, directory := range directories {
+				names, listErr := s.Directory.ListStores(directory)
+				err = errors.Join(err, listErr)
+				for _, name := range names {
+					if id, _, isStore := datadir.ParseStoreName(name); isStore &&
+						s.Metadata.GetCatalog().Groups[id] == nil {
+						reports = append(reports, CopyReport{ReplicaReport: status.ReplicaReport{Group: id}})
+					}
+				}
+			}
+			if err != nil {
+				s.Logger.Error("could not list all quarantined replicas", "error", err)
+			}
+		}, func() { done(reports) })
+	})
+}

@@ -1,0 +1,190 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"path"
+	"slices"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/nodeerr"
+	"pacelog/internal/node/producers"
+	"pacelog/internal/raft"
+	"pacelog/internal/replica"
+	"pacelog/internal/storage/segment"
+)
+
+// Request asks a node to make its replica the group's only voter.
+type Request struct {
+	Group          ids.Group         `json:"group"`
+	FromQuarantine bool              `json:"from_quarantine"` // use a quarantined replica
+	StoreID        uint64            `json:"store_id,string"` // of that replica, or 0 for the most complete
+	KnownTerm      uint64            `json:"known_term"`      // the group's highest term on any reachable node
+	Fills          []Fill            `json:"fills"`           // for the replica's gaps
+	Donors         []producers.Donor `json:"donors"`
+	// MinOffsetCount is what the plan found in a quarantined replica. A read error must not reduce it.
+	MinOffsetCount int64 `json:"min_offset_count"`
+	// KeepsMembership limits the request to the current replica's gaps: it takes Fills, and gives up LostRanges.
+	KeepsMembership bool            `json:"keeps_membership"`
+	LostRanges      []segment.Range `json:"lost_ranges"`
+	// AbandonsProducers, with KeepsMembership, gives up the evicted producers that no donor holds.
+	AbandonsProducers bool `json:"abandons_producers"`
+}
+
+// RecoverGroup carries out request. Whatever the chosen replica still lacks after the fills is lost. The other
+// replicas are then discarded and rebuilt from it.
+func (s *Service) RecoverGroup(request Request, done func(error)) {
+	s.Loop.Post(func() {
+		if slices.Contains(s.recoveringGroups, request.Group) {
+			done(fmt.Errorf("node %d is already recovering group %d", s.Config.ID, request.Group))
+			return
+		}
+		s.recoveringGroups = append(s.recoveringGroups, request.Group)
+		finish := func(err error) {
+			s.recoveringGroups = slices.DeleteFunc(s.recoveringGroups, func(id ids.Group) bool {
+				return id == request.Group
+			})
+			done(err)
+		}
+		switch g := s.Groups.FindGroup(request.Group); {
+		case request.FromQuarantine:
+			s.recoverQuarantined(request, finish)
+		case g == nil || !s.Stores.HasOpenStore(g):
+			finish(fmt.Errorf("node %d has no open replica of group %d", s.Config.ID, request.Group))
+		case request.KeepsMembership:
+			s.repairGaps(g, request, finish)
+		default:
+			s.prepareRecovery(g, request, func(states []replica.SharedState, err error) {
+				if err != nil {
+					finish(err)
+				} else {
+					s.recoverGroup(g, states, request.KnownTerm, finish)
+				}
+			})
+		}
+	})
+}
+
+// prepareRecovery fills the replica's gaps, which can take minutes, fetches the state that it lacks, and checks
+// that the recovery is still safe.
+func (s *Service) prepareRecovery(g *group.Group, request Request, done func([]replica.SharedState, error)) {
+	finish := func(states []replica.SharedState, err error) {
+		switch leader := s.Routes.GetGroupView(g.ID).Leader; {
+		case err != nil:
+		case g.IsClosed:
+			err = nodeerr.ErrUnavailable
+		case len(request.Fills)+len(states) > 0 && leader != ids.NoNode && leader != s.Config.ID:
+			err = fmt.Errorf("node %d has become the leader of group %d, which needs no recovery", leader, g.ID)
+		case g.ID == ids.MetadataGroup && len(g.GetGaps()) > 0:
+			err = fmt.Errorf("the catalog on node %d lacks offsets %v, and recovering from it would delete the topics created there",
+				s.Config.ID, g.GetGaps())
+		}
+		done(states, err)
+	}
+	s.fillGaps(g, request.Fills, func(err error) {
+		if err != nil {
+			finish(nil, err)
+		} else {
+			s.collectLostState(g, request.Donors, func(states []replica.SharedState, err error) {
+				if err != nil {
+					finish(nil, err)
+					return
+				}
+				s.Producers.CollectProducers(g, request.Donors, states, func(err error) { finish(states, err) })
+			})
+		}
+	})
+}
+
+func (s *Service) recoverQuarantined(request Request, done func(error)) {
+	s.loadQuarantined(request.Group, func(found []quarantinedReplica, readErr error) {
+		index := slices.IndexFunc(found, func(candidate quarantinedReplica) bool {
+			return request.StoreID == 0 || candidate.group.StoreID == request.StoreID
+		})
+		if index < 0 {
+			done(errors.Join(fmt.Errorf("node %d has no quarantined replica of group %d", s.Config.ID, request.Group),
+				readErr))
+			return
+		}
+		source := found[index]
+		if report := s.buildCopyReport(source.group); readErr != nil &&
+			report.CountHeldOffsets() < request.MinOffsetCount {
+			done(fmt.Errorf("node %d can read %d of the %d offsets that the plan found in its copy: %w",
+				s.Config.ID, report.CountHeldOffsets(), request.MinOffsetCount, readErr))
+			return
+		}
+		var store *segment.Store
+		var err error
+		s.Loop.Go(func() { store, _, err = segment.Open(s.FS, source.directory, s.Limits.Segments) }, func() {
+			if err != nil {
+				done(err)
+				return
+			}
+			s.Stores.SwapStore(source.group, store)
+			s.Producers.StartProducerStore(source.group, source.directory)
+			s.prepareRecovery(source.group, request, func(states []replica.SharedState, err error) {
+				s.adoptQuarantined(source, states, err, request.KnownTerm, done)
+			})
+		})
+	})
+}
+
+// adoptQuarantined closes the store of source. Unless err is set, it moves the store out of the quarantine and
+// recovers the group from it.
+func (s *Service) adoptQuarantined(
+	source quarantinedReplica, states []replica.SharedState, err error, knownTerm uint64, done func(error),
+) {
+	store, destination := s.Stores.SwapStore(source.group, nil), s.Stores.GetStoreDirectory(source.group)
+	s.Loop.Go(func() {
+		if err = errors.Join(err, store.Close()); err != nil {
+			return
+		}
+		if source.directory != destination {
+			err = s.FS.Rename(source.directory, destination)
+		}
+		// A replica that never wrote a segment has no directory.
+		if errors.Is(err, fs.ErrNotExist) && len(store.GetCoverage().Written) == 0 {
+			err = nil
+		}
+		err = errors.Join(err, s.FS.SyncDirectory(path.Dir(destination)),
+			s.FS.SyncDirectory(path.Dir(source.directory)))
+	}, func() {
+		if err != nil {
+			done(err)
+		} else {
+			s.recoverGroup(source.group, states, knownTerm, done)
+		}
+	})
+}
+
+// recoverGroup replaces the local replica by a new one that starts from source's log and segments.
+func (s *Service) recoverGroup(source *group.Group, states []replica.SharedState, knownTerm uint64, done func(error)) {
+	if s.IsStopped() {
+		done(nodeerr.ErrUnavailable)
+		return
+	}
+	if old := s.Groups.FindGroup(source.ID); old != nil {
+		s.Replicas.RemoveGroup(old, old != source)
+	}
+	self := raft.Member{Node: s.Config.ID, Incarnation: s.Directory.GetIncarnation()}
+	g, err := s.Groups.NewGroup(source.ID, source.StoreID, func(host replica.Host) (*replica.Replica, error) {
+		return source.PlanRecovery(host, self, knownTerm, states...)
+	})
+	if err != nil {
+		done(err)
+		return
+	}
+	s.Logger.Warn("recovering a group from this node's replica", "group", g.ID, "next_offset", g.GetState().NextOffset)
+	// The new replica takes over the segments once the old one has closed them.
+	s.Stores.DeferStoreOpen(g)
+	s.Replicas.AddGroup(g)
+	s.WaitUntil(func() bool { return !s.Stores.HasOpenStore(source) && !s.Stores.IsStoreInUse(source) }, func() {
+		s.Stores.ResumeStoreOpen(g)
+		s.WaitUntil(func() bool { return s.Stores.HasOpenStore(g) || g.IsClosed }, func() {
+			s.abandonRanges(g, []segment.Range{{End: math.MaxInt64}}, done)
+		})
+	})
+}

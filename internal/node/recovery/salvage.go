@@ -1,0 +1,80 @@
+package recovery
+
+import (
+	"bytes"
+	"path"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/node/datadir"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/walwriter"
+	"pacelog/internal/raft"
+	"pacelog/internal/replica"
+	"pacelog/internal/storage/wal"
+)
+
+// salvageReplica returns what the WAL files of an incarnation's directory still hold of a group, or nil. Its
+// store ID is 0 if they hold no base. After an I/O error it returns what preceded the error. It blocks.
+func (s *Service) salvageReplica(directory string, id ids.Group) (*group.Group, error) {
+	var g *group.Group
+	var decoder walwriter.Decoder
+	var lastSequence uint64
+	err := wal.SalvagePayloads(s.FS, path.Join(directory, datadir.WALDirectoryName),
+		func(sequence uint64, payload []byte) error {
+			if g != nil && sequence != lastSequence+1 {
+				g.NoteLostWrite()
+			}
+			lastSequence = sequence
+			return decoder.VisitRecords(sequence, payload, func(record walwriter.Record) (err error) {
+				g, err = s.SalvageRecord(id, g, record)
+				return err
+			})
+		})
+	if g != nil {
+		g.FinishSalvage()
+	}
+	if err == nil || datadir.IsMissingOrDamaged(err) {
+		return g, nil
+	}
+	s.Logger.Error("could not read a WAL to its end", "directory", directory, "group", id, "error", err)
+	return g, err
+}
+
+// newGroupWithoutBase returns an empty replica that stands for one whose base the WAL has lost.
+func (s *Service) newGroupWithoutBase(id ids.Group) *group.Group {
+	g, _ := s.Groups.NewGroup(id, 0, func(host replica.Host) (*replica.Replica, error) {
+		return replica.New(host, raft.Member{}, replica.NewFirstCheckpoint(&raft.Membership{})) // always well formed
+	})
+	return g
+}
+
+// SalvageRecord returns the replica of group id after record. earlier is the one before it. Either may be nil.
+func (s *Service) SalvageRecord(id ids.Group, earlier *group.Group, record walwriter.Record) (*group.Group, error) {
+	if ids.Group(record.ID) != id {
+		return earlier, nil
+	}
+	body := record.Body
+	body.Buffer = bytes.Clone(body.Buffer) // its batches must not keep the other groups' records in memory
+	switch record.Kind {
+	case walwriter.RecordTombstone:
+		if removedID := raft.ReplicaID(body.GetUint()); earlier != nil && earlier.GetSelf().ID <= removedID {
+			return nil, body.Err
+		}
+	case walwriter.RecordRaft:
+		if earlier == nil {
+			earlier = s.newGroupWithoutBase(id)
+		}
+		return earlier, earlier.SalvageRecord(body, id != ids.MetadataGroup) // a catalog with a gap cannot be recovered
+	case walwriter.RecordBase, walwriter.RecordSyncBase:
+		g, err := s.Groups.DecodeGroup(record)
+		if err != nil {
+			return earlier, err
+		}
+		if earlier == nil {
+			earlier = s.newGroupWithoutBase(id)
+		}
+		g.InheritBatches(earlier.Replica, 2*int(s.Limits.WALLimitBytes)) // compressed files can hold far more
+		return g, nil
+	}
+	return earlier, body.Err
+}

@@ -1,0 +1,76 @@
+package recovery
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/producers"
+	"pacelog/internal/node/rpc"
+	"pacelog/internal/replica"
+	"pacelog/internal/transport"
+)
+
+// methodReadState is called only on nodes that report GroupCopies.CanShareState.
+const methodReadState = "node.read_state"
+
+type stateRead struct {
+	Group   ids.Group            `json:"group"`
+	StoreID uint64               `json:"store_id,string"`
+	Request replica.StateRequest `json:"request"`
+}
+
+// fetchSharedStates calls done with states and the answers of donors. It asks none if g has lost no entry.
+func (s *Service) fetchSharedStates(
+	g *group.Group, donors []producers.Donor, states []replica.SharedState, done func([]replica.SharedState, error),
+) {
+	request := g.NewStateRequest()
+	if len(donors) == 0 || request == nil {
+		done(states, nil)
+		return
+	}
+	donor := donors[0]
+	payload := rpc.EncodeJSON(stateRead{g.ID, donor.StoreID, *request})
+	s.Calls.StartCall(donor.Node, transport.Bulk, methodReadState, payload, fillTimeout, func(result rpc.Result) {
+		var state replica.SharedState
+		encoded, err := unwrapCopyReply(result)
+		if err == nil {
+			state, err = g.DecodeSharedState(encoded)
+		}
+		if err != nil {
+			done(nil, fmt.Errorf("copy the producer state from node %d: %w", donor.Node, err))
+			return
+		}
+		s.fetchSharedStates(g, donors[1:], append(states, state), done)
+	})
+}
+
+// serveStateRead answers from a current or quarantined replica.
+func (s *Service) serveStateRead(payload []byte, reply func([]byte)) {
+	var read stateRead
+	if err := json.Unmarshal(payload, &read); err != nil {
+		reply(wrapCopyReply(nil, err))
+		return
+	}
+	encodeState := func(g *group.Group) []byte {
+		if g == nil {
+			return wrapCopyReply(nil, newMissingCopyError(read.Group, read.StoreID))
+		}
+		return wrapCopyReply(g.EncodeSharedState(&read.Request))
+	}
+	if g := s.Groups.FindGroup(read.Group); g != nil && g.StoreID == read.StoreID {
+		reply(encodeState(g))
+		return
+	}
+	var answer []byte
+	current := s.Directory.GetIdentity()
+	s.Loop.Go(func() {
+		found, err := s.findQuarantined(read.Group, current)
+		if g := found[read.StoreID].group; g == nil && err != nil {
+			answer = wrapCopyReply(nil, err)
+		} else {
+			answer = encodeState(g)
+		}
+	}, func() { reply(answer) })
+}

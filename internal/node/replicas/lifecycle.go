@@ -1,0 +1,130 @@
+package replicas
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/raft"
+	"pacelog/internal/replica"
+)
+
+// AddGroup registers a new replica. It sends no vote or acknowledgement before its base is durable.
+func (d *Driver) AddGroup(g *group.Group) {
+	d.Groups.RegisterGroup(g)
+	d.Rollback.RestrictNewReplica(g)
+	g.SaveBase()
+	g.WaitForRecord(g.WaitForSync())
+	// Backfill must first drop the blocks that it has received for an earlier replica of the group.
+	d.WaitUntil(func() bool {
+		return g.IsClosed || d.CatchUp.GetProgress(g.ID) == nil
+	}, func() { d.Stores.OpenStore(g) })
+	if g.ID == ids.MetadataGroup {
+		d.Metadata.RestartCatalog()
+	}
+}
+
+func (d *Driver) CreateGroup(id ids.Group, self raft.Member, checkpoint *raft.Checkpoint) *group.Group {
+	g, err := d.Groups.NewGroup(id, d.Random.Uint64(), func(host replica.Host) (*replica.Replica, error) {
+		return replica.New(host, self, checkpoint)
+	})
+	if err != nil {
+		d.Logger.Error("dropped a malformed checkpoint", "group", id, "error", err)
+		return nil
+	}
+	d.AddGroup(g)
+	return g
+}
+
+// BootstrapGroup creates this node's replica of a new group, if this incarnation is one of initialVoters.
+func (d *Driver) BootstrapGroup(id ids.Group, initialVoters []controller.Founder) {
+	index := slices.Index(initialVoters, controller.Founder{
+		Node: d.Config.ID, Incarnation: d.Directory.GetIncarnation(),
+	})
+	if index < 0 || d.Groups.FindGroup(id) != nil || d.tombstones[id] != 0 {
+		return
+	}
+	membership := &raft.Membership{NextID: raft.ReplicaID(len(initialVoters) + 1)}
+	for i, voter := range initialVoters {
+		membership.Members = append(membership.Members, raft.Member{
+			ID: raft.ReplicaID(i + 1), Node: voter.Node, Incarnation: voter.Incarnation, IsVoter: true,
+		})
+	}
+	d.CreateGroup(id, membership.Members[index], replica.NewFirstCheckpoint(membership))
+}
+
+// RemoveGroup ends a replica for good. Its files go once its tombstone is durable, so that it never
+// answers again without them.
+func (d *Driver) RemoveGroup(g *group.Group, deletesStore bool) {
+	// Stepping down can save entries. After the tombstone, a replay would take them for damage.
+	if g.GetRole() == raft.Leader {
+		g.StepDown(raft.Cause{Reason: raft.ReasonLeaderLost})
+	}
+	d.tombstones[g.ID] = g.GetSelf().ID
+	d.SaveTombstone(g.ID)
+	d.Groups.UnregisterGroup(g)
+	d.closeGroup(g)
+	if deletesStore {
+		d.WAL.AfterSync(func() { d.Stores.DeleteStore(g) })
+	}
+}
+
+// closeGroup fails the replica's requests and releases its store.
+func (d *Driver) closeGroup(g *group.Group) {
+	g.ResolveWaiters()
+	g.MarkClosed()
+	d.Admission.CountUncommittedBytes(g)
+	g.ExpireWaiters(math.MaxInt64)
+	d.Appends.ReleaseHeldAppends(g)
+	d.Access.ResolveConfirmations(g)
+	d.Reads.WakeReaders(g)
+	d.Flusher.EndSync(g)
+	g.GetProducerStore().Close()
+	d.Stores.CloseUnusedStore(g)
+}
+
+// CloseGroups closes every replica, without a tombstone, when the node stops.
+func (d *Driver) CloseGroups() {
+	for _, g := range d.Groups.ListGroups() {
+		d.closeGroup(g)
+	}
+	d.Groups.UnregisterAllGroups()
+}
+
+// RemoveIfExcluded removes the local replica if the committed membership has left it out.
+func (d *Driver) RemoveIfExcluded(id ids.Group, membership *raft.Membership) {
+	if g := d.Groups.FindGroup(id); g != nil && membership.HasRemoved(g.GetSelf().ID) {
+		d.LogSummary.AddEvent("replicas removed from this node", "", id)
+		d.RemoveGroup(g, true)
+	}
+}
+
+// ReconcileGroups removes the replicas of deleted groups, and creates those of which this node is an initial voter.
+func (d *Driver) ReconcileGroups(catalog *controller.Catalog) {
+	maps.DeleteFunc(d.tombstones, func(id ids.Group, _ raft.ReplicaID) bool { return catalog.IsDeleted(id) })
+	for _, g := range d.Groups.ListGroups() {
+		g.ApplyCatalog(catalog)
+		if catalog.IsDeleted(g.ID) {
+			d.RemoveGroup(g, true)
+		}
+	}
+	var missing []ids.Group
+	d.placedCount = 0
+	for id, placement := range catalog.Groups {
+		if slices.Contains(placement.Voters, d.Config.ID) {
+			d.placedCount++
+		}
+		if d.Groups.FindGroup(id) == nil && slices.ContainsFunc(placement.Founders, func(f controller.Founder) bool {
+			return f.Node == d.Config.ID
+		}) {
+			missing = append(missing, id)
+		}
+	}
+	slices.Sort(missing)
+	for _, id := range missing {
+		d.BootstrapGroup(id, catalog.Groups[id].Founders)
+	}
+}

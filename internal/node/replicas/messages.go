@@ -1,0 +1,90 @@
+package replicas
+
+import (
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/peers"
+	"pacelog/internal/raft"
+	"pacelog/internal/replica"
+	"pacelog/internal/wire"
+)
+
+// ReceiveRaftMessage consumes one consensus message of a frame.
+func (d *Driver) ReceiveRaftMessage(p *peers.Peer, r *wire.Reader) {
+	id := ids.Group(r.GetUint())
+	d.decoded.Decode(r)
+	if r.Err == nil {
+		d.Batching.CountMessage(d.decoded.Kind)
+		d.handleRaftMessage(p, id, &d.decoded)
+	}
+}
+
+func (d *Driver) handleRaftMessage(p *peers.Peer, id ids.Group, message *raft.Message) {
+	g := d.Groups.FindGroup(id)
+	if g == nil || g.GetSelf().ID < message.To {
+		g = d.handleMessageForMissingReplica(p, id, message)
+		if g == nil {
+			return
+		}
+	}
+	if message.Kind.IsElection() {
+		d.NoteActivity()
+	}
+	if g.GetSelf().ID != message.To || !d.Rollback.AdvanceVerification(g) {
+		return
+	}
+	if g.ContradictsCommitted(message) {
+		d.Rollback.StopDiverged(g)
+		return
+	}
+	// A follower that cannot keep up drops what it has no room for. The leader sends it again, or a checkpoint.
+	if (len(message.Entries) > 0 || message.Checkpoint != nil) && !d.Health.CanSaveAsFollower() &&
+		!d.isExempt(g, message) {
+		return
+	}
+	if d.Compactor.MustDropRecords(g) && replica.HasRecords(message.Entries) {
+		return
+	}
+	message.Entries = d.Health.LimitFollowerEntries(message.Entries)
+	commit := g.GetCommitIndex()
+	g.Step(p.ID, message)
+	if message.Checkpoint != nil && g.GetCommitIndex() != commit {
+		d.Counters.CheckpointInstallCount++
+	}
+	g.RequestFlush()
+}
+
+// isExempt lets small control entries through a full WAL, because they are what frees a full disk.
+func (d *Driver) isExempt(g *group.Group, message *raft.Message) bool {
+	if d.WAL.GetWriteError() != nil || d.WAL.GetQueuedBytes() >= d.Limits.WALQueueBytes || message.Checkpoint != nil {
+		return false
+	}
+	return g.ID == ids.MetadataGroup || !replica.HasRecords(message.Entries)
+}
+
+// handleMessageForMissingReplica asks for a checkpoint, and creates the replica from it.
+func (d *Driver) handleMessageForMissingReplica(p *peers.Peer, id ids.Group, message *raft.Message) *group.Group {
+	if message.To <= d.tombstones[id] || d.Metadata.GetCatalog().IsDeleted(id) ||
+		p.Cluster != d.Directory.GetCluster() {
+		return nil
+	}
+	if message.Kind == raft.MessageAppend {
+		d.Peers.SendRaftMessage(id, p.ID, message.NewMissingReply())
+	}
+	if message.Kind != raft.MessageCheckpoint || !d.WAL.CanSaveEntries() {
+		return nil
+	}
+	membership := message.Checkpoint.Membership
+	self, isMember := membership.FindMember(message.To)
+	if !isMember || self.Node != d.Config.ID || self.Incarnation != d.Directory.GetIncarnation() ||
+		!d.Rollback.IsConfirmedBy(membership) {
+		return nil
+	}
+	if old := d.Groups.FindGroup(id); old != nil {
+		if !membership.HasRemoved(old.GetSelf().ID) {
+			return nil
+		}
+		d.RemoveGroup(old, true)
+	}
+	return d.CreateGroup(id, self, message.Checkpoint)
+}

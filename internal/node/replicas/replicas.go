@@ -1,0 +1,38 @@
+// Package replicas creates, replays and removes a node's replicas, and gives them their messages and ticks.
+package replicas
+
+import (
+	"pacelog/internal/ids"
+	"pacelog/internal/node/attachment"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/process"
+	"pacelog/internal/raft"
+)
+
+// Driver fixes the order in which the other components act on one replica.
+type Driver struct {
+	*process.Context
+	Dependencies
+
+	placedCount       int // groups whose voters should include this node
+	decoded           raft.Message
+	tombstones        map[ids.Group]raft.ReplicaID
+	tailBytes         int
+	isGroupTickPosted bool
+}
+
+// Init must precede any other call.
+func (d *Driver) Init(context *process.Context, dependencies Dependencies) {
+	d.Context, d.Dependencies = context, dependencies
+}
+
+// groupState is this package's state for one replica.
+type groupState struct {
+	settledOffset int64
+}
+
+var groupKey = attachment.Register[groupState](&group.Registry)
+
+func getState(g *group.Group) *groupState { return groupKey.Get(g.Attachments) }
+
+func (d *Driver) GetPlacedCount() int { return d.placedCount }

@@ -1,0 +1,165 @@
+package retention
+
+import (
+	"slices"
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/compactor"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/nodeerr"
+	"pacelog/internal/node/peers"
+	"pacelog/internal/raft"
+	"pacelog/internal/replica"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+)
+
+// ProposeDecisions proposes retention and producer expiry. It requires an established leader and a current catalog
+// that knows the group.
+func (p *Planner) ProposeDecisions(g *group.Group) {
+	if !p.IsDue(time.Second, uint64(g.ID)) {
+		return
+	}
+	now := p.Peers.GetTimeBounds().Earliest.UnixMilli()
+	if p.Routes.IsIsolated() && !slices.ContainsFunc(p.Peers.ListPeers(), (*peers.Peer).HasClock) {
+		now = 0 // Nothing is old by one unconfirmed clock. Limits on size still apply.
+	}
+	settings := g.ReloadDeletionSettings()
+	p.Producers.ProposeProducerExpiry(g, now, settings.ProducerExpiry, settings.NamedProducerExpiry)
+	// A catalog that is catching up may be about to bring settings that the group has not stored yet.
+	isMetadataDown := p.Routes.GetGroupView(ids.MetadataGroup).Leader == ids.NoNode
+	if p.Stores.HasOpenStore(g) && !getState(g).isDeciding && (p.Metadata.IsCatalogFresh() || isMetadataDown) {
+		p.decideRetention(g, now, settings.Config)
+	}
+}
+
+// getPurgePoint returns the next purge point if it is old enough and every member has compacted through
+// it. Otherwise a replica could copy a record from one source and miss its tombstone at the next.
+func (p *Planner) getPurgePoint(g *group.Group, now, deleteRetentionMillis int64) int64 {
+	state := g.GetState()
+	compactedThrough := max(g.GetCoverage().CompactedThrough, state.LogStart)
+	g.VisitProgress(func(progress raft.Progress) {
+		compactedThrough = min(compactedThrough, progress.Status.CompactedThrough)
+		if !progress.Status.IsComplete {
+			compactedThrough = 0
+		}
+	})
+	if now-state.PurgeCandidateTime < deleteRetentionMillis || compactedThrough < state.PurgeCandidate {
+		return 0
+	}
+	return state.PurgeCandidate
+}
+
+func (p *Planner) decideRetention(g *group.Group, now int64, config controller.TopicConfig) {
+	local := getState(g)
+	state, coverage := g.GetState(), g.GetCoverage()
+	var proposed replica.Retention
+	// A gap only makes the store look smaller and younger, so deletion goes on; the gap may never be filled.
+	mayCompact := config.Compact && len(g.GetGaps()) == 0
+	if mayCompact {
+		proposed.PurgePoint = p.getPurgePoint(g, now, config.DeleteRetentionMillis)
+	}
+	retainBytes := config.CompactionRetainBytes
+	needsCompaction := mayCompact && max(coverage.CompactedThrough, state.LogStart) >= state.CompactionPoint &&
+		coverage.UncompactedBytes > retainBytes+compactor.GetCompactionSlack(retainBytes)
+	keptBytes := p.Compactor.GetBytesAfterPass(g, retainBytes)
+	isTooLarge := config.Delete && config.RetentionBytes >= 0 && coverage.RawBytes > config.RetentionBytes
+	oldestOffset := state.LogStart
+	if gaps := g.GetGaps(); len(gaps) > 0 && gaps[0].Start == oldestOffset {
+		oldestOffset = gaps[0].End
+	}
+	oldestTime := p.Stores.GetStore(g).EstimateAppendTime(oldestOffset)
+	isTooOld := config.Delete && config.RetentionMillis >= 0 && oldestTime != 0 &&
+		oldestTime < now-config.RetentionMillis
+	if !needsCompaction && !isTooLarge && !isTooOld && proposed.PurgePoint <= state.PurgePoint {
+		return
+	}
+	local.isDeciding = true
+	p.Stores.RunStoreJob(g, iosched.Flush, vfs.Alignment, func(store *segment.Store) (total vfs.Usage, err error) {
+		find := func(isNeeded bool, offset *int64, search func(int64) (int64, vfs.Usage, error), argument int64) {
+			if isNeeded && err == nil {
+				found, usage, searchErr := search(argument)
+				total.Add(usage)
+				*offset, err = max(*offset, found), searchErr
+			}
+		}
+		find(needsCompaction, &proposed.CompactionPoint, store.FindOffsetBySize, keptBytes)
+		find(isTooLarge, &proposed.LogStart, store.FindOffsetBySize, config.RetentionBytes)
+		find(isTooOld, &proposed.LogStart, store.FindOffsetByAge, now-config.RetentionMillis)
+		return total, err
+	}, func(err error) {
+		// The settings may have changed during the search.
+		if err != nil || g.Config == nil || g.ReloadDeletionSettings().Config != config {
+			proposed = replica.Retention{}
+		}
+		p.proposeRetention(g, proposed, func(error) { local.isDeciding = false })
+	})
+}
+
+func (p *Planner) proposeRetention(g *group.Group, proposed replica.Retention, done func(error)) {
+	switch current := g.GetState().Retention; {
+	case g.IsClosed || !g.CanPropose():
+		done(nodeerr.ErrNotLeader)
+	case proposed.LogStart <= current.LogStart && proposed.CompactionPoint <= current.CompactionPoint &&
+		proposed.PurgePoint <= current.PurgePoint:
+		done(nil)
+	default:
+		g.ProposeRetention(proposed, p.Now()+group.ControlEntryTimeout,
+			replica.CompleterFunc(func(outcome replica.Outcome) { done(outcome.Err) }))
+	}
+}
+
+// DeleteRecords, on the leader, commits a log start of at least offset; -1 means the log end.
+func (p *Planner) DeleteRecords(id ids.Group, offset int64, done func(error)) {
+	p.Loop.Post(func() {
+		p.Access.ConfirmLeader(id, func(g *group.Group, err error) {
+			switch {
+			case err != nil:
+				done(err)
+			case offset < -1 || offset > g.GetState().NextOffset:
+				done(nodeerr.ErrOffsetOutOfRange)
+			case offset == -1:
+				p.proposeRetention(g, replica.Retention{LogStart: g.GetState().NextOffset}, done)
+			default:
+				p.proposeRetention(g, replica.Retention{LogStart: offset}, done)
+			}
+		})
+	})
+}
+
+// CompactGroup, on the leader, commits a compaction point that keeps the newest retainBytes whole.
+func (p *Planner) CompactGroup(id ids.Group, retainBytes int64, done func(error)) {
+	p.Loop.Post(func() {
+		p.Access.ConfirmLeader(id, func(g *group.Group, err error) {
+			switch {
+			case err != nil:
+				done(err)
+			case g.Config == nil || !g.ReloadDeletionSettings().Config.Compact:
+				done(&controller.Error{
+					Code: controller.CodeInvalidConfig, Message: "the topic's cleanup.policy does not include compact",
+				})
+			case retainBytes == 0:
+				p.proposeRetention(g, replica.Retention{CompactionPoint: g.GetState().NextOffset}, done)
+			case !p.Stores.HasOpenStore(g) || len(g.GetGaps()) > 0:
+				done(nodeerr.ErrUnavailable)
+			default:
+				var point int64
+				storedRetainBytes := max(0, retainBytes-int64(g.GetUnflushedBytes()))
+				p.Stores.RunStoreJob(g, iosched.Flush, vfs.Alignment,
+					func(store *segment.Store) (usage vfs.Usage, err error) {
+						point, usage, err = store.FindOffsetBySize(storedRetainBytes)
+						return usage, err
+					}, func(err error) {
+						if err != nil {
+							done(nodeerr.ErrUnavailable)
+							return
+						}
+						p.proposeRetention(g, replica.Retention{CompactionPoint: point}, done)
+					})
+			}
+		})
+	})
+}

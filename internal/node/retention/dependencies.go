@@ -1,0 +1,64 @@
+package retention
+
+import (
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/peers"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+)
+
+// Dependencies is everything outside this package that it may call.
+type Dependencies struct {
+	Peers     Peers
+	Routes    Routes
+	Stores    Stores
+	Compactor Compactor
+	Producers Producers
+	Access    Access
+	Metadata  Metadata
+}
+
+// Peers is implemented by peers.Table.
+type Peers interface {
+	GetTimeBounds() peers.TimeBounds
+	ListPeers() []*peers.Peer
+}
+
+// Routes is implemented by routing.Table.
+type Routes interface {
+	GetGroupView(group ids.Group) controller.GroupView
+	IsIsolated() bool
+}
+
+// Stores is implemented by stores.Manager.
+type Stores interface {
+	GetStore(g *group.Group) *segment.Store
+	HasOpenStore(g *group.Group) bool
+	RunStoreJob(g *group.Group, class iosched.Class, estimatedBytes int, run func(*segment.Store) (vfs.Usage, error),
+		done func(error))
+}
+
+// Compactor is implemented by compactor.Runner.
+type Compactor interface {
+	GetBytesAfterPass(g *group.Group, retainBytes int64) int64
+}
+
+// Producers is implemented by producers.Manager.
+type Producers interface {
+	ProposeProducerExpiry(g *group.Group, now int64, kafkaExpiry time.Duration, namedExpiry time.Duration)
+}
+
+// Access is implemented by access.Verifier.
+type Access interface {
+	ConfirmLeader(id ids.Group, done func(*group.Group, error))
+}
+
+// Metadata is implemented by metadata.Service.
+type Metadata interface {
+	IsCatalogFresh() bool
+}

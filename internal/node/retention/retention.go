@@ -1,0 +1,28 @@
+// Package retention decides, on a group's leader, what the group deletes and compacts, and proposes those offsets.
+package retention
+
+import (
+	"pacelog/internal/node/attachment"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/process"
+)
+
+// Planner makes one decision at a time for each group.
+type Planner struct {
+	*process.Context
+	Dependencies
+}
+
+// Init must precede any other call.
+func (p *Planner) Init(context *process.Context, dependencies Dependencies) {
+	p.Context, p.Dependencies = context, dependencies
+}
+
+// groupState is this package's state for one replica.
+type groupState struct {
+	isDeciding bool
+}
+
+var groupKey = attachment.Register[groupState](&group.Registry)
+
+func getState(g *group.Group) *groupState { return groupKey.Get(g.Attachments) }

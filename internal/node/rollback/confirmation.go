@@ -1,0 +1,83 @@
+package rollback
+
+import (
+	"fmt"
+	"slices"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/peers"
+	"pacelog/internal/raft"
+)
+
+// RecordConfirmation notes that p has found no contradiction in this node's boot.
+func (d *Detector) RecordConfirmation(p *peers.Peer) {
+	getPeerState(p).confirmingIncarnation = p.Link.Incarnation
+}
+
+// isBootConfirmed also tries the announced and the placed voters. The replica's own membership may be so old that
+// its majority no longer exists, and without its vote there may be no leader to announce a newer one.
+func (d *Detector) isBootConfirmed(g *group.Group) bool {
+	entry := d.Routes.FindRoute(g.ID)
+	return d.IsConfirmedBy(g.GetMembership()) || (entry != nil && d.IsConfirmedBy(entry.Membership)) ||
+		(g.Placement != nil && d.IsConfirmedBy(newPlacedMembership(g.Placement)))
+}
+
+func newPlacedMembership(placement *controller.Group) *raft.Membership {
+	membership := &raft.Membership{}
+	for _, id := range placement.Voters {
+		membership.Members = append(membership.Members, raft.Member{Node: id, IsVoter: true})
+	}
+	return membership
+}
+
+// IsConfirmedBy reports whether a majority of membership, counting this node, has found no contradiction in this
+// boot. Until then a replica neither votes nor answers. A copied directory may be of any age, and a single voter
+// may have seen its later writes, so it needs all of them.
+func (d *Detector) IsConfirmedBy(membership *raft.Membership) bool {
+	switch {
+	case d.marker.isCopy:
+		if slices.ContainsFunc(membership.Members, d.isAwaitedByCopy) {
+			return false
+		}
+	case d.Directory.GetBoot().Number == 1:
+		return true // nothing came before that could be lost
+	case !membership.HasQuorum(func(member raft.Member) bool {
+		return member.Node == d.Config.ID || getPeerState(d.Peers.EnsurePeer(member.Node)).confirmingIncarnation != 0
+	}):
+		return false
+	}
+	return d.Peers.GetNetworkStartTime() != 0 && (d.Now()-d.Peers.GetNetworkStartTime() >= contradictionTimeout ||
+		!slices.ContainsFunc(d.Peers.ListPeers(), func(p *peers.Peer) bool {
+			return getPeerState(p).confirmingIncarnation == 0
+		}))
+}
+
+// isAwaitedByCopy reports whether member has yet to confirm a copied directory. A voter that has lost its own
+// disk has lost its recorded positions too, and never can.
+func (d *Detector) isAwaitedByCopy(member raft.Member) bool {
+	confirming := getPeerState(d.Peers.EnsurePeer(member.Node)).confirmingIncarnation
+	return member.CanVote() && member.Node != d.Config.ID && (confirming == 0 || confirming != member.Incarnation)
+}
+
+func (d *Detector) DescribeUnconfirmed(replicaCount int) string {
+	if !d.marker.isCopy {
+		return fmt.Sprintf("%d replicas wait for a majority of their group to confirm this node's disk", replicaCount)
+	}
+	var awaited []ids.Node
+	for _, g := range d.Groups.ListGroups() {
+		if g.HasVoteFloor() {
+			awaited = append(awaited, getState(g).voteFloor.awaitedNodes...)
+		}
+		for _, member := range g.GetMembership().Members {
+			if !d.IsVerified(g) && d.isAwaitedByCopy(member) {
+				awaited = append(awaited, member.Node)
+			}
+		}
+	}
+	slices.Sort(awaited)
+	return fmt.Sprintf("the data directory is a copy, and %d replicas wait for nodes %v to confirm that it is current; "+
+		"start those nodes, or run `pacelog group recover` if their disks are lost", replicaCount,
+		slices.Compact(awaited))
+}

@@ -1,0 +1,79 @@
+// Package rollback decides whether a replica may vote and answer, given that its disk may have lost writes. Its checks
+// feed the state machine in replica_state.go:
+//   - peer_position.go: peers remember how far this node's WAL was durable, and confirm or contradict its boot.
+//   - vote_floor.go covers the writes that no peer has heard of.
+//   - marker.go recognises a copied directory, for which a majority's confirmation is not enough.
+//   - divergence.go stops a replica after a rollback that passed all of those, such as a block snapshot.
+package rollback
+
+import (
+	"pacelog/internal/ids"
+	"pacelog/internal/node/attachment"
+	"pacelog/internal/node/datadir"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/peers"
+	"pacelog/internal/node/process"
+)
+
+// Detector runs the checks for this node, and for its peers' boots.
+type Detector struct {
+	*process.Context
+	Dependencies
+
+	marker       markerState
+	hasDiverged  bool // some replica has, in this boot
+	voterPolling voterPolling
+}
+
+// Init must precede any other call.
+func (d *Detector) Init(context *process.Context, dependencies Dependencies) {
+	d.Context, d.Dependencies = context, dependencies
+}
+
+// groupState is this package's state for one replica.
+type groupState struct {
+	verification replicaState // changed only by applyEvent
+	voteFloor    voteFloorState
+}
+
+var groupKey = attachment.Register[groupState](&group.Registry)
+
+func getState(g *group.Group) *groupState { return groupKey.Get(g.Attachments) }
+
+// peerState is this package's state for one peer.
+type peerState struct {
+	position           peerWALPosition
+	previousPosition   peerWALPosition // before bootID was accepted
+	savedSequence      uint64
+	contradictedBootID uint64
+	// openCheckCount is the number of steps until this node confirms bootID; see VerifyBoot.
+	openCheckCount int
+	copyBoots      []datadir.Boot // the history of bootID, if that boot started from a copy
+	// confirmingIncarnation is the peer's incarnation that has confirmed this node's boot, or 0. It stays set
+	// when the peer restarts.
+	confirmingIncarnation ids.Incarnation
+}
+
+var peerKey = attachment.Register[peerState](&peers.Registry)
+
+func getPeerState(p *peers.Peer) *peerState { return peerKey.Get(p.Attachments) }
+
+func (d *Detector) StartChecks() {
+	d.Calls.RegisterHandler(methodGetPosition, d.servePosition)
+	d.Calls.RegisterHandler(methodGetVoterStates, d.serveVoterStates)
+	d.Calls.RegisterHandler(methodCompareHistories, d.compareHistories)
+}
+
+func (d *Detector) TickChecks() {
+	d.tickMarker()
+	d.tickVoteFloors()
+	d.tickDivergence()
+}
+
+func (d *Detector) GetConfirmingIncarnation(p *peers.Peer) ids.Incarnation {
+	return getPeerState(p).confirmingIncarnation
+}
+
+func (d *Detector) GetContradictedBootID(p *peers.Peer) uint64 {
+	return getPeerState(p).contradictedBootID
+}

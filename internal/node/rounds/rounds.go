@@ -1,0 +1,28 @@
+// Package rounds exchanges read rounds with peers: the node's side of the protocol in raft/reads.go.
+package rounds
+
+import (
+	"pacelog/internal/node/process"
+)
+
+// Tracker numbers the rounds, and records the replies in each raft.Link.
+type Tracker struct {
+	*process.Context
+	Dependencies
+
+	startedRound   uint64
+	isNeeded       bool
+	hasProgress    bool
+	epoch          uint64 // starts at a random value in each process
+	livenessChecks []livenessCheck
+}
+
+// Init must precede any other call.
+func (t *Tracker) Init(context *process.Context, dependencies Dependencies) {
+	t.Context, t.Dependencies = context, dependencies
+	t.epoch = t.Random.Uint64()>>1 | 1
+}
+
+func (t *Tracker) GetEpoch() uint64 { return t.epoch }
+
+func (t *Tracker) GetStartedRound() uint64 { return t.startedRound }

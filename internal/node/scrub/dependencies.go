@@ -1,0 +1,48 @@
+package scrub
+
+import (
+	"pacelog/internal/node/group"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+	"pacelog/internal/version"
+)
+
+// Dependencies is everything outside this package that it may call.
+type Dependencies struct {
+	CatchUp   CatchUp
+	FS        vfs.FS
+	Directory Directory
+	Disk      Disk
+	Groups    Groups
+	Stores    Stores
+}
+
+// CatchUp is implemented by catchup.Engine.
+type CatchUp interface {
+	IsReceiving() bool
+	IsSending() bool
+}
+
+// Directory is implemented by datadir.Directory.
+type Directory interface {
+	GetClusterVersion() version.Cluster
+	GetCurrentDirectory() string
+}
+
+// Disk is implemented by diskspace.Monitor.
+type Disk interface {
+	IsFull() bool
+}
+
+// Groups is implemented by group.Table.
+type Groups interface {
+	ListGroups() []*group.Group
+}
+
+// Stores is implemented by stores.Manager.
+type Stores interface {
+	HasOpenStore(g *group.Group) bool
+	RunStoreJob(g *group.Group, class iosched.Class, estimatedBytes int, run func(*segment.Store) (vfs.Usage, error),
+		done func(error))
+}

@@ -1,0 +1,39 @@
+// Package scrub finds damage in data that nobody reads.
+package scrub
+
+import (
+	"time"
+
+	"pacelog/internal/node/attachment"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/process"
+)
+
+// Scrubber reads all stores in turn.
+type Scrubber struct {
+	*process.Context
+	Dependencies
+
+	cursor     scrubCursor
+	isLoaded   bool
+	isBusy     bool // with I/O, or with the delay after a step
+	errorCount int
+	// readBytes counts from the start of the process. savedBytes is its value when the cursor was last saved.
+	readBytes  int64
+	savedBytes int64
+	pause      scrubPause
+}
+
+// Init must precede any other call.
+func (s *Scrubber) Init(context *process.Context, dependencies Dependencies) {
+	s.Context, s.Dependencies = context, dependencies
+}
+
+// groupState is this package's state for one replica.
+type groupState struct {
+	scrubTime time.Duration
+}
+
+var groupKey = attachment.Register[groupState](&group.Registry)
+
+func getState(g *group.Group) *groupState { return groupKey.Get(g.Attachments) }

@@ -1,0 +1,53 @@
+// Package stats holds a node's counters and rate meters.
+package stats
+
+import (
+	"sort"
+	"time"
+)
+
+// LatencyBounds are the upper bounds of the buckets of Counters.AppendLatency.
+var LatencyBounds = [...]time.Duration{
+	500 * time.Microsecond, time.Millisecond, 2 * time.Millisecond, 3 * time.Millisecond, 5 * time.Millisecond,
+	7 * time.Millisecond, 10 * time.Millisecond, 15 * time.Millisecond, 20 * time.Millisecond, 30 * time.Millisecond,
+	40 * time.Millisecond, 50 * time.Millisecond, 75 * time.Millisecond, 100 * time.Millisecond,
+	250 * time.Millisecond, 500 * time.Millisecond, time.Second, 5 * time.Second,
+}
+
+// Counters count from the start of the process.
+type Counters struct {
+	AppendCount    int64 `json:"append_count"` // batches
+	RecordCount    int64 `json:"record_count"`
+	AppendBytes    int64 `json:"append_bytes"`
+	DuplicateCount int64 `json:"duplicate_count"`
+	RefusalCount   int64 `json:"refusal_count"` // by admission control
+	ReadBytes      int64 `json:"read_bytes"`
+	// AppendLatency counts acknowledged appends per bucket, not cumulatively. The last is unbounded.
+	AppendLatency          [len(LatencyBounds) + 1]int64 `json:"append_latency"`
+	AppendLatencySum       time.Duration                 `json:"append_latency_sum_ns"`
+	CheckpointInstallCount int64                         `json:"checkpoint_install_count"`
+	LeaderWithGapCount     int64                         `json:"leader_with_gap_count"`
+	DamagedRangeCount      int64                         `json:"damaged_range_count"`
+	LeaderChanges          map[string]int64              `json:"leader_changes"` // elections won here, by reason
+	HeldTransfers          map[string]int64              `json:"held_transfers"` // decisions not to move, by reason
+}
+
+// Traffic counts appended records and their size.
+type Traffic struct {
+	RecordCount int64 `json:"record_count"`
+	Bytes       int64 `json:"bytes"`
+}
+
+// Add increases t by other.
+func (t *Traffic) Add(other Traffic) {
+	t.RecordCount += other.RecordCount
+	t.Bytes += other.Bytes
+}
+
+func (c *Counters) ObserveAppend(appended Traffic, latency time.Duration) {
+	c.AppendCount++
+	c.RecordCount += appended.RecordCount
+	c.AppendBytes += appended.Bytes
+	c.AppendLatencySum += latency
+	c.AppendLatency[sort.Search(len(LatencyBounds), func(i int) bool { return latency <= LatencyBounds[i] })]++
+}

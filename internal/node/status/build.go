@@ -1,0 +1,139 @@
+package status
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/raft"
+)
+
+// GetReport describes this node, and the replicas for which includeReplica, if not nil, returns true.
+func (r *Reporter) GetReport(includeReplica func(ids.Group) bool, done func(*Report)) {
+	r.Loop.Post(func() { done(r.BuildReport(includeReplica)) })
+}
+
+func (r *Reporter) BuildReport(includeReplica func(ids.Group) bool) *Report {
+	health := r.Health.GetHealth()
+	report := &Report{
+		ID: r.Config.ID, Rack: r.Config.Rack, Version: r.Config.Version,
+		ClusterVersion: r.Directory.GetClusterVersion(),
+		Cluster:        r.Directory.GetCluster(), Incarnation: r.Directory.GetIncarnation(),
+		Uptime: r.Now() - r.GetStartTime(), ReplicaCount: len(r.Groups.ListGroups()),
+		IsOverloaded:  health.IsOverloaded || health.IsShedding,
+		IsQuarantined: health.IsQuarantined, Health: health.String(), ShareBytesPerSecond: r.Admission.GetShare(),
+		DiskFreeBytes: r.Disk.GetFreeBytes(), DiskTotalBytes: r.Disk.GetTotalBytes(),
+		DiskGrowthRate: r.Disk.GetGrowthRate(),
+		WALBytes:       r.WAL.GetLiveBytes(), Counters: r.Counters, CatchUp: r.CatchUp.GetStatus(),
+		Disk:                 r.Scheduler.GetStatus(),
+		IsProducerMemoryFull: r.Producers.IsProducerMemoryFull(),
+	}
+	report.Counters.LeaderChanges, report.Counters.HeldTransfers = maps.Clone(r.Counters.LeaderChanges), maps.Clone(r.Counters.HeldTransfers)
+	unconfirmedCount := 0
+	for _, g := range r.Groups.ListGroups() {
+		if g.LedTerm != 0 {
+			report.LeaderCount++
+		}
+		report.MaxUncompactedBytes = max(report.MaxUncompactedBytes, g.GetCoverage().UncompactedBytes)
+		// Most nodes are learners of the metadata group for good, which no quorum waits for.
+		isMetadataLearner := g.ID == ids.MetadataGroup && g.Placement != nil &&
+			!slices.Contains(g.Placement.Voters, r.Config.ID)
+		if g.IsInQuorum() || isMetadataLearner {
+			report.QuorumCount++
+		}
+		if (!r.Rollback.IsVerified(g) || r.Rollback.IsUnconfirmedCopy(g)) && !r.Rollback.IsDiverged(g) {
+			unconfirmedCount++
+		} else if r.Rollback.IsVerified(g) && g.IsInStep() {
+			report.InStepCount++
+		}
+		if includeReplica != nil && includeReplica(g.ID) {
+			report.Replicas = append(report.Replicas, r.BuildReplicaReport(g))
+		}
+	}
+	r.checkLostVoters()
+	report.NotReadyReason = r.findReadinessObstacle()
+	report.IsReady = report.NotReadyReason == ""
+	if r.Health.GetDiskProblem() != "" {
+		report.Problems = append(report.Problems, r.Health.GetDiskProblem())
+	}
+	if report.IsOverloaded {
+		report.Problems = append(report.Problems, "overloaded: "+health.String())
+	}
+	report.AppendFailures = r.Appends.ListAppendFailures()
+	report.Problems = append(report.Problems, r.Indirect.DescribeBrokenLinks(r.Now())...)
+	report.Problems = append(report.Problems, r.Rollback.DescribeDivergence()...)
+	report.Problems = append(report.Problems, r.Backfill.DescribeUnfillableGaps()...)
+	report.Problems = append(report.Problems, r.Producers.DescribeLostProducers()...)
+	for _, p := range r.Peers.ListPeers() {
+		if p.Link.IsAlive {
+			continue
+		}
+		if mismatch := r.Network.GetMismatch(p.ID); mismatch != nil {
+			report.Problems = append(report.Problems, fmt.Sprintf("at the address of node %d: %v", p.ID, mismatch))
+		}
+	}
+	if unconfirmedCount > 0 && report.Uptime > time.Second {
+		report.Problems = append(report.Problems, r.Rollback.DescribeUnconfirmed(unconfirmedCount))
+	}
+	return report
+}
+
+func (r *Reporter) BuildReplicaReport(g *group.Group) ReplicaReport {
+	state, coverage := g.GetState(), g.GetCoverage()
+	report := ReplicaReport{
+		Group: g.ID, Role: "follower", Leader: g.GetLeader(), Position: g.GetPosition(g.LedTerm != 0),
+		LastIndex: g.GetLastIndex(), LastTerm: g.GetLastTerm(), CommitIndex: g.GetCommitIndex(),
+		CommitOffset: state.NextOffset,
+		Digest:       state.Digest, CompactedThrough: coverage.CompactedThrough, PurgePoint: state.PurgePoint,
+		PurgedThrough: coverage.PurgedThrough,
+		IsInStep:      g.IsInStep(), Gaps: g.GetGaps(), CatchUp: r.CatchUp.GetProgress(g.ID),
+		StoredBytes: coverage.StoredBytes, RawBytes: coverage.RawBytes + int64(g.GetUnflushedBytes()),
+		UncompactedBytes: coverage.UncompactedBytes,
+		ProducerCount:    g.GetProducerCount(), BytesPerSecond: g.ByteRate.PerSecond,
+		HeldTransfer:     r.Leaders.GetHeldTransfer(g),
+		RecordsPerSecond: g.RecordRate.PerSecond, Acknowledged: r.Appends.GetAcknowledged(g),
+		ProducerStoreBytes: g.GetProducerStore().GetStatus().StoredBytes,
+		HasProducerGap:     g.GetProducerStore().HasGaps(),
+	}
+	report.IsChanging = g.GetMembership().IsJoint() || g.GetCommittedMembership().IsJoint()
+	wholeStart := max(state.LogStart, state.CompactionPoint)
+	if r.Stores.HasOpenStore(g) {
+		report.WholeHistoryTime = r.Stores.GetStore(g).EstimateAppendTime(wholeStart)
+	}
+	if report.WholeHistoryTime == 0 {
+		report.WholeHistoryTime = g.GetRecentAppendTime(wholeStart)
+	}
+	for _, member := range g.GetMembership().Members {
+		report.Members = append(report.Members, MemberReport{
+			Node: member.Node, Incarnation: member.Incarnation, IsVoter: member.CanVote(),
+		})
+	}
+	switch {
+	case g.GetRole() == raft.Leader:
+		report.Role = "leader"
+		r.addProgress(g, &report)
+	case g.GetRole() != raft.Follower:
+		report.Role = "candidate"
+	case !g.IsVoter():
+		report.Role = "learner"
+	}
+	for _, change := range state.LeaderChanges {
+		report.LeaderChanges = append(report.LeaderChanges, LeaderChange{
+			Time: time.UnixMilli(change.Time), Term: change.Term, Leader: change.Node, Reason: change.Cause.Reason,
+			Detail: change.Cause.Detail,
+		})
+	}
+	return report
+}
+
+func (r *Reporter) addProgress(g *group.Group, report *ReplicaReport) {
+	progress := map[raft.ReplicaID]raft.Progress{g.GetSelf().ID: g.GetOwnProgress()}
+	g.VisitProgress(func(other raft.Progress) { progress[other.Member.ID] = other })
+	for i, member := range g.GetMembership().Members {
+		known := progress[member.ID]
+		report.Members[i].MatchIndex, report.Members[i].HasGap, report.Members[i].IsInStep = known.MatchIndex, !known.Status.IsComplete, known.IsInStep
+	}
+}

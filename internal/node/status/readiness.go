@@ -1,0 +1,117 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/peers"
+	"pacelog/internal/raft"
+)
+
+const lostVoterCheckInterval = 250 * time.Millisecond
+
+// lostVoterCheck verifies, once per boot and group, that no earlier incarnation of this node is still a voter. The
+// placement cannot tell: a group that is moving away from the node counts on its lost replica until the move ends.
+// A voter leaves only once a majority holds everything without it, and never returns.
+type lostVoterCheck struct {
+	hasStarted bool
+	unverified []ids.Group
+}
+
+func (r *Reporter) TickReadiness() {
+	if r.IsDue(lostVoterCheckInterval, 0) {
+		r.checkLostVoters()
+	}
+}
+
+func (r *Reporter) checkLostVoters() {
+	check, catalog := &r.lostVoters, r.Metadata.GetCatalog()
+	if !check.hasStarted {
+		// A group that is created after this registration never has an earlier incarnation as a voter.
+		if self := catalog.Nodes[r.Config.ID]; self == nil || self.Incarnation != r.Directory.GetIncarnation() {
+			return
+		}
+		check.hasStarted, check.unverified = true, catalog.GetGroupIDs()
+	}
+	check.unverified = slices.DeleteFunc(check.unverified, func(id ids.Group) bool {
+		entry := r.Routes.FindRoute(id)
+		return catalog.Groups[id] == nil || (entry != nil && entry.View.Leader != ids.NoNode && !r.hasLostVoter(id))
+	})
+}
+
+// hasLostVoter reports whether the announced membership has an earlier incarnation of this node as a voter.
+func (r *Reporter) hasLostVoter(id ids.Group) bool {
+	entry := r.Routes.FindRoute(id)
+	return entry != nil && slices.ContainsFunc(entry.Membership.Members, func(member raft.Member) bool {
+		return member.CanVote() && member.Node == r.Config.ID && member.Incarnation != r.Directory.GetIncarnation()
+	})
+}
+
+// isGroupOffline reports that all nodes of a group are down, as with the only replica of an unreplicated topic.
+func (r *Reporter) isGroupOffline(placement *controller.Group) bool {
+	return !slices.ContainsFunc(placement.Voters, func(id ids.Node) bool {
+		p := r.Peers.EnsurePeer(id)
+		return id == r.Config.ID || p.Link.IsAlive || r.Now()-p.DownSince < peers.PeerConnectTimeout
+	})
+}
+
+// findReadinessObstacle returns why the node is not ready, or "".
+func (r *Reporter) findReadinessObstacle() string {
+	switch {
+	case r.Directory.GetCluster() == 0:
+		return "the node has not joined a cluster"
+	case r.IsStopped() || r.Health.GetHealth().IsFailed:
+		return "the node is stopping, or its disk has failed"
+	case r.Routes.IsIsolated():
+		return "the node reaches no other node"
+	case !r.Metadata.IsCatalogCurrent() || !r.lostVoters.hasStarted:
+		return "the node is catching up: it has not loaded the current catalog"
+	case r.Rollback.MayRestartAsCopy():
+		return "the node is catching up: its data directory is not confirmed yet"
+	}
+	if readyCount, requiredCount := r.countReadyReplicas(); readyCount != requiredCount {
+		return fmt.Sprintf("the node is catching up: %d of %d replicas are in step", readyCount, requiredCount)
+	}
+	for _, id := range r.lostVoters.unverified {
+		switch placement := r.Metadata.GetCatalog().Groups[id]; {
+		case r.hasLostVoter(id):
+			return fmt.Sprintf("group %s still counts on the replica that this node has lost", placement.GetName())
+		case !r.isGroupOffline(placement):
+			return fmt.Sprintf("no leader of group %s has confirmed that it needs no data from this node",
+				placement.GetName())
+		}
+	}
+	return ""
+}
+
+// countReadyReplicas requires the replicas that are placed on this node, and those that vote until they have moved.
+func (r *Reporter) countReadyReplicas() (readyCount, requiredCount int) {
+	requiredCount = r.Replicas.GetPlacedCount()
+	for _, g := range r.Groups.ListGroups() {
+		if g.Placement == nil {
+			continue
+		}
+		isPlaced := slices.Contains(g.Placement.Voters, r.Config.ID)
+		isLeaving := !isPlaced && g.IsVoter()
+		if isLeaving {
+			requiredCount++
+		}
+		isInStep := r.Rollback.IsVerified(g) && !r.Rollback.IsUnconfirmedCopy(g) && g.IsInStep()
+		if isInStep && (isLeaving || (isPlaced && r.isFullVoter(g))) {
+			readyCount++
+		}
+	}
+	return readyCount, requiredCount
+}
+
+// isFullVoter reports whether the replica votes on every side of the committed membership. Until a joint
+// membership ends, the group still needs a majority of the old voters, to which a new one adds nothing.
+func (r *Reporter) isFullVoter(g *group.Group) bool {
+	membership := g.GetCommittedMembership()
+	self, _ := membership.FindMember(g.GetSelf().ID)
+	return self.IsVoter && (self.WasVoter || !membership.IsJoint())
+}

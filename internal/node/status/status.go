@@ -1,0 +1,20 @@
+// Package status describes a node and its replicas, and decides whether the node is ready. It changes no other
+// component.
+package status
+
+import (
+	"pacelog/internal/node/process"
+)
+
+// Reporter builds reports.
+type Reporter struct {
+	*process.Context
+	Dependencies
+
+	lostVoters lostVoterCheck
+}
+
+// Init must precede any other call.
+func (r *Reporter) Init(context *process.Context, dependencies Dependencies) {
+	r.Context, r.Dependencies = context, dependencies
+}

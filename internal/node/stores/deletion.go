@@ -1,0 +1,88 @@
+package stores
+
+import (
+	"time"
+
+	"pacelog/internal/node/group"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+)
+
+const (
+	// DeletionRetryDelay follows a failed deletion.
+	DeletionRetryDelay = time.Minute
+	// Deletion frees at most minDeletionRate bytes a second per job, or four times the rate of the WAL: a file system
+	// that discards freed blocks stalls the WAL otherwise.
+	minDeletionRate = 64 << 20
+	// DeletedFileBytes is the size of a full segment.
+	DeletedFileBytes = 16 << 20
+)
+
+// StartDeletion deletes the segments below the log start, one at a time on the whole node.
+func (s *Manager) StartDeletion(g *group.Group) {
+	state := getState(g)
+	logStart := g.GetState().LogStart
+	if s.isDeleting || g.IsClosed || state.deletedThrough >= logStart {
+		return
+	}
+	s.isDeleting = true
+	isDone, storedBytes := false, g.GetCoverage().StoredBytes
+	s.RunStoreJob(g, iosched.Deletion, StepBytes, func(store *segment.Store) (usage vfs.Usage, err error) {
+		isDone, usage, err = store.DeleteStep(logStart)
+		return usage, err
+	}, func(err error) {
+		s.NoteStoreError(g, "delete", err)
+		if isDone && err == nil {
+			state.deletedThrough = logStart
+		}
+		s.PauseForDeletion(g, min(storedBytes-g.GetCoverage().StoredBytes, DeletedFileBytes), func() {
+			s.isDeleting = false
+			if !isDone && err == nil {
+				s.StartDeletion(g)
+			}
+		})
+	})
+}
+
+// PauseForDeletion calls resume after the time that freeing byteCount takes. The store stays open meanwhile.
+func (s *Manager) PauseForDeletion(g *group.Group, byteCount int64, resume func()) {
+	if byteCount < StepBytes || g.IsClosed || s.Disk.IsFull() {
+		resume()
+		return
+	}
+	s.AcquireStore(g)
+	s.Loop.After(time.Duration(float64(byteCount)/max(minDeletionRate, 4*s.WAL.GetSteadyRate())*float64(time.Second)),
+		func() {
+			resume()
+			s.ReleaseStore(g)
+		})
+}
+
+func (s *Manager) DeleteTree(directory string) {
+	s.deletedTrees = append(s.deletedTrees, directory)
+}
+
+func (s *Manager) DeleteNextFile() {
+	if s.isDeleting || len(s.deletedTrees) == 0 || s.IsStopped() {
+		return
+	}
+	s.isDeleting = true
+	directory := s.deletedTrees[0]
+	var isGone bool
+	var err error
+	s.Scheduler.SubmitJob(iosched.Job{Class: iosched.Deletion, EstimatedBytes: StepBytes, Run: func() vfs.Usage {
+		isGone, err = vfs.RemoveOneFile(s.FS, directory)
+		return vfs.Usage{SyncCount: 1}
+	}, Done: func() {
+		s.isDeleting = false
+		if err != nil {
+			s.Logger.Warn("could not delete; will retry", "path", directory, "error", err)
+			s.Loop.After(DeletionRetryDelay, func() { s.DeleteTree(directory) })
+		}
+		if isGone || err != nil {
+			s.deletedTrees = s.deletedTrees[1:]
+		}
+		s.DeleteNextFile()
+	}})
+}

@@ -1,0 +1,165 @@
+package stores
+
+import (
+	"errors"
+	"path"
+	"time"
+
+	"pacelog/internal/node/datadir"
+	"pacelog/internal/node/group"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+)
+
+// StepBytes is the I/O of one step of compaction or scrubbing.
+const StepBytes = 256 << 10
+
+// StoreRetryDelay follows a failed open, write or sync.
+const StoreRetryDelay = 500 * time.Millisecond
+
+func (s *Manager) GetStoreDirectory(g *group.Group) string {
+	return path.Join(s.Directory.GetStoresDirectory(), datadir.FormatStoreName(g.ID, g.StoreID))
+}
+
+// OpenStore opens the segments in the background: a replica counts for quorum without them.
+func (s *Manager) OpenStore(g *group.Group) {
+	state := getState(g)
+	if g.IsClosed || state.store != nil || state.isStoreOpening {
+		return
+	}
+	state.isStoreOpening = true
+	s.openStoreCount++
+	directory := s.GetStoreDirectory(g)
+	var store *segment.Store
+	var err error
+	s.Scheduler.SubmitJob(iosched.Job{Class: iosched.Flush, EstimatedBytes: 4 *
+		vfs.Alignment, Run: func() (usage vfs.Usage) {
+		store, usage, err = segment.Open(s.FS, directory, s.Limits.Segments)
+		return usage
+	}, Done: func() {
+		state.isStoreOpening = false
+		if err != nil {
+			s.openStoreCount--
+			s.NoteStoreError(g, "open", err)
+			s.Loop.After(StoreRetryDelay, func() { s.OpenStore(g) })
+			s.Events.FinishStop()
+		} else if state.store = store; !g.IsClosed {
+			s.RefreshFromStore(g)
+			s.Events.HandleStoreOpen(g)
+		}
+		s.CloseUnusedStore(g)
+	}})
+}
+
+// AcquireStore returns the store, which stays open until the matching ReleaseStore.
+func (s *Manager) AcquireStore(g *group.Group) *segment.Store {
+	state := getState(g)
+	state.storeUseCount++
+	return state.store
+}
+
+// ReleaseStore also updates the gaps of an open replica.
+func (s *Manager) ReleaseStore(g *group.Group) {
+	getState(g).storeUseCount--
+	if g.IsClosed {
+		s.CloseUnusedStore(g)
+	} else {
+		s.RefreshFromStore(g)
+	}
+}
+
+func (s *Manager) CloseUnusedStore(g *group.Group) {
+	state := getState(g)
+	if !g.IsClosed || state.storeUseCount > 0 || state.isStoreOpening {
+		return
+	}
+	if store := state.store; store != nil {
+		state.store = nil
+		state.storeUseCount++
+		// Whatever was not synced is still in the WAL or is a gap, so a failed close loses nothing.
+		s.Loop.Go(func() { _ = store.Close() }, func() {
+			s.openStoreCount--
+			s.ReleaseStore(g)
+			s.Events.FinishStop()
+		})
+	} else if state.isStoreRemoved {
+		state.isStoreRemoved = false
+		s.DeleteTree(s.GetStoreDirectory(g))
+	}
+}
+
+// RunStoreJob runs one paced operation on the open store, and then done, also if the replica was closed.
+func (s *Manager) RunStoreJob(
+	g *group.Group, class iosched.Class, estimatedBytes int, run func(*segment.Store) (vfs.Usage, error), done func(error),
+) {
+	store := s.AcquireStore(g)
+	var err error
+	s.Scheduler.SubmitJob(iosched.Job{Class: class, EstimatedBytes: estimatedBytes, Run: func() (usage vfs.Usage) {
+		usage, err = run(store)
+		return usage
+	}, Done: func() {
+		if !g.IsClosed {
+			s.RefreshFromStore(g)
+		}
+		done(err)
+		s.ReleaseStore(g)
+	}})
+}
+
+// DeleteStore deletes the files of a closed replica once nothing uses them.
+func (s *Manager) DeleteStore(g *group.Group) {
+	getState(g).isStoreRemoved = true
+	s.CloseUnusedStore(g)
+}
+
+// HasOpenStore reports whether GetStore would return one.
+func (s *Manager) HasOpenStore(g *group.Group) bool { return getState(g).store != nil }
+
+// IsStoreInUse reports a job, or a close, in progress.
+func (s *Manager) IsStoreInUse(g *group.Group) bool { return getState(g).storeUseCount > 0 }
+
+// SwapStore lends a store that the caller opens and closes to a quarantined replica, and returns the previous one.
+func (s *Manager) SwapStore(g *group.Group, store *segment.Store) (previous *segment.Store) {
+	state := getState(g)
+	previous, state.store = state.store, store
+	return previous
+}
+
+// DeferStoreOpen makes OpenStore do nothing until ResumeStoreOpen.
+func (s *Manager) DeferStoreOpen(g *group.Group) { getState(g).isStoreOpening = true }
+
+func (s *Manager) ResumeStoreOpen(g *group.Group) {
+	getState(g).isStoreOpening = false
+	s.OpenStore(g)
+}
+
+// RefreshFromStore updates the replica's gaps from its store.
+func (s *Manager) RefreshFromStore(g *group.Group) {
+	state := getState(g)
+	if state.store == nil {
+		g.RefreshGaps(nil)
+		return
+	}
+	coverage := state.store.GetCoverage()
+	hadGap := len(g.GetGaps()) > 0
+	g.RefreshGaps(coverage)
+	if coverage.DamageCount != state.damageCount {
+		s.Logger.Error("dropped a damaged range of segments; it will be fetched from another replica", "group", g.ID,
+			"file", coverage.LastDamage.Path, "offsets", coverage.LastDamage.Range, "gaps", g.GetGaps())
+		s.Counters.DamagedRangeCount += coverage.DamageCount - state.damageCount
+		state.damageCount, state.deletedThrough = coverage.DamageCount, -1
+	}
+	if hasGap := len(g.GetGaps()) > 0; hasGap && !hadGap {
+		s.Events.HandleFirstGap(g)
+	} else if hadGap && !hasGap {
+		s.Events.HandleGapsFilled(g)
+	}
+}
+
+// NoteStoreError ignores damage, which is no failure of the disk: it only opens a gap.
+func (s *Manager) NoteStoreError(g *group.Group, operation string, err error) {
+	if err != nil && !errors.Is(err, vfs.ErrDamaged) && !g.IsClosed {
+		s.Disk.RecordStoreError(g.ID, operation, err)
+	}
+}

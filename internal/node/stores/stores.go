@@ -1,0 +1,46 @@
+// Package stores opens, lends, closes and deletes the segment store of each replica.
+package stores
+
+import (
+	"pacelog/internal/node/attachment"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/process"
+	"pacelog/internal/storage/segment"
+)
+
+// Manager keeps a store open while any job uses it, and runs one deletion at a time.
+type Manager struct {
+	*process.Context
+	Dependencies
+
+	openStoreCount int
+	isDeleting     bool
+	// deletedTrees are directories that wait to be deleted, a file at a time.
+	deletedTrees []string
+}
+
+// Init must precede any other call.
+func (s *Manager) Init(context *process.Context, dependencies Dependencies) {
+	s.Context, s.Dependencies = context, dependencies
+}
+
+// groupState is this package's state for one replica.
+type groupState struct {
+	store          *segment.Store
+	storeUseCount  int
+	isStoreOpening bool
+	isStoreRemoved bool
+	damageCount    int64
+	deletedThrough int64
+}
+
+var groupKey = attachment.Register[groupState](&group.Registry)
+
+func getState(g *group.Group) *groupState { return groupKey.Get(g.Attachments) }
+
+func (s *Manager) GetOpenStoreCount() int { return s.openStoreCount }
+
+// GetStore returns nil unless the store is open. Work off the loop uses RunStoreJob instead.
+func (s *Manager) GetStore(g *group.Group) *segment.Store { return getState(g).store }
+
+func (s *Manager) ListPendingDeletions() []string { return s.deletedTrees }

@@ -1,0 +1,78 @@
+package walwriter
+
+import (
+	"time"
+
+	"pacelog/internal/node/process"
+)
+
+// walTargetSeconds of writes are kept, so a disk that sustains the rate replays them in under half that.
+const walTargetSeconds = 4
+
+// GetTargetBytes returns how far behind the end of the WAL a base may lie. Large producer tables
+// stretch it, so that bases stay a small part of what is written.
+func (w *Writer) GetTargetBytes() int64 {
+	target := w.Limits.WALTargetBytes
+	switch {
+	case w.CatchUp.IsReceiving():
+		target += target / 2 // fewer segment syncs leave more disk time to the backfill
+	case w.GetTickCount() > uint64(walTargetSeconds*time.Second/process.TickInterval): // until then the rate is unknown
+		target = min(max(int64(w.GetRate())*walTargetSeconds, target/4), target)
+	}
+	return target + 4*w.baseBytes
+}
+
+// GetPressure returns how close a lagging flush is to stopping appends, from 0 to 1.
+func (w *Writer) GetPressure() float64 {
+	excess := w.GetLiveBytes() - max(w.GetTargetBytes(), w.allowedBytes)
+	return min(1, max(0, float64(excess)/float64(w.Limits.WALLimitBytes-w.Limits.WALTargetBytes)))
+}
+
+// CanSaveEntries reports whether the WAL has room for more data.
+func (w *Writer) CanSaveEntries() bool {
+	return w.GetQueuedBytes() < w.Limits.WALQueueBytes && w.writeError == nil && !w.isFull
+}
+
+// SampleRates runs first in each tick.
+func (w *Writer) SampleRates() {
+	if w.IsDue(time.Second, 0) {
+		w.byteRate.Update(w.Now(), w.position)
+	}
+	w.recentRate.UpdateOverSecond(w.Now(), w.position)
+}
+
+// IsNodeStateDue reports that nodePin keeps too much of the log.
+func (w *Writer) IsNodeStateDue() bool {
+	return w.position-w.nodePin.Position > w.GetTargetBytes()/2 && w.nodePin.Sequence <= w.syncedSequence
+}
+
+// UpdateLimits lets the next write release everything before oldestPin, and decides whether the log is full.
+func (w *Writer) UpdateLimits(oldestPin Pin, isDiskFull bool) {
+	w.oldestPin = oldestPin
+	w.allowedBytes = max(w.GetTargetBytes(), min(w.allowedBytes, w.GetLiveBytes()))
+	// On a full disk the WAL cannot grow, and needs room left for the records that release its files.
+	isOutOfFiles := isDiskFull && w.freeBytes-int64(w.GetQueuedBytes()) < 2*w.Limits.WALGeometry.FileBytes
+	w.isFull = w.GetPressure() >= 1 || isOutOfFiles
+}
+
+// MoveNodePin precedes a RecordNodeState.
+func (w *Writer) MoveNodePin() { w.nodePin = w.GetOpenPin() }
+
+func (w *Writer) AddBaseBytes(byteCount int64) { w.baseBytes += byteCount }
+
+// AddSkippedBytes counts entries that bypassed the log as written, which bounds their memory and schedules their
+// syncs in the same way.
+func (w *Writer) AddSkippedBytes(byteCount int64) { w.position += byteCount }
+
+// GetSteadyRate returns the bytes per second over about two seconds.
+func (w *Writer) GetSteadyRate() float64 { return w.byteRate.PerSecond }
+
+func (w *Writer) GetRate() float64 { return max(w.byteRate.PerSecond, w.recentRate.PerSecond) }
+
+func (w *Writer) GetLiveBytes() int64 { return w.position - w.oldestPin.Position }
+
+func (w *Writer) GetQueuedBytes() int { return len(w.open.Buffer) + len(w.writing) }
+
+func (w *Writer) GetOpenBytes() int { return len(w.open.Buffer) }
+
+func (w *Writer) GetWritingBytes() int { return len(w.writing) }

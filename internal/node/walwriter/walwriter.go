@@ -1,0 +1,67 @@
+// Package walwriter batches the records of all groups into writes of one WAL, and splits those writes again in a
+// replay. It knows no record's body.
+package walwriter
+
+import (
+	"time"
+
+	"pacelog/internal/node/process"
+	"pacelog/internal/node/stats"
+	"pacelog/internal/storage/wal"
+	"pacelog/internal/wire"
+)
+
+// Writer collects records while one write is in progress, and writes them together.
+type Writer struct {
+	*process.Context
+	Dependencies
+
+	log *wal.Log
+
+	open         wire.Writer
+	openSequence uint64
+	openWaiters  writeWaiters
+	recordStart  int
+	isNeeded     bool
+
+	isWriting       bool
+	writing         []byte
+	writingWaiters  writeWaiters
+	compressor      compressor
+	writeStart      time.Duration
+	groupWriteStart time.Duration // of the last write with a replica's record
+	writeError      error         // of the last attempt
+
+	syncedSequence uint64
+	position       int64 // bytes written before compression, including those replayed and those that bypassed the log
+	freeBytes      int64 // left in the files that the log has
+	nodePin        Pin
+	oldestPin      Pin
+	baseBytes      int64 // total size of the replicas' latest bases
+	byteRate       stats.RateMeter
+	recentRate     stats.RateMeter // follows a new load within a tick, whereas byteRate needs up to two seconds
+	// allowedBytes is the size from which the log is a backlog. It follows a falling target only as the log shrinks.
+	allowedBytes int64
+	isFull       bool // as of the last tick
+}
+
+// Init must precede any other call.
+func (w *Writer) Init(context *process.Context, dependencies Dependencies) {
+	w.Context, w.Dependencies = context, dependencies
+}
+
+func (w *Writer) GetNodePin() Pin { return w.nodePin }
+
+func (w *Writer) GetOpenSequence() uint64 { return w.openSequence }
+
+func (w *Writer) GetPosition() int64 { return w.position }
+
+func (w *Writer) GetSyncedSequence() uint64 { return w.syncedSequence }
+
+func (w *Writer) GetWriteError() error { return w.writeError }
+
+func (w *Writer) GetWriteStart() time.Duration { return w.writeStart }
+
+func (w *Writer) IsFull() bool { return w.isFull }
+
+func (w *Writer) IsWriting() bool { return w.isWriting }
