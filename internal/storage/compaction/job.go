@@ -1,8 +1,9 @@
 // Package compaction reduces a store to the latest record per key below a committed compaction point.
 //
-// A job runs in passes. A pass loads the keys of the records that no earlier pass has seen, as many as fit
-// in memory, and then rewrites, in offset order, only the extents that hold a record which they replace or
-// a tombstone that is due. journal/compaction.md gives the reasons.
+// A Job runs in passes, usually one. A pass loads the keys of the records that no earlier pass has seen, in windows
+// that fit in memory, and then rewrites, in offset order, only the extents that hold a record which they replace or
+// a tombstone that is due. A Sample estimates what a pass would remove, and Policy decides when that is worth the
+// rewrite. journal/compaction.md and journal/compaction-schedule.md give the reasons.
 package compaction
 
 import (
@@ -34,6 +35,7 @@ type Job struct {
 	store        *segment.Store
 	target       Target
 	tableBytes   int
+	setBytes     int
 	table        *keyTable
 	pass         *pass // nil between passes
 	isCleanupDue bool
@@ -43,7 +45,9 @@ type Job struct {
 // NewJob does no I/O. The job uses at most memoryBytes, however many keys there are, plus buffers for a
 // batch that is larger than a block. Less memory costs more passes.
 func NewJob(store *segment.Store, target Target, memoryBytes int) *Job {
-	return &Job{store: store, target: target, tableBytes: memoryBytes - min(memoryBytes/2, maxBufferBytes), isCleanupDue: true}
+	memoryBytes -= min(memoryBytes/2, maxBufferBytes)
+	setBytes := memoryBytes / 4
+	return &Job{store: store, target: target, tableBytes: memoryBytes - setBytes, setBytes: setBytes, isCleanupDue: true}
 }
 
 // Step does about 256 KiB of I/O. A crash between or during steps loses only work. After an error the job
@@ -72,7 +76,7 @@ func (j *Job) runStep(usage *vfs.Usage) (isDone bool, err error) {
 		if j.table == nil {
 			j.table = newKeyTable(j.tableBytes)
 		}
-		if j.pass, err = newPass(j.store, j.target, j.table); err != nil || j.pass == nil {
+		if j.pass, err = newPass(j.store, j.target, j.table, newOffsetSet(j.setBytes)); err != nil || j.pass == nil {
 			return err == nil, err
 		}
 	}

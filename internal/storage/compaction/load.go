@@ -52,6 +52,7 @@ func (p *pass) loadKeys(usage *vfs.Usage) error {
 		}
 		if replacedOffset != noOffset {
 			p.findRegion(replacedOffset).survivorCount--
+			p.replaced.addOffset(replacedOffset)
 			p.requestRewrite(replacedOffset)
 		}
 		if p.isPurged(record) {

@@ -12,14 +12,18 @@ import (
 
 const stepRawBytes = 4 << 20 // bounds the CPU time of a step over highly compressible data
 
-// pass makes the log below window.End compact, given that the log below window.Start already is. Extents
-// are replaced in offset order, so a tombstone is never purged before the records that it replaced.
+// getStepBytes returns the size of two blocks, which are slightly larger than blockBytes.
+func getStepBytes(blockBytes int) int { return blockBytes * 5 / 2 }
+
+// pass makes the log below window.End compact, given that the log below window.Start is, without the offsets in
+// replaced. Extents are replaced in offset order, so a tombstone is never purged before the records that it replaced.
 type pass struct {
 	store     *segment.Store
 	rewriter  *segment.Rewriter
 	target    Target
 	stepBytes int
-	table     *keyTable // the latest offset of each key in window
+	table     *keyTable  // the latest offset of each key in window
+	replaced  *offsetSet // records that a later one below window.End replaces
 
 	window       segment.Range
 	progress     segment.Progress
@@ -36,23 +40,27 @@ type pass struct {
 }
 
 // newPass returns nil if retention has deleted the whole range.
-func newPass(store *segment.Store, target Target, table *keyTable) (*pass, error) {
+func newPass(store *segment.Store, target Target, table *keyTable, replaced *offsetSet) (*pass, error) {
 	rewriter, err := store.NewRewriter(segment.Range{Start: target.LogStart, End: target.CompactionPoint})
 	if err != nil || len(rewriter.Extents) == 0 {
 		return nil, err
 	}
-	table.removeAll()
 	coverage := store.GetCoverage()
 	start := min(max(coverage.CompactedThrough, rewriter.Extents[0].Start), target.CompactionPoint)
 	p := &pass{
-		store: store, rewriter: rewriter, target: target, table: table, offset: start,
-		stepBytes:    rewriter.BlockBytes * 5 / 2, // two blocks, which are slightly larger than their target
-		window:       segment.Range{Start: start, End: target.CompactionPoint},
+		store: store, rewriter: rewriter, target: target, table: table, replaced: replaced,
+		stepBytes:    getStepBytes(rewriter.BlockBytes),
 		progress:     segment.Progress{CleanPoint: coverage.CompactedThrough, PurgedPoint: coverage.PurgedThrough},
 		needsRewrite: make([]bool, len(rewriter.Extents)),
 	}
-	p.runPhase = p.loadKeys
+	p.startWindow(start)
 	return p, nil
+}
+
+func (p *pass) startWindow(start int64) {
+	p.table.removeAll()
+	p.window, p.regions = segment.Range{Start: start, End: p.target.CompactionPoint}, nil
+	p.offset, p.extentIndex, p.runPhase = start, 0, p.loadKeys
 }
 
 func (p *pass) runStep(usage *vfs.Usage) error {
@@ -117,6 +125,10 @@ func (p *pass) isInPass(extentIndex int) bool {
 
 // selectExtent decides what the current extent needs.
 func (p *pass) selectExtent(usage *vfs.Usage) error {
+	if p.isMarking() {
+		p.selectExtentToMark()
+		return nil
+	}
 	if !p.isInPass(p.extentIndex) {
 		if err := p.rewriter.Commit(usage); err != nil {
 			return err
@@ -144,6 +156,9 @@ func (p *pass) selectExtent(usage *vfs.Usage) error {
 func (p *pass) finishCheck(needsRewrite bool, usage *vfs.Usage) error {
 	if needsRewrite {
 		p.offset, p.runPhase = p.getExtent().Start, p.rewriteExtent
+		if p.isMarking() {
+			p.runPhase = p.markExtent
+		}
 		return nil
 	}
 	p.extentIndex++
@@ -195,7 +210,11 @@ func (p *pass) checkRecords(usage *vfs.Usage) error {
 }
 
 func (p *pass) shouldKeep(record batch.KeyedRecord) bool {
-	return record.Key == nil || !p.isPurged(record) && p.table.getOffset(hashKey(record.Key)) <= record.Offset
+	return record.Key == nil || !p.isPurged(record) && !p.replaced.hasOffset(record.Offset) && !p.isReplacedInWindow(record)
+}
+
+func (p *pass) isReplacedInWindow(record batch.KeyedRecord) bool {
+	return record.Key != nil && p.table.getOffset(hashKey(record.Key)) > record.Offset
 }
 
 // rewriteExtent copies the surviving records of the next blocks of the extent to the output.
