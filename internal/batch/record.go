@@ -157,10 +157,13 @@ type KeyedRecord struct {
 	Offset      int64
 	Key         []byte
 	IsTombstone bool
+	Bytes       int // of the whole record, uncompressed
 }
 
 func (b Batch) getKeyedRecord(parsed *parsedRecord) KeyedRecord {
-	return KeyedRecord{Offset: b.GetBaseOffset() + parsed.offsetDelta, Key: parsed.key, IsTombstone: parsed.value == nil}
+	return KeyedRecord{
+		Offset: b.GetBaseOffset() + parsed.offsetDelta, Key: parsed.key, IsTombstone: parsed.value == nil, Bytes: len(parsed.encoded),
+	}
 }
 
 // VisitKeys calls visit for each record. The key is valid during the call only.

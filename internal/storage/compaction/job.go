@@ -1,13 +1,15 @@
 // Package compaction reduces a store to the latest record per key below a committed compaction point.
 //
-// A Job runs in passes, usually one. A pass loads the keys of the records that no earlier pass has seen, in windows
-// that fit in memory, and then rewrites, in offset order, only the extents that hold a record which they replace or
-// a tombstone that is due. A Sample estimates what a pass would remove, and Policy decides when that is worth the
-// rewrite. journal/compaction.md and journal/compaction-schedule.md give the reasons.
+// A Job runs in passes, usually one. A pass loads the keys of the records that no earlier pass has seen, through
+// a temporary file if they do not fit in memory, and then rewrites, in offset order, only the extents that hold
+// a record which they replace or a tombstone that is due. A Sampler estimates when a pass is worth its writes.
+// journal/compaction.md and journal/compaction-schedule.md give the reasons.
 package compaction
 
 import (
+	"errors"
 	"fmt"
+	"syscall"
 
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
@@ -35,7 +37,7 @@ type Job struct {
 	store        *segment.Store
 	target       Target
 	tableBytes   int
-	setBytes     int
+	spillBytes   int // of memory for a partitioner
 	table        *keyTable
 	pass         *pass // nil between passes
 	isCleanupDue bool
@@ -43,11 +45,11 @@ type Job struct {
 }
 
 // NewJob does no I/O. The job uses at most memoryBytes, however many keys there are, plus buffers for a
-// batch that is larger than a block. Less memory costs more passes.
+// batch that is larger than a block.
 func NewJob(store *segment.Store, target Target, memoryBytes int) *Job {
 	memoryBytes -= min(memoryBytes/2, maxBufferBytes)
-	setBytes := memoryBytes / 4
-	return &Job{store: store, target: target, tableBytes: memoryBytes - setBytes, setBytes: setBytes, isCleanupDue: true}
+	spillBytes := memoryBytes / 4
+	return &Job{store: store, target: target, tableBytes: memoryBytes - spillBytes, spillBytes: spillBytes, isCleanupDue: true}
 }
 
 // Step does about 256 KiB of I/O. A crash between or during steps loses only work. After an error the job
@@ -76,7 +78,7 @@ func (j *Job) runStep(usage *vfs.Usage) (isDone bool, err error) {
 		if j.table == nil {
 			j.table = newKeyTable(j.tableBytes)
 		}
-		if j.pass, err = newPass(j.store, j.target, j.table, newOffsetSet(j.setBytes)); err != nil || j.pass == nil {
+		if j.pass, err = newPass(j.store, j.target, j.table, j.spillBytes); err != nil || j.pass == nil {
 			return err == nil, err
 		}
 	}
@@ -85,7 +87,12 @@ func (j *Job) runStep(usage *vfs.Usage) (isDone bool, err error) {
 		err = j.pass.runStep(usage)
 	}
 	j.isCleanupDue = usage.SyncCount > 0
+	if errors.Is(err, syscall.ENOSPC) && j.pass.partitioner != nil {
+		// One pass per table of keys writes more in all, but needs only the space of a segment.
+		j.spillBytes, j.pass.isDone, err = 0, true, nil
+	}
 	if j.pass.isDone {
+		j.pass.releaseFiles()
 		j.pass = nil
 	}
 	return false, err
@@ -94,7 +101,7 @@ func (j *Job) runStep(usage *vfs.Usage) (isDone bool, err error) {
 // Close releases the job's files, whether or not it is done. It may block on the disk.
 func (j *Job) Close() {
 	if j.pass != nil {
-		_ = j.pass.rewriter.Discard() // segment.Open removes what this cannot
+		j.pass.releaseFiles()
 	}
 	j.pass, j.table = nil, nil
 }

@@ -29,12 +29,27 @@ func (p *pass) requestRewrite(offset int64) {
 	p.needsRewrite[sort.Search(len(extents), func(index int) bool { return extents[index].End > offset })] = true
 }
 
+func (p *pass) finishLoading() {
+	p.progress.CleanPoint = max(p.progress.CleanPoint, p.window.End)
+	p.progress.PurgedPoint = max(p.progress.PurgedPoint, p.getPurgePoint())
+	p.runPhase = p.selectExtent
+}
+
+// startPartitioning makes the whole log below the target the window.
+func (p *pass) startPartitioning() {
+	p.partitioner, p.regions = newPartitioner(p, p.spillBytes), nil
+	p.window = segment.Range{Start: p.rewriter.Extents[0].Start, End: p.target.CompactionPoint}
+	p.offset, p.runPhase = p.window.Start, p.partitioner.spillKeys
+}
+
 // loadKeys fills the table, and ends the window early if the table is full.
 func (p *pass) loadKeys(usage *vfs.Usage) error {
 	if p.offset >= p.window.End {
-		p.progress.CleanPoint = max(p.progress.CleanPoint, p.window.End)
-		p.progress.PurgedPoint = max(p.progress.PurgedPoint, p.getPurgePoint())
-		p.runPhase = p.selectExtent
+		if p.window.End < p.target.CompactionPoint && p.spillBytes > 0 {
+			p.startPartitioning()
+		} else {
+			p.finishLoading()
+		}
 		return nil
 	}
 	p.regions = append(p.regions, region{Range: segment.Range{Start: p.offset, End: p.offset}})
@@ -52,7 +67,6 @@ func (p *pass) loadKeys(usage *vfs.Usage) error {
 		}
 		if replacedOffset != noOffset {
 			p.findRegion(replacedOffset).survivorCount--
-			p.replaced.addOffset(replacedOffset)
 			p.requestRewrite(replacedOffset)
 		}
 		if p.isPurged(record) {

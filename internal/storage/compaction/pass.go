@@ -10,20 +10,16 @@ import (
 	"pacelog/internal/storage/vfs"
 )
 
-const stepRawBytes = 4 << 20 // bounds the CPU time of a step over highly compressible data
-
-// getStepBytes returns the size of two blocks, which are slightly larger than blockBytes.
-func getStepBytes(blockBytes int) int { return blockBytes * 5 / 2 }
-
-// pass makes the log below window.End compact, given that the log below window.Start is, without the offsets in
-// replaced. Extents are replaced in offset order, so a tombstone is never purged before the records that it replaced.
+// pass makes the log below window.End compact, given that the log below window.Start already is. Extents
+// are replaced in offset order, so a tombstone is never purged before the records that it replaced.
 type pass struct {
-	store     *segment.Store
-	rewriter  *segment.Rewriter
-	target    Target
-	stepBytes int
-	table     *keyTable  // the latest offset of each key in window
-	replaced  *offsetSet // records that a later one below window.End replaces
+	blockReader
+	rewriter *segment.Rewriter
+	target   Target
+	table    *keyTable // the latest offset of each key in window
+	// If the table overflows, partitioner takes its role, with spillBytes of memory. With 0, window ends there.
+	partitioner *partitioner
+	spillBytes  int
 
 	window       segment.Range
 	progress     segment.Progress
@@ -31,36 +27,37 @@ type pass struct {
 	regions      []region // sorted and disjoint
 	isDone       bool
 
-	runPhase      func(*vfs.Usage) error
-	extentIndex   int
-	offset        int64 // at which the phase reads next
-	chunkIndex    int
-	keyWriter     *keyFileWriter
-	raw, filtered []byte
+	runPhase    func(*vfs.Usage) error
+	extentIndex int
+	chunkIndex  int
+	keyWriter   *keyFileWriter
+	filtered    []byte
 }
 
 // newPass returns nil if retention has deleted the whole range.
-func newPass(store *segment.Store, target Target, table *keyTable, replaced *offsetSet) (*pass, error) {
+func newPass(store *segment.Store, target Target, table *keyTable, spillBytes int) (*pass, error) {
 	rewriter, err := store.NewRewriter(segment.Range{Start: target.LogStart, End: target.CompactionPoint})
 	if err != nil || len(rewriter.Extents) == 0 {
 		return nil, err
 	}
+	table.removeAll()
 	coverage := store.GetCoverage()
 	start := min(max(coverage.CompactedThrough, rewriter.Extents[0].Start), target.CompactionPoint)
 	p := &pass{
-		store: store, rewriter: rewriter, target: target, table: table, replaced: replaced,
-		stepBytes:    getStepBytes(rewriter.BlockBytes),
+		blockReader: blockReader{store: store, offset: start}, rewriter: rewriter, target: target, table: table, spillBytes: spillBytes,
+		window:       segment.Range{Start: start, End: target.CompactionPoint},
 		progress:     segment.Progress{CleanPoint: coverage.CompactedThrough, PurgedPoint: coverage.PurgedThrough},
 		needsRewrite: make([]bool, len(rewriter.Extents)),
 	}
-	p.startWindow(start)
+	p.runPhase = p.loadKeys
 	return p, nil
 }
 
-func (p *pass) startWindow(start int64) {
-	p.table.removeAll()
-	p.window, p.regions = segment.Range{Start: start, End: p.target.CompactionPoint}, nil
-	p.offset, p.extentIndex, p.runPhase = start, 0, p.loadKeys
+func (p *pass) releaseFiles() {
+	_ = p.rewriter.Discard() // segment.Open removes what this cannot
+	if p.partitioner != nil {
+		p.partitioner.spill.removeFile()
+	}
 }
 
 func (p *pass) runStep(usage *vfs.Usage) error {
@@ -69,24 +66,6 @@ func (p *pass) runStep(usage *vfs.Usage) error {
 		// Retention overtook the pass. What it deleted could only have replaced other deleted records.
 		p.offset = deletedEnd
 		return p.rewriter.Discard()
-	}
-	return err
-}
-
-// readBlocks calls visit for the next blocks below end, until it returns false, and advances p.offset.
-func (p *pass) readBlocks(end int64, usage *vfs.Usage, visit func(*segment.Block, []byte) (bool, error)) error {
-	blocks, readUsage, err := p.store.ReadBlocks(segment.Range{Start: p.offset, End: end}, p.stepBytes)
-	usage.Add(readUsage)
-	shouldContinue := err == nil
-	for index, rawBytes := 0, 0; shouldContinue && index < len(blocks) && rawBytes < stepRawBytes; index++ {
-		block := &blocks[index]
-		if p.raw, err = block.AppendBatches(p.raw[:0]); err != nil {
-			return err
-		}
-		if shouldContinue, err = visit(block, p.raw); err != nil {
-			return err
-		}
-		p.offset, rawBytes = block.End, rawBytes+block.RawBytes
 	}
 	return err
 }
@@ -125,10 +104,6 @@ func (p *pass) isInPass(extentIndex int) bool {
 
 // selectExtent decides what the current extent needs.
 func (p *pass) selectExtent(usage *vfs.Usage) error {
-	if p.isMarking() {
-		p.selectExtentToMark()
-		return nil
-	}
 	if !p.isInPass(p.extentIndex) {
 		if err := p.rewriter.Commit(usage); err != nil {
 			return err
@@ -137,6 +112,10 @@ func (p *pass) selectExtent(usage *vfs.Usage) error {
 		return p.rewriter.SaveProgress(p.window.End, p.progress, usage)
 	}
 	extent, next := p.getExtent(), p.extentIndex+1
+	// Otherwise one step would skip the survivors of all extents that stay.
+	if err := p.skipSurvivors(extent.Start, usage); err != nil {
+		return err
+	}
 	hasMergePartner := p.rewriter.HasOutput() || p.isInPass(next) && (p.needsRewrite[next] || p.rewriter.Extents[next].IsSmall)
 	mayHaveDueTombstone := extent.PurgedPoint < min(p.getPurgePoint(), extent.End) && extent.Start < p.getPurgePoint()
 	p.offset, p.chunkIndex, p.keyWriter = extent.Start, 0, nil
@@ -156,9 +135,6 @@ func (p *pass) selectExtent(usage *vfs.Usage) error {
 func (p *pass) finishCheck(needsRewrite bool, usage *vfs.Usage) error {
 	if needsRewrite {
 		p.offset, p.runPhase = p.getExtent().Start, p.rewriteExtent
-		if p.isMarking() {
-			p.runPhase = p.markExtent
-		}
 		return nil
 	}
 	p.extentIndex++
@@ -168,9 +144,9 @@ func (p *pass) finishCheck(needsRewrite bool, usage *vfs.Usage) error {
 
 // checkKeyFile looks for replaced records and due tombstones in the next chunk of the extent's key file.
 func (p *pass) checkKeyFile(usage *vfs.Usage) error {
-	chunk, err := readKeyChunk(p.rewriter.FS, p.getExtent(), p.chunkIndex, usage)
+	chunk, err := readKeyChunk(p.store.GetFS(), p.getExtent(), p.chunkIndex, usage)
 	if err != nil {
-		p.keyWriter, p.runPhase = newKeyFileWriter(p.rewriter.FS, p.getExtent()), p.checkRecords
+		p.keyWriter, p.runPhase = newKeyFileWriter(p.store.GetFS(), p.getExtent()), p.checkRecords
 		return p.checkRecords(usage)
 	}
 	needsRewrite := chunk.firstTombstone < p.getPurgePoint()
@@ -209,12 +185,23 @@ func (p *pass) checkRecords(usage *vfs.Usage) error {
 	return p.finishCheck(needsRewrite, usage)
 }
 
-func (p *pass) shouldKeep(record batch.KeyedRecord) bool {
-	return record.Key == nil || !p.isPurged(record) && !p.replaced.hasOffset(record.Offset) && !p.isReplacedInWindow(record)
+func (p *pass) skipSurvivors(start int64, usage *vfs.Usage) error {
+	if p.partitioner == nil {
+		return nil
+	}
+	return p.partitioner.survivors.skipTo(start, usage)
 }
 
-func (p *pass) isReplacedInWindow(record batch.KeyedRecord) bool {
-	return record.Key != nil && p.table.getOffset(hashKey(record.Key)) > record.Offset
+func (p *pass) shouldKeep(record batch.KeyedRecord, usage *vfs.Usage) (bool, error) {
+	switch {
+	case record.Key == nil:
+		return true, nil
+	case p.isPurged(record):
+		return false, nil
+	case p.partitioner != nil:
+		return p.partitioner.survivors.hasOffset(record.Offset, usage)
+	}
+	return p.table.getOffset(hashKey(record.Key)) <= record.Offset, nil
 }
 
 // rewriteExtent copies the surviving records of the next blocks of the extent to the output.
@@ -233,9 +220,18 @@ func (p *pass) rewriteExtent(usage *vfs.Usage) error {
 		return p.rewriter.Append(&replaced, nil, compactionPoint, p.progress, usage)
 	}
 	return p.readBlocks(end, usage, func(block *segment.Block, raw []byte) (_ bool, err error) {
+		if err = p.skipSurvivors(block.Start, usage); err != nil {
+			return false, err
+		}
 		remaining := *block
 		// A batch may straddle the log start. If it is split, no part of it may lie wholly outside the block.
-		shouldKeep := func(record batch.KeyedRecord) bool { return record.Offset >= block.Start && p.shouldKeep(record) }
+		var keepErr error
+		shouldKeep := func(record batch.KeyedRecord) (isKept bool) {
+			if keepErr == nil && record.Offset >= block.Start {
+				isKept, keepErr = p.shouldKeep(record, usage)
+			}
+			return isKept
+		}
 		p.filtered = p.filtered[:0]
 		for contained := range batch.Split(raw) {
 			// Filtering compresses a client's batches again, so the survivors may be too large for one block.
@@ -247,8 +243,8 @@ func (p *pass) rewriteExtent(usage *vfs.Usage) error {
 				}
 				p.filtered = p.filtered[:0]
 			}
-			if p.filtered, err = contained.AppendFiltered(p.filtered, shouldKeep); err != nil {
-				return false, err
+			if p.filtered, err = contained.AppendFiltered(p.filtered, shouldKeep); err != nil || keepErr != nil {
+				return false, errors.Join(err, keepErr)
 			}
 		}
 		return true, p.rewriter.Append(&remaining, p.filtered, compactionPoint, p.progress, usage)

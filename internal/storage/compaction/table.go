@@ -1,9 +1,11 @@
 package compaction
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 )
 
 // keyHash is 128 bits of SHA-256, so that neither chance nor a client's choice of keys makes two collide.
@@ -94,6 +96,13 @@ func (t *keyTable) growSlots() {
 			*t.findSlot(entry.hash, false) = entry
 		}
 	}
+}
+
+// sortByOffset returns the entries in the table's own memory. Only removeAll may follow.
+func (t *keyTable) sortByOffset() []tableEntry {
+	entries := slices.DeleteFunc(t.slots, func(entry tableEntry) bool { return entry.nextOffset == 0 })
+	slices.SortFunc(entries, func(a, b tableEntry) int { return cmp.Compare(a.nextOffset, b.nextOffset) })
+	return entries
 }
 
 func (t *keyTable) removeAll() {

@@ -38,7 +38,6 @@ type Progress struct {
 type Rewriter struct {
 	Extents    []Extent // contiguous from the start of the range; the last may extend beyond it
 	BlockBytes int
-	FS         vfs.FS // for Extent.KeysPath
 
 	store       *Store
 	damageCount int64
@@ -61,7 +60,7 @@ func (s *Store) NewRewriter(bounds Range) (*Rewriter, error) {
 		return nil, fmt.Errorf("compact %s of %s: range %s is not durable: %w", bounds.format(), s.directory, missing[0].format(), ErrNotHeld)
 	}
 	s.sealBelow(bounds.End)
-	rewriter := &Rewriter{BlockBytes: s.options.BlockBytes, FS: s.fs, store: s, damageCount: s.damageCount, idLimit: s.nextID}
+	rewriter := &Rewriter{BlockBytes: s.options.BlockBytes, store: s, damageCount: s.damageCount, idLimit: s.nextID}
 	for index := s.findExtent(bounds.Start); index < len(s.extents) && s.extents[index].overlaps(bounds); index++ {
 		current := &s.extents[index]
 		written := current.file.written
