@@ -31,6 +31,7 @@ type replica struct {
 }
 
 func newReplica(t testing.TB, seed uint64, options segment.Options) *replica {
+	options.ReadCache = segment.NewReadCache(1 << 20)
 	r := &replica{fs: memfs.New(seed), options: options}
 	r.reopen(t)
 	return r

@@ -153,12 +153,16 @@ func (s *blockScanner) skip(size int64) {
 	s.remaining, s.position = s.remaining[size:], s.position+size
 }
 
+func (s *blockScanner) skipPadding() {
+	if len(s.remaining) > 0 && s.remaining[0] == 0 {
+		s.skip(vfs.AlignUp(s.position) - s.position)
+	}
+}
+
 // scanRange returns the blocks of expected that start below limit, as far as they verify.
 func (s *blockScanner) scanRange(expected Range, limit int64) (blocks []Block, err error) {
 	for expected.Start < min(expected.End, limit) {
-		if len(s.remaining) > 0 && s.remaining[0] == 0 {
-			s.skip(vfs.AlignUp(s.position) - s.position)
-		}
+		s.skipPadding()
 		block, err := decodeBlock(s.remaining)
 		if err == nil && (block.Start != expected.Start || block.End > expected.End) {
 			err = fmt.Errorf("%w: block has offsets %s, expected the start of %s", vfs.ErrDamaged, block.format(), expected.format())

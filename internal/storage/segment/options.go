@@ -12,10 +12,13 @@ import (
 type Options struct {
 	BlockBytes   int   // uncompressed size that a block aims for; default 128 KiB
 	SegmentBytes int64 // file size at which a segment is sealed, unless its index fills first; default 16 MiB
+	// ReadCache may be nil. Each ReadBatches then reads whole spans.
+	ReadCache *ReadCache
 }
 
 func (o Options) applyDefaults() Options {
-	return Options{BlockBytes: cmp.Or(o.BlockBytes, 128<<10), SegmentBytes: cmp.Or(o.SegmentBytes, 16<<20)}
+	o.BlockBytes, o.SegmentBytes = cmp.Or(o.BlockBytes, 128<<10), cmp.Or(o.SegmentBytes, 16<<20)
+	return o
 }
 
 // isSpanFull bounds both the disk read and the decompression that one lookup costs.

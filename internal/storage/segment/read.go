@@ -78,11 +78,25 @@ func (s *Store) ReadBlocks(requested Range, maxBytes int) (result []Block, usage
 // offset at which to continue, which is above requested.Start. It returns at most maxBytes, but never
 // less than one batch unless compaction removed all of [requested.Start, nextOffset).
 func (s *Store) ReadBatches(requested Range, maxBytes int) (data []byte, nextOffset int64, usage vfs.Usage, err error) {
+	err = retryIfMoved(func() (readErr error) {
+		data, nextOffset, readErr = s.readPartialSpan(requested, maxBytes, &usage)
+		return readErr
+	})
+	if err == nil && nextOffset == requested.Start {
+		data, nextOffset, err = s.readWholeSpans(requested, maxBytes, &usage)
+	}
+	if err != nil {
+		return nil, 0, usage, err
+	}
+	return data, min(nextOffset, requested.End), usage, nil
+}
+
+func (s *Store) readWholeSpans(requested Range, maxBytes int, usage *vfs.Usage) (data []byte, nextOffset int64, err error) {
 	// A log of many small files must not turn one call into many reads.
 	const maxRunCount = 8
 	for runIndex := range maxRunCount {
 		budget := readBudget{storedBytes: math.MaxInt64, rawBytes: int64(maxBytes - len(data)), isOptional: len(data) > 0}
-		blocks, served, err := s.readRun(requested, budget, &usage)
+		blocks, served, err := s.readRun(requested, budget, usage)
 		if runIndex > 0 && (errors.Is(err, ErrNotHeld) || err == nil && len(blocks) == 0) {
 			break
 		}
@@ -90,13 +104,13 @@ func (s *Store) ReadBatches(requested Range, maxBytes int) (data []byte, nextOff
 			data, requested.Start, err = appendServedBatches(data, blocks, served, maxBytes)
 		}
 		if err != nil {
-			return nil, 0, usage, err
+			return nil, 0, err
 		}
 		if requested.Start < served.End {
 			break
 		}
 	}
-	return data, min(requested.Start, requested.End), usage, nil
+	return data, requested.Start, nil
 }
 
 // appendServedBatches appends the batches within served until data would exceed maxBytes, and returns the

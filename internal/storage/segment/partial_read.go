@@ -1,0 +1,162 @@
+package segment
+
+import (
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"pacelog/internal/storage/vfs"
+)
+
+// blockCursor reads a file one block at a time. Copies may share its buffers, which are never modified.
+type blockCursor struct {
+	scanner    blockScanner // at the block that starts at nextOffset
+	nextOffset int64
+	// block is empty, or the part of the previous block that is still needed. That was stored at blockPosition, and
+	// started at blockOffset.
+	block                      Block
+	blockPosition, blockOffset int64
+}
+
+// dropBuffers returns a cursor that will read the buffered bytes of c again.
+func (c *blockCursor) dropBuffers() blockCursor {
+	if c.block.isEmpty() {
+		return blockCursor{scanner: blockScanner{position: c.scanner.position}, nextOffset: c.nextOffset}
+	}
+	return blockCursor{scanner: blockScanner{position: c.blockPosition}, nextOffset: c.blockOffset}
+}
+
+// shrinkBuffers keeps only what a read from offset needs, in allocations of that size.
+func (c *blockCursor) shrinkBuffers(offset int64) (err error) {
+	c.scanner.remaining = append([]byte(nil), c.scanner.remaining...)
+	switch {
+	case offset >= c.block.End:
+		c.block = Block{}
+	case offset > c.block.Start && !c.block.isCompressed():
+		c.block, err = c.block.trim(Range{offset, c.block.End})
+	default:
+		c.block.Encoded = slices.Clone(c.block.Encoded)
+	}
+	return err
+}
+
+// partialRead serves a reader that starts inside a span, or takes less than one.
+type partialRead struct {
+	blockCursor
+	store *Store
+	view  *view
+	usage *vfs.Usage
+}
+
+// readPartialSpan is ReadBatches up to the end of the first span. It returns no data if the whole span is to be read.
+func (s *Store) readPartialSpan(requested Range, maxBytes int, usage *vfs.Usage) (data []byte, nextOffset int64, err error) {
+	views := s.listViews(requested, 1)
+	if s.options.ReadCache == nil || len(views) == 0 || views[0].Start != requested.Start {
+		return nil, requested.Start, nil
+	}
+	v := &views[0]
+	if err = s.loadIndex(v, usage); err != nil {
+		return nil, requested.Start, err
+	}
+	cursor, isCached := s.options.ReadCache.takeCursor(cursorKey{v.file, v.Start})
+	index := v.layout.findSpan(v.Start)
+	spanRange := v.layout.getSpanRange(index)
+	if v.Start == spanRange.Start && v.layout.spans[index].rawBytes <= int64(maxBytes) {
+		return nil, requested.Start, nil
+	}
+	read := partialRead{blockCursor: cursor, store: s, view: v, usage: usage}
+	if !isCached {
+		err = read.startSpan(index)
+	}
+	if err == nil {
+		data, nextOffset, err = read.readBatches(spanRange.End, maxBytes)
+	}
+	if err == nil {
+		err = read.shrinkBuffers(nextOffset)
+	}
+	if err != nil {
+		return nil, requested.Start, ignoreDamage(err)
+	}
+	if nextOffset < v.layout.End {
+		s.options.ReadCache.putCursor(cursorKey{v.file, nextOffset}, read.blockCursor)
+	}
+	return data, nextOffset, nil
+}
+
+// ignoreDamage leaves a damaged or missing file to a read of the whole span, which drops the range.
+func ignoreDamage(err error) error {
+	if errors.Is(err, vfs.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// startSpan buffers about the part of the span at index that precedes the view, in one read.
+func (r *partialRead) startSpan(index int) error {
+	layout := r.view.layout
+	spanRange, position := layout.getSpanRange(index), layout.getSpanPosition(index)
+	r.scanner.position, r.nextOffset = position, spanRange.Start
+	return r.fillBuffer(spanRange.prorate(layout.spans[index].endPosition-position, Range{0, r.view.Start}))
+}
+
+// readBatches does not start a block that does not fit, unless it has no data yet.
+func (r *partialRead) readBatches(spanEnd int64, maxBytes int) (data []byte, nextOffset int64, err error) {
+	served := Range{r.view.Start, min(r.view.End, spanEnd)}
+	for !served.isEmpty() {
+		if r.block.End > served.Start {
+			part := served.intersect(r.block.Range)
+			if data, served.Start, err = appendServedBatches(data, []Block{r.block}, part, maxBytes); err != nil || served.Start < part.End {
+				break
+			}
+			continue
+		}
+		var storedBytes, rawBytes int
+		if storedBytes, rawBytes, err = r.peekBlockSizes(); err != nil || len(data) > 0 && len(data)+rawBytes > maxBytes {
+			break
+		}
+		if err = r.readBlock(storedBytes, spanEnd); err != nil {
+			break
+		}
+	}
+	return data, served.Start, err
+}
+
+// peekBlockSizes skips padding, and returns the sizes in the next header, which is not yet verified.
+func (r *partialRead) peekBlockSizes() (storedBytes, rawBytes int, err error) {
+	if err = r.fillBuffer(blockHeaderBytes); err == nil {
+		r.scanner.skipPadding()
+		err = r.fillBuffer(blockHeaderBytes)
+	}
+	if err != nil || len(r.scanner.remaining) < blockHeaderBytes {
+		return 0, 0, err
+	}
+	payloadBytes := int(binary.LittleEndian.Uint32(r.scanner.remaining[2:]))
+	return blockHeaderBytes + payloadBytes + checksumBytes, int(binary.LittleEndian.Uint32(r.scanner.remaining[6:])), nil
+}
+
+func (r *partialRead) readBlock(storedBytes int, spanEnd int64) error {
+	if err := r.fillBuffer(int64(storedBytes) + blockHeaderBytes); err != nil {
+		return err
+	}
+	r.blockPosition, r.blockOffset = r.scanner.position, r.nextOffset
+	blocks, err := r.scanner.scanRange(Range{r.nextOffset, spanEnd}, r.nextOffset+1)
+	if err == nil {
+		r.block, r.nextOffset = blocks[0], blocks[0].End
+	}
+	return err
+}
+
+// fillBuffer buffers whole pages until it has byteCount bytes, or the file's blocks end.
+func (r *partialRead) fillBuffer(byteCount int64) error {
+	start := r.scanner.position + int64(len(r.scanner.remaining))
+	end := min(vfs.AlignUp(r.scanner.position+byteCount), r.view.layout.endPosition)
+	if end <= start {
+		return nil
+	}
+	return r.store.useSegment(r.view.file.id, r.usage, func(file dataFile) error {
+		added, err := file.read(start, end)
+		r.scanner.remaining = slices.Concat(r.scanner.remaining, added)
+		return err
+	})
+}
