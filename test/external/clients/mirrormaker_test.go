@@ -45,7 +45,8 @@ func TestMirrorMakerCopiesTopicsAndOffsetsInBothDirections(t *testing.T) {
 		"clusters=kafka,pacelog", "kafka.bootstrap.servers="+kafkaAddress, "pacelog.bootstrap.servers="+getBootstrap(cluster),
 		"kafka->pacelog.enabled=true", "pacelog->kafka.enabled=true", "sync.group.offsets.enabled=true",
 		// These make the translation of offsets exact and prompt.
-		"offset.lag.max=0", "sync.group.offsets.interval.seconds=1", "emit.checkpoints.interval.seconds=1", "offset.flush.interval.ms=1000",
+		"offset.lag.max=0", "sync.group.offsets.interval.seconds=1", "emit.checkpoints.interval.seconds=1",
+		"kafka.offset.flush.interval.ms=1000", "pacelog.offset.flush.interval.ms=1000",
 		// Kafka has one broker. Every topic in pacelog has MirrorMaker's default replication factor.
 		"kafka.config.storage.replication.factor=1", "kafka.offset.storage.replication.factor=1", "kafka.status.storage.replication.factor=1",
 		"kafka->pacelog.offset-syncs.topic.replication.factor=1", "pacelog->kafka.replication.factor=1",
