@@ -52,6 +52,38 @@ components:
         records_per_second:
           type: number
       type: object
+    BackupCatalog:
+      properties:
+        acls:
+          items:
+            $ref: '#/components/schemas/controller.ACL'
+          type: array
+        cluster:
+          type: string
+        cluster_version:
+          type: integer
+        next_group:
+          type: integer
+        settings:
+          additionalProperties:
+            type: string
+          type: object
+        topics:
+          items:
+            $ref: '#/components/schemas/controller.Topic'
+          type: array
+        users:
+          items:
+            $ref: '#/components/schemas/controller.User'
+          type: array
+      type: object
+    BlocksRequest:
+      properties:
+        offsets:
+          $ref: '#/components/schemas/segment.Range'
+        term:
+          type: integer
+      type: object
     CatchUp:
       properties:
         bytes_per_second:
@@ -592,6 +624,19 @@ components:
             - $ref: '#/components/schemas/node.ReplicaReport'
             - type: "null"
       type: object
+    RestoreProgress:
+      properties:
+        backup_id:
+          type: string
+        groups:
+          items:
+            $ref: '#/components/schemas/controller.Group'
+          type: array
+        is_finished:
+          type: boolean
+        next_group:
+          type: integer
+      type: object
     SafeToStop:
       properties:
         is_safe:
@@ -627,6 +672,11 @@ components:
           items:
             $ref: '#/components/schemas/controller.ConfigValue'
           type: array
+      type: object
+    SnapshotRequest:
+      properties:
+        earlier:
+          $ref: '#/components/schemas/replica.History'
       type: object
     Status:
       properties:
@@ -862,6 +912,21 @@ components:
             type: string
           type: array
       type: object
+    controller.BeginRestore:
+      properties:
+        next_group:
+          type: integer
+        replica_count:
+          type: integer
+        set_config:
+          additionalProperties:
+            type: string
+          type: object
+        topics:
+          items:
+            $ref: '#/components/schemas/controller.Topic'
+          type: array
+      type: object
     controller.ConfigValue:
       properties:
         default:
@@ -893,6 +958,37 @@ components:
           contentEncoding: base64
           type: string
       type: object
+    controller.FinishRestore:
+      properties:
+        settings:
+          additionalProperties:
+            type: string
+          type: object
+      type: object
+    controller.Founder:
+      properties:
+        incarnation:
+          type: string
+        node:
+          type: integer
+      type: object
+    controller.Group:
+      properties:
+        founders:
+          items:
+            $ref: '#/components/schemas/controller.Founder'
+          type: array
+        id:
+          type: integer
+        partition:
+          type: integer
+        topic:
+          type: string
+        voters:
+          items:
+            type: integer
+          type: array
+      type: object
     controller.PutUsers:
       properties:
         mode:
@@ -901,6 +997,94 @@ components:
           items:
             $ref: '#/components/schemas/controller.User'
           type: array
+      type: object
+    controller.RestoreStep:
+      properties:
+        acls:
+          items:
+            $ref: '#/components/schemas/controller.ACL'
+          type: array
+        backup_id:
+          type: string
+        begin:
+          oneOf:
+            - $ref: '#/components/schemas/controller.BeginRestore'
+            - type: "null"
+        finish:
+          oneOf:
+            - $ref: '#/components/schemas/controller.FinishRestore'
+            - type: "null"
+        users:
+          items:
+            $ref: '#/components/schemas/controller.User'
+          type: array
+      type: object
+    controller.TimestampLimit:
+      properties:
+        is_set:
+          type: boolean
+        ms:
+          type: integer
+      type: object
+    controller.Topic:
+      properties:
+        config:
+          $ref: '#/components/schemas/controller.TopicConfig'
+        groups:
+          items:
+            type: integer
+          type: array
+        id:
+          items:
+            type: integer
+          type: array
+        is_replica_count_default:
+          oneOf:
+            - type: boolean
+            - type: "null"
+        name:
+          type: string
+        overrides:
+          additionalProperties:
+            type: string
+          type: object
+        previous_group_counts:
+          items:
+            type: integer
+          type: array
+        replica_count:
+          type: integer
+      type: object
+    controller.TopicConfig:
+      properties:
+        compact:
+          type: boolean
+        compaction_retain_bytes:
+          type: integer
+        decompresses_batches:
+          type: boolean
+        delete:
+          type: boolean
+        delete_retention_ms:
+          type: integer
+        max_compaction_lag_ms:
+          type: integer
+        max_decompressed_record_bytes:
+          type: integer
+        max_message_bytes:
+          type: integer
+        min_compaction_lag_ms:
+          type: integer
+        retention_bytes:
+          type: integer
+        retention_ms:
+          type: integer
+        timestamp_after:
+          $ref: '#/components/schemas/controller.TimestampLimit'
+        timestamp_before:
+          $ref: '#/components/schemas/controller.TimestampLimit'
+        uses_log_append_time:
+          type: boolean
       type: object
     controller.User:
       properties:
@@ -1145,11 +1329,71 @@ components:
         wal_bytes:
           type: integer
       type: object
+    node.RestoredReplica:
+      properties:
+        lacks_producers:
+          type: boolean
+        missing_offsets:
+          items:
+            $ref: '#/components/schemas/segment.Range'
+          type: array
+      type: object
+    node.Snapshot:
+      properties:
+        continues_earlier:
+          type: boolean
+        history:
+          $ref: '#/components/schemas/replica.History'
+        offsets:
+          $ref: '#/components/schemas/segment.Range'
+        producer_files:
+          items:
+            $ref: '#/components/schemas/producerstore.RunFile'
+          type: array
+        state:
+          contentEncoding: base64
+          type: string
+        stored_bytes:
+          type: integer
+        term:
+          type: integer
+      type: object
     node.Traffic:
       properties:
         bytes:
           type: integer
         record_count:
+          type: integer
+      type: object
+    producerstore.RunFile:
+      properties:
+        name:
+          type: string
+        size_bytes:
+          type: integer
+      type: object
+    replica.History:
+      properties:
+        EndOffset:
+          type: integer
+        LastIndex:
+          type: integer
+        Terms:
+          items:
+            $ref: '#/components/schemas/replica.Term'
+          type: array
+      type: object
+    replica.Term:
+      properties:
+        ElectionTime:
+          type: integer
+        Index:
+          type: integer
+        Leader:
+          type: integer
+        Offset:
+          type: integer
+        Term:
           type: integer
       type: object
     segment.Range:
@@ -1225,6 +1469,93 @@ paths:
         default:
           $ref: '#/components/responses/Error'
       summary: Remove an ACL
+  /v1/admin/backup/catalog:
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/BackupCatalog'
+          description: Success
+        default:
+          $ref: '#/components/responses/Error'
+      summary: Topics, settings, users with their SCRAM verifiers, and ACLs
+  /v1/admin/backup/groups/{id}/blocks:
+    post:
+      parameters:
+        - description: A group ID.
+          in: path
+          name: id
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/BlocksRequest'
+      responses:
+        "200":
+          content:
+            application/octet-stream: {}
+          description: Success
+        default:
+          $ref: '#/components/responses/Error'
+      summary: The first stored blocks of a range, from the node that took the snapshot
+  /v1/admin/backup/groups/{id}/producers/{file}/{position}:
+    get:
+      parameters:
+        - description: A group ID.
+          in: path
+          name: id
+          required: true
+          schema:
+            type: string
+        - description: The name of a producer file.
+          in: path
+          name: file
+          required: true
+          schema:
+            type: string
+        - description: A position in bytes.
+          in: path
+          name: position
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/octet-stream: {}
+          description: Success
+        default:
+          $ref: '#/components/responses/Error'
+      summary: A part of one of a snapshot's producer files, from the node that took it
+  /v1/admin/backup/groups/{id}/snapshot:
+    post:
+      parameters:
+        - description: A group ID.
+          in: path
+          name: id
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/SnapshotRequest'
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/node.Snapshot'
+          description: Success
+        default:
+          $ref: '#/components/responses/Error'
+      summary: A group's committed state; only its leader answers
   /v1/admin/cluster/config:
     get:
       responses:
@@ -1648,6 +1979,119 @@ paths:
         default:
           $ref: '#/components/responses/Error'
       summary: Let nodes lead again
+  /v1/admin/restore:
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/controller.RestoreStep'
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/RestoreProgress'
+          description: Success
+        default:
+          $ref: '#/components/responses/Error'
+      summary: Begin a restore, add its users or ACLs, or finish it; idempotent
+  /v1/admin/restore/{backup}/groups/{id}:
+    put:
+      parameters:
+        - description: A backup's ID.
+          in: path
+          name: backup
+          required: true
+          schema:
+            type: string
+        - description: A group ID.
+          in: path
+          name: id
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/octet-stream: {}
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/node.RestoredReplica'
+          description: Success
+        default:
+          $ref: '#/components/responses/Error'
+      summary: Create this node's replica from a snapshot's state, and list what it lacks; idempotent
+  /v1/admin/restore/{backup}/groups/{id}/blocks:
+    post:
+      parameters:
+        - description: A backup's ID.
+          in: path
+          name: backup
+          required: true
+          schema:
+            type: string
+        - description: A group ID.
+          in: path
+          name: id
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/octet-stream: {}
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Empty'
+          description: Success
+        default:
+          $ref: '#/components/responses/Error'
+      summary: Store blocks in this node's replica; idempotent
+  /v1/admin/restore/{backup}/groups/{id}/producers/{file}/{position}:
+    put:
+      parameters:
+        - description: A backup's ID.
+          in: path
+          name: backup
+          required: true
+          schema:
+            type: string
+        - description: A group ID.
+          in: path
+          name: id
+          required: true
+          schema:
+            type: string
+        - description: The name of a producer file.
+          in: path
+          name: file
+          required: true
+          schema:
+            type: string
+        - description: A position in bytes.
+          in: path
+          name: position
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/octet-stream: {}
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Empty'
+          description: Success
+        default:
+          $ref: '#/components/responses/Error'
+      summary: Store a part of a producer file in this node's replica; idempotent
   /v1/admin/topics:
     get:
       responses:

@@ -58,11 +58,21 @@ var routeSummaries = map[string]string{
 	"GET /acls":                            "All ACLs",
 	"POST /acls":                           "Grant produce, consume or admin on a topic prefix to a user, or to a user prefix that ends in *",
 	"POST /acls/remove":                    "Remove an ACL",
+
+	"GET /backup/catalog":                                           "Topics, settings, users with their SCRAM verifiers, and ACLs",
+	"POST /backup/groups/{id}/snapshot":                             "A group's committed state; only its leader answers",
+	"POST /backup/groups/{id}/blocks":                               "The first stored blocks of a range, from the node that took the snapshot",
+	"GET /backup/groups/{id}/producers/{file}/{position}":           "A part of one of a snapshot's producer files, from the node that took it",
+	"POST /restore":                                                 "Begin a restore, add its users or ACLs, or finish it; idempotent",
+	"PUT /restore/{backup}/groups/{id}":                             "Create this node's replica from a snapshot's state, and list what it lacks; idempotent",
+	"POST /restore/{backup}/groups/{id}/blocks":                     "Store blocks in this node's replica; idempotent",
+	"PUT /restore/{backup}/groups/{id}/producers/{file}/{position}": "Store a part of a producer file in this node's replica; idempotent",
 }
 
 var queryParameters = map[string]string{"GET /groups": "topic", "GET /consumer-groups/detail": "name", "GET /nodes/{node}/report": "replicas"}
 
 var parameterDescriptions = map[string]string{
+	"id": "A group ID.", "backup": "A backup's ID.", "file": "The name of a producer file.", "position": "A position in bytes.",
 	"node": "A node ID.", "topic": "A topic name.", "user": "A user name.", "name": "A consumer group's name; required.",
 	"group": "TOPIC:PARTITION, a group ID, or metadata.", "replicas": "true includes every replica's report.",
 }
@@ -123,6 +133,9 @@ func (s schemaSet) getProperties(t reflect.Type) object {
 }
 
 func (s schemaSet) getContent(t reflect.Type) object {
+	if t == reflect.TypeFor[api.Binary]() {
+		return object{api.BinaryContentType: object{}}
+	}
 	return object{"application/json": object{"schema": s.getSchema(t)}}
 }
 

@@ -2,10 +2,12 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	_ "embed"
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"net/http"
 
 	"pacelog/internal/api"
@@ -18,10 +20,11 @@ import (
 //go:embed openapi.yaml
 var OpenAPI []byte
 
-// Limits on request bodies. The larger one holds controller.MaxUsersPerCommand users.
+// Limits on request bodies. The larger ones hold controller.MaxUsersPerCommand users, and the largest block.
 const (
-	maxBodyBytes      = 1 << 20
-	maxUsersBodyBytes = 32 << 20
+	maxBodyBytes       = 1 << 20
+	maxUsersBodyBytes  = 32 << 20
+	maxBinaryBodyBytes = 65 << 20
 )
 
 // ServeHTTP serves the paths under api.PathPrefix, and checks the rights of the authenticated caller.
@@ -33,7 +36,7 @@ func (s *Service) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // every other needs it on the empty prefix.
 func (s *Service) getRoutes() map[string]http.Handler {
 	const prefix = " " + api.PathPrefix
-	return map[string]http.Handler{
+	routes := map[string]http.Handler{
 		"POST" + prefix + "/cluster/init":                   serveJSON(s.initCluster),
 		"POST" + prefix + "/cluster/finalize-upgrade":       serveJSON(s.finalizeUpgrade),
 		"GET" + prefix + "/cluster/status":                  serveJSON(s.getStatus),
@@ -72,6 +75,8 @@ func (s *Service) getRoutes() map[string]http.Handler {
 		"POST" + prefix + "/acls":                           serveJSON(s.addACL),
 		"POST" + prefix + "/acls/remove":                    serveJSON(s.removeACL),
 	}
+	maps.Copy(routes, s.getBackupRoutes())
+	return routes
 }
 
 // jsonHandler checks the caller's right, decodes the body, which may be empty, and encodes the result.
@@ -92,10 +97,13 @@ func (h jsonHandler[Body, Response]) ServeHTTP(writer http.ResponseWriter, reque
 	if err == nil {
 		response, err = h(request, &body)
 	}
-	if err == nil {
+	writer.Header().Set("Content-Type", "application/json")
+	if content, isBinary := any(response).(*api.Binary); err == nil && isBinary {
+		encoded = *bytes.NewBuffer(*content)
+		writer.Header().Set("Content-Type", api.BinaryContentType)
+	} else if err == nil {
 		err = json.NewEncoder(&encoded).Encode(response) // before the status is sent, so that it can report a failure
 	}
-	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.Header().Set("Cache-Control", "no-store")
 	if err != nil {
@@ -122,17 +130,13 @@ func checkRight(request *http.Request) error {
 
 func decodeBody(writer http.ResponseWriter, request *http.Request, body any) error {
 	limit := int64(maxBodyBytes)
-	if _, isUsers := body.(*api.PutUsersRequest); isUsers {
+	switch body.(type) {
+	case *api.PutUsersRequest, *controller.RestoreStep:
 		limit = maxUsersBodyBytes
+	case *api.Binary:
+		limit = maxBinaryBodyBytes
 	}
-	decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, limit))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(body)
-	if err == nil {
-		if _, err = decoder.Token(); err == nil {
-			err = errors.New("data follows the JSON value")
-		}
-	}
+	err := readBody(http.MaxBytesReader(writer, request.Body, limit), body)
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return newError(codeTooLarge, "the request body exceeds %d bytes", limit)
 	}
@@ -140,4 +144,19 @@ func decodeBody(writer http.ResponseWriter, request *http.Request, body any) err
 		return newError(controller.CodeInvalid, "invalid request body: %.300v", err)
 	}
 	return nil
+}
+
+// readBody returns io.EOF after a whole body.
+func readBody(reader io.Reader, body any) (err error) {
+	if content, isBinary := body.(*api.Binary); isBinary {
+		*content, err = io.ReadAll(reader)
+		return cmp.Or(err, io.EOF)
+	}
+	decoder := json.NewDecoder(reader)
+	decoder.DisallowUnknownFields()
+	if err = decoder.Decode(body); err != nil {
+		return err
+	}
+	_, err = decoder.Token()
+	return cmp.Or(err, errors.New("data follows the JSON value"))
 }

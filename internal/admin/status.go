@@ -118,6 +118,10 @@ func (c *clusterState) buildStatus() *api.Status {
 		}
 	}
 	problems, warnings := &status.Problems, &status.Warnings
+	if c.catalog.Restore.IsRunning() {
+		message := "a restore has not finished; if `pacelog backup restore` is not running, repeat it"
+		*problems = append(*problems, api.Problem{Kind: api.ProblemRestoring, Message: message})
+	}
 	addGroups(problems, api.ProblemLeaderless, "no leader", findings.leaderless)
 	appendProblems, appendWarnings := c.describeAppendFailures()
 	*problems, *warnings = append(*problems, appendProblems...), append(*warnings, appendWarnings...)

@@ -35,6 +35,12 @@ func (e *Error) Error() string { return e.Message }
 // Empty is the body of a request without parameters, and of a response without a result.
 type Empty struct{}
 
+// Binary is a body that is sent as BinaryContentType instead of JSON.
+type Binary []byte
+
+// BinaryContentType is the media type of a Binary.
+const BinaryContentType = "application/octet-stream"
+
 // Client calls the admin API of one node, which answers for the whole cluster. It is safe for concurrent
 // use. A refusal is returned as an *Error.
 type Client struct {
@@ -55,18 +61,20 @@ func (c *Client) WithBasicAuth(user, password string) *Client {
 
 // call sends body, unless it is nil, and decodes the response.
 func call[Response any](ctx context.Context, c *Client, method, path string, body any) (*Response, error) {
-	var encoded bytes.Buffer
-	if body != nil {
-		if err := json.NewEncoder(&encoded).Encode(body); err != nil {
+	encoded, contentType := new(bytes.Buffer), "application/json"
+	if content, isBinary := body.(Binary); isBinary {
+		encoded, contentType = bytes.NewBuffer(content), BinaryContentType
+	} else if body != nil {
+		if err := json.NewEncoder(encoded).Encode(body); err != nil {
 			return nil, err
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, c.serverURL+PathPrefix+path, &encoded)
+	request, err := http.NewRequestWithContext(ctx, method, c.serverURL+PathPrefix+path, encoded)
 	if err != nil {
 		return nil, err
 	}
 	if method != http.MethodGet {
-		request.Header.Set("Content-Type", "application/json")
+		request.Header.Set("Content-Type", contentType)
 	}
 	if c.user != "" {
 		request.SetBasicAuth(c.user, c.password)
@@ -80,6 +88,12 @@ func call[Response any](ctx context.Context, c *Client, method, path string, bod
 		return nil, decodeError(response)
 	}
 	result := new(Response)
+	if content, isBinary := any(result).(*Binary); isBinary {
+		if *content, err = io.ReadAll(response.Body); err != nil {
+			return nil, &Error{Code: CodeOutcomeUnknown, Message: fmt.Sprintf("read the response of %s: %v", c.serverURL, err)}
+		}
+		return result, nil
+	}
 	if err := json.NewDecoder(response.Body).Decode(result); err != nil {
 		return nil, fmt.Errorf("decode the response to %s %s: %w", method, request.URL.Redacted(), err)
 	}

@@ -33,6 +33,7 @@ type ProblemKind string
 // The problem kinds.
 const (
 	ProblemNotInitialized      ProblemKind = "not_initialized"
+	ProblemRestoring           ProblemKind = "restoring"
 	ProblemNodeDown            ProblemKind = "node_down"
 	ProblemNodeNotReady        ProblemKind = "node_not_ready"
 	ProblemNodeOverloaded      ProblemKind = "node_overloaded"

@@ -111,18 +111,30 @@ func readPasswordFile(path string) (string, error) {
 
 // newAdminClient returns a client for --server that also fails over to extraAddresses.
 func (c *connectionFlags) newAdminClient(extraAddresses ...string) (*api.Client, error) {
+	return c.newFailoverClient(append(splitList(c.servers), extraAddresses...), min(c.timeout, startupTimeout))
+}
+
+// newNodeClient returns a client that sends each request once, to one node.
+func (c *connectionFlags) newNodeClient(address string) (*api.Client, error) {
+	if strings.HasPrefix(splitList(c.servers)[0], "https://") { // also without --tls-dir
+		address = "https://" + address
+	}
+	return c.newFailoverClient([]string{address}, 0)
+}
+
+func (c *connectionFlags) newFailoverClient(addresses []string, startupTime time.Duration) (*api.Client, error) {
 	scheme := "http"
 	if c.tlsConfig != nil {
 		scheme = "https"
 	}
-	transport := &failoverTransport{startupDeadline: time.Now().Add(min(c.timeout, startupTimeout)), transport: &http.Transport{
+	transport := &failoverTransport{startupDeadline: time.Now().Add(startupTime), transport: &http.Transport{
 		DialContext:           (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		TLSClientConfig:       c.tlsConfig,
 		TLSHandshakeTimeout:   c.timeout,
 		ResponseHeaderTimeout: c.timeout + responseMargin,
 		MaxIdleConnsPerHost:   16,
 	}}
-	for _, address := range append(splitList(c.servers), extraAddresses...) {
+	for _, address := range addresses {
 		text := address
 		if !strings.Contains(text, "://") {
 			text = scheme + "://" + text

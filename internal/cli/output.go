@@ -61,12 +61,12 @@ func (o *output) printMessage(value any, format string, arguments ...any) error 
 }
 
 // newProgressBar returns a bar on standard error, which is invisible unless that is a terminal.
-func (o *output) newProgressBar(description string, total int) *progressbar.ProgressBar {
+func (o *output) newProgressBar(description string, total int, options ...progressbar.Option) *progressbar.ProgressBar {
 	stream := o.command.ErrOrStderr()
-	return progressbar.NewOptions(total,
+	return progressbar.NewOptions(total, append(options,
 		progressbar.OptionSetWriter(stream), progressbar.OptionSetVisibility(isTerminal(stream)),
 		progressbar.OptionSetDescription(description), progressbar.OptionShowCount(),
-		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish())
+		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish())...)
 }
 
 // removeControls keeps names that clients chose, such as consumer group IDs, from driving the terminal.

@@ -86,7 +86,8 @@ func NewRootCommand() *cobra.Command {
 	}
 	addSection("Run:", newDevCommand(), NewServeCommand(server.Dependencies{}))
 	addSection("Records:", newProduceCommand(), newConsumeCommand(), newBenchCommand())
-	addSection("Operate:", newClusterCommand(), newNodeCommand(), newTopicCommand(), newGroupCommand(), newConsumerGroupCommand())
+	addSection("Operate:", newClusterCommand(), newNodeCommand(), newTopicCommand(), newGroupCommand(), newConsumerGroupCommand(),
+		newBackupCommand())
 	addSection("Secure:", newCertCommand(), newUserCommand(), newACLCommand())
 	return root
 }

@@ -64,7 +64,7 @@ func (s *session) completeArgument(command *cobra.Command, index int) ([]string,
 		return nil, cobra.ShellCompDirectiveNoFileComp
 	}
 	placeholder := strings.Trim(placeholders[min(index, len(placeholders)-1)], "[].")
-	if placeholder == "FILE" {
+	if placeholder == "FILE" || placeholder == "DIRECTORY" {
 		return nil, cobra.ShellCompDirectiveDefault
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), 2*time.Second)

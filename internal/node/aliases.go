@@ -12,6 +12,7 @@ import (
 	"pacelog/internal/node/reads"
 	"pacelog/internal/node/recovery"
 	"pacelog/internal/node/rpc"
+	"pacelog/internal/node/snapshots"
 	"pacelog/internal/node/stats"
 	"pacelog/internal/node/status"
 )
@@ -48,6 +49,9 @@ type (
 	CopyReport        = recovery.CopyReport
 	GroupCopies       = recovery.GroupCopies
 	Fill              = recovery.Fill
+	Snapshot          = snapshots.Snapshot
+	SnapshotBlocks    = snapshots.SnapshotBlocks
+	RestoredReplica   = snapshots.RestoredReplica
 )
 
 // The constants of the node's API.

@@ -6,6 +6,7 @@ import (
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node/snapshots"
 	"pacelog/internal/replica"
 	"pacelog/internal/transport"
 	"pacelog/internal/version"
@@ -141,3 +142,6 @@ func (n *Node) GetUnplacedReplicas(done func([]CopyReport)) { n.recovery.GetUnpl
 func (n *Node) RecoverGroup(request RecoveryRequest, done func(error)) {
 	n.recovery.RecoverGroup(request, done)
 }
+
+// GetSnapshots returns the node's side of a backup or restore. Its methods are safe to call from any goroutine.
+func (n *Node) GetSnapshots() *snapshots.Service { return &n.snapshots }

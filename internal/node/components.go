@@ -28,6 +28,7 @@ import (
 	"pacelog/internal/node/routing"
 	"pacelog/internal/node/rpc"
 	"pacelog/internal/node/scrub"
+	"pacelog/internal/node/snapshots"
 	"pacelog/internal/node/status"
 	"pacelog/internal/node/stores"
 	"pacelog/internal/node/walwriter"
@@ -68,6 +69,7 @@ type components struct {
 	replicas  replicas.Driver
 	status    status.Reporter
 	recovery  recovery.Service
+	snapshots snapshots.Service
 }
 
 // connectComponents gives each component its dependencies. No Init calls another component.
@@ -174,6 +176,10 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 		Rollback: &n.rollback, Stores: &n.stores, Backfill: &n.backfill, Producers: &n.producers, Health: &n.health,
 		Admission: &n.admission, Appends: &n.appends, Leaders: &n.leaders, Metadata: &n.metadata,
 		Replicas: &n.replicas,
+	})
+	n.snapshots.Init(n.process, snapshots.Dependencies{
+		WAL: &n.wal, Groups: &n.groups, Stores: &n.stores, Replicas: &n.replicas, Access: &n.access,
+		Metadata: &n.metadata, Disk: &n.disk, CatchUp: n.catchUp, Backfill: &n.backfill,
 	})
 	n.recovery.Init(n.process, recovery.Dependencies{
 		FS: environment.FS, Directory: &n.directory, WAL: &n.wal, Calls: &n.calls, Groups: &n.groups,

@@ -173,6 +173,9 @@ type groupBootstrap struct {
 // RemindInitialVoters reaches a voter that is cut off from the metadata leader. It would otherwise not create its
 // replica, whose vote the group may need.
 func (s *Service) RemindInitialVoters(g *group.Group) {
+	if s.GetCatalog().Restore.HasGroup(g.ID) {
+		return
+	}
 	if g.ID == ids.MetadataGroup || g.Placement == nil || !s.IsDue(bootstrapReminderInterval, uint64(g.ID)) ||
 		g.GetLeader() != ids.NoNode {
 		return

@@ -84,13 +84,7 @@ func (s *Service) fillGaps(g *group.Group, fills []Fill, done func(error)) {
 
 func (s *Service) writeDurably(g *group.Group, blocks []segment.Block, estimatedBytes int, done func(error)) {
 	s.Stores.RunStoreJob(g, iosched.Flush, estimatedBytes, func(store *segment.Store) (vfs.Usage, error) {
-		usage, err := store.Write(blocks)
-		if err != nil {
-			return usage, err
-		}
-		syncUsage, err := store.Sync()
-		usage.Add(syncUsage)
-		return usage, err
+		return store.WriteAndSync(blocks)
 	}, done)
 }
 

@@ -41,11 +41,18 @@ func (d *Driver) CreateGroup(id ids.Group, self raft.Member, checkpoint *raft.Ch
 
 // BootstrapGroup creates this node's replica of a new group, if this incarnation is one of initialVoters.
 func (d *Driver) BootstrapGroup(id ids.Group, initialVoters []controller.Founder) {
+	if membership, self := d.PlanInitialMembership(id, initialVoters); membership != nil {
+		d.CreateGroup(id, self, replica.NewFirstCheckpoint(membership))
+	}
+}
+
+// PlanInitialMembership returns nil unless this incarnation is one of initialVoters, and has never had the replica.
+func (d *Driver) PlanInitialMembership(id ids.Group, initialVoters []controller.Founder) (*raft.Membership, raft.Member) {
 	index := slices.Index(initialVoters, controller.Founder{
 		Node: d.Config.ID, Incarnation: d.Directory.GetIncarnation(),
 	})
 	if index < 0 || d.Groups.FindGroup(id) != nil || d.tombstones[id] != 0 {
-		return
+		return nil, raft.Member{}
 	}
 	membership := &raft.Membership{NextID: raft.ReplicaID(len(initialVoters) + 1)}
 	for i, voter := range initialVoters {
@@ -53,7 +60,7 @@ func (d *Driver) BootstrapGroup(id ids.Group, initialVoters []controller.Founder
 			ID: raft.ReplicaID(i + 1), Node: voter.Node, Incarnation: voter.Incarnation, IsVoter: true,
 		})
 	}
-	d.CreateGroup(id, membership.Members[index], replica.NewFirstCheckpoint(membership))
+	return membership, membership.Members[index]
 }
 
 // RemoveGroup ends a replica for good. Its files go once its tombstone is durable, so that it never
@@ -116,6 +123,9 @@ func (d *Driver) ReconcileGroups(catalog *controller.Catalog) {
 	for id, placement := range catalog.Groups {
 		if slices.Contains(placement.Voters, d.Config.ID) {
 			d.placedCount++
+		}
+		if catalog.Restore.HasGroup(id) {
+			continue
 		}
 		if d.Groups.FindGroup(id) == nil && slices.ContainsFunc(placement.Founders, func(f controller.Founder) bool {
 			return f.Node == d.Config.ID

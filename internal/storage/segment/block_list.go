@@ -1,5 +1,7 @@
 package segment
 
+import "pacelog/internal/storage/vfs"
+
 // CountBlocksWithin returns how many of the first blocks fit maxBytes as encoded. The first always counts.
 func CountBlocksWithin(blocks []Block, maxBytes int) int {
 	for index := range blocks {
@@ -16,4 +18,15 @@ func AppendEncoded(destination []byte, blocks []Block) []byte {
 		destination = append(destination, blocks[index].Encoded...)
 	}
 	return destination
+}
+
+// WriteAndSync is Write and then Sync.
+func (s *Store) WriteAndSync(blocks []Block) (vfs.Usage, error) {
+	usage, err := s.Write(blocks)
+	if err != nil {
+		return usage, err
+	}
+	syncUsage, err := s.Sync()
+	usage.Add(syncUsage)
+	return usage, err
 }

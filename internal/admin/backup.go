@@ -1,0 +1,206 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+
+	"pacelog/internal/api"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
+	"pacelog/internal/node/snapshots"
+	"pacelog/internal/storage/producerstore"
+	"pacelog/internal/storage/segment"
+)
+
+// The requests that carry a group's data are answered by the node that holds it, and never relayed.
+
+// restoreJobBytes is the size of one paced write of restored blocks.
+const restoreJobBytes = 512 << 10
+
+func (s *Service) getBackupRoutes() map[string]http.Handler {
+	const prefix = " " + api.PathPrefix
+	return map[string]http.Handler{
+		"GET" + prefix + "/backup/catalog":                                           serveJSON(s.getBackupCatalog),
+		"POST" + prefix + "/backup/groups/{id}/snapshot":                             serveJSON(s.takeSnapshot),
+		"POST" + prefix + "/backup/groups/{id}/blocks":                               serveJSON(s.readSnapshotBlocks),
+		"GET" + prefix + "/backup/groups/{id}/producers/{file}/{position}":           serveJSON(s.readProducerFile),
+		"POST" + prefix + "/restore":                                                 serveJSON(s.runRestoreStep),
+		"PUT" + prefix + "/restore/{backup}/groups/{id}":                             serveJSON(s.restoreReplica),
+		"POST" + prefix + "/restore/{backup}/groups/{id}/blocks":                     serveJSON(s.restoreBlocks),
+		"PUT" + prefix + "/restore/{backup}/groups/{id}/producers/{file}/{position}": serveJSON(s.restoreProducerFile),
+	}
+}
+
+// awaitResult is node.Await for an operation with a result and an error.
+func awaitResult[T any](ctx context.Context, start func(done func(T, error))) (T, error) {
+	type outcome struct {
+		value T
+		err   error
+	}
+	result, err := node.Await(ctx, func(done func(outcome)) {
+		start(func(value T, err error) { done(outcome{value, err}) })
+	})
+	return result.value, errors.Join(err, result.err)
+}
+
+// classifyProducerError marks the failures that a new attempt overcomes.
+func classifyProducerError(err error) error {
+	if errors.Is(err, producerstore.ErrRunUnavailable) || errors.Is(err, producerstore.ErrLoading) {
+		return newError(api.CodeUnavailable, "%v", err)
+	}
+	return err
+}
+
+func parsePathNumber(request *http.Request, name string) (int64, error) {
+	number, err := strconv.ParseUint(request.PathValue(name), 10, 63)
+	if err != nil {
+		return 0, newError(controller.CodeInvalid, "%s %.40q is not a non-negative integer", name, request.PathValue(name))
+	}
+	return int64(number), nil
+}
+
+// getConfirmedCatalog returns a catalog with every change that had committed before the call.
+func (s *Service) getConfirmedCatalog(ctx context.Context) (*controller.Catalog, error) {
+	if _, err := s.getCatalog(); err != nil {
+		return nil, err
+	}
+	result, err := node.Await(ctx, func(done func(node.TopicConfirmation)) { s.node.ConfirmTopics(nil, false, done) })
+	if err == nil && !result.IsCatalogConfirmed {
+		err = newError(api.CodeUnavailable, "node %d cannot confirm its metadata with a leader of the metadata group", s.node.GetID())
+	}
+	return s.node.GetCatalog(), err
+}
+
+func (s *Service) getBackupCatalog(request *http.Request, _ *api.Empty) (*api.BackupCatalog, error) {
+	catalog, err := s.getConfirmedCatalog(request.Context())
+	if err != nil {
+		return nil, err
+	}
+	return &api.BackupCatalog{Cluster: s.node.GetCluster(), ClusterVersion: catalog.ClusterVersion, Export: catalog.BuildExport()}, nil
+}
+
+func (s *Service) takeSnapshot(request *http.Request, body *api.SnapshotRequest) (*node.Snapshot, error) {
+	id, err := parsePathNumber(request, "id")
+	if err != nil {
+		return nil, err
+	}
+	return awaitResult(request.Context(), func(done func(*node.Snapshot, error)) {
+		s.node.GetSnapshots().TakeSnapshot(ids.Group(id), body.Earlier, done)
+	})
+}
+
+func (s *Service) readSnapshotBlocks(request *http.Request, body *api.BlocksRequest) (*api.Binary, error) {
+	id, err := parsePathNumber(request, "id")
+	if err != nil {
+		return nil, err
+	}
+	if body.Offsets.Start >= body.Offsets.End {
+		return nil, newError(controller.CodeInvalid, "offsets.start %d must be below offsets.end %d", body.Offsets.Start, body.Offsets.End)
+	}
+	result, err := awaitResult(request.Context(), func(done func(*node.SnapshotBlocks, error)) {
+		s.node.GetSnapshots().ReadSnapshotBlocks(ids.Group(id), body.Term, body.Offsets, done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return api.EncodeSnapshotBlocks(result), nil
+}
+
+func (s *Service) readProducerFile(request *http.Request, _ *api.Empty) (*api.Binary, error) {
+	id, idErr := parsePathNumber(request, "id")
+	position, err := parsePathNumber(request, "position")
+	if err = errors.Join(idErr, err); err != nil {
+		return nil, err
+	}
+	content, err := awaitResult(request.Context(), func(done func([]byte, error)) {
+		s.node.GetSnapshots().ReadProducerFile(ids.Group(id), request.PathValue("file"), position, done)
+	})
+	return new(api.Binary(content)), classifyProducerError(err)
+}
+
+func (s *Service) runRestoreStep(request *http.Request, step *controller.RestoreStep) (*api.RestoreProgress, error) {
+	catalog, err := s.execute(request.Context(), controller.Command{Restore: step})
+	if err != nil {
+		return nil, err
+	}
+	if catalog.Restore.BackupID != step.BackupID {
+		return nil, newError(api.CodeOutcomeUnknown, "node %d has not applied the start of the restore yet", s.node.GetID())
+	}
+	progress := &api.RestoreProgress{RestoreState: catalog.Restore, Groups: []controller.Group{}}
+	for _, id := range catalog.GetGroupIDs() {
+		if step.Begin != nil && catalog.Restore.HasGroup(id) {
+			progress.Groups = append(progress.Groups, *catalog.Groups[id])
+		}
+	}
+	return progress, nil
+}
+
+// getRestoreTarget returns the group of the running restore that the request's path names.
+func (s *Service) getRestoreTarget(request *http.Request) (ids.Group, error) {
+	id, err := parsePathNumber(request, "id")
+	if err != nil {
+		return 0, err
+	}
+	catalog, err := s.getCatalog()
+	if err == nil && catalog.Restore.BackupID == "" { // another node has begun the restore
+		catalog, err = s.getConfirmedCatalog(request.Context())
+	}
+	if err != nil {
+		return 0, err
+	}
+	if refusal := catalog.Restore.CheckRunning(request.PathValue("backup")); refusal != nil {
+		return 0, refusal
+	}
+	if group := ids.Group(id); catalog.Restore.HasGroup(group) && catalog.Groups[group] != nil {
+		return group, nil
+	}
+	return 0, newError(controller.CodeNotFound, "group ID %d is not being restored", id)
+}
+
+func (s *Service) restoreReplica(request *http.Request, state *api.Binary) (*node.RestoredReplica, error) {
+	group, err := s.getRestoreTarget(request)
+	if err != nil {
+		return nil, err
+	}
+	result, err := awaitResult(request.Context(), func(done func(*node.RestoredReplica, error)) {
+		s.node.GetSnapshots().RestoreReplica(group, *state, done)
+	})
+	if errors.Is(err, snapshots.ErrNotFounder) {
+		return nil, newError(controller.CodeNotFound, "%v", err)
+	}
+	return result, err
+}
+
+func (s *Service) restoreBlocks(request *http.Request, content *api.Binary) (*api.Empty, error) {
+	group, err := s.getRestoreTarget(request)
+	if err != nil {
+		return nil, err
+	}
+	blocks, err := segment.DecodeBlocks(*content)
+	if err != nil {
+		return nil, newError(controller.CodeInvalid, "invalid blocks: %v", err)
+	}
+	for len(blocks) > 0 && err == nil {
+		count := segment.CountBlocksWithin(blocks, restoreJobBytes)
+		job, isLast := blocks[:count], count == len(blocks)
+		err = awaitError(request.Context(), func(done func(error)) {
+			s.node.GetSnapshots().RestoreBlocks(group, job, isLast, done)
+		})
+		blocks = blocks[count:]
+	}
+	return &api.Empty{}, err
+}
+
+func (s *Service) restoreProducerFile(request *http.Request, content *api.Binary) (*api.Empty, error) {
+	group, groupErr := s.getRestoreTarget(request)
+	position, err := parsePathNumber(request, "position")
+	if err = errors.Join(groupErr, err); err != nil {
+		return nil, err
+	}
+	return &api.Empty{}, classifyProducerError(awaitError(request.Context(), func(done func(error)) {
+		s.node.GetSnapshots().RestoreProducerFile(group, request.PathValue("file"), position, *content, done)
+	}))
+}

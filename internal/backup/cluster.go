@@ -1,0 +1,122 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pacelog/internal/api"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+)
+
+const (
+	// workerCount groups are copied at a time, each with one request in flight and at most one file in memory.
+	workerCount = 8
+	retryDelay  = 100 * time.Millisecond
+)
+
+// Cluster is the connection to the source of a backup, or to the target of a restore.
+type Cluster struct {
+	Client *api.Client // of any node
+	// Connect returns a client for exactly the node with this HTTP address.
+	Connect func(address string) (*api.Client, error)
+	// IsTransient selects the errors after which a request is repeated, until Timeout has passed without progress.
+	IsTransient func(error) bool
+	Timeout     time.Duration
+
+	mutex   sync.Mutex
+	clients map[ids.Node]*api.Client
+}
+
+// Progress follows a command. It is safe for concurrent use.
+type Progress interface {
+	StartPhase(description string, totalBytes int64)
+	AddBytes(byteCount int64)
+}
+
+func (c *Cluster) getNodeClient(ctx context.Context, id ids.Node) (*api.Client, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.clients[id] != nil {
+		return c.clients[id], nil
+	}
+	list, err := c.Client.ListNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c.clients = map[ids.Node]*api.Client{}
+	for _, node := range list.Nodes {
+		if c.clients[node.ID], err = c.Connect(node.HTTPAddress); err != nil {
+			return nil, err
+		}
+	}
+	if c.clients[id] == nil {
+		return nil, newTransientError("node %d is not registered", id)
+	}
+	return c.clients[id], nil
+}
+
+func newTransientError(format string, arguments ...any) error {
+	return &api.Error{Code: api.CodeUnavailable, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func isNotFound(err error) bool {
+	refusal, isRefusal := errors.AsType[*api.Error](err)
+	return isRefusal && refusal.Code == string(controller.CodeNotFound)
+}
+
+// retryWithProgress repeats attempt after a transient error. The timeout starts at the first failure, and again
+// whenever an attempt has raised *position.
+func (c *Cluster) retryWithProgress(ctx context.Context, position *int64, attempt func() error) error {
+	var deadline time.Time
+	for maxPosition := int64(-1); ; {
+		err := attempt()
+		if *position > maxPosition {
+			maxPosition, deadline = *position, time.Now().Add(c.Timeout)
+		}
+		if err == nil || !c.IsTransient(err) || time.Now().After(deadline) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(retryDelay):
+		}
+	}
+}
+
+func retryRequest[T any](ctx context.Context, c *Cluster, request func() (T, error)) (result T, err error) {
+	err = c.retryWithProgress(ctx, new(int64), func() error {
+		result, err = request()
+		return err
+	})
+	return result, err
+}
+
+func (c *Cluster) listGroups(ctx context.Context) ([]api.Group, error) {
+	list, err := retryRequest(ctx, c, func() (*api.Groups, error) { return c.Client.ListGroups(ctx, "") })
+	if err != nil {
+		return nil, err
+	}
+	return list.Groups, nil
+}
+
+// runWorkers processes items until the first error.
+func runWorkers[T any](parent context.Context, items []T, process func(context.Context, T) error) error {
+	workers, ctx := errgroup.WithContext(parent)
+	workers.SetLimit(workerCount)
+	for _, item := range items {
+		workers.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			return process(ctx, item)
+		})
+	}
+	return workers.Wait()
+}

@@ -1,0 +1,176 @@
+package backup
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"pacelog/internal/api"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/storage/vfs"
+)
+
+// CreateOptions adjusts Create.
+type CreateOptions struct {
+	// SkipChecksums checks only the sizes of the files that are kept from the previous backup.
+	SkipChecksums bool
+}
+
+// creation is one run of Create.
+type creation struct {
+	CreateOptions
+	cluster        *Cluster
+	directory      directory
+	progress       Progress
+	previous, next *manifest
+	copiedBytes    atomic.Int64
+}
+
+// Create updates the backup at path to the cluster's current state. The previous one stays valid until then.
+func Create(ctx context.Context, cluster *Cluster, path string, options CreateOptions, progress Progress) (*Summary, error) {
+	c := &creation{CreateOptions: options, cluster: cluster, directory: directory(path), progress: progress}
+	c.next = &manifest{Format: formatVersion, ID: rand.Text(), StartTime: time.Now().UTC(), Groups: map[ids.Group]*groupCopy{}}
+	catalog, err := c.getCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := makeDirectory(path); err != nil {
+		return nil, err
+	}
+	lock, err := vfs.LockDirectory(path, true)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	switch c.previous, err = c.directory.readManifest(); {
+	case errors.Is(err, fs.ErrNotExist):
+		c.previous = &manifest{}
+	case errors.Is(err, ErrDamaged):
+		return nil, fmt.Errorf("%w; use another directory, or delete that file to copy everything again", err)
+	case err != nil:
+		return nil, err
+	case c.previous.Cluster != catalog.Cluster:
+		return nil, fmt.Errorf("%s holds a backup of cluster %016x, and this is cluster %016x; use another directory",
+			path, uint64(c.previous.Cluster), uint64(catalog.Cluster))
+	}
+	err = errors.Join(makeDirectory(filepath.Join(path, groupsName)), makeDirectory(c.directory.getGroupPath(ids.MetadataGroup)))
+	if err != nil {
+		return nil, err
+	}
+	if catalog, err = c.copyCluster(ctx, catalog); err != nil {
+		return nil, err
+	}
+	if err := c.commitManifest(catalog); err != nil {
+		return nil, err
+	}
+	return c.next.summarize(c.copiedBytes.Load()), nil
+}
+
+func (c *creation) getCatalog(ctx context.Context) (*api.BackupCatalog, error) {
+	catalog, err := retryRequest(ctx, c.cluster, func() (*api.BackupCatalog, error) { return c.cluster.Client.GetBackupCatalog(ctx) })
+	if err != nil {
+		return nil, err
+	}
+	if c.next.Cluster != 0 && c.next.Cluster != catalog.Cluster {
+		return nil, fmt.Errorf("the servers belong to two clusters, %016x and %016x", uint64(c.next.Cluster), uint64(catalog.Cluster))
+	}
+	c.next.Cluster, c.next.ClusterVersion = catalog.Cluster, catalog.ClusterVersion
+	return catalog, nil
+}
+
+// copyCluster copies the groups, and returns a catalog that has exactly those.
+func (c *creation) copyCluster(ctx context.Context, catalog *api.BackupCatalog) (_ *api.BackupCatalog, err error) {
+	isIncluded := map[[16]byte]bool{}
+	// Committed offsets come first, so that none refers to a topic or a record that is newer than the backup.
+	for _, isOffsetsPhase := range []bool{true, false} {
+		for _, topic := range catalog.Topics {
+			if (topic.Name == controller.OffsetsTopic) == isOffsetsPhase {
+				isIncluded[topic.ID] = true
+			}
+		}
+		if _, err := c.copyNewGroups(ctx, catalog, isIncluded); err != nil {
+			return nil, err
+		}
+		if catalog, err = c.getCatalog(ctx); err != nil {
+			return nil, err
+		}
+	}
+	// A snapshot may know of groups that its topic has gained meanwhile, and would refuse keys without them.
+	for {
+		if copiedCount, err := c.copyNewGroups(ctx, catalog, isIncluded); err != nil || copiedCount == 0 {
+			catalog.Topics = slices.DeleteFunc(catalog.Topics, func(topic controller.Topic) bool { return !isIncluded[topic.ID] })
+			return catalog, err
+		}
+		if catalog, err = c.getCatalog(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// copyNewGroups makes the next manifest's groups those of the included topics, apart from any that are being deleted.
+func (c *creation) copyNewGroups(ctx context.Context, catalog *api.BackupCatalog, isIncluded map[[16]byte]bool) (int, error) {
+	var copiers []*groupCopier
+	isLive := map[ids.Group]bool{}
+	for _, topic := range catalog.Topics {
+		for partition, id := range topic.Groups {
+			if isLive[id] = true; isIncluded[topic.ID] && c.next.Groups[id] == nil {
+				group := controller.Group{ID: id, Topic: topic.Name, Partition: int32(partition)}
+				copiers = append(copiers, &groupCopier{creation: c, id: id, name: group.GetName()})
+			}
+		}
+	}
+	maps.DeleteFunc(c.next.Groups, func(id ids.Group, _ *groupCopy) bool { return !isLive[id] })
+	if len(copiers) == 0 {
+		return 0, nil
+	}
+	if err := c.startCopyPhase(ctx, copiers); err != nil {
+		return 0, err
+	}
+	err := runWorkers(ctx, copiers, func(ctx context.Context, copier *groupCopier) error { return copier.copyGroup(ctx) })
+	for _, copier := range copiers {
+		if !copier.isDeleted {
+			c.next.Groups[copier.id] = &copier.copy
+		}
+	}
+	return len(copiers), err
+}
+
+func (c *creation) startCopyPhase(ctx context.Context, copiers []*groupCopier) error {
+	groups, err := c.cluster.listGroups(ctx)
+	storedBytes, totalBytes := map[ids.Group]int64{}, int64(0)
+	for _, group := range groups {
+		storedBytes[group.ID] = group.StoredBytes
+	}
+	for _, copier := range copiers {
+		copier.unreportedBytes = storedBytes[copier.id]
+		totalBytes += copier.unreportedBytes
+	}
+	c.progress.StartPhase("copying", totalBytes)
+	return err
+}
+
+func (c *creation) commitManifest(catalog *api.BackupCatalog) error {
+	encoded, err := json.Marshal(catalog.Export)
+	if err != nil {
+		return err
+	}
+	if c.next.Catalog, err = c.directory.addSmallFile(ids.MetadataGroup, encoded); err != nil {
+		return err
+	}
+	if err := writeChecksummedJSON(c.directory.getManifestPath(), c.next); err != nil {
+		return err
+	}
+	if err := c.directory.deleteUnlistedFiles(c.next); err != nil {
+		return fmt.Errorf("the backup is complete, but obsolete files remain: %w", err)
+	}
+	return nil
+}

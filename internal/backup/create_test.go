@@ -1,0 +1,260 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/api"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
+	"pacelog/internal/storage/segment"
+)
+
+const blockLength = 10
+
+type discardedProgress struct{}
+
+func (discardedProgress) StartPhase(string, int64) {}
+func (discardedProgress) AddBytes(int64)           {}
+
+// fakeNode leads all groups, which share one log, and returns one empty block per read.
+type fakeNode struct {
+	t       *testing.T
+	path    string
+	cluster *Cluster
+
+	mutex                       sync.Mutex
+	catalog                     api.BackupCatalog
+	offsets                     segment.Range
+	compactionPoint, purgePoint int64
+	isForked                    bool
+	beforeRead                  func(offset int64) error
+	reads                       []string // "GROUP@OFFSET"
+}
+
+func newTopic(name string, groups ...ids.Group) controller.Topic {
+	return controller.Topic{Name: name, ID: [16]byte{byte(groups[0])}, Groups: groups}
+}
+
+func startFakeNode(t *testing.T) *fakeNode {
+	f := &fakeNode{t: t, path: filepath.Join(t.TempDir(), "backup"), offsets: segment.Range{End: 30}}
+	f.catalog = api.BackupCatalog{Cluster: 1, Export: controller.Export{Topics: []controller.Topic{newTopic("t", 2)}}}
+	mux := http.NewServeMux()
+	for path, serve := range map[string]func(*http.Request) any{
+		"/nodes":                     func(*http.Request) any { return api.Nodes{Nodes: []api.Node{{}}} },
+		"/groups":                    func(*http.Request) any { return api.Groups{} },
+		"/groups/{id}":               f.describeGroup,
+		"/backup/catalog":            func(*http.Request) any { return f.catalog },
+		"/backup/groups/{id}/blocks": f.readBlocks,
+		"/backup/groups/{id}/snapshot": func(*http.Request) any {
+			return node.Snapshot{Offsets: f.offsets, State: fmt.Append(nil, f.offsets), ContinuesEarlier: !f.isForked}
+		},
+	} {
+		mux.HandleFunc(api.PathPrefix+path, func(w http.ResponseWriter, request *http.Request) {
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			response := serve(request)
+			if _, isError := response.(error); isError {
+				w.WriteHeader(http.StatusConflict)
+			}
+			if content, isBinary := response.(*api.Binary); isBinary {
+				_, _ = w.Write(*content)
+			} else {
+				_ = json.NewEncoder(w).Encode(response)
+			}
+		})
+	}
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	client := api.NewClient(server.URL, server.Client())
+	f.cluster = &Cluster{Client: client, Timeout: time.Minute, Connect: func(string) (*api.Client, error) { return client, nil }}
+	f.cluster.IsTransient = func(err error) bool {
+		refusal, isRefusal := errors.AsType[*api.Error](err)
+		return isRefusal && refusal.Code == api.CodeUnavailable
+	}
+	return f
+}
+
+func (f *fakeNode) describeGroup(*http.Request) any {
+	if len(f.catalog.Topics) == 0 {
+		return &api.Error{Code: string(controller.CodeNotFound), Message: "deleted"}
+	}
+	return api.GroupDetail{}
+}
+
+func (f *fakeNode) readBlocks(request *http.Request) any {
+	var body api.BlocksRequest
+	if err := json.NewDecoder(request.Body).Decode(&body); err != nil {
+		return err
+	}
+	start := body.Offsets.Start
+	if f.beforeRead != nil {
+		if err := f.beforeRead(start); err != nil {
+			return err
+		}
+	}
+	f.reads = append(f.reads, fmt.Sprintf("%s@%d", request.PathValue("id"), start))
+	// An empty block's compaction point is its end.
+	block := segment.EncodeEmptyBlock(segment.Range{Start: start, End: max(start+blockLength, f.compactionPoint)}, 1)
+	return api.EncodeSnapshotBlocks(&node.SnapshotBlocks{Blocks: []segment.Block{block}, CleanPoint: f.purgePoint, PurgePoint: f.purgePoint})
+}
+
+// runAtOffset runs change before the next read of offset, which fails with its error.
+func (f *fakeNode) runAtOffset(offset int64, change func() error) {
+	f.beforeRead = func(start int64) error {
+		if start != offset {
+			return nil
+		}
+		f.beforeRead = nil
+		return change()
+	}
+}
+
+func (f *fakeNode) createBackup() error {
+	f.reads = nil
+	_, err := Create(f.t.Context(), f.cluster, f.path, CreateOptions{}, discardedProgress{})
+	return err
+}
+
+func verifyBackup(ctx context.Context, path string) (*manifest, error) {
+	opened, err := Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer opened.Close()
+	_, err = opened.Verify(ctx, discardedProgress{})
+	return opened.manifest, err
+}
+
+func (f *fakeNode) requireBackup(expectedReads ...string) *manifest {
+	f.t.Helper()
+	require.NoError(f.t, f.createBackup())
+	require.Equal(f.t, expectedReads, f.reads)
+	m, err := verifyBackup(f.t.Context(), f.path)
+	require.NoError(f.t, err)
+	return m
+}
+
+func (f *fakeNode) listFiles() []string {
+	paths, err := filepath.Glob(filepath.Join(f.path, groupsName, "*", "*"))
+	require.NoError(f.t, err)
+	return append(paths, filepath.Join(f.path, manifestName))
+}
+
+func TestIncrementalBackup(t *testing.T) {
+	everything := []string{"2@0", "2@10", "2@20", "2@30"}
+	for name, test := range map[string]struct {
+		change        func(*fakeNode)
+		expectedReads []string
+		fileCount     int
+	}{
+		"appends":                     {func(*fakeNode) {}, []string{"2@30"}, 5},
+		"purge of copied offsets":     {func(f *fakeNode) { f.purgePoint = 30 }, []string{"2@30"}, 5},
+		"purge of uncopied offsets":   {func(f *fakeNode) { f.purgePoint = 31 }, append([]string{"2@30"}, everything...), 4},
+		"recovery that reuses offset": {func(f *fakeNode) { f.isForked = true }, everything, 4},
+		"retention":                   {func(f *fakeNode) { f.offsets = segment.Range{Start: 50, End: 60} }, []string{"2@50"}, 4},
+		"topic deletion":              {func(f *fakeNode) { f.catalog.Topics = nil }, nil, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFakeNode(t)
+			f.requireBackup(everything[:3]...)
+			f.offsets.End = 40
+			test.change(f)
+			f.requireBackup(test.expectedReads...)
+			require.Len(t, f.listFiles(), test.fileCount)
+		})
+	}
+}
+
+func TestPurgeDuringTheCopyRestartsTheGroup(t *testing.T) {
+	f := startFakeNode(t)
+	f.runAtOffset(10, func() error { f.purgePoint = 25; return nil })
+	f.requireBackup("2@0", "2@10", "2@0", "2@10", "2@20")
+}
+
+func TestPrefixReachesItsCompactionPoint(t *testing.T) {
+	f := startFakeNode(t)
+	f.runAtOffset(20, func() error { f.compactionPoint, f.offsets.End = 40, 50; return nil })
+	require.Equal(t, int64(50), f.requireBackup("2@0", "2@10", "2@20", "2@40").Groups[2].Offsets.End)
+}
+
+func TestOffsetsComeFirstAndAddedGroupsLast(t *testing.T) {
+	f := startFakeNode(t)
+	f.offsets.End = blockLength
+	f.catalog.Topics = append(f.catalog.Topics, newTopic(controller.OffsetsTopic, 3))
+	f.beforeRead = func(int64) error {
+		if len(f.reads) == 1 {
+			f.catalog.Topics = []controller.Topic{newTopic("t", 2, 4), newTopic(controller.OffsetsTopic, 3), newTopic("later", 5)}
+		}
+		return nil
+	}
+	require.Len(t, f.requireBackup("3@0", "2@0", "4@0").Groups, 3)
+}
+
+func TestTopicDeletedDuringTheCopyIsLeftOut(t *testing.T) {
+	f := startFakeNode(t)
+	f.runAtOffset(10, func() error { f.catalog.Topics = nil; return newTransientError("no replica") })
+	require.Empty(t, f.requireBackup("2@0").Groups)
+}
+
+func TestInterruptedCreateKeepsThePreviousBackupAndContinues(t *testing.T) {
+	f := startFakeNode(t)
+	previous := f.requireBackup("2@0", "2@10", "2@20")
+	f.offsets = segment.Range{Start: 100, End: 130}
+	f.runAtOffset(120, func() error { return &api.Error{Message: "injected"} })
+	require.ErrorContains(t, f.createBackup(), "copy group t:0: injected")
+	current, err := verifyBackup(t.Context(), f.path)
+	require.NoError(t, err)
+	require.Equal(t, previous, current)
+	f.requireBackup("2@120")
+}
+
+func TestDamageIsNamedAndRepaired(t *testing.T) {
+	f := startFakeNode(t)
+	require.NoError(t, f.createBackup())
+	for _, path := range f.listFiles() {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		flipped := slices.Clone(content)
+		flipped[len(flipped)/2] ^= 1
+		for _, damaged := range [][]byte{flipped, content[:len(content)-1], nil} {
+			require.NoError(t, os.Remove(path))
+			if damaged != nil {
+				require.NoError(t, os.WriteFile(path, damaged, 0o600))
+			}
+			_, err = verifyBackup(t.Context(), f.path)
+			require.ErrorContains(t, err, path)
+			if filepath.Base(path) == manifestName && damaged != nil {
+				require.ErrorIs(t, f.createBackup(), ErrDamaged)
+				require.NoError(t, os.Remove(path))
+			}
+			require.NoError(t, f.createBackup())
+			_, err = verifyBackup(t.Context(), f.path)
+			require.NoError(t, err)
+		}
+	}
+}
+
+func TestCreateRefusesAnotherClusterAndAnOpenBackup(t *testing.T) {
+	f := startFakeNode(t)
+	require.NoError(t, f.createBackup())
+	opened, err := Open(f.path)
+	require.NoError(t, err)
+	require.ErrorContains(t, f.createBackup(), "is locked")
+	require.NoError(t, opened.Close())
+	f.catalog.Cluster = 2
+	require.ErrorContains(t, f.createBackup(), "holds a backup of cluster 0000000000000001")
+}

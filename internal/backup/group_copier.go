@@ -1,0 +1,220 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"pacelog/internal/api"
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
+	"pacelog/internal/storage/segment"
+)
+
+const (
+	// chunkBytes is the size from which a file of blocks ends. An interruption repeats at most that much per worker.
+	chunkBytes = 32 << 20
+	// A group is copied again once its chunks exceed twice its stored size plus minObsoleteBytes.
+	// That follows compaction at an amortized cost.
+	minObsoleteBytes = 1 << 20
+	// maxRestartCount bounds how often compaction may invalidate the copy of one group.
+	maxRestartCount = 20
+)
+
+// errOvertaken means that compaction has removed records which the snapshot or the earlier chunks depend on.
+var errOvertaken = errors.New("compaction overtakes the copy; raise the topic's compaction.retain.bytes or delete.retention.ms")
+
+// groupCopier brings the copy of one group up to a current snapshot. The cluster retains nothing for it: after any
+// conflict it takes a new snapshot, and keeps the chunks that still fit.
+type groupCopier struct {
+	*creation
+	id   ids.Group
+	name string
+	copy groupCopy
+
+	isDeleted       bool
+	receivedBytes   int64
+	unreportedBytes int64 // of the group's share of the progress
+}
+
+func (g *groupCopier) copyGroup(ctx context.Context) error {
+	defer g.reportProgress(math.MaxInt64)
+	if err := g.loadEarlierCopy(ctx); err != nil {
+		return err
+	}
+	err := errOvertaken
+	for restartCount := 0; errors.Is(err, errOvertaken) && restartCount <= maxRestartCount; restartCount++ {
+		err = g.cluster.retryWithProgress(ctx, &g.receivedBytes, func() error { return g.copySnapshot(ctx) })
+	}
+	if g.isDeleted = isNotFound(err); err != nil && !g.isDeleted {
+		return fmt.Errorf("copy group %s: %w", g.name, err)
+	}
+	return nil
+}
+
+func (g *groupCopier) reportProgress(byteCount int64) {
+	byteCount = min(byteCount, g.unreportedBytes)
+	g.unreportedBytes -= byteCount
+	g.progress.AddBytes(byteCount)
+}
+
+// loadEarlierCopy starts from the intact files of an interrupted run, or else of the previous backup.
+func (g *groupCopier) loadEarlierCopy(ctx context.Context) error {
+	var earlier groupCopy
+	if readChecksummedJSON(g.directory.getFilePath(g.id, progressName), &earlier) != nil || earlier.Cluster != g.next.Cluster {
+		if earlier = (groupCopy{}); g.previous.Groups[g.id] != nil {
+			earlier = *g.previous.Groups[g.id]
+		}
+	}
+	g.copy = groupCopy{Name: g.name, Cluster: g.next.Cluster, History: earlier.History}
+	for _, producers := range earlier.Producers {
+		if g.isIntact(producers.file) {
+			g.copy.Producers = append(g.copy.Producers, producers)
+		}
+	}
+	for _, kept := range earlier.Chunks {
+		if ctx.Err() != nil || !g.isIntact(kept.file) {
+			break
+		}
+		g.copy.Chunks = append(g.copy.Chunks, kept)
+		g.reportProgress(kept.SizeBytes)
+	}
+	return errors.Join(ctx.Err(), makeDirectory(g.directory.getGroupPath(g.id)))
+}
+
+func (g *groupCopier) isIntact(kept file) bool {
+	if g.SkipChecksums {
+		return g.directory.checkSize(g.id, kept) == nil
+	}
+	return g.directory.copyVerified(io.Discard, g.id, kept) == nil
+}
+
+func (g *groupCopier) connectLeader(ctx context.Context) (*api.Client, error) {
+	group, err := g.cluster.Client.DescribeGroup(ctx, fmt.Sprint(g.id))
+	if err != nil {
+		return nil, err
+	}
+	if group.Leader == ids.NoNode {
+		return nil, newTransientError("the group has no leader")
+	}
+	return g.cluster.getNodeClient(ctx, group.Leader)
+}
+
+func (g *groupCopier) copySnapshot(ctx context.Context) error {
+	leader, err := g.connectLeader(ctx)
+	if err != nil {
+		return err
+	}
+	snapshot, err := leader.TakeSnapshot(ctx, g.id, api.SnapshotRequest{Earlier: g.copy.History})
+	if isNotFound(err) {
+		return errors.New("its leader runs a release without backups; upgrade it")
+	}
+	if err != nil {
+		return err
+	}
+	g.copy.adoptSnapshot(snapshot)
+	// The producer files come first: a merge replaces them with a file that may be newer than the snapshot.
+	if err := g.copyProducers(ctx, leader, snapshot); err != nil {
+		return err
+	}
+	for g.copy.getChunksEnd() < snapshot.Offsets.End {
+		if err := g.copyChunk(ctx, leader, snapshot.Term); err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(g.copy.Chunks, func(c chunk) bool { return c.CompactionPoint > snapshot.Offsets.End }) {
+		return errOvertaken
+	}
+	g.copiedBytes.Add(int64(len(snapshot.State)))
+	g.copy.State, err = g.directory.addSmallFile(g.id, snapshot.State)
+	return err
+}
+
+// adoptSnapshot drops the chunks that are not part of snapshot's log, or not worth keeping.
+func (g *groupCopy) adoptSnapshot(snapshot *node.Snapshot) {
+	g.Offsets, g.History = snapshot.Offsets, snapshot.History
+	g.Chunks = slices.DeleteFunc(g.Chunks, func(c chunk) bool { return c.End <= g.Offsets.Start })
+	isMostlyObsolete := g.sumChunkBytes() > 2*snapshot.StoredBytes+minObsoleteBytes
+	if !snapshot.ContinuesEarlier || isMostlyObsolete {
+		g.Chunks = nil
+	}
+}
+
+func (g *groupCopy) getChunksEnd() int64 {
+	if len(g.Chunks) == 0 {
+		return g.Offsets.Start
+	}
+	return g.Chunks[len(g.Chunks)-1].End
+}
+
+func (g *groupCopier) copyProducers(ctx context.Context, leader *api.Client, snapshot *node.Snapshot) error {
+	isListed := map[string]bool{}
+	for _, listed := range snapshot.ProducerFiles {
+		isListed[listed.Name] = true
+		if slices.ContainsFunc(g.copy.Producers, func(held producerFile) bool { return held.Name == listed.Name }) {
+			continue
+		}
+		added, err := g.directory.addFile(g.id, func(position int64) ([]byte, error) {
+			if position >= listed.SizeBytes {
+				return nil, nil
+			}
+			part, err := leader.ReadProducerFile(ctx, g.id, listed.Name, position)
+			if err != nil {
+				return nil, err
+			}
+			return *part, nil
+		})
+		if err != nil {
+			return err
+		}
+		g.copiedBytes.Add(added.SizeBytes)
+		g.copy.Producers = append(g.copy.Producers, producerFile{added, listed.Name})
+	}
+	g.copy.Producers = slices.DeleteFunc(g.copy.Producers, func(held producerFile) bool { return !isListed[held.Name] })
+	return nil
+}
+
+// copyChunk adds the next chunk. It keeps the blocks that have arrived before an error.
+func (g *groupCopier) copyChunk(ctx context.Context, leader *api.Client, term int64) error {
+	start := g.copy.getChunksEnd()
+	next := chunk{Range: segment.Range{Start: start, End: start}, CleanPoint: math.MaxInt64}
+	var readErr error
+	var buffer []byte
+	var purgePoint int64
+	// A chunk may hold a record whose tombstone has been purged from the range that is still to be copied.
+	mayLackTombstone := func(c chunk) bool { return purgePoint > next.End && purgePoint > c.CleanPoint }
+	added, err := g.directory.addFile(g.id, func(position int64) ([]byte, error) {
+		if position >= chunkBytes || next.End >= g.copy.Offsets.End {
+			return nil, nil
+		}
+		request := api.BlocksRequest{Term: term, Offsets: segment.Range{Start: next.End, End: g.copy.Offsets.End}}
+		var result *node.SnapshotBlocks
+		if result, readErr = leader.ReadSnapshotBlocks(ctx, g.id, request); readErr != nil {
+			return nil, nil //nolint:nilerr // readErr is returned once the file is saved
+		}
+		if purgePoint = result.PurgePoint; mayLackTombstone(next) || slices.ContainsFunc(g.copy.Chunks, mayLackTombstone) {
+			g.copy.Chunks = nil
+			return nil, errOvertaken
+		}
+		next.CleanPoint = min(next.CleanPoint, result.CleanPoint)
+		for _, block := range result.Blocks {
+			next.End, next.CompactionPoint = block.End, max(next.CompactionPoint, block.CompactionPoint)
+		}
+		buffer = segment.AppendEncoded(buffer[:0], result.Blocks)
+		g.receivedBytes += int64(len(buffer))
+		g.copiedBytes.Add(int64(len(buffer)))
+		g.reportProgress(int64(len(buffer)))
+		return buffer, nil
+	})
+	if next.file = added; err == nil && added.SizeBytes > 0 {
+		g.copy.Chunks = append(g.copy.Chunks, next)
+		err = writeChecksummedJSON(g.directory.getFilePath(g.id, progressName), &g.copy)
+	}
+	if err != nil {
+		return err
+	}
+	return readErr
+}

@@ -1,0 +1,124 @@
+// Package backup copies a running cluster to a directory, and restores that into a new cluster. It runs in the
+// command line tool, over the admin API. docs/backup.md describes the directory.
+package backup
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/replica"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/version"
+)
+
+const formatVersion = 1
+
+// manifest lists the files of one complete backup. Replacing it commits the next.
+type manifest struct {
+	Format         int                      `json:"format"`
+	ID             string                   `json:"id"`
+	Cluster        ids.Cluster              `json:"cluster,string"`
+	ClusterVersion version.Cluster          `json:"cluster_version"`
+	StartTime      time.Time                `json:"start_time"`
+	Catalog        file                     `json:"catalog"` // a controller.Export, in the metadata group's directory
+	Groups         map[ids.Group]*groupCopy `json:"groups"`
+}
+
+// file is immutable, and named by its checksum.
+type file struct {
+	SHA256    string `json:"sha256"`
+	SizeBytes int64  `json:"size_bytes"`
+}
+
+// groupCopy is a snapshot of one group. While it is being copied, Chunks covers only the start of Offsets.
+type groupCopy struct {
+	Name      string          `json:"name"`
+	Cluster   ids.Cluster     `json:"cluster,string"`
+	Offsets   segment.Range   `json:"offsets"`
+	History   replica.History `json:"history"`
+	State     file            `json:"state"`
+	Producers []producerFile  `json:"producers"`
+	Chunks    []chunk         `json:"chunks"` // contiguous
+}
+
+type producerFile struct {
+	file
+	Name string `json:"name"`
+}
+
+// chunk is a file of concatenated blocks.
+type chunk struct {
+	file
+	segment.Range
+	// No record of the chunk is replaced by one below CleanPoint. Records below CompactionPoint may have replaced some.
+	CleanPoint      int64 `json:"clean_point"`
+	CompactionPoint int64 `json:"compaction_point"`
+}
+
+func (g *groupCopy) listFiles() []file {
+	files := []file{g.State}
+	for _, producers := range g.Producers {
+		files = append(files, producers.file)
+	}
+	for _, chunk := range g.Chunks {
+		files = append(files, chunk.file)
+	}
+	return files
+}
+
+func (g *groupCopy) sumChunkBytes() (byteCount int64) {
+	for _, chunk := range g.Chunks {
+		byteCount += chunk.SizeBytes
+	}
+	return byteCount
+}
+
+// Summary describes a backup.
+type Summary struct {
+	ID      string      `json:"id"`
+	Cluster ids.Cluster `json:"cluster,string"`
+	// StartTime precedes every acknowledgement whose append the backup lacks.
+	StartTime  time.Time `json:"start_time"`
+	GroupCount int       `json:"group_count"`
+	SizeBytes  int64     `json:"size_bytes"`
+	// CopiedBytes is what the command has transferred.
+	CopiedBytes int64 `json:"copied_bytes"`
+}
+
+func (m *manifest) summarize(copiedBytes int64) *Summary {
+	summary := &Summary{ID: m.ID, Cluster: m.Cluster, StartTime: m.StartTime, GroupCount: len(m.Groups), CopiedBytes: copiedBytes}
+	for _, group := range m.Groups {
+		for _, listed := range group.listFiles() {
+			summary.SizeBytes += listed.SizeBytes
+		}
+	}
+	return summary
+}
+
+// writeChecksummedJSON replaces path with a line of JSON and a line with its SHA-256.
+func writeChecksummedJSON(path string, value any) error {
+	content, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return replaceFile(path, fmt.Appendf(content, "\n%s\n", computeChecksum(content)))
+}
+
+func readChecksummedJSON(path string, value any) error {
+	stored, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	content, checksum, _ := bytes.Cut(stored, []byte("\n"))
+	if string(checksum) != computeChecksum(content)+"\n" {
+		return fmt.Errorf("%w: %s fails its checksum", ErrDamaged, path)
+	}
+	if err := json.Unmarshal(content, value); err != nil {
+		return fmt.Errorf("decode %s, which a newer release may have written: %w", path, err)
+	}
+	return nil
+}

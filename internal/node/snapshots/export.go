@@ -1,0 +1,104 @@
+package snapshots
+
+import (
+	"errors"
+	"fmt"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/nodeerr"
+	"pacelog/internal/replica"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/producerstore"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+)
+
+// Snapshot is a group at its commit index. The records in Offsets and the ProducerFiles complete it.
+type Snapshot struct {
+	Term          int64                   `json:"term"`
+	Offsets       segment.Range           `json:"offsets"`
+	State         []byte                  `json:"state"`
+	ProducerFiles []producerstore.RunFile `json:"producer_files"`
+	StoredBytes   int64                   `json:"stored_bytes"`
+	History       replica.History         `json:"history"`
+	// ContinuesEarlier means that the log of the earlier snapshot is a prefix of this one.
+	ContinuesEarlier bool `json:"continues_earlier"`
+}
+
+// SnapshotBlocks is a part of a snapshot's records.
+type SnapshotBlocks struct {
+	Blocks []segment.Block
+	// No record of Blocks is replaced by one below CleanPoint. Tombstones below PurgePoint may be missing.
+	CleanPoint, PurgePoint int64
+}
+
+// TakeSnapshot, on the leader, returns a snapshot with every acknowledged append. The node keeps nothing of it.
+func (s *Service) TakeSnapshot(id ids.Group, earlier replica.History, done func(*Snapshot, error)) {
+	s.Loop.Post(func() {
+		s.Access.ConfirmLeader(id, func(g *group.Group, err error) {
+			if err == nil && (!s.Stores.HasOpenStore(g) || g.GetProducerStore().HasGaps()) {
+				err = fmt.Errorf("the leader is still loading its files: %w", nodeerr.ErrUnavailable)
+			}
+			if err != nil {
+				done(nil, err)
+				return
+			}
+			done(&Snapshot{
+				Term: int64(g.GetTerm()), Offsets: segment.Range{Start: g.GetState().LogStart, End: g.GetState().NextOffset},
+				State: g.EncodeSnapshot(), ProducerFiles: g.GetProducerStore().ListRunFiles(),
+				StoredBytes: g.GetCoverage().StoredBytes + int64(g.GetUnflushedBytes()),
+				History:     g.GetRecentHistory(), ContinuesEarlier: g.ContinuesHistory(&earlier),
+			}, nil)
+		})
+	})
+}
+
+// ReadSnapshotBlocks returns the first blocks of offsets, paced like a consumer's replay. It fails once the replica
+// has left the snapshot's term, or retention has passed offsets.Start.
+func (s *Service) ReadSnapshotBlocks(id ids.Group, term int64, offsets segment.Range, done func(*SnapshotBlocks, error)) {
+	s.Loop.Post(func() {
+		g := s.Groups.FindGroup(id)
+		if g == nil || !s.Stores.HasOpenStore(g) || int64(g.GetTerm()) != term {
+			done(nil, nodeerr.ErrNotLeader)
+			return
+		}
+		if state := g.GetState(); offsets.Start < state.LogStart || offsets.End > state.NextOffset {
+			done(nil, fmt.Errorf("the log now has offsets %d to %d: %w", state.LogStart, state.NextOffset-1, nodeerr.ErrUnavailable))
+			return
+		}
+		maxBytes, result := s.CatchUp.TakeReplayBytes(), &SnapshotBlocks{}
+		var batches []segment.Batch
+		if g.GetStoredEnd(offsets.Start) > offsets.Start {
+			result.CleanPoint = g.GetCoverage().CompactedThrough
+		} else if batches = g.GetBatchesInMemory(offsets, maxBytes); len(batches) == 0 {
+			s.Backfill.RequireBackfill(g)
+			done(nil, fmt.Errorf("the leader lacks offset %d: %w", offsets.Start, nodeerr.ErrUnavailable))
+			return
+		}
+		s.Stores.RunStoreJob(g, iosched.ColdRead, maxBytes, func(store *segment.Store) (usage vfs.Usage, err error) {
+			if result.Blocks = s.Limits.Segments.EncodeBlocks(batches, true); len(result.Blocks) == 0 {
+				result.Blocks, usage, err = store.ReadBlocks(offsets, maxBytes)
+			}
+			return usage, err
+		}, func(err error) {
+			if err != nil || g.IsClosed {
+				done(nil, errors.Join(nodeerr.ErrUnavailable, err))
+				return
+			}
+			result.PurgePoint = max(g.GetState().PurgePoint, g.GetCoverage().PurgedThrough)
+			done(result, nil)
+		})
+	})
+}
+
+// ReadProducerFile returns the next part of one of a snapshot's ProducerFiles.
+func (s *Service) ReadProducerFile(id ids.Group, name string, position int64, done func([]byte, error)) {
+	s.Loop.Post(func() {
+		if g := s.Groups.FindGroup(id); g == nil {
+			done(nil, nodeerr.ErrNotLeader)
+		} else {
+			g.GetProducerStore().ReadRunFile(name, position, done)
+		}
+	})
+}

@@ -1,0 +1,53 @@
+// Package snapshots serves a group's committed state and records to a backup, and creates replicas from them.
+package snapshots
+
+import (
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/process"
+	"pacelog/internal/raft"
+	"pacelog/internal/replica"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+)
+
+// Service keeps no state between calls, so a caller can stop at any time.
+type Service struct {
+	*process.Context
+	Dependencies
+}
+
+// Init must precede any other call.
+func (s *Service) Init(context *process.Context, dependencies Dependencies) {
+	s.Context, s.Dependencies = context, dependencies
+}
+
+// Dependencies is everything outside this package that it may call.
+type Dependencies struct {
+	WAL interface {
+		AfterSync(callback func())
+		CanSaveEntries() bool
+	}
+	Groups interface {
+		FindGroup(id ids.Group) *group.Group
+		NewGroup(id ids.Group, storeID uint64, build func(replica.Host) (*replica.Replica, error)) (*group.Group, error)
+	}
+	Stores interface {
+		HasOpenStore(g *group.Group) bool
+		RunStoreJob(g *group.Group, class iosched.Class, estimatedBytes int,
+			run func(*segment.Store) (vfs.Usage, error), done func(error))
+	}
+	Replicas interface {
+		AddGroup(g *group.Group)
+		PlanInitialMembership(id ids.Group, initialVoters []controller.Founder) (*raft.Membership, raft.Member)
+	}
+	Access interface {
+		ConfirmLeader(id ids.Group, done func(*group.Group, error))
+	}
+	Metadata interface{ GetCatalog() *controller.Catalog }
+	Disk     interface{ IsFull() bool }
+	CatchUp  interface{ TakeReplayBytes() int }
+	Backfill interface{ RequireBackfill(g *group.Group) }
+}

@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"pacelog/internal/raft"
+	"pacelog/internal/wire"
+)
+
+// EncodeSnapshot returns the committed state apart from the records and the producer store's files.
+func (r *Replica) EncodeSnapshot() []byte {
+	var w wire.Writer
+	r.consensus.EncodeSnapshot(&w)
+	r.evicted.EncodeUnwritten(&w)
+	return w.Buffer
+}
+
+// DecodeSnapshot returns a founder of the group that continues snapshot in another cluster, where its topic has
+// groupCount groups. All records are a gap. The result depends only on the arguments, so all founders are equal.
+func DecodeSnapshot(host Host, self raft.Member, founding raft.Membership, groupCount int, snapshot []byte) (*Replica, error) {
+	r, reader := newReplica(host), &wire.Reader{Buffer: snapshot}
+	var err error
+	if r.consensus, err = raft.DecodeSnapshot(host, r, self, founding, reader); err != nil {
+		return nil, err
+	}
+	r.evicted.DecodeUnwritten(reader)
+	s := &r.state
+	// Versions of the old catalog, and IDs of the old nodes, mean nothing here.
+	s.Settings, s.LeaderChanges, s.GroupCount.Generation = Settings{}, nil, 0
+	if s.GroupCount.Number > int64(groupCount) { // a recovery of the old catalog has lost that count
+		s.GroupCount.Number = 0
+	}
+	// A backup can be less compacted than its source. No replica may purge until all have compacted again.
+	s.PurgePoint = 0
+	r.holdings.isStale = true
+	return r, reader.Err
+}
+
+// ContinuesHistory reports whether the committed log that earlier describes is a prefix of this one.
+func (r *Replica) ContinuesHistory(earlier *History) bool {
+	own := r.getHistory(r.consensus.GetTermStarts())
+	return earlier.EndOffset <= own.EndOffset && own.FindSharedEnd(earlier, earlier.EndOffset) == earlier.EndOffset
+}
