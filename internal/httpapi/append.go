@@ -78,7 +78,7 @@ func (s *Server) appendBody(w http.ResponseWriter, r *http.Request, principal *a
 }
 
 func (s *Server) appendRecords(ctx context.Context, o *routedOperation) (*appendResponse, *apiError) {
-	target, routingFailure := choosePartition(o.topic, o.index, o.records, o.producer != nil)
+	target, routingFailure := s.choosePartition(o.topic, o.index, o.records, o.producer != nil)
 	// Keys that no longer share a partition may be those of a retry.
 	if duplicate, failure := s.findPreviousAttempt(ctx, o, target); duplicate != nil || failure != nil {
 		return duplicate, failure
@@ -134,9 +134,9 @@ func reserveRecords(records []batch.Record, bodyBytes int, reserved *exchange) *
 }
 
 // choosePartition returns the named partition, or else the one that all keys map to, or else a random one.
-func choosePartition(topic *controller.Topic, index int64, records []batch.Record, hasProducer bool) (partition, *apiError) {
+func (s *Server) choosePartition(topic *controller.Topic, index int64, records []batch.Record, hasProducer bool) (partition, *apiError) {
 	if index != noPartition {
-		return getIndexedPartition(topic, index)
+		return s.getIndexedPartition(topic, index)
 	}
 	mapped, failure := mapKeys(records, len(topic.Groups))
 	switch {

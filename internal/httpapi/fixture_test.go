@@ -36,6 +36,7 @@ type fakeCluster struct {
 	*authtest.Catalog
 	t                            *testing.T
 	isCatalogOld, isMetadataDown atomic.Bool
+	confirmCatalog               atomic.Pointer[func() bool] // if set, decides ConfirmTopics
 
 	mutex    sync.Mutex
 	leader   ids.Node
@@ -87,6 +88,11 @@ func (n fakeNode) GetID() ids.Node         { return n.id }
 func (n fakeNode) IsCatalogCurrent() bool  { return !n.isCatalogOld.Load() }
 func (n fakeNode) IsMetadataDown() bool    { return n.isMetadataDown.Load() }
 func (fakeNode) IsNodeAlive(ids.Node) bool { return true }
+
+func (n fakeNode) ConfirmTopics(_ []*controller.Topic, _ bool, done func(node.TopicConfirmation)) {
+	confirmCatalog := n.confirmCatalog.Load()
+	done(node.TopicConfirmation{IsCatalogConfirmed: confirmCatalog == nil || (*confirmCatalog)()})
+}
 
 func (n fakeNode) GetGroupView(ids.Group) node.GroupView {
 	n.mutex.Lock()

@@ -114,7 +114,9 @@ func (s *Server) runDispatch(ctx context.Context, d *dispatch) (groupResponse, *
 		failure := convertNodeError(response.err, d.target)
 		mayBeWritten = mayBeWritten || failure.kind == errTimeout || failure.kind == errInternal
 		if s.node.GetCatalog().Groups[d.request.group] == nil {
-			failure = newError(errUnknownTopic, "topic %q was deleted", d.target.topic.Name)
+			if failure = s.checkPartitionAbsent(d.target.topic.Name, 0); failure == nil {
+				failure = newError(errUnknownTopic, "topic %q was deleted", d.target.topic.Name)
+			}
 		} else if d.shouldRetry(response.err) && time.Until(deadline) > delay && s.sleep(ctx, delay) {
 			continue
 		}

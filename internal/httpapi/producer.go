@@ -52,7 +52,7 @@ func (s *Server) getProducer(w http.ResponseWriter, r *http.Request, principal *
 }
 
 func (s *Server) findLastAppend(ctx context.Context, o *routedOperation) (*producerResponse, *apiError) {
-	current, failure := choosePartition(o.topic, o.index, o.records, true)
+	current, failure := s.choosePartition(o.topic, o.index, o.records, true)
 	if failure != nil {
 		return nil, failure
 	}

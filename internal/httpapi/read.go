@@ -88,7 +88,7 @@ func (s *Server) newCursor(w http.ResponseWriter, r *http.Request, principal *au
 	if query.failure != nil {
 		return nil, query.failure
 	}
-	c.target, failure = getIndexedPartition(topic, index)
+	c.target, failure = s.getIndexedPartition(topic, index)
 	return c, failure
 }
 

@@ -33,6 +33,7 @@ type Node interface {
 	GetCatalog() *controller.Catalog
 	IsCatalogCurrent() bool
 	IsMetadataDown() bool
+	ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(node.TopicConfirmation))
 	GetGroupView(ids.Group) node.GroupView
 	GetGroupConfig(topic *controller.Topic, group ids.Group) *controller.TopicConfig
 	IsNodeAlive(ids.Node) bool

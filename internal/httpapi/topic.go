@@ -27,8 +27,11 @@ func mapKey(key []byte, groupCount int) int {
 	return keyPartitioner.Partition(&kgo.Record{Key: key}, groupCount)
 }
 
-func getIndexedPartition(topic *controller.Topic, index int64) (partition, *apiError) {
+func (s *Server) getIndexedPartition(topic *controller.Topic, index int64) (partition, *apiError) {
 	if index >= int64(len(topic.Groups)) {
+		if failure := s.checkPartitionAbsent(topic.Name, index); failure != nil {
+			return partition{}, failure
+		}
 		return partition{}, newError(errUnknownPartition, "topic %q has partitions 0 to %d, not %d", topic.Name, len(topic.Groups)-1, index)
 	}
 	return partition{topic, int(index)}, nil
@@ -56,8 +59,8 @@ func (s *Server) findCatalogTopic(name string) (*controller.Topic, *apiError) {
 	if topic := s.node.GetCatalog().Topics[name]; topic != nil {
 		return topic, nil
 	}
-	if !s.node.IsCatalogCurrent() {
-		return nil, newError(errUnavailable, "this node has not loaded the current topics yet")
+	if topic, failure := s.findConfirmedTopic(name); topic != nil || failure != nil {
+		return topic, failure
 	}
 	return nil, newError(errUnknownTopic, "topic %s does not exist", quoteInput(name))
 }
