@@ -21,6 +21,9 @@ func (c *call) handleDeleteRecords(request *kmsg.DeleteRecordsRequest) *kmsg.Del
 			result := &results[index]
 			*result = kmsg.DeleteRecordsResponseTopicPartition{Partition: requested.Partition, LowWatermark: -1, ErrorCode: kerr.RequestTimedOut.Code}
 			group, err := getGroup(topic, topicErr, requested.Partition)
+			if err == nil && !c.server.node.GetGroupConfig(topic, group).Delete {
+				err = refuse(kerr.PolicyViolation, "cleanup.policy does not include delete")
+			}
 			if err == nil && requested.Offset < -1 {
 				err = node.ErrOffsetOutOfRange
 			}
@@ -53,8 +56,6 @@ func (c *call) findTruncatableTopic(name string) (*controller.Topic, error) {
 		return nil, err
 	case name == controller.OffsetsTopic:
 		return nil, errInternalTopic
-	case !topic.Config.Delete:
-		return nil, refuse(kerr.PolicyViolation, "cleanup.policy does not include delete")
 	}
 	return topic, nil
 }

@@ -30,6 +30,8 @@ type fakeNode struct {
 	isDeposed  atomic.Bool
 	producerID atomic.Int64
 	deadNode   atomic.Int32
+	// groupConfig, if set, is in every group's log and newer than the catalog.
+	groupConfig atomic.Pointer[controller.TopicConfig]
 
 	mutex    sync.Mutex
 	version  uint64
@@ -225,5 +227,8 @@ func (n *fakeNode) StartLookup(lookup *node.Lookup) {
 }
 
 func (n *fakeNode) GetGroupConfig(topic *controller.Topic, _ ids.Group) *controller.TopicConfig {
+	if config := n.groupConfig.Load(); config != nil {
+		return config
+	}
 	return &topic.Config
 }
