@@ -83,6 +83,7 @@ func (s *Store) loadIndex(v *view, usage *vfs.Usage) error {
 		loaded, err = file.loadHeader()
 		return err
 	}); err != nil {
+		s.noteFailedRead(Range{v.Start, v.Start + 1}, err)
 		return err
 	}
 	if loaded.Start != v.layout.Start || loaded.compactionPoint != v.layout.compactionPoint {
@@ -109,6 +110,7 @@ func (s *Store) readSpans(v *view, first, end int, usage *vfs.Usage) ([]Block, e
 		scanner.remaining, err = file.read(scanner.position, v.layout.getSpanPosition(end))
 		return err
 	}); err != nil {
+		s.noteFailedRead(Range{v.layout.getSpanRange(first).Start, v.layout.spans[end-1].end}, err)
 		return nil, err
 	}
 	readEnd := scanner.position + int64(len(scanner.remaining))

@@ -14,19 +14,25 @@ const (
 	maxScrubFailureCount = 8
 )
 
+type scrubPosition struct {
+	offset       int64
+	end          int64 // 0 means no limit
+	failureCount int
+}
+
 // SetScrubRange sets what remains of the current pass. By default a pass runs until it reaches the newest block.
 // It waits for a running ScrubStep.
 func (s *Store) SetScrubRange(remaining Range) {
 	s.scrubMutex.Lock()
 	defer s.scrubMutex.Unlock()
-	s.scrubOffset, s.scrubEnd = remaining.Start, remaining.End
+	s.sweep.offset, s.sweep.end = remaining.Start, remaining.End
 }
 
 // GetScrubOffset returns where the next ScrubStep starts. It waits for a running one.
 func (s *Store) GetScrubOffset() int64 {
 	s.scrubMutex.Lock()
 	defer s.scrubMutex.Unlock()
-	return s.scrubOffset
+	return s.sweep.offset
 }
 
 // ScrubStep verifies the next chunk of stored data, indexes included, and reports the end of a full pass.
@@ -34,50 +40,54 @@ func (s *Store) GetScrubOffset() int64 {
 func (s *Store) ScrubStep() (isPassDone bool, usage vfs.Usage, err error) {
 	s.scrubMutex.Lock()
 	defer s.scrubMutex.Unlock()
-	err = retryIfMoved(func() error {
-		views := s.listViews(Range{s.scrubOffset, math.MaxInt64}, 1)
-		if len(views) == 0 {
-			return nil
-		}
-		return s.scrubView(&views[0], &usage)
-	})
-	isAtEnd := s.scrubEnd != 0 && s.scrubOffset >= s.scrubEnd
-	if err != nil || !isAtEnd && len(s.listViews(Range{s.scrubOffset, math.MaxInt64}, 1)) > 0 {
+	err = s.scrubNextChunk(&s.sweep, &usage)
+	isAtEnd := s.sweep.end != 0 && s.sweep.offset >= s.sweep.end
+	if err != nil || !isAtEnd && len(s.listViews(Range{s.sweep.offset, math.MaxInt64}, 1)) > 0 {
 		return false, usage, err
 	}
-	s.scrubOffset, s.scrubEnd = 0, 0
+	s.sweep.offset, s.sweep.end = 0, 0
 	_, err = s.removeObsoleteFile()
 	err = errors.Join(err, s.repairManifest(&usage))
 	return err == nil, usage, err
 }
 
-func (s *Store) scrubView(v *view, usage *vfs.Usage) error {
+func (s *Store) scrubNextChunk(position *scrubPosition, usage *vfs.Usage) error {
+	return retryIfMoved(func() error {
+		views := s.listViews(Range{position.offset, math.MaxInt64}, 1)
+		if len(views) == 0 {
+			return nil
+		}
+		return s.scrubView(&views[0], position, usage)
+	})
+}
+
+func (s *Store) scrubView(v *view, position *scrubPosition, usage *vfs.Usage) error {
 	if err := s.loadIndex(v, usage); err != nil {
 		return err
 	}
 	first := v.layout.findSpan(v.Start)
 	end := first + 1
-	for s.scrubFailureCount == 0 && v.layout.spans[end-1].end < v.End &&
+	for position.failureCount == 0 && v.layout.spans[end-1].end < v.End &&
 		v.layout.spans[end].endPosition-v.layout.getSpanPosition(first) <= scrubStepBytes {
 		end++
 	}
 	readEnd := min(v.layout.spans[end-1].end, v.End)
-	if readEnd == v.End || s.scrubFailureCount > 0 {
+	if readEnd == v.End || position.failureCount > 0 {
 		if err := s.useView(v, usage, func(file dataFile) error { return s.repairHeader(v, file) }); err != nil {
-			s.scrubFailureCount = 0
+			position.failureCount = 0
 			return err
 		}
 	}
 	_, err := s.readSpans(v, first, end, usage)
 	if err == nil {
-		s.scrubOffset = readEnd
+		position.offset = readEnd
 	} else if !errors.Is(err, vfs.ErrDamaged) && !errors.Is(err, errMoved) {
-		if s.scrubFailureCount++; s.scrubFailureCount < maxScrubFailureCount {
+		if position.failureCount++; position.failureCount < maxScrubFailureCount {
 			return err
 		}
 		err = s.reportDamage(v.file, v.layout.getSpanRange(first), err)
 	}
-	s.scrubFailureCount = 0
+	position.failureCount = 0
 	return err
 }
 

@@ -63,10 +63,9 @@ type Store struct {
 	syncMutex      sync.Mutex // serializes changes to header slots and to the manifest
 	isParentSynced bool
 
-	scrubMutex        sync.Mutex
-	scrubOffset       int64
-	scrubEnd          int64 // 0 means no limit
-	scrubFailureCount int
+	scrubMutex sync.Mutex
+	sweep      scrubPosition
+	failedRead atomic.Pointer[failedRead] // its position requires scrubMutex
 
 	mutex           sync.Mutex     // never held during I/O
 	extents         []extent       // sorted and disjoint
