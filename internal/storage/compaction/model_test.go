@@ -131,7 +131,11 @@ func runGroupModel(t *testing.T, seed uint64) {
 		IsCompressible: true, TombstonePercent: random.IntN(3) * 8,
 	}}
 	for index := range uint64(3) {
-		m.replicas = append(m.replicas, newReplica(t, seed*3+index, segment.Options{BlockBytes: 64 << random.IntN(7), SegmentBytes: 1024 << random.IntN(6)}))
+		m.replicas = append(m.replicas, newReplica(t, seed*3+index, segment.Options{
+			BlockBytes: 64 << random.IntN(7), SegmentBytes: 1024 << random.IntN(6),
+			AllowsColumnar: func() bool { return (seed+index)%2 == 0 },
+			OnCodecError:   func(err error) { t.Error(err) },
+		}))
 	}
 	operations := []func(){m.appendBatches, m.appendBatches, m.advanceTarget, m.backfillPart, m.backfillPart, m.compactWithFaults, m.compactWithFaults, m.damageAndRepair}
 	for range 70 {

@@ -6,6 +6,8 @@ import (
 	"hash/crc32"
 
 	"pacelog/internal/batch"
+	"pacelog/internal/storage/blockzstd"
+	"pacelog/internal/storage/columnar"
 	"pacelog/internal/storage/vfs"
 )
 
@@ -20,8 +22,11 @@ const (
 	checksumBytes    = 4
 	codecRaw         = 0
 	codecZstd        = 1
+	codecColumnar    = 2
 	maxBlockRawBytes = 2 * batch.MaxDecompressedBytes
 	noTimestamp      = -1
+	// decoderSlackBytes beyond the batches let every codec decode in place.
+	decoderSlackBytes = columnar.SlackBytes
 )
 
 // UnknownDigest matches any digest. It is also the digest before offset 0, which has no neighbour to compare with.
@@ -47,70 +52,6 @@ type Block struct {
 
 	maxTimestamp              int64
 	digestBefore, digestAfter uint64
-}
-
-// EncodeBlocks packs batches, given in offset order, starting a new block at each discontinuity.
-func (o Options) EncodeBlocks(batches []Batch, compress bool) []Block {
-	blockBytes := o.applyDefaults().BlockBytes
-	remainingBytes := 0
-	for _, entry := range batches {
-		remainingBytes += len(entry.Data)
-	}
-	scratch := acquireBuffer(min(remainingBytes, 2*blockBytes))
-	defer scratch.release()
-	var blocks []Block
-	for len(batches) > 0 {
-		// Equal shares avoid a short last block, which would compress badly.
-		targetBytes := remainingBytes / max(1, (remainingBytes+blockBytes/2)/blockBytes)
-		start := batches[0].Data.GetBaseOffset()
-		block := Block{Range: Range{start, start}, digestBefore: batches[0].DigestBefore}
-		raw := scratch.bytes[:0]
-		for len(batches) > 0 && len(raw) < targetBytes && batches[0].Data.GetBaseOffset() == block.End {
-			entry := batches[0]
-			raw = append(raw, entry.Data...)
-			block.End = entry.Data.GetNextOffset()
-			block.AppendTime = max(block.AppendTime, entry.AppendTime)
-			block.digestAfter = entry.Data.ExtendDigest(entry.DigestBefore)
-			if entry.DigestBefore == UnknownDigest && entry.Data.GetBaseOffset() > 0 {
-				block.digestAfter = UnknownDigest
-			}
-			batches = batches[1:]
-		}
-		remainingBytes -= len(raw)
-		blocks = append(blocks, block.encode(raw, compress))
-	}
-	return blocks
-}
-
-// EncodeEmptyBlock returns a block that declares the records of lost as gone for good. Retention takes
-// appendTime for its age.
-func EncodeEmptyBlock(lost Range, appendTime int64) Block {
-	return Block{Range: lost, CompactionPoint: lost.End, AppendTime: appendTime}.encode(nil, false)
-}
-
-// encode returns b with the concatenated batches raw as its content.
-func (b Block) encode(raw []byte, compress bool) Block {
-	b.RawBytes, b.maxTimestamp = len(raw), noTimestamp
-	for contained := range batch.Split(raw) {
-		b.maxTimestamp = max(b.maxTimestamp, contained.GetMaxTimestamp())
-	}
-	payload, codec := raw, byte(codecRaw)
-	if compress {
-		scratch := acquireBuffer(len(raw))
-		defer scratch.release()
-		if compressed, isSmaller := appendCompressed(scratch.bytes[:0], raw); isSmaller {
-			payload, codec = compressed, codecZstd
-		}
-	}
-	encoded := append(make([]byte, 0, blockHeaderBytes+len(payload)+checksumBytes), blockVersion, codec)
-	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(len(payload)))
-	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(len(raw)))
-	for _, field := range [...]int64{b.Start, b.End, b.CompactionPoint, b.maxTimestamp, b.AppendTime, int64(b.digestBefore), int64(b.digestAfter)} {
-		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(field))
-	}
-	encoded = append(encoded, payload...)
-	b.Encoded = binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(encoded, castagnoliTable))
-	return b
 }
 
 // DecodeBlocks splits concatenated Block.Encoded values and verifies their checksums, without
@@ -155,7 +96,7 @@ func decodeBlock(data []byte) (Block, error) {
 		digestBefore:    uint64(readField(50)),
 		digestAfter:     uint64(readField(58)),
 	}
-	isCodecValid := data[1] == codecZstd || data[1] == codecRaw && block.RawBytes == payloadBytes
+	isCodecValid := data[1] == codecZstd || data[1] == codecColumnar || data[1] == codecRaw && block.RawBytes == payloadBytes
 	if data[0] == 0 || !isCodecValid || block.Start < 0 || block.isEmpty() || block.CompactionPoint < 0 || block.RawBytes > maxBlockRawBytes {
 		return Block{}, fmt.Errorf("%w: block has version %d, codec %d, range %s, compaction point %d and %d raw bytes",
 			vfs.ErrDamaged, data[0], data[1], block.format(), block.CompactionPoint, block.RawBytes)
@@ -169,15 +110,18 @@ func hasValidChecksum(data []byte) bool {
 	return crc32.Checksum(data[:end], castagnoliTable) == binary.LittleEndian.Uint32(data[end:])
 }
 
-func (b *Block) isCompressed() bool { return b.Encoded[1] == codecZstd }
+func (b *Block) getCodec() byte { return b.Encoded[1] }
 
 // AppendBatches appends the block's concatenated batches to destination.
-func (b *Block) AppendBatches(destination []byte) ([]byte, error) {
-	payload := b.Encoded[blockHeaderBytes : len(b.Encoded)-checksumBytes]
-	if !b.isCompressed() {
-		return append(destination, payload...), nil
+func (b *Block) AppendBatches(destination []byte) (_ []byte, err error) {
+	switch payload := b.Encoded[blockHeaderBytes : len(b.Encoded)-checksumBytes]; b.getCodec() {
+	case codecColumnar:
+		destination, err = columnar.AppendDecoded(destination, payload, b.RawBytes)
+	case codecZstd:
+		destination, err = blockzstd.AppendDecompressed(destination, payload, b.RawBytes)
+	default:
+		destination = append(destination, payload...)
 	}
-	destination, err := appendDecompressed(destination, payload, b.RawBytes)
 	if err != nil {
 		return nil, fmt.Errorf("%w: block %s: %w", vfs.ErrDamaged, b.format(), err)
 	}
@@ -209,7 +153,7 @@ func (b *Block) trim(bounds Range) (Block, error) {
 			}
 		}
 	}
-	return trimmed.encode(selectBatches(raw, trimmed.Range), b.isCompressed()), nil
+	return Options{}.encodeBlock(trimmed, selectBatches(raw, trimmed.Range), b.getCodec()), nil
 }
 
 // selectBatches returns the part of the concatenated batches raw that overlaps bounds.

@@ -57,6 +57,8 @@ func runModel(t *testing.T, seed uint64) *memfs.FS {
 	random := rand.New(rand.NewPCG(seed, 1))
 	m := &storeModel{t: t, random: random, fs: memfs.New(seed), cursors: [3]int{400, 0, 200}}
 	m.options = segment.Options{BlockBytes: 64 << random.IntN(8), SegmentBytes: 2048 << random.IntN(8)}
+	m.options.AllowsColumnar = func() bool { return seed%2 == 0 }
+	m.options.OnCodecError = func(err error) { t.Error(err) }
 	m.options.ReadCache = segment.NewReadCache(1024 << (seed % 8))
 	m.log.AppendRandom(random, 800, segmenttest.Shape{MaxRecordCount: 3, ValueBytes: 1 + random.IntN(200), IsCompressible: seed%2 == 0})
 	m.reopen()

@@ -10,8 +10,13 @@ import (
 // Options holds the sizes of newly written data. A zero field selects its default. Stores with different
 // options read each other's files and blocks.
 type Options struct {
-	BlockBytes   int   // uncompressed size that a block aims for; default 128 KiB
+	BlockBytes   int   // raw size of a block, or stored size of a columnar one that holds more; default 128 KiB
 	SegmentBytes int64 // file size at which a segment is sealed, unless its index fills first; default 16 MiB
+	// AllowsColumnar reports whether every replica can read columnar blocks. Nil means that they cannot.
+	AllowsColumnar func() bool
+	// OnCodecError, unless nil, is told of a columnar block that failed its verification and was stored with zstd.
+	// Both functions are called from any goroutine.
+	OnCodecError func(error)
 	// ReadCache may be nil. Each ReadBatches then reads whole spans.
 	ReadCache *ReadCache
 }

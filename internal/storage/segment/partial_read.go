@@ -33,7 +33,7 @@ func (c *blockCursor) shrinkBuffers(offset int64) (err error) {
 	switch {
 	case offset >= c.block.End:
 		c.block = Block{}
-	case offset > c.block.Start && !c.block.isCompressed():
+	case offset > c.block.Start && c.block.getCodec() == codecRaw:
 		c.block, err = c.block.trim(Range{offset, c.block.End})
 	default:
 		c.block.Encoded = slices.Clone(c.block.Encoded)

@@ -49,6 +49,8 @@ type Rewriter struct {
 	encoded     []Block // not yet written
 	pending     Block   // the range and append time of pendingRaw
 	pendingRaw  []byte
+	// pendingStoredBytes is the share of their source blocks that the batches of pendingRaw took.
+	pendingStoredBytes int
 }
 
 // NewRewriter seals the files that overlap bounds, which must be durably held. It does no I/O.
@@ -102,7 +104,8 @@ func (r *Rewriter) Append(source *Block, batches []byte, compactionPoint int64, 
 	if source.Start != r.pending.End {
 		panic(fmt.Sprintf("rewritten block %s does not continue offset %d", source.format(), r.pending.End))
 	}
-	if len(batches) > 0 && len(r.pendingRaw) > 0 && (len(r.pendingRaw)+len(batches) > r.store.options.BlockBytes*3/2 ||
+	storedBytes := len(batches) * len(source.Encoded) / max(source.RawBytes, 1)
+	if len(batches) > 0 && len(r.pendingRaw) > 0 && (!r.store.options.fitsBlock(len(r.pendingRaw)+len(batches), r.pendingStoredBytes+storedBytes) ||
 		source.AppendTime/appendTimeIntervalMillis != r.pending.AppendTime/appendTimeIntervalMillis) {
 		r.encodePending()
 	}
@@ -110,6 +113,7 @@ func (r *Rewriter) Append(source *Block, batches []byte, compactionPoint int64, 
 		r.pending.AppendTime = max(r.pending.AppendTime, source.AppendTime)
 	}
 	r.pending.End, r.pendingRaw = source.End, append(r.pendingRaw, batches...)
+	r.pendingStoredBytes += storedBytes
 
 	encodedBytes := 0
 	for index := range r.encoded {
@@ -122,8 +126,9 @@ func (r *Rewriter) Append(source *Block, batches []byte, compactionPoint int64, 
 }
 
 func (r *Rewriter) encodePending() {
-	r.encoded = append(r.encoded, r.pending.encode(r.pendingRaw, true))
-	r.pending.Start, r.pending.AppendTime, r.pendingRaw = r.pending.End, 0, r.pendingRaw[:0]
+	options := r.store.options
+	r.encoded = append(r.encoded, options.encodeBlock(r.pending, r.pendingRaw, options.getBestCodec()))
+	r.pending.Start, r.pending.AppendTime, r.pendingRaw, r.pendingStoredBytes = r.pending.End, 0, r.pendingRaw[:0], 0
 }
 
 // writeEncoded writes the encoded blocks, and installs each output that they fill.
@@ -233,6 +238,6 @@ func (r *Rewriter) Discard() error {
 	if r.output == nil {
 		return nil
 	}
-	r.output, r.encoded, r.pendingRaw = nil, nil, r.pendingRaw[:0]
+	r.output, r.encoded, r.pendingRaw, r.pendingStoredBytes = nil, nil, r.pendingRaw[:0], 0
 	return r.store.removeIfPresent(r.store.getPath(r.outputID, temporarySuffix))
 }

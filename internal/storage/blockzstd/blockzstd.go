@@ -1,4 +1,5 @@
-package segment
+// Package blockzstd compresses one buffer at a time with zstd, unless a sample shows that it is incompressible.
+package blockzstd
 
 import (
 	"fmt"
@@ -12,9 +13,10 @@ import (
 // journal/block-compression.md has the measurements behind these values.
 const (
 	zstdWindowBytes         = 256 << 10
-	decoderSlackBytes       = 64  // lets the decoder use its faster, overshooting copies
-	minSavingDivisor        = 8   // compression must save an eighth to be worth decompressing on every read
-	minCompressedInputBytes = 256 // below this, the saving is too small to repay the setup
+	maxRawBytes             = 1 << 30 // callers apply lower limits
+	decoderSlackBytes       = 64      // lets the decoder use its faster, overshooting copies
+	minSavingDivisor        = 8       // compression must save an eighth to be worth decompressing on every read
+	minCompressedInputBytes = 256     // below this, the saving is too small to repay the setup
 	entropySampleCount      = 1024
 	maxEntropyBits          = 7.2 // per sampled byte; random 1 KB values with their batch headers measure about 7.6
 )
@@ -29,7 +31,7 @@ var encoderPool = sync.Pool{New: func() any {
 }}
 
 var decoderPool = sync.Pool{New: func() any {
-	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxBlockRawBytes),
+	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxRawBytes),
 		zstd.WithDecodeAllCapLimit(true))
 	if err != nil {
 		panic(fmt.Sprintf("invalid zstd decoder options: %v", err))
@@ -55,8 +57,8 @@ func isHighEntropy(raw []byte) bool {
 	return entropyBits > maxEntropyBits
 }
 
-// appendCompressed appends the zstd form of raw to destination and reports whether that is worth storing.
-func appendCompressed(destination, raw []byte) ([]byte, bool) {
+// AppendCompressed appends the zstd form of raw to destination and reports whether that is worth storing.
+func AppendCompressed(destination, raw []byte) ([]byte, bool) {
 	if len(raw) < minCompressedInputBytes || isHighEntropy(raw) {
 		return destination, false
 	}
@@ -66,8 +68,8 @@ func appendCompressed(destination, raw []byte) ([]byte, bool) {
 	return result, len(result)-len(destination) <= len(raw)-len(raw)/minSavingDivisor
 }
 
-// appendDecompressed appends exactly rawBytes to destination.
-func appendDecompressed(destination, compressed []byte, rawBytes int) ([]byte, error) {
+// AppendDecompressed appends exactly rawBytes to destination.
+func AppendDecompressed(destination, compressed []byte, rawBytes int) ([]byte, error) {
 	decoder := decoderPool.Get().(*zstd.Decoder)
 	defer decoderPool.Put(decoder)
 	start := len(destination)

@@ -1,0 +1,192 @@
+package columnar
+
+// column returns decoded values in order, and zeros after the last. The checksum of the output reveals the latter.
+type column struct {
+	values []uint64
+	index  int
+	// With predictContext, values are differences or codes, because contexts are known only as records are written.
+	contexts []uint64 // for each context, whether it has occurred and its last value
+	firsts   []uint64
+	newIndex uint64 // the reference that codeNew stands for
+}
+
+func (c *column) takeValue() uint64 {
+	if uint(c.index) >= uint(len(c.values)) {
+		return 0
+	}
+	c.index++
+	return c.values[c.index-1]
+}
+
+func (c *column) takeFirst() (value uint64) {
+	if len(c.firsts) > 0 {
+		value, c.firsts = c.firsts[0], c.firsts[1:]
+	}
+	return value
+}
+
+func (c *column) takeNumber(context int) uint64 {
+	if c.contexts == nil {
+		return c.takeValue()
+	}
+	state := c.contexts[2*context : 2*context+2]
+	if state[0] == 0 {
+		state[0], state[1] = 1, c.takeFirst()
+	} else {
+		state[1] += c.takeValue()
+	}
+	return state[1]
+}
+
+func (c *column) takeReference(context int) uint64 {
+	if c.contexts == nil {
+		return c.takeValue()
+	}
+	state := c.contexts[2*context : 2*context+2]
+	var code uint64
+	if state[0] == 0 {
+		state[0], code = 1, c.takeFirst()
+	} else {
+		code = c.takeValue()
+	}
+	if code == codeNew {
+		state[1] = c.newIndex
+		c.newIndex++
+	} else if code != codePredicted {
+		state[1] = code - codeFirstIndex
+	}
+	return state[1]
+}
+
+// columnDecoder reads what a columnEncoder wrote. Inconsistent input sets hasFailed.
+type columnDecoder struct {
+	bitReader
+	entropy      entropyDecoder
+	contextCount int
+	lastCount    int
+	valueBudget  int // how many more values may be allocated
+	arena        []uint64
+	successors   []uint32
+}
+
+// allocateValues returns count values with arbitrary content, or none after a failure.
+func (d *columnDecoder) allocateValues(count int) []uint64 {
+	if d.hasFailed = d.hasFailed || count > d.valueBudget; d.hasFailed {
+		return nil
+	}
+	if count > cap(d.arena)-len(d.arena) {
+		d.arena = make([]uint64, 0, min(max(count, 2*cap(d.arena), 4096), d.valueBudget))
+	}
+	d.valueBudget -= count
+	d.arena = d.arena[:len(d.arena)+count]
+	return d.arena[len(d.arena)-count:]
+}
+
+// startColumn returns a column with allocated values, and its predictor if it has any.
+func (d *columnDecoder) startColumn() (column, predictor) {
+	if d.getBits(1) == 1 {
+		d.lastCount = d.getCount(d.valueBudget)
+	}
+	values := d.allocateValues(d.lastCount)
+	if len(values) == 0 {
+		return column{}, predictNothing
+	}
+	selected := d.readPredictor()
+	if selected != predictContext {
+		return column{values: values}, selected
+	}
+	firstCount := min(d.contextCount-d.getCount(d.contextCount), len(values))
+	contexts := d.allocateValues(2 * d.contextCount)
+	clear(contexts)
+	return column{values: values[firstCount:], firsts: values[:firstCount], contexts: contexts}, selected
+}
+
+func (d *columnDecoder) readPredictor() predictor { return predictor(d.getBits(predictorBits)) }
+
+func (d *columnDecoder) readNumbers() column {
+	result, selected := d.startColumn()
+	switch selected {
+	case predictContext:
+		d.readPlainNumbers(result.firsts, d.readPredictor())
+		d.readSequence(result.values)
+	case predictDictionary:
+		distinct := d.allocateValues(d.getCount(len(result.values)))
+		d.readPlainNumbers(distinct, d.readPredictor())
+		if d.readPlainReferences(result.values, d.readPredictor()) != len(distinct) || d.hasFailed {
+			d.hasFailed = true
+			return column{}
+		}
+		for index, reference := range result.values {
+			result.values[index] = distinct[reference]
+		}
+	default:
+		d.readPlainNumbers(result.values, selected)
+	}
+	return result
+}
+
+func (d *columnDecoder) readPlainNumbers(values []uint64, selected predictor) {
+	if selected == predictNothing || len(values) == 0 {
+		d.readSequence(values)
+		return
+	}
+	values[0] = decodeZigzag(d.getNumber())
+	d.readSequence(values[1:])
+	sum := uint64(0)
+	for index, delta := range values {
+		sum += delta
+		values[index] = sum
+	}
+}
+
+func (d *columnDecoder) readReferences() column {
+	result, selected := d.startColumn()
+	if selected == predictContext {
+		d.readSequence(result.firsts)
+		d.readSequence(result.values)
+	} else if len(result.values) > 0 {
+		d.readPlainReferences(result.values, selected)
+	}
+	return result
+}
+
+// readPlainReferences returns the number of distinct references.
+func (d *columnDecoder) readPlainReferences(references []uint64, selected predictor) int {
+	references[0] = codeNew
+	d.readSequence(references[1:])
+	if selected == predictNothing {
+		return d.resolveCodes(references)
+	}
+	d.successors = resize(d.successors, len(references))
+	successors, newReference, previous := d.successors, uint64(0), uint64(0)
+	for index, code := range references {
+		successors[index] = uint32(index) // no reference has reached this index yet
+		reference, predicted := code-codeFirstIndex, uint64(successors[previous])
+		if code == codePredicted {
+			reference = predicted
+		}
+		if code == codeNew {
+			reference, newReference = newReference, newReference+1
+		}
+		if reference >= newReference {
+			d.hasFailed = true
+			return 0
+		}
+		references[index], successors[previous], previous = reference, uint32(reference), reference
+	}
+	return int(newReference)
+}
+
+// resolveCodes is readPlainReferences without a predictor. It has no branch that depends on the codes.
+func (d *columnDecoder) resolveCodes(references []uint64) int {
+	newReference, highest := uint64(0), uint64(0)
+	for index, code := range references {
+		reference := code - codeFirstIndex
+		if code == codeNew {
+			reference, newReference = newReference, newReference+1
+		}
+		references[index], highest = reference, max(highest, reference)
+	}
+	d.hasFailed = d.hasFailed || highest >= newReference
+	return int(newReference)
+}
