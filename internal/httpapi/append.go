@@ -204,5 +204,8 @@ func buildBatch(topic *controller.Topic, config *controller.TopicConfig, records
 	if limit := min(config.MaxMessageBytes, batch.MaxBytes); len(built) > limit {
 		return nil, newError(errTooLarge, "the encoded batch has %d bytes; max.message.bytes of topic %q is %d", len(built), topic.Name, limit)
 	}
+	if err := config.ApplyTimestampRules(built, func() time.Time { return time.UnixMilli(now) }); err != nil {
+		return nil, newError(errInvalid, "%v", err)
+	}
 	return built, nil
 }
