@@ -18,6 +18,7 @@ func (n *Node) VisitReplicas(visit func(ids.Group, *replica.Replica)) {
 	for _, g := range n.groups.ListGroups() {
 		visit(g.ID, g.Replica)
 	}
+	n.process.ClearCachedTime() // visit may read the clock between two batches of tasks
 }
 
 // ClientView is the node as its front ends use it. Its topology includes the nodes that answer only through a peer,
