@@ -1,0 +1,50 @@
+// Package load holds the two inputs that a node's admission, disk and network controllers share: the division of the
+// latency target, and the load that the node measured in its latest tick.
+package load
+
+import "time"
+
+// Budget divides the latency target. Commit, Disk and twice Network add up to under two thirds of it. The rest is left
+// for the client's own link and for the distance between a mean and a p99.
+type Budget struct {
+	Target time.Duration
+	// Commit is the mean time from admission to commit that the admission window allows.
+	Commit time.Duration
+	// Disk is what background I/O may add to a WAL write.
+	Disk time.Duration
+	// Network is what bulk transfers may add to a message, in each direction.
+	Network time.Duration
+	// Stall is the longest recurring pause of the WAL, the event loop or all commits. An append can meet two.
+	Stall time.Duration
+	// Queue is the wait for admission from which a sender is backlogged. Such a sender misses the target anyway.
+	Queue time.Duration
+}
+
+// DivideTarget returns the budget for the p99 append latency target.
+func DivideTarget(target time.Duration) Budget {
+	return Budget{
+		Target:  target,
+		Commit:  target * 3 / 10,
+		Disk:    target / 6,
+		Network: target / 12,
+		Stall:   target / 2,
+		Queue:   target,
+	}
+}
+
+// Load is what a node measured in its latest tick.
+type Load struct {
+	Budget Budget
+	// LoopDelay is how late the tick ran.
+	LoopDelay time.Duration
+	// QueueDelay is how long appends have waited for admission without interruption. It is 0 while none waits.
+	QueueDelay time.Duration
+	// Backlog is the deferred work as a share of the bound at which appends stop. Admission slows from BacklogThreshold.
+	Backlog float64
+}
+
+// BacklogThreshold is the Backlog up to which admission ignores it.
+const BacklogThreshold = 0.25
+
+// IsSaturated reports that clients offer more than the node commits. Work that can be deferred should yield.
+func (l Load) IsSaturated() bool { return l.QueueDelay > l.Budget.Queue }
