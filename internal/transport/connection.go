@@ -36,8 +36,9 @@ type connection struct {
 	ctx    context.Context
 	cancel context.CancelFunc // closes conn without blocking
 
-	dialedAddress string   // empty if the connection was accepted
-	expectedNode  ids.Node // ids.NoNode if any node may answer
+	openTime      time.Duration // since TCP.startTime
+	dialedAddress string        // empty if the connection was accepted
+	expectedNode  ids.Node      // ids.NoNode if any node may answer
 	lane          Lane
 	sentCluster   ids.Cluster
 	remote        hello
@@ -56,7 +57,7 @@ type connection struct {
 
 // newConnection takes over conn. dialedAddress is empty if it was accepted.
 func (t *TCP) newConnection(conn net.Conn, dialedAddress string) (*connection, error) {
-	c := &connection{dialedAddress: dialedAddress, expectedNode: ids.NoNode, wakeReader: make(chan struct{}, 1)}
+	c := &connection{openTime: t.getTime(), dialedAddress: dialedAddress, expectedNode: ids.NoNode, wakeReader: make(chan struct{}, 1)}
 	if plain, isPlain := conn.(*net.TCPConn); isPlain {
 		var err error
 		if c.socket, err = t.config.Loop.AdoptSocket(plain); err != nil {

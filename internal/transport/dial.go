@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"syscall"
 	"time"
 
 	"pacelog/internal/ids"
@@ -142,20 +141,10 @@ func (t *TCP) recordDialFailure(p *peer, lane Lane, address string, err error) i
 	if errors.Is(err, errForeignCluster) || errors.Is(err, errIncompatibleProtocol) {
 		p.mismatch = err
 	}
-	isRefusal := p.isRefusalExpected && address == p.learnedAddress && errors.Is(err, syscall.ECONNREFUSED)
-	if isRefusal {
-		p.isRefusalExpected = false
-	}
+	lostSerial, isLearnedAddress := p.lostSerial, address == p.learnedAddress
 	t.mutex.Unlock()
-	if isRefusal {
-		t.postEvent(func() {
-			t.mutex.Lock()
-			hasReturned := p.isConnected()
-			t.mutex.Unlock()
-			if !hasReturned {
-				t.handler.HandleRefusal(p.node)
-			}
-		})
+	if lostSerial != 0 && isLearnedAddress && isRefusal(err) {
+		t.reportRefusal(p, lostSerial)
 	}
 	return failureCount
 }

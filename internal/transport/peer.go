@@ -26,9 +26,9 @@ type peer struct {
 	process                           uint64
 	// mismatch is the error of the latest dial, if it wraps errForeignCluster or errIncompatibleProtocol.
 	mismatch error
-	// isRefusalExpected is set from the loss of Control until HandleRefusal or the next connection.
-	isRefusalExpected bool
-	lanes             [LaneCount]laneSlot
+	// lostSerial identifies a lost Control connection until HandleRefusal or the next connection. It is 0 otherwise.
+	lostSerial uint64
+	lanes      [LaneCount]laneSlot
 }
 
 type laneSlot struct {
@@ -140,7 +140,7 @@ func (t *TCP) installConnection(c *connection) error {
 		p.lanes[lane].failureCount = 0
 	}
 	if c.lane == Control {
-		p.isRefusalExpected, p.mismatch = false, nil
+		p.lostSerial, p.mismatch = 0, nil
 	}
 	if c.sentCluster != t.getCluster() {
 		t.announceCluster(c)
@@ -159,7 +159,7 @@ func (t *TCP) removeConnection(c *connection) {
 	}
 	if c.lane == Control {
 		p.closeLanes()
-		p.isRefusalExpected = true
+		t.expectRefusal(c)
 	} else {
 		p.closeLane(c.lane)
 	}

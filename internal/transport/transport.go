@@ -32,7 +32,7 @@ type Handler interface {
 	HandleConnect(peer ids.Node, lane Lane)
 	// HandleFrame delivers a payload, which the handler may keep.
 	HandleFrame(peer ids.Node, lane Lane, payload []byte)
-	// HandleRefusal reports that peer's connection was closed and a new one was refused: its process is gone.
+	// HandleRefusal reports that peer's connection was closed and a new one has failed: its process is gone.
 	HandleRefusal(peer ids.Node)
 }
 
