@@ -424,6 +424,24 @@ components:
         was_already_initialized:
           type: boolean
       type: object
+    KafkaListener:
+      properties:
+        address:
+          type: string
+        advertised_address:
+          type: string
+        has_trusted_proxies:
+          type: boolean
+        node:
+          type: integer
+      type: object
+    KafkaListeners:
+      properties:
+        listeners:
+          items:
+            $ref: '#/components/schemas/KafkaListener'
+          type: array
+      type: object
     LeaderChange:
       properties:
         detail:
@@ -1613,6 +1631,18 @@ paths:
         default:
           $ref: '#/components/responses/Error'
       summary: Found the cluster once all seeds are reachable; idempotent
+  /v1/admin/cluster/kafka-listeners:
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/KafkaListeners'
+          description: Success
+        default:
+          $ref: '#/components/responses/Error'
+      summary: Where each node accepts Kafka connections
   /v1/admin/cluster/leader-changes:
     get:
       responses:

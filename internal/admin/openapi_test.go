@@ -26,6 +26,7 @@ var routeSummaries = map[string]string{
 	"GET /cluster/status":                  "Whether the cluster is healthy, and why not",
 	"GET /cluster/summary":                 "Each node's counters; subtract two samples for rates and percentiles",
 	"GET /cluster/leader-changes":          "The latest 200 elections with their reasons, newest first",
+	"GET /cluster/kafka-listeners":         "Where each node accepts Kafka connections",
 	"GET /cluster/config":                  "Every cluster setting",
 	"PATCH /cluster/config":                "Set or unset cluster settings",
 	"GET /nodes":                           "All nodes, decommissioned ones included",

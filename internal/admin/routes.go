@@ -42,6 +42,7 @@ func (s *Service) getRoutes() map[string]http.Handler {
 		"GET" + prefix + "/cluster/status":                  serveJSON(s.getStatus),
 		"GET" + prefix + "/cluster/summary":                 serveJSON(s.getSummary),
 		"GET" + prefix + "/cluster/leader-changes":          serveJSON(s.getLeaderChanges),
+		"GET" + prefix + "/cluster/kafka-listeners":         serveJSON(s.listKafkaListeners),
 		"GET" + prefix + "/cluster/config":                  serveJSON(s.getSettings),
 		"PATCH" + prefix + "/cluster/config":                serveJSON(s.alterSettings),
 		"GET" + prefix + "/nodes":                           serveJSON(s.listNodes),

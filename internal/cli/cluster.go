@@ -16,7 +16,7 @@ import (
 func newClusterCommand() *cobra.Command {
 	return newParentCommand("cluster", "Initialize, inspect, configure, restart and verify the cluster",
 		newClusterInitCommand(), newClusterStatusCommand(), newClusterConfigCommand(),
-		newRollingRestartCommand(), newFinalizeUpgradeCommand(), newClusterVerifyCommand())
+		newRollingRestartCommand(), newFinalizeUpgradeCommand(), newClusterVerifyCommand(), newProxyConfigCommand())
 }
 
 func newClusterInitCommand() *cobra.Command {

@@ -21,6 +21,7 @@ func NewServeCommand(dependencies server.Dependencies) *cobra.Command {
 	var (
 		config      server.Config
 		configPath  string
+		proxies     []string
 		memoryLimit = byteSize(server.DefaultMemoryLimitBytes)
 		logLevel    = newChoice("info", "debug", "warn", "error")
 		logFormat   = newChoice("text", "json")
@@ -51,6 +52,7 @@ SIGTERM transfers leadership to other nodes, then exits with code 0.`,
 	flags.StringVar(&config.AdvertisedKafkaAddress, "advertise-kafka-addr", "", "`address` that Kafka clients connect to (default: --kafka-addr)")
 	flags.StringVar(&config.AdvertisedPeerAddress, "advertise-peer-addr", "", "`address` that other nodes connect to (default: --peer-addr)")
 	flags.StringVar(&config.AdvertisedHTTPAddress, "advertise-http-addr", "", "`address` that HTTP clients connect to (default: --http-addr)")
+	flags.StringSliceVar(&proxies, "trusted-proxies", nil, "IP addresses or `networks` whose PROXY protocol headers the Kafka listener accepts")
 	flags.StringVar(&config.TLSDirectory, "tls-dir", "", "`directory` with ca.crt, tls.crt and tls.key; turns on TLS and authentication")
 	flags.BoolVar(&config.IsInsecure, "insecure", false, "permit addresses beyond loopback without TLS and authentication")
 	flags.Var(&memoryLimit, "memory-limit", "memory budget of the process, which scales its caches and queues")
@@ -77,6 +79,10 @@ SIGTERM transfers leadership to other nodes, then exits with code 0.`,
 		}
 		config.MemoryLimitBytes = int64(memoryLimit)
 		config.Seeds = splitList(config.Seeds)
+		var err error
+		if config.TrustedProxies, err = server.ParseTrustedProxies(splitList(proxies)); err != nil {
+			return err
+		}
 		return runServer(command, config, dependencies, logLevel.value, logFormat.value)
 	}
 	return command

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"log/slog"
+	"net/netip"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,10 +44,12 @@ type Config struct {
 	Loop          *loop.Realtime      // polls the connections; it must outlive the Server
 	Authenticator *auth.Authenticator // nil turns authentication off
 	TLS           *tls.Config         // nil serves plaintext
-	Logger        *slog.Logger
-	Registerer    prometheus.Registerer // nil keeps the metrics unregistered
-	Memory        *memory.ClientBudgets // shared with the HTTP front end
-	Limits        Limits
+	// TrustedProxies may name the client of a connection with the PROXY protocol.
+	TrustedProxies []netip.Prefix
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer // nil keeps the metrics unregistered
+	Memory         *memory.ClientBudgets // shared with the HTTP front end
+	Limits         Limits
 }
 
 // Limits bounds what clients can hold. A zero field selects its default.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +30,8 @@ var (
 type connection struct {
 	server *Server
 	socket *socket
+	// clientAddress is the remote address, or the one that a trusted proxy has named. It is fixed before the first request.
+	clientAddress netip.AddrPort
 	// stream and output are the socket, or TLS on top of it.
 	stream io.Reader
 	output io.Writer
@@ -58,6 +62,7 @@ type connection struct {
 
 func newConnection(server *Server, conn *loop.Socket) *connection {
 	c := &connection{server: server}
+	c.setClientAddress(conn.RemoteAddr().(*net.TCPAddr).AddrPort())
 	c.appendMemory = server.config.Memory.Appends.NewReservation(c)
 	c.requestMemory = server.config.Memory.Requests.NewReservation(c)
 	c.responseMemory = server.config.Memory.Responses.NewReservation(c)
@@ -72,7 +77,10 @@ func newConnection(server *Server, conn *loop.Socket) *connection {
 }
 
 func (c *connection) serve() {
-	err := c.startTLS()
+	err := c.readPreamble()
+	if err == nil {
+		err = c.startTLS()
+	}
 	for err == nil {
 		err = c.serveRequest()
 	}
@@ -93,7 +101,7 @@ func (c *connection) serve() {
 
 func (c *connection) reportFailure(reason string, err error) {
 	c.server.metrics.countClose(reason)
-	c.server.logLimited("closed a Kafka connection", "address", c.socket.RemoteAddr().String(), "client_id", c.clientID, "error", err)
+	c.server.logLimited("closed a Kafka connection", "address", c.clientAddress.String(), "client_id", c.clientID, "error", err)
 }
 
 // abort closes the connection without writing outstanding responses. Any goroutine may call it.
@@ -146,6 +154,7 @@ func (c *connection) startTLS() error {
 	}
 	stream := tls.Server(c.socket, c.server.config.TLS)
 	c.stream, c.output, c.socket.cpuSlots = stream, stream, c.server.cpuSlots
+	c.socket.LeaveLoop()
 	c.server.cpuSlots <- struct{}{}
 	err := stream.Handshake()
 	<-c.server.cpuSlots

@@ -3,7 +3,6 @@ package kafka
 import (
 	"cmp"
 	"errors"
-	"net"
 	"slices"
 	"strings"
 
@@ -52,7 +51,7 @@ func (c *call) handleJoinGroup(request *kmsg.JoinGroupRequest) *kmsg.JoinGroupRe
 	if code := c.checkConsumerGroup(request.Group); code != 0 {
 		return coordinator.RefuseJoin(code, request.MemberID)
 	}
-	client := coordinator.Client{ID: c.clientID, Host: "/" + c.socket.RemoteAddr().(*net.TCPAddr).IP.String()}
+	client := coordinator.Client{ID: c.clientID, Host: "/" + c.clientAddress.Addr().String()}
 	return c.server.coordinator.JoinGroup(c.ctx, request, client)
 }
 

@@ -26,7 +26,7 @@ func (c *connection) PrepareToWait() (context.Context, func()) {
 
 // AbortTransfer implements memory.Client. Clients connect again, and retry.
 func (c *connection) AbortTransfer() {
-	c.server.logLimited("closed a Kafka connection", "address", c.socket.RemoteAddr().String(), "error", memory.ErrRevoked)
+	c.server.logLimited("closed a Kafka connection", "address", c.clientAddress.String(), "error", memory.ErrRevoked)
 	c.abortWithReset(closeSlowTransfer)
 }
 

@@ -203,6 +203,6 @@ func (c *connection) countDroppedRecords(p *produce) {
 func (c *connection) reportDroppedRecords() {
 	if c.responses.dropCause != nil {
 		c.server.logLimited("dropped records that were sent with acks=0", "record_count", c.responses.droppedRecordCount,
-			"address", c.socket.RemoteAddr().String(), "client_id", c.clientID, "user", c.principal.Name, "error", c.responses.dropCause)
+			"address", c.clientAddress.String(), "client_id", c.clientID, "user", c.principal.Name, "error", c.responses.dropCause)
 	}
 }

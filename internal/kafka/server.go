@@ -106,7 +106,7 @@ func (s *Server) startConnection(conn *net.TCPConn) error {
 	case len(s.connections) >= s.config.Limits.MaxConnections:
 		s.metrics.countClose(closeConnectionLimit)
 		s.logLimited("refused a Kafka connection at the connection limit", "limit", s.config.Limits.MaxConnections)
-	case s.node.IsIsolated():
+	case s.isIsolated():
 		s.metrics.countClose(closeIsolated)
 	case s.config.Authenticator != nil && !s.node.IsCatalogCurrent(): // It may lack a revocation, or a new user.
 		s.metrics.countClose(closeStarting)
@@ -152,7 +152,7 @@ func (s *Server) superviseConnections() {
 	defer ticker.Stop()
 	for {
 		_, changed := s.node.WatchTopology()
-		if s.node.IsIsolated() {
+		if s.isIsolated() {
 			for _, c := range s.listConnections() {
 				c.abort(closeIsolated)
 			}

@@ -1,8 +1,8 @@
 package kafka
 
 import (
-	"bytes"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -68,11 +68,16 @@ func (s *socket) setUnread(unread []byte) {
 // retainInput replaces the read buffer by a counted copy of its content, before the reader waits for the server.
 func (s *socket) retainInput() {
 	if s.readBuffer != nil {
-		unread := bytes.Clone(s.unread)
-		s.setUnread(nil)
-		s.unread, s.retainedBytes = unread, int64(len(unread))
-		s.totalRetainedBytes.Add(s.retainedBytes)
+		s.prependInput(nil)
 	}
+}
+
+// prependInput makes a counted copy of prefix and the unread input, which the next reads return.
+func (s *socket) prependInput(prefix []byte) {
+	unread := slices.Concat(prefix, s.unread)
+	s.setUnread(nil)
+	s.unread, s.retainedBytes = unread, int64(len(unread))
+	s.totalRetainedBytes.Add(s.retainedBytes)
 }
 
 func (s *socket) waitForInput() error {

@@ -17,7 +17,7 @@ var transactionKeys = []kmsg.Key{kmsg.AddPartitionsToTxn, kmsg.AddOffsetsToTxn, 
 // authorization, and prints the message; other clients would print only that code.
 func (c *connection) getTransactionsError() error {
 	// InitProducerId has no field for the message.
-	c.server.logLimited("refused a request", "address", c.socket.RemoteAddr().String(), "client_id", c.clientID, "error", transactionsMessage)
+	c.server.logLimited("refused a request", "address", c.clientAddress.String(), "client_id", c.clientID, "error", transactionsMessage)
 	if c.isLibrdkafka {
 		return refuse(kerr.TransactionalIDAuthorizationFailed, transactionsMessage)
 	}

@@ -43,6 +43,8 @@ type Config struct {
 	AdvertisedKafkaAddress string
 	AdvertisedPeerAddress  string
 	AdvertisedHTTPAddress  string
+	// TrustedProxies may send a PROXY protocol header to the Kafka listener.
+	TrustedProxies []netip.Prefix
 	// TLSDirectory holds the node's certificates. It turns on TLS and authentication on every listener.
 	TLSDirectory string
 	// IsInsecure permits listeners beyond loopback without TLS and authentication.

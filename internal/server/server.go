@@ -171,6 +171,7 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 		n.RecordFrontEndFailure(fmt.Errorf("the part of --memory-limit for incoming appends is in use: %w", err))
 	})
 	kafkaConfig := kafka.Config{Node: clientView, Loop: eventLoop, Logger: logger, Registerer: registry, Memory: budgets}
+	kafkaConfig.TrustedProxies = s.config.TrustedProxies
 	httpConfig := httpapi.Config{
 		Node: clientView, Logger: logger, Certificates: s.certificates, Collectors: []prometheus.Collector{registry},
 		AllowedHosts: []string{getHost(s.config.HTTPAddress), getHost(s.config.AdvertisedHTTPAddress)},
@@ -185,6 +186,7 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 	}
 	kafkaServer := kafka.NewServer(kafkaConfig)
 	adminService := admin.New(n, kafkaServer)
+	adminService.PublishKafkaListener(s.config.describeKafkaListener())
 	httpConfig.Admin, httpConfig.ListConsumerGroups = adminService, adminService.ListLocalConsumerGroups
 	httpServer := httpapi.New(httpConfig)
 

@@ -28,7 +28,7 @@ const (
 	rackCount          = 3
 	userName, password = "failover", "failover-password"
 	pollInterval       = 100 * time.Millisecond
-	setupTimeout       = 90 * time.Second
+	setupTimeout       = 75 * time.Second
 )
 
 // cluster runs each node on the sandbox host with the node's ID, and HAProxy on one more host.
@@ -181,7 +181,7 @@ func (c *cluster) startNode(host int) (err error) {
 
 // buildPeerProxyConfig describes a proxy without health checks, like the sidecar of a service mesh.
 func (c *cluster) buildPeerProxyConfig() []byte {
-	config := []byte("defaults\n mode tcp\n retries 0\n timeout connect 1s\n timeout client 1h\n timeout server 1h\n")
+	config := []byte("defaults\n mode tcp\n timeout connect 1s\n timeout client 1h\n timeout server 1h\n")
 	for _, host := range c.listHosts() {
 		config = fmt.Appendf(config, "listen node-%d\n bind %s\n server peer %s\n", host, c.getPeerAddress(host), c.getAddress(host, peerPort))
 	}

@@ -47,7 +47,7 @@ func (c *cluster) runTrial(ctx context.Context, run int, result *trialResult) (e
 		return err
 	}
 	c.affectedHosts = slices.DeleteFunc(c.listHosts(), func(host int) bool { return host%rackCount != (metadataLeader+run-1)%rackCount })
-	if err := c.retryCLI(ctx, "topic", "create", "peak", "--groups", fmt.Sprint(peakGroupsPerNode*c.getNodeCount())); err != nil {
+	if err := c.retryCLI(ctx, "topic", "create", "peak", "--policy", "delete", "--groups", fmt.Sprint(peakGroupsPerNode*c.getNodeCount())); err != nil {
 		return err
 	}
 	w, err := startWorkload(ctx, c)

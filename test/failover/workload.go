@@ -50,7 +50,7 @@ func (w *workload) createTopic(ctx context.Context, c *cluster, s scope) (topic,
 		if s == allNodes {
 			created.partitionCount = partitionsPerNode * c.getNodeCount()
 		}
-		if err := c.retryCLI(ctx, "topic", "create", created.name, "--groups", fmt.Sprint(created.partitionCount)); err != nil {
+		if err := c.retryCLI(ctx, "topic", "create", created.name, "--policy", "delete", "--groups", fmt.Sprint(created.partitionCount)); err != nil {
 			return topic{}, err
 		}
 		leader, err := c.findLeader(ctx, created.name+":0")
