@@ -189,10 +189,16 @@ func (r *Replica) findCommitted(key producerKey) (*producer, error) {
 		return nil, err
 	}
 	p, err := decodeEvicted(record)
-	if err == nil {
-		r.updatePreviousAppend(p)
+	if err != nil {
+		return nil, err
 	}
-	return p, err
+	// A file can outlive the appends that it describes, and a retry of those is no duplicate.
+	p.truncateWindow(r.getGenerationEnd(record.Generation))
+	if p.windowCount == 0 {
+		return nil, nil
+	}
+	r.updatePreviousAppend(p)
+	return p, nil
 }
 
 // proposeRestore precedes the next append of known. It logs that state if the table may lack it by then.

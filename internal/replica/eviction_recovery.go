@@ -44,8 +44,8 @@ func (r *Replica) inheritEvictions(source *Replica) {
 		return
 	}
 	r.state.clusterVersion = max(r.state.clusterVersion, version.Cluster3) // a salvaged WAL may lack that entry
-	hasUnappliedEntries := count > state.count || source.firstUnappliedOffset != nil
-	if state.count = count; hasUnappliedEntries {
+	state.count = count
+	if source.firstUnappliedOffset != nil {
 		// Those entries may have evicted any producer, in a newer state than the table has. The store selects the newer.
 		state.bound, state.maxID = r.state.NextOffset, math.MaxInt64
 		for range (len(r.producers.list) + maxEvictionLength - 1) / maxEvictionLength {
@@ -55,6 +55,23 @@ func (r *Replica) inheritEvictions(source *Replica) {
 	if hasLoss {
 		r.permitResuming(r.host.GetWallTime())
 	}
+}
+
+// getGenerationEnd returns the offset from which a recovery has discarded the appends of generation.
+func (r *Replica) getGenerationEnd(generation uint64) int64 {
+	if generation >= raft.GetGeneration(r.GetTerm()) {
+		return math.MaxInt64
+	}
+	endOffset := r.state.NextOffset
+	if recovery := r.state.LastRecovery; recovery.Generation > generation {
+		endOffset = recovery.Offset // retention may have removed the term starts
+	}
+	for _, start := range r.GetTermStarts() {
+		if raft.GetGeneration(start.Term) > generation {
+			return min(endOffset, start.Offset)
+		}
+	}
+	return endOffset
 }
 
 // AbandonProducers gives up the gaps of the producer store. It first commits that the evicted producers may continue

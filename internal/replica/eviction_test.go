@@ -175,6 +175,7 @@ func TestRecoveryPrefersAStoredProducerToTheStateOfATruncatedWAL(t *testing.T) {
 
 	truncated, err := DecodeBase(h, &wire.Reader{Buffer: w.Buffer})
 	require.NoError(t, err)
+	truncated.noteUnappliedEntries(1)
 	truncated.state.NextOffset = 2 // as if from its segments
 	storeHost.startStore(truncated)
 	recovered, err := truncated.PlanRecovery(h, raft.Member{}, 0)
@@ -184,6 +185,37 @@ func TestRecoveryPrefersAStoredProducerToTheStateOfATruncatedWAL(t *testing.T) {
 	found, err := recovered.findCommitted(producerKey{id: 7})
 	require.NoError(t, err)
 	require.EqualValues(t, 2, found.getNextSequence())
+}
+
+func TestStoredProducerDoesNotConfirmAnAppendThatARecoveryLost(t *testing.T) {
+	for _, isEvictedInBase := range []bool{false, true} {
+		h, storeHost := newEvictingLeader(t), &testStoreHost{t: t, fs: memfs.New(1)}
+		h.appendKafka(7, 0, 0, 1)
+		if isEvictedInBase {
+			h.evictAll()
+		}
+		var w wire.Writer
+		h.encodeBase(&w)
+		h.appendKafka(7, 0, 1, 1)
+		h.appendKafka(6, 0, 0, 1)
+		h.evictAll()
+		storeHost.startStore(h.Replica)
+
+		truncated, err := DecodeBase(h, &wire.Reader{Buffer: w.Buffer})
+		require.NoError(t, err)
+		storeHost.startStore(truncated)
+		recovered, err := truncated.PlanRecovery(h, raft.Member{}, 0)
+		require.NoError(t, err)
+		storeHost.startStore(recovered)
+		findProducer := func(id int64) *producer {
+			recovered.PrefetchProducer(buildBatch(id, 0, 0, 1), nil)
+			found, err := recovered.findCommitted(producerKey{id: id})
+			require.NoError(t, err)
+			return found
+		}
+		require.EqualValues(t, 1, findProducer(7).getNextSequence())
+		require.Nil(t, findProducer(6))
+	}
 }
 
 // BenchmarkFullTable measures the longest steps on the loop, for a table of the largest size that a node allows.

@@ -136,6 +136,9 @@ func (p *producer) truncateWindow(endOffset int64) {
 		}
 		p.windowCount = copy(p.window[:], p.window[1:p.windowCount])
 	}
+	if p.windowCount > 0 && p.beforeGroupCount != nil && p.beforeGroupCount.offset >= endOffset {
+		p.savePreviousAppend()
+	}
 }
 
 // mergeProducers combines two states of one producer that result from different entries of one log.
