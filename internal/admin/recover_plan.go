@@ -184,7 +184,10 @@ func planRecovery(group *controller.Group, copies map[ids.Node]*node.GroupCopies
 		recovery.Candidates = append(recovery.Candidates, other.RecoveryCandidate)
 		request.KnownTerm = max(request.KnownTerm, other.report.Position.Term)
 		if other != source && copies[other.Node].CanShareState {
-			request.Donors = append(request.Donors, node.Donor{Node: other.Node, StoreID: other.report.StoreID})
+			request.Donors = append(request.Donors, node.Donor{
+				Node: other.Node, StoreID: other.report.StoreID,
+				IsDiverged: source.report.History.MayHaveOtherEntries(other.report.History, other.report.CommitIndex),
+			})
 		}
 	}
 	for _, gap := range lost {

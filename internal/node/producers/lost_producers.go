@@ -15,6 +15,8 @@ import (
 type Donor struct {
 	Node    ids.Node `json:"node"`
 	StoreID uint64   `json:"store_id,string"`
+	// IsDiverged means that the copy may number other evictions alike, so its producer files are not used.
+	IsDiverged bool `json:"is_diverged,omitempty"`
 }
 
 // CollectProducers copies from donors the evicted producers that a replica being recovered lacks.

@@ -87,7 +87,9 @@ func (h *producerStoreHost) HandleError(err error) {
 
 func (h *producerStoreHost) ListSources() (sources []producerstore.Source) {
 	for _, donor := range h.donors {
-		sources = append(sources, h.newSource(donor.Node, methodReadCopyProducers, donor.StoreID))
+		if !donor.IsDiverged {
+			sources = append(sources, h.newSource(donor.Node, methodReadCopyProducers, donor.StoreID))
+		}
 	}
 	for _, member := range h.GetMembership().Members {
 		if len(h.donors) == 0 && member.Node != h.manager.Config.ID && h.GetLink(member.Node).CanReach(member) {

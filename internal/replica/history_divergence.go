@@ -1,0 +1,11 @@
+package replica
+
+// MayHaveOtherEntries reports whether other may have committed, through otherCommitIndex, an entry that does not
+// belong to this log. Unlike FindSharedEnd, it also covers the entries without records.
+func (h *History) MayHaveOtherEntries(other *History, otherCommitIndex uint64) bool {
+	committed := *other
+	committed.LastIndex = otherCommitIndex
+	_, isForked := h.FindFork(&committed)
+	// The files of a copy from before a recovery can be ahead of its WAL.
+	return isForked || other.getGeneration() < h.getGeneration()
+}
