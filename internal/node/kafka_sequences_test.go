@@ -80,6 +80,11 @@ func TestReusedSequenceIsWrittenOnceAndInOrder(t *testing.T) {
 
 			c.requireResult(replica.ErrSequenceReused, 1, "b", "c")
 			c.requireResult(replica.ErrSequenceGap, 3, "d")
+			if len(abandoned) > 1 { // "d" equals an abandoned batch, so only a resend tells it from a delayed copy.
+				c.requireResult(nil, 1, "b", "c")
+				c.requireResult(replica.ErrSequenceGap, 3, "d")
+				c.requireResult(nil, 3, "d")
+			}
 			for range 2 {
 				c.requireResult(nil, 1, "b", "c")
 				c.requireResult(nil, 3, "d")

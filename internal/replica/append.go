@@ -47,6 +47,8 @@ type Proposal struct {
 	IsResend bool
 	// ConflictOffset is Outcome.BaseOffset of the producer's last ErrSequenceReused on this connection, or nil.
 	ConflictOffset *int64
+	// RefusedBatches are the producer's latest refusals on this connection.
+	RefusedBatches BatchList
 	Deadline       time.Duration
 	Completer      Completer
 }

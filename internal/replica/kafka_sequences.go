@@ -63,6 +63,7 @@ func (p *producer) moveToSequence(sequence int64) {
 		return
 	}
 	if index := p.findSequence(sequence); index >= 0 {
+		p.noteAbandoned(p.window[:index+1])
 		p.truncateWindow(p.window[index].offset)
 	} else {
 		p.windowCount, p.sequenceCount = 0, 0
@@ -106,6 +107,8 @@ func (r *Replica) checkKnownProducer(known *producer, p *Proposal, s *stamp) *Ou
 	}
 	outcome := known.checkSequence(s)
 	switch {
+	case outcome == nil && !p.IsResend && known.requiresResend(s, p.RefusedBatches):
+		return &Outcome{Err: ErrSequenceGap}
 	case outcome == nil || s.isNamed():
 	case errors.Is(outcome.Err, ErrSequenceGap) && p.IsResend && lastOffset < r.state.LastRecovery.Offset:
 		return nil

@@ -92,13 +92,15 @@ type producer struct {
 	window        [windowLength]rememberedAppend // newest first
 	// beforeGroupCount is a named producer's last append before State.GroupCount, or nil.
 	beforeGroupCount *storedAppend
+	// abandoned is the stored batches whose sequences a Kafka client has reused, or nil.
+	abandoned *BatchList
 
 	lastIndex uint64 // of the producer's last entry, in the leader's pending copy
 }
 
 func (p *producer) record(s *stamp, offset, appendTime int64) {
 	if p.epoch != s.epoch {
-		p.windowCount, p.sequenceCount = 0, 0
+		p.windowCount, p.sequenceCount, p.abandoned = 0, 0, nil
 	}
 	if !s.isNamed() {
 		p.moveToSequence(s.sequence)
@@ -164,6 +166,7 @@ func (p *producer) encode(w *wire.Writer) {
 	w.PutInt(p.epoch)
 	w.PutInt(p.lastTime)
 	w.PutInt(p.sequenceCount)
+	p.encodeAbandoned(w)
 	w.PutCount(p.windowCount)
 	var newer rememberedAppend
 	for _, remembered := range p.window[:p.windowCount] {
@@ -178,6 +181,10 @@ func decodeProducer(r *wire.Reader) producer {
 	p := producer{
 		key:   producerKey{id: r.GetInt(), name: r.GetString()},
 		owner: r.GetUint(), epoch: r.GetInt(), lastTime: r.GetInt(), sequenceCount: r.GetInt(), windowCount: r.GetCount(),
+	}
+	if p.windowCount == abandonedMarker {
+		p.decodeAbandoned(r)
+		p.windowCount = r.GetCount()
 	}
 	if p.windowCount < 1 || p.windowCount > windowLength {
 		r.Fail()

@@ -28,6 +28,7 @@ type refusal struct {
 	epoch          int16
 	lastSequence   int32  // of the latest batch that arrived
 	conflictOffset *int64 // see replica.Proposal
+	batches        replica.BatchList
 }
 
 func (r *Request) getRefusalKey() refusalKey {
@@ -74,6 +75,7 @@ func (t *refusalTable) describeOrder(request *Request, proposal *replica.Proposa
 	mayFollowRefusal := isFound || (t != nil && t.isIncomplete.Load())
 	proposal.MayResume = request.isResend || !mayFollowRefusal
 	proposal.IsResend, proposal.ConflictOffset = request.isResend, entry.conflictOffset
+	proposal.RefusedBatches = entry.batches
 }
 
 func (t *refusalTable) recordProposal(request *Request) {
@@ -93,6 +95,7 @@ func (t *refusalTable) recordRefusal(request *Request, outcome replica.Outcome) 
 	case entry.epoch > epoch:
 		return
 	}
+	entry.batches = entry.batches.AddBatch(request.Batch, request.Fingerprint)
 	if errors.Is(outcome.Err, replica.ErrSequenceReused) {
 		entry.conflictOffset = new(outcome.BaseOffset)
 	}

@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/wire"
+)
+
+// When a Kafka client abandons stored batches and reuses their sequences, a batch can have the next sequence without
+// being the client's next batch. It is then refused once, because only a resend shows that it is.
+
+// abandonedMarker, which is no valid window length, announces a producer's abandoned batches in its encoding.
+const abandonedMarker = 0
+
+type batchID struct {
+	sequence int64
+	check    uint64
+}
+
+// BatchList identifies up to windowLength batches of one Kafka producer and epoch, the oldest first. It is immutable.
+type BatchList []batchID
+
+// AddBatch returns a list that ends with data.
+func (l BatchList) AddBatch(data batch.Batch, fingerprint batch.Fingerprint) BatchList {
+	added := newStamp(data, fingerprint, nil, 0)
+	return l.addID(batchID{added.sequence, added.check})
+}
+
+func (l BatchList) addID(id batchID) BatchList {
+	if slices.Contains(l, id) {
+		return l
+	}
+	return append(slices.Clip(l[max(0, len(l)+1-windowLength):]), id)
+}
+
+// noteAbandoned skips the appends without a fingerprint, so the encoding changes only from version.Cluster3 on.
+func (p *producer) noteAbandoned(appends []rememberedAppend) {
+	for _, stored := range slices.Backward(appends) {
+		if kafkaCheck(stored.check).getFingerprint() != 0 {
+			p.abandoned = new(p.getAbandoned().addID(batchID{stored.sequence, stored.check}))
+		}
+	}
+}
+
+func (p *producer) getAbandoned() BatchList {
+	if p.abandoned == nil {
+		return nil
+	}
+	return *p.abandoned
+}
+
+// requiresResend reports that next may be a delayed copy of an abandoned batch, or would overtake one of
+// refusedBatches whose sequences an abandoned batch still holds.
+func (p *producer) requiresResend(next *stamp, refusedBatches BatchList) bool {
+	if next.isNamed() || next.epoch != p.epoch {
+		return false
+	}
+	for _, refused := range refusedBatches {
+		outcome := p.checkKafkaSequence(&stamp{sequence: refused.sequence, check: refused.check})
+		if outcome != nil && errors.Is(outcome.Err, ErrSequenceConflict) {
+			return true
+		}
+	}
+	return slices.Contains(p.getAbandoned(), batchID{next.sequence, next.check})
+}
+
+func (p *producer) encodeAbandoned(w *wire.Writer) {
+	if p.abandoned == nil {
+		return
+	}
+	w.PutCount(abandonedMarker)
+	w.PutCount(len(*p.abandoned))
+	for _, id := range *p.abandoned {
+		w.PutInt(id.sequence)
+		w.PutUint(id.check)
+	}
+}
+
+func (p *producer) decodeAbandoned(r *wire.Reader) {
+	for count := r.GetCount(); count > 0 && r.Err == nil; count-- {
+		p.abandoned = new(p.getAbandoned().addID(batchID{r.GetInt(), r.GetUint()}))
+	}
+}
