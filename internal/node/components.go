@@ -123,7 +123,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	})
 	n.scrubber.Init(n.process, scrub.Dependencies{
 		CatchUp: n.catchUp, FS: environment.FS, Directory: &n.directory, Disk: &n.disk, Groups: &n.groups,
-		Stores: &n.stores,
+		Routes: &n.routes, Stores: &n.stores,
 	})
 	n.backfill.Init(n.process, backfill.Dependencies{
 		CatchUp: n.catchUp, Scheduler: n.scheduler, WAL: &n.wal, Disk: &n.disk, Peers: &n.peers, Groups: &n.groups,
@@ -136,7 +136,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	})
 	n.access.Init(n.process, access.Dependencies{
 		Peers: &n.peers, Rounds: &n.rounds, Groups: &n.groups, Routes: &n.routes, Rollback: &n.rollback,
-		Metadata: &n.metadata,
+		Indirect: &n.indirect, Metadata: &n.metadata,
 	})
 	n.admission.Init(n.process, admission.Dependencies{
 		WAL: &n.wal, Disk: &n.disk, Peers: &n.peers, Flusher: &n.flusher, Compactor: &n.compactor, Health: &n.health,

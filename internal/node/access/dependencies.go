@@ -13,6 +13,7 @@ type Dependencies struct {
 	Rounds   Rounds
 	Groups   Groups
 	Routes   Routes
+	Indirect Indirect
 	Rollback Rollback
 	Metadata Metadata
 }
@@ -40,6 +41,11 @@ type Routes interface {
 	IsIsolated() bool
 }
 
+// Indirect is implemented by indirect.Router.
+type Indirect interface {
+	GetClientGroupView(group ids.Group) controller.GroupView
+}
+
 // Rollback is implemented by rollback.Detector.
 type Rollback interface {
 	GetConfirmingIncarnation(p *peers.Peer) ids.Incarnation
@@ -50,4 +56,5 @@ type Rollback interface {
 type Metadata interface {
 	ConfirmCatalog(done func(isConfirmed bool, isBehind bool))
 	IsCatalogCurrent() bool
+	IsCatalogFresh() bool
 }

@@ -18,7 +18,17 @@ const absencePollInterval = 50 * time.Millisecond
 // isCurrentReplica reports whether a leader has addressed the replica since this process started. A leader addresses
 // only members, and a topic's name is not reused while one of its groups can have a leader.
 func (v *Verifier) isCurrentReplica(g *group.Group) bool {
-	return g.HasHadLeader() || v.isAwaitingRecovery(g)
+	return (g.HasHadLeader() || v.isAwaitingRecovery(g)) && !v.mayHaveMissedDeletion(g)
+}
+
+// mayHaveMissedDeletion reports that the group has no leader, as after its deletion, while a metadata leader is
+// running whose changes this node does not have.
+func (v *Verifier) mayHaveMissedDeletion(g *group.Group) bool {
+	hasLeader := func(id ids.Group) bool { return v.Indirect.GetClientGroupView(id).Leader != ids.NoNode }
+	// The last announcement of a directly linked leader outlives its replica.
+	isLedIndirectly := hasLeader(g.ID) && v.Routes.GetGroupView(g.ID).Leader == ids.NoNode
+	return g.GetLeader() == ids.NoNode && !isLedIndirectly && hasLeader(ids.MetadataGroup) &&
+		!v.Metadata.IsCatalogFresh()
 }
 
 // isAwaitingRecovery reports that too many voters have lost their disks for the group to have a leader again.

@@ -31,7 +31,9 @@ func (s *Scrubber) Init(context *process.Context, dependencies Dependencies) {
 
 // groupState is this package's state for one replica.
 type groupState struct {
-	scrubTime time.Duration
+	scrubTime            time.Duration
+	isRechecking         bool
+	nextReadErrorLogTime time.Duration
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)

@@ -180,6 +180,7 @@ func (s *Scrubber) countError(g *group.Group, err error) {
 
 func (s *Scrubber) TickScrubber() {
 	if s.IsDue(scrubPollInterval, 0) {
+		s.recheckFailedReads()
 		s.advanceSweep()
 	}
 }
