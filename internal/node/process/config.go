@@ -84,7 +84,7 @@ type Limits struct {
 	// WALCompressBytes is the smallest WAL payload that may be compressed.
 	WALCompressBytes int
 	WALGeometry      wal.Geometry
-	// segments is zero, for the default sizes, unless memory is too small for those.
+	// Segments has the default sizes, unless memory is too small for those.
 	Segments segment.Options
 }
 
@@ -95,11 +95,12 @@ func NewLimits(memoryBytes int64) Limits {
 	if memory < 64<<20 {
 		segments = segment.Options{BlockBytes: memory / 1024, SegmentBytes: memoryBytes / 32}
 	}
+	segments.ReadCache = segment.NewReadCache(memory / 16)
 	return Limits{
 		Segments:       segments,
 		WALTargetBytes: min(memoryBytes/10, 256<<20), WALLimitBytes: min(memoryBytes/4, 640<<20),
 		WALQueueBytes: min(memory/16, 64<<20), UncommittedBytes: memory / 16, TailBytes: memory / 8,
-		ColdReadBytes: memory / 16, CompactionBytes: memory / 16, ProducerBytes: memory / 4,
+		ColdReadBytes: memory / 32, CompactionBytes: memory / 16, ProducerBytes: memory / 4,
 		CompactionAllowanceBytes: 128 << 20,
 		FlushBytes:               min(memory/512, 256<<10), CopyBytes: min(memory/4096, 16<<10),
 		WALCompressBytes: min(memory/4096, 128<<10),

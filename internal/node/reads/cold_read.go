@@ -17,8 +17,6 @@ const (
 	coldChunkBytes = 384 << 10
 	// maxColdSlackBytes of unused capacity are left in a chunk. More remain if a large batch did not fit it.
 	maxColdSlackBytes = 128 << 10
-	// ReadAheadTimeout is how long a range that was read ahead waits for its consumer.
-	ReadAheadTimeout = 2 * time.Second
 )
 
 // coldRead reads consecutive batches from segments, in paced chunks. A consumer sends its next fetch only
@@ -37,6 +35,7 @@ type coldRead struct {
 	nextOffset int64
 	err        error
 	isDone     bool
+	isClaimed  bool // by a fetch
 	onDone     func()
 }
 
@@ -112,32 +111,6 @@ func (c *coldRead) readChunk() {
 		})
 }
 
-// readAhead starts the read that is expected next, if the memory for such reads has room.
-func (s *Service) readAhead(g *group.Group, requested segment.Range, limitBytes int) {
-	totalBytes := s.countReadAheadBytes() + limitBytes
-	// The lower bound on their size keeps the list short enough to search.
-	if totalBytes > s.Limits.ColdReadBytes || limitBytes < s.Limits.ColdReadBytes/512 || g.IsClosed ||
-		s.isInMemory(g, requested.Start) ||
-		min(requested.End, g.GetStoredEnd(requested.Start)) <= requested.Start {
-		return
-	}
-	read := s.startColdRead(g, requested, limitBytes)
-	read.expiry = s.Now() + ReadAheadTimeout
-	s.readAheads = append(s.readAheads, read)
-	read.onDone = func() {
-		if s.countReadAheadBytes() > s.Limits.ColdReadBytes { // its first batch exceeds limitBytes
-			s.readAheads = slices.DeleteFunc(s.readAheads, func(other *coldRead) bool { return other == read })
-		}
-	}
-}
-
-func (s *Service) countReadAheadBytes() (byteCount int) {
-	for _, read := range s.readAheads {
-		byteCount += max(read.limitBytes, read.bytes)
-	}
-	return byteCount
-}
-
 // reserveColdPart reports whether the request's memory covers a read of up to limitBytes besides collectedBytes.
 func (r *pendingRead) reserveColdPart(g *group.Group, part *GroupRead, collectedBytes, limitBytes int) bool {
 	if r.request.Memory == nil {
@@ -155,24 +128,17 @@ func (r *pendingRead) reserveColdPart(g *group.Group, part *GroupRead, collected
 // client's limit, and preferredBytes the size of a new read.
 func (r *pendingRead) readColdPart(g *group.Group, part *GroupRead, limitBytes, preferredBytes int, isFirst bool) int {
 	s := r.service
-	var read *coldRead
-	if i := slices.IndexFunc(s.readAheads, func(read *coldRead) bool {
-		return read.group == g && read.requested.Start == part.NextOffset
-	}); i >= 0 {
-		read = s.readAheads[i]
-		if read.limitBytes > limitBytes && !isFirst {
-			return 0 // it will fit a later fetch
-		}
-		s.readAheads = slices.Delete(s.readAheads, i, i+1)
-	}
-	if read == nil || read.limitBytes > limitBytes || read.requested.End > part.Position.LogEnd ||
-		read.predatesCompaction() {
+	read := s.findReadAhead(g, part)
+	if read == nil {
 		read = s.startColdRead(g, segment.Range{Start: part.NextOffset, End: part.Position.LogEnd}, preferredBytes)
 	}
-	size := min(read.limitBytes, int(s.Stores.GetStore(g).EstimateRange(read.requested).RawBytes))
+	size := min(read.limitBytes, limitBytes, int(s.Stores.GetStore(g).EstimateRange(read.requested).RawBytes))
 	r.openCount++
+	read.isClaimed = true
 	read.onDone = func() {
 		defer r.finishPart()
+		s.removeReadAhead(read)
+		rest := read.splitOffExcess(limitBytes) // fetches shrink as memory for responses runs out
 		if read.err != nil && read.nextOffset == part.NextOffset {
 			part.Err = nodeerr.ErrUnavailable
 		}
@@ -188,7 +154,11 @@ func (r *pendingRead) readColdPart(g *group.Group, part *GroupRead, limitBytes, 
 		part.Chunks, part.NextOffset = read.chunks, read.nextOffset
 		r.hasEmptyRange = r.hasEmptyRange || read.bytes == 0
 		s.Counters.ReadBytes += int64(read.bytes)
-		s.readAhead(g, segment.Range{Start: read.nextOffset, End: part.Position.LogEnd}, preferredBytes)
+		if rest != nil && s.hasReadAheadRoom(rest.limitBytes) {
+			s.addReadAhead(rest)
+		} else {
+			s.readAhead(g, segment.Range{Start: read.nextOffset, End: part.Position.LogEnd}, preferredBytes)
+		}
 	}
 	if read.isDone {
 		read.onDone()
