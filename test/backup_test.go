@@ -22,7 +22,7 @@ import (
 	"pacelog/test/testcluster"
 )
 
-func createBackup(t *testing.T, c *testcluster.Cluster, directory string) (summary backup.Summary) {
+func createBackup(t testing.TB, c *testcluster.Cluster, directory string) (summary backup.Summary) {
 	t.Helper()
 	output := c.MustRun("", "backup", "create", directory, "--json", "--timeout", testcluster.Timeout.String())
 	require.NoError(t, json.Unmarshal([]byte(output), &summary))
@@ -264,4 +264,26 @@ func TestInterruptedRestoreCanBeRepeated(t *testing.T) {
 	target.WaitForLeader("events:0")
 	target.Restart(1)
 	appendAsDevices(newHTTPCaller(t, target), 20, true)
+}
+
+func TestBackupBeforeAnUpgradeIsFinalized(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds the released version")
+	}
+	t.Parallel()
+	link, directory := filepath.Join(t.TempDir(), "pacelog"), t.TempDir()
+	require.NoError(t, os.Symlink(buildReleasedBinary(t), link))
+	source := testcluster.Start(t, testcluster.Options{Command: []string{link, "serve"}})
+	source.CreateTopic(api.CreateTopicRequest{Name: "events"})
+	appendAsDevices(newHTTPCaller(t, source), 5, false)
+	require.Contains(t, source.Run("", "backup", "create", directory).Stderr, "no admin endpoint")
+	require.NoError(t, os.Remove(link))
+	require.NoError(t, os.Symlink(testcluster.GetBinary(t), link))
+	source.Restart(1, 2, 3)
+	createBackup(t, source, directory)
+
+	target := testcluster.Start(t, testcluster.Options{})
+	restoreBackup(target, directory)
+	appendAsDevices(newHTTPCaller(t, target), 5, true)
+	require.Equal(t, strings.Repeat("reading\n", 5), target.MustRun("", "consume", "events"))
 }
