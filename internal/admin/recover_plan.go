@@ -12,6 +12,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/internal/node/recovery"
 	"pacelog/internal/storage/segment"
 )
 
@@ -77,29 +78,31 @@ func rankSurvivors(copies map[ids.Node]*node.GroupCopies) ([]survivor, error) {
 	return survivors, nil
 }
 
+// listOffers returns the ranges of the log of s that survivors hold.
+func (s survivor) listOffers(survivors []survivor, getMissing func(*node.CopyReport) []segment.Range) (offers []node.Fill) {
+	for _, other := range survivors {
+		shared := segment.Range{Start: other.report.Position.LogStart, End: s.findSharedEnd(other)}
+		for _, held := range shared.Subtract(getMissing(other.report)) {
+			offers = append(offers, node.Fill{Node: other.Node, StoreID: other.report.StoreID, Offsets: held})
+		}
+	}
+	return offers
+}
+
+func (s survivor) listMissingOrStale(other *node.CopyReport) []segment.Range {
+	whole := segment.Range{End: math.MaxInt64}
+	return whole.Subtract(segment.Range{Start: s.findStaleEnd(other), End: whole.End}.Subtract(other.Gaps))
+}
+
 // planFills assigns the gaps of source to the survivors that hold them, and returns the ranges that none holds.
 // staleFills is the part of fills that may bring back deleted keys.
 func planFills(source survivor, survivors []survivor) (fills, staleFills []node.Fill, lost []segment.Range) {
 	lost = source.report.Gaps
 	assignGaps := func(getMissing func(*node.CopyReport) []segment.Range) (assigned []node.Fill) {
-		for _, other := range survivors {
-			held := segment.Range{Start: other.report.Position.LogStart, End: source.findSharedEnd(other)}.Subtract(getMissing(other.report))
-			var remaining []segment.Range
-			for _, gap := range lost {
-				missing := gap.Subtract(held)
-				for _, found := range gap.Subtract(missing) {
-					assigned = append(assigned, node.Fill{Node: other.Node, StoreID: other.report.StoreID, Offsets: found})
-				}
-				remaining = append(remaining, missing...)
-			}
-			lost = remaining
-		}
+		assigned, lost = recovery.AssignFills(lost, source.listOffers(survivors, getMissing))
 		return assigned
 	}
-	fills = assignGaps(func(report *node.CopyReport) []segment.Range {
-		whole := segment.Range{End: math.MaxInt64}
-		return whole.Subtract(segment.Range{Start: source.findStaleEnd(report), End: whole.End}.Subtract(report.Gaps))
-	})
+	fills = assignGaps(source.listMissingOrStale)
 	staleFills = assignGaps(func(report *node.CopyReport) []segment.Range { return report.Gaps })
 	// Running nodes overwrite their WAL files, so those are the last choice, and are copied first.
 	walFills := assignGaps(func(report *node.CopyReport) []segment.Range {
@@ -212,10 +215,17 @@ func planRecovery(group *controller.Group, copies map[ids.Node]*node.GroupCopies
 		if err := checkGapRepair(recovery, source, copies, abandoned); err != nil {
 			return nil, nil, err
 		}
+		for _, member := range source.report.Members {
+			if len(lost) > 0 && copies[member.Node] == nil {
+				request.AbandonedNodes = append(request.AbandonedNodes, member.Node)
+			}
+		}
 		// The log end is left out, because appends continue.
 		recovery.Confirmation = formatConfirmation(group, recovery, "gaps")
 		return recovery, request, nil
 	}
+	others := slices.DeleteFunc(slices.Clone(survivors), func(other survivor) bool { return other == source })
+	request.Offers = source.listOffers(others, source.listMissingOrStale)
 	if recovery.UnreachableNodes, err = findUnreachableVoters(group, survivors, copies); err != nil {
 		return nil, nil, err
 	}
@@ -264,7 +274,8 @@ func checkGapRepair(recovery *api.Recovery, leader survivor, copies map[ids.Node
 		return newError(controller.CodeConflict, "group %s lacks records that its unreachable voters (%s) may hold, and node %d leads it; "+
 			"start them, or give up their data with --abandon-nodes", recovery.Group, formatList(recovery.UnreachableNodes), leader.Node)
 	}
-	recovery.MayBeLost = append(recovery.MayBeLost, describeUnreachable(recovery.UnreachableNodes))
+	recovery.MayBeLost = append(recovery.MayBeLost, fmt.Sprintf("Unreachable voters (%s) may hold what is lost. "+
+		"If records are given up, their replicas of the group are deleted when they return.", formatList(recovery.UnreachableNodes)))
 	return nil
 }
 

@@ -96,6 +96,25 @@ func TestGapsAreFilledOnlyFromTheSameHistory(t *testing.T) {
 		{Node: 2, Offsets: segment.Range{Start: 30, End: 80}},
 	}, request.Fills)
 	require.EqualValues(t, 10+2+10, recovery.LostOffsetCount)
+	require.Equal(t, []node.Fill{
+		{Node: 3, Offsets: segment.Range{Start: 82, End: 85}},
+		{Node: 2, Offsets: segment.Range{End: 20}},
+		{Node: 2, Offsets: segment.Range{Start: 30, End: 80}},
+	}, request.Offers)
+}
+
+func TestUnreachableReplicasAreReplacedOnlyIfRecordsAreGivenUp(t *testing.T) {
+	leader := newCopyReport(1, 10, segment.Range{Start: 2, End: 4})
+	leader.Role = leaderRole
+	leader.Members = []node.MemberReport{{Node: 1, IsVoter: true}, {Node: 2, IsVoter: true}, {Node: 3, IsVoter: true}, {Node: 4}}
+	for gapStart, expected := range map[int64][]ids.Node{3: {3, 4}, 4: nil} {
+		_, request, err := planRecovery(&controller.Group{ID: 2}, map[ids.Node]*node.GroupCopies{
+			1: {Current: []node.CopyReport{leader}, CanShareState: true},
+			2: {Current: []node.CopyReport{newCopyReport(1, 10, segment.Range{Start: gapStart, End: 6})}},
+		}, 3)
+		require.NoError(t, err)
+		require.Equal(t, expected, request.AbandonedNodes)
+	}
 }
 
 func TestWALFilesFillWhatNoSurvivorHolds(t *testing.T) {

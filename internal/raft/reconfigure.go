@@ -125,6 +125,19 @@ func (g *Group) leaveJointMembership(time int64) (needsTransfer bool) {
 	return false
 }
 
+// RemoveMember proposes to remove another member, whatever it alone holds, unless a change is in progress. It needs
+// no joint step: with one voter fewer, every quorum still intersects every earlier one.
+func (g *Group) RemoveMember(id ReplicaID, time int64) {
+	if !g.IsEstablishedLeader() || g.leader.transfer.isActive() || g.membership.Index > g.commit || id == g.self.ID {
+		return
+	}
+	next := &Membership{NextID: g.membership.NextID}
+	next.Members = slices.DeleteFunc(slices.Clone(g.membership.Members), func(member Member) bool { return member.ID == id })
+	if len(next.Members) < len(g.membership.Members) && next.HasQuorum(g.isMemberAlive) {
+		g.proposeMembership(next, time)
+	}
+}
+
 func (g *Group) proposeMembership(next *Membership, time int64) {
 	next.Index = g.GetLastIndex() + 1
 	var w wire.Writer

@@ -84,3 +84,8 @@ func (r *Replica) GetBatchesInMemory(offsets segment.Range, maxBytes int) (batch
 	}
 	return batches
 }
+
+// RemoveMember is raft.Group.RemoveMember.
+func (r *Replica) RemoveMember(id raft.ReplicaID) {
+	r.consensus.RemoveMember(id, r.host.GetWallTime().UnixMilli())
+}

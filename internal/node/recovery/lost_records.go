@@ -1,28 +1,62 @@
 package recovery
 
 import (
+	"fmt"
+	"slices"
+
+	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
+	"pacelog/internal/raft"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
 )
 
-// repairGaps closes the gaps of a replica whose group still commits. The other replicas backfill the result. The
-// membership and the term stay, because a majority that missed such a change could acknowledge another history.
+// repairGaps closes the gaps of a replica whose group still commits. The other replicas backfill the result. It starts
+// no generation, because a majority that missed one could acknowledge another history.
 func (s *Service) repairGaps(g *group.Group, request Request, done func(error)) {
-	s.fillGaps(g, request.Fills, func(err error) {
-		if err != nil {
-			done(err)
-		} else {
-			s.abandonRanges(g, request.LostRanges, func(err error) {
-				if err == nil && request.AbandonsProducers {
-					s.Producers.RepairProducers(g, request.Donors, done)
-				} else {
-					done(err)
-				}
-			})
+	continueWith := func(next func()) func(error) {
+		return func(err error) {
+			if err != nil {
+				done(err)
+			} else {
+				next()
+			}
 		}
-	})
+	}
+	repairProducers := func() {
+		if request.AbandonsProducers {
+			s.Producers.RepairProducers(g, request.Donors, done)
+		} else {
+			done(nil)
+		}
+	}
+	s.fillGaps(g, request.Fills, continueWith(func() {
+		s.removeMembers(g, request.AbandonedNodes, continueWith(func() {
+			s.abandonRanges(g, request.LostRanges, continueWith(repairProducers))
+		}))
+	}))
+}
+
+// removeMembers commits the removal of the current replicas on nodes. One that returned would otherwise keep, and
+// pass on, records that the others have given up. The leader then adds new learners there, as after a lost disk.
+func (s *Service) removeMembers(g *group.Group, nodes []ids.Node, done func(error)) {
+	members, deadline := g.GetMembership().Members, s.Now()+group.ControlEntryTimeout
+	var err error
+	s.WaitUntil(func() bool {
+		index := slices.IndexFunc(members, func(member raft.Member) bool {
+			return slices.Contains(nodes, member.Node) && !g.GetCommittedMembership().HasRemoved(member.ID)
+		})
+		switch {
+		case index < 0:
+		case g.IsClosed || s.Now() > deadline:
+			err = fmt.Errorf("remove the replica on node %d: %w", members[index].Node, nodeerr.ErrOutcomeUnknown)
+		default:
+			g.RemoveMember(members[index].ID)
+			return false
+		}
+		return true
+	}, func() { done(err) })
 }
 
 // abandonRanges declares the records of lost that the replica lacks as gone, so that reads and compaction pass them.

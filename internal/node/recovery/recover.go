@@ -25,6 +25,8 @@ type Request struct {
 	KnownTerm      uint64            `json:"known_term"`      // the group's highest term on any reachable node
 	Fills          []Fill            `json:"fills"`           // for the replica's gaps
 	Donors         []producers.Donor `json:"donors"`
+	// Offers is what the other copies hold of the replica's log, in case its segments turn out to be damaged.
+	Offers []Fill `json:"offers"`
 	// MinOffsetCount is what the plan found in a quarantined replica. A read error must not reduce it.
 	MinOffsetCount int64 `json:"min_offset_count"`
 	// KeepsMembership limits the request to the current replica's gaps: it takes Fills, and gives up LostRanges.
@@ -32,7 +34,11 @@ type Request struct {
 	LostRanges      []segment.Range `json:"lost_ranges"`
 	// AbandonsProducers, with KeepsMembership, gives up the evicted producers that no donor holds.
 	AbandonsProducers bool `json:"abandons_producers"`
+	// AbandonedNodes, with KeepsMembership, may hold LostRanges. Their replicas are replaced by empty ones.
+	AbandonedNodes []ids.Node `json:"abandoned_nodes"`
 }
+
+func (r *Request) hasOtherCopies() bool { return len(r.Donors)+len(r.Offers) > 0 }
 
 // RecoverGroup carries out request. Whatever the chosen replica still lacks after the fills is lost. The other
 // replicas are then discarded and rebuilt from it.
@@ -44,6 +50,9 @@ func (s *Service) RecoverGroup(request Request, done func(error)) {
 		}
 		s.recoveringGroups = append(s.recoveringGroups, request.Group)
 		finish := func(err error) {
+			if err != nil { // the caller may have timed out
+				s.Logger.Error("could not recover a group", "group", request.Group, "error", err)
+			}
 			s.recoveringGroups = slices.DeleteFunc(s.recoveringGroups, func(id ids.Group) bool {
 				return id == request.Group
 			})
@@ -68,23 +77,28 @@ func (s *Service) RecoverGroup(request Request, done func(error)) {
 	})
 }
 
-// prepareRecovery fills the replica's gaps, which can take minutes, fetches the state that it lacks, and checks
-// that the recovery is still safe.
+// prepareRecovery completes the replica's records, which can take minutes, fetches the state that it lacks, and
+// checks that the recovery is still safe.
 func (s *Service) prepareRecovery(g *group.Group, request Request, done func([]replica.SharedState, error)) {
+	startTerm := s.Routes.GetGroupView(g.ID).Term
 	finish := func(states []replica.SharedState, err error) {
-		switch leader := s.Routes.GetGroupView(g.ID).Leader; {
+		view := s.Routes.GetGroupView(g.ID)
+		hasOtherLeader := view.Leader != ids.NoNode && view.Leader != s.Config.ID
+		switch {
 		case err != nil:
 		case g.IsClosed:
 			err = nodeerr.ErrUnavailable
-		case len(request.Fills)+len(states) > 0 && leader != ids.NoNode && leader != s.Config.ID:
-			err = fmt.Errorf("node %d has become the leader of group %d, which needs no recovery", leader, g.ID)
+		case len(request.Fills)+len(states) > 0 && hasOtherLeader:
+			err = fmt.Errorf("node %d has become the leader of group %d, which needs no recovery", view.Leader, g.ID)
+		case request.hasOtherCopies() && (hasOtherLeader || view.Term > startTerm):
+			err = fmt.Errorf("group %d has elected a leader meanwhile, and may need no recovery", g.ID)
 		case g.ID == ids.MetadataGroup && len(g.GetGaps()) > 0:
 			err = fmt.Errorf("the catalog on node %d lacks offsets %v, and recovering from it would delete the topics created there",
 				s.Config.ID, g.GetGaps())
 		}
 		done(states, err)
 	}
-	s.fillGaps(g, request.Fills, func(err error) {
+	s.completeRecords(g, request, func(err error) {
 		if err != nil {
 			finish(nil, err)
 		} else {
