@@ -16,12 +16,12 @@ func (r *Replica) EncodeSnapshot() []byte {
 // DecodeSnapshot returns a founder of the group that continues snapshot in another cluster, where its topic has
 // groupCount groups. All records are a gap. The result depends only on the arguments, so all founders are equal.
 func DecodeSnapshot(host Host, self raft.Member, founding raft.Membership, groupCount int, snapshot []byte) (*Replica, error) {
-	r, reader := newReplica(host), &wire.Reader{Buffer: snapshot}
+	r, encoded := newReplica(host), &wire.Reader{Buffer: snapshot}
 	var err error
-	if r.consensus, err = raft.DecodeSnapshot(host, r, self, founding, reader); err != nil {
+	if r.consensus, err = raft.DecodeSnapshot(host, r, self, founding, encoded); err != nil {
 		return nil, err
 	}
-	r.evicted.DecodeUnwritten(reader)
+	r.evicted.DecodeUnwritten(encoded)
 	s := &r.state
 	// Versions of the old catalog, and IDs of the old nodes, mean nothing here.
 	s.Settings, s.LeaderChanges, s.GroupCount.Generation = Settings{}, nil, 0
@@ -31,7 +31,7 @@ func DecodeSnapshot(host Host, self raft.Member, founding raft.Membership, group
 	// A backup can be less compacted than its source. No replica may purge until all have compacted again.
 	s.PurgePoint = 0
 	r.holdings.isStale = true
-	return r, reader.Err
+	return r, encoded.Err
 }
 
 // ContinuesHistory reports whether the committed log that earlier describes is a prefix of this one.
