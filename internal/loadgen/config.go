@@ -42,6 +42,10 @@ type Workload struct {
 	RateChanges []RateChange `yaml:"rate_changes"`
 	// Groups restricts the workload to these groups. Key k belongs to Groups[k mod len(Groups)].
 	Groups []int `yaml:"groups"`
+	// GroupCount, without Groups, restricts it to the first groups.
+	GroupCount int `yaml:"group_count"`
+	// Library names the client library that the driver should use instead of its own client.
+	Library string `yaml:"library"`
 	// KeyCount defaults to 20 per group.
 	KeyCount int `yaml:"keys"`
 	// Skew is the Zipf exponent of key popularity: 0 is uniform, and nil is 0.8.
@@ -151,7 +155,7 @@ func (c Config) withDefaults(groupCount int) (Config, error) {
 func (w *Workload) SetDefaults(groupCount int) {
 	w.Name = cmp.Or(w.Name, DefaultWorkloadName)
 	if len(w.Groups) == 0 {
-		w.Groups = make([]int, groupCount)
+		w.Groups = make([]int, min(cmp.Or(max(w.GroupCount, 0), groupCount), groupCount))
 		for group := range w.Groups {
 			w.Groups[group] = group
 		}
@@ -194,6 +198,8 @@ func (w *Workload) Validate(groupCount int) error {
 	case w.file != nil && w.RepeatFile && !w.file.isRepeatable():
 		err = fmt.Errorf("payload %q cannot repeat: its values must be all JSON objects or all protobuf messages, "+
 			"without repetition numbers", w.Payload)
+	case w.GroupCount != 0 && w.GroupCount != len(w.Groups):
+		err = fmt.Errorf("group_count %d is outside 1 to %d, or contradicts groups", w.GroupCount, groupCount)
 	case w.KeyCount < 1 || w.KeyCount > maxKeyCount:
 		err = fmt.Errorf("key count %d is outside 1 to %d", w.KeyCount, maxKeyCount)
 	case w.ProducerCount < 1 || w.ProducerCount > w.KeyCount:

@@ -16,6 +16,7 @@ type Stream struct {
 	Producer int
 	Client   int // streams with the same client share their connections
 	Group    int
+	Library  string // of the client; see Workload
 }
 
 // Record is a key and a value. The verifier needs only the value, so a driver may drop the key.
@@ -73,6 +74,7 @@ type Append struct {
 func (a *Append) Acknowledge(baseOffset int64) {
 	runner := a.source.runner
 	if a.isMeasured {
+		runner.acknowledgedBytes.Add(a.source.getBatchBytes())
 		runner.recorder.recordAcknowledgement(a.source.index, a.Group, len(a.Records), a.scheduled, runner.GetElapsed())
 	}
 	if runner.verifier != nil {

@@ -36,6 +36,8 @@ type Runner struct {
 	fileCursors  []*fileCursors // by workload; nil for a generated payload
 	// exhaustion is the error of the first group that reached the end of a payload file.
 	exhaustion atomic.Pointer[error]
+	// See Progress.
+	pendingBytes, acknowledgedBytes atomic.Int64
 
 	generators    sync.WaitGroup
 	rateTimers    []*time.Timer
@@ -130,6 +132,7 @@ func (r *Runner) assignStreams() []Stream {
 					Producer: getOrAssignIndex(producers, member{s.index, producer}),
 					Client:   getOrAssignIndex(clients, member{owner.index, getClient(producer, owner.workload)}),
 					Group:    s.workload.getGroup(key),
+					Library:  owner.workload.Library,
 				}
 				if s.keyStreams[key] = getOrAssignIndex(indexes, stream); s.keyStreams[key] == len(streams) {
 					streams = append(streams, stream)
@@ -286,6 +289,14 @@ func (r *Runner) Drain(ctx context.Context) {
 // GetResult returns the measurements so far. Appends without an outcome count as failed.
 func (r *Runner) GetResult() *Result {
 	return r.recorder.getResult(r.startTime, max(min(r.GetElapsed(), time.Duration(r.stopTime.Load())), 0))
+}
+
+// Progress counts the value bytes of measured appends.
+type Progress struct{ PendingBytes, AcknowledgedBytes int64 }
+
+// GetProgress returns what awaits an outcome now, and what has been acknowledged so far.
+func (r *Runner) GetProgress() Progress {
+	return Progress{PendingBytes: r.pendingBytes.Load(), AcknowledgedBytes: r.acknowledgedBytes.Load()}
 }
 
 // GetWindow returns one window of all traffic so far, which costs far less than GetResult.

@@ -113,6 +113,9 @@ func (s *source) release(request *Append, isAcknowledged bool) {
 	if !isAcknowledged {
 		s.failedCount.Add(int64(len(request.Records)))
 	}
+	if request.isMeasured {
+		s.runner.pendingBytes.Add(-s.getBatchBytes())
+	}
 	s.appendPool.Put(request)
 	s.pendingBytes.Add(-s.getBatchBytes())
 }
@@ -173,6 +176,7 @@ func (g *generator) issue(scheduled time.Duration) {
 	}
 	if filePosition, ok := s.reserveFileRecords(group); ok {
 		s.runner.recorder.recordSchedule(s.index, group, s.workload.RecordsPerBatch, scheduled, false)
+		s.runner.pendingBytes.Add(s.getBatchBytes())
 		g.send(position, filePosition, scheduled, true)
 	}
 }

@@ -67,6 +67,8 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&options.DataDirectory, "data-dir", os.TempDir(), "`directory` under which the nodes store their data")
 	flags.BoolVar(&options.KeepData, "keep-data", false, "do not delete the nodes' data at the end")
 	flags.BoolVar(&options.CaptureProfiles, "cpu-profile", false, "store consecutive 5 s CPU profiles of every node")
+	flags.StringVar(&options.JavaClassPath, "java-classpath", "", "class `path` with Apache Kafka's client, for library: java")
+	flags.IntVar(&options.NodeCoreCount, "node-cores", 0, "pin each node to this many processors, and the lab to the others")
 	isQuiet := flags.Bool("quiet", false, "print the summary only")
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {

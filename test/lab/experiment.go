@@ -18,6 +18,7 @@ import (
 	"pacelog/internal/loadgen"
 	"pacelog/internal/loadgen/kafkadriver"
 	"pacelog/internal/localcluster"
+	"pacelog/test/lab/stockclient"
 	"pacelog/test/lab/throttle"
 )
 
@@ -41,6 +42,10 @@ type Options struct {
 	OutputDirectory string
 	CaptureProfiles bool
 	Progress        io.Writer
+	// JavaClassPath contains Apache Kafka's client, for workloads with that library.
+	JavaClassPath string
+	// NodeCoreCount, unless 0, gives each node that many processors of its own, and the lab the remaining ones.
+	NodeCoreCount int
 }
 
 // experiment is one run of a scenario.
@@ -49,6 +54,7 @@ type experiment struct {
 	options    Options
 	limits     throttle.Limits // the scenario's, as far as the hardware applies them
 	hardware   hardware
+	dial       dialer
 	members    []*member
 	httpClient *http.Client
 	runner     *loadgen.Runner
@@ -106,6 +112,11 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (report *Repo
 	clusterOptions := localcluster.Options{Directory: directory, NodeCount: scenario.NodeCount, RackCount: scenario.RackCount}
 	e.hardware.configure(&clusterOptions)
 	clusterOptions.Command = append(clusterOptions.Command, scenario.NodeFlags...)
+	if options.NodeCoreCount != 0 {
+		if err := assignProcessors(ctx, &clusterOptions, options.NodeCoreCount); err != nil {
+			return nil, err
+		}
+	}
 	cluster, err := localcluster.Open(clusterOptions)
 	if err != nil {
 		return nil, err
@@ -116,7 +127,12 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (report *Repo
 		return nil, fmt.Errorf("set up the cluster (logs in %s): %w", options.OutputDirectory, err)
 	}
 	defer driver.Close()
-	if err := e.startLoad(driver); err != nil {
+	stockDriver := stockclient.NewDriver(driver, stockclient.Config{
+		Seeds: cluster.GetKafkaAddresses()[:scenario.NodeCount-scenario.SpareCount], Topic: topicName, Dial: e.dial,
+		JavaClassPath: options.JavaClassPath, Directory: options.OutputDirectory,
+	})
+	defer stockDriver.Close()
+	if err := e.startLoad(stockDriver); err != nil {
 		return nil, fmt.Errorf("start the load (logs in %s): %w", options.OutputDirectory, err)
 	}
 	report = e.measure()
@@ -133,8 +149,8 @@ func (e *experiment) getAllNodes() []int {
 // startCluster founds the cluster and the topic without limits.
 func (e *experiment) startCluster(cluster *localcluster.Cluster) (*kafkadriver.Driver, error) {
 	ctx, scenario := e.lifetime, e.scenario
-	dial, err := e.hardware.connect(cluster)
-	if err != nil {
+	var err error
+	if e.dial, err = e.hardware.connect(cluster); err != nil {
 		return nil, err
 	}
 	for _, process := range cluster.Nodes {
@@ -179,7 +195,7 @@ func (e *experiment) startCluster(cluster *localcluster.Cluster) (*kafkadriver.D
 		return nil, err
 	}
 	return kafkadriver.Open(ctx, kafkadriver.Config{
-		Seeds: cluster.GetKafkaAddresses()[:len(founders)], Topic: topicName, Dial: dial, TrustNotLeader: true,
+		Seeds: cluster.GetKafkaAddresses()[:len(founders)], Topic: topicName, Dial: e.dial, TrustNotLeader: true,
 		RequestTimeout: scenario.RequestTimeout, MaxMergeCount: scenario.MaxMergeCount,
 	})
 }
@@ -207,6 +223,7 @@ func (e *experiment) startLoad(driver loadgen.Driver) error {
 		preload := scenario.Workloads[0]
 		preload.Name, preload.Rate, preload.RecordsPerBatch = preloadWorkload, 0, preloadBatchRecords
 		preload.ProducerCount, preload.ClientCount, preload.MaxPendingBytes = min(8, preload.KeyCount), 8, 32<<20
+		preload.Library = ""
 		config.Workloads = append(config.Workloads, preload)
 	}
 	for _, id := range e.getAllNodes() {

@@ -29,6 +29,7 @@ type election struct {
 type observations struct {
 	affectedCount        int
 	backlog              []BacklogSample
+	progress             []progressSample
 	hostBusyShares       []float64 // of all cores, by window
 	peakInflightBytes    map[ids.Node]int64
 	elections            map[election]node.LeaderChange
@@ -60,6 +61,7 @@ func (e *experiment) startMonitors(ctx context.Context, monitors *sync.WaitGroup
 	})
 	monitors.Go(func() { e.printProgress(ctx) })
 	monitors.Go(func() { e.monitorHost(ctx) })
+	monitors.Go(func() { e.monitorProgress(ctx) })
 }
 
 func (e *experiment) monitorHost(ctx context.Context) {

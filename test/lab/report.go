@@ -89,6 +89,7 @@ type Report struct {
 	Events             []Event           `json:"events"`
 	AffectedGroupCount int               `json:"affected_group_count"`
 	Recoveries         []*Recovery       `json:"recoveries"`
+	Congestions        []Congestion      `json:"congestions"`
 	Cost               Cost              `json:"cost"`
 	Leadership         Leadership        `json:"leadership"`
 	Replicas           *api.Verification `json:"replica_comparison"`
@@ -125,6 +126,8 @@ func (e *experiment) fillReport(r *Report, total cost) error {
 	r.Events = slices.SortedStableFunc(slices.Values(e.events), func(a, b Event) int { return cmp.Compare(a.Seconds, b.Seconds) })
 	r.Backlog, r.Recoveries = e.backlog, e.recoveries
 	r.Leadership = summarizeLeadership(e.elections, r.Events, e.runner.GetStartTime())
+	maxGoodput := float64(e.limits.DiskBytesPerSecond) * float64(scenario.NodeCount) / float64(scenario.ReplicaCount)
+	r.Congestions = findCongestions(e.progress, maxGoodput)
 
 	appendCount := float64(max(r.Load.Series[0].GetTotal().AcknowledgedCount, 1))
 	r.Cost = Cost{

@@ -21,6 +21,7 @@ import (
 	"pacelog/internal/loadgen"
 	"pacelog/internal/node"
 	"pacelog/test/lab/sandbox"
+	"pacelog/test/lab/stockclient"
 	"pacelog/test/lab/throttle"
 )
 
@@ -167,7 +168,7 @@ func (s *Scenario) complete() error {
 		if err := workload.LoadPayload(); err != nil {
 			return err
 		}
-		if err := workload.Validate(s.GroupCount); err != nil {
+		if err := cmp.Or(workload.Validate(s.GroupCount), stockclient.ValidateWorkload(workload)); err != nil {
 			return err
 		}
 	}

@@ -88,6 +88,7 @@ func (r *Report) FormatSummary() string {
 			loadgen.FormatCounts(leadership.CountByReason), leadership.MaxPerMinute, leadership.MaxPerMinuteWithoutFirstFailure)
 	}
 	lines = appendItems(append(lines, changes), r.Recoveries, "restarts")
+	lines = appendItems(lines, r.Congestions, "backlogs")
 	lines = append(lines,
 		fmt.Sprintf("cost: disk %s written (amplification %.2f), %s read; CPU per append %.0f µs in the nodes, %.0f µs in the lab; peak RSS %s; largest uncompacted log %d MiB",
 			formatBytes(c.DiskWrittenBytes), c.WriteAmplification, formatBytes(c.DiskReadBytes), c.CPUMicrosPerAppend, c.LabMicrosPerAppend,
