@@ -119,7 +119,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	})
 	n.compactor.Init(n.process, compactor.Dependencies{
 		Scheduler: n.scheduler, Disk: &n.disk, Stores: &n.stores, Flusher: &n.flusher, Backfill: &n.backfill,
-		Health: &n.health,
+		Health: &n.health, Peers: &n.peers,
 	})
 	n.scrubber.Init(n.process, scrub.Dependencies{
 		CatchUp: n.catchUp, FS: environment.FS, Directory: &n.directory, Disk: &n.disk, Groups: &n.groups,
@@ -152,7 +152,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	})
 	n.retention.Init(n.process, retention.Dependencies{
 		Peers: &n.peers, Routes: &n.routes, Stores: &n.stores, Compactor: &n.compactor, Producers: &n.producers,
-		Access: &n.access, Metadata: &n.metadata,
+		Access: &n.access, Metadata: &n.metadata, Flusher: &n.flusher,
 	})
 	n.leaders.Init(n.process, leaders.Dependencies{
 		Directory: &n.directory, Peers: &n.peers, Groups: &n.groups, Routes: &n.routes, Health: &n.health,

@@ -121,9 +121,13 @@ func (r *Replica) Propose(p *Proposal, checked *Deduplication) {
 	r.proposeRestore(checked.known)
 	offset, term := r.proposedOffset, r.consensus.GetTerm()
 	p.Batch.SetPosition(offset, int32(term))
+	appendTime := r.host.GetWallTime().UnixMilli()
+	if p.Batch.HasLogAppendTime() && p.Batch.GetMaxTimestamp() != appendTime {
+		p.Batch.SetLogAppendTime(appendTime) // The front ends' times are not in the order of the log.
+	}
 	kind, data := encodeBatchEntry(p.Batch, p.Named)
 	index := r.consensus.Propose(raft.Entry{
-		Kind: kind, Time: r.host.GetWallTime().UnixMilli(), Owner: p.Owner, Data: data, Fingerprint: uint64(checked.fingerprint),
+		Kind: kind, Time: appendTime, Owner: p.Owner, Data: data, Fingerprint: uint64(checked.fingerprint),
 	})
 	r.recordPending(p.Batch, &checked.stamp, index)
 	r.waiters = append(r.waiters, waiter{index, term, p.Deadline, Outcome{BaseOffset: offset}, true, p.Completer})

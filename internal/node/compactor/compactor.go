@@ -31,6 +31,8 @@ type groupState struct {
 	compactionTime time.Duration // of the last attempt
 	// earlierTarget is a committed target that a gap has kept the store from reaching.
 	earlierTarget compaction.Target
+	// protectedBytes estimates, and maxProtectedBytes bounds, the records within the minimum compaction lag.
+	protectedBytes, maxProtectedBytes int64
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)

@@ -48,7 +48,7 @@ func (c *Runner) getDebtAfterReading(g *group.Group, rawBytes int64) float64 {
 	if g.Config == nil || !g.Config.Compact || len(g.GetGaps()) > 0 {
 		return 0
 	}
-	retainBytes := g.Config.CompactionRetainBytes
+	retainBytes := getMaxRetainBytes(g)
 	excess := g.GetCoverage().UncompactedBytes - retainBytes
 	if excess <= 0 {
 		return 0
@@ -77,7 +77,7 @@ func (c *Runner) isOverFollowerBound(g *group.Group) bool {
 
 func (c *Runner) ExceedsCatchUpBound(g *group.Group) bool {
 	return g.Config != nil && g.Config.Compact &&
-		(g.GetCoverage().UncompactedBytes-2*c.Limits.CompactionAllowanceBytes)/3 > g.Config.CompactionRetainBytes
+		(g.GetCoverage().UncompactedBytes-2*c.Limits.CompactionAllowanceBytes)/3 > getMaxRetainBytes(g)
 }
 
 // IsAtLeaderBound reports that appends must wait for compaction. A leader with a gap cannot compact, and may

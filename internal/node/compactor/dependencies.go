@@ -3,6 +3,7 @@ package compactor
 import (
 	"pacelog/internal/leadership"
 	"pacelog/internal/node/group"
+	"pacelog/internal/node/peers"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
@@ -11,6 +12,7 @@ import (
 // Dependencies is everything outside this package that it may call.
 type Dependencies struct {
 	Scheduler Scheduler
+	Peers     Peers
 	Disk      Disk
 	Stores    Stores
 	Flusher   Flusher
@@ -21,6 +23,11 @@ type Dependencies struct {
 // Scheduler is implemented by iosched.Scheduler.
 type Scheduler interface {
 	SetPressure(class iosched.Class, pressure float64)
+}
+
+// Peers is implemented by peers.Table.
+type Peers interface {
+	GetTimeBounds() peers.TimeBounds
 }
 
 // Disk is implemented by diskspace.Monitor.

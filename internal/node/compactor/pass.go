@@ -27,6 +27,7 @@ func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 	if g.Config == nil || !g.Config.Compact || !c.Stores.HasOpenStore(g) {
 		return
 	}
+	c.refreshProtectedBytes(g)
 	survey.maxDebt = max(survey.maxDebt, c.getDebtAfterReading(g, state.passRawBytes))
 	isReady := c.prepareCompaction(g)
 	if isReady && (survey.next == nil || c.isCompactedBefore(g, survey.next)) {
@@ -52,6 +53,7 @@ func (c *Runner) getCompactionTarget(g *group.Group) compaction.Target {
 	state := getState(g)
 	committed := g.GetState()
 	state.earlierTarget.LogStart = committed.LogStart
+	state.earlierTarget.MustErase = g.Config != nil && g.Config.MaxCompactionLagMillis > 0
 	if !g.HasGapBelow(committed.CompactionPoint) || !compaction.IsNeeded(g.GetCoverage(), state.earlierTarget) {
 		state.earlierTarget.CompactionPoint, state.earlierTarget.PurgePoint = committed.CompactionPoint, committed.PurgePoint
 	}
@@ -61,7 +63,7 @@ func (c *Runner) getCompactionTarget(g *group.Group) compaction.Target {
 // GetCompactionPressure is 0 up to twice the retained size, and 1 at three times. From there on, compaction
 // and the backfill that it waits for compete with live records.
 func (c *Runner) GetCompactionPressure(g *group.Group) float64 {
-	return max(float64(g.GetCoverage().UncompactedBytes)/float64(g.Config.CompactionRetainBytes+minCompactionBytes)-2,
+	return max(float64(g.GetCoverage().UncompactedBytes)/float64(getMaxRetainBytes(g)+minCompactionBytes)-2,
 		0)
 }
 

@@ -62,7 +62,7 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 	if mayCompact {
 		proposed.PurgePoint = p.getPurgePoint(g, now, config.DeleteRetentionMillis)
 	}
-	retainBytes := config.CompactionRetainBytes
+	retainBytes := p.Compactor.GetRetainBytes(g)
 	needsCompaction := mayCompact && max(coverage.CompactedThrough, state.LogStart) >= state.CompactionPoint &&
 		coverage.UncompactedBytes > retainBytes+compactor.GetCompactionSlack(retainBytes)
 	keptBytes := p.Compactor.GetBytesAfterPass(g, retainBytes)
@@ -74,7 +74,9 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 	oldestTime := p.Stores.GetStore(g).EstimateAppendTime(oldestOffset)
 	isTooOld := config.Delete && config.RetentionMillis >= 0 && oldestTime != 0 &&
 		oldestTime < now-config.RetentionMillis
-	if !needsCompaction && !isTooLarge && !isTooOld && proposed.PurgePoint <= state.PurgePoint {
+	lags, currentPoint := newLagPolicy(&config, now), max(state.CompactionPoint, state.LogStart)
+	checksErasure := mayCompact && config.MaxCompactionLagMillis > 0 && p.startErasureCheck(g, now, lags)
+	if !needsCompaction && !checksErasure && !isTooLarge && !isTooOld && proposed.PurgePoint <= state.PurgePoint {
 		return
 	}
 	local.isDeciding = true
@@ -89,6 +91,14 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 		find(needsCompaction, &proposed.CompactionPoint, store.FindOffsetBySize, keptBytes)
 		find(isTooLarge, &proposed.LogStart, store.FindOffsetBySize, config.RetentionBytes)
 		find(isTooOld, &proposed.LogStart, store.FindOffsetByAge, now-config.RetentionMillis)
+		if err == nil {
+			proposed.CompactionPoint, err = lags.limitPoint(store, proposed.CompactionPoint, &total)
+		}
+		if checksErasure && err == nil {
+			var erasurePoint int64
+			erasurePoint, err = lags.findErasurePoint(store, currentPoint, &total)
+			proposed.CompactionPoint = max(proposed.CompactionPoint, erasurePoint)
+		}
 		return total, err
 	}, func(err error) {
 		// The settings may have changed during the search.
@@ -130,7 +140,8 @@ func (p *Planner) DeleteRecords(id ids.Group, offset int64, done func(error)) {
 	})
 }
 
-// CompactGroup, on the leader, commits a compaction point that keeps the newest retainBytes whole.
+// CompactGroup, on the leader, commits a compaction point that keeps the newest retainBytes whole, and the records
+// within the minimum compaction lag.
 func (p *Planner) CompactGroup(id ids.Group, retainBytes int64, done func(error)) {
 	p.Loop.Post(func() {
 		p.Access.ConfirmLeader(id, func(g *group.Group, err error) {
@@ -141,19 +152,24 @@ func (p *Planner) CompactGroup(id ids.Group, retainBytes int64, done func(error)
 				done(&controller.Error{
 					Code: controller.CodeInvalidConfig, Message: "the topic's cleanup.policy does not include compact",
 				})
-			case retainBytes == 0:
+			case retainBytes == 0 && g.Config.MinCompactionLagMillis == 0:
 				p.proposeRetention(g, replica.Retention{CompactionPoint: g.GetState().NextOffset}, done)
 			case !p.Stores.HasOpenStore(g) || len(g.GetGaps()) > 0:
 				done(nodeerr.ErrUnavailable)
 			default:
 				var point int64
+				config := *g.Config
+				lags := newLagPolicy(&config, p.Peers.GetTimeBounds().Earliest.UnixMilli())
 				storedRetainBytes := max(0, retainBytes-int64(g.GetUnflushedBytes()))
 				p.Stores.RunStoreJob(g, iosched.Flush, vfs.Alignment,
 					func(store *segment.Store) (usage vfs.Usage, err error) {
 						point, usage, err = store.FindOffsetBySize(storedRetainBytes)
+						if err == nil {
+							point, err = lags.limitPoint(store, point, &usage)
+						}
 						return usage, err
 					}, func(err error) {
-						if err != nil {
+						if err != nil || g.Config == nil || g.ReloadDeletionSettings().Config != config {
 							done(nodeerr.ErrUnavailable)
 							return
 						}

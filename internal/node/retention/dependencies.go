@@ -17,6 +17,7 @@ type Dependencies struct {
 	Peers     Peers
 	Routes    Routes
 	Stores    Stores
+	Flusher   Flusher
 	Compactor Compactor
 	Producers Producers
 	Access    Access
@@ -43,8 +44,14 @@ type Stores interface {
 		done func(error))
 }
 
+// Flusher is implemented by flush.Flusher.
+type Flusher interface {
+	SyncEverything(g *group.Group)
+}
+
 // Compactor is implemented by compactor.Runner.
 type Compactor interface {
+	GetRetainBytes(g *group.Group) int64
 	GetBytesAfterPass(g *group.Group, retainBytes int64) int64
 }
 

@@ -2,6 +2,8 @@
 package retention
 
 import (
+	"time"
+
 	"pacelog/internal/node/attachment"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/process"
@@ -20,7 +22,8 @@ func (p *Planner) Init(context *process.Context, dependencies Dependencies) {
 
 // groupState is this package's state for one replica.
 type groupState struct {
-	isDeciding bool
+	isDeciding       bool
+	erasureCheckTime time.Duration
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)

@@ -24,6 +24,8 @@ type Target struct {
 	LogStart        int64
 	CompactionPoint int64 // a batch boundary
 	PurgePoint      int64
+	// MustErase also rewrites the rest of a file that an earlier pass replaced in part, so that the file is deleted.
+	MustErase bool
 }
 
 // IsNeeded reports, without I/O, whether a store with this coverage differs from target.

@@ -120,7 +120,7 @@ func (p *pass) selectExtent(usage *vfs.Usage) error {
 	mayHaveDueTombstone := extent.PurgedPoint < min(p.getPurgePoint(), extent.End) && extent.Start < p.getPurgePoint()
 	p.offset, p.chunkIndex, p.keyWriter = extent.Start, 0, nil
 	switch {
-	case p.needsRewrite[p.extentIndex] || extent.IsSmall && hasMergePartner:
+	case p.needsRewrite[p.extentIndex] || extent.IsSmall && hasMergePartner || extent.IsPartial && p.target.MustErase:
 		p.runPhase = p.rewriteExtent
 	case extent.Start >= p.window.Start || p.table.keyCount == 0 && !mayHaveDueTombstone:
 		return p.finishCheck(false, usage)
