@@ -18,7 +18,7 @@ var mutations = []mutation{
 		"g.send(g.follower.leaderNode, Message{Kind: MessageAppendReply, To: g.follower.leaderID, Index: index, Status: g.status})"}}},
 	{"complete-with-skipped-batches", []edit{{"replica", " && !r.HasSkippedBatches(),", ","}}},
 	{"sync-base-without-commit-index", []edit{{"replica", "r.consensus.SaveCommit()\n\tr.encodeBase", "r.encodeBase"}}},
-	{"vote-with-wiped-disk", []edit{ignoreWitness, {"node/datadir", "ids.Incarnation(d.Random.Uint64()|1)", "1"}}},
+	{"vote-with-wiped-disk", []edit{ignoreWitness, {"node/datadir", "d.Random.Uint64()|1", "1"}}},
 	{"vote-with-rolled-back-disk", []edit{ignoreWitness}},
 	{"vote-with-restored-copy", []edit{{"node/rollback", "isCopy: fileID != newest.fileID || len(markers) > 1", "isCopy: false"}}},
 	{"vote-below-the-floor", []edit{{"node/rollback", "g.LowerVoteFloor(longest.logEnd)", "g.LowerVoteFloor(raft.LogEnd{})"}}},
