@@ -248,11 +248,11 @@ func TestInterruptedRestoreCanBeRepeated(t *testing.T) {
 	}
 	for requestCount := int64(1); ; requestCount++ {
 		transport.remainingCount.Store(requestCount)
-		if _, err := opened.Restore(t.Context(), cluster, backup.RestoreOptions{}, discardedProgress{}); err == nil {
+		_, err := opened.Restore(t.Context(), cluster, backup.RestoreOptions{}, discardedProgress{})
+		if err == nil {
 			break
-		} else {
-			require.ErrorIs(t, err, context.Canceled)
 		}
+		require.ErrorIs(t, err, context.Canceled)
 		if requestCount == 1 {
 			require.Contains(t, target.Run("", "cluster", "status").Stdout, "restore has not finished")
 		}

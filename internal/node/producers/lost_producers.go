@@ -29,6 +29,9 @@ func (m *Manager) CollectProducers(g *group.Group, donors []Donor, states []repl
 	}
 	state.producerHost.donors, state.producerHost.lastErr = donors, nil
 	store.RetrySources()
+	if len(donors) > 0 { // their files may be deleted next
+		store.StartFullVerification()
+	}
 	var err error
 	m.WaitUntil(func() bool {
 		switch m.tickProducerStore(g); {
@@ -37,7 +40,8 @@ func (m *Manager) CollectProducers(g *group.Group, donors []Donor, states []repl
 		case store.HasGaps() && state.producerHost.lastErr != nil:
 			err = fmt.Errorf("collect the producer state: %w", state.producerHost.lastErr)
 		}
-		return err != nil || store.HasTriedSources()
+		isVerifying := store.IsVerifyingAll() && state.producerHost.lastErr == nil
+		return err != nil || !isVerifying && store.HasTriedSources()
 	}, func() {
 		state.producerHost.donors = nil
 		if err == nil && store.HasGaps() {

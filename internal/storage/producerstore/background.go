@@ -34,6 +34,7 @@ type background struct {
 	transferState
 	verification   *verification
 	nextVerifyTime time.Duration
+	isVerifyingAll bool
 }
 
 // Tick starts whatever work is due. The host calls it periodically after Start.
@@ -235,9 +236,20 @@ type verification struct {
 	isReading bool
 }
 
+// StartFullVerification has every run read again, one step per Tick.
+func (s *Store) StartFullVerification() {
+	s.isVerifyingAll = true
+	for _, held := range s.runs {
+		held.verifyTime = 0
+	}
+}
+
+// IsVerifyingAll reports whether the work of StartFullVerification continues.
+func (s *Store) IsVerifyingAll() bool { return s.isVerifyingAll }
+
 func (s *Store) verifyNextBlocks() {
 	now := s.host.Now()
-	if now < s.nextVerifyTime {
+	if now < s.nextVerifyTime && !s.isVerifyingAll {
 		return
 	}
 	s.nextVerifyTime = now + verifyStepInterval
@@ -250,6 +262,7 @@ func (s *Store) verifyNextBlocks() {
 		}
 	}
 	v := s.verification
+	s.isVerifyingAll = s.isVerifyingAll && (v != nil || !s.isLoaded)
 	if v == nil || v.isReading {
 		return
 	}

@@ -57,3 +57,14 @@ func TestRunFilesCopyAStoreDurably(t *testing.T) {
 	_, err = source.readRunFile(files[0].Name, 0)
 	require.ErrorIs(t, err, ErrRunUnavailable, "the run was merged")
 }
+
+func TestFullVerificationFindsDamageInAVerifiedRun(t *testing.T) {
+	r, m := newTestReplicas(t, 1, 1)[0], newModel(3000)
+	m.evictRandomKeys(2500, r)
+	r.waitUntilSettled()
+	file := r.ListRunFiles()[0]
+	require.NoError(t, r.fs.FlipBit("/store/"+file.Name, 8*(file.SizeBytes-1)))
+	r.StartFullVerification()
+	r.waitUntil(func() bool { return !r.IsVerifyingAll() })
+	require.True(t, r.HasGaps())
+}
