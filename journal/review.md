@@ -237,3 +237,41 @@ Commit 0238b62 in a fresh clone, as `nobody`, with empty module and build caches
 A node that was started from the operator's shell exited, because the exported `PACELOG_TLS_DIR` overrode its config file.
 The guide now says so, and explains the format of `trucks.csv` and a new node's `quarantined`. The Debian package and the
 systemd unit need root, and were not tried.
+
+## Fifth reading: the fault fixes after 0.2.0
+
+By a model that wrote none of them. Read: producer eviction and its store, Kafka sequences, the diskless leader, the
+durable majority, stale replicas, quarantine, recovery and its state merge, the scrubber, indirect routes, the log queue
+and the gates of the cluster version. Not read: client memory, the link prober, append health, compaction's encoder,
+the timestamp search and founding.
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| A batch that reuses a sequence is refused, for example during an election. The next one has the next sequence, is written, and is written again after the reuse | Reproduced: `b a b` | The connection remembers its refused batches. While one conflicts with the window, only a resend is accepted |
+| A delayed copy of a later abandoned batch is written again | Reproduced | The producer keeps 5 abandoned batches; an equal one needs a resend |
+| A producer file is ahead of a recovered log, so the retry of a lost append is a duplicate | Reproduced on a replica | A record is cut at the end of its generation. The table is evicted only if entries were skipped |
+| A recovery takes producer files from a copy of another history | Read; only the plan is tested | Such a donor supplies no files |
+| A node without a link to the metadata leader serves a recreated topic's old records | Reproduced: 6 s of virtual time, until the metadata leader moved; now under 0.5 s | A leaderless replica refuses while a metadata leader runs and the catalog is not fresh |
+| HTTP 404 from an old catalog, also for a new topic or partition | Read | The metadata leader confirms the catalog first |
+| A bad sector blocks readers until the sweep reaches it | Read | The store remembers the failed range, and the scrubber's rule is applied to it at once |
+| DeleteRecords checks the policy of the local catalog | Read | It uses the group's effective settings |
+
+Options that were rejected by reasoning:
+
+- Refusing every batch that follows a refusal on its connection costs a client's backoff whenever leadership returns.
+- Requiring a resend for all sequences that abandoned batches took costs one refusal per batch, up to thousands.
+- Taking a read's first I/O error for damage drops intact data; see [producer-store.md](producer-store.md).
+
+`TestReusedSequenceIsWrittenOnceAndInOrder` sent a batch equal to an abandoned one, and now expects one more refusal.
+
+Judged harmless, by reasoning: an ID issued later on the day of a deletion or recovery may skip sequences, but only
+on a resend, and the stock clients resend their oldest batch first. No fault was found in the diskless leader: it never
+counts itself for an entry that it has not saved, so after a crash it is a lagging follower.
+
+What remains:
+
+- A node that is cut off from every route to the metadata leader serves a deleted topic to local reads, which need no
+  leader. Before finalization one broken link is enough, because indirect routes need version 3.
+- A batch that the Kafka front end refuses itself is not remembered, so the first fault remains for that refusal.
+- If a recovery loses all remembered appends of an evicted producer, its earlier appends are forgotten too.
+- A segment whose header is unreadable is logged, but not replaced.
