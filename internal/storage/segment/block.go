@@ -52,6 +52,7 @@ type Block struct {
 
 	maxTimestamp              int64
 	digestBefore, digestAfter uint64
+	decoded                   []byte // nil, or the batches
 }
 
 // DecodeBlocks splits concatenated Block.Encoded values and verifies their checksums, without
@@ -114,6 +115,9 @@ func (b *Block) getCodec() byte { return b.Encoded[1] }
 
 // AppendBatches appends the block's concatenated batches to destination.
 func (b *Block) AppendBatches(destination []byte) (_ []byte, err error) {
+	if b.decoded != nil {
+		return append(destination, b.decoded...), nil
+	}
 	switch payload := b.Encoded[blockHeaderBytes : len(b.Encoded)-checksumBytes]; b.getCodec() {
 	case codecColumnar:
 		destination, err = columnar.AppendDecoded(destination, payload, b.RawBytes)

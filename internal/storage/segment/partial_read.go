@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"pacelog/internal/batch"
 	"pacelog/internal/storage/vfs"
 )
 
@@ -106,7 +107,7 @@ func (r *partialRead) readBatches(spanEnd int64, maxBytes int) (data []byte, nex
 	for !served.isEmpty() {
 		if r.block.End > served.Start {
 			part := served.intersect(r.block.Range)
-			if data, served.Start, err = appendServedBatches(data, []Block{r.block}, part, maxBytes); err != nil || served.Start < part.End {
+			if data, served.Start, err = r.appendPart(data, part, maxBytes); err != nil || served.Start < part.End {
 				break
 			}
 			continue
@@ -120,6 +121,29 @@ func (r *partialRead) readBatches(spanEnd int64, maxBytes int) (data []byte, nex
 		}
 	}
 	return data, served.Start, err
+}
+
+// appendPart is appendServedBatches for the current block. It keeps a columnar block decoded, because the reader
+// may need many calls to consume one.
+func (r *partialRead) appendPart(data []byte, part Range, maxBytes int) (_ []byte, nextOffset int64, err error) {
+	if r.block.decoded == nil && r.block.getCodec() == codecColumnar && len(data)+r.block.RawBytes > maxBytes {
+		if r.block.decoded, err = r.block.AppendBatches(nil); err != nil {
+			return nil, 0, err
+		}
+	}
+	needed := r.block
+	if needed.decoded != nil {
+		remaining, size := selectBatches(needed.decoded, part), 0
+		for contained := range batch.Split(remaining) {
+			if len(data)+size > 0 && len(data)+size+len(contained) > maxBytes {
+				part.End = contained.GetBaseOffset()
+				break
+			}
+			size += len(contained)
+		}
+		needed.Range, needed.decoded, needed.RawBytes = part, remaining[:size], size
+	}
+	return appendServedBatches(data, []Block{needed}, part, maxBytes)
 }
 
 // peekBlockSizes skips padding, and returns the sizes in the next header, which is not yet verified.

@@ -116,11 +116,13 @@ func (s *Store) readWholeSpans(requested Range, maxBytes int, usage *vfs.Usage) 
 // appendServedBatches appends the batches within served until data would exceed maxBytes, and returns the
 // offset at which it stopped.
 func appendServedBatches(data []byte, blocks []Block, served Range, maxBytes int) ([]byte, int64, error) {
-	data, nextOffset := growForBlocks(data, blocks, maxBytes), served.End
+	data, neededCount := growForBlocks(data, blocks, maxBytes)
+	decoder, nextOffset := startBlockDecoder(blocks, neededCount), served.End
+	defer decoder.waitForHelpers()
 	for index := range blocks {
 		start := len(data)
 		var err error
-		if data, err = blocks[index].AppendBatches(data); err != nil {
+		if data, err = decoder.appendBatches(data, index); err != nil {
 			return nil, 0, err
 		}
 		if blocks[index].intersect(served) != blocks[index].Range {
@@ -137,11 +139,12 @@ func appendServedBatches(data []byte, blocks []Block, served Range, maxBytes int
 	return data, nextOffset, nil
 }
 
-// growForBlocks reserves what appendServedBatches will append, so that decompression never reallocates.
-func growForBlocks(data []byte, blocks []Block, maxBytes int) []byte {
+// growForBlocks reserves what appendServedBatches will append, so that decompression never reallocates. It also
+// returns how many blocks that is.
+func growForBlocks(data []byte, blocks []Block, maxBytes int) (_ []byte, blockCount int) {
 	size := len(data)
-	for index := 0; index < len(blocks) && size <= maxBytes; index++ {
-		size += blocks[index].RawBytes
+	for ; blockCount < len(blocks) && size <= maxBytes; blockCount++ {
+		size += blocks[blockCount].RawBytes
 	}
-	return slices.Grow(data, size-len(data)+decoderSlackBytes)
+	return slices.Grow(data, size-len(data)+decoderSlackBytes), blockCount
 }

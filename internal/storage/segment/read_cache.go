@@ -12,13 +12,17 @@ const cacheEntryBytes = 256
 // read each stored byte once. Stores may share it.
 type ReadCache struct {
 	mutex sync.Mutex
-	// A reader that has lost its entry in buffered usually still has one in unbuffered, and reads one block again.
-	buffered, unbuffered cursorPool
+	// A reader that has lost its entry in decoded usually still has one in buffered, and decodes one block again.
+	// With only an entry in unbuffered, it also reads that block again.
+	decoded, buffered, unbuffered cursorPool
 }
 
 // NewReadCache returns a cache that holds at most capacityBytes.
 func NewReadCache(capacityBytes int) *ReadCache {
-	return &ReadCache{buffered: newCursorPool(capacityBytes / 8 * 7), unbuffered: newCursorPool(capacityBytes / 8)}
+	return &ReadCache{
+		decoded: newCursorPool(capacityBytes / 8 * 3), buffered: newCursorPool(capacityBytes / 2),
+		unbuffered: newCursorPool(capacityBytes / 8),
+	}
 }
 
 // cursorKey is where a reader is expected to continue. A file's blocks never change, so no entry becomes wrong.
@@ -30,18 +34,23 @@ type cursorKey struct {
 func (c *ReadCache) putCursor(key cursorKey, cursor blockCursor) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if cursor.block.decoded != nil {
+		c.decoded.putCursor(key, cursor)
+		cursor.block.decoded = nil
+	}
 	c.buffered.putCursor(key, cursor)
 	c.unbuffered.putCursor(key, cursor.dropBuffers())
 }
 
-func (c *ReadCache) takeCursor(key cursorKey) (blockCursor, bool) {
+func (c *ReadCache) takeCursor(key cursorKey) (best blockCursor, isFound bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	unbuffered, isFound := c.unbuffered.takeCursor(key)
-	if buffered, isBuffered := c.buffered.takeCursor(key); isBuffered {
-		return buffered, true
+	for _, pool := range [...]*cursorPool{&c.unbuffered, &c.buffered, &c.decoded} {
+		if cursor, isPresent := pool.takeCursor(key); isPresent {
+			best, isFound = cursor, true
+		}
 	}
-	return unbuffered, isFound
+	return best, isFound
 }
 
 // cursorPool evicts at random. Readers take turns, so the least recently used entry is the one needed next.
@@ -63,7 +72,7 @@ func newCursorPool(capacityBytes int) cursorPool {
 }
 
 func (e *cursorEntry) countBytes() int {
-	return cacheEntryBytes + len(e.cursor.block.Encoded) + len(e.cursor.scanner.remaining)
+	return cacheEntryBytes + len(e.cursor.block.Encoded) + cap(e.cursor.block.decoded) + len(e.cursor.scanner.remaining)
 }
 
 func (p *cursorPool) putCursor(key cursorKey, cursor blockCursor) {
