@@ -118,6 +118,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 		Scheduler: n.scheduler, WAL: &n.wal, Disk: &n.disk, Stores: &n.stores, Health: &n.health,
 	})
 	n.compactor.Init(n.process, compactor.Dependencies{
+		Directory: &n.directory,
 		Scheduler: n.scheduler, Disk: &n.disk, Stores: &n.stores, Flusher: &n.flusher, Backfill: &n.backfill,
 		Health: &n.health, Peers: &n.peers,
 	})

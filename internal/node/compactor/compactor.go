@@ -26,11 +26,12 @@ func (c *Runner) Init(context *process.Context, dependencies Dependencies) {
 
 // groupState is this package's state for one replica.
 type groupState struct {
-	isCompacting   bool
+	isCompacting   bool          // or sampling
 	passRawBytes   int64         // an estimate of what the running pass has read
 	compactionTime time.Duration // of the last attempt
 	// earlierTarget is a committed target that a gap has kept the store from reaching.
 	earlierTarget compaction.Target
+	sampling      samplingState
 	// protectedBytes estimates, and maxProtectedBytes bounds, the records within the minimum compaction lag.
 	protectedBytes, maxProtectedBytes int64
 }

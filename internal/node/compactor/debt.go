@@ -18,12 +18,12 @@ const (
 	overloadStepCount = 2
 )
 
-// GetCompactionSlack returns by how much the uncompacted log exceeds retainBytes before a pass starts.
-func GetCompactionSlack(retainBytes int64) int64 { return max(retainBytes/5, minCompactionBytes) }
+// getCompactionSlack returns by how much the uncompacted log exceeds retainBytes before a pass starts.
+func getCompactionSlack(retainBytes int64) int64 { return max(retainBytes/5, minCompactionBytes) }
 
-// GetMaxExcessBytes returns by how much it may exceed retainBytes before the leader refuses appends.
+// GetMaxExcessBytes returns by how much the backlog may exceed retainBytes before the leader refuses appends.
 func (c *Runner) GetMaxExcessBytes(g *group.Group, retainBytes int64) int64 {
-	return retainBytes/4 + c.Limits.CompactionAllowanceBytes
+	return retainBytes/4 + c.getAllowanceBytes(g)
 }
 
 // getMaxPassBytes keeps passes short. Only its end shortens the log, so a pass that is larger than the room below
@@ -36,6 +36,9 @@ func (c *Runner) getMaxPassBytes(g *group.Group) int64 {
 
 // GetBytesAfterPass returns what the next pass leaves uncompacted. That is always within the bound.
 func (c *Runner) GetBytesAfterPass(g *group.Group, retainBytes int64) int64 {
+	if c.waitsForGarbage(g) {
+		return retainBytes
+	}
 	excess := min(g.GetCoverage().UncompactedBytes-retainBytes, c.GetMaxExcessBytes(g, retainBytes))
 	return retainBytes + max(0, excess-c.getMaxPassBytes(g))
 }
@@ -49,11 +52,11 @@ func (c *Runner) getDebtAfterReading(g *group.Group, rawBytes int64) float64 {
 		return 0
 	}
 	retainBytes := getMaxRetainBytes(g)
-	excess := g.GetCoverage().UncompactedBytes - retainBytes
+	excess := c.getBacklogBytes(g) - retainBytes
 	if excess <= 0 {
 		return 0
 	}
-	usualExcess := max(0, GetCompactionSlack(retainBytes)-c.getMaxPassBytes(g))
+	usualExcess := max(0, getCompactionSlack(retainBytes)-c.getMaxPassBytes(g))
 	excess -= min(rawBytes, usualExcess, c.getMaxPassBytes(g))
 	return max(0, min(1, float64(excess-usualExcess)/float64(c.GetMaxExcessBytes(g, retainBytes)-usualExcess)))
 }
@@ -77,7 +80,7 @@ func (c *Runner) isOverFollowerBound(g *group.Group) bool {
 
 func (c *Runner) ExceedsCatchUpBound(g *group.Group) bool {
 	return g.Config != nil && g.Config.Compact &&
-		(g.GetCoverage().UncompactedBytes-2*c.Limits.CompactionAllowanceBytes)/3 > getMaxRetainBytes(g)
+		(c.getBacklogBytes(g)-2*c.getAllowanceBytes(g))/3 > getMaxRetainBytes(g)
 }
 
 // IsAtLeaderBound reports that appends must wait for compaction. A leader with a gap cannot compact, and may

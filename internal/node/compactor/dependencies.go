@@ -7,12 +7,14 @@ import (
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
+	"pacelog/internal/version"
 )
 
 // Dependencies is everything outside this package that it may call.
 type Dependencies struct {
 	Scheduler Scheduler
 	Peers     Peers
+	Directory Directory
 	Disk      Disk
 	Stores    Stores
 	Flusher   Flusher
@@ -28,6 +30,11 @@ type Scheduler interface {
 // Peers is implemented by peers.Table.
 type Peers interface {
 	GetTimeBounds() peers.TimeBounds
+}
+
+// Directory is implemented by datadir.Directory.
+type Directory interface {
+	GetClusterVersion() version.Cluster
 }
 
 // Disk is implemented by diskspace.Monitor.

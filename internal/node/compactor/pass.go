@@ -27,9 +27,13 @@ func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 	if g.Config == nil || !g.Config.Compact || !c.Stores.HasOpenStore(g) {
 		return
 	}
+	if state.sampling.sampler == nil {
+		c.openSampler(g)
+		return
+	}
 	c.refreshProtectedBytes(g)
 	survey.maxDebt = max(survey.maxDebt, c.getDebtAfterReading(g, state.passRawBytes))
-	isReady := c.prepareCompaction(g)
+	isReady := c.prepareCompaction(g) || c.needsSampling(g)
 	if isReady && (survey.next == nil || c.isCompactedBefore(g, survey.next)) {
 		survey.next = g
 	}
@@ -38,12 +42,17 @@ func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 	}
 }
 
-// StartNextCompaction starts the pass that survey has selected, if fewer than MaxCompactionCount run.
+// StartNextCompaction starts the pass or sampling run that survey has selected, if fewer than MaxCompactionCount run.
 func (c *Runner) StartNextCompaction(survey *Survey) {
 	c.maxDebt = survey.maxDebt
 	c.Scheduler.SetPressure(iosched.Compaction, survey.maxDebt)
-	if survey.next != nil && c.compactionCount < MaxCompactionCount {
+	if survey.next == nil || c.compactionCount >= MaxCompactionCount {
+		return
+	}
+	if c.isBehindTarget(survey.next) {
 		c.startCompaction(survey.next)
+	} else {
+		c.startSampling(survey.next)
 	}
 }
 
@@ -63,8 +72,8 @@ func (c *Runner) getCompactionTarget(g *group.Group) compaction.Target {
 // GetCompactionPressure is 0 up to twice the retained size, and 1 at three times. From there on, compaction
 // and the backfill that it waits for compete with live records.
 func (c *Runner) GetCompactionPressure(g *group.Group) float64 {
-	return max(float64(g.GetCoverage().UncompactedBytes)/float64(getMaxRetainBytes(g)+minCompactionBytes)-2,
-		0)
+	backlogBytes := c.getBacklogBytes(g) - c.getHeadroomBytes(g)
+	return max(float64(backlogBytes)/float64(getMaxRetainBytes(g)+minCompactionBytes)-2, 0)
 }
 
 // isCompactedBefore lets replicas take turns, unless one is far behind: on a slow disk a round takes minutes.
@@ -93,10 +102,25 @@ func (c *Runner) prepareCompaction(g *group.Group) bool {
 	return true
 }
 
+func (c *Runner) acquireSlot(g *group.Group) {
+	getState(g).isCompacting = true
+	c.compactionCount++
+}
+
+// releaseSlot delays the replica's next job if this one ended with err.
+func (c *Runner) releaseSlot(g *group.Group, err error) {
+	state := getState(g)
+	c.compactionCount--
+	state.isCompacting, state.passRawBytes, state.compactionTime = false, 0, c.Now()
+	if err != nil {
+		c.Logger.Warn("compaction failed; retrying", "group", g.ID, "error", err)
+		state.compactionTime += 5 * time.Second
+	}
+}
+
 func (c *Runner) startCompaction(g *group.Group) {
 	state := getState(g)
-	state.isCompacting = true
-	c.compactionCount++
+	c.acquireSlot(g)
 	job := compaction.NewJob(c.Stores.GetStore(g), c.getCompactionTarget(g), c.Limits.CompactionBytes)
 	isDone := false
 	var obsoleteBytes int64 // replaced, and not yet deleted
@@ -129,13 +153,9 @@ func (c *Runner) startCompaction(g *group.Group) {
 					c.Stores.PauseForDeletion(g, deletedBytes, runStep)
 					return
 				}
-				c.compactionCount--
 				g.TrimRecent(g.GetCoverage().CompactedThrough) // memory is never compacted
-				state.isCompacting, state.passRawBytes, state.compactionTime = false, 0, c.Now()
-				if err != nil {
-					c.Logger.Warn("compaction failed; retrying", "group", g.ID, "error", err)
-					state.compactionTime += 5 * time.Second
-				}
+				state.sampling.estimate, state.sampling.isPassDue = state.sampling.sampler.GetEstimate(), false
+				c.releaseSlot(g, err)
 			})
 	}
 	runStep()

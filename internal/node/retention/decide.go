@@ -6,7 +6,6 @@ import (
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
-	"pacelog/internal/node/compactor"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/node/peers"
@@ -64,7 +63,7 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 	}
 	retainBytes := p.Compactor.GetRetainBytes(g)
 	needsCompaction := mayCompact && max(coverage.CompactedThrough, state.LogStart) >= state.CompactionPoint &&
-		coverage.UncompactedBytes > retainBytes+compactor.GetCompactionSlack(retainBytes)
+		p.Compactor.IsPassDue(g, retainBytes)
 	keptBytes := p.Compactor.GetBytesAfterPass(g, retainBytes)
 	isTooLarge := config.Delete && config.RetentionBytes >= 0 && coverage.RawBytes > config.RetentionBytes
 	oldestOffset := state.LogStart

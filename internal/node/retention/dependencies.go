@@ -52,6 +52,7 @@ type Flusher interface {
 // Compactor is implemented by compactor.Runner.
 type Compactor interface {
 	GetRetainBytes(g *group.Group) int64
+	IsPassDue(g *group.Group, retainBytes int64) bool
 	GetBytesAfterPass(g *group.Group, retainBytes int64) int64
 }
 
