@@ -161,8 +161,8 @@ func TestIncrementalBackup(t *testing.T) {
 		expectedReads []string
 		fileCount     int
 	}{
-		"appends":                     {func(*fakeNode) {}, []string{"2@30"}, 5},
-		"purge of copied offsets":     {func(f *fakeNode) { f.purgePoint = 30 }, []string{"2@30"}, 5},
+		"appends":                     {func(*fakeNode) {}, []string{"2@30"}, 4},
+		"purge of copied offsets":     {func(f *fakeNode) { f.purgePoint = 30 }, []string{"2@30"}, 4},
 		"purge of uncopied offsets":   {func(f *fakeNode) { f.purgePoint = 31 }, append([]string{"2@30"}, everything...), 4},
 		"recovery that reuses offset": {func(f *fakeNode) { f.isForked = true }, everything, 4},
 		"retention":                   {func(f *fakeNode) { f.offsets = segment.Range{Start: 50, End: 60} }, []string{"2@50"}, 4},

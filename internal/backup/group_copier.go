@@ -17,6 +17,8 @@ import (
 const (
 	// chunkBytes is the size from which a file of blocks ends. An interruption repeats at most that much per worker.
 	chunkBytes = 32 << 20
+	// A smaller last chunk is extended, so that frequent backups do not add a file each.
+	minChunkBytes = 4 << 20
 	// A group is copied again once its chunks exceed twice its stored size plus minObsoleteBytes.
 	// That follows compaction at an amortized cost.
 	minObsoleteBytes = 1 << 20
@@ -177,16 +179,30 @@ func (g *groupCopier) copyProducers(ctx context.Context, leader *api.Client, sna
 	return nil
 }
 
+// startChunk returns the chunks before the next one, and the next with the content that it already has.
+func (g *groupCopier) startChunk() (kept []chunk, next chunk, content []byte, err error) {
+	chunks, end := g.copy.Chunks, g.copy.getChunksEnd()
+	if last := len(chunks) - 1; last >= 0 && chunks[last].SizeBytes < minChunkBytes {
+		content, err = g.directory.readVerified(g.id, chunks[last].file)
+		return chunks[:last], chunks[last], content, err
+	}
+	return chunks, chunk{Range: segment.Range{Start: end, End: end}, CleanPoint: math.MaxInt64}, nil, nil
+}
+
 // copyChunk adds the next chunk. It keeps the blocks that have arrived before an error.
 func (g *groupCopier) copyChunk(ctx context.Context, leader *api.Client, term int64) error {
-	start := g.copy.getChunksEnd()
-	next := chunk{Range: segment.Range{Start: start, End: start}, CleanPoint: math.MaxInt64}
+	kept, next, buffer, err := g.startChunk()
+	if err != nil {
+		return err
+	}
 	var readErr error
-	var buffer []byte
 	var purgePoint int64
 	// A chunk may hold a record whose tombstone has been purged from the range that is still to be copied.
 	mayLackTombstone := func(c chunk) bool { return purgePoint > next.End && purgePoint > c.CleanPoint }
 	added, err := g.directory.addFile(g.id, func(position int64) ([]byte, error) {
+		if position == 0 && len(buffer) > 0 {
+			return buffer, nil
+		}
 		if position >= chunkBytes || next.End >= g.copy.Offsets.End {
 			return nil, nil
 		}
@@ -210,7 +226,7 @@ func (g *groupCopier) copyChunk(ctx context.Context, leader *api.Client, term in
 		return buffer, nil
 	})
 	if next.file = added; err == nil && added.SizeBytes > 0 {
-		g.copy.Chunks = append(g.copy.Chunks, next)
+		g.copy.Chunks = append(kept, next)
 		err = writeChecksummedJSON(g.directory.getFilePath(g.id, progressName), &g.copy)
 	}
 	if err != nil {
