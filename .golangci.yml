@@ -122,6 +122,7 @@ linters:
             - {pkg: pacelog/internal/node/replicas, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/status, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/recovery, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/snapshots, desc: is in a higher layer}
         policies:
           files: ["**/internal/{controller,catchup,leadership,replica,raft,storage,transport,batch,wire,loop,ids}/**", "!$test"]
           deny:

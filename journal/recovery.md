@@ -72,13 +72,27 @@ command declined. Reads and compaction stopped at the gap, and a leader with a g
 | **Fill from all survivors, and write an empty block for the rest on the leader** | No term or membership changes. The other replicas backfill that block |
 
 Until then the leader has a follower's size bound. Its own would refuse appends during an ordinary catch-up, which adds
-a whole log to an old one. A voter that returns after its data was given up keeps the records, and `cluster verify` reports that.
+a whole log to an old one.
+
+At first a voter that returned after its data was given up kept the records, so replicas differed. Committing the lost ranges
+would need a new entry kind, and a way to cut intact ranges from a store. Instead the leader removes the unreachable members
+before it writes the empty block, so each returns as a new learner. It removes one per entry, without a joint membership:
+leaving one requires a majority that holds every record, which the gap prevents.
 
 Siblings: a damaged block of a quarantined copy was planned again at each attempt, because its gap was never saved. A copy
 from before a purge could bring back deleted keys; it is now the last choice, and the dry run says so.
 
-Not done: the source's segments are not verified before the other survivors are deleted. A terabyte takes three hours at
-100 MiB/s, during which the groups would stay down.
+## Undetected damage in the source
+
+The other survivors were deleted before anything had read the source's files, so a damaged block lost records that they held.
+
+| Option | Why not, or why |
+|---|---|
+| Keep the old copies until a majority holds the group | No downtime, but a removed replica has no WAL, and so no terms to prove its history |
+| Verify in the dry run | The command plans twice, and each plan would read everything |
+| **Verify on the node, just before the recovery** | The plan lists what the others hold, so one pass finds and fills the damage. If none holds it, the recovery stops, and the next dry run names the loss |
+
+The group stays down meanwhile: 100 s for 10 GB at 100 MiB/s, and three hours for a node's terabyte. A sole survivor skips the pass.
 
 ## Survivors that run but have not answered
 
