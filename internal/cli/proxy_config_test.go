@@ -9,35 +9,35 @@ import (
 	"pacelog/internal/api"
 )
 
-var firstListener = api.KafkaListener{Node: 1, AdvertisedAddress: "proxy:19001", Address: "node1:9092", HasTrustedProxies: true}
+var firstListener = api.KafkaListener{Node: 1, AdvertisedAddress: "proxy:19001", Address: "host1:9092", HasTrustedProxies: true}
 
 func TestProxyConfigCoversANodeThatIsDown(t *testing.T) {
-	plan, err := planProxy([]api.KafkaListener{firstListener, {Node: 2, AdvertisedAddress: "proxy:19002"}}, "0.0.0.0", []string{"2=node2:9093"})
+	plan, err := planProxy([]api.KafkaListener{firstListener, {Node: 2, AdvertisedAddress: "proxy:19002"}}, "0.0.0.0", []string{"2=host2:9093"})
 	require.NoError(t, err)
 	var config strings.Builder
 	plan.renderHAProxyConfig(&config)
 	for _, line := range []string{
-		"bind 0.0.0.0:19001", "server node-1 node1:9092 send-proxy-v2 check-send-proxy", `tcp-check expect string "pacelog node 1 ok\n"`,
-		"bind 0.0.0.0:19002", "server node-2 node2:9093 send-proxy-v2 check-send-proxy", `tcp-check expect string "pacelog node 2 ok\n"`,
+		"bind 0.0.0.0:19001", "server node-1 host1:9092 send-proxy-v2 check-send-proxy", `tcp-check expect string "pacelog node 1 ok\n"`,
+		"bind 0.0.0.0:19002", "server node-2 host2:9093 send-proxy-v2 check-send-proxy", `tcp-check expect string "pacelog node 2 ok\n"`,
 	} {
 		require.Contains(t, config.String(), "    "+line+"\n")
 	}
 }
 
 func TestProxyConfigSendsNoHeaderToANodeWithoutTrustedProxies(t *testing.T) {
-	plan, err := planProxy([]api.KafkaListener{firstListener, {Node: 2, AdvertisedAddress: "proxy:19002", Address: "node2:9092"}}, "", nil)
+	plan, err := planProxy([]api.KafkaListener{firstListener, {Node: 2, AdvertisedAddress: "proxy:19002", Address: "host2:9092"}}, "", nil)
 	require.NoError(t, err)
 	require.Equal(t, []bool{true, false}, []bool{plan.Routes[0].SendsProxyHeader, plan.Routes[1].SendsProxyHeader})
 }
 
 func TestProxyConfigNamesEachMistake(t *testing.T) {
 	for _, test := range []struct{ advertised, address, backend, expected string }{
-		{"node2:9092", "node2:9092", "", "clients would bypass the proxy"},
-		{"proxy:19001", "node2:9092", "", "nodes 1 and 2 both need the proxy address proxy:19001"},
+		{"host2:9092", "host2:9092", "", "clients would bypass the proxy"},
+		{"proxy:19001", "host2:9092", "", "nodes 1 and 2 both need the proxy address proxy:19001"},
 		{"proxy:19002", "", "", "--backend 2=HOST:PORT"},
-		{"proxy:19002", "", "2=node2", `address "node2" of node 2`},
-		{"proxy:19002", "node2:9092", "3=node3:9092", `node "3" is not in the cluster`},
-		{"proxy\nglobal:19002", "node2:9092", "", "is not of the form HOST:PORT"},
+		{"proxy:19002", "", "2=host2", `address "host2" of node 2`},
+		{"proxy:19002", "host2:9092", "3=host3:9092", `node "3" is not in the cluster`},
+		{"proxy\nglobal:19002", "host2:9092", "", "is not of the form HOST:PORT"},
 	} {
 		second := api.KafkaListener{Node: 2, AdvertisedAddress: test.advertised, Address: test.address}
 		_, err := planProxy([]api.KafkaListener{firstListener, second}, "", strings.Fields(test.backend))

@@ -19,12 +19,13 @@ import (
 // NewServeCommand returns `pacelog serve`, running with the given dependencies and its own logger.
 func NewServeCommand(dependencies server.Dependencies) *cobra.Command {
 	var (
-		config      server.Config
-		configPath  string
-		proxies     []string
-		memoryLimit = byteSize(server.DefaultMemoryLimitBytes)
-		logLevel    = newChoice("info", "debug", "warn", "error")
-		logFormat   = newChoice("text", "json")
+		config            server.Config
+		configPath        string
+		notifiedLibraries []string
+		proxies           []string
+		memoryLimit       = byteSize(server.DefaultMemoryLimitBytes)
+		logLevel          = newChoice("info", "debug", "warn", "error")
+		logFormat         = newChoice("text", "json")
 	)
 	command := &cobra.Command{
 		Use:   "serve",
@@ -53,6 +54,10 @@ SIGTERM transfers leadership to other nodes, then exits with code 0.`,
 	flags.StringVar(&config.AdvertisedPeerAddress, "advertise-peer-addr", "", "`address` that other nodes connect to (default: --peer-addr)")
 	flags.StringVar(&config.AdvertisedHTTPAddress, "advertise-http-addr", "", "`address` that HTTP clients connect to (default: --http-addr)")
 	flags.StringSliceVar(&proxies, "trusted-proxies", nil, "IP addresses or `networks` whose PROXY protocol headers the Kafka listener accepts")
+	// franz-go is off: it may send its refresh to the silent node, and then stalls a healthy partition for 10 s. Add it in a
+	// large cluster, where that is rare; its other clients then recover in under 2 s (journal/client-failover.md).
+	flags.StringSliceVar(&notifiedLibraries, "failure-notices", []string{"librdkafka", "java"},
+		"client `libraries` that are told when another node has gone silent: librdkafka, java, franz-go or none")
 	flags.StringVar(&config.TLSDirectory, "tls-dir", "", "`directory` with ca.crt, tls.crt and tls.key; turns on TLS and authentication")
 	flags.BoolVar(&config.IsInsecure, "insecure", false, "permit addresses beyond loopback without TLS and authentication")
 	flags.Var(&memoryLimit, "memory-limit", "memory budget of the process, which scales its caches and queues")
@@ -81,6 +86,9 @@ SIGTERM transfers leadership to other nodes, then exits with code 0.`,
 		config.Seeds = splitList(config.Seeds)
 		var err error
 		if config.TrustedProxies, err = server.ParseTrustedProxies(splitList(proxies)); err != nil {
+			return err
+		}
+		if config.NotifiedLibraries, err = server.ParseNotifiedLibraries(splitList(notifiedLibraries)); err != nil {
 			return err
 		}
 		return runServer(command, config, dependencies, logLevel.value, logFormat.value)

@@ -9,7 +9,7 @@ import (
 )
 
 func (c *call) handleAPIVersions(request *kmsg.ApiVersionsRequest) *kmsg.ApiVersionsResponse {
-	c.isLibrdkafka = isFromLibrdkafka(request)
+	c.library = identifyLibrary(request)
 	response := kmsg.NewPtrApiVersionsResponse()
 	for _, key := range slices.Sorted(maps.Keys(c.server.apis)) {
 		if !slices.Contains(transactionKeys, kmsg.Key(key)) {

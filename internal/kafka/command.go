@@ -45,16 +45,16 @@ func (c *call) waitForFirstLeaders(topicNames []string) {
 			groups = append(groups, topic.Groups...)
 		}
 	}
-	c.waitForLeaders(groups, time.Now().Add(maxLeaderWait))
+	waitForLeaders(c.ctx, c.server.node, groups, time.Now().Add(maxLeaderWait))
 }
 
 // waitForLeaders returns when each of groups has had a known leader, or at deadline.
-func (c *call) waitForLeaders(groups []ids.Group, deadline time.Time) {
-	ctx, cancel := context.WithDeadline(c.ctx, deadline)
+func waitForLeaders(ctx context.Context, n Node, groups []ids.Group, deadline time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	for {
-		_, changed := c.server.node.WatchTopology()
-		index := slices.IndexFunc(groups, func(group ids.Group) bool { return c.server.node.GetGroupView(group).Leader == ids.NoNode })
+		_, changed := n.WatchTopology()
+		index := slices.IndexFunc(groups, func(group ids.Group) bool { return n.GetGroupView(group).Leader == ids.NoNode })
 		if index < 0 {
 			return
 		}

@@ -31,6 +31,7 @@ type Node interface {
 	IsCatalogCurrent() bool
 	GetGroupConfig(topic *controller.Topic, group ids.Group) *controller.TopicConfig
 	IsNodeAlive(id ids.Node) bool
+	IsNodeSilent(id ids.Node) bool
 	ConfirmLiveness(done func(error))
 	ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(node.TopicConfirmation))
 	AllocateProducerID() int64
@@ -44,6 +45,8 @@ type Config struct {
 	Loop          *loop.Realtime      // polls the connections; it must outlive the Server
 	Authenticator *auth.Authenticator // nil turns authentication off
 	TLS           *tls.Config         // nil serves plaintext
+	// NotifiedLibraries get the responses of failure_notice.go.
+	NotifiedLibraries []ClientLibrary
 	// TrustedProxies may name the client of a connection with the PROXY protocol.
 	TrustedProxies []netip.Prefix
 	Logger         *slog.Logger

@@ -42,7 +42,8 @@ type connection struct {
 	backoff                  atomic.Int64
 	sizeField, keyAndVersion [4]byte
 	clientID                 string // of the latest request
-	isLibrdkafka             bool
+	library                  ClientLibrary
+	handledNotice            atomic.Pointer[failureNotice]
 
 	principal           *auth.Principal // nil until authenticated
 	conversation        *auth.Conversation
@@ -62,6 +63,7 @@ type connection struct {
 
 func newConnection(server *Server, conn *loop.Socket) *connection {
 	c := &connection{server: server}
+	c.handledNotice.Store(server.notifier.latest.Load())
 	c.setClientAddress(conn.RemoteAddr().(*net.TCPAddr).AddrPort())
 	c.appendMemory = server.config.Memory.Appends.NewReservation(c)
 	c.requestMemory = server.config.Memory.Requests.NewReservation(c)

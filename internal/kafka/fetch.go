@@ -286,6 +286,9 @@ func (c *call) encodeFetch(request *kmsg.FetchRequest, partitions []fetchPartiti
 func (c *call) encodeFetchPartition(result *node.GroupRead, preferredReplica ids.Node, hints *leaderHints) {
 	e := c.output
 	code := getReadErrorCode(result.Err)
+	if code == 0 && c.takeFetchNotice() {
+		code, result = getReadErrorCode(errFailureNotice), &node.GroupRead{}
+	}
 	logStart, logEnd, chunks := result.Position.LogStart, result.Position.LogEnd, result.Chunks
 	switch {
 	case code != 0:
@@ -313,7 +316,11 @@ func (c *call) encodeFetchPartition(result *node.GroupRead, preferredReplica ids
 	for _, chunk := range chunks {
 		e.writeShared(chunk)
 	}
-	if c.version >= 16 && result.Group != 0 && (code == kerr.NotLeaderForPartition.Code || code == kerr.FencedLeaderEpoch.Code) {
+	isRedirect := result.Group != 0 && (code == kerr.NotLeaderForPartition.Code || code == kerr.FencedLeaderEpoch.Code)
+	if isRedirect {
+		c.server.noteRedirect()
+	}
+	if c.version >= 16 && (isRedirect || code == 0 && c.takeHintNotice(hints)) {
 		hints.writeLeaderTag(c.server, e, 1, result.Group)
 	} else {
 		e.writeNoTags()

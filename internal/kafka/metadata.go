@@ -128,7 +128,7 @@ func (c *call) waitForElections(request *kmsg.MetadataRequest) {
 	for _, topic := range c.listRequestedTopics(t, request) {
 		groups = append(groups, topic.Groups...)
 	}
-	c.waitForLeaders(groups, deadline)
+	waitForLeaders(c.ctx, c.server.node, groups, deadline)
 }
 
 // listRequestedTopics omits the topics that would get an error.

@@ -20,7 +20,9 @@ const (
 )
 
 func trustProxies(network string) func(*fakeNode, *Config) {
-	return func(_ *fakeNode, config *Config) { config.TrustedProxies = []netip.Prefix{netip.MustParsePrefix(network)} }
+	return func(_ *fakeNode, config *Config) {
+		config.TrustedProxies = []netip.Prefix{netip.MustParsePrefix(network)}
+	}
 }
 
 func (h *harness) connectWithPreamble(preamble string) *client {
@@ -35,8 +37,12 @@ func TestTrustedProxyNamesTheClient(t *testing.T) {
 		ipv4ProxyHeader: "192.0.2.7:12345", ipv6ProxyHeader: "[2001:db8::7]:12345", localProxyHeader: "127.0.0.1:", "": "127.0.0.1:",
 	} {
 		h := startHarness(t, trustProxies("127.0.0.0/8"))
-		exchange[*kmsg.MetadataResponse](h.connectWithPreamble(header), newMetadata(12))
-		require.Contains(t, h.server.listConnections()[0].clientAddress.String(), expected)
+		c := h.connectWithPreamble(header)
+		exchange[*kmsg.MetadataResponse](c, newMetadata(12))
+		served := h.server.listConnections()[0]
+		c.Conn.Close()
+		h.server.Close() // ends the reader, which owns clientAddress
+		require.Contains(t, served.clientAddress.String(), expected)
 	}
 }
 

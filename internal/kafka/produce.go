@@ -176,6 +176,9 @@ func (c *connection) queueAppend(p *produce, partition *producePartition, topic 
 	if err != nil {
 		return err
 	}
+	if c.takeProduceNotice(records) {
+		return errFailureNotice
+	}
 	p.pendingCount.Add(1)
 	c.pendingAppends = append(c.pendingAppends, &node.AppendRequest{
 		Group:            partition.group,
@@ -277,7 +280,11 @@ func (p *produce) encodePartition(e *encoder, partition *producePartition, hints
 		e.writeLength(0) // errors of single records
 		e.writeNullableString(getMessage(result.Err))
 	}
-	if version >= 10 && code == kerr.NotLeaderForPartition.Code && partition.group != 0 {
+	isRedirect := code == kerr.NotLeaderForPartition.Code && partition.group != 0
+	if isRedirect {
+		server.noteRedirect()
+	}
+	if version >= 10 && (isRedirect || code == 0 && p.connection.takeHintNotice(hints)) {
 		hints.writeLeaderTag(server, e, 0, partition.group)
 	} else {
 		e.writeNoTags()

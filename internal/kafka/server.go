@@ -24,6 +24,7 @@ type Server struct {
 	metrics     *metrics
 	coordinator *coordinator.Coordinator
 	topology    topologyCache
+	notifier    failureNotifier
 
 	retainedInputBytes atomic.Int64 // see maxRetainedInputBytes
 	metadataBandwidth  *rate.Limiter
@@ -39,7 +40,8 @@ type Server struct {
 
 	startTime time.Time
 	// uptime is a coarse clock for connection deadlines, which would otherwise cost a timer per request.
-	uptime atomic.Int64
+	uptime         atomic.Int64
+	redirectUptime atomic.Int64 // see noteRedirect
 
 	ctx        context.Context // cancelled by Close
 	cancel     context.CancelFunc
@@ -57,6 +59,7 @@ func NewServer(config Config) *Server {
 	s := &Server{
 		config:            config,
 		node:              config.Node,
+		notifier:          failureNotifier{node: config.Node},
 		apis:              listAPIs(),
 		metrics:           newMetrics(config.Registerer),
 		coordinator:       coordinator.New(config.Node, config.Logger),
@@ -68,6 +71,7 @@ func NewServer(config Config) *Server {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.background.Go(s.superviseConnections)
+	s.background.Go(func() { s.notifier.watchNodes(s.ctx) })
 	s.background.Go(func() { s.coordinator.Run(s.ctx) })
 	for range min(max(1, runtime.GOMAXPROCS(0)/2), maxWriterCount) {
 		s.background.Go(s.runWriter)

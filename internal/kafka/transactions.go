@@ -1,8 +1,6 @@
 package kafka
 
 import (
-	"strings"
-
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
@@ -18,16 +16,10 @@ var transactionKeys = []kmsg.Key{kmsg.AddPartitionsToTxn, kmsg.AddOffsetsToTxn, 
 func (c *connection) getTransactionsError() error {
 	// InitProducerId has no field for the message.
 	c.server.logLimited("refused a request", "address", c.clientAddress.String(), "client_id", c.clientID, "error", transactionsMessage)
-	if c.isLibrdkafka {
+	if c.library == Librdkafka {
 		return refuse(kerr.TransactionalIDAuthorizationFailed, transactionsMessage)
 	}
 	return refuse(kerr.UnsupportedVersion, transactionsMessage)
-}
-
-// isFromLibrdkafka recognizes the library and its bindings.
-func isFromLibrdkafka(request *kmsg.ApiVersionsRequest) bool {
-	name := request.ClientSoftwareName
-	return strings.HasPrefix(name, "confluent-kafka") || strings.Contains(name+request.ClientSoftwareVersion, "rdkafka")
 }
 
 func (*call) refuseAddPartitionsToTxn(request *kmsg.AddPartitionsToTxnRequest) *kmsg.AddPartitionsToTxnResponse {

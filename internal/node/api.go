@@ -82,6 +82,9 @@ func (n *Node) GetGroupView(group ids.Group) GroupView { return n.routes.GetGrou
 
 func (n *Node) IsNodeAlive(id ids.Node) bool { return n.routes.IsNodeAlive(id) }
 
+// IsNodeSilent reports whether a node has stopped answering without closing its connections.
+func (n *Node) IsNodeSilent(id ids.Node) bool { return n.routes.IsNodeSilent(id) }
+
 func (n *Node) GetLiveNodes() []ids.Node { return n.routes.GetLiveNodes() }
 
 func (n *Node) IsIsolated() bool { return n.routes.IsIsolated() }

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/kafka"
 	"pacelog/internal/node"
 	"pacelog/internal/storage/vfs"
 )
@@ -45,6 +46,8 @@ type Config struct {
 	AdvertisedHTTPAddress  string
 	// TrustedProxies may send a PROXY protocol header to the Kafka listener.
 	TrustedProxies []netip.Prefix
+	// NotifiedLibraries are told when another node has gone silent.
+	NotifiedLibraries []kafka.ClientLibrary
 	// TLSDirectory holds the node's certificates. It turns on TLS and authentication on every listener.
 	TLSDirectory string
 	// IsInsecure permits listeners beyond loopback without TLS and authentication.
@@ -96,6 +99,20 @@ func (c *Config) getEndpoints() [3]endpoint {
 		{"kafka-addr", &c.KafkaAddress, &c.AdvertisedKafkaAddress},
 		{"http-addr", &c.HTTPAddress, &c.AdvertisedHTTPAddress},
 	}
+}
+
+// ParseNotifiedLibraries converts names, or "none", to Config.NotifiedLibraries.
+func ParseNotifiedLibraries(names []string) (libraries []kafka.ClientLibrary, err error) {
+	for _, name := range names {
+		switch library := kafka.ClientLibrary(name); library {
+		case kafka.Librdkafka, kafka.Java, kafka.FranzGo:
+			libraries = append(libraries, library)
+		case "none":
+		default:
+			return nil, fmt.Errorf("--failure-notices %q is not librdkafka, java, franz-go or none", name)
+		}
+	}
+	return libraries, nil
 }
 
 // validate names settings by their flags.

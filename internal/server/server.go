@@ -26,8 +26,10 @@ import (
 
 const (
 	resignTimeout = 5 * time.Second
-	// redirectPeriod is how long a node that has resigned still tells clients the new leaders.
-	redirectPeriod = 500 * time.Millisecond
+	// A node that has resigned tells clients the new leaders until none has asked for redirectQuietPeriod, but at
+	// most until departureTimeout after the signal.
+	redirectQuietPeriod = 500 * time.Millisecond
+	departureTimeout    = 8 * time.Second
 	// stopTimeout ends the process even if the disk hangs. Everything acknowledged is already durable.
 	stopTimeout = 20 * time.Second
 )
@@ -103,15 +105,15 @@ func (s *server) runNode(ctx context.Context) error {
 		eventLoop.Close()
 		return err
 	}
-	frontEndErrs, closeFrontEnds := s.startFrontEnds(n, eventLoop, listeners)
+	kafkaServer, frontEndErrs, closeFrontEnds := s.startFrontEnds(n, eventLoop, listeners)
 	logger.Info("serving", "node", config.NodeID, "rack", config.Rack, "version", version.Get(), "tls", s.certificates != nil,
 		"kafka", config.AdvertisedKafkaAddress, "peer", config.AdvertisedPeerAddress, "http", config.AdvertisedHTTPAddress)
 
 	select {
 	case <-ctx.Done():
-		s.resign(n)
+		s.resign(n, kafkaServer)
 	case err = <-frontEndErrs:
-		s.resign(n)
+		s.resign(n, kafkaServer)
 	case <-n.WatchFailure():
 		err = n.Err()
 	}
@@ -134,16 +136,16 @@ func (s *server) runNode(ctx context.Context) error {
 	}
 }
 
-func (s *server) resign(n *node.Node) {
+func (s *server) resign(n *node.Node, kafkaServer *kafka.Server) {
 	s.dependencies.Logger.Info("stopping; transferring leadership")
-	ctx, cancel := context.WithTimeout(context.Background(), 2*resignTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), departureTimeout)
 	defer cancel()
 	resignErr, err := node.Await(ctx, func(done func(error)) { n.Resign(resignTimeout, done) })
 	if err = cmp.Or(resignErr, err); err != nil {
 		s.dependencies.Logger.Warn("some groups will elect a leader without a transfer", "cause", err)
 	}
 	if len(n.GetCatalog().Nodes) > 1 {
-		time.Sleep(redirectPeriod)
+		kafkaServer.WaitForRedirects(ctx, redirectQuietPeriod)
 	}
 }
 
@@ -159,7 +161,7 @@ func (s *server) newNetwork(listener net.Listener, eventLoop *loop.Realtime) *tr
 }
 
 // startFrontEnds serves Kafka and HTTP until closeAll. A listener that fails reports to errs.
-func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listeners *listeners) (errs <-chan error, closeAll func()) {
+func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listeners *listeners) (_ *kafka.Server, errs <-chan error, closeAll func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	logger, memoryLimitBytes := s.dependencies.Logger, s.config.MemoryLimitBytes
 	registry := prometheus.NewRegistry()
@@ -171,7 +173,7 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 		n.RecordFrontEndFailure(fmt.Errorf("the part of --memory-limit for incoming appends is in use: %w", err))
 	})
 	kafkaConfig := kafka.Config{Node: clientView, Loop: eventLoop, Logger: logger, Registerer: registry, Memory: budgets}
-	kafkaConfig.TrustedProxies = s.config.TrustedProxies
+	kafkaConfig.TrustedProxies, kafkaConfig.NotifiedLibraries = s.config.TrustedProxies, s.config.NotifiedLibraries
 	httpConfig := httpapi.Config{
 		Node: clientView, Logger: logger, Certificates: s.certificates, Collectors: []prometheus.Collector{registry},
 		AllowedHosts: []string{getHost(s.config.HTTPAddress), getHost(s.config.AdvertisedHTTPAddress)},
@@ -198,7 +200,7 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 	}
 	go serve(kafkaServer.Serve, listeners.kafka)
 	go serve(httpServer.Serve, listeners.http)
-	return failures, func() {
+	return kafkaServer, failures, func() {
 		kafkaServer.Close()
 		httpServer.Close()
 		cancel()

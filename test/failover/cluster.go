@@ -175,6 +175,7 @@ func (c *cluster) startNode(host int) (err error) {
 	if c.route == clientProxy {
 		command = append(command, "--trusted-proxies", c.sandbox.GetAddress(c.getProxyHost()))
 	}
+	command = append(command, strings.Fields(c.serveFlags)...)
 	c.nodes[host], err = localcluster.StartProcess(command, filepath.Join(c.directory, name+".log"))
 	return err
 }

@@ -29,7 +29,7 @@ const (
 
 type options struct {
 	binary, clientDirectory, outputDirectory string
-	pattern, trialName                       string
+	pattern, trialName, serveFlags           string
 	runCount, jobCount, nodeRate             int
 	shardIndex, shardCount                   int
 	logsClients                              bool
@@ -49,6 +49,7 @@ func main() {
 	flag.StringVar(&o.clientDirectory, "clients", ".cache/clients", "`directory` that test/external/clients/install has filled")
 	flag.StringVar(&o.outputDirectory, "output", "", "`directory` for logs, results and temporary data; the tables cover all results in it")
 	flag.StringVar(&o.pattern, "scenarios", "", "regular `expression` that selects scenarios, such as sigkill.direct")
+	flag.StringVar(&o.serveFlags, "serve-flags", "", "further `flags` of pacelog serve, separated by spaces")
 	flag.IntVar(&o.runCount, "runs", 3, "runs of each scenario; 0 only prints the tables")
 	flag.IntVar(&o.jobCount, "jobs", max(1, runtime.NumCPU()/coresPerTrial), "concurrent trials")
 	flag.IntVar(&o.nodeRate, "node-rate", 5000, "appends/s per node beside those of the measured clients")

@@ -52,6 +52,7 @@ type Peer struct {
 	IsProducerMemoryFull bool
 
 	SharesGroup bool          // shares a group, as far as this node knows
+	IsSilent    bool          // down by a timeout, so its connections to clients may still be open
 	LastHeard   time.Duration // 0 once the peer is taken for down
 	DownSince   time.Duration
 	Attachments attachment.Set
@@ -95,7 +96,7 @@ func (t *Table) TickPeers(lateness time.Duration) {
 			p.LastHeard = min(p.LastHeard+lateness, t.Now())
 		}
 		if p.LastHeard != 0 && t.Now()-p.LastHeard > p.interval+SilenceTimeout+p.Link.TimeoutExtension {
-			p.LastHeard, p.isHeartbeatDue = 0, true
+			p.LastHeard, p.isHeartbeatDue, p.IsSilent = 0, true, p.Link.IsAlive
 			t.updateLiveness(p)
 		}
 		// Aligned intervals put the heartbeats to all peers on the same tick.
@@ -134,6 +135,7 @@ func (t *Table) updateLiveness(p *Peer) {
 	t.clusterClock.earliest.asOf = 0 // the cached median may be this node's clock alone
 	p.Link.Connection++
 	if isAlive {
+		p.IsSilent = false
 		t.Logger.Info("peer is up", "peer", p.ID)
 	} else {
 		p.DownSince = t.Now()

@@ -16,6 +16,7 @@ type topology struct {
 	mutex      sync.RWMutex
 	views      map[ids.Group]controller.GroupView
 	alive      map[ids.Node]bool
+	silent     map[ids.Node]bool
 	version    uint64
 	changed    chan struct{}
 	isIsolated atomic.Bool
@@ -25,6 +26,7 @@ type topology struct {
 
 func (t *topology) initialize() {
 	t.views, t.alive, t.changed = map[ids.Group]controller.GroupView{}, map[ids.Node]bool{}, make(chan struct{})
+	t.silent = map[ids.Node]bool{}
 }
 
 func (t *topology) update(change func()) {
@@ -69,6 +71,13 @@ func (t *Table) IsNodeAlive(id ids.Node) bool {
 	return id == t.Config.ID || t.topology.alive[id]
 }
 
+// IsNodeSilent reports whether a node has stopped answering without closing its connections, as after a power loss.
+func (t *Table) IsNodeSilent(id ids.Node) bool {
+	t.topology.mutex.RLock()
+	defer t.topology.mutex.RUnlock()
+	return t.topology.silent[id]
+}
+
 // GetLiveNodes returns this node and the peers that answer heartbeats. It needs no catalog.
 func (t *Table) GetLiveNodes() []ids.Node {
 	t.topology.mutex.RLock()
@@ -97,7 +106,7 @@ func (t *Table) WatchTopology() (uint64, <-chan struct{}) {
 
 // PublishLiveness follows a change of the liveness of p.
 func (t *Table) PublishLiveness(p *peers.Peer) {
-	t.topology.update(func() { t.topology.alive[p.ID] = p.Link.IsAlive })
+	t.topology.update(func() { t.topology.alive[p.ID], t.topology.silent[p.ID] = p.Link.IsAlive, p.IsSilent })
 	if p.Link.IsAlive {
 		// Not left to the next tick: the front ends refuse clients while the flag is set.
 		t.topology.setIsolated(false)

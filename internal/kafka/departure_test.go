@@ -1,0 +1,36 @@
+package kafka
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEachRedirectExtendsTheWaitUpToItsTimeout(t *testing.T) {
+	for timeout, expected := range map[time.Duration]time.Duration{time.Minute: 5 * time.Second, 4 * time.Second: 4 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &Server{startTime: time.Now()}
+			time.AfterFunc(1500*time.Millisecond, s.noteRedirect)
+			time.AfterFunc(3*time.Second, s.noteRedirect)
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			s.WaitForRedirects(ctx, 2*time.Second)
+			require.Equal(t, expected, time.Since(s.startTime))
+		})
+	}
+}
+
+func TestOnlyARefusedRequestCountsAsRedirect(t *testing.T) {
+	h := startHarness(t)
+	c := h.connect()
+	for _, isDeposed := range []bool{false, true} {
+		h.node.isDeposed.Store(isDeposed)
+		c.produce(newProduce(9, testTopic, 0, buildBatch(1)))
+		require.Equal(t, isDeposed, h.server.redirectUptime.Swap(0) > 0)
+		c.fetch(h.newFetch(12, 0, 0))
+		require.Equal(t, isDeposed, h.server.redirectUptime.Swap(0) > 0)
+	}
+}

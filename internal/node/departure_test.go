@@ -1,0 +1,21 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPeersLearnOfADepartureWithoutATimeout(t *testing.T) {
+	c := startTestCluster(t)
+	first := c.members[0].node
+	require.NoError(t, c.awaitError(t, c.members[1].node.Stop))
+	require.NoError(t, c.awaitError(t, first.ConfirmLiveness))
+	require.False(t, first.IsNodeAlive(2))
+
+	c.members[2].loop.Kill()
+	require.True(t, c.scheduler.RunUntil(func() bool { return !first.IsNodeAlive(3) }, time.Minute))
+	require.True(t, first.IsNodeSilent(3))
+	require.False(t, first.IsNodeSilent(2))
+}
