@@ -254,6 +254,7 @@ the timestamp search and founding.
 | A node without a link to the metadata leader serves a recreated topic's old records | Reproduced: 6 s of virtual time, until the metadata leader moved; now under 0.5 s | A leaderless replica refuses while a metadata leader runs and the catalog is not fresh |
 | HTTP 404 from an old catalog, also for a new topic or partition | Read | The metadata leader confirms the catalog first |
 | A bad sector blocks readers until the sweep reaches it | Read | The store remembers the failed range, and the scrubber's rule is applied to it at once |
+| Producers that sometimes send a batch out of order keep the cluster UNHEALTHY | The audit's `producer-limit` timed out on it | A gap is an outage only if a resend meets it; otherwise it is a warning |
 | DeleteRecords checks the policy of the local catalog | Read | It uses the group's effective settings |
 
 Options that were rejected by reasoning:

@@ -22,6 +22,8 @@ const CauseSequenceGap = "sequence_gap"
 
 var errCommitStalled = errors.New("entries have not committed within " + stallSampleInterval.String())
 
+var errOutOfOrder = errors.New("a batch arrived before an earlier one of its producer")
+
 var frontEndCause, otherCause = appendhealth.Cause{Name: "front_end"}, appendhealth.Cause{Name: "other"}
 
 // ListAppendFailureCauses returns every value of appendhealth.Failure.Cause.
@@ -49,7 +51,7 @@ var appendCauses = []struct {
 	{appendhealth.Cause{Name: "not_leading"}, []error{nodeerr.ErrNotLeader}},
 	{appendhealth.Cause{Name: "producer_error", IsClientError: true}, []error{
 		replica.ErrFencedEpoch, replica.ErrSequenceConflict, replica.ErrSequenceTooOld, replica.ErrProducerOwner,
-		replica.ErrStaleGroupCount, replica.ErrSequenceReused,
+		replica.ErrStaleGroupCount, replica.ErrSequenceReused, errOutOfOrder,
 	}},
 }
 
@@ -67,6 +69,14 @@ func (s *Service) RecordFrontEndFailure(err error) {
 	s.Loop.Post(func() {
 		s.appendMonitor.Record(s.Now(), appendhealth.Event{Cause: frontEndCause, Err: err})
 	})
+}
+
+// getReportedError takes a sequence gap for an outage only if the producer's resend meets it too.
+func (r *Request) getReportedError(err error) error {
+	if errors.Is(err, replica.ErrSequenceGap) && r.Stream != nil && !r.isResend {
+		return errOutOfOrder
+	}
+	return err
 }
 
 // recordAppendFailure ignores duplicates and redirections. A group without any leader is reported as such.

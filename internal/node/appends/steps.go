@@ -200,7 +200,7 @@ func (r *Request) sendAnswer(outcome replica.Outcome) {
 	r.service.Admission.ReleaseTicket(r.ticket, r.service.Now()-r.proposeTime, outcome.Err == nil)
 	r.ticket = leadership.Ticket{}
 	if outcome.Err != nil {
-		r.service.recordAppendFailure(r.group, outcome.Err)
+		r.service.recordAppendFailure(r.group, r.getReportedError(outcome.Err))
 	}
 	switch {
 	case outcome.IsDuplicate:

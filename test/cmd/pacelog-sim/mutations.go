@@ -48,7 +48,7 @@ var mutations = []mutation{
 	{"expire-too-early", []edit{{"node/retention", "store.FindOffsetByAge, now-config.RetentionMillis)", "store.FindOffsetByAge, now-config.RetentionMillis*9/10)"}}},
 	{"date-by-own-clock", []edit{{"node/group", "return g.table.Peers.GetTimeBounds().Latest", "return g.table.GetWallTime()"}}},
 	{"validate-by-stale-catalog", []edit{{"node/group", "g.table.newerConfigs.Store(g.ID, new(g.settings.Config))", ""}}},
-	{"hide-failed-appends", []edit{{"node/appends", "r.service.recordAppendFailure(r.group, outcome.Err)", ""}}},
+	{"hide-failed-appends", []edit{{"node/appends", "r.service.recordAppendFailure(r.group, r.getReportedError(outcome.Err))", ""}}},
 	{"hide-stalled-commits", []edit{{"node/appends", "s.recordAppendFailure(g, errCommitStalled)", ""}}},
 	{"hide-leader-behind-broken-link", []edit{{"node/indirect", "view, isKnown := published.views[group]", "view, isKnown := direct, false"}}},
 	{"confirm-settings-before-storing", []edit{{"node/metadata", "s.distributeSettings(&command, propagationDeadline, done)", "_ = propagationDeadline\ndone(nil)"}}},
