@@ -33,6 +33,7 @@ import (
 	"pacelog/internal/node/stores"
 	"pacelog/internal/node/walwriter"
 	"pacelog/internal/storage/iosched"
+	"pacelog/internal/version"
 )
 
 // components are the parts of a node, in the order in which their packages may import each other.
@@ -76,6 +77,10 @@ type components struct {
 func (n *Node) connectComponents(config Config, environment Environment) {
 	n.events = events{n}
 	n.process = process.NewContext(config, environment.Loop, environment.Random, environment.Logger)
+	n.process.Limits.Segments.AllowsColumnar = func() bool { return n.GetClusterVersion() >= version.Cluster3 }
+	n.process.Limits.Segments.OnCodecError = func(err error) {
+		environment.Logger.Error("stored a block with zstd because its columnar form failed verification", "error", err)
+	}
 	n.scheduler = iosched.New(environment.Loop)
 	n.catchUp = catchup.NewEngine(environment.Loop, &n.backfill, n.scheduler, environment.Logger,
 		config.Experiments.CatchUp)

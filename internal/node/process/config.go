@@ -88,6 +88,9 @@ type Limits struct {
 	Segments segment.Options
 }
 
+// maxFlushBytes usually becomes one columnar block. Two fit the 1 MiB that Kafka consumers fetch per partition.
+const maxFlushBytes = 496 << 10
+
 // NewLimits divides memoryBytes among the components.
 func NewLimits(memoryBytes int64) Limits {
 	memory := int(memoryBytes)
@@ -102,7 +105,7 @@ func NewLimits(memoryBytes int64) Limits {
 		WALQueueBytes: min(memory/16, 64<<20), UncommittedBytes: memory / 16, TailBytes: memory / 8,
 		ColdReadBytes: memory / 32, CompactionBytes: memory / 16, ProducerBytes: memory / 4,
 		CompactionAllowanceBytes: 128 << 20,
-		FlushBytes:               min(memory/512, 256<<10), CopyBytes: min(memory/4096, 16<<10),
+		FlushBytes:               min(memory/512, maxFlushBytes), CopyBytes: min(memory/4096, 16<<10),
 		WALCompressBytes: min(memory/4096, 128<<10),
 		WALGeometry:      wal.Geometry{FileBytes: vfs.AlignUp(min(memoryBytes/64, 8<<20))},
 	}
