@@ -18,6 +18,8 @@ const (
 	Compaction
 	Deletion
 	Scrub
+	DeferredRead  // of retained WAL files, for DeferredWrite
+	DeferredWrite // replaces references by ordinary blocks
 	ClassCount
 )
 
@@ -42,6 +44,8 @@ var classProperties = [ClassCount]struct {
 	Compaction:    {"compaction", 1, write},
 	Deletion:      {"deletion", 2, write},
 	Scrub:         {"scrub", 0.25, read},
+	DeferredRead:  {"deferred_read", 1, read},
+	DeferredWrite: {"deferred_write", 0.5, write},
 }
 
 // String returns the class's name in metrics.

@@ -9,6 +9,7 @@ import (
 	"pacelog/internal/storage/blockzstd"
 	"pacelog/internal/storage/columnar"
 	"pacelog/internal/storage/vfs"
+	"pacelog/internal/storage/wal"
 )
 
 // A block is, in little-endian order:
@@ -23,6 +24,7 @@ const (
 	codecRaw         = 0
 	codecZstd        = 1
 	codecColumnar    = 2
+	codecReference   = 3
 	maxBlockRawBytes = 2 * batch.MaxDecompressedBytes
 	noTimestamp      = -1
 	// decoderSlackBytes beyond the batches let every codec decode in place.
@@ -37,8 +39,9 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 // Batch is a committed batch on its way from memory to a block.
 type Batch struct {
 	Data         batch.Batch
-	AppendTime   int64  // the leader's clock, in Unix milliseconds
-	DigestBefore uint64 // the log's running digest before Data; see batch.ExtendDigest
+	AppendTime   int64        // the leader's clock, in Unix milliseconds
+	DigestBefore uint64       // the log's running digest before Data; see batch.ExtendDigest
+	Location     wal.Location // where this process has saved Data unchanged, if it has
 }
 
 // Block is a checksummed, usually compressed run of batches, in the form that is both stored and sent.
@@ -52,7 +55,8 @@ type Block struct {
 
 	maxTimestamp              int64
 	digestBefore, digestAfter uint64
-	decoded                   []byte // nil, or the batches
+	references                WALFiles // set by EncodeReferences only
+	decoded                   []byte   // nil, or the batches
 }
 
 // DecodeBlocks splits concatenated Block.Encoded values and verifies their checksums, without
@@ -63,6 +67,9 @@ func DecodeBlocks(encoded []byte) ([]Block, error) {
 		block, err := decodeBlock(encoded)
 		if err != nil {
 			return nil, err
+		}
+		if block.getCodec() == codecReference {
+			return nil, fmt.Errorf("%w: block %s has references, which are valid only in their store", vfs.ErrDamaged, block.format())
 		}
 		blocks = append(blocks, block)
 		encoded = encoded[len(block.Encoded):]
@@ -97,7 +104,7 @@ func decodeBlock(data []byte) (Block, error) {
 		digestBefore:    uint64(readField(50)),
 		digestAfter:     uint64(readField(58)),
 	}
-	isCodecValid := data[1] == codecZstd || data[1] == codecColumnar || data[1] == codecRaw && block.RawBytes == payloadBytes
+	isCodecValid := data[1] <= codecReference && (data[1] != codecRaw || block.RawBytes == payloadBytes)
 	if data[0] == 0 || !isCodecValid || block.Start < 0 || block.isEmpty() || block.CompactionPoint < 0 || block.RawBytes > maxBlockRawBytes {
 		return Block{}, fmt.Errorf("%w: block has version %d, codec %d, range %s, compaction point %d and %d raw bytes",
 			vfs.ErrDamaged, data[0], data[1], block.format(), block.CompactionPoint, block.RawBytes)
@@ -113,12 +120,16 @@ func hasValidChecksum(data []byte) bool {
 
 func (b *Block) getCodec() byte { return b.Encoded[1] }
 
+func (b *Block) getPayload() []byte {
+	return b.Encoded[blockHeaderBytes : len(b.Encoded)-checksumBytes]
+}
+
 // AppendBatches appends the block's concatenated batches to destination.
 func (b *Block) AppendBatches(destination []byte) (_ []byte, err error) {
 	if b.decoded != nil {
 		return append(destination, b.decoded...), nil
 	}
-	switch payload := b.Encoded[blockHeaderBytes : len(b.Encoded)-checksumBytes]; b.getCodec() {
+	switch payload := b.getPayload(); b.getCodec() {
 	case codecColumnar:
 		destination, err = columnar.AppendDecoded(destination, payload, b.RawBytes)
 	case codecZstd:

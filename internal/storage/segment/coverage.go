@@ -19,7 +19,8 @@ type Coverage struct {
 	DamageCount      int64 // ranges dropped since Open because they failed verification
 	LastDamage       Damage
 	// EndDigest is the log's running digest at the end of Written, or 0 if that is unknown.
-	EndDigest uint64
+	EndDigest  uint64
+	References References
 
 	// snapshots runs from the start of compacted content to its compaction point, merged where they
 	// overlap. A readable prefix cannot end inside one.
@@ -56,7 +57,7 @@ func (s *Store) GetCoverage() *Coverage { return s.coverage.Load() }
 
 // computeCoverage requires the mutex.
 func (s *Store) computeCoverage() *Coverage {
-	coverage := &Coverage{DamageCount: s.damageCount, LastDamage: s.lastDamage}
+	coverage := &Coverage{DamageCount: s.damageCount, LastDamage: s.lastDamage, References: s.computeReferences()}
 	through := marks{math.MaxInt64, math.MaxInt64}
 	var previousEnd int64
 	for index := range s.extents {
@@ -64,7 +65,7 @@ func (s *Store) computeCoverage() *Coverage {
 		written := current.file.written
 		coverage.Written = appendMerged(coverage.Written, current.Range)
 		coverage.Durable = appendMerged(coverage.Durable, current.intersect(current.file.durable.Range))
-		coverage.StoredBytes += current.prorate(vfs.AlignUp(written.endPosition), current.Range)
+		coverage.StoredBytes += current.prorate(vfs.AlignUp(written.getStoredBytes()), current.Range)
 		coverage.RawBytes += current.prorate(written.rawBytes, current.Range)
 		if last := len(coverage.snapshots) - 1; written.compactionPoint == 0 {
 			coverage.UncompactedBytes += current.prorate(written.rawBytes, Range{current.cleanPoint, current.End})

@@ -103,8 +103,8 @@ func (s *Store) loadIndex(v *view, usage *vfs.Usage) error {
 	return nil
 }
 
-// readSpans returns the verified blocks of the spans [first, end) that overlap v, untrimmed.
-func (s *Store) readSpans(v *view, first, end int, usage *vfs.Usage) ([]Block, error) {
+// readStoredSpans returns the verified blocks of the spans [first, end) that overlap v, untrimmed.
+func (s *Store) readStoredSpans(v *view, first, end int, usage *vfs.Usage) ([]Block, error) {
 	scanner := blockScanner{position: v.layout.getSpanPosition(first)}
 	if err := s.useView(v, usage, func(file dataFile) (err error) {
 		scanner.remaining, err = file.read(scanner.position, v.layout.getSpanPosition(end))

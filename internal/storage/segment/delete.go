@@ -45,6 +45,9 @@ func (s *Store) removeObsoleteFile() (hasMore bool, err error) {
 			return true, err
 		}
 	}
+	if err = s.releaseReferences(id); err != nil {
+		return true, err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.obsoleteIDs = slices.DeleteFunc(s.obsoleteIDs, func(other int64) bool { return other == id })

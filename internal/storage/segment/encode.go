@@ -148,13 +148,18 @@ func (b Block) attachPayload(raw, payload []byte, codec byte) Block {
 	for contained := range batch.Split(raw) {
 		b.maxTimestamp = max(b.maxTimestamp, contained.GetMaxTimestamp())
 	}
+	b.encodePayload(payload, codec)
+	return b
+}
+
+// encodePayload sets Encoded from the other fields.
+func (b *Block) encodePayload(payload []byte, codec byte) {
 	encoded := append(make([]byte, 0, blockHeaderBytes+len(payload)+checksumBytes), blockVersion, codec)
 	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(len(payload)))
-	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(len(raw)))
+	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(b.RawBytes))
 	for _, field := range [...]int64{b.Start, b.End, b.CompactionPoint, b.maxTimestamp, b.AppendTime, int64(b.digestBefore), int64(b.digestAfter)} {
 		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(field))
 	}
 	encoded = append(encoded, payload...)
 	b.Encoded = binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(encoded, castagnoliTable))
-	return b
 }

@@ -72,6 +72,9 @@ func (s *Store) cutExtents(removed Range, matches func(*segmentFile) bool) bool 
 func (s *Store) retireIfUnused(file *segmentFile) {
 	if !s.hasExtent(file) && !slices.Contains(s.obsoleteIDs, file.id) {
 		s.obsoleteIDs = append(s.obsoleteIDs, file.id)
+		if file.written.hasReferences() {
+			s.obsoleteReferrers = append(s.obsoleteReferrers, file)
+		}
 		s.resident = slices.DeleteFunc(s.resident, func(other *segmentFile) bool { return other == file })
 	}
 }

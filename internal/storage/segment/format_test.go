@@ -42,7 +42,7 @@ func encodeSampleHeader() []byte {
 
 func TestLargestHeaderFitsOneSlot(t *testing.T) {
 	largest := header{layout: &layout{spans: make([]span, maxSpanCount)}}
-	for _, field := range largest.listFields() {
+	for _, field := range largest.listFields(headerVersion) {
 		*field = math.MinInt64
 	}
 	for index := range largest.spans {
@@ -58,7 +58,7 @@ func TestNewerFormatsAreRefused(t *testing.T) {
 	require.ErrorIs(t, err, vfs.ErrNewerFormat)
 
 	fs, slot := memfs.New(1), encodeSampleHeader()
-	slot[len(headerMagic)]++
+	slot[len(headerMagic)] = headerVersion + 1
 	require.NoError(t, useFile(fs, "/0000000000.seg", vfs.Create, &vfs.Usage{}, func(file dataFile) error {
 		return file.write(append(vfs.NewBuffer(vfs.Alignment)[:0], repairChecksum(slot)...), 0)
 	}))

@@ -11,7 +11,7 @@ import (
 // A header slot is one page: headerMagic, a version byte, varint fields, zeros, and a CRC-32C at its end.
 const (
 	headerMagic   = "PLSG"
-	headerVersion = 1
+	headerVersion = referencesVersion
 	maxFileBytes  = 1 << 30 // bounds what a header can make a reader allocate
 )
 
@@ -30,8 +30,8 @@ type header struct {
 	pendingPosition, pendingOffset int64
 }
 
-func (h *header) listFields() []*int64 {
-	return append(h.layout.listFields(), &h.cleanPoint, &h.purgedPoint, &h.pendingPosition, &h.pendingOffset)
+func (h *header) listFields(version byte) []*int64 {
+	return append(h.layout.listFields(version), &h.cleanPoint, &h.purgedPoint, &h.pendingPosition, &h.pendingOffset)
 }
 
 func (h *header) isNewerThan(other *header) bool {
@@ -44,8 +44,8 @@ func (h *header) isNewerThan(other *header) bool {
 func (h *header) encode(slot []byte) {
 	clear(slot)
 	spanCount := int64(len(h.spans))
-	encoded := append(append(slot[:0], headerMagic...), headerVersion)
-	encoded = appendFields(encoded, append(h.listFields(), &spanCount))
+	encoded := append(append(slot[:0], headerMagic...), h.getFormatVersion())
+	encoded = appendFields(encoded, append(h.listFields(h.getFormatVersion()), &spanCount))
 	for index := range h.spans {
 		encoded = appendFields(encoded, h.spans[index].listFields())
 	}
@@ -60,13 +60,14 @@ func decodeHeader(slot []byte) (*header, error) {
 	if len(slot) != vfs.Alignment || string(slot[:len(headerMagic)]) != headerMagic || !hasValidChecksum(slot) {
 		return nil, fmt.Errorf("%w: segment header fails its checksum", vfs.ErrDamaged)
 	}
-	if version := slot[len(headerMagic)]; version > headerVersion {
+	version := slot[len(headerMagic)]
+	if version > headerVersion {
 		return nil, fmt.Errorf("%w: segment version is %d, expected %d", vfs.ErrNewerFormat, version, headerVersion)
 	}
 	decoded := &header{layout: &layout{}}
 	var spanCount int64
 	reader := fieldReader{remaining: slot[len(headerMagic)+1:]}
-	isValid := reader.readFields(append(decoded.listFields(), &spanCount)) && decoded.isValid() && spanCount <= maxSpanCount
+	isValid := reader.readFields(append(decoded.listFields(version), &spanCount)) && decoded.isValid() && spanCount <= maxSpanCount
 	previous := span{end: decoded.Start, endPosition: dataPosition}
 	for ; isValid && spanCount > 0; spanCount-- {
 		var next span

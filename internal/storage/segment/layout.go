@@ -11,6 +11,8 @@ const (
 	slotCount    = 2
 	dataPosition = slotCount * vfs.Alignment // blocks follow the header slots
 	maxSpanCount = 96                        // the index of a segment fits in one header slot
+	// referencesVersion of headers and manifests adds summary.references.
+	referencesVersion = 2
 )
 
 // summary describes the blocks of one segment file, which are contiguous and share a compaction point.
@@ -22,13 +24,34 @@ type summary struct {
 	maxTimestamp                int64
 	firstAppendTime, appendTime int64
 	digestBefore, digestAfter   int64
+	references                  WALFiles // either all blocks are reference blocks of one WAL, or none is
 }
 
-func (s *summary) listFields() []*int64 {
-	return []*int64{
+// getFormatVersion returns the lowest version of a header or manifest that can hold s.
+func (s *summary) getFormatVersion() byte {
+	if s.hasReferences() {
+		return referencesVersion
+	}
+	return 1
+}
+
+func (s *summary) listFields(version byte) []*int64 {
+	fields := []*int64{
 		&s.Start, &s.End, &s.compactionPoint, &s.endPosition, &s.blockBytes, &s.rawBytes, &s.maxTimestamp,
 		&s.firstAppendTime, &s.appendTime, &s.digestBefore, &s.digestAfter,
 	}
+	if version >= referencesVersion {
+		fields = append(fields, &s.references.LogID, &s.references.Start, &s.references.End)
+	}
+	return fields
+}
+
+// getStoredBytes includes the batches that references stand for.
+func (s *summary) getStoredBytes() int64 {
+	if s.hasReferences() {
+		return s.endPosition + s.rawBytes
+	}
+	return s.endPosition
 }
 
 func (s *summary) isValid() bool {
@@ -80,18 +103,26 @@ func (l *layout) findSpan(offset int64) int {
 	return sort.Search(len(l.spans), func(index int) bool { return l.spans[index].end > offset })
 }
 
+// getSpanBytes returns the size of the span at index, with its references resolved.
+func (l *layout) getSpanBytes(index int) int64 {
+	if l.hasReferences() {
+		return l.spans[index].rawBytes
+	}
+	return l.spans[index].endPosition - l.getSpanPosition(index)
+}
+
 func (l *layout) needsNewSpan(options Options) bool {
 	last := len(l.spans) - 1
-	return last < 0 || options.isSpanFull(l.endPosition-l.getSpanPosition(last), l.spans[last].rawBytes)
+	return last < 0 || options.isSpanFull(l.getSpanBytes(last), l.spans[last].rawBytes)
 }
 
 func (l *layout) isFull(options Options) bool {
-	return len(l.spans) > 0 && l.endPosition-dataPosition >= options.SegmentBytes ||
+	return len(l.spans) > 0 && l.getStoredBytes()-dataPosition >= options.SegmentBytes ||
 		len(l.spans) == maxSpanCount && l.needsNewSpan(options)
 }
 
 func (l *layout) isContinuedBy(block *Block) bool {
-	return block.Start == l.End && block.CompactionPoint == l.compactionPoint
+	return block.Start == l.End && block.CompactionPoint == l.compactionPoint && l.acceptsReferences(block.references)
 }
 
 // addBlock records that block, which continues l, is stored at position.
@@ -103,7 +134,12 @@ func (l *layout) addBlock(block *Block, position int64, options Options) {
 		l.spans = append(l.spans, span{maxTimestamp: noTimestamp})
 	}
 	l.End, l.endPosition, l.digestAfter = block.End, position+int64(len(block.Encoded)), int64(block.digestAfter)
-	l.blockBytes += int64(len(block.Encoded))
+	l.references = WALFiles{block.references.LogID, l.references.extend(block.references.Range)}
+	if l.hasReferences() {
+		l.blockBytes += int64(blockHeaderBytes + block.RawBytes + checksumBytes) // as it is sent
+	} else {
+		l.blockBytes += int64(len(block.Encoded))
+	}
 	l.rawBytes += int64(block.RawBytes)
 	l.maxTimestamp = max(l.maxTimestamp, block.maxTimestamp)
 	l.appendTime = max(l.appendTime, block.AppendTime)

@@ -43,7 +43,11 @@ func (s *Store) findSizeInView(v *view, missingBytes int64, usage *vfs.Usage) (o
 			missingBytes -= spanBytes
 			continue
 		}
-		blocks, err := s.readSpans(v, index, index+1, usage)
+		readSpans := s.readSpans
+		if v.intersect(spanRange) == spanRange {
+			readSpans = s.readStoredSpans // no block is trimmed, so the headers suffice
+		}
+		blocks, err := readSpans(v, index, index+1, usage)
 		if err != nil {
 			return 0, 0, err
 		}
@@ -99,7 +103,7 @@ func (s *Store) findAgeInView(v *view, appendTime int64, usage *vfs.Usage) (int6
 		if v.layout.spans[index].appendTime < appendTime {
 			continue
 		}
-		blocks, err := s.readSpans(v, index, index+1, usage)
+		blocks, err := s.readStoredSpans(v, index, index+1, usage)
 		if err != nil {
 			return 0, err
 		}

@@ -11,7 +11,7 @@ import (
 
 const (
 	manifestName    = "manifest"
-	manifestVersion = 1
+	manifestVersion = referencesVersion
 	// maxUnlistedCount trades two syncs per manifest against one header read per unlisted file in Open.
 	maxUnlistedCount = 8
 )
@@ -31,14 +31,18 @@ type manifestEntry struct {
 	summary summary
 }
 
-func (e *manifestEntry) listFields() []*int64 {
-	return append(e.summary.listFields(), &e.served.Start, &e.served.End, &e.cleanPoint, &e.purgedPoint, &e.id, &e.isFinal)
+func (e *manifestEntry) listFields(version byte) []*int64 {
+	return append(e.summary.listFields(version), &e.served.Start, &e.served.End, &e.cleanPoint, &e.purgedPoint, &e.id, &e.isFinal)
 }
 
 func (m *manifest) encode() []byte {
-	encoded := appendFields([]byte{manifestVersion}, []*int64{&m.nextID})
+	version := byte(1)
 	for index := range m.entries {
-		encoded = appendFields(encoded, m.entries[index].listFields())
+		version = max(version, m.entries[index].summary.getFormatVersion())
+	}
+	encoded := appendFields([]byte{version}, []*int64{&m.nextID})
+	for index := range m.entries {
+		encoded = appendFields(encoded, m.entries[index].listFields(version))
 	}
 	return encoded
 }
@@ -52,7 +56,7 @@ func decodeManifest(content []byte) (manifest, error) {
 	}
 	var decoded manifest
 	var entry manifestEntry
-	fields := entry.listFields()
+	fields := entry.listFields(content[0])
 	reader := fieldReader{remaining: content[1:]}
 	isValid := reader.readFields([]*int64{&decoded.nextID})
 	for isValid && len(reader.remaining) > 0 {

@@ -181,8 +181,12 @@ func (l *storeLoader) removeUnusedFiles(names []string) error {
 			unusedNames = append(unusedNames, name)
 		}
 	}
+	hasReferences := false
+	for _, file := range l.files {
+		hasReferences = hasReferences || file.written.hasReferences()
+	}
 	// A file that replaces others must have a durable name before they are removed.
-	if l.needsDirectorySync || len(unusedNames) > 0 {
+	if l.needsDirectorySync || hasReferences || len(unusedNames) > 0 {
 		if err := l.syncDirectory(&l.usage); err != nil {
 			return err
 		}
@@ -191,6 +195,9 @@ func (l *storeLoader) removeUnusedFiles(names []string) error {
 		if err := l.fs.Remove(path.Join(l.directory, name)); err != nil {
 			return err
 		}
+	}
+	if hasReferences && len(unusedNames) > 0 {
+		return l.syncDirectory(&l.usage) // as in releaseReferences
 	}
 	return nil
 }

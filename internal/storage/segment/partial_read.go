@@ -165,6 +165,9 @@ func (r *partialRead) readBlock(storedBytes int, spanEnd int64) error {
 	}
 	r.blockPosition, r.blockOffset = r.scanner.position, r.nextOffset
 	blocks, err := r.scanner.scanRange(Range{r.nextOffset, spanEnd}, r.nextOffset+1)
+	if err == nil && blocks[0].End > r.view.Start {
+		err = r.store.resolveBlock(&blocks[0], r.usage)
+	}
 	if err == nil {
 		r.block, r.nextOffset = blocks[0], blocks[0].End
 	}

@@ -32,7 +32,7 @@ func (s *Store) readRun(requested Range, budget readBudget, usage *vfs.Usage) (b
 		served = Range{v.Start, v.Start}
 		for storedBytes, rawBytes := int64(0), int64(0); served.End < v.End; end++ {
 			spanRange, next := v.layout.getSpanRange(end), &v.layout.spans[end]
-			storedBytes += spanRange.prorate(next.endPosition-v.layout.getSpanPosition(end), v.Range)
+			storedBytes += spanRange.prorate(v.layout.getSpanBytes(end), v.Range)
 			rawBytes += spanRange.prorate(next.rawBytes, v.Range)
 			if (end > first || budget.isOptional) && (storedBytes > budget.storedBytes || rawBytes > budget.rawBytes) {
 				break

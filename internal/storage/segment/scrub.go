@@ -67,7 +67,7 @@ func (s *Store) scrubView(v *view, position *scrubPosition, usage *vfs.Usage) er
 	}
 	first := v.layout.findSpan(v.Start)
 	end := first + 1
-	for position.failureCount == 0 && v.layout.spans[end-1].end < v.End &&
+	for position.failureCount == 0 && !v.layout.hasReferences() && v.layout.spans[end-1].end < v.End &&
 		v.layout.spans[end].endPosition-v.layout.getSpanPosition(first) <= scrubStepBytes {
 		end++
 	}

@@ -42,6 +42,8 @@ type segmentFile struct {
 	isSealed         bool // takes no more blocks
 	isInManifest     bool // the manifest has its final summary
 	pendingSlot      int  // the header slot that is not known to be durable; guarded by Store.syncMutex
+	// withdrawnReferences is written.references before a sync failed.
+	withdrawnReferences WALFiles
 }
 
 func (f *segmentFile) isDirty() bool { return f.written != f.durable }
@@ -76,6 +78,8 @@ type Store struct {
 	damageCount     int64
 	lastDamage      Damage
 	isManifestStale bool // a range was dropped that the files alone would restore
+	// obsoleteReferrers is the obsolete files with references, until their removal is durable.
+	obsoleteReferrers []*segmentFile
 }
 
 func (s *Store) getPath(id int64, suffix string) string {

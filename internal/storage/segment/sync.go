@@ -87,6 +87,7 @@ func (s *Store) finishSync(request syncRequest, syncErr error) error {
 		return fmt.Errorf("%w: %w", vfs.ErrDamaged, syncErr)
 	}
 	s.dropRange(file, Range{file.durable.End, math.MaxInt64})
+	file.withdrawnReferences = file.written.references
 	file.written, file.isSealed = file.durable, true
 	return syncErr
 }

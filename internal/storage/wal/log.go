@@ -1,5 +1,6 @@
 // Package wal is the write-ahead log that all groups of a node share. It overwrites a ring of
-// preallocated files with direct, synchronous writes; journal/wal.md gives the reasons.
+// preallocated files with direct, synchronous writes; journal/wal.md gives the reasons. Files can be
+// retained instead, so that segments can refer to their content.
 package wal
 
 import (
@@ -40,6 +41,7 @@ type Log struct {
 	livePositions []int64
 	encoder       recordEncoder
 	buffer        []byte
+	releasedFiles []int // see TakeReleasedFiles
 }
 
 // Create makes an empty log in directory, durably, replacing any log there. It may be repeated after a crash.
@@ -54,7 +56,7 @@ func Create(fs vfs.FS, directory string, geometry Geometry) error {
 	if err := fs.SyncDirectory(filepath.Dir(filepath.Clean(directory))); err != nil {
 		return err
 	}
-	l := &Log{ring: ring{fs: fs, directory: directory, fileBytes: fileBytes}}
+	l := &Log{ring: ring{fs: fs, directory: directory, fileBytes: fileBytes, files: map[int]vfs.File{}}}
 	if err := fs.Remove(l.ring.getManifestPath()); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
@@ -101,6 +103,7 @@ func (l *Log) Append(payload []byte, releaseBefore uint64) (vfs.Usage, error) {
 		return usage, err
 	}
 	l.last, l.end, l.livePositions = header, end, positions
+	l.detachReleasedFiles()
 	return usage, nil
 }
 

@@ -24,6 +24,9 @@ func Open(fs vfs.FS, directory string, replay func(sequence uint64, payload []by
 	if err == nil {
 		err = fs.SyncDirectory(directory)
 	}
+	if err == nil {
+		err = l.listReleasedFiles()
+	}
 	if err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
@@ -39,13 +42,16 @@ func SalvagePayloads(fs vfs.FS, directory string, replay func(sequence uint64, p
 	if err := files.readManifest(); err != nil {
 		return err
 	}
-	if err := files.openFiles(); err != nil && !errors.Is(err, vfs.ErrDamaged) {
+	if err := files.openFiles(); err != nil {
 		return err
 	}
 	reader := &reader{ring: files}
 	newest, err := reader.findNewestRecord()
 	reader.readAheadEnd = newest.end
 	oldestGeneration := max(0, newest.position/files.fileBytes+1-int64(len(files.order)))
+	if oldestGeneration <= files.firstGeneration {
+		oldestGeneration = min(oldestGeneration, files.getFirstRetainedGeneration())
+	}
 	for position := oldestGeneration * files.fileBytes; position <= newest.position && err == nil; {
 		var current record
 		if current, err = reader.readRecord(position); err == nil && current.state == recordComplete && current.sequence > 0 {
@@ -61,7 +67,7 @@ func SalvagePayloads(fs vfs.FS, directory string, replay func(sequence uint64, p
 // only the newest position that any sector names can hold a torn write.
 //
 //	Observation                                              Outcome
-//	manifest or any file missing, or of the wrong size       damaged
+//	manifest or a needed file missing, or of the wrong size  damaged
 //	no sector names a record                                 damaged
 //	newest record complete, next page incomplete             clean end
 //	newest record complete, next page corrupt                damaged: a record was overwritten with garbage
@@ -72,7 +78,10 @@ func (l *Log) recoverState(replay func(sequence uint64, payload []byte) error) e
 	if err := l.ring.readManifest(); err != nil {
 		return err
 	}
-	fileDamage := l.ring.openFiles()
+	if err := l.ring.openFiles(); err != nil {
+		return err
+	}
+	fileDamage := l.ring.checkFiles(l.ring.order)
 	if fileDamage != nil && !errors.Is(fileDamage, vfs.ErrDamaged) {
 		return fileDamage
 	}
@@ -84,6 +93,10 @@ func (l *Log) recoverState(replay func(sequence uint64, payload []byte) error) e
 	}
 	if err == nil && next.state == recordCorrupt {
 		err = reader.newDamageError(next.position)
+	}
+	if err == nil {
+		l.detachReleasedFiles()
+		err = l.ring.checkFiles(l.ring.retained)
 	}
 	return cmp.Or(fileDamage, err)
 }
@@ -122,19 +135,20 @@ func (r *reader) findTail() (last, next record, err error) {
 // findNewestRecord returns the record at the highest position that any sector names. The first pages
 // select the files to scan, so that the cost does not depend on the size of the ring.
 func (r *reader) findNewestRecord() (record, error) {
-	fileCount := len(r.ring.files)
-	firstPositions := make([]int64, fileCount)
-	for fileNumber := range firstPositions {
+	fileNumbers := r.ring.listFileNumbers()
+	firstPositions, scannedFrom := make([]int64, len(fileNumbers)), map[int]int64{}
+	for index, fileNumber := range fileNumbers {
+		scannedFrom[fileNumber] = r.ring.fileBytes
 		var err error
-		if firstPositions[fileNumber], err = r.findNewestPosition(fileNumber, 0, pageBytes); err != nil {
+		if firstPositions[index], err = r.findNewestPosition(fileNumber, 0, pageBytes); err != nil {
 			return record{}, err
 		}
 	}
 	newestFirstPosition := slices.Max(firstPositions)
-	scan := tailScan{reader: r, newest: max(newestFirstPosition, 0), scannedFrom: slices.Repeat([]int64{r.ring.fileBytes}, fileCount)}
-	for fileNumber, position := range firstPositions {
+	scan := tailScan{reader: r, newest: max(newestFirstPosition, 0), scannedFrom: scannedFrom}
+	for index, position := range firstPositions {
 		if position == newestFirstPosition && position != noPosition {
-			scan.extend(fileNumber, 0)
+			scan.extend(fileNumbers[index], 0)
 		}
 	}
 	// A torn record may have left sectors in files beyond its successors, and the first page of the
@@ -152,7 +166,7 @@ func (r *reader) findNewestRecord() (record, error) {
 // tailScan finds the newest position in suffixes of files, reading no page twice.
 type tailScan struct {
 	reader      *reader
-	scannedFrom []int64 // by file number
+	scannedFrom map[int]int64 // by file number
 	newest      int64
 	err         error
 }
@@ -165,7 +179,7 @@ func (s *tailScan) extend(fileNumber int, offset int64) {
 
 func (l *Log) replayRecords(reader *reader, replay func(sequence uint64, payload []byte) error) error {
 	position := l.last.releasePosition
-	if position/l.ring.fileBytes < l.ring.firstGeneration {
+	if position/l.ring.fileBytes < l.ring.getFirstRetainedGeneration() {
 		return fmt.Errorf("%w: the records in %s are older than its manifest", vfs.ErrDamaged, l.ring.directory)
 	}
 	reader.readAheadEnd = l.end

@@ -12,34 +12,71 @@ import (
 )
 
 const (
-	manifestName  = "manifest"
-	formatVersion = 1
-	maxFileBytes  = 1 << 30
+	manifestName = "manifest"
+	// formatVersion is written only once files have been retained, and ringOnlyVersion until then.
+	formatVersion   = 2
+	ringOnlyVersion = 1
+	maxFileBytes    = 1 << 30
 )
 
-// ring maps positions to a fixed set of equal files, which are overwritten in rotation. The manifest
-// stores the mapping, and changes only when the ring grows.
+// mapping assigns a file to each generation, which is the positions from generation * fileBytes on. Its slices are
+// never modified in place.
+type mapping struct {
+	// order lists the numbers of the files that are overwritten in rotation, from firstGeneration on.
+	order           []int
+	firstGeneration int64
+	// retained lists the files of the generations just below firstGeneration, which are never overwritten.
+	retained []int
+}
+
+func (m *mapping) getFirstRetainedGeneration() int64 {
+	return m.firstGeneration - int64(len(m.retained))
+}
+
+// getNextFileNumber never repeats a number: files leave the rotation only when newer ones join it.
+func (m *mapping) getNextFileNumber() int {
+	if len(m.order) == 0 {
+		return 0
+	}
+	return slices.Max(m.order) + 1
+}
+
+// rotateTo raises firstGeneration to that of the release point. No generation from there on changes its file.
+func (m *mapping) rotateTo(generation int64) {
+	if generation > m.firstGeneration {
+		index := (generation - m.firstGeneration) % int64(len(m.order))
+		*m = mapping{order: slices.Concat(m.order[index:], m.order[:index]), firstGeneration: generation}
+	}
+}
+
+// ring maps positions to equal files. The manifest stores the mapping, and changes only when files are added.
 type ring struct {
+	mapping
 	fs        vfs.FS
 	directory string
 	fileBytes int64
-	// order lists file numbers. order[0] holds the positions from firstGeneration * fileBytes on.
-	order           []int
-	firstGeneration int64
-	// files is indexed by file number. A missing file is nil.
-	files []vfs.File
+	// files has the open files by number.
+	files map[int]vfs.File
 	// isManifestStale is set while the stored mapping may differ. No record is written meanwhile.
 	isManifestStale bool
 }
 
 func (r *ring) getManifestPath() string { return filepath.Join(r.directory, manifestName) }
 
-func (r *ring) getFilePath(fileNumber int) string {
-	return filepath.Join(r.directory, fmt.Sprintf("%06d.wal", fileNumber))
+func formatFileName(fileNumber int) string { return fmt.Sprintf("%06d.wal", fileNumber) }
+
+// GetFilePath returns the path of a file of the log in directory.
+func GetFilePath(directory string, fileNumber int) string {
+	return filepath.Join(directory, formatFileName(fileNumber))
 }
+
+func (r *ring) getFilePath(fileNumber int) string { return GetFilePath(r.directory, fileNumber) }
 
 // locate returns the file that holds position, and the offset in it.
 func (r *ring) locate(position int64) (fileNumber int, offset int64) {
+	if index := position/r.fileBytes - r.getFirstRetainedGeneration(); index >= 0 && index < int64(len(r.retained)) {
+		return r.retained[index], position % r.fileBytes
+	}
 	fileCount := int64(len(r.order))
 	index := ((position/r.fileBytes-r.firstGeneration)%fileCount + fileCount) % fileCount
 	return r.order[index], position % r.fileBytes
@@ -52,64 +89,91 @@ func (r *ring) describePosition(position int64) string {
 
 // getWritableEnd returns the first position that would overwrite the file that holds releasePosition.
 func (r *ring) getWritableEnd(releasePosition int64) int64 {
-	return (releasePosition/r.fileBytes + int64(len(r.order))) * r.fileBytes
+	return (max(releasePosition/r.fileBytes, r.firstGeneration) + int64(len(r.order))) * r.fileBytes
 }
 
 // reserve grows the ring until everything from releasePosition to end fits. New files follow all
 // existing ones, so that no position that may have been written changes its file.
 func (r *ring) reserve(releasePosition, end int64, usage *vfs.Usage) error {
 	for r.getWritableEnd(releasePosition) < end {
-		file, err := r.createFile(len(r.files))
-		if err != nil {
-			return err
+		added := []int{r.getNextFileNumber()}
+		if err := r.createFiles(added, usage); err != nil {
+			return errors.Join(err, r.closeFile(added[0]))
 		}
-		usage.SyncCount += 2
-		generation := releasePosition / r.fileBytes
-		index := (generation - r.firstGeneration) % int64(max(len(r.order), 1))
-		r.order = slices.Concat(r.order[index:], r.order[:index], []int{len(r.files)})
-		r.files = append(r.files, file)
-		r.firstGeneration, r.isManifestStale = generation, true
+		r.rotateTo(releasePosition / r.fileBytes)
+		r.order, r.isManifestStale = slices.Concat(r.order, added), true
 	}
 	if !r.isManifestStale {
 		return nil
 	}
+	return r.writeManifest(usage)
+}
+
+func (r *ring) writeManifest(usage *vfs.Usage) error {
 	usage.Add(vfs.Usage{WrittenBytes: pageBytes, SyncCount: 2})
 	err := vfs.WriteSmallFile(r.fs, r.getManifestPath(), r.encodeManifest())
 	r.isManifestStale = err != nil
 	return err
 }
 
-// createFile durably makes a file of zeros, replacing any leftover of an earlier log.
-func (r *ring) createFile(fileNumber int) (vfs.File, error) {
-	file, err := r.fs.Open(r.getFilePath(fileNumber), vfs.Create|vfs.SyncWrites)
-	if err != nil {
-		return nil, err
+// createFiles durably makes files of zeros, replacing any leftovers. After an error the caller closes them.
+func (r *ring) createFiles(fileNumbers []int, usage *vfs.Usage) error {
+	for _, fileNumber := range fileNumbers {
+		file, err := r.fs.Open(r.getFilePath(fileNumber), vfs.Create|vfs.SyncWrites)
+		if err != nil {
+			return err
+		}
+		r.files[fileNumber] = file
+		if err = file.Truncate(0); err != nil {
+			return err
+		}
+		if err = file.Allocate(r.fileBytes); err != nil {
+			return err
+		}
 	}
-	if err = file.Truncate(0); err == nil {
-		err = file.Allocate(r.fileBytes)
+	// On a journaling file system, the first sync commits all files.
+	usage.SyncCount += int64(len(fileNumbers)) + 1
+	for _, fileNumber := range fileNumbers {
+		if err := r.files[fileNumber].Sync(); err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		err = file.Sync()
+	return r.fs.SyncDirectory(r.directory)
+}
+
+// removeFiles undoes createFiles.
+func (r *ring) removeFiles(fileNumbers []int) (err error) {
+	for _, fileNumber := range fileNumbers {
+		if r.files[fileNumber] != nil {
+			err = errors.Join(err, r.closeFile(fileNumber), r.fs.Remove(r.getFilePath(fileNumber)))
+		}
 	}
-	if err == nil {
-		err = r.fs.SyncDirectory(r.directory)
-	}
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
+	return err
 }
 
 func (r *ring) encodeManifest() []byte {
+	version, lists := uint64(formatVersion), [][]int{r.order, r.retained}
+	if r.getNextFileNumber() == len(r.order) {
+		version, lists = ringOnlyVersion, lists[:1]
+	}
 	var writer wire.Writer
-	writer.PutUint(formatVersion)
+	writer.PutUint(version)
 	writer.PutInt(r.fileBytes)
 	writer.PutInt(r.firstGeneration)
-	writer.PutCount(len(r.order))
-	for _, fileNumber := range r.order {
-		writer.PutInt(int64(fileNumber))
+	for _, fileNumbers := range lists {
+		writer.PutCount(len(fileNumbers))
+		for _, fileNumber := range fileNumbers {
+			writer.PutInt(int64(fileNumber))
+		}
 	}
 	return writer.Buffer
+}
+
+func decodeFileNumbers(reader *wire.Reader) (fileNumbers []int) {
+	for range reader.GetCount() {
+		fileNumbers = append(fileNumbers, int(reader.GetInt()))
+	}
+	return fileNumbers
 }
 
 func (r *ring) readManifest() error {
@@ -120,17 +184,20 @@ func (r *ring) readManifest() error {
 		return err
 	}
 	reader := wire.Reader{Buffer: content}
-	if version := reader.GetUint(); version > formatVersion {
+	version := reader.GetUint()
+	if version > formatVersion {
 		return fmt.Errorf("%w: %s has version %d, supported %d", vfs.ErrNewerFormat, r.getManifestPath(), version, formatVersion)
 	}
 	r.fileBytes, r.firstGeneration = reader.GetInt(), reader.GetInt()
-	for range reader.GetCount() {
-		r.order = append(r.order, int(reader.GetInt()))
+	if r.order = decodeFileNumbers(&reader); version > ringOnlyVersion {
+		r.retained = decodeFileNumbers(&reader)
 	}
 	isValid := reader.Err == nil && len(r.order) > 0 && isValidFileSize(r.fileBytes) &&
-		r.firstGeneration >= 0 && r.firstGeneration < maxPosition/r.fileBytes
-	for index, fileNumber := range slices.Sorted(slices.Values(r.order)) {
-		isValid = isValid && index == fileNumber
+		r.getFirstRetainedGeneration() >= 0 && r.firstGeneration < maxPosition/r.fileBytes
+	previous := -1
+	for _, fileNumber := range slices.Sorted(slices.Values(r.listFileNumbers())) {
+		isValid = isValid && (fileNumber == previous+1 || fileNumber > previous && version > ringOnlyVersion)
+		previous = fileNumber
 	}
 	if !isValid {
 		return fmt.Errorf("%w: %s is malformed", vfs.ErrDamaged, r.getManifestPath())
@@ -142,29 +209,38 @@ func isValidFileSize(fileBytes int64) bool {
 	return fileBytes > 0 && fileBytes <= maxFileBytes && fileBytes%pageBytes == 0
 }
 
-// openFiles opens all files that exist. It returns vfs.ErrDamaged if one is missing or has the wrong size.
+func (r *ring) listFileNumbers() []int { return slices.Concat(r.retained, r.order) }
+
+// openFiles opens all files that exist.
 func (r *ring) openFiles() error {
-	var damage error
-	r.files = make([]vfs.File, len(r.order))
-	for fileNumber := range r.files {
-		path := r.getFilePath(fileNumber)
-		file, err := r.fs.Open(path, vfs.SyncWrites)
-		if errors.Is(err, os.ErrNotExist) {
-			damage = fmt.Errorf("%w: %s is missing", vfs.ErrDamaged, path)
-			continue
-		} else if err != nil {
+	r.files = map[int]vfs.File{}
+	for _, fileNumber := range r.listFileNumbers() {
+		file, err := r.fs.Open(r.getFilePath(fileNumber), vfs.SyncWrites)
+		if err == nil {
+			r.files[fileNumber] = file
+		} else if !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
-		r.files[fileNumber] = file
+	}
+	return nil
+}
+
+// checkFiles returns vfs.ErrDamaged if a file is missing or has the wrong size.
+func (r *ring) checkFiles(fileNumbers []int) error {
+	for _, fileNumber := range fileNumbers {
+		file, path := r.files[fileNumber], r.getFilePath(fileNumber)
+		if file == nil {
+			return fmt.Errorf("%w: %s is missing", vfs.ErrDamaged, path)
+		}
 		size, err := file.GetSize()
 		if err != nil {
 			return err
 		}
 		if size != r.fileBytes {
-			damage = fmt.Errorf("%w: %s has %d bytes, expected %d", vfs.ErrDamaged, path, size, r.fileBytes)
+			return fmt.Errorf("%w: %s has %d bytes, expected %d", vfs.ErrDamaged, path, size, r.fileBytes)
 		}
 	}
-	return damage
+	return nil
 }
 
 // forEachExtent calls visit for the part of each file that the positions [start, end) occupy.
@@ -180,12 +256,18 @@ func (r *ring) forEachExtent(start, end int64, visit func(file vfs.File, offset,
 	return nil
 }
 
-func (r *ring) closeFiles() error {
-	var err error
-	for _, file := range r.files {
-		if file != nil {
-			err = errors.Join(err, file.Close())
-		}
+func (r *ring) closeFile(fileNumber int) error {
+	file := r.files[fileNumber]
+	if file == nil {
+		return nil
+	}
+	delete(r.files, fileNumber)
+	return file.Close()
+}
+
+func (r *ring) closeFiles() (err error) {
+	for _, fileNumber := range r.listFileNumbers() {
+		err = errors.Join(err, r.closeFile(fileNumber))
 	}
 	return err
 }

@@ -1,0 +1,113 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"pacelog/internal/storage/vfs"
+)
+
+// retainAheadCount files share the syncs of one change to the manifest.
+const retainAheadCount = 4
+
+// RetainFiles takes out of the ring, for good, every file with an unreleased record or with a part of the next payload
+// of payloadBytes. New files replace them, so the log needs no free space to continue once the calls end. After an
+// error, Append still works.
+func (l *Log) RetainFiles(payloadBytes int) (usage vfs.Usage, err error) {
+	r := &l.ring
+	endGeneration := (l.end+recordHeader{payloadBytes: payloadBytes}.getStoredBytes()-1)/r.fileBytes + 1
+	if endGeneration <= r.firstGeneration || r.isManifestStale {
+		return usage, nil
+	}
+	previous := r.mapping
+	r.rotateTo(l.last.releasePosition / r.fileBytes)
+	added := make([]int, endGeneration+retainAheadCount-1-r.firstGeneration)
+	for index := range added {
+		added[index] = r.getNextFileNumber() + index
+	}
+	if err = r.createFiles(added, &usage); err == nil {
+		all := slices.Concat(r.order, added)
+		r.retained, r.order = slices.Concat(r.retained, all[:len(added)]), all[len(added):]
+		r.firstGeneration += int64(len(added))
+		if err = r.writeManifest(&usage); err == nil || r.mayManifestBeCurrent() {
+			return usage, err
+		}
+	}
+	r.mapping, r.isManifestStale = previous, false
+	return usage, errors.Join(err, r.removeFiles(added))
+}
+
+// mayManifestBeCurrent reports whether a failed writeManifest may have replaced the file.
+func (r *ring) mayManifestBeCurrent() bool {
+	content, err := vfs.ReadSmallFile(r.fs, r.getManifestPath())
+	return err != nil || bytes.Equal(content, r.encodeManifest())
+}
+
+// detachReleasedFiles closes the retained files that recovery no longer needs. The stored manifest may keep naming them.
+func (l *Log) detachReleasedFiles() {
+	r := &l.ring
+	for len(r.retained) > 0 && r.getFirstRetainedGeneration() < l.last.releasePosition/r.fileBytes {
+		_ = r.closeFile(r.retained[0]) // every write was synchronous
+		l.releasedFiles, r.retained = append(l.releasedFiles, r.retained[0]), r.retained[1:]
+	}
+}
+
+// listReleasedFiles finds the retained files of earlier processes.
+func (l *Log) listReleasedFiles() error {
+	names, err := l.ring.fs.List(l.ring.directory)
+	l.releasedFiles = nil
+	nextFileNumber := l.ring.getNextFileNumber()
+	for _, name := range names {
+		var number int
+		_, parseErr := fmt.Sscanf(name, "%d.wal", &number)
+		if parseErr == nil && name == formatFileName(number) && number < nextFileNumber && l.ring.files[number] == nil {
+			l.releasedFiles = append(l.releasedFiles, number)
+		}
+	}
+	return err
+}
+
+// TakeReleasedFiles returns, once per process, each retained file that the log no longer needs. The caller deletes it.
+func (l *Log) TakeReleasedFiles() (fileNumbers []int) {
+	fileNumbers, l.releasedFiles = l.releasedFiles, nil
+	return fileNumbers
+}
+
+// GetLastAddress returns the address of the last payload. An address counts the bytes in the bodies of all sectors
+// since position 0, so that the addresses of a payload are consecutive.
+func (l *Log) GetLastAddress() int64 {
+	return l.livePositions[len(l.livePositions)-1]/sectorBytes*sectorBodyBytes + recordHeaderBytes
+}
+
+// RetainedFiles is an immutable list of the retained files that had unreleased records at one time.
+type RetainedFiles struct {
+	Numbers   []int
+	FileBytes int64
+
+	firstGeneration int64
+}
+
+// GetRetainedFiles is valid after Open and after a successful Append.
+func (l *Log) GetRetainedFiles() RetainedFiles {
+	return RetainedFiles{l.ring.retained, l.ring.fileBytes, l.ring.getFirstRetainedGeneration()}
+}
+
+func (f *RetainedFiles) getBodyBytes() int64 { return f.FileBytes / sectorBytes * sectorBodyBytes }
+
+// Contains reports whether the files hold all length bytes from address on.
+func (f *RetainedFiles) Contains(address, length int64) bool {
+	address -= f.firstGeneration * f.getBodyBytes()
+	return address >= 0 && address+length <= int64(len(f.Numbers))*f.getBodyBytes()
+}
+
+// AppendExtents appends the extents of bytes for which Contains holds.
+func (f *RetainedFiles) AppendExtents(extents []Extent, address, length int64) []Extent {
+	for bodyBytes := f.getBodyBytes(); length > 0; {
+		added := Extent{File: f.Numbers[address/bodyBytes-f.firstGeneration], Start: address % bodyBytes}
+		added.Length = min(length, bodyBytes-added.Start)
+		extents, address, length = append(extents, added), address+added.Length, length-added.Length
+	}
+	return extents
+}
