@@ -21,6 +21,9 @@ The fingerprint of a batch does not depend on its codec, so a retry matches in e
 compressed, which is the answer to both limits: a consumer's fetch size, and an exhausted memory budget. Waiting for memory
 could deadlock, because the request already holds some. The checksum is verified before decompression, or the new one would hide damage.
 
+With 4,956 real JSON bus positions, sent one per batch by franz-go with zstd, a replica stored 557,056 bytes with `producer` and
+192,512 with `zstd` (one run, columnar blocks).
+
 ## LogAppendTime
 
 The front end sets the attribute, because it always has the topic's settings. The leader renews the time when it proposes the batch,
@@ -31,9 +34,13 @@ so that time spent waiting for admission does not reorder timestamps. Only the h
 The minimum lag caps the compaction point. The bytes that it protects also count as retained, or the bound on the uncompacted log would refuse
 appends that no compaction may make room for. That count takes whole files, so it errs toward admitting.
 
-The maximum lag commits an erasure point. A pass is due after seven eighths of the time between the two lags, and covers records
-older than half of it. Compacting to the log end would discard more history than the deadline needs; compacting only what is due
+The maximum lag raises the committed compaction point. A pass is due after three eighths of the time between the two lags, and covers records
+older than one eighth. Compacting to the log end would discard more history than the deadline needs; compacting only what is due
 would start a pass at every check. The age comes from block headers: interpolating within a file is arbitrarily wrong after a burst.
+
+The first plan was one pass just before the deadline. That erases a value from reads only: a file that straddles the point keeps
+its replaced part, for good if no later record in it is ever replaced. Ending the pass at a file boundary does not help, because replicas' files differ.
+The next pass now rewrites the rest of such a file, and the schedule leaves time for both.
 
 ## Errors that clients show
 

@@ -144,7 +144,7 @@ func checkAdministration(t *testing.T, cluster *testcluster.Cluster) {
 		require.NoError(t, err)
 		return kerr.ErrorForCode(response.Topics[0].ErrorCode)
 	}
-	require.Equal(t, kerr.InvalidConfig, create(kmsg.CreateTopicsRequestTopicConfig{Name: "remote.storage.enable", Value: new("true")}))
+	require.Equal(t, kerr.InvalidConfig, create(kmsg.CreateTopicsRequestTopicConfig{Name: "unclean.leader.election.enable", Value: new("true")}))
 	require.NoError(t, create())
 	require.Equal(t, kerr.TopicAlreadyExists, create())
 
