@@ -87,6 +87,8 @@ const (
 	maxProducePartitions = 20_000
 	// maxConnectionInflightBytes stops reading a connection whose Produce responses are outstanding.
 	maxConnectionInflightBytes = 16 << 20
+	// maxBackloggedInflightBytes replaces it while the connection is backlogged.
+	maxBackloggedInflightBytes = 16 << 10
 
 	// loginTimeout bounds the TLS handshake and SASL authentication together.
 	loginTimeout = 30 * time.Second

@@ -36,10 +36,8 @@ type connection struct {
 	stream io.Reader
 	output io.Writer
 	// deadline is the server's uptime at which the connection is aborted.
-	deadline  atomic.Int64
-	isAborted atomic.Bool
-	// backoff is how long to wait before the next request is read. The node's loop sets it.
-	backoff                  atomic.Int64
+	deadline                 atomic.Int64
+	isAborted                atomic.Bool
 	sizeField, keyAndVersion [4]byte
 	clientID                 string // of the latest request
 	library                  ClientLibrary
@@ -184,17 +182,16 @@ func (c *connection) setPrincipal(principal *auth.Principal) {
 	c.stopRevocationWatch = c.server.config.Authenticator.WatchRevocation(principal, func() { c.abort(closeRevoked) })
 }
 
-// waitForBackoff leaves the requests of an overloading client in its socket for a while.
-func (c *connection) waitForBackoff() {
-	if backoff := c.backoff.Load(); backoff > 0 {
+// waitForBacklog leaves the requests of a backlogged client in its socket until its earlier ones are answered.
+func (c *connection) waitForBacklog() {
+	if c.appendStream.IsBacklogged() && c.responses.getCost() > maxBackloggedInflightBytes {
 		c.prepareToBlock()
-		time.Sleep(time.Duration(backoff))
-		c.backoff.Store(0)
+		c.responses.waitForCost(maxBackloggedInflightBytes)
 	}
 }
 
 func (c *connection) serveRequest() error {
-	c.waitForBackoff()
+	c.waitForBacklog()
 	c.extendDeadline(math.MaxInt64)
 	frame, reserved, err := c.readFrame()
 	if err != nil {

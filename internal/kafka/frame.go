@@ -50,6 +50,7 @@ func (c *connection) readFrame() ([]byte, *memory.Reservation, error) {
 		return frame, nil, err
 	}
 	upload := memory.Upload{Size: size, Prefix: prefix, OverheadBytes: partitionOverheadBytes, ClaimBytes: decodedBytes}
+	upload.IsBacklogged = reservation == &c.appendMemory && c.appendStream.IsBacklogged()
 	frame, err := c.receiveUpload(reservation, upload)
 	if err != nil {
 		reservation.Release()

@@ -189,9 +189,7 @@ func (c *connection) queueAppend(p *produce, partition *producePartition, topic 
 		Timeout:          timeout,
 		WaitForAdmission: p.acks == 0,
 		Done: func(result node.AppendResult) {
-			if partition.result = result; result.Backoff > 0 {
-				c.backoff.Store(int64(result.Backoff))
-			}
+			partition.result = result
 			if result.Err == nil && !result.IsDuplicate && records.HasLogAppendTime() {
 				partition.appendTime = records.GetMaxTimestamp()
 			}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
@@ -72,21 +71,6 @@ func TestProduceMapsNodeErrors(t *testing.T) {
 		requireCode(t, expected, result.ErrorCode)
 		require.Contains(t, *result.ErrorMessage, cause.Error())
 	}
-}
-
-func TestBackoffDelaysTheConnectionsLaterRequests(t *testing.T) {
-	const backoff = 200 * time.Millisecond
-	h := startHarness(t)
-	c := h.connect()
-	h.node.setAppendHandler(func(request *node.AppendRequest) {
-		request.Done(node.AppendResult{Err: node.ErrOverloaded, Backoff: backoff})
-	})
-	start := time.Now()
-	// The second request may meet a read that had begun before the refusal.
-	for range 3 {
-		requireCode(t, kerr.NotEnoughReplicas, c.produce(newProduce(11, testTopic, 0, buildBatch(10))).ErrorCode)
-	}
-	require.GreaterOrEqual(t, time.Since(start), backoff)
 }
 
 func TestProduceRefusesBadBatchesSeparately(t *testing.T) {

@@ -91,10 +91,12 @@ func (q *responseQueue) finishWrite(cost int) bool {
 	return q.isWriting
 }
 
-func (q *responseQueue) isEmpty() bool {
+func (q *responseQueue) isEmpty() bool { return q.getCost() == 0 }
+
+func (q *responseQueue) getCost() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.cost == 0
+	return q.cost
 }
 
 func (q *responseQueue) waitForRoom()    { q.waitForCost(maxConnectionInflightBytes) }

@@ -9,6 +9,11 @@ import (
 	"pacelog/internal/wire"
 )
 
+const (
+modelTick = 25 * time.Millisecond
+latencyTarget = 50 * time.Millisecond
+)
+
 // monitorDriver feeds a Monitor as the node's tick does.
 type monitorDriver struct {
 	Monitor

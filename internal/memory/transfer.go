@@ -30,6 +30,8 @@ type Upload struct {
 	OverheadBytes int
 	// ClaimBytes is the most to which the caller will Resize the reservation afterwards.
 	ClaimBytes int
+	// IsBacklogged means that the memory will be held for long. Beyond its probe, the upload then uses the large pool.
+	IsBacklogged bool
 }
 
 func (u Upload) getMaxBufferBytes() int {
@@ -97,7 +99,9 @@ func (r *Reservation) growBuffer(buffer []byte, upload Upload) ([]byte, error) {
 	bufferBytes := upload.getNextBufferBytes(len(buffer))
 	size := bufferBytes + upload.OverheadBytes
 	claim := max(upload.ClaimBytes, upload.getMaxBufferBytes()+upload.OverheadBytes)
-	if size <= SmallBytes {
+	if upload.IsBacklogged && len(buffer) > 0 {
+		claim = max(claim, SmallBytes+1)
+	} else if size <= SmallBytes {
 		claim = min(claim, SmallBytes) // the rest is claimed from the large pool
 	}
 	if err := r.resizeWithClaim(size, claim); err != nil {

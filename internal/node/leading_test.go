@@ -33,12 +33,12 @@ func (s *scenario) addGroups(leader *testMember, name string, count int) (groups
 	return groups
 }
 
-// load counts the outcomes of the appends to one group.
-type load struct{ acknowledgedCount, failedCount int }
+// loadCounts counts the outcomes of the appends to one group.
+type loadCounts struct{ acknowledgedCount, failedCount int }
 
 // startLoad appends valueBytes every interval.
-func (m *testMember) startLoad(id ids.Group, valueBytes int, interval time.Duration) *load {
-	l := &load{}
+func (m *testMember) startLoad(id ids.Group, valueBytes int, interval time.Duration) *loadCounts {
+	l := &loadCounts{}
 	var send func()
 	send = func() {
 		m.node.Append(&AppendRequest{
@@ -90,9 +90,9 @@ func TestOneSlowPeerAddsNoBacklog(t *testing.T) {
 	s := newScenario(t)
 	slow := s.leader.node.peers.EnsurePeer(s.second.id)
 	slow.Health = leadership.Health{Pressure: 1, IsOverloaded: true, BytesPerSecond: 1e6}
-	require.Equal(t, leadership.Backlog{Pressure: admission.MaxPressureSpread}, s.leader.node.admission.GetBacklog())
+	require.InDelta(t, admission.MaxPressureSpread, s.leader.node.admission.GetSharedBacklog(), 0)
 	s.leader.node.peers.EnsurePeer(s.third.id).Health = slow.Health
-	require.InDelta(t, 1, s.leader.node.admission.GetBacklog().Pressure, 0)
+	require.InDelta(t, 1, s.leader.node.admission.GetSharedBacklog(), 0)
 }
 
 func TestGroupsTakeTurnsInTheWindowOfHeavyAppends(t *testing.T) {
@@ -104,7 +104,7 @@ func TestGroupsTakeTurnsInTheWindowOfHeavyAppends(t *testing.T) {
 	for _, m := range s.members {
 		m.emulateDisk(10e6, 0)
 	}
-	var loads []*load
+	var loads []*loadCounts
 	for _, id := range groups[1:] {
 		loads = append(loads, s.leader.startLoad(id, 300_000, 25*time.Millisecond))
 	}

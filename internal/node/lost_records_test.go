@@ -101,7 +101,7 @@ func TestUnfillableGapIsReportedAndBoundsTheLog(t *testing.T) {
 	s.runFor(30 * time.Second)
 	require.Greater(t, load.acknowledgedBytes, 3*retainBytes+allowanceBytes)
 	require.Less(t, leader.getGroup().GetCoverage().UncompactedBytes, int64(3*retainBytes+2*allowanceBytes+inFlightBytes))
-	require.Empty(t, *accessGroupField[[]*AppendRequest](leader.getGroup(), "appends", "heldAppends"), "appends are refused without a wait")
+	require.False(t, s.leader.node.appends.HasHeldAppends(leader.getGroup()), "appends are refused without a wait")
 
 	s.abandonLeaderGaps()
 	s.runFor(10 * time.Second)

@@ -88,7 +88,7 @@ func (s *scenario) startOpenLoop(l *openLoop) *openLoop {
 func (s *scenario) appendUntil(deadline time.Duration, id ids.Group, data batch.Batch, done func(error)) {
 	leader := s.members[max(s.leader.node.GetGroupView(id).Leader, 1)-1]
 	leader.node.Append(&AppendRequest{Group: id, Batch: data, Timeout: deadline - s.scheduler.Now(), Done: func(result AppendResult) {
-		if backoff := max(result.Backoff, 100*time.Millisecond); result.Err != nil && s.scheduler.Now()+backoff < deadline {
+		if backoff := 100 * time.Millisecond; result.Err != nil && s.scheduler.Now()+backoff < deadline {
 			s.scheduler.After(backoff, func() { s.appendUntil(deadline, id, data, done) })
 		} else {
 			done(result.Err)

@@ -1,5 +1,7 @@
 package node
 
+import "pacelog/internal/load"
+
 // tick runs all periodic work. Each stage reads what the earlier ones have updated in this tick, and what the later
 // ones computed in the previous tick.
 func (n *Node) tick() {
@@ -40,7 +42,11 @@ func (n *Node) tick() {
 	latencyTarget := n.metadata.GetCatalog().Settings.LatencyTarget
 	n.leaders.MeasureLeaders(max(latencyTarget, n.scheduler.GetLatencyTarget()))
 	n.health.UpdateWALPriority(latencyTarget)
-	n.admission.UpdateLimits(latencyTarget)
+	n.process.Load = load.Load{
+		Budget: load.DivideTarget(latencyTarget), LoopDelay: lateness, QueueDelay: n.appends.GetQueueDelay(),
+		Backlog: n.health.GetHealth().Pressure,
+	}
+	n.admission.UpdateLimits()
 	n.leaders.TickTransfers()
 
 	// 6. Background work. Leaders propose decisions only if the metadata service finds the catalog current.
@@ -63,8 +69,10 @@ func (n *Node) tick() {
 // finishBatch runs after each batch of tasks, so that all groups share frames and WAL writes. Each step of its loop
 // can give the others work. Output follows once none is left.
 func (n *Node) finishBatch() {
+	n.appends.ServeQueue()
 	for n.groups.HasDirtyGroups() || n.reads.HasWokenReads() || n.rounds.HasRoundWork() {
 		n.replicas.SettleGroups()
+		n.appends.ServeQueue()
 		if n.rounds.HasRoundWork() {
 			n.rounds.StartRound()
 			n.access.ResolveAllConfirmations()

@@ -1,32 +1,37 @@
-// Package admission decides whether a leader takes a new batch now.
+// Package admission decides whether a leader takes a new batch now. Package appends decides whose batch is next.
+// See journal/admission.md.
 package admission
 
 import (
-	"pacelog/internal/leadership"
+	"time"
+
 	"pacelog/internal/node/attachment"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/process"
 )
 
-// Controller applies the node's hard bounds, and then the rates of leadership.Admission.
+// Controller applies the hard bounds of the node and of each group, and then the node's window.
 type Controller struct {
 	*process.Context
 	Dependencies
 
-	rates            *leadership.Admission
+	window           window
 	uncommittedBytes int
 }
 
 // Init must precede any other call.
 func (c *Controller) Init(context *process.Context, dependencies Dependencies) {
 	c.Context, c.Dependencies = context, dependencies
-	c.rates = leadership.NewAdmission()
+	c.window = newWindow(c.Load.Budget)
 }
 
 // groupState is this package's state for one replica.
 type groupState struct {
 	uncommittedBytes int // as counted in the node's total
-	flow             leadership.Flow
+	ticketBytes      int
+	progressTime     time.Duration // when a ticket was last released, or the first was issued
+	// An overdue group admits nothing, and its tickets have left the window, so that it blocks no other group.
+	isOverdue bool
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)

@@ -4,19 +4,10 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
-	"pacelog/internal/leadership"
 	"pacelog/internal/node/group"
 )
 
-// Demand describes a new batch that asks for admission.
-type Demand struct {
-	Client       *leadership.Client // nil without a connection
-	Bytes        int
-	Delay        time.Duration // since its arrival
-	IsOvertaking bool          // other appends of its group are held
-}
-
-// Decision is the result of AdmitAppend.
+// Decision is the result of CheckBounds.
 type Decision uint8
 
 // The decisions.
@@ -26,41 +17,86 @@ const (
 	DiskFull
 )
 
-// AdmitAppend charges demand only if it is granted. The caller then proposes it, and later releases the ticket.
-func (c *Controller) AdmitAppend(g *group.Group, demand Demand) (Decision, leadership.Ticket) {
+// Ticket is the part of the window that an append holds until it has an outcome, in bytes.
+type Ticket int
+
+// CheckBounds reports whether the group may take any append now.
+func (c *Controller) CheckBounds(g *group.Group) Decision {
 	state := getState(g)
-	var ticket leadership.Ticket
 	needsDisk := !c.Flusher.UpdateDisklessMode(g)
-	isWindowFull := c.uncommittedBytes >= c.Limits.UncommittedBytes && state.uncommittedBytes > 0
+	isMemoryFull := c.uncommittedBytes >= c.Limits.UncommittedBytes && state.uncommittedBytes > 0
 	switch {
 	case g.ID == ids.MetadataGroup:
 		// One command runs at a time, and deleting a topic must work on a full disk.
 	case needsDisk && c.Disk.IsFull(), g.IsOutOfSpace():
-		return DiskFull, ticket
-	case needsDisk && !c.WAL.CanSaveEntries(), isWindowFull, c.Compactor.IsAtLeaderBound(g):
-		return Overloaded, ticket
-	case !c.Config.Experiments.DisableAdmission:
-		var isAdmitted bool
-		ticket, isAdmitted = c.rates.Admit(c.Now(), leadership.Append{
-			Flow: &state.flow, Client: demand.Client, Bytes: demand.Bytes, Delay: demand.Delay,
-			IsOvertaking:          demand.IsOvertaking,
-			GroupUncommittedBytes: state.uncommittedBytes, NodeUncommittedBytes: c.uncommittedBytes,
-		})
-		if !isAdmitted {
-			return Overloaded, ticket
-		}
+		return DiskFull
+	case needsDisk && !c.WAL.CanSaveEntries(), isMemoryFull, state.isOverdue, c.Compactor.IsAtLeaderBound(g):
+		return Overloaded
 	}
-	state.uncommittedBytes += demand.Bytes
-	c.uncommittedBytes += demand.Bytes
-	return Granted, ticket
+	return Granted
+}
+
+// CheckWindow reports whether the node has room for an append of size bytes. firstBytes is the size of the append
+// whose turn it is. Without room, the caller asks again after the next commit, and after retryDelay unless that is 0.
+func (c *Controller) CheckWindow(size, firstBytes int, isQueued bool) (hasRoom bool, retryDelay time.Duration) {
+	if c.Config.Experiments.DisableAdmission {
+		return true, 0
+	}
+	if isQueued {
+		c.window.base.startProbeIfDue(c.Now(), c.GetWallTime())
+	}
+	c.window.pacer.refillTokens(c.Now(), max(size, firstBytes))
+	if !c.window.hasRoom(c.Now(), isQueued) {
+		return false, 0
+	}
+	retryDelay = c.window.pacer.getDelay(size)
+	return retryDelay == 0, retryDelay
+}
+
+// IssueTicket charges an append that the caller proposes next.
+func (c *Controller) IssueTicket(g *group.Group, size int) Ticket {
+	c.window.pacer.spendTokens(size)
+	c.addTicketBytes(g, size)
+	getState(g).uncommittedBytes += size
+	c.uncommittedBytes += size
+	return Ticket(size)
 }
 
 // ReleaseTicket takes the time since the append was proposed. The ticket may be zero.
-func (c *Controller) ReleaseTicket(ticket leadership.Ticket, latency time.Duration, isCommitted bool) {
-	c.rates.ReleaseTicket(ticket, latency, isCommitted)
+func (c *Controller) ReleaseTicket(g *group.Group, ticket Ticket, latency time.Duration, isCommitted bool) {
+	if ticket == 0 {
+		return
+	}
+	if isCommitted {
+		c.window.recordCommit(c.Now(), int(ticket), latency)
+	}
+	c.addTicketBytes(g, -int(ticket))
 }
 
-// CountUncommittedBytes replaces the charges of AdmitAppend by what is still uncommitted.
+func (c *Controller) addTicketBytes(g *group.Group, size int) {
+	state := getState(g)
+	if state.isOverdue {
+		state.isOverdue = false
+		c.window.addBytes(c.Now(), state.ticketBytes)
+	}
+	if size < 0 || state.ticketBytes == 0 {
+		state.progressTime = c.Now()
+	}
+	state.ticketBytes += size
+	c.window.addBytes(c.Now(), size)
+}
+
+// MarkIfOverdue runs for each group in each tick.
+func (c *Controller) MarkIfOverdue(g *group.Group) {
+	state := getState(g)
+	isWaiting := state.ticketBytes > 0 && !state.isOverdue && !c.Config.Experiments.DisableAdmission
+	if isWaiting && c.Now()-state.progressTime > c.window.getOverdueAge() {
+		state.isOverdue = true
+		c.window.addBytes(c.Now(), -state.ticketBytes)
+	}
+}
+
+// CountUncommittedBytes replaces the charges of IssueTicket by what is still uncommitted.
 func (c *Controller) CountUncommittedBytes(g *group.Group) {
 	state := getState(g)
 	size := 0
@@ -70,18 +106,3 @@ func (c *Controller) CountUncommittedBytes(g *group.Group) {
 	c.uncommittedBytes += size - state.uncommittedBytes
 	state.uncommittedBytes = size
 }
-
-// EstimateDelay returns how long an append behind queuedBytes of its group would wait.
-func (c *Controller) EstimateDelay(g *group.Group, queuedBytes int) time.Duration {
-	return c.rates.EstimateDelay(c.Now(), &getState(g).flow, queuedBytes)
-}
-
-// GetMaxDelay returns how long an append of client, which may be nil, should wait before it is refused.
-func (c *Controller) GetMaxDelay(g *group.Group, client *leadership.Client) time.Duration {
-	return c.rates.GetMaxDelay(c.Now(), client, &getState(g).flow)
-}
-
-// HasWindowRoom reports whether the window of heavy appends could take another.
-func (c *Controller) HasWindowRoom() bool { return c.rates.HasHeavyRoom(c.Now()) }
-
-func (c *Controller) IsThrottled(g *group.Group) bool { return getState(g).flow.IsThrottled(c.Now()) }

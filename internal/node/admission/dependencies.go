@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"pacelog/internal/leadership"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/peers"
 )
@@ -14,6 +13,12 @@ type Dependencies struct {
 	Flusher   Flusher
 	Compactor Compactor
 	Health    Health
+	Queue     Queue
+}
+
+// Queue is implemented by appends.Service.
+type Queue interface {
+	GetQueuedGroupCount() int
 }
 
 // WAL is implemented by walwriter.Writer.
@@ -43,6 +48,5 @@ type Compactor interface {
 
 // Health is implemented by health.Monitor.
 type Health interface {
-	GetHealth() leadership.Health
 	PrefersLedGroups() bool
 }

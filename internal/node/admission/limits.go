@@ -2,51 +2,45 @@ package admission
 
 import (
 	"slices"
-	"time"
 
-	"pacelog/internal/leadership"
 	"pacelog/internal/node/health"
 )
 
 // MaxPressureSpread is the difference between the backlogs of equally fast nodes.
 const MaxPressureSpread = 0.2
 
-func (c *Controller) UpdateLimits(latencyTarget time.Duration) {
-	c.rates.UpdateLimits(c.Now(), latencyTarget, c.GetBacklog())
+// UpdateLimits follows each update of the node's Load.
+func (c *Controller) UpdateLimits() {
+	c.window.budget = c.Load.Budget
+	c.window.drain.recordStall(c.Load.LoopDelay)
+	c.window.pacer.adjustToBacklog(c.GetSharedBacklog())
+	c.window.base.startProbeIfDue(c.Now(), c.GetWallTime())
 }
 
-// GetBacklog takes this node's pressure, or the highest of its peers' up to MaxPressureSpread above the median.
+// GetSharedBacklog returns this node's backlog, or the highest of its peers' up to MaxPressureSpread above the median.
 // One slow follower so holds back nothing, while nodes that are equally loaded act on the same figure.
-func (c *Controller) GetBacklog() leadership.Backlog {
-	backlog := leadership.Backlog{UncommittedBytes: c.uncommittedBytes, OwnPressure: c.Health.GetHealth().Pressure}
+func (c *Controller) GetSharedBacklog() float64 {
+	own := c.Load.Backlog
 	if c.Disk.IsFull() {
-		backlog.OwnPressure = 0 // whatever is admitted commits without this disk
+		own = 0 // whatever is admitted commits without this disk
 	} else if c.Health.PrefersLedGroups() {
 		// Up to FollowerPressure comes from other leaders' entries, which must not throttle the led groups.
-		backlog.OwnPressure = max(0, backlog.OwnPressure-health.FollowerPressure)
+		own = max(0, own-health.FollowerPressure)
 	}
-	pressures, sheddingCount := []float64{backlog.OwnPressure}, 0.0
+	backlogs := []float64{own}
 	for _, p := range c.Peers.ListPeers() {
 		if p.SharesGroup && p.Link.IsAlive && !p.Health.IsFailed {
-			pressures = append(pressures, p.Health.Pressure)
-			if p.Health.IsServing() && !p.Health.IsOverloaded {
-				backlog.HasOtherLeader, backlog.OtherLeaderPressure = true, max(backlog.OtherLeaderPressure,
-					p.Health.Pressure)
-			}
-			if p.Health.IsShedding {
-				sheddingCount++
-				backlog.SheddingPeerRate += (float64(p.Health.BytesPerSecond) - backlog.SheddingPeerRate) /
-					sheddingCount
-			}
+			backlogs = append(backlogs, p.Health.Pressure)
 		}
 	}
-	slices.Sort(pressures)
-	backlog.Pressure = max(backlog.OwnPressure,
-		min(pressures[len(pressures)-1], pressures[len(pressures)/2]+MaxPressureSpread))
-	return backlog
+	slices.Sort(backlogs)
+	return max(own, min(backlogs[len(backlogs)-1], backlogs[len(backlogs)/2]+MaxPressureSpread))
 }
 
-func (c *Controller) IsShedding() bool { return c.rates.IsShedding(c.Now()) }
-
-// GetShare returns the bytes per second to which each busy group is limited.
-func (c *Controller) GetShare() int64 { return c.rates.GetShare() }
+// GetShare returns the bytes per second that each backlogged group gets.
+func (c *Controller) GetShare() int64 {
+	if !c.Load.IsSaturated() {
+		return unlimitedRate
+	}
+	return int64(c.window.drain.getRate()) / int64(max(1, c.Queue.GetQueuedGroupCount()))
+}

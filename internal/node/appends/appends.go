@@ -2,6 +2,9 @@
 package appends
 
 import (
+	"time"
+
+	"pacelog/internal/fairqueue"
 	"pacelog/internal/node/attachment"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/process"
@@ -13,9 +16,11 @@ type Service struct {
 	*process.Context
 	Dependencies
 
-	heldBytes     int
-	windowWaiters []*group.Group // with appends that wait for the window of heavy appends, in turn
-	appendMonitor appendMonitor
+	heldBytes         int
+	queue             fairqueue.Queue[*flow]
+	queueEmptyTime    time.Duration
+	isWakeupScheduled bool
+	appendMonitor     appendMonitor
 }
 
 // Init must precede any other call.
@@ -25,11 +30,12 @@ func (s *Service) Init(context *process.Context, dependencies Dependencies) {
 
 // groupState is this package's state for one replica.
 type groupState struct {
-	heldAppends      []*Request
-	heldBytes        int
-	isRetryScheduled bool
-	isWindowWaiter   bool
-	acknowledged     stats.Traffic
+	flows          []*flow
+	flowsByStream  map[*Stream]*flow
+	parked         []*flow // may also list flows that have since been queued or deleted
+	share          fairqueue.Group
+	throttledUntil time.Duration
+	acknowledged   stats.Traffic
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)

@@ -80,11 +80,10 @@ type Health interface {
 
 // Admission is implemented by admission.Controller.
 type Admission interface {
-	AdmitAppend(g *group.Group, demand admission.Demand) (admission.Decision, leadership.Ticket)
-	EstimateDelay(g *group.Group, queuedBytes int) time.Duration
-	GetMaxDelay(g *group.Group, client *leadership.Client) time.Duration
-	HasWindowRoom() bool
-	ReleaseTicket(ticket leadership.Ticket, latency time.Duration, isCommitted bool)
+	CheckBounds(g *group.Group) admission.Decision
+	CheckWindow(size, firstBytes int, isQueued bool) (hasRoom bool, retryDelay time.Duration)
+	IssueTicket(g *group.Group, size int) admission.Ticket
+	ReleaseTicket(g *group.Group, ticket admission.Ticket, latency time.Duration, isCommitted bool)
 }
 
 // Metadata is implemented by metadata.Service.

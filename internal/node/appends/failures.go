@@ -118,7 +118,7 @@ func (s *Service) SampleStalls() {
 		case !hasLed:
 		case previousIndexes[g.ID] > commitIndex:
 			s.recordAppendFailure(g, errCommitStalled)
-		case len(getState(g).heldAppends) > 0 && now-getState(g).heldAppends[0].arrivalTime > stallSampleInterval:
+		case s.getLongestWait(g) > stallSampleInterval:
 			s.recordAppendFailure(g, nodeerr.ErrOverloaded)
 		}
 	}

@@ -1,102 +1,201 @@
 package appends
 
 import (
+	"slices"
 	"time"
 
+	"pacelog/internal/fairqueue"
 	"pacelog/internal/node/group"
 )
 
 const (
-	// Held appends are tried again when their group's share allows, but within these bounds.
-	minRetryDelay = time.Millisecond
-	maxRetryDelay = 10 * time.Millisecond
+	// sweepInterval is how often the held appends of a group are checked for their deadlines.
+	sweepInterval = 100 * time.Millisecond
+	// backloggedDelay is the wait from which a connection's further requests should stay in its socket.
+	backloggedDelay = 500 * time.Millisecond
+	// waitMemory is how long a group counts as throttled, and a connection as backlogged, after a long wait.
+	waitMemory = time.Second
+	// maxWakeupDelay lets a waiting append see a rate that has risen.
+	maxWakeupDelay = 5 * time.Millisecond
 )
 
-// maxHeldAppends bounds the appends that wait per group. Further appends are refused.
-const maxHeldAppends = 1 << 14
-
-// mayOvertake reports whether request can pass the group's held appends without reordering its connection.
-func (s *Service) mayOvertake(g *group.Group, request *Request) bool {
-	return request.Stream != nil && request.Stream.heldCount == 0 && g.CanPropose()
+// flow holds the appends of one connection to one group, in order. Those without a connection share one flow. It is
+// either in the node's fair queue, or parked because its group cannot take its first append.
+type flow struct {
+	turn     fairqueue.Flow[*flow]
+	group    *group.Group
+	stream   *Stream
+	requests []*Request
+	index    int // in groupState.flows
+	isParked bool
 }
 
-// mayHold reports whether request should wait. One that the share would delay for too long is refused now.
-func (s *Service) mayHold(g *group.Group, request *Request) bool {
-	state := getState(g)
-	switch {
-	case request.WaitForAdmission:
-		return true // its sender bounds the bytes
-	case len(state.heldAppends) >= maxHeldAppends:
-		return false
-	case s.Compactor.ExceedsCatchUpBound(g) && s.Backfill.HasUnfillableGap(g):
-		return false // only an operator can end that
-	case !g.CanPropose():
-		return true
-	case state.heldBytes > 0 && s.heldBytes >= s.Limits.UncommittedBytes:
+// holdAppend puts request behind the earlier appends of its connection to its group.
+func (s *Service) holdAppend(request *Request) *flow {
+	state := getState(request.group)
+	f := state.flowsByStream[request.Stream]
+	if f == nil {
+		f = &flow{group: request.group, stream: request.Stream, index: len(state.flows)}
+		f.turn = request.Stream.takeRefusedTurn(request.Group)
+		f.turn.Value, f.turn.Group = f, &state.share
+		if state.flowsByStream == nil {
+			state.flowsByStream = map[*Stream]*flow{}
+		}
+		state.flowsByStream[f.stream] = f
+		state.flows = append(state.flows, f)
+	}
+	f.requests = append(f.requests, request)
+	s.heldBytes += request.getCost()
+	return f
+}
+
+func (s *Service) deleteFlow(f *flow) {
+	state := getState(f.group)
+	last := len(state.flows) - 1
+	state.flows[f.index] = state.flows[last]
+	state.flows[f.index].index = f.index
+	state.flows = slices.Delete(state.flows, last, last+1)
+	delete(state.flowsByStream, f.stream)
+}
+
+// placeFlow queues or parks f, by the outcome of its first append.
+func (s *Service) placeFlow(f *flow, outcome attemptOutcome) {
+	switch isQueued := f.turn.IsQueued(); {
+	case outcome == appendQueued && !isQueued:
+		s.queue.Push(&f.turn, f.requests[0].getCost())
+	case outcome != appendQueued && isQueued:
+		s.queue.Remove(&f.turn)
+	}
+	if outcome != appendQueued && !f.isParked {
+		f.isParked = true
+		getState(f.group).parked = append(getState(f.group).parked, f)
+	}
+}
+
+// advanceFlow attempts the appends of f until one must wait, and returns the last outcome. hasTurn admits one.
+func (s *Service) advanceFlow(f *flow, hasTurn bool) (outcome attemptOutcome) {
+	for len(f.requests) > 0 {
+		request := f.requests[0]
+		cost := request.getCost() // the request may be reused once it is done
+		s.recordWait(f, s.Now()-request.arrivalTime)
+		if outcome = s.attemptAppend(request, hasTurn); outcome.isWaiting() {
+			s.placeFlow(f, outcome)
+			return outcome
+		}
+		f.requests[0] = nil
+		f.requests = f.requests[1:]
+		s.heldBytes -= cost
+		if outcome == appendProposed {
+			s.queue.Serve(&f.turn)
+			hasTurn = false
+		}
+	}
+	if f.turn.IsQueued() {
+		s.queue.Remove(&f.turn)
+		f.stream.keepRefusedTurn(f.group.ID, f.turn)
+	}
+	s.deleteFlow(f)
+	return outcome
+}
+
+func (s *Service) recordWait(f *flow, delay time.Duration) {
+	if delay > s.Load.Budget.Queue && f.turn.IsQueued() {
+		getState(f.group).throttledUntil = s.Now() + waitMemory
+	}
+	if delay > backloggedDelay && f.stream != nil {
+		f.stream.backloggedUntil = s.Now() + waitMemory
+		f.stream.isBacklogged.Store(true)
+	}
+}
+
+// canAdmitAtOnce reports whether a new append, with none of its flow before it, needs no turn in the queue.
+func (s *Service) canAdmitAtOnce(request *Request) bool {
+	if !s.queue.CanOvertake(&getState(request.group).share, request.getCost()) {
 		return false
 	}
-	return s.Admission.EstimateDelay(g, state.heldBytes) <= request.getMaxDelay()
-}
-
-func (s *Service) holdAppend(g *group.Group, request *Request) {
-	state := getState(g)
-	state.heldAppends = append(state.heldAppends, request)
-	s.countHeldAppend(g, request.Stream, 1, len(request.Batch))
-	s.scheduleRetry(g)
-}
-
-func (s *Service) countHeldAppend(g *group.Group, stream *Stream, count, size int) {
-	getState(g).heldBytes += size
-	s.heldBytes += size
-	if stream != nil {
-		stream.heldCount += count
+	firstBytes := 0
+	if first := s.queue.GetFirst(); first != nil {
+		firstBytes = first.Value.requests[0].getCost()
 	}
+	hasRoom, _ := s.Admission.CheckWindow(request.getCost(), firstBytes, false)
+	return hasRoom
 }
 
-func (s *Service) ReleaseHeldAppends(g *group.Group) {
-	state := getState(g)
-	for len(state.heldAppends) > 0 {
-		request := state.heldAppends[0]
-		stream, size := request.Stream, len(request.Batch) // the request may be reused once it is done
-		if s.attemptAppend(g, request, false) == appendDeferred {
-			s.scheduleRetry(g)
+// ServeQueue admits queued appends while the node has room for them.
+func (s *Service) ServeQueue() {
+	for first := s.queue.GetFirst(); first != nil; first = s.queue.GetFirst() {
+		cost := first.Value.requests[0].getCost()
+		if hasRoom, retryDelay := s.Admission.CheckWindow(cost, cost, true); !hasRoom {
+			s.scheduleWakeup(retryDelay)
 			return
 		}
-		state.heldAppends[0] = nil
-		state.heldAppends = state.heldAppends[1:]
-		s.countHeldAppend(g, stream, -1, -size)
+		s.advanceFlow(first.Value, true)
+	}
+	s.queueEmptyTime = s.Now()
+}
+
+// scheduleWakeup causes a batch of tasks, whose end serves the queue.
+func (s *Service) scheduleWakeup(delay time.Duration) {
+	if delay > 0 && !s.isWakeupScheduled {
+		s.isWakeupScheduled = true
+		s.Loop.After(min(max(delay, time.Millisecond), maxWakeupDelay), func() { s.isWakeupScheduled = false })
 	}
 }
 
-// ReleaseWindowWaiters gives the room that commits have left to the groups that have waited longest.
-// Otherwise each group would keep the part of the window that it has.
-func (s *Service) ReleaseWindowWaiters() {
-	for len(s.windowWaiters) > 0 && s.Admission.HasWindowRoom() {
-		g := s.windowWaiters[0]
-		s.windowWaiters[0] = nil
-		s.windowWaiters, getState(g).isWindowWaiter = s.windowWaiters[1:], false
-		s.ReleaseHeldAppends(g)
-	}
-}
-
-// scheduleRetry paces a throttled group more finely than the node's tick.
-func (s *Service) scheduleRetry(g *group.Group) {
+// ReleaseHeldAppends follows a change of the group's state.
+func (s *Service) ReleaseHeldAppends(g *group.Group) {
 	state := getState(g)
-	if !state.isWindowWaiter && !s.Admission.HasWindowRoom() {
-		s.windowWaiters, state.isWindowWaiter = append(s.windowWaiters, g), true
+	if g.IsClosed || !g.CanPropose() {
+		s.advanceFlows(g, func(*flow) bool { return true })
 	}
-	if state.isRetryScheduled || !g.CanPropose() {
-		return
+	parked := state.parked
+	state.parked = nil
+	for index, f := range parked {
+		f.isParked = false
+		if len(f.requests) > 0 && s.advanceFlow(f, false) == appendBlocked {
+			state.parked = append(parked[index+1:], state.parked...)
+			return
+		}
 	}
-	state.isRetryScheduled = true
-	delay := s.Admission.EstimateDelay(g, 0)
-	if delay == 0 {
-		delay = maxRetryDelay // another bound holds the append, and a commit tries it again too
+}
+
+// advanceFlows goes backward, because deleteFlow moves the last flow.
+func (s *Service) advanceFlows(g *group.Group, isSelected func(*flow) bool) {
+	for _, f := range slices.Backward(getState(g).flows) {
+		if isSelected(f) {
+			s.advanceFlow(f, false)
+		}
 	}
-	s.Loop.After(min(max(delay, minRetryDelay), maxRetryDelay), func() {
-		state.isRetryScheduled = false
-		g.RequestFlush()
+}
+
+// sweepHeldAppends refuses those that have waited for as long as they may.
+func (s *Service) sweepHeldAppends(g *group.Group) {
+	s.advanceFlows(g, func(f *flow) bool {
+		delay := s.Now() - f.requests[0].arrivalTime
+		s.recordWait(f, delay)
+		return delay >= f.requests[0].getMaxDelay()
 	})
 }
 
-func (s *Service) HasHeldAppends(g *group.Group) bool { return len(getState(g).heldAppends) > 0 }
+// getLongestWait returns the age of the group's oldest held append.
+func (s *Service) getLongestWait(g *group.Group) (delay time.Duration) {
+	for _, f := range getState(g).flows {
+		delay = max(delay, s.Now()-f.requests[0].arrivalTime)
+	}
+	return delay
+}
+
+func (s *Service) HasHeldAppends(g *group.Group) bool { return len(getState(g).flows) > 0 }
+
+// IsThrottled reports whether an append of the group has recently missed the latency target in the queue.
+func (s *Service) IsThrottled(g *group.Group) bool { return s.Now() < getState(g).throttledUntil }
+
+// GetQueueDelay returns load.Load.QueueDelay.
+func (s *Service) GetQueueDelay() time.Duration {
+	if s.queue.GetFirst() == nil {
+		return 0
+	}
+	return s.Now() - s.queueEmptyTime
+}
+
+func (s *Service) GetQueuedGroupCount() int { return s.queue.GetGroupCount() }

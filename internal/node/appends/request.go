@@ -5,17 +5,17 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
-	"pacelog/internal/leadership"
+	"pacelog/internal/node/admission"
 	"pacelog/internal/node/group"
 	"pacelog/internal/replica"
 )
 
-// Stream is the node's state for one client connection. The front end allocates it and never reads it.
-type Stream struct {
-	refusals  refusalTable
-	client    leadership.Client
-	heldCount int // appends that wait, in any group
-}
+const (
+	// overheadBytes is what an append costs the WAL, the links and the event loop beyond its batch.
+	overheadBytes = 128
+	// maxStreamlessDelay bounds the wait of an append without a Stream. Its refusal affects no other append.
+	maxStreamlessDelay = time.Second
+)
 
 // Request appends one batch atomically.
 type Request struct {
@@ -39,12 +39,13 @@ type Request struct {
 	// Done is called exactly once, on the loop. It must not block.
 	Done func(Result)
 
-	service     *Service
-	group       *group.Group
-	arrivalTime time.Duration
-	proposeTime time.Duration
-	ticket      leadership.Ticket
-	isResend    bool // see replica.Proposal
+	service       *Service
+	group         *group.Group
+	arrivalTime   time.Duration
+	proposeTime   time.Duration
+	loadStartTime time.Duration // of its producer's state
+	ticket        admission.Ticket
+	isResend      bool // see replica.Proposal
 }
 
 // Result is the outcome of an append. Err may also be one of replica's producer errors.
@@ -53,22 +54,19 @@ type Result struct {
 	BaseOffset  int64
 	LogStart    int64
 	IsDuplicate bool // an earlier attempt wrote the batch, at BaseOffset
-	// Backoff, with ErrOverloaded, is how long the front end should stop reading the connection. Otherwise the
-	// retries of a flood can fill the link that all other traffic needs.
-	Backoff time.Duration
 }
 
-func (r *Request) getClient() *leadership.Client {
-	if r.Stream == nil {
-		return nil
-	}
-	return &r.Stream.client
-}
+func (r *Request) getCost() int { return len(r.Batch) + overheadBytes }
 
-// getMaxDelay returns how long the append may wait for admission.
+// getMaxDelay returns how long the append may wait for admission. A Kafka client pays for a refusal with a backoff of
+// up to seconds, and sends the batch and its successors again, so it waits for all but the time that a commit may need.
 func (r *Request) getMaxDelay() time.Duration {
-	if r.WaitForAdmission {
+	switch {
+	case r.WaitForAdmission:
 		return r.Timeout
+	case r.Stream == nil:
+		return min(r.Timeout, maxStreamlessDelay)
+	default:
+		return r.Timeout * 3 / 4
 	}
-	return min(r.Timeout, r.service.Admission.GetMaxDelay(r.group, r.getClient()))
 }

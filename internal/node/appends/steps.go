@@ -1,12 +1,11 @@
 package appends
 
 import (
-	"errors"
+	"cmp"
 	"slices"
 	"time"
 
 	"pacelog/internal/ids"
-	"pacelog/internal/leadership"
 	"pacelog/internal/node/admission"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
@@ -45,8 +44,12 @@ const (
 	appendProposed  attemptOutcome = iota // it is answered when its entry commits or is lost
 	appendDuplicate                       // it is answered with the offset of an earlier attempt
 	appendRefused                         // it is answered with an error, and wrote nothing
-	appendDeferred                        // it has no answer; the caller holds or refuses it
+	appendQueued                          // it waits for its turn
+	appendBlocked                         // it waits, as any append to its group would
+	appendLoading                         // it waits for its producer's state
 )
+
+func (o attemptOutcome) isWaiting() bool { return o >= appendQueued }
 
 // StartAppend takes request on the loop.
 func (s *Service) StartAppend(request *Request) {
@@ -54,32 +57,46 @@ func (s *Service) StartAppend(request *Request) {
 	s.NoteActivity()
 	request.service, request.group = s, g
 	request.arrivalTime, request.proposeTime = s.Now(), 0
+	request.loadStartTime = 0
 	request.isResend = request.getRefusals().recordArrival(request)
 	if g == nil {
 		request.getRefusals().recordRefusal(request, replica.Outcome{})
 		request.Done(Result{Err: s.Groups.GetMissingGroupError(request.Group)})
 		return
 	}
-	outcome := appendDeferred
-	if isOvertaking := len(getState(g).heldAppends) > 0; !isOvertaking || s.mayOvertake(g, request) {
-		outcome = s.attemptAppend(g, request, isOvertaking)
-	}
-	switch {
-	case outcome != appendDeferred:
-	case s.mayHold(g, request):
+	request.Stream.expireBacklog(s.Now(), s.heldBytes == 0)
+	// The front ends bound the memory of all appends, but only a connection can be left unread.
+	mayHold := request.Stream != nil || request.WaitForAdmission || s.heldBytes < s.Limits.UncommittedBytes
+	switch hasPredecessor := getState(g).flowsByStream[request.Stream] != nil; {
+	case hasPredecessor && mayHold:
 		g.PrefetchProducer(request.Batch, request.Producer)
-		s.holdAppend(g, request)
-	default:
+		s.holdAppend(request)
+	case hasPredecessor:
 		request.refuseForLoad(nodeerr.ErrOverloaded)
+	default:
+		s.startFlow(request)
 	}
 }
 
-// attemptAppend validates, deduplicates, admits and proposes request. Only the last step writes.
-func (s *Service) attemptAppend(g *group.Group, request *Request, isOvertaking bool) attemptOutcome {
-	delay := s.Now() - request.arrivalTime
+// startFlow takes an append that no earlier one of its connection and group precedes.
+func (s *Service) startFlow(request *Request) {
+	cost := request.getCost()
+	// One command runs at a time, and must work while the data groups fill the window.
+	hasTurn := request.Group == ids.MetadataGroup || s.canAdmitAtOnce(request)
+	switch outcome := s.attemptAppend(request, hasTurn); {
+	case outcome == appendProposed:
+		s.queue.RecordOvertaking(cost)
+	case outcome.isWaiting():
+		s.placeFlow(s.holdAppend(request), outcome)
+	}
+}
+
+// attemptAppend validates, deduplicates, admits and proposes request. Only the last step writes, and needs hasTurn.
+func (s *Service) attemptAppend(request *Request, hasTurn bool) attemptOutcome {
+	g, delay := request.group, s.Now()-request.arrivalTime
 	switch s.validateLeader(g, request, delay) {
 	case leaderPending:
-		return appendDeferred
+		return appendBlocked
 	case leaderElsewhere:
 		request.sendAnswer(replica.Outcome{Err: nodeerr.ErrNotLeader})
 		return appendRefused
@@ -89,13 +106,13 @@ func (s *Service) attemptAppend(g *group.Group, request *Request, isOvertaking b
 	g.ProposeClusterVersion(s.Directory.GetClusterVersion())
 	request.proposeTime = s.Now()
 	if g.GetWaiterCount() >= maxWaiters {
-		return request.deferOrRefuse(request.getMaxDelay(), nodeerr.ErrOverloaded)
+		return request.deferOrRefuse(appendBlocked)
 	}
 	proposal := request.buildProposal()
 	checked := g.Deduplicate(&proposal)
 	switch checked.Classification {
 	case replica.ProducerLoading:
-		return request.deferOrRefuse(min(producers.MaxProducerLoadDelay, request.Timeout), replica.ErrProducerLoading)
+		return request.deferOrRefuse(appendLoading)
 	case replica.DuplicateBatch:
 		g.AnswerUnproposed(&proposal, &checked)
 		g.RequestFlush()
@@ -107,19 +124,23 @@ func (s *Service) attemptAppend(g *group.Group, request *Request, isOvertaking b
 	case replica.NewBatch:
 	}
 
-	demand := admission.Demand{
-		Client: request.getClient(), Bytes: len(request.Batch), Delay: delay, IsOvertaking: isOvertaking,
-	}
-	switch decision, ticket := s.Admission.AdmitAppend(g, demand); decision {
+	switch s.Admission.CheckBounds(g) {
 	case admission.DiskFull:
 		request.refuseForLoad(nodeerr.ErrDiskFull)
 		return appendRefused
 	case admission.Overloaded:
-		return request.deferOrRefuse(request.getMaxDelay(), nodeerr.ErrOverloaded)
+		if !request.WaitForAdmission && s.Compactor.ExceedsCatchUpBound(g) && s.Backfill.HasUnfillableGap(g) {
+			request.refuseForLoad(nodeerr.ErrOverloaded) // only an operator can end that
+			return appendRefused
+		}
+		return request.deferOrRefuse(appendBlocked)
 	case admission.Granted:
-		request.ticket = ticket
+	}
+	if !hasTurn {
+		return request.deferOrRefuse(appendQueued)
 	}
 
+	request.ticket = s.Admission.IssueTicket(g, request.getCost())
 	g.Propose(&proposal, &checked)
 	request.getRefusals().recordProposal(request)
 	g.RequestFlush()
@@ -159,10 +180,17 @@ func (r *Request) buildProposal() replica.Proposal {
 	return proposal
 }
 
-// deferOrRefuse refuses the append with err once it has waited for maxDelay.
-func (r *Request) deferOrRefuse(maxDelay time.Duration, err error) attemptOutcome {
+// deferOrRefuse returns reason, unless the append has waited for as long as it may.
+func (r *Request) deferOrRefuse(reason attemptOutcome) attemptOutcome {
+	maxDelay, err := r.getMaxDelay(), nodeerr.ErrOverloaded
+	if reason == appendLoading {
+		// The producer may have been evicted while the append was queued.
+		r.loadStartTime = cmp.Or(r.loadStartTime, r.service.Now())
+		maxDelay = min(r.loadStartTime-r.arrivalTime+producers.MaxProducerLoadDelay, r.Timeout)
+		err = replica.ErrProducerLoading
+	}
 	if r.service.Now()-r.arrivalTime < maxDelay {
-		return appendDeferred
+		return reason
 	}
 	r.refuseForLoad(err)
 	return appendRefused
@@ -197,8 +225,8 @@ func (c *appendCompleter) Complete(outcome replica.Outcome) { (*Request)(c).send
 // sendAnswer is the last step of every append to a local replica.
 func (r *Request) sendAnswer(outcome replica.Outcome) {
 	state := r.group.GetState()
-	r.service.Admission.ReleaseTicket(r.ticket, r.service.Now()-r.proposeTime, outcome.Err == nil)
-	r.ticket = leadership.Ticket{}
+	r.service.Admission.ReleaseTicket(r.group, r.ticket, r.service.Now()-r.proposeTime, outcome.Err == nil)
+	r.ticket = 0
 	if outcome.Err != nil {
 		r.service.recordAppendFailure(r.group, r.getReportedError(outcome.Err))
 	}
@@ -213,22 +241,17 @@ func (r *Request) sendAnswer(outcome replica.Outcome) {
 	default:
 		r.getRefusals().recordRefusal(r, outcome)
 	}
-	result := Result{
+	r.Done(Result{
 		Err: outcome.Err, BaseOffset: outcome.BaseOffset, LogStart: state.LogStart, IsDuplicate: outcome.IsDuplicate,
-	}
-	if errors.Is(outcome.Err, nodeerr.ErrOverloaded) && r.getMaxDelay() == leadership.MaxDelay {
-		// The pause ends before the group's queue does, or the node would idle while its clients wait.
-		queueDelay := r.service.Admission.EstimateDelay(r.group, getState(r.group).heldBytes)
-		pause := max(0, min(queueDelay, r.arrivalTime+leadership.MaxDelay-r.service.Now()))
-		// Connections that resumed together would fill the link with their retries.
-		result.Backoff = pause/2 + r.group.GetJitter(pause/2+1)
-	}
-	r.Done(result)
+	})
 }
 
-// ExpireAppends ends the group's proposals that have waited too long.
+// ExpireAppends ends the group's held appends and proposals that have waited too long.
 func (s *Service) ExpireAppends(g *group.Group) {
-	if g.GetWaiterCount() > 0 && s.IsDue(100*time.Millisecond, uint64(g.ID)) {
+	if s.HasHeldAppends(g) && s.IsDue(sweepInterval, uint64(g.ID)) {
+		s.sweepHeldAppends(g)
+	}
+	if g.GetWaiterCount() > 0 && s.IsDue(sweepInterval, uint64(g.ID)) {
 		g.ExpireWaiters(s.Now())
 		// A leader that is cut off will not learn the outcome, and its clients must look elsewhere.
 		if g.LedTerm == 0 && g.GetLeader() == ids.NoNode && !s.isElectionExpected(g) {

@@ -75,7 +75,6 @@ type Flusher interface {
 type Admission interface {
 	GetShare() int64
 	GetUncommittedBytes() int
-	IsShedding() bool
 }
 
 // Metadata is implemented by metadata.Service.

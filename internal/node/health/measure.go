@@ -93,7 +93,7 @@ func (m *Monitor) UpdateHealth(latencyTarget time.Duration) {
 		LatencyTarget: latencyTarget, Pressure: max(m.WAL.GetPressure(), m.Flusher.GetFlushPressure()),
 		IsFailed: problem != "" || m.isResigning,
 	}
-	conditions.IsShedding, conditions.UncommittedBytes = m.Admission.IsShedding(), m.Admission.GetUncommittedBytes()
+	conditions.IsShedding, conditions.UncommittedBytes = m.Load.IsSaturated(), m.Admission.GetUncommittedBytes()
 	if m.WAL.IsWriting() {
 		conditions.PendingWriteAge = m.Now() - m.WAL.GetWriteStart()
 	}

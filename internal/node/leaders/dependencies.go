@@ -73,11 +73,11 @@ type Access interface {
 // Admission is implemented by admission.Controller.
 type Admission interface {
 	GetUncommittedBytes() int
-	IsThrottled(g *group.Group) bool
 }
 
 // Appends is implemented by appends.Service.
 type Appends interface {
+	IsThrottled(g *group.Group) bool
 	HasHeldAppends(g *group.Group) bool
 }
 

@@ -23,7 +23,7 @@ func (s *Supervisor) describeLeadership(g *group.Group) leadership.Group {
 	described := leadership.Group{
 		ID: g.ID, BytesPerSecond: int64(g.ByteRate.PerSecond), MayMove: s.mayMove(g), HasGap: len(g.GetGaps()) > 0,
 		IsRemoved:   state.isLeaving,
-		IsThrottled: s.Admission.IsThrottled(g), HasOtherMajority: s.Health.GetHealth().IsFailed && g.CanOthersElect(),
+		IsThrottled: s.Appends.IsThrottled(g), HasOtherMajority: s.Health.GetHealth().IsFailed && g.CanOthersElect(),
 	}
 	var drained []ids.Node
 	g.VisitProgress(func(progress raft.Progress) {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"pacelog/internal/load"
 	"pacelog/internal/loop"
 	"pacelog/internal/node/stats"
 )
@@ -19,6 +20,7 @@ type Context struct {
 	Logger     *slog.Logger
 	Counters   stats.Counters
 	LogSummary LogSummary
+	Load       load.Load // as of the latest tick
 
 	cachedNow      time.Duration
 	cachedWallTime time.Time

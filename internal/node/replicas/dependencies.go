@@ -164,6 +164,7 @@ type Access interface {
 // Admission is implemented by admission.Controller.
 type Admission interface {
 	CountUncommittedBytes(g *group.Group)
+	MarkIfOverdue(g *group.Group)
 }
 
 // Appends is implemented by appends.Service.
@@ -171,7 +172,6 @@ type Appends interface {
 	ExpireAppends(g *group.Group)
 	HasHeldAppends(g *group.Group) bool
 	ReleaseHeldAppends(g *group.Group)
-	ReleaseWindowWaiters()
 }
 
 // Reads is implemented by reads.Service.

@@ -25,7 +25,6 @@ func (d *Driver) settleChanges(g *group.Group) {
 	g.RefreshSettings()
 	g.ResolveWaiters()
 	d.Admission.CountUncommittedBytes(g)
-	d.Appends.ReleaseWindowWaiters()
 	d.Appends.ReleaseHeldAppends(g)
 	g.FlushConsensus()
 	d.Access.ResolveConfirmations(g)

@@ -41,6 +41,7 @@ func (d *Driver) TickGroups() {
 			g.ProposeClusterVersion(d.Directory.GetClusterVersion())
 		}
 		d.Appends.ExpireAppends(g)
+		d.Admission.MarkIfOverdue(g)
 		d.Access.ResolveConfirmations(g)
 		d.Reads.DropFinishedReads(g)
 		d.Flusher.TickDiskless(g)

@@ -1,0 +1,57 @@
+package admission
+
+import "time"
+
+// sampleInterval is the time slice of the kernel's disk and processor throttles, so that each sample sees one stall.
+const sampleInterval = 100 * time.Millisecond
+
+// drainSample describes the commits of at least one sampleInterval.
+type drainSample struct {
+	bytes, largestBytes int
+	bytesPerSecond      float64
+	// longestStall is the longest delay of the event loop, or time without a commit while appends were in flight.
+	longestStall  time.Duration
+	lowestLatency time.Duration
+}
+
+// drainMeter measures how fast the admitted appends commit.
+type drainMeter struct {
+	recent    [3]drainSample // newest first
+	current   drainSample
+	startTime time.Duration
+}
+
+// finishSampleIfDue precedes recordCommit, and reports whether there is a new sample. Since only a commit ends one, a
+// stall of any length is in one sample.
+func (m *drainMeter) finishSampleIfDue(now time.Duration) bool {
+	if now-m.startTime < sampleInterval {
+		return false
+	}
+	m.current.bytesPerSecond = float64(m.current.bytes) / (now - m.startTime).Seconds()
+	m.recent = [...]drainSample{m.current, m.recent[0], m.recent[1]}
+	m.current, m.startTime = drainSample{}, now
+	return true
+}
+
+func (m *drainMeter) recordCommit(size int, latency time.Duration) {
+	if m.current.bytes == 0 || latency < m.current.lowestLatency {
+		m.current.lowestLatency = latency
+	}
+	m.current.bytes += size
+	m.current.largestBytes = max(m.current.largestBytes, size)
+}
+
+func (m *drainMeter) recordStall(duration time.Duration) {
+	m.current.longestStall = max(m.current.longestStall, duration)
+}
+
+// getRate returns the highest recent bytes per second. A new load raises it at once, and one stall does not lower it.
+func (m *drainMeter) getRate() float64 {
+	return max(float64(m.current.bytes)/sampleInterval.Seconds(),
+		m.recent[0].bytesPerSecond, m.recent[1].bytesPerSecond, m.recent[2].bytesPerSecond)
+}
+
+// getRecurringStall returns the stall that both of the last two samples had.
+func (m *drainMeter) getRecurringStall() time.Duration {
+	return min(m.recent[0].longestStall, m.recent[1].longestStall)
+}

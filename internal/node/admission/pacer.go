@@ -1,0 +1,84 @@
+package admission
+
+import (
+	"time"
+
+	"pacelog/internal/load"
+)
+
+const (
+	// unlimitedRate is more bytes per second than any node can take.
+	unlimitedRate = 16 << 30
+	// minRate keeps small appends moving until a hard bound stops them.
+	minRate = 256 << 10
+	// midpointRate is a leader's rate halfway between load.BacklogThreshold and a full backlog.
+	midpointRate = 8 << 20
+	// burstDuration is how much of its rate the pacer saves up, beyond the next append.
+	burstDuration = 10 * time.Millisecond
+	// stallResponseTime is the excess of a stall over its allowance that halves the rate.
+	stallResponseTime = 2 * sampleInterval
+)
+
+// pacer spreads admissions over time where the window cannot: a throttled device serves any window at once and then
+// stalls for the rest of its time slice, and deferred work delays no commit until it reaches its bound.
+type pacer struct {
+	stallRate, backlogRate float64
+	tokens                 float64
+	refillTime             time.Duration
+}
+
+func (p *pacer) getRate() float64 { return max(minRate, min(p.stallRate, p.backlogRate)) }
+
+// adjustToStalls steers the recurring stall to allowedStall plus the time that the base window, or one batch, takes.
+// The limit starts at the drain rate, and ends at twice that.
+func (p *pacer) adjustToStalls(drain *drainMeter, allowedStall time.Duration) {
+	drainRate := drain.getRate()
+	rate := p.stallRate
+	if rate == unlimitedRate {
+		rate = drainRate
+	}
+	allowedBytes := float64(rate*(stallResponseTime+allowedStall).Seconds()) + // the conversion forbids a fused operation
+		float64(max(baseWindowBytes, drain.recent[0].largestBytes, drain.recent[1].largestBytes))
+	adjusted := allowedBytes / (stallResponseTime + drain.getRecurringStall()).Seconds()
+	switch {
+	case adjusted < rate:
+		p.stallRate = adjusted
+	case p.stallRate > 2*drainRate:
+		p.stallRate = unlimitedRate
+	default:
+		p.stallRate = adjusted
+	}
+}
+
+// adjustToBacklog sets a rate that depends on the backlog alone. The backlog therefore settles where that rate equals
+// the one at which it is worked off, and leaders that share a backlog get equal rates.
+func (p *pacer) adjustToBacklog(backlog float64) {
+	p.backlogRate = unlimitedRate
+	if backlog > load.BacklogThreshold {
+		ratio := max(0, 1-backlog) / (backlog - load.BacklogThreshold)
+		p.backlogRate = min(midpointRate*ratio*ratio, unlimitedRate)
+	}
+}
+
+// refillTokens saves up for firstBytes, the append whose turn it is. Paying in advance leaves no debt for which
+// smaller appends would wait.
+func (p *pacer) refillTokens(now time.Duration, firstBytes int) {
+	rate := p.getRate()
+	limit := float64(rate*burstDuration.Seconds()) + float64(firstBytes)
+	if rate == unlimitedRate {
+		p.tokens = 0
+	} else if p.tokens < limit {
+		p.tokens = min(limit, p.tokens+float64(rate*(now-p.refillTime).Seconds()))
+	}
+	p.refillTime = now
+}
+
+// getDelay follows refillTokens, and returns how long an append of size bytes must wait.
+func (p *pacer) getDelay(size int) time.Duration {
+	if p.getRate() == unlimitedRate {
+		return 0
+	}
+	return time.Duration(max(0, float64(size)-p.tokens) / p.getRate() * float64(time.Second))
+}
+
+func (p *pacer) spendTokens(size int) { p.tokens = max(0, p.tokens-float64(size)) }

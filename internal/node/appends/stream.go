@@ -1,0 +1,49 @@
+package appends
+
+import (
+	"sync/atomic"
+	"time"
+
+	"pacelog/internal/fairqueue"
+	"pacelog/internal/ids"
+)
+
+// Stream is the node's state for one client connection. The front end allocates it.
+type Stream struct {
+	refusals refusalTable
+	// refusedTurns lets the retry of a refused append continue its wait. It has at most MaxRefusalCount entries.
+	refusedTurns    map[ids.Group]fairqueue.Flow[*flow]
+	isBacklogged    atomic.Bool
+	backloggedUntil time.Duration
+}
+
+// IsBacklogged reports that the connection's appends wait long for admission. The front end should then leave further
+// requests in the socket, where they take no memory and their timeouts have not begun. Any goroutine may call it.
+func (s *Stream) IsBacklogged() bool { return s.isBacklogged.Load() }
+
+// expireBacklog runs for each new append.
+func (s *Stream) expireBacklog(now time.Duration, isQueueEmpty bool) {
+	if s != nil && s.backloggedUntil != 0 && (isQueueEmpty || now >= s.backloggedUntil) {
+		s.backloggedUntil = 0
+		s.isBacklogged.Store(false)
+	}
+}
+
+func (s *Stream) keepRefusedTurn(group ids.Group, turn fairqueue.Flow[*flow]) {
+	if s == nil {
+		return
+	}
+	if s.refusedTurns == nil || len(s.refusedTurns) >= MaxRefusalCount {
+		s.refusedTurns = map[ids.Group]fairqueue.Flow[*flow]{}
+	}
+	turn.Value, turn.Group = nil, nil // a connection may outlive the replica
+	s.refusedTurns[group] = turn
+}
+
+func (s *Stream) takeRefusedTurn(group ids.Group) (turn fairqueue.Flow[*flow]) {
+	if s != nil {
+		turn = s.refusedTurns[group]
+		delete(s.refusedTurns, group)
+	}
+	return turn
+}
