@@ -22,7 +22,7 @@ import (
 
 const (
 	// MaxRawBytes is the largest input. The decoder's memory is proportional to the raw size.
-	MaxRawBytes = 4 << 20
+	MaxRawBytes = 2 << 20
 	// SlackBytes is the capacity beyond its result that AppendDecoded may overwrite.
 	SlackBytes = 192
 
@@ -30,7 +30,7 @@ const (
 	// inputPaddingBytes beyond its input are loaded and ignored by the encoder, which copies input without that capacity.
 	inputPaddingBytes = 16
 	// maxPooledCount bounds the samples and strings for which a pooled encoder or decoder keeps capacity.
-	maxPooledCount = 1 << 20
+	maxPooledCount = 1 << 19
 )
 
 var (

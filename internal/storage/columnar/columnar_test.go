@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,7 +41,7 @@ func checkRoundTrip(t require.TestingT, raw []byte) (encoded []byte) {
 }
 
 func TestSizeIsNearEntropy(t *testing.T) {
-	const recordCount = 2000
+	const recordCount = 1600
 	for _, workload := range workloads {
 		for _, recordsPerBatch := range []int{1, 16} {
 			for _, hasHeaders := range []bool{false, true} {
@@ -99,6 +101,29 @@ func TestSchemaLimitsKeepTheRoundTrip(t *testing.T) {
 		records[index].Value = fmt.Appendf(nil, `{"n":%d,"a%d":1,"b%d":2,"c%d":3}`, index%(maxContextCount+100), index%50, index%2500, index)
 	}
 	checkRoundTrip(t, batch.Build(records))
+}
+
+func TestColumnMemoryIsBounded(t *testing.T) {
+	value := "[" + strings.Repeat("0,", MaxRawBytes/2-100) + "0]"
+	raw := batch.Build([]batch.Record{{Value: []byte(value)}, {Value: []byte("[1]")}})
+	e := newEncoder()
+	_, err := e.addBatches(raw, Limit{})
+	require.NoError(t, err)
+	require.Less(t, e.reset(), 3*maxStepCount)
+	checkRoundTrip(t, raw)
+}
+
+// Stored blocks outlive the build that wrote them, so this file must never be regenerated. It holds raw sizes and
+// encodings, each of which has the checksum of its output.
+func TestStoredEncodingsStillDecode(t *testing.T) {
+	content, err := os.ReadFile("testdata/format-3.bin")
+	require.NoError(t, err)
+	require.NotEmpty(t, content)
+	for reader := (wire.Reader{Buffer: content}); len(reader.Buffer) > 0; {
+		rawBytes := int(reader.GetUint())
+		_, err = AppendDecoded(nil, reader.GetBytes(), rawBytes)
+		require.NoError(t, err)
+	}
 }
 
 func TestEncodingDoesNotDependOnEarlierInput(t *testing.T) {
@@ -219,7 +244,7 @@ func FuzzRecords(f *testing.F) {
 
 func BenchmarkCodec(b *testing.B) {
 	for _, workload := range workloads {
-		raw, valueBytes := generateLog(workload.generateValue, 2000, 1, false)
+		raw, valueBytes := generateLog(workload.generateValue, 1600, 1, false)
 		encoded, buffer := checkRoundTrip(b, raw), make([]byte, 0, 2*len(raw))
 		b.Run(workload.name+"/encode", func(b *testing.B) {
 			b.SetBytes(int64(len(raw)))

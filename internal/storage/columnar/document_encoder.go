@@ -6,12 +6,17 @@ import "encoding/binary"
 // the position after the value, or noMatch.
 const noMatch = -1
 
+// maxStepCount bounds the memory of the columns. Documents beyond that many values in a block stay opaque.
+const maxStepCount = 1 << 18
+
 // addDocument adds the path of document from current, and extends the schema where it has none.
 func (e *encoder) addDocument(current *field, document span) {
 	data, position := e.raw[:document.end], document.start
 	for current != nil {
 		choice, end := current.likelyEdge, noMatch
-		if choice < len(current.edges) && choice != current.restEdge {
+		if e.stepCount++; e.stepCount > maxStepCount && position < len(data) {
+			choice, end = e.followRestEdge(current, data, position)
+		} else if choice < len(current.edges) && choice != current.restEdge {
 			end = e.followEdge(&current.edges[choice], data, position)
 		}
 		if end == noMatch {
@@ -64,6 +69,10 @@ func (e *encoder) followOtherEdge(source *field, data []byte, position int) (cho
 		}
 	}
 	source.failureCount++
+	return e.followRestEdge(source, data, position)
+}
+
+func (e *encoder) followRestEdge(source *field, data []byte, position int) (choice, end int) {
 	if source.restEdge < 0 {
 		rest := e.addField(fieldType{kind: kindString}, source.depth)
 		e.addEdge(rest, nil, nil)
@@ -109,6 +118,9 @@ func (e *encoder) followEdge(candidate *edge, data []byte, position int) int {
 			value, end = binary.LittleEndian.Uint64(data[start:]), start+8
 		}
 	case kindString:
+		if end = e.matchOnlyString(target, data, start); end != noMatch {
+			break
+		}
 		if target.delimiter == delimitByLength {
 			end = parseLengthDelimited(data, start).end
 		} else {
@@ -129,4 +141,21 @@ func (e *encoder) followEdge(candidate *edge, data []byte, position int) int {
 		target.addSample(value, e.context, scale)
 	}
 	return end
+}
+
+// matchOnlyString recognizes a repetition of a field's only string, without a search for its end or a hash lookup.
+func (e *encoder) matchOnlyString(target *field, data []byte, start int) int {
+	size := target.firstString.end - target.firstString.start
+	comparedBytes := size
+	if target.delimiter != delimitByLength {
+		comparedBytes++ // or a longer string would match
+	}
+	if target.stringCount != 1 || comparedBytes > 16 || start+comparedBytes > len(data) {
+		return noMatch
+	}
+	mask := shortMasks[comparedBytes]
+	if loadShortString(data, start).applyMask(mask) != loadShortString(e.raw, target.firstString.start).applyMask(mask) {
+		return noMatch
+	}
+	return start + size
 }

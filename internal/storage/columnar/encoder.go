@@ -96,6 +96,7 @@ type encoder struct {
 	raw        []byte
 	fields     []*field // beyond its length are fields for reuse
 	edgeCount  int
+	stepCount  int // edges followed
 	text       wire.Writer
 	dictionary dictionary
 	inference  inference
@@ -123,7 +124,7 @@ func (e *encoder) reset() (capacity int) {
 		}
 	}
 	e.raw, e.fields, e.text.Buffer = nil, e.fields[:0], e.text.Buffer[:0]
-	e.cursor, e.edgeCount, e.lastCount, e.valueCount = bitCursor{}, 0, 0, 0
+	e.cursor, e.edgeCount, e.stepCount, e.lastCount, e.valueCount = bitCursor{}, 0, 0, 0, 0
 	e.inference.reset()
 	e.predictor.reset()
 	return capacity

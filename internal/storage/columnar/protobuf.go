@@ -37,9 +37,14 @@ func parseLengthDelimited(data []byte, position int) span {
 	return span{start, start + int(length)}
 }
 
+// isProtobufMessage inspects a bounded prefix, because it runs for each new edge.
 func isProtobufMessage(data []byte) bool {
+	const maxInspectedCount = 16
 	position := 0
-	for position != noMatch && position < len(data) {
+	for count := 0; position != noMatch && position < len(data); count++ {
+		if count == maxInspectedCount {
+			return true
+		}
 		tag, start := parseVarint(data, position)
 		if tag>>3 == 0 || start-position > maxTagBytes {
 			return false
@@ -69,7 +74,8 @@ func (e *encoder) inferProtobufEdge(source *field, path int32, data []byte, posi
 	key := fieldIdentity{tag: uint32(tag), path: path, fieldType: fieldType{kind: kindsByWireType[tag&7]}, syntax: syntaxProtobuf}
 	if key.kind == kindNested {
 		content := parseLengthDelimited(data, end)
-		if text := data[content.start:content.end]; len(text) > 0 && isText(text) && !isTimestampDocument(data[:content.end], content.start) {
+		text := data[content.start:content.end]
+		if len(text) > 0 && isText(text) && !isTimestampDocument(data[:content.end], content.start) {
 			key.fieldType = fieldType{kind: kindString, delimiter: delimitByLength}
 		}
 	} else if key.tag == source.tag {

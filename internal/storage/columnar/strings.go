@@ -36,7 +36,8 @@ func (e *encoder) addString(target *field, content span) int {
 		key = key.applyMask(shortMasks[len(data)])
 	case len(data) <= 32:
 		last := loadShortString(e.raw, content.end-16)
-		key = shortString{key.low*hashMultiplier + bits.ReverseBytes64(last.high), key.high*hashMultiplier + bits.ReverseBytes64(last.low)}
+		key.low = key.low*hashMultiplier + bits.ReverseBytes64(last.high)
+		key.high = key.high*hashMultiplier + bits.ReverseBytes64(last.low)
 	default:
 		key.high = xxh3.Hash(data)
 	}
