@@ -24,7 +24,9 @@ const (
 type pacer struct {
 	stallRate, backlogRate float64
 	tokens                 float64
-	refillTime             time.Duration
+	// savingsBytes is the largest append that has had its turn and is not yet admitted. Smaller ones may precede it.
+	savingsBytes int
+	refillTime   time.Duration
 }
 
 func (p *pacer) getRate() float64 { return max(minRate, min(p.stallRate, p.backlogRate)) }
@@ -64,12 +66,9 @@ func (p *pacer) adjustToBacklog(backlog float64) {
 // smaller appends would wait.
 func (p *pacer) refillTokens(now time.Duration, firstBytes int) {
 	rate := p.getRate()
-	limit := float64(rate*burstDuration.Seconds()) + float64(firstBytes)
-	if rate == unlimitedRate {
-		p.tokens = 0
-	} else if p.tokens < limit {
-		p.tokens = min(limit, p.tokens+float64(rate*(now-p.refillTime).Seconds()))
-	}
+	burstBytes := float64(rate * burstDuration.Seconds())
+	p.savingsBytes = max(p.savingsBytes, firstBytes)
+	p.tokens = min(burstBytes+float64(p.savingsBytes), p.tokens+float64(rate*(now-p.refillTime).Seconds()))
 	p.refillTime = now
 }
 
@@ -81,4 +80,9 @@ func (p *pacer) getDelay(size int) time.Duration {
 	return time.Duration(max(0, float64(size)-p.tokens) / p.getRate() * float64(time.Second))
 }
 
-func (p *pacer) spendTokens(size int) { p.tokens = max(0, p.tokens-float64(size)) }
+func (p *pacer) spendTokens(size int) {
+	p.tokens = max(0, p.tokens-float64(size))
+	if size >= p.savingsBytes {
+		p.savingsBytes = 0
+	}
+}
