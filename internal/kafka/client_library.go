@@ -14,6 +14,7 @@ const (
 	Librdkafka ClientLibrary = "librdkafka"
 	Java       ClientLibrary = "java"
 	FranzGo    ClientLibrary = "franz-go"
+	Sarama     ClientLibrary = "sarama"
 )
 
 func identifyLibrary(request *kmsg.ApiVersionsRequest) ClientLibrary {
@@ -24,6 +25,8 @@ func identifyLibrary(request *kmsg.ApiVersionsRequest) ClientLibrary {
 		return Java
 	case name == "kgo":
 		return FranzGo
+	case name == "sarama":
+		return Sarama
 	}
 	return ""
 }

@@ -3,6 +3,8 @@ package kafka
 import (
 	"context"
 	"time"
+
+	"pacelog/internal/ids"
 )
 
 // noteRedirect records that a client has sent a request to a node that is not the leader.
@@ -15,6 +17,18 @@ func (s *Server) WaitForRedirects(ctx context.Context, quietPeriod time.Duration
 		sleepUnlessDone(ctx, remaining)
 		remaining = time.Duration(s.redirectUptime.Load()) + quietPeriod - time.Since(s.startTime)
 	}
+}
+
+// findLeaderToPrefer returns the leader that a Fetch response names as the preferred replica in place of an error, or
+// ids.NoNode. After an error, sarama waits 2 s and librdkafka 500 ms; both follow a preferred replica at once.
+func (c *call) findLeaderToPrefer(group ids.Group) ids.Node {
+	// librdkafka also needs the leader hint of version 16, or it would return here when the preference expires.
+	if c.library == Sarama && c.version >= 11 || c.library == Librdkafka && c.version >= 16 {
+		if leader := c.server.node.GetGroupView(group).Leader; leader != c.server.node.GetID() {
+			return leader
+		}
+	}
+	return ids.NoNode
 }
 
 func sleepUnlessDone(ctx context.Context, duration time.Duration) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
 )
 
 func TestEachRedirectExtendsTheWaitUpToItsTimeout(t *testing.T) {
@@ -32,5 +33,27 @@ func TestOnlyARefusedRequestCountsAsRedirect(t *testing.T) {
 		require.Equal(t, isDeposed, h.server.redirectUptime.Swap(0) > 0)
 		c.fetch(h.newFetch(12, 0, 0))
 		require.Equal(t, isDeposed, h.server.redirectUptime.Swap(0) > 0)
+	}
+}
+
+func TestConsumersThatBackOffAreRedirectedWithoutAnError(t *testing.T) {
+	h := startHarness(t)
+	h.node.isDeposed.Store(true)
+	requireCode(t, kerr.NotLeaderForPartition, h.connectLibrary("sarama").fetch(h.newFetch(11, 0, 0)).ErrorCode)
+	h.node.electLeader(2)
+	for _, test := range []struct {
+		softwareName    string
+		version         int16
+		expectedCode    int16
+		expectedReplica int32
+	}{
+		{"sarama", 11, 0, 2},
+		{"librdkafka", 16, 0, 2},
+		{"librdkafka", 15, kerr.NotLeaderForPartition.Code, -1},
+		{"apache-kafka-java", 16, kerr.NotLeaderForPartition.Code, -1},
+	} {
+		fetched := h.connectLibrary(test.softwareName).fetch(h.newFetch(test.version, 0, 0))
+		require.Equal(t, test.expectedCode, fetched.ErrorCode, test)
+		require.Equal(t, test.expectedReplica, fetched.PreferredReadReplica, test)
 	}
 }

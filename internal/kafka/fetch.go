@@ -298,6 +298,13 @@ func (c *call) encodeFetchPartition(result *node.GroupRead, preferredReplica ids
 	case len(chunks) == 0 && result.NextOffset > result.Offset:
 		chunks = [][]byte{batch.BuildEmpty(result.Offset, result.NextOffset, -1)}
 	}
+	isRedirect := result.Group != 0 && (code == kerr.NotLeaderForPartition.Code || code == kerr.FencedLeaderEpoch.Code)
+	if isRedirect {
+		c.server.noteRedirect()
+		if preferredReplica = c.findLeaderToPrefer(result.Group); preferredReplica != ids.NoNode {
+			code = 0
+		}
+	}
 	e.writeInt16(code)
 	e.writeInt64(logEnd) // high watermark
 	e.writeInt64(logEnd) // last stable offset
@@ -315,10 +322,6 @@ func (c *call) encodeFetchPartition(result *node.GroupRead, preferredReplica ids
 	e.writeLength(recordBytes)
 	for _, chunk := range chunks {
 		e.writeShared(chunk)
-	}
-	isRedirect := result.Group != 0 && (code == kerr.NotLeaderForPartition.Code || code == kerr.FencedLeaderEpoch.Code)
-	if isRedirect {
-		c.server.noteRedirect()
 	}
 	if c.version >= 16 && (isRedirect || code == 0 && c.takeHintNotice(hints)) {
 		hints.writeLeaderTag(c.server, e, 1, result.Group)

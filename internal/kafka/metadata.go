@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -40,7 +41,9 @@ func (c *call) handleMetadata(request *kmsg.MetadataRequest) error {
 			return err
 		}
 		_, _ = node.Await(c.ctx, c.server.node.ConfirmLiveness) // the client may already know that a node has failed
-		c.waitForElections(request)
+		c.waitForElections(c.ctx, request)
+	} else if c.library == Librdkafka || c.library == Sarama {
+		c.waitForFailover(request)
 	}
 	confirmation := c.confirmTopics(request)
 	isCurrent := c.server.node.IsCatalogCurrent()
@@ -53,7 +56,7 @@ func (c *call) handleMetadata(request *kmsg.MetadataRequest) error {
 	if c.version >= 3 {
 		e.writeInt32(0) // throttle time
 	}
-	e.writeBrokers(t.brokers, c.version >= 1)
+	e.writeBrokers(c.listMetadataBrokers(t), c.version >= 1)
 	if c.version >= 2 {
 		e.writeString(c.server.getClusterID())
 	}
@@ -117,7 +120,7 @@ func (c *call) confirmTopics(request *kmsg.MetadataRequest) node.TopicConfirmati
 
 // waitForElections delays a response that would name a dead leader, or none, just after a node failed: some
 // clients wait for seconds before they ask again.
-func (c *call) waitForElections(request *kmsg.MetadataRequest) {
+func (c *call) waitForElections(ctx context.Context, request *kmsg.MetadataRequest) {
 	const maxElectionTime = time.Second
 	t := c.server.getTopology()
 	deadline := t.failureTime.Add(maxElectionTime)
@@ -128,7 +131,7 @@ func (c *call) waitForElections(request *kmsg.MetadataRequest) {
 	for _, topic := range c.listRequestedTopics(t, request) {
 		groups = append(groups, topic.Groups...)
 	}
-	waitForLeaders(c.ctx, c.server.node, groups, deadline)
+	waitForLeaders(ctx, c.server.node, groups, deadline)
 }
 
 // listRequestedTopics omits the topics that would get an error.

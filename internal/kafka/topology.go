@@ -32,6 +32,7 @@ type topology struct {
 	topicsByID map[[16]byte]*controller.Topic
 	// failureTime is when the server last saw the list of brokers shrink.
 	failureTime time.Time
+	lostBrokers []broker // see listMetadataBrokers
 
 	mutex sync.Mutex
 	// encodedPartitions caches the partition array of Metadata responses, which is nearly all their bytes.
@@ -75,9 +76,7 @@ func (s *Server) getTopology() *topology {
 		}
 	}
 	if previous != nil {
-		if t.failureTime = previous.failureTime; len(t.brokers) < len(previous.brokers) {
-			t.failureTime = time.Now()
-		}
+		t.recordLostBrokers(previous)
 	}
 	s.topology.current.Store(t)
 	return t

@@ -1,0 +1,55 @@
+package kafka
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/node"
+)
+
+const (
+	// maxFailoverWait bounds how long a producing connection's appends wait behind its Metadata request.
+	maxFailoverWait = 400 * time.Millisecond
+	// lostBrokerPeriod covers the refreshes that follow the loss of a connection.
+	lostBrokerPeriod = 3 * time.Second
+)
+
+// waitForFailover delays Metadata on a producing connection until it can name the successors of a killed node. A
+// response that names that node costs librdkafka up to 1 s, and sarama one of its three retries.
+func (c *call) waitForFailover(request *kmsg.MetadataRequest) {
+	ctx, cancel := context.WithTimeout(c.ctx, maxFailoverWait)
+	defer cancel()
+	_, _ = node.Await(ctx, c.server.node.ConfirmLiveness) // the response is valid without it
+	c.waitForElections(ctx, request)
+}
+
+func (t *topology) recordLostBrokers(previous *topology) {
+	if t.failureTime = previous.failureTime; len(t.brokers) < len(previous.brokers) {
+		t.failureTime = time.Now()
+	}
+	t.lostBrokers = slices.DeleteFunc(slices.Concat(previous.brokers, previous.getLostBrokers()), func(b broker) bool {
+		_, isListed := t.findBroker(b.id)
+		return isListed
+	})
+}
+
+func (t *topology) getLostBrokers() []broker {
+	if time.Since(t.failureTime) > lostBrokerPeriod {
+		return nil
+	}
+	return t.lostBrokers
+}
+
+// listMetadataBrokers briefly keeps a node that has exited in librdkafka's list. If one response moves partitions and
+// drops their old leader, librdkafka detaches them again until its next scan, up to 1 s later. A silent node is
+// dropped at once, which ends the requests that wait for it.
+func (c *call) listMetadataBrokers(t *topology) []broker {
+	if c.library != Librdkafka || len(t.getLostBrokers()) == 0 {
+		return t.brokers
+	}
+	exited := slices.DeleteFunc(slices.Clone(t.lostBrokers), func(b broker) bool { return c.server.node.IsNodeSilent(b.id) })
+	return slices.Concat(t.brokers, exited)
+}
