@@ -36,8 +36,9 @@ func startJava(ctx context.Context, c *cluster) (library, error) {
 			fmt.Sprintf("sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required username=%q password=%q;", userName, password),
 		}
 	}
-	return startProcessLibrary(ctx, c, settings, "java", "-Xmx512m", "-cp", filepath.Join(c.clientDirectory, "jars", "*"),
-		filepath.Join(clientSourceDirectory, "FailoverClients.java"))
+	// The optimizing compiler would take a core throughout the trial.
+	return startProcessLibrary(ctx, c, settings, "java", "-Xmx512m", "-XX:TieredStopAtLevel=1",
+		"-cp", filepath.Join(c.clientDirectory, "jars", "*"), filepath.Join(clientSourceDirectory, "FailoverClients.java"))
 }
 
 func startLibrdkafka(ctx context.Context, c *cluster) (library, error) {
