@@ -6,7 +6,6 @@ import (
 )
 
 const (
-	minCompactionBytes = 256 << 10
 	// A pass covers at most the largest of the allowance, passSeconds of the group's appends, and
 	// passSnapshotFactor times the snapshot, which each pass may have to rewrite.
 	passSeconds        = 5
@@ -19,7 +18,12 @@ const (
 )
 
 // getCompactionSlack returns by how much the uncompacted log exceeds retainBytes before a pass starts.
-func getCompactionSlack(retainBytes int64) int64 { return max(retainBytes/5, minCompactionBytes) }
+func (c *Runner) getCompactionSlack(retainBytes int64) int64 {
+	return max(retainBytes/5, c.getMinSlack())
+}
+
+// getMinSlack is one segment write.
+func (c *Runner) getMinSlack() int64 { return int64(c.Limits.FlushBytes) }
 
 // GetMaxExcessBytes returns by how much the backlog may exceed retainBytes before the leader refuses appends.
 func (c *Runner) GetMaxExcessBytes(g *group.Group, retainBytes int64) int64 {
@@ -56,7 +60,7 @@ func (c *Runner) getDebtAfterReading(g *group.Group, rawBytes int64) float64 {
 	if excess <= 0 {
 		return 0
 	}
-	usualExcess := max(0, getCompactionSlack(retainBytes)-c.getMaxPassBytes(g))
+	usualExcess := max(0, c.getCompactionSlack(retainBytes)-c.getMaxPassBytes(g))
 	excess -= min(rawBytes, usualExcess, c.getMaxPassBytes(g))
 	return max(0, min(1, float64(excess-usualExcess)/float64(c.GetMaxExcessBytes(g, retainBytes)-usualExcess)))
 }

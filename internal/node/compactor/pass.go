@@ -73,7 +73,7 @@ func (c *Runner) getCompactionTarget(g *group.Group) compaction.Target {
 // and the backfill that it waits for compete with live records.
 func (c *Runner) GetCompactionPressure(g *group.Group) float64 {
 	backlogBytes := c.getBacklogBytes(g) - c.getHeadroomBytes(g)
-	return max(float64(backlogBytes)/float64(getMaxRetainBytes(g)+minCompactionBytes)-2, 0)
+	return max(float64(backlogBytes)/float64(getMaxRetainBytes(g)+c.getMinSlack())-2, 0)
 }
 
 // isCompactedBefore lets replicas take turns, unless one is far behind: on a slow disk a round takes minutes.

@@ -55,7 +55,7 @@ func (c *Runner) maySample() bool { return c.Directory.GetClusterVersion() >= ve
 // waitsForGarbage reports that the log below the retained bytes is larger than the slack, so that a pass after each
 // slack's worth of appends would cost more than those appends.
 func (c *Runner) waitsForGarbage(g *group.Group) bool {
-	return getState(g).sampling.estimate.TotalBytes > getCompactionSlack(c.GetRetainBytes(g)) && c.maySample()
+	return getState(g).sampling.estimate.TotalBytes > c.getCompactionSlack(c.GetRetainBytes(g)) && c.maySample()
 }
 
 // IsPassDue reports whether the leader should advance the compaction point, which its store has reached.
@@ -67,7 +67,7 @@ func (c *Runner) IsPassDue(g *group.Group, retainBytes int64) bool {
 	case c.waitsForGarbage(g):
 		return state.sampling.isPassDue && excess > 0
 	}
-	return excess > getCompactionSlack(retainBytes)
+	return excess > c.getCompactionSlack(retainBytes)
 }
 
 func (c *Runner) isBehindTarget(g *group.Group) bool {
@@ -88,7 +88,7 @@ func (c *Runner) needsSampling(g *group.Group) bool {
 		return g.LedTerm == 0 && (coverage.UncompactedBytes-retainBytes)/2 > c.GetMaxExcessBytes(g, retainBytes)
 	}
 	totalBytes := sampling.estimate.TotalBytes
-	return coverage.RawBytes-totalBytes-max(totalBytes/samplingDivisor, minCompactionBytes/4) > retainBytes ||
+	return coverage.RawBytes-totalBytes-max(totalBytes/samplingDivisor, c.getMinSlack()/4) > retainBytes ||
 		c.Now()-sampling.startTime > samplingInterval
 }
 
