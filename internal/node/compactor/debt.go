@@ -22,8 +22,8 @@ func (c *Runner) getCompactionSlack(retainBytes int64) int64 {
 	return max(retainBytes/5, c.getMinSlack())
 }
 
-// getMinSlack is one segment write.
-func (c *Runner) getMinSlack() int64 { return int64(c.Limits.FlushBytes) }
+// getMinSlack is lower only under a small memory limit.
+func (c *Runner) getMinSlack() int64 { return int64(min(c.Limits.FlushBytes, 256<<10)) }
 
 // GetMaxExcessBytes returns by how much the backlog may exceed retainBytes before the leader refuses appends.
 func (c *Runner) GetMaxExcessBytes(g *group.Group, retainBytes int64) int64 {

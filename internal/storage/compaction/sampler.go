@@ -40,6 +40,8 @@ type Sampler struct {
 	liveKeys      map[uint64]int // the first index in samples of each record that is not replaced; nil while idle
 	purgedThrough int64          // of the store, at the last step
 	unsavedBytes  int64          // stored bytes read since the last save
+	// peakLiveBytes is the highest estimate since the store was compacted through peakStart.
+	peakLiveBytes, peakStart int64
 }
 
 // Estimate describes the log below End, in uncompressed bytes.
@@ -47,6 +49,8 @@ type Estimate struct {
 	End          int64
 	TotalBytes   int64
 	GarbageBytes int64 // the part that records below End replace, and tombstones that no pass has seen
+
+	peakLiveBytes int64 // among the estimates since the last pass or OpenSampler
 }
 
 // GetEstimate does no I/O. It covers at least the snapshot, which has no garbage of its own.
@@ -60,6 +64,11 @@ func (s *Sampler) GetEstimate() Estimate {
 		estimate.TotalBytes += partBytes
 		estimate.GarbageBytes += int64(float64(partBytes) * s.getGarbageShare(part, coverage.CompactedThrough))
 	}
+	if s.peakStart != coverage.CompactedThrough {
+		s.peakLiveBytes, s.peakStart = 0, coverage.CompactedThrough
+	}
+	s.peakLiveBytes = max(s.peakLiveBytes, estimate.TotalBytes-estimate.GarbageBytes)
+	estimate.peakLiveBytes = s.peakLiveBytes
 	return estimate
 }
 

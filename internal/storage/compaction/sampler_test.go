@@ -89,7 +89,7 @@ func TestSamplerResumesFromItsFile(t *testing.T) {
 	r.fs.PowerCycle()
 	r.reopen(t)
 	reopened, _ := OpenSampler(r.store)
-	require.Equal(t, sampler.GetEstimate(), reopened.GetEstimate())
+	require.Equal(t, sampler.samples, reopened.samples)
 	require.Zero(t, runSampler(t, reopened, segment.Range{End: log.End}))
 
 	require.NoError(t, r.fs.FlipBit(r.store.GetSamplePath(), 800))
