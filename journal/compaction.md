@@ -51,6 +51,7 @@ machine. The heap figure is sampled after collection and includes the test's own
 Updates spread evenly over many keys touch every segment: with 100,000 keys, 4.4 bytes are read and 2.4 written per
 stored byte, and that grows with the snapshot. Deletion bitmaps beside the segments would defer those rewrites, but
 every read and every backfill would have to apply them, and blocks could no longer travel as stored.
+[compaction-schedule.md](compaction-schedule.md) defers the whole pass instead.
 
 ## Smaller decisions
 

@@ -16,5 +16,5 @@ with the consumer's own decoding.
 
 What remains is mostly the live load: each of its 220 WAL writes a second takes a millisecond of the one disk queue.
 
-Read-aheads share the budget of cold reads (a sixteenth of the memory limit) and are dropped after 2 s. A consumer that reads one
+Read-aheads share the budget of cold reads (1/32 of the memory limit; see [partial-reads.md](partial-reads.md)) and are dropped after 10 s. A consumer that reads one
 range and stops costs one wasted read.

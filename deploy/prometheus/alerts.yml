@@ -55,7 +55,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} will be full within a day"
-          description: Shorten retention or add nodes. A growing pacelog_uncompacted_bytes means that compaction is behind.
+          description: Shorten retention or add nodes. For a compacted topic, pacelog topic compact removes replaced records now.
       - alert: PacelogNodeDown
         expr: up{job="pacelog"} == 0 or pacelog_node_responsive == 0
         for: 10m
