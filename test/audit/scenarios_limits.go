@@ -94,7 +94,7 @@ func (w *workload) sendInvalidKafkaRequests() {
 	if err == nil {
 		err = kerr.ErrorForCode(response.ErrorCode)
 	}
-	w.history.addAssertion(promiseLimits, "transactional producer", kerr.TransactionalIDAuthorizationFailed, err)
+	w.history.addAssertion(promiseLimits, "transactional producer", kerr.UnsupportedVersion, err)
 }
 
 // floodCompactedGroup appends faster than the disks can write and compact. The leader's uncompacted log must stay
