@@ -16,7 +16,7 @@ import (
 	"pacelog/internal/storage/vfs/memfs"
 )
 
-const batchesPerWrite = 240 // about 256 KiB
+const batchesPerWrite = 470 // about one flush
 
 func generateJSONLog(batchCount int) *segmenttest.Log {
 	log, random := &segmenttest.Log{}, rand.New(rand.NewPCG(1, 0))
@@ -42,7 +42,7 @@ func fillStore(b *testing.B, log *segmenttest.Log) (store *segment.Store, total 
 	store, _, err := segment.Open(vfs.NewOS(), b.TempDir(), segment.Options{ReadCache: segment.NewReadCache(1 << 20)})
 	require.NoError(b, err)
 	for index, batches := range slices.Collect(slices.Chunk(log.Batches, batchesPerWrite)) {
-		usage, err := store.Write(segment.Options{}.EncodeBlocks(batches, true))
+		usage, err := store.Write(newColumnarOptions(b).EncodeBlocks(batches, true))
 		require.NoError(b, err)
 		if total.Add(usage); index%3 == 2 {
 			usage, err = store.Sync()
@@ -58,7 +58,7 @@ func BenchmarkEncodeBlocks(b *testing.B) {
 		b.SetBytes(int64(len(log.GetBytes(segment.Range{End: log.End}))))
 		var blocks []segment.Block
 		for b.Loop() {
-			blocks = segment.Options{}.EncodeBlocks(log.Batches, true)
+			blocks = newColumnarOptions(b).EncodeBlocks(log.Batches, true)
 		}
 		b.ReportMetric(float64(blocks[0].RawBytes)/float64(len(blocks[0].Encoded)), "ratio")
 	})
@@ -133,4 +133,17 @@ func BenchmarkOpen(b *testing.B) {
 	b.ReportMetric(heapBytes-getHeapBytes(), "heap-bytes")
 	b.ReportMetric(float64(usage.ReadBytes), "read-bytes")
 	runtime.KeepAlive(store)
+}
+
+func BenchmarkRandomRead(b *testing.B) {
+	runWithPayloads(b, 120*batchesPerWrite, func(b *testing.B, log *segmenttest.Log) {
+		store, _ := fillStore(b, log)
+		random, readBytes := rand.New(rand.NewPCG(1, 0)), int64(0)
+		for b.Loop() {
+			_, _, usage, err := store.ReadBatches(segment.Range{Start: random.Int64N(log.End), End: log.End}, 1)
+			require.NoError(b, err)
+			readBytes += usage.ReadBytes
+		}
+		b.ReportMetric(float64(readBytes)/float64(b.N), "disk-B/op")
+	})
 }

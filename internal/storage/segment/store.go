@@ -2,7 +2,7 @@
 // hold any set of offset ranges: what it lacks between the log start and the log end is a gap.
 //
 // Methods that return vfs.Usage block on the disk and do a small, bounded amount of I/O (about 256 KiB
-// unless the arguments ask for more). All methods are safe for concurrent use, start no goroutine, read
+// unless the arguments ask for more). All methods are safe for concurrent use, leave no goroutine, read
 // no clock and do not depend on map order. Methods without vfs.Usage never wait for the disk.
 //
 // docs/segment-format.md describes the files and their recovery.
