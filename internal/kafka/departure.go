@@ -2,10 +2,16 @@ package kafka
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/node"
 )
+
+// maxSuccessorWait covers the election that ends a leadership transfer.
+const maxSuccessorWait = 200 * time.Millisecond
 
 // noteRedirect records that a client has sent a request to a node that is not the leader.
 func (s *Server) noteRedirect() { s.redirectUptime.Store(int64(time.Since(s.startTime))) }
@@ -17,6 +23,36 @@ func (s *Server) WaitForRedirects(ctx context.Context, quietPeriod time.Duration
 		sleepUnlessDone(ctx, remaining)
 		remaining = time.Duration(s.redirectUptime.Load()) + quietPeriod - time.Since(s.startTime)
 	}
+}
+
+// waitForSuccessors delays a Fetch response until it can name the new leader of each group that this node has just
+// given up. Without that name the client backs off.
+func (c *call) waitForSuccessors(groups []node.GroupRead) {
+	if !slices.ContainsFunc(groups, c.server.lacksSuccessor) {
+		return
+	}
+	c.socket.LeaveLoop()
+	ctx, cancel := context.WithTimeout(c.ctx, maxSuccessorWait)
+	defer cancel()
+	for ctx.Err() == nil {
+		_, changed := c.server.node.WatchTopology()
+		if !slices.ContainsFunc(groups, c.server.lacksSuccessor) {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *Server) lacksSuccessor(read node.GroupRead) bool {
+	if !errors.Is(read.Err, node.ErrNotLeader) && !errors.Is(read.Err, node.ErrStaleTerm) {
+		return false
+	}
+	view := s.node.GetGroupView(read.Group)
+	isViewOld := view.Leader == s.node.GetID() && (read.Term == node.NoTerm || int64(view.Term) <= read.Term)
+	return view.Leader == ids.NoNode || isViewOld
 }
 
 // findLeaderToPrefer returns the leader that a Fetch response names as the preferred replica in place of an error, or

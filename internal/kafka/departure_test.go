@@ -8,6 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
 )
 
 func TestEachRedirectExtendsTheWaitUpToItsTimeout(t *testing.T) {
@@ -55,5 +58,16 @@ func TestConsumersThatBackOffAreRedirectedWithoutAnError(t *testing.T) {
 		fetched := h.connectLibrary(test.softwareName).fetch(h.newFetch(test.version, 0, 0))
 		require.Equal(t, test.expectedCode, fetched.ErrorCode, test)
 		require.Equal(t, test.expectedReplica, fetched.PreferredReadReplica, test)
+	}
+}
+
+func TestRefusedFetchWaitsUntilTheViewNamesANewerLeader(t *testing.T) {
+	n := newFakeNode()
+	s, refused := &Server{node: n}, node.GroupRead{Err: node.ErrNotLeader, Term: 1}
+	require.False(t, s.lacksSuccessor(node.GroupRead{Term: 1}))
+	require.True(t, s.lacksSuccessor(refused))
+	for leader, expected := range map[ids.Node]bool{ids.NoNode: true, 1: false, 2: false} {
+		n.electLeader(leader)
+		require.Equal(t, expected, s.lacksSuccessor(refused))
 	}
 }

@@ -73,6 +73,7 @@ func (c *call) handleFetch(request *kmsg.FetchRequest) error {
 	if err != nil {
 		return err
 	}
+	c.waitForSuccessors(groups)
 	copiedBytes += len(plan.partitions)*fetchPartitionBytes + len(request.Topics)*fetchTopicBytes
 	if copiedBytes > maxLoopResponseBytes {
 		c.socket.LeaveLoop()

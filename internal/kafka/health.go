@@ -29,13 +29,21 @@ func (s *Server) isIsolated() bool {
 		return true
 	}
 	t := s.getTopology()
-	if t.failureTime.IsZero() || 2*len(t.brokers) > len(t.catalog.Nodes) {
+	if t.failureTime.IsZero() || !t.isMinority() {
 		return false
 	}
 	for group := range t.catalog.Groups {
 		if s.node.GetGroupView(group).Leader != ids.NoNode {
 			return false
 		}
+	}
+	return true
+}
+
+// isMinority reports whether fewer than half of the nodes are alive.
+func (t *topology) isMinority() bool {
+	if 2*len(t.brokers) >= len(t.catalog.Nodes) {
+		return false
 	}
 	registeredCount := 0
 	for _, registered := range t.catalog.Nodes {

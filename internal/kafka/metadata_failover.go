@@ -43,13 +43,18 @@ func (t *topology) getLostBrokers() []broker {
 	return t.lostBrokers
 }
 
-// listMetadataBrokers briefly keeps a node that has exited in librdkafka's list. If one response moves partitions and
-// drops their old leader, librdkafka detaches them again until its next scan, up to 1 s later. A silent node is
-// dropped at once, which ends the requests that wait for it.
+// listMetadataBrokers returns the live nodes, and in two cases also those that have just been lost.
 func (c *call) listMetadataBrokers(t *topology) []broker {
-	if c.library != Librdkafka || len(t.getLostBrokers()) == 0 {
-		return t.brokers
+	switch lost := t.getLostBrokers(); {
+	case len(lost) == 0:
+	case t.isMinority():
+		// This node may be the one that is cut off. Its clients must not forget the others before isIsolated holds.
+		return slices.Concat(t.brokers, lost)
+	case c.library == Librdkafka:
+		// If one response moves partitions and drops their old leader, librdkafka detaches them again for up to 1 s.
+		// A silent node is still dropped, which ends the requests that wait for it.
+		isSilent := func(b broker) bool { return c.server.node.IsNodeSilent(b.id) }
+		return slices.Concat(t.brokers, slices.DeleteFunc(slices.Clone(lost), isSilent))
 	}
-	exited := slices.DeleteFunc(slices.Clone(t.lostBrokers), func(b broker) bool { return c.server.node.IsNodeSilent(b.id) })
-	return slices.Concat(t.brokers, exited)
+	return t.brokers
 }

@@ -7,23 +7,37 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/ids"
 )
 
-func TestLibrdkafkaBrieflyKeepsANodeThatHasExited(t *testing.T) {
+func TestMetadataBrieflyKeepsLostNodes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newFakeNode()
-		n.deadNode.Store(3) // silent
-		first, second := &topology{brokers: []broker{{id: 1}, {id: 3}}}, &topology{brokers: []broker{{id: 1}}}
-		first.recordLostBrokers(&topology{brokers: []broker{{id: 1}, {id: 2}, {id: 3}}})
-		second.recordLostBrokers(first)
-		listBrokers := func(library ClientLibrary) []broker {
-			return (&call{connection: &connection{server: &Server{node: n}, library: library}}).listMetadataBrokers(second)
+		all := []broker{{id: 1}, {id: 2}, {id: 3}}
+		majority, minority := &topology{catalog: n.GetCatalog(), brokers: all[:2]}, &topology{catalog: n.GetCatalog(), brokers: all[:1]}
+		majority.recordLostBrokers(&topology{brokers: all})
+		minority.recordLostBrokers(majority)
+		listBrokers := func(library ClientLibrary, listed *topology) []broker {
+			return (&call{connection: &connection{server: &Server{node: n}, library: library}}).listMetadataBrokers(listed)
 		}
-		require.Equal(t, []broker{{id: 1}, {id: 2}}, listBrokers(Librdkafka))
-		require.Equal(t, []broker{{id: 1}}, listBrokers(Java))
+		require.Equal(t, all[:2], listBrokers(Java, majority))
+		require.Equal(t, all, listBrokers(Librdkafka, majority))
+		n.deadNode.Store(3) // silent
+		require.Equal(t, all[:2], listBrokers(Librdkafka, majority))
+		require.Equal(t, all, listBrokers(Java, minority))
 		time.Sleep(lostBrokerPeriod + 1)
-		require.Equal(t, []broker{{id: 1}}, listBrokers(Librdkafka))
+		require.Equal(t, all[:1], listBrokers(Librdkafka, minority))
 	})
+}
+
+func TestMinorityIsIsolatedOnceItKnowsNoLeader(t *testing.T) {
+	n := newFakeNode()
+	s := &Server{node: n}
+	s.topology.current.Store(&topology{catalog: n.GetCatalog(), brokers: []broker{{id: 1}}, failureTime: time.Now()})
+	require.False(t, s.isIsolated())
+	n.leader = ids.NoNode
+	require.True(t, s.isIsolated())
 }
 
 func TestMetadataOnSaramasProducingConnectionNamesTheSuccessor(t *testing.T) {

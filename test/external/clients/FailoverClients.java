@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -19,6 +21,7 @@ public class FailoverClients {
             Runtime.getRuntime().halt(1);
         });
         var producers = new HashMap<String, KafkaProducer<String, String>>();
+        var senders = new HashMap<String, Executor>(); // A send blocks while its producer lacks metadata.
         var input = new BufferedReader(new InputStreamReader(System.in));
         for (String line; (line = input.readLine()) != null; ) {
             String[] fields = line.split("\t");
@@ -27,7 +30,11 @@ public class FailoverClients {
                 case "producer" -> producers.put(
                     name, new KafkaProducer<>(parseSettings(fields), new StringSerializer(), new StringSerializer()));
                 case "consumer" -> new Thread(() -> runConsumer(name, topic, parseSettings(fields))).start();
-                default -> sendRecord(producers.get(name), name, topic, Integer.parseInt(fields[3]), fields[4]);
+                default -> {
+                    var producer = producers.get(name);
+                    senders.computeIfAbsent(name, key -> Executors.newSingleThreadExecutor())
+                        .execute(() -> sendRecord(producer, name, topic, Integer.parseInt(fields[3]), fields[4]));
+                }
             }
         }
         Runtime.getRuntime().halt(0);
