@@ -273,6 +273,7 @@ What remains:
 
 - A node that is cut off from every route to the metadata leader serves a deleted topic to local reads, which need no
   leader. Before finalization one broken link is enough, because indirect routes need version 3.
-- A batch that the Kafka front end refuses itself is not remembered, so the first fault remains for that refusal.
+- A batch that the Kafka front end refused itself was not remembered, so the first fault remained for that refusal. The
+  front end now refuses the later batches itself, until the client resends (`kafka/refused_sequences.go`).
 - If a recovery loses all remembered appends of an evicted producer, its earlier appends are forgotten too.
 - A segment whose header is unreadable is logged, but not replaced.

@@ -48,6 +48,7 @@ type connection struct {
 	stopRevocationWatch func()
 
 	appendStream   node.Stream
+	refused        refusedSequences
 	pendingAppends []*node.AppendRequest // parsed from the current read, not yet passed to the node
 	responses      responseQueue         // shared with the node's loop and the writers
 	hasProduced    bool

@@ -68,6 +68,9 @@ func (c *connection) admitProduce(frame []byte, reserved memory.Reservation) err
 	header, d := c.readHeader(frame)
 	p := &produce{connection: c, header: header, clientID: c.clientID, reserved: reserved, frameBytes: len(frame)}
 	timeout, isTransactional, err := p.decode(&d)
+	if len(c.refused) >= maxRefusedSequences {
+		err = fmt.Errorf("%w: %d refused batches were not sent again", errBadRequest, len(c.refused))
+	}
 	if err != nil {
 		p.reserved.Release()
 		return err
@@ -108,6 +111,7 @@ func (c *connection) admitProduce(frame []byte, reserved memory.Reservation) err
 		if err != nil {
 			partition.result.Err = err
 			c.appendStream.NoteRefusal()
+			c.refused.recordRefusal(partition)
 		}
 		partition.records = nil
 	}
@@ -172,6 +176,9 @@ func (c *connection) findProduceTopic(name string, requestErr error) (*controlle
 }
 
 func (c *connection) queueAppend(p *produce, partition *producePartition, topic *controller.Topic, timeout time.Duration) error {
+	if err := c.refused.checkOrder(partition); err != nil {
+		return err
+	}
 	records, fingerprint, err := p.prepareBatch(partition.records, c.server.node.GetGroupConfig(topic, partition.group))
 	if err != nil {
 		return err
