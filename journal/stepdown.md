@@ -133,3 +133,10 @@ A successor also counted as faster with a fifth of the backlog. Near the disks' 
 and nodes handed their groups to peers that were as busy. Only the delay is compared now. In the in-memory cluster at
 8 MB/s of random bytes, a node with a disk of 8 or 14 MB/s lost its groups after 2 and 5 s with or without that clause.
 That cluster did not reproduce the needless moves, which were seen on 12 machines, so the gain is not measured.
+
+## One proof of a degraded link for all groups
+
+In 6 of 20,000 seeds, a node that dropped large packets led a dozen idle groups or more, and a client wrote to them in
+turn. Each waited its own 2.4 s, so the last one exceeded the 30 s of the availability check. Once a node has given up one
+group for its links and no probe has been answered for 2 s, the stall timeout of the others is 250 ms. The evidence of a
+faster majority is still required. Without the condition on probes, a merely slow uplink forced moves within their minute.

@@ -151,6 +151,19 @@ func (p *LinkProber) MarkDegraded(now time.Duration, group SlowGroup) {
 	}
 }
 
+// GetStallTimeout is shorter once no probe since MarkDegraded has been answered for StallTimeout, so that each further
+// group need not prove the fault again.
+func (p *LinkProber) GetStallTimeout(now time.Duration) time.Duration {
+	hasReplied := func(peer ids.Node) bool {
+		samples := p.samples[laneKey{peer, transport.Bulk}]
+		return samples != nil && samples.replyCount > 0
+	}
+	if p.degraded == nil || now-p.degradedTime < StallTimeout || slices.ContainsFunc(p.degraded.Peers, hasReplied) {
+		return StallTimeout
+	}
+	return PlanInterval
+}
+
 // CheckDegraded reports whether the links are still as slow as at MarkDegraded. A node that leads nothing would
 // otherwise look healthy, and be given groups again. The Bulk lane keeps lost probes from blocking acknowledgements.
 func (p *LinkProber) CheckDegraded(now time.Duration) bool {

@@ -240,7 +240,7 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 	case group.IsStalled && len(group.FasterLeaders) > 0:
 		// A transfer would have to deliver the tail first.
 		decision.Reason, decision.MustStepDown = ReasonStall, true
-		decision.Detail = fmt.Sprintf("no commit for %v; nodes %v reach a majority", StallTimeout, group.FasterLeaders)
+		decision.Detail = fmt.Sprintf("no commit progress; nodes %v reach a majority", group.FasterLeaders)
 		return decision
 	case r.ForcedReason != "":
 		decision.Reason = r.ForcedReason

@@ -37,13 +37,13 @@ func (s *Supervisor) HandleLinkProbe(from ids.Node, r *wire.Reader) {
 }
 
 func (s *Supervisor) isCommitStalled(g *group.Group) bool {
-	return getState(g).commitProgress.GetStallTime() > leadership.StallTimeout+s.Health.GetTimeoutExtension()
+	return getState(g).commitProgress.GetStallTime() > s.links.GetStallTimeout(s.Loop.Now())+s.Health.GetTimeoutExtension()
 }
 
 // findFasterLeaders returns the voters that would commit much sooner than this leader. It probes only for a slow one.
 func (s *Supervisor) findFasterLeaders(g *group.Group) []ids.Node {
 	state := getState(g)
-	isNeeded := state.commitProgress.GetStallTime() > leadership.StallTimeout/4 ||
+	isNeeded := state.commitProgress.GetStallTime() > s.links.GetStallTimeout(s.Loop.Now())/4 ||
 		(s.mayMove(g) && state.commitProgress.IsBecomingSlow() && !s.Config.Experiments.DisableOverloadTransfer)
 	if !isNeeded {
 		return nil
