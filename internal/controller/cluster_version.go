@@ -3,6 +3,8 @@ package controller
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
@@ -40,10 +42,12 @@ func (c *Catalog) CheckClusterVersion(required version.Cluster, feature string) 
 // CheckUpgrade refuses target unless every member runs a build that supports it. A stopped node does not count,
 // whatever it ran before, because its binary may have been replaced since.
 func (c *Catalog) CheckUpgrade(target version.Cluster, maxVersions map[ids.Node]version.Cluster) *Error {
-	for _, id := range c.GetNodeIDs() {
+	// A running node may have joined, and not be registered yet.
+	for _, id := range append(c.GetNodeIDs(), slices.Sorted(maps.Keys(maxVersions))...) {
 		supported, isRunning := maxVersions[id]
 		switch {
-		case c.ClusterVersion >= target || c.Nodes[id].State == NodeDecommissioned:
+		case c.ClusterVersion >= target:
+		case c.Nodes[id] != nil && c.Nodes[id].State == NodeDecommissioned:
 		case !isRunning:
 			return newError(CodeConflict, "node %d is down, so its release is unknown; start it with the new release, or decommission it", id)
 		case supported < target:

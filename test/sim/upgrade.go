@@ -19,7 +19,8 @@ const (
 )
 
 func (c *cluster) drawMaxClusterVersion() version.Cluster {
-	if !c.profile.startsAsLastRelease || c.upgrade == upgradeFinalizing || c.upgrade == upgradeMixed && c.drawChance(0.5) {
+	isMixed := c.upgrade == upgradeMixed && len(c.catalog.Nodes) > 0 // new builds alone would found a finalized cluster
+	if !c.profile.startsAsLastRelease || c.upgrade == upgradeFinalizing || (isMixed && c.drawChance(0.5)) {
 		return version.NewestCluster
 	}
 	return version.OldestCluster
@@ -48,6 +49,9 @@ func (c *cluster) scheduleUpgrade() {
 
 // checkClusterVersion requires that the directory's format rises before a replica's state does.
 func (p *process) checkClusterVersion() {
+	if p.cluster.catalog.ClusterVersion > p.config.MaxClusterVersion {
+		p.stop() // a twin, or a node that the metadata leader had not heard; its peers refuse it until it is upgraded
+	}
 	p.node.VisitReplicas(func(id ids.Group, r *replica.Replica) {
 		if used := r.GetState().GetClusterVersion(); used > p.node.GetClusterVersion() {
 			p.cluster.fail(checkAgreement, "node %d has cluster version %d, and its replica of group %d has %d",

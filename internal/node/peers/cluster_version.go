@@ -42,6 +42,9 @@ func (t *Table) RaiseClusterVersion(target version.Cluster) {
 	if target <= t.Directory.GetClusterVersion() || t.isRaising || t.Directory.GetCluster() == 0 || t.IsStopped() {
 		return
 	}
+	if target > t.GetMaxClusterVersion() {
+		return
+	}
 	t.isRaising = true
 	t.Directory.StoreClusterVersion(target, func(err error) {
 		if err == nil {
