@@ -33,6 +33,7 @@ type testCluster struct {
 	// isBlocked, if set, drops the frames between two members.
 	isBlocked    func(a, b *testMember) bool
 	droppedLanes []transport.Lane
+	frameDelay   time.Duration
 	memoryBytes  int64 // the limit of each node that opens
 }
 
@@ -79,7 +80,7 @@ func (m *testMember) Send(to ids.Node, lane transport.Lane, parts ...[]byte) boo
 		return false
 	}
 	peer, frame := m.cluster.members[index], bytes.Join(parts, nil)
-	peer.loop.After(time.Millisecond, func() {
+	peer.loop.After(max(time.Millisecond, m.cluster.frameDelay), func() {
 		peer.received = append(peer.received, frame)
 		peer.handler.HandleFrame(m.id, lane, frame)
 	})

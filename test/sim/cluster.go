@@ -69,6 +69,7 @@ type cluster struct {
 	configHistories map[string]*configHistory // by topic
 	// isLoadStopped ends the workload; producers only finish their retries.
 	isLoadStopped bool
+	overloadEnd   time.Duration
 	burstEnd      time.Duration
 }
 

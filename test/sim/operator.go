@@ -38,6 +38,7 @@ func listOperations() []action {
 		{"remap append", (*cluster).remapAppend},
 		{"confirm liveness", (*cluster).confirmLiveness},
 		{"burst", (*cluster).startBurst},
+		{"overload", (*cluster).startOverload},
 	}
 }
 

@@ -36,6 +36,7 @@ const (
 type appendModel struct {
 	producer        *producer
 	data            batch.Batch
+	stream          *node.Stream // of the latest attempt
 	epoch, sequence int64
 	// possibleWriteCount is the number of attempts that have not been refused.
 	possibleWriteCount int
@@ -176,6 +177,7 @@ func (p *producer) sendAttempt(a *appendModel) {
 	c, target := p.cluster, p.target
 	a.attemptCount++
 	a.possibleWriteCount++
+	a.stream = p.stream
 	a.retryTime, a.isFinished = c.getTime()+c.drawDuration(100*time.Millisecond, requestTimeout), p.kind == plainProducer
 	request := &node.AppendRequest{Group: p.group, Batch: bytes.Clone(a.data), Stream: p.stream, Timeout: appendTimeout}
 	if p.kind == namedProducer {
@@ -252,6 +254,9 @@ func (c *cluster) recordCommittedAppend(m *groupModel, data batch.Batch) {
 	if previous != nil && (p.kind == kafkaProducer || p.kind == namedProducer) && a.epoch <= previous.epoch {
 		expected := previous.sequence + previous.data.GetOffsetCount()
 		isInOrder = a.epoch == previous.epoch && (a.sequence == expected || p.kind == namedProducer && a.sequence > expected)
+	}
+	if previous != nil && p.kind == plainProducer && a.stream == previous.stream {
+		isInOrder = a.data.GetMaxTimestamp() > previous.data.GetMaxTimestamp() // the order of creation
 	}
 	switch {
 	case p.group != m.id || !bytes.Equal(data[checksumPosition:], a.data[checksumPosition:]):

@@ -28,6 +28,9 @@ func (p *process) sampleReports() {
 		}
 		p.damage.noteIncarnation(report.Incarnation)
 		c.checkReadyNode(report)
+		if strings.Contains(report.Health, "shedding load") {
+			c.counts["node shedding load"]++
+		}
 		if report.WALBytes > 4*p.config.MemoryLimitBytes {
 			c.fail(checkBounds, "node %d would replay %d WAL bytes, with a memory limit of %d", p.config.ID, report.WALBytes, p.config.MemoryLimitBytes)
 		}

@@ -158,7 +158,7 @@ func (s *server) getDiskDelay() time.Duration {
 		return 0
 	}
 	byteCount := after.ReadBytes + after.WrittenBytes - before.ReadBytes - before.WrittenBytes
-	return max(0, s.diskIdleTime-c.getTime()) + getTransferTime(byteCount, c.profile.diskBytesPerSecond) +
+	return max(0, s.diskIdleTime-c.getTime()) + getTransferTime(byteCount, c.getDiskRate()) +
 		time.Duration(after.SyncCount-before.SyncCount)*c.profile.syncDelay/2 + s.extraDiskDelay
 }
 

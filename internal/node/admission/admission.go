@@ -22,7 +22,7 @@ type Controller struct {
 // Init must precede any other call.
 func (c *Controller) Init(context *process.Context, dependencies Dependencies) {
 	c.Context, c.Dependencies = context, dependencies
-	c.window = newWindow(c.Load.Budget)
+	c.window = newWindow()
 }
 
 // groupState is this package's state for one replica.

@@ -31,16 +31,16 @@ type pacer struct {
 
 func (p *pacer) getRate() float64 { return max(minRate, min(p.stallRate, p.backlogRate)) }
 
-// adjustToStalls steers the recurring stall to allowedStall plus the time that the base window, or one batch, takes.
+// adjustToStalls steers the recurring stall to allowedStall plus the time that baseBytes, or one batch, takes.
 // The limit starts at the drain rate, and ends at twice that.
-func (p *pacer) adjustToStalls(drain *drainMeter, allowedStall time.Duration) {
+func (p *pacer) adjustToStalls(drain *drainMeter, allowedStall time.Duration, baseBytes int) {
 	drainRate := drain.getRate()
 	rate := p.stallRate
 	if rate == unlimitedRate {
 		rate = drainRate
 	}
 	allowedBytes := float64(rate*(stallResponseTime+allowedStall).Seconds()) + // the conversion forbids a fused operation
-		float64(max(baseWindowBytes, drain.recent[0].largestBytes, drain.recent[1].largestBytes))
+		float64(max(baseBytes, drain.recent[0].largestBytes, drain.recent[1].largestBytes))
 	adjusted := allowedBytes / (stallResponseTime + drain.getRecurringStall()).Seconds()
 	switch {
 	case adjusted < rate:

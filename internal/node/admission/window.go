@@ -17,6 +17,7 @@ const (
 // window bounds the bytes between admission and commit to what the node drains within its latency budget.
 type window struct {
 	budget        load.Budget
+	baseBytes     int // baseWindowBytes, unless memory is too small for that
 	inflightBytes int
 	progressTime  time.Duration // of the latest commit, or admission into an empty window
 	drain         drainMeter
@@ -24,19 +25,19 @@ type window struct {
 	pacer         pacer
 }
 
-func newWindow(budget load.Budget) window {
-	return window{budget: budget, pacer: pacer{stallRate: unlimitedRate, backlogRate: unlimitedRate}}
+func newWindow() window {
+	return window{baseBytes: baseWindowBytes, pacer: pacer{stallRate: unlimitedRate, backlogRate: unlimitedRate}}
 }
 
 // hasRoom lets queued appends fill half of the window. The rest is for those that overtake them, and for bursts.
 func (w *window) hasRoom(now time.Duration, isQueued bool) bool {
 	latency := max(w.budget.Commit, w.base.value*3/2)
-	halfBytes := baseWindowBytes + int(w.drain.getRate()*latency.Seconds())
+	halfBytes := w.baseBytes + int(w.drain.getRate()*latency.Seconds())
 	switch {
 	case !isQueued:
 		return w.inflightBytes < 2*halfBytes
 	case w.base.isProbing(now):
-		return w.inflightBytes < baseWindowBytes/8
+		return w.inflightBytes < w.baseBytes/8
 	default:
 		return w.inflightBytes < halfBytes
 	}
@@ -59,7 +60,7 @@ func (w *window) recordCommit(now time.Duration, size int, latency time.Duration
 		if lowest := w.drain.recent[0].lowestLatency; lowest > w.getOverdueAge() {
 			w.base.raiseValue(lowest)
 		}
-		w.pacer.adjustToStalls(&w.drain, max(w.budget.Stall, w.base.value*3/2))
+		w.pacer.adjustToStalls(&w.drain, max(w.budget.Stall, w.base.value*3/2), w.baseBytes)
 	}
 	w.drain.recordCommit(size, latency)
 	w.base.recordCommit(now, latency)
