@@ -6,14 +6,19 @@ package fairqueue
 import "container/heap"
 
 const (
-	// overtakeRatio bounds the bytes that pass the queue without waiting, per byte that the waiting flows get.
-	overtakeRatio = 4
+	// creditBytes is how much of its unused service a group keeps, for items that pass the queue.
+	creditBytes = 64 << 10
 	// goldenRatio, as a fraction of 2^16, generates evenly spread phases.
 	goldenRatio = 40503
 )
 
 // Group is the flows that share one part of the service. The zero value is ready to use.
-type Group struct{ flowCount int }
+type Group struct {
+	flowCount int
+	// overtakeTime is the virtual finish time of the last item that passed the queue, if that was in busyPeriod.
+	overtakeTime int64
+	busyPeriod   uint64
+}
 
 // Flow is one sender in one group. The queue knows only the size of its next item.
 type Flow[T any] struct {
@@ -35,6 +40,7 @@ type Queue[T any] struct {
 	flows       flowHeap[T]
 	virtualTime int64 // bytes that a group would have received if it had always waited
 	groupCount  int
+	busyPeriod  uint64 // increases whenever the empty queue gets a flow
 	phase       uint16
 }
 
@@ -51,15 +57,22 @@ func (q *Queue[T]) GetFirst() *Flow[T] {
 
 func (g *Group) getCost(size int) int64 { return int64(size) * int64(g.flowCount+1) }
 
-// CanOvertake reports whether an item of a new flow of group would finish before every queued one.
-func (q *Queue[T]) CanOvertake(group *Group, size int) bool {
-	return len(q.flows) == 0 || q.virtualTime+group.getCost(size) <= q.flows[0].finishTime
+func (q *Queue[T]) getOvertakeStart(group *Group) int64 {
+	if group.busyPeriod != q.busyPeriod {
+		return q.virtualTime - creditBytes
+	}
+	return max(group.overtakeTime, q.virtualTime-creditBytes)
 }
 
-// RecordOvertaking accounts for an item that was served without being queued, so that such items starve no flow.
-func (q *Queue[T]) RecordOvertaking(size int) {
+// CanOvertake reports whether an item of a new flow would finish before every queued one, given its group's credit.
+func (q *Queue[T]) CanOvertake(group *Group, size int) bool {
+	return len(q.flows) == 0 || q.getOvertakeStart(group)+group.getCost(size) <= q.flows[0].finishTime
+}
+
+// RecordOvertaking charges an item that was served without being queued, so that such items starve no flow.
+func (q *Queue[T]) RecordOvertaking(group *Group, size int) {
 	if len(q.flows) > 0 {
-		q.virtualTime += 1 + int64(size/(overtakeRatio*q.groupCount))
+		group.overtakeTime, group.busyPeriod = q.getOvertakeStart(group)+int64(size), q.busyPeriod
 	}
 }
 
@@ -67,6 +80,7 @@ func (q *Queue[T]) RecordOvertaking(size int) {
 func (q *Queue[T]) Push(flow *Flow[T], size int) {
 	if len(q.flows) == 0 {
 		q.virtualTime = 0
+		q.busyPeriod++
 	}
 	cost := flow.Group.getCost(size)
 	switch {

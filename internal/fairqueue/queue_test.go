@@ -53,19 +53,21 @@ func TestSmallItemPassesLargeOnesThatArrivedTogether(t *testing.T) {
 	for range 30 {
 		addSenders(&q, &Group{}, 1, 1<<20)
 	}
+	var quiet Group
 	for range 100 {
 		serveNext(&q)
-		require.True(t, q.CanOvertake(&Group{}, 1000))
-		require.True(t, q.CanOvertake(q.GetFirst().Group, 1000))
+		require.True(t, q.CanOvertake(&quiet, 10_000))
+		q.RecordOvertaking(&quiet, 10_000)
 	}
 }
 
 func TestOvertakingStarvesNoFlow(t *testing.T) {
 	var q Queue[*sender]
 	addSenders(&q, &Group{}, 1, 100_000)
-	for byteCount := 0; q.CanOvertake(&Group{}, 100); byteCount += 100 {
-		require.Less(t, byteCount, overtakeRatio*100_000)
-		q.RecordOvertaking(100)
+	var group Group
+	for byteCount := 0; q.CanOvertake(&group, 100); byteCount += 100 {
+		require.Less(t, byteCount, creditBytes+100_000)
+		q.RecordOvertaking(&group, 100)
 	}
 }
 

@@ -4,11 +4,11 @@ package load
 
 import "time"
 
-// Budget divides the latency target. Commit, Disk and twice Network add up to under two thirds of it. The rest is left
+// Budget divides the latency target. Commit, Disk and twice Network add up to about half of it. The rest is left
 // for the client's own link and for the distance between a mean and a p99.
 type Budget struct {
 	Target time.Duration
-	// Commit is the mean time from admission to commit that the admission window allows.
+	// Commit is the mean time from admission to commit that the admission window allows under overload.
 	Commit time.Duration
 	// Disk is what background I/O may add to a WAL write.
 	Disk time.Duration
@@ -24,7 +24,7 @@ type Budget struct {
 func DivideTarget(target time.Duration) Budget {
 	return Budget{
 		Target:  target,
-		Commit:  target * 3 / 10,
+		Commit:  target / 5,
 		Disk:    target / 6,
 		Network: target / 12,
 		Stall:   target / 2,

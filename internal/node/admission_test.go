@@ -127,7 +127,7 @@ func TestRetryContinuesTheWaitOfARefusedAppend(t *testing.T) {
 		s.leader.connectTo(groups[0], 8000).keepInFlight(2)
 	}
 	// Its turn comes after 100 times its size, which takes many timeouts.
-	large := s.leader.connectTo(groups[0], 100_000)
+	large := s.leader.connectTo(groups[0], 50_000)
 	large.timeout = 100 * time.Millisecond
 	large.keepInFlight(2)
 	s.runFor(3 * time.Second)

@@ -36,25 +36,28 @@ func (c *Controller) CheckBounds(g *group.Group) Decision {
 	return Granted
 }
 
-// CheckWindow reports whether the node has room for an append of size bytes. firstBytes is the size of the append
-// whose turn it is. Without room, the caller asks again after the next commit, and after retryDelay unless that is 0.
-func (c *Controller) CheckWindow(size, firstBytes int, isQueued bool) (hasRoom bool, retryDelay time.Duration) {
+// CheckWindow reports whether the node has room for the append of size bytes whose turn it is. Without room, the
+// caller asks again after the next commit, and after retryDelay unless that is 0.
+func (c *Controller) CheckWindow(size int) (hasRoom bool, retryDelay time.Duration) {
 	if c.Config.Experiments.DisableAdmission {
 		return true, 0
 	}
-	if isQueued {
-		c.window.base.startProbeIfDue(c.Now(), c.GetWallTime())
-	}
-	c.window.pacer.refillTokens(c.Now(), max(size, firstBytes))
-	if !c.window.hasRoom(c.Now(), isQueued) {
+	c.window.base.startProbeIfDue(c.Now(), c.GetWallTime(), c.Load.QueueDelay > 0)
+	c.window.pacer.refillTokens(c.Now(), size)
+	if !c.window.hasRoom(c.Now()) {
 		return false, 0
 	}
 	retryDelay = c.window.pacer.getDelay(size)
 	return retryDelay == 0, retryDelay
 }
 
-// IssueTicket charges an append that the caller proposes next.
-func (c *Controller) IssueTicket(g *group.Group, size int) Ticket {
+// HasOvertakingRoom reports whether the node has room for an append that passes the queue.
+func (c *Controller) HasOvertakingRoom() bool { return c.window.inflightBytes < c.window.getLimit() }
+
+// IssueTicket charges an append that the caller proposes next. It has waited for delay, and its group holds heldBytes.
+func (c *Controller) IssueTicket(g *group.Group, size, heldBytes int, delay time.Duration) Ticket {
+	isBacklog := delay > c.Load.Budget.Queue || getState(g).ticketBytes+heldBytes > c.window.baseBytes
+	c.window.drain.recordAdmission(size, isBacklog)
 	c.window.pacer.spendTokens(size)
 	c.addTicketBytes(g, size)
 	getState(g).uncommittedBytes += size

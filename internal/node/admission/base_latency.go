@@ -15,14 +15,17 @@ type baseLatency struct {
 	probeEnd, adoptionTime time.Duration
 }
 
-func (b *baseLatency) startProbeIfDue(now time.Duration, wallTime time.Time) {
+func (b *baseLatency) startProbeIfDue(now time.Duration, wallTime time.Time, hasQueue bool) {
 	periodNumber := wallTime.UnixNano() / int64(probePeriod)
 	if periodNumber == b.periodNumber {
 		return
 	}
 	b.periodNumber, b.candidate = periodNumber, b.latest
-	b.probeEnd = now + min(b.latest, probePeriod/4)
-	b.adoptionTime = b.probeEnd + min(b.latest, probePeriod/4)
+	drainTime := min(b.latest, probePeriod/4)
+	b.adoptionTime = now + 2*drainTime
+	if hasQueue {
+		b.probeEnd = now + drainTime
+	}
 }
 
 func (b *baseLatency) isProbing(now time.Duration) bool { return now < b.probeEnd }

@@ -8,7 +8,9 @@ const sampleInterval = 100 * time.Millisecond
 // drainSample describes the commits of at least one sampleInterval.
 type drainSample struct {
 	bytes, largestBytes int
-	bytesPerSecond      float64
+	// promptBytes is the part of admittedBytes whose senders had no backlog.
+	admittedBytes, promptBytes int
+	bytesPerSecond             float64
 	// longestStall is the longest delay of the event loop, or time without a commit while appends were in flight.
 	longestStall  time.Duration
 	lowestLatency time.Duration
@@ -39,6 +41,23 @@ func (m *drainMeter) recordCommit(size int, latency time.Duration) {
 	}
 	m.current.bytes += size
 	m.current.largestBytes = max(m.current.largestBytes, size)
+}
+
+func (m *drainMeter) recordAdmission(size int, isBacklog bool) {
+	m.current.admittedBytes += size
+	if !isBacklog {
+		m.current.promptBytes += size
+	}
+}
+
+// getPromptShare returns the share of the recently admitted bytes whose senders had no backlog.
+func (m *drainMeter) getPromptShare() float64 {
+	admittedBytes, promptBytes := m.current.admittedBytes, m.current.promptBytes
+	for index := range m.recent {
+		admittedBytes += m.recent[index].admittedBytes
+		promptBytes += m.recent[index].promptBytes
+	}
+	return float64(promptBytes) / float64(max(admittedBytes, 1))
 }
 
 func (m *drainMeter) recordStall(duration time.Duration) {

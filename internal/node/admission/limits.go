@@ -15,7 +15,7 @@ func (c *Controller) UpdateLimits() {
 	c.window.baseBytes = min(baseWindowBytes, c.Limits.UncommittedBytes/8)
 	c.window.drain.recordStall(c.Load.LoopDelay)
 	c.window.pacer.adjustToBacklog(c.GetSharedBacklog())
-	c.window.base.startProbeIfDue(c.Now(), c.GetWallTime())
+	c.window.base.startProbeIfDue(c.Now(), c.GetWallTime(), c.Load.QueueDelay > 0)
 }
 
 // GetSharedBacklog returns this node's backlog, or the highest of its peers' up to MaxPressureSpread above the median.

@@ -62,8 +62,7 @@ func (p *pacer) adjustToBacklog(backlog float64) {
 	}
 }
 
-// refillTokens saves up for firstBytes, the append whose turn it is. Paying in advance leaves no debt for which
-// smaller appends would wait.
+// refillTokens saves up for firstBytes, the append whose turn it is. Appends that overtake it spend from that.
 func (p *pacer) refillTokens(now time.Duration, firstBytes int) {
 	rate := p.getRate()
 	burstBytes := float64(rate * burstDuration.Seconds())
@@ -81,7 +80,7 @@ func (p *pacer) getDelay(size int) time.Duration {
 }
 
 func (p *pacer) spendTokens(size int) {
-	p.tokens = max(0, p.tokens-float64(size))
+	p.tokens -= float64(size)
 	if size >= p.savingsBytes {
 		p.savingsBytes = 0
 	}

@@ -29,18 +29,24 @@ func newWindow() window {
 	return window{baseBytes: baseWindowBytes, pacer: pacer{stallRate: unlimitedRate, backlogRate: unlimitedRate}}
 }
 
-// hasRoom lets queued appends fill half of the window. The rest is for those that overtake them, and for bursts.
-func (w *window) hasRoom(now time.Duration, isQueued bool) bool {
-	latency := max(w.budget.Commit, w.base.value*3/2)
-	halfBytes := w.baseBytes + int(w.drain.getRate()*latency.Seconds())
-	switch {
-	case !isQueued:
-		return w.inflightBytes < 2*halfBytes
-	case w.base.isProbing(now):
+// getAllowedLatency is Budget.Commit while backlogs make up the traffic: a longer queue here would not shorten their
+// wait, and would delay everyone else. It rises by the whole target for traffic that the node keeps up with, which a
+// limit would turn into a backlog.
+func (w *window) getAllowedLatency() time.Duration {
+	share := w.drain.getPromptShare()
+	return max(w.budget.Commit+time.Duration(share*share*float64(w.budget.Target)), w.base.value*3/2)
+}
+
+func (w *window) getLimit() int {
+	return 2 * (w.baseBytes + int(w.drain.getRate()*w.getAllowedLatency().Seconds()))
+}
+
+// hasRoom lets the queue fill half of the window. The rest is for appends that overtake it.
+func (w *window) hasRoom(now time.Duration) bool {
+	if w.base.isProbing(now) {
 		return w.inflightBytes < w.baseBytes/8
-	default:
-		return w.inflightBytes < halfBytes
 	}
+	return w.inflightBytes < w.getLimit()/2
 }
 
 func (w *window) getOverdueAge() time.Duration { return overdueFactor*w.budget.Target + 2*w.base.value }
@@ -60,7 +66,7 @@ func (w *window) recordCommit(now time.Duration, size int, latency time.Duration
 		if lowest := w.drain.recent[0].lowestLatency; lowest > w.getOverdueAge() {
 			w.base.raiseValue(lowest)
 		}
-		w.pacer.adjustToStalls(&w.drain, max(w.budget.Stall, w.base.value*3/2), w.baseBytes)
+		w.pacer.adjustToStalls(&w.drain, w.getAllowedLatency(), w.baseBytes)
 	}
 	w.drain.recordCommit(size, latency)
 	w.base.recordCommit(now, latency)

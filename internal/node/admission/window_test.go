@@ -39,7 +39,7 @@ func (d *throttledDisk) runFlood(duration time.Duration) (rate float64, maxLaten
 			rate, maxLatency = rate+testBatchBytes/duration.Seconds(), max(maxLatency, latency)
 		}
 		d.pacer.refillTokens(d.now, testBatchBytes)
-		for d.hasRoom(d.now, true) && d.pacer.getDelay(testBatchBytes) == 0 {
+		for d.hasRoom(d.now) && d.pacer.getDelay(testBatchBytes) == 0 {
 			d.pacer.spendTokens(testBatchBytes)
 			d.addBytes(d.now, testBatchBytes)
 			d.admissionTimes = append(d.admissionTimes, d.now)

@@ -33,6 +33,7 @@ type groupState struct {
 	flows          []*flow
 	flowsByStream  map[*Stream]*flow
 	parked         []*flow // may also list flows that have since been queued or deleted
+	heldBytes      int
 	share          fairqueue.Group
 	throttledUntil time.Duration
 	acknowledged   stats.Traffic

@@ -81,8 +81,9 @@ type Health interface {
 // Admission is implemented by admission.Controller.
 type Admission interface {
 	CheckBounds(g *group.Group) admission.Decision
-	CheckWindow(size, firstBytes int, isQueued bool) (hasRoom bool, retryDelay time.Duration)
-	IssueTicket(g *group.Group, size int) admission.Ticket
+	CheckWindow(size int) (hasRoom bool, retryDelay time.Duration)
+	HasOvertakingRoom() bool
+	IssueTicket(g *group.Group, size, heldBytes int, delay time.Duration) admission.Ticket
 	ReleaseTicket(g *group.Group, ticket admission.Ticket, latency time.Duration, isCommitted bool)
 }
 

@@ -46,6 +46,7 @@ func (s *Service) holdAppend(request *Request) *flow {
 	}
 	f.requests = append(f.requests, request)
 	s.heldBytes += request.getCost()
+	state.heldBytes += request.getCost()
 	return f
 }
 
@@ -85,6 +86,7 @@ func (s *Service) advanceFlow(f *flow, hasTurn bool) (outcome attemptOutcome) {
 		f.requests[0] = nil
 		f.requests = f.requests[1:]
 		s.heldBytes -= cost
+		getState(f.group).heldBytes -= cost
 		if outcome == appendProposed {
 			s.queue.Serve(&f.turn)
 			hasTurn = false
@@ -110,22 +112,18 @@ func (s *Service) recordWait(f *flow, delay time.Duration) {
 
 // canAdmitAtOnce reports whether a new append, with none of its flow before it, needs no turn in the queue.
 func (s *Service) canAdmitAtOnce(request *Request) bool {
-	if !s.queue.CanOvertake(&getState(request.group).share, request.getCost()) {
-		return false
+	if s.queue.GetFirst() == nil {
+		hasRoom, _ := s.Admission.CheckWindow(request.getCost())
+		return hasRoom
 	}
-	firstBytes := 0
-	if first := s.queue.GetFirst(); first != nil {
-		firstBytes = first.Value.requests[0].getCost()
-	}
-	hasRoom, _ := s.Admission.CheckWindow(request.getCost(), firstBytes, false)
-	return hasRoom
+	return s.queue.CanOvertake(&getState(request.group).share, request.getCost()) && s.Admission.HasOvertakingRoom()
 }
 
 // ServeQueue admits queued appends while the node has room for them.
 func (s *Service) ServeQueue() {
 	for first := s.queue.GetFirst(); first != nil; first = s.queue.GetFirst() {
 		cost := first.Value.requests[0].getCost()
-		if hasRoom, retryDelay := s.Admission.CheckWindow(cost, cost, true); !hasRoom {
+		if hasRoom, retryDelay := s.Admission.CheckWindow(cost); !hasRoom {
 			s.scheduleWakeup(retryDelay)
 			return
 		}

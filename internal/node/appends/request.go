@@ -12,7 +12,7 @@ import (
 
 const (
 	// overheadBytes is what an append costs the WAL, the links and the event loop beyond its batch.
-	overheadBytes = 128
+	overheadBytes = 512
 	// maxStreamlessDelay bounds the wait of an append without a Stream. Its refusal affects no other append.
 	maxStreamlessDelay = time.Second
 )

@@ -80,12 +80,12 @@ func (s *Service) StartAppend(request *Request) {
 
 // startFlow takes an append that no earlier one of its connection and group precedes.
 func (s *Service) startFlow(request *Request) {
-	cost := request.getCost()
+	share, cost := &getState(request.group).share, request.getCost()
 	// One command runs at a time, and must work while the data groups fill the window.
 	hasTurn := request.Group == ids.MetadataGroup || s.canAdmitAtOnce(request)
 	switch outcome := s.attemptAppend(request, hasTurn); {
 	case outcome == appendProposed:
-		s.queue.RecordOvertaking(cost)
+		s.queue.RecordOvertaking(share, cost)
 	case outcome.isWaiting():
 		s.placeFlow(s.holdAppend(request), outcome)
 	}
@@ -140,7 +140,7 @@ func (s *Service) attemptAppend(request *Request, hasTurn bool) attemptOutcome {
 		return request.deferOrRefuse(appendQueued)
 	}
 
-	request.ticket = s.Admission.IssueTicket(g, request.getCost())
+	request.ticket = s.Admission.IssueTicket(g, request.getCost(), getState(g).heldBytes, delay)
 	g.Propose(&proposal, &checked)
 	request.getRefusals().recordProposal(request)
 	g.RequestFlush()
