@@ -5,16 +5,15 @@ import "time"
 // overloadDiskBytesPerSecond lets a few hundred appends saturate a cluster.
 const overloadDiskBytesPerSecond = 400 << 10
 
-// startOverload slows every disk, and sends several times what they take on new connections to a few groups.
+// startOverload slows every disk, and sends several times what they take on new connections.
 func (c *cluster) startOverload() {
 	const connectionCount, interval = 8, 6 * time.Millisecond
-	if len(c.producers) == 0 || c.getTime() < c.burstEnd+c.profile.duration/3 {
+	if c.drawTopicName() == "" || c.getTime() < c.burstEnd+c.profile.duration/3 {
 		return
 	}
 	var producers []*producer
 	for range connectionCount {
-		kind := drawElement(c.random, kafkaProducer, plainProducer)
-		producers = append(producers, c.addProducer(kind, drawElement(c.random, c.producers...).group))
+		producers = append(producers, c.addRandomProducer())
 	}
 	duration := c.drawDuration(500*time.Millisecond, 2*time.Second)
 	c.burstEnd, c.overloadEnd = c.getTime()+duration, c.getTime()+2*duration
