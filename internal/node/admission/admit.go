@@ -56,7 +56,7 @@ func (c *Controller) HasOvertakingRoom() bool { return c.window.inflightBytes < 
 
 // IssueTicket charges an append that the caller proposes next. It has waited for delay, and its group holds heldBytes.
 func (c *Controller) IssueTicket(g *group.Group, size, heldBytes int, delay time.Duration) Ticket {
-	isBacklog := delay > c.Load.Budget.Queue || getState(g).ticketBytes+heldBytes > c.window.baseBytes
+	isBacklog := delay > c.Load.Budget.Queue || getState(g).ticketBytes+heldBytes > c.window.getBacklogBytes()
 	c.window.drain.recordAdmission(size, isBacklog)
 	c.window.pacer.spendTokens(size)
 	c.addTicketBytes(g, size)

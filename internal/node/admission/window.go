@@ -37,6 +37,11 @@ func (w *window) getAllowedLatency() time.Duration {
 	return max(w.budget.Commit+time.Duration(share*share*float64(w.budget.Target)), w.base.value*3/2)
 }
 
+// getBacklogBytes returns how much of a group may await its outcome before that is a backlog.
+func (w *window) getBacklogBytes() int {
+	return max(w.baseBytes, int(w.drain.getRate()*w.budget.Commit.Seconds()))
+}
+
 func (w *window) getLimit() int {
 	return 2 * (w.baseBytes + int(w.drain.getRate()*w.getAllowedLatency().Seconds()))
 }

@@ -15,6 +15,8 @@ const (
 	backloggedDelay = 500 * time.Millisecond
 	// waitMemory is how long a group counts as throttled, and a connection as backlogged, after a long wait.
 	waitMemory = time.Second
+	// heldBytesFactor times Limits.UncommittedBytes is just above the memory at which the front ends stop reading.
+	heldBytesFactor = 6
 	// maxWakeupDelay lets a waiting append see a rate that has risen.
 	maxWakeupDelay = 5 * time.Millisecond
 )
@@ -28,6 +30,16 @@ type flow struct {
 	requests []*Request
 	index    int // in groupState.flows
 	isParked bool
+}
+
+// mayHold reports whether there is memory for request to wait. Only a connection can be left unread, so other appends
+// must not use up the front ends' memory. Each group may hold one.
+func (s *Service) mayHold(request *Request) bool {
+	maxBytes := s.Limits.UncommittedBytes
+	if request.Stream != nil {
+		maxBytes *= heldBytesFactor
+	}
+	return s.heldBytes < maxBytes || request.WaitForAdmission || !s.HasHeldAppends(request.group)
 }
 
 // holdAppend puts request behind the earlier appends of its connection to its group.

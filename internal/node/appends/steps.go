@@ -65,16 +65,14 @@ func (s *Service) StartAppend(request *Request) {
 		return
 	}
 	request.Stream.expireBacklog(s.Now(), s.heldBytes == 0)
-	// The front ends bound the memory of all appends, but only a connection can be left unread.
-	mayHold := request.Stream != nil || request.WaitForAdmission || s.heldBytes < s.Limits.UncommittedBytes
-	switch hasPredecessor := getState(g).flowsByStream[request.Stream] != nil; {
-	case hasPredecessor && mayHold:
+	switch {
+	case getState(g).flowsByStream[request.Stream] == nil:
+		s.startFlow(request)
+	case s.mayHold(request):
 		g.PrefetchProducer(request.Batch, request.Producer)
 		s.holdAppend(request)
-	case hasPredecessor:
-		request.refuseForLoad(nodeerr.ErrOverloaded)
 	default:
-		s.startFlow(request)
+		request.refuseForLoad(nodeerr.ErrOverloaded)
 	}
 }
 
@@ -86,8 +84,10 @@ func (s *Service) startFlow(request *Request) {
 	switch outcome := s.attemptAppend(request, hasTurn); {
 	case outcome == appendProposed:
 		s.queue.RecordOvertaking(share, cost)
-	case outcome.isWaiting():
+	case outcome.isWaiting() && s.mayHold(request):
 		s.placeFlow(s.holdAppend(request), outcome)
+	case outcome.isWaiting():
+		request.refuseForLoad(nodeerr.ErrOverloaded)
 	}
 }
 
