@@ -67,6 +67,15 @@ func (c *call) findLeaderToPrefer(group ids.Group) ids.Node {
 	return ids.NoNode
 }
 
+// getFetchTerm accepts an old leader epoch from sarama, which keeps its epoch when it follows a preferred replica.
+// Fencing protects nothing there: sarama would repeat the fetch with the new epoch, and check no offset.
+func (c *call) getFetchTerm(group ids.Group, leaderEpoch int32) int64 {
+	if c.library == Sarama && int64(leaderEpoch) < int64(c.server.node.GetGroupView(group).Term) {
+		return node.NoTerm
+	}
+	return getRequestedTerm(leaderEpoch)
+}
+
 func sleepUnlessDone(ctx context.Context, duration time.Duration) {
 	select {
 	case <-time.After(duration):

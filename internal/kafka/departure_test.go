@@ -71,3 +71,12 @@ func TestRefusedFetchWaitsUntilTheViewNamesANewerLeader(t *testing.T) {
 		require.Equal(t, expected, s.lacksSuccessor(refused))
 	}
 }
+
+func TestOnlySaramaMayFetchWithAnOldEpoch(t *testing.T) {
+	h := startHarness(t)
+	h.node.electLeader(1)
+	request := h.newFetch(11, 0, 0)
+	request.Topics[0].Partitions[0].CurrentLeaderEpoch = 1
+	require.Zero(t, h.connectLibrary("sarama").fetch(request).ErrorCode)
+	requireCode(t, kerr.FencedLeaderEpoch, h.connectLibrary("librdkafka").fetch(request).ErrorCode)
+}

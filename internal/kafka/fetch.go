@@ -154,7 +154,7 @@ func (c *call) planFetch(request *kmsg.FetchRequest) *fetchPlan {
 				Group:    group,
 				Offset:   requested.FetchOffset,
 				MaxBytes: max(1, int(requested.PartitionMaxBytes)),
-				Term:     getRequestedTerm(requested.CurrentLeaderEpoch),
+				Term:     c.getFetchTerm(group, requested.CurrentLeaderEpoch),
 			}
 			preferredReplica := c.server.choosePreferredReplica(group, request.Rack)
 			if preferredReplica != ids.NoNode {
