@@ -256,7 +256,7 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 		decision.Reason, isAcceptable = ReasonSlowLink, func(node ids.Node, health *Health) bool {
 			return hasHeadroom(node, health) && !health.WasQueueing && slices.Contains(group.FasterLeaders, node)
 		}
-	case r.Self.IsShedding && group.IsThrottled, r.Self.IsQueueing && r.isConcentrated(group):
+	case ((r.Self.IsShedding && group.IsThrottled) || r.Self.IsQueueing) && r.isConcentrated(group):
 		// The peer must end with less traffic than this node, so a single flooded group stays where it is.
 		decision.Reason, isAcceptable = ReasonOverload, func(node ids.Node, health *Health) bool {
 			return hasHeadroom(node, health) && !health.WasQueueing &&

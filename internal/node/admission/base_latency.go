@@ -20,11 +20,14 @@ func (b *baseLatency) startProbeIfDue(now time.Duration, wallTime time.Time, has
 	if periodNumber == b.periodNumber {
 		return
 	}
-	b.periodNumber, b.candidate = periodNumber, b.latest
-	drainTime := min(b.latest, probePeriod/4)
-	b.adoptionTime = now + 2*drainTime
+	b.periodNumber = periodNumber
+	if now < b.adoptionTime {
+		return
+	}
+	// A probe that ended before the window had drained would take the queue for the base, and so lengthen it.
+	b.candidate, b.adoptionTime = b.latest, now+2*b.latest
 	if hasQueue {
-		b.probeEnd = now + drainTime
+		b.probeEnd = now + b.latest
 	}
 }
 
@@ -32,6 +35,7 @@ func (b *baseLatency) isProbing(now time.Duration) bool { return now < b.probeEn
 
 func (b *baseLatency) recordCommit(now, latency time.Duration) {
 	b.latest, b.candidate = latency, min(b.candidate, latency)
+	b.probeEnd = min(b.probeEnd, now+2*latency) // the latency at its start may have been that of a long stall
 	if now >= b.adoptionTime || b.candidate < b.value {
 		b.value = b.candidate
 	}

@@ -74,3 +74,7 @@ func (m *drainMeter) getRate() float64 {
 func (m *drainMeter) getRecurringStall() time.Duration {
 	return min(m.recent[0].longestStall, m.recent[1].longestStall)
 }
+
+func (m *drainMeter) getLowestLatency() time.Duration {
+	return min(m.recent[0].lowestLatency, m.recent[1].lowestLatency, m.recent[2].lowestLatency)
+}

@@ -68,7 +68,7 @@ func (w *window) recordCommit(now time.Duration, size int, latency time.Duration
 	w.drain.recordStall(now - w.progressTime)
 	w.progressTime = now
 	if w.drain.finishSampleIfDue(now) {
-		if lowest := w.drain.recent[0].lowestLatency; lowest > w.getOverdueAge() {
+		if lowest := w.drain.getLowestLatency(); lowest > w.getOverdueAge() {
 			w.base.raiseValue(lowest)
 		}
 		w.pacer.adjustToStalls(&w.drain, w.getAllowedLatency(), w.baseBytes)
