@@ -1294,6 +1294,8 @@ components:
           type: integer
         counters:
           $ref: '#/components/schemas/node.Counters'
+        deferred_flush:
+          $ref: '#/components/schemas/node.Status'
         disk:
           $ref: '#/components/schemas/iosched.Status'
         disk_free_bytes:
@@ -1374,6 +1376,15 @@ components:
         stored_bytes:
           type: integer
         term:
+          type: integer
+      type: object
+    node.Status:
+      properties:
+        is_deferring:
+          type: boolean
+        referenced_bytes:
+          type: integer
+        retained_bytes:
           type: integer
       type: object
     node.Traffic:

@@ -168,6 +168,8 @@ func (s metricSink) addDisk(report *node.Report) {
 	s.addGauge("disk_free_bytes", "Free space of the data directory's file system.", float64(report.DiskFreeBytes))
 	s.addGauge("disk_size_bytes", "Size of the data directory's file system.", float64(report.DiskTotalBytes))
 	s.addGauge("wal_bytes", "WAL bytes that a restart would replay.", float64(report.WALBytes))
+	s.addGauge("wal_retained_bytes", "Older WAL files that are kept for a deferred flush.", float64(report.DeferredFlush.RetainedBytes))
+	s.addGauge("deferred_flush_bytes", "Batches that are read from those files.", float64(report.DeferredFlush.ReferencedBytes))
 	s.addCounter("wal_stalls_total", "Control intervals in which a slow WAL write reduced background I/O.", report.Disk.StallCount)
 	addUsage := func(class string, usage vfs.Usage) {
 		s.addCounter("disk_read_bytes_total", "Bytes read from disk, by class of work.", usage.ReadBytes, "class", class)

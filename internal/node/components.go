@@ -9,6 +9,7 @@ import (
 	"pacelog/internal/node/batching"
 	"pacelog/internal/node/compactor"
 	"pacelog/internal/node/datadir"
+	"pacelog/internal/node/deferral"
 	"pacelog/internal/node/diskspace"
 	"pacelog/internal/node/flush"
 	"pacelog/internal/node/group"
@@ -55,6 +56,7 @@ type components struct {
 	rollback  rollback.Detector
 	stores    stores.Manager
 	flusher   flush.Flusher
+	deferral  deferral.Manager
 	compactor compactor.Runner
 	scrubber  scrub.Scrubber
 	backfill  backfill.Coordinator
@@ -81,6 +83,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	n.process.Limits.Segments.OnCodecError = func(err error) {
 		environment.Logger.Error("stored a block with zstd because its columnar form failed verification", "error", err)
 	}
+	n.process.Limits.Segments.GetWALDirectory = n.directory.GetWALDirectory
 	n.scheduler = iosched.New(environment.Loop)
 	n.catchUp = catchup.NewEngine(environment.Loop, &n.backfill, n.scheduler, environment.Logger,
 		config.Experiments.CatchUp)
@@ -122,10 +125,15 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	n.flusher.Init(n.process, flush.Dependencies{
 		Scheduler: n.scheduler, WAL: &n.wal, Disk: &n.disk, Stores: &n.stores, Health: &n.health,
 	})
+	n.deferral.Init(n.process, deferral.Dependencies{
+		FS: environment.FS, Scheduler: n.scheduler, Directory: &n.directory, WAL: &n.wal, Disk: &n.disk,
+		Peers: &n.peers, Groups: &n.groups, Stores: &n.stores, Flusher: &n.flusher, Compactor: &n.compactor,
+		Replicas: &n.replicas,
+	})
 	n.compactor.Init(n.process, compactor.Dependencies{
 		Directory: &n.directory,
 		Scheduler: n.scheduler, Disk: &n.disk, Stores: &n.stores, Flusher: &n.flusher, Backfill: &n.backfill,
-		Health: &n.health, Peers: &n.peers,
+		Health: &n.health, Peers: &n.peers, Deferral: &n.deferral,
 	})
 	n.scrubber.Init(n.process, scrub.Dependencies{
 		CatchUp: n.catchUp, FS: environment.FS, Directory: &n.directory, Disk: &n.disk, Groups: &n.groups,
@@ -182,7 +190,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 		WAL: &n.wal, Disk: &n.disk, Peers: &n.peers, Groups: &n.groups, Routes: &n.routes, Indirect: &n.indirect,
 		Rollback: &n.rollback, Stores: &n.stores, Backfill: &n.backfill, Producers: &n.producers, Health: &n.health,
 		Admission: &n.admission, Appends: &n.appends, Leaders: &n.leaders, Metadata: &n.metadata,
-		Replicas: &n.replicas,
+		Replicas: &n.replicas, Deferral: &n.deferral,
 	})
 	n.snapshots.Init(n.process, snapshots.Dependencies{
 		WAL: &n.wal, Groups: &n.groups, Stores: &n.stores, Replicas: &n.replicas, Access: &n.access,
@@ -191,6 +199,6 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	n.recovery.Init(n.process, recovery.Dependencies{
 		FS: environment.FS, Directory: &n.directory, WAL: &n.wal, Calls: &n.calls, Groups: &n.groups,
 		Routes: &n.routes, Rollback: &n.rollback, Stores: &n.stores, Producers: &n.producers, Access: &n.access,
-		Metadata: &n.metadata, Replicas: &n.replicas, Status: &n.status,
+		Metadata: &n.metadata, Replicas: &n.replicas, Status: &n.status, Deferral: &n.deferral,
 	})
 }

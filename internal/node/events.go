@@ -95,7 +95,10 @@ func (n events) HandleRouteChange(id ids.Group) {
 // HandleWALWriteStart may add records to the write.
 func (n events) HandleWALWriteStart() { n.rollback.SaveChangedSequences() }
 
-func (n events) HandleWALWriteEnd(duration time.Duration) { n.health.ObserveDiskDelay(duration) }
+func (n events) HandleWALWriteEnd(duration time.Duration) {
+	n.health.ObserveDiskDelay(duration)
+	n.deferral.ObserveWALWrite(duration)
+}
 
 func (n events) HandleStoreOpen(g *group.Group) {
 	n.catchUp.AddGroup(g.ID)

@@ -55,6 +55,7 @@ func (n *Node) tick() {
 	n.metadata.TickCommands()
 	n.disk.PollDisk()
 	n.replicas.TickMaintenance()
+	n.deferral.TickDeferral()
 	n.stores.DeleteNextFile()
 	n.scrubber.TickScrubber()
 	n.recovery.TickQuarantine()

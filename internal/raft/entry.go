@@ -33,25 +33,37 @@ type Entry struct {
 	Data  []byte
 	// Fingerprint is the state machine's hash of Data, or 0. Peers below cluster version 3 cannot decode any other value.
 	Fingerprint uint64
+	// Saved is where this process has written Data, unchanged, to the WAL. It is zero until then.
+	Saved WALLocation
 
 	endPosition int // total size of the tail's entries through this one
+}
+
+// WALLocation is a result of Host.EndRecord, and the length that the writer from Host.BeginRecord had after some bytes.
+type WALLocation struct {
+	Sequence uint64
+	End      int
 }
 
 func encodeEntries(w *wire.Writer, entries []Entry) {
 	w.PutCount(len(entries))
 	for i := range entries {
-		entry := &entries[i]
-		w.PutUint(entry.Term)
-		if entry.Fingerprint == 0 {
-			w.PutByte(byte(entry.Kind))
-		} else {
-			w.PutByte(byte(entry.Kind | hasFingerprint))
-			w.PutUint(entry.Fingerprint)
-		}
-		w.PutInt(entry.Time)
-		w.PutUint(entry.Owner)
-		w.PutBytes(entry.Data)
+		entries[i].encode(w)
 	}
+}
+
+// encode writes Data last.
+func (e *Entry) encode(w *wire.Writer) {
+	w.PutUint(e.Term)
+	if e.Fingerprint == 0 {
+		w.PutByte(byte(e.Kind))
+	} else {
+		w.PutByte(byte(e.Kind | hasFingerprint))
+		w.PutUint(e.Fingerprint)
+	}
+	w.PutInt(e.Time)
+	w.PutUint(e.Owner)
+	w.PutBytes(e.Data)
 }
 
 // decodeEntries appends the entries that follow previousIndex to entries. Their data aliases r's buffer.

@@ -105,6 +105,8 @@ type StateMachine interface {
 	IsWellFormed(entry *Entry) bool
 	// Apply is called for each committed entry in order, and returns the log's next offset.
 	Apply(entry *Entry) (nextOffset int64)
+	// HandleLateSave is called for an entry that gets its Saved after Apply.
+	HandleLateSave(entry *Entry)
 	// EncodeState returns the state after the last applied entry.
 	EncodeState() []byte
 	// DecodeState checks an encoded state and returns the function that installs it.

@@ -26,10 +26,17 @@ func (g *Group) saveVote() {
 func (g *Group) saveEntries(isLazy bool) {
 	w := g.host.BeginRecord()
 	w.PutByte(recordEntries)
-	g.encodeSuffix(w, g.savedIndex)
+	entries := g.tail.getFrom(g.savedIndex + 1)
+	g.encodeSuffix(w, g.savedIndex, func(entry *Entry) { entry.Saved.End = len(w.Buffer) })
 	g.savedIndex, g.savedCommit = g.GetLastIndex(), g.commit
-	if sequence := g.host.EndRecord(isLazy); !isLazy {
+	sequence := g.host.EndRecord(isLazy)
+	if !isLazy {
 		g.lastWrite, g.tail.lastAppendTime = sequence, g.host.Now()
+	}
+	for i := range entries {
+		if entries[i].Saved.Sequence = sequence; entries[i].Index <= g.commit {
+			g.machine.HandleLateSave(&entries[i])
+		}
 	}
 }
 
@@ -43,10 +50,15 @@ func (g *Group) SaveCommit() bool {
 	return isNeeded
 }
 
-func (g *Group) encodeSuffix(w *wire.Writer, previousIndex uint64) {
+func (g *Group) encodeSuffix(w *wire.Writer, previousIndex uint64, onEncoded func(*Entry)) {
 	w.PutUint(g.commit)
 	w.PutUint(previousIndex)
-	encodeEntries(w, g.tail.getFrom(previousIndex+1))
+	entries := g.tail.getFrom(previousIndex + 1)
+	w.PutCount(len(entries))
+	for i := range entries {
+		entries[i].encode(w)
+		onEncoded(&entries[i])
+	}
 }
 
 func (g *Group) replaySuffix(r *wire.Reader) error {
@@ -85,7 +97,7 @@ func (g *Group) EncodeBase(w *wire.Writer) {
 	w.PutUint(g.term)
 	w.PutUint(uint64(g.vote))
 	g.buildCheckpoint().encode(w)
-	g.encodeSuffix(w, g.commit)
+	g.encodeSuffix(w, g.commit, func(*Entry) {})
 }
 
 // WaitForRecord holds back votes and acknowledgements until the WAL is durable through sequence. It

@@ -6,7 +6,9 @@ import (
 	"sort"
 
 	"pacelog/internal/batch"
+	"pacelog/internal/raft"
 	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/wal"
 	"pacelog/internal/wire"
 )
 
@@ -113,12 +115,16 @@ func (r *Replica) SkipWritten() {
 	}
 }
 
-// TakeUnflushed returns about maxBytes of the next batches that the store lacks, for the caller to write.
-func (r *Replica) TakeUnflushed(maxBytes int) []segment.Batch {
+// TakeUnflushed returns about maxBytes of the next batches that the store lacks, for the caller to write. It stops
+// at a batch that was saved after the WAL write maxSequence.
+func (r *Replica) TakeUnflushed(maxBytes int, maxSequence uint64) []segment.Batch {
 	b := &r.recent
 	var taken []segment.Batch
 	for size := 0; b.flushedCount < len(b.batches) && size < maxBytes; b.flushedCount++ {
-		current := b.batches[b.flushedCount]
+		current := &b.batches[b.flushedCount]
+		if current.Location.Sequence > maxSequence {
+			break
+		}
 		b.unflushedBytes -= len(current.Data)
 		if !current.isCovered(r.holdings.coverage.Written, r.state.LogStart) {
 			taken = append(taken, current.Batch)
@@ -126,6 +132,28 @@ func (r *Replica) TakeUnflushed(maxBytes int) []segment.Batch {
 		}
 	}
 	return taken
+}
+
+// GetUnflushedSequence returns the WAL write of the batch at which TakeUnflushed continues, or 0.
+func (r *Replica) GetUnflushedSequence() uint64 {
+	if b := &r.recent; b.flushedCount < len(b.batches) {
+		return b.batches[b.flushedCount].Location.Sequence
+	}
+	return 0
+}
+
+// getBatchLocation relies on a batch being the end of its entry's data.
+func getBatchLocation(entry *raft.Entry) wal.Location { return wal.Location(entry.Saved) }
+
+// HandleLateSave implements raft.StateMachine.
+func (r *Replica) HandleLateSave(entry *raft.Entry) {
+	data := GetBatch(entry)
+	if data == nil {
+		return
+	}
+	if batches := r.recent.getFrom(data.GetBaseOffset()); len(batches) > 0 && batches[0].start == data.GetBaseOffset() {
+		batches[0].Location = getBatchLocation(entry)
+	}
 }
 
 // RewindFlush makes TakeUnflushed offer every batch that the store lacks again, after a failed write.

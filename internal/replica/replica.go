@@ -130,7 +130,7 @@ func (r *Replica) applyBatch(entry *raft.Entry) {
 		r.producers.getOrCreate(stamp.key).record(&stamp, data.GetBaseOffset(), entry.Time)
 		r.releasePending(stamp.key, entry.Index)
 	}
-	r.recent.add(segment.Batch{Data: data, AppendTime: entry.Time, DigestBefore: r.state.Digest})
+	r.recent.add(segment.Batch{Data: data, AppendTime: entry.Time, DigestBefore: r.state.Digest, Location: getBatchLocation(entry)})
 	r.markIfOptional(entry.Index)
 	r.state.NextOffset, r.state.Digest = data.GetNextOffset(), data.ExtendDigest(r.state.Digest)
 }

@@ -26,9 +26,10 @@ func (c *Runner) Init(context *process.Context, dependencies Dependencies) {
 
 // groupState is this package's state for one replica.
 type groupState struct {
-	isCompacting   bool          // or sampling
-	passRawBytes   int64         // an estimate of what the running pass has read
-	compactionTime time.Duration // of the last attempt
+	isWaitingForSlot bool
+	isCompacting     bool          // or sampling
+	passRawBytes     int64         // an estimate of what the running pass has read
+	compactionTime   time.Duration // of the last attempt
 	// earlierTarget is a committed target that a gap has kept the store from reaching.
 	earlierTarget compaction.Target
 	sampling      samplingState
@@ -39,3 +40,11 @@ type groupState struct {
 var groupKey = attachment.Register[groupState](&group.Registry)
 
 func getState(g *group.Group) *groupState { return groupKey.Get(g.Attachments) }
+
+// IsCompacting reports a pass or a sampling run in progress.
+func (c *Runner) IsCompacting(g *group.Group) bool { return getState(g).isCompacting }
+
+// IsWaitingForSlot reports that one was ready to start in the last tick.
+func (c *Runner) IsWaitingForSlot(g *group.Group) bool {
+	return g.Config != nil && g.Config.Compact && getState(g).isWaitingForSlot
+}

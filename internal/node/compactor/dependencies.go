@@ -12,6 +12,7 @@ import (
 
 // Dependencies is everything outside this package that it may call.
 type Dependencies struct {
+	Deferral  Deferral
 	Scheduler Scheduler
 	Peers     Peers
 	Directory Directory
@@ -64,4 +65,9 @@ type Backfill interface {
 // Health is implemented by health.Monitor.
 type Health interface {
 	GetHealth() leadership.Health
+}
+
+// Deferral is implemented by deferral.Manager.
+type Deferral interface {
+	IsMaterializing(g *group.Group) bool
 }

@@ -34,7 +34,8 @@ func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 	c.refreshProtectedBytes(g)
 	survey.maxDebt = max(survey.maxDebt, c.getDebtAfterReading(g, state.passRawBytes))
 	isReady := c.prepareCompaction(g) || c.needsSampling(g)
-	if isReady && (survey.next == nil || c.isCompactedBefore(g, survey.next)) {
+	state.isWaitingForSlot = isReady
+	if isReady && !c.Deferral.IsMaterializing(g) && (survey.next == nil || c.isCompactedBefore(g, survey.next)) {
 		survey.next = g
 	}
 	if len(g.GetGaps()) > 0 && (isReady || state.isCompacting) {

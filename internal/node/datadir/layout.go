@@ -24,6 +24,11 @@ func (d *Directory) GetIncarnationDirectory(incarnation ids.Incarnation) string 
 	return path.Join(d.Config.DataDirectory, fmt.Sprintf("%s%016x", incarnationPrefix, uint64(incarnation)))
 }
 
+// GetWALDirectory returns that of the incarnation logID. Any goroutine may call it.
+func (d *Directory) GetWALDirectory(logID int64) string {
+	return path.Join(d.GetIncarnationDirectory(ids.Incarnation(logID)), WALDirectoryName)
+}
+
 // GetCurrentDirectory returns the directory of the incarnation that is not quarantined.
 func (d *Directory) GetCurrentDirectory() string {
 	return d.GetIncarnationDirectory(d.identity.Incarnation)

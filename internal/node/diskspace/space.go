@@ -17,7 +17,8 @@ const (
 	storeErrorMemory = 2 * time.Second
 )
 
-func (m *Monitor) getReserveBytes() int64 { return min(m.totalBytes/20, maxReserveBytes) }
+// GetReserveBytes returns the free space below which the disk is full.
+func (m *Monitor) GetReserveBytes() int64 { return min(m.totalBytes/20, maxReserveBytes) }
 
 func (m *Monitor) isBelow(freeBytes int64) bool {
 	return (m.totalBytes > 0 && m.freeBytes < freeBytes) || IsOutOfSpace(m.storeError) || m.isWALOutOfSpace
@@ -28,7 +29,7 @@ func IsOutOfSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-func (m *Monitor) IsFull() bool { return m.isBelow(m.getReserveBytes()) }
+func (m *Monitor) IsFull() bool { return m.isBelow(m.GetReserveBytes()) }
 
 func (m *Monitor) PollDisk() {
 	m.isWALOutOfSpace = IsOutOfSpace(m.WAL.GetWriteError())
@@ -60,7 +61,7 @@ func (m *Monitor) RecordStoreError(id ids.Group, operation string, err error) {
 
 // HasBackfillSpace gives snapshots half of the reserve: a gap below the compaction point blocks compaction.
 func (m *Monitor) HasBackfillSpace(isSnapshot bool) bool {
-	return !m.IsFull() || (isSnapshot && !m.isBelow(m.getReserveBytes()/2))
+	return !m.IsFull() || (isSnapshot && !m.isBelow(m.GetReserveBytes()/2))
 }
 
 // GetGrowthRate returns the growth of the used space in bytes per second.

@@ -3,6 +3,7 @@ package flush
 import (
 	"pacelog/internal/leadership"
 	"pacelog/internal/node/group"
+	"pacelog/internal/node/walwriter"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
@@ -25,9 +26,13 @@ type Scheduler interface {
 
 // WAL is implemented by walwriter.Writer.
 type WAL interface {
+	AfterSync(callback func())
+	GetLocator() walwriter.Locator
 	GetOpenBytes() int
+	GetOpenSequence() uint64
 	GetRate() float64
 	GetSyncedSequence() uint64
+	IsRetaining() bool
 }
 
 // Disk is implemented by diskspace.Monitor.

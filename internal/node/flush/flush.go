@@ -19,6 +19,7 @@ type Flusher struct {
 	syncCount   int
 	queuedBytes int            // ready to be written, as of the last tick
 	syncWaiting []*group.Group // for one of the maxSyncCount slots
+	output      Output
 
 	// deferredSequence is the oldest pin whose base found no room in the WAL, until deferralExpiry.
 	deferredSequence uint64

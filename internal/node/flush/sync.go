@@ -42,6 +42,10 @@ func (q *Flusher) SyncEverything(g *group.Group) {
 		f.takenOffset = 0
 	}
 	g.SaveSyncBase()
+	if q.isDeferred(g) {
+		f.baseSequence = q.WAL.GetOpenSequence()
+		q.WAL.AfterSync(func() { q.ScheduleFlush(g) })
+	}
 	f.needsSync, f.syncOffset = true, g.GetState().NextOffset
 	q.syncCount++
 	q.FlushEverything(g)

@@ -28,10 +28,12 @@ const (
 
 // segmentWrite is about Limits.FlushBytes of batches. Several are compressed in parallel and written in order.
 type segmentWrite struct {
-	blocks      []segment.Block
-	isEncoded   bool
-	startOffset int64
-	rawBytes    int
+	blocks        []segment.Block
+	isEncoded     bool
+	startOffset   int64
+	rawBytes      int
+	hasReferences bool
+	retainedFiles []int // that the references may name
 }
 
 // groupState moves one replica's committed batches from memory to its store: compress, write, sync, and
@@ -51,6 +53,9 @@ type groupState struct {
 	syncOffset int64
 	retryTime  time.Duration
 	syncTime   time.Duration
+	// usesReferences describes the last write. baseSequence is the WAL write that a deferred sync waits for.
+	usesReferences bool
+	baseSequence   uint64
 
 	cachedOffset, markOffset int64
 	markTime                 time.Duration
@@ -66,9 +71,13 @@ func (q *Flusher) TickFlush(g *group.Group) {
 		f.cachedOffset, f.markOffset, f.markTime = f.markOffset, g.GetState().NextOffset, now
 		g.TrimRecent(f.cachedOffset)
 	}
-	q.queuedBytes += max(0, g.GetUnflushedBytes()-g.GetOptionalBytes()-q.Limits.FlushBytes)
+	if !f.usesReferences {
+		q.queuedBytes += max(0, g.GetUnflushedBytes()-g.GetOptionalBytes()-q.Limits.FlushBytes)
+	}
 	for _, queued := range f.writes {
-		q.queuedBytes += queued.rawBytes
+		if !queued.hasReferences {
+			q.queuedBytes += queued.rawBytes
+		}
 	}
 	if g.GetRecentBytes() == 0 {
 		f.syncTime = now
@@ -96,9 +105,12 @@ func (q *Flusher) GetFlushPressure() float64 {
 	return min(1, float64(q.queuedBytes)/limit)
 }
 
-// scaleFlushSlots gives a lagging flush up to four times the slots. Each step of a job waits for a turn of the
+// scaleFlushSlots gives a lagging or deferred flush up to four times the slots. Each step of a job waits for a turn of the
 // loop, so on a busy node the slots would limit the flush before the disk or the processors do.
 func (q *Flusher) scaleFlushSlots(count int) int {
+	if q.WAL.IsRetaining() {
+		return 4 * count
+	}
 	return count + int(float64(count)*min(10*q.Health.GetHealth().Pressure, 3))
 }
 
@@ -109,6 +121,9 @@ func (q *Flusher) FlushEverything(g *group.Group) {
 }
 
 func (q *Flusher) hasWriteToEncode(g *group.Group) bool {
+	if q.isDeferred(g) {
+		return q.hasReferencesToEncode(g)
+	}
 	f, unflushedBytes := getState(g), g.GetUnflushedBytes()
 	return (unflushedBytes >= q.Limits.FlushBytes || (unflushedBytes > 0 && f.takenOffset < f.targetOffset)) &&
 		len(f.writes) < q.scaleFlushSlots(maxWriteCount)
@@ -145,11 +160,15 @@ func (q *Flusher) startEncodes() {
 
 func (q *Flusher) encodeWrite(g *group.Group) {
 	f := getState(g)
-	batches := g.TakeUnflushed(q.Limits.FlushBytes)
+	locator := q.WAL.GetLocator()
+	batches := q.takeBatches(g, &locator)
 	if len(batches) == 0 {
 		return
 	}
-	added := &segmentWrite{startOffset: batches[0].Data.GetBaseOffset()}
+	added := &segmentWrite{startOffset: batches[0].Data.GetBaseOffset(), hasReferences: f.usesReferences}
+	if added.hasReferences {
+		added.retainedFiles = locator.GetFiles().Numbers
+	}
 	for _, taken := range batches {
 		added.rawBytes += len(taken.Data)
 	}
@@ -157,9 +176,14 @@ func (q *Flusher) encodeWrite(g *group.Group) {
 	q.encodeCount++
 	var blocks []segment.Block
 	q.Loop.Go(func() {
-		blocks = q.Limits.Segments.EncodeBlocks(batches, !q.Config.Experiments.DisableCompression)
+		if added.hasReferences {
+			blocks = q.Limits.Segments.EncodeReferences(batches, &locator)
+		} else {
+			blocks = q.Limits.Segments.EncodeBlocks(batches, !q.Config.Experiments.DisableCompression)
+		}
 	}, func() {
 		added.blocks, added.isEncoded = blocks, true
+		q.output.addWrite(added)
 		q.encodeCount--
 		q.ScheduleFlush(g)
 		q.startEncodes()
@@ -177,7 +201,7 @@ func (p *segmentWrite) countEncodedBytes() (size int64) {
 // loop, so single writes would limit a hot group's rate.
 func (f *groupState) mergeWrites(maxBytes int64) {
 	first := f.writes[0]
-	for len(f.writes) > 1 && f.writes[1].isEncoded &&
+	for len(f.writes) > 1 && f.writes[1].isEncoded && !f.writes[1].hasReferences &&
 		first.countEncodedBytes()+f.writes[1].countEncodedBytes() <= maxBytes {
 		first.blocks, first.rawBytes = append(first.blocks, f.writes[1].blocks...), first.rawBytes+f.writes[1].rawBytes
 		f.writes = slices.Delete(f.writes, 1, 2)

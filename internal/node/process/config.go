@@ -44,6 +44,12 @@ type Experiments struct {
 	// gains nothing and delays commits. Only the simulator turns it on, to cover the bypass; see
 	// journal/wal-bypass.md.
 	AlternateWALBypass bool `json:"-"`
+	// DisableDeferral writes every batch to a segment at once, also on a congested disk. Replays of a burst are then fast
+	// from the start, but the disk takes half the appends. Turn it on only to measure that; see journal/deferred-flush.md.
+	DisableDeferral bool `json:"disable_deferral"`
+	// AlternateDeferral defers the flush for most of the time, whatever the load. It gains nothing and slows replays.
+	// Only tests and benchmarks turn it on; see journal/deferred-flush.md.
+	AlternateDeferral bool `json:"alternate_deferral"`
 	// DisableCompression stores raw blocks. It saves the CPU of compression and multiplies disk and
 	// catch-up bytes by the compression ratio; see journal/block-compression.md.
 	DisableCompression bool `json:"disable_compression"`

@@ -21,6 +21,7 @@ import (
 
 // Dependencies is everything outside this package that it may call.
 type Dependencies struct {
+	Deferral  Deferral
 	FS        vfs.FS
 	Directory Directory
 	WAL       WAL
@@ -121,4 +122,9 @@ type Replicas interface {
 // Status is implemented by status.Reporter.
 type Status interface {
 	BuildReplicaReport(g *group.Group) status.ReplicaReport
+}
+
+// Deferral is implemented by deferral.Manager.
+type Deferral interface {
+	MayNeedQuarantinedWAL() bool
 }

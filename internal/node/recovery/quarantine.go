@@ -54,19 +54,22 @@ func (s *Service) TickQuarantine() {
 		}
 		s.confirmMajorities(func(isHeld map[ids.Group]bool) {
 			s.isQuarantineListed = false
+			// A store that was moved out of one quarantine still refers to its WAL, and may be in another by now.
+			isWALNeeded := len(s.recoveringGroups) > 0 || s.Deferral.MayNeedQuarantinedWAL() ||
+				slices.ContainsFunc(directories, func(directory string) bool { return len(stores[directory]) > 0 })
 			for _, directory := range directories {
-				s.deleteQuarantined(directory, stores[directory], isHeld)
+				s.deleteQuarantined(directory, stores[directory], isHeld, isWALNeeded)
 			}
 		})
 	})
 }
 
-// deleteQuarantined deletes the stores of the groups in isHeld, and the rest of directory once it has no store.
-func (s *Service) deleteQuarantined(directory string, storeNames []string, isHeld map[ids.Group]bool) {
+// deleteQuarantined deletes the stores of the groups in isHeld, and the rest of directory once no store needs it.
+func (s *Service) deleteQuarantined(directory string, storeNames []string, isHeld map[ids.Group]bool, isWALNeeded bool) {
 	if s.IsStopped() {
 		return
 	}
-	if len(storeNames) == 0 && s.areAllGroupsHeld(isHeld) {
+	if !isWALNeeded && s.areAllGroupsHeld(isHeld) {
 		s.Stores.DeleteTree(path.Join(directory, datadir.WALDirectoryName))
 		s.Stores.DeleteTree(directory)
 	}

@@ -69,6 +69,8 @@ type WAL interface {
 	CanSaveEntries() bool
 	EndRecord(isLazy bool) (size int)
 	GetNodePin() walwriter.Pin
+	GetOpenSequence() uint64
+	GetSyncedSequence() uint64
 	GetPressure() float64
 	GetQueuedBytes() int
 	GetWriteError() error

@@ -72,12 +72,16 @@ func (d *Driver) RemoveGroup(g *group.Group, deletesStore bool) {
 	}
 	d.tombstones[g.ID] = g.GetSelf().ID
 	d.SaveTombstone(g.ID)
+	d.removalSequence = d.WAL.GetOpenSequence()
 	d.Groups.UnregisterGroup(g)
 	d.closeGroup(g)
 	if deletesStore {
 		d.WAL.AfterSync(func() { d.Stores.DeleteStore(g) })
 	}
 }
+
+// HasUnsyncedRemoval reports whether a restart could still find a replica that has been removed.
+func (d *Driver) HasUnsyncedRemoval() bool { return d.removalSequence > d.WAL.GetSyncedSequence() }
 
 // closeGroup fails the replica's requests and releases its store.
 func (d *Driver) closeGroup(g *group.Group) {

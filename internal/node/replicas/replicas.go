@@ -14,7 +14,8 @@ type Driver struct {
 	*process.Context
 	Dependencies
 
-	placedCount       int // groups whose voters should include this node
+	removalSequence   uint64 // the WAL write with the latest removal
+	placedCount       int    // groups whose voters should include this node
 	decoded           raft.Message
 	tombstones        map[ids.Group]raft.ReplicaID
 	tailBytes         int

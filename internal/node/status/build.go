@@ -29,6 +29,7 @@ func (r *Reporter) BuildReport(includeReplica func(ids.Group) bool) *Report {
 		DiskGrowthRate: r.Disk.GetGrowthRate(),
 		WALBytes:       r.WAL.GetLiveBytes(), Counters: r.Counters, CatchUp: r.CatchUp.GetStatus(),
 		Disk:                 r.Scheduler.GetStatus(),
+		DeferredFlush:        r.Deferral.GetStatus(),
 		IsProducerMemoryFull: r.Producers.IsProducerMemoryFull(),
 	}
 	report.Counters.LeaderChanges, report.Counters.HeldTransfers = maps.Clone(r.Counters.LeaderChanges), maps.Clone(r.Counters.HeldTransfers)

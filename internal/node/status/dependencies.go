@@ -8,6 +8,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/leadership"
+	"pacelog/internal/node/deferral"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/peers"
 	"pacelog/internal/node/routing"
@@ -19,6 +20,7 @@ import (
 
 // Dependencies is everything outside this package that it may call.
 type Dependencies struct {
+	Deferral  Deferral
 	CatchUp   CatchUp
 	Network   Network
 	Scheduler Scheduler
@@ -156,4 +158,9 @@ type Metadata interface {
 // Replicas is implemented by replicas.Driver.
 type Replicas interface {
 	GetPlacedCount() int
+}
+
+// Deferral is implemented by deferral.Manager.
+type Deferral interface {
+	GetStatus() deferral.Status
 }

@@ -6,6 +6,7 @@ import (
 	"pacelog/internal/appendhealth"
 	"pacelog/internal/catchup"
 	"pacelog/internal/ids"
+	"pacelog/internal/node/deferral"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/stats"
 	"pacelog/internal/storage/iosched"
@@ -99,6 +100,7 @@ type Report struct {
 	DiskTotalBytes int64           `json:"disk_total_bytes"`
 	DiskGrowthRate float64         `json:"disk_growth_bytes_per_second"`
 	WALBytes       int64           `json:"wal_bytes"` // what a restart would replay
+	DeferredFlush  deferral.Status `json:"deferred_flush"`
 	Counters       stats.Counters  `json:"counters"`
 	CatchUp        catchup.Status  `json:"catch_up"`
 	Disk           iosched.Status  `json:"disk"`

@@ -23,10 +23,10 @@ const (
 func (s *Manager) StartDeletion(g *group.Group) {
 	state := getState(g)
 	logStart := g.GetState().LogStart
-	if s.isDeleting || g.IsClosed || state.deletedThrough >= logStart {
+	if s.isDeleting || g.IsClosed || state.deletedThrough >= logStart && !state.hasObsoleteSegments {
 		return
 	}
-	s.isDeleting = true
+	s.isDeleting, state.hasObsoleteSegments = true, false
 	isDone, storedBytes := false, g.GetCoverage().StoredBytes
 	s.RunStoreJob(g, iosched.Deletion, StepBytes, func(store *segment.Store) (usage vfs.Usage, err error) {
 		isDone, usage, err = store.DeleteStep(logStart)
@@ -35,6 +35,8 @@ func (s *Manager) StartDeletion(g *group.Group) {
 		s.NoteStoreError(g, "delete", err)
 		if isDone && err == nil {
 			state.deletedThrough = logStart
+		} else {
+			state.hasObsoleteSegments = true
 		}
 		s.PauseForDeletion(g, min(storedBytes-g.GetCoverage().StoredBytes, DeletedFileBytes), func() {
 			s.isDeleting = false
@@ -52,11 +54,21 @@ func (s *Manager) PauseForDeletion(g *group.Group, byteCount int64, resume func(
 		return
 	}
 	s.AcquireStore(g)
-	s.Loop.After(time.Duration(float64(byteCount)/max(minDeletionRate, 4*s.WAL.GetSteadyRate())*float64(time.Second)),
-		func() {
-			resume()
-			s.ReleaseStore(g)
-		})
+	s.Loop.After(s.GetDeletionPause(byteCount), func() {
+		resume()
+		s.ReleaseStore(g)
+	})
+}
+
+// GetDeletionPause returns the time that freeing byteCount takes.
+func (s *Manager) GetDeletionPause(byteCount int64) time.Duration {
+	return time.Duration(float64(byteCount) / max(minDeletionRate, 4*s.WAL.GetSteadyRate()) * float64(time.Second))
+}
+
+// DeleteObsoleteSegments has the next StartDeletion remove the segments that a rewrite has replaced.
+func (s *Manager) DeleteObsoleteSegments(g *group.Group) {
+	getState(g).hasObsoleteSegments = true
+	s.StartDeletion(g)
 }
 
 func (s *Manager) DeleteTree(directory string) {

@@ -26,12 +26,13 @@ func (s *Manager) Init(context *process.Context, dependencies Dependencies) {
 
 // groupState is this package's state for one replica.
 type groupState struct {
-	store          *segment.Store
-	storeUseCount  int
-	isStoreOpening bool
-	isStoreRemoved bool
-	damageCount    int64
-	deletedThrough int64
+	store               *segment.Store
+	storeUseCount       int
+	isStoreOpening      bool
+	isStoreRemoved      bool
+	damageCount         int64
+	deletedThrough      int64
+	hasObsoleteSegments bool
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)

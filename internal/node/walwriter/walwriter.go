@@ -28,6 +28,7 @@ type Writer struct {
 	writing         []byte
 	writingWaiters  writeWaiters
 	compressor      compressor
+	retention       retention
 	writeStart      time.Duration
 	groupWriteStart time.Duration // of the last write with a replica's record
 	writeError      error         // of the last attempt

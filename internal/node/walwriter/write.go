@@ -1,6 +1,7 @@
 package walwriter
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -66,22 +67,29 @@ func (w *Writer) attemptWrite(releaseBefore uint64, shouldCompress bool) {
 	var usage vfs.Usage
 	var duration time.Duration
 	var freeBytes int64
-	var err error
-	log, payload := w.log, w.writing
+	var layout writeLayout
+	var err, retentionErr error
+	log, payload, shouldRetain := w.log, w.writing, w.IsRetaining()
 	w.Scheduler.ObserveWALStart()
 	w.Loop.Go(func() {
+		if shouldRetain {
+			payload, layout.moves = w.retention.sortRecords(payload)
+			usage, retentionErr = log.RetainFiles(len(payload))
+		}
 		if shouldCompress {
 			payload = w.compressor.compressPayload(payload)
 		}
 		start := w.Loop.Now()
-		usage, err = log.Append(payload, releaseBefore)
+		var appendUsage vfs.Usage
+		appendUsage, err = log.Append(payload, releaseBefore)
+		usage.Add(appendUsage)
 		duration, freeBytes = w.Loop.Now()-start, log.GetFreeBytes()
 	}, func() {
 		w.Scheduler.ObserveWALDone(usage, duration)
 		if err != nil && w.writeError == nil {
 			w.Logger.Error("WAL write failed; retrying", "error", err)
 		}
-		w.writeError, w.freeBytes = err, freeBytes
+		w.writeError, w.freeBytes, w.retention.err = err, freeBytes, cmp.Or(retentionErr, w.retention.err)
 		switch {
 		case w.IsStopped():
 			w.isWriting = false
@@ -94,6 +102,11 @@ func (w *Writer) attemptWrite(releaseBefore uint64, shouldCompress bool) {
 			// Nothing of the failed attempt is trusted: the whole payload is written again.
 			w.Loop.After(walRetryDelay, func() { w.attemptWrite(releaseBefore, shouldCompress) })
 		default:
+			if len(payload) == len(w.writing) {
+				layout.address = log.GetLastAddress()
+			}
+			w.retention.addWrite(layout, shouldRetain, releaseBefore)
+			w.retention.observeLog(log)
 			w.Events.HandleWALWriteEnd(duration)
 			w.compressor.observeWrite(w.Now(), duration, len(payload), shouldCompress && len(payload) == len(w.writing))
 			w.finishWrite()
@@ -134,6 +147,8 @@ func (w *Writer) StartWriter(log *wal.Log, decoder *Decoder, nodePin Pin) {
 	w.log, w.freeBytes = log, log.GetFreeBytes()
 	w.syncedSequence, w.openSequence = log.GetLastSequence(), log.GetLastSequence()+1
 	w.position, w.nodePin = decoder.position, nodePin
+	w.retention.locator.firstSequence = w.openSequence
+	w.retention.observeLog(log)
 }
 
 // CloseLog blocks. No write may be in progress.

@@ -1,0 +1,123 @@
+// Package deferral lets a congested disk write incompressible batches once. While the flush is deferred, the WAL retains
+// its files and segments get references to them. This package decides when, later replaces the references by ordinary
+// blocks, and deletes the files. journal/deferred-flush.md gives the reasons.
+package deferral
+
+import (
+	"time"
+
+	"pacelog/internal/load"
+	"pacelog/internal/node/attachment"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/process"
+	"pacelog/internal/version"
+)
+
+const (
+	surveyInterval = 100 * time.Millisecond
+	// retryDelay follows a failure to retain or delete files, or to materialize references.
+	retryDelay = time.Second
+	// alternationPeriod is that of Experiments.AlternateDeferral.
+	alternationPeriod = 7 * time.Second
+)
+
+// Manager owns the retained files that the WAL has released.
+type Manager struct {
+	*process.Context
+	Dependencies
+
+	policy     policy
+	resumeTime time.Duration // of the retention of files, after an error
+	survey     survey        // the latest
+
+	releasedFiles []int // sorted; some store or queued write may refer to them
+	unusedFiles   []int // wait for their deletion
+	isDeleting    bool
+
+	materializerCount int
+}
+
+// Init must precede any other call.
+func (m *Manager) Init(context *process.Context, dependencies Dependencies) {
+	m.Context, m.Dependencies = context, dependencies
+}
+
+// groupState is this package's state for one replica.
+type groupState struct {
+	isMaterializing bool
+	retryTime       time.Duration
+}
+
+var groupKey = attachment.Register[groupState](&group.Registry)
+
+func getState(g *group.Group) *groupState { return groupKey.Get(g.Attachments) }
+
+// Status is a snapshot for reports.
+type Status struct {
+	IsDeferring bool `json:"is_deferring"`
+	// RetainedBytes is the size of the retained WAL files that a restart would not replay.
+	RetainedBytes int64 `json:"retained_bytes"`
+	// ReferencedBytes is the size of the batches for which segments hold references.
+	ReferencedBytes int64 `json:"referenced_bytes"`
+}
+
+// GetStatus returns the figures of the latest survey.
+func (m *Manager) GetStatus() Status {
+	return Status{
+		IsDeferring: m.WAL.IsRetaining(), ReferencedBytes: m.survey.referencedBytes,
+		RetainedBytes: int64(len(m.releasedFiles)+len(m.unusedFiles)) * m.getFileBytes(),
+	}
+}
+
+// ObserveWALWrite takes the duration of each successful write.
+func (m *Manager) ObserveWALWrite(duration time.Duration) {
+	threshold := m.Load.Budget.Disk
+	if m.Load.IsSaturated() || m.Load.Backlog > load.BacklogThreshold/2 {
+		threshold /= 2 // admission and pacing keep the writes of a saturated disk short
+	}
+	if !m.policy.addWrite(m.Now(), duration, duration > threshold) {
+		return
+	}
+	status := m.Scheduler.GetStatus()
+	totals := counters{walBytes: status.WALUsage.WrittenBytes, flush: m.Flusher.GetOutput()}
+	for _, usage := range status.UsageByClass {
+		totals.backgroundBytes += usage.WrittenBytes
+	}
+	m.policy.finishInterval(m.Now(), totals, float64(m.Limits.WALTargetBytes)/minRateSeconds)
+}
+
+// TickDeferral starts or ends the deferral, and the background work that follows from it.
+func (m *Manager) TickDeferral() {
+	if m.IsStopped() {
+		return // its list of replicas is empty
+	}
+	if m.IsDue(surveyInterval, 0) {
+		m.survey = m.surveyStores()
+		m.findUnusedFiles()
+		m.deleteNextFile()
+		m.startMaterializers()
+	}
+	if err := m.WAL.TakeRetentionError(); err != nil {
+		m.Logger.Warn("could not retain WAL files; will retry", "error", err)
+		m.resumeTime = m.Now() + retryDelay
+	}
+	isNeeded := m.policy.shouldDefer(m.Now())
+	if m.Config.Experiments.AlternateDeferral {
+		isNeeded = (m.Now()-m.GetStartTime())%alternationPeriod < alternationPeriod*3/4
+	}
+	m.WAL.SetRetaining(isNeeded && m.canDefer(), m.getLogID())
+}
+
+func (m *Manager) canDefer() bool {
+	isDiskWorking := m.Disk.GetStoreError() == nil && m.WAL.GetWriteError() == nil && m.Now() >= m.resumeTime
+	return m.Directory.GetClusterVersion() >= version.Cluster3 && !m.Config.Experiments.DisableDeferral &&
+		isDiskWorking && m.hasFreeSpace() && m.getUrgency() < 1
+}
+
+// getLogID returns the name of the current WAL in references. No incarnation is 0.
+func (m *Manager) getLogID() int64 { return int64(m.Directory.GetIncarnation()) }
+
+func (m *Manager) getFileBytes() int64 {
+	locator := m.WAL.GetLocator()
+	return locator.GetFiles().FileBytes
+}

@@ -1,0 +1,100 @@
+package deferral
+
+import (
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/node/flush"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/peers"
+	"pacelog/internal/node/walwriter"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+	"pacelog/internal/version"
+)
+
+// Dependencies is everything outside this package that it may call.
+type Dependencies struct {
+	FS        vfs.FS
+	Scheduler Scheduler
+	Directory Directory
+	WAL       WAL
+	Disk      Disk
+	Peers     Peers
+	Groups    Groups
+	Stores    Stores
+	Flusher   Flusher
+	Compactor Compactor
+	Replicas  Replicas
+}
+
+// Scheduler is implemented by iosched.Scheduler.
+type Scheduler interface {
+	GetStatus() iosched.Status
+	GetWindowBytes(class iosched.Class) int64
+	SetPressure(class iosched.Class, pressure float64)
+	SubmitJob(job iosched.Job)
+}
+
+// Directory is implemented by datadir.Directory.
+type Directory interface {
+	GetClusterVersion() version.Cluster
+	GetIncarnation() ids.Incarnation
+	GetWALDirectory(logID int64) string
+}
+
+// WAL is implemented by walwriter.Writer.
+type WAL interface {
+	GetLocator() walwriter.Locator
+	GetWriteError() error
+	IsRetaining() bool
+	SetRetaining(isEnabled bool, logID int64)
+	TakeReleasedFiles() []int
+	TakeRetentionError() error
+}
+
+// Disk is implemented by diskspace.Monitor.
+type Disk interface {
+	GetFreeBytes() int64
+	GetReserveBytes() int64
+	GetStoreError() error
+	IsFull() bool
+}
+
+// Peers is implemented by peers.Table.
+type Peers interface {
+	GetTimeBounds() peers.TimeBounds
+}
+
+// Groups is implemented by group.Table.
+type Groups interface {
+	ListGroups() []*group.Group
+}
+
+// Stores is implemented by stores.Manager.
+type Stores interface {
+	DeleteObsoleteSegments(g *group.Group)
+	GetDeletionPause(byteCount int64) time.Duration
+	GetStore(g *group.Group) *segment.Store
+	HasOpenStore(g *group.Group) bool
+	RunStoreJob(g *group.Group, class iosched.Class, estimatedBytes int, run func(*segment.Store) (vfs.Usage, error),
+		done func(error))
+}
+
+// Flusher is implemented by flush.Flusher.
+type Flusher interface {
+	GetFirstPendingFile(g *group.Group, limit int) int
+	GetOutput() flush.Output
+}
+
+// Compactor is implemented by compactor.Runner.
+type Compactor interface {
+	IsCompacting(g *group.Group) bool
+	IsWaitingForSlot(g *group.Group) bool
+}
+
+// Replicas is implemented by replicas.Driver.
+type Replicas interface {
+	HasUnsyncedRemoval() bool
+}
