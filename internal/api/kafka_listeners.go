@@ -8,7 +8,7 @@ import (
 	"pacelog/internal/ids"
 )
 
-// HealthProbe, as the first bytes on the Kafka port and without TLS, asks whether the node can serve clients.
+// HealthProbe asks whether a node can serve clients. It is sent first on the Kafka port, without TLS.
 const HealthProbe = "HEALTH\n"
 
 // FormatHealthAnswer returns the answer to HealthProbe. A node that cannot serve clients sends none.

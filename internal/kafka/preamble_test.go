@@ -40,7 +40,7 @@ func TestTrustedProxyNamesTheClient(t *testing.T) {
 		c := h.connectWithPreamble(header)
 		exchange[*kmsg.MetadataResponse](c, newMetadata(12))
 		served := h.server.listConnections()[0]
-		c.Conn.Close()
+		c.Close()
 		h.server.Close() // ends the reader, which owns clientAddress
 		require.Contains(t, served.clientAddress.String(), expected)
 	}

@@ -30,7 +30,7 @@ const (
 type options struct {
 	binary, clientDirectory, outputDirectory string
 	pattern, trialName, serveFlags           string
-	runCount, jobCount, nodeRate             int
+	runCount, jobCount, nodeRate, maxRate    int
 	shardIndex, shardCount                   int
 	logsClients                              bool
 }
@@ -53,6 +53,7 @@ func main() {
 	flag.IntVar(&o.runCount, "runs", 3, "runs of each scenario; 0 only prints the tables")
 	flag.IntVar(&o.jobCount, "jobs", max(1, runtime.NumCPU()/coresPerTrial), "concurrent trials")
 	flag.IntVar(&o.nodeRate, "node-rate", 5000, "appends/s per node beside those of the measured clients")
+	flag.IntVar(&o.maxRate, "max-rate", 30_000, "limit on those appends/s over all nodes; 8 cores carry 15000")
 	flag.IntVar(&o.shardCount, "shard-count", 1, "number of machines that share the trials")
 	flag.IntVar(&o.shardIndex, "shard-index", 0, "which of them this one is, from 0")
 	flag.BoolVar(&o.logsClients, "log-clients", false, "turn on the logs of librdkafka, franz-go and sarama")

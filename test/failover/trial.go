@@ -83,7 +83,8 @@ func (c *cluster) runPeakLoad(ctx context.Context, result *loadgen.Result) error
 	if c.affectsAllNodes {
 		duration += time.Duration(c.getNodeCount()) * window
 	}
-	return c.decodeCLI(ctx, result, "bench", "peak", "--rate", fmt.Sprint(c.nodeRate*c.getNodeCount()), "--duration", duration.String())
+	rate := min(c.nodeRate*c.getNodeCount(), c.maxRate)
+	return c.decodeCLI(ctx, result, "bench", "peak", "--rate", fmt.Sprint(rate), "--duration", duration.String())
 }
 
 func (c *cluster) evaluateClients(ctx context.Context, clients []*client, eventTime time.Time, result *trialResult) error {
