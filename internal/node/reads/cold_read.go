@@ -1,10 +1,8 @@
 package reads
 
 import (
-	"slices"
 	"time"
 
-	"pacelog/internal/memory"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/storage/iosched"
@@ -73,42 +71,57 @@ func (c *coldRead) readChunk() {
 		c.finish()
 		return
 	}
-	ratio := int(min(max(g.GetCoverage().RawBytes/max(g.GetCoverage().StoredBytes, 1), 1), 6))
-	chunkBytes := max(1, min(c.limitBytes-c.bytes, coldChunkBytes*ratio))
+	ratio := int(max(g.GetCoverage().RawBytes/max(g.GetCoverage().StoredBytes, 1), 1))
+	maxChunkBytes := coldChunkBytes * min(ratio, 6)
+	chunkBytes := max(1, min(c.limitBytes-c.bytes, maxChunkBytes))
 	c.service.coldBytes += chunkBytes
-	var data []byte
-	var nextOffset int64
+	finishChunk := func(data []byte, nextOffset int64, err error) {
+		c.service.releaseColdBytes(chunkBytes)
+		if c.addChunk(data, nextOffset, err) && (c.bytes == 0 || c.limitBytes-c.bytes >= maxChunkBytes/2) {
+			c.readChunk()
+		} else {
+			c.finish()
+		}
+	}
+	var stored *segment.StoredRead
 	c.service.Stores.RunStoreJob(g, iosched.ColdRead, chunkBytes/ratio,
 		func(store *segment.Store) (usage vfs.Usage, err error) {
-			data, nextOffset, usage, err = store.ReadBatches(requested, chunkBytes)
-			memory.WaitForCollector(cap(data) - chunkBytes) // a batch above the limit has no reservation yet
-			if cap(data)-len(data) > max(len(data)/2, maxColdSlackBytes) {
-				data = slices.Clone(data) // a response is accounted by its length
-			}
+			stored, usage, err = store.ReadStored(requested, chunkBytes)
 			return usage, err
 		}, func(err error) {
-			c.service.coldBytes -= chunkBytes
-			for len(c.service.coldQueue) > 0 && c.service.coldBytes < c.service.Limits.ColdReadBytes {
-				next := c.service.coldQueue[0]
-				c.service.coldQueue[0] = nil // or the array would keep the records of every finished read
-				c.service.coldQueue = c.service.coldQueue[1:]
-				next()
-			}
-			c.err = err
-			if err != nil || (c.bytes > 0 && c.bytes+len(data) > c.limitBytes) {
-				c.finish()
+			if err != nil {
+				finishChunk(nil, 0, err)
 				return
 			}
-			c.nextOffset = nextOffset
-			if len(data) > 0 {
-				c.chunks, c.bytes = append(c.chunks, data), c.bytes+len(data)
-			}
-			if c.bytes == 0 || c.limitBytes-c.bytes >= coldChunkBytes*ratio/2 {
-				c.readChunk()
-			} else {
-				c.finish()
-			}
+			c.service.Stores.AcquireStore(g) // a stopping node waits for its stores, and so for this read's answer
+			c.service.decodeChunk(stored, chunkBytes, func(data []byte, nextOffset int64, err error) {
+				finishChunk(data, nextOffset, err)
+				c.service.Stores.ReleaseStore(g)
+			})
 		})
+}
+
+func (s *Service) releaseColdBytes(byteCount int) {
+	s.coldBytes -= byteCount
+	for len(s.coldQueue) > 0 && s.coldBytes < s.Limits.ColdReadBytes {
+		next := s.coldQueue[0]
+		s.coldQueue[0] = nil // or the array would keep the records of every finished read
+		s.coldQueue = s.coldQueue[1:]
+		next()
+	}
+}
+
+// addChunk reports whether the chunk was read and fits the limit.
+func (c *coldRead) addChunk(data []byte, nextOffset int64, err error) bool {
+	c.err = err
+	if err != nil || (c.bytes > 0 && c.bytes+len(data) > c.limitBytes) {
+		return false
+	}
+	c.nextOffset = nextOffset
+	if len(data) > 0 {
+		c.chunks, c.bytes = append(c.chunks, data), c.bytes+len(data)
+	}
+	return true
 }
 
 // reserveColdPart reports whether the request's memory covers a read of up to limitBytes besides collectedBytes.

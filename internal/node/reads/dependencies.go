@@ -33,6 +33,8 @@ type Groups interface {
 type Stores interface {
 	GetStore(g *group.Group) *segment.Store
 	HasOpenStore(g *group.Group) bool
+	AcquireStore(g *group.Group) *segment.Store
+	ReleaseStore(g *group.Group)
 	RunStoreJob(g *group.Group, class iosched.Class, estimatedBytes int, run func(*segment.Store) (vfs.Usage, error),
 		done func(error))
 }

@@ -16,6 +16,7 @@ type Service struct {
 	woken      []*pendingRead
 	coldQueue  []func()
 	coldBytes  int
+	decodes    decodeQueue
 	readAheads []*coldRead
 }
 

@@ -39,7 +39,7 @@ func runWithPayloads(b *testing.B, batchCount int, run func(*testing.B, *segment
 
 // fillStore writes as a live group does, with a sync after every third write.
 func fillStore(b *testing.B, log *segmenttest.Log) (store *segment.Store, total vfs.Usage) {
-	store, _, err := segment.Open(vfs.NewOS(), b.TempDir(), segment.Options{ReadCache: segment.NewReadCache(1 << 20)})
+	store, _, err := segment.Open(vfs.NewOS(), b.TempDir(), segment.Options{ReadCache: segment.NewReadCache(8 << 20)})
 	require.NoError(b, err)
 	for index, batches := range slices.Collect(slices.Chunk(log.Batches, batchesPerWrite)) {
 		usage, err := store.Write(newColumnarOptions(b).EncodeBlocks(batches, true))

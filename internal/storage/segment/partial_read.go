@@ -50,39 +50,34 @@ type partialRead struct {
 	usage *vfs.Usage
 }
 
-// readPartialSpan is ReadBatches up to the end of the first span. It returns no data if the whole span is to be read.
-func (s *Store) readPartialSpan(requested Range, maxBytes int, usage *vfs.Usage) (data []byte, nextOffset int64, err error) {
+// readPartialSpan is ReadStored up to the end of the first span. It returns nil if the whole span is to be read.
+func (s *Store) readPartialSpan(requested Range, maxBytes int, usage *vfs.Usage) (_ *StoredRead, err error) {
 	views := s.listViews(requested, 1)
 	if s.options.ReadCache == nil || len(views) == 0 || views[0].Start != requested.Start {
-		return nil, requested.Start, nil
+		return nil, nil
 	}
 	v := &views[0]
 	if err = s.loadIndex(v, usage); err != nil {
-		return nil, requested.Start, err
+		return nil, err
 	}
 	cursor, isCached := s.options.ReadCache.takeCursor(cursorKey{v.file, v.Start})
 	index := v.layout.findSpan(v.Start)
 	spanRange := v.layout.getSpanRange(index)
 	if v.Start == spanRange.Start && v.layout.spans[index].rawBytes <= int64(maxBytes) {
-		return nil, requested.Start, nil
+		return nil, nil
 	}
-	read := partialRead{blockCursor: cursor, store: s, view: v, usage: usage}
+	read := &partialRead{blockCursor: cursor, store: s, view: v, usage: usage}
+	stored := &StoredRead{requested: requested, maxBytes: maxBytes, partial: read}
 	if !isCached {
 		err = read.startSpan(index)
 	}
 	if err == nil {
-		data, nextOffset, err = read.readBatches(spanRange.End, maxBytes)
-	}
-	if err == nil {
-		err = read.shrinkBuffers(nextOffset)
+		err = read.readBlocks(stored, spanRange.End)
 	}
 	if err != nil {
-		return nil, requested.Start, ignoreDamage(err)
+		return nil, ignoreDamage(err)
 	}
-	if nextOffset < v.layout.End {
-		s.options.ReadCache.putCursor(cursorKey{v.file, nextOffset}, read.blockCursor)
-	}
-	return data, nextOffset, nil
+	return stored, nil
 }
 
 // ignoreDamage leaves a damaged or missing file to a read of the whole span, which drops the range.
@@ -101,26 +96,38 @@ func (r *partialRead) startSpan(index int) error {
 	return r.fillBuffer(spanRange.prorate(layout.spans[index].endPosition-position, Range{0, r.view.Start}))
 }
 
-// readBatches does not start a block that does not fit, unless it has no data yet.
-func (r *partialRead) readBatches(spanEnd int64, maxBytes int) (data []byte, nextOffset int64, err error) {
-	served := Range{r.view.Start, min(r.view.End, spanEnd)}
-	for !served.isEmpty() {
+// readBlocks does not start a block that does not fit, unless stored has no data yet.
+func (r *partialRead) readBlocks(stored *StoredRead, spanEnd int64) error {
+	for served := (Range{r.view.Start, min(r.view.End, spanEnd)}); !served.isEmpty(); {
 		if r.block.End > served.Start {
 			part := served.intersect(r.block.Range)
-			if data, served.Start, err = r.appendPart(data, part, maxBytes); err != nil || served.Start < part.End {
-				break
-			}
+			stored.addRun([]Block{r.block}, part)
+			served.Start = part.End
 			continue
 		}
-		var storedBytes, rawBytes int
-		if storedBytes, rawBytes, err = r.peekBlockSizes(); err != nil || len(data) > 0 && len(data)+rawBytes > maxBytes {
-			break
+		if stored.rawBytes >= stored.maxBytes && stored.rawBytes > 0 {
+			return nil
+		}
+		storedBytes, rawBytes, err := r.peekBlockSizes()
+		if err != nil || stored.rawBytes > 0 && stored.rawBytes+rawBytes > stored.maxBytes {
+			return err
 		}
 		if err = r.readBlock(storedBytes, spanEnd); err != nil {
-			break
+			return err
 		}
 	}
-	return data, served.Start, err
+	return nil
+}
+
+// finishRead appends part of the current block, and leaves the cursor in the cache for the reader's next call.
+func (r *partialRead) finishRead(data []byte, part Range, maxBytes int) (_ []byte, nextOffset int64, err error) {
+	if data, nextOffset, err = r.appendPart(data, part, maxBytes); err == nil {
+		err = r.shrinkBuffers(nextOffset)
+	}
+	if err == nil && nextOffset < r.view.layout.End {
+		r.store.options.ReadCache.putCursor(cursorKey{r.view.file, nextOffset}, r.blockCursor)
+	}
+	return data, nextOffset, err
 }
 
 // appendPart is appendServedBatches for the current block. It keeps a columnar block decoded, because the reader

@@ -78,39 +78,89 @@ func (s *Store) ReadBlocks(requested Range, maxBytes int) (result []Block, usage
 // offset at which to continue, which is above requested.Start. It returns at most maxBytes, but never
 // less than one batch unless compaction removed all of [requested.Start, nextOffset).
 func (s *Store) ReadBatches(requested Range, maxBytes int) (data []byte, nextOffset int64, usage vfs.Usage, err error) {
-	err = retryIfMoved(func() (readErr error) {
-		data, nextOffset, readErr = s.readPartialSpan(requested, maxBytes, &usage)
-		return readErr
-	})
-	if err == nil && nextOffset == requested.Start {
-		data, nextOffset, err = s.readWholeSpans(requested, maxBytes, &usage)
+	stored, usage, err := s.ReadStored(requested, maxBytes)
+	if err == nil {
+		data, nextOffset, err = stored.DecodeBatches()
 	}
-	if err != nil {
-		return nil, 0, usage, err
-	}
-	return data, min(nextOffset, requested.End), usage, nil
+	return data, nextOffset, usage, err
 }
 
-func (s *Store) readWholeSpans(requested Range, maxBytes int, usage *vfs.Usage) (data []byte, nextOffset int64, err error) {
+// StoredRead is a ReadBatches that has finished its I/O. It remains valid after its store is closed.
+type StoredRead struct {
+	requested Range
+	maxBytes  int
+	runs      []storedRun  // contiguous
+	rawBytes  int          // about what runs serve
+	partial   *partialRead // nil, or the read whose current block is the last of runs
+}
+
+// storedRun is untrimmed blocks, and the range that they serve.
+type storedRun struct {
+	blocks []Block
+	served Range
+}
+
+func (r *StoredRead) addRun(blocks []Block, served Range) {
+	r.runs = append(r.runs, storedRun{blocks, served})
+	for index := range blocks {
+		r.rawBytes += int(blocks[index].prorate(int64(blocks[index].RawBytes), served))
+	}
+}
+
+// ReadStored is the part of ReadBatches that waits for the disk.
+func (s *Store) ReadStored(requested Range, maxBytes int) (stored *StoredRead, usage vfs.Usage, err error) {
+	err = retryIfMoved(func() (readErr error) {
+		stored, readErr = s.readPartialSpan(requested, maxBytes, &usage)
+		return readErr
+	})
+	if err == nil && stored == nil {
+		stored, err = s.readWholeSpans(requested, maxBytes, &usage)
+	}
+	return stored, usage, err
+}
+
+func (s *Store) readWholeSpans(requested Range, maxBytes int, usage *vfs.Usage) (*StoredRead, error) {
 	// A log of many small files must not turn one call into many reads.
 	const maxRunCount = 8
+	stored := &StoredRead{requested: requested, maxBytes: maxBytes}
 	for runIndex := range maxRunCount {
-		budget := readBudget{storedBytes: math.MaxInt64, rawBytes: int64(maxBytes - len(data)), isOptional: len(data) > 0}
+		budget := readBudget{storedBytes: math.MaxInt64, rawBytes: int64(maxBytes - stored.rawBytes), isOptional: stored.rawBytes > 0}
 		blocks, served, err := s.readRun(requested, budget, usage)
 		if runIndex > 0 && (errors.Is(err, ErrNotHeld) || err == nil && len(blocks) == 0) {
 			break
 		}
-		if err == nil {
-			data, requested.Start, err = appendServedBatches(data, blocks, served, maxBytes)
+		if err != nil {
+			return nil, err
+		}
+		stored.addRun(blocks, served)
+		requested.Start = served.End
+	}
+	return stored, nil
+}
+
+// DecodeBatches returns the result of ReadBatches. It may be called once.
+func (r *StoredRead) DecodeBatches() (data []byte, nextOffset int64, err error) {
+	nextOffset = r.requested.Start
+	if len(r.runs) > 1 {
+		data = make([]byte, 0, min(r.rawBytes, r.maxBytes)+decoderSlackBytes)
+	}
+	for index, run := range r.runs {
+		if nextOffset < run.served.Start {
+			break // maxBytes ended the previous run
+		}
+		if run.served.Start = nextOffset; run.served.isEmpty() {
+			continue
+		}
+		if r.partial != nil && index == len(r.runs)-1 {
+			data, nextOffset, err = r.partial.finishRead(data, run.served, r.maxBytes)
+		} else {
+			data, nextOffset, err = appendServedBatches(data, run.blocks, run.served, r.maxBytes)
 		}
 		if err != nil {
 			return nil, 0, err
 		}
-		if requested.Start < served.End {
-			break
-		}
 	}
-	return data, requested.Start, nil
+	return data, min(nextOffset, r.requested.End), nil
 }
 
 // appendServedBatches appends the batches within served until data would exceed maxBytes, and returns the
