@@ -76,8 +76,12 @@ var logEvents = []struct {
 	{"compaction failed", "compaction failed", nil},
 }
 
-// forbiddenLogPrefixes start the messages about malformed input, which the simulated network never delivers.
-var forbiddenLogPrefixes = []string{"dropped the rest of a malformed frame", "dropped a malformed checkpoint", "dropped a backfill message"}
+// forbiddenLogPrefixes start the messages about malformed input, which the simulated network never delivers, and
+// about a defect of the columnar codec.
+var forbiddenLogPrefixes = []string{
+	"dropped the rest of a malformed frame", "dropped a malformed checkpoint", "dropped a backfill message",
+	"stored a block with zstd",
+}
 
 // logHandler is the slog.Handler of one server's nodes.
 type logHandler struct {
