@@ -38,6 +38,7 @@ const (
 	checkRetention    = "retention"
 	checkBounds       = "bounded queues"
 	checkCallbacks    = "callbacks"
+	checkInvariants   = "invariants"
 	checkNodeError    = "node error"
 	checkAvailability = "availability"
 	checkConvergence  = "convergence"

@@ -250,6 +250,9 @@ func (p *process) checkRequestsEnded(calls []*call) {
 func (p *process) checkBatch() {
 	p.checkReplicas()
 	p.checkClusterVersion()
+	if err := p.node.CheckInvariants(); err != nil {
+		p.cluster.fail(checkInvariants, "node %d: %v", p.config.ID, err)
+	}
 	select {
 	case <-p.node.WatchFailure():
 		if err := p.node.Err(); !errors.Is(err, node.ErrRestart) && !p.damage.mayQuarantine {

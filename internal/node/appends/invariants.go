@@ -1,0 +1,32 @@
+package appends
+
+import (
+	"errors"
+
+	"pacelog/internal/invariant"
+	"pacelog/internal/node/group"
+)
+
+// CheckInvariants compares the totals of the held appends with the flows of groups, which are all open replicas.
+func (s *Service) CheckInvariants(groups []*group.Group) error {
+	var heldBytes, queuedGroupCount, flowCount, streamCount int
+	for _, g := range groups {
+		state, isQueued := getState(g), false
+		for _, f := range state.flows {
+			isQueued = isQueued || f.turn.IsQueued()
+			for _, request := range f.requests {
+				heldBytes += request.getCost()
+			}
+		}
+		if isQueued {
+			queuedGroupCount++
+		}
+		flowCount += len(state.flows)
+		streamCount += len(state.flowsByStream)
+	}
+	return errors.Join(
+		invariant.CheckTotal("appends.heldBytes", s.heldBytes, heldBytes),
+		invariant.CheckTotal("the fair queue's groupCount", s.queue.GetGroupCount(), queuedGroupCount),
+		invariant.CheckTotal("the length of flowsByStream", streamCount, flowCount),
+	)
+}

@@ -1,0 +1,33 @@
+package group
+
+import (
+	"errors"
+	"fmt"
+
+	"pacelog/internal/invariant"
+	"pacelog/internal/raft"
+)
+
+// CheckInvariants verifies each replica, and compares walBaseBytes, the WAL's total, with their bases.
+func (t *Table) CheckInvariants(walBaseBytes int64) error {
+	var baseBytes int64
+	for _, g := range t.groupList {
+		if err := g.CheckInvariants(); err != nil {
+			return fmt.Errorf("group %d: %w", g.ID, err)
+		}
+		baseBytes += int64(g.baseBytes)
+	}
+	return errors.Join(
+		invariant.CheckTotal("the length of Table.groups", len(t.groups), len(t.groupList)),
+		invariant.CheckTotal("walwriter.baseBytes", walBaseBytes, baseBytes),
+	)
+}
+
+// CheckLinkInvariants compares link.InflightBytes with the followers of all leaders.
+func (t *Table) CheckLinkInvariants(link *raft.Link) error {
+	inflightBytes := 0
+	for _, g := range t.groupList {
+		inflightBytes += g.CountInflightBytes(link)
+	}
+	return invariant.CheckTotal("Link.InflightBytes", link.InflightBytes, inflightBytes)
+}
