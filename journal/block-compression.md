@@ -1,5 +1,7 @@
 # Block compression
 
+From format 3 on, most blocks are [columnar](columnar-blocks.md), and use this codec for their text.
+
 ## Problem
 
 The returning node's disk and link limit catch-up, and blocks travel as stored, so the compression ratio
