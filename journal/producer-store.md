@@ -61,6 +61,13 @@ in alternating runs of 30 s:
   4 of 600 seeds. Only a wrong checksum, a short file or a missing one is damage now.
 - With a 1 s expiry, the simulator's new retries of finished appends found duplicates in runs that had not finalized the
   upgrade. That is the old behaviour, so those runs keep the default expiry.
+- Evictions were first given the gap rules of records, but they outlive retention. Seed 14328 at e14eebe left one on a
+  single replica of three. The second copy was an entry in the WAL of a node that lost power before it saved the commit
+  index. During its absence the log start passed that term, so the leader's checkpoint no longer listed the term, and
+  the node discarded the entry as unverifiable. A group that has evicted producers now keeps all term starts, as a
+  group whose log start stays 0 always did. Not built: keeping the last N terms only makes the loss rarer; holding
+  retention until a majority is complete could keep a disk full; a logged bound for trimming needs a new entry and a
+  new field in each acknowledgement.
 
 ## Costs
 
