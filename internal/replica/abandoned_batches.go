@@ -24,7 +24,7 @@ type BatchList []batchID
 
 // AddBatch returns a list that ends with data.
 func (l BatchList) AddBatch(data batch.Batch, fingerprint batch.Fingerprint) BatchList {
-	added := newStamp(data, fingerprint, nil, 0)
+	added := newProducerSequence(data, fingerprint, nil, 0)
 	return l.addID(batchID{added.sequence, added.check})
 }
 
@@ -53,12 +53,12 @@ func (p *producer) getAbandoned() BatchList {
 
 // requiresResend reports that next may be a delayed copy of an abandoned batch, or would overtake one of
 // refusedBatches whose sequences an abandoned batch still holds.
-func (p *producer) requiresResend(next *stamp, refusedBatches BatchList) bool {
+func (p *producer) requiresResend(next *producerSequence, refusedBatches BatchList) bool {
 	if next.isNamed() || next.epoch != p.epoch {
 		return false
 	}
 	for _, refused := range refusedBatches {
-		outcome := p.checkKafkaSequence(&stamp{sequence: refused.sequence, check: refused.check})
+		outcome := p.checkKafkaSequence(&producerSequence{sequence: refused.sequence, check: refused.check})
 		if outcome != nil && errors.Is(outcome.Err, ErrSequenceConflict) {
 			return true
 		}

@@ -68,7 +68,7 @@ const (
 type Deduplication struct {
 	Classification Classification
 
-	stamp       stamp
+	incoming    producerSequence
 	fingerprint batch.Fingerprint
 	known       *producer
 	outcome     Outcome // of a batch that is not proposed
@@ -90,18 +90,18 @@ func (r *Replica) Deduplicate(p *Proposal) (result Deduplication) {
 	if p.Named == nil && p.Batch.GetProducerID() >= 0 && r.proposedClusterVersion >= version.Cluster3 {
 		result.fingerprint = p.Fingerprint
 	}
-	result.stamp = newStamp(p.Batch, result.fingerprint, p.Named, p.Owner)
+	result.incoming = newProducerSequence(p.Batch, result.fingerprint, p.Named, p.Owner)
 	if p.Named != nil && r.isStaleGroupCount(p.Named.GroupCount) {
 		return classifyUnproposed(Outcome{Err: ErrStaleGroupCount}, false)
 	}
-	known, isPending, err := r.findNewest(&result.stamp)
+	known, isPending, err := r.findNewest(&result.incoming)
 	if errors.Is(err, ErrProducerLoading) {
 		return Deduplication{Classification: ProducerLoading}
 	}
 	if err != nil {
 		return classifyUnproposed(Outcome{Err: err}, false)
 	}
-	if outcome := r.checkSequence(known, p, &result.stamp); outcome != nil {
+	if outcome := r.checkSequence(known, p, &result.incoming); outcome != nil {
 		return classifyUnproposed(*outcome, isPending)
 	}
 	result.Classification, result.known = NewBatch, known
@@ -129,7 +129,7 @@ func (r *Replica) Propose(p *Proposal, checked *Deduplication) {
 	index := r.consensus.Propose(raft.Entry{
 		Kind: kind, Time: appendTime, Owner: p.Owner, Data: data, Fingerprint: uint64(checked.fingerprint),
 	})
-	r.recordPending(p.Batch, &checked.stamp, index)
+	r.recordPending(p.Batch, &checked.incoming, index)
 	r.waiters = append(r.waiters, waiter{index, term, p.Deadline, Outcome{BaseOffset: offset}, true, p.Completer})
 }
 
@@ -147,36 +147,36 @@ func (r *Replica) AnswerUnproposed(p *Proposal, checked *Deduplication) {
 
 // findNewest returns the producer's state at the end of the leader's log, or nil. isPending means that it rests on
 // uncommitted entries.
-func (r *Replica) findNewest(stamp *stamp) (known *producer, isPending bool, err error) {
-	if !stamp.isIdempotent() {
+func (r *Replica) findNewest(incoming *producerSequence) (known *producer, isPending bool, err error) {
+	if !incoming.isIdempotent() {
 		return nil, false, nil
 	}
-	if pending := r.pendingProducers[stamp.key]; pending != nil {
+	if pending := r.pendingProducers[incoming.key]; pending != nil {
 		return pending, true, nil
 	}
-	known, err = r.findCommitted(stamp.key)
+	known, err = r.findCommitted(incoming.key)
 	return known, false, err
 }
 
 // PrefetchProducer starts the read, if any, that the append of data will need.
 func (r *Replica) PrefetchProducer(data batch.Batch, named *NamedProducer) {
-	stamp := newStamp(data, 0, named, 0)
-	_, _, _ = r.findNewest(&stamp) // Deduplicate reports the error
+	incoming := newProducerSequence(data, 0, named, 0)
+	_, _, _ = r.findNewest(&incoming) // Deduplicate reports the error
 }
 
 // checkSequence returns nil if the append is new. known is from findNewest.
-func (r *Replica) checkSequence(known *producer, p *Proposal, stamp *stamp) *Outcome {
+func (r *Replica) checkSequence(known *producer, p *Proposal, incoming *producerSequence) *Outcome {
 	switch {
-	case !stamp.isIdempotent():
+	case !incoming.isIdempotent():
 		return nil
 	case known != nil:
-		return r.checkKnownProducer(known, p, stamp)
-	case !stamp.isNamed() && stamp.sequence != 0 && !r.maySkipSequences(p, stamp.key.id):
+		return r.checkKnownProducer(known, p, incoming)
+	case !incoming.isNamed() && incoming.sequence != 0 && !r.maySkipSequences(p, incoming.key.id):
 		return &Outcome{Err: ErrSequenceGap}
 	case !r.UsesProducerStore() && r.hasProducerCount(p.MaxProducers):
 		return &Outcome{Err: ErrProducerLimit}
 	}
-	if err := r.host.ReserveProducerMemory(producerBytes + len(stamp.key.name)); err != nil {
+	if err := r.host.ReserveProducerMemory(producerBytes + len(incoming.key.name)); err != nil {
 		return &Outcome{Err: err}
 	}
 	return nil

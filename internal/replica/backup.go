@@ -30,7 +30,7 @@ func DecodeSnapshot(host Host, self raft.Member, founding raft.Membership, group
 	}
 	// A backup can be less compacted than its source. No replica may purge until all have compacted again.
 	s.PurgePoint = 0
-	r.holdings.isStale = true
+	r.localCoverage.isStale = true
 	return r, encoded.Err
 }
 

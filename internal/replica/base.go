@@ -35,7 +35,7 @@ func (r *Replica) SaveSyncBase(writer BaseWriter) (stateBytes int) {
 // encodeBase writes the consensus state, and the committed batches and evicted producers that are not durable in
 // the stores.
 func (r *Replica) encodeBase(w *wire.Writer) {
-	r.recent.encodeUnsynced(w, r.holdings.coverage.Durable, r.state.LogStart)
+	r.recent.encodeUnsynced(w, r.localCoverage.coverage.Durable, r.state.LogStart)
 	r.consensus.EncodeBase(w)
 	r.evicted.EncodeUnwritten(w)
 }

@@ -17,7 +17,7 @@ func (r *Replica) SetWALBypass(isEnabled bool) {
 	if skippedBytes := r.consensus.GetSkippedBytes(); skippedBytes != b.skippedBytes {
 		b.skippedBytes, b.skippedEnd = skippedBytes, r.state.NextOffset
 	}
-	r.holdings.isStale = true
+	r.localCoverage.isStale = true
 	r.RefreshGaps(nil)
 }
 

@@ -16,7 +16,7 @@ func (r *Replica) markIfOptional(index uint64) {
 	}
 	last := &r.recent.batches[len(r.recent.batches)-1]
 	last.isOptional = true
-	r.holdings.isStale = r.holdings.isStale || r.recent.optionalBytes == 0
+	r.localCoverage.isStale = r.localCoverage.isStale || r.recent.optionalBytes == 0
 	r.recent.optionalBytes += len(last.Data)
 	r.bypass.skippedEnd = last.end
 }
@@ -46,7 +46,7 @@ func (r *Replica) DropOptionalBatches(offset int64, maxBytes int) {
 	b.ranges = subtractRanges(b.ranges, []segment.Range{{Start: b.batches[start].start, End: b.batches[end-1].end}})
 	b.flushedCount -= max(0, min(end, b.flushedCount)-start)
 	b.batches = slices.Delete(b.batches, start, end)
-	r.holdings.isStale = true
+	r.localCoverage.isStale = true
 }
 
 // KeepOptionalBatches makes all optional batches ordinary ones. The caller then syncs them to the store.

@@ -61,7 +61,7 @@ func (r *Replica) HasEvictedProducers() bool { return r.state.evictions.count > 
 
 // HandleProducerStoreChange updates the replica's completeness.
 func (r *Replica) HandleProducerStoreChange() {
-	r.holdings.isStale = true
+	r.localCoverage.isStale = true
 	r.RefreshGaps(nil)
 }
 
@@ -141,7 +141,7 @@ func (r *Replica) moveToStore(number, bound int64, term uint64, isVolatile bool)
 	})
 	state.count, state.bound = number+1, max(state.bound, bound)
 	r.evicted.AddEviction(number, records, isVolatile)
-	r.holdings.isStale = true
+	r.localCoverage.isStale = true
 }
 
 func (p *producer) encodeWhole(w *wire.Writer) {

@@ -83,7 +83,7 @@ func (r *Replica) AbandonProducers(deadline time.Duration, done func(error)) {
 	complete := CompleterFunc(func(outcome Outcome) {
 		if outcome.Err == nil {
 			r.evicted.AbandonGaps()
-			r.holdings.isStale = true
+			r.localCoverage.isStale = true
 		}
 		done(outcome.Err)
 	})

@@ -60,8 +60,8 @@ func (r *Replica) FindPreviousAppend(next *NamedProducer, owner uint64) (previou
 		}
 		return previous, false, nil
 	}
-	stamp := newStamp(nil, 0, next, owner)
-	p, err := r.findCommitted(stamp.key)
+	incoming := newProducerSequence(nil, 0, next, owner)
+	p, err := r.findCommitted(incoming.key)
 	switch {
 	case p == nil || p.beforeGroupCount == nil:
 		return previous, true, err
@@ -73,7 +73,7 @@ func (r *Replica) FindPreviousAppend(next *NamedProducer, owner uint64) (previou
 		return PreviousAppend{Last: last, Offset: p.beforeGroupCount.offset}, true, nil
 	}
 	// The producer's state is at or after last, so it has an outcome for next.
-	outcome := p.checkSequence(&stamp)
+	outcome := p.checkSequence(&incoming)
 	return PreviousAppend{Last: last, Offset: outcome.BaseOffset, IsDuplicate: outcome.IsDuplicate}, true, outcome.Err
 }
 

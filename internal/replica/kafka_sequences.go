@@ -71,7 +71,7 @@ func (p *producer) moveToSequence(sequence int64) {
 }
 
 // checkKafkaSequence is checkSequence for a Kafka batch of the producer's epoch.
-func (p *producer) checkKafkaSequence(s *stamp) *Outcome {
+func (p *producer) checkKafkaSequence(s *producerSequence) *Outcome {
 	nextSequence, check := p.getNextSequence(), kafkaCheck(s.check)
 	if s.sequence == nextSequence {
 		return nil
@@ -98,7 +98,7 @@ func (p *producer) checkKafkaSequence(s *stamp) *Outcome {
 
 // checkKnownProducer is producer.checkSequence with the two cases in which a Kafka producer continues at another
 // sequence than its next. Both require a resend, which shows that no earlier batch is still to come.
-func (r *Replica) checkKnownProducer(known *producer, p *Proposal, s *stamp) *Outcome {
+func (r *Replica) checkKnownProducer(known *producer, p *Proposal, s *producerSequence) *Outcome {
 	lastOffset := known.window[0].offset
 	// While the producer has appended nothing since a conflict was reported, a resend is newer than all its appends.
 	isConflictReported := p.ConflictOffset != nil && *p.ConflictOffset == lastOffset

@@ -27,8 +27,8 @@ type producerKey struct {
 	name string
 }
 
-// stamp is the producer fields of one append.
-type stamp struct {
+// producerSequence is the producer fields of one append.
+type producerSequence struct {
 	key      producerKey
 	owner    uint64
 	epoch    int64
@@ -37,16 +37,16 @@ type stamp struct {
 	check uint64
 }
 
-func (s *stamp) isNamed() bool { return s.key.name != "" }
+func (s *producerSequence) isNamed() bool { return s.key.name != "" }
 
-func (s *stamp) isIdempotent() bool { return s.key.id >= 0 || s.isNamed() }
+func (s *producerSequence) isIdempotent() bool { return s.key.id >= 0 || s.isNamed() }
 
-func newStamp(data batch.Batch, fingerprint batch.Fingerprint, named *NamedProducer, owner uint64) stamp {
+func newProducerSequence(data batch.Batch, fingerprint batch.Fingerprint, named *NamedProducer, owner uint64) producerSequence {
 	if named != nil {
-		return stamp{producerKey{-1, named.Name}, owner, named.Epoch, named.Sequence, named.Fingerprint}
+		return producerSequence{producerKey{-1, named.Name}, owner, named.Epoch, named.Sequence, named.Fingerprint}
 	}
 	check := newKafkaCheck(data.GetOffsetCount(), fingerprint)
-	return stamp{producerKey{id: data.GetProducerID()}, owner, int64(data.GetProducerEpoch()), int64(data.GetBaseSequence()), uint64(check)}
+	return producerSequence{producerKey{id: data.GetProducerID()}, owner, int64(data.GetProducerEpoch()), int64(data.GetBaseSequence()), uint64(check)}
 }
 
 func encodeBatchEntry(data batch.Batch, named *NamedProducer) (raft.EntryKind, []byte) {
@@ -70,9 +70,9 @@ func splitBatchEntry(entry *raft.Entry) (batch.Batch, *NamedProducer) {
 	return r.Buffer, named
 }
 
-func decodeBatchEntry(entry *raft.Entry) (batch.Batch, stamp) {
+func decodeBatchEntry(entry *raft.Entry) (batch.Batch, producerSequence) {
 	data, named := splitBatchEntry(entry)
-	return data, newStamp(data, batch.Fingerprint(entry.Fingerprint), named, entry.Owner)
+	return data, newProducerSequence(data, batch.Fingerprint(entry.Fingerprint), named, entry.Owner)
 }
 
 type rememberedAppend struct {
@@ -98,7 +98,7 @@ type producer struct {
 	lastIndex uint64 // of the producer's last entry, in the leader's pending copy
 }
 
-func (p *producer) record(s *stamp, offset, appendTime int64) {
+func (p *producer) record(s *producerSequence, offset, appendTime int64) {
 	if p.epoch != s.epoch {
 		p.windowCount, p.sequenceCount, p.abandoned = 0, 0, nil
 	}
@@ -113,7 +113,7 @@ func (p *producer) record(s *stamp, offset, appendTime int64) {
 }
 
 // checkSequence returns nil if s is the producer's next append, and otherwise the outcome of s.
-func (p *producer) checkSequence(s *stamp) *Outcome {
+func (p *producer) checkSequence(s *producerSequence) *Outcome {
 	switch {
 	case !p.isOwnedBy(s.owner):
 		return &Outcome{Err: ErrProducerOwner}

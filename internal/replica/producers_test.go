@@ -87,7 +87,7 @@ func BenchmarkProducerMemory(b *testing.B) {
 					var table producerTable
 					before := getHeapBytes()
 					for index := range int64(count) {
-						s := stamp{key: producerKey{id: NewProducerID(time.Now(), index)}, check: 1}
+						s := producerSequence{key: producerKey{id: NewProducerID(time.Now(), index)}, check: 1}
 						if nameBytes > 0 {
 							s.key, s.check = producerKey{-1, fmt.Sprintf("%0*d", nameBytes, index)}, math.MaxUint64
 						}

@@ -91,7 +91,7 @@ func (r *Replica) GetAppliedRecordCount() int64 { return r.recent.totalRecords }
 func (r *Replica) CountUnsyncedBytes(limit int) int {
 	size := 0
 	for _, current := range slices.Backward(r.recent.batches) {
-		if !current.isCovered(r.holdings.coverage.Durable, r.state.LogStart) {
+		if !current.isCovered(r.localCoverage.coverage.Durable, r.state.LogStart) {
 			if size += len(current.Data); size > limit {
 				break
 			}
@@ -103,14 +103,14 @@ func (r *Replica) CountUnsyncedBytes(limit int) int {
 // IsSyncedBelow reports whether every batch in memory that starts below offset is durable in the store.
 func (r *Replica) IsSyncedBelow(offset int64) bool {
 	return !slices.ContainsFunc(r.recent.batches, func(current recentBatch) bool {
-		return current.start < offset && !current.isCovered(r.holdings.coverage.Durable, r.state.LogStart)
+		return current.start < offset && !current.isCovered(r.localCoverage.coverage.Durable, r.state.LogStart)
 	})
 }
 
 // SkipWritten passes the next batches that the store holds already, so that they do not count as unflushed.
 func (r *Replica) SkipWritten() {
 	b := &r.recent
-	for ; b.flushedCount < len(b.batches) && b.batches[b.flushedCount].isCovered(r.holdings.coverage.Written, r.state.LogStart); b.flushedCount++ {
+	for ; b.flushedCount < len(b.batches) && b.batches[b.flushedCount].isCovered(r.localCoverage.coverage.Written, r.state.LogStart); b.flushedCount++ {
 		b.unflushedBytes -= len(b.batches[b.flushedCount].Data)
 	}
 }
@@ -126,7 +126,7 @@ func (r *Replica) TakeUnflushed(maxBytes int, maxSequence uint64) []segment.Batc
 			break
 		}
 		b.unflushedBytes -= len(current.Data)
-		if !current.isCovered(r.holdings.coverage.Written, r.state.LogStart) {
+		if !current.isCovered(r.localCoverage.coverage.Written, r.state.LogStart) {
 			taken = append(taken, current.Batch)
 			size += len(current.Data)
 		}
@@ -165,7 +165,7 @@ func (r *Replica) TrimRecent(offset int64) {
 	count := 0
 	for ; count < len(b.batches); count++ {
 		current := &b.batches[count]
-		if current.start >= offset || current.isOptional || !current.isCovered(r.holdings.coverage.Durable, r.state.LogStart) {
+		if current.start >= offset || current.isOptional || !current.isCovered(r.localCoverage.coverage.Durable, r.state.LogStart) {
 			break
 		}
 		b.bytes -= len(current.Data)
@@ -181,7 +181,7 @@ func (r *Replica) TrimRecent(offset int64) {
 	if b.batches, b.flushedCount = b.batches[count:], max(0, b.flushedCount-count); len(b.batches) == 0 {
 		b.batches = nil
 	}
-	r.holdings.isStale = true
+	r.localCoverage.isStale = true
 }
 
 // DetachRecent copies the batches in memory, so that a quiet group's few batches do not keep alive the

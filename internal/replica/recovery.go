@@ -12,17 +12,17 @@ func (r *Replica) AdoptStoredRecords() {
 	if !r.isStoreAheadOfLog() {
 		return
 	}
-	coverage, state := r.holdings.coverage, &r.state
+	coverage, state := r.localCoverage.coverage, &r.state
 	r.noteUnappliedEntries(state.NextOffset)
 	r.consensus.DiscardUncommitted()
 	state.NextOffset, state.Digest = coverage.Written[len(coverage.Written)-1].End, coverage.EndDigest
 	state.CompactionPoint, state.PurgePoint = max(state.CompactionPoint, coverage.CompactedThrough), max(state.PurgePoint, coverage.PurgedThrough)
-	r.holdings.isStale = true
+	r.localCoverage.isStale = true
 	r.RefreshGaps(coverage)
 }
 
 func (r *Replica) isStoreAheadOfLog() bool {
-	coverage := r.holdings.coverage
+	coverage := r.localCoverage.coverage
 	if len(coverage.Written) == 0 {
 		return false
 	}

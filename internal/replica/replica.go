@@ -31,14 +31,14 @@ type Host interface {
 
 // Replica belongs to the node's loop.
 type Replica struct {
-	consensus *raft.Group
-	host      Host
-	state     State
-	producers producerTable
-	evicted   producerstore.Store
-	recent    recentBatches
-	holdings  holdings
-	bypass    walBypass
+	consensus     *raft.Group
+	host          Host
+	state         State
+	producers     producerTable
+	evicted       producerstore.Store
+	recent        recentBatches
+	localCoverage localCoverage
+	bypass        walBypass
 	// hasLostEntries means that SalvageRecord has skipped some.
 	hasLostEntries bool
 	// firstUnappliedOffset is nil unless a salvage or AdoptStoredRecords has skipped entries.
@@ -66,7 +66,7 @@ func New(host Host, self raft.Member, checkpoint *raft.Checkpoint) (*Replica, er
 }
 
 func newReplica(host Host) *Replica {
-	return &Replica{host: host, holdings: holdings{coverage: &segment.Coverage{}}}
+	return &Replica{host: host, localCoverage: localCoverage{coverage: &segment.Coverage{}}}
 }
 
 // NewFirstCheckpoint returns the checkpoint of an empty log.
@@ -100,7 +100,7 @@ func (r *Replica) Apply(entry *raft.Entry) int64 {
 		r.applyBatch(entry)
 	case entryRetention:
 		r.state.applyRetention(entry)
-		r.holdings.isStale = true
+		r.localCoverage.isStale = true
 	case entryExpiry:
 		r.applyExpiry(entry)
 	case entrySettings:
@@ -125,10 +125,10 @@ func (r *Replica) Apply(entry *raft.Entry) int64 {
 }
 
 func (r *Replica) applyBatch(entry *raft.Entry) {
-	data, stamp := decodeBatchEntry(entry)
-	if stamp.isIdempotent() {
-		r.producers.getOrCreate(stamp.key).record(&stamp, data.GetBaseOffset(), entry.Time)
-		r.releasePending(stamp.key, entry.Index)
+	data, incoming := decodeBatchEntry(entry)
+	if incoming.isIdempotent() {
+		r.producers.getOrCreate(incoming.key).record(&incoming, data.GetBaseOffset(), entry.Time)
+		r.releasePending(incoming.key, entry.Index)
 	}
 	r.recent.add(segment.Batch{Data: data, AppendTime: entry.Time, DigestBefore: r.state.Digest, Location: getBatchLocation(entry)})
 	r.markIfOptional(entry.Index)
@@ -163,8 +163,8 @@ func (r *Replica) NewLeaderEntry(cause raft.Cause) raft.Entry {
 		case entryRestore:
 			r.noteProposedRestore(entry)
 		case entryBatch, entryNamedBatch:
-			data, stamp := decodeBatchEntry(entry)
-			r.recordPending(data, &stamp, entry.Index)
+			data, incoming := decodeBatchEntry(entry)
+			r.recordPending(data, &incoming, entry.Index)
 		}
 	}
 	var w wire.Writer
@@ -174,21 +174,21 @@ func (r *Replica) NewLeaderEntry(cause raft.Cause) raft.Entry {
 	return raft.Entry{Kind: raft.EntryLeader, Time: r.host.GetWallTime().UnixMilli(), Data: w.Buffer}
 }
 
-func (r *Replica) recordPending(data batch.Batch, stamp *stamp, index uint64) {
+func (r *Replica) recordPending(data batch.Batch, incoming *producerSequence, index uint64) {
 	r.proposedOffset = data.GetNextOffset()
-	if !stamp.isIdempotent() {
+	if !incoming.isIdempotent() {
 		return
 	}
-	pending := r.pendingProducers[stamp.key]
+	pending := r.pendingProducers[incoming.key]
 	if pending == nil {
 		pending = pendingProducerPool.Get().(*producer)
-		*pending = producer{key: stamp.key}
-		if committed := r.producers.byKey[stamp.key]; committed != nil {
+		*pending = producer{key: incoming.key}
+		if committed := r.producers.byKey[incoming.key]; committed != nil {
 			*pending = *committed
 		}
-		r.pendingProducers[stamp.key] = pending
+		r.pendingProducers[incoming.key] = pending
 	}
-	pending.record(stamp, data.GetBaseOffset(), 0)
+	pending.record(incoming, data.GetBaseOffset(), 0)
 	pending.lastIndex = index
 }
 

@@ -52,7 +52,7 @@ func (r *Replica) FinishSalvage() {
 			kept, end = append(kept, current.Batch), current.start
 		}
 	}
-	r.recent, r.holdings.isStale = recentBatches{}, true
+	r.recent, r.localCoverage.isStale = recentBatches{}, true
 	for _, current := range slices.Backward(kept) {
 		r.recent.add(current)
 	}

@@ -161,7 +161,7 @@ func mergeProducers(newer, older producer) producer {
 	merged := newer
 	merged.windowCount, merged.sequenceCount = 0, 0
 	for _, next := range slices.CompactFunc(appends, func(a, b rememberedAppend) bool { return a.offset == b.offset }) {
-		merged.record(&stamp{newer.key, newer.owner, newer.epoch, next.sequence, next.check}, next.offset, newer.lastTime)
+		merged.record(&producerSequence{newer.key, newer.owner, newer.epoch, next.sequence, next.check}, next.offset, newer.lastTime)
 		for _, part := range []*producer{&newer, &older} {
 			if part.window[0].offset == next.offset {
 				merged.sequenceCount = max(merged.sequenceCount, part.sequenceCount)

@@ -9,7 +9,7 @@ import (
 // newProducerWith returns a Kafka producer that has applied one record per sequence, at the offset of that number.
 func newProducerWith(owner uint64, sequences ...int64) (p producer) {
 	for _, sequence := range sequences {
-		p.record(&stamp{owner: owner, sequence: sequence, check: 1}, sequence, 0)
+		p.record(&producerSequence{owner: owner, sequence: sequence, check: 1}, sequence, 0)
 	}
 	return p
 }
@@ -25,7 +25,7 @@ func TestMergedProducerEqualsOneThatAppliedTheEntriesOfBoth(t *testing.T) {
 		for _, merged := range []producer{mergeProducers(test.first, test.second), mergeProducers(test.second, test.first)} {
 			require.Equal(t, test.expected.owner, merged.owner, name)
 			for sequence := range int64(9) {
-				retry := &stamp{owner: 9, sequence: sequence, check: 1}
+				retry := &producerSequence{owner: 9, sequence: sequence, check: 1}
 				require.Equal(t, test.expected.checkSequence(retry), merged.checkSequence(retry), "%s: sequence %d", name, sequence)
 			}
 		}

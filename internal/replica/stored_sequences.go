@@ -28,8 +28,8 @@ func (s SharedState) AddStoredBlock(block *segment.Block) error {
 	}
 	for data := range batch.Split(raw) {
 		// Compaction may have removed records, so the fingerprint is unknown.
-		if stamp := newStamp(data, 0, nil, unknownOwner); stamp.isIdempotent() && data.GetBaseOffset() >= block.Start {
-			s.replica.producers.getOrCreate(stamp.key).record(&stamp, data.GetBaseOffset(), block.AppendTime)
+		if incoming := newProducerSequence(data, 0, nil, unknownOwner); incoming.isIdempotent() && data.GetBaseOffset() >= block.Start {
+			s.replica.producers.getOrCreate(incoming.key).record(&incoming, data.GetBaseOffset(), block.AppendTime)
 		}
 	}
 	return nil

@@ -13,7 +13,7 @@ var ignoreWitness = edit{"node/rollback", "if state.position.contradicts(", "if 
 
 var mutations = []mutation{
 	{"acknowledge-before-fsync", []edit{{"raft", "if g.lastWrite <= g.syncedSequence {", "if g.lastWrite <= g.syncedSequence || message.Kind == MessageAppendReply {"}}},
-	{"release-wal-before-segment-sync", []edit{{"replica", "encodeUnsynced(w, r.holdings.coverage.Durable,", "encodeUnsynced(w, r.holdings.coverage.Written,"}}},
+	{"release-wal-before-segment-sync", []edit{{"replica", "encodeUnsynced(w, r.localCoverage.coverage.Durable,", "encodeUnsynced(w, r.localCoverage.coverage.Written,"}}},
 	{"acknowledge-held-entries", []edit{{"raft", "g.follower.verifiedIndex, g.tail.lastAppendTime = max(g.follower.verifiedIndex, index), g.host.Now()",
 		"g.send(g.follower.leaderNode, Message{Kind: MessageAppendReply, To: g.follower.leaderID, Index: index, Status: g.status})"}}},
 	{"complete-with-skipped-batches", []edit{{"replica", " && !r.HasSkippedBatches(),", ","}}},
@@ -32,7 +32,7 @@ var mutations = []mutation{
 	{"complete-without-evicted-producers", []edit{{"replica", " && r.evicted.IsComplete()", ""}}},
 	{"ignore-gap-in-evicted-producers", []edit{{"replica", "r.evicted.SetCommitted(state.evictions.count, ", "r.evicted.SetCommitted(0, "}}},
 	{"base-without-unwritten-evictions", []edit{{"replica", "r.evicted.DecodeUnwritten(reader)", ""}}},
-	{"forget-uncommitted-producers", []edit{{"replica", "r.recordPending(data, &stamp, entry.Index)", "r.proposedOffset, _ = data.GetNextOffset(), stamp"}}},
+	{"forget-uncommitted-producers", []edit{{"replica", "r.recordPending(data, &incoming, entry.Index)", "r.proposedOffset, _ = data.GetNextOffset(), incoming"}}},
 	{"compare-only-record-counts", []edit{{"replica", "if c.getFingerprint() == 0 || other.getFingerprint() == 0 {", "if true {"}}},
 	{"refuse-producers-of-a-deleted-topic", []edit{{"replica", "return lossTime != 0 && ", "return false && "}}},
 	{"skip-sequences-without-a-resend", []edit{{"replica", "if !p.IsResend {", "if false {"}}},
@@ -54,7 +54,7 @@ var mutations = []mutation{
 	{"confirm-settings-before-storing", []edit{{"node/metadata", "s.distributeSettings(&command, propagationDeadline, done)", "_ = propagationDeadline\ndone(nil)"}}},
 	{"label-before-compaction", []edit{{"node/reads", "current.CompactionPoint > part.Position.LogEnd &&", "false &&"}}},
 	{"discard-unverified-suffix", []edit{{"raft", "prefix := min(g.GetLastIndex(), checkpoint.Index)", "prefix := g.commit"}}},
-	{"read-incomplete-snapshot", []edit{{"replica", "return r.holdings.coverage.GetReadableEnd(heldEnd)", "return heldEnd"}}},
+	{"read-incomplete-snapshot", []edit{{"replica", "return r.localCoverage.coverage.GetReadableEnd(heldEnd)", "return heldEnd"}}},
 	{"purge-without-all-members", []edit{{"node/retention", " || compactedThrough < state.PurgeCandidate {", " {"}}},
 	{"leave-joint-without-gap", []edit{{"raft", "return f.heldIndex", "return g.GetLastIndex()"}}},
 	{"count-leader-with-gap", []edit{{"raft", "case f.isSelf && g.status.IsComplete:", "case f.isSelf:"}}},

@@ -5,9 +5,9 @@ import (
 	"pacelog/internal/storage/segment"
 )
 
-// holdings is what a replica holds of its committed log. Gaps are never stored: they are what neither
+// localCoverage is what a replica holds of its committed log. Gaps are never stored: they are what neither
 // memory nor the store covers, so a damaged segment becomes a gap by leaving the coverage.
-type holdings struct {
+type localCoverage struct {
 	coverage *segment.Coverage // empty until the store is open
 	gaps     []segment.Range
 	isStale  bool
@@ -18,18 +18,18 @@ type holdings struct {
 }
 
 func (r *Replica) noteCheckpointInstall() {
-	if h := &r.holdings; r.consensus != nil && len(h.gaps) == 0 {
+	if h := &r.localCoverage; r.consensus != nil && len(h.gaps) == 0 {
 		h.indexBeforeGap, h.offsetBeforeGap = r.consensus.GetCommitIndex(), r.state.NextOffset
 	}
-	r.holdings.isStale = true
+	r.localCoverage.isStale = true
 }
 
 // NeedsRefresh reports whether the gaps may have changed for another reason than the store.
-func (r *Replica) NeedsRefresh() bool { return r.holdings.isStale }
+func (r *Replica) NeedsRefresh() bool { return r.localCoverage.isStale }
 
 // RefreshGaps recomputes the gaps from the store's coverage, which is nil while the store is not open.
 func (r *Replica) RefreshGaps(coverage *segment.Coverage) {
-	h := &r.holdings
+	h := &r.localCoverage
 	if coverage != nil && coverage != h.coverage {
 		h.coverage, h.isStale = coverage, true
 	}
@@ -53,36 +53,36 @@ func (r *Replica) RefreshGaps(coverage *segment.Coverage) {
 }
 
 // GetCoverage returns the store's coverage as of the last RefreshGaps.
-func (r *Replica) GetCoverage() *segment.Coverage { return r.holdings.coverage }
+func (r *Replica) GetCoverage() *segment.Coverage { return r.localCoverage.coverage }
 
 // GetGaps returns the committed ranges that the replica lacks, as of the last RefreshGaps.
-func (r *Replica) GetGaps() []segment.Range { return r.holdings.gaps }
+func (r *Replica) GetGaps() []segment.Range { return r.localCoverage.gaps }
 
 // GetDurableEnd returns the end of the range from the log start that is durable in segments.
 func (r *Replica) GetDurableEnd() int64 {
-	return findRangeEnd(r.holdings.coverage.Durable, r.state.LogStart)
+	return findRangeEnd(r.localCoverage.coverage.Durable, r.state.LogStart)
 }
 
 // GetStoredEnd returns how far the store can be read from offset: not across a gap, and not into compacted
 // content whose superseding records the replica lacks.
 func (r *Replica) GetStoredEnd(offset int64) int64 {
-	return min(r.getReadableEnd(offset), findRangeEnd(r.holdings.coverage.Written, offset))
+	return min(r.getReadableEnd(offset), findRangeEnd(r.localCoverage.coverage.Written, offset))
 }
 
 func (r *Replica) getReadableEnd(offset int64) int64 {
 	heldEnd := r.state.NextOffset
-	for _, gap := range r.holdings.gaps {
+	for _, gap := range r.localCoverage.gaps {
 		if gap.End > offset {
 			heldEnd = gap.Start
 			break
 		}
 	}
-	return r.holdings.coverage.GetReadableEnd(heldEnd)
+	return r.localCoverage.coverage.GetReadableEnd(heldEnd)
 }
 
 // GetAppliedPoint returns the end of the readable, gap-free prefix. With a gap, the index is a lower bound.
 func (r *Replica) GetAppliedPoint() (index uint64, offset int64) {
-	h := &r.holdings
+	h := &r.localCoverage
 	offset = max(r.state.LogStart, r.getReadableEnd(r.state.LogStart))
 	switch {
 	case offset == r.state.NextOffset:
