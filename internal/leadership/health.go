@@ -57,8 +57,9 @@ type Health struct {
 	WasQueueing bool
 	// WasOverloaded means that it was overloaded or shedding within overloadMemory.
 	WasOverloaded bool
-	// IsQuarantined means that the node is catching up, or has not been well for long enough.
-	IsQuarantined bool
+	// IsInElectionBackoff, which operators see as "quarantined", means that
+	// the node is catching up, or has not been well for long enough.
+	IsInElectionBackoff bool
 	// HeadroomAge is how long the node has been neither busy nor shedding.
 	HeadroomAge time.Duration
 	// Delay is the recent time that the node's disk and processor add to an append.
@@ -86,7 +87,7 @@ func (h Health) Encode(w *wire.Writer) {
 	w.PutBool(h.IsQueueing)
 	w.PutBool(h.WasQueueing)
 	w.PutBool(h.WasOverloaded)
-	w.PutBool(h.IsQuarantined)
+	w.PutBool(h.IsInElectionBackoff)
 	w.PutInt(h.HeadroomAge.Milliseconds())
 	w.PutInt(h.Delay.Microseconds())
 	w.PutByte(byte(min(h.Pressure, 1) * 100))
@@ -98,7 +99,7 @@ func (h Health) Encode(w *wire.Writer) {
 func DecodeHealth(r *wire.Reader) Health {
 	return Health{
 		IsFailed: r.GetBool(), IsOverloaded: r.GetBool(), IsShedding: r.GetBool(), IsQueueing: r.GetBool(), WasQueueing: r.GetBool(),
-		WasOverloaded: r.GetBool(), IsQuarantined: r.GetBool(), HeadroomAge: time.Duration(r.GetInt()) * time.Millisecond, Delay: time.Duration(r.GetInt()) * time.Microsecond,
+		WasOverloaded: r.GetBool(), IsInElectionBackoff: r.GetBool(), HeadroomAge: time.Duration(r.GetInt()) * time.Millisecond, Delay: time.Duration(r.GetInt()) * time.Microsecond,
 		Pressure: float64(r.GetByte()) / 100, LeaderCount: int(r.GetInt()), BytesPerSecond: r.GetInt(),
 	}
 }
@@ -147,7 +148,7 @@ func (h history) endsWith(count int) bool { return bits.TrailingZeros16(^uint16(
 
 // Monitor turns a node's measurements into its Health. The zero value is a node that has always been well.
 type Monitor struct {
-	Quarantine
+	ElectionBackoff
 
 	diskDelay, loopDelay           delayMean
 	longestLoopDelay               time.Duration // decays with each timer
@@ -230,7 +231,7 @@ func (m *Monitor) UpdateHealth(now time.Duration, c Conditions) Health {
 	}
 	return Health{
 		IsFailed: c.IsFailed, IsOverloaded: m.isOverloaded, IsShedding: isShedding, WasOverloaded: now < m.overloadMemoryEnd,
-		IsQuarantined: m.IsActive(now), HeadroomAge: headroomAge,
+		IsInElectionBackoff: m.IsActive(now), HeadroomAge: headroomAge,
 		IsQueueing: m.queueing.countSamples() >= overloadEnterCount, WasQueueing: m.queueing.countSamples() >= overloadExitCount,
 		Delay: m.delay, Pressure: c.Pressure, LeaderCount: c.LeaderCount, BytesPerSecond: c.LeaderByteRate,
 	}

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-modelTick = 25 * time.Millisecond
-latencyTarget = 50 * time.Millisecond
+	modelTick     = 25 * time.Millisecond
+	latencyTarget = 50 * time.Millisecond
 )
 
 // monitorDriver feeds a Monitor as the node's tick does.
@@ -54,7 +54,7 @@ func TestSustainedSlownessIsOverloadWithinTwoSeconds(t *testing.T) {
 			require.False(t, d.runFor(5*time.Second, observeNothing))
 			require.True(t, d.runFor(2*time.Second, func(c *Conditions) { observe(d, c) }))
 			require.Zero(t, d.health.HeadroomAge)
-			require.False(t, d.health.IsQuarantined, "overload alone is no failure")
+			require.False(t, d.health.IsInElectionBackoff, "overload alone is no failure")
 			d.runFor(2*time.Second, observeNothing)
 			require.False(t, d.health.IsOverloaded)
 			require.True(t, d.health.WasOverloaded)
@@ -93,38 +93,38 @@ func TestOnlyAnUnusualDelayEndsHeadroom(t *testing.T) {
 	}
 }
 
-func TestQuarantineDoublesPerOutageAndIsForgotten(t *testing.T) {
-	var quarantine Quarantine
+func TestElectionBackoffDoublesPerOutageAndIsForgotten(t *testing.T) {
+	var backoff ElectionBackoff
 	now := time.Hour
 	for _, expected := range []time.Duration{1, 2, 4, 8, 16, 16} {
 		for range 100 {
 			now += modelTick
-			quarantine.RecordFailure(now)
+			backoff.RecordFailure(now)
 		}
-		require.True(t, quarantine.IsActive(now+expected*time.Minute-1))
-		require.False(t, quarantine.IsActive(now+expected*time.Minute))
+		require.True(t, backoff.IsActive(now+expected*time.Minute-1))
+		require.False(t, backoff.IsActive(now+expected*time.Minute))
 		now += 3 * time.Second
 	}
 	now += time.Hour
-	quarantine.RecordFailure(now)
-	require.False(t, quarantine.IsActive(now+time.Minute))
+	backoff.RecordFailure(now)
+	require.False(t, backoff.IsActive(now+time.Minute))
 }
 
-func TestQuarantineCountsFromTheEndOfCatchUp(t *testing.T) {
+func TestElectionBackoffCountsFromTheEndOfCatchUp(t *testing.T) {
 	d := &monitorDriver{}
 	d.RecordRestart(0, 0)
 	d.runFor(5*time.Minute, func(c *Conditions) { c.IsCatchingUp = true })
 	d.runFor(59*time.Second, observeNothing)
-	require.True(t, d.health.IsQuarantined)
+	require.True(t, d.health.IsInElectionBackoff)
 	d.runFor(time.Second, observeNothing)
-	require.False(t, d.health.IsQuarantined)
+	require.False(t, d.health.IsInElectionBackoff)
 }
 
-func TestCrashLoopLengthensTheQuarantine(t *testing.T) {
-	var quarantine Quarantine
-	quarantine.RecordRestart(0, 3)
-	require.True(t, quarantine.IsActive(4*time.Minute-1))
-	require.False(t, quarantine.IsActive(4*time.Minute))
+func TestCrashLoopLengthensTheElectionBackoff(t *testing.T) {
+	var backoff ElectionBackoff
+	backoff.RecordRestart(0, 3)
+	require.True(t, backoff.IsActive(4*time.Minute-1))
+	require.False(t, backoff.IsActive(4*time.Minute))
 }
 
 func TestHealthSurvivesEncoding(t *testing.T) {

@@ -173,7 +173,7 @@ func (p *LinkProber) CheckDegraded(now time.Duration) bool {
 	}
 	p.degradedCheckTime = now
 	// A distant node may never be as fast as its successor, and the group's peers may have left for good.
-	maxRoundTrip, isRelaxed := group.getMaxRoundTrip(), now-p.degradedTime > maxQuarantine
+	maxRoundTrip, isRelaxed := group.getMaxRoundTrip(), now-p.degradedTime > maxElectionBackoff
 	if isRelaxed {
 		maxRoundTrip = group.Delay / delayRatio
 	}

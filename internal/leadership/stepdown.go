@@ -65,8 +65,8 @@ type Group struct {
 	IsStalled bool
 }
 
-// Situation is the input of one planning round.
-type Situation struct {
+// PlannerInput is the input of one planning round.
+type PlannerInput struct {
 	Now  time.Duration
 	Self Health
 	// ForcedReason, if set, makes every group move regardless of its previous change.
@@ -115,7 +115,7 @@ type assignment struct {
 
 // round tracks the load that one round of planning has assigned.
 type round struct {
-	Situation
+	PlannerInput
 	peers    map[ids.Node]*Health
 	assigned map[ids.Node]assignment
 	// keptBytesPerSecond is this node's traffic without the groups that the round has assigned.
@@ -150,7 +150,7 @@ func (r *round) chooseSuccessor(group *Group, isAcceptable func(ids.Node, *Healt
 		if health.IsOverloaded {
 			penalty += 2
 		}
-		if health.IsQuarantined {
+		if health.IsInElectionBackoff {
 			penalty++
 		}
 		return penalty
@@ -179,7 +179,7 @@ func (r *round) assignGroup(group *Group, target ids.Node, reason, detail string
 }
 
 func hasHeadroom(_ ids.Node, health *Health) bool {
-	return !health.WasOverloaded && !health.IsQuarantined && health.HeadroomAge >= minHeadroomAge
+	return !health.WasOverloaded && !health.IsInElectionBackoff && health.HeadroomAge >= minHeadroomAge
 }
 
 // isFaster reports whether a peer would serve the groups of this overloaded node clearly better.
@@ -205,14 +205,14 @@ func (r *round) hasBudget(node ids.Node, health *Health) bool {
 func acceptAny(ids.Node, *Health) bool { return true }
 
 // ChooseSuccessor returns the best replica to take group, or ids.NoNode.
-func ChooseSuccessor(situation Situation, group *Group) ids.Node {
-	r := &round{Situation: situation, peers: map[ids.Node]*Health{}}
+func ChooseSuccessor(input PlannerInput, group *Group) ids.Node {
+	r := &round{PlannerInput: input, peers: map[ids.Node]*Health{}}
 	return r.chooseSuccessor(group, acceptAny)
 }
 
 // PlanTransfers returns a decision for every group that should move, whether or not it can.
-func (p *Planner) PlanTransfers(situation Situation) []Decision {
-	r := &round{Situation: situation, peers: map[ids.Node]*Health{}, assigned: map[ids.Node]assignment{}, keptBytesPerSecond: situation.Self.BytesPerSecond}
+func (p *Planner) PlanTransfers(input PlannerInput) []Decision {
+	r := &round{PlannerInput: input, peers: map[ids.Node]*Health{}, assigned: map[ids.Node]assignment{}, keptBytesPerSecond: input.Self.BytesPerSecond}
 	slices.SortStableFunc(r.Groups, func(a, b Group) int { return cmp.Compare(b.BytesPerSecond, a.BytesPerSecond) })
 	r.forcedCount = 1 + len(r.Groups)/max(1, int((r.ForcedDeadline-r.Now)/forcedPlanInterval))
 	if r.IsTransferring {

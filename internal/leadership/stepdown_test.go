@@ -61,14 +61,14 @@ func (c *clusterModel) runFor(duration time.Duration) {
 		// Every node plans from the same reports, as if the rounds were simultaneous.
 		var decisions []Decision
 		for node := range ids.Node(3) {
-			situation := Situation{Now: c.now, Self: c.getHealth(node), ForcedReason: c.forced[node], MayBalance: true, GetHealth: c.getHealth}
+			input := PlannerInput{Now: c.now, Self: c.getHealth(node), ForcedReason: c.forced[node], MayBalance: true, GetHealth: c.getHealth}
 			for _, group := range c.groups {
 				if group.leader == node {
 					group.MayMove, group.InStep = c.now-group.changeTime >= MinLeaderAge, []ids.Node{(node + 1) % 3, (node + 2) % 3}
-					situation.Groups = append(situation.Groups, group.Group)
+					input.Groups = append(input.Groups, group.Group)
 				}
 			}
-			decisions = append(decisions, c.planners[node].PlanTransfers(situation)...)
+			decisions = append(decisions, c.planners[node].PlanTransfers(input)...)
 		}
 		for _, decision := range decisions {
 			if decision.Target == ids.NoNode {
@@ -94,7 +94,7 @@ func TestOverloadedLeaderSpreadsItsGroupsOverSeveralRounds(t *testing.T) {
 
 func TestSuccessorCanObjectBeforeItHasEverything(t *testing.T) {
 	c := newClusterModel(2000)
-	c.healths[0], c.healths[1].IsQuarantined = overloadedHealth, true
+	c.healths[0], c.healths[1].IsInElectionBackoff = overloadedHealth, true
 	c.runFor(time.Second)
 	require.Len(t, c.transfers, 4*maxRoundGroupCount)
 	c.healths[2] = Health{Delay: 20 * time.Millisecond}
@@ -121,7 +121,7 @@ func TestNoLeaderMovesWithoutAClearlyBetterNode(t *testing.T) {
 		"just recovered":   {Delay: 2 * time.Millisecond, HeadroomAge: 10 * time.Second, WasOverloaded: true},
 		"shedding":         sheddingHealth,
 		"with a backlog":   {Delay: 2 * time.Millisecond, Pressure: 0.4},
-		"recently failing": {Delay: 2 * time.Millisecond, HeadroomAge: maxHeadroomAge, IsQuarantined: true},
+		"recently failing": {Delay: 2 * time.Millisecond, HeadroomAge: maxHeadroomAge, IsInElectionBackoff: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newClusterModel(30)
@@ -195,7 +195,7 @@ func TestLeadershipSpreadsBackByLoadOnce(t *testing.T) {
 	for i, group := range c.groups {
 		group.leader, group.BytesPerSecond = ids.Node(1+i%2), 2e6/int64(i+1)
 	}
-	for _, unfit := range []Health{{HeadroomAge: maxHeadroomAge, IsQuarantined: true}, {HeadroomAge: 30 * time.Second}} {
+	for _, unfit := range []Health{{HeadroomAge: maxHeadroomAge, IsInElectionBackoff: true}, {HeadroomAge: 30 * time.Second}} {
 		c.healths[0] = unfit
 		c.runFor(time.Minute)
 		require.False(t, slices.ContainsFunc(c.transfers, func(transfer Decision) bool { return transfer.Target == 0 }))
@@ -215,17 +215,17 @@ func TestLeadershipSpreadsBackByLoadOnce(t *testing.T) {
 func TestShutdownSpreadsItsTransfersUntilTheDeadline(t *testing.T) {
 	for _, groupCount := range []int{30, 500} {
 		var planner Planner
-		situation := Situation{ForcedReason: ReasonShutdown, ForcedDeadline: 2500 * time.Millisecond, GetHealth: func(ids.Node) Health { return wellHealth }}
+		input := PlannerInput{ForcedReason: ReasonShutdown, ForcedDeadline: 2500 * time.Millisecond, GetHealth: func(ids.Node) Health { return wellHealth }}
 		for i := range groupCount {
-			situation.Groups = append(situation.Groups, Group{ID: ids.Group(i), BytesPerSecond: 150_000, InStep: []ids.Node{1, 2}})
+			input.Groups = append(input.Groups, Group{ID: ids.Group(i), BytesPerSecond: 150_000, InStep: []ids.Node{1, 2}})
 		}
-		for ; len(situation.Groups) > 0; situation.Now += forcedPlanInterval {
-			decisions := planner.PlanTransfers(situation)
+		for ; len(input.Groups) > 0; input.Now += forcedPlanInterval {
+			decisions := planner.PlanTransfers(input)
 			require.NotEmpty(t, decisions)
 			require.LessOrEqual(t, len(decisions), 1+groupCount/100)
-			situation.Groups = situation.Groups[len(decisions):]
+			input.Groups = input.Groups[len(decisions):]
 		}
-		require.LessOrEqual(t, situation.Now, situation.ForcedDeadline)
+		require.LessOrEqual(t, input.Now, input.ForcedDeadline)
 	}
 }
 
@@ -234,11 +234,11 @@ func TestIdleGroupsAndFailedDisksMoveAtOnce(t *testing.T) {
 		bytesPerSecond int64
 		deadline       time.Duration
 	}{{0, time.Minute}, {150_000, 0}} {
-		situation := Situation{ForcedReason: ReasonShutdown, ForcedDeadline: test.deadline, GetHealth: func(ids.Node) Health { return wellHealth }}
+		input := PlannerInput{ForcedReason: ReasonShutdown, ForcedDeadline: test.deadline, GetHealth: func(ids.Node) Health { return wellHealth }}
 		for i := range 30 {
-			situation.Groups = append(situation.Groups, Group{ID: ids.Group(i), BytesPerSecond: test.bytesPerSecond, InStep: []ids.Node{1, 2}})
+			input.Groups = append(input.Groups, Group{ID: ids.Group(i), BytesPerSecond: test.bytesPerSecond, InStep: []ids.Node{1, 2}})
 		}
-		require.Len(t, new(Planner).PlanTransfers(situation), 30)
+		require.Len(t, new(Planner).PlanTransfers(input), 30)
 	}
 }
 

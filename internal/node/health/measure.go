@@ -46,7 +46,7 @@ func (m *Monitor) StartElectionBackoff() {
 		}
 	}
 	m.monitor.RecordRestart(m.Now(), recentCount)
-	m.electionPriority, m.health.IsQuarantined = raft.LowPriority, true
+	m.electionPriority, m.health.IsInElectionBackoff = raft.LowPriority, true
 }
 
 // checkDisk records the progress of background I/O, and returns why the disk cannot take appends, and whether it can
@@ -120,7 +120,7 @@ func (m *Monitor) UpdateHealth(latencyTarget time.Duration) {
 	switch {
 	case !canVote || m.isResigning:
 		m.electionPriority = raft.Ineligible
-	case m.health.IsFailed || m.health.IsQuarantined || m.health.IsOverloaded || m.IsDrained(m.Config.ID):
+	case m.health.IsFailed || m.health.IsInElectionBackoff || m.health.IsOverloaded || m.IsDrained(m.Config.ID):
 		m.electionPriority = raft.LowPriority
 	default:
 		m.electionPriority = raft.NormalPriority

@@ -40,43 +40,43 @@ func (s *Supervisor) describeLeadership(g *group.Group) leadership.Group {
 	return described
 }
 
-func (s *Supervisor) describeSituation() leadership.Situation {
+func (s *Supervisor) buildPlannerInput() leadership.PlannerInput {
 	settings := s.Metadata.GetCatalog().Settings
-	situation := leadership.Situation{
+	input := leadership.PlannerInput{
 		Now: s.Now(), Self: s.Health.GetHealth(), IsDrained: s.Health.IsDrained(s.Config.ID),
 		MayBalance: !settings.Maintenance && s.Metadata.IsCatalogCurrent(),
 		GetHealth:  s.Peers.GetPeerHealth,
 	}
 	if s.Config.Experiments.DisableOverloadTransfer {
-		situation.Self.IsOverloaded, situation.Self.IsShedding, situation.Self.IsQueueing = false, false, false
+		input.Self.IsOverloaded, input.Self.IsShedding, input.Self.IsQueueing = false, false, false
 	}
 	if s.Health.IsResigning() {
-		situation.ForcedReason = leadership.ReasonShutdown
+		input.ForcedReason = leadership.ReasonShutdown
 		if s.Health.GetDiskProblem() == "" {
-			situation.ForcedDeadline = s.handoverDeadline
+			input.ForcedDeadline = s.handoverDeadline
 		}
 	} else if s.Health.GetDiskProblem() != "" {
-		situation.ForcedReason, situation.ForcedDetail = leadership.ReasonDisk, s.Health.GetDiskProblem()
-		situation.IsDiskFull = s.Health.GetDiskProblem() == health.ProblemDiskFull
+		input.ForcedReason, input.ForcedDetail = leadership.ReasonDisk, s.Health.GetDiskProblem()
+		input.IsDiskFull = s.Health.GetDiskProblem() == health.ProblemDiskFull
 	}
-	return situation
+	return input
 }
 
 func (s *Supervisor) planTransfers() {
-	situation := s.describeSituation()
+	input := s.buildPlannerInput()
 	wasHeld := map[ids.Group]bool{}
 	for _, g := range s.Groups.ListGroups() {
-		situation.IsTransferring = situation.IsTransferring || (g.GetRole() == raft.Leader && !g.CanPropose())
-		if g.CanPropose() && (g.IsEstablishedLeader() || situation.ForcedReason != "" || s.isCommitStalled(g)) {
+		input.IsTransferring = input.IsTransferring || (g.GetRole() == raft.Leader && !g.CanPropose())
+		if g.CanPropose() && (g.IsEstablishedLeader() || input.ForcedReason != "" || s.isCommitStalled(g)) {
 			described := s.describeLeadership(g)
 			described.IsStalled, described.FasterLeaders = s.isCommitStalled(g), s.findFasterLeaders(g)
-			situation.Groups = append(situation.Groups, described)
+			input.Groups = append(input.Groups, described)
 			if getState(g).heldTransfer != "" {
 				wasHeld[g.ID], getState(g).heldTransfer = true, ""
 			}
 		}
 	}
-	for _, decision := range s.planner.PlanTransfers(situation) {
+	for _, decision := range s.planner.PlanTransfers(input) {
 		g, cause := s.Groups.FindGroup(decision.Group), raft.Cause{Reason: decision.Reason, Detail: decision.Detail}
 		switch {
 		case decision.MustStepDown:
@@ -86,16 +86,16 @@ func (s *Supervisor) planTransfers() {
 			g.AbstainFromElection()
 			g.RequestFlush()
 		case decision.Target != ids.NoNode:
-			_ = s.transferTo(g, decision.Target, cause, situation.ForcedReason != "") // the target is a voter and no transfer runs
+			_ = s.transferTo(g, decision.Target, cause, input.ForcedReason != "") // the target is a voter and no transfer runs
 			if decision.Reason == leadership.ReasonSlowLink {
 				s.links.MarkDegraded(s.Now(), s.describeSlowGroup(g))
 				g.ExtendTransfer(min(2*getState(g).commitProgress.GetDelay(), maxTransferExtension))
 			}
 			// Only a node that is slower than its peers is quarantined, so a common overload marks none.
-			if decision.Reason == leadership.ReasonOverload && situation.Self.IsOverloaded {
+			if decision.Reason == leadership.ReasonOverload && input.Self.IsOverloaded {
 				s.Health.RecordLeaderFailure()
 			}
-		case situation.ForcedReason != "" && decision.Hold == leadership.HoldNoSuccessor && g.CanOthersElect():
+		case input.ForcedReason != "" && decision.Hold == leadership.HoldNoSuccessor && g.CanOthersElect():
 			g.StepDown(cause)
 			g.RequestFlush()
 		default:
@@ -150,7 +150,7 @@ func (s *Supervisor) TransferLeader(id ids.Group, target ids.Node, force bool, d
 			}
 			described := s.describeLeadership(g)
 			if target == ids.NoNode {
-				target = leadership.ChooseSuccessor(s.describeSituation(), &described)
+				target = leadership.ChooseSuccessor(s.buildPlannerInput(), &described)
 			}
 			switch {
 			case !described.MayMove && !force:

@@ -59,7 +59,7 @@ type Peer struct {
 
 	receivesHeartbeats bool
 	clock              peerClock
-	electionBackoff    leadership.Quarantine
+	electionBackoff    leadership.ElectionBackoff
 	maxClusterVersion  version.Cluster // that the process of bootID supports
 	requestsFast       bool
 	interval           time.Duration // between the peer's heartbeats
@@ -166,7 +166,7 @@ func (t *Table) HasLivePeer() bool {
 func (t *Table) GetPeerHealth(id ids.Node) leadership.Health {
 	p := t.EnsurePeer(id)
 	health := p.Health
-	health.IsQuarantined = health.IsQuarantined || p.electionBackoff.IsActive(t.Now())
+	health.IsInElectionBackoff = health.IsInElectionBackoff || p.electionBackoff.IsActive(t.Now())
 	// A peer whose heartbeats are late may have become as slow as this node since its last one.
 	if t.Now()-(p.healthExpiry-maxHealthAge) > maxHeadroomReportAge {
 		health.HeadroomAge = 0

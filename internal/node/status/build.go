@@ -24,7 +24,7 @@ func (r *Reporter) BuildReport(includeReplica func(ids.Group) bool) *Report {
 		Cluster:        r.Directory.GetCluster(), Incarnation: r.Directory.GetIncarnation(),
 		Uptime: r.Now() - r.GetStartTime(), ReplicaCount: len(r.Groups.ListGroups()),
 		IsOverloaded:  health.IsOverloaded || health.IsShedding,
-		IsQuarantined: health.IsQuarantined, Health: health.String(), ShareBytesPerSecond: r.Admission.GetShare(),
+		IsQuarantined: health.IsInElectionBackoff, Health: health.String(), ShareBytesPerSecond: r.Admission.GetShare(),
 		DiskFreeBytes: r.Disk.GetFreeBytes(), DiskTotalBytes: r.Disk.GetTotalBytes(),
 		DiskGrowthRate: r.Disk.GetGrowthRate(),
 		WALBytes:       r.WAL.GetLiveBytes(), Counters: r.Counters, CatchUp: r.CatchUp.GetStatus(),
