@@ -168,7 +168,7 @@ func (s *Service) restoreReplica(request *http.Request, state *api.Binary) (*nod
 	result, err := awaitResult(request.Context(), func(done func(*node.RestoredReplica, error)) {
 		s.node.GetSnapshots().RestoreReplica(group, *state, done)
 	})
-	if errors.Is(err, snapshots.ErrNotFounder) {
+	if errors.Is(err, snapshots.ErrNotInitialVoter) {
 		return nil, newError(controller.CodeNotFound, "%v", err)
 	}
 	return result, err

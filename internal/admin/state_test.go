@@ -34,7 +34,7 @@ func newTestState(t testing.TB, nodeCount, groupCount int) *testState {
 	}
 	s.getView = func(id ids.Group) controller.GroupView { return *s.views[id] }
 	var err error
-	s.catalog, err = controller.NewCatalog().Apply(controller.Found(seeds, controller.ChooseFounders(seeds), version.NewestCluster))
+	s.catalog, err = controller.NewCatalog().Apply(controller.PlanBootstrap(seeds, controller.ChooseInitialVoters(seeds), version.NewestCluster))
 	require.NoError(t, err)
 	s.runCommand(t, controller.Command{CreateTopic: &controller.CreateTopic{
 		Name: "t", GroupCount: groupCount, ReplicaCount: 3, Config: map[string]string{controller.CompactionRetainBytesSetting: "1000"},

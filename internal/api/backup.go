@@ -98,7 +98,7 @@ func (t RestoreTarget) getPath() string {
 	return fmt.Sprintf("/restore/%s/groups/%d", url.PathEscape(t.BackupID), t.Group)
 }
 
-// RestoreReplica creates a founder's replica from a snapshot's state, unless it exists.
+// RestoreReplica creates an initial voter's replica from a snapshot's state, unless it exists.
 func (c *Client) RestoreReplica(ctx context.Context, target RestoreTarget, state Binary) (*node.RestoredReplica, error) {
 	return call[node.RestoredReplica](ctx, c, http.MethodPut, target.getPath(), state)
 }

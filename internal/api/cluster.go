@@ -11,7 +11,7 @@ import (
 	"pacelog/internal/version"
 )
 
-// InitRequest founds the cluster.
+// InitRequest bootstraps the cluster.
 type InitRequest struct {
 	TimeoutSeconds float64 `json:"timeout_seconds,omitempty"` // the wait for the seeds; default 30
 }
@@ -139,7 +139,7 @@ type Settings struct {
 // AlterSettingsRequest changes cluster settings.
 type AlterSettingsRequest = controller.AlterSettings
 
-// InitCluster founds the cluster. It is idempotent.
+// InitCluster bootstraps the cluster. It is idempotent.
 func (c *Client) InitCluster(ctx context.Context, request InitRequest) (*InitResponse, error) {
 	return call[InitResponse](ctx, c, http.MethodPost, "/cluster/init", request)
 }

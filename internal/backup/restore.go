@@ -96,7 +96,7 @@ func (r *restoration) finishCatalog(ctx context.Context) error {
 	return nil
 }
 
-// restoreGroup uploads the data to the first founder, and only then creates the others, which backfill from it.
+// restoreGroup uploads the data to the first initial voter, and only then creates the others, which backfill from it.
 func (r *restoration) restoreGroup(ctx context.Context, group controller.Group) error {
 	upload := groupUpload{restoration: r, target: api.RestoreTarget{BackupID: r.manifest.ID, Group: group.ID}}
 	if upload.copy = r.manifest.Groups[group.ID]; upload.copy == nil {
@@ -107,9 +107,9 @@ func (r *restoration) restoreGroup(ctx context.Context, group controller.Group) 
 		return err
 	}
 	isUploaded := false
-	for _, founder := range group.Founders {
+	for _, initialVoter := range group.InitialVoters {
 		err := r.cluster.retryWithProgress(ctx, &upload.reportedEnd, func() error {
-			client, err := r.cluster.getNodeClient(ctx, founder.Node)
+			client, err := r.cluster.getNodeClient(ctx, initialVoter.Node)
 			if err != nil {
 				return err
 			}
@@ -119,8 +119,8 @@ func (r *restoration) restoreGroup(ctx context.Context, group controller.Group) 
 			}
 			return upload.sendMissingData(ctx, client, needs)
 		})
-		if err != nil && !isNotFound(err) { // a founder that has lost its disk is replaced by the group's leader
-			return fmt.Errorf("restore group %s on node %d: %w", group.GetName(), founder.Node, err)
+		if err != nil && !isNotFound(err) { // an initial voter that has lost its disk is replaced by the group's leader
+			return fmt.Errorf("restore group %s on node %d: %w", group.GetName(), initialVoter.Node, err)
 		}
 		isUploaded = isUploaded || err == nil
 	}

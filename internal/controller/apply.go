@@ -29,7 +29,7 @@ func NewCatalog() *Catalog {
 
 // Apply returns the catalog after records, which may be any run of the log, compacted or not. It does
 // not modify c or keep the records' slices. Until the compaction point has been applied, a group may lack
-// its topic or its nodes, and may have its founders as Voters.
+// its topic or its nodes, and may have its initial voters as Voters.
 func (c *Catalog) Apply(records []batch.Record) (*Catalog, error) {
 	next := *c
 	copiedKinds := map[string]bool{}

@@ -50,7 +50,7 @@ type RestoreState struct {
 // IsRunning reports whether a restore has begun and not finished.
 func (r RestoreState) IsRunning() bool { return r.BackupID != "" && !r.IsFinished }
 
-// HasGroup reports whether the group's founders start from a snapshot. None of them may create an empty replica.
+// HasGroup reports whether the group's initial voters start from a snapshot. None of them may create an empty replica.
 func (r RestoreState) HasGroup(id ids.Group) bool { return id != ids.MetadataGroup && id < r.NextGroup }
 
 // CheckRunning refuses a step that does not belong to the running restore.
@@ -170,7 +170,7 @@ func planBeginRestore(catalog *Catalog, view View, backupID string, command *Beg
 	slices.SortFunc(groups, func(a, b *placedGroup) int { return int(a.ID) - int(b.ID) })
 	replicaCount := 0
 	for _, group := range groups {
-		group.Founders = getFounders(group.servers)
+		group.InitialVoters = getInitialVoters(group.servers)
 		records, replicaCount = append(records, newGroupRecord(group.Group)), replicaCount+len(group.servers)
 	}
 	if err := layout.checkTotals(len(groups), replicaCount); err != nil {

@@ -15,7 +15,7 @@ func foundCatalog(t *testing.T, nodeCount int, clusterVersion version.Cluster) *
 	for id := range ids.Node(nodeCount) {
 		seeds = append(seeds, Node{ID: id, Rack: fmt.Sprint(id), Incarnation: 1})
 	}
-	catalog, err := NewCatalog().Apply(Found(seeds, ChooseFounders(seeds), clusterVersion))
+	catalog, err := NewCatalog().Apply(PlanBootstrap(seeds, ChooseInitialVoters(seeds), clusterVersion))
 	require.NoError(t, err)
 	return catalog
 }

@@ -74,8 +74,8 @@ type Topic struct {
 	PreviousGroupCounts []int `json:"previous_group_counts,omitempty"`
 }
 
-// Founder is one of a group's first voters.
-type Founder struct {
+// InitialVoter is one of a group's first voters.
+type InitialVoter struct {
 	Node        ids.Node        `json:"node"`
 	Incarnation ids.Incarnation `json:"incarnation,string"`
 }
@@ -85,8 +85,8 @@ type Group struct {
 	ID        ids.Group `json:"id"`
 	Topic     string    `json:"topic"` // empty for the metadata group
 	Partition int32     `json:"partition"`
-	// Founders never changes. The first founder campaigns first, which spreads the initial leaders.
-	Founders []Founder `json:"founders"`
+	// InitialVoters never changes. The first initial voter campaigns first, which spreads the initial leaders.
+	InitialVoters []InitialVoter `json:"founders"`
 	// Voters is where the voters should be. The group's leader changes the membership to match.
 	Voters []ids.Node `json:"voters"`
 }
@@ -108,7 +108,7 @@ type Settings struct {
 type Catalog struct {
 	Nodes    map[ids.Node]*Node
 	Topics   map[string]*Topic
-	Groups   map[ids.Group]*Group // includes the metadata group once the cluster is founded
+	Groups   map[ids.Group]*Group // includes the metadata group once the cluster is bootstrapped
 	Settings Settings
 	// ClusterVersion bounds the records, commands and settings that the catalog accepts.
 	ClusterVersion version.Cluster

@@ -194,10 +194,10 @@ func toInt(condition bool) int {
 
 func compareServerIDs(a, b *server) int { return cmp.Compare(a.ID, b.ID) }
 
-func getFounders(servers []*server) []Founder {
-	founders := make([]Founder, len(servers))
+func getInitialVoters(servers []*server) []InitialVoter {
+	initialVoters := make([]InitialVoter, len(servers))
 	for i, s := range servers {
-		founders[i] = Founder{Node: s.ID, Incarnation: s.Incarnation}
+		initialVoters[i] = InitialVoter{Node: s.ID, Incarnation: s.Incarnation}
 	}
-	return founders
+	return initialVoters
 }

@@ -33,7 +33,7 @@ func newTestNode(id int, rack string) Node {
 
 func formatRack(index int) string { return fmt.Sprintf("rack-%d", index) }
 
-// newModel founds a cluster with racks of the given sizes. Node IDs start at 1 and ascend rack by rack.
+// newModel bootstraps a cluster with racks of the given sizes. Node IDs start at 1 and ascend rack by rack.
 func newModel(t testing.TB, sizes ...int) *model {
 	m := &model{t: t, catalog: NewCatalog(), downtimes: map[ids.Node]time.Duration{}, views: map[ids.Group]GroupView{}, random: rand.New(rand.NewPCG(1, 2))}
 	var seeds []Node
@@ -42,7 +42,7 @@ func newModel(t testing.TB, sizes ...int) *model {
 			seeds = append(seeds, newTestNode(len(seeds)+1, formatRack(rack)))
 		}
 	}
-	m.apply(Found(seeds, ChooseFounders(seeds), version.NewestCluster))
+	m.apply(PlanBootstrap(seeds, ChooseInitialVoters(seeds), version.NewestCluster))
 	m.finishMoves()
 	return m
 }
@@ -157,7 +157,7 @@ func (m *model) measurePlacement() placementFigures {
 		if group.ID == ids.MetadataGroup {
 			continue
 		}
-		leaders[group.Founders[0].Node]++
+		leaders[group.InitialVoters[0].Node]++
 		for _, voter := range group.Voters {
 			replicas[voter]++
 			for _, peer := range group.Voters {

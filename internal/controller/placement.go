@@ -43,7 +43,7 @@ func (l *layout) fillVoters(members []*server, voterCount int, getCost costFunc)
 	return members
 }
 
-// placeGroups chooses the founders of new groups of one topic. Loads are compared within the topic first,
+// placeGroups chooses the initial voters of new groups of one topic. Loads are compared within the topic first,
 // because topics differ in traffic and the groups of one topic mostly do not.
 func (l *layout) placeGroups(groups []*placedGroup, topic *Topic) *Error {
 	// These are indexed by ringIndex: a map lookup per candidate would dominate the time.
@@ -51,7 +51,7 @@ func (l *layout) placeGroups(groups []*placedGroup, topic *Topic) *Error {
 	// followerCounts spreads each leader's groups over its peers, which take them over when it fails.
 	followerCounts := make([]int, len(l.ring)*len(l.ring))
 	for _, group := range l.groups {
-		if first := l.servers[group.Founders[0].Node]; first != nil && group.ID != ids.MetadataGroup {
+		if first := l.servers[group.InitialVoters[0].Node]; first != nil && group.ID != ids.MetadataGroup {
 			leaderCounts[first.ringIndex]++
 			topicLeaderCounts[first.ringIndex] += toInt(group.Topic == topic.Name)
 		}

@@ -83,7 +83,7 @@ func TestNewGroupsAvoidDeadAndDrainedNodes(t *testing.T) {
 	m.createTopic("fleet", 40, 3)
 	for _, id := range m.catalog.Topics["fleet"].Groups {
 		require.NotContains(t, m.catalog.Groups[id].Voters, ids.Node(1))
-		require.NotEqual(t, ids.Node(3), m.catalog.Groups[id].Founders[0].Node)
+		require.NotEqual(t, ids.Node(3), m.catalog.Groups[id].InitialVoters[0].Node)
 	}
 
 	m.downtimes[2] = time.Second

@@ -103,14 +103,14 @@ func planAdoptTopic(catalog *Catalog, view View, command *AdoptTopic) ([]batch.R
 	}
 	var records []batch.Record
 	for partition, adopted := range command.Groups {
-		// A founder without an incarnation creates no replica. Reconcile corrects the number of voters.
+		// An initial voter without an incarnation creates no replica. Reconcile corrects the number of voters.
 		group := &Group{ID: adopted.ID, Topic: topic.Name, Partition: int32(partition)}
 		for _, id := range slices.Compact(slices.Sorted(slices.Values(adopted.Voters))) {
-			if node := catalog.Nodes[id]; node != nil && node.State != NodeDecommissioned && len(group.Founders) < maxReplicaCount {
-				group.Founders = append(group.Founders, Founder{Node: id})
+			if node := catalog.Nodes[id]; node != nil && node.State != NodeDecommissioned && len(group.InitialVoters) < maxReplicaCount {
+				group.InitialVoters = append(group.InitialVoters, InitialVoter{Node: id})
 			}
 		}
-		if len(group.Founders) == 0 {
+		if len(group.InitialVoters) == 0 {
 			return nil, newError(CodeConflict, "no registered node is a voter of group ID %d", adopted.ID)
 		}
 		topic.Groups, records = append(topic.Groups, adopted.ID), append(records, newGroupRecord(group))

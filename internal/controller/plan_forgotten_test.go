@@ -28,7 +28,7 @@ func TestForgottenGroupsAreAdoptedOrDeletedOneByOne(t *testing.T) {
 			{6, []ids.Node{1, 3, 99}}, {5, []ids.Node{1, 2, 3, 4, 5, 6}},
 		}}})
 		require.Equal(t, []ids.Group{6, 5}, m.catalog.Topics["adopted"].Groups)
-		require.Equal(t, []Founder{{Node: 1}, {Node: 3}}, m.catalog.Groups[6].Founders)
+		require.Equal(t, []InitialVoter{{Node: 1}, {Node: 3}}, m.catalog.Groups[6].InitialVoters)
 		m.converge()
 		require.Len(t, m.catalog.Groups[5].Voters, 3)
 		require.Len(t, m.catalog.Groups[6].Voters, 3)

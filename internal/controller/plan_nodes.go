@@ -9,8 +9,8 @@ import (
 	"pacelog/internal/version"
 )
 
-// ChooseFounders picks the first voters of the metadata group from the seeds.
-func ChooseFounders(seeds []Node) []Founder {
+// ChooseInitialVoters picks the first voters of the metadata group from the seeds.
+func ChooseInitialVoters(seeds []Node) []InitialVoter {
 	catalog := NewCatalog()
 	for _, seed := range seeds {
 		seed.State = NodeActive
@@ -20,17 +20,17 @@ func ChooseFounders(seeds []Node) []Founder {
 	group := &placedGroup{Group: &Group{ID: ids.MetadataGroup}}
 	voters := layout.fillVoters(nil, layout.getMetadataVoterCount(), layout.getRepairCost(group, false))
 	slices.SortFunc(voters, compareServerIDs)
-	return getFounders(voters)
+	return getInitialVoters(voters)
 }
 
-// Found returns the first records of a cluster: its seeds, and the metadata group's placement.
-func Found(seeds []Node, founders []Founder, clusterVersion version.Cluster) []batch.Record {
+// PlanBootstrap returns the first records of a cluster: its seeds, and the metadata group's placement.
+func PlanBootstrap(seeds []Node, initialVoters []InitialVoter, clusterVersion version.Cluster) []batch.Record {
 	records := []batch.Record{newFormatRecord(clusterVersion)}
 	for _, seed := range seeds {
 		seed.State = NodeActive
 		records = append(records, newNodeRecord(seed))
 	}
-	return append(records, newGroupRecord(&Group{ID: ids.MetadataGroup, Founders: founders}))
+	return append(records, newGroupRecord(&Group{ID: ids.MetadataGroup, InitialVoters: initialVoters}))
 }
 
 func planRegisterNode(catalog *Catalog, node Node) ([]batch.Record, *Error) {

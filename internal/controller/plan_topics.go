@@ -221,7 +221,7 @@ func (l *layout) addGroups(topic *Topic, groupCount int) ([]batch.Record, *Error
 		records = append(records, newSkippedRecord(skipped))
 	}
 	for _, group := range groups {
-		group.Founders = getFounders(group.servers)
+		group.InitialVoters = getInitialVoters(group.servers)
 		records = append(records, newGroupRecord(group.Group))
 	}
 	return append(records, newRecord(kindNextGroup, "", encodeJSON(firstID+ids.Group(len(groups))))), nil

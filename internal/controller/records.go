@@ -59,10 +59,10 @@ func newGroupRecord(group *Group) batch.Record {
 	var writer wire.Writer
 	writer.PutString(group.Topic)
 	writer.PutUint(uint64(group.Partition))
-	writer.PutCount(len(group.Founders))
-	for _, founder := range group.Founders {
-		writer.PutUint(uint64(founder.Node))
-		writer.PutUint(uint64(founder.Incarnation))
+	writer.PutCount(len(group.InitialVoters))
+	for _, initialVoter := range group.InitialVoters {
+		writer.PutUint(uint64(initialVoter.Node))
+		writer.PutUint(uint64(initialVoter.Incarnation))
 	}
 	return newRecord(kindGroup, formatGroupID(group.ID), writer.Buffer)
 }
@@ -71,9 +71,9 @@ func decodeGroup(id ids.Group, value []byte) (*Group, error) {
 	reader := wire.Reader{Buffer: value}
 	group := &Group{ID: id, Topic: reader.GetString(), Partition: int32(reader.GetUint())}
 	for range reader.GetCount() {
-		founder := Founder{Node: ids.Node(reader.GetUint()), Incarnation: ids.Incarnation(reader.GetUint())}
-		group.Founders = append(group.Founders, founder)
-		group.Voters = append(group.Voters, founder.Node)
+		initialVoter := InitialVoter{Node: ids.Node(reader.GetUint()), Incarnation: ids.Incarnation(reader.GetUint())}
+		group.InitialVoters = append(group.InitialVoters, initialVoter)
+		group.Voters = append(group.Voters, initialVoter.Node)
 	}
 	return group, reader.Err
 }

@@ -70,7 +70,7 @@ func (s *Server) authorizeRequest(r *http.Request, access accessLevel) (*auth.Pr
 	return principal, failure
 }
 
-// isAllowedWithOldCatalog reports whether a request founds a cluster, which changes nothing in an existing one, or
+// isAllowedWithOldCatalog reports whether a request bootstraps a cluster, which changes nothing in an existing one, or
 // diagnoses or recovers a cluster that has no newer catalog to give. The admin API itself refuses to read from a
 // catalog that is not current.
 func (s *Server) isAllowedWithOldCatalog(r *http.Request) bool {

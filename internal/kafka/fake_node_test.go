@@ -51,7 +51,7 @@ func newFakeNode() *fakeNode {
 			PeerAddress: fmt.Sprint("127.0.0.1:", 10+id), KafkaAddress: fmt.Sprint("127.0.0.1:", 20+id), HTTPAddress: fmt.Sprint("127.0.0.1:", 30+id),
 		})
 	}
-	catalog, err := controller.NewCatalog().Apply(controller.Found(seeds, controller.ChooseFounders(seeds), version.NewestCluster))
+	catalog, err := controller.NewCatalog().Apply(controller.PlanBootstrap(seeds, controller.ChooseInitialVoters(seeds), version.NewestCluster))
 	if err != nil {
 		panic(err)
 	}

@@ -111,7 +111,7 @@ func TestRecoveredCatalogNeitherReusesNorDeletesForgottenGroups(t *testing.T) {
 	s := newSoleNode(t)
 	const forgottenGroup = dataGroup + 1
 	s.process.Loop.Post(func() {
-		s.replicas.BootstrapGroup(forgottenGroup, []controller.Founder{{Node: 1, Incarnation: s.directory.GetIdentity().Incarnation}})
+		s.replicas.BootstrapGroup(forgottenGroup, []controller.InitialVoter{{Node: 1, Incarnation: s.directory.GetIdentity().Incarnation}})
 	})
 	s.awaitCall(func(done func(error)) { s.RecoverGroup(RecoveryRequest{Group: ids.MetadataGroup}, done) })
 	for i := range 2 {

@@ -8,14 +8,14 @@ func (g *Group) EncodeSnapshot(w *wire.Writer) {
 	g.buildCheckpoint().encode(w)
 }
 
-// DecodeSnapshot returns a founder of the group that continues a snapshot with other members. As after a recovery,
+// DecodeSnapshot returns an initial voter of the group that continues a snapshot with other members. As after a recovery,
 // its terms are above any that the original group can have reached.
-func DecodeSnapshot(host Host, machine StateMachine, self Member, founding Membership, r *wire.Reader) (*Group, error) {
+func DecodeSnapshot(host Host, machine StateMachine, self Member, initialMembership Membership, r *wire.Reader) (*Group, error) {
 	term, checkpoint := r.GetUint(), decodeCheckpoint(r)
 	if r.Err != nil {
 		return nil, r.Err
 	}
-	founding.Index, checkpoint.Membership = checkpoint.Index, &founding
+	initialMembership.Index, checkpoint.Membership = checkpoint.Index, &initialMembership
 	g, err := NewGroup(host, machine, self, checkpoint)
 	if err == nil {
 		g.SkipTermsAfterRecovery(term)

@@ -29,8 +29,8 @@ const (
 	// barDuration keeps a leader that heard nothing from live followers out of the next election. Its log
 	// is the longest, so it would win every time.
 	barDuration = 3 * time.Second
-	// founderInterval gives the first founder time to win, which spreads the first leaders as planned.
-	founderInterval = 3 * time.Second
+	// initialVoterInterval gives the first initial voter time to win, which spreads the first leaders as planned.
+	initialVoterInterval = 3 * time.Second
 )
 
 type electionState struct {
@@ -82,7 +82,7 @@ func (g *Group) getElectionDelay() time.Duration {
 
 func (g *Group) scheduleElection(cause Cause, delay time.Duration) {
 	if g.term == 0 {
-		delay = time.Duration(g.getRank()) * founderInterval
+		delay = time.Duration(g.getRank()) * initialVoterInterval
 	} else {
 		delay += time.Duration(g.getRank())*rankInterval + g.getElectionDelay()
 	}

@@ -13,12 +13,12 @@ func (r *Replica) EncodeSnapshot() []byte {
 	return w.Buffer
 }
 
-// DecodeSnapshot returns a founder of the group that continues snapshot in another cluster, where its topic has
-// groupCount groups. All records are a gap. The result depends only on the arguments, so all founders are equal.
-func DecodeSnapshot(host Host, self raft.Member, founding raft.Membership, groupCount int, snapshot []byte) (*Replica, error) {
+// DecodeSnapshot returns an initial voter of the group that continues snapshot in another cluster, where its topic has
+// groupCount groups. All records are a gap. The result depends only on the arguments, so all initial voters are equal.
+func DecodeSnapshot(host Host, self raft.Member, initialMembership raft.Membership, groupCount int, snapshot []byte) (*Replica, error) {
 	r, encoded := newReplica(host), &wire.Reader{Buffer: snapshot}
 	var err error
-	if r.consensus, err = raft.DecodeSnapshot(host, r, self, founding, encoded); err != nil {
+	if r.consensus, err = raft.DecodeSnapshot(host, r, self, initialMembership, encoded); err != nil {
 		return nil, err
 	}
 	r.evicted.DecodeUnwritten(encoded)

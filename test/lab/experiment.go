@@ -146,7 +146,7 @@ func (e *experiment) getAllNodes() []int {
 	return nodes
 }
 
-// startCluster founds the cluster and the topic without limits.
+// startCluster bootstraps the cluster and the topic without limits.
 func (e *experiment) startCluster(cluster *localcluster.Cluster) (*kafkadriver.Driver, error) {
 	ctx, scenario := e.lifetime, e.scenario
 	var err error
@@ -162,15 +162,15 @@ func (e *experiment) startCluster(cluster *localcluster.Cluster) (*kafkadriver.D
 			return nil, err
 		}
 	}
-	founders := e.members[:scenario.NodeCount-scenario.SpareCount]
-	for _, m := range founders {
+	initialVoters := e.members[:scenario.NodeCount-scenario.SpareCount]
+	for _, m := range initialVoters {
 		if err := m.start(); err != nil {
 			return nil, err
 		}
 	}
 	setupContext, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	for _, m := range founders {
+	for _, m := range initialVoters {
 		if err := m.WaitUntilListening(setupContext); err != nil {
 			return nil, err
 		}
@@ -195,7 +195,7 @@ func (e *experiment) startCluster(cluster *localcluster.Cluster) (*kafkadriver.D
 		return nil, err
 	}
 	return kafkadriver.Open(ctx, kafkadriver.Config{
-		Seeds: cluster.GetKafkaAddresses()[:len(founders)], Topic: topicName, Dial: e.dial, TrustNotLeader: true,
+		Seeds: cluster.GetKafkaAddresses()[:len(initialVoters)], Topic: topicName, Dial: e.dial, TrustNotLeader: true,
 		RequestTimeout: scenario.RequestTimeout, MaxMergeCount: scenario.MaxMergeCount,
 	})
 }

@@ -86,7 +86,7 @@ func newCluster(random *rand.Rand, p profile, trace io.Writer) *cluster {
 	return c
 }
 
-// initialize founds the cluster.
+// initialize bootstraps the cluster.
 func (c *cluster) initialize() {
 	c.awaitCall("cluster init", func(done func(error)) { c.servers[0].process.node.InitCluster(20*time.Second, done) })
 }

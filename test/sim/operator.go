@@ -58,7 +58,7 @@ func (c *cluster) executeCommand(command controller.Command) {
 	}
 }
 
-// continueSetup founds the cluster and creates the first topics, from any node, as far as the faults allow.
+// continueSetup bootstraps the cluster and creates the first topics, from any node, as far as the faults allow.
 func (c *cluster) continueSetup() {
 	if p := c.drawProcess(); p != nil && len(c.catalog.Nodes) == 0 {
 		p.node.InitCluster(time.Second, p.trackOperation("cluster init"))

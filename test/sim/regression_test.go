@@ -385,7 +385,7 @@ func TestHeartbeatCommitsNoUnverifiedEntry(t *testing.T) {
 	})
 }
 
-func TestCopyStaysUnconfirmedBeforeTheClusterIsFounded(t *testing.T) {
+func TestCopyStaysUnconfirmedBeforeTheClusterIsBootstrapped(t *testing.T) {
 	c := newCluster(rand.New(rand.NewPCG(1, 0)), newPlainProfile(3), nil)
 	c.scheduler.RunFor(time.Second)
 	c.servers[0].startTwin(c.servers[2])
@@ -450,22 +450,22 @@ func TestIdentityOfAFailedStartBecomesDurable(t *testing.T) {
 	})
 }
 
-func TestWipedFounderStartsNoSecondCluster(t *testing.T) {
+func TestWipedInitialVoterStartsNoSecondCluster(t *testing.T) {
 	p := newPlainProfile(4)
 	p.seedCount = 3
 	c := newCluster(rand.New(rand.NewPCG(1, 0)), p, nil)
 	require.Nil(t, c.catchViolation(func() {
-		founder, outsider := c.servers[0], c.servers[3]
+		initialVoter, outsider := c.servers[0], c.servers[3]
 		c.scheduler.RunFor(2 * time.Second) // a node first listens for members of an existing cluster
 		reconnect := c.blockRoutes([]route{{1, 2}, {1, 3}, {4, 2}, {4, 3}})
-		founder.process.node.InitCluster(time.Second, func(error) {})
+		initialVoter.process.node.InitCluster(time.Second, func(error) {})
 		c.scheduler.RunFor(300 * time.Millisecond)
-		require.NotZero(t, founder.process.node.GetCluster())
+		require.NotZero(t, initialVoter.process.node.GetCluster())
 		outsider.kill()
-		founder.kill()
-		founder.replaceDisk(memfs.New(0))
+		initialVoter.kill()
+		initialVoter.replaceDisk(memfs.New(0))
 		reconnect()
-		founder.start()
+		initialVoter.start()
 		c.scheduler.RunFor(2 * time.Second)
 		c.initialize()
 		outsider.start()
@@ -473,7 +473,7 @@ func TestWipedFounderStartsNoSecondCluster(t *testing.T) {
 	}))
 }
 
-func TestFounderWithoutTheCatalogJoinsItsGroup(t *testing.T) {
+func TestInitialVoterWithoutTheCatalogJoinsItsGroup(t *testing.T) {
 	runScenario(t, 3, 3, func(s *scenario) {
 		const newGroup = dataGroup + 1
 		absent := s.servers[2]
@@ -483,7 +483,7 @@ func TestFounderWithoutTheCatalogJoinsItsGroup(t *testing.T) {
 		s.scheduler.RunFor(tailExpiry)
 		s.servers[0].kill()
 		s.scheduler.RunFor(tailExpiry)
-		// No leader can bring the absent founder the catalog or a checkpoint.
+		// No leader can bring the absent initial voter the catalog or a checkpoint.
 		s.network.shouldDrop = func(_ route, lane transport.Lane) bool { return lane == transport.Live }
 		absent.start()
 		s.waitUntil("the replica", 10*time.Second, func() bool { return absent.getReplica(newGroup) != nil })

@@ -159,16 +159,16 @@ func (s *scenario) contradictConfirmedTwin(restartedServers []*server) {
 	require.NotEqual(s.t, incarnation, original.getIncarnation())
 }
 
-func TestTwinsOfTheFounderStartOneCluster(t *testing.T) {
+func TestTwinsOfTheInitialVoterStartOneCluster(t *testing.T) {
 	c := newCluster(rand.New(rand.NewPCG(1, 0)), newPlainProfile(3), nil)
 	require.Nil(t, c.catchViolation(func() {
 		original := c.servers[0]
 		c.scheduler.RunFor(time.Second)
 		stop := original.startTwin(c.servers[1:]...)
 		// The original still takes the other seeds for alive.
-		for _, founder := range []*server{original, c.faults.twin} {
-			founder.process.node.InitCluster(time.Second, func(error) {})
-			c.waitUntil("a cluster ID", time.Second, func() bool { return founder.process.node.GetCluster() != 0 })
+		for _, initialVoter := range []*server{original, c.faults.twin} {
+			initialVoter.process.node.InitCluster(time.Second, func(error) {})
+			c.waitUntil("a cluster ID", time.Second, func() bool { return initialVoter.process.node.GetCluster() != 0 })
 		}
 		c.scheduler.RunFor(2 * time.Second)
 		stop()

@@ -21,7 +21,7 @@ const (
 	scaleTimeout        = 2 * time.Minute
 )
 
-// RunScale founds a large cluster, creates groups with three replicas, measures its idle traffic, and then
+// RunScale bootstraps a large cluster, creates groups with three replicas, measures its idle traffic, and then
 // appends to every group before and after a rack loses power. It prints virtual times: tasks take none.
 func RunScale(output io.Writer, serverCount, groupCount int) error {
 	p := newPlainProfile(serverCount)

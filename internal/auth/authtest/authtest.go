@@ -30,9 +30,9 @@ func NewCatalog(t testing.TB) *Catalog {
 	for id := ids.Node(1); id <= 3; id++ {
 		seeds = append(seeds, controller.Node{ID: id, Rack: string('a' + rune(id)), Incarnation: 1, State: controller.NodeActive})
 	}
-	founded, err := controller.NewCatalog().Apply(controller.Found(seeds, controller.ChooseFounders(seeds), version.NewestCluster))
+	bootstrapped, err := controller.NewCatalog().Apply(controller.PlanBootstrap(seeds, controller.ChooseInitialVoters(seeds), version.NewestCluster))
 	require.NoError(t, err)
-	return &Catalog{t: t, current: founded, changed: make(chan struct{})}
+	return &Catalog{t: t, current: bootstrapped, changed: make(chan struct{})}
 }
 
 // GetCatalog returns the current version.

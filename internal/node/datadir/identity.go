@@ -16,9 +16,9 @@ import (
 
 // Bootstrap is how a cluster began. Every node keeps it, to pass on to nodes that have no cluster yet.
 type Bootstrap struct {
-	Cluster       ids.Cluster          `json:"cluster,string"`
-	InitialVoters []controller.Founder `json:"founders"`
-	Seeds         []controller.Node    `json:"seeds"`
+	Cluster       ids.Cluster               `json:"cluster,string"`
+	InitialVoters []controller.InitialVoter `json:"founders"`
+	Seeds         []controller.Node         `json:"seeds"`
 }
 
 // Identity is the content of the identity file.

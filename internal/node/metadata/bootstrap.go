@@ -114,7 +114,7 @@ func (s *Service) bootstrapCluster() {
 // newBootstrap derives the cluster's ID from the initial voters' addresses and random incarnations. Two processes from
 // one directory then bootstrap the same cluster, in which the peers can contradict one of them.
 func newBootstrap(seeds []controller.Node) datadir.Bootstrap {
-	initialVoters, hash := controller.ChooseFounders(seeds), fnv.New64a()
+	initialVoters, hash := controller.ChooseInitialVoters(seeds), fnv.New64a()
 	for _, voter := range initialVoters {
 		seed := seeds[slices.IndexFunc(seeds, func(seed controller.Node) bool { return seed.ID == voter.Node })]
 		_, _ = fmt.Fprintln(hash, voter.Node, voter.Incarnation, seed.PeerAddress) // a hash returns no error
@@ -166,8 +166,8 @@ func (s *Service) BootstrapMetadataGroup() {
 
 // groupBootstrap is the part of a committed placement from which an initial voter creates its replica.
 type groupBootstrap struct {
-	Group         ids.Group            `json:"group"`
-	InitialVoters []controller.Founder `json:"founders"`
+	Group         ids.Group                 `json:"group"`
+	InitialVoters []controller.InitialVoter `json:"founders"`
 }
 
 // RemindInitialVoters reaches a voter that is cut off from the metadata leader. It would otherwise not create its
@@ -180,10 +180,10 @@ func (s *Service) RemindInitialVoters(g *group.Group) {
 		g.GetLeader() != ids.NoNode {
 		return
 	}
-	for _, voter := range g.Placement.Founders {
+	for _, voter := range g.Placement.InitialVoters {
 		if s.Peers.EnsurePeer(voter.Node).Link.IsAlive {
 			s.Calls.StartCall(voter.Node, transport.Control, methodBootstrapGroup,
-				rpc.EncodeJSON(groupBootstrap{g.ID, g.Placement.Founders}), time.Second, func(rpc.Result) {})
+				rpc.EncodeJSON(groupBootstrap{g.ID, g.Placement.InitialVoters}), time.Second, func(rpc.Result) {})
 		}
 	}
 }
@@ -203,7 +203,7 @@ func (s *Service) serveGroupBootstrap(payload []byte, reply func([]byte)) {
 func (s *Service) planBootstrap() planFunction {
 	bootstrapped, clusterVersion := s.Directory.GetIdentity().Bootstrap, s.Directory.GetClusterVersion()
 	return func(*controller.Catalog, controller.View) ([]batch.Record, *controller.Error) {
-		return controller.Found(bootstrapped.Seeds, bootstrapped.InitialVoters, clusterVersion), nil
+		return controller.PlanBootstrap(bootstrapped.Seeds, bootstrapped.InitialVoters, clusterVersion), nil
 	}
 }
 

@@ -112,7 +112,7 @@ type Reads interface {
 
 // Replicas is implemented by replicas.Driver.
 type Replicas interface {
-	BootstrapGroup(id ids.Group, initialVoters []controller.Founder)
+	BootstrapGroup(id ids.Group, initialVoters []controller.InitialVoter)
 }
 
 // Events is implemented by the node, which passes each event to the components that act on it.

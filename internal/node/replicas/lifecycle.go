@@ -40,15 +40,15 @@ func (d *Driver) CreateGroup(id ids.Group, self raft.Member, checkpoint *raft.Ch
 }
 
 // BootstrapGroup creates this node's replica of a new group, if this incarnation is one of initialVoters.
-func (d *Driver) BootstrapGroup(id ids.Group, initialVoters []controller.Founder) {
+func (d *Driver) BootstrapGroup(id ids.Group, initialVoters []controller.InitialVoter) {
 	if membership, self := d.PlanInitialMembership(id, initialVoters); membership != nil {
 		d.CreateGroup(id, self, replica.NewFirstCheckpoint(membership))
 	}
 }
 
 // PlanInitialMembership returns nil unless this incarnation is one of initialVoters, and has never had the replica.
-func (d *Driver) PlanInitialMembership(id ids.Group, initialVoters []controller.Founder) (*raft.Membership, raft.Member) {
-	index := slices.Index(initialVoters, controller.Founder{
+func (d *Driver) PlanInitialMembership(id ids.Group, initialVoters []controller.InitialVoter) (*raft.Membership, raft.Member) {
+	index := slices.Index(initialVoters, controller.InitialVoter{
 		Node: d.Config.ID, Incarnation: d.Directory.GetIncarnation(),
 	})
 	if index < 0 || d.Groups.FindGroup(id) != nil || d.tombstones[id] != 0 {
@@ -131,7 +131,7 @@ func (d *Driver) ReconcileGroups(catalog *controller.Catalog) {
 		if catalog.Restore.HasGroup(id) {
 			continue
 		}
-		if d.Groups.FindGroup(id) == nil && slices.ContainsFunc(placement.Founders, func(f controller.Founder) bool {
+		if d.Groups.FindGroup(id) == nil && slices.ContainsFunc(placement.InitialVoters, func(f controller.InitialVoter) bool {
 			return f.Node == d.Config.ID
 		}) {
 			missing = append(missing, id)
@@ -139,6 +139,6 @@ func (d *Driver) ReconcileGroups(catalog *controller.Catalog) {
 	}
 	slices.Sort(missing)
 	for _, id := range missing {
-		d.BootstrapGroup(id, catalog.Groups[id].Founders)
+		d.BootstrapGroup(id, catalog.Groups[id].InitialVoters)
 	}
 }

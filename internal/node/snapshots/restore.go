@@ -14,11 +14,11 @@ import (
 	"pacelog/internal/storage/vfs"
 )
 
-// A restore creates one founder's replica from a snapshot, and fills its gaps from the backup. It then creates the
-// other founders' replicas, which elect a leader and backfill.
+// A restore creates one initial voter's replica from a snapshot, and fills its gaps from the backup. It then creates the
+// other initial voters' replicas, which elect a leader and backfill.
 
-// ErrNotFounder means that the node's replica of a restored group was lost with its disk, or has moved.
-var ErrNotFounder = errors.New("this node is no longer a founder of the group")
+// ErrNotInitialVoter means that the node's replica of a restored group was lost with its disk, or has moved.
+var ErrNotInitialVoter = errors.New("this node is no longer an initial voter of the group")
 
 // RestoredReplica is what a replica still needs from the backup.
 type RestoredReplica struct {
@@ -26,7 +26,7 @@ type RestoredReplica struct {
 	LacksProducers bool            `json:"lacks_producers"`
 }
 
-// RestoreReplica durably creates this founder's replica from Snapshot.State, unless it exists.
+// RestoreReplica durably creates this initial voter's replica from Snapshot.State, unless it exists.
 func (s *Service) RestoreReplica(id ids.Group, snapshot []byte, done func(*RestoredReplica, error)) {
 	s.Loop.Post(func() {
 		if s.Groups.FindGroup(id) == nil {
@@ -55,9 +55,9 @@ func (s *Service) createReplica(id ids.Group, snapshot []byte) error {
 	if s.IsStopped() || placement == nil || !catalog.Restore.HasGroup(id) || !s.WAL.CanSaveEntries() {
 		return nodeerr.ErrUnavailable
 	}
-	membership, self := s.Replicas.PlanInitialMembership(id, placement.Founders)
+	membership, self := s.Replicas.PlanInitialMembership(id, placement.InitialVoters)
 	if membership == nil {
-		return ErrNotFounder
+		return ErrNotInitialVoter
 	}
 	g, err := s.Groups.NewGroup(id, s.Random.Uint64(), func(host replica.Host) (*replica.Replica, error) {
 		return replica.DecodeSnapshot(host, self, *membership, len(catalog.Topics[placement.Topic].Groups), snapshot)

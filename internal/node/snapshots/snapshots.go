@@ -41,7 +41,7 @@ type Dependencies struct {
 	}
 	Replicas interface {
 		AddGroup(g *group.Group)
-		PlanInitialMembership(id ids.Group, initialVoters []controller.Founder) (*raft.Membership, raft.Member)
+		PlanInitialMembership(id ids.Group, initialVoters []controller.InitialVoter) (*raft.Membership, raft.Member)
 	}
 	Access interface {
 		ConfirmLeader(id ids.Group, done func(*group.Group, error))
