@@ -29,8 +29,8 @@ type Principal struct {
 
 	// getCatalog is nil if the principal has every right.
 	getCatalog func() *controller.Catalog
-	// stamp identifies the credentials that were presented.
-	stamp string
+	// credentialVersion identifies the credentials that were presented.
+	credentialVersion string
 	// isCertificateRevoked is nil unless an admin certificate was presented.
 	isCertificateRevoked func() bool
 }
@@ -67,7 +67,7 @@ func (p *Principal) IsRevoked() bool {
 	if p.isCertificateRevoked != nil {
 		return p.isCertificateRevoked()
 	}
-	return p.getCatalog != nil && p.getCatalog().GetUserStamp(p.Name) != p.stamp
+	return p.getCatalog != nil && p.getCatalog().GetCredentialVersion(p.Name) != p.credentialVersion
 }
 
 type principalKey struct{}

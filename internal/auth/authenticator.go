@@ -66,7 +66,7 @@ func (a *Authenticator) findUser(name string) (*controller.User, *Principal, err
 		return nil, nil, ErrBusy
 	}
 	if user := catalog.GetUser(name); user != nil {
-		return user, &Principal{Name: name, Owner: computeOwner(name), getCatalog: a.getCatalog, stamp: catalog.GetUserStamp(name)}, nil
+		return user, &Principal{Name: name, Owner: computeOwner(name), getCatalog: a.getCatalog, credentialVersion: catalog.GetCredentialVersion(name)}, nil
 	}
 	return a.newDecoyUser(catalog, name), nil, nil
 }

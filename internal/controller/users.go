@@ -112,9 +112,9 @@ func (c *Catalog) GetUser(name string) *User {
 	return &user
 }
 
-// GetUserStamp returns, without allocating, an opaque value that changes when the user's credentials do.
+// GetCredentialVersion returns, without allocating, an opaque value that changes when the user's credentials do.
 // It is empty if the user does not exist. It must not be logged.
-func (c *Catalog) GetUserStamp(name string) string { return c.users[name] }
+func (c *Catalog) GetCredentialVersion(name string) string { return c.users[name] }
 
 // GetUserNames returns all user names in ascending order.
 func (c *Catalog) GetUserNames() []string { return slices.Sorted(maps.Keys(c.users)) }

@@ -45,7 +45,7 @@ func TestResetConnectionsDisturbNoOther(t *testing.T) {
 	}
 }
 
-// runPipeline sends mixed requests in pieces of random size. Half of the connections are reset before the last response.
+// runPipeline sends mixed requests in chunks of random size. Half of the connections are reset before the last response.
 func (h *harness) runPipeline(config *tls.Config, random *rand.Rand) error {
 	const requestCount = 24
 	requests := []kmsg.Request{
@@ -73,10 +73,10 @@ func (h *harness) runPipeline(config *tls.Config, random *rand.Rand) error {
 		config.ServerName = "127.0.0.1"
 		conn = tls.Client(socket, config)
 	}
-	pieceBytes := 1 << (6 + random.IntN(12))
+	chunkBytes := 1 << (6 + random.IntN(12))
 	writer.Go(func() {
-		for piece := range slices.Chunk(input, pieceBytes) {
-			if _, err := conn.Write(piece); err != nil {
+		for chunk := range slices.Chunk(input, chunkBytes) {
+			if _, err := conn.Write(chunk); err != nil {
 				return // reset below, or the reader meets the error too
 			}
 		}

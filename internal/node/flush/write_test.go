@@ -8,7 +8,7 @@ import (
 	"pacelog/internal/storage/segment"
 )
 
-func TestMergeStopsAtTheWindowAndAtAnUnencodedPiece(t *testing.T) {
+func TestMergeStopsAtTheWindowAndAtAnUnencodedWrite(t *testing.T) {
 	var f groupState
 	for offset := range int64(5) {
 		block := segment.Block{Range: segment.Range{Start: offset, End: offset + 1}, Encoded: make([]byte, 100)}
