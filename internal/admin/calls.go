@@ -10,6 +10,7 @@ import (
 	"pacelog/internal/api"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/internal/retry"
 	"pacelog/internal/transport"
 )
 
@@ -117,20 +118,15 @@ func (m method[Request, Response]) callEach(ctx context.Context, s *Service, req
 
 // callLeader calls the group's leader, retrying through an election, and returns the node that answered.
 func (m method[Request, Response]) callLeader(ctx context.Context, s *Service, group ids.Group, request Request) (ids.Node, error) {
-	deadline := time.Now().Add(leaderTimeout)
-	for {
-		var err error = newError(api.CodeUnavailable, "the group has no leader")
-		leader := s.node.GetGroupView(group).Leader
-		if leader != ids.NoNode {
-			_, err = m.call(ctx, s, leader, request)
+	leader := ids.NoNode
+	isUnavailable := func(err error) bool { return toAPIError(err).Code == api.CodeUnavailable }
+	policy := retry.Policy{Interval: leaderRetryDelay, Timeout: leaderTimeout, IsRetriable: isUnavailable}
+	err := policy.Run(ctx, func() error {
+		if leader = s.node.GetGroupView(group).Leader; leader == ids.NoNode {
+			return newError(api.CodeUnavailable, "the group has no leader")
 		}
-		if err == nil || toAPIError(err).Code != api.CodeUnavailable || time.Now().After(deadline) {
-			return leader, err
-		}
-		select {
-		case <-time.After(leaderRetryDelay):
-		case <-ctx.Done():
-			return leader, err
-		}
-	}
+		_, err := m.call(ctx, s, leader, request)
+		return err
+	})
+	return leader, err
 }

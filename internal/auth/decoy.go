@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pacelog/internal/controller"
+	"pacelog/internal/retry"
 )
 
 const (
@@ -42,9 +43,7 @@ func (a *Authenticator) CreateDecoySecret(ctx context.Context, execute func(cont
 			execute(controller.Command{OfferDecoySecret: new(rand.Text())}, decoyCommandTimeout, func(error) {})
 			delay = min(2*delay, decoyCommandTimeout)
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if !retry.Sleep(ctx, delay) {
 			return
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/retry"
 )
 
 const (
@@ -82,10 +83,8 @@ func (c *Cluster) retryWithProgress(ctx context.Context, position *int64, attemp
 		if err == nil || !c.IsTransient(err) || time.Now().After(deadline) {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !retry.Sleep(ctx, retryDelay) {
 			return ctx.Err()
-		case <-time.After(retryDelay):
 		}
 	}
 }

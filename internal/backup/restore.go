@@ -11,6 +11,7 @@ import (
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
 	"pacelog/internal/node"
+	"pacelog/internal/retry"
 	"pacelog/internal/storage/segment"
 )
 
@@ -199,10 +200,8 @@ func (r *restoration) waitForReplicas(ctx context.Context) error {
 		if err != nil || isDone {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !retry.Sleep(ctx, replicationPollInterval) {
 			return ctx.Err()
-		case <-time.After(replicationPollInterval):
 		}
 	}
 }

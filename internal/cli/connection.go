@@ -22,6 +22,7 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/auth"
+	"pacelog/internal/retry"
 	"pacelog/internal/server"
 )
 
@@ -201,8 +202,8 @@ func (t *failoverTransport) RoundTrip(request *http.Request) (*http.Response, er
 		if err != nil || time.Until(t.startupDeadline) < retryInterval || !isRefusedAsUnavailable(response) {
 			return response, err
 		}
-		if err := sleep(request.Context(), retryInterval); err != nil {
-			return nil, err
+		if !retry.Sleep(request.Context(), retryInterval) {
+			return nil, request.Context().Err()
 		}
 	}
 }
@@ -264,20 +265,11 @@ func isTransient(err error) bool {
 
 // retryTransient repeats an idempotent request until it succeeds, is refused, or timeout has passed.
 func retryTransient[T any](ctx context.Context, timeout time.Duration, request func() (T, error)) (T, error) {
-	for deadline := time.Now().Add(timeout); ; {
-		result, err := request()
-		if !isTransient(err) || time.Now().After(deadline) || sleep(ctx, retryInterval) != nil {
-			return result, err
-		}
-	}
-}
-
-// sleep waits for duration, and fails if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
+	var result T
+	policy := retry.Policy{Interval: retryInterval, Timeout: timeout, IsRetriable: isTransient}
+	err := policy.Run(ctx, func() (err error) {
+		result, err = request()
+		return err
+	})
+	return result, err
 }

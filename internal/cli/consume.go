@@ -18,6 +18,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/retry"
 )
 
 const (
@@ -167,7 +169,7 @@ func (c *consumer) listOffsets(ctx context.Context, groups []int32, timestamp in
 		if authErr := new(kadm.AuthError); errors.As(err, &authErr) {
 			return nil, c.newAuthorizationError()
 		}
-		if sleep(ctx, retryInterval) != nil {
+		if !retry.Sleep(ctx, retryInterval) {
 			return nil, c.newTimeoutError(missing)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"pacelog/internal/loadgen"
 	"pacelog/internal/loadgen/kafkadriver"
 	"pacelog/internal/localcluster"
+	"pacelog/internal/retry"
 )
 
 const (
@@ -156,7 +157,7 @@ func (d *demo) printProgress(ctx context.Context) {
 		}
 		// An append without an outcome counts as failed, so the row waits for the window's last ones.
 		var summary loadgen.Summary
-		for deadline := time.Now().Add(demoWindow); sleep(ctx, 20*time.Millisecond) == nil; {
+		for deadline := time.Now().Add(demoWindow); retry.Sleep(ctx, 20*time.Millisecond); {
 			summary = d.runner.GetResult().Series[0].GetWindows(index, index+1).GetTotal().Summarize()
 			if summary.FailedCount == 0 || time.Now().After(deadline) {
 				break

@@ -20,6 +20,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pacelog/internal/localcluster"
+	"pacelog/internal/retry"
 	"pacelog/internal/server"
 )
 
@@ -147,7 +148,7 @@ func startDevCluster(command *cobra.Command, cluster *localcluster.Cluster) (*se
 		return nil, err
 	}
 	go func() {
-		for sleep(ctx, pollInterval) == nil {
+		for retry.Sleep(ctx, pollInterval) {
 			for _, node := range cluster.Nodes {
 				if !node.IsRunning() {
 					cancel(fmt.Errorf("node %d exited: %s", node.ID, node.GetLogTail(1)))
@@ -193,7 +194,7 @@ func printFirstCommands(w io.Writer, cluster *localcluster.Cluster, executable s
 // superviseNodes waits for Ctrl-C. It restarts no node, so that users can watch one fail.
 func superviseNodes(s *session, cluster *localcluster.Cluster) {
 	running := slices.Clone(cluster.Nodes)
-	for sleep(s.ctx, pollInterval) == nil {
+	for retry.Sleep(s.ctx, pollInterval) {
 		running = slices.DeleteFunc(running, func(node *localcluster.Node) bool {
 			if node.IsRunning() {
 				return false

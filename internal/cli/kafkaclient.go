@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
 	"pacelog/internal/controller"
+	"pacelog/internal/retry"
 	"pacelog/internal/server"
 )
 
@@ -132,7 +133,7 @@ func describeKafkaTopic(ctx context.Context, client *kadm.Client, name string) (
 			return nil, fmt.Errorf("topic %s does not exist; see 'pacelog topic list' and 'pacelog topic create'", name)
 		case errors.Is(err, kerr.TopicAuthorizationFailed):
 			return nil, fmt.Errorf("this user has no right on topic %s; see 'pacelog acl add'", name)
-		case len(detail.Partitions) == 0 && (!kerr.IsRetriable(err) || sleep(ctx, retryInterval) != nil):
+		case len(detail.Partitions) == 0 && (!kerr.IsRetriable(err) || !retry.Sleep(ctx, retryInterval)):
 			return nil, fmt.Errorf("look up topic %s: %w", name, err)
 		}
 	}

@@ -13,6 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"pacelog/internal/retry"
 )
 
 const (
@@ -180,7 +182,7 @@ func (p *producer) hasPendingLines() bool {
 }
 
 func (p *producer) watchProgress(ctx context.Context, markStalled context.CancelCauseFunc, timeout time.Duration) {
-	for sleep(ctx, timeout/10) == nil {
+	for retry.Sleep(ctx, timeout/10) {
 		p.mutex.Lock()
 		if len(p.pendingLines) > 0 && time.Since(p.progressTime) > timeout {
 			markStalled(fmt.Errorf("no append was acknowledged within --timeout %s; see 'pacelog cluster status'", timeout))

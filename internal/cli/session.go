@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pacelog/internal/api"
+	"pacelog/internal/retry"
 )
 
 const (
@@ -121,7 +122,7 @@ func show[T any](s *session, get func() (*T, error), render func(io.Writer, *T))
 		} else if !s.isJSON {
 			fmt.Fprintln(s.command.OutOrStdout())
 		}
-		if sleep(s.ctx, watchInterval) != nil {
+		if !retry.Sleep(s.ctx, watchInterval) {
 			return nil, nil
 		}
 	}
@@ -146,8 +147,8 @@ func (s *session) waitUntil(timeout time.Duration, getObstacle func() (string, e
 			s.command.PrintErrln("  waiting:", removeControls(obstacle))
 			reportTime = time.Now()
 		}
-		if err := sleep(s.ctx, pollInterval); err != nil {
-			return err
+		if !retry.Sleep(s.ctx, pollInterval) {
+			return s.ctx.Err()
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/internal/retry"
 )
 
 // maxSuccessorWait covers the election that ends a leadership transfer.
@@ -20,7 +21,7 @@ func (s *Server) noteRedirect() { s.redirectUptime.Store(int64(time.Since(s.star
 // node that has resigned calls it before it stops, because a client is much slower to recover from a closed port.
 func (s *Server) WaitForRedirects(ctx context.Context, quietPeriod time.Duration) {
 	for remaining := quietPeriod; remaining > 0 && ctx.Err() == nil; {
-		sleepUnlessDone(ctx, remaining)
+		retry.Sleep(ctx, remaining)
 		remaining = time.Duration(s.redirectUptime.Load()) + quietPeriod - time.Since(s.startTime)
 	}
 }
@@ -74,11 +75,4 @@ func (c *call) getFetchTerm(group ids.Group, leaderEpoch int32) int64 {
 		return node.NoTerm
 	}
 	return getRequestedTerm(leaderEpoch)
-}
-
-func sleepUnlessDone(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
+	"pacelog/internal/retry"
 )
 
 // A client waits for its own timeout on a connection to a silent node. The surviving nodes shorten that wait with
@@ -51,7 +52,7 @@ func (f *failureNotifier) watchNodes(ctx context.Context) {
 		catalog := f.node.GetCatalog()
 		silent := f.selectSilentNodes(catalog.GetNodeIDs())
 		if slices.ContainsFunc(silent, func(id ids.Node) bool { return !slices.Contains(previous, id) }) {
-			sleepUnlessDone(ctx, noticeDelay)
+			retry.Sleep(ctx, noticeDelay)
 			waitForLeaders(ctx, f.node, catalog.GetGroupIDs(), time.Now().Add(noticeElectionTimeout))
 			f.latest.Store(&failureNotice{silent})
 		}

@@ -13,6 +13,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/internal/retry"
 )
 
 // Metadata for connections that have not produced yet is limited to a fifth of a 1 Gbit/s link, so that a
@@ -103,10 +104,7 @@ func (c *call) waitForMetadataBandwidth(request *kmsg.MetadataRequest) error {
 		reservation.Cancel()
 		return errors.New("too many Metadata requests are waiting")
 	}
-	select {
-	case <-time.After(delay):
-	case <-c.ctx.Done():
-	}
+	retry.Sleep(c.ctx, delay)
 	return nil
 }
 

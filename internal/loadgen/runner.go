@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"pacelog/internal/loadgen/hrtimer"
+	"pacelog/internal/retry"
 )
 
 const (
@@ -187,12 +188,7 @@ func (r *Runner) GetStartTime() time.Time { return r.startTime }
 
 // WaitUntil blocks until elapsed has passed since the start, and returns false if ctx ended first.
 func (r *Runner) WaitUntil(ctx context.Context, elapsed time.Duration) bool {
-	select {
-	case <-time.After(elapsed - r.GetElapsed()):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
+	return retry.Sleep(ctx, elapsed-r.GetElapsed())
 }
 
 // StopAt ends the schedule at a time since the start, unless it already ends earlier.

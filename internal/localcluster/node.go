@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/retry"
 )
 
 // Node is one server of a Cluster. Its addresses stay the same across restarts. Its methods are safe for
@@ -90,10 +91,8 @@ func (n *Node) WaitUntilListening(ctx context.Context) error {
 		if connection, err := new(net.Dialer).DialContext(ctx, "tcp", n.HTTPAddress); err == nil {
 			return connection.Close()
 		}
-		select {
-		case <-ctx.Done():
+		if !retry.Sleep(ctx, 10*time.Millisecond) {
 			return fmt.Errorf("node %d does not listen on %s: %w", n.ID, n.HTTPAddress, ctx.Err())
-		case <-time.After(10 * time.Millisecond):
 		}
 	}
 }

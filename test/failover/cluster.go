@@ -17,6 +17,7 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/localcluster"
+	"pacelog/internal/retry"
 	"pacelog/test/lab/sandbox"
 )
 
@@ -258,18 +259,5 @@ func (c *cluster) findLeader(ctx context.Context, group string) (int, error) {
 
 // retryUntilSuccess returns the last error of attempt at the timeout.
 func retryUntilSuccess(ctx context.Context, timeout time.Duration, attempt func() error) error {
-	for deadline := time.Now().Add(timeout); ; {
-		if err := attempt(); err == nil || time.Now().After(deadline) || !sleepFor(ctx, pollInterval) {
-			return err
-		}
-	}
-}
-
-// sleepFor returns false if ctx is done.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
+	return retry.Policy{Interval: pollInterval, Timeout: timeout}.Run(ctx, attempt)
 }

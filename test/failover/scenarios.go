@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pacelog/internal/api"
+	"pacelog/internal/retry"
 )
 
 // exitTimeout is the promised time from SIGTERM to the exit.
@@ -94,7 +95,7 @@ func (c *cluster) restartAllNodes(ctx context.Context) error {
 		if err := errors.Join(c.startNode(host), c.waitUntilReady(ctx)); err != nil {
 			return err
 		}
-		sleepFor(ctx, time.Until(nextTime))
+		retry.Sleep(ctx, time.Until(nextTime))
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pacelog/internal/loadgen"
+	"pacelog/internal/retry"
 )
 
 const (
@@ -54,7 +55,7 @@ func (c *cluster) runTrial(ctx context.Context, run int, result *trialResult) (e
 	if err != nil {
 		return err
 	}
-	sleepFor(ctx, time.Second)
+	retry.Sleep(ctx, time.Second)
 	if err := w.waitForOutcomes(ctx, setupTimeout); err != nil {
 		return err
 	}
@@ -62,14 +63,14 @@ func (c *cluster) runTrial(ctx context.Context, run int, result *trialResult) (e
 	var peakLoad errgroup.Group
 	var peakResult loadgen.Result
 	peakLoad.Go(func() error { return c.runPeakLoad(ctx, &peakResult) })
-	sleepFor(ctx, warmupDuration)
+	retry.Sleep(ctx, warmupDuration)
 	eventTime := time.Now()
 	log.Printf("%s on nodes %v", c.event, c.affectedHosts)
 	if err := c.applyEvent(c, ctx); err != nil {
 		return err
 	}
 	log.Printf("%s took %v", c.event, time.Since(eventTime))
-	sleepFor(ctx, max(time.Second, window-time.Since(eventTime)))
+	retry.Sleep(ctx, max(time.Second, window-time.Since(eventTime)))
 	_ = w.waitForOutcomes(ctx, recoveryTimeout) // the result counts unfinished records
 	w.stopSending()
 	_ = w.waitForOutcomes(ctx, window)

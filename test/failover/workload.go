@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"pacelog/internal/retry"
 )
 
 const (
@@ -130,7 +132,7 @@ func (w *workload) startClient(l library, c *client) error {
 		interval = feederInterval
 	}
 	go func() {
-		for next := time.Now(); sleepFor(w.sendContext, time.Until(next)); {
+		for next := time.Now(); retry.Sleep(w.sendContext, time.Until(next)); {
 			scheduled := c.addRecord(next)
 			send(scheduled.partition, scheduled.value)
 			next = next.Add(time.Duration(rand.ExpFloat64() * float64(interval)))

@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/batch"
+	"pacelog/internal/retry"
 )
 
 const (
@@ -95,7 +96,7 @@ func (p *partitionRecorder) runKafkaProducer(lifetime, load context.Context, pro
 	defer connection.Close()
 	var producerID int64
 	for err := errors.New("no producer ID yet"); err != nil; producerID, err = connection.AllocateProducerID() {
-		if !sleep(load, retryDelay) {
+		if !retry.Sleep(load, retryDelay) {
 			return
 		}
 		p.followLeader(&connection)
@@ -114,12 +115,12 @@ func (p *partitionRecorder) runKafkaProducer(lifetime, load context.Context, pro
 			sequence += int32(len(records))
 		}
 		if len(pending) == 0 {
-			sleep(load, time.Until(schedule.nextTime))
+			retry.Sleep(load, time.Until(schedule.nextTime))
 			continue
 		}
 		p.followLeader(&connection)
 		if !p.sendBatches(&connection, pending) {
-			sleep(drain, retryDelay)
+			retry.Sleep(drain, retryDelay)
 		}
 		for len(pending) > 0 && pending[0].isAcknowledged && rand.IntN(repeatPeriod) != 0 {
 			pending = pending[1:]
@@ -163,7 +164,7 @@ func (p *partitionRecorder) sendBatches(connection *Connection, pending []pendin
 // that was certainly refused, so that a refusal which wrote something is noticed.
 func (p *partitionRecorder) runNamedProducer(load context.Context, producer int32) {
 	var schedule pacer
-	for sleep(load, time.Until(schedule.nextTime)) {
+	for retry.Sleep(load, time.Until(schedule.nextTime)) {
 		if !schedule.takeDue(float64(p.rate.Load()) / float64(len(p.partitions)*namedProducerPeriod)) {
 			continue
 		}
@@ -175,7 +176,7 @@ func (p *partitionRecorder) runNamedProducer(load context.Context, producer int3
 			case Refused:
 				isDone = true
 			case Unknown:
-				isDone = !sleep(load, retryDelay)
+				isDone = !retry.Sleep(load, retryDelay)
 			case Acknowledged:
 				isDone = rand.IntN(repeatPeriod) != 0
 			}

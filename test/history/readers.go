@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/retry"
 )
 
 const (
@@ -74,7 +75,7 @@ func (p *partitionRecorder) fetch(connection *Connection, node ids.Node, offset 
 func (p *partitionRecorder) runTailReader(load context.Context) {
 	connection := Connection{Timeout: requestTimeout}
 	defer connection.Close()
-	for offset, delay := int64(0), tailPeriod; sleep(load, delay); {
+	for offset, delay := int64(0), tailPeriod; retry.Sleep(load, delay); {
 		logStart, _ := p.getBounds()
 		leader := p.followLeader(&connection)
 		page, err := p.fetch(&connection, leader.ID, max(offset, logStart), scanBytes, false)
@@ -90,7 +91,7 @@ func (p *partitionRecorder) runTailReader(load context.Context) {
 func (r *Recorder) runKafkaProbe(load context.Context, server Server) {
 	connection := Connection{Address: server.KafkaAddress, Timeout: requestTimeout}
 	defer connection.Close()
-	for sleep(load, probePeriod) {
+	for retry.Sleep(load, probePeriod) {
 		p := r.choosePartition()
 		if kind := rand.IntN(3); kind > 0 {
 			_, _ = p.fetch(&connection, server.ID, p.chooseOffset(), probeBytes, kind == 1) // a refusal says nothing
@@ -106,7 +107,7 @@ func (r *Recorder) runKafkaProbe(load context.Context, server Server) {
 }
 
 func (r *Recorder) runHTTPProbe(load context.Context, server Server) {
-	for sleep(load, 2*probePeriod) {
+	for retry.Sleep(load, 2*probePeriod) {
 		p := r.choosePartition()
 		_, _ = p.readPage(server, p.chooseOffset(), rand.IntN(3) == 0) // a refusal says nothing
 	}
@@ -180,7 +181,7 @@ func (p *partitionRecorder) readFinalLog(ctx context.Context) error {
 		label, err = p.readPage(p.chooseServer(), "end", true)
 		return err
 	}
-	if err := retry(ctx, readLabel); err != nil {
+	if err := readRetries.Run(ctx, readLabel); err != nil {
 		return err
 	}
 	for _, server := range p.config.Servers {
@@ -188,7 +189,7 @@ func (p *partitionRecorder) readFinalLog(ctx context.Context) error {
 			return fmt.Errorf("node %d: %w", server.ID, err)
 		}
 	}
-	if err := retry(ctx, readLabel); err != nil {
+	if err := readRetries.Run(ctx, readLabel); err != nil {
 		return err
 	}
 	p.history.LogStart, p.history.LogEnd, p.history.CompactionPoint = label.LogStart, label.LogEnd, label.CompactionPoint
@@ -199,7 +200,7 @@ func (p *partitionRecorder) scanReplica(ctx context.Context, server Server, endO
 	connection := Connection{Address: server.KafkaAddress, Timeout: finalRequestTimeout}
 	defer connection.Close()
 	var offset int64
-	return retry(ctx, func() error {
+	return readRetries.Run(ctx, func() error {
 		for offset < endOffset {
 			if replicas := p.route.Load().replicas; replicas != nil && !slices.Contains(replicas, int32(server.ID)) {
 				break
@@ -219,11 +220,4 @@ func (p *partitionRecorder) scanReplica(ctx context.Context, server Server, endO
 	})
 }
 
-// retry calls attempt until it succeeds, and returns its last error if ctx ends first.
-func retry(ctx context.Context, attempt func() error) error {
-	for {
-		if err := attempt(); err == nil || !sleep(ctx, retryDelay) {
-			return err
-		}
-	}
-}
+var readRetries = retry.Policy{Interval: retryDelay, Timeout: retry.NoTimeout}

@@ -18,6 +18,7 @@ import (
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/retry"
 )
 
 const (
@@ -180,7 +181,7 @@ func (r *Recorder) pollMetadata(ctx context.Context, server Server) {
 	connection := Connection{Address: server.KafkaAddress, Timeout: requestTimeout}
 	defer connection.Close()
 	request := &kmsg.MetadataRequest{Version: 8, Topics: []kmsg.MetadataRequestTopic{{Topic: &r.config.Topic}}}
-	for delay := time.Duration(0); sleep(ctx, delay); delay = metadataPeriod {
+	for delay := time.Duration(0); retry.Sleep(ctx, delay); delay = metadataPeriod {
 		response, err := connection.Call(request)
 		if err != nil {
 			continue
@@ -210,13 +211,4 @@ func (p *partitionRecorder) recordFatalError(id int32, err any) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.history.FatalErrors = append(p.history.FatalErrors, fmt.Sprintf("append %d at %v: %v", id, p.GetElapsed(), err))
-}
-
-// sleep returns false if ctx ended first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

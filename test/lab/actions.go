@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"pacelog/internal/api"
+	"pacelog/internal/retry"
 	"pacelog/test/lab/throttle"
 )
 
@@ -214,7 +215,7 @@ func (i *invocation) waitForBacklog(ctx context.Context) error {
 	i.detail = fmt.Sprintf("%g%% done", 100*i.Share)
 	timeout := cmp.Or(i.Timeout, defaultWaitTimeout)
 	for deadline := time.Now().Add(timeout); i.getBacklogShare() < i.Share; {
-		if time.Now().After(deadline) || !sleep(ctx, recoveryPollInterval) {
+		if time.Now().After(deadline) || !retry.Sleep(ctx, recoveryPollInterval) {
 			return cmp.Or(context.Cause(ctx), fmt.Errorf("%.0f%% of the backlog was done after %v", 100*i.getBacklogShare(), timeout))
 		}
 	}
@@ -233,7 +234,7 @@ func (i *invocation) preload(ctx context.Context) (err error) {
 		return errs
 	}
 	errs := swapRates()
-	sleep(ctx, 100*time.Millisecond) // for the live appends in flight
+	retry.Sleep(ctx, 100*time.Millisecond) // for the live appends in flight
 	before := i.getCost()
 	errs = append(errs, i.setLimitsLifted(true), i.runner.Preload(ctx, preloadWorkload, int64(*i.Bytes)))
 	i.waitUntilDisksAreIdle(ctx)
@@ -248,7 +249,7 @@ func (i *invocation) preload(ctx context.Context) (err error) {
 func (e *experiment) waitUntilDisksAreIdle(ctx context.Context) {
 	const interval, idleBytes, timeout = 500 * time.Millisecond, 1 << 20, 20 * time.Second
 	previous := e.getCost()
-	for deadline := time.Now().Add(timeout); time.Now().Before(deadline) && sleep(ctx, interval); {
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline) && retry.Sleep(ctx, interval); {
 		current := e.getCost()
 		if current.WrittenBytes-previous.WrittenBytes < idleBytes*int64(len(e.members)) {
 			return

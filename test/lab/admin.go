@@ -10,6 +10,7 @@ import (
 	"pacelog/internal/api"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/internal/retry"
 )
 
 const (
@@ -70,7 +71,7 @@ func (e *experiment) waitForGroups(ctx context.Context, timeout time.Duration, c
 		if err == nil {
 			err = check(groups)
 		}
-		if err == nil || time.Now().After(deadline) || !sleep(ctx, readyPollInterval) {
+		if err == nil || time.Now().After(deadline) || !retry.Sleep(ctx, readyPollInterval) {
 			return err
 		}
 	}
@@ -129,7 +130,7 @@ func (e *experiment) waitUntilReady(ctx context.Context, timeout time.Duration) 
 				}
 				err = describeLag(m.ID, report)
 			}
-			if time.Now().After(deadline) || !sleep(ctx, readyPollInterval) {
+			if time.Now().After(deadline) || !retry.Sleep(ctx, readyPollInterval) {
 				return fmt.Errorf("not in step after %v: %w", time.Since(deadline.Add(-timeout)).Round(time.Second), err)
 			}
 		}

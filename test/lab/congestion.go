@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"pacelog/internal/loadgen"
+	"pacelog/internal/retry"
 )
 
 // minCongestionSeconds leaves single stalls out of the report.
@@ -36,7 +37,7 @@ func (c Congestion) format() string {
 }
 
 func (e *experiment) monitorProgress(ctx context.Context) {
-	for sleep(ctx, sampleInterval) {
+	for retry.Sleep(ctx, sampleInterval) {
 		e.progress = append(e.progress, progressSample{e.runner.GetElapsed().Seconds(), e.runner.GetProgress()})
 	}
 }

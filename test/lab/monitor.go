@@ -10,6 +10,7 @@ import (
 
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/internal/retry"
 )
 
 const (
@@ -52,7 +53,7 @@ func (e *experiment) startMonitors(ctx context.Context, monitors *sync.WaitGroup
 		}
 	}
 	monitors.Go(func() {
-		for sleep(ctx, sampleInterval) {
+		for retry.Sleep(ctx, sampleInterval) {
 			sample := BacklogSample{Seconds: e.runner.GetElapsed().Seconds(), RemainingBytes: e.getRemainingBytes()}
 			e.mutex.Lock()
 			e.backlog = append(e.backlog, sample)
@@ -104,7 +105,7 @@ func (e *experiment) printProgress(ctx context.Context) {
 func (e *experiment) monitorNode(ctx context.Context, m *member) {
 	var sampleTime, replicaTime time.Time
 	var collectedWinCount int64
-	for sleep(ctx, recoveryPollInterval) {
+	for retry.Sleep(ctx, recoveryPollInterval) {
 		if err := m.checkExit(); err != nil {
 			e.abort(err)
 		}

@@ -17,6 +17,7 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/cli"
+	"pacelog/internal/retry"
 )
 
 const operationPollInterval = 250 * time.Millisecond
@@ -29,7 +30,7 @@ func (i *invocation) waitForCluster(ctx context.Context, check func(context.Cont
 		if err == nil {
 			return nil
 		}
-		if time.Now().After(deadline) || !sleep(ctx, operationPollInterval) {
+		if time.Now().After(deadline) || !retry.Sleep(ctx, operationPollInterval) {
 			return cmp.Or(context.Cause(ctx), fmt.Errorf("timed out after %v: %w", timeout, err))
 		}
 	}
@@ -108,7 +109,7 @@ func (i *invocation) runRollingRestart(ctx context.Context) error {
 			m := i.getMember(id)
 			tasks.Go(func() error {
 				err := m.stop(true)
-				sleep(ctx, i.Downtime)
+				retry.Sleep(ctx, i.Downtime)
 				return errors.Join(err, m.start())
 			})
 		}

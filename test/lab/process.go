@@ -19,6 +19,7 @@ import (
 	"pacelog/internal/api"
 	"pacelog/internal/localcluster"
 	"pacelog/internal/node"
+	"pacelog/internal/retry"
 )
 
 const (
@@ -137,7 +138,7 @@ func (m *member) setCPULimit(cores float64) {
 func (m *member) limitCPU(ctx context.Context, cores float64) {
 	var balance time.Duration
 	previousCPUTime, _ := readCPUTime(m.GetProcessID())
-	for previousTime := time.Now(); sleep(ctx, cpuPeriod); {
+	for previousTime := time.Now(); retry.Sleep(ctx, cpuPeriod); {
 		cpuTime, _ := readCPUTime(m.GetProcessID())
 		now := time.Now()
 		balance += time.Duration(cores*float64(now.Sub(previousTime))) - max(cpuTime-previousCPUTime, 0)
@@ -159,7 +160,7 @@ func (m *member) captureProfiles(ctx context.Context, client *http.Client, direc
 	for ctx.Err() == nil {
 		path := filepath.Join(directory, fmt.Sprintf("node-%d-%04.0fs.pprof", m.ID, getElapsed().Seconds()))
 		if err := download(ctx, client, fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", m.HTTPAddress, cpuProfileSeconds), path); err != nil {
-			sleep(ctx, 50*time.Millisecond) // the node is down
+			retry.Sleep(ctx, 50*time.Millisecond) // the node is down
 		}
 	}
 }
@@ -179,14 +180,4 @@ func download(ctx context.Context, client *http.Client, url, path string) error 
 		return fmt.Errorf("GET %s: %s: %w", url, response.Status, err)
 	}
 	return os.WriteFile(path, content, 0o600)
-}
-
-// sleep returns false if ctx ended first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
+	"pacelog/internal/retry"
 	"pacelog/test/history"
 )
 
@@ -65,7 +66,7 @@ func recordHistory(ctx context.Context, options recordOptions, output io.Writer)
 		config.Servers = append(config.Servers, history.Server{ID: member.ID, KafkaAddress: member.KafkaAddress, HTTPAddress: member.HTTPAddress})
 	}
 	recorder := history.Start(config)
-	for recorder.GetElapsed() < options.duration && sleep(ctx, min(recordProgressPeriod, options.duration-recorder.GetElapsed())) {
+	for recorder.GetElapsed() < options.duration && retry.Sleep(ctx, min(recordProgressPeriod, options.duration-recorder.GetElapsed())) {
 		fmt.Fprintf(output, "%s %v: %d acknowledged\n", time.Now().Format(time.TimeOnly), recorder.GetElapsed().Round(time.Second), recorder.GetAcknowledgedCount())
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), options.finalTimeout)

@@ -13,6 +13,7 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/internal/retry"
 )
 
 // appendTimeout is far above the time after which a leader without a majority steps down, so that a write's
@@ -105,10 +106,8 @@ func (s *shard) load() {
 			s.logger.Error("cannot load consumer groups", "group", s.logGroup, "error", err)
 			retryDelay = sweepInterval
 		}
-		select {
-		case <-s.ctx.Done():
+		if !retry.Sleep(s.ctx, retryDelay) {
 			return
-		case <-time.After(retryDelay):
 		}
 	}
 	s.mutex.Lock()

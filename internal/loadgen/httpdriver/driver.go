@@ -158,13 +158,3 @@ func (d *Driver) call(ctx context.Context, client *http.Client, method string, s
 	defer response.Close()
 	return json.UnmarshalRead(response, result)
 }
-
-// waitBeforeRetry returns false if ctx ended first.
-func waitBeforeRetry(ctx context.Context) bool {
-	select {
-	case <-time.After(retryBackoff):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

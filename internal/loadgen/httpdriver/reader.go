@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pacelog/internal/loadgen"
+	"pacelog/internal/retry"
 )
 
 const maxEventBytes = 64 << 20
@@ -22,7 +23,7 @@ const maxEventBytes = 64 << 20
 func retryRead(ctx context.Context, serverIndex int, read func(serverIndex int) error) error {
 	for ; ; serverIndex++ {
 		err := read(serverIndex)
-		if refusal, isAnswered := errors.AsType[*responseError](err); err == nil || (isAnswered && !refusal.isRetriable()) || !waitBeforeRetry(ctx) {
+		if refusal, isAnswered := errors.AsType[*responseError](err); err == nil || (isAnswered && !refusal.isRetriable()) || !retry.Sleep(ctx, retryBackoff) {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pacelog/internal/loadgen"
+	"pacelog/internal/retry"
 )
 
 // maxMergedBytes ends a batch of waiting appends.
@@ -116,7 +117,7 @@ func (s *stream) sendAppends(appends []*loadgen.Append) {
 		for _, request := range appends {
 			request.CountRetry(refusal.Code, refusal.status == http.StatusTooManyRequests)
 		}
-		if !refusal.isRetriable() || !waitBeforeRetry(s.driver.lifetime) {
+		if !refusal.isRetriable() || !retry.Sleep(s.driver.lifetime, retryBackoff) {
 			break
 		}
 	}

@@ -20,6 +20,7 @@ import (
 
 	"pacelog/internal/loadgen"
 	"pacelog/internal/loadgen/pipeline"
+	"pacelog/internal/retry"
 )
 
 // Config describes the servers and the client's behavior. Zero values select the defaults.
@@ -108,33 +109,19 @@ func (d *Driver) Close() {
 // GetGroupCount implements loadgen.Driver.
 func (d *Driver) GetGroupCount() int { return len(d.partitions) }
 
-// retry calls attempt until it succeeds, returns a Kafka error that is not retriable, or timeout passes.
-func retry(ctx context.Context, timeout time.Duration, attempt func() error) error {
-	deadline := time.Now().Add(timeout)
-	for {
-		err := attempt()
-		if err == nil || isPermanent(err) || time.Now().After(deadline) {
-			return err
-		}
-		if !sleep(ctx, 5*retryBackoff) {
-			return fmt.Errorf("%w; last error: %w", ctx.Err(), err)
-		}
+// retryRequest calls attempt until it succeeds, returns a Kafka error that is not retriable, or timeout passes.
+func retryRequest(ctx context.Context, timeout time.Duration, attempt func() error) error {
+	isRetriable := func(err error) bool { return !isPermanent(err) }
+	err := retry.Policy{Interval: 5 * retryBackoff, Timeout: timeout, IsRetriable: isRetriable}.Run(ctx, attempt)
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("%w; last error: %w", ctx.Err(), err)
 	}
+	return err
 }
 
 func isPermanent(err error) bool {
 	kafkaError, ok := errors.AsType[*kerr.Error](err)
 	return ok && !kafkaError.Retriable
-}
-
-// sleep returns false if ctx ended first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // Prepare implements loadgen.Driver.
@@ -160,7 +147,7 @@ func (d *Driver) Prepare(ctx context.Context, streams []loadgen.Stream) error {
 	group.SetLimit(setupConcurrency)
 	for _, s := range d.streams {
 		group.Go(func() error {
-			return retry(ctx, setupTimeout, func() error {
+			return retryRequest(ctx, setupTimeout, func() error {
 				connection := s.client.getConnection(s.partition.getLeader().node)
 				<-connection.dialed
 				return connection.dialError
@@ -178,7 +165,7 @@ func (d *Driver) initProducers(ctx context.Context, count int) ([]*kmsg.InitProd
 			caller := newCaller(d)
 			defer caller.close()
 			for index := worker; index < count; index += setupConcurrency {
-				err := retry(ctx, setupTimeout, func() error {
+				err := retryRequest(ctx, setupTimeout, func() error {
 					node := d.partitions[worker%len(d.partitions)].getLeader().node
 					response, err := caller.call(ctx, node, kmsg.NewPtrInitProducerIDRequest(), d.config.RequestTimeout)
 					if err != nil {
@@ -208,7 +195,7 @@ func (d *Driver) Send(request *loadgen.Append) {
 
 // sweep drives all timeouts and delayed retries, so that an append needs no timer.
 func (d *Driver) sweep() {
-	for sleep(d.lifetime, retryBackoff) {
+	for retry.Sleep(d.lifetime, retryBackoff) {
 		now := time.Now()
 		for _, s := range d.streams {
 			s.mutex.Lock()

@@ -13,6 +13,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/retry"
 )
 
 const (
@@ -106,9 +108,9 @@ func (d *Driver) loadTopic(ctx context.Context) error {
 		d.applyMetadata(metadata)
 		return kerr.ErrorForCode(topic.ErrorCode)
 	}
-	err := retry(ctx, missingTopicTimeout, load)
+	err := retryRequest(ctx, missingTopicTimeout, load)
 	if err == nil {
-		err = retry(ctx, setupTimeout, func() error {
+		err = retryRequest(ctx, setupTimeout, func() error {
 			if index := slices.IndexFunc(d.partitions, func(p *partition) bool { return p.getLeader().node == noNode }); index >= 0 {
 				return errors.Join(fmt.Errorf("partition %d has no leader", index), load())
 			}
@@ -139,7 +141,7 @@ func (d *Driver) applyMetadata(metadata *kmsg.MetadataResponse) {
 func (d *Driver) refreshMetadata() {
 	idleCallers := map[int32]chan *caller{}
 	lastRefresh := time.Now()
-	for turn := 0; sleep(d.lifetime, refreshInterval); {
+	for turn := 0; retry.Sleep(d.lifetime, refreshInterval); {
 		if !d.isMetadataStale.Swap(false) && time.Since(lastRefresh) < idleInterval {
 			continue
 		}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pacelog/internal/loadgen"
+	"pacelog/internal/retry"
 )
 
 const (
@@ -31,7 +32,7 @@ func (d *Driver) GetEndOffsets(ctx context.Context) ([]int64, error) {
 	for _, p := range d.partitions {
 		missing[p.index] = true
 	}
-	return offsets, retry(ctx, setupTimeout, func() (lastError error) {
+	return offsets, retryRequest(ctx, setupTimeout, func() (lastError error) {
 		byNode := map[int32][]int32{}
 		for index := range missing {
 			node := d.partitions[index].getLeader().node
@@ -109,7 +110,7 @@ func (d *Driver) Read(ctx context.Context, positions map[int]int64, visit loadge
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	started := map[int32]bool{}
-	for isRunning := true; isRunning; isRunning = sleep(ctx, fetchWait) {
+	for isRunning := true; isRunning; isRunning = retry.Sleep(ctx, fetchWait) {
 		for _, node := range d.getNodes() {
 			if !started[node] {
 				started[node] = true
@@ -158,7 +159,7 @@ func (f *fetcher) run(ctx context.Context) error {
 		}
 		request.Topics[0].Partitions, request.MaxWaitMillis = partitions, int32(wait.Milliseconds())
 		if len(partitions) == 0 {
-			sleep(ctx, retryBackoff)
+			retry.Sleep(ctx, retryBackoff)
 			continue
 		}
 		// A cold read of a throttled disk may take long; the metadata refresh, not this timeout, finds a new leader.
@@ -167,7 +168,7 @@ func (f *fetcher) run(ctx context.Context) error {
 			return err
 		}
 		if err != nil {
-			sleep(ctx, retryBackoff)
+			retry.Sleep(ctx, retryBackoff)
 			continue
 		}
 		for _, topic := range response.(*kmsg.FetchResponse).Topics {

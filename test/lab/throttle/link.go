@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"time"
+
+	"pacelog/internal/retry"
 )
 
 const (
@@ -135,10 +137,8 @@ func (h *Hardware) NewDialer(from int, machineByAddress map[string]int) func(con
 		}
 		outbound, inbound := h.getLink(from, to), h.getLink(to, from)
 		for outbound.isBlocked() || inbound.isBlocked() {
-			select {
-			case <-ctx.Done():
+			if !retry.Sleep(ctx, pollInterval) {
 				return nil, &net.OpError{Op: "dial", Net: "tcp", Err: ctx.Err()}
-			case <-time.After(pollInterval):
 			}
 		}
 		h.clock.sleepUntil(getNow() + 2*outbound.getDelay())
