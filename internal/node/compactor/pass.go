@@ -27,6 +27,7 @@ func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 	if g.Config == nil || !g.Config.Compact || !c.Stores.HasOpenStore(g) {
 		return
 	}
+	c.updateCompactionTarget(g)
 	if state.sampling.sampler == nil {
 		c.openSampler(g)
 		return
@@ -60,14 +61,18 @@ func (c *Runner) StartNextCompaction(survey *Survey) {
 // getCompactionTarget returns the committed target, or an earlier one while a gap lies below that. A slow
 // follower may always have such a gap, but it fills those below any fixed point.
 func (c *Runner) getCompactionTarget(g *group.Group) compaction.Target {
-	state := getState(g)
-	committed := g.GetState()
-	state.earlierTarget.LogStart = committed.LogStart
-	state.earlierTarget.MustErase = g.Config != nil && g.Config.MaxCompactionLagMillis > 0
-	if !g.HasGapBelow(committed.CompactionPoint) || !compaction.IsNeeded(g.GetCoverage(), state.earlierTarget) {
-		state.earlierTarget.CompactionPoint, state.earlierTarget.PurgePoint = committed.CompactionPoint, committed.PurgePoint
+	target, committed := getState(g).earlierTarget, g.GetState()
+	target.LogStart = committed.LogStart
+	target.MustErase = g.Config != nil && g.Config.MaxCompactionLagMillis > 0
+	if !g.HasGapBelow(committed.CompactionPoint) || !compaction.IsNeeded(g.GetCoverage(), target) {
+		target.CompactionPoint, target.PurgePoint = committed.CompactionPoint, committed.PurgePoint
 	}
-	return state.earlierTarget
+	return target
+}
+
+// updateCompactionTarget records the target that getCompactionTarget keeps during a gap.
+func (c *Runner) updateCompactionTarget(g *group.Group) {
+	getState(g).earlierTarget = c.getCompactionTarget(g)
 }
 
 // GetCompactionPressure is 0 up to twice the retained size, and 1 at three times. From there on, compaction
