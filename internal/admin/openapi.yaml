@@ -983,18 +983,11 @@ components:
             type: string
           type: object
       type: object
-    controller.Founder:
-      properties:
-        incarnation:
-          type: string
-        node:
-          type: integer
-      type: object
     controller.Group:
       properties:
         founders:
           items:
-            $ref: '#/components/schemas/controller.Founder'
+            $ref: '#/components/schemas/controller.InitialVoter'
           type: array
         id:
           type: integer
@@ -1006,6 +999,13 @@ components:
           items:
             type: integer
           type: array
+      type: object
+    controller.InitialVoter:
+      properties:
+        incarnation:
+          type: string
+        node:
+          type: integer
       type: object
     controller.PutUsers:
       properties:
