@@ -98,25 +98,26 @@ linters:
           deny:
             - {pkg: pacelog/internal/node/stores, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/flush, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/deferral, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/compactor, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/scrub, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/backfill, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/producers, desc: is in a higher layer}
         node-stores:
-          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskspace,peers,rpc,rounds,batching,group,routing,indirect,rollback,stores,flush,compactor,scrub,backfill,producers}/**", "!$test"]
+          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskspace,peers,rpc,rounds,batching,group,routing,indirect,rollback,stores,flush,deferral,compactor,scrub,backfill,producers}/**", "!$test"]
           deny:
             - {pkg: pacelog/internal/node/health, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/access, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/admission, desc: is in a higher layer}
         node-checks:
-          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskspace,peers,rpc,rounds,batching,group,routing,indirect,rollback,stores,flush,compactor,scrub,backfill,producers,health,access,admission}/**", "!$test"]
+          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskspace,peers,rpc,rounds,batching,group,routing,indirect,rollback,stores,flush,deferral,compactor,scrub,backfill,producers,health,access,admission}/**", "!$test"]
           deny:
             - {pkg: pacelog/internal/node/appends, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/reads, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/retention, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/leaders, desc: is in a higher layer}
         node-requests:
-          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskspace,peers,rpc,rounds,batching,group,routing,indirect,rollback,stores,flush,compactor,scrub,backfill,producers,health,access,admission,appends,reads,retention,leaders}/**", "!$test"]
+          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskspace,peers,rpc,rounds,batching,group,routing,indirect,rollback,stores,flush,deferral,compactor,scrub,backfill,producers,health,access,admission,appends,reads,retention,leaders}/**", "!$test"]
           deny:
             - {pkg: pacelog/internal/node/metadata, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/replicas, desc: is in a higher layer}
