@@ -156,7 +156,8 @@ linters:
             - {pkg: pacelog/internal/transport, desc: consensus is a pure state machine}
             - {pkg: pacelog/internal/loop, desc: consensus is a pure state machine}
         no-fault-injection:
-          files: ["**/cmd/pacelog/**", "**/internal/**", "!**/internal/{storage/vfs/memfs,loop/looptest}/**", "!$test"]
+          files: ["**/cmd/pacelog/**", "**/internal/**", "!**/internal/{storage/vfs/memfs,loop/looptest}/**", "!$test", "!**/internal/node/componenttest/**"]
           deny:
+            - {pkg: pacelog/internal/node/componenttest, desc: fault injection stays out of the shipped binary}
             - {pkg: pacelog/internal/storage/vfs/memfs, desc: fault injection stays out of the shipped binary}
             - {pkg: pacelog/internal/loop/looptest, desc: fault injection stays out of the shipped binary}

@@ -80,4 +80,12 @@ var mutations = []mutation{
 	{"keep-a-stalled-leader", []edit{{"leadership", "case group.IsStalled && len(", "case false && len("}}},
 	{"keep-the-whole-tail", []edit{{"raft", "\tt.dropThrough(index)\n", "\t_ = index\n"}}},
 	{"lose-callbacks-of-removed-replica", []edit{{"node/replicas", "g.ExpireWaiters(math.MaxInt64)", "_ = math.MaxInt64"}}},
+	{"leak-link-window", []edit{{"raft", "f.link.InflightBytes += bytes - f.inflightBytes", "f.link.InflightBytes += bytes - f.inflightBytes&^1"}}},
+	{"miscount-tail", []edit{{"raft", "len(entry.Data) + entryOverheadBytes", "len(entry.Data)"}}},
+	{"leak-recent-bytes", []edit{{"replica", "b.bytes -= len(current.Data)", "b.bytes -= len(current.Data) - 1"}}},
+	{"leak-producer-names", []edit{{"replica", "t.nameBytes -= len(p.key.name)", ""}}},
+	{"keep-released-wal-positions", []edit{{"storage/wal", "l.livePositions = header, end, positions", "l.livePositions = header, end, append(l.livePositions, l.end)"}}},
+	{"leak-base-bytes", []edit{{"node/group", "g.setBaseBytes(0)", ""}}},
+	{"leak-sync-slot", []edit{{"node/flush", "q.syncCount--", ""}}},
+	{"leak-compaction-slot", []edit{{"node/compactor", "c.compactionCount--", ""}}},
 }
