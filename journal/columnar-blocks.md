@@ -102,6 +102,8 @@ Wrong guesses:
 
 - That ISO timestamps need their own kind for size. Patterns alone come within 0.4%. The kind stays because it is one value instead of seven.
 - That bytes without control characters are text. Packed floats often are such bytes, so text must also be valid UTF-8.
+- That larger blocks affect only reads. Compaction points were boundaries of flushed blocks, so retaining 32 KiB compacted
+  nothing. They can now lie inside a block or in memory. Retention and lookups by age still work in whole blocks.
 - That validating the rest of a protobuf message for each new edge is harmless. It is quadratic, so only 16 fields are inspected.
 
 ## Reads

@@ -22,6 +22,13 @@ func (c *Runner) getCompactionSlack(retainBytes int64) int64 {
 	return max(retainBytes/5, c.getMinSlack())
 }
 
+// IsPassWaitingForFlush reports that the slack is used up, mostly by batches that are too few for a flush.
+func (c *Runner) IsPassWaitingForFlush(g *group.Group, retainBytes int64) bool {
+	slack, unflushedBytes := c.getCompactionSlack(retainBytes), int64(g.GetUnflushedBytes())
+	excess := g.GetCoverage().UncompactedBytes - retainBytes
+	return excess <= slack && excess+unflushedBytes > slack && unflushedBytes > slack/2
+}
+
 // getMinSlack is lower only under a small memory limit.
 func (c *Runner) getMinSlack() int64 { return int64(min(c.Limits.FlushBytes, 256<<10)) }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
@@ -64,6 +65,9 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 	retainBytes := p.Compactor.GetRetainBytes(g)
 	needsCompaction := mayCompact && max(coverage.CompactedThrough, state.LogStart) >= state.CompactionPoint &&
 		p.Compactor.IsPassDue(g, retainBytes)
+	if mayCompact && p.Compactor.IsPassWaitingForFlush(g, retainBytes) {
+		p.Flusher.FlushEverything(g)
+	}
 	keptBytes := p.Compactor.GetBytesAfterPass(g, retainBytes)
 	isTooLarge := config.Delete && config.RetentionBytes >= 0 && coverage.RawBytes > config.RetentionBytes
 	oldestOffset := state.LogStart
@@ -87,7 +91,7 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 				*offset, err = max(*offset, found), searchErr
 			}
 		}
-		find(needsCompaction, &proposed.CompactionPoint, store.FindOffsetBySize, keptBytes)
+		find(needsCompaction, &proposed.CompactionPoint, store.FindBatchBySize, keptBytes)
 		find(isTooLarge, &proposed.LogStart, store.FindOffsetBySize, config.RetentionBytes)
 		find(isTooOld, &proposed.LogStart, store.FindOffsetByAge, now-config.RetentionMillis)
 		if err == nil {
@@ -159,12 +163,13 @@ func (p *Planner) CompactGroup(id ids.Group, retainBytes int64, done func(error)
 				var point int64
 				config := *g.Config
 				lags := newLagPolicy(&config, p.Peers.GetTimeBounds().Earliest.UnixMilli())
+				recentPoint := findRecentOffsetBySize(g, retainBytes)
 				storedRetainBytes := max(0, retainBytes-int64(g.GetUnflushedBytes()))
 				p.Stores.RunStoreJob(g, iosched.Flush, vfs.Alignment,
 					func(store *segment.Store) (usage vfs.Usage, err error) {
-						point, usage, err = store.FindOffsetBySize(storedRetainBytes)
+						point, usage, err = store.FindBatchBySize(storedRetainBytes)
 						if err == nil {
-							point, err = lags.limitPoint(store, point, &usage)
+							point, err = lags.limitPoint(store, max(point, recentPoint), &usage)
 						}
 						return usage, err
 					}, func(err error) {
@@ -177,4 +182,20 @@ func (p *Planner) CompactGroup(id ids.Group, retainBytes int64, done func(error)
 			}
 		})
 	})
+}
+
+// findRecentOffsetBySize returns the highest batch boundary in memory that has at least rawBytes after it, or 0.
+func findRecentOffsetBySize(g *group.Group, rawBytes int64) (offset int64) {
+	excessBytes := -rawBytes
+	g.VisitRecent(g.GetRecentStart(), func(data batch.Batch) bool {
+		excessBytes += int64(len(data))
+		return true
+	})
+	g.VisitRecent(g.GetRecentStart(), func(data batch.Batch) bool {
+		if excessBytes -= int64(len(data)); excessBytes >= 0 {
+			offset = data.GetNextOffset()
+		}
+		return excessBytes >= 0
+	})
+	return offset
 }

@@ -46,12 +46,14 @@ type Stores interface {
 
 // Flusher is implemented by flush.Flusher.
 type Flusher interface {
+	FlushEverything(g *group.Group)
 	SyncEverything(g *group.Group)
 }
 
 // Compactor is implemented by compactor.Runner.
 type Compactor interface {
 	GetRetainBytes(g *group.Group) int64
+	IsPassWaitingForFlush(g *group.Group, retainBytes int64) bool
 	IsPassDue(g *group.Group, retainBytes int64) bool
 	GetBytesAfterPass(g *group.Group, retainBytes int64) int64
 }

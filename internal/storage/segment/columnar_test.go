@@ -78,3 +78,17 @@ func TestLargeColumnarBlocksServeReadsOfAnySize(t *testing.T) {
 		}
 	}
 }
+
+func TestSizeLookupFindsBatchesInsideAColumnarBlock(t *testing.T) {
+	log, store := generateSpeedLog(1000), openStore(t, memfs.New(1))
+	_, err := store.Write(newColumnarOptions(t).EncodeBlocks(log.Batches, true))
+	require.NoError(t, err)
+	for _, boundary := range []int64{1, 900, 999} {
+		rawBytes := int64(len(log.GetBytes(segment.Range{Start: boundary, End: log.End})))
+		for extraBytes := range int64(2) {
+			offset, _, err := store.FindBatchBySize(rawBytes + extraBytes)
+			require.NoError(t, err)
+			require.Equal(t, boundary-extraBytes, offset)
+		}
+	}
+}

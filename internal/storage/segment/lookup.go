@@ -4,13 +4,26 @@ import (
 	"math"
 	"slices"
 
+	"pacelog/internal/batch"
 	"pacelog/internal/storage/vfs"
 )
 
 var allOffsets = Range{0, math.MaxInt64}
 
 // FindOffsetBySize returns the highest block boundary that has at least rawBytes after it, or 0.
-func (s *Store) FindOffsetBySize(rawBytes int64) (offset int64, usage vfs.Usage, err error) {
+func (s *Store) FindOffsetBySize(rawBytes int64) (int64, vfs.Usage, error) {
+	return s.findBySize(rawBytes, func(block *Block, _ int64) (int64, error) { return block.Start, nil })
+}
+
+// FindBatchBySize is FindOffsetBySize with the batch boundaries inside a columnar block, which it decodes.
+func (s *Store) FindBatchBySize(rawBytes int64) (int64, vfs.Usage, error) {
+	return s.findBySize(rawBytes, (*Block).skipBatches)
+}
+
+// boundarySelector returns an offset of block that has at most excessBytes of the block before it.
+type boundarySelector func(block *Block, excessBytes int64) (int64, error)
+
+func (s *Store) findBySize(rawBytes int64, selectBoundary boundarySelector) (offset int64, usage vfs.Usage, err error) {
 	err = retryIfMoved(func() error {
 		missingBytes := rawBytes
 		for _, v := range slices.Backward(s.listViews(allOffsets, math.MaxInt)) {
@@ -23,7 +36,7 @@ func (s *Store) FindOffsetBySize(rawBytes int64) (offset int64, usage vfs.Usage,
 				continue
 			}
 			var findErr error
-			if offset, missingBytes, findErr = s.findSizeInView(&v, missingBytes, &usage); findErr != nil || missingBytes <= 0 {
+			if offset, missingBytes, findErr = s.findSizeInView(&v, missingBytes, selectBoundary, &usage); findErr != nil || missingBytes <= 0 {
 				return findErr
 			}
 		}
@@ -33,7 +46,9 @@ func (s *Store) FindOffsetBySize(rawBytes int64) (offset int64, usage vfs.Usage,
 }
 
 // findSizeInView subtracts the blocks of v from missingBytes, last block first, until none are missing.
-func (s *Store) findSizeInView(v *view, missingBytes int64, usage *vfs.Usage) (offset, stillMissingBytes int64, err error) {
+func (s *Store) findSizeInView(
+	v *view, missingBytes int64, selectBoundary boundarySelector, usage *vfs.Usage,
+) (offset, stillMissingBytes int64, err error) {
 	if err = s.loadIndex(v, usage); err != nil {
 		return 0, 0, err
 	}
@@ -61,11 +76,30 @@ func (s *Store) findSizeInView(v *view, missingBytes int64, usage *vfs.Usage) (o
 				return 0, 0, err
 			}
 			if missingBytes -= int64(used.RawBytes); missingBytes <= 0 {
-				return used.Start, 0, nil
+				offset, err = selectBoundary(&used, -missingBytes)
+				return offset, 0, err
 			}
 		}
 	}
 	return 0, missingBytes, nil
+}
+
+// skipBatches returns the offset after the first batches of a columnar block that have at most maxBytes in all.
+func (b *Block) skipBatches(maxBytes int64) (offset int64, err error) {
+	if b.getCodec() != codecColumnar {
+		return b.Start, nil
+	}
+	scratch := acquireBuffer(b.RawBytes + decoderSlackBytes)
+	defer scratch.release()
+	raw, err := b.AppendBatches(scratch.bytes[:0])
+	offset = b.Start
+	for contained := range batch.Split(raw) {
+		if maxBytes -= int64(len(contained)); maxBytes < 0 {
+			break
+		}
+		offset = contained.GetNextOffset()
+	}
+	return offset, err
 }
 
 // FindOffsetByAge returns the highest block boundary below which everything was appended before
