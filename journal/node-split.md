@@ -24,6 +24,29 @@ Functions that touched several owners were first divided within the package. A t
 to move each declaration and field to its owner, derive the interfaces from actual use, and list every write across a
 package boundary. Seeds 1 to 100 had the same fingerprints (all frames, log lines and disk bytes) after each stage.
 
+## Cost
+
+Three alternating runs of `bench/scenarios/steady.yaml` with `--kernel`, 15 s each, on a quiet 32-core machine:
+
+| Commit | CPU per append, µs | p99, ms |
+|---|---|---|
+| 066bcf9 | 213 / 206 / 205 | 12.0 / 7.5 / 8.8 |
+| 8171baa | 209 / 207 / 210 | 8.0 / 7.9 / 8.3 |
+
+## Checks
+
+`Node.CheckInvariants` recomputes the maintained totals after every simulated batch. It returns an error and has no
+build tag, so the simulator runs the shipped code and a server pays nothing. At 9d78967, seeds 1 to 12 took 2.91 / 2.98 /
+3.03 s of CPU without it and 3.21 / 3.21 / 2.97 s with it, alternating on a busy machine. Eleven planted accounting bugs
+in nine packages each failed by seed 4, within 6 simulated seconds. The slots of flush and compaction are only bounded
+while a store opens or closes, because a closed replica is in no table. Totals whose parts live in closures, such as
+`coldBytes`, `encodeCount` and `servedCount`, are not checked.
+
+`rollback/model_test.go` runs the real detector and one real replica of three through every order of confirmations,
+polls, replication, the timeout and a fork: 132 states for an original directory and 37 for a copy. It catches two wrong
+cells of the table, a missing floor and a missing abstention. Membership changes, unreachable peers and the marker
+file are left to the simulator.
+
 ## What remains
 
 - Imports are ordered, but calls are not: most components read the catalog and several read health, through interfaces.
