@@ -97,6 +97,8 @@ type Config struct {
 	Verify bool
 	// IsCompacted permits a record to be missing if a later record has its key.
 	IsCompacted bool
+	// RetentionBytes, if positive, lets the final read of a group start late, provided that it returns half as many bytes.
+	RetentionBytes int64
 	// ReadTimeout is how long the final reads may make no progress, default 30 s.
 	ReadTimeout time.Duration
 	Seed        uint64 // 0 selects a random seed

@@ -152,7 +152,11 @@ func (r *Runner) finishReads(ctx context.Context) error {
 	if err != nil || r.verifier == nil {
 		return err
 	}
-	final := r.startConsumer(ctx, r.startOffsets, func(group int, offset int64, record Record) {
+	startOffsets := r.startOffsets
+	if r.config.RetentionBytes > 0 {
+		startOffsets = nil
+	}
+	final := r.startConsumer(ctx, startOffsets, func(group int, offset int64, record Record) {
 		r.verifier.recordRead(finalPass, group, offset, r.identifyRecord(group, record))
 	})
 	if err := final.stopAt(ctx, endOffsets, r.config.ReadTimeout); err != nil {

@@ -65,6 +65,8 @@ type groupLedger struct {
 	// fileKeyOffsets has the highest offset that a pass returned for each key of a payload file.
 	fileKeyOffsets [passCount]map[fileKey]int64
 	keyBuffer      []byte
+	// The first offset of the final read, and the size of its values.
+	finalStart, finalBytes int64
 }
 
 type verifier struct {
@@ -183,6 +185,12 @@ func (v *verifier) recordRead(pass readPass, groupIndex int, offset int64, recor
 		v.report(Reordered, "group %d: the %s got offset %d after offset %d", groupIndex, passNames[pass], offset, group.nextOffset[pass]-1)
 	}
 	group.nextOffset[pass] = offset + 1
+	if pass == finalPass {
+		if group.finalBytes == 0 {
+			group.finalStart = offset
+		}
+		group.finalBytes += int64(len(record.Value))
+	}
 	if relative := offset - group.startOffset; v.config.IsCompacted && relative >= 0 && relative <= int64(offsetMask) {
 		for int64(len(group.readOffsets[pass])) <= relative/64 {
 			group.readOffsets[pass] = append(group.readOffsets[pass], 0)
@@ -293,8 +301,11 @@ func (v *verifier) hasReadSuccessor(pass readPass, id recordID, state cell) bool
 	return group.fileKeyOffsets[pass][recordKey] > group.startOffset+int64(state&offsetMask)
 }
 
-// isSuperseded reports whether compaction explains that a pass did not return a record.
+// isSuperseded reports whether compaction or retention explains that a pass did not return a record.
 func (v *verifier) isSuperseded(pass readPass, id recordID, state cell) bool {
+	if pass == finalPass && v.isDeleted(id, state) {
+		return true
+	}
 	if !v.config.IsCompacted || v.config.Workloads[id.workload].DistinctKeys || !v.hasReadSuccessor(pass, id, state) {
 		return false
 	}
@@ -304,4 +315,11 @@ func (v *verifier) isSuperseded(pass readPass, id recordID, state cell) bool {
 	}
 	relative := int(state & offsetMask)
 	return relative/64 < len(group.readOffsets[pass]) && group.readOffsets[pass][relative/64]&(1<<(relative%64)) == 0
+}
+
+// isDeleted reports whether retention by size explains that the final read began after a record.
+func (v *verifier) isDeleted(id recordID, state cell) bool {
+	group := &v.groups[v.getGroup(id)]
+	return v.config.RetentionBytes > 0 && group.finalBytes >= v.config.RetentionBytes/2 && state&hasOffset != 0 &&
+		group.startOffset+int64(state&offsetMask) < group.finalStart
 }

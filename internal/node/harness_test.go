@@ -14,6 +14,7 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/loop"
 	"pacelog/internal/loop/looptest"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/vfs/memfs"
@@ -35,6 +36,8 @@ type testCluster struct {
 	droppedLanes []transport.Lane
 	frameDelay   time.Duration
 	memoryBytes  int64 // the limit of each node that opens
+	// wrapLoop, if set, returns the loop of a node that opens.
+	wrapLoop func(*testMember) loop.Loop
 }
 
 type testMember struct {
@@ -90,11 +93,15 @@ func (m *testMember) Send(to ids.Node, lane transport.Lane, parts ...[]byte) boo
 func (m *testMember) open() (err error) {
 	m.cluster.openCount++
 	m.loop = m.cluster.scheduler.NewLoop()
+	var nodeLoop loop.Loop = m.loop
+	if m.cluster.wrapLoop != nil {
+		nodeLoop = m.cluster.wrapLoop(m)
+	}
 	m.node, err = Open(Config{
 		ID: m.id, DataDirectory: "/", Seeds: testSeeds, MemoryLimitBytes: m.cluster.memoryBytes,
 		MaxClusterVersion: m.maxClusterVersion, Cluster: m.expectedCluster,
 		PeerAddress: fmt.Sprint(m.id), KafkaAddress: fmt.Sprint("kafka:", m.id), HTTPAddress: fmt.Sprint("http:", m.id),
-	}, Environment{Loop: m.loop, FS: m.fs, Network: m, Random: rand.New(rand.NewPCG(uint64(m.id), m.cluster.openCount)), Logger: slog.New(slog.DiscardHandler)})
+	}, Environment{Loop: nodeLoop, FS: m.fs, Network: m, Random: rand.New(rand.NewPCG(uint64(m.id), m.cluster.openCount)), Logger: slog.New(slog.DiscardHandler)})
 	return err
 }
 

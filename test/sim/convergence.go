@@ -75,6 +75,9 @@ func (c *cluster) awaitConvergence() {
 			problem = c.compareContent()
 		}
 		if problem == "" {
+			problem = c.findDeferredWork()
+		}
+		if problem == "" {
 			return
 		}
 		if c.getTime() > deadline {

@@ -53,6 +53,7 @@ func (c *cluster) damageFile() {
 	if c.drawChance(0.7) {
 		files = slices.DeleteFunc(files, func(file memfs.FileInfo) bool { return !strings.Contains(file.Path, "/groups/") })
 	}
+	files = s.preferReferencedFiles(files)
 	if files = slices.DeleteFunc(files, func(file memfs.FileInfo) bool { return file.Size == 0 }); len(files) == 0 {
 		return
 	}

@@ -33,7 +33,9 @@ type profile struct {
 	forcesTransfers   bool
 	// alternatesWALBypass covers the bypass far more often than the small backlogs of a run would.
 	alternatesWALBypass bool
-	evictsProducers     bool
+	// alternatesDeferral covers references to retained WAL files, which the load of a run would rarely cause.
+	alternatesDeferral bool
+	evictsProducers    bool
 	// startsAsLastRelease makes the nodes write the previous formats until the upgrade is finalized.
 	startsAsLastRelease bool
 
@@ -105,6 +107,7 @@ func drawProfile(random *rand.Rand) profile {
 	p.alternatesWALBypass = random.IntN(3) == 0
 	p.startsAsLastRelease = random.IntN(5) == 0
 	p.evictsProducers = random.IntN(3) == 0
+	p.alternatesDeferral = random.IntN(3) == 0
 	return p
 }
 

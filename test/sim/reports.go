@@ -28,6 +28,7 @@ func (p *process) sampleReports() {
 		}
 		p.damage.noteIncarnation(report.Incarnation)
 		c.checkReadyNode(report)
+		p.checkReferences(report)
 		if strings.Contains(report.Health, "shedding load") {
 			c.counts["node shedding load"]++
 		}
@@ -74,6 +75,8 @@ var logEvents = []struct {
 	{"WAL write failed", "WAL write failed", nil},
 	{"segment operation failed", "segment operation failed", nil},
 	{"compaction failed", "compaction failed", nil},
+	{"could not retain WAL files", "retention of WAL files failed", nil},
+	{"deferred flush failed", "deferred flush failed", nil},
 }
 
 // forbiddenLogPrefixes start the messages about malformed input, which the simulated network never delivers, and

@@ -104,6 +104,7 @@ func (c *cluster) addServer() *server {
 		PeerAddress: formatAddress(id, "peer"), KafkaAddress: formatAddress(id, "kafka"), HTTPAddress: formatAddress(id, "http"),
 		Experiments: node.Experiments{DisableCompression: c.profile.skipsCompression, AlternateWALBypass: c.profile.alternatesWALBypass},
 	}}
+	s.config.Experiments.AlternateDeferral = c.profile.alternatesDeferral
 	for seed := range ids.Node(c.profile.seedCount) {
 		s.config.Seeds = append(s.config.Seeds, formatAddress(seed+1, "peer"))
 	}

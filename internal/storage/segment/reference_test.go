@@ -1,0 +1,163 @@
+package segment_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/segment/segmenttest"
+	"pacelog/internal/storage/vfs"
+	"pacelog/internal/storage/vfs/memfs"
+	"pacelog/internal/storage/wal"
+)
+
+// referencedLog is a store whose blocks refer to a WAL for six of every seven batches. It is its own Locator, for which
+// Location.End is an address.
+type referencedLog struct {
+	segmenttest.Log
+	fs    *memfs.FS
+	files wal.RetainedFiles
+	store *segment.Store
+}
+
+func (*referencedLog) GetLogID() int64 { return -7 }
+
+func (l *referencedLog) AppendExtents(extents []wal.Extent, location wal.Location, length int) []wal.Extent {
+	if location.Sequence%7 == 0 {
+		return extents
+	}
+	return l.files.AppendExtents(extents, int64(location.End-length), int64(length))
+}
+
+func newReferencedLog(t *testing.T, batchCount int) *referencedLog {
+	l := &referencedLog{fs: memfs.New(1)}
+	l.AppendRandom(rand.New(rand.NewPCG(1, 1)), batchCount, segmenttest.Shape{MaxRecordCount: 12, ValueBytes: 500, IsCompressible: true})
+	require.NoError(t, wal.Create(l.fs, "/wal", wal.Geometry{FileBytes: 5 * vfs.Alignment}))
+	log, err := wal.Open(l.fs, "/wal", nil)
+	require.NoError(t, err)
+	for index, entry := range l.Batches {
+		_, err = log.RetainFiles(len(entry.Data))
+		require.NoError(t, err)
+		_, err = log.Append(entry.Data, 0)
+		require.NoError(t, err)
+		l.Batches[index].Location = wal.Location{Sequence: log.GetLastSequence(), End: int(log.GetLastAddress()) + len(entry.Data)}
+	}
+	l.files = log.GetRetainedFiles()
+	l.openStore(t)
+	_, err = l.store.WriteAndSync(getReferenceOptions().EncodeReferences(l.Batches, l))
+	require.NoError(t, err)
+	return l
+}
+
+func getReferenceOptions() segment.Options {
+	return segment.Options{
+		BlockBytes: 16 << 10, SegmentBytes: 64 << 10, ReadCache: segment.NewReadCache(1 << 20),
+		GetWALDirectory: func(int64) string { return "/wal" },
+	}
+}
+
+func (l *referencedLog) openStore(t *testing.T) {
+	var err error
+	l.store, _, err = segment.Open(l.fs, "/store", getReferenceOptions())
+	require.NoError(t, err)
+}
+
+func (l *referencedLog) requireContent(t *testing.T, start int64) {
+	for _, maxBytes := range []int{5000, 1 << 20} {
+		content, err := segmenttest.ReadRange(l.store, segment.Range{Start: start, End: l.End}, maxBytes)
+		require.NoError(t, err)
+		require.Equal(t, l.GetBytes(segment.Range{Start: start, End: l.End}), content)
+	}
+}
+
+// materializeAll replaces all references, and deletes each WAL file as soon as the coverage permits.
+func (l *referencedLog) materializeAll(logStart int64) (err error) {
+	for job := l.store.NewMaterializer(logStart, true); job != nil && err == nil; job = l.store.NewMaterializer(logStart, true) {
+		for isDone := false; !isDone && err == nil; {
+			if _, _, err = job.ReadStep(20 << 10); err == nil {
+				isDone, _, err = job.WriteStep()
+			}
+		}
+		for isDone := false; !isDone && err == nil; {
+			isDone, _, err = l.store.DeleteStep(logStart)
+		}
+		l.deleteUnusedFiles()
+	}
+	return err
+}
+
+func (l *referencedLog) deleteUnusedFiles() {
+	for _, number := range l.files.Numbers {
+		isUsed := false
+		for _, used := range l.store.GetCoverage().References.Files {
+			isUsed = isUsed || used.Start <= int64(number) && int64(number) < used.End
+		}
+		if !isUsed && l.fs.Remove(wal.GetFilePath("/wal", number)) == nil {
+			_ = l.fs.SyncDirectory("/wal") // fails only after a power loss
+		}
+	}
+}
+
+func TestReferencesAreServedAsOrdinaryBlocks(t *testing.T) {
+	l := newReferencedLog(t, 300)
+	l.fs.PowerCycle()
+	l.openStore(t)
+	l.requireContent(t, 0)
+	coverage := l.store.GetCoverage()
+	require.Equal(t, coverage.RawBytes, coverage.References.RawBytes)
+
+	destination := openStore(t, memfs.New(2))
+	require.NoError(t, segmenttest.CopyRange(destination, l.store, segment.Range{End: l.End}, 50<<10))
+	requireContent(t, destination, &l.Log)
+	require.Equal(t, coverage.EndDigest, destination.GetCoverage().EndDigest)
+
+	_, err := segment.DecodeBlocks(getReferenceOptions().EncodeReferences(l.Batches, l)[0].Encoded)
+	require.ErrorContains(t, err, "valid only in their store")
+}
+
+func TestMaterializationSurvivesAPowerLossAtAnyOperation(t *testing.T) {
+	original := newReferencedLog(t, 45)
+	logStart := original.GetBoundary(8)
+	for operationNumber, isDone := 1, false; !isDone; operationNumber++ {
+		l := &referencedLog{Log: original.Log, fs: original.fs.Clone(), files: original.files}
+		l.openStore(t)
+		l.fs.FailPowerAt(operationNumber)
+		isDone = l.materializeAll(logStart) == nil
+		l.fs.PowerCycle()
+		l.openStore(t)
+		scrubStore(t, l.store)
+		require.NoError(t, l.materializeAll(logStart))
+		l.requireContent(t, logStart)
+		if coverage := l.store.GetCoverage(); isDone {
+			require.Zero(t, coverage.References)
+			require.Equal(t, original.store.GetCoverage().EndDigest, coverage.EndDigest)
+			require.Less(t, coverage.StoredBytes, coverage.RawBytes)
+		}
+	}
+}
+
+func TestDamageToARetainedFileBecomesASmallGap(t *testing.T) {
+	const path = "/wal/000020.wal"
+	for name, damage := range map[string]func(*memfs.FS) error{
+		"flipped bit": func(fs *memfs.FS) error { return fs.FlipBit(path, 8*100) },
+		"truncated":   func(fs *memfs.FS) error { return fs.TruncateFile(path, 100) },
+		"missing":     func(fs *memfs.FS) error { return fs.Remove(path) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newReferencedLog(t, 200)
+			require.NoError(t, damage(l.fs))
+			for isDone := false; !isDone; {
+				isDone, _, _ = l.store.ScrubStep() // the coverage shows the damage
+			}
+			gaps := segmenttest.ListMissing(segment.Range{End: l.End}, l.store.GetCoverage().Written)
+			require.Len(t, gaps, 1)
+			require.Less(t, len(l.GetBytes(gaps[0])), 64<<10)
+			writeAndSync(t, l.store, l.GetBatches(gaps[0]))
+			require.NoError(t, l.materializeAll(0))
+			l.openStore(t)
+			l.requireContent(t, 0)
+		})
+	}
+}
