@@ -10,7 +10,7 @@ const (
 	// An interval ends with the first WAL write after minInterval, so that one long write makes one slow interval.
 	minInterval = 100 * time.Millisecond
 	// An interval is slow if slow writes took slowShare of it. congestedCount such intervals in a row start a deferral.
-	slowShare      = 0.15
+	slowShare      = 0.3
 	congestedCount = 3
 	// A WAL that takes longer than minRateSeconds to reach its target size does not congest any disk.
 	minRateSeconds = 16

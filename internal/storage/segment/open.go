@@ -65,7 +65,7 @@ func (l *storeLoader) load() error {
 	if err = l.removeUnusedFiles(names); err != nil {
 		return err
 	}
-	l.update(func() { l.obsoleteIDs = nil })
+	l.update(func() { l.obsoleteIDs, l.obsoleteReferrers = nil, nil })
 	return nil
 }
 

@@ -131,6 +131,7 @@ func (s *Store) resolveBlock(block *Block, usage *vfs.Usage) error {
 	if raw = content.insertInlineBytes(raw); crc32.Checksum(raw, castagnoliTable) != content.checksum {
 		return fmt.Errorf("%w: the batches of block %s in %s fail their checksum", vfs.ErrDamaged, block.format(), directory)
 	}
+	block.references = WALFiles{}
 	block.encodePayload(raw, codecRaw)
 	return nil
 }

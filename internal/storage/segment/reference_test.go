@@ -117,6 +117,17 @@ func TestReferencesAreServedAsOrdinaryBlocks(t *testing.T) {
 	require.ErrorContains(t, err, "valid only in their store")
 }
 
+func TestWriteTrimsReferencesThatABackfillHasOvertaken(t *testing.T) {
+	l := newReferencedLog(t, 30)
+	var err error
+	l.store, _, err = segment.Open(l.fs, "/other", getReferenceOptions())
+	require.NoError(t, err)
+	writeAndSync(t, l.store, l.Batches[1:2])
+	_, err = l.store.Write(getReferenceOptions().EncodeReferences(l.Batches, l))
+	require.NoError(t, err)
+	l.requireContent(t, 0)
+}
+
 func TestMaterializationSurvivesAPowerLossAtAnyOperation(t *testing.T) {
 	original := newReferencedLog(t, 45)
 	logStart := original.GetBoundary(8)

@@ -15,7 +15,7 @@ import (
 func (s *Store) Write(blocks []Block) (usage vfs.Usage, err error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if blocks, err = trimHeldRanges(blocks, s.GetCoverage().Written); err != nil {
+	if blocks, err = s.trimHeldRanges(blocks, &usage); err != nil {
 		return usage, err
 	}
 	if err = s.checkDigests(blocks); err != nil {
@@ -27,12 +27,17 @@ func (s *Store) Write(blocks []Block) (usage vfs.Usage, err error) {
 	return usage, err
 }
 
-func trimHeldRanges(blocks []Block, held []Range) ([]Block, error) {
-	held = slices.Clone(held)
+func (s *Store) trimHeldRanges(blocks []Block, usage *vfs.Usage) ([]Block, error) {
+	held := slices.Clone(s.GetCoverage().Written)
 	missing := make([]Block, 0, len(blocks))
-	for index := range blocks {
-		for _, part := range blocks[index].Subtract(held) {
-			trimmed, err := blocks[index].trim(part)
+	for _, block := range blocks {
+		for _, part := range block.Subtract(held) {
+			if part != block.Range {
+				if err := s.resolveBlock(&block, usage); err != nil {
+					return nil, err
+				}
+			}
+			trimmed, err := block.trim(part)
 			if err != nil {
 				return nil, err
 			}
