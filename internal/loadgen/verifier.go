@@ -65,7 +65,7 @@ type groupLedger struct {
 	// fileKeyOffsets has the highest offset that a pass returned for each key of a payload file.
 	fileKeyOffsets [passCount]map[fileKey]int64
 	keyBuffer      []byte
-	// The first offset of the final read, and the size of its values.
+	// The last log start that the final read has met, and the size of the values from there on.
 	finalStart, finalBytes int64
 }
 
@@ -184,13 +184,13 @@ func (v *verifier) recordRead(pass readPass, groupIndex int, offset int64, recor
 	if offset < group.nextOffset[pass] {
 		v.report(Reordered, "group %d: the %s got offset %d after offset %d", groupIndex, passNames[pass], offset, group.nextOffset[pass]-1)
 	}
-	group.nextOffset[pass] = offset + 1
 	if pass == finalPass {
-		if group.finalBytes == 0 {
-			group.finalStart = offset
+		if offset != group.nextOffset[pass] && (group.finalBytes == 0 || !v.config.IsCompacted) {
+			group.finalStart, group.finalBytes = offset, 0
 		}
 		group.finalBytes += int64(len(record.Value))
 	}
+	group.nextOffset[pass] = offset + 1
 	if relative := offset - group.startOffset; v.config.IsCompacted && relative >= 0 && relative <= int64(offsetMask) {
 		for int64(len(group.readOffsets[pass])) <= relative/64 {
 			group.readOffsets[pass] = append(group.readOffsets[pass], 0)

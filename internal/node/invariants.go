@@ -26,6 +26,7 @@ func (n *Node) CheckInvariants() error {
 		n.groups.CheckInvariants(n.wal.GetBaseBytes()),
 		n.flusher.CheckInvariants(groups, closingCount),
 		n.compactor.CheckInvariants(groups, closingCount),
+		n.deferral.CheckInvariants(),
 		n.catchUp.CheckInvariants(),
 		n.admission.CheckInvariants(groups),
 		n.appends.CheckInvariants(groups),

@@ -90,6 +90,8 @@ type cursor struct {
 	mutex     sync.Mutex
 	offset    int64
 	retryTime time.Time
+	// followsLogStart means that the read began at EarliestOffset, and continues there if retention overtakes it.
+	followsLogStart bool
 }
 
 // fetcher reads the partitions that one server leads.
@@ -106,7 +108,7 @@ type fetcher struct {
 func (d *Driver) Read(ctx context.Context, positions map[int]int64, visit loadgen.Visitor) error {
 	var cursors []*cursor
 	for index, offset := range positions {
-		cursors = append(cursors, &cursor{partition: d.partitions[index], offset: offset})
+		cursors = append(cursors, &cursor{partition: d.partitions[index], offset: offset, followsLogStart: offset == loadgen.EarliestOffset})
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	started := map[int32]bool{}
@@ -203,6 +205,10 @@ func (f *fetcher) consume(c *cursor, offset int64, answer *kmsg.FetchResponseTop
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.offset != offset {
+		return nil
+	}
+	if answer.ErrorCode == kerr.OffsetOutOfRange.Code && c.followsLogStart {
+		c.offset = loadgen.EarliestOffset
 		return nil
 	}
 	if err := kerr.ErrorForCode(answer.ErrorCode); err != nil {

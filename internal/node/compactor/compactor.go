@@ -26,10 +26,11 @@ func (c *Runner) Init(context *process.Context, dependencies Dependencies) {
 
 // groupState is this package's state for one replica.
 type groupState struct {
-	isWaitingForSlot bool
-	isCompacting     bool          // or sampling
-	passRawBytes     int64         // an estimate of what the running pass has read
-	compactionTime   time.Duration // of the last attempt
+	isPassReady    bool          // as of the last tick
+	isRewriting    bool          // a pass runs
+	isCompacting   bool          // or sampling
+	passRawBytes   int64         // an estimate of what the running pass has read
+	compactionTime time.Duration // of the last attempt
 	// earlierTarget is a committed target that a gap has kept the store from reaching.
 	earlierTarget compaction.Target
 	sampling      samplingState
@@ -41,10 +42,10 @@ var groupKey = attachment.Register[groupState](&group.Registry)
 
 func getState(g *group.Group) *groupState { return groupKey.Get(g.Attachments) }
 
-// IsCompacting reports a pass or a sampling run in progress.
-func (c *Runner) IsCompacting(g *group.Group) bool { return getState(g).isCompacting }
+// IsRewriting reports a pass in progress.
+func (c *Runner) IsRewriting(g *group.Group) bool { return getState(g).isRewriting }
 
-// IsWaitingForSlot reports that one was ready to start in the last tick.
-func (c *Runner) IsWaitingForSlot(g *group.Group) bool {
-	return g.Config != nil && g.Config.Compact && getState(g).isWaitingForSlot
+// NeedsRewriter also reports a pass that is ready to start.
+func (c *Runner) NeedsRewriter(g *group.Group) bool {
+	return c.IsRewriting(g) || g.Config != nil && g.Config.Compact && getState(g).isPassReady
 }

@@ -34,9 +34,10 @@ func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 	}
 	c.refreshProtectedBytes(g)
 	survey.maxDebt = max(survey.maxDebt, c.getDebtAfterReading(g, state.passRawBytes))
-	isReady := c.prepareCompaction(g) || c.needsSampling(g)
-	state.isWaitingForSlot = isReady
-	if isReady && !c.Deferral.IsMaterializing(g) && (survey.next == nil || c.isCompactedBefore(g, survey.next)) {
+	state.isPassReady = c.prepareCompaction(g)
+	isReady := state.isPassReady || c.needsSampling(g)
+	isStoreBusy := isReady && c.Deferral.IsMaterializing(g) && c.isBehindTarget(g)
+	if isReady && !isStoreBusy && (survey.next == nil || c.isCompactedBefore(g, survey.next)) {
 		survey.next = g
 	}
 	if len(g.GetGaps()) > 0 && (isReady || state.isCompacting) {
@@ -117,6 +118,7 @@ func (c *Runner) acquireSlot(g *group.Group) {
 func (c *Runner) releaseSlot(g *group.Group, err error) {
 	state := getState(g)
 	c.compactionCount--
+	state.isRewriting = false
 	state.isCompacting, state.passRawBytes, state.compactionTime = false, 0, c.Now()
 	if err != nil {
 		c.Logger.Warn("compaction failed; retrying", "group", g.ID, "error", err)
@@ -127,6 +129,7 @@ func (c *Runner) releaseSlot(g *group.Group, err error) {
 func (c *Runner) startCompaction(g *group.Group) {
 	state := getState(g)
 	c.acquireSlot(g)
+	state.isRewriting = true
 	job := compaction.NewJob(c.Stores.GetStore(g), c.getCompactionTarget(g), c.Limits.CompactionBytes)
 	isDone := false
 	var obsoleteBytes int64 // replaced, and not yet deleted

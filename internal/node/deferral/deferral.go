@@ -10,6 +10,7 @@ import (
 	"pacelog/internal/node/attachment"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/process"
+	"pacelog/internal/storage/iosched"
 	"pacelog/internal/version"
 )
 
@@ -34,7 +35,8 @@ type Manager struct {
 	unusedFiles   []int // wait for their deletion
 	isDeleting    bool
 
-	materializerCount int
+	jobs      []job
+	stepCount int // the reads, writes and pauses of the current round that have not ended
 }
 
 // Init must precede any other call.
@@ -72,7 +74,8 @@ func (m *Manager) GetStatus() Status {
 // ObserveWALWrite takes the duration of each successful write.
 func (m *Manager) ObserveWALWrite(duration time.Duration) {
 	threshold := m.Load.Budget.Disk
-	if m.Load.IsSaturated() || m.Load.Backlog > load.BacklogThreshold/2 {
+	isFlushBehind := m.Load.Backlog > load.BacklogThreshold/2
+	if m.Load.IsSaturated() || isFlushBehind {
 		threshold /= 2 // admission and pacing keep the writes of a saturated disk short
 	}
 	if !m.policy.addWrite(m.Now(), duration, duration > threshold) {
@@ -83,7 +86,7 @@ func (m *Manager) ObserveWALWrite(duration time.Duration) {
 	for _, usage := range status.UsageByClass {
 		totals.backgroundBytes += usage.WrittenBytes
 	}
-	m.policy.finishInterval(m.Now(), totals, float64(m.Limits.WALTargetBytes)/minRateSeconds)
+	m.policy.finishInterval(m.Now(), totals, float64(m.Limits.WALTargetBytes)/minRateSeconds, isFlushBehind)
 }
 
 // TickDeferral starts or ends the deferral, and the background work that follows from it.
@@ -95,7 +98,10 @@ func (m *Manager) TickDeferral() {
 		m.survey = m.surveyStores()
 		m.findUnusedFiles()
 		m.deleteNextFile()
-		m.startMaterializers()
+		m.Scheduler.SetPressure(iosched.DeferredRead, m.getUrgency())
+		m.Scheduler.SetPressure(iosched.DeferredWrite, m.getUrgency())
+		m.startJobs()
+		m.startRound()
 	}
 	if err := m.WAL.TakeRetentionError(); err != nil {
 		m.Logger.Warn("could not retain WAL files; will retry", "error", err)

@@ -74,10 +74,12 @@ type Groups interface {
 
 // Stores is implemented by stores.Manager.
 type Stores interface {
+	AcquireStore(g *group.Group) *segment.Store
 	DeleteObsoleteSegments(g *group.Group)
 	GetDeletionPause(byteCount int64) time.Duration
 	GetStore(g *group.Group) *segment.Store
 	HasOpenStore(g *group.Group) bool
+	ReleaseStore(g *group.Group)
 	RunStoreJob(g *group.Group, class iosched.Class, estimatedBytes int, run func(*segment.Store) (vfs.Usage, error),
 		done func(error))
 }
@@ -90,8 +92,8 @@ type Flusher interface {
 
 // Compactor is implemented by compactor.Runner.
 type Compactor interface {
-	IsCompacting(g *group.Group) bool
-	IsWaitingForSlot(g *group.Group) bool
+	IsRewriting(g *group.Group) bool
+	NeedsRewriter(g *group.Group) bool
 }
 
 // Replicas is implemented by replicas.Driver.

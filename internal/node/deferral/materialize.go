@@ -1,17 +1,28 @@
 package deferral
 
 import (
+	"cmp"
 	"errors"
+	"slices"
+	"syscall"
 
 	"pacelog/internal/node/group"
-	"pacelog/internal/node/stores"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
 )
 
-// maxMaterializerCount bounds the replicas whose references are replaced at once. Each issues one small read at a time.
-const maxMaterializerCount = 4
+const (
+	// The jobs may use this part of the memory limit. Each holds up to one block.
+	jobMemoryDivisor = 12
+	maxReadBytes     = 1 << 20
+)
+
+// job materializes one extent of a replica, whose store it keeps open.
+type job struct {
+	*segment.Materializer
+	group *group.Group
+}
 
 // shouldMaterialize leaves references alone during a deferral, because retention or compaction may remove them first.
 // On a full disk it uses the reserve only if that frees space.
@@ -22,93 +33,151 @@ func (m *Manager) shouldMaterialize() bool {
 	return !m.WAL.IsRetaining() || m.getUrgency() > 0 || m.survey.hasOtherWAL
 }
 
-// startMaterializers takes the oldest references first, which frees the oldest files.
-func (m *Manager) startMaterializers() {
-	m.Scheduler.SetPressure(iosched.DeferredRead, m.getUrgency())
-	m.Scheduler.SetPressure(iosched.DeferredWrite, m.getUrgency())
-	for m.survey.referencedBytes > 0 && m.materializerCount < maxMaterializerCount && m.shouldMaterialize() {
-		g := m.findOldestReferrer()
-		if g == nil {
-			return
-		}
-		job := m.Stores.GetStore(g).NewMaterializer(g.GetState().LogStart, !m.Config.Experiments.DisableCompression)
-		if job == nil { // its references are not synced yet, or wait for their deletion
-			getState(g).retryTime = m.Now() + retryDelay
-			continue
-		}
-		m.materializerCount++
-		getState(g).isMaterializing = true
-		m.runReadStep(g, job)
+// startJobs takes the oldest references first, which frees the oldest files.
+func (m *Manager) startJobs() {
+	if m.survey.referencedBytes == 0 || !m.shouldMaterialize() {
+		return
 	}
-}
-
-func (m *Manager) findOldestReferrer() (oldest *group.Group) {
-	for _, g := range m.Groups.ListGroups() {
-		references := &g.GetCoverage().References
-		if references.RawBytes == 0 || !m.canStartJob(g) {
-			continue
-		}
-		if oldest == nil || references.FirstAppendTime < oldest.GetCoverage().References.FirstAppendTime {
-			oldest = g
-		}
+	candidates := slices.DeleteFunc(slices.Clone(m.Groups.ListGroups()), func(g *group.Group) bool { return !m.canStartJob(g) })
+	slices.SortStableFunc(candidates, func(a, b *group.Group) int {
+		return cmp.Compare(a.GetCoverage().References.FirstAppendTime, b.GetCoverage().References.FirstAppendTime)
+	})
+	for _, g := range candidates {
+		m.startJob(g)
 	}
-	return oldest
 }
 
 // canStartJob lets a compaction go first, because it replaces references too.
 func (m *Manager) canStartJob(g *group.Group) bool {
-	return m.Stores.HasOpenStore(g) && !m.IsMaterializing(g) && m.Now() >= getState(g).retryTime &&
-		!m.Compactor.IsCompacting(g) && (!m.Compactor.IsWaitingForSlot(g) || m.getUrgency() > 0)
+	return !g.IsClosed && g.GetCoverage().References.RawBytes > 0 && m.Stores.HasOpenStore(g) && !m.IsMaterializing(g) &&
+		m.Now() >= getState(g).retryTime && !m.Compactor.NeedsRewriter(g)
 }
 
-// IsMaterializing reports that no compaction of the replica may start: a store takes one rewrite at a time.
+func (m *Manager) getMaxJobCount(g *group.Group) int {
+	return int(m.Config.MemoryLimitBytes) / jobMemoryDivisor / m.Stores.GetStore(g).GetBlockBytes()
+}
+
+func (m *Manager) startJob(g *group.Group) {
+	if len(m.jobs) >= m.getMaxJobCount(g) {
+		return
+	}
+	materializer := m.Stores.GetStore(g).NewMaterializer(g.GetState().LogStart, !m.Config.Experiments.DisableCompression)
+	if materializer == nil { // its references are not synced yet, or wait for their deletion
+		getState(g).retryTime = m.Now() + retryDelay
+		return
+	}
+	m.Stores.AcquireStore(g)
+	m.jobs, getState(g).isMaterializing = append(m.jobs, job{materializer, g}), true
+}
+
+// IsMaterializing reports that no compaction pass of the replica may start: a store takes one rewrite at a time.
 func (m *Manager) IsMaterializing(g *group.Group) bool { return getState(g).isMaterializing }
 
-func (m *Manager) runReadStep(g *group.Group, job *segment.Materializer) {
-	maxBytes := int(min(stores.StepBytes, m.Scheduler.GetWindowBytes(iosched.DeferredWrite)))
-	encodedBytes := 0
-	m.Stores.RunStoreJob(g, iosched.DeferredRead, maxBytes, func(*segment.Store) (usage vfs.Usage, err error) {
-		encodedBytes, usage, err = job.ReadStep(maxBytes)
+// startRound reads once for all jobs, and then writes the blocks which that has completed.
+func (m *Manager) startRound() {
+	if m.stepCount > 0 {
+		return
+	}
+	var materializers []*segment.Materializer
+	for _, current := range slices.Clone(m.jobs) {
+		// A paused job's output takes space that a full disk needs.
+		if current.group.IsClosed || m.Compactor.NeedsRewriter(current.group) || m.Disk.IsFull() && !m.shouldMaterialize() {
+			m.abandonJob(current, nil)
+		} else {
+			materializers = append(materializers, current.Materializer)
+		}
+	}
+	if len(materializers) == 0 {
+		return
+	}
+	m.stepCount++
+	if !m.shouldMaterialize() {
+		m.Loop.After(surveyInterval, m.finishStep)
+		return
+	}
+	maxBytes := min(m.Scheduler.GetWindowBytes(iosched.DeferredRead), maxReadBytes)
+	m.Scheduler.SubmitJob(iosched.Job{Class: iosched.DeferredRead, EstimatedBytes: int(maxBytes), Run: func() vfs.Usage {
+		return segment.GatherReferences(materializers, maxBytes)
+	}, Done: func() {
+		for _, current := range slices.Clone(m.jobs) {
+			m.startWrite(current)
+		}
+		m.finishStep()
+	}})
+}
+
+func (m *Manager) finishStep() {
+	m.stepCount--
+	m.startRound()
+}
+
+func (m *Manager) startWrite(current job) {
+	byteCount, err := current.GetPendingWrite()
+	if err != nil {
+		m.abandonJob(current, err)
+	}
+	if err != nil || byteCount == 0 {
+		return
+	}
+	m.stepCount++
+	g, isDone := current.group, false
+	m.Stores.RunStoreJob(g, iosched.DeferredWrite, byteCount, func(*segment.Store) (usage vfs.Usage, err error) {
+		isDone, usage, err = current.WriteStep()
 		return usage, err
 	}, func(err error) {
-		if err != nil || g.IsClosed {
-			m.finishJob(g, job, err)
-		} else {
-			m.runWriteStep(g, job, encodedBytes)
+		if err != nil {
+			m.abandonJob(current, err)
+		} else if isDone {
+			m.finishJob(current)
 		}
+		m.finishStep()
 	})
 }
 
-func (m *Manager) runWriteStep(g *group.Group, job *segment.Materializer, encodedBytes int) {
-	isDone := false
-	m.Stores.RunStoreJob(g, iosched.DeferredWrite, encodedBytes, func(*segment.Store) (usage vfs.Usage, err error) {
-		isDone, usage, err = job.WriteStep()
-		return usage, err
-	}, func(err error) {
-		if err != nil || g.IsClosed || isDone {
-			m.finishJob(g, job, err)
-		} else {
-			m.runReadStep(g, job)
-		}
-	})
+func (m *Manager) removeJob(removed job) {
+	m.jobs = slices.DeleteFunc(m.jobs, func(other job) bool { return other == removed })
 }
 
-// finishJob deletes the replaced segment or the unfinished output.
-func (m *Manager) finishJob(g *group.Group, job *segment.Materializer, jobErr error) {
+// finishJob continues with the replica's next extent before the reads pass it, unless older references may be waiting.
+func (m *Manager) finishJob(finished job) {
+	g := finished.group
+	hadRoom := len(m.jobs) < m.getMaxJobCount(g)
+	m.removeJob(finished)
+	m.releaseGroup(g)
+	if hadRoom && m.canStartJob(g) {
+		m.startJob(g)
+	}
+}
+
+func (m *Manager) abandonJob(abandoned job, cause error) {
+	g := abandoned.group
 	// These only mean that retention or damage has removed a part of the source.
-	if errors.Is(jobErr, segment.ErrNotHeld) || errors.Is(jobErr, segment.ErrRewriteConflict) || errors.Is(jobErr, vfs.ErrDamaged) {
-		jobErr = nil
+	isSourceChanged := errors.Is(cause, segment.ErrNotHeld) || errors.Is(cause, segment.ErrRewriteConflict) ||
+		errors.Is(cause, vfs.ErrDamaged)
+	if cause != nil && !isSourceChanged && !g.IsClosed {
+		m.LogSummary.AddEvent("deferred flush failed; retrying", describeCause(cause), g.ID)
+		getState(g).retryTime = m.Now() + 5*retryDelay
+	}
+	m.removeJob(abandoned)
+	if m.IsStopped() {
+		m.releaseGroup(g)
+		return
 	}
 	m.Stores.RunStoreJob(g, iosched.Deletion, 0, func(*segment.Store) (vfs.Usage, error) {
-		return vfs.Usage{}, job.Discard()
-	}, func(err error) {
-		if err = errors.Join(jobErr, err); err != nil && !g.IsClosed {
-			m.Logger.Warn("deferred flush failed; retrying", "group", g.ID, "error", err)
-			getState(g).retryTime = m.Now() + 5*retryDelay
-		}
-		m.materializerCount--
-		getState(g).isMaterializing = false
-		m.Stores.DeleteObsoleteSegments(g)
-		m.startMaterializers()
-	})
+		return vfs.Usage{}, abandoned.Discard()
+	}, func(error) { m.releaseGroup(g) }) // segment.Open removes an output that stays
+}
+
+// describeCause omits the paths, so that the failures of many replicas share a line of the log.
+func describeCause(err error) string {
+	if number, isSystemError := errors.AsType[syscall.Errno](err); isSystemError {
+		return number.Error()
+	}
+	return err.Error()
+}
+
+func (m *Manager) releaseGroup(g *group.Group) {
+	getState(g).isMaterializing = false
+	m.Stores.DeleteObsoleteSegments(g)
+	m.Stores.ReleaseStore(g)
 }

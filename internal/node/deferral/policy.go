@@ -10,6 +10,7 @@ const (
 	// An interval ends with the first WAL write after minInterval, so that one long write makes one slow interval.
 	minInterval = 100 * time.Millisecond
 	// An interval is slow if slow writes took slowShare of it. congestedCount such intervals in a row start a deferral.
+	// One is enough during a trial, or while the flush is behind.
 	slowShare      = 0.3
 	congestedCount = 3
 	// A WAL that takes longer than minRateSeconds to reach its target size does not congest any disk.
@@ -18,6 +19,8 @@ const (
 	fitFactor = 2.5
 	minHold   = time.Second
 	// Otherwise it ends on trial, after a time without congestion that grows by holdFactor with each failed trial.
+	// Unless the disk has shown trialFactor times the WAL's rate, a trial would almost surely fail, and waits for maxHold.
+	trialFactor   = 1.7
 	firstHold     = 4 * time.Second
 	maxHold       = 256 * time.Second
 	holdFactor    = 8
@@ -56,7 +59,7 @@ func (p *policy) addWrite(now, duration time.Duration, isSlow bool) bool {
 	return now-p.intervalStart >= minInterval
 }
 
-func (p *policy) finishInterval(now time.Duration, totals counters, minWALRate float64) {
+func (p *policy) finishInterval(now time.Duration, totals counters, minWALRate float64, isFlushBehind bool) {
 	seconds := (now - p.intervalStart).Seconds()
 	updateRate := func(rate *float64, byteCount int64) {
 		*rate += (float64(byteCount)/seconds - *rate) * min(2*seconds, 1)
@@ -71,8 +74,9 @@ func (p *policy) finishInterval(now time.Duration, totals counters, minWALRate f
 	}
 	p.intervalStart, p.slowTime, p.totals = now, 0, totals
 
+	isCongested := p.slowCount >= congestedCount || p.slowCount > 0 && (isFlushBehind || now < p.trialExpiry)
 	// A flush that compresses well takes little of the disk, and saves space and backfill bytes at once.
-	if p.slowCount >= congestedCount && (p.isDeferring || 2*p.incompressibleRate > p.flushRate) {
+	if isCongested && (p.isDeferring || 2*p.incompressibleRate > p.flushRate) {
 		p.noteCongestion(now)
 	}
 	p.peakRate = max(p.peakRate, p.writeRate)
@@ -96,7 +100,7 @@ func (p *policy) shouldDefer(now time.Duration) bool {
 	case !p.isDeferring:
 	case calmTime >= minHold && fitFactor*p.walRate <= p.peakRate:
 		p.isDeferring = false
-	case calmTime >= p.hold:
+	case calmTime >= maxHold || calmTime >= p.hold && trialFactor*p.walRate <= p.peakRate:
 		p.isDeferring, p.trialExpiry = false, now+trialDuration
 	}
 	return p.isDeferring

@@ -32,7 +32,7 @@ func (m *diskModel) runLoad(megabytesPerSecond int64, duration time.Duration) (c
 			congestedTime += minInterval
 		}
 		m.addWrite(m.now, minInterval, walBytes < offeredBytes)
-		m.finishInterval(m.now, m.written, 1e6)
+		m.finishInterval(m.now, m.written, 1e6, false)
 	}
 	return congestedTime
 }
@@ -59,6 +59,6 @@ func TestOneLongWriteStartsNoDeferral(t *testing.T) {
 	m.now += 2 * time.Second
 	m.written.walBytes += 60e6
 	require.True(t, m.addWrite(m.now, 2*time.Second, true))
-	m.finishInterval(m.now, m.written, 1e6)
+	m.finishInterval(m.now, m.written, 1e6, false)
 	require.False(t, m.shouldDefer(m.now))
 }

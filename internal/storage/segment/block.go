@@ -132,6 +132,8 @@ func (b *Block) AppendBatches(destination []byte) (_ []byte, err error) {
 	switch payload := b.getPayload(); b.getCodec() {
 	case codecColumnar:
 		destination, err = columnar.AppendDecoded(destination, payload, b.RawBytes)
+	case codecReference:
+		panic(fmt.Sprintf("segment: the references of block %s are not resolved", b.format()))
 	case codecZstd:
 		destination, err = blockzstd.AppendDecompressed(destination, payload, b.RawBytes)
 	default:

@@ -118,22 +118,32 @@ func (s *Store) resolveBlock(block *Block, usage *vfs.Usage) error {
 	if err != nil {
 		return err
 	}
-	if s.options.GetWALDirectory == nil {
-		return fmt.Errorf("block %s refers to a WAL, and Options.GetWALDirectory is nil", block.format())
-	}
 	scratch := acquireBuffer(block.RawBytes)
 	defer scratch.release()
-	directory := s.options.GetWALDirectory(content.logID)
-	raw, err := wal.ReadExtents(s.fs, directory, content.extents, scratch.bytes[:0], usage)
-	if err != nil {
-		return err
+	referenced, err := s.readExtents(content.logID, content.extents, scratch.bytes[:0], usage)
+	if err == nil && !content.resolveWith(block, referenced) {
+		err = fmt.Errorf("%w: the batches of block %s in %s fail their checksum",
+			vfs.ErrDamaged, block.format(), s.options.GetWALDirectory(content.logID))
 	}
-	if raw = content.insertInlineBytes(raw); crc32.Checksum(raw, castagnoliTable) != content.checksum {
-		return fmt.Errorf("%w: the batches of block %s in %s fail their checksum", vfs.ErrDamaged, block.format(), directory)
+	return err
+}
+
+func (s *Store) readExtents(logID int64, extents []wal.Extent, destination []byte, usage *vfs.Usage) ([]byte, error) {
+	if s.options.GetWALDirectory == nil {
+		return nil, fmt.Errorf("store %s refers to a WAL, and Options.GetWALDirectory is nil", s.directory)
+	}
+	return wal.ReadExtents(s.fs, s.options.GetWALDirectory(logID), extents, destination, usage)
+}
+
+// resolveWith makes block a raw one, if referenced is the correct content of the extents.
+func (r *reference) resolveWith(block *Block, referenced []byte) bool {
+	raw := r.insertInlineBytes(referenced)
+	if len(raw) != block.RawBytes || crc32.Checksum(raw, castagnoliTable) != r.checksum {
+		return false
 	}
 	block.references = WALFiles{}
 	block.encodePayload(raw, codecRaw)
-	return nil
+	return true
 }
 
 // insertInlineBytes returns the block's batches, given the content of its extents.

@@ -76,7 +76,8 @@ func (l *referencedLog) requireContent(t *testing.T, start int64) {
 func (l *referencedLog) materializeAll(logStart int64) (err error) {
 	for job := l.store.NewMaterializer(logStart, true); job != nil && err == nil; job = l.store.NewMaterializer(logStart, true) {
 		for isDone := false; !isDone && err == nil; {
-			if _, _, err = job.ReadStep(20 << 10); err == nil {
+			segment.GatherReferences([]*segment.Materializer{job}, 20<<10)
+			if _, err = job.GetPendingWrite(); err == nil {
 				isDone, _, err = job.WriteStep()
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"pacelog/internal/storage/vfs"
+	"pacelog/internal/storage/wal"
 )
 
 const (
@@ -81,7 +82,7 @@ func (s *Store) scrubView(v *view, position *scrubPosition, usage *vfs.Usage) er
 	_, err := s.readSpans(v, first, end, usage)
 	if err == nil {
 		position.offset = readEnd
-	} else if !errors.Is(err, vfs.ErrDamaged) && !errors.Is(err, errMoved) {
+	} else if !errors.Is(err, vfs.ErrDamaged) && !errors.Is(err, errMoved) && !errors.Is(err, wal.ErrFileUnreadable) {
 		if position.failureCount++; position.failureCount < maxScrubFailureCount {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -170,6 +171,29 @@ func (r *designRun) readGroups() {
 	}
 }
 
+func (r *designRun) materializeGroups() {
+	jobs := make([]*segment.Materializer, len(r.groups))
+	for index, g := range r.groups {
+		jobs[index] = g.store.NewMaterializer(0, false)
+	}
+	for {
+		running := slices.DeleteFunc(slices.Clone(jobs), func(job *segment.Materializer) bool { return job == nil })
+		if len(running) == 0 {
+			return
+		}
+		r.addUsage(segment.GatherReferences(running, 1<<20), nil)
+		for _, job := range running {
+			_, err := job.GetPendingWrite()
+			require.NoError(r.b, err)
+			isDone, usage, err := job.WriteStep()
+			if r.addUsage(usage, err); isDone {
+				index := slices.Index(jobs, job)
+				jobs[index] = r.groups[index].store.NewMaterializer(0, false)
+			}
+		}
+	}
+}
+
 // BenchmarkWriteOnce compares the designs of journal/deferred-flush.md on the disk of the temporary directory. The direct
 // ones are prototypes: they could not truncate an entry that does not commit.
 func BenchmarkWriteOnce(b *testing.B) {
@@ -184,6 +208,9 @@ func BenchmarkWriteOnce(b *testing.B) {
 					r := newDesignRun(b, design, load.groupCount)
 					r.measureWrites(load.batchBytes)
 					r.measurePhase("read", r.readGroups)
+					if design.usesReferences {
+						r.measurePhase("materialize", r.materializeGroups)
+					}
 					require.NoError(b, r.log.Close())
 				}
 			})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 
 	"pacelog/internal/storage/vfs"
 )
@@ -32,58 +33,87 @@ func (e Extent) getPages() (start, end int64) {
 	return e.Start / pageBodyBytes * pageBytes, ((e.Start+e.Length-1)/pageBodyBytes + 1) * pageBytes
 }
 
+// ErrFileUnreadable marks an I/O error that is not limited to some pages of a retained file, and so is no bad sector.
+var ErrFileUnreadable = errors.New("the file is unreadable")
+
 // ReadExtents appends the content of valid extents to destination. The caller verifies it. A file that is missing or
 // too short returns vfs.ErrDamaged. The log may be open.
 func ReadExtents(
 	fileSystem vfs.FS, directory string, extents []Extent, destination []byte, usage *vfs.Usage,
 ) ([]byte, error) {
-	reader := extentReader{remaining: extents, content: destination, usage: usage}
-	for len(reader.remaining) > 0 {
-		path := GetFilePath(directory, reader.remaining[0].File)
-		file, err := fileSystem.Open(path, vfs.Existing)
-		if err == nil {
-			err = errors.Join(reader.readFile(file), file.Close())
+	for len(extents) > 0 {
+		count := 1
+		for count < len(extents) && extents[count].File == extents[0].File {
+			count++
 		}
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
-			err = fmt.Errorf("%w: %w", vfs.ErrDamaged, err)
-		}
-		if err != nil {
+		path := GetFilePath(directory, extents[0].File)
+		reads, extentCounts := planReads(extents[:count])
+		if err := readPages(fileSystem, path, reads); err != nil {
 			return nil, fmt.Errorf("retained WAL file %s: %w", path, err)
 		}
-	}
-	return reader.content, nil
-}
-
-type extentReader struct {
-	remaining []Extent
-	content   []byte
-	pages     []byte
-	usage     *vfs.Usage
-}
-
-// readFile consumes the first extents, as far as they are in file, with one read per run of adjacent pages.
-func (r *extentReader) readFile(file vfs.File) error {
-	for number := r.remaining[0].File; len(r.remaining) > 0 && r.remaining[0].File == number; {
-		count, start, end := findPageRun(r.remaining)
-		if int64(len(r.pages)) < end-start {
-			r.pages = vfs.NewBuffer(int(end - start))
-		}
-		byteCount, err := file.ReadAt(r.pages[:end-start], start)
-		r.usage.ReadBytes += int64(byteCount)
-		if int64(byteCount) < end-start {
-			return err
-		}
-		for _, extent := range r.remaining[:count] {
-			for address, limit := extent.Start, extent.Start+extent.Length; address < limit; {
-				body := r.pages[address/sectorBodyBytes*sectorBytes-start:][sectorHeaderBytes:sectorBytes]
-				part := body[address%sectorBodyBytes:]
-				part = part[:min(int64(len(part)), limit-address)]
-				r.content, address = append(r.content, part...), address+int64(len(part))
+		for index, read := range reads {
+			usage.ReadBytes += int64(len(read.Buffer))
+			for _, extent := range extents[:extentCounts[index]] {
+				destination = extent.appendContent(destination, read)
 			}
+			extents = extents[extentCounts[index]:]
 		}
-		r.remaining = r.remaining[count:]
 	}
-	return nil
+	return destination, nil
+}
+
+// planReads returns one read per run of adjacent pages, and the number of extents in each.
+func planReads(extents []Extent) (reads []vfs.Read, extentCounts []int) {
+	var sizes []int64
+	totalBytes := int64(0)
+	for len(extents) > 0 {
+		count, start, end := findPageRun(extents)
+		reads, extentCounts, sizes = append(reads, vfs.Read{Offset: start}), append(extentCounts, count), append(sizes, end-start)
+		extents, totalBytes = extents[count:], totalBytes+end-start
+	}
+	buffer := vfs.NewBuffer(int(totalBytes))
+	for index, size := range sizes {
+		reads[index].Buffer, buffer = buffer[:size], buffer[size:]
+	}
+	return reads, extentCounts
+}
+
+func readPages(fileSystem vfs.FS, path string, reads []vfs.Read) error {
+	file, err := fileSystem.Open(path, vfs.Existing)
+	isPartlyReadable := false
+	if err == nil {
+		if err = vfs.ReadMany(file, reads); err != nil {
+			isPartlyReadable = hasReadablePage(file)
+		}
+		err = errors.Join(err, file.Close())
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF):
+		return fmt.Errorf("%w: %w", vfs.ErrDamaged, err)
+	case err != nil && !isPartlyReadable:
+		return fmt.Errorf("%w: %w", ErrFileUnreadable, err)
+	}
+	return err
+}
+
+// hasReadablePage tries the first and the last page.
+func hasReadablePage(file vfs.File) bool {
+	size, err := file.GetSize()
+	return err == nil && slices.ContainsFunc([]int64{0, max(0, vfs.AlignUp(size)-pageBytes)}, func(offset int64) bool {
+		_, readErr := file.ReadAt(vfs.NewBuffer(pageBytes), offset)
+		return readErr == nil
+	})
+}
+
+// appendContent appends the bytes of e, which read contains, without the headers of their sectors.
+func (e Extent) appendContent(destination []byte, read vfs.Read) []byte {
+	for address, limit := e.Start, e.Start+e.Length; address < limit; {
+		body := read.Buffer[address/sectorBodyBytes*sectorBytes-read.Offset:][sectorHeaderBytes:sectorBytes]
+		part := body[address%sectorBodyBytes:]
+		part = part[:min(int64(len(part)), limit-address)]
+		destination, address = append(destination, part...), address+int64(len(part))
+	}
+	return destination
 }
 
 // findPageRun returns how many of the first extents lie in the adjacent pages from start to end.
