@@ -2,6 +2,7 @@ package segment_test
 
 import (
 	"math/rand/v2"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -172,4 +173,52 @@ func TestDamageToARetainedFileBecomesASmallGap(t *testing.T) {
 			l.requireContent(t, 0)
 		})
 	}
+}
+
+func TestOnlyABadSectorOfARetainedFileIsDamage(t *testing.T) {
+	for name, test := range map[string]struct {
+		isFailing           func(readCount int, start, end int64) bool
+		expectedDamageCount int64
+	}{
+		"bad sector":      {func(_ int, start, end int64) bool { return start <= 9000 && end > 9000 }, 1},
+		"unreadable file": {func(int, int64, int64) bool { return true }, 0},
+		"sporadic errors": {func(readCount int, _, _ int64) bool { return readCount%3 != 0 }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newReferencedLog(t, 20)
+			store, _, err := segment.Open(&failingFS{FS: l.fs, isFailing: test.isFailing}, "/store", getReferenceOptions())
+			require.NoError(t, err)
+			for range 100 {
+				_, _, _ = store.ScrubStep() // the coverage shows the damage
+			}
+			require.Equal(t, test.expectedDamageCount, store.GetCoverage().DamageCount)
+		})
+	}
+}
+
+// failingFS fails reads of one retained file.
+type failingFS struct {
+	vfs.FS
+	isFailing func(readCount int, start, end int64) bool
+	readCount int
+}
+
+type failingFile struct {
+	vfs.File
+	fs *failingFS
+}
+
+func (f *failingFS) Open(path string, mode vfs.Mode) (vfs.File, error) {
+	file, err := f.FS.Open(path, mode)
+	if path == "/wal/000001.wal" {
+		file = failingFile{file, f}
+	}
+	return file, err
+}
+
+func (f failingFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.fs.readCount++; f.fs.isFailing(f.fs.readCount, offset, offset+int64(len(buffer))) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(buffer, offset)
 }

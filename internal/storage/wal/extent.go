@@ -82,8 +82,9 @@ func readPages(fileSystem vfs.FS, path string, reads []vfs.Read) error {
 	file, err := fileSystem.Open(path, vfs.Existing)
 	isPartlyReadable := false
 	if err == nil {
-		if err = vfs.ReadMany(file, reads); err != nil {
-			isPartlyReadable = hasReadablePage(file)
+		if vfs.ReadMany(file, reads) != nil {
+			err = retryReads(file, reads)
+			isPartlyReadable = err != nil && hasReadablePage(file)
 		}
 		err = errors.Join(err, file.Close())
 	}
@@ -94,6 +95,20 @@ func readPages(fileSystem vfs.FS, path string, reads []vfs.Read) error {
 		return fmt.Errorf("%w: %w", ErrFileUnreadable, err)
 	}
 	return err
+}
+
+// retryReads fails only if one read keeps failing. Otherwise sporadic errors would fail most calls with many reads, as a
+// bad sector does.
+func retryReads(file vfs.File, reads []vfs.Read) error {
+	const maxFailureCount = 3
+	for failureCount := 0; len(reads) > 0; {
+		if err := vfs.ReadMany(file, reads[:1]); err == nil {
+			reads, failureCount = reads[1:], 0
+		} else if failureCount++; failureCount == maxFailureCount {
+			return err
+		}
+	}
+	return nil
 }
 
 // hasReadablePage tries the first and the last page.
