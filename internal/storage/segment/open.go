@@ -181,10 +181,8 @@ func (l *storeLoader) removeUnusedFiles(names []string) error {
 			unusedNames = append(unusedNames, name)
 		}
 	}
-	hasReferences := false
-	for _, file := range l.files {
-		hasReferences = hasReferences || file.written.hasReferences()
-	}
+	hasReferences := len(l.obsoleteReferrers) > 0 ||
+		slices.ContainsFunc(l.extents, func(served extent) bool { return served.file.written.hasReferences() })
 	// A file that replaces others must have a durable name before they are removed.
 	if l.needsDirectorySync || hasReferences || len(unusedNames) > 0 {
 		if err := l.syncDirectory(&l.usage); err != nil {
