@@ -91,7 +91,7 @@ type Decision struct {
 	Reason string
 	Detail string
 	Hold   string // why the leader stays
-	// MustStepDown means that the leader resigns without a Target, and stays out of the election.
+	// MustStepDown means that the leader resigns without a transfer, and stays out of the election.
 	MustStepDown bool
 }
 
@@ -297,5 +297,8 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 	if target == ids.NoNode {
 		return Decision{} // until a later round
 	}
-	return r.assignGroup(group, target, decision.Reason, decision.Detail)
+	decision = r.assignGroup(group, target, decision.Reason, decision.Detail)
+	// A transfer needs a round trip through the link's queues, which other leaders' entries keep lengthening.
+	decision.MustStepDown = decision.Reason == ReasonSlowLink
+	return decision
 }

@@ -216,9 +216,6 @@ func (g *Group) StepDown(cause Cause) {
 // AbstainFromElection keeps a replica that has just stepped down out of the next election.
 func (g *Group) AbstainFromElection() { g.election.barredUntil = g.host.Now() + barDuration }
 
-// ExtendTransfer gives the transfer in progress more time to deliver the tail. It requires the Leader role.
-func (g *Group) ExtendTransfer(extension time.Duration) { g.leader.transfer.deadline += extension }
-
 // Transfer hands leadership to target as soon as it holds the whole tail. If that takes too long, a forced
 // transfer steps down and any other is abandoned. It requires the Leader role.
 func (g *Group) Transfer(target ReplicaID, cause Cause, isForced bool) error {

@@ -109,8 +109,6 @@ func (r *Replica) Transfer(target raft.ReplicaID, cause raft.Cause, isForced boo
 	return r.consensus.Transfer(target, cause, isForced)
 }
 
-func (r *Replica) ExtendTransfer(extension time.Duration) { r.consensus.ExtendTransfer(extension) }
-
 func (r *Replica) Reconfigure(placements []raft.Placement, time int64) (needsTransfer bool) {
 	return r.consensus.Reconfigure(placements, time)
 }

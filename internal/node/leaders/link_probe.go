@@ -1,8 +1,6 @@
 package leaders
 
 import (
-	"time"
-
 	"pacelog/internal/ids"
 	"pacelog/internal/leadership"
 	"pacelog/internal/node/group"
@@ -12,9 +10,6 @@ import (
 	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
-
-// maxTransferExtension bounds how much longer a transfer waits for a tail that crosses a slow link.
-const maxTransferExtension = 10 * time.Second
 
 // SendProbeMessage serves the leadership.LinkProber.
 func (s *Supervisor) SendProbeMessage(to ids.Node, lane transport.Lane, message []byte) {

@@ -87,10 +87,6 @@ func (s *Supervisor) planTransfers() {
 			g.RequestFlush()
 		case decision.Target != ids.NoNode:
 			_ = s.transferTo(g, decision.Target, cause, input.ForcedReason != "") // the target is a voter and no transfer runs
-			if decision.Reason == leadership.ReasonSlowLink {
-				s.links.MarkDegraded(s.Now(), s.describeSlowGroup(g))
-				g.ExtendTransfer(min(2*getState(g).commitProgress.GetDelay(), maxTransferExtension))
-			}
 			// Only a node that is slower than its peers is quarantined, so a common overload marks none.
 			if decision.Reason == leadership.ReasonOverload && input.Self.IsOverloaded {
 				s.Health.RecordLeaderFailure()
