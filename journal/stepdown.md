@@ -9,6 +9,8 @@ Figures are single runs of bench/scenarios/leadership on one 8-vCPU virtual mach
 
 ## The three designs
 
+Nothing reran `disable_successor_choice` and `disable_overload_transfer`; d045795 is the last commit that has them.
+
 | | Threshold alone | Admission alone | Both, with a chosen successor |
 |---|---|---|---|
 | `--experiment` | `disable_admission=true`, `disable_successor_choice=true` | `disable_overload_transfer=true` | |

@@ -97,11 +97,6 @@ type Decision struct {
 
 // Planner chooses the leaderships that a node hands over. Its only state is hysteresis.
 type Planner struct {
-	// DisableSuccessorChoice hands an overloaded leader's groups to any replica at once. It reacts a few rounds
-	// sooner and is off because leadership cycles under uniform overload. Turn it on only to measure the
-	// policy; see journal/stepdown.md.
-	DisableSuccessorChoice bool
-
 	imbalances map[ids.Node]imbalance // the peers that carry too little
 	// settledTime is when the peers' health will reflect the latest transfer.
 	settledTime time.Duration
@@ -248,8 +243,6 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 		decision.Reason = ReasonDrain
 	case group.IsRemoved:
 		decision.Reason = ReasonRemoval
-	case r.Self.IsOverloaded && p.DisableSuccessorChoice:
-		decision.Reason, group.MayMove = ReasonOverload, true
 	case r.Self.IsOverloaded:
 		decision.Reason, isAcceptable = ReasonOverload, r.isFaster
 	case len(group.FasterLeaders) > 0:
@@ -288,7 +281,7 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 			return Decision{} // until a later round
 		}
 	}
-	isPaced := decision.Reason == ReasonOverload && !p.DisableSuccessorChoice
+	isPaced := decision.Reason == ReasonOverload
 	isUnsettled := isPaced && !r.Self.IsOverloaded && r.Now < p.settledTime
 	isPaced = isPaced || decision.Reason == ReasonSlowLink
 	target := r.chooseSuccessor(group, func(node ids.Node, health *Health) bool {

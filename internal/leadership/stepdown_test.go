@@ -133,15 +133,6 @@ func TestNoLeaderMovesWithoutAClearlyBetterNode(t *testing.T) {
 	}
 }
 
-func TestStepdownWithoutSuccessorChoiceCycles(t *testing.T) {
-	c := newClusterModel(3)
-	for node := range c.planners {
-		c.planners[node].DisableSuccessorChoice, c.healths[node] = true, overloadedHealth
-	}
-	c.runFor(10 * time.Second)
-	require.Greater(t, len(c.transfers), 30)
-}
-
 func TestOnlyAsManyHotGroupsMoveAsNeeded(t *testing.T) {
 	for hotCount, expected := range map[int]int{1: 0, 9: 6} {
 		c := newClusterModel(30)

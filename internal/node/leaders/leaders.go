@@ -29,7 +29,6 @@ type Supervisor struct {
 func (s *Supervisor) Init(context *process.Context, dependencies Dependencies) {
 	s.Context, s.Dependencies = context, dependencies
 	s.links = leadership.NewLinkProber(s.Config.ID, s)
-	s.planner.DisableSuccessorChoice = s.Config.Experiments.DisableSuccessorChoice
 }
 
 // groupState is this package's state for one replica.

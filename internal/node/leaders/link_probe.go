@@ -39,7 +39,7 @@ func (s *Supervisor) isCommitStalled(g *group.Group) bool {
 func (s *Supervisor) findFasterLeaders(g *group.Group) []ids.Node {
 	state := getState(g)
 	isNeeded := state.commitProgress.GetStallTime() > s.links.GetStallTimeout(s.Loop.Now())/4 ||
-		(s.mayMove(g) && state.commitProgress.IsBecomingSlow() && !s.Config.Experiments.DisableOverloadTransfer)
+		(s.mayMove(g) && state.commitProgress.IsBecomingSlow())
 	if !isNeeded {
 		return nil
 	}

@@ -47,9 +47,6 @@ func (s *Supervisor) buildPlannerInput() leadership.PlannerInput {
 		MayBalance: !settings.Maintenance && s.Metadata.IsCatalogCurrent(),
 		GetHealth:  s.Peers.GetPeerHealth,
 	}
-	if s.Config.Experiments.DisableOverloadTransfer {
-		input.Self.IsOverloaded, input.Self.IsShedding, input.Self.IsQueueing = false, false, false
-	}
 	if s.Health.IsResigning() {
 		input.ForcedReason = leadership.ReasonShutdown
 		if s.Health.GetDiskProblem() == "" {

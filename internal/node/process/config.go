@@ -56,11 +56,6 @@ type Experiments struct {
 	// DisableAdmission admits appends up to the memory bound alone. It gains nothing but fewer refusals,
 	// and is off because one group can then delay all others; see journal/admission.md.
 	DisableAdmission bool `json:"disable_admission"`
-	// DisableOverloadTransfer keeps an overloaded leader. It avoids all voluntary changes, and is off
-	// because a slow node then slows its groups; see journal/stepdown.md.
-	DisableOverloadTransfer bool `json:"disable_overload_transfer"`
-	// DisableSuccessorChoice is leadership.Planner's switch of that name.
-	DisableSuccessorChoice bool `json:"disable_successor_choice"`
 }
 
 // Limits are the node's byte bounds, derived from its memory limit.
