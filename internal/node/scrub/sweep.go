@@ -47,7 +47,7 @@ type scrubCursor struct {
 // scrubPause limits the time for which backfill stops the scrubber: a gap without a source never ends.
 type scrubPause struct{ lastTime, usedToday time.Duration }
 
-func (p *scrubPause) shouldPause(now time.Duration, isRequested bool) bool {
+func (p *scrubPause) updatePause(now time.Duration, isRequested bool) bool {
 	const day = 24 * time.Hour
 	if now/day != p.lastTime/day {
 		p.usedToday = 0
@@ -71,7 +71,7 @@ func (s *Scrubber) GetScrubPath() string {
 
 // advanceSweep starts the next step, if one is due.
 func (s *Scrubber) advanceSweep() {
-	if s.isBusy || s.IsStopped() || s.pause.shouldPause(s.Now(), s.CatchUp.IsReceiving() || s.CatchUp.IsSending()) {
+	if s.isBusy || s.IsStopped() || s.pause.updatePause(s.Now(), s.CatchUp.IsReceiving() || s.CatchUp.IsSending()) {
 		return
 	}
 	if !s.isLoaded {

@@ -13,9 +13,9 @@ func TestScrubSweepTakesLessThanAWeekDuringEndlessBackfill(t *testing.T) {
 	const week = 7 * 24 * time.Hour
 	var pause scrubPause
 	var runningTime time.Duration
-	require.True(t, pause.shouldPause(0, true))
+	require.True(t, pause.updatePause(0, true))
 	for now := time.Duration(0); now < week; now += time.Second {
-		if !pause.shouldPause(now, true) {
+		if !pause.updatePause(now, true) {
 			runningTime += time.Second
 		}
 	}
