@@ -65,3 +65,11 @@ thousand times. The resend rule alone already keeps a stock client's batches in 
 - A cluster that is founded anew at the same addresses has no committed event, so old producers hang until they time out.
 - A reuse forgets the abandoned batches. A second copy of a later one of them, delayed until its sequence is next
   again, would be written twice. The first abandoned batch precedes it on its connection and normally blocks it.
+
+## An abandoned batch behind the window
+
+A seed reported a batch as a duplicate that was never written. Its client had abandoned it, closed the connection and
+written more than five batches from the same sequence on, while the old request waited in the admission queue. The server
+remembers five fingerprints, so for older sequences it can say only that they were used. Nobody reads that answer, and a
+client with at most five batches in flight never gets it on an open connection. The simulator's check now leaves out
+abandoned batches. Answering with an error instead was rejected: clients would resend under a new epoch, and duplicate.

@@ -76,6 +76,9 @@ func (k *kafkaClient) addBatch() {
 
 func (k *kafkaClient) abandonBatches() {
 	if len(k.window) > 0 && k.hasFingerprints {
+		for _, a := range k.window {
+			a.isAbandoned = true
+		}
 		k.nextSequence, k.window = k.window[0].sequence, nil
 		k.closeConnection()
 	}

@@ -43,6 +43,7 @@ type appendModel struct {
 	offset             int64 // -1 until the batch is committed
 	groupCount         int   // with which a named producer mapped its key
 	isRemapped         bool  // its group has promised never to commit it
+	isAbandoned        bool  // its client has closed the connection, and given its sequences to other records
 	isFinished         bool
 	attemptCount       int
 	createdTime        time.Duration
@@ -206,7 +207,7 @@ func (p *producer) checkResult(a *appendModel, source *process, result node.Appe
 	switch {
 	case err == nil && result.BaseOffset != a.offset:
 		c.fail(checkDurability, "node %d acknowledged %v at offset %d", source.config.ID, a, result.BaseOffset)
-	case errors.Is(err, replica.ErrDuplicate) && a.offset < 0:
+	case errors.Is(err, replica.ErrDuplicate) && a.offset < 0 && !a.isAbandoned:
 		c.fail(checkDurability, "node %d reported %v as a duplicate", source.config.ID, a)
 	case p.kind != orderedKafkaProducer && (errors.Is(err, replica.ErrSequenceConflict) || errors.Is(err, replica.ErrSequenceReused)),
 		errors.Is(err, replica.ErrProducerOwner), errors.Is(err, replica.ErrFencedEpoch) && a.epoch == p.epoch:
