@@ -31,8 +31,8 @@ func (p *Peers) FindPeer(id ids.Node) *peers.Peer { return p.EnsurePeer(id) }
 // ListPeers returns nodes 2 and 3.
 func (p *Peers) ListPeers() []*peers.Peer { return p.nodes[1:] }
 
-// GetOutbox returns Outbox.
-func (p *Peers) GetOutbox(*peers.Peer, transport.Lane) *wire.Writer { return &p.Outbox }
+// OpenOutbox returns Outbox.
+func (p *Peers) OpenOutbox(*peers.Peer, transport.Lane) *wire.Writer { return &p.Outbox }
 
 // TakeMessage empties Outbox, and returns its content after the first message's kind.
 func (p *Peers) TakeMessage() *wire.Reader {

@@ -37,8 +37,8 @@ const (
 	pingInterval   = 25 * time.Millisecond
 )
 
-// GetOutbox returns the writer of the next frame to p on lane.
-func (t *Table) GetOutbox(p *Peer, lane transport.Lane) *wire.Writer {
+// OpenOutbox returns the writer of the next frame to p on lane.
+func (t *Table) OpenOutbox(p *Peer, lane transport.Lane) *wire.Writer {
 	if !p.isQueuedForSend {
 		p.isQueuedForSend = true
 		t.sendQueue = append(t.sendQueue, p)
@@ -109,7 +109,7 @@ func (t *Table) SendRaftMessage(id ids.Group, to ids.Node, message *raft.Message
 		lane = transport.Control
 	}
 	if p := t.EnsurePeer(to); p.HasAcceptedBoot {
-		w := t.GetOutbox(p, lane)
+		w := t.OpenOutbox(p, lane)
 		w.PutByte(MessageRaft)
 		w.PutUint(uint64(id))
 		message.Encode(w)
@@ -181,7 +181,7 @@ func (t *Table) handleMessage(p *Peer, lane transport.Lane, r *wire.Reader) {
 	switch kind := r.GetByte(); kind {
 	case messagePing:
 		sentTime := r.GetInt()
-		w := t.GetOutbox(p, transport.Live)
+		w := t.OpenOutbox(p, transport.Live)
 		w.PutByte(messagePong)
 		w.PutInt(sentTime)
 	case messagePong:

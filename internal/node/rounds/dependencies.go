@@ -20,6 +20,6 @@ type Directory interface {
 
 // Peers is implemented by peers.Table.
 type Peers interface {
-	GetOutbox(p *peers.Peer, lane transport.Lane) *wire.Writer
+	OpenOutbox(p *peers.Peer, lane transport.Lane) *wire.Writer
 	ListPeers() []*peers.Peer
 }

@@ -24,7 +24,7 @@ func (t *Tracker) StartRound() {
 		t.startedRound++
 		for _, p := range t.Peers.ListPeers() {
 			if p.Link.NeedsRound && p.Link.IsAlive {
-				w := t.Peers.GetOutbox(p, transport.Live)
+				w := t.Peers.OpenOutbox(p, transport.Live)
 				w.PutByte(peers.MessageRound)
 				w.PutUint(t.startedRound)
 			}
@@ -35,7 +35,7 @@ func (t *Tracker) StartRound() {
 }
 
 func (t *Tracker) HandleRound(p *peers.Peer, r *wire.Reader) {
-	w := t.Peers.GetOutbox(p, transport.Live)
+	w := t.Peers.OpenOutbox(p, transport.Live)
 	w.PutByte(peers.MessageRoundReply)
 	w.PutUint(p.BootID)
 	w.PutUint(r.GetUint())

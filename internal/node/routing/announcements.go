@@ -133,7 +133,7 @@ func (t *Table) sendAnnouncement(p *peers.Peer, id ids.Group) {
 	if entry == nil || (entry.View.Leader != t.Config.ID && entry.View.Leader != ids.NoNode) {
 		return
 	}
-	w := t.Peers.GetOutbox(p, transport.Control)
+	w := t.Peers.OpenOutbox(p, transport.Control)
 	w.PutByte(peers.MessageAnnouncement)
 	w.PutUint(uint64(id))
 	w.PutUint(entry.View.Term)

@@ -29,7 +29,7 @@ type Directory interface {
 // Peers is implemented by peers.Table.
 type Peers interface {
 	GetNetworkStartTime() time.Duration
-	GetOutbox(p *peers.Peer, lane transport.Lane) *wire.Writer
+	OpenOutbox(p *peers.Peer, lane transport.Lane) *wire.Writer
 	HasLivePeer() bool
 	ListPeers() []*peers.Peer
 }

@@ -84,7 +84,7 @@ func (e *Endpoint) sendCallMessage(
 	p *peers.Peer, lane transport.Lane, payload []byte, putHeader func(*wire.Writer),
 ) bool {
 	if isSharingFrame(lane, payload) {
-		w := e.Peers.GetOutbox(p, lane)
+		w := e.Peers.OpenOutbox(p, lane)
 		putHeader(w)
 		w.PutBytes(payload)
 		return true

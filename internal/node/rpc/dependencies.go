@@ -15,6 +15,6 @@ type Dependencies struct {
 // Peers is implemented by peers.Table.
 type Peers interface {
 	FindPeer(id ids.Node) *peers.Peer
-	GetOutbox(p *peers.Peer, lane transport.Lane) *wire.Writer
+	OpenOutbox(p *peers.Peer, lane transport.Lane) *wire.Writer
 	SendFrame(to ids.Node, lane transport.Lane, parts ...[]byte) bool
 }
