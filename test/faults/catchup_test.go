@@ -115,6 +115,8 @@ func TestF03SnapshotSpansSeveralCompactions(t *testing.T) {
 	c, nodeA, nodeC := startSnapshotTransfer(t)
 	compactionPoints := map[int64]bool{}
 	c.waitForReport(nodeC, "is in step", func(report *node.Report) bool {
+		// By itself, the leader would wait until a large share of the snapshot is garbage.
+		c.MustRun("", "topic", "compact", loadTopic, "--retain", compactedTopic["compaction.retain.bytes"], "--force")
 		compactionPoints[c.getReplica(nodeA, loadGroup).CompactedThrough] = true
 		return report.IsReady
 	})
