@@ -7,7 +7,7 @@ import "container/heap"
 
 const (
 	// creditBytes is how much of its unused service a group keeps, for items that pass the queue.
-	creditBytes = 64 << 10
+	creditBytes = 16 << 10
 	// goldenRatio, as a fraction of 2^16, generates evenly spread phases.
 	goldenRatio = 40503
 )

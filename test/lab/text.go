@@ -77,6 +77,16 @@ func appendItems[T interface{ format() string }](lines []string, items []T, noun
 	return lines
 }
 
+// countRefusals covers each node's last process.
+func (r *Report) countRefusals() (count int64) {
+	for _, usage := range r.Nodes {
+		if usage.Report != nil {
+			count += usage.Report.Counters.RefusalCount
+		}
+	}
+	return count
+}
+
 // FormatSummary returns the figures of the whole run, with the verdict last.
 func (r *Report) FormatSummary() string {
 	lines := []string{fmt.Sprintf("%s: %s", r.Scenario, r.Conditions)}
@@ -89,6 +99,9 @@ func (r *Report) FormatSummary() string {
 	}
 	lines = appendItems(append(lines, changes), r.Recoveries, "restarts")
 	lines = appendItems(lines, r.Congestions, "backlogs")
+	if refusalCount := r.countRefusals(); refusalCount > 0 {
+		lines = append(lines, fmt.Sprintf("refused by the nodes: %d batches", refusalCount))
+	}
 	lines = append(lines,
 		fmt.Sprintf("cost: disk %s written (amplification %.2f), %s read; CPU per append %.0f µs in the nodes, %.0f µs in the lab; peak RSS %s; largest uncompacted log %d MiB",
 			formatBytes(c.DiskWrittenBytes), c.WriteAmplification, formatBytes(c.DiskReadBytes), c.CPUMicrosPerAppend, c.LabMicrosPerAppend,

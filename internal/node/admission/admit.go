@@ -54,9 +54,19 @@ func (c *Controller) CheckWindow(size int) (hasRoom bool, retryDelay time.Durati
 // HasOvertakingRoom reports whether the node has room for an append that passes the queue.
 func (c *Controller) HasOvertakingRoom() bool { return c.window.inflightBytes < c.window.getLimit() }
 
-// IssueTicket charges an append that the caller proposes next. It has waited for delay, and its group holds heldBytes.
-func (c *Controller) IssueTicket(g *group.Group, size, heldBytes int, delay time.Duration) Ticket {
-	isBacklog := delay > c.Load.Budget.Queue || getState(g).ticketBytes+heldBytes > c.window.getBacklogBytes()
+// Demand describes an append that is being admitted.
+type Demand struct {
+	Bytes int
+	Delay time.Duration // since its arrival
+	// GroupHeldBytes wait for admission. StreamBytes, of its connection, have no outcome yet.
+	GroupHeldBytes, StreamBytes int
+}
+
+// IssueTicket charges an append that the caller proposes next.
+func (c *Controller) IssueTicket(g *group.Group, demand Demand) Ticket {
+	size := demand.Bytes
+	senderBytes := max(getState(g).ticketBytes+demand.GroupHeldBytes, demand.StreamBytes)
+	isBacklog := demand.Delay > c.Load.Budget.Queue || senderBytes > c.window.getBacklogBytes()
 	c.window.drain.recordAdmission(size, isBacklog)
 	c.window.pacer.spendTokens(size)
 	c.addTicketBytes(g, size)
@@ -93,7 +103,7 @@ func (c *Controller) addTicketBytes(g *group.Group, size int) {
 func (c *Controller) MarkIfOverdue(g *group.Group) {
 	state := getState(g)
 	isWaiting := state.ticketBytes > 0 && !state.isOverdue && !c.Config.Experiments.DisableAdmission
-	if isWaiting && c.Now()-state.progressTime > c.window.getOverdueAge() {
+	if isWaiting && c.window.isOverdue(c.Now(), state.progressTime) {
 		state.isOverdue = true
 		c.window.addBytes(c.Now(), -state.ticketBytes)
 	}

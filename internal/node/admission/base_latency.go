@@ -1,45 +1,57 @@
 package admission
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// probePeriod is how often a node with waiting appends lets its window drain, which costs about one commit latency.
-const probePeriod = 2 * time.Second
+const (
+	// probePeriod is how often a node with waiting appends lets its window drain, which costs up to one commit latency.
+	probePeriod = 2 * time.Second
+	// basePeriodCount probes must agree on a rise. A queue that is taken for the base lengthens itself.
+	basePeriodCount = 5
+)
 
-// baseLatency is the commit latency without a queue: the lowest since the last probe. Leaders share their disks, so
+// baseLatency is the commit latency without a queue: the lowest of the recent periods. Leaders share their disks, so
 // they probe together, at multiples of probePeriod on the wall clock.
 type baseLatency struct {
-	value, latest time.Duration
-	periodNumber  int64
-	// candidate is the lowest latency of this period. It replaces value with the first commit from adoptionTime on.
-	candidate              time.Duration
-	probeEnd, adoptionTime time.Duration
+	lowest       [basePeriodCount]time.Duration // of the periods with a commit, newest first
+	latest       time.Duration
+	periodNumber int64
+	hasCommit    bool // in this period
+	probeEnd     time.Duration
 }
+
+func (b *baseLatency) getValue() time.Duration { return slices.Min(b.lowest[:]) }
 
 func (b *baseLatency) startProbeIfDue(now time.Duration, wallTime time.Time, hasQueue bool) {
 	periodNumber := wallTime.UnixNano() / int64(probePeriod)
 	if periodNumber == b.periodNumber {
 		return
 	}
-	b.periodNumber = periodNumber
-	if now < b.adoptionTime {
-		return
-	}
-	// A probe that ended before the window had drained would take the queue for the base, and so lengthen it.
-	b.candidate, b.adoptionTime = b.latest, now+2*b.latest
+	b.periodNumber, b.hasCommit = periodNumber, false
 	if hasQueue {
-		b.probeEnd = now + b.latest
+		b.probeEnd = now + min(b.latest, probePeriod/2)
 	}
 }
 
 func (b *baseLatency) isProbing(now time.Duration) bool { return now < b.probeEnd }
 
-func (b *baseLatency) recordCommit(now, latency time.Duration) {
-	b.latest, b.candidate = latency, min(b.candidate, latency)
-	b.probeEnd = min(b.probeEnd, now+2*latency) // the latency at its start may have been that of a long stall
-	if now >= b.adoptionTime || b.candidate < b.value {
-		b.value = b.candidate
+func (b *baseLatency) recordCommit(latency time.Duration) {
+	switch {
+	case b.latest == 0:
+		b.replaceValue(latency)
+	case !b.hasCommit:
+		copy(b.lowest[1:], b.lowest[:])
+		b.lowest[0] = latency
 	}
+	b.lowest[0] = min(b.lowest[0], latency)
+	b.latest, b.hasCommit = max(latency, 1), true
 }
 
-// raiseValue is for a latency that no queue can explain. The next lower one corrects it.
-func (b *baseLatency) raiseValue(latency time.Duration) { b.value, b.candidate = latency, latency }
+// replaceValue is for a latency that no queue can explain. The next lower one corrects it.
+func (b *baseLatency) replaceValue(latency time.Duration) {
+	for index := range b.lowest {
+		b.lowest[index] = latency
+	}
+}

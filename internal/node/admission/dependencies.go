@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"pacelog/internal/leadership"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/peers"
 )
@@ -48,5 +49,6 @@ type Compactor interface {
 
 // Health is implemented by health.Monitor.
 type Health interface {
+	GetHealth() leadership.Health
 	PrefersLedGroups() bool
 }

@@ -12,8 +12,8 @@ type drainSample struct {
 	admittedBytes, promptBytes int
 	bytesPerSecond             float64
 	// longestStall is the longest delay of the event loop, or time without a commit while appends were in flight.
-	longestStall  time.Duration
-	lowestLatency time.Duration
+	longestStall                  time.Duration
+	lowestLatency, highestLatency time.Duration
 }
 
 // drainMeter measures how fast the admitted appends commit.
@@ -39,6 +39,7 @@ func (m *drainMeter) recordCommit(size int, latency time.Duration) {
 	if m.current.bytes == 0 || latency < m.current.lowestLatency {
 		m.current.lowestLatency = latency
 	}
+	m.current.highestLatency = max(m.current.highestLatency, latency)
 	m.current.bytes += size
 	m.current.largestBytes = max(m.current.largestBytes, size)
 }
@@ -57,24 +58,34 @@ func (m *drainMeter) getPromptShare() float64 {
 		admittedBytes += m.recent[index].admittedBytes
 		promptBytes += m.recent[index].promptBytes
 	}
-	return float64(promptBytes) / float64(max(admittedBytes, 1))
+	return float64(promptBytes+1) / float64(admittedBytes+1)
 }
 
 func (m *drainMeter) recordStall(duration time.Duration) {
 	m.current.longestStall = max(m.current.longestStall, duration)
 }
 
-// getRate returns the highest recent bytes per second. A new load raises it at once, and one stall does not lower it.
+// getRate returns the mean of the recent bytes per second. A new load raises it within its first sample.
 func (m *drainMeter) getRate() float64 {
-	return max(float64(m.current.bytes)/sampleInterval.Seconds(),
-		m.recent[0].bytesPerSecond, m.recent[1].bytesPerSecond, m.recent[2].bytesPerSecond)
+	oldest := max(m.recent[2].bytesPerSecond, float64(m.current.bytes)/sampleInterval.Seconds())
+	return (m.recent[0].bytesPerSecond + m.recent[1].bytesPerSecond + oldest) / 3
 }
 
-// getRecurringStall returns the stall that both of the last two samples had.
-func (m *drainMeter) getRecurringStall() time.Duration {
-	return min(m.recent[0].longestStall, m.recent[1].longestStall)
+func (m *drainMeter) getPeakRate() float64 {
+	return max(m.recent[0].bytesPerSecond, m.recent[1].bytesPerSecond, m.recent[2].bytesPerSecond)
 }
 
-func (m *drainMeter) getLowestLatency() time.Duration {
-	return min(m.recent[0].lowestLatency, m.recent[1].lowestLatency, m.recent[2].lowestLatency)
+// getStall returns the last sample's stall. Traffic without a backlog is blamed only for one that the sample before had too.
+func (m *drainMeter) getStall() time.Duration {
+	rise := max(0, m.recent[0].longestStall-m.recent[1].longestStall)
+	return m.recent[0].longestStall - time.Duration(m.getPromptShare()*float64(rise))
+}
+
+// getSteadyLatency returns the lowest latency of the recent samples if the highest is at most a quarter more, or else 0.
+func (m *drainMeter) getSteadyLatency() time.Duration {
+	lowest := min(m.recent[0].lowestLatency, m.recent[1].lowestLatency)
+	if max(m.recent[0].highestLatency, m.recent[1].highestLatency) > lowest+lowest/4 {
+		return 0
+	}
+	return lowest
 }

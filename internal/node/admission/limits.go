@@ -35,7 +35,9 @@ func (c *Controller) GetSharedBacklog() float64 {
 		}
 	}
 	slices.Sort(backlogs)
-	return max(own, min(backlogs[len(backlogs)-1], backlogs[len(backlogs)/2]+MaxPressureSpread))
+	// Commits follow the faster majority. If this node is at its limit too, it must not outrun a slightly slower peer.
+	spread := max(MaxPressureSpread, float64(c.Health.GetHealth().Delay)/float64(c.Load.Budget.Target))
+	return max(own, min(backlogs[len(backlogs)-1], backlogs[len(backlogs)/2]+spread))
 }
 
 // GetShare returns the bytes per second that each backlogged group gets.

@@ -15,6 +15,8 @@ const (
 	midpointRate = 8 << 20
 	// burstDuration is how much of its rate the pacer saves up, beyond the next append.
 	burstDuration = 10 * time.Millisecond
+	// maxStallFreeCount samples without a stall have raised the rate by half, so the throttle is gone.
+	maxStallFreeCount = 8
 	// stallResponseTime is the excess of a stall over its allowance that halves the rate.
 	stallResponseTime = 2 * sampleInterval
 )
@@ -23,6 +25,7 @@ const (
 // stalls for the rest of its time slice, and deferred work delays no commit until it reaches its bound.
 type pacer struct {
 	stallRate, backlogRate float64
+	stallFreeCount         int
 	tokens                 float64
 	// savingsBytes is the largest append that has had its turn and is not yet admitted. Smaller ones may precede it.
 	savingsBytes int
@@ -32,20 +35,25 @@ type pacer struct {
 func (p *pacer) getRate() float64 { return max(minRate, min(p.stallRate, p.backlogRate)) }
 
 // adjustToStalls steers the recurring stall to allowedStall plus the time that baseBytes, or one batch, takes.
-// The limit starts at the drain rate, and ends at twice that.
+// The limit starts at the drain rate, and ends at twice that or when the stalls do.
 func (p *pacer) adjustToStalls(drain *drainMeter, allowedStall time.Duration, baseBytes int) {
-	drainRate := drain.getRate()
+	drainRate := drain.getPeakRate()
+	stall := min(drain.getStall(), allowedStall+sampleInterval) // a longer one is no throttle's
 	rate := p.stallRate
 	if rate == unlimitedRate {
 		rate = drainRate
 	}
 	allowedBytes := float64(rate*(stallResponseTime+allowedStall).Seconds()) + // the conversion forbids a fused operation
 		float64(max(baseBytes, drain.recent[0].largestBytes, drain.recent[1].largestBytes))
-	adjusted := allowedBytes / (stallResponseTime + drain.getRecurringStall()).Seconds()
+	adjusted := allowedBytes / (stallResponseTime + stall).Seconds()
+	p.stallFreeCount++
+	if stall > allowedStall {
+		p.stallFreeCount = 0
+	}
 	switch {
 	case adjusted < rate:
 		p.stallRate = adjusted
-	case p.stallRate > 2*drainRate:
+	case p.stallRate > 2*drainRate, p.stallFreeCount >= maxStallFreeCount:
 		p.stallRate = unlimitedRate
 	default:
 		p.stallRate = adjusted

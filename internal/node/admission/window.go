@@ -7,9 +7,10 @@ import (
 )
 
 const (
-	// baseWindowBytes is the window of an idle node. It is also what each leader keeps queued beyond its latency
-	// budget, so leaders that share a disk converge on equal rates.
-	baseWindowBytes = 192 << 10
+	// baseWindowBytes is what each leader keeps queued beyond its latency budget, so that leaders that share a disk
+	// converge on equal rates. Without a backlog it is up to promptWindowFactor times as much.
+	baseWindowBytes    = 64 << 10
+	promptWindowFactor = 4
 	// overdueFactor times the latency target, beyond twice the base latency, is more than the window's queue explains.
 	overdueFactor = 4
 )
@@ -20,9 +21,11 @@ type window struct {
 	baseBytes     int // baseWindowBytes, unless memory is too small for that
 	inflightBytes int
 	progressTime  time.Duration // of the latest commit, or admission into an empty window
-	drain         drainMeter
-	base          baseLatency
-	pacer         pacer
+	// committedAdmissionTime is the latest admission of any committed append.
+	committedAdmissionTime time.Duration
+	drain                  drainMeter
+	base                   baseLatency
+	pacer                  pacer
 }
 
 func newWindow() window {
@@ -34,27 +37,41 @@ func newWindow() window {
 // limit would turn into a backlog.
 func (w *window) getAllowedLatency() time.Duration {
 	share := w.drain.getPromptShare()
-	return max(w.budget.Commit+time.Duration(share*share*float64(w.budget.Target)), w.base.value*3/2)
+	return max(w.budget.Commit+time.Duration(share*share*float64(w.budget.Target)), w.base.getValue()*3/2)
+}
+
+func (w *window) getFixedBytes() int {
+	share := w.drain.getPromptShare()
+	return w.baseBytes + int(share*share*float64((promptWindowFactor-1)*w.baseBytes))
 }
 
 // getBacklogBytes returns how much of a group may await its outcome before that is a backlog.
 func (w *window) getBacklogBytes() int {
-	return max(w.baseBytes, int(w.drain.getRate()*w.budget.Commit.Seconds()))
+	return max(2*w.baseBytes, int(w.drain.getRate()*w.budget.Commit.Seconds()))
 }
 
 func (w *window) getLimit() int {
-	return 2 * (w.baseBytes + int(w.drain.getRate()*w.getAllowedLatency().Seconds()))
+	return 2 * (w.getFixedBytes() + int(w.drain.getRate()*w.getAllowedLatency().Seconds()))
 }
 
 // hasRoom lets the queue fill half of the window. The rest is for appends that overtake it.
 func (w *window) hasRoom(now time.Duration) bool {
 	if w.base.isProbing(now) {
-		return w.inflightBytes < w.baseBytes/8
+		return w.inflightBytes < w.baseBytes/4
 	}
 	return w.inflightBytes < w.getLimit()/2
 }
 
-func (w *window) getOverdueAge() time.Duration { return overdueFactor*w.budget.Target + 2*w.base.value }
+func (w *window) getOverdueAge() time.Duration {
+	return overdueFactor*w.budget.Target + 2*w.base.getValue()
+}
+
+// isOverdue takes when a group last made progress. A long queue that all groups share makes none overdue: either much
+// later appends have committed, or none does.
+func (w *window) isOverdue(now, groupProgressTime time.Duration) bool {
+	age := w.getOverdueAge()
+	return now-groupProgressTime > age && (w.committedAdmissionTime > groupProgressTime+age/2 || now-w.progressTime > age)
+}
 
 // addBytes takes a negative size for bytes that leave the window.
 func (w *window) addBytes(now time.Duration, size int) {
@@ -68,11 +85,12 @@ func (w *window) recordCommit(now time.Duration, size int, latency time.Duration
 	w.drain.recordStall(now - w.progressTime)
 	w.progressTime = now
 	if w.drain.finishSampleIfDue(now) {
-		if lowest := w.drain.getLowestLatency(); lowest > w.getOverdueAge() {
-			w.base.raiseValue(lowest)
+		if steady := w.drain.getSteadyLatency(); steady > w.getOverdueAge() {
+			w.base.replaceValue(steady)
 		}
-		w.pacer.adjustToStalls(&w.drain, w.getAllowedLatency(), w.baseBytes)
+		w.pacer.adjustToStalls(&w.drain, w.getAllowedLatency(), w.getFixedBytes())
 	}
 	w.drain.recordCommit(size, latency)
-	w.base.recordCommit(now, latency)
+	w.base.recordCommit(latency)
+	w.committedAdmissionTime = max(w.committedAdmissionTime, now-latency)
 }

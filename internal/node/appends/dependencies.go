@@ -83,7 +83,7 @@ type Admission interface {
 	CheckBounds(g *group.Group) admission.Decision
 	CheckWindow(size int) (hasRoom bool, retryDelay time.Duration)
 	HasOvertakingRoom() bool
-	IssueTicket(g *group.Group, size, heldBytes int, delay time.Duration) admission.Ticket
+	IssueTicket(g *group.Group, demand admission.Demand) admission.Ticket
 	ReleaseTicket(g *group.Group, ticket admission.Ticket, latency time.Duration, isCommitted bool)
 }
 

@@ -64,6 +64,7 @@ func (s *Service) StartAppend(request *Request) {
 		request.Done(Result{Err: s.Groups.GetMissingGroupError(request.Group)})
 		return
 	}
+	request.Stream.addPendingBytes(request.getCost())
 	request.Stream.expireBacklog(s.Now(), s.heldBytes == 0)
 	switch {
 	case getState(g).flowsByStream[request.Stream] == nil:
@@ -140,7 +141,10 @@ func (s *Service) attemptAppend(request *Request, hasTurn bool) attemptOutcome {
 		return request.deferOrRefuse(appendQueued)
 	}
 
-	request.ticket = s.Admission.IssueTicket(g, request.getCost(), getState(g).heldBytes, delay)
+	request.ticket = s.Admission.IssueTicket(g, admission.Demand{
+		Bytes: request.getCost(), Delay: delay,
+		GroupHeldBytes: getState(g).heldBytes, StreamBytes: request.Stream.getPendingBytes(),
+	})
 	g.Propose(&proposal, &checked)
 	request.getRefusals().recordProposal(request)
 	g.RequestFlush()
@@ -227,6 +231,7 @@ func (r *Request) sendAnswer(outcome replica.Outcome) {
 	state := r.group.GetState()
 	r.service.Admission.ReleaseTicket(r.group, r.ticket, r.service.Now()-r.proposeTime, outcome.Err == nil)
 	r.ticket = 0
+	r.Stream.addPendingBytes(-r.getCost())
 	if outcome.Err != nil {
 		r.service.recordAppendFailure(r.group, r.getReportedError(outcome.Err))
 	}

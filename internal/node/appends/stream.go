@@ -13,6 +13,7 @@ type Stream struct {
 	refusals refusalTable
 	// refusedTurns lets the retry of a refused append continue its wait. It has at most MaxRefusalCount entries.
 	refusedTurns    map[ids.Group]fairqueue.Flow[*flow]
+	pendingBytes    int // of its appends without an outcome
 	isBacklogged    atomic.Bool
 	backloggedUntil time.Duration
 }
@@ -20,6 +21,19 @@ type Stream struct {
 // IsBacklogged reports that the connection's appends wait long for admission. The front end should then leave further
 // requests in the socket, where they take no memory and their timeouts have not begun. Any goroutine may call it.
 func (s *Stream) IsBacklogged() bool { return s.isBacklogged.Load() }
+
+func (s *Stream) addPendingBytes(size int) {
+	if s != nil {
+		s.pendingBytes += size
+	}
+}
+
+func (s *Stream) getPendingBytes() int {
+	if s == nil {
+		return 0
+	}
+	return s.pendingBytes
+}
 
 // expireBacklog runs for each new append.
 func (s *Stream) expireBacklog(now time.Duration, isQueueEmpty bool) {
