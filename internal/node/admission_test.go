@@ -1,6 +1,8 @@
 package node
 
 import (
+	"encoding/binary"
+	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -133,6 +135,30 @@ func TestRetryContinuesTheWaitOfARefusedAppend(t *testing.T) {
 	s.runFor(3 * time.Second)
 	require.Positive(t, large.refusalCount)
 	require.GreaterOrEqual(t, len(large.offsets), 3)
+}
+
+func TestProducerKeepsItsOrderAcrossConnections(t *testing.T) {
+	s, groups := newAdmissionScenario(t, 1)
+	s.leader.connectTo(groups[0], 64_000).keepInFlight(50)
+	s.runFor(100 * time.Millisecond)
+	var errs []error
+	// By size, the second batch would overtake the first, and be refused for a gap.
+	for sequence, valueBytes := range []int{500_000, 10} {
+		data := batch.Build([]batch.Record{{Value: make([]byte, valueBytes)}})
+		binary.BigEndian.PutUint64(data[43:], 7) // producer ID, epoch and sequence
+		binary.BigEndian.PutUint16(data[51:], 0)
+		binary.BigEndian.PutUint32(data[53:], uint32(sequence))
+		binary.BigEndian.PutUint32(data[17:], crc32.Checksum(data[21:], crc32.MakeTable(crc32.Castagnoli)))
+		s.leader.node.Append(&AppendRequest{
+			Group: groups[0], Batch: data, Stream: &Stream{}, Timeout: time.Minute,
+			Done: func(result AppendResult) {
+				require.Len(t, errs, sequence)
+				errs = append(errs, result.Err)
+			},
+		})
+	}
+	s.waitUntil("both batches are answered", func() bool { return len(errs) == 2 })
+	require.Equal(t, []error{nil, nil}, errs)
 }
 
 func TestLatencyWithoutAQueueLimitsNoLoad(t *testing.T) {

@@ -37,7 +37,10 @@ func newWindow() window {
 // limit would turn into a backlog.
 func (w *window) getAllowedLatency() time.Duration {
 	share := w.drain.getPromptShare()
-	return max(w.budget.Commit+time.Duration(share*share*float64(w.budget.Target)), w.base.getValue()*3/2)
+	// A disk with slow syncs needs writes of several sync times to be busy. A long link only needs room to speed up.
+	base := w.base.getValue()
+	pipelineLatency := base*3/2 + min(base, w.budget.Stall)
+	return max(w.budget.Commit+time.Duration(share*share*float64(w.budget.Target)), pipelineLatency)
 }
 
 func (w *window) getFixedBytes() int {

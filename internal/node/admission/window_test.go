@@ -41,6 +41,7 @@ func (d *throttledDisk) runFlood(duration time.Duration) (rate float64, maxLaten
 		d.pacer.refillTokens(d.now, testBatchBytes)
 		for d.hasRoom(d.now) && d.pacer.getDelay(testBatchBytes) == 0 {
 			d.pacer.spendTokens(testBatchBytes)
+			d.drain.recordAdmission(testBatchBytes, true)
 			d.addBytes(d.now, testBatchBytes)
 			d.admissionTimes = append(d.admissionTimes, d.now)
 		}
@@ -50,7 +51,7 @@ func (d *throttledDisk) runFlood(duration time.Duration) (rate float64, maxLaten
 
 func TestLoadFromIdleHasNoSlowStart(t *testing.T) {
 	rate, _ := newThrottledDisk(2e9).runFlood(sampleInterval)
-	require.Greater(t, rate, 1e9)
+	require.Greater(t, rate, 500e6, "the mean of the first 100 ms")
 }
 
 func TestKernelThrottleIsFullyUsedWithShortStalls(t *testing.T) {

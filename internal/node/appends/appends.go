@@ -31,7 +31,7 @@ func (s *Service) Init(context *process.Context, dependencies Dependencies) {
 // groupState is this package's state for one replica.
 type groupState struct {
 	flows          []*flow
-	flowsByStream  map[*Stream]*flow
+	flowsBySender  map[sender]*flow
 	parked         []*flow // may also list flows that have since been queued or deleted
 	heldBytes      int
 	share          fairqueue.Group

@@ -9,7 +9,7 @@ import (
 
 // CheckInvariants compares the totals of the held appends with the flows of groups, which are all open replicas.
 func (s *Service) CheckInvariants(groups []*group.Group) error {
-	var heldBytes, queuedGroupCount, flowCount, streamCount int
+	var heldBytes, queuedGroupCount, flowCount, senderCount int
 	for _, g := range groups {
 		state, isQueued := getState(g), false
 		for _, f := range state.flows {
@@ -22,11 +22,11 @@ func (s *Service) CheckInvariants(groups []*group.Group) error {
 			queuedGroupCount++
 		}
 		flowCount += len(state.flows)
-		streamCount += len(state.flowsByStream)
+		senderCount += len(state.flowsBySender)
 	}
 	return errors.Join(
 		invariant.CheckTotal("appends.heldBytes", s.heldBytes, heldBytes),
 		invariant.CheckTotal("the fair queue's groupCount", s.queue.GetGroupCount(), queuedGroupCount),
-		invariant.CheckTotal("the length of flowsByStream", streamCount, flowCount),
+		invariant.CheckTotal("the length of flowsBySender", senderCount, flowCount),
 	)
 }

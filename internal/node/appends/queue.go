@@ -21,12 +21,28 @@ const (
 	maxWakeupDelay = 5 * time.Millisecond
 )
 
-// flow holds the appends of one connection to one group, in order. Those without a connection share one flow. It is
-// either in the node's fair queue, or parked because its group cannot take its first append.
+// sender is whatever must keep its order: an idempotent Kafka producer, or else a connection. A producer that
+// reconnects must not overtake the batches of its closed connection, and its retries gain from their wait.
+type sender struct {
+	stream     *Stream
+	owner      uint64
+	producerID int64
+}
+
+func (r *Request) getSender() sender {
+	if producerID := r.Batch.GetProducerID(); producerID >= 0 {
+		return sender{owner: r.Owner, producerID: producerID}
+	}
+	return sender{stream: r.Stream, producerID: -1}
+}
+
+// flow holds the appends of one sender to one group, in order. Those without a connection share one flow. It is either
+// in the node's fair queue, or parked because its group cannot take its first append.
 type flow struct {
 	turn     fairqueue.Flow[*flow]
 	group    *group.Group
-	stream   *Stream
+	sender   sender
+	stream   *Stream // of the latest append
 	requests []*Request
 	index    int // in groupState.flows
 	isParked bool
@@ -42,21 +58,21 @@ func (s *Service) mayHold(request *Request) bool {
 	return s.heldBytes < maxBytes || request.WaitForAdmission || !s.HasHeldAppends(request.group)
 }
 
-// holdAppend puts request behind the earlier appends of its connection to its group.
+// holdAppend puts request behind the earlier appends of its sender to its group.
 func (s *Service) holdAppend(request *Request) *flow {
 	state := getState(request.group)
-	f := state.flowsByStream[request.Stream]
+	f := state.flowsBySender[request.getSender()]
 	if f == nil {
-		f = &flow{group: request.group, stream: request.Stream, index: len(state.flows)}
+		f = &flow{group: request.group, sender: request.getSender(), index: len(state.flows)}
 		f.turn = request.Stream.takeRefusedTurn(request.Group)
 		f.turn.Value, f.turn.Group = f, &state.share
-		if state.flowsByStream == nil {
-			state.flowsByStream = map[*Stream]*flow{}
+		if state.flowsBySender == nil {
+			state.flowsBySender = map[sender]*flow{}
 		}
-		state.flowsByStream[f.stream] = f
+		state.flowsBySender[f.sender] = f
 		state.flows = append(state.flows, f)
 	}
-	f.requests = append(f.requests, request)
+	f.requests, f.stream = append(f.requests, request), request.Stream
 	s.heldBytes += request.getCost()
 	state.heldBytes += request.getCost()
 	return f
@@ -68,7 +84,7 @@ func (s *Service) deleteFlow(f *flow) {
 	state.flows[f.index] = state.flows[last]
 	state.flows[f.index].index = f.index
 	state.flows = slices.Delete(state.flows, last, last+1)
-	delete(state.flowsByStream, f.stream)
+	delete(state.flowsBySender, f.sender)
 }
 
 // placeFlow queues or parks f, by the outcome of its first append.

@@ -67,7 +67,7 @@ func (s *Service) StartAppend(request *Request) {
 	request.Stream.addPendingBytes(request.getCost())
 	request.Stream.expireBacklog(s.Now(), s.heldBytes == 0)
 	switch {
-	case getState(g).flowsByStream[request.Stream] == nil:
+	case getState(g).flowsBySender[request.getSender()] == nil:
 		s.startFlow(request)
 	case s.mayHold(request):
 		g.PrefetchProducer(request.Batch, request.Producer)
@@ -77,7 +77,7 @@ func (s *Service) StartAppend(request *Request) {
 	}
 }
 
-// startFlow takes an append that no earlier one of its connection and group precedes.
+// startFlow takes an append that no earlier one of its sender and group precedes.
 func (s *Service) startFlow(request *Request) {
 	share, cost := &getState(request.group).share, request.getCost()
 	// One command runs at a time, and must work while the data groups fill the window.
