@@ -143,9 +143,6 @@ func (h *history) add(isSet bool) {
 
 func (h history) countSamples() int { return bits.OnesCount16(uint16(h)) }
 
-// endsWith reports whether the newest count samples are all set.
-func (h history) endsWith(count int) bool { return bits.TrailingZeros16(^uint16(h)) >= count }
-
 // Monitor turns a node's measurements into its Health. The zero value is a node that has always been well.
 type Monitor struct {
 	ElectionBackoff

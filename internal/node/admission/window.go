@@ -9,7 +9,7 @@ import (
 const (
 	// baseWindowBytes is what each leader keeps queued beyond its latency budget, so that leaders that share a disk
 	// converge on equal rates. Without a backlog it is up to promptWindowFactor times as much.
-	baseWindowBytes    = 64 << 10
+	baseWindowBytes    = 80 << 10
 	promptWindowFactor = 4
 	// overdueFactor times the latency target, beyond twice the base latency, is more than the window's queue explains.
 	overdueFactor = 4
