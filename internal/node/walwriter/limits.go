@@ -14,8 +14,10 @@ const walTargetSeconds = 4
 func (w *Writer) GetTargetBytes() int64 {
 	target := w.Limits.WALTargetBytes
 	switch {
-	case w.CatchUp.IsReceiving() || w.IsRetaining():
-		target += target / 2 // fewer segment syncs leave more disk time to the backfill or the burst
+	case w.IsRetaining():
+		target *= 2 // bases and segment syncs are all that a deferred flush costs
+	case w.CatchUp.IsReceiving():
+		target += target / 2 // fewer segment syncs leave more disk time to the backfill
 	case w.GetTickCount() > uint64(walTargetSeconds*time.Second/process.TickInterval): // until then the rate is unknown
 		target = min(max(int64(w.GetRate())*walTargetSeconds, target/4), target)
 	}
