@@ -107,7 +107,8 @@ func (m *Manager) TickDeferral() {
 		m.Logger.Warn("could not retain WAL files; will retry", "error", err)
 		m.resumeTime = m.Now() + retryDelay
 	}
-	isNeeded := m.policy.shouldDefer(m.Now())
+	m.policy.endIfUnneeded(m.Now())
+	isNeeded := m.policy.isDeferring
 	if m.Config.Experiments.AlternateDeferral {
 		isNeeded = (m.Now()-m.GetStartTime())%alternationPeriod < alternationPeriod*3/4
 	}

@@ -93,8 +93,8 @@ func (p *policy) noteCongestion(now time.Duration) {
 	}
 }
 
-// shouldDefer ends a deferral that is no longer needed.
-func (p *policy) shouldDefer(now time.Duration) bool {
+// endIfUnneeded may clear isDeferring.
+func (p *policy) endIfUnneeded(now time.Duration) {
 	calmTime := now - p.congestionTime
 	switch {
 	case !p.isDeferring:
@@ -103,5 +103,4 @@ func (p *policy) shouldDefer(now time.Duration) bool {
 	case calmTime >= maxHold || calmTime >= p.hold && trialFactor*p.walRate <= p.peakRate:
 		p.isDeferring, p.trialExpiry = false, now+trialDuration
 	}
-	return p.isDeferring
 }

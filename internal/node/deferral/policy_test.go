@@ -19,7 +19,7 @@ func (m *diskModel) runLoad(megabytesPerSecond int64, duration time.Duration) (c
 	const intervalBytes = 10e6
 	for end := m.now + duration; m.now < end; {
 		copyCount := int64(2)
-		if m.shouldDefer(m.now) {
+		if m.endIfUnneeded(m.now); m.isDeferring {
 			copyCount = 1
 		}
 		offeredBytes := megabytesPerSecond * 1e5
@@ -60,5 +60,5 @@ func TestOneLongWriteStartsNoDeferral(t *testing.T) {
 	m.written.walBytes += 60e6
 	require.True(t, m.addWrite(m.now, 2*time.Second, true))
 	m.finishInterval(m.now, m.written, 1e6, false)
-	require.False(t, m.shouldDefer(m.now))
+	require.False(t, m.isDeferring)
 }

@@ -22,6 +22,8 @@ type Dependencies struct {
 type Scheduler interface {
 	GetSyncBytes() int
 	GetWindowBytes(class iosched.Class) int64
+	StartUnpacedJob(job iosched.Job)
+	SubmitJob(job iosched.Job)
 }
 
 // WAL is implemented by walwriter.Writer.
@@ -44,8 +46,8 @@ type Disk interface {
 type Stores interface {
 	HasOpenStore(g *group.Group) bool
 	NoteStoreError(g *group.Group, operation string, err error)
-	RunStoreJob(g *group.Group, class iosched.Class, estimatedBytes int, run func(*segment.Store) (vfs.Usage, error),
-		done func(error))
+	NewStoreJob(g *group.Group, class iosched.Class, estimatedBytes int, run func(*segment.Store) (vfs.Usage, error),
+		done func(error)) iosched.Job
 }
 
 // Health is implemented by health.Monitor.

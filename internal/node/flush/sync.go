@@ -3,7 +3,6 @@ package flush
 import (
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/process"
-	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 )
 
@@ -76,7 +75,7 @@ func (q *Flusher) syncIfWritten(g *group.Group) {
 		return
 	}
 	f.isSyncing = true
-	q.Stores.RunStoreJob(g, iosched.Flush, q.Scheduler.GetSyncBytes(), (*segment.Store).Sync, func(err error) {
+	q.runJob(g, q.isDeferred(g), q.Scheduler.GetSyncBytes(), (*segment.Store).Sync, func(err error) {
 		f.isSyncing = false
 		q.EndSync(g)
 		if err != nil {

@@ -227,7 +227,7 @@ func (q *Flusher) startNextWrite(g *group.Group) {
 		count, size = count+1, size+len(block.Encoded)
 	}
 	blocks := first.blocks[:count]
-	q.Stores.RunStoreJob(g, iosched.Flush, size, func(store *segment.Store) (vfs.Usage, error) {
+	q.runJob(g, first.hasReferences && q.isDeferred(g), size, func(store *segment.Store) (vfs.Usage, error) {
 		return store.Write(blocks)
 	}, func(err error) {
 		f.isWriting = false

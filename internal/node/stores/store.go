@@ -93,9 +93,16 @@ func (s *Manager) CloseUnusedStore(g *group.Group) {
 func (s *Manager) RunStoreJob(
 	g *group.Group, class iosched.Class, estimatedBytes int, run func(*segment.Store) (vfs.Usage, error), done func(error),
 ) {
+	s.Scheduler.SubmitJob(s.NewStoreJob(g, class, estimatedBytes, run, done))
+}
+
+// NewStoreJob returns the job of RunStoreJob, which the caller must start.
+func (s *Manager) NewStoreJob(
+	g *group.Group, class iosched.Class, estimatedBytes int, run func(*segment.Store) (vfs.Usage, error), done func(error),
+) iosched.Job {
 	store := s.AcquireStore(g)
 	var err error
-	s.Scheduler.SubmitJob(iosched.Job{Class: class, EstimatedBytes: estimatedBytes, Run: func() (usage vfs.Usage) {
+	return iosched.Job{Class: class, EstimatedBytes: estimatedBytes, Run: func() (usage vfs.Usage) {
 		usage, err = run(store)
 		return usage
 	}, Done: func() {
@@ -104,7 +111,7 @@ func (s *Manager) RunStoreJob(
 		}
 		done(err)
 		s.ReleaseStore(g)
-	}})
+	}}
 }
 
 // DeleteStore deletes the files of a closed replica once nothing uses them.
