@@ -2,6 +2,7 @@
 package flush
 
 import (
+	"sync/atomic"
 	"time"
 
 	"pacelog/internal/node/attachment"
@@ -19,7 +20,9 @@ type Flusher struct {
 	syncCount   int
 	queuedBytes int            // ready to be written, as of the last tick
 	syncWaiting []*group.Group // for one of the maxSyncCount slots
-	output      Output
+	// hasRetainedFiles means that the WAL retains its files, as of the last tick. Jobs read it off the loop.
+	hasRetainedFiles atomic.Bool
+	output           Output
 
 	// deferredSequence is the oldest pin whose base found no room in the WAL, until deferralExpiry.
 	deferredSequence uint64

@@ -26,9 +26,23 @@ func (o *Output) addWrite(added *segmentWrite) {
 		size = int64(added.rawBytes)
 	}
 	o.TotalBytes += size
-	if 4*size >= 3*int64(added.rawBytes) {
+	if added.hasReferences || added.isIncompressible() {
 		o.IncompressibleBytes += size
 	}
+}
+
+func (p *segmentWrite) isIncompressible() bool {
+	rawBytes := 0
+	for index := range p.blocks {
+		rawBytes += p.blocks[index].RawBytes
+	}
+	return 4*p.countEncodedBytes() >= 3*int64(rawBytes)
+}
+
+// isWorthDeferring reports that the write should become references if a deferral starts while it waits. The writes that
+// a congested disk has queued would otherwise congest it for most of another second.
+func (p *segmentWrite) isWorthDeferring() bool {
+	return p.predatesDeferral && !p.hasReferences && p.isIncompressible()
 }
 
 // GetOutput returns the current counts.

@@ -28,12 +28,13 @@ const (
 
 // segmentWrite is about Limits.FlushBytes of batches. Several are compressed in parallel and written in order.
 type segmentWrite struct {
-	blocks        []segment.Block
-	isEncoded     bool
-	startOffset   int64
-	rawBytes      int
-	hasReferences bool
-	retainedFiles []int // that the references may name
+	blocks           []segment.Block
+	isEncoded        bool
+	startOffset      int64
+	rawBytes         int
+	hasReferences    bool
+	retainedFiles    []int // that the references may name
+	predatesDeferral bool
 }
 
 // groupState moves one replica's committed batches from memory to its store: compress, write, sync, and
@@ -62,7 +63,11 @@ type groupState struct {
 }
 
 // ResetFlushBacklog precedes the calls of TickFlush for all replicas, which add up queuedBytes.
-func (q *Flusher) ResetFlushBacklog() { q.queuedBytes = 0 }
+func (q *Flusher) ResetFlushBacklog() {
+	q.queuedBytes = 0
+	locator := q.WAL.GetLocator()
+	q.hasRetainedFiles.Store(q.WAL.IsRetaining() && len(locator.GetFiles().Numbers) > 0)
+}
 
 func (q *Flusher) TickFlush(g *group.Group) {
 	f := getState(g)
@@ -166,6 +171,7 @@ func (q *Flusher) encodeWrite(g *group.Group) {
 		return
 	}
 	added := &segmentWrite{startOffset: batches[0].Data.GetBaseOffset(), hasReferences: f.usesReferences}
+	added.predatesDeferral = !q.hasRetainedFiles.Load()
 	if added.hasReferences {
 		added.retainedFiles = locator.GetFiles().Numbers
 	}
@@ -226,8 +232,11 @@ func (q *Flusher) startNextWrite(g *group.Group) {
 		}
 		count, size = count+1, size+len(block.Encoded)
 	}
-	blocks := first.blocks[:count]
+	blocks, isSkippable, isSkipped := first.blocks[:count], first.isWorthDeferring(), false
 	q.runJob(g, first.hasReferences && q.isDeferred(g), size, func(store *segment.Store) (vfs.Usage, error) {
+		if isSkipped = isSkippable && q.hasRetainedFiles.Load(); isSkipped {
+			return vfs.Usage{}, nil
+		}
 		return store.Write(blocks)
 	}, func(err error) {
 		f.isWriting = false
@@ -238,6 +247,9 @@ func (q *Flusher) startNextWrite(g *group.Group) {
 		}
 		if err != nil {
 			q.restartFlush(g, "write", err)
+		} else if isSkipped {
+			rewindFlush(g)
+			g.SkipWritten()
 		}
 		q.ScheduleFlush(g)
 	})
@@ -245,13 +257,18 @@ func (q *Flusher) startNextWrite(g *group.Group) {
 
 // restartFlush writes everything that the store lacks again, after a delay. Memory and the WAL still hold it.
 func (q *Flusher) restartFlush(g *group.Group, operation string, err error) {
-	f := getState(g)
 	q.Stores.NoteStoreError(g, operation, err)
+	rewindFlush(g)
+	getState(g).retryTime = q.Now() + stores.StoreRetryDelay
+	q.EndSync(g)
+}
+
+// rewindFlush discards the writes that have not started, so that their batches are taken again.
+func rewindFlush(g *group.Group) {
+	f := getState(g)
 	g.RewindFlush()
-	f.takenOffset, f.retryTime = 0, q.Now()+stores.StoreRetryDelay
-	f.writes = f.writes[:min(len(f.writes), 1)]
+	f.takenOffset, f.writes = 0, f.writes[:min(len(f.writes), 1)]
 	if !f.isWriting {
 		f.writes = nil
 	}
-	q.EndSync(g)
 }
