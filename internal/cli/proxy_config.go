@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	_ "embed"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -24,6 +25,7 @@ var haproxyTemplate string
 var proxyHostPattern = regexp.MustCompile(`^[A-Za-z0-9._:-]+$`)
 
 type proxyPlan struct {
+	ThreadCount uint8        `json:"thread_count"`
 	HealthProbe string       `json:"health_probe"`
 	Routes      []proxyRoute `json:"routes"`
 }
@@ -40,6 +42,7 @@ type proxyRoute struct {
 func newProxyConfigCommand() *cobra.Command {
 	var bindHost string
 	var backends []string
+	var threadCount uint8
 	command := newAdminCommand(&cobra.Command{
 		Use:   "proxy-config",
 		Short: "Print an HAProxy configuration that moves Kafka clients off a failed node",
@@ -51,6 +54,9 @@ also receive each client's address. Run the command again after adding a node.`,
 		Example: `  pacelog cluster proxy-config > /etc/haproxy/haproxy.cfg
   pacelog cluster proxy-config --bind 0.0.0.0 --backend 3=node3.example.com:9092`,
 	}, func(s *session, _ []string) error {
+		if threadCount == 0 {
+			return errors.New("--threads is 0; the minimum is 1")
+		}
 		list, err := s.client.ListKafkaListeners(s.ctx)
 		if err != nil {
 			return err
@@ -59,11 +65,13 @@ also receive each client's address. Run the command again after adding a node.`,
 		if err != nil {
 			return err
 		}
+		plan.ThreadCount = threadCount
 		return s.print(plan, plan.renderHAProxyConfig)
 	})
 	command.Flags().StringVar(&bindHost, "bind", "", "`host` that the proxy binds (default: that of each advertised address)")
 	command.Flags().StringSliceVar(&backends, "backend", nil,
 		"`NODE=HOST:PORT` at which the proxy reaches a node that is down or behind NAT (default: its --kafka-addr)")
+	command.Flags().Uint8Var(&threadCount, "threads", 1, "`number` of HAProxy threads; raise it only when one saturates a core")
 	return command
 }
 

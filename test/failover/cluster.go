@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"pacelog/internal/api"
@@ -202,15 +203,20 @@ func (c *cluster) startProxy(config []byte) (err error) {
 
 // runCLI returns the standard output of a pacelog command.
 func (c *cluster) runCLI(ctx context.Context, arguments ...string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
 	command := exec.CommandContext(ctx, c.binary, arguments...)
+	var messages strings.Builder
+	command.Stderr = &messages
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) } // prints where it hangs
 	command.Env = append(localcluster.GetCleanEnvironment(), "PACELOG_BROKERS="+strings.Join(c.listBrokers(), ","),
 		"PACELOG_SERVER="+c.getAddress(c.listUnaffectedHosts()[0], httpPort))
 	if c.tlsConfig != nil {
 		command.Env = append(command.Env, "PACELOG_TLS_DIR="+c.getCertificatePath("admin"))
 	}
 	output, err := command.Output()
-	if exitErr, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
-		err = fmt.Errorf("pacelog %s: %w: %s", strings.Join(arguments, " "), err, exitErr.Stderr)
+	if err != nil {
+		err = fmt.Errorf("pacelog %s: %w: %s", strings.Join(arguments, " "), err, messages.String())
 	}
 	return output, err
 }
