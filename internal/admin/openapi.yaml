@@ -64,6 +64,10 @@ components:
           type: integer
         next_group:
           type: integer
+        revoked_owners:
+          items:
+            type: integer
+          type: array
         settings:
           additionalProperties:
             type: string
@@ -1032,6 +1036,10 @@ components:
           oneOf:
             - $ref: '#/components/schemas/controller.FinishRestore'
             - type: "null"
+        revoked_owners:
+          items:
+            type: integer
+          type: array
         users:
           items:
             $ref: '#/components/schemas/controller.User'
@@ -1348,6 +1356,10 @@ components:
           type: string
         wal_bytes:
           type: integer
+        warnings:
+          items:
+            type: string
+          type: array
       type: object
     node.RestoredReplica:
       properties:

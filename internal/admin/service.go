@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"pacelog/internal/api"
@@ -42,6 +43,8 @@ type Service struct {
 	offsets     OffsetSource
 	mux         *http.ServeMux
 	activeCalls chan struct{}
+
+	storageWarnings atomic.Pointer[[]string]
 }
 
 // New registers the service's call handlers on n. offsets may be nil.

@@ -42,6 +42,7 @@ func (s *Service) getLocalReport(ctx context.Context, request reportRequest) (*n
 	if err != nil {
 		return nil, err
 	}
+	report.Warnings = s.listSetupWarnings(ctx)
 	if request.LeadersOnly {
 		report.Replicas = slices.DeleteFunc(report.Replicas, func(replica node.ReplicaReport) bool { return replica.Role != leaderRole })
 	}

@@ -23,7 +23,8 @@ func (s *Service) getStatus(request *http.Request, _ *api.Empty) (*api.Status, e
 	catalog, err := s.getCatalog()
 	if err != nil {
 		return &api.Status{
-			Problems: []api.Problem{{Kind: api.ProblemNotInitialized, Message: err.Error()}}, Warnings: []api.Problem{}, Nodes: []api.Node{},
+			Problems: []api.Problem{{Kind: api.ProblemNotInitialized, Message: err.Error()}},
+			Warnings: s.describeUnreachableSeeds(request.Context()), Nodes: []api.Node{},
 			Cluster: s.node.GetCluster(), Time: time.Now(), AnsweredBy: s.node.GetID(), MetadataLeader: ids.NoNode,
 		}, nil
 	}
@@ -114,7 +115,7 @@ func (c *clusterState) buildStatus() *api.Status {
 			}
 		}
 		if len(matching) > 0 {
-			*list = append(*list, api.Problem{Kind: kind, Message: fmt.Sprintf("%s: %s (%s)", condition, formatCount(len(matching), "node"), formatList(matching)), Nodes: matching})
+			*list = append(*list, newNodeProblem(kind, condition, matching))
 		}
 	}
 	problems, warnings := &status.Problems, &status.Warnings
@@ -162,6 +163,8 @@ func (c *clusterState) buildStatus() *api.Status {
 	addGroups(warnings, api.ProblemMoving, "replicas are moving", findings.moving)
 	addGroups(warnings, api.ProblemRackMajority, "one rack holds a majority", findings.rackMajority)
 	*warnings = append(*warnings, describeSingleReplicaTopics(c.catalog, len(nodes))...)
+	*warnings = append(*warnings, describeRackNames(status.Nodes)...)
+	*warnings = append(*warnings, c.describeNodeSetup(nodes)...)
 	if c.catalog.Settings.Maintenance {
 		*warnings = append(*warnings, api.Problem{Kind: api.ProblemMaintenance, Message: "maintenance is on: rebalancing and the replacement of dead nodes are suspended"})
 	}

@@ -49,6 +49,8 @@ const (
 	ProblemNodeDrained         ProblemKind = "node_drained"
 	ProblemMoving              ProblemKind = "moving"
 	ProblemRackMajority        ProblemKind = "rack_majority"
+	ProblemRackName            ProblemKind = "rack_name"
+	ProblemNodeSetup           ProblemKind = "node_setup" // one of node.Report.Warnings
 	ProblemSingleReplica       ProblemKind = "single_replica"
 	ProblemUpgradeNotFinalized ProblemKind = "upgrade_not_finalized"
 )

@@ -5,8 +5,6 @@ package auth
 import (
 	"context"
 
-	"github.com/zeebo/xxh3"
-
 	"pacelog/internal/controller"
 )
 
@@ -26,6 +24,8 @@ type Principal struct {
 	Name string
 	// Owner identifies the caller in the producer tables. It is stored, so its derivation cannot change.
 	Owner uint64
+	// NameOwner replaces Owner for named producers. It differs if an earlier user of this name was revoked.
+	NameOwner uint64
 
 	// getCatalog is nil if the principal has every right.
 	getCatalog func() *controller.Catalog
@@ -37,8 +37,6 @@ type Principal struct {
 
 // Anonymous is every caller while authentication is off. It has every right.
 var Anonymous = &Principal{Name: "anonymous"}
-
-func computeOwner(name string) uint64 { return max(xxh3.HashString(name), 1) }
 
 // IsAllowed reports whether the principal has right on a topic or a consumer group.
 func (p *Principal) IsAllowed(right Right, name string) bool {

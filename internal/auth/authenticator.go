@@ -50,7 +50,8 @@ func (a *Authenticator) GetCertificatePrincipal(state *tls.ConnectionState) *Pri
 	}
 	certificate := state.VerifiedChains[0][0]
 	name := "certificate:" + certificate.Subject.CommonName // no user name has a colon
-	principal := &Principal{Name: name, Owner: computeOwner(name), isCertificateRevoked: func() bool {
+	owner := controller.ComputeOwner(name)
+	principal := &Principal{Name: name, Owner: owner, NameOwner: owner, isCertificateRevoked: func() bool {
 		return certificate.NotBefore.Before(a.getCatalog().Settings.AdminCertificateCutoff)
 	}}
 	if principal.IsRevoked() {
@@ -66,7 +67,10 @@ func (a *Authenticator) findUser(name string) (*controller.User, *Principal, err
 		return nil, nil, ErrBusy
 	}
 	if user := catalog.GetUser(name); user != nil {
-		return user, &Principal{Name: name, Owner: computeOwner(name), getCatalog: a.getCatalog, credentialVersion: catalog.GetCredentialVersion(name)}, nil
+		return user, &Principal{
+			Name: name, Owner: controller.ComputeOwner(name), NameOwner: catalog.GetNameOwner(name),
+			getCatalog: a.getCatalog, credentialVersion: catalog.GetCredentialVersion(name),
+		}, nil
 	}
 	return a.newDecoyUser(catalog, name), nil, nil
 }

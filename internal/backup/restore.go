@@ -83,6 +83,9 @@ func (r *restoration) runStep(ctx context.Context, step controller.RestoreStep) 
 // finishCatalog comes last, so that no restored user can log in to an incomplete cluster.
 func (r *restoration) finishCatalog(ctx context.Context) error {
 	var steps []controller.RestoreStep
+	for owners := range slices.Chunk(r.catalog.RevokedOwners, accessBatchLength) {
+		steps = append(steps, controller.RestoreStep{RevokedOwners: owners})
+	}
 	for users := range slices.Chunk(r.catalog.Users, accessBatchLength) {
 		steps = append(steps, controller.RestoreStep{Users: users})
 	}

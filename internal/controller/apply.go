@@ -20,6 +20,7 @@ func NewCatalog() *Catalog {
 		Nodes: map[ids.Node]*Node{}, Topics: map[string]*Topic{}, Groups: map[ids.Group]*Group{},
 		SettingOverrides: map[string]string{}, NextGroup: ids.MetadataGroup + 1, ClusterVersion: version.OldestCluster,
 		topicsByID: map[[16]byte]*Topic{}, users: map[string]string{}, exactACLs: map[string][]ACL{},
+		revokedOwners: map[uint64]bool{},
 	}
 	if err := parseOptions(clusterOptions, "cluster", nil, &catalog.Settings); err != nil {
 		panic(err)
@@ -58,6 +59,8 @@ func (c *Catalog) copyMaps(kind string) {
 	case kindUser:
 		c.users = maps.Clone(c.users)
 		c.UserVersion++
+	case kindRevoked:
+		c.revokedOwners = maps.Clone(c.revokedOwners)
 	case kindACL:
 		c.exactACLs = maps.Clone(c.exactACLs)
 		c.UserVersion++
@@ -93,6 +96,8 @@ func (c *Catalog) applyRecord(kind, name string, value []byte) error {
 			c.users[name] = string(value)
 		}
 		return nil
+	case kindRevoked:
+		return c.applyRevokedOwner(name)
 	case kindACL:
 		return c.applyACL(name, value != nil)
 	}

@@ -20,6 +20,8 @@ type Export struct {
 	Settings  map[string]string `json:"settings"`
 	Users     []User            `json:"users"`
 	ACLs      []ACL             `json:"acls"`
+
+	RevokedOwners []uint64 `json:"revoked_owners,omitempty"`
 }
 
 // BuildExport shares slices and maps with the catalog.
@@ -36,6 +38,7 @@ func (c *Catalog) BuildExport() Export {
 	for _, name := range c.GetUserNames() {
 		export.Users = append(export.Users, *c.GetUser(name))
 	}
+	export.RevokedOwners = slices.Sorted(maps.Keys(c.revokedOwners))
 	return export
 }
 
@@ -81,6 +84,8 @@ type RestoreStep struct {
 	Users    []User         `json:"users,omitempty"` // an existing user, who may be running the restore, stays as it is
 	ACLs     []ACL          `json:"acls,omitempty"`
 	Finish   *FinishRestore `json:"finish,omitempty"`
+
+	RevokedOwners []uint64 `json:"revoked_owners,omitempty"`
 }
 
 // BeginRestore places the groups of a backup in a cluster that has never had a topic.
@@ -119,6 +124,8 @@ func planRestoreStep(catalog *Catalog, view View, step *RestoreStep) ([]batch.Re
 		maps.Copy(overrides, catalog.SettingOverrides)
 		state.IsFinished = true
 		return []batch.Record{newRestoreRecord(overrides, state)}, nil
+	case len(step.RevokedOwners) > 0:
+		return planRevokeOwners(catalog, step.RevokedOwners...), nil
 	case len(step.Users) > 0:
 		added := slices.DeleteFunc(slices.Clone(step.Users), func(user User) bool { return catalog.users[user.Name] != "" })
 		return planPutUsers(catalog, &PutUsers{Users: added, Mode: PutCreate})

@@ -56,6 +56,7 @@ func planDeleteUser(catalog *Catalog, name string) ([]batch.Record, *Error) {
 		return nil, newError(CodeNotFound, "user %.140q does not exist", name)
 	}
 	records := []batch.Record{newRecord(kindUser, name, nil)}
+	records = append(records, planRevokeOwners(catalog, catalog.GetNameOwner(name))...)
 	for _, acl := range catalog.exactACLs[name] {
 		records = append(records, newACLRecord(acl, nil))
 	}

@@ -25,7 +25,8 @@ const (
 	kindSkipped   = "skipped-groups" // the name is the range's first ID, or "except-" and an ID
 	kindSettings  = "settings"
 	kindUser      = "user"
-	kindACL       = "acl" // the name is the ACL's JSON
+	kindRevoked   = "revoked-owner" // the name is an owner, in decimal
+	kindACL       = "acl"           // the name is the ACL's JSON
 )
 
 func newRecord(kind, name string, value []byte) batch.Record {

@@ -167,7 +167,7 @@ func (r *Replica) PrefetchProducer(data batch.Batch, named *NamedProducer) {
 // checkSequence returns nil if the append is new. known is from findNewest.
 func (r *Replica) checkSequence(known *producer, p *Proposal, incoming *producerSequence) *Outcome {
 	switch {
-	case !incoming.isIdempotent():
+	case !incoming.isIdempotent() || r.isReleasedTo(known, incoming.owner):
 		return nil
 	case known != nil:
 		return r.checkKnownProducer(known, p, incoming)

@@ -63,7 +63,7 @@ func (r *Replica) FindPreviousAppend(next *NamedProducer, owner uint64) (previou
 	incoming := newProducerSequence(nil, 0, next, owner)
 	p, err := r.findCommitted(incoming.key)
 	switch {
-	case p == nil || p.beforeGroupCount == nil:
+	case p == nil || p.beforeGroupCount == nil || r.isReleasedTo(p, owner):
 		return previous, true, err
 	case p.owner != owner:
 		return previous, true, ErrProducerOwner

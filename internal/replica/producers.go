@@ -99,6 +99,9 @@ type producer struct {
 }
 
 func (p *producer) record(s *producerSequence, offset, appendTime int64) {
+	if s.isNamed() && !p.isOwnedBy(s.owner) {
+		p.windowCount, p.beforeGroupCount = 0, nil // the name was released
+	}
 	if p.epoch != s.epoch {
 		p.windowCount, p.sequenceCount, p.abandoned = 0, 0, nil
 	}
@@ -289,11 +292,16 @@ func (r *Replica) FindProducer(name string, owner uint64, groupCount int) (*Name
 	switch {
 	case r.isStaleGroupCount(groupCount):
 		return nil, -1, ErrStaleGroupCount
-	case p == nil:
+	case p == nil || r.isReleasedTo(p, owner):
 		return nil, -1, err
 	case p.owner != owner:
 		return nil, -1, ErrProducerOwner
 	}
 	last := p.window[0]
 	return &NamedProducer{Name: name, Epoch: p.epoch, Sequence: last.sequence, Fingerprint: last.check}, last.offset, nil
+}
+
+// isReleasedTo reports whether p, which may be nil, is a revoked user's named producer, which owner may start anew.
+func (r *Replica) isReleasedTo(p *producer, owner uint64) bool {
+	return p != nil && p.owner != owner && p.key.name != "" && r.host.IsOwnerRevoked(p.owner) && !r.host.IsOwnerRevoked(owner)
 }

@@ -27,6 +27,8 @@ type Host interface {
 	GetPredecessorEndTime() int64
 	// ReserveProducerMemory admits a new producer, or returns an error that wraps ErrProducerMemory.
 	ReserveProducerMemory(byteCount int) error
+	// IsOwnerRevoked reports whether the producer names of owner are known to be released, which is final.
+	IsOwnerRevoked(owner uint64) bool
 }
 
 // Replica belongs to the node's loop.

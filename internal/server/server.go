@@ -188,6 +188,7 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 	}
 	kafkaServer := kafka.NewServer(kafkaConfig)
 	adminService := admin.New(n, kafkaServer)
+	go watchStorage(ctx, s.config.DataDirectory, logger, adminService.SetStorageWarnings)
 	adminService.PublishKafkaListener(s.config.describeKafkaListener())
 	httpConfig.Admin, httpConfig.ListConsumerGroups = adminService, adminService.ListLocalConsumerGroups
 	httpServer := httpapi.New(httpConfig)

@@ -52,6 +52,8 @@ type hello struct {
 	cluster ids.Cluster
 	lane    Lane
 	address string
+	// hasShortRetransmission means that the sender's kernel can lower the minimum retransmission timeout.
+	hasShortRetransmission bool
 }
 
 func (h hello) encode() []byte {
@@ -64,6 +66,7 @@ func (h hello) encode() []byte {
 	writer.PutUint(uint64(h.cluster))
 	writer.PutByte(byte(h.lane))
 	writer.PutString(h.address)
+	writer.PutBool(h.hasShortRetransmission)
 	return writer.Buffer
 }
 
@@ -81,6 +84,7 @@ func decodeHello(payload []byte, minVersion uint64) (hello, error) {
 	node := reader.GetUint()
 	h.node, h.process, h.cluster = ids.Node(node), reader.GetUint(), ids.Cluster(reader.GetUint())
 	h.lane, h.address = Lane(reader.GetByte()), reader.GetString()
+	h.hasShortRetransmission = len(reader.Buffer) > 0 && reader.GetByte() == 1
 	if reader.Err != nil || node > uint64(ids.MaxNode) || h.lane >= LaneCount {
 		return h, fmt.Errorf("%w: invalid hello of node %d, lane %d", errMalformedFrame, node, h.lane)
 	}
@@ -118,7 +122,10 @@ func (t *TCP) runHandshake(c *connection, timeout time.Duration) error {
 
 func (t *TCP) exchangeHellos(c *connection) error {
 	c.sentCluster = t.getCluster()
-	local := hello{t.getMinProtocolVersion(), maxProtocolVersion, t.config.NodeID, t.process, c.sentCluster, c.lane, t.config.AdvertisedAddress}
+	local := hello{
+		t.getMinProtocolVersion(), maxProtocolVersion, t.config.NodeID, t.process, c.sentCluster, c.lane,
+		t.config.AdvertisedAddress, supportsShortRetransmission(c.conn),
+	}
 	if _, err := c.conn.Write(appendFrame(nil, helloFrame, local.encode())); err != nil {
 		return err
 	}
@@ -134,7 +141,7 @@ func (t *TCP) exchangeHellos(c *connection) error {
 	}
 	c.remoteCluster.Store(uint64(c.remote.cluster))
 	c.reader = bufio.NewReaderSize(c.reader, readBufferBytes[c.lane])
-	return configureSocket(c.conn, c.lane)
+	return configureSocket(c.conn, c.lane, c.remote.hasShortRetransmission)
 }
 
 func (c *connection) readHandshakeFrame(expected frameKind) ([]byte, error) {

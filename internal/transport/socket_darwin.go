@@ -3,4 +3,6 @@ package transport
 import "net"
 
 // configureSocket keeps the defaults on macOS, which serves development only.
-func configureSocket(net.Conn, Lane) error { return nil }
+func configureSocket(net.Conn, Lane, bool) error { return nil }
+
+func supportsShortRetransmission(net.Conn) bool { return false }

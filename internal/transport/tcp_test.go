@@ -240,7 +240,7 @@ func FuzzReadFrame(f *testing.F) {
 }
 
 func FuzzDecodeHello(f *testing.F) {
-	f.Add(hello{1, 1, 7, 99, 5, Bulk, "host:1"}.encode())
+	f.Add(hello{1, 1, 7, 99, 5, Bulk, "host:1", true}.encode())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if decoded, err := decodeHello(input, minProtocolVersion); err == nil {
 			again, err := decodeHello(decoded.encode(), minProtocolVersion)

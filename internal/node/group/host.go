@@ -68,3 +68,7 @@ func (g *Group) GetPredecessorEndTime() (endTime int64) {
 func (g *Group) ReserveProducerMemory(byteCount int) error {
 	return g.table.Producers.ReserveTableMemory(g, byteCount)
 }
+
+func (g *Group) IsOwnerRevoked(owner uint64) bool {
+	return g.table.Metadata.GetCatalog().IsOwnerRevoked(owner)
+}

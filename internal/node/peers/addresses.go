@@ -14,6 +14,14 @@ type Addresses struct {
 	ByNode map[ids.Node]string
 	// UnidentifiedSeeds belong to no known node. They are all that a node with a new incarnation has.
 	UnidentifiedSeeds []string
+	Seeds             []Seed
+}
+
+// Seed is a configured seed address.
+type Seed struct {
+	Address     string
+	Node        ids.Node // that has answered there, or ids.NoNode
+	IsReachable bool
 }
 
 // GetPeerAddresses combines the catalog, the accepted boots and the seeds.
@@ -33,7 +41,10 @@ func (t *Table) GetPeerAddresses(done func(Addresses)) {
 		}
 		setAddress(t.Config.ID, t.Config.PeerAddress)
 		for _, seed := range t.Config.Seeds {
-			if id := t.Network.GetSeedNode(seed); id == ids.NoNode && !isKnown[seed] {
+			id := t.Network.GetSeedNode(seed)
+			p := t.FindPeer(id)
+			addresses.Seeds = append(addresses.Seeds, Seed{seed, id, id == t.Config.ID || p != nil && p.Link.IsAlive})
+			if id == ids.NoNode && !isKnown[seed] {
 				addresses.UnidentifiedSeeds = append(addresses.UnidentifiedSeeds, seed)
 			} else if id != ids.NoNode && addresses.ByNode[id] == "" {
 				addresses.ByNode[id] = seed

@@ -94,6 +94,8 @@ type Report struct {
 	MaxUncompactedBytes int64 `json:"max_uncompacted_bytes"`
 	// AppendFailures are the causes for which appends were recently refused, stalled or not committed.
 	AppendFailures []appendhealth.Failure `json:"append_failures,omitempty"`
+	// Warnings are mistakes in the seeds or the data directory. The admin service adds them.
+	Warnings []string `json:"warnings,omitempty"`
 	// Problems are sentences about the disk, the load or the identity of this node.
 	Problems       []string        `json:"problems,omitempty"`
 	DiskFreeBytes  int64           `json:"disk_free_bytes"`

@@ -1,0 +1,35 @@
+package controller
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/version"
+)
+
+func createAndRevokeUser(t *testing.T, catalog *Catalog, name string) *Catalog {
+	catalog, err := catalog.Apply([]batch.Record{newRecord(kindUser, name, encodeJSON(User{Name: name}))})
+	require.NoError(t, err)
+	records, refusal := planDeleteUser(catalog, name)
+	require.Nil(t, refusal)
+	catalog, err = catalog.Apply(records)
+	require.NoError(t, err)
+	return catalog
+}
+
+func TestNoCatalogTakesARecreatedUserForARevokedOne(t *testing.T) {
+	initial := foundCatalog(t, 1, version.Cluster3)
+	first := createAndRevokeUser(t, initial, "truck")
+	second := createAndRevokeUser(t, first, "truck")
+	require.False(t, initial.IsOwnerRevoked(ComputeOwner("truck")))
+	require.ElementsMatch(t, []uint64{ComputeOwner("truck"), first.GetNameOwner("truck")}, second.BuildExport().RevokedOwners)
+	for _, catalog := range []*Catalog{initial, first, second} {
+		require.False(t, catalog.IsOwnerRevoked(second.GetNameOwner("truck")))
+	}
+}
+
+func TestRevocationReleasesNothingBeforeFinalization(t *testing.T) {
+	require.Empty(t, createAndRevokeUser(t, foundCatalog(t, 1, version.Cluster2), "truck").revokedOwners)
+}
