@@ -59,8 +59,13 @@ func (c *Client) WithBasicAuth(user, password string) *Client {
 	return &Client{serverURL: c.serverURL, httpClient: c.httpClient, user: user, password: password}
 }
 
-// call sends body, unless it is nil, and decodes the response.
+// call is callPath for an admin endpoint.
 func call[Response any](ctx context.Context, c *Client, method, path string, body any) (*Response, error) {
+	return callPath[Response](ctx, c, method, PathPrefix+path, body)
+}
+
+// callPath sends body, unless it is nil, and decodes the response.
+func callPath[Response any](ctx context.Context, c *Client, method, path string, body any) (*Response, error) {
 	encoded, contentType := new(bytes.Buffer), "application/json"
 	if content, isBinary := body.(Binary); isBinary {
 		encoded, contentType = bytes.NewBuffer(content), BinaryContentType
@@ -69,7 +74,7 @@ func call[Response any](ctx context.Context, c *Client, method, path string, bod
 			return nil, err
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, c.serverURL+PathPrefix+path, encoded)
+	request, err := http.NewRequestWithContext(ctx, method, c.serverURL+path, encoded)
 	if err != nil {
 		return nil, err
 	}

@@ -32,11 +32,12 @@ const (
 )
 
 type consumeOptions struct {
-	from        string
-	groups      []int32
-	isFollowing bool
-	maxCount    uint64
-	isJSON      bool
+	from         string
+	groups       []int32
+	isFollowing  bool
+	maxCount     uint64
+	isJSON       bool
+	isEveryGroup bool
 }
 
 func newConsumeCommand() *cobra.Command {
@@ -49,11 +50,15 @@ Each group is printed in order; different groups interleave.
 
 --json prints JSON Lines with group, offset, time, timestamp_ms, key and value. time is null for a
 timestamp outside the years 0 to 9999. A key or value that is not UTF-8 is given as key_base64 or
-value_base64. Use it for values that may contain line breaks.`,
+value_base64. Use it for values that may contain line breaks.
+
+--key, --since and --until filter on the server, through --server. Times are the records' timestamps, in any
+order. --key reads the groups that the key maps to, also from before the topic gained groups.`,
 		Example: `  pacelog consume events
   pacelog consume telemetry --from end --follow --json
   pacelog consume telemetry --group 3 --from 1200 --count 10
-  pacelog consume telemetry --from 15m`,
+  pacelog consume telemetry --from 15m
+  pacelog consume telemetry --key truck-17 --since 24h --until 1h`,
 		Args: requireArguments("TOPIC"),
 	}
 	flags := command.Flags()
@@ -63,9 +68,21 @@ value_base64. Use it for values that may contain line breaks.`,
 	flags.BoolVarP(&options.isFollowing, "follow", "f", false, "keep printing new records")
 	flags.Uint64VarP(&options.maxCount, "count", "n", 0, "stop after this `number` of records")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON Lines")
+	flags.String("key", "", "print only records with this `key`")
+	flags.String("since", "", "print only records from this `time` on: an age such as 15m, or an RFC 3339 time")
+	flags.String("until", "", "print only records before this `time`")
+	flags.BoolVar(&options.isEveryGroup, "all-groups", false, "search every group for --key")
+	command.MarkFlagsMutuallyExclusive("group", "all-groups")
 	connection := addKafkaFlags(command)
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		filter, err := buildFilterQuery(flags)
+		if err != nil {
+			return err
+		}
+		if len(filter) > 0 {
+			return consumeFiltered(command, connection, arguments[0], options, filter)
+		}
 		client, topic, err := connection.openTopic(command.Context(), arguments[0])
 		if err != nil {
 			return err
@@ -117,10 +134,8 @@ func (c *consumer) findRanges(ctx context.Context) error {
 	}
 	from, timestamp := c.options.from, int64(startTimestamp)
 	offset, offsetErr := strconv.ParseUint(from, 10, 63)
-	if age, err := time.ParseDuration(from); err == nil && offsetErr != nil && age >= 0 {
-		timestamp = max(0, time.Now().Add(-age).UnixMilli())
-	} else if instant, err := time.Parse(time.RFC3339, from); err == nil {
-		timestamp = max(0, instant.UnixMilli())
+	if parsed, isTime := parseTimestamp(from); isTime && offsetErr != nil {
+		timestamp = parsed
 	} else if from == "end" {
 		timestamp = endTimestamp
 	} else if from != "start" && offsetErr != nil {
@@ -237,7 +252,7 @@ func (c *consumer) handleFetchError(ctx context.Context, group int32, fetchErr e
 			return err
 		}
 		if start := starts[group]; start > remaining.next {
-			fmt.Fprintf(c.warnings, "warning: offsets %d to %d of group %d were deleted before they were read\n", remaining.next, start-1, group)
+			c.warnOfDeletion(group, start)
 			c.poller.RemoveConsumePartitions(map[string][]int32{c.topic.name: {group}})
 			c.poller.AddConsumePartitions(map[string]map[int32]kgo.Offset{c.topic.name: {group: kgo.NewOffset().At(start)}})
 			c.advance(group, start)
@@ -247,9 +262,18 @@ func (c *consumer) handleFetchError(ctx context.Context, group int32, fetchErr e
 	return fmt.Errorf("read group %d of topic %s: %w", group, c.topic.name, fetchErr)
 }
 
-func (c *consumer) printRecords(fetches kgo.Fetches) error {
+func (c *consumer) warnOfDeletion(group int32, start int64) {
+	fmt.Fprintf(c.warnings, "warning: offsets %d to %d of group %d were deleted before they were read\n", c.ranges[group].next, start-1, group)
+}
+
+func (c *consumer) newEncoder() *json.Encoder {
 	encoder := json.NewEncoder(c.output)
 	encoder.SetEscapeHTML(false)
+	return encoder
+}
+
+func (c *consumer) printRecords(fetches kgo.Fetches) error {
+	encoder := c.newEncoder()
 	for record := range fetches.RecordsAll() {
 		remaining := c.ranges[record.Partition]
 		if remaining == nil {

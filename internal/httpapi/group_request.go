@@ -21,6 +21,7 @@ const (
 	positionKind
 	producerKind
 	previousAppendKind
+	timestampKind // from version.Cluster3; the request's offset is the timestamp
 )
 
 // groupRequest is one operation on a group, run on this node or forwarded to another.
@@ -90,6 +91,8 @@ func (r *groupRequest) start(local Node, done func(groupResponse)) {
 		switch r.kind {
 		case producerKind:
 			lookup.Kind, lookup.Producer, lookup.GroupCount = node.LookupProducer, r.producer.Name, r.producer.GroupCount
+		case timestampKind:
+			lookup.Kind, lookup.Timestamp = node.LookupTimestamp, r.offset
 		case previousAppendKind:
 			lookup.Kind, lookup.Append, lookup.Consistency = node.LookupPreviousAppend, r.producer, node.Linearizable
 		}
@@ -137,7 +140,8 @@ func decodeGroupRequest(payload []byte) (*groupRequest, error) {
 	switch {
 	case r.Err != nil:
 		return nil, r.Err
-	case request.kind > previousAppendKind || request.consistency > node.Local || (request.kind >= producerKind && request.producer == nil):
+	case request.kind > timestampKind || request.consistency > node.Local,
+		(request.kind == producerKind || request.kind == previousAppendKind) && request.producer == nil:
 		return nil, wire.ErrMalformed
 	case request.kind == appendKind:
 		_, err := batch.Validate(request.batch, false)

@@ -110,6 +110,10 @@ paths:
                 required: [topic, partitions]
                 properties:
                   topic: {type: string}
+                  key_partitions:
+                    description: With a key, where the default partitioners of Kafka and librdkafka have put it under any partition count.
+                    type: array
+                    items: {type: integer}
                   partitions:
                     type: array
                     items:
@@ -134,6 +138,10 @@ paths:
         - $ref: "#/components/parameters/min_offset"
         - $ref: "#/components/parameters/encoding"
         - $ref: "#/components/parameters/timeout_ms"
+        - $ref: "#/components/parameters/keyFilter"
+        - $ref: "#/components/parameters/key_base64"
+        - $ref: "#/components/parameters/since_ms"
+        - $ref: "#/components/parameters/until_ms"
         - {name: limit, in: query, description: The most records to return., schema: {type: integer, minimum: 1, maximum: 2147483647}}
         - name: max_bytes
           in: query
@@ -166,6 +174,10 @@ paths:
         - $ref: "#/components/parameters/min_offset"
         - $ref: "#/components/parameters/encoding"
         - $ref: "#/components/parameters/timeout_ms"
+        - $ref: "#/components/parameters/keyFilter"
+        - $ref: "#/components/parameters/key_base64"
+        - $ref: "#/components/parameters/since_ms"
+        - $ref: "#/components/parameters/until_ms"
         - name: Last-Event-ID
           in: header
           description: Resume after this offset. It overrides the offset parameter.
@@ -217,6 +229,17 @@ components:
       in: query
       description: The record's key. It selects the partition as Kafka's default partitioner does.
       schema: {type: string}
+    keyFilter: {name: key, in: query, description: Return only records with this key., schema: {type: string}}
+    since_ms:
+      name: since_ms
+      in: query
+      description: Return only records whose timestamp_ms is at least this.
+      schema: {type: integer, format: int64, minimum: 0}
+    until_ms:
+      name: until_ms
+      in: query
+      description: Return only records whose timestamp_ms is below this.
+      schema: {type: integer, format: int64, minimum: 0}
     key_base64:
       name: key_base64
       in: query

@@ -13,6 +13,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/memory"
 	"pacelog/internal/node"
+	"pacelog/internal/version"
 )
 
 // The values of the offset parameter that are resolved with a lookup.
@@ -22,7 +23,7 @@ const (
 )
 
 var (
-	tailParameters = []string{"offset", "consistency", "min_offset", "encoding", "timeout_ms"}
+	tailParameters = []string{"offset", "consistency", "min_offset", "encoding", "timeout_ms", "key", "key_base64", "since_ms", "until_ms"}
 	readParameters = slices.Concat(tailParameters, []string{"limit", "max_bytes", "wait_ms"})
 )
 
@@ -34,6 +35,7 @@ type cursor struct {
 	minLogEnd   int64
 	timeout     time.Duration
 	forceBase64 bool
+	filter      recordFilter
 	memory      *exchange
 	nextOffset  int64
 }
@@ -71,6 +73,7 @@ func (s *Server) newCursor(w http.ResponseWriter, r *http.Request, principal *au
 		minLogEnd:   query.getInteger("min_offset", -1, 0, math.MaxInt64-1) + 1,
 		timeout:     query.getDuration("timeout_ms", defaultTimeout, time.Millisecond),
 		forceBase64: query.getChoice("encoding", "auto", "base64") == "base64",
+		filter:      query.getRecordFilter(),
 	}
 	c.memory = s.newExchange(s.config.Memory.Responses, w, c.timeout)
 	if query.getChoice("consistency", "linearizable", "local") == "local" {
@@ -105,6 +108,13 @@ func (c *cursor) runRequest(ctx context.Context, request groupRequest) (groupRes
 func (c *cursor) resolveOffset(ctx context.Context) *apiError {
 	if c.nextOffset >= 0 {
 		return nil
+	}
+	if c.nextOffset == startOffset && c.filter.minTimestamp > 0 && c.server.node.GetCatalog().ClusterVersion >= version.Cluster3 {
+		response, failure := c.runRequest(ctx, groupRequest{kind: timestampKind, offset: c.filter.minTimestamp})
+		if c.nextOffset = response.offset; response.offset < 0 {
+			c.nextOffset = response.position.LogEnd
+		}
+		return failure
 	}
 	response, failure := c.runRequest(ctx, groupRequest{kind: positionKind})
 	if c.nextOffset == startOffset {
@@ -183,6 +193,10 @@ func (c *cursor) renderRecords(prefix string, response *groupResponse, limits pa
 	offset, recordCount, isFull := c.nextOffset, 0, false
 	visitRecord := func(record *batch.Record) bool {
 		if record.Offset < offset {
+			return true
+		}
+		if !c.filter.matchesRecord(record) {
+			offset = record.Offset + 1
 			return true
 		}
 		if isFull = !growPage(getMaxJSONBytes(record)); !isFull {

@@ -66,8 +66,9 @@ func (s *Server) findCatalogTopic(name string) (*controller.Topic, *apiError) {
 }
 
 type topicResponse struct {
-	Topic      string              `json:"topic"`
-	Partitions []partitionResponse `json:"partitions"`
+	Topic         string              `json:"topic"`
+	Partitions    []partitionResponse `json:"partitions"`
+	KeyPartitions []int               `json:"key_partitions,omitempty"`
 }
 
 type partitionResponse struct {
@@ -95,6 +96,7 @@ func (s *Server) getTopic(w http.ResponseWriter, r *http.Request, principal *aut
 	}
 	response := topicResponse{Topic: name}
 	if key != nil {
+		response.KeyPartitions = listKeyPartitions(topic, key)
 		response.Partitions = append(response.Partitions, s.describePartition(partition{topic, mapKey(key, len(topic.Groups))}))
 	} else {
 		for index := range topic.Groups {

@@ -1,0 +1,41 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+)
+
+// CodeOffsetOutOfRange refuses a read outside the log.
+const CodeOffsetOutOfRange = "offset_out_of_range"
+
+// TopicPartitions is the part of the data API's topic description that a reader needs.
+type TopicPartitions struct {
+	Partitions    []Empty `json:"partitions"`
+	KeyPartitions []int32 `json:"key_partitions"`
+}
+
+// RecordPage is a page of the data API, read with encoding=base64.
+type RecordPage struct {
+	Records []struct {
+		Offset          int64  `json:"offset"`
+		TimestampMillis int64  `json:"timestamp_ms"`
+		Key             []byte `json:"key_base64"`
+		Value           []byte `json:"value_base64"`
+	} `json:"records"`
+	NextOffset int64 `json:"next_offset"`
+	LogStart   int64 `json:"log_start"`
+	LogEnd     int64 `json:"log_end"`
+}
+
+// GetTopicPartitions calls the data API, which needs no admin right.
+func (c *Client) GetTopicPartitions(ctx context.Context, topic string, query url.Values) (*TopicPartitions, error) {
+	return callPath[TopicPartitions](ctx, c, http.MethodGet, "/v1/topics/"+url.PathEscape(topic)+"?"+query.Encode(), nil)
+}
+
+// ReadRecords returns one page of a group from the data API.
+func (c *Client) ReadRecords(ctx context.Context, topic string, group int32, query url.Values) (*RecordPage, error) {
+	path := fmt.Sprintf("/v1/topics/%s/partitions/%d/records?%s", url.PathEscape(topic), group, query.Encode())
+	return callPath[RecordPage](ctx, c, http.MethodGet, path, nil)
+}

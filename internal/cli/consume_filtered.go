@@ -1,0 +1,200 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"pacelog/internal/api"
+	"pacelog/internal/retry"
+)
+
+var errCountReached = errors.New("--count records are printed")
+
+// parseTimestamp converts an age or an RFC 3339 time to Unix milliseconds.
+func parseTimestamp(text string) (timestamp int64, isValid bool) {
+	if age, err := time.ParseDuration(text); err == nil && age >= 0 {
+		return max(0, time.Now().Add(-age).UnixMilli()), true
+	}
+	instant, err := time.Parse(time.RFC3339, text)
+	return max(0, instant.UnixMilli()), err == nil
+}
+
+// buildFilterQuery returns the read parameters for --key, --since and --until.
+func buildFilterQuery(flags *pflag.FlagSet) (url.Values, error) {
+	query := url.Values{}
+	if flag := flags.Lookup("key"); flag.Changed {
+		query.Set("key", flag.Value.String())
+	}
+	var previous int64
+	for _, name := range []string{"since", "until"} {
+		if flag := flags.Lookup(name); flag.Changed {
+			timestamp, isValid := parseTimestamp(flag.Value.String())
+			if !isValid {
+				return nil, fmt.Errorf("--%s %q is not an age such as 15m, or a time such as 2027-01-31T08:00:00Z", name, flag.Value)
+			}
+			if timestamp < previous {
+				return nil, fmt.Errorf("--until %s is before --since", flag.Value)
+			}
+			previous = timestamp
+			query.Set(name+"_ms", strconv.FormatInt(timestamp, 10))
+		}
+	}
+	return query, nil
+}
+
+// filteredConsumer reads through the HTTP API, because the Kafka protocol cannot filter.
+type filteredConsumer struct {
+	consumer
+	server    *api.Client
+	topicName string
+	filter    url.Values
+}
+
+func consumeFiltered(command *cobra.Command, connection *connectionFlags, topic string, options consumeOptions, filter url.Values) error {
+	if _, err := strconv.ParseUint(options.from, 10, 63); err != nil && options.from != "start" && options.from != "end" {
+		return fmt.Errorf("with a filter, --from is start, end or an offset, not %q; give a time as --since", options.from)
+	}
+	hasOnlyBrokers := func() bool { return connection.flags.Changed("brokers") && !connection.flags.Changed("server") }
+	hasOnlyBrokersFlag := hasOnlyBrokers()
+	if err := connection.load(); err != nil {
+		return err
+	}
+	if hasOnlyBrokersFlag || hasOnlyBrokers() {
+		return errors.New("--key, --since and --until use the HTTP API; give --server instead of --brokers")
+	}
+	server, err := connection.newAdminClient()
+	if err != nil {
+		return err
+	}
+	c := &filteredConsumer{server: server, topicName: topic, filter: filter, consumer: consumer{
+		options: options, timeout: connection.timeout, ranges: map[int32]*offsetRange{},
+		output: bufio.NewWriter(command.OutOrStdout()), warnings: command.ErrOrStderr(),
+	}}
+	err = c.readGroups(command.Context())
+	if errors.Is(err, errCountReached) || options.isFollowing && command.Context().Err() != nil {
+		return c.output.Flush()
+	}
+	return err
+}
+
+func (c *filteredConsumer) readGroups(ctx context.Context) error {
+	// A group that the topic gains meanwhile is read from its start.
+	for from := c.options.from; ; from = "start" {
+		groups, err := c.listGroups(ctx)
+		if err != nil {
+			return err
+		}
+		for _, group := range groups {
+			if err := c.readGroup(ctx, group, from); err != nil {
+				return fmt.Errorf("read group %d of topic %s: %w", group, c.topicName, err)
+			}
+		}
+		if !c.options.isFollowing || !retry.Sleep(ctx, fetchMaxWait) {
+			return nil
+		}
+	}
+}
+
+func (c *filteredConsumer) listGroups(ctx context.Context) (groups []int32, err error) {
+	if len(c.options.groups) > 0 {
+		return slices.Compact(slices.Sorted(slices.Values(c.options.groups))), nil
+	}
+	var query url.Values
+	if c.filter.Get("key") != "" && !c.options.isEveryGroup { // librdkafka spreads an empty key
+		query = url.Values{"key": c.filter["key"]}
+	}
+	topic, err := retryTransient(ctx, c.timeout, func() (*api.TopicPartitions, error) {
+		return c.server.GetTopicPartitions(ctx, c.topicName, query)
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case query == nil:
+		for index := range topic.Partitions {
+			groups = append(groups, int32(index))
+		}
+		return groups, nil
+	case len(topic.KeyPartitions) == 0:
+		return nil, errors.New("--server runs a release that cannot filter records")
+	case len(c.ranges) == 0:
+		fmt.Fprintf(c.warnings, "Reading the groups that the key maps to (%s). If producers chose others, add --all-groups.\n",
+			formatList(topic.KeyPartitions))
+	}
+	return topic.KeyPartitions, nil
+}
+
+// readGroup prints the matching records up to the log end of its first page.
+func (c *filteredConsumer) readGroup(ctx context.Context, group int32, from string) error {
+	encoder := c.newEncoder()
+	for end := int64(-1); end < 0 || c.ranges[group].next < end; {
+		page, err := c.readNextPage(ctx, group, from)
+		if err != nil {
+			return err
+		}
+		if end < 0 {
+			end = page.LogEnd
+		}
+		c.ranges[group] = &offsetRange{next: page.NextOffset, end: end}
+		for _, record := range page.Records {
+			if record.Offset >= end && !c.options.isFollowing {
+				break
+			}
+			if err := c.printRecord(encoder, &kgo.Record{
+				Partition: group, Offset: record.Offset, Timestamp: time.UnixMilli(record.TimestampMillis), Key: record.Key, Value: record.Value,
+			}); err != nil {
+				return err
+			}
+			if c.printedCount++; c.printedCount == c.options.maxCount {
+				return errCountReached
+			}
+		}
+		if err := c.output.Flush(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readNextPage continues, with a warning, after records that were deleted before they could be read.
+func (c *filteredConsumer) readNextPage(ctx context.Context, group int32, from string) (*api.RecordPage, error) {
+	remaining := c.ranges[group]
+	if remaining == nil {
+		return c.readPage(ctx, group, from)
+	}
+	page, err := c.readPage(ctx, group, strconv.FormatInt(remaining.next, 10))
+	if refusal, isRefusal := errors.AsType[*api.Error](err); isRefusal && refusal.Code == api.CodeOffsetOutOfRange {
+		if first, firstErr := c.readPage(ctx, group, "start"); firstErr == nil && first.LogStart > remaining.next {
+			c.warnOfDeletion(group, first.LogStart)
+			return first, nil
+		}
+	}
+	return page, err
+}
+
+func (c *filteredConsumer) readPage(ctx context.Context, group int32, offset string) (page *api.RecordPage, err error) {
+	query := url.Values{"offset": {offset}, "encoding": {"base64"}}
+	maps.Copy(query, c.filter)
+	policy := retry.Policy{Interval: retryInterval, Timeout: c.timeout, IsRetriable: func(err error) bool {
+		if refusal, isRefusal := errors.AsType[*api.Error](err); isRefusal {
+			return refusal.StatusCode == http.StatusServiceUnavailable || refusal.StatusCode == http.StatusTooManyRequests
+		}
+		return isTransient(err)
+	}}
+	err = policy.Run(ctx, func() (err error) {
+		page, err = c.server.ReadRecords(ctx, c.topicName, group, query)
+		return err
+	})
+	return page, err
+}
