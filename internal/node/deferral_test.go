@@ -183,6 +183,19 @@ func TestColdGroupDoesNotKeepDeadSpaceGrowing(t *testing.T) {
 	require.Greater(t, s.second.node.scheduler.GetStatus().WALUsage.WrittenBytes, int64(45<<20))
 }
 
+func TestRetentionStarvesNoneOfManyGroups(t *testing.T) {
+	s := newScenario(t) // segments of 64 KiB
+	groups := s.createTopicWithConfig("many", 80, map[string]string{"retention.bytes": "20000"})
+	load := s.startOpenLoop(&openLoop{
+		groups: groups, bytesPerSecond: 4e6, batchBytes: 4000, randomBytes: 4000, maxPendingBytes: 1 << 20, timeout: time.Minute,
+	})
+	s.runFor(10 * time.Second)
+	require.Greater(t, load.acknowledgedBytes, 25_000_000)
+	for _, id := range groups {
+		require.Less(t, s.second.node.groups.FindGroup(id).GetCoverage().RawBytes, int64(300e3), "group %d", id)
+	}
+}
+
 func TestDeletingATopicFreesAFullDiskDespiteReferences(t *testing.T) {
 	s := newScenario(t)
 	hot, cold := s.createTopicWithConfig("hot", 1, nil), s.createTopicWithConfig("cold", 1, nil)

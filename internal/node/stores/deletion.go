@@ -1,6 +1,7 @@
 package stores
 
 import (
+	"slices"
 	"time"
 
 	"pacelog/internal/node/group"
@@ -19,16 +20,31 @@ const (
 	DeletedFileBytes = 16 << 20
 )
 
-// StartDeletion deletes the segments below the log start, one at a time on the whole node.
+// StartDeletion deletes the segments below the log start, one at a time on the whole node. Replicas take turns.
 func (s *Manager) StartDeletion(g *group.Group) {
 	state := getState(g)
-	logStart := g.GetState().LogStart
-	if s.isDeleting || g.IsClosed || state.deletedThrough >= logStart && !state.hasObsoleteSegments {
-		return
+	if !state.isDeletionQueued && !g.IsClosed && (state.deletedThrough < g.GetState().LogStart || state.hasObsoleteSegments) {
+		state.isDeletionQueued, s.deletionQueue = true, append(s.deletionQueue, g)
 	}
+	s.deleteNextSegment()
+}
+
+// deleteNextSegment leaves its turn to DeleteNextFile while a directory waits.
+func (s *Manager) deleteNextSegment() {
+	for !s.isDeleting && len(s.deletedTrees) == 0 && len(s.deletionQueue) > 0 {
+		g := s.deletionQueue[0]
+		s.deletionQueue, getState(g).isDeletionQueued = slices.Delete(s.deletionQueue, 0, 1), false
+		if !g.IsClosed {
+			s.deleteSegment(g)
+		}
+	}
+}
+
+func (s *Manager) deleteSegment(g *group.Group) {
+	state, logStart := getState(g), g.GetState().LogStart
 	s.isDeleting, state.hasObsoleteSegments = true, false
 	isDone, storedBytes := false, g.GetCoverage().StoredBytes
-	s.RunStoreJob(g, iosched.Deletion, StepBytes, func(store *segment.Store) (usage vfs.Usage, err error) {
+	s.RunStoreJob(g, iosched.Deletion, vfs.Alignment, func(store *segment.Store) (usage vfs.Usage, err error) {
 		isDone, usage, err = store.DeleteStep(logStart)
 		return usage, err
 	}, func(err error) {
@@ -39,8 +55,7 @@ func (s *Manager) StartDeletion(g *group.Group) {
 			state.hasObsoleteSegments = true
 		}
 		s.PauseForDeletion(g, min(storedBytes-g.GetCoverage().StoredBytes, DeletedFileBytes), func() {
-			s.isDeleting = false
-			if !isDone && err == nil {
+			if s.isDeleting = false; err == nil {
 				s.StartDeletion(g)
 			}
 		})

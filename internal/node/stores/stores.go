@@ -15,6 +15,8 @@ type Manager struct {
 
 	openStoreCount int
 	isDeleting     bool
+	// deletionQueue has each replica with segments to delete, once.
+	deletionQueue []*group.Group
 	// deletedTrees are directories that wait to be deleted, a file at a time.
 	deletedTrees []string
 }
@@ -32,6 +34,7 @@ type groupState struct {
 	isStoreRemoved      bool
 	damageCount         int64
 	deletedThrough      int64
+	isDeletionQueued    bool
 	hasObsoleteSegments bool
 }
 
