@@ -1,0 +1,108 @@
+# Failover of unmodified clients
+
+Elections took 0.1 to 0.8 s, but default clients waited up to 2 s after SIGTERM or SIGKILL, and 15 to over 60 s after a power
+loss. The goals were a window p99 of 50 ms for planned stops, a longest wait of 500 ms after a kill, and 3 s plus the client's
+backoff after a power loss.
+
+## Method
+
+`test/failover` starts a new cluster in network namespaces per trial, adds 5,000 appends/s per node, and runs 52 default clients
+of four libraries beside it. A wait runs from a record's scheduled time. Unless stated, figures are single trials on an 8-core
+VM, in ms. The clients' debug logs (`-log-clients`) explained every miss; guessing did not.
+
+Mistakes in the harness:
+
+- The JVM's optimizing compiler used a core throughout, on a machine that was 80% busy. It is now off.
+- One thread sent for all Java producers, so one blocked `send` made unaffected producers look stalled.
+- `pacelog bench` hung once, in `Runner.Drain` waiting for a generator (TLS, proxy, isolated rack). Most of the dump was
+  lost and the cause is unknown. A command now gets SIGQUIT after 75 s, and its whole output is kept.
+
+## Planned stops
+
+The node redirects until clients are quiet, and then announces its departure with a heartbeat that says "I do not hear you",
+which 0.2.0 understands too. Consumers then still waited for their error backoffs.
+
+| Longest wait of consumers after SIGTERM | librdkafka | sarama |
+|---|---|---|
+| `NOT_LEADER_OR_FOLLOWER` with a hint | 622 | 2,118 |
+| No error, the new leader as the preferred replica | 555 | 2,109 |
+| The Fetch also waits until the successor is known | 21 | 2,378 |
+| The leader also accepts sarama's old epoch (a loaded 32-core machine, a tenth of the rate) | 81 | 219 |
+
+The second row did nothing because a long poll ends at the stepdown, when the view still names the old leader. In the third, sarama
+followed the preference, kept its epoch and was fenced. Preferring a broker ID that does not exist would make it refresh, but a version
+that does not refresh there would loop forever. sarama 1.62 validates no offset after fencing, so accepting the epoch loses nothing.
+
+Remaining misses:
+
+- librdkafka and sarama producers back off 100 ms after any refusal. That is 2% of a window, so their p99 is 45 to 160 ms.
+  Forwarding Produce requests was not built. sarama moves only after an error or a close, and both cost the same backoff. librdkafka
+  would move on a hint in a successful response, but its next direct request could overtake a forwarded one, and its default
+  producer has no sequence numbers. Without a hint it moves when the node exits, and a client with no other connection then
+  waited 100 to 700 ms for a timer.
+- In a rolling restart, franz-go and sarama keep their closed sockets to a restarted node. The first request after leadership
+  returns fails with EOF: 250 to 1,400 ms for franz-go, and 2 s for sarama's consumer. The benchmark leaves 9 s between nodes.
+- sarama's idempotent producer keeps sending to the old leader until that exits, so it holds a node for the whole 8 s.
+
+## SIGKILL
+
+A proxy between nodes accepts the redial. Some then close it, and HAProxy by default holds it while it retries. An end of the stream
+before the hello now counts as a refusal, and so does no reconnection within 100 ms plus four handshake times.
+
+librdkafka's 1 to 2 s had two causes, both ending at its scan once a second. Metadata on a producing connection named the dead
+leader. And a response that moves partitions and drops their old broker races with that broker's shutdown, which detaches the
+partitions again. Metadata now waits for the election, 400 ms at most, and keeps an exited node in librdkafka's list for 3 s. Measured
+together, the producers' longest waits fell from 615 and 1,276 to 266 and 212.
+
+franz-go's producer still needs 0.5 to 1.3 s: it backs off 250 ms, redials the dead node, may send its Metadata request there too,
+and backs off again. No live node hears from it meanwhile. A librdkafka client whose only connection was to the killed node can still
+wait for its scan (720 and 935 were seen).
+
+## Power loss
+
+The health check is on the Kafka port, before TLS. An HTTPS check would need the authority's file on the proxy, and its handshake would
+queue behind a reconnect storm, fail, and cause the next storm.
+
+| Append p50 at 3,000 appends/s, one pair per VM | Direct | Through HAProxy | Its CPU seconds per trial |
+|---|---|---|---|
+| 8 threads, its default | 6.6, 5.4, 4.1, 4.8, 6.0 | 9.9, 5.9, 7.6, 10.8, 8.9 | 9.4 to 10.6 |
+| 1 thread | 5.8, 6.0, 6.6, 14.4 | 5.1, 6.4, 5.8, 14.4 | 6.6 to 7.1 |
+
+Without a proxy, an injected Produce error moves librdkafka but can reorder a producer without idempotence. Its source shows that it applies
+a leader hint whatever the error code, so the hint goes into a successful response.
+
+| Longest wait, clients on all nodes | No notice | Notice | Unaffected clients with the notice |
+|---|---|---|---|
+| librdkafka producer | Its 60 s timeout | 1,417 | 133, like all others in that trial |
+| librdkafka consumer | 47,354 to 61,800 (9 trials, light load) | 1,218 | 120 |
+| Java consumer | Its 30 s timeout | 1,221 | 139 |
+| franz-go producer | 30,310 | 1,335, 31,006, 31,026 | 298: off by default |
+| franz-go consumer | 15,037 | 1,032, 11,244, 11,245 | 334: off by default |
+
+A librdkafka consumer with a live leader and a silent coordinator loses its session after 45 s. It paused for 4 s in three cases without
+notices and in two with them. In one more with them it had not resumed after 28 s, when the trial ended; 0.2.0 had shown 26 s.
+
+## An isolated rack
+
+Two nodes that still reached each other did not count as isolated, and their Metadata listed only themselves. Java and librdkafka producers
+that refreshed there forgot the other nodes, and had not recovered after 70 s, even behind the proxy. A node with a minority of the nodes and
+no known leader now counts as isolated. That was not enough, because its own groups step down 0.3 s after it loses its peers. For 3 s a minority
+therefore also keeps listing the lost nodes. Those producers then needed 1.2 to 2.1 s.
+
+## On 32 cores
+
+Commit `86af71a`, three trials at a time, HAProxy still with all threads. Clients on all nodes: the longest wait over three runs (worst window p99).
+
+| Event | Java producer | consumer | librdkafka producer | consumer | franz-go producer | consumer | sarama producer | consumer |
+|---|---|---|---|---|---|---|---|---|
+| None | 51 (28) | 47 (20) | 57 (36) | 44 (20) | 50 (30) | 45 (18) | 38 (26) | 45 (26) |
+| SIGTERM | 38 (29) | 46 (23) | 145 (48) | 45 (29) | 38 (31) | 38 (26) | 133 (67) | 162 (104) |
+| SIGTERM, proxy | 52 (29) | 92 (37) | 147 (53) | 87 (31) | 51 (39) | 65 (32) | 168 (61) | 239 (53) |
+| SIGTERM, proxy between nodes | 38 (26) | 81 (23) | 137 (66) | 81 (23) | 42 (29) | 29 (17) | 140 (61) | 192 (54) |
+| Drain | 34 (26) | 61 (27) | 134 (68) | 50 (24) | 37 (33) | 32 (24) | 142 (80) | 180 (84) |
+| SIGKILL | 76 | 382 | 177 | 321 | 714 | 370 | 195 | 2,405 |
+| SIGKILL, proxy | 337 | 381 | 310 | 374 | 1,195 | 437 | 404 | 2,395 |
+| SIGKILL, proxy between nodes | 521 | 420 | 502 | 418 | 747 | 440 | 541 | 2,329 |
+| SIGSTOP, proxy | 1,518 | 1,240 | 1,474 | 1,306 | 1,545 | 1,730 | 1,623 | 3,764 |
+| Power loss, proxy | 1,545 | 1,124 | 1,429 | 1,112 | 1,628 | 1,864 | 1,643 | 3,776 |
+| A rack's power loss, proxy, TLS | 2,121 | 2,277 | 1,982 | 2,277 | 3,131 | 2,254 | 2,277 | 4,542 |
