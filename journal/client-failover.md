@@ -14,8 +14,8 @@ Mistakes in the harness:
 
 - The JVM's optimizing compiler used a core throughout, on a machine that was 80% busy. It is now off.
 - One thread sent for all Java producers, so one blocked `send` made unaffected producers look stalled.
-- `pacelog bench` hung once, in `Runner.Drain` waiting for a generator (TLS, proxy, isolated rack). Most of the dump was
-  lost and the cause is unknown. A command now gets SIGQUIT after 75 s, and its whole output is kept.
+- `pacelog bench` deadlocked twice (certificate login, proxy, isolated rack). Its first write on a new connection ran the TLS
+  handshake under a mutex that its event loop was waiting for. It now completes the handshake while dialing.
 
 ## Planned stops
 
@@ -68,6 +68,9 @@ queue behind a reconnect storm, fail, and cause the next storm.
 | 8 threads, its default | 6.6, 5.4, 4.1, 4.8, 6.0 | 9.9, 5.9, 7.6, 10.8, 8.9 | 9.4 to 10.6 |
 | 1 thread | 5.8, 6.0, 6.6, 14.4 | 5.1, 6.4, 5.8, 14.4 | 6.6 to 7.1 |
 
+One thread suits a proxy on the client's machine, not one that carries everything. At 15,000 appends/s on saturated VMs, the p50 was 10 and 25 with
+8 threads, and 18 and 93 with one; the longest waits after SIGKILL rose from 0.5 to 1.1 s to as much as 2.9 s. The hosts were noisier in the second series.
+
 Without a proxy, an injected Produce error moves librdkafka but can reorder a producer without idempotence. Its source shows that it applies
 a leader hint whatever the error code, so the hint goes into a successful response.
 
@@ -79,8 +82,8 @@ a leader hint whatever the error code, so the hint goes into a successful respon
 | franz-go producer | 30,310 | 1,335, 31,006, 31,026 | 298: off by default |
 | franz-go consumer | 15,037 | 1,032, 11,244, 11,245 | 334: off by default |
 
-A librdkafka consumer with a live leader and a silent coordinator loses its session after 45 s. It paused for 4 s in three cases without
-notices and in two with them. In one more with them it had not resumed after 28 s, when the trial ended; 0.2.0 had shown 26 s.
+A librdkafka consumer with a live leader and a silent coordinator loses its session after 45 s. It then pauses for 4 s, or until the trial ends 28 s
+later. Both happened with and without notices.
 
 ## An isolated rack
 

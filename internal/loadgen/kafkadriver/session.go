@@ -58,7 +58,13 @@ func (d *Driver) dial(ctx context.Context, address string, isPipelined bool) (*s
 		if config.ServerName == "" {
 			config.ServerName, _, _ = net.SplitHostPort(address)
 		}
-		conn = tls.Client(conn, config)
+		// The first Write must not run the handshake: it would wait for the event loop, with a mutex that the loop needs.
+		secured := tls.Client(conn, config)
+		if err := secured.HandshakeContext(ctx); err != nil {
+			_ = conn.Close()
+			return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
+		}
+		conn = secured
 	}
 	s := &session{Conn: conn, pipelined: pipelined, versions: d.versions, reader: bufio.NewReader(conn)}
 	if s.versions == nil {
