@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"weak"
 
 	"pacelog/internal/memory"
@@ -13,7 +14,8 @@ const (
 	// decoderStateBytes covers the gzip window and the tables and block buffers of zstd. The output buffer is the
 	// window of zstd and snappy.
 	decoderStateBytes = 512 << 10
-	// decompressionPoolBytes bounds the decompressors of one pool that are in use. Further ones wait.
+	// decompressionPoolBytes bounds the decompressors of one pool that are in use, until ScaleDecompression.
+	// Further ones wait.
 	decompressionPoolBytes = 24 << 20
 	// commonOutputBytes holds a batch of a client with default settings.
 	commonOutputBytes = 1<<20 + 64<<10
@@ -26,14 +28,28 @@ var decompressorPools = [...]*decompressorPool{newDecompressorPool(commonOutputB
 // decompressorPool lends decompressors with one size of output. A sync.Pool would retain one for each core.
 type decompressorPool struct {
 	outputBytes int
-	budget      *memory.Budget
+	budget      atomic.Pointer[memory.Budget]
 
 	mutex sync.Mutex
 	idle  []weak.Pointer[decompressor]
 }
 
 func newDecompressorPool(outputBytes int) *decompressorPool {
-	return &decompressorPool{outputBytes: outputBytes, budget: memory.NewBudget(memory.Limits{LargePoolBytes: decompressionPoolBytes})}
+	p := &decompressorPool{outputBytes: outputBytes}
+	p.setLimit(decompressionPoolBytes)
+	return p
+}
+
+func (p *decompressorPool) setLimit(limitBytes int) {
+	p.budget.Store(memory.NewBudget(memory.Limits{LargePoolBytes: limitBytes}))
+}
+
+// ScaleDecompression fits the number of concurrent decompressions to the memory of the process. One of each size can
+// always run.
+func ScaleDecompression(memoryLimitBytes int64) {
+	for _, pool := range decompressorPools {
+		pool.setLimit(int(memoryLimitBytes) / 64 * 3)
+	}
 }
 
 // decompressRecords returns a decompressor whose output holds the records until its release. It may wait for other
@@ -71,9 +87,9 @@ func getDecoderBytes(codec uint16, compressed []byte) int {
 }
 
 func (p *decompressorPool) acquireDecompressor(decoderBytes int) (*decompressor, error) {
-	reservation := p.budget.NewReservation(nil)
+	reservation := p.budget.Load().NewReservation(nil)
 	if size := p.outputBytes + decoderBytes; !reservation.TryGrow(size) {
-		waiting := p.budget.NewReservation(nil) // only this one escapes to the heap
+		waiting := p.budget.Load().NewReservation(nil) // only this one escapes to the heap
 		if err := waiting.Resize(size); err != nil {
 			return nil, err
 		}

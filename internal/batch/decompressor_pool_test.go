@@ -18,7 +18,7 @@ func TestBatchesWaitOnlyForTheirOwnDecompressorPool(t *testing.T) {
 	common, large := sampleRecords, []Record{{Value: make([]byte, commonOutputBytes)}}
 	for poolIndex, waitingRecords := range [][]Record{common, large} {
 		synctest.Test(t, func(t *testing.T) {
-			others := decompressorPools[poolIndex].budget.NewReservation(nil)
+			others := decompressorPools[poolIndex].budget.Load().NewReservation(nil)
 			require.NoError(t, others.Resize(decompressionPoolBytes))
 			results := make(chan error, len(codecCases))
 			for _, c := range codecCases {

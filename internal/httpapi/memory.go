@@ -108,3 +108,12 @@ func convertMemoryError(err error) *apiError {
 	}
 	return newError(errOverloaded, "%v", err)
 }
+
+// estimateAdminBytes covers an admin request's body while it is buffered and decoded.
+func estimateAdminBytes(r *http.Request) int {
+	const expansion, maxBodyBytes = 3, 64 << 20
+	if r.ContentLength < 0 {
+		return expansion * maxBodyBytes
+	}
+	return expansion * int(min(r.ContentLength, maxBodyBytes))
+}

@@ -219,6 +219,11 @@ func adaptHandler(handler http.Handler) handlerFunc {
 }
 
 func (s *Server) serveAdmin(w http.ResponseWriter, r *http.Request, principal *auth.Principal) *apiError {
+	reserved := s.newExchange(s.config.Memory.Admin, w, defaultTimeout)
+	defer reserved.Release()
+	if err := reserved.Resize(estimateAdminBytes(r)); err != nil {
+		return newError(errUnavailable, "%v", err)
+	}
 	// Admin requests carry their own timeouts, which may exceed those of the data API.
 	if err := http.NewResponseController(w).SetWriteDeadline(time.Now().Add(adminTimeout)); err != nil {
 		return newError(errInternal, "extend the write deadline: %v", err)

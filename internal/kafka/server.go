@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"pacelog/internal/kafka/coordinator"
+	"pacelog/internal/memory"
 )
 
 // Server serves Kafka clients.
@@ -110,6 +111,9 @@ func (s *Server) startConnection(conn *net.TCPConn) error {
 	case len(s.connections) >= s.config.Limits.MaxConnections:
 		s.metrics.countClose(closeConnectionLimit)
 		s.logLimited("refused a Kafka connection at the connection limit", "limit", s.config.Limits.MaxConnections)
+	case len(s.connections) >= guaranteedConnectionCount && memory.IsExhausted():
+		s.metrics.countClose(closeConnectionLimit)
+		s.logLimited("refused a Kafka connection because --memory-limit is in use", "connection_count", len(s.connections))
 	case s.isIsolated():
 		s.metrics.countClose(closeIsolated)
 	case s.config.Authenticator != nil && !s.node.IsCatalogCurrent(): // It may lack a revocation, or a new user.

@@ -33,7 +33,8 @@ type Limits struct {
 
 // Budget is a bound in bytes that reservations share. It is safe for concurrent use.
 type Budget struct {
-	slowDuration time.Duration
+	slowDuration  time.Duration
+	maxLargeBytes int // large.capacityBytes is lower near the ceiling
 
 	mutex                 sync.Mutex // also guards the budget's reservations and transfers
 	small, large          pool
@@ -69,9 +70,10 @@ type waiter struct {
 // NewBudget returns an unused budget.
 func NewBudget(limits Limits) *Budget {
 	return &Budget{
-		slowDuration: limits.SlowDuration,
-		small:        pool{capacityBytes: limits.SmallPoolBytes},
-		large:        pool{capacityBytes: limits.LargePoolBytes},
+		slowDuration:  limits.SlowDuration,
+		maxLargeBytes: limits.LargePoolBytes,
+		small:         pool{capacityBytes: limits.SmallPoolBytes},
+		large:         pool{capacityBytes: limits.LargePoolBytes},
 	}
 }
 
@@ -103,7 +105,9 @@ func (p *pool) getHeldBytes(r *Reservation) int {
 // getShortage returns the bytes that others must release before d fits. It is negative if there is room to spare.
 func (p *pool) getShortage(d demand) int {
 	limitBytes := p.capacityBytes
-	if d.isSlow && d.reservation.pool != p {
+	if d.reservation.pool == p {
+		limitBytes = max(limitBytes, d.reservation.capacityBytes)
+	} else if d.isSlow {
 		limitBytes -= limitBytes / 8
 	}
 	otherBytes := p.usedBytes - p.getHeldBytes(d.reservation)

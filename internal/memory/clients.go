@@ -11,6 +11,8 @@ type ClientBudgets struct {
 	Requests *Budget
 	// Responses covers records from when they are read, and responses until the kernel has taken them.
 	Responses *Budget
+	// Admin covers the bodies of admin requests, which may run for minutes.
+	Admin *Budget
 }
 
 // NewClientBudgets returns the budgets of a process that is limited to memoryLimitBytes.
@@ -21,5 +23,6 @@ func NewClientBudgets(memoryLimitBytes int64) *ClientBudgets {
 		Appends:   NewBudget(Limits{SmallPoolBytes: total / 8, LargePoolBytes: total / 16 * 3, SlowDuration: slowUpload}),
 		Requests:  NewBudget(Limits{SmallPoolBytes: total / 32, LargePoolBytes: total / 16, SlowDuration: slowUpload}),
 		Responses: NewBudget(Limits{SmallPoolBytes: total / 8, LargePoolBytes: total / 8, SlowDuration: slowDownload}),
+		Admin:     NewBudget(Limits{SmallPoolBytes: total / 64, LargePoolBytes: total / 8}),
 	}
 }

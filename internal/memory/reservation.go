@@ -24,7 +24,9 @@ type Reservation struct {
 	pool         *pool // nil while size is 0
 	size         int
 	refusedBytes int
-	transfer     *transfer
+	// capacityBytes is the most that pool had at a grant. A claim stays valid if the pool shrinks, or holders could deadlock.
+	capacityBytes int
+	transfer      *transfer
 	// secondsPerByte is from the client's last transfer in the large pool.
 	secondsPerByte float64
 }
@@ -52,6 +54,9 @@ func (r *Reservation) choosePool(claim int) *pool {
 func (r *Reservation) setSize(target *pool, size int) {
 	if r.pool != nil {
 		r.pool.usedBytes -= r.size
+	}
+	if r.pool != target || r.capacityBytes < target.capacityBytes {
+		r.capacityBytes = target.capacityBytes
 	}
 	target.usedBytes += size
 	if r.pool, r.size = target, size; size == 0 {

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"pacelog/internal/batch"
 	"pacelog/internal/memory"
 )
 
@@ -20,8 +21,9 @@ const (
 	runtimeLimitPercent = 75
 )
 
-// configureRuntime fits the garbage collector to the memory budget. GOGC and GOMEMLIMIT take precedence.
+// configureRuntime fits decompression and the garbage collector to the memory budget. GOGC and GOMEMLIMIT take precedence.
 func configureRuntime(memoryLimitBytes int64) {
+	batch.ScaleDecompression(memoryLimitBytes)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryLimitBytes / 100 * runtimeLimitPercent)
 	}
@@ -31,7 +33,9 @@ func configureRuntime(memoryLimitBytes int64) {
 }
 
 func registerBudgetMetrics(registerer prometheus.Registerer, budgets *memory.ClientBudgets) {
-	for name, budget := range map[string]*memory.Budget{"appends": budgets.Appends, "requests": budgets.Requests, "responses": budgets.Responses} {
+	for name, budget := range map[string]*memory.Budget{
+		"appends": budgets.Appends, "requests": budgets.Requests, "responses": budgets.Responses, "admin": budgets.Admin,
+	} {
 		factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"budget": name}, registerer))
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "pacelog_client_memory_bytes", Help: "Memory that client requests have reserved."},
 			func() float64 { return float64(budget.GetUsage().UsedBytes) })

@@ -168,6 +168,7 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 	registry.MustRegister(s.dependencies.Collectors...)
 	clientView := node.ClientView{Node: n}
 	budgets := memory.NewClientBudgets(memoryLimitBytes)
+	budgets.EnforceCeiling(ctx)
 	registerBudgetMetrics(registry, budgets)
 	go budgets.Appends.WatchShortage(ctx, func(err error) {
 		n.RecordFrontEndFailure(fmt.Errorf("the part of --memory-limit for incoming appends is in use: %w", err))

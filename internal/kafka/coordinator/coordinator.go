@@ -29,6 +29,8 @@ const (
 
 	// maxShardBytes bounds the memory of one shard's consumer groups, members and offsets.
 	maxShardBytes = 64 << 20
+	// guaranteedShardBytes replaces it while the memory of the process is exhausted.
+	guaranteedShardBytes = 8 << 20
 	// maxGroupBytes bounds one consumer group, so that its state or its tombstones fit in one batch.
 	maxGroupBytes          = 16 << 20
 	maxMemberCount         = 5000

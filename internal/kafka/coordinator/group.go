@@ -9,6 +9,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/memory"
 )
 
 // groupState has the names that Kafka reports.
@@ -145,6 +147,9 @@ func (g *group) addBytes(byteCount int) {
 }
 
 func (g *group) hasRoom(byteCount int) bool {
+	if byteCount > 0 && g.shard.usedBytes+byteCount > guaranteedShardBytes && memory.IsExhausted() {
+		return false
+	}
 	return byteCount <= 0 || (g.usedBytes+byteCount <= maxGroupBytes && g.shard.usedBytes+byteCount <= maxShardBytes)
 }
 
