@@ -5,6 +5,9 @@ import "time"
 // sampleInterval is the time slice of the kernel's disk and processor throttles, so that each sample sees one stall.
 const sampleInterval = 100 * time.Millisecond
 
+// startupGain takes the bytes of a new load for a quarter of a sample.
+const startupGain = 4
+
 // drainSample describes the commits of at least one sampleInterval.
 type drainSample struct {
 	bytes, largestBytes int
@@ -65,10 +68,17 @@ func (m *drainMeter) recordStall(duration time.Duration) {
 	m.current.longestStall = max(m.current.longestStall, duration)
 }
 
-// getRate returns the mean of the recent bytes per second. A new load raises it within its first sample.
+// getRate returns the mean of the recent bytes per second, weighted by themselves so that idle samples do not count.
+// A load that outgrows them raises it within its first sample.
 func (m *drainMeter) getRate() float64 {
-	oldest := max(m.recent[2].bytesPerSecond, float64(m.current.bytes)/sampleInterval.Seconds())
-	return (m.recent[0].bytesPerSecond + m.recent[1].bytesPerSecond + oldest) / 3
+	var sum, squareSum float64
+	for index := range m.recent {
+		rate := m.recent[index].bytesPerSecond
+		sum += rate
+		squareSum += float64(rate * rate) // the conversion forbids a fused operation
+	}
+	excess := max(0, float64(m.current.bytes)/sampleInterval.Seconds()-2*m.getPeakRate())
+	return squareSum/max(sum, 1) + float64(startupGain*excess)
 }
 
 func (m *drainMeter) getPeakRate() float64 {

@@ -15,6 +15,8 @@ const (
 	midpointRate = 8 << 20
 	// burstDuration is how much of its rate the pacer saves up, beyond the next append.
 	burstDuration = 10 * time.Millisecond
+	// minDrainShare bounds a cut. Stalls go on while the queue drains, and must not lower the rate again and again.
+	minDrainShare = 0.85
 	// maxStallFreeCount samples without a stall have raised the rate by half, so the throttle is gone.
 	maxStallFreeCount = 8
 	// stallResponseTime is the excess of a stall over its allowance that halves the rate.
@@ -52,7 +54,7 @@ func (p *pacer) adjustToStalls(drain *drainMeter, allowedStall time.Duration, ba
 	}
 	switch {
 	case adjusted < rate:
-		p.stallRate = adjusted
+		p.stallRate = max(adjusted, minDrainShare*drainRate)
 	case p.stallRate > 2*drainRate, p.stallFreeCount >= maxStallFreeCount:
 		p.stallRate = unlimitedRate
 	default:
