@@ -69,7 +69,7 @@ queue behind a reconnect storm, fail, and cause the next storm.
 | 1 thread | 5.8, 6.0, 6.6, 14.4 | 5.1, 6.4, 5.8, 14.4 | 6.6 to 7.1 |
 
 One thread suits a proxy on the client's machine, not one that carries everything. At 15,000 appends/s on saturated VMs, the p50 was 10 and 25 with
-8 threads, and 18 and 93 with one; the longest waits after SIGKILL rose from 0.5 to 1.1 s to as much as 2.9 s. The hosts were noisier in the second series.
+8 threads, and 18, 93 and 98 with one; the longest waits after SIGKILL rose from 0.5 to 1.1 s to as much as 2.9 s. The hosts were noisier in the second series.
 
 Without a proxy, an injected Produce error moves librdkafka but can reorder a producer without idempotence. Its source shows that it applies
 a leader hint whatever the error code, so the hint goes into a successful response.

@@ -130,7 +130,7 @@ func (c *cluster) startCluster(ctx context.Context) (err error) {
 	if c.route != clientProxy {
 		return nil
 	}
-	config, err := c.runCLI(ctx, "cluster", "proxy-config")
+	config, err := c.runCLI(ctx, "cluster", "proxy-config", "--threads", "4") // this one proxy carries all clients
 	if err != nil {
 		return err
 	}
