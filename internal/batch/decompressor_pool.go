@@ -97,6 +97,9 @@ func (p *decompressorPool) acquireDecompressor(decoderBytes int) (*decompressor,
 	}
 	d := p.takeIdle()
 	if d == nil {
+		if p.outputBytes > commonOutputBytes {
+			memory.WaitForCollector(p.outputBytes)
+		}
 		d = newDecompressor(p)
 	}
 	d.reservation = reservation

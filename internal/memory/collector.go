@@ -2,6 +2,7 @@ package memory
 
 import (
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 )
 
@@ -10,20 +11,23 @@ const (
 	minThrottledBytes = 512 << 10
 	// maxOvershootBytes above the runtime's soft limit are usual during a collection.
 	maxOvershootBytes = 8 << 20
+	// maxResidentOvershootBytes also counts free pages, which a runtime that is short of CPU stops releasing.
+	maxResidentOvershootBytes = 24 << 20
 )
 
 // WaitForCollector accompanies an allocation of byteCount. If that is large and the process has passed its soft
 // limit, it blocks until a collection has ended. Released bytes remain resident until then, and the runtime hardly
 // slows a goroutine that allocates memory without pointers. It must not be called on the event loop.
 func WaitForCollector(byteCount int) {
-	if isCollectorBehind(byteCount) {
-		runtime.GC() // concurrent callers share one collection
+	if collect := chooseCollection(byteCount); collect != nil {
+		collect() // concurrent callers share one collection
 	}
 }
 
-func isCollectorBehind(byteCount int) bool {
+// chooseCollection returns what must run before an allocation of byteCount, or nil.
+func chooseCollection(byteCount int) func() {
 	if byteCount < minThrottledBytes {
-		return false
+		return nil
 	}
 	samples := []metrics.Sample{
 		{Name: "/memory/classes/total:bytes"},
@@ -32,18 +36,25 @@ func isCollectorBehind(byteCount int) bool {
 		{Name: "/gc/gomemlimit:bytes"},
 	}
 	metrics.Read(samples)
-	usedBytes := samples[0].Value.Uint64() - samples[1].Value.Uint64() - samples[2].Value.Uint64()
-	return usedBytes+uint64(byteCount) > samples[3].Value.Uint64()+maxOvershootBytes
+	residentBytes := samples[0].Value.Uint64() - samples[1].Value.Uint64() + uint64(byteCount)
+	switch freeBytes, limitBytes := samples[2].Value.Uint64(), samples[3].Value.Uint64(); {
+	case residentBytes > limitBytes+maxResidentOvershootBytes:
+		return debug.FreeOSMemory
+	case residentBytes-freeBytes > limitBytes+maxOvershootBytes:
+		return runtime.GC
+	}
+	return nil
 }
 
 // waitForCollector is WaitForCollector for a reservation that has grown, whose client may be on the event loop.
 func (r *Reservation) waitForCollector(byteCount int) {
-	if !isCollectorBehind(byteCount) {
+	collect := chooseCollection(byteCount)
+	if collect == nil {
 		return
 	}
 	if r.client != nil {
 		_, finishWait := r.client.PrepareToWait()
 		defer finishWait()
 	}
-	runtime.GC()
+	collect()
 }
