@@ -59,8 +59,26 @@ array kept their records: up to 2,270 MiB once the test read from segments. With
 390 to 402 MiB in 12 runs, and all loads at once at 424 to 454 in 9. Whether the lower soft limit and
 `WaitForCollector` are both still needed, and what they cost in CPU, was not measured.
 
+## A common ceiling
+
+The budgets add up to 336 MiB besides the node's own queues, and all loads at once reached 525 MiB on a busy machine.
+Charging every other user of memory by an estimate was not built: each new cache would need one. Instead each collection
+measures what is live, and the large pools shrink when that passes 65% of the soft limit. Peak RSS in MiB, at load
+averages of 13 to 58, so rows compare only roughly:
+
+| Design | Producers of large batches | All at once |
+|---|---|---|
+| No ceiling | 481; later 426 to 448 in 4 runs | 500 |
+| Ceiling at 80% | 468 | 428 |
+| At 65% | 449 to 477 | 414, 425 |
+| A peak applies for 5 s, since each flush reopened the pool | 387 to 448 | 2 cores: 400 to 404 in 8 runs. 32 cores: 419 to 493 in 20 |
+| And the 32 MiB decompressor waits for the collector | | 32 cores: 409 to 476 in 12 |
+| And free pages are released before a large allocation (chosen) | | 32 cores: 407 to 445 in 23, and 479 once |
+
+Alternating runs of the producers wrote 1,412 to 1,589 batches without the ceiling and 1,497 to 1,740 with it, and had the
+same RSS. A pool that shrinks breaks the banker's rule, so a holder keeps the capacity with which it was admitted.
+
 ## Not solved
 
-- The budgets add up to 336 MiB besides decompression and the node's own queues, and have no common ceiling.
-- A connection's fixed cost, consumer groups' state and admin requests have their own bounds, outside the budgets.
-- The decompression buffers do not scale with `memory-limit`.
+- The ceiling acts after a collection, and the flush's buffers never wait for one. The margin is measured, not proven.
+- HTTP connections are bounded by number only. The largest decompression buffer is 32 MiB at any `memory-limit`.
