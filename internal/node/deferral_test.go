@@ -19,6 +19,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/loop"
 	"pacelog/internal/loop/looptest"
+	"pacelog/internal/node/compactor"
 	"pacelog/internal/node/deferral"
 	"pacelog/internal/node/recovery"
 	"pacelog/internal/storage/vfs"
@@ -194,6 +195,19 @@ func TestRetentionStarvesNoneOfManyGroups(t *testing.T) {
 	for _, id := range groups {
 		require.Less(t, s.second.node.groups.FindGroup(id).GetCoverage().RawBytes, int64(300e3), "group %d", id)
 	}
+}
+
+func TestRetainedFilesAreFreedWhileCompactionIsBehind(t *testing.T) {
+	s := newScenario(t)
+	groups := s.createCompactedTopic(6, 20_000)
+	endDeferral := forceDeferral(s.second.node)
+	*accessField[int](&s.second.node.compactor, "compactionCount") += compactor.MaxCompactionCount
+	for index := range 600 {
+		s.appendRandomValue(groups[index%len(groups)], "key", fmt.Sprint(index))
+	}
+	require.Greater(t, s.second.node.deferral.GetStatus().ReferencedBytes, int64(1e6))
+	endDeferral()
+	s.waitUntil("all blocks are ordinary", s.hasFinishedDeferredFlush)
 }
 
 func TestDeletingATopicFreesAFullDiskDespiteReferences(t *testing.T) {

@@ -11,11 +11,15 @@ import (
 	"pacelog/internal/version"
 )
 
+func formatWALDirectory(incarnation ids.Incarnation) string {
+	return fmt.Sprintf("/data-%016x/wal", incarnation)
+}
+
 // listReferencedPaths returns the first and the last file of each range of retained WAL files that a replica needs.
 func (p *process) listReferencedPaths() (paths []string) {
 	for _, checked := range p.replicas {
 		for _, files := range checked.replica.GetCoverage().References.Files {
-			directory := fmt.Sprintf("/data-%016x/wal", ids.Incarnation(files.LogID))
+			directory := formatWALDirectory(ids.Incarnation(files.LogID))
 			paths = append(paths, wal.GetFilePath(directory, int(files.Start)), wal.GetFilePath(directory, int(files.End-1)))
 		}
 	}
@@ -62,6 +66,11 @@ func (c *cluster) findDeferredWork() string {
 		}
 		if status := s.process.report.DeferredFlush; status.ReferencedBytes+status.RetainedBytes > 0 {
 			return fmt.Sprintf("node %d has not finished its deferred flush: %+v", s.config.ID, status)
+		}
+		// The node may not know of a file. A damaged WAL, which it has not noticed, cannot be checked.
+		log, err := wal.Open(s.disk.Clone(), formatWALDirectory(s.getIncarnation()), func(uint64, []byte) error { return nil })
+		if err == nil && len(log.TakeReleasedFiles()) > 0 {
+			return fmt.Sprintf("node %d keeps an unused WAL file", s.config.ID)
 		}
 	}
 	return ""

@@ -26,7 +26,6 @@ func (c *Runner) Init(context *process.Context, dependencies Dependencies) {
 
 // groupState is this package's state for one replica.
 type groupState struct {
-	isPassReady    bool          // as of the last tick
 	isRewriting    bool          // a pass runs
 	isCompacting   bool          // or sampling
 	passRawBytes   int64         // an estimate of what the running pass has read
@@ -45,7 +44,5 @@ func getState(g *group.Group) *groupState { return groupKey.Get(g.Attachments) }
 // IsRewriting reports a pass in progress.
 func (c *Runner) IsRewriting(g *group.Group) bool { return getState(g).isRewriting }
 
-// NeedsRewriter also reports a pass that is ready to start.
-func (c *Runner) NeedsRewriter(g *group.Group) bool {
-	return c.IsRewriting(g) || g.Config != nil && g.Config.Compact && getState(g).isPassReady
-}
+// HasUrgentDebt reports that some replica is halfway to the bound at which its appends stop.
+func (c *Runner) HasUrgentDebt() bool { return c.maxDebt > urgentDebt }

@@ -69,5 +69,6 @@ type Health interface {
 
 // Deferral is implemented by deferral.Manager.
 type Deferral interface {
+	InterruptJob(g *group.Group)
 	IsMaterializing(g *group.Group) bool
 }

@@ -34,10 +34,8 @@ func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 	}
 	c.refreshProtectedBytes(g)
 	survey.maxDebt = max(survey.maxDebt, c.getDebtAfterReading(g, state.passRawBytes))
-	state.isPassReady = c.prepareCompaction(g)
-	isReady := state.isPassReady || c.needsSampling(g)
-	isStoreBusy := isReady && c.Deferral.IsMaterializing(g) && c.isBehindTarget(g)
-	if isReady && !isStoreBusy && (survey.next == nil || c.isCompactedBefore(g, survey.next)) {
+	isReady := c.prepareCompaction(g) || c.needsSampling(g)
+	if isReady && (survey.next == nil || c.isCompactedBefore(g, survey.next)) {
 		survey.next = g
 	}
 	if len(g.GetGaps()) > 0 && (isReady || state.isCompacting) {
@@ -52,10 +50,13 @@ func (c *Runner) StartNextCompaction(survey *Survey) {
 	if survey.next == nil || c.compactionCount >= MaxCompactionCount {
 		return
 	}
-	if c.isBehindTarget(survey.next) {
-		c.startCompaction(survey.next)
-	} else {
+	switch {
+	case !c.isBehindTarget(survey.next):
 		c.startSampling(survey.next)
+	case c.Deferral.IsMaterializing(survey.next):
+		c.Deferral.InterruptJob(survey.next)
+	default:
+		c.startCompaction(survey.next)
 	}
 }
 

@@ -47,6 +47,7 @@ func (m *Manager) Init(context *process.Context, dependencies Dependencies) {
 // groupState is this package's state for one replica.
 type groupState struct {
 	isMaterializing bool
+	isInterrupted   bool
 	retryTime       time.Duration
 }
 
@@ -98,8 +99,8 @@ func (m *Manager) TickDeferral() {
 		m.survey = m.surveyStores()
 		m.findUnusedFiles()
 		m.deleteNextFile()
-		m.Scheduler.SetPressure(iosched.DeferredRead, m.getUrgency())
-		m.Scheduler.SetPressure(iosched.DeferredWrite, m.getUrgency())
+		m.Scheduler.SetPressure(iosched.DeferredRead, m.getJobPressure())
+		m.Scheduler.SetPressure(iosched.DeferredWrite, m.getJobPressure())
 		m.startJobs()
 		m.startRound()
 	}
@@ -115,10 +116,11 @@ func (m *Manager) TickDeferral() {
 	m.WAL.SetRetaining(isNeeded && m.canDefer(), m.getLogID())
 }
 
+// canDefer is false while compaction limits the appends, because it reads references slowly.
 func (m *Manager) canDefer() bool {
 	isDiskWorking := m.Disk.GetStoreError() == nil && m.WAL.GetWriteError() == nil && m.Now() >= m.resumeTime
 	return m.Directory.GetClusterVersion() >= version.Cluster3 && !m.Config.Experiments.DisableDeferral &&
-		isDiskWorking && m.hasFreeSpace() && m.getUrgency() < 1
+		isDiskWorking && m.hasFreeSpace() && m.getUrgency() < 1 && !m.Compactor.HasUrgentDebt()
 }
 
 // getLogID returns the name of the current WAL in references. No incarnation is 0.

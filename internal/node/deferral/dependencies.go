@@ -92,8 +92,8 @@ type Flusher interface {
 
 // Compactor is implemented by compactor.Runner.
 type Compactor interface {
+	HasUrgentDebt() bool
 	IsRewriting(g *group.Group) bool
-	NeedsRewriter(g *group.Group) bool
 }
 
 // Replicas is implemented by replicas.Driver.

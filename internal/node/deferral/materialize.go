@@ -30,7 +30,7 @@ func (m *Manager) shouldMaterialize() bool {
 	if m.Disk.IsFull() {
 		return m.getDeadBytes() > m.survey.referencedBytes/4
 	}
-	return !m.WAL.IsRetaining() || m.getUrgency() > 0 || m.survey.hasOtherWAL
+	return !m.WAL.IsRetaining() || m.getUrgency() > 0 || m.survey.hasOtherWAL || m.policy.isProbing(m.Now())
 }
 
 // startJobs takes the oldest references first, which frees the oldest files.
@@ -47,10 +47,11 @@ func (m *Manager) startJobs() {
 	}
 }
 
-// canStartJob lets a compaction go first, because it replaces references too.
+// canStartJob keeps the jobs near the oldest reference. Further ahead they would take space and free no file.
 func (m *Manager) canStartJob(g *group.Group) bool {
 	return !g.IsClosed && g.GetCoverage().References.RawBytes > 0 && m.Stores.HasOpenStore(g) && !m.IsMaterializing(g) &&
-		m.Now() >= getState(g).retryTime && !m.Compactor.NeedsRewriter(g)
+		m.Now() >= getState(g).retryTime && !m.Compactor.IsRewriting(g) &&
+		findFirstFile(&g.GetCoverage().References, m.getLogID())-segment.MaxReferencedFileCount/2 <= m.survey.firstFile
 }
 
 func (m *Manager) getMaxJobCount(g *group.Group) int {
@@ -73,6 +74,29 @@ func (m *Manager) startJob(g *group.Group) {
 // IsMaterializing reports that no compaction pass of the replica may start: a store takes one rewrite at a time.
 func (m *Manager) IsMaterializing(g *group.Group) bool { return getState(g).isMaterializing }
 
+// InterruptJob ends the replica's job soon, and leaves time for a compaction pass to start.
+func (m *Manager) InterruptJob(g *group.Group) {
+	getState(g).isInterrupted, getState(g).retryTime = true, m.Now()+retryDelay
+}
+
+// getJobPressure also speeds up the round for which a compaction pass waits.
+func (m *Manager) getJobPressure() float64 {
+	const interruptedPressure = 0.5
+	if slices.ContainsFunc(m.jobs, func(current job) bool { return getState(current.group).isInterrupted }) {
+		return max(m.getUrgency(), interruptedPressure)
+	}
+	return m.getUrgency()
+}
+
+// commitEarly keeps the job's progress. Otherwise frequent compaction passes could keep old references for good.
+func (m *Manager) commitEarly(current job) {
+	if current.Truncate() {
+		m.runWriteStep(current, 0)
+	} else {
+		m.abandonJob(current, nil)
+	}
+}
+
 // startRound reads once for all jobs, and then writes the blocks which that has completed.
 func (m *Manager) startRound() {
 	if m.stepCount > 0 {
@@ -80,14 +104,16 @@ func (m *Manager) startRound() {
 	}
 	var materializers []*segment.Materializer
 	for _, current := range slices.Clone(m.jobs) {
-		// A paused job's output takes space that a full disk needs.
-		if current.group.IsClosed || m.Compactor.NeedsRewriter(current.group) || m.Disk.IsFull() && !m.shouldMaterialize() {
+		switch {
+		case current.group.IsClosed || m.Disk.IsFull() && !m.shouldMaterialize(): // a paused job's output takes space
 			m.abandonJob(current, nil)
-		} else {
+		case getState(current.group).isInterrupted:
+			m.commitEarly(current)
+		default:
 			materializers = append(materializers, current.Materializer)
 		}
 	}
-	if len(materializers) == 0 {
+	if len(materializers) == 0 || m.stepCount > 0 {
 		return
 	}
 	m.stepCount++
@@ -115,10 +141,12 @@ func (m *Manager) startWrite(current job) {
 	byteCount, err := current.GetPendingWrite()
 	if err != nil {
 		m.abandonJob(current, err)
+	} else if byteCount > 0 {
+		m.runWriteStep(current, byteCount)
 	}
-	if err != nil || byteCount == 0 {
-		return
-	}
+}
+
+func (m *Manager) runWriteStep(current job, byteCount int) {
 	m.stepCount++
 	g, isDone := current.group, false
 	m.Stores.RunStoreJob(g, iosched.DeferredWrite, byteCount, func(*segment.Store) (usage vfs.Usage, err error) {
@@ -177,7 +205,7 @@ func describeCause(err error) string {
 }
 
 func (m *Manager) releaseGroup(g *group.Group) {
-	getState(g).isMaterializing = false
+	getState(g).isMaterializing, getState(g).isInterrupted = false, false
 	m.Stores.DeleteObsoleteSegments(g)
 	m.Stores.ReleaseStore(g)
 }

@@ -19,8 +19,11 @@ const (
 	fitFactor = 2.5
 	minHold   = time.Second
 	// Otherwise it ends on trial, after a time without congestion that grows by holdFactor with each failed trial.
-	// Unless the disk has shown trialFactor times the WAL's rate, a trial would almost surely fail, and waits for maxHold.
-	trialFactor   = 1.7
+	// A trial needs the disk to have shown trialFactor times the WAL's rate: one near the disk's limit delays appends
+	// for seconds. Paced materialization shows that without harm, for probeDuration of each maxHold, from firstProbe on.
+	trialFactor   = 1.85
+	firstProbe    = 32 * time.Second
+	probeDuration = 8 * time.Second
 	firstHold     = 4 * time.Second
 	maxHold       = 256 * time.Second
 	holdFactor    = 8
@@ -100,7 +103,13 @@ func (p *policy) endIfUnneeded(now time.Duration) {
 	case !p.isDeferring:
 	case calmTime >= minHold && fitFactor*p.walRate <= p.peakRate:
 		p.isDeferring = false
-	case calmTime >= maxHold || calmTime >= p.hold && trialFactor*p.walRate <= p.peakRate:
+	case calmTime >= p.hold && trialFactor*p.walRate <= p.peakRate:
 		p.isDeferring, p.trialExpiry = false, now+trialDuration
 	}
+}
+
+// isProbing reports whether background writes should measure the disk's spare bandwidth.
+func (p *policy) isProbing(now time.Duration) bool {
+	elapsed := now - p.congestionTime - firstProbe
+	return p.isDeferring && elapsed >= 0 && elapsed%maxHold < probeDuration
 }

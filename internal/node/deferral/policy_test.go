@@ -26,6 +26,9 @@ func (m *diskModel) runLoad(megabytesPerSecond int64, duration time.Duration) (c
 		walBytes := min(offeredBytes, intervalBytes/copyCount)
 		m.written.walBytes += walBytes
 		m.written.backgroundBytes += walBytes * (copyCount - 1)
+		if m.isProbing(m.now) {
+			m.written.backgroundBytes += intervalBytes - walBytes
+		}
 		m.written.flush.TotalBytes += walBytes
 		m.written.flush.IncompressibleBytes += walBytes
 		if m.now += minInterval; walBytes < offeredBytes {
@@ -46,9 +49,9 @@ func TestDeferralEndsSoonAfterABurst(t *testing.T) {
 	require.False(t, m.isDeferring)
 }
 
-func TestTrialsAreRareWhileTheLoadNeedsTheDeferral(t *testing.T) {
+func TestNoTrialWhileTheLoadNeedsTheDeferral(t *testing.T) {
 	var m diskModel
-	require.Less(t, m.runLoad(70, time.Hour), time.Hour/500)
+	require.Less(t, m.runLoad(70, time.Hour), time.Second)
 	m.runLoad(45, maxHold+time.Second)
 	require.False(t, m.isDeferring, "a trial finds that the load fits twice")
 }

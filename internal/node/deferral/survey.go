@@ -8,7 +8,8 @@ import (
 
 // The bounds on disk space, in multiples of Limits.WALLimitBytes, which is 16 WAL files by default.
 const (
-	// minFreeFactor, plus twice the reserve, must be free during a deferral: materialization writes before it frees.
+	// minFreeFactor, plus twice the reserve and a quarter of the retained files, must be free during a deferral:
+	// materialization writes before it frees.
 	minFreeFactor = 4
 	// deadAllowanceFactor of retained space may always be dead. It covers what deletion by whole segments leaves.
 	deadAllowanceFactor = 16
@@ -22,12 +23,14 @@ type survey struct {
 	// hasOtherWAL means that a store from the quarantine refers to the WAL of an earlier incarnation.
 	hasOtherWAL     bool
 	referencedBytes int64
+	firstFile       int64 // the lowest findFirstFile of any replica
 	// In milliseconds: the append time of the oldest reference, and the lowest max.compaction.lag.ms.
 	firstAppendTime, erasureLag int64
 }
 
 func (m *Manager) surveyStores() survey {
 	result := survey{isComplete: !m.Replicas.HasUnsyncedRemoval(), firstAppendTime: math.MaxInt64, erasureLag: math.MaxInt64}
+	result.firstFile = math.MaxInt64
 	firstPendingFile := math.MaxInt
 	for _, g := range m.Groups.ListGroups() {
 		store := m.Stores.GetStore(g)
@@ -55,8 +58,22 @@ func (s *survey) addReferences(references *segment.References, currentLogID int6
 	}
 	if references.RawBytes > 0 {
 		s.referencedBytes += references.RawBytes
+		s.firstFile = min(s.firstFile, findFirstFile(references, currentLogID))
 		s.firstAppendTime = min(s.firstAppendTime, references.FirstAppendTime)
 	}
+}
+
+// findFirstFile returns the lowest file number of references, in which an earlier WAL counts as 0.
+func findFirstFile(references *segment.References, currentLogID int64) (first int64) {
+	for index, files := range references.Files {
+		if files.LogID != currentLogID {
+			return 0
+		}
+		if index == 0 || files.Start < first {
+			first = files.Start
+		}
+	}
+	return first
 }
 
 // MayNeedQuarantinedWAL reports whether a current replica may refer to the WAL of an earlier incarnation.
@@ -66,7 +83,8 @@ func (m *Manager) MayNeedQuarantinedWAL() bool {
 }
 
 func (m *Manager) hasFreeSpace() bool {
-	return m.Disk.GetFreeBytes() >= 2*m.Disk.GetReserveBytes()+minFreeFactor*m.Limits.WALLimitBytes
+	neededBytes := minFreeFactor*m.Limits.WALLimitBytes + m.GetStatus().RetainedBytes/4
+	return m.Disk.GetFreeBytes() >= 2*m.Disk.GetReserveBytes()+neededBytes
 }
 
 // getDeadBytes returns about the space that the materialization of all references would free.

@@ -123,5 +123,11 @@ func (m *Materializer) WriteStep() (isDone bool, usage vfs.Usage, err error) {
 	return err == nil, usage, err
 }
 
+// Truncate makes the next WriteStep the last. It reports whether that has anything to replace.
+func (m *Materializer) Truncate() (hasOutput bool) {
+	m.remaining.End = m.remaining.Start
+	return m.rewriter.output != nil && !m.rewriter.output.isEmpty()
+}
+
 // Discard removes an unfinished output.
 func (m *Materializer) Discard() error { return m.rewriter.Discard() }

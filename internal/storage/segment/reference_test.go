@@ -141,6 +141,7 @@ func TestMaterializationSurvivesAPowerLossAtAnyOperation(t *testing.T) {
 		l.fs.PowerCycle()
 		l.openStore(t)
 		scrubStore(t, l.store)
+		require.Zero(t, l.store.GetCoverage().DamageCount)
 		require.NoError(t, l.materializeAll(logStart))
 		l.requireContent(t, logStart)
 		if coverage := l.store.GetCoverage(); isDone {
@@ -148,6 +149,22 @@ func TestMaterializationSurvivesAPowerLossAtAnyOperation(t *testing.T) {
 			require.Equal(t, original.store.GetCoverage().EndDigest, coverage.EndDigest)
 			require.Less(t, coverage.StoredBytes, coverage.RawBytes)
 		}
+	}
+}
+
+func TestDeletedSegmentDoesNotReturnWithoutItsWALFiles(t *testing.T) {
+	l := newReferencedLog(t, 300)
+	for index := 20; index < 300; index += 20 {
+		for isDone := false; !isDone; {
+			var err error
+			isDone, _, err = l.store.DeleteStep(l.GetBoundary(index))
+			require.NoError(t, err)
+		}
+		l.deleteUnusedFiles()
+		l.fs.PowerCycle()
+		l.openStore(t)
+		scrubStore(t, l.store)
+		require.Zero(t, l.store.GetCoverage().DamageCount)
 	}
 }
 

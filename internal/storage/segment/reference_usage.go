@@ -7,9 +7,9 @@ import (
 	"pacelog/internal/storage/vfs"
 )
 
-// maxReferencedFileCount bounds the WAL files that one segment keeps from being deleted, and so the free space that a
+// MaxReferencedFileCount bounds the WAL files that one segment keeps from being deleted, and so the free space that a
 // node needs to materialize its oldest references.
-const maxReferencedFileCount = 64
+const MaxReferencedFileCount = 64
 
 // WALFiles is a range of file numbers of one WAL. Its LogID is 0 for a block or a segment that has no reference block.
 type WALFiles struct {
@@ -43,7 +43,7 @@ func (s *summary) hasReferences() bool { return s.references.LogID != 0 }
 // acceptsReferences reports whether a block with added may join the segment.
 func (s *summary) acceptsReferences(added WALFiles) bool {
 	files := s.references.extend(added.Range)
-	return s.isEmpty() || added.LogID == s.references.LogID && files.End-files.Start <= maxReferencedFileCount
+	return s.isEmpty() || added.LogID == s.references.LogID && files.End-files.Start <= MaxReferencedFileCount
 }
 
 // getReferences includes the blocks of a failed sync, which a later Open may find.
