@@ -1,5 +1,7 @@
 # Admission control
 
+[fair-queueing.md](fair-queueing.md) has the design that replaced these.
+
 ## Problem
 
 A leader must refuse what its replicas cannot write, without refusing anything else. Four cases pull apart: a flood of one
