@@ -88,7 +88,7 @@ They shared their classes, and went in one commit, `41c1e22`. None was measured 
 | Light lane | `flood-producer` | 39 ms, 43 MB/s | 35 to 36 ms, 89 to 93 MB/s |
 | Its bypass of the window | `trucks`: quiet p99 | 21 s | 0.68 s at the same goodput; 0.12 s in the end |
 | Pause after a refusal | `flood-connections` at 110,000/s | 49 to 130 ms, on another machine | 45 ms |
-| 10 ms on shared connections | `gateways` | GATEWAYS | Longest wait 7.6 s; 18.1 MB/s shared and 18.2 not shared |
+| 10 ms on shared connections | `gateways` | Longest wait 104 s, 5.6 MB/s | Longest wait 7.6 s; 18.1 MB/s shared and 18.2 not shared |
 
 ## Stepdown
 
@@ -115,7 +115,7 @@ They shared their classes, and went in one commit, `41c1e22`. None was measured 
 | `network`, Java | 18.1 | 124 | 18.6 | 124 |
 | `cpu` | 23.8 | 50 | 26.8 | 55 |
 
-- The longest wait in `trucks` was 39 s. A fluid fair queue at that goodput has FAIR s, and one first-in first-out queue 18 s. p99 was 27 ms in
+- The longest wait in `trucks` was 39 s. A fluid fair queue at that goodput has 35 s, and one first-in first-out queue 18 s. p99 was 27 ms in
   the first full window after the backlog.
 - `near-limit` held 15 to 41 ms per window, except in the first from idle: 41 to 67 ms, which includes the clients' connecting.
 - `rack-in-bursts`: quorum after 0.8 and 1.2 s, in step after 26 and 5 s. Quiet windows without a failover had at most 96 ms.
