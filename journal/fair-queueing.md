@@ -76,6 +76,7 @@ The backlog's rate is a function of the backlog alone. The old one multiplied it
 |---|---|
 | The drain rate as the highest of three samples | Large batches made it twice the real one |
 | As their plain mean | A slow start. On 32 idle cores, alternated three times, `one-hot-group-at-start` had 70 to 78 ms against the old design's 14 to 21, and the bulk load's worst second 40 to 104 against 23 to 42. With idle samples weighted out, one run of the first had 20 ms |
+| Allowing stalls of 8 ms more, for saturated hosts (`e80e8e3`, removed) | `trucks` in the lab profile stayed at 61 to 62% of the disks. `cpu` rose from 24 to 31 MB/s, but its worst quiet window from 61 to 114 ms. With it, a burst of 60 s in `trucks` reached 83% |
 | Ending the pacing after three samples without a stall | It oscillated, with a full stall in each cycle |
 
 ## What the removed mechanisms were worth
@@ -96,6 +97,7 @@ They shared their classes, and went in one commit, `41c1e22`. None was measured 
   the first node to shed saw headroom everywhere: `rate-steps` and `batch-steps` each moved a group.
 - Behind a slow link, the acknowledgement that a transfer needs queues behind other leaders' entries. The leader now steps down.
   The last group moved after 9.1, 12.3 and 6.3 s at 10, 50 and 100 Mbit/s, and afterwards 3.4, 2.8 and 3.1 s, on another machine.
+- `saturated-cpu` changed no leader on one core or two. On one core the load generator itself was starved, once for 356 s.
 - `starved-cpu` on 32 cores, alternated: 1.8 to 2.2 s before, 1.7 to 1.9 s after. The earlier 5.7 s did not recur with either.
 
 ## Results at `775c70b`

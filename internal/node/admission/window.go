@@ -91,7 +91,7 @@ func (w *window) recordCommit(now time.Duration, size int, latency time.Duration
 		if steady := w.drain.getSteadyLatency(); steady > w.getOverdueAge() {
 			w.base.replaceValue(steady)
 		}
-		w.pacer.adjustToStalls(&w.drain, w.getAllowedLatency()+w.budget.Disk, w.getFixedBytes())
+		w.pacer.adjustToStalls(&w.drain, w.getAllowedLatency(), w.getFixedBytes())
 	}
 	w.drain.recordCommit(size, latency)
 	w.base.recordCommit(latency)
