@@ -108,7 +108,7 @@ func (m *Manager) TickDeferral() {
 		m.Logger.Warn("could not retain WAL files; will retry", "error", err)
 		m.resumeTime = m.Now() + retryDelay
 	}
-	m.policy.endIfUnneeded(m.Now())
+	m.policy.endIfUnneeded(m.Now(), m.Load.IsSaturated())
 	isNeeded := m.policy.isDeferring
 	if m.Config.Experiments.AlternateDeferral {
 		isNeeded = (m.Now()-m.GetStartTime())%alternationPeriod < alternationPeriod*3/4

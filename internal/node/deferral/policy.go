@@ -96,8 +96,11 @@ func (p *policy) noteCongestion(now time.Duration) {
 	}
 }
 
-// endIfUnneeded may clear isDeferring.
-func (p *policy) endIfUnneeded(now time.Duration) {
+// endIfUnneeded may clear isDeferring. While appends queue, the rate of the WAL understates the load.
+func (p *policy) endIfUnneeded(now time.Duration, areAppendsQueued bool) {
+	if areAppendsQueued {
+		p.congestionTime = now
+	}
 	calmTime := now - p.congestionTime
 	switch {
 	case !p.isDeferring:

@@ -12,6 +12,8 @@ type diskModel struct {
 	policy
 	now     time.Duration
 	written counters
+
+	areAppendsQueued bool
 }
 
 // runLoad returns the time during which the disk was congested.
@@ -19,7 +21,7 @@ func (m *diskModel) runLoad(megabytesPerSecond int64, duration time.Duration) (c
 	const intervalBytes = 10e6
 	for end := m.now + duration; m.now < end; {
 		copyCount := int64(2)
-		if m.endIfUnneeded(m.now); m.isDeferring {
+		if m.endIfUnneeded(m.now, m.areAppendsQueued); m.isDeferring {
 			copyCount = 1
 		}
 		offeredBytes := megabytesPerSecond * 1e5
@@ -45,6 +47,10 @@ func TestDeferralEndsSoonAfterABurst(t *testing.T) {
 	m.runLoad(150, time.Minute)
 	require.True(t, m.isDeferring)
 	require.Less(t, m.written.backgroundBytes, m.written.walBytes/100)
+	m.areAppendsQueued = true
+	m.runLoad(25, 2*time.Second)
+	require.True(t, m.isDeferring, "admission limits the rate")
+	m.areAppendsQueued = false
 	m.runLoad(25, 2*time.Second)
 	require.False(t, m.isDeferring)
 }
