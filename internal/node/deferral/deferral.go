@@ -98,10 +98,6 @@ func (m *Manager) TickDeferral() {
 	if m.IsDue(surveyInterval, 0) {
 		m.survey = m.surveyStores()
 		m.findUnusedFiles()
-		if m.WAL.IsRetaining() && !m.isDeleting {
-			m.WAL.AddSpareFiles(m.unusedFiles)
-			m.unusedFiles = nil
-		}
 		m.deleteNextFile()
 		m.Scheduler.SetPressure(iosched.DeferredRead, m.getJobPressure())
 		m.Scheduler.SetPressure(iosched.DeferredWrite, m.getJobPressure())

@@ -46,7 +46,6 @@ type Directory interface {
 
 // WAL is implemented by walwriter.Writer.
 type WAL interface {
-	AddSpareFiles([]int)
 	GetLocator() walwriter.Locator
 	GetWriteError() error
 	IsRetaining() bool

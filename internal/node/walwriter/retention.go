@@ -16,7 +16,6 @@ type retention struct {
 	locator       Locator
 	endSequence   uint64
 	releasedFiles []int
-	spareFiles    []int
 	err           error  // of the last attempt to retain files
 	buffer        []byte // belongs to the write in progress
 }
@@ -56,17 +55,6 @@ func (w *Writer) TakeRetentionError() (err error) {
 // TakeReleasedFiles is wal.Log's. No later Locator names those files.
 func (w *Writer) TakeReleasedFiles() (fileNumbers []int) {
 	fileNumbers, w.retention.releasedFiles = w.retention.releasedFiles, nil
-	return fileNumbers
-}
-
-// AddSpareFiles offers released files that nothing refers to for reuse.
-func (w *Writer) AddSpareFiles(fileNumbers []int) {
-	w.retention.spareFiles = append(w.retention.spareFiles, fileNumbers...)
-}
-
-// TakeSpareFiles withdraws those that no write is using.
-func (w *Writer) TakeSpareFiles() (fileNumbers []int) {
-	fileNumbers, w.retention.spareFiles = w.retention.spareFiles, nil
 	return fileNumbers
 }
 

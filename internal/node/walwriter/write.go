@@ -70,7 +70,6 @@ func (w *Writer) attemptWrite(releaseBefore uint64, shouldCompress bool) {
 	var layout writeLayout
 	var err, retentionErr error
 	log, payload, shouldRetain := w.log, w.writing, w.IsRetaining()
-	log.SwapSpareFiles(w.TakeSpareFiles())
 	w.Scheduler.ObserveWALStart()
 	w.Loop.Go(func() {
 		if shouldRetain {
@@ -86,7 +85,6 @@ func (w *Writer) attemptWrite(releaseBefore uint64, shouldCompress bool) {
 		usage.Add(appendUsage)
 		duration, freeBytes = w.Loop.Now()-start, log.GetFreeBytes()
 	}, func() {
-		w.retention.spareFiles = append(log.SwapSpareFiles(nil), w.retention.spareFiles...)
 		w.Scheduler.ObserveWALDone(usage, duration)
 		if err != nil && w.writeError == nil {
 			w.Logger.Error("WAL write failed; retrying", "error", err)

@@ -39,13 +39,6 @@ func (l *Log) RetainFiles(payloadBytes int) (usage vfs.Usage, err error) {
 	return usage, errors.Join(err, r.removeFiles(added))
 }
 
-// SwapSpareFiles gives the log released files that nothing refers to, and returns those that it has not used. Writes to
-// a reused file need no commit of the file system's journal.
-func (l *Log) SwapSpareFiles(fileNumbers []int) (unused []int) {
-	unused, l.ring.spareFiles = l.ring.spareFiles, fileNumbers
-	return unused
-}
-
 // mayManifestBeCurrent reports whether a failed writeManifest may have replaced the file.
 func (r *ring) mayManifestBeCurrent() bool {
 	content, err := vfs.ReadSmallFile(r.fs, r.getManifestPath())

@@ -57,8 +57,6 @@ type ring struct {
 	fileBytes int64
 	// files has the open files by number.
 	files map[int]vfs.File
-	// spareFiles are unused retained files that createFiles renames.
-	spareFiles []int
 	// isManifestStale is set while the stored mapping may differ. No record is written meanwhile.
 	isManifestStale bool
 }
@@ -121,18 +119,11 @@ func (r *ring) writeManifest(usage *vfs.Usage) error {
 // createFiles durably makes files of zeros, replacing any leftovers. After an error the caller closes them.
 func (r *ring) createFiles(fileNumbers []int, usage *vfs.Usage) error {
 	for _, fileNumber := range fileNumbers {
-		isReused := len(r.spareFiles) > 0 && r.fs.Rename(r.getFilePath(r.spareFiles[0]), r.getFilePath(fileNumber)) == nil
-		if isReused {
-			r.spareFiles = r.spareFiles[1:]
-		}
 		file, err := r.fs.Open(r.getFilePath(fileNumber), vfs.Create|vfs.SyncWrites)
 		if err != nil {
 			return err
 		}
 		r.files[fileNumber] = file
-		if size, sizeErr := file.GetSize(); isReused && sizeErr == nil && size == r.fileBytes {
-			continue
-		}
 		if err = file.Truncate(0); err != nil {
 			return err
 		}
