@@ -352,17 +352,14 @@ func TestWindowFillsALinkWithAShortQueue(t *testing.T) {
 	}
 }
 
-func TestComparisonOptions(t *testing.T) {
-	cluster := newTestCluster(t, 3, Options{FixedBytesPerSecond: 4 * mebibyte, LeaderOnly: true, FairSharing: true})
+func TestFixedRateSetsTheDuration(t *testing.T) {
+	cluster := newTestCluster(t, 3, Options{FixedBytesPerSecond: 4 * mebibyte})
 	cluster.receiver.engine.SetLimits(mebibyte, defaultLatencyTarget)
 	for group := range ids.Group(16) {
 		cluster.addGroup(group, mebibyte)
 	}
-	cluster.runUntilReceived(2 * mebibyte)
-	require.Len(t, cluster.receiver.engine.receiver.running, 16)
 	require.InEpsilon(t, 4, cluster.runUntilIdle().Seconds(), 0.15)
 	cluster.requireComplete()
-	require.Zero(t, cluster.nodes[followerID].engine.GetStatus().SentBytes)
 }
 
 func FuzzDecodeMessage(f *testing.F) {

@@ -60,16 +60,8 @@ type Options struct {
 	DisablePacing bool `json:"disable_pacing"`
 	// FixedBytesPerSecond, if positive, replaces the feedback by this rate per receiver. It gains a
 	// predictable load and is off because the right value changes with the hardware and the live
-	// traffic. Turn it on only to measure the pacer; see journal/catch-up-pacing.md.
+	// traffic. Tests use it to prolong a transfer; see journal/catch-up-pacing.md.
 	FixedBytesPerSecond int64 `json:"fixed_bytes_per_second"`
-	// LeaderOnly pulls from the leader alone, as standard Raft does. It saves a query per follower and is
-	// off because a slow leader then slows the transfer. Turn it on only to measure the planner; see
-	// journal/catch-up-planning.md.
-	LeaderOnly bool `json:"leader_only"`
-	// FairSharing runs all gaps at once with equal shares. No gap waits, but it is off because groups
-	// regain their redundancy later on average. Turn it on only to measure the scheduler; see
-	// journal/catch-up-planning.md.
-	FairSharing bool `json:"fair_sharing"`
 }
 
 // getFixedWindowBytes returns 0 if the window follows the feedback. A fixed rate gets a window of 20 ms.

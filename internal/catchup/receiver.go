@@ -176,9 +176,7 @@ func (r *receiver) refreshBackfill(b *backfill) {
 		}
 		return
 	}
-	b.sources = slices.DeleteFunc(slices.Clone(replica.GetSources()), func(source Source) bool {
-		return r.options.LeaderOnly && !source.IsLeader
-	})
+	b.sources = slices.Clone(replica.GetSources())
 	if b.stream != nil && !slices.ContainsFunc(b.sources, b.stream.isServedBy) {
 		r.closeStream(b)
 	}
@@ -302,8 +300,8 @@ func (r *receiver) selectWaitingBackfill() *backfill {
 			best = b
 		}
 	}
-	if best == nil || r.options.FairSharing {
-		return best
+	if best == nil {
+		return nil
 	}
 	running := make([]priority, len(r.running))
 	for index, b := range r.running {

@@ -53,8 +53,6 @@ type Link struct {
 	TimeoutExtension time.Duration
 	// IsFailed means that the peer is stopping, or that its disk has failed or, with IsDiskFull, is full.
 	IsFailed, IsDiskFull bool
-	// CountsOnlyIfComplete is node.Experiments.InOrderCatchUp.
-	CountsOnlyIfComplete bool
 
 	backlogTime time.Duration // when the next checkpoint or committed entries may be sent
 }

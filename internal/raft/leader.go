@@ -153,8 +153,6 @@ func (g *Group) advanceCommit() {
 		switch f := l.followers[i]; {
 		case f.isSelf:
 			return l.durableIndex
-		case f.link.CountsOnlyIfComplete && !f.status.IsComplete:
-			return 0
 		default:
 			return f.matchIndex
 		}

@@ -59,7 +59,7 @@ func newRunCommand() *cobra.Command {
 		"load_scale": flags.String("load-scale", "", "factor for every rate"),
 	}
 	repeatsFile := flags.Bool("repeat-file", false, "let a group receive the payload file more than once")
-	experiments := flags.StringArray("experiment", nil, "`PATH=VALUE` of an alternative design, such as catch_up.leader_only=true")
+	experiments := flags.StringArray("experiment", nil, "`PATH=VALUE` of an alternative design, such as catch_up.disable_pacing=true")
 	overrides := flags.StringArray("set", nil, "`PATH=VALUE` of any key of the scenario, such as workloads.0.rate=1000")
 	usesKernel := flags.Bool("kernel", false, "run the shipped binary under limits that the kernel enforces (needs root)")
 	binary := flags.String("binary", "pacelog", "the shipped binary, for --kernel")

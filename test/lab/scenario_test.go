@@ -27,7 +27,7 @@ func TestCommittedScenariosAreValid(t *testing.T) {
 func TestOverrides(t *testing.T) {
 	scenario, err := parseScenario([]byte(smallScenario), []string{
 		"workloads.0.rate=1000", "load_scale=0.5", "payload=random", "profile=slow", "limits.network_rate=80Mbit",
-		"topic_config.compaction.retain.bytes=1048576", "experiments.catch_up.leader_only=true",
+		"topic_config.compaction.retain.bytes=1048576", "experiments.catch_up.disable_pacing=true",
 	})
 	require.NoError(t, err)
 	require.EqualValues(t, 500, scenario.Workloads[0].Rate)
@@ -37,7 +37,7 @@ func TestOverrides(t *testing.T) {
 	require.Equal(t, "1048576", scenario.TopicConfig["compaction.retain.bytes"])
 	experiments, err := scenario.getExperiments()
 	require.NoError(t, err)
-	require.True(t, experiments.CatchUp.LeaderOnly)
+	require.True(t, experiments.CatchUp.DisablePacing)
 }
 
 func TestMistakesAreNamed(t *testing.T) {

@@ -76,7 +76,6 @@ func (t *Table) EnsurePeer(id ids.Node) *Peer {
 	p := t.peers[id]
 	if p == nil {
 		p = &Peer{ID: id, DownSince: t.Now(), interval: SlowHeartbeatInterval, Attachments: Registry.NewSet()}
-		p.Link.CountsOnlyIfComplete = t.Config.Experiments.InOrderCatchUp
 		t.peers[id] = p
 		if id != t.Config.ID {
 			t.peerList = append(t.peerList, p)

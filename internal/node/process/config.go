@@ -32,14 +32,6 @@ type Config struct {
 // Experiments selects the designs that the defaults are measured against. Only the lab sets them.
 type Experiments struct {
 	CatchUp catchup.Options `json:"catch_up"`
-	// InOrderCatchUp counts a follower for commits only once it has no gap, as standard Raft does. Every
-	// acknowledging majority then holds the whole log. It is off because a second failure stops a group until
-	// its backfill ends. Turn it on only to measure that; see journal/catch-up-planning.md.
-	InOrderCatchUp bool `json:"in_order_catch_up"`
-	// DisableWALBypass makes a returning node write live records to its WAL too. Its acknowledgements then
-	// hide a slow replica, but backfill gets less of the disk. Turn it on only to measure that; see
-	// journal/wal-bypass.md.
-	DisableWALBypass bool `json:"disable_wal_bypass"`
 	// AlternateWALBypass makes every follower bypass its WAL again and again after a start, whatever its state. It
 	// gains nothing and delays commits. Only the simulator turns it on, to cover the bypass; see
 	// journal/wal-bypass.md.
