@@ -59,3 +59,18 @@ every read and every backfill would have to apply them, and blocks could no long
   it. Copying the rest would cost up to 16 MiB per advance, several times the advance for small retention.
 - Rewritten blocks never merge records from different 10-minute intervals of append time. Otherwise a small snapshot
   would be one block that is always as young as its newest record, and `retention.ms` would never remove anything.
+
+## Blocks that end inside a batch
+
+Compaction divides a compressed batch that would otherwise grow, and replicas that compact in different steps divide it
+differently. A gap can therefore end between two batches of one source and inside a batch of the next. Both blocks then
+held that batch whole. A read took all of it from the first block, whose copy of the later records no pass compacts, so
+replaced and deleted keys could return, and records that only the second block kept were skipped.
+
+| Option | Outcome |
+|---|---|
+| Never divide a batch | Batches outgrow the limits of consumers, and a former log start still ends a block inside one |
+| Cut the batch when a block is trimmed | Misses extents that a newer file cuts, and blocks that are already stored |
+| **A block serves only its own offsets: reads and rewrites cut the batch** | Chosen. The batch at the log start stays whole |
+
+`TestBlocksThatEndInsideBatches` assembles a store from random ranges of two sources. All 50 seeds failed before.

@@ -1,9 +1,6 @@
 package batch
 
-import (
-	"encoding/binary"
-	"math"
-)
+import "math"
 
 // MinSplitBytes is the size up to which a batch is not split: a codec's framing alone can make it grow.
 const MinSplitBytes = 1 << 10
@@ -64,37 +61,4 @@ func (b Batch) appendWithinSize(destination []byte, codec uint16, maxBytes int) 
 		return nil, err
 	}
 	return second.appendWithinSize(destination, codec, maxBytes)
-}
-
-// splitInHalves divides the records and the offset range of an uncompressed batch with at least two records.
-func (b Batch) splitInHalves() (first, second Batch, err error) {
-	first, second = append(first, b[:HeaderBytes]...), append(second, b[:HeaderBytes]...)
-	firstMaxTimestamp, secondMaxTimestamp := int64(math.MinInt64), int64(math.MinInt64)
-	firstRecordCount, index := b.GetRecordCount()/2, 0
-	var firstOffsetCount int64
-	var body []byte
-	err = b.scanRecords(func(parsed parsedRecord) bool {
-		timestamp := b.getTimestamp(&parsed)
-		if index++; index <= firstRecordCount {
-			first, firstOffsetCount = append(first, parsed.encoded...), parsed.offsetDelta+1
-			firstMaxTimestamp = max(firstMaxTimestamp, timestamp)
-			return true
-		}
-		body = binary.AppendVarint(append(body[:0], 0), parsed.timestampDelta)
-		body = binary.AppendVarint(body, parsed.offsetDelta-firstOffsetCount)
-		body = appendField(appendField(body, parsed.key), parsed.value)
-		body = append(binary.AppendVarint(body, parsed.headerCount), parsed.encodedHeaders...)
-		second, secondMaxTimestamp = appendField(second, body), max(secondMaxTimestamp, timestamp)
-		return true
-	})
-	binary.BigEndian.PutUint32(first[23:], uint32(firstOffsetCount-1))
-	first.finishHeader(firstRecordCount, firstMaxTimestamp)
-
-	second.SetPosition(first.GetNextOffset(), b.GetLeaderEpoch())
-	binary.BigEndian.PutUint32(second[23:], uint32(b.GetOffsetCount()-firstOffsetCount-1))
-	if sequence := b.GetBaseSequence(); sequence >= 0 { // sequences wrap from MaxInt32 to 0
-		binary.BigEndian.PutUint32(second[53:], uint32((int64(sequence)+firstOffsetCount)&math.MaxInt32))
-	}
-	second.finishHeader(b.GetRecordCount()-firstRecordCount, secondMaxTimestamp)
-	return first, second, err
 }

@@ -223,6 +223,13 @@ func (p *pass) rewriteExtent(usage *vfs.Usage) error {
 		if err = p.skipSurvivors(block.Start, usage); err != nil {
 			return false, err
 		}
+		bounds := block.Range
+		if bounds.Start <= max(p.rewriter.Extents[0].Start, p.rewriter.GetDeletedEnd()) && !p.rewriter.HasOutput() {
+			bounds.Start = 0 // no batch precedes the one at the log start, so it keeps its offset range
+		}
+		if raw, err = segment.ClipBatches(raw, 0, bounds); err != nil {
+			return false, err
+		}
 		remaining := *block
 		// A batch may straddle the log start. If it is split, no part of it may lie wholly outside the block.
 		var keepErr error

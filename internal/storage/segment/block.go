@@ -57,6 +57,7 @@ type Block struct {
 	digestBefore, digestAfter uint64
 	references                WALFiles // set by EncodeReferences only
 	decoded                   []byte   // nil, or the batches
+	minOffset                 int64    // a read returns no record below it; see setMinOffset
 }
 
 // DecodeBlocks splits concatenated Block.Encoded values and verifies their checksums, without
@@ -145,8 +146,8 @@ func (b *Block) AppendBatches(destination []byte) (_ []byte, err error) {
 	return destination, nil
 }
 
-// trim returns the block for the part of b within bounds. A batch that straddles a bound, which only a
-// log start can cause, stays whole, and the digest on that side becomes unknown.
+// trim returns the block for the part of b within bounds. A batch that straddles a bound
+// stays whole (see clip.go), and the digest on that side becomes unknown.
 func (b *Block) trim(bounds Range) (Block, error) {
 	trimmed := Block{Range: b.intersect(bounds), CompactionPoint: b.CompactionPoint, AppendTime: b.AppendTime}
 	if trimmed.Range == b.Range {

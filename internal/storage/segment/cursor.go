@@ -23,7 +23,9 @@ func retryIfMoved(read func() error) error {
 // view is a copy of an extent with its file's layout, for use without the mutex.
 type view struct {
 	extent
-	layout *layout
+	layout         *layout
+	extentStart    int64 // before clipping
+	hasPredecessor bool  // another extent ends at extentStart
 }
 
 // listViews returns the extents that overlap bounds, at most maxCount, clipped to bounds.
@@ -36,7 +38,8 @@ func (s *Store) listViews(bounds Range, maxCount int) []view {
 		if clipped.Range = clipped.intersect(bounds); clipped.isEmpty() {
 			break
 		}
-		views = append(views, view{clipped, clipped.file.written})
+		start := s.extents[index].Start
+		views = append(views, view{clipped, clipped.file.written, start, index > 0 && s.extents[index-1].End == start})
 	}
 	return views
 }

@@ -68,6 +68,7 @@ func (s *Store) readPartialSpan(requested Range, maxBytes int, usage *vfs.Usage)
 	}
 	read := &partialRead{blockCursor: cursor, store: s, view: v, usage: usage}
 	stored := &StoredRead{requested: requested, maxBytes: maxBytes, partial: read}
+	v.setMinOffset(&read.block) // the extent of a cached block may have changed
 	if !isCached {
 		err = read.startSpan(index)
 	}
@@ -177,6 +178,7 @@ func (r *partialRead) readBlock(storedBytes int, spanEnd int64) error {
 	}
 	if err == nil {
 		r.block, r.nextOffset = blocks[0], blocks[0].End
+		r.view.setMinOffset(&r.block)
 	}
 	return err
 }

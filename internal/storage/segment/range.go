@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// Range is the offsets [Start, End). Apart from a log start, its bounds are batch boundaries.
+// Range is the offsets [Start, End). A log start, or a bound below a compaction point, may be inside a batch.
 type Range struct {
 	Start int64 `json:"start"`
 	End   int64 `json:"end"`

@@ -43,6 +43,9 @@ func (s *Store) readRun(requested Range, budget readBudget, usage *vfs.Usage) (b
 		if end > first {
 			blocks, readErr = s.readSpans(v, first, end, usage)
 		}
+		for index := range blocks {
+			v.setMinOffset(&blocks[index])
+		}
 		return readErr
 	})
 	return blocks, served, err
@@ -167,7 +170,7 @@ func (r *StoredRead) DecodeBatches() (data []byte, nextOffset int64, err error) 
 // offset at which it stopped.
 func appendServedBatches(data []byte, blocks []Block, served Range, maxBytes int) ([]byte, int64, error) {
 	data, neededCount := growForBlocks(data, blocks, maxBytes)
-	decoder, nextOffset := startBlockDecoder(blocks, neededCount), served.End
+	decoder := startBlockDecoder(blocks, neededCount)
 	defer decoder.waitForHelpers()
 	for index := range blocks {
 		start := len(data)
@@ -178,15 +181,18 @@ func appendServedBatches(data []byte, blocks []Block, served Range, maxBytes int
 		if blocks[index].intersect(served) != blocks[index].Range {
 			data = append(data[:start], selectBatches(data[start:], served)...)
 		}
+		if data, err = ClipBatches(data, start, Range{blocks[index].minOffset, min(blocks[index].End, served.End)}); err != nil {
+			return nil, 0, err
+		}
+		data = dropBatchesBelow(data, start, served.Start)
 		for contained := range batch.Split(data[start:]) {
 			if start > 0 && start+len(contained) > maxBytes {
 				return data[:start], contained.GetBaseOffset(), nil
 			}
-			// An extent can end inside a batch, at a former log start. That batch must not be returned twice.
-			start, nextOffset = start+len(contained), max(nextOffset, contained.GetNextOffset())
+			start += len(contained)
 		}
 	}
-	return data, nextOffset, nil
+	return data, served.End, nil
 }
 
 // growForBlocks reserves what appendServedBatches will append, so that decompression never reallocates. It also

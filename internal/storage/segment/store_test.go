@@ -277,7 +277,15 @@ func TestBatchAcrossFormerLogStartIsReadOnce(t *testing.T) {
 	writeAndSync(t, source, log.Batches)
 	require.NoError(t, segmenttest.CopyRange(store, source, segment.Range{Start: 6, End: 12}, 1<<20))
 	require.NoError(t, segmenttest.CopyRange(store, source, segment.Range{Start: 0, End: 6}, 1<<20))
-	requireContent(t, store, log)
+	data, err := segmenttest.ReadRange(store, segment.Range{End: log.End}, 1<<20)
+	require.NoError(t, err)
+	var batchEnds, offsets []int64
+	for contained := range batch.Split(data) {
+		batchEnds = append(batchEnds, contained.GetNextOffset())
+		require.NoError(t, contained.VisitKeys(func(record batch.KeyedRecord) { offsets = append(offsets, record.Offset) }))
+	}
+	require.Equal(t, []int64{4, 6, 8, 12}, batchEnds)
+	require.Equal(t, []int64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}, offsets)
 }
 
 func TestEmptyBlockAndReadableEnd(t *testing.T) {

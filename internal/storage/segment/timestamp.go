@@ -133,6 +133,9 @@ func (s *Store) readSpanBatches(v *view, index int, usage *vfs.Usage) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
+	for blockIndex := range blocks {
+		v.setMinOffset(&blocks[blockIndex])
+	}
 	raw, _, err := appendServedBatches(nil, blocks, v.Range, math.MaxInt)
 	return raw, err
 }

@@ -1,0 +1,89 @@
+package compaction
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/segment/segmenttest"
+)
+
+// formatRecords describes the records of data from offset start on. Its batches must not overlap.
+func formatRecords(t testing.TB, data []byte, start int64) (records []string) {
+	var previousEnd int64
+	for contained := range batch.Split(data) {
+		require.GreaterOrEqual(t, contained.GetBaseOffset(), previousEnd, "batches overlap")
+		previousEnd = contained.GetNextOffset()
+		require.NoError(t, contained.VisitRecords(func(record *batch.Record) bool {
+			if record.Offset >= start {
+				records = append(records, fmt.Sprintf("%d %d %s %x", record.Offset, record.Timestamp, record.Key, record.Value))
+			}
+			return true
+		}))
+	}
+	return records
+}
+
+// Replicas divide a batch differently, so a range that ends between batches at one source ends inside one at another.
+func TestBlocksThatEndInsideBatches(t *testing.T) {
+	for seed := range uint64(*seedCount) {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 3))
+			var log segmenttest.Log
+			log.AppendRandom(random, 40, segmenttest.Shape{
+				KeyCount: 30 << random.IntN(8), MaxRecordCount: 20, ValueBytes: 60, IsCompressible: true, TombstonePercent: 5,
+			})
+			for index := range log.Batches {
+				if entry := &log.Batches[index]; seed%3 == 0 {
+					entry.Data, entry.DigestBefore = compressBatch(t, entry.Data), segment.UnknownDigest
+				}
+			}
+			options := segment.Options{
+				BlockBytes: 512 << random.IntN(4), SegmentBytes: 4096 << random.IntN(4),
+				AllowsColumnar: func() bool { return seed%2 == 0 },
+			}
+			sources := []*replica{newReplica(t, 1, options), newReplica(t, 2, options)}
+			for _, source := range sources {
+				source.write(t, log.Batches)
+			}
+			hasCompactedSource := seed%4 >= 2
+			if hasCompactedSource {
+				sources[1].compact(t, Target{CompactionPoint: log.GetBoundary(20)})
+			}
+			var parts []segment.Range
+			for start := int64(0); start < log.End; start = parts[len(parts)-1].End {
+				parts = append(parts, segment.Range{Start: start, End: min(log.End, start+1+random.Int64N(60))})
+			}
+			r := newReplica(t, 3, options)
+			for _, index := range random.Perm(len(parts)) {
+				require.NoError(t, segmenttest.CopyRange(r.store, sources[random.IntN(2)].store, parts[index], 2048))
+			}
+			r.write(t, nil)
+
+			requireRecords := func(target Target) {
+				expected := computeExpected(t, &log, target)
+				for _, maxBytes := range []int{1, 2000, 1 << 20} {
+					for _, start := range []int64{0, random.Int64N(log.End)} {
+						data, err := segmenttest.ReadRange(r.store, segment.Range{Start: start, End: log.End}, maxBytes)
+						require.NoError(t, err)
+						require.Equal(t, formatRecords(t, expected, start), formatRecords(t, data, start),
+							"target %+v, start %d, maxBytes %d", target, start, maxBytes)
+					}
+				}
+			}
+			if !hasCompactedSource {
+				requireRecords(Target{})
+			}
+			for _, target := range []Target{{CompactionPoint: log.GetBoundary(30)}, {CompactionPoint: log.End, PurgePoint: log.End / 2}} {
+				_, err := runJob(r.store, target, 4096<<random.IntN(8), func() {})
+				require.NoError(t, err)
+				requireRecords(target)
+			}
+		})
+	}
+}
