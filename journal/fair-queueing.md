@@ -122,7 +122,9 @@ They shared their classes, and went in one commit, `41c1e22`. None was measured 
 - `near-limit` held 15 to 41 ms per window, except in the first from idle: 41 to 67 ms, which includes the clients' connecting.
 - `rack-in-bursts`: quorum after 0.8 and 1.2 s, in step after 26 and 5 s. Quiet windows without a failover had at most 96 ms.
 - Two Java runs with telemetry moved 5 and 8 groups once, from a leader at its link's limit to peers with a third of its traffic.
-- `sustained`, an earlier build, kept 17.4 MB/s and 404 MiB for 390 s. Then the deferred flush had filled the disks.
+- `sustained`, an earlier build, kept 17.4 MB/s and 404 MiB for 390 s. Then the deferred flush had filled the disks. At `85ea6c5`,
+  440 s left 3.2 of 24 GB free, with 5.9 GB of WAL retained on one node; that run's verification was not awaited. With telemetry, 420 s
+  gave 23.3 MB/s, 405 MiB, a quiet p99 of 109 ms and no leader change. The consumer fell up to 201 s behind.
 
 ## Still open
 
