@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/load"
 	"pacelog/internal/loop"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/transport"
@@ -39,14 +40,13 @@ type environment struct {
 // Engine is both ends of backfill on one node. It belongs to the loop.
 type Engine struct {
 	*environment
-	receiver      *receiver
-	sender        *sender
-	delays        delayEstimator
-	replay        replayLimit
-	jitter        jitterFilter
-	isRedundant   bool
-	latencyTarget time.Duration
-	targetDelay   time.Duration // the standing network queue that backfill may cause
+	receiver    *receiver
+	sender      *sender
+	delays      delayEstimator
+	replay      replayLimit
+	jitter      jitterFilter
+	isRedundant bool
+	targetDelay time.Duration // the standing network queue that backfill may cause
 }
 
 // NewEngine returns an idle engine.
@@ -60,7 +60,7 @@ func NewEngine(eventLoop loop.Loop, host Host, disk *iosched.Scheduler, logger *
 	e := &Engine{
 		environment: shared,
 		receiver:    newReceiver(shared, initial),
-		sender:      &sender{environment: shared, window: initial, limit: latencyLimit{share: maxRateShare}},
+		sender:      &sender{environment: shared, window: initial},
 		replay:      replayLimit{bytes: minReplayBytes},
 		delays:      delayEstimator{byPeer: map[ids.Node]*pathDelay{}},
 	}
@@ -71,8 +71,7 @@ func NewEngine(eventLoop loop.Loop, host Host, disk *iosched.Scheduler, logger *
 // SetLimits applies the cluster settings.
 func (e *Engine) SetLimits(maxInflightBytes int64, latencyTarget time.Duration) {
 	e.receiver.window.maxBytes, e.sender.window.maxBytes = maxInflightBytes, maxInflightBytes
-	e.latencyTarget = max(latencyTarget, 12*time.Microsecond)
-	e.targetDelay = e.latencyTarget / 12
+	e.targetDelay = max(load.DivideTarget(latencyTarget).Network, time.Microsecond)
 }
 
 // SetRedundant tells whether every group of this node has a quorum without it.
@@ -132,9 +131,6 @@ func (e *Engine) ObserveRoundTrip(peer ids.Node, roundTrip time.Duration) {
 	e.delays.recordSample(e.loop.Now(), peer, roundTrip, e.receiver.window.isMinimal() && e.sender.window.isMinimal())
 }
 
-// ObserveCommit reports the time from the proposal of an append on this node to its commit.
-func (e *Engine) ObserveCommit(duration time.Duration) { e.sender.limit.observeCommit(duration) }
-
 // GetBaseRoundTrip returns the typical round trip to a peer without queueing, or 0 without live traffic.
 func (e *Engine) GetBaseRoundTrip() time.Duration {
 	return e.delays.getMedian(e.loop.Now(), func(path *pathDelay) time.Duration { return path.baseline })
@@ -160,7 +156,6 @@ func (e *Engine) HandleTick() {
 	}
 	e.sender.window.adjustSize(queueDelay, e.targetDelay)
 	throughput := e.sender.getThroughput(now)
-	e.sender.limit.adjustShare(throughput, e.IsSending() && e.options.getFixedWindowBytes() == 0, e.latencyTarget)
 	e.sender.window.limitToThroughput(throughput, e.GetBaseRoundTrip()+2*e.jitter.jitter+burstTargetFactor*e.targetDelay)
 	e.replay.adjustSize(rawDelay, e.targetDelay) // the filter would take its bursts for jitter
 	e.receiver.handleTick(now)

@@ -19,8 +19,6 @@ const (
 	streamIdleTimeout = 30 * time.Second
 	// receiptTimeout returns the window space of a chunk whose receipt was lost.
 	receiptTimeout = time.Second
-	// maxSendCredit is the idle time that a limited source may make up for.
-	maxSendCredit = 10 * time.Millisecond
 )
 
 // outboundStream is the source's end of a transfer.
@@ -45,10 +43,6 @@ type sender struct {
 	window    window
 	streams   []*outboundStream // least recently served first
 	sentBytes int64
-
-	limit     latencyLimit
-	readyTime time.Duration // when the limit allows the next chunk
-	hasTimer  bool
 
 	bytesPerSecond float64
 	sampledBytes   int64 // sentBytes at sampleTime
@@ -170,25 +164,12 @@ func (s *sender) serveRequests() {
 			return
 		}
 		stream := s.streams[index]
-		if s.waitForLimit() || !s.window.hasRoom(s.getAnswerBytes(stream)) {
+		if !s.window.hasRoom(s.getAnswerBytes(stream)) {
 			return
 		}
 		s.streams = append(slices.Delete(s.streams, index, index+1), stream)
 		s.answerRequest(stream)
 	}
-}
-
-// waitForLimit reports whether the next chunk must wait, and then continues at readyTime.
-func (s *sender) waitForLimit() bool {
-	delay := s.readyTime - s.loop.Now()
-	if delay > 0 && !s.hasTimer {
-		s.hasTimer = true
-		s.loop.After(delay, func() {
-			s.hasTimer = false
-			s.serveRequests()
-		})
-	}
-	return delay > 0
 }
 
 // getAnswerBytes returns the size that the answer to the oldest request aims for.
@@ -279,7 +260,6 @@ func (s *sender) answerRequest(stream *outboundStream) {
 	stream.unconfirmed = append(stream.unconfirmed, reservation{sequence: request.sequence, bytes: chunkBytes, time: stream.activeTime})
 	s.window.usedBytes += chunkBytes
 	s.sentBytes += chunkBytes
-	s.readyTime = max(s.readyTime, stream.activeTime-maxSendCredit) + s.limit.getSendTime(chunkBytes)
 }
 
 func getEncodedBytes(blocks []segment.Block) (total int64) {

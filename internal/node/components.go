@@ -157,7 +157,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 		WAL:   &n.wal, Disk: &n.disk, Peers: &n.peers, Flusher: &n.flusher, Compactor: &n.compactor, Health: &n.health,
 	})
 	n.appends.Init(n.process, appends.Dependencies{
-		CatchUp: n.catchUp, Directory: &n.directory, WAL: &n.wal, Peers: &n.peers, Groups: &n.groups,
+		Directory: &n.directory, WAL: &n.wal, Peers: &n.peers, Groups: &n.groups,
 		Routes: &n.routes, Compactor: &n.compactor, Backfill: &n.backfill, Health: &n.health, Admission: &n.admission,
 		Metadata: &n.metadata,
 	})

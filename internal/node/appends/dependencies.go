@@ -15,7 +15,6 @@ import (
 
 // Dependencies is everything outside this package that it may call.
 type Dependencies struct {
-	CatchUp   CatchUp
 	Directory Directory
 	WAL       WAL
 	Peers     Peers
@@ -26,11 +25,6 @@ type Dependencies struct {
 	Health    Health
 	Admission Admission
 	Metadata  Metadata
-}
-
-// CatchUp is implemented by catchup.Engine.
-type CatchUp interface {
-	ObserveCommit(duration time.Duration)
 }
 
 // Directory is implemented by datadir.Directory.

@@ -242,7 +242,6 @@ func (r *Request) sendAnswer(outcome replica.Outcome) {
 		appended := stats.Traffic{RecordCount: r.Batch.GetOffsetCount(), Bytes: int64(len(r.Batch))}
 		getState(r.group).acknowledged.Add(appended)
 		r.service.Counters.ObserveAppend(appended, r.service.Now()-r.arrivalTime)
-		r.service.CatchUp.ObserveCommit(r.service.Now() - r.proposeTime)
 	default:
 		r.getRefusals().recordRefusal(r, outcome)
 	}
