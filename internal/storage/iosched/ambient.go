@@ -11,9 +11,7 @@ const (
 	probePeriod = 10 * time.Second
 	// ambientBudgetShare is the share of the ambient delay that background work may add to it.
 	ambientBudgetShare = 0.5
-	// maxDelayRatio bounds the ratio of the recent to the ambient delay up to which the extra rate grows.
-	maxDelayRatio = 2.5
-	maxExtraRate  = initialRate
+	maxExtraRate       = initialRate
 )
 
 // ambientController keeps background work going when the WAL misses the latency target without it, as on a
@@ -30,7 +28,6 @@ type ambientController struct {
 	probeStart      time.Duration // 0 before the first probe
 	probeDelay      time.Duration // over consecutive probes, each with half the weight of the next
 	sampleCount     int           // the weight of probeDelay
-	longestSample   time.Duration // of the last probe
 	isTargetMissed  bool          // during the last probe
 	// maxDelay is probeDelay as of the last probe that did not follow an extra rate. A nearly saturated disk
 	// takes longer than a probe to recover from one, so each probe would otherwise allow more than the last.
@@ -46,12 +43,6 @@ func (c *ambientController) isProbing(now time.Duration) bool {
 }
 
 func (c *ambientController) getAmbientDelay() time.Duration { return min(c.probeDelay, c.maxDelay) }
-
-// getDelayLimit allows more if the probe's samples were uneven, because their mean is then uncertain.
-func (c *ambientController) getDelayLimit() time.Duration {
-	ratio := min(max(float64(c.longestSample)/float64(c.probeDelay), 1+ambientBudgetShare), maxDelayRatio)
-	return time.Duration(ratio * float64(c.getAmbientDelay()))
-}
 
 // getAllowance returns what is added to the rate and to the window of each direction.
 func (c *ambientController) getAllowance(now time.Duration) (bytesPerSecond float64, windowBytes int64) {
@@ -84,7 +75,7 @@ func (c *ambientController) recordDelay(now, longestWrite, latencyTarget time.Du
 		if c.sampleCount /= 2; !c.hasProbeWithin(now, 2*probePeriod) {
 			c.sampleCount = 0
 		}
-		c.probeStart, c.longestSample, c.isTargetMissed = now, 0, false
+		c.probeStart, c.isTargetMissed = now, false
 	case isExpired || !c.isTargetMissed:
 		c.extraRate = 0
 	case longestWrite > 0:
@@ -95,7 +86,7 @@ func (c *ambientController) recordDelay(now, longestWrite, latencyTarget time.Du
 func (c *ambientController) recordProbeSample(longestWrite time.Duration) {
 	c.sampleCount++
 	c.probeDelay += (longestWrite - c.probeDelay) / time.Duration(c.sampleCount)
-	c.recentDelay, c.longestSample = c.probeDelay, max(c.longestSample, longestWrite)
+	c.recentDelay = c.probeDelay
 	if c.probeStart-c.growthTime >= starvationPeriod {
 		c.maxDelay = c.probeDelay
 	}
@@ -103,7 +94,7 @@ func (c *ambientController) recordProbeSample(longestWrite time.Duration) {
 
 func (c *ambientController) adjustExtraRate(now, longestWrite time.Duration) {
 	c.recentDelay += (longestWrite - c.recentDelay) / 8
-	if limit := c.getDelayLimit(); c.recentDelay <= limit {
+	if limit := time.Duration((1 + ambientBudgetShare) * float64(c.getAmbientDelay())); c.recentDelay <= limit {
 		c.extraRate, c.growthTime = min(c.extraRate+minRate, maxExtraRate), now
 	} else if longestWrite > limit {
 		c.extraRate /= 2

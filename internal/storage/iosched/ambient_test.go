@@ -38,13 +38,13 @@ func TestDelayFromOtherProgramsDoesNotStarveBackgroundWork(t *testing.T) {
 		minMebibytesPerSecond float64
 		maxP99Ratio           float64 // to the p99 without background work
 	}{
-		{"busy processors, receiver", func() device { return addDelay(newDisk()) }, BackfillWrite, 10, 1.3},
-		{"busy processors, source", func() device { return addDelay(newDisk()) }, BackfillRead, 10, 1.3},
-		{"busy processors, cold reads", func() device { return addDelay(newDisk()) }, ColdRead, 10, 1.3},
-		{"most WAL writes late", func() device { return addSchedulingDelay(newDisk(), getConstant(0.06)) }, BackfillWrite, 5, 1.3},
-		{"shared disk", func() device { return addNoise(newDisk(), 40*time.Millisecond, 50*time.Millisecond) }, BackfillWrite, 10, 1.3},
-		{"slow syncs", func() device { return newQueueDevice(100*mebibyte, 40*time.Millisecond) }, BackfillRead, 8, 1.3},
-		{"throttle below maxExtraRate", func() device { return addDelay(newThrottledDevice(getConstant(5 * mebibyte))) }, BackfillWrite, 3, 3},
+		{"busy processors, receiver", func() device { return addDelay(newDisk()) }, BackfillWrite, 10, 1.2},
+		{"busy processors, source", func() device { return addDelay(newDisk()) }, BackfillRead, 10, 1.2},
+		{"busy processors, cold reads", func() device { return addDelay(newDisk()) }, ColdRead, 10, 1.2},
+		{"most WAL writes late", func() device { return addSchedulingDelay(newDisk(), getConstant(0.06)) }, BackfillWrite, 5, 1.2},
+		{"shared disk", func() device { return addNoise(newDisk(), 40*time.Millisecond, 50*time.Millisecond) }, BackfillWrite, 10, 1.2},
+		{"slow syncs", func() device { return newQueueDevice(100*mebibyte, 40*time.Millisecond) }, BackfillRead, 8, 1.2},
+		{"throttle below maxExtraRate", func() device { return addDelay(newThrottledDevice(getConstant(5 * mebibyte))) }, BackfillWrite, 3, 2.5},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
