@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/load"
 	"pacelog/internal/storage/segment"
 )
 
@@ -63,7 +64,7 @@ type receiver struct {
 	lastStreamID     uint64
 	remainingBytes   int64 // as of the last tick
 	unwrittenBytes   int64
-	fixedRateTime    time.Duration // when Options.FixedBytesPerSecond allows the next request
+	fixedRateBucket  load.TokenBucket // for Options.FixedBytesPerSecond
 	tickTime         time.Duration
 	nextLogTime      time.Duration
 	progressTime     time.Duration // when blocks last arrived

@@ -164,7 +164,10 @@ func (r *receiver) isDiskBacklogged() bool {
 func (r *receiver) sendRequests() {
 	chunkBytes := r.getChunkBytes(&r.window, iosched.BackfillWrite)
 	now := r.loop.Now()
-	for !r.isDiskBacklogged() && now >= r.fixedRateTime {
+	if rate := float64(r.options.FixedBytesPerSecond); rate > 0 && now < r.fixedRateBucket.GetReadyTime(rate) {
+		return
+	}
+	for !r.isDiskBacklogged() {
 		index := r.selectStream()
 		if index < 0 {
 			return
@@ -309,9 +312,10 @@ func (r *receiver) acceptBlocks(b *backfill, blocks []segment.Block) {
 	r.progressTime = r.loop.Now()
 	r.meter.bytes += bytes
 	b.meter.bytes += bytes
-	if rate := r.options.FixedBytesPerSecond; rate > 0 {
+	if rate := float64(r.options.FixedBytesPerSecond); rate > 0 {
 		const maxBurst = 50 * time.Millisecond // covers the time between ticks
-		r.fixedRateTime = max(r.fixedRateTime, r.loop.Now()-maxBurst) + time.Duration(bytes*int64(time.Second)/rate)
+		r.fixedRateBucket.RefillTokens(r.loop.Now(), rate, rate*maxBurst.Seconds())
+		r.fixedRateBucket.SpendTokens(float64(bytes))
 	}
 	b.gap.Start, b.plan.bytes, b.queryInterval = blocks[len(blocks)-1].End, max(b.plan.bytes-bytes, 0), 0
 	b.unwritten = append(b.unwritten, blocks...)

@@ -28,10 +28,9 @@ const (
 type pacer struct {
 	stallRate, backlogRate float64
 	stallFreeCount         int
-	tokens                 float64
+	bucket                 load.TokenBucket
 	// savingsBytes is the largest append that has had its turn and is not yet admitted. Smaller ones may precede it.
 	savingsBytes int
-	refillTime   time.Duration
 }
 
 func (p *pacer) getRate() float64 { return max(minRate, min(p.stallRate, p.backlogRate)) }
@@ -77,8 +76,7 @@ func (p *pacer) refillTokens(now time.Duration, firstBytes int) {
 	rate := p.getRate()
 	burstBytes := float64(rate * burstDuration.Seconds())
 	p.savingsBytes = max(p.savingsBytes, firstBytes)
-	p.tokens = min(burstBytes+float64(p.savingsBytes), p.tokens+float64(rate*(now-p.refillTime).Seconds()))
-	p.refillTime = now
+	p.bucket.RefillTokens(now, rate, burstBytes+float64(p.savingsBytes))
 }
 
 // getDelay follows refillTokens, and returns how long an append of size bytes must wait.
@@ -86,11 +84,11 @@ func (p *pacer) getDelay(size int) time.Duration {
 	if p.getRate() == unlimitedRate {
 		return 0
 	}
-	return time.Duration(max(0, float64(size)-p.tokens) / p.getRate() * float64(time.Second))
+	return max(0, p.bucket.GetDelay(float64(size), p.getRate()))
 }
 
 func (p *pacer) spendTokens(size int) {
-	p.tokens -= float64(size)
+	p.bucket.SpendTokens(float64(size))
 	if size >= p.savingsBytes {
 		p.savingsBytes = 0
 	}

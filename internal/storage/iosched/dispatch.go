@@ -69,8 +69,8 @@ func (s *Scheduler) selectClass(now time.Duration) (selected Class, startTime ti
 		if class == Flush && s.limiters[own].isOwedWALShare(now-s.intervalStart) {
 			return class, now
 		}
-		if s.limiters[own].readyTime < startTime {
-			selected, startTime = class, s.limiters[own].readyTime
+		if s.limiters[own].getReadyTime() < startTime {
+			selected, startTime = class, s.limiters[own].getReadyTime()
 		}
 	}
 	return selected, startTime
@@ -80,7 +80,7 @@ func (s *Scheduler) selectClass(now time.Duration) (selected Class, startTime ti
 // rival's direction keeps it from starting. Without this, small jobs would keep a large one out for good.
 func (s *Scheduler) isOwedWindow(now time.Duration, class, rival Class) bool {
 	return s.queues[class].virtualTime < s.queues[rival].virtualTime &&
-		s.limiters[classProperties[class].direction].readyTime <= now && s.hasRoom(class, 0)
+		s.limiters[classProperties[class].direction].getReadyTime() <= now && s.hasRoom(class, 0)
 }
 
 // getRivalShare returns the part of the window that the other direction takes. That is none once a WAL

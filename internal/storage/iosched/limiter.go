@@ -1,6 +1,10 @@
 package iosched
 
-import "time"
+import (
+	"time"
+
+	"pacelog/internal/load"
+)
 
 // maxBurst is the idle time for which a limiter keeps credit. It covers late timers.
 const maxBurst = 5 * time.Millisecond
@@ -9,7 +13,7 @@ const maxBurst = 5 * time.Millisecond
 // bounds the bytes in progress, which protects it from a queue.
 type limiter struct {
 	rateController
-	readyTime    time.Duration // when everything charged so far has been paid for
+	bucket       load.TokenBucket
 	runningBytes int64
 	startTime    time.Duration // of the latest job
 
@@ -28,8 +32,14 @@ func (l *limiter) getTotalRate() float64 { return l.rate + l.extraRate }
 
 // chargeBytes delays later jobs by the time that bytes take. A negative value is a refund.
 func (l *limiter) chargeBytes(now time.Duration, bytes int64) {
-	l.readyTime = min(max(l.readyTime, now-maxBurst)+getTransferTime(bytes, l.getTotalRate()), now+controlInterval)
+	rate := l.getTotalRate()
+	l.bucket.RefillTokens(now, rate, rate*maxBurst.Seconds())
+	l.bucket.SpendTokens(float64(bytes))
+	l.bucket.LimitDebt(rate * controlInterval.Seconds())
 }
+
+// getReadyTime returns when everything charged so far has been paid for.
+func (l *limiter) getReadyTime() time.Duration { return l.bucket.GetReadyTime(l.getTotalRate()) }
 
 // isOwedWALShare reports that the WAL has taken the whole rate for elapsed, the age of the interval, and that
 // background work has not had its minimum share. That happens to a new load until the rate follows it.
@@ -39,9 +49,10 @@ func (l *limiter) isOwedWALShare(elapsed time.Duration) bool {
 }
 
 func (l *limiter) updateRate(now time.Duration, sample rateSample) {
+	l.chargeBytes(now, 0) // refills at the old rate
 	// Without a stall, the device has shown that the WAL's debt at the old rate was never owed.
 	if sample.stall == 0 && !sample.isSuspect && sample.walThroughput > l.rate {
-		l.readyTime = min(l.readyTime, now)
+		l.bucket.LimitDebt(0)
 	}
 	l.adjustRate(sample)
 }
