@@ -28,6 +28,12 @@ const (
 	redundantTargetFactor = 3
 )
 
+// The send window may follow a rising throughput within a few ticks, and outlasts a short pause.
+const (
+	throughputRisePeriod = 100 * time.Millisecond
+	throughputFallPeriod = 500 * time.Millisecond
+)
+
 // environment is what both ends share.
 type environment struct {
 	loop    loop.Loop
@@ -155,8 +161,9 @@ func (e *Engine) HandleTick() {
 		e.receiver.adjustWindow(queueDelay, e.targetDelay)
 	}
 	e.sender.window.adjustSize(queueDelay, e.targetDelay)
-	throughput := e.sender.getThroughput(now)
-	e.sender.window.limitToThroughput(throughput, e.GetBaseRoundTrip()+2*e.jitter.jitter+burstTargetFactor*e.targetDelay)
+	e.sender.meter.UpdateOverPeriods(now, e.sender.sentBytes, throughputRisePeriod, throughputFallPeriod)
+	e.sender.window.limitToThroughput(e.sender.meter.PerSecond,
+		e.GetBaseRoundTrip()+2*e.jitter.jitter+burstTargetFactor*e.targetDelay)
 	e.replay.adjustSize(rawDelay, e.targetDelay) // the filter would take its bursts for jitter
 	e.receiver.handleTick(now)
 	e.sender.handleTick(now)

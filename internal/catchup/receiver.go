@@ -22,6 +22,8 @@ const (
 	offerWait = 50 * time.Millisecond
 	// maxProgressAge is the time without a block after which the transfers count as stalled.
 	maxProgressAge = 2 * time.Second
+	// meterTickCount is the number of ticks over which reported rates are averaged.
+	meterTickCount = 40
 )
 
 // NoOfferDecision is the Progress.Decision of a gap without a source.
@@ -29,11 +31,12 @@ const NoOfferDecision = "no live member has offered the start of the gap"
 
 // backfill is the receiver's state for one group.
 type backfill struct {
-	group       ids.Group
-	addedTime   time.Duration
-	refreshTime time.Duration // of the next refresh
-	priority    priority
-	meter       rateMeter
+	group         ids.Group
+	addedTime     time.Duration
+	refreshTime   time.Duration // of the next refresh
+	priority      priority
+	meter         load.RateMeter // of receivedBytes
+	receivedBytes int64
 
 	gap          segment.Range // the oldest range that has not been received; empty if there is none
 	laterOffsets int64         // in the gaps after it
@@ -68,7 +71,7 @@ type receiver struct {
 	tickTime         time.Duration
 	nextLogTime      time.Duration
 	progressTime     time.Duration // when blocks last arrived
-	meter            rateMeter
+	meter            load.RateMeter
 	totals           Status
 }
 
@@ -130,14 +133,13 @@ func (r *receiver) adjustWindow(queueDelay, targetDelay time.Duration) {
 func (r *receiver) handleTick(now time.Duration) {
 	r.remainingBytes = r.getRemainingBytes()
 	if len(r.backfills) == 0 || now == r.tickTime {
-		r.tickTime, r.meter, r.retrialCount = now, rateMeter{}, 0
+		r.tickTime, r.meter, r.retrialCount = now, load.RateMeter{}, 0
 		return
 	}
-	elapsedSeconds := (now - r.tickTime).Seconds()
 	r.tickTime = now
-	r.meter.recordTick(elapsedSeconds)
+	r.meter.UpdateMean(now, r.totals.ReceivedBytes, meterTickCount)
 	for _, b := range slices.Clone(r.running) {
-		b.meter.recordTick(elapsedSeconds)
+		b.meter.UpdateMean(now, b.receivedBytes, meterTickCount)
 		r.checkTimeout(b, now)
 	}
 	for _, b := range slices.Clone(r.backfills) {

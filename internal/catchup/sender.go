@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/load"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
@@ -43,23 +44,7 @@ type sender struct {
 	window    window
 	streams   []*outboundStream // least recently served first
 	sentBytes int64
-
-	bytesPerSecond float64
-	sampledBytes   int64 // sentBytes at sampleTime
-	sampleTime     time.Duration
-}
-
-// getThroughput follows a rising rate within a few ticks, and a falling one within half a second.
-func (s *sender) getThroughput(now time.Duration) float64 {
-	if seconds := (now - s.sampleTime).Seconds(); seconds > 0 {
-		difference, timeConstant := float64(s.sentBytes-s.sampledBytes)/seconds-s.bytesPerSecond, 0.5
-		if difference > 0 {
-			timeConstant = 0.1
-		}
-		s.bytesPerSecond += difference * min(seconds/timeConstant, 1)
-		s.sampledBytes, s.sampleTime = s.sentBytes, now
-	}
-	return s.bytesPerSecond
+	meter     load.RateMeter // of sentBytes
 }
 
 func (s *outboundStream) isAddressed(peer ids.Node, m *message) bool {

@@ -35,7 +35,7 @@ func (e *Engine) GetProgress(group ids.Group) *Progress {
 	}
 	progress := &Progress{Source: ids.NoNode, Form: b.plan.form, Decision: b.plan.decision, RemainingBytes: b.getRemainingBytes()}
 	if b.stream != nil {
-		progress.Source, progress.BytesPerSecond = b.stream.source, b.meter.bytesPerSecond
+		progress.Source, progress.BytesPerSecond = b.stream.source, b.meter.PerSecond
 		progress.EstimatedSeconds = estimateSeconds(progress.RemainingBytes, progress.BytesPerSecond)
 		return progress
 	}
@@ -46,7 +46,7 @@ func (e *Engine) GetProgress(group ids.Group) *Progress {
 			queuedBytes += other.getRemainingBytes()
 		}
 	}
-	progress.EstimatedSeconds = estimateSeconds(queuedBytes, e.receiver.meter.bytesPerSecond)
+	progress.EstimatedSeconds = estimateSeconds(queuedBytes, e.receiver.meter.PerSecond)
 	return progress
 }
 
@@ -57,7 +57,7 @@ func (e *Engine) GetStatus() Status {
 	status.GroupCount, status.InflightBytes, status.WindowBytes = len(r.backfills), r.getInflightBytes(), r.window.getBytes()
 	status.SentBytes, status.RemainingBytes = e.sender.sentBytes, r.getRemainingBytes()
 	if status.GroupCount > 0 {
-		status.BytesPerSecond = r.meter.bytesPerSecond
+		status.BytesPerSecond = r.meter.PerSecond
 		status.EstimatedSeconds = estimateSeconds(status.RemainingBytes, status.BytesPerSecond)
 	}
 	return status
@@ -69,17 +69,4 @@ func estimateSeconds(bytes int64, bytesPerSecond float64) float64 {
 		return 0
 	}
 	return float64(bytes) / bytesPerSecond
-}
-
-// rateMeter averages a byte rate over about one second.
-type rateMeter struct {
-	bytes          int64 // since the last tick
-	tickCount      int
-	bytesPerSecond float64
-}
-
-func (m *rateMeter) recordTick(elapsedSeconds float64) {
-	m.tickCount = min(m.tickCount+1, 40)
-	m.bytesPerSecond += (float64(m.bytes)/elapsedSeconds - m.bytesPerSecond) / float64(m.tickCount)
-	m.bytes = 0
 }

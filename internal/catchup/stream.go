@@ -310,8 +310,7 @@ func (r *receiver) acceptBlocks(b *backfill, blocks []segment.Block) {
 	}
 	r.totals.ReceivedBytes += bytes
 	r.progressTime = r.loop.Now()
-	r.meter.bytes += bytes
-	b.meter.bytes += bytes
+	b.receivedBytes += bytes
 	if rate := float64(r.options.FixedBytesPerSecond); rate > 0 {
 		const maxBurst = 50 * time.Millisecond // covers the time between ticks
 		r.fixedRateBucket.RefillTokens(r.loop.Now(), rate, rate*maxBurst.Seconds())

@@ -12,9 +12,9 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/load"
 	"pacelog/internal/node/compactor"
 	"pacelog/internal/node/process"
-	"pacelog/internal/node/stats"
 	"pacelog/internal/storage/iosched"
 )
 
@@ -190,7 +190,7 @@ func TestFallingWALTargetIsNoBacklog(t *testing.T) {
 	load.maxPendingBytes = 0
 	s.emulateDisks(100e6, 10*time.Millisecond)
 	for _, m := range s.members {
-		*accessField[stats.RateMeter](&m.node.wal, "byteRate"), *accessField[stats.RateMeter](&m.node.wal, "recentRate") = stats.RateMeter{}, stats.RateMeter{}
+		*accessField[load.RateMeter](&m.node.wal, "byteRate"), *accessField[load.RateMeter](&m.node.wal, "recentRate") = load.RateMeter{}, load.RateMeter{}
 	}
 	for range 300 {
 		s.runFor(100 * time.Millisecond)

@@ -3,7 +3,7 @@ package diskspace
 import (
 	"time"
 
-	"pacelog/internal/node/stats"
+	"pacelog/internal/load"
 )
 
 const (
@@ -15,7 +15,7 @@ const (
 
 // diskGrowth estimates how fast the used space grows.
 type diskGrowth struct {
-	recent      stats.RateMeter
+	recent      load.RateMeter
 	trend       float64
 	sampleCount int
 }

@@ -5,8 +5,8 @@ import (
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/load"
 	"pacelog/internal/node/attachment"
-	"pacelog/internal/node/stats"
 	"pacelog/internal/node/walwriter"
 	"pacelog/internal/raft"
 	"pacelog/internal/replica"
@@ -35,8 +35,8 @@ type Group struct {
 	LedTerm      uint64 // the term in which this replica leads, or 0
 	StepDownTerm uint64 // the last term in which it led
 	StepDownTime time.Duration
-	ByteRate     stats.RateMeter
-	RecordRate   stats.RateMeter
+	ByteRate     load.RateMeter
+	RecordRate   load.RateMeter
 	Attachments  attachment.Set
 
 	table           *Table

@@ -5,8 +5,8 @@ package walwriter
 import (
 	"time"
 
+	"pacelog/internal/load"
 	"pacelog/internal/node/process"
-	"pacelog/internal/node/stats"
 	"pacelog/internal/storage/wal"
 	"pacelog/internal/wire"
 )
@@ -39,8 +39,8 @@ type Writer struct {
 	nodePin        Pin
 	oldestPin      Pin
 	baseBytes      int64 // total size of the replicas' latest bases
-	byteRate       stats.RateMeter
-	recentRate     stats.RateMeter // follows a new load within a tick, whereas byteRate needs up to two seconds
+	byteRate       load.RateMeter
+	recentRate     load.RateMeter // follows a new load within a tick, whereas byteRate needs up to two seconds
 	// allowedBytes is the size from which the log is a backlog. It follows a falling target only as the log shrinks.
 	allowedBytes int64
 	isFull       bool // as of the last tick
