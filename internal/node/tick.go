@@ -47,6 +47,7 @@ func (n *Node) tick() {
 		Backlog: n.health.GetHealth().Pressure,
 	}
 	n.admission.UpdateLimits()
+	n.scheduler.ObserveLoad(n.process.Load)
 	n.leaders.TickTransfers()
 
 	// 6. Background work. Leaders propose decisions only if the metadata service finds the catalog current.

@@ -62,8 +62,8 @@ func (c *ambientController) recordStarvation(elapsed time.Duration, isStarved bo
 }
 
 // recordDelay takes the longest WAL write of an interval, or 0 if there was none.
-func (c *ambientController) recordDelay(now, longestWrite, latencyTarget time.Duration) {
-	isTargetMissed := longestWrite > latencyTarget/2 // an append can wait for two writes
+func (c *ambientController) recordDelay(now, longestWrite, maxStall time.Duration) {
+	isTargetMissed := longestWrite > maxStall
 	isExpired := !c.hasProbeWithin(now, probePeriod)
 	switch {
 	case c.isProbing(now - longestWrite): // by its start, or the longest writes would be left out

@@ -48,6 +48,11 @@ var classProperties = [ClassCount]struct {
 	DeferredWrite: {"deferred_write", 0.5, write},
 }
 
+// isDeferrable reports that nothing waits for the class until it has pressure.
+func (c Class) isDeferrable() bool {
+	return c == Compaction || c == Scrub || c == DeferredRead || c == DeferredWrite
+}
+
 // String returns the class's name in metrics.
 func (c Class) String() string { return classProperties[c].name }
 

@@ -43,8 +43,8 @@ func (s *Scheduler) selectClass(now time.Duration) (selected Class, startTime ti
 		if queue.hasGuaranteedSlot() && queue.guaranteedTime < startTime {
 			selected, startTime = class, queue.guaranteedTime
 		}
-		// Compaction reads without waiting for the read limiter, so its weight cannot protect backfill reads.
-		if class == Compaction && now < s.compactionYieldTime && queue.pressure < maxYieldingPressure {
+		// Weights protect neither queued appends nor backfill reads: compaction does not wait for the read limiter.
+		if class.isDeferrable() && now < s.yieldEndTime && queue.pressure < maxYieldingPressure {
 			continue
 		}
 		next := &nextByDirection[classProperties[class].direction]
@@ -116,7 +116,7 @@ func (s *Scheduler) scheduleWakeup(now, wakeupTime time.Duration) {
 func (s *Scheduler) startJob(now time.Duration, job Job) {
 	queue, limiter := &s.queues[job.Class], &s.limiters[classProperties[job.Class].direction]
 	if job.Class == BackfillRead {
-		s.compactionYieldTime = now + controlInterval
+		s.yieldEndTime = now + controlInterval
 	}
 	estimate := getEstimatedCost(job)
 	s.virtualTime = max(s.virtualTime, queue.virtualTime)

@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"pacelog/internal/load"
 	"pacelog/internal/loop"
 	"pacelog/internal/storage/vfs"
 )
@@ -21,9 +22,8 @@ const (
 	maxSyncBytes = 256 << 10
 	// redundantTargetFactor multiplies the latency target while no commit waits for this node.
 	redundantTargetFactor = 2.5
-	// maxYieldingPressure is the pressure from which compaction no longer yields to backfill reads, nor any
-	// class to a probe.
-	maxYieldingPressure = 0.25
+	// maxYieldingPressure is the pressure from which a class no longer yields, because admission would slow appends.
+	maxYieldingPressure = load.BacklogThreshold
 	never               = time.Duration(math.MaxInt64)
 )
 
@@ -56,10 +56,10 @@ type Scheduler struct {
 	targetFactor  float64
 	isWALIgnored  bool
 
-	virtualTime         float64 // of the job that started last
-	runningCount        int
-	compactionYieldTime time.Duration // until when compaction gets only its guaranteed rate
-	wakeupTime          time.Duration // of the earliest pending timer, or never
+	virtualTime  float64 // of the job that started last
+	runningCount int
+	yieldEndTime time.Duration // until when deferrable classes get only their guaranteed rate
+	wakeupTime   time.Duration // of the earliest pending timer, or never
 
 	walStartTime         time.Duration // of the running WAL write, or 0
 	finishedWALStartTime time.Duration // of the previous one
@@ -115,6 +115,13 @@ func (s *Scheduler) ObserveWALDone(usage vfs.Usage, duration time.Duration) {
 	s.dispatchJobs()
 }
 
+// ObserveLoad is called in each tick. Deferrable classes yield while appends wait for admission.
+func (s *Scheduler) ObserveLoad(current load.Load) {
+	if current.IsSaturated() {
+		s.yieldEndTime = s.loop.Now() + controlInterval
+	}
+}
+
 // SetPressure tells how close a class's backlog is to refusing appends, from 0 to 1.
 func (s *Scheduler) SetPressure(class Class, pressure float64) {
 	s.queues[class].pressure = min(max(pressure, 0), 1)
@@ -123,7 +130,7 @@ func (s *Scheduler) SetPressure(class Class, pressure float64) {
 // SetLatencyTarget sets the append latency that must hold at p99, less the time spent on the network.
 func (s *Scheduler) SetLatencyTarget(target time.Duration) {
 	s.latencyTarget = target
-	s.detector.latencyTarget = time.Duration(float64(target) * s.targetFactor)
+	s.detector.budget = load.DivideTarget(time.Duration(float64(target) * s.targetFactor))
 }
 
 // SetRedundant tells whether every group of this node has a quorum without it. Its WAL may then wait
@@ -144,7 +151,7 @@ func (s *Scheduler) SetWALIgnored(isIgnored bool) {
 }
 
 // GetLatencyTarget returns the target that the WAL is held to, which SetRedundant raises.
-func (s *Scheduler) GetLatencyTarget() time.Duration { return s.detector.latencyTarget }
+func (s *Scheduler) GetLatencyTarget() time.Duration { return s.detector.budget.Target }
 
 // DisablePacing makes the jobs of class start at once. It serves the comparisons of catchup.Options.
 func (s *Scheduler) DisablePacing(class Class) { s.queues[class].isUnpaced = true }
@@ -195,7 +202,7 @@ func (s *Scheduler) isStarved() bool {
 
 func (s *Scheduler) updateAllowance(now, elapsed, longestWALWrite time.Duration) {
 	s.ambient.recordStarvation(elapsed, s.isStarved())
-	s.ambient.recordDelay(now, longestWALWrite, s.detector.latencyTarget)
+	s.ambient.recordDelay(now, longestWALWrite, s.detector.budget.Stall)
 	for index := range s.limiters {
 		s.limiters[index].extraRate, s.limiters[index].extraWindowBytes = s.ambient.getAllowance(now)
 	}

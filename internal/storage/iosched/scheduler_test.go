@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/load"
 	"pacelog/internal/storage/vfs"
 )
 
@@ -235,4 +236,22 @@ func TestOverlappingSyncsDoNotRaiseTheRateWithoutLimit(t *testing.T) {
 	}
 	node.clock.RunFor(20 * time.Second)
 	require.Less(t, node.scheduler.GetStatus().WriteBytesPerSecond/mebibyte, 500.0)
+}
+
+func TestCompactionYieldsToQueuedAppendsUntilItsDebtGrows(t *testing.T) {
+	node := newTestNode(newQueueDevice(100*mebibyte, time.Millisecond), getConstant(mebibyte))
+	node.saturateClass(Compaction)
+	measureRate := func(queueDelay time.Duration) float64 {
+		const duration, tickInterval = 5 * time.Second, 25 * time.Millisecond
+		startBytes := node.getBytes(Compaction)
+		for range duration / tickInterval {
+			node.scheduler.ObserveLoad(load.Load{Budget: load.DivideTarget(defaultLatencyTarget), QueueDelay: queueDelay})
+			node.clock.RunFor(tickInterval)
+		}
+		return (node.getBytes(Compaction) - startBytes) / duration.Seconds()
+	}
+	require.InEpsilon(t, guaranteedRate, measureRate(time.Second), 0.3)
+	require.Greater(t, measureRate(0), 40.0*mebibyte)
+	node.scheduler.SetPressure(Compaction, load.BacklogThreshold)
+	require.Greater(t, measureRate(time.Second), 40.0*mebibyte)
 }

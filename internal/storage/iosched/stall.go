@@ -1,6 +1,10 @@
 package iosched
 
-import "time"
+import (
+	"time"
+
+	"pacelog/internal/load"
+)
 
 // confirmationPeriod covers the end of a throttle's next slice.
 const confirmationPeriod = controlInterval * 5 / 4
@@ -23,7 +27,7 @@ func (v verdict) getSustainableShare() float64 {
 // stallDetector separates WAL delays that background work causes from those that occur without it.
 // Too high a rate delays the WAL again within one slice; a delay that does not repeat is noise.
 type stallDetector struct {
-	latencyTarget time.Duration
+	budget load.Budget
 	// serviceTime follows the shortest WAL write.
 	serviceTime time.Duration
 	// baseline follows the longest WAL write of an interval, without the delays of background work.
@@ -41,22 +45,22 @@ func (d *stallDetector) recordWrite(duration time.Duration) {
 	if d.serviceTime == 0 || duration < d.serviceTime {
 		d.serviceTime = duration
 	}
-	d.baseline = max(d.baseline, min(d.serviceTime, d.latencyTarget/2))
+	d.baseline = max(d.baseline, min(d.serviceTime, d.budget.Stall))
 }
 
 // getDelayBudget returns the delay that background work may add to one WAL write. An append can wait
 // for two writes, and the rest of the target is left to their own time, the network and bursts.
-func (d *stallDetector) getDelayBudget() time.Duration { return d.latencyTarget / 6 }
+func (d *stallDetector) getDelayBudget() time.Duration { return d.budget.Disk }
 
 func (d *stallDetector) getUsualDuration() time.Duration {
-	return min(d.baseline+d.noise, d.latencyTarget/2)
+	return min(d.baseline+d.noise, d.budget.Stall)
 }
 
 // getThreshold returns the longest acceptable WAL write. jobTime is the device time of the largest
 // job, which no rate can keep a WAL write from waiting for.
 func (d *stallDetector) getThreshold(jobTime time.Duration) time.Duration {
 	budget, usual := d.getDelayBudget(), d.getUsualDuration()
-	return max(min(usual+max(budget, jobTime), d.latencyTarget/2), usual+budget/2)
+	return max(min(usual+max(budget, jobTime), d.budget.Stall), usual+budget/2)
 }
 
 // classifyInterval takes the longest WAL write of an interval, or 0 if there was none.
@@ -72,7 +76,7 @@ func (d *stallDetector) classifyInterval(now, longestWrite, jobTime time.Duratio
 	result := verdict{isSuspect: d.suspectWrite > 0}
 	if longestWrite > d.getThreshold(jobTime) {
 		d.delayTime, d.suspectWrite = now, 0
-		if isRepeat || longestWrite > d.getUsualDuration()+d.latencyTarget/2 {
+		if isRepeat || longestWrite > d.getUsualDuration()+d.budget.Stall {
 			// A third of the budget is ordinary queueing behind the window.
 			result.stall = longestWrite - d.getUsualDuration() - d.getDelayBudget()/3
 			d.cutCount++
@@ -96,15 +100,15 @@ func (d *stallDetector) classifyInterval(now, longestWrite, jobTime time.Duratio
 	}
 	if isLightLoad {
 		d.serviceTime += d.serviceTime / 16 // recordWrite lowers it again unless the device has slowed
-		d.serviceTime = min(d.serviceTime, d.latencyTarget)
+		d.serviceTime = min(d.serviceTime, d.budget.Target)
 	}
 	return result
 }
 
 func (d *stallDetector) learnNoise(sample time.Duration) {
-	d.noise += max(min(sample, d.latencyTarget/2)-d.getUsualDuration(), 0) / 3
+	d.noise += max(min(sample, d.budget.Stall)-d.getUsualDuration(), 0) / 3
 }
 
 func (d *stallDetector) learnBaseline(sample, divisor time.Duration) {
-	d.baseline += (min(sample, d.latencyTarget/2) - d.baseline) / divisor
+	d.baseline += (min(sample, d.budget.Stall) - d.baseline) / divisor
 }
