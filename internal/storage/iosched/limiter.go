@@ -9,6 +9,9 @@ import (
 // maxBurst is the idle time for which a limiter keeps credit. It covers late timers.
 const maxBurst = 5 * time.Millisecond
 
+// A token is a nanosecond of device time, so a change of the rate does not reprice earlier charges.
+const tokensPerSecond = float64(time.Second)
+
 // limiter spaces the I/O of one direction evenly, which protects the WAL from a token bucket, and
 // bounds the bytes in progress, which protects it from a queue.
 type limiter struct {
@@ -32,14 +35,13 @@ func (l *limiter) getTotalRate() float64 { return l.rate + l.extraRate }
 
 // chargeBytes delays later jobs by the time that bytes take. A negative value is a refund.
 func (l *limiter) chargeBytes(now time.Duration, bytes int64) {
-	rate := l.getTotalRate()
-	l.bucket.RefillTokens(now, rate, rate*maxBurst.Seconds())
-	l.bucket.SpendTokens(float64(bytes))
-	l.bucket.LimitDebt(rate * controlInterval.Seconds())
+	l.bucket.RefillTokens(now, tokensPerSecond, float64(maxBurst))
+	l.bucket.SpendTokens(float64(getTransferTime(bytes, l.getTotalRate())))
+	l.bucket.LimitDebt(float64(controlInterval))
 }
 
 // getReadyTime returns when everything charged so far has been paid for.
-func (l *limiter) getReadyTime() time.Duration { return l.bucket.GetReadyTime(l.getTotalRate()) }
+func (l *limiter) getReadyTime() time.Duration { return l.bucket.GetReadyTime(tokensPerSecond) }
 
 // isOwedWALShare reports that the WAL has taken the whole rate for elapsed, the age of the interval, and that
 // background work has not had its minimum share. That happens to a new load until the rate follows it.
@@ -49,9 +51,9 @@ func (l *limiter) isOwedWALShare(elapsed time.Duration) bool {
 }
 
 func (l *limiter) updateRate(now time.Duration, sample rateSample) {
-	l.chargeBytes(now, 0) // refills at the old rate
 	// Without a stall, the device has shown that the WAL's debt at the old rate was never owed.
 	if sample.stall == 0 && !sample.isSuspect && sample.walThroughput > l.rate {
+		l.bucket.RefillTokens(now, tokensPerSecond, float64(maxBurst))
 		l.bucket.LimitDebt(0)
 	}
 	l.adjustRate(sample)
