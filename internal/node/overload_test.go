@@ -182,12 +182,12 @@ func TestNewLoadIsNoBacklogOnAFastDisk(t *testing.T) {
 func TestFallingWALTargetIsNoBacklog(t *testing.T) {
 	s := newScenarioWithMemory(t, 64<<20)
 	groups := s.createCompactedTopic(100, 2<<30)
-	load := s.startOpenLoop(&openLoop{groups: groups, bytesPerSecond: 3e6, batchBytes: 20_000, randomBytes: 1, maxPendingBytes: 1 << 30, timeout: time.Second})
+	workload := s.startOpenLoop(&openLoop{groups: groups, bytesPerSecond: 3e6, batchBytes: 20_000, randomBytes: 1, maxPendingBytes: 1 << 30, timeout: time.Second})
 	s.waitUntil("the WAL is near its largest target", func() bool {
 		return s.scheduler.Now() > 10*time.Second && s.leader.node.wal.GetLiveBytes() > s.leader.node.process.Limits.WALTargetBytes*9/10
 	})
 	// As after a catch-up, the target falls at once, and the syncs of all replicas take several seconds.
-	load.maxPendingBytes = 0
+	workload.maxPendingBytes = 0
 	s.emulateDisks(100e6, 10*time.Millisecond)
 	for _, m := range s.members {
 		*accessField[load.RateMeter](&m.node.wal, "byteRate"), *accessField[load.RateMeter](&m.node.wal, "recentRate") = load.RateMeter{}, load.RateMeter{}
