@@ -115,9 +115,10 @@ linters:
             - {pkg: pacelog/internal/node/appends, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/reads, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/retention, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/grouploads, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/leaders, desc: is in a higher layer}
         node-requests:
-          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskspace,peers,rpc,rounds,batching,group,routing,indirect,rollback,stores,flush,deferral,compactor,scrub,backfill,producers,health,access,admission,appends,reads,retention,leaders}/**", "!$test"]
+          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskspace,peers,rpc,rounds,batching,group,routing,indirect,rollback,stores,flush,deferral,compactor,scrub,backfill,producers,health,access,admission,appends,reads,retention,leaders,grouploads}/**", "!$test"]
           deny:
             - {pkg: pacelog/internal/node/metadata, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/replicas, desc: is in a higher layer}

@@ -132,7 +132,7 @@ func (c *Catalog) applyGroup(kind, name string, value []byte) error {
 		c.NextGroup = max(c.NextGroup, id+1)
 	case value != nil && c.Groups[id] != nil:
 		moved := *c.Groups[id]
-		moved.Voters, err = decodeVoters(value)
+		moved.Voters, moved.Offloads, err = decodeVoters(value)
 		c.Groups[id] = &moved
 	}
 	return err

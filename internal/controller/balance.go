@@ -17,7 +17,7 @@ func (l *layout) balanceLoad(policy balancePolicy) {
 	servers := slices.DeleteFunc(slices.Clone(l.ring), func(s *server) bool { return !s.isEligible || !s.isAlive })
 	for hasMoved := true; hasMoved; {
 		hasMoved = false
-		slices.SortStableFunc(servers, func(a, b *server) int { return cmp.Compare(len(a.groups), len(b.groups)) })
+		slices.SortStableFunc(servers, func(a, b *server) int { return cmp.Compare(a.getReplicaCount(), b.getReplicaCount()) })
 		for _, target := range servers {
 			for _, source := range slices.Backward(servers) {
 				if l.moveReplica(source, target, policy) {
@@ -31,22 +31,17 @@ func (l *layout) balanceLoad(policy balancePolicy) {
 
 // moveReplica moves the replica of source that suits target best, if there is one.
 func (l *layout) moveReplica(source, target *server, policy balancePolicy) bool {
-	// A group within peerDistance cannot span two servers that are further apart than this. A small rack's
-	// servers are, and must still share their load.
-	isNear := source.Rack == target.Rack || l.getDistance(source, target) <= 2*peerDistance
-	if !isNear || !policy.isWorthMoving(source, target) {
+	if !l.isNear(source, target) || !policy.isWorthMoving(source, target) {
 		return false
 	}
 	var best *placedGroup
 	var bestCost cost
 	for _, group := range source.groups {
-		excess := l.getExcessDistance(target, group.servers, source)
-		if excess > 0 && excess >= l.getExcessDistance(source, group.servers, nil) ||
-			!canJoin(target, group.servers, source, l.rackLimits[len(group.servers)]) || !policy.isMovable(group, source) {
+		if !l.canMove(group, source, target) || !policy.isMovable(group, source) {
 			continue
 		}
 		groupCost := cost{
-			excess, target.topicLoads[group.Topic] - source.topicLoads[group.Topic],
+			l.getExcessDistance(target, group.servers, source), target.topicLoads[group.Topic] - source.topicLoads[group.Topic],
 			toInt(group.view.Leader == source.ID), hashPair(group.ID, target.ID),
 		}
 		if best == nil || groupCost.isBelow(bestCost) {
@@ -56,8 +51,25 @@ func (l *layout) moveReplica(source, target *server, policy balancePolicy) bool 
 	if best == nil {
 		return false
 	}
-	servers := slices.Clone(best.servers)
-	servers[slices.Index(servers, source)] = target
-	best.setServers(servers)
+	best.replaceServer(source, target)
 	return true
+}
+
+// isNear reports whether a group within peerDistance can span both servers. A small rack's servers are further apart,
+// and must still share their load.
+func (l *layout) isNear(source, target *server) bool {
+	return source.Rack == target.Rack || l.getDistance(source, target) <= 2*peerDistance
+}
+
+// canMove reports whether the move keeps the rack rule, and does not stretch the group beyond peerDistance.
+func (l *layout) canMove(group *placedGroup, source, target *server) bool {
+	excess := l.getExcessDistance(target, group.servers, source)
+	return (excess == 0 || excess < l.getExcessDistance(source, group.servers, nil)) &&
+		canJoin(target, group.servers, source, l.rackLimits[len(group.servers)])
+}
+
+func (g *placedGroup) replaceServer(source, target *server) {
+	servers := slices.Clone(g.servers)
+	servers[slices.Index(servers, source)] = target
+	g.setServers(servers)
 }

@@ -89,7 +89,13 @@ type Group struct {
 	InitialVoters []InitialVoter `json:"founders"`
 	// Voters is where the voters should be. The group's leader changes the membership to match.
 	Voters []ids.Node `json:"voters"`
+	// Offloads is empty before version.Cluster3.
+	Offloads []Offload `json:"-"`
 }
+
+// Offload is a replica that moved for its bytes. It still counts as a replica of Origin, so that balancing by count
+// does not undo the move.
+type Offload struct{ Voter, Origin ids.Node }
 
 // Settings are the cluster settings that change without a restart.
 type Settings struct {

@@ -23,23 +23,29 @@ type server struct {
 	isAlive   bool
 	isFull    bool // see View.FullNodes
 	// isEligible means that the node keeps its replicas: it is neither leaving nor dead for too long.
-	isEligible    bool
-	groups        []*placedGroup // data groups only
-	topicLoads    map[string]int // len(groups) by topic
-	incomingCount int            // moves to this node that have not finished
+	isEligible     bool
+	groups         []*placedGroup // data groups only
+	topicLoads     map[string]int // len(groups) by topic
+	incomingCount  int            // moves to this node that have not finished
+	offloadedCount int            // offloads from this node, less those to it
 }
+
+// getReplicaCount returns the load that balancing by count sees.
+func (s *server) getReplicaCount() int { return len(s.groups) + s.offloadedCount }
 
 // placedGroup is a group with the placement that is being planned.
 type placedGroup struct {
 	*Group
-	servers []*server
-	view    GroupView
+	servers  []*server
+	offloads []offload
+	view     GroupView
 }
 
 // layout is the working state of one planning step.
 type layout struct {
 	catalog          *Catalog
 	generation       uint64
+	loads            *Loads
 	ring             []*server
 	servers          map[ids.Node]*server
 	groups           []*placedGroup // by ID
@@ -57,6 +63,7 @@ func newAllAliveView() View {
 
 func newLayout(catalog *Catalog, view View) *layout {
 	l := &layout{catalog: catalog, generation: view.Generation, servers: map[ids.Node]*server{}, rackSizes: rackSizes{}, stayingRackSizes: rackSizes{}}
+	l.loads = view.Loads
 	for index, node := range buildRing(catalog) {
 		downtime := view.GetDowntime(node.ID)
 		isStaying := node.State != NodeDecommissioning
@@ -83,6 +90,12 @@ func newLayout(catalog *Catalog, view View) *layout {
 			}
 		}
 		group.setServers(servers)
+		for _, stored := range group.Offloads {
+			voter, origin := l.servers[stored.Voter], l.servers[stored.Origin]
+			if slices.Contains(servers, voter) && origin != nil && origin.isEligible {
+				group.addOffload(voter, origin)
+			}
+		}
 		l.groups = append(l.groups, group)
 	}
 	return l
@@ -148,6 +161,7 @@ func (g *placedGroup) setServers(servers []*server) {
 		if isData && !slices.Contains(servers, s) {
 			s.groups = slices.DeleteFunc(s.groups, func(other *placedGroup) bool { return other == g })
 			s.topicLoads[g.Topic]--
+			g.removeOffload(s)
 		}
 	}
 	for _, s := range servers {

@@ -18,7 +18,7 @@ func Reconcile(catalog *Catalog, view View) []batch.Record {
 	l := newLayout(catalog, view)
 	records := l.planDefaultReplicaCount()
 	for _, group := range l.planMoves() {
-		records = append(records, newVotersRecord(group.ID, getServerIDs(group.servers)))
+		records = append(records, newVotersRecord(group.ID, getServerIDs(group.servers), group.listOffloads()...))
 	}
 	for _, s := range l.ring {
 		if s.State == NodeDecommissioning && l.isVacated(s) {
@@ -51,6 +51,7 @@ func (l *layout) planMoves() []*placedGroup {
 	}
 	if !l.catalog.Settings.Maintenance {
 		l.rebalance()
+		l.balanceBytes()
 	}
 	return slices.DeleteFunc(slices.Clone(l.groups), func(group *placedGroup) bool { return haveSameNodes(getServerIDs(group.servers), group.Voters) })
 }
@@ -59,18 +60,20 @@ func (l *layout) planMoves() []*placedGroup {
 func (l *layout) rebalance() {
 	replicaCount := 0
 	for _, s := range l.ring {
-		replicaCount += len(s.groups)
+		replicaCount += s.getReplicaCount()
 	}
 	meanLoad := replicaCount / max(1, l.rackSizes.getNodeCount())
 	// While a server below the mean still receives, one above it would only have to pass the replica on.
-	isFilling := func(s *server) bool { return s.isAlive && s.incomingCount > 0 && len(s.groups) < meanLoad }
+	isFilling := func(s *server) bool { return s.isAlive && s.incomingCount > 0 && s.getReplicaCount() < meanLoad }
 	l.balanceLoad(balancePolicy{
 		isWorthMoving: func(source, target *server) bool {
 			return target.State == NodeActive && !target.isFull && !l.isBusy(target) &&
-				len(source.groups)-len(target.groups) > 1+len(source.groups)/imbalanceDivisor &&
-				(len(target.groups) < meanLoad || !slices.ContainsFunc(l.ring, isFilling))
+				source.getReplicaCount()-target.getReplicaCount() > 1+source.getReplicaCount()/imbalanceDivisor &&
+				(target.getReplicaCount() < meanLoad || !slices.ContainsFunc(l.ring, isFilling))
 		},
-		isMovable: func(group *placedGroup, _ *server) bool { return group.isSettled() },
+		isMovable: func(group *placedGroup, source *server) bool {
+			return group.isSettled() && group.findOffload(source) < 0
+		},
 	})
 }
 
@@ -136,7 +139,7 @@ func (l *layout) planRepair(group *placedGroup) []*server {
 		return group.servers
 	}
 	getKeepCost := func(s *server) []int {
-		return []int{toInt(!s.isAlive), toInt(!slices.Contains(group.view.Voters, s.ID)), toInt(s.ID != group.view.Leader), len(s.groups)}
+		return []int{toInt(!s.isAlive), toInt(!slices.Contains(group.view.Voters, s.ID)), toInt(s.ID != group.view.Leader), s.getReplicaCount()}
 	}
 	preferred := slices.SortedStableFunc(slices.Values(group.servers), func(a, b *server) int {
 		return slices.Compare(getKeepCost(a), getKeepCost(b))
@@ -183,7 +186,7 @@ func (l *layout) getRepairCost(group *placedGroup, isUrgent bool) costFunc {
 			return cost{toInt(s.State != NodeActive), toInt(l.isBusy(s)), int(s.ID)}, s.isAlive
 		}
 		return cost{
-			toInt(s.isFull), l.getExcessDistance(s, members, nil), toInt(isUrgent && l.isBusy(s)), len(s.groups), s.topicLoads[group.Topic], hashPair(group.ID, s.ID),
+			toInt(s.isFull), l.getExcessDistance(s, members, nil), toInt(isUrgent && l.isBusy(s)), s.getReplicaCount(), s.topicLoads[group.Topic], hashPair(group.ID, s.ID),
 		}, s.isAlive && (isUrgent || !s.isFull)
 	}
 }

@@ -79,20 +79,28 @@ func decodeGroup(id ids.Group, value []byte) (*Group, error) {
 	return group, reader.Err
 }
 
-func newVotersRecord(group ids.Group, voters []ids.Node) batch.Record {
+func newVotersRecord(group ids.Group, voters []ids.Node, offloads ...Offload) batch.Record {
 	var writer wire.Writer
 	writer.PutCount(len(voters))
 	for _, voter := range voters {
 		writer.PutUint(uint64(voter))
 	}
+	for _, offload := range offloads {
+		writer.PutUint(uint64(offload.Voter))
+		writer.PutUint(uint64(offload.Origin))
+	}
 	return newRecord(kindVoters, formatGroupID(group), writer.Buffer)
 }
 
-func decodeVoters(value []byte) ([]ids.Node, error) {
+func decodeVoters(value []byte) ([]ids.Node, []Offload, error) {
 	reader := wire.Reader{Buffer: value}
 	voters := make([]ids.Node, reader.GetCount())
 	for i := range voters {
 		voters[i] = ids.Node(reader.GetUint())
 	}
-	return voters, reader.Err
+	var offloads []Offload
+	for reader.Err == nil && len(reader.Buffer) > 0 {
+		offloads = append(offloads, Offload{ids.Node(reader.GetUint()), ids.Node(reader.GetUint())})
+	}
+	return voters, offloads, reader.Err
 }

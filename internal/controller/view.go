@@ -30,6 +30,8 @@ type View struct {
 	MaxClusterVersions map[ids.Node]version.Cluster
 	// FullNodes have no memory for more producers, which a moved replica would bring.
 	FullNodes []ids.Node
+	// Loads is nil unless replicas may move for their traffic or size now.
+	Loads *Loads
 }
 
 // IsMoving reports whether the group's known membership differs from its placement.

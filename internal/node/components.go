@@ -13,6 +13,7 @@ import (
 	"pacelog/internal/node/diskspace"
 	"pacelog/internal/node/flush"
 	"pacelog/internal/node/group"
+	"pacelog/internal/node/grouploads"
 	"pacelog/internal/node/health"
 	"pacelog/internal/node/indirect"
 	"pacelog/internal/node/leaders"
@@ -72,6 +73,7 @@ type components struct {
 	replicas  replicas.Driver
 	status    status.Reporter
 	recovery  recovery.Service
+	loads     grouploads.Collector
 	snapshots snapshots.Service
 }
 
@@ -173,10 +175,11 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 		Directory: &n.directory, Peers: &n.peers, Groups: &n.groups, Routes: &n.routes, Health: &n.health,
 		Access: &n.access, Admission: &n.admission, Appends: &n.appends, Metadata: &n.metadata,
 	})
+	n.loads.Init(n.process, grouploads.Dependencies{Calls: &n.calls, Groups: &n.groups, Metadata: &n.metadata})
 	n.metadata.Init(n.process, metadata.Dependencies{
 		Network: environment.Network, Directory: &n.directory, WAL: &n.wal, Peers: &n.peers, Calls: &n.calls,
 		Groups: &n.groups, Routes: &n.routes, Indirect: &n.indirect, Producers: &n.producers, Access: &n.access,
-		Appends: &n.appends, Reads: &n.reads, Replicas: &n.replicas, Events: n.events,
+		Appends: &n.appends, Reads: &n.reads, Loads: &n.loads, Replicas: &n.replicas, Events: n.events,
 	})
 	n.replicas.Init(n.process, replicas.Dependencies{
 		CatchUp: n.catchUp, FS: environment.FS, Scheduler: n.scheduler, Directory: &n.directory, WAL: &n.wal,

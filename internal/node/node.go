@@ -72,6 +72,7 @@ func (n *Node) start() {
 	n.health.StartElectionBackoff()
 	n.rollback.StartChecks()
 	n.recovery.StartRecovery()
+	n.loads.StartCollector()
 	n.producers.StartProducers()
 	n.replicas.SaveNodeState()
 	// Peers learn of this boot only once a later boot is certain to know of it too.

@@ -53,6 +53,7 @@ func (n *Node) tick() {
 	// 6. Background work. Leaders propose decisions only if the metadata service finds the catalog current.
 	n.metadata.TickCatalog()
 	n.calls.TickCalls()
+	n.loads.TickLoads()
 	n.metadata.TickCommands()
 	n.disk.PollDisk()
 	n.replicas.TickMaintenance()

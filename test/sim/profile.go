@@ -35,7 +35,9 @@ type profile struct {
 	alternatesWALBypass bool
 	// alternatesDeferral covers references to retained WAL files, which the load of a run would rarely cause.
 	alternatesDeferral bool
-	evictsProducers    bool
+	// balancesEagerly covers placement by bytes, for which a run is otherwise too short and too small.
+	balancesEagerly bool
+	evictsProducers bool
 	// startsAsLastRelease makes the nodes write the previous formats until the upgrade is finalized.
 	startsAsLastRelease bool
 
@@ -108,6 +110,7 @@ func drawProfile(random *rand.Rand) profile {
 	p.startsAsLastRelease = random.IntN(5) == 0
 	p.evictsProducers = random.IntN(3) == 0
 	p.alternatesDeferral = random.IntN(3) == 0
+	p.balancesEagerly = random.IntN(4) == 0
 	return p
 }
 

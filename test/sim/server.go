@@ -105,6 +105,7 @@ func (c *cluster) addServer() *server {
 		Experiments: node.Experiments{DisableCompression: c.profile.skipsCompression, AlternateWALBypass: c.profile.alternatesWALBypass},
 	}}
 	s.config.Experiments.AlternateDeferral = c.profile.alternatesDeferral
+	s.config.Experiments.EagerBalancing = c.profile.balancesEagerly
 	for seed := range ids.Node(c.profile.seedCount) {
 		s.config.Seeds = append(s.config.Seeds, formatAddress(seed+1, "peer"))
 	}

@@ -300,7 +300,9 @@ func (s *Service) TickCommands() {
 		return
 	}
 	if s.IsDue(time.Second, 0) && g.GetLeaderAge() > peers.SlowHeartbeatInterval {
+		loads := s.Loads.TakeLoads()
 		s.enqueueCommand(func(catalog *controller.Catalog, view controller.View) ([]batch.Record, *controller.Error) {
+			view.Loads = loads
 			return controller.Reconcile(catalog, view), nil
 		}, func(commandReply) {})
 		s.retryDeletions(time.Second)

@@ -29,6 +29,7 @@ type Dependencies struct {
 	Access    Access
 	Appends   Appends
 	Reads     Reads
+	Loads     Loads
 	Replicas  Replicas
 	Events    Events
 }
@@ -108,6 +109,11 @@ type Appends interface {
 // Reads is implemented by reads.Service.
 type Reads interface {
 	StartRead(request *reads.Request, isInternal bool)
+}
+
+// Loads is implemented by grouploads.Collector.
+type Loads interface {
+	TakeLoads() *controller.Loads
 }
 
 // Replicas is implemented by replicas.Driver.

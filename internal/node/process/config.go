@@ -42,6 +42,9 @@ type Experiments struct {
 	// AlternateDeferral defers the flush for most of the time, whatever the load. It gains nothing and slows replays.
 	// Only tests and benchmarks turn it on; see journal/deferred-flush.md.
 	AlternateDeferral bool `json:"alternate_deferral"`
+	// EagerBalancing places replicas by bytes 60 times sooner, and however little they hold. It is off because short
+	// bursts would then move data. Only tests and benchmarks turn it on; see journal/placement.md.
+	EagerBalancing bool `json:"eager_balancing"`
 	// DisableCompression stores raw blocks. It saves the CPU of compression and multiplies disk and
 	// catch-up bytes by the compression ratio; see journal/block-compression.md.
 	DisableCompression bool `json:"disable_compression"`
