@@ -90,8 +90,12 @@ func (c *Runner) isOverFollowerBound(g *group.Group) bool {
 }
 
 func (c *Runner) ExceedsCatchUpBound(g *group.Group) bool {
-	return g.Config != nil && g.Config.Compact &&
-		(c.getBacklogBytes(g)-2*c.getAllowanceBytes(g))/3 > getMaxRetainBytes(g)
+	return g.Config != nil && g.Config.Compact && c.getCatchUpBoundShare(g) > 1
+}
+
+// getCatchUpBoundShare returns the backlog as a share of the bound of ExceedsCatchUpBound.
+func (c *Runner) getCatchUpBoundShare(g *group.Group) float64 {
+	return float64(c.getBacklogBytes(g)) / (3*float64(getMaxRetainBytes(g)) + 2*float64(c.getAllowanceBytes(g)))
 }
 
 // IsAtLeaderBound reports that appends must wait for compaction. A leader with a gap cannot compact, and may

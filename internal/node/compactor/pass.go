@@ -39,7 +39,8 @@ func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 		survey.next = g
 	}
 	if len(g.GetGaps()) > 0 && (isReady || state.isCompacting) {
-		survey.maxDebt = max(survey.maxDebt, c.GetCompactionPressure(g))
+		// Backfill outranks compaction until the replica approaches the bound at which it would drop records.
+		survey.maxDebt = max(survey.maxDebt, min(c.GetCompactionPressure(g), 2*c.getCatchUpBoundShare(g)-1))
 	}
 }
 
