@@ -78,9 +78,36 @@ and needs a quiet machine.
   on a new and empty node.
 - **A new topic is refined before it is written,** with the code that rebalances. It then needs no move.
 
+## Placement by bytes
+
+With Zipf keys and equal counts, 60 servers stored 2.7 to 4.1 GB, and a rack is in step only when its busiest server is.
+The figures are from the model (`go test ./internal/controller -run Offloads -v`): 40,000 keys with Zipf 0.8, five seeds,
+and the higher of traffic and size on the busiest server, as a multiple of the mean.
+
+| Option | 2,000 groups on 60 servers | 400 on 12 |
+|---|---|---|
+| Counts only | 1.51 to 1.76 | 1.13 to 1.26 |
+| Exchanges of two followers | 1.14 to 1.24, in 326 to 576 moves | 1.06 to 1.08, in 2 to 10 |
+| One-way moves of followers | 1.08 to 1.101, in 125 to 309 | 1.05 to 1.08, in 1 to 4 |
+| **The same, and of leaders as the last choice** | 1.08, in 125 to 307 | 1.05 to 1.08, in 1 to 4 |
+
+Exchanges came first because they keep the counts and so need no stored state. But the busiest group is half of a server's
+load, and that server needs far fewer replicas, not only lighter ones. A one-way move is recorded in the voters record as an
+offload, which still counts for its origin. Balancing by count therefore never undoes it, even on a new metadata leader
+that has no measurements yet, and the record disappears with its topic.
+
+The metadata leader asks each node once a minute for the groups that it leads. Announcements would have carried every
+load to every node.
+
+One run with 12 real processes (`bench/scenarios/placement.yaml`, rounds of 1 s): 3 moves lowered the busiest server's
+traffic from 1.12 to 1.06 times the mean, and its stored bytes from 1.06 to 1.03.
+Replica counts stayed constant for the remaining 35 s, and no leader changed.
+
 ## Known limits
 
-- Load is the count of replicas, not bytes or traffic. Leader balancing handles traffic.
+- A new metadata leader measures for 10 minutes first, and does not know which groups moved recently.
+- One group without a leader, or with a replica that is not in step, suspends all moves by bytes.
+- Repairs and new topics choose servers by count; moves by bytes correct that afterwards.
 - Two neighbours may differ by one replica plus 1/32, and such differences add up along the ring: a node that
   joins 200 others settles at 328 replicas beside a maximum of 351.
 - Growth stretches old groups, which are not moved just to shorten them: doubling leaves up to 29 peers.

@@ -6,7 +6,7 @@ profile: none
 experiments: {eager_balancing: true}
 topic_config: {cleanup.policy: delete}
 workloads:
-  - {rate: 4000, keys: 8000, producers: 40}
+  - {rate: 4000, keys: 800, producers: 40}
 steps:
   - {after: 50s}
   - {action: wait_moves}

@@ -30,6 +30,11 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 			s.process.addReportCounts()
 		}
 	}
+	for _, id := range c.catalog.GetGroupIDs() {
+		if len(c.catalog.Groups[id].Offloads) > 0 {
+			c.counts["group moved for its bytes"]++
+		}
+	}
 	return Result{seed, violation, c.finishFingerprint(), c.getTime(), c.counts}
 }
 
