@@ -90,7 +90,7 @@ func (s *Scheduler) SubmitJob(job Job) {
 }
 
 // GetWALDelay returns how long the next WAL write should wait. It is 0 unless the disk has stalled
-// or receives backfill.
+// or serves a backfill.
 func (s *Scheduler) GetWALDelay() time.Duration { return s.spacing.getDelay(s.loop.Now()) }
 
 // ObserveWALStart is called when a WAL write starts. One runs at a time.
@@ -100,6 +100,10 @@ func (s *Scheduler) ObserveWALStart() {
 	if backfill := &s.queues[BackfillWrite]; !backfill.isUnpaced && len(backfill.jobs)+backfill.runningCount > 0 {
 		// Each WAL write is padded to vfs.Alignment, so fewer of them leave more bytes to the backfill.
 		minPeriod = s.detector.getDelayBudget() / 4
+	}
+	if s.queues[BackfillRead].runningCount > 0 {
+		// Back-to-back WAL writes would fill a single queue, and each small read of a job would wait for one of them.
+		minPeriod = max(minPeriod, 2*min(s.detector.serviceTime, s.detector.getDelayBudget()))
 	}
 	s.spacing.recordStart(s.walStartTime, minPeriod)
 }

@@ -255,3 +255,14 @@ func TestCompactionYieldsToQueuedAppendsUntilItsDebtGrows(t *testing.T) {
 	node.scheduler.SetPressure(Compaction, load.BacklogThreshold)
 	require.Greater(t, measureRate(time.Second), 40.0*mebibyte)
 }
+
+func TestWALLeavesHalfOfTheDeviceToARunningBackfillRead(t *testing.T) {
+	const syncTime, duration = 4 * time.Millisecond, 2 * time.Second
+	node := newTestNode(newQueueDevice(100*mebibyte, syncTime), getConstant(mebibyte))
+	node.scheduler.SubmitJob(Job{Class: BackfillRead, Done: func() {}, Run: func() vfs.Usage {
+		node.doneTime = duration
+		return vfs.Usage{}
+	}})
+	node.clock.RunFor(duration)
+	require.InEpsilon(t, int64(duration/syncTime/2), node.scheduler.GetStatus().WALUsage.SyncCount, 0.1)
+}
