@@ -74,3 +74,7 @@ was idle (8 cores, so the sources were starved). A gap with more than an eighth 
 would shorten that tail further, but each part would start its own segment file. It was not built.
 
 With the [WAL bypass](wal-bypass.md), a node's replicas are in step together. The order still decides when each group's history has all its copies.
+
+## Deleted switches
+
+d88563d deleted `catch_up.leader_only`, `catch_up.fair_sharing` and `in_order_catch_up`. Its parent, ce03930, still has them.

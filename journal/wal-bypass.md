@@ -71,3 +71,7 @@ segment syncs in steady state. Neither was tried.
 - **That leaving saturation should restart from the throughput.** When the sources were the bottleneck, that held the rate at 24 MiB/s.
 - **That the slow profile would gain.** With the bypass it took 14.3 s against 13.8 without, and p99.9 rose from 45 to 53 ms. Its sources are the bottleneck: their WAL syncs take
   4 ms each, and a p99 of 43 ms leaves no room for more reads. So the bypass stays off where two round trips take a quarter of the latency target.
+
+## Deleted switch
+
+d88563d deleted `disable_wal_bypass`. Its parent, ce03930, still has it.
