@@ -9,8 +9,8 @@ group must not delay the others; a stall must not throttle a group that is merel
 hardware; and a common overload must keep the disks busy.
 
 All figures are single runs of the scenarios in bench/scenarios/leadership, with three nodes and the load generator on one
-8-vCPU virtual machine. Versions were not alternated, so only large differences mean something. Current figures are in
-docs/leadership.md.
+8-vCPU virtual machine. Versions were not alternated, so only large differences mean something. Later figures are in
+[figures-0.2.0.md](figures-0.2.0.md#overload-and-leadership).
 
 ## First design: a byte window per group
 

@@ -7,7 +7,7 @@ spare capacity depends on the hardware and changes with the load, so a configure
 harmful. The disk side is in [io-scheduler.md](io-scheduler.md), and the distance to the roofline in [wal-bypass.md](wal-bypass.md). This page covers the network side and the
 system as a whole.
 
-All figures are from `bench/scenarios/catch-up/` in the three-node form of docs/catch-up.md on an 8-core VM,
+All figures are from `bench/scenarios/catch-up/` in the three-node form of [figures-0.2.0.md](figures-0.2.0.md#catch-up) on an 8-core VM,
 with emulated limits unless stated. They are single runs unless a range is given.
 
 ## No pacing, a fixed rate, or feedback
@@ -182,7 +182,7 @@ The runs before that change, in order:
 | `rack-replay`, telemetry | 4.9 | 1.11 | 95 |
 | `second-failure`, telemetry | 4.7 | 1.08 | 96 |
 
-The two `rack-slow` rows of docs/catch-up.md also precede it.
+The two `rack-slow` rows of [figures-0.2.0.md](figures-0.2.0.md#catch-up) also precede it.
 
 ## Answers that take over a second
 

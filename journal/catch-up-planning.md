@@ -3,7 +3,7 @@
 ## Problem
 
 A returning node has a gap in every group. It must choose a source and a form for each, an order among them,
-and survive the loss of either end. Figures are from the three-node form of docs/catch-up.md on an 8-core VM
+and survive the loss of either end. Figures are from the three-node form of [figures-0.2.0.md](figures-0.2.0.md#catch-up) on an 8-core VM
 with emulated limits.
 
 ## Comparisons

@@ -48,4 +48,4 @@ A plain TCP echo beside the load settled it: p99 8 to 21 ms from a load machine 
 
 On 84d9f0b, with the pacer that ignores jitter and the follower that writes live records once. The four servers fetched 2.7 GB each at 74 to
 82 MB/s, where the first run's slowest would have needed 7 minutes. Nothing was restarted or upgraded during the run, no append failed, and 12
-were refused once. Catch-up added about 2 ms to p50 and nothing visible to p99. docs/fleet.md has the figures.
+were refused once. Catch-up added about 2 ms to p50 and nothing visible to p99. journal/figures-0.2.0.md has the figures.

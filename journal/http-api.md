@@ -27,7 +27,7 @@ decompressed batch. Reads and appends have separate budgets. Neither is shared o
 The goal was at most twice the Kafka path. The expectation was that `net/http` would miss it and need a hand-written
 parser. It did not: replication and the WAL dominate both paths. In a profile at 15,000 appends/s, `net/http`'s
 goroutines were 42% of a node, including the loop's work that they run inline, and system calls 36%. The first
-version measured 1.2 to 1.5 times Kafka on a shared machine. [The current figures](../docs/client-benchmarks.md) are lower.
+version measured 1.2 to 1.5 times Kafka on a shared machine. [The figures of 0.2.0](figures-0.2.0.md#client-benchmarks) are lower.
 
 ## Forwarded calls inside replication frames
 

@@ -1,6 +1,6 @@
 # Comparison with Kafka, NATS, Dragonboat and the floor program
 
-The method and its inequalities are in [bench/README.md](../bench/README.md). [docs/performance.md](../docs/performance.md) has the current figures. Up to "Second round", all runs used an otherwise idle VM with 32 AMD EPYC vCPUs and one virtual ext4 disk: 6 nodes pinned to 4 cores each, 200 groups, 4,000 producer connections, telemetry records, and `--verify=false`. Entries list every run in order.
+The method and its inequalities are in [bench/README.md](../bench/README.md). [figures-0.2.0.md](figures-0.2.0.md) has the last figures. Up to "Second round", all runs used an otherwise idle VM with 32 AMD EPYC vCPUs and one virtual ext4 disk: 6 nodes pinned to 4 cores each, 200 groups, 4,000 producer connections, telemetry records, and `--verify=false`. Entries list every run in order.
 
 The VM's host had other tenants. † marks a run from a group of runs during which the vCPUs together waited more than 100 s for the host, at least 5% of their time.
 

@@ -4,7 +4,7 @@
 
 A store must take live writes and backfill at once, with direct I/O, on a device where a sync costs 1 to 4 ms
 and delays the WAL. A node opens 167 to 500 stores of up to 10 GB within about a second, on 100 MiB/s: under
-600 KB of reads each. docs/segment-format.md has the result and its figures.
+600 KB of reads each. docs/contributing/formats.md has the result, and [figures-0.2.0.md](figures-0.2.0.md#segments) its figures.
 
 ## Finding the durable end with one sync
 

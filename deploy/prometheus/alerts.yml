@@ -1,4 +1,4 @@
-# Alert rules for a scrape job named "pacelog". docs/metrics.md describes them.
+# Alert rules for a scrape job named "pacelog". docs/reference/metrics.md describes them.
 groups:
   - name: pacelog
     rules:

@@ -1,5 +1,5 @@
 // Package backup copies a running cluster to a directory, and restores that into a new cluster. It runs in the
-// command line tool, over the admin API. docs/backup.md describes the directory.
+// command line tool, over the admin API. docs/contributing/formats.md describes the directory.
 package backup
 
 import (

@@ -31,7 +31,7 @@ func TestReferencePagesAreCurrent(t *testing.T) {
 		"cluster":    renderSettingTable(new(controller.Catalog).DescribeSettings()),
 		"topic":      renderSettingTable(new(controller.Topic).DescribeConfig()),
 	}
-	for _, path := range []string{"../../docs/cli.md", "../../docs/configuration.md"} {
+	for _, path := range []string{"../../docs/reference/cli.md", "../../docs/reference/configuration.md"} {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		expected := generatedPattern.ReplaceAllStringFunc(string(content), func(section string) string {

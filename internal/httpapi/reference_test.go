@@ -76,9 +76,9 @@ func TestMetricsAreAggregatedAndDocumented(t *testing.T) {
 	require.NotContains(t, exposition, "user-text")
 	require.Less(t, strings.Count(exposition, "\npacelog_"), 150)
 
-	reference, err := os.ReadFile("../../docs/metrics.md")
+	reference, err := os.ReadFile("../../docs/reference/metrics.md")
 	require.NoError(t, err)
 	for _, match := range regexp.MustCompile(`# TYPE (pacelog_\w+)`).FindAllStringSubmatch(exposition, -1) {
-		require.True(t, strings.Contains(string(reference), "`"+match[1]+"`"), "docs/metrics.md lacks %s", match[1])
+		require.True(t, strings.Contains(string(reference), "`"+match[1]+"`"), "docs/reference/metrics.md lacks %s", match[1])
 	}
 }

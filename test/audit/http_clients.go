@@ -182,7 +182,7 @@ func (w *workload) runAnonymousProducer(client string, group Group) {
 	}
 }
 
-// runNamedProducer appends with retries, and exercises each row of the retry table in docs/http-api.md.
+// runNamedProducer appends with retries, and exercises each row of the retry table in docs/clients.md.
 func (w *workload) runNamedProducer(client string, group Group) {
 	var index, refusedIndex, epoch, sequence int64
 	for count := int64(0); sleepUnlessDone(w.writeContext, 50*time.Millisecond); count++ {

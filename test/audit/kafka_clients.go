@@ -19,14 +19,14 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 )
 
-// retryUnknownTopic is the setting that docs/kafka-compatibility.md requires for a topic that was just created.
+// retryUnknownTopic is the setting that docs/clients.md requires for a topic that was just created.
 var retryUnknownTopic = kgo.UnknownTopicRetries(-1)
 
 func (c *cluster) newKafkaClient(extra ...kgo.Opt) *kgo.Client {
 	return c.newKafkaClientAs(auditLogin, extra...)
 }
 
-// newKafkaClientAs uses the tuned settings of docs/kafka-compatibility.md.
+// newKafkaClientAs uses the tuned settings of docs/clients.md.
 func (c *cluster) newKafkaClientAs(user login, extra ...kgo.Opt) *kgo.Client {
 	return c.newDefaultKafkaClient(user, append([]kgo.Opt{
 		kgo.RecordPartitioner(kgo.ManualPartitioner()),

@@ -24,7 +24,7 @@ func (w *workload) newClientCommand(name string, arguments ...string) *exec.Cmd 
 	return command
 }
 
-// newKcatCommand uses the lossless and the tuned settings of docs/kafka-compatibility.md.
+// newKcatCommand uses the lossless and the tuned settings of docs/clients.md.
 func (w *workload) newKcatCommand(arguments string) *exec.Cmd {
 	if w.usesTLS {
 		arguments += fmt.Sprintf(" -X security.protocol=SASL_SSL -X sasl.mechanism=SCRAM-SHA-256 -X sasl.username=%s -X sasl.password=%s -X ssl.ca.location=%s",
@@ -34,7 +34,7 @@ func (w *workload) newKcatCommand(arguments string) *exec.Cmd {
 		strings.Join(w.listAddresses(kafkaPort), ",")+" "+arguments)...)
 }
 
-// newJavaCommand runs AuditClient.java with the lossless and the tuned settings of docs/kafka-compatibility.md.
+// newJavaCommand runs AuditClient.java with the lossless and the tuned settings of docs/clients.md.
 func (w *workload) newJavaCommand(mode, topic string, properties ...string) *exec.Cmd {
 	path := filepath.Join(w.outputDirectory, mode+".java")
 	mustSucceed(os.WriteFile(path, javaSource, 0o644))

@@ -8,7 +8,7 @@ import (
 	"github.com/IBM/sarama"
 )
 
-// newSaramaConfig uses the lossless settings of docs/kafka-compatibility.md, and timeouts that expire during a fault.
+// newSaramaConfig uses the lossless settings of docs/clients.md, and timeouts that expire during a fault.
 func (w *workload) newSaramaConfig() *sarama.Config {
 	config := sarama.NewConfig()
 	config.Producer.Idempotent, config.Producer.RequiredAcks, config.Net.MaxOpenRequests, config.Producer.Retry.Max = true, sarama.WaitForAll, 1, 1200

@@ -41,7 +41,7 @@ func terminateHealthyNode(c *cluster) {
 	sleepRandomly(3 * time.Second)
 }
 
-// drainNode patches one node as docs/runbooks.md describes. Meanwhile its fellow replicas are not safe to stop.
+// drainNode patches one node as docs/operations.md describes. Meanwhile its fellow replicas are not safe to stop.
 func drainNode(c *cluster) {
 	n, follower, _ := c.pickReplicas()
 	_, err := c.runCLI("node drain " + n.String())

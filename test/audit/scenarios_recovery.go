@@ -116,7 +116,7 @@ func restoreRunningCopy(c *cluster) {
 	c.waitUntilHealthy()
 }
 
-// moveDirectories follows "Move a data directory" in docs/runbooks.md for any number of nodes at once.
+// moveDirectories follows "Move a data directory" in docs/operations.md for any number of nodes at once.
 func moveDirectories(c *cluster) {
 	nodes := c.shuffleNodes()[rand.N(len(c.nodes)):]
 	restart := c.injectFault("terminate", nodes...)
@@ -186,7 +186,7 @@ func runTwins(c *cluster) {
 	c.waitUntilHealthy()
 }
 
-// recoverLostMajority follows "Lost majority" in docs/runbooks.md on three nodes. The survivor is part of every
+// recoverLostMajority follows "Lost majority" in docs/operations.md on three nodes. The survivor is part of every
 // majority from the first failure on, so no acknowledged record may be lost.
 func recoverLostMajority(c *cluster) {
 	nodes := c.shuffleNodes()

@@ -1,5 +1,5 @@
 // Command failover measures how long unmodified Kafka clients wait when nodes stop or fail at peak traffic, and
-// verifies every record. It runs from the repository's root and needs root; see the script run and docs/failover.md.
+// verifies every record. It runs from the repository's root and needs root; see the script run and docs/performance.md.
 package main
 
 import (

@@ -1,6 +1,6 @@
 description: >
   All nodes get 3 times their capacity for 10 minutes, on slow disks and with compaction. For 10 times,
-  add --set steps.0.rate=75000. docs/leadership.md tells how the capacity was measured.
+  add --set steps.0.rate=75000. journal/figures-0.2.0.md tells how the capacity was measured.
 nodes: 3
 groups: 30
 profile: slow

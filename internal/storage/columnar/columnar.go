@@ -5,7 +5,7 @@
 // column selects a predictor (column_encoder.go), and its residuals are bit-packed or entropy-coded (sequence.go).
 // The schema and the strings that have no structure form the text, which goes through zstd.
 //
-// An encoding depends on nothing outside itself. docs/segment-format.md has the layout, and
+// An encoding depends on nothing outside itself. docs/contributing/formats.md has the layout, and
 // journal/columnar-blocks.md the measurements.
 package columnar
 

@@ -16,7 +16,7 @@ import (
 	"pacelog/internal/wire"
 )
 
-// The layout of a run is in docs/formats.md.
+// The layout of a run is in docs/contributing/formats.md.
 const (
 	formatVersion    = 1
 	blockBytes       = vfs.Alignment

@@ -5,7 +5,7 @@
 // unless the arguments ask for more). All methods are safe for concurrent use, leave no goroutine, read
 // no clock and do not depend on map order. Methods without vfs.Usage never wait for the disk.
 //
-// docs/segment-format.md describes the files and their recovery.
+// docs/contributing/formats.md describes the files and their recovery.
 package segment
 
 import (

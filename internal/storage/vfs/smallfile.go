@@ -15,7 +15,7 @@ var (
 	ErrNewerFormat = errors.New("stored data has a newer format than this build supports")
 )
 
-// The layout is in docs/formats.md.
+// The layout is in docs/contributing/formats.md.
 const (
 	smallFileMagic       = "PLSF"
 	smallFileVersion     = 1

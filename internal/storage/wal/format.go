@@ -7,7 +7,7 @@ import (
 	"pacelog/internal/storage/vfs"
 )
 
-// The layout is in docs/formats.md. A position is a byte offset in the endless sequence of files.
+// The layout is in docs/contributing/formats.md. A position is a byte offset in the endless sequence of files.
 //
 // Every sector starts with its own header. Payload bytes therefore never occupy a header's offset,
 // and recovery can tell a sector that a torn write did not reach from one that was damaged.

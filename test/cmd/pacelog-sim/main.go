@@ -1,4 +1,4 @@
-// Command pacelog-sim runs the deterministic simulator; see docs/simulator.md.
+// Command pacelog-sim runs the deterministic simulator; see docs/contributing/development.md.
 package main
 
 import (

@@ -115,7 +115,7 @@ func startKcatConsumer(t testing.TB, cluster *testcluster.Cluster, ledger *histo
 		"-f", `{"name":"record_data","value":"%s","partition":%p,"offset":%o}\n`, "-G", ledger.Name, ledger.Name), ledger).terminate
 }
 
-// newSaramaConfig has the settings that docs/kafka-compatibility.md prescribes.
+// newSaramaConfig has the settings that docs/clients.md prescribes.
 func newSaramaConfig() *sarama.Config {
 	config := sarama.NewConfig()
 	config.Net.MaxOpenRequests, config.Metadata.Retry.Max = 1, 480

@@ -13,7 +13,7 @@ import (
 	"pacelog/test/testcluster"
 )
 
-// The settings that docs/kafka-compatibility.md recommends for a short failover.
+// The settings that docs/clients.md recommends for a short failover.
 var (
 	tunedJavaSettings    = []string{"request.timeout.ms=2000", "retry.backoff.ms=20", "retry.backoff.max.ms=100"}
 	tunedRdkafkaSettings = []string{"socket.timeout.ms=2000", "request.timeout.ms=1500", "retry.backoff.ms=20", "retry.backoff.max.ms=100"}

@@ -40,7 +40,7 @@ func TestAlertRules(t *testing.T) {
 	runTool(t, "", "promtool", "check", "rules", repositoryRoot+"deploy/prometheus/alerts.yml")
 	runTool(t, "", "promtool", "test", "rules", repositoryRoot+"deploy/prometheus/alerts_test.yml")
 	for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(readRepositoryFile(t, "deploy/prometheus/alerts.yml"), -1) {
-		for _, path := range []string{"deploy/prometheus/alerts_test.yml", "docs/metrics.md"} {
+		for _, path := range []string{"deploy/prometheus/alerts_test.yml", "docs/reference/metrics.md"} {
 			require.True(t, strings.Contains(readRepositoryFile(t, path), match[1]), "%s lacks %s", path, match[1])
 		}
 	}
@@ -83,8 +83,8 @@ func TestMetricsOfARunningCluster(t *testing.T) {
 	for _, name := range namePattern.FindAllString(readRepositoryFile(t, "deploy/prometheus/alerts.yml"), -1) {
 		require.True(t, regexp.MustCompile(`\n`+name+`[ {]`).MatchString(exported), "an alert uses %s, which is not exported", name)
 	}
-	reference := readRepositoryFile(t, "docs/metrics.md")
+	reference := readRepositoryFile(t, "docs/reference/metrics.md")
 	for _, match := range regexp.MustCompile(`# TYPE (pacelog_\w+)`).FindAllStringSubmatch(exported, -1) {
-		require.True(t, strings.Contains(reference, "`"+match[1]+"`"), "docs/metrics.md lacks %s", match[1])
+		require.True(t, strings.Contains(reference, "`"+match[1]+"`"), "docs/reference/metrics.md lacks %s", match[1])
 	}
 }

@@ -1,0 +1,81 @@
+# Journal
+
+One file per design decision: the problem, the options with their measurements, and what failed.
+An entry describes the code of its time; [the manual](../README.md#documentation) describes the present.
+
+## Replication and recovery
+
+- [event-loop](event-loop.md): One event loop per node; consensus covers only the log's tail, and history moves by offset.
+- [elections](elections.md): Liveness per pair of nodes, membership changes, and nodes that lose their disks.
+- [transport](transport.md): The connections between nodes, and their lanes.
+- [indirect-routes](indirect-routes.md): Clients still find a leader when one peer link is broken.
+- [copies](copies.md): How a copied or restored data directory is kept from voting wrongly.
+- [stale-copies](stale-copies.md): Removed replicas serve nothing, and a durable majority has one definition.
+- [recovery](recovery.md): `group recover` combines all survivors.
+- [control-plane](control-plane.md): The catalog is a compacted log that every node holds.
+- [catalog-lag](catalog-lag.md): Which decisions are unsafe on an old catalog, and how they are made instead.
+- [cluster-version](cluster-version.md): One version gates every format, so that an upgrade can be rolled back.
+- [placement](placement.md): A ring bounds each node's peers, and one-way moves even out bytes.
+- [node-split](node-split.md): The node is split into components with narrow dependencies.
+
+## Storage
+
+- [wal](wal.md): The WAL's layout, and how a torn write is told from damage.
+- [segment-format](segment-format.md): Segment files hold any set of ranges, each with its own index.
+- [block-compression](block-compression.md): The general-purpose codec of blocks.
+- [columnar-blocks](columnar-blocks.md): JSON and protobuf are stored as columns, without a schema.
+- [deferred-flush](deferred-flush.md): A congested disk writes once, and segments refer to the WAL.
+- [compaction](compaction.md): How key compaction rewrites segments.
+- [compaction-schedule](compaction-schedule.md): A pass starts at 40% garbage, and spills the keys that exceed memory.
+- [producer-tables](producer-tables.md): The memory of producer tables is bounded per node.
+- [producer-store](producer-store.md): Idle producers move to sorted files instead of being forgotten.
+- [full-disks](full-disks.md): What a node with a full disk does, and how it gets space back.
+- [scrub](scrub.md): The scrubber keeps its position, and covers a node in a week.
+- [backup](backup.md): A backup is a checkpoint and blocks, as in a catch-up.
+
+## Catch-up and overload
+
+- [catch-up-planning](catch-up-planning.md): The choice of source, of snapshot or entries, and of the order of gaps.
+- [catch-up-pacing](catch-up-pacing.md): Backfill follows the delay of live traffic.
+- [catch-up-controllers](catch-up-controllers.md): Which pacing mechanisms were removed, and which remain.
+- [io-scheduler](io-scheduler.md): Background I/O shares a rate that is learned from WAL writes.
+- [wal-bypass](wal-bypass.md): A returning node writes live records once.
+- [admission](admission.md): Three earlier designs of admission control.
+- [fair-queueing](fair-queueing.md): One window and a fair queue replace them.
+- [stepdown](stepdown.md): When a leader gives up its groups.
+- [append-path](append-path.md): Where an append's CPU time goes, and what lowered it.
+- [idle-cost](idle-cost.md): The CPU time of an idle node.
+- [garbage-collector](garbage-collector.md): The collector's settings follow the memory limit.
+
+## Clients and operators
+
+- [kafka-front-end](kafka-front-end.md): How the Kafka protocol is served.
+- [kafka-sequences](kafka-sequences.md): The answers to reused and lost sequences.
+- [kafka-migration](kafka-migration.md): Kafka's topic settings are accepted, so that its tools work.
+- [consumer-groups](consumer-groups.md): The coordinator, and the storage of committed offsets.
+- [client-failover](client-failover.md): How unmodified clients are moved off a failed node.
+- [client-memory](client-memory.md): One memory budget for requests, which revokes slow transfers.
+- [http-api](http-api.md): The shape and cost of the HTTP API.
+- [authentication](authentication.md): The first administrator, logins and rights.
+- [released-producer-names](released-producer-names.md): Revoking a user releases its producer names.
+- [reads](reads.md): Four reads that were wrong or stalled.
+- [read-ahead](read-ahead.md): A replay overlaps disk and network.
+- [partial-reads](partial-reads.md): Small fetches read one block, through a cache.
+- [filtered-reads](filtered-reads.md): Reads by key and time use HTTP.
+- [append-health](append-health.md): The status reports failing appends, whatever the cause.
+- [consumer-lag-and-dashboard](consumer-lag-and-dashboard.md): Consumer lag, topic rates, and a dashboard that shows when it is out of date.
+
+## Testing and measurement
+
+- [simulator](simulator.md): The deterministic simulator, and what it found.
+- [fault-tests](fault-tests.md): Fault tests on real processes.
+- [audit](audit.md): A second checker, written from the documentation alone.
+- [review](review.md): Findings from reading the code, and their fixes.
+- [flaky-tests](flaky-tests.md): The causes of rare test failures.
+- [test-tooling](test-tooling.md): The test tooling is its own module.
+- [lab](lab.md): The open-loop load generator, and limited disks and links.
+- [load-generator](load-generator.md): The load generator as the bottleneck.
+- [baseline](baseline.md): The first version that ran the main job.
+- [peer-comparison](peer-comparison.md): The comparison with Kafka, NATS and Dragonboat.
+- [fleet](fleet.md): Running on separate machines.
+- [figures-0.2.0](figures-0.2.0.md): The figures of release 0.2.0 and before.
