@@ -500,6 +500,8 @@ All rows but the last are under kernel limits.
 | `terminate-rack`, 6 nodes at 5,000 appends/s each * | 0.9 s | Under 42 ms | No failed append; p99 15 ms. On 8 vCPUs it is 56 to 84 ms, and 63 to 71 ms before the signal |
 | `disk-failure`: hang, error, full | 1,046, 20, 30 ms | Under 80 ms | In step 1.3 to 1.8 s after the repair |
 
+After SIGSTOP, stock producers with [shorter timeouts](../docs/clients.md#without-a-proxy) waited 2 to 4 s (`BenchmarkFailover` in `test/external/clients`).
+
 ### Stability
 
 | Scenario | Leader changes |
