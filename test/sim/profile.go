@@ -8,6 +8,9 @@ import (
 // profile is the shape of one run. Each seed enables its own subset of the faults and operations, because
 // a run with all of them at once makes too little progress to reach the rare states.
 type profile struct {
+	// These omit scans after each batch of tasks, which would dominate a measurement of CPU time.
+	skipsReplicaChecks, skipsInvariantChecks bool
+
 	nodeCount, rackCount int
 	seedCount            int  // the first nodes are the seeds
 	skipsCompression     bool // which is a fifth of a run's processor time

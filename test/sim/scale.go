@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"runtime/pprof"
 	"slices"
+	"syscall"
 	"time"
 
 	"pacelog/internal/controller"
@@ -22,23 +25,32 @@ const (
 )
 
 // RunScale bootstraps a large cluster, creates groups with three replicas, measures its idle traffic, and then
-// appends to every group before and after a rack loses power. It prints virtual times: tasks take none.
+// appends to every group before and after a rack loses power. For each step it prints the virtual time, in which
+// tasks take none, and the CPU time and traffic per server. The CPU time includes the simulator's own.
 func RunScale(output io.Writer, serverCount, groupCount int) error {
 	p := newPlainProfile(serverCount)
 	p.rackCount, p.memoryBytes, p.batchDelay = serverCount/serversPerRack, 64<<20, 200*time.Microsecond
+	p.skipsInvariantChecks = true
 	c := newCluster(rand.New(rand.NewPCG(1, 0)), p, nil)
+	fmt.Fprintf(output, "%-48s %10s %14s %14s %14s\n", "step", "virtual s", "CPU ms/server", "frames/server", "kB/server")
 	measure := func(description string, start func(), isDone func() bool) {
-		startTime := c.getTime()
-		start()
-		c.waitUntil(description, scaleTimeout, isDone)
-		fmt.Fprintf(output, "%-58s %v\n", description, (c.getTime() - startTime).Round(time.Millisecond))
+		startTime, startCPUTime, before := c.getTime(), getCPUTime(), c.network
+		pprof.Do(context.Background(), pprof.Labels("step", description), func(context.Context) {
+			start()
+			c.waitUntil(description, scaleTimeout, isDone)
+		})
+		divisor := float64(serverCount)
+		fmt.Fprintf(output, "%-48s %10.3f %14.1f %14.0f %14.1f\n", description, (c.getTime() - startTime).Seconds(),
+			(getCPUTime()-startCPUTime).Seconds()*1000/divisor,
+			float64(c.network.frameCount-before.frameCount)/divisor,
+			float64(c.network.byteCount-before.byteCount)/1000/divisor)
 	}
 	violation := c.catchViolation(func() {
 		measure("all servers registered", c.initialize, func() bool { return len(c.catalog.Nodes) == serverCount })
 		c.scheduler.RunFor(2 * time.Second)
 		measure("all groups created and led", func() { c.createGroups(groupCount) }, func() bool { return c.countLeaders() == groupCount+1 })
 		c.scheduler.RunFor(3 * time.Second)
-		c.measureIdleTraffic(output)
+		measure("idle", c.runIdle, func() bool { return true })
 		measure("one append acknowledged in every group", c.appendToEveryGroup, c.areAppendsFinished)
 		var rack []*server
 		for _, s := range c.servers {
@@ -87,12 +99,18 @@ func (c *cluster) countLeaders() (count int) {
 	return count
 }
 
-func (c *cluster) measureIdleTraffic(output io.Writer) {
-	before := c.network
+// runIdle suspends the model's checks, which is possible because nothing is appended.
+func (c *cluster) runIdle() {
+	c.profile.skipsReplicaChecks = true
 	c.scheduler.RunFor(idleDuration)
-	serverSeconds := float64(len(c.servers)) * idleDuration.Seconds()
-	fmt.Fprintf(output, "%-58s %.0f frames, %.1f kB\n", "idle traffic sent per server and second",
-		float64(c.network.frameCount-before.frameCount)/serverSeconds, float64(c.network.byteCount-before.byteCount)/serverSeconds/1000)
+	c.profile.skipsReplicaChecks = false
+}
+
+// getCPUTime returns the user and system time of this process.
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for invalid arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func (c *cluster) appendToEveryGroup() {

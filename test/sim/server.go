@@ -250,10 +250,14 @@ func (p *process) checkRequestsEnded(calls []*call) {
 
 // checkBatch runs after each batch of the node's tasks.
 func (p *process) checkBatch() {
-	p.checkReplicas()
-	p.checkClusterVersion()
-	if err := p.node.CheckInvariants(); err != nil {
-		p.cluster.fail(checkInvariants, "node %d: %v", p.config.ID, err)
+	if !p.cluster.profile.skipsReplicaChecks {
+		p.checkReplicas()
+		p.checkClusterVersion()
+	}
+	if !p.cluster.profile.skipsInvariantChecks {
+		if err := p.node.CheckInvariants(); err != nil {
+			p.cluster.fail(checkInvariants, "node %d: %v", p.config.ID, err)
+		}
 	}
 	select {
 	case <-p.node.WatchFailure():
