@@ -115,3 +115,14 @@ another process (`BenchmarkReconnect`), the p99 was 49, 31 and 45 ms; see [authe
   librdkafka also after a delivery timeout (`TestProducersContinueAfterAbandoningABatch`).
 - The comparison with Kafka 4.4 corrected two answers here: an invalid topic name in Metadata, and
   OffsetForLeaderEpoch for a future epoch.
+
+## Metadata for a reconnecting fleet
+
+At a fixed 25 MiB/s with a cutoff of 10 s, 1,759 of 5,000 new clients failed to get Metadata for 2,000 partitions. A window
+of 512 KiB in the host's transmit queues replaces the rate, so the link sets the pace. On loopback none failed, and the
+slowest took 1.4 s (one run each). A limited link, and the latency of running producers meanwhile, were not measured.
+
+A request for known topics now asks their groups, and the metadata leader only after 100 ms or while a catalog change
+is unapplied. A request for all topics or an unknown one still asks it. The liveness round stays, because without it
+franz-go can be given a dead leader and pause for 5 s; it is now limited to 2,000 messages a second at any cluster size.
+The encoded partitions are still discarded at each change of the topology.

@@ -13,15 +13,6 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
-	"pacelog/internal/retry"
-)
-
-// Metadata for connections that have not produced yet is limited to a fifth of a 1 Gbit/s link, so that a
-// reconnect storm leaves the link to live appends. A producing connection is exempt: its appends would
-// wait behind the response.
-const (
-	metadataBytesPerSecond = 25 << 20
-	metadataBurstBytes     = 1 << 20
 )
 
 var (
@@ -38,15 +29,20 @@ type metadataTopic struct {
 
 func (c *call) handleMetadata(request *kmsg.MetadataRequest) error {
 	if !c.hasProduced {
-		if err := c.waitForMetadataBandwidth(request); err != nil {
-			return err
-		}
 		_, _ = node.Await(c.ctx, c.server.node.ConfirmLiveness) // the client may already know that a node has failed
 		c.waitForElections(c.ctx, request)
 	} else if c.library == Librdkafka || c.library == Sarama {
 		c.waitForFailover(request)
 	}
 	confirmation := c.confirmTopics(request)
+	// A producing connection is exempt: its appends would wait behind the response.
+	if !c.hasProduced {
+		size := c.estimateMetadataBytes(request)
+		if err := c.server.metadataWindow.Acquire(c.ctx, size); err != nil {
+			return err
+		}
+		defer c.releaseAfterTransmission(size, maxTransmissionPollCount)
+	}
 	isCurrent := c.server.node.IsCatalogCurrent()
 	t := c.server.getTopology()
 	if len(t.brokers) == 0 || confirmation.IsCatalogBehind && !c.hasProduced {
@@ -87,33 +83,27 @@ func (s *Server) getControllerID(t *topology) ids.Node {
 	return ids.NoNode
 }
 
-// waitForMetadataBandwidth waits before the response is built, so that the response is fresh.
-func (c *call) waitForMetadataBandwidth(request *kmsg.MetadataRequest) error {
-	const bytesPerPartition, bytesPerBroker, maxDelay = 42, 40, 10 * time.Second
-	t := c.server.getTopology()
-	size := bytesPerBroker * len(t.brokers)
-	for _, topic := range c.listRequestedTopics(t, request) {
-		size += bytesPerPartition * len(topic.Groups)
-	}
-	reservation := c.server.metadataBandwidth.ReserveN(time.Now(), min(size, metadataBurstBytes))
-	delay := reservation.Delay()
-	if delay == 0 {
-		return nil
-	}
-	if delay > maxDelay {
-		reservation.Cancel()
-		return errors.New("too many Metadata requests are waiting")
-	}
-	retry.Sleep(c.ctx, delay)
-	return nil
-}
-
 // confirmTopics precedes every response, because franz-go keeps the first topic ID that it gets, and this node may
 // have missed the topic's deletion and re-creation. A producing connection's appends wait meanwhile.
 func (c *call) confirmTopics(request *kmsg.MetadataRequest) node.TopicConfirmation {
+	confirm := func(topics []*controller.Topic) node.TopicConfirmation {
+		confirmation, _ := node.Await(c.ctx, func(done func(node.TopicConfirmation)) {
+			c.server.node.ConfirmTopics(topics, c.hasProduced, done)
+		})
+		return confirmation
+	}
 	topics := c.listRequestedTopics(c.server.getTopology(), request)
-	confirmation, _ := node.Await(c.ctx, func(done func(node.TopicConfirmation)) { c.server.node.ConfirmTopics(topics, c.hasProduced, done) })
-	return confirmation
+	// Only the metadata leader can tell that a list of topics is complete, or that a topic does not exist.
+	if !c.hasProduced && len(topics) > 0 && len(topics) != len(request.Topics) && c.server.hasMetadataLeader() {
+		if confirmation := confirm(nil); confirmation.IsCatalogConfirmed || confirmation.IsCatalogBehind {
+			return confirmation
+		}
+	}
+	return confirm(topics)
+}
+
+func (s *Server) hasMetadataLeader() bool {
+	return s.node.GetGroupView(ids.MetadataGroup).Leader != ids.NoNode
 }
 
 // waitForElections delays a response that would name a dead leader, or none, just after a node failed: some

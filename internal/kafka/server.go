@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
+	"golang.org/x/sync/semaphore"
 
 	"pacelog/internal/kafka/coordinator"
 	"pacelog/internal/memory"
@@ -28,7 +28,7 @@ type Server struct {
 	notifier    failureNotifier
 
 	retainedInputBytes atomic.Int64 // see maxRetainedInputBytes
-	metadataBandwidth  *rate.Limiter
+	metadataWindow     *semaphore.Weighted
 	// cpuSlots bounds the goroutines that compute TLS handshakes or decode large requests, which leaves most
 	// cores to live appends during a reconnect storm.
 	cpuSlots chan struct{}
@@ -58,17 +58,17 @@ type Server struct {
 func NewServer(config Config) *Server {
 	config.Limits = config.Limits.fillDefaults()
 	s := &Server{
-		config:            config,
-		node:              config.Node,
-		notifier:          failureNotifier{node: config.Node},
-		apis:              listAPIs(),
-		metrics:           newMetrics(config.Registerer),
-		coordinator:       coordinator.New(config.Node, config.Logger),
-		metadataBandwidth: rate.NewLimiter(metadataBytesPerSecond, metadataBurstBytes),
-		cpuSlots:          make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
-		writeQueue:        make(chan *connection, config.Limits.MaxConnections),
-		startTime:         time.Now(),
-		connections:       map[*connection]struct{}{},
+		config:         config,
+		node:           config.Node,
+		notifier:       failureNotifier{node: config.Node},
+		apis:           listAPIs(),
+		metrics:        newMetrics(config.Registerer),
+		coordinator:    coordinator.New(config.Node, config.Logger),
+		metadataWindow: semaphore.NewWeighted(metadataWindowBytes),
+		cpuSlots:       make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
+		writeQueue:     make(chan *connection, config.Limits.MaxConnections),
+		startTime:      time.Now(),
+		connections:    map[*connection]struct{}{},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.background.Go(s.superviseConnections)

@@ -139,3 +139,12 @@ func TestGroupsConfirmTheirTopicWhileTheMetadataGroupIsDown(t *testing.T) {
 	require.Equal(t, map[[16]byte]bool{expectedID: true}, survivor.confirmTopics(t, false, "topic", "unreplicated").ConfirmedIDs)
 	require.Less(t, survivor.loop.Now()-startTime, 30*time.Millisecond, "a topic without a leader delayed another")
 }
+
+func TestKnownTopicIsConfirmedWithoutTheMetadataLeader(t *testing.T) {
+	s := newScenario(t)
+	for _, m := range s.members {
+		confirmation := m.confirmTopics(t, false, "topic")
+		require.True(t, confirmation.IsConfirmed(m.node.GetCatalog().Topics["topic"]), "node %d", m.id)
+		require.False(t, confirmation.IsCatalogConfirmed, "node %d", m.id)
+	}
+}

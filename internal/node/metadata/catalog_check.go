@@ -19,6 +19,8 @@ import (
 const (
 	methodGetCatalogEnd  = "node.catalog-end"
 	methodConfirmLeaders = "node.confirm-leaders"
+	// groupConfirmationTimeout is how long a check waits for the topics' groups before it asks the metadata leader too.
+	groupConfirmationTimeout = 100 * time.Millisecond
 )
 
 // TopicConfirmation is the result of ConfirmTopics.
@@ -43,6 +45,7 @@ type topicCheck struct {
 	catalogEnd   int64 // 0 until the metadata leader has answered
 	isUrgent     bool
 	usesGroups   bool
+	usesCatalog  bool
 	startTime    time.Duration
 	deadline     time.Duration
 	done         func(TopicConfirmation)
@@ -58,11 +61,14 @@ type topicChecks struct {
 
 // ConfirmTopics finds out which of topics have not been deleted and created again. The proof is a leader that a
 // majority confirms after the call: of the metadata group, or of one of the topic's groups, because a name is reserved
-// until each group has lost its majority. Groups are asked if there is no metadata leader, or after LivenessTimeout.
-// With isUrgent they are asked at once, and no election is awaited. done is called within ConfirmationTimeout.
+// until each group has lost its majority. A node that knows of no unapplied catalog change asks the groups first, which
+// keeps the metadata leader off the clients' path. Any other asks them if there is no metadata leader, or after
+// LivenessTimeout. With isUrgent they are asked at once, and no election is awaited. done is called within
+// ConfirmationTimeout.
 func (s *Service) ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(TopicConfirmation)) {
 	check := &topicCheck{
 		unconfirmed: slices.Clone(topics), confirmedIDs: map[[16]byte]bool{}, isUrgent: isUrgent, done: done,
+		usesCatalog: len(topics) == 0,
 	}
 	s.Loop.Post(func() {
 		check.startTime, check.deadline = s.Now(), s.Now()+access.ConfirmationTimeout
@@ -91,8 +97,11 @@ func (s *Service) pollTopicChecks() {
 	expectsCatalog := metadataLeader != ids.NoNode || !s.IsCatalogCurrent() // a starting node may not have heard the leader yet
 	groupsByLeader, hasLeader := map[ids.Node][]ids.Group{}, map[*controller.Topic]bool{}
 	topicIDs := map[ids.Group][16]byte{}
+	isCatalogSettled := s.isCatalogSettled()
 	for _, check := range checks.waiting {
-		check.usesGroups = check.isUrgent || !expectsCatalog || s.Now()-check.startTime >= rounds.LivenessTimeout
+		age := s.Now() - check.startTime
+		check.usesCatalog = check.usesCatalog || !isCatalogSettled || age >= groupConfirmationTimeout
+		check.usesGroups = check.isUrgent || !check.usesCatalog || !expectsCatalog || age >= rounds.LivenessTimeout
 		if !check.usesGroups {
 			continue
 		}
@@ -106,6 +115,7 @@ func (s *Service) pollTopicChecks() {
 				}
 			}
 			expectsAnswer = expectsAnswer || hasLeader[topic]
+			check.usesCatalog = check.usesCatalog || !hasLeader[topic]
 		}
 		// A topic without any leader must not delay the others.
 		if !expectsAnswer && (check.isUrgent || len(check.confirmedIDs) > 0) {
@@ -117,6 +127,14 @@ func (s *Service) pollTopicChecks() {
 		s.requestLeaderConfirmations(leader, groupsByLeader[leader], topicIDs)
 	}
 	s.completeTopicChecks()
+}
+
+func (s *Service) isCatalogSettled() bool {
+	if !s.IsCatalogCurrent() || !s.IsCatalogFresh() {
+		return false
+	}
+	g := s.Groups.FindGroup(ids.MetadataGroup)
+	return g.GetLastIndex() == g.GetCommitIndex()
 }
 
 // selectConfirmingGroup prefers a leader without an open request, so that a silent one delays nothing.
@@ -154,7 +172,7 @@ func (s *Service) requestCatalogEnd(leader ids.Node) {
 		return
 	}
 	checks := slices.DeleteFunc(slices.Clone(s.checks.waiting), func(check *topicCheck) bool {
-		return check.catalogEnd > 0
+		return check.catalogEnd > 0 || !check.usesCatalog
 	})
 	if len(checks) == 0 {
 		return

@@ -13,6 +13,8 @@ const (
 	LivenessPollInterval = 5 * time.Millisecond
 	// LivenessTimeout bounds ConfirmLiveness.
 	LivenessTimeout = 500 * time.Millisecond
+	// livenessMessageInterval spaces those rounds by their size, so that their cost does not grow with the cluster.
+	livenessMessageInterval = 500 * time.Microsecond
 )
 
 // livenessCheck waits for a round of confirm.go that started after it.
@@ -36,19 +38,20 @@ func (t *Tracker) ConfirmLiveness(done func(error)) {
 
 func (t *Tracker) pollLiveness() {
 	var livePeers []*peers.Peer
-	if last := len(t.livenessChecks) - 1; t.livenessChecks[last].round == 0 {
+	if last := len(t.livenessChecks) - 1; t.livenessChecks[last].round == 0 && t.Now() >= t.nextLivenessRound {
 		for _, p := range t.Peers.ListPeers() {
 			if p.Link.IsAlive {
 				livePeers, p.Link.NeedsRound, t.isNeeded = append(livePeers, p), true, true
 			}
 		}
+		t.nextLivenessRound = t.Now() + time.Duration(len(livePeers))*livenessMessageInterval
 		for index := last; index >= 0 && t.livenessChecks[index].round == 0; index-- {
 			t.livenessChecks[index].round, t.livenessChecks[index].peers = t.startedRound+1, livePeers
 		}
 	}
 	t.livenessChecks = slices.DeleteFunc(t.livenessChecks, func(check livenessCheck) bool {
 		switch {
-		case !slices.ContainsFunc(check.peers, func(p *peers.Peer) bool {
+		case check.round != 0 && !slices.ContainsFunc(check.peers, func(p *peers.Peer) bool {
 			return p.Link.IsAlive && p.Link.Round < check.round
 		}):
 			check.done(nil)

@@ -3,6 +3,7 @@ package rounds
 
 import (
 	"pacelog/internal/node/process"
+	"time"
 )
 
 // Tracker numbers the rounds, and records the replies in each raft.Link.
@@ -10,11 +11,12 @@ type Tracker struct {
 	*process.Context
 	Dependencies
 
-	startedRound   uint64
-	isNeeded       bool
-	hasProgress    bool
-	epoch          uint64 // starts at a random value in each process
-	livenessChecks []livenessCheck
+	startedRound      uint64
+	isNeeded          bool
+	hasProgress       bool
+	epoch             uint64 // starts at a random value in each process
+	nextLivenessRound time.Duration
+	livenessChecks    []livenessCheck
 }
 
 // Init must precede any other call.
