@@ -52,6 +52,9 @@ const (
 	promisePlacement     = "replica placement"
 	promiseLogBound      = "S3 the uncompacted log is bounded"
 	promiseMemory        = "memory stays within the limit"
+	promiseDeferral      = "a congested disk defers its flush"
+	promiseBackup        = "a backup restores acknowledged appends"
+	promiseUpgrade       = "rollback until the upgrade is finalized"
 	promiseRecovery      = "the cluster recovers"
 )
 

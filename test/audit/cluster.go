@@ -76,7 +76,7 @@ type cluster struct {
 	twin            atomic.Pointer[node] // A second process with the ID and the advertised addresses of one of nodes.
 }
 
-func startCluster(o options, history *History) *cluster {
+func startEmptyCluster(o options, history *History) *cluster {
 	c := &cluster{options: o, history: history}
 	if o.usesTLS {
 		c.issueCertificates()
@@ -102,6 +102,11 @@ func startCluster(o options, history *History) *cluster {
 	c.mustRunCLI("cluster init")
 	c.mustRunCLI("cluster status --wait 1m")
 	waitUntil(recoveryTimeout, func() bool { return len(c.getStatus().Nodes) == o.nodeCount })
+	return c
+}
+
+func startCluster(o options, history *History) *cluster {
+	c := startEmptyCluster(o, history)
 	if o.usesTLS {
 		c.createUser(auditLogin, "admin", "")
 		c.createUser(readerLogin, "consume", consumerGroupTopic)

@@ -19,6 +19,9 @@ type link struct {
 	delay atomic.Int64 // Nanoseconds.
 }
 
+// commandNode is the source of commands that use advertised addresses, such as a backup. Its links have no faults.
+var commandNode = &node{}
+
 func (n *node) getLink(destination *node) *link {
 	value, _ := n.links.LoadOrStore(destination, &link{})
 	return value.(*link)
@@ -43,6 +46,9 @@ func (c *cluster) forwardConnection(client net.Conn, target *node, port int) {
 	source := c.findSourceNode(client)
 	if delay := time.Since(start); delay > time.Second { // On a saturated host, this is an unplanned fault.
 		log.Printf("the proxy delayed a connection to %s by %v", target.getAddress(port), delay.Round(time.Millisecond))
+	}
+	if source == nil && port == httpPort {
+		source = commandNode
 	}
 	if source == nil {
 		return

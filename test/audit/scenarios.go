@@ -65,6 +65,13 @@ var scenarios = map[string]scenario{
 	"metadata-outage": repeatRound(stopMetadataGroup),
 	"limits":          sendInvalidRequests,
 	"log-bound":       floodCompactedGroup,
+
+	"deferred-mixed":  addDocuments(repeatRound(deferFlush(injectOverlappingFaults))),
+	"deferred-power":  addDocuments(repeatRound(deferFlush(cutPowerOfMany))),
+	"deferred-damage": addDocuments(repeatRound(deferFlush(damageWALFiles))),
+	"deferred-full":   addDocuments(repeatRound(deferFlush(fillAllDisks))),
+	"backup":          addDocuments(backUpAndRestore),
+	"downgrade":       addDocuments(alternateReleases),
 }
 
 func repeatRound(runRound func(*cluster)) scenario {

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+)
+
+const restoredSubnetOffset = 128
+
+// backUpAndRestore updates one backup during faults and a deferred flush, and restores it into a second cluster.
+func backUpAndRestore(c *cluster, deadline time.Time) {
+	directory := filepath.Join(c.outputDirectory, "backup")
+	endCongestion := c.congestDisks()
+	var backupTime time.Duration // The start of the last successful command.
+	for time.Now().Before(deadline) {
+		var command sync.WaitGroup
+		command.Go(func() {
+			start := c.history.getTime()
+			output, err := c.runCLI("backup create " + directory) // May fail during a fault.
+			log.Printf("backup: %v %s", err, output)
+			if err == nil {
+				backupTime = start
+			}
+		})
+		sleepRandomly(500 * time.Millisecond)
+		injectOverlappingFaults(c)
+		command.Wait()
+	}
+	endCongestion()
+	c.history.addAssertion(promiseBackup, "a backup has succeeded", true, backupTime > 0)
+	c.checkRestore(directory, backupTime)
+	mustSucceed(os.RemoveAll(directory))
+}
+
+// checkRestore adds the records of every restored replica to the history, as reads of the original groups.
+func (c *cluster) checkRestore(directory string, backupTime time.Duration) {
+	o := options{binary: c.binary, nodeCount: c.nodeCount, subnet: c.subnet + restoredSubnetOffset,
+		outputDirectory: filepath.Join(c.outputDirectory, "restored")}
+	mustSucceed(os.Mkdir(o.outputDirectory, 0o755))
+	restored := startEmptyCluster(o, &History{StartTime: c.history.StartTime})
+	command := "backup restore --set retention.ms=-1 " + directory
+	var firstAttempt sync.WaitGroup
+	firstAttempt.Go(func() {
+		_, err := restored.runCLI(command)
+		log.Printf("restore during a power loss: %v", err)
+	})
+	sleepRandomly(2 * time.Second)
+	restored.injectFault("power-loss", restored.pickNode())()
+	firstAttempt.Wait()
+	restored.mustRunCLI(command)
+	restored.injectFault("power-loss", restored.nodes...)()
+	restored.waitUntilRepaired()
+	w := newWorkload(restored, append(listGroups(), listDocumentGroups()...))
+	w.scanReplicas()
+	w.stopReads()
+	restored.stopCluster()
+
+	c.history.mutex.Lock()
+	requiredEnds := map[Group]int64{}
+	for _, attempt := range c.history.Appends {
+		if attempt.Outcome == outcomeAcknowledged && attempt.End < backupTime {
+			requiredEnds[attempt.Group] = max(requiredEnds[attempt.Group], attempt.Offset+int64(len(attempt.Records)))
+		}
+	}
+	c.history.Assertions = append(c.history.Assertions, restored.history.Assertions...)
+	c.history.mutex.Unlock()
+	for _, read := range restored.history.Reads {
+		subject := fmt.Sprintf("log end %d of %v on restored node %d reaches %d", read.LogEnd, read.Group, read.Node, requiredEnds[read.Group])
+		c.history.addAssertion(promiseBackup, subject, true, read.LogEnd >= requiredEnds[read.Group])
+		addEvent(c.history, &c.history.Reads, Read{Group: read.Group, Interval: read.Interval, Client: "restored",
+			From: read.From, Next: read.Next, LogEnd: -1, CompactionPoint: read.CompactionPoint, Records: read.Records})
+	}
+}
