@@ -208,6 +208,9 @@ func (c *cluster) backUpDataFor(n *node, isInPlace bool) (restore func()) {
 
 // damageFiles overwrites bytes of, truncates or deletes a share of the files whose path contains pattern.
 func damageFiles(n *node, pattern string, share float64) {
+	if pattern != ".seg" {
+		n.isWiped.Store(true) // After damage to its WAL or identity, the node initializes a new directory.
+	}
 	mustSucceed(filepath.WalkDir(n.dataDirectory, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() || !strings.Contains(strings.TrimPrefix(path, n.dataDirectory), pattern) || rand.Float64() >= share {
 			return err

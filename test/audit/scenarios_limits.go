@@ -83,8 +83,8 @@ func (w *workload) sendInvalidKafkaRequests() {
 	w.history.addAssertion(promiseLimits, "offset metadata of 4,096 bytes", nil, commitOffset("limits", strings.Repeat("m", 4096)))
 	w.history.addAssertion(promiseLimits, "offset metadata of 4,097 bytes", kerr.OffsetMetadataTooLarge, commitOffset("limits", strings.Repeat("m", 4097)))
 	w.history.addAssertion(promiseLimits, "consumer group name of 256 bytes", kerr.InvalidGroupID, commitOffset(strings.Repeat("g", 256), ""))
-	for name, value := range map[string]string{"segment.bytes": "1048576", "min.insync.replicas": "3", "compression.type": "zstd",
-		"message.timestamp.type": "LogAppendTime", "unclean.leader.election.enable": "true"} {
+	for name, value := range map[string]string{"unknown.setting": "1048576", "min.insync.replicas": "3", "compression.type": "brotli",
+		"message.timestamp.type": "ReadTime", "unclean.leader.election.enable": "true"} {
 		_, err := admin.CreateTopic(w.readContext, 1, 3, map[string]*string{name: &value}, rand.Text())
 		w.history.addAssertion(promiseLimits, fmt.Sprintf("topic with %s=%s", name, value), kerr.InvalidConfig, err)
 	}
