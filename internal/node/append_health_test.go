@@ -42,6 +42,26 @@ func TestStalledCommitIsReportedWithoutFurtherAppends(t *testing.T) {
 	require.Empty(t, s.leader.node.status.BuildReport(nil).AppendFailures)
 }
 
+func TestTimeoutIsAnOutageOnlyFromOneSecond(t *testing.T) {
+	for timeout, expectedCause := range map[time.Duration]string{time.Millisecond: "short_timeout", time.Second: "timed_out"} {
+		s := newScenario(t)
+		for range 4 {
+			s.droppedLanes = []transport.Lane{transport.Live}
+			s.leader.submitBatch(buildOneKeyBatch(), timeout)
+			s.runFor(timeout + 200*time.Millisecond)
+			s.droppedLanes = nil
+			s.appendKeys("a")
+			s.runFor(time.Second)
+		}
+		isOutageByCause := map[string]bool{}
+		for _, failure := range s.leader.node.appends.ListAppendFailures() {
+			isOutageByCause[failure.Cause] = failure.IsOutage()
+		}
+		require.Contains(t, isOutageByCause, expectedCause)
+		require.Equal(t, timeout == time.Second, isOutageByCause[expectedCause])
+	}
+}
+
 func TestRepeatedRefusalIsReported(t *testing.T) {
 	s := newScenario(t)
 	producerID := s.leader.node.AllocateProducerID()

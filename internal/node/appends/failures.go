@@ -24,6 +24,8 @@ var errCommitStalled = errors.New("entries have not committed within " + stallSa
 
 var errOutOfOrder = errors.New("a batch arrived before an earlier one of its producer")
 
+var errShortTimeout = errors.New("an append timed out, and its client's timeout is below " + stallSampleInterval.String())
+
 var frontEndCause, otherCause = appendhealth.Cause{Name: "front_end"}, appendhealth.Cause{Name: "other"}
 
 // ListAppendFailureCauses returns every value of appendhealth.Failure.Cause.
@@ -48,6 +50,7 @@ var appendCauses = []struct {
 	{appendhealth.Cause{Name: "disk_full"}, []error{nodeerr.ErrDiskFull}},
 	{appendhealth.Cause{Name: "not_committing"}, []error{errCommitStalled}},
 	{appendhealth.Cause{Name: "timed_out"}, []error{nodeerr.ErrOutcomeUnknown}},
+	{appendhealth.Cause{Name: "short_timeout", IsClientError: true}, []error{errShortTimeout}},
 	{appendhealth.Cause{Name: "not_leading"}, []error{nodeerr.ErrNotLeader}},
 	{appendhealth.Cause{Name: "producer_error", IsClientError: true}, []error{
 		replica.ErrFencedEpoch, replica.ErrSequenceConflict, replica.ErrSequenceTooOld, replica.ErrProducerOwner,
@@ -71,10 +74,14 @@ func (s *Service) RecordFrontEndFailure(err error) {
 	})
 }
 
-// getReportedError takes a sequence gap for an outage only if the producer's resend meets it too.
+// getReportedError takes a sequence gap for an outage only if the producer's resend meets it too. A healthy
+// group can miss a short timeout, and SampleStalls reports one that does not commit.
 func (r *Request) getReportedError(err error) error {
 	if errors.Is(err, replica.ErrSequenceGap) && r.Stream != nil && !r.isResend {
 		return errOutOfOrder
+	}
+	if errors.Is(err, nodeerr.ErrOutcomeUnknown) && r.Timeout < stallSampleInterval {
+		return errShortTimeout
 	}
 	return err
 }
