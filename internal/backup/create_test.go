@@ -258,3 +258,17 @@ func TestCreateRefusesAnotherClusterAndAnOpenBackup(t *testing.T) {
 	f.catalog.Cluster = 2
 	require.ErrorContains(t, f.createBackup(), "holds a backup of cluster 0000000000000001")
 }
+
+func TestCreateFailsIfRetentionIsFasterThanTheCopy(t *testing.T) {
+	f := startFakeNode(t)
+	f.cluster.Timeout, f.cluster.IsTransient = 2*time.Second, func(err error) bool { return !errors.Is(err, errExpired) }
+	f.beforeRead = func(offset int64) error {
+		if offset == f.offsets.Start {
+			return nil
+		}
+		f.offsets = segment.Range{Start: f.offsets.Start + 4*blockLength, End: f.offsets.End + 4*blockLength}
+		return errors.New("the offset is below the log start")
+	}
+	_, err := Create(t.Context(), f.cluster, f.path, CreateOptions{}, discardedProgress{})
+	require.ErrorIs(t, err, errExpired)
+}

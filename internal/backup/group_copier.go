@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"time"
 
 	"pacelog/internal/api"
 	"pacelog/internal/ids"
@@ -24,7 +25,11 @@ const (
 	minObsoleteBytes = 1 << 20
 	// maxRestartCount bounds how often compaction may invalidate the copy of one group.
 	maxRestartCount = 20
+	// maxExpiryCount bounds how often retention may delete a whole snapshot of one group, after Cluster.Timeout.
+	maxExpiryCount = 3
 )
+
+var errExpired = errors.New("retention deletes records faster than they are copied; raise the topic's retention, or back up under less load")
 
 // errOvertaken means that compaction has removed records which the snapshot or the earlier chunks depend on.
 var errOvertaken = errors.New("compaction overtakes the copy; raise the topic's compaction.retain.bytes or delete.retention.ms")
@@ -40,6 +45,11 @@ type groupCopier struct {
 	isDeleted       bool
 	receivedBytes   int64
 	unreportedBytes int64 // of the group's share of the progress
+
+	startTime time.Time
+	// expiryCount increases when the log start passes expiryOffset, which then becomes the log end.
+	expiryCount  int
+	expiryOffset int64
 }
 
 func (g *groupCopier) copyGroup(ctx context.Context) error {
@@ -47,6 +57,7 @@ func (g *groupCopier) copyGroup(ctx context.Context) error {
 	if err := g.loadEarlierCopy(ctx); err != nil {
 		return err
 	}
+	g.startTime = time.Now()
 	err := errOvertaken
 	for restartCount := 0; errors.Is(err, errOvertaken) && restartCount <= maxRestartCount; restartCount++ {
 		err = g.cluster.retryWithProgress(ctx, &g.receivedBytes, func() error { return g.copySnapshot(ctx) })
@@ -117,6 +128,9 @@ func (g *groupCopier) copySnapshot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := g.checkExpiry(snapshot.Offsets); err != nil {
+		return err
+	}
 	g.copy.adoptSnapshot(snapshot)
 	// The producer files come first: a merge replaces them with a file that may be newer than the snapshot.
 	if err := g.copyProducers(ctx, leader, snapshot); err != nil {
@@ -133,6 +147,19 @@ func (g *groupCopier) copySnapshot(ctx context.Context) error {
 	g.copiedBytes.Add(int64(len(snapshot.State)))
 	g.copy.State, err = g.directory.addSmallFile(g.id, snapshot.State)
 	return err
+}
+
+// checkExpiry ends a copy that is slower than the group's appends, and so would receive blocks without ever finishing.
+func (g *groupCopier) checkExpiry(offsets segment.Range) error {
+	if g.expiryOffset == 0 {
+		g.expiryOffset = offsets.End
+	} else if offsets.Start > g.expiryOffset {
+		g.expiryCount, g.expiryOffset = g.expiryCount+1, offsets.End
+		if g.expiryCount > maxExpiryCount && time.Since(g.startTime) > g.cluster.Timeout {
+			return errExpired
+		}
+	}
+	return nil
 }
 
 // adoptSnapshot drops the chunks that are not part of snapshot's log, or not worth keeping.

@@ -5,16 +5,21 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 )
 
 const restoredSubnetOffset = 128
 
-// backUpAndRestore updates one backup during faults and a deferred flush, and restores it into a second cluster.
+// backUpAndRestore updates one backup during a deferred flush and then during faults, and restores it into a second cluster.
 func backUpAndRestore(c *cluster, deadline time.Time) {
 	directory := filepath.Join(c.outputDirectory, "backup")
+	duration := time.Until(deadline)
 	endCongestion := c.congestDisks()
+	c.requireBackupEnds(directory)
+	endCongestion()
+	deadline = time.Now().Add(duration)
 	var backupTime time.Duration // The start of the last successful command.
 	for time.Now().Before(deadline) {
 		var command sync.WaitGroup
@@ -30,10 +35,26 @@ func backUpAndRestore(c *cluster, deadline time.Time) {
 		injectOverlappingFaults(c)
 		command.Wait()
 	}
-	endCongestion()
 	c.history.addAssertion(promiseBackup, "a backup has succeeded", true, backupTime > 0)
 	c.checkRestore(directory, backupTime)
 	mustSucceed(os.RemoveAll(directory))
+}
+
+// requireBackupEnds accepts a failure of congestionTopic, whose retention may be faster than the copy.
+func (c *cluster) requireBackupEnds(directory string) {
+	result := make(chan error, 1)
+	go func() {
+		_, err := c.runCLI("backup create " + directory)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		log.Printf("backup during the congestion: %v", err)
+		c.history.addAssertion(promiseBackup, fmt.Sprintf("the result %v is success or names the congested group", err),
+			true, err == nil || strings.Contains(err.Error(), "copy group "+congestionTopic))
+	case <-time.After(2 * recoveryTimeout):
+		log.Panicf("backup create has not ended after %v", 2*recoveryTimeout)
+	}
 }
 
 // checkRestore adds the records of every restored replica to the history, as reads of the original groups.
