@@ -27,7 +27,9 @@ func (p *process) sampleReports() {
 			p.recordDiskLoss() // either of the two may displace the other
 		}
 		p.damage.noteIncarnation(report.Incarnation)
-		c.checkReadyNode(report)
+		if !c.profile.skipsInvariantChecks {
+			c.checkReadyNode(report)
+		}
 		p.checkReferences(report)
 		if strings.Contains(report.Health, "shedding load") {
 			c.counts["node shedding load"]++
