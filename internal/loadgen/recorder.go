@@ -83,6 +83,7 @@ type recorder struct {
 	window           time.Duration
 	series           []*seriesRecorder
 	delivery         seriesRecorder
+	lag              seriesRecorder
 	gaps             []gapRecorder
 	mergedCount      atomic.Int64
 	replayedBytes    atomic.Int64
@@ -95,6 +96,7 @@ type recorder struct {
 func newRecorder(config *Config, groupCount int) *recorder {
 	r := &recorder{window: config.Window, gaps: make([]gapRecorder, groupCount), retries: map[string]int64{}}
 	r.delivery.name, r.delivery.window = "delivery", config.Window
+	r.lag.name, r.lag.window = "generator_lag", config.Window
 	for group := range r.gaps {
 		r.gaps[group].longest.Group = group
 	}
@@ -169,7 +171,11 @@ func (r *recorder) recordRetry(workload, group, recordCount int, scheduled time.
 }
 
 func (r *recorder) recordDelivery(scheduled, now time.Duration) {
-	r.delivery.update(scheduled, func(window *Distribution) {
+	r.delivery.recordDelay(scheduled, now)
+}
+
+func (s *seriesRecorder) recordDelay(scheduled, now time.Duration) {
+	s.update(scheduled, func(window *Distribution) {
 		window.ScheduledCount++
 		window.record(now-scheduled, 1)
 	})
@@ -182,7 +188,7 @@ func (r *recorder) recordReplay(_ int, _ int64, record Record) {
 func (r *recorder) getResult(startTime time.Time, duration time.Duration) *Result {
 	result := &Result{
 		Version: resultVersion, StartTime: startTime, Duration: duration, Window: r.window,
-		Delivery: r.delivery.getSeries(), MergedCount: r.mergedCount.Load(),
+		Delivery: r.delivery.getSeries(), GeneratorLag: *r.lag.getSeries(), MergedCount: r.mergedCount.Load(),
 		ReplayedBytes: r.replayedBytes.Load(), ReplayErrorCount: r.replayErrorCount.Load(),
 	}
 	for _, series := range r.series {

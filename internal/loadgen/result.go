@@ -124,6 +124,8 @@ type Result struct {
 	Window    time.Duration `json:"window_ns"`
 	// Series has all traffic first, then each selection.
 	Series []*Series `json:"series"`
+	// GeneratorLag is how late the generator issued the first append of each turn. It is part of the latency.
+	GeneratorLag Series `json:"generator_lag"`
 	// Delivery is the time from an append's scheduled time until a tailing consumer has it.
 	Delivery *Series          `json:"delivery"`
 	Gaps     []Gap            `json:"acknowledgement_gaps"`
@@ -167,7 +169,8 @@ func ParseResult(data []byte) (*Result, error) {
 		return nil, fmt.Errorf("result has version %d, expected %d", result.Version, resultVersion)
 	}
 	isIncomplete := func(series *Series) bool { return series == nil || slices.Contains(series.Windows, nil) }
-	if result.Window <= 0 || len(result.Series) == 0 || isIncomplete(result.Delivery) || slices.ContainsFunc(result.Series, isIncomplete) {
+	if result.Window <= 0 || len(result.Series) == 0 || isIncomplete(result.Delivery) ||
+		isIncomplete(&result.GeneratorLag) || slices.ContainsFunc(result.Series, isIncomplete) {
 		return nil, errors.New("result lacks its window length or a latency series")
 	}
 	return &result, nil
@@ -179,7 +182,8 @@ func Merge(results []*Result) (*Result, error) {
 	first := results[0]
 	merged := &Result{
 		Version: resultVersion, StartTime: first.StartTime, Window: first.Window, Retries: map[string]int64{},
-		Delivery: &Series{Name: first.Delivery.Name}, Verification: &Verification{Violations: map[Violation]int64{}},
+		GeneratorLag: Series{Name: first.GeneratorLag.Name},
+		Delivery:     &Series{Name: first.Delivery.Name}, Verification: &Verification{Violations: map[Violation]int64{}},
 	}
 	for _, series := range first.Series {
 		merged.Series = append(merged.Series, &Series{Name: series.Name})
@@ -196,6 +200,7 @@ func Merge(results []*Result) (*Result, error) {
 			merged.Series[position].add(series)
 		}
 		merged.Delivery.add(result.Delivery)
+		merged.GeneratorLag.add(&result.GeneratorLag)
 		merged.Duration = max(merged.Duration, result.Duration)
 		merged.Gaps = append(merged.Gaps, result.Gaps...)
 		addCounts(merged.Retries, result.Retries)

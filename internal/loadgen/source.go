@@ -147,6 +147,9 @@ func (g *generator) runSchedule(timer *hrtimer.Timer) {
 		elapsed, stopTime := runner.GetElapsed(), time.Duration(runner.stopTime.Load())
 		now := float64(min(elapsed, stopTime))
 		rate := math.Float64frombits(g.source.rateBits.Load()) * g.getShare() / float64(g.source.workload.RecordsPerBatch) / 1e9
+		if first := position + remaining/rate; first < now {
+			runner.recorder.lag.recordDelay(time.Duration(first), elapsed)
+		}
 		g.mutex.Lock()
 		for rate > 0 && position+remaining/rate < now {
 			position += remaining / rate

@@ -1,0 +1,129 @@
+#!/bin/bash
+# One machine's part of a run on separate machines; see README.md.
+set -euo pipefail
+
+usage='usage: run.sh prepare|probe|serve|init|load|profile|stop [--NAME VALUE]... [-- FLAG...]; see README.md'
+script_directory=$(dirname "$0")
+declare -A option=(
+  [binary]=$script_directory/pacelog [probe-binary]=$script_directory/pacelog-fleet [servers]='' [index]=''
+  [data-directory]='' [output-directory]='' [rack-count]=3 [groups]=2000 [producers]=40000 [rate]=300000
+  [load-count]=1 [start-time]='' [seconds]=60 [policy]=compact [retain-bytes]=134217728 [touch-gib]=6 [signal]=KILL
+)
+
+fail() {
+  echo "$1" >&2
+  exit 2
+}
+
+require_options() {
+  for name; do
+    [[ -n ${option[$name]} ]] || fail "$action needs --$name"
+  done
+}
+
+# list_addresses PORT prints every server's address with that port.
+list_addresses() { echo "${option[servers]//,/:$1,}:$1"; }
+
+# start_process NAME FILE COMMAND... appends the command's output to FILE, and records its ID for run_stop.
+start_process() {
+  "${@:3}" >>"$output_directory/$2" 2>>"$output_directory/$1.log" </dev/null &
+  echo $! >"$output_directory/$1.pid"
+}
+
+# A virtual machine's first access to a page or a disk block is far slower than later ones.
+run_prepare() {
+  require_options data-directory
+  dd if=/dev/zero of="${option[data-directory]}/touch" bs=4M count=$((option[touch-gib] * 256)) oflag=direct status=none &
+  dd if=/dev/zero of=/dev/null bs="$((2 * option[touch-gib]))G" count=1 iflag=fullblock status=none
+  wait $!
+  rm "${option[data-directory]}/touch"
+}
+
+# With --index the machine is that server, and otherwise a load machine.
+run_probe() {
+  require_options servers
+  local targets=("${servers[@]/%/:9580}")
+  if [[ -n ${option[index]} ]]; then
+    flags+=(--listen 0.0.0.0:9580 --metrics http://127.0.0.1:9480/metrics)
+    unset "targets[${option[index]}]"
+  fi
+  start_process probe probe.jsonl "${option[probe-binary]}" probe "${targets[@]/#/--targets=}" "${flags[@]}"
+}
+
+run_serve() {
+  require_options servers index data-directory
+  local host=${servers[option[index]]}
+  mkdir -p "${option[data-directory]}"
+  start_process server server.log "${option[binary]}" serve --insecure --node-id $((option[index] + 1)) \
+    --rack "rack-$((option[index] % option[rack-count]))" --data-dir "${option[data-directory]}" \
+    --seeds "$(list_addresses 9380 | cut -d, -f1-5)" \
+    --kafka-addr 0.0.0.0:9092 --peer-addr 0.0.0.0:9380 --http-addr 0.0.0.0:9480 \
+    --advertise-kafka-addr "$host:9092" --advertise-peer-addr "$host:9380" --advertise-http-addr "$host:9480" "${flags[@]}"
+}
+
+run_init() {
+  require_options servers
+  export PACELOG_SERVER=http://${servers[0]}:9480
+  local setting=retention.bytes
+  [[ ${option[policy]} == delete ]] || setting=compaction.retain.bytes
+  "${option[binary]}" cluster init
+  # Groups are placed on the nodes that have joined by then.
+  until (($("${option[binary]}" node list | grep -c rack-) == ${#servers[@]})); do
+    ((SECONDS < 60)) || fail "fewer than ${#servers[@]} servers joined within 60 s"
+    sleep 0.5
+  done
+  for replica_count in "${!quarters[@]}"; do
+    "${option[binary]}" topic create "t$replica_count" --replicas "$replica_count" --policy "${option[policy]}" \
+      --groups $((option[groups] * quarters[replica_count] / 4)) --set "$setting=${option[retain-bytes]}"
+  done
+  "${option[binary]}" cluster status --wait 2m >"$output_directory/status.txt"
+}
+
+run_load() {
+  require_options servers index start-time
+  ((option[start-time] % 5 == 0)) || fail "--start-time ${option[start-time]} is not a multiple of 5 Unix seconds"
+  for replica_count in "${!quarters[@]}"; do
+    start_process "t$replica_count" "t$replica_count.json" "${option[binary]}" bench "t$replica_count" --json \
+      --brokers "$(list_addresses 9092)" --duration "${option[seconds]}s" \
+      --rate $((option[rate] * quarters[replica_count] / 4)) --keys $((option[producers] * quarters[replica_count] / 4)) \
+      --process-count "${option[load-count]}" --process-index "${option[index]}" \
+      --start-time "$(date -u -d "@${option[start-time]}" +%FT%TZ)" "${flags[@]}"
+  done
+}
+
+run_profile() {
+  curl -fsS -o "$output_directory/cpu.pprof" "http://127.0.0.1:9480/debug/pprof/profile?seconds=${option[seconds]}"
+  curl -fsS -o "$output_directory/heap.pprof" http://127.0.0.1:9480/debug/pprof/heap
+  curl -fsS -o "$output_directory/metrics.txt" http://127.0.0.1:9480/metrics
+}
+
+# Stops the processes named after "--", or all that were started with this output directory.
+run_stop() {
+  ((${#flags[@]} > 0)) || flags=(server probe t3 t5)
+  ss -tinH '( sport = :9380 or dport = :9380 )' | tr ' ' '\n' |
+    awk -F: '$1 ~ /^(bytes_sent|segs_out)$/ { sum[$1] += $2 } END { for (name in sum) printf "%s %.0f\n", name, sum[name] }' \
+      >>"$output_directory/peer-traffic.txt"
+  for name in "${flags[@]}"; do
+    if [[ -f $output_directory/$name.pid ]]; then
+      kill -s "${option[signal]}" "$(<"$output_directory/$name.pid")" 2>/dev/null || true # it may have ended
+      rm "$output_directory/$name.pid"
+    fi
+  done
+}
+
+action=${1:-}
+declare -F "run_$action" >/dev/null || fail "$usage"
+shift
+while (($# > 0)) && [[ $1 != -- ]]; do
+  [[ $# -ge 2 && -v option[${1#--}] ]] || fail "unknown option or missing value: $1"
+  option[${1#--}]=$2
+  shift 2
+done
+flags=("${@:2}")
+quarters=([3]=3 [5]=1) # of the groups, producers and rate, by replica count
+IFS=, read -ra servers <<<"${option[servers]}"
+require_options output-directory
+output_directory=${option[output-directory]}
+mkdir -p "$output_directory"
+ulimit -n "$(ulimit -Hn)"
+"run_$action"

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"io"
+	"net"
+	"net/http"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+const (
+	windowLength = 5 * time.Second
+	// echoesPerSecond is shared by all targets of one machine.
+	echoesPerSecond = 100
+)
+
+var recordedMetrics = regexp.MustCompile(`^(process_(cpu_seconds|resident)|go_gc_duration_seconds_count|pacelog_(` +
+	`append_duration_seconds_bucket|append_(records|refusals)_total|disk_(written_bytes|syncs)_total|wal_bytes|` +
+	`leader_changes_total|catchup_remaining_bytes|replicas |replicas_in_step))`)
+
+// sample is what one machine measured in the window that ends at EndTime.
+type sample struct {
+	EndTime          int64              `json:"end_time"` // Unix seconds
+	IsServer         bool               `json:"is_server"`
+	EchoMicroseconds []int64            `json:"echo_us"`
+	Metrics          map[string]float64 `json:"metrics,omitempty"` // absent while the server does not answer
+}
+
+// probe measures round trips that involve no pacelog code.
+type probe struct {
+	mutex            sync.Mutex
+	echoMicroseconds []int64
+}
+
+func newProbeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "probe", Args: cobra.NoArgs,
+		Short: "Answer and send TCP echoes, and print one JSON line per 5 s window",
+	}
+	listenAddress := command.Flags().String("listen", "", "`address` at which to answer echoes")
+	targets := command.Flags().StringSlice("targets", nil, "`addresses` of other probes")
+	metricsURL := command.Flags().String("metrics", "", "`URL` of this machine's server metrics")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		ctx, p := command.Context(), &probe{}
+		if *listenAddress != "" {
+			listener, err := new(net.ListenConfig).Listen(ctx, "tcp", *listenAddress)
+			if err != nil {
+				return err
+			}
+			go serveEchoes(listener)
+		}
+		for _, target := range *targets {
+			go func() {
+				for ; ; time.Sleep(time.Second) {
+					p.sendEchoes(ctx, target, time.Second*time.Duration(len(*targets))/echoesPerSecond)
+				}
+			}()
+		}
+		for encoder := json.NewEncoder(command.OutOrStdout()); ; {
+			endTime := time.Now().Truncate(windowLength).Add(windowLength)
+			time.Sleep(time.Until(endTime))
+			current := sample{endTime.Unix(), *listenAddress != "", p.takeEchoes(), fetchMetrics(ctx, *metricsURL)}
+			if err := encoder.Encode(current); err != nil {
+				return err
+			}
+		}
+	}
+	return command
+}
+
+func serveEchoes(listener net.Listener) {
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			defer conn.Close()
+			_, _ = io.Copy(conn, conn) // the sender dials again
+		}()
+	}
+}
+
+// sendEchoes returns when the connection fails. Like the load it is open-loop and counts from the scheduled time, so a
+// pause of either machine weighs as much as it does for appends.
+func (p *probe) sendEchoes(ctx context.Context, target string, interval time.Duration) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", target)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	startTime := time.Now()
+	go func() {
+		var scheduled time.Duration
+		for binary.Read(conn, binary.LittleEndian, &scheduled) == nil {
+			p.mutex.Lock()
+			p.echoMicroseconds = append(p.echoMicroseconds, (time.Since(startTime) - scheduled).Microseconds())
+			p.mutex.Unlock()
+		}
+	}()
+	for scheduled := interval; err == nil; scheduled += interval {
+		time.Sleep(scheduled - time.Since(startTime))
+		err = binary.Write(conn, binary.LittleEndian, scheduled)
+	}
+}
+
+func (p *probe) takeEchoes() (microseconds []int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	microseconds, p.echoMicroseconds = p.echoMicroseconds, nil
+	return microseconds
+}
+
+// fetchMetrics returns the series that match recordedMetrics, or nil if url does not answer.
+func fetchMetrics(ctx context.Context, url string) map[string]float64 {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, http.NoBody)
+	if err != nil {
+		return nil
+	}
+	response, err := (&http.Client{Timeout: windowLength / 2}).Do(request)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	metrics := map[string]float64{}
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+		name, text, _ := strings.Cut(lines.Text(), " ")
+		if value, err := strconv.ParseFloat(text, 64); err == nil && recordedMetrics.MatchString(lines.Text()) {
+			metrics[name] = value
+		}
+	}
+	return metrics
+}

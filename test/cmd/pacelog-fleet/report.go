@@ -1,0 +1,179 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"pacelog/internal/loadgen"
+)
+
+func newReportCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "report DIRECTORY...", Args: cobra.MinimumNArgs(1),
+		Short: "Print every window of a run, from the output directories of its machines",
+		RunE: func(command *cobra.Command, directories []string) error {
+			return writeReport(command.OutOrStdout(), directories)
+		},
+	}
+}
+
+// window is what all probes measured in one window.
+type window struct {
+	clientEchoes, peerEchoes []int64 // microseconds
+	// totals has the sum over the servers of each gauge, and of each counter's increase.
+	totals           map[string]float64
+	maxResidentBytes float64
+}
+
+type windowsByEndTime map[int64]*window
+
+func (all windowsByEndTime) ensureWindow(endTime int64) *window {
+	if all[endTime] == nil {
+		all[endTime] = &window{totals: map[string]float64{}}
+	}
+	return all[endTime]
+}
+
+// addSamples takes the output of one machine's probe.
+func (all windowsByEndTime) addSamples(content []byte) error {
+	var previous map[string]float64
+	for line := range bytes.Lines(content) {
+		var current sample
+		if err := json.Unmarshal(line, &current); err != nil {
+			return err
+		}
+		w := all.ensureWindow(current.EndTime)
+		if current.IsServer {
+			w.peerEchoes = append(w.peerEchoes, current.EchoMicroseconds...)
+		} else {
+			w.clientEchoes = append(w.clientEchoes, current.EchoMicroseconds...)
+		}
+		if current.Metrics["process_cpu_seconds_total"] < previous["process_cpu_seconds_total"] && current.Metrics != nil {
+			previous = nil // the server has restarted
+		}
+		for name, value := range current.Metrics {
+			if strings.Contains(name, "_total") || strings.Contains(name, "_duration_") {
+				value -= previous[name]
+			}
+			w.totals[name] += value
+		}
+		if current.Metrics != nil {
+			previous = current.Metrics
+		}
+		w.maxResidentBytes = max(w.maxResidentBytes, current.Metrics["process_resident_memory_bytes"])
+	}
+	return nil
+}
+
+func (w *window) sumMetric(name string) (sum float64) {
+	for series, value := range w.totals {
+		if series == name || strings.HasPrefix(series, name+"{") {
+			sum += value
+		}
+	}
+	return sum
+}
+
+// getCommitP99 returns the upper bound of the bucket with the p99 from arrival at the leader to acknowledgement.
+func (w *window) getCommitP99() loadgen.Millis {
+	const prefix = `pacelog_append_duration_seconds_bucket{le="`
+	p99 := math.Inf(1)
+	for series, count := range w.totals {
+		bound, err := strconv.ParseFloat(strings.TrimSuffix(strings.TrimPrefix(series, prefix), `"}`), 64)
+		if err == nil && count >= 0.99*w.totals[prefix+`+Inf"}`] {
+			p99 = min(p99, bound*1000)
+		}
+	}
+	return loadgen.Millis(p99)
+}
+
+func getQuantile(microseconds []int64, fraction float64) loadgen.Millis {
+	if len(microseconds) == 0 {
+		return 0
+	}
+	slices.Sort(microseconds)
+	return loadgen.Millis(microseconds[int(fraction*float64(len(microseconds)))]) / 1000
+}
+
+// attributeLatency names a cause outside pacelog only if the window would meet the target without that cause's tail.
+// An append takes one round trip of each kind, but rarely meets both tails, so only the larger one is subtracted.
+func (w *window) attributeLatency(p99, generatorLag loadgen.Millis) string {
+	getTail := func(echoes []int64) loadgen.Millis { return getQuantile(echoes, 0.99) - getQuantile(echoes, 0.5) }
+	echoTail := max(getTail(w.clientEchoes), getTail(w.peerEchoes))
+	switch excess := p99 - loadgen.ToMillis(loadgen.LatencyTarget); {
+	case excess <= 0:
+		return "met"
+	case excess > max(generatorLag, echoTail):
+		return "missed: pacelog"
+	case generatorLag > echoTail:
+		return "missed: generator"
+	default:
+		return "missed: network"
+	}
+}
+
+func readRun(directories []string) (*loadgen.Result, windowsByEndTime, error) {
+	var results []*loadgen.Result
+	windows := windowsByEndTime{}
+	addResult := func(content []byte) error {
+		result, err := loadgen.ParseResult(content)
+		results = append(results, result)
+		return err
+	}
+	parsers := map[string]func([]byte) error{"t3.json": addResult, "t5.json": addResult, "probe.jsonl": windows.addSamples}
+	for _, directory := range directories {
+		for name, parse := range parsers {
+			path := filepath.Join(directory, name)
+			content, err := os.ReadFile(path)
+			if err == nil {
+				err = parse(content)
+			}
+			if err != nil && !errors.Is(err, os.ErrNotExist) {
+				return nil, nil, fmt.Errorf("%s: %w", path, err)
+			}
+		}
+	}
+	if len(results) == 0 {
+		return nil, nil, fmt.Errorf("no t3.json or t5.json in %q", directories)
+	}
+	result, err := loadgen.Merge(results)
+	if err == nil && result.Window != windowLength {
+		err = fmt.Errorf("the load has windows of %v, and the probes of %v", result.Window, windowLength)
+	}
+	return result, windows, err
+}
+
+func writeReport(output io.Writer, directories []string) error {
+	result, windows, err := readRun(directories)
+	if err != nil {
+		return err
+	}
+	table := tabwriter.NewWriter(output, 0, 0, 1, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "second\tacked/s\tp50\tp99\tcommit\tlag\tclient_echo\tpeer_echo\tcpu_us\tdisk_B\tmax_MiB\tin_step\t")
+	seconds := int64(windowLength.Seconds())
+	for index, latency := range result.Series[0].Windows {
+		w := windows.ensureWindow(result.StartTime.Unix() + int64(index+1)*seconds)
+		p99, lag := latency.GetQuantile(0.99), result.GeneratorLag.GetWindows(index, index+1).GetWorstP99()
+		appendCount := float64(latency.AcknowledgedCount)
+		fmt.Fprintf(table, "%d\t%d\t%v\t%v\t%v\t%v\t%v\t%v\t%.0f\t%.0f\t%.0f\t%.0f\t %s\n",
+			int64(index)*seconds, latency.AcknowledgedCount/seconds, latency.GetQuantile(0.5), p99, w.getCommitP99(), lag,
+			getQuantile(w.clientEchoes, 0.99), getQuantile(w.peerEchoes, 0.99),
+			w.sumMetric("process_cpu_seconds_total")*1e6/appendCount,
+			w.sumMetric("pacelog_disk_written_bytes_total")/appendCount, w.maxResidentBytes/(1<<20),
+			w.sumMetric("pacelog_replicas_in_step"), w.attributeLatency(p99, lag))
+	}
+	fmt.Fprint(table, "\n", result.FormatSummary())
+	return errors.Join(table.Flush(), result.Err())
+}
