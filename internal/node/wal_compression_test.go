@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -16,11 +15,10 @@ func TestCompressedWALPayloadSurvivesPowerLoss(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSoleNode(t)
 			s.appendValues("first")
-			*accessField[bool](&s.wal, "compressor.isDiskSlow") = true
 			freeBytes := *accessField[int64](&s.wal, "freeBytes")
 			s.appendValues(value)
 			require.Equal(t, name == "text", freeBytes-*accessField[int64](&s.wal, "freeBytes") < int64(len(value)/4), "is stored compressed")
-			require.Equal(t, name == "random", *accessField[time.Duration](&s.wal, "compressor.resumeTime") > 0, "pauses compression")
+			require.Equal(t, name == "random", *accessField[int](&s.wal, "compressor.skipBytes") > 0, "pauses compression")
 			s.appendValues("last")
 			s.cutPower()
 			s.startProcess()

@@ -102,7 +102,7 @@ func NewLimits(memoryBytes int64) Limits {
 		ColdReadBytes: memory / 32, CompactionBytes: memory / 16, ProducerBytes: memory / 4,
 		CompactionAllowanceBytes: 128 << 20,
 		FlushBytes:               min(memory/512, maxFlushBytes), CopyBytes: min(memory/4096, 16<<10),
-		WALCompressBytes: min(memory/4096, 128<<10),
+		WALCompressBytes: min(memory/4096, 16<<10),
 		WALGeometry:      wal.Geometry{FileBytes: vfs.AlignUp(min(memoryBytes/64, 8<<20))},
 	}
 }

@@ -3,7 +3,6 @@ package walwriter
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/pierrec/lz4/v4"
 
@@ -11,42 +10,25 @@ import (
 	"pacelog/internal/wire"
 )
 
-// A large WAL payload is compressed only while that is much faster than writing it: the previous write took at least
-// slowWriteDuration, at less than slowWriteBytesPerSecond. See journal/append-path.md.
-const (
-	slowWriteDuration       = 2 * time.Millisecond
-	slowWriteBytesPerSecond = 200 << 20
-	// From minHoldBytesPerSecond on, compression stays on for compressionHold after such a write. Otherwise the first
-	// short write would end it, and the disk would stay saturated.
-	minHoldBytesPerSecond = 120 << 20
-	compressionHold       = time.Second
-	// incompressiblePause follows a payload that did not shrink by a quarter.
-	incompressiblePause = time.Second
-)
+// incompressibleSkipFactor times the size of a payload that did not shrink is written without another attempt.
+const incompressibleSkipFactor = 16
 
-// compressor decides which payloads are compressed.
+// compressor compresses every payload of Limits.WALCompressBytes or more, whatever the disk's speed: a disk that is
+// limited per time slice shows fast writes until it stalls. See journal/wal-compression.md.
 type compressor struct {
-	isDiskSlow bool
-	holdExpiry time.Duration
-	resumeTime time.Duration
-	buffer     []byte // belongs to the write in progress
+	skipBytes int
+	buffer    []byte // belongs to the write in progress
 }
 
 func (w *Writer) shouldCompress(payload []byte) bool {
-	c := &w.compressor
-	isHeld := w.Now() < c.holdExpiry && w.byteRate.PerSecond >= minHoldBytesPerSecond
-	return (c.isDiskSlow || isHeld) && w.Now() >= c.resumeTime && len(payload) >= w.Limits.WALCompressBytes &&
-		len(payload) <= wal.MaxPayloadBytes
+	return w.compressor.skipBytes == 0 && len(payload) >= w.Limits.WALCompressBytes && len(payload) <= wal.MaxPayloadBytes
 }
 
 // observeWrite takes a finished write of storedBytes. isWasted means that compression was tried in vain.
-func (c *compressor) observeWrite(now, duration time.Duration, storedBytes int, isWasted bool) {
-	c.isDiskSlow = duration >= slowWriteDuration && float64(storedBytes) < duration.Seconds()*slowWriteBytesPerSecond
-	if c.isDiskSlow {
-		c.holdExpiry = now + compressionHold
-	}
+func (c *compressor) observeWrite(storedBytes int, isWasted bool) {
+	c.skipBytes = max(0, c.skipBytes-storedBytes)
 	if isWasted {
-		c.resumeTime = now + incompressiblePause
+		c.skipBytes = incompressibleSkipFactor * storedBytes
 	}
 	if cap(c.buffer) > maxKeptBufferBytes {
 		c.buffer = nil

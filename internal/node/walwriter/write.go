@@ -85,6 +85,7 @@ func (w *Writer) attemptWrite(releaseBefore uint64, shouldCompress bool) {
 		usage.Add(appendUsage)
 		duration, freeBytes = w.Loop.Now()-start, log.GetFreeBytes()
 	}, func() {
+		w.Scheduler.ObserveWALCompression(len(w.writing) - len(payload))
 		w.Scheduler.ObserveWALDone(usage, duration)
 		if err != nil && w.writeError == nil {
 			w.Logger.Error("WAL write failed; retrying", "error", err)
@@ -108,7 +109,7 @@ func (w *Writer) attemptWrite(releaseBefore uint64, shouldCompress bool) {
 			w.retention.addWrite(layout, shouldRetain, releaseBefore)
 			w.retention.observeLog(log)
 			w.Events.HandleWALWriteEnd(duration)
-			w.compressor.observeWrite(w.Now(), duration, len(payload), shouldCompress && len(payload) == len(w.writing))
+			w.compressor.observeWrite(len(payload), shouldCompress && len(payload) == len(w.writing))
 			w.finishWrite()
 		}
 	})

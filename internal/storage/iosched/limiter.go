@@ -27,6 +27,7 @@ type limiter struct {
 	// The current control interval.
 	completedBytes  int64
 	walBytes        int64
+	savedBytes      int64 // by compression of the WAL
 	largestJobBytes int64
 	wasIdle         bool
 }
@@ -43,10 +44,10 @@ func (l *limiter) chargeBytes(now time.Duration, bytes int64) {
 // getReadyTime returns when everything charged so far has been paid for.
 func (l *limiter) getReadyTime() time.Duration { return l.bucket.GetReadyTime(tokensPerSecond) }
 
-// isOwedWALShare reports that the WAL has taken the whole rate for elapsed, the age of the interval, and that
+// isOwedWALShare reports that the uncompressed WAL exceeds the whole rate for elapsed, the age of the interval, and that
 // background work has not had its minimum share. That happens to a new load until the rate follows it.
 func (l *limiter) isOwedWALShare(elapsed time.Duration) bool {
-	walBytes := float64(l.walBytes)
+	walBytes := float64(l.walBytes + l.savedBytes)
 	return walBytes > l.rate*max(elapsed, minInterval).Seconds() && float64(l.completedBytes+l.runningBytes) < minBackgroundShare*walBytes
 }
 
@@ -76,6 +77,6 @@ func (l *limiter) finishInterval(elapsed time.Duration) rateSample {
 		walThroughput: float64(l.walBytes) / elapsed.Seconds(),
 		wasIdle:       l.wasIdle,
 	}
-	l.completedBytes, l.walBytes, l.largestJobBytes, l.wasIdle = 0, 0, 0, false
+	l.completedBytes, l.walBytes, l.savedBytes, l.largestJobBytes, l.wasIdle = 0, 0, 0, 0, false
 	return sample
 }

@@ -119,6 +119,11 @@ func (s *Scheduler) ObserveWALDone(usage vfs.Usage, duration time.Duration) {
 	s.dispatchJobs()
 }
 
+// ObserveWALCompression takes the bytes that compression removed from a WAL write. They are input of the flush too.
+func (s *Scheduler) ObserveWALCompression(savedBytes int) {
+	s.limiters[write].savedBytes += int64(savedBytes)
+}
+
 // ObserveLoad is called in each tick. Deferrable classes yield while appends wait for admission.
 func (s *Scheduler) ObserveLoad(current load.Load) {
 	if current.IsSaturated() {
