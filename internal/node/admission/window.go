@@ -13,6 +13,10 @@ const (
 	promptWindowFactor = 4
 	// overdueFactor times the latency target, beyond twice the base latency, is more than the window's queue explains.
 	overdueFactor = 4
+	// loopDelaysPerCommit covers the turns that a commit takes on the leader and a follower, with room to speed up.
+	loopDelaysPerCommit = 16
+	// loopDelayTickCount is the time constant of meanLoopDelay.
+	loopDelayTickCount = 8
 )
 
 // window bounds the bytes between admission and commit to what the node drains within its latency budget.
@@ -21,6 +25,7 @@ type window struct {
 	baseBytes     int // baseWindowBytes, unless memory is too small for that
 	inflightBytes int
 	progressTime  time.Duration // of the latest commit, or admission into an empty window
+	meanLoopDelay time.Duration
 	// committedAdmissionTime is the latest admission of any committed append.
 	committedAdmissionTime time.Duration
 	drain                  drainMeter
@@ -40,7 +45,15 @@ func (w *window) getAllowedLatency() time.Duration {
 	// A disk with slow syncs needs writes of several sync times to be busy. A long link only needs room to speed up.
 	base := w.base.getValue()
 	pipelineLatency := base*3/2 + min(base, w.budget.Stall)
-	return max(w.budget.Commit+time.Duration(share*share*float64(w.budget.Target)), pipelineLatency)
+	// Requests that wait or are refused lengthen the loop's turns too, so a smaller window would not shorten those.
+	loopLatency := min(loopDelaysPerCommit*w.meanLoopDelay, w.budget.Commit+w.budget.Target)
+	return max(w.budget.Commit+time.Duration(share*share*float64(w.budget.Target)), pipelineLatency, loopLatency)
+}
+
+// recordLoopDelay runs in each tick.
+func (w *window) recordLoopDelay(delay time.Duration) {
+	w.drain.recordStall(delay)
+	w.meanLoopDelay += (min(delay, w.budget.Commit) - w.meanLoopDelay) / loopDelayTickCount
 }
 
 func (w *window) getFixedBytes() int {

@@ -83,3 +83,18 @@ func TestBacklogAloneDecidesItsRate(t *testing.T) {
 		require.InEpsilon(t, midpointRate, rate, 0.15)
 	}
 }
+
+func TestOnlyABusyLoopWidensTheWindowOfABacklog(t *testing.T) {
+	w := newWindow()
+	w.budget = load.DivideTarget(50 * time.Millisecond)
+	w.drain.recordAdmission(1<<30, true)
+	for _, step := range []struct{ loopDelay, expected time.Duration }{
+		{8 * time.Millisecond, w.budget.Commit + w.budget.Target},
+		{500 * time.Microsecond, w.budget.Commit},
+	} {
+		for range 100 {
+			w.recordLoopDelay(step.loopDelay)
+		}
+		require.Equal(t, step.expected, w.getAllowedLatency(), "loop delay %v", step.loopDelay)
+	}
+}
