@@ -19,6 +19,7 @@ type batchProducer struct {
 	*workload
 	client     *kgo.Client
 	broker     *kgo.Broker
+	pickCount  int
 	group      Group
 	producerID int64 // -1 without idempotence.
 }
@@ -33,9 +34,11 @@ func (w *workload) newBatchProducerAs(user login, group Group, extra ...kgo.Opt)
 	return p
 }
 
+// pickBroker takes the shuffled seeds in turn, so that one round reaches the leader.
 func (p *batchProducer) pickBroker() {
 	brokers := p.client.SeedBrokers()
-	p.broker = brokers[rand.N(len(brokers))]
+	p.broker = brokers[p.pickCount%len(brokers)]
+	p.pickCount++
 }
 
 func (p *batchProducer) requestProducerID() {
@@ -70,7 +73,7 @@ func encodeBatch(producerID int64, sequence int32, records []kmsg.Record) []byte
 	return encoded
 }
 
-// sendEncoded sends one request. After an error, the next one goes to a random node.
+// sendEncoded sends one request. After an error, the next one goes to another node.
 func (p *batchProducer) sendEncoded(batch []byte) (offset int64, err error) {
 	request := kmsg.NewPtrProduceRequest() // The client sets its acks.
 	request.TimeoutMillis = 1000
