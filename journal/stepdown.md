@@ -142,3 +142,7 @@ In 6 of 20,000 seeds, a node that dropped large packets led a dozen idle groups 
 turn. Each waited its own 2.4 s, so the last one exceeded the 30 s of the availability check. Once a node has given up one
 group for its links and no probe has been answered for 2 s, the stall timeout of the others is 250 ms. The evidence of a
 faster majority is still required. Without the condition on probes, a merely slow uplink forced moves within their minute.
+
+That timeout had little effect at first: 9 of 100,000 seeds still failed, because the faster voters were only reported once
+commits had been slow for over a second. A stall now suffices, and in seed 2567 of c200f22 a group moves every 0.75 s instead
+of every 1.75 to 2 s. Handing over the idle groups at once would remove the wait, and was not built.

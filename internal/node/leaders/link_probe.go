@@ -44,7 +44,7 @@ func (s *Supervisor) findFasterLeaders(g *group.Group) []ids.Node {
 		return nil
 	}
 	faster := s.links.FindFasterLeaders(s.Loop.Now(), s.describeSlowGroup(g))
-	if !state.commitProgress.IsSlow() {
+	if !state.commitProgress.IsSlow() && !s.isCommitStalled(g) {
 		return nil
 	}
 	return faster
