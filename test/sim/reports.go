@@ -28,7 +28,8 @@ func (p *process) sampleReports() {
 		}
 		p.damage.noteIncarnation(report.Incarnation)
 		if !c.profile.skipsInvariantChecks {
-			c.checkReadyNode(report)
+			// The model learns of a membership that this batch has committed only at the end of the batch.
+		c.scheduler.After(0, func() { c.checkReadyNode(report) })
 		}
 		p.checkReferences(report)
 		if strings.Contains(report.Health, "shedding load") {
