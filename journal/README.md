@@ -21,6 +21,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 ## Storage
 
 - [wal](wal.md): The WAL's layout, and how a torn write is told from damage.
+- [wal-compression](wal-compression.md): When the WAL is compressed, and what limits 25,000 appends/s per server.
 - [segment-format](segment-format.md): Segment files hold any set of ranges, each with its own index.
 - [block-compression](block-compression.md): The general-purpose codec of blocks.
 - [columnar-blocks](columnar-blocks.md): JSON and protobuf are stored as columns, without a schema.
