@@ -16,7 +16,7 @@ func (w *Writer) GetTargetBytes() int64 {
 	switch {
 	case w.IsRetaining():
 		target *= 2 // bases and segment syncs are all that a deferred flush costs
-	case w.CatchUp.IsReceiving():
+	case w.CatchUp.IsReceiving() && !w.isDiskFull: // a full disk cannot add the files that this takes
 		target += target / 2 // fewer segment syncs leave more disk time to the backfill
 	case w.GetTickCount() > uint64(walTargetSeconds*time.Second/process.TickInterval): // until then the rate is unknown
 		target = min(max(int64(w.GetRate())*walTargetSeconds, target/4), target)
@@ -50,7 +50,7 @@ func (w *Writer) IsNodeStateDue() bool {
 
 // UpdateLimits lets the next write release everything before oldestPin, and decides whether the log is full.
 func (w *Writer) UpdateLimits(oldestPin Pin, isDiskFull bool) {
-	w.oldestPin = oldestPin
+	w.oldestPin, w.isDiskFull = oldestPin, isDiskFull
 	w.allowedBytes = max(w.GetTargetBytes(), min(w.allowedBytes, w.GetLiveBytes()))
 	// On a full disk the WAL cannot grow, and needs room left for the records that release its files.
 	isOutOfFiles := isDiskFull && w.freeBytes-int64(w.GetQueuedBytes()) < 2*w.Limits.WALGeometry.FileBytes

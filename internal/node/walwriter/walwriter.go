@@ -44,6 +44,7 @@ type Writer struct {
 	// allowedBytes is the size from which the log is a backlog. It follows a falling target only as the log shrinks.
 	allowedBytes int64
 	isFull       bool // as of the last tick
+	isDiskFull   bool // as of the last tick
 }
 
 // Init must precede any other call.

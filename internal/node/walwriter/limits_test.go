@@ -1,0 +1,25 @@
+package walwriter
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/node/process"
+)
+
+type pendingCatchUp struct{}
+
+func (pendingCatchUp) IsReceiving() bool { return true }
+
+// A full WAL refuses the checkpoint that would free the disk, and only a pin beyond the target is ever released.
+func TestWALWithinItsTargetTakesEntriesOnAFullDisk(t *testing.T) {
+	const initialFileCount = 10
+	var w Writer
+	w.Init(&process.Context{Limits: process.NewLimits(512 << 20)}, Dependencies{CatchUp: pendingCatchUp{}})
+	w.UpdateLimits(Pin{}, true)
+	w.position = w.GetTargetBytes()
+	w.freeBytes = (initialFileCount-1)*w.Limits.WALGeometry.FileBytes - w.position // the oldest file is partly released
+	w.UpdateLimits(Pin{}, true)
+	require.True(t, w.CanSaveEntries())
+}
