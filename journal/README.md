@@ -80,3 +80,4 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [peer-comparison](peer-comparison.md): The comparison with Kafka, NATS and Dragonboat.
 - [fleet](fleet.md): Running on separate machines.
 - [figures-0.2.0](figures-0.2.0.md): The figures of release 0.2.0 and before.
+- [cluster-size](cluster-size.md): CPU time and traffic per server at 60 and 600 simulated servers.
