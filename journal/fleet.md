@@ -49,3 +49,16 @@ A plain TCP echo beside the load settled it: p99 8 to 21 ms from a load machine 
 On 84d9f0b, with the pacer that ignores jitter and the follower that writes live records once. The four servers fetched 2.7 GB each at 74 to
 82 MB/s, where the first run's slowest would have needed 7 minutes. Nothing was restarted or upgraded during the run, no append failed, and 12
 were refused once. Catch-up added about 2 ms to p50 and nothing visible to p99. journal/figures-0.2.0.md has the figures.
+
+## 60 servers with echoes beside the load
+
+On 77f80e2 with `bench/fleet`: 20 load machines, 8 cores each, 100 MiB/s disks, 300,000 appends/s for 110 s, one run per payload. Four servers
+were killed at 20 s and restarted at 60 s; another lost power at about 90 s. Each run verified 33 million records, and no append failed.
+**No window met 50 ms.** The echoes alone had a p99 of 25 to 43 ms, and an append needs two such round trips.
+
+| p99 of the 5 s windows, ms | Before | Kill | Rack down | Catch-up | Power loss | In step within | Windows that the echo's tail explains |
+|---|---|---|---|---|---|---|---|
+| Telemetry, compacted | 96 to 104 | 192 | 60 to 68 | 62 | 76 | 5 s | 14 of 22 |
+| Random, no retention | 55 to 66 | 67 | 61 to 73 | 61 to 67 | 67 | 20 s | 21 of 22 |
+
+The power loss paused a group for at most 0.93 s. The first 20 s with telemetry are unexplained.
