@@ -8,6 +8,40 @@ or its tests, listed the promises and wrote `test/audit`. [docs/contributing/dev
 A second model repeated it for 0.2.0 under the same rule, and added kcat and 15 scenarios. A third added TLS, the Java client,
 sarama, its own Produce requests and 15 more scenarios. A fourth corrected two scenarios, and repeated the audit after the last fixes.
 
+## Release 0.3.0
+
+A fifth model, which wrote none of this release's code, read its deferred flush, admission queue, failure notices and backup for holes,
+and added six scenarios. The reading found no defect; the runs found three. Each pass ran every scenario, two or three at a time on 8-core VMs,
+with the disk images on tmpfs and 3d63ece as the previous release. **No pass violated P1 to P4.**
+
+| Commit | Runs | Failed | Faults | Leader changes | Acknowledgements | Violations |
+|---|---|---|---|---|---|---|
+| 940453d | 48 | 10 | 437 | 5,128 | 8,544,775 | 23 |
+| aabd742 | 54 | 1 | 538 | 6,749 | 9,023,684 | 2 |
+| 31620dd | 54 | 0 | 544 | 6,722 | 8,671,220 | 0 |
+
+The promises are those of the next section, and these:
+
+| Promise | Scenario |
+|---|---|
+| Batches that only retained WAL files hold survive faults, power loss, WAL damage and full disks, and the files are deleted later | `deferred-mixed`, `-power`, `-damage`, `-full`. On 31620dd each node had 84 to 107 MB deferred when a round of faults began |
+| A backup has every append acknowledged before its start, at its offset, after faults during `create` and power losses of the new cluster | `backup` |
+| Until finalization a node can return to 0.2.0; finalization is refused beside 0.2.0, which afterwards refuses the directory | `downgrade` |
+| JSON is returned byte for byte, also unusual numbers and through compaction | All six. They do not check that a block is columnar |
+
+| Failure | Cause | Change |
+|---|---|---|
+| 7 runs stayed unhealthy for 90 s | Product. Appends that missed their client's timeout of some milliseconds counted as an outage | Below 1 s the cause is `short_timeout`, a warning |
+| `backup create` ran for 148 s on a congested disk, then failed with "offset is not held" | Product. Retention deleted each snapshot before the paced copy ended, and every block counted as progress | It fails sooner and names the cause. **Such a backup still cannot finish** |
+| `full-disks`: a follower stayed full after the retention was shortened | Product, also in 0.2.0. It took no checkpoint. A pending backfill raises the WAL's target to 77 MiB, but a full disk stops the WAL at 56 to 64 MiB, so no pin was ever old | 3cd8b12: no raise on a full disk. The cause is inferred from the status and the code; a unit test shows the arithmetic |
+| `limits` | Audit. Three Kafka topic settings are now accepted | It sends an unknown setting and two invalid values |
+| `data-loss` | Audit. A node with a destroyed identity met a full disk, and exited as a wiped one may | Damage beyond segments counts as a wipe |
+| `racks` | Audit. Its producer chose 18 nodes at random, 9 of them paused. The group acknowledged over 3,000 other appends meanwhile | It tries the nodes in turn |
+
+Not covered, beyond the list below: erasure deadlines and `group recover` during a deferral; producer state, consumer offsets and users after a restore;
+the new scenarios with TLS; the order of pipelined batches without idempotence under overload; replica moves by load; eviction of producers to disk.
+Failure notices occur in the runs, but no check counts them. The new checks have not been run against builds with planted bugs.
+
 ## Result
 
 On commit d42749b: 48 runs of all 43 scenarios, with 539 faults, 6,345 leader changes and 7,114,452 record acknowledgements.
