@@ -32,6 +32,12 @@ func NewDeletion(catalog *Catalog, view View, name string) Deletion {
 	for _, id := range groups {
 		sets = append(sets, slices.Sorted(slices.Values(catalog.Groups[id].Voters)), slices.Sorted(slices.Values(view.GetGroup(id).Voters)))
 	}
+	// A group that has announced no membership may not have moved to its placement yet, so any node may lead it.
+	if slices.ContainsFunc(groups, func(id ids.Group) bool { return len(view.GetGroup(id).Voters) == 0 }) {
+		for _, id := range slices.Sorted(maps.Keys(catalog.Nodes)) {
+			sets = append(sets, []ids.Node{id})
+		}
+	}
 	slices.SortFunc(sets, slices.Compare)
 	return Deletion{Name: name, Group: groups[0], VoterSets: slices.CompactFunc(sets, slices.Equal)}
 }
