@@ -64,6 +64,7 @@ func (m *Manager) startJob(g *group.Group) {
 	}
 	materializer := m.Stores.GetStore(g).NewMaterializer(g.GetState().LogStart, !m.Config.Experiments.DisableCompression)
 	if materializer == nil { // its references are not synced yet, or wait for their deletion
+		m.Stores.DeleteObsoleteSegments(g) // they may have been written below the log start after the last deletion
 		getState(g).retryTime = m.Now() + retryDelay
 		return
 	}
