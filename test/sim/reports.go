@@ -29,7 +29,7 @@ func (p *process) sampleReports() {
 		p.damage.noteIncarnation(report.Incarnation)
 		if !c.profile.skipsInvariantChecks {
 			// The model learns of a membership that this batch has committed only at the end of the batch.
-		c.scheduler.After(0, func() { c.checkReadyNode(report) })
+			c.scheduler.After(0, func() { c.checkReadyNode(report) })
 		}
 		p.checkReferences(report)
 		if strings.Contains(report.Health, "shedding load") {
