@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -64,9 +65,18 @@ func TestStalledHTTPReadersDoNotStopAppends(t *testing.T) {
 			_, err = io.WriteString(socket, "GET /v1/topics/"+largePage+" HTTP/1.1\r\nHost: localhost\r\n\r\n")
 			require.NoError(t, err)
 		}
-		if reply := caller.send(1, "GET "+largePage+"&timeout_ms=1", ""); reply.Code != "overloaded" {
-			return fmt.Errorf("with %d stalled readers, a read has status %d", len(sockets), reply.Status)
+		// The body of a successful read is not awaited: the node may end that transfer too, for a waiting request.
+		response, err := caller.openResponse(t.Context(), 1, "GET "+largePage+"&timeout_ms=1", "")
+		if err != nil {
+			return err
 		}
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusTooManyRequests {
+			return fmt.Errorf("with %d stalled readers, a read has status %d", len(sockets), response.StatusCode)
+		}
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.Contains(t, string(body), `"overloaded"`)
 		return nil
 	})
 	caller.sendUntilAnswered(1, "POST events/records?producer=p&sequence=8", "v", "")
