@@ -18,6 +18,8 @@ type Scrubber struct {
 	isLoaded   bool
 	isBusy     bool // with I/O, or with the delay after a step
 	errorCount int
+	// hasStartedPass is false during a pass that an earlier process began, whose end says nothing about newer data.
+	hasStartedPass bool
 	// readBytes counts from the start of the process. savedBytes is its value when the cursor was last saved.
 	readBytes  int64
 	savedBytes int64

@@ -124,6 +124,7 @@ func (s *Scrubber) runStep(g *group.Group, storedBytes int64) {
 	if g.ID != s.cursor.Group || s.cursor.EndOffset == 0 {
 		written := g.GetCoverage().Written
 		s.cursor, s.errorCount = scrubCursor{Group: g.ID, EndOffset: written[len(written)-1].End}, 0
+		s.hasStartedPass = true
 	}
 	shouldSave := s.isSaveDue() && s.Directory.GetClusterVersion() >= version.Cluster3 && !s.Disk.IsFull()
 	if shouldSave {
@@ -151,7 +152,7 @@ func (s *Scrubber) runStep(g *group.Group, storedBytes int64) {
 			s.Logger.Warn("could not save the scrubber's position", "error", saveErr)
 		}
 		s.cursor = cursor
-		if isPassDone {
+		if isPassDone && s.hasStartedPass {
 			getState(g).scrubTime = s.Now()
 		}
 		chargedBytes := max(usage.ReadBytes, minScrubStepBytes)
