@@ -365,6 +365,7 @@ func TestFixedRateSetsTheDuration(t *testing.T) {
 func FuzzDecodeMessage(f *testing.F) {
 	request := message{kind: kindRequest, group: testGroup, stream: 5, sequence: 1, offsets: segment.Range{Start: 3, End: 9}, byteCount: 4096}
 	f.Add(request.encodeHeader())
+	f.Add(append(request.encodeHeader(), 0, 0)) // replica ID 0 and an unknown field
 	f.Add(append((&message{kind: kindChunk}).encodeHeader(), segment.EncodeEmptyBlock(request.offsets, 0).Encoded...))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		decoded, err := decodeMessage(payload)

@@ -76,9 +76,10 @@ func decodeMessage(payload []byte) (message, error) {
 		m.byteCount > transport.MaxFrameBytes || m.estimate.StoredBytes > maxStoredBytes {
 		reader.Fail()
 	}
-	if m.kind != kindChunk && len(reader.Buffer) > 0 {
-		m.replicaID = reader.GetUint()
+	if m.kind == kindChunk {
+		m.blocks = reader.Buffer
+	} else if len(reader.Buffer) > 0 {
+		m.replicaID = reader.GetUint() // further bytes are fields of a later release
 	}
-	m.blocks = reader.Buffer
 	return m, reader.Err
 }
