@@ -4,7 +4,7 @@
 
 The implementation, its tests and its simulator share their authors' reading of the promises. The audit is a second
 reading: a model that had seen only the requirements, the README, docs/ and the served OpenAPI files, and none of the code
-or its tests, listed the promises and wrote `test/audit`. [docs/contributing/development.md](../docs/contributing/development.md#the-audit) says how to run it.
+or its tests, listed the promises and wrote `test/audit`. [Its README](../test/audit/README.md) says how to run it.
 A second model repeated it for 0.2.0 under the same rule, and added kcat and 15 scenarios. A third added TLS, the Java client,
 sarama, its own Produce requests and 15 more scenarios. A fourth corrected two scenarios, and repeated the audit after the last fixes.
 

@@ -317,7 +317,7 @@ The worst windows of the outage fell within 35 s of each other; no server logged
 
 ![Append p99 and backlog while a rack of four nodes fetches its backlog of random bytes](images/catch-up.svg)
 
-The scenarios are in `bench/scenarios/catch-up/`. [The lab](../docs/contributing/development.md#the-lab-and-the-load-generator) explains the profiles, the roofline and
+The scenarios are in `bench/scenarios/catch-up/`. [The lab](../test/lab/README.md) explains the profiles, the roofline and
 the two kinds of limit. Every run verified all records and compared the replicas. Latencies are in
 milliseconds, from the restart until all replicas are in step; p99 is that of the worst 5 s window. With
 three racks every group is affected.
@@ -432,7 +432,7 @@ sudo pacelog-lab run bench/scenarios/leadership/slow-disk.yaml --kernel --binary
 Commit `c44c184`. The nodes and the load generator shared one 8-vCPU virtual machine, of which five were used; their speed varied from run to run.
 Unless the file says otherwise, that is three nodes in the lab profile at 5,000 appends/s each. Figures are single runs unless a row gives several.
 Rows with * are of commit `d42749b` on 32 vCPUs.
-"Kernel" is the shipped binary under [kernel limits](../docs/contributing/development.md#emulated-and-kernel-limits). A file's description has the options for its variants.
+"Kernel" is the shipped binary under [kernel limits](../test/lab/README.md#emulated-and-kernel-limits). A file's description has the options for its variants.
 
 ### One leader is too slow
 

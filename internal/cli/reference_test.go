@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"flag"
 	"fmt"
 	"os"
@@ -25,9 +24,9 @@ func TestReferencePagesAreCurrent(t *testing.T) {
 	connection := addKafkaFlags(&cobra.Command{}).flags
 	*connection.Lookup("server") = *newConnectionFlags().flags.Lookup("server")
 	sections := map[string]string{
-		"connection": renderFlagTable(connection, "--", nil),
+		"connection": renderFlagTable(connection, "--"),
 		"commands":   renderCommands(NewRootCommand(), connection),
-		"node":       renderFlagTable(NewServeCommand(server.Dependencies{}).Flags(), "", nil),
+		"node":       renderFlagTable(NewServeCommand(server.Dependencies{}).Flags(), ""),
 		"cluster":    renderSettingTable(new(controller.Catalog).DescribeSettings()),
 		"topic":      renderSettingTable(new(controller.Topic).DescribeConfig()),
 	}
@@ -61,26 +60,26 @@ func getActionCommands(command *cobra.Command) []*cobra.Command {
 
 func renderCommands(root *cobra.Command, connection *pflag.FlagSet) string {
 	var page strings.Builder
+	page.WriteString("| Command | Purpose | Flags |\n|---|---|---|\n")
 	for _, command := range getActionCommands(root) {
-		fmt.Fprintf(&page, "## %s\n\n`%s`\n\n", command.CommandPath(), command.UseLine())
-		description := cmp.Or(command.Long, command.Short+".")
-		fmt.Fprintf(&page, "%s\n\n", strings.ReplaceAll(description, "\n  ", "\n    "))
+		var flagNames []string
+		command.Flags().VisitAll(func(flag *pflag.Flag) {
+			if connection.Lookup(flag.Name) == nil && flag.Name != "json" {
+				flagNames = append(flagNames, "`--"+flag.Name+"`")
+			}
+		})
 		if command.Name() == "serve" {
-			page.WriteString("[Configuration](configuration.md) lists the flags.\n\n")
-		} else if table := renderFlagTable(command.Flags(), "--", connection); table != "" {
-			page.WriteString(table + "\n")
+			flagNames = []string{"[Node settings](configuration.md#node-settings)"}
 		}
-		fmt.Fprintf(&page, "```sh%s\n```\n\n", strings.ReplaceAll("\n"+command.Example, "\n  ", "\n"))
+		usage := strings.TrimSuffix(strings.TrimPrefix(command.UseLine(), "pacelog "), " [flags]")
+		fmt.Fprintf(&page, "| `%s` | %s | %s |\n", strings.ReplaceAll(usage, "|", `\|`), command.Short, strings.Join(flagNames, ", "))
 	}
 	return page.String()
 }
 
-func renderFlagTable(flags *pflag.FlagSet, prefix string, omitted *pflag.FlagSet) string {
+func renderFlagTable(flags *pflag.FlagSet, prefix string) string {
 	var rows string
 	flags.VisitAll(func(flag *pflag.Flag) {
-		if omitted != nil && (omitted.Lookup(flag.Name) != nil || flag.Name == "json") {
-			return
-		}
 		valueName, usage := pflag.UnquoteUsage(flag)
 		defaultValue := strings.Trim(flag.DefValue, "[]")
 		if defaultValue == "0" || defaultValue == "0s" || defaultValue == "false" {

@@ -25,7 +25,7 @@ import (
 	"pacelog/test/lab/throttle"
 )
 
-// Scenario is the content of a scenario file. docs/contributing/development.md describes each key.
+// Scenario is the content of a scenario file. README.md describes each key.
 type Scenario struct {
 	Name        string `yaml:"-"`
 	Description string `yaml:"description"`

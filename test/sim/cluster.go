@@ -1,6 +1,6 @@
 // Package sim runs a cluster of production nodes on one goroutine, in virtual time, with a simulated
 // network and simulated disks. A run depends only on its seed.
-// docs/contributing/development.md lists the faults and checks.
+// README.md lists the faults and checks.
 package sim
 
 import (

@@ -1,4 +1,4 @@
-// Command pacelog-sim runs the deterministic simulator; see docs/contributing/development.md.
+// Command pacelog-sim runs the deterministic simulator; see test/sim/README.md.
 package main
 
 import (
