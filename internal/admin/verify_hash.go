@@ -134,19 +134,7 @@ func (h *recordHashes) addRead(read *node.GroupRead, endOffset int64) error {
 
 // hashRecord covers everything that a consumer sees of a record. encoded is a reusable buffer.
 func hashRecord(encoded *wire.Writer, container batch.Batch, record *batch.Record) uint64 {
-	putNullable := func(value []byte) {
-		encoded.PutBool(value == nil)
-		encoded.PutBytes(value)
-	}
 	encoded.Buffer = encoded.Buffer[:0]
-	encoded.PutInt(int64(container.GetLeaderEpoch()))
-	encoded.PutInt(container.GetProducerID())
-	encoded.PutInt(record.Timestamp)
-	putNullable(record.Key)
-	putNullable(record.Value)
-	for _, header := range record.Headers {
-		encoded.PutString(header.Key)
-		putNullable(header.Value)
-	}
+	container.EncodeRecordFields(encoded, record)
 	return xxh3.Hash(encoded.Buffer)
 }

@@ -43,7 +43,7 @@ func (r *Replica) DropOptionalBatches(offset int64, maxBytes int) {
 	if end == start {
 		return
 	}
-	b.ranges = subtractRanges(b.ranges, []segment.Range{{Start: b.batches[start].start, End: b.batches[end-1].end}})
+	b.ranges = segment.SubtractRanges(b.ranges, []segment.Range{{Start: b.batches[start].start, End: b.batches[end-1].end}})
 	b.flushedCount -= max(0, min(end, b.flushedCount)-start)
 	b.batches = slices.Delete(b.batches, start, end)
 	r.localCoverage.isStale = true

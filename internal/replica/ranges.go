@@ -14,12 +14,3 @@ func findRangeEnd(ranges []segment.Range, offset int64) int64 {
 	}
 	return offset
 }
-
-// subtractRanges returns the parts of ranges that are not in removed. Both are sorted.
-func subtractRanges(ranges, removed []segment.Range) []segment.Range {
-	var remaining []segment.Range
-	for _, current := range ranges {
-		remaining = append(remaining, current.Subtract(removed)...)
-	}
-	return remaining
-}

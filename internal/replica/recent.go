@@ -176,7 +176,7 @@ func (r *Replica) TrimRecent(offset int64) {
 	if count == 0 {
 		return
 	}
-	b.ranges = subtractRanges(b.ranges, []segment.Range{{End: b.batches[count-1].end}})
+	b.ranges = segment.SubtractRanges(b.ranges, []segment.Range{{End: b.batches[count-1].end}})
 	clear(b.batches[:count])
 	if b.batches, b.flushedCount = b.batches[count:], max(0, b.flushedCount-count); len(b.batches) == 0 {
 		b.batches = nil

@@ -148,7 +148,9 @@ func (b *Block) AppendBatches(destination []byte) (_ []byte, err error) {
 
 // trim returns the block for the part of b within bounds. A batch that straddles a bound
 // stays whole (see clip.go), and the digest on that side becomes unknown.
-func (b *Block) trim(bounds Range) (Block, error) {
+func (b *Block) trim(bounds Range) (Block, error) { return b.trimWithCodec(bounds, b.getCodec()) }
+
+func (b *Block) trimWithCodec(bounds Range, bestCodec byte) (Block, error) {
 	trimmed := Block{Range: b.intersect(bounds), CompactionPoint: b.CompactionPoint, AppendTime: b.AppendTime}
 	if trimmed.Range == b.Range {
 		return *b, nil
@@ -171,7 +173,7 @@ func (b *Block) trim(bounds Range) (Block, error) {
 			}
 		}
 	}
-	return Options{}.encodeBlock(trimmed, selectBatches(raw, trimmed.Range), b.getCodec()), nil
+	return Options{}.encodeBlock(trimmed, selectBatches(raw, trimmed.Range), bestCodec), nil
 }
 
 // selectBatches returns the part of the concatenated batches raw that overlaps bounds.

@@ -51,6 +51,15 @@ func (r Range) Subtract(excluded []Range) []Range {
 	return parts
 }
 
+// SubtractRanges returns the parts of ranges that are not in removed. Both are sorted.
+func SubtractRanges(ranges, removed []Range) []Range {
+	var remaining []Range
+	for _, current := range ranges {
+		remaining = append(remaining, current.Subtract(removed)...)
+	}
+	return remaining
+}
+
 // appendMerged adds next, which starts at or after the end of ranges.
 func appendMerged(ranges []Range, next Range) []Range {
 	if next.isEmpty() {

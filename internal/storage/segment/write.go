@@ -81,11 +81,8 @@ func (s *Store) writeToOneFile(blocks []Block, usage *vfs.Usage) (remaining []Bl
 	file, current := s.findAppendable(&blocks[0])
 	isNew, mode := file == nil, vfs.Existing
 	if isNew {
-		if !s.hasDirectory {
-			if err = s.fs.MakeDirectory(s.directory); err != nil {
-				return nil, fmt.Errorf("create segment directory: %w", err)
-			}
-			s.hasDirectory = true
+		if err = s.ensureDirectory(); err != nil {
+			return nil, err
 		}
 		current, mode = newLayout(blocks[0].Start, blocks[0].CompactionPoint), vfs.Create
 		file = &segmentFile{id: s.allocateID(), written: current, durable: current, pendingSlot: 1}
@@ -116,6 +113,17 @@ func (s *Store) writeToOneFile(blocks []Block, usage *vfs.Usage) (remaining []Bl
 		}
 	})
 	return remaining, err
+}
+
+// ensureDirectory requires writeMutex.
+func (s *Store) ensureDirectory() error {
+	if !s.hasDirectory {
+		if err := s.fs.MakeDirectory(s.directory); err != nil {
+			return fmt.Errorf("create segment directory: %w", err)
+		}
+		s.hasDirectory = true
+	}
+	return nil
 }
 
 // findAppendable returns the unsealed file that block continues, or nil.
