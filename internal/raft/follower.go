@@ -93,6 +93,8 @@ func (g *Group) handleLeaderMessage(from ids.Node, message *Message) {
 	if f.leaderID != message.From {
 		f.leaderID, f.leaderNode, f.leaderLink = message.From, from, g.host.GetLink(from)
 		g.hasHadLeader = true
+		// The previous cause has had its election. The next stays scheduled if this leader's link is down.
+		g.election.cause = Cause{Reason: ReasonLeaderLost}
 	}
 	f.leaderSession = f.leaderLink.Session // A leader's session changes without a restart if a twin interrupts it.
 	f.lastContact, f.leaderCommit = g.host.Now(), max(f.leaderCommit, message.Commit)
