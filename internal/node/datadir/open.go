@@ -59,12 +59,34 @@ func (d *Directory) RecoverDataDirectory(createMarker func(directory string) err
 		d.Logger.Warn("quarantining this node's data; its replicas will be rebuilt from their groups",
 			"cause", d.identity.ResetCause)
 	}
+	if err := d.undoInterruptedJoin(); err != nil {
+		return fmt.Errorf("repair the identity in data directory %s: %w", d.Config.DataDirectory, err)
+	}
 	d.identity.Incarnation, d.identity.ResetCause = ids.Incarnation(d.Random.Uint64()|1), ""
 	d.identity.Format = max(d.identity.Format, version.OldestCluster)
 	if err := d.createIncarnation(createMarker); err != nil {
 		return fmt.Errorf("initialize data directory %s: %w", d.Config.DataDirectory, err)
 	}
 	return replayWAL()
+}
+
+// undoInterruptedJoin precedes a quarantine. After a crash inside writeIdentity, the incarnation's copy may name a
+// cluster that the node never joined, and ListQuarantined would keep the directory as that cluster's data.
+func (d *Directory) undoInterruptedJoin() error {
+	if d.identity.Incarnation == 0 || d.identity.Cluster != 0 {
+		return nil
+	}
+	copied, err := d.ReadIdentity(d.GetCurrentDirectory())
+	if IsMissingOrDamaged(err) {
+		return nil
+	}
+	if err != nil || copied.Cluster == 0 {
+		return err
+	}
+	if stores, err := d.ListStores(d.GetCurrentDirectory()); err != nil || len(stores) > 0 {
+		return err
+	}
+	return d.writeIdentity(d.identity)
 }
 
 // UpgradeFormat makes older builds refuse the directory, before the WAL gets a record that they cannot replay.

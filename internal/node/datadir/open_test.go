@@ -1,7 +1,9 @@
 package datadir_test
 
 import (
+	"encoding/json"
 	"io"
+	"path"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,4 +46,24 @@ func TestDirectoryOfAnotherNodeIsRefused(t *testing.T) {
 	f.Context.Config.ID = 2
 	_, err = recoverDirectory(f, disk, nil)
 	require.ErrorContains(t, err, "belongs to node 1, not node 2")
+}
+
+func TestIncarnationOfAnInterruptedJoinIsQuarantined(t *testing.T) {
+	f, disk := componenttest.NewFixture(t), memfs.New(1)
+	first, err := recoverDirectory(f, disk, nil)
+	require.NoError(t, err)
+	// A join writes the incarnation's copy first.
+	joined := first.GetIdentity()
+	joined.Cluster = 1
+	content, err := json.Marshal(joined)
+	require.NoError(t, err)
+	require.NoError(t, vfs.WriteSmallFile(disk, path.Join(first.GetCurrentDirectory(), datadir.IdentityFileName), content))
+
+	second, err := recoverDirectory(f, disk, vfs.ErrDamaged)
+	require.NoError(t, err)
+	joined = second.GetIdentity()
+	joined.Cluster = 3
+	quarantined, err := second.ListQuarantined(joined)
+	require.NoError(t, err)
+	require.Equal(t, []string{first.GetCurrentDirectory()}, quarantined)
 }
