@@ -32,12 +32,17 @@ func NewDeletion(catalog *Catalog, view View, name string) Deletion {
 	for _, id := range groups {
 		sets = append(sets, slices.Sorted(slices.Values(catalog.Groups[id].Voters)), slices.Sorted(slices.Values(view.GetGroup(id).Voters)))
 	}
-	// A group that has announced no membership may not have moved to its placement yet, so any node may lead it.
-	if slices.ContainsFunc(groups, func(id ids.Group) bool { return len(view.GetGroup(id).Voters) == 0 }) {
+	// Without a current announcement, a group may be at any of its earlier placements, which the catalog does not keep.
+	isMembershipUnknown := func(id ids.Group) bool {
+		announced := view.GetGroup(id)
+		return len(announced.Voters) == 0 || announced.Leader == ids.NoNode && catalog.Groups[id].IsMoving(announced)
+	}
+	if slices.ContainsFunc(groups, isMembershipUnknown) {
 		for _, id := range slices.Sorted(maps.Keys(catalog.Nodes)) {
 			sets = append(sets, []ids.Node{id})
 		}
 	}
+	sets = slices.DeleteFunc(sets, func(voters []ids.Node) bool { return len(voters) == 0 })
 	slices.SortFunc(sets, slices.Compare)
 	return Deletion{Name: name, Group: groups[0], VoterSets: slices.CompactFunc(sets, slices.Equal)}
 }
