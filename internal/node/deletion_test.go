@@ -37,3 +37,40 @@ func TestDeletionPausesAfterEachSegment(t *testing.T) {
 		require.InEpsilon(t, 0.25, (removalTimes[index+1] - removalTimes[index]).Seconds(), 0.2, "16 MiB at 64 MiB/s")
 	}
 }
+
+func TestBlocksThatAreWrittenBelowTheLogStartAreDeleted(t *testing.T) {
+	for name, isDeferred := range map[string]bool{"blocks": false, "references": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSoleNode(t)
+			endDeferral := func() {}
+			if isDeferred {
+				endDeferral = forceDeferral(s.Node)
+			}
+			s.scheduler.RunFor(time.Second)
+			s.appendValues(generateRandomValue("first"), generateRandomValue("second"))
+			g := s.groups.FindGroup(dataGroup)
+			// Only the encoding is slow, so the deletion runs before the write.
+			s.process.Loop.Post(func() {
+				s.processLoop.GetDoneDelay = func() time.Duration {
+					s.processLoop.GetDoneDelay = nil
+					return 10 * time.Second
+				}
+				s.flusher.FlushEverything(g)
+			})
+			s.scheduler.RunFor(time.Millisecond)
+			s.awaitCall(func(done func(error)) { s.DeleteRecords(dataGroup, 2, done) })
+			endDeferral()
+			if isDeferred { // the written range then ends above the log start
+				s.scheduler.RunUntil(func() bool { return !s.wal.IsRetaining() }, time.Minute)
+				s.appendValues("third")
+				s.syncSegments()
+			}
+			require.Empty(t, g.GetCoverage().Written)
+			require.True(t, s.scheduler.RunUntil(func() bool { return len(g.GetCoverage().Written) > 0 }, time.Minute))
+			require.Equal(t, isDeferred, g.GetCoverage().References.RawBytes > 0)
+			s.scheduler.RunFor(10 * time.Second)
+			require.Zero(t, g.GetCoverage().References.RawBytes)
+			require.Zero(t, g.GetStoredEnd(0))
+		})
+	}
+}

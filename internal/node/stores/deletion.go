@@ -23,10 +23,16 @@ const (
 // StartDeletion deletes the segments below the log start, one at a time on the whole node. Replicas take turns.
 func (s *Manager) StartDeletion(g *group.Group) {
 	state := getState(g)
-	if !state.isDeletionQueued && !g.IsClosed && (state.deletedThrough < g.GetState().LogStart || state.hasObsoleteSegments) {
+	if !state.isDeletionQueued && !g.IsClosed && hasSegmentsToDelete(g) {
 		state.isDeletionQueued, s.deletionQueue = true, append(s.deletionQueue, g)
 	}
 	s.deleteNextSegment()
+}
+
+// hasSegmentsToDelete includes those that a flush or a backfill wrote below the log start after the last deletion.
+func hasSegmentsToDelete(g *group.Group) bool {
+	state, logStart, written := getState(g), g.GetState().LogStart, g.GetCoverage().Written
+	return state.deletedThrough < logStart || state.hasObsoleteSegments || len(written) > 0 && written[0].End <= logStart
 }
 
 // deleteNextSegment leaves its turn to DeleteNextFile while a directory waits.
