@@ -146,8 +146,11 @@ func (p *LinkProber) FindFasterLeaders(now time.Duration, group SlowGroup) []ids
 
 // MarkDegraded records that this node gives up group because of its links.
 func (p *LinkProber) MarkDegraded(now time.Duration, group SlowGroup) {
+	if p.degraded == nil {
+		p.degradedTime = now // a further group must not restore the long stall timeout
+	}
 	if p.degraded == nil || group.getMaxRoundTrip() < p.degraded.getMaxRoundTrip() {
-		p.degraded, p.degradedTime, p.degradedCheckTime = &group, now, now
+		p.degraded, p.degradedCheckTime = &group, now
 	}
 }
 

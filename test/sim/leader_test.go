@@ -192,3 +192,30 @@ func TestSingleStalledAppendMovesItsGroup(t *testing.T) {
 		s.leader.uplink = uplink{}
 	})
 }
+
+func TestIdleGroupsLeaveAKnownDegradedUplinkAfterTheShortTimeout(t *testing.T) {
+	runScenario(t, 3, 3, func(s *scenario) {
+		s.execute(controller.Command{CreateTopic: &controller.CreateTopic{Name: "more", GroupCount: 9, ReplicaCount: 3}})
+		s.scheduler.RunFor(5 * time.Second)
+		led := slices.DeleteFunc(slices.Clone(s.catalog.Topics["more"].Groups), func(id ids.Group) bool {
+			return !s.leader.getReplica(id).IsEstablishedLeader()
+		})
+		require.Greater(t, len(led), 1)
+		sendLargeRecord := func(id ids.Group) {
+			p := s.addProducer(kafkaProducer, id)
+			p.target = s.leader.process
+			p.produce([]batch.Record{{Key: []byte("key"), Value: make([]byte, maxPacketBytes)}})
+		}
+		s.leader.uplink.dropsLargePackets = true
+		sendLargeRecord(dataGroup)
+		s.scheduler.RunFor(3 * leadership.StallTimeout)
+		sendLargeRecord(led[0]) // starts the peers' probes again
+		s.waitUntil("a second move", time.Minute, func() bool { return len(s.listChangeReasons(led[0])) > 0 })
+		for _, id := range led[1:] {
+			sendLargeRecord(id)
+			s.scheduler.RunFor(leadership.StallTimeout / 2)
+			require.Equal(t, []string{leadership.ReasonStall}, s.listChangeReasons(id), "group %d", id)
+		}
+		s.leader.uplink = uplink{}
+	})
+}
