@@ -62,6 +62,13 @@ The rate is failed seeds of those run at the time. A test named here fails witho
 | 36 | **One wrong clock dated records, and could have expired them** | A starting node cached the median of its own clock alone for 100 ms, and was elected in that time | 1 of about 15,000 | `TestRestartedNodeUsesItsPeersClocksAtOnce` |
 | 37 | **Groups lost their majority to one wiped disk** | A moved node reported itself ready before its marker was durable. After a power loss it was a copy again, and waited for the wiped voter | 1 of about 25,000 | `TestReadyNodeIsNoCopyAfterAPowerLoss` |
 | 38 | Bug 8 again, on a stopping node | A closed replica no longer refreshes the coverage in which the lookup looked for damage | 1 of about 35,000 | `TestTimestampLookupOfAStoppingNodeDoesNotSkipADamagedRange` |
+| 39 | **A deleted topic's name was freed while its group had a leader** | A restarted metadata leader knew only the new placement, and the old sole voter was down. The first fix covered no announcement, but not an outdated one | 1 of 93,750 | `TestDeletionAwaitsEveryNodeUnlessTheMembershipIsKnown` |
+| 40 | A WAL file was retained for good | References were written below the log start after the last deletion. The first fix missed ordinary blocks, which kept deleted records on disk | 1 of 93,750 | `TestBlocksThatAreWrittenBelowTheLogStartAreDeleted` |
+| 41 | A quarantined directory was never deleted | A power loss between the two identity writes of a bootstrap left a cluster ID in the incarnation's copy. WAL damage then changed the incarnation, and so the ID of the cluster that was founded. The directory looked like another cluster's | 1 of 93,750 | `TestIncarnationOfAnInterruptedJoinIsQuarantined` |
+| 42 | An election after a leader's crash was labelled "disk failure", which broke the one-minute rule in name only | A replica that hears a leader over a link that is marked down keeps its election scheduled, and kept its cause too | One seed | `TestCauseOfAStepDownLabelsOnlyOneElection` |
+| 43 | Idle groups left a broken uplink too slowly | See [stepdown.md](stepdown.md). The test found a second cause: each group that left sooner than the previous one restored the long timeout for 2 s | 9 of 100,000 | `TestIdleGroupsLeaveAKnownDegradedUplinkAfterTheShortTimeout` |
+
+Bugs 41 and 42 were confirmed by applying only their fixes to the failing commits: seed 12059 of 688087c and seed 66755 of 940453d then pass.
 
 The simulator also failed on a read-ahead that outlived a compaction (1 of 50,000), shortly after a test on real processes had found it.
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/scrub"
+	"pacelog/internal/storage/vfs"
 	"pacelog/internal/storage/vfs/memfs"
 )
 
@@ -82,4 +84,15 @@ func TestUnreadableStoreAndDamagedCursorDoNotStopTheScrubber(t *testing.T) {
 	s.runFor(30 * time.Second)
 	require.GreaterOrEqual(t, errorCount, scrub.MaxScrubErrorCount)
 	require.Positive(t, *accessGroupField[int64](s.third.getGroup(), "stores", "damageCount"))
+}
+
+func TestNewScrubPassFollowsAResumedOneAtOnce(t *testing.T) {
+	s := newScenarioWithUnreadDamage(t)
+	end := s.third.getGroup().GetState().NextOffset
+	cursor := fmt.Appendf(nil, `{"group":%d,"offset":%d,"end_offset":%d}`, testGroup, end-5, end)
+	require.NoError(t, vfs.WriteSmallFile(s.third.fs, s.third.node.scrubber.GetScrubPath(), cursor))
+	s.cutPower(s.third)
+	s.start(s.third)
+	s.runFor(15 * time.Second)
+	require.Positive(t, s.third.node.process.Counters.DamagedRangeCount)
 }
