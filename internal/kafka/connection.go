@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
-	"golang.org/x/sys/unix"
 
 	"pacelog/internal/auth"
 	"pacelog/internal/loop"
@@ -115,9 +114,7 @@ func (c *connection) abort(reason string) {
 
 // abortWithReset is abort with a TCP reset. franz-go retries that, but may fail its records after an orderly close.
 func (c *connection) abortWithReset(reason string) {
-	_ = c.socket.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptLinger(int(descriptor), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
-	})
+	c.socket.resetOnClose()
 	c.abort(reason)
 }
 

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"pacelog/internal/loop"
 )
 
@@ -100,11 +102,24 @@ func (s *socket) waitForInput() error {
 }
 
 // closeGracefully closes the socket once the client has closed its side, or after lingerTimeout.
+//
+// A client that has received everything and still holds its side gets a reset. franz-go and sarama do not read idle
+// sockets. After an orderly close, their next request to a restarted node would fail and cost a backoff of up to
+// 250 ms; a reset makes them connect again before they send it.
 func (s *socket) closeGracefully() {
 	s.setUnread(nil)
 	s.CloseWrite()
 	if s.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
-		_, _ = io.Copy(io.Discard, s.Socket)
+		if _, err := io.Copy(io.Discard, s.Socket); err != nil && isOutputAcknowledged(s.Socket) {
+			s.resetOnClose()
+		}
 	}
 	s.Close()
+}
+
+func (s *socket) resetOnClose() {
+	// After an error the close is orderly.
+	_ = s.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptLinger(int(descriptor), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	})
 }

@@ -4,3 +4,6 @@ import "pacelog/internal/loop"
 
 // hasQueuedPackets finds none, because macOS does not report them.
 func hasQueuedPackets(*loop.Socket) bool { return false }
+
+// isOutputAcknowledged assumes the worst, so every close stays orderly on macOS.
+func isOutputAcknowledged(*loop.Socket) bool { return false }

@@ -19,3 +19,12 @@ func hasQueuedPackets(socket *loop.Socket) bool {
 	})
 	return counters[unix.SK_MEMINFO_WMEM_ALLOC] > 0
 }
+
+// isOutputAcknowledged reports whether the client's host has received everything that was written to socket.
+func isOutputAcknowledged(socket *loop.Socket) (isAcknowledged bool) {
+	_ = socket.Control(func(descriptor uintptr) { // a closed socket yields false
+		byteCount, err := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
+		isAcknowledged = err == nil && byteCount == 0
+	})
+	return isAcknowledged
+}
