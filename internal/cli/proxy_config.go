@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	_ "embed"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -54,9 +53,6 @@ also receive each client's address. Run the command again after adding a node.`,
 		Example: `  pacelog cluster proxy-config > /etc/haproxy/haproxy.cfg
   pacelog cluster proxy-config --bind 0.0.0.0 --backend 3=node3.example.com:9092`,
 	}, func(s *session, _ []string) error {
-		if threadCount == 0 {
-			return errors.New("--threads is 0; the minimum is 1")
-		}
 		list, err := s.client.ListKafkaListeners(s.ctx)
 		if err != nil {
 			return err
@@ -71,7 +67,7 @@ also receive each client's address. Run the command again after adding a node.`,
 	command.Flags().StringVar(&bindHost, "bind", "", "`host` that the proxy binds (default: that of each advertised address)")
 	command.Flags().StringSliceVar(&backends, "backend", nil,
 		"`NODE=HOST:PORT` at which the proxy reaches a node that is down or behind NAT (default: its --kafka-addr)")
-	command.Flags().Uint8Var(&threadCount, "threads", 1, "`number` of HAProxy threads; raise it only when one saturates a core")
+	command.Flags().Uint8Var(&threadCount, "threads", 0, "`number` of HAProxy threads (default: one per core)")
 	return command
 }
 
