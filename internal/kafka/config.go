@@ -32,7 +32,8 @@ type Node interface {
 	GetGroupConfig(topic *controller.Topic, group ids.Group) *controller.TopicConfig
 	IsNodeAlive(id ids.Node) bool
 	IsNodeSilent(id ids.Node) bool
-	ConfirmLiveness(done func(error))
+	ListViewChanges(sequence uint64) node.ViewChanges
+	ConfirmLiveness(nodes []ids.Node, done func(error))
 	ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(node.TopicConfirmation))
 	AllocateProducerID() int64
 	GetReport(includeReplica func(ids.Group) bool, done func(*node.Report))

@@ -22,8 +22,9 @@ type fakeNode struct {
 	catalog          atomic.Pointer[controller.Catalog]
 	clockError       atomic.Int64 // of this process, against the cluster
 	isCatalogBehind  atomic.Bool
-	onlyConfirmedID  atomic.Pointer[[16]byte] // if set, the metadata group is down
-	noticeFailure    atomic.Pointer[func()]   // runs in the next ConfirmLiveness
+	onlyConfirmedID  atomic.Pointer[[16]byte]   // if set, the metadata group is down
+	noticeFailure    atomic.Pointer[func()]     // runs in the next ConfirmLiveness
+	probedNodes      atomic.Pointer[[]ids.Node] // of the latest ConfirmLiveness
 	isCatalogLoading atomic.Bool
 	isIsolated       atomic.Bool
 	// isDeposed makes reads and appends fail while the views still name this node as the leader.
@@ -40,6 +41,8 @@ type fakeNode struct {
 	term     uint64
 	logs     map[ids.Group][]batch.Batch
 	onAppend func(*node.AppendRequest) // replaces commit
+	// changedGroups, if set, are the only groups that a change of the topology reports.
+	changedGroups []ids.Group
 }
 
 func newFakeNode() *fakeNode {
@@ -103,7 +106,19 @@ func (n *fakeNode) ConfirmTopics(_ []*controller.Topic, _ bool, done func(node.T
 	done(node.TopicConfirmation{IsCatalogConfirmed: !n.isCatalogBehind.Load(), IsCatalogBehind: n.isCatalogBehind.Load()})
 }
 
-func (n *fakeNode) ConfirmLiveness(done func(error)) {
+// ListViewChanges uses the topology's version as the sequence number.
+func (n *fakeNode) ListViewChanges(sequence uint64) node.ViewChanges {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	changes := node.ViewChanges{NextSequence: n.version}
+	if sequence < n.version {
+		changes.Groups, changes.AffectsAll = n.changedGroups, n.changedGroups == nil
+	}
+	return changes
+}
+
+func (n *fakeNode) ConfirmLiveness(nodes []ids.Node, done func(error)) {
+	n.probedNodes.Store(&nodes)
 	if notice := n.noticeFailure.Swap(nil); notice != nil {
 		(*notice)()
 	}

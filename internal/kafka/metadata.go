@@ -29,7 +29,7 @@ type metadataTopic struct {
 
 func (c *call) handleMetadata(request *kmsg.MetadataRequest) error {
 	if !c.hasProduced {
-		_, _ = node.Await(c.ctx, c.server.node.ConfirmLiveness) // the client may already know that a node has failed
+		c.confirmLeaders(c.ctx, request)
 		c.waitForElections(c.ctx, request)
 	} else if c.library == Librdkafka || c.library == Sarama {
 		c.waitForFailover(request)
@@ -202,77 +202,4 @@ func (c *call) writeMetadataTopic(t *topology, topic metadataTopic, includesOper
 		e.writeInt32(operations)
 	}
 	e.writeNoTags()
-}
-
-func (c *call) getEncodedPartitions(t *topology, topic *controller.Topic) []byte {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	key := encodingKey{topic, c.version}
-	if encoded, isCached := t.encodedPartitions[key]; isCached {
-		return encoded
-	}
-	e := &encoder{isFlexible: c.output.isFlexible}
-	e.writeLength(len(topic.Groups))
-	for partition, group := range topic.Groups {
-		state := c.server.describePartition(t, group)
-		if state.leader == ids.NoNode {
-			e.writeInt16(kerr.LeaderNotAvailable.Code)
-		} else {
-			e.writeInt16(0)
-		}
-		e.writeInt32(int32(partition))
-		e.writeInt32(int32(state.leader))
-		if c.version >= 7 {
-			e.writeInt32(state.getLeaderEpoch())
-		}
-		e.writeNodes(state.replicas)
-		e.writeNodes(state.inStep)
-		if c.version >= 5 {
-			e.writeNodes(state.offline)
-		}
-		e.writeNoTags()
-	}
-	t.encodedPartitions[key] = e.data
-	return e.data
-}
-
-func (e *encoder) writeNodes(nodes []ids.Node) {
-	e.writeLength(len(nodes))
-	for _, id := range nodes {
-		e.writeInt32(int32(id))
-	}
-}
-
-type partitionState struct {
-	leader                    ids.Node // ids.NoNode unless it is one of the topology's brokers
-	term                      uint64
-	replicas, inStep, offline []ids.Node
-}
-
-// getLeaderEpoch returns -1 without a leader. This node's term may be old: sarama would then keep its cached
-// leader, miss it among the brokers, and fail its records without a retry.
-func (p partitionState) getLeaderEpoch() int32 {
-	if p.leader == ids.NoNode {
-		return -1
-	}
-	return int32(p.term)
-}
-
-func (s *Server) describePartition(t *topology, group ids.Group) partitionState {
-	view := s.node.GetGroupView(group)
-	state := partitionState{leader: ids.NoNode, term: view.Term, replicas: slices.Concat(view.Voters, view.Learners)}
-	if placement := t.catalog.Groups[group]; len(state.replicas) == 0 && placement != nil {
-		state.replicas = placement.Voters // no leader has announced itself yet
-	}
-	if _, isAlive := t.findBroker(view.Leader); isAlive {
-		state.leader = view.Leader
-	}
-	for _, id := range state.replicas {
-		if _, isAlive := t.findBroker(id); !isAlive {
-			state.offline = append(state.offline, id)
-		} else if id == view.Leader || slices.Contains(view.InStep, id) {
-			state.inStep = append(state.inStep, id)
-		}
-	}
-	return state
 }

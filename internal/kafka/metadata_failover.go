@@ -7,6 +7,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"pacelog/internal/ids"
 	"pacelog/internal/node"
 )
 
@@ -22,8 +23,23 @@ const (
 func (c *call) waitForFailover(request *kmsg.MetadataRequest) {
 	ctx, cancel := context.WithTimeout(c.ctx, maxFailoverWait)
 	defer cancel()
-	_, _ = node.Await(ctx, c.server.node.ConfirmLiveness) // the response is valid without it
+	c.confirmLeaders(ctx, request)
 	c.waitForElections(ctx, request)
+}
+
+// confirmLeaders probes the leaders that the response would name. The client may have seen one of them exit before
+// this node has, and franz-go does not ask again for 5 s.
+func (c *call) confirmLeaders(ctx context.Context, request *kmsg.MetadataRequest) {
+	var leaders []ids.Node
+	t := c.server.getTopology()
+	for _, topic := range c.listRequestedTopics(t, request) {
+		leaders = append(leaders, c.server.getCachedTopic(t, topic).getLeaders()...)
+	}
+	slices.Sort(leaders)
+	if leaders = slices.Compact(leaders); len(leaders) > 0 {
+		// The response is also valid after an error.
+		_, _ = node.Await(ctx, func(done func(error)) { c.server.node.ConfirmLiveness(leaders, done) })
+	}
 }
 
 func (t *topology) recordLostBrokers(previous *topology) {

@@ -28,6 +28,7 @@ type Server struct {
 	notifier    failureNotifier
 
 	retainedInputBytes atomic.Int64 // see maxRetainedInputBytes
+	metadataCache      metadataCache
 	metadataWindow     *semaphore.Weighted
 	// cpuSlots bounds the goroutines that compute TLS handshakes or decode large requests, which leaves most
 	// cores to live appends during a reconnect storm.

@@ -33,15 +33,8 @@ type topology struct {
 	// failureTime is when the server last saw the list of brokers shrink.
 	failureTime time.Time
 	lostBrokers []broker // see listMetadataBrokers
-
-	mutex sync.Mutex
-	// encodedPartitions caches the partition array of Metadata responses, which is nearly all their bytes.
-	encodedPartitions map[encodingKey][]byte
-}
-
-type encodingKey struct {
-	topic   *controller.Topic
-	version int16
+	// brokerGeneration advances when the set of broker IDs changes.
+	brokerGeneration uint64
 }
 
 type topologyCache struct {
@@ -57,7 +50,7 @@ func (s *Server) getTopology() *topology {
 	s.topology.mutex.Lock()
 	defer s.topology.mutex.Unlock()
 	version, _ = s.node.WatchTopology()
-	t := &topology{version: version, catalog: s.node.GetCatalog(), encodedPartitions: map[encodingKey][]byte{}}
+	t := &topology{version: version, catalog: s.node.GetCatalog()}
 	previous := s.topology.current.Load()
 	if previous != nil && previous.catalog == t.catalog {
 		if previous.version == version {
@@ -77,6 +70,10 @@ func (s *Server) getTopology() *topology {
 	}
 	if previous != nil {
 		t.recordLostBrokers(previous)
+		t.brokerGeneration = previous.brokerGeneration
+		if !slices.EqualFunc(t.brokers, previous.brokers, func(a, b broker) bool { return a.id == b.id }) {
+			t.brokerGeneration++
+		}
 	}
 	s.topology.current.Store(t)
 	return t

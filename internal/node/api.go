@@ -6,6 +6,7 @@ import (
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node/routing"
 	"pacelog/internal/node/snapshots"
 	"pacelog/internal/replica"
 	"pacelog/internal/transport"
@@ -41,6 +42,9 @@ func (v ClientView) Call(
 // GroupView is what a group's leader last announced.
 type GroupView = controller.GroupView
 
+// ViewChanges is the result of ListViewChanges.
+type ViewChanges = routing.ViewChanges
+
 // Await starts a callback operation and waits for its result or for ctx.
 func Await[T any](ctx context.Context, start func(done func(T))) (T, error) {
 	results := make(chan T, 1)
@@ -72,13 +76,19 @@ func (n *Node) Call(
 	n.calls.Call(target, lane, method, payload, timeout, done)
 }
 
-func (n *Node) ConfirmLiveness(done func(error)) { n.rounds.ConfirmLiveness(done) }
+func (n *Node) ConfirmLiveness(nodes []ids.Node, done func(error)) {
+	n.rounds.ConfirmLiveness(nodes, done)
+}
 
 func (n *Node) GetGroupConfig(topic *controller.Topic, group ids.Group) *controller.TopicConfig {
 	return n.groups.GetGroupConfig(topic, group)
 }
 
 func (n *Node) GetGroupView(group ids.Group) GroupView { return n.routes.GetGroupView(group) }
+
+func (n *Node) ListViewChanges(sequence uint64) ViewChanges {
+	return n.routes.ListViewChanges(sequence)
+}
 
 func (n *Node) IsNodeAlive(id ids.Node) bool { return n.routes.IsNodeAlive(id) }
 

@@ -11,7 +11,7 @@ func TestPeersLearnOfADepartureWithoutATimeout(t *testing.T) {
 	c := startTestCluster(t)
 	first := c.members[0].node
 	require.NoError(t, c.awaitError(t, c.members[1].node.Stop))
-	require.NoError(t, c.awaitError(t, first.ConfirmLiveness))
+	require.NoError(t, c.awaitError(t, probeAllNodes(first)))
 	require.False(t, first.IsNodeAlive(2))
 
 	c.members[2].loop.Kill()

@@ -214,7 +214,7 @@ func (c *cluster) restartProducer() {
 
 func (c *cluster) confirmLiveness() {
 	if p := c.drawProcess(); p != nil {
-		p.node.ConfirmLiveness(p.trackOperation("confirmation of liveness"))
+		p.node.ConfirmLiveness(p.node.GetLiveNodes(), p.trackOperation("confirmation of liveness"))
 		var topics []*controller.Topic
 		for _, name := range slices.Sorted(maps.Keys(p.node.GetCatalog().Topics)) {
 			topics = append(topics, p.node.GetCatalog().Topics[name])

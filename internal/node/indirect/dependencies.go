@@ -46,7 +46,7 @@ type Groups interface {
 
 // Routes is implemented by routing.Table.
 type Routes interface {
-	AdvanceTopologyVersion()
+	InvalidateViews()
 	GetGroupView(group ids.Group) controller.GroupView
 	IsNodeAlive(id ids.Node) bool
 }

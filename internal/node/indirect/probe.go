@@ -121,7 +121,7 @@ func (t *Router) publishRoutes() {
 		next = nil
 	}
 	t.published.Store(next)
-	t.Routes.AdvanceTopologyVersion()
+	t.Routes.InvalidateViews()
 }
 
 func (t *Router) findProxy(target ids.Node) (proxy ids.Node, isFound bool) {

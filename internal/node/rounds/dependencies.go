@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"pacelog/internal/ids"
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/peers"
 	"pacelog/internal/transport"
@@ -21,5 +22,6 @@ type Directory interface {
 // Peers is implemented by peers.Table.
 type Peers interface {
 	OpenOutbox(p *peers.Peer, lane transport.Lane) *wire.Writer
+	EnsurePeer(id ids.Node) *peers.Peer
 	ListPeers() []*peers.Peer
 }

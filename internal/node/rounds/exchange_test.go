@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/ids"
 	"pacelog/internal/node/componenttest"
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/nodeerr"
@@ -22,7 +23,7 @@ func TestOnlyAReplyToThisBootConfirmsLiveness(t *testing.T) {
 		tracker.Init(f.Context, Dependencies{Directory: fixedBoot(5), Peers: f.Peers})
 		f.Peers.FindPeer(3).Link.IsAlive = false
 		var results []error
-		tracker.ConfirmLiveness(func(err error) { results = append(results, err) })
+		tracker.ConfirmLiveness([]ids.Node{2, 3}, func(err error) { results = append(results, err) })
 		f.RunFor(LivenessTimeout / 2)
 		require.Empty(t, results)
 		tracker.StartRound()

@@ -4,13 +4,16 @@ import (
 	"slices"
 	"time"
 
+	"pacelog/internal/ids"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/node/peers"
 )
 
 const (
-	// LivenessPollInterval also bounds the rate of the rounds that a reconnecting fleet causes.
+	// LivenessPollInterval bounds the rate of the topic confirmations that a reconnecting fleet causes.
 	LivenessPollInterval = 5 * time.Millisecond
+	// answerPollInterval is short because a producer's appends may wait behind its Metadata request.
+	answerPollInterval = time.Millisecond
 	// LivenessTimeout bounds ConfirmLiveness.
 	LivenessTimeout = 500 * time.Millisecond
 	// livenessMessageInterval spaces those rounds by their size, so that their cost does not grow with the cluster.
@@ -25,29 +28,42 @@ type livenessCheck struct {
 	done     func(error)
 }
 
-// ConfirmLiveness calls done once every live peer has answered a new message or counts as down, so that the
-// topology reflects each process that had died before the call. After LivenessTimeout the error is ErrUnavailable.
-func (t *Tracker) ConfirmLiveness(done func(error)) {
+// ConfirmLiveness calls done once each of nodes has answered a new message or counts as down, so that the topology
+// reflects those that had died before the call. After LivenessTimeout the error is ErrUnavailable.
+func (t *Tracker) ConfirmLiveness(nodes []ids.Node, done func(error)) {
 	t.Loop.Post(func() {
-		t.livenessChecks = append(t.livenessChecks, livenessCheck{deadline: t.Now() + LivenessTimeout, done: done})
-		if len(t.livenessChecks) == 1 {
+		check := livenessCheck{deadline: t.Now() + LivenessTimeout, done: done}
+		for _, id := range nodes {
+			if p := t.Peers.EnsurePeer(id); id != t.Config.ID && p.Link.IsAlive {
+				check.peers = append(check.peers, p)
+			}
+		}
+		if len(check.peers) == 0 {
+			done(nil)
+		} else if t.livenessChecks = append(t.livenessChecks, check); len(t.livenessChecks) == 1 {
 			t.pollLiveness()
 		}
 	})
 }
 
-func (t *Tracker) pollLiveness() {
-	var livePeers []*peers.Peer
-	if last := len(t.livenessChecks) - 1; t.livenessChecks[last].round == 0 && t.Now() >= t.nextLivenessRound {
-		for _, p := range t.Peers.ListPeers() {
-			if p.Link.IsAlive {
-				livePeers, p.Link.NeedsRound, t.isNeeded = append(livePeers, p), true, true
+// requestLivenessRound serves all checks that have no round yet with one message per peer.
+func (t *Tracker) requestLivenessRound() {
+	t.nextLivenessRound = t.Now()
+	for index := len(t.livenessChecks) - 1; index >= 0 && t.livenessChecks[index].round == 0; index-- {
+		check := &t.livenessChecks[index]
+		check.round, t.isNeeded = t.startedRound+1, true
+		for _, p := range check.peers {
+			if p.Link.IsAlive && !p.Link.NeedsRound {
+				p.Link.NeedsRound = true
+				t.nextLivenessRound += livenessMessageInterval
 			}
 		}
-		t.nextLivenessRound = t.Now() + time.Duration(len(livePeers))*livenessMessageInterval
-		for index := last; index >= 0 && t.livenessChecks[index].round == 0; index-- {
-			t.livenessChecks[index].round, t.livenessChecks[index].peers = t.startedRound+1, livePeers
-		}
+	}
+}
+
+func (t *Tracker) pollLiveness() {
+	if t.Now() >= t.nextLivenessRound {
+		t.requestLivenessRound()
 	}
 	t.livenessChecks = slices.DeleteFunc(t.livenessChecks, func(check livenessCheck) bool {
 		switch {
@@ -63,6 +79,6 @@ func (t *Tracker) pollLiveness() {
 		return true
 	})
 	if len(t.livenessChecks) > 0 {
-		t.Loop.After(LivenessPollInterval, t.pollLiveness)
+		t.Loop.After(answerPollInterval, t.pollLiveness)
 	}
 }

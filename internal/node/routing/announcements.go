@@ -42,7 +42,10 @@ func newRoute(leader ids.Node, term, version uint64, membership *raft.Membership
 
 func (t *Table) setRoute(id ids.Group, entry *Route) {
 	t.entries[id] = entry
-	t.topology.update(func() { t.topology.views[id] = entry.View })
+	t.topology.update(func() {
+		t.topology.views[id] = entry.View
+		t.topology.changes.addGroup(id)
+	})
 }
 
 // UpdateAnnouncement announces the leader's group if anything in it has changed.

@@ -18,6 +18,7 @@ type topology struct {
 	alive      map[ids.Node]bool
 	silent     map[ids.Node]bool
 	version    uint64
+	changes    changeLog
 	changed    chan struct{}
 	isIsolated atomic.Bool
 
@@ -106,7 +107,10 @@ func (t *Table) WatchTopology() (uint64, <-chan struct{}) {
 
 // PublishLiveness follows a change of the liveness of p.
 func (t *Table) PublishLiveness(p *peers.Peer) {
-	t.topology.update(func() { t.topology.alive[p.ID], t.topology.silent[p.ID] = p.Link.IsAlive, p.IsSilent })
+	t.topology.update(func() {
+		t.topology.alive[p.ID], t.topology.silent[p.ID] = p.Link.IsAlive, p.IsSilent
+		t.topology.changes.addAllGroups()
+	})
 	if p.Link.IsAlive {
 		// Not left to the next tick: the front ends refuse clients while the flag is set.
 		t.topology.setIsolated(false)
