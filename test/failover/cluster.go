@@ -43,6 +43,7 @@ type cluster struct {
 	proxy         *localcluster.Process
 	tlsConfig     *tls.Config // of clients; nil without TLS
 	affectedHosts []int
+	fleet         *fleetResult
 	// silence is cancelled when the affected hosts stop serving without closing their connections.
 	silence      context.Context
 	startSilence context.CancelFunc
@@ -130,7 +131,7 @@ func (c *cluster) startCluster(ctx context.Context) (err error) {
 	if c.route != clientProxy {
 		return nil
 	}
-	config, err := c.runCLI(ctx, "cluster", "proxy-config", "--threads", "4") // this one proxy carries all clients
+	config, err := c.runCLI(ctx, append([]string{"cluster", "proxy-config"}, strings.Fields(c.proxyFlags)...)...)
 	if err != nil {
 		return err
 	}

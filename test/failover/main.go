@@ -29,7 +29,9 @@ const (
 
 type options struct {
 	binary, clientDirectory, outputDirectory string
-	pattern, trialName, serveFlags           string
+	pattern, trialName                       string
+	serveFlags, proxyFlags                   string
+	warmupDuration                           time.Duration
 	runCount, jobCount, nodeRate, maxRate    int
 	shardIndex, shardCount                   int
 	logsClients                              bool
@@ -50,6 +52,8 @@ func main() {
 	flag.StringVar(&o.outputDirectory, "output", "", "`directory` for logs, results and temporary data; the tables cover all results in it")
 	flag.StringVar(&o.pattern, "scenarios", "", "regular `expression` that selects scenarios, such as sigkill.direct")
 	flag.StringVar(&o.serveFlags, "serve-flags", "", "further `flags` of pacelog serve, separated by spaces")
+	flag.StringVar(&o.proxyFlags, "proxy-flags", "", "further `flags` of pacelog cluster proxy-config")
+	flag.DurationVar(&o.warmupDuration, "warmup", defaultWarmupDuration, "`duration` of the peak load before the event")
 	flag.IntVar(&o.runCount, "runs", 3, "runs of each scenario; 0 only prints the tables")
 	flag.IntVar(&o.jobCount, "jobs", max(1, runtime.NumCPU()/coresPerTrial), "concurrent trials")
 	flag.IntVar(&o.nodeRate, "node-rate", 5000, "appends/s per node beside those of the measured clients")

@@ -50,6 +50,7 @@ func printReport(w io.Writer, directory string) error {
 	r.printClientTable(w, func(clientResult) bool { return true }, formatCounts)
 	fmt.Fprint(w, "\nThe peak load, by run\n\n")
 	r.printPeakLoad(w)
+	r.printFleets(w)
 	return errors.Join(trialErrs...)
 }
 
@@ -127,6 +128,16 @@ func (r report) printPeakLoad(w io.Writer) {
 			total := load.Series[0].GetTotal()
 			fmt.Fprintf(w, "| %s | %d | %.2f | %.1f | %.0f | %.1f |\n", run.Scenario, load.Verification.AcknowledgedCount,
 				total.GetQuantile(0.5), load.Series[0].GetWorstP99(), total.GetQuantile(1), run.ProxyCPUSeconds)
+		}
+	}
+}
+
+func (r report) printFleets(w io.Writer) {
+	for _, run := range slices.Concat(r...) {
+		if fleet := run.Fleet; fleet != nil {
+			seconds := fleet.Duration.Seconds()
+			fmt.Fprintf(w, "\n%s: %d clients in %.2f s, with %.0f%% of the node's link\n", run.Scenario, fleetClientCount,
+				seconds, 100*float64(fleet.ReceivedBytes)/seconds/linkBytesPerSecond)
 		}
 	}
 }

@@ -31,6 +31,7 @@ type scenario struct {
 	isRack bool
 	// affectsAllNodes means that no client is unaffected, and that the event takes several windows.
 	affectsAllNodes bool
+	prepareEvent    func(*cluster, context.Context) error // may be nil
 	applyEvent      func(*cluster, context.Context) error
 }
 
@@ -59,7 +60,9 @@ func listScenarios() (scenarios []scenario) {
 	addRoutes(scenario{event: "power-loss", applyEvent: (*cluster).cutPower})
 	addRoutes(scenario{event: "rack-isolation", applyEvent: (*cluster).isolateNodes, isRack: true})
 	addRoutes(scenario{event: "rack-power-loss", applyEvent: (*cluster).cutPower, isRack: true})
-	return scenarios
+	return append(scenarios, scenario{
+		event: "reconnect", route: direct, prepareEvent: (*cluster).prepareFleet, applyEvent: (*cluster).reconnectFleet,
+	})
 }
 
 func (c *cluster) terminateNode(ctx context.Context, host int) error {

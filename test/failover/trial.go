@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// warmupDuration exceeds the 5 s that franz-go leaves between two Metadata requests.
-	warmupDuration = 7 * time.Second
+	// franz-go leaves 5 s between two Metadata requests, and a new producer makes two. With the second that precedes
+	// it, defaultWarmupDuration ends after those 10 s.
+	defaultWarmupDuration = 10 * time.Second
 	// recoveryTimeout exceeds the longest default request timeout, librdkafka's 60 s.
 	recoveryTimeout = 65 * time.Second
 )
@@ -27,6 +28,7 @@ type trialResult struct {
 	Scenario string
 	Clients  []clientResult
 	PeakLoad loadgen.Result
+	Fleet    *fleetResult // nil in other scenarios than reconnect
 	// ProxyCPUSeconds is what HAProxy has used.
 	ProxyCPUSeconds float64
 	Error           string
@@ -51,6 +53,11 @@ func (c *cluster) runTrial(ctx context.Context, run int, result *trialResult) (e
 	if err := c.retryCLI(ctx, "topic", "create", "peak", "--policy", "delete", "--groups", fmt.Sprint(peakGroupsPerNode*c.getNodeCount())); err != nil {
 		return err
 	}
+	if c.prepareEvent != nil {
+		if err := c.prepareEvent(c, ctx); err != nil {
+			return err
+		}
+	}
 	w, err := startWorkload(ctx, c)
 	if err != nil {
 		return err
@@ -63,7 +70,7 @@ func (c *cluster) runTrial(ctx context.Context, run int, result *trialResult) (e
 	var peakLoad errgroup.Group
 	var peakResult loadgen.Result
 	peakLoad.Go(func() error { return c.runPeakLoad(ctx, &peakResult) })
-	retry.Sleep(ctx, warmupDuration)
+	retry.Sleep(ctx, c.warmupDuration)
 	eventTime := time.Now()
 	log.Printf("%s on nodes %v", c.event, c.affectedHosts)
 	if err := c.applyEvent(c, ctx); err != nil {
@@ -75,12 +82,12 @@ func (c *cluster) runTrial(ctx context.Context, run int, result *trialResult) (e
 	w.stopSending()
 	_ = w.waitForOutcomes(ctx, window)
 	peakErr := peakLoad.Wait()
-	result.PeakLoad, result.ProxyCPUSeconds = peakResult, getCPUSeconds(c.proxy.GetID())
+	result.PeakLoad, result.Fleet, result.ProxyCPUSeconds = peakResult, c.fleet, getCPUSeconds(c.proxy.GetID())
 	return errors.Join(peakErr, c.evaluateClients(ctx, slices.Concat(w.feeders, w.clients), eventTime, result))
 }
 
 func (c *cluster) runPeakLoad(ctx context.Context, result *loadgen.Result) error {
-	duration := warmupDuration + window
+	duration := c.warmupDuration + window
 	if c.affectsAllNodes {
 		duration += time.Duration(c.getNodeCount()) * window
 	}

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	window = 5 * time.Second
+	window      = 5 * time.Second
+	latencyGoal = 50 * time.Millisecond
 	// infiniteWait is the wait of a record that failed or never finished.
 	infiniteWait = time.Duration(math.MaxInt64)
 )
@@ -31,6 +32,8 @@ type clientResult struct {
 	// LongestWaitStart is relative to the event.
 	LongestWaitStart                          time.Duration
 	RecordCount, FailedCount, UnfinishedCount int
+	// SlowCount counts the waits above latencyGoal.
+	SlowCount int
 	// WrongCount counts the outcomes whose offset does not hold their value, and the records that a consumer skipped.
 	WrongCount int
 	// DuplicateCount counts records that a producer stored, or a consumer received, more than once.
@@ -129,6 +132,9 @@ func (r *clientResult) measureWaits(c *client, eventTime, endTime time.Time) {
 			wait = o.time.Sub(sent.scheduleTime)
 		}
 		start := sent.scheduleTime.Sub(eventTime)
+		if wait > latencyGoal {
+			r.SlowCount++
+		}
 		if wait > r.LongestWait {
 			r.LongestWait, r.LongestWaitStart = wait, start
 		}
