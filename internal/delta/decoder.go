@@ -1,0 +1,79 @@
+package delta
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"pacelog/internal/wire"
+)
+
+type decoder struct {
+	literals buffer // the plain ones, then the numeric ones
+	output   buffer
+}
+
+// Decode returns the input of encoded in a new allocation.
+func (d *Dictionary) Decode(encoded []byte) ([]byte, error) {
+	state := decoderPool.Get().(*decoder)
+	defer decoderPool.Put(state)
+	raw, err := state.decode(d, encoded)
+	return bytes.Clone(raw), err
+}
+
+// decode returns a part of d.output.
+func (d *decoder) decode(dictionary *Dictionary, encoded []byte) ([]byte, error) {
+	if len(encoded) < checksumBytes || len(encoded) > MaxRawBytes {
+		return nil, ErrMalformed
+	}
+	r := wire.Reader{Buffer: encoded[checksumBytes:]}
+	operationBytes, plainBytes := r.GetCount(), r.GetCount()
+	if r.Err != nil || operationBytes+plainBytes > len(r.Buffer) {
+		return nil, ErrMalformed
+	}
+	copy(d.literals[:plainBytes], r.Buffer[operationBytes:])
+	packed := r.Buffer[operationBytes+plainBytes:]
+	d.unpackNumeric(plainBytes, packed)
+	raw, ends := d.runOperations(dictionary, r.Buffer[:operationBytes], [2]int{0, plainBytes})
+	// These ends prove that every literal came from encoded.
+	if raw == nil || ends[0] != plainBytes || (ends[1]-plainBytes+1)/2 != len(packed) ||
+		computeChecksum(raw) != binary.LittleEndian.Uint32(encoded) {
+		return nil, ErrMalformed
+	}
+	return raw, nil
+}
+
+func (d *decoder) unpackNumeric(start int, packed []byte) {
+	copy(d.output[:], packed) // for its padding
+	for position := 0; position < len(packed); position += 4 {
+		word := d.output.loadWord(position) & 0xffffffff
+		word = (word | word<<16) & 0x0000ffff0000ffff
+		word = (word | word<<8) & 0x00ff00ff00ff00ff
+		word = (word | word<<4) & (0x0f * eachByte)
+		binary.LittleEndian.PutUint64(d.literals.getWindow(start + 2*position)[:], word+firstNumeric*eachByte)
+	}
+}
+
+// runOperations returns nil for an invalid operation. cursors are the positions of the next plain and numeric literal.
+func (d *decoder) runOperations(dictionary *Dictionary, operations []byte, cursors [2]int) (raw []byte, ends [2]int) {
+	size, position, padded := 0, 0, dictionary.padded
+	for next := 0; next+1 < len(operations); next += 2 {
+		operation := int(operations[next]) | int(operations[next+1])<<8
+		kind, literalBytes, matchBytes, shift := operation&1, operation>>1&maxLiteralBytes, operation>>6&maxMatchBytes, operation>>12
+		position += literalBytes + shift - maxShift
+		if shift == absoluteShift {
+			if next += 2; next+1 >= len(operations) {
+				return nil, cursors
+			}
+			position = int(binary.LittleEndian.Uint16(operations[next:]))
+		}
+		if position < 0 || position+matchBytes+paddingBytes > len(padded) || size+literalBytes+matchBytes > MaxRawBytes {
+			return nil, cursors
+		}
+		copyLiteral(d.output.getWindow(size), d.literals.getWindow(cursors[kind]))
+		copyMatch(d.output.getWindow(size+literalBytes), (*[paddingBytes]byte)(padded[position:position+paddingBytes]))
+		cursors[kind] += literalBytes
+		size += literalBytes + matchBytes
+		position += matchBytes
+	}
+	return d.output[:size], cursors
+}
