@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"pacelog/internal/delta"
 	"pacelog/internal/wire"
 )
 
@@ -17,8 +18,14 @@ const (
 	FirstUserEntry
 )
 
-// hasFingerprint is set in the encoded kind of an entry whose fingerprint follows.
-const hasFingerprint EntryKind = 0x80
+// Flags in the encoded kind of an entry, from cluster version 3 on.
+const (
+	hasFingerprint EntryKind = 0x80
+	isCompressed   EntryKind = 0x40
+	hasDictionary  EntryKind = 0x20
+
+	entryFlags = hasFingerprint | isCompressed | hasDictionary
+)
 
 // entryOverheadBytes is charged per entry beside its data, so that byte bounds also bound counts.
 const entryOverheadBytes = 64
@@ -33,9 +40,10 @@ type Entry struct {
 	Data  []byte
 	// Fingerprint is the state machine's hash of Data, or 0. Peers below cluster version 3 cannot decode any other value.
 	Fingerprint uint64
-	// Saved is where this process has written Data, unchanged, to the WAL. It is zero until then.
+	// Saved is where this process has written Data to the WAL. It is zero until then. End is 0 if Data was compressed.
 	Saved WALLocation
 
+	compressed  compressedData
 	endPosition int // total size of the tail's entries through this one
 }
 
@@ -45,36 +53,66 @@ type WALLocation struct {
 	End      int
 }
 
-func encodeEntries(w *wire.Writer, entries []Entry) {
+// GetStoredBytes returns the size of the entry's data in a message or in the WAL.
+func (e *Entry) GetStoredBytes() int { return len(e.getStoredData()) }
+
+func (e *Entry) getStoredData() []byte {
+	if e.compressed.encoded != nil {
+		return e.compressed.encoded
+	}
+	return e.Data
+}
+
+// encodeEntries writes entries for a receiver that has the dictionary known.
+func encodeEntries(w *wire.Writer, entries []Entry, known *delta.Dictionary) {
 	w.PutCount(len(entries))
 	for i := range entries {
-		entries[i].encode(w)
+		next := findLastDictionary(entries[i:i+1], known)
+		entries[i].encode(w, next != known)
+		known = next
 	}
 }
 
-// encode writes Data last.
-func (e *Entry) encode(w *wire.Writer) {
+// encode writes the data last.
+func (e *Entry) encode(w *wire.Writer, includesDictionary bool) {
 	w.PutUint(e.Term)
-	if e.Fingerprint == 0 {
-		w.PutByte(byte(e.Kind))
-	} else {
-		w.PutByte(byte(e.Kind | hasFingerprint))
+	kindIndex := len(w.Buffer)
+	w.PutByte(byte(e.Kind))
+	if e.Fingerprint != 0 {
+		w.Buffer[kindIndex] |= byte(hasFingerprint)
 		w.PutUint(e.Fingerprint)
 	}
 	w.PutInt(e.Time)
 	w.PutUint(e.Owner)
-	w.PutBytes(e.Data)
+	if e.compressed.encoded != nil {
+		w.Buffer[kindIndex] |= byte(isCompressed)
+	}
+	if includesDictionary {
+		w.Buffer[kindIndex] |= byte(hasDictionary)
+		w.PutBytes(e.compressed.dictionary.GetContent())
+	}
+	w.PutBytes(e.getStoredData())
 }
 
-// decodeEntries appends the entries that follow previousIndex to entries. Their data aliases r's buffer.
+// decodeEntries appends the entries that follow previousIndex to entries. Their data aliases r's buffer. That of a
+// compressed entry is nil until expandEntries.
 func decodeEntries(r *wire.Reader, previousIndex uint64, entries []Entry) []Entry {
 	for count := r.GetCount(); count > 0 && r.Err == nil; count-- {
 		previousIndex++
-		entry := Entry{Index: previousIndex, Term: r.GetUint(), Kind: EntryKind(r.GetByte())}
-		if entry.Kind&hasFingerprint != 0 {
-			entry.Kind, entry.Fingerprint = entry.Kind&^hasFingerprint, r.GetUint()
+		term, flags := r.GetUint(), EntryKind(r.GetByte())
+		entry := Entry{Index: previousIndex, Term: term, Kind: flags &^ entryFlags}
+		if flags&hasFingerprint != 0 {
+			entry.Fingerprint = r.GetUint()
 		}
-		entry.Time, entry.Owner, entry.Data = r.GetInt(), r.GetUint(), r.GetBytes()
+		entry.Time, entry.Owner = r.GetInt(), r.GetUint()
+		if flags&isCompressed == 0 {
+			entry.Data = r.GetBytes()
+		} else {
+			if flags&hasDictionary != 0 {
+				entry.compressed.dictionary = delta.NewDictionary(r.GetBytes())
+			}
+			entry.compressed.encoded = r.GetBytes()
+		}
 		if entry.Kind == EntryMembership {
 			nested := wire.Reader{Buffer: entry.Data}
 			if DecodeMembership(&nested); nested.Err != nil {

@@ -93,6 +93,10 @@ type Host interface {
 	// Group.HandleSynced reports once the record is durable; a lazy record waits for the next write.
 	BeginRecord() *wire.Writer
 	EndRecord(isLazy bool) (sequence uint64)
+	// GetOpenSequence returns what the next EndRecord will.
+	GetOpenSequence() uint64
+	// AddOmittedBytes reports by how much compression has shortened the entries of the open record.
+	AddOmittedBytes(byteCount int)
 	// RequestFlush asks for a call of Group.Flush after the current batch of events.
 	RequestFlush()
 }
@@ -155,6 +159,7 @@ type Group struct {
 	lastWrite      uint64 // WAL sequence of the latest record that messages must wait for
 	syncedSequence uint64
 	deferred       []deferredMessage
+	dictionaries   dictionaries
 
 	voteFloor            LogEnd // see SuspendVoting
 	hasUnverifiedEntries bool   // see NoteLostWrite
@@ -265,7 +270,7 @@ func (g *Group) Step(from ids.Node, message *Message) {
 		g.handlePreVoteReply(message)
 		return
 	case MessageAppend:
-		if !g.areWellFormed(message.Entries) {
+		if g.expandMessage(message); !g.areWellFormed(message.Entries) {
 			return
 		}
 	case MessageVote:
@@ -307,6 +312,7 @@ func (g *Group) Tick(maxTailBytes int) {
 		g.tickFollower(now)
 	}
 	g.tail.trim(now, min(neededIndex, g.getTrimLimit()), min(g.commit, g.getTrimLimit()), maxTailBytes)
+	g.expireDictionaries(now)
 	if now-g.tail.lastAppendTime > tailRetention {
 		g.SaveCommit()
 	}

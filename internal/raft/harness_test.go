@@ -98,6 +98,10 @@ func (n *testNode) EndRecord(bool) uint64 {
 	return uint64(len(n.records))
 }
 
+func (n *testNode) GetOpenSequence() uint64 { return uint64(len(n.records)) + 1 }
+
+func (n *testNode) AddOmittedBytes(int) {}
+
 func (n *testNode) Apply(entry *Entry) int64 {
 	if entry.Kind == FirstUserEntry {
 		n.state = append(n.state, entry.Data...)

@@ -3,6 +3,8 @@ package raft
 import (
 	"errors"
 	"time"
+
+	"pacelog/internal/delta"
 )
 
 // ErrBadTransferTarget reports a transfer to a replica that is not another voter, or during a transfer.
@@ -34,6 +36,7 @@ type leaderState struct {
 	flushedIndex uint64 // the last index at the latest Flush
 	durableIndex uint64
 	transfer     transferState
+	compressor   delta.Compressor
 
 	isDiskless      bool
 	lastStoredIndex uint64 // when isDiskless was set

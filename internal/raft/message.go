@@ -1,6 +1,9 @@
 package raft
 
-import "pacelog/internal/wire"
+import (
+	"pacelog/internal/delta"
+	"pacelog/internal/wire"
+)
 
 // MessageKind is the type of a Message. The values are part of the peer protocol.
 type MessageKind uint8
@@ -48,6 +51,8 @@ type Message struct {
 	Cause      Cause
 	Entries    []Entry
 	Checkpoint *Checkpoint
+
+	knownDictionary *delta.Dictionary // what earlier messages have given the receiver; not encoded
 }
 
 // Encode appends the message to w.
@@ -61,7 +66,7 @@ func (m *Message) Encode(w *wire.Writer) {
 	switch m.Kind {
 	case MessageAppend:
 		w.PutUint(m.LogTerm)
-		encodeEntries(w, m.Entries)
+		encodeEntries(w, m.Entries, m.knownDictionary)
 	case MessageCheckpoint:
 		m.Checkpoint.encode(w)
 	case MessageHeartbeat:

@@ -2,6 +2,7 @@ package raft
 
 import (
 	"fmt"
+	"math"
 
 	"pacelog/internal/wire"
 )
@@ -27,7 +28,7 @@ func (g *Group) saveEntries(isLazy bool) {
 	w := g.host.BeginRecord()
 	w.PutByte(recordEntries)
 	entries := g.tail.getFrom(g.savedIndex + 1)
-	g.encodeSuffix(w, g.savedIndex, func(entry *Entry) { entry.Saved.End = len(w.Buffer) })
+	g.encodeSuffix(w, g.savedIndex, func(entry *Entry) { g.saveEntry(w, entry) })
 	g.savedIndex, g.savedCommit = g.GetLastIndex(), g.commit
 	sequence := g.host.EndRecord(isLazy)
 	if !isLazy {
@@ -37,6 +38,19 @@ func (g *Group) saveEntries(isLazy bool) {
 		if entries[i].Saved.Sequence = sequence; entries[i].Index <= g.commit {
 			g.machine.HandleLateSave(&entries[i])
 		}
+	}
+}
+
+func (g *Group) saveEntry(w *wire.Writer, entry *Entry) {
+	if entry.compressed.encoded == nil {
+		entry.encode(w, false)
+		entry.Saved.End = len(w.Buffer)
+		return
+	}
+	entry.encode(w, g.dictionaries.saved.addCopy(entry.compressed.dictionary, g.host.GetOpenSequence()))
+	g.host.AddOmittedBytes(max(0, len(entry.Data)-entry.GetStoredBytes()))
+	if g.role != Leader {
+		entry.compressed = compressedData{} // releases the frame
 	}
 }
 
@@ -50,14 +64,13 @@ func (g *Group) SaveCommit() bool {
 	return isNeeded
 }
 
-func (g *Group) encodeSuffix(w *wire.Writer, previousIndex uint64, onEncoded func(*Entry)) {
+func (g *Group) encodeSuffix(w *wire.Writer, previousIndex uint64, encodeEntry func(*Entry)) {
 	w.PutUint(g.commit)
 	w.PutUint(previousIndex)
 	entries := g.tail.getFrom(previousIndex + 1)
 	w.PutCount(len(entries))
 	for i := range entries {
-		entries[i].encode(w)
-		onEncoded(&entries[i])
+		encodeEntry(&entries[i])
 	}
 }
 
@@ -65,6 +78,9 @@ func (g *Group) replaySuffix(r *wire.Reader) error {
 	commit, previousIndex := r.GetUint(), r.GetUint()
 	entries := decodeEntries(r, previousIndex, nil)
 	lastIndex := previousIndex + uint64(len(entries))
+	if len(g.dictionaries.expandEntries(entries, math.MaxInt)) < len(entries) {
+		return errUndecodableEntry
+	}
 	if r.Err != nil || !g.areWellFormed(entries) {
 		return wire.ErrMalformed
 	}
@@ -76,6 +92,7 @@ func (g *Group) replaySuffix(r *wire.Reader) error {
 		g.truncateFrom(previousIndex + 1)
 	}
 	for _, entry := range entries {
+		entry.compressed = compressedData{} // releases the payload
 		g.appendEntry(entry)
 	}
 	g.commitThrough(commit)
@@ -97,7 +114,12 @@ func (g *Group) EncodeBase(w *wire.Writer) {
 	w.PutUint(g.term)
 	w.PutUint(uint64(g.vote))
 	g.buildCheckpoint().encode(w)
-	g.encodeSuffix(w, g.commit, func(*Entry) {})
+	g.encodeSuffix(w, g.commit, func(entry *Entry) {
+		uncompressed := *entry
+		uncompressed.compressed = compressedData{}
+		uncompressed.encode(w, false)
+	})
+	g.dictionaries.saved = savedDictionary{} // a replay may start here
 }
 
 // WaitForRecord holds back votes and acknowledgements until the WAL is durable through sequence. It

@@ -1,6 +1,8 @@
 package raft
 
 import (
+	"math"
+
 	"pacelog/internal/ids"
 	"pacelog/internal/wire"
 )
@@ -30,6 +32,10 @@ func (g *Group) SalvageRecord(r *wire.Reader, canSkip bool) (hasSkipped bool, er
 	}
 	_, previousIndex := header.GetUint(), header.GetUint()
 	entries := decodeEntries(&header, previousIndex, nil)
+	if trial := g.dictionaries; len(trial.expandEntries(entries, math.MaxInt)) < len(entries) {
+		g.NoteLostWrite() // every copy of the dictionary is lost
+		return false, header.Err
+	}
 	if len(entries) == 0 && g.hasUnverifiedEntries {
 		return false, header.Err // a commit index alone names no term
 	}

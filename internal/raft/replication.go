@@ -1,6 +1,10 @@
 package raft
 
-import "time"
+import (
+	"time"
+
+	"pacelog/internal/delta"
+)
 
 const (
 	// maxMessageBytes, maxFollowerInflightBytes and maxLinkInflightBytes bound unacknowledged entries. At
@@ -39,6 +43,7 @@ type follower struct {
 	matchIndex      uint64
 	nextIndex       uint64
 	sentCommit      uint64
+	sentDictionary  *delta.Dictionary // the latest since it was probed
 	inflightBytes   int
 	checkpointIndex uint64 // of the last checkpoint sent
 	fallOutCount    int
@@ -68,6 +73,7 @@ func (f *follower) setInflightBytes(bytes int) {
 
 func (f *follower) startProbing(nextIndex uint64) {
 	f.isReplicating, f.nextIndex, f.checkpointIndex = false, max(nextIndex, f.matchIndex+1), 0
+	f.sentDictionary = nil
 	f.setInflightBytes(0)
 }
 
@@ -143,8 +149,9 @@ func (g *Group) sendAppend(f *follower, entries []Entry) {
 	previousIndex := f.nextIndex - 1
 	g.send(f.member.Node, Message{
 		Kind: MessageAppend, To: f.member.ID, Index: previousIndex, LogTerm: g.GetTermAt(previousIndex),
-		Commit: g.commit, Entries: entries,
+		Commit: g.commit, Entries: entries, knownDictionary: f.sentDictionary,
 	})
+	f.sentDictionary = findLastDictionary(entries, f.sentDictionary)
 	f.nextIndex += uint64(len(entries))
 	f.sentCommit, f.lastSend = min(g.commit, f.nextIndex-1), g.host.Now()
 }

@@ -126,7 +126,12 @@ func (r *Replica) Propose(p *Proposal, checked *Deduplication) {
 		p.Batch.SetLogAppendTime(appendTime) // The front ends' times are not in the order of the log.
 	}
 	kind, data := encodeBatchEntry(p.Batch, p.Named)
-	index := r.consensus.Propose(raft.Entry{
+	propose := r.consensus.Propose
+	// The catalog is small, and mixes the secrets of all users.
+	if r.proposedClusterVersion >= version.Cluster3 && r.host.CanFillDisk() {
+		propose = r.consensus.ProposeCompressed
+	}
+	index := propose(raft.Entry{
 		Kind: kind, Time: appendTime, Owner: p.Owner, Data: data, Fingerprint: uint64(checked.fingerprint),
 	})
 	r.recordPending(p.Batch, &checked.incoming, index)
@@ -200,6 +205,7 @@ func (r *Replica) hasProducerCount(minCount int) bool {
 func (r *Replica) ProposeRetention(retention Retention, deadline time.Duration, completer Completer) {
 	var w wire.Writer
 	retention.encode(&w)
+	r.consensus.DiscardDictionary() // it may hold records that this deletes
 	index := r.consensus.Propose(raft.Entry{Kind: entryRetention, Time: r.host.GetWallTime().UnixMilli(), Data: w.Buffer})
 	r.waiters = append(r.waiters, waiter{index: index, term: r.consensus.GetTerm(), deadline: deadline, isOwnEntry: true, completer: completer})
 }

@@ -37,6 +37,8 @@ func (h *testHost) ReserveProducerMemory(int) error            { return nil }
 func (h *testHost) GetPredecessorEndTime() int64               { return h.predecessorEndTime }
 func (h *testHost) AdvanceEpoch()                              {}
 func (h *testHost) Send(ids.Node, *raft.Message)               {}
+func (h *testHost) GetOpenSequence() uint64                    { return 0 }
+func (h *testHost) AddOmittedBytes(int)                        {}
 func (h *testHost) BeginRecord() *wire.Writer                  { return &wire.Writer{} }
 func (h *testHost) RequestFlush()                              {}
 func (h *testHost) EndRecord(bool) uint64                      { h.sequence++; return h.sequence }

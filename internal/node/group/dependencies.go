@@ -23,6 +23,7 @@ type Dependencies struct {
 // WAL is implemented by walwriter.Writer.
 type WAL interface {
 	AddBaseBytes(byteCount int64)
+	AddOmittedBytes(byteCount int)
 	AddSyncWaiter(waiter walwriter.SyncWaiter)
 	BeginRecord(kind byte, id uint64) *wire.Writer
 	EndRecord(isLazy bool) (size int)

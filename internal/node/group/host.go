@@ -38,6 +38,10 @@ func (g *Group) EndRecord(isLazy bool) uint64 {
 	return g.WaitForSync()
 }
 
+func (g *Group) GetOpenSequence() uint64 { return g.table.WAL.GetOpenSequence() }
+
+func (g *Group) AddOmittedBytes(byteCount int) { g.table.WAL.AddOmittedBytes(byteCount) }
+
 func (g *Group) RequestFlush() {
 	if !g.isDirty {
 		g.isDirty = true

@@ -52,7 +52,7 @@ func (m *Monitor) LimitFollowerEntries(entries []raft.Entry) []raft.Entry {
 	}
 	count := 0
 	for size := 0; count < len(entries) && size < m.Limits.WALQueueBytes/followerQueueDivisor; count++ {
-		size += len(entries[count].Data)
+		size += entries[count].GetStoredBytes()
 	}
 	return entries[:count]
 }

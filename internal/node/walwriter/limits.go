@@ -73,7 +73,10 @@ func (w *Writer) GetRate() float64 { return max(w.byteRate.PerSecond, w.recentRa
 
 func (w *Writer) GetLiveBytes() int64 { return w.position - w.oldestPin.Position }
 
-func (w *Writer) GetQueuedBytes() int { return len(w.open.Buffer) + len(w.writing) }
+// GetQueuedBytes counts entries as uncompressed, because they take that much memory.
+func (w *Writer) GetQueuedBytes() int {
+	return len(w.open.Buffer) + w.omitted.open + len(w.writing) + w.omitted.writing
+}
 
 func (w *Writer) GetOpenBytes() int { return len(w.open.Buffer) }
 

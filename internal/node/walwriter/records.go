@@ -22,6 +22,7 @@ const (
 	RecordSyncBase
 	RecordPeerSequences // the peers' sequences that have changed since the previous write
 	recordCompressed    // a whole payload of other records; its ID is their size
+	recordOmittedBytes  // its ID is what the compression of entries has removed from this payload
 )
 
 func (w *Writer) BeginRecord(kind byte, id uint64) *wire.Writer {
@@ -68,13 +69,17 @@ func (d *Decoder) VisitRecords(sequence uint64, stored []byte, visit func(Record
 		end := 4 + int(binary.LittleEndian.Uint32(payload))
 		body := &wire.Reader{Buffer: payload[4:end]}
 		record := Record{Kind: body.GetByte(), ID: body.GetUint(), Body: body, Pin: pin}
+		payload = payload[end:]
+		if record.Kind == recordOmittedBytes {
+			d.position += int64(uint32(record.ID))
+			continue
+		}
 		if record.Kind < RecordNodeState || record.Kind > RecordPeerSequences {
 			return fmt.Errorf("%w: WAL payload %d: unknown record kind %d", ErrUndecodable, sequence, record.Kind)
 		}
 		if err := visit(record); err != nil {
 			return fmt.Errorf("%w: WAL payload %d: %w", ErrUndecodable, sequence, err)
 		}
-		payload = payload[end:]
 	}
 	return nil
 }

@@ -106,7 +106,7 @@ func (l *Locator) AppendExtents(extents []wal.Extent, location wal.Location, len
 }
 
 func (l *Locator) findAddress(location wal.Location, length int) (address int64, isFound bool) {
-	if location.Sequence < l.firstSequence || location.Sequence-l.firstSequence >= uint64(len(l.writes)) {
+	if location.End == 0 || location.Sequence < l.firstSequence || location.Sequence-l.firstSequence >= uint64(len(l.writes)) {
 		return 0, false
 	}
 	write, offset := &l.writes[location.Sequence-l.firstSequence], location.End-length

@@ -28,6 +28,7 @@ type Writer struct {
 	writing         []byte
 	writingWaiters  writeWaiters
 	compressor      compressor
+	omitted         omittedBytes
 	retention       retention
 	writeStart      time.Duration
 	groupWriteStart time.Duration // of the last write with a replica's record

@@ -54,10 +54,11 @@ func (w *Writer) StartWrite() (retryDelay time.Duration) {
 		w.groupWriteStart = w.Now()
 	}
 	w.Events.HandleWALWriteStart()
+	w.saveOmittedBytes()
 	w.writing, w.open.Buffer = w.open.Buffer, w.writing
 	w.writingWaiters, w.openWaiters = w.openWaiters, w.writingWaiters
 	w.openSequence++
-	w.position += vfs.AlignUp(int64(len(w.writing)) + 1)
+	w.position += vfs.AlignUp(int64(len(w.writing))+1) + int64(w.omitted.writing)
 	w.isNeeded, w.isWriting, w.writeStart = false, true, w.Now()
 	w.attemptWrite(w.oldestPin.Sequence, w.shouldCompress(w.writing))
 	return 0
@@ -85,7 +86,7 @@ func (w *Writer) attemptWrite(releaseBefore uint64, shouldCompress bool) {
 		usage.Add(appendUsage)
 		duration, freeBytes = w.Loop.Now()-start, log.GetFreeBytes()
 	}, func() {
-		w.Scheduler.ObserveWALCompression(len(w.writing) - len(payload))
+		w.Scheduler.ObserveWALCompression(w.omitted.writing + len(w.writing) - len(payload))
 		w.Scheduler.ObserveWALDone(usage, duration)
 		if err != nil && w.writeError == nil {
 			w.Logger.Error("WAL write failed; retrying", "error", err)
