@@ -6,8 +6,6 @@ const (
 	// sampleCount consecutive inputs are examined for a dictionary, which takes at most maxShapeCount of them.
 	sampleCount   = 8
 	maxShapeCount = 4
-)
-const (
 	// dictionaryPeriod is the number of inputs between two sets of samples.
 	dictionaryPeriod = 512
 )

@@ -14,32 +14,34 @@ type decoder struct {
 
 // Decode returns the input of encoded in a new allocation.
 func (d *Dictionary) Decode(encoded []byte) ([]byte, error) {
-	state := decoderPool.Get().(*decoder)
-	defer decoderPool.Put(state)
-	raw, err := state.decode(d, encoded)
-	return bytes.Clone(raw), err
-}
-
-// decode returns a part of d.output.
-func (d *decoder) decode(dictionary *Dictionary, encoded []byte) ([]byte, error) {
-	if len(encoded) < checksumBytes || len(encoded) > MaxRawBytes {
+	if len(encoded) < checksumBytes {
 		return nil, ErrMalformed
 	}
-	r := wire.Reader{Buffer: encoded[checksumBytes:]}
-	operationBytes, plainBytes := r.GetCount(), r.GetCount()
-	if r.Err != nil || operationBytes+plainBytes > len(r.Buffer) {
+	state := decoderPool.Get().(*decoder)
+	defer decoderPool.Put(state)
+	raw := state.decodeBody(d, encoded[checksumBytes:])
+	if raw == nil || computeChecksum(raw) != binary.LittleEndian.Uint32(encoded) {
 		return nil, ErrMalformed
+	}
+	return bytes.Clone(raw), nil
+}
+
+// decodeBody takes an encoding without its checksum. It returns a part of d.output, or nil if body is malformed.
+func (d *decoder) decodeBody(dictionary *Dictionary, body []byte) []byte {
+	r := wire.Reader{Buffer: body}
+	operationBytes, plainBytes := r.GetCount(), r.GetCount()
+	if r.Err != nil || len(body) > MaxRawBytes || operationBytes+plainBytes > len(r.Buffer) {
+		return nil
 	}
 	copy(d.literals[:plainBytes], r.Buffer[operationBytes:])
 	packed := r.Buffer[operationBytes+plainBytes:]
 	d.unpackNumeric(plainBytes, packed)
 	raw, ends := d.runOperations(dictionary, r.Buffer[:operationBytes], [2]int{0, plainBytes})
-	// These ends prove that every literal came from encoded.
-	if raw == nil || ends[0] != plainBytes || (ends[1]-plainBytes+1)/2 != len(packed) ||
-		computeChecksum(raw) != binary.LittleEndian.Uint32(encoded) {
-		return nil, ErrMalformed
+	// These ends prove that every literal came from body.
+	if ends[0] != plainBytes || (ends[1]-plainBytes+1)/2 != len(packed) {
+		return nil
 	}
-	return raw, nil
+	return raw
 }
 
 func (d *decoder) unpackNumeric(start int, packed []byte) {

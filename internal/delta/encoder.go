@@ -44,7 +44,7 @@ func (x *index) encode(raw []byte, maxBytes int) []byte {
 	defer encoderPool.Put(e)
 	e.findOperations(x, raw)
 	encoded := e.buildEncoding(computeChecksum(raw), maxBytes)
-	if decoded, err := e.verifier.decode(x.dictionary, encoded); err != nil || !bytes.Equal(decoded, raw) {
+	if encoded == nil || !bytes.Equal(e.verifier.decodeBody(x.dictionary, encoded[checksumBytes:]), raw) {
 		return nil
 	}
 	return encoded

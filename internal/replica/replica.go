@@ -85,7 +85,7 @@ func (r *Replica) IsWellFormed(entry *raft.Entry) bool {
 	if entry.Kind == entryRestore {
 		return isWellFormedRestore(entry)
 	}
-	if entry.Kind != entryBatch && entry.Kind != entryNamedBatch {
+	if !isBatchKind(entry.Kind) {
 		return entry.Kind >= raft.EntryLeader && entry.Kind < entryKindEnd
 	}
 	data, named := splitBatchEntry(entry)
@@ -194,14 +194,16 @@ func (r *Replica) recordPending(data batch.Batch, incoming *producerSequence, in
 	pending.lastIndex = index
 }
 
+func isBatchKind(kind raft.EntryKind) bool { return kind == entryBatch || kind == entryNamedBatch }
+
 // HasRecords reports whether any of entries holds a record batch.
 func HasRecords(entries []raft.Entry) bool {
-	return slices.ContainsFunc(entries, func(entry raft.Entry) bool { return GetBatch(&entry) != nil })
+	return slices.ContainsFunc(entries, func(entry raft.Entry) bool { return isBatchKind(entry.Kind) })
 }
 
 // GetBatch returns the record batch of entry, or nil for a control entry.
 func GetBatch(entry *raft.Entry) batch.Batch {
-	if entry.Kind != entryBatch && entry.Kind != entryNamedBatch {
+	if !isBatchKind(entry.Kind) {
 		return nil
 	}
 	data, _ := decodeBatchEntry(entry)

@@ -119,7 +119,7 @@ func (w *Writer) attemptWrite(releaseBefore uint64, shouldCompress bool) {
 func (w *Writer) finishWrite() {
 	w.isWriting = false
 	w.syncedSequence++
-	w.writing = w.writing[:0]
+	w.writing, w.omitted.writing = w.writing[:0], 0
 	if cap(w.writing) > max(maxKeptBufferBytes, int(w.byteRate.PerSecond/4)) {
 		w.writing = nil
 	}

@@ -1,0 +1,78 @@
+package raft
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/wire"
+)
+
+const commonText = "this text is common to all entries, and therefore a part of each dictionary;"
+
+// proposeSimilar returns the concatenated data.
+func (n *testNode) proposeSimilar(count int) string {
+	var all strings.Builder
+	for range count {
+		data := fmt.Sprint("entry ", n.GetLastIndex(), commonText)
+		all.WriteString(data)
+		n.ProposeCompressed(Entry{Kind: FirstUserEntry, Data: []byte(data)})
+		n.cluster.settle()
+	}
+	return all.String()
+}
+
+func (c *testCluster) requireState(expected string) {
+	for id, n := range c.nodes {
+		require.Equal(c.t, expected, string(n.state), "node %d", id)
+	}
+}
+
+func TestReplayFromAnyBaseFindsTheDictionaryTwice(t *testing.T) {
+	c := newTestCluster(t, 3)
+	expected := c.nodes[1].proposeSimilar(20)
+	for _, n := range c.nodes {
+		var w wire.Writer
+		n.EncodeBase(&w)
+		n.base = w.Buffer
+		clear(n.records)
+	}
+	expected += c.nodes[1].proposeSimilar(20)
+	c.runFor(time.Second)
+	for _, n := range c.nodes {
+		n.records = slices.DeleteFunc(n.records, func(record []byte) bool { return record == nil })
+		require.Equal(t, dictionaryCopyCount, bytes.Count(slices.Concat(n.records...), []byte(commonText)))
+		n.restart()
+	}
+	c.requireState(expected)
+}
+
+func TestFollowerWithoutTheDictionaryGetsItAgain(t *testing.T) {
+	c := newTestCluster(t, 3)
+	expected := c.nodes[1].proposeSimilar(20)
+	c.nodes[2].dictionaries = dictionaries{}
+	expected += c.nodes[1].proposeSimilar(1)
+	require.Less(t, c.nodes[2].GetLastIndex(), c.nodes[1].GetLastIndex(), "the entry came without the dictionary")
+	c.runFor(retransmitTimeout + 100*time.Millisecond)
+	c.requireState(expected)
+	require.True(t, c.nodes[2].status.IsComplete, "it needed no checkpoint")
+}
+
+func TestIdleGroupRetainsNoDictionary(t *testing.T) {
+	c := newTestCluster(t, 3)
+	expected := c.nodes[1].proposeSimilar(20)
+	c.runFor(4 * dictionaryTimeout)
+	require.Zero(t, c.nodes[1].leader.compressor)
+	for id, n := range c.nodes {
+		require.Zero(t, n.dictionaries)
+		require.Nil(t, c.nodes[1].leader.findFollower(ReplicaID(id)).sentDictionary)
+	}
+	expected += c.nodes[1].proposeSimilar(20)
+	c.runFor(50 * time.Millisecond)
+	c.requireState(expected)
+}
