@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -15,13 +16,16 @@ import (
 	"pacelog/internal/node"
 )
 
-// runLoad sends one record per interval to each group, without retries. It returns the share that committed
-// within maxDelay.
+// runLoad sends one incompressible record per interval to each group, without retries. It returns the share that
+// committed within maxDelay.
 func (s *scenario) runLoad(duration, interval, maxDelay time.Duration, valueBytes int, groups ...ids.Group) float64 {
 	var sentCount, promptCount float64
+	random := rand.NewChaCha8([32]byte{})
 	for end := s.getTime() + duration; s.getTime() < end; s.scheduler.RunFor(interval) {
 		for _, id := range groups {
-			sent := s.addProducer(plainProducer, id).produce([]batch.Record{{Key: []byte("key"), Value: make([]byte, valueBytes)}})
+			value := make([]byte, valueBytes)
+			_, _ = random.Read(value)
+			sent := s.addProducer(plainProducer, id).produce([]batch.Record{{Key: []byte("key"), Value: value}})
 			sentCount++
 			s.scheduler.After(maxDelay, func() {
 				if sent.offset >= 0 {

@@ -87,6 +87,7 @@ var mutations = []mutation{
 	{"keep-the-whole-tail", []edit{{"raft", "\tt.dropThrough(index)\n", "\t_ = index\n"}}},
 	{"lose-callbacks-of-removed-replica", []edit{{"node/replicas", "g.ExpireWaiters(math.MaxInt64)", "_ = math.MaxInt64"}}},
 	{"leak-link-window", []edit{{"raft", "f.link.InflightBytes += bytes - f.inflightBytes", "f.link.InflightBytes += bytes - f.inflightBytes&^1"}}},
+	{"omit-dictionary-after-base", []edit{{"raft", "g.dictionaries.saved = savedDictionary{}", ""}}},
 	{"miscount-tail", []edit{{"raft", "len(entry.Data) + entryOverheadBytes", "len(entry.Data)"}}},
 	{"leak-recent-bytes", []edit{{"replica", "b.bytes -= len(current.Data)", "b.bytes -= len(current.Data) - 1"}}},
 	{"leak-producer-names", []edit{{"replica", "t.nameBytes -= len(p.key.name)", ""}}},
