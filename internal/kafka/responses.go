@@ -127,8 +127,9 @@ func (s *Server) startWrites() {
 	connections := s.scheduledWrites
 	s.scheduledWrites, s.spareWrites = s.spareWrites, connections[:0]
 	s.scheduledMutex.Unlock()
+	isInline := len(connections) <= maxInlineWriteCount && !s.config.Loop.IsPipelined()
 	for _, c := range connections {
-		if len(connections) <= maxInlineWriteCount {
+		if isInline {
 			c.writeProduceResponses()
 		} else {
 			s.writeQueue <- c

@@ -20,7 +20,8 @@ type Loop interface {
 	// work must not wait for other work or touch the loop's state.
 	Go(work, done func())
 	// DeferInput runs a batch of tasks, and so a flush, once delay has passed. Until then, network input
-	// need not wake the loop. It is called on the loop, and may cancel the batch of an earlier call.
+	// need not wake the loop, and under heavy input no task does. It is called on the loop, and may cancel the
+	// batch of an earlier call.
 	DeferInput(delay time.Duration)
 	// SetFlush registers the function that runs after each batch of tasks.
 	SetFlush(flush func())

@@ -59,28 +59,53 @@ func (l *Realtime) readSockets() bool {
 			readers = append(readers, s)
 		}
 	})
-	if len(readers) >= readersPerHelper {
-		resumeInParallel(slices.Clone(readers), min(len(readers)/readersPerHelper, runtime.GOMAXPROCS(0)/2))
-	} else {
-		for _, s := range readers {
-			s.runReader(true)
-		}
-	}
+	l.resumeReaders(readers)
 	clear(readers)
 	l.readers = readers
 	return hasMore
 }
 
-// resumeInParallel does not wait for its helpers. What they post late goes into the next batch.
-func resumeInParallel(readers []*Socket, helperCount int) {
-	var takenCount atomic.Int64
-	resume := func() {
-		for count := takenCount.Add(1); count <= int64(len(readers)); count = takenCount.Add(1) {
-			readers[count-1].runReader(true)
+// resumeReaders does not wait for its helpers. What they post late goes into the next batch.
+func (l *Realtime) resumeReaders(readers []*Socket) {
+	urgentCount := 0
+	for index, s := range readers {
+		if s.input.isUrgent {
+			readers[urgentCount], readers[index] = s, readers[urgentCount]
+			urgentCount++
 		}
 	}
-	for range helperCount {
-		go resume()
+	urgent, others := readers[:urgentCount], readers[urgentCount:]
+	l.pipeline.readerCount += len(others)
+	switch {
+	case l.IsPipelined() && len(others) > 0:
+		startHelpers(others, 1+len(others)/readersPerHelper)
+		runReaders(urgent)
+	case len(others) >= readersPerHelper:
+		runRemaining := startHelpers(others, len(others)/readersPerHelper)
+		runReaders(urgent)
+		runRemaining()
+	default:
+		runReaders(readers)
 	}
-	resume()
+}
+
+func runReaders(readers []*Socket) {
+	for _, s := range readers {
+		s.runReader(true)
+	}
+}
+
+// startHelpers shares readers among up to helperCount goroutines, and returns what each of them runs.
+func startHelpers(readers []*Socket, helperCount int) (runRemaining func()) {
+	shared := slices.Clone(readers)
+	var takenCount atomic.Int64
+	runRemaining = func() {
+		for count := takenCount.Add(1); count <= int64(len(shared)); count = takenCount.Add(1) {
+			shared[count-1].runReader(true)
+		}
+	}
+	for range min(helperCount, (runtime.GOMAXPROCS(0)+1)/2) {
+		go runRemaining()
+	}
+	return runRemaining
 }

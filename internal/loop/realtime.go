@@ -8,7 +8,7 @@ import (
 
 // Realtime is the production Loop. A batch reads the sockets that have input, runs the queued tasks, flushes, and
 // then runs the output tasks. No goroutine owns the loop: one that posts to an idle loop runs the batch itself,
-// which saves a wakeup per event.
+// which saves a wakeup per event. Under heavy load, that changes; see pipeline.
 //
 // The task queue has no limit of its own. Each source bounds what it has outstanding.
 type Realtime struct {
@@ -24,7 +24,9 @@ type Realtime struct {
 	inputTime     time.Duration // the end of DeferInput, or 0
 	timerTime     time.Duration // what the poller's timer is set to
 	readers       []*Socket     // those that the batch has to resume
+	hasMoreInput  bool          // the batch has not taken all events of the poller
 	signaledCount int           // readers that the batch has resumed for a signal
+	pipeline      pipeline
 	// nextJob is not nil while a worker runs the batch. It receives the job that the worker takes next.
 	nextJob *job
 
@@ -136,6 +138,9 @@ func (l *Realtime) endTurn(hasMore bool) {
 func (l *Realtime) drainQueue() {
 	l.mutex.Lock()
 	for hasMore := true; hasMore; {
+		if l.IsPipelined() && !l.hasMoreInput {
+			l.sleepUntilInput()
+		}
 		hasMore = l.runBatch()
 	}
 	l.endTurn(false)
@@ -146,12 +151,12 @@ func (l *Realtime) drainQueue() {
 func (l *Realtime) runBatch() bool {
 	if l.isInputDue() {
 		l.inputTime = 0
+		l.pipeline.finishCycle()
 	}
-	l.signaledCount = 0
-	hasMoreInput := false
+	l.signaledCount, l.hasMoreInput = 0, false
 	if !l.isInputWatched {
 		l.mutex.Unlock()
-		hasMoreInput = l.readSockets()
+		l.hasMoreInput = l.readSockets()
 		l.mutex.Lock()
 	}
 	l.tasks.runAll(&l.mutex)
@@ -159,7 +164,11 @@ func (l *Realtime) runBatch() bool {
 	l.flush()
 	l.mutex.Lock()
 	l.outputs.runAll(&l.mutex)
-	return len(l.tasks.queued)+len(l.outputs.queued) > 0 || !l.isClosed && (hasMoreInput || l.isInputDue())
+	if l.inputTime == 0 || l.isClosed {
+		l.pipeline.reset()
+	}
+	hasTasks := len(l.tasks.queued)+len(l.outputs.queued) > 0
+	return hasTasks || l.IsPipelined() || !l.isClosed && (l.hasMoreInput || l.isInputDue())
 }
 
 func (l *Realtime) isInputDue() bool { return l.inputTime != 0 && l.inputTime <= l.Now() }

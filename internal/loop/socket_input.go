@@ -46,6 +46,7 @@ type socketInput struct {
 	resume    func() (suspension, bool)
 	yield     func(suspension) bool // nil without a coroutine
 
+	isUrgent      bool        // see ReadWithoutDelay
 	deadlineTimer *time.Timer // guarded by the socket's mutex
 	changed       sync.Cond   // wakes a reader that is not a coroutine
 }
@@ -93,7 +94,7 @@ func (s *Socket) SignalReader() {
 	s.mutex.Unlock()
 	if l := s.loop; wasSuspended {
 		l.PostOutput(func() {
-			if l.signaledCount++; l.signaledCount <= maxSignaledCount {
+			if l.signaledCount++; l.signaledCount <= maxSignaledCount && !l.IsPipelined() {
 				s.runReader(true)
 			} else {
 				go s.runReader(false)

@@ -57,22 +57,18 @@ func (l *Realtime) finishJob(current *job) {
 	for maySleep := true; !l.isRunning && !l.isClosed; maySleep = false {
 		l.isRunning, l.nextJob = true, current
 		hasMore := l.runBatch()
-		for hasMore && current.work == nil {
+		for hasMore && current.work == nil && !l.IsPipelined() {
 			hasMore = l.runBatch()
 		}
 		l.nextJob = nil
 		delay := l.inputTime - l.Now()
-		if !maySleep || current.work != nil || l.inputTime == 0 || l.inputTime == l.timerTime || delay > maxWorkerSleep {
+		needsTimer := l.inputTime != 0 && l.inputTime != l.timerTime
+		if !maySleep || hasMore || current.work != nil || !needsTimer || delay > maxWorkerSleep {
 			l.endTurn(hasMore)
 			return
 		}
 		l.timerTime = l.inputTime // this thread is the timer
 		l.endTurn(false)
-		deadline := l.inputTime
-		l.mutex.Unlock()
-		for ; delay > 0; delay = deadline - l.Now() {
-			sleepPrecisely(delay)
-		}
-		l.mutex.Lock()
+		l.sleepUntilInput()
 	}
 }

@@ -113,6 +113,9 @@ func (t *TCP) startConnection(c *connection, handshakeTimeout time.Duration) err
 		t.endConnection(c, err)
 	}
 	if c.socket != nil {
+		if c.lane != Bulk {
+			c.socket.ReadWithoutDelay()
+		}
 		c.socket.StartReader(read)
 	} else {
 		go read()

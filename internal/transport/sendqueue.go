@@ -22,7 +22,8 @@ var queueLimitBytes = [LaneCount]int{Control: 4 << 20, Live: 32 << 20, Bulk: 16 
 // sendQueue holds the encoded frames for one connection, which may not exist yet.
 //
 // push writes a small frame itself, without blocking, which saves a goroutine wakeup. The writer
-// goroutine takes large frames, those behind a backlog, and everything on a wrapped connection.
+// goroutine takes large frames, those behind a backlog, those of a pipelined loop, and everything on a
+// wrapped connection.
 type sendQueue struct {
 	limitBytes int
 	wakeWriter chan struct{}
@@ -52,7 +53,8 @@ func (q *sendQueue) push(kind frameKind, parts ...[]byte) bool {
 	if backlogBytes > 0 {
 		return true
 	}
-	if q.socket != nil && len(q.pending) <= maxInlineWriteBytes && !q.socket.HasBacklog() {
+	isSmall := len(q.pending) <= maxInlineWriteBytes
+	if q.socket != nil && isSmall && !q.socket.HasBacklog() && !q.socket.IsLoopPipelined() {
 		if _, err := q.conn.Write(q.pending); err == nil { // The writer goroutine meets any error again.
 			q.pending = q.pending[:0]
 			return true

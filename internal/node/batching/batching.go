@@ -13,7 +13,9 @@ type Pacer struct {
 	Dependencies
 
 	isBusy       bool
-	messageCount int // received since the last tick
+	messageCount int           // received since the last tick
+	roundTrip    time.Duration // to the nearest peer, or 0
+	interval     time.Duration // of a cycle
 	// cycleStart is the last output at which a WAL write could start, and outputTime the last of any kind.
 	cycleStart    time.Duration
 	outputTime    time.Duration

@@ -19,4 +19,5 @@ type WAL interface {
 // Peers is implemented by peers.Table.
 type Peers interface {
 	SendFrames(isDue bool)
+	TakeMinRoundTrip() time.Duration
 }

@@ -7,9 +7,18 @@ import (
 )
 
 const (
-	// A busy node reads its sockets, sends to its peers and starts a WAL write once per batchInterval: system
-	// calls and wakeups, not bytes, are its main cost. See journal/append-path.md.
-	batchInterval = 200 * time.Microsecond
+	// A busy node reads its sockets, sends to its peers and starts a WAL write once per cycle: system calls, packets
+	// and wakeups, not bytes, are its main cost. See journal/append-path.md and journal/dense-servers.md.
+	minInterval = 200 * time.Microsecond
+	maxInterval = 4 * time.Millisecond
+	// intervalPerMessage, for each message of a tick, makes a cycle 1 ms at 100,000 messages a second.
+	intervalPerMessage = 400 * time.Nanosecond
+	// A commit takes two round trips and about 2.5 cycles. A cycle of a third of a round trip adds 40% to that.
+	roundTripDivisor = 3
+	// A commit on a pipelined loop takes about 5 cycles, which may use a fifth of the latency target.
+	latencyTargetDivisor = 25
+	// roundTripPeriod is the time over which the shortest round trip is taken.
+	roundTripPeriod = 500 * time.Millisecond
 	// busyMessagesPerTick is above what one client that waits for each acknowledgement can cause, so such a
 	// client is never delayed.
 	busyMessagesPerTick = 300
@@ -22,7 +31,13 @@ func (b *Pacer) CountMessage(kind raft.MessageKind) {
 	}
 }
 
+// TickBatching sets the length of a cycle from the load and the round trip.
 func (b *Pacer) TickBatching() {
+	if b.IsDue(roundTripPeriod, 0) {
+		b.roundTrip = b.Peers.TakeMinRoundTrip()
+	}
+	interval := max(time.Duration(b.messageCount)*intervalPerMessage, b.roundTrip/roundTripDivisor)
+	b.interval = max(min(interval, b.Load.Budget.Target/latencyTargetDivisor, maxInterval), minInterval)
 	b.isBusy = b.messageCount >= busyMessagesPerTick || (b.isBusy && b.messageCount >= busyMessagesPerTick/2)
 	b.messageCount = 0
 }
@@ -30,9 +45,9 @@ func (b *Pacer) TickBatching() {
 // getOutputDeadline lets the end of a WAL write start the next cycle at once, whatever was sent during it.
 func (b *Pacer) getOutputDeadline() time.Duration {
 	if b.WAL.IsWriting() {
-		return b.outputTime + batchInterval
+		return b.outputTime + b.interval
 	}
-	return b.cycleStart + batchInterval
+	return b.cycleStart + b.interval
 }
 
 // StartOutput starts the WAL write and sends the frames, if they are due.
@@ -57,7 +72,7 @@ func (b *Pacer) StartOutput() {
 
 // scheduleBatch makes sure that a batch of tasks, and so a flush, runs at or soon after deadline.
 func (b *Pacer) scheduleBatch(deadline time.Duration) {
-	if b.batchDeadline == 0 || deadline < b.batchDeadline-batchInterval/4 {
+	if b.batchDeadline == 0 || deadline < b.batchDeadline-minInterval/4 {
 		b.batchDeadline = deadline
 		b.Loop.After(deadline-b.Now(), func() { b.batchDeadline = 0 })
 	}

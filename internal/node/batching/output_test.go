@@ -6,11 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/load"
 	"pacelog/internal/node/componenttest"
 	"pacelog/internal/raft"
 )
 
 type outputCounter struct{ writeCount, sendCount int }
+
+func (c *outputCounter) TakeMinRoundTrip() time.Duration { return 0 }
 
 func (c *outputCounter) IsWriting() bool { return false }
 
@@ -34,8 +37,39 @@ func TestOnlyAppendsMakeOutputWaitForACycle(t *testing.T) {
 		pacer.TickBatching()
 		for range 40 {
 			pacer.StartOutput()
-			f.RunFor(batchInterval / 4)
+			f.RunFor(minInterval / 4)
 		}
 		require.Equal(t, outputCounter{expectedCount, expectedCount}, output)
+	}
+}
+
+func TestCycleFollowsLoadAndRoundTripWithinTheLatencyTarget(t *testing.T) {
+	for _, test := range []struct {
+		messageCount      int
+		roundTrip, target time.Duration
+		expectedCount     int // of cycles in 20 ms
+	}{
+		{busyMessagesPerTick, 100 * time.Microsecond, 50 * time.Millisecond, 100},
+		{2500, 100 * time.Microsecond, 50 * time.Millisecond, 20},
+		{busyMessagesPerTick, 3 * time.Millisecond, 50 * time.Millisecond, 20},
+		{busyMessagesPerTick, 30 * time.Millisecond, 50 * time.Millisecond, 10},
+		{2500, 30 * time.Millisecond, 10 * time.Millisecond, 50},
+		{2500, 30 * time.Millisecond, time.Second, 5},
+		{busyMessagesPerTick - 1, 30 * time.Millisecond, 50 * time.Millisecond, 400},
+	} {
+		f := componenttest.NewFixture(t)
+		f.Context.Load.Budget = load.DivideTarget(test.target)
+		var output outputCounter
+		pacer := Pacer{roundTrip: test.roundTrip}
+		pacer.Init(f.Context, Dependencies{WAL: &output, Peers: &output})
+		for range test.messageCount {
+			pacer.CountMessage(raft.MessageAppend)
+		}
+		pacer.TickBatching()
+		for range 400 {
+			pacer.StartOutput()
+			f.RunFor(50 * time.Microsecond)
+		}
+		require.Equal(t, outputCounter{test.expectedCount, test.expectedCount}, output, "%+v", test)
 	}
 }

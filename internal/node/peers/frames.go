@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -187,8 +188,15 @@ func (t *Table) handleMessage(p *Peer, lane transport.Lane, r *wire.Reader) {
 	case messagePong:
 		if roundTrip := t.Loop.Now() - time.Duration(r.GetInt()); roundTrip >= 0 && roundTrip < time.Minute {
 			t.CatchUp.ObserveRoundTrip(p.ID, roundTrip)
+			t.minRoundTrip = min(cmp.Or(t.minRoundTrip, roundTrip), roundTrip)
 		}
 	default:
 		t.Events.HandlePeerMessage(p, lane, kind, r)
 	}
+}
+
+// TakeMinRoundTrip returns the shortest round trip to any peer since its last call, or 0.
+func (t *Table) TakeMinRoundTrip() (roundTrip time.Duration) {
+	roundTrip, t.minRoundTrip = t.minRoundTrip, 0
+	return roundTrip
 }

@@ -23,6 +23,7 @@ type Table struct {
 	peers            map[ids.Node]*Peer
 	peerList         []*Peer
 	sendQueue        []*Peer
+	minRoundTrip     time.Duration // see TakeMinRoundTrip
 	networkStartTime time.Duration // 0 until this boot is durable
 	frameHeader      wire.Writer
 	frameParts       [][]byte
