@@ -28,7 +28,7 @@ func (s *Service) getBackupRoutes() map[string]http.Handler {
 		"POST" + prefix + "/backup/groups/{id}/blocks":                               serveJSON(s.readSnapshotBlocks),
 		"GET" + prefix + "/backup/groups/{id}/producers/{file}/{position}":           serveJSON(s.readProducerFile),
 		"POST" + prefix + "/restore":                                                 serveJSON(s.runRestoreStep),
-		"PUT" + prefix + "/restore/{backup}/groups/{id}":                             serveJSON(s.restoreReplica),
+		"PUT" + prefix + "/restore/{backup}/groups/{id}/replica/{offset}":            serveJSON(s.restoreReplica),
 		"POST" + prefix + "/restore/{backup}/groups/{id}/blocks":                     serveJSON(s.restoreBlocks),
 		"PUT" + prefix + "/restore/{backup}/groups/{id}/producers/{file}/{position}": serveJSON(s.restoreProducerFile),
 	}
@@ -165,8 +165,12 @@ func (s *Service) restoreReplica(request *http.Request, state *api.Binary) (*nod
 	if err != nil {
 		return nil, err
 	}
+	logStart, err := parsePathNumber(request, "offset")
+	if err != nil {
+		return nil, err
+	}
 	result, err := awaitResult(request.Context(), func(done func(*node.RestoredReplica, error)) {
-		s.node.GetSnapshots().RestoreReplica(group, *state, done)
+		s.node.GetSnapshots().RestoreReplica(group, *state, logStart, done)
 	})
 	if errors.Is(err, snapshots.ErrNotInitialVoter) {
 		return nil, newError(controller.CodeNotFound, "%v", err)

@@ -2049,34 +2049,6 @@ paths:
         default:
           $ref: '#/components/responses/Error'
       summary: Begin a restore, add its users or ACLs, or finish it; idempotent
-  /v1/admin/restore/{backup}/groups/{id}:
-    put:
-      parameters:
-        - description: A backup's ID.
-          in: path
-          name: backup
-          required: true
-          schema:
-            type: string
-        - description: A group ID.
-          in: path
-          name: id
-          required: true
-          schema:
-            type: string
-      requestBody:
-        content:
-          application/octet-stream: {}
-      responses:
-        "200":
-          content:
-            application/json:
-              schema:
-                $ref: '#/components/schemas/node.RestoredReplica'
-          description: Success
-        default:
-          $ref: '#/components/responses/Error'
-      summary: Create this node's replica from a snapshot's state, and list what it lacks; idempotent
   /v1/admin/restore/{backup}/groups/{id}/blocks:
     post:
       parameters:
@@ -2145,6 +2117,40 @@ paths:
         default:
           $ref: '#/components/responses/Error'
       summary: Store a part of a producer file in this node's replica; idempotent
+  /v1/admin/restore/{backup}/groups/{id}/replica/{offset}:
+    put:
+      parameters:
+        - description: A backup's ID.
+          in: path
+          name: backup
+          required: true
+          schema:
+            type: string
+        - description: A group ID.
+          in: path
+          name: id
+          required: true
+          schema:
+            type: string
+        - description: ""
+          in: path
+          name: offset
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/octet-stream: {}
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/node.RestoredReplica'
+          description: Success
+        default:
+          $ref: '#/components/responses/Error'
+      summary: Create this node's replica from a snapshot's state and a log start, and list what it lacks; idempotent
   /v1/admin/topics:
     get:
       responses:

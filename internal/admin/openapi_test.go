@@ -65,7 +65,7 @@ var routeSummaries = map[string]string{
 	"POST /backup/groups/{id}/blocks":                               "The first stored blocks of a range, from the node that took the snapshot",
 	"GET /backup/groups/{id}/producers/{file}/{position}":           "A part of one of a snapshot's producer files, from the node that took it",
 	"POST /restore":                                                 "Begin a restore, add its users or ACLs, or finish it; idempotent",
-	"PUT /restore/{backup}/groups/{id}":                             "Create this node's replica from a snapshot's state, and list what it lacks; idempotent",
+	"PUT /restore/{backup}/groups/{id}/replica/{offset}":            "Create this node's replica from a snapshot's state and a log start, and list what it lacks; idempotent",
 	"POST /restore/{backup}/groups/{id}/blocks":                     "Store blocks in this node's replica; idempotent",
 	"PUT /restore/{backup}/groups/{id}/producers/{file}/{position}": "Store a part of a producer file in this node's replica; idempotent",
 }

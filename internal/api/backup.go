@@ -98,9 +98,10 @@ func (t RestoreTarget) getPath() string {
 	return fmt.Sprintf("/restore/%s/groups/%d", url.PathEscape(t.BackupID), t.Group)
 }
 
-// RestoreReplica creates an initial voter's replica from a snapshot's state, unless it exists.
-func (c *Client) RestoreReplica(ctx context.Context, target RestoreTarget, state Binary) (*node.RestoredReplica, error) {
-	return call[node.RestoredReplica](ctx, c, http.MethodPut, target.getPath(), state)
+// RestoreReplica creates an initial voter's replica from a snapshot's state, unless it exists. Its log starts at logStart
+// or later.
+func (c *Client) RestoreReplica(ctx context.Context, target RestoreTarget, state Binary, logStart int64) (*node.RestoredReplica, error) {
+	return call[node.RestoredReplica](ctx, c, http.MethodPut, fmt.Sprintf("%s/replica/%d", target.getPath(), logStart), state)
 }
 
 // RestoreBlocks durably stores concatenated blocks.

@@ -259,16 +259,25 @@ func TestCreateRefusesAnotherClusterAndAnOpenBackup(t *testing.T) {
 	require.ErrorContains(t, f.createBackup(), "holds a backup of cluster 0000000000000001")
 }
 
-func TestCreateFailsIfRetentionIsFasterThanTheCopy(t *testing.T) {
-	f := startFakeNode(t)
-	f.cluster.Timeout, f.cluster.IsTransient = 2*time.Second, func(err error) bool { return !errors.Is(err, errExpired) }
-	f.beforeRead = func(offset int64) error {
-		if offset == f.offsets.Start {
-			return nil
+func TestCreateEndsIfRetentionIsFasterThanTheCopy(t *testing.T) {
+	// Each block that is copied lets the log advance by step. The fourth snapshot is the last.
+	for step, expected := range map[int64]segment.Range{20: {Start: 80, End: 90}, 40: {Start: 150, End: 150}} {
+		f := startFakeNode(t)
+		f.beforeRead = func(offset int64) error {
+			if offset == f.offsets.Start {
+				return nil
+			}
+			f.offsets = segment.Range{Start: f.offsets.Start + step, End: f.offsets.End + step}
+			return newTransientError("the offset is below the log start")
 		}
-		f.offsets = segment.Range{Start: f.offsets.Start + 4*blockLength, End: f.offsets.End + 4*blockLength}
-		return errors.New("the offset is below the log start")
+		require.NoError(t, f.createBackup())
+		m, err := verifyBackup(t.Context(), f.path)
+		require.NoError(t, err)
+		copied := m.Groups[2]
+		require.Equal(t, expected, copied.Offsets)
+		require.Equal(t, expected.End, copied.getChunksEnd())
+		state := fmt.Append(nil, segment.Range{Start: 3 * step, End: expected.End})
+		require.Equal(t, computeChecksum(state), copied.State.SHA256)
+		require.Equal(t, []string{"t:0"}, m.summarize(0).TruncatedGroups)
 	}
-	_, err := Create(t.Context(), f.cluster, f.path, CreateOptions{}, discardedProgress{})
-	require.ErrorIs(t, err, errExpired)
 }

@@ -7,7 +7,6 @@ import (
 	"io"
 	"math"
 	"slices"
-	"time"
 
 	"pacelog/internal/api"
 	"pacelog/internal/ids"
@@ -25,11 +24,9 @@ const (
 	minObsoleteBytes = 1 << 20
 	// maxRestartCount bounds how often compaction may invalidate the copy of one group.
 	maxRestartCount = 20
-	// maxExpiryCount bounds how often retention may delete a whole snapshot of one group, after Cluster.Timeout.
+	// maxExpiryCount bounds the snapshots of one group that are replaced because retention has passed the copy.
 	maxExpiryCount = 3
 )
-
-var errExpired = errors.New("retention deletes records faster than they are copied; raise the topic's retention, or back up under less load")
 
 // errOvertaken means that compaction has removed records which the snapshot or the earlier chunks depend on.
 var errOvertaken = errors.New("compaction overtakes the copy; raise the topic's compaction.retain.bytes or delete.retention.ms")
@@ -46,10 +43,9 @@ type groupCopier struct {
 	receivedBytes   int64
 	unreportedBytes int64 // of the group's share of the progress
 
-	startTime time.Time
-	// expiryCount increases when the log start passes expiryOffset, which then becomes the log end.
-	expiryCount  int
-	expiryOffset int64
+	// snapshot is nil until its producer files are copied.
+	snapshot    *node.Snapshot
+	expiryCount int
 }
 
 func (g *groupCopier) copyGroup(ctx context.Context) error {
@@ -57,9 +53,9 @@ func (g *groupCopier) copyGroup(ctx context.Context) error {
 	if err := g.loadEarlierCopy(ctx); err != nil {
 		return err
 	}
-	g.startTime = time.Now()
 	err := errOvertaken
 	for restartCount := 0; errors.Is(err, errOvertaken) && restartCount <= maxRestartCount; restartCount++ {
+		g.snapshot = nil
 		err = g.cluster.retryWithProgress(ctx, &g.receivedBytes, func() error { return g.copySnapshot(ctx) })
 	}
 	if g.isDeleted = isNotFound(err); err != nil && !g.isDeleted {
@@ -128,43 +124,51 @@ func (g *groupCopier) copySnapshot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := g.checkExpiry(snapshot.Offsets); err != nil {
-		return err
+	if !g.keepSnapshot(snapshot) {
+		g.snapshot = nil
+		g.copy.adoptSnapshot(snapshot)
+		// The producer files come first: a merge replaces them with a file that may be newer than the snapshot.
+		if err := g.copyProducers(ctx, leader, snapshot); err != nil {
+			return err
+		}
+		g.snapshot = snapshot
 	}
-	g.copy.adoptSnapshot(snapshot)
-	// The producer files come first: a merge replaces them with a file that may be newer than the snapshot.
-	if err := g.copyProducers(ctx, leader, snapshot); err != nil {
-		return err
-	}
-	for g.copy.getChunksEnd() < snapshot.Offsets.End {
+	for g.copy.getChunksEnd() < g.copy.Offsets.End {
 		if err := g.copyChunk(ctx, leader, snapshot.Term); err != nil {
 			return err
 		}
 	}
-	if slices.ContainsFunc(g.copy.Chunks, func(c chunk) bool { return c.CompactionPoint > snapshot.Offsets.End }) {
+	if slices.ContainsFunc(g.copy.Chunks, func(c chunk) bool { return c.CompactionPoint > g.copy.Offsets.End }) {
 		return errOvertaken
 	}
-	g.copiedBytes.Add(int64(len(snapshot.State)))
-	g.copy.State, err = g.directory.addSmallFile(g.id, snapshot.State)
+	g.copiedBytes.Add(int64(len(g.snapshot.State)))
+	g.copy.State, err = g.directory.addSmallFile(g.id, g.snapshot.State)
 	return err
 }
 
-// checkExpiry ends a copy that is slower than the group's appends, and so would receive blocks without ever finishing.
-func (g *groupCopier) checkExpiry(offsets segment.Range) error {
-	if g.expiryOffset == 0 {
-		g.expiryOffset = offsets.End
-	} else if offsets.Start > g.expiryOffset {
-		g.expiryCount, g.expiryOffset = g.expiryCount+1, offsets.End
-		if g.expiryCount > maxExpiryCount && time.Since(g.startTime) > g.cluster.Timeout {
-			return errExpired
-		}
+// keepSnapshot reports whether the copy continues toward its previous snapshot, without the records that retention has
+// deleted since. A copy that is slower than the group's appends would never reach the end of the latest one.
+func (g *groupCopier) keepSnapshot(latest *node.Snapshot) bool {
+	if g.snapshot == nil || !latest.ContinuesEarlier {
+		return false
 	}
-	return nil
+	isExpired := latest.Offsets.Start > g.copy.getChunksEnd()
+	if isExpired {
+		g.expiryCount++
+	}
+	if g.expiryCount <= maxExpiryCount {
+		return false
+	}
+	if isExpired {
+		g.copy.Offsets.Start = min(latest.Offsets.Start, g.copy.Offsets.End)
+		g.copy.Chunks, g.copy.IsTruncated = nil, true
+	}
+	return true
 }
 
 // adoptSnapshot drops the chunks that are not part of snapshot's log, or not worth keeping.
 func (g *groupCopy) adoptSnapshot(snapshot *node.Snapshot) {
-	g.Offsets, g.History = snapshot.Offsets, snapshot.History
+	g.Offsets, g.History, g.IsTruncated = snapshot.Offsets, snapshot.History, false
 	g.Chunks = slices.DeleteFunc(g.Chunks, func(c chunk) bool { return c.End <= g.Offsets.Start })
 	isMostlyObsolete := g.sumChunkBytes() > 2*snapshot.StoredBytes+minObsoleteBytes
 	if !snapshot.ContinuesEarlier || isMostlyObsolete {

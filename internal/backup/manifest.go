@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"pacelog/internal/ids"
@@ -43,6 +44,8 @@ type groupCopy struct {
 	State     file            `json:"state"`
 	Producers []producerFile  `json:"producers"`
 	Chunks    []chunk         `json:"chunks"` // contiguous
+	// IsTruncated means that retention outran the copy, so Offsets starts above the log start in State.
+	IsTruncated bool `json:"is_truncated,omitempty"`
 }
 
 type producerFile struct {
@@ -87,6 +90,8 @@ type Summary struct {
 	SizeBytes  int64     `json:"size_bytes"`
 	// CopiedBytes is what the command has transferred.
 	CopiedBytes int64 `json:"copied_bytes"`
+	// TruncatedGroups lack the records that retention deleted before they could be copied.
+	TruncatedGroups []string `json:"truncated_groups,omitempty"`
 }
 
 func (m *manifest) summarize(copiedBytes int64) *Summary {
@@ -95,7 +100,11 @@ func (m *manifest) summarize(copiedBytes int64) *Summary {
 		for _, listed := range group.listFiles() {
 			summary.SizeBytes += listed.SizeBytes
 		}
+		if group.IsTruncated {
+			summary.TruncatedGroups = append(summary.TruncatedGroups, group.Name)
+		}
 	}
+	slices.Sort(summary.TruncatedGroups)
 	return summary
 }
 

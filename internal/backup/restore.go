@@ -117,7 +117,7 @@ func (r *restoration) restoreGroup(ctx context.Context, group controller.Group) 
 			if err != nil {
 				return err
 			}
-			needs, err := client.RestoreReplica(ctx, upload.target, state)
+			needs, err := client.RestoreReplica(ctx, upload.target, state, upload.copy.Offsets.Start)
 			if err != nil || isUploaded {
 				return err
 			}

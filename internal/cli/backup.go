@@ -62,11 +62,20 @@ it is repeated.`,
 		if progress.clearBar(); err != nil {
 			return err
 		}
-		return s.printMessage(summary, "Backed up %s; copied %s.", describeBackup(summary), formatBytes(summary.CopiedBytes))
+		return s.printMessage(summary, "Backed up %s; copied %s.%s",
+			describeBackup(summary), formatBytes(summary.CopiedBytes), describeTruncation(summary))
 	})
 	command.Flags().BoolVar(&options.SkipChecksums, "skip-checksums", false,
 		"check only the sizes of the files that are kept, instead of reading them")
 	return command
+}
+
+func describeTruncation(summary *backup.Summary) string {
+	if len(summary.TruncatedGroups) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("\nRetention deleted records of %s (first: %s) before they were copied; raise it, or back up under less load.",
+		formatCount(len(summary.TruncatedGroups), "group"), summary.TruncatedGroups[0])
 }
 
 func newBackupVerifyCommand() *cobra.Command {

@@ -15,7 +15,9 @@ func (r *Replica) EncodeSnapshot() []byte {
 
 // DecodeSnapshot returns an initial voter of the group that continues snapshot in another cluster, where its topic has
 // groupCount groups. All records are a gap. The result depends only on the arguments, so all initial voters are equal.
-func DecodeSnapshot(host Host, self raft.Member, initialMembership raft.Membership, groupCount int, snapshot []byte) (*Replica, error) {
+func DecodeSnapshot(
+	host Host, self raft.Member, initialMembership raft.Membership, groupCount int, snapshot []byte, minLogStart int64,
+) (*Replica, error) {
 	r, encoded := newReplica(host), &wire.Reader{Buffer: snapshot}
 	var err error
 	if r.consensus, err = raft.DecodeSnapshot(host, r, self, initialMembership, encoded); err != nil {
@@ -30,6 +32,7 @@ func DecodeSnapshot(host Host, self raft.Member, initialMembership raft.Membersh
 	}
 	// A backup can be less compacted than its source. No replica may purge until all have compacted again.
 	s.PurgePoint = 0
+	s.LogStart = max(s.LogStart, min(minLogStart, s.NextOffset))
 	r.localCoverage.isStale = true
 	return r, encoded.Err
 }

@@ -5,7 +5,6 @@ import (
 	"log"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 )
@@ -40,7 +39,7 @@ func backUpAndRestore(c *cluster, deadline time.Time) {
 	mustSucceed(os.RemoveAll(directory))
 }
 
-// requireBackupEnds accepts a failure of congestionTopic, whose retention may be faster than the copy.
+// requireBackupEnds requires success, although the retention of congestionTopic may be faster than the copy.
 func (c *cluster) requireBackupEnds(directory string) {
 	result := make(chan error, 1)
 	go func() {
@@ -50,8 +49,7 @@ func (c *cluster) requireBackupEnds(directory string) {
 	select {
 	case err := <-result:
 		log.Printf("backup during the congestion: %v", err)
-		c.history.addAssertion(promiseBackup, fmt.Sprintf("the result %v is success or names the congested group", err),
-			true, err == nil || strings.Contains(err.Error(), "copy group "+congestionTopic))
+		c.history.addAssertion(promiseBackup, "the backup during the congestion", nil, err)
 	case <-time.After(2 * recoveryTimeout):
 		log.Panicf("backup create has not ended after %v", 2*recoveryTimeout)
 	}

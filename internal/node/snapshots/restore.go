@@ -26,11 +26,12 @@ type RestoredReplica struct {
 	LacksProducers bool            `json:"lacks_producers"`
 }
 
-// RestoreReplica durably creates this initial voter's replica from Snapshot.State, unless it exists.
-func (s *Service) RestoreReplica(id ids.Group, snapshot []byte, done func(*RestoredReplica, error)) {
+// RestoreReplica durably creates this initial voter's replica from Snapshot.State, unless it exists. The backup has no
+// records below logStart.
+func (s *Service) RestoreReplica(id ids.Group, snapshot []byte, logStart int64, done func(*RestoredReplica, error)) {
 	s.Loop.Post(func() {
 		if s.Groups.FindGroup(id) == nil {
-			if err := s.createReplica(id, snapshot); err != nil {
+			if err := s.createReplica(id, snapshot, logStart); err != nil {
 				done(nil, err)
 				return
 			}
@@ -49,7 +50,7 @@ func (s *Service) RestoreReplica(id ids.Group, snapshot []byte, done func(*Resto
 	})
 }
 
-func (s *Service) createReplica(id ids.Group, snapshot []byte) error {
+func (s *Service) createReplica(id ids.Group, snapshot []byte, logStart int64) error {
 	catalog := s.Metadata.GetCatalog()
 	placement := catalog.Groups[id]
 	if s.IsStopped() || placement == nil || !catalog.Restore.HasGroup(id) || !s.WAL.CanSaveEntries() {
@@ -60,7 +61,7 @@ func (s *Service) createReplica(id ids.Group, snapshot []byte) error {
 		return ErrNotInitialVoter
 	}
 	g, err := s.Groups.NewGroup(id, s.Random.Uint64(), func(host replica.Host) (*replica.Replica, error) {
-		return replica.DecodeSnapshot(host, self, *membership, len(catalog.Topics[placement.Topic].Groups), snapshot)
+		return replica.DecodeSnapshot(host, self, *membership, len(catalog.Topics[placement.Topic].Groups), snapshot, logStart)
 	})
 	if err != nil {
 		return fmt.Errorf("decode the snapshot, which a newer release may have written: %w", err)
