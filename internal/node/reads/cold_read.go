@@ -94,7 +94,11 @@ func (c *coldRead) readChunk() {
 				return
 			}
 			c.service.Stores.AcquireStore(g) // a stopping node waits for its stores, and so for this read's answer
-			c.service.decodeChunk(stored, chunkBytes, func(data []byte, nextOffset int64, err error) {
+			minOffset := int64(0)            // the first batch is served whole
+			if c.bytes > 0 {
+				minOffset = requested.Start
+			}
+			c.service.decodeChunk(stored, chunkBytes, minOffset, func(data []byte, nextOffset int64, err error) {
 				finishChunk(data, nextOffset, err)
 				c.service.Stores.ReleaseStore(g)
 			})

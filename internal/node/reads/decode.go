@@ -1,8 +1,10 @@
 package reads
 
 import (
+	"math"
 	"slices"
 
+	"pacelog/internal/batch"
 	"pacelog/internal/memory"
 	"pacelog/internal/storage/segment"
 )
@@ -17,11 +19,26 @@ type decodeQueue struct {
 	runningCount int
 }
 
-// decodeChunk calls done on the loop with the batches of stored, which was read for at most limitBytes.
-func (s *Service) decodeChunk(stored *segment.StoredRead, limitBytes int, done func([]byte, int64, error)) {
+// removeOverlaps cuts from each batch the offsets below the end of its predecessor; the first follows previousEnd.
+// Compaction splits a batch differently on each replica, so a repair between two reads can move a boundary.
+func removeOverlaps(data []byte, previousEnd int64) (_ []byte, err error) {
+	for position := 0; position < len(data); {
+		next := batch.Batch(data[position:])
+		if next.GetBaseOffset() >= previousEnd {
+			position, previousEnd = position+next.GetSize(), next.GetNextOffset()
+		} else if data, err = segment.ClipBatches(data, position, segment.Range{Start: previousEnd, End: math.MaxInt64}); err != nil {
+			return nil, err
+		}
+	}
+	return data, nil
+}
+
+// decodeChunk calls done on the loop with the batches of stored, which was read for at most limitBytes. They have no
+// record below minOffset.
+func (s *Service) decodeChunk(stored *segment.StoredRead, limitBytes int, minOffset int64, done func([]byte, int64, error)) {
 	q := &s.decodes
 	if q.runningCount == maxDecodeCount {
-		q.waiting = append(q.waiting, func() { s.decodeChunk(stored, limitBytes, done) })
+		q.waiting = append(q.waiting, func() { s.decodeChunk(stored, limitBytes, minOffset, done) })
 		return
 	}
 	q.runningCount++
@@ -29,7 +46,9 @@ func (s *Service) decodeChunk(stored *segment.StoredRead, limitBytes int, done f
 	var nextOffset int64
 	var err error
 	s.Loop.Go(func() {
-		data, nextOffset, err = stored.DecodeBatches()
+		if data, nextOffset, err = stored.DecodeBatches(); err == nil {
+			data, err = removeOverlaps(data, minOffset)
+		}
 		memory.WaitForCollector(cap(data) - limitBytes) // a batch above the limit has no reservation yet
 		if cap(data)-len(data) > max(len(data)/2, maxColdSlackBytes) {
 			data = slices.Clone(data) // a response is accounted by its length
