@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
+	"pacelog/internal/node/flush"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/vfs/memfs"
 )
@@ -121,4 +124,24 @@ func TestRecoveryTakesKafkaSequencesFromSegments(t *testing.T) {
 	require.True(t, s.appendIdempotently(false, 0, "value-0").IsDuplicate)
 	s.appendIdempotently(false, 1, "value-1")
 	s.requireConvergence("value-0", "value-1")
+}
+
+func TestRecoveryWithoutAWALTakesKafkaSequencesFromTheWholeLog(t *testing.T) {
+	s := newScenarioWithMemory(t, 128<<20)
+	source := s.third
+	s.appendIdempotently(false, 0, "value-0")
+	s.appendKeys(slices.Repeat([]string{strings.Repeat("x", 256<<10)}, 140)...) // 70 MiB
+	s.runFor(2 * flush.MaxUnsyncedAge)
+	walDirectory := source.node.directory.GetWALDirectory(int64(source.node.directory.GetIncarnation()))
+	s.cutPower(s.members...)
+	s.leader.fs, s.second.fs = memfs.New(2), memfs.New(2)
+	removeFiles(t, source.fs, walDirectory)
+	s.start(s.members...)
+	for _, id := range []ids.Group{ids.MetadataGroup, testGroup} {
+		s.awaitCall(func(done func(error)) {
+			source.node.RecoverGroup(RecoveryRequest{Group: id, FromQuarantine: true}, done)
+		})
+		s.runFor(2 * time.Second)
+	}
+	require.True(t, s.appendIdempotently(false, 0, "value-0").IsDuplicate)
 }

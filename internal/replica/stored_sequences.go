@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"pacelog/internal/batch"
 	"pacelog/internal/storage/segment"
@@ -9,6 +11,9 @@ import (
 
 // unknownOwner marks a producer that is known only from stored batches. Its next append sets the owner.
 const unknownOwner = math.MaxUint64
+
+// maxStoredProducerCount bounds the memory of a scan. A group evicts older producers to files, which a recovery keeps.
+const maxStoredProducerCount = 100_000
 
 func (p *producer) isOwnedBy(owner uint64) bool { return p.owner == owner || p.owner == unknownOwner }
 
@@ -32,5 +37,17 @@ func (s SharedState) AddStoredBlock(block *segment.Block) error {
 			s.replica.producers.getOrCreate(incoming.key).record(&incoming, data.GetBaseOffset(), block.AppendTime)
 		}
 	}
+	if len(s.replica.producers.list) > 2*maxStoredProducerCount {
+		s.replica.producers.keepNewest(maxStoredProducerCount)
+	}
 	return nil
+}
+
+func (t *producerTable) keepNewest(count int) {
+	slices.SortFunc(t.list, func(a, b *producer) int { return cmp.Compare(a.getLastOffset(), b.getLastOffset()) })
+	kept := t.list[len(t.list)-count:]
+	*t = producerTable{}
+	for _, p := range kept {
+		*t.getOrCreate(p.key) = *p
+	}
 }

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"pacelog/internal/node/group"
+	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/node/producers"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/iosched"
@@ -9,9 +10,6 @@ import (
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/version"
 )
-
-// maxSequenceScanBytes bounds the newest records in which a recovery looks for sequences, while the group is down.
-const maxSequenceScanBytes = 64 << 20
 
 // collectLostState calls done with what the replica's segments and donors know of the entries that it has lost.
 func (s *Service) collectLostState(g *group.Group, donors []producers.Donor, done func([]replica.SharedState, error)) {
@@ -22,9 +20,7 @@ func (s *Service) collectLostState(g *group.Group, donors []producers.Donor, don
 		return
 	}
 	state := g.NewStoredState()
-	s.Stores.RunStoreJob(g, iosched.Flush, fillChunkBytes, func(store *segment.Store) (vfs.Usage, error) {
-		return scanSequences(store, request.FirstUnappliedOffset, state)
-	}, func(err error) {
+	s.scanSequences(g, request.FirstUnappliedOffset, state, func(err error) {
 		if err != nil {
 			done(nil, err)
 		} else {
@@ -33,28 +29,32 @@ func (s *Service) collectLostState(g *group.Group, donors []producers.Donor, don
 	})
 }
 
-// scanSequences adds the stored blocks from startOffset on to state. It blocks.
-func scanSequences(store *segment.Store, startOffset int64, state replica.SharedState) (vfs.Usage, error) {
-	minOffset, total, err := store.FindOffsetBySize(maxSequenceScanBytes)
-	scanned := segment.Range{End: max(startOffset, minOffset)}
-	for err == nil {
-		var remaining []segment.Range
+// scanSequences adds the stored blocks from startOffset on to state, in one job per read.
+func (s *Service) scanSequences(g *group.Group, startOffset int64, state replica.SharedState, done func(error)) {
+	if g.IsClosed || s.IsStopped() {
+		done(nodeerr.ErrUnavailable)
+		return
+	}
+	var blocks []segment.Block
+	s.Stores.RunStoreJob(g, iosched.BackfillRead, fillChunkBytes, func(store *segment.Store) (usage vfs.Usage, err error) {
 		for _, written := range store.GetCoverage().Written {
-			remaining = append(remaining, written.Subtract([]segment.Range{scanned})...)
+			if written.End > startOffset {
+				written.Start = max(written.Start, startOffset)
+				blocks, usage, err = store.ReadBlocks(written, fillChunkBytes)
+				break
+			}
 		}
-		if len(remaining) == 0 {
-			return total, nil
-		}
-		var blocks []segment.Block
-		var usage vfs.Usage
-		blocks, usage, err = store.ReadBlocks(remaining[0], fillChunkBytes)
-		total.Add(usage)
 		for index := range blocks {
 			if err := state.AddStoredBlock(&blocks[index]); err != nil {
-				return total, err
+				return usage, err
 			}
-			scanned.End = blocks[index].End
 		}
-	}
-	return total, saveDamage(store, err)
+		return usage, saveDamage(store, err)
+	}, func(err error) {
+		if err != nil || len(blocks) == 0 {
+			done(err)
+		} else {
+			s.scanSequences(g, blocks[len(blocks)-1].End, state, done)
+		}
+	})
 }
