@@ -24,6 +24,9 @@ func findTopic(catalog *controller.Catalog, name string) (*controller.Topic, err
 	if topic := catalog.Topics[name]; topic != nil {
 		return topic, nil
 	}
+	if refusal := catalog.CheckNameIsFree(name); refusal != nil {
+		return nil, refusal
+	}
 	return nil, newError(controller.CodeNotFound, "topic %.260q does not exist", name)
 }
 

@@ -79,6 +79,13 @@ func (c *Command) SetsDeletionRules() bool {
 	return false
 }
 
+// MayRevokeAccess reports whether the command can invalidate a credential or a right.
+func (c *Command) MayRevokeAccess() bool {
+	replacesPassword := c.PutUsers != nil && c.PutUsers.Mode != PutCreate
+	revokesCertificates := c.AlterSettings != nil && c.AlterSettings.hasSetting(AdminCertificateCutoffSetting)
+	return c.DeleteUser != nil || c.RemoveACL != nil || replacesPassword || revokesCertificates
+}
+
 // CreateTopic creates a topic. A count of -1 selects the default.
 type CreateTopic struct {
 	Name         string            `json:"name"`

@@ -41,7 +41,7 @@ func (l *layout) newTopic(view View, command *CreateTopic) (*Topic, *Error) {
 	if l.catalog.Topics[command.Name] != nil {
 		return nil, newError(CodeExists, "topic %q already exists", command.Name)
 	}
-	if err := l.catalog.checkNameIsFree(command.Name); err != nil {
+	if err := l.catalog.CheckNameIsFree(command.Name); err != nil {
 		return nil, err
 	}
 	if command.Name == OffsetsTopic && !command.IsInternal {

@@ -50,20 +50,29 @@ func NewDeletion(catalog *Catalog, view View, name string) Deletion {
 // ListDeletions returns the deletions whose names are still reserved, by name.
 func (c *Catalog) ListDeletions() (deletions []Deletion) {
 	for _, key := range slices.Sorted(maps.Keys(c.SettingOverrides)) {
-		var deletion Deletion
-		if strings.HasPrefix(key, reservedNamePrefix) && json.Unmarshal([]byte(c.SettingOverrides[key]), &deletion) == nil {
-			deletions = append(deletions, deletion)
+		if name, isReserved := strings.CutPrefix(key, reservedNamePrefix); isReserved && c.FindDeletion(name) != nil {
+			deletions = append(deletions, *c.FindDeletion(name))
 		}
 	}
 	return deletions
 }
 
-func (c *Catalog) checkNameIsFree(name string) *Error {
+// FindDeletion returns the unconfirmed deletion of the topic that had name, or nil.
+func (c *Catalog) FindDeletion(name string) *Deletion {
+	var deletion Deletion
+	if json.Unmarshal([]byte(c.SettingOverrides[reservedNamePrefix+name]), &deletion) != nil {
+		return nil
+	}
+	return &deletion
+}
+
+// CheckNameIsFree refuses the name of a topic whose deletion is not confirmed.
+func (c *Catalog) CheckNameIsFree(name string) *Error {
 	if _, isReserved := c.SettingOverrides[reservedNamePrefix+name]; !isReserved {
 		return nil
 	}
 	return newError(CodeConflict, "a deleted topic %q may still acknowledge appends on nodes that have not confirmed its deletion; "+
-		"start or decommission the nodes that are down, or choose another name", name)
+		"start or decommission the nodes that are down to free the name", name)
 }
 
 func newReservationRecord(catalog *Catalog, deletion Deletion) batch.Record {

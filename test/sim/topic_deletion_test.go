@@ -27,6 +27,7 @@ func TestDeletionIsNotConfirmedWhileAGroupCanCommit(t *testing.T) {
 
 		s.scheduler.RunFor(10 * time.Second)
 		require.ErrorContains(t, s.executeOn(metadataLeader, createCommand), "may still acknowledge appends")
+		require.ErrorContains(t, s.executeOn(metadataLeader, deleteCommand), "is deleted, but nodes")
 		heal()
 		s.scheduler.RunFor(10 * time.Second)
 		require.NoError(t, s.executeOn(metadataLeader, createCommand))

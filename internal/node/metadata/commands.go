@@ -91,6 +91,7 @@ func (s *Service) StartMetadata() {
 // serveCommand runs on the metadata leader.
 func (s *Service) serveCommand(payload []byte, reply func([]byte)) {
 	var deletion *controller.Deletion
+	var isRevocation bool
 	s.enqueueCommand(func(catalog *controller.Catalog, view controller.View) ([]batch.Record, *controller.Error) {
 		var command controller.Command
 		if err := json.Unmarshal(payload, &command); err != nil {
@@ -99,11 +100,24 @@ func (s *Service) serveCommand(payload []byte, reply func([]byte)) {
 			}
 		}
 		records, refusal := controller.Plan(catalog, view, command)
-		if command.DeleteTopic != nil && len(records) > 0 {
-			deletion = new(controller.NewDeletion(catalog, view, command.DeleteTopic.Name))
+		isRevocation = command.MayRevokeAccess() && len(records) > 0
+		switch deleted := command.DeleteTopic; {
+		case deleted == nil || command.ValidateOnly:
+		case len(records) > 0:
+			deletion = new(controller.NewDeletion(catalog, view, deleted.Name))
+		case catalog.FindDeletion(deleted.Name) != nil:
+			// "Not found" would tell the caller that the topic takes no more appends.
+			deletion, refusal = catalog.FindDeletion(deleted.Name), nil
 		}
 		return records, refusal
 	}, func(result commandReply) {
+		if isRevocation && !result.IsUnavailable && !result.IsUnknown {
+			s.awaitInStepReplicas(func(unconfirmed unconfirmedError) {
+				result.IsUnknown, result.Unconfirmed = unconfirmed != "", unconfirmed
+				reply(rpc.EncodeJSON(result))
+			})
+			return
+		}
 		if deletion == nil || result.IsUnavailable || result.IsUnknown {
 			reply(rpc.EncodeJSON(result))
 			return
