@@ -124,6 +124,7 @@ linters:
             - {pkg: pacelog/internal/node/replicas, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/status, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/recovery, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/reuse, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/snapshots, desc: is in a higher layer}
         policies:
           files: ["**/internal/{controller,catchup,leadership,replica,raft,storage,transport,batch,fairqueue,load,wire,loop,ids}/**", "!$test"]

@@ -1174,6 +1174,8 @@ components:
           type: integer
         refusal_count:
           type: integer
+        reused_bytes:
+          type: integer
       type: object
     node.LeaderChange:
       properties:

@@ -25,6 +25,7 @@ import (
 	"pacelog/internal/node/recovery"
 	"pacelog/internal/node/replicas"
 	"pacelog/internal/node/retention"
+	"pacelog/internal/node/reuse"
 	"pacelog/internal/node/rollback"
 	"pacelog/internal/node/rounds"
 	"pacelog/internal/node/routing"
@@ -73,6 +74,7 @@ type components struct {
 	replicas  replicas.Driver
 	status    status.Reporter
 	recovery  recovery.Service
+	reuse     reuse.Service
 	loads     grouploads.Collector
 	snapshots snapshots.Service
 }
@@ -144,7 +146,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	n.backfill.Init(n.process, backfill.Dependencies{
 		CatchUp: n.catchUp, Scheduler: n.scheduler, WAL: &n.wal, Disk: &n.disk, Peers: &n.peers, Groups: &n.groups,
 		Routes: &n.routes, Rollback: &n.rollback, Stores: &n.stores, Flusher: &n.flusher, Compactor: &n.compactor,
-		Metadata: &n.metadata,
+		Metadata: &n.metadata, Reuse: &n.reuse,
 	})
 	n.health.Init(n.process, health.Dependencies{
 		Scheduler: n.scheduler, Directory: &n.directory, WAL: &n.wal, Disk: &n.disk, Peers: &n.peers,
@@ -202,6 +204,11 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	n.recovery.Init(n.process, recovery.Dependencies{
 		FS: environment.FS, Directory: &n.directory, WAL: &n.wal, Calls: &n.calls, Groups: &n.groups,
 		Routes: &n.routes, Rollback: &n.rollback, Stores: &n.stores, Producers: &n.producers, Access: &n.access,
-		Metadata: &n.metadata, Replicas: &n.replicas, Status: &n.status, Deferral: &n.deferral,
+		Metadata: &n.metadata, Replicas: &n.replicas, Status: &n.status, Deferral: &n.deferral, Reuse: &n.reuse,
+	})
+	n.reuse.Init(n.process, reuse.Dependencies{
+		FS: environment.FS, CatchUp: n.catchUp, Scheduler: n.scheduler, Directory: &n.directory, Disk: &n.disk,
+		Calls: &n.calls, Groups: &n.groups, Stores: &n.stores, Backfill: &n.backfill, Metadata: &n.metadata,
+		Recovery: &n.recovery,
 	})
 }

@@ -60,6 +60,7 @@ func (n *Node) tick() {
 	n.deferral.TickDeferral()
 	n.stores.DeleteNextFile()
 	n.scrubber.TickScrubber()
+	n.reuse.StartTasks()
 	n.recovery.TickQuarantine()
 	n.producers.TickProducers()
 	n.peers.RefreshClusterTime()

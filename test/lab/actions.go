@@ -70,6 +70,7 @@ var actions = map[string]action{
 	"repair_disk": {required: withTarget, run: (*invocation).repairDisk},
 	"partition":   {required: withTarget, optional: []string{"for", "peers", "direction"}, run: (*invocation).partition, undo: "heal", isFault: true},
 	"heal":        {required: withTarget, optional: []string{"peers"}, run: (*invocation).heal},
+	"damage_wal":  {required: withTarget, optional: withFor, run: (*invocation).damageWAL, undo: "start", isFault: true},
 
 	"set_rate":     {required: []string{"rate"}, optional: []string{"workload"}, run: (*invocation).setRate},
 	"replay":       {optional: []string{"count"}, run: (*invocation).replay},

@@ -29,6 +29,10 @@ type store struct {
 	group       ids.Group
 }
 
+func (s store) formatPrefix() string {
+	return fmt.Sprintf("/data-%016x/groups/%d-", s.incarnation, s.group)
+}
+
 func newDamage() damage {
 	return damage{incarnations: map[ids.Incarnation]bool{}, stores: map[store]bool{}, fileEnds: map[string]int64{}}
 }
@@ -45,6 +49,10 @@ func (s *server) recordFileDamage(path string) {
 	case damaged.group != 0:
 		path = strings.Replace(path, ".tmp", ".seg", 1) // a compaction renames its output
 		s.damage.stores[damaged], s.damage.fileEnds[path], s.damage.mayDropRanges = true, math.MaxInt64, true
+		// A running node may have verified a quarantined segment, and move it into the current store under any name.
+		if current := (store{s.getIncarnation(), damaged.group}); s.process != nil && current != damaged {
+			s.damage.stores[current], s.damage.fileEnds[current.formatPrefix()] = true, math.MaxInt64
+		}
 	case strings.Contains(path, "/wal/"):
 		s.damage.incarnations[damaged.incarnation], s.damage.mayQuarantine = true, true
 	default:
@@ -91,7 +99,8 @@ func (d *damage) explainsDroppedRange(record *slog.Record) bool {
 		}
 		return true
 	})
-	return d.incarnations[parseStore(dropped.Path).incarnation] || dropped.Start < d.fileEnds[dropped.Path]
+	holder := parseStore(dropped.Path)
+	return d.incarnations[holder.incarnation] || dropped.Start < max(d.fileEnds[dropped.Path], d.fileEnds[holder.formatPrefix()])
 }
 
 func (d *damage) explainsQuarantine(*slog.Record) bool { return d.mayQuarantine }

@@ -70,6 +70,23 @@ func (c *cluster) damageFile() {
 	}
 }
 
+// damageWALAndRestart quarantines intact segments, which the new replicas then reuse.
+func (c *cluster) damageWALAndRestart() {
+	s := c.chooseVictim()
+	c.crashServers((*server).cutPower, s)
+	s.damageWAL()
+}
+
+// damageWAL requires that the server is down.
+func (s *server) damageWAL() {
+	for _, file := range s.disk.ListFiles() {
+		if strings.Contains(file.Path, "/wal/") && file.Size > 0 {
+			s.recordFileDamage(file.Path)
+			s.cluster.logEvent("bit 0 of %s flips: error %v", file.Path, s.disk.FlipBit(file.Path, 0))
+		}
+	}
+}
+
 func (c *cluster) wipeDisk() {
 	s := c.chooseVictim()
 	c.crashServers((*server).cutPower, s)

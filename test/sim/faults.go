@@ -69,6 +69,7 @@ func listFaults() []action {
 func listDataLossFaults() []action {
 	return []action{
 		{"damaged file", (*cluster).damageFile},
+		{"damaged WAL", (*cluster).damageWALAndRestart},
 		{"wiped disk", (*cluster).wipeDisk},
 		{"rolled-back disk", (*cluster).rollBackDisk},
 		{"overwritten files", (*cluster).overwriteFiles},

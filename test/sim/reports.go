@@ -56,6 +56,7 @@ func (p *process) addReportCounts() {
 	counts["checkpoint installed"] += counters.CheckpointInstallCount
 	counts["leader with a gap"] += counters.LeaderWithGapCount
 	counts["damaged range dropped"] += counters.DamagedRangeCount
+	counts["KiB reused from a quarantine"] += counters.ReusedBytes >> 10
 	counts["backfill source change"] += catchUp.SourceChangeCount
 	counts["backfill KiB of entries"] += (catchUp.ReceivedBytes - catchUp.SnapshotBytes) >> 10
 	counts["backfill KiB of snapshots"] += catchUp.SnapshotBytes >> 10

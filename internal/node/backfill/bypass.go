@@ -35,7 +35,8 @@ func (c *Coordinator) tickBypass() {
 			promptRate += g.ByteRate.PerSecond
 		}
 	}
-	isNeeded := !c.CatchUp.IsReceiving() || slices.ContainsFunc(c.Groups.ListGroups(), c.isNeededForQuorum)
+	isFillingGaps := c.CatchUp.IsReceiving() || c.Reuse.IsReusing()
+	isNeeded := !isFillingGaps || slices.ContainsFunc(c.Groups.ListGroups(), c.isNeededForQuorum)
 	if isNeeded {
 		blockedPressure = 0
 	}

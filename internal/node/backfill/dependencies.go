@@ -28,6 +28,7 @@ type Dependencies struct {
 	Flusher   Flusher
 	Compactor Compactor
 	Metadata  Metadata
+	Reuse     Reuse
 }
 
 // CatchUp is implemented by catchup.Engine.
@@ -104,4 +105,10 @@ type Compactor interface {
 // Metadata is implemented by metadata.Service.
 type Metadata interface {
 	GetCatalog() *controller.Catalog
+}
+
+// Reuse is implemented by reuse.Service.
+type Reuse interface {
+	IsReusing() bool
+	ListGapsToFetch(g *group.Group) []segment.Range
 }

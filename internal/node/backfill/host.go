@@ -40,6 +40,10 @@ func (b *backfillReplica) AcquireStore() *segment.Store {
 
 func (b *backfillReplica) ReleaseStore() { b.coordinator.Stores.ReleaseStore(b.Group) }
 
+func (b *backfillReplica) GetGaps() []segment.Range {
+	return b.coordinator.Reuse.ListGapsToFetch(b.Group)
+}
+
 func (b *backfillReplica) FlushBatches() { b.coordinator.Flusher.FlushEverything(b.Group) }
 
 func (b *backfillReplica) IsUrgent() bool {

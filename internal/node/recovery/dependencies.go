@@ -35,6 +35,7 @@ type Dependencies struct {
 	Metadata  Metadata
 	Replicas  Replicas
 	Status    Status
+	Reuse     Reuse
 }
 
 // Directory is implemented by datadir.Directory.
@@ -127,4 +128,9 @@ type Status interface {
 // Deferral is implemented by deferral.Manager.
 type Deferral interface {
 	MayNeedQuarantinedWAL() bool
+}
+
+// Reuse is implemented by reuse.Service.
+type Reuse interface {
+	PostponeDeletion(directory string) bool
 }

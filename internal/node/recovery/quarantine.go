@@ -52,7 +52,7 @@ func (s *Service) TickQuarantine() {
 			}
 			return
 		}
-		s.confirmMajorities(func(isHeld map[ids.Group]bool) {
+		s.confirmMajorities(s.Metadata.GetCatalog().GetGroupIDs(), func(isHeld map[ids.Group]bool) {
 			s.isQuarantineListed = false
 			// A store that was moved out of one quarantine still refers to its WAL, and may be in another by now.
 			isWALNeeded := len(s.recoveringGroups) > 0 || s.Deferral.MayNeedQuarantinedWAL() ||
@@ -74,9 +74,10 @@ func (s *Service) deleteQuarantined(directory string, storeNames []string, isHel
 		s.Stores.DeleteTree(directory)
 	}
 	for _, name := range storeNames {
+		store := path.Join(directory, datadir.StoresName, name)
 		if id, _, isStore := datadir.ParseStoreName(name); isStore &&
-			(isHeld[id] || s.Metadata.GetCatalog().IsDeleted(id)) {
-			s.Stores.DeleteTree(path.Join(directory, datadir.StoresName, name))
+			(isHeld[id] || s.Metadata.GetCatalog().IsDeleted(id)) && !s.Reuse.PostponeDeletion(store) {
+			s.Stores.DeleteTree(store)
 		}
 	}
 }
@@ -91,11 +92,16 @@ func (s *Service) areAllGroupsHeld(isHeld map[ids.Group]bool) bool {
 	return true
 }
 
-// confirmMajorities asks the leaders of all groups whether a majority durably holds everything. The announced in-step
+// ConfirmMajority tells whether a majority holds the group without any quarantined data.
+func (s *Service) ConfirmMajority(id ids.Group, done func(isHeld bool)) {
+	s.confirmMajorities([]ids.Group{id}, func(isHeld map[ids.Group]bool) { done(isHeld[id]) })
+}
+
+// confirmMajorities asks the leaders of groupIDs whether a majority durably holds everything. The announced in-step
 // set cannot tell: it is Kafka's ISR, which always has the leader and keeps a replica that has just fallen behind.
-func (s *Service) confirmMajorities(done func(isHeld map[ids.Group]bool)) {
+func (s *Service) confirmMajorities(groupIDs []ids.Group, done func(isHeld map[ids.Group]bool)) {
 	groupsByLeader, isHeld := map[ids.Node][]ids.Group{}, map[ids.Group]bool{}
-	for _, id := range s.Metadata.GetCatalog().GetGroupIDs() {
+	for _, id := range groupIDs {
 		leader := s.Routes.GetGroupView(id).Leader // a call to ids.NoNode fails at once
 		groupsByLeader[leader] = append(groupsByLeader[leader], id)
 	}

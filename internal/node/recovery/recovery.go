@@ -3,6 +3,8 @@
 package recovery
 
 import (
+	"slices"
+
 	"pacelog/internal/ids"
 	"pacelog/internal/node/process"
 )
@@ -27,3 +29,6 @@ func (s *Service) StartRecovery() {
 	s.Calls.RegisterHandler(methodReadState, s.serveStateRead)
 	s.Calls.RegisterHandler(methodConfirmMajorities, s.serveMajorityConfirmations)
 }
+
+// IsRecovering reports that a recovery on this node may be using the group's quarantined stores.
+func (s *Service) IsRecovering(id ids.Group) bool { return slices.Contains(s.recoveringGroups, id) }
