@@ -2,13 +2,17 @@
 # One machine's part of a run on separate machines; see README.md.
 set -euo pipefail
 
-usage='usage: run.sh prepare|probe|serve|init|load|profile|stop [--NAME VALUE]... [-- FLAG...]; see README.md'
+usage='usage: run.sh prepare|probe|serve|catch-up|init|load|profile|stop [--NAME VALUE]... [-- FLAG...]; see README.md'
 script_directory=$(dirname "$0")
 declare -A option=(
   [binary]=$script_directory/pacelog [probe-binary]=$script_directory/pacelog-fleet [servers]='' [index]=''
   [data-directory]='' [output-directory]='' [rack-count]=3 [groups]=2000 [producers]=40000 [rate]=300000
   [load-count]=1 [start-time]='' [seconds]=60 [policy]=compact [retain-bytes]=134217728 [touch-gib]=6 [signal]=KILL
+  [system]=pacelog [kafka-directory]=$script_directory/kafka [kafka-heap]=6g [listen-host]=0.0.0.0
+  [load-binary]=$script_directory/pacelog [payload]=telemetry [verify]=true [linger]=0s [zstd]=false [append-timeout]=10s
 )
+# shellcheck source=/dev/null
+source "$script_directory/kafka.sh"
 
 fail() {
   echo "$1" >&2
@@ -44,7 +48,8 @@ run_probe() {
   require_options servers
   local targets=("${servers[@]/%/:9580}")
   if [[ -n ${option[index]} ]]; then
-    flags+=(--listen 0.0.0.0:9580 --metrics http://127.0.0.1:9480/metrics)
+    flags+=(--listen "$listen_host:9580" --metrics "http://$host:9480/metrics")
+    flags+=(--pid-file "$output_directory/server.pid" --peer-address "${listen_host#0.0.0.0}:9380")
     unset "targets[${option[index]}]"
   fi
   start_process probe probe.jsonl "${option[probe-binary]}" probe "${targets[@]/#/--targets=}" "${flags[@]}"
@@ -52,17 +57,31 @@ run_probe() {
 
 run_serve() {
   require_options servers index data-directory
-  local host=${servers[option[index]]}
   mkdir -p "${option[data-directory]}"
+  "serve_$product"
+}
+
+serve_pacelog() {
   start_process server server.log "${option[binary]}" serve --insecure --node-id $((option[index] + 1)) \
     --rack "rack-$((option[index] % option[rack-count]))" --data-dir "${option[data-directory]}" \
     --seeds "$(list_addresses 9380 | cut -d, -f1-5)" \
-    --kafka-addr 0.0.0.0:9092 --peer-addr 0.0.0.0:9380 --http-addr 0.0.0.0:9480 \
+    --kafka-addr "$listen_host:9092" --peer-addr "$listen_host:9380" --http-addr "$listen_host:9480" \
     --advertise-kafka-addr "$host:9092" --advertise-peer-addr "$host:9380" --advertise-http-addr "$host:9480" "${flags[@]}"
+}
+
+run_catch-up() {
+  require_options servers index
+  local target=(--ready-url "http://$host:9480/readyz")
+  [[ $product == pacelog ]] || target=(--kafka-broker "$host:9092" --kafka-id $((option[index] + 1)))
+  start_process catch-up catch-up.jsonl "${option[probe-binary]}" catch-up "${target[@]}"
 }
 
 run_init() {
   require_options servers
+  "init_$product"
+}
+
+init_pacelog() {
   export PACELOG_SERVER=http://${servers[0]}:9480
   local setting=retention.bytes
   [[ ${option[policy]} == delete ]] || setting=compaction.retain.bytes
@@ -83,29 +102,31 @@ run_load() {
   require_options servers index start-time
   ((option[start-time] % 5 == 0)) || fail "--start-time ${option[start-time]} is not a multiple of 5 Unix seconds"
   for replica_count in "${!quarters[@]}"; do
-    start_process "t$replica_count" "t$replica_count.json" "${option[binary]}" bench "t$replica_count" --json \
+    start_process "t$replica_count" "t$replica_count.json" "${option[load-binary]}" bench "t$replica_count" --json \
       --brokers "$(list_addresses 9092)" --duration "${option[seconds]}s" \
       --rate $((option[rate] * quarters[replica_count] / 4)) --keys $((option[producers] * quarters[replica_count] / 4)) \
       --process-count "${option[load-count]}" --process-index "${option[index]}" \
+      --payload "${option[payload]}" --verify="${option[verify]}" --linger "${option[linger]}" --zstd="${option[zstd]}" \
+      --append-timeout "${option[append-timeout]}" --repeat-file \
       --start-time "$(date -u -d "@${option[start-time]}" +%FT%TZ)" "${flags[@]}"
   done
 }
 
 run_profile() {
-  curl -fsS -o "$output_directory/cpu.pprof" "http://127.0.0.1:9480/debug/pprof/profile?seconds=${option[seconds]}"
-  curl -fsS -o "$output_directory/heap.pprof" http://127.0.0.1:9480/debug/pprof/heap
-  curl -fsS -o "$output_directory/metrics.txt" http://127.0.0.1:9480/metrics
+  require_options servers index
+  curl -fsS -o "$output_directory/cpu.pprof" "http://$host:9480/debug/pprof/profile?seconds=${option[seconds]}"
+  curl -fsS -o "$output_directory/heap.pprof" "http://$host:9480/debug/pprof/heap"
+  curl -fsS -o "$output_directory/metrics.txt" "http://$host:9480/metrics"
 }
 
 # Stops the processes named after "--", or all that were started with this output directory.
 run_stop() {
-  ((${#flags[@]} > 0)) || flags=(server probe t3 t5)
-  ss -tinH '( sport = :9380 or dport = :9380 )' | tr ' ' '\n' |
-    awk -F: '$1 ~ /^(bytes_sent|segs_out)$/ { sum[$1] += $2 } END { for (name in sum) printf "%s %.0f\n", name, sum[name] }' \
-      >>"$output_directory/peer-traffic.txt"
+  ((${#flags[@]} > 0)) || flags=(server probe catch-up t3 t5)
   for name in "${flags[@]}"; do
     if [[ -f $output_directory/$name.pid ]]; then
-      kill -s "${option[signal]}" "$(<"$output_directory/$name.pid")" 2>/dev/null || true # it may have ended
+      pid=$(<"$output_directory/$name.pid")
+      # The process may have ended, and another may have its ID.
+      [[ ! /proc/$pid/fd/2 -ef $output_directory/$name.log ]] || kill -s "${option[signal]}" "$pid" || true
       rm "$output_directory/$name.pid"
     fi
   done
@@ -122,6 +143,8 @@ done
 flags=("${@:2}")
 quarters=([3]=3 [5]=1) # of the groups, producers and rate, by replica count
 IFS=, read -ra servers <<<"${option[servers]}"
+host=${servers[${option[index]:-0}]:-} listen_host=${option[listen-host]} product=${option[system]%-fsync}
+[[ ${option[system]} =~ ^(pacelog|kafka|kafka-fsync)$ ]] || fail "--system ${option[system]} is not pacelog, kafka or kafka-fsync"
 require_options output-directory
 output_directory=${option[output-directory]}
 mkdir -p "$output_directory"

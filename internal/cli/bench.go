@@ -68,6 +68,8 @@ The records stay in the topic. Ctrl-C ends the load early and still verifies.`,
 	flags.DurationVar(&b.config.Timeout, "append-timeout", 10*time.Second, "how long an append is retried")
 	flags.DurationVar(&b.driver.RequestTimeout, "request-timeout", 2*time.Second, "how long a connection may leave a request unanswered")
 	flags.IntVar(&b.driver.MaxMergeCount, "max-merge", 64, "waiting appends that may share a batch once a producer has five in flight")
+	flags.DurationVar(&b.driver.Linger, "linger", 0, "how long an append waits for others of its producer to share a batch")
+	flags.BoolVar(&b.driver.UsesZstd, "zstd", false, "compress each batch with zstd")
 	flags.BoolVar(&b.driver.TrustNotLeader, "trust-not-leader", false, "verify that appends refused as \"not leader\" are never written (not true of Apache Kafka)")
 	flags.IntVar(&b.config.ProcessCount, "process-count", 1, "number of bench processes that share the topic and the rate")
 	flags.IntVar(&b.config.ProcessIndex, "process-index", 0, "which of them this one is, from 0")
@@ -135,7 +137,7 @@ func (b *benchFlags) run(ctx context.Context, connection *connectionFlags, out *
 		return err
 	}
 	client.Close()
-	b.config.IsCompacted = topic.isCompacted
+	b.config.IsCompacted, b.config.RetentionBytes = topic.isCompacted, topic.retentionBytes
 	b.driver.Seeds, b.driver.Topic, b.driver.TLS = connection.brokers, topicName, connection.tlsConfig
 	if connection.user != "" {
 		b.driver.SASL = scram.Auth{User: connection.user, Pass: connection.password}.AsSha256Mechanism()

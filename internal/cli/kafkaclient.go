@@ -76,11 +76,12 @@ func (c *connectionFlags) getKafkaOptions() []kgo.Opt {
 
 // topicInfo is what a Kafka client can learn about a topic.
 type topicInfo struct {
-	name          string
-	id            [16]byte
-	groups        []int32
-	isCompacted   bool
-	maxBatchBytes int
+	name           string
+	id             [16]byte
+	groups         []int32
+	isCompacted    bool
+	maxBatchBytes  int
+	retentionBytes int64 // not positive without a limit
 }
 
 func (t *topicInfo) validateGroup(group int32) error {
@@ -144,6 +145,9 @@ func describeKafkaTopic(ctx context.Context, client *kadm.Client, name string) (
 		for _, setting := range resource.Configs {
 			if setting.Key == controller.CleanupPolicySetting {
 				topic.isCompacted = strings.Contains(setting.MaybeValue(), "compact")
+			}
+			if size, err := strconv.ParseInt(setting.MaybeValue(), 10, 64); err == nil && setting.Key == "retention.bytes" {
+				topic.retentionBytes = size
 			}
 			if size, err := strconv.Atoi(setting.MaybeValue()); err == nil && setting.Key == "max.message.bytes" {
 				topic.maxBatchBytes = size

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/sasl"
 	"golang.org/x/sync/errgroup"
@@ -38,6 +39,10 @@ type Config struct {
 	// partition are in flight, as in real clients; default 64. With 1, a stream's rate is limited to five
 	// appends per round trip.
 	MaxMergeCount int
+	// Linger is how long an append waits for others of its producer and partition to share its batch.
+	Linger time.Duration
+	// UsesZstd compresses every batch.
+	UsesZstd bool
 	// TrustNotLeader treats NOT_LEADER_OR_FOLLOWER and KAFKA_STORAGE_ERROR as "not written", which the
 	// verifier then checks. pacelog promises that; Apache Kafka also returns them after appending.
 	TrustNotLeader bool
@@ -59,6 +64,7 @@ type Driver struct {
 	clients    []*client
 	pool       *pipeline.Pool
 	encoders   sync.Pool
+	compressor kgo.Compressor // nil unless config.UsesZstd
 
 	brokerMutex sync.Mutex
 	addresses   map[int32]string
@@ -75,8 +81,9 @@ func Open(ctx context.Context, config Config) (*Driver, error) {
 	if len(config.Seeds) == 0 {
 		return nil, errors.New("no Kafka address is configured")
 	}
-	if config.RequestTimeout < 0 || config.MaxMergeCount < 0 {
-		return nil, fmt.Errorf("request timeout %v and merge count %d must not be negative", config.RequestTimeout, config.MaxMergeCount)
+	if config.RequestTimeout < 0 || config.MaxMergeCount < 0 || config.Linger < 0 {
+		return nil, fmt.Errorf("request timeout %v, merge count %d and linger %v must not be negative",
+			config.RequestTimeout, config.MaxMergeCount, config.Linger)
 	}
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, 2*time.Second)
 	config.MaxMergeCount = cmp.Or(config.MaxMergeCount, 64)
@@ -88,6 +95,9 @@ func Open(ctx context.Context, config Config) (*Driver, error) {
 	d := &Driver{config: config, addresses: map[int32]string{}}
 	d.encoders.New = func() any { return new(encoder) }
 	err := d.loadTopic(ctx)
+	if err == nil && config.UsesZstd {
+		d.compressor, err = kgo.DefaultCompressor(kgo.ZstdCompression())
+	}
 	if err == nil {
 		d.pool, err = pipeline.NewPool()
 	}
@@ -189,6 +199,9 @@ func (d *Driver) Send(request *loadgen.Append) {
 	s := d.streams[request.Stream]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if d.config.Linger > 0 && len(s.waiting) == 0 {
+		s.startLinger(d.config.Linger)
+	}
 	s.waiting = append(s.waiting, request)
 	s.sendReadyAppends(time.Now())
 }

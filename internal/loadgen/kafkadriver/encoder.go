@@ -1,6 +1,7 @@
 package kafkadriver
 
 import (
+	"bytes"
 	"encoding/binary"
 	"hash/crc32"
 
@@ -21,6 +22,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type encoder struct {
 	request                    kmsg.ProduceRequest
 	records, batchBytes, frame []byte
+	compressed                 bytes.Buffer
 }
 
 // encodeRequest returns a request with one batch, valid until the next call.
@@ -42,6 +44,11 @@ func (e *encoder) encodeRequest(b *batch) []byte {
 		FirstTimestamp: b.createTime.UnixMilli(), MaxTimestamp: b.createTime.UnixMilli(),
 		ProducerID: s.producerID, ProducerEpoch: s.epoch, FirstSequence: b.baseSequence,
 		NumRecords: b.recordCount, Records: e.records,
+	}
+	if compressor := s.client.driver.compressor; compressor != nil {
+		e.compressed.Reset()
+		records, codec := compressor.Compress(&e.compressed, e.records)
+		header.Records, header.Attributes = records, int16(codec)
 	}
 	e.batchBytes = header.AppendTo(e.batchBytes[:0])
 	binary.BigEndian.PutUint32(e.batchBytes[batchLengthEnd-4:], uint32(len(e.batchBytes)-batchLengthEnd))

@@ -61,6 +61,7 @@ type stream struct {
 	needsResend bool
 	retryTime   time.Time
 	backoff     time.Duration
+	isLingering bool // the waiting appends form no batch yet
 }
 
 // reply is how an attempt ended.
@@ -157,6 +158,17 @@ func (s *stream) failAttempt(b *batch, result reply, now time.Time) {
 	}
 }
 
+func (s *stream) startLinger(delay time.Duration) {
+	s.isLingering = true
+	time.AfterFunc(delay, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.isLingering = false; s.client.driver.lifetime.Err() == nil {
+			s.sendReadyAppends(time.Now())
+		}
+	})
+}
+
 // sendReadyAppends sends whatever the window allows.
 func (s *stream) sendReadyAppends(now time.Time) {
 	node := s.partition.getLeader().node
@@ -170,7 +182,7 @@ func (s *stream) sendReadyAppends(now time.Time) {
 	}
 	for index := 0; !s.needsResend && index < windowSize && (index == 0 || s.isEstablished); index++ {
 		if index == len(s.window) {
-			if len(s.waiting) == 0 {
+			if len(s.waiting) == 0 || s.isLingering {
 				return
 			}
 			s.window = append(s.window, s.takeBatch(now))

@@ -23,7 +23,7 @@ const (
 	echoesPerSecond = 100
 )
 
-var recordedMetrics = regexp.MustCompile(`^(process_(cpu_seconds|resident)|go_gc_duration_seconds_count|pacelog_(` +
+var recordedMetrics = regexp.MustCompile(`^(process_cpu_seconds|go_gc_duration_seconds_count|pacelog_(` +
 	`append_duration_seconds_bucket|append_(records|refusals)_total|disk_(written_bytes|syncs)_total|wal_bytes|` +
 	`leader_changes_total|catchup_remaining_bytes|replicas |replicas_in_step))`)
 
@@ -33,6 +33,7 @@ type sample struct {
 	IsServer         bool               `json:"is_server"`
 	EchoMicroseconds []int64            `json:"echo_us"`
 	Metrics          map[string]float64 `json:"metrics,omitempty"` // absent while the server does not answer
+	Usage            usageSample        `json:"usage"`
 }
 
 // probe measures round trips that involve no pacelog code.
@@ -49,6 +50,8 @@ func newProbeCommand() *cobra.Command {
 	listenAddress := command.Flags().String("listen", "", "`address` at which to answer echoes")
 	targets := command.Flags().StringSlice("targets", nil, "`addresses` of other probes")
 	metricsURL := command.Flags().String("metrics", "", "`URL` of this machine's server metrics")
+	pidPath := command.Flags().String("pid-file", "", "`file` with the process ID of this machine's server")
+	peerAddress := command.Flags().String("peer-address", "", "`address` at which that server accepts its peers")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx, p := command.Context(), &probe{}
 		if *listenAddress != "" {
@@ -65,10 +68,14 @@ func newProbeCommand() *cobra.Command {
 				}
 			}()
 		}
+		usage := &serverUsage{pidPath: *pidPath, peerAddress: *peerAddress}
 		for encoder := json.NewEncoder(command.OutOrStdout()); ; {
 			endTime := time.Now().Truncate(windowLength).Add(windowLength)
 			time.Sleep(time.Until(endTime))
-			current := sample{endTime.Unix(), *listenAddress != "", p.takeEchoes(), fetchMetrics(ctx, *metricsURL)}
+			current := sample{endTime.Unix(), *listenAddress != "", p.takeEchoes(), fetchMetrics(ctx, *metricsURL), usageSample{}}
+			if *pidPath != "" {
+				current.Usage = usage.takeSample(ctx)
+			}
 			if err := encoder.Encode(current); err != nil {
 				return err
 			}
@@ -120,13 +127,17 @@ func (p *probe) takeEchoes() (microseconds []int64) {
 	return microseconds
 }
 
-// fetchMetrics returns the series that match recordedMetrics, or nil if url does not answer.
-func fetchMetrics(ctx context.Context, url string) map[string]float64 {
+func sendGetRequest(ctx context.Context, url string) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, http.NoBody)
 	if err != nil {
-		return nil
+		return nil, err
 	}
-	response, err := (&http.Client{Timeout: windowLength / 2}).Do(request)
+	return (&http.Client{Timeout: windowLength / 2}).Do(request)
+}
+
+// fetchMetrics returns the series that match recordedMetrics, or nil if url does not answer.
+func fetchMetrics(ctx context.Context, url string) map[string]float64 {
+	response, err := sendGetRequest(ctx, url)
 	if err != nil {
 		return nil
 	}

@@ -33,8 +33,8 @@ func newReportCommand() *cobra.Command {
 type window struct {
 	clientEchoes, peerEchoes []int64 // microseconds
 	// totals has the sum over the servers of each gauge, and of each counter's increase.
-	totals           map[string]float64
-	maxResidentBytes float64
+	totals map[string]float64
+	usage  usageSample
 }
 
 type windowsByEndTime map[int64]*window
@@ -72,7 +72,7 @@ func (all windowsByEndTime) addSamples(content []byte) error {
 		if current.Metrics != nil {
 			previous = current.Metrics
 		}
-		w.maxResidentBytes = max(w.maxResidentBytes, current.Metrics["process_resident_memory_bytes"])
+		w.usage.addServer(current.Usage)
 	}
 	return nil
 }
@@ -116,7 +116,7 @@ func (w *window) attributeLatency(p99, generatorLag loadgen.Millis) string {
 	case excess <= 0:
 		return "met"
 	case excess > max(generatorLag, echoTail):
-		return "missed: pacelog"
+		return "missed: server"
 	case generatorLag > echoTail:
 		return "missed: generator"
 	default:
@@ -124,15 +124,24 @@ func (w *window) attributeLatency(p99, generatorLag loadgen.Millis) string {
 	}
 }
 
-func readRun(directories []string) (*loadgen.Result, windowsByEndTime, error) {
+// run is what the machines of one run have recorded.
+type run struct {
+	result   *loadgen.Result
+	windows  windowsByEndTime
+	catchUps catchUps
+}
+
+func readRun(directories []string) (*run, error) {
 	var results []*loadgen.Result
-	windows := windowsByEndTime{}
+	r := &run{windows: windowsByEndTime{}}
 	addResult := func(content []byte) error {
 		result, err := loadgen.ParseResult(content)
 		results = append(results, result)
 		return err
 	}
-	parsers := map[string]func([]byte) error{"t3.json": addResult, "t5.json": addResult, "probe.jsonl": windows.addSamples}
+	parsers := map[string]func([]byte) error{
+		"t3.json": addResult, "t5.json": addResult, "probe.jsonl": r.windows.addSamples, "catch-up.jsonl": r.catchUps.addEvents,
+	}
 	for _, directory := range directories {
 		for name, parse := range parsers {
 			path := filepath.Join(directory, name)
@@ -141,39 +150,41 @@ func readRun(directories []string) (*loadgen.Result, windowsByEndTime, error) {
 				err = parse(content)
 			}
 			if err != nil && !errors.Is(err, os.ErrNotExist) {
-				return nil, nil, fmt.Errorf("%s: %w", path, err)
+				return nil, fmt.Errorf("%s: %w", path, err)
 			}
 		}
 	}
 	if len(results) == 0 {
-		return nil, nil, fmt.Errorf("no t3.json or t5.json in %q", directories)
+		return nil, fmt.Errorf("no t3.json or t5.json in %q", directories)
 	}
 	result, err := loadgen.Merge(results)
 	if err == nil && result.Window != windowLength {
 		err = fmt.Errorf("the load has windows of %v, and the probes of %v", result.Window, windowLength)
 	}
-	return result, windows, err
+	r.result = result
+	return r, err
 }
 
 func writeReport(output io.Writer, directories []string) error {
-	result, windows, err := readRun(directories)
+	r, err := readRun(directories)
 	if err != nil {
 		return err
 	}
+	result := r.result
 	table := tabwriter.NewWriter(output, 0, 0, 1, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "second\tacked/s\tp50\tp99\tcommit\tlag\tclient_echo\tpeer_echo\tcpu_us\tdisk_B\tmax_MiB\tin_step\t")
+	fmt.Fprintln(table, "second\tacked/s\tp50\tp99\tcommit\tlag\tclient_echo\tpeer_echo\tcpu_us\tdisk_B\tpeer_B\tpackets\tmax_MiB\tin_step\t")
 	seconds := int64(windowLength.Seconds())
 	for index, latency := range result.Series[0].Windows {
-		w := windows.ensureWindow(result.StartTime.Unix() + int64(index+1)*seconds)
+		w := r.windows.ensureWindow(result.StartTime.Unix() + int64(index+1)*seconds)
 		p99, lag := latency.GetQuantile(0.99), result.GeneratorLag.GetWindows(index, index+1).GetWorstP99()
 		appendCount := float64(latency.AcknowledgedCount)
-		fmt.Fprintf(table, "%d\t%d\t%v\t%v\t%v\t%v\t%v\t%v\t%.0f\t%.0f\t%.0f\t%.0f\t %s\n",
+		fmt.Fprintf(table, "%d\t%d\t%v\t%v\t%v\t%v\t%v\t%v\t%.0f\t%.0f\t%.0f\t%.2f\t%.0f\t%.0f\t %s\n",
 			int64(index)*seconds, latency.AcknowledgedCount/seconds, latency.GetQuantile(0.5), p99, w.getCommitP99(), lag,
 			getQuantile(w.clientEchoes, 0.99), getQuantile(w.peerEchoes, 0.99),
-			w.sumMetric("process_cpu_seconds_total")*1e6/appendCount,
-			w.sumMetric("pacelog_disk_written_bytes_total")/appendCount, w.maxResidentBytes/(1<<20),
+			w.usage.CPUSeconds*1e6/appendCount, w.usage.DiskBytes/appendCount, w.usage.PeerBytes/appendCount,
+			w.usage.PeerPackets/appendCount, w.usage.ResidentBytes/(1<<20),
 			w.sumMetric("pacelog_replicas_in_step"), w.attributeLatency(p99, lag))
 	}
-	fmt.Fprint(table, "\n", result.FormatSummary())
+	fmt.Fprint(table, "\n", r.catchUps.formatLines(result.StartTime), result.FormatSummary())
 	return errors.Join(table.Flush(), result.Err())
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,9 +14,9 @@ func TestAMissIsAttributedToTheTestBedOnlyIfItsTailCoversTheExcess(t *testing.T)
 	w := window{clientEchoes: []int64{5000, 5000, 25000}, peerEchoes: []int64{5000, 5000, 15000}}
 	require.Equal(t, "met", w.attributeLatency(50, 40))
 	require.Equal(t, "missed: network", w.attributeLatency(70, 1))
-	require.Equal(t, "missed: pacelog", w.attributeLatency(71, 1))
+	require.Equal(t, "missed: server", w.attributeLatency(71, 1))
 	require.Equal(t, "missed: generator", w.attributeLatency(71, 30))
-	require.Equal(t, "missed: pacelog", w.attributeLatency(loadgen.Millis(math.Inf(1)), 30))
+	require.Equal(t, "missed: server", w.attributeLatency(loadgen.Millis(math.Inf(1)), 30))
 }
 
 func TestCountersBecomeIncreasesAcrossARestart(t *testing.T) {
@@ -28,4 +29,24 @@ func TestCountersBecomeIncreasesAcrossARestart(t *testing.T) {
 	for endTime, expected := range map[int64]float64{10: 4, 15: 0, 20: 2} {
 		require.InDelta(t, expected, windows[endTime].sumMetric("process_cpu_seconds_total"), 0)
 	}
+}
+
+func TestPeerTrafficSurvivesClosedConnections(t *testing.T) {
+	var usage serverUsage
+	require.Equal(t, traffic{1100, 11}, usage.countTraffic(`
+0 0 10.0.0.1:9380 10.0.0.2:4000 reno bytes_sent:100 bytes_acked:100 bytes_received:900 segs_out:2 segs_in:8 data_segs_in:7
+0 0 10.0.0.1:9380 10.0.0.3:4000 reno bytes_received:100 segs_in:1
+`))
+	require.Equal(t, traffic{50, 1}, usage.countTraffic("0 0 10.0.0.1:9380 10.0.0.3:4000 reno bytes_received:150 segs_in:2"))
+}
+
+func TestARackIsInStepWithItsLastServer(t *testing.T) {
+	var all catchUps
+	require.NoError(t, all.addEvents([]byte(`{"start_time":130}
+{"start_time":130,"end_time":134}
+{"start_time":160}
+`)))
+	require.NoError(t, all.addEvents([]byte(`{"start_time":130.5,"end_time":137.5}`)))
+	require.Equal(t, "restart at 30 s, server count 2: in step after 7.5 s\nrestart at 60 s, server count 1: never in step\n",
+		all.formatLines(time.Unix(100, 0)))
 }
