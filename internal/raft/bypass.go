@@ -37,7 +37,7 @@ func (g *Group) SetWALBypass(isEnabled bool) {
 	}
 }
 
-// GetSkippedBytes returns the total size of the committed entries that the WAL was not given.
+// GetSkippedBytes returns the total stored size of the committed entries that the WAL was not given.
 func (g *Group) GetSkippedBytes() int64 { return g.bypass.skippedBytes }
 
 // IsCommitWaiting reports that a held entry has recently failed to commit without this replica.
@@ -80,8 +80,10 @@ func (g *Group) skipCommittedEntries() {
 	}
 	checkpoint := g.buildCheckpoint()
 	g.saveCheckpoint(checkpoint)
-	g.savedIndex, g.savedCommit = g.commit, g.commit
-	b.checkpointBytes, b.skippedBytes = len(checkpoint.State), b.skippedBytes+int64(size)
+	for index := max(g.savedIndex, g.tail.baseIndex) + 1; index <= g.commit; index++ {
+		b.skippedBytes += int64(g.tail.getEntry(index).GetStoredBytes() + entryOverheadBytes)
+	}
+	g.savedIndex, g.savedCommit, b.checkpointBytes = g.commit, g.commit, len(checkpoint.State)
 }
 
 func (g *Group) acknowledgeSaved() {

@@ -160,12 +160,19 @@ func (r *Replica) HandleLateSave(entry *raft.Entry) {
 func (r *Replica) RewindFlush() { r.recent.flushedCount, r.recent.unflushedBytes = 0, r.recent.bytes }
 
 // TrimRecent drops the oldest batches below offset that are durable in segments.
-func (r *Replica) TrimRecent(offset int64) {
+func (r *Replica) TrimRecent(offset int64) { r.dropCovered(offset, r.localCoverage.coverage.Durable) }
+
+// DropSyncedBatches is TrimRecent for a replay, which knows from the WAL that the store holds all below offset.
+func (r *Replica) DropSyncedBatches(offset int64) {
+	r.dropCovered(offset, []segment.Range{{End: offset}})
+}
+
+func (r *Replica) dropCovered(offset int64, durable []segment.Range) {
 	b := &r.recent
 	count := 0
 	for ; count < len(b.batches); count++ {
 		current := &b.batches[count]
-		if current.start >= offset || current.isOptional || !current.isCovered(r.localCoverage.coverage.Durable, r.state.LogStart) {
+		if current.start >= offset || current.isOptional || !current.isCovered(durable, r.state.LogStart) {
 			break
 		}
 		b.bytes -= len(current.Data)

@@ -18,7 +18,8 @@ type Flusher struct {
 	waiting     []*group.Group
 	encodeCount int
 	syncCount   int
-	queuedBytes int            // ready to be written, as of the last tick
+	queuedBytes int // ready to be written, as of the last tick
+	unsynced    unsyncedMemory
 	syncWaiting []*group.Group // for one of the maxSyncCount slots
 	// hasRetainedFiles means that the WAL retains its files, as of the last tick. Jobs read it off the loop.
 	hasRetainedFiles atomic.Bool

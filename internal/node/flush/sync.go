@@ -6,7 +6,7 @@ import (
 	"pacelog/internal/storage/segment"
 )
 
-const maxSyncCount = 8
+const maxSyncCount = 16
 
 // admitBase keeps the bases of many replicas from forming one payload. The oldest pin that found no room goes
 // first afterwards: replicas with large uncommitted tails could otherwise fill every write, and the WAL would only
@@ -45,7 +45,7 @@ func (q *Flusher) SyncEverything(g *group.Group) {
 		f.baseSequence = q.WAL.GetOpenSequence()
 		q.WAL.AfterSync(func() { q.ScheduleFlush(g) })
 	}
-	f.needsSync, f.syncOffset = true, g.GetState().NextOffset
+	f.needsSync, f.syncOffset, f.syncingBytes = true, g.GetState().NextOffset, g.GetAppliedBytes()
 	q.syncCount++
 	q.FlushEverything(g)
 }
@@ -81,7 +81,7 @@ func (q *Flusher) syncIfWritten(g *group.Group) {
 		if err != nil {
 			q.restartFlush(g, "sync", err)
 		} else if !g.IsClosed {
-			f.syncTime = q.Now()
+			f.syncTime, f.syncedBytes = q.Now(), f.syncingBytes
 			g.TrimRecent(f.cachedOffset)
 			g.ActivateSyncBase()
 		}

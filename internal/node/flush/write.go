@@ -54,6 +54,8 @@ type groupState struct {
 	syncOffset int64
 	retryTime  time.Duration
 	syncTime   time.Duration
+	// The replica's applied bytes when the current sync began, and when the last successful one did.
+	syncingBytes, syncedBytes int64
 	// usesReferences describes the last write. baseSequence is the WAL write that a deferred sync waits for.
 	usesReferences bool
 	baseSequence   uint64
@@ -62,9 +64,9 @@ type groupState struct {
 	markTime                 time.Duration
 }
 
-// ResetFlushBacklog precedes the calls of TickFlush for all replicas, which add up queuedBytes.
+// ResetFlushBacklog precedes the calls of TickFlush for all replicas, which add up queuedBytes and unsynced.
 func (q *Flusher) ResetFlushBacklog() {
-	q.queuedBytes = 0
+	q.queuedBytes, q.unsynced = 0, unsyncedMemory{candidates: q.unsynced.candidates[:0]}
 	locator := q.WAL.GetLocator()
 	q.hasRetainedFiles.Store(q.WAL.IsRetaining() && len(locator.GetFiles().Numbers) > 0)
 }
@@ -100,6 +102,7 @@ func (q *Flusher) TickFlush(g *group.Group) {
 	case isPinOld || now-f.syncTime > MaxUnsyncedAge:
 		q.SyncEverything(g)
 	}
+	q.countUnsyncedMemory(g)
 }
 
 // GetFlushPressure returns the batches that wait for a segment write, as a share of flushQueueSeconds of

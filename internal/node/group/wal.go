@@ -2,6 +2,7 @@ package group
 
 import (
 	"pacelog/internal/node/walwriter"
+	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
@@ -65,8 +66,13 @@ func (g *Group) HandleWALSync(sequence uint64) {
 
 // ActivateSyncBase follows a sync of the store. It moves the pin to the pending sync base if its batches are durable.
 func (g *Group) ActivateSyncBase() {
-	if g.IsSyncedBelow(g.baseOffset) {
-		g.movePin(g.basePin)
+	if !g.IsSyncedBelow(g.baseOffset) {
+		return
+	}
+	g.movePin(g.basePin)
+	if g.GetState().GetClusterVersion() >= version.Cluster3 {
+		g.table.WAL.BeginRecord(walwriter.RecordSyncedOffset, uint64(g.ID)).PutInt(g.baseOffset)
+		g.table.WAL.EndRecord(true)
 	}
 }
 

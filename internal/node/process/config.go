@@ -56,10 +56,12 @@ type Experiments struct {
 // Limits are the node's byte bounds, derived from its memory limit.
 type Limits struct {
 	// WALTargetBytes is the most that a restart replays in steady state. At WALLimitBytes the flush is
-	// stuck: the node refuses appends and stops acknowledging. Batches stay in memory as long as they stay
-	// in the WAL.
+	// stuck: the node refuses appends and stops acknowledging.
 	WALTargetBytes int64
 	WALLimitBytes  int64
+	// UnsyncedBytes is the target for the committed batches that stay in memory until a segment sync. The flush is
+	// stuck when they exceed it by as much as WALLimitBytes exceeds WALTargetBytes.
+	UnsyncedBytes int64
 	// WALQueueBytes bounds the records that wait for the disk. Beyond it, a follower drops appends.
 	WALQueueBytes int
 	// uncommittedBytes bounds all groups that the node leads. Beyond it, appends are refused.
@@ -98,6 +100,7 @@ func NewLimits(memoryBytes int64) Limits {
 	return Limits{
 		Segments:       segments,
 		WALTargetBytes: min(memoryBytes/10, 256<<20), WALLimitBytes: min(memoryBytes/4, 640<<20),
+		UnsyncedBytes: min(memoryBytes/5, 512<<20),
 		WALQueueBytes: min(memory/16, 64<<20), UncommittedBytes: memory / 16, TailBytes: memory / 8,
 		ColdReadBytes: memory / 32, CompactionBytes: memory / 16, ProducerBytes: memory / 4,
 		CompactionAllowanceBytes: 128 << 20,

@@ -79,7 +79,7 @@ type WAL interface {
 	ProbeIfIdle(hasLazyState bool)
 	SampleRates()
 	StartWriter(log *wal.Log, decoder *walwriter.Decoder, nodePin walwriter.Pin)
-	UpdateLimits(oldestPin walwriter.Pin, isDiskFull bool)
+	UpdateLimits(oldestPin walwriter.Pin, unsyncedBytes int64, isDiskFull bool)
 }
 
 // Disk is implemented by diskspace.Monitor.
@@ -139,8 +139,10 @@ type Stores interface {
 type Flusher interface {
 	EndSync(g *group.Group)
 	GetFlushPressure() float64
+	GetUnsyncedBytes() int64
 	ResetFlushBacklog()
 	ScheduleFlush(g *group.Group)
+	SyncForMemory()
 	TickDiskless(g *group.Group)
 	TickFlush(g *group.Group)
 }

@@ -50,6 +50,7 @@ func (d *Driver) TickGroups() {
 			g.RequestFlush()
 		}
 	}
+	d.Flusher.SyncForMemory()
 }
 
 // TickMaintenance starts the background work of each replica that is due.

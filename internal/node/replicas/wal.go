@@ -25,6 +25,8 @@ type replay struct {
 	tombstones map[ids.Group]raft.ReplicaID
 	// groups holds nil for a replica whose base has not been seen: its records precede its next base.
 	groups map[ids.Group]*group.Group
+	// recentBytes is the size of the groups' committed batches.
+	recentBytes int64
 }
 
 func (d *Driver) NewReplay() *replay {
@@ -32,7 +34,19 @@ func (d *Driver) NewReplay() *replay {
 }
 
 func (r *replay) ApplyPayload(sequence uint64, stored []byte) error {
-	return r.decoder.VisitRecords(sequence, stored, r.applyRecord)
+	return r.decoder.VisitRecords(sequence, stored, func(record walwriter.Record) error {
+		previousBytes := r.getRecentBytes(ids.Group(record.ID))
+		err := r.applyRecord(record)
+		r.recentBytes += r.getRecentBytes(ids.Group(record.ID)) - previousBytes
+		return err
+	})
+}
+
+func (r *replay) getRecentBytes(id ids.Group) int64 {
+	if g := r.groups[id]; g != nil {
+		return int64(g.GetRecentBytes())
+	}
+	return 0
 }
 
 func (r *replay) applyRecord(record walwriter.Record) error {
@@ -57,6 +71,11 @@ func (r *replay) applyRecord(record walwriter.Record) error {
 			return fmt.Errorf("base of group %d: %w", id, err)
 		}
 		r.groups[id] = g
+	case walwriter.RecordSyncedOffset:
+		// As far as memory allows, the batches stay, because they would replace a damaged segment.
+		if g, offset := r.groups[id], body.GetInt(); g != nil && r.recentBytes > r.driver.Limits.WALTargetBytes {
+			g.DropSyncedBatches(offset)
+		}
 	case walwriter.RecordRaft:
 		if g := r.groups[id]; g == nil {
 			r.groups[id] = nil
@@ -108,7 +127,7 @@ func (d *Driver) TickWAL() {
 			oldestPin = g.Pin
 		}
 	}
-	d.WAL.UpdateLimits(oldestPin, d.Disk.IsFull())
+	d.WAL.UpdateLimits(oldestPin, d.Flusher.GetUnsyncedBytes(), d.Disk.IsFull())
 	d.Scheduler.SetPressure(iosched.Flush, max(2*d.WAL.GetPressure(), d.Flusher.GetFlushPressure()))
 }
 

@@ -19,7 +19,7 @@ func (w *Writer) GetTargetBytes() int64 {
 	case w.CatchUp.IsReceiving() && !w.isDiskFull: // a full disk cannot add the files that this takes
 		target += target / 2 // fewer segment syncs leave more disk time to the backfill
 	case w.GetTickCount() > uint64(walTargetSeconds*time.Second/process.TickInterval): // until then the rate is unknown
-		target = min(max(int64(w.GetRate())*walTargetSeconds, target/4), target)
+		target = min(max(int64(w.getPositionRate())*walTargetSeconds, target/4), target)
 	}
 	return target + 4*w.baseBytes
 }
@@ -27,6 +27,7 @@ func (w *Writer) GetTargetBytes() int64 {
 // GetPressure returns how close a lagging flush is to stopping appends, from 0 to 1.
 func (w *Writer) GetPressure() float64 {
 	excess := w.GetLiveBytes() - max(w.GetTargetBytes(), w.allowedBytes)
+	excess = max(excess, w.unsyncedBytes-w.Limits.UnsyncedBytes)
 	return min(1, max(0, float64(excess)/float64(w.Limits.WALLimitBytes-w.Limits.WALTargetBytes)))
 }
 
@@ -41,6 +42,7 @@ func (w *Writer) SampleRates() {
 		w.byteRate.Update(w.Now(), w.position)
 	}
 	w.recentRate.UpdateOverSecond(w.Now(), w.position)
+	w.omitted.uncountedRate.UpdateOverSecond(w.Now(), w.omitted.uncounted)
 }
 
 // IsNodeStateDue reports that nodePin keeps too much of the log.
@@ -49,8 +51,8 @@ func (w *Writer) IsNodeStateDue() bool {
 }
 
 // UpdateLimits lets the next write release everything before oldestPin, and decides whether the log is full.
-func (w *Writer) UpdateLimits(oldestPin Pin, isDiskFull bool) {
-	w.oldestPin, w.isDiskFull = oldestPin, isDiskFull
+func (w *Writer) UpdateLimits(oldestPin Pin, unsyncedBytes int64, isDiskFull bool) {
+	w.oldestPin, w.unsyncedBytes, w.isDiskFull = oldestPin, unsyncedBytes, isDiskFull
 	w.allowedBytes = max(w.GetTargetBytes(), min(w.allowedBytes, w.GetLiveBytes()))
 	// On a full disk the WAL cannot grow, and needs room left for the records that release its files.
 	isOutOfFiles := isDiskFull && w.freeBytes-int64(w.GetQueuedBytes()) < 2*w.Limits.WALGeometry.FileBytes
@@ -69,7 +71,10 @@ func (w *Writer) AddSkippedBytes(byteCount int64) { w.position += byteCount }
 // GetSteadyRate returns the bytes per second over about two seconds.
 func (w *Writer) GetSteadyRate() float64 { return w.byteRate.PerSecond }
 
-func (w *Writer) GetRate() float64 { return max(w.byteRate.PerSecond, w.recentRate.PerSecond) }
+// GetRate returns the bytes per second, with entries counted as uncompressed.
+func (w *Writer) GetRate() float64 { return w.getPositionRate() + w.omitted.uncountedRate.PerSecond }
+
+func (w *Writer) getPositionRate() float64 { return max(w.byteRate.PerSecond, w.recentRate.PerSecond) }
 
 func (w *Writer) GetLiveBytes() int64 { return w.position - w.oldestPin.Position }
 

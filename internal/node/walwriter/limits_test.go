@@ -17,9 +17,9 @@ func TestWALWithinItsTargetTakesEntriesOnAFullDisk(t *testing.T) {
 	const initialFileCount = 10
 	var w Writer
 	w.Init(&process.Context{Limits: process.NewLimits(512 << 20)}, Dependencies{CatchUp: pendingCatchUp{}})
-	w.UpdateLimits(Pin{}, true)
+	w.UpdateLimits(Pin{}, 0, true)
 	w.position = w.GetTargetBytes()
 	w.freeBytes = (initialFileCount-1)*w.Limits.WALGeometry.FileBytes - w.position // the oldest file is partly released
-	w.UpdateLimits(Pin{}, true)
+	w.UpdateLimits(Pin{}, 0, true)
 	require.True(t, w.CanSaveEntries())
 }

@@ -22,7 +22,10 @@ const (
 	RecordSyncBase
 	RecordPeerSequences // the peers' sequences that have changed since the previous write
 	recordCompressed    // a whole payload of other records; its ID is their size
-	recordOmittedBytes  // its ID is what the compression of entries has removed from this payload
+	recordOmittedBytes  // its ID is what the compression of entries has removed from this payload, as far as it counts
+	// RecordSyncedOffset tells that a replica's store durably holds its batches below an offset, so that a replay
+	// need not keep them in memory.
+	RecordSyncedOffset
 )
 
 func (w *Writer) BeginRecord(kind byte, id uint64) *wire.Writer {
@@ -74,7 +77,7 @@ func (d *Decoder) VisitRecords(sequence uint64, stored []byte, visit func(Record
 			d.position += int64(uint32(record.ID))
 			continue
 		}
-		if record.Kind < RecordNodeState || record.Kind > RecordPeerSequences {
+		if record.Kind < RecordNodeState || record.Kind > RecordSyncedOffset || record.Kind == recordCompressed {
 			return fmt.Errorf("%w: WAL payload %d: unknown record kind %d", ErrUndecodable, sequence, record.Kind)
 		}
 		if err := visit(record); err != nil {

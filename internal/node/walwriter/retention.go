@@ -134,7 +134,7 @@ func (r *retention) sortRecords(payload []byte) ([]byte, []recordMove) {
 	}
 	for start := 0; start < len(payload); {
 		end := start + 4 + int(binary.LittleEndian.Uint32(payload[start:]))
-		if kind := payload[start+4]; kind != RecordRaft && kind != RecordBase && kind != RecordSyncBase {
+		if !isReplicaRecord(payload[start+4]) {
 			sortRun()
 			runStart = len(records) + 1
 		}
@@ -149,4 +149,8 @@ func (r *retention) sortRecords(payload []byte) ([]byte, []recordMove) {
 		r.buffer = append(r.buffer, payload[moved.start:moved.end]...)
 	}
 	return r.buffer, moves
+}
+
+func isReplicaRecord(kind byte) bool {
+	return kind == RecordRaft || kind == RecordBase || kind == RecordSyncBase || kind == RecordSyncedOffset
 }

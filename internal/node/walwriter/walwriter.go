@@ -35,7 +35,7 @@ type Writer struct {
 	writeError      error         // of the last attempt
 
 	syncedSequence uint64
-	position       int64 // bytes written before compression, including those replayed and those that bypassed the log
+	position       int64 // bytes of payloads before compressPayload, including those replayed and those that bypassed the log
 	freeBytes      int64 // left in the files that the log has
 	nodePin        Pin
 	oldestPin      Pin
@@ -43,9 +43,10 @@ type Writer struct {
 	byteRate       load.RateMeter
 	recentRate     load.RateMeter // follows a new load within a tick, whereas byteRate needs up to two seconds
 	// allowedBytes is the size from which the log is a backlog. It follows a falling target only as the log shrinks.
-	allowedBytes int64
-	isFull       bool // as of the last tick
-	isDiskFull   bool // as of the last tick
+	allowedBytes  int64
+	unsyncedBytes int64 // of the batches in memory, as of the last tick
+	isFull        bool  // as of the last tick
+	isDiskFull    bool  // as of the last tick
 }
 
 // Init must precede any other call.

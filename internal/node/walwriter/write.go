@@ -54,11 +54,11 @@ func (w *Writer) StartWrite() (retryDelay time.Duration) {
 		w.groupWriteStart = w.Now()
 	}
 	w.Events.HandleWALWriteStart()
-	w.saveOmittedBytes()
+	countedBytes := w.saveOmittedBytes()
 	w.writing, w.open.Buffer = w.open.Buffer, w.writing
 	w.writingWaiters, w.openWaiters = w.openWaiters, w.writingWaiters
 	w.openSequence++
-	w.position += vfs.AlignUp(int64(len(w.writing))+1) + int64(w.omitted.writing)
+	w.position += vfs.AlignUp(int64(len(w.writing))+1) + int64(countedBytes)
 	w.isNeeded, w.isWriting, w.writeStart = false, true, w.Now()
 	w.attemptWrite(w.oldestPin.Sequence, w.shouldCompress(w.writing))
 	return 0

@@ -1,0 +1,59 @@
+package flush
+
+import (
+	"cmp"
+	"slices"
+
+	"pacelog/internal/node/group"
+)
+
+// unsyncedMemory adds up, in each tick, the committed batches that must stay in memory until a sync. The WAL's size
+// does not bound them closely, because it holds entries compressed.
+type unsyncedMemory struct {
+	totalBytes int64
+	// candidates have such batches and no sync in progress. candidateBytes is their part of totalBytes.
+	candidates     []syncCandidate
+	candidateBytes int64
+}
+
+type syncCandidate struct {
+	group *group.Group
+	bytes int64
+	// byteSeconds is the memory that the replica has used since its last sync. Syncs at equal values are the fewest
+	// that keep the total within a bound.
+	byteSeconds float64
+}
+
+// GetUnsyncedBytes returns the size of the batches that only a sync can release, as of the last tick.
+func (q *Flusher) GetUnsyncedBytes() int64 { return q.unsynced.totalBytes }
+
+func (q *Flusher) countUnsyncedMemory(g *group.Group) {
+	f, m := getState(g), &q.unsynced
+	size := min(int64(g.GetRecentBytes()-g.GetOptionalBytes()), g.GetAppliedBytes()-f.syncedBytes)
+	m.totalBytes += size
+	if size > 0 && !f.needsSync && !f.isSyncQueued {
+		m.candidates = append(m.candidates, syncCandidate{g, size, float64(size) * (q.Now() - f.syncTime).Seconds()})
+		m.candidateBytes += size
+	}
+}
+
+// SyncForMemory follows the calls of TickFlush. It syncs replicas until the others fit Limits.UnsyncedBytes.
+func (q *Flusher) SyncForMemory() {
+	for _, candidate := range q.unsynced.selectExcess(q.Limits.UnsyncedBytes) {
+		q.SyncEverything(candidate.group)
+	}
+	clear(q.unsynced.candidates)
+}
+
+// selectExcess returns the candidates without which the others take at most maxBytes.
+func (m *unsyncedMemory) selectExcess(maxBytes int64) []syncCandidate {
+	excess, count := m.candidateBytes-maxBytes, 0
+	if excess <= 0 {
+		return nil
+	}
+	slices.SortFunc(m.candidates, func(a, b syncCandidate) int { return cmp.Compare(b.byteSeconds, a.byteSeconds) })
+	for ; excess > 0; count++ {
+		excess -= m.candidates[count].bytes
+	}
+	return m.candidates[:count]
+}
