@@ -54,6 +54,12 @@ func newSoleNode(t *testing.T) *soleNode {
 }
 
 func (s *soleNode) startProcess() {
+	s.openNode()
+	s.scheduler.RunFor(time.Second)
+}
+
+// openNode replays the WAL, and runs no task.
+func (s *soleNode) openNode() {
 	s.startCount++
 	s.processLoop = s.scheduler.NewLoop()
 	var err error
@@ -61,7 +67,6 @@ func (s *soleNode) startProcess() {
 		Loop: s.processLoop, FS: s.files, Network: emptyNetwork{}, Random: rand.New(rand.NewPCG(s.startCount, 0)), Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(s.t, err)
-	s.scheduler.RunFor(time.Second)
 }
 
 func (s *soleNode) cutPower() {

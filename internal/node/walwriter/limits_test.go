@@ -23,3 +23,12 @@ func TestWALWithinItsTargetTakesEntriesOnAFullDisk(t *testing.T) {
 	w.UpdateLimits(Pin{}, 0, true)
 	require.True(t, w.CanSaveEntries())
 }
+
+func TestUnsyncedMemoryFillsEvenAnEmptyWAL(t *testing.T) {
+	var w Writer
+	w.Init(&process.Context{Limits: process.NewLimits(512 << 20)}, Dependencies{CatchUp: pendingCatchUp{}})
+	w.UpdateLimits(Pin{}, w.Limits.UnsyncedBytes, false)
+	require.Zero(t, w.GetPressure())
+	w.UpdateLimits(Pin{}, 2*w.Limits.UnsyncedBytes, false)
+	require.False(t, w.CanSaveEntries())
+}
