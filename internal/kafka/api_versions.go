@@ -10,6 +10,9 @@ import (
 
 func (c *call) handleAPIVersions(request *kmsg.ApiVersionsRequest) *kmsg.ApiVersionsResponse {
 	c.library = identifyLibrary(request)
+	if c.library == Librdkafka || c.library == Sarama {
+		c.appendStream.MarkRedirectBackoff()
+	}
 	response := kmsg.NewPtrApiVersionsResponse()
 	for _, key := range slices.Sorted(maps.Keys(c.server.apis)) {
 		if !slices.Contains(transactionKeys, kmsg.Key(key)) {

@@ -29,7 +29,7 @@ const (
 	// A node that has resigned tells clients the new leaders until none has asked for redirectQuietPeriod, but at
 	// most until departureTimeout after the signal.
 	redirectQuietPeriod = 500 * time.Millisecond
-	departureTimeout    = 8 * time.Second
+	departureTimeout    = 8500 * time.Millisecond
 	// stopTimeout ends the process even if the disk hangs. Everything acknowledged is already durable.
 	stopTimeout = 20 * time.Second
 )

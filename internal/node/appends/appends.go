@@ -37,6 +37,8 @@ type groupState struct {
 	share          fairqueue.Group
 	throttledUntil time.Duration
 	acknowledged   stats.Traffic
+	// redirectBackoffUntil follows the latest append of a Stream with MarkRedirectBackoff.
+	redirectBackoffUntil time.Duration
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)

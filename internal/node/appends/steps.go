@@ -65,6 +65,7 @@ func (s *Service) StartAppend(request *Request) {
 		return
 	}
 	request.Stream.addPendingBytes(request.getCost())
+	request.Stream.recordRedirectBackoff(g, s.Now())
 	request.Stream.expireBacklog(s.Now(), s.heldBytes == 0)
 	switch {
 	case getState(g).flowsBySender[request.getSender()] == nil:

@@ -79,6 +79,7 @@ type Admission interface {
 type Appends interface {
 	IsThrottled(g *group.Group) bool
 	HasHeldAppends(g *group.Group) bool
+	HasRedirectBackoff(g *group.Group) bool
 }
 
 // Metadata is implemented by metadata.Service.

@@ -20,9 +20,11 @@ type Supervisor struct {
 	links          *leadership.LinkProber
 	planTime       time.Duration // a starved loop has few ticks, so plans go by the clock
 	resignDeadline time.Duration
-	// handoverDeadline is when the last transfer of a resignation begins.
+	// handoverDeadline is when the last unscheduled transfer of a resignation begins.
 	handoverDeadline time.Duration
 	onResigned       func(error)
+	isDeparting      bool // see scheduleHandovers
+	lastHandoverTime time.Duration
 }
 
 // Init must precede any other call.
@@ -36,6 +38,7 @@ type groupState struct {
 	isLeaving      bool // a membership change waits for this leader to hand over
 	commitProgress leadership.CommitProgress
 	heldTransfer   string
+	handoverTime   time.Duration // see scheduleHandovers
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)

@@ -13,7 +13,7 @@ import (
 const handoverDivisor = 2
 
 // Resign transfers every leadership away, for shutdown, and calls done when none is left, or with an
-// error at timeout.
+// error at timeout. Scheduled transfers may extend that timeout to 8 s.
 func (s *Supervisor) Resign(timeout time.Duration, done func(error)) {
 	s.Loop.Post(func() {
 		s.Health.MarkResigning()
@@ -22,6 +22,9 @@ func (s *Supervisor) Resign(timeout time.Duration, done func(error)) {
 		if s.IsStopped() {
 			s.FinishResign()
 			return
+		}
+		if s.scheduleHandovers(); s.lastHandoverTime > s.Now() {
+			s.resignDeadline = max(s.resignDeadline, s.lastHandoverTime+lastHandoverTimeout)
 		}
 		// Peers that stop at the same time must not hand their groups to each other.
 		s.measureCommits(s.Metadata.GetCatalog().Settings.LatencyTarget)

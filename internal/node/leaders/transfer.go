@@ -60,6 +60,7 @@ func (s *Supervisor) buildPlannerInput() leadership.PlannerInput {
 }
 
 func (s *Supervisor) planTransfers() {
+	s.scheduleHandovers()
 	input := s.buildPlannerInput()
 	wasHeld := map[ids.Group]bool{}
 	for _, g := range s.Groups.ListGroups() {
@@ -67,7 +68,9 @@ func (s *Supervisor) planTransfers() {
 		if g.CanPropose() && (g.IsEstablishedLeader() || input.ForcedReason != "" || s.isCommitStalled(g)) {
 			described := s.describeLeadership(g)
 			described.IsStalled, described.FasterLeaders = s.isCommitStalled(g), s.findFasterLeaders(g)
-			input.Groups = append(input.Groups, described)
+			if !s.isHandoverDeferred(g, &described, input) {
+				input.Groups = append(input.Groups, described)
+			}
 			if getState(g).heldTransfer != "" {
 				wasHeld[g.ID], getState(g).heldTransfer = true, ""
 			}
