@@ -22,12 +22,13 @@ import (
 
 type emptyNetwork struct{}
 
-func (emptyNetwork) Start(transport.Handler, []string)             {}
-func (emptyNetwork) SetCluster(transport.Cluster)                  {}
-func (emptyNetwork) GetMismatch(ids.Node) error                    { return nil }
-func (emptyNetwork) SetPeerAddress(ids.Node, string)               {}
-func (emptyNetwork) GetSeedNode(string) ids.Node                   { return ids.NoNode }
-func (emptyNetwork) Send(ids.Node, transport.Lane, ...[]byte) bool { return false }
+func (emptyNetwork) Start(transport.Handler, []string)                  {}
+func (emptyNetwork) SetCluster(transport.Cluster)                       {}
+func (emptyNetwork) GetMismatch(ids.Node) error                         { return nil }
+func (emptyNetwork) SetPeerAddress(ids.Node, string)                    {}
+func (emptyNetwork) SetKeepaliveMode(ids.Node, transport.KeepaliveMode) {}
+func (emptyNetwork) GetSeedNode(string) ids.Node                        { return ids.NoNode }
+func (emptyNetwork) Send(ids.Node, transport.Lane, ...[]byte) bool      { return false }
 
 // laggingNode is a second node whose catalog the test sets. It forwards every request.
 type laggingNode struct {

@@ -104,7 +104,8 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	n.disk.Init(n.process, diskspace.Dependencies{FS: environment.FS, WAL: &n.wal})
 	n.peers.Init(n.process, peers.Dependencies{
 		CatchUp: n.catchUp, Network: environment.Network, Directory: &n.directory, WAL: &n.wal, Disk: &n.disk,
-		Rollback: &n.rollback, Producers: &n.producers, Health: &n.health, Metadata: &n.metadata, Events: n.events,
+		Rollback: &n.rollback, Producers: &n.producers, Health: &n.health, Metadata: &n.metadata, Routes: &n.routes,
+		Events: n.events,
 	})
 	n.batching.Init(n.process, batching.Dependencies{WAL: &n.wal, Peers: &n.peers})
 	n.groups.Init(n.process, group.Dependencies{

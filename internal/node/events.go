@@ -24,6 +24,8 @@ func (n events) HandlePeerMessage(p *peers.Peer, lane transport.Lane, kind byte,
 		n.replicas.ReceiveRaftMessage(p, r)
 	case peers.MessageAnnouncement:
 		n.routes.HandleAnnouncement(p, r)
+	case peers.MessageAnnouncementRequest:
+		n.routes.RepeatAnnouncements(p)
 	case peers.MessageLinkProbe:
 		n.leaders.HandleLinkProbe(p.ID, r)
 	case peers.MessageRound:

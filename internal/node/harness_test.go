@@ -73,7 +73,8 @@ func (m *testMember) SetCluster(transport.Cluster) {}
 
 func (m *testMember) GetMismatch(ids.Node) error { return nil }
 
-func (m *testMember) SetPeerAddress(ids.Node, string) {}
+func (m *testMember) SetPeerAddress(ids.Node, string)                    {}
+func (m *testMember) SetKeepaliveMode(ids.Node, transport.KeepaliveMode) {}
 
 func (m *testMember) GetSeedNode(address string) ids.Node { return ids.Node(address[0] - '0') }
 

@@ -28,7 +28,8 @@ func (emptyNetwork) SetCluster(transport.Cluster) {}
 
 func (emptyNetwork) GetMismatch(ids.Node) error { return nil }
 
-func (emptyNetwork) SetPeerAddress(ids.Node, string) {}
+func (emptyNetwork) SetPeerAddress(ids.Node, string)                    {}
+func (emptyNetwork) SetKeepaliveMode(ids.Node, transport.KeepaliveMode) {}
 
 func (emptyNetwork) GetSeedNode(string) ids.Node { return ids.NoNode }
 

@@ -145,7 +145,10 @@ func (t *TCP) runReader(c *connection) error {
 			c.lastFrameTime.Store(int64(now))
 			if deadlineTime-now < silenceTimeout*9/10 {
 				deadlineTime = now + silenceTimeout
-				if err := c.conn.SetReadDeadline(t.startTime.Add(deadlineTime)); err != nil {
+				t.mutex.Lock()
+				err := c.restartSilenceTimeout()
+				t.mutex.Unlock()
+				if err != nil {
 					return err
 				}
 			}

@@ -3,6 +3,7 @@ package transport
 import (
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"pacelog/internal/ids"
@@ -29,6 +30,10 @@ type peer struct {
 	// lostSerial identifies a lost Control connection until HandleRefusal or the next connection. It is 0 otherwise.
 	lostSerial uint64
 	lanes      [LaneCount]laneSlot
+
+	// See KeepaliveMode.
+	isKeepaliveSuspended atomic.Bool
+	isTimeoutSuspended   bool
 }
 
 type laneSlot struct {
@@ -89,7 +94,7 @@ func (t *TCP) checkConnectionLocked(c *connection) error {
 	}
 	p := t.getPeer(remote.node)
 	if control := p.lanes[Control].connection; control != nil && remote.process != p.process &&
-		t.getTime()-time.Duration(control.lastFrameTime.Load()) < duplicateWindow {
+		(p.isTimeoutSuspended || t.getTime()-time.Duration(control.lastFrameTime.Load()) < duplicateWindow) {
 		return fmt.Errorf("the process at %s claims node ID %d, which the running process at %s has",
 			remote.address, remote.node, control.remote.address)
 	}

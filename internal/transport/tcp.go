@@ -191,7 +191,7 @@ func (t *TCP) maintainConnections() {
 		case <-ticker.C:
 		}
 		for _, c := range t.getConnections() {
-			if c.queue.trim() && c.lane == Control {
+			if c.queue.trim() && c.lane == Control && !c.peer.isKeepaliveSuspended.Load() {
 				t.announceCluster(c)
 			}
 		}

@@ -49,6 +49,8 @@ type Network interface {
 	// SetPeerAddress makes the network keep peer connected, or stop if address is empty. Seeds and nodes
 	// that dial in are kept connected without this call.
 	SetPeerAddress(peer ids.Node, address string)
+	// SetKeepaliveMode applies to the current and all later connections of peer.
+	SetKeepaliveMode(peer ids.Node, mode KeepaliveMode)
 	// GetSeedNode returns the node that answered at a seed address, which may be this node, or ids.NoNode.
 	GetSeedNode(address string) ids.Node
 	// Send copies the concatenation of parts into the lane's bounded queue as one frame. It drops the

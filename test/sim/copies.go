@@ -108,9 +108,10 @@ func (s *server) recoverCopyOfDisk() map[ids.Group]*replica.Replica {
 
 type disconnectedNetwork struct{}
 
-func (disconnectedNetwork) Start(transport.Handler, []string)             {}
-func (disconnectedNetwork) SetCluster(transport.Cluster)                  {}
-func (disconnectedNetwork) GetMismatch(ids.Node) error                    { return nil }
-func (disconnectedNetwork) SetPeerAddress(ids.Node, string)               {}
-func (disconnectedNetwork) GetSeedNode(string) ids.Node                   { return ids.NoNode }
-func (disconnectedNetwork) Send(ids.Node, transport.Lane, ...[]byte) bool { return false }
+func (disconnectedNetwork) Start(transport.Handler, []string)                  {}
+func (disconnectedNetwork) SetCluster(transport.Cluster)                       {}
+func (disconnectedNetwork) GetMismatch(ids.Node) error                         { return nil }
+func (disconnectedNetwork) SetPeerAddress(ids.Node, string)                    {}
+func (disconnectedNetwork) SetKeepaliveMode(ids.Node, transport.KeepaliveMode) {}
+func (disconnectedNetwork) GetSeedNode(string) ids.Node                        { return ids.NoNode }
+func (disconnectedNetwork) Send(ids.Node, transport.Lane, ...[]byte) bool      { return false }

@@ -63,6 +63,9 @@ func (e *endpoint) Start(handler transport.Handler, seeds []string) {
 
 func (e *endpoint) SetCluster(cluster transport.Cluster) { e.clusterID = cluster.ID }
 
+// SetKeepaliveMode does nothing, because these connections have no keepalives.
+func (e *endpoint) SetKeepaliveMode(ids.Node, transport.KeepaliveMode) {}
+
 // GetMismatch finds none, because dialPeers fails the run at a second cluster.
 func (e *endpoint) GetMismatch(ids.Node) error { return nil }
 

@@ -40,7 +40,9 @@ type profile struct {
 	alternatesDeferral bool
 	// balancesEagerly covers placement by bytes, for which a run is otherwise too short and too small.
 	balancesEagerly bool
-	evictsProducers bool
+	// minSparseHeartbeatInterval covers the failure detection of clusters with more than 65 nodes.
+	minSparseHeartbeatInterval time.Duration
+	evictsProducers            bool
 	// startsAsLastRelease makes the nodes write the previous formats until the upgrade is finalized.
 	startsAsLastRelease bool
 
@@ -114,6 +116,10 @@ func drawProfile(random *rand.Rand) profile {
 	p.evictsProducers = random.IntN(3) == 0
 	p.alternatesDeferral = random.IntN(3) == 0
 	p.balancesEagerly = random.IntN(4) == 0
+	// In a smaller cluster, nearly all nodes share a group.
+	if p.nodeCount >= 5 && p.topicCount == 1 {
+		p.minSparseHeartbeatInterval = 4 * time.Second
+	}
 	return p
 }
 

@@ -106,6 +106,7 @@ func (c *cluster) addServer() *server {
 	}}
 	s.config.Experiments.AlternateDeferral = c.profile.alternatesDeferral
 	s.config.Experiments.EagerBalancing = c.profile.balancesEagerly
+	s.config.Experiments.MinSparseHeartbeatInterval = c.profile.minSparseHeartbeatInterval
 	for seed := range ids.Node(c.profile.seedCount) {
 		s.config.Seeds = append(s.config.Seeds, formatAddress(seed+1, "peer"))
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// clusterClockLifetime is how long the peers' median is reused.
+// clusterClockLifetime is how long the peers' median is reused in a small cluster.
 const clusterClockLifetime = 100 * time.Millisecond
 
 // peerClock is a wall time, and this node's monotonic time when it was current.
@@ -43,7 +43,7 @@ func (t *Table) GetTimeBounds() TimeBounds {
 // RefreshClusterTime computes and publishes the medians, unless the cached ones are within clusterClockLifetime.
 func (t *Table) RefreshClusterTime() {
 	c, now := &t.clusterClock, t.Now()
-	if c.earliest.asOf == 0 || now-c.earliest.asOf > clusterClockLifetime {
+	if c.earliest.asOf == 0 || now-c.earliest.asOf > clusterClockLifetime*t.getSizeFactor() {
 		clocks := []time.Time{t.GetWallTime()}
 		hasLivePeer := t.HasLivePeer()
 		for _, p := range t.peerList {

@@ -23,6 +23,7 @@ type Dependencies struct {
 	Producers Producers
 	Health    Health
 	Metadata  Metadata
+	Routes    Routes
 	Events    Events
 }
 
@@ -36,6 +37,7 @@ type Network interface {
 	GetSeedNode(address string) ids.Node
 	Send(peer ids.Node, lane transport.Lane, parts ...[]byte) bool
 	SetCluster(cluster transport.Cluster)
+	SetKeepaliveMode(peer ids.Node, mode transport.KeepaliveMode)
 	SetPeerAddress(peer ids.Node, address string)
 	Start(handler transport.Handler, seeds []string)
 }
@@ -93,6 +95,12 @@ type Metadata interface {
 	GetCatalog() *controller.Catalog
 	JoinCluster(joined datadir.Bootstrap, clusterVersion version.Cluster)
 	MayShareBootstrap(p *Peer) bool
+}
+
+// Routes is implemented by routing.Table.
+type Routes interface {
+	GetAnnouncementDigest() uint64
+	HandleAnnouncementDigest(p *Peer, digest uint64)
 }
 
 // Events is implemented by the node, which passes each event to the components that act on it.

@@ -28,8 +28,10 @@ const (
 	MessageCatchUp // takes the rest of the frame
 	MessageCall
 	MessageReply
-	messageVersion   // the sender's cluster version; first in every frame from version.Cluster3 on
-	MessageLinkProbe // from version.Cluster3 on
+	messageVersion             // the sender's cluster version; first in every frame from version.Cluster3 on
+	MessageLinkProbe           // from version.Cluster3 on
+	MessageAnnouncementRequest // from version.Cluster3 on
+	messageProbe               // from version.Cluster3 on
 )
 
 const (
@@ -86,7 +88,15 @@ func (t *Table) sendOutbox(p *Peer, lane transport.Lane) {
 	}
 }
 
+// SendFrame also makes sure that a broken link is noticed as soon as with slow heartbeats.
 func (t *Table) SendFrame(to ids.Node, lane transport.Lane, parts ...[]byte) bool {
+	if p := t.FindPeer(to); p != nil {
+		t.scheduleProbe(p, max(p.lastReceipt, p.probe.sendTime)+SlowHeartbeatInterval)
+	}
+	return t.transmitFrame(to, lane, parts...)
+}
+
+func (t *Table) transmitFrame(to ids.Node, lane transport.Lane, parts ...[]byte) bool {
 	if t.IsStopped() || t.networkStartTime == 0 {
 		return false
 	}
@@ -110,6 +120,8 @@ func (t *Table) SendRaftMessage(id ids.Group, to ids.Node, message *raft.Message
 		lane = transport.Control
 	}
 	if p := t.EnsurePeer(to); p.HasAcceptedBoot {
+		p.raftExpiry = t.Now() + inactivityTimeout
+		t.activatePeer(p)
 		w := t.OpenOutbox(p, lane)
 		w.PutByte(MessageRaft)
 		w.PutUint(uint64(id))
@@ -180,6 +192,8 @@ func (t *Table) HandleFrame(id ids.Node, lane transport.Lane, payload []byte) {
 
 func (t *Table) handleMessage(p *Peer, lane transport.Lane, r *wire.Reader) {
 	switch kind := r.GetByte(); kind {
+	case messageProbe:
+		t.handleProbe(p, r)
 	case messagePing:
 		sentTime := r.GetInt()
 		w := t.OpenOutbox(p, transport.Live)

@@ -14,6 +14,10 @@ import (
 	"pacelog/internal/wire"
 )
 
+// AnnouncementInterval is how often a leader makes up for lost announcements. Before version.Cluster3 it repeats them,
+// and from then on a heartbeat carries their digest.
+const AnnouncementInterval = 5 * time.Second
+
 // handshake is the part of a heartbeat that is sent only until the peer has it.
 type handshake struct {
 	Description controller.Node   `json:"description"`
@@ -25,14 +29,17 @@ type handshake struct {
 
 func (t *Table) SendHeartbeat(p *Peer) {
 	p.lastHeartbeat, p.isHeartbeatDue = t.Now(), false
+	p.sentInterval = t.getSendInterval(p)
+	t.activatePeer(p)
+	t.updateKeepalives(p)
 	var w wire.Writer
 	w.PutByte(messageHeartbeat)
 	w.PutUint(uint64(t.Directory.GetCluster()))
 	w.PutUint(p.BootID)
 	w.PutUint(t.Rollback.GetContradictedBootID(p))
 	w.PutBool(p.LastHeard != 0)
-	w.PutBool(p.SharesGroup)
-	w.PutInt(p.getSendInterval().Milliseconds())
+	w.PutBool(t.needsFastHeartbeats(p))
+	w.PutInt(p.sentInterval.Milliseconds())
 	w.PutInt(t.GetWallTime().UnixMilli())
 	t.Health.GetHealth().Encode(&w)
 	w.PutBool(!t.Health.CanSaveAsFollower())
@@ -54,7 +61,12 @@ func (t *Table) SendHeartbeat(p *Peer) {
 	w.PutBool(t.Producers.IsProducerMemoryFull())
 	w.PutBool(t.Rollback.IsVerifyingBoot(p))
 	w.PutBool(t.Health.GetHealth().IsFailed && t.Disk.IsFull())
-	t.SendFrame(p.ID, transport.Control, w.Buffer)
+	isDigestDue := t.Now()/AnnouncementInterval != p.lastDigest/AnnouncementInterval
+	if isDigestDue && p.Link.IsAlive && t.Directory.GetClusterVersion() >= version.Cluster3 {
+		p.lastDigest = t.Now()
+		w.PutUint(t.Routes.GetAnnouncementDigest()) // optional, so it must stay last
+	}
+	t.transmitFrame(p.ID, transport.Control, w.Buffer)
 }
 
 // handleHeartbeat is the only handler of frames from a boot that has not been accepted.
@@ -74,6 +86,7 @@ func (t *Table) handleHeartbeat(p *Peer, bootID uint64, peerVersion version.Clus
 	if r.Err != nil || t.Directory.IsForeignCluster(cluster) {
 		return
 	}
+	p.lastReceipt = t.Now()
 	if contradictedBootID == t.Directory.GetBoot().ID {
 		t.Events.ResetIncarnation(fmt.Sprintf("node %d has seen writes that this disk no longer holds", p.ID))
 		return
@@ -91,10 +104,17 @@ func (t *Table) handleHeartbeat(p *Peer, bootID uint64, peerVersion version.Clus
 		t.Rollback.RecordConfirmation(p)
 	}
 	p.Cluster, p.Health, p.receivesHeartbeats, p.requestsFast, p.interval, p.LastHeard = cluster, health, receivesHeartbeats, requestsFast, interval, t.Now()
+	p.probe.isOpen, p.probe.isReported = false, false
+	t.extendSparseExpiry(interval)
 	if wasAccepted != p.HasAcceptedBoot || !wasHeard || (requestsFast && !wasFast) {
 		t.SendHeartbeat(p)
 	}
 	t.updateLiveness(p)
+	t.activatePeer(p)
+	t.updateKeepalives(p)
+	if len(r.Buffer) > 0 && t.Directory.GetClusterVersion() >= version.Cluster3 {
+		t.Routes.HandleAnnouncementDigest(p, r.GetUint())
+	}
 	if received.Bootstrap.Cluster != 0 {
 		t.Metadata.JoinCluster(received.Bootstrap, peerVersion)
 	}

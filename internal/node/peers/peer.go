@@ -1,14 +1,12 @@
 package peers
 
 import (
-	"slices"
 	"time"
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/leadership"
 	"pacelog/internal/node/attachment"
-	"pacelog/internal/node/process"
 	"pacelog/internal/raft"
 	"pacelog/internal/transport"
 	"pacelog/internal/version"
@@ -18,10 +16,6 @@ import (
 const maxHeadroomReportAge = 3 * fastHeartbeatInterval
 
 const (
-	// Nodes that share a group exchange heartbeats often. The others only pass on who leads what.
-	fastHeartbeatInterval = process.IdleTickInterval
-	// SlowHeartbeatInterval applies between those other nodes.
-	SlowHeartbeatInterval = time.Second
 	// SilenceTimeout is how long after an expected heartbeat a peer counts as down.
 	SilenceTimeout = 600 * time.Millisecond
 	// maxHealthAge is how long other frames keep a peer alive without a heartbeat. Otherwise its last
@@ -64,7 +58,14 @@ type Peer struct {
 	requestsFast       bool
 	interval           time.Duration // between the peer's heartbeats
 	healthExpiry       time.Duration
+	lastReceipt        time.Duration // of a heartbeat, from any boot
 	lastHeartbeat      time.Duration
+	sentInterval       time.Duration // that the last heartbeat announced
+	lastDigest         time.Duration
+	raftExpiry         time.Duration // inactivityTimeout after the last Raft message to the peer
+	probe              probeState
+	keepaliveMode      transport.KeepaliveMode
+	isActive           bool // is in Table.activePeers
 	isHeartbeatDue     bool
 	lastPing           time.Duration
 	outboxes           [transport.LaneCount]wire.Writer
@@ -75,53 +76,18 @@ type Peer struct {
 func (t *Table) EnsurePeer(id ids.Node) *Peer {
 	p := t.peers[id]
 	if p == nil {
-		p = &Peer{ID: id, DownSince: t.Now(), interval: SlowHeartbeatInterval, Attachments: Registry.NewSet()}
+		p = &Peer{
+			ID: id, DownSince: t.Now(), interval: SlowHeartbeatInterval, sentInterval: fastHeartbeatInterval,
+			Attachments: Registry.NewSet(),
+		}
 		t.peers[id] = p
 		if id != t.Config.ID {
 			t.peerList = append(t.peerList, p)
+			p.isActive = true
+			t.activePeers = append(t.activePeers, p)
 		}
 	}
 	return p
-}
-
-func (t *Table) TickPeers(lateness time.Duration) {
-	if t.networkStartTime == 0 {
-		return
-	}
-	for _, p := range t.peerList {
-		p.Link.TimeoutExtension = t.Health.GetTimeoutExtension()
-		// A peer was not silent while this process was not listening.
-		if lateness > process.PauseThreshold && p.LastHeard != 0 {
-			p.LastHeard = min(p.LastHeard+lateness, t.Now())
-		}
-		if p.LastHeard != 0 && t.Now()-p.LastHeard > p.interval+SilenceTimeout+p.Link.TimeoutExtension {
-			p.LastHeard, p.isHeartbeatDue, p.IsSilent = 0, true, p.Link.IsAlive
-			t.updateLiveness(p)
-		}
-		// Aligned intervals put the heartbeats to all peers on the same tick.
-		if interval := p.getSendInterval(); p.isHeartbeatDue || t.Now()/interval != p.lastHeartbeat/interval {
-			t.SendHeartbeat(p)
-		}
-		if !p.Link.IsAlive {
-			p.electionBackoff.Extend(t.Now())
-		}
-	}
-}
-
-// ClearSharedGroups precedes the calls of MarkSharedGroup for all groups.
-func (t *Table) ClearSharedGroups() {
-	for _, p := range t.peerList {
-		p.SharesGroup = false
-	}
-}
-
-func (t *Table) MarkSharedGroup(id ids.Node) { t.EnsurePeer(id).SharesGroup = true }
-
-func (p *Peer) getSendInterval() time.Duration {
-	if p.SharesGroup || p.requestsFast || !p.HasAcceptedBoot {
-		return fastHeartbeatInterval
-	}
-	return SlowHeartbeatInterval
 }
 
 func (t *Table) updateLiveness(p *Peer) {
@@ -134,17 +100,28 @@ func (t *Table) updateLiveness(p *Peer) {
 	t.clusterClock.earliest.asOf = 0 // the cached median may be this node's clock alone
 	p.Link.Connection++
 	if isAlive {
+		t.livePeerCount++
 		p.IsSilent = false
 		t.Logger.Info("peer is up", "peer", p.ID)
 	} else {
+		t.livePeerCount--
+		// A reset may have answered a frame, so nodes that send none would not get it.
+		if p.interval == fastHeartbeatInterval || p.probe.isOpen {
+			t.addSuspect(p)
+		}
+		p.probe = probeState{}
 		p.DownSince = t.Now()
 		p.electionBackoff.RecordFailure(t.Now())
 		t.Logger.Warn("peer is down", "peer", p.ID)
-		if registered := t.Metadata.GetCatalog().Nodes[p.ID]; registered != nil &&
-			registered.State == controller.NodeDecommissioned {
+		if t.isDecommissioned(p) {
 			t.Network.SetPeerAddress(p.ID, "")
 		}
 	}
+	if p == t.successor {
+		t.selectSuccessor()
+	}
+	t.activatePeer(p)
+	t.updateKeepalives(p)
 	t.Events.HandleLivenessChange(p)
 }
 
@@ -157,9 +134,7 @@ func (t *Table) RejectBoot(p *Peer) {
 // FindPeer returns nil if id is not in the table.
 func (t *Table) FindPeer(id ids.Node) *Peer { return t.peers[id] }
 
-func (t *Table) HasLivePeer() bool {
-	return slices.ContainsFunc(t.peerList, func(p *Peer) bool { return p.Link.IsAlive })
-}
+func (t *Table) HasLivePeer() bool { return t.livePeerCount > 0 }
 
 // GetPeerHealth returns what a peer reports, and what this node has seen of its link.
 func (t *Table) GetPeerHealth(id ids.Node) leadership.Health {

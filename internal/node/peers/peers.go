@@ -20,6 +20,16 @@ type Table struct {
 	deferredFrameBytes int
 	clusterClock       clusterClock
 
+	livePeerCount int
+	activePeers   []*Peer // visited in every tick, and the others once per SlowHeartbeatInterval
+	sharingPeers  []*Peer
+	successor     *Peer
+	lastFullVisit time.Duration
+	suspects      []*Peer // for the next report
+	lastReport    time.Duration
+	// sparseExpiry is the time until which other nodes may depend on reports, because heartbeats are sparse.
+	sparseExpiry time.Duration
+
 	peers            map[ids.Node]*Peer
 	peerList         []*Peer
 	sendQueue        []*Peer

@@ -2,6 +2,7 @@ package process
 
 import (
 	"cmp"
+	"time"
 
 	"pacelog/internal/catchup"
 	"pacelog/internal/ids"
@@ -45,6 +46,9 @@ type Experiments struct {
 	// EagerBalancing places replicas by bytes 60 times sooner, and however little they hold. It is off because short
 	// bursts would then move data. Only tests and benchmarks turn it on; see journal/placement.md.
 	EagerBalancing bool `json:"eager_balancing"`
+	// MinSparseHeartbeatInterval, in whole seconds, gives a small cluster the heartbeats and probes of a large one. It
+	// saves few frames there. Only the simulator sets it; see journal/cluster-size.md.
+	MinSparseHeartbeatInterval time.Duration `json:"-"`
 	// DisableCompression stores raw blocks. It saves the CPU of compression and multiplies disk and
 	// catch-up bytes by the compression ratio; see journal/block-compression.md.
 	DisableCompression bool `json:"disable_compression"`

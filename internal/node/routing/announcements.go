@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -11,21 +10,19 @@ import (
 	"pacelog/internal/node/peers"
 	"pacelog/internal/raft"
 	"pacelog/internal/transport"
+	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
-const (
-	// announcementInterval is how often a leader repeats its announcements, in case one was lost.
-	announcementInterval = 5 * time.Second
-	// inheritedInStepAge is how long a new leader keeps its predecessor's in-step set while it measures its own.
-	inheritedInStepAge = time.Second
-)
+// inheritedInStepAge is how long a new leader keeps its predecessor's in-step set while it measures its own.
+const inheritedInStepAge = time.Second
 
 // Route is what a leader has announced about its group.
 type Route struct {
 	View       controller.GroupView
 	version    uint64 // within the term
 	Membership *raft.Membership
+	announcer  ids.Node // ids.NoNode once that node has restarted
 }
 
 func newRoute(leader ids.Node, term, version uint64, membership *raft.Membership, inStep []ids.Node) *Route {
@@ -37,10 +34,12 @@ func newRoute(leader ids.Node, term, version uint64, membership *raft.Membership
 			view.Learners = append(view.Learners, member.Node)
 		}
 	}
-	return &Route{view, version, membership}
+	return &Route{view, version, membership, leader}
 }
 
 func (t *Table) setRoute(id ids.Group, entry *Route) {
+	t.toggleRoute(id, t.entries[id])
+	t.toggleRoute(id, entry)
 	t.entries[id] = entry
 	t.topology.update(func() {
 		t.topology.views[id] = entry.View
@@ -78,19 +77,18 @@ func (t *Table) UpdateAnnouncement(g *group.Group) {
 }
 
 // clearLeader keeps a group's members and marks its leader as unknown.
-func (t *Table) clearLeader(id ids.Group, version uint64) {
+func (t *Table) clearLeader(id ids.Group, version uint64, announcer ids.Node) {
 	cleared := *t.entries[id]
-	cleared.View.Leader, cleared.version = ids.NoNode, version
+	cleared.View.Leader = ids.NoNode
+	cleared.version, cleared.announcer = version, announcer
 	t.setRoute(id, &cleared)
 }
 
 // ForgetLeader is called when a node has restarted, and so leads nothing. The versions stay, because the
 // new boot may be a duplicate process, after which the original repeats its announcements.
 func (t *Table) ForgetLeader(leader ids.Node) {
-	for _, id := range slices.Sorted(maps.Keys(t.entries)) {
-		if entry := t.entries[id]; entry.View.Leader == leader {
-			t.clearLeader(id, entry.version)
-		}
+	for _, id := range slices.Clone(t.byAnnouncer[leader].groups) {
+		t.clearLeader(id, t.entries[id].version, ids.NoNode)
 	}
 }
 
@@ -103,40 +101,67 @@ func (t *Table) TickAnnouncements() {
 			} else if entry != nil && entry.View.Leader == t.Config.ID &&
 				t.Now()-g.StepDownTime > 100*time.Millisecond {
 				// After a transfer the successor's announcement comes first, and clients never see a gap.
-				t.clearLeader(g.ID, entry.version+1)
+				t.clearLeader(g.ID, entry.version+1, t.Config.ID)
 				t.changed = append(t.changed, g.ID)
 			}
 		}
 	}
-	for _, p := range t.Peers.ListPeers() {
-		if p.Link.IsAlive && (getPeerState(p).needsAnnouncements || t.IsDue(announcementInterval, uint64(p.ID))) {
-			getPeerState(p).needsAnnouncements = false
-			for _, g := range t.Groups.ListGroups() {
-				if entry := t.entries[g.ID]; (entry != nil && g.StepDownTerm == entry.View.Term) || g.LedTerm != 0 {
-					t.sendAnnouncement(p, g.ID)
-				}
+	if t.Directory.GetClusterVersion() < version.Cluster3 {
+		for _, p := range t.Peers.ListPeers() {
+			if t.IsDue(peers.AnnouncementInterval, uint64(p.ID)) {
+				t.RepeatAnnouncements(p)
 			}
 		}
 	}
+	t.sendRepetitions()
+}
+
+// sendRepetitions skips the peers that are down. PublishLiveness queues each again when it comes up.
+func (t *Table) sendRepetitions() {
+	if len(t.repetitionQueue) == 0 {
+		return
+	}
+	messages := t.encodeAnnouncements(t.listOwnGroups())
+	for _, p := range t.repetitionQueue {
+		getPeerState(p).needsAnnouncements = false
+		if p.Link.IsAlive {
+			t.sendMessages(p, messages)
+		}
+	}
+	t.repetitionQueue = t.repetitionQueue[:0]
 }
 
 func (t *Table) AnnounceChanges() {
-	for _, id := range t.changed {
-		for _, p := range t.Peers.ListPeers() {
-			if p.HasAcceptedBoot && p.LastHeard != 0 {
-				t.sendAnnouncement(p, id)
-			}
+	if len(t.changed) == 0 {
+		return
+	}
+	messages := t.encodeAnnouncements(t.changed)
+	for _, p := range t.Peers.ListPeers() {
+		if p.HasAcceptedBoot && p.LastHeard != 0 {
+			t.sendMessages(p, messages)
 		}
 	}
 	t.changed = t.changed[:0]
 }
 
-func (t *Table) sendAnnouncement(p *peers.Peer, id ids.Group) {
-	entry := t.entries[id]
-	if entry == nil || (entry.View.Leader != t.Config.ID && entry.View.Leader != ids.NoNode) {
-		return
+func (t *Table) sendMessages(p *peers.Peer, messages [][]byte) {
+	for _, message := range messages {
+		w := t.Peers.OpenOutbox(p, transport.Control)
+		w.Buffer = append(w.Buffer, message...)
 	}
-	w := t.Peers.OpenOutbox(p, transport.Control)
+}
+
+func (t *Table) encodeAnnouncements(groups []ids.Group) (messages [][]byte) {
+	for _, id := range groups {
+		if entry := t.entries[id]; entry != nil && entry.announcer == t.Config.ID {
+			messages = append(messages, t.encodeAnnouncement(id, entry))
+		}
+	}
+	return messages
+}
+
+func (t *Table) encodeAnnouncement(id ids.Group, entry *Route) []byte {
+	w := &wire.Writer{}
 	w.PutByte(peers.MessageAnnouncement)
 	w.PutUint(uint64(id))
 	w.PutUint(entry.View.Term)
@@ -147,6 +172,7 @@ func (t *Table) sendAnnouncement(p *peers.Peer, id ids.Group) {
 	for _, node := range entry.View.InStep {
 		w.PutInt(int64(node))
 	}
+	return w.Buffer
 }
 
 func (t *Table) HandleAnnouncement(p *peers.Peer, r *wire.Reader) {
@@ -168,7 +194,9 @@ func (t *Table) HandleAnnouncement(p *peers.Peer, r *wire.Reader) {
 		(old.View.Term == term && (old.version > version || (old.version == version && old.View.Leader == leader)))) {
 		return
 	}
-	t.setRoute(id, newRoute(leader, term, version, membership, inStep))
+	entry := newRoute(leader, term, version, membership, inStep)
+	entry.announcer = p.ID
+	t.setRoute(id, entry)
 	t.Events.HandleRouteChange(id)
 }
 
@@ -176,13 +204,21 @@ func (t *Table) HandleAnnouncement(p *peers.Peer, r *wire.Reader) {
 func (t *Table) FindRoute(id ids.Group) *Route { return t.entries[id] }
 
 // RepeatAnnouncements sends all of this node's announcements to p at the next tick.
-func (t *Table) RepeatAnnouncements(p *peers.Peer) { getPeerState(p).needsAnnouncements = true }
+func (t *Table) RepeatAnnouncements(p *peers.Peer) {
+	if state := getPeerState(p); !state.needsAnnouncements {
+		state.needsAnnouncements = true
+		t.repetitionQueue = append(t.repetitionQueue, p)
+	}
+}
 
 func (t *Table) DropDeletedRoutes(catalog *controller.Catalog) {
 	t.topology.update(func() {
-		maps.DeleteFunc(t.topology.views, func(id ids.Group, _ controller.GroupView) bool {
-			return catalog.IsDeleted(id)
-		})
+		for id, entry := range t.entries {
+			if catalog.IsDeleted(id) {
+				t.toggleRoute(id, entry)
+				delete(t.entries, id)
+				delete(t.topology.views, id)
+			}
+		}
 	})
-	maps.DeleteFunc(t.entries, func(id ids.Group, _ *Route) bool { return catalog.IsDeleted(id) })
 }

@@ -10,11 +10,13 @@ import (
 	"pacelog/internal/node/componenttest"
 	"pacelog/internal/node/process"
 	"pacelog/internal/raft"
+	"pacelog/internal/version"
 )
 
 type emptyCluster struct{}
 
 func (emptyCluster) GetCluster() ids.Cluster                                  { return 0 }
+func (emptyCluster) GetClusterVersion() version.Cluster                       { return version.Cluster3 }
 func (emptyCluster) GetCatalog() *controller.Catalog                          { return controller.NewCatalog() }
 func (emptyCluster) HandleMembershipAnnouncement(ids.Group, *raft.Membership) {}
 func (emptyCluster) HandleRouteChange(ids.Group)                              {}
@@ -31,7 +33,7 @@ func TestViewNamesTheLiveLeaderOfTheHighestTerm(t *testing.T) {
 	announceLeader := func(leader ids.Node, term uint64) ids.Node {
 		sender, p := newTable(&process.Context{Config: process.Config{ID: leader}}), f.Peers.FindPeer(leader)
 		sender.setRoute(id, newRoute(leader, term, 1, componenttest.NewMembership(3), nil))
-		sender.sendAnnouncement(f.Peers.FindPeer(1), id)
+		sender.sendMessages(f.Peers.FindPeer(1), sender.encodeAnnouncements([]ids.Group{id}))
 		receiver.PublishLiveness(p)
 		receiver.HandleAnnouncement(p, f.Peers.TakeMessage())
 		return receiver.GetGroupView(id).Leader

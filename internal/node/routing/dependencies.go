@@ -9,6 +9,7 @@ import (
 	"pacelog/internal/node/peers"
 	"pacelog/internal/raft"
 	"pacelog/internal/transport"
+	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
@@ -24,6 +25,7 @@ type Dependencies struct {
 // Directory is implemented by datadir.Directory.
 type Directory interface {
 	GetCluster() ids.Cluster
+	GetClusterVersion() version.Cluster
 }
 
 // Peers is implemented by peers.Table.

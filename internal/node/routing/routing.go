@@ -3,6 +3,8 @@
 package routing
 
 import (
+	"time"
+
 	"pacelog/internal/ids"
 	"pacelog/internal/node/attachment"
 	"pacelog/internal/node/peers"
@@ -17,12 +19,18 @@ type Table struct {
 	entries  map[ids.Group]*Route
 	changed  []ids.Group // announced at the end of the batch
 	topology topology
+
+	byAnnouncer     map[ids.Node]routeSet
+	repetitionQueue []*peers.Peer // those with needsAnnouncements
+	ownDigest       uint64
+	ownDigestTime   time.Duration // the heartbeats of one batch of tasks share ownDigest
 }
 
 // Init must precede any other call.
 func (t *Table) Init(context *process.Context, dependencies Dependencies) {
 	t.Context, t.Dependencies = context, dependencies
 	t.entries = map[ids.Group]*Route{}
+	t.byAnnouncer = map[ids.Node]routeSet{}
 	t.topology.initialize()
 }
 
