@@ -23,7 +23,7 @@ var orderIndependentFunctions = strings.Fields(`
 	controller.GetACLs controller.checkCapacity controller.getNodeCount controller.getRackLimit
 	memfs.copyEntries
 	leaders.getPlacements recovery.areAllGroupsHeld replicas.ReconcileGroups routing.GetLiveNodes
-	replica.hasProducerCount
+	replica.hasProducerCount routing.DropDeletedRoutes
 	sim.addReportCounts sim.decommissionNode sim.noteIncarnation sim.recordTopicConfigs
 `)
 
