@@ -8,8 +8,8 @@ print_kafka_config() {
   ((option[index] != 1)) || roles+=,controller listeners+=,CONTROLLER://HOST:9381
   [[ ${option[system]} == kafka ]] || io_threads=64 network_threads=8 # each fsync blocks a thread
   cat <<END
-node.id=$((option[index] + 1))
-broker.rack=rack-$((option[index] % option[rack-count]))
+node.id=$node_id
+broker.rack=$rack
 process.roles=$roles
 controller.quorum.voters=2@${servers[1]}:9381
 listeners=${listeners//HOST/$listen_host}

@@ -9,7 +9,8 @@ declare -A option=(
   [data-directory]='' [output-directory]='' [rack-count]=3 [groups]=2000 [producers]=40000 [rate]=300000
   [load-count]=1 [start-time]='' [seconds]=60 [policy]=compact [retain-bytes]=134217728 [touch-gib]=6 [signal]=KILL
   [system]=pacelog [kafka-directory]=$script_directory/kafka [kafka-heap]=6g [listen-host]=0.0.0.0
-  [load-binary]=$script_directory/pacelog [payload]=telemetry [verify]=true [linger]=0s [zstd]=false [append-timeout]=10s
+  [load-binary]=$script_directory/pacelog [payload]=telemetry [verify]=true [linger]=0s [zstd]=false
+  [append-timeout]=10s [request-timeout]=2s
 )
 # shellcheck source=/dev/null
 source "$script_directory/kafka.sh"
@@ -62,8 +63,8 @@ run_serve() {
 }
 
 serve_pacelog() {
-  start_process server server.log "${option[binary]}" serve --insecure --node-id $((option[index] + 1)) \
-    --rack "rack-$((option[index] % option[rack-count]))" --data-dir "${option[data-directory]}" \
+  start_process server server.log "${option[binary]}" serve --insecure --node-id "$node_id" \
+    --rack "$rack" --data-dir "${option[data-directory]}" \
     --seeds "$(list_addresses 9380 | cut -d, -f1-5)" \
     --kafka-addr "$listen_host:9092" --peer-addr "$listen_host:9380" --http-addr "$listen_host:9480" \
     --advertise-kafka-addr "$host:9092" --advertise-peer-addr "$host:9380" --advertise-http-addr "$host:9480" "${flags[@]}"
@@ -72,7 +73,7 @@ serve_pacelog() {
 run_catch-up() {
   require_options servers index
   local target=(--ready-url "http://$host:9480/readyz")
-  [[ $product == pacelog ]] || target=(--kafka-broker "$host:9092" --kafka-id $((option[index] + 1)))
+  [[ $product == pacelog ]] || target=(--kafka-broker "$host:9092" --kafka-id "$node_id")
   start_process catch-up catch-up.jsonl "${option[probe-binary]}" catch-up "${target[@]}"
 }
 
@@ -107,7 +108,7 @@ run_load() {
       --rate $((option[rate] * quarters[replica_count] / 4)) --keys $((option[producers] * quarters[replica_count] / 4)) \
       --process-count "${option[load-count]}" --process-index "${option[index]}" \
       --payload "${option[payload]}" --verify="${option[verify]}" --linger "${option[linger]}" --zstd="${option[zstd]}" \
-      --append-timeout "${option[append-timeout]}" --repeat-file \
+      --append-timeout "${option[append-timeout]}" --request-timeout "${option[request-timeout]}" --repeat-file \
       --start-time "$(date -u -d "@${option[start-time]}" +%FT%TZ)" "${flags[@]}"
   done
 }
@@ -144,6 +145,7 @@ flags=("${@:2}")
 quarters=([3]=3 [5]=1) # of the groups, producers and rate, by replica count
 IFS=, read -ra servers <<<"${option[servers]}"
 host=${servers[${option[index]:-0}]:-} listen_host=${option[listen-host]} product=${option[system]%-fsync}
+node_id=$((option[index] + 1)) rack=rack-$((option[index] % option[rack-count]))
 [[ ${option[system]} =~ ^(pacelog|kafka|kafka-fsync)$ ]] || fail "--system ${option[system]} is not pacelog, kafka or kafka-fsync"
 require_options output-directory
 output_directory=${option[output-directory]}

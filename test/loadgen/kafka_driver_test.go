@@ -67,6 +67,14 @@ func TestAppendsAreVerified(t *testing.T) {
 	runVerified(t, openDriver(t, cluster, kafkadriver.Config{}), loadgen.Workload{ProducerCount: 3, ClientCount: 2, RecordsPerBatch: 5, Payload: loadgen.Random})
 }
 
+func TestLingeringAppendsShareCompressedBatches(t *testing.T) {
+	t.Parallel()
+	driver := openDriver(t, startCluster(t), kafkadriver.Config{Linger: 200 * time.Millisecond, UsesZstd: true})
+	runVerified(t, driver, loadgen.Workload{KeyCount: 20}, func(result *loadgen.Result) bool {
+		return result.MergedCount > result.Series[0].GetTotal().ScheduledCount/2
+	})
+}
+
 func TestTLSAndSCRAM(t *testing.T) {
 	t.Parallel()
 	server := httptest.NewTLSServer(nil) // for its certificate

@@ -86,9 +86,12 @@ func (w *window) sumMetric(name string) (sum float64) {
 	return sum
 }
 
-// getCommitP99 returns the upper bound of the bucket with the p99 from arrival at the leader to acknowledgement.
-func (w *window) getCommitP99() loadgen.Millis {
+// formatCommitP99 returns the upper bound of the bucket with the p99 from arrival at the leader to acknowledgement.
+func (w *window) formatCommitP99() string {
 	const prefix = `pacelog_append_duration_seconds_bucket{le="`
+	if w.totals[prefix+`+Inf"}`] == 0 {
+		return "-"
+	}
 	p99 := math.Inf(1)
 	for series, count := range w.totals {
 		bound, err := strconv.ParseFloat(strings.TrimSuffix(strings.TrimPrefix(series, prefix), `"}`), 64)
@@ -96,7 +99,7 @@ func (w *window) getCommitP99() loadgen.Millis {
 			p99 = min(p99, bound*1000)
 		}
 	}
-	return loadgen.Millis(p99)
+	return loadgen.Millis(p99).String()
 }
 
 func getQuantile(microseconds []int64, fraction float64) loadgen.Millis {
@@ -179,7 +182,7 @@ func writeReport(output io.Writer, directories []string) error {
 		p99, lag := latency.GetQuantile(0.99), result.GeneratorLag.GetWindows(index, index+1).GetWorstP99()
 		appendCount := float64(latency.AcknowledgedCount)
 		fmt.Fprintf(table, "%d\t%d\t%v\t%v\t%v\t%v\t%v\t%v\t%.0f\t%.0f\t%.0f\t%.2f\t%.0f\t%.0f\t %s\n",
-			int64(index)*seconds, latency.AcknowledgedCount/seconds, latency.GetQuantile(0.5), p99, w.getCommitP99(), lag,
+			int64(index)*seconds, latency.AcknowledgedCount/seconds, latency.GetQuantile(0.5), p99, w.formatCommitP99(), lag,
 			getQuantile(w.clientEchoes, 0.99), getQuantile(w.peerEchoes, 0.99),
 			w.usage.CPUSeconds*1e6/appendCount, w.usage.DiskBytes/appendCount, w.usage.PeerBytes/appendCount,
 			w.usage.PeerPackets/appendCount, w.usage.ResidentBytes/(1<<20),
