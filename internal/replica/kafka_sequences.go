@@ -91,7 +91,7 @@ func (p *producer) checkKafkaSequence(s *producerSequence) *Outcome {
 	}
 	// Clients take ErrDuplicate for success, so it requires that the whole range was written.
 	if (nextSequence-s.sequence)&sequenceMask <= p.sequenceCount {
-		return &Outcome{Err: ErrDuplicate}
+		return &Outcome{Err: ErrDuplicate, BaseOffset: p.window[p.windowCount-1].offset} // the batch is below that
 	}
 	return &Outcome{Err: ErrSequenceTooOld}
 }

@@ -100,7 +100,7 @@ func TestKafkaSequences(t *testing.T) {
 		require.Equal(t, Outcome{BaseOffset: int64(2 * i)}, h.appendKafka(7, 0, 2*i, 2))
 	}
 	require.Equal(t, Outcome{BaseOffset: 4, IsDuplicate: true}, h.appendKafka(7, 0, 4, 2))
-	require.Equal(t, Outcome{Err: ErrDuplicate}, h.appendKafka(7, 0, 2, 2), "outside the window")
+	require.Equal(t, Outcome{Err: ErrDuplicate, BaseOffset: 4}, h.appendKafka(7, 0, 2, 2), "outside the window")
 	require.Equal(t, Outcome{Err: ErrSequenceReused, BaseOffset: 12}, h.appendKafka(7, 0, 12, 3), "partly unwritten")
 	require.Equal(t, Outcome{Err: ErrSequenceGap}, h.appendKafka(7, 0, 15, 1))
 	require.Equal(t, Outcome{Err: ErrSequenceGap}, h.appendKafka(7, 1, 14, 1), "a new epoch starts at 0")

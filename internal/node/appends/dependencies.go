@@ -3,6 +3,7 @@ package appends
 import (
 	"time"
 
+	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/leadership"
@@ -24,6 +25,7 @@ type Dependencies struct {
 	Backfill  Backfill
 	Health    Health
 	Admission Admission
+	Reads     Reads
 	Metadata  Metadata
 }
 
@@ -79,6 +81,11 @@ type Admission interface {
 	HasOvertakingRoom() bool
 	IssueTicket(g *group.Group, demand admission.Demand) admission.Ticket
 	ReleaseTicket(g *group.Group, ticket admission.Ticket, latency time.Duration, isCommitted bool)
+}
+
+// Reads is implemented by reads.Service.
+type Reads interface {
+	CompareOldRetry(g *group.Group, retry batch.Batch, endOffset int64, deadline time.Duration, done func(isDifferent bool))
 }
 
 // Metadata is implemented by metadata.Service.

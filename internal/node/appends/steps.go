@@ -2,6 +2,7 @@ package appends
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -225,7 +226,21 @@ func (s *Service) isElectionExpected(g *group.Group) bool {
 // appendCompleter is a Request as the receiver of its outcome.
 type appendCompleter Request
 
-func (c *appendCompleter) Complete(outcome replica.Outcome) { (*Request)(c).sendAnswer(outcome) }
+func (c *appendCompleter) Complete(outcome replica.Outcome) {
+	r := (*Request)(c)
+	if !errors.Is(outcome.Err, replica.ErrDuplicate) {
+		r.sendAnswer(outcome)
+		return
+	}
+	// Clients take ErrDuplicate for success, and the producer's state has no fingerprint of this batch.
+	r.service.Reads.CompareOldRetry(r.group, r.Batch, outcome.BaseOffset, r.arrivalTime+r.Timeout/2, func(isDifferent bool) {
+		if isDifferent {
+			r.sendAnswer(replica.Outcome{Err: replica.ErrSequenceConflict})
+		} else {
+			r.sendAnswer(replica.Outcome{Err: replica.ErrDuplicate})
+		}
+	})
+}
 
 // sendAnswer is the last step of every append to a local replica.
 func (r *Request) sendAnswer(outcome replica.Outcome) {

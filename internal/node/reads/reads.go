@@ -18,6 +18,8 @@ type Service struct {
 	coldBytes  int
 	decodes    decodeQueue
 	readAheads []*coldRead
+
+	retrySearches []*retrySearch // the first is running
 }
 
 // Init must precede any other call.

@@ -1,0 +1,32 @@
+package node
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pacelog/internal/node/flush"
+	"pacelog/internal/replica"
+)
+
+func TestBatchBehindTheWindowIsComparedWithTheLog(t *testing.T) {
+	for name, idleTime := range map[string]time.Duration{"memory": 0, "segments": 2 * flush.MaxUnsyncedAge} {
+		t.Run(name, func(t *testing.T) {
+			c := newScenario(t).connectProducer()
+			other := c.connectProducer()
+			c.requireResult(nil, 0, "a", "b")
+			for sequence := range uint32(40) {
+				c.requireResult(nil, 2+sequence, fmt.Sprint(sequence))
+				other.requireResult(nil, sequence, "x")
+			}
+			c.runFor(idleTime)
+			c.requireResult(replica.ErrDuplicate, 0, "a", "b")
+			c.requireResult(replica.ErrDuplicate, 1, "b", "0")
+			c.requireResult(replica.ErrDuplicate, 36, "34")
+			c.requireResult(replica.ErrSequenceConflict, 0, "a", "x")
+			c.requireResult(replica.ErrSequenceConflict, 1, "x")
+			c.requireResult(replica.ErrSequenceConflict, 36, "x")
+			c.requireResult(nil, 42, "next")
+		})
+	}
+}
