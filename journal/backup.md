@@ -28,6 +28,10 @@ Nothing is pinned, so the copy has to detect each conflict:
 | Retention, or a new term | The read is refused | A new snapshot |
 | A topic gained groups, and a snapshot knows the new count | The catalog is read again | Copy the new groups too |
 
+A copy that is slower than a group's appends never reaches the end of the latest snapshot. The first answer was to fail, which
+left every other group without a backup. Pinning segments would let a backup fill the disks. After three such snapshots the copy
+now keeps its end offset and skips what retention has deleted; the restore raises the log start to match. The group can end up empty.
+
 Following compaction exactly would copy a compacted topic whole at each run, and never following it grows without bound. A group is
 copied again at twice its stored size. The first version added a file per group and run, which is 17 million a year for 2,000
 groups backed up hourly; a small last chunk is now extended instead.

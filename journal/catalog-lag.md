@@ -126,3 +126,11 @@ Each of these was seen to fail with its fix removed.
 | `TestDeletionIsNotConfirmedWhileAGroupCanCommit`, `TestConfirmedDeletionLeavesNoMajorityAfterAPowerLoss` | `internal/sim` |
 | `TestGroupsAreNotAddedDuringAnUpgrade`, `TestPartitionOfTwoNodesConfirmsNoDeletedTopic`, `TestDeposedLeaderConfirmsNoDeletedTopic`, `TestCatalogCheckWaitsForWhatTheLeaderHasCommitted` | `internal/node` |
 | `TestOffsetsExpireByTheClusterClock`, `TestNoLoginUntilTheCatalogIsCurrent` | `internal/kafka` |
+
+## What a partition or a recovery leaves open
+
+| Case | Fixed | Why the rest stays |
+|---|---|---|
+| An unconfirmed deletion | Repeating it answered "not found", which a script takes for success. It now waits again | A cut-off majority cannot tell a deletion from an outage of the metadata group, during which it must commit |
+| A revocation and `group recover metadata` | The command succeeded while a running node lacked it. It now waits for every replica that is in step | A survivor that was away has the same disk with and without the revocation. Disabling all users after a recovery would stop every healthy group's clients |
+| A local read on an isolated node | Nothing | The node receives the same messages, none, with and without a deletion, and local reads are promised to need no leader |

@@ -73,3 +73,7 @@ written more than five batches from the same sequence on, while the old request 
 remembers five fingerprints, so for older sequences it can say only that they were used. Nobody reads that answer, and a
 client with at most five batches in flight never gets it on an open connection. The simulator's check now leaves out
 abandoned batches. Answering with an error instead was rejected: clients would resend under a new epoch, and duplicate.
+
+A client with more batches in flight can read that answer, so the leader now looks for the stored batch, backwards from the
+oldest remembered offset, and compares the records. More fingerprints per producer would only move the limit. Once retention or
+compaction has passed the batch, or 16 MiB were read, nothing is left to compare, and the answer stays "duplicate".

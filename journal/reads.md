@@ -55,3 +55,9 @@ added the branches that test an error and never use it. Nearly all close a socke
 | Admin responses | A value that JSON cannot hold gave status 200 and no body | An error response |
 | Listing quarantined stores | An I/O error looked like an empty directory, which was then deleted, with the only copy of any forgotten group | Nothing is deleted |
 | Reading copies for `group recover` | An I/O error silently shortened or hid a copy, also after the operator had confirmed the plan | The plan names the error, and a source that is shorter than planned is refused |
+
+## A repair between the chunks of a fetch
+
+Replicas split a compacted batch differently. If a repair replaced a block between two chunks of one read, the second began with
+a batch that covered records of the first. `TestRepairBetweenChunksRepeatsNoRecord` showed it. Ending the read at any change of the
+store would miss the runs within one chunk, so each batch is cut at the end of its predecessor instead.

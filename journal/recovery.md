@@ -53,7 +53,7 @@ written twice. Retention offsets, stored settings and the group count could be l
 |---|---|
 | Copy the lost entries from a survivor | It keeps only its tail as entries |
 | Take the survivor's state whole | It lacks the source's newer entries, and may hold entries that were replaced |
-| Read the batch headers in the segments | They hold neither an owner nor a producer's name. Used in addition, for the newest 64 MiB; the producer's next append sets the owner |
+| Read the batch headers in the segments | They hold neither an owner nor a producer's name. Used in addition. A first version read only the newest 64 MiB, and duplicated older retries; the bound is now the newest 100,000 producers; the producer's next append sets the owner |
 | **Merge each survivor's state, cut at the end of the shared log** | Offsets order the remembered appends of both. Only producers that appended after the first lost entry are sent |
 
 The first merge joined the two windows and computed the count of written sequences from their distance. That counted a
