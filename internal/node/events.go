@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
+	"pacelog/internal/node/metadata"
 	"pacelog/internal/node/peers"
 	"pacelog/internal/raft"
 	"pacelog/internal/transport"
@@ -74,12 +74,18 @@ func (n events) HandleClusterJoin() {
 	n.peers.HandleDeferredFrames()
 }
 
-func (n events) HandleCatalogChange(catalog *controller.Catalog) {
+func (n events) HandleCatalogChange(update metadata.CatalogUpdate) {
+	catalog := update.Catalog
 	n.peers.RaiseClusterVersion(catalog.ClusterVersion)
-	n.routes.DropDeletedRoutes(catalog)
+	if update.Change.AffectsDeletions {
+		n.routes.DropDeletedRoutes(catalog)
+	}
+	n.routes.AdvanceTopologyVersion()
 	n.applyCatchUpLimits()
-	n.peers.ConnectCatalogNodes()
-	n.replicas.ReconcileGroups(catalog)
+	if update.Change.AffectsNodes {
+		n.peers.ConnectCatalogNodes()
+	}
+	n.replicas.ReconcileGroups(catalog, update.LocalGroups)
 }
 
 // HandleMembershipAnnouncement takes a committed membership, which may be older than the known one.

@@ -22,6 +22,8 @@ func (n *Node) CheckInvariants() error {
 	closingCount := n.stores.CountClosingStores(groups)
 	return errors.Join(
 		invariant.CheckOrder("0 <= openStoreCount minus the stores of open replicas", 0, closingCount),
+		n.peers.CheckInvariants(),
+		n.rollback.CheckInvariants(),
 		n.wal.CheckInvariants(),
 		n.groups.CheckInvariants(n.wal.GetBaseBytes()),
 		n.flusher.CheckInvariants(groups, closingCount),

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -27,7 +28,7 @@ func (m Member) CanVote() bool { return m.IsVoter || m.WasVoter }
 type Membership struct {
 	Index   uint64 // of the entry that introduced it
 	NextID  ReplicaID
-	Members []Member
+	Members []Member // in ascending order of ID
 }
 
 // IsJoint reports whether decisions need a majority of the outgoing voters too.
@@ -37,12 +38,18 @@ func (m *Membership) IsJoint() bool {
 
 // FindMember returns the member with id.
 func (m *Membership) FindMember(id ReplicaID) (Member, bool) {
-	for _, member := range m.Members {
-		if member.ID == id {
-			return member, true
-		}
+	index, isFound := m.findMemberIndex(id)
+	if !isFound {
+		return Member{}, false
 	}
-	return Member{}, false
+	return m.Members[index], true
+}
+
+// findMemberIndex is a binary search, because every node is a member of the metadata group.
+func (m *Membership) findMemberIndex(id ReplicaID) (index int, isFound bool) {
+	return slices.BinarySearchFunc(m.Members, id, func(member Member, id ReplicaID) int {
+		return cmp.Compare(member.ID, id)
+	})
 }
 
 // HasRemoved reports whether a committed membership shows that the replica id has left for good.

@@ -14,6 +14,10 @@ type Placement struct {
 	IsVoter     bool
 }
 
+func (p Placement) isFilledBy(member Member) bool {
+	return p == Placement{member.Node, member.Incarnation, member.IsVoter} && !member.WasVoter
+}
+
 func findPlacement(placements []Placement, member Member) (Placement, bool) {
 	for _, placement := range placements {
 		if placement.Node == member.Node && placement.Incarnation == member.Incarnation {
@@ -28,6 +32,9 @@ func findPlacement(placements []Placement, member Member) (Placement, bool) {
 // returns true if the next step needs another leader, because this one is not among the new voters.
 func (g *Group) Reconfigure(placements []Placement, time int64) (needsTransfer bool) {
 	if !g.IsEstablishedLeader() || g.leader.transfer.isActive() || g.membership.Index > g.commit {
+		return false
+	}
+	if slices.EqualFunc(placements, g.membership.Members, Placement.isFilledBy) {
 		return false
 	}
 	next := &Membership{NextID: g.membership.NextID}

@@ -20,9 +20,9 @@ import (
 
 // orderIndependentFunctions iterate over a map, and have the same result and side effects in any order.
 var orderIndependentFunctions = strings.Fields(`
-	controller.GetACLs controller.checkCapacity controller.getNodeCount controller.getRackLimit
+	controller.GetACLs controller.ListNodeGroups controller.checkCapacity controller.getNodeCount controller.getRackLimit
 	memfs.copyEntries
-	leaders.getPlacements recovery.areAllGroupsHeld replicas.ReconcileGroups routing.GetLiveNodes
+	leaders.listMetadataPlacements recovery.areAllGroupsHeld routing.GetLiveNodes
 	replica.hasProducerCount routing.DropDeletedRoutes
 	sim.addReportCounts sim.decommissionNode sim.noteIncarnation sim.recordTopicConfigs
 `)

@@ -1,6 +1,8 @@
 package componenttest
 
 import (
+	"slices"
+
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/loop/looptest"
@@ -30,6 +32,14 @@ func (p *Peers) FindPeer(id ids.Node) *peers.Peer { return p.EnsurePeer(id) }
 
 // ListPeers returns nodes 2 and 3.
 func (p *Peers) ListPeers() []*peers.Peer { return p.nodes[1:] }
+
+// ListActivePeers is ListPeers.
+func (p *Peers) ListActivePeers() []*peers.Peer { return p.ListPeers() }
+
+// ListSharingPeers returns those of ListPeers with SharesGroup.
+func (p *Peers) ListSharingPeers() []*peers.Peer {
+	return slices.DeleteFunc(slices.Clone(p.ListPeers()), func(peer *peers.Peer) bool { return !peer.SharesGroup })
+}
 
 // OpenOutbox returns Outbox.
 func (p *Peers) OpenOutbox(*peers.Peer, transport.Lane) *wire.Writer { return &p.Outbox }

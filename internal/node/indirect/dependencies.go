@@ -29,6 +29,8 @@ type Directory interface {
 
 // Peers is implemented by peers.Table.
 type Peers interface {
+	FindPeer(id ids.Node) *peers.Peer
+	ListActivePeers() []*peers.Peer
 	ListPeers() []*peers.Peer
 }
 

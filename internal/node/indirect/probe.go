@@ -10,6 +10,7 @@ import (
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node/peers"
 	"pacelog/internal/node/rpc"
 	"pacelog/internal/transport"
 	"pacelog/internal/version"
@@ -50,18 +51,18 @@ func (t *Router) TickIndirect() {
 	if !t.IsDue(indirectProbeInterval, 0) || t.Directory.GetClusterVersion() < version.Cluster3 {
 		return
 	}
-	var proxies, unrouted []ids.Node
-	for _, p := range t.Peers.ListPeers() {
-		if p.Link.IsAlive {
-			proxies = append(proxies, p.ID)
-		}
-		route, registered := t.routes[p.ID], t.Metadata.GetCatalog().Nodes[p.ID]
-		switch {
-		case p.Link.IsAlive || registered == nil || registered.State == controller.NodeDecommissioned:
-			delete(t.routes, p.ID)
-			if route != nil && route.proxy != ids.NoNode {
+	for _, id := range slices.Sorted(maps.Keys(t.routes)) {
+		if route := t.routes[id]; !t.needsRoute(t.Peers.FindPeer(id)) {
+			delete(t.routes, id)
+			if route.proxy != ids.NoNode {
 				t.publishRoutes()
 			}
+		}
+	}
+	var unrouted []ids.Node
+	for _, p := range t.Peers.ListActivePeers() {
+		switch route := t.routes[p.ID]; {
+		case !t.needsRoute(p):
 		case route == nil:
 			t.routes[p.ID] = &indirectRoute{proxy: ids.NoNode, searchCount: int(t.Config.ID)}
 			unrouted = append(unrouted, p.ID)
@@ -70,6 +71,26 @@ func (t *Router) TickIndirect() {
 			unrouted = append(unrouted, p.ID)
 		default:
 			t.probeTarget(p.ID, route.proxy)
+		}
+	}
+	if len(unrouted) > 0 {
+		t.searchRoutes(unrouted)
+	}
+}
+
+func (t *Router) needsRoute(p *peers.Peer) bool {
+	if p.Link.IsAlive {
+		return false
+	}
+	registered := t.Metadata.GetCatalog().Nodes[p.ID]
+	return registered != nil && registered.State != controller.NodeDecommissioned
+}
+
+func (t *Router) searchRoutes(unrouted []ids.Node) {
+	var proxies []ids.Node
+	for _, p := range t.Peers.ListPeers() {
+		if p.Link.IsAlive {
+			proxies = append(proxies, p.ID)
 		}
 	}
 	if len(proxies) == 0 {

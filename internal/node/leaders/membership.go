@@ -1,6 +1,7 @@
 package leaders
 
 import (
+	"cmp"
 	"slices"
 
 	"pacelog/internal/controller"
@@ -18,36 +19,63 @@ func (s *Supervisor) AdvanceMembership(g *group.Group) {
 // getPlacements returns where the group's replicas should be. A node that has taken a new incarnation gets
 // a new replica, without any change to the catalog.
 func (s *Supervisor) getPlacements(g *group.Group) []raft.Placement {
-	catalog := s.Metadata.GetCatalog()
-	nodes := g.Placement.Voters
+	var placements []raft.Placement
 	if g.ID == ids.MetadataGroup {
-		nodes = nil
-		for id, registered := range catalog.Nodes {
-			// A decommissioned node stays a learner while it runs, or it might never learn that it is done.
-			if registered.State != controller.NodeDecommissioned || slices.Contains(g.Placement.Voters, id) ||
-				s.Peers.EnsurePeer(id).Link.IsAlive {
-				nodes = append(nodes, id)
+		placements = s.listMetadataPlacements(g)
+	} else {
+		placements = make([]raft.Placement, len(g.Placement.Voters))
+		for i, id := range g.Placement.Voters {
+			placements[i].Node = id
+			for _, member := range g.GetMembership().Members {
+				if member.Node == id {
+					placements[i].Incarnation = member.Incarnation
+				}
 			}
 		}
-		slices.Sort(nodes)
 	}
-	placements := make([]raft.Placement, len(nodes))
-	for i, id := range nodes {
-		placement := raft.Placement{Node: id, IsVoter: slices.Contains(g.Placement.Voters, id)}
-		if registered := catalog.Nodes[id]; registered != nil {
-			placement.Incarnation = registered.Incarnation
-		}
-		for _, member := range g.GetMembership().Members {
-			if member.Node == id {
-				placement.Incarnation = member.Incarnation
-			}
-		}
-		if p := s.Peers.EnsurePeer(id); id == s.Config.ID {
-			placement.Incarnation = s.Directory.GetIncarnation()
-		} else if p.Link.IsAlive && p.Cluster == s.Directory.GetCluster() {
-			placement.Incarnation = p.Link.Incarnation
-		}
-		placements[i] = placement
+	for i := range placements {
+		placements[i].IsVoter = slices.Contains(g.Placement.Voters, placements[i].Node)
+		placements[i].Incarnation = s.getIncarnation(placements[i].Node, placements[i].Incarnation)
 	}
 	return placements
+}
+
+// getIncarnation prefers that of the running node, then memberIncarnation unless it is 0, then the registered one.
+func (s *Supervisor) getIncarnation(id ids.Node, memberIncarnation ids.Incarnation) ids.Incarnation {
+	if id == s.Config.ID {
+		return s.Directory.GetIncarnation()
+	}
+	if p := s.Peers.EnsurePeer(id); p.Link.IsAlive && p.Cluster == s.Directory.GetCluster() {
+		return p.Link.Incarnation
+	}
+	if registered := s.Metadata.GetCatalog().Nodes[id]; memberIncarnation == 0 && registered != nil {
+		return registered.Incarnation
+	}
+	return memberIncarnation
+}
+
+// listMetadataPlacements returns every node, with the incarnation of its newest member. The members keep their order,
+// which lets Reconfigure see in linear time that nothing differs.
+func (s *Supervisor) listMetadataPlacements(g *group.Group) []raft.Placement {
+	nodes := s.Metadata.GetCatalog().Nodes
+	placements, indexes := make([]raft.Placement, 0, len(nodes)), make(map[ids.Node]int, len(nodes))
+	for _, member := range g.GetMembership().Members {
+		if _, isListed := indexes[member.Node]; !isListed {
+			indexes[member.Node] = len(placements)
+			placements = append(placements, raft.Placement{Node: member.Node})
+		}
+		placements[indexes[member.Node]].Incarnation = member.Incarnation
+	}
+	for id := range nodes {
+		if _, isListed := indexes[id]; !isListed {
+			placements = append(placements, raft.Placement{Node: id})
+		}
+	}
+	slices.SortFunc(placements[len(indexes):], func(a, b raft.Placement) int { return cmp.Compare(a.Node, b.Node) })
+	return slices.DeleteFunc(placements, func(placement raft.Placement) bool {
+		id, registered := placement.Node, nodes[placement.Node]
+		// A decommissioned node stays a learner while it runs, or it might never learn that it is done.
+		return registered == nil || (registered.State == controller.NodeDecommissioned &&
+			!slices.Contains(g.Placement.Voters, id) && !s.Peers.EnsurePeer(id).Link.IsAlive)
+	})
 }

@@ -21,11 +21,18 @@ const (
 	MetadataDownTimeout = 3 * time.Second
 )
 
+// CatalogUpdate is a catalog with what the loop would otherwise scan all groups for.
+type CatalogUpdate struct {
+	Catalog     *controller.Catalog
+	Change      controller.Change // since the last published catalog
+	LocalGroups []ids.Group       // the result of Catalog.ListNodeGroups for this node
+}
+
 // catalogReader follows the local replica of the metadata group.
 type catalogReader struct {
 	// generation changes when the replica is replaced, which abandons the reads in progress.
 	generation uint64
-	partial    *controller.Catalog
+	partial    CatalogUpdate
 	readOffset int64
 	// offset is where the published catalog ends. A prefix of a compacted log is not a past state, so a
 	// catalog is published only at the replica's applied offset.
@@ -47,7 +54,7 @@ func (s *Service) IsMetadataDown() bool { return s.isMetadataDown.Load() }
 func (s *Service) RestartCatalog() {
 	reader := &s.reader
 	reader.generation++
-	reader.partial, reader.readOffset, reader.offset = controller.NewCatalog(), 0, 0
+	reader.partial, reader.readOffset, reader.offset = CatalogUpdate{Catalog: controller.NewCatalog()}, 0, 0
 	s.readCatalog(reader.generation)
 }
 
@@ -70,9 +77,9 @@ func (s *Service) readCatalog(generation uint64) {
 			s.Loop.After(catalogRetryDelay, func() { s.readCatalog(generation) })
 			return
 		}
-		catalog := reader.partial
+		update := reader.partial
 		var err error
-		s.Loop.Go(func() { catalog, err = applyCatalogChunks(catalog, part) }, func() {
+		s.Loop.Go(func() { err = update.applyChunks(part, s.Config.ID) }, func() {
 			if s.IsStopped() || generation != reader.generation {
 				return
 			}
@@ -80,10 +87,11 @@ func (s *Service) readCatalog(generation uint64) {
 				s.Events.HaltWithError(err)
 				return
 			}
-			reader.partial, reader.readOffset = catalog, part.NextOffset
+			reader.partial, reader.readOffset = update, part.NextOffset
 			if part.NextOffset >= max(part.Position.LogEnd, commitOffset) {
 				reader.offset = part.NextOffset
-				s.publishCatalog(catalog)
+				reader.partial.Change = controller.Change{}
+				s.publishCatalog(update)
 				// A node that restarts while the metadata group is down has only its saved commit index, and
 				// would otherwise forget recent topics and accept recently revoked users.
 				if g := s.Groups.FindGroup(ids.MetadataGroup); g != nil && g.SaveCommit() {
@@ -96,7 +104,7 @@ func (s *Service) readCatalog(generation uint64) {
 	s.Reads.StartRead(request, true)
 }
 
-func applyCatalogChunks(catalog *controller.Catalog, part *reads.GroupRead) (*controller.Catalog, error) {
+func (u *CatalogUpdate) applyChunks(part *reads.GroupRead, localNode ids.Node) error {
 	var records []batch.Record
 	for _, chunk := range part.Chunks {
 		for data := range batch.Split(chunk) {
@@ -106,17 +114,26 @@ func applyCatalogChunks(catalog *controller.Catalog, part *reads.GroupRead) (*co
 				})
 				return true
 			}); err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
-	return catalog.Apply(records)
+	catalog, err := u.Catalog.Apply(records)
+	if err != nil {
+		return err
+	}
+	u.Catalog = catalog
+	u.Change.AddRecords(records)
+	if u.Change.AffectsPlacements {
+		u.LocalGroups = catalog.ListNodeGroups(localNode)
+	}
+	return nil
 }
 
-func (s *Service) publishCatalog(catalog *controller.Catalog) {
+func (s *Service) publishCatalog(update CatalogUpdate) {
 	s.NoteActivity()
-	s.catalog.Store(catalog)
-	s.Events.HandleCatalogChange(catalog)
+	s.catalog.Store(update.Catalog)
+	s.Events.HandleCatalogChange(update)
 	s.checkCatalogCurrent()
 	s.ReleaseCatalogWaiters()
 }

@@ -124,6 +124,6 @@ type Replicas interface {
 // Events is implemented by the node, which passes each event to the components that act on it.
 type Events interface {
 	HaltWithError(err error)
-	HandleCatalogChange(catalog *controller.Catalog)
+	HandleCatalogChange(update CatalogUpdate)
 	HandleClusterJoin()
 }

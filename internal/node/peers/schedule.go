@@ -214,3 +214,7 @@ func (t *Table) updateKeepalives(p *Peer) {
 		t.Network.SetKeepaliveMode(p.ID, mode)
 	}
 }
+
+// ListActivePeers returns at least the peers that share a group, get Raft messages or are down, unless they are
+// decommissioned. The caller does not modify the slice.
+func (t *Table) ListActivePeers() []*Peer { return t.activePeers }

@@ -114,7 +114,8 @@ func (d *Driver) RemoveIfExcluded(id ids.Group, membership *raft.Membership) {
 }
 
 // ReconcileGroups removes the replicas of deleted groups, and creates those of which this node is an initial voter.
-func (d *Driver) ReconcileGroups(catalog *controller.Catalog) {
+// localGroups is the result of catalog.ListNodeGroups for this node.
+func (d *Driver) ReconcileGroups(catalog *controller.Catalog, localGroups []ids.Group) {
 	maps.DeleteFunc(d.tombstones, func(id ids.Group, _ raft.ReplicaID) bool { return catalog.IsDeleted(id) })
 	for _, g := range d.Groups.ListGroups() {
 		g.ApplyCatalog(catalog)
@@ -122,23 +123,14 @@ func (d *Driver) ReconcileGroups(catalog *controller.Catalog) {
 			d.RemoveGroup(g, true)
 		}
 	}
-	var missing []ids.Group
 	d.placedCount = 0
-	for id, placement := range catalog.Groups {
+	for _, id := range localGroups {
+		placement := catalog.Groups[id]
 		if slices.Contains(placement.Voters, d.Config.ID) {
 			d.placedCount++
 		}
-		if catalog.Restore.HasGroup(id) {
-			continue
+		if !catalog.Restore.HasGroup(id) {
+			d.BootstrapGroup(id, placement.InitialVoters)
 		}
-		if d.Groups.FindGroup(id) == nil && slices.ContainsFunc(placement.InitialVoters, func(f controller.InitialVoter) bool {
-			return f.Node == d.Config.ID
-		}) {
-			missing = append(missing, id)
-		}
-	}
-	slices.Sort(missing)
-	for _, id := range missing {
-		d.BootstrapGroup(id, catalog.Groups[id].InitialVoters)
 	}
 }

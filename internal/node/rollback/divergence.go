@@ -20,16 +20,20 @@ import (
 // operator recovers the group.
 const (
 	methodCompareHistories = "node.histories"
-	// historyInterval repeats the comparison that starts each connection, in case it was lost.
-	historyInterval         = 30 * time.Second
-	divergedHistoryInterval = time.Second
-	maxNamedGroupCount      = 5
+	// The comparison that starts each connection is repeated in case it was lost, with each peer in one of
+	// historyStepCount steps. After a divergence it is repeated in every step.
+	historyStepInterval = time.Second
+	historyStepCount    = 30
+	maxNamedGroupCount  = 5
 )
 
 func (d *Detector) tickDivergence() {
-	for _, p := range d.Peers.ListPeers() {
-		if p.Link.IsAlive && (d.IsDue(historyInterval, 97*uint64(p.ID)) ||
-			(d.hasDiverged && d.IsDue(divergedHistoryInterval, 0))) {
+	if !d.IsDue(historyStepInterval, 0) {
+		return
+	}
+	d.historyStep = (d.historyStep + 1) % historyStepCount
+	for index, p := range d.Peers.ListPeers() {
+		if (d.hasDiverged || index%historyStepCount == d.historyStep) && p.Link.IsAlive {
 			d.SendHistories(p)
 		}
 	}

@@ -132,6 +132,10 @@ func (d *Detector) IsVerifyingBoot(p *peers.Peer) bool { return getPeerState(p).
 func (d *Detector) ObserveSequence(p *peers.Peer, sequence uint64) {
 	state := getPeerState(p)
 	state.position.sequence = max(state.position.sequence, sequence)
+	if !state.hasAdvanced && d.hasUnsavedPosition(p) {
+		state.hasAdvanced = true
+		d.advancedPeers = append(d.advancedPeers, p)
+	}
 }
 
 func (d *Detector) GetKnownIncarnation(p *peers.Peer) ids.Incarnation {

@@ -62,7 +62,7 @@ func (d *Detector) SaveState() {
 }
 
 func (d *Detector) HasUnsavedPositions() bool {
-	return slices.ContainsFunc(d.Peers.ListPeers(), d.hasUnsavedPosition)
+	return slices.ContainsFunc(d.advancedPeers, d.hasUnsavedPosition)
 }
 
 func (d *Detector) savePosition(p *peers.Peer) {
@@ -85,12 +85,14 @@ func (d *Detector) SaveChangedSequences() {
 		return
 	}
 	w := d.WAL.BeginRecord(walwriter.RecordPeerSequences, 0)
-	for _, p := range d.Peers.ListPeers() {
+	for _, p := range d.advancedPeers {
+		getPeerState(p).hasAdvanced = false
 		if d.hasUnsavedPosition(p) {
 			w.PutUint(uint64(p.ID))
 			w.PutUint(getPeerState(p).position.sequence)
 			getPeerState(p).savedSequence = getPeerState(p).position.sequence
 		}
 	}
+	d.advancedPeers = d.advancedPeers[:0]
 	d.WAL.EndRecord(true)
 }

@@ -23,6 +23,9 @@ type Detector struct {
 	marker       markerState
 	hasDiverged  bool // some replica has, in this boot
 	voterPolling voterPolling
+	// advancedPeers includes every peer with an unsaved sequence.
+	advancedPeers []*peers.Peer
+	historyStep   int
 }
 
 // Init must precede any other call.
@@ -45,6 +48,7 @@ type peerState struct {
 	position           peerWALPosition
 	previousPosition   peerWALPosition // before bootID was accepted
 	savedSequence      uint64
+	hasAdvanced        bool // is in advancedPeers
 	contradictedBootID uint64
 	// openCheckCount is the number of steps until this node confirms bootID; see VerifyBoot.
 	openCheckCount int

@@ -23,5 +23,6 @@ type Directory interface {
 type Peers interface {
 	OpenOutbox(p *peers.Peer, lane transport.Lane) *wire.Writer
 	EnsurePeer(id ids.Node) *peers.Peer
+	ListActivePeers() []*peers.Peer
 	ListPeers() []*peers.Peer
 }

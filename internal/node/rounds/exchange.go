@@ -22,16 +22,22 @@ func (t *Tracker) HasRoundWork() bool { return t.isNeeded || t.hasProgress }
 func (t *Tracker) StartRound() {
 	if t.isNeeded {
 		t.startedRound++
-		for _, p := range t.Peers.ListPeers() {
-			if p.Link.NeedsRound && p.Link.IsAlive {
-				w := t.Peers.OpenOutbox(p, transport.Live)
-				w.PutByte(peers.MessageRound)
-				w.PutUint(t.startedRound)
-			}
-			p.Link.NeedsRound = false
-		}
+		t.sendRound(t.Peers.ListActivePeers()) // includes the followers of all led groups
+		t.sendRound(t.livenessPeers)
+		t.livenessPeers = t.livenessPeers[:0]
 	}
 	t.isNeeded, t.hasProgress = false, false
+}
+
+func (t *Tracker) sendRound(candidates []*peers.Peer) {
+	for _, p := range candidates {
+		if p.Link.NeedsRound && p.Link.IsAlive {
+			w := t.Peers.OpenOutbox(p, transport.Live)
+			w.PutByte(peers.MessageRound)
+			w.PutUint(t.startedRound)
+		}
+		p.Link.NeedsRound = false
+	}
 }
 
 func (t *Tracker) HandleRound(p *peers.Peer, r *wire.Reader) {

@@ -55,6 +55,7 @@ func (t *Tracker) requestLivenessRound() {
 		for _, p := range check.peers {
 			if p.Link.IsAlive && !p.Link.NeedsRound {
 				p.Link.NeedsRound = true
+				t.livenessPeers = append(t.livenessPeers, p)
 				t.nextLivenessRound += livenessMessageInterval
 			}
 		}

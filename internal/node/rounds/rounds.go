@@ -2,6 +2,7 @@
 package rounds
 
 import (
+	"pacelog/internal/node/peers"
 	"pacelog/internal/node/process"
 	"time"
 )
@@ -16,6 +17,7 @@ type Tracker struct {
 	hasProgress       bool
 	epoch             uint64 // starts at a random value in each process
 	nextLivenessRound time.Duration
+	livenessPeers     []*peers.Peer // of the requested round
 	livenessChecks    []livenessCheck
 }
 
