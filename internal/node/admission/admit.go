@@ -42,13 +42,8 @@ func (c *Controller) CheckWindow(size int) (hasRoom bool, retryDelay time.Durati
 	if c.Config.Experiments.DisableAdmission {
 		return true, 0
 	}
-	c.window.base.startProbeIfDue(c.Now(), c.GetWallTime(), c.Load.QueueDelay > 0)
-	c.window.pacer.refillTokens(c.Now(), size)
-	if !c.window.hasRoom(c.Now()) {
-		return false, 0
-	}
-	retryDelay = c.window.pacer.getDelay(size)
-	return retryDelay == 0, retryDelay
+	c.window.advancePhases(c.Now(), c.GetWallTime(), c.Load.QueueDelay > 0)
+	return c.window.requestRoom(c.Now(), size)
 }
 
 // HasOvertakingRoom reports whether the node has room for an append that passes the queue.

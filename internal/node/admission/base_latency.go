@@ -40,18 +40,13 @@ func (b *baseLatency) isProbing(now time.Duration) bool { return now < b.probeEn
 func (b *baseLatency) recordCommit(latency time.Duration) {
 	switch {
 	case b.latest == 0:
-		b.replaceValue(latency)
+		for index := range b.lowest {
+			b.lowest[index] = latency
+		}
 	case !b.hasCommit:
 		copy(b.lowest[1:], b.lowest[:])
 		b.lowest[0] = latency
 	}
 	b.lowest[0] = min(b.lowest[0], latency)
 	b.latest, b.hasCommit = max(latency, 1), true
-}
-
-// replaceValue is for a latency that no queue can explain. The next lower one corrects it.
-func (b *baseLatency) replaceValue(latency time.Duration) {
-	for index := range b.lowest {
-		b.lowest[index] = latency
-	}
 }

@@ -5,9 +5,6 @@ import "time"
 // sampleInterval is the time slice of the kernel's disk and processor throttles, so that each sample sees one stall.
 const sampleInterval = 100 * time.Millisecond
 
-// startupGain takes the bytes of a new load for a quarter of a sample.
-const startupGain = 4
-
 // drainSample describes the commits of at least one sampleInterval.
 type drainSample struct {
 	bytes, largestBytes int
@@ -15,13 +12,12 @@ type drainSample struct {
 	admittedBytes, promptBytes int
 	bytesPerSecond             float64
 	// longestStall is the longest delay of the event loop, or time without a commit while appends were in flight.
-	longestStall                  time.Duration
-	lowestLatency, highestLatency time.Duration
+	longestStall time.Duration
 }
 
 // drainMeter measures how fast the admitted appends commit.
 type drainMeter struct {
-	recent    [3]drainSample // newest first
+	recent    [4]drainSample // newest first; they span both phases of the latency search
 	current   drainSample
 	startTime time.Duration
 }
@@ -33,16 +29,12 @@ func (m *drainMeter) finishSampleIfDue(now time.Duration) bool {
 		return false
 	}
 	m.current.bytesPerSecond = float64(m.current.bytes) / (now - m.startTime).Seconds()
-	m.recent = [...]drainSample{m.current, m.recent[0], m.recent[1]}
+	m.recent = [...]drainSample{m.current, m.recent[0], m.recent[1], m.recent[2]}
 	m.current, m.startTime = drainSample{}, now
 	return true
 }
 
-func (m *drainMeter) recordCommit(size int, latency time.Duration) {
-	if m.current.bytes == 0 || latency < m.current.lowestLatency {
-		m.current.lowestLatency = latency
-	}
-	m.current.highestLatency = max(m.current.highestLatency, latency)
+func (m *drainMeter) recordCommit(size int) {
 	m.current.bytes += size
 	m.current.largestBytes = max(m.current.largestBytes, size)
 }
@@ -69,7 +61,6 @@ func (m *drainMeter) recordStall(duration time.Duration) {
 }
 
 // getRate returns the mean of the recent bytes per second, weighted by themselves so that idle samples do not count.
-// A load that outgrows them raises it within its first sample.
 func (m *drainMeter) getRate() float64 {
 	var sum, squareSum float64
 	for index := range m.recent {
@@ -77,25 +68,29 @@ func (m *drainMeter) getRate() float64 {
 		sum += rate
 		squareSum += float64(rate * rate) // the conversion forbids a fused operation
 	}
-	excess := max(0, float64(m.current.bytes)/sampleInterval.Seconds()-2*m.getPeakRate())
-	return squareSum/max(sum, 1) + float64(startupGain*excess)
+	return squareSum / max(sum, 1)
+}
+
+// getStartupBytes lets the window of a load that outgrows the recent samples grow by half with each round trip.
+func (m *drainMeter) getStartupBytes() int {
+	return max(0, m.current.bytes/2-int(m.getPeakRate()*sampleInterval.Seconds()))
 }
 
 func (m *drainMeter) getPeakRate() float64 {
 	return max(m.recent[0].bytesPerSecond, m.recent[1].bytesPerSecond, m.recent[2].bytesPerSecond)
 }
 
-// getStall returns the last sample's stall. Traffic without a backlog is blamed only for one that the sample before had too.
-func (m *drainMeter) getStall() time.Duration {
-	rise := max(0, m.recent[0].longestStall-m.recent[1].longestStall)
-	return m.recent[0].longestStall - time.Duration(m.getPromptShare()*float64(rise))
+// getRecurringStall returns the stall that each of the last sampleCount samples had. A throttle misses no time slice.
+func (m *drainMeter) getRecurringStall(sampleCount int) time.Duration {
+	stall := m.recent[0].longestStall
+	for index := range sampleCount {
+		stall = min(stall, m.recent[index].longestStall)
+	}
+	return stall
 }
 
-// getSteadyLatency returns the lowest latency of the recent samples if the highest is at most a quarter more, or else 0.
-func (m *drainMeter) getSteadyLatency() time.Duration {
-	lowest := min(m.recent[0].lowestLatency, m.recent[1].lowestLatency)
-	if max(m.recent[0].highestLatency, m.recent[1].highestLatency) > lowest+lowest/4 {
-		return 0
+func (m *drainMeter) forgetStalls() {
+	for index := range m.recent {
+		m.recent[index].longestStall = 0
 	}
-	return lowest
 }

@@ -13,9 +13,9 @@ const MaxPressureSpread = 0.2
 func (c *Controller) UpdateLimits() {
 	c.window.budget = c.Load.Budget
 	c.window.baseBytes = min(baseWindowBytes, c.Limits.UncommittedBytes/8)
-	c.window.recordLoopDelay(c.Load.LoopDelay)
+	c.window.drain.recordStall(c.Load.LoopDelay)
 	c.window.pacer.adjustToBacklog(c.GetSharedBacklog())
-	c.window.base.startProbeIfDue(c.Now(), c.GetWallTime(), c.Load.QueueDelay > 0)
+	c.window.advancePhases(c.Now(), c.GetWallTime(), c.Load.QueueDelay > 0)
 }
 
 // GetSharedBacklog returns this node's backlog, or the highest of its peers' up to MaxPressureSpread above the median.

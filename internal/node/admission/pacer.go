@@ -17,8 +17,10 @@ const (
 	burstDuration = 10 * time.Millisecond
 	// minDrainShare bounds a cut. Stalls go on while the queue drains, and must not lower the rate again and again.
 	minDrainShare = 0.85
-	// maxStallFreeCount samples without a stall have raised the rate by half, so the throttle is gone.
-	maxStallFreeCount = 8
+	// maxRunLength samples without a stall have raised the rate by half, so the throttle is gone. As many cuts of
+	// minCutShare would have ended a throttle's stalls, so they have another cause.
+	maxRunLength = 8
+	minCutShare  = 0.03
 	// stallResponseTime is the excess of a stall over its allowance that halves the rate.
 	stallResponseTime = 2 * sampleInterval
 )
@@ -27,38 +29,54 @@ const (
 // stalls for the rest of its time slice, and deferred work delays no commit until it reaches its bound.
 type pacer struct {
 	stallRate, backlogRate float64
-	stallFreeCount         int
-	bucket                 load.TokenBucket
+	// Consecutive samples without a stall, and with a cut of at least minCutShare.
+	stallFreeCount, cutCount int
+	bucket                   load.TokenBucket
 	// savingsBytes is the largest append that has had its turn and is not yet admitted. Smaller ones may precede it.
 	savingsBytes int
 }
 
+func newPacer() pacer {
+	return pacer{stallRate: unlimitedRate, backlogRate: unlimitedRate}
+}
+
 func (p *pacer) getRate() float64 { return max(minRate, min(p.stallRate, p.backlogRate)) }
 
-// adjustToStalls steers the recurring stall to allowedStall plus the time that baseBytes, or one batch, takes.
-// The limit starts at the drain rate, and ends at twice that or when the stalls do.
-func (p *pacer) adjustToStalls(drain *drainMeter, allowedStall time.Duration, baseBytes int) {
+// adjustToStalls steers the recurring stall to allowedStall plus the time that baseBytes, or one batch, takes. The limit
+// starts at the drain rate, once three samples in a row had a stall of startStall.
+func (p *pacer) adjustToStalls(drain *drainMeter, allowedStall, startStall time.Duration, baseBytes int) {
 	drainRate := drain.getPeakRate()
-	stall := min(drain.getStall(), allowedStall+sampleInterval) // a longer one is no throttle's
+	stall := min(drain.getRecurringStall(2), allowedStall+sampleInterval) // a longer one is no throttle's
 	rate := p.stallRate
 	if rate == unlimitedRate {
-		rate = drainRate
+		if drain.getRecurringStall(3) < startStall {
+			return
+		}
+		rate, p.cutCount = drainRate, 0
 	}
 	allowedBytes := float64(rate*(stallResponseTime+allowedStall).Seconds()) + // the conversion forbids a fused operation
 		float64(max(baseBytes, drain.recent[0].largestBytes, drain.recent[1].largestBytes))
 	adjusted := allowedBytes / (stallResponseTime + stall).Seconds()
-	p.stallFreeCount++
-	if stall > allowedStall {
-		p.stallFreeCount = 0
-	}
+	p.stallFreeCount = extendRun(p.stallFreeCount, stall <= allowedStall)
+	p.cutCount = extendRun(p.cutCount, adjusted < (1-minCutShare)*rate)
 	switch {
+	case max(p.stallFreeCount, p.cutCount) >= maxRunLength:
+		p.stallRate = unlimitedRate
+		drain.forgetStalls()
 	case adjusted < rate:
 		p.stallRate = max(adjusted, minDrainShare*drainRate)
-	case p.stallRate > 2*drainRate, p.stallFreeCount >= maxStallFreeCount:
+	case p.stallRate > 2*drainRate:
 		p.stallRate = unlimitedRate
 	default:
 		p.stallRate = adjusted
 	}
+}
+
+func extendRun(length int, isContinued bool) int {
+	if isContinued {
+		return length + 1
+	}
+	return 0
 }
 
 // adjustToBacklog sets a rate that depends on the backlog alone. The backlog therefore settles where that rate equals

@@ -13,10 +13,8 @@ const (
 	promptWindowFactor = 4
 	// overdueFactor times the latency target, beyond twice the base latency, is more than the window's queue explains.
 	overdueFactor = 4
-	// loopDelaysPerCommit covers the turns that a commit takes on the leader and a follower, with room to speed up.
-	loopDelaysPerCommit = 16
-	// loopDelayTickCount is the time constant of meanLoopDelay.
-	loopDelayTickCount = 8
+	// maxLatencyFactor times the latency target bounds the search.
+	maxLatencyFactor = 2
 )
 
 // window bounds the bytes between admission and commit to what the node drains within its latency budget.
@@ -25,35 +23,50 @@ type window struct {
 	baseBytes     int // baseWindowBytes, unless memory is too small for that
 	inflightBytes int
 	progressTime  time.Duration // of the latest commit, or admission into an empty window
-	meanLoopDelay time.Duration
 	// committedAdmissionTime is the latest admission of any committed append.
 	committedAdmissionTime time.Duration
 	drain                  drainMeter
 	base                   baseLatency
 	pacer                  pacer
+	search                 latencySearch
 }
 
 func newWindow() window {
-	return window{baseBytes: baseWindowBytes, pacer: pacer{stallRate: unlimitedRate, backlogRate: unlimitedRate}}
+	return window{baseBytes: baseWindowBytes, pacer: newPacer()}
 }
 
-// getAllowedLatency is Budget.Commit while backlogs make up the traffic: a longer queue here would not shorten their
-// wait, and would delay everyone else. It rises by the whole target for traffic that the node keeps up with, which a
-// limit would turn into a backlog.
+// getMinLatency returns the least that the search may allow. A disk with slow syncs needs writes of several sync times
+// to be busy. A long link only needs room to speed up.
+func (w *window) getMinLatency() time.Duration {
+	base := w.base.getValue()
+	return max(w.budget.Commit, base*3/2+min(base, w.budget.Stall))
+}
+
+// getAllowedLatency is the result of the search while backlogs make up the traffic: a longer queue here would not
+// shorten their wait, and would delay everyone else. It is above the whole target for traffic that the node keeps up
+// with, which a limit would turn into a backlog.
 func (w *window) getAllowedLatency() time.Duration {
 	share := w.drain.getPromptShare()
-	// A disk with slow syncs needs writes of several sync times to be busy. A long link only needs room to speed up.
-	base := w.base.getValue()
-	pipelineLatency := base*3/2 + min(base, w.budget.Stall)
-	// Requests that wait or are refused lengthen the loop's turns too, so a smaller window would not shorten those.
-	loopLatency := min(loopDelaysPerCommit*w.meanLoopDelay, w.budget.Commit+w.budget.Target)
-	return max(w.budget.Commit+time.Duration(share*share*float64(w.budget.Target)), pipelineLatency, loopLatency)
+	promptLatency := w.budget.Commit + time.Duration(share*share*float64(w.budget.Target))
+	return max(promptLatency, w.getMinLatency()+w.search.extraLatency)
 }
 
-// recordLoopDelay runs in each tick.
-func (w *window) recordLoopDelay(delay time.Duration) {
-	w.drain.recordStall(delay)
-	w.meanLoopDelay += (min(delay, w.budget.Commit) - w.meanLoopDelay) / loopDelayTickCount
+// advancePhases starts the probes and phases that are due.
+func (w *window) advancePhases(now time.Duration, wallTime time.Time, hasQueue bool) {
+	w.base.startProbeIfDue(now, wallTime, hasQueue)
+	w.search.finishPhaseIfDue(wallTime, w.getMinLatency(), maxLatencyFactor*w.budget.Target)
+	w.search.current.hasProbe = w.search.current.hasProbe || w.base.isProbing(now)
+}
+
+// requestRoom implements Controller.RequestRoom.
+func (w *window) requestRoom(now time.Duration, size int) (hasRoom bool, retryDelay time.Duration) {
+	w.pacer.refillTokens(now, size)
+	if w.hasRoom(now) {
+		retryDelay = w.pacer.getDelay(size)
+		hasRoom = retryDelay == 0
+	}
+	w.search.current.isLimited = w.search.current.isLimited || !hasRoom
+	return hasRoom, retryDelay
 }
 
 func (w *window) getFixedBytes() int {
@@ -63,11 +76,12 @@ func (w *window) getFixedBytes() int {
 
 // getBacklogBytes returns how much of a group may await its outcome before that is a backlog.
 func (w *window) getBacklogBytes() int {
-	return max(2*w.baseBytes, int(w.drain.getRate()*w.budget.Commit.Seconds()))
+	return max(2*w.baseBytes, w.drain.getStartupBytes()+int(w.drain.getRate()*w.budget.Commit.Seconds()))
 }
 
 func (w *window) getLimit() int {
-	return 2 * (w.getFixedBytes() + int(w.drain.getRate()*w.getAllowedLatency().Seconds()))
+	size := w.getFixedBytes() + w.drain.getStartupBytes() + int(w.drain.getRate()*w.getAllowedLatency().Seconds())
+	return 2 * (size + int(windowAmplitude*w.search.getSign()*float64(size)))
 }
 
 // hasRoom lets the queue fill half of the window. The rest is for appends that overtake it.
@@ -101,12 +115,10 @@ func (w *window) recordCommit(now time.Duration, size int, latency time.Duration
 	w.drain.recordStall(now - w.progressTime)
 	w.progressTime = now
 	if w.drain.finishSampleIfDue(now) {
-		if steady := w.drain.getSteadyLatency(); steady > w.getOverdueAge() {
-			w.base.replaceValue(steady)
-		}
-		w.pacer.adjustToStalls(&w.drain, w.getAllowedLatency(), w.getFixedBytes())
+		w.pacer.adjustToStalls(&w.drain, w.getAllowedLatency(), w.budget.Stall, w.getFixedBytes())
 	}
-	w.drain.recordCommit(size, latency)
+	w.drain.recordCommit(size)
 	w.base.recordCommit(latency)
+	w.search.recordCommit(size, latency)
 	w.committedAdmissionTime = max(w.committedAdmissionTime, now-latency)
 }

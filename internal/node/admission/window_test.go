@@ -38,8 +38,11 @@ func (d *throttledDisk) runFlood(duration time.Duration) (rate float64, maxLaten
 			d.admissionTimes, d.usedBytes = d.admissionTimes[1:], d.usedBytes+testBatchBytes
 			rate, maxLatency = rate+testBatchBytes/duration.Seconds(), max(maxLatency, latency)
 		}
-		d.pacer.refillTokens(d.now, testBatchBytes)
-		for d.hasRoom(d.now) && d.pacer.getDelay(testBatchBytes) == 0 {
+		d.advancePhases(d.now, time.Unix(0, int64(d.now)), true)
+		for {
+			if hasRoom, _ := d.requestRoom(d.now, testBatchBytes); !hasRoom {
+				break
+			}
 			d.pacer.spendTokens(testBatchBytes)
 			d.drain.recordAdmission(testBatchBytes, true)
 			d.addBytes(d.now, testBatchBytes)
@@ -81,20 +84,5 @@ func TestBacklogAloneDecidesItsRate(t *testing.T) {
 		d.pacer.adjustToBacklog((load.BacklogThreshold + 1) / 2)
 		rate, _ := d.runFlood(2 * time.Second)
 		require.InEpsilon(t, midpointRate, rate, 0.15)
-	}
-}
-
-func TestOnlyABusyLoopWidensTheWindowOfABacklog(t *testing.T) {
-	w := newWindow()
-	w.budget = load.DivideTarget(50 * time.Millisecond)
-	w.drain.recordAdmission(1<<30, true)
-	for _, step := range []struct{ loopDelay, expected time.Duration }{
-		{8 * time.Millisecond, w.budget.Commit + w.budget.Target},
-		{500 * time.Microsecond, w.budget.Commit},
-	} {
-		for range 100 {
-			w.recordLoopDelay(step.loopDelay)
-		}
-		require.Equal(t, step.expected, w.getAllowedLatency(), "loop delay %v", step.loopDelay)
 	}
 }
