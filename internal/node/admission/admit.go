@@ -36,18 +36,18 @@ func (c *Controller) CheckBounds(g *group.Group) Decision {
 	return Granted
 }
 
-// CheckWindow reports whether the node has room for the append of size bytes whose turn it is. Without room, the
+// RequestRoom reports whether the node has room for the append of size bytes whose turn it is. Without room, the
 // caller asks again after the next commit, and after retryDelay unless that is 0.
-func (c *Controller) CheckWindow(size int) (hasRoom bool, retryDelay time.Duration) {
+func (c *Controller) RequestRoom(size int) (hasRoom bool, retryDelay time.Duration) {
 	if c.Config.Experiments.DisableAdmission {
 		return true, 0
 	}
-	c.window.advancePhases(c.Now(), c.GetWallTime(), c.Load.QueueDelay > 0)
+	c.window.base.startProbeIfDue(c.Now(), c.GetWallTime(), c.Load.QueueDelay > 0)
 	return c.window.requestRoom(c.Now(), size)
 }
 
 // HasOvertakingRoom reports whether the node has room for an append that passes the queue.
-func (c *Controller) HasOvertakingRoom() bool { return c.window.inflightBytes < c.window.getLimit() }
+func (c *Controller) HasOvertakingRoom() bool { return c.window.hasOvertakingRoom() }
 
 // Demand describes an append that is being admitted.
 type Demand struct {

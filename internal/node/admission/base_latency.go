@@ -9,17 +9,18 @@ const (
 	// probePeriod is how often a node with waiting appends lets its window drain, which costs up to one commit latency.
 	probePeriod = 2 * time.Second
 	// basePeriodCount probes must agree on a rise. A queue that is taken for the base lengthens itself.
-	basePeriodCount = 5
+	basePeriodCount = 3
 )
 
 // baseLatency is the commit latency without a queue: the lowest of the recent periods. Leaders share their disks, so
 // they probe together, at multiples of probePeriod on the wall clock.
 type baseLatency struct {
-	lowest       [basePeriodCount]time.Duration // of the periods with a commit, newest first
-	latest       time.Duration
-	periodNumber int64
-	hasCommit    bool // in this period
-	probeEnd     time.Duration
+	lowest               [basePeriodCount]time.Duration // of the periods with a commit, newest first
+	latest               time.Duration
+	periodNumber         int64
+	hasCommit            bool // in this period
+	probeStart, probeEnd time.Duration
+	needsSample          bool // no append that was admitted since probeStart has committed
 }
 
 func (b *baseLatency) getValue() time.Duration { return slices.Min(b.lowest[:]) }
@@ -30,14 +31,22 @@ func (b *baseLatency) startProbeIfDue(now time.Duration, wallTime time.Time, has
 		return
 	}
 	b.periodNumber, b.hasCommit = periodNumber, false
-	if hasQueue {
-		b.probeEnd = now + min(b.latest, probePeriod/2)
+	// A full window takes at least 1.5 times the base, unless the pipeline has room.
+	if hasQueue && b.latest > b.getValue()*5/4 {
+		b.probeStart, b.probeEnd, b.needsSample = now, now+min(b.latest, probePeriod/2), true
 	}
 }
 
-func (b *baseLatency) isProbing(now time.Duration) bool { return now < b.probeEnd }
+// allowsAppend lets a probe admit maxBytes. If only larger appends wait, the first of them follows it alone.
+func (b *baseLatency) allowsAppend(now time.Duration, inflightBytes, size, maxBytes int) bool {
+	if now < b.probeEnd {
+		return inflightBytes+size <= maxBytes
+	}
+	return !b.needsSample || inflightBytes < maxBytes
+}
 
-func (b *baseLatency) recordCommit(latency time.Duration) {
+func (b *baseLatency) recordCommit(now, latency time.Duration) {
+	b.needsSample = b.needsSample && now-latency < b.probeStart
 	switch {
 	case b.latest == 0:
 		for index := range b.lowest {

@@ -34,7 +34,7 @@ type Disk interface {
 
 // Peers is implemented by peers.Table.
 type Peers interface {
-	ListPeers() []*peers.Peer
+	ListSharingPeers() []*peers.Peer
 }
 
 // Flusher is implemented by flush.Flusher.

@@ -7,17 +7,19 @@ const sampleInterval = 100 * time.Millisecond
 
 // drainSample describes the commits of at least one sampleInterval.
 type drainSample struct {
-	bytes, largestBytes int
+	bytes          int
+	bytesPerSecond float64
 	// promptBytes is the part of admittedBytes whose senders had no backlog.
-	admittedBytes, promptBytes int
-	bytesPerSecond             float64
-	// longestStall is the longest delay of the event loop, or time without a commit while appends were in flight.
-	longestStall time.Duration
+	admittedBytes, promptBytes, largestBytes int
+	// longestStall is the longest time without a commit while appends were in flight.
+	longestStall, longestLoopDelay time.Duration
+	commitCount                    int
+	lowestLatency, latencySum      time.Duration
 }
 
 // drainMeter measures how fast the admitted appends commit.
 type drainMeter struct {
-	recent    [4]drainSample // newest first; they span both phases of the latency search
+	recent    [4]drainSample // newest first
 	current   drainSample
 	startTime time.Duration
 }
@@ -34,13 +36,39 @@ func (m *drainMeter) finishSampleIfDue(now time.Duration) bool {
 	return true
 }
 
-func (m *drainMeter) recordCommit(size int) {
+func (m *drainMeter) recordCommit(size int, latency time.Duration) {
+	if m.current.commitCount == 0 || latency < m.current.lowestLatency {
+		m.current.lowestLatency = latency
+	}
+	m.current.commitCount++
+	m.current.latencySum += latency
 	m.current.bytes += size
-	m.current.largestBytes = max(m.current.largestBytes, size)
+}
+
+// getJitter returns how much longer the recent commits took, on average, than the fastest of their sample.
+func (m *drainMeter) getJitter() time.Duration {
+	var excess time.Duration
+	commitCount := 0
+	for index := range m.recent {
+		sample := &m.recent[index]
+		excess += sample.latencySum - time.Duration(sample.commitCount)*sample.lowestLatency
+		commitCount += sample.commitCount
+	}
+	return excess / time.Duration(max(1, commitCount))
+}
+
+// getLargestBytes returns the size of the largest recently admitted append.
+func (m *drainMeter) getLargestBytes() int {
+	return max(m.current.largestBytes, m.recent[0].largestBytes, m.recent[1].largestBytes)
+}
+
+func (m *drainMeter) recordLoopDelay(delay time.Duration) {
+	m.current.longestLoopDelay = max(m.current.longestLoopDelay, delay)
 }
 
 func (m *drainMeter) recordAdmission(size int, isBacklog bool) {
 	m.current.admittedBytes += size
+	m.current.largestBytes = max(m.current.largestBytes, size)
 	if !isBacklog {
 		m.current.promptBytes += size
 	}
@@ -86,11 +114,10 @@ func (m *drainMeter) getRecurringStall(sampleCount int) time.Duration {
 	for index := range sampleCount {
 		stall = min(stall, m.recent[index].longestStall)
 	}
-	return stall
-}
-
-func (m *drainMeter) forgetStalls() {
+	var loopDelay time.Duration
 	for index := range m.recent {
-		m.recent[index].longestStall = 0
+		loopDelay = max(loopDelay, m.recent[index].longestLoopDelay)
 	}
+	// A process that waits for a processor stalls at any rate. A tick sees half of such a wait, on average.
+	return max(0, stall-2*loopDelay)
 }

@@ -13,9 +13,9 @@ const MaxPressureSpread = 0.2
 func (c *Controller) UpdateLimits() {
 	c.window.budget = c.Load.Budget
 	c.window.baseBytes = min(baseWindowBytes, c.Limits.UncommittedBytes/8)
-	c.window.drain.recordStall(c.Load.LoopDelay)
+	c.window.drain.recordLoopDelay(c.Load.LoopDelay)
 	c.window.pacer.adjustToBacklog(c.GetSharedBacklog())
-	c.window.advancePhases(c.Now(), c.GetWallTime(), c.Load.QueueDelay > 0)
+	c.window.base.startProbeIfDue(c.Now(), c.GetWallTime(), c.Load.QueueDelay > 0)
 }
 
 // GetSharedBacklog returns this node's backlog, or the highest of its peers' up to MaxPressureSpread above the median.
@@ -29,8 +29,8 @@ func (c *Controller) GetSharedBacklog() float64 {
 		own = max(0, own-health.FollowerPressure)
 	}
 	backlogs := []float64{own}
-	for _, p := range c.Peers.ListPeers() {
-		if p.SharesGroup && p.Link.IsAlive && !p.Health.IsFailed {
+	for _, p := range c.Peers.ListSharingPeers() {
+		if p.Link.IsAlive && !p.Health.IsFailed {
 			backlogs = append(backlogs, p.Health.Pressure)
 		}
 	}

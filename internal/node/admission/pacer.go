@@ -15,12 +15,14 @@ const (
 	midpointRate = 8 << 20
 	// burstDuration is how much of its rate the pacer saves up, beyond the next append.
 	burstDuration = 10 * time.Millisecond
-	// minDrainShare bounds a cut. Stalls go on while the queue drains, and must not lower the rate again and again.
-	minDrainShare = 0.85
-	// maxRunLength samples without a stall have raised the rate by half, so the throttle is gone. As many cuts of
-	// minCutShare would have ended a throttle's stalls, so they have another cause.
-	maxRunLength = 8
-	minCutShare  = 0.03
+	// minDrainFactor times the drain rate bounds a cut, so that stalls that no throttle causes cannot hold the rate down.
+	minDrainFactor = 1.03
+	// maxStallFreeCount samples without a stall have raised the rate by half, so the throttle is gone.
+	maxStallFreeCount = 8
+	// Stalls that go on below minStartShare of the unpaced rate have another cause, or the throttle has changed. The
+	// unpaced rate is then measured again, for suspensionSampleCount samples.
+	minStartShare         = 0.5
+	suspensionSampleCount = 15
 	// stallResponseTime is the excess of a stall over its allowance that halves the rate.
 	stallResponseTime = 2 * sampleInterval
 )
@@ -28,10 +30,10 @@ const (
 // pacer spreads admissions over time where the window cannot: a throttled device serves any window at once and then
 // stalls for the rest of its time slice, and deferred work delays no commit until it reaches its bound.
 type pacer struct {
-	stallRate, backlogRate float64
-	// Consecutive samples without a stall, and with a cut of at least minCutShare.
-	stallFreeCount, cutCount int
-	bucket                   load.TokenBucket
+	stallRate, backlogRate         float64
+	startRate                      float64 // the drain rate before stallRate was limited
+	stallFreeCount, suspendedCount int
+	bucket                         load.TokenBucket
 	// savingsBytes is the largest append that has had its turn and is not yet admitted. Smaller ones may precede it.
 	savingsBytes int
 }
@@ -42,41 +44,34 @@ func newPacer() pacer {
 
 func (p *pacer) getRate() float64 { return max(minRate, min(p.stallRate, p.backlogRate)) }
 
-// adjustToStalls steers the recurring stall to allowedStall plus the time that baseBytes, or one batch, takes. The limit
-// starts at the drain rate, once three samples in a row had a stall of startStall.
+// adjustToStalls starts the limit once three samples in a row had a stall of startStall. It then steers the stall to
+// allowedStall plus the time that baseBytes, or one batch, takes.
 func (p *pacer) adjustToStalls(drain *drainMeter, allowedStall, startStall time.Duration, baseBytes int) {
-	drainRate := drain.getPeakRate()
-	stall := min(drain.getRecurringStall(2), allowedStall+sampleInterval) // a longer one is no throttle's
-	rate := p.stallRate
-	if rate == unlimitedRate {
-		if drain.getRecurringStall(3) < startStall {
+	if p.stallRate == unlimitedRate {
+		p.suspendedCount = max(0, p.suspendedCount-1)
+		if p.suspendedCount > 0 || drain.getRecurringStall(3) < max(startStall, allowedStall) {
 			return
 		}
-		rate, p.cutCount = drainRate, 0
+		p.stallRate, p.startRate = drain.getPeakRate(), drain.getRate()
 	}
-	allowedBytes := float64(rate*(stallResponseTime+allowedStall).Seconds()) + // the conversion forbids a fused operation
-		float64(max(baseBytes, drain.recent[0].largestBytes, drain.recent[1].largestBytes))
-	adjusted := allowedBytes / (stallResponseTime + stall).Seconds()
-	p.stallFreeCount = extendRun(p.stallFreeCount, stall <= allowedStall)
-	p.cutCount = extendRun(p.cutCount, adjusted < (1-minCutShare)*rate)
-	switch {
-	case max(p.stallFreeCount, p.cutCount) >= maxRunLength:
-		p.stallRate = unlimitedRate
-		drain.forgetStalls()
-	case adjusted < rate:
-		p.stallRate = max(adjusted, minDrainShare*drainRate)
-	case p.stallRate > 2*drainRate:
-		p.stallRate = unlimitedRate
-	default:
-		p.stallRate = adjusted
-	}
-}
+	stall := min(drain.getRecurringStall(2), allowedStall+sampleInterval) // a longer one is no throttle's
+	// The conversions forbid fused operations.
+	allowedBytes := float64(p.stallRate*(stallResponseTime+allowedStall).Seconds()) +
+		float64(max(baseBytes, drain.getLargestBytes()))
+	roundingError := float64(drain.getLargestBytes()) / stallResponseTime.Seconds()
+	lowestRate := float64(minDrainFactor*drain.getRate()) - roundingError
+	p.stallRate = max(allowedBytes/(stallResponseTime+stall).Seconds(), lowestRate)
 
-func extendRun(length int, isContinued bool) int {
-	if isContinued {
-		return length + 1
+	p.stallFreeCount++
+	if stall > allowedStall {
+		p.stallFreeCount = 0
 	}
-	return 0
+	switch {
+	case p.stallRate < minStartShare*p.startRate:
+		p.stallRate, p.suspendedCount = unlimitedRate, suspensionSampleCount
+	case p.stallRate > 2*drain.getPeakRate(), p.stallFreeCount >= maxStallFreeCount:
+		p.stallRate = unlimitedRate
+	}
 }
 
 // adjustToBacklog sets a rate that depends on the backlog alone. The backlog therefore settles where that rate equals

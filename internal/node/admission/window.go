@@ -13,8 +13,8 @@ const (
 	promptWindowFactor = 4
 	// overdueFactor times the latency target, beyond twice the base latency, is more than the window's queue explains.
 	overdueFactor = 4
-	// maxLatencyFactor times the latency target bounds the search.
-	maxLatencyFactor = 2
+	// maxJitterFactor times the latency target bounds the allowance for jitter.
+	maxJitterFactor = 2
 )
 
 // window bounds the bytes between admission and commit to what the node drains within its latency budget.
@@ -28,45 +28,25 @@ type window struct {
 	drain                  drainMeter
 	base                   baseLatency
 	pacer                  pacer
-	search                 latencySearch
 }
 
 func newWindow() window {
 	return window{baseBytes: baseWindowBytes, pacer: newPacer()}
 }
 
-// getMinLatency returns the least that the search may allow. A disk with slow syncs needs writes of several sync times
-// to be busy. A long link only needs room to speed up.
-func (w *window) getMinLatency() time.Duration {
-	base := w.base.getValue()
-	return max(w.budget.Commit, base*3/2+min(base, w.budget.Stall))
-}
-
-// getAllowedLatency is the result of the search while backlogs make up the traffic: a longer queue here would not
-// shorten their wait, and would delay everyone else. It is above the whole target for traffic that the node keeps up
-// with, which a limit would turn into a backlog.
-func (w *window) getAllowedLatency() time.Duration {
+// getBudgetLatency is Budget.Commit while backlogs make up the traffic: a longer queue here would not shorten their
+// wait, and would delay everyone else. It rises by the whole target for traffic that the node keeps up with, which a
+// limit would turn into a backlog.
+func (w *window) getBudgetLatency() time.Duration {
 	share := w.drain.getPromptShare()
-	promptLatency := w.budget.Commit + time.Duration(share*share*float64(w.budget.Target))
-	return max(promptLatency, w.getMinLatency()+w.search.extraLatency)
+	return w.budget.Commit + time.Duration(share*share*float64(w.budget.Target))
 }
 
-// advancePhases starts the probes and phases that are due.
-func (w *window) advancePhases(now time.Duration, wallTime time.Time, hasQueue bool) {
-	w.base.startProbeIfDue(now, wallTime, hasQueue)
-	w.search.finishPhaseIfDue(wallTime, w.getMinLatency(), maxLatencyFactor*w.budget.Target)
-	w.search.current.hasProbe = w.search.current.hasProbe || w.base.isProbing(now)
-}
-
-// requestRoom implements Controller.RequestRoom.
-func (w *window) requestRoom(now time.Duration, size int) (hasRoom bool, retryDelay time.Duration) {
-	w.pacer.refillTokens(now, size)
-	if w.hasRoom(now) {
-		retryDelay = w.pacer.getDelay(size)
-		hasRoom = retryDelay == 0
-	}
-	w.search.current.isLimited = w.search.current.isLimited || !hasRoom
-	return hasRoom, retryDelay
+// getPipelineLatency returns how long the fastest commit takes in a full pipeline. Slow syncs and long turns of the
+// loop need batches of several times their fixed cost. A long link only needs room to speed up.
+func (w *window) getPipelineLatency() time.Duration {
+	base := w.base.getValue()
+	return base*3/2 + min(3*base, w.budget.Stall)
 }
 
 func (w *window) getFixedBytes() int {
@@ -79,17 +59,28 @@ func (w *window) getBacklogBytes() int {
 	return max(2*w.baseBytes, w.drain.getStartupBytes()+int(w.drain.getRate()*w.budget.Commit.Seconds()))
 }
 
+// getLimit is never too small to fill the pipeline. Only a standing queue delays even the fastest commit. What the mean
+// adds to that is jitter, which a smaller window would not remove: without an allowance for it, the window and the drain
+// rate would lower each other until only the fixed part was left.
 func (w *window) getLimit() int {
-	size := w.getFixedBytes() + w.drain.getStartupBytes() + int(w.drain.getRate()*w.getAllowedLatency().Seconds())
-	return 2 * (size + int(windowAmplitude*w.search.getSign()*float64(size)))
+	jitter := min(w.drain.getJitter(), maxJitterFactor*w.budget.Target)
+	latency := max(w.getBudgetLatency(), w.getPipelineLatency()+jitter)
+	return w.getFixedBytes() + w.drain.getStartupBytes() + int(w.drain.getRate()*latency.Seconds())
 }
 
-// hasRoom lets the queue fill half of the window. The rest is for appends that overtake it.
-func (w *window) hasRoom(now time.Duration) bool {
-	if w.base.isProbing(now) {
-		return w.inflightBytes < w.baseBytes/4
+// requestRoom implements Controller.RequestRoom.
+func (w *window) requestRoom(now time.Duration, size int) (hasRoom bool, retryDelay time.Duration) {
+	w.pacer.refillTokens(now, size)
+	if w.inflightBytes >= w.getLimit() || !w.base.allowsAppend(now, w.inflightBytes, size, w.baseBytes/4) {
+		return false, max(0, w.base.probeEnd-now)
 	}
-	return w.inflightBytes < w.getLimit()/2
+	retryDelay = w.pacer.getDelay(size)
+	return retryDelay == 0, retryDelay
+}
+
+// hasOvertakingRoom gives the appends that pass the queue a second window, beyond the batch that filled the first.
+func (w *window) hasOvertakingRoom() bool {
+	return w.inflightBytes < 2*w.getLimit()+w.drain.getLargestBytes()
 }
 
 func (w *window) getOverdueAge() time.Duration {
@@ -115,10 +106,10 @@ func (w *window) recordCommit(now time.Duration, size int, latency time.Duration
 	w.drain.recordStall(now - w.progressTime)
 	w.progressTime = now
 	if w.drain.finishSampleIfDue(now) {
-		w.pacer.adjustToStalls(&w.drain, w.getAllowedLatency(), w.budget.Stall, w.getFixedBytes())
+		allowedStall := w.getBudgetLatency() + w.base.getValue()
+		w.pacer.adjustToStalls(&w.drain, allowedStall, w.budget.Target, w.getFixedBytes())
 	}
-	w.drain.recordCommit(size)
-	w.base.recordCommit(latency)
-	w.search.recordCommit(size, latency)
+	w.drain.recordCommit(size, latency)
+	w.base.recordCommit(now, latency)
 	w.committedAdmissionTime = max(w.committedAdmissionTime, now-latency)
 }

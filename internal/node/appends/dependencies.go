@@ -77,7 +77,7 @@ type Health interface {
 // Admission is implemented by admission.Controller.
 type Admission interface {
 	CheckBounds(g *group.Group) admission.Decision
-	CheckWindow(size int) (hasRoom bool, retryDelay time.Duration)
+	RequestRoom(size int) (hasRoom bool, retryDelay time.Duration)
 	HasOvertakingRoom() bool
 	IssueTicket(g *group.Group, demand admission.Demand) admission.Ticket
 	ReleaseTicket(g *group.Group, ticket admission.Ticket, latency time.Duration, isCommitted bool)

@@ -141,7 +141,7 @@ func (s *Service) recordWait(f *flow, delay time.Duration) {
 // canAdmitAtOnce reports whether a new append, with none of its flow before it, needs no turn in the queue.
 func (s *Service) canAdmitAtOnce(request *Request) bool {
 	if s.queue.GetFirst() == nil {
-		hasRoom, _ := s.Admission.CheckWindow(request.getCost())
+		hasRoom, _ := s.Admission.RequestRoom(request.getCost())
 		return hasRoom
 	}
 	return s.queue.CanOvertake(&getState(request.group).share, request.getCost()) && s.Admission.HasOvertakingRoom()
@@ -151,7 +151,7 @@ func (s *Service) canAdmitAtOnce(request *Request) bool {
 func (s *Service) ServeQueue() {
 	for first := s.queue.GetFirst(); first != nil; first = s.queue.GetFirst() {
 		cost := first.Value.requests[0].getCost()
-		if hasRoom, retryDelay := s.Admission.CheckWindow(cost); !hasRoom {
+		if hasRoom, retryDelay := s.Admission.RequestRoom(cost); !hasRoom {
 			s.scheduleWakeup(retryDelay)
 			return
 		}
