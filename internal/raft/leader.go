@@ -1,7 +1,9 @@
 package raft
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"pacelog/internal/delta"
@@ -46,12 +48,13 @@ type leaderState struct {
 }
 
 func (l *leaderState) findFollower(id ReplicaID) *follower {
-	for _, f := range l.followers {
-		if f.member.ID == id {
-			return f
-		}
+	index, isFound := slices.BinarySearchFunc(l.followers, id, func(f *follower, id ReplicaID) int {
+		return cmp.Compare(f.member.ID, id)
+	})
+	if !isFound {
+		return nil
 	}
-	return nil
+	return l.followers[index]
 }
 
 func (g *Group) becomeLeader() {

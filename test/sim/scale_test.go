@@ -174,3 +174,19 @@ func TestServersThatStopSharingAGroupStayAlive(t *testing.T) {
 		}
 	})
 }
+
+func TestDecommissionedServerReconnectsAfterItsHeartbeatsHaveEnded(t *testing.T) {
+	runScenario(t, 5, 3, func(s *scenario) {
+		retired := s.getServer(5)
+		s.setNodeState(5, "", controller.NodeDecommissioning)
+		s.waitUntil("the decommission", time.Minute, func() bool {
+			return s.catalog.Nodes[5].State == controller.NodeDecommissioned
+		})
+		retired.kill()
+		s.scheduler.RunFor(10 * time.Second)
+		retired.start()
+		s.waitUntil("the reconnection", time.Second, s.isLivenessAccurate)
+		require.False(t, s.scheduler.RunUntil(func() bool { return !s.isLivenessAccurate() }, 10*time.Second))
+		s.retireDecommissionedServers()
+	})
+}
