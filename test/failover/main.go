@@ -30,7 +30,7 @@ const (
 type options struct {
 	binary, clientDirectory, outputDirectory string
 	pattern, trialName                       string
-	serveFlags, proxyFlags                   string
+	serveFlags, proxyFlags, fleetAddress     string
 	warmupDuration                           time.Duration
 	runCount, jobCount, nodeRate, maxRate    int
 	shardIndex, shardCount                   int
@@ -62,6 +62,7 @@ func main() {
 	flag.IntVar(&o.shardIndex, "shard-index", 0, "which of them this one is, from 0")
 	flag.BoolVar(&o.logsClients, "log-clients", false, "turn on the logs of librdkafka, franz-go and sarama")
 	flag.StringVar(&o.trialName, "trial", "", "run only the trial with this `name`, such as sigkill.direct.1, and print no table")
+	flag.StringVar(&o.fleetAddress, "fleet", "", "only connect the fleet of the reconnect scenario to this `address`")
 	flag.Parse()
 	log.SetFlags(log.Ltime | log.Lmicroseconds)
 	if err := runCommand(o); err != nil {
@@ -70,6 +71,9 @@ func main() {
 }
 
 func runCommand(o options) error {
+	if o.fleetAddress != "" {
+		return runFleet(os.Stdout, o.fleetAddress)
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	trials, err := o.selectTrials()

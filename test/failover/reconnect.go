@@ -3,10 +3,14 @@ package main
 import (
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"os"
+	"os/exec"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -42,7 +46,19 @@ func (c *cluster) prepareFleet(ctx context.Context) (err error) {
 		c.waitUntilReady(ctx))
 }
 
-func (c *cluster) reconnectFleet(context.Context) error {
+// reconnectFleet uses another process, whose goroutines cannot delay those of the measured clients.
+func (c *cluster) reconnectFleet(ctx context.Context) error {
+	command := exec.CommandContext(ctx, os.Args[0], "-fleet", c.getBroker(c.affectedHosts[0]))
+	output, err := command.CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("%w: %s", err, output)
+	}
+	return json.Unmarshal(output, &c.fleet)
+}
+
+// runFleet writes a fleetResult as JSON. Its two threads leave the machine's other cores to the nodes.
+func runFleet(w io.Writer, address string) error {
+	runtime.GOMAXPROCS(2)
 	request := kmsg.NewRequestFormatter(kmsg.FormatterClientID(fleetTopic)).AppendRequest(nil,
 		&kmsg.MetadataRequest{Version: 9, Topics: []kmsg.MetadataRequestTopic{{Topic: new(fleetTopic)}}}, 0)
 	var clients errgroup.Group
@@ -50,22 +66,20 @@ func (c *cluster) reconnectFleet(context.Context) error {
 	startTime := time.Now()
 	for range fleetClientCount {
 		clients.Go(func() error {
-			size, err := fetchFleetMetadata(c.getBroker(c.affectedHosts[0]), request, startTime.Add(fleetTimeout))
+			size, err := fetchFleetMetadata(address, request, startTime.Add(fleetTimeout))
 			if receivedBytes.Add(size); err != nil {
 				failedCount.Add(1)
 			}
 			return err
 		})
 	}
-	err := clients.Wait()
-	c.fleet = &fleetResult{receivedBytes.Load(), time.Since(startTime)}
-	if err != nil {
+	if err := clients.Wait(); err != nil {
 		return fmt.Errorf("%d of %d clients failed, the first with: %w", failedCount.Load(), fleetClientCount, err)
 	}
-	return nil
+	return json.NewEncoder(w).Encode(fleetResult{receivedBytes.Load(), time.Since(startTime)})
 }
 
-// fetchFleetMetadata checks only the response's size: decoding it would delay the measured clients of this process.
+// fetchFleetMetadata checks only the response's size: decoding it would make the fleet the bottleneck.
 func fetchFleetMetadata(address string, request []byte, deadline time.Time) (int64, error) {
 	conn, err := net.DialTimeout("tcp", address, time.Until(deadline))
 	if err != nil {
