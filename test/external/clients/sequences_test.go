@@ -43,6 +43,7 @@ func runSequenceTest(t *testing.T, senders map[string]startSender, nodeCount int
 	t.Parallel()
 	for name, start := range senders {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s := &sequenceTest{t: t, outcomes: map[string]error{}}
 			s.Cluster = testcluster.Start(t, testcluster.Options{
 				NodeCount: nodeCount, RackCount: nodeCount, ConfigureNode: func(node *localcluster.Node) { s.proxy.addNode(t, node) },

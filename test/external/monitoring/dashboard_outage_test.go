@@ -16,11 +16,13 @@ import (
 )
 
 func TestDashboardShowsAnOutageOfItsOwnNode(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]struct{ start, end func(*testcluster.Cluster) }{
 		"kill":  {func(c *testcluster.Cluster) { c.Kill(1, 2) }, func(c *testcluster.Cluster) { c.Restart(1, 2) }},
 		"pause": {func(c *testcluster.Cluster) { c.Pause(1) }, func(c *testcluster.Cluster) { c.Resume(1) }},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			cluster := testcluster.Start(t, testcluster.Options{})
 			cluster.CreateTopic(api.CreateTopicRequest{Name: "telemetry", GroupCount: 6})
 			startLoad(t, cluster)
@@ -62,6 +64,7 @@ const sweepAppendChart = `(() => {
 })()`
 
 func TestDashboardOfASurvivorKeepsTheLeaderHistory(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	cluster.CreateTopic(api.CreateTopicRequest{Name: "telemetry", GroupCount: 30})
 	cluster.RequireEqualReplicas()
@@ -77,6 +80,7 @@ func TestDashboardOfASurvivorKeepsTheLeaderHistory(t *testing.T) {
 }
 
 func TestDashboardAsksForALoginAfterAPasswordRotation(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, UseTLS: true})
 	login := api.Login{Name: "operator", Password: "the-first-password"}
 	require.NoError(t, cluster.GetClient().CreateUser(t.Context(), login))

@@ -16,6 +16,7 @@ import (
 )
 
 func TestDashboardTablesAndDetailViews(t *testing.T) {
+	t.Parallel()
 	const longName = "fleet.vehicle-diagnostics.european-region.v2.raw"
 	cluster := testcluster.Start(t, testcluster.Options{})
 	cluster.CreateTopic(api.CreateTopicRequest{Name: "telemetry", GroupCount: 20})

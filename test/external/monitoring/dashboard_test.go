@@ -32,6 +32,7 @@ import (
 )
 
 func TestDashboardTypes(t *testing.T) {
+	t.Parallel()
 	runTool(t, "", repositoryRoot+".cache/typescript/node_modules/.bin/tsc", "--project", repositoryRoot+"internal/httpapi/dashboard")
 }
 
@@ -49,6 +50,7 @@ func startLoad(t *testing.T, cluster *testcluster.Cluster) (stopLoad func()) {
 }
 
 func TestDashboardFollowsARackRestartOf2000Groups(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	cluster.CreateTopic(api.CreateTopicRequest{Name: "telemetry", GroupCount: 2000})
 	stopLoad := startLoad(t, cluster)
@@ -152,6 +154,7 @@ func newFleetAPI() *http.ServeMux {
 }
 
 func TestDashboardShowsAFleetAndTextAsText(t *testing.T) {
+	t.Parallel()
 	nodeURL, err := url.Parse(testcluster.Start(t, testcluster.Options{NodeCount: 1, SkipInit: true}).GetURL(1))
 	require.NoError(t, err)
 	router := newFleetAPI()
@@ -187,6 +190,7 @@ func TestDashboardShowsAFleetAndTextAsText(t *testing.T) {
 }
 
 func TestOnlyTheNodesOwnOriginCanAppend(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
 	cluster.CreateTopic(api.CreateTopicRequest{Name: "events", GroupCount: 1, ReplicaCount: 1})
 	otherOrigin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "<html>") }))

@@ -37,6 +37,7 @@ func readRepositoryFile(t *testing.T, path string) string {
 }
 
 func TestAlertRules(t *testing.T) {
+	t.Parallel()
 	runTool(t, "", "promtool", "check", "rules", repositoryRoot+"deploy/prometheus/alerts.yml")
 	runTool(t, "", "promtool", "test", "rules", repositoryRoot+"deploy/prometheus/alerts_test.yml")
 	for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(readRepositoryFile(t, "deploy/prometheus/alerts.yml"), -1) {
@@ -47,6 +48,7 @@ func TestAlertRules(t *testing.T) {
 }
 
 func TestMetricsOfARunningCluster(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{UseTLS: true})
 	cluster.CreateTopic(api.CreateTopicRequest{Name: "events", GroupCount: 300, Config: map[string]string{"cleanup.policy": "compact"}})
 	// A compacted topic refuses a record without a key, which makes the counter of dropped records appear.
