@@ -152,7 +152,13 @@ func (r *pendingRead) readColdPart(g *group.Group, part *GroupRead, limitBytes, 
 	size := min(read.limitBytes, limitBytes, int(s.Stores.GetStore(g).EstimateRange(read.requested).RawBytes))
 	r.openCount++
 	read.isClaimed = true
+	wait := s.startDiskWait(g, r.request.Consistency, func() {
+		read.onDone, part.Err = nil, nodeerr.ErrUnavailable
+		s.removeReadAhead(read)
+		r.finishPart()
+	})
 	read.onDone = func() {
+		wait.finish()
 		defer r.finishPart()
 		s.removeReadAhead(read)
 		rest := read.splitOffExcess(limitBytes) // fetches shrink as memory for responses runs out

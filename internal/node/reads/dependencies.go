@@ -16,7 +16,13 @@ type Dependencies struct {
 	Stores   Stores
 	Flusher  Flusher
 	Backfill Backfill
+	Health   Health
 	Access   Access
+}
+
+// Health is implemented by health.Monitor.
+type Health interface {
+	GetDiskProblem() string
 }
 
 // CatchUp is implemented by catchup.Engine.

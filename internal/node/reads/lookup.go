@@ -75,6 +75,10 @@ func (s *Service) findTimestamp(g *group.Group, lookup *Lookup, result LookupRes
 	if lookup.Kind == LookupMaxTimestamp {
 		search = segment.NewMaxTimestampSearch(within)
 	}
+	wait := s.startDiskWait(g, lookup.Consistency, func() {
+		result.Err = nodeerr.ErrUnavailable
+		lookup.Done(result)
+	})
 	s.Stores.RunStoreJob(g, iosched.ColdRead, coldChunkBytes/4, func(store *segment.Store) (vfs.Usage, error) {
 		usage, err := search.SearchStore(store)
 		if err == nil {
@@ -82,6 +86,9 @@ func (s *Service) findTimestamp(g *group.Group, lookup *Lookup, result LookupRes
 		}
 		return usage, err
 	}, func(err error) {
+		if !wait.finish() {
+			return
+		}
 		result.Offset, result.Timestamp = search.Offset, search.Timestamp
 		// The search skips any range that the store has dropped meanwhile. A closed replica's coverage is stale.
 		isIntact := !g.IsClosed && g.GetCoverage().DamageCount == damageCount && g.GetStoredEnd(logStart) >= stored.End

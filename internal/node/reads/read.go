@@ -177,6 +177,7 @@ func (s *Service) ServeWokenReads() {
 }
 
 func (s *Service) TickReads() {
+	s.expireDiskWaits()
 	s.readAheads = slices.DeleteFunc(s.readAheads, func(read *coldRead) bool { return s.Now() > read.expiry })
 	s.waiting = slices.DeleteFunc(s.waiting, func(read *pendingRead) bool {
 		if s.Now() >= read.deadline {

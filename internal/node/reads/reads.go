@@ -18,6 +18,7 @@ type Service struct {
 	coldBytes  int
 	decodes    decodeQueue
 	readAheads []*coldRead
+	diskWaits  []*diskWait // finished ones are removed at the next tick
 
 	retrySearches []*retrySearch // the first is running
 }
