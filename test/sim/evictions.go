@@ -31,6 +31,7 @@ func (c *cluster) startEvictions() {
 		if p := c.addRandomProducer(); p != nil {
 			p.produce(c.drawRecords())
 			drawElement(c.random, c.producers...).retryLastAppend()
+			c.retryOldAppend()
 			drawElement(c.random, c.producers...).produce(c.drawRecords())
 		}
 	})
@@ -39,6 +40,14 @@ func (c *cluster) startEvictions() {
 // retryLastAppend makes an idle producer send its last committed append again.
 func (p *producer) retryLastAppend() {
 	if a := p.lastCommitted; a != nil && a.epoch == p.epoch && p.kind != plainProducer && len(p.window) == 0 {
+		p.retryAppend(a)
+	}
+}
+
+// retryOldAppend repeats any committed append of an idle Kafka producer, which its leader may have to find in the log.
+func (c *cluster) retryOldAppend() {
+	a := drawElement(c.random, c.appends...)
+	if p := a.producer; p.kind == kafkaProducer && a.offset >= 0 && a.epoch == p.epoch && len(p.window) == 0 {
 		p.retryAppend(a)
 	}
 }
