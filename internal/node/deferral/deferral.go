@@ -18,6 +18,8 @@ const (
 	surveyInterval = 100 * time.Millisecond
 	// retryDelay follows a failure to retain or delete files, or to materialize references.
 	retryDelay = time.Second
+	// failureDelay follows an I/O error of a job.
+	failureDelay = 5 * time.Second
 	// alternationPeriod is that of Experiments.AlternateDeferral.
 	alternationPeriod = 7 * time.Second
 )
@@ -49,6 +51,7 @@ type groupState struct {
 	isMaterializing bool
 	isInterrupted   bool
 	retryTime       time.Duration
+	unreadable      []unreadableExtent
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)

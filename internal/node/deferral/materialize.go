@@ -47,11 +47,16 @@ func (m *Manager) startJobs() {
 	}
 }
 
-// canStartJob keeps the jobs near the oldest reference. Further ahead they would take space and free no file.
 func (m *Manager) canStartJob(g *group.Group) bool {
 	return !g.IsClosed && g.GetCoverage().References.RawBytes > 0 && m.Stores.HasOpenStore(g) && !m.IsMaterializing(g) &&
 		m.Now() >= getState(g).retryTime && !m.Compactor.IsRewriting(g) &&
-		findFirstFile(&g.GetCoverage().References, m.getLogID())-segment.MaxReferencedFileCount/2 <= m.survey.firstFile
+		(m.isNearOldestReference(g) || m.findDueExtent(g) != nil)
+}
+
+// isNearOldestReference keeps the jobs together. Further ahead they would take space and free no file.
+func (m *Manager) isNearOldestReference(g *group.Group) bool {
+	next := m.getNextReferences(g)
+	return next.RawBytes > 0 && findFirstFile(next, m.getLogID())-segment.MaxReferencedFileCount/2 <= m.survey.firstFile
 }
 
 func (m *Manager) getMaxJobCount(g *group.Group) int {
@@ -62,7 +67,12 @@ func (m *Manager) startJob(g *group.Group) {
 	if len(m.jobs) >= m.getMaxJobCount(g) {
 		return
 	}
-	materializer := m.Stores.GetStore(g).NewMaterializer(g.GetState().LogStart, !m.Config.Experiments.DisableCompression)
+	start := getState(g).getUnreadableEnd()
+	if due := m.findDueExtent(g); due != nil && !m.isNearOldestReference(g) {
+		start, due.retryTime = due.Start, m.Now()+failureDelay
+	}
+	start = max(start, g.GetState().LogStart)
+	materializer := m.Stores.GetStore(g).NewMaterializer(start, !m.Config.Experiments.DisableCompression)
 	if materializer == nil { // its references are not synced yet, or wait for their deletion
 		m.Stores.DeleteObsoleteSegments(g) // they may have been written below the log start after the last deletion
 		getState(g).retryTime = m.Now() + retryDelay
@@ -185,7 +195,11 @@ func (m *Manager) abandonJob(abandoned job, cause error) {
 		errors.Is(cause, vfs.ErrDamaged)
 	if cause != nil && !isSourceChanged && !g.IsClosed {
 		m.LogSummary.AddEvent("deferred flush failed; retrying", describeCause(cause), g.ID)
-		getState(g).retryTime = m.Now() + 5*retryDelay
+		if _, readErr := abandoned.GetPendingWrite(); readErr != nil {
+			m.noteUnreadableExtent(g, abandoned.Source)
+		} else {
+			getState(g).retryTime = m.Now() + failureDelay
+		}
 	}
 	m.removeJob(abandoned)
 	if m.IsStopped() {

@@ -23,7 +23,7 @@ type survey struct {
 	// hasOtherWAL means that a store from the quarantine refers to the WAL of an earlier incarnation.
 	hasOtherWAL     bool
 	referencedBytes int64
-	firstFile       int64 // the lowest findFirstFile of any replica
+	firstFile       int64 // the lowest findFirstFile of any replica, without unreadable extents
 	// In milliseconds: the append time of the oldest reference, and the lowest max.compaction.lag.ms.
 	firstAppendTime, erasureLag int64
 }
@@ -43,6 +43,10 @@ func (m *Manager) surveyStores() survey {
 			result.erasureLag = min(result.erasureLag, g.Config.MaxCompactionLagMillis)
 		}
 		result.addReferences(&store.GetCoverage().References, m.getLogID())
+		forgetReplacedExtents(g, store)
+		if next := m.getNextReferences(g); next.RawBytes > 0 {
+			result.firstFile = min(result.firstFile, findFirstFile(next, m.getLogID()))
+		}
 	}
 	result.files = append(result.files, segment.Range{Start: int64(firstPendingFile), End: math.MaxInt64})
 	return result
@@ -58,7 +62,6 @@ func (s *survey) addReferences(references *segment.References, currentLogID int6
 	}
 	if references.RawBytes > 0 {
 		s.referencedBytes += references.RawBytes
-		s.firstFile = min(s.firstFile, findFirstFile(references, currentLogID))
 		s.firstAppendTime = min(s.firstAppendTime, references.FirstAppendTime)
 	}
 }

@@ -11,6 +11,8 @@ import (
 // Materializer replaces the reference blocks of one extent by ordinary blocks with the same content. It counts as the
 // store's Rewriter. The caller alternates GatherReferences and WriteStep, and calls Discard after an error.
 type Materializer struct {
+	Source Range // the offsets of the extent
+
 	rewriter  *Rewriter
 	remaining Range
 	logStart  int64
@@ -35,7 +37,7 @@ func (s *Store) NewMaterializer(logStart int64, compress bool) *Materializer {
 		}
 		source.file.isSealed = true
 		rewriter := &Rewriter{store: s, damageCount: s.damageCount, outputMarks: source.marks}
-		m := &Materializer{rewriter: rewriter, remaining: durable, logStart: logStart}
+		m := &Materializer{Source: durable, rewriter: rewriter, remaining: durable, logStart: logStart}
 		if compress {
 			m.codec = s.options.getBestCodec()
 		}

@@ -71,18 +71,31 @@ func (s *Store) computeReferences() (references References) {
 		references.addFiles(file.getReferences())
 	}
 	for index := range s.extents {
-		current := &s.extents[index]
-		written := current.file.written
-		if !written.hasReferences() {
-			continue
-		}
-		if references.RawBytes == 0 {
-			references.FirstAppendTime = written.firstAppendTime
-		}
-		references.RawBytes += max(1, current.prorate(written.rawBytes, current.Range))
-		references.addFiles(current.file.getReferences())
+		references.addExtent(&s.extents[index])
 	}
 	return references
+}
+
+// GetReferences returns those of the extents that overlap bounds. It does no I/O.
+func (s *Store) GetReferences(bounds Range) (references References) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := s.findExtent(bounds.Start); index < len(s.extents) && s.extents[index].overlaps(bounds); index++ {
+		references.addExtent(&s.extents[index])
+	}
+	return references
+}
+
+func (r *References) addExtent(added *extent) {
+	written := added.file.written
+	if !written.hasReferences() {
+		return
+	}
+	if r.RawBytes == 0 {
+		r.FirstAppendTime = written.firstAppendTime
+	}
+	r.RawBytes += max(1, added.prorate(written.rawBytes, added.Range))
+	r.addFiles(added.file.getReferences())
 }
 
 // releaseReferences follows the removal of the segment id. If that had references, it makes the removal durable, so
