@@ -73,7 +73,7 @@ func (l *keyedLog) requireBound() {
 	liveBytes := int64(len(l.liveKeys)) * (keyedValueBytes + 50)
 	for _, m := range l.members {
 		rawBytes := m.node.groups.FindGroup(l.id).GetCoverage().RawBytes
-		require.Less(l.t, rawBytes, keyedRetainBytes*5/4+keyedAllowanceBytes+2*liveBytes+unflushedBytes)
+		require.Less(l.t, rawBytes, keyedRetainBytes*5/4+keyedAllowanceBytes+liveBytes*17/10+unflushedBytes)
 	}
 }
 
@@ -116,12 +116,12 @@ func TestMassDeletionStartsAPass(t *testing.T) {
 	l.requireBound()
 }
 
-func TestLeaderThatCannotCompactRefusesAtTwiceTheLiveData(t *testing.T) {
+func TestLeaderThatCannotCompactRefusesAtItsBound(t *testing.T) {
 	l := newKeyedLog(t)
 	resumeCompaction := suspendCompaction(l.members)
 	drawKey := func() int { return l.recordCount % initialKeyCount }
 	require.Error(t, l.appendRecords(2*initialKeyCount, false, drawKey))
-	require.Greater(t, l.recordCount, initialKeyCount*18/10)
+	require.Greater(t, l.recordCount, initialKeyCount*3/2)
 	l.requireBound()
 	resumeCompaction()
 	require.NoError(t, l.appendRecords(100, false, drawKey))
