@@ -12,6 +12,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [copies](copies.md): How a copied or restored data directory is kept from voting wrongly.
 - [stale-copies](stale-copies.md): Removed replicas serve nothing, and a durable majority has one definition.
 - [recovery](recovery.md): `group recover` combines all survivors.
+- [repair](repair.md): a rebuilt replica reuses the quarantined segments that a member confirms.
 - [control-plane](control-plane.md): The catalog is a compacted log that every node holds.
 - [catalog-lag](catalog-lag.md): Which decisions are unsafe on an old catalog, and how they are made instead.
 - [cluster-version](cluster-version.md): One version gates every format, so that an upgrade can be rolled back.

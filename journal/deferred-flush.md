@@ -100,3 +100,14 @@ Carrying unsynced references in the WAL's bases would remove nine tenths of the 
 to know of them. It matters where a sync occupies the device, as in the lab's emulated disk.
 
 A retained file that cannot be read at all stops the materialization of later ones until it is readable again.
+
+## An unreadable retained file
+
+A file of which no page can be read does not count as damage, because the error may pass. Each replica's job took its first
+references, and all jobs stayed near the oldest file, so that one file kept every later one.
+
+| Option | Outcome |
+|---|---|
+| Drop its references after several failures | A passing error would cost a copy of every group in the file |
+| Let only the other replicas go on | A retained file holds batches of nearly all of them |
+| **Skip the extent whose read failed, and retry it every 5 s** | Chosen. It keeps at most the 64 files that the extent refers to |

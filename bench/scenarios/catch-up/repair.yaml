@@ -6,6 +6,7 @@ racks: 3
 groups: 30
 payload: random
 topic_config: {cleanup.policy: delete}
+append_timeout: 2m # the preload may outrun the host's disk
 workloads: [{rate: 5000}]
 steps:
   - {after: 5s, action: preload, bytes: 20GB}

@@ -99,6 +99,24 @@ func TestSamplerResumesFromItsFile(t *testing.T) {
 	require.Equal(t, sampler.GetEstimate(), reopened.GetEstimate())
 }
 
+func TestRestartAfterAMassDeletionKeepsTheLogWithinItsBound(t *testing.T) {
+	const keyCount = 5000
+	log := buildLog(keyCount*19/10, func(index int) (int, int) {
+		if index >= keyCount {
+			return index - keyCount, tombstoneBytes
+		}
+		return index, 500
+	})
+	r := newReplica(t, 1, smallOptions)
+	r.write(t, log.Batches)
+	sampler, _ := OpenSampler(r.store)
+	runSampler(t, sampler, segment.Range{End: log.End})
+	reopened, _ := OpenSampler(r.store)
+	estimate := reopened.GetEstimate()
+	require.True(t, estimate.IsPassDue())
+	require.InDelta(t, estimate.TotalBytes, estimate.GetDueBytes()+estimate.GetHeadroomBytes(), 3)
+}
+
 func TestSamplerRestartsAfterAMassDeletion(t *testing.T) {
 	const keyCount, deletedCount = 10_000, 9900
 	log := buildLog(keyCount+deletedCount+100, func(index int) (int, int) {
