@@ -114,12 +114,12 @@ heartbeats had announced 100 ms, and took each other for down. A longer interval
 - The metadata leader replicates to every node: 2,000 frames per second at 600 idle servers, against 364 at 60. Its
   `Reconcile` takes 25 ms per second for 20,000 groups on 200 servers, off the loop.
 - While a node is down, the search for an indirect route lists all live peers four times per second.
-- Each tick scans the local replicas, and each base or checkpoint encodes the group's recent producers on the loop.
-  Neither depends on the cluster's size.
+- Each tick scans the local replicas, each segment write scans the group's files, and each base or checkpoint encodes
+  the group's recent producers on the loop. None of these depends on the cluster's size.
 
 ## What failed
 
 - Skipping the model's checks outside the idle step: the simulator learns the catalog from them, and the first commit
-  that it misses is a violation. They are most of the ten minutes.
+  that it misses is a violation.
 - The first run with 600 servers had not finished the idle step ten minutes after its start. A profile at 150 servers
   showed 36% of that step in the simulator's own `checkReadyNode`. The command now skips it, and `CheckInvariants`.

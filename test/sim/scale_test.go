@@ -90,17 +90,15 @@ func TestSparseHeartbeatsDetectPowerLossInTime(t *testing.T) {
 	}
 }
 
-func TestSparseHeartbeatsDetectLossOfServerWithoutReplicas(t *testing.T) {
+func TestSparseHeartbeatsDetectLossOfServersThatShareNoGroupWithASurvivor(t *testing.T) {
 	runSparseCluster(t, func(c *cluster) {
-		added := c.addServer()
-		c.waitUntil("the new server", scaleTimeout, c.isLivenessAccurate)
-		require.Nil(t, added.getReplica(dataGroup))
-		// Without a metadata leader, no replica moves to the server, and no node sends it Raft messages.
+		deletion := controller.Command{DeleteTopic: &controller.DeleteTopic{Name: "topic0"}}
+		c.awaitCall("deletion", func(done func(error)) { c.servers[0].process.node.Execute(deletion, scaleTimeout, done) })
+		// The metadata leader has just sent its slow heartbeats, so their absence shows too late.
+		c.scheduler.RunFor(9*time.Second - c.getTime()%time.Second + 100*time.Millisecond)
 		for _, id := range c.catalog.Groups[ids.MetadataGroup].Voters {
 			c.getServer(id).cutPower()
 		}
-		c.scheduler.RunFor(8 * time.Second)
-		added.cutPower()
 		c.waitUntil("the detection", maxDetectionTime, c.isLivenessAccurate)
 	})
 }
