@@ -7,6 +7,7 @@ groups: 30
 payload: random
 topic_config: {cleanup.policy: delete}
 append_timeout: 2m # the preload may outrun the host's disk
+experiments: {disable_deferral: true} # so that the preload leaves segments, as months of traffic do
 workloads: [{rate: 5000}]
 steps:
   - {after: 5s, action: preload, bytes: 20GB}

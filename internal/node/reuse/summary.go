@@ -40,12 +40,14 @@ type digestChain struct {
 	isBroken bool // the last digest does not follow from all earlier blocks
 }
 
-func newDigestChain(offsets segment.Range) *digestChain { return &digestChain{offsets: offsets} }
+func newDigestChain(start int64) *digestChain {
+	return &digestChain{offsets: segment.Range{Start: start, End: start}}
+}
 
 func (c *digestChain) addBlock(block *segment.Block) (bool, error) {
 	before, after := block.GetDigests()
 	c.isBroken = c.isBroken || after == segment.UnknownDigest || block.Start > c.offsets.Start && before != c.digest
-	c.digest = after
+	c.offsets.End, c.digest = block.End, after
 	return true, nil
 }
 

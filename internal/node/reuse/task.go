@@ -107,18 +107,25 @@ func (t *task) requestEstimate() {
 
 // summarizePart also verifies the checksum of every block. It decodes only compacted blocks, which have no digest.
 func (t *task) summarizePart() {
-	var reader summarizer = newDigestChain(t.part.Range)
+	var reader summarizer = newDigestChain(t.part.Start)
 	if t.part.CompactionPoint != 0 {
 		reader = newRecordHasher(t.part.Start, math.MaxInt64)
 	}
-	addBlock := func(block *segment.Block) (bool, error) {
-		t.blocks = append(t.blocks, *block)
-		return reader.addBlock(block)
+	var decodeErr error
+	addBlock := func(block *segment.Block) (isAdded bool, _ error) {
+		if isAdded, decodeErr = reader.addBlock(block); isAdded {
+			t.blocks = append(t.blocks, *block)
+		}
+		return isAdded, decodeErr
 	}
 	t.scanBlocks(t.group, t.candidate.store, t.part.Range, noDeadline, addBlock, func(err error) {
-		if err != nil {
+		if len(t.blocks) == 0 || decodeErr != nil || t.group.IsClosed {
 			t.failTask(err)
 			return
+		}
+		// After a failed read, another task takes the rest.
+		if end := t.blocks[len(t.blocks)-1].End; end < t.part.End {
+			t.part.End, t.part.IsMovable = end, false
 		}
 		t.own = new(reader.getSummary())
 		t.requestComparison()
@@ -162,7 +169,8 @@ func (t *task) mayChangeCandidate() bool {
 }
 
 func (t *task) moveFile() {
-	t.Stores.RunStoreJob(t.group, iosched.BackfillWrite, 2*t.Scheduler.GetSyncBytes(),
+	const syncCount = 3
+	t.Stores.RunStoreJob(t.group, iosched.BackfillWrite, syncCount*t.Scheduler.GetSyncBytes(),
 		func(store *segment.Store) (vfs.Usage, error) { return store.MoveFile(t.candidate.store, t.part.Range) },
 		func(err error) {
 			if err != nil {

@@ -88,6 +88,11 @@ func (s *Store) prepareMove(offsets Range, usage *vfs.Usage) (*view, error) {
 		layout: v.layout, pendingPosition: v.layout.getSpanPosition(last), pendingOffset: v.layout.getSpanRange(last).Start,
 	}
 	return v, s.useView(v, usage, func(file dataFile) error {
-		return errors.Join(file.writeHeader(cleared, 0, slotCount), file.sync())
+		for slot := range slotCount { // a power loss may tear one
+			if err := errors.Join(file.writeHeader(cleared, slot, 1), file.sync()); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
