@@ -19,14 +19,19 @@ func (d *Dictionary) Decode(encoded []byte) ([]byte, error) {
 	}
 	state := decoderPool.Get().(*decoder)
 	defer decoderPool.Put(state)
-	raw := state.decodeBody(d, encoded[checksumBytes:])
-	if raw == nil || computeChecksum(raw) != binary.LittleEndian.Uint32(encoded) {
+	r := wire.Reader{Buffer: encoded[checksumBytes:]}
+	var head [headBytes]byte
+	for position := 0; position < headBytes; position += 4 {
+		binary.BigEndian.PutUint32(head[position:], uint32(r.GetUint())^binary.BigEndian.Uint32(d.padded[position:]))
+	}
+	raw := state.decodeBody(d, r.Buffer)
+	if copy(raw, head[:]) < headBytes || computeChecksum(raw, hashBody(raw)) != binary.LittleEndian.Uint32(encoded) {
 		return nil, ErrMalformed
 	}
 	return bytes.Clone(raw), nil
 }
 
-// decodeBody takes an encoding without its checksum. It returns a part of d.output, or nil if body is malformed.
+// decodeBody returns a part of d.output whose head is undefined, or nil if body is malformed.
 func (d *decoder) decodeBody(dictionary *Dictionary, body []byte) []byte {
 	r := wire.Reader{Buffer: body}
 	operationBytes, plainBytes := r.GetCount(), r.GetCount()
@@ -57,7 +62,7 @@ func (d *decoder) unpackNumeric(start int, packed []byte) {
 
 // runOperations returns nil for an invalid operation. cursors are the positions of the next plain and numeric literal.
 func (d *decoder) runOperations(dictionary *Dictionary, operations []byte, cursors [2]int) (raw []byte, ends [2]int) {
-	size, position, padded := 0, 0, dictionary.padded
+	size, position, padded := headBytes, headBytes, dictionary.padded
 	for next := 0; next+1 < len(operations); next += 2 {
 		operation := int(operations[next]) | int(operations[next+1])<<8
 		kind, literalBytes, matchBytes, shift := operation&1, operation>>1&maxLiteralBytes, operation>>6&maxMatchBytes, operation>>12
@@ -72,7 +77,7 @@ func (d *decoder) runOperations(dictionary *Dictionary, operations []byte, curso
 			return nil, cursors
 		}
 		copyLiteral(d.output.getWindow(size), d.literals.getWindow(cursors[kind]))
-		copyMatch(d.output.getWindow(size+literalBytes), (*[paddingBytes]byte)(padded[position:position+paddingBytes]))
+		copyMatch(d.output.getWindow(size+literalBytes), (*[paddingBytes]byte)(padded[position:position+paddingBytes]), matchBytes)
 		cursors[kind] += literalBytes
 		size += literalBytes + matchBytes
 		position += matchBytes

@@ -1,9 +1,12 @@
 // Package delta compresses a small input as its difference from a dictionary of similar inputs. It is several times
-// faster than general codecs, so that it can run on the event loop; see journal/leader-compression.md.
+// faster than general codecs, so that the event loop can decode it; see journal/leader-compression.md.
 //
-// An encoding is a checksum of the input (4 bytes), the sizes of the next two parts (varints), the operations, the
-// plain literals, and the numeric literals at two per byte. Each operation appends a literal and then a part of the
-// dictionary. It is a little-endian 16-bit word:
+// An encoding is a checksum of the input (4 bytes), its head, and its body. The head is the first 16 bytes, as four
+// big-endian words that are each XORed with the dictionary's and stored as a varint. It is separate so that the body
+// can be encoded before a batch has its offset.
+//
+// The body is the sizes of the next two parts (varints), the operations, the plain literals, and the numeric literals
+// at two per byte. Each operation appends a literal and then a part of the dictionary. It is a little-endian 16-bit word:
 //
 //	bit 0       the literal is numeric
 //	bits 1-5    the length of the literal
@@ -28,6 +31,7 @@ const (
 	MaxDictionaryBytes = 8 << 10
 
 	checksumBytes   = 4
+	headBytes       = 16
 	maxLiteralBytes = 31
 	maxMatchBytes   = 63
 	maxShift        = 7
@@ -81,11 +85,12 @@ func copyLiteral(target, source *[paddingBytes]byte) {
 	*(*[16]byte)(target[16:]) = *(*[16]byte)(source[16:])
 }
 
-// copyMatch copies more than maxMatchBytes.
-func copyMatch(target, source *[paddingBytes]byte) {
+// copyMatch copies at least byteCount, which is at most maxMatchBytes.
+func copyMatch(target, source *[paddingBytes]byte, byteCount int) {
 	copyLiteral(target, source)
-	*(*[16]byte)(target[32:]) = *(*[16]byte)(source[32:])
-	*(*[16]byte)(target[48:]) = *(*[16]byte)(source[48:])
+	if byteCount > 32 {
+		*(*[32]byte)(target[32:]) = *(*[32]byte)(source[32:])
+	}
 }
 
 // countNumeric returns how many of the first bytes of word are numeric.
@@ -94,7 +99,11 @@ func countNumeric(word uint64) int {
 }
 
 // computeChecksum is not a CRC-32C, because batches embed that of their own content, and the two could cancel.
-func computeChecksum(raw []byte) uint32 { return uint32(xxh3.Hash(raw)) }
+func computeChecksum(raw []byte, bodyHash uint64) uint32 {
+	return uint32(xxh3.Hash(raw[:headBytes]) ^ bodyHash)
+}
+
+func hashBody(raw []byte) uint64 { return xxh3.Hash(raw[headBytes:]) }
 
 // Pooled buffers hold bytes of earlier inputs, from any topic. No result may depend on those.
 var (

@@ -31,7 +31,7 @@ func compressStream(t *testing.T, c *Compressor, count int, builders ...func(*ra
 	random, rawBytes, storedBytes := rand.New(rand.NewPCG(1, uint64(count))), 0, 0
 	for i := range count {
 		raw := builders[i%len(builders)](random)
-		stored, dictionary := c.Compress(raw)
+		stored, dictionary := c.Compress(raw, c.PrepareDraft(raw))
 		if stored == nil {
 			stored = raw
 		} else {
@@ -55,15 +55,35 @@ func TestDictionaryFollowsTheStream(t *testing.T) {
 	compressStream(t, &c, 2*sampleCount, buildLogLine)
 	require.Less(t, compressStream(t, &c, 20, buildLogLine), 0.4)
 	require.InDelta(t, 1, compressStream(t, &c, 2*sampleCount, buildRandom), 0)
-	require.Equal(t, Compressor{remainingCount: dictionaryPeriod}, c, "random inputs are neither encoded nor retained")
+	require.Nil(t, c.index.Load(), "random inputs are not encoded")
+	require.Empty(t, c.samples)
 	compressStream(t, &c, dictionaryPeriod+sampleCount, buildPosition)
 	require.Less(t, compressStream(t, &c, 20, buildPosition), 0.4)
+}
+
+func TestDraftIsUsedOnlyWithItsBodyAndDictionary(t *testing.T) {
+	for name, change := range map[string]func(*Compressor, []byte){
+		"head":       func(_ *Compressor, raw []byte) { raw[headBytes-1]++ },
+		"body":       func(_ *Compressor, raw []byte) { raw[headBytes]++ },
+		"dictionary": func(c *Compressor, _ []byte) { c.Reset(); compressStream(t, c, 30, buildPosition) },
+	} {
+		var c Compressor
+		compressStream(t, &c, 20, buildPosition)
+		raw := buildPosition(rand.New(rand.NewPCG(1, 2)))
+		draft := c.PrepareDraft(raw)
+		change(&c, raw)
+		encoded, dictionary := c.Compress(raw, draft)
+		decoded, err := dictionary.Decode(encoded)
+		require.NoError(t, err, name)
+		require.Equal(t, raw, decoded, name)
+		require.Equal(t, name == "head", &encoded[len(encoded)-1] == &draft.buffer[len(draft.buffer)-1], name)
+	}
 }
 
 func TestDamageAndWrongDictionaryGiveNoWrongOutput(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	x, raw := newIndex(buildPosition(random)), buildPosition(random)
-	encoded := x.encode(raw, len(raw))
+	encoded := x.encodeBody(raw, len(raw)).addHead(raw)
 	require.NotNil(t, encoded)
 	_, err := NewDictionary(bytes.ToUpper(x.dictionary.GetContent())).Decode(encoded)
 	require.ErrorIs(t, err, ErrMalformed)
@@ -82,18 +102,20 @@ func TestDamageAndWrongDictionaryGiveNoWrongOutput(t *testing.T) {
 func FuzzRoundTrip(f *testing.F) {
 	random := rand.New(rand.NewPCG(1, 2))
 	f.Add(buildPosition(random), buildPosition(random))
-	f.Add([]byte{}, []byte{})
+	f.Add(buildRandom(random), buildRandom(random))
 	f.Add(make([]byte, 2*MaxDictionaryBytes), make([]byte, MaxRawBytes))
-	f.Add([]byte("12 apples"), append(bytes.Repeat([]byte("7"), MaxRawBytes-7), " apples"...))
+	f.Add(bytes.Repeat([]byte("12 apples"), 8), append(bytes.Repeat([]byte("7"), MaxRawBytes-7), " apples"...))
 	f.Fuzz(func(t *testing.T, content, raw []byte) {
-		raw = raw[:min(len(raw), MaxRawBytes)]
+		if !isSupported(raw) || !isSupported(content) {
+			return
+		}
 		x, e := newIndex(content), encoderPool.Get().(*encoder)
 		defer encoderPool.Put(e)
 		var encodings [2][]byte
 		for i, stale := range []byte{0, '5'} {
 			copy(e.input[len(raw):], bytes.Repeat([]byte{stale}, 4*paddingBytes))
 			e.findOperations(x, raw)
-			encodings[i] = e.buildEncoding(computeChecksum(raw), MaxRawBytes)
+			encodings[i] = Draft{x, hashBody(raw), e.buildBody(MaxRawBytes)}.addHead(raw)
 		}
 		require.Equal(t, encodings[0], encodings[1], "the encoding depends on an earlier input")
 		if encodings[0] != nil {
@@ -108,14 +130,15 @@ func FuzzRoundTrip(f *testing.F) {
 func FuzzDecode(f *testing.F) {
 	random := rand.New(rand.NewPCG(1, 2))
 	content := buildPosition(random)
-	f.Add(content, newIndex(content).encode(buildPosition(random), MaxRawBytes)[checksumBytes:])
+	f.Add(content, newIndex(content).encodeBody(buildPosition(random), MaxRawBytes).buffer[maxPrefixBytes:])
 	clean, used, stale := new(decoder), new(decoder), bytes.Repeat([]byte{0xa5}, len(buffer{}))
 	f.Fuzz(func(t *testing.T, content, body []byte) {
 		*clean = decoder{}
 		copy(used.literals[:], stale)
 		copy(used.output[:], stale)
-		raw := clean.decodeBody(NewDictionary(content), body)
-		require.Equal(t, raw, used.decodeBody(NewDictionary(content), body))
+		raw, other := clean.decodeBody(NewDictionary(content), body), used.decodeBody(NewDictionary(content), body)
+		copy(used.output[:headBytes], clean.output[:]) // Decode overwrites the head
+		require.Equal(t, raw, other)
 		require.LessOrEqual(t, len(raw), MaxRawBytes)
 	})
 }

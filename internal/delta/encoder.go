@@ -1,9 +1,9 @@
 package delta
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 )
 
 const (
@@ -37,19 +37,6 @@ func (x *index) hashWord(word uint64) uint64 {
 
 func haveEqualPrefix(a, b uint64, byteCount int) bool { return (a^b)<<(64-8*byteCount) == 0 }
 
-// encode returns the encoding of raw, or nil if that is longer than maxBytes. It has decoded the result and compared
-// it with raw, so a defect of the codec costs only compression. maxBytes and len(raw) are at most MaxRawBytes.
-func (x *index) encode(raw []byte, maxBytes int) []byte {
-	e := encoderPool.Get().(*encoder)
-	defer encoderPool.Put(e)
-	e.findOperations(x, raw)
-	encoded := e.buildEncoding(computeChecksum(raw), maxBytes)
-	if encoded == nil || !bytes.Equal(e.verifier.decodeBody(x.dictionary, encoded[checksumBytes:]), raw) {
-		return nil
-	}
-	return encoded
-}
-
 type encoder struct {
 	input          buffer
 	literals       [2]buffer // plain and numeric
@@ -67,7 +54,7 @@ func (e *encoder) findOperations(x *index, raw []byte) {
 	e.literalBytes, e.operationBytes = [2]int{}, 0
 	padded := x.dictionary.padded
 	// The previous match ended at done in the input, and at expected in the dictionary.
-	for done, expected := 0, 0; done < len(raw); {
+	for done, expected := headBytes, headBytes; done < len(raw); {
 		// Most differences are one number in place of another, which needs no search.
 		found, kind := match{skipNumeric(e.input[:], done), skipNumeric(padded, expected)}, 1
 		if !haveEqualPrefix(e.input.loadWord(found.start), loadWord(padded, found.position), 4) ||
@@ -143,18 +130,16 @@ func (e *encoder) addOperations(done, kind, expected int, found match, matchByte
 	}
 }
 
-// buildEncoding returns nil if the result would be longer than maxBytes.
-func (e *encoder) buildEncoding(checksum uint32, maxBytes int) []byte {
-	header := binary.LittleEndian.AppendUint32(make([]byte, 0, 16), checksum)
+// buildBody returns the body after maxPrefixBytes of free space, or nil if it is longer than maxBytes.
+func (e *encoder) buildBody(maxBytes int) []byte {
+	header := make([]byte, maxPrefixBytes, 2*maxPrefixBytes)
 	header = binary.AppendUvarint(header, uint64(e.operationBytes))
 	header = binary.AppendUvarint(header, uint64(e.literalBytes[0]))
 	operations, plain, packed := e.operations[:e.operationBytes], e.literals[0][:e.literalBytes[0]], e.packNumeric()
-	size := len(header) + len(operations) + len(plain) + len(packed)
-	if size > maxBytes {
+	if len(header)+len(operations)+len(plain)+len(packed) > maxPrefixBytes+maxBytes {
 		return nil
 	}
-	encoded := append(make([]byte, 0, size), header...)
-	return append(append(append(encoded, operations...), plain...), packed...)
+	return slices.Concat(header, operations, plain, packed)
 }
 
 // packNumeric overwrites the numeric literals with their packed form, and returns that.

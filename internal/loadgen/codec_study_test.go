@@ -113,7 +113,7 @@ func encodeWithDelta(batches [][]byte) (encodedBytes int, decode func()) {
 	var sent *delta.Dictionary
 	encodings, dictionaries := make([][]byte, len(batches)), make([]*delta.Dictionary, len(batches))
 	for i, raw := range batches {
-		if encodings[i], dictionaries[i] = compressor.Compress(raw); encodings[i] == nil {
+		if encodings[i], dictionaries[i] = compressor.Compress(raw, delta.Draft{}); encodings[i] == nil {
 			encodedBytes += len(raw)
 		} else if encodedBytes += len(encodings[i]); dictionaries[i] != sent {
 			sent = dictionaries[i]
@@ -144,6 +144,7 @@ func encodeEach(inputs [][]byte, encode func([]byte) []byte, decode func([]byte)
 
 func encodeWithS2(batches [][]byte) (int, func()) {
 	dictionary, buffer := s2.MakeDict(slices.Concat(batches[:4]...), nil), make([]byte, 1<<20)
+	//nolint:staticcheck // Only the comparison uses S2.
 	return encodeEach(batches, func(raw []byte) []byte { return dictionary.Encode(buffer, raw) },
 		func(encoded []byte) { _, _ = dictionary.Decode(nil, encoded) })
 }

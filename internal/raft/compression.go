@@ -55,16 +55,19 @@ func (s *savedDictionary) addCopy(dictionary *delta.Dictionary, sequence uint64)
 	return true
 }
 
+// PrepareDraft does most of the work of ProposeCompressed. Any goroutine may call it.
+func (g *Group) PrepareDraft(data []byte) delta.Draft { return g.compressor.PrepareDraft(data) }
+
 // ProposeCompressed is Propose for an entry that may be stored and sent compressed, which needs cluster version 3.
 // Its data may become part of the dictionary of later entries.
-func (g *Group) ProposeCompressed(entry Entry) uint64 {
-	entry.compressed.encoded, entry.compressed.dictionary = g.leader.compressor.Compress(entry.Data)
+func (g *Group) ProposeCompressed(entry Entry, draft delta.Draft) uint64 {
+	entry.compressed.encoded, entry.compressed.dictionary = g.compressor.Compress(entry.Data, draft)
 	g.dictionaries.lastUse = g.host.Now()
 	return g.Propose(entry)
 }
 
-// DiscardDictionary keeps the data of all entries so far out of later entries. It requires the Leader role.
-func (g *Group) DiscardDictionary() { g.leader.compressor = delta.Compressor{} }
+// DiscardDictionary keeps the data of all entries so far out of later entries.
+func (g *Group) DiscardDictionary() { g.compressor.Reset() }
 
 func (g *Group) expireDictionaries(now time.Duration) {
 	idleTime := now - g.dictionaries.lastUse

@@ -21,7 +21,7 @@ func (n *testNode) proposeSimilar(count int) string {
 	for range count {
 		data := fmt.Sprint("entry ", n.GetLastIndex(), commonText)
 		all.WriteString(data)
-		n.ProposeCompressed(Entry{Kind: FirstUserEntry, Data: []byte(data)})
+		n.ProposeCompressed(Entry{Kind: FirstUserEntry, Data: []byte(data)}, n.PrepareDraft([]byte(data)))
 		n.cluster.settle()
 	}
 	return all.String()
@@ -67,7 +67,7 @@ func TestIdleGroupRetainsNoDictionary(t *testing.T) {
 	c := newTestCluster(t, 3)
 	expected := c.nodes[1].proposeSimilar(20)
 	c.runFor(4 * dictionaryTimeout)
-	require.Zero(t, c.nodes[1].leader.compressor)
+	require.Zero(t, c.nodes[1].PrepareDraft([]byte(commonText)))
 	for id, n := range c.nodes {
 		require.Zero(t, n.dictionaries)
 		require.Nil(t, c.nodes[1].leader.findFollower(ReplicaID(id)).sentDictionary)

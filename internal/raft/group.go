@@ -9,6 +9,7 @@ package raft
 import (
 	"time"
 
+	"pacelog/internal/delta"
 	"pacelog/internal/ids"
 	"pacelog/internal/wire"
 )
@@ -160,6 +161,7 @@ type Group struct {
 	syncedSequence uint64
 	deferred       []deferredMessage
 	dictionaries   dictionaries
+	compressor     delta.Compressor // empty except in the Leader role
 
 	voteFloor            LogEnd // see SuspendVoting
 	hasUnverifiedEntries bool   // see NoteLostWrite

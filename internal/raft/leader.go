@@ -5,8 +5,6 @@ import (
 	"errors"
 	"slices"
 	"time"
-
-	"pacelog/internal/delta"
 )
 
 // ErrBadTransferTarget reports a transfer to a replica that is not another voter, or during a transfer.
@@ -38,7 +36,6 @@ type leaderState struct {
 	flushedIndex uint64 // the last index at the latest Flush
 	durableIndex uint64
 	transfer     transferState
-	compressor   delta.Compressor
 
 	isDiskless      bool
 	lastStoredIndex uint64 // when isDiskless was set
@@ -81,6 +78,7 @@ func (g *Group) stopLeading() {
 	for _, f := range g.leader.followers {
 		f.setInflightBytes(0)
 	}
+	g.DiscardDictionary()
 	g.leader = nil
 	g.follower.lag.caughtUpTime = g.host.Now()
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pacelog/internal/batch"
+	"pacelog/internal/delta"
 	"pacelog/internal/raft"
 	"pacelog/internal/version"
 	"pacelog/internal/wire"
@@ -37,6 +38,7 @@ func (f CompleterFunc) Complete(outcome Outcome) { f(outcome) }
 type Proposal struct {
 	Batch        batch.Batch
 	Fingerprint  batch.Fingerprint
+	Draft        delta.Draft // from PrepareDraft, or zero
 	Named        *NamedProducer
 	Owner        uint64
 	MaxProducers int // until the group uses the producer store
@@ -116,6 +118,9 @@ func classifyUnproposed(outcome Outcome, isPending bool) Deduplication {
 	return result
 }
 
+// PrepareDraft compresses a batch for its proposal. Any goroutine may call it.
+func (r *Replica) PrepareDraft(data batch.Batch) delta.Draft { return r.consensus.PrepareDraft(data) }
+
 // Propose assigns the offsets of a NewBatch and adds it to the log. p.Completer gets the outcome later.
 func (r *Replica) Propose(p *Proposal, checked *Deduplication) {
 	r.proposeRestore(checked.known)
@@ -126,14 +131,14 @@ func (r *Replica) Propose(p *Proposal, checked *Deduplication) {
 		p.Batch.SetLogAppendTime(appendTime) // The front ends' times are not in the order of the log.
 	}
 	kind, data := encodeBatchEntry(p.Batch, p.Named)
-	propose := r.consensus.Propose
+	entry := raft.Entry{Kind: kind, Time: appendTime, Owner: p.Owner, Data: data, Fingerprint: uint64(checked.fingerprint)}
+	var index uint64
 	// The catalog is small, and mixes the secrets of all users.
 	if r.proposedClusterVersion >= version.Cluster3 && r.host.CanFillDisk() {
-		propose = r.consensus.ProposeCompressed
+		index = r.consensus.ProposeCompressed(entry, p.Draft)
+	} else {
+		index = r.consensus.Propose(entry)
 	}
-	index := propose(raft.Entry{
-		Kind: kind, Time: appendTime, Owner: p.Owner, Data: data, Fingerprint: uint64(checked.fingerprint),
-	})
 	r.recordPending(p.Batch, &checked.incoming, index)
 	r.waiters = append(r.waiters, waiter{index, term, p.Deadline, Outcome{BaseOffset: offset}, true, p.Completer})
 }

@@ -5,6 +5,7 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
+	"pacelog/internal/delta"
 	"pacelog/internal/ids"
 	"pacelog/internal/leadership"
 	"pacelog/internal/node/admission"
@@ -46,6 +47,7 @@ type Peers interface {
 
 // Groups is implemented by group.Table.
 type Groups interface {
+	PrepareDraft(id ids.Group, data batch.Batch) delta.Draft
 	FindGroup(id ids.Group) *group.Group
 	GetMissingGroupError(id ids.Group) error
 	ListGroups() []*group.Group

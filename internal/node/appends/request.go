@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pacelog/internal/batch"
+	"pacelog/internal/delta"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/admission"
 	"pacelog/internal/node/group"
@@ -41,6 +42,7 @@ type Request struct {
 
 	service       *Service
 	group         *group.Group
+	draft         delta.Draft
 	arrivalTime   time.Duration
 	proposeTime   time.Duration
 	loadStartTime time.Duration // of its producer's state

@@ -25,6 +25,11 @@ const (
 
 // Append admits requests in order. The slice may be reused once Append returns.
 func (s *Service) Append(requests ...*Request) {
+	for _, request := range requests {
+		if request.Producer == nil { // otherwise the entry is more than the batch
+			request.draft = s.Groups.PrepareDraft(request.Group, request.Batch)
+		}
+	}
 	if len(requests) == 1 {
 		request := requests[0]
 		s.Loop.Post(func() { s.StartAppend(request) })
@@ -178,7 +183,7 @@ func (s *Service) validateLeader(g *group.Group, request *Request, delay time.Du
 
 func (r *Request) buildProposal() replica.Proposal {
 	proposal := replica.Proposal{
-		Batch: r.Batch, Fingerprint: r.Fingerprint, Named: r.Producer, Owner: r.Owner,
+		Batch: r.Batch, Fingerprint: r.Fingerprint, Draft: r.draft, Named: r.Producer, Owner: r.Owner,
 		MaxProducers: r.service.Metadata.GetCatalog().Settings.MaxProducersPerGroup,
 		Deadline:     r.arrivalTime + r.Timeout, Completer: (*appendCompleter)(r),
 	}

@@ -14,6 +14,7 @@ type Table struct {
 	Dependencies
 
 	newerConfigs sync.Map // by ids.Group, the *controller.TopicConfig of a log that is ahead of the catalog
+	published    sync.Map // by ids.Group, the *replica.Replica of each of groups; for PrepareDraft only
 
 	groups      map[ids.Group]*Group
 	groupList   []*Group // in a deterministic order

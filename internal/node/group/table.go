@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"pacelog/internal/batch"
+	"pacelog/internal/delta"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/node/walwriter"
@@ -32,15 +34,25 @@ func (t *Table) DecodeGroup(base walwriter.Record) (*Group, error) {
 // FindGroup returns nil if this node has no replica of the group.
 func (t *Table) FindGroup(id ids.Group) *Group { return t.groups[id] }
 
+// PrepareDraft is that of the group's replica, if there is one. Any goroutine may call it.
+func (t *Table) PrepareDraft(id ids.Group, data batch.Batch) delta.Draft {
+	if found, isFound := t.published.Load(id); isFound {
+		return found.(*replica.Replica).PrepareDraft(data)
+	}
+	return delta.Draft{}
+}
+
 // UnregisterGroup leaves earlier results of ListGroups intact, so it may be called while iterating over one.
 func (t *Table) UnregisterGroup(g *Group) {
 	delete(t.groups, g.ID)
+	t.published.Delete(g.ID)
 	t.groupList = slices.DeleteFunc(slices.Clone(t.groupList), func(other *Group) bool { return other == g })
 	g.setBaseBytes(0)
 }
 
 func (t *Table) UnregisterAllGroups() {
 	clear(t.groups)
+	t.published.Clear()
 	t.groupList = nil
 }
 
@@ -58,6 +70,7 @@ func (t *Table) TakeDirtyGroup() *Group {
 
 func (t *Table) RegisterGroup(g *Group) {
 	t.groups[g.ID] = g
+	t.published.Store(g.ID, g.Replica)
 	t.groupList = append(t.groupList, g)
 	g.ApplyCatalog(t.Metadata.GetCatalog())
 	g.HandleSynced(t.WAL.GetSyncedSequence())
