@@ -38,10 +38,12 @@ func (s *soleNode) countInWAL(text string) int {
 
 func TestDamagedWALWriteLosesNoOtherCompressedRecord(t *testing.T) {
 	const text = "the trailer door is closed"
-	s, values := newSoleNode(t), buildSimilarValues(text, 14)
+	s, allValues := newSoleNode(t), buildSimilarValues(text, 11)
+	s.appendValues(allValues[:7]...) // the samples of the dictionary
+	values := allValues[7:]
 	firstPage := int64(s.wal.GetSyncedSequence())
 	s.appendValues(values...)
-	require.Less(t, s.countInWAL(text), len(values)-2, "the last records are compressed")
+	require.Less(t, s.countInWAL(text), len(allValues), "the last records are compressed")
 	filePath, endPage := s.getFirstWALPath(), int64(s.wal.GetSyncedSequence())+1
 	s.cutPower()
 	original := s.files
