@@ -1,6 +1,9 @@
 package loop
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+)
 
 const (
 	// The pipeline starts at this mean number of ready readers per cycle, which repays the wakeups of other threads.
@@ -9,12 +12,15 @@ const (
 	pipelineEndReaderCount   = 7
 	// meanCycleCount is about how many cycles that mean covers.
 	meanCycleCount = 32
+	// maxPipelinedBatchTime bounds the tasks before a flush. A long batch sends large frames, which make the batches of
+	// its peers long in turn.
+	maxPipelinedBatchTime = 500 * time.Microsecond
 )
 
 // pipeline decides when socket I/O leaves the loop. A cycle lasts from one end of DeferInput to the next.
 //
-// A pipelined loop stays on one goroutine, which runs one batch per cycle. Other goroutines read the ready sockets
-// meanwhile, for the next batch. Tasks therefore wait up to a cycle longer. See journal/dense-servers.md.
+// A pipelined loop stays on one goroutine, which polls once per cycle, and sleeps until the next once it has no
+// task. Other goroutines read the ready sockets. A task may thus wait for a cycle. See journal/dense-servers.md.
 type pipeline struct {
 	isActive        atomic.Bool
 	readerCount     int // in the current cycle

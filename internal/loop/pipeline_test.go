@@ -91,3 +91,21 @@ func TestPipelinedLoopRunsTasksDuringARead(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, <-result)
 }
+
+func TestLongPipelinedBatchIsFlushedInPartsAndInOrder(t *testing.T) {
+	var isBusy atomic.Bool
+	l := startPipelinedLoop(t, &isBusy)
+	events := make(chan int, 6)
+	l.Post(func() {
+		for index := 0; index < cap(events); index += 2 {
+			l.Post(func() {
+				events <- index
+				l.PostOutput(func() { events <- index + 1 })
+				time.Sleep(maxPipelinedBatchTime)
+			})
+		}
+	})
+	for expected := range cap(events) {
+		require.Equal(t, expected, <-events)
+	}
+}

@@ -24,7 +24,7 @@ type Realtime struct {
 	inputTime     time.Duration // the end of DeferInput, or 0
 	timerTime     time.Duration // what the poller's timer is set to
 	readers       []*Socket     // those that the batch has to resume
-	hasMoreInput  bool          // the batch has not taken all events of the poller
+	needsPoll     bool          // a cycle has begun since the last poll, or that has left events
 	signaledCount int           // readers that the batch has resumed for a signal
 	pipeline      pipeline
 	// nextJob is not nil while a worker runs the batch. It receives the job that the worker takes next.
@@ -33,29 +33,11 @@ type Realtime struct {
 	mutex          sync.Mutex
 	idle           sync.Cond
 	tasks, outputs taskQueue
+	completions    taskQueue // of jobs
 	// isInputWatched is set while input on any socket would wake the loop, so that a batch need not poll.
 	isInputWatched bool
 	isRunning      bool
 	isClosed       bool
-}
-
-// taskQueue reuses its two slices.
-type taskQueue struct{ queued, spare []func() }
-
-// runAll runs the queued tasks. It is called, and returns, with mutex held.
-func (q *taskQueue) runAll(mutex *sync.Mutex) {
-	tasks := q.queued
-	if len(tasks) == 0 {
-		return
-	}
-	q.queued = q.spare
-	mutex.Unlock()
-	for _, task := range tasks {
-		task()
-	}
-	clear(tasks)
-	mutex.Lock()
-	q.spare = tasks[:0]
 }
 
 // NewRealtime returns an idle loop. The caller must call Close.
@@ -138,7 +120,7 @@ func (l *Realtime) endTurn(hasMore bool) {
 func (l *Realtime) drainQueue() {
 	l.mutex.Lock()
 	for hasMore := true; hasMore; {
-		if l.IsPipelined() && !l.hasMoreInput {
+		if l.IsPipelined() && !l.needsPoll && !l.hasTasks() {
 			l.sleepUntilInput()
 		}
 		hasMore = l.runBatch()
@@ -150,16 +132,21 @@ func (l *Realtime) drainQueue() {
 // runBatch reports whether another batch must follow. It is called, and returns, with the mutex held.
 func (l *Realtime) runBatch() bool {
 	if l.isInputDue() {
-		l.inputTime = 0
+		l.inputTime, l.needsPoll = 0, true
 		l.pipeline.finishCycle()
 	}
-	l.signaledCount, l.hasMoreInput = 0, false
-	if !l.isInputWatched {
-		l.mutex.Unlock()
-		l.hasMoreInput = l.readSockets()
-		l.mutex.Lock()
+	l.signaledCount = 0
+	// Input stays in the sockets until the tasks of the last poll have run, so that timers do not wait behind more.
+	if !l.tasks.isInterrupted() && (l.needsPoll || !l.IsPipelined()) {
+		l.pollSockets()
 	}
-	l.tasks.runAll(&l.mutex)
+	if l.IsPipelined() {
+		deadline := l.Now() + maxPipelinedBatchTime
+		l.tasks.runUntil(&l.mutex, func() bool { return l.Now() >= deadline })
+	} else {
+		l.tasks.runAll(&l.mutex)
+	}
+	l.completions.runAll(&l.mutex) // last, so that a WAL write that has just ended is followed by the next
 	l.mutex.Unlock()
 	l.flush()
 	l.mutex.Lock()
@@ -167,8 +154,20 @@ func (l *Realtime) runBatch() bool {
 	if l.inputTime == 0 || l.isClosed {
 		l.pipeline.reset()
 	}
-	hasTasks := len(l.tasks.queued)+len(l.outputs.queued) > 0
-	return hasTasks || l.IsPipelined() || !l.isClosed && (l.hasMoreInput || l.isInputDue())
+	return l.hasTasks() || l.IsPipelined() || !l.isClosed && (l.needsPoll || l.isInputDue())
+}
+
+// pollSockets is called, and returns, with the mutex held.
+func (l *Realtime) pollSockets() {
+	if l.needsPoll = false; !l.isInputWatched {
+		l.mutex.Unlock()
+		l.needsPoll = l.readSockets()
+		l.mutex.Lock()
+	}
+}
+
+func (l *Realtime) hasTasks() bool {
+	return l.tasks.hasTasks() || l.completions.hasTasks() || l.outputs.hasTasks()
 }
 
 func (l *Realtime) isInputDue() bool { return l.inputTime != 0 && l.inputTime <= l.Now() }

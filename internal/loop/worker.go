@@ -51,7 +51,7 @@ func (l *Realtime) finishJob(current *job) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if !l.isClosed {
-		l.tasks.queued = append(l.tasks.queued, current.done)
+		l.completions.queued = append(l.completions.queued, current.done)
 	}
 	*current = job{}
 	for maySleep := true; !l.isRunning && !l.isClosed; maySleep = false {

@@ -11,7 +11,8 @@ const (
 	// and wakeups, not bytes, are its main cost. See journal/append-path.md and journal/dense-servers.md.
 	minInterval = 200 * time.Microsecond
 	maxInterval = 4 * time.Millisecond
-	// intervalPerMessage, for each message of a tick, makes a cycle 1 ms at 100,000 messages a second.
+	// intervalPerMessage, for each message of a tick beyond busyMessagesPerTick, makes a cycle 0.28 ms at 20,000
+	// messages a second, and 1.1 ms at 100,000.
 	intervalPerMessage = 400 * time.Nanosecond
 	// A commit takes two round trips and about 2.5 cycles. A cycle of a third of a round trip adds 40% to that.
 	roundTripDivisor = 3
@@ -36,7 +37,8 @@ func (b *Pacer) TickBatching() {
 	if b.IsDue(roundTripPeriod, 0) {
 		b.roundTrip = b.Peers.TakeMinRoundTrip()
 	}
-	interval := max(time.Duration(b.messageCount)*intervalPerMessage, b.roundTrip/roundTripDivisor)
+	loadInterval := minInterval + time.Duration(b.messageCount-busyMessagesPerTick)*intervalPerMessage
+	interval := max(loadInterval, b.roundTrip/roundTripDivisor)
 	b.interval = max(min(interval, b.Load.Budget.Target/latencyTargetDivisor, maxInterval), minInterval)
 	b.isBusy = b.messageCount >= busyMessagesPerTick || (b.isBusy && b.messageCount >= busyMessagesPerTick/2)
 	b.messageCount = 0

@@ -50,7 +50,7 @@ func TestCycleFollowsLoadAndRoundTripWithinTheLatencyTarget(t *testing.T) {
 		expectedCount     int // of cycles in 20 ms
 	}{
 		{busyMessagesPerTick, 100 * time.Microsecond, 50 * time.Millisecond, 100},
-		{2500, 100 * time.Microsecond, 50 * time.Millisecond, 20},
+		{2300, 100 * time.Microsecond, 50 * time.Millisecond, 20},
 		{busyMessagesPerTick, 3 * time.Millisecond, 50 * time.Millisecond, 20},
 		{busyMessagesPerTick, 30 * time.Millisecond, 50 * time.Millisecond, 10},
 		{2500, 30 * time.Millisecond, 10 * time.Millisecond, 50},
