@@ -120,6 +120,10 @@ func (r *Replica) SkipWritten() {
 func (r *Replica) TakeUnflushed(maxBytes int, maxSequence uint64) []segment.Batch {
 	b := &r.recent
 	var taken []segment.Batch
+	if count := len(b.batches) - b.flushedCount; count > 0 {
+		meanBytes := b.unflushedBytes / count
+		taken = slices.Grow(taken, min(count, maxBytes/meanBytes+1))
+	}
 	for size := 0; b.flushedCount < len(b.batches) && size < maxBytes; b.flushedCount++ {
 		current := &b.batches[b.flushedCount]
 		if current.Location.Sequence > maxSequence {

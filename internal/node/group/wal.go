@@ -46,9 +46,13 @@ func (g *Group) BeginBase(hasBatches bool) *wire.Writer {
 func (g *Group) EndBase() (recordBytes int) { return g.table.WAL.EndRecord(false) }
 
 func (g *Group) movePin(pin walwriter.Pin) {
+	// Random intervals keep the groups' segment syncs apart. New replicas start together, so theirs vary more.
+	minShare := 0.6
+	if g.rebaseShare == 0 {
+		minShare = 0.1
+	}
+	g.rebaseShare = minShare + (1-minShare)*g.table.Random.Float64()
 	g.Pin, g.basePin = pin, walwriter.Pin{}
-	// Random intervals keep the groups' segment syncs apart.
-	g.rebaseShare = 0.6 + 0.4*g.table.Random.Float64()
 }
 
 func (g *Group) setBaseBytes(size int) {
