@@ -10,7 +10,7 @@ declare -A option=(
   [load-count]=1 [start-time]='' [seconds]=60 [policy]=compact [retain-bytes]=134217728 [touch-gib]=6 [signal]=KILL
   [system]=pacelog [kafka-directory]=$script_directory/kafka [kafka-heap]=6g [listen-host]=0.0.0.0
   [load-binary]=$script_directory/pacelog [payload]=telemetry [verify]=true [linger]=0s [zstd]=false
-  [append-timeout]=10s [request-timeout]=2s
+  [append-timeout]=10s [request-timeout]=2s [warm-up-seconds]=0
 )
 # shellcheck source=/dev/null
 source "$script_directory/kafka.sh"
@@ -103,9 +103,12 @@ run_load() {
   require_options servers index start-time
   ((option[start-time] % 5 == 0)) || fail "--start-time ${option[start-time]} is not a multiple of 5 Unix seconds"
   for replica_count in "${!quarters[@]}"; do
+    local rate=$((option[rate] * quarters[replica_count] / 4))
+    local rates=(--rate "$rate")
+    ((option[warm-up-seconds] == 0)) || rates=(--rate $((rate / 8)) --rate-change "${option[warm-up-seconds]}s=$rate")
     start_process "t$replica_count" "t$replica_count.json" "${option[load-binary]}" bench "t$replica_count" --json \
       --brokers "$(list_addresses 9092)" --duration "${option[seconds]}s" \
-      --rate $((option[rate] * quarters[replica_count] / 4)) --keys $((option[producers] * quarters[replica_count] / 4)) \
+      "${rates[@]}" --keys $((option[producers] * quarters[replica_count] / 4)) \
       --process-count "${option[load-count]}" --process-index "${option[index]}" \
       --payload "${option[payload]}" --verify="${option[verify]}" --linger "${option[linger]}" --zstd="${option[zstd]}" \
       --append-timeout "${option[append-timeout]}" --request-timeout "${option[request-timeout]}" --repeat-file \
