@@ -33,16 +33,41 @@ The second row did nothing because a long poll ends at the stepdown, when the vi
 followed the preference, kept its epoch and was fenced. Preferring a broker ID that does not exist would make it refresh, but a version
 that does not refresh there would loop forever. sarama 1.62 validates no offset after fencing, so accepting the epoch loses nothing.
 
+### The producers' backoff
+
+librdkafka and sarama producers pause a partition for 100 ms after any refusal. Forwarding Produce requests was not built, for these reasons:
+
+| Option | Result |
+|---|---|
+| Forward, and hint the new leader in the successful response | Moves librdkafka without a pause. But its next direct request can overtake one that is still on its way to the old leader, and its default producer has no sequence numbers. A barrier at the new leader only narrows that race: no node sees what the client has yet to deliver. sarama ignores hints |
+| Forward without a hint | Safe, but the client must still move before the node exits, after an error or a close, and pays the same backoff. It only chooses the time |
+| Choose the time of each transfer | The same effect, without a second path for appends. Chosen |
+
+A departing node spreads each topic's groups over 6.5 s if such a client has appended to them in the last 5 s. As many records wait as before, but fewer
+in one window. It costs a stop of up to 8.9 s. Single trials on 32 cores, as longest wait (window p99) of the producers:
+
+| Event | Java | librdkafka | franz-go | sarama | librdkafka, one partition | sarama, one partition |
+|---|---|---|---|---|---|---|
+| SIGTERM, not spread | 44 (24) | 129 (30) | 47 (28) | 136 (53) | 141 (60) | 131 (95) |
+| SIGTERM | 31 (27) | 131 (29) | 35 (30) | 136 (23) | 105 (76) | 132 (85) |
+| Drain | 37 (26) | 128 (27) | 36 (30) | 121 (19) | 113 (83) | 118 (94) |
+| Rolling restart, not spread | 23 (15) | 126 (122) | 30 (24) | 117 (109) | 122 (94) | 117 (78) |
+| Rolling restart | 25 (13) | 127 (110) | 28 (23) | 122 (106) | 130 (89) | 110 (59) |
+
 Remaining misses:
 
-- librdkafka and sarama producers back off 100 ms after any refusal. That is 2% of a window, so their p99 is 45 to 160 ms.
-  Forwarding Produce requests was not built. sarama moves only after an error or a close, and both cost the same backoff. librdkafka
-  would move on a hint in a successful response, but its next direct request could overtake a forwarded one, and its default
-  producer has no sequence numbers. Without a hint it moves when the node exits, and a client with no other connection then
-  waited 100 to 700 ms for a timer.
-- In a rolling restart, franz-go and sarama keep their closed sockets to a restarted node. The first request after leadership
-  returns fails with EOF: 250 to 1,400 ms for franz-go, and 2 s for sarama's consumer. The benchmark leaves 9 s between nodes.
-- sarama's idempotent producer keeps sending to the old leader until that exits, so it holds a node for the whole 8 s.
+- A client with one partition pauses for 2% of the window, so its p99 is about 50 ms plus two requests.
+- The benchmark's rolling restart leaves 9 s between nodes. Leaders have no time to return, so later nodes move more of a client's 12 partitions, and six
+  paused records are over 1% of its window. The minute that `pacelog cluster rolling-restart` leaves was not measured.
+- sarama's consumer has a p99 of 58 to 105 ms, and 524 in that rolling restart. Java and librdkafka consumers had 237 there; the cause was not examined.
+- sarama's idempotent producer keeps sending to the old leader until that exits, so it holds a node for the whole 8.5 s.
+
+### Old sockets to a restarted node
+
+franz-go and sarama do not read idle sockets. After a restart, their first request failed with EOF: 250 to 1,400 ms for franz-go. But franz-go repeats a
+request at once on a new connection if the write fails with no byte sent, and sarama checks `SO_ERROR` at each refresh. A node now resets a connection that
+its client leaves open for 250 ms after the close, once every byte is acknowledged. franz-go's longest wait in a rolling restart is now 30 ms.
+HAProxy gets `option nolinger` on its frontends only; toward a node, it could drop the last requests of a producer with `acks=0`.
 
 ## SIGKILL
 
@@ -54,8 +79,12 @@ leader. And a response that moves partitions and drops their old broker races wi
 partitions again. Metadata now waits for the election, 400 ms at most, and keeps an exited node in librdkafka's list for 3 s. Measured
 together, the producers' longest waits fell from 615 and 1,276 to 266 and 212.
 
-franz-go's producer still needs 0.5 to 1.3 s: it backs off 250 ms, redials the dead node, may send its Metadata request there too,
-and backs off again. No live node hears from it meanwhile. A librdkafka client whose only connection was to the killed node can still
+franz-go's producer needed 0.5 to 1.3 s. The first explanation, repeated backoffs, was wrong. A new producer requests Metadata twice, 5 s apart, and
+then makes no request for another 5 s (`MetadataMinAge`). The benchmark killed the node about 9 s after the start, so the wait was the rest of those 10 s: a kill
+at 8.45 s gave 1,575. With a warm-up of 10 s instead of 7, two trials gave 346 and 269. The server is unchanged, and a real client that has refreshed
+in the last 5 s still waits for the rest of them. No response can end that: a hint moves only the partition that it answers.
+
+A librdkafka client whose only connection was to the killed node can still
 wait for its scan (720 and 935 were seen).
 
 ## Power loss
@@ -70,6 +99,14 @@ queue behind a reconnect storm, fail, and cause the next storm.
 
 One thread suits a proxy on the client's machine, not one that carries everything. At 15,000 appends/s on saturated VMs, the p50 was 10 and 25 with
 8 threads, and 18, 93 and 98 with one; the longest waits after SIGKILL rose from 0.5 to 1.1 s to as much as 2.9 s. The hosts were noisier in the second series.
+Side by side on 32 overloaded cores, the p50 was 13 without the proxy, 126 with one thread, 31 with four and 17 with 32, for 8, 14 and 27 CPU seconds.
+The configuration now leaves HAProxy its default. On a quiet machine that gave a p50 of 4.5 and a window p99 of 16.
+
+A rack's power loss, with those threads and the longer warm-up, three trials on that overloaded machine: producers waited 1.6 to 2.7 s, and consumers 1.5 to 2.3 s,
+or 4.0 s with sarama's backoff of 2 s.
+
+A node with a stalled disk passes the check, because it redirects clients sooner than a closed connection would. That was false for a Fetch that had already
+reached the disk, which got no answer. Such a read is now refused after 1 s, once the node has found the fault and given up the group. Only a write reveals a stall.
 
 Without a proxy, an injected Produce error moves librdkafka but can reorder a producer without idempotence. Its source shows that it applies
 a leader hint whatever the error code, so the hint goes into a successful response.
@@ -92,9 +129,21 @@ that refreshed there forgot the other nodes, and had not recovered after 70 s, e
 no known leader now counts as isolated. That was not enough, because its own groups step down 0.3 s after it loses its peers. For 3 s a minority
 therefore also keeps listing the lost nodes. Those producers then needed 1.2 to 2.1 s.
 
+## A reconnecting fleet
+
+Metadata is cached per topic. The routing table logs the groups of its last 1,024 view changes, and a change of the live nodes still discards everything.
+Topics are confirmed by their own groups. The metadata leader is asked only for a list of all topics, an unknown topic, a catalog change in progress, or when no group answers within 100 ms.
+
+A request probes only the leaders that its response would name, at most 2,000 messages/s per node. Probing only suspected nodes was rejected: a killed process closes
+its sockets one by one, so a client can ask before any peer suspects it, and franz-go then keeps the dead leader for 5 s. Neither change was timed by itself.
+
+5,000 clients request 2,000 partitions from one node, at 1 Gbit/s, beside 15,000 appends/s: none fails, and they finish in 4.0 s, with responses on 84% of the link.
+Running producers have a window p99 of 17 to 29 ms and a longest wait of 37 (one trial). A first result of 400 ms came from three trials at once on a noisy
+host, with the fleet in the measured clients' process.
+
 ## On 32 cores
 
-Commit `86af71a`, three trials at a time, HAProxy still with all threads. Clients on all nodes: the longest wait over three runs (worst window p99).
+Commit `86af71a`, before the spread transfers and the longer warm-up; three trials at a time, HAProxy still with all threads. Clients on all nodes: the longest wait over three runs (worst window p99).
 
 | Event | Java producer | consumer | librdkafka producer | consumer | franz-go producer | consumer | sarama producer | consumer |
 |---|---|---|---|---|---|---|---|---|

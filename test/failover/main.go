@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	coresPerTrial  = 8
+	coresPerTrial  = 16
 	resultFileName = "result.json"
 )
 
