@@ -239,7 +239,11 @@ func (r *Replica) ResolveWaiters() {
 			w.outcome = Outcome{Err: ErrOutcomeUnknown}
 		}
 		r.waiters[0] = waiter{}
-		r.waiters = r.waiters[1:]
+		if len(r.waiters) == 1 {
+			r.waiters = r.waiters[:0] // keeps the capacity
+		} else {
+			r.waiters = r.waiters[1:]
+		}
 		w.completer.Complete(w.outcome)
 	}
 }

@@ -37,12 +37,19 @@ type confirmation struct {
 func (v *Verifier) ResolveAllConfirmations() {
 	waiting := v.waiting
 	v.waiting = v.spare
+	startedRound, answeredRound := v.Rounds.GetStartedRound(), v.Rounds.GetAnsweredRound()
 	for _, g := range waiting {
-		v.ResolveConfirmations(g)
-		if len(getState(g).confirmations) > 0 {
+		// Other consumers start many rounds within one round trip, and each check misses the cache.
+		state := getState(g)
+		if state.awaitedRound <= answeredRound {
+			v.ResolveConfirmations(g)
+		}
+		count := len(state.confirmations)
+		if state.isConfirming = count > 0; state.isConfirming {
 			v.waiting = append(v.waiting, g)
-		} else {
-			getState(g).isConfirming = false
+		}
+		if count > 0 && state.confirmations[count-1].round <= startedRound {
+			state.awaitedRound = state.confirmations[0].round
 		}
 	}
 	clear(waiting)
@@ -70,6 +77,7 @@ func (v *Verifier) ConfirmAccess(
 		v.confirmCurrentReplica(g, done)
 	case g.GetRole() == raft.Leader:
 		g.RequestRound()
+		getState(g).awaitedRound = 0
 		if !getState(g).isConfirming {
 			getState(g).isConfirming = true
 			v.waiting = append(v.waiting, g)

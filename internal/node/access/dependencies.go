@@ -25,6 +25,7 @@ type Peers interface {
 
 // Rounds is implemented by rounds.Tracker.
 type Rounds interface {
+	GetAnsweredRound() uint64
 	GetStartedRound() uint64
 	RequestRound() uint64
 }

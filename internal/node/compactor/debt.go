@@ -15,6 +15,8 @@ const (
 	// overloadPressure is between the backlogs that admission holds in a flood and in a common overload.
 	overloadPressure  = 0.4
 	overloadStepCount = 2
+	// catchUpBoundFactor multiplies the retained size in the bound of isOverFollowerBound.
+	catchUpBoundFactor = 3
 )
 
 // getCompactionSlack returns by how much the uncompacted log exceeds retainBytes before a pass starts.
@@ -59,7 +61,7 @@ func (c *Runner) GetCompactionDebt(g *group.Group) float64 { return c.getDebtAft
 
 // getDebtAfterReading credits a short pass with the rawBytes that it has read, so that it runs at a steady rate.
 func (c *Runner) getDebtAfterReading(g *group.Group, rawBytes int64) float64 {
-	if g.Config == nil || !g.Config.Compact || len(g.GetGaps()) > 0 {
+	if !exceedsRetainBytes(g, 1) || len(g.GetGaps()) > 0 {
 		return 0
 	}
 	retainBytes := getMaxRetainBytes(g)
@@ -90,12 +92,18 @@ func (c *Runner) isOverFollowerBound(g *group.Group) bool {
 }
 
 func (c *Runner) ExceedsCatchUpBound(g *group.Group) bool {
-	return g.Config != nil && g.Config.Compact && c.getCatchUpBoundShare(g) > 1
+	return exceedsRetainBytes(g, catchUpBoundFactor) && c.getCatchUpBoundShare(g) > 1
+}
+
+// exceedsRetainBytes is a cheap precondition of the bounds, which are checked for each entry.
+func exceedsRetainBytes(g *group.Group, factor int64) bool {
+	return g.Config != nil && g.Config.Compact && g.GetCoverage().UncompactedBytes/factor >= g.Config.CompactionRetainBytes
 }
 
 // getCatchUpBoundShare returns the backlog as a share of the bound of ExceedsCatchUpBound.
 func (c *Runner) getCatchUpBoundShare(g *group.Group) float64 {
-	return float64(c.getBacklogBytes(g)) / (3*float64(getMaxRetainBytes(g)) + 2*float64(c.getAllowanceBytes(g)))
+	bound := catchUpBoundFactor*float64(getMaxRetainBytes(g)) + 2*float64(c.getAllowanceBytes(g))
+	return float64(c.getBacklogBytes(g)) / bound
 }
 
 // IsAtLeaderBound reports that appends must wait for compaction. A leader with a gap cannot compact, and may

@@ -53,5 +53,6 @@ func (t *Tracker) HandleRoundReply(p *peers.Peer, r *wire.Reader) {
 	if bootID, round, epoch := r.GetUint(), r.GetUint(), r.GetUint(); r.Err == nil &&
 		bootID == t.Directory.GetBoot().ID && round > p.Link.Round {
 		p.Link.Round, p.Link.Epoch, t.hasProgress = round, epoch, true
+		t.answeredRound = max(t.answeredRound, round)
 	}
 }

@@ -13,6 +13,7 @@ type Tracker struct {
 	Dependencies
 
 	startedRound      uint64
+	answeredRound     uint64 // the highest that any peer has answered
 	isNeeded          bool
 	hasProgress       bool
 	epoch             uint64 // starts at a random value in each process
@@ -30,3 +31,5 @@ func (t *Tracker) Init(context *process.Context, dependencies Dependencies) {
 func (t *Tracker) GetEpoch() uint64 { return t.epoch }
 
 func (t *Tracker) GetStartedRound() uint64 { return t.startedRound }
+
+func (t *Tracker) GetAnsweredRound() uint64 { return t.answeredRound }
