@@ -21,7 +21,7 @@ func newThrottledDisk(bytesPerSecond float64) *model {
 
 func TestLoadFromIdleHasNoSlowStart(t *testing.T) {
 	rate, _ := newThrottledDisk(2e9).measure(sampleInterval)
-	require.Greater(t, rate, 500e6, "the mean of the first 100 ms")
+	require.Greater(t, rate, 1e9, "the mean of the first 100 ms")
 }
 
 func TestKernelThrottleIsFullyUsedWithShortStalls(t *testing.T) {
