@@ -1154,6 +1154,8 @@ components:
           type: integer
         checkpoint_install_count:
           type: integer
+        compression_saved_bytes:
+          type: integer
         damaged_range_count:
           type: integer
         duplicate_count:

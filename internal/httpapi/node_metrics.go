@@ -133,6 +133,7 @@ func (s metricSink) addTraffic(counters *node.Counters) {
 	s.addCounter("checkpoint_installs_total", "Checkpoints installed by rejoining replicas.", counters.CheckpointInstallCount)
 	s.addCounter("elections_with_gap_total", "Elections won by a replica that had a gap.", counters.LeaderWithGapCount)
 	s.addCounter("damaged_ranges_total", "Stored ranges that failed their checksum and became gaps.", counters.DamagedRangeCount)
+	s.addCounter("entry_compression_saved_bytes_total", "WAL bytes saved because leaders compressed small batches.", counters.CompressionSavedBytes)
 	s.addCounter("reused_bytes_total", "Stored bytes that new replicas took from quarantined segments instead of fetching them.", counters.ReusedBytes)
 	for reason, count := range counters.LeaderChanges {
 		s.addCounter("leader_changes_total", "Elections won by this node, by reason.", count, "reason", reason)

@@ -85,13 +85,13 @@ func TestEntriesAreCompressedOnlyAfterFinalization(t *testing.T) {
 	s.restartWithVersion(version.NewestCluster, s.members...)
 	s.appendKeys(values[:20]...)
 	for _, m := range s.members {
-		require.Zero(t, m.node.wal.GetOmittedBytes())
+		require.Zero(t, m.node.wal.Counters.CompressionSavedBytes)
 	}
 	require.NoError(t, s.finalizeUpgrade(s.leader))
 	s.runFor(time.Second)
 	s.appendKeys(values[20:]...)
 	s.requireConvergence(values...)
 	for _, m := range s.members {
-		require.Positive(t, m.node.wal.GetOmittedBytes())
+		require.Positive(t, m.node.wal.Counters.CompressionSavedBytes)
 	}
 }

@@ -28,9 +28,10 @@ type Counters struct {
 	CheckpointInstallCount int64                         `json:"checkpoint_install_count"`
 	LeaderWithGapCount     int64                         `json:"leader_with_gap_count"`
 	DamagedRangeCount      int64                         `json:"damaged_range_count"`
-	ReusedBytes            int64                         `json:"reused_bytes"`   // of quarantined segments
-	LeaderChanges          map[string]int64              `json:"leader_changes"` // elections won here, by reason
-	HeldTransfers          map[string]int64              `json:"held_transfers"` // decisions not to move, by reason
+	ReusedBytes            int64                         `json:"reused_bytes"`            // of quarantined segments
+	CompressionSavedBytes  int64                         `json:"compression_saved_bytes"` // of the entries in the WAL
+	LeaderChanges          map[string]int64              `json:"leader_changes"`          // elections won here, by reason
+	HeldTransfers          map[string]int64              `json:"held_transfers"`          // decisions not to move, by reason
 }
 
 // Traffic counts appended records and their size.

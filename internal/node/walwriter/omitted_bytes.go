@@ -8,23 +8,19 @@ const maxExpansion = 5
 // omittedBytes is what the leaders' compression has removed from entries.
 type omittedBytes struct {
 	open, writing int
-	total         int64
-	uncounted     int64 // the part of total that the position does not include
+	uncounted     int64 // the total that the position does not include
 	uncountedRate load.RateMeter
 }
 
 // AddOmittedBytes reports by how much compression has shortened an open record.
 func (w *Writer) AddOmittedBytes(byteCount int) { w.omitted.open += byteCount }
 
-// GetOmittedBytes returns the total of AddOmittedBytes over the writes that this process has started.
-func (w *Writer) GetOmittedBytes() int64 { return w.omitted.total }
-
 // saveOmittedBytes ends the open payload, and returns what it adds to the position beyond its size. A replay
 // computes the same.
 func (w *Writer) saveOmittedBytes() (countedBytes int) {
 	o, payloadBytes := &w.omitted, len(w.open.Buffer)
 	countedBytes = max(0, (payloadBytes+o.open)/maxExpansion-payloadBytes)
-	o.total += int64(o.open)
+	w.Counters.CompressionSavedBytes += int64(o.open)
 	o.uncounted += int64(o.open - countedBytes)
 	o.open, o.writing = 0, o.open
 	if countedBytes > 0 {
