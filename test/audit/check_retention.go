@@ -3,7 +3,7 @@ package main
 import "time"
 
 // checkRetentionByAge requires the last deleted record to have been sent at least retention.ms before the response
-// that reports its deletion. All clocks are the same here, so the tolerance only covers rounding.
+// that reports its deletion. At most one clock is wrong here, so the tolerance only covers rounding.
 func (c *groupChecker) checkRetentionByAge() {
 	const tolerance = 5 * time.Millisecond
 	if c.topic.retentionAge == 0 {

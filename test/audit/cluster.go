@@ -73,7 +73,9 @@ type cluster struct {
 	tlsConfig       *tls.Config // Of clients; nil without TLS.
 	nodes           []*node
 	floodGeneration int
-	twin            atomic.Pointer[node] // A second process with the ID and the advertised addresses of one of nodes.
+	// Totals over all processes, as far as runMonitor has seen them.
+	savedBytes, reusedBytes atomic.Int64
+	twin                    atomic.Pointer[node] // A second process with the ID and the advertised addresses of one of nodes.
 }
 
 func startEmptyCluster(o options, history *History) *cluster {
@@ -88,6 +90,7 @@ func startEmptyCluster(o options, history *History) *cluster {
 			rack: fmt.Sprint("rack-", 1+(id-1)%cmp.Or(o.rackCount, id)), session: c.newHTTPSession(auditLogin)}
 		mustSucceed(os.Mkdir(n.dataDirectory, 0o700))
 		mustSucceed(runCommand("sync", "-f", n.dataDirectory))
+		setClockOffset(n, 0)
 		c.nodes = append(c.nodes, n)
 	}
 	for _, n := range c.nodes {
@@ -146,7 +149,7 @@ func (c *cluster) startBinary(n *node, binary string, mayExit bool) {
 	logFile, err := os.OpenFile(c.getLogPath(n), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 	mustSucceed(err)
 	defer logFile.Close()
-	command.Stderr, command.Env = logFile, append(os.Environ(), "GOMAXPROCS=2")
+	command.Stderr, command.Env = logFile, append(os.Environ(), "GOMAXPROCS=2", "AUDIT_CLOCK_FILE="+getClockPath(n))
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	mustSucceed(command.Start())
 	n.processID.Store(int64(command.Process.Pid))

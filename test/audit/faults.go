@@ -32,11 +32,20 @@ var transientFaults = map[string]fault{
 }
 
 func (c *cluster) injectFault(name string, nodes ...*node) (undo func()) {
-	log.Printf("%v %s %v", c.history.getTime().Round(time.Millisecond), name, nodes)
-	end := transientFaults[name](c, nodes...)
+	recordEnd, end := c.recordFault(name, nodes), transientFaults[name](c, nodes...)
 	return func() {
 		end()
-		log.Printf("%v end of %s %v", c.history.getTime().Round(time.Millisecond), name, nodes)
+		recordEnd()
+	}
+}
+
+// recordFault logs the start of a fault, and returns the function that adds it to the history at its end.
+func (c *cluster) recordFault(name string, target any) (recordEnd func()) {
+	start := c.history.getTime()
+	log.Printf("%v %s %v", start.Round(time.Millisecond), name, target)
+	return func() {
+		addEvent(c.history, &c.history.Faults, Fault{c.history.endInterval(start), name})
+		log.Printf("%v end of %s %v", c.history.getTime().Round(time.Millisecond), name, target)
 	}
 }
 

@@ -102,6 +102,12 @@ type LeaderChange struct {
 	Time   time.Time `json:"time"`
 }
 
+// Fault is the time during which an injected fault was active.
+type Fault struct {
+	Interval
+	Name string
+}
+
 // History holds everything that the clients of one run sent and received.
 type History struct {
 	mutex     sync.Mutex
@@ -114,6 +120,7 @@ type History struct {
 	OffsetOperations    []OffsetOperation
 	Assertions          []Assertion
 	LeaderChanges       []LeaderChange
+	Faults              []Fault
 }
 
 func (h *History) getTime() time.Duration { return time.Since(h.StartTime) }

@@ -164,6 +164,10 @@ func (w *workload) runIdempotentBatchProducer(name string, group Group) {
 			}
 			offset, err := p.retryAttempt(repeated)
 			w.history.addAssertion(promiseKafkaProducer, "retry of "+repeated.Records[0].ID, expected, []any{offset, err})
+		case age == 2*rememberedCount+1 && len(stored) > age:
+			other := Append{Group: group, Client: name, Sequence: stored[len(stored)-age].Sequence, Records: buildBatch(name+"-refused", &refusedIndex)[:1]}
+			_, err := p.sendAttempt(other)
+			w.history.addAssertion(promiseKafkaProducer, name+" other records at an old sequence are accepted", false, err == nil)
 		case age == 2*rememberedCount:
 			_, err := p.sendAttempt(Append{Group: group, Client: name, Sequence: index + 1<<20, Records: buildBatch(name+"-refused", &refusedIndex)})
 			w.history.addAssertion(promiseKafkaProducer, name+" sequence gap is accepted or called out of order", false,

@@ -57,6 +57,7 @@ func main() {
 		history = recordHistory(o, runScenario, *duration)
 	}
 	printSummary(history)
+	writeLatencies(os.Stdout, history)
 	result := checkHistory(history)
 	result.writeReport(os.Stdout)
 	if len(result.violations) > 0 {

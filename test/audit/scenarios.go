@@ -42,7 +42,7 @@ var scenarios = map[string]scenario{
 	"majority":         repeatRound(restartMajority),
 	"move-directories": repeatRound(moveDirectories),
 	"twins":            repeatRound(runTwins),
-	"recover":          repeatRound(recoverLostMajority),
+	"recover":          repeatRound(repairAfter(recoverLostMajority)),
 	"recover-gaps":     repeatRound(recoverWithGaps),
 	"forgotten":        repeatRound(adoptForgottenGroups),
 	"terminate":        repeatRound(terminateHealthyNode),
@@ -72,6 +72,15 @@ var scenarios = map[string]scenario{
 	"deferred-full":   addDocuments(repeatRound(deferFlush(fillAllDisks))),
 	"backup":          addDocuments(backUpAndRestore),
 	"downgrade":       addDocuments(alternateReleases),
+
+	"reuse":            addDocuments(reuseQuarantinedSegments),
+	"salvage":          repeatRound(repairAfter(salvageAllWALs)),
+	"deferred-recover": addDocuments(repeatRound(deferFlush(recoverLostMajority))),
+	"deferred-salvage": addDocuments(repeatRound(deferFlush(salvageAllWALs))),
+	"deferred-erasure": repeatRound(deferFlush(eraseValues)),
+	"eviction":         repeatRound(evictProducers),
+	"clocks":           repeatRound(stepOneClock),
+	"load-moves":       repeatRound(moveByLoad),
 }
 
 func repeatRound(runRound func(*cluster)) scenario {
@@ -152,6 +161,7 @@ func catchUpFromSlowSources(c *cluster) {
 	nodes := c.shuffleNodes()
 	restart := c.injectFault("kill", nodes[0])
 	time.Sleep(15 * time.Second)
+	defer c.recordFault("slow-disk", nodes[1:])()
 	defer setSyncDelay(nodes[1:], 25*time.Millisecond)()
 	time.Sleep(3 * time.Second)
 	restart()
@@ -317,7 +327,7 @@ func flapOneNode(c *cluster, deadline time.Time) {
 // slowLeaderDisk slows the disk of whichever node leads one group, which invites a transfer in every round.
 func slowLeaderDisk(c *cluster) {
 	leader := c.describeGroup(Group{Topic: consumerGroupTopic}).Leader
-	log.Printf("slow syncs on node %d", leader)
+	defer c.recordFault("slow-disk", leader)()
 	defer setSyncDelay(c.nodes[leader-1:leader], 120*time.Millisecond)()
 	time.Sleep(10 * time.Second)
 }
@@ -326,6 +336,7 @@ func slowLeaderDisk(c *cluster) {
 func overloadCluster(c *cluster, deadline time.Time) {
 	c.history.HasStrictLeadership = true
 	c.mustRunCLI("topic create " + floodTopic + " --groups 3 --policy delete --set retention.bytes=33554432")
+	defer c.recordFault("overload", c.nodes)()
 	defer setSyncDelay(c.nodes, 150*time.Millisecond)()
 	c.history.addAssertion(promiseRecovery, "flood", nil, c.sendFlood(2000, time.Until(deadline)))
 }

@@ -38,6 +38,7 @@ func deferFlush(runRound func(*cluster)) func(*cluster) {
 // It returns once every node depends on retained WAL files.
 func (c *cluster) congestDisks() (endCongestion func()) {
 	c.mustRunCLI("topic create --groups 1 --policy delete --set retention.bytes=67108864 " + congestionTopic)
+	recordEnd := c.recordFault("congestion", c.nodes)
 	restoreSpeed := applyToEach(c.nodes, func(n *node) { n.disk.byteRate.Store(24 << 20) }, func(n *node) { n.disk.byteRate.Store(0) })
 	client := c.newKafkaClient(retryUnknownTopic, kgo.MaxBufferedRecords(50), kgo.ProducerBatchCompression(kgo.NoCompression()))
 	ctx, cancel := context.WithCancel(context.Background())
@@ -60,6 +61,7 @@ func (c *cluster) congestDisks() (endCongestion func()) {
 		producer.Wait()
 		client.Close()
 		restoreSpeed()
+		recordEnd()
 	}
 }
 

@@ -144,3 +144,33 @@ func (c *cluster) runNewKafkaProducers(groups []Group) {
 	time.Sleep(time.Second)
 	w.finishWrites()
 }
+
+// moveByLoad floods only groups of one node, which must pass replicas on. The faults start with the first move. It
+// needs pacelog-instrumented, and more nodes than racks.
+func moveByLoad(c *cluster) {
+	flood := c.createFloodTopic(3)
+	defer flood.finishFlood()
+	c.requireRackSpread()
+	n := c.listVoters(flood.groups[0])[0]
+	flood.groups = slices.DeleteFunc(flood.groups, func(group Group) bool { return !slices.Contains(c.listVoters(group), n) })
+	listPlacedGroups := func() (names []string) {
+		for _, group := range c.listGroupSummaries("") {
+			if slices.Contains(group.TargetVoters, n.id) {
+				names = append(names, group.Name)
+			}
+		}
+		return names
+	}
+	previous := listPlacedGroups()
+	flood.appendBacklog()
+	isMoving := waitUntil(2*recoveryTimeout, func() bool {
+		current := listPlacedGroups()
+		return slices.ContainsFunc(previous, func(name string) bool { return !slices.Contains(current, name) })
+	})
+	c.history.addAssertion(promisePlacement, "the most loaded node passes a replica on", true, isMoving)
+	for range 2 {
+		injectOverlappingFaults(c)
+	}
+	c.waitUntilHealthy()
+	c.requireRackSpread()
+}

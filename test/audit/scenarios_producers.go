@@ -3,12 +3,15 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 )
 
 // probeTopic takes appends that are not part of the history, because some of them are rightly written twice.
 const probeTopic = "probes"
+
+const producerStoreBytesMetric = "pacelog_group_producer_store_max_bytes"
 
 // A probe repeats one producer's append of sequence until the response is final, and returns its offset or refusal.
 type probe func(sequence int32) (offset int64, refusal string)
@@ -130,4 +133,49 @@ func limitProducers(c *cluster) {
 	c.injectFaultsDuring(w.writers.Wait)
 	c.waitUntilHealthy()
 	c.history.addAssertion(promiseProducerLimit, "stored records", 2*limit, c.readLabels(probeTopic).LogEnd)
+}
+
+// evictProducers keeps most producers on disk, and replaces one disk after another. Every node then has their state
+// only from its peers, and each producer must still be recognized and continue.
+func evictProducers(c *cluster) {
+	const producerCount = 300
+	c.mustRunCLI("cluster config producers.max.per.group=30")
+	c.mustRunCLI("topic create " + probeTopic + " --policy delete --set retention.ms=3000")
+	defer c.mustRunCLI("topic delete --force " + probeTopic)
+	w := newWorkload(c, nil)
+	defer w.stopReads()
+	var probes [producerCount]probe
+	var offsets [producerCount]int64
+	for index := range probes {
+		newProbe := w.newNamedProbe
+		if index%8 == 0 {
+			newProbe = w.newKafkaProbe
+		}
+		probes[index] = newProbe(fmt.Sprint("evicted", index))
+	}
+	for sequence := range int32(len(c.nodes) + 1) {
+		if sequence > 0 {
+			n := c.nodes[sequence-1]
+			isEvicted := waitUntil(recoveryTimeout, func() bool { return slices.Min(c.readMetrics(producerStoreBytesMetric)) > 0 })
+			c.history.addAssertion(promiseProducerLimit, "every node has producers on disk", true, isEvicted)
+			restart := c.injectFault("kill", n)
+			wipeData(n)
+			restart()
+		}
+		for index, send := range probes {
+			w.writers.Go(func() {
+				sleepRandomly(10 * time.Second)
+				subject := fmt.Sprintf("sequence %d of producer %d", sequence, index)
+				if sequence > 0 {
+					c.requireDuplicate(promiseProducerLimit, "retry before "+subject, send, sequence-1, offsets[index])
+				}
+				var refusal string
+				offsets[index], refusal = send(sequence)
+				c.history.addAssertion(promiseProducerLimit, "refusal of "+subject, "", refusal)
+			})
+		}
+		c.injectFaultsDuring(w.writers.Wait)
+		c.waitUntilHealthy()
+	}
+	c.history.addAssertion(promiseProducerLimit, "stored records", producerCount*(len(c.nodes)+1), c.readLabels(probeTopic).LogEnd)
 }

@@ -198,7 +198,6 @@ func recoverLostMajority(c *cluster) {
 	restartFirst()
 	restartSecond()
 	injectOverlappingFaults(c)
-	c.waitUntilRepaired()
 }
 
 // recoverWithGaps loses three of five disks. One survivor has the end of each log, but is still catching up; only
@@ -319,8 +318,10 @@ func (c *cluster) listTopicNames(serverFlag string) []string {
 	for _, topic := range topics {
 		names = append(names, topic.name)
 	}
-	if _, err := c.runCLI("topic describe " + floodTopic + serverFlag); err == nil {
-		names = append(names, floodTopic)
+	for _, name := range []string{floodTopic, documentTopic, congestionTopic} {
+		if _, err := c.runCLI("topic describe " + name + serverFlag); err == nil {
+			names = append(names, name)
+		}
 	}
 	return names
 }

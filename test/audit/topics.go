@@ -67,11 +67,14 @@ func listTopicGroups(topic string, groupCount int32, generation int) (groups []G
 }
 
 // buildValue derives a value of 48 to 1,068 bytes from a record's ID, or of 21,336 bytes for a record of the flood.
-// The producers of addDocuments send JSON instead.
+// The producers of addDocuments send JSON instead, and those of startReadingProducers repetitive text.
 func buildValue(id string) string {
 	seed := sha256.Sum256([]byte(id))
 	if strings.HasPrefix(id, documentTopic) {
 		return buildDocument(id, rand.New(rand.NewChaCha8(seed)))
+	}
+	if strings.HasPrefix(id, readingPrefix) {
+		return buildReading(id, rand.New(rand.NewChaCha8(seed)))
 	}
 	byteCount := 36 + 3*int(seed[0])
 	if strings.HasPrefix(id, floodTopic) {

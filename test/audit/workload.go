@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -21,7 +22,7 @@ const (
 	javaConsumerGroup   = "java-members"
 )
 
-// workload runs the clients, about 2,000 records/s in total.
+// workload runs the clients, about 3,000 records/s in total.
 type workload struct {
 	*cluster
 	groups                    []Group
@@ -64,6 +65,7 @@ func startWorkload(c *cluster) *workload {
 			w.writers.Go(func() { w.runTail(group, []string{"linearizable", "local"}[i%2]) })
 		}
 	}
+	w.startReadingProducers()
 	consumerGroups := []string{"offsets-a", "offsets-b", "offsets-c"}
 	for _, name := range consumerGroups {
 		w.writers.Go(func() { w.runOffsetClient(name) })
@@ -114,6 +116,7 @@ func (w *workload) finishWorkload() {
 	}
 	w.stopReads()
 	w.readers.Wait()
+	w.requireCompression()
 }
 
 // finishWrites ends the load and waits for the retries.
@@ -227,6 +230,10 @@ func (w *workload) runCompactions() {
 // readMetric returns the value of one series, or 0 if the node does not answer.
 func readMetric(n *node, series string) float64 {
 	_, metrics := fetchBody(n, "/metrics", nil, requestTimeout)
+	return parseMetric(metrics, series)
+}
+
+func parseMetric(metrics []byte, series string) float64 {
 	_, rest, isFound := strings.Cut(string(metrics), "\n"+series+" ")
 	if !isFound {
 		return 0
@@ -237,10 +244,20 @@ func readMetric(n *node, series string) float64 {
 	return value
 }
 
-// runMonitor records a node's catch-up bytes in flight, its memory, and the leader changes that it reports.
+// runMonitor records a node's counters, its catch-up bytes in flight, its memory, and the leader changes that it reports.
 func (w *workload) runMonitor(n *node) {
+	totals := map[string]*atomic.Int64{savedBytesMetric: &w.savedBytes, reusedBytesMetric: &w.reusedBytes}
+	counted := map[string]int64{} // By series and process.
 	for round := 0; sleepUnlessDone(w.readContext, 200*time.Millisecond); round++ {
-		if byteCount := readMetric(n, "pacelog_catchup_inflight_bytes"); byteCount != 0 {
+		processID := n.processID.Load()
+		_, metrics := fetchBody(n, "/metrics", nil, requestTimeout)
+		for series, total := range totals {
+			if key, value := fmt.Sprint(series, processID), int64(parseMetric(metrics, series)); value > counted[key] {
+				total.Add(value - counted[key])
+				counted[key] = value
+			}
+		}
+		if byteCount := parseMetric(metrics, "pacelog_catchup_inflight_bytes"); byteCount != 0 {
 			w.history.addAssertion(promiseInflightCap, fmt.Sprintf("node %d with %.0f bytes is within the cap", n.id, byteCount), true, byteCount <= inflightCapBytes)
 		}
 		if round%10 != 0 {
