@@ -56,10 +56,26 @@ In simulated time, with 800 MB of random values in 4 groups, 2 MB/s of appends, 
 
 The WAL bypass was expected to close the distance to the wiped node. The two repairs took 19 and 27 s with it, so it stays off.
 
+`bench/scenarios/catch-up/repair.yaml` with smaller preloads: emulated disks of 100 MiB/s and 5,000 appends/s. These are single runs
+on an overloaded host, so only the bytes are reliable.
+
+| Stored on the node | Reused | Fetched | In step after |
+|---|---|---|---|
+| 30 groups, delete policy, random values | 7.7 GB | 14 MB | 113 s |
+| 4 compacted groups, random values | 969 MB | 16 MB | 30 s |
+| 4 compacted groups, telemetry | 31 MB | 1.3 MB | 2.1 s |
+
+In the second run, compaction read another 1.1 GB meanwhile: reused ranges start with clean point 0, like backfilled ones.
+
+A run with 12 GB, mostly references after a burst, had a damaged sector in every retained WAL file. It was stopped for lack of
+space on the host, after it had reused 3.5 GB in 190 s and read 5.7 GB: each damaged block restarted its segment. The blocks
+before it are now kept. The first `MoveFile` replaced both header slots in one write, and its crash test lost the file to a torn one.
+
 ## What remains
 
 - Every reused byte is read once. Trusting the files would take seconds, but their disk has just lost data, and the replica
   would count as a complete copy.
 - A segment that is compacted further than every member's lacks records, and is fetched.
 - Where a member has compacted further, the remaining records are compressed again, which takes longer than fetching them.
+- The quarantined WAL is deleted after the last store, so referenced batches take their space twice until then.
 - A full disk deletes the quarantine as before, unless its reuse has begun. Evicted producers and the catalog are always fetched.
