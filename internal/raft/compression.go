@@ -112,7 +112,7 @@ func (g *Group) expandMessage(message *Message) {
 		message.Entries = message.Entries[:0] // they must not replace the current leader's dictionary
 	}
 	message.Entries = g.dictionaries.expandEntries(message.Entries, maxExpandedBytes)
-	if findLastDictionary(message.Entries, nil) != nil {
+	if len(message.Entries) > 0 { // uncompressed ones too keep the leader's dictionary from expiring
 		g.dictionaries.lastUse = g.host.Now()
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/delta"
 	"pacelog/internal/wire"
 )
 
@@ -75,4 +76,16 @@ func TestIdleGroupRetainsNoDictionary(t *testing.T) {
 	expected += c.nodes[1].proposeSimilar(20)
 	c.runFor(50 * time.Millisecond)
 	c.requireState(expected)
+}
+
+func TestFollowersKeepTheDictionaryDuringLargeEntries(t *testing.T) {
+	c := newTestCluster(t, 3)
+	leader := c.nodes[1]
+	leader.proposeSimilar(20)
+	for range 8 {
+		leader.ProposeCompressed(Entry{Kind: FirstUserEntry, Data: make([]byte, delta.MaxRawBytes+1)}, delta.Draft{})
+		c.runFor(dictionaryTimeout / 2)
+	}
+	leader.proposeSimilar(1)
+	require.Equal(t, leader.GetLastIndex(), leader.GetCommitIndex(), "the small entry needs no retransmission")
 }
