@@ -22,6 +22,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 ## Storage
 
 - [wal](wal.md): The WAL's layout, and how a torn write is told from damage.
+- [leader-compression](leader-compression.md): One encoding of each batch for peers and WALs, and why every replica encodes its own blocks.
 - [wal-compression](wal-compression.md): When the WAL is compressed, and what limits 25,000 appends/s per server.
 - [segment-format](segment-format.md): Segment files hold any set of ranges, each with its own index.
 - [block-compression](block-compression.md): The general-purpose codec of blocks.

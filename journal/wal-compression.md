@@ -57,7 +57,9 @@ The two slowest machines made half as many syncs as the others or fewer, filled 
 In the profile at 300,000/s, encoding blocks takes 28% of the CPU (a third of it is the verifying decode), the loop 30%, the socket readers 13%,
 segment I/O 9% and the collector 6%. The loop and the readers together are one full core.
 
-## Not built
+## Not built at that time
+
+leader-compression.md continues with the first two.
 
 Compression at the leader (peer traffic is still uncompressed), encoding a block once for all replicas, batching that follows the round trip,
 and sharding the loop, which this profile would justify.
