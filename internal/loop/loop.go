@@ -11,6 +11,8 @@ type Loop interface {
 	Now() time.Duration
 	// GetWallTime returns the calendar time, which may jump.
 	GetWallTime() time.Time
+	// GetProcessorUsage returns the processor time of the whole process so far, and how many cores it may use.
+	GetProcessorUsage() (usedTime time.Duration, coreCount int)
 	// Post queues task from any goroutine. Tasks run in the order of their Post calls. The task may
 	// run on the calling goroutine before Post returns, so the caller must hold no lock that it takes.
 	Post(task func())

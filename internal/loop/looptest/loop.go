@@ -45,6 +45,9 @@ func (l *Loop) Now() time.Duration {
 // GetWallTime implements loop.Loop.
 func (l *Loop) GetWallTime() time.Time { return WallOrigin.Add(l.scheduler.now + l.wallOffset) }
 
+// GetProcessorUsage implements loop.Loop. Tasks take no virtual time.
+func (l *Loop) GetProcessorUsage() (usedTime time.Duration, coreCount int) { return 0, 1 }
+
 // SetFlush implements loop.Loop.
 func (l *Loop) SetFlush(flush func()) { l.flush = flush }
 

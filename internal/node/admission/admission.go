@@ -5,6 +5,7 @@ package admission
 import (
 	"time"
 
+	"pacelog/internal/load"
 	"pacelog/internal/node/attachment"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/process"
@@ -17,6 +18,7 @@ type Controller struct {
 
 	window           window
 	uncommittedBytes int
+	processorTime    load.RateMeter // in nanoseconds
 }
 
 // Init must precede any other call.

@@ -45,8 +45,10 @@ func (b *baseLatency) allowsAppend(now time.Duration, inflightBytes, size, maxBy
 	return !b.needsSample || inflightBytes < maxBytes
 }
 
-func (b *baseLatency) recordCommit(now, latency time.Duration) {
+// recordCommit ignores up to tolerance of a rise, because background I/O takes the disk that a probe leaves idle.
+func (b *baseLatency) recordCommit(now, latency, tolerance time.Duration) {
 	b.needsSample = b.needsSample && now-latency < b.probeStart
+	sample := max(min(latency, b.getValue()), latency-tolerance)
 	switch {
 	case b.latest == 0:
 		for index := range b.lowest {
@@ -54,8 +56,9 @@ func (b *baseLatency) recordCommit(now, latency time.Duration) {
 		}
 	case !b.hasCommit:
 		copy(b.lowest[1:], b.lowest[:])
-		b.lowest[0] = latency
+		b.lowest[0] = sample
+	default:
+		b.lowest[0] = min(b.lowest[0], sample)
 	}
-	b.lowest[0] = min(b.lowest[0], latency)
 	b.latest, b.hasCommit = max(latency, 1), true
 }

@@ -25,6 +25,7 @@ type Queue interface {
 // WAL is implemented by walwriter.Writer.
 type WAL interface {
 	CanSaveEntries() bool
+	IsRetaining() bool
 }
 
 // Disk is implemented by diskspace.Monitor.

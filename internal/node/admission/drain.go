@@ -48,13 +48,19 @@ func (m *drainMeter) recordCommit(size int, latency time.Duration) {
 // getJitter returns how much longer the recent commits took, on average, than the fastest of their sample.
 func (m *drainMeter) getJitter() time.Duration {
 	var excess time.Duration
-	commitCount := 0
 	for index := range m.recent {
 		sample := &m.recent[index]
 		excess += sample.latencySum - time.Duration(sample.commitCount)*sample.lowestLatency
-		commitCount += sample.commitCount
 	}
-	return excess / time.Duration(max(1, commitCount))
+	return excess / time.Duration(len(m.recent)*max(1, m.getCommitCount()))
+}
+
+// getCommitCount returns the mean of the recent samples.
+func (m *drainMeter) getCommitCount() (count int) {
+	for index := range m.recent {
+		count += m.recent[index].commitCount
+	}
+	return count / len(m.recent)
 }
 
 // getLargestBytes returns the size of the largest recently admitted append.
@@ -120,4 +126,12 @@ func (m *drainMeter) getRecurringStall(sampleCount int) time.Duration {
 	}
 	// A process that waits for a processor stalls at any rate. A tick sees half of such a wait, on average.
 	return max(0, stall-2*loopDelay)
+}
+
+// getLoopDelay returns the mean of the recent samples' longest loop delays.
+func (m *drainMeter) getLoopDelay() (delay time.Duration) {
+	for index := range m.recent {
+		delay += m.recent[index].longestLoopDelay / time.Duration(len(m.recent))
+	}
+	return delay
 }

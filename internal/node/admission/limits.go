@@ -2,20 +2,35 @@ package admission
 
 import (
 	"slices"
+	"time"
 
+	"pacelog/internal/load"
 	"pacelog/internal/node/health"
 )
 
 // MaxPressureSpread is the difference between the backlogs of equally fast nodes.
 const MaxPressureSpread = 0.2
 
+// processorPeriod is the time over which the use of the processors is averaged.
+const processorPeriod = 400 * time.Millisecond
+
 // UpdateLimits follows each update of the node's Load.
 func (c *Controller) UpdateLimits() {
 	c.window.budget = c.Load.Budget
 	c.window.baseBytes = min(baseWindowBytes, c.Limits.UncommittedBytes/8)
+	c.updateUsage()
 	c.window.drain.recordLoopDelay(c.Load.LoopDelay)
 	c.window.pacer.adjustToBacklog(c.GetSharedBacklog())
 	c.window.base.startProbeIfDue(c.Now(), c.GetWallTime(), c.Load.QueueDelay > 0)
+}
+
+func (c *Controller) updateUsage() {
+	usedTime, coreCount := c.Loop.GetProcessorUsage()
+	c.processorTime.UpdateOverPeriods(c.Now(), int64(usedTime), processorPeriod, processorPeriod)
+	c.window.usage = resourceUsage{idleCores: float64(coreCount) - c.processorTime.PerSecond/float64(time.Second)}
+	if !c.WAL.IsRetaining() && c.Load.Backlog <= load.BacklogThreshold {
+		c.window.usage.diskHeadroom = 2 - float64(2*c.Health.GetHealth().Delay)/float64(c.Load.Budget.Stall)
+	}
 }
 
 // GetSharedBacklog returns this node's backlog, or the highest of its peers' up to MaxPressureSpread above the median.

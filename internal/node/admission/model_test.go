@@ -17,6 +17,7 @@ type hardware struct {
 	// Otherwise an append needs turnCount turns of a loop, each of which takes turnOverhead beyond its bytes.
 	turnCount    int
 	turnOverhead time.Duration
+	hasOneCore   bool
 	// The round trip follows, with exponential jitter of the given mean.
 	roundTrip, jitter time.Duration
 	// meanStall is the mean length of pauses that begin ten times a second, whatever the load.
@@ -64,6 +65,9 @@ func newModel(h hardware, leaderCount, batchBytes int) *model {
 	for index := range leaderCount {
 		leader := &modelLeader{window: newWindow(), clockOffset: time.Duration(index) * time.Millisecond}
 		leader.budget = load.DivideTarget(50 * time.Millisecond)
+		if h.hasOneCore {
+			leader.usage.idleCores = 0
+		}
 		m.leaders = append(m.leaders, leader)
 	}
 	m.After(0, m.runTick)
@@ -130,6 +134,11 @@ func (m *model) startTurn() {
 		return
 	}
 	appends, duration := m.takeTurn()
+	for _, leader := range m.leaders {
+		if m.turnCount > 0 {
+			leader.drain.recordLoopDelay(duration / 2)
+		}
+	}
 	m.isBusy = true
 	m.After(duration, func() {
 		var finished []modelAppend

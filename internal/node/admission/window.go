@@ -13,8 +13,6 @@ const (
 	promptWindowFactor = 4
 	// overdueFactor times the latency target, beyond twice the base latency, is more than the window's queue explains.
 	overdueFactor = 4
-	// maxJitterFactor times the latency target bounds the allowance for jitter.
-	maxJitterFactor = 2
 )
 
 // window bounds the bytes between admission and commit to what the node drains within its latency budget.
@@ -22,6 +20,7 @@ type window struct {
 	budget        load.Budget
 	baseBytes     int // baseWindowBytes, unless memory is too small for that
 	inflightBytes int
+	usage         resourceUsage
 	progressTime  time.Duration // of the latest commit, or admission into an empty window
 	// committedAdmissionTime is the latest admission of any committed append.
 	committedAdmissionTime time.Duration
@@ -31,7 +30,7 @@ type window struct {
 }
 
 func newWindow() window {
-	return window{baseBytes: baseWindowBytes, pacer: newPacer()}
+	return window{baseBytes: baseWindowBytes, usage: resourceUsage{idleCores: 1, diskHeadroom: 1}, pacer: newPacer()}
 }
 
 // getBudgetLatency is Budget.Commit while backlogs make up the traffic: a longer queue here would not shorten their
@@ -42,11 +41,11 @@ func (w *window) getBudgetLatency() time.Duration {
 	return w.budget.Commit + time.Duration(share*share*float64(w.budget.Target))
 }
 
-// getPipelineLatency returns how long the fastest commit takes in a full pipeline. Slow syncs and long turns of the
-// loop need batches of several times their fixed cost. A long link only needs room to speed up.
+// getPipelineLatency returns the latency of a full pipeline. A disk with slow syncs needs writes of several sync times
+// to be busy. A long link only needs room to speed up.
 func (w *window) getPipelineLatency() time.Duration {
 	base := w.base.getValue()
-	return base*3/2 + min(3*base, w.budget.Stall)
+	return base*3/2 + min(base, w.budget.Stall)
 }
 
 func (w *window) getFixedBytes() int {
@@ -59,12 +58,8 @@ func (w *window) getBacklogBytes() int {
 	return max(2*w.baseBytes, w.drain.getStartupBytes()+int(w.drain.getRate()*w.budget.Commit.Seconds()))
 }
 
-// getLimit is never too small to fill the pipeline. Only a standing queue delays even the fastest commit. What the mean
-// adds to that is jitter, which a smaller window would not remove: without an allowance for it, the window and the drain
-// rate would lower each other until only the fixed part was left.
 func (w *window) getLimit() int {
-	jitter := min(w.drain.getJitter(), maxJitterFactor*w.budget.Target)
-	latency := max(w.getBudgetLatency(), w.getPipelineLatency()+jitter)
+	latency := max(w.getBudgetLatency(), w.getPipelineLatency()+w.getAllowance())
 	return w.getFixedBytes() + w.drain.getStartupBytes() + int(w.drain.getRate()*latency.Seconds())
 }
 
@@ -110,6 +105,6 @@ func (w *window) recordCommit(now time.Duration, size int, latency time.Duration
 		w.pacer.adjustToStalls(&w.drain, allowedStall, w.budget.Target, w.getFixedBytes())
 	}
 	w.drain.recordCommit(size, latency)
-	w.base.recordCommit(now, latency)
+	w.base.recordCommit(now, latency, w.budget.Disk)
 	w.committedAdmissionTime = max(w.committedAdmissionTime, now-latency)
 }

@@ -65,6 +65,8 @@ func TestBacklogOfAColdStartDrains(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newModel(h, 1, recordBytes)
+			m.offeredRate = 100 * recordBytes
+			m.RunFor(time.Second)
 			m.offeredRate = 20_000 * recordBytes
 			m.leaders[0].queuedBytes = m.offeredRate
 			m.RunFor(15 * time.Second)
@@ -79,8 +81,11 @@ func TestOverloadKeepsTheQueueShort(t *testing.T) {
 		batchBytes int
 		maxP99     time.Duration
 	}{
-		"processor": {hardware{bytesPerSecond: 20e6, turnCount: 4, turnOverhead: ms / 5, meanStall: 5 * ms}, recordBytes, 50 * ms},
-		"link":      {hardware{bytesPerSecond: 20e6, roundTrip: ms}, batchBytes, 60 * ms},
+		"processor": {
+			hardware{bytesPerSecond: 20e6, turnCount: 4, turnOverhead: ms / 5, meanStall: 5 * ms, hasOneCore: true},
+			recordBytes, 50 * ms,
+		},
+		"link": {hardware{bytesPerSecond: 20e6, roundTrip: ms}, batchBytes, 60 * ms},
 		// One batch of each leader takes two time slices. That steady queue must not become the base latency.
 		"large batches": {hardware{bytesPerSecond: 20e6, isThrottled: true, roundTrip: 8 * ms}, largeBatchBytes, 210 * ms},
 	} {

@@ -1,0 +1,41 @@
+package admission
+
+import "time"
+
+const (
+	// maxAllowanceFactor times the latency target bounds the allowance.
+	maxAllowanceFactor = 4
+	// loopDelaysPerCommit covers the turns that a commit takes on the leader and a follower, with room to speed up.
+	loopDelaysPerCommit = 8
+	// timerResolution is how late a tick can be on a host that delays nothing.
+	timerResolution = 2 * time.Millisecond
+	// jitterFactor times the mean jitter covers most commits. It applies from manyCommitsPerSample: among fewer and
+	// larger batches, jitter is mostly their wait for each other.
+	jitterFactor         = 2
+	manyCommitsPerSample = 1000
+	// The processors are saturated up to saturatedIdleCores, and have full headroom from twice that.
+	saturatedIdleCores = 0.35
+)
+
+// resourceUsage is the evidence that a delay is the window's own queue.
+type resourceUsage struct {
+	idleCores float64
+	// diskHeadroom is 1 or more for prompt WAL writes without a flush backlog, and 0 or less for a saturated disk.
+	diskHeadroom float64
+}
+
+// getAllowance returns the part of the commit latency that a smaller window would not remove. Without it, the window and
+// the drain rate would lower each other until only the fixed part was left. A saturated resource cancels its part. That
+// cannot hold the rate down, because a lower rate ends the saturation.
+func (w *window) getAllowance() time.Duration {
+	hostDelay := loopDelaysPerCommit * max(0, w.drain.getLoopDelay()-timerResolution)
+	commitShare := float64(w.drain.getCommitCount()) / manyCommitsPerSample
+	jitter := scaleDuration(jitterFactor*w.drain.getJitter(), min(commitShare, w.usage.diskHeadroom))
+	allowance := min(hostDelay+jitter, maxAllowanceFactor*w.budget.Target)
+	return scaleDuration(allowance, w.usage.idleCores/saturatedIdleCores-1)
+}
+
+// scaleDuration limits share to the range from 0 to 1.
+func scaleDuration(duration time.Duration, share float64) time.Duration {
+	return time.Duration(float64(duration) * max(0, min(share, 1)))
+}
