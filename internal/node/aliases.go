@@ -84,8 +84,5 @@ var (
 	LatencyBounds       = stats.LatencyBounds
 )
 
-// CountRecordBytes returns the size of all batches that a read has found.
-func CountRecordBytes(groups []GroupRead) int { return reads.CountRecordBytes(groups) }
-
 // ListAppendFailureCauses returns every value of appendhealth.Failure.Cause.
 func ListAppendFailureCauses() []string { return appends.ListAppendFailureCauses() }

@@ -110,9 +110,16 @@ func (d *Directory) removeUnfinishedIncarnations() error {
 		stores, storesErr := d.FS.List(path.Join(directory, StoresName))
 		isUnfinished := errors.Is(identityErr, fs.ErrNotExist) && len(stores) == 0 &&
 			(storesErr == nil || errors.Is(storesErr, fs.ErrNotExist))
-		for isGone := !isUnfinished; !isGone && err == nil; {
-			isGone, err = vfs.RemoveOneFile(d.FS, directory)
+		if isUnfinished && err == nil {
+			err = d.removeTree(directory)
 		}
+	}
+	return err
+}
+
+func (d *Directory) removeTree(directory string) (err error) {
+	for isGone := false; !isGone && err == nil; {
+		isGone, err = vfs.RemoveOneFile(d.FS, directory)
 	}
 	return err
 }
@@ -129,9 +136,7 @@ func (d *Directory) createIncarnation(createMarker func(directory string) error)
 	}
 	if err := wal.Create(d.FS, path.Join(directory, WALDirectoryName), d.Limits.WALGeometry); err != nil {
 		// Otherwise each attempt on a nearly full disk would keep the space that the next one needs.
-		for isGone, removeErr := false, error(nil); !isGone && removeErr == nil; {
-			isGone, removeErr = vfs.RemoveOneFile(d.FS, directory)
-		}
+		_ = d.removeTree(directory)
 		return err
 	}
 	if err := createMarker(directory); err != nil {

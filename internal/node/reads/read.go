@@ -190,7 +190,7 @@ func (s *Service) TickReads() {
 // collect gathers the batches of every part, within the request's limits.
 func (r *pendingRead) collect() {
 	r.openCount = 1
-	collectedBytes := CountRecordBytes(r.request.Groups)
+	collectedBytes := countRecordBytes(r.request.Groups)
 	budget, isFirst, coldBytes := r.request.MaxBytes-collectedBytes, collectedBytes == 0, 0
 	for i, state := range r.parts {
 		part := &r.request.Groups[i]
@@ -222,8 +222,8 @@ func (r *pendingRead) collect() {
 	r.finishPart()
 }
 
-// CountRecordBytes returns the size of all batches that a read has found.
-func CountRecordBytes(groups []GroupRead) (byteCount int) {
+// countRecordBytes returns the size of all batches that a read has found.
+func countRecordBytes(groups []GroupRead) (byteCount int) {
 	for i := range groups {
 		for _, chunk := range groups[i].Chunks {
 			byteCount += len(chunk)
@@ -242,9 +242,9 @@ func (r *pendingRead) finishPart() {
 	switch {
 	case !hasEmptyRange:
 		r.request, r.parts = nil, nil
-		request.IsMemoryRefused = r.isMemoryRefused && CountRecordBytes(request.Groups) == 0
+		request.IsMemoryRefused = r.isMemoryRefused && countRecordBytes(request.Groups) == 0
 		request.Done()
-	case request.WaitAtCompactedEnd && request.MaxWait > 0 && CountRecordBytes(request.Groups) == 0:
+	case request.WaitAtCompactedEnd && request.MaxWait > 0 && countRecordBytes(request.Groups) == 0:
 		r.deadline += compactedEndDelay
 		r.collectOrWait()
 	default:

@@ -88,27 +88,17 @@ func (d *directory) writeRunPart(id runID, position int64, content []byte) (*run
 			return nil, err
 		}
 	}
-	if err := d.fs.MakeDirectory(d.path); err != nil {
+	var completed *run
+	if err := d.extendFile(id, func(file vfs.File) (bool, error) {
+		h, err := d.extendRun(file, id, position, content)
+		if err == nil && position+int64(len(content)) == h.blockCount*blockBytes {
+			completed = &run{header: h}
+		}
+		return completed != nil, err
+	}); err != nil {
 		return nil, err
 	}
-	finalPath := d.getPath(id)
-	file, err := d.fs.Open(finalPath+temporarySuffix, vfs.Create)
-	if err != nil {
-		return nil, err
-	}
-	h, err := d.extendRun(file, id, position, content)
-	isWhole := err == nil && position+int64(len(content)) == h.blockCount*blockBytes
-	if isWhole {
-		d.usage.SyncCount++
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err != nil || !isWhole {
-		return nil, err
-	}
-	if err := d.fs.Rename(finalPath+temporarySuffix, finalPath); err != nil {
-		return nil, err
-	}
-	return &run{header: h}, d.syncNames()
+	return completed, nil
 }
 
 func (d *directory) extendRun(file vfs.File, id runID, position int64, content []byte) (header, error) {

@@ -48,15 +48,25 @@ func (w *runWriter) writeBlocks(d *directory, isLast bool) error {
 	if isLast && len(w.openPayload.Buffer) > 0 {
 		w.fullPayloads = append(w.fullPayloads, w.openPayload.Buffer)
 	}
+	return d.extendFile(w.runID, func(file vfs.File) (bool, error) { return isLast, w.writeToFile(d, file, isLast) })
+}
+
+// extendFile calls write with the temporary file of id. Once that is whole, it makes the run durable under its name.
+func (d *directory) extendFile(id runID, write func(vfs.File) (isWhole bool, err error)) error {
 	if err := d.fs.MakeDirectory(d.path); err != nil {
 		return err
 	}
-	finalPath := d.getPath(w.runID)
+	finalPath := d.getPath(id)
 	file, err := d.fs.Open(finalPath+temporarySuffix, vfs.Create)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(w.writeToFile(d, file, isLast), file.Close()); err != nil || !isLast {
+	isWhole, err := write(file)
+	if err == nil && isWhole {
+		d.usage.SyncCount++
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil || !isWhole {
 		return err
 	}
 	if err := d.fs.Rename(finalPath+temporarySuffix, finalPath); err != nil {
@@ -73,11 +83,7 @@ func (w *runWriter) writeToFile(d *directory, file vfs.File, isLast bool) error 
 	}
 	var encoded wire.Writer
 	w.encode(&encoded)
-	if err := w.writePayloads(d, file, 0, encoded.Buffer); err != nil {
-		return err
-	}
-	d.usage.SyncCount++
-	return file.Sync()
+	return w.writePayloads(d, file, 0, encoded.Buffer)
 }
 
 func (w *runWriter) writePayloads(d *directory, file vfs.File, firstIndex int64, payloads ...[]byte) error {
