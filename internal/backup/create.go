@@ -39,7 +39,7 @@ type creation struct {
 func Create(ctx context.Context, cluster *Cluster, path string, options CreateOptions, progress Progress) (*Summary, error) {
 	c := &creation{CreateOptions: options, cluster: cluster, directory: directory(path), progress: progress}
 	c.next = &manifest{Format: formatVersion, ID: rand.Text(), StartTime: time.Now().UTC(), Groups: map[ids.Group]*groupCopy{}}
-	catalog, err := c.getCatalog(ctx)
+	catalog, err := c.fetchCatalog(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +75,7 @@ func Create(ctx context.Context, cluster *Cluster, path string, options CreateOp
 	return c.next.summarize(c.copiedBytes.Load()), nil
 }
 
-func (c *creation) getCatalog(ctx context.Context) (*api.BackupCatalog, error) {
+func (c *creation) fetchCatalog(ctx context.Context) (*api.BackupCatalog, error) {
 	catalog, err := retryRequest(ctx, c.cluster, func() (*api.BackupCatalog, error) { return c.cluster.Client.GetBackupCatalog(ctx) })
 	if err != nil {
 		return nil, err
@@ -100,7 +100,7 @@ func (c *creation) copyCluster(ctx context.Context, catalog *api.BackupCatalog) 
 		if _, err := c.copyNewGroups(ctx, catalog, isIncluded); err != nil {
 			return nil, err
 		}
-		if catalog, err = c.getCatalog(ctx); err != nil {
+		if catalog, err = c.fetchCatalog(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -110,7 +110,7 @@ func (c *creation) copyCluster(ctx context.Context, catalog *api.BackupCatalog) 
 			catalog.Topics = slices.DeleteFunc(catalog.Topics, func(topic controller.Topic) bool { return !isIncluded[topic.ID] })
 			return catalog, err
 		}
-		if catalog, err = c.getCatalog(ctx); err != nil {
+		if catalog, err = c.fetchCatalog(ctx); err != nil {
 			return nil, err
 		}
 	}

@@ -114,13 +114,13 @@ func TestGroupCountAppliesToAnEvictedProducer(t *testing.T) {
 			return &NamedProducer{Name: "truck", Sequence: sequence, GroupCount: groupCount}
 		}
 		requirePrevious := func() {
-			previous, _, err := h.FindPreviousAppend(newProducer(2, 3), 0)
+			previous, _, err := h.ResolvePreviousAppend(newProducer(2, 3), 0)
 			require.NoError(t, err)
 			require.Equal(t, PreviousAppend{Last: newProducer(1, 0)}, previous)
 		}
 		h.append(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: newProducer(1, 2)})
 		h.evictAll()
-		_, isReady, _ := h.FindPreviousAppend(newProducer(2, 3), 0)
+		_, isReady, _ := h.ResolvePreviousAppend(newProducer(2, 3), 0)
 		require.False(t, isReady)
 		if isCountCommitted {
 			h.commit()

@@ -44,10 +44,10 @@ type PreviousAppend struct {
 	IsDuplicate bool
 }
 
-// FindPreviousAppend compares an append whose key no longer maps to this group with those from before
+// ResolvePreviousAppend compares an append whose key no longer maps to this group with those from before
 // next.GroupCount. Without an error or a duplicate, no attempt of it is or will be written here. If the count is
 // not committed yet, isReady is false and the caller asks again. It requires a confirmed leader.
-func (r *Replica) FindPreviousAppend(next *NamedProducer, owner uint64) (previous PreviousAppend, isReady bool, err error) {
+func (r *Replica) ResolvePreviousAppend(next *NamedProducer, owner uint64) (previous PreviousAppend, isReady bool, err error) {
 	if r.isStaleGroupCount(next.GroupCount) {
 		return previous, true, ErrStaleGroupCount
 	}

@@ -43,7 +43,7 @@ func TestGroupCountIsOrderedWithAppendsAndSurvivesABase(t *testing.T) {
 		return h.start(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: newProducer(sequence, groupCount)})
 	}
 	startAppend(1, 2)
-	_, isReady, _ := h.FindPreviousAppend(newProducer(1, 3), 0)
+	_, isReady, _ := h.ResolvePreviousAppend(newProducer(1, 3), 0)
 	require.False(t, isReady, "the first attempt is uncommitted")
 	require.ErrorIs(t, startAppend(2, 2).Err, ErrStaleGroupCount, "so is the count")
 	for sequence := range int64(2 * windowLength) {
@@ -59,11 +59,11 @@ func TestGroupCountIsOrderedWithAppendsAndSurvivesABase(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, h.GetState(), restored.GetState())
 	require.Equal(t, "newer", restored.GetState().Settings.Data)
-	previous, isReady, err := restored.FindPreviousAppend(newProducer(2, 3), 0)
+	previous, isReady, err := restored.ResolvePreviousAppend(newProducer(2, 3), 0)
 	require.True(t, isReady)
 	require.NoError(t, err, "appends after the count do not make sequence 2 too old")
 	require.Equal(t, PreviousAppend{Last: newProducer(1, 0)}, previous)
-	_, _, err = restored.FindPreviousAppend(newProducer(1, 3), 0)
+	_, _, err = restored.ResolvePreviousAppend(newProducer(1, 3), 0)
 	require.ErrorIs(t, err, ErrSequenceTooOld)
 
 	h.generation++ // A recovered catalog may have forgotten the third group.

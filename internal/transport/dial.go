@@ -78,7 +78,7 @@ func (t *TCP) dialSeed(address string) {
 		if node := t.GetSeedNode(address); node != ids.NoNode {
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
-			p := t.getPeer(node)
+			p := t.ensurePeer(node)
 			p.learnedAddress = cmp.Or(p.learnedAddress, address)
 			t.startDialers(p)
 			return

@@ -18,7 +18,7 @@ type KeepaliveMode struct {
 func (t *TCP) SetKeepaliveMode(node ids.Node, mode KeepaliveMode) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	p := t.getPeer(node)
+	p := t.ensurePeer(node)
 	p.isKeepaliveSuspended.Store(mode.IsSendingSuspended)
 	if p.isTimeoutSuspended == mode.IsTimeoutSuspended {
 		return

@@ -63,8 +63,8 @@ func (p *peer) closeLanes() {
 	}
 }
 
-// getPeer requires the mutex. Peers are never deleted; ids.MaxNode bounds their number.
-func (t *TCP) getPeer(node ids.Node) *peer {
+// ensurePeer requires the mutex. Peers are never deleted; ids.MaxNode bounds their number.
+func (t *TCP) ensurePeer(node ids.Node) *peer {
 	p := t.peers[node]
 	if p == nil {
 		p = &peer{node: node}
@@ -92,7 +92,7 @@ func (t *TCP) checkConnectionLocked(c *connection) error {
 	if remote.node == t.config.NodeID && remote.process != t.process {
 		return fmt.Errorf("the processes at %s and %s both have node ID %d", t.config.AdvertisedAddress, remote.address, remote.node)
 	}
-	p := t.getPeer(remote.node)
+	p := t.ensurePeer(remote.node)
 	if control := p.lanes[Control].connection; control != nil && remote.process != p.process &&
 		(p.isTimeoutSuspended || t.getTime()-time.Duration(control.lastFrameTime.Load()) < duplicateWindow) {
 		return fmt.Errorf("the process at %s claims node ID %d, which the running process at %s has",
@@ -123,7 +123,7 @@ func (t *TCP) installConnection(c *connection) error {
 	if err := t.checkConnectionLocked(c); err != nil {
 		return err
 	}
-	p := t.getPeer(c.remote.node)
+	p := t.ensurePeer(c.remote.node)
 	slot := &p.lanes[c.lane]
 	if p.process != c.remote.process || c.lane == Control && p.isConnected() {
 		p.closeLanes()

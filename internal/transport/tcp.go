@@ -125,7 +125,7 @@ func (t *TCP) announceCluster(c *connection) {
 func (t *TCP) SetPeerAddress(node ids.Node, address string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	p := t.getPeer(node)
+	p := t.ensurePeer(node)
 	p.configuredAddress = address
 	if address == "" {
 		p.learnedAddress = ""
@@ -169,7 +169,7 @@ func (t *TCP) Send(node ids.Node, lane Lane, parts ...[]byte) bool {
 func (t *TCP) getQueue(node ids.Node, lane Lane) *sendQueue {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	p := t.getPeer(node)
+	p := t.ensurePeer(node)
 	slot := &p.lanes[lane]
 	if slot.queue == nil {
 		slot.isUsed = true

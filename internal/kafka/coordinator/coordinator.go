@@ -109,7 +109,7 @@ func (c *Coordinator) listLedShards() []*shard {
 	var shards []*shard
 	if topic := c.node.GetCatalog().Topics[controller.OffsetsTopic]; topic != nil {
 		for _, logGroup := range topic.Groups {
-			if s := c.getShard(logGroup); s != nil {
+			if s := c.ensureShard(logGroup); s != nil {
 				shards = append(shards, s)
 			}
 		}
@@ -117,8 +117,8 @@ func (c *Coordinator) listLedShards() []*shard {
 	return shards
 }
 
-// getShard returns the shard of the current term, which may be loading, or nil if another node leads.
-func (c *Coordinator) getShard(logGroup ids.Group) *shard {
+// ensureShard returns the shard of the current term, which may be loading, or nil if another node leads.
+func (c *Coordinator) ensureShard(logGroup ids.Group) *shard {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	view := c.node.GetGroupView(logGroup)
@@ -156,7 +156,7 @@ func (c *Coordinator) lockShard(ctx context.Context, groupID string) (*shard, in
 	if topic == nil {
 		return nil, kerr.NotCoordinator.Code
 	}
-	s := c.getShard(chooseLogGroup(topic, groupID))
+	s := c.ensureShard(chooseLogGroup(topic, groupID))
 	if s == nil {
 		return nil, kerr.NotCoordinator.Code
 	}

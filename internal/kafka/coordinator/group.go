@@ -119,7 +119,7 @@ type group struct {
 	usedBytes         int
 }
 
-func (s *shard) getOrCreateGroup(id string) *group {
+func (s *shard) ensureGroup(id string) *group {
 	g := s.groups[id]
 	if g == nil {
 		g = &group{

@@ -17,7 +17,7 @@ import (
 // InspectShard describes the consumer group called name in a shard, or all of them if name is empty. It leaves log
 // ends and lag unset, and does not confirm the term. isLoaded is false unless this node holds the shard in memory.
 func (c *Coordinator) InspectShard(logGroup ids.Group, name string) (groups []api.ConsumerGroupDetail, isLoaded bool) {
-	s := c.getShard(logGroup)
+	s := c.ensureShard(logGroup)
 	if s == nil {
 		return nil, false
 	}

@@ -26,7 +26,7 @@ func (c *Coordinator) JoinGroup(ctx context.Context, request *kmsg.JoinGroupRequ
 		return RefuseJoin(code, request.MemberID)
 	}
 	responses := make(chan *kmsg.JoinGroupResponse, 1)
-	g := s.getOrCreateGroup(request.Group)
+	g := s.ensureGroup(request.Group)
 	if response := g.join(request, client, responses); response != nil {
 		responses <- response
 	}

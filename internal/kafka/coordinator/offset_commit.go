@@ -64,7 +64,7 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 	if code != 0 {
 		return code
 	}
-	g := s.getOrCreateGroup(request.Group)
+	g := s.ensureGroup(request.Group)
 	addedBytes := 0
 	records := make([]batch.Record, 0, len(offsets))
 	for key, offset := range offsets {

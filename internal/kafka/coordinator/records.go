@@ -81,7 +81,7 @@ func (s *shard) replayOffset(record *batch.Record) error {
 	if err := key.ReadFrom(record.Key); err != nil {
 		return err
 	}
-	g := s.getOrCreateGroup(key.Group)
+	g := s.ensureGroup(key.Group)
 	if record.Value == nil {
 		g.deleteOffset(topicPartition{key.Topic, key.Partition})
 		return nil
@@ -114,7 +114,7 @@ func (s *shard) replayGroup(record *batch.Record) error {
 			return err
 		}
 	}
-	g := s.getOrCreateGroup(key.Group)
+	g := s.ensureGroup(key.Group)
 	for _, m := range g.members {
 		g.deleteMember(m)
 	}

@@ -165,7 +165,7 @@ func (c *Runner) startCompaction(g *group.Group) {
 					return
 				}
 				g.TrimRecent(g.GetCoverage().CompactedThrough) // memory is never compacted
-				state.sampling.estimate, state.sampling.isPassDue = state.sampling.sampler.GetEstimate(), false
+				state.sampling.estimate, state.sampling.isPassDue = state.sampling.sampler.UpdateEstimate(), false
 				c.releaseSlot(g, err)
 			})
 	}

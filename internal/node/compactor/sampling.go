@@ -44,7 +44,7 @@ func (c *Runner) openSampler(g *group.Group) {
 	var opened samplingState
 	c.Stores.RunStoreJob(g, iosched.Flush, vfs.Alignment, func(store *segment.Store) (usage vfs.Usage, _ error) {
 		opened.sampler, usage = compaction.OpenSampler(store)
-		opened.estimate = opened.sampler.GetEstimate()
+		opened.estimate = opened.sampler.UpdateEstimate()
 		return usage, nil
 	}, func(error) { *sampling = opened })
 }
@@ -120,7 +120,7 @@ func (c *Runner) runSamplingStep(g *group.Group, input samplingInput, end int64)
 	var estimate compaction.Estimate
 	c.Stores.RunStoreJob(g, iosched.Compaction, stores.StepBytes, func(*segment.Store) (usage vfs.Usage, err error) {
 		isDone, usage, err = sampler.Step(bounds)
-		estimate = sampler.GetEstimate()
+		estimate = sampler.UpdateEstimate()
 		return usage, err
 	}, func(err error) {
 		// The estimate extends beyond end if the retained bytes were raised.

@@ -100,7 +100,7 @@ func (m *Manager) TickDeferral() {
 	}
 	if m.IsDue(surveyInterval, 0) {
 		m.survey = m.surveyStores()
-		m.findUnusedFiles()
+		m.queueUnusedFiles()
 		m.deleteNextFile()
 		m.Scheduler.SetPressure(iosched.DeferredRead, m.getJobPressure())
 		m.Scheduler.SetPressure(iosched.DeferredWrite, m.getJobPressure())

@@ -12,8 +12,8 @@ import (
 	"pacelog/internal/storage/wal"
 )
 
-// findUnusedFiles directly follows a survey. No new reference names a released file, so an unused one stays unused.
-func (m *Manager) findUnusedFiles() {
+// queueUnusedFiles directly follows a survey. No new reference names a released file, so an unused one stays unused.
+func (m *Manager) queueUnusedFiles() {
 	if added := m.WAL.TakeReleasedFiles(); len(added) > 0 {
 		m.releasedFiles = append(m.releasedFiles, added...)
 		slices.Sort(m.releasedFiles)

@@ -25,9 +25,9 @@ type Flusher struct {
 	hasRetainedFiles atomic.Bool
 	output           Output
 
-	// deferredSequence is the oldest pin whose base found no room in the WAL, until deferralExpiry.
-	deferredSequence uint64
-	deferralExpiry   time.Duration
+	// blockedPinSequence is the oldest pin whose base found no room in the WAL, until blockedPinExpiry.
+	blockedPinSequence uint64
+	blockedPinExpiry   time.Duration
 }
 
 // Init must precede any other call.

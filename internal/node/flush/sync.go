@@ -12,13 +12,13 @@ const maxSyncCount = 16
 // first afterwards: replicas with large uncommitted tails could otherwise fill every write, and the WAL would only
 // grow.
 func (q *Flusher) admitBase(g *group.Group) bool {
-	if q.Now() < q.deferralExpiry && g.Pin.Sequence > q.deferredSequence {
+	if q.Now() < q.blockedPinExpiry && g.Pin.Sequence > q.blockedPinSequence {
 		return false
 	}
 	hasRoom := q.WAL.GetOpenBytes() < 2*q.Limits.WALQueueBytes
-	q.deferredSequence, q.deferralExpiry = g.Pin.Sequence, 0
+	q.blockedPinSequence, q.blockedPinExpiry = g.Pin.Sequence, 0
 	if !hasRoom {
-		q.deferralExpiry = q.Now() + 4*process.TickInterval
+		q.blockedPinExpiry = q.Now() + 4*process.TickInterval
 	}
 	return hasRoom
 }

@@ -106,7 +106,7 @@ func (s *Service) answerProducerLookup(g *group.Group, lookup *Lookup, result Lo
 		result.Producer, result.Offset, result.Err = g.FindProducer(lookup.Producer, lookup.Owner, lookup.GroupCount)
 	} else {
 		var previous replica.PreviousAppend
-		previous, isReady, result.Err = g.FindPreviousAppend(lookup.Append, lookup.Owner)
+		previous, isReady, result.Err = g.ResolvePreviousAppend(lookup.Append, lookup.Owner)
 		result.Producer, result.Offset, result.IsDuplicate = previous.Last, previous.Offset, previous.IsDuplicate
 	}
 	isLoading := errors.Is(result.Err, replica.ErrProducerLoading)

@@ -59,7 +59,7 @@ const (
 	LookupMaxTimestamp                     // the first record with the largest timestamp; Offset is -1 if none
 	LookupTermEnd                          // OffsetForLeaderEpoch for OfTerm
 	LookupProducer                         // the last stored append of Producer
-	LookupPreviousAppend                   // replica.FindPreviousAppend for Append; it must be Linearizable
+	LookupPreviousAppend                   // replica.ResolvePreviousAppend for Append; it must be Linearizable
 )
 
 // Lookup asks about one group without returning records.

@@ -112,29 +112,29 @@ func (r *bitReader) skipBits(bitCount uint) bool {
 	return !r.hasFailed
 }
 
-func (r *bitReader) getBits(width uint) uint64 {
+func (r *bitReader) readBits(width uint) uint64 {
 	if !r.skipBits(width) {
 		return 0
 	}
 	return loadWide(r.padded, r.position-width) & getMask(width)
 }
 
-func (r *bitReader) getGamma() uint64 {
+func (r *bitReader) readGamma() uint64 {
 	width := uint(bits.TrailingZeros16(uint16(loadNarrow(r.padded, r.position))))
-	return (r.getBits(2*width+1)>>(width+1) | 1<<width) - 1
+	return (r.readBits(2*width+1)>>(width+1) | 1<<width) - 1
 }
 
-func (r *bitReader) getNumber() uint64 {
-	width := uint(r.getGamma())
+func (r *bitReader) readNumber() uint64 {
+	width := uint(r.readGamma())
 	if width == 0 {
 		return 0
 	}
-	return r.getBits(width-1) | 1<<(width-1)
+	return r.readBits(width-1) | 1<<(width-1)
 }
 
-// getCount reads a number, and fails if it exceeds limit.
-func (r *bitReader) getCount(limit int) int {
-	count := r.getNumber()
+// readCount reads a number, and fails if it exceeds limit.
+func (r *bitReader) readCount(limit int) int {
+	count := r.readNumber()
 	if r.hasFailed = r.hasFailed || count > uint64(limit); r.hasFailed {
 		return 0
 	}

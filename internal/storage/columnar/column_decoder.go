@@ -84,8 +84,8 @@ func (d *columnDecoder) allocateValues(count int) []uint64 {
 
 // startColumn returns a column with allocated values, and its predictor if it has any.
 func (d *columnDecoder) startColumn() (column, predictor) {
-	if d.getBits(1) == 1 {
-		d.lastCount = d.getCount(d.valueBudget)
+	if d.readBits(1) == 1 {
+		d.lastCount = d.readCount(d.valueBudget)
 	}
 	values := d.allocateValues(d.lastCount)
 	if len(values) == 0 {
@@ -95,13 +95,13 @@ func (d *columnDecoder) startColumn() (column, predictor) {
 	if selected != predictContext {
 		return column{values: values}, selected
 	}
-	firstCount := min(d.contextCount-d.getCount(d.contextCount), len(values))
+	firstCount := min(d.contextCount-d.readCount(d.contextCount), len(values))
 	contexts := d.allocateValues(2 * d.contextCount)
 	clear(contexts)
 	return column{values: values[firstCount:], firsts: values[:firstCount], contexts: contexts}, selected
 }
 
-func (d *columnDecoder) readPredictor() predictor { return predictor(d.getBits(predictorBits)) }
+func (d *columnDecoder) readPredictor() predictor { return predictor(d.readBits(predictorBits)) }
 
 func (d *columnDecoder) readNumbers() column {
 	result, selected := d.startColumn()
@@ -110,7 +110,7 @@ func (d *columnDecoder) readNumbers() column {
 		d.readPlainNumbers(result.firsts, d.readPredictor())
 		d.readSequence(result.values)
 	case predictDictionary:
-		distinct := d.allocateValues(d.getCount(len(result.values)))
+		distinct := d.allocateValues(d.readCount(len(result.values)))
 		d.readPlainNumbers(distinct, d.readPredictor())
 		if d.readPlainReferences(result.values, d.readPredictor()) != len(distinct) || d.hasFailed {
 			d.hasFailed = true
@@ -130,7 +130,7 @@ func (d *columnDecoder) readPlainNumbers(values []uint64, selected predictor) {
 		d.readSequence(values)
 		return
 	}
-	values[0] = decodeZigzag(d.getNumber())
+	values[0] = decodeZigzag(d.readNumber())
 	d.readSequence(values[1:])
 	sum := uint64(0)
 	for index, delta := range values {

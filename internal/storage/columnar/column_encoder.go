@@ -75,9 +75,9 @@ func (e *columnEncoder) swapContext(current sample) (previous uint64, isKnown bo
 	return previous, isKnown
 }
 
-// getContextPrefix starts a generation, and returns enough samples for most contexts to occur repeatedly. It
+// startContextEstimate starts a generation, and returns enough samples for most contexts to occur repeatedly. It
 // returns none if the column is too short to justify the decoder's state for each context.
-func (e *columnEncoder) getContextPrefix(samples []sample) []sample {
+func (e *columnEncoder) startContextEstimate(samples []sample) []sample {
 	if e.generation++; e.contextCount == 1 || len(samples) < e.contextCount/2 {
 		return nil
 	}
@@ -91,7 +91,7 @@ func getDeltaCost(delta uint64) int {
 
 // estimateContextCost returns the cost per value of predictContext.
 func (e *columnEncoder) estimateContextCost(samples []sample) int {
-	prefix := e.getContextPrefix(samples)
+	prefix := e.startContextEstimate(samples)
 	cost, steadyCost, count, lastDelta := 0, 0, 0, uint64(0)
 	for _, current := range prefix {
 		if previous, isKnown := e.swapContext(current); isKnown {
@@ -263,7 +263,7 @@ func (e *columnEncoder) estimateSuccessorHits(references []uint64) int {
 // estimateContextHits returns the share of the references that predictContext gets right, times costScale.
 func (e *columnEncoder) estimateContextHits(samples []sample) int {
 	hitCount, count := 0, 0
-	for _, current := range e.getContextPrefix(samples) {
+	for _, current := range e.startContextEstimate(samples) {
 		if previous, isKnown := e.swapContext(current); isKnown {
 			if count++; previous == current.value {
 				hitCount++

@@ -94,8 +94,8 @@ func (d *decoder) decode(output, body []byte) (err error) {
 		}
 		text = d.textBuffer
 	}
-	schemaStart := d.getCount(len(text))
-	d.text.Buffer, d.contextCount = text[:schemaStart:len(text)], d.getCount(maxContextCount-1)+1
+	schemaStart := d.readCount(len(text))
+	d.text.Buffer, d.contextCount = text[:schemaStart:len(text)], d.readCount(maxContextCount-1)+1
 	if !d.readSchema(&wire.Reader{Buffer: text[schemaStart:]}) {
 		return fmt.Errorf("%w: invalid schema", ErrMalformed)
 	}
@@ -181,7 +181,7 @@ func (d *decoder) readColumns(field *decodedField) {
 		}
 	}
 	if len(field.edges) > 1 {
-		field.leadingCount = d.getCount(d.edgeBudget)
+		field.leadingCount = d.readCount(d.edgeBudget)
 		field.choices = d.readReferences()
 	}
 }

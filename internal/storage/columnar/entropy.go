@@ -207,11 +207,11 @@ type entropyDecoder struct {
 }
 
 func (d *entropyDecoder) readDistribution(r *bitReader) bool {
-	d.tableLog = uint(r.getBits(3)) + minTableLog
-	d.first = int(r.getGamma())
+	d.tableLog = uint(r.readBits(3)) + minTableLog
+	d.first = int(r.readGamma())
 	remaining := 1 << d.tableLog
 	for d.end = d.first; remaining > 0 && d.end < symbolCount; d.end++ {
-		stateCount := r.getGamma()
+		stateCount := r.readGamma()
 		d.stateCounts[d.end] = uint16(stateCount)
 		remaining -= int(stateCount)
 	}
@@ -240,11 +240,11 @@ func (d *entropyDecoder) readValues(r *bitReader, values []uint64, width uint) b
 		return false
 	}
 	d.buildTable()
-	codedBits := uint(r.getBits(getLengthBits(len(values), width)))
+	codedBits := uint(r.readBits(getLengthBits(len(values), width)))
 	data, start := r.padded, r.position
 	r.skipBits(codedBits)
 	position := r.position
-	state := r.getBits(d.tableLog)
+	state := r.readBits(d.tableLog)
 	for index := len(values) - 1; index >= 0 && position >= start; index-- {
 		decoding := &d.states[state%maxTableSize]
 		end := (position + 7) >> 3

@@ -60,7 +60,7 @@ func (n *inference) reset() {
 	clear(n.fields)
 }
 
-func (n *inference) getPath(key pathKey) int32 {
+func (n *inference) internPath(key pathKey) int32 {
 	path, isKnown := n.pathIndexes[key]
 	if !isKnown {
 		path = int32(len(n.paths))
@@ -69,11 +69,11 @@ func (n *inference) getPath(key pathKey) int32 {
 	return path
 }
 
-func (n *inference) getMemberPath(parent int32, name []byte) int32 {
-	return n.getPath(pathKey{xxh3.Hash(name), parent, '{'})
+func (n *inference) internMemberPath(parent int32, name []byte) int32 {
+	return n.internPath(pathKey{xxh3.Hash(name), parent, '{'})
 }
 
-func (e *encoder) getField(key fieldIdentity, depth int) *field {
+func (e *encoder) ensureField(key fieldIdentity, depth int) *field {
 	found := e.inference.fields[key]
 	if found == nil {
 		found = e.addField(key.fieldType, depth)
@@ -106,7 +106,7 @@ func (e *encoder) inferEdge(source *field, data []byte, position int) (literalEn
 	case syntaxPacked:
 		key := source.fieldIdentity
 		key.element = min(key.element+1, maxRepeatedIndex)
-		return position, e.getField(key, source.depth)
+		return position, e.ensureField(key, source.depth)
 	case syntaxTimeZone:
 		if len(data)-position > maxZoneBytes {
 			return noMatch, nil
@@ -129,7 +129,7 @@ func (e *encoder) inferFirstEdge(root *field, data []byte, position int) (litera
 	}
 	if isTimestampDocument(data, start) {
 		valueType := fieldType{kind: kindTimestamp, parameter: content[dateBytes]}
-		return start, e.getField(fieldIdentity{path: path, fieldType: valueType, syntax: syntaxTimeZone}, root.depth)
+		return start, e.ensureField(fieldIdentity{path: path, fieldType: valueType, syntax: syntaxTimeZone}, root.depth)
 	}
 	if isText(content) {
 		return noMatch, nil
@@ -139,7 +139,7 @@ func (e *encoder) inferFirstEdge(root *field, data []byte, position int) (litera
 	if isNested && root.failureCount == 0 && (!isMessage || content[0] >= 0x80) {
 		if elementKind, isPacked := inferPackedKind(content); isPacked {
 			key := fieldIdentity{path: path, fieldType: fieldType{kind: elementKind}, syntax: syntaxPacked}
-			return position, e.getField(key, root.depth)
+			return position, e.ensureField(key, root.depth)
 		}
 	}
 	if isMessage {

@@ -115,7 +115,7 @@ func (e *encoder) inferJSONEdge(source *field, path int32, data []byte, start in
 			key := e.inference.paths[path]
 			if isValueExpected = key.container == '['; isValueExpected {
 				key.name = min(key.name+1, maxElementIndex)
-				path = e.inference.getPath(key)
+				path = e.inference.internPath(key)
 			}
 		case isValueExpected:
 			return e.inferJSONScalar(source, path, data, position)
@@ -124,7 +124,7 @@ func (e *encoder) inferJSONEdge(source *field, path int32, data []byte, start in
 			if character != '"' || nameEnd == noMatch {
 				return noMatch, nil
 			}
-			path = e.inference.getMemberPath(e.inference.paths[path].parent, data[position:nameEnd])
+			path = e.inference.internMemberPath(e.inference.paths[path].parent, data[position:nameEnd])
 			position = nameEnd
 		}
 	}
@@ -135,9 +135,9 @@ func (e *encoder) inferJSONEdge(source *field, path int32, data []byte, start in
 // their fields.
 func (n *inference) enterContainer(path int32, bracket byte) int32 {
 	if path >= 0 && n.paths[path].container == '[' {
-		path = n.getPath(pathKey{0, n.paths[path].parent, '['})
+		path = n.internPath(pathKey{0, n.paths[path].parent, '['})
 	}
-	return n.getPath(pathKey{0, path, int32(bracket)})
+	return n.internPath(pathKey{0, path, int32(bracket)})
 }
 
 func (e *encoder) inferJSONScalar(source *field, path int32, data []byte, position int) (literalEnd int, target *field) {
@@ -150,5 +150,5 @@ func (e *encoder) inferJSONScalar(source *field, path int32, data []byte, positi
 	} else if _, _, end := parseDecimal(data, position); end != noMatch {
 		valueType = fieldType{kind: kindDecimal}
 	}
-	return position, e.getField(fieldIdentity{path: path, fieldType: valueType, syntax: syntaxJSON}, source.depth)
+	return position, e.ensureField(fieldIdentity{path: path, fieldType: valueType, syntax: syntaxJSON}, source.depth)
 }

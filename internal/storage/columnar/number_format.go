@@ -30,12 +30,12 @@ func (f numberFormat) write(w *bitWriter, valueKind kind) {
 
 func readNumberFormat(r *bitReader, valueKind kind) numberFormat {
 	switch {
-	case valueKind == kindInteger || r.getBits(1) == 0:
+	case valueKind == kindInteger || r.readBits(1) == 0:
 		return numberFormat{hasScaleColumn: valueKind.hasScale()}
 	case valueKind.hasScale():
-		return numberFormat{scale: uint8(r.getCount(maxDigitCount)), minScale: uint8(r.getCount(maxDigitCount))}
+		return numberFormat{scale: uint8(r.readCount(maxDigitCount)), minScale: uint8(r.readCount(maxDigitCount))}
 	}
-	return numberFormat{scale: uint8(r.getCount(maxDigitCount)), isScaledFloat: true}
+	return numberFormat{scale: uint8(r.readCount(maxDigitCount)), isScaledFloat: true}
 }
 
 // normalizeNumbers gives samples a common scale if it can, so that close numbers are close integers.

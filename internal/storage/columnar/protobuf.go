@@ -81,7 +81,7 @@ func (e *encoder) inferProtobufEdge(source *field, path int32, data []byte, posi
 	} else if key.tag == source.tag {
 		key.element = min(source.element+1, maxRepeatedIndex)
 	}
-	return end, e.getField(key, source.depth)
+	return end, e.ensureField(key, source.depth)
 }
 
 // inferPackedKind recognizes floats of moderate magnitude and varints of similar size. Random bytes are rarely either.

@@ -136,15 +136,15 @@ func (d *columnDecoder) readSequence(values []uint64) {
 	if len(values) == 0 {
 		return
 	}
-	base, width := decodeZigzag(d.getNumber()), uint(d.getGamma())
+	base, width := decodeZigzag(d.readNumber()), uint(d.readGamma())
 	if d.hasFailed = d.hasFailed || width > 64; d.hasFailed || width == 0 {
 		for index := range values {
 			values[index] = base
 		}
 		return
 	}
-	multiplier, isSigned := d.getNumber()+1, d.getBits(1) == 1
-	if d.getBits(1) == 0 {
+	multiplier, isSigned := d.readNumber()+1, d.readBits(1) == 1
+	if d.readBits(1) == 0 {
 		d.readPacked(values, width)
 	} else if !d.entropy.readValues(&d.bitReader, values, width) {
 		d.hasFailed = true

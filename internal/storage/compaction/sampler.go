@@ -53,8 +53,8 @@ type Estimate struct {
 	peakLiveBytes int64 // among the estimates since the last pass or OpenSampler
 }
 
-// GetEstimate does no I/O. It covers at least the snapshot, which has no garbage of its own.
-func (s *Sampler) GetEstimate() Estimate {
+// UpdateEstimate does no I/O. It covers at least the snapshot, which has no garbage of its own.
+func (s *Sampler) UpdateEstimate() Estimate {
 	coverage := s.store.GetCoverage()
 	s.dropRemovedSamples(coverage)
 	estimate := Estimate{End: max(s.offset, coverage.CompactedThrough)}

@@ -21,7 +21,7 @@ func OpenSampler(store *segment.Store) (*Sampler, vfs.Usage) {
 	}
 	loaded.random.Seed(uint64(loaded.offset), 0)
 	// The peak is not saved. A restart after a mass deletion must not put the log over its bound.
-	totalBytes := loaded.GetEstimate().TotalBytes
+	totalBytes := loaded.UpdateEstimate().TotalBytes
 	loaded.peakLiveBytes = max(loaded.peakLiveBytes, int64((1-dueGarbageShare)*float64(totalBytes)))
 	return loaded, vfs.Usage{ReadBytes: vfs.AlignUp(int64(len(content)))}
 }

@@ -73,10 +73,10 @@ func TestEstimateMatchesWhatAPassRemoves(t *testing.T) {
 			runSampler(t, sampler, segment.Range{End: recordCount * 3 / 4})
 			r.compact(t, Target{CompactionPoint: recordCount / 2}) // as `topic compact` does, at any point
 			runSampler(t, sampler, segment.Range{End: recordCount})
-			estimate := sampler.GetEstimate()
+			estimate := sampler.UpdateEstimate()
 			r.compact(t, Target{CompactionPoint: recordCount, PurgePoint: recordCount})
 			require.InDelta(t, r.store.GetCoverage().RawBytes, estimate.TotalBytes-estimate.GarbageBytes, 0.04*float64(estimate.TotalBytes))
-			require.Zero(t, sampler.GetEstimate().GarbageBytes)
+			require.Zero(t, sampler.UpdateEstimate().GarbageBytes)
 		})
 	}
 }
@@ -94,9 +94,9 @@ func TestSamplerResumesFromItsFile(t *testing.T) {
 
 	require.NoError(t, r.fs.FlipBit(r.store.GetSamplePath(), 800))
 	reopened, _ = OpenSampler(r.store)
-	require.Zero(t, reopened.GetEstimate())
+	require.Zero(t, reopened.UpdateEstimate())
 	runSampler(t, reopened, segment.Range{End: log.End})
-	require.Equal(t, sampler.GetEstimate(), reopened.GetEstimate())
+	require.Equal(t, sampler.UpdateEstimate(), reopened.UpdateEstimate())
 }
 
 func TestRestartAfterAMassDeletionKeepsTheLogWithinItsBound(t *testing.T) {
@@ -112,7 +112,7 @@ func TestRestartAfterAMassDeletionKeepsTheLogWithinItsBound(t *testing.T) {
 	sampler, _ := OpenSampler(r.store)
 	runSampler(t, sampler, segment.Range{End: log.End})
 	reopened, _ := OpenSampler(r.store)
-	estimate := reopened.GetEstimate()
+	estimate := reopened.UpdateEstimate()
 	require.True(t, estimate.IsPassDue())
 	require.InDelta(t, estimate.TotalBytes, estimate.GetDueBytes()+estimate.GetHeadroomBytes(), 3)
 }
@@ -134,6 +134,6 @@ func TestSamplerRestartsAfterAMassDeletion(t *testing.T) {
 		r.compact(t, Target{CompactionPoint: keyCount + deletedCount, PurgePoint: keyCount + deletedCount})
 		runSampler(t, sampler, segment.Range{End: log.End})
 		require.Greater(t, len(sampler.samples), minSampleCount)
-		require.True(t, sampler.GetEstimate().IsPassDue())
+		require.True(t, sampler.UpdateEstimate().IsPassDue())
 	}
 }

@@ -25,7 +25,7 @@ func Open(fs vfs.FS, directory string, replay func(sequence uint64, payload []by
 		err = fs.SyncDirectory(directory)
 	}
 	if err == nil {
-		err = l.listReleasedFiles()
+		err = l.loadReleasedFiles()
 	}
 	if err != nil {
 		return nil, errors.Join(err, l.Close())

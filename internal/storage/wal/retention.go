@@ -54,8 +54,8 @@ func (l *Log) detachReleasedFiles() {
 	}
 }
 
-// listReleasedFiles finds the retained files of earlier processes.
-func (l *Log) listReleasedFiles() error {
+// loadReleasedFiles finds the retained files of earlier processes.
+func (l *Log) loadReleasedFiles() error {
 	names, err := l.ring.fs.List(l.ring.directory)
 	l.releasedFiles = nil
 	nextFileNumber := l.ring.getNextFileNumber()
