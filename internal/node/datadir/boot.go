@@ -39,7 +39,7 @@ func DecodeBoots(r *wire.Reader) []Boot {
 
 func (d *Directory) GetBoot() Boot { return d.boots[len(d.boots)-1] }
 
-// AddBoot appends this process to the replayed boots. StartSequence is that of its first WAL write.
+// AddBoot appends this process to the replayed boots. startSequence is that of its first WAL write.
 func (d *Directory) AddBoot(replayed []Boot, startSequence uint64) {
 	d.boots = replayed
 	current := Boot{

@@ -13,10 +13,10 @@ type Directory struct {
 	Dependencies
 
 	// Shared with other goroutines.
-	cluster atomic.Uint64
+	cluster        atomic.Uint64
+	clusterVersion atomic.Int64
 
 	// Everything below belongs to the loop.
-	clusterVersion  atomic.Int64
 	identity        Identity
 	identityUpdates []identityUpdate // the first is being written
 	boots           []Boot

@@ -30,8 +30,8 @@ func (d *Directory) loadIdentity() (Identity, error) {
 	return Identity{Node: d.Config.ID}, err
 }
 
-// RecoverDataDirectory loads the identity and calls ReplayWAL. Without an identity, or after vfs.ErrDamaged from
-// ReplayWAL, it first creates a new incarnation, in whose directory it calls createMarker.
+// RecoverDataDirectory loads the identity and calls replayWAL. Without an identity, or after vfs.ErrDamaged from
+// replayWAL, it first creates a new incarnation, in whose directory it calls createMarker.
 func (d *Directory) RecoverDataDirectory(createMarker func(directory string) error, replayWAL func() error) error {
 	var err error
 	if d.identity, err = d.loadIdentity(); err != nil {

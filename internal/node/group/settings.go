@@ -31,7 +31,7 @@ var metadataConfig = controller.TopicConfig{
 }
 
 // effectiveSettings is the newer of the local catalog's settings and those in the group's log. Admission, compaction
-// and retention all read it, through group.config: a bound from one source with a decision from the other stops
+// and retention all read it, through Group.Config: a bound from one source with a decision from the other stops
 // appends.
 type effectiveSettings struct {
 	DeletionSettings

@@ -223,7 +223,7 @@ func (s *Service) registerSelf() {
 	s.isRegistering = true
 	s.executeCommand(rpc.EncodeJSON(controller.Command{RegisterNode: &self}), s.Now()+2*time.Second, func(err error) {
 		delay := time.Duration(0)
-		if refusal, isRefusal := err.(*controller.Error); isRefusal { //nolint:errorlint // execute does not wrap it
+		if refusal, isRefusal := err.(*controller.Error); isRefusal { //nolint:errorlint // executeCommand does not wrap it
 			s.Logger.Error("the cluster refused to register this node", "error", refusal)
 			delay = 10 * time.Second
 		}

@@ -52,7 +52,7 @@ func (t *Table) OpenOutbox(p *Peer, lane transport.Lane) *wire.Writer {
 	return &p.outboxes[lane]
 }
 
-// SendFrames keeps small frames of the live lane unless IsDue.
+// SendFrames keeps small frames of the live lane unless isDue.
 func (t *Table) SendFrames(isDue bool) {
 	delayed := t.sendQueue[:0]
 	for _, p := range t.sendQueue {

@@ -30,7 +30,7 @@ const PeerConnectTimeout = 3 * time.Second
 var Registry attachment.Registry
 
 // Peer is another node. Liveness is tracked here, once per pair of nodes, so an idle group costs nothing.
-// Other packages only read its fields, except for those of link that consensus and the read rounds own.
+// Other packages only read its fields, except for those of Link that consensus and the read rounds own.
 type Peer struct {
 	ID   ids.Node
 	Link raft.Link
@@ -54,7 +54,7 @@ type Peer struct {
 	receivesHeartbeats bool
 	clock              peerClock
 	electionBackoff    leadership.ElectionBackoff
-	maxClusterVersion  version.Cluster // that the process of bootID supports
+	maxClusterVersion  version.Cluster // that the process of BootID supports
 	requestsFast       bool
 	interval           time.Duration // between the peer's heartbeats
 	healthExpiry       time.Duration

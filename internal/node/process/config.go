@@ -68,9 +68,9 @@ type Limits struct {
 	UnsyncedBytes int64
 	// WALQueueBytes bounds the records that wait for the disk. Beyond it, a follower drops appends.
 	WALQueueBytes int
-	// uncommittedBytes bounds all groups that the node leads. Beyond it, appends are refused.
+	// UncommittedBytes bounds all groups that the node leads. Beyond it, appends are refused.
 	UncommittedBytes int
-	// tailBytes bounds the committed entries kept for followers. Beyond it, a follower rejoins at a checkpoint.
+	// TailBytes bounds the committed entries kept for followers. Beyond it, a follower rejoins at a checkpoint.
 	TailBytes int
 	// ColdReadBytes bounds the reads of segments in progress. Beyond it, reads wait.
 	ColdReadBytes   int

@@ -29,7 +29,7 @@ type Context struct {
 
 	tickDeadline time.Duration
 	timerID      uint64 // a timer with another ID has been replaced
-	// tickCount counts tickIntervals. visitedCount is its value at the last visit of the groups.
+	// tickCount counts TickIntervals. visitedCount is its value at the last visit of the groups.
 	tickCount    uint64
 	visitedCount uint64
 	lastActivity time.Duration

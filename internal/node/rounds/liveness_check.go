@@ -20,7 +20,7 @@ const (
 	livenessMessageInterval = 500 * time.Microsecond
 )
 
-// livenessCheck waits for a round of confirm.go that started after it.
+// livenessCheck waits for a read round that started after it.
 type livenessCheck struct {
 	round    uint64 // 0 until the round is requested
 	peers    []*peers.Peer
