@@ -3,19 +3,15 @@ package metadata
 import (
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
-	"pacelog/internal/node/appends"
-	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/node/peers"
 	"pacelog/internal/node/rpc"
-	"pacelog/internal/raft"
 	"pacelog/internal/transport"
 )
 
@@ -26,9 +22,6 @@ const (
 	methodRelay       = "node.relay"
 	commandRetryDelay = 50 * time.Millisecond
 	commandTimeout    = 10 * time.Second
-	// maxQueuedCommands bounds the commands that wait on the metadata leader. Further ones are retried.
-	maxQueuedCommands = 256
-
 	// Some committed commands need the confirmation of other nodes. propagationTimeout covers an election, and leaves
 	// callers time to repeat the command. The margin lets the error arrive before the caller's own timeout.
 	propagationTimeout        = 5 * time.Second
@@ -54,14 +47,6 @@ type unconfirmedError string
 func (e unconfirmedError) Error() string { return string(e) }
 
 func (unconfirmedError) Unwrap() error { return nodeerr.ErrOutcomeUnknown }
-
-// planFunction turns the current catalog into records. It runs off the loop.
-type planFunction func(*controller.Catalog, controller.View) ([]batch.Record, *controller.Error)
-
-type queuedCommand struct {
-	plan planFunction
-	done func(commandReply)
-}
 
 type catalogWaiter struct {
 	offset   int64
@@ -214,88 +199,6 @@ func (s *Service) ReleaseCatalogWaiters() {
 	})
 	for _, waiter := range released {
 		waiter.done()
-	}
-}
-
-func (s *Service) enqueueCommand(plan planFunction, done func(commandReply)) {
-	if len(s.queue) >= maxQueuedCommands {
-		done(commandReply{IsUnavailable: true})
-		return
-	}
-	s.queue = append(s.queue, queuedCommand{plan, done})
-	s.runNextCommand()
-}
-
-// runNextCommand plans one command at a time, against a catalog that holds the whole log.
-func (s *Service) runNextCommand() {
-	if s.isExecuting || len(s.queue) == 0 {
-		return
-	}
-	command := s.queue[0]
-	s.queue, s.isExecuting = s.queue[1:], true
-	finish := func(reply commandReply) {
-		command.done(reply)
-		s.isExecuting = false
-		s.Loop.Post(s.runNextCommand)
-	}
-	s.Access.ConfirmLeader(ids.MetadataGroup, func(g *group.Group, err error) {
-		if err != nil || g.GetWaiterCount() > 0 {
-			finish(commandReply{IsUnavailable: true})
-			return
-		}
-		offset, term := g.GetState().NextOffset, g.GetTerm()
-		s.waiters = append(s.waiters, catalogWaiter{offset, s.Now() + commandTimeout, func() {
-			if s.reader.offset != offset || g.GetProposedOffset() != offset {
-				finish(commandReply{IsUnavailable: true})
-				return
-			}
-			if offset == 0 {
-				s.planCommand(s.planBootstrap(), term, func(commandReply) { finish(commandReply{IsUnavailable: true}) })
-				return
-			}
-			s.planCommand(command.plan, term, finish)
-		}})
-		s.ReleaseCatalogWaiters()
-	})
-}
-
-func (s *Service) planCommand(plan planFunction, term uint64, finish func(commandReply)) {
-	catalog, view, offset := s.GetCatalog(), s.buildView(term), s.reader.offset
-	var data batch.Batch
-	var refusal *controller.Error
-	s.Loop.Go(func() {
-		var records []batch.Record
-		records, refusal = plan(catalog, view)
-		if len(records) > 0 {
-			data = batch.Build(records)
-		}
-	}, func() {
-		if data == nil {
-			finish(commandReply{Refusal: refusal, Offset: offset})
-			return
-		}
-		s.Appends.StartAppend(&appends.Request{Group: ids.MetadataGroup, Batch: data, RequiredTerm: term, Timeout: commandTimeout, Done: func(result appends.Result) {
-			isUnknown := result.Err == nodeerr.ErrOutcomeUnknown
-			finish(commandReply{
-				Offset: offset + data.GetOffsetCount(), IsUnknown: isUnknown,
-				IsUnavailable: result.Err != nil && !isUnknown,
-			})
-		}})
-	})
-}
-
-func (s *Service) buildView(term uint64) controller.View {
-	downtimes := map[ids.Node]time.Duration{}
-	for _, p := range s.Peers.ListPeers() {
-		if !p.Link.IsAlive {
-			downtimes[p.ID] = max(s.Now()-p.DownSince, 1)
-		}
-	}
-	return controller.View{
-		GetDowntime: func(id ids.Node) time.Duration { return downtimes[id] }, GetGroup: s.Routes.GetGroupView,
-		NewRandom:          rand.New(rand.NewPCG(s.Random.Uint64(), s.Random.Uint64())).Uint64,
-		Generation:         raft.GetGeneration(term),
-		MaxClusterVersions: s.Peers.GetMaxClusterVersions(), FullNodes: s.Producers.ListNodesWithFullProducerMemory(),
 	}
 }
 
