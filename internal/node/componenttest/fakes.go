@@ -69,6 +69,7 @@ type groupHost struct {
 
 func (h *groupHost) GetOpenSequence() uint64   { return h.syncedSequence + 1 }
 func (h *groupHost) GetSyncedSequence() uint64 { return h.syncedSequence }
+func (h *groupHost) GetOpenPin() walwriter.Pin { return walwriter.Pin{Sequence: h.GetOpenSequence()} }
 
 func (*groupHost) AddSyncWaiter(walwriter.SyncWaiter)         {}
 func (*groupHost) BeginRecord(byte, uint64) *wire.Writer      { return &wire.Writer{} }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/loop/looptest"
+	"pacelog/internal/node/componenttest"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/process"
 	"pacelog/internal/node/walwriter"
@@ -18,7 +19,7 @@ type fakeWAL struct {
 
 func (w *fakeWAL) GetOpenBytes() int { return w.openBytes }
 
-func TestOldestDeferredBaseGoesFirst(t *testing.T) {
+func TestOldestBlockedBaseGoesFirst(t *testing.T) {
 	context := &process.Context{Loop: looptest.NewScheduler().NewLoop(), Limits: process.NewLimits(64 << 20)}
 	wal := &fakeWAL{openBytes: 2 * context.Limits.WALQueueBytes}
 	var q Flusher
@@ -30,4 +31,15 @@ func TestOldestDeferredBaseGoesFirst(t *testing.T) {
 	require.False(t, q.admitBase(newer))
 	require.True(t, q.admitBase(older))
 	require.True(t, q.admitBase(newer))
+}
+
+// A zero pin would make the whole WAL count as live, which stops all appends of the node.
+func TestBaseSavedDuringASyncKeepsItsPin(t *testing.T) {
+	g := componenttest.NewFixture(t).AddFollower()
+	g.SaveSyncBase()
+	g.SaveBase()
+	expected := g.Pin
+	require.NotZero(t, expected)
+	g.ActivateSyncBase()
+	require.Equal(t, expected, g.Pin)
 }

@@ -70,7 +70,8 @@ func (g *Group) HandleWALSync(sequence uint64) {
 
 // ActivateSyncBase follows a sync of the store. It moves the pin to the pending sync base if its batches are durable.
 func (g *Group) ActivateSyncBase() {
-	if !g.IsSyncedBelow(g.baseOffset) {
+	isSuperseded := g.basePin == walwriter.Pin{} // by a SaveBase during the sync
+	if isSuperseded || !g.IsSyncedBelow(g.baseOffset) {
 		return
 	}
 	g.movePin(g.basePin)
