@@ -37,7 +37,7 @@ type Sampler struct {
 	intervalBytes int64
 	skippedBytes  int64 // until the next sample
 	random        rand.PCG
-	liveKeys      map[uint64]int // the first index in samples of each record that is not replaced; nil while idle
+	liveKeys      map[uint64]int // the first index in samples of each record that is not replaced; nil until needed
 	purgedThrough int64          // of the store, at the last step
 	unsavedBytes  int64          // stored bytes read since the last save
 	// peakLiveBytes is the highest estimate since the store was compacted through peakStart.
@@ -96,11 +96,15 @@ func (s *Sampler) getGarbageShare(part segment.Range, snapshotEnd int64) float64
 
 // dropRemovedSamples forgets the records that retention or a pass has removed.
 func (s *Sampler) dropRemovedSamples(coverage *segment.Coverage) {
+	previousCount := len(s.samples)
 	s.samples = slices.DeleteFunc(s.samples, func(current sample) bool {
 		return len(coverage.Written) == 0 || current.offset < coverage.Written[0].Start ||
 			current.isTombstone && current.offset < coverage.PurgedThrough ||
 			current.replacingOffset != noOffset && current.replacingOffset < coverage.CompactedThrough
 	})
+	if len(s.samples) < previousCount {
+		s.liveKeys = nil
+	}
 }
 
 // Step reads about 256 KiB towards bounds.End, a block boundary. bounds.Start is the log start.
@@ -109,7 +113,7 @@ func (s *Sampler) Step(bounds segment.Range) (isDone bool, usage vfs.Usage, err 
 	s.dropRemovedSamples(coverage)
 	hasMissedTombstones := s.offset < coverage.PurgedThrough && s.purgedThrough < coverage.PurgedThrough
 	if hasMissedTombstones || len(s.samples) < minSampleCount && s.intervalBytes > minIntervalBytes {
-		s.samples, s.offset, s.intervalBytes, s.skippedBytes = nil, 0, minIntervalBytes, 0
+		s.samples, s.liveKeys, s.offset, s.intervalBytes, s.skippedBytes = nil, nil, 0, minIntervalBytes, 0
 	}
 	s.offset, s.purgedThrough = max(s.offset, bounds.Start), coverage.PurgedThrough
 	if s.offset < bounds.End {

@@ -137,3 +137,19 @@ func TestSamplerRestartsAfterAMassDeletion(t *testing.T) {
 		require.True(t, sampler.UpdateEstimate().IsPassDue())
 	}
 }
+
+func TestSamplingContinuesAfterAPassInterruptsIt(t *testing.T) {
+	const keyCount = 5000
+	log := buildLog(3*keyCount, func(index int) (int, int) { return index % keyCount, 200 })
+	r := newReplica(t, 1, smallOptions)
+	r.write(t, log.Batches)
+	sampler, _ := OpenSampler(r.store)
+	for sampler.offset < 2*keyCount {
+		_, _, err := sampler.Step(segment.Range{End: log.End})
+		require.NoError(t, err)
+	}
+	r.compact(t, Target{CompactionPoint: 2 * keyCount})
+	runSampler(t, sampler, segment.Range{End: log.End})
+	estimate := sampler.UpdateEstimate()
+	require.InDelta(t, 0.5, float64(estimate.GarbageBytes)/float64(estimate.TotalBytes), 0.04)
+}
