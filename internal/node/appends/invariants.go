@@ -11,13 +11,17 @@ import (
 func (s *Service) CheckInvariants(groups []*group.Group) error {
 	var heldBytes, queuedGroupCount, flowCount, senderCount int
 	for _, g := range groups {
-		state, isQueued := getState(g), false
+		state, isQueued, groupBytes := getState(g), false, 0
 		for _, f := range state.flows {
 			isQueued = isQueued || f.turn.IsQueued()
 			for _, request := range f.requests {
-				heldBytes += request.getCost()
+				groupBytes += request.getCost()
 			}
 		}
+		if err := invariant.CheckTotal("a group's heldBytes", state.heldBytes, groupBytes); err != nil {
+			return err
+		}
+		heldBytes += groupBytes
 		if isQueued {
 			queuedGroupCount++
 		}

@@ -3,6 +3,7 @@ package appends
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -280,7 +281,7 @@ func (s *Service) ExpireAppends(g *group.Group) {
 		g.ExpireWaiters(s.Now())
 		// A leader that is cut off will not learn the outcome, and its clients must look elsewhere.
 		if g.LedTerm == 0 && g.GetLeader() == ids.NoNode && !s.isElectionExpected(g) {
-			g.ExpireWaiters(s.Now() + 24*time.Hour)
+			g.ExpireWaiters(math.MaxInt64)
 		}
 	}
 }
