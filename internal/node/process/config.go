@@ -100,7 +100,7 @@ func NewLimits(memoryBytes int64) Limits {
 	if memory < 64<<20 {
 		segments = segment.Options{BlockBytes: memory / 1024, SegmentBytes: memoryBytes / 32}
 	}
-	segments.ReadCache = segment.NewReadCache(memory / 16)
+	segments.ReadCache, segments.ParentSyncs = segment.NewReadCache(memory/16), new(segment.ParentSyncs)
 	return Limits{
 		Segments:       segments,
 		WALTargetBytes: min(memoryBytes/10, 256<<20), WALLimitBytes: min(memoryBytes/4, 640<<20),

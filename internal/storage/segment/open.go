@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"path"
 	"slices"
 	"strconv"
@@ -16,6 +17,9 @@ import (
 // Open loads or creates the store in directory, reading a bounded amount however much is retained.
 // Everything that the store holds on return is durable. It needs no free disk space.
 func Open(fileSystem vfs.FS, directory string, options Options) (*Store, vfs.Usage, error) {
+	if options.ParentSyncs == nil {
+		options.ParentSyncs = new(ParentSyncs)
+	}
 	loader := storeLoader{
 		Store: &Store{fs: fileSystem, directory: directory, options: options.applyDefaults()},
 		files: map[int64]*segmentFile{},
@@ -74,7 +78,10 @@ func (l *storeLoader) listDirectory() ([]string, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = l.fs.MakeDirectory(l.directory)
 	}
-	l.hasDirectory = err == nil
+	l.hasDirectory, l.minParentSync = err == nil, math.MaxUint64
+	if l.hasDirectory {
+		l.minParentSync = l.options.ParentSyncs.startCount.Load() + 1
+	}
 	if errors.Is(err, syscall.ENOSPC) {
 		return nil, nil // Write creates the directory
 	}

@@ -19,6 +19,8 @@ type Options struct {
 	OnCodecError func(error)
 	// ReadCache may be nil. Each ReadBatches then reads whole spans.
 	ReadCache *ReadCache
+	// ParentSyncs may be nil. Each new store then syncs its parent directory.
+	ParentSyncs *ParentSyncs
 	// GetWALDirectory resolves Locator.GetLogID, from any goroutine. It may be nil for a store without references.
 	GetWALDirectory func(logID int64) string
 }

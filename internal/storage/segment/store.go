@@ -64,6 +64,7 @@ type Store struct {
 
 	syncMutex      sync.Mutex // serializes changes to header slots and to the manifest
 	isParentSynced bool
+	minParentSync  uint64 // the first of Options.ParentSyncs that is known to follow the directory's creation
 
 	scrubMutex sync.Mutex
 	sweep      scrubPosition

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
-	"path"
 
 	"pacelog/internal/storage/vfs"
 )
@@ -95,9 +94,8 @@ func (s *Store) finishSync(request syncRequest, syncErr error) error {
 // syncDirectory requires syncMutex.
 func (s *Store) syncDirectory(usage *vfs.Usage) error {
 	if !s.isParentSynced {
-		usage.SyncCount++
-		if err := s.fs.SyncDirectory(path.Dir(s.directory)); err != nil {
-			return fmt.Errorf("sync parent of segment directory: %w", err)
+		if err := s.syncParent(usage); err != nil {
+			return err
 		}
 		s.isParentSynced = true
 	}
