@@ -129,7 +129,7 @@ func (w *workload) runConsumerProcess(name, topic string, command *exec.Cmd) {
 	positions := map[Group]int64{}
 	for scanner := bufio.NewScanner(output); scanner.Scan(); {
 		group, received, valueLength := Group{Topic: topic}, jsonRecord{}, 0
-		fields := strings.Split(scanner.Text(), ",")
+		fields := strings.SplitN(scanner.Text(), ",", 6) // The value is last, and may contain commas.
 		if w.readContext.Err() != nil {
 			break // The signal may have cut the line short.
 		}

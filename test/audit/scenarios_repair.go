@@ -16,13 +16,14 @@ import (
 const reusedBytesMetric = "pacelog_reused_bytes_total"
 
 // reuseQuarantinedSegments makes a node quarantine its data, part of which may be damaged or compacted differently
-// by now. It must reuse segments, and crashes as soon as it has begun to.
+// by now. It must reuse segments, and crashes while it does.
 func reuseQuarantinedSegments(c *cluster, deadline time.Time) {
+	const minReusedBytes = 20 << 20 // A fifth of the backlog.
 	flood := c.createFloodTopic(3)
 	defer flood.finishFlood()
 	flood.appendBacklog()
+	c.waitUntilHealthy()
 	repeatRound(func(c *cluster) {
-		c.waitUntilRepaired()
 		n, previousBytes := c.pickNode(), c.reusedBytes.Load()
 		restart := c.damageRecentWrites(n)
 		if rand.N(2) == 0 {
@@ -31,15 +32,17 @@ func reuseQuarantinedSegments(c *cluster, deadline time.Time) {
 		sleepRandomly(12 * time.Second)
 		restoreSpeed := setSyncDelay([]*node{n}, 20*time.Millisecond) // Lengthens the reuse.
 		restart()
-		isReused := waitUntil(recoveryTimeout, func() bool { return c.reusedBytes.Load() > previousBytes })
-		c.history.addAssertion(promiseReuse, "node "+n.String()+" reuses segments", true, isReused)
-		log.Printf("node %v has reused %d bytes", n, c.reusedBytes.Load()-previousBytes)
+		crashBytes := rand.N[int64](minReusedBytes)
+		waitUntil(recoveryTimeout, func() bool { return c.reusedBytes.Load()-previousBytes > crashBytes })
 		c.injectFault(pickCrashName(), n)()
 		restoreSpeed()
 		injectOverlappingFaults(c)
+		c.waitUntilRepaired()
+		reusedBytes := c.reusedBytes.Load() - previousBytes
+		subject := fmt.Sprintf("node %v has reused %d bytes", n, reusedBytes)
+		log.Print(subject)
+		c.history.addAssertion(promiseReuse, subject, true, reusedBytes >= minReusedBytes)
 	})(c, deadline)
-	c.waitUntilRepaired()
-	log.Printf("the nodes have reused %d bytes", c.reusedBytes.Load())
 }
 
 // damageRecentWrites kills nodes, and damages another recent write in the WAL of each.
