@@ -77,7 +77,7 @@ var scenarios = map[string]scenario{
 	"salvage":          repeatRound(repairAfter(salvageAllWALs)),
 	"deferred-recover": addDocuments(repeatRound(deferFlush(recoverLostMajority))),
 	"deferred-salvage": addDocuments(repeatRound(deferFlush(salvageAllWALs))),
-	"deferred-erasure": repeatRound(deferFlush(eraseValues)),
+	"deferred-erasure": repeatRound(eraseDuringDeferral),
 	"eviction":         repeatRound(evictProducers),
 	"clocks":           repeatRound(stepOneClock),
 	"load-moves":       repeatRound(moveByLoad),

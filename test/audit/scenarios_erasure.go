@@ -13,13 +13,23 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 )
 
-// eraseValues replaces values in a topic with an erasure deadline. After the deadline, no replica may serve one, and
-// no file may hold one: the caller's flood has overwritten the WAL by then. Half of the values repeat their secret, so
-// that it enters the leader's dictionary. The others are incompressible, so that they stay in retained WAL files.
-func eraseValues(c *cluster) {
-	const topic, keyCount, deadline = "erased", 400, 40 * time.Second
+// eraseDuringDeferral requires that a secret is in no file, not even of the WAL, once the deferred flush has finished.
+func eraseDuringDeferral(c *cluster) {
+	const topic, deadline = "erased", 40 * time.Second
 	c.mustRunCLI(fmt.Sprintf("topic create %s --groups 2 --policy compact --set max.compaction.lag.ms=%d", topic, deadline.Milliseconds()))
 	defer c.mustRunCLI("topic delete --force " + topic)
+	secret := rand.Text()
+	deferFlush(func(c *cluster) { c.eraseValues(topic, secret, deadline) })(c)
+	for _, n := range c.nodes {
+		c.history.addAssertion(promiseErasure, "files with the secret after the congestion", []string{}, findFiles(n, "", secret))
+	}
+}
+
+// eraseValues writes and replaces values with secret. After the deadline, no replica may serve one or have one in its
+// files. Half of the values repeat the secret, so that it enters the leader's dictionary. The others are
+// incompressible, so that they stay in retained WAL files.
+func (c *cluster) eraseValues(topic, secret string, deadline time.Duration) {
+	const keyCount = 400
 	client := c.newKafkaClient(retryUnknownTopic, kgo.DefaultProduceTopic(topic), kgo.ProducerBatchCompression(kgo.NoCompression()))
 	defer client.Close()
 	writeAllKeys := func(secret string) {
@@ -38,19 +48,16 @@ func eraseValues(c *cluster) {
 		}
 		c.history.addAssertion(promiseRecovery, "flush of "+topic, nil, client.Flush(ctx))
 	}
-	secret := rand.Text()
 	writeAllKeys(secret)
+	for _, n := range c.nodes {
+		c.history.addAssertion(promiseErasure, "a search finds the secret on node "+n.String(), true, len(findFiles(n, "", secret)) > 0)
+	}
 	writeAllKeys(rand.Text())
 	erasureTime := time.Now().Add(deadline)
-	for _, n := range c.nodes {
-		paths := findFiles(n, secret)
-		log.Printf("files with the secret: %v", paths)
-		c.history.addAssertion(promiseErasure, "a search finds the secret before the deadline on node "+n.String(), true, len(paths) > 0)
-	}
 	c.injectFault(pickCrashName(), c.pickNode())()
 	time.Sleep(time.Until(erasureTime))
 	for _, n := range c.nodes {
-		c.history.addAssertion(promiseErasure, "files with the secret", []string{}, findFiles(n, secret))
+		c.history.addAssertion(promiseErasure, "files of replicas with the secret", []string{}, findFiles(n, "/groups/", secret))
 		for partition := range 2 {
 			var page httpResponse
 			path := fmt.Sprintf("/v1/topics/%s/partitions/%d/records?offset=start&consistency=local&limit=1", topic, partition)
@@ -61,9 +68,9 @@ func eraseValues(c *cluster) {
 	}
 }
 
-// findFiles lists the node's files that contain text.
-func findFiles(n *node, text string) []string {
-	contents := readFiles(n, "")
+// findFiles lists the files of readFiles that contain text.
+func findFiles(n *node, pattern, text string) []string {
+	contents := readFiles(n, pattern)
 	maps.DeleteFunc(contents, func(_ string, content []byte) bool { return !bytes.Contains(content, []byte(text)) })
 	return slices.Sorted(maps.Keys(contents))
 }

@@ -294,6 +294,7 @@ func startOnFullDisk(c *cluster) {
 
 // recoverGroups wipes the stopped nodes in lost, and recovers the metadata group and then all others.
 func (c *cluster) recoverGroups(survivor *node, lost []*node) {
+	defer c.recordFault("lost-majority", survivor)()
 	command := "group recover --force "
 	for _, n := range lost {
 		wipeData(n)
