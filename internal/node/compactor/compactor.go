@@ -30,6 +30,7 @@ type groupState struct {
 	isCompacting   bool          // or sampling
 	passRawBytes   int64         // an estimate of what the running pass has read
 	compactionTime time.Duration // of the last attempt
+	behindSince    time.Duration // see surveyErasure
 	// earlierTarget is a committed target that a gap has kept the store from reaching.
 	earlierTarget compaction.Target
 	sampling      samplingState

@@ -19,6 +19,7 @@ const MaxCompactionCount = 2
 type Survey struct {
 	next    *group.Group
 	maxDebt float64
+	erasure erasureSurvey
 }
 
 // SurveyCompaction adds a replica to survey.
@@ -38,6 +39,7 @@ func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 	if isReady && (survey.next == nil || c.isCompactedBefore(g, survey.next)) {
 		survey.next = g
 	}
+	c.surveyErasure(g, isReady, survey)
 	if len(g.GetGaps()) > 0 && (isReady || state.isCompacting) {
 		// Backfill outranks compaction until the replica approaches the bound at which it would drop records.
 		survey.maxDebt = max(survey.maxDebt, min(c.GetCompactionPressure(g), 2*c.getCatchUpBoundShare(g)-1))
@@ -50,6 +52,9 @@ func (c *Runner) StartNextCompaction(survey *Survey) {
 	c.Scheduler.SetPressure(iosched.Compaction, survey.maxDebt)
 	if survey.next == nil || c.compactionCount >= MaxCompactionCount {
 		return
+	}
+	if urgent := survey.erasure; urgent.next != nil && !urgent.hasSlot {
+		survey.next = urgent.next
 	}
 	switch {
 	case !c.isBehindTarget(survey.next):
