@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
 	"time"
@@ -168,10 +169,22 @@ func (w *workload) runIdempotentBatchProducer(name string, group Group) {
 			other := Append{Group: group, Client: name, Sequence: stored[len(stored)-age].Sequence, Records: buildBatch(name+"-refused", &refusedIndex)[:1]}
 			_, err := p.sendAttempt(other)
 			w.history.addAssertion(promiseKafkaProducer, name+" other records at an old sequence are accepted", false, err == nil)
+			if errors.Is(err, kerr.OutOfOrderSequenceNumber) {
+				w.foundConflictCount.Add(1)
+			} else if errors.Is(err, kerr.DuplicateSequenceNumber) {
+				w.missedConflictCount.Add(1)
+			}
 		case age == 2*rememberedCount:
 			_, err := p.sendAttempt(Append{Group: group, Client: name, Sequence: index + 1<<20, Records: buildBatch(name+"-refused", &refusedIndex)})
 			w.history.addAssertion(promiseKafkaProducer, name+" sequence gap is accepted or called out of order", false,
 				err == nil || errors.Is(err, kerr.OutOfOrderSequenceNumber))
 		}
 	}
+}
+
+// requireConflictDetection tolerates some misses, because compaction, retention, a gap or a timeout ends a search.
+func (w *workload) requireConflictDetection() {
+	foundCount, missedCount := w.foundConflictCount.Load(), w.missedConflictCount.Load()
+	subject := fmt.Sprintf("other records at an old sequence: %d out of order, %d called duplicates", foundCount, missedCount)
+	w.history.addAssertion(promiseKafkaProducer, subject, true, missedCount <= max(foundCount, 3))
 }

@@ -32,6 +32,8 @@ type workload struct {
 	mutex                     sync.Mutex
 	acknowledgedEnds          map[Group]int64
 	isChangeRecorded          map[string]bool
+
+	foundConflictCount, missedConflictCount atomic.Int64 // See requireConflictDetection.
 }
 
 func newWorkload(c *cluster, groups []Group) *workload {
@@ -117,6 +119,7 @@ func (w *workload) finishWorkload() {
 	w.stopReads()
 	w.readers.Wait()
 	w.requireCompression()
+	w.requireConflictDetection()
 }
 
 // finishWrites ends the load and waits for the retries.
