@@ -65,8 +65,6 @@ func TestBacklogOfAColdStartDrains(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newModel(h, 1, recordBytes)
-			m.offeredRate = 100 * recordBytes
-			m.RunFor(time.Second)
 			m.offeredRate = 20_000 * recordBytes
 			m.leaders[0].queuedBytes = m.offeredRate
 			m.RunFor(15 * time.Second)
