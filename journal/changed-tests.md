@@ -10,13 +10,23 @@ All of these run in virtual time.
 
 | Test | Old bound | Now | Measured at cacaa47 |
 |---|---|---|---|
-| `TestFloodedGroupLeavesOthersUndisturbed`, `TestFloodingProducerLeavesOthersOfItsGroupsUndisturbed`, deleted in 41c1e22 | Quiet p99 of 50 ms in every 5 s | 100 ms, in the first 1 or 2 s only | See below |
 | `TestLatencyAloneThrottlesNoGroup`, deleted in 41c1e22 | No append waits after 200 ms are added to each commit, or with a stall of 200 ms per second | Ported for 80 ms, and for stalls of 60 ms in every 100 | Waits of 6.0 s and of 96 ms |
 | `TestLatencyWithoutAQueueLimitsNoLoad`, cb2c342 | No queue 6 s after the round trip has risen | 12 s | p99 of 2.7 s after 6 s. The cause is the same: three probes must agree on a higher base latency |
 | `TestLargeBatchesGetTheCapacityWithoutRefusals`, deleted in 41c1e22 | 90% of 20 MB/s and of 1 GB/s | Ported for 20 MB/s | 97% and 84% |
 | `TestLoadFromIdleIsNotThrottled`, deleted in 41c1e22 | No append waits | Ported with a wait below the latency target | 1 to 6 ms |
 | `TestBurstIsWrittenOnceAndFlushedLater`, deleted in 9eb1620 and added again in df731f7 | Goodput of 80% of the disk | 67% | 76% |
 | Three tests of a quiet group that shares a connection with a busy one, deleted in 41c1e22 | 50 ms, and no refusal in a stall | None | Not measured here. Such a group can wait for seconds |
+
+## Restored
+
+| Test | Loosened to | Now |
+|---|---|---|
+| `TestLoadFromIdleHasNoSlowStart`, 147088f | 500 MB/s | 1 GB/s again |
+| Three flood tests, deleted in 41c1e22 | A quiet p99 of 100 ms, in the first 1 or 2 s only | 50 ms in every 5 s again, in `TestQuietProducersKeepTheLatencyTargetBesideAFlood`. See below |
+| `TestBacklogOfAColdStartDrains`, b057ac9 | A warm-up of 1 s | None again |
+| Deleted admission tests of jitter, the end of an overload and a long stall | Nothing | Ported with their bounds, in `disturbance_test.go` |
+| Four scenarios' rates and the one-core variant (522cc87), the 90 s outage with a default producer (691d25e), the placement property's random seed (d9633a3) | | Restored in 878a219, and compared with the originals. The ten-minute scenarios were not run for this review |
+| The p99 ratios of background work (a32792a) | 1.3 and 3 | 1.2 and 2.5 since db72f2d |
 
 The flood tests used a model of the old mechanism, so one test of whole nodes was run on each commit: ten quiet groups of 150 appends/s
 beside a flood, on disks of 20 MB/s. On 3d63ece a flooding connection paused for 20 ms after each batch once it had been refused.
@@ -26,17 +36,10 @@ beside a flood, on disks of 20 MB/s. On 3d63ece a flooding connection paused for
 | 3d63ece | 30 to 34 ms, 6.4 to 6.9 MB/s | 28 to 32 ms, 5.7 to 6.2 MB/s |
 | 310716a | 40 to 41 ms, 6.9 to 7.3 MB/s | 33 to 50 ms, 7.2 to 7.9 MB/s |
 | cacaa47 | 56 to 96 ms | 75 to 149 ms |
+| b057ac9 | 40 to 42 ms, 7.0 to 7.3 MB/s | 32 to 35 ms, 7.1 to 7.3 MB/s |
 
-Since 0326201 the window grows with the base latency and the jitter. The flush delays the probes, so the base climbed from 3 to 42 ms.
-
-## Restored
-
-| Test | Loosened to | Now |
-|---|---|---|
-| `TestLoadFromIdleHasNoSlowStart`, 147088f | 500 MB/s | 1 GB/s again |
-| Deleted admission tests of a producer with five batches, jitter, the end of an overload and a long stall | Nothing | Ported with their bounds, in `disturbance_test.go` and `admission_flood_test.go` |
-| Four scenarios' rates and the one-core variant (522cc87), the 90 s outage with a default producer (691d25e), the placement property's random seed (d9633a3) | | Restored in 878a219, and compared with the originals. The ten-minute scenarios were not run for this review |
-| The p99 ratios of background work (a32792a) | 1.3 and 3 | 1.2 and 2.5 since db72f2d |
+With 0326201 the window grew with the base latency and the jitter. The flush delayed the probes, so the base climbed from 3 to 42 ms,
+and no remaining test noticed. b057ac9 fixed that.
 
 ## Accepted
 
