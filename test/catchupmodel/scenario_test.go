@@ -1,0 +1,140 @@
+package catchupmodel
+
+import (
+	"flag"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const recordBytes = 1000
+
+var seed = flag.Uint("seed", 1, "of BenchmarkCatchUp, below 256")
+
+// scenario is the hardware of each machine, the live load and the backlog.
+type scenario struct {
+	newDisk             func(*rand.Rand) device
+	linkBytesPerSecond  float64
+	oneWayDelay, jitter time.Duration
+
+	groupCount, retainBytes int
+	liveBytesPerSecond      float64
+	batchRecordCount        int
+	randomBytes             int  // of each value; the rest is zeros
+	hasReplay               bool // by one consumer, from the restart on
+	backlogBytes            int
+	absence                 time.Duration // under live load, after the preload
+}
+
+type option func(*scenario)
+
+func setQueueDisk(bytesPerSecond float64, syncTime time.Duration) option {
+	return func(s *scenario) {
+		s.newDisk = func(*rand.Rand) device { return newQueueDevice(bytesPerSecond, syncTime) }
+	}
+}
+
+func setThrottledDisk(bytesPerSecond, writesPerSecond float64) option {
+	return func(s *scenario) {
+		s.newDisk = func(random *rand.Rand) device { return newThrottledDevice(bytesPerSecond, writesPerSecond, random) }
+	}
+}
+
+func setDiskPauses(pause, meanGap time.Duration) option {
+	return func(s *scenario) {
+		newDisk := s.newDisk
+		s.newDisk = func(random *rand.Rand) device { return addPauses(newDisk(random), pause, meanGap, random) }
+	}
+}
+
+// setSlowProfile selects the lab's slow profile under kernel limits.
+func setSlowProfile(s *scenario) {
+	setThrottledDisk(20*mebibyte, 0)(s)
+	s.linkBytesPerSecond, s.oneWayDelay = 300e6/8, 4*time.Millisecond
+	s.retainBytes, s.liveBytesPerSecond, s.batchRecordCount, s.backlogBytes = 32*mebibyte, 3e6, 1, 150e6
+	s.absence = 10 * time.Second
+}
+
+func setCompacting(s *scenario) {
+	s.groupCount, s.retainBytes, s.liveBytesPerSecond, s.backlogBytes = 30, 2*mebibyte, 2.5e6, 300e6
+}
+
+func setCompressible(s *scenario) {
+	s.randomBytes, s.backlogBytes, s.retainBytes = recordBytes/6, 600e6, 128*mebibyte
+}
+
+func setPeakLoad(s *scenario) {
+	s.liveBytesPerSecond, s.batchRecordCount, s.backlogBytes = 33e6, 8, 400e6
+}
+
+// newScenario applies options to the lab's default profile under kernel limits.
+func newScenario(options ...option) scenario {
+	s := scenario{
+		linkBytesPerSecond: 1e9 / 8, oneWayDelay: 500 * time.Microsecond, groupCount: 100, retainBytes: 128 * mebibyte,
+		liveBytesPerSecond: 15e6, batchRecordCount: 4, backlogBytes: 500e6, absence: 3 * time.Second,
+		randomBytes: recordBytes,
+	}
+	setThrottledDisk(100*mebibyte, 0)(&s)
+	for _, apply := range options {
+		apply(&s)
+	}
+	return s
+}
+
+type row struct {
+	name string
+	scenario
+}
+
+func listRows() []row {
+	setQueue, setSlowQueue := setQueueDisk(100*mebibyte, time.Millisecond), setQueueDisk(20*mebibyte, 4*time.Millisecond)
+	setSSD := setQueueDisk(2000*mebibyte, 200*time.Microsecond)
+	return []row{
+		{"random", newScenario()},
+		{"peak", newScenario(setPeakLoad)},
+		{"slow-random", newScenario(setSlowProfile)},
+		{"compacting", newScenario(setSlowProfile, setCompacting)},
+		{"queue-random", newScenario(setQueue)},
+		{"queue-peak", newScenario(setQueue, setPeakLoad, func(s *scenario) { s.backlogBytes = 100e6 })},
+		{"queue-slow-random", newScenario(setSlowProfile, setSlowQueue)},
+		{"queue-slow-compressible", newScenario(setSlowProfile, setSlowQueue, setCompressible)},
+		{"queue-compacting", newScenario(setSlowProfile, setSlowQueue, setCompacting)},
+		{"operation-limit", newScenario(setThrottledDisk(100*mebibyte, 1000))},
+		{"disk-pauses", newScenario(setDiskPauses(20*time.Millisecond, 300*time.Millisecond))},
+		{"long-disk-pauses", newScenario(setDiskPauses(80*time.Millisecond, time.Second))},
+		{"shared-disk", newScenario(setSlowProfile, setQueue, setDiskPauses(40*time.Millisecond, 50*time.Millisecond))},
+		{"slow-link", newScenario(func(s *scenario) { s.linkBytesPerSecond = 500e6 / 8 })},
+		{"jitter", newScenario(func(s *scenario) { s.oneWayDelay, s.jitter = 1500*time.Microsecond, 3*time.Millisecond })},
+		{"replay", newScenario(setCompressible, func(s *scenario) { s.hasReplay = true })},
+		{"ssd", newScenario(setSSD, func(s *scenario) { s.linkBytesPerSecond = 10e9 / 8 })},
+	}
+}
+
+func BenchmarkCatchUp(b *testing.B) {
+	for _, row := range listRows() {
+		b.Run(row.name, func(b *testing.B) {
+			var measured result
+			for b.Loop() {
+				measured = startCluster(b, row.scenario, byte(*seed)).measureCatchUp()
+			}
+			b.ReportMetric(measured.inStepTime.Seconds(), "in-step-s")
+			b.ReportMetric(1000*measured.worstP99.Seconds(), "worst-p99-ms")
+			b.ReportMetric(1000*measured.p999.Seconds(), "p99.9-ms")
+			if row.hasReplay {
+				b.ReportMetric(measured.replayBytesPerSecond/1e6, "replay-MB/s")
+			}
+		})
+	}
+}
+
+func TestSmallCatchUpHoldsTheLatencyTarget(t *testing.T) {
+	small := newScenario(setSlowProfile, setQueueDisk(20*mebibyte, 4*time.Millisecond), func(s *scenario) {
+		s.groupCount, s.backlogBytes, s.liveBytesPerSecond, s.absence = 6, 30e6, 1e6, 3*time.Second
+	})
+	measured := startCluster(t, small, 1).measureCatchUp()
+	t.Logf("%+v", measured)
+	require.Less(t, measured.inStepTime, 5*time.Second, "in virtual time")
+	require.Less(t, measured.worstP99, 50*time.Millisecond)
+}
