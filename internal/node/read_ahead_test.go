@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/batch"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/flush"
 	"pacelog/internal/storage/iosched"
 )
 
@@ -28,4 +30,52 @@ func TestShrinkingFetchesUseAllThatWasReadAhead(t *testing.T) {
 		require.Equal(t, offset, read.NextOffset)
 	}
 	require.Equal(t, readBytes, getReadBytes())
+}
+
+func TestFetchesOfManyGroupsFindTheirReadAheadsInAnyOrder(t *testing.T) {
+	const groupCount, batchCount, partBytes = 40, 8, 128 << 10
+	reorderings := map[string]func(parts []GroupRead) []GroupRead{
+		"rotated by one": func(parts []GroupRead) []GroupRead { return append(parts[1:], parts[0]) },
+		"served parts last": func(parts []GroupRead) []GroupRead {
+			slices.SortStableFunc(parts, func(a, b GroupRead) int { return min(len(a.Chunks), 1) - min(len(b.Chunks), 1) })
+			return parts
+		},
+	}
+	for name, reorderParts := range reorderings {
+		t.Run(name, func(t *testing.T) {
+			s := newScenarioWithMemory(t, 64<<20)
+			var parts []GroupRead
+			for _, id := range s.createTopicWithConfig("replayed", groupCount, nil) {
+				parts = append(parts, GroupRead{Group: id})
+				for range batchCount {
+					data := batch.Build([]batch.Record{{Value: make([]byte, partBytes-1000)}})
+					s.awaitCall(func(done func(error)) { s.appendUntil(s.scheduler.Now()+time.Minute, id, data, done) })
+				}
+			}
+			s.runFor(2 * flush.MaxUnsyncedAge)
+			s.leader.emulateDisk(100<<20, 0)
+			delayedCount, servedGroups := 0, map[ids.Group]bool{}
+			for range groupCount {
+				for index, part := range parts {
+					parts[index] = GroupRead{Group: part.Group, Offset: part.NextOffset, MaxBytes: partBytes, Term: NoTerm}
+				}
+				startTime := s.scheduler.Now()
+				s.leader.node.Read(&ReadRequest{Consistency: Local, MaxBytes: 16 << 20, Groups: parts, Done: func() {
+					if s.scheduler.Now() > startTime {
+						delayedCount++
+					}
+				}})
+				s.runFor(500 * time.Millisecond)
+				for _, part := range parts {
+					require.NoError(t, part.Err)
+					if len(part.Chunks) > 0 {
+						servedGroups[part.Group] = true
+					}
+				}
+				parts = reorderParts(parts)
+			}
+			require.LessOrEqual(t, delayedCount, 2, "only the first fetches may wait for the disk")
+			require.Len(t, servedGroups, groupCount)
+		})
+	}
 }

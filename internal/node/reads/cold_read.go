@@ -133,23 +133,27 @@ func (r *pendingRead) reserveColdPart(g *group.Group, part *GroupRead, collected
 	if r.request.Memory == nil {
 		return true
 	}
-	storedBytes := int(r.service.Stores.GetStore(g).EstimateRange(segment.Range{
-		Start: part.NextOffset, End: part.Position.LogEnd,
-	}).RawBytes)
+	storedBytes := r.service.estimateRawBytes(g, segment.Range{Start: part.NextOffset, End: part.Position.LogEnd})
 	isReserved := r.request.Memory.TryGrow(collectedBytes + min(limitBytes, storedBytes))
 	r.isMemoryRefused = r.isMemoryRefused || !isReserved
 	return isReserved
 }
 
-// readColdPart serves a part from segments, and returns about how many bytes that takes. limitBytes is the
-// client's limit, and preferredBytes the size of a new read.
-func (r *pendingRead) readColdPart(g *group.Group, part *GroupRead, limitBytes, preferredBytes int, isFirst bool) int {
+type coldLimits struct {
+	clientBytes     int
+	readBytes       int  // of a new read
+	isFirst         bool // the first batch may exceed clientBytes
+	shouldReadAhead bool
+}
+
+// readColdPart serves a part from segments, and returns about how many bytes that takes.
+func (r *pendingRead) readColdPart(g *group.Group, part *GroupRead, limits coldLimits) int {
 	s := r.service
 	read := s.findReadAhead(g, part)
 	if read == nil {
-		read = s.startColdRead(g, segment.Range{Start: part.NextOffset, End: part.Position.LogEnd}, preferredBytes)
+		read = s.startColdRead(g, segment.Range{Start: part.NextOffset, End: part.Position.LogEnd}, limits.readBytes)
 	}
-	size := min(read.limitBytes, limitBytes, int(s.Stores.GetStore(g).EstimateRange(read.requested).RawBytes))
+	size := min(read.limitBytes, limits.clientBytes, s.estimateRawBytes(g, read.requested))
 	r.openCount++
 	read.isClaimed = true
 	wait := s.startDiskWait(g, r.request.Consistency, func() {
@@ -161,11 +165,11 @@ func (r *pendingRead) readColdPart(g *group.Group, part *GroupRead, limitBytes, 
 		wait.finish()
 		defer r.finishPart()
 		s.removeReadAhead(read)
-		rest := read.splitOffExcess(limitBytes) // fetches shrink as memory for responses runs out
+		rest := read.splitOffExcess(limits.clientBytes) // fetches shrink as memory for responses runs out
 		if read.err != nil && read.nextOffset == part.NextOffset {
 			part.Err = nodeerr.ErrUnavailable
 		}
-		if read.nextOffset == part.NextOffset || (read.bytes > limitBytes && !isFirst) {
+		if read.nextOffset == part.NextOffset || (read.bytes > limits.clientBytes && !limits.isFirst) {
 			return
 		}
 		// Compaction may meanwhile have dropped records for later ones, which the position must cover.
@@ -179,8 +183,8 @@ func (r *pendingRead) readColdPart(g *group.Group, part *GroupRead, limitBytes, 
 		s.Counters.ReadBytes += int64(read.bytes)
 		if rest != nil && s.hasReadAheadRoom(rest.limitBytes) {
 			s.addReadAhead(rest)
-		} else {
-			s.readAhead(g, segment.Range{Start: read.nextOffset, End: part.Position.LogEnd}, preferredBytes)
+		} else if limits.shouldReadAhead {
+			s.readAhead(g, segment.Range{Start: read.nextOffset, End: part.Position.LogEnd}, limits.readBytes)
 		}
 	}
 	if read.isDone {

@@ -191,7 +191,7 @@ func (s *Service) TickReads() {
 func (r *pendingRead) collect() {
 	r.openCount = 1
 	collectedBytes := countRecordBytes(r.request.Groups)
-	budget, isFirst, coldBytes := r.request.MaxBytes-collectedBytes, collectedBytes == 0, 0
+	budget, isFirst, cold := r.request.MaxBytes-collectedBytes, collectedBytes == 0, coldSelection{read: r}
 	for i, state := range r.parts {
 		part := &r.request.Groups[i]
 		if part.Err != nil || part.NextOffset >= part.Position.LogEnd || (budget <= 0 && !isFirst) {
@@ -210,12 +210,11 @@ func (r *pendingRead) collect() {
 				return true
 			})
 			r.service.Counters.ReadBytes += int64(size)
-		} else if maxColdBytes := r.service.CatchUp.TakeReplayBytes(); coldBytes < maxColdBytes {
-			if !r.reserveColdPart(g, part, r.request.MaxBytes-budget, min(limit, maxColdBytes)) {
+		} else {
+			var isRefused bool
+			if size, isRefused = cold.collectPart(i, limit, r.request.MaxBytes-budget, isFirst); isRefused {
 				continue
 			}
-			size = r.readColdPart(g, part, limit, min(limit, maxColdBytes), isFirst)
-			coldBytes += size
 		}
 		budget, isFirst = budget-size, false
 	}

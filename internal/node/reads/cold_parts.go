@@ -1,0 +1,71 @@
+package reads
+
+import (
+	"pacelog/internal/node/group"
+	"pacelog/internal/storage/segment"
+)
+
+// coldSelection chooses the parts that one response serves from segments, when not all fit.
+//
+// Clients reorder their partitions between fetches, each in its own way. So the parts that a request lists first are
+// read ahead, and the next response prefers what has been read ahead, wherever its request lists it.
+type coldSelection struct {
+	read     *pendingRead
+	maxBytes int // of a response, and of its read-aheads; 0 before the first part
+	// isMostlyReady keeps further reads from delaying the response.
+	isMostlyReady bool
+
+	servedBytes int
+	readyBytes  int // read ahead for parts that have not been visited
+	aheadBytes  int
+}
+
+// collectPart serves the part at index within limitBytes, reads it ahead, or both. It returns about how many bytes
+// it serves. The first part of a response is always served, because only there may a batch exceed the limit.
+func (c *coldSelection) collectPart(index, limitBytes, collectedBytes int, isFirst bool) (size int, isRefused bool) {
+	r, s := c.read, c.read.service
+	g, part := r.parts[index].group, &r.request.Groups[index]
+	if c.maxBytes == 0 {
+		c.maxBytes = s.CatchUp.TakeReplayBytes()
+		for later := index; later < len(r.parts) && len(s.readAheads) > 0; later++ {
+			c.readyBytes += c.getReadyBytes(later)
+		}
+		c.isMostlyReady = c.readyBytes > c.maxBytes/2
+	}
+	readyBytes := c.getReadyBytes(index)
+	c.readyBytes -= readyBytes
+	isServed := isFirst || (readyBytes > 0 && c.servedBytes < c.maxBytes) ||
+		(!c.isMostlyReady && c.servedBytes+c.readyBytes < c.maxBytes)
+	isNext := c.aheadBytes < c.maxBytes
+	remaining := segment.Range{Start: part.NextOffset, End: part.Position.LogEnd}
+	readBytes := min(limitBytes, c.maxBytes)
+	switch {
+	case isServed && !r.reserveColdPart(g, part, collectedBytes, readBytes):
+		return 0, true
+	case isServed:
+		size = r.readColdPart(g, part, coldLimits{limitBytes, readBytes, isFirst, isNext})
+		c.servedBytes += size
+	case isNext && readyBytes == 0:
+		s.readAhead(g, remaining, readBytes)
+	}
+	if isNext {
+		c.aheadBytes += min(readBytes, s.estimateRawBytes(g, remaining)-size)
+	}
+	return size, false
+}
+
+// getReadyBytes returns the size of the read-ahead for the part at index, or 0.
+func (c *coldSelection) getReadyBytes(index int) int {
+	s, g, part := c.read.service, c.read.parts[index].group, &c.read.request.Groups[index]
+	if part.Err != nil || len(part.Chunks) > 0 || g.IsClosed {
+		return 0
+	}
+	if read := s.findReadAhead(g, part); read != nil {
+		return min(read.limitBytes, s.estimateRawBytes(g, read.requested))
+	}
+	return 0
+}
+
+func (s *Service) estimateRawBytes(g *group.Group, offsets segment.Range) int {
+	return int(s.Stores.GetStore(g).EstimateRange(offsets).RawBytes)
+}
