@@ -317,7 +317,7 @@ func TestGapsFinishInPriorityOrder(t *testing.T) {
 	cluster.addGroup(small, 64<<10)
 	order := getFinishOrder(cluster, groupCount)
 	require.Equal(t, []ids.Group{urgent, endangered}, slices.DeleteFunc(slices.Clone(order[:4]), func(g ids.Group) bool { return g != urgent && g != endangered }))
-	require.Less(t, slices.Index(order, small), 2*minStreamLimit)
+	require.Less(t, slices.Index(order, small), 8)
 	require.EqualValues(t, large, order[groupCount-1])
 }
 

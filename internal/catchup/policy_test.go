@@ -67,13 +67,13 @@ func TestPriorityOrder(t *testing.T) {
 }
 
 func TestImportantGapDoesNotWaitForLessImportantStreams(t *testing.T) {
-	running := make([]priority, minStreamLimit)
+	running := make([]priority, maxStreamCount)
 	for index := range running {
 		running[index] = getPriority(false, 2, mebibyte, 0)
 	}
-	require.False(t, canStartStream(getPriority(false, 2, 1, 0), running, minStreamLimit))
-	require.True(t, canStartStream(getPriority(false, 2, 1, 0), running[1:], minStreamLimit))
-	require.True(t, canStartStream(getPriority(true, 2, mebibyte, 0), running, minStreamLimit))
+	require.False(t, canStartStream(getPriority(false, 2, 1, 0), running))
+	require.True(t, canStartStream(getPriority(false, 2, 1, 0), running[1:]))
+	require.True(t, canStartStream(getPriority(true, 2, mebibyte, 0), running))
 }
 
 func TestWindowStaysBetweenFloorAndCap(t *testing.T) {

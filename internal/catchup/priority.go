@@ -29,28 +29,24 @@ func getPriority(isUrgent bool, redundancy int, remainingBytes int64, waited tim
 // isOnCriticalPath reports that a gap must start now. If it were left for last, it would run alone, at the
 // speed of one source.
 func isOnCriticalPath(remainingBytes, nodeRemainingBytes int64) bool {
-	return remainingBytes > maxChunkBytes && remainingBytes > nodeRemainingBytes/(2*minStreamLimit)
+	return remainingBytes > maxChunkBytes && remainingBytes > nodeRemainingBytes/8
 }
 
 func (p priority) isBefore(other priority) bool {
 	return cmp.Or(cmp.Compare(p.tier, other.tier), cmp.Compare(p.agedBytes, other.agedBytes)) < 0
 }
 
-// At least minStreamLimit gaps transfer at once: enough to cover the pauses of single sources, and few enough
-// that groups finish one after another. Slow or distant sources need more to fill the receiver.
-const (
-	minStreamLimit = 4
-	maxStreamLimit = 12
-)
+// maxStreamCount gaps transfer at once. Fewer leave slow or distant sources idle, and make the others send in bursts.
+const maxStreamCount = 12
 
 // canStartStream reports whether a gap may start beside the running ones. It counts only those of its
 // own or a more important tier, so it never waits for a less important transfer.
-func canStartStream(waiting priority, running []priority, streamLimit int) bool {
+func canStartStream(waiting priority, running []priority) bool {
 	count := 0
 	for _, other := range running {
 		if other.tier <= waiting.tier {
 			count++
 		}
 	}
-	return count < streamLimit
+	return count < maxStreamCount
 }

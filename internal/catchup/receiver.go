@@ -63,7 +63,6 @@ type receiver struct {
 	running          []*backfill // those with a stream, least recently requested first
 	sourceSpeeds     map[ids.Node]*sourceSpeed
 	retrialCount     int // of slow sources, in this catch-up
-	streamLimit      float64
 	lastStreamID     uint64
 	remainingBytes   int64 // as of the last tick
 	unwrittenBytes   int64
@@ -77,7 +76,7 @@ type receiver struct {
 
 func newReceiver(shared *environment, initial window) *receiver {
 	return &receiver{
-		environment: shared, window: initial, streamLimit: minStreamLimit, tickTime: shared.loop.Now(),
+		environment: shared, window: initial, tickTime: shared.loop.Now(),
 		backfillsByGroup: map[ids.Group]*backfill{}, sourceSpeeds: map[ids.Node]*sourceSpeed{},
 		// A source may still hold streams of this node's previous process.
 		lastStreamID: uint64(shared.loop.GetWallTime().UnixMicro()),
@@ -116,18 +115,12 @@ func (r *receiver) addGroup(group ids.Group) {
 	b.refreshTime = 0
 }
 
-// adjustWindow also sets the number of streams, which rises only while the sources are the bottleneck.
 func (r *receiver) adjustWindow(queueDelay, targetDelay time.Duration) {
 	if r.isDiskBacklogged() {
 		// A window that is larger than the disk needs would only make the sources read in bursts.
 		queueDelay = max(queueDelay, 2*targetDelay)
 	}
 	r.window.adjustSize(queueDelay, targetDelay)
-	if queueDelay > targetDelay || len(r.running) < int(r.streamLimit)-1 {
-		r.streamLimit = max(r.streamLimit-1, minStreamLimit)
-	} else {
-		r.streamLimit = min(r.streamLimit+0.25, maxStreamLimit)
-	}
 }
 
 func (r *receiver) handleTick(now time.Duration) {
@@ -310,7 +303,7 @@ func (r *receiver) selectWaitingBackfill() *backfill {
 	for index, b := range r.running {
 		running[index] = b.priority
 	}
-	if !canStartStream(best.priority, running, int(r.streamLimit)) {
+	if !canStartStream(best.priority, running) {
 		return nil
 	}
 	return best

@@ -45,7 +45,7 @@ func (r *receiver) writeBlocks(b *backfill) {
 		count++
 	}
 	needsSync := (b.stream == nil && count == len(b.unwritten)) ||
-		b.unsyncedBytes+bytes >= min(r.window.maxBytes/2/min(streamCount, maxStreamLimit), maxUnsyncedBytes)
+		b.unsyncedBytes+bytes >= min(r.window.maxBytes/2/min(streamCount, maxStreamCount), maxUnsyncedBytes)
 	if count == 0 && !needsSync {
 		return
 	}
