@@ -107,20 +107,14 @@ func (l *replayLimit) adjustSize(queueDelay, targetDelay time.Duration) {
 	l.bytes, l.wasUsed = min(max(l.bytes, minReplayBytes), maxReplayBytes), false
 }
 
-// measurementTicks is how long windows stay small after they have collapsed, so that the jitter is learned in
-// full. Otherwise they would leave as soon as they could, and hover just above that size.
-const measurementTicks = 16
-
 // jitterFilter removes the delay that the network has without backfill. Baselines follow the lowest round
 // trips, so jitter would otherwise look like a queue and hold the window at its minimum.
 type jitterFilter struct {
-	jitter       time.Duration
-	recentDelays [3]time.Duration
-	tickCount    int
-	smallTicks   int // consecutive ticks with small windows
+	jitter     time.Duration
+	smallTicks int // consecutive ticks with small windows
 }
 
-// filterDelay returns the queueing delay for the windows. At exactly targetDelay they keep their size.
+// filterDelay returns the queueing delay for the windows.
 func (f *jitterFilter) filterDelay(queueDelay, targetDelay time.Duration, isBulkSmall bool) time.Duration {
 	if isBulkSmall {
 		f.smallTicks++
@@ -129,17 +123,7 @@ func (f *jitterFilter) filterDelay(queueDelay, targetDelay time.Duration, isBulk
 		f.smallTicks = 0
 		f.jitter -= f.jitter / 2048 // a window that shrinks again measures it anew
 	}
-	delay := max(queueDelay-f.jitter, 0)
-	f.recentDelays[f.tickCount%len(f.recentDelays)] = delay
-	f.tickCount++
-	if f.jitter > targetDelay/4 {
-		// A queue delays every sample, and the tail of the jitter only some: one late sample just stops the growth.
-		delay = min(delay, max(slices.Min(f.recentDelays[:]), targetDelay))
-		if isBulkSmall && f.smallTicks <= measurementTicks {
-			delay = max(delay, targetDelay)
-		}
-	}
-	return delay
+	return max(queueDelay-f.jitter, 0)
 }
 
 type pathDelay struct {
