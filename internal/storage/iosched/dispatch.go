@@ -10,7 +10,7 @@ import (
 func (s *Scheduler) dispatchJobs() {
 	now := s.loop.Now()
 	// A stall ends the interval early, or the next slice of a throttle would stall as well.
-	if elapsed := now - s.intervalStart; elapsed >= controlInterval || (elapsed >= minInterval && s.longestWALWrite > s.detector.getThreshold(s.getLargestJobTime())) {
+	if elapsed := now - s.intervalStart; elapsed >= controlInterval || (elapsed >= minInterval && s.longestWALWrite > s.detector.getThreshold()) {
 		s.finishInterval(now)
 	}
 	for s.runningCount < maxRunningJobs {
@@ -57,7 +57,7 @@ func (s *Scheduler) selectClass(now time.Duration) (selected Class, startTime ti
 		limiter.wasIdle = limiter.wasIdle || class == ClassCount && limiter.runningBytes == 0
 	}
 	// Nothing is added behind a late WAL write, except a lagging flush, unless writes are late without jobs too.
-	isWALLate := !s.isWALIgnored && s.limiters[write].extraRate < minRate && s.walStartTime != 0 && now-s.walStartTime > s.detector.getThreshold(0)
+	isWALLate := !s.isWALIgnored && s.limiters[write].extraRate < minRate && s.walStartTime != 0 && now-s.walStartTime > s.detector.getThreshold()
 	for index, class := range nextByDirection {
 		if class == ClassCount || (isWALLate && (class != Flush || s.queues[Flush].pressure == 0)) {
 			continue
@@ -147,7 +147,6 @@ func (s *Scheduler) settleJob(job Job, usage vfs.Usage) {
 	for index, cost := range costs {
 		limiter := &s.limiters[index]
 		limiter.completedBytes += cost
-		limiter.largestJobBytes = max(limiter.largestJobBytes, cost)
 		if direction(index) == own {
 			cost -= estimate
 		}

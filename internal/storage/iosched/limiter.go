@@ -25,11 +25,10 @@ type limiter struct {
 	extraWindowBytes int64
 
 	// The current control interval.
-	completedBytes  int64
-	walBytes        int64
-	savedBytes      int64 // by compression of the WAL
-	largestJobBytes int64
-	wasIdle         bool
+	completedBytes int64
+	walBytes       int64
+	savedBytes     int64 // by compression of the WAL
+	wasIdle        bool
 }
 
 func (l *limiter) getTotalRate() float64 { return l.rate + l.extraRate }
@@ -77,6 +76,6 @@ func (l *limiter) finishInterval(elapsed time.Duration) rateSample {
 		walThroughput: float64(l.walBytes) / elapsed.Seconds(),
 		wasIdle:       l.wasIdle,
 	}
-	l.completedBytes, l.walBytes, l.savedBytes, l.largestJobBytes, l.wasIdle = 0, 0, 0, 0, false
+	l.completedBytes, l.walBytes, l.savedBytes, l.wasIdle = 0, 0, 0, false
 	return sample
 }

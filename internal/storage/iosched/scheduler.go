@@ -189,14 +189,6 @@ func (s *Scheduler) GetStatus() Status {
 	return status
 }
 
-// getLargestJobTime returns the device time of the interval's largest read and write together.
-func (s *Scheduler) getLargestJobTime() (jobTime time.Duration) {
-	for index := range s.limiters {
-		jobTime += getTransferTime(s.limiters[index].largestJobBytes, s.limiters[index].rate)
-	}
-	return jobTime
-}
-
 // isStarved reports that work which a replica or a client waits for is queued behind a rate near its floor.
 // The other classes have pressure for that case, or no deadline.
 func (s *Scheduler) isStarved() bool {
@@ -218,7 +210,6 @@ func (s *Scheduler) updateAllowance(now, elapsed, longestWALWrite time.Duration)
 }
 
 func (s *Scheduler) finishInterval(now time.Duration) {
-	jobTime := s.getLargestJobTime()
 	var samples [directionCount]rateSample
 	for index := range s.limiters {
 		samples[index] = s.limiters[index].finishInterval(now - s.intervalStart)
@@ -242,7 +233,7 @@ func (s *Scheduler) finishInterval(now time.Duration) {
 			isLightLoad = false
 		}
 	}
-	result := s.detector.classifyInterval(now, longestWALWrite, jobTime, isLightLoad)
+	result := s.detector.classifyInterval(now, longestWALWrite, isLightLoad)
 	if result.stall > 0 {
 		s.status.StallCount++
 		// The stalled jobs use the throttle's new slice, so they are paid for again.

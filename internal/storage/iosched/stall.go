@@ -56,15 +56,14 @@ func (d *stallDetector) getUsualDuration() time.Duration {
 	return min(d.baseline+d.noise, d.budget.Stall)
 }
 
-// getThreshold returns the longest acceptable WAL write. jobTime is the device time of the largest
-// job, which no rate can keep a WAL write from waiting for.
-func (d *stallDetector) getThreshold(jobTime time.Duration) time.Duration {
+// getThreshold returns the longest acceptable WAL write.
+func (d *stallDetector) getThreshold() time.Duration {
 	budget, usual := d.getDelayBudget(), d.getUsualDuration()
-	return max(min(usual+max(budget, jobTime), d.budget.Stall), usual+budget/2)
+	return max(min(usual+budget, d.budget.Stall), usual+budget/2)
 }
 
 // classifyInterval takes the longest WAL write of an interval, or 0 if there was none.
-func (d *stallDetector) classifyInterval(now, longestWrite, jobTime time.Duration, isLightLoad bool) verdict {
+func (d *stallDetector) classifyInterval(now, longestWrite time.Duration, isLightLoad bool) verdict {
 	isRepeat := d.delayTime > 0 && now-longestWrite-d.delayTime < confirmationPeriod
 	if d.suspectWrite > 0 && !isRepeat {
 		d.learnNoise(d.suspectWrite)
@@ -74,7 +73,7 @@ func (d *stallDetector) classifyInterval(now, longestWrite, jobTime time.Duratio
 		d.cutCount = 0
 	}
 	result := verdict{isSuspect: d.suspectWrite > 0}
-	if longestWrite > d.getThreshold(jobTime) {
+	if longestWrite > d.getThreshold() {
 		d.delayTime, d.suspectWrite = now, 0
 		if isRepeat || longestWrite > d.getUsualDuration()+d.budget.Stall {
 			// A third of the budget is ordinary queueing behind the window.
