@@ -236,8 +236,6 @@ func (s *Scheduler) finishInterval(now time.Duration) {
 	result := s.detector.classifyInterval(now, longestWALWrite, isLightLoad)
 	if result.stall > 0 {
 		s.status.StallCount++
-		// The stalled jobs use the throttle's new slice, so they are paid for again.
-		s.limiters[write].chargeBytes(now, s.limiters[write].getWindowBytes(s.detector.getDelayBudget()))
 	}
 	s.spacing.adjustPeriod(samples[write].duration, result, s.latencyTarget/12)
 	for index, sample := range samples {
