@@ -77,12 +77,6 @@ func (c *rateController) isLoaded(sample rateSample) bool {
 	return sample.throughput > sample.walThroughput && (sample.hasBacklog || sample.throughput > growthUtilization*c.rate)
 }
 
-// isNearPeak reports whether the rate is close to the most that the device has recently sustained, and
-// leaves background work a substantial share.
-func (c *rateController) isNearPeak() bool {
-	return c.rate > 0.75*c.peakThroughput && c.rate > 1.5*c.meanWALThroughput+2*minRate
-}
-
 func (c *rateController) isNearFloor() bool { return c.rate < c.floorRate+initialRate/4 }
 
 func (c *rateController) recordThroughput(sample rateSample) {

@@ -229,7 +229,7 @@ func (s *Scheduler) finishInterval(now time.Duration) {
 	samples[write].flushPressure = s.queues[Flush].pressure
 	isLightLoad := true
 	for index, sample := range samples {
-		if s.limiters[index].isLoaded(sample) && s.limiters[index].isNearPeak() {
+		if s.limiters[index].isLoaded(sample) {
 			isLightLoad = false
 		}
 	}
