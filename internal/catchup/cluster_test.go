@@ -13,6 +13,7 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
+	"pacelog/internal/load"
 	"pacelog/internal/loop/looptest"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
@@ -29,6 +30,8 @@ const (
 	recordBytes  = 4000
 	testGroup    = ids.Group(7)
 	tickInterval = 25 * time.Millisecond
+
+	defaultLatencyTarget = 50 * time.Millisecond
 )
 
 // link is one direction of a node's network interface: a queue with a fixed rate.
@@ -141,7 +144,7 @@ func (n *testNode) startProcess() {
 	n.engine = NewEngine(n.loop, n, iosched.New(n.loop), slog.New(slog.DiscardHandler), cluster.options)
 	var runTick func()
 	runTick = func() {
-		n.engine.HandleTick()
+		n.engine.HandleTick(load.Load{Budget: load.DivideTarget(cluster.latencyTarget), RoundTrip: n.engine.GetBaseRoundTrip()})
 		sendTime := cluster.clock.Now()
 		for _, peer := range cluster.nodes {
 			if peer != n {
@@ -183,6 +186,7 @@ type testCluster struct {
 	t              *testing.T
 	clock          *looptest.Scheduler
 	options        Options
+	latencyTarget  time.Duration
 	nodes          []*testNode
 	receiver       *testNode
 	logs           map[ids.Group][]segment.Batch
@@ -192,6 +196,7 @@ type testCluster struct {
 
 func newTestCluster(t *testing.T, nodeCount int, options Options) *testCluster {
 	c := &testCluster{t: t, clock: looptest.NewScheduler(), options: options, logs: map[ids.Group][]segment.Batch{}}
+	c.latencyTarget = defaultLatencyTarget
 	c.disturbMessage = func(payload []byte) []delivery { return []delivery{{payload: payload}} }
 	for id := range ids.Node(nodeCount) {
 		gigabit := link{bytesPerSecond: 125e6}

@@ -15,24 +15,8 @@ import (
 	"pacelog/internal/transport"
 )
 
-// Limits until the first SetLimits.
-const (
-	defaultMaxInflightBytes = 16 << 20
-	defaultLatencyTarget    = 50 * time.Millisecond
-)
-
-// Multiples of the target delay: the longest burst that a source may send, and the queue that a redundant
-// receiver allows on its own link.
-const (
-	burstTargetFactor     = 5
-	redundantTargetFactor = 3
-)
-
-// The send window may follow a rising throughput within a few ticks, and outlasts a short pause.
-const (
-	throughputRisePeriod = 100 * time.Millisecond
-	throughputFallPeriod = 500 * time.Millisecond
-)
+// defaultMaxInflightBytes applies until the first SetMaxInflightBytes.
+const defaultMaxInflightBytes = 16 << 20
 
 // environment is what both ends share.
 type environment struct {
@@ -46,13 +30,9 @@ type environment struct {
 // Engine is both ends of backfill on one node. It belongs to the loop.
 type Engine struct {
 	*environment
-	receiver    *receiver
-	sender      *sender
-	delays      delayEstimator
-	replay      replayLimit
-	jitter      jitterFilter
-	isRedundant bool
-	targetDelay time.Duration // the standing network queue that backfill may cause
+	receiver *receiver
+	sender   *sender
+	pacer    pacer
 }
 
 // NewEngine returns an idle engine.
@@ -62,26 +42,17 @@ func NewEngine(eventLoop loop.Loop, host Host, disk *iosched.Scheduler, logger *
 		disk.DisablePacing(iosched.BackfillRead)
 		disk.DisablePacing(iosched.BackfillWrite)
 	}
-	initial := window{bytes: initialWindowBytes, fixedBytes: options.getFixedWindowBytes()}
-	e := &Engine{
-		environment: shared,
-		receiver:    newReceiver(shared, initial),
-		sender:      &sender{environment: shared, window: initial},
-		replay:      replayLimit{bytes: minReplayBytes},
-		delays:      delayEstimator{byPeer: map[ids.Node]*pathDelay{}},
-	}
-	e.SetLimits(defaultMaxInflightBytes, defaultLatencyTarget)
+	e := &Engine{environment: shared, pacer: newPacer(options.getFixedWindowBytes())}
+	e.receiver = newReceiver(shared, &e.pacer.receiveWindow)
+	e.sender = &sender{environment: shared, window: &e.pacer.sendWindow}
+	e.SetMaxInflightBytes(defaultMaxInflightBytes)
 	return e
 }
 
-// SetLimits applies the cluster settings.
-func (e *Engine) SetLimits(maxInflightBytes int64, latencyTarget time.Duration) {
-	e.receiver.window.maxBytes, e.sender.window.maxBytes = maxInflightBytes, maxInflightBytes
-	e.targetDelay = max(load.DivideTarget(latencyTarget).Network, time.Microsecond)
+// SetMaxInflightBytes applies the cluster's cap.
+func (e *Engine) SetMaxInflightBytes(byteCount int64) {
+	e.pacer.receiveWindow.maxBytes, e.pacer.sendWindow.maxBytes = byteCount, byteCount
 }
-
-// SetRedundant tells whether every group of this node has a quorum without it.
-func (e *Engine) SetRedundant(isRedundant bool) { e.isRedundant = isRedundant }
 
 // AddGroup makes the engine backfill group until it has no gap or no replica. It is cheap to repeat.
 func (e *Engine) AddGroup(group ids.Group) { e.receiver.addGroup(group) }
@@ -134,37 +105,22 @@ func (e *Engine) HandlePeerDown(peer ids.Node) {
 // ObserveRoundTrip reports a round trip on the live lane, without time spent on either disk. Samples
 // arrive about every 25 ms per peer while replication traffic flows.
 func (e *Engine) ObserveRoundTrip(peer ids.Node, roundTrip time.Duration) {
-	e.delays.recordSample(e.loop.Now(), peer, roundTrip, e.receiver.window.isMinimal() && e.sender.window.isMinimal())
+	e.pacer.recordRoundTrip(e.loop.Now(), peer, roundTrip)
 }
 
-// GetBaseRoundTrip returns the typical round trip to a peer without queueing, or 0 without live traffic.
+// GetBaseRoundTrip returns load.Load.RoundTrip.
 func (e *Engine) GetBaseRoundTrip() time.Duration {
-	return e.delays.getMedian(e.loop.Now(), func(path *pathDelay) time.Duration { return path.baseline })
+	return e.pacer.delays.getBaseRoundTrip(e.loop.Now())
 }
 
 // TakeReplayBytes returns how many bytes from segments one response to a consumer may hold, since
 // those share the link with live traffic as backfill does.
-func (e *Engine) TakeReplayBytes() int {
-	e.replay.wasUsed = true
-	return int(e.replay.bytes)
-}
+func (e *Engine) TakeReplayBytes() int { return e.pacer.takeReplayBytes(e.loop.Now()) }
 
 // HandleTick is called every 25 ms.
-func (e *Engine) HandleTick() {
+func (e *Engine) HandleTick(current load.Load) {
 	now := e.loop.Now()
-	isBulkSmall := e.receiver.window.isSmall() && e.sender.window.isSmall()
-	rawDelay := e.delays.getQueueDelay(now)
-	queueDelay := e.jitter.filterDelay(rawDelay, e.targetDelay, isBulkSmall)
-	if e.isRedundant {
-		e.receiver.adjustWindow(queueDelay, redundantTargetFactor*e.targetDelay)
-	} else {
-		e.receiver.adjustWindow(queueDelay, e.targetDelay)
-	}
-	e.sender.window.adjustSize(queueDelay, e.targetDelay)
-	e.sender.meter.UpdateOverPeriods(now, e.sender.sentBytes, throughputRisePeriod, throughputFallPeriod)
-	e.sender.window.limitToThroughput(e.sender.meter.PerSecond,
-		e.GetBaseRoundTrip()+2*e.jitter.jitter+burstTargetFactor*e.targetDelay)
-	e.replay.adjustSize(rawDelay, e.targetDelay) // the filter would take its bursts for jitter
+	e.pacer.adjustLimits(now, current, e.sender.sentBytes, e.receiver.isDiskBacklogged())
 	e.receiver.handleTick(now)
 	e.sender.handleTick(now)
 }

@@ -19,7 +19,7 @@ import (
 func TestBackfillPrefersAFollowerAndStaysWithinTheCap(t *testing.T) {
 	for _, capBytes := range []int64{200 << 10, mebibyte, defaultMaxInflightBytes} {
 		cluster := newTestCluster(t, 3, Options{})
-		cluster.receiver.engine.SetLimits(capBytes, defaultLatencyTarget)
+		cluster.receiver.engine.SetMaxInflightBytes(capBytes)
 		cluster.addGroup(testGroup, 8*mebibyte)
 		cluster.runUntilIdle()
 		cluster.requireComplete()
@@ -31,7 +31,7 @@ func TestBackfillPrefersAFollowerAndStaysWithinTheCap(t *testing.T) {
 
 func TestBlockLargerThanTheCapMovesAlone(t *testing.T) {
 	cluster := newTestCluster(t, 3, Options{})
-	cluster.receiver.engine.SetLimits(64<<10, defaultLatencyTarget)
+	cluster.receiver.engine.SetMaxInflightBytes(64 << 10)
 	for group := range ids.Group(3) {
 		cluster.addLog(group, buildLog(group, 4, 900<<10, 4))
 	}
@@ -43,7 +43,7 @@ func TestBlockLargerThanTheCapMovesAlone(t *testing.T) {
 func TestLargeBlocksOfSeveralGroupsRespectTheCap(t *testing.T) {
 	const capBytes = 2 * mebibyte
 	cluster := newTestCluster(t, 3, Options{})
-	cluster.receiver.engine.SetLimits(capBytes, defaultLatencyTarget)
+	cluster.receiver.engine.SetMaxInflightBytes(capBytes)
 	for group := range ids.Group(5) {
 		cluster.addLog(group, buildLog(group, 4, 900<<10, 4))
 	}
@@ -103,7 +103,7 @@ func TestTransferChangesSource(t *testing.T) {
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {
 			cluster := newTestCluster(t, 3, Options{})
-			cluster.receiver.engine.SetLimits(capBytes, defaultLatencyTarget)
+			cluster.receiver.engine.SetMaxInflightBytes(capBytes)
 			cluster.addGroup(testGroup, backlogBytes)
 			cluster.runUntilReceived(4 * mebibyte)
 			injectFault(cluster.nodes[followerID])
@@ -148,7 +148,7 @@ func TestReceiverResumesAfterPowerLoss(t *testing.T) {
 	const backlogBytes, capBytes = 24 * mebibyte, 2 * mebibyte
 	cluster := newTestCluster(t, 3, Options{})
 	receiver := cluster.receiver
-	receiver.engine.SetLimits(capBytes, defaultLatencyTarget)
+	receiver.engine.SetMaxInflightBytes(capBytes)
 	for group := range ids.Group(3) {
 		cluster.addGroup(group, backlogBytes/3)
 	}
@@ -264,7 +264,7 @@ func TestBackfillSurvivesAnUnreliableNetwork(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			const capBytes = mebibyte
 			cluster := newTestCluster(t, 3, Options{})
-			cluster.receiver.engine.SetLimits(capBytes, defaultLatencyTarget)
+			cluster.receiver.engine.SetMaxInflightBytes(capBytes)
 			random := rand.New(rand.NewPCG(seed, 0))
 			cluster.disturbMessage = func(payload []byte) []delivery {
 				switch random.IntN(25) {
@@ -354,7 +354,7 @@ func TestWindowFillsALinkWithAShortQueue(t *testing.T) {
 
 func TestFixedRateSetsTheDuration(t *testing.T) {
 	cluster := newTestCluster(t, 3, Options{FixedBytesPerSecond: 4 * mebibyte})
-	cluster.receiver.engine.SetLimits(mebibyte, defaultLatencyTarget)
+	cluster.receiver.engine.SetMaxInflightBytes(mebibyte)
 	for group := range ids.Group(16) {
 		cluster.addGroup(group, mebibyte)
 	}
@@ -404,9 +404,10 @@ func TestLimitsChangeDuringATransfer(t *testing.T) {
 		return cluster.getStatus().PeakInflightBytes
 	}
 	require.Greater(t, getPeakInflightBytes(12*mebibyte), int64(2*smallCapBytes))
-	engine.SetLimits(smallCapBytes, defaultLatencyTarget)
+	engine.SetMaxInflightBytes(smallCapBytes)
 	require.LessOrEqual(t, getPeakInflightBytes(28*mebibyte), int64(smallCapBytes), "no request passes the new cap")
-	engine.SetLimits(defaultMaxInflightBytes, 2*defaultLatencyTarget)
+	engine.SetMaxInflightBytes(defaultMaxInflightBytes)
+	cluster.latencyTarget *= 2
 	require.Greater(t, getPeakInflightBytes(44*mebibyte), int64(2*smallCapBytes))
 	cluster.runUntilIdle()
 	cluster.requireComplete()

@@ -12,14 +12,15 @@ func TestJitterDoesNotHoldTheWindowAtItsMinimum(t *testing.T) {
 	const targetDelay, linkBytesPerSecond = 4 * time.Millisecond, 100 << 20
 	random := rand.New(rand.NewPCG(1, 2))
 	w := window{bytes: initialWindowBytes, maxBytes: 32 << 20, usedBytes: 1}
-	var filter jitterFilter
+	var estimator delayEstimator
 	var totalBytes float64
 	const tickCount = 2000
 	for range tickCount {
 		queue := time.Duration(max(0, w.bytes-1<<20) / linkBytesPerSecond * float64(time.Second))
 		jitter := time.Duration(random.ExpFloat64() * float64(7*time.Millisecond))
 		w.wasFull = true
-		w.adjustSize(filter.filterDelay(queue+jitter, targetDelay, w.isSmall()), targetDelay)
+		estimator.updateJitter(queue+jitter, jitterBudgetFactor*targetDelay, w.isSmall())
+		w.adjustSize(max(queue+jitter-estimator.jitter, 0), targetDelay)
 		totalBytes += w.bytes
 	}
 	require.InDelta(t, 1<<20, totalBytes/tickCount, 512<<10, "the path holds 1 MiB, and each further MiB is a queue of 10 ms")

@@ -111,17 +111,17 @@ func TestQueueDelayIgnoresOneBusyPeerAndFollowsPathChanges(t *testing.T) {
 
 func TestReplayLimitFollowsBurstsOfQueueing(t *testing.T) {
 	const targetDelay = 4 * time.Millisecond
-	limit := replayLimit{bytes: minReplayBytes}
+	limit := newPacer(0)
 	adjustRepeatedly := func(burstDelay time.Duration) float64 {
 		for tick := range 400 {
-			limit.wasUsed = true
+			limit.wasReplayUsed = true
 			if tick%10 == 0 {
-				limit.adjustSize(burstDelay, targetDelay)
+				limit.adjustReplayBytes(burstDelay, targetDelay)
 			} else {
-				limit.adjustSize(0, targetDelay)
+				limit.adjustReplayBytes(0, targetDelay)
 			}
 		}
-		return limit.bytes
+		return limit.replayBytes
 	}
 	require.EqualValues(t, maxReplayBytes, adjustRepeatedly(time.Millisecond))
 	require.EqualValues(t, minReplayBytes, adjustRepeatedly(30*time.Millisecond))

@@ -57,7 +57,7 @@ type backfill struct {
 // receiver plans, orders and requests the backfill of the local replicas.
 type receiver struct {
 	*environment
-	window           window
+	window           *window
 	backfills        []*backfill
 	backfillsByGroup map[ids.Group]*backfill
 	running          []*backfill // those with a stream, least recently requested first
@@ -74,9 +74,9 @@ type receiver struct {
 	totals           Status
 }
 
-func newReceiver(shared *environment, initial window) *receiver {
+func newReceiver(shared *environment, receiveWindow *window) *receiver {
 	return &receiver{
-		environment: shared, window: initial, tickTime: shared.loop.Now(),
+		environment: shared, window: receiveWindow, tickTime: shared.loop.Now(),
 		backfillsByGroup: map[ids.Group]*backfill{}, sourceSpeeds: map[ids.Node]*sourceSpeed{},
 		// A source may still hold streams of this node's previous process.
 		lastStreamID: uint64(shared.loop.GetWallTime().UnixMicro()),
@@ -113,14 +113,6 @@ func (r *receiver) addGroup(group ids.Group) {
 		r.backfills, r.backfillsByGroup[group] = append(r.backfills, b), b
 	}
 	b.refreshTime = 0
-}
-
-func (r *receiver) adjustWindow(queueDelay, targetDelay time.Duration) {
-	if r.isDiskBacklogged() {
-		// A window that is larger than the disk needs would only make the sources read in bursts.
-		queueDelay = max(queueDelay, 2*targetDelay)
-	}
-	r.window.adjustSize(queueDelay, targetDelay)
 }
 
 func (r *receiver) handleTick(now time.Duration) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
-	"pacelog/internal/load"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
@@ -41,10 +40,9 @@ type outboundStream struct {
 // sender serves the requests of other nodes.
 type sender struct {
 	*environment
-	window    window
+	window    *window
 	streams   []*outboundStream // least recently served first
 	sentBytes int64
-	meter     load.RateMeter // of sentBytes
 }
 
 func (s *outboundStream) isAddressed(peer ids.Node, m *message) bool {
@@ -159,7 +157,7 @@ func (s *sender) serveRequests() {
 
 // getAnswerBytes returns the size that the answer to the oldest request aims for.
 func (s *sender) getAnswerBytes(stream *outboundStream) int64 {
-	return max(min(stream.requests[0].bytes, s.getChunkBytes(&s.window, iosched.BackfillRead)), 2)
+	return max(min(stream.requests[0].bytes, s.getChunkBytes(s.window, iosched.BackfillRead)), 2)
 }
 
 // startReads reads for at most two requests of a stream, and for about two windows in all.

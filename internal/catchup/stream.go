@@ -162,7 +162,7 @@ func (r *receiver) isDiskBacklogged() bool {
 
 // sendRequests fills the window, unless the disk has enough queued.
 func (r *receiver) sendRequests() {
-	chunkBytes := r.getChunkBytes(&r.window, iosched.BackfillWrite)
+	chunkBytes := r.getChunkBytes(r.window, iosched.BackfillWrite)
 	now := r.loop.Now()
 	if rate := float64(r.options.FixedBytesPerSecond); rate > 0 && now < r.fixedRateBucket.GetReadyTime(rate) {
 		return

@@ -41,6 +41,9 @@ type Load struct {
 	QueueDelay time.Duration
 	// Backlog is the deferred work as a share of the bound at which appends stop. Admission slows from BacklogThreshold.
 	Backlog float64
+	// RoundTrip is the typical one to a peer without queueing, or 0 without live traffic.
+	RoundTrip  time.Duration
+	Redundancy Redundancy
 }
 
 // BacklogThreshold is the Backlog up to which admission ignores it.

@@ -123,5 +123,5 @@ func (n *Node) applyCatchUpLimits() {
 	if len(n.metadata.GetCatalog().Nodes) == 0 {
 		settings.CatchUpMaxInflightBytes = controller.MinCatchUpInflightBytes // the cluster's cap is not known yet
 	}
-	n.catchUp.SetLimits(settings.CatchUpMaxInflightBytes, settings.LatencyTarget)
+	n.catchUp.SetMaxInflightBytes(settings.CatchUpMaxInflightBytes)
 }

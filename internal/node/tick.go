@@ -44,7 +44,8 @@ func (n *Node) tick() {
 	n.health.UpdateWALPriority(latencyTarget)
 	n.process.Load = load.Load{
 		Budget: load.DivideTarget(latencyTarget), LoopDelay: lateness, QueueDelay: n.appends.GetQueueDelay(),
-		Backlog: n.health.GetHealth().Pressure,
+		Backlog: n.health.GetHealth().Pressure, RoundTrip: n.catchUp.GetBaseRoundTrip(),
+		Redundancy: n.backfill.GetRedundancy(),
 	}
 	n.admission.UpdateLimits()
 	n.scheduler.ObserveLoad(n.process.Load)

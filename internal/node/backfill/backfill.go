@@ -4,6 +4,7 @@ package backfill
 import (
 	"time"
 
+	"pacelog/internal/load"
 	"pacelog/internal/node/attachment"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/process"
@@ -14,6 +15,7 @@ type Coordinator struct {
 	*process.Context
 	Dependencies
 
+	redundancy    load.Redundancy
 	isNetworkSlow bool // round trips take a quarter of the latency target
 }
 
@@ -21,6 +23,9 @@ type Coordinator struct {
 func (c *Coordinator) Init(context *process.Context, dependencies Dependencies) {
 	c.Context, c.Dependencies = context, dependencies
 }
+
+// GetRedundancy returns load.Load.Redundancy.
+func (c *Coordinator) GetRedundancy() load.Redundancy { return c.redundancy }
 
 // groupState is this package's state for one replica.
 type groupState struct {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/load"
 	"pacelog/internal/node/group"
 	"pacelog/internal/raft"
 	"pacelog/internal/storage/iosched"
@@ -16,8 +17,7 @@ const (
 	alternationLength = 30 * time.Second
 )
 
-// tickBypass decides which replicas keep live records out of the WAL, and whether the WAL still limits
-// background writes.
+// tickBypass decides which replicas keep live records out of the WAL, and how redundant the node is.
 func (c *Coordinator) tickBypass() {
 	// The bypass ends just before the backfill, so that the last transfers overlap the syncs that it owes.
 	isAllowed := !c.isNetworkSlow && c.CatchUp.GetMovingBytes() > c.Limits.WALTargetBytes/4
@@ -36,18 +36,18 @@ func (c *Coordinator) tickBypass() {
 		}
 	}
 	isFillingGaps := c.CatchUp.IsReceiving() || c.Reuse.IsReusing()
-	isNeeded := !isFillingGaps || slices.ContainsFunc(c.Groups.ListGroups(), c.isNeededForQuorum)
-	if isNeeded {
-		blockedPressure = 0
+	switch groups := c.Groups.ListGroups(); {
+	case c.isNetworkSlow || !isFillingGaps || slices.ContainsFunc(groups, c.IsPartOfEveryQuorum):
+		c.redundancy, blockedPressure = load.Needed, 0
+	case slices.ContainsFunc(groups, (*group.Group).IsCommitWaiting):
+		c.redundancy, blockedPressure = load.Awaited, 0
+	case !isAllowed || promptRate > totalRate/100: // other nodes may be redundant because of these replicas
+		c.redundancy = load.Redundant
+	default:
+		c.redundancy = load.Unused
 	}
 	// Live records alone can fill a slow disk, and would pile up behind gaps that are never filled.
 	c.Scheduler.SetPressure(iosched.BackfillWrite, blockedPressure)
-	isRedundant := !c.isNetworkSlow && !isNeeded
-	c.Scheduler.SetRedundant(isRedundant)
-	// Late commits are common on a jittery network, where the link most needs this allowance.
-	c.CatchUp.SetRedundant(isAllowed && !slices.ContainsFunc(c.Groups.ListGroups(), c.IsPartOfEveryQuorum))
-	// Other nodes may be redundant because of the replicas that are in step here, so those must be idle.
-	c.Scheduler.SetWALIgnored(isRedundant && isAllowed && promptRate <= totalRate/100)
 }
 
 // canBypassWAL never takes a replica out of step, because others may count on it. A voter goes on after its
@@ -69,11 +69,6 @@ func (c *Coordinator) setWALBypass(g *group.Group, isEnabled bool) {
 	skippedBytes := g.GetSkippedBytes()
 	c.WAL.AddSkippedBytes(skippedBytes - state.skippedBytes)
 	state.skippedBytes = skippedBytes
-}
-
-// isNeededForQuorum reports whether commits may have to wait for this replica's WAL.
-func (c *Coordinator) isNeededForQuorum(g *group.Group) bool {
-	return c.IsPartOfEveryQuorum(g) || g.IsCommitWaiting()
 }
 
 // IsPartOfEveryQuorum reports that the replica leads, or that too few others are in step.

@@ -1,11 +1,10 @@
 package backfill
 
 import (
-	"time"
-
 	"pacelog/internal/catchup"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/load"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/peers"
 	"pacelog/internal/node/routing"
@@ -34,20 +33,15 @@ type Dependencies struct {
 // CatchUp is implemented by catchup.Engine.
 type CatchUp interface {
 	AddGroup(group ids.Group)
-	GetBaseRoundTrip() time.Duration
 	GetMovingBytes() int64
 	GetProgress(group ids.Group) *catchup.Progress
-	HandleTick()
+	HandleTick(current load.Load)
 	IsReceiving() bool
-	SetRedundant(isRedundant bool)
 }
 
 // Scheduler is implemented by iosched.Scheduler.
 type Scheduler interface {
-	SetLatencyTarget(target time.Duration)
 	SetPressure(class iosched.Class, pressure float64)
-	SetRedundant(isRedundant bool)
-	SetWALIgnored(isIgnored bool)
 }
 
 // WAL is implemented by walwriter.Writer.

@@ -81,12 +81,9 @@ func (b *backfillReplica) GetSources() []catchup.Source {
 func (b *backfillReplica) GetRedundancy() int { return b.coordinator.countOthersInStep(b.Group) }
 
 func (c *Coordinator) TickBackfill() {
-	c.CatchUp.HandleTick()
+	c.CatchUp.HandleTick(c.Load)
 	if c.IsDue(2*process.TickInterval, 0) {
-		// An append makes two round trips: the client's and the leader's.
-		target := c.Metadata.GetCatalog().Settings.LatencyTarget
-		networkTime := 2 * c.CatchUp.GetBaseRoundTrip()
-		c.Scheduler.SetLatencyTarget(max(target-networkTime, target/2))
+		target, networkTime := c.Load.Budget.Target, 2*c.Load.RoundTrip
 		// A prompt third replica hides the slowest writes of the other two, which a slow network has no room for.
 		c.isNetworkSlow = networkTime >= target/4 && (c.isNetworkSlow || networkTime >= target*3/10)
 		c.tickBypass()

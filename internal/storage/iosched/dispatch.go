@@ -52,12 +52,8 @@ func (s *Scheduler) selectClass(now time.Duration) (selected Class, startTime ti
 			*next = class
 		}
 	}
-	for index, class := range nextByDirection {
-		limiter := &s.limiters[index]
-		limiter.wasIdle = limiter.wasIdle || class == ClassCount && limiter.runningBytes == 0
-	}
 	// Nothing is added behind a late WAL write, except a lagging flush, unless writes are late without jobs too.
-	isWALLate := !s.isWALIgnored && s.limiters[write].extraRate < minRate && s.walStartTime != 0 && now-s.walStartTime > s.detector.getThreshold()
+	isWALLate := s.limiters[write].extraRate < minRate && s.walStartTime != 0 && now-s.walStartTime > s.detector.getThreshold()
 	for index, class := range nextByDirection {
 		if class == ClassCount || (isWALLate && (class != Flush || s.queues[Flush].pressure == 0)) {
 			continue

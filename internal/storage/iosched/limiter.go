@@ -28,7 +28,6 @@ type limiter struct {
 	completedBytes int64
 	walBytes       int64
 	savedBytes     int64 // by compression of the WAL
-	wasIdle        bool
 }
 
 func (l *limiter) getTotalRate() float64 { return l.rate + l.extraRate }
@@ -74,8 +73,7 @@ func (l *limiter) finishInterval(elapsed time.Duration) rateSample {
 		duration:      elapsed,
 		throughput:    float64(l.completedBytes+l.walBytes) / elapsed.Seconds(),
 		walThroughput: float64(l.walBytes) / elapsed.Seconds(),
-		wasIdle:       l.wasIdle,
 	}
-	l.completedBytes, l.walBytes, l.savedBytes, l.wasIdle = 0, 0, 0, false
+	l.completedBytes, l.walBytes, l.savedBytes = 0, 0, 0
 	return sample
 }

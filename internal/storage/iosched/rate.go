@@ -33,11 +33,6 @@ const (
 	// recoveryShare is the share of peakThroughput up to which the rate regrows by rampGrowth.
 	recoveryShare = 0.9
 	peakDecay     = 0.998
-	// saturationFactor is the ratio of the rate to the throughput while the WAL is ignored.
-	saturationFactor = 1.15
-	// The growth in that state restarts from its minimum whenever the device falls behind.
-	minSaturationGrowth = 0.02
-	maxSaturationGrowth = 0.7
 )
 
 // rateSample is what one direction of the disk did during one control interval.
@@ -46,7 +41,6 @@ type rateSample struct {
 	throughput    float64 // bytes per second, the WAL's included
 	walThroughput float64
 	hasBacklog    bool    // jobs were waiting at the end
-	wasIdle       bool    // no job was running or waiting at some time
 	growthFactor  float64 // multiplies all growth, because longer stalls are acceptable
 	flushPressure float64 // 0 for reads
 	verdict
@@ -65,11 +59,10 @@ type rateController struct {
 	meanWALThroughput float64 // over about one second; one interval can be too short to tell
 	peakThroughput    float64 // slowly decaying maximum of meanThroughput
 	growth, minGrowth float64
-	saturationGrowth  float64
 }
 
 func newRateController(minGrowth float64) rateController {
-	return rateController{rate: initialRate, growth: rampGrowth, minGrowth: minGrowth, saturationGrowth: maxSaturationGrowth}
+	return rateController{rate: initialRate, growth: rampGrowth, minGrowth: minGrowth}
 }
 
 // isLoaded reports whether this direction may have caused the WAL delays of the interval.
@@ -84,27 +77,6 @@ func (c *rateController) recordThroughput(sample rateSample) {
 	c.meanWALThroughput = sample.getMovingAverage(c.meanWALThroughput, sample.walThroughput)
 	if c.isLoaded(sample) {
 		c.peakThroughput = max(c.peakThroughput*peakDecay, c.meanThroughput)
-	}
-}
-
-// saturateDevice replaces adjustRate while the WAL is ignored. It keeps the rate just above what the device delivers: a
-// much higher one would turn a throttle's slices into bursts, on the sources' disks and links too.
-func (c *rateController) saturateDevice(sample rateSample) {
-	c.recordThroughput(sample)
-	switch {
-	case !sample.wasIdle && sample.throughput < c.rate/saturationFactor:
-		c.rate += (max(saturationFactor*max(sample.throughput, c.meanThroughput), initialRate) - c.rate) / 2
-		c.saturationGrowth = minSaturationGrowth
-	case sample.throughput > c.rate/(saturationFactor+c.saturationGrowth):
-		c.rate *= 1 + c.saturationGrowth
-		c.saturationGrowth = min(1.5*c.saturationGrowth, maxSaturationGrowth)
-	}
-}
-
-// leaveSaturation continues just below the device's limit, if that was reached.
-func (c *rateController) leaveSaturation() {
-	if c.saturationGrowth < maxSaturationGrowth {
-		c.rate, c.growth = c.rate*recoveryShare/saturationFactor, idleGrowth
 	}
 }
 

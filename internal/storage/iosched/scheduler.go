@@ -20,8 +20,6 @@ const (
 	// maxSyncBytes bounds the charge for a sync. That charge follows the rate and counts as throughput, so
 	// syncs that overlap would otherwise raise the rate without limit.
 	maxSyncBytes = 256 << 10
-	// redundantTargetFactor multiplies the latency target while no commit waits for this node.
-	redundantTargetFactor = 2.5
 	// maxYieldingPressure is the pressure from which a class no longer yields, because admission would slow appends.
 	maxYieldingPressure = load.BacklogThreshold
 	never               = time.Duration(math.MaxInt64)
@@ -52,9 +50,7 @@ type Scheduler struct {
 	spacing  walSpacing
 	status   Status
 
-	latencyTarget time.Duration
-	targetFactor  float64
-	isWALIgnored  bool
+	load load.Load
 
 	virtualTime  float64 // of the job that started last
 	runningCount int
@@ -69,8 +65,8 @@ type Scheduler struct {
 
 // New returns an idle scheduler.
 func New(eventLoop loop.Loop) *Scheduler {
-	s := &Scheduler{loop: eventLoop, wakeupTime: never, targetFactor: 1, intervalStart: eventLoop.Now()}
-	s.SetLatencyTarget(defaultLatencyTarget)
+	s := &Scheduler{loop: eventLoop, wakeupTime: never, intervalStart: eventLoop.Now()}
+	s.ObserveLoad(load.Load{Budget: load.DivideTarget(defaultLatencyTarget)})
 	s.limiters[read].rateController = newRateController(minReadGrowth)
 	s.limiters[write].rateController = newRateController(minWriteGrowth)
 	return s
@@ -126,6 +122,7 @@ func (s *Scheduler) ObserveWALCompression(savedBytes int) {
 
 // ObserveLoad is called in each tick. Deferrable classes yield while appends wait for admission.
 func (s *Scheduler) ObserveLoad(current load.Load) {
+	s.load, s.detector.budget = current, current.GetDiskBudget()
 	if current.IsSaturated() {
 		s.yieldEndTime = s.loop.Now() + controlInterval
 	}
@@ -136,30 +133,7 @@ func (s *Scheduler) SetPressure(class Class, pressure float64) {
 	s.queues[class].pressure = min(max(pressure, 0), 1)
 }
 
-// SetLatencyTarget sets the append latency that must hold at p99, less the time spent on the network.
-func (s *Scheduler) SetLatencyTarget(target time.Duration) {
-	s.latencyTarget = target
-	s.detector.budget = load.DivideTarget(time.Duration(float64(target) * s.targetFactor))
-}
-
-// SetRedundant tells whether every group of this node has a quorum without it. Its WAL may then wait
-// longer, which takes fewer syncs and lets the rate grow faster.
-func (s *Scheduler) SetRedundant(isRedundant bool) {
-	if s.targetFactor = 1; isRedundant {
-		s.targetFactor = redundantTargetFactor
-	}
-	s.SetLatencyTarget(s.latencyTarget)
-}
-
-// SetWALIgnored tells whether the duration of WAL writes matters to nobody. Writes then saturate the device.
-func (s *Scheduler) SetWALIgnored(isIgnored bool) {
-	if s.isWALIgnored && !isIgnored {
-		s.limiters[write].leaveSaturation()
-	}
-	s.isWALIgnored = isIgnored
-}
-
-// GetLatencyTarget returns the target that the WAL is held to, which SetRedundant raises.
+// GetLatencyTarget returns the target that the WAL is held to, which redundancy raises.
 func (s *Scheduler) GetLatencyTarget() time.Duration { return s.detector.budget.Target }
 
 // DisablePacing makes the jobs of class start at once. It serves the comparisons of catchup.Options.
@@ -195,7 +169,7 @@ func (s *Scheduler) isStarved() bool {
 	for _, class := range [...]Class{BackfillRead, BackfillWrite, ColdRead} {
 		queue := &s.queues[class]
 		if len(queue.jobs)+queue.runningCount > 0 && s.limiters[classProperties[class].direction].isNearFloor() {
-			return !s.isWALIgnored
+			return true
 		}
 	}
 	return false
@@ -222,10 +196,6 @@ func (s *Scheduler) finishInterval(now time.Duration) {
 	longestWALWrite := s.longestWALWrite
 	s.intervalStart, s.longestWALWrite = now, 0
 	s.updateAllowance(now, samples[write].duration, longestWALWrite)
-	if s.isWALIgnored {
-		s.limiters[write].saturateDevice(samples[write])
-		return
-	}
 	samples[write].flushPressure = s.queues[Flush].pressure
 	isLightLoad := true
 	for index, sample := range samples {
@@ -237,9 +207,9 @@ func (s *Scheduler) finishInterval(now time.Duration) {
 	if result.stall > 0 {
 		s.status.StallCount++
 	}
-	s.spacing.adjustPeriod(samples[write].duration, result, s.latencyTarget/12)
+	s.spacing.adjustPeriod(samples[write].duration, result, s.load.Budget.Disk/2)
 	for index, sample := range samples {
-		sample.verdict, sample.growthFactor = result, s.targetFactor
+		sample.verdict, sample.growthFactor = result, s.load.GetDiskFactor()
 		s.limiters[index].updateRate(now, sample)
 	}
 }

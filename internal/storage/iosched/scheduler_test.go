@@ -19,6 +19,10 @@ func getStep(before, after float64, stepTime time.Duration) func(time.Duration) 
 	}
 }
 
+func (n *testNode) setRedundancy(redundancy load.Redundancy) {
+	n.scheduler.ObserveLoad(load.Load{Budget: load.DivideTarget(defaultLatencyTarget), Redundancy: redundancy})
+}
+
 // All times here are virtual, so the results are the same on any machine.
 func TestPacingUsesSpareBandwidthWithinTheLatencyTarget(t *testing.T) {
 	const duration = 20 * time.Second
@@ -84,7 +88,7 @@ func TestRateReachesTheDeviceLimitWithinTwoSeconds(t *testing.T) {
 func TestLowerLatencyTargetShortensTheQueue(t *testing.T) {
 	getP99 := func(target time.Duration) time.Duration {
 		node := newTestNode(newQueueDevice(100*mebibyte, time.Millisecond), getConstant(15*mebibyte))
-		node.scheduler.SetLatencyTarget(target)
+		node.scheduler.ObserveLoad(load.Load{Budget: load.DivideTarget(target)})
 		node.saturateClass(BackfillWrite)
 		node.clock.RunFor(10 * time.Second)
 		return node.getLatencyQuantile(0.99)
@@ -141,12 +145,12 @@ func TestJobsOfOneClassStartInOrder(t *testing.T) {
 func TestRedundantNodeTradesLatencyForBandwidthUntilItIsNeeded(t *testing.T) {
 	const duration = 5 * time.Second
 	node := newTestNode(newQueueDevice(100*mebibyte, time.Millisecond), getConstant(15*mebibyte))
-	node.scheduler.SetRedundant(true)
+	node.setRedundancy(load.Redundant)
 	node.saturateClass(BackfillWrite)
 	node.clock.RunFor(duration)
 	require.Greater(t, node.getBytes(BackfillWrite)/duration.Seconds(), 70.0*mebibyte)
 	require.Greater(t, node.getLatencyQuantile(0.99), 30*time.Millisecond)
-	node.scheduler.SetRedundant(false)
+	node.setRedundancy(load.Needed)
 	node.clock.RunFor(time.Second)
 	node.latencies = nil
 	node.clock.RunFor(duration)
@@ -180,15 +184,15 @@ func TestRateFollowsALimitThatFallsTenfold(t *testing.T) {
 	require.Less(t, node.getLatencyQuantile(0.99), 30*time.Millisecond)
 }
 
-func TestIgnoredWALLetsWritesSaturateAThrottleUntilItIsNeeded(t *testing.T) {
+func TestUnusedWALLetsWritesSaturateAThrottleUntilItIsNeeded(t *testing.T) {
 	const duration = 5 * time.Second
 	node := newTestNode(newThrottledDevice(getConstant(100*mebibyte)), getConstant(mebibyte))
-	node.scheduler.SetWALIgnored(true)
+	node.setRedundancy(load.Unused)
 	node.saturateClass(BackfillWrite)
 	node.clock.RunFor(duration)
 	require.Greater(t, node.getBytes(BackfillWrite)/duration.Seconds(), 96.0*mebibyte)
 	require.Less(t, node.scheduler.GetStatus().WriteBytesPerSecond, 130.0*mebibyte, "a higher rate would only cause bursts")
-	node.scheduler.SetWALIgnored(false)
+	node.setRedundancy(load.Needed)
 	node.clock.RunFor(controlInterval)
 	node.latencies = nil
 	writtenBytes := node.getBytes(BackfillWrite)
