@@ -81,7 +81,10 @@ func (s *sender) handleQuery(peer ids.Node, query *message) {
 		if heldEnd < query.offsets.End && !slices.ContainsFunc(replica.GetGaps(), func(gap segment.Range) bool {
 			return gap.Start <= heldEnd && heldEnd < gap.End
 		}) {
+			s.disk.NoteBackfill()
 			replica.FlushBatches()
+		} else if heldEnd > query.offsets.Start {
+			s.disk.NoteBackfill() // commits wait for this replica, even if it is not chosen as the source
 		}
 	}
 	s.sendMessage(peer, reply)

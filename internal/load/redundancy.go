@@ -25,10 +25,12 @@ var budgetFactors = [...]struct{ disk, ingress float64 }{
 func (l Load) GetDiskFactor() float64 { return budgetFactors[l.Redundancy].disk }
 
 // GetDiskBudget divides what the network leaves of the target. An append makes two round trips: the client's and
-// the leader's.
+// the leader's. None waits for a redundant node.
 func (l Load) GetDiskBudget() Budget {
-	remainder := max(l.Budget.Target-2*l.RoundTrip, l.Budget.Target/2)
-	return DivideTarget(time.Duration(float64(remainder) * l.GetDiskFactor()))
+	if l.Redundancy >= Redundant {
+		return DivideTarget(time.Duration(float64(l.Budget.Target) * l.GetDiskFactor()))
+	}
+	return DivideTarget(max(l.Budget.Target-2*l.RoundTrip, l.Budget.Target/2))
 }
 
 // GetIngressBudget is Budget.Network for the backfill that the node receives.

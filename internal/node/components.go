@@ -36,6 +36,7 @@ import (
 	"pacelog/internal/node/stores"
 	"pacelog/internal/node/walwriter"
 	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/vfs"
 	"pacelog/internal/version"
 )
 
@@ -124,8 +125,8 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 		Routes: &n.routes, Metadata: &n.metadata,
 	})
 	n.stores.Init(n.process, stores.Dependencies{
-		FS: environment.FS, Scheduler: n.scheduler, Directory: &n.directory, WAL: &n.wal, Disk: &n.disk,
-		Events: n.events,
+		FS: vfs.NewSplitFS(environment.FS, n.scheduler.GetMaxOperationBytes), Scheduler: n.scheduler,
+		Directory: &n.directory, WAL: &n.wal, Disk: &n.disk, Events: n.events,
 	})
 	n.flusher.Init(n.process, flush.Dependencies{
 		Scheduler: n.scheduler, WAL: &n.wal, Disk: &n.disk, Stores: &n.stores, Health: &n.health,

@@ -37,7 +37,7 @@ func (c *Coordinator) tickBypass() {
 	}
 	isFillingGaps := c.CatchUp.IsReceiving() || c.Reuse.IsReusing()
 	switch groups := c.Groups.ListGroups(); {
-	case c.isNetworkSlow || !isFillingGaps || slices.ContainsFunc(groups, c.IsPartOfEveryQuorum):
+	case !isFillingGaps || slices.ContainsFunc(groups, c.IsPartOfEveryQuorum):
 		c.redundancy, blockedPressure = load.Needed, 0
 	case slices.ContainsFunc(groups, (*group.Group).IsCommitWaiting):
 		c.redundancy, blockedPressure = load.Awaited, 0

@@ -44,7 +44,7 @@ func TestDelayFromOtherProgramsDoesNotStarveBackgroundWork(t *testing.T) {
 		{"most WAL writes late", func() device { return addSchedulingDelay(newDisk(), getConstant(0.06)) }, BackfillWrite, 5, 1.2},
 		{"shared disk", func() device { return addNoise(newDisk(), 40*time.Millisecond, 50*time.Millisecond) }, BackfillWrite, 10, 1.2},
 		{"slow syncs", func() device { return newQueueDevice(100*mebibyte, 40*time.Millisecond) }, BackfillRead, 8, 1.2},
-		{"throttle below maxExtraRate", func() device { return addDelay(newThrottledDevice(getConstant(5 * mebibyte))) }, BackfillWrite, 3, 2.5},
+		{"throttle below maxAmbientRate", func() device { return addDelay(newThrottledDevice(getConstant(5 * mebibyte))) }, BackfillWrite, 3, 2.5},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
@@ -59,11 +59,11 @@ func TestDelayFromOtherProgramsDoesNotStarveBackgroundWork(t *testing.T) {
 	}
 }
 
-func TestDelayFromBackgroundWorkAllowsNoExtraRate(t *testing.T) {
+func TestDelayFromBackgroundWorkIsNotTakenForAmbientDelay(t *testing.T) {
 	node := newTestNode(newQueueDevice(3*mebibyte, 4*time.Millisecond), getConstant(mebibyte))
 	node.saturateClass(BackfillWrite)
-	ambient := &node.scheduler.ambient
-	require.False(t, node.clock.RunUntil(func() bool { return ambient.extraRate > 0 }, time.Minute))
+	ambient := &node.scheduler.controller.ambient
+	require.False(t, node.clock.RunUntil(func() bool { return ambient.isDominant }, time.Minute))
 	require.Positive(t, ambient.probeStart)
 }
 
@@ -79,7 +79,11 @@ func TestLatencyTargetHoldsAgainAfterTheAmbientDelayEnds(t *testing.T) {
 	disk := addSchedulingDelay(newQueueDevice(20*mebibyte, 4*time.Millisecond), func(time.Duration) float64 { return meanDelaySeconds })
 	node := newTestNode(disk, getConstant(3*mebibyte))
 	node.saturateClass(BackfillWrite)
-	require.True(t, node.clock.RunUntil(func() bool { return node.scheduler.ambient.extraRate == maxExtraRate }, time.Minute))
+	c := &node.scheduler.controller
+	isAtMaximum := func() bool {
+		return c.ambient.isDominant && c.rates[write].rate >= c.rates[write].floorRate+maxAmbientRate
+	}
+	require.True(t, node.clock.RunUntil(isAtMaximum, time.Minute))
 	meanDelaySeconds = 0
 	_, p99 := node.measureSteadyState(BackfillWrite)
 	require.Less(t, p99, 25*time.Millisecond)

@@ -53,6 +53,9 @@ func (c Class) isDeferrable() bool {
 	return c == Compaction || c == Scrub || c == DeferredRead || c == DeferredWrite
 }
 
+// isAwaited reports that a replica or a client waits for the class. The others have pressure, or no deadline.
+func (c Class) isAwaited() bool { return c == BackfillRead || c == BackfillWrite || c == ColdRead }
+
 // String returns the class's name in metrics.
 func (c Class) String() string { return classProperties[c].name }
 
@@ -91,6 +94,8 @@ func (q *classQueue) popJob() Job {
 	q.jobs = q.jobs[1:]
 	return job
 }
+
+func (q *classQueue) hasPacedJobs() bool { return !q.isUnpaced && len(q.jobs)+q.runningCount > 0 }
 
 // hasGuaranteedSlot bounds the jobs that bypass the window: one, and more as pressure rises.
 func (q *classQueue) hasGuaranteedSlot() bool { return q.runningCount <= int(8*q.pressure) }

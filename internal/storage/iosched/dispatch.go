@@ -10,7 +10,7 @@ import (
 func (s *Scheduler) dispatchJobs() {
 	now := s.loop.Now()
 	// A stall ends the interval early, or the next slice of a throttle would stall as well.
-	if elapsed := now - s.intervalStart; elapsed >= controlInterval || (elapsed >= minInterval && s.longestWALWrite > s.detector.getThreshold()) {
+	if elapsed := now - s.intervalStart; elapsed >= controlInterval || (elapsed >= minInterval && s.longestWALWrite > s.controller.detector.getThreshold()) {
 		s.finishInterval(now)
 	}
 	for s.runningCount < maxRunningJobs {
@@ -36,15 +36,15 @@ func (s *Scheduler) selectClass(now time.Duration) (selected Class, startTime ti
 		if queue.isUnpaced {
 			return class, now
 		}
-		if class != Flush && queue.pressure < maxYieldingPressure && s.ambient.isProbing(now) {
-			startTime = min(startTime, s.ambient.probeStart+probeDuration)
+		if class != Flush && queue.pressure < maxYieldingPressure && s.controller.ambient.isProbing(now) {
+			startTime = min(startTime, s.controller.ambient.probeStart+probeDuration)
 			continue
 		}
-		if queue.hasGuaranteedSlot() && queue.guaranteedTime < startTime {
-			selected, startTime = class, queue.guaranteedTime
+		if guaranteedTime := s.getGuaranteedTime(now, class); guaranteedTime < startTime {
+			selected, startTime = class, guaranteedTime
 		}
 		// Weights protect neither queued appends nor backfill reads: compaction does not wait for the read limiter.
-		if class.isDeferrable() && now < s.yieldEndTime && queue.pressure < maxYieldingPressure {
+		if class.isDeferrable() && (now < s.yieldEndTime || now < s.backfillEndTime) && queue.pressure < maxYieldingPressure {
 			continue
 		}
 		next := &nextByDirection[classProperties[class].direction]
@@ -53,7 +53,7 @@ func (s *Scheduler) selectClass(now time.Duration) (selected Class, startTime ti
 		}
 	}
 	// Nothing is added behind a late WAL write, except a lagging flush, unless writes are late without jobs too.
-	isWALLate := s.limiters[write].extraRate < minRate && s.walStartTime != 0 && now-s.walStartTime > s.detector.getThreshold()
+	isWALLate := s.walStartTime != 0 && s.controller.isWALLate(now-s.walStartTime)
 	for index, class := range nextByDirection {
 		if class == ClassCount || (isWALLate && (class != Flush || s.queues[Flush].pressure == 0)) {
 			continue
@@ -72,6 +72,19 @@ func (s *Scheduler) selectClass(now time.Duration) (selected Class, startTime ti
 	return selected, startTime
 }
 
+// getGuaranteedTime returns when the next job of class may start regardless of the limiters, or never.
+func (s *Scheduler) getGuaranteedTime(now time.Duration, class Class) time.Duration {
+	queue := &s.queues[class]
+	switch {
+	case !queue.hasGuaranteedSlot():
+		return never
+	case now < s.backfillEndTime && queue.pressure < maxYieldingPressure &&
+		!s.hasRoom(class, s.getRivalShare(classProperties[class].direction)):
+		return queue.guaranteedTime + backfillTimeout // backfill keeps the window full, so the job waits for a vacancy
+	}
+	return queue.guaranteedTime
+}
+
 // isOwedWindow reports that class is ahead of rival, which has the other direction, and that nothing but
 // rival's direction keeps it from starting. Without this, small jobs would keep a large one out for good.
 func (s *Scheduler) isOwedWindow(now time.Duration, class, rival Class) bool {
@@ -82,18 +95,23 @@ func (s *Scheduler) isOwedWindow(now time.Duration, class, rival Class) bool {
 // getRivalShare returns the part of the window that the other direction takes. That is none once a WAL
 // write has overtaken its jobs, which shows that they wait in a queue of their own.
 func (s *Scheduler) getRivalShare(own direction) float64 {
-	rival := &s.limiters[directionCount-1-own]
-	if rival.startTime < s.finishedWALStartTime {
+	rival := directionCount - 1 - own
+	if s.limiters[rival].startTime < s.finishedWALStartTime {
 		return 0
 	}
-	return rival.getWindowShare(0, s.detector.getDelayBudget())
+	return s.getWindowShare(rival, 0)
 }
 
 // hasRoom admits a job of any size into an empty window.
 func (s *Scheduler) hasRoom(class Class, rivalShare float64) bool {
-	limiter := &s.limiters[classProperties[class].direction]
-	return (limiter.runningBytes == 0 && rivalShare == 0) ||
-		limiter.getWindowShare(getEstimatedCost(s.queues[class].jobs[0]), s.detector.getDelayBudget())+rivalShare <= 1
+	own := classProperties[class].direction
+	return (s.limiters[own].runningBytes == 0 && rivalShare == 0) ||
+		s.getWindowShare(own, getEstimatedCost(s.queues[class].jobs[0]))+rivalShare <= 1
+}
+
+// getWindowShare returns the part of a direction's window that its running jobs and addedBytes take.
+func (s *Scheduler) getWindowShare(of direction, addedBytes int64) float64 {
+	return float64(s.limiters[of].runningBytes+addedBytes) / float64(max(s.controller.getWindowBytes(of), 1))
 }
 
 func (s *Scheduler) scheduleWakeup(now, wakeupTime time.Duration) {
@@ -111,8 +129,8 @@ func (s *Scheduler) scheduleWakeup(now, wakeupTime time.Duration) {
 
 func (s *Scheduler) startJob(now time.Duration, job Job) {
 	queue, limiter := &s.queues[job.Class], &s.limiters[classProperties[job.Class].direction]
-	if job.Class == BackfillRead {
-		s.yieldEndTime = now + controlInterval
+	if job.Class == BackfillRead || job.Class == BackfillWrite {
+		s.NoteBackfill()
 	}
 	estimate := getEstimatedCost(job)
 	s.virtualTime = max(s.virtualTime, queue.virtualTime)
@@ -158,7 +176,7 @@ func (s *Scheduler) chargeClass(class Class, cost int64) {
 // getGuaranteedRate lets a class under pressure keep up with the WAL, whose bytes are its input.
 func (s *Scheduler) getGuaranteedRate(class Class) float64 {
 	pressure := s.queues[class].pressure
-	inputRate := s.limiters[write].meanWALThroughput
+	inputRate := s.controller.rates[write].meanWALThroughput
 	if class == Flush {
 		inputRate = max(inputRate, initialRate/4) // a full WAL has no throughput until the flush releases it
 	}

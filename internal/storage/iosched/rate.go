@@ -10,6 +10,8 @@ const (
 	minInterval = controlInterval / 4
 	initialRate = 24 << 20
 	minRate     = 1 << 20
+	// maxAmbientRate is the most that is added to the floor while ambient delay hides the limit of the device.
+	maxAmbientRate = 20 << 20
 	// minBackgroundShare of the WAL's throughput is added for background work, however slow the WAL is.
 	minBackgroundShare = 0.25
 	// rampGrowth is the growth per interval far from a known limit. A throttle hides an excess for up
@@ -41,9 +43,8 @@ type rateSample struct {
 	throughput    float64 // bytes per second, the WAL's included
 	walThroughput float64
 	hasBacklog    bool    // jobs were waiting at the end
-	growthFactor  float64 // multiplies all growth, because longer stalls are acceptable
+	isAwaited     bool    // a replica or a client was waiting for a job at the end
 	flushPressure float64 // 0 for reads
-	verdict
 }
 
 // getMovingAverage adds value to an average over about one second.
@@ -51,64 +52,71 @@ func (s rateSample) getMovingAverage(average, value float64) float64 {
 	return average + (value-average)*min(s.duration.Seconds(), 1)
 }
 
-// rateController finds the total byte rate of one direction just below the one that stalls the WAL.
-type rateController struct {
+// rateLimit is the total byte rate of one direction, just below the one that stalls the WAL.
+type rateLimit struct {
 	rate              float64
 	floorRate         float64
 	meanThroughput    float64 // over about one second
 	meanWALThroughput float64 // over about one second; one interval can be too short to tell
 	peakThroughput    float64 // slowly decaying maximum of meanThroughput
 	growth, minGrowth float64
+	wasTooLow         bool // in the last interval, the WAL alone exceeded the rate without a delay
 }
 
-func newRateController(minGrowth float64) rateController {
-	return rateController{rate: initialRate, growth: rampGrowth, minGrowth: minGrowth}
+func newRateLimit(minGrowth float64) rateLimit {
+	return rateLimit{rate: initialRate, growth: rampGrowth, minGrowth: minGrowth}
 }
 
 // isLoaded reports whether this direction may have caused the WAL delays of the interval.
-func (c *rateController) isLoaded(sample rateSample) bool {
-	return sample.throughput > sample.walThroughput && (sample.hasBacklog || sample.throughput > growthUtilization*c.rate)
+func (l *rateLimit) isLoaded(sample rateSample) bool {
+	return sample.throughput > sample.walThroughput && (sample.hasBacklog || sample.throughput > growthUtilization*l.rate)
 }
 
-func (c *rateController) isNearFloor() bool { return c.rate < c.floorRate+initialRate/4 }
+func (l *rateLimit) isNearFloor() bool { return l.rate < l.floorRate+initialRate/4 }
 
-func (c *rateController) recordThroughput(sample rateSample) {
-	c.meanThroughput = sample.getMovingAverage(c.meanThroughput, sample.throughput)
-	c.meanWALThroughput = sample.getMovingAverage(c.meanWALThroughput, sample.walThroughput)
-	if c.isLoaded(sample) {
-		c.peakThroughput = max(c.peakThroughput*peakDecay, c.meanThroughput)
+func (l *rateLimit) recordThroughput(sample rateSample) {
+	l.meanThroughput = sample.getMovingAverage(l.meanThroughput, sample.throughput)
+	l.meanWALThroughput = sample.getMovingAverage(l.meanWALThroughput, sample.walThroughput)
+	if l.isLoaded(sample) {
+		l.peakThroughput = max(l.peakThroughput*peakDecay, l.meanThroughput)
 	}
 }
 
-func (c *rateController) adjustRate(sample rateSample) {
-	c.recordThroughput(sample)
+func (l *rateLimit) adjustRate(sample rateSample, result verdict, growthFactor float64) {
+	l.recordThroughput(sample)
+	l.wasTooLow = result.stall == 0 && !result.isSuspect && sample.walThroughput > l.rate
 	switch {
-	case sample.isUnrelated:
+	case result.ambient == withinAmbientDelay:
+		l.rate = min(l.rate+minRate, l.floorRate+maxAmbientRate)
+	case result.ambient == aboveAmbientDelay:
+		l.rate = (l.rate + l.floorRate) / 2
+	case result.ambient == nearAmbientDelay:
+	case result.isUnrelated:
 		// The cuts found no limit. The rate only settles at the throughput, and returns quickly afterwards.
-		c.rate += min(c.meanThroughput-c.rate, 0) / 8
-		c.growth = rampGrowth / 2
-	case sample.stall > 0:
-		if c.isLoaded(sample) {
-			c.rate *= sample.getSustainableShare()
-			c.peakThroughput = min(c.peakThroughput, (c.peakThroughput+c.rate)/2)
-			c.growth = max(c.growth/growthDecrease, c.minGrowth)
+		l.rate += min(l.meanThroughput-l.rate, 0) / 8
+		l.growth = rampGrowth / 2
+	case result.stall > 0:
+		if l.isLoaded(sample) {
+			l.rate *= result.getSustainableShare()
+			l.peakThroughput = min(l.peakThroughput, (l.peakThroughput+l.rate)/2)
+			l.growth = max(l.growth/growthDecrease, l.minGrowth)
 		}
-	case !sample.isSuspect && sample.throughput > growthUtilization*c.rate:
-		c.growth = min(c.growth*growthIncrease, rampGrowth)
-		c.rate = max(c.rate*(1+c.growth*sample.growthFactor), min(c.rate*(1+rampGrowth), recoveryShare*c.peakThroughput))
-	case sample.hasBacklog && !sample.isSuspect:
+	case !result.isSuspect && sample.throughput > growthUtilization*l.rate:
+		l.growth = min(l.growth*growthIncrease, rampGrowth)
+		l.rate = max(l.rate*(1+l.growth*growthFactor), min(l.rate*(1+rampGrowth), recoveryShare*l.peakThroughput))
+	case sample.hasBacklog && !result.isSuspect:
 		// The device is the limit. A higher rate would only move the queue there, where weights do not apply.
-		c.rate += min(max(1.5*max(sample.throughput, c.meanThroughput), initialRate)-c.rate, 0) / 8
-	case !sample.hasBacklog && sample.throughput < c.rate/2:
+		l.rate += min(max(1.5*max(sample.throughput, l.meanThroughput), initialRate)-l.rate, 0) / 8
+	case !sample.hasBacklog && sample.throughput < l.rate/2:
 		intervalCount := float64(sample.duration) / float64(controlInterval)
-		c.rate += (max(2*c.meanThroughput, initialRate) - c.rate) * min(idleDecay*intervalCount, 1)
-		c.growth = max(c.growth, min(c.growth*(1+idleDecay*intervalCount), idleGrowth))
+		l.rate += (max(2*l.meanThroughput, initialRate) - l.rate) * min(idleDecay*intervalCount, 1)
+		l.growth = max(l.growth, min(l.growth*(1+idleDecay*intervalCount), idleGrowth))
 	}
 	// A lagging flush gets all that it needs: it is live traffic too, and holding it back would end in refused appends.
-	walThroughput := c.meanWALThroughput
-	if sample.stall == 0 && sample.flushPressure > 0 {
+	walThroughput := l.meanWALThroughput
+	if result.stall == 0 && sample.flushPressure > 0 {
 		walThroughput = max(walThroughput, sample.walThroughput) // a load that has just begun would take the whole rate
 	}
-	c.floorRate = (1+minBackgroundShare)*walThroughput + minRate + min(4*sample.flushPressure, 1)*max(c.meanWALThroughput, initialRate/4)
-	c.rate = max(c.rate, c.floorRate)
+	l.floorRate = (1+minBackgroundShare)*walThroughput + minRate + min(4*sample.flushPressure, 1)*max(l.meanWALThroughput, initialRate/4)
+	l.rate = max(l.rate, l.floorRate)
 }

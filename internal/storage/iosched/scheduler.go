@@ -6,6 +6,7 @@ package iosched
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 
 	"pacelog/internal/load"
@@ -42,19 +43,19 @@ type Status struct {
 
 // Scheduler belongs to the loop.
 type Scheduler struct {
-	loop     loop.Loop
-	queues   [ClassCount]classQueue
-	limiters [directionCount]limiter
-	detector stallDetector
-	ambient  ambientController
-	spacing  walSpacing
-	status   Status
+	loop       loop.Loop
+	queues     [ClassCount]classQueue
+	limiters   [directionCount]limiter
+	controller controller
+	status     Status
 
-	load load.Load
+	load              load.Load
+	backfillEndTime   time.Duration
+	maxOperationBytes atomic.Int64
 
 	virtualTime  float64 // of the job that started last
 	runningCount int
-	yieldEndTime time.Duration // until when deferrable classes get only their guaranteed rate
+	yieldEndTime time.Duration // until when deferrable classes yield to queued appends
 	wakeupTime   time.Duration // of the earliest pending timer, or never
 
 	walStartTime         time.Duration // of the running WAL write, or 0
@@ -65,10 +66,11 @@ type Scheduler struct {
 
 // New returns an idle scheduler.
 func New(eventLoop loop.Loop) *Scheduler {
-	s := &Scheduler{loop: eventLoop, wakeupTime: never, intervalStart: eventLoop.Now()}
+	s := &Scheduler{loop: eventLoop, controller: newController(), wakeupTime: never, intervalStart: eventLoop.Now()}
 	s.ObserveLoad(load.Load{Budget: load.DivideTarget(defaultLatencyTarget)})
-	s.limiters[read].rateController = newRateController(minReadGrowth)
-	s.limiters[write].rateController = newRateController(minWriteGrowth)
+	for index := range s.limiters {
+		s.limiters[index].limit = &s.controller.rates[index]
+	}
 	return s
 }
 
@@ -87,28 +89,19 @@ func (s *Scheduler) SubmitJob(job Job) {
 
 // GetWALDelay returns how long the next WAL write should wait. It is 0 unless the disk has stalled
 // or serves a backfill.
-func (s *Scheduler) GetWALDelay() time.Duration { return s.spacing.getDelay(s.loop.Now()) }
+func (s *Scheduler) GetWALDelay() time.Duration { return s.controller.spacing.getDelay(s.loop.Now()) }
 
 // ObserveWALStart is called when a WAL write starts. One runs at a time.
 func (s *Scheduler) ObserveWALStart() {
 	s.walStartTime = s.loop.Now()
-	var minPeriod time.Duration
-	if backfill := &s.queues[BackfillWrite]; !backfill.isUnpaced && len(backfill.jobs)+backfill.runningCount > 0 {
-		// Each WAL write is padded to vfs.Alignment, so fewer of them leave more bytes to the backfill.
-		minPeriod = s.detector.getDelayBudget() / 4
-	}
-	if s.queues[BackfillRead].runningCount > 0 {
-		// Back-to-back WAL writes would fill a single queue, and each small read of a job would wait for one of them.
-		minPeriod = max(minPeriod, 2*min(s.detector.serviceTime, s.detector.getDelayBudget()))
-	}
-	s.spacing.recordStart(s.walStartTime, minPeriod)
+	s.controller.spacing.recordStart(s.walStartTime, s.getBackfillWALPeriod())
 }
 
 // ObserveWALDone is called when that write has finished after duration.
 func (s *Scheduler) ObserveWALDone(usage vfs.Usage, duration time.Duration) {
 	s.finishedWALStartTime, s.walStartTime = s.walStartTime, 0
 	s.status.WALUsage.Add(usage)
-	s.detector.recordWrite(duration)
+	s.controller.detector.recordWrite(duration)
 	s.longestWALWrite = max(s.longestWALWrite, duration)
 	s.limiters[write].walBytes += usage.WrittenBytes
 	s.limiters[write].chargeBytes(s.loop.Now(), usage.WrittenBytes)
@@ -122,7 +115,8 @@ func (s *Scheduler) ObserveWALCompression(savedBytes int) {
 
 // ObserveLoad is called in each tick. Deferrable classes yield while appends wait for admission.
 func (s *Scheduler) ObserveLoad(current load.Load) {
-	s.load, s.detector.budget = current, current.GetDiskBudget()
+	s.load = current
+	s.controller.observeLoad(current)
 	if current.IsSaturated() {
 		s.yieldEndTime = s.loop.Now() + controlInterval
 	}
@@ -134,7 +128,7 @@ func (s *Scheduler) SetPressure(class Class, pressure float64) {
 }
 
 // GetLatencyTarget returns the target that the WAL is held to, which redundancy raises.
-func (s *Scheduler) GetLatencyTarget() time.Duration { return s.detector.budget.Target }
+func (s *Scheduler) GetLatencyTarget() time.Duration { return s.controller.budget.Target }
 
 // DisablePacing makes the jobs of class start at once. It serves the comparisons of catchup.Options.
 func (s *Scheduler) DisablePacing(class Class) { s.queues[class].isUnpaced = true }
@@ -145,71 +139,37 @@ func (s *Scheduler) GetWindowBytes(class Class) int64 {
 	if s.queues[class].isUnpaced {
 		return math.MaxInt32
 	}
-	return s.limiters[classProperties[class].direction].getWindowBytes(s.detector.getDelayBudget())
+	return s.controller.getWindowBytes(classProperties[class].direction)
 }
 
 // GetSyncBytes returns the charge for one sync: the bytes that could be written in its time. A job that
 // syncs adds it to EstimatedBytes.
 func (s *Scheduler) GetSyncBytes() int {
-	syncTime := min(s.detector.serviceTime, s.detector.getDelayBudget()/2)
-	return min(int(s.limiters[write].rate*syncTime.Seconds()), maxSyncBytes)
+	syncTime := min(s.controller.detector.serviceTime, s.controller.budget.Disk/2)
+	return min(int(s.controller.rates[write].rate*syncTime.Seconds()), maxSyncBytes)
 }
 
 // GetStatus returns the current figures.
 func (s *Scheduler) GetStatus() Status {
-	status := s.status
-	status.ReadBytesPerSecond, status.WriteBytesPerSecond = s.limiters[read].getTotalRate(), s.limiters[write].getTotalRate()
-	status.WALBaseline, status.WALSpacing = s.detector.getUsualDuration(), s.spacing.period
+	status, c := s.status, &s.controller
+	status.ReadBytesPerSecond, status.WriteBytesPerSecond = c.rates[read].rate, c.rates[write].rate
+	status.WALBaseline, status.WALSpacing, status.StallCount = c.detector.getUsualDuration(), c.spacing.period, c.stallCount
 	return status
 }
 
-// isStarved reports that work which a replica or a client waits for is queued behind a rate near its floor.
-// The other classes have pressure for that case, or no deadline.
-func (s *Scheduler) isStarved() bool {
-	for _, class := range [...]Class{BackfillRead, BackfillWrite, ColdRead} {
-		queue := &s.queues[class]
-		if len(queue.jobs)+queue.runningCount > 0 && s.limiters[classProperties[class].direction].isNearFloor() {
-			return true
-		}
-	}
-	return false
-}
-
-func (s *Scheduler) updateAllowance(now, elapsed, longestWALWrite time.Duration) {
-	s.ambient.recordStarvation(elapsed, s.isStarved())
-	s.ambient.recordDelay(now, longestWALWrite, s.detector.budget.Stall)
-	for index := range s.limiters {
-		s.limiters[index].extraRate, s.limiters[index].extraWindowBytes = s.ambient.getAllowance(now)
-	}
-}
-
 func (s *Scheduler) finishInterval(now time.Duration) {
-	var samples [directionCount]rateSample
+	measured := interval{longestWALWrite: s.longestWALWrite}
 	for index := range s.limiters {
-		samples[index] = s.limiters[index].finishInterval(now - s.intervalStart)
+		measured.samples[index] = s.limiters[index].finishInterval(now - s.intervalStart)
 	}
 	for class := range ClassCount {
-		if len(s.queues[class].jobs) > 0 {
-			samples[classProperties[class].direction].hasBacklog = true
-		}
+		queue, sample := &s.queues[class], &measured.samples[classProperties[class].direction]
+		sample.hasBacklog = sample.hasBacklog || len(queue.jobs) > 0
+		sample.isAwaited = sample.isAwaited || class.isAwaited() && queue.hasPacedJobs()
 	}
-	longestWALWrite := s.longestWALWrite
+	measured.samples[write].flushPressure = s.queues[Flush].pressure
 	s.intervalStart, s.longestWALWrite = now, 0
-	s.updateAllowance(now, samples[write].duration, longestWALWrite)
-	samples[write].flushPressure = s.queues[Flush].pressure
-	isLightLoad := true
-	for index, sample := range samples {
-		if s.limiters[index].isLoaded(sample) {
-			isLightLoad = false
-		}
-	}
-	result := s.detector.classifyInterval(now, longestWALWrite, isLightLoad)
-	if result.stall > 0 {
-		s.status.StallCount++
-	}
-	s.spacing.adjustPeriod(samples[write].duration, result, s.load.Budget.Disk/2)
-	for index, sample := range samples {
-		sample.verdict, sample.growthFactor = result, s.load.GetDiskFactor()
-		s.limiters[index].updateRate(now, sample)
-	}
+	s.controller.adjustLimits(now, measured)
+	s.limiters[write].forgiveDebt(now)
+	s.updateMaxOperationBytes()
 }

@@ -99,14 +99,14 @@ func TestLowerLatencyTargetShortensTheQueue(t *testing.T) {
 func TestClassesShareByWeightAndPressure(t *testing.T) {
 	getRatio := func(pressure float64) float64 {
 		node := newTestNode(newQueueDevice(100*mebibyte, time.Millisecond), getConstant(mebibyte))
-		node.scheduler.SetPressure(Compaction, pressure)
+		node.scheduler.SetPressure(Deletion, pressure)
 		node.saturateClass(BackfillWrite)
-		node.saturateClass(Compaction)
+		node.saturateClass(Deletion)
 		node.clock.RunFor(10 * time.Second)
-		return node.getBytes(Compaction) / node.getBytes(BackfillWrite)
+		return node.getBytes(Deletion) / node.getBytes(BackfillWrite)
 	}
-	require.InEpsilon(t, 1.0/16, getRatio(0), 0.2)
-	require.InEpsilon(t, 2.0, getRatio(1), 0.2)
+	require.InEpsilon(t, 2.0/16, getRatio(0), 0.2)
+	require.InEpsilon(t, 4.0, getRatio(1), 0.2)
 }
 
 func TestEveryClassProgressesWhileTheWALIsAlwaysSlow(t *testing.T) {
@@ -159,7 +159,7 @@ func TestRedundantNodeTradesLatencyForBandwidthUntilItIsNeeded(t *testing.T) {
 
 func TestUnusedRateIsForgotten(t *testing.T) {
 	node := newTestNode(newQueueDevice(100*mebibyte, time.Millisecond), getConstant(15*mebibyte))
-	node.scheduler.limiters[write].rate = 1000 * mebibyte
+	node.scheduler.controller.rates[write].rate = 1000 * mebibyte
 	node.clock.RunFor(30 * time.Second)
 	require.InEpsilon(t, 30*mebibyte, node.scheduler.GetStatus().WriteBytesPerSecond, 0.1)
 }
@@ -260,7 +260,7 @@ func TestCompactionYieldsToQueuedAppendsUntilItsDebtGrows(t *testing.T) {
 	require.Greater(t, measureRate(time.Second), 40.0*mebibyte)
 }
 
-func TestWALLeavesHalfOfTheDeviceToARunningBackfillRead(t *testing.T) {
+func TestWALLeavesItsDelayBudgetToARunningBackfillRead(t *testing.T) {
 	const syncTime, duration = 4 * time.Millisecond, 2 * time.Second
 	node := newTestNode(newQueueDevice(100*mebibyte, syncTime), getConstant(mebibyte))
 	node.scheduler.SubmitJob(Job{Class: BackfillRead, Done: func() {}, Run: func() vfs.Usage {
@@ -268,5 +268,6 @@ func TestWALLeavesHalfOfTheDeviceToARunningBackfillRead(t *testing.T) {
 		return vfs.Usage{}
 	}})
 	node.clock.RunFor(duration)
-	require.InEpsilon(t, int64(duration/syncTime/2), node.scheduler.GetStatus().WALUsage.SyncCount, 0.1)
+	period := load.DivideTarget(defaultLatencyTarget).Disk * 3 / 2
+	require.InEpsilon(t, int64(duration/period), node.scheduler.GetStatus().WALUsage.SyncCount, 0.1)
 }

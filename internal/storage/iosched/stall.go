@@ -14,9 +14,10 @@ const maxConsecutiveCuts = 3
 
 // verdict is what the WAL writes of one interval say about the background load.
 type verdict struct {
-	stall       time.Duration // the delay that the load caused, or 0 if it is within the budget
-	isUnrelated bool          // the stalls have continued although the load was cut
-	isSuspect   bool          // a delay awaits confirmation at an unchanged rate
+	stall       time.Duration  // the delay that the load caused, or 0 if it is within the budget
+	isUnrelated bool           // the stalls have continued although the load was cut
+	isSuspect   bool           // a delay awaits confirmation at an unchanged rate
+	ambient     ambientVerdict // takes precedence for the rates
 }
 
 // getSustainableShare returns the share of the offered load that a throttle with this stall admits.
@@ -98,7 +99,7 @@ func (d *stallDetector) classifyInterval(now, longestWrite time.Duration, isLigh
 		d.learnBaseline(floor, 80) // under load, nothing confirms a high baseline
 	}
 	if isLightLoad {
-		d.serviceTime += d.serviceTime / 16 // recordWrite lowers it again unless the device has slowed
+		d.serviceTime += d.serviceTime / 4 // recordWrite lowers it again unless the device has slowed
 		d.serviceTime = min(d.serviceTime, d.budget.Target)
 	}
 	return result

@@ -17,8 +17,11 @@ type Read struct {
 // ReadMany fills the buffers of reads, or returns an error, which is io.EOF if the file is too short. Only the files of
 // NewOS are read concurrently, so that a simulation stays deterministic.
 func ReadMany(file File, reads []Read) error {
-	workerCount := 1
-	if _, isOSFile := file.(interface{ Fd() uintptr }); isOSFile {
+	workerCount, inner := 1, file
+	if split, isSplit := file.(splitFile); isSplit {
+		inner = split.File
+	}
+	if _, isOSFile := inner.(interface{ Fd() uintptr }); isOSFile {
 		workerCount = max(1, min(len(reads), maxConcurrentReads))
 	}
 	errs := make([]error, workerCount)
