@@ -15,8 +15,7 @@ type Coordinator struct {
 	*process.Context
 	Dependencies
 
-	redundancy    load.Redundancy
-	isNetworkSlow bool // round trips take a quarter of the latency target
+	redundancy load.Redundancy
 }
 
 // Init must precede any other call.
