@@ -15,7 +15,8 @@ type Coordinator struct {
 	*process.Context
 	Dependencies
 
-	redundancy load.Redundancy
+	redundancy    load.Redundancy
+	isNetworkSlow bool // round trips take a quarter of the latency target
 }
 
 // Init must precede any other call.

@@ -20,7 +20,7 @@ const (
 // tickBypass decides which replicas keep live records out of the WAL, and how redundant the node is.
 func (c *Coordinator) tickBypass() {
 	// The bypass ends just before the backfill, so that the last transfers overlap the syncs that it owes.
-	isAllowed := c.CatchUp.GetMovingBytes() > c.Limits.WALTargetBytes/4
+	isAllowed := !c.isNetworkSlow && c.CatchUp.GetMovingBytes() > c.Limits.WALTargetBytes/4
 	isForced := c.Config.Experiments.AlternateWALBypass && c.Now()-c.GetStartTime() < alternationLength &&
 		c.Now()%(alternationPeriod*time.Duration(2+c.Config.ID%2)) < alternationPeriod
 	var totalRate, promptRate, blockedPressure float64
