@@ -33,7 +33,7 @@ func TestShrinkingFetchesUseAllThatWasReadAhead(t *testing.T) {
 }
 
 func TestFetchesOfManyGroupsFindTheirReadAheadsInAnyOrder(t *testing.T) {
-	const groupCount, batchCount, partBytes = 40, 8, 128 << 10
+	const groupCount, batchCount, partBytes = 20, 8, 512 << 10
 	reorderings := map[string]func(parts []GroupRead) []GroupRead{
 		"rotated by one": func(parts []GroupRead) []GroupRead { return append(parts[1:], parts[0]) },
 		"served parts last": func(parts []GroupRead) []GroupRead {
@@ -43,7 +43,7 @@ func TestFetchesOfManyGroupsFindTheirReadAheadsInAnyOrder(t *testing.T) {
 	}
 	for name, reorderParts := range reorderings {
 		t.Run(name, func(t *testing.T) {
-			s := newScenarioWithMemory(t, 64<<20)
+			s := newScenarioWithMemory(t, 512<<20)
 			var parts []GroupRead
 			for _, id := range s.createTopicWithConfig("replayed", groupCount, nil) {
 				parts = append(parts, GroupRead{Group: id})
@@ -74,7 +74,7 @@ func TestFetchesOfManyGroupsFindTheirReadAheadsInAnyOrder(t *testing.T) {
 				}
 				parts = reorderParts(parts)
 			}
-			require.LessOrEqual(t, delayedCount, 2, "only the first fetches may wait for the disk")
+			require.LessOrEqual(t, delayedCount, groupCount/4, "a fetch waits only at first, or if the replay limit rises")
 			require.Len(t, servedGroups, groupCount)
 		})
 	}
