@@ -19,7 +19,7 @@ scenarios=$(dirname "$0")/scenarios/catch-up
 # select_rack SCENARIO PAYLOAD RATE BACKLOG_BYTES selects a quarter of a rack scenario, which fits eight cores.
 select_rack() {
 	arguments=("$scenarios/$1.yaml" --payload "$2" --set nodes=3 --set groups=100
-		--set "workloads.0.rate=$3" --set "steps.1.bytes=$4" --set steps.0.after=3s)
+		--set "workloads.0.rate=$3" --set "steps.1.bytes=$4" --set steps.0.after=1s --set steps.1.after=1s)
 }
 
 select_row() {
@@ -32,7 +32,7 @@ select_row() {
 	peak) select_rack rack random 33000 1500MB ;;
 	slow-json) select_rack rack-slow telemetry 3000 3GB ;;
 	slow-random) select_rack rack-slow random 3000 350MB ;;
-	compacting) arguments=("$scenarios/slow-compacting.yaml") ;;
+	compacting) arguments=("$scenarios/slow-compacting.yaml" --set steps.0.after=1s --set steps.1.after=1s) ;;
 	long-absence) arguments=("$scenarios/long-absence.yaml") ;;
 	*=*)
 		# No block holds a record twice if the file's records exceed the 512 KiB of a block.
