@@ -65,10 +65,7 @@ func (c *controller) adjustLimits(now time.Duration, measured interval) {
 	c.spacing.adjustPeriod(elapsed, result, time.Duration(float64(c.budget.Disk/2)/c.growthFactor))
 	c.ambient.recordStarvation(elapsed, isStarved)
 	result.ambient = c.ambient.classifyInterval(now, measured.longestWALWrite, c.budget.Stall)
-	c.rates[write].adjustRate(measured.samples[write], result, c.growthFactor)
-	if result.stall > 0 && c.detector.cutCount == 1 && measured.longestWALWrite > c.budget.Target {
-		// Reads within their window cannot cause such a pause, unless they share a throttle. Then it repeats.
-		result.stall, result.isSuspect = 0, true
+	for index, sample := range measured.samples {
+		c.rates[index].adjustRate(sample, result, c.growthFactor)
 	}
-	c.rates[read].adjustRate(measured.samples[read], result, c.growthFactor)
 }

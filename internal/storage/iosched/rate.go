@@ -98,6 +98,8 @@ func (l *rateLimit) adjustRate(sample rateSample, result verdict, growthFactor f
 	case result.stall > 0:
 		if l.isLoaded(sample) {
 			l.rate *= result.getSustainableShare()
+		}
+		if l.isLoaded(sample) && !result.isIsolated {
 			l.peakThroughput = min(l.peakThroughput, (l.peakThroughput+l.rate)/2)
 			l.growth = max(l.growth/growthDecrease, l.minGrowth)
 		}

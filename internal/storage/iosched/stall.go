@@ -16,6 +16,7 @@ const maxConsecutiveCuts = 3
 type verdict struct {
 	stall       time.Duration  // the delay that the load caused, or 0 if it is within the budget
 	isUnrelated bool           // the stalls have continued although the load was cut
+	isIsolated  bool           // one pause, longer than any that the growth of a rate causes
 	isSuspect   bool           // a delay awaits confirmation at an unchanged rate
 	ambient     ambientVerdict // takes precedence for the rates
 }
@@ -81,6 +82,7 @@ func (d *stallDetector) classifyInterval(now, longestWrite time.Duration, isLigh
 			result.stall = longestWrite - d.getUsualDuration() - d.getDelayBudget()/3
 			d.cutCount++
 			result.isUnrelated = d.cutCount > maxConsecutiveCuts
+			result.isIsolated = d.cutCount == 1 && longestWrite > d.budget.Target
 		} else {
 			d.suspectWrite, result.isSuspect = longestWrite, true
 		}
