@@ -27,7 +27,7 @@ const (
 )
 
 // pacer is the node's network controller. From one signal, the queueing delay of live traffic, it bounds the bulk
-// bytes on the node's link. journal/catch-up-controllers.md says what each part is worth.
+// bytes on the node's link. journal/pacing-mechanisms.md says what each part is worth.
 type pacer struct {
 	delays        delayEstimator
 	receiveWindow window // requested backfill

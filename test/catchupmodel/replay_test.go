@@ -21,12 +21,15 @@ func (c *cluster) startReplay(source *machine) {
 			}
 		}
 		request.Done = func() {
+			byteCount := 0
 			for _, part := range request.Groups {
+				for _, chunk := range part.Chunks {
+					byteCount += len(chunk)
+				}
 				if offsets[part.Group] = part.NextOffset; part.NextOffset >= part.Position.LogEnd {
 					offsets[part.Group] = 0
 				}
 			}
-			byteCount := node.CountRecordBytes(request.Groups)
 			c.replayedBytes += byteCount
 			const decodeTime = time.Millisecond
 			c.runAt(source.egress.enqueueBytes(c.clock.Now(), byteCount, c.getLinkRate())+2*c.oneWayDelay+decodeTime, fetchNext)

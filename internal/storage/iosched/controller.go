@@ -10,7 +10,7 @@ import (
 const windowShare = 0.75
 
 // controller is the node's disk controller. From one signal, the longest WAL write of each interval, it sets a rate for
-// each direction and the period of WAL writes. journal/catch-up-controllers.md says what each part is worth.
+// each direction and the period of WAL writes. journal/pacing-mechanisms.md says what each part is worth.
 type controller struct {
 	budget       load.Budget
 	growthFactor float64 // multiplies all growth, because longer stalls are acceptable
