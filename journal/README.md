@@ -40,7 +40,8 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 
 - [catch-up-planning](catch-up-planning.md): The choice of source, of snapshot or entries, and of the order of gaps.
 - [catch-up-pacing](catch-up-pacing.md): Backfill follows the delay of live traffic.
-- [catch-up-controllers](catch-up-controllers.md): Which pacing mechanisms were removed, and which remain.
+- [catch-up-controllers](catch-up-controllers.md): The first removals of pacing mechanisms.
+- [pacing-mechanisms](pacing-mechanisms.md): One disk and one network controller, and what each of their parts is worth.
 - [io-scheduler](io-scheduler.md): Background I/O shares a rate that is learned from WAL writes.
 - [wal-bypass](wal-bypass.md): A returning node writes live records once.
 - [admission](admission.md): Three earlier designs of admission control.
