@@ -119,7 +119,7 @@ type round struct {
 	forcedCount int
 }
 
-func (r *round) getPeer(node ids.Node) *Health {
+func (r *round) ensurePeer(node ids.Node) *Health {
 	if r.peers[node] == nil {
 		health := r.GetHealth(node)
 		r.peers[node] = &health
@@ -151,12 +151,12 @@ func (r *round) chooseSuccessor(group *Group, isAcceptable func(ids.Node, *Healt
 		return penalty
 	}
 	for _, node := range group.InStep {
-		health := r.getPeer(node)
+		health := r.ensurePeer(node)
 		if health.IsFailed || !isAcceptable(node, health) {
 			continue
 		}
-		if best == ids.NoNode || cmp.Or(cmp.Compare(getPenalty(health), getPenalty(r.getPeer(best))),
-			cmp.Compare(r.getLoad(health), r.getLoad(r.getPeer(best)))) < 0 {
+		if best == ids.NoNode || cmp.Or(cmp.Compare(getPenalty(health), getPenalty(r.ensurePeer(best))),
+			cmp.Compare(r.getLoad(health), r.getLoad(r.ensurePeer(best)))) < 0 {
 			best = node
 		}
 	}
@@ -164,7 +164,7 @@ func (r *round) chooseSuccessor(group *Group, isAcceptable func(ids.Node, *Healt
 }
 
 func (r *round) assignGroup(group *Group, target ids.Node, reason, detail string) Decision {
-	health := r.getPeer(target)
+	health := r.ensurePeer(target)
 	decision := Decision{Group: group.ID, Target: target, Reason: reason, Detail: fmt.Sprintf("%s; node %d: %v", detail, target, *health)}
 	health.LeaderCount++
 	health.BytesPerSecond += group.BytesPerSecond
@@ -283,7 +283,6 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 	}
 	isPaced := decision.Reason == ReasonOverload
 	isUnsettled := isPaced && !r.Self.IsOverloaded && r.Now < p.settledTime
-	isPaced = isPaced || decision.Reason == ReasonSlowLink
 	target := r.chooseSuccessor(group, func(node ids.Node, health *Health) bool {
 		return isAcceptable(node, health) && !isUnsettled && (!isPaced || r.hasBudget(node, health))
 	})
