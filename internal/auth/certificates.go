@@ -70,7 +70,7 @@ func (c *Certificates) GetServerConfig(protocols ...string) *tls.Config {
 		MinVersion: tls.VersionTLS12,
 		NextProtos: protocols,
 		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-			material := c.getMaterial()
+			material := c.refreshMaterial()
 			return &tls.Config{
 				MinVersion:   tls.VersionTLS12,
 				NextProtos:   protocols,
@@ -91,22 +91,22 @@ func (c *Certificates) GetPeerConfig() *tls.Config {
 		ClientAuth:             tls.RequireAnyClientCert,
 		InsecureSkipVerify:     true, //nolint:gosec // VerifyConnection verifies, against the reloaded authorities.
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			return &c.getMaterial().certificate, nil
+			return &c.refreshMaterial().certificate, nil
 		},
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-			return &c.getMaterial().certificate, nil
+			return &c.refreshMaterial().certificate, nil
 		},
 		VerifyConnection: func(state tls.ConnectionState) error {
-			return verifyNodeChain(state.PeerCertificates, c.getMaterial().authorities)
+			return verifyNodeChain(state.PeerCertificates, c.refreshMaterial().authorities)
 		},
 	}
 }
 
 // GetExpiry returns when the node's current certificate expires.
-func (c *Certificates) GetExpiry() time.Time { return c.getMaterial().certificate.Leaf.NotAfter }
+func (c *Certificates) GetExpiry() time.Time { return c.refreshMaterial().certificate.Leaf.NotAfter }
 
-// getMaterial reloads the directory if that is due. Concurrent handshakes do not wait for the disk.
-func (c *Certificates) getMaterial() *keyMaterial {
+// refreshMaterial reloads the directory if that is due. Concurrent handshakes do not wait for the disk.
+func (c *Certificates) refreshMaterial() *keyMaterial {
 	if c.reloadMutex.TryLock() {
 		if time.Since(c.lastReloadTime) >= reloadInterval {
 			c.reloadMaterial()

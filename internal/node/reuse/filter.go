@@ -36,7 +36,7 @@ func filterBlocks(options segment.Options, blocks []segment.Block, member *answe
 			return nil, err
 		}
 		shouldKeep := func(record batch.KeyedRecord) bool {
-			return record.Offset >= block.Start && record.Offset < block.End && offsets.hasOffset(record.Offset)
+			return record.Offset >= block.Start && record.Offset < block.End && offsets.seekOffset(record.Offset)
 		}
 		filtered = filtered[:0]
 		for contained := range batch.Split(raw) {

@@ -46,7 +46,7 @@ type offsetSetReader struct {
 	runStart, runEnd int64
 }
 
-func (r *offsetSetReader) hasOffset(offset int64) bool {
+func (r *offsetSetReader) seekOffset(offset int64) bool {
 	for offset >= r.runEnd && len(r.encoded.Buffer) > 0 && r.encoded.Err == nil {
 		r.runStart = r.runEnd + int64(r.encoded.GetUint())
 		r.runEnd = r.runStart + int64(r.encoded.GetUint())

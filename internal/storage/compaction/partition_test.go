@@ -35,7 +35,7 @@ func TestSurvivorsCanBeQueriedAgainUntilTheyAreSkipped(t *testing.T) {
 	for start, expected := range [][]int64{{1, 2, 5, 7, 9}, {1, 2, 5, 7, 9}, {2, 5, 7, 9}, {5, 7, 9}} {
 		require.NoError(t, merger.skipTo(int64(start), nil))
 		for offset := range int64(11) {
-			isFound, err := merger.hasOffset(offset, nil)
+			isFound, err := merger.seekOffset(offset, nil)
 			require.NoError(t, err)
 			require.Equal(t, slices.Contains(expected, offset), isFound, "start %d, offset %d", start, offset)
 		}

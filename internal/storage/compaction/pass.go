@@ -199,7 +199,7 @@ func (p *pass) shouldKeep(record batch.KeyedRecord, usage *vfs.Usage) (bool, err
 	case p.isPurged(record):
 		return false, nil
 	case p.partitioner != nil:
-		return p.partitioner.survivors.hasOffset(record.Offset, usage)
+		return p.partitioner.survivors.seekOffset(record.Offset, usage)
 	}
 	return p.table.getOffset(hashKey(record.Key)) <= record.Offset, nil
 }

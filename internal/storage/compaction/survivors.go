@@ -44,8 +44,8 @@ func (m *survivorMerger) skipTo(start int64, usage *vfs.Usage) error {
 	return nil
 }
 
-// hasOffset accepts any offset from that of the last skipTo on: a batch that straddles two blocks is filtered twice.
-func (m *survivorMerger) hasOffset(offset int64, usage *vfs.Usage) (bool, error) {
+// seekOffset accepts any offset from that of the last skipTo on: a batch that straddles two blocks is filtered twice.
+func (m *survivorMerger) seekOffset(offset int64, usage *vfs.Usage) (bool, error) {
 	for len(m.runs) > 0 && m.runs[0].offset <= offset {
 		m.merged = append(m.merged, m.runs[0].offset)
 		if err := m.advanceFirstRun(usage); err != nil {
