@@ -58,6 +58,9 @@ func (p *CommitProgress) GetDelay() time.Duration { return max(p.previousDelay, 
 // GetStallTime returns how long entries have waited without any commit.
 func (p *CommitProgress) GetStallTime() time.Duration { return p.stallTime }
 
+// WasLastCommitSlow reports that the latest finished sample missed the latency target.
+func (p *CommitProgress) WasLastCommitSlow() bool { return p.slowSampleCount > 0 }
+
 // IsBecomingSlow reports that probes should start, so that their results are there when IsSlow holds.
 func (p *CommitProgress) IsBecomingSlow() bool { return p.slowTime+p.sampleDelay >= slowCommitTime/2 }
 

@@ -154,6 +154,9 @@ func (p *LinkProber) MarkDegraded(now time.Duration, group SlowGroup) {
 	}
 }
 
+// IsDegraded holds from MarkDegraded until CheckDegraded finds the links fast again.
+func (p *LinkProber) IsDegraded() bool { return p.degraded != nil }
+
 // GetStallTimeout is shorter once no probe since MarkDegraded has been answered for StallTimeout, so that each further
 // group need not prove the fault again.
 func (p *LinkProber) GetStallTimeout(now time.Duration) time.Duration {

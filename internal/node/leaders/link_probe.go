@@ -38,13 +38,15 @@ func (s *Supervisor) isCommitStalled(g *group.Group) bool {
 // findFasterLeaders returns the voters that would commit much sooner than this leader. It probes only for a slow one.
 func (s *Supervisor) findFasterLeaders(g *group.Group) []ids.Node {
 	state := getState(g)
+	// Once one group has shown that the links are slow, the others need only one slow commit.
+	isSlow := state.commitProgress.IsSlow() || s.links.IsDegraded() && state.commitProgress.WasLastCommitSlow()
 	isNeeded := state.commitProgress.GetStallTime() > s.links.GetStallTimeout(s.Loop.Now())/4 ||
-		(s.mayMove(g) && state.commitProgress.IsBecomingSlow())
+		(s.mayMove(g) && (isSlow || state.commitProgress.IsBecomingSlow()))
 	if !isNeeded {
 		return nil
 	}
 	faster := s.links.FindFasterLeaders(s.Loop.Now(), s.describeSlowGroup(g))
-	if !state.commitProgress.IsSlow() && !s.isCommitStalled(g) {
+	if !isSlow && !s.isCommitStalled(g) {
 		return nil
 	}
 	return faster
