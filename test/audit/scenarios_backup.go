@@ -5,8 +5,11 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
 )
 
 const restoredSubnetOffset = 128
@@ -75,6 +78,7 @@ func (c *cluster) checkRestore(directory string, backupTime time.Duration) {
 	restored.waitUntilRepaired()
 	w := newWorkload(restored, append(listGroups(), listDocumentGroups()...))
 	w.scanReplicas()
+	w.requireRestoredState(c.history, backupTime)
 	w.stopReads()
 	restored.stopCluster()
 
@@ -92,5 +96,44 @@ func (c *cluster) checkRestore(directory string, backupTime time.Duration) {
 		c.history.addAssertion(promiseBackup, subject, true, read.LogEnd >= requiredEnds[read.Group])
 		addEvent(c.history, &c.history.Reads, Read{Group: read.Group, Interval: read.Interval, Client: "restored",
 			From: read.From, Next: read.Next, LogEnd: -1, CompactionPoint: read.CompactionPoint, Records: read.Records})
+	}
+}
+
+// requireRestoredState requires the named producers and the consumer offsets to be as new as at backupTime.
+func (w *workload) requireRestoredState(original *History, backupTime time.Duration) {
+	lastAppends, lastCommits := map[string]Append{}, map[string]int64{}
+	isUnconfirmed := map[OffsetOperation]bool{} // Such a commit may take effect after later ones.
+	original.mutex.Lock()
+	for _, attempt := range original.Appends {
+		if strings.Contains(attempt.Client, "named") && attempt.Outcome == outcomeAcknowledged && attempt.End < backupTime {
+			lastAppends[attempt.Client] = attempt
+		}
+	}
+	for _, operation := range original.OffsetOperations {
+		if !operation.IsAcknowledged {
+			isUnconfirmed[OffsetOperation{ConsumerGroup: operation.ConsumerGroup, Value: operation.Value}] = true
+		} else if operation.IsCommit && operation.End < backupTime {
+			lastCommits[operation.ConsumerGroup] = operation.Value
+		}
+	}
+	original.mutex.Unlock()
+	for name, last := range lastAppends {
+		var state httpResponse
+		path := fmt.Sprintf("/v1/topics/%s/producers/%s?partition=%d", last.Topic, name, last.Partition)
+		waitUntil(commandRetryTimeout, func() bool { state = sendRequest(w.pickNode(), path, nil, requestTimeout); return state.Sequence > 0 })
+		subject := fmt.Sprintf("last offset %d of restored producer %s reaches %d", state.Offset, name, last.Offset)
+		w.history.addAssertion(promiseBackup, subject, true, state.Offset >= last.Offset)
+	}
+	client := w.newKafkaClient()
+	defer client.Close()
+	for name, value := range lastCommits {
+		var restored kadm.OffsetResponse
+		isFetched := waitUntil(commandRetryTimeout, func() (isFound bool) {
+			offsets, err := kadm.NewClient(client).FetchOffsets(w.readContext, name)
+			restored, isFound = offsets.Lookup(consumerGroupTopic, 0)
+			return err == nil && isFound && restored.Err == nil
+		})
+		isValid := restored.At >= value || isUnconfirmed[OffsetOperation{ConsumerGroup: name, Value: restored.At}]
+		w.history.addAssertion(promiseBackup, fmt.Sprintf("restored offset %d of %s reaches %d", restored.At, name, value), true, isFetched && isValid)
 	}
 }

@@ -112,6 +112,7 @@ func (w *workload) finishWorkload() {
 			return !strings.HasPrefix(string(output), "INCOMPLETE")
 		})
 		w.history.addAssertion(promiseReplicasEqual, "cluster verify", nil, err)
+		w.requireCurrentMetadata()
 	}
 	for _, name := range w.history.ConsumerGroups {
 		waitUntil(recoveryTimeout/2, func() bool { return w.hasConsumerGroupFinished(name) }) // The checker reports what is missing.
