@@ -67,6 +67,18 @@ copies saved about 2.5 µs per append. So `Node.Append` now encodes before it po
 The first 16 bytes of a batch, which get its offset, are encoded separately. Decoding stays on the loop, because the peers' readers run there;
 40% of it is the allocation. Followers could keep entries compressed until the flush, but reads, bases and backfill all use their batches.
 
+With that change and others (c11a030), on another VM where block encoding was about 7% slower. At 5,000/s both builds ran side by side:
+
+| Appends/s per server | Build | Peer bytes | Disk bytes | CPU, µs | Loop, % of a core | p99, ms |
+|---|---|---|---|---|---|---|
+| 5,000 | 3d63ece | 2,880 to 2,890 | 5,190 to 5,230 | 184 to 197 | 43 to 45 | 6 to 7 |
+| 5,000 | c11a030 | 830 to 840 | 1,770 to 1,810 | 184 to 193 | 42 to 54 | 10 |
+| 25,000 | c11a030 | 795 to 840 | 1,500 to 1,560 | 109 to 111 | 81 to 84 | 57 to 113 |
+
+The codec's time on the loop fell from 28 to 15% of a core, but the whole loop's by only 4 points, for a cause that was not isolated.
+**The goal of no added work on the loop is missed.** So is, narrowly, the disk's third at 5,000/s. 3d63ece did not run at 25,000/s on this VM,
+so the CPU goal is not confirmed for this commit.
+
 Peer bytes per append for the real streams, in single verified runs at 960 appends/s per server. Frames then hold about one entry, so about
 350 bytes are messages and frame headers:
 
