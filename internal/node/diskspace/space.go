@@ -1,11 +1,10 @@
 package diskspace
 
 import (
-	"errors"
-	"syscall"
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/storage/vfs"
 )
 
 const (
@@ -21,18 +20,13 @@ const (
 func (m *Monitor) GetReserveBytes() int64 { return min(m.totalBytes/20, maxReserveBytes) }
 
 func (m *Monitor) isBelow(freeBytes int64) bool {
-	return (m.totalBytes > 0 && m.freeBytes < freeBytes) || IsOutOfSpace(m.storeError) || m.isWALOutOfSpace
-}
-
-// IsOutOfSpace also recognises an exceeded quota.
-func IsOutOfSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+	return (m.totalBytes > 0 && m.freeBytes < freeBytes) || vfs.IsOutOfSpace(m.storeError) || m.isWALOutOfSpace
 }
 
 func (m *Monitor) IsFull() bool { return m.isBelow(m.GetReserveBytes()) }
 
 func (m *Monitor) PollDisk() {
-	m.isWALOutOfSpace = IsOutOfSpace(m.WAL.GetWriteError())
+	m.isWALOutOfSpace = vfs.IsOutOfSpace(m.WAL.GetWriteError())
 	if m.storeError != nil && m.Now()-m.storeErrTime > storeErrorMemory {
 		m.storeError = nil
 	}

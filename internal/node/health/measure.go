@@ -8,9 +8,9 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/leadership"
-	"pacelog/internal/node/diskspace"
 	"pacelog/internal/raft"
 	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/vfs"
 )
 
 const (
@@ -63,7 +63,7 @@ func (m *Monitor) checkDisk() (problem string, canVote bool) {
 	// A write that waits behind this node's own background work is slow, not stalled.
 	writeAge := m.Now() - max(m.WAL.GetWriteStart(), min(m.diskProgressTime, m.WAL.GetWriteStart()+maxQueueingTime))
 	switch {
-	case diskspace.IsOutOfSpace(m.WAL.GetWriteError()):
+	case vfs.IsOutOfSpace(m.WAL.GetWriteError()):
 		return ProblemDiskFull, false
 	case m.WAL.GetWriteError() != nil:
 		return fmt.Sprintf("WAL write failed: %v", m.WAL.GetWriteError()), false

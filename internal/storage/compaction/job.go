@@ -7,9 +7,7 @@
 package compaction
 
 import (
-	"errors"
 	"fmt"
-	"syscall"
 
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
@@ -89,7 +87,7 @@ func (j *Job) runStep(usage *vfs.Usage) (isDone bool, err error) {
 		err = j.pass.runStep(usage)
 	}
 	j.isCleanupDue = usage.SyncCount > 0
-	if errors.Is(err, syscall.ENOSPC) && j.pass.partitioner != nil {
+	if vfs.IsOutOfSpace(err) && j.pass.partitioner != nil {
 		// One pass per table of keys writes more in all, but needs only the space of a segment.
 		j.spillBytes, j.pass.isDone, err = 0, true, nil
 	}

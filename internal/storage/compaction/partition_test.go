@@ -44,20 +44,22 @@ func TestSurvivorsCanBeQueriedAgainUntilTheyAreSkipped(t *testing.T) {
 
 func TestDiskWithoutRoomForTheSpillIsStillCompacted(t *testing.T) {
 	log := generateLog(2000, segmenttest.Shape{KeyCount: 5000, MaxRecordCount: 20, ValueBytes: 10})
-	r, target := newReplica(t, 1, segment.Options{BlockBytes: 4096, SegmentBytes: 16 << 10}), Target{CompactionPoint: log.End}
-	r.write(t, log.Batches)
-	spillPath := ""
-	r.fs.SetFaultHook(func(_ memfs.Operation, path string) error {
-		if spillPath == "" && strings.HasSuffix(path, ".tmp") {
-			spillPath = path
-			return syscall.ENOSPC
-		}
-		return nil
-	})
-	_, err := runJob(r.store, target, 256<<10, func() {})
-	require.NoError(t, err)
-	require.NotEmpty(t, spillPath)
-	r.requireContent(t, log, target)
+	for _, spillErr := range []error{syscall.ENOSPC, syscall.EDQUOT} {
+		r, target := newReplica(t, 1, segment.Options{BlockBytes: 4096, SegmentBytes: 16 << 10}), Target{CompactionPoint: log.End}
+		r.write(t, log.Batches)
+		spillPath := ""
+		r.fs.SetFaultHook(func(_ memfs.Operation, path string) error {
+			if spillPath == "" && strings.HasSuffix(path, ".tmp") {
+				spillPath = path
+				return spillErr
+			}
+			return nil
+		})
+		_, err := runJob(r.store, target, 256<<10, func() {})
+		require.NoError(t, err)
+		require.NotEmpty(t, spillPath)
+		r.requireContent(t, log, target)
+	}
 }
 
 func TestDamagedSpillLosesNothing(t *testing.T) {

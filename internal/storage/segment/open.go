@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"pacelog/internal/storage/vfs"
 )
@@ -82,7 +81,7 @@ func (l *storeLoader) listDirectory() ([]string, error) {
 	if l.hasDirectory {
 		l.minParentSync = l.options.ParentSyncs.startCount.Load() + 1
 	}
-	if errors.Is(err, syscall.ENOSPC) {
+	if vfs.IsOutOfSpace(err) {
 		return nil, nil // Write creates the directory
 	}
 	return names, err
