@@ -15,20 +15,14 @@ const (
 
 // diskGrowth estimates how fast the used space grows.
 type diskGrowth struct {
-	recent      load.RateMeter
-	trend       float64
-	sampleCount int
+	recent, trend load.RateMeter
 }
 
 func (d *diskGrowth) observeUsage(now time.Duration, usedBytes int64) {
 	if d.recent.LastTime != 0 && now-d.recent.LastTime < growthSampleInterval {
 		return
 	}
-	if d.recent.LastTime != 0 {
-		d.sampleCount = min(d.sampleCount+1, trendSampleCount)
-		rate := float64(usedBytes-d.recent.LastValue) / (now - d.recent.LastTime).Seconds()
-		d.trend += (rate - d.trend) / float64(d.sampleCount)
-	}
+	d.trend.UpdateMean(now, usedBytes, trendSampleCount)
 	d.recent.Update(now, usedBytes)
 }
 
@@ -37,5 +31,5 @@ func (d *diskGrowth) getRate(freeBytes int64) float64 {
 	if d.recent.PerSecond*urgentFillTime.Seconds() > float64(freeBytes) {
 		return d.recent.PerSecond
 	}
-	return min(d.trend, max(d.recent.PerSecond, 0))
+	return min(d.trend.PerSecond, max(d.recent.PerSecond, 0))
 }

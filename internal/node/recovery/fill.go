@@ -124,13 +124,7 @@ func decodeCopyReply(result rpc.Result, requested segment.Range) ([]segment.Bloc
 func (s *Service) serveCopyRead(payload []byte, reply func([]byte)) {
 	var request CopyRead
 	var blocks []segment.Block
-	finish := func(err error) {
-		var content []byte
-		for index := range blocks {
-			content = append(content, blocks[index].Encoded...)
-		}
-		reply(wrapCopyReply(content, err))
-	}
+	finish := func(err error) { reply(wrapCopyReply(segment.AppendEncoded(nil, blocks), err)) }
 	err := json.Unmarshal(payload, &request)
 	g, current := s.Groups.FindGroup(request.Group), s.Directory.GetIdentity()
 	switch {
