@@ -75,6 +75,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [fault-tests](fault-tests.md): Fault tests on real processes.
 - [audit](audit.md): A second checker, written from the documentation alone.
 - [review](review.md): Findings from reading the code, and their fixes.
+- [design-review](design-review.md): What a reading of the code of 0.3.0 found, fixed and open.
 - [changed-tests](changed-tests.md): Each test that changed since 0.2.0, and whether it is as strict.
 - [flaky-tests](flaky-tests.md): The causes of rare test failures.
 - [test-tooling](test-tooling.md): The test tooling is its own module.
