@@ -12,7 +12,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [copies](copies.md): How a copied or restored data directory is kept from voting wrongly.
 - [stale-copies](stale-copies.md): Removed replicas serve nothing, and a durable majority has one definition.
 - [recovery](recovery.md): `group recover` combines all survivors.
-- [repair](repair.md): a rebuilt replica reuses the quarantined segments that a member confirms.
+- [repair](repair.md): A rebuilt replica reuses the quarantined segments that a member confirms.
 - [control-plane](control-plane.md): The catalog is a compacted log that every node holds.
 - [catalog-lag](catalog-lag.md): Which decisions are unsafe on an old catalog, and how they are made instead.
 - [cluster-version](cluster-version.md): One version gates every format, so that an upgrade can be rolled back.
@@ -29,7 +29,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [columnar-blocks](columnar-blocks.md): JSON and protobuf are stored as columns, without a schema.
 - [deferred-flush](deferred-flush.md): A congested disk writes once, and segments refer to the WAL.
 - [compaction](compaction.md): How key compaction rewrites segments.
-- [compaction-schedule](compaction-schedule.md): A pass starts at 40% garbage, and spills the keys that exceed memory.
+- [compaction-schedule](compaction-schedule.md): A pass starts when a third of the log is garbage, and spills the keys that exceed memory.
 - [producer-tables](producer-tables.md): The memory of producer tables is bounded per node.
 - [producer-store](producer-store.md): Idle producers move to sorted files instead of being forgotten.
 - [full-disks](full-disks.md): What a node with a full disk does, and how it gets space back.
