@@ -28,6 +28,8 @@ type background struct {
 	obsoleteNames   []string
 	evictionWriter  *runWriter
 	lookupRetryTime time.Duration
+	// hasDeletionFailed lets evictions go before the next attempt.
+	hasDeletionFailed bool
 
 	merge          *merge
 	mergeRetryTime time.Duration
@@ -48,11 +50,14 @@ func (s *Store) Tick() {
 }
 
 func (s *Store) startWork() {
+	// Each failed write adds names, so writes stop on a disk that fails both.
+	const maxObsoleteCount = 1024
+	prefersEviction := s.hasDeletionFailed && len(s.unwritten) > 0 && len(s.obsoleteNames) < maxObsoleteCount
 	switch {
 	case s.isBusy || s.host.Now() < s.retryTime:
 	case !s.isLoaded:
 		s.loadRuns()
-	case len(s.obsoleteNames) > 0:
+	case len(s.obsoleteNames) > 0 && !prefersEviction:
 		s.deleteObsoleteFile()
 	case len(s.unwritten) > 0:
 		s.writeEviction(s.unwritten[0])
@@ -206,8 +211,9 @@ func (s *Store) deleteObsoleteFile() {
 		}
 		return nil
 	}, func(err error) {
-		if err == nil {
-			s.obsoleteNames = s.obsoleteNames[1:]
+		s.obsoleteNames, s.hasDeletionFailed = s.obsoleteNames[1:], err != nil
+		if err != nil {
+			s.obsoleteNames = append(s.obsoleteNames, name)
 		}
 	})
 }

@@ -306,6 +306,26 @@ func TestEvictionStaysInMemoryWhileWritesFail(t *testing.T) {
 	r.waitUntilSettled()
 }
 
+func TestUndeletableFileBlocksNoEviction(t *testing.T) {
+	r, m := newTestReplicas(t, 1, 1)[0], newModel(100)
+	var undeletablePath string
+	r.fs.SetFaultHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.Remove && (undeletablePath == "" || undeletablePath == path) {
+			undeletablePath = path
+			return syscall.EIO
+		}
+		return nil
+	})
+	for range 20 {
+		m.evictRandomKeys(5, r)
+		r.waitUntil(func() bool { return len(r.unwritten) == 0 && len(r.obsoleteNames) <= 1 })
+	}
+	require.Positive(t, r.errorCount)
+	r.fs.SetFaultHook(nil)
+	r.waitUntilSettled()
+	m.requireEqual(r)
+}
+
 func TestDroppedRecordsAreHiddenAtOnceAndFreeTheirSpace(t *testing.T) {
 	r, m := newTestReplicas(t, 1, 1)[0], newModel(1000)
 	m.evictRandomKeys(m.keyCount, r)
