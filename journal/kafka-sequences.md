@@ -77,3 +77,4 @@ abandoned batches. Answering with an error instead was rejected: clients would r
 A client with more batches in flight can read that answer, so the leader now looks for the stored batch, backwards from the
 oldest remembered offset, and compares the records. More fingerprints per producer would only move the limit. Once retention or
 compaction has passed the batch, or 16 MiB were read, nothing is left to compare, and the answer stays "duplicate".
+A first version gave that answer after a read error too; a failed search is now a retriable refusal.

@@ -2,11 +2,13 @@ package node
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
 	"pacelog/internal/node/flush"
 	"pacelog/internal/replica"
+	"pacelog/internal/storage/vfs/memfs"
 )
 
 func TestBatchBehindTheWindowIsComparedWithTheLog(t *testing.T) {
@@ -29,4 +31,22 @@ func TestBatchBehindTheWindowIsComparedWithTheLog(t *testing.T) {
 			c.requireResult(nil, 42, "next")
 		})
 	}
+}
+
+func TestBatchBehindTheWindowIsRefusedWhileTheLogIsUnreadable(t *testing.T) {
+	c := newScenario(t).connectProducer()
+	for sequence := range uint32(10) {
+		c.requireResult(nil, sequence, fmt.Sprint(sequence))
+	}
+	c.runFor(2 * flush.MaxUnsyncedAge)
+	leader := c.findLeader()
+	leader.fs.SetFaultHook(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.Read {
+			return syscall.EIO
+		}
+		return nil
+	})
+	c.requireResult(replica.ErrProducerUnavailable, 0, "x")
+	leader.fs.SetFaultHook(nil)
+	c.requireResult(replica.ErrSequenceConflict, 0, "x")
 }

@@ -87,7 +87,7 @@ type Admission interface {
 
 // Reads is implemented by reads.Service.
 type Reads interface {
-	CompareOldRetry(g *group.Group, retry batch.Batch, endOffset int64, deadline time.Duration, done func(isDifferent bool))
+	CompareOldRetry(g *group.Group, retry batch.Batch, endOffset int64, deadline time.Duration, done func(error))
 }
 
 // Metadata is implemented by metadata.Service.

@@ -239,12 +239,8 @@ func (c *appendCompleter) Complete(outcome replica.Outcome) {
 		return
 	}
 	// Clients take ErrDuplicate for success, and the producer's state has no fingerprint of this batch.
-	r.service.Reads.CompareOldRetry(r.group, r.Batch, outcome.BaseOffset, r.arrivalTime+r.Timeout/2, func(isDifferent bool) {
-		if isDifferent {
-			r.sendAnswer(replica.Outcome{Err: replica.ErrSequenceConflict})
-		} else {
-			r.sendAnswer(replica.Outcome{Err: replica.ErrDuplicate})
-		}
+	r.service.Reads.CompareOldRetry(r.group, r.Batch, outcome.BaseOffset, r.arrivalTime+r.Timeout/2, func(err error) {
+		r.sendAnswer(replica.Outcome{Err: err})
 	})
 }
 

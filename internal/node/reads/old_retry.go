@@ -9,6 +9,7 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/node/access"
 	"pacelog/internal/node/group"
+	"pacelog/internal/replica"
 )
 
 const (
@@ -26,7 +27,7 @@ type retrySearch struct {
 	group    *group.Group
 	retry    batch.Batch
 	deadline time.Duration
-	done     func(isDifferent bool)
+	done     func(error)
 
 	startOffset, endOffset int64 // of the current range, which is read forwards
 	readBytes              int
@@ -34,9 +35,10 @@ type retrySearch struct {
 }
 
 // CompareOldRetry compares a Kafka batch that is older than its producer's fingerprints with the log below endOffset.
-// isDifferent is false if retention or compaction has passed the stored batch, or the search reaches a bound.
+// done gets the append's answer: ErrSequenceConflict for other records, ErrProducerUnavailable if the search fails, and
+// otherwise ErrDuplicate, also if the uncompacted log lacks the stored batch within maxSearchBytes.
 func (s *Service) CompareOldRetry(
-	g *group.Group, retry batch.Batch, endOffset int64, deadline time.Duration, done func(isDifferent bool),
+	g *group.Group, retry batch.Batch, endOffset int64, deadline time.Duration, done func(error),
 ) {
 	s.retrySearches = append(s.retrySearches, &retrySearch{
 		service: s, group: g, retry: retry, deadline: deadline, done: done, startOffset: endOffset, endOffset: endOffset,
@@ -46,8 +48,8 @@ func (s *Service) CompareOldRetry(
 	}
 }
 
-func (r *retrySearch) finishSearch(isDifferent bool) {
-	r.done(isDifferent)
+func (r *retrySearch) finishSearch(answer error) {
+	r.done(answer)
 	s := r.service
 	s.retrySearches[0], s.retrySearches = nil, s.retrySearches[1:]
 	if len(s.retrySearches) > 0 {
@@ -62,8 +64,12 @@ func (r *retrySearch) searchEarlierRange() {
 }
 
 func (r *retrySearch) readRange(offset int64) {
-	if offset >= r.endOffset || r.readBytes >= maxSearchBytes || r.service.Now() >= r.deadline || r.group.IsClosed {
-		r.finishSearch(false)
+	if offset >= r.endOffset || r.readBytes >= maxSearchBytes {
+		r.finishSearch(replica.ErrDuplicate)
+		return
+	}
+	if r.service.Now() >= r.deadline || r.group.IsClosed {
+		r.finishSearch(replica.ErrProducerUnavailable)
 		return
 	}
 	// Doubling keeps the reads of a short range from using the budget on records beyond it.
@@ -76,7 +82,7 @@ func (r *retrySearch) readRange(offset int64) {
 		r.scanChunks(part.Chunks)
 		switch {
 		case part.Err != nil || part.NextOffset == offset:
-			r.finishSearch(false)
+			r.finishSearch(replica.ErrProducerUnavailable)
 		case part.NextOffset < r.endOffset:
 			r.readRange(part.NextOffset)
 		case r.found == nil:
@@ -110,18 +116,22 @@ func (r *retrySearch) scanChunks(chunks [][]byte) {
 func (r *retrySearch) compareRecords() {
 	s, g := r.service, r.group
 	if g.IsClosed || !s.Stores.HasOpenStore(g) || r.found.GetBaseOffset() < g.GetState().CompactionPoint {
-		r.finishSearch(false)
+		r.finishSearch(replica.ErrProducerUnavailable)
 		return
 	}
-	index, isDifferent := r.findRecordIndex(r.found), false
+	index, answer := r.findRecordIndex(r.found), replica.ErrDuplicate
 	count := min(r.retry.GetRecordCount(), r.found.GetRecordCount()-index)
 	s.Stores.AcquireStore(g) // a stopping node waits for its stores, and so for this answer
 	s.Loop.Go(func() {
 		storedHash, storedErr := hashRecords(r.found, index, count)
 		retryHash, retryErr := hashRecords(r.retry, 0, count)
-		isDifferent = storedErr == nil && retryErr == nil && storedHash != retryHash
+		if storedErr != nil || retryErr != nil {
+			answer = replica.ErrProducerUnavailable
+		} else if storedHash != retryHash {
+			answer = replica.ErrSequenceConflict
+		}
 	}, func() {
-		r.finishSearch(isDifferent)
+		r.finishSearch(answer)
 		s.Stores.ReleaseStore(g)
 	})
 }
