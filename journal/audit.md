@@ -8,6 +8,41 @@ or its tests, listed the promises and wrote `test/audit`. [Its README](../test/a
 A second model repeated it for 0.2.0 under the same rule, and added kcat and 15 scenarios. A third added TLS, the Java client,
 sarama, its own Produce requests and 15 more scenarios. A fourth corrected two scenarios, and repeated the audit after the last fixes.
 
+## Release 0.3.0, second reading
+
+A sixth model, which wrote none of the code, read the changes since 92504ba: entry compression, the longer WAL, segment reuse, the pipelined
+loop, retries compared with the log, the Metadata cache, sparse heartbeats and spread transfers. It added these checks:
+
+| Promise | Check |
+|---|---|
+| Leaders compress small batches | Every run has compressible producers in half of its groups, and requires savings in the metric. The earlier values were random |
+| A repair reuses quarantined segments | `reuse` requires 20 MiB per round. Two rounds reused 124 and 163 MB |
+| `group recover` uses every intact write of a damaged WAL | `salvage`, `deferred-salvage`; `deferred-recover` has lost disks |
+| A replaced value is gone from reads and segments by `max.compaction.lag.ms` | `deferred-erasure` |
+| Evicted producers survive the replacement of every disk | `eviction` |
+| One wrong clock deletes nothing early, and no other promise depends on clocks | `clocks` |
+| A loaded server passes replicas on | `load-moves` |
+| Other records at an old sequence are no duplicate | Every run; most must be found |
+| Every node's Metadata names the current leaders in the end | Every run |
+| A backup has the named producers, consumer offsets and users | `backup`, also with TLS |
+
+| Found by | Defect | Change |
+|---|---|---|
+| Reading | Batches above 32 KiB kept the leader's dictionary from expiring, but not the followers'. After 3 s of them, the next small batch was undecodable on every follower and waited for a retransmission | Any entry keeps a follower's dictionary |
+| `deferred-erasure` | **A node served replaced values after the deadline.** Only a size backlog gave compaction I/O pressure, so the pass ran at 256 KiB/s while appends queued | Pressure rises with the time behind the target. In the deterministic test the pass ends after 12 s, and had barely begun to write at the deadline of 24 s |
+| The test for that | Flooded compacted groups kept both compaction slots | Urgent replicas take turns in one slot. A first fix, in the comparison of two replicas, was not transitive |
+
+Not fixed: during that overload, references were rewritten at about 130 KB/s on a disk of 4 MiB/s, even at full pressure. Retained WAL files
+therefore keep a replaced value beyond the deadline, which does not cover the WAL. `deferred-erasure` first searched all files at the
+deadline; it now searches the WAL once the congestion has ended.
+
+Go reads the clock without libc, so libfaketime has no effect, and time namespaces do not shift the wall clock. A build overlay on package `time`
+gives each process its own offset. The same build lowers the thresholds of moves by load, sparse heartbeats and the pipelined loop. No check
+counts the last two. Three nodes with the race detector and a pipelined loop reported no race in 45 s with SIGTERM, SIGKILL and a pause.
+
+Not covered: Kafka producers after a restore, the spacing of transfers at shutdown, the loss of both copies of a dictionary, and more than one wrong
+clock. Except for erasure, the new checks have not been seen to fail on a faulty build.
+
 ## Release 0.3.0
 
 A fifth model, which wrote none of this release's code, read its deferred flush, admission queue, failure notices and backup for holes,
@@ -38,7 +73,7 @@ The promises are those of the next section, and these:
 | `data-loss` | Audit. A node with a destroyed identity met a full disk, and exited as a wiped one may | Damage beyond segments counts as a wipe |
 | `racks` | Audit. Its producer chose 18 nodes at random, 9 of them paused. The group acknowledged over 3,000 other appends meanwhile | It tries the nodes in turn |
 
-Not covered, beyond the list below: erasure deadlines and `group recover` during a deferral; producer state, consumer offsets and users after a restore;
+Not covered at that time, beyond the list below: erasure deadlines and `group recover` during a deferral; producer state, consumer offsets and users after a restore;
 the new scenarios with TLS; the order of pipelined batches without idempotence under overload; replica moves by load; eviction of producers to disk.
 Failure notices occur in the runs, but no check counts them. The new checks have not been run against builds with planted bugs.
 
