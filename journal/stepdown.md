@@ -145,4 +145,8 @@ faster majority is still required. Without the condition on probes, a merely slo
 
 That timeout had little effect at first: 9 of 100,000 seeds still failed, because the faster voters were only reported once
 commits had been slow for over a second. A stall now suffices, and in seed 2567 of c200f22 a group moves every 0.75 s instead
-of every 1.75 to 2 s. Handing over the idle groups at once would remove the wait, and was not built.
+of every 1.75 to 2 s.
+
+That was still linear in the groups. Of 100 seeds biased to up to 36 groups and link faults, 3 needed 15 to 27 s for the check. The
+short timeout is gone: under the same condition every group now counts as stalled, idle ones too, and needs the same evidence of a
+faster majority. None of 300 such seeds then needed 14 s.

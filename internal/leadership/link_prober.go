@@ -147,7 +147,7 @@ func (p *LinkProber) FindFasterLeaders(now time.Duration, group SlowGroup) []ids
 // MarkDegraded records that this node gives up group because of its links.
 func (p *LinkProber) MarkDegraded(now time.Duration, group SlowGroup) {
 	if p.degraded == nil {
-		p.degradedTime = now // a further group must not restore the long stall timeout
+		p.degradedTime = now // a further group must not postpone AreLinksBroken
 	}
 	if p.degraded == nil || group.getMaxRoundTrip() < p.degraded.getMaxRoundTrip() {
 		p.degraded, p.degradedCheckTime = &group, now
@@ -157,17 +157,14 @@ func (p *LinkProber) MarkDegraded(now time.Duration, group SlowGroup) {
 // IsDegraded holds from MarkDegraded until CheckDegraded finds the links fast again.
 func (p *LinkProber) IsDegraded() bool { return p.degraded != nil }
 
-// GetStallTimeout is shorter once no probe since MarkDegraded has been answered for StallTimeout, so that each further
-// group need not prove the fault again.
-func (p *LinkProber) GetStallTimeout(now time.Duration) time.Duration {
+// AreLinksBroken reports that no probe since MarkDegraded has been answered for StallTimeout. Every group then counts
+// as stalled, so that the next append to an idle one need not prove the fault again.
+func (p *LinkProber) AreLinksBroken(now time.Duration) bool {
 	hasReplied := func(peer ids.Node) bool {
 		samples := p.samples[laneKey{peer, transport.Bulk}]
 		return samples != nil && samples.replyCount > 0
 	}
-	if p.degraded == nil || now-p.degradedTime < StallTimeout || slices.ContainsFunc(p.degraded.Peers, hasReplied) {
-		return StallTimeout
-	}
-	return PlanInterval
+	return p.degraded != nil && now-p.degradedTime >= StallTimeout && !slices.ContainsFunc(p.degraded.Peers, hasReplied)
 }
 
 // CheckDegraded reports whether the links are still as slow as at MarkDegraded. A node that leads nothing would

@@ -197,7 +197,7 @@ func TestSingleStalledAppendMovesItsGroup(t *testing.T) {
 	})
 }
 
-func TestIdleGroupsLeaveAKnownDegradedUplinkAfterTheShortTimeout(t *testing.T) {
+func TestIdleGroupsLeaveAKnownDegradedUplinkWithoutAnAppend(t *testing.T) {
 	runScenario(t, 3, 3, func(s *scenario) {
 		s.execute(controller.Command{CreateTopic: &controller.CreateTopic{Name: "more", GroupCount: 9, ReplicaCount: 3}})
 		s.scheduler.RunFor(5 * time.Second)
@@ -212,12 +212,8 @@ func TestIdleGroupsLeaveAKnownDegradedUplinkAfterTheShortTimeout(t *testing.T) {
 		}
 		s.leader.uplink.dropsLargePackets = true
 		sendLargeRecord(dataGroup)
-		s.scheduler.RunFor(3 * leadership.StallTimeout)
-		sendLargeRecord(led[0]) // starts the peers' probes again
-		s.waitUntil("a second move", time.Minute, func() bool { return len(s.listChangeReasons(led[0])) > 0 })
-		for _, id := range led[1:] {
-			sendLargeRecord(id)
-			s.scheduler.RunFor(leadership.StallTimeout / 2)
+		s.scheduler.RunFor(4 * leadership.StallTimeout)
+		for _, id := range led {
 			require.Equal(t, []string{leadership.ReasonStall}, s.listChangeReasons(id), "group %d", id)
 		}
 		s.leader.uplink = uplink{}

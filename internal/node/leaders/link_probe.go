@@ -32,7 +32,13 @@ func (s *Supervisor) HandleLinkProbe(from ids.Node, r *wire.Reader) {
 }
 
 func (s *Supervisor) isCommitStalled(g *group.Group) bool {
-	return getState(g).commitProgress.GetStallTime() > s.links.GetStallTimeout(s.Loop.Now())+s.Health.GetTimeoutExtension()
+	return getState(g).commitProgress.GetStallTime() > leadership.StallTimeout+s.Health.GetTimeoutExtension() ||
+		s.areLinksBroken()
+}
+
+// areLinksBroken waits longer on a starved node, whose own delays explain unanswered probes.
+func (s *Supervisor) areLinksBroken() bool {
+	return s.links.AreLinksBroken(s.Loop.Now() - s.Health.GetTimeoutExtension())
 }
 
 // findFasterLeaders returns the voters that would commit much sooner than this leader. It probes only for a slow one.
@@ -40,7 +46,7 @@ func (s *Supervisor) findFasterLeaders(g *group.Group) []ids.Node {
 	state := getState(g)
 	// Once one group has shown that the links are slow, the others need only one slow commit.
 	isSlow := state.commitProgress.IsSlow() || s.links.IsDegraded() && state.commitProgress.WasLastCommitSlow()
-	isNeeded := state.commitProgress.GetStallTime() > s.links.GetStallTimeout(s.Loop.Now())/4 ||
+	isNeeded := state.commitProgress.GetStallTime() > leadership.StallTimeout/4 || s.areLinksBroken() ||
 		(s.mayMove(g) && (isSlow || state.commitProgress.IsBecomingSlow()))
 	if !isNeeded {
 		return nil
@@ -59,6 +65,9 @@ func (s *Supervisor) describeSlowGroup(g *group.Group) leadership.SlowGroup {
 		HasQuorum: func(condition func(ids.Node) bool) bool {
 			return membership.HasQuorum(func(member raft.Member) bool { return condition(member.Node) })
 		},
+	}
+	if s.areLinksBroken() {
+		slow.Delay = max(slow.Delay, leadership.StallTimeout)
 	}
 	if !s.isCommitStalled(g) {
 		// The mean queue, by Little's law: the present one may just have drained.
