@@ -22,7 +22,12 @@ type resourceUsage struct {
 	idleCores float64
 	// diskHeadroom is 1 or more for prompt WAL writes without a flush backlog, and 0 or less for a saturated disk.
 	diskHeadroom float64
+	// backlogBreadth is 1 if many or all of the led groups wait, and near 0 if one group floods the others.
+	backlogBreadth float64
 }
+
+// getProcessorHeadroom has the scale of diskHeadroom.
+func (u resourceUsage) getProcessorHeadroom() float64 { return u.idleCores/saturatedIdleCores - 1 }
 
 // getAllowance returns the part of the commit latency that a smaller window would not remove. Without it, the window and
 // the drain rate would lower each other until only the fixed part was left. A saturated resource cancels its part. That
@@ -32,7 +37,7 @@ func (w *window) getAllowance() time.Duration {
 	commitShare := float64(w.drain.getCommitCount()) / manyCommitsPerSample
 	jitter := scaleDuration(jitterFactor*w.drain.getJitter(), min(commitShare, w.usage.diskHeadroom))
 	allowance := min(hostDelay+jitter, maxAllowanceFactor*w.budget.Target)
-	return scaleDuration(allowance, w.usage.idleCores/saturatedIdleCores-1)
+	return scaleDuration(allowance, min(w.usage.getProcessorHeadroom(), w.usage.backlogBreadth))
 }
 
 // scaleDuration limits share to the range from 0 to 1.

@@ -14,6 +14,13 @@ const MaxPressureSpread = 0.2
 // processorPeriod is the time over which the use of the processors is averaged.
 const processorPeriod = 400 * time.Millisecond
 
+// A backlog in manyGroupCount groups is no flood of a few. Each tick keeps breadthDecay of an earlier breadth, because the
+// queue of a sufficient window is often empty.
+const (
+	manyGroupCount = 24
+	breadthDecay   = 0.95
+)
+
 // UpdateLimits follows each update of the node's Load.
 func (c *Controller) UpdateLimits() {
 	c.window.budget = c.Load.Budget
@@ -27,7 +34,13 @@ func (c *Controller) UpdateLimits() {
 func (c *Controller) updateUsage() {
 	usedTime, coreCount := c.Loop.GetProcessorUsage()
 	c.processorTime.UpdateOverPeriods(c.Now(), int64(usedTime), processorPeriod, processorPeriod)
-	c.window.usage = resourceUsage{idleCores: float64(coreCount) - c.processorTime.PerSecond/float64(time.Second)}
+	groupCount := float64(c.Queue.GetQueuedGroupCount())
+	groupShare := groupCount / float64(max(1, c.Health.GetHealth().LeaderCount))
+	breadth := max(groupCount/manyGroupCount, groupShare*groupShare, breadthDecay*c.window.usage.backlogBreadth)
+	c.window.usage = resourceUsage{
+		idleCores:      float64(coreCount) - c.processorTime.PerSecond/float64(time.Second),
+		backlogBreadth: min(breadth, 1),
+	}
 	if !c.WAL.IsRetaining() && c.Load.Backlog <= load.BacklogThreshold {
 		c.window.usage.diskHeadroom = 2 - float64(2*c.Health.GetHealth().Delay)/float64(c.Load.Budget.Stall)
 	}

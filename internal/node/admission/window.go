@@ -30,7 +30,8 @@ type window struct {
 }
 
 func newWindow() window {
-	return window{baseBytes: baseWindowBytes, usage: resourceUsage{idleCores: 1, diskHeadroom: 1}, pacer: newPacer()}
+	usage := resourceUsage{idleCores: 1, diskHeadroom: 1, backlogBreadth: 1}
+	return window{baseBytes: baseWindowBytes, usage: usage, pacer: newPacer()}
 }
 
 // getBudgetLatency is Budget.Commit while backlogs make up the traffic: a longer queue here would not shorten their
@@ -59,7 +60,9 @@ func (w *window) getBacklogBytes() int {
 }
 
 func (w *window) getLimit() int {
-	latency := max(w.getBudgetLatency(), w.getPipelineLatency()+w.getAllowance())
+	// On saturated processors, reading requests and writing responses wait as long again, outside the window.
+	budgetLatency := scaleDuration(w.getBudgetLatency(), max(0.5, w.usage.getProcessorHeadroom()))
+	latency := max(budgetLatency, w.getPipelineLatency()+w.getAllowance())
 	return w.getFixedBytes() + w.drain.getStartupBytes() + int(w.drain.getRate()*latency.Seconds())
 }
 
