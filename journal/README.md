@@ -46,6 +46,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [wal-bypass](wal-bypass.md): A returning node writes live records once.
 - [admission](admission.md): Three earlier designs of admission control.
 - [fair-queueing](fair-queueing.md): One window and a fair queue replace them.
+- [admission-window](admission-window.md): The window widens for delays that it does not cause.
 - [stepdown](stepdown.md): When a leader gives up its groups.
 - [append-path](append-path.md): Where an append's CPU time goes, and what lowered it.
 - [idle-cost](idle-cost.md): The CPU time of an idle node.

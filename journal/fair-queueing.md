@@ -1,6 +1,6 @@
 # Fair queueing and one window
 
-This replaces the third design of [admission.md](admission.md).
+This replaces the third design of [admission.md](admission.md). [admission-window.md](admission-window.md) has later changes to the window and the rates.
 
 ## Problem
 
