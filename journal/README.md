@@ -6,6 +6,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 ## Replication and recovery
 
 - [event-loop](event-loop.md): One event loop per node; consensus covers only the log's tail, and history moves by offset.
+- [dense-servers](dense-servers.md): Fewer segment syncs and a pipelined loop, for 584 busy replicas per server.
 - [elections](elections.md): Liveness per pair of nodes, membership changes, and nodes that lose their disks.
 - [transport](transport.md): The connections between nodes, and their lanes.
 - [indirect-routes](indirect-routes.md): Clients still find a leader when one peer link is broken.
