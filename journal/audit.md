@@ -31,6 +31,7 @@ loop, retries compared with the log, the Metadata cache, sparse heartbeats and s
 | Reading | Batches above 32 KiB kept the leader's dictionary from expiring, but not the followers'. After 3 s of them, the next small batch was undecodable on every follower and waited for a retransmission | Any entry keeps a follower's dictionary |
 | `deferred-erasure` | **A node served replaced values after the deadline.** Only a size backlog gave compaction I/O pressure, so the pass ran at 256 KiB/s while appends queued | Pressure rises with the time behind the target. In the deterministic test the pass ends after 12 s, and had barely begun to write at the deadline of 24 s |
 | The test for that | Flooded compacted groups kept both compaction slots | Urgent replicas take turns in one slot. A first fix, in the comparison of two replicas, was not transitive |
+| `backup` with TLS, and separately a design review | **64 of 109 other batches at an old sequence were called duplicates,** because their search timed out | 81e873b refuses them retriably. The next run had 4 of 34, a share that compaction can explain |
 
 Not fixed: during that overload, references were rewritten at about 130 KB/s on a disk of 4 MiB/s, even at full pressure. Retained WAL files
 therefore keep a replaced value beyond the deadline, which does not cover the WAL. `deferred-erasure` first searched all files at the
