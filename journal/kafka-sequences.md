@@ -78,3 +78,4 @@ A client with more batches in flight can read that answer, so the leader now loo
 oldest remembered offset, and compares the records. More fingerprints per producer would only move the limit. Once retention or
 compaction has passed the batch, or 16 MiB were read, nothing is left to compare, and the answer stays "duplicate".
 A first version gave that answer after a read error too; a failed search is now a retriable refusal.
+Refusing at the search's deadline too was wrong: in seed 28808 of 7c7a330, true retries repeated their searches for six minutes.

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"pacelog/internal/node/flush"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/vfs/memfs"
@@ -49,4 +51,14 @@ func TestBatchBehindTheWindowIsRefusedWhileTheLogIsUnreadable(t *testing.T) {
 	c.requireResult(replica.ErrProducerUnavailable, 0, "x")
 	leader.fs.SetFaultHook(nil)
 	c.requireResult(replica.ErrSequenceConflict, 0, "x")
+}
+
+func TestTrueRetrySucceedsIfItsSearchTimesOut(t *testing.T) {
+	c := newScenario(t).connectProducer()
+	for sequence := range uint32(10) {
+		c.requireResult(nil, sequence, fmt.Sprint(sequence))
+	}
+	request := c.buildRequest(0, "0")
+	request.Timeout = time.Nanosecond
+	require.ErrorIs(t, c.sendRequest(c.findLeader(), request), replica.ErrDuplicate)
 }

@@ -36,7 +36,7 @@ type retrySearch struct {
 
 // CompareOldRetry compares a Kafka batch that is older than its producer's fingerprints with the log below endOffset.
 // done gets the append's answer: ErrSequenceConflict for other records, ErrProducerUnavailable if the search fails, and
-// otherwise ErrDuplicate, also if the uncompacted log lacks the stored batch within maxSearchBytes.
+// otherwise ErrDuplicate, also if the search reaches the compacted log, maxSearchBytes or deadline.
 func (s *Service) CompareOldRetry(
 	g *group.Group, retry batch.Batch, endOffset int64, deadline time.Duration, done func(error),
 ) {
@@ -64,11 +64,12 @@ func (r *retrySearch) searchEarlierRange() {
 }
 
 func (r *retrySearch) readRange(offset int64) {
-	if offset >= r.endOffset || r.readBytes >= maxSearchBytes {
+	// A refusal at the deadline would have the client repeat the same search forever.
+	if offset >= r.endOffset || r.readBytes >= maxSearchBytes || r.service.Now() >= r.deadline {
 		r.finishSearch(replica.ErrDuplicate)
 		return
 	}
-	if r.service.Now() >= r.deadline || r.group.IsClosed {
+	if r.group.IsClosed {
 		r.finishSearch(replica.ErrProducerUnavailable)
 		return
 	}
