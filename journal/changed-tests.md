@@ -8,14 +8,15 @@ pass finds tests that were added and then loosened. Where a bound had been widen
 
 All of these run in virtual time.
 
-| Test | Old bound | Now | Measured at cacaa47 |
+| Test | Old bound | Now | Measured at 1a560b3 |
 |---|---|---|---|
-| `TestLatencyAloneThrottlesNoGroup`, deleted in 41c1e22 | No append waits after 200 ms are added to each commit, or with a stall of 200 ms per second | Ported for 80 ms, and for stalls of 60 ms in every 100 | Waits of 6.0 s and of 96 ms |
-| `TestLatencyWithoutAQueueLimitsNoLoad`, cb2c342 | No queue 6 s after the round trip has risen | 12 s | p99 of 2.7 s after 6 s. The cause is the same: three probes must agree on a higher base latency |
-| `TestLargeBatchesGetTheCapacityWithoutRefusals`, deleted in 41c1e22 | 90% of 20 MB/s and of 1 GB/s | Ported for 20 MB/s | 97% and 84% |
+| `TestLatencyAloneThrottlesNoGroup`, deleted in 41c1e22 | No append waits after 200 ms are added to each commit, or with a stall of 200 ms per second | Ported for 80 ms, and for stalls of 60 ms in every 100 | Waits of 6.1 s and of 96 ms |
+| `TestLatencyWithoutAQueueLimitsNoLoad`, cb2c342 | No queue 6 s after the round trip has risen | 12 s | p99 of 3.2 s after 6 s. The cause is the same: three probes must agree on a higher base latency |
+| `TestLargeBatchesGetTheCapacityWithoutRefusals`, deleted in 41c1e22 | 90% of 20 MB/s and of 1 GB/s | Ported for 20 MB/s | 98% and 72%; the latter was 84% before b057ac9 |
 | `TestLoadFromIdleIsNotThrottled`, deleted in 41c1e22 | No append waits | Ported with a wait below the latency target | 1 to 6 ms |
 | `TestBurstIsWrittenOnceAndFlushedLater`, deleted in 9eb1620 and added again in df731f7 | Goodput of 80% of the disk | 67% | 76% |
-| Three tests of a quiet group that shares a connection with a busy one, deleted in 41c1e22 | 50 ms, and no refusal in a stall | None | Not measured here. Such a group can wait for seconds |
+| `TestFetchesOfManyGroupsFindTheirReadAheadsInAnyOrder`, 914ab99 | With 40 groups and 64 MiB, 2 of 40 fetches wait for the disk | With 20 groups and 512 MiB, 5 of 20 | 7 to 9 of 40, and 3 to 4 of 20, shortly after that commit |
+| The tests of a quiet group that shares a connection with a busy one, deleted in 41c1e22 | 50 ms, and no refusal in a stall | None | Not measured here. Such a group can wait for seconds |
 
 ## Restored
 
@@ -51,7 +52,9 @@ and no remaining test noticed. b057ac9 fixed that.
 | Damage to a quarantined segment may explain damage in that group's current store | Such files can now move there. Records are still compared |
 | Every seed's workload | Faults, operations and checks were added, and none was removed. Only the scale runs skip the invariants |
 | A planted bug may take 5,000 seeds instead of 1,000 | It bounds the search and not the product, and CI now runs it. All 40 earlier bugs remain |
-| F03 forces its compactions | The assertions are unchanged, and the transfer meets more compactions |
+| F03 forces its compactions | The assertions are unchanged, and the transfer meets more compactions. This review added an erasure deadline; see [flaky-tests.md](flaky-tests.md#release-030) |
+| The audit checks the erasure deadline in segments, and the WAL only after the congestion | The manual promises it for reads and segment files. Its first form also covered the WAL |
+| The scheduler's weights are tested with deletion instead of compaction | Compaction now yields to backfill, which has its own test |
 | `TestStalledHTTPReadersDoNotStopAppends` does not await its probe's body | The probe is setup. The refusal, the append and the final read are checked as before |
 | `TestLargeGroupIsCompactedInShortPasses` waits for a sample | It also requires that the pass is still running |
 | Audit: `limits`, `data-loss`, `racks` | New valid settings; a destroyed identity is a wipe; trying the nodes in turn removes only chance |
@@ -63,8 +66,8 @@ and no remaining test noticed. b057ac9 fixed that.
 | `placement.yaml` has 800 keys instead of 8,000; `repair.yaml` a longer append timeout | Fewer keys are more uneven; the timeout is for the preload |
 | F19, the audit's producer limit and expiry, and their unit tests | Producers are no longer refused or forgotten, and the tests require that |
 | `TestDiskThatStaysFullLosesItsGroupsWithinTheMinute` | A full leader now commits through its followers; three simulator tests cover that |
-| Tests of 0.1.0 peers, the connection backoff, decompression slots, the source latency limit, conditional WAL compression and five experiments | Deleted with their mechanisms |
+| Tests of 0.1.0 peers, the connection backoff, decompression slots, the source latency limit, conditional WAL compression and experiments | Deleted with their mechanisms |
 | Refusals of gzip bodies, two replicas, `LogAppendTime` and some settings | These are now valid, and other invalid values took their place |
 
-Eight tests were only renamed. Stricter than before: disks that fill in turn, safe-to-stop with a gap, the compaction bound, recovery in the
+The other missing tests were renamed. Stricter than before: disks that fill in turn, safe-to-stop with a gap, the compaction bound, recovery in the
 audit without waiting, and a backup during congestion.

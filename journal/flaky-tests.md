@@ -63,3 +63,25 @@ a cached program cannot be executed while another build writes it; that was neve
 - 28 cluster tests at once, at a load average of 550 to 630, had 13 failures. Eleven waited in vain for a healthy cluster, a successor with
   headroom, a catch-up or their own end; one `group recover` lost its peer connection; one is in the table above. After such a failure the cleanup closes the load's
   driver while it still sends, which the race detector reports too.
+
+## Release 0.3.0
+
+A third search ran on successive commits from cacaa47 to 1a560b3, at a load average of 40 to 120. It found no rare failure. These counts
+can miss one that occurs in 1 of 20 runs of a cluster test, and no run had an idle host.
+
+| Tests | Runs without a failure |
+|---|---|
+| Short cluster tests, with the race detector | 7, and 20 more of the new ones in `test/` |
+| Packages with sockets or real time, with the race detector | 21, and 80 more of most fast tests |
+| `kafka`, `httpapi`, `transport` and `loop`, with random sleeps before every statement | 15, 20, 14 and 67 |
+| The new tests of external clients and the dashboard | 14 |
+| Client memory, the rolling upgrade, and backups during compaction | 6. The highest resident memory was 470 of 512 MiB |
+| Each of the 31 fuzzers; each of the three random properties | 40,000 inputs; 10,000 cases |
+
+`TestF03SnapshotSpansSeveralCompactions`, which `-short` skips, failed in 11 of 11 runs: no compaction finished during its transfer.
+Since f14f736, compaction without a debt gets 256 KiB/s for as long as a backfill of a local group lasts, even if a slow link leaves the disk idle.
+
+| Option | Result |
+|---|---|
+| Yield during a backfill's pauses only on a slow device | The unchanged test passed twice. Not taken: its effect on catch-up behind throttles is unmeasured, and the test would depend on the host's sync time |
+| Give the test's topic an erasure deadline, which makes its compaction urgent | Taken, with the same assertions; 16 of 16 runs pass. `topic compact` therefore stays slow during a backfill |
