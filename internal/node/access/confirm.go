@@ -86,7 +86,14 @@ func (v *Verifier) ConfirmAccess(
 			term: g.GetTerm(), round: v.Rounds.RequestRound(), deadline: v.Now() + ConfirmationTimeout, done: done,
 		})
 	case g.IsInStep() && g.GetLeader() != ids.NoNode:
-		v.confirmCurrentReplica(g, done)
+		v.confirmCurrentReplica(g, func(g *group.Group, err error) {
+			if err == nil && g.GetRole() == raft.Leader {
+				// It was elected while the read waited, and callers take every leader for a confirmed one.
+				v.ConfirmAccess(id, consistency, clientTerm, done)
+			} else {
+				done(g, err)
+			}
+		})
 	default:
 		done(g, nodeerr.ErrNotLeader)
 	}
