@@ -67,6 +67,10 @@ The rate is failed seeds of those run at the time. A test named here fails witho
 | 41 | A quarantined directory was never deleted | A power loss between the two identity writes of a bootstrap left a cluster ID in the incarnation's copy. WAL damage then changed the incarnation, and so the ID of the cluster that was founded. The directory looked like another cluster's | 1 of 93,750 | `TestIncarnationOfAnInterruptedJoinIsQuarantined` |
 | 42 | An election after a leader's crash was labelled "disk failure", which broke the one-minute rule in name only | A replica that hears a leader over a link that is marked down keeps its election scheduled, and kept its cause too | One seed | `TestCauseOfAStepDownLabelsOnlyOneElection` |
 | 43 | Idle groups left a broken uplink too slowly | See [stepdown.md](stepdown.md). The test found a second cause: each group that left sooner than the previous one restored the long timeout for 2 s | 9 of 100,000 | `TestIdleGroupsLeaveAKnownDegradedUplinkWithoutAnAppend` |
+| 44 | **A new leader reported a log end below acknowledged appends** | A follower's read waited for the catalog after an isolation, and the replica was elected meanwhile. Reads and lookups took its role for a confirmation. Such a request now waits for a read round | Seed 55079 of 1a560b3 | `TestFollowerElectedDuringAReadNeedsAMajority` |
+
+Bug 44 came with that wait, in 6968dd6. The first suspects, the skipped checks of read rounds in 091989b and the search for old retries, had no part in it.
+With the fix, the seed's trace is the same through the election, and it passes.
 
 Bugs 41 and 42 were confirmed by applying only their fixes to the failing commits: seed 12059 of 688087c and seed 66755 of 940453d then pass.
 
