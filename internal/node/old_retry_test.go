@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"syscall"
 	"testing"
@@ -53,12 +54,32 @@ func TestBatchBehindTheWindowIsRefusedWhileTheLogIsUnreadable(t *testing.T) {
 	c.requireResult(replica.ErrSequenceConflict, 0, "x")
 }
 
-func TestTrueRetrySucceedsIfItsSearchTimesOut(t *testing.T) {
-	c := newScenario(t).connectProducer()
-	for sequence := range uint32(10) {
-		c.requireResult(nil, sequence, fmt.Sprint(sequence))
+func TestRepeatedRequestContinuesASearchThatTimedOut(t *testing.T) {
+	for name, idleTime := range map[string]time.Duration{"memory": 0, "segments": 2 * flush.MaxUnsyncedAge} {
+		t.Run(name, func(t *testing.T) {
+			c := newScenario(t).connectProducer()
+			for sequence := range uint32(100) {
+				c.requireResult(nil, sequence, fmt.Sprint(sequence))
+			}
+			c.runFor(idleTime)
+			sendExpired := func(sequence uint32, value string) error {
+				request := c.buildRequest(sequence, value)
+				request.Timeout = time.Nanosecond
+				return c.sendRequest(c.findLeader(), request)
+			}
+			repeatRequest := func(sequence uint32, value string) error {
+				err := sendExpired(sequence, value)
+				require.ErrorIs(t, err, replica.ErrProducerUnavailable)
+				for attempt := 0; attempt < 20 && errors.Is(err, replica.ErrProducerUnavailable); attempt++ {
+					err = sendExpired(sequence, value)
+				}
+				return err
+			}
+			for sequence := uint32(0); sequence < 70; sequence += 2 {
+				require.ErrorIs(t, repeatRequest(sequence, fmt.Sprint(sequence)), replica.ErrDuplicate)
+				require.ErrorIs(t, sendExpired(sequence, "x"), replica.ErrSequenceConflict)
+				require.ErrorIs(t, repeatRequest(sequence+1, "x"), replica.ErrSequenceConflict)
+			}
+		})
 	}
-	request := c.buildRequest(0, "0")
-	request.Timeout = time.Nanosecond
-	require.ErrorIs(t, c.sendRequest(c.findLeader(), request), replica.ErrDuplicate)
 }

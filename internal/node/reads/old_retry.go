@@ -29,67 +29,93 @@ type retrySearch struct {
 	deadline time.Duration
 	done     func(error)
 
-	startOffset, endOffset int64 // of the current range, which is read forwards
-	readBytes              int
-	found                  batch.Batch
+	searchProgress
+	key searchKey
+	// mustRead exempts the first read of a search that did not queue from deadline, so that any timeout allows progress.
+	mustRead bool
+	found    batch.Batch // at matchOffset, or nil if an earlier request found it
 }
 
 // CompareOldRetry compares a Kafka batch that is older than its producer's fingerprints with the log below endOffset.
-// done gets the append's answer: ErrSequenceConflict for other records, ErrProducerUnavailable if the search fails, and
-// otherwise ErrDuplicate, also if the search reaches the compacted log, maxSearchBytes or deadline.
+// done gets the append's answer: ErrSequenceConflict for other records, ErrProducerUnavailable if the search fails or
+// reaches deadline, and otherwise ErrDuplicate, also if the uncompacted log lacks the stored batch within
+// maxSearchBytes. A repeated call continues the search.
 func (s *Service) CompareOldRetry(
 	g *group.Group, retry batch.Batch, endOffset int64, deadline time.Duration, done func(error),
 ) {
-	s.retrySearches = append(s.retrySearches, &retrySearch{
-		service: s, group: g, retry: retry, deadline: deadline, done: done, startOffset: endOffset, endOffset: endOffset,
-	})
-	if len(s.retrySearches) == 1 {
-		s.retrySearches[0].searchEarlierRange()
+	key := searchKey{
+		group: g.ID, term: g.GetTerm(), endOffset: endOffset,
+		producerID: retry.GetProducerID(), producerEpoch: retry.GetProducerEpoch(), sequence: retry.GetBaseSequence(),
 	}
+	isFirst := len(s.retrySearches) == 0
+	s.retrySearches = append(s.retrySearches, &retrySearch{
+		service: s, group: g, retry: retry, deadline: deadline, done: done, key: key, mustRead: isFirst,
+	})
+	if isFirst {
+		s.retrySearches[0].startSearch()
+	}
+}
+
+func (r *retrySearch) startSearch() {
+	r.searchProgress = r.service.takeProgress(r.key)
+	r.continueSearch()
 }
 
 func (r *retrySearch) finishSearch(answer error) {
-	r.done(answer)
 	s := r.service
+	s.saveProgress(r.key, r.searchProgress)
+	r.done(answer)
 	s.retrySearches[0], s.retrySearches = nil, s.retrySearches[1:]
 	if len(s.retrySearches) > 0 {
-		s.retrySearches[0].searchEarlierRange()
+		s.retrySearches[0].startSearch()
 	}
 }
 
-func (r *retrySearch) searchEarlierRange() {
-	state, length := r.group.GetState(), max(firstSearchLength, 2*(r.endOffset-r.startOffset))
-	r.startOffset, r.endOffset = max(r.startOffset-length, state.LogStart, state.CompactionPoint), r.startOffset
-	r.readRange(r.startOffset)
-}
-
-func (r *retrySearch) readRange(offset int64) {
-	// A refusal at the deadline would have the client repeat the same search forever.
-	if offset >= r.endOffset || r.readBytes >= maxSearchBytes || r.service.Now() >= r.deadline {
+func (r *retrySearch) continueSearch() {
+	state := r.group.GetState()
+	minOffset := max(state.LogStart, state.CompactionPoint)
+	if r.nextOffset >= r.endOffset && r.matchOffset == noMatch {
+		length := max(firstSearchLength, 2*(r.endOffset-r.startOffset))
+		r.startOffset, r.endOffset = max(r.startOffset-length, minOffset), r.startOffset
+		r.nextOffset = r.startOffset
+	}
+	r.nextOffset = max(r.nextOffset, minOffset)
+	isRangeRead := r.nextOffset >= r.endOffset
+	switch {
+	case !isRangeRead && r.readBytes < maxSearchBytes:
+		// Doubling keeps the reads of a short range from using the budget on records beyond it.
+		r.readLog(r.nextOffset, min(max(r.readBytes, len(r.retry)), searchReadBytes), func(part *GroupRead) {
+			r.scanChunks(part.Chunks)
+			r.nextOffset = part.NextOffset
+			r.continueSearch()
+		})
+	case !isRangeRead || r.matchOffset < minOffset:
 		r.finishSearch(replica.ErrDuplicate)
-		return
+	case r.found == nil:
+		r.readLog(r.matchOffset, 1, func(part *GroupRead) {
+			r.scanChunks(part.Chunks)
+			r.compareRecords()
+		})
+	default:
+		r.compareRecords()
 	}
-	if r.group.IsClosed {
+}
+
+// readLog calls handlePart with the batches from offset on, or refuses the append.
+func (r *retrySearch) readLog(offset int64, maxBytes int, handlePart func(*GroupRead)) {
+	if r.group.IsClosed || (r.service.Now() >= r.deadline && !r.mustRead) {
 		r.finishSearch(replica.ErrProducerUnavailable)
 		return
 	}
-	// Doubling keeps the reads of a short range from using the budget on records beyond it.
-	maxBytes := min(max(r.readBytes, len(r.retry)), searchReadBytes)
+	r.mustRead = false
 	request := &Request{Consistency: access.Local, MaxBytes: maxBytes, Groups: []GroupRead{
 		{Group: r.group.ID, Offset: offset, MaxBytes: maxBytes, Term: access.NoTerm},
 	}}
 	request.Done = func() {
-		part := &request.Groups[0]
-		r.scanChunks(part.Chunks)
-		switch {
-		case part.Err != nil || part.NextOffset == offset:
+		if part := &request.Groups[0]; part.Err != nil || part.NextOffset == offset {
 			r.finishSearch(replica.ErrProducerUnavailable)
-		case part.NextOffset < r.endOffset:
-			r.readRange(part.NextOffset)
-		case r.found == nil:
-			r.searchEarlierRange()
-		default:
-			r.compareRecords()
+		} else {
+			handlePart(part)
 		}
 	}
 	r.service.StartRead(request, true)
@@ -107,7 +133,7 @@ func (r *retrySearch) scanChunks(chunks [][]byte) {
 		for stored := range batch.Split(chunk) {
 			if stored.GetProducerID() == r.retry.GetProducerID() && stored.GetProducerEpoch() == r.retry.GetProducerEpoch() &&
 				stored.GetBaseOffset() < r.endOffset && r.findRecordIndex(stored) < stored.GetRecordCount() {
-				r.found = stored
+				r.found, r.matchOffset = stored, stored.GetNextOffset()-1
 			}
 		}
 	}
@@ -116,7 +142,8 @@ func (r *retrySearch) scanChunks(chunks [][]byte) {
 // compareRecords takes only the sequences that both batches have, because a client may batch a retry differently.
 func (r *retrySearch) compareRecords() {
 	s, g := r.service, r.group
-	if g.IsClosed || !s.Stores.HasOpenStore(g) || r.found.GetBaseOffset() < g.GetState().CompactionPoint {
+	if g.IsClosed || !s.Stores.HasOpenStore(g) || r.found == nil ||
+		r.found.GetBaseOffset() < g.GetState().CompactionPoint {
 		r.finishSearch(replica.ErrProducerUnavailable)
 		return
 	}

@@ -21,6 +21,7 @@ type Service struct {
 	diskWaits  []*diskWait // finished ones are removed at the next tick
 
 	retrySearches []*retrySearch // the first is running
+	savedSearches []savedSearch  // least recently used first
 }
 
 // Init must precede any other call.
