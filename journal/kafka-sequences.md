@@ -79,3 +79,10 @@ oldest remembered offset, and compares the records. More fingerprints per produc
 compaction has passed the batch, or 16 MiB were read, nothing is left to compare, and the answer stays "duplicate".
 A first version gave that answer after a read error too; a failed search is now a retriable refusal.
 Refusing at the search's deadline too was wrong: in seed 28808 of 7c7a330, true retries repeated their searches for six minutes.
+Answering "duplicate" at the deadline (9af9bb6) ended that, but on a slow disk it acknowledged different records that were never written.
+
+The deadline now refuses again, and the node keeps the offsets that its last 1,024 searches reached. A repeated request continues from there,
+and its own records are compared: no answer is cached. A search that did not queue makes one read even after its deadline, so a timeout
+of 1 ns still finishes. Continuing the search in the background was rejected, because it would hold the batch outside the requests' memory budget.
+A search restarts in a new term, or once its producer's five remembered batches have moved on.
+With this change applied to their commits, seed 28808 of 7c7a330 and seeds 45522, 51406 and 86666 of 1a560b3 pass.
