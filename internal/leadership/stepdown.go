@@ -117,6 +117,8 @@ type round struct {
 	keptBytesPerSecond int64
 	// forcedCount is how many more busy groups a forced reason moves in this round.
 	forcedCount int
+	// mustKeepLoad forbids transfers for overload.
+	mustKeepLoad bool
 }
 
 func (r *round) ensurePeer(node ids.Node) *Health {
@@ -182,6 +184,25 @@ func (r *round) isFaster(node ids.Node, health *Health) bool {
 	return hasHeadroom(node, health) && health.IsMuchFasterThan(r.Self)
 }
 
+// isOverloadCommon reports that most of the possible successors have no headroom either. The few others would
+// each receive the groups of several nodes, and be overloaded for at least MinLeaderAge.
+func (r *round) isOverloadCommon() bool {
+	isCounted := map[ids.Node]bool{}
+	busyPeerCount := 0
+	for i := range r.Groups {
+		for _, node := range r.Groups[i].InStep {
+			if isCounted[node] {
+				continue
+			}
+			isCounted[node] = true
+			if health := r.ensurePeer(node); health.WasOverloaded || health.HeadroomAge < minHeadroomAge {
+				busyPeerCount++
+			}
+		}
+	}
+	return 2*busyPeerCount > len(isCounted)
+}
+
 // isConcentrated reports whether group is a busy one, and one of its replicas has under half of this node's
 // traffic. Without such a difference, slow commits are not taken for the result of this node's load.
 func (r *round) isConcentrated(group *Group) bool {
@@ -210,6 +231,7 @@ func (p *Planner) PlanTransfers(input PlannerInput) []Decision {
 	r := &round{PlannerInput: input, peers: map[ids.Node]*Health{}, assigned: map[ids.Node]assignment{}, keptBytesPerSecond: input.Self.BytesPerSecond}
 	slices.SortStableFunc(r.Groups, func(a, b Group) int { return cmp.Compare(b.BytesPerSecond, a.BytesPerSecond) })
 	r.forcedCount = 1 + len(r.Groups)/max(1, int((r.ForcedDeadline-r.Now)/forcedPlanInterval))
+	r.mustKeepLoad = r.isOverloadCommon()
 	if r.IsTransferring {
 		p.settledTime = r.Now + PlanInterval
 	}
@@ -272,7 +294,7 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 		decision.Hold = HoldRecentChange
 		return decision
 	}
-	if r.chooseSuccessor(group, isAcceptable) == ids.NoNode {
+	if decision.Reason == ReasonOverload && r.mustKeepLoad || r.chooseSuccessor(group, isAcceptable) == ids.NoNode {
 		decision.Hold = HoldNoSuccessor
 		return decision
 	}

@@ -240,3 +240,28 @@ func TestBacklogAloneMovesNoLeader(t *testing.T) {
 	require.Empty(t, c.transfers)
 	require.Positive(t, c.holds[HoldNoSuccessor])
 }
+
+func TestOverloadOfMostNodesMovesNothingToTheOthers(t *testing.T) {
+	const peerCount = 11
+	countTransfers := func(overloadedPeerCount int) (transferCount int) {
+		input := PlannerInput{Now: time.Hour, Self: overloadedHealth, GetHealth: func(node ids.Node) Health {
+			if int(node) < overloadedPeerCount {
+				return overloadedHealth
+			}
+			return wellHealth
+		}}
+		input.Self.LeaderCount = 4 * peerCount
+		for index := range input.Self.LeaderCount {
+			inStep := []ids.Node{ids.Node(index % peerCount), ids.Node((index + 1) % peerCount)}
+			input.Groups = append(input.Groups, Group{ID: ids.Group(index), MayMove: true, InStep: inStep})
+		}
+		for _, decision := range new(Planner).PlanTransfers(input) {
+			if decision.Target != ids.NoNode {
+				transferCount++
+			}
+		}
+		return transferCount
+	}
+	require.Positive(t, countTransfers(3), "a slow rack hands its groups over")
+	require.Zero(t, countTransfers(8))
+}
