@@ -113,8 +113,6 @@ func startSnapshotTransfer(t *testing.T) (c *cluster, nodeA, nodeC ids.Node) {
 
 func TestF03SnapshotSpansSeveralCompactions(t *testing.T) {
 	c, nodeA, nodeC := startSnapshotTransfer(t)
-	// Without an erasure deadline, the sources' compaction would yield to the backfill until it ends.
-	c.MustRun("", "topic", "alter", loadTopic, "--set", "max.compaction.lag.ms=16000", "--force")
 	compactionPoints := map[int64]bool{}
 	c.waitForReport(nodeC, "is in step", func(report *node.Report) bool {
 		// By itself, the leader would wait until a large share of the snapshot is garbage.

@@ -17,6 +17,16 @@ func (s *Scheduler) NoteBackfill() { s.backfillEndTime = s.loop.Now() + backfill
 
 func (s *Scheduler) isBackfillRunning() bool { return s.loop.Now() < s.backfillEndTime }
 
+func (s *Scheduler) isDeviceSlow() bool {
+	return s.controller.detector.serviceTime > s.controller.budget.Disk/backfillSyncDivisor
+}
+
+// isDiskNeededByBackfill includes a backfill's pauses only on a slow device, where other work would outlast them.
+func (s *Scheduler) isDiskNeededByBackfill() bool {
+	return s.queues[BackfillRead].hasPacedJobs() || s.queues[BackfillWrite].hasPacedJobs() ||
+		s.isBackfillRunning() && s.isDeviceSlow()
+}
+
 // getBackfillWALPeriod returns the least time between the starts of WAL writes that the backfill jobs ask for.
 func (s *Scheduler) getBackfillWALPeriod() (period time.Duration) {
 	isWriting := s.queues[BackfillWrite].hasPacedJobs()
@@ -41,10 +51,9 @@ func (s *Scheduler) GetMaxOperationBytes() int { return int(s.maxOperationBytes.
 func (s *Scheduler) updateMaxOperationBytes() {
 	var byteCount int64
 	// Behind a throttle the device is fast. On a saturated one, each operation would wait for a long WAL write.
-	isDeviceSlow := s.controller.detector.serviceTime > s.controller.budget.Disk/backfillSyncDivisor
 	isCompacting := s.queues[Compaction].hasPacedJobs() &&
 		max(s.queues[Compaction].pressure, s.queues[Flush].pressure) < maxYieldingPressure
-	if isDeviceSlow && !s.load.IsSaturated() && (isCompacting || s.isBackfillRunning()) {
+	if s.isDeviceSlow() && !s.load.IsSaturated() && (isCompacting || s.isBackfillRunning()) {
 		byteCount = max(max(s.GetWindowBytes(BackfillRead), s.GetWindowBytes(BackfillWrite))*2/3, minOperationBytes)
 	}
 	s.maxOperationBytes.Store(byteCount)

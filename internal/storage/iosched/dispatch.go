@@ -44,7 +44,7 @@ func (s *Scheduler) selectClass(now time.Duration) (selected Class, startTime ti
 			selected, startTime = class, guaranteedTime
 		}
 		// Weights protect neither queued appends nor backfill reads: compaction does not wait for the read limiter.
-		if class.isDeferrable() && (now < s.yieldEndTime || now < s.backfillEndTime) && queue.pressure < maxYieldingPressure {
+		if class.isDeferrable() && (now < s.yieldEndTime || s.isDiskNeededByBackfill()) && queue.pressure < maxYieldingPressure {
 			continue
 		}
 		next := &nextByDirection[classProperties[class].direction]
