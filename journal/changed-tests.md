@@ -52,7 +52,7 @@ and no remaining test noticed. b057ac9 fixed that.
 | Damage to a quarantined segment may explain damage in that group's current store | Such files can now move there. Records are still compared |
 | Every seed's workload | Faults, operations and checks were added, and none was removed. Only the scale runs skip the invariants |
 | A planted bug may take 5,000 seeds instead of 1,000 | It bounds the search and not the product, and CI now runs it. All 40 earlier bugs remain |
-| F03 forces its compactions | The assertions are unchanged, and the transfer meets more compactions. This review added an erasure deadline; see [flaky-tests.md](flaky-tests.md#release-030) |
+| F03 forces its compactions | The assertions are unchanged, and the transfer meets more compactions. |
 | The audit checks the erasure deadline in segments, and the WAL only after the congestion | The manual promises it for reads and segment files. Its first form also covered the WAL |
 | The scheduler's weights are tested with deletion instead of compaction | Compaction now yields to backfill, which has its own test |
 | `TestStalledHTTPReadersDoNotStopAppends` does not await its probe's body | The probe is setup. The refusal, the append and the final read are checked as before |

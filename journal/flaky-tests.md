@@ -83,5 +83,5 @@ Since f14f736, compaction without a debt gets 256 KiB/s for as long as a backfil
 
 | Option | Result |
 |---|---|
-| Yield during a backfill's pauses only on a slow device | The unchanged test passed twice. Not taken: its effect on catch-up behind throttles is unmeasured, and the test would depend on the host's sync time |
-| Give the test's topic an erasure deadline, which makes its compaction urgent | Taken, with the same assertions; 16 of 16 runs pass. `topic compact` therefore stays slow during a backfill |
+| Yield during a backfill's pauses only on a slow device | Taken. The unchanged test passed 28 of 28 runs. It needs a host whose fastest WAL write is under 2 ms |
+| Give the test's topic an erasure deadline, which makes its compaction urgent | 16 of 16 runs passed (91f0ab7). Reverted: it changed the workload, and left `topic compact` slow during a backfill |

@@ -150,3 +150,12 @@ of every 1.75 to 2 s.
 That was still linear in the groups. Of 100 seeds biased to up to 36 groups and link faults, 3 needed 15 to 27 s for the check. The
 short timeout is gone: under the same condition every group now counts as stalled, idle ones too, and needs the same evidence of a
 faster majority. None of 300 such seeds then needed 14 s.
+
+## Overload of most nodes
+
+In a cold start of 12 servers at 300,000 appends/s, seven were overloaded within 2.2 s. Each leader's budget per successor is its own, so the two
+fastest nodes received 214 and 185 groups within a second, on top of 166. One then had 15,000 connections and reached its memory limit, and its peers
+took it for down. A node now moves nothing for overload while more than half of its possible successors lack headroom.
+
+In the next run, with a step from 37,500 to 300,000/s, no group moved in the first 12 s. The cluster still did not carry the load: the two slowest
+machines kept their groups, filled their flush backlog and nearly stopped. So the rule removes one cause of the collapse, and has a cost.
