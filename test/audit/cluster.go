@@ -47,6 +47,8 @@ type node struct {
 	processID      atomic.Int64
 	exited         chan struct{}
 	mayExit        atomic.Bool
+
+	isPreviousRelease atomic.Bool // Of the latest process.
 }
 
 func (n *node) String() string             { return fmt.Sprint(n.id) }
@@ -151,6 +153,7 @@ func (c *cluster) startBinary(n *node, binary string, mayExit bool) {
 	defer logFile.Close()
 	command.Stderr, command.Env = logFile, append(os.Environ(), "GOMAXPROCS=2", "AUDIT_CLOCK_FILE="+getClockPath(n))
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	n.isPreviousRelease.Store(binary != c.binary)
 	mustSucceed(command.Start())
 	n.processID.Store(int64(command.Process.Pid))
 	n.mayExit.Store(mayExit)

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"log"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -20,6 +22,7 @@ type batchProducer struct {
 	*workload
 	client     *kgo.Client
 	broker     *kgo.Broker
+	brokerNode *node
 	pickCount  int
 	group      Group
 	producerID int64 // -1 without idempotence.
@@ -38,7 +41,10 @@ func (w *workload) newBatchProducerAs(user login, group Group, extra ...kgo.Opt)
 // pickBroker takes the shuffled seeds in turn, so that one round reaches the leader.
 func (p *batchProducer) pickBroker() {
 	brokers := p.client.SeedBrokers()
-	p.broker = brokers[p.pickCount%len(brokers)]
+	index := p.pickCount % len(brokers)
+	address := p.client.OptValue(kgo.SeedBrokers).([]string)[index]
+	p.broker = brokers[index]
+	p.brokerNode = p.nodes[slices.IndexFunc(p.nodes, func(n *node) bool { return n.getAddress(kafkaPort) == address })]
 	p.pickCount++
 }
 
@@ -167,11 +173,16 @@ func (w *workload) runIdempotentBatchProducer(name string, group Group) {
 			w.history.addAssertion(promiseKafkaProducer, "retry of "+repeated.Records[0].ID, expected, []any{offset, err})
 		case age == 2*rememberedCount+1 && len(stored) > age:
 			other := Append{Group: group, Client: name, Sequence: stored[len(stored)-age].Sequence, Records: buildBatch(name+"-refused", &refusedIndex)[:1]}
+			receiver := p.brokerNode
+			wasPreviousRelease := receiver.isPreviousRelease.Load()
 			_, err := p.sendAttempt(other)
 			w.history.addAssertion(promiseKafkaProducer, name+" other records at an old sequence are accepted", false, err == nil)
-			if errors.Is(err, kerr.OutOfOrderSequenceNumber) {
+			switch {
+			case wasPreviousRelease || receiver.isPreviousRelease.Load():
+				w.previousReleaseConflictCount.Add(1)
+			case errors.Is(err, kerr.OutOfOrderSequenceNumber):
 				w.foundConflictCount.Add(1)
-			} else if errors.Is(err, kerr.DuplicateSequenceNumber) {
+			case errors.Is(err, kerr.DuplicateSequenceNumber):
 				w.missedConflictCount.Add(1)
 			}
 		case age == 2*rememberedCount:
@@ -182,9 +193,12 @@ func (w *workload) runIdempotentBatchProducer(name string, group Group) {
 	}
 }
 
-// requireConflictDetection tolerates some misses, because compaction, retention, a gap or a timeout ends a search.
+// requireConflictDetection tolerates some misses, because compaction, retention or 16 MiB end a search.
+// The previous release does not search, so its answers do not count.
 func (w *workload) requireConflictDetection() {
 	foundCount, missedCount := w.foundConflictCount.Load(), w.missedConflictCount.Load()
-	subject := fmt.Sprintf("other records at an old sequence: %d out of order, %d called duplicates", foundCount, missedCount)
+	subject := fmt.Sprintf("other records at an old sequence: %d out of order, %d called duplicates, %d sent to the previous release",
+		foundCount, missedCount, w.previousReleaseConflictCount.Load())
+	log.Print(subject)
 	w.history.addAssertion(promiseKafkaProducer, subject, true, missedCount <= max(foundCount, 3))
 }

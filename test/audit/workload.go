@@ -33,7 +33,7 @@ type workload struct {
 	acknowledgedEnds          map[Group]int64
 	isChangeRecorded          map[string]bool
 
-	foundConflictCount, missedConflictCount atomic.Int64 // See requireConflictDetection.
+	foundConflictCount, missedConflictCount, previousReleaseConflictCount atomic.Int64 // See requireConflictDetection.
 }
 
 func newWorkload(c *cluster, groups []Group) *workload {
