@@ -11,7 +11,7 @@ groups:
           description: A group has lost its majority, or this node is cut off. Run pacelog cluster status.
       - alert: PacelogAppendsFailing
         # Over the cluster, because a failure may move with the leadership.
-        expr: max by (job, cause) (pacelog_appends_failing{cause!="producer_error"}) > 0
+        expr: max by (job, cause) (pacelog_appends_failing{cause!~"producer_error|short_timeout|old_retry"}) > 0
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -22,7 +22,7 @@ const (
 // Cause classifies failures. Name is a metric label, so the set of causes is fixed.
 type Cause struct {
 	Name string
-	// IsClientError means that the request itself is wrong, and that the client got a final answer.
+	// IsClientError means that the request itself is wrong, or that a healthy group can miss its timeout.
 	IsClientError bool
 }
 

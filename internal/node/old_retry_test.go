@@ -54,6 +54,50 @@ func TestBatchBehindTheWindowIsRefusedWhileTheLogIsUnreadable(t *testing.T) {
 	c.requireResult(replica.ErrSequenceConflict, 0, "x")
 }
 
+// sendExpiredRetries sends the sequences below count at once, with the shortest timeout.
+func (c *kafkaConnection) sendExpiredRetries(count int) (countByError map[error]int) {
+	countByError = map[error]int{}
+	answerCount := 0
+	for sequence := range uint32(count) {
+		request := c.buildRequest(sequence, fmt.Sprint(sequence))
+		request.Timeout, request.Stream = time.Nanosecond, nil
+		request.Done = func(result AppendResult) {
+			countByError[result.Err]++
+			answerCount++
+		}
+		c.findLeader().node.Append(request)
+	}
+	c.waitUntil("every retry is answered", func() bool { return answerCount == count })
+	return countByError
+}
+
+func TestOnlySearchesThatDoNotAdvanceAreAnOutage(t *testing.T) {
+	const batchCount = 400
+	c := newScenarioWithMemory(t, 64<<20).connectProducer()
+	for sequence := range uint32(batchCount) {
+		c.requireResult(nil, sequence, fmt.Sprint(sequence))
+	}
+	c.runFor(2 * flush.MaxUnsyncedAge)
+	leader := c.findLeader()
+	for range 3 {
+		require.Equal(t, map[error]int{replica.ErrSearchUnfinished: 2}, c.sendExpiredRetries(2))
+		c.runFor(time.Second)
+	}
+	failures := leader.node.status.BuildReport(nil).AppendFailures
+	require.Len(t, failures, 1)
+	require.Equal(t, "old_retry", failures[0].Cause)
+	require.True(t, failures[0].IsPersistent)
+	require.Empty(t, leader.listOutages())
+
+	for range 3 {
+		require.Contains(t, c.sendExpiredRetries(batchCount/4), replica.ErrSearchFailed)
+		c.runFor(time.Second)
+	}
+	outages := leader.listOutages()
+	require.Len(t, outages, 1)
+	require.Equal(t, replica.ErrSearchFailed.Error(), outages[0].Message)
+}
+
 func TestRepeatedRequestContinuesASearchThatTimedOut(t *testing.T) {
 	for name, idleTime := range map[string]time.Duration{"memory": 0, "segments": 2 * flush.MaxUnsyncedAge} {
 		t.Run(name, func(t *testing.T) {
@@ -70,7 +114,7 @@ func TestRepeatedRequestContinuesASearchThatTimedOut(t *testing.T) {
 			repeatRequest := func(sequence uint32, value string) error {
 				err := sendExpired(sequence, value)
 				require.ErrorIs(t, err, replica.ErrProducerUnavailable)
-				for attempt := 0; attempt < 20 && errors.Is(err, replica.ErrProducerUnavailable); attempt++ {
+				for attempt := 0; attempt < 3 && errors.Is(err, replica.ErrProducerUnavailable); attempt++ {
 					err = sendExpired(sequence, value)
 				}
 				return err

@@ -22,6 +22,17 @@ var (
 	ErrProducerUnavailable = producerstore.ErrIncomplete
 )
 
+// Errors of the search for an old retry. Both wrap ErrProducerUnavailable, so clients get the same refusal.
+var (
+	ErrSearchUnfinished error = searchError("the log search for an old retry timed out; the next retry continues it")
+	ErrSearchFailed     error = searchError("the log search for an old retry met a read error or a gap, or timed out in its queue")
+)
+
+type searchError string
+
+func (e searchError) Error() string { return string(e) }
+func (searchError) Unwrap() error   { return ErrProducerUnavailable }
+
 // MaxProducerNameBytes bounds NamedProducer.Name.
 const MaxProducerNameBytes = 128
 

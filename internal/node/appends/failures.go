@@ -44,6 +44,7 @@ var appendCauses = []struct {
 }{
 	{appendhealth.Cause{Name: "overloaded"}, []error{nodeerr.ErrOverloaded}},
 	{appendhealth.Cause{Name: CauseSequenceGap}, []error{replica.ErrSequenceGap}},
+	{appendhealth.Cause{Name: "old_retry", IsClientError: true}, []error{replica.ErrSearchUnfinished}},
 	{appendhealth.Cause{Name: "producer_state"}, []error{
 		replica.ErrProducerUnavailable, replica.ErrProducerLoading, replica.ErrProducerMemory,
 	}},

@@ -13,15 +13,17 @@ import (
 )
 
 const (
-	// A search reads about maxSearchBytes at most, in reads of searchReadBytes.
-	maxSearchBytes  = 16 << 20
-	searchReadBytes = 1 << 20
+	// A search covers about maxSearchBytes at most, in reads of minSearchReadBytes to maxSearchReadBytes. Each read
+	// may wait in the I/O scheduler, so their count determines the search's duration.
+	maxSearchBytes     = 16 << 20
+	minSearchReadBytes = 64 << 10
+	maxSearchReadBytes = 1 << 20
 	// firstSearchLength is the offset count of the first range. Each earlier range is twice as long.
 	firstSearchLength = 16
 )
 
-// retrySearch looks backwards for the stored batch that holds the first sequence of retry. Searches run one at a
-// time; the memory budget of requests bounds those that wait.
+// retrySearch looks backwards for the stored batch that holds the first sequence of retry. Limits.ColdReadBytes
+// bounds the searches that run; the memory budget of requests bounds those that wait.
 type retrySearch struct {
 	service  *Service
 	group    *group.Group
@@ -33,13 +35,14 @@ type retrySearch struct {
 	key searchKey
 	// mustRead exempts the first read of a search that did not queue from deadline, so that any timeout allows progress.
 	mustRead bool
+	hasRead  bool
 	found    batch.Batch // at matchOffset, or nil if an earlier request found it
 }
 
 // CompareOldRetry compares a Kafka batch that is older than its producer's fingerprints with the log below endOffset.
-// done gets the append's answer: ErrSequenceConflict for other records, ErrProducerUnavailable if the search fails or
-// reaches deadline, and otherwise ErrDuplicate, also if the uncompacted log lacks the stored batch within
-// maxSearchBytes. A repeated call continues the search.
+// done gets the append's answer: ErrSequenceConflict for other records, ErrSearchUnfinished if the search advances
+// until deadline, ErrSearchFailed if it cannot, and otherwise ErrDuplicate, also if the uncompacted log lacks the
+// stored batch within maxSearchBytes. A repeated call continues the search.
 func (s *Service) CompareOldRetry(
 	g *group.Group, retry batch.Batch, endOffset int64, deadline time.Duration, done func(error),
 ) {
@@ -47,17 +50,18 @@ func (s *Service) CompareOldRetry(
 		group: g.ID, term: g.GetTerm(), endOffset: endOffset,
 		producerID: retry.GetProducerID(), producerEpoch: retry.GetProducerEpoch(), sequence: retry.GetBaseSequence(),
 	}
-	isFirst := len(s.retrySearches) == 0
-	s.retrySearches = append(s.retrySearches, &retrySearch{
-		service: s, group: g, retry: retry, deadline: deadline, done: done, key: key, mustRead: isFirst,
-	})
-	if isFirst {
-		s.retrySearches[0].startSearch()
+	search := &retrySearch{service: s, group: g, retry: retry, deadline: deadline, done: done, key: key}
+	if s.runningSearchCount >= max(1, s.Limits.ColdReadBytes/maxSearchReadBytes) {
+		s.queuedSearches = append(s.queuedSearches, search)
+		return
 	}
+	s.runningSearchCount++
+	search.mustRead = true
+	search.startSearch()
 }
 
 func (r *retrySearch) startSearch() {
-	r.searchProgress = r.service.takeProgress(r.key)
+	r.searchProgress = r.service.getProgress(r.key)
 	r.continueSearch()
 }
 
@@ -65,10 +69,13 @@ func (r *retrySearch) finishSearch(answer error) {
 	s := r.service
 	s.saveProgress(r.key, r.searchProgress)
 	r.done(answer)
-	s.retrySearches[0], s.retrySearches = nil, s.retrySearches[1:]
-	if len(s.retrySearches) > 0 {
-		s.retrySearches[0].startSearch()
+	if len(s.queuedSearches) == 0 {
+		s.runningSearchCount--
+		return
 	}
+	next := s.queuedSearches[0]
+	s.queuedSearches[0], s.queuedSearches = nil, s.queuedSearches[1:]
+	next.startSearch()
 }
 
 func (r *retrySearch) continueSearch() {
@@ -83,8 +90,8 @@ func (r *retrySearch) continueSearch() {
 	isRangeRead := r.nextOffset >= r.endOffset
 	switch {
 	case !isRangeRead && r.readBytes < maxSearchBytes:
-		// Doubling keeps the reads of a short range from using the budget on records beyond it.
-		r.readLog(r.nextOffset, min(max(r.readBytes, len(r.retry)), searchReadBytes), func(part *GroupRead) {
+		// Doubling bounds the bytes that are read beyond a short range.
+		r.readLog(r.nextOffset, min(max(r.readBytes, minSearchReadBytes), maxSearchReadBytes), func(part *GroupRead) {
 			r.scanChunks(part.Chunks)
 			r.nextOffset = part.NextOffset
 			r.continueSearch()
@@ -103,17 +110,22 @@ func (r *retrySearch) continueSearch() {
 
 // readLog calls handlePart with the batches from offset on, or refuses the append.
 func (r *retrySearch) readLog(offset int64, maxBytes int, handlePart func(*GroupRead)) {
-	if r.group.IsClosed || (r.service.Now() >= r.deadline && !r.mustRead) {
-		r.finishSearch(replica.ErrProducerUnavailable)
+	isExpired := r.service.Now() >= r.deadline
+	if isExpired && r.hasRead {
+		r.finishSearch(replica.ErrSearchUnfinished)
 		return
 	}
-	r.mustRead = false
+	if r.group.IsClosed || (isExpired && !r.mustRead) {
+		r.finishSearch(replica.ErrSearchFailed)
+		return
+	}
+	r.hasRead = true
 	request := &Request{Consistency: access.Local, MaxBytes: maxBytes, Groups: []GroupRead{
 		{Group: r.group.ID, Offset: offset, MaxBytes: maxBytes, Term: access.NoTerm},
 	}}
 	request.Done = func() {
 		if part := &request.Groups[0]; part.Err != nil || part.NextOffset == offset {
-			r.finishSearch(replica.ErrProducerUnavailable)
+			r.finishSearch(replica.ErrSearchFailed)
 		} else {
 			handlePart(part)
 		}
@@ -129,10 +141,13 @@ func (r *retrySearch) findRecordIndex(stored batch.Batch) int {
 // scanChunks keeps the last match, because a client may have abandoned an earlier batch and reused its sequences.
 func (r *retrySearch) scanChunks(chunks [][]byte) {
 	for _, chunk := range chunks {
-		r.readBytes += len(chunk)
 		for stored := range batch.Split(chunk) {
+			if stored.GetBaseOffset() >= r.endOffset {
+				return
+			}
+			r.readBytes += len(stored)
 			if stored.GetProducerID() == r.retry.GetProducerID() && stored.GetProducerEpoch() == r.retry.GetProducerEpoch() &&
-				stored.GetBaseOffset() < r.endOffset && r.findRecordIndex(stored) < stored.GetRecordCount() {
+				r.findRecordIndex(stored) < stored.GetRecordCount() {
 				r.found, r.matchOffset = stored, stored.GetNextOffset()-1
 			}
 		}
@@ -144,7 +159,7 @@ func (r *retrySearch) compareRecords() {
 	s, g := r.service, r.group
 	if g.IsClosed || !s.Stores.HasOpenStore(g) || r.found == nil ||
 		r.found.GetBaseOffset() < g.GetState().CompactionPoint {
-		r.finishSearch(replica.ErrProducerUnavailable)
+		r.finishSearch(replica.ErrSearchFailed)
 		return
 	}
 	index, answer := r.findRecordIndex(r.found), replica.ErrDuplicate
@@ -154,7 +169,7 @@ func (r *retrySearch) compareRecords() {
 		storedHash, storedErr := hashRecords(r.found, index, count)
 		retryHash, retryErr := hashRecords(r.retry, 0, count)
 		if storedErr != nil || retryErr != nil {
-			answer = replica.ErrProducerUnavailable
+			answer = replica.ErrSearchFailed
 		} else if storedHash != retryHash {
 			answer = replica.ErrSequenceConflict
 		}

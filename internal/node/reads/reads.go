@@ -20,8 +20,9 @@ type Service struct {
 	readAheads []*coldRead
 	diskWaits  []*diskWait // finished ones are removed at the next tick
 
-	retrySearches []*retrySearch // the first is running
-	savedSearches []savedSearch  // least recently used first
+	runningSearchCount int
+	queuedSearches     []*retrySearch
+	savedSearches      []savedSearch // least recently used first
 }
 
 // Init must precede any other call.

@@ -36,24 +36,29 @@ type savedSearch struct {
 	progress searchProgress
 }
 
-// takeProgress removes the saved progress of key and returns it, or an empty range at the search's start.
-func (s *Service) takeProgress(key searchKey) searchProgress {
-	index := slices.IndexFunc(s.savedSearches, func(saved savedSearch) bool { return saved.key == key })
+// getProgress returns the saved progress of key, or an empty range at the search's start.
+func (s *Service) getProgress(key searchKey) searchProgress {
+	index := s.findSavedSearch(key)
 	if index < 0 {
 		offset := key.endOffset
 		return searchProgress{startOffset: offset, endOffset: offset, nextOffset: offset, matchOffset: noMatch}
 	}
-	progress := s.savedSearches[index].progress
-	s.savedSearches = slices.Delete(s.savedSearches, index, index+1)
-	return progress
+	return s.savedSearches[index].progress
 }
 
-// saveProgress evicts the least recently used entry. A search that has read nothing evicts none.
+func (s *Service) findSavedSearch(key searchKey) int {
+	return slices.IndexFunc(s.savedSearches, func(saved savedSearch) bool { return saved.key == key })
+}
+
+// saveProgress evicts the least recently used entry. A search that has read nothing evicts none. Of
+// concurrent searches with one key, the one that has read most is kept.
 func (s *Service) saveProgress(key searchKey, progress searchProgress) {
-	if progress.readBytes == 0 {
+	if progress.readBytes == 0 || progress.readBytes < s.getProgress(key).readBytes {
 		return
 	}
-	if len(s.savedSearches) == maxSavedSearches {
+	if index := s.findSavedSearch(key); index >= 0 {
+		s.savedSearches = slices.Delete(s.savedSearches, index, index+1)
+	} else if len(s.savedSearches) == maxSavedSearches {
 		s.savedSearches = slices.Delete(s.savedSearches, 0, 1)
 	}
 	s.savedSearches = append(s.savedSearches, savedSearch{key: key, progress: progress})
