@@ -8,6 +8,22 @@ or its tests, listed the promises and wrote `test/audit`. [Its README](../test/a
 A second model repeated it for 0.2.0 under the same rule, and added kcat and 15 scenarios. A third added TLS, the Java client,
 sarama, its own Produce requests and 15 more scenarios. A fourth corrected two scenarios, and repeated the audit after the last fixes.
 
+## Release 0.3.0, old retries on slow machines
+
+These five runs failed on 1a560b3, two at a time on 8 cores:
+
+| Runs | Cause | Change |
+|---|---|---|
+| `salvage`, `deferred-damage`, `recover-gaps`: unhealthy for 90 s | Product. One node led nearly all groups. Its searches for old retries ran one at a time, in paced reads that began at the retry's size, and missed their 500 ms. The status reported that as missing producer state | Up to 16 searches run at once with the default memory, in reads of at least 64 KiB. A search that advances until its timeout is the warning `old_retry`. One that fails, or expires in the queue, remains a problem, with its own message |
+| `rolling-restart`, `downgrade`: most other records at an old sequence were called duplicates | Audit. It counted the answers of 0.2.0, which does not search | Requests to that release are counted separately. This release is held to the same bound, also before finalization: `rolling-restart` then had 127 refused, 1 called a duplicate, and 179 sent to 0.2.0 |
+
+Resuming the search (bdcf5a2) was not enough. On 0455025, with two runs on 6 shared cores, `deferred-damage` failed again and `salvage` took 78 s to become healthy.
+With the change their longest waits were 6.8 s and 0.06 s, and all five scenarios passed, one run each.
+
+Searches still time out under that load: 31 of 48 status samples of those two runs had the warning, in episodes of up to 18 s, against 95 s before.
+The passes therefore also rest on the new classification. Such a refusal delays one producer, but its batch would not be written under any answer.
+The three changes were not measured separately. Unpaced reads were rejected, because any producer could then take the disk from the WAL.
+
 ## Release 0.3.0, second reading
 
 A sixth model, which wrote none of the code, read the changes since 92504ba: entry compression, the longer WAL, segment reuse, the pipelined
