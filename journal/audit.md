@@ -20,7 +20,7 @@ These five runs failed on 1a560b3, two at a time on 8 cores:
 Resuming the search (bdcf5a2) was not enough. On 0455025, with two runs on 6 shared cores, `deferred-damage` failed again and `salvage` took 78 s to become healthy.
 With the change their longest waits were 6.8 s and 0.06 s, and all five scenarios passed, one run each.
 
-Searches still time out under that load: 31 of 48 status samples of those two runs had the warning, in episodes of up to 18 s, against 95 s before.
+Searches still time out under that load: 30 of 48 status samples of those two runs had the warning, in episodes of up to 18 s, against 95 s before.
 The passes therefore also rest on the new classification. Such a refusal delays one producer, but its batch would not be written under any answer.
 The three changes were not measured separately. Unpaced reads were rejected, because any producer could then take the disk from the WAL.
 
