@@ -43,7 +43,8 @@ public class AuditClient {
             for (String line; (line = input.readLine()) != null; ) {
                 String[] pair = line.split(":", 2);
                 producer.send(new ProducerRecord<>(topic, partition, pair[0], pair[1]), (result, error) -> System.err.println(
-                    error == null ? "Message delivered to partition " + partition + " (offset " + result.offset() + ")" : "Delivery failed: " + error));
+                    error == null ? "Message delivered to partition " + partition + " (offset " + result.offset() + ") with key " + pair[0]
+                        : "Delivery failed with key " + pair[0] + ": " + error));
             }
         }
     }

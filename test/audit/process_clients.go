@@ -50,7 +50,7 @@ func (w *workload) newJavaCommand(mode, topic string, properties ...string) *exe
 }
 
 var (
-	deliveryPattern = regexp.MustCompile(`Message delivered to partition \d+ \(offset (-?\d+)\)|Delivery failed`)
+	deliveryPattern = regexp.MustCompile(`(?:Message delivered to partition \d+ \(offset (-?\d+)\)|Delivery failed)(?: with key ([^:]+))?`)
 	failurePattern  = regexp.MustCompile(`(?i)fatal|exception|delivery failed`)
 )
 
@@ -63,26 +63,28 @@ func (w *workload) runJavaProducer(name string, group Group) {
 	w.runProducerProcess(name, group, w.newJavaCommand("produce", group.Topic, fmt.Sprint("partition=", group.Partition), "max.block.ms=3600000"))
 }
 
-// runProducerProcess appends through an idempotent producer that reports deliveries in input order.
+// runProducerProcess appends through an idempotent producer. Its delivery reports name the record's key, or else
+// are in input order. The Java client reports a retried batch after later batches that succeeded.
 func (w *workload) runProducerProcess(name string, group Group, command *exec.Cmd) {
 	input, err := command.StdinPipe()
 	mustSucceed(err)
 	messages, err := command.StderrPipe()
 	mustSucceed(err)
 	mustSucceed(command.Start())
-	pending := make(chan Append, 10000)
+	sent := make(chan Append, 10000)
 	go func() {
-		defer close(pending)
+		defer close(sent)
 		defer input.Close()
 		for index := int64(0); sleepUnlessDone(w.writeContext, 20*time.Millisecond); index++ {
 			attempt := w.startKeyedAppend(name, group, index)
-			pending <- attempt
+			sent <- attempt
 			id := attempt.Records[0].ID
 			if _, err := fmt.Fprintf(input, "%s:%s\n", id, buildValue(id)); err != nil {
 				return // The exit status is checked below.
 			}
 		}
 	}()
+	pending := pendingAppends{sent: sent}
 	unacknowledgedCount := 0
 	for scanner := bufio.NewScanner(messages); scanner.Scan(); {
 		match := deliveryPattern.FindStringSubmatch(scanner.Text())
@@ -92,7 +94,11 @@ func (w *workload) runProducerProcess(name string, group Group, command *exec.Cm
 		if match == nil {
 			continue
 		}
-		attempt := <-pending
+		attempt, isPending := pending.takeAppend(match[2])
+		if !isPending {
+			w.history.addAssertion(promiseRecovery, name+" reports a pending record: "+scanner.Text(), true, isPending)
+			continue
+		}
 		attempt.End = w.history.getTime()
 		if offset, err := strconv.ParseInt(match[1], 10, 64); err == nil {
 			attempt.Outcome, attempt.Offset = outcomeAcknowledged, max(-1, offset)
@@ -102,7 +108,10 @@ func (w *workload) runProducerProcess(name string, group Group, command *exec.Cm
 		w.addAppend(attempt)
 	}
 	w.history.addAssertion(promiseRecovery, "exit of "+name, nil, command.Wait())
-	for attempt := range pending {
+	for attempt := range sent {
+		pending.skipped = append(pending.skipped, attempt)
+	}
+	for _, attempt := range pending.skipped {
 		unacknowledgedCount++
 		w.addAppend(attempt)
 	}
