@@ -53,6 +53,13 @@ Not fixed: during that overload, references were rewritten at about 130 KB/s on 
 therefore keep a replaced value beyond the deadline, which does not cover the WAL. `deferred-erasure` first searched all files at the
 deadline; it now searches the WAL once the congestion has ended.
 
+One `overload` run on 1a560b3 reported 14 violations each of P1 and P4, and one of order. The audit itself was wrong: it paired the Java
+client's delivery reports with records by their order. The log had java/302 at 2528, and 303 to 315 at 2559 to 2571. The client reported
+2559 to 2571, and 446 ms later 2528. Its 4,005 reported offsets were exactly those of its records in the log. Against a mock broker that
+answered one batch with `REQUEST_TIMED_OUT` and the next with success, client 4.4.0 likewise ran the later batch's callbacks first.
+The history does not say which error caused the retry in the run. Each Java report now names its record's key, and must match a pending
+record. kcat's reports have no key, and are still paired by order.
+
 Go reads the clock without libc, so libfaketime has no effect, and time namespaces do not shift the wall clock. A build overlay on package `time`
 gives each process its own offset. The same build lowers the thresholds of moves by load, sparse heartbeats and the pipelined loop. No check
 counts the last two. Three nodes with the race detector and a pipelined loop reported no race in 45 s with SIGTERM, SIGKILL and a pause.
