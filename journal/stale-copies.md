@@ -47,3 +47,14 @@ unreplicated topic would keep every restarted node from becoming ready.
 
 It never checked who answers a read or what readiness implies; both are checks now. Its data loss has one victim at a time,
 which hides the quarantine's fault, and the backfill needs six steps in order. Those two are directed tests.
+
+## A second process confirmed a deletion
+
+Seed 41428 of a089677, the only failure in 100,000: two processes ran as one node, with different incarnations. The one without the voter
+confirmed a topic's deletion, as the third of five nodes. The other later formed a majority with the two that had been down, and the deleted
+group answered reads.
+
+The metadata leader knows voters only by node, so the reply now says whether the process has itself removed all of its node's voters. If not, it counts
+only once every node of that group has replied. Refusing outright would reserve the name forever after a wipe. The knowledge is not stored, so a node
+that restarts before it confirms also gives the weaker reply. The cost: if another voter is down at that time, the name stays reserved until it is
+back or decommissioned.

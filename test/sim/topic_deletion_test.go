@@ -8,6 +8,7 @@ import (
 
 	"pacelog/internal/controller"
 	"pacelog/internal/node"
+	"pacelog/internal/storage/vfs/memfs"
 )
 
 var (
@@ -52,5 +53,23 @@ func TestConfirmedDeletionLeavesNoMajorityAfterAPowerLoss(t *testing.T) {
 		}
 		healLeader()
 		healFollowers()
+	})
+}
+
+func TestDeletionIsNotConfirmedByANodeThatLacksItsVoter(t *testing.T) {
+	runScenario(t, 7, 3, func(s *scenario) {
+		metadataLeader := s.moveMetadataLeaderFromReplicas()
+		heal := s.isolateServers(s.leader)
+		// No other node can tell this from a second process, while the first still runs beside the isolated leader.
+		wiped := s.followers[0]
+		wiped.cutPower()
+		wiped.replaceDisk(memfs.New(0))
+		wiped.start()
+		s.scheduler.RunFor(10 * time.Second)
+		require.ErrorIs(t, s.executeOn(metadataLeader, deleteCommand), node.ErrOutcomeUnknown)
+		require.ErrorContains(t, s.executeOn(metadataLeader, createCommand), "may still acknowledge appends")
+		heal()
+		s.scheduler.RunFor(10 * time.Second)
+		require.NoError(t, s.executeOn(metadataLeader, createCommand))
 	})
 }

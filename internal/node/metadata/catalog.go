@@ -132,6 +132,7 @@ func (u *CatalogUpdate) applyChunks(part *reads.GroupRead, localNode ids.Node) e
 
 func (s *Service) publishCatalog(update CatalogUpdate) {
 	s.NoteActivity()
+	s.recordDeletedVoters(update.Catalog)
 	s.catalog.Store(update.Catalog)
 	s.Events.HandleCatalogChange(update)
 	s.checkCatalogCurrent()

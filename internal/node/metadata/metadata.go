@@ -25,6 +25,9 @@ type Service struct {
 	catalog          atomic.Pointer[controller.Catalog]
 	isCatalogCurrent atomic.Bool
 	isMetadataDown   atomic.Bool
+	// deletedVoterTopics has the Deletion.Group of each unconfirmed deletion for which this process has removed all
+	// of its node's voters.
+	deletedVoterTopics []ids.Group
 }
 
 // Init must precede any other call.

@@ -15,12 +15,20 @@ import (
 
 const methodConfirmDeletion = "node.confirm-deletion"
 
+// The replies to methodConfirmDeletion. Release 0.2.0 sends only the first.
+const (
+	replyVotersDeleted = 1
+	// replyVotersAbsent comes from a process that did not hold a voter of its node. A second process with that node ID
+	// and another data directory may hold it.
+	replyVotersAbsent = 2
+)
+
 // topicDeletion is one attempt of the metadata leader to confirm a deletion and free its name.
 type topicDeletion struct {
 	controller.Deletion
-	service     *Service
-	isConfirmed map[ids.Node]bool
-	isAsked     map[ids.Node]bool // a call is open
+	service *Service
+	replies map[ids.Node]byte
+	isAsked map[ids.Node]bool // a call is open
 }
 
 // completeDeletion requires that deletion has committed. It waits until no group has a majority left, and frees the
@@ -28,7 +36,7 @@ type topicDeletion struct {
 func (s *Service) completeDeletion(
 	deletion controller.Deletion, timeout time.Duration, done func(unconfirmed unconfirmedError, offset int64),
 ) {
-	d := &topicDeletion{Deletion: deletion, service: s, isConfirmed: map[ids.Node]bool{}, isAsked: map[ids.Node]bool{}}
+	d := &topicDeletion{Deletion: deletion, service: s, replies: map[ids.Node]byte{}, isAsked: map[ids.Node]bool{}}
 	d.awaitRemoval(s.Now()+timeout, func(unconfirmed unconfirmedError) {
 		if unconfirmed != "" {
 			done(unconfirmed, 0)
@@ -48,18 +56,19 @@ func (s *Service) retryDeletions(timeout time.Duration) {
 	}
 }
 
-// listAwaitedNodes returns the unconfirmed voters of the groups in which those are still a majority.
+// listAwaitedNodes returns the nodes that have not replied, of the groups in which a majority of voters may be left.
 func (d *topicDeletion) listAwaitedNodes() (awaited []ids.Node) {
 	nodes := d.service.GetCatalog().Nodes
 	for _, voters := range d.VoterSets {
 		unconfirmed := slices.DeleteFunc(slices.Clone(voters), func(id ids.Node) bool {
 			isGone := nodes[id] != nil && nodes[id].State == controller.NodeDecommissioned
-			return d.isConfirmed[id] || isGone
+			return d.replies[id] == replyVotersDeleted || isGone
 		})
 		if len(unconfirmed) > len(voters)/2 {
 			awaited = append(awaited, unconfirmed...)
 		}
 	}
+	awaited = slices.DeleteFunc(awaited, func(id ids.Node) bool { return d.replies[id] == replyVotersAbsent })
 	slices.Sort(awaited)
 	return slices.Compact(awaited)
 }
@@ -84,7 +93,10 @@ func (d *topicDeletion) awaitRemoval(deadline time.Duration, done func(unconfirm
 			d.isAsked[id] = true
 			d.service.Calls.StartCall(id, transport.Control, methodConfirmDeletion, request.Buffer,
 				propagationCallTimeout, func(result rpc.Result) {
-					d.isAsked[id], d.isConfirmed[id] = false, len(result.Payload) > 0
+					d.isAsked[id] = false
+					if len(result.Payload) > 0 {
+						d.replies[id] = result.Payload[0]
+					}
 				})
 		}
 	}
@@ -94,9 +106,36 @@ func (d *topicDeletion) awaitRemoval(deadline time.Duration, done func(unconfirm
 // confirmDeletion replies with one byte if the group is deleted here, once its replica's tombstone is durable.
 func (s *Service) confirmDeletion(payload []byte, reply func([]byte)) {
 	r := wire.Reader{Buffer: payload}
-	if id := ids.Group(r.GetUint()); r.Err != nil || !s.GetCatalog().IsDeleted(id) {
+	id := ids.Group(r.GetUint())
+	if r.Err != nil || !s.GetCatalog().IsDeleted(id) {
 		reply(nil)
 		return
 	}
-	s.WAL.AfterSync(func() { reply([]byte{1}) })
+	outcome := byte(replyVotersAbsent)
+	if slices.Contains(s.deletedVoterTopics, id) {
+		outcome = replyVotersDeleted
+	}
+	s.WAL.AfterSync(func() { reply([]byte{outcome}) })
+}
+
+// recordDeletedVoters must run before next is published, which removes the replicas of its deleted topics.
+func (s *Service) recordDeletedVoters(next *controller.Catalog) {
+	current := s.GetCatalog()
+	lacksVoter := func(id ids.Group) bool {
+		if g := s.Groups.FindGroup(id); g != nil {
+			return !g.IsVoter()
+		}
+		return slices.Contains(current.Groups[id].Voters, s.Config.ID) ||
+			slices.Contains(s.Routes.GetGroupView(id).Voters, s.Config.ID)
+	}
+	var firstGroups []ids.Group
+	for _, deletion := range next.ListDeletions() {
+		topic := current.Topics[deletion.Name]
+		isDeletedNow := topic != nil && topic.Groups[0] == deletion.Group
+		if isDeletedNow && !slices.ContainsFunc(topic.Groups, lacksVoter) ||
+			slices.Contains(s.deletedVoterTopics, deletion.Group) {
+			firstGroups = append(firstGroups, deletion.Group)
+		}
+	}
+	s.deletedVoterTopics = firstGroups
 }
