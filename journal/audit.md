@@ -336,3 +336,11 @@ A fresh clone, a user without privileges, empty Go caches, and 2 cores that othe
 | `go run ./cmd/pacelog dev --demo` | 2d0f118 | Verified after 2 min 8 s, with downloads and compilation. Its worst 2 s p99 was 70 ms |
 | `go test -short ./...`, next | 2d0f118 | Passed in 4 min 17 s |
 | The deployment guide with TLS again, with kcat over SCRAM, a renewal and a revocation | 2d0f118 | Works as written. `packaging/build` took 1 min 15 s. Again without installation or systemd |
+
+## All scenarios on a089677
+
+65 of 66 runs passed, with 674 faults and 13.8 million acknowledgements. In `overload`, one WAL write took over a second under the flood, and its node gave up its
+groups for a disk failure. Four groups then elected again within 10 to 36 s, as "leader unreachable", although no peer was down; the check counted two
+violations of the one-minute rule. The cause of those elections is not known.
+
+A second reader accepted the two changes of checks, 1e257b4 and d830708.

@@ -213,3 +213,8 @@ a regression, both builds ran in turn on fresh VMs:
 | `rack-replay` | 46, 43, 36 | 42, 37, 36 | 1.16, 1.17, 1.16 | 1.13, 1.14, 1.13 |
 
 The same runs show the deferred pre-vote's gain: the killed rack's last group had a leader after 61 to 85 ms, against 198 to 784 ms.
+
+## Preloads of small records
+
+With real streams, the preload of `bench/catch-up.sh` sends 7 million records or more. With the 10 s timeout, up to 123,000 of them failed: with 166e4bb in 3 of 3 runs
+of bus protobuf and 1 of 3 of OBD JSON, and with 0.2.0 in 0 and 2. The cause of the difference was not isolated. The failed runs were repeated with 60 s for both builds.

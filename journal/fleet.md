@@ -62,3 +62,16 @@ were killed at 20 s and restarted at 60 s; another lost power at about 90 s. Eac
 | Random, no retention | 55 to 66 | 67 | 61 to 73 | 61 to 67 | 67 | 20 s | 21 of 22 |
 
 The power loss paused a group for at most 0.93 s. The first 20 s with telemetry are unexplained.
+
+## Twelve servers with release 0.3.0
+
+The figures are in docs/performance.md. What they showed:
+
+- At 180,000/s no append fails any more (1a560b3). The median is 41 ms, against 36 for 0.2.0 on the same machines, and 19 ms at 60,000/s.
+- At 300,000/s the first run (1a560b3) collapsed so far that the generators gave no report; [stepdown.md](stepdown.md#overload-of-most-nodes) has the cause.
+- After that fix, a step from 37,500/s still failed 1.9 million appends. Two machines' delays rose to 190 and 250 ms with a full flush backlog.
+- With 4 GiB, 0.4 million failed, and CPU per append fell from 150-180 to 103 µs. So the collector near the memory limit probably deepens the collapse, but is not its
+  start: the same machine was overloaded first in both runs.
+- With 584 replicas, the largest server stays at the Go runtime's soft limit of 384 MiB.
+
+Sharding the loop, or followers that keep entries encoded, remain the options. The 60-server runs were not repeated, and Kafka with fsync was not run.
