@@ -344,3 +344,5 @@ groups for a disk failure. Four groups then elected again within 10 to 36 s, as 
 violations of the one-minute rule. The cause of those elections is not known.
 
 A second reader accepted the two changes of checks, 1e257b4 and d830708.
+
+After the last fix (795db22), nine runs were repeated and passed: both of `recreate`, and `downgrade`, `overload`, `twins`, `add-groups`, `retention`, `wipe` and `forgotten`.
