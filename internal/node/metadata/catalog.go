@@ -34,7 +34,7 @@ type catalogReader struct {
 	generation uint64
 	partial    CatalogUpdate
 	readOffset int64
-	// offset is where the published catalog ends. A prefix of a compacted log is not a past state, so a
+	// offset is where the last complete catalog ends. A prefix of a compacted log is not a past state, so a
 	// catalog is published only at the replica's applied offset.
 	offset int64
 }
@@ -43,12 +43,19 @@ type catalogReader struct {
 // group is down. Until it has loaded, its Nodes map is empty.
 func (s *Service) GetCatalog() *controller.Catalog { return s.catalog.Load() }
 
-// IsCatalogCurrent reports whether the catalog has caught up with the metadata group since the process
-// started, or the group is down. Until then a missing topic may exist.
+// IsCatalogCurrent reports that the catalog has caught up since the process started, with the metadata group or else
+// with every live peer, and is not known to lag now. It proves nothing: a definite answer needs ConfirmCatalog.
 func (s *Service) IsCatalogCurrent() bool { return s.isCatalogCurrent.Load() }
 
-// IsMetadataDown reports whether the node has run for MetadataDownTimeout, and knows no other node that leads the
-// metadata group. Waiting would then not make its catalog current.
+// AreUsersCurrent is IsCatalogCurrent, except on a node that has been isolated ever since it started. Such a node
+// may have missed any number of revocations.
+func (s *Service) AreUsersCurrent() bool { return s.hasLoadedUsers.Load() && s.IsCatalogCurrent() }
+
+// IsCatalogFromPeer reports that the catalog is ahead of the local replica, so that a restart would load an older one.
+func (s *Service) IsCatalogFromPeer() bool { return s.isCatalogFromPeer }
+
+// IsMetadataDown reports whether the node has run for MetadataDownTimeout, knows no other node that leads the
+// metadata group, and has the catalogs of its live peers. Waiting would then not make its catalog current.
 func (s *Service) IsMetadataDown() bool { return s.isMetadataDown.Load() }
 
 func (s *Service) RestartCatalog() {
@@ -63,17 +70,8 @@ func (s *Service) readCatalog(generation uint64) {
 	if s.IsStopped() || generation != reader.generation || s.Groups.FindGroup(ids.MetadataGroup) == nil {
 		return
 	}
-	request := &reads.Request{
-		Groups: []reads.GroupRead{
-			{Group: ids.MetadataGroup, Offset: reader.readOffset, MaxBytes: catalogReadBytes, Term: access.NoTerm},
-		},
-		Consistency: access.Local, MinBytes: 1, MaxBytes: catalogReadBytes, MaxWait: time.Minute,
-	}
-	// The prefix below a gap can be older than a catalog that this node has already acted on.
-	commitOffset := s.Groups.FindGroup(ids.MetadataGroup).GetState().NextOffset
-	request.Done = func() {
-		part := &request.Groups[0]
-		if part.Err != nil || part.NextOffset == part.Offset {
+	s.readCatalogLog(reader.readOffset, time.Minute, func(part *reads.GroupRead, isEnd bool) {
+		if part == nil {
 			s.Loop.After(catalogRetryDelay, func() { s.readCatalog(generation) })
 			return
 		}
@@ -88,10 +86,12 @@ func (s *Service) readCatalog(generation uint64) {
 				return
 			}
 			reader.partial, reader.readOffset = update, part.NextOffset
-			if part.NextOffset >= max(part.Position.LogEnd, commitOffset) {
+			if isEnd {
 				reader.offset = part.NextOffset
 				reader.partial.Change = controller.Change{}
-				s.publishCatalog(update)
+				if stored := s.getStoredVersion(); !s.isCatalogFromPeer || !stored.IsBefore(s.publishedVersion) {
+					s.publishCatalog(update, stored, false)
+				}
 				// A node that restarts while the metadata group is down has only its saved commit index, and
 				// would otherwise forget recent topics and accept recently revoked users.
 				if g := s.Groups.FindGroup(ids.MetadataGroup); g != nil && g.SaveCommit() {
@@ -100,6 +100,24 @@ func (s *Service) readCatalog(generation uint64) {
 			}
 			s.readCatalog(generation)
 		})
+	})
+}
+
+// readCatalogLog reads the local replica. part is nil unless the read advanced. isEnd means that the records up to
+// part.NextOffset are a past state of the catalog.
+func (s *Service) readCatalogLog(offset int64, maxWait time.Duration, done func(part *reads.GroupRead, isEnd bool)) {
+	request := &reads.Request{
+		Groups:      []reads.GroupRead{{Group: ids.MetadataGroup, Offset: offset, MaxBytes: catalogReadBytes, Term: access.NoTerm}},
+		Consistency: access.Local, MinBytes: 1, MaxBytes: catalogReadBytes, MaxWait: maxWait,
+	}
+	// The prefix below a gap can be older than a catalog that this node has already acted on.
+	commitOffset := s.Groups.FindGroup(ids.MetadataGroup).GetState().NextOffset
+	request.Done = func() {
+		if part := &request.Groups[0]; part.Err != nil || part.NextOffset == part.Offset {
+			done(nil, false)
+		} else {
+			done(part, part.NextOffset >= max(part.Position.LogEnd, commitOffset))
+		}
 	}
 	s.Reads.StartRead(request, true)
 }
@@ -130,8 +148,13 @@ func (u *CatalogUpdate) applyChunks(part *reads.GroupRead, localNode ids.Node) e
 	return nil
 }
 
-func (s *Service) publishCatalog(update CatalogUpdate) {
+func (s *Service) publishCatalog(update CatalogUpdate, catalogVersion replica.Version, isFromPeer bool) {
 	s.NoteActivity()
+	if isFromPeer || s.isCatalogFromPeer { // update does not start at the published catalog
+		update.Change = controller.Change{AffectsNodes: true, AffectsDeletions: true, AffectsPlacements: true}
+		update.LocalGroups = update.Catalog.ListNodeGroups(s.Config.ID)
+	}
+	s.publishedVersion, s.isCatalogFromPeer = catalogVersion, isFromPeer
 	s.recordDeletedVoters(update.Catalog)
 	s.catalog.Store(update.Catalog)
 	s.Events.HandleCatalogChange(update)
@@ -142,23 +165,41 @@ func (s *Service) publishCatalog(update CatalogUpdate) {
 // IsCatalogFresh reports whether the local catalog reflects the metadata group to within about a second.
 func (s *Service) IsCatalogFresh() bool {
 	g := s.Groups.FindGroup(ids.MetadataGroup)
-	return g != nil && g.IsInStep() && g.GetLeader() != ids.NoNode && s.reader.offset > 0 &&
+	return s.isFollowingLeader() && s.reader.offset > 0 &&
 		s.reader.offset == g.GetState().NextOffset && (g.LedTerm == 0 || g.IsEstablishedLeader())
 }
 
 func (s *Service) checkCatalogCurrent() {
-	leader, hasWaited := s.Routes.GetGroupView(ids.MetadataGroup).Leader, s.Now()-s.GetStartTime() > MetadataDownTimeout
-	s.isMetadataDown.Store(hasWaited && (leader == ids.NoNode || leader == s.Config.ID))
-	if !s.isCatalogCurrent.Load() && (s.IsCatalogFresh() ||
-		(hasWaited && leader == ids.NoNode && s.reader.offset > 0)) {
-		s.isCatalogCurrent.Store(true)
+	s.tickComparisons()
+	leader := s.Routes.GetGroupView(ids.MetadataGroup).Leader
+	hasCompared := s.Now()-s.GetStartTime() > MetadataDownTimeout && s.hasPeerCatalogs()
+	s.isMetadataDown.Store(hasCompared && (leader == ids.NoNode || leader == s.Config.ID))
+	comparison := s.comparisons.byNode[leader]
+	hasLeaderCatalog := comparison != nil && comparison.version.Number > 0
+	if isFresh := s.IsCatalogFresh(); isFresh ||
+		hasCompared && (leader == ids.NoNode || hasLeaderCatalog) && s.publishedVersion.Number > 0 {
+		s.hasLoadedCatalog = true
+		if isFresh || len(s.comparisons.byNode) > 0 {
+			s.hasLoadedUsers.Store(true)
+		}
+	}
+	if isCurrent := s.hasLoadedCatalog && !s.isBehindPeer(); s.isCatalogCurrent.Swap(isCurrent) != isCurrent {
 		s.Routes.AdvanceTopologyVersion()
 	}
 }
 
+// GetCatalogVersion returns the version of GetCatalog.
 func (s *Service) GetCatalogVersion() replica.Version {
+	if s.isCatalogFromPeer || s.getStoredVersion().Number == 0 {
+		return s.publishedVersion
+	}
+	return s.getStoredVersion() // an election can change its generation
+}
+
+// getStoredVersion returns the version of the local replica's catalog, which is zero until one has loaded.
+func (s *Service) getStoredVersion() replica.Version {
 	g := s.Groups.FindGroup(ids.MetadataGroup)
-	if g == nil {
+	if g == nil || s.reader.offset == 0 {
 		return replica.Version{}
 	}
 	return replica.Version{Generation: raft.GetGeneration(g.GetTerm()), Number: s.reader.offset}

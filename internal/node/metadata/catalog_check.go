@@ -12,6 +12,8 @@ import (
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/rounds"
 	"pacelog/internal/node/rpc"
+	"pacelog/internal/raft"
+	"pacelog/internal/replica"
 	"pacelog/internal/transport"
 	"pacelog/internal/wire"
 )
@@ -42,7 +44,7 @@ func (c TopicConfirmation) IsConfirmed(topic *controller.Topic) bool {
 type topicCheck struct {
 	unconfirmed  []*controller.Topic
 	confirmedIDs map[[16]byte]bool
-	catalogEnd   int64 // 0 until the metadata leader has answered
+	catalogEnd   commandReply // zero until the metadata leader has answered
 	isUrgent     bool
 	usesGroups   bool
 	usesCatalog  bool
@@ -93,7 +95,7 @@ func (s *Service) pollTopicChecks() {
 		return
 	}
 	s.Loop.After(rounds.LivenessPollInterval, s.pollTopicChecks)
-	metadataLeader := s.Routes.GetGroupView(ids.MetadataGroup).Leader
+	metadataLeader := s.Indirect.GetClientGroupView(ids.MetadataGroup).Leader
 	expectsCatalog := metadataLeader != ids.NoNode || !s.IsCatalogCurrent() // a starting node may not have heard the leader yet
 	groupsByLeader, hasLeader := map[ids.Node][]ids.Group{}, map[*controller.Topic]bool{}
 	topicIDs := map[ids.Group][16]byte{}
@@ -154,8 +156,8 @@ func (s *Service) selectConfirmingGroup(topic *controller.Topic) (group ids.Grou
 
 func (s *Service) completeTopicChecks() {
 	s.checks.waiting = slices.DeleteFunc(s.checks.waiting, func(check *topicCheck) bool {
-		isBehind := s.reader.offset < check.catalogEnd
-		result := TopicConfirmation{IsCatalogConfirmed: check.catalogEnd > 0 &&
+		isBehind := !s.catchUpWith(check.catalogEnd)
+		result := TopicConfirmation{IsCatalogConfirmed: check.catalogEnd.Offset > 0 &&
 			!isBehind, IsCatalogBehind: isBehind, ConfirmedIDs: check.confirmedIDs}
 		isDone := result.IsCatalogConfirmed || (check.usesGroups && len(check.unconfirmed) == 0) ||
 			s.Now() >= check.deadline || s.IsStopped()
@@ -167,24 +169,37 @@ func (s *Service) completeTopicChecks() {
 	})
 }
 
+// catchUpWith reports whether the catalog reflects a reply of the metadata leader. Otherwise it requests the rest.
+func (s *Service) catchUpWith(reply commandReply) bool {
+	required := replica.Version{Generation: raft.GetGeneration(reply.Term), Number: reply.Offset}
+	if reply.Term == 0 {
+		required.Generation = s.GetCatalogVersion().Generation
+	}
+	if s.lacksVersion(required) {
+		s.requestComparison()
+		return false
+	}
+	return true
+}
+
 func (s *Service) requestCatalogEnd(leader ids.Node) {
 	if leader == ids.NoNode || s.checks.isCatalogEndRequested {
 		return
 	}
 	checks := slices.DeleteFunc(slices.Clone(s.checks.waiting), func(check *topicCheck) bool {
-		return check.catalogEnd > 0 || !check.usesCatalog
+		return check.catalogEnd.Offset > 0 || !check.usesCatalog
 	})
 	if len(checks) == 0 {
 		return
 	}
 	s.checks.isCatalogEndRequested = true
-	s.Calls.StartCall(leader, transport.Control, methodGetCatalogEnd, nil, access.ConfirmationTimeout,
+	s.Indirect.CallByAnyRoute(leader, transport.Control, methodGetCatalogEnd, nil, access.ConfirmationTimeout,
 		func(result rpc.Result) {
 			s.checks.isCatalogEndRequested = false
 			var reply commandReply
 			if json.Unmarshal(result.Payload, &reply) == nil {
 				for _, check := range checks {
-					check.catalogEnd = reply.Offset
+					check.catalogEnd = reply
 				}
 				s.completeTopicChecks()
 			}
@@ -197,7 +212,7 @@ func (s *Service) serveCatalogEnd(_ []byte, reply func([]byte)) {
 			reply(nil)
 			return
 		}
-		reply(rpc.EncodeJSON(commandReply{Offset: g.GetState().NextOffset}))
+		reply(rpc.EncodeJSON(commandReply{Offset: g.GetState().NextOffset, Term: g.GetTerm()}))
 	})
 }
 

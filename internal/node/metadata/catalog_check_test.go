@@ -16,24 +16,23 @@ import (
 
 // remoteLeader holds the calls to the metadata leader until the test answers them.
 type remoteLeader struct {
-	Routes
-	Calls
+	Indirect
 	openCalls []func(rpc.Result)
 }
 
-func (l *remoteLeader) GetGroupView(ids.Group) controller.GroupView {
+func (l *remoteLeader) GetClientGroupView(ids.Group) controller.GroupView {
 	return controller.GroupView{Leader: 2}
 }
 
-func (l *remoteLeader) StartCall(_ ids.Node, _ transport.Lane, _ string, _ []byte, _ time.Duration, done func(rpc.Result)) {
+func (l *remoteLeader) CallByAnyRoute(_ ids.Node, _ transport.Lane, _ string, _ []byte, _ time.Duration, done func(rpc.Result)) {
 	l.openCalls = append(l.openCalls, done)
 }
 
 func TestCatalogCheckIgnoresTheAnswerToAnEarlierRequest(t *testing.T) {
 	f, leader := componenttest.NewFixture(t), &remoteLeader{}
 	var service Service
-	service.Init(f.Context, Dependencies{Routes: leader, Calls: leader})
-	service.reader.offset = 5
+	service.Init(f.Context, Dependencies{Indirect: leader, Groups: f.Groups})
+	service.publishedVersion.Number = 5
 	type result struct{ isConfirmed, isBehind bool }
 	var results []result
 	for range 2 {

@@ -39,6 +39,8 @@ type commandReply struct {
 	Unconfirmed unconfirmedError `json:"unconfirmed,omitempty"`
 	// Offset is where the catalog reflects the command.
 	Offset int64 `json:"offset"`
+	// Term is the leader's. Release 0.3.0 omits it.
+	Term uint64 `json:"term,omitempty"`
 }
 
 // unconfirmedError is the ErrOutcomeUnknown of a command that has committed, but is not in effect everywhere.

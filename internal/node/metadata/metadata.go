@@ -8,6 +8,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/process"
+	"pacelog/internal/replica"
 )
 
 // Service is a node's part in the metadata group.
@@ -15,16 +16,21 @@ type Service struct {
 	*process.Context
 	Dependencies
 
-	reader           catalogReader
-	waiters          []catalogWaiter
-	checks           topicChecks
-	queue            []queuedCommand
-	isExecuting      bool
-	isRegistering    bool
-	isJoining        bool
-	catalog          atomic.Pointer[controller.Catalog]
-	isCatalogCurrent atomic.Bool
-	isMetadataDown   atomic.Bool
+	reader            catalogReader
+	waiters           []catalogWaiter
+	checks            topicChecks
+	queue             []queuedCommand
+	isExecuting       bool
+	isRegistering     bool
+	isJoining         bool
+	catalog           atomic.Pointer[controller.Catalog]
+	isCatalogCurrent  atomic.Bool
+	isMetadataDown    atomic.Bool
+	hasLoadedUsers    atomic.Bool
+	hasLoadedCatalog  bool
+	comparisons       peerComparisons
+	publishedVersion  replica.Version
+	isCatalogFromPeer bool
 	// deletedVoterTopics has the Deletion.Group of each unconfirmed deletion for which this process has removed all
 	// of its node's voters.
 	deletedVoterTopics []ids.Group

@@ -200,6 +200,7 @@ type Leaders interface {
 type Metadata interface {
 	GetCatalog() *controller.Catalog
 	IsCatalogCurrent() bool
+	IsCatalogFromPeer() bool
 	RemindInitialVoters(g *group.Group)
 	RestartCatalog()
 }

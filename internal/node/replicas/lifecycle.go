@@ -116,7 +116,9 @@ func (d *Driver) RemoveIfExcluded(id ids.Group, membership *raft.Membership) {
 // ReconcileGroups removes the replicas of deleted groups, and creates those of which this node is an initial voter.
 // localGroups is the result of catalog.ListNodeGroups for this node.
 func (d *Driver) ReconcileGroups(catalog *controller.Catalog, localGroups []ids.Group) {
-	maps.DeleteFunc(d.tombstones, func(id ids.Group, _ raft.ReplicaID) bool { return catalog.IsDeleted(id) })
+	if !d.Metadata.IsCatalogFromPeer() { // otherwise the stored catalog would create the replicas again after a restart
+		maps.DeleteFunc(d.tombstones, func(id ids.Group, _ raft.ReplicaID) bool { return catalog.IsDeleted(id) })
+	}
 	for _, g := range d.Groups.ListGroups() {
 		g.ApplyCatalog(catalog)
 		if catalog.IsDeleted(g.ID) {
