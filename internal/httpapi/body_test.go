@@ -115,7 +115,7 @@ func TestStalledTailYieldsItsMemoryToARead(t *testing.T) {
 		require.True(t, strings.Contains(leader.sendGet(readPath+"?limit=1&timeout_ms=30000").requireOK(), value))
 	}
 
-	holder := leader.config.Memory.Responses.NewReservation(nil)
+	holder := leader.config.Memory.ForwardedReads.NewReservation(nil)
 	require.NoError(t, holder.Resize(8<<20))
 	follower.sendGet(readPath).requireError(errOverloaded, "memory")
 	holder.Release()

@@ -54,7 +54,7 @@ func (s *Server) serveForwardedCall(payload []byte, reply func([]byte)) {
 
 // serveForwardedRead reserves the records and their encoding until the transport, which is bounded, has taken them.
 func (s *Server) serveForwardedRead(request *groupRequest, reply func([]byte)) {
-	reserved := s.newExchange(s.config.Memory.Responses, nil, minAttemptTimeout)
+	reserved := s.newExchange(s.config.Memory.ForwardedReads, nil, minAttemptTimeout)
 	defer reserved.Release()
 	for request.memory = reserved; ; request.timeout = 0 {
 		if response := s.runLocally(request); !response.isMemoryRefused && reserved.TryGrow(2*response.countChunkBytes()) {

@@ -54,6 +54,7 @@ type connection struct {
 
 	// The reservations of the current request. An admitted Produce takes the bytes of appendMemory with it.
 	appendMemory, requestMemory, responseMemory memory.Reservation
+	hasRequestMemory                            bool // the current request exceeds unreservedRequestBytes
 	// uploadMemory is the reservation that is receiving a request of uploadBytes, or nil.
 	uploadMemory *memory.Reservation
 	uploadBytes  int
@@ -199,7 +200,7 @@ func (c *connection) serveRequest() error {
 	if c.principal != nil && getKey(frame) == kmsg.Produce {
 		return c.admitProduce(frame, reserved.Detach())
 	}
-	if reserved != nil {
+	if c.hasRequestMemory = reserved != nil; c.hasRequestMemory {
 		defer reserved.Release()
 	}
 	if getKey(frame) != kmsg.Fetch || !c.responses.isEmpty() {

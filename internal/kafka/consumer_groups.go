@@ -52,14 +52,14 @@ func (c *call) handleJoinGroup(request *kmsg.JoinGroupRequest) *kmsg.JoinGroupRe
 		return coordinator.RefuseJoin(code, request.MemberID)
 	}
 	client := coordinator.Client{ID: c.clientID, Host: "/" + c.clientAddress.Addr().String()}
-	return c.server.coordinator.JoinGroup(c.ctx, request, client)
+	return c.server.coordinator.JoinGroup(c.ctx, request, client, c.requestMemory.Release)
 }
 
 func (c *call) handleSyncGroup(request *kmsg.SyncGroupRequest) *kmsg.SyncGroupResponse {
 	if code := c.checkConsumerGroup(request.Group); code != 0 {
 		return &kmsg.SyncGroupResponse{ErrorCode: code}
 	}
-	return c.server.coordinator.SyncGroup(c.ctx, request)
+	return c.server.coordinator.SyncGroup(c.ctx, request, c.requestMemory.Release)
 }
 
 func (c *call) handleHeartbeat(request *kmsg.HeartbeatRequest) *kmsg.HeartbeatResponse {

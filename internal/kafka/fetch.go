@@ -133,6 +133,9 @@ func (c *call) planFetch(request *kmsg.FetchRequest) *fetchPlan {
 		// KafkaJS and kafka-go do not advance past a batch without records, and would repeat the fetch at once.
 		WaitAtCompactedEnd: true,
 	}
+	if c.hasRequestMemory {
+		read.ShouldEndWait = c.requestMemory.HasWaiters
+	}
 	// A client that names no rack expects the leader, whose reads reflect every acknowledged append.
 	if request.Rack != "" {
 		read.Consistency = node.LeaderOrFollower

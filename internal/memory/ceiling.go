@@ -43,7 +43,7 @@ func (c *ceiling) applyHeadroom(headroomBytes int, now time.Time) {
 		c.headroomBytes, c.peakTime = headroomBytes, now
 	}
 	c.budgets.Appends.resizeLargePool(c.headroomBytes, 2)
-	for _, budget := range []*Budget{c.budgets.Requests, c.budgets.Responses, c.budgets.Admin} {
+	for _, budget := range []*Budget{c.budgets.Requests, c.budgets.Responses, c.budgets.ForwardedReads, c.budgets.Admin} {
 		budget.resizeLargePool(min(c.headroomBytes, c.headroomBytes/2), 4)
 	}
 }

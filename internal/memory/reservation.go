@@ -179,6 +179,13 @@ func (r *Reservation) ForceResize(size int) bool {
 	return !isGrowing || target.usedBytes-size <= target.capacityBytes+target.capacityBytes/2
 }
 
+// HasWaiters reports whether other requests wait for the pool of which r holds bytes. Any goroutine may call it.
+func (r *Reservation) HasWaiters() bool {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	return r.pool != nil && len(r.pool.waiters) > 0
+}
+
 // Release returns all bytes of the reservation. It must also follow a failed Resize.
 func (r *Reservation) Release() {
 	r.budget.mutex.Lock()

@@ -16,8 +16,9 @@ func RefuseJoin(code int16, memberID string) *kmsg.JoinGroupResponse {
 	return &kmsg.JoinGroupResponse{ErrorCode: code, Generation: -1, Protocol: new(""), MemberID: memberID}
 }
 
-// JoinGroup blocks until the member is part of a generation, or has been refused.
-func (c *Coordinator) JoinGroup(ctx context.Context, request *kmsg.JoinGroupRequest, client Client) *kmsg.JoinGroupResponse {
+// JoinGroup blocks until the member is part of a generation, or has been refused. It calls releaseRequest before it
+// waits for other members, and from then on has no reference to request.
+func (c *Coordinator) JoinGroup(ctx context.Context, request *kmsg.JoinGroupRequest, client Client, releaseRequest func()) *kmsg.JoinGroupResponse {
 	if code := validateJoin(request); code != 0 {
 		return RefuseJoin(code, request.MemberID)
 	}
@@ -32,10 +33,12 @@ func (c *Coordinator) JoinGroup(ctx context.Context, request *kmsg.JoinGroupRequ
 	}
 	g.removeIfUnused()
 	s.mutex.Unlock()
+	memberID := request.MemberID
+	releaseRequest()
 	if response, isDone := await(ctx, s, responses); isDone {
 		return response
 	}
-	return RefuseJoin(kerr.NotCoordinator.Code, request.MemberID)
+	return RefuseJoin(kerr.NotCoordinator.Code, memberID)
 }
 
 func validateJoin(request *kmsg.JoinGroupRequest) int16 {

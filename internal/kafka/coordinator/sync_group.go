@@ -10,7 +10,8 @@ import (
 )
 
 // SyncGroup blocks until the generation's assignment is committed, and returns the member's part.
-func (c *Coordinator) SyncGroup(ctx context.Context, request *kmsg.SyncGroupRequest) *kmsg.SyncGroupResponse {
+// releaseRequest is as in JoinGroup.
+func (c *Coordinator) SyncGroup(ctx context.Context, request *kmsg.SyncGroupRequest, releaseRequest func()) *kmsg.SyncGroupResponse {
 	s, code := c.lockShard(ctx, request.Group)
 	if code != 0 {
 		return &kmsg.SyncGroupResponse{ErrorCode: code}
@@ -21,6 +22,7 @@ func (c *Coordinator) SyncGroup(ctx context.Context, request *kmsg.SyncGroupRequ
 	if code != 0 {
 		return &kmsg.SyncGroupResponse{ErrorCode: code}
 	}
+	releaseRequest()
 	if response, isDone := await(ctx, s, responses); isDone {
 		return response
 	}

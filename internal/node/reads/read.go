@@ -15,12 +15,16 @@ import (
 // if a batch without records arrives before its deadline, which it rounds down to milliseconds in the request.
 const compactedEndDelay = 5 * time.Millisecond
 
+// minInterruptedWait keeps the clients of reads that Request.ShouldEndWait ends from spinning.
+const minInterruptedWait = 100 * time.Millisecond
+
 // pendingRead goes through three stages: confirm each group's leader, wait for data, and collect it. It repeats
 // the last two from each part's NextOffset if compaction has removed everything that a part read.
 type pendingRead struct {
 	service   *Service
 	request   *Request
 	parts     []readPart
+	startTime time.Duration
 	deadline  time.Duration
 	openCount int // confirmations, and later cold reads, in progress
 
@@ -44,7 +48,8 @@ func (s *Service) Read(request *Request) { s.Loop.Post(func() { s.StartRead(requ
 // StartRead skips the check of the replica if isInternal, so that the catalog loads while its group is down.
 func (s *Service) StartRead(request *Request, isInternal bool) {
 	read := &pendingRead{
-		service: s, request: request, parts: make([]readPart, len(request.Groups)), deadline: s.Now() + request.MaxWait,
+		service: s, request: request, parts: make([]readPart, len(request.Groups)),
+		startTime: s.Now(), deadline: s.Now() + request.MaxWait,
 	}
 	read.openCount = len(request.Groups) + 1
 	for i := range request.Groups {
@@ -180,6 +185,10 @@ func (s *Service) TickReads() {
 	s.expireDiskWaits()
 	s.readAheads = slices.DeleteFunc(s.readAheads, func(read *coldRead) bool { return s.Now() > read.expiry })
 	s.waiting = slices.DeleteFunc(s.waiting, func(read *pendingRead) bool {
+		if read.isWaiting && read.request.ShouldEndWait != nil && s.Now()-read.startTime >= minInterruptedWait &&
+			read.request.ShouldEndWait() {
+			read.deadline = s.Now()
+		}
 		if s.Now() >= read.deadline {
 			read.wake()
 		}

@@ -38,6 +38,8 @@ type Request struct {
 	MinBytes    int
 	MaxBytes    int
 	MaxWait     time.Duration
+	// ShouldEndWait, if set, is polled on the loop after minInterruptedWait, and ends the wait as MaxWait does.
+	ShouldEndWait func() bool
 	// WaitAtCompactedEnd makes a read that has passed only removed records wait on, as one at the log end does.
 	// Without it, such a read returns its NextOffset at once.
 	WaitAtCompactedEnd bool
