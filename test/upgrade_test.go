@@ -62,7 +62,7 @@ func TestRollingUpgradeFromTheRelease(t *testing.T) {
 		restartWithBacklog(id, current)
 		if id < 3 {
 			_, err := c.GetNodeClient(1).FinalizeUpgrade(t.Context())
-			require.ErrorContains(t, err, "supports cluster version 2, not 3")
+			require.ErrorContains(t, err, "supports cluster version 2, not 4")
 			restartWithBacklog(3, released) // it fetches from upgraded nodes
 		}
 		topic := fmt.Sprint("after-", id)
@@ -71,7 +71,7 @@ func TestRollingUpgradeFromTheRelease(t *testing.T) {
 		require.Equal(t, formatNumberedLines(0, 100), c.MustRun("", "consume", topic))
 		c.RequireEqualReplicas()
 	}
-	require.Equal(t, "The cluster version is 3.\n", c.MustRun("", "cluster", "finalize-upgrade"))
+	require.Equal(t, "The cluster version is 4.\n", c.MustRun("", "cluster", "finalize-upgrade"))
 	restartWithBacklog(1, current)
 	c.finishLoad()
 }

@@ -8,9 +8,10 @@ type Cluster int
 const (
 	Cluster2 Cluster = 2 // what release 0.2.0 understands
 	Cluster3 Cluster = 3 // what release 0.3.0 understands
+	Cluster4 Cluster = 4 // what release 0.4.0 understands
 
 	// OldestCluster is the version of a cluster that has not stored one.
 	OldestCluster = Cluster2
 	// NewestCluster is the version of a new cluster.
-	NewestCluster = Cluster3
+	NewestCluster = Cluster4
 )

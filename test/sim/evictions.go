@@ -19,7 +19,7 @@ func (c *cluster) startEvictions() {
 	limit := drawElement(c.random, 1, 2, 4)
 	settings := map[string]string{"producers.max.per.group": strconv.Itoa(limit)}
 	// Before version.Cluster3, the expiry forgets producers and the limit refuses them.
-	if !c.profile.startsAsLastRelease {
+	if c.profile.initialClusterVersion != version.Cluster2 {
 		settings["producer.expiry"] = "1s"
 	}
 	c.repeatAction(time.Second, func() {

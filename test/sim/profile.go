@@ -3,6 +3,8 @@ package sim
 import (
 	"math/rand/v2"
 	"time"
+
+	"pacelog/internal/version"
 )
 
 // profile is the shape of one run. Each seed enables its own subset of the faults and operations, because
@@ -43,8 +45,8 @@ type profile struct {
 	// minSparseHeartbeatInterval covers the failure detection of clusters with more than 65 nodes.
 	minSparseHeartbeatInterval time.Duration
 	evictsProducers            bool
-	// startsAsLastRelease makes the nodes write the previous formats until the upgrade is finalized.
-	startsAsLastRelease bool
+	// initialClusterVersion selects the formats that the nodes write until the upgrade is finalized. 0 is the newest.
+	initialClusterVersion version.Cluster
 
 	hasFaultsDuringSetup bool
 	faultInterval        time.Duration
@@ -112,7 +114,7 @@ func drawProfile(random *rand.Rand) profile {
 	p.readInterval = p.duration / 400
 	p.faults, p.operations = drawSubset(random, faults), drawSubset(random, listOperations())
 	p.alternatesWALBypass = random.IntN(3) == 0
-	p.startsAsLastRelease = random.IntN(5) == 0
+	p.initialClusterVersion = drawElement(random, version.Cluster2, version.Cluster3, 0, 0, 0)
 	p.evictsProducers = random.IntN(3) == 0
 	p.alternatesDeferral = random.IntN(3) == 0
 	p.balancesEagerly = random.IntN(4) == 0

@@ -13,22 +13,22 @@ import (
 type upgradePhase int
 
 const (
-	upgradeNotStarted upgradePhase = iota // the last release
+	upgradeNotStarted upgradePhase = iota // an earlier release
 	upgradeMixed                          // either build, so servers also roll back
 	upgradeFinalizing                     // this build
 )
 
 func (c *cluster) drawMaxClusterVersion() version.Cluster {
 	isMixed := c.upgrade == upgradeMixed && len(c.catalog.Nodes) > 0 // new builds alone would found a finalized cluster
-	if !c.profile.startsAsLastRelease || c.upgrade == upgradeFinalizing || (isMixed && c.drawChance(0.5)) {
+	if c.profile.initialClusterVersion == 0 || c.upgrade == upgradeFinalizing || (isMixed && c.drawChance(0.5)) {
 		return version.NewestCluster
 	}
-	return version.OldestCluster
+	return c.profile.initialClusterVersion
 }
 
 // scheduleUpgrade restarts the old processes one by one, and asks for the finalization also while some remain.
 func (c *cluster) scheduleUpgrade() {
-	if !c.profile.startsAsLastRelease {
+	if c.profile.initialClusterVersion == 0 {
 		return
 	}
 	c.upgrade = upgradeMixed
