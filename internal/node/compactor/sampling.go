@@ -18,6 +18,9 @@ const (
 	samplingInterval = 30 * time.Second
 )
 
+// maxUnmeasuredFactor times the snapshot may wait for a pass. Passes at that interval write at most 4/3 of the new data.
+const maxUnmeasuredFactor = 3
+
 // samplingState estimates a replica's garbage. Followers keep it too, since their bounds follow the same rule.
 type samplingState struct {
 	sampler   *compaction.Sampler // nil until it is open; used off the loop by the replica's one running job
@@ -62,12 +65,24 @@ func (c *Runner) waitsForGarbage(g *group.Group) bool {
 func (c *Runner) IsPassDue(g *group.Group, retainBytes int64) bool {
 	state, excess := getState(g), g.GetCoverage().UncompactedBytes-retainBytes
 	switch {
-	case state.sampling.sampler == nil || state.isCompacting:
+	case state.sampling.sampler == nil || state.isRewriting:
+		return false
+	case c.isPassOverdue(g, excess):
+		return true
+	case state.isCompacting:
 		return false
 	case c.waitsForGarbage(g):
 		return state.sampling.isPassDue && excess > 0
 	}
 	return excess > c.getCompactionSlack(retainBytes)
+}
+
+// isPassOverdue overrules an estimate that finds too little garbage, before the log either reaches the bound at which
+// appends stop, or outgrows the live data that the last pass measured.
+func (c *Runner) isPassOverdue(g *group.Group, excessBytes int64) bool {
+	snapshotBytes := g.GetCoverage().RawBytes - g.GetCoverage().UncompactedBytes
+	return c.GetCompactionDebt(g) >= urgentDebt ||
+		excessBytes > max(maxUnmeasuredFactor*snapshotBytes, c.Limits.UnmeasuredBytes, c.getCompactionSlack(c.GetRetainBytes(g)))
 }
 
 func (c *Runner) isBehindTarget(g *group.Group) bool {

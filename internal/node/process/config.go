@@ -77,6 +77,8 @@ type Limits struct {
 	CompactionBytes int
 	// CompactionAllowanceBytes is the fixed part of the bounds on a replica's uncompacted log.
 	CompactionAllowanceBytes int64
+	// UnmeasuredBytes of a log may always wait for a pass while the estimate finds too little garbage.
+	UnmeasuredBytes int64
 	// ProducerBytes bounds the producer tables of all replicas. Beyond it, their groups refuse new producers.
 	ProducerBytes int
 	// FlushBytes is the raw size of one segment write. A replica with less than CopyBytes unsynced is
@@ -108,6 +110,7 @@ func NewLimits(memoryBytes int64) Limits {
 		WALQueueBytes: min(memory/16, 64<<20), UncommittedBytes: memory / 16, TailBytes: memory / 8,
 		ColdReadBytes: memory / 32, CompactionBytes: memory / 16, ProducerBytes: memory / 4,
 		CompactionAllowanceBytes: 128 << 20,
+		UnmeasuredBytes:          128 << 20,
 		FlushBytes:               min(memory/512, maxFlushBytes), CopyBytes: min(memory/4096, 16<<10),
 		WALCompressBytes: min(memory/4096, 16<<10),
 		WALGeometry:      wal.Geometry{FileBytes: vfs.AlignUp(min(memoryBytes/64, 8<<20))},

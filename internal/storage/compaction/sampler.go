@@ -137,9 +137,13 @@ func (s *Sampler) addBlock(block *segment.Block, raw []byte) error {
 		s.indexLiveKeys()
 	}
 	for contained := range batch.Split(raw) {
-		if err := contained.VisitKeys(func(record batch.KeyedRecord) {
+		recordBytes, err := countRecordBytes(contained)
+		if err != nil {
+			return err
+		}
+		if err = contained.VisitKeys(func(record batch.KeyedRecord) {
 			if record.Offset >= block.Start && record.Offset < block.End {
-				s.addRecord(record, getRecordShare(contained, record))
+				s.addRecord(record, getRecordShare(contained, recordBytes, record))
 			}
 		}); err != nil {
 			return err
@@ -148,12 +152,19 @@ func (s *Sampler) addBlock(block *segment.Block, raw []byte) error {
 	return nil
 }
 
-// getRecordShare returns about how many bytes of container are due to record.
-func getRecordShare(container batch.Batch, record batch.KeyedRecord) int {
-	if container.IsCompressed() {
-		return len(container)/container.GetRecordCount() + 1
+// countRecordBytes returns the uncompressed size of the records of container.
+func countRecordBytes(container batch.Batch) (recordBytes int, err error) {
+	if !container.IsCompressed() {
+		return len(container) - batch.HeaderBytes, nil
 	}
-	return record.Bytes + batch.HeaderBytes/container.GetRecordCount()
+	err = container.VisitKeys(func(record batch.KeyedRecord) { recordBytes += record.Bytes })
+	return recordBytes, err
+}
+
+// getRecordShare returns about how many bytes of container are due to record, which is its part of recordBytes.
+func getRecordShare(container batch.Batch, recordBytes int, record batch.KeyedRecord) int {
+	payloadShare := record.Bytes * (len(container) - batch.HeaderBytes) / recordBytes
+	return max(1, payloadShare+batch.HeaderBytes/container.GetRecordCount())
 }
 
 func (s *Sampler) addRecord(record batch.KeyedRecord, recordBytes int) {

@@ -7,7 +7,7 @@ import (
 )
 
 // Coverage is an immutable description of what a store holds. Ranges are sorted and merged. The sizes of
-// a file that is only partly in use are prorated by offset.
+// a file that is only partly in use are prorated; see extent.countRawBytes.
 type Coverage struct {
 	Written          []Range // readable now
 	Durable          []Range // the part of Written that survives a power loss
@@ -66,9 +66,9 @@ func (s *Store) computeCoverage() *Coverage {
 		coverage.Written = appendMerged(coverage.Written, current.Range)
 		coverage.Durable = appendMerged(coverage.Durable, current.intersect(current.file.durable.Range))
 		coverage.StoredBytes += current.prorate(vfs.AlignUp(written.getStoredBytes()), current.Range)
-		coverage.RawBytes += current.prorate(written.rawBytes, current.Range)
+		coverage.RawBytes += current.countRawBytes(current.Range)
 		if last := len(coverage.snapshots) - 1; written.compactionPoint == 0 {
-			coverage.UncompactedBytes += current.prorate(written.rawBytes, Range{current.cleanPoint, current.End})
+			coverage.UncompactedBytes += current.countRawBytes(Range{current.cleanPoint, current.End})
 		} else if last >= 0 && current.Start < coverage.snapshots[last].End {
 			coverage.snapshots[last].End = max(coverage.snapshots[last].End, written.compactionPoint)
 		} else {
@@ -110,7 +110,7 @@ func (s *Store) EstimateRange(requested Range) Estimate {
 		}
 		estimate.End = min(current.End, requested.End)
 		estimate.StoredBytes += current.prorate(current.file.written.blockBytes, requested)
-		estimate.RawBytes += current.prorate(current.file.written.rawBytes, requested)
+		estimate.RawBytes += current.countRawBytes(requested)
 		if current.file.written.compactionPoint != 0 {
 			estimate.CompactedEnd = estimate.End
 		}

@@ -69,6 +69,7 @@ func (l *storeLoader) load() error {
 		return err
 	}
 	l.update(func() { l.obsoleteIDs, l.obsoleteReferrers = nil, nil })
+	l.loadIndexesForSize(&l.usage)
 	return nil
 }
 

@@ -231,6 +231,7 @@ func (r *Rewriter) SaveProgress(end int64, progress Progress, usage *vfs.Usage) 
 			}
 			err = r.checkConflict()
 		})
+		s.loadIndexesForSize(usage)
 	}
 	return err
 }

@@ -121,7 +121,7 @@ func (s *Store) evictIndexes() {
 			appendableCount++
 			file.isSealed = appendableCount > maxAppendableCount
 		}
-		if !file.isFinal() {
+		if !file.isFinal() || s.needsIndexForSize(file) {
 			continue
 		}
 		if cachedCount++; cachedCount > maxCachedIndexCount {
