@@ -34,6 +34,7 @@ type groupState struct {
 	// earlierTarget is a committed target that a gap has kept the store from reaching.
 	earlierTarget compaction.Target
 	sampling      samplingState
+	settings      settingsState
 	// protectedBytes estimates, and maxProtectedBytes bounds, the records within the minimum compaction lag.
 	protectedBytes, maxProtectedBytes int64
 }

@@ -25,7 +25,12 @@ type Survey struct {
 // SurveyCompaction adds a replica to survey.
 func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 	state := getState(g)
-	if g.Config == nil || !g.Config.Compact || !c.Stores.HasOpenStore(g) {
+	if g.Config == nil || !c.Stores.HasOpenStore(g) {
+		return
+	}
+	state.settings.observeConfig(g)
+	// A committed target outlasts the policy, or the records that a read finds would depend on the replica.
+	if !g.Config.Compact && !c.isBehindTarget(g) {
 		return
 	}
 	c.updateCompactionTarget(g)
@@ -160,6 +165,7 @@ func (c *Runner) startCompaction(g *group.Group) {
 				}
 				return total, err
 			}, func(err error) {
+				g.TrimRecent(g.GetCoverage().CompactedThrough) // memory is never compacted
 				if !isDone && err == nil {
 					state.passRawBytes += int64(float64(total.ReadBytes) * float64(g.GetCoverage().RawBytes) /
 						float64(max(g.GetCoverage().StoredBytes, 1)))
@@ -169,7 +175,6 @@ func (c *Runner) startCompaction(g *group.Group) {
 					c.Stores.PauseForDeletion(g, deletedBytes, runStep)
 					return
 				}
-				g.TrimRecent(g.GetCoverage().CompactedThrough) // memory is never compacted
 				state.sampling.estimate, state.sampling.isPassDue = state.sampling.sampler.UpdateEstimate(), false
 				c.releaseSlot(g, err)
 			})

@@ -137,8 +137,7 @@ func (s *Service) Execute(command controller.Command, timeout time.Duration, don
 			case s.Now() >= deadline || s.IsStopped(): // the local catalog may not reflect the command
 				done(nodeerr.ErrOutcomeUnknown)
 			default:
-				propagationDeadline := min(deadline-propagationDeadlineMargin, s.Now()+propagationTimeout)
-				s.distributeSettings(&command, propagationDeadline, done)
+				s.distributeSettings(&command, deadline-propagationDeadlineMargin, done)
 			}
 		})
 	})

@@ -25,6 +25,7 @@ type Dependencies struct {
 	Groups    Groups
 	Routes    Routes
 	Indirect  Indirect
+	Compactor Compactor
 	Producers Producers
 	Access    Access
 	Appends   Appends
@@ -32,6 +33,11 @@ type Dependencies struct {
 	Loads     Loads
 	Replicas  Replicas
 	Events    Events
+}
+
+// Compactor is implemented by compactor.Runner.
+type Compactor interface {
+	HasFinishedPreviousPasses(g *group.Group) bool
 }
 
 // Network is implemented by transport.Network.

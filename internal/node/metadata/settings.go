@@ -22,6 +22,8 @@ type settingsUpdate struct {
 	Version  replica.Version        `json:"version"`
 	Settings group.DeletionSettings `json:"settings"`
 	Groups   []ids.Group            `json:"groups"`
+	// AwaitsCompaction also requires that the passes by the previous settings have ended.
+	AwaitsCompaction bool `json:"awaits_compaction,omitempty"`
 }
 
 // handleSettingsUpdate replies with the groups that have committed the update or a newer one.
@@ -37,7 +39,9 @@ func (s *Service) handleSettingsUpdate(payload []byte, reply func([]byte)) {
 		switch g := s.Groups.FindGroup(id); {
 		case g == nil:
 		case !g.GetState().Settings.Version.IsBefore(update.Version):
-			confirmed = append(confirmed, id)
+			if !update.AwaitsCompaction || s.Compactor.HasFinishedPreviousPasses(g) {
+				confirmed = append(confirmed, id)
+			}
 		case g.CanPropose():
 			g.ProposeSettings(settings)
 		}
@@ -53,11 +57,23 @@ type settingsDistribution struct {
 	unconfirmed map[ids.Group]bool
 	deadline    time.Duration
 	done        func(error)
+
+	awaitsCompaction bool
 }
 
 // distributeSettings completes a committed command that the local catalog reflects.
 func (s *Service) distributeSettings(command *controller.Command, deadline time.Duration, done func(error)) {
-	d := &settingsDistribution{s, s.GetCatalog(), s.GetCatalogVersion(), map[ids.Group]bool{}, deadline, done}
+	s.startDistribution(command, min(deadline, s.Now()+propagationTimeout), false, func(err error) {
+		if err != nil || command.AlterTopic == nil {
+			done(err)
+		} else {
+			s.startDistribution(command, deadline, true, done)
+		}
+	})
+}
+
+func (s *Service) startDistribution(command *controller.Command, deadline time.Duration, awaitsCompaction bool, done func(error)) {
+	d := &settingsDistribution{s, s.GetCatalog(), s.GetCatalogVersion(), map[ids.Group]bool{}, deadline, done, awaitsCompaction}
 	for _, name := range slices.Sorted(maps.Keys(d.catalog.Topics)) {
 		if command.AlterTopic == nil || command.AlterTopic.Name == name {
 			for _, id := range d.catalog.Topics[name].Groups {
@@ -73,6 +89,11 @@ func (d *settingsDistribution) runRound() {
 	groups := slices.DeleteFunc(slices.Sorted(maps.Keys(d.unconfirmed)), s.GetCatalog().IsDeleted)
 	if len(groups) == 0 {
 		d.done(nil)
+		return
+	}
+	if d.awaitsCompaction && s.Now() >= d.deadline {
+		d.done(unconfirmedError(fmt.Sprintf("the settings are changed, but %s has not finished a compaction by the previous ones (unconfirmed groups: %d); "+
+			"repeat the command to wait for it", d.catalog.Groups[groups[0]].GetName(), len(groups))))
 		return
 	}
 	if s.IsStopped() || s.Now() >= d.deadline {
@@ -97,7 +118,7 @@ func (d *settingsDistribution) runRound() {
 	for _, to := range destinations {
 		update := settingsUpdate{
 			d.version, group.NewDeletionSettings(d.catalog, &d.catalog.Topics[to.topic].Config),
-			groupsByDestination[to],
+			groupsByDestination[to], d.awaitsCompaction,
 		}
 		s.Calls.StartCall(to.leader, transport.Live, methodStoreSettings, rpc.EncodeJSON(update), timeout,
 			func(result rpc.Result) {

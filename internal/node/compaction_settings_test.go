@@ -1,0 +1,43 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/controller"
+)
+
+// alterTopicSetting changes the topic of testGroup, and returns the command's result.
+func (s *scenario) alterTopicSetting(name, value string) (result error) {
+	command := controller.Command{AlterTopic: &controller.AlterTopic{Name: "topic", SetConfig: map[string]string{name: value}}}
+	s.awaitCall(func(done func(error)) {
+		s.leader.node.Execute(command, 10*time.Second, func(err error) { result = err; done(nil) })
+	})
+	return result
+}
+
+func TestSettingsThatKeepMoreRecordsWaitForPendingPasses(t *testing.T) {
+	for name, value := range map[string]string{
+		"cleanup.policy": "delete", "compaction.retain.bytes": "9000000000", "min.compaction.lag.ms": "86400000",
+	} {
+		for _, role := range []string{"leader", "follower"} {
+			t.Run(name+" with a late "+role, func(t *testing.T) {
+				s := newScenario(t)
+				s.appendKeys("a", "a")
+				resumeCompaction := suspendCompaction([]*testMember{map[string]*testMember{"leader": s.leader, "follower": s.second}[role]})
+				s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })
+				require.NoError(t, s.alterTopicSetting("compaction.retain.bytes", "1000000"), "a lower setting protects nothing")
+				for range 2 {
+					require.ErrorContains(t, s.alterTopicSetting(name, value), "has not finished a compaction")
+				}
+				resumeCompaction()
+				require.NoError(t, s.alterTopicSetting(name, value))
+				for _, m := range s.members {
+					require.Equal(t, []string{"", "a"}, readValues(t, m.node, Local, s.awaitCall), "node %d", m.id)
+				}
+			})
+		}
+	}
+}
