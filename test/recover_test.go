@@ -45,10 +45,14 @@ func waitForRecoveryPlan(c *testcluster.Cluster, group string) (plan *api.Recove
 	return plan
 }
 
+// recoverGroups abandons the nodes that each dry run lists as unreachable.
 func recoverGroups(c *testcluster.Cluster, groups ...string) {
 	for _, group := range groups {
-		waitForRecoveryPlan(c, group)
-		c.MustRun("", "group", "recover", group, "--force", "--server", c.GetURL(1))
+		arguments := []string{"group", "recover", group, "--force", "--server", c.GetURL(1)}
+		for _, id := range waitForRecoveryPlan(c, group).UnreachableNodes {
+			arguments = append(arguments, "--abandon-nodes", fmt.Sprint(id))
+		}
+		c.MustRun("", arguments...)
 	}
 }
 

@@ -590,6 +590,8 @@ components:
           type: array
         confirmation:
           type: string
+        stale_copies:
+          type: string
       type: object
     Recovery:
       properties:
@@ -608,6 +610,10 @@ components:
         lost_offset_count:
           type: integer
         may_be_lost:
+          items:
+            type: string
+          type: array
+        refusals:
           items:
             type: string
           type: array

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
@@ -35,6 +36,12 @@ func (s *Service) recoverGroup(request *http.Request, body *api.RecoverRequest) 
 	if err != nil {
 		return nil, err
 	}
+	if restore := s.node.GetCatalog().Restore; restore.IsRunning() && restore.HasGroup(group.ID) {
+		return nil, newError(controller.CodeConflict, "group %s is being restored; decommission the lost nodes, and repeat `pacelog backup restore`", group.GetName())
+	}
+	if !slices.Contains([]api.StaleCopyPolicy{"", api.UseStaleCopies, api.IgnoreStaleCopies}, body.StaleCopies) {
+		return nil, newError(controller.CodeInvalid, "stale_copies is %.40q, expected %s or %s", body.StaleCopies, api.UseStaleCopies, api.IgnoreStaleCopies)
+	}
 	abandoned := slices.Clone(body.AbandonedNodes)
 	for id, registered := range s.node.GetCatalog().Nodes {
 		if registered.State == controller.NodeDecommissioned {
@@ -45,12 +52,15 @@ func (s *Service) recoverGroup(request *http.Request, body *api.RecoverRequest) 
 	if err != nil {
 		return nil, err
 	}
-	recovery, command, err := planRecovery(group, copies, abandoned...)
+	recovery, command, err := planRecovery(group, copies, body.StaleCopies, abandoned...)
 	if err != nil || body.Confirmation == "" {
 		return recovery, err
 	}
 	if body.Confirmation != recovery.Confirmation {
 		return nil, newError(controller.CodeConflict, "confirmation %.100q does not match the surviving replicas of group %s; repeat the dry run", body.Confirmation, recovery.Group)
+	}
+	if len(recovery.Refusals) > 0 {
+		return nil, newError(controller.CodeConflict, "%s", strings.Join(recovery.Refusals, "; "))
 	}
 	source := recovery.Source
 	if _, err := recoverMethod.call(request.Context(), s, source.Node, *command); err != nil {
@@ -59,4 +69,12 @@ func (s *Service) recoverGroup(request *http.Request, body *api.RecoverRequest) 
 	s.waitUntil(request.Context(), leaderTimeout, func() bool { return s.node.GetGroupView(group.ID).Leader == source.Node })
 	recovery.IsDone = true
 	return recovery, nil
+}
+
+func describeDisplacedReplicas(directories []string) []string {
+	if len(directories) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("a recovery has replaced %d replicas that may hold acknowledged records (the first: %s); "+
+		"print them with `pacelog group print-displaced DIRECTORY`, then delete the directories", len(directories), directories[0])}
 }

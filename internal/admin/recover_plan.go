@@ -96,23 +96,35 @@ func (s survivor) listMissingOrStale(other *node.CopyReport) []segment.Range {
 
 // planFills assigns the gaps of source to the survivors that hold them, and returns the ranges that none holds.
 // staleFills is the part of fills that may bring back deleted keys.
-func planFills(source survivor, survivors []survivor) (fills, staleFills []node.Fill, lost []segment.Range) {
+func planFills(source survivor, survivors []survivor, policy api.StaleCopyPolicy) (fills, staleFills []node.Fill, lost []segment.Range) {
 	lost = source.report.Gaps
 	assignGaps := func(getMissing func(*node.CopyReport) []segment.Range) (assigned []node.Fill) {
 		assigned, lost = recovery.AssignFills(lost, source.listOffers(survivors, getMissing))
 		return assigned
 	}
-	fills = assignGaps(source.listMissingOrStale)
-	staleFills = assignGaps(func(report *node.CopyReport) []segment.Range { return report.Gaps })
+	cleanFills := assignGaps(source.listMissingOrStale)
+	oldFills := assignGaps(func(report *node.CopyReport) []segment.Range { return report.Gaps })
 	// Running nodes overwrite their WAL files, so those are the last choice, and are copied first.
 	walFills := assignGaps(func(report *node.CopyReport) []segment.Range {
 		return segment.Range{End: report.History.EndOffset}.Subtract(report.WALRanges)
 	})
-	return slices.Concat(walFills, fills, staleFills), staleFills, lost
+	for _, fill := range slices.Concat(walFills, oldFills) {
+		// A fill that reaches the purge point contains the tombstones of its own records.
+		if fill.Offsets.End < source.report.PurgePoint {
+			staleFills = append(staleFills, fill)
+		}
+	}
+	fills = slices.Concat(walFills, cleanFills, oldFills)
+	if policy != api.IgnoreStaleCopies {
+		return fills, staleFills, lost
+	}
+	fills = slices.DeleteFunc(fills, func(fill node.Fill) bool { return slices.Contains(staleFills, fill) })
+	_, lost = recovery.AssignFills(source.report.Gaps, fills)
+	return fills, nil, lost
 }
 
 // chooseSource returns the survivor to recover from, or an error if the group needs no recovery or allows none.
-func chooseSource(group *controller.Group, survivors []survivor) (survivor, error) {
+func chooseSource(group *controller.Group, survivors []survivor, policy api.StaleCopyPolicy) (survivor, error) {
 	name := group.GetName()
 	if len(survivors) == 0 {
 		return survivor{}, newError(controller.CodeConflict, "no reachable node holds a copy of group %s; it was placed on nodes %s", name, formatList(sortNodes(group.Voters)))
@@ -125,7 +137,7 @@ func chooseSource(group *controller.Group, survivors []survivor) (survivor, erro
 	}
 	for _, candidate := range survivors {
 		// Nodes delete the replicas of a group whose record is missing from the middle of the catalog's log.
-		if _, _, lost := planFills(candidate, survivors); group.ID != ids.MetadataGroup || len(lost) == 0 {
+		if _, _, lost := planFills(candidate, survivors, policy); group.ID != ids.MetadataGroup || len(lost) == 0 {
 			return candidate, nil
 		} else if candidate.isLeader() {
 			break
@@ -134,49 +146,29 @@ func chooseSource(group *controller.Group, survivors []survivor) (survivor, erro
 	return survivor{}, newError(controller.CodeConflict, "group %s has a gap that no reachable copy fills, and recovering it would delete the topics created there; start a node that has a whole copy", name)
 }
 
-// findUnreachableVoters returns an error if a majority of the voters can elect a leader.
-func findUnreachableVoters(group *controller.Group, survivors []survivor, copies map[ids.Node]*node.GroupCopies) ([]ids.Node, error) {
-	members := slices.MaxFunc(survivors, compareLogs).report.Members
-	if len(members) == 0 { // only segments have survived
-		for _, id := range group.Voters {
-			members = append(members, node.MemberReport{Node: id, IsVoter: true})
-		}
-	}
-	var intact, unreachable []ids.Node
-	voterCount := 0
-	for _, member := range members {
-		if !member.IsVoter {
-			continue
-		}
-		voterCount++
-		if answer := copies[member.Node]; answer == nil {
-			unreachable = append(unreachable, member.Node)
-		} else if answer.Incarnation == member.Incarnation && len(answer.Current) > 0 && !answer.Current[0].IsBlocked {
-			intact = append(intact, member.Node)
-		}
-	}
-	// With more voters than the placement has, the membership may be joint, and need a majority of each side.
-	if len(intact) > voterCount/2 && (voterCount <= len(group.Voters) || len(intact) == voterCount) {
-		return nil, newError(controller.CodeConflict, "group %s needs no recovery: a majority of its voters (nodes %s) is intact and can elect a leader", group.GetName(), formatList(intact))
-	}
-	return sortNodes(unreachable), nil
-}
-
 // planRecovery returns the description for the operator, and the request for the source's node.
-func planRecovery(group *controller.Group, copies map[ids.Node]*node.GroupCopies, abandoned ...ids.Node) (*api.Recovery, *node.RecoveryRequest, error) {
+func planRecovery(
+	group *controller.Group, copies map[ids.Node]*node.GroupCopies, policy api.StaleCopyPolicy, abandoned ...ids.Node,
+) (*api.Recovery, *node.RecoveryRequest, error) {
 	survivors, err := rankSurvivors(copies)
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := checkSilentLeader(group, copies); err != nil {
+		return nil, nil, err
+	}
 	readErrors := describeReadErrors(copies)
-	source, err := chooseSource(group, survivors)
+	if len(survivors) == 0 && len(readErrors) == 0 && group.ID != ids.MetadataGroup {
+		return planEmptyRecovery(group, copies, abandoned)
+	}
+	source, err := chooseSource(group, survivors, policy)
 	if err != nil && len(readErrors) > 0 {
 		err = fmt.Errorf("%w. %s", err, strings.Join(readErrors, " "))
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	fills, staleFills, lost := planFills(source, survivors)
+	fills, staleFills, lost := planFills(source, survivors, policy)
 	request := &node.RecoveryRequest{Group: group.ID, FromQuarantine: source.IsQuarantined, StoreID: source.report.StoreID, Fills: fills}
 	request.MinOffsetCount = source.report.CountHeldOffsets()
 	for _, answer := range copies {
@@ -205,6 +197,10 @@ func planRecovery(group *controller.Group, copies map[ids.Node]*node.GroupCopies
 		recovery.MayBeLost = append(recovery.MayBeLost, fmt.Sprintf("Deleted keys may return in offsets %d to %d: "+
 			"only node %d holds them, in a copy that may predate the purge of their tombstones.", fill.Offsets.Start, fill.Offsets.End-1, fill.Node))
 	}
+	if len(staleFills) > 0 && policy != api.UseStaleCopies {
+		recovery.Refusals = append(recovery.Refusals, fmt.Sprintf("the only copy of some offsets of group %s may hold deleted keys; "+
+			"keep its records with --stale-copies use, or give them up with --stale-copies ignore", recovery.Group))
+	}
 	// The files of a quarantined copy have not been read yet.
 	if request.AbandonsProducers = source.report.HasProducerGap && !source.IsQuarantined; request.AbandonsProducers {
 		recovery.MayBeLost = append(recovery.MayBeLost, fmt.Sprintf("Node %d lacks the sequences of some idle producers. "+
@@ -220,18 +216,71 @@ func planRecovery(group *controller.Group, copies map[ids.Node]*node.GroupCopies
 				request.AbandonedNodes = append(request.AbandonedNodes, member.Node)
 			}
 		}
+		requireAbandonment(recovery, request.AbandonedNodes, abandoned)
 		// The log end is left out, because appends continue.
 		recovery.Confirmation = formatConfirmation(group, recovery, "gaps")
 		return recovery, request, nil
 	}
 	others := slices.DeleteFunc(slices.Clone(survivors), func(other survivor) bool { return other == source })
 	request.Offers = source.listOffers(others, source.listMissingOrStale)
-	if recovery.UnreachableNodes, err = findUnreachableVoters(group, survivors, copies); err != nil {
+	if err := checkElectableMajority(group, copies); err != nil {
 		return nil, nil, err
 	}
+	request.RedundantCopies = source.listRedundantCopies(group.ID, others, lost)
+	recovery.UnreachableNodes = listSilentMembers(group, copies, source.report, slices.MaxFunc(survivors, compareLogs).report)
+	requireAbandonment(recovery, recovery.UnreachableNodes, abandoned)
 	recovery.Confirmation = formatConfirmation(group, recovery, fmt.Sprintf("%d-%t", source.LastIndex, source.IsQuarantined))
 	tailLoss := fmt.Sprintf("Acknowledged records from offset %d on are lost, if there are any; their offsets will be reused.", source.report.History.EndOffset)
 	recovery.MayBeLost = slices.Concat([]string{tailLoss}, recovery.MayBeLost, describeRisks(group, source, survivors, recovery.UnreachableNodes))
+	return recovery, request, nil
+}
+
+// listRedundantCopies returns the current replicas among others that hold no record which the log of s lacks.
+func (s survivor) listRedundantCopies(id ids.Group, others []survivor, lost []segment.Range) (redundant []recovery.RedundantCopy) {
+	for _, other := range others {
+		end := other.report.History.EndOffset
+		held := segment.Range{Start: other.report.Position.LogStart, End: end}.Subtract(other.report.Gaps)
+		isPrefix := end <= min(s.findSharedEnd(other), s.report.History.EndOffset)
+		if !other.IsQuarantined && isPrefix && slices.Equal(held, segment.SubtractRanges(held, lost)) {
+			redundant = append(redundant, recovery.RedundantCopy{
+				Group: id, Node: other.Node, StoreID: other.report.StoreID, LastTerm: other.LastTerm, LastIndex: other.LastIndex,
+			})
+		}
+	}
+	return redundant
+}
+
+// planEmptyRecovery restarts a group of which no copy is left, so that its topic's other groups need not be deleted.
+func planEmptyRecovery(group *controller.Group, copies map[ids.Node]*node.GroupCopies, abandoned []ids.Node) (*api.Recovery, *node.RecoveryRequest, error) {
+	if err := checkElectableMajority(group, copies); err != nil {
+		return nil, nil, err
+	}
+	request := &node.RecoveryRequest{Group: group.ID, StartsEmpty: true}
+	answering := slices.Sorted(maps.Keys(copies))
+	for _, id := range answering {
+		// An initial voter of a new group creates its replica once its catalog has the group.
+		if len(copies[id].PlacedNodes) == 0 && slices.Contains(group.Voters, id) {
+			return nil, nil, newError(controller.CodeConflict, "no reachable node holds a copy of group %s, and node %d does not know the group "+
+				"or runs an older version; repeat the command once that node is current", group.GetName(), id)
+		}
+		request.KnownTerm = max(request.KnownTerm, copies[id].KnownTerm)
+	}
+	targets := slices.DeleteFunc(slices.Concat(group.Voters, answering), func(id ids.Node) bool {
+		return copies[id] == nil || len(copies[id].PlacedNodes) == 0
+	})
+	if len(targets) == 0 {
+		return nil, nil, newError(api.CodeUnavailable, "no node that knows group %s has answered", group.GetName())
+	}
+	recovery := &api.Recovery{
+		Group: group.GetName(), Source: api.RecoveryCandidate{Node: targets[0]}, Candidates: []api.RecoveryCandidate{},
+		UnreachableNodes: listSilentMembers(group, copies),
+		MayBeLost:        []string{"All records of the group are lost, if there are any: no reachable node holds a copy. Offsets start again at 0."},
+	}
+	if len(recovery.UnreachableNodes) > 0 {
+		recovery.MayBeLost = append(recovery.MayBeLost, describeUnreachable(recovery.UnreachableNodes))
+	}
+	requireAbandonment(recovery, recovery.UnreachableNodes, abandoned)
+	recovery.Confirmation = formatConfirmation(group, recovery, "empty")
 	return recovery, request, nil
 }
 
@@ -287,8 +336,8 @@ func describeUnreachable(voters []ids.Node) string {
 func describeRisks(group *controller.Group, source survivor, survivors []survivor, unreachable []ids.Node) (risks []string) {
 	for _, other := range survivors {
 		if end := min(source.findSharedEnd(other), source.report.History.EndOffset); end < other.CommitOffset {
-			risks = append(risks, fmt.Sprintf("Node %d has committed offsets %d to %d, which are not part of the recovered log and will be deleted. "+
-				"To keep them, copy its data directory first.", other.Node, end, other.CommitOffset-1))
+			risks = append(risks, fmt.Sprintf("Node %d has committed offsets %d to %d, which are not part of the recovered log. "+
+				"It keeps them in the subdirectory `displaced` of its data directory, unless they are quarantined data: then copy that directory first.", other.Node, end, other.CommitOffset-1))
 		}
 	}
 	if source.IsQuarantined {

@@ -32,7 +32,7 @@ func TestProducerFilesOfAnotherHistoryAreNotUsed(t *testing.T) {
 		_, request, err := planRecovery(&controller.Group{ID: 2, Voters: []ids.Node{1, 2, 3}}, map[ids.Node]*node.GroupCopies{
 			1: {Current: []node.CopyReport{newCopyReport(test.sourceTerm, 100)}, CanShareState: true},
 			2: {Quarantined: []node.CopyReport{test.donor}, CanShareState: true},
-		})
+		}, "")
 		require.NoError(t, err, name)
 		require.Equal(t, []node.Donor{{Node: 2, IsDiverged: test.isDiverged}}, request.Donors, name)
 	}
@@ -44,7 +44,7 @@ func TestPlanForAProducerGapKeepsTheLeaderAndNamesTheRisk(t *testing.T) {
 	leader.Members = []node.MemberReport{{Node: 1, Incarnation: 7, IsVoter: true}}
 	recovery, request, err := planRecovery(&controller.Group{ID: 2, Voters: []ids.Node{1}}, map[ids.Node]*node.GroupCopies{
 		1: {Incarnation: 7, Current: []node.CopyReport{leader}, CanShareState: true},
-	})
+	}, "")
 	require.NoError(t, err)
 	require.True(t, request.KeepsMembership && request.AbandonsProducers)
 	require.Empty(t, request.LostRanges)

@@ -48,13 +48,13 @@ func TestGapOfALeaderIsGivenUpOnlyIfNoVoterCanHoldIt(t *testing.T) {
 		1: {Current: []node.CopyReport{leader}, CanShareState: true},
 		2: {Current: []node.CopyReport{newCopyReport(1, 100, segment.Range{Start: 20, End: 40})}},
 	}
-	_, _, err := planRecovery(group, copies)
+	_, _, err := planRecovery(group, copies, "")
 	require.ErrorContains(t, err, "unreachable voters (3)")
-	withoutThird, _, err := planRecovery(group, copies, 3)
+	withoutThird, _, err := planRecovery(group, copies, "", 3)
 	require.NoError(t, err)
 
 	copies[3] = &node.GroupCopies{}
-	recovery, request, err := planRecovery(group, copies)
+	recovery, request, err := planRecovery(group, copies, "")
 	require.NoError(t, err)
 	require.NotEqual(t, withoutThird.Confirmation, recovery.Confirmation)
 	require.True(t, request.KeepsMembership)
@@ -62,7 +62,7 @@ func TestGapOfALeaderIsGivenUpOnlyIfNoVoterCanHoldIt(t *testing.T) {
 	require.Equal(t, []segment.Range{{Start: 20, End: 30}}, request.LostRanges)
 
 	copies[1].CanShareState = false
-	_, _, err = planRecovery(group, copies)
+	_, _, err = planRecovery(group, copies, "")
 	require.ErrorContains(t, err, "upgrade it")
 }
 
@@ -73,13 +73,13 @@ func TestCopyFromBeforeAPurgeIsTheLastChoice(t *testing.T) {
 		1: {Current: []node.CopyReport{source}, CanShareState: true},
 		2: {Quarantined: []node.CopyReport{newCopyReport(1, 90)}, CanShareState: true},
 		3: {Quarantined: []node.CopyReport{compacted}},
-	})
+	}, "")
 	require.NoError(t, err)
 	require.Equal(t, []node.Fill{
 		{Node: 2, Offsets: segment.Range{Start: 50, End: 60}},
 		{Node: 3, Offsets: segment.Range{End: 40}},
 		{Node: 2, Offsets: segment.Range{Start: 40, End: 50}},
 	}, request.Fills)
-	require.Contains(t, strings.Join(recovery.MayBeLost, " "), "Deleted keys may return in offsets 40 to 49")
+	require.Empty(t, recovery.Refusals, "offsets 40 to 49 include their own tombstones")
 	require.Equal(t, []node.Donor{{Node: 2}}, request.Donors)
 }

@@ -24,7 +24,7 @@ func (s *Service) listSetupWarnings(ctx context.Context) []string {
 	if storage := s.storageWarnings.Load(); storage != nil {
 		warnings = append(warnings, *storage...)
 	}
-	return warnings
+	return append(warnings, describeDisplacedReplicas(s.node.ListDisplacedReplicas())...)
 }
 
 func (s *Service) listSeeds(ctx context.Context) []peers.Seed {

@@ -83,9 +83,20 @@ type TransferResponse struct {
 type RecoverRequest struct {
 	// Confirmation is empty for a dry run, and otherwise the Confirmation that the dry run returned.
 	Confirmation string `json:"confirmation,omitempty"`
-	// AbandonedNodes are not waited for. What only they hold is lost unless they answer.
+	// AbandonedNodes must include every unreachable node that may hold a replica. What only they hold is lost unless they answer.
 	AbandonedNodes []ids.Node `json:"abandoned_nodes,omitempty"`
+	// StaleCopies is required if only a copy from before a purge of tombstones holds some offsets.
+	StaleCopies StaleCopyPolicy `json:"stale_copies,omitempty"`
 }
+
+// StaleCopyPolicy decides on records of which nothing can tell any more whether their keys were deleted.
+type StaleCopyPolicy string
+
+// The policies.
+const (
+	UseStaleCopies    StaleCopyPolicy = "use"    // deleted keys may return
+	IgnoreStaleCopies StaleCopyPolicy = "ignore" // live keys may be lost
+)
 
 // RecoveryCandidate is a surviving copy of a group.
 type RecoveryCandidate struct {
@@ -110,6 +121,8 @@ type Recovery struct {
 	Confirmation     string     `json:"confirmation"` // valid while the source and UnreachableNodes are unchanged
 	// KeepsReplicas means that the source leads the group, and only its gaps are filled or given up.
 	KeepsReplicas bool `json:"keeps_replicas"`
+	// Refusals are the decisions that the request lacks. With any, only a dry run succeeds.
+	Refusals []string `json:"refusals,omitempty"`
 }
 
 func getGroupPath(group string) string { return "/groups/" + url.PathEscape(group) }

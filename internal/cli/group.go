@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -17,7 +18,7 @@ const groupNameHelp = "GROUP is TOPIC:NUMBER, or metadata for the metadata group
 
 func newGroupCommand() *cobra.Command {
 	return newParentCommand("group", "Inspect and repair log groups (Kafka partitions)",
-		newGroupDescribeCommand(), newTransferLeaderCommand(), newGroupRecoverCommand(), newForgottenCommand())
+		newGroupDescribeCommand(), newTransferLeaderCommand(), newGroupRecoverCommand(), newForgottenCommand(), newPrintDisplacedCommand())
 }
 
 func newGroupDescribeCommand() *cobra.Command {
@@ -106,17 +107,19 @@ func newTransferLeaderCommand() *cobra.Command {
 func newGroupRecoverCommand() *cobra.Command {
 	var isDryRun bool
 	var abandonedNodes []string
+	var staleCopies string
 	command := addForceFlag(newAdminCommand(&cobra.Command{
 		Use:   "recover GROUP",
 		Short: "Restart a group that has lost its majority, or some of its records, for good",
 		Long: `Restart a group that has lost its majority for good, from the longest surviving log. Its gaps are
 filled from the other survivors, quarantined data included. Acknowledged records that none of them holds are
 lost, so first try to bring the other nodes back. A group whose leader has a gap keeps its replicas: only the gap
-is filled or given up. Even with --force, the command refuses while a running node has not reported its copy.
+is filled or given up. A group without any copy restarts empty. Even with --force, the command refuses while a node
+that runs, or may hold a replica, has neither reported its copy nor been named in --abandon-nodes.
 ` + groupNameHelp,
 		Example: "  pacelog group recover telemetry:17 --dry-run\n  pacelog group recover telemetry:17",
 	}, func(s *session, arguments []string) error {
-		request := api.RecoverRequest{AbandonedNodes: make([]ids.Node, len(abandonedNodes))}
+		request := api.RecoverRequest{AbandonedNodes: make([]ids.Node, len(abandonedNodes)), StaleCopies: api.StaleCopyPolicy(staleCopies)}
 		for index, text := range abandonedNodes {
 			if err := (*nodeID)(&request.AbandonedNodes[index]).Set(text); err != nil {
 				return fmt.Errorf("--abandon-nodes: %w", err)
@@ -126,8 +129,14 @@ is filled or given up. Even with --force, the command refuses while a running no
 		if err != nil {
 			return err
 		}
-		if isDryRun {
+		refusal := strings.Join(plan.Refusals, "; ")
+		switch {
+		case isDryRun && refusal != "":
+			return s.printMessage(plan, "%s\nWithout --dry-run, this command is refused: %s.", describeRecovery(plan), refusal)
+		case isDryRun:
 			return s.printMessage(plan, "%s", describeRecovery(plan))
+		case refusal != "":
+			return errors.New(refusal)
 		}
 		s.command.PrintErrln(describeRecovery(plan)) // also with --force: nothing else reports what is lost
 		if err := s.confirm("This cannot be undone."); err != nil {
@@ -136,7 +145,7 @@ is filled or given up. Even with --force, the command refuses while a running no
 		request.Confirmation = plan.Confirmation
 		result, err := s.client.RecoverGroup(s.ctx, arguments[0], request)
 		if isTransient(err) && !plan.KeepsReplicas {
-			result, err = s.waitForRecovery(plan, request.AbandonedNodes)
+			result, err = s.waitForRecovery(plan, request)
 		}
 		if err != nil {
 			return err
@@ -148,11 +157,14 @@ is filled or given up. Even with --force, the command refuses while a running no
 	}))
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only show the surviving replicas and what may be lost")
 	command.Flags().StringSliceVar(&abandonedNodes, "abandon-nodes", nil, "comma-separated `IDs` of nodes whose data is given up unless they answer")
+	command.Flags().StringVar(&staleCopies, "stale-copies", "",
+		"`policy` for records that only a copy from before a purge of tombstones holds: use (deleted keys may return) or ignore (they are lost)")
 	return command
 }
 
 // waitForRecovery follows a recovery that has outlasted its request.
-func (s *session) waitForRecovery(plan *api.Recovery, abandonedNodes []ids.Node) (*api.Recovery, error) {
+func (s *session) waitForRecovery(plan *api.Recovery, dryRun api.RecoverRequest) (*api.Recovery, error) {
+	dryRun.Confirmation = ""
 	failure := fmt.Errorf("node %d has not recovered %s; see its log, and repeat the command", plan.Source.Node, plan.Group)
 	return plan, s.waitUntil(0, func() (string, error) {
 		if group, err := s.client.DescribeGroup(s.ctx, plan.Group); err == nil && group.Leader != ids.NoNode {
@@ -162,7 +174,7 @@ func (s *session) waitForRecovery(plan *api.Recovery, abandonedNodes []ids.Node)
 			return "", nil
 		}
 		// A dry run is refused while the recovery runs.
-		if _, err := s.client.RecoverGroup(s.ctx, plan.Group, api.RecoverRequest{AbandonedNodes: abandonedNodes}); err != nil {
+		if _, err := s.client.RecoverGroup(s.ctx, plan.Group, dryRun); err != nil {
 			return describeError(err), nil
 		}
 		return "", failure
@@ -173,6 +185,9 @@ func describeRecovery(plan *api.Recovery) string {
 	lines := []string{fmt.Sprintf("Recovery restarts %s from the replica on node %d.", plan.Group, plan.Source.Node)}
 	if plan.KeepsReplicas {
 		lines[0] = fmt.Sprintf("Recovery closes the gaps of %s on node %d, which leads it.", plan.Group, plan.Source.Node)
+	}
+	if len(plan.Candidates) == 0 {
+		lines[0] = fmt.Sprintf("Recovery restarts %s without records on node %d.", plan.Group, plan.Source.Node)
 	}
 	for _, candidate := range plan.Candidates {
 		line := fmt.Sprintf("  node %d: term %d, index %d, committed up to offset %d, %s missing", candidate.Node,

@@ -155,6 +155,8 @@ func (n *Node) GetGroupCopies(id ids.Group, done func(*GroupCopies)) {
 
 func (n *Node) GetUnplacedReplicas(done func([]CopyReport)) { n.recovery.GetUnplacedReplicas(done) }
 
+func (n *Node) ListDisplacedReplicas() []string { return n.recovery.ListDisplacedReplicas() }
+
 func (n *Node) RecoverGroup(request RecoveryRequest, done func(error)) {
 	n.recovery.RecoverGroup(request, done)
 }

@@ -191,7 +191,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 		Disk: &n.disk, Peers: &n.peers, Batching: &n.batching, Groups: &n.groups, Routes: &n.routes,
 		Rollback: &n.rollback, Stores: &n.stores, Flusher: &n.flusher, Compactor: &n.compactor, Health: &n.health,
 		Access: &n.access, Admission: &n.admission, Appends: &n.appends, Reads: &n.reads, Retention: &n.retention,
-		Leaders: &n.leaders, Metadata: &n.metadata,
+		Leaders: &n.leaders, Metadata: &n.metadata, Recovery: &n.recovery,
 	})
 	n.status.Init(n.process, status.Dependencies{
 		CatchUp: n.catchUp, Network: environment.Network, Scheduler: n.scheduler, Directory: &n.directory,

@@ -54,7 +54,10 @@ func TestLateContradictionStopsTheGroup(t *testing.T) {
 
 			s.isBlocked = nil
 			s.runFor(3 * time.Second)
-			s.recoverGroups(s.third, ids.MetadataGroup, testGroup)
+			if s.third.node.GetGroupView(ids.MetadataGroup).Leader == ids.NoNode {
+				s.recoverGroups(s.third, ids.MetadataGroup)
+			}
+			s.recoverGroups(s.third, testGroup)
 			s.appendKeys("new")
 			s.requireConvergence("kept 1", "kept 2", "kept 3", "new")
 		})

@@ -2,6 +2,7 @@ package raft
 
 import (
 	"math"
+	"slices"
 
 	"pacelog/internal/ids"
 	"pacelog/internal/wire"
@@ -13,6 +14,17 @@ const generationLength = 1 << 16
 
 // GetGeneration returns a number that grows with each recovery of the group that has reached term.
 func GetGeneration(term uint64) uint64 { return term / generationLength }
+
+// IsRecoveredSince reports whether m descends from a recovery that earlier does not. Two recoveries of one log can
+// reach the same generation, but they share no member.
+func (m *Membership) IsRecoveredSince(earlier *Membership) bool {
+	generation := GetGeneration(uint64(m.NextID))
+	sharesMember := slices.ContainsFunc(m.Members, func(member Member) bool {
+		other, isFound := earlier.FindMember(member.ID)
+		return isFound && other.Node == member.Node
+	})
+	return generation > GetGeneration(uint64(earlier.NextID)) || generation > 0 && !sharesMember
+}
 
 // DiscardUncommitted removes the entries above the commit index, from a replica that is being recovered.
 func (g *Group) DiscardUncommitted() { g.truncateFrom(g.commit + 1) }

@@ -347,7 +347,7 @@ func adoptForgottenGroups(c *cluster) {
 	restartOthers := c.injectFault(pickCrashName(), nodes[1:]...)
 	restartStale()
 	time.Sleep(3 * time.Second)
-	c.mustRunCLI("group recover --force metadata --server " + nodes[0].getAddress(httpPort))
+	c.mustRunCLI(fmt.Sprintf("group recover --force metadata --abandon-nodes %d,%d --server %s", nodes[1].id, nodes[2].id, nodes[0].getAddress(httpPort)))
 	restartOthers()
 	injectOverlappingFaults(c)
 	var ids []string

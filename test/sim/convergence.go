@@ -136,6 +136,9 @@ func (s *server) findUnfinishedWork() (problem string) {
 	}
 	p.node.VisitReplicas(func(id ids.Group, r *replica.Replica) {
 		expectedPrefixes = append(expectedPrefixes, fmt.Sprintf("/data-%016x/groups/%d-", s.getIncarnation(), id))
+		if raft.GetGeneration(r.GetTerm()) > 0 {
+			expectedPrefixes = append(expectedPrefixes, fmt.Sprintf("/displaced/%d-", id))
+		}
 		if membership := c.getModel(id).membership; c.catalog.Groups[id] == nil || membership != nil && membership.HasRemoved(r.GetSelf().ID) {
 			problem = fmt.Sprintf("keeps a removed replica of group %d", id)
 		}

@@ -84,3 +84,11 @@ func ParseStoreName(name string) (id ids.Group, storeID uint64, isStore bool) {
 func (d *Directory) GetStoresDirectory() string {
 	return path.Join(d.GetCurrentDirectory(), StoresName)
 }
+
+// Each subdirectory of DisplacedName is a replica that a recovery has replaced, under the name of its store. It holds
+// two stores: the replica's own, and one with the records that were only in memory or in the WAL.
+const (
+	DisplacedName         = "displaced"
+	DisplacedSegmentsName = "segments"
+	DisplacedRecentName   = "recent"
+)

@@ -10,6 +10,7 @@ import (
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/status"
+	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/segment"
 )
@@ -19,6 +20,8 @@ type CopyReport struct {
 	status.ReplicaReport
 	StoreID uint64           `json:"store_id,string"`
 	History *replica.History `json:"history"` // nil from version 0.1.0
+	// Membership has both sides of a joint membership, which Members merges. Version 0.3.0 omits it.
+	Membership *raft.Membership `json:"membership,omitempty"`
 	// IsBlocked means that the replica has diverged, or belongs to a copied directory that is not confirmed.
 	IsBlocked bool `json:"is_blocked"`
 	// WALRanges is what the WAL files still hold of a current replica that has gaps.
@@ -40,6 +43,10 @@ type GroupCopies struct {
 	Current     []CopyReport    `json:"current"` // at most one
 	Quarantined []CopyReport    `json:"quarantined"`
 	KnownTerm   uint64          `json:"known_term"` // the last that a leader announced
+	// KnownLeader, unless nil, has announced that it leads, and answers this node's heartbeats.
+	KnownLeader *ids.Node `json:"known_leader,omitempty"`
+	// PlacedNodes are the group's voters according to this node's catalog.
+	PlacedNodes []ids.Node `json:"placed_nodes,omitempty"`
 	// IsRecovering means that a recovery is running on the node. No copy is listed then.
 	IsRecovering bool `json:"is_recovering"`
 	// HasUnreadStore means that the segments of the current replica are not open yet, or failed to open.
@@ -127,7 +134,7 @@ func (s *Service) loadQuarantined(id ids.Group, done func([]quarantinedReplica, 
 
 func (s *Service) buildCopyReport(g *group.Group) CopyReport {
 	history := g.GetWholeHistory()
-	return CopyReport{s.Status.BuildReplicaReport(g), g.StoreID, &history, s.Rollback.IsDiverged(g) ||
+	return CopyReport{s.Status.BuildReplicaReport(g), g.StoreID, &history, g.GetMembership(), s.Rollback.IsDiverged(g) ||
 		s.Rollback.IsUnconfirmedCopy(g), nil}
 }
 
@@ -139,6 +146,12 @@ func (s *Service) GetGroupCopies(id ids.Group, done func(*GroupCopies)) {
 			IsRecovering: slices.Contains(s.recoveringGroups, id),
 		}
 		copies.CanShareState = true
+		if leader := s.Routes.GetGroupView(id).Leader; leader != ids.NoNode {
+			copies.KnownLeader = &leader
+		}
+		if placement := s.Metadata.GetCatalog().Groups[id]; placement != nil {
+			copies.PlacedNodes = placement.Voters
+		}
 		if copies.IsRecovering {
 			done(copies)
 			return

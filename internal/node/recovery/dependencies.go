@@ -79,6 +79,7 @@ type Routes interface {
 type Rollback interface {
 	IsDiverged(g *group.Group) bool
 	IsUnconfirmedCopy(g *group.Group) bool
+	StopReplica(g *group.Group)
 }
 
 // Stores is implemented by stores.Manager.

@@ -26,6 +26,7 @@ const (
 
 // TickQuarantine deletes quarantined data group by group, once a majority holds the group without it.
 func (s *Service) TickQuarantine() {
+	s.tickDisplaced()
 	if s.isQuarantineEmpty || s.isQuarantineListed || len(s.Stores.ListPendingDeletions()) > 0 ||
 		!s.IsDue(QuarantineInterval, 0) || !s.Metadata.IsCatalogFresh() {
 		return
@@ -130,9 +131,21 @@ func (s *Service) serveMajorityConfirmations(payload []byte, reply func([]byte))
 // only once the quarantine is empty: an interrupted recovery leaves its source's store without a replica too.
 func (s *Service) deleteOrphanedStores() {
 	directory := s.Directory.GetStoresDirectory()
-	var names []string
+	// A replica that is displaced during the listing is in neither list.
+	isLive := map[string]bool{}
+	addLiveStores := func() {
+		for _, g := range s.Groups.ListGroups() {
+			isLive[datadir.FormatStoreName(g.ID, g.StoreID)] = true
+		}
+	}
+	addLiveStores()
+	var names, displacedNames []string
 	var err error
-	s.Loop.Go(func() { names, err = s.FS.List(directory) }, func() {
+	s.Loop.Go(func() {
+		if names, err = s.FS.List(directory); err == nil {
+			displacedNames, err = s.listDisplacedNames()
+		}
+	}, func() {
 		if s.IsStopped() {
 			return // its list of replicas is empty
 		}
@@ -140,13 +153,14 @@ func (s *Service) deleteOrphanedStores() {
 			s.Loop.After(stores.DeletionRetryDelay, s.deleteOrphanedStores)
 			return
 		}
-		isLive := map[string]bool{}
-		for _, g := range s.Groups.ListGroups() {
-			isLive[datadir.FormatStoreName(g.ID, g.StoreID)] = true
-		}
+		addLiveStores()
 		s.WAL.AfterSync(func() {
 			for _, name := range names {
-				if !isLive[name] {
+				switch {
+				case isLive[name]:
+				case slices.Contains(displacedNames, name):
+					s.moveDisplacedStore(name)
+				default:
 					s.Stores.DeleteTree(path.Join(directory, name))
 				}
 			}

@@ -36,6 +36,10 @@ type Request struct {
 	AbandonsProducers bool `json:"abandons_producers"`
 	// AbandonedNodes, with KeepsMembership, may hold LostRanges. Their replicas are replaced by empty ones.
 	AbandonedNodes []ids.Node `json:"abandoned_nodes"`
+	// StartsEmpty restarts a group of which no copy is left.
+	StartsEmpty bool `json:"starts_empty,omitempty"`
+	// RedundantCopies are deleted. Every other replica that the recovery displaces is kept for the operator.
+	RedundantCopies []RedundantCopy `json:"redundant_copies,omitempty"`
 }
 
 func (r *Request) hasOtherCopies() bool { return len(r.Donors)+len(r.Offers) > 0 }
@@ -59,6 +63,8 @@ func (s *Service) RecoverGroup(request Request, done func(error)) {
 			done(err)
 		}
 		switch g := s.Groups.FindGroup(request.Group); {
+		case request.StartsEmpty:
+			s.recoverWithoutCopy(request, finish)
 		case request.FromQuarantine:
 			s.recoverQuarantined(request, finish)
 		case g == nil || !s.Stores.HasOpenStore(g):
@@ -70,7 +76,7 @@ func (s *Service) RecoverGroup(request Request, done func(error)) {
 				if err != nil {
 					finish(err)
 				} else {
-					s.recoverGroup(g, states, request.KnownTerm, finish)
+					s.recoverGroup(g, states, request, finish)
 				}
 			})
 		}
@@ -83,14 +89,14 @@ func (s *Service) prepareRecovery(g *group.Group, request Request, done func([]r
 	startTerm := s.Routes.GetGroupView(g.ID).Term
 	finish := func(states []replica.SharedState, err error) {
 		view := s.Routes.GetGroupView(g.ID)
-		hasOtherLeader := view.Leader != ids.NoNode && view.Leader != s.Config.ID
 		switch {
 		case err != nil:
 		case g.IsClosed:
 			err = nodeerr.ErrUnavailable
-		case len(request.Fills)+len(states) > 0 && hasOtherLeader:
+		// The plan has ruled out a leader up to KnownTerm, whose announcement may outlast it.
+		case view.Leader != ids.NoNode && view.Term > request.KnownTerm && !s.isSoleVoter(view.Leader, g.ID):
 			err = fmt.Errorf("node %d has become the leader of group %d, which needs no recovery", view.Leader, g.ID)
-		case request.hasOtherCopies() && (hasOtherLeader || view.Term > startTerm):
+		case view.Term > startTerm:
 			err = fmt.Errorf("group %d has elected a leader meanwhile, and may need no recovery", g.ID)
 		case g.ID == ids.MetadataGroup && len(g.GetGaps()) > 0:
 			err = fmt.Errorf("the catalog on node %d lacks offsets %v, and recovering from it would delete the topics created there",
@@ -111,6 +117,25 @@ func (s *Service) prepareRecovery(g *group.Group, request Request, done func([]r
 			})
 		}
 	})
+}
+
+// isSoleVoter reports whether leader is this node, and commits without any other.
+func (s *Service) isSoleVoter(leader ids.Node, id ids.Group) bool {
+	g := s.Groups.FindGroup(id)
+	return leader == s.Config.ID && g != nil &&
+		g.GetMembership().HasQuorum(func(member raft.Member) bool { return member.ID == g.GetSelf().ID })
+}
+
+func (s *Service) recoverWithoutCopy(request Request, done func(error)) {
+	old := s.Groups.FindGroup(request.Group)
+	if old != nil && old.GetLastIndex() > 0 || s.Routes.GetGroupView(request.Group).Term > request.KnownTerm {
+		done(fmt.Errorf("group %d has elected a leader meanwhile, and may need no recovery", request.Group))
+		return
+	}
+	source := s.newGroupWithoutBase(request.Group)
+	source.AssignStore(s.Random.Uint64())
+	source.RefreshGaps(&segment.Coverage{})
+	s.recoverGroup(source, nil, request, done)
 }
 
 func (s *Service) recoverQuarantined(request Request, done func(error)) {
@@ -140,7 +165,7 @@ func (s *Service) recoverQuarantined(request Request, done func(error)) {
 			s.Stores.SwapStore(source.group, store)
 			s.Producers.StartProducerStore(source.group, source.directory)
 			s.prepareRecovery(source.group, request, func(states []replica.SharedState, err error) {
-				s.adoptQuarantined(source, states, err, request.KnownTerm, done)
+				s.adoptQuarantined(source, states, err, request, done)
 			})
 		})
 	})
@@ -149,7 +174,7 @@ func (s *Service) recoverQuarantined(request Request, done func(error)) {
 // adoptQuarantined closes the store of source. Unless err is set, it moves the store out of the quarantine and
 // recovers the group from it.
 func (s *Service) adoptQuarantined(
-	source quarantinedReplica, states []replica.SharedState, err error, knownTerm uint64, done func(error),
+	source quarantinedReplica, states []replica.SharedState, err error, request Request, done func(error),
 ) {
 	store, destination := s.Stores.SwapStore(source.group, nil), s.Stores.GetStoreDirectory(source.group)
 	s.Loop.Go(func() {
@@ -169,23 +194,34 @@ func (s *Service) adoptQuarantined(
 		if err != nil {
 			done(err)
 		} else {
-			s.recoverGroup(source.group, states, knownTerm, done)
+			s.recoverGroup(source.group, states, request, done)
 		}
 	})
 }
 
 // recoverGroup replaces the local replica by a new one that starts from source's log and segments.
-func (s *Service) recoverGroup(source *group.Group, states []replica.SharedState, knownTerm uint64, done func(error)) {
+func (s *Service) recoverGroup(source *group.Group, states []replica.SharedState, request Request, done func(error)) {
 	if s.IsStopped() {
 		done(nodeerr.ErrUnavailable)
 		return
 	}
 	if old := s.Groups.FindGroup(source.ID); old != nil {
+		if old != source && hasRecords(old) && !slices.Contains(request.RedundantCopies, s.identifyCopy(old)) {
+			s.quarantineDisplaced(old, func(err error) {
+				if err != nil {
+					done(err)
+				} else {
+					s.recoverGroup(source, states, request, done)
+				}
+			})
+			return
+		}
 		s.Replicas.RemoveGroup(old, old != source)
 	}
+	s.releaseCopies(request.RedundantCopies)
 	self := raft.Member{Node: s.Config.ID, Incarnation: s.Directory.GetIncarnation()}
 	g, err := s.Groups.NewGroup(source.ID, source.StoreID, func(host replica.Host) (*replica.Replica, error) {
-		return source.PlanRecovery(host, self, knownTerm, states...)
+		return source.PlanRecovery(host, self, request.KnownTerm, states...)
 	})
 	if err != nil {
 		done(err)

@@ -4,6 +4,7 @@ package recovery
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"pacelog/internal/ids"
 	"pacelog/internal/node/process"
@@ -17,15 +18,25 @@ type Service struct {
 	isQuarantineListed bool
 	isQuarantineEmpty  bool
 	recoveringGroups   []ids.Group
+
+	// releasedCopies has the latest RedundantCopy that a recovery has sent for each group.
+	releasedCopies map[ids.Group]RedundantCopy
+	// displacingGroups are being saved by quarantineDisplaced.
+	displacingGroups   []ids.Group
+	isListingDisplaced bool
+	// displacedPaths is nil until the directory has been listed.
+	displacedPaths atomic.Pointer[[]string]
 }
 
 // Init must precede any other call.
 func (s *Service) Init(context *process.Context, dependencies Dependencies) {
 	s.Context, s.Dependencies = context, dependencies
+	s.releasedCopies = map[ids.Group]RedundantCopy{}
 }
 
 func (s *Service) StartRecovery() {
 	s.Calls.RegisterHandler(methodReadCopy, s.serveCopyRead)
+	s.Calls.RegisterHandler(methodReleaseCopy, s.serveCopyRelease)
 	s.Calls.RegisterHandler(methodReadState, s.serveStateRead)
 	s.Calls.RegisterHandler(methodConfirmMajorities, s.serveMajorityConfirmations)
 }

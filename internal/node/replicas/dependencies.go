@@ -41,6 +41,12 @@ type Dependencies struct {
 	Retention Retention
 	Leaders   Leaders
 	Metadata  Metadata
+	Recovery  Recovery
+}
+
+// Recovery is implemented by recovery.Service.
+type Recovery interface {
+	RemoveExcluded(g *group.Group, membership *raft.Membership) (isRemoved bool)
 }
 
 // CatchUp is implemented by catchup.Engine.

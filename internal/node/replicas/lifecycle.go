@@ -109,7 +109,7 @@ func (d *Driver) CloseGroups() {
 func (d *Driver) RemoveIfExcluded(id ids.Group, membership *raft.Membership) {
 	if g := d.Groups.FindGroup(id); g != nil && membership.HasRemoved(g.GetSelf().ID) {
 		d.LogSummary.AddEvent("replicas removed from this node", "", id)
-		d.RemoveGroup(g, true)
+		d.Recovery.RemoveExcluded(g, membership)
 	}
 }
 

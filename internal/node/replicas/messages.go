@@ -81,10 +81,9 @@ func (d *Driver) handleMessageForMissingReplica(p *peers.Peer, id ids.Group, mes
 		return nil
 	}
 	if old := d.Groups.FindGroup(id); old != nil {
-		if !membership.HasRemoved(old.GetSelf().ID) {
+		if !membership.HasRemoved(old.GetSelf().ID) || !d.Recovery.RemoveExcluded(old, membership) {
 			return nil
 		}
-		d.RemoveGroup(old, true)
 	}
 	return d.CreateGroup(id, self, message.Checkpoint)
 }

@@ -78,8 +78,15 @@ func (d *Detector) StopDiverged(g *group.Group) {
 		return
 	}
 	d.Logger.Error("stopped a replica whose committed log differs from another replica's", "group", g.ID)
-	d.applyEvent(g, forkFound)
 	d.hasDiverged = true
+	d.StopReplica(g)
+}
+
+// StopReplica makes the replica ignore consensus messages until the next start.
+func (d *Detector) StopReplica(g *group.Group) {
+	if !d.IsDiverged(g) {
+		d.applyEvent(g, forkFound)
+	}
 	if g.GetRole() == raft.Leader {
 		g.StepDown(raft.Cause{Reason: raft.ReasonLeaderLost})
 	}

@@ -173,6 +173,7 @@ func TestProducersContinueAfterARecoveryLostTheirAppends(t *testing.T) {
 			_, err := s.GetNodeClient(survivor).RecoverGroup(ctx, group, api.RecoverRequest{})
 			return err
 		})
-		s.MustRun("", "group", "recover", group, "--force", "--server", s.GetURL(survivor))
+		s.MustRun("", "group", "recover", group, "--force", "--server", s.GetURL(survivor),
+			"--abandon-nodes", fmt.Sprintf("%d,%d", description.Replicas[1].Node, description.Replicas[2].Node))
 	})
 }

@@ -1,0 +1,77 @@
+package test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/api"
+	"pacelog/test/testcluster"
+)
+
+// Node 3 has the only copy of the last records, and is merely stopped.
+func TestStoppedVoterIsGivenUpOnlyByNameAndKeepsItsRecords(t *testing.T) {
+	t.Parallel()
+	c := startWithRecords(t)
+	c.Kill(1)
+	c.WaitForLeader("t:0")
+	c.MustRun(formatNumberedLines(100, 200), "produce", "t")
+	c.Wipe(2)
+	c.Kill(3)
+	c.Restart(1)
+	plan := waitForRecoveryPlan(c, "t:0")
+	_, err := c.GetNodeClient(1).RecoverGroup(t.Context(), "t:0", api.RecoverRequest{Confirmation: plan.Confirmation})
+	require.ErrorContains(t, err, "unreachable nodes (2, 3)")
+	requireCommandError(t, c.Run("", "group", "recover", "t:0", "--force", "--abandon-nodes", "2", "--server", c.GetURL(1)), "unreachable nodes (3)")
+
+	recoverGroups(c, "metadata", "t:0")
+	c.Restart(2, 3)
+	c.WaitUntil("the status names the displaced replicas", func(ctx context.Context) error {
+		report, err := c.GetClient().GetNodeReport(ctx, 3, false)
+		if err == nil && !strings.Contains(fmt.Sprint(report.Warnings), "a recovery has replaced 2 replicas") {
+			err = fmt.Errorf("warnings %q", report.Warnings)
+		}
+		return err
+	})
+	c.WaitUntilHealthy()
+	directories, err := filepath.Glob(filepath.Join(c.GetNode(3).GetDataDirectory(), "displaced", "2-*"))
+	require.NoError(t, err)
+	require.Len(t, directories, 1)
+	var values strings.Builder
+	for line := range strings.Lines(c.MustRun("", "group", "print-displaced", directories[0])) {
+		var record struct{ Value string }
+		require.NoError(t, json.Unmarshal([]byte(line), &record))
+		fmt.Fprintln(&values, record.Value)
+	}
+	require.Equal(t, formatNumberedLines(0, 200), values.String())
+
+	c.MustRun("", "topic", "delete", "t", "--force")
+	c.WaitUntil("the deleted topic has no displaced replica", func(context.Context) error {
+		if _, err := os.Stat(directories[0]); !os.IsNotExist(err) {
+			return fmt.Errorf("%s exists", directories[0])
+		}
+		return nil
+	})
+}
+
+func TestGroupWithoutACopyIsRecovered(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	c.CreateTopic(api.CreateTopicRequest{Name: "t", ReplicaCount: 1})
+	c.MustRun("lost\n", "produce", "t")
+	c.WaitUntilHealthy()
+	group, err := c.GetClient().DescribeGroup(t.Context(), "t:0")
+	require.NoError(t, err)
+	c.Wipe(group.Voters[0])
+	c.Restart(group.Voters[0])
+	recoverGroups(c, "t:0")
+	c.WaitUntilHealthy()
+	c.MustRun("new\n", "produce", "t")
+	require.Equal(t, "new\n", c.MustRun("", "consume", "t"))
+}
