@@ -26,7 +26,7 @@ func DecodeSnapshot(
 	r.evicted.DecodeUnwritten(encoded)
 	s := &r.state
 	// Versions of the old catalog, and IDs of the old nodes, mean nothing here.
-	s.Settings, s.LeaderChanges, s.GroupCount.Generation = Settings{}, nil, 0
+	s.Settings, s.Placement, s.LeaderChanges, s.GroupCount.Generation = Settings{}, Placement{}, nil, 0
 	if s.GroupCount.Number > int64(groupCount) { // a recovery of the old catalog has lost that count
 		s.GroupCount.Number = 0
 	}

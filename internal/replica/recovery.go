@@ -51,6 +51,7 @@ func (r *Replica) PlanRecovery(host Host, node raft.Member, knownTerm uint64, st
 	for _, state := range states {
 		r.mergeState(state)
 	}
+	r.state.Placement = Placement{} // the lost entries may have held a newer one
 	knownTerm = max(knownTerm, r.consensus.GetTerm())
 	self, checkpoint := r.consensus.PlanRecovery(node.Node, node.Incarnation, knownTerm)
 	recovered, err := New(host, self, checkpoint)

@@ -50,6 +50,7 @@ type Replica struct {
 	proposedOffset         int64
 	proposedSettings       Settings
 	proposedGroupCount     Version
+	proposedPlacement      Placement
 	proposedClusterVersion version.Cluster
 	proposedEviction       proposedEviction
 	pendingProducers       map[producerKey]*producer
@@ -107,6 +108,8 @@ func (r *Replica) Apply(entry *raft.Entry) int64 {
 		r.applyExpiry(entry)
 	case entrySettings:
 		r.state.Settings.applyEntry(entry)
+	case entryPlacement:
+		r.state.Placement = decodePlacement(&wire.Reader{Buffer: entry.Data})
 	case entryGroupCount:
 		r.applyGroupCount(entry)
 	case entryClusterVersion:
@@ -148,7 +151,7 @@ func (r *Replica) releasePending(key producerKey, appliedIndex uint64) {
 // offsets and deduplication continue from them.
 func (r *Replica) NewLeaderEntry(cause raft.Cause) raft.Entry {
 	r.proposedOffset, r.pendingProducers = r.state.NextOffset, map[producerKey]*producer{}
-	r.proposedSettings, r.proposedGroupCount = r.state.Settings, r.state.GroupCount
+	r.proposedSettings, r.proposedGroupCount, r.proposedPlacement = r.state.Settings, r.state.GroupCount, r.state.Placement
 	r.proposedClusterVersion = r.state.GetClusterVersion()
 	r.proposedEviction = proposedEviction{bound: r.state.evictions.bound}
 	entries := r.consensus.GetUncommittedEntries()
@@ -156,6 +159,8 @@ func (r *Replica) NewLeaderEntry(cause raft.Cause) raft.Entry {
 		switch entry := &entries[i]; entry.Kind {
 		case entrySettings:
 			r.proposedSettings.applyEntry(entry)
+		case entryPlacement:
+			r.proposedPlacement = decodePlacement(&wire.Reader{Buffer: entry.Data})
 		case entryClusterVersion:
 			r.proposedClusterVersion = decodeClusterVersion(entry)
 		case entryGroupCount:

@@ -64,3 +64,9 @@ func (r *Replica) ProposeSettings(settings Settings) {
 
 // GetProposedSettings returns the newest settings in the leader's log.
 func (r *Replica) GetProposedSettings() Settings { return r.proposedSettings }
+
+// MayHaveDiscarded reports whether the committed log of the metadata group may lack the catalog of v, which is from
+// before a recovery.
+func (r *Replica) MayHaveDiscarded(v Version) bool {
+	return raft.GetGeneration(r.GetTermAt(r.GetCommitIndex())) <= v.Generation || v.Number > r.getGenerationEnd(v.Generation)
+}

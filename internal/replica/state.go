@@ -19,6 +19,7 @@ const (
 	entryEviction                                    // its number, and the offset below which a last append is evicted
 	entryRestore                                     // the whole state of one producer
 	entryDrop                                        // the Expiry of the evicted producers that are forgotten
+	entryPlacement                                   // a Placement
 
 	entryKindEnd // kinds from here on are never stored or acknowledged
 )
@@ -54,6 +55,7 @@ type State struct {
 	LeaderChanges        []LeaderChange
 	Settings             Settings
 	GroupCount           Version
+	Placement            Placement
 	evictions            evictionState
 	LastRecovery         Recovery // zero if there was none
 

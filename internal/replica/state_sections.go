@@ -7,15 +7,17 @@ import (
 
 // stateSection is a part of the state that is encoded from version.Cluster3 on.
 type stateSection struct {
-	tag    byte // part of the WAL format
-	encode func(*State, *wire.Writer)
-	decode func(*State, *wire.Reader)
+	tag        byte // part of the WAL format
+	minVersion version.Cluster
+	encode     func(*State, *wire.Writer)
+	decode     func(*State, *wire.Reader)
 }
 
 // stateSections is ordered by tag. A section that an encoding lacks keeps its zero value.
 var stateSections = []stateSection{
-	{1, (*State).encodeLastRecovery, (*State).decodeLastRecovery},
-	{2, encodeEvictionState, decodeEvictionState},
+	{1, version.Cluster3, (*State).encodeLastRecovery, (*State).decodeLastRecovery},
+	{2, version.Cluster3, encodeEvictionState, decodeEvictionState},
+	{3, version.Cluster4, (*State).encodePlacement, (*State).decodePlacement},
 }
 
 // encodeSections follows the fields of version.Cluster2, and writes nothing in that version.
@@ -25,8 +27,10 @@ func (s *State) encodeSections(w *wire.Writer) {
 	}
 	w.PutUint(uint64(s.clusterVersion))
 	for _, section := range stateSections {
-		w.PutByte(section.tag)
-		section.encode(s, w)
+		if s.clusterVersion >= section.minVersion {
+			w.PutByte(section.tag)
+			section.encode(s, w)
+		}
 	}
 }
 

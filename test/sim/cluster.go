@@ -64,9 +64,10 @@ type cluster struct {
 	clocks  clockHistory
 
 	models          map[ids.Group]*groupModel
-	catalog         *controller.Catalog // as committed
-	appends         []*appendModel      // indexed by the timestamp of the batch
-	kafkaClient     *kafkaClient        // nil in a scripted scenario
+	placements      map[ids.Group][][]ids.Node // the catalog's voters, from the last completed change on
+	catalog         *controller.Catalog        // as committed
+	appends         []*appendModel             // indexed by the timestamp of the batch
+	kafkaClient     *kafkaClient               // nil in a scripted scenario
 	producers       []*producer
 	configHistories map[string]*configHistory // by topic
 	// isLoadStopped ends the workload; producers only finish their retries.

@@ -190,6 +190,7 @@ func (c *cluster) extendModel(m *groupModel, r *replica.Replica) {
 			c.counts["joint membership"]++
 		}
 		c.noteTransition(r.GetSelf().Node)
+		c.checkMembershipChange(m, membership)
 	}
 	m.commitIndex, m.membership = r.GetCommitIndex(), membership
 	for _, change := range state.LeaderChanges {
@@ -226,6 +227,7 @@ func (c *cluster) recordBatch(m *groupModel, data batch.Batch) {
 		c.fail(checkAgreement, "the metadata group commits invalid records at offset %d: %v", data.GetBaseOffset(), err)
 	}
 	c.recordTopicConfigs()
+	c.recordPlacements()
 }
 
 func (c *cluster) visitRecords(data batch.Batch, visit func(*batch.Record)) {

@@ -3,6 +3,7 @@ package group
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"pacelog/internal/controller"
@@ -59,7 +60,7 @@ func (g *Group) selectSettings(catalogConfig *controller.TopicConfig) {
 	case catalogConfig == nil:
 		g.Config = nil
 		g.table.newerConfigs.Delete(g.ID)
-	case g.table.Metadata.GetCatalogVersion().IsBefore(stored.Version):
+	case g.isMissingFromCatalog(stored.Version):
 		if err := json.Unmarshal([]byte(stored.Data), &g.settings.DeletionSettings); err != nil {
 			panic(fmt.Sprintf("node: decode the settings %q of group %d: %v", stored.Data, g.ID, err))
 		}
@@ -68,6 +69,18 @@ func (g *Group) selectSettings(catalogConfig *controller.TopicConfig) {
 		g.settings.DeletionSettings = NewDeletionSettings(g.table.Metadata.GetCatalog(), catalogConfig)
 		g.table.newerConfigs.Delete(g.ID)
 	}
+}
+
+// isMissingFromCatalog reports whether the catalog has yet to reach storedVersion, or has lost it in a recovery of
+// the metadata group. An adopted group takes the settings that the operator gave with the adoption.
+func (g *Group) isMissingFromCatalog(storedVersion replica.Version) bool {
+	catalogVersion := g.table.Metadata.GetCatalogVersion()
+	if storedVersion.Number == 0 || catalogVersion.Generation <= storedVersion.Generation {
+		return catalogVersion.IsBefore(storedVersion)
+	}
+	metadata := g.table.FindGroup(ids.MetadataGroup)
+	isAdopted := slices.ContainsFunc(g.Placement.InitialVoters, func(voter controller.InitialVoter) bool { return voter.Incarnation == 0 })
+	return !isAdopted && (metadata == nil || metadata.MayHaveDiscarded(storedVersion))
 }
 
 // RefreshSettings follows the settings in the group's log.

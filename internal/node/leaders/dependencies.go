@@ -8,6 +8,7 @@ import (
 	"pacelog/internal/leadership"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/peers"
+	"pacelog/internal/replica"
 	"pacelog/internal/transport"
 	"pacelog/internal/version"
 )
@@ -85,5 +86,8 @@ type Appends interface {
 // Metadata is implemented by metadata.Service.
 type Metadata interface {
 	GetCatalog() *controller.Catalog
+	GetCatalogVersion() replica.Version
 	IsCatalogCurrent() bool
+	IsCatalogFresh() bool
+	ConfirmCatalog(done func(isConfirmed, isBehind bool))
 }

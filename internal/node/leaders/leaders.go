@@ -25,6 +25,7 @@ type Supervisor struct {
 	onResigned       func(error)
 	isDeparting      bool // see scheduleHandovers
 	lastHandoverTime time.Duration
+	confirmations    catalogConfirmations
 }
 
 // Init must precede any other call.
@@ -39,6 +40,8 @@ type groupState struct {
 	commitProgress leadership.CommitProgress
 	heldTransfer   string
 	handoverTime   time.Duration // see scheduleHandovers
+
+	observedPlacement observedPlacement
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)

@@ -12,6 +12,9 @@ import (
 
 // AdvanceMembership proposes the next step toward the group's placement. It requires an established leader.
 func (s *Supervisor) AdvanceMembership(g *group.Group) {
+	if g.ID == ids.MetadataGroup && !s.Metadata.IsCatalogFresh() {
+		return // an earlier leader may have acted on records that this node has not applied yet
+	}
 	now := s.Peers.GetTimeBounds().Earliest.UnixMilli()
 	getState(g).isLeaving = g.Reconfigure(s.getPlacements(g), now)
 }
@@ -22,20 +25,34 @@ func (s *Supervisor) getPlacements(g *group.Group) []raft.Placement {
 	var placements []raft.Placement
 	if g.ID == ids.MetadataGroup {
 		placements = s.listMetadataPlacements(g)
-	} else {
-		placements = make([]raft.Placement, len(g.Placement.Voters))
-		for i, id := range g.Placement.Voters {
-			placements[i].Node = id
-			for _, member := range g.GetMembership().Members {
-				if member.Node == id {
-					placements[i].Incarnation = member.Incarnation
-				}
-			}
+		for i := range placements {
+			placements[i].IsVoter = slices.Contains(g.Placement.Voters, placements[i].Node)
 		}
+	} else {
+		placements = listDataPlacements(g.GetMembership(), s.selectVoters(g))
 	}
 	for i := range placements {
-		placements[i].IsVoter = slices.Contains(g.Placement.Voters, placements[i].Node)
 		placements[i].Incarnation = s.getIncarnation(placements[i].Node, placements[i].Incarnation)
+	}
+	return placements
+}
+
+// listDataPlacements returns voters, each with the incarnation of its newest member. Without voters, it returns the
+// nodes of membership in their present roles.
+func listDataPlacements(membership *raft.Membership, voters []ids.Node) []raft.Placement {
+	placements := make([]raft.Placement, len(voters))
+	for i, id := range voters {
+		placements[i] = raft.Placement{Node: id, IsVoter: true}
+	}
+	for _, member := range membership.Members {
+		index := slices.IndexFunc(placements, func(placement raft.Placement) bool { return placement.Node == member.Node })
+		if index >= 0 {
+			placements[index].Incarnation = member.Incarnation
+		} else if voters == nil && (member.IsVoter || !member.WasVoter) {
+			placements = append(placements, raft.Placement{
+				Node: member.Node, Incarnation: member.Incarnation, IsVoter: hasVoterOn(membership, member.Node),
+			})
+		}
 	}
 	return placements
 }
