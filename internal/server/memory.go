@@ -35,6 +35,7 @@ func configureRuntime(memoryLimitBytes int64) {
 func registerBudgetMetrics(registerer prometheus.Registerer, budgets *memory.ClientBudgets) {
 	for name, budget := range map[string]*memory.Budget{
 		"appends": budgets.Appends, "requests": budgets.Requests, "responses": budgets.Responses, "admin": budgets.Admin,
+		"forwarded_reads": budgets.ForwardedReads,
 	} {
 		factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"budget": name}, registerer))
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "pacelog_client_memory_bytes", Help: "Memory that client requests have reserved."},
