@@ -48,6 +48,8 @@ type RestoreState struct {
 	// NextGroup is above the IDs of the restored groups. They keep their IDs, which committed offsets refer to.
 	NextGroup  ids.Group `json:"next_group"`
 	IsFinished bool      `json:"is_finished"`
+	// FinishMillis is when the restore finished, or 0 if release 0.3.0 finished it.
+	FinishMillis int64 `json:"finish_ms,omitzero"`
 }
 
 // IsRunning reports whether a restore has begun and not finished.
@@ -122,7 +124,7 @@ func planRestoreStep(catalog *Catalog, view View, step *RestoreStep) ([]batch.Re
 			return nil, err
 		}
 		maps.Copy(overrides, catalog.SettingOverrides)
-		state.IsFinished = true
+		state.IsFinished, state.FinishMillis = true, view.TimeMillis
 		return []batch.Record{newRestoreRecord(overrides, state)}, nil
 	case len(step.RevokedOwners) > 0:
 		return planRevokeOwners(catalog, step.RevokedOwners...), nil

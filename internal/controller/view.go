@@ -24,6 +24,8 @@ type View struct {
 	GetDowntime func(ids.Node) time.Duration
 	GetGroup    func(ids.Group) GroupView
 	NewRandom   func() uint64
+	// TimeMillis is the upper median of the nodes' clocks.
+	TimeMillis int64
 	// Generation grows with each recovery of the metadata group.
 	Generation uint64
 	// MaxClusterVersions holds the newest version that each running node supports.

@@ -66,6 +66,9 @@ func (n *Node) GetCluster() ids.Cluster { return n.directory.GetCluster() }
 
 func (n *Node) GetClusterTime() time.Time { return n.peers.GetClusterTime() }
 
+// GetLatestClusterTime returns the upper median of the nodes' clocks, which dates what expires by GetClusterTime.
+func (n *Node) GetLatestClusterTime() time.Time { return n.peers.GetPublishedTimeBounds().Latest }
+
 func (n *Node) GetPeerAddresses(done func(PeerAddresses)) { n.peers.GetPeerAddresses(done) }
 
 func (n *Node) HandleCalls(method string, handler CallHandler) { n.calls.HandleCalls(method, handler) }

@@ -101,6 +101,7 @@ func (s *Service) buildView(term uint64) controller.View {
 	return controller.View{
 		GetDowntime: func(id ids.Node) time.Duration { return downtimes[id] }, GetGroup: s.Routes.GetGroupView,
 		NewRandom:          rand.New(rand.NewPCG(s.Random.Uint64(), s.Random.Uint64())).Uint64,
+		TimeMillis:         s.Peers.GetTimeBounds().Latest.UnixMilli(),
 		Generation:         raft.GetGeneration(term),
 		MaxClusterVersions: s.Peers.GetMaxClusterVersions(), FullNodes: s.Producers.ListNodesWithFullProducerMemory(),
 	}
