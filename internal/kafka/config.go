@@ -34,7 +34,6 @@ type Node interface {
 	IsNodeSilent(id ids.Node) bool
 	ListViewChanges(sequence uint64) node.ViewChanges
 	ConfirmLiveness(nodes []ids.Node, done func(error))
-	ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(node.TopicConfirmation))
 	AllocateProducerID() int64
 	GetReport(includeReplica func(ids.Group) bool, done func(*node.Report))
 	DeleteRecords(group ids.Group, offset int64, done func(error))

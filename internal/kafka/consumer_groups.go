@@ -2,7 +2,6 @@ package kafka
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"strings"
 
@@ -39,11 +38,7 @@ func (c *call) checkConsumerGroup(groupID string) int16 {
 func (c *call) getTopicCheck(groupID string) coordinator.TopicCheck {
 	groupCode := c.checkConsumerGroup(groupID)
 	return func(topic string) int16 {
-		_, err := c.findTopic(auth.Consume, topic)
-		if errors.Is(err, errCatalogLoading) {
-			return cmp.Or(groupCode, kerr.CoordinatorLoadInProgress.Code)
-		}
-		return cmp.Or(groupCode, getReadErrorCode(err))
+		return cmp.Or(groupCode, getReadErrorCode(c.checkRight(auth.Consume, topic)))
 	}
 }
 
@@ -118,7 +113,7 @@ func (c *call) handleDeleteGroups(request *kmsg.DeleteGroupsRequest) *kmsg.Delet
 	for _, groupID := range request.Groups {
 		code := c.checkConsumerGroup(groupID)
 		if code == 0 {
-			code = c.server.coordinator.DeleteGroup(c.ctx, groupID)
+			code = c.server.coordinator.DeleteGroup(c.ctx, groupID, c.getTopicCheck(groupID))
 		}
 		response.Groups = append(response.Groups, kmsg.DeleteGroupsResponseGroup{Group: groupID, ErrorCode: code})
 	}

@@ -21,6 +21,7 @@ import (
 type fakeNode struct {
 	catalog          atomic.Pointer[controller.Catalog]
 	clockError       atomic.Int64 // of this process, against the cluster
+	clockSpread      atomic.Int64 // between the lower and the upper median
 	isCatalogBehind  atomic.Bool
 	onlyConfirmedID  atomic.Pointer[[16]byte]   // if set, the metadata group is down
 	noticeFailure    atomic.Pointer[func()]     // runs in the next ConfirmLiveness
@@ -95,6 +96,10 @@ func (n *fakeNode) IsNodeAlive(id ids.Node) bool    { return id != ids.Node(n.de
 func (n *fakeNode) IsIsolated() bool                { return n.isIsolated.Load() }
 
 func (n *fakeNode) GetClusterTime() time.Time {
+	return n.GetLatestClusterTime().Add(-time.Duration(n.clockSpread.Load()))
+}
+
+func (n *fakeNode) GetLatestClusterTime() time.Time {
 	return time.Now().Add(-time.Duration(n.clockError.Load()))
 }
 
@@ -146,6 +151,7 @@ func (n *fakeNode) WatchTopology() (uint64, <-chan struct{}) {
 func (n *fakeNode) Execute(command controller.Command, _ time.Duration, done func(error)) {
 	view := controller.View{
 		GetDowntime: func(ids.Node) time.Duration { return 0 }, GetGroup: n.GetGroupView, NewRandom: rand.Uint64,
+		TimeMillis: n.GetLatestClusterTime().UnixMilli(),
 	}
 	records, refusal := controller.Plan(n.GetCatalog(), view, command)
 	if refusal != nil {

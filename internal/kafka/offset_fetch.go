@@ -1,9 +1,8 @@
 package kafka
 
 import (
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
-
-	"pacelog/internal/auth"
 )
 
 func (c *call) handleOffsetFetch(request *kmsg.OffsetFetchRequest) *kmsg.OffsetFetchResponse {
@@ -13,6 +12,9 @@ func (c *call) handleOffsetFetch(request *kmsg.OffsetFetchRequest) *kmsg.OffsetF
 	response := &kmsg.OffsetFetchResponse{}
 	for _, group := range removeRepeats(request.Groups, func(group kmsg.OffsetFetchRequestGroup) string { return group.Group }) {
 		topics, code := c.fetchOffsets(group.Group, group.Topics)
+		if partitionCode := c.getOffsetPartitionCode(code); partitionCode != code {
+			topics = refuseOffsets(group.Topics, partitionCode)
+		}
 		response.Groups = append(response.Groups, kmsg.OffsetFetchResponseGroup{Group: group.Group, Topics: topics, ErrorCode: code})
 	}
 	return response
@@ -22,9 +24,7 @@ func (c *call) fetchOffsets(groupID string, topics []kmsg.OffsetFetchRequestGrou
 	if code := c.checkConsumerGroup(groupID); code != 0 {
 		return nil, code
 	}
-	return c.server.coordinator.FetchOffsets(c.ctx, groupID, topics, func(topic string) int16 {
-		return getReadErrorCode(c.checkRight(auth.Consume, topic))
-	})
+	return c.server.coordinator.FetchOffsets(c.ctx, groupID, topics, c.getTopicCheck(groupID))
 }
 
 // fetchSingleGroupOffsets serves the versions that carry one consumer group.
@@ -37,6 +37,10 @@ func (c *call) fetchSingleGroupOffsets(request *kmsg.OffsetFetchRequest) *kmsg.O
 		}
 	}
 	topics, code := c.fetchOffsets(request.Group, requested)
+	if code != 0 {
+		// Version 1 has no top-level code, and some clients read only the partitions' codes in any version.
+		topics = refuseOffsets(requested, c.getOffsetPartitionCode(code))
+	}
 	response := &kmsg.OffsetFetchResponse{ErrorCode: code}
 	for _, topic := range topics {
 		result := kmsg.OffsetFetchResponseTopic{Topic: topic.Topic}
@@ -45,16 +49,27 @@ func (c *call) fetchSingleGroupOffsets(request *kmsg.OffsetFetchRequest) *kmsg.O
 		}
 		response.Topics = append(response.Topics, result)
 	}
-	if code != 0 {
-		// Version 1 has no top-level code, and some clients read only the partitions' codes in any version.
-		for _, topic := range requested {
-			result := kmsg.OffsetFetchResponseTopic{Topic: topic.Topic}
-			for _, partition := range topic.Partitions {
-				result.Partitions = append(result.Partitions,
-					kmsg.OffsetFetchResponseTopicPartition{Partition: partition, Offset: -1, LeaderEpoch: -1, Metadata: new(""), ErrorCode: code})
-			}
-			response.Topics = append(response.Topics, result)
+	return response
+}
+
+// getOffsetPartitionCode returns the partitions' code in a response with groupCode. librdkafka looks for the new
+// coordinator after the codes below, but repeats the request only if a partition has UNSTABLE_OFFSET_COMMIT.
+// Without that, it never starts the partitions.
+func (c *call) getOffsetPartitionCode(groupCode int16) int16 {
+	if c.library == Librdkafka && (groupCode == kerr.NotCoordinator.Code || groupCode == kerr.CoordinatorNotAvailable.Code) {
+		return kerr.UnstableOffsetCommit.Code
+	}
+	return groupCode
+}
+
+func refuseOffsets(requested []kmsg.OffsetFetchRequestGroupTopic, code int16) []kmsg.OffsetFetchResponseGroupTopic {
+	results := make([]kmsg.OffsetFetchResponseGroupTopic, len(requested))
+	for index, topic := range requested {
+		results[index].Topic = topic.Topic
+		for _, partition := range topic.Partitions {
+			results[index].Partitions = append(results[index].Partitions,
+				kmsg.OffsetFetchResponseGroupTopicPartition{Partition: partition, Offset: -1, LeaderEpoch: -1, Metadata: new(""), ErrorCode: code})
 		}
 	}
-	return response
+	return results
 }

@@ -33,6 +33,10 @@ func (c *call) handleOffsetForLeaderEpoch(request *kmsg.OffsetForLeaderEpochRequ
 			}, func(found node.LookupResult) {
 				if result.ErrorCode = getReadErrorCode(found.Err); found.Err == nil && uint64(requested.LeaderEpoch) <= found.Position.Term {
 					result.LeaderEpoch, result.EndOffset = int32(found.OffsetTerm), found.Offset
+					// No term is 0. Clients that know no epoch, such as kafka-go, commit it with any offset.
+					if requested.LeaderEpoch == 0 {
+						result.EndOffset = found.Position.LogEnd
+					}
 				}
 			})
 		}

@@ -31,6 +31,8 @@ const (
 	maxShardBytes = 64 << 20
 	// guaranteedShardBytes replaces it while the memory of the process is exhausted.
 	guaranteedShardBytes = 8 << 20
+	// rebalanceReserveBytes above either bound are for the members of consumer groups that have offsets or members.
+	rebalanceReserveBytes = 4 << 20
 	// maxGroupBytes bounds one consumer group, so that its state or its tombstones fit in one batch.
 	maxGroupBytes          = 16 << 20
 	maxMemberCount         = 5000
@@ -50,6 +52,10 @@ const (
 	requestTimeout = 5 * time.Second
 	tickInterval   = 100 * time.Millisecond
 	sweepInterval  = time.Minute
+	// urgentSweepInterval applies while a shard is short of memory.
+	urgentSweepInterval = time.Second
+	// maxSweepWriteCount bounds the deletions that one shard starts per tick.
+	maxSweepWriteCount = 1024
 )
 
 // Node is the part of *node.Node that the coordinator uses.
@@ -57,6 +63,8 @@ type Node interface {
 	GetID() ids.Node
 	GetCatalog() *controller.Catalog
 	GetClusterTime() time.Time
+	GetLatestClusterTime() time.Time
+	ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(node.TopicConfirmation))
 	IsIsolated() bool
 	GetGroupView(group ids.Group) node.GroupView
 	WatchTopology() (uint64, <-chan struct{})
@@ -73,14 +81,18 @@ type Coordinator struct {
 	// creation admits one attempt at a time to create the offsets topic.
 	creation chan struct{}
 
-	mutex    sync.Mutex
-	shards   map[ids.Group]*shard
-	isClosed bool
+	mutex        sync.Mutex
+	shards       map[ids.Group]*shard
+	closedWrites map[ids.Group]termWrites // of each log group's last closed shard
+	isClosed     bool
 }
 
 // New returns a coordinator, whose Run the caller must start.
 func New(n Node, logger *slog.Logger) *Coordinator {
-	return &Coordinator{node: n, logger: logger, creation: make(chan struct{}, 1), shards: map[ids.Group]*shard{}}
+	return &Coordinator{
+		node: n, logger: logger, creation: make(chan struct{}, 1),
+		shards: map[ids.Group]*shard{}, closedWrites: map[ids.Group]termWrites{},
+	}
 }
 
 // Run follows leadership and expires sessions and offsets until ctx ends.
@@ -128,12 +140,17 @@ func (c *Coordinator) ensureShard(logGroup ids.Group) *shard {
 			return s
 		}
 		s.close()
+		c.closedWrites[logGroup] = s.termWrites
 		delete(c.shards, logGroup)
 	}
 	if !isLeader {
 		return nil
 	}
-	s := newShard(c.node, c.logger, logGroup, view.Term)
+	writes, exists := c.closedWrites[logGroup]
+	if !exists || writes.term != view.Term {
+		writes = newTermWrites(view.Term)
+	}
+	s := newShard(c.node, c.logger, logGroup, writes)
 	c.shards[logGroup] = s
 	go s.load()
 	return s

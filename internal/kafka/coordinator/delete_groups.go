@@ -7,7 +7,8 @@ import (
 )
 
 // DeleteGroup deletes a consumer group without members, with its offsets, and returns an error code or 0.
-func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string) int16 {
+// The topic of every offset must pass checkTopic.
+func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string, checkTopic TopicCheck) int16 {
 	s, code := c.lockShard(ctx, groupID)
 	if code != 0 {
 		return code
@@ -18,6 +19,9 @@ func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string) int16 {
 	await(ctx, s, earlierWrites)
 	s.mutex.Lock()
 	g, code := s.findGroup(ctx, groupID)
+	if code == 0 {
+		code = g.checkTopics(checkTopic)
+	}
 	switch {
 	case code != 0:
 	case g.state != stateEmpty:
@@ -31,6 +35,17 @@ func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string) int16 {
 	}
 	s.mutex.Unlock()
 	return code
+}
+
+// checkTopics returns the error code of an existing topic that has an offset and fails checkTopic, or 0.
+func (g *group) checkTopics(checkTopic TopicCheck) int16 {
+	catalog := g.shard.node.GetCatalog()
+	for key, offset := range g.offsets {
+		if code := checkTopic(key.topic); code != 0 && !offset.isOrphaned(catalog) {
+			return code
+		}
+	}
+	return 0
 }
 
 // findGroup returns an existing consumer group after confirming the term, or an error code.

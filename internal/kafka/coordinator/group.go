@@ -39,15 +39,16 @@ type Client struct {
 }
 
 type member struct {
-	id               string
-	instanceID       *string // set for a static member
-	client           Client
-	sessionTimeout   time.Duration
-	rebalanceTimeout time.Duration
-	protocols        []kmsg.JoinGroupRequestProtocol // most preferred first
-	assignment       []byte
-	sessionDeadline  time.Time
-	chargedBytes     int
+	id                  string
+	instanceID          *string // set for a static member
+	client              Client
+	sessionTimeout      time.Duration
+	rebalanceTimeout    time.Duration
+	protocols           []kmsg.JoinGroupRequestProtocol // most preferred first
+	hasUnknownProtocols bool                            // it was loaded from the log, which has only the chosen protocol
+	assignment          []byte
+	sessionDeadline     time.Time
+	chargedBytes        int
 
 	// These are set while a request waits. Each has room for its one answer.
 	joinResponses chan *kmsg.JoinGroupResponse
@@ -113,8 +114,11 @@ type group struct {
 	phaseDeadline, joinDelay time.Time
 	isStoringAssignment      bool
 
-	offsets           map[topicPartition]committedOffset // committed only
-	isStored          bool                               // the log may hold a record of its state
+	offsets  map[topicPartition]committedOffset // committed only
+	isStored bool                               // the log may hold a record of its state
+	// storedState is the committed record of its state if that has static members, and otherwise nil.
+	storedState       *kmsg.GroupMetadataValue
+	pendingStateCount int // the part of pendingWriteCount that replaces that record
 	pendingWriteCount int
 	usedBytes         int
 }
@@ -146,11 +150,27 @@ func (g *group) addBytes(byteCount int) {
 	g.shard.usedBytes += byteCount
 }
 
+func (s *shard) hasRoom(byteCount int) bool {
+	totalBytes := s.usedBytes + byteCount
+	return totalBytes <= guaranteedShardBytes || totalBytes <= maxShardBytes && !memory.IsExhausted()
+}
+
 func (g *group) hasRoom(byteCount int) bool {
-	if byteCount > 0 && g.shard.usedBytes+byteCount > guaranteedShardBytes && memory.IsExhausted() {
-		return false
+	return byteCount <= 0 || g.usedBytes+byteCount <= maxGroupBytes && g.shard.hasRoom(byteCount)
+}
+
+// checkMemberRoom returns 0 if the members may grow by byteCount, or an error code. GROUP_MAX_SIZE_REACHED ends a
+// consumer, so other consumer groups cannot cause it in one that is in use.
+func (g *group) checkMemberRoom(byteCount int) int16 {
+	switch {
+	case g.hasRoom(byteCount):
+		return 0
+	case g.usedBytes+byteCount > maxGroupBytes || len(g.offsets)+len(g.members) == 0:
+		return kerr.GroupMaxSizeReached.Code
+	case g.shard.hasRoom(byteCount - rebalanceReserveBytes):
+		return 0
 	}
-	return byteCount <= 0 || (g.usedBytes+byteCount <= maxGroupBytes && g.shard.usedBytes+byteCount <= maxShardBytes)
+	return kerr.CoordinatorNotAvailable.Code
 }
 
 func countProtocolBytes(protocols []kmsg.JoinGroupRequestProtocol) int {

@@ -89,6 +89,7 @@ func (g *group) join(request *kmsg.JoinGroupRequest, client Client, responses ch
 	m.failWaitingRequests(kerr.RebalanceInProgress)
 	isUnchanged, oldMetadata := m.hasProtocols(request.Protocols), m.getMetadata(g.protocol)
 	m.client, m.joinResponses, m.protocols = client, responses, cloneProtocols(request.Protocols)
+	m.hasUnknownProtocols = false
 	m.sessionTimeout, m.rebalanceTimeout = sessionTimeout, sessionTimeout
 	if request.Version >= 1 {
 		m.rebalanceTimeout = min(time.Duration(request.RebalanceTimeoutMillis)*time.Millisecond, maxRebalanceTimeout)
@@ -123,18 +124,42 @@ func (g *group) admitMember(request *kmsg.JoinGroupRequest) (*member, int16) {
 	} else if request.InstanceID != nil {
 		m = g.staticMembers[*request.InstanceID]
 	}
-	isCommon := func(protocol kmsg.JoinGroupRequestProtocol) bool { return g.isSupported(protocol.Name, m) }
-	if len(g.members) > 0 && (request.ProtocolType != g.protocolType || !slices.ContainsFunc(request.Protocols, isCommon)) {
-		return nil, kerr.InconsistentGroupProtocol.Code
+	if code := g.checkProtocols(request, m); code != 0 {
+		return nil, code
 	}
 	addedBytes := countProtocolBytes(request.Protocols) + memberOverheadBytes
 	if m != nil {
 		addedBytes -= countProtocolBytes(m.protocols) + memberOverheadBytes
 	}
-	if !g.hasRoom(addedBytes) || (m == nil && len(g.members) >= maxMemberCount) {
+	if m == nil && len(g.members) >= maxMemberCount {
 		return nil, kerr.GroupMaxSizeReached.Code
 	}
-	return m, 0
+	return m, g.checkMemberRoom(addedBytes)
+}
+
+// checkProtocols returns 0 if the members other than joining, which may be nil, share a protocol of the request, or
+// an error code. If that depends on members with unknown protocols, it makes them join again, and the client retries.
+func (g *group) checkProtocols(request *kmsg.JoinGroupRequest, joining *member) int16 {
+	if len(g.members) > 0 && request.ProtocolType != g.protocolType {
+		return kerr.InconsistentGroupProtocol.Code
+	}
+	isCommon := func(protocol kmsg.JoinGroupRequestProtocol) bool { return g.isSupported(protocol.Name, joining) }
+	mayBeCommon := func(protocol kmsg.JoinGroupRequestProtocol) bool {
+		for _, m := range g.members {
+			if m != joining && !m.hasUnknownProtocols && m.findProtocol(protocol.Name) < 0 {
+				return false
+			}
+		}
+		return true
+	}
+	switch {
+	case slices.ContainsFunc(request.Protocols, isCommon):
+		return 0
+	case slices.ContainsFunc(request.Protocols, mayBeCommon):
+		g.rebalance(time.Now())
+		return kerr.CoordinatorLoadInProgress.Code
+	}
+	return kerr.InconsistentGroupProtocol.Code
 }
 
 // cloneProtocols keeps a member from holding its whole request.

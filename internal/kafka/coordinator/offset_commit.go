@@ -1,7 +1,10 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -11,19 +14,23 @@ import (
 	"pacelog/internal/ids"
 )
 
+// requestedCommit is one partition of an OffsetCommit request.
+type requestedCommit struct {
+	key    topicPartition
+	offset committedOffset
+	code   *int16 // in the response
+}
+
 // CommitOffsets stores the acceptable offsets of a request atomically, and answers once they are committed.
 func (c *Coordinator) CommitOffsets(ctx context.Context, request *kmsg.OffsetCommitRequest, checkTopic TopicCheck) *kmsg.OffsetCommitResponse {
-	catalog, now := c.node.GetCatalog(), c.node.GetClusterTime().UnixMilli()
 	response := &kmsg.OffsetCommitResponse{Topics: make([]kmsg.OffsetCommitResponseTopic, len(request.Topics))}
-	offsets := map[topicPartition]committedOffset{}
-	var acceptedCodes []*int16
+	var commits []requestedCommit
 	for topicIndex, topic := range request.Topics {
 		results := make([]kmsg.OffsetCommitResponseTopicPartition, len(topic.Partitions))
 		response.Topics[topicIndex] = kmsg.OffsetCommitResponseTopic{Topic: topic.Topic, Partitions: results}
 		topicCode := checkTopic(topic.Topic)
 		for index, partition := range topic.Partitions {
-			key := topicPartition{topic.Topic, partition.Partition}
-			offset := committedOffset{offset: partition.Offset, leaderEpoch: partition.LeaderEpoch, commitMillis: now, logGroup: findLogGroup(catalog, key)}
+			offset := committedOffset{offset: partition.Offset, leaderEpoch: partition.LeaderEpoch}
 			if partition.Metadata != nil {
 				offset.metadata = *partition.Metadata
 			}
@@ -32,20 +39,17 @@ func (c *Coordinator) CommitOffsets(ctx context.Context, request *kmsg.OffsetCom
 			switch {
 			case topicCode != 0:
 				result.ErrorCode = topicCode
-			case offset.logGroup == 0:
-				result.ErrorCode = kerr.UnknownTopicOrPartition.Code
 			case len(offset.metadata) > maxOffsetMetadataBytes:
 				result.ErrorCode = kerr.OffsetMetadataTooLarge.Code
 			default:
-				offsets[key] = offset
-				acceptedCodes = append(acceptedCodes, &result.ErrorCode)
+				commits = append(commits, requestedCommit{topicPartition{topic.Topic, partition.Partition}, offset, &result.ErrorCode})
 			}
 		}
 	}
-	if len(offsets) > 0 {
-		code := c.commit(ctx, request, offsets)
-		for _, acceptedCode := range acceptedCodes {
-			*acceptedCode = code
+	if len(commits) > 0 {
+		code := c.commit(ctx, request, commits)
+		for _, requested := range commits {
+			*requested.code = cmp.Or(*requested.code, code)
 		}
 	}
 	return response
@@ -59,17 +63,43 @@ func findLogGroup(catalog *controller.Catalog, key topicPartition) ids.Group {
 	return 0
 }
 
-func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequest, offsets map[topicPartition]committedOffset) int16 {
+// resolveCommits returns the offsets to store, and sets the code of the other commits. It releases the mutex meanwhile.
+func (s *shard) resolveCommits(ctx context.Context, commits []requestedCommit) map[topicPartition]committedOffset {
+	s.mutex.Unlock()
+	keys := make([]topicPartition, len(commits))
+	for index, requested := range commits {
+		keys[index] = requested.key
+	}
+	confirmation := s.confirmPartitions(ctx, keys)
+	s.mutex.Lock()
+	// The catalog is read under the mutex, so a deleted topic's offset never follows one of its successor.
+	catalog, now := s.node.GetCatalog(), s.node.GetLatestClusterTime().UnixMilli()
+	offsets := map[topicPartition]committedOffset{}
+	for _, requested := range commits {
+		requested.offset.commitMillis = now
+		if requested.offset.logGroup, *requested.code = resolvePartition(catalog, confirmation, requested.key); *requested.code == 0 {
+			offsets[requested.key] = requested.offset
+		}
+	}
+	return offsets
+}
+
+func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequest, commits []requestedCommit) int16 {
 	s, code := c.lockShard(ctx, request.Group)
 	if code != 0 {
 		return code
 	}
+	offsets := s.resolveCommits(ctx, commits)
+	if len(offsets) == 0 || s.ctx.Err() != nil {
+		s.mutex.Unlock()
+		return kerr.NotCoordinator.Code // without offsets, every commit has its own code
+	}
 	g := s.ensureGroup(request.Group)
 	addedBytes := 0
-	records := make([]batch.Record, 0, len(offsets))
-	for key, offset := range offsets {
-		addedBytes += countOffsetBytes(key, offset) - g.getOffsetBytes(key)
-		records = append(records, encodeOffset(g.id, key, offset))
+	keys, records := slices.Collect(maps.Keys(offsets)), make([]batch.Record, len(offsets))
+	for index, key := range keys {
+		addedBytes += countOffsetBytes(key, offsets[key]) - g.getOffsetBytes(key)
+		records[index] = encodeOffset(g.id, key, offsets[key])
 	}
 	if code = g.checkCommitter(request); code == 0 && !g.hasRoom(addedBytes) {
 		code = kerr.InvalidCommitOffsetSize.Code
@@ -81,8 +111,8 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 	}
 	codes := g.write(records, func(code int16) {
 		if code == 0 {
-			for key, offset := range offsets {
-				g.setOffset(key, offset)
+			for index, key := range keys {
+				g.setOffset(key, offsets[key], records[index].Offset)
 			}
 		}
 	})

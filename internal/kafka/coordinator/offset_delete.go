@@ -14,6 +14,15 @@ func (c *Coordinator) DeleteOffsets(ctx context.Context, request *kmsg.OffsetDel
 	if code != 0 {
 		return &kmsg.OffsetDeleteResponse{ErrorCode: code}
 	}
+	s.mutex.Unlock()
+	var requestedKeys []topicPartition
+	for _, topic := range request.Topics {
+		for _, partition := range topic.Partitions {
+			requestedKeys = append(requestedKeys, topicPartition{topic.Topic, partition.Partition})
+		}
+	}
+	confirmation := s.confirmPartitions(ctx, requestedKeys)
+	s.mutex.Lock()
 	g, code := s.findGroup(ctx, request.Group)
 	var subscribedTopics map[string]bool
 	if code == 0 {
@@ -29,11 +38,11 @@ func (c *Coordinator) DeleteOffsets(ctx context.Context, request *kmsg.OffsetDel
 		results, topicCode := kmsg.OffsetDeleteResponseTopic{Topic: topic.Topic}, checkTopic(topic.Topic)
 		for _, partition := range topic.Partitions {
 			key, result := topicPartition{topic.Topic, partition.Partition}, kmsg.OffsetDeleteResponseTopicPartition{Partition: partition.Partition}
-			switch {
+			switch _, partitionCode := resolvePartition(catalog, confirmation, key); {
 			case topicCode != 0:
 				result.ErrorCode = topicCode
-			case findLogGroup(catalog, key) == 0:
-				result.ErrorCode = kerr.UnknownTopicOrPartition.Code
+			case partitionCode != 0:
+				result.ErrorCode = partitionCode
 			case subscribedTopics[topic.Topic]:
 				result.ErrorCode = kerr.GroupSubscribedToTopic.Code
 			case g.getOffsetBytes(key) > 0:

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
@@ -18,20 +19,20 @@ func (c *Coordinator) FetchOffsets(
 	if code != 0 {
 		return nil, code
 	}
-	defer s.mutex.Unlock()
-	if code := s.relockAfterConfirming(ctx); code != 0 {
+	code = s.relockAfterConfirming(ctx)
+	offsets := s.groups[groupID].selectOffsets(topics, checkTopic)
+	s.mutex.Unlock()
+	if code == 0 {
+		code = s.dropStaleOffsets(ctx, offsets)
+	}
+	if code == 0 {
+		code = s.loadMetadata(ctx, offsets)
+	}
+	if code != 0 {
 		return nil, code
 	}
-	var offsets map[topicPartition]committedOffset
-	if g := s.groups[groupID]; g != nil {
-		offsets = g.offsets
-	}
-	catalog := c.node.GetCatalog()
 	if topics == nil {
 		for _, key := range slices.SortedFunc(maps.Keys(offsets), compareTopicPartitions) {
-			if offsets[key].isOrphaned(catalog) || checkTopic(key.topic) != 0 {
-				continue
-			}
 			if len(topics) == 0 || topics[len(topics)-1].Topic != key.topic {
 				topics = append(topics, kmsg.OffsetFetchRequestGroupTopic{Topic: key.topic})
 			}
@@ -51,7 +52,7 @@ func (c *Coordinator) FetchOffsets(
 			}
 			isListed[key] = true
 			offset, exists := offsets[key]
-			if !exists || topicCode != 0 || offset.isOrphaned(catalog) {
+			if !exists || topicCode != 0 {
 				offset = committedOffset{offset: -1, leaderEpoch: -1}
 			}
 			results[index].Partitions = append(results[index].Partitions, kmsg.OffsetFetchResponseGroupTopicPartition{
@@ -60,6 +61,45 @@ func (c *Coordinator) FetchOffsets(
 		}
 	}
 	return results, 0
+}
+
+// selectOffsets copies the requested offsets that pass checkTopic. g may be nil.
+func (g *group) selectOffsets(topics []kmsg.OffsetFetchRequestGroupTopic, checkTopic TopicCheck) map[topicPartition]committedOffset {
+	if g == nil {
+		return nil
+	}
+	catalog, offsets := g.shard.node.GetCatalog(), map[topicPartition]committedOffset{}
+	if topics == nil {
+		maps.Copy(offsets, g.offsets)
+	}
+	for _, topic := range topics {
+		for _, partition := range topic.Partitions {
+			key := topicPartition{topic.Topic, partition}
+			if offset, exists := g.offsets[key]; exists {
+				offsets[key] = offset
+			}
+		}
+	}
+	maps.DeleteFunc(offsets, func(key topicPartition, offset committedOffset) bool {
+		return offset.isOrphaned(catalog) || checkTopic(key.topic) != 0
+	})
+	return offsets
+}
+
+// dropStaleOffsets removes the offsets whose log group no longer has their partition's name, or returns an error code.
+func (s *shard) dropStaleOffsets(ctx context.Context, offsets map[topicPartition]committedOffset) int16 {
+	confirmation := s.confirmPartitions(ctx, slices.Collect(maps.Keys(offsets)))
+	catalog := s.node.GetCatalog()
+	for key, offset := range offsets {
+		logGroup, code := resolvePartition(catalog, confirmation, key)
+		if code != 0 && code != kerr.UnknownTopicOrPartition.Code {
+			return code
+		}
+		if logGroup != offset.logGroup {
+			delete(offsets, key)
+		}
+	}
+	return 0
 }
 
 func compareTopicPartitions(a, b topicPartition) int {

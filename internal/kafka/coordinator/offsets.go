@@ -3,7 +3,6 @@ package coordinator
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
@@ -21,9 +20,11 @@ type topicPartition struct {
 type committedOffset struct {
 	offset       int64
 	leaderEpoch  int32
+	evictedBytes int32 // the length of metadata that only the record holds
 	metadata     string
 	commitMillis int64
 	logGroup     ids.Group
+	recordOffset int64 // in the offsets topic
 }
 
 // isOrphaned reports that the offset's topic was deleted, even if another now has its name. A catalog that
@@ -34,7 +35,7 @@ func (o committedOffset) isOrphaned(catalog *controller.Catalog) bool {
 
 func countOffsetBytes(key topicPartition, offset committedOffset) int {
 	// A record's key also holds the consumer group's name.
-	return offsetOverheadBytes + maxNameBytes + len(key.topic) + len(offset.metadata)
+	return offsetOverheadBytes + maxNameBytes + len(key.topic) + len(offset.metadata) + int(offset.evictedBytes)
 }
 
 func (g *group) getOffsetBytes(key topicPartition) int {
@@ -44,7 +45,10 @@ func (g *group) getOffsetBytes(key topicPartition) int {
 	return 0
 }
 
-func (g *group) setOffset(key topicPartition, offset committedOffset) {
+func (g *group) setOffset(key topicPartition, offset committedOffset, recordOffset int64) {
+	if offset.recordOffset = recordOffset; len(offset.metadata) > maxResidentMetadataBytes {
+		offset.metadata, offset.evictedBytes = "", int32(len(offset.metadata))
+	}
 	g.addBytes(countOffsetBytes(key, offset) - g.getOffsetBytes(key))
 	g.offsets[key] = offset
 }
@@ -85,28 +89,8 @@ func (g *group) writeDeletion() <-chan int16 {
 			for memberID := range g.invitedMembers {
 				g.deleteInvitation(memberID)
 			}
-			g.isStored = false
+			g.isStored, g.storedState = false, nil
 			g.removeIfUnused()
 		}
 	})
-}
-
-// expireOffsets deletes the offsets of deleted topics, and the consumer group after offsetRetention.
-func (g *group) expireOffsets() {
-	if g.pendingWriteCount > 0 {
-		return // a tombstone must not follow a commit that memory does not show yet
-	}
-	catalog, lastUse := g.shard.node.GetCatalog(), g.stateTime.UnixMilli()
-	var orphans []topicPartition
-	for key, offset := range g.offsets {
-		lastUse = max(lastUse, offset.commitMillis)
-		if offset.isOrphaned(catalog) {
-			orphans = append(orphans, key)
-		}
-	}
-	if g.state == stateEmpty && len(g.invitedMembers) == 0 && g.shard.node.GetClusterTime().Sub(time.UnixMilli(lastUse)) > offsetRetention {
-		g.writeDeletion()
-	} else if len(orphans) > 0 {
-		g.writeOffsetDeletion(orphans)
-	}
 }

@@ -11,7 +11,7 @@ import (
 // Eager and cooperative rebalancing differ only in the members' metadata, which is opaque here.
 
 func (g *group) setState(state groupState) {
-	g.state, g.stateTime, g.isStoringAssignment = state, g.shard.node.GetClusterTime(), false
+	g.state, g.stateTime, g.isStoringAssignment = state, g.shard.node.GetLatestClusterTime(), false
 }
 
 func (g *group) getRebalanceTimeout() time.Duration {
@@ -56,6 +56,9 @@ func (g *group) completeJoin(now time.Time) {
 		// If this write fails, the next coordinator loads the old members and their sessions expire.
 		g.storeState(func(int16) {})
 		return
+	}
+	if !g.ensureStaticIDsStored() {
+		return // the next tick continues
 	}
 	members := g.listMembers()
 	g.phaseDeadline = now.Add(g.getRebalanceTimeout())

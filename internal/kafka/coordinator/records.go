@@ -49,7 +49,7 @@ func (g *group) storeState(finish func(code int16)) {
 		CurrentStateTimestamp: g.stateTime.UnixMilli(),
 	}
 	if len(g.members) > 0 {
-		value.Protocol, value.Leader = &g.protocol, &g.leaderID
+		value.Protocol, value.Leader = new(g.protocol), new(g.leaderID)
 	}
 	for _, m := range g.listMembers() {
 		value.Members = append(value.Members, kmsg.GroupMetadataValueMember{
@@ -58,8 +58,18 @@ func (g *group) storeState(finish func(code int16)) {
 			Subscription: m.getMetadata(g.protocol), Assignment: m.assignment,
 		})
 	}
+	g.writeState(&value, finish)
+}
+
+func (g *group) writeState(value *kmsg.GroupMetadataValue, finish func(code int16)) {
 	g.isStored = true
-	g.write([]batch.Record{{Key: encodeGroupKey(g.id), Value: value.AppendTo(nil)}}, finish)
+	g.pendingStateCount++
+	g.write([]batch.Record{{Key: encodeGroupKey(g.id), Value: value.AppendTo(nil)}}, func(code int16) {
+		if g.pendingStateCount--; code == 0 {
+			g.setStoredState(value)
+		}
+		finish(code)
+	})
 }
 
 func (s *shard) replayRecord(record *batch.Record) error {
@@ -99,7 +109,7 @@ func (s *shard) replayOffset(record *batch.Record) error {
 	if offset.logGroup == 0 {
 		return errors.New("committed offset names no log group")
 	}
-	g.setOffset(topicPartition{key.Topic, key.Partition}, offset)
+	g.setOffset(topicPartition{key.Topic, key.Partition}, offset, record.Offset)
 	return nil
 }
 
@@ -119,6 +129,7 @@ func (s *shard) replayGroup(record *batch.Record) error {
 		g.deleteMember(m)
 	}
 	g.isStored, g.state, g.stateTime = record.Value != nil, stateEmpty, time.UnixMilli(value.CurrentStateTimestamp)
+	g.setStoredState(&value)
 	g.protocolType, g.generation, g.protocol, g.leaderID = value.ProtocolType, value.Generation, "", ""
 	if value.Protocol == nil || value.Leader == nil {
 		return nil
@@ -130,7 +141,7 @@ func (s *shard) replayGroup(record *batch.Record) error {
 			rebalanceTimeout: time.Duration(stored.RebalanceTimeoutMillis) * time.Millisecond,
 			sessionTimeout:   time.Duration(stored.SessionTimeoutMillis) * time.Millisecond,
 			protocols:        []kmsg.JoinGroupRequestProtocol{{Name: g.protocol, Metadata: stored.Subscription}},
-			assignment:       stored.Assignment,
+			assignment:       stored.Assignment, hasUnknownProtocols: true,
 		})
 	}
 	return nil

@@ -25,27 +25,26 @@ type shard struct {
 	node     Node
 	logger   *slog.Logger
 	logGroup ids.Group
-	term     uint64
+	termWrites
 	// ctx ends, under mutex, when the shard closes. A closed shard acknowledges nothing, because its
 	// replacement may have loaded the log before the write committed.
 	ctx    context.Context
 	cancel context.CancelFunc
 	loaded chan struct{}
 
-	mutex     sync.Mutex
-	isLoaded  bool
-	groups    map[string]*group
-	usedBytes int
-	lastWrite chan struct{} // closed once every write so far has been applied
-	nextSweep time.Time
+	mutex      sync.Mutex
+	isLoaded   bool
+	groups     map[string]*group
+	usedBytes  int
+	sweepTime  time.Time // when the latest sweep began
+	sweepQueue []string  // the consumer groups that it has yet to visit
 }
 
-func newShard(n Node, logger *slog.Logger, logGroup ids.Group, term uint64) *shard {
+func newShard(n Node, logger *slog.Logger, logGroup ids.Group, writes termWrites) *shard {
 	s := &shard{
-		node: n, logger: logger, logGroup: logGroup, term: term,
-		loaded: make(chan struct{}), groups: map[string]*group{}, lastWrite: make(chan struct{}),
+		node: n, logger: logger, logGroup: logGroup, termWrites: writes,
+		loaded: make(chan struct{}), groups: map[string]*group{},
 	}
-	close(s.lastWrite)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -123,6 +122,9 @@ func (s *shard) load() {
 }
 
 func (s *shard) readLog() error {
+	if err := s.settleEarlierWrites(); err != nil {
+		return err
+	}
 	position, err := s.confirmTerm(s.ctx)
 	if err != nil {
 		return err
@@ -130,39 +132,44 @@ func (s *shard) readLog() error {
 	// Nothing else reads these before isLoaded is set.
 	s.groups, s.usedBytes = map[string]*group{}, 0
 	const readBytes = 1 << 20
-	for offset := position.LogStart; offset < position.LogEnd; {
-		groups := []node.GroupRead{{Group: s.logGroup, Offset: offset, MaxBytes: readBytes, Term: int64(s.term)}}
-		if _, err := node.Await(s.ctx, func(done func(struct{})) {
-			s.node.Read(&node.ReadRequest{
-				Groups: groups, Consistency: node.Linearizable, MinBytes: 1, MaxBytes: readBytes, MaxWait: tickInterval,
-				Done: func() { done(struct{}{}) },
-			})
-		}); err != nil {
-			return err
-		}
-		if groups[0].Err != nil {
-			return groups[0].Err
-		}
-		for _, chunk := range groups[0].Chunks {
-			if err := s.replayChunk(chunk, offset); err != nil {
-				return fmt.Errorf("%w at or after offset %d: %w", errBadRecord, offset, err)
-			}
-		}
-		offset = max(offset, groups[0].NextOffset)
+	for offset := position.LogStart; offset < position.LogEnd && err == nil; {
+		offset, err = s.readRecords(s.ctx, offset, readBytes, s.replayRecord)
 	}
-	return nil
+	return err
 }
 
-func (s *shard) replayChunk(chunk []byte, firstOffset int64) error {
+// readRecords visits about maxBytes of records from offset on, and returns the offset at which to continue.
+func (s *shard) readRecords(ctx context.Context, offset int64, maxBytes int, visit func(*batch.Record) error) (int64, error) {
+	groups := []node.GroupRead{{Group: s.logGroup, Offset: offset, MaxBytes: maxBytes, Term: int64(s.term)}}
+	if _, err := node.Await(ctx, func(done func(struct{})) {
+		s.node.Read(&node.ReadRequest{
+			Groups: groups, Consistency: node.Linearizable, MinBytes: 1, MaxBytes: maxBytes, MaxWait: tickInterval,
+			Done: func() { done(struct{}{}) },
+		})
+	}); err != nil {
+		return 0, err
+	}
+	if groups[0].Err != nil {
+		return 0, groups[0].Err
+	}
+	for _, chunk := range groups[0].Chunks {
+		if err := visitChunk(chunk, offset, visit); err != nil {
+			return 0, fmt.Errorf("%w at or after offset %d: %w", errBadRecord, offset, err)
+		}
+	}
+	return max(offset, groups[0].NextOffset), nil
+}
+
+func visitChunk(chunk []byte, firstOffset int64, visit func(*batch.Record) error) error {
 	for b := range batch.Split(chunk) {
-		var replayErr error
+		var visitErr error
 		err := b.VisitRecords(func(record *batch.Record) bool {
 			if record.Offset >= firstOffset {
-				replayErr = s.replayRecord(record)
+				visitErr = visit(record)
 			}
-			return replayErr == nil
+			return visitErr == nil
 		})
-		if err := errors.Join(err, replayErr); err != nil {
+		if err := errors.Join(err, visitErr); err != nil {
 			return err
 		}
 	}
@@ -171,7 +178,7 @@ func (s *shard) replayChunk(chunk []byte, firstOffset int64) error {
 
 // write appends a consumer group's records atomically; the caller holds the mutex. Unless the shard closes
 // first, finish runs with the mutex held, in the order of the writes, and with code 0 if they committed.
-// The channel then receives the same code.
+// Each record then has its Offset, and the channel receives the same code.
 func (g *group) write(records []batch.Record, finish func(code int16)) <-chan int16 {
 	s := g.shard
 	now := time.Now().UnixMilli()
@@ -188,11 +195,13 @@ func (g *group) write(records []batch.Record, finish func(code int16)) <-chan in
 	})
 	go func() {
 		defer close(thisWrite)
-		err := (<-results).Err
+		result := <-results
+		err := result.Err
 		<-previousWrite
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if errors.Is(err, node.ErrOutcomeUnknown) {
+			s.hasUnknownOutcome.Store(true)
 			s.cancel() // memory may differ from the log
 		}
 		if s.ctx.Err() != nil {
@@ -203,6 +212,9 @@ func (g *group) write(records []batch.Record, finish func(code int16)) <-chan in
 			code = kerr.NotCoordinator.Code
 		} else if err != nil {
 			code = kerr.CoordinatorNotAvailable.Code
+		}
+		for index := range records {
+			records[index].Offset = result.BaseOffset + int64(index)
 		}
 		g.pendingWriteCount--
 		finish(code)
@@ -238,17 +250,13 @@ func (s *shard) expireGroups(now time.Time) {
 	if !s.isLoaded || s.ctx.Err() != nil {
 		return
 	}
-	isSweepDue := now.After(s.nextSweep) && !s.node.IsIsolated() // An isolated node may have only its own clock.
-	if isSweepDue {
-		s.nextSweep = now.Add(sweepInterval)
-	}
 	for _, g := range s.groups {
 		if len(g.members)+len(g.invitedMembers) > 0 {
 			g.expireMembers(now)
 		}
-		if isSweepDue {
-			g.expireOffsets()
-		}
 		g.removeIfUnused()
+	}
+	if !s.node.IsIsolated() { // An isolated node may have only its own clock.
+		s.sweepGroups(now)
 	}
 }

@@ -84,8 +84,8 @@ func (g *group) storeAssignment(assignments []kmsg.SyncGroupRequestGroupAssignme
 	for _, m := range g.members {
 		addedBytes += len(assignmentByMember[m.id]) - len(m.assignment)
 	}
-	if !g.hasRoom(addedBytes) {
-		finish(kerr.GroupMaxSizeReached.Code)
+	if code := g.checkMemberRoom(addedBytes); code != 0 {
+		finish(code)
 		return
 	}
 	for _, m := range g.members {

@@ -1,0 +1,181 @@
+package kafka
+
+import (
+	"runtime"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/auth"
+	"pacelog/internal/controller"
+	"pacelog/internal/node"
+)
+
+const (
+	expiredAge = 8 * 24 * time.Hour
+	// sweepDelay covers the tick at which a loaded shard is swept.
+	sweepDelay = 500 * time.Millisecond
+)
+
+func (h *harness) requireOffsetAfterSweep(c *consumer, expected int64) {
+	h.t.Helper()
+	h.node.electLeader(1)
+	c.requireOffset(expected)
+	time.Sleep(sweepDelay)
+	c.requireOffset(expected)
+}
+
+func (h *harness) requireDeletionBySweep(c *consumer) {
+	h.t.Helper()
+	h.node.electLeader(1)
+	require.Eventually(h.t, func() bool { return c.describeGroup().State == "Dead" }, testTimeout/2, pollInterval)
+}
+
+func TestOffsetsNeedAConfirmedTopic(t *testing.T) {
+	h := startHarness(t)
+	c := h.newConsumer()
+	requireCode(t, nil, c.commit(5))
+	commitUnknownPartition := func() int16 {
+		request := c.newCommit(1)
+		request.Topics[0].Partitions[0].Partition = 3
+		c.send(request)
+		return c.finishCommit()
+	}
+	requireCode(t, kerr.UnknownTopicOrPartition, commitUnknownPartition())
+
+	h.node.isCatalogBehind.Store(true)
+	requireCode(t, kerr.CoordinatorLoadInProgress, c.fetchOffset().ErrorCode)
+	requireCode(t, kerr.CoordinatorLoadInProgress, c.commit(8))
+
+	h.node.onlyConfirmedID.Store(&h.node.GetCatalog().Topics[testTopic].ID)
+	c.requireOffset(5)
+	requireCode(t, nil, c.commit(9))
+	c.requireOffset(9)
+	requireCode(t, kerr.CoordinatorLoadInProgress, commitUnknownPartition())
+}
+
+func TestSlowClockDoesNotBackdateACommit(t *testing.T) {
+	h := startHarness(t)
+	c := h.newConsumer()
+	h.node.clockSpread.Store(int64(expiredAge))
+	requireCode(t, nil, c.commit(3))
+	h.node.clockSpread.Store(0)
+	h.requireOffsetAfterSweep(c, 3)
+}
+
+func TestRestoredOffsetsExpireFromTheEndOfTheRestore(t *testing.T) {
+	h := startHarness(t)
+	c := h.newConsumer()
+	h.node.clockError.Store(int64(expiredAge))
+	requireCode(t, nil, c.commit(3))
+	restoring := *h.node.GetCatalog()
+	restoring.Restore.BackupID = "backup"
+	h.node.catalog.Store(&restoring)
+	h.node.clockError.Store(0)
+	h.requireOffsetAfterSweep(c, 3)
+
+	h.execute(controller.Command{Restore: &controller.RestoreStep{BackupID: "backup", Finish: &controller.FinishRestore{}}})
+	require.False(t, h.node.GetCatalog().Restore.IsRunning())
+	h.requireOffsetAfterSweep(c, 3)
+	h.node.clockError.Store(-int64(expiredAge))
+	h.requireDeletionBySweep(c)
+}
+
+func TestDeleteGroupsNeedsTheRightOnEveryTopic(t *testing.T) {
+	h := startSecureHarness(t)
+	h.execute(controller.Command{AddACL: &controller.ACL{User: testUser, Right: auth.Consume, TopicPrefix: testGroup}})
+	admin, user := &consumer{client: h.connectTLS(h.adminConfig), generation: -1}, &consumer{client: h.connectAsUser()}
+	exchange[*kmsg.FindCoordinatorResponse](admin.client, &kmsg.FindCoordinatorRequest{CoordinatorKey: testGroup})
+	requireCode(t, nil, admin.commit(7))
+	requireCode(t, kerr.TopicAuthorizationFailed, user.deleteGroup())
+	admin.requireOffset(7)
+	h.execute(controller.Command{AddACL: &controller.ACL{User: testUser, Right: auth.Consume, TopicPrefix: testTopic}})
+	requireCode(t, nil, user.deleteGroup())
+}
+
+func TestShardReloadedInTheSameTermSeesEarlierWrites(t *testing.T) {
+	h := startHarness(t)
+	c := h.newConsumer()
+	requireCode(t, nil, c.commit(1))
+	held := h.node.holdAppends()
+	c.send(c.newCommit(2))
+	timedOut := <-held
+	// The entry is in the log, so it commits before any later one.
+	h.node.setAppendHandler(func(request *node.AppendRequest) {
+		h.node.setAppendHandler(nil)
+		h.node.commit(&node.AppendRequest{Group: timedOut.Group, Batch: timedOut.Batch, Done: func(node.AppendResult) {}})
+		h.node.commit(request)
+	})
+	timedOut.Done(node.AppendResult{Err: node.ErrOutcomeUnknown})
+	requireCode(t, kerr.NotCoordinator, c.finishCommit())
+
+	otherPartition := c.newCommit(9)
+	otherPartition.Topics[0].Partitions[0].Partition = 1
+	c.send(otherPartition)
+	requireCode(t, nil, c.finishCommit())
+	c.requireOffset(2)
+}
+
+func TestLargeOffsetMetadataStaysInTheLog(t *testing.T) {
+	const groupCount, partitionCount, metadataBytes = 100, 64, 4096
+	h := startHarness(t)
+	h.createTopic("wide", partitionCount, nil)
+	c := h.newConsumer()
+	measureHeap := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // empties the pools
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	buildMetadata := func(partition int32) string { return strings.Repeat(string('0'+partition), metadataBytes) }
+	request := &kmsg.OffsetCommitRequest{Version: 9, Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{{Topic: "wide"}}}
+	for partition := range int32(partitionCount) {
+		request.Topics[0].Partitions = append(request.Topics[0].Partitions,
+			kmsg.OffsetCommitRequestTopicPartition{Partition: partition, Metadata: new(buildMetadata(partition))})
+	}
+	initialBytes := measureHeap()
+	for index := range groupCount {
+		request.Group = strconv.Itoa(index)
+		c.send(request)
+		requireCode(t, nil, c.finishCommit())
+	}
+	const logBytes = groupCount * partitionCount * metadataBytes // the fake node's log is on the heap too
+	require.Less(t, measureHeap()-initialBytes, logBytes*3/2)
+	for range 2 {
+		response := exchange[*kmsg.OffsetFetchResponse](c.client, &kmsg.OffsetFetchRequest{Version: 7, Group: request.Group})
+		require.Len(t, response.Topics[0].Partitions, partitionCount)
+		for _, result := range response.Topics[0].Partitions {
+			require.Equal(t, buildMetadata(result.Partition), *result.Metadata)
+		}
+		h.node.electLeader(1)
+	}
+}
+
+func TestLeaderEpochZeroEndsAtTheLogEnd(t *testing.T) {
+	c := startHarness(t).connect()
+	c.produce(newProduce(11, testTopic, 0, buildBatch(10)))
+	result := exchange[*kmsg.OffsetForLeaderEpochResponse](c, &kmsg.OffsetForLeaderEpochRequest{Version: 4, Topics: []kmsg.OffsetForLeaderEpochRequestTopic{
+		{Topic: testTopic, Partitions: []kmsg.OffsetForLeaderEpochRequestTopicPartition{{CurrentLeaderEpoch: -1, LeaderEpoch: 0}}},
+	}}).Topics[0].Partitions[0]
+	requireCode(t, nil, result.ErrorCode)
+	require.EqualValues(t, 1, result.EndOffset)
+}
+
+func TestFormerCoordinatorMakesLibrdkafkaRepeatOffsetFetch(t *testing.T) {
+	h := startHarness(t)
+	c := h.newConsumer()
+	exchange[*kmsg.ApiVersionsResponse](c.client, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: "librdkafka", ClientSoftwareVersion: "2"})
+	h.node.electLeader(2)
+	requireCode(t, kerr.UnstableOffsetCommit, c.fetchOffset().ErrorCode)
+	result := exchange[*kmsg.OffsetFetchResponse](c.client, &kmsg.OffsetFetchRequest{Version: 9, Groups: []kmsg.OffsetFetchRequestGroup{
+		{Group: testGroup, Topics: []kmsg.OffsetFetchRequestGroupTopic{{Topic: testTopic, Partitions: []int32{0}}}},
+	}}).Groups[0]
+	requireCode(t, kerr.NotCoordinator, result.ErrorCode)
+	requireCode(t, kerr.UnstableOffsetCommit, result.Topics[0].Partitions[0].ErrorCode)
+}

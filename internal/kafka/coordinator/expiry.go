@@ -1,0 +1,50 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"pacelog/internal/memory"
+)
+
+// sweepGroups starts a sweep if one is due, and continues it for up to maxSweepWriteCount deletions.
+func (s *shard) sweepGroups(now time.Time) {
+	interval := sweepInterval
+	if s.usedBytes > maxShardBytes/4 || s.usedBytes > guaranteedShardBytes/2 && memory.IsExhausted() {
+		interval = urgentSweepInterval
+	}
+	if len(s.sweepQueue) == 0 && now.Sub(s.sweepTime) > interval {
+		s.sweepTime, s.sweepQueue = now, slices.Collect(maps.Keys(s.groups))
+	}
+	for writeCount := 0; writeCount < maxSweepWriteCount && len(s.sweepQueue) > 0; s.sweepQueue = s.sweepQueue[1:] {
+		// A tombstone must not follow a commit that memory does not show yet.
+		if g := s.groups[s.sweepQueue[0]]; g != nil && g.pendingWriteCount == 0 {
+			g.expireOffsets(interval)
+			writeCount += g.pendingWriteCount
+		}
+	}
+}
+
+// expireOffsets deletes the offsets of deleted topics. It deletes a consumer group without members after
+// offsetRetention, or after emptyRetention if it has no offsets either.
+//
+// Uses are dated by the upper median of the nodes' clocks and aged by the lower, so one wrong clock deletes nothing
+// early. The end of a restore counts as a use, because no consumer could commit between it and the backup.
+func (g *group) expireOffsets(emptyRetention time.Duration) {
+	catalog := g.shard.node.GetCatalog()
+	lastUse, retention := max(g.stateTime.UnixMilli(), catalog.Restore.FinishMillis), emptyRetention
+	var orphans []topicPartition
+	for key, offset := range g.offsets {
+		lastUse, retention = max(lastUse, offset.commitMillis), offsetRetention
+		if offset.isOrphaned(catalog) {
+			orphans = append(orphans, key)
+		}
+	}
+	isUnused := g.state == stateEmpty && len(g.invitedMembers) == 0 && !catalog.Restore.IsRunning()
+	if isUnused && g.shard.node.GetClusterTime().Sub(time.UnixMilli(lastUse)) > retention {
+		g.writeDeletion()
+	} else if len(orphans) > 0 {
+		g.writeOffsetDeletion(orphans)
+	}
+}

@@ -1,0 +1,48 @@
+package coordinator
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
+)
+
+// confirmPartitions checks that this node has not missed a deletion or creation of the partitions in keys. Topics with
+// a leader are confirmed even while the metadata group is down. The caller does not hold the mutex.
+func (s *shard) confirmPartitions(ctx context.Context, keys []topicPartition) (confirmation node.TopicConfirmation) {
+	catalog, topics, hasUnknownPartition := s.node.GetCatalog(), map[string]*controller.Topic{}, false
+	for _, key := range keys {
+		if findLogGroup(catalog, key) == 0 {
+			hasUnknownPartition = true
+		} else {
+			topics[key.topic] = catalog.Topics[key.topic]
+		}
+	}
+	confirmTopics := func(topics []*controller.Topic) {
+		// After an error, the result confirms nothing.
+		confirmation, _ = node.Await(ctx, func(done func(node.TopicConfirmation)) { s.node.ConfirmTopics(topics, true, done) })
+	}
+	if hasUnknownPartition {
+		confirmTopics(nil)
+	}
+	if len(topics) > 0 && !confirmation.IsCatalogConfirmed {
+		confirmTopics(slices.Collect(maps.Values(topics)))
+	}
+	return confirmation
+}
+
+// resolvePartition returns the log group of key, or an error code. catalog was read after confirmation.
+func resolvePartition(catalog *controller.Catalog, confirmation node.TopicConfirmation, key topicPartition) (ids.Group, int16) {
+	switch logGroup := findLogGroup(catalog, key); {
+	case logGroup != 0 && confirmation.IsConfirmed(catalog.Topics[key.topic]):
+		return logGroup, 0
+	case confirmation.IsCatalogConfirmed:
+		return 0, kerr.UnknownTopicOrPartition.Code
+	}
+	return 0, kerr.CoordinatorLoadInProgress.Code
+}

@@ -1,0 +1,48 @@
+package coordinator
+
+import (
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+func (g *group) setStoredState(value *kmsg.GroupMetadataValue) {
+	g.storedState = nil
+	if slices.ContainsFunc(value.Members, func(m kmsg.GroupMetadataValueMember) bool { return m.InstanceID != nil }) {
+		g.storedState = value
+	}
+}
+
+// ensureStaticIDsStored reports whether the static members may learn their IDs. While the log has an older ID for an
+// instance, the next coordinator would fence the new one. It then rewrites the stored generation with the new IDs.
+func (g *group) ensureStaticIDsStored() bool {
+	if len(g.staticMembers) > 0 && g.pendingStateCount > 0 {
+		return false
+	}
+	if g.storedState == nil {
+		return true
+	}
+	value, isCurrent := *g.storedState, true
+	value.Members = slices.Clone(value.Members)
+	for index, stored := range value.Members {
+		if stored.InstanceID == nil {
+			continue
+		}
+		if m := g.staticMembers[*stored.InstanceID]; m != nil && m.id != stored.MemberID {
+			if value.Leader != nil && *value.Leader == stored.MemberID {
+				value.Leader = new(m.id)
+			}
+			value.Members[index].MemberID, isCurrent = m.id, false
+		}
+	}
+	if !isCurrent {
+		g.writeState(&value, func(code int16) {
+			if code != 0 {
+				for _, m := range g.staticMembers {
+					m.answerJoin(RefuseJoin(code, ""))
+				}
+			}
+		})
+	}
+	return isCurrent
+}

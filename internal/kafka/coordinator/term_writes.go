@@ -1,0 +1,43 @@
+package coordinator
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/node"
+)
+
+// termWrites tracks a node's writes to one log group in one term. A shard inherits it from a predecessor of the same
+// term, whose writes no election has fenced.
+type termWrites struct {
+	term              uint64
+	lastWrite         chan struct{} // closed once every write so far has its result, and is applied unless its shard has closed
+	hasUnknownOutcome *atomic.Bool  // a write has timed out, and may still commit
+}
+
+func newTermWrites(term uint64) termWrites {
+	writes := termWrites{term: term, lastWrite: make(chan struct{}), hasUnknownOutcome: new(atomic.Bool)}
+	close(writes.lastWrite)
+	return writes
+}
+
+// settleEarlierWrites returns nil once no write of a predecessor can commit later.
+func (s *shard) settleEarlierWrites() error {
+	if _, isDone := await(s.ctx, s, s.lastWrite); !isDone {
+		return s.ctx.Err()
+	}
+	if !s.hasUnknownOutcome.Load() {
+		return nil
+	}
+	// Entries commit in order. The barrier is a tombstone for the empty ID, which no consumer group has.
+	barrier := batch.Build([]batch.Record{{Key: encodeGroupKey(""), Timestamp: time.Now().UnixMilli()}})
+	result, err := node.Await(s.ctx, func(done func(node.AppendResult)) {
+		s.node.Append(&node.AppendRequest{Group: s.logGroup, Batch: barrier, RequiredTerm: s.term, Timeout: appendTimeout, Done: done})
+	})
+	if err = errors.Join(err, result.Err); err == nil {
+		s.hasUnknownOutcome.Store(false)
+	}
+	return err
+}

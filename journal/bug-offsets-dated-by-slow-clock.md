@@ -1,0 +1,14 @@
+# One slow clock expires consumer offsets
+
+**Found by:** a model that had not written the code, testing consumer groups.
+
+**Symptom:** With one of three clocks 8 days behind and another node restarting, acknowledged commits were deleted
+within a minute.
+
+**Cause:** Commits and state changes were dated by the lower median, which of two clocks is the slow one.
+
+**Fix:** They are dated by the upper median, and aged by the lower.
+
+**Cost:** One fast clock of two delays the expiry of what was committed meanwhile.
+
+**Test:** `TestSlowClockDoesNotBackdateACommit`.
