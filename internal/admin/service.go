@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pacelog/internal/api"
+	"pacelog/internal/auth"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
@@ -20,7 +21,7 @@ const (
 	// statusTimeout keeps a status under a second when a node answers heartbeats but not calls.
 	statusTimeout  = 800 * time.Millisecond
 	reportTimeout  = 5 * time.Second
-	commandTimeout = 15 * time.Second // two attempts fit the default --timeout of the command line
+	commandTimeout = 15 * time.Second
 	// leaderTimeout bounds the wait for the elections that a command has caused.
 	leaderTimeout = 10 * time.Second
 	// maxActiveCalls bounds the calls that a node serves at a time; further ones are refused.
@@ -96,14 +97,13 @@ func (s *Service) execute(ctx context.Context, command controller.Command) (*con
 	if err := checkCertificateCutoff(&command); err != nil {
 		return nil, err
 	}
-	start := func(done func(error)) { s.node.Execute(command, commandTimeout, done) }
-	err := awaitError(ctx, start)
-	// An operator often acts just after a node has died, and it may have led the metadata group.
-	if errors.Is(err, node.ErrOutcomeUnknown) && command.IsIdempotent() && awaitError(ctx, start) == nil {
-		err = nil
+	if principal := auth.GetPrincipal(ctx); principal != nil {
+		command.Caller = principal.GetCaller()
 	}
+	command.IsAbandoned = func() bool { return ctx.Err() != nil }
+	err := awaitError(ctx, func(done func(error)) { s.node.Execute(command, commandTimeout, done) })
 	if errors.Is(err, node.ErrUnavailable) {
-		return nil, newError(api.CodeUnavailable, "the metadata group has no leader that node %d can reach; nothing was changed", s.node.GetID())
+		return nil, newError(api.CodeUnavailable, "node %d: %v; nothing was changed", s.node.GetID(), err)
 	}
 	return s.node.GetCatalog(), err
 }

@@ -4,6 +4,7 @@ package auth
 
 import (
 	"context"
+	"time"
 
 	"pacelog/internal/controller"
 )
@@ -33,6 +34,7 @@ type Principal struct {
 	credentialVersion string
 	// isCertificateRevoked is nil unless an admin certificate was presented.
 	isCertificateRevoked func() bool
+	certificateStart     time.Time
 }
 
 // Anonymous is every caller while authentication is off. It has every right.
@@ -66,6 +68,17 @@ func (p *Principal) IsRevoked() bool {
 		return p.isCertificateRevoked()
 	}
 	return p.getCatalog != nil && p.getCatalog().GetCredentialVersion(p.Name) != p.credentialVersion
+}
+
+// GetCaller identifies the principal to the metadata leader. It returns nil while authentication is off.
+func (p *Principal) GetCaller() *controller.Caller {
+	switch {
+	case p.isCertificateRevoked != nil:
+		return &controller.Caller{CertificateStart: p.certificateStart}
+	case p.getCatalog != nil:
+		return controller.NewUserCaller(p.Name, p.credentialVersion)
+	}
+	return nil
 }
 
 type principalKey struct{}

@@ -51,7 +51,7 @@ func (a *Authenticator) GetCertificatePrincipal(state *tls.ConnectionState) *Pri
 	certificate := state.VerifiedChains[0][0]
 	name := "certificate:" + certificate.Subject.CommonName // no user name has a colon
 	owner := controller.ComputeOwner(name)
-	principal := &Principal{Name: name, Owner: owner, NameOwner: owner, isCertificateRevoked: func() bool {
+	principal := &Principal{Name: name, Owner: owner, NameOwner: owner, certificateStart: certificate.NotBefore, isCertificateRevoked: func() bool {
 		return certificate.NotBefore.Before(a.getCatalog().Settings.AdminCertificateCutoff)
 	}}
 	if principal.IsRevoked() {

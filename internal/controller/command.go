@@ -20,6 +20,7 @@ const (
 	CodeInvalidReplicaCount ErrorCode = "invalid_replica_count"
 	CodeNotFound            ErrorCode = "not_found"
 	CodeExists              ErrorCode = "exists"
+	CodeForbidden           ErrorCode = "forbidden"
 	CodeConflict            ErrorCode = "conflict" // valid, but not in the cluster's present state
 )
 
@@ -35,9 +36,14 @@ func newError(code ErrorCode, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// Command is one change to the catalog. Exactly one pointer is set. It crosses nodes as JSON.
+// Command is one change to the catalog. Exactly one pointer from RegisterNode on is set. It crosses nodes as JSON.
 type Command struct {
 	ValidateOnly bool `json:"validate_only,omitempty"`
+	// Caller is nil without authentication, and for a node's own commands.
+	Caller       *Caller       `json:"caller,omitempty"`
+	Precondition *Precondition `json:"precondition,omitempty"`
+	// IsAbandoned, if set, reports without blocking that the client has gone. No attempt starts after that.
+	IsAbandoned func() bool `json:"-"`
 
 	RegisterNode *Node        `json:"register_node,omitempty"` // State is ignored
 	CreateTopic  *CreateTopic `json:"create_topic,omitempty"`
@@ -72,18 +78,23 @@ func (c *Command) SetsDeletionRules() bool {
 	switch {
 	case c.ValidateOnly:
 	case c.AlterTopic != nil:
-		return c.AlterTopic.ReplaceConfig || len(c.AlterTopic.SetConfig) > 0 || len(c.AlterTopic.UnsetConfig) > 0
+		return c.AlterTopic.ReplaceConfig || len(c.AlterTopic.SetConfig) > 0 || len(c.AlterTopic.UnsetConfig) > 0 ||
+			len(c.AlterTopic.ListChanges) > 0
 	case c.AlterSettings != nil:
 		return c.AlterSettings.hasSetting(producerExpirySetting) || c.AlterSettings.hasSetting(namedProducerExpirySetting)
 	}
 	return false
 }
 
-// MayRevokeAccess reports whether the command can invalidate a credential or a right.
-func (c *Command) MayRevokeAccess() bool {
-	replacesPassword := c.PutUsers != nil && c.PutUsers.Mode != PutCreate
+// MayChangeAccess reports whether the command can create or invalidate a credential or a right.
+func (c *Command) MayChangeAccess() bool {
 	revokesCertificates := c.AlterSettings != nil && c.AlterSettings.hasSetting(AdminCertificateCutoffSetting)
-	return c.DeleteUser != nil || c.RemoveACL != nil || replacesPassword || revokesCertificates
+	return c.DeleteUser != nil || c.AddACL != nil || c.RemoveACL != nil || c.PutUsers != nil || revokesCertificates
+}
+
+// SetsGroupCount reports whether the command may add groups to a topic.
+func (c *Command) SetsGroupCount() bool {
+	return !c.ValidateOnly && c.AlterTopic != nil && c.AlterTopic.GroupCount != 0
 }
 
 // CreateTopic creates a topic. A count of -1 selects the default.
@@ -104,7 +115,8 @@ type AlterTopic struct {
 	SetConfig    map[string]string `json:"set_config"`
 	UnsetConfig  []string          `json:"unset_config"`
 	// ReplaceConfig unsets every override that SetConfig does not name.
-	ReplaceConfig bool `json:"replace_config,omitempty"`
+	ReplaceConfig bool         `json:"replace_config,omitempty"`
+	ListChanges   []ListChange `json:"list_changes,omitempty"`
 }
 
 // DeleteTopic deletes a topic and its data.

@@ -55,11 +55,7 @@ func (l *layout) newTopic(view View, command *CreateTopic) (*Topic, *Error) {
 			topic.ReplicaCount = 1
 		}
 	}
-	implied := map[string]string{}
-	if _, isSet := command.Config[CompactionRetainBytesSetting]; isSet {
-		implied[CleanupPolicySetting] = "compact"
-	}
-	if err := topic.changeConfig(l.catalog, implied, command.Config, nil); err != nil {
+	if err := topic.changeConfig(l.catalog, getImpliedConfig(command.Config), command.Config, nil); err != nil {
 		return nil, err
 	}
 	binary.BigEndian.PutUint64(topic.ID[:], view.NewRandom())
@@ -67,10 +63,23 @@ func (l *layout) newTopic(view View, command *CreateTopic) (*Topic, *Error) {
 	return topic, nil
 }
 
+// getImpliedConfig returns the defaults that depend on the other settings of a whole configuration.
+func getImpliedConfig(config map[string]string) map[string]string {
+	if _, isSet := config[CompactionRetainBytesSetting]; isSet {
+		return map[string]string{CleanupPolicySetting: "compact"}
+	}
+	return nil
+}
+
+// NewUnknownTopicError refuses a command on a topic that does not exist.
+func NewUnknownTopicError(name string) *Error {
+	return newError(CodeNotFound, "topic %.260q does not exist", name)
+}
+
 func planAlterTopic(catalog *Catalog, view View, command *AlterTopic) ([]batch.Record, *Error) {
 	previous := catalog.Topics[command.Name]
 	if previous == nil {
-		return nil, newError(CodeNotFound, "topic %.260q does not exist", command.Name)
+		return nil, NewUnknownTopicError(command.Name)
 	}
 	topic := *previous
 	if command.ReplicaCount != 0 {
@@ -78,9 +87,13 @@ func planAlterTopic(catalog *Catalog, view View, command *AlterTopic) ([]batch.R
 	}
 	overrides := previous.Overrides
 	if command.ReplaceConfig {
-		overrides = nil
+		overrides = getImpliedConfig(command.SetConfig)
 	}
-	if err := topic.changeConfig(catalog, overrides, command.SetConfig, command.UnsetConfig); err != nil {
+	config, err := command.ResolveListChanges(previous)
+	if err != nil {
+		return nil, err
+	}
+	if err := topic.changeConfig(catalog, overrides, config, command.UnsetConfig); err != nil {
 		return nil, err
 	}
 	isResized := command.GroupCount != 0 && command.GroupCount != len(previous.Groups)
@@ -88,7 +101,6 @@ func planAlterTopic(catalog *Catalog, view View, command *AlterTopic) ([]batch.R
 		return nil, newError(CodeInvalidTopic, "topic %q is internal; its group count and cleanup policy are fixed", topic.Name)
 	}
 	var records []batch.Record
-	var err *Error
 	switch {
 	case isResized:
 		topic.PreviousGroupCounts = append(slices.Clip(previous.PreviousGroupCounts), len(previous.Groups))
@@ -130,7 +142,7 @@ func planDeleteTopic(catalog *Catalog, view View, command DeleteTopic) ([]batch.
 	name := command.Name
 	topic := catalog.Topics[name]
 	if topic == nil || command.ID != [16]byte{} && command.ID != topic.ID {
-		return nil, newError(CodeNotFound, "topic %.260q does not exist", name)
+		return nil, NewUnknownTopicError(name)
 	}
 	if name == OffsetsTopic {
 		return nil, newError(CodeInvalidTopic, "topic %q is internal and cannot be deleted", name)

@@ -39,7 +39,9 @@ func planPutUsers(catalog *Catalog, command *PutUsers) ([]batch.Record, *Error) 
 		}
 		names[user.Name] = true
 		record := newRecord(kindUser, user.Name, encodeJSON(user))
-		records = append(records, record)
+		if string(record.Value) != catalog.users[user.Name] {
+			records = append(records, record)
+		}
 		byteCount += len(record.Key) + len(record.Value)
 	}
 	if userCount > MaxUsers {

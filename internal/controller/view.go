@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/raft"
 	"pacelog/internal/version"
 )
 
@@ -16,6 +17,8 @@ type GroupView struct {
 	Learners   []ids.Node
 	InStep     []ids.Node
 	IsChanging bool // the committed membership is joint
+	// Membership is nil in a view that came through another node.
+	Membership *raft.Membership `json:"-"`
 }
 
 // View is the live state of the cluster as the metadata leader sees it.
@@ -26,6 +29,7 @@ type View struct {
 	NewRandom   func() uint64
 	// TimeMillis is the upper median of the nodes' clocks.
 	TimeMillis int64
+	Term       uint64 // of the metadata group
 	// Generation grows with each recovery of the metadata group.
 	Generation uint64
 	// MaxClusterVersions holds the newest version that each running node supports.

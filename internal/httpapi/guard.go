@@ -7,9 +7,11 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"syscall"
 
 	"pacelog/internal/api"
 	"pacelog/internal/auth"
+	"pacelog/internal/loop"
 )
 
 // guardRequests applies the checks that precede routing.
@@ -22,10 +24,26 @@ func (s *Server) guardRequests(router http.Handler) http.HandlerFunc {
 			s.writeError(w, r, failure)
 		} else if failure := checkOrigin(r); failure != nil {
 			s.writeError(w, r, failure)
+		} else if r.Method != http.MethodGet && strings.HasPrefix(r.URL.Path, api.PathPrefix) && isClosedByClient(r) {
+			s.writeError(w, r, newError(errUnavailable, "the client has closed its connection; nothing was changed"))
 		} else {
 			router.ServeHTTP(w, r)
 		}
 	}
+}
+
+// isClosedByClient finds a request that its client gave up while it waited in the socket. net/http cancels the
+// request's context only some time after the handler has started.
+func isClosedByClient(r *http.Request) (isClosed bool) {
+	socket, isSocket := getConnection(r).Conn.(syscall.Conn)
+	if !isSocket {
+		return false
+	}
+	raw, err := socket.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(descriptor uintptr) { isClosed = loop.IsClosedByPeer(descriptor) })
+	}
+	return isClosed || err != nil
 }
 
 // checkHost stops DNS rebinding, where a web page points its own host name at this server and so becomes

@@ -7,6 +7,7 @@ import (
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/loop"
 	"pacelog/internal/node"
 )
 
@@ -29,12 +30,19 @@ func (c *call) execute(command controller.Command) error {
 	if c.ctx.Err() != nil {
 		return node.ErrUnavailable
 	}
+	command.Caller, command.IsAbandoned = c.principal.GetCaller(), c.socket.isClosedByClient
 	deadline, _ := c.ctx.Deadline()
 	result, err := node.Await(c.ctx, func(done func(error)) { c.server.node.Execute(command, time.Until(deadline), done) })
 	if err != nil {
 		return node.ErrOutcomeUnknown
 	}
 	return result
+}
+
+// isClosedByClient may be called from any goroutine.
+func (s *socket) isClosedByClient() (isClosed bool) {
+	err := s.Control(func(descriptor uintptr) { isClosed = loop.IsClosedByPeer(descriptor) })
+	return isClosed || err != nil
 }
 
 // waitForFirstLeaders spares the client a backoff on its first request to new partitions.

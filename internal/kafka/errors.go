@@ -66,6 +66,7 @@ var commandErrors = map[controller.ErrorCode]*kerr.Error{
 	controller.CodeInvalidPartitions:   kerr.InvalidPartitions,
 	controller.CodeInvalidReplicaCount: kerr.InvalidReplicationFactor,
 	controller.CodeNotFound:            kerr.UnknownTopicOrPartition,
+	controller.CodeForbidden:           kerr.TopicAuthorizationFailed,
 	controller.CodeExists:              kerr.TopicAlreadyExists,
 }
 

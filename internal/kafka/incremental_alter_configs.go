@@ -2,8 +2,6 @@ package kafka
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -35,7 +33,7 @@ func (c *call) changeSettings(resource *kmsg.IncrementalAlterConfigsRequestResou
 		case kmsg.IncrementalAlterConfigOpDelete:
 			change.UnsetConfig = append(change.UnsetConfig, setting.Name)
 		case kmsg.IncrementalAlterConfigOpAppend, kmsg.IncrementalAlterConfigOpSubtract:
-			err = c.changeList(change, setting)
+			err = addListChange(change, setting)
 		default:
 			err = refuse(kerr.InvalidRequest, fmt.Sprintf("operation %d on setting %q is unknown", setting.Op, setting.Name))
 		}
@@ -46,21 +44,12 @@ func (c *call) changeSettings(resource *kmsg.IncrementalAlterConfigsRequestResou
 	return c.execute(controller.Command{ValidateOnly: validateOnly, AlterTopic: change})
 }
 
-// changeList appends to or subtracts from the value that this node's catalog has.
-func (c *call) changeList(change *controller.AlterTopic, setting kmsg.IncrementalAlterConfigsRequestResourceConfig) error {
-	settings, err := c.listSettings(kmsg.ConfigResourceTypeTopic, change.Name)
-	if err != nil {
-		return err
+func addListChange(change *controller.AlterTopic, setting kmsg.IncrementalAlterConfigsRequestResourceConfig) error {
+	if setting.Value == nil {
+		return refuse(kerr.InvalidConfig, fmt.Sprintf("the operation on setting %q has no value", setting.Name))
 	}
-	index := slices.IndexFunc(settings, func(present controller.ConfigValue) bool { return present.Name == setting.Name })
-	if index < 0 || settings[index].Type != controller.TypeList || setting.Value == nil {
-		return refuse(kerr.InvalidConfig, fmt.Sprintf("setting %q is not a list, or the operation has no value", setting.Name))
-	}
-	splitList := func(value string) []string { return strings.Fields(strings.ReplaceAll(value, ",", " ")) }
-	operands := splitList(*setting.Value)
-	items := slices.DeleteFunc(splitList(settings[index].Value), func(item string) bool { return slices.Contains(operands, item) })
-	if setting.Op == kmsg.IncrementalAlterConfigOpAppend {
-		items = append(items, operands...)
-	}
-	return putSetting(change.SetConfig, setting.Name, new(strings.Join(items, ",")))
+	change.ListChanges = append(change.ListChanges, controller.ListChange{
+		Name: setting.Name, Items: *setting.Value, IsSubtraction: setting.Op == kmsg.IncrementalAlterConfigOpSubtract,
+	})
+	return nil
 }

@@ -94,3 +94,5 @@ func readSocket(descriptor int, buffer []byte) (int, error) { return unix.Read(d
 func writeSocket(descriptor int, buffer []byte) (int, error) { return unix.Write(descriptor, buffer) }
 
 func sleepPrecisely(delay time.Duration) { time.Sleep(delay) }
+
+const peerCloseEvent = unix.POLLHUP

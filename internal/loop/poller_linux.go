@@ -131,3 +131,5 @@ func sleepPrecisely(delay time.Duration) {
 	timeout := unix.NsecToTimespec(int64(delay))
 	_ = unix.Nanosleep(&timeout, nil)
 }
+
+const peerCloseEvent = unix.POLLRDHUP

@@ -75,11 +75,11 @@ func TestStartingNodeConfirmsNoDeletedTopicBeforeItHearsTheMetadataLeader(t *tes
 	restarted.loop.Kill()
 	restarted.fs.PowerCycle()
 	c.scheduler.RunFor(time.Second)
-	leader.recreateTopic(t)
+	newID := leader.recreateTopic(t)
 	c.isBlocked = func(a, b *testMember) bool { return a == restarted && b == leader }
 	require.NoError(t, restarted.open())
 	c.scheduler.RunFor(time.Second)
-	restarted.requireConfirmedID(t, "topic", [16]byte{})
+	restarted.requireConfirmedID(t, "topic", newID)
 }
 
 func TestPartitionOfTwoNodesConfirmsNoDeletedTopic(t *testing.T) {
@@ -147,4 +147,9 @@ func TestKnownTopicIsConfirmedWithoutTheMetadataLeader(t *testing.T) {
 		require.True(t, confirmation.IsConfirmed(m.node.GetCatalog().Topics["topic"]), "node %d", m.id)
 		require.False(t, confirmation.IsCatalogConfirmed, "node %d", m.id)
 	}
+}
+
+// refuseCatalogTransfers leaves a peer without a link to the metadata leader with its old catalog, as release 0.3.0 does.
+func (m *testMember) refuseCatalogTransfers() {
+	m.node.HandleCalls("node.catalog-version", func(_ []byte, reply func([]byte)) { reply([]byte("{}")) })
 }

@@ -40,6 +40,7 @@ func TestReplicaWithAStaleCatalogUsesTheSettingsInItsLog(t *testing.T) {
 					m.node.process.Limits.CompactionAllowanceBytes = 1 << 20
 				}
 				alterTopic(map[string]string{controller.CompactionRetainBytesSetting: "1048576", "max.message.bytes": "1000"})
+				connected.refuseCatalogTransfers()
 				s.isBlocked = func(a, b *testMember) bool { return a == stale && b == metadataLeader }
 				alterTopic(map[string]string{name: value, "max.message.bytes": "100000"})
 				s.appendIncompressible(leader, 150)

@@ -17,6 +17,7 @@ func (n *Node) tick() {
 	n.peers.TickPeers(lateness)
 	n.routes.TickIsolation()
 	n.access.TickAbsence(lateness)
+	n.metadata.ObservePause(lateness)
 	n.reads.TickReads()
 	if !n.process.IsVisitDue() {
 		return

@@ -483,8 +483,8 @@ func TestInitialVoterWithoutTheCatalogJoinsItsGroup(t *testing.T) {
 		s.scheduler.RunFor(tailExpiry)
 		s.servers[0].kill()
 		s.scheduler.RunFor(tailExpiry)
-		// No leader can bring the absent initial voter the catalog or a checkpoint.
-		s.network.shouldDrop = func(_ route, lane transport.Lane) bool { return lane == transport.Live }
+		// No peer can bring the absent initial voter the catalog or a checkpoint.
+		s.network.shouldDrop = func(_ route, lane transport.Lane) bool { return lane != transport.Control }
 		absent.start()
 		s.waitUntil("the replica", 10*time.Second, func() bool { return absent.getReplica(newGroup) != nil })
 		require.Nil(t, absent.process.node.GetCatalog().Groups[newGroup])

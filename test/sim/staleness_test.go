@@ -77,6 +77,7 @@ func TestRestartedNodeServesNoDeletedTopic(t *testing.T) {
 	runScenario(t, 7, 3, func(s *scenario) {
 		absent, metadataLeader := s.deleteTopicDuring((*server).kill)
 		reconnect := s.cutLink(absent, metadataLeader)
+		s.network.shouldDrop = isBulkFrame // no peer can bring the catalog either
 		absent.start()
 		s.requireNoLocalReadFor(absent, 10*time.Second)
 		require.NotNil(t, absent.getReplica(dataGroup))

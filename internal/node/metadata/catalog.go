@@ -150,6 +150,7 @@ func (u *CatalogUpdate) applyChunks(part *reads.GroupRead, localNode ids.Node) e
 
 func (s *Service) publishCatalog(update CatalogUpdate, catalogVersion replica.Version, isFromPeer bool) {
 	s.NoteActivity()
+	s.ObservePause(s.GetTickLateness())
 	if isFromPeer || s.isCatalogFromPeer { // update does not start at the published catalog
 		update.Change = controller.Change{AffectsNodes: true, AffectsDeletions: true, AffectsPlacements: true}
 		update.LocalGroups = update.Catalog.ListNodeGroups(s.Config.ID)
@@ -170,6 +171,10 @@ func (s *Service) IsCatalogFresh() bool {
 }
 
 func (s *Service) checkCatalogCurrent() {
+	// The first entry after a recovery makes the local replica the newer one, without a record.
+	if stored := s.getStoredVersion(); s.isCatalogFromPeer && s.publishedVersion.IsBefore(stored) && s.reader.readOffset == s.reader.offset {
+		s.publishCatalog(s.reader.partial, stored, false)
+	}
 	s.tickComparisons()
 	leader := s.Routes.GetGroupView(ids.MetadataGroup).Leader
 	hasCompared := s.Now()-s.GetStartTime() > MetadataDownTimeout && s.hasPeerCatalogs()
@@ -202,5 +207,5 @@ func (s *Service) getStoredVersion() replica.Version {
 	if g == nil || s.reader.offset == 0 {
 		return replica.Version{}
 	}
-	return replica.Version{Generation: raft.GetGeneration(g.GetTerm()), Number: s.reader.offset}
+	return replica.Version{Generation: raft.GetGeneration(g.GetTermAt(g.GetCommitIndex())), Number: s.reader.offset}
 }

@@ -169,13 +169,17 @@ func (s *Service) completeTopicChecks() {
 	})
 }
 
+// getReplyVersion returns the catalog version that a reply of the metadata leader names.
+func (s *Service) getReplyVersion(reply commandReply) replica.Version {
+	if reply.Term == 0 {
+		return replica.Version{Generation: s.GetCatalogVersion().Generation, Number: reply.Offset}
+	}
+	return replica.Version{Generation: raft.GetGeneration(reply.Term), Number: reply.Offset}
+}
+
 // catchUpWith reports whether the catalog reflects a reply of the metadata leader. Otherwise it requests the rest.
 func (s *Service) catchUpWith(reply commandReply) bool {
-	required := replica.Version{Generation: raft.GetGeneration(reply.Term), Number: reply.Offset}
-	if reply.Term == 0 {
-		required.Generation = s.GetCatalogVersion().Generation
-	}
-	if s.lacksVersion(required) {
+	if s.lacksVersion(s.getReplyVersion(reply)) {
 		s.requestComparison()
 		return false
 	}

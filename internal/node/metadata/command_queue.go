@@ -51,8 +51,8 @@ func (s *Service) runNextCommand() {
 			return
 		}
 		offset, term := g.GetState().NextOffset, g.GetTerm()
-		s.waiters = append(s.waiters, catalogWaiter{offset, s.Now() + commandTimeout, func() {
-			if s.reader.offset != offset || g.GetProposedOffset() != offset {
+		s.awaitCatalog(commandReply{Offset: offset}, s.Now()+commandTimeout, func(bool) {
+			if s.reader.offset != offset || s.isCatalogFromPeer || g.GetProposedOffset() != offset {
 				finish(commandReply{IsUnavailable: true})
 				return
 			}
@@ -61,8 +61,7 @@ func (s *Service) runNextCommand() {
 				return
 			}
 			s.planCommand(command.plan, term, finish)
-		}})
-		s.ReleaseCatalogWaiters()
+		})
 	})
 }
 
@@ -78,13 +77,13 @@ func (s *Service) planCommand(plan planFunction, term uint64, finish func(comman
 		}
 	}, func() {
 		if data == nil {
-			finish(commandReply{Refusal: refusal, Offset: offset})
+			finish(commandReply{Refusal: refusal, Offset: offset, Term: term})
 			return
 		}
 		s.Appends.StartAppend(&appends.Request{Group: ids.MetadataGroup, Batch: data, RequiredTerm: term, Timeout: commandTimeout, Done: func(result appends.Result) {
 			isUnknown := result.Err == nodeerr.ErrOutcomeUnknown
 			finish(commandReply{
-				Offset: offset + data.GetOffsetCount(), IsUnknown: isUnknown,
+				Offset: offset + data.GetOffsetCount(), Term: term, IsUnknown: isUnknown,
 				IsUnavailable: result.Err != nil && !isUnknown,
 			})
 		}})
@@ -102,6 +101,7 @@ func (s *Service) buildView(term uint64) controller.View {
 		GetDowntime: func(id ids.Node) time.Duration { return downtimes[id] }, GetGroup: s.Routes.GetGroupView,
 		NewRandom:          rand.New(rand.NewPCG(s.Random.Uint64(), s.Random.Uint64())).Uint64,
 		TimeMillis:         s.Peers.GetTimeBounds().Latest.UnixMilli(),
+		Term:               term,
 		Generation:         raft.GetGeneration(term),
 		MaxClusterVersions: s.Peers.GetMaxClusterVersions(), FullNodes: s.Producers.ListNodesWithFullProducerMemory(),
 	}

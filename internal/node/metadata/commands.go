@@ -9,6 +9,7 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/node/peers"
 	"pacelog/internal/node/rpc"
@@ -19,9 +20,12 @@ const (
 	methodExecute = "node.execute"
 	// methodRelay reaches the metadata leader through any node: a new node hears only its seeds, so it may
 	// know no leader, or a former one.
-	methodRelay       = "node.relay"
-	commandRetryDelay = 50 * time.Millisecond
-	commandTimeout    = 10 * time.Second
+	methodRelay = "node.relay"
+	// The checked methods carry a Precondition. Release 0.3.0 would ignore it, so it must refuse them.
+	methodExecuteChecked = "node.execute-checked"
+	methodRelayChecked   = "node.relay-checked"
+	commandRetryDelay    = 50 * time.Millisecond
+	commandTimeout       = 10 * time.Second
 	// Some committed commands need the confirmation of other nodes. propagationTimeout covers an election, and leaves
 	// callers time to repeat the command. The margin lets the error arrive before the caller's own timeout.
 	propagationTimeout        = 5 * time.Second
@@ -41,6 +45,8 @@ type commandReply struct {
 	Offset int64 `json:"offset"`
 	// Term is the leader's. Release 0.3.0 omits it.
 	Term uint64 `json:"term,omitempty"`
+	// TicketTime is unique within Term, and later than that of every command that the leader has answered.
+	TicketTime time.Duration `json:"ticket_time,omitempty"`
 }
 
 // unconfirmedError is the ErrOutcomeUnknown of a command that has committed, but is not in effect everywhere.
@@ -51,17 +57,14 @@ func (e unconfirmedError) Error() string { return string(e) }
 func (unconfirmedError) Unwrap() error { return nodeerr.ErrOutcomeUnknown }
 
 type catalogWaiter struct {
-	offset   int64
+	reply    commandReply
 	deadline time.Duration
-	done     func()
+	done     func(isReflected bool)
 }
 
 func (s *Service) StartMetadata() {
-	s.Calls.RegisterHandler(methodExecute, s.serveCommand)
-	s.Calls.RegisterHandler(methodRelay, func(payload []byte, reply func([]byte)) {
-		s.sendCommand(s.Routes.GetGroupView(ids.MetadataGroup).Leader, methodExecute, payload,
-			func(result commandReply) { reply(rpc.EncodeJSON(result)) })
-	})
+	s.registerCommandMethods(methodRelay, methodExecute)
+	s.registerCommandMethods(methodRelayChecked, methodExecuteChecked)
 	s.Calls.RegisterHandler(methodBootstrap, func(_ []byte, reply func([]byte)) {
 		s.bootstrapCluster()
 		reply(nil)
@@ -71,14 +74,43 @@ func (s *Service) StartMetadata() {
 	s.Calls.RegisterHandler(methodBootstrapGroup, s.serveGroupBootstrap)
 	s.Calls.RegisterHandler(methodGetCatalogEnd, s.serveCatalogEnd)
 	s.Calls.RegisterHandler(methodConfirmLeaders, s.serveLeaderConfirmations)
+	s.Calls.RegisterHandler(methodGetCatalogVersion, s.serveCatalogVersion)
+	s.Calls.RegisterHandler(methodReadCatalog, s.serveCatalogRead)
 	s.RestartCatalog()
 	s.BootstrapMetadataGroup()
 }
 
+func (s *Service) registerCommandMethods(relayMethod, executeMethod string) {
+	s.Calls.RegisterHandler(executeMethod, s.serveCommand)
+	s.Calls.RegisterHandler(relayMethod, func(payload []byte, reply func([]byte)) {
+		s.sendCommand(s.Routes.GetGroupView(ids.MetadataGroup).Leader, executeMethod, payload,
+			func(result commandReply) { reply(rpc.EncodeJSON(result)) })
+	})
+}
+
+func (s *Service) issueTicket(reply func([]byte)) {
+	s.Access.ConfirmLeader(ids.MetadataGroup, func(g *group.Group, err error) {
+		ticket := commandReply{IsUnavailable: true}
+		if err == nil {
+			s.lastTicketTime = max(s.lastTicketTime, s.Now()) + 1
+			ticket = commandReply{
+				// A relay of release 0.3.0 passes on only Offset.
+				Offset: g.GetState().NextOffset, Term: g.GetTerm(), TicketTime: s.lastTicketTime,
+			}
+		}
+		reply(rpc.EncodeJSON(ticket))
+	})
+}
+
 // serveCommand runs on the metadata leader.
 func (s *Service) serveCommand(payload []byte, reply func([]byte)) {
+	if string(payload) == emptyCommand {
+		s.issueTicket(reply)
+		return
+	}
 	var deletion *controller.Deletion
-	var isRevocation bool
+	var changesAccess bool
+	arrivalTime := s.Now()
 	s.enqueueCommand(func(catalog *controller.Catalog, view controller.View) ([]batch.Record, *controller.Error) {
 		var command controller.Command
 		if err := json.Unmarshal(payload, &command); err != nil {
@@ -86,8 +118,12 @@ func (s *Service) serveCommand(payload []byte, reply func([]byte)) {
 				Code: controller.CodeInvalid, Message: fmt.Sprintf("malformed command: %v", err),
 			}
 		}
-		records, refusal := controller.Plan(catalog, view, command)
-		isRevocation = command.MayRevokeAccess() && len(records) > 0
+		records, refusal := s.order.planCommand(catalog, view, command, arrivalTime)
+		if refusal != nil && refusal.Code != controller.CodeNotFound {
+			return nil, refusal
+		}
+		// A command without an effect may repeat one that is not in effect everywhere.
+		changesAccess = command.MayChangeAccess()
 		switch deleted := command.DeleteTopic; {
 		case deleted == nil || command.ValidateOnly:
 		case len(records) > 0:
@@ -98,8 +134,8 @@ func (s *Service) serveCommand(payload []byte, reply func([]byte)) {
 		}
 		return records, refusal
 	}, func(result commandReply) {
-		if isRevocation && !result.IsUnavailable && !result.IsUnknown {
-			s.awaitInStepReplicas(func(unconfirmed unconfirmedError) {
+		if changesAccess && !result.IsUnavailable && !result.IsUnknown {
+			s.awaitAccessChange(result, func(unconfirmed unconfirmedError) {
 				result.IsUnknown, result.Unconfirmed = unconfirmed != "", unconfirmed
 				reply(rpc.EncodeJSON(result))
 			})
@@ -121,7 +157,6 @@ func (s *Service) serveCommand(payload []byte, reply func([]byte)) {
 // stored any DeletionSettings that it sets, and no group that it deletes can commit. The error is a
 // *controller.Error, ErrUnavailable (nothing changed) or ErrOutcomeUnknown.
 func (s *Service) Execute(command controller.Command, timeout time.Duration, done func(error)) {
-	payload := rpc.EncodeJSON(command)
 	s.Loop.Post(func() {
 		if target := command.FinalizeUpgrade; target != nil { // An older metadata leader could not name the cause.
 			if refusal := s.GetCatalog().CheckUpgrade(*target, s.Peers.GetMaxClusterVersions()); refusal != nil {
@@ -130,45 +165,67 @@ func (s *Service) Execute(command controller.Command, timeout time.Duration, don
 			}
 		}
 		deadline := s.Now() + timeout
-		s.executeCommand(payload, deadline, func(err error) {
+		finish := func(err error) {
 			switch {
-			case err != nil || !command.SetsDeletionRules():
+			case err != nil || !command.SetsDeletionRules() && !command.SetsGroupCount():
 				done(err)
-			case s.Now() >= deadline || s.IsStopped(): // the local catalog may not reflect the command
+			case s.Now() >= deadline || s.IsStopped():
 				done(nodeerr.ErrOutcomeUnknown)
 			default:
 				s.distributeSettings(&command, deadline-propagationDeadlineMargin, done)
 			}
-		})
+		}
+		request := &commandRequest{service: s, command: command, origin: s.getRequestOrigin(), deadline: deadline, done: finish}
+		request.requestTicket()
 	})
 }
 
-func (s *Service) executeCommand(payload []byte, deadline time.Duration, done func(error)) {
+// selectCommandTarget returns the metadata leader, or else a peer that may reach it.
+func (s *Service) selectCommandTarget() ids.Node {
 	target := s.Routes.GetGroupView(ids.MetadataGroup).Leader
 	if target == ids.NoNode && len(s.Peers.ListPeers()) > 0 {
 		target = s.Peers.ListPeers()[s.Random.IntN(len(s.Peers.ListPeers()))].ID
 	}
-	s.sendCommand(target, methodRelay, payload, func(reply commandReply) {
-		switch {
-		case reply.IsUnavailable && !s.IsStopped() && s.Now()+commandRetryDelay < deadline:
+	return target
+}
+
+// executeCommand runs a command without a Precondition.
+func (s *Service) executeCommand(payload []byte, deadline time.Duration, done func(error)) {
+	s.sendCommand(s.selectCommandTarget(), methodRelay, payload, func(reply commandReply) {
+		if reply.IsUnavailable && !s.IsStopped() && s.Now()+commandRetryDelay < deadline {
 			s.Loop.After(commandRetryDelay, func() { s.executeCommand(payload, deadline, done) })
-		case reply.IsUnavailable:
-			done(fmt.Errorf("the metadata group has no leader that this node can reach: %w", nodeerr.ErrUnavailable))
-		case reply.Unconfirmed != "":
-			done(reply.Unconfirmed)
-		case reply.IsUnknown:
-			done(nodeerr.ErrOutcomeUnknown)
-		default:
-			s.waiters = append(s.waiters, catalogWaiter{reply.Offset, deadline, func() {
-				if reply.Refusal != nil {
-					done(reply.Refusal)
-				} else {
-					done(nil)
-				}
-			}})
-			s.ReleaseCatalogWaiters()
+		} else {
+			s.completeCommand(reply, deadline, done)
 		}
 	})
+}
+
+func (s *Service) completeCommand(reply commandReply, deadline time.Duration, done func(error)) {
+	switch {
+	case reply.IsUnavailable:
+		done(errNoMetadataLeader)
+	case reply.Unconfirmed != "":
+		done(reply.Unconfirmed)
+	case reply.IsUnknown:
+		done(nodeerr.ErrOutcomeUnknown)
+	default:
+		s.awaitCatalog(reply, deadline, func(isReflected bool) {
+			switch {
+			case reply.Refusal != nil:
+				done(reply.Refusal)
+			case !isReflected:
+				done(errCatalogBehind)
+			default:
+				done(nil)
+			}
+		})
+	}
+}
+
+// awaitCatalog calls done once the local catalog reflects reply, or at deadline.
+func (s *Service) awaitCatalog(reply commandReply, deadline time.Duration, done func(isReflected bool)) {
+	s.waiters = append(s.waiters, catalogWaiter{reply, deadline, done})
+	s.ReleaseCatalogWaiters()
 }
 
 func (s *Service) sendCommand(target ids.Node, method string, payload []byte, done func(commandReply)) {
@@ -187,19 +244,18 @@ func (s *Service) sendCommand(target ids.Node, method string, payload []byte, do
 	})
 }
 
-// ReleaseCatalogWaiters completes the commands that the local catalog reflects. At its deadline a command
-// completes anyway: it has been committed.
+// ReleaseCatalogWaiters completes the calls of awaitCatalog.
 func (s *Service) ReleaseCatalogWaiters() {
 	var released []catalogWaiter
 	s.waiters = slices.DeleteFunc(s.waiters, func(waiter catalogWaiter) bool {
-		isDone := s.reader.offset >= waiter.offset || s.Now() >= waiter.deadline || s.IsStopped()
+		isDone := s.catchUpWith(waiter.reply) || s.Now() >= waiter.deadline || s.IsStopped()
 		if isDone {
 			released = append(released, waiter)
 		}
 		return isDone
 	})
 	for _, waiter := range released {
-		waiter.done()
+		waiter.done(s.catchUpWith(waiter.reply))
 	}
 }
 

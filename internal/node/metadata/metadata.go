@@ -4,6 +4,7 @@ package metadata
 
 import (
 	"sync/atomic"
+	"time"
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
@@ -16,10 +17,15 @@ type Service struct {
 	*process.Context
 	Dependencies
 
-	reader            catalogReader
-	waiters           []catalogWaiter
-	checks            topicChecks
-	queue             []queuedCommand
+	reader         catalogReader
+	waiters        []catalogWaiter
+	checks         topicChecks
+	queue          []queuedCommand
+	order          commandOrder
+	lastTicketTime time.Duration
+	// pauseOrigin is the origin of the requests that arrive until pauseBacklogEnd.
+	pauseOrigin       requestOrigin
+	pauseBacklogEnd   time.Duration
 	isExecuting       bool
 	isRegistering     bool
 	isJoining         bool

@@ -42,9 +42,10 @@ type peerComparison struct {
 }
 
 type peerComparisons struct {
-	list    []*peerComparison
-	byNode  map[ids.Node]*peerComparison
-	dueTime time.Duration
+	list     []*peerComparison
+	byNode   map[ids.Node]*peerComparison
+	rotation int
+	dueTime  time.Duration
 	// nextUrgentTime limits the rate of requestComparison.
 	nextUrgentTime time.Duration
 	isTransferring bool
@@ -80,7 +81,7 @@ func (s *Service) tickComparisons() {
 	repeatCount := 0
 	if s.Now() >= c.dueTime {
 		repeatCount, c.dueTime = comparisonPeerCount, s.Now()+comparisonInterval
-		s.Random.Shuffle(len(livePeers), func(i, j int) { livePeers[i], livePeers[j] = livePeers[j], livePeers[i] })
+		c.rotation += comparisonPeerCount
 	}
 	for index, p := range livePeers {
 		comparison := previous[p.ID]
@@ -88,7 +89,7 @@ func (s *Service) tickComparisons() {
 			comparison = &peerComparison{}
 		}
 		c.list, c.byNode[p.ID] = append(c.list, comparison), comparison
-		if !comparison.isAsked && (!comparison.hasAnswered || index < repeatCount) {
+		if !comparison.isAsked && (!comparison.hasAnswered || (index+c.rotation+int(s.Config.ID))%len(livePeers) < repeatCount) {
 			s.compareWithPeer(p, comparison)
 		}
 	}

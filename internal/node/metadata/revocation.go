@@ -1,12 +1,57 @@
 package metadata
 
 import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
 	"pacelog/internal/ids"
+	"pacelog/internal/node/nodeerr"
+	"pacelog/internal/node/rpc"
 	"pacelog/internal/raft"
+	"pacelog/internal/replica"
+	"pacelog/internal/transport"
 )
 
 const errRevocationUnconfirmed unconfirmedError = "the change is committed, but the metadata leader changed before " +
 	"every running node had stored it"
+
+// awaitAccessChange follows the commit of a change to users or rights, which must apply to the next request on any node.
+func (s *Service) awaitAccessChange(committed commandReply, done func(unconfirmedError)) {
+	s.awaitInStepReplicas(func(unconfirmed unconfirmedError) {
+		if unconfirmed != "" {
+			done(unconfirmed)
+		} else {
+			s.awaitPublication(s.getReplyVersion(committed), s.GetCatalog().GetNodeIDs(), s.Now()+propagationTimeout, done)
+		}
+	})
+}
+
+// awaitPublication waits until each of nodes has published required, or refuses the call: it is then unreachable by
+// any route, or runs release 0.3.0.
+func (s *Service) awaitPublication(required replica.Version, nodes []ids.Node, deadline time.Duration, done func(unconfirmedError)) {
+	var remaining []ids.Node
+	openCount, payload := len(nodes), rpc.EncodeJSON(required)
+	for _, id := range nodes {
+		s.Indirect.CallByAnyRoute(id, transport.Control, methodGetCatalogVersion, payload, propagationCallTimeout, func(result rpc.Result) {
+			var versions catalogVersions
+			if result.Err != nodeerr.ErrUnavailable && (json.Unmarshal(result.Payload, &versions) != nil || versions.Published.IsBefore(required)) {
+				remaining = append(remaining, id)
+			}
+			switch openCount--; {
+			case openCount > 0:
+			case len(remaining) == 0:
+				done("")
+			case s.IsStopped() || s.Now() >= deadline:
+				slices.Sort(remaining)
+				done(unconfirmedError(fmt.Sprintf("the change is committed, but nodes %v have not applied it yet", remaining)))
+			default:
+				s.Loop.After(propagationRetryDelay, func() { s.awaitPublication(required, remaining, deadline, done) })
+			}
+		})
+	}
+}
 
 // awaitInStepReplicas follows the commit of a revocation, which a recovery from any survivor must not undo. It waits
 // until each replica of the catalog has synced it or is no longer in step, which takes at most about a second.
