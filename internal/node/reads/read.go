@@ -142,6 +142,9 @@ func (s *Service) checkRead(g *group.Group, part *GroupRead, leaderTerm uint64) 
 }
 
 func (s *Service) isInMemory(g *group.Group, offset int64) (isFound bool) {
+	if offset < g.GetState().CompactionPoint && !s.Stores.HasOpenStore(g) {
+		return false // only the store can tell whether compaction has removed a replayed record
+	}
 	g.VisitRecent(offset, func(batch.Batch) bool { isFound = true; return false })
 	return isFound
 }

@@ -45,11 +45,24 @@ func (s *Manager) OpenStore(g *group.Group) {
 			s.Loop.After(StoreRetryDelay, func() { s.OpenStore(g) })
 			s.Events.FinishStop()
 		} else if state.store = store; !g.IsClosed {
+			dropStaleBatches(g, store.GetCoverage())
 			s.RefreshFromStore(g)
+			g.TrimRecent(g.GetCoverage().CompactedThrough) // memory is never compacted
 			s.Events.HandleStoreOpen(g)
 		}
 		s.CloseUnusedStore(g)
 	}})
+}
+
+// dropStaleBatches removes the replayed batches that may hold a key whose tombstone is purged, so that they are neither
+// served nor flushed. Where the store has lost their range, it becomes a gap.
+func dropStaleBatches(g *group.Group, coverage *segment.Coverage) {
+	staleEnd := max(g.GetState().PurgePoint, coverage.MaxProgress.PurgedPoint)
+	if len(g.GetMembership().Members) > 1 {
+		// The others may have purged as far as this replica had compacted.
+		staleEnd = max(staleEnd, coverage.MaxProgress.CleanPoint)
+	}
+	g.DropSyncedBatches(staleEnd)
 }
 
 // AcquireStore returns the store, which stays open until the matching ReleaseStore.

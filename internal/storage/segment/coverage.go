@@ -16,8 +16,10 @@ type Coverage struct {
 	UncompactedBytes int64 // the part of RawBytes that no compaction has processed
 	CompactedThrough int64 // below this offset, all content is durably compacted to at least this point
 	PurgedThrough    int64 // below this offset, no tombstone remains
-	DamageCount      int64 // ranges dropped since Open because they failed verification
-	LastDamage       Damage
+	// MaxProgress is the furthest that a local pass has got, even if the store has lost an earlier range since.
+	MaxProgress Progress
+	DamageCount int64 // ranges dropped since Open because they failed verification
+	LastDamage  Damage
 	// EndDigest is the log's running digest at the end of Written, or 0 if that is unknown.
 	EndDigest  uint64
 	References References
@@ -73,6 +75,9 @@ func (s *Store) computeCoverage() *Coverage {
 			coverage.snapshots[last].End = max(coverage.snapshots[last].End, written.compactionPoint)
 		} else {
 			coverage.snapshots = append(coverage.snapshots, Range{current.Start, written.compactionPoint})
+		}
+		coverage.MaxProgress = Progress{
+			max(coverage.MaxProgress.CleanPoint, current.cleanPoint), max(coverage.MaxProgress.PurgedPoint, current.purgedPoint),
 		}
 		established := current.marks
 		if index > 0 && current.Start > previousEnd {

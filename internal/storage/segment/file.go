@@ -77,18 +77,25 @@ func (f dataFile) readHeaders() (headers [slotCount]*header, err error) {
 
 // loadHeader returns the newest valid header.
 func (f dataFile) loadHeader() (*header, error) {
+	newest, _, err := f.findNewestHeader()
+	return newest, err
+}
+
+func (f dataFile) findNewestHeader() (newest *header, slot int, err error) {
 	headers, err := f.readHeaders()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	newest := headers[0]
-	if newest == nil || headers[1] != nil && headers[1].isNewerThan(newest) {
-		newest = headers[1]
+	if headers[0] == nil || headers[1] != nil && headers[1].isNewerThan(headers[0]) {
+		slot = 1
 	}
-	if newest == nil {
-		return nil, fmt.Errorf("%w: both header slots are invalid", vfs.ErrDamaged)
+	if newest = headers[slot]; newest == nil {
+		return nil, 0, fmt.Errorf("%w: both header slots are invalid", vfs.ErrDamaged)
 	}
-	return newest, nil
+	if other := headers[1-slot]; other != nil {
+		newest.replacedEnd = max(newest.replacedEnd, other.replacedEnd)
+	}
+	return newest, slot, nil
 }
 
 // findInvalidPending returns the sorted ranges that h announces and that fail verification.

@@ -28,6 +28,8 @@ type header struct {
 	// A nonzero pendingPosition announces a sync: the blocks from there, which start at pendingOffset,
 	// count only if they verify.
 	pendingPosition, pendingOffset int64
+	// Other files have replaced the blocks below replacedEnd. It follows the spans, where earlier releases have zeros.
+	replacedEnd int64
 }
 
 func (h *header) listFields(version byte) []*int64 {
@@ -49,6 +51,7 @@ func (h *header) encode(slot []byte) {
 	for index := range h.spans {
 		encoded = appendFields(encoded, h.spans[index].listFields())
 	}
+	encoded = appendFields(encoded, []*int64{&h.replacedEnd})
 	end := len(slot) - checksumBytes
 	if len(encoded) > end {
 		panic(fmt.Sprintf("segment header with %d spans takes %d bytes, limit %d", spanCount, len(encoded), end))
@@ -74,6 +77,7 @@ func decodeHeader(slot []byte) (*header, error) {
 		isValid = reader.readFields(next.listFields()) && next.end > previous.end && next.endPosition > previous.endPosition
 		decoded.spans, previous = append(decoded.spans, next), next
 	}
+	isValid = isValid && reader.readFields([]*int64{&decoded.replacedEnd})
 	if !isValid || previous.end != decoded.End || previous.endPosition != decoded.endPosition ||
 		decoded.pendingPosition < 0 || decoded.pendingPosition > decoded.endPosition {
 		return nil, fmt.Errorf("%w: segment header for %s is inconsistent", vfs.ErrDamaged, decoded.format())

@@ -151,6 +151,7 @@ func (l *storeLoader) loadSegment(id int64) error {
 		added.Start = file.written.End
 		l.dropDamagedRange(file, Range{loaded.End, file.written.End})
 	}
+	added.Start = max(added.Start, loaded.replacedEnd)
 	file.written, file.durable = loaded.layout, loaded.layout
 	l.needsDirectorySync = l.needsDirectorySync || loaded.cleanPoint > 0 // the rename of a compaction output
 	for _, intact := range added.Subtract(invalid) {

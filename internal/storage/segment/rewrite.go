@@ -24,6 +24,7 @@ type Extent struct {
 	PurgedPoint     int64  // it has no tombstone below this offset
 	IsSmall         bool   // the file is worth merging with its neighbours
 	IsPartial       bool   // the file also has records that the store no longer serves
+	EndsBeforeFile  bool   // damage has cut the file after it
 	KeysPath        string // where to cache data derived from the file; deleted with it
 	Fingerprint     uint64 // distinguishes the file from an earlier one with the same name
 }
@@ -73,6 +74,7 @@ func (s *Store) NewRewriter(bounds Range) (*Rewriter, error) {
 			PurgedPoint:     current.purgedPoint,
 			IsSmall:         s.options.isSmall(&written.summary),
 			IsPartial:       current.Range != written.Range,
+			EndsBeforeFile:  current.End < written.End,
 			KeysPath:        s.getPath(current.file.id, keysSuffix),
 			Fingerprint:     uint64(written.rawBytes)<<32 ^ uint64(written.blockBytes) ^ uint64(written.compactionPoint)<<16,
 		})
@@ -223,6 +225,9 @@ func (r *Rewriter) SaveProgress(end int64, progress Progress, usage *vfs.Usage) 
 	}
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
+	if err := s.markReplacedPrefixes(end, usage); err != nil {
+		return err
+	}
 	err := s.saveManifest(mark, usage)
 	if err == nil {
 		s.update(func() {

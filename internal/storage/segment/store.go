@@ -42,6 +42,8 @@ type segmentFile struct {
 	isSealed         bool // takes no more blocks
 	isInManifest     bool // the manifest has its final summary
 	pendingSlot      int  // the header slot that is not known to be durable; guarded by Store.syncMutex
+	// replacedEnd is what this process has written to the header, or 0. Store.syncMutex guards it.
+	replacedEnd int64
 	// withdrawnReferences is written.references before a sync failed.
 	withdrawnReferences WALFiles
 }

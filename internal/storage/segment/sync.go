@@ -58,17 +58,19 @@ func (s *Store) Sync() (usage vfs.Usage, err error) {
 // syncFile announces the new blocks in one header slot, syncs, and confirms them in the other. The
 // confirmation needs no sync of its own: if it is lost, Open verifies the announced blocks instead.
 func (r syncRequest) syncFile(opened dataFile) error {
-	slot := r.file.pendingSlot
-	err := opened.writeHeader(header{layout: r.written, pendingPosition: r.durable.endPosition, pendingOffset: r.durable.End}, slot, 1)
+	slot, replacedEnd := r.file.pendingSlot, r.file.replacedEnd
+	err := opened.writeHeader(header{
+		layout: r.written, pendingPosition: r.durable.endPosition, pendingOffset: r.durable.End, replacedEnd: replacedEnd,
+	}, slot, 1)
 	if err == nil {
 		err = opened.sync()
 	}
 	if err != nil {
 		// Withdraw the announcement, so that a later Open does not adopt what this sync failed to store.
-		return errors.Join(err, opened.writeHeader(header{layout: r.durable}, slot, 1))
+		return errors.Join(err, opened.writeHeader(header{layout: r.durable, replacedEnd: replacedEnd}, slot, 1))
 	}
 	r.file.pendingSlot = 1 - slot
-	_ = opened.writeHeader(header{layout: r.written}, r.file.pendingSlot, 1)
+	_ = opened.writeHeader(header{layout: r.written, replacedEnd: replacedEnd}, r.file.pendingSlot, 1)
 	return nil
 }
 

@@ -1,0 +1,29 @@
+package compaction
+
+import (
+	"path"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs/memfs"
+)
+
+func TestReplacedRecordsDoNotReturnWithoutManifestAndReplacement(t *testing.T) {
+	const compactionPoint = 50
+	log, r := buildLog(100, func(index int) (int, int) { return index % 20, 100 }), newReplica(t, 1, segment.Options{})
+	r.write(t, log.Batches)
+	originalFiles := r.fs.ListFiles()
+	r.compact(t, Target{CompactionPoint: compactionPoint})
+	r.fs.PowerCycle()
+	for _, file := range r.fs.ListFiles() {
+		isOriginal := slices.ContainsFunc(originalFiles, func(original memfs.FileInfo) bool { return original.Path == file.Path })
+		if !isOriginal || path.Base(file.Path) == "manifest" {
+			require.NoError(t, r.fs.Remove(file.Path))
+		}
+	}
+	r.reopen(t)
+	require.Equal(t, []segment.Range{{Start: compactionPoint, End: log.End}}, r.store.GetCoverage().Written)
+}
