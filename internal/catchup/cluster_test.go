@@ -117,7 +117,7 @@ func (n *testNode) GetReplica(group ids.Group) Replica {
 	return nil
 }
 
-func (n *testNode) HasDiskSpace(bool) bool { return !n.isDiskFull }
+func (n *testNode) HasDiskSpace(ids.Group, bool) bool { return !n.isDiskFull }
 
 func (n *testNode) SendCatchUp(peer ids.Node, _ transport.Lane, parts ...[]byte) bool {
 	target := n.cluster.nodes[peer]

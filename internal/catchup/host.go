@@ -48,8 +48,8 @@ type Host interface {
 	GetReplica(group ids.Group) Replica
 	// SendCatchUp delivers the concatenation of parts to the peer's Engine.HandleMessage, or loses it.
 	SendCatchUp(peer ids.Node, lane transport.Lane, parts ...[]byte) bool
-	// HasDiskSpace reports whether backfill may write entries, or snapshot records.
-	HasDiskSpace(isSnapshot bool) bool
+	// HasDiskSpace reports whether backfill may write entries, or snapshot records, of group.
+	HasDiskSpace(group ids.Group, isSnapshot bool) bool
 }
 
 // Options selects the designs that the defaults are measured against. Only the lab sets them.

@@ -101,7 +101,7 @@ func (r *receiver) getRemainingBytes() (total int64) {
 }
 
 func (r *receiver) hasDiskSpace(b *backfill) bool {
-	return r.host.HasDiskSpace(b.gap.Start < b.plan.compactedEnd)
+	return r.host.HasDiskSpace(b.group, b.gap.Start < b.plan.compactedEnd)
 }
 
 func (r *receiver) getInflightBytes() int64 { return r.window.usedBytes + r.unwrittenBytes }

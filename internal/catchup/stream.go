@@ -174,7 +174,7 @@ func (r *receiver) sendRequests() {
 		}
 		b := r.running[index]
 		stream := b.stream
-		if len(stream.requests) > 0 && !r.host.HasDiskSpace(false) {
+		if len(stream.requests) > 0 && !r.host.HasDiskSpace(b.group, false) {
 			return // pipelined requests would pass the end of a snapshot
 		}
 		if !r.hasDiskSpace(b) {

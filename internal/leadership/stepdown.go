@@ -59,6 +59,8 @@ type Group struct {
 	InStep      []ids.Node // the other voters that are in step, on nodes that are not drained
 	// HasOtherMajority means that the other nodes with a working disk are a majority. It matters only on a full disk.
 	HasOtherMajority bool
+	// FullInStep is the part of InStep whose disk is full. Such a leader refuses appends, but serves reads and compacts.
+	FullInStep []ids.Node
 	// FasterLeaders are the voters that are shown to commit much sooner without this node; see LinkProber.
 	FasterLeaders []ids.Node
 	// IsStalled means that entries have waited for StallTimeout without any commit.
@@ -283,6 +285,16 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 		return Decision{}
 	}
 	decision.Detail = cmp.Or(r.ForcedDetail, "leader: "+r.Self.String())
+	if r.IsDiskFull && !group.HasOtherMajority && group.HasGap && group.MayMove {
+		// This leader has no space to fill its gap, where it can neither serve reads nor compact.
+		target := r.chooseSuccessor(group, acceptAny)
+		if target == ids.NoNode && len(group.FullInStep) > 0 {
+			target = group.FullInStep[0]
+		}
+		if target != ids.NoNode {
+			return r.assignGroup(group, target, ReasonGap, decision.Detail)
+		}
+	}
 	if r.IsDiskFull && !group.HasOtherMajority && !r.IsDrained && !group.IsRemoved {
 		decision.Hold = HoldNoSpace // a successor would refuse appends too
 		return decision

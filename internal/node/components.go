@@ -173,7 +173,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	})
 	n.retention.Init(n.process, retention.Dependencies{
 		Peers: &n.peers, Routes: &n.routes, Stores: &n.stores, Compactor: &n.compactor, Producers: &n.producers,
-		Access: &n.access, Metadata: &n.metadata, Flusher: &n.flusher,
+		Access: &n.access, Metadata: &n.metadata, Flusher: &n.flusher, Disk: &n.disk,
 	})
 	n.leaders.Init(n.process, leaders.Dependencies{
 		Directory: &n.directory, Peers: &n.peers, Groups: &n.groups, Routes: &n.routes, Health: &n.health,

@@ -25,8 +25,28 @@ func (c *Coordinator) SendCatchUp(peer ids.Node, lane transport.Lane, parts ...[
 	return c.Peers.SendFrame(peer, lane, append([][]byte{{peers.MessageCatchUp}}, parts...)...)
 }
 
-// HasDiskSpace implements catchup.Host.
-func (c *Coordinator) HasDiskSpace(isSnapshot bool) bool { return c.Disk.HasBackfillSpace(isSnapshot) }
+// HasDiskSpace implements catchup.Host. The catalog may use the whole reserve, because it tells the node what to delete.
+func (c *Coordinator) HasDiskSpace(id ids.Group, isSnapshot bool) bool {
+	if id == ids.MetadataGroup || c.Disk.HasBackfillSpace(isSnapshot) {
+		return true
+	}
+	g := c.Groups.FindGroup(id)
+	return g != nil && leadsWithoutSuccessor(g) && c.Disk.HasBackfillSpace(true)
+}
+
+// leadsWithoutSuccessor reports that no other live voter is complete or has the space to become so. The leader's
+// gaps then stay unreadable unless it fills them.
+func leadsWithoutSuccessor(g *group.Group) bool {
+	if !g.IsEstablishedLeader() {
+		return false
+	}
+	hasSuccessor := false
+	g.VisitProgress(func(progress raft.Progress) {
+		hasSuccessor = hasSuccessor || progress.IsAlive && progress.Member.IsVoter &&
+			(progress.WasInStep || !g.GetLink(progress.Member.Node).IsFailed)
+	})
+	return !hasSuccessor
+}
 
 // backfillReplica is a group as the catch-up engine sees it.
 type backfillReplica struct {

@@ -72,13 +72,21 @@ func (c *Runner) StartNextCompaction(survey *Survey) {
 }
 
 // getCompactionTarget returns the committed target, or an earlier one while a gap lies below that. A slow
-// follower may always have such a gap, but it fills those below any fixed point.
+// follower may always have such a gap, but it fills those below any fixed point. A full disk has no space for
+// that, so it first compacts what precedes the gap.
 func (c *Runner) getCompactionTarget(g *group.Group) compaction.Target {
 	target, committed := getState(g).earlierTarget, g.GetState()
 	target.LogStart = committed.LogStart
 	target.MustErase = g.Config != nil && g.Config.MaxCompactionLagMillis > 0
 	if !g.HasGapBelow(committed.CompactionPoint) || !compaction.IsNeeded(g.GetCoverage(), target) {
 		target.CompactionPoint, target.PurgePoint = committed.CompactionPoint, committed.PurgePoint
+	}
+	if g.HasGapBelow(target.CompactionPoint) {
+		prefix := target
+		prefix.CompactionPoint = g.GetGaps()[0].Start
+		if compaction.IsNeeded(g.GetCoverage(), prefix) && c.Disk.IsFull() {
+			return prefix
+		}
 	}
 	return target
 }

@@ -37,6 +37,11 @@ func (s *Supervisor) describeLeadership(g *group.Group) leadership.Group {
 	if len(described.InStep) == 0 && (s.Health.GetHealth().IsFailed || state.isLeaving) {
 		described.InStep = drained
 	}
+	for _, node := range described.InStep {
+		if g.GetLink(node).IsDiskFull {
+			described.FullInStep = append(described.FullInStep, node)
+		}
+	}
 	return described
 }
 

@@ -58,8 +58,9 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 	state, coverage := g.GetState(), g.GetCoverage()
 	var proposed replica.Retention
 	// A gap only makes the store look smaller and younger, so deletion goes on; the gap may never be filled.
-	mayCompact := config.Compact && len(g.GetGaps()) == 0
-	if mayCompact {
+	// Compaction goes on too if only that can free the space to fill it.
+	mayCompact := config.Compact && (len(g.GetGaps()) == 0 || p.Disk.IsFull())
+	if config.Compact && len(g.GetGaps()) == 0 {
 		proposed.PurgePoint = p.getPurgePoint(g, now, config.DeleteRetentionMillis)
 	}
 	retainBytes := p.Compactor.GetRetainBytes(g)
@@ -157,7 +158,7 @@ func (p *Planner) CompactGroup(id ids.Group, retainBytes int64, done func(error)
 				})
 			case retainBytes == 0 && g.Config.MinCompactionLagMillis == 0:
 				p.proposeRetention(g, replica.Retention{CompactionPoint: g.GetState().NextOffset}, done)
-			case !p.Stores.HasOpenStore(g) || len(g.GetGaps()) > 0:
+			case !p.Stores.HasOpenStore(g) || len(g.GetGaps()) > 0 && !p.Disk.IsFull():
 				done(nodeerr.ErrUnavailable)
 			default:
 				var point int64

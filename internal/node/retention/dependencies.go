@@ -16,6 +16,7 @@ import (
 type Dependencies struct {
 	Peers     Peers
 	Routes    Routes
+	Disk      Disk
 	Stores    Stores
 	Flusher   Flusher
 	Compactor Compactor
@@ -34,6 +35,11 @@ type Peers interface {
 type Routes interface {
 	GetGroupView(group ids.Group) controller.GroupView
 	IsIsolated() bool
+}
+
+// Disk is implemented by diskspace.Monitor.
+type Disk interface {
+	IsFull() bool
 }
 
 // Stores is implemented by stores.Manager.

@@ -9,6 +9,10 @@ import (
 // walTargetSeconds of writes are kept, so a disk that sustains the rate replays them in under half that.
 const walTargetSeconds = 4
 
+// fullDiskFileCount bounds the target on a full disk, where the WAL must fit the files that it has. Otherwise it stays
+// full, and refuses the checkpoints that announce the deletions.
+const fullDiskFileCount = 4
+
 // GetTargetBytes returns how far behind the end of the WAL a base may lie. Large producer tables
 // stretch it, so that bases stay a small part of what is written.
 func (w *Writer) GetTargetBytes() int64 {
@@ -20,6 +24,9 @@ func (w *Writer) GetTargetBytes() int64 {
 		target += target / 2 // fewer segment syncs leave more disk time to the backfill
 	case w.GetTickCount() > uint64(walTargetSeconds*time.Second/process.TickInterval): // until then the rate is unknown
 		target = min(max(int64(w.getPositionRate())*walTargetSeconds, target/4), target)
+	}
+	if w.isDiskFull {
+		return min(target, fullDiskFileCount*w.Limits.WALGeometry.FileBytes) + 2*w.baseBytes
 	}
 	return target + 4*w.baseBytes
 }

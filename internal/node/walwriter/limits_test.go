@@ -32,3 +32,14 @@ func TestUnsyncedMemoryFillsEvenAnEmptyWAL(t *testing.T) {
 	w.UpdateLimits(Pin{}, 2*w.Limits.UnsyncedBytes, false)
 	require.False(t, w.CanSaveEntries())
 }
+
+func TestTargetOnAFullDiskFitsTheInitialFilesUnderALargeMemoryLimit(t *testing.T) {
+	const initialFileCount = 10
+	var w Writer
+	w.Init(&process.Context{Limits: process.NewLimits(4 << 30)}, Dependencies{CatchUp: pendingCatchUp{}})
+	w.UpdateLimits(Pin{}, 0, true)
+	w.position = w.GetTargetBytes()
+	w.freeBytes = (initialFileCount-1)*w.Limits.WALGeometry.FileBytes - w.position
+	w.UpdateLimits(Pin{}, 0, true)
+	require.True(t, w.CanSaveEntries())
+}
