@@ -656,6 +656,8 @@ components:
       properties:
         backup_id:
           type: string
+        finish_ms:
+          type: integer
         groups:
           items:
             $ref: '#/components/schemas/controller.Group'
