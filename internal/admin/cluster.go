@@ -42,8 +42,8 @@ func (s *Service) finalizeUpgrade(request *http.Request, _ *api.Empty) (*api.Fin
 	return &api.FinalizeUpgradeResponse{ClusterVersion: version.NewestCluster}, nil
 }
 
-func (s *Service) getSettings(*http.Request, *api.Empty) (*api.Settings, error) {
-	catalog, err := s.getCatalog()
+func (s *Service) getSettings(request *http.Request, _ *api.Empty) (*api.Settings, error) {
+	catalog, err := s.getConfirmedCatalog(request.Context())
 	if err != nil {
 		return nil, err
 	}

@@ -799,6 +799,8 @@ components:
           items:
             $ref: '#/components/schemas/Group'
           type: array
+        id:
+          type: string
         is_internal:
           type: boolean
         leaderless_group_count:
@@ -864,6 +866,17 @@ components:
           type: integer
         start_offset:
           type: integer
+      type: object
+    admin.newACL:
+      properties:
+        right:
+          type: string
+        topic_prefix:
+          oneOf:
+            - type: string
+            - type: "null"
+        user:
+          type: string
       type: object
     appendhealth.Failure:
       properties:
@@ -1494,7 +1507,7 @@ paths:
         content:
           application/json:
             schema:
-              $ref: '#/components/schemas/controller.ACL'
+              $ref: '#/components/schemas/admin.newACL'
       responses:
         "200":
           content:
@@ -2182,6 +2195,12 @@ paths:
           in: path
           name: topic
           required: true
+          schema:
+            type: string
+        - description: The id from the topic's description. A topic that was created again under the same name is then kept.
+          in: query
+          name: topic_id
+          required: false
           schema:
             type: string
       responses:

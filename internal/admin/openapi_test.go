@@ -70,11 +70,10 @@ var routeSummaries = map[string]string{
 	"PUT /restore/{backup}/groups/{id}/producers/{file}/{position}": "Store a part of a producer file in this node's replica; idempotent",
 }
 
-var queryParameters = map[string]string{"GET /groups": "topic", "GET /consumer-groups/detail": "name", "GET /nodes/{node}/report": "replicas"}
-
 var parameterDescriptions = map[string]string{
 	"id": "A group ID.", "backup": "A backup's ID.", "file": "The name of a producer file.", "position": "A position in bytes.",
-	"node": "A node ID.", "topic": "A topic name.", "user": "A user name.", "name": "A consumer group's name; required.",
+	"topic_id": "The id from the topic's description. A topic that was created again under the same name is then kept.",
+	"node":     "A node ID.", "topic": "A topic name.", "user": "A user name.", "name": "A consumer group's name; required.",
 	"group": "TOPIC:PARTITION, a group ID, or metadata.", "replicas": "true includes every replica's report.",
 }
 

@@ -9,6 +9,9 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/url"
+	"slices"
+	"strings"
 
 	"pacelog/internal/api"
 	"pacelog/internal/auth"
@@ -91,7 +94,7 @@ func (h jsonHandler[Body, Response]) ServeHTTP(writer http.ResponseWriter, reque
 	var response *Response
 	var encoded bytes.Buffer
 	var body Body
-	err := checkRight(request)
+	err := cmp.Or(checkRight(request), checkQuery(request))
 	if err == nil {
 		err = decodeBody(writer, request, &body)
 	}
@@ -127,6 +130,27 @@ func checkRight(request *http.Request) error {
 		return newError(codeForbidden, "the request needs the admin right on the empty prefix")
 	}
 	return newError(codeForbidden, "the request needs the admin right on topic %.260q", topic)
+}
+
+// queryParameters holds the parameter of each route that has one.
+var queryParameters = map[string]string{
+	"GET /groups": "topic", "GET /consumer-groups/detail": "name", "GET /nodes/{node}/report": "replicas",
+	"DELETE /topics/{topic}": "topic_id",
+}
+
+// checkQuery keeps a parameter such as dry_run from being ignored.
+func checkQuery(request *http.Request) error {
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return newError(controller.CodeInvalid, "invalid query: %.200v", err)
+	}
+	supported := queryParameters[strings.Replace(request.Pattern, api.PathPrefix, "", 1)]
+	for _, name := range slices.Sorted(maps.Keys(query)) {
+		if request.Pattern != "/" && (name != supported || len(query[name]) > 1) {
+			return newError(controller.CodeInvalid, "query parameter %.80q is unknown or repeated", name)
+		}
+	}
+	return nil
 }
 
 func decodeBody(writer http.ResponseWriter, request *http.Request, body any) error {

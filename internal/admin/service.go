@@ -19,9 +19,10 @@ import (
 
 const (
 	// statusTimeout keeps a status under a second when a node answers heartbeats but not calls.
-	statusTimeout  = 800 * time.Millisecond
-	reportTimeout  = 5 * time.Second
-	commandTimeout = 15 * time.Second
+	statusTimeout                = 800 * time.Millisecond
+	reportTimeout                = 5 * time.Second
+	commandTimeout               = 15 * time.Second
+	diagnosisConfirmationTimeout = 100 * time.Millisecond
 	// leaderTimeout bounds the wait for the elections that a command has caused.
 	leaderTimeout = 10 * time.Second
 	// maxActiveCalls bounds the calls that a node serves at a time; further ones are refused.
@@ -73,16 +74,26 @@ func New(n *node.Node, offsets OffsetSource) *Service {
 	return s
 }
 
-// getCatalog refuses to answer from a catalog that is missing or known to be old.
+// getCatalog refuses to answer from a catalog that is missing or known to be old. It serves diagnosis, so it waits
+// only briefly for a confirmation. A definite answer needs getConfirmedCatalog.
 func (s *Service) getCatalog() (*controller.Catalog, error) {
 	if s.node.GetCluster() == 0 {
 		return nil, newError(api.CodeUnavailable, "%s", describeNotInitialized(s.node.GetID()))
+	}
+	if s.hasMetadataLeader() {
+		ctx, cancel := context.WithTimeout(context.Background(), diagnosisConfirmationTimeout)
+		defer cancel()
+		_, _ = node.GetConfirmedCatalog(ctx, s.node) // without a confirmation, the local catalog serves
 	}
 	catalog := s.node.GetCatalog()
 	if len(catalog.Nodes) == 0 || !s.node.IsCatalogCurrent() {
 		return nil, newError(api.CodeUnavailable, "node %d has not loaded the cluster's metadata yet; if this lasts, ask a node that has kept its data", s.node.GetID())
 	}
 	return catalog, nil
+}
+
+func (s *Service) hasMetadataLeader() bool {
+	return node.ClientView{Node: s.node}.GetGroupView(ids.MetadataGroup).Leader != ids.NoNode
 }
 
 func describeNotInitialized(id ids.Node) string {

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"maps"
 	"net/http"
 	"slices"
@@ -30,9 +31,23 @@ func findTopic(catalog *controller.Catalog, name string) (*controller.Topic, err
 	return nil, newError(controller.CodeNotFound, "topic %.260q does not exist", name)
 }
 
+// getTopicCatalog returns a confirmed catalog, or the local one while this node knows no metadata leader.
+func (s *Service) getTopicCatalog(ctx context.Context) (*controller.Catalog, error) {
+	if s.hasMetadataLeader() {
+		if catalog, err := s.getConfirmedCatalog(ctx); err == nil || s.hasMetadataLeader() {
+			return catalog, err
+		}
+	}
+	return s.getCatalog()
+}
+
 // getPathTopic returns the topic that the request's path names.
 func (s *Service) getPathTopic(request *http.Request) (*controller.Catalog, *controller.Topic, error) {
-	catalog, err := s.getCatalog()
+	getCatalog := s.getTopicCatalog
+	if s.node.GetCatalog().Topics[request.PathValue("topic")] == nil {
+		getCatalog = s.getConfirmedCatalog
+	}
+	catalog, err := getCatalog(request.Context())
 	if err != nil {
 		return nil, nil, err
 	}
@@ -48,7 +63,7 @@ func (s *Service) summarizeTopic(topic *controller.Topic) api.Topic {
 }
 
 func (s *Service) listTopics(request *http.Request, _ *api.Empty) (*api.Topics, error) {
-	catalog, err := s.getCatalog()
+	catalog, err := s.getTopicCatalog(request.Context())
 	if err != nil {
 		return nil, err
 	}
@@ -123,7 +138,14 @@ func (s *Service) changeTopic(request *http.Request, addsGroups bool, command co
 }
 
 func (s *Service) deleteTopic(request *http.Request, _ *api.Empty) (*api.Empty, error) {
-	return s.runCommand(request, controller.Command{DeleteTopic: &controller.DeleteTopic{Name: request.PathValue("topic")}})
+	deletion := &controller.DeleteTopic{Name: request.PathValue("topic")}
+	if query := request.URL.Query(); query.Has("topic_id") {
+		id, err := hex.DecodeString(query.Get("topic_id"))
+		if copy(deletion.ID[:], id); err != nil || len(id) != len(deletion.ID) || deletion.ID == [16]byte{} {
+			return nil, newError(controller.CodeInvalid, "topic_id %.80q is not the ID of a topic: expected 32 hexadecimal digits", query.Get("topic_id"))
+		}
+	}
+	return s.runCommand(request, controller.Command{DeleteTopic: deletion})
 }
 
 func (s *Service) describeTopic(request *http.Request, _ *api.Empty) (*api.TopicDetail, error) {
@@ -132,7 +154,7 @@ func (s *Service) describeTopic(request *http.Request, _ *api.Empty) (*api.Topic
 		return nil, err
 	}
 	state := s.collectState(request.Context(), catalog, reportRequest{Groups: topic.Groups, LeadersOnly: true, OmitDetails: true})
-	detail := &api.TopicDetail{Topic: s.summarizeTopic(topic), Config: topic.DescribeConfig(), Groups: state.describeGroups(topic.Groups)}
+	detail := &api.TopicDetail{Topic: s.summarizeTopic(topic), ID: hex.EncodeToString(topic.ID[:]), Config: topic.DescribeConfig(), Groups: state.describeGroups(topic.Groups)}
 	detail.Rate = state.sumRates(topic, state.getLeaderReports())
 	for _, group := range detail.Groups {
 		detail.StoredBytes += group.StoredBytes
@@ -147,6 +169,8 @@ func (s *Service) describeTopic(request *http.Request, _ *api.Empty) (*api.Topic
 type compactRequest struct {
 	Group       ids.Group `json:"group"`
 	RetainBytes int64     `json:"retain_bytes"`
+	// IsDefault means that RetainBytes is the topic's setting, of which the group may have stored a newer one.
+	IsDefault bool `json:"is_default,omitempty"`
 }
 
 var compactMethod = method[compactRequest, api.Empty]{"admin.compact", transport.Control, commandTimeout}
@@ -173,7 +197,7 @@ func (s *Service) compactTopic(request *http.Request, body *api.CompactRequest) 
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			if _, err := compactMethod.callLeader(ctx, s, group, compactRequest{Group: group, RetainBytes: retainBytes}); err != nil {
+			if _, err := compactMethod.callLeader(ctx, s, group, compactRequest{Group: group, RetainBytes: retainBytes, IsDefault: body.RetainBytes == nil}); err != nil {
 				return newError(api.CodeOutcomeUnknown, "compact group %s: %v; other groups may have been compacted", catalog.Groups[group].GetName(), err)
 			}
 			return nil
@@ -183,5 +207,10 @@ func (s *Service) compactTopic(request *http.Request, body *api.CompactRequest) 
 }
 
 func (s *Service) compactLocalGroup(ctx context.Context, request compactRequest) (*api.Empty, error) {
+	catalog := s.node.GetCatalog()
+	if placement := catalog.Groups[request.Group]; request.IsDefault && placement != nil && catalog.Topics[placement.Topic] != nil {
+		config := s.node.GetGroupConfig(catalog.Topics[placement.Topic], request.Group)
+		request.RetainBytes = max(request.RetainBytes, config.CompactionRetainBytes)
+	}
 	return &api.Empty{}, awaitError(ctx, func(done func(error)) { s.node.CompactGroup(request.Group, request.RetainBytes, done) })
 }

@@ -13,8 +13,8 @@ func (s *Service) runCommand(request *http.Request, command controller.Command) 
 	return &api.Empty{}, err
 }
 
-func (s *Service) listUsers(*http.Request, *api.Empty) (*api.Users, error) {
-	catalog, err := s.getCatalog()
+func (s *Service) listUsers(request *http.Request, _ *api.Empty) (*api.Users, error) {
+	catalog, err := s.getConfirmedCatalog(request.Context())
 	if err != nil {
 		return nil, err
 	}
@@ -29,16 +29,26 @@ func (s *Service) revokeUser(request *http.Request, _ *api.Empty) (*api.Empty, e
 	return s.runCommand(request, controller.Command{DeleteUser: &controller.DeleteUser{Name: request.PathValue("user")}})
 }
 
-func (s *Service) listACLs(*http.Request, *api.Empty) (*api.ACLs, error) {
-	catalog, err := s.getCatalog()
+func (s *Service) listACLs(request *http.Request, _ *api.Empty) (*api.ACLs, error) {
+	catalog, err := s.getConfirmedCatalog(request.Context())
 	if err != nil {
 		return nil, err
 	}
 	return &api.ACLs{ACLs: catalog.GetACLs()}, nil
 }
 
-func (s *Service) addACL(request *http.Request, body *api.ACL) (*api.Empty, error) {
-	return s.runCommand(request, controller.Command{AddACL: body})
+// newACL is an api.ACL whose prefix must be present, because the empty one matches every topic.
+type newACL struct {
+	User        string           `json:"user"`
+	Right       controller.Right `json:"right"`
+	TopicPrefix *string          `json:"topic_prefix"`
+}
+
+func (s *Service) addACL(request *http.Request, body *newACL) (*api.Empty, error) {
+	if body.TopicPrefix == nil {
+		return nil, newError(controller.CodeInvalid, `topic_prefix is required; "" matches every topic`)
+	}
+	return s.runCommand(request, controller.Command{AddACL: &api.ACL{User: body.User, Right: body.Right, TopicPrefix: *body.TopicPrefix}})
 }
 
 func (s *Service) removeACL(request *http.Request, body *api.ACL) (*api.Empty, error) {

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"net/url"
 	"time"
 
 	"pacelog/internal/controller"
@@ -51,6 +52,7 @@ type Topics struct {
 // TopicDetail adds what the groups' leaders report.
 type TopicDetail struct {
 	Topic
+	ID          string                   `json:"id,omitempty"` // release 0.3.0 sends none
 	Config      []controller.ConfigValue `json:"config"`
 	StoredBytes int64                    `json:"stored_bytes"` // of one replica of each group
 	RawBytes    int64                    `json:"raw_bytes"`
@@ -108,6 +110,15 @@ func (c *Client) CompactTopic(ctx context.Context, name string, request CompactR
 
 // DeleteTopic deletes a topic and its data.
 func (c *Client) DeleteTopic(ctx context.Context, name string) error {
-	_, err := callTopic[Empty](ctx, c, http.MethodDelete, name, "", nil)
+	return c.DeleteTopicWithID(ctx, name, "")
+}
+
+// DeleteTopicWithID is DeleteTopic for the topic with that TopicDetail.ID only, unless id is empty.
+func (c *Client) DeleteTopicWithID(ctx context.Context, name, id string) error {
+	query := ""
+	if id != "" {
+		query = "?topic_id=" + url.QueryEscape(id)
+	}
+	_, err := callTopic[Empty](ctx, c, http.MethodDelete, name, query, nil)
 	return err
 }

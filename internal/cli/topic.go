@@ -23,6 +23,19 @@ func newTopicCommand() *cobra.Command {
 		newTopicAlterCommand(), newTopicCompactCommand(), newTopicDeleteCommand())
 }
 
+// decimalCount is an int flag for which a leading zero does not mean octal.
+type decimalCount int
+
+func (c *decimalCount) String() string { return strconv.Itoa(int(*c)) }
+
+func (*decimalCount) Type() string { return "int" }
+
+func (c *decimalCount) Set(text string) error {
+	count, err := strconv.Atoi(text)
+	*c = decimalCount(count)
+	return err
+}
+
 // topicFlags are shared by create and alter.
 type topicFlags struct {
 	groupCount, replicaCount int
@@ -31,13 +44,13 @@ type topicFlags struct {
 }
 
 func (f *topicFlags) register(command *cobra.Command) *cobra.Command {
-	command.Flags().IntVar(&f.groupCount, "groups", 0, "`number` of groups (Kafka partitions)")
+	command.Flags().Var((*decimalCount)(&f.groupCount), "groups", "`number` of groups (Kafka partitions)")
 	return f.registerSettings(command)
 }
 
 func (f *topicFlags) registerSettings(command *cobra.Command) *cobra.Command {
 	flags := command.Flags()
-	flags.IntVar(&f.replicaCount, "replicas", 0, "`number` of replicas per group: 3 or 5, or 1 on a single node")
+	flags.Var((*decimalCount)(&f.replicaCount), "replicas", "`number` of replicas per group: 3 or 5, or 1 on a single node")
 	flags.StringVar(&f.policy, "policy", "", "cleanup `policy`: delete, compact or compact,delete")
 	flags.StringArrayVar(&f.assignments, "set", nil, "topic setting as `NAME=VALUE`, such as retention.ms=86400000; repeatable")
 	return command
@@ -226,6 +239,9 @@ func newTopicAlterCommand() *cobra.Command {
 		if flags.groupCount > current.GroupCount {
 			consequences = append(consequences, "With more groups, keys map to other groups, so a key's old and new records have no order. Groups cannot be removed.")
 		}
+		if flags.replicaCount == 1 && current.ReplicaCount > 1 {
+			consequences = append(consequences, "With 1 replica, the loss of one disk loses records for good.")
+		}
 		if len(consequences) > 0 {
 			if err := s.confirm("%s", strings.Join(consequences, "\n")); err != nil {
 				return err
@@ -260,7 +276,9 @@ func newTopicCompactCommand() *cobra.Command {
 			return fmt.Errorf("topic %s has the policy %s; only a topic with the policy compact can be compacted", topic.Name, topic.CleanupPolicy)
 		}
 		retainBytes := int64(retainSize)
+		request := api.CompactRequest{RetainBytes: &retainBytes}
 		if !s.command.Flags().Changed("retain") {
+			request.RetainBytes = nil // the setting may change before the groups compact
 			if retainBytes, err = strconv.ParseInt(getSettingValue(topic.Config, controller.CompactionRetainBytesSetting), 10, 64); err != nil {
 				return err
 			}
@@ -268,7 +286,7 @@ func newTopicCompactCommand() *cobra.Command {
 		if err := s.confirm("This discards all but the latest record per key of topic %s, except in the newest %s of each group.", topic.Name, formatBytes(retainBytes)); err != nil {
 			return err
 		}
-		result, err := s.client.CompactTopic(s.ctx, topic.Name, api.CompactRequest{RetainBytes: &retainBytes})
+		result, err := s.client.CompactTopic(s.ctx, topic.Name, request)
 		if err != nil {
 			return err
 		}
@@ -306,7 +324,7 @@ func newTopicDeleteCommand() *cobra.Command {
 		if err := s.confirm("This deletes topic %s and all of its records for good. Its leaders report %s%s.", topic.Name, formatBytes(topic.RawBytes), describeUncountedGroups(topic)); err != nil {
 			return err
 		}
-		if err := s.client.DeleteTopic(s.ctx, topic.Name); err != nil {
+		if err := s.client.DeleteTopicWithID(s.ctx, topic.Name, topic.ID); err != nil {
 			return err
 		}
 		return s.printMessage(topic.Topic, "Deleted topic %s.", topic.Name)

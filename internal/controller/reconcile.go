@@ -100,10 +100,12 @@ func getServerIDs(servers []*server) []ids.Node {
 
 func (l *layout) isBusy(s *server) bool { return s.incomingCount >= l.catalog.Settings.MaxMovesPerNode }
 
-// isVacated reports whether s is known to be in no group. A group without a view may still be moving.
+// isVacated reports whether s is known to be in no group. A group without a view may still be moving, and so may
+// one whose leader is unreachable and last announced other voters than its placement has.
 func (l *layout) isVacated(s *server) bool {
 	return !slices.ContainsFunc(l.groups, func(group *placedGroup) bool {
-		return len(group.view.Voters) == 0 || group.HoldsReplica(group.view, s.ID)
+		isOutdated := group.view.Leader == ids.NoNode && group.IsMoving(group.view)
+		return len(group.view.Voters) == 0 || isOutdated || group.HoldsReplica(group.view, s.ID)
 	})
 }
 

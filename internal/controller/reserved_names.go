@@ -9,7 +9,6 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
-	"pacelog/internal/version"
 )
 
 // reservedNamePrefix starts the key of a Deletion among the settings, for the same reason as decoySecretKey.
@@ -21,8 +20,13 @@ type Deletion struct {
 	Name string `json:"name"`
 	// Group stands for all of the topic's groups, because one catalog entry deletes them.
 	Group ids.Group `json:"group"`
-	// VoterSets holds the distinct placements and memberships of the groups, which differ during a move.
+	// VoterSets holds the distinct placements and memberships of the groups, which differ during a move. Each side
+	// of a joint membership is a set, because either may become the whole.
 	VoterSets [][]ids.Node `json:"voter_sets"`
+	// The remaining fields are zero if release 0.3.0 deleted the topic.
+	TopicID [16]byte `json:"topic_id,omitzero"`
+	// Incarnations identifies the data directory that held each node's voters. A node with several has 0.
+	Incarnations map[ids.Node]ids.Incarnation `json:"incarnations,omitempty"`
 }
 
 // NewDeletion records what catalog is about to forget of an existing topic.
@@ -30,7 +34,9 @@ func NewDeletion(catalog *Catalog, view View, name string) Deletion {
 	groups := catalog.Topics[name].Groups
 	var sets [][]ids.Node
 	for _, id := range groups {
-		sets = append(sets, slices.Sorted(slices.Values(catalog.Groups[id].Voters)), slices.Sorted(slices.Values(view.GetGroup(id).Voters)))
+		for _, voters := range append(listVoterSides(view.GetGroup(id)), catalog.Groups[id].Voters) {
+			sets = append(sets, slices.Sorted(slices.Values(voters)))
+		}
 	}
 	// Without a current announcement, a group may be at any of its earlier placements, which the catalog does not keep.
 	isMembershipUnknown := func(id ids.Group) bool {
@@ -44,7 +50,57 @@ func NewDeletion(catalog *Catalog, view View, name string) Deletion {
 	}
 	sets = slices.DeleteFunc(sets, func(voters []ids.Node) bool { return len(voters) == 0 })
 	slices.SortFunc(sets, slices.Compare)
-	return Deletion{Name: name, Group: groups[0], VoterSets: slices.CompactFunc(sets, slices.Equal)}
+	return Deletion{
+		Name: name, Group: groups[0], VoterSets: slices.CompactFunc(sets, slices.Equal),
+		TopicID: catalog.Topics[name].ID, Incarnations: getVoterIncarnations(catalog, view, groups),
+	}
+}
+
+func listVoterSides(view GroupView) [][]ids.Node {
+	if view.Membership == nil {
+		return [][]ids.Node{view.Voters}
+	}
+	var incoming, outgoing []ids.Node
+	for _, member := range view.Membership.Members {
+		if member.IsVoter {
+			incoming = append(incoming, member.Node)
+		}
+		if member.WasVoter {
+			outgoing = append(outgoing, member.Node)
+		}
+	}
+	return [][]ids.Node{incoming, outgoing}
+}
+
+// getVoterIncarnations returns the registered incarnation for a node that is no known voter of groups.
+func getVoterIncarnations(catalog *Catalog, view View, groups []ids.Group) map[ids.Node]ids.Incarnation {
+	incarnations := map[ids.Node]ids.Incarnation{}
+	addVoter := func(node ids.Node, incarnation ids.Incarnation) {
+		if other, isKnown := incarnations[node]; isKnown && other != incarnation {
+			incarnation = 0
+		}
+		incarnations[node] = incarnation
+	}
+	for _, id := range groups {
+		membership := view.GetGroup(id).Membership
+		if membership == nil {
+			for _, voter := range catalog.Groups[id].InitialVoters {
+				addVoter(voter.Node, voter.Incarnation)
+			}
+			continue
+		}
+		for _, member := range membership.Members {
+			if member.CanVote() {
+				addVoter(member.Node, member.Incarnation)
+			}
+		}
+	}
+	for _, id := range catalog.GetNodeIDs() {
+		if _, isKnown := incarnations[id]; !isKnown {
+			incarnations[id] = catalog.Nodes[id].Incarnation
+		}
+	}
+	return incarnations
 }
 
 // ListDeletions returns the deletions whose names are still reserved, by name.
@@ -88,8 +144,6 @@ func PlanNameRelease(catalog *Catalog, confirmed Deletion, now time.Time) []batc
 	}
 	overrides := maps.Clone(catalog.SettingOverrides)
 	delete(overrides, reservedNamePrefix+confirmed.Name)
-	if catalog.ClusterVersion >= version.Cluster3 {
-		recordNameRelease(overrides, confirmed.Name, now)
-	}
+	recordNameRelease(overrides, confirmed.Name, now)
 	return []batch.Record{newRecord(kindSettings, "", encodeJSON(overrides))}
 }

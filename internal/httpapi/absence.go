@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"pacelog/internal/controller"
-	"pacelog/internal/ids"
 	"pacelog/internal/node"
 )
 
@@ -15,20 +14,34 @@ import (
 const catalogCheckTimeout = 3 * time.Second
 
 // findConfirmedTopic returns nil without an error if the topic is absent from a catalog that the metadata leader has
-// confirmed, or that cannot change because there is no such leader.
+// confirmed, and no group of a deleted one can acknowledge an append.
 func (s *Server) findConfirmedTopic(name string) (*controller.Topic, *apiError) {
-	isConfirmed := false
-	if s.node.IsCatalogCurrent() {
-		ctx, cancel := context.WithTimeout(context.Background(), catalogCheckTimeout)
-		defer cancel()
-		result, err := node.Await(ctx, func(done func(node.TopicConfirmation)) { s.node.ConfirmTopics(nil, false, done) })
-		isLeaderless := s.node.GetGroupView(ids.MetadataGroup).Leader == ids.NoNode
-		isConfirmed = result.IsCatalogConfirmed || err == nil && isLeaderless && !result.IsCatalogBehind
+	if !s.node.IsCatalogCurrent() {
+		return nil, newError(errUnavailable, "this node has not loaded the current topics yet")
 	}
-	if isConfirmed {
-		return s.node.GetCatalog().Topics[name], nil
+	catalog, err := node.GetConfirmedCatalog(context.Background(), s.node)
+	if err != nil {
+		return nil, newError(errUnavailable, "this node may not have loaded the current topics yet: %v", err)
 	}
-	return nil, newError(errUnavailable, "this node has not loaded the current topics yet")
+	if refusal := catalog.CheckNameIsFree(name); refusal != nil {
+		return nil, newError(errUnavailable, "%v", refusal)
+	}
+	return catalog.Topics[name], nil
+}
+
+// confirmTopic returns the topic that has the name of known now, with all its groups. Either the metadata group or one
+// of the topic's groups must have a leader.
+func (s *Server) confirmTopic(ctx context.Context, known *controller.Topic) (*controller.Topic, *apiError) {
+	ctx, cancel := context.WithTimeout(ctx, catalogCheckTimeout)
+	defer cancel()
+	result, _ := node.Await(ctx, func(done func(node.TopicConfirmation)) { // the result of an error confirms nothing
+		s.node.ConfirmTopics([]*controller.Topic{known}, false, done)
+	})
+	topic, failure := s.findCatalogTopic(known.Name)
+	if failure == nil && !result.IsConfirmed(topic) {
+		return nil, newError(errUnavailable, "no leader has confirmed this node's description of topic %q", known.Name)
+	}
+	return topic, failure
 }
 
 // checkPartitionAbsent returns a retriable error unless the current topic of that name, if any, lacks the partition.

@@ -24,6 +24,8 @@ func TestOldCatalogDoesNotCauseNotFound(t *testing.T) {
 	cluster.confirmCatalog.Store(new(func() bool { return false }))
 	server.sendGet("/v1/topics/missing").requireError(errUnavailable, "current topics")
 	cluster.update(func() { cluster.leader = ids.NoNode })
+	server.sendGet("/v1/topics/missing").requireError(errUnavailable, "current topics")
+	cluster.confirmCatalog.Store(nil)
 	server.sendGet("/v1/topics/missing").requireError(errUnknownTopic, "missing")
 }
 

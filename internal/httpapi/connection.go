@@ -86,6 +86,15 @@ func (c *connection) bindPrincipal(principal *auth.Principal) {
 	c.stopWatch = c.server.config.Authenticator.WatchRevocation(principal, func() { c.Close() })
 }
 
+// watchRequest closes the connection when principal is revoked during r. Another user's request may bind an HTTP/2
+// connection meanwhile.
+func (c *connection) watchRequest(r *http.Request, principal *auth.Principal) {
+	c.bindPrincipal(principal)
+	if r.ProtoMajor > 1 {
+		context.AfterFunc(r.Context(), c.server.config.Authenticator.WatchRevocation(principal, func() { c.Close() }))
+	}
+}
+
 type connectionKey struct{}
 
 func attachConnection(ctx context.Context, socket net.Conn) context.Context {

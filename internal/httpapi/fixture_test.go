@@ -36,6 +36,7 @@ type fakeCluster struct {
 	*authtest.Catalog
 	t                            *testing.T
 	isCatalogOld, isMetadataDown atomic.Bool
+	areUsersOld                  atomic.Bool
 	confirmCatalog               atomic.Pointer[func() bool] // if set, decides ConfirmTopics
 
 	mutex    sync.Mutex
@@ -85,6 +86,7 @@ type fakeNode struct {
 }
 
 func (n fakeNode) GetID() ids.Node         { return n.id }
+func (n fakeNode) AreUsersCurrent() bool   { return n.IsCatalogCurrent() && !n.areUsersOld.Load() }
 func (n fakeNode) IsCatalogCurrent() bool  { return !n.isCatalogOld.Load() }
 func (n fakeNode) IsMetadataDown() bool    { return n.isMetadataDown.Load() }
 func (fakeNode) IsNodeAlive(ids.Node) bool { return true }

@@ -114,8 +114,8 @@ func TestRetryAcrossNewGroupsIsWrittenOnce(t *testing.T) {
 	for sequence := range 7 {
 		requireAppend(r.lagging, sequence, appendResponse{1, int64(sequence), 1, false})
 	}
-	r.resize(3)
 	requireAppend(r.lagging, 7, appendResponse{1, 7, 1, false})
+	r.resize(3)
 	requireAppend(r.current, 7, appendResponse{1, 7, 1, true})
 	require.Equal(t, producerResponse{"truck", 1, 0, 7, 7}, getProducer())
 	requireAppend(r.current, 8, appendResponse{2, 0, 1, false})

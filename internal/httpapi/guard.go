@@ -101,7 +101,9 @@ func (s *Server) isAllowedWithOldCatalog(r *http.Request) bool {
 	case isAdminPost:
 		return strings.HasPrefix(path, "groups/") && strings.HasSuffix(r.URL.EscapedPath(), "/recover")
 	}
-	return r.Method == http.MethodGet && (isAdmin || path == "/metrics")
+	resource, _, _ := strings.Cut(path, "/")
+	isDiagnosis := isAdmin && slices.Contains([]string{"cluster", "nodes", "groups"}, resource)
+	return r.Method == http.MethodGet && (isDiagnosis || path == "/metrics")
 }
 
 func (s *Server) authenticateRequest(r *http.Request) (*auth.Principal, *apiError) {
@@ -110,25 +112,25 @@ func (s *Server) authenticateRequest(r *http.Request) (*auth.Principal, *apiErro
 		return auth.Anonymous, nil
 	}
 	name, password, hasPassword := r.BasicAuth()
-	if (hasPassword || r.TLS != nil && len(r.TLS.PeerCertificates) > 0) && !s.node.IsCatalogCurrent() && !s.isAllowedWithOldCatalog(r) {
+	if (hasPassword || r.TLS != nil && len(r.TLS.PeerCertificates) > 0) && !s.node.AreUsersCurrent() && !s.isAllowedWithOldCatalog(r) {
 		return nil, newError(errUnavailable, "this node has not loaded the current users and revocations yet; for a new cluster, run pacelog cluster init")
 	}
 	if !hasPassword {
 		if principal := authenticator.GetCertificatePrincipal(r.TLS); principal != nil {
-			getConnection(r).bindPrincipal(principal)
+			getConnection(r).watchRequest(r, principal)
 			return principal, nil
 		}
 		return nil, newError(errUnauthenticated, "send a user name and password with HTTP basic authentication, or an admin certificate that is not revoked")
 	}
 	principal, err := authenticator.CheckPassword(r.Context(), name, password)
 	switch {
-	case errors.Is(err, auth.ErrBadCredentials) && s.node.IsCatalogCurrent():
+	case errors.Is(err, auth.ErrBadCredentials) && s.node.AreUsersCurrent():
 		return nil, newError(errUnauthenticated, "%v", err)
 	case errors.Is(err, auth.ErrBadCredentials):
 		return nil, newError(errUnavailable, "this node has not loaded the current users yet")
 	case err != nil:
 		return nil, newError(errOverloaded, "%v", err)
 	}
-	getConnection(r).bindPrincipal(principal)
+	getConnection(r).watchRequest(r, principal)
 	return principal, nil
 }

@@ -91,6 +91,11 @@ func (s *Server) newCursor(w http.ResponseWriter, r *http.Request, principal *au
 	if query.failure != nil {
 		return nil, query.failure
 	}
+	if c.consistency == node.Local && c.minLogEnd > 0 { // a deleted topic of that name may have reached min_offset too
+		if topic, failure = s.confirmTopic(r.Context(), topic); failure != nil {
+			return nil, failure
+		}
+	}
 	c.target, failure = s.getIndexedPartition(topic, index)
 	return c, failure
 }

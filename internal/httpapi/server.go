@@ -32,6 +32,7 @@ type Node interface {
 	GetID() ids.Node
 	GetCatalog() *controller.Catalog
 	IsCatalogCurrent() bool
+	AreUsersCurrent() bool
 	IsMetadataDown() bool
 	ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(node.TopicConfirmation))
 	GetGroupView(ids.Group) node.GroupView

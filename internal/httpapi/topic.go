@@ -91,6 +91,9 @@ func (s *Server) getTopic(w http.ResponseWriter, r *http.Request, principal *aut
 		return newError(errForbidden, "user %q has no right on topic %s", principal.Name, quoteInput(name))
 	}
 	topic, failure := s.findCatalogTopic(name)
+	if failure == nil {
+		topic, failure = s.confirmTopic(r.Context(), topic)
+	}
 	if failure != nil {
 		return failure
 	}

@@ -29,6 +29,7 @@ type Node interface {
 	coordinator.Node
 	GetCluster() ids.Cluster
 	IsCatalogCurrent() bool
+	AreUsersCurrent() bool
 	GetGroupConfig(topic *controller.Topic, group ids.Group) *controller.TopicConfig
 	IsNodeAlive(id ids.Node) bool
 	IsNodeSilent(id ids.Node) bool

@@ -8,6 +8,7 @@ import (
 
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
+	"pacelog/internal/node"
 )
 
 func (c *call) handleCreatePartitions(request *kmsg.CreatePartitionsRequest) *kmsg.CreatePartitionsResponse {
@@ -34,8 +35,12 @@ func (c *call) createPartitions(requested *kmsg.CreatePartitionsRequestTopic, va
 		return errManualAssignment
 	}
 	// AlterTopic treats 0 and the present count as no change, which Kafka refuses.
+	catalog, err := node.GetConfirmedCatalog(c.ctx, c.server.node)
+	if err != nil {
+		return err
+	}
 	presentCount := 0
-	if topic := c.server.node.GetCatalog().Topics[requested.Topic]; topic != nil {
+	if topic := catalog.Topics[requested.Topic]; topic != nil {
 		presentCount = len(topic.Groups)
 	}
 	if int(requested.Count) <= presentCount {

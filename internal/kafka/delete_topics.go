@@ -1,8 +1,6 @@
 package kafka
 
 import (
-	"errors"
-
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/auth"
@@ -29,10 +27,8 @@ func (c *call) handleDeleteTopics(request *kmsg.DeleteTopicsRequest) *kmsg.Delet
 func (c *call) deleteTopic(result *kmsg.DeleteTopicsResponseTopic) error {
 	name := result.Topic
 	if name == nil {
-		resolved, err := c.server.getTopicName(result.TopicID)
-		if errors.Is(err, errCatalogLoading) {
-			return node.ErrUnavailable
-		} else if err != nil {
+		resolved, err := c.resolveDeletedName(result.TopicID)
+		if err != nil {
 			return err
 		}
 		name = &resolved
@@ -42,4 +38,23 @@ func (c *call) deleteTopic(result *kmsg.DeleteTopicsResponseTopic) error {
 	}
 	result.Topic = name
 	return c.execute(controller.Command{DeleteTopic: &controller.DeleteTopic{Name: *name, ID: result.TopicID}})
+}
+
+// resolveDeletedName also finds a topic whose deletion is not confirmed, which may still acknowledge appends.
+func (c *call) resolveDeletedName(id [16]byte) (string, error) {
+	catalog, err := node.GetConfirmedCatalog(c.ctx, c.server.node)
+	if err != nil {
+		return "", err
+	}
+	if topic := catalog.GetTopicByID(id); topic != nil {
+		return topic.Name, nil
+	}
+	for _, deletion := range catalog.ListDeletions() {
+		if deletion.TopicID == [16]byte{} {
+			return "", node.ErrUnavailable // it may have had id
+		} else if deletion.TopicID == id {
+			return deletion.Name, nil
+		}
+	}
+	return "", errUnknownTopicID
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -31,11 +32,20 @@ func (c *call) handleDescribeConfigs(request *kmsg.DescribeConfigsRequest) *kmsg
 		name string
 	}
 	response := &kmsg.DescribeConfigsResponse{}
+	// A tool writes what it reads here back with AlterConfigs.
+	confirmCatalog := sync.OnceValues(func() (*controller.Catalog, error) { return node.GetConfirmedCatalog(c.ctx, c.server.node) })
 	for _, resource := range removeRepeats(request.Resources, func(resource kmsg.DescribeConfigsRequestResource) resourceKey {
 		return resourceKey{resource.ResourceType, resource.ResourceName}
 	}) {
 		result := kmsg.DescribeConfigsResponseResource{ResourceType: resource.ResourceType, ResourceName: resource.ResourceName}
-		settings, err := c.listSettings(resource.ResourceType, resource.ResourceName)
+		var settings []controller.ConfigValue
+		var err error
+		if resource.ResourceType == kmsg.ConfigResourceTypeTopic {
+			_, err = confirmCatalog()
+		}
+		if err == nil {
+			settings, err = c.listSettings(resource.ResourceType, resource.ResourceName)
+		}
 		result.ErrorCode, result.ErrorMessage = describeAdminError(err)
 		for _, setting := range settings {
 			if len(resource.ConfigNames) == 0 || slices.Contains(resource.ConfigNames, setting.Name) {

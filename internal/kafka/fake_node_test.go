@@ -91,6 +91,7 @@ func (n *fakeNode) holdAppends() <-chan *node.AppendRequest {
 func (n *fakeNode) GetID() ids.Node                 { return 1 }
 func (n *fakeNode) GetCluster() ids.Cluster         { return 7 }
 func (n *fakeNode) GetCatalog() *controller.Catalog { return n.catalog.Load() }
+func (n *fakeNode) AreUsersCurrent() bool           { return n.IsCatalogCurrent() }
 func (n *fakeNode) IsCatalogCurrent() bool          { return !n.isCatalogLoading.Load() }
 func (n *fakeNode) IsNodeAlive(id ids.Node) bool    { return id != ids.Node(n.deadNode.Load()) }
 func (n *fakeNode) IsIsolated() bool                { return n.isIsolated.Load() }

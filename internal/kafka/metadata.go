@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -19,6 +20,9 @@ var (
 	errCatalogBehind    = errors.New("this node's catalog is missing, or behind the metadata group")
 	errTopicUnconfirmed = refuse(kerr.LeaderNotAvailable, "no leader has confirmed that the topic still exists")
 )
+
+// streamsClientIDPart is in the client ID of every consumer of Kafka Streams.
+const streamsClientIDPart = "-StreamThread-"
 
 type metadataTopic struct {
 	name        *string
@@ -43,9 +47,18 @@ func (c *call) handleMetadata(request *kmsg.MetadataRequest) error {
 		}
 		defer c.releaseAfterTransmission(size, maxTransmissionPollCount)
 	}
-	isCurrent := c.server.node.IsCatalogCurrent()
+	isCurrent := c.server.node.IsCatalogCurrent() && confirmation.IsCatalogConfirmed
 	t := c.server.getTopology()
-	if len(t.brokers) == 0 || confirmation.IsCatalogBehind && !c.hasProduced {
+	topics, hasUnconfirmed := c.selectMetadataTopics(t, request, isCurrent), false
+	for index, topic := range topics {
+		if topic.topic != nil && !confirmation.IsConfirmed(topic.topic) {
+			topics[index].topic, topics[index].err = nil, errTopicUnconfirmed
+		}
+		hasUnconfirmed = hasUnconfirmed || errors.Is(topics[index].err, errTopicUnconfirmed)
+	}
+	// Kafka Streams shuts down when a source topic has no partitions, whatever the error.
+	stopsClient := hasUnconfirmed && strings.Contains(c.clientID, streamsClientIDPart)
+	if len(t.brokers) == 0 || (confirmation.IsCatalogBehind || stopsClient) && !c.hasProduced {
 		c.abortWithReset(closeCatalogBehind) // the protocol has no error for this; the client asks another node
 		return errCatalogBehind
 	}
@@ -60,12 +73,8 @@ func (c *call) handleMetadata(request *kmsg.MetadataRequest) error {
 	if c.version >= 1 {
 		e.writeInt32(int32(c.server.getControllerID(t)))
 	}
-	topics := c.selectMetadataTopics(t, request, isCurrent)
 	e.writeLength(len(topics))
 	for _, topic := range topics {
-		if topic.topic != nil && !confirmation.IsConfirmed(topic.topic) {
-			topic.topic, topic.err = nil, errTopicUnconfirmed
-		}
 		c.writeMetadataTopic(t, topic, request.IncludeTopicAuthorizedOperations)
 	}
 	if c.version >= 8 && c.version <= 10 {
@@ -94,7 +103,7 @@ func (c *call) confirmTopics(request *kmsg.MetadataRequest) node.TopicConfirmati
 	}
 	topics := c.listRequestedTopics(c.server.getTopology(), request)
 	// Only the metadata leader can tell that a list of topics is complete, or that a topic does not exist.
-	if !c.hasProduced && len(topics) > 0 && len(topics) != len(request.Topics) && c.server.hasMetadataLeader() {
+	if (!c.hasProduced || len(request.Topics) > 0) && len(topics) > 0 && len(topics) != len(request.Topics) && c.server.hasMetadataLeader() {
 		if confirmation := confirm(nil); confirmation.IsCatalogConfirmed || confirmation.IsCatalogBehind {
 			return confirmation
 		}
@@ -166,8 +175,12 @@ func (c *call) selectMetadataTopics(t *topology, request *kmsg.MetadataRequest, 
 		case result.err == nil:
 			isListed[topic] = true
 			result.name, result.topic = &topic.Name, topic
-		case !isCatalogCurrent:
-			result.err = refuse(kerr.LeaderNotAvailable, errCatalogLoading.Error())
+		case !c.server.node.IsCatalogCurrent():
+			result.err = errTopicUnconfirmed
+		case errors.Is(result.err, errUnknownTopic) || errors.Is(result.err, errUnknownTopicID):
+			if !isCatalogCurrent || requested.Topic != nil && t.catalog.CheckNameIsFree(*requested.Topic) != nil {
+				result.err = errTopicUnconfirmed
+			}
 		}
 		topics = append(topics, result)
 	}

@@ -117,7 +117,7 @@ func (s *Server) startConnection(conn *net.TCPConn) error {
 		s.logLimited("refused a Kafka connection because --memory-limit is in use", "connection_count", len(s.connections))
 	case s.isIsolated():
 		s.metrics.countClose(closeIsolated)
-	case s.config.Authenticator != nil && !s.node.IsCatalogCurrent(): // It may lack a revocation, or a new user.
+	case s.config.Authenticator != nil && !s.node.AreUsersCurrent(): // It may lack a revocation, or a new user.
 		s.metrics.countClose(closeStarting)
 	default:
 		socket, err := s.config.Loop.AdoptSocket(conn)

@@ -23,6 +23,16 @@ func (r *Replica) isStaleGroupCount(groupCount int) bool {
 	return groupCount != 0 && r.getGroupCountVersion(groupCount).IsBefore(r.proposedGroupCount)
 }
 
+// ProposeGroupCount does nothing unless the replica leads, and its log has an older count.
+func (r *Replica) ProposeGroupCount(count Version) {
+	if r.proposedGroupCount.IsBefore(count) && r.consensus.CanPropose() {
+		var w wire.Writer
+		count.encode(&w)
+		r.consensus.Propose(raft.Entry{Kind: entryGroupCount, Data: w.Buffer})
+		r.proposedGroupCount = count
+	}
+}
+
 func (r *Replica) applyGroupCount(entry *raft.Entry) {
 	r.state.GroupCount = decodeVersion(&wire.Reader{Buffer: entry.Data})
 	for _, p := range r.producers.list {
@@ -52,12 +62,7 @@ func (r *Replica) ResolvePreviousAppend(next *NamedProducer, owner uint64) (prev
 		return previous, true, ErrStaleGroupCount
 	}
 	if version := r.getGroupCountVersion(next.GroupCount); version != r.state.GroupCount {
-		if r.proposedGroupCount.IsBefore(version) && r.consensus.CanPropose() {
-			var w wire.Writer
-			version.encode(&w)
-			r.consensus.Propose(raft.Entry{Kind: entryGroupCount, Data: w.Buffer})
-			r.proposedGroupCount = version
-		}
+		r.ProposeGroupCount(version)
 		return previous, false, nil
 	}
 	incoming := newProducerSequence(nil, 0, next, owner)

@@ -18,6 +18,9 @@ import (
 
 // Catalog is the changing catalog of a cluster with nodes 1 to 3.
 type Catalog struct {
+	// KeepsNamesReserved leaves the deletions of topics unconfirmed.
+	KeepsNamesReserved bool
+
 	t       testing.TB
 	mutex   sync.Mutex
 	current *controller.Catalog
@@ -63,6 +66,10 @@ func (c *Catalog) Execute(command controller.Command) {
 	require.Nil(c.t, refusal)
 	next, err := c.GetCatalog().Apply(records)
 	require.NoError(c.t, err)
+	if deleted := command.DeleteTopic; deleted != nil && !c.KeepsNamesReserved {
+		next, err = next.Apply(controller.PlanNameRelease(next, *next.FindDeletion(deleted.Name), time.Now()))
+		require.NoError(c.t, err)
+	}
 	c.mutex.Lock()
 	c.current = next
 	c.mutex.Unlock()

@@ -34,8 +34,8 @@ type TopicConfirmation struct {
 	ConfirmedIDs map[[16]byte]bool
 }
 
-// IsConfirmed reports that no newer topic had the name of topic when ConfirmTopics was called. topic must come from
-// a catalog that was read after the result.
+// IsConfirmed reports that no newer topic had the name of topic when ConfirmTopics was called, and that no completed
+// command had given it more groups. topic must come from a catalog that was read after the result.
 func (c TopicConfirmation) IsConfirmed(topic *controller.Topic) bool {
 	return c.IsCatalogConfirmed || c.ConfirmedIDs[topic.ID]
 }
@@ -98,7 +98,7 @@ func (s *Service) pollTopicChecks() {
 	metadataLeader := s.Indirect.GetClientGroupView(ids.MetadataGroup).Leader
 	expectsCatalog := metadataLeader != ids.NoNode || !s.IsCatalogCurrent() // a starting node may not have heard the leader yet
 	groupsByLeader, hasLeader := map[ids.Node][]ids.Group{}, map[*controller.Topic]bool{}
-	topicIDs := map[ids.Group][16]byte{}
+	topics := map[ids.Group]*controller.Topic{}
 	isCatalogSettled := s.isCatalogSettled()
 	for _, check := range checks.waiting {
 		age := s.Now() - check.startTime
@@ -113,7 +113,7 @@ func (s *Service) pollTopicChecks() {
 				group, leader := s.selectConfirmingGroup(topic)
 				hasLeader[topic] = leader != ids.NoNode
 				if hasLeader[topic] && !checks.isLeaderAsked[leader] {
-					groupsByLeader[leader], topicIDs[group] = append(groupsByLeader[leader], group), topic.ID
+					groupsByLeader[leader], topics[group] = append(groupsByLeader[leader], group), topic
 				}
 			}
 			expectsAnswer = expectsAnswer || hasLeader[topic]
@@ -126,7 +126,7 @@ func (s *Service) pollTopicChecks() {
 	}
 	s.requestCatalogEnd(metadataLeader)
 	for _, leader := range slices.Sorted(maps.Keys(groupsByLeader)) {
-		s.requestLeaderConfirmations(leader, groupsByLeader[leader], topicIDs)
+		s.requestLeaderConfirmations(leader, groupsByLeader[leader], topics)
 	}
 	s.completeTopicChecks()
 }
@@ -220,15 +220,20 @@ func (s *Service) serveCatalogEnd(_ []byte, reply func([]byte)) {
 	})
 }
 
-func (s *Service) requestLeaderConfirmations(leader ids.Node, groups []ids.Group, topicIDs map[ids.Group][16]byte) {
+func (s *Service) requestLeaderConfirmations(leader ids.Node, groups []ids.Group, topics map[ids.Group]*controller.Topic) {
+	request := wire.Writer{Buffer: access.EncodeGroupIDs(groups)}
+	request.PutUint(s.GetCatalogVersion().Generation)
+	for _, id := range groups {
+		request.PutInt(int64(len(topics[id].Groups)))
+	}
 	checks := slices.Clone(s.checks.waiting)
 	s.checks.isLeaderAsked[leader] = true
-	s.Indirect.CallByAnyRoute(leader, transport.Control, methodConfirmLeaders, access.EncodeGroupIDs(groups),
+	s.Indirect.CallByAnyRoute(leader, transport.Control, methodConfirmLeaders, request.Buffer,
 		access.ConfirmationTimeout, func(result rpc.Result) {
 			delete(s.checks.isLeaderAsked, leader)
 			reply, isConfirmed := wire.Reader{Buffer: result.Payload}, map[[16]byte]bool{}
 			for _, id := range groups {
-				isConfirmed[topicIDs[id]] = reply.GetBool() // false without an answer
+				isConfirmed[topics[id].ID] = reply.GetBool() // false without an answer
 			}
 			for _, check := range checks {
 				check.unconfirmed = slices.DeleteFunc(check.unconfirmed, func(topic *controller.Topic) bool {
@@ -243,7 +248,18 @@ func (s *Service) requestLeaderConfirmations(leader ids.Node, groups []ids.Group
 }
 
 // serveLeaderConfirmations replies with one flag for each group: whether a majority has confirmed this node as its
-// leader.
+// leader, and the caller knows the group count in its log. Release 0.3.0 sends no counts.
 func (s *Service) serveLeaderConfirmations(payload []byte, reply func([]byte)) {
-	s.Access.ConfirmLedGroups(payload, func(*group.Group) bool { return true }, reply)
+	request := wire.Reader{Buffer: payload}
+	groups := make([]ids.Group, request.GetCount())
+	for index := range groups {
+		groups[index] = ids.Group(request.GetUint())
+	}
+	generation, counts := request.GetUint(), map[ids.Group]replica.Version{}
+	for _, id := range groups {
+		counts[id] = replica.Version{Generation: generation, Number: request.GetInt()}
+	}
+	s.Access.ConfirmLedGroups(payload, func(g *group.Group) bool {
+		return request.Err != nil || !counts[g.ID].IsBefore(g.GetState().GroupCount)
+	}, reply)
 }

@@ -22,6 +22,8 @@ type settingsUpdate struct {
 	Version  replica.Version        `json:"version"`
 	Settings group.DeletionSettings `json:"settings"`
 	Groups   []ids.Group            `json:"groups"`
+	// GroupCount, unless 0, is committed too. The groups then confirm their topic to no node that knows fewer.
+	GroupCount int `json:"group_count,omitempty"`
 	// AwaitsCompaction also requires that the passes by the previous settings have ended.
 	AwaitsCompaction bool `json:"awaits_compaction,omitempty"`
 }
@@ -35,9 +37,12 @@ func (s *Service) handleSettingsUpdate(payload []byte, reply func([]byte)) {
 		return
 	}
 	settings := replica.Settings{Version: update.Version, Data: string(rpc.EncodeJSON(update.Settings))}
+	groupCount := replica.Version{Generation: update.Version.Generation, Number: int64(update.GroupCount)}
 	for _, id := range update.Groups {
 		switch g := s.Groups.FindGroup(id); {
 		case g == nil:
+		case update.GroupCount != 0 && g.GetState().GroupCount.IsBefore(groupCount):
+			g.ProposeGroupCount(groupCount)
 		case !g.GetState().Settings.Version.IsBefore(update.Version):
 			if !update.AwaitsCompaction || s.Compactor.HasFinishedPreviousPasses(g) {
 				confirmed = append(confirmed, id)
@@ -58,13 +63,13 @@ type settingsDistribution struct {
 	deadline    time.Duration
 	done        func(error)
 
-	awaitsCompaction bool
+	awaitsCompaction, setsGroupCount bool
 }
 
 // distributeSettings completes a committed command that the local catalog reflects.
 func (s *Service) distributeSettings(command *controller.Command, deadline time.Duration, done func(error)) {
 	s.startDistribution(command, min(deadline, s.Now()+propagationTimeout), false, func(err error) {
-		if err != nil || command.AlterTopic == nil {
+		if err != nil || command.AlterTopic == nil || !command.SetsDeletionRules() {
 			done(err)
 		} else {
 			s.startDistribution(command, deadline, true, done)
@@ -73,10 +78,14 @@ func (s *Service) distributeSettings(command *controller.Command, deadline time.
 }
 
 func (s *Service) startDistribution(command *controller.Command, deadline time.Duration, awaitsCompaction bool, done func(error)) {
-	d := &settingsDistribution{s, s.GetCatalog(), s.GetCatalogVersion(), map[ids.Group]bool{}, deadline, done, awaitsCompaction}
+	d := &settingsDistribution{s, s.GetCatalog(), s.GetCatalogVersion(), map[ids.Group]bool{}, deadline, done, awaitsCompaction, command.SetsGroupCount()}
 	for _, name := range slices.Sorted(maps.Keys(d.catalog.Topics)) {
 		if command.AlterTopic == nil || command.AlterTopic.Name == name {
-			for _, id := range d.catalog.Topics[name].Groups {
+			groups, counts := d.catalog.Topics[name].Groups, d.catalog.Topics[name].PreviousGroupCounts
+			if !command.SetsDeletionRules() { // only a group of an older catalog can confirm an older count
+				groups = groups[:slices.Max(append([]int{0}, counts...))]
+			}
+			for _, id := range groups {
 				d.unconfirmed[id] = true
 			}
 		}
@@ -108,7 +117,7 @@ func (d *settingsDistribution) runRound() {
 	var destinations []destination
 	groupsByDestination := map[destination][]ids.Group{}
 	for _, id := range groups {
-		to := destination{s.Routes.GetGroupView(id).Leader, d.catalog.Groups[id].Topic}
+		to := destination{s.Indirect.GetClientGroupView(id).Leader, d.catalog.Groups[id].Topic}
 		if groupsByDestination[to] == nil {
 			destinations = append(destinations, to)
 		}
@@ -116,11 +125,15 @@ func (d *settingsDistribution) runRound() {
 	}
 	openCount, timeout := len(destinations), min(propagationCallTimeout, d.deadline-s.Now())
 	for _, to := range destinations {
+		topic := d.catalog.Topics[to.topic]
 		update := settingsUpdate{
-			d.version, group.NewDeletionSettings(d.catalog, &d.catalog.Topics[to.topic].Config),
-			groupsByDestination[to], d.awaitsCompaction,
+			Version: d.version, Settings: group.NewDeletionSettings(d.catalog, &topic.Config),
+			Groups: groupsByDestination[to], AwaitsCompaction: d.awaitsCompaction,
 		}
-		s.Calls.StartCall(to.leader, transport.Live, methodStoreSettings, rpc.EncodeJSON(update), timeout,
+		if d.setsGroupCount && len(topic.PreviousGroupCounts) > 0 {
+			update.GroupCount = len(topic.Groups)
+		}
+		s.Indirect.CallByAnyRoute(to.leader, transport.Live, methodStoreSettings, rpc.EncodeJSON(update), timeout,
 			func(result rpc.Result) {
 				var confirmed []ids.Group
 				if result.Err == nil && json.Unmarshal(result.Payload, &confirmed) == nil {

@@ -19,7 +19,7 @@ const methodConfirmDeletion = "node.confirm-deletion"
 const (
 	replyVotersDeleted = 1
 	// replyVotersAbsent comes from a process that did not hold a voter of its node. A second process with that node ID
-	// and another data directory may hold it.
+	// and another data directory may hold it. The incarnation follows, except from release 0.3.0.
 	replyVotersAbsent = 2
 )
 
@@ -45,7 +45,13 @@ func (s *Service) completeDeletion(
 		releaseTime := s.Peers.GetTimeBounds().Latest // the plan runs off the loop
 		s.enqueueCommand(func(catalog *controller.Catalog, _ controller.View) ([]batch.Record, *controller.Error) {
 			return controller.PlanNameRelease(catalog, deletion, releaseTime), nil
-		}, func(release commandReply) { done("", release.Offset) })
+		}, func(release commandReply) {
+			if release.IsUnavailable || release.IsUnknown {
+				done(unconfirmedError(fmt.Sprintf("topic %q is deleted, but its name may still be reserved", deletion.Name)), 0)
+			} else {
+				done("", release.Offset)
+			}
+		})
 	})
 }
 
@@ -95,7 +101,7 @@ func (d *topicDeletion) awaitRemoval(deadline time.Duration, done func(unconfirm
 				propagationCallTimeout, func(result rpc.Result) {
 					d.isAsked[id] = false
 					if len(result.Payload) > 0 {
-						d.replies[id] = result.Payload[0]
+						d.recordReply(id, &wire.Reader{Buffer: result.Payload})
 					}
 				})
 		}
@@ -103,7 +109,14 @@ func (d *topicDeletion) awaitRemoval(deadline time.Duration, done func(unconfirm
 	d.service.Loop.After(propagationRetryDelay, func() { d.awaitRemoval(deadline, done) })
 }
 
-// confirmDeletion replies with one byte if the group is deleted here, once its replica's tombstone is durable.
+func (d *topicDeletion) recordReply(id ids.Node, reply *wire.Reader) {
+	d.replies[id] = reply.GetByte()
+	if incarnation := ids.Incarnation(reply.GetUint()); incarnation != 0 && incarnation == d.Incarnations[id] {
+		d.replies[id] = replyVotersDeleted // by an earlier process in that directory
+	}
+}
+
+// confirmDeletion replies if the group is deleted here, once its replica's tombstone is durable.
 func (s *Service) confirmDeletion(payload []byte, reply func([]byte)) {
 	r := wire.Reader{Buffer: payload}
 	id := ids.Group(r.GetUint())
@@ -115,7 +128,13 @@ func (s *Service) confirmDeletion(payload []byte, reply func([]byte)) {
 	if slices.Contains(s.deletedVoterTopics, id) {
 		outcome = replyVotersDeleted
 	}
-	s.WAL.AfterSync(func() { reply([]byte{outcome}) })
+	var w wire.Writer
+	w.PutByte(outcome)
+	// A node that has only a peer's catalog could create a missed replica from its own after a restart.
+	if !s.isCatalogFromPeer {
+		w.PutUint(uint64(s.Directory.DescribeSelf().Incarnation))
+	}
+	s.WAL.AfterSync(func() { reply(w.Buffer) })
 }
 
 // recordDeletedVoters must run before next is published, which removes the replicas of its deleted topics.

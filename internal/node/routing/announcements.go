@@ -26,7 +26,7 @@ type Route struct {
 }
 
 func newRoute(leader ids.Node, term, version uint64, membership *raft.Membership, inStep []ids.Node) *Route {
-	view := controller.GroupView{Leader: leader, Term: term, InStep: inStep, IsChanging: membership.IsJoint()}
+	view := controller.GroupView{Leader: leader, Term: term, InStep: inStep, IsChanging: membership.IsJoint(), Membership: membership}
 	for _, member := range membership.Members {
 		if member.CanVote() && !slices.Contains(view.Voters, member.Node) {
 			view.Voters = append(view.Voters, member.Node)
