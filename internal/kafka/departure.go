@@ -6,6 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/retry"
@@ -13,6 +16,8 @@ import (
 
 // maxSuccessorWait covers the election that ends a leadership transfer.
 const maxSuccessorWait = 200 * time.Millisecond
+
+const followerRedirectDelay = 50 * time.Millisecond
 
 // noteRedirect records that a client has sent a request to a node that is not the leader.
 func (s *Server) noteRedirect() { s.redirectUptime.Store(int64(time.Since(s.startTime))) }
@@ -66,6 +71,32 @@ func (c *call) findLeaderToPrefer(group ids.Group) ids.Node {
 		}
 	}
 	return ids.NoNode
+}
+
+// findLeaderForRackFetch is findLeaderToPrefer for a fetch with a rack that this node has refused as a follower. After
+// an error, franz-go, kafka-python and KafkaJS stay with their preferred replica for 5 minutes or more.
+func (c *call) findLeaderForRackFetch(request *kmsg.FetchRequest, read *node.GroupRead) ids.Node {
+	if request.Rack == "" || read.Group == 0 || c.library == Java || c.library == Librdkafka {
+		return ids.NoNode
+	}
+	if code := getReadErrorCode(read.Err); code == kerr.NotLeaderForPartition.Code || code == kerr.UnknownLeaderEpoch.Code {
+		if leader := c.server.node.GetGroupView(read.Group).Leader; leader != c.server.node.GetID() {
+			return leader
+		}
+	}
+	return ids.NoNode
+}
+
+// delayReturnToLeader keeps a client from spinning between this follower and a leader that still prefers it.
+func (c *call) delayReturnToLeader(request *kmsg.FetchRequest, groups []node.GroupRead) {
+	mayReturn := func(read node.GroupRead) bool {
+		return c.findLeaderForRackFetch(request, &read) != ids.NoNode &&
+			slices.Contains(c.server.node.GetGroupView(read.Group).InStep, c.server.node.GetID())
+	}
+	if request.Rack != "" && slices.ContainsFunc(groups, mayReturn) {
+		c.socket.LeaveLoop()
+		retry.Sleep(c.ctx, followerRedirectDelay)
+	}
 }
 
 // getFetchTerm accepts an old leader epoch from sarama, which keeps its epoch when it follows a preferred replica.

@@ -91,6 +91,19 @@ func (c *connection) takeHintNotice(hints *leaderHints) bool {
 	return len(silentNodes) > 0
 }
 
+// addPreferredEndpoint is takeHintNotice for a partition that names a preferred replica, which may be ids.NoNode. It
+// restores the address that an earlier notice has replaced, because no error would make the client refresh it.
+func (c *connection) addPreferredEndpoint(hints *leaderHints, preferredReplica ids.Node) bool {
+	if c.library != Librdkafka || preferredReplica == ids.NoNode {
+		return false
+	}
+	preferred, isAlive := c.server.getTopology().findBroker(preferredReplica)
+	if isAlive {
+		hints.addBroker(preferred)
+	}
+	return isAlive
+}
+
 func (c *connection) getAddressHash() uint64 { return xxhash.Sum64(c.clientAddress.Addr().AsSlice()) }
 
 // takeFetchNotice reports whether a fetched partition must get errFailureNotice.

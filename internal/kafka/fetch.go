@@ -29,6 +29,9 @@ const (
 	fetchTopicBytes = 64
 
 	maxFetchWait = 30 * time.Second
+	// maxCompactedEndWait replaces it where the response would be a batch without records. kafka-go returns to offset 1
+	// if that arrives before its own wait ends.
+	maxCompactedEndWait = 10 * time.Minute
 )
 
 // fetchPartition is one requested partition: an error, or an index into the read's groups.
@@ -59,6 +62,18 @@ func (p *fetchPlan) release() {
 	}
 }
 
+// listLaggingPreferences returns the preferred replicas that would send the client back. The announced in-step set
+// drops a follower seconds after it has begun to refuse reads.
+func (p *fetchPlan) listLaggingPreferences(groups []node.GroupRead) (nodes []ids.Node) {
+	for _, partition := range p.partitions {
+		if id := partition.preferredReplica; partition.err == nil && len(groups) > 0 &&
+			slices.Contains(groups[partition.readIndex].LaggingNodes, id) && !slices.Contains(nodes, id) {
+			nodes = append(nodes, id)
+		}
+	}
+	return nodes
+}
+
 var errRepeatedPartition = refuse(kerr.InvalidRequest, "the request lists the partition twice")
 
 // handleFetch serves full fetches; it declines fetch sessions by answering with session ID 0. It may run on the loop.
@@ -68,12 +83,18 @@ func (c *call) handleFetch(request *kmsg.FetchRequest) error {
 		c.output.writeMessage(&kmsg.FetchResponse{ErrorCode: kerr.FetchSessionIDNotFound.Code}, c.version)
 		return nil
 	}
-	plan := c.planFetch(request)
+	plan := c.planFetch(request, nil)
 	groups, copiedBytes, err := c.readWithinBudget(&plan.read)
+	if laggingNodes := plan.listLaggingPreferences(groups); len(laggingNodes) > 0 {
+		c.responseMemory.Release()
+		plan = c.planFetch(request, laggingNodes)
+		groups, copiedBytes, err = c.readWithinBudget(&plan.read)
+	}
 	if err != nil {
 		return err
 	}
 	c.waitForSuccessors(groups)
+	c.delayReturnToLeader(request, groups)
 	copiedBytes += len(plan.partitions)*fetchPartitionBytes + len(request.Topics)*fetchTopicBytes
 	if copiedBytes > maxLoopResponseBytes {
 		c.socket.LeaveLoop()
@@ -121,7 +142,7 @@ func (c *call) readWithinBudget(read *node.ReadRequest) ([]node.GroupRead, int, 
 	}
 }
 
-func (c *call) planFetch(request *kmsg.FetchRequest) *fetchPlan {
+func (c *call) planFetch(request *kmsg.FetchRequest, laggingNodes []ids.Node) *fetchPlan {
 	plan := fetchPlans.Get().(*fetchPlan)
 	read := &plan.read
 	*read = node.ReadRequest{
@@ -133,6 +154,7 @@ func (c *call) planFetch(request *kmsg.FetchRequest) *fetchPlan {
 		// KafkaJS and kafka-go do not advance past a batch without records, and would repeat the fetch at once.
 		WaitAtCompactedEnd: true,
 	}
+	read.CompactedEndExtension = clampTimeout(request.MaxWaitMillis, 0, maxCompactedEndWait) - read.MaxWait
 	if c.hasRequestMemory {
 		read.ShouldEndWait = c.requestMemory.HasWaiters
 	}
@@ -159,7 +181,7 @@ func (c *call) planFetch(request *kmsg.FetchRequest) *fetchPlan {
 				MaxBytes: max(1, int(requested.PartitionMaxBytes)),
 				Term:     c.getFetchTerm(group, requested.CurrentLeaderEpoch),
 			}
-			preferredReplica := c.server.choosePreferredReplica(group, request.Rack)
+			preferredReplica := c.server.choosePreferredReplica(group, request.Rack, laggingNodes)
 			if preferredReplica != ids.NoNode {
 				// The leader still checks the offset, because a follower may not call it out of range.
 				groupRead.MaxBytes, read.MaxWait = 1, 0
@@ -194,7 +216,7 @@ func getRequestedTerm(leaderEpoch int32) int64 {
 }
 
 // choosePreferredReplica returns an in-step follower in rack if this node leads group from another rack.
-func (s *Server) choosePreferredReplica(group ids.Group, rack string) ids.Node {
+func (s *Server) choosePreferredReplica(group ids.Group, rack string, laggingNodes []ids.Node) ids.Node {
 	if rack == "" {
 		return ids.NoNode
 	}
@@ -205,7 +227,7 @@ func (s *Server) choosePreferredReplica(group ids.Group, rack string) ids.Node {
 		return ids.NoNode
 	}
 	index := slices.IndexFunc(view.InStep, func(id ids.Node) bool {
-		return isInRack(id) && nodes[id].State == controller.NodeActive && s.node.IsNodeAlive(id)
+		return isInRack(id) && nodes[id].State == controller.NodeActive && s.node.IsNodeAlive(id) && !slices.Contains(laggingNodes, id)
 	})
 	if index < 0 {
 		return ids.NoNode
@@ -275,7 +297,7 @@ func (c *call) encodeFetch(request *kmsg.FetchRequest, partitions []fetchPartiti
 				result = &groups[partition.readIndex]
 			}
 			e.writeInt32(requested.Partition)
-			c.encodeFetchPartition(result, partition.preferredReplica, &hints)
+			c.encodeFetchPartition(request, result, partition.preferredReplica, &hints)
 		}
 		partitions = partitions[len(topic.Partitions):]
 		e.writeNoTags()
@@ -287,7 +309,7 @@ func (c *call) encodeFetch(request *kmsg.FetchRequest, partitions []fetchPartiti
 	}
 }
 
-func (c *call) encodeFetchPartition(result *node.GroupRead, preferredReplica ids.Node, hints *leaderHints) {
+func (c *call) encodeFetchPartition(request *kmsg.FetchRequest, result *node.GroupRead, preferredReplica ids.Node, hints *leaderHints) {
 	e := c.output
 	code := getReadErrorCode(result.Err)
 	if code == 0 && c.takeFetchNotice() {
@@ -299,15 +321,20 @@ func (c *call) encodeFetchPartition(result *node.GroupRead, preferredReplica ids
 		logStart, logEnd, chunks, preferredReplica = -1, -1, nil, ids.NoNode
 	case preferredReplica != ids.NoNode:
 		chunks = nil
-	case len(chunks) == 0 && result.NextOffset > result.Offset:
+	case len(chunks) == 0 && result.NextOffset > result.Offset &&
+		(c.library != "" || int64(request.MaxWaitMillis) <= maxCompactedEndWait.Milliseconds()):
 		chunks = [][]byte{batch.BuildEmpty(result.Offset, result.NextOffset, -1)}
 	}
+	hasAddressHint := c.addPreferredEndpoint(hints, preferredReplica)
 	isRedirect := result.Group != 0 && (code == kerr.NotLeaderForPartition.Code || code == kerr.FencedLeaderEpoch.Code)
 	if isRedirect {
 		c.server.noteRedirect()
 		if preferredReplica = c.findLeaderToPrefer(result.Group); preferredReplica != ids.NoNode {
 			code = 0
 		}
+	}
+	if leader := c.findLeaderForRackFetch(request, result); leader != ids.NoNode {
+		code, preferredReplica = 0, leader
 	}
 	e.writeInt16(code)
 	e.writeInt64(logEnd) // high watermark
@@ -327,7 +354,7 @@ func (c *call) encodeFetchPartition(result *node.GroupRead, preferredReplica ids
 	for _, chunk := range chunks {
 		e.writeShared(chunk)
 	}
-	if c.version >= 16 && (isRedirect || code == 0 && c.takeHintNotice(hints)) {
+	if c.version >= 16 && (isRedirect || hasAddressHint || code == 0 && c.takeHintNotice(hints)) {
 		hints.writeLeaderTag(c.server, e, 1, result.Group)
 	} else {
 		e.writeNoTags()

@@ -133,6 +133,12 @@ type leaderHints struct {
 	brokers []broker
 }
 
+func (h *leaderHints) addBroker(added broker) {
+	if !slices.ContainsFunc(h.brokers, func(b broker) bool { return b.id == added.id }) {
+		h.brokers = append(h.brokers, added)
+	}
+}
+
 // writeLeaderTag ends a partition's response with the group's elected leader, if that is known.
 func (h *leaderHints) writeLeaderTag(s *Server, e *encoder, tag byte, group ids.Group) {
 	view := s.node.GetGroupView(group)
@@ -141,9 +147,7 @@ func (h *leaderHints) writeLeaderTag(s *Server, e *encoder, tag byte, group ids.
 		e.writeNoTags()
 		return
 	}
-	if !slices.ContainsFunc(h.brokers, func(b broker) bool { return b.id == leader.id }) {
-		h.brokers = append(h.brokers, leader)
-	}
+	h.addBroker(leader)
 	e.writeOneTag(tag, func(field *encoder) {
 		field.writeInt32(int32(leader.id))
 		field.writeInt32(int32(view.Term))

@@ -15,6 +15,7 @@ func (n *Node) tick() {
 	n.health.ObserveLoopDelay(lateness)
 	n.batching.TickBatching()
 	n.peers.TickPeers(lateness)
+	n.rounds.TickLinkDelays()
 	n.routes.TickIsolation()
 	n.access.TickAbsence(lateness)
 	n.metadata.ObservePause(lateness)

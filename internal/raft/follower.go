@@ -9,6 +9,9 @@ import (
 // maxInStepLag is how far behind the commit index a replica may be, in time, while it is in step.
 const maxInStepLag = time.Second
 
+// MaxInStepLag is maxInStepLag for the host.
+const MaxInStepLag = maxInStepLag
+
 // lagTracker measures in time how far an index trails a moving target.
 type lagTracker struct {
 	target       uint64
@@ -61,7 +64,8 @@ func (g *Group) IsInQuorum() bool {
 
 // IsInStep reports whether the replica has no gap and is durable to within a second of the commit index.
 func (g *Group) IsInStep() bool {
-	return g.status.IsComplete && (g.role == Leader || g.follower.lag.isWithin(g.host.Now(), maxInStepLag))
+	isDelayed := g.follower.leaderLink != nil && g.follower.leaderLink.IsDelayed
+	return g.status.IsComplete && (g.role == Leader || !isDelayed && g.follower.lag.isWithin(g.host.Now(), maxInStepLag))
 }
 
 func (g *Group) becomeFollower(cause Cause) {
@@ -105,6 +109,7 @@ func (g *Group) handleLeaderMessage(from ids.Node, message *Message) {
 	}
 	switch message.Kind {
 	case MessageAppend:
+		f.leaderLink.NeedsDelayProbe = true
 		g.handleAppend(message)
 	case MessageCheckpoint:
 		g.handleCheckpoint(message.Checkpoint)

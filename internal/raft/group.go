@@ -48,6 +48,9 @@ type Link struct {
 	Round      uint64
 	Epoch      uint64
 	NeedsRound bool
+	// IsDelayed means that a round trip in the queue of the entries exceeds MaxInStepLag, so the commit index that
+	// arrives with them is too old. Whoever depends on it sets NeedsDelayProbe to have the host measure it.
+	IsDelayed, NeedsDelayProbe bool
 	// IsFull means that the peer drops records and checkpoints, because its WAL has no room.
 	IsFull bool
 	// TimeoutExtension is how much later than usual the peer's frames may be, because the processors are starved.

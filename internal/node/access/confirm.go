@@ -85,8 +85,8 @@ func (v *Verifier) ConfirmAccess(
 		getState(g).confirmations = append(getState(g).confirmations, confirmation{
 			term: g.GetTerm(), round: v.Rounds.RequestRound(), deadline: v.Now() + ConfirmationTimeout, done: done,
 		})
-	case g.IsInStep() && g.GetLeader() != ids.NoNode:
-		v.confirmCurrentReplica(g, func(g *group.Group, err error) {
+	case CanServeAsFollower(g):
+		v.confirmFollower(g, func(g *group.Group, err error) {
 			if err == nil && g.GetRole() == raft.Leader {
 				// It was elected while the read waited, and callers take every leader for a confirmed one.
 				v.ConfirmAccess(id, consistency, clientTerm, done)
@@ -97,6 +97,41 @@ func (v *Verifier) ConfirmAccess(
 	default:
 		done(g, nodeerr.ErrNotLeader)
 	}
+}
+
+// CanServeAsFollower reports whether g is in step with a leader, and keeps the link from that leader measured.
+func CanServeAsFollower(g *group.Group) bool {
+	if g.GetLeader() == ids.NoNode {
+		return false
+	}
+	g.GetLink(g.GetLeader()).NeedsDelayProbe = true
+	return g.IsInStep()
+}
+
+// ListLaggingNodes returns the followers for which the leader g expects CanServeAsFollower to be false.
+func ListLaggingNodes(g *group.Group) (nodes []ids.Node) {
+	g.VisitProgress(func(progress raft.Progress) {
+		link := g.GetLink(progress.Member.Node)
+		if link.NeedsDelayProbe = true; link.IsDelayed || !progress.IsInStep {
+			nodes = append(nodes, progress.Member.Node)
+		}
+	})
+	return nodes
+}
+
+// confirmFollower is confirmCurrentReplica, and then waits for a round trip to the leader unless one was recent.
+// Without it, a stalled link looks like an idle one.
+func (v *Verifier) confirmFollower(g *group.Group, done func(*group.Group, error)) {
+	v.confirmCurrentReplica(g, func(g *group.Group, err error) {
+		switch {
+		case err == nil && g.GetLeader() == ids.NoNode:
+			done(g, nodeerr.ErrNotLeader)
+		case err != nil || g.GetRole() == raft.Leader || v.Rounds.IsLinkMeasured(g.GetLeader()):
+			done(g, err)
+		default:
+			v.Rounds.ConfirmLiveness([]ids.Node{g.GetLeader()}, func(err error) { done(g, err) })
+		}
+	})
 }
 
 // ConfirmLeader is ConfirmAccess for a Linearizable request in any term.

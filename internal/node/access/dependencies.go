@@ -28,6 +28,8 @@ type Rounds interface {
 	GetAnsweredRound() uint64
 	GetStartedRound() uint64
 	RequestRound() uint64
+	IsLinkMeasured(id ids.Node) bool
+	ConfirmLiveness(nodes []ids.Node, done func(error))
 }
 
 // Groups is implemented by group.Table.

@@ -15,8 +15,8 @@ import (
 // if a batch without records arrives before its deadline, which it rounds down to milliseconds in the request.
 const compactedEndDelay = 5 * time.Millisecond
 
-// minInterruptedWait keeps the clients of reads that Request.ShouldEndWait ends from spinning.
-const minInterruptedWait = 100 * time.Millisecond
+// waitCheckInterval precedes each check whether a wait must end early, so no client spins.
+const waitCheckInterval = 100 * time.Millisecond
 
 // pendingRead goes through three stages: confirm each group's leader, wait for data, and collect it. It repeats
 // the last two from each part's NextOffset if compaction has removed everything that a part read.
@@ -25,6 +25,7 @@ type pendingRead struct {
 	request   *Request
 	parts     []readPart
 	startTime time.Duration
+	checkTime time.Duration // of the last shouldEndWait
 	deadline  time.Duration
 	openCount int // confirmations, and later cold reads, in progress
 
@@ -58,6 +59,9 @@ func (s *Service) StartRead(request *Request, isInternal bool) {
 			part.Err, part.Chunks, part.NextOffset, read.parts[i].group = err, nil, part.Offset, g
 			if err == nil && request.Consistency != access.Local {
 				read.parts[i].leaderTerm = g.GetLeaderTerm()
+			}
+			if read.parts[i].leaderTerm != 0 && request.Consistency == access.LeaderOrFollower {
+				part.LaggingNodes = access.ListLaggingNodes(g)
 			}
 			read.finishConfirmation()
 		}
@@ -106,6 +110,9 @@ func (r *pendingRead) checkParts() (isReady bool) {
 			part.Position = g.GetPosition(state.leaderTerm != 0)
 		}
 		if part.Err == nil {
+			part.Err = r.checkFollowerPart(i)
+		}
+		if part.Err == nil {
 			part.Err = r.service.checkRead(g, part, state.leaderTerm)
 		}
 		if part.Err != nil {
@@ -120,6 +127,39 @@ func (r *pendingRead) checkParts() (isReady bool) {
 		}
 	}
 	return isReady || r.availableBytes >= minBytes || len(r.parts) == 0
+}
+
+// checkFollowerPart returns why a follower cannot go on with the part at index of a LeaderOrFollower read, or nil.
+func (r *pendingRead) checkFollowerPart(index int) error {
+	state, part := r.parts[index], &r.request.Groups[index]
+	switch g := state.group; {
+	case r.request.Consistency != access.LeaderOrFollower || state.leaderTerm != 0:
+	case g.IsClosed || !access.CanServeAsFollower(g):
+		return nodeerr.ErrNotLeader
+	case part.NextOffset < part.Position.LogStart:
+		return nodeerr.ErrOffsetOutOfRange // the log start is committed, and never decreases
+	}
+	return nil
+}
+
+// isBeyondFollowerLog reports an offset of which only the leader can tell whether it is out of range. The follower
+// has waitCheckInterval to reach it. A client that waited longer could skip the first records of a recreated topic.
+func (r *pendingRead) isBeyondFollowerLog(index int) bool {
+	state, part := r.parts[index], &r.request.Groups[index]
+	return r.request.Consistency == access.LeaderOrFollower && state.leaderTerm == 0 && part.Err == nil &&
+		part.NextOffset > state.group.GetState().NextOffset
+}
+
+// shouldEndWait reports whether a waiting read must return before its deadline.
+func (r *pendingRead) shouldEndWait() bool {
+	if r.request.Consistency == access.LeaderOrFollower {
+		for index := range r.parts {
+			if r.checkFollowerPart(index) != nil || r.isBeyondFollowerLog(index) {
+				return true
+			}
+		}
+	}
+	return r.request.ShouldEndWait != nil && r.request.ShouldEndWait()
 }
 
 func (s *Service) checkRead(g *group.Group, part *GroupRead, leaderTerm uint64) error {
@@ -188,9 +228,10 @@ func (s *Service) TickReads() {
 	s.expireDiskWaits()
 	s.readAheads = slices.DeleteFunc(s.readAheads, func(read *coldRead) bool { return s.Now() > read.expiry })
 	s.waiting = slices.DeleteFunc(s.waiting, func(read *pendingRead) bool {
-		if read.isWaiting && read.request.ShouldEndWait != nil && s.Now()-read.startTime >= minInterruptedWait &&
-			read.request.ShouldEndWait() {
-			read.deadline = s.Now()
+		if read.isWaiting && s.Now()-max(read.startTime, read.checkTime) >= waitCheckInterval {
+			if read.checkTime = s.Now(); read.shouldEndWait() {
+				read.deadline = s.Now()
+			}
 		}
 		if s.Now() >= read.deadline {
 			read.wake()
@@ -206,6 +247,9 @@ func (r *pendingRead) collect() {
 	budget, isFirst, cold := r.request.MaxBytes-collectedBytes, collectedBytes == 0, coldSelection{read: r}
 	for i, state := range r.parts {
 		part := &r.request.Groups[i]
+		if r.isBeyondFollowerLog(i) {
+			part.Err = nodeerr.ErrNotLeader
+		}
 		if part.Err != nil || part.NextOffset >= part.Position.LogEnd || (budget <= 0 && !isFirst) {
 			continue
 		}
@@ -256,7 +300,7 @@ func (r *pendingRead) finishPart() {
 		request.IsMemoryRefused = r.isMemoryRefused && countRecordBytes(request.Groups) == 0
 		request.Done()
 	case request.WaitAtCompactedEnd && request.MaxWait > 0 && countRecordBytes(request.Groups) == 0:
-		r.deadline += compactedEndDelay
+		r.deadline = max(r.deadline, r.startTime+request.MaxWait+request.CompactedEndExtension) + compactedEndDelay
 		r.collectOrWait()
 	default:
 		r.collect()

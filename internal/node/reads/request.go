@@ -22,6 +22,8 @@ type GroupRead struct {
 	// below Offset. NextOffset can pass Offset with no chunk, where compaction removed everything.
 	Chunks     [][]byte
 	NextOffset int64
+	// LaggingNodes are the followers that would refuse the read. Only a leader lists them, for LeaderOrFollower.
+	LaggingNodes []ids.Node
 }
 
 // ReadMemory is the reservation that covers the records of a read.
@@ -38,11 +40,13 @@ type Request struct {
 	MinBytes    int
 	MaxBytes    int
 	MaxWait     time.Duration
-	// ShouldEndWait, if set, is polled on the loop after minInterruptedWait, and ends the wait as MaxWait does.
+	// ShouldEndWait, if set, is polled on the loop every waitCheckInterval, and ends the wait as MaxWait does.
 	ShouldEndWait func() bool
 	// WaitAtCompactedEnd makes a read that has passed only removed records wait on, as one at the log end does.
 	// Without it, such a read returns its NextOffset at once.
 	WaitAtCompactedEnd bool
+	// CompactedEndExtension is added to MaxWait for such a read.
+	CompactedEndExtension time.Duration
 	// Memory, if set, must grow before a group is read from segments. If it cannot, the group returns no records.
 	// The node sets IsMemoryRefused if the whole read has none for that reason.
 	Memory          ReadMemory

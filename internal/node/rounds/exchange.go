@@ -54,5 +54,6 @@ func (t *Tracker) HandleRoundReply(p *peers.Peer, r *wire.Reader) {
 		bootID == t.Directory.GetBoot().ID && round > p.Link.Round {
 		p.Link.Round, p.Link.Epoch, t.hasProgress = round, epoch, true
 		t.answeredRound = max(t.answeredRound, round)
+		t.settleProbes(p)
 	}
 }

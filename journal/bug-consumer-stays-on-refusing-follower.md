@@ -1,0 +1,15 @@
+# Consumers stay on a follower that refuses them
+
+**Found by:** a model that had not written the code, testing consumers with `client.rack`.
+
+**Symptom:** After a follower lost its link to the leader, or its replica, franz-go, kafka-python and KafkaJS received
+nothing for over 45 s.
+
+**Cause:** These clients keep a preferred replica after `NOT_LEADER_OR_FOLLOWER` until the preference expires.
+
+**Fix:** The follower names the leader as the preferred replica in place of the error. A node that knows no leader still
+answers with the error.
+
+**Cost:** The response waits 50 ms while the leader may still prefer this follower.
+
+**Test:** `TestRefusingFollowerNamesTheLeaderAsPreferredReplica`.
