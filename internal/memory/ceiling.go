@@ -31,6 +31,7 @@ func (c *ClientBudgets) EnforceCeiling(ctx context.Context) {
 func (c *ceiling) handleCollection(ctx context.Context) {
 	if ctx.Err() == nil {
 		liveBytes, limitBytes := measureLiveBytes()
+		adjustSoftLimit(liveBytes)
 		c.applyHeadroom(limitBytes/100*ceilingPercent-liveBytes, time.Now())
 		runtime.AddCleanup(new(*byte), c.handleCollection, ctx) // runs after the next collection
 	}
@@ -75,5 +76,5 @@ func measureLiveBytes() (liveBytes, softLimitBytes int) {
 	for _, sample := range samples[1:] {
 		liveBytes += int(sample.Value.Uint64())
 	}
-	return liveBytes, int(samples[0].Value.Uint64())
+	return liveBytes, getBaseLimit(int(samples[0].Value.Uint64()))
 }

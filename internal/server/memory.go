@@ -25,7 +25,7 @@ const (
 func configureRuntime(memoryLimitBytes int64) {
 	batch.ScaleDecompression(memoryLimitBytes)
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(memoryLimitBytes / 100 * runtimeLimitPercent)
+		memory.SetSoftLimit(memoryLimitBytes/100*runtimeLimitPercent, memoryLimitBytes)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)

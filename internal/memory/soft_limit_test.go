@@ -1,0 +1,37 @@
+package memory
+
+import (
+	"runtime"
+	"runtime/debug"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSoftLimitStaysWithinTheMemoryLimit(t *testing.T) {
+	limit := softLimit{baseBytes: 384 << 20, memoryLimitBytes: 512 << 20}
+	require.Equal(t, 384<<20, limit.computeLimit(200<<20))
+	require.Equal(t, 448<<20, limit.computeLimit(500<<20))
+	small := softLimit{baseBytes: 48 << 20, memoryLimitBytes: 64 << 20}
+	require.Equal(t, 48<<20, small.computeLimit(47<<20))
+}
+
+func TestLiveMemoryAtTheSoftLimitLeavesRoomForGarbage(t *testing.T) {
+	previousLimit := debug.SetMemoryLimit(-1)
+	t.Cleanup(func() {
+		processSoftLimit.Store(nil)
+		debug.SetMemoryLimit(previousLimit)
+	})
+	const baseBytes = 384 << 20
+	SetSoftLimit(baseBytes, 512<<20)
+	NewClientBudgets(512 << 20).EnforceCeiling(t.Context())
+	waitForLimit := func(isExpected func(int64) bool) {
+		require.Eventually(t, func() bool { runtime.GC(); return isExpected(debug.SetMemoryLimit(-1)) }, time.Minute, time.Millisecond)
+	}
+	live := make([]byte, baseBytes)
+	waitForLimit(func(limit int64) bool { return limit >= baseBytes+64<<20 })
+	require.True(t, IsExhausted(), "the added space is not for lasting state")
+	runtime.KeepAlive(live)
+	waitForLimit(func(limit int64) bool { return limit == baseBytes })
+}
