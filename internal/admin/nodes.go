@@ -104,7 +104,12 @@ func (s *Service) changeNodeState(ctx context.Context, selection api.NodeSelecti
 
 // getGroupsOn returns the groups of which one of nodes is, or is to become, a member.
 func (c *clusterState) getGroupsOn(nodes []ids.Node) []ids.Group {
+	leaders := c.getLeaderReports()
+	isSelected := func(member node.MemberReport) bool { return slices.Contains(nodes, member.Node) }
 	return slices.DeleteFunc(c.catalog.GetGroupIDs(), func(id ids.Group) bool {
+		if leader := leaders[id]; leader != nil && slices.ContainsFunc(leader.Members, isSelected) {
+			return false
+		}
 		view := c.getView(id)
 		return !slices.ContainsFunc(nodes, func(node ids.Node) bool { return c.catalog.Groups[id].HoldsReplica(view, node) })
 	})

@@ -695,6 +695,8 @@ components:
           type: array
         recent_change_seconds:
           type: number
+        unknown_leader_count:
+          type: integer
       type: object
     Settings:
       properties:
@@ -1337,6 +1339,8 @@ components:
           type: number
         disk_total_bytes:
           type: integer
+        has_disk_problem:
+          type: boolean
         health:
           type: string
         id:
@@ -1375,6 +1379,10 @@ components:
           type: array
         share_bytes_per_second:
           type: integer
+        unreachable_peers:
+          items:
+            type: integer
+          type: array
         uptime_ns:
           type: integer
         version:

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -11,12 +12,19 @@ import (
 )
 
 func (s *Service) checkSafeToStop(request *http.Request, body *api.NodeSelection) (*api.SafeToStop, error) {
+	_, confirmationErr := node.GetConfirmedCatalog(request.Context(), s.node)
 	catalog, nodes, err := s.selectNodes(*body)
 	if err != nil {
 		return nil, err
 	}
-	groups := s.getLocalState(catalog).getGroupsOn(nodes)
-	return s.collectState(request.Context(), catalog, reportRequest{Groups: groups, LeadersOnly: true}).checkSafeToStop(nodes, groups), nil
+	// The local view of a group whose leader is unreachable may lack members, so every leader reports.
+	state := s.collectState(request.Context(), catalog, reportRequest{AllGroups: true, LeadersOnly: true})
+	result := state.checkSafeToStop(nodes, state.getGroupsOn(nodes))
+	if confirmationErr != nil {
+		result.IsSafe = false
+		result.Reasons = append(result.Reasons, "topics may be missing from this answer: "+confirmationErr.Error())
+	}
+	return result, nil
 }
 
 // checkSafeToStop decides from what the leaders report now, because a view keeps a replica in step for a
@@ -24,11 +32,14 @@ func (s *Service) checkSafeToStop(request *http.Request, body *api.NodeSelection
 func (c *clusterState) checkSafeToStop(nodes []ids.Node, groups []ids.Group) *api.SafeToStop {
 	result := &api.SafeToStop{Nodes: nodes, Reasons: []string{}}
 	leaders := c.getLeaderReports()
-	var leaderless, changing, losingMajority, losingCompleteCopy []string
+	var leaderless, changing, losingMajority, losingCompleteCopy, obstacles []string
 	for _, id := range groups {
 		name, leader := c.catalog.Groups[id].GetName(), leaders[id]
 		if leader == nil {
 			leaderless = append(leaderless, name)
+			if slices.ContainsFunc(nodes, func(id ids.Node) bool { return c.reports[id] == nil }) {
+				result.UnknownLeaderCount++
+			}
 			continue
 		}
 		if slices.Contains(nodes, leader.Leader) {
@@ -37,9 +48,11 @@ func (c *clusterState) checkSafeToStop(nodes []ids.Node, groups []ids.Group) *ap
 				result.RecentChangeSeconds = max(result.RecentChangeSeconds, leader.LeaderChanges[last].Time.Add(leadership.MinLeaderAge).Sub(c.now).Seconds())
 			}
 		}
-		voterCount, remainingVoterCount, completeCount := c.countRemaining(leader, nodes)
-		if remainingVoterCount <= voterCount/2 {
+		voterCount, remainingVoters, completeCount := c.countRemaining(leader, nodes)
+		if len(remainingVoters) <= voterCount/2 {
 			losingMajority = append(losingMajority, name)
+		} else if obstacle := c.findQuorumObstacle(remainingVoters, voterCount); obstacle != "" {
+			losingMajority, obstacles = append(losingMajority, name), append(obstacles, obstacle)
 		} else if leader.IsChanging || c.getView(id).IsChanging {
 			// It needs two majorities, and the report does not tell the sides apart.
 			changing = append(changing, name)
@@ -54,6 +67,8 @@ func (c *clusterState) checkSafeToStop(nodes []ids.Node, groups []ids.Group) *ap
 		}
 	}
 	addReason("would lose the majority", losingMajority)
+	slices.Sort(obstacles)
+	result.Reasons = append(result.Reasons, slices.Compact(obstacles)...)
 	addReason("would lose the only complete copy", losingCompleteCopy)
 	addReason("no leader answered", leaderless)
 	addReason("the membership is changing", changing)
@@ -65,7 +80,7 @@ func (c *clusterState) checkSafeToStop(nodes []ids.Node, groups []ids.Group) *ap
 
 // countRemaining counts a group's voters, and the voters and members that would still hold everything durably once
 // stopped are down. A voter with a gap does not count: the disk of a stopped node may never return.
-func (c *clusterState) countRemaining(leader *node.ReplicaReport, stopped []ids.Node) (voterCount, remainingVoterCount, completeCount int) {
+func (c *clusterState) countRemaining(leader *node.ReplicaReport, stopped []ids.Node) (voterCount int, remainingVoters []ids.Node, completeCount int) {
 	for _, member := range leader.Members {
 		report := c.reports[member.Node]
 		isRunning := report != nil && report.Incarnation == member.Incarnation && !slices.Contains(stopped, member.Node)
@@ -74,11 +89,33 @@ func (c *clusterState) countRemaining(leader *node.ReplicaReport, stopped []ids.
 		}
 		holdsLog := isRunning && member.IsInStep
 		if holdsLog && member.IsVoter {
-			remainingVoterCount++
+			remainingVoters = append(remainingVoters, member.Node)
 		}
 		if holdsLog {
 			completeCount++
 		}
 	}
-	return voterCount, remainingVoterCount, completeCount
+	return voterCount, remainingVoters, completeCount
+}
+
+// findQuorumObstacle says why remainingVoters, a majority of voterCount, could not commit. It returns "" if one of
+// them has links to enough others, and all of those have working disks.
+func (c *clusterState) findQuorumObstacle(remainingVoters []ids.Node, voterCount int) (obstacle string) {
+	for _, leader := range remainingVoters {
+		quorumCount := 0
+		for _, voter := range remainingVoters {
+			switch {
+			case c.reports[voter].HasDiskProblem:
+				obstacle = fmt.Sprintf("the disk of node %d is full or failing", voter)
+			case slices.Contains(c.reports[leader].UnreachablePeers, voter) || slices.Contains(c.reports[voter].UnreachablePeers, leader):
+				obstacle = fmt.Sprintf("the link between nodes %d and %d is broken", min(leader, voter), max(leader, voter))
+			default:
+				quorumCount++
+			}
+		}
+		if quorumCount > voterCount/2 && !c.reports[leader].HasDiskProblem {
+			return ""
+		}
+	}
+	return obstacle
 }

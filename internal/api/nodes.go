@@ -56,6 +56,8 @@ type SafeToStop struct {
 	LosingCompleteCopyCount int      `json:"losing_complete_copy_count"`
 	// LeaderCount is the number of groups that the nodes lead. They do not make a stop unsafe.
 	LeaderCount int `json:"leader_count"`
+	// UnknownLeaderCount is the number of further groups that they may lead: no leader answered, nor did one of the nodes.
+	UnknownLeaderCount int `json:"unknown_leader_count"`
 	// RecentChangeSeconds is the time until every group that the nodes lead has had its leader for a
 	// minute. A stop before then breaks the one-minute rule.
 	RecentChangeSeconds float64 `json:"recent_change_seconds"`

@@ -151,8 +151,12 @@ func getNodeIDs(nodes []api.Node) []ids.Node {
 func (s *session) waitUntilDrained(nodes []ids.Node, timeout time.Duration) error {
 	return s.waitUntil(timeout, func() (string, error) {
 		answer, err := s.client.CheckSafeToStop(s.ctx, api.NodeSelection{Nodes: nodes})
-		if err != nil || answer.LeaderCount == 0 {
+		if err != nil || answer.LeaderCount+answer.UnknownLeaderCount == 0 {
 			return "", err
+		}
+		if answer.LeaderCount == 0 {
+			return fmt.Sprintf("no leader answered for %s, which %s may still lead",
+				formatCount(answer.UnknownLeaderCount, "group"), formatNodes(nodes)), nil
 		}
 		obstacle := fmt.Sprintf("%s still led by %s", formatCount(answer.LeaderCount, "group"), formatNodes(nodes))
 		if answer.RecentChangeSeconds > 0 {

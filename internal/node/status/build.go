@@ -58,6 +58,7 @@ func (r *Reporter) BuildReport(includeReplica func(ids.Group) bool) *Report {
 	report.NotReadyReason = r.findReadinessObstacle()
 	report.IsReady = report.NotReadyReason == ""
 	if r.Health.GetDiskProblem() != "" {
+		report.HasDiskProblem = true
 		report.Problems = append(report.Problems, r.Health.GetDiskProblem())
 	}
 	if report.IsOverloaded {
@@ -72,6 +73,7 @@ func (r *Reporter) BuildReport(includeReplica func(ids.Group) bool) *Report {
 		if p.Link.IsAlive {
 			continue
 		}
+		report.UnreachablePeers = append(report.UnreachablePeers, p.ID)
 		if mismatch := r.Network.GetMismatch(p.ID); mismatch != nil {
 			report.Problems = append(report.Problems, fmt.Sprintf("at the address of node %d: %v", p.ID, mismatch))
 		}

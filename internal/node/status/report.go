@@ -109,4 +109,8 @@ type Report struct {
 	Replicas       []ReplicaReport `json:"replicas,omitempty"`
 
 	IsProducerMemoryFull bool `json:"is_producer_memory_full"`
+	// HasDiskProblem means that the disk is full, failing or stalled, so the node may not store appends.
+	HasDiskProblem bool `json:"has_disk_problem,omitempty"`
+	// UnreachablePeers are the nodes that this one takes for down.
+	UnreachablePeers []ids.Node `json:"unreachable_peers,omitempty"`
 }
