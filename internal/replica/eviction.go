@@ -229,6 +229,7 @@ func (r *Replica) applyRestore(entry *raft.Entry) {
 	restored := decodeWholeProducer(&wire.Reader{Buffer: entry.Data})
 	r.updatePreviousAppend(&restored)
 	*r.producers.getOrCreate(restored.key) = restored
+	r.evicted.ReleaseLookup(restored.key.toStoreKey())
 	r.releasePending(restored.key, entry.Index)
 }
 

@@ -276,13 +276,18 @@ func (t *producerTable) deleteMatching(isMatch func(*producer) bool) {
 // GetProducerCount returns the number of committed producers in memory.
 func (r *Replica) GetProducerCount() int { return len(r.producers.list) }
 
+// GetProducerTableBytes estimates the memory of the committed producers, which an eviction can release.
+func (r *Replica) GetProducerTableBytes() int {
+	return len(r.producers.list)*producerBytes + r.producers.nameBytes
+}
+
 // GetProducerBytes estimates the memory of the producers, a leader's uncommitted ones included.
 func (r *Replica) GetProducerBytes() int {
-	count := len(r.producers.list) + r.evicted.GetStatus().UnwrittenCount
+	count := r.evicted.GetStatus().UnwrittenCount
 	if r.consensus.GetRole() == raft.Leader {
 		count += len(r.pendingProducers)
 	}
-	return count*producerBytes + r.producers.nameBytes
+	return count*producerBytes + r.GetProducerTableBytes()
 }
 
 // FindProducer returns the last committed append of a named producer and its base offset, or nil. groupCount

@@ -32,6 +32,8 @@ type Dependencies struct {
 
 // Scheduler is implemented by iosched.Scheduler.
 type Scheduler interface {
+	GetWindowBytes(class iosched.Class) int64
+	StartForegroundJob(job iosched.Job)
 	SubmitJob(job iosched.Job)
 }
 

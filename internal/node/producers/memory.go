@@ -2,11 +2,13 @@ package producers
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
 	"pacelog/internal/replica"
+	"pacelog/internal/storage/iosched"
 )
 
 const (
@@ -34,13 +36,15 @@ func (m *Manager) StartProducers() {
 
 func (m *Manager) TickProducers() {
 	m.memoryBytes = 0
+	m.budget.ReadWindowBytes = m.Scheduler.GetWindowBytes(iosched.ColdRead)
+	maxTableBytes := m.computeMaxTableBytes()
 	for _, g := range m.Groups.ListGroups() {
 		m.memoryBytes += g.GetProducerBytes()
 		if m.Stores.HasOpenStore(g) && g.HasEvictedProducers() {
 			m.tickProducerStore(g)
 		}
 		if g.CanPropose() && g.UsesProducerStore() {
-			m.proposeEviction(g)
+			m.proposeEviction(g, maxTableBytes)
 		}
 	}
 	isFull := m.IsProducerMemoryFull()
@@ -51,9 +55,31 @@ func (m *Manager) TickProducers() {
 	m.wasFull = isFull
 }
 
-// proposeEviction keeps the tables at half of their bound, so that only a failing disk lets them reach it.
-func (m *Manager) proposeEviction(g *group.Group) {
-	maxBytes := m.Limits.ProducerBytes / 2 / len(m.Groups.ListGroups())
+// computeMaxTableBytes keeps the tables at half of their bound, so that only a failing disk lets them reach it. The
+// largest tables share whatever the others leave.
+func (m *Manager) computeMaxTableBytes() int {
+	availableBytes, totalBytes := m.Limits.ProducerBytes/2, 0
+	m.tableSizes = m.tableSizes[:0]
+	for _, g := range m.Groups.ListGroups() {
+		m.tableSizes = append(m.tableSizes, g.GetProducerTableBytes())
+		totalBytes += g.GetProducerTableBytes()
+	}
+	if totalBytes > availableBytes {
+		slices.Sort(m.tableSizes)
+		for index, size := range m.tableSizes {
+			if share := availableBytes / (len(m.tableSizes) - index); size > share {
+				return share
+			}
+			availableBytes -= size
+		}
+	}
+	return availableBytes
+}
+
+func (m *Manager) proposeEviction(g *group.Group, maxBytes int) {
+	if g.GetProducerTableBytes() > maxBytes {
+		maxBytes = maxBytes * 2 / 3 // each eviction syncs a file on every replica, so it takes half of the table
+	}
 	if m.IsDue(time.Second, uint64(g.ID)) && m.findFullMember(g) != ids.NoNode {
 		maxBytes = min(maxBytes, g.GetProducerBytes()/2) // that node has less memory per replica
 	}

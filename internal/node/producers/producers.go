@@ -20,6 +20,7 @@ type Manager struct {
 	// memoryBytes is the size of the tables at the last tick, plus the producers admitted since.
 	memoryBytes int
 	wasFull     bool
+	tableSizes  []int // the buffer of computeMaxTableBytes
 	budget      producerstore.Budget
 }
 

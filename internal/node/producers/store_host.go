@@ -56,7 +56,8 @@ func (h *producerStoreHost) SubmitJob(job iosched.Job) {
 }
 
 func (h *producerStoreHost) StartJob(job iosched.Job) {
-	h.manager.Loop.Go(func() { job.Run() }, h.holdStoreUntil(job.Done))
+	job.Done = h.holdStoreUntil(job.Done)
+	h.manager.Scheduler.StartForegroundJob(job)
 }
 
 func (h *producerStoreHost) holdStoreUntil(done func()) func() {

@@ -10,6 +10,11 @@ func (s *Scheduler) StartUnpacedJob(job Job) {
 		s.SubmitJob(job)
 		return
 	}
+	s.StartForegroundJob(job)
+}
+
+// StartForegroundJob starts job at once and counts its usage. The caller bounds how many such jobs run.
+func (s *Scheduler) StartForegroundJob(job Job) {
 	var usage vfs.Usage
 	s.loop.Go(func() { usage = job.Run() }, func() {
 		s.status.UsageByClass[job.Class].Add(usage)

@@ -32,12 +32,15 @@ func (f filter) mayContain(hash uint64) bool {
 type Budget struct {
 	// MaxFilterBytes bounds the Bloom filters. A run that gets none is read for every lookup.
 	MaxFilterBytes int
+	// ReadWindowBytes is what the disk can have in progress without delaying the WAL.
+	ReadWindowBytes int64
 
-	filterBytes   int
-	lookupCount   int
-	queuedLookups []func()
-	transferCount int
-	mergeCount    int
+	filterBytes         int
+	lookupCount         int
+	queuedLookups       []func()
+	retainedLookupCount int
+	transferCount       int
+	mergeCount          int
 }
 
 func (b *Budget) allocateFilter(keyCount int64) filter {

@@ -17,16 +17,26 @@ var (
 )
 
 const (
-	// maxRunningLookups bounds the reads of a node, and maxQueuedLookups those that wait. Further callers ask again.
+	// A node runs as many lookups as fit the disk's read window at lookupCostBytes each, within these bounds, so
+	// that a WAL write waits behind few of them.
+	minRunningLookups = 8
 	maxRunningLookups = 64
-	maxQueuedLookups  = 1 << 14
-	// lookupRetention is how long a result waits for its caller. With the rate of the disk, it bounds the results.
-	lookupRetention = 2 * time.Second
+	lookupCostBytes   = 32 << 10
+	// maxQueuedLookups bounds those that wait. Further callers ask again.
+	maxQueuedLookups = 1 << 14
+	// A result outlasts its last use by lookupRetention, so that the retry of a refused append reads nothing. Above
+	// maxRetainedLookups per node, minLookupRetention and the rate of the disk bound the results.
+	lookupRetention    = time.Minute
+	minLookupRetention = 2 * time.Second
+	maxRetainedLookups = 1 << 15
+	// lookupExpiryInterval spaces the scans of a store's results.
+	lookupExpiryInterval = 500 * time.Millisecond
 )
 
 type lookup struct {
 	record  *Record
 	endTime time.Duration // 0 while the read runs
+	useTime time.Duration
 }
 
 // FindRecord returns the newest record of key, or nil if the producer was never evicted or has been dropped.
@@ -45,6 +55,7 @@ func (s *Store) findNewest(key Key) (*Record, error) {
 	case s.HasGaps(), known != nil && known.endTime == 0:
 		return nil, ErrLoading
 	case known != nil:
+		known.useTime = s.host.Now()
 		return known.record, nil
 	}
 	var newest *Record
@@ -115,7 +126,8 @@ func (s *Store) startLookup(target Record, newest *Record, candidates []header) 
 }
 
 func (b *Budget) startLookups() {
-	for b.lookupCount < maxRunningLookups && len(b.queuedLookups) > 0 {
+	maxCount := int(min(max(b.ReadWindowBytes/lookupCostBytes, minRunningLookups), maxRunningLookups))
+	for b.lookupCount < maxCount && len(b.queuedLookups) > 0 {
 		start := b.queuedLookups[0]
 		b.queuedLookups[0], b.queuedLookups = nil, b.queuedLookups[1:]
 		start()
@@ -127,7 +139,28 @@ func (b *Budget) finishLookup() {
 	b.startLookups()
 }
 
+// ReleaseLookup drops the result for key, whose producer is in memory again.
+func (s *Store) ReleaseLookup(key Key) { delete(s.lookups, key) }
+
 func (s *Store) expireLookups() {
-	oldestKept := s.host.Now() - lookupRetention
-	maps.DeleteFunc(s.lookups, func(_ Key, known *lookup) bool { return known.endTime != 0 && known.endTime < oldestKept })
+	now := s.host.Now()
+	if now < s.lookupExpiryTime {
+		return
+	}
+	s.lookupExpiryTime = now + lookupExpiryInterval
+	retention := lookupRetention
+	if s.budget.retainedLookupCount > maxRetainedLookups {
+		retention = minLookupRetention
+	}
+	maps.DeleteFunc(s.lookups, func(_ Key, known *lookup) bool {
+		return known.endTime != 0 && max(known.endTime, known.useTime) < now-retention
+	})
+	s.setRetainedLookupCount(len(s.lookups))
+}
+
+func (s *Store) setRetainedLookupCount(count int) {
+	if count != s.retainedLookupCount { // a store that was never started has no budget
+		s.budget.retainedLookupCount += count - s.retainedLookupCount
+		s.retainedLookupCount = count
+	}
 }

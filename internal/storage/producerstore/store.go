@@ -62,6 +62,9 @@ type Store struct {
 	runs          []*run // by range; none contains another
 	gaps          []segment.Range
 	lookups       map[Key]*lookup
+	// retainedLookupCount is this store's part of the budget's, until lookupExpiryTime.
+	retainedLookupCount int
+	lookupExpiryTime    time.Duration
 
 	host      Host
 	budget    *Budget
@@ -86,6 +89,7 @@ func (s *Store) Close() {
 		return
 	}
 	s.isClosed = true
+	s.setRetainedLookupCount(0)
 	for _, held := range s.runs {
 		s.budget.releaseFilter(held.filter)
 	}
