@@ -79,10 +79,13 @@ func (m *Manager) GetStatus() Status {
 func (m *Manager) ObserveWALWrite(duration time.Duration) {
 	threshold := m.Load.Budget.Disk
 	isFlushBehind := m.Load.Backlog > load.BacklogThreshold/2
-	if m.Load.IsSaturated() || isFlushBehind {
+	hasBacklog := m.Load.IsSaturated() || isFlushBehind
+	if hasBacklog {
 		threshold /= 2 // admission and pacing keep the writes of a saturated disk short
 	}
-	if !m.policy.addWrite(m.Now(), duration, duration > threshold) {
+	// One block of the flush delays a write on any slow disk, so only a backlog shows a lack of bandwidth.
+	isSlow := duration > threshold && (hasBacklog || m.policy.isDeferring || m.Now() < m.policy.trialExpiry)
+	if !m.policy.addWrite(m.Now(), duration, isSlow) {
 		return
 	}
 	status := m.Scheduler.GetStatus()
