@@ -17,6 +17,8 @@ func newScenarioWithPurgedKey(t *testing.T) *scenario {
 	s.appendKeys("deleted")
 	s.appendIncompressible(s.leader, 50)
 	s.compactAndPurge()
+	s.appendReplacedValues(400, 400)
+	s.compactAndPurge()
 	s.appendRecord(batch.Record{Key: []byte("deleted")})
 	s.appendKeys("last")
 	s.compactAndPurge()
@@ -47,14 +49,13 @@ func TestWALDoesNotReplaceALostSegmentBelowThePurgePoint(t *testing.T) {
 	s := newScenarioWithPurgedKey(t)
 	directory := s.third.node.stores.GetStoreDirectory(s.third.getGroup())
 	s.cutPower(s.third)
-	removedCount := 0
+	var rewrittenPath string
 	for _, file := range s.third.fs.ListFiles() {
 		if strings.HasPrefix(file.Path, directory) && file.Size > 1<<20 {
-			require.NoError(t, s.third.fs.Remove(file.Path))
-			removedCount++
+			rewrittenPath = max(rewrittenPath, file.Path)
 		}
 	}
-	require.Equal(t, 1, removedCount)
+	require.NoError(t, s.third.fs.Remove(rewrittenPath))
 	s.start(s.third)
 	s.runFor(time.Minute)
 	require.Len(t, readValues(t, s.third.node, Local, s.awaitCall), len(readValues(t, s.leader.node, Local, s.awaitCall)))

@@ -193,6 +193,7 @@ type Reads interface {
 // Retention is implemented by retention.Planner.
 type Retention interface {
 	ProposeDecisions(g *group.Group)
+	ProtectUnconfirmedTimes(g *group.Group) (isPending bool)
 }
 
 // Leaders is implemented by leaders.Supervisor.

@@ -67,6 +67,7 @@ func (d *Driver) TickMaintenance() {
 }
 
 func (d *Driver) maintainGroup(g *group.Group) {
+	d.Retention.ProtectUnconfirmedTimes(g)
 	if g.CanPropose() && g.IsEstablishedLeader() && g.Placement != nil && g.Config != nil &&
 		d.Metadata.IsCatalogCurrent() {
 		d.Leaders.AdvanceMembership(g)

@@ -62,7 +62,7 @@ func (p *Planner) startErasureCheck(g *group.Group, now int64, lags lagPolicy) b
 	}
 	local.erasureCheckTime = p.Now()
 	oldestTime := g.GetRecentAppendTime(g.GetDurableEnd())
-	if oldestTime != 0 && now-oldestTime > lags.checkInterval.Milliseconds()/2 {
+	if oldestTime != 0 && now-oldestTime > lags.checkInterval.Milliseconds()/2 || oldestTime > p.getMaxValidTime() {
 		p.Flusher.SyncEverything(g)
 	}
 	return true

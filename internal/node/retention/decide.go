@@ -1,7 +1,6 @@
 package retention
 
 import (
-	"slices"
 	"time"
 
 	"pacelog/internal/batch"
@@ -9,8 +8,6 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
-	"pacelog/internal/node/peers"
-	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
@@ -23,10 +20,7 @@ func (p *Planner) ProposeDecisions(g *group.Group) {
 	if !p.IsDue(time.Second, uint64(g.ID)) {
 		return
 	}
-	now := p.Peers.GetTimeBounds().Earliest.UnixMilli()
-	if p.Routes.IsIsolated() && !slices.ContainsFunc(p.Peers.ListPeers(), (*peers.Peer).HasClock) {
-		now = 0 // Nothing is old by one unconfirmed clock. Limits on size still apply.
-	}
+	now := p.getAgeTime(g)
 	settings := g.ReloadDeletionSettings()
 	p.Producers.ProposeProducerExpiry(g, now, settings.ProducerExpiry, settings.NamedProducerExpiry)
 	// A catalog that is catching up may be about to bring settings that the group has not stored yet.
@@ -36,21 +30,14 @@ func (p *Planner) ProposeDecisions(g *group.Group) {
 	}
 }
 
-// getPurgePoint returns the next purge point if it is old enough and every member has compacted through
-// it. Otherwise a replica could copy a record from one source and miss its tombstone at the next.
-func (p *Planner) getPurgePoint(g *group.Group, now, deleteRetentionMillis int64) int64 {
-	state := g.GetState()
-	compactedThrough := max(g.GetCoverage().CompactedThrough, state.LogStart)
-	g.VisitProgress(func(progress raft.Progress) {
-		compactedThrough = min(compactedThrough, progress.Status.CompactedThrough)
-		if !progress.Status.IsComplete {
-			compactedThrough = 0
-		}
-	})
-	if now-state.PurgeCandidateTime < deleteRetentionMillis || compactedThrough < state.PurgeCandidate {
-		return 0
+// mayHaveOldRecords reports whether a search for the records before cutoff could advance the log start.
+func (p *Planner) mayHaveOldRecords(g *group.Group, cutoff int64) bool {
+	local, written := getState(g), g.GetCoverage().Written
+	// A backfill can bring older records, and a corrected clock a cap on the time.
+	if len(g.GetGaps()) > 0 || local.nextAppendTime > p.getMaxValidTime() {
+		local.nextAppendTime = 0
 	}
-	return state.PurgeCandidate
+	return local.nextAppendTime < cutoff && len(written) > 0 && written[len(written)-1].End > g.GetState().LogStart
 }
 
 func (p *Planner) decideRetention(g *group.Group, now int64, config controller.TopicConfig) {
@@ -71,19 +58,15 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 	}
 	keptBytes := p.Compactor.GetBytesAfterPass(g, retainBytes)
 	isTooLarge := config.Delete && config.RetentionBytes >= 0 && coverage.RawBytes > config.RetentionBytes
-	oldestOffset := state.LogStart
-	if gaps := g.GetGaps(); len(gaps) > 0 && gaps[0].Start == oldestOffset {
-		oldestOffset = gaps[0].End
-	}
-	oldestTime := p.Stores.GetStore(g).EstimateAppendTime(oldestOffset)
-	isTooOld := config.Delete && config.RetentionMillis >= 0 && oldestTime != 0 &&
-		oldestTime < now-config.RetentionMillis
+	isTooOld := config.Delete && config.RetentionMillis >= 0 && p.mayHaveOldRecords(g, now-config.RetentionMillis)
 	lags, currentPoint := newLagPolicy(&config, now), max(state.CompactionPoint, state.LogStart)
 	checksErasure := mayCompact && config.MaxCompactionLagMillis > 0 && p.startErasureCheck(g, now, lags)
 	if !needsCompaction && !checksErasure && !isTooLarge && !isTooOld && proposed.PurgePoint <= state.PurgePoint {
 		return
 	}
 	local.isDeciding = true
+	var ageBoundary segment.AgeBoundary
+	hadGap := len(g.GetGaps()) > 0
 	p.Stores.RunStoreJob(g, iosched.Flush, vfs.Alignment, func(store *segment.Store) (total vfs.Usage, err error) {
 		find := func(isNeeded bool, offset *int64, search func(int64) (int64, vfs.Usage, error), argument int64) {
 			if isNeeded && err == nil {
@@ -94,7 +77,12 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 		}
 		find(needsCompaction, &proposed.CompactionPoint, store.FindBatchBySize, keptBytes)
 		find(isTooLarge, &proposed.LogStart, store.FindOffsetBySize, config.RetentionBytes)
-		find(isTooOld, &proposed.LogStart, store.FindOffsetByAge, now-config.RetentionMillis)
+		if isTooOld && err == nil {
+			var usage vfs.Usage
+			ageBoundary, usage, err = store.FindAgeBoundary(now - config.RetentionMillis)
+			total.Add(usage)
+			proposed.LogStart = max(proposed.LogStart, ageBoundary.Offset)
+		}
 		if err == nil {
 			proposed.CompactionPoint, err = lags.limitPoint(store, proposed.CompactionPoint, &total)
 		}
@@ -109,7 +97,12 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 		if err != nil || g.Config == nil || g.ReloadDeletionSettings().Config != config {
 			proposed = replica.Retention{}
 		}
-		p.proposeRetention(g, proposed, func(error) { local.isDeciding = false })
+		p.proposeRetention(g, proposed, func(error) {
+			local.isDeciding = false
+			if isTooOld && !hadGap && g.GetState().LogStart >= ageBoundary.Offset {
+				local.nextAppendTime = ageBoundary.NextAppendTime
+			}
+		})
 	})
 }
 
@@ -163,7 +156,7 @@ func (p *Planner) CompactGroup(id ids.Group, retainBytes int64, done func(error)
 			default:
 				var point int64
 				config := *g.Config
-				lags := newLagPolicy(&config, p.Peers.GetTimeBounds().Earliest.UnixMilli())
+				lags := newLagPolicy(&config, p.getAgeTime(g))
 				recentPoint := findRecentOffsetBySize(g, retainBytes)
 				storedRetainBytes := max(0, retainBytes-int64(g.GetUnflushedBytes()))
 				p.Stores.RunStoreJob(g, iosched.Flush, vfs.Alignment,

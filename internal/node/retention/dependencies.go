@@ -34,7 +34,6 @@ type Peers interface {
 // Routes is implemented by routing.Table.
 type Routes interface {
 	GetGroupView(group ids.Group) controller.GroupView
-	IsIsolated() bool
 }
 
 // Disk is implemented by diskspace.Monitor.
@@ -76,5 +75,6 @@ type Access interface {
 
 // Metadata is implemented by metadata.Service.
 type Metadata interface {
+	GetCatalog() *controller.Catalog
 	IsCatalogFresh() bool
 }

@@ -13,6 +13,8 @@ import (
 type Planner struct {
 	*process.Context
 	Dependencies
+
+	peerClockTime time.Duration // when isClockConfirmed first found a peer's clock, or 0
 }
 
 // Init must precede any other call.
@@ -24,6 +26,11 @@ func (p *Planner) Init(context *process.Context, dependencies Dependencies) {
 type groupState struct {
 	isDeciding       bool
 	erasureCheckTime time.Duration
+	// nextAppendTime is that of the oldest record that the last search by age kept, or 0.
+	nextAppendTime int64
+	purgeWait      purgeWait
+
+	isSavingTimeFloor, hasConfirmedTimes bool
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)

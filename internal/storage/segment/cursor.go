@@ -26,6 +26,7 @@ type view struct {
 	layout         *layout
 	extentStart    int64 // before clipping
 	hasPredecessor bool  // another extent ends at extentStart
+	appendTimeCap  int64
 }
 
 // listViews returns the extents that overlap bounds, at most maxCount, clipped to bounds.
@@ -39,7 +40,9 @@ func (s *Store) listViews(bounds Range, maxCount int) []view {
 			break
 		}
 		start := s.extents[index].Start
-		views = append(views, view{clipped, clipped.file.written, start, index > 0 && s.extents[index-1].End == start})
+		views = append(views, view{
+			clipped, clipped.file.written, start, index > 0 && s.extents[index-1].End == start, clipped.file.appendTimeCap,
+		})
 	}
 	return views
 }

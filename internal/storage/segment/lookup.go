@@ -102,36 +102,52 @@ func (b *Block) skipBatches(maxBytes int64) (offset int64, err error) {
 	return offset, err
 }
 
+// AgeBoundary divides a log by append time.
+type AgeBoundary struct {
+	Offset int64
+	// NextAppendTime is that of the first block that is not old, or 0 if there is none. No search for an earlier time
+	// finds a higher Offset.
+	NextAppendTime int64
+}
+
 // FindOffsetByAge returns the highest block boundary below which everything was appended before
 // appendTime, or 0. A gap below such a boundary counts as old, because the log is in append order.
-func (s *Store) FindOffsetByAge(appendTime int64) (offset int64, usage vfs.Usage, err error) {
+func (s *Store) FindOffsetByAge(appendTime int64) (int64, vfs.Usage, error) {
+	boundary, usage, err := s.FindAgeBoundary(appendTime)
+	return boundary.Offset, usage, err
+}
+
+// FindAgeBoundary is FindOffsetByAge with the time at which its result changes.
+func (s *Store) FindAgeBoundary(appendTime int64) (boundary AgeBoundary, usage vfs.Usage, err error) {
 	err = retryIfMoved(func() error {
-		offset = 0
+		boundary = AgeBoundary{}
 		for _, v := range s.listViews(allOffsets, math.MaxInt) {
-			if v.layout.appendTime < appendTime {
-				offset = v.End
-				continue
+			if v.layout.rawBytes == 0 && v.layout.appendTime >= appendTime {
+				continue // like a gap, because an abandoned range has the time of its recovery
 			}
-			if v.layout.firstAppendTime >= appendTime {
-				return nil
+			found, findErr := s.findAgeInView(&v, appendTime, &usage)
+			if boundary.NextAppendTime = v.capAppendTime(found.NextAppendTime); found.Offset > v.Start {
+				boundary.Offset = found.Offset
 			}
-			oldEnd, findErr := s.findAgeInView(&v, appendTime, &usage)
-			if oldEnd > v.Start {
-				offset = oldEnd
-			}
-			if findErr != nil || oldEnd < v.End {
+			if findErr != nil || found.Offset < v.End {
 				return findErr
 			}
 		}
 		return nil
 	})
-	return offset, usage, err
+	return s.applyTimeFloors(boundary, appendTime), usage, err
 }
 
 // findAgeInView returns the end of the prefix of v that was appended before appendTime.
-func (s *Store) findAgeInView(v *view, appendTime int64, usage *vfs.Usage) (int64, error) {
+func (s *Store) findAgeInView(v *view, appendTime int64, usage *vfs.Usage) (AgeBoundary, error) {
+	if v.capAppendTime(v.layout.appendTime) < appendTime {
+		return AgeBoundary{Offset: v.End}, nil
+	}
+	if v.layout.firstAppendTime >= appendTime {
+		return AgeBoundary{v.Start, v.layout.firstAppendTime}, nil
+	}
 	if err := s.loadIndex(v, usage); err != nil {
-		return 0, err
+		return AgeBoundary{}, err
 	}
 	for index := v.layout.findSpan(v.Start); index < len(v.layout.spans) && v.overlaps(v.layout.getSpanRange(index)); index++ {
 		if v.layout.spans[index].appendTime < appendTime {
@@ -139,13 +155,13 @@ func (s *Store) findAgeInView(v *view, appendTime int64, usage *vfs.Usage) (int6
 		}
 		blocks, err := s.readStoredSpans(v, index, index+1, usage)
 		if err != nil {
-			return 0, err
+			return AgeBoundary{}, err
 		}
 		for _, block := range blocks {
 			if block.AppendTime >= appendTime {
-				return block.Start, nil
+				return AgeBoundary{block.Start, block.AppendTime}, nil
 			}
 		}
 	}
-	return v.End, nil
+	return AgeBoundary{Offset: v.End}, nil
 }

@@ -56,6 +56,11 @@ func (l *storeLoader) load() error {
 			return err
 		}
 	}
+	if slices.Contains(names, timeFloorsName) {
+		if err = l.loadTimeFloors(); err != nil {
+			return err
+		}
+	}
 	for _, id := range ids {
 		if file := l.files[id]; file == nil || !file.isInManifest {
 			if err = l.loadSegment(id); err != nil {

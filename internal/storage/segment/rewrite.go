@@ -23,7 +23,7 @@ type Extent struct {
 	CompactionPoint int64  // of its blocks
 	PurgedPoint     int64  // it has no tombstone below this offset
 	IsSmall         bool   // the file is worth merging with its neighbours
-	IsPartial       bool   // the file also has records that the store no longer serves
+	IsPartial       bool   // the file also has records that are replaced or below the log start
 	EndsBeforeFile  bool   // damage has cut the file after it
 	KeysPath        string // where to cache data derived from the file; deleted with it
 	Fingerprint     uint64 // distinguishes the file from an earlier one with the same name
@@ -73,7 +73,7 @@ func (s *Store) NewRewriter(bounds Range) (*Rewriter, error) {
 			CompactionPoint: written.compactionPoint,
 			PurgedPoint:     current.purgedPoint,
 			IsSmall:         s.options.isSmall(&written.summary),
-			IsPartial:       current.Range != written.Range,
+			IsPartial:       current.Range != written.Range || current.Start < bounds.Start,
 			EndsBeforeFile:  current.End < written.End,
 			KeysPath:        s.getPath(current.file.id, keysSuffix),
 			Fingerprint:     uint64(written.rawBytes)<<32 ^ uint64(written.blockBytes) ^ uint64(written.compactionPoint)<<16,

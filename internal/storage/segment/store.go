@@ -43,7 +43,8 @@ type segmentFile struct {
 	isInManifest     bool // the manifest has its final summary
 	pendingSlot      int  // the header slot that is not known to be durable; guarded by Store.syncMutex
 	// replacedEnd is what this process has written to the header, or 0. Store.syncMutex guards it.
-	replacedEnd int64
+	replacedEnd   int64
+	appendTimeCap int64 // see CapAppendTimes; 0 if there is none
 	// withdrawnReferences is written.references before a sync failed.
 	withdrawnReferences WALFiles
 }
@@ -80,7 +81,8 @@ type Store struct {
 	deletedEnd      int64 // DeleteStep has removed extents up to here
 	damageCount     int64
 	lastDamage      Damage
-	isManifestStale bool // a range was dropped that the files alone would restore
+	timeFloors      []timeFloor // never modified in place
+	isManifestStale bool        // a range was dropped that the files alone would restore
 	// obsoleteReferrers is the obsolete files with references, until their removal is durable.
 	obsoleteReferrers []*segmentFile
 }

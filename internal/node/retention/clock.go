@@ -1,0 +1,81 @@
+package retention
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/peers"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
+)
+
+// An append time that is more than maxClockSkew ahead came from a wrong clock.
+const maxClockSkew = 2 * time.Second
+
+func (p *Planner) getMaxValidTime() int64 {
+	return p.Peers.GetTimeBounds().Latest.Add(maxClockSkew).UnixMilli()
+}
+
+// isClockConfirmed reports that a peer has told its time, or that the cluster has no other node.
+func (p *Planner) isClockConfirmed() bool {
+	if p.peerClockTime == 0 && slices.ContainsFunc(p.Peers.ListPeers(), (*peers.Peer).HasClock) {
+		p.peerClockTime = p.Now()
+	}
+	if p.peerClockTime != 0 {
+		return true
+	}
+	nodes := p.Metadata.GetCatalog().Nodes
+	return !slices.ContainsFunc(slices.Sorted(maps.Keys(nodes)), func(id ids.Node) bool {
+		return id != p.Config.ID && nodes[id].State != controller.NodeDecommissioned
+	})
+}
+
+// getAgeTime returns the Unix milliseconds by which the leader judges ages. It is 0, so that nothing is old, while a
+// single clock would decide. Limits on size still apply.
+func (p *Planner) getAgeTime(g *group.Group) int64 {
+	if !p.isClockConfirmed() || p.ProtectUnconfirmedTimes(g) {
+		return 0
+	}
+	bounds := p.Peers.GetTimeBounds()
+	if p.Stores.HasOpenStore(g) {
+		p.Stores.GetStore(g).CapAppendTimes(bounds.Latest.UnixMilli(), p.getMaxValidTime())
+	}
+	return bounds.Earliest.UnixMilli()
+}
+
+// ProtectUnconfirmedTimes covers the appends that a sole voter took before it had heard any peer's clock. Its own may
+// have been slow, so they count as appended when the first peer answered. It reports whether that is yet to be saved.
+func (p *Planner) ProtectUnconfirmedTimes(g *group.Group) (isPending bool) {
+	local := getState(g)
+	if local.hasConfirmedTimes || !g.IsEstablishedLeader() {
+		return false
+	}
+	if local.isSavingTimeFloor || g.Config == nil || !p.Stores.HasOpenStore(g) {
+		return true
+	}
+	isConfirmed, hasUnknownFloor := p.isClockConfirmed(), p.Stores.GetStore(g).HasUnknownTimeFloor()
+	termStarts := g.GetTermStarts()
+	startOffset := termStarts[len(termStarts)-1].Offset
+	hasUnconfirmedAppends := len(g.GetMembership().Members) == 1 && g.GetState().NextOffset > startOffset &&
+		(!isConfirmed || p.Now()-g.GetLeaderAge() < p.peerClockTime)
+	floorTime := p.Peers.GetTimeBounds().Latest.UnixMilli()
+	switch {
+	case isConfirmed && !hasUnconfirmedAppends && !hasUnknownFloor:
+		local.hasConfirmedTimes = true
+		return false
+	case !isConfirmed && (!hasUnconfirmedAppends || hasUnknownFloor):
+		return false
+	case !isConfirmed:
+		floorTime = segment.UnknownTime
+	}
+	local.isSavingTimeFloor = true
+	p.Stores.RunStoreJob(g, iosched.Flush, vfs.Alignment, func(store *segment.Store) (vfs.Usage, error) {
+		return store.SaveTimeFloor(startOffset, floorTime)
+	}, func(err error) { local.isSavingTimeFloor, local.hasConfirmedTimes = false, isConfirmed && err == nil })
+	return true
+}

@@ -1,0 +1,105 @@
+package segment
+
+import (
+	"errors"
+	"math"
+	"path"
+	"slices"
+
+	"pacelog/internal/storage/vfs"
+)
+
+// Blocks keep the append time that a wrong clock gave them. The searches by age correct it with a cap per file, for
+// times in the future, and with floors, for times that no second clock has confirmed.
+
+const (
+	timeFloorsName    = "time-floors"
+	maxTimeFloorCount = 64
+	// UnknownTime is the time of a floor that is still being measured.
+	UnknownTime = math.MaxInt64
+)
+
+// timeFloor makes the records from offset on count as appended at appendTime or later.
+type timeFloor struct{ offset, appendTime int64 }
+
+// CapAppendTimes makes the files with a time after maxValidTime count as appended no later than now, or than the
+// next file. A cap lasts only while the time is invalid, so a clock that is corrected leaves none. It does no I/O.
+func (s *Store) CapAppendTimes(now, maxValidTime int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	laterTime := now
+	for _, current := range slices.Backward(s.extents) {
+		file := current.file
+		switch {
+		case file.written.appendTime <= maxValidTime:
+			file.appendTimeCap, laterTime = 0, file.written.appendTime
+		case file.appendTimeCap == 0:
+			file.appendTimeCap, file.isSealed = laterTime, true // the cap would not hold for further blocks
+		}
+	}
+}
+
+// capAppendTime takes a time of the view's file.
+func (v *view) capAppendTime(appendTime int64) int64 {
+	if v.appendTimeCap == 0 {
+		return appendTime
+	}
+	return min(appendTime, v.appendTimeCap)
+}
+
+func (s *Store) listTimeFloors() []timeFloor {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.timeFloors
+}
+
+// HasUnknownTimeFloor reports a floor at UnknownTime. It does no I/O.
+func (s *Store) HasUnknownTimeFloor() bool {
+	floors := s.listTimeFloors()
+	return len(floors) > 0 && floors[len(floors)-1].appendTime == UnknownTime
+}
+
+// SaveTimeFloor durably makes the records from offset on count as appended at appendTime or later. If a floor at
+// UnknownTime exists, it gets appendTime instead.
+func (s *Store) SaveTimeFloor(offset, appendTime int64) (vfs.Usage, error) {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	floors := slices.Clone(s.listTimeFloors())
+	if s.HasUnknownTimeFloor() {
+		floors[len(floors)-1].appendTime = appendTime
+	} else {
+		floors = append(floors[max(0, len(floors)+1-maxTimeFloorCount):], timeFloor{offset, appendTime})
+	}
+	var content []byte
+	for _, floor := range floors {
+		content = appendFields(content, []*int64{&floor.offset, &floor.appendTime})
+	}
+	err := vfs.WriteSmallFile(s.fs, path.Join(s.directory, timeFloorsName), content)
+	if err == nil {
+		s.update(func() { s.timeFloors = floors })
+	}
+	return vfs.Usage{WrittenBytes: vfs.Alignment, SyncCount: 2}, err
+}
+
+func (l *storeLoader) loadTimeFloors() error {
+	content, err := vfs.ReadSmallFile(l.fs, path.Join(l.directory, timeFloorsName))
+	l.usage.ReadBytes += vfs.Alignment
+	if errors.Is(err, vfs.ErrDamaged) {
+		return nil
+	}
+	reader := fieldReader{remaining: content}
+	for floor := (timeFloor{}); reader.readFields([]*int64{&floor.offset, &floor.appendTime}); {
+		l.timeFloors = append(l.timeFloors, floor)
+	}
+	return err
+}
+
+// applyTimeFloors lowers boundary to the first floor from appendTime on.
+func (s *Store) applyTimeFloors(boundary AgeBoundary, appendTime int64) AgeBoundary {
+	for _, floor := range s.listTimeFloors() {
+		if floor.appendTime >= appendTime && floor.offset < boundary.Offset {
+			boundary = AgeBoundary{floor.offset, floor.appendTime}
+		}
+	}
+	return boundary
+}
