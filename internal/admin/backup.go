@@ -79,7 +79,9 @@ func (s *Service) getBackupCatalog(request *http.Request, _ *api.Empty) (*api.Ba
 	if err != nil {
 		return nil, err
 	}
-	return &api.BackupCatalog{Cluster: s.node.GetCluster(), ClusterVersion: catalog.ClusterVersion, Export: catalog.BuildExport()}, nil
+	return &api.BackupCatalog{
+		Cluster: s.node.GetCluster(), ClusterVersion: catalog.ClusterVersion, SkippedGroups: catalog.GetSkippedGroups(), Export: catalog.BuildExport(),
+	}, nil
 }
 
 func (s *Service) takeSnapshot(request *http.Request, body *api.SnapshotRequest) (*node.Snapshot, error) {

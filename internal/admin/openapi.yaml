@@ -72,6 +72,8 @@ components:
           additionalProperties:
             type: string
           type: object
+        skipped_groups:
+          $ref: '#/components/schemas/controller.SkippedGroups'
         topics:
           items:
             $ref: '#/components/schemas/controller.Topic'
@@ -1068,6 +1070,17 @@ components:
             $ref: '#/components/schemas/controller.User'
           type: array
       type: object
+    controller.SkippedGroups:
+      properties:
+        except:
+          items:
+            type: integer
+          type: array
+        ranges:
+          items:
+            $ref: '#/components/schemas/controller.groupRange'
+          type: array
+      type: object
     controller.TimestampLimit:
       properties:
         is_set:
@@ -1143,6 +1156,13 @@ components:
           $ref: '#/components/schemas/controller.Credential'
         scram_sha_512:
           $ref: '#/components/schemas/controller.Credential'
+      type: object
+    controller.groupRange:
+      properties:
+        end:
+          type: integer
+        start:
+          type: integer
       type: object
     iosched.Status:
       properties:
@@ -1405,6 +1425,8 @@ components:
       type: object
     node.Snapshot:
       properties:
+        compacted_through:
+          type: integer
         continues_earlier:
           type: boolean
         history:

@@ -20,6 +20,8 @@ import (
 type BackupCatalog struct {
 	Cluster        ids.Cluster     `json:"cluster,string"`
 	ClusterVersion version.Cluster `json:"cluster_version"`
+	// SkippedGroups is empty from version 0.3.0.
+	SkippedGroups controller.SkippedGroups `json:"skipped_groups"`
 	controller.Export
 }
 

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 )
 
 // Error codes beyond those of controller.ErrorCode.
@@ -47,6 +48,7 @@ type Client struct {
 	serverURL      string
 	httpClient     *http.Client
 	user, password string
+	stallTimeout   time.Duration // 0 means none
 }
 
 // NewClient returns a client for a URL such as http://127.0.0.1:8080.
@@ -56,7 +58,9 @@ func NewClient(serverURL string, httpClient *http.Client) *Client {
 
 // WithBasicAuth returns a client that authenticates as user.
 func (c *Client) WithBasicAuth(user, password string) *Client {
-	return &Client{serverURL: c.serverURL, httpClient: c.httpClient, user: user, password: password}
+	changed := *c
+	changed.user, changed.password = user, password
+	return &changed
 }
 
 // call is callPath for an admin endpoint.
@@ -84,7 +88,7 @@ func callPath[Response any](ctx context.Context, c *Client, method, path string,
 	if c.user != "" {
 		request.SetBasicAuth(c.user, c.password)
 	}
-	response, err := c.httpClient.Do(request)
+	response, err := c.sendRequest(request)
 	if err != nil {
 		return nil, err
 	}

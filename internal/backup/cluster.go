@@ -62,6 +62,17 @@ func (c *Cluster) getNodeClient(ctx context.Context, id ids.Node) (*api.Client, 
 	return c.clients[id], nil
 }
 
+func (c *Cluster) connectLeader(ctx context.Context, id ids.Group) (*api.Client, error) {
+	group, err := c.Client.DescribeGroup(ctx, fmt.Sprint(id))
+	if err != nil {
+		return nil, err
+	}
+	if group.Leader == ids.NoNode {
+		return nil, newTransientError("the group has no leader")
+	}
+	return c.getNodeClient(ctx, group.Leader)
+}
+
 func newTransientError(format string, arguments ...any) error {
 	return &api.Error{Code: api.CodeUnavailable, Message: fmt.Sprintf(format, arguments...)}
 }

@@ -23,7 +23,12 @@ import (
 type CreateOptions struct {
 	// SkipChecksums checks only the sizes of the files that are kept from the previous backup.
 	SkipChecksums bool
+	// DiscardsLostRecords replaces the previous backup instead of failing with ErrLostRecords.
+	DiscardsLostRecords bool
 }
+
+// ErrLostRecords means that the previous backup may have the only copy of records that nobody has deleted.
+var ErrLostRecords = errors.New("the backup holds records that the cluster has lost in a recovery")
 
 // creation is one run of Create.
 type creation struct {
@@ -68,6 +73,9 @@ func Create(ctx context.Context, cluster *Cluster, path string, options CreateOp
 	}
 	if catalog, err = c.copyCluster(ctx, catalog); err != nil {
 		return nil, err
+	}
+	if err := c.next.checkCoverage(&catalog.Export); err != nil {
+		return nil, fmt.Errorf("the new backup is incomplete, so the previous one stays: %w", err)
 	}
 	if err := c.commitManifest(catalog); err != nil {
 		return nil, err
@@ -118,13 +126,16 @@ func (c *creation) copyCluster(ctx context.Context, catalog *api.BackupCatalog) 
 
 // copyNewGroups makes the next manifest's groups those of the included topics, apart from any that are being deleted.
 func (c *creation) copyNewGroups(ctx context.Context, catalog *api.BackupCatalog, isIncluded map[[16]byte]bool) (int, error) {
+	if err := c.checkForgottenGroups(catalog); err != nil {
+		return 0, err
+	}
 	var copiers []*groupCopier
 	isLive := map[ids.Group]bool{}
 	for _, topic := range catalog.Topics {
 		for partition, id := range topic.Groups {
 			if isLive[id] = true; isIncluded[topic.ID] && c.next.Groups[id] == nil {
 				group := controller.Group{ID: id, Topic: topic.Name, Partition: int32(partition)}
-				copiers = append(copiers, &groupCopier{creation: c, id: id, name: group.GetName()})
+				copiers = append(copiers, &groupCopier{creation: c, id: id, name: group.GetName(), config: topic.Config})
 			}
 		}
 	}
@@ -142,6 +153,22 @@ func (c *creation) copyNewGroups(ctx context.Context, catalog *api.BackupCatalog
 		}
 	}
 	return len(copiers), err
+}
+
+// checkForgottenGroups refuses to drop a group that the catalog lacks although its topic was not deleted.
+func (c *creation) checkForgottenGroups(catalog *api.BackupCatalog) error {
+	isLive := map[ids.Group]bool{}
+	for _, topic := range catalog.Topics {
+		for _, id := range topic.Groups {
+			isLive[id] = true
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.previous.Groups)) {
+		if !c.DiscardsLostRecords && !isLive[id] && (id >= catalog.NextGroup || catalog.SkippedGroups.HasGroup(id)) {
+			return fmt.Errorf("group %s (ID %d): %w", c.previous.Groups[id].Name, id, ErrLostRecords)
+		}
+	}
+	return nil
 }
 
 func (c *creation) startCopyPhase(ctx context.Context, copiers []*groupCopier) error {

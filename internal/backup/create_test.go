@@ -41,6 +41,9 @@ type fakeNode struct {
 	offsets                     segment.Range
 	compactionPoint, purgePoint int64
 	isForked                    bool
+	compactedThrough            int64
+	blockRawBytes               int // unless 0, blocks hold a record of about this size
+	options                     CreateOptions
 	beforeRead                  func(offset int64) error
 	reads                       []string // "GROUP@OFFSET"
 }
@@ -51,7 +54,7 @@ func newTopic(name string, groups ...ids.Group) controller.Topic {
 
 func startFakeNode(t *testing.T) *fakeNode {
 	f := &fakeNode{t: t, path: filepath.Join(t.TempDir(), "backup"), offsets: segment.Range{End: 30}}
-	f.catalog = api.BackupCatalog{Cluster: 1, Export: controller.Export{Topics: []controller.Topic{newTopic("t", 2)}}}
+	f.catalog = api.BackupCatalog{Cluster: 1, Export: controller.Export{Topics: []controller.Topic{newTopic("t", 2)}, NextGroup: 10}}
 	mux := http.NewServeMux()
 	for path, serve := range map[string]func(*http.Request) any{
 		"/nodes":                     func(*http.Request) any { return api.Nodes{Nodes: []api.Node{{}}} },
@@ -60,7 +63,7 @@ func startFakeNode(t *testing.T) *fakeNode {
 		"/backup/catalog":            func(*http.Request) any { return f.catalog },
 		"/backup/groups/{id}/blocks": f.readBlocks,
 		"/backup/groups/{id}/snapshot": func(*http.Request) any {
-			return node.Snapshot{Offsets: f.offsets, State: fmt.Append(nil, f.offsets), ContinuesEarlier: !f.isForked}
+			return node.Snapshot{Offsets: f.offsets, State: fmt.Append(nil, f.offsets), ContinuesEarlier: !f.isForked, CompactedThrough: f.compactedThrough}
 		},
 	} {
 		mux.HandleFunc(api.PathPrefix+path, func(w http.ResponseWriter, request *http.Request) {
@@ -109,7 +112,12 @@ func (f *fakeNode) readBlocks(request *http.Request) any {
 	f.reads = append(f.reads, fmt.Sprintf("%s@%d", request.PathValue("id"), start))
 	// An empty block's compaction point is its end.
 	block := segment.EncodeEmptyBlock(segment.Range{Start: start, End: max(start+blockLength, f.compactionPoint)}, 1)
-	return api.EncodeSnapshotBlocks(&node.SnapshotBlocks{Blocks: []segment.Block{block}, CleanPoint: f.purgePoint, PurgePoint: f.purgePoint})
+	if f.blockRawBytes > 0 {
+		block = newFilledBlock(start, f.blockRawBytes)
+	}
+	return api.EncodeSnapshotBlocks(&node.SnapshotBlocks{
+		Blocks: []segment.Block{block}, CleanPoint: max(f.purgePoint, f.compactedThrough), PurgePoint: f.purgePoint,
+	})
 }
 
 // runAtOffset runs change before the next read of offset, which fails with its error.
@@ -125,7 +133,7 @@ func (f *fakeNode) runAtOffset(offset int64, change func() error) {
 
 func (f *fakeNode) createBackup() error {
 	f.reads = nil
-	_, err := Create(f.t.Context(), f.cluster, f.path, CreateOptions{}, discardedProgress{})
+	_, err := Create(f.t.Context(), f.cluster, f.path, f.options, discardedProgress{})
 	return err
 }
 
@@ -164,7 +172,7 @@ func TestIncrementalBackup(t *testing.T) {
 		"appends":                     {func(*fakeNode) {}, []string{"2@30"}, 4},
 		"purge of copied offsets":     {func(f *fakeNode) { f.purgePoint = 30 }, []string{"2@30"}, 4},
 		"purge of uncopied offsets":   {func(f *fakeNode) { f.purgePoint = 31 }, append([]string{"2@30"}, everything...), 4},
-		"recovery that reuses offset": {func(f *fakeNode) { f.isForked = true }, everything, 4},
+		"recovery that reuses offset": {func(f *fakeNode) { f.isForked, f.options.DiscardsLostRecords = true, true }, everything, 4},
 		"retention":                   {func(f *fakeNode) { f.offsets = segment.Range{Start: 50, End: 60} }, []string{"2@50"}, 4},
 		"topic deletion":              {func(f *fakeNode) { f.catalog.Topics = nil }, nil, 2},
 	} {
@@ -257,27 +265,4 @@ func TestCreateRefusesAnotherClusterAndAnOpenBackup(t *testing.T) {
 	require.NoError(t, opened.Close())
 	f.catalog.Cluster = 2
 	require.ErrorContains(t, f.createBackup(), "holds a backup of cluster 0000000000000001")
-}
-
-func TestCreateEndsIfRetentionIsFasterThanTheCopy(t *testing.T) {
-	// Each block that is copied lets the log advance by step. The fourth snapshot is the last.
-	for step, expected := range map[int64]segment.Range{20: {Start: 80, End: 90}, 40: {Start: 150, End: 150}} {
-		f := startFakeNode(t)
-		f.beforeRead = func(offset int64) error {
-			if offset == f.offsets.Start {
-				return nil
-			}
-			f.offsets = segment.Range{Start: f.offsets.Start + step, End: f.offsets.End + step}
-			return newTransientError("the offset is below the log start")
-		}
-		require.NoError(t, f.createBackup())
-		m, err := verifyBackup(t.Context(), f.path)
-		require.NoError(t, err)
-		copied := m.Groups[2]
-		require.Equal(t, expected, copied.Offsets)
-		require.Equal(t, expected.End, copied.getChunksEnd())
-		state := fmt.Append(nil, segment.Range{Start: 3 * step, End: expected.End})
-		require.Equal(t, computeChecksum(state), copied.State.SHA256)
-		require.Equal(t, []string{"t:0"}, m.summarize(0).TruncatedGroups)
-	}
 }

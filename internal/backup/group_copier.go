@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"pacelog/internal/api"
+	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/storage/segment"
@@ -19,9 +20,9 @@ const (
 	chunkBytes = 32 << 20
 	// A smaller last chunk is extended, so that frequent backups do not add a file each.
 	minChunkBytes = 4 << 20
-	// A group is copied again once its chunks exceed twice its stored size plus minObsoleteBytes.
-	// That follows compaction at an amortized cost.
-	minObsoleteBytes = 1 << 20
+	// A group is copied again once its chunks exceed twice its stored size, which follows compaction at an amortized
+	// cost. Up to maxExactCopyBytes, the stored size is mostly padding, so it is copied again after any removal.
+	maxExactCopyBytes = 1 << 20
 	// maxRestartCount bounds how often compaction may invalidate the copy of one group.
 	maxRestartCount = 20
 	// maxExpiryCount bounds the snapshots of one group that are replaced because retention has passed the copy.
@@ -31,21 +32,24 @@ const (
 // errOvertaken means that compaction has removed records which the snapshot or the earlier chunks depend on.
 var errOvertaken = errors.New("compaction overtakes the copy; raise the topic's compaction.retain.bytes or delete.retention.ms")
 
+// errOutrun means that retention keeps deleting records before they are copied.
+var errOutrun = errors.New("retention deletes records faster than they are copied; raise it, or back up under less load")
+
 // groupCopier brings the copy of one group up to a current snapshot. The cluster retains nothing for it: after any
 // conflict it takes a new snapshot, and keeps the chunks that still fit.
 type groupCopier struct {
 	*creation
-	id   ids.Group
-	name string
-	copy groupCopy
+	id     ids.Group
+	name   string
+	copy   groupCopy
+	config controller.TopicConfig
 
 	isDeleted       bool
 	receivedBytes   int64
 	unreportedBytes int64 // of the group's share of the progress
 
-	// snapshot is nil until its producer files are copied.
-	snapshot    *node.Snapshot
-	expiryCount int
+	hasEarlierChunks bool // of another run
+	expiryCount      int
 }
 
 func (g *groupCopier) copyGroup(ctx context.Context) error {
@@ -55,7 +59,6 @@ func (g *groupCopier) copyGroup(ctx context.Context) error {
 	}
 	err := errOvertaken
 	for restartCount := 0; errors.Is(err, errOvertaken) && restartCount <= maxRestartCount; restartCount++ {
-		g.snapshot = nil
 		err = g.cluster.retryWithProgress(ctx, &g.receivedBytes, func() error { return g.copySnapshot(ctx) })
 	}
 	if g.isDeleted = isNotFound(err); err != nil && !g.isDeleted {
@@ -88,7 +91,7 @@ func (g *groupCopier) loadEarlierCopy(ctx context.Context) error {
 		if ctx.Err() != nil || !g.isIntact(kept.file) {
 			break
 		}
-		g.copy.Chunks = append(g.copy.Chunks, kept)
+		g.copy.Chunks, g.hasEarlierChunks = append(g.copy.Chunks, kept), true
 		g.reportProgress(kept.SizeBytes)
 	}
 	return errors.Join(ctx.Err(), makeDirectory(g.directory.getGroupPath(g.id)))
@@ -101,19 +104,8 @@ func (g *groupCopier) isIntact(kept file) bool {
 	return g.directory.copyVerified(io.Discard, g.id, kept) == nil
 }
 
-func (g *groupCopier) connectLeader(ctx context.Context) (*api.Client, error) {
-	group, err := g.cluster.Client.DescribeGroup(ctx, fmt.Sprint(g.id))
-	if err != nil {
-		return nil, err
-	}
-	if group.Leader == ids.NoNode {
-		return nil, newTransientError("the group has no leader")
-	}
-	return g.cluster.getNodeClient(ctx, group.Leader)
-}
-
 func (g *groupCopier) copySnapshot(ctx context.Context) error {
-	leader, err := g.connectLeader(ctx)
+	leader, err := g.cluster.connectLeader(ctx, g.id)
 	if err != nil {
 		return err
 	}
@@ -124,16 +116,30 @@ func (g *groupCopier) copySnapshot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !g.keepSnapshot(snapshot) {
-		g.snapshot = nil
-		g.copy.adoptSnapshot(snapshot)
-		// The producer files come first: a merge replaces them with a file that may be newer than the snapshot.
-		if err := g.copyProducers(ctx, leader, snapshot); err != nil {
+	if !snapshot.ContinuesEarlier {
+		if err := g.checkLostRecords(ctx, leader); err != nil {
 			return err
 		}
-		g.snapshot = snapshot
 	}
-	for g.copy.getChunksEnd() < g.copy.Offsets.End {
+	// A copy that is slower than the group's appends never reaches the end of a snapshot.
+	if g.receivedBytes > 0 && snapshot.Offsets.Start > g.copy.getChunksEnd() {
+		if g.expiryCount++; g.expiryCount > maxExpiryCount {
+			return errOutrun
+		}
+	}
+	g.copy.adoptSnapshot(snapshot)
+	// The producer files come first: a merge replaces them with a file that may be newer than the snapshot.
+	if err := g.copyProducers(ctx, leader, snapshot); err != nil {
+		return err
+	}
+	for {
+		// The new chunks count too, but one run starts again only once.
+		if g.hasEarlierChunks && (len(g.copy.Chunks) == 0 || g.hasTooManyObsoleteRecords(snapshot)) {
+			g.copy.Chunks, g.hasEarlierChunks = nil, false
+		}
+		if g.copy.getChunksEnd() >= g.copy.Offsets.End {
+			break
+		}
 		if err := g.copyChunk(ctx, leader, snapshot.Term); err != nil {
 			return err
 		}
@@ -141,39 +147,58 @@ func (g *groupCopier) copySnapshot(ctx context.Context) error {
 	if slices.ContainsFunc(g.copy.Chunks, func(c chunk) bool { return c.CompactionPoint > g.copy.Offsets.End }) {
 		return errOvertaken
 	}
-	g.copiedBytes.Add(int64(len(g.snapshot.State)))
-	g.copy.State, err = g.directory.addSmallFile(g.id, g.snapshot.State)
+	g.copiedBytes.Add(int64(len(snapshot.State)))
+	g.copy.State, err = g.directory.addSmallFile(g.id, snapshot.State)
 	return err
 }
 
-// keepSnapshot reports whether the copy continues toward its previous snapshot, without the records that retention has
-// deleted since. A copy that is slower than the group's appends would never reach the end of the latest one.
-func (g *groupCopier) keepSnapshot(latest *node.Snapshot) bool {
-	if g.snapshot == nil || !latest.ContinuesEarlier {
-		return false
+// checkLostRecords refuses to replace the previous copy if a recovery has lost some of its records.
+func (g *groupCopier) checkLostRecords(ctx context.Context, leader *api.Client) error {
+	previous := g.previous.Groups[g.id]
+	if g.DiscardsLostRecords || previous == nil || len(previous.Chunks) == 0 {
+		return nil
 	}
-	isExpired := latest.Offsets.Start > g.copy.getChunksEnd()
-	if isExpired {
-		g.expiryCount++
+	snapshot, err := leader.TakeSnapshot(ctx, g.id, api.SnapshotRequest{Earlier: previous.History})
+	if err == nil && !snapshot.ContinuesEarlier {
+		return ErrLostRecords
 	}
-	if g.expiryCount <= maxExpiryCount {
-		return false
-	}
-	if isExpired {
-		g.copy.Offsets.Start = min(latest.Offsets.Start, g.copy.Offsets.End)
-		g.copy.Chunks, g.copy.IsTruncated = nil, true
-	}
-	return true
+	return err
 }
 
-// adoptSnapshot drops the chunks that are not part of snapshot's log, or not worth keeping.
+// adoptSnapshot drops the chunks that are not part of snapshot's log.
 func (g *groupCopy) adoptSnapshot(snapshot *node.Snapshot) {
-	g.Offsets, g.History, g.IsTruncated = snapshot.Offsets, snapshot.History, false
+	g.Offsets, g.History = snapshot.Offsets, snapshot.History
 	g.Chunks = slices.DeleteFunc(g.Chunks, func(c chunk) bool { return c.End <= g.Offsets.Start })
-	isMostlyObsolete := g.sumChunkBytes() > 2*snapshot.StoredBytes+minObsoleteBytes
-	if !snapshot.ContinuesEarlier || isMostlyObsolete {
+	// A recovery can lower the log start.
+	if !snapshot.ContinuesEarlier || len(g.Chunks) > 0 && g.Chunks[0].Start > g.Offsets.Start {
 		g.Chunks = nil
 	}
+}
+
+// hasTooManyObsoleteRecords reports whether the group must be copied again, without what the cluster has removed.
+func (g *groupCopier) hasTooManyObsoleteRecords(snapshot *node.Snapshot) bool {
+	var rawBytes int64
+	var mayBeObsolete, hasUnknownSize bool
+	for _, c := range g.copy.Chunks {
+		mayBeObsolete = mayBeObsolete || c.Start < snapshot.Offsets.Start || max(c.CleanPoint, c.Start) < snapshot.CompactedThrough
+		if c.RawBytes == nil {
+			hasUnknownSize = true
+		} else {
+			rawBytes += *c.RawBytes
+		}
+	}
+	// After a restore, obsolete records would count toward retention.bytes and displace live keys.
+	if limitsCompactedSize(&g.config) && (rawBytes > g.config.RetentionBytes || hasUnknownSize) {
+		return true
+	}
+	if g.copy.sumChunkBytes() <= maxExactCopyBytes {
+		return mayBeObsolete
+	}
+	return g.copy.sumChunkBytes() > 2*snapshot.StoredBytes
+}
+
+func limitsCompactedSize(config *controller.TopicConfig) bool {
+	return config.Compact && config.Delete && config.RetentionBytes >= 0
 }
 
 func (g *groupCopy) getChunksEnd() int64 {
@@ -217,7 +242,7 @@ func (g *groupCopier) startChunk() (kept []chunk, next chunk, content []byte, er
 		content, err = g.directory.readVerified(g.id, chunks[last].file)
 		return chunks[:last], chunks[last], content, err
 	}
-	return chunks, chunk{Range: segment.Range{Start: end, End: end}, CleanPoint: math.MaxInt64}, nil, nil
+	return chunks, chunk{Range: segment.Range{Start: end, End: end}, CleanPoint: math.MaxInt64, RawBytes: new(int64)}, nil, nil
 }
 
 // copyChunk adds the next chunk. It keeps the blocks that have arrived before an error.
@@ -246,9 +271,12 @@ func (g *groupCopier) copyChunk(ctx context.Context, leader *api.Client, term in
 			g.copy.Chunks = nil
 			return nil, errOvertaken
 		}
-		next.CleanPoint = min(next.CleanPoint, result.CleanPoint)
+		next.CleanPoint = min(next.CleanPoint, max(result.CleanPoint, next.End))
 		for _, block := range result.Blocks {
 			next.End, next.CompactionPoint = block.End, max(next.CompactionPoint, block.CompactionPoint)
+			if next.RawBytes != nil {
+				next.RawBytes = new(*next.RawBytes + int64(block.RawBytes))
+			}
 		}
 		buffer = segment.AppendEncoded(buffer[:0], result.Blocks)
 		g.receivedBytes += int64(len(buffer))

@@ -44,7 +44,7 @@ type groupCopy struct {
 	State     file            `json:"state"`
 	Producers []producerFile  `json:"producers"`
 	Chunks    []chunk         `json:"chunks"` // contiguous
-	// IsTruncated means that retention outran the copy, so Offsets starts above the log start in State.
+	// IsTruncated means that Offsets starts above the log start in State. Only version 0.3.0 wrote such copies.
 	IsTruncated bool `json:"is_truncated,omitempty"`
 }
 
@@ -60,6 +60,8 @@ type chunk struct {
 	// No record of the chunk is replaced by one below CleanPoint. Records below CompactionPoint may have replaced some.
 	CleanPoint      int64 `json:"clean_point"`
 	CompactionPoint int64 `json:"compaction_point"`
+	// RawBytes is the uncompressed size. It is nil if version 0.3.0 has written any part of the chunk.
+	RawBytes *int64 `json:"raw_bytes,omitempty"`
 }
 
 func (g *groupCopy) listFiles() []file {
@@ -90,7 +92,7 @@ type Summary struct {
 	SizeBytes  int64     `json:"size_bytes"`
 	// CopiedBytes is what the command has transferred.
 	CopiedBytes int64 `json:"copied_bytes"`
-	// TruncatedGroups lack the records that retention deleted before they could be copied.
+	// TruncatedGroups lack their first records.
 	TruncatedGroups []string `json:"truncated_groups,omitempty"`
 }
 

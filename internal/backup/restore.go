@@ -10,6 +10,7 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
+	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/retry"
 	"pacelog/internal/storage/segment"
@@ -38,14 +39,28 @@ type restoration struct {
 	cluster     *Cluster
 	progress    Progress
 	copiedBytes atomic.Int64
+	// needsCompaction selects the groups whose retention by size must not start before they are as compacted as their source.
+	needsCompaction map[ids.Group]bool
+	isLeaving       map[ids.Node]bool
 }
 
 // Restore verifies the backup, loads it into a new cluster, and waits until all replicas hold it. Each step is
 // idempotent, so a repeated call continues an interrupted one.
 func (b *Backup) Restore(ctx context.Context, cluster *Cluster, options RestoreOptions, progress Progress) (*Summary, error) {
-	r := &restoration{Backup: b, cluster: cluster, progress: progress}
-	if _, err := cluster.listGroups(ctx); err != nil { // a wrong address or login should not wait for the verification
+	r := &restoration{Backup: b, cluster: cluster, progress: progress, needsCompaction: map[ids.Group]bool{}}
+	for _, topic := range b.catalog.Topics {
+		for _, id := range topic.Groups {
+			r.needsCompaction[id] = limitsCompactedSize(&topic.Config) || topic.Config.Compact && options.TopicConfig["retention.bytes"] != ""
+		}
+	}
+	// A wrong address or login should not wait for the verification.
+	target, err := retryRequest(ctx, cluster, func() (*api.BackupCatalog, error) { return cluster.Client.GetBackupCatalog(ctx) })
+	if err != nil {
 		return nil, err
+	}
+	if target.ClusterVersion < b.manifest.ClusterVersion {
+		return nil, fmt.Errorf("the backup has cluster version %d, and the cluster has version %d; "+
+			"upgrade every node, then run pacelog cluster finalize-upgrade", b.manifest.ClusterVersion, target.ClusterVersion)
 	}
 	summary, err := b.Verify(ctx, progress)
 	if err != nil {
@@ -59,6 +74,9 @@ func (b *Backup) Restore(ctx context.Context, cluster *Cluster, options RestoreO
 	}
 	if placement.IsFinished {
 		return summary, ErrAlreadyRestored
+	}
+	if err := r.findLeavingNodes(ctx); err != nil {
+		return nil, err
 	}
 	var totalBytes int64
 	for _, group := range b.manifest.Groups {
@@ -111,8 +129,9 @@ func (r *restoration) restoreGroup(ctx context.Context, group controller.Group) 
 		return err
 	}
 	isUploaded := false
+	var lostNodes []ids.Node
 	for _, initialVoter := range group.InitialVoters {
-		err := r.cluster.retryWithProgress(ctx, &upload.reportedEnd, func() error {
+		attempt := func() error {
 			client, err := r.cluster.getNodeClient(ctx, initialVoter.Node)
 			if err != nil {
 				return err
@@ -122,11 +141,43 @@ func (r *restoration) restoreGroup(ctx context.Context, group controller.Group) 
 				return err
 			}
 			return upload.sendMissingData(ctx, client, needs)
-		})
-		if err != nil && !isNotFound(err) { // an initial voter that has lost its disk is replaced by the group's leader
+		}
+		if r.isLeaving[initialVoter.Node] {
+			err = attempt() // it may be dead
+		} else {
+			err = r.cluster.retryWithProgress(ctx, &upload.reportedEnd, attempt)
+		}
+		switch {
+		case err == nil:
+			isUploaded = true
+		case isNotFound(err) || r.isLeaving[initialVoter.Node] && r.cluster.IsTransient(err):
+			lostNodes = append(lostNodes, initialVoter.Node) // the group's leader replaces it
+		case r.cluster.IsTransient(err):
+			return fmt.Errorf("restore group %s on node %d: %w; restart or decommission that node, then repeat the command",
+				group.GetName(), initialVoter.Node, err)
+		default:
 			return fmt.Errorf("restore group %s on node %d: %w", group.GetName(), initialVoter.Node, err)
 		}
-		isUploaded = isUploaded || err == nil
+	}
+	if 2*len(lostNodes) < len(group.InitialVoters) {
+		return nil
+	}
+	// An earlier run may have got far enough for the group to move.
+	if _, err := retryRequest(ctx, r.cluster, func() (*api.Client, error) { return r.cluster.connectLeader(ctx, group.ID) }); err != nil {
+		return fmt.Errorf("group %s lost a majority of its voters (nodes %v) before it was restored: %w; "+
+			"restore into a new cluster, with empty data directories", group.GetName(), lostNodes, err)
+	}
+	return nil
+}
+
+func (r *restoration) findLeavingNodes(ctx context.Context) error {
+	list, err := retryRequest(ctx, r.cluster, func() (*api.Nodes, error) { return r.cluster.Client.ListNodes(ctx) })
+	if err != nil {
+		return err
+	}
+	r.isLeaving = map[ids.Node]bool{}
+	for _, member := range list.Nodes {
+		r.isLeaving[member.ID] = member.State == controller.NodeDecommissioning || member.State == controller.NodeDecommissioned
 	}
 	return nil
 }
@@ -223,9 +274,26 @@ func (r *restoration) pollReplicas(ctx context.Context, isReplicated map[*groupC
 		case group.Health == api.GroupDegraded:
 			isDone = false
 		default:
+			if isCompacted, err := r.isCompactedAsNeeded(ctx, group.ID); err != nil || !isCompacted {
+				return false, err
+			}
 			isReplicated[restored] = true
 			r.progress.AddBytes(restored.sumChunkBytes())
 		}
 	}
 	return isDone, nil
+}
+
+func (r *restoration) isCompactedAsNeeded(ctx context.Context, id ids.Group) (bool, error) {
+	if !r.needsCompaction[id] {
+		return true, nil
+	}
+	group, err := r.cluster.Client.DescribeGroup(ctx, fmt.Sprint(id))
+	if err != nil {
+		return false, err
+	}
+	point := min(group.CompactionPoint, r.manifest.Groups[id].Offsets.End)
+	return group.Leader != ids.NoNode && !slices.ContainsFunc(group.Replicas, func(replica api.Replica) bool {
+		return replica.Report == nil || max(replica.Report.CompactedThrough, group.LogStart) < point
+	}), nil
 }

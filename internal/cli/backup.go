@@ -38,7 +38,15 @@ func (p *backupProgress) clearBar() {
 }
 
 func (s *session) newBackupCluster() *backup.Cluster {
-	return &backup.Cluster{Client: s.client, Connect: s.connection.newNodeClient, IsTransient: isTransient, Timeout: s.connection.timeout}
+	stallTimeout := s.connection.timeout + responseMargin
+	connect := func(address string) (*api.Client, error) {
+		client, err := s.connection.newNodeClient(address)
+		if err != nil {
+			return nil, err
+		}
+		return client.WithStallTimeout(stallTimeout), nil
+	}
+	return &backup.Cluster{Client: s.client.WithStallTimeout(stallTimeout), Connect: connect, IsTransient: isTransient, Timeout: s.connection.timeout}
 }
 
 func describeBackup(summary *backup.Summary) string {
@@ -59,22 +67,26 @@ it is repeated.`,
 	}, func(s *session, arguments []string) error {
 		progress := &backupProgress{output: s.output}
 		summary, err := backup.Create(s.ctx, s.newBackupCluster(), arguments[0], options, progress)
-		if progress.clearBar(); err != nil {
+		if progress.clearBar(); errors.Is(err, backup.ErrLostRecords) {
+			return fmt.Errorf("%w; keep it and back up into another directory, or replace it with --discard-lost-records", err)
+		} else if err != nil {
 			return err
 		}
-		return s.printMessage(summary, "Backed up %s; copied %s.%s",
-			describeBackup(summary), formatBytes(summary.CopiedBytes), describeTruncation(summary))
+		return s.printMessage(summary, "Backed up %s; copied %s.", describeBackup(summary), formatBytes(summary.CopiedBytes))
 	})
+	command.Flags().BoolVar(&options.DiscardsLostRecords, "discard-lost-records", false,
+		"replace the backup even if it holds records that the cluster has lost in a recovery")
 	command.Flags().BoolVar(&options.SkipChecksums, "skip-checksums", false,
 		"check only the sizes of the files that are kept, instead of reading them")
 	return command
 }
 
-func describeTruncation(summary *backup.Summary) string {
+// checkTruncation returns an error for a backup that version 0.3.0 has committed although it was incomplete.
+func checkTruncation(summary *backup.Summary) error {
 	if len(summary.TruncatedGroups) == 0 {
-		return ""
+		return nil
 	}
-	return fmt.Sprintf("\nRetention deleted records of %s (first: %s) before they were copied; raise it, or back up under less load.",
+	return fmt.Errorf("the backup lacks the oldest records of %s (first: %s)",
 		formatCount(len(summary.TruncatedGroups), "group"), summary.TruncatedGroups[0])
 }
 
@@ -95,6 +107,9 @@ func newBackupVerifyCommand() *cobra.Command {
 		summary, err := opened.Verify(command.Context(), progress)
 		if progress.clearBar(); err != nil {
 			return err
+		}
+		if err := checkTruncation(summary); err != nil {
+			return fmt.Errorf("%w; the rest is intact, and can be restored", err)
 		}
 		return progress.output.printMessage(summary, "The backup is intact: %s.", describeBackup(summary))
 	}
@@ -124,6 +139,8 @@ Retention counts from the original appends, so records of an old backup expire a
 		summary, err := opened.Restore(s.ctx, s.newBackupCluster(), options, progress)
 		progress.clearBar()
 		switch refusal, isRefusal := errors.AsType[*api.Error](err); {
+		case (err == nil || errors.Is(err, backup.ErrAlreadyRestored)) && checkTruncation(summary) != nil:
+			return fmt.Errorf("%w; the rest is restored, and the cluster can be used", checkTruncation(summary))
 		case errors.Is(err, backup.ErrAlreadyRestored):
 			return s.printMessage(summary, "Nothing was changed: %v.", err)
 		case isRefusal && refusal.Code == string(controller.CodeInvalidReplicaCount):

@@ -42,6 +42,22 @@ func (c *Catalog) BuildExport() Export {
 	return export
 }
 
+// SkippedGroups are the IDs that records which a recovery of the metadata group lost may have assigned.
+type SkippedGroups struct {
+	Ranges []groupRange `json:"ranges,omitempty"`
+	Except []ids.Group  `json:"except,omitempty"` // adopted or deleted since; sorted
+}
+
+// GetSkippedGroups shares slices with the catalog.
+func (c *Catalog) GetSkippedGroups() SkippedGroups {
+	return SkippedGroups{c.skippedGroups, c.unskippedGroups}
+}
+
+// HasGroup reports whether id is skipped.
+func (s SkippedGroups) HasGroup(id ids.Group) bool {
+	return (&Catalog{skippedGroups: s.Ranges, unskippedGroups: s.Except}).isSkipped(id)
+}
+
 // RestoreState is zero unless the cluster was started from a backup.
 type RestoreState struct {
 	BackupID string `json:"backup_id"`
@@ -144,7 +160,8 @@ func planRestoreStep(catalog *Catalog, view View, step *RestoreStep) ([]batch.Re
 }
 
 func planBeginRestore(catalog *Catalog, view View, backupID string, command *BeginRestore) ([]batch.Record, *Error) {
-	if err := catalog.CheckClusterVersion(version.Cluster3, "a restore"); err != nil {
+	// An older release would create empty replicas. It can read the result, so the upgrade need not be finalized.
+	if err := catalog.CheckUpgrade(version.Cluster3, view.MaxClusterVersions); err != nil {
 		return nil, err
 	}
 	switch {

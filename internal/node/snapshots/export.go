@@ -22,6 +22,8 @@ type Snapshot struct {
 	ProducerFiles []producerstore.RunFile `json:"producer_files"`
 	StoredBytes   int64                   `json:"stored_bytes"`
 	History       replica.History         `json:"history"`
+	// CompactedThrough is at most the CleanPoint of any stored blocks that are read later. Version 0.3.0 omits it.
+	CompactedThrough int64 `json:"compacted_through"`
 	// ContinuesEarlier means that the log of the earlier snapshot is a prefix of this one.
 	ContinuesEarlier bool `json:"continues_earlier"`
 }
@@ -49,6 +51,7 @@ func (s *Service) TakeSnapshot(id ids.Group, earlier replica.History, done func(
 				State: g.EncodeSnapshot(), ProducerFiles: g.GetProducerStore().ListRunFiles(),
 				StoredBytes: g.GetCoverage().StoredBytes + int64(g.GetUnflushedBytes()),
 				History:     g.GetRecentHistory(), ContinuesEarlier: g.ContinuesHistory(&earlier),
+				CompactedThrough: g.GetCoverage().CompactedThrough,
 			}, nil)
 		})
 	})
@@ -70,7 +73,8 @@ func (s *Service) ReadSnapshotBlocks(id ids.Group, term int64, offsets segment.R
 		maxBytes, result := s.CatchUp.TakeReplayBytes(), &SnapshotBlocks{}
 		var batches []segment.Batch
 		if g.GetStoredEnd(offsets.Start) > offsets.Start {
-			result.CleanPoint = g.GetCoverage().CompactedThrough
+			// A purge commits only once every member is compacted through it. Backfill copies their blocks without that mark.
+			result.CleanPoint = max(g.GetCoverage().CompactedThrough, g.GetState().PurgePoint)
 		} else if batches = g.GetBatchesInMemory(offsets, maxBytes); len(batches) == 0 {
 			s.Backfill.RequireBackfill(g)
 			done(nil, fmt.Errorf("the leader lacks offset %d: %w", offsets.Start, nodeerr.ErrUnavailable))

@@ -1,0 +1,120 @@
+package backup
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/controller"
+	"pacelog/internal/storage/segment"
+)
+
+func newFilledBlock(start int64, valueBytes int) segment.Block {
+	records := make([]batch.Record, blockLength)
+	records[0].Value = make([]byte, valueBytes)
+	data := batch.Build(records)
+	data.SetPosition(start, 1)
+	return segment.Options{}.EncodeBlocks([]segment.Batch{{Data: data, AppendTime: 1}}, true)[0]
+}
+
+func (f *fakeNode) requireUnchangedBackup(previous *manifest) {
+	f.t.Helper()
+	current, err := verifyBackup(f.t.Context(), f.path)
+	require.NoError(f.t, err)
+	require.Equal(f.t, previous, current)
+}
+
+func TestCreateFailsIfRetentionIsFasterThanTheCopy(t *testing.T) {
+	// Each block that is copied lets the log advance by step.
+	for _, step := range []int64{20, 40} {
+		f := startFakeNode(t)
+		previous := f.requireBackup("2@0", "2@10", "2@20")
+		f.offsets = segment.Range{Start: 100, End: 130}
+		f.beforeRead = func(offset int64) error {
+			if offset == f.offsets.Start {
+				return nil
+			}
+			f.offsets = segment.Range{Start: f.offsets.Start + step, End: f.offsets.End + step}
+			return newTransientError("the offset is below the log start")
+		}
+		require.ErrorIs(t, f.createBackup(), errOutrun)
+		f.requireUnchangedBackup(previous)
+	}
+}
+
+func TestLoweredLogStartIsCopied(t *testing.T) {
+	f := startFakeNode(t)
+	f.offsets.Start = 20
+	f.requireBackup("2@20")
+	f.offsets.Start = 0
+	f.requireBackup("2@0", "2@10", "2@20")
+}
+
+func TestCreateKeepsRecordsThatTheClusterHasLost(t *testing.T) {
+	for name, loseRecords := range map[string]func(*fakeNode){
+		"forgotten topic": func(f *fakeNode) { f.catalog.Topics, f.catalog.NextGroup = nil, 2 },
+		"forgotten topic whose name is reused": func(f *fakeNode) {
+			f.catalog.Topics = []controller.Topic{newTopic("t", 9)}
+			require.NoError(t, json.Unmarshal([]byte(`{"ranges":[{"start":2,"end":9}]}`), &f.catalog.SkippedGroups))
+		},
+		"lost log end": func(f *fakeNode) { f.isForked = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFakeNode(t)
+			previous := f.requireBackup("2@0", "2@10", "2@20")
+			loseRecords(f)
+			for range 2 {
+				require.ErrorIs(t, f.createBackup(), ErrLostRecords)
+				f.requireUnchangedBackup(previous)
+			}
+			f.options.DiscardsLostRecords = true
+			require.NoError(t, f.createBackup())
+		})
+	}
+}
+
+func TestSmallGroupFollowsEveryRemoval(t *testing.T) {
+	f := startFakeNode(t)
+	f.requireBackup("2@0", "2@10", "2@20")
+	f.compactedThrough = 20
+	f.requireBackup("2@0", "2@10", "2@20")
+	f.requireBackup()
+	f.offsets.Start = 10
+	f.requireBackup("2@10", "2@20")
+}
+
+func TestCompactedGroupAboveItsRetentionSizeIsCopiedAgain(t *testing.T) {
+	f := startFakeNode(t)
+	f.catalog.Topics[0].Config = controller.TopicConfig{Compact: true, Delete: true, RetentionBytes: 45_000}
+	f.blockRawBytes = 10_000
+	f.requireBackup("2@0", "2@10", "2@20")
+	f.offsets.End = 40
+	f.requireBackup("2@30")
+	f.offsets.End = 50
+	f.requireBackup("2@40", "2@0", "2@10", "2@20", "2@30", "2@40")
+}
+
+func TestVerifyChecksTheOffsets(t *testing.T) {
+	for expected, change := range map[string]func(*manifest){
+		"group t:0 is missing":          func(m *manifest) { clear(m.Groups) },
+		"end at offset 30, expected 40": func(m *manifest) { m.Groups[2].Offsets.End = 40 },
+		"offsets 0 to 9 are missing":    func(m *manifest) { m.Groups[2].Chunks[0].Start = 0 },
+		"":                              func(m *manifest) { m.Groups[2].Offsets.Start = 0 },
+	} {
+		f := startFakeNode(t)
+		f.offsets.Start = 10
+		m := f.requireBackup("2@10", "2@20")
+		change(m)
+		require.NoError(t, writeChecksummedJSON(directory(f.path).getManifestPath(), m))
+		m, err := verifyBackup(t.Context(), f.path)
+		if expected != "" {
+			require.ErrorIs(t, err, ErrDamaged)
+			require.ErrorContains(t, err, expected)
+		} else {
+			require.NoError(t, err)
+			require.Equal(t, []string{"t:0"}, m.summarize(0).TruncatedGroups)
+		}
+	}
+}
