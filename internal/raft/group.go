@@ -168,6 +168,7 @@ type Group struct {
 
 	voteFloor            LogEnd // see SuspendVoting
 	hasUnverifiedEntries bool   // see NoteLostWrite
+	assumption           electionAssumption
 	hasHadLeader         bool
 
 	role     Role

@@ -35,6 +35,19 @@ func (g *Group) CommitAll() { g.commitThrough(g.GetLastIndex()) }
 // NoteLostWrite precedes the first SalvageRecord after a damaged WAL write, which may have replaced the uncommitted entries.
 func (g *Group) NoteLostWrite() { g.hasUnverifiedEntries = true }
 
+// electionAssumption is that a term of which a salvaged WAL has no entry had no leader.
+type electionAssumption struct {
+	isEnabled bool
+	terms     []uint64
+}
+
+// AssumeNoLostElection keeps the uncommitted entries before a lost write if the next leader's entry continues them,
+// even if terms lie between. The caller checks the result against GetAssumedTerms.
+func (g *Group) AssumeNoLostElection() { g.assumption.isEnabled = true }
+
+// GetAssumedTerms returns the terms whose preceding entries were kept only by AssumeNoLostElection.
+func (g *Group) GetAssumedTerms() []uint64 { return g.assumption.terms }
+
 // SalvageRecord is Replay for a WAL that may have lost earlier records. Entries that do not continue the log are
 // ignored unless canSkip, which commits the log and moves its end to them. The replica is then fit only for a recovery.
 func (g *Group) SalvageRecord(r *wire.Reader, canSkip bool) (hasSkipped bool, err error) {
@@ -52,6 +65,9 @@ func (g *Group) SalvageRecord(r *wire.Reader, canSkip bool) (hasSkipped bool, er
 		return false, header.Err // a commit index alone names no term
 	}
 	isElectionLost := len(entries) > 0 && g.mayLackElection(&entries[0])
+	if isElectionLost && g.assumption.isEnabled && entries[0].Kind == EntryLeader && previousIndex <= g.GetLastIndex() {
+		isElectionLost, g.assumption.terms = false, append(g.assumption.terms, entries[0].Term)
+	}
 	if g.commit <= previousIndex && previousIndex <= g.GetLastIndex() && !isElectionLost {
 		g.hasUnverifiedEntries = false
 		return false, g.Replay(r)

@@ -14,8 +14,24 @@ import (
 )
 
 // salvageReplica returns what the WAL files of an incarnation's directory still hold of a group, or nil. Its
-// store ID is 0 if they hold no base. After an I/O error it returns what preceded the error. It blocks.
+// store ID is 0 if they hold no base. After an I/O error it returns what was readable. It blocks.
 func (s *Service) salvageReplica(directory string, id ids.Group) (*group.Group, error) {
+	// Most skipped terms are failed elections.
+	g, err := s.replayIntactRecords(directory, id, true)
+	if g != nil && !g.CheckAssumedTerms() {
+		g, err = s.replayIntactRecords(directory, id, false)
+	}
+	if g != nil {
+		g.FinishSalvage()
+	}
+	if err == nil || datadir.IsMissingOrDamaged(err) {
+		return g, nil
+	}
+	s.Logger.Error("could not read all of a WAL", "directory", directory, "group", id, "error", err)
+	return g, err
+}
+
+func (s *Service) replayIntactRecords(directory string, id ids.Group, assumesNoLostElection bool) (*group.Group, error) {
 	var g *group.Group
 	var decoder walwriter.Decoder
 	var lastSequence uint64
@@ -24,19 +40,15 @@ func (s *Service) salvageReplica(directory string, id ids.Group) (*group.Group, 
 			if g != nil && sequence != lastSequence+1 {
 				g.NoteLostWrite()
 			}
+			if g != nil && assumesNoLostElection {
+				g.AssumeNoLostElection()
+			}
 			lastSequence = sequence
 			return decoder.VisitRecords(sequence, payload, func(record walwriter.Record) (err error) {
 				g, err = s.SalvageRecord(id, g, record)
 				return err
 			})
 		})
-	if g != nil {
-		g.FinishSalvage()
-	}
-	if err == nil || datadir.IsMissingOrDamaged(err) {
-		return g, nil
-	}
-	s.Logger.Error("could not read a WAL to its end", "directory", directory, "group", id, "error", err)
 	return g, err
 }
 

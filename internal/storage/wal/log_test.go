@@ -71,7 +71,7 @@ func TestRecoveryTable(t *testing.T) {
 		{"first file missing", removeFile("000000.wal"), vfs.ErrDamaged, 0, 7},
 		{"middle file missing", removeFile("000001.wal"), vfs.ErrDamaged, 3, 6},
 		{"last file missing", removeFile("000002.wal"), vfs.ErrDamaged, 7, 7},
-		{"manifest missing", removeFile(manifestName), vfs.ErrDamaged, 0, 0},
+		{"manifest missing", removeFile(manifestName), vfs.ErrDamaged, 0, 10},
 		{"last file truncated", func(fs *memfs.FS, _ *Log) {
 			require.NoError(t, fs.TruncateFile("/wal/000002.wal", 2*pageBytes))
 		}, vfs.ErrDamaged, 9, 9},

@@ -35,12 +35,23 @@ func Open(fs vfs.FS, directory string, replay func(sequence uint64, payload []by
 
 // SalvagePayloads calls replay for every intact payload that the files still hold, in order: those after damage, and
 // released ones. It writes nothing, and the log may be open. It omits the old part of the file that is being
-// overwritten, so that the first payload does not change with each write.
+// overwritten, so that the first payload does not change with each write. It passes unreadable pages, and returns
+// the first of their errors at the end.
 func SalvagePayloads(fs vfs.FS, directory string, replay func(sequence uint64, payload []byte) error) error {
+	tolerant := &tolerantFS{FS: fs, unreadablePages: map[filePage]bool{}}
+	err := replayIntactPayloads(tolerant, directory, replay)
+	return cmp.Or(tolerant.firstErr, err)
+}
+
+func replayIntactPayloads(fs vfs.FS, directory string, replay func(sequence uint64, payload []byte) error) error {
 	files := &ring{fs: fs, directory: directory}
 	defer func() { _ = files.closeFiles() }() // nothing was written
-	if err := files.readManifest(); err != nil {
+	if err := files.readManifest(); errors.Is(err, vfs.ErrNewerFormat) {
 		return err
+	} else if err != nil {
+		if err := files.inferMapping(); err != nil {
+			return err
+		}
 	}
 	if err := files.openFiles(); err != nil {
 		return err
@@ -54,7 +65,9 @@ func SalvagePayloads(fs vfs.FS, directory string, replay func(sequence uint64, p
 	}
 	for position := oldestGeneration * files.fileBytes; position <= newest.position && err == nil; {
 		var current record
-		if current, err = reader.readRecord(position); err == nil && current.state == recordComplete && current.sequence > 0 {
+		if fileNumber, offset := files.locate(position); files.files[fileNumber] == nil {
+			position += files.fileBytes - offset
+		} else if current, err = reader.readRecord(position); err == nil && current.state == recordComplete && current.sequence > 0 {
 			position, err = current.end, replay(current.sequence, current.payload)
 		} else {
 			position += pageBytes
