@@ -16,12 +16,13 @@ func (d *Detector) RecordConfirmation(p *peers.Peer) {
 	getPeerState(p).confirmingIncarnation = p.Link.Incarnation
 }
 
-// isBootConfirmed also tries the announced and the placed voters. The replica's own membership may be so old that
-// its majority no longer exists, and without its vote there may be no leader to announce a newer one.
+// isBootConfirmed also tries the announced voters, the placed ones, and those of the longest polled log. The replica's
+// own membership may be so old that its majority no longer exists, and without its vote there may be no leader to
+// announce a newer one or to bring a newer catalog.
 func (d *Detector) isBootConfirmed(g *group.Group) bool {
-	entry := d.Routes.FindRoute(g.ID)
+	entry, polled := d.Routes.FindRoute(g.ID), getState(g).voteFloor.membership
 	return d.IsConfirmedBy(g.GetMembership()) || (entry != nil && d.IsConfirmedBy(entry.Membership)) ||
-		(g.Placement != nil && d.IsConfirmedBy(newPlacedMembership(g.Placement)))
+		(g.Placement != nil && d.IsConfirmedBy(newPlacedMembership(g.Placement))) || (polled != nil && d.IsConfirmedBy(polled))
 }
 
 func newPlacedMembership(placement *controller.Group) *raft.Membership {
@@ -38,7 +39,7 @@ func newPlacedMembership(placement *controller.Group) *raft.Membership {
 func (d *Detector) IsConfirmedBy(membership *raft.Membership) bool {
 	switch {
 	case d.marker.isCopy:
-		if slices.ContainsFunc(membership.Members, d.isAwaitedByCopy) {
+		if slices.ContainsFunc(membership.Members, d.isAwaitedByCopy) || !d.hasOtherVoter(membership) && !d.isConfirmedByCluster() {
 			return false
 		}
 	case d.Directory.GetBoot().Number == 1:
@@ -52,6 +53,22 @@ func (d *Detector) IsConfirmedBy(membership *raft.Membership) bool {
 		!slices.ContainsFunc(d.Peers.ListPeers(), func(p *peers.Peer) bool {
 			return getPeerState(p).confirmingIncarnation == 0
 		}))
+}
+
+func (d *Detector) hasOtherVoter(membership *raft.Membership) bool {
+	return slices.ContainsFunc(membership.Members, func(member raft.Member) bool { return member.CanVote() && member.Node != d.Config.ID })
+}
+
+// isConfirmedByCluster stands in for the witnesses that a sole voter lacks. Its group may have grown since the copy,
+// which takes a later write of this node's metadata replica.
+func (d *Detector) isConfirmedByCluster() bool {
+	metadata := d.Groups.FindGroup(ids.MetadataGroup)
+	if metadata == nil || d.IsVerified(metadata) {
+		return true
+	}
+	return !d.hasOtherVoter(metadata.GetMembership()) && !slices.ContainsFunc(metadata.GetMembership().Members, func(member raft.Member) bool {
+		return member.Node != d.Config.ID && getPeerState(d.Peers.EnsurePeer(member.Node)).confirmingIncarnation == 0
+	})
 }
 
 // isAwaitedByCopy reports whether member has yet to confirm a copied directory. A voter that has lost its own
@@ -71,6 +88,8 @@ func (d *Detector) DescribeUnconfirmed(replicaCount int) string {
 			awaited = append(awaited, getState(g).voteFloor.awaitedNodes...)
 		}
 		for _, member := range g.GetMembership().Members {
+			// The learners of the metadata group confirm its sole voter.
+			member.IsVoter = member.IsVoter || g.ID == ids.MetadataGroup && !d.hasOtherVoter(g.GetMembership())
 			if !d.IsVerified(g) && d.isAwaitedByCopy(member) {
 				awaited = append(awaited, member.Node)
 			}

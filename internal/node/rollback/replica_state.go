@@ -83,9 +83,11 @@ func (d *Detector) AdvanceVerification(g *group.Group) bool {
 }
 
 // RestrictNewReplica gives a replica that a copied directory creates a vote floor: the original may have created it
-// too.
+// too. A restored device snapshot is not known to be a copy, so after any restart the same holds for a replica that
+// starts from a checkpoint: it may have moved here before, and a deposed leader may have sent the checkpoint.
 func (d *Detector) RestrictNewReplica(g *group.Group) {
-	if d.marker.isCopy {
+	isFromCheckpoint := g.GetCommitIndex() > 0 && len(g.GetMembership().Members) > 1
+	if d.marker.isCopy || isFromCheckpoint && d.Directory.GetBoot().Number > 1 {
 		g.SuspendVoting()
 	}
 }

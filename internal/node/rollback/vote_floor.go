@@ -20,8 +20,10 @@ const (
 	methodGetVoterStates = "node.voter-states"
 	voterPollInterval    = 100 * time.Millisecond
 	voterPollTimeout     = 2 * time.Second
-	// voteFloorTimeout ends the floor of a directory that is no copy, in case the longest log cannot win an election.
+	// After voteFloorTimeout, a directory that is no copy keeps only the floor that an answering voter's log sets.
 	voteFloorTimeout = 5 * time.Second
+	// membershipSearchInterval is how often an unconfirmed replica asks all peers for a newer membership.
+	membershipSearchInterval = time.Second
 )
 
 // voterState is what a replica tells a starting replica of its group.
@@ -37,8 +39,9 @@ type voterState struct {
 type voterStates map[ids.Node]map[ids.Group]voterState
 
 type voterPolling struct {
-	isActive bool
-	nextTime time.Duration
+	isActive       bool
+	nextTime       time.Duration
+	lastSearchTime time.Duration
 }
 
 // voteFloorState is the result of a replica's polls.
@@ -91,16 +94,23 @@ func (d *Detector) tickVoteFloors() {
 	if d.voterPolling.isActive || d.Now() < d.voterPolling.nextTime {
 		return
 	}
-	var groups []*group.Group
+	var groups, unconfirmed []*group.Group
+	isSearchDue := d.Now() >= max(d.voterPolling.lastSearchTime, d.Peers.GetNetworkStartTime())+membershipSearchInterval
 	for _, g := range d.Groups.ListGroups() {
-		if g.HasVoteFloor() && !d.IsDiverged(g) && (d.IsVerified(g) || d.isBootConfirmed(g)) {
-			groups = append(groups, g)
+		switch {
+		case d.IsDiverged(g):
+		case d.IsVerified(g) || d.isBootConfirmed(g):
+			if g.HasVoteFloor() {
+				groups = append(groups, g)
+			}
+		case isSearchDue:
+			unconfirmed, d.voterPolling.lastSearchTime = append(unconfirmed, g), d.Now()
 		}
 	}
-	if len(groups) == 0 {
+	if len(groups)+len(unconfirmed) == 0 {
 		return
 	}
-	d.voterPolling = voterPolling{isActive: true, nextTime: d.Now() + voterPollInterval}
+	d.voterPolling.isActive, d.voterPolling.nextTime = true, d.Now()+voterPollInterval
 	requests, answers, openCount := map[ids.Node][]byte{}, voterStates{}, 1
 	for _, g := range groups {
 		for _, id := range d.listPolledNodes(g) {
@@ -109,6 +119,10 @@ func (d *Detector) tickVoteFloors() {
 			requests[id] = w.Buffer
 		}
 	}
+	var search wire.Writer
+	for _, g := range unconfirmed {
+		search.PutUint(uint64(g.ID))
+	}
 	finishCall := func() {
 		openCount--
 		if openCount == 0 {
@@ -116,9 +130,16 @@ func (d *Detector) tickVoteFloors() {
 			for _, g := range groups {
 				d.updateVoteFloor(g, answers)
 			}
+			for _, g := range unconfirmed {
+				longest, _ := d.findLongestLog(g, answers, false)
+				getState(g).voteFloor.membership = longest.membership
+			}
 		}
 	}
 	for _, p := range d.Peers.ListPeers() {
+		if p.Link.IsAlive {
+			requests[p.ID] = append(requests[p.ID], search.Buffer...)
+		}
 		if requests[p.ID] != nil {
 			openCount++
 			d.Calls.StartCall(p.ID, transport.Control, methodGetVoterStates, requests[p.ID], voterPollTimeout,
@@ -161,7 +182,7 @@ func (d *Detector) updateVoteFloor(g *group.Group, answers voterStates) {
 	if f.firstPollTime == 0 {
 		f.firstPollTime = d.Now()
 	}
-	longest, highestTerm := d.findLongestLog(g, answers)
+	longest, highestTerm := d.findLongestLog(g, answers, false)
 	f.membership, f.awaitedNodes = longest.membership, nil
 	for _, member := range longest.membership.Members {
 		if d.isAnswerMissing(g, member, answers) {
@@ -170,7 +191,9 @@ func (d *Detector) updateVoteFloor(g *group.Group, answers voterStates) {
 	}
 	switch {
 	case !d.marker.isCopy && d.Now()-f.firstPollTime >= voteFloorTimeout:
-		g.LowerVoteFloor(raft.LogEnd{})
+		// A learner's log cannot win an election, and has counted toward no commit.
+		longestOfVoter, _ := d.findLongestLog(g, answers, true)
+		g.LowerVoteFloor(longestOfVoter.logEnd)
 	case len(f.awaitedNodes) == 0:
 		if d.marker.isCopy && state.verification == stateUnverified {
 			g.AbstainThrough(highestTerm)
@@ -183,12 +206,15 @@ func (d *Detector) updateVoteFloor(g *group.Group, answers voterStates) {
 
 // findLongestLog skips the replicas that have removed this one or were removed by it. After a recovery, they have
 // another history.
-func (d *Detector) findLongestLog(g *group.Group, answers voterStates) (longest voterState, highestTerm uint64) {
+func (d *Detector) findLongestLog(g *group.Group, answers voterStates, skipsLearners bool) (longest voterState, highestTerm uint64) {
 	longest, highestTerm = d.getVoterState(g), g.GetTerm()
 	for _, p := range d.Peers.ListPeers() {
 		state, hasReplica := answers[p.ID][g.ID]
 		if !hasReplica || state.membership.HasRemoved(g.GetSelf().ID) ||
 			g.GetCommittedMembership().HasRemoved(state.replica) {
+			continue
+		}
+		if member, _ := state.membership.FindMember(state.replica); skipsLearners && !member.CanVote() {
 			continue
 		}
 		highestTerm = max(highestTerm, state.term)

@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
+	"pacelog/internal/ids"
+	"pacelog/internal/raft"
+	"pacelog/internal/storage/vfs/memfs"
+	"pacelog/internal/transport"
+)
+
+func (s *scenario) requestReplicaCount(replicaCount int) {
+	s.execute(controller.Command{AlterTopic: &controller.AlterTopic{Name: topicName, ReplicaCount: replicaCount}})
+}
+
+func (s *scenario) changeReplicaCount(replicaCount int) {
+	s.requestReplicaCount(replicaCount)
+	s.waitUntil("the new membership", 10*time.Minute, func() bool {
+		membership := s.getDataModel().membership
+		return len(membership.Members) == replicaCount && !membership.IsJoint() &&
+			!slices.ContainsFunc(membership.Members, func(member raft.Member) bool { return !member.IsVoter })
+	})
+}
+
+// restoreSnapshotAmongFive leaves an acknowledged record only on the first two followers, and all servers stopped.
+func (s *scenario) restoreSnapshotAmongFive() {
+	s.followers[2].cutPower()
+	s.followers[3].cutPower()
+	s.scheduler.RunFor(tailExpiry)
+	resume, sent := s.leader.suspendDisk(), s.sendRecord(s.leader, "a", "value")
+	s.scheduler.RunFor(50 * time.Millisecond)
+	snapshot := s.leader.takeSnapshot((*memfs.FS).Clone)
+	s.network.shouldDrop = func(route, transport.Lane) bool { return true }
+	resume()
+	s.awaitAcknowledgement(sent)
+	for _, stopped := range []*server{s.leader, s.followers[0], s.followers[1]} {
+		stopped.cutPower()
+	}
+	s.leader.replaceDisk(snapshot)
+	s.network.shouldDrop = nil
+}
+
+func TestVoteFloorLastsWhileTheLongerLogAnswers(t *testing.T) {
+	runScenario(t, 5, 5, func(s *scenario) {
+		s.restoreSnapshotAmongFive()
+		s.network.shouldDrop = func(path route, _ transport.Lane) bool {
+			ends := []ids.Node{path.from, path.to}
+			return slices.Contains(ends, s.followers[0].config.ID) && !slices.Contains(ends, s.leader.config.ID)
+		}
+		running := []*server{s.leader, s.followers[0], s.followers[2], s.followers[3]}
+		for _, started := range running {
+			started.start()
+		}
+		s.scheduler.RunFor(30 * time.Second)
+		require.False(t, slices.ContainsFunc(running, s.isLeader))
+		s.followers[1].start()
+	})
+}
+
+// The snapshot equals the disk after a power loss during the write, after which this majority must elect a leader.
+func TestSnapshotWithoutAReachableHolderDoesNotVote(t *testing.T) {
+	runScenario(t, 5, 5, func(s *scenario) {
+		s.restoreSnapshotAmongFive()
+		// Without the live lane, no entry replaces the acknowledged one, so the run's other checks still apply.
+		s.network.shouldDrop = func(_ route, lane transport.Lane) bool { return lane == transport.Live }
+		for _, started := range []*server{s.leader, s.followers[2], s.followers[3]} {
+			started.start()
+		}
+		var err error
+		if s.scheduler.RunUntil(func() bool { return !s.leader.getReplica(dataGroup).HasVoteFloor() }, time.Minute) {
+			err = errors.New("the snapshot may vote without an acknowledged record")
+		}
+		expectedtest.RequireFailure(t, err, "may vote without an acknowledged record")
+		s.followers[2].cutPower()
+		s.followers[3].cutPower()
+		s.network.shouldDrop = nil
+		s.followers[0].start()
+		s.followers[1].start()
+		s.awaitLeader()
+		s.followers[2].start()
+		s.followers[3].start()
+	})
+}
+
+func TestVoterThatMissedAMembershipChangeVotes(t *testing.T) {
+	runScenario(t, 5, 3, func(s *scenario) {
+		returning := s.followers[0]
+		returning.cutPower()
+		s.changeReplicaCount(5)
+		s.appendKeys(s.awaitLeader(), "a")
+		s.leader.cutPower()
+		s.followers[1].cutPower()
+		s.network.shouldDrop = isBulkFrame // no copy of the catalog arrives
+		returning.start()
+		s.appendKeys(s.awaitLeader(), "b")
+		s.leader.start()
+		s.followers[1].start()
+	})
+}
+
+func TestCopyOfASoleVoterWaitsForTheCluster(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		s.leader.cutPower()
+		copied := s.leader.takeSnapshot((*memfs.FS).CopyFiles)
+		s.leader.start()
+		s.scheduler.RunFor(tailExpiry)
+		s.changeReplicaCount(3)
+		s.appendKeys(s.awaitLeader(), "a")
+		s.scheduler.RunFor(tailExpiry)
+		s.restartAllServers(func() { s.leader.replaceDisk(copied) })
+		s.network.shouldDrop = func(route, transport.Lane) bool { return true }
+		s.scheduler.RunFor(20 * time.Second)
+		require.False(t, s.isLeader(s.leader))
+	})
+}
+
+func TestReplicaFromACheckpointHasAVoteFloorAfterARestart(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		receiver := s.servers[slices.IndexFunc(s.servers, func(other *server) bool { return other != s.leader })]
+		receiver.cutPower()
+		receiver.start()
+		s.scheduler.RunFor(tailExpiry)
+		s.requestReplicaCount(3)
+		require.True(t, s.scheduler.RunUntil(func() bool { return receiver.getReplica(dataGroup) != nil }, time.Minute))
+		require.True(t, receiver.getReplica(dataGroup).HasVoteFloor())
+	})
+}
