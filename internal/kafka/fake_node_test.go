@@ -241,6 +241,8 @@ func (n *fakeNode) Read(request *node.ReadRequest) {
 	request.Done()
 }
 
+func (n *fakeNode) GetLogStarts(_ []ids.Group, done func(map[ids.Group]int64)) { done(nil) }
+
 func (n *fakeNode) StartLookup(lookup *node.Lookup) {
 	n.mutex.Lock()
 	position, err := n.getPosition(lookup.Group, lookup.Term)

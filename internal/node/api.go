@@ -158,6 +158,12 @@ func (n *Node) GetGroupCopies(id ids.Group, done func(*GroupCopies)) {
 
 func (n *Node) GetUnplacedReplicas(done func([]CopyReport)) { n.recovery.GetUnplacedReplicas(done) }
 
+func (n *Node) GetLogStarts(groups []ids.Group, done func(map[ids.Group]int64)) {
+	n.snapshots.GetLogStarts(groups, done)
+}
+
+func (n *Node) NoteForeignNode(id ids.Node) { n.status.NoteForeignNode(id) }
+
 func (n *Node) ListDisplacedReplicas() []string { return n.recovery.ListDisplacedReplicas() }
 
 func (n *Node) RecoverGroup(request RecoveryRequest, done func(error)) {

@@ -72,6 +72,7 @@ func (n *Node) start() {
 	n.health.StartElectionBackoff()
 	n.rollback.StartChecks()
 	n.recovery.StartRecovery()
+	n.snapshots.RegisterHandlers()
 	n.reuse.StartReuse()
 	n.loads.StartCollector()
 	n.producers.StartProducers()

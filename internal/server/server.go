@@ -105,6 +105,7 @@ func (s *server) runNode(ctx context.Context) error {
 		eventLoop.Close()
 		return err
 	}
+	network.WatchForeignNodes(n.NoteForeignNode)
 	kafkaServer, frontEndErrs, closeFrontEnds := s.startFrontEnds(n, eventLoop, listeners)
 	logger.Info("serving", "node", config.NodeID, "rack", config.Rack, "version", version.Get(), "tls", s.certificates != nil,
 		"kafka", config.AdvertisedKafkaAddress, "peer", config.AdvertisedPeerAddress, "http", config.AdvertisedHTTPAddress)

@@ -91,6 +91,9 @@ func decodeHello(payload []byte, minVersion uint64) (hello, error) {
 	return h, nil
 }
 
+// WatchForeignNodes has notify called, from any goroutine, at each handshake with a node of another cluster.
+func (t *TCP) WatchForeignNodes(notify func(ids.Node)) { t.onForeignNode.Store(&notify) }
+
 // runHandshake installs c as its lane's connection, or returns why not. Both ends send a hello, then
 // the higher node ID sends its verdict, then the lower one. The lower one thus decides alone which of
 // two simultaneous connections stays, and no frame is ever sent on the other.
@@ -100,6 +103,9 @@ func (t *TCP) runHandshake(c *connection, timeout time.Duration) error {
 	}
 	if err := t.exchangeHellos(c); err != nil {
 		return err
+	}
+	if notify := t.onForeignNode.Load(); notify != nil && c.checkCluster(t.getCluster()) != nil {
+		(*notify)(c.remote.node)
 	}
 	// Equal IDs are always refused by the first branch.
 	if t.config.NodeID >= c.remote.node {

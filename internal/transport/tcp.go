@@ -42,6 +42,7 @@ type TCP struct {
 	startTime      time.Time
 	cluster        atomic.Uint64
 	clusterVersion atomic.Int64
+	onForeignNode  atomic.Pointer[func(ids.Node)]
 	// openContext ends when Close begins, and connectionContext when Close has flushed.
 	openContext, connectionContext context.Context
 	stopOpen, stopConnections      context.CancelFunc

@@ -71,6 +71,7 @@ type Node interface {
 	Append(requests ...*node.AppendRequest)
 	Read(request *node.ReadRequest)
 	StartLookup(lookup *node.Lookup)
+	GetLogStarts(groups []ids.Group, done func(map[ids.Group]int64))
 	Execute(command controller.Command, timeout time.Duration, done func(error))
 }
 

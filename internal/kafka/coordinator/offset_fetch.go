@@ -28,6 +28,9 @@ func (c *Coordinator) FetchOffsets(
 	if code == 0 {
 		code = s.loadMetadata(ctx, offsets)
 	}
+	if code == 0 {
+		code = c.raiseRestoredOffsets(ctx, offsets)
+	}
 	if code != 0 {
 		return nil, code
 	}

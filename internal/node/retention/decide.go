@@ -57,7 +57,9 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 		p.Flusher.FlushEverything(g)
 	}
 	keptBytes := p.Compactor.GetBytesAfterPass(g, retainBytes)
-	isTooLarge := config.Delete && config.RetentionBytes >= 0 && coverage.RawBytes > config.RetentionBytes
+	// A backup can be less compacted than its source. The restore ends once compaction has caught up.
+	isRestoring := config.Compact && p.Metadata.GetCatalog().Restore.IsRunning() && p.Metadata.GetCatalog().Restore.HasGroup(g.ID)
+	isTooLarge := config.Delete && config.RetentionBytes >= 0 && coverage.RawBytes > config.RetentionBytes && !isRestoring
 	isTooOld := config.Delete && config.RetentionMillis >= 0 && p.mayHaveOldRecords(g, now-config.RetentionMillis)
 	lags, currentPoint := newLagPolicy(&config, now), max(state.CompactionPoint, state.LogStart)
 	checksErasure := mayCompact && config.MaxCompactionLagMillis > 0 && p.startErasureCheck(g, now, lags)

@@ -2,15 +2,19 @@
 package snapshots
 
 import (
+	"time"
+
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/process"
+	"pacelog/internal/node/rpc"
 	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
+	"pacelog/internal/transport"
 )
 
 // Service keeps no state between calls, so a caller can stop at any time.
@@ -45,6 +49,14 @@ type Dependencies struct {
 	}
 	Access interface {
 		ConfirmLeader(id ids.Group, done func(*group.Group, error))
+	}
+	Calls interface {
+		RegisterHandler(method string, handler rpc.Handler)
+		StartCall(target ids.Node, lane transport.Lane, method string, payload []byte, timeout time.Duration, done func(rpc.Result))
+	}
+	Routes interface {
+		GetGroupView(id ids.Group) controller.GroupView
+		IsNodeAlive(id ids.Node) bool
 	}
 	Metadata interface{ GetCatalog() *controller.Catalog }
 	Disk     interface{ IsFull() bool }

@@ -67,6 +67,9 @@ func (r *Reporter) BuildReport(includeReplica func(ids.Group) bool) *Report {
 	report.AppendFailures = r.Appends.ListAppendFailures()
 	report.Problems = append(report.Problems, r.Indirect.DescribeBrokenLinks(r.Now())...)
 	report.Problems = append(report.Problems, r.Rollback.DescribeDivergence()...)
+	if problem := r.describeSecondCluster(); problem != "" {
+		report.Problems = append(report.Problems, problem)
+	}
 	report.Problems = append(report.Problems, r.Backfill.DescribeUnfillableGaps()...)
 	report.Problems = append(report.Problems, r.Producers.DescribeLostProducers()...)
 	for _, p := range r.Peers.ListPeers() {

@@ -66,6 +66,8 @@ func (r *Reporter) findReadinessObstacle() string {
 		return "the node has not joined a cluster"
 	case r.IsStopped() || r.Health.GetHealth().IsFailed:
 		return "the node is stopping, or its disk has failed"
+	case r.describeSecondCluster() != "":
+		return r.describeSecondCluster()
 	case r.Routes.IsIsolated():
 		return "the node reaches no other node"
 	case !r.Metadata.IsCatalogCurrent() || !r.lostVoters.hasStarted:

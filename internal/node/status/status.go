@@ -3,6 +3,9 @@
 package status
 
 import (
+	"time"
+
+	"pacelog/internal/ids"
 	"pacelog/internal/node/process"
 )
 
@@ -11,10 +14,12 @@ type Reporter struct {
 	*process.Context
 	Dependencies
 
-	lostVoters lostVoterCheck
+	lostVoters       lostVoterCheck
+	foreignNodeTimes map[ids.Node]time.Duration
 }
 
 // Init must precede any other call.
 func (r *Reporter) Init(context *process.Context, dependencies Dependencies) {
 	r.Context, r.Dependencies = context, dependencies
+	r.foreignNodeTimes = map[ids.Node]time.Duration{}
 }

@@ -1,0 +1,62 @@
+package snapshots
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/node/rpc"
+	"pacelog/internal/transport"
+)
+
+const (
+	methodGetLogStarts = "node.log-starts"
+	logStartsTimeout   = 2 * time.Second
+)
+
+// RegisterHandlers runs on the loop.
+func (s *Service) RegisterHandlers() { s.Calls.RegisterHandler(methodGetLogStarts, s.serveLogStarts) }
+
+// GetLogStarts asks the leaders of groups, which must not be empty. The result lacks the groups without an answer.
+func (s *Service) GetLogStarts(groups []ids.Group, done func(map[ids.Group]int64)) {
+	s.Loop.Post(func() {
+		groupsByNode, logStarts := map[ids.Node][]ids.Group{}, map[ids.Group]int64{}
+		for _, id := range groups {
+			source := s.chooseLogStartSource(id) // a call to ids.NoNode fails at once
+			groupsByNode[source] = append(groupsByNode[source], id)
+		}
+		openCount := len(groupsByNode)
+		for _, source := range slices.Sorted(maps.Keys(groupsByNode)) {
+			s.Calls.StartCall(source, transport.Control, methodGetLogStarts, rpc.EncodeJSON(groupsByNode[source]), logStartsTimeout,
+				func(result rpc.Result) {
+					_ = json.Unmarshal(result.Payload, &logStarts) // adds nothing after a failure
+					if openCount--; openCount == 0 {
+						done(logStarts)
+					}
+				})
+		}
+	})
+}
+
+// chooseLogStartSource returns the leader, or another voter if this node reaches none.
+func (s *Service) chooseLogStartSource(id ids.Group) ids.Node {
+	view := s.Routes.GetGroupView(id)
+	if index := slices.IndexFunc(view.Voters, s.Routes.IsNodeAlive); view.Leader == ids.NoNode && index >= 0 {
+		return view.Voters[index]
+	}
+	return view.Leader
+}
+
+func (s *Service) serveLogStarts(payload []byte, reply func([]byte)) {
+	var groups []ids.Group
+	_ = json.Unmarshal(payload, &groups) // a malformed request gets an empty answer
+	logStarts := map[ids.Group]int64{}
+	for _, id := range groups {
+		if g := s.Groups.FindGroup(id); g != nil {
+			logStarts[id] = g.GetState().LogStart
+		}
+	}
+	reply(rpc.EncodeJSON(logStarts))
+}
