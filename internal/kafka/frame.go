@@ -31,7 +31,9 @@ func (c *connection) readFrame() ([]byte, *memory.Reservation, error) {
 	if c.principal == nil {
 		maxBytes = maxSmallRequestBytes
 	}
+	c.socket.isBetweenRequests = true
 	size, err := c.readSize(minHeaderBytes, maxBytes)
+	c.socket.isBetweenRequests = false
 	if err != nil {
 		return nil, nil, err
 	}

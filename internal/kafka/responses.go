@@ -16,8 +16,8 @@ const maxWriterCount = 4
 // writer. More of them mean that the loop is short of time.
 const maxInlineWriteCount = 16
 
-// dropGracePeriod is how long a connection is still read after it was told of a dropped batch, so that
-// what the client had already sent is written or counted.
+// dropGracePeriod is how long a client has to close after it was told of a dropped batch. A client that never
+// reads its socket is then reset, once all that it has sent is written or counted.
 const dropGracePeriod = 5 * time.Second
 
 // responseQueue holds a connection's Produce requests in order until their responses are written.
@@ -156,6 +156,7 @@ func (c *connection) writeProduceResponses() {
 		} else {
 			p.encodeResponse(e)
 		}
+		c.socket.expectsNoResponse.Store(p.acks == 0)
 	}
 	var err error
 	if len(e.data) > 0 {

@@ -1,7 +1,9 @@
 package kafka
 
 import (
+	"errors"
 	"io"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +19,8 @@ const (
 	// maxRetainedInputBytes bounds the input that connections have read ahead before they had to wait. Past it,
 	// sockets read only what is asked for, and the rest stays in the kernel.
 	maxRetainedInputBytes = 8 << 20
+	// drainPollInterval is how often a closing socket looks for the end of a request with acks=0.
+	drainPollInterval = 10 * time.Millisecond
 )
 
 var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
@@ -24,10 +28,13 @@ var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) 
 // socket buffers a connection's input, beneath TLS if there is any. It holds no buffer while it is idle.
 type socket struct {
 	*loop.Socket
-	onInputDrained func()        // called when everything received so far has been consumed
-	cpuSlots       chan struct{} // if set, the reader holds a slot, which it releases while it waits for input
-	readBuffer     *[readBufferBytes]byte
-	unread         []byte
+	onInputDrained    func()        // called when everything received so far has been consumed
+	cpuSlots          chan struct{} // if set, the reader holds a slot, which it releases while it waits for input
+	isBetweenRequests bool
+	// expectsNoResponse means that the client sends with acks=0, so it would not learn of input that a close discards.
+	expectsNoResponse atomic.Bool
+	readBuffer        *[readBufferBytes]byte
+	unread            []byte
 	// retainedBytes is the size of the copy that unread is part of, if any. The total is that of all sockets.
 	retainedBytes      int64
 	totalRetainedBytes *atomic.Int64
@@ -98,7 +105,33 @@ func (s *socket) waitForInput() error {
 			return err
 		}
 	}
-	return s.WaitForInput()
+	for {
+		err := s.WaitForInput()
+		if err == nil || !errors.Is(err, os.ErrDeadlineExceeded) || !s.expectsNoResponse.Load() {
+			return err
+		}
+		// All that has arrived is still written or counted. A reset right after that fails the client's next write.
+		if s.hasKernelInput() {
+			return nil
+		}
+		if s.isBetweenRequests {
+			s.resetOnClose()
+			s.Close()
+			return err
+		}
+		if err := s.SetReadDeadline(time.Now().Add(drainPollInterval)); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *socket) hasKernelInput() (hasInput bool) {
+	// A closed or failed socket has none.
+	_ = s.Control(func(descriptor uintptr) {
+		byteCount, _, _ := unix.Recvfrom(int(descriptor), make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		hasInput = byteCount > 0
+	})
+	return hasInput
 }
 
 // closeGracefully closes the socket once the client has closed its side, or after lingerTimeout.
