@@ -37,6 +37,7 @@ type connection struct {
 	// deadline is the server's uptime at which the connection is aborted.
 	deadline                 atomic.Int64
 	isAborted                atomic.Bool
+	isHealthProbe            bool
 	sizeField, keyAndVersion [4]byte
 	clientID                 string // of the latest request
 	library                  ClientLibrary

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -13,6 +14,9 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/node"
 )
+
+// mirrorMakerClientSuffix ends the ID of the client with which MirrorMaker 2 reads the source's settings.
+const mirrorMakerClientSuffix = "|replication-source-admin"
 
 var errResourceType = refuse(kerr.InvalidRequest, "only topics and brokers have settings")
 
@@ -49,7 +53,12 @@ func (c *call) handleDescribeConfigs(request *kmsg.DescribeConfigsRequest) *kmsg
 		result.ErrorCode, result.ErrorMessage = describeAdminError(err)
 		for _, setting := range settings {
 			if len(resource.ConfigNames) == 0 || slices.Contains(resource.ConfigNames, setting.Name) {
-				result.Configs = append(result.Configs, describeSetting(request, resource.ResourceType, setting))
+				description := describeSetting(request, resource.ResourceType, setting)
+				// MirrorMaker copies every override that is not read-only, and Apache Kafka refuses a topic with this one.
+				if setting.Name == controller.CompactionRetainBytesSetting && strings.HasSuffix(c.clientID, mirrorMakerClientSuffix) {
+					description.ReadOnly = true
+				}
+				result.Configs = append(result.Configs, description)
 			}
 		}
 		response.Resources = append(response.Resources, result)

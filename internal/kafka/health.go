@@ -3,6 +3,8 @@ package kafka
 import (
 	"cmp"
 	"io"
+	"net"
+	"time"
 
 	adminapi "pacelog/internal/api"
 	"pacelog/internal/controller"
@@ -10,10 +12,19 @@ import (
 	"pacelog/internal/node"
 )
 
+const (
+	// A refused connection has probeTimeout to show that it is a health probe, and maxProbeCount of them may wait.
+	probeTimeout  = 250 * time.Millisecond
+	maxProbeCount = 1024
+	// peerConnectTimeout is how long a starting node may lack most of its peers without counting as isolated.
+	peerConnectTimeout = 3 * time.Second
+)
+
 // answerHealthProbe always ends the connection. The answer waits for the event loop, so a stalled node gives none.
 // It needs no TLS handshake, which would queue behind those of a reconnect storm and make the proxy cause another.
 func (c *connection) answerHealthProbe() error {
 	s := c.server
+	c.isHealthProbe = true
 	c.socket.LeaveLoop()
 	_, err := node.Await(s.ctx, func(done func(error)) { s.config.Loop.Post(func() { done(nil) }) })
 	if err == nil && !s.isIsolated() {
@@ -22,27 +33,58 @@ func (c *connection) answerHealthProbe() error {
 	return cmp.Or(err, io.EOF)
 }
 
-// isIsolated reports whether clients must look elsewhere: the node reaches no other node, or it has lost most nodes
-// and every leader, as in a rack without its uplink. Its Metadata would make clients forget the working nodes.
+// refuseConnection resets a connection for which the node has no capacity, unless it is a health probe. The proxy
+// would answer a failed probe by closing all established connections.
+func (s *Server) refuseConnection(conn *net.TCPConn, countRefusal func()) error {
+	select {
+	case s.probeSlots <- struct{}{}:
+	default:
+		countRefusal()
+		resetConnection(conn)
+		return nil
+	}
+	socket, err := s.config.Loop.AdoptSocket(conn)
+	if err != nil {
+		<-s.probeSlots
+		return err
+	}
+	c := newConnection(s, socket)
+	s.readers.Go(func() {
+		defer func() { <-s.probeSlots }()
+		if socket.SetReadDeadline(time.Now().Add(probeTimeout)) == nil {
+			_ = c.readPreamble() // The connection ends either way.
+		}
+		if c.socket.setUnread(nil); !c.isHealthProbe {
+			countRefusal()
+			c.socket.resetOnClose()
+		}
+		socket.Close()
+	})
+	return nil
+}
+
+// isIsolated reports whether clients must look elsewhere: the node reaches no other node, or at most half of the nodes
+// and no leader of a replicated group, as in a rack without its uplink. Its Metadata would make clients forget the
+// working nodes.
 func (s *Server) isIsolated() bool {
 	if s.node.IsIsolated() {
 		return true
 	}
 	t := s.getTopology()
-	if t.failureTime.IsZero() || !t.isMinority() {
+	if isConnecting := t.failureTime.IsZero() && time.Since(s.startTime) < peerConnectTimeout; isConnecting || !t.isMinority() {
 		return false
 	}
-	for group := range t.catalog.Groups {
-		if s.node.GetGroupView(group).Leader != ids.NoNode {
+	for id, group := range t.catalog.Groups {
+		if (len(group.Voters) > 1 || id == ids.MetadataGroup) && s.node.GetGroupView(id).Leader != ids.NoNode {
 			return false
 		}
 	}
 	return true
 }
 
-// isMinority reports whether fewer than half of the nodes are alive.
+// isMinority reports whether the live nodes are no majority of the registered ones.
 func (t *topology) isMinority() bool {
-	if 2*len(t.brokers) >= len(t.catalog.Nodes) {
+	if 2*len(t.brokers) > len(t.catalog.Nodes) {
 		return false
 	}
 	registeredCount := 0
@@ -51,5 +93,5 @@ func (t *topology) isMinority() bool {
 			registeredCount++
 		}
 	}
-	return 2*len(t.brokers) < registeredCount
+	return registeredCount > 2 && 2*len(t.brokers) <= registeredCount
 }

@@ -15,6 +15,9 @@ type pendingResults struct {
 // maxPendingResults bounds the operations that one request has in the node's queue.
 const maxPendingResults = 256
 
+// maxSearchCount bounds the timestamp searches of all requests in the node's queue.
+const maxSearchCount = 4096
+
 // startOperation calls start, and later apply with the result. If the server closes first, it skips apply.
 func startOperation[Result any](pending *pendingResults, start func(done func(Result)), apply func(Result)) {
 	if len(pending.waits) == maxPendingResults {
@@ -41,6 +44,16 @@ func (p *pendingResults) waitForAll() {
 func (c *call) startLookup(pending *pendingResults, lookup node.Lookup, apply func(node.LookupResult)) {
 	startOperation(pending, func(done func(node.LookupResult)) {
 		lookup.Done = done
+		if lookup.Kind == node.LookupTimestamp || lookup.Kind == node.LookupMaxTimestamp {
+			if c.server.searchSlots.Acquire(pending.ctx, 1) != nil {
+				done(node.LookupResult{Err: node.ErrUnavailable})
+				return
+			}
+			lookup.Done = func(result node.LookupResult) {
+				c.server.searchSlots.Release(1)
+				done(result)
+			}
+		}
 		c.server.node.StartLookup(&lookup)
 	}, apply)
 }

@@ -30,9 +30,11 @@ type Server struct {
 	retainedInputBytes atomic.Int64 // see maxRetainedInputBytes
 	metadataCache      metadataCache
 	metadataWindow     *semaphore.Weighted
+	searchSlots        *semaphore.Weighted // see maxSearchCount
 	// cpuSlots bounds the goroutines that compute TLS handshakes or decode large requests, which leaves most
 	// cores to live appends during a reconnect storm.
-	cpuSlots chan struct{}
+	cpuSlots   chan struct{}
+	probeSlots chan struct{} // see refuseConnection
 	// writeQueue holds connections with completed Produce responses. Each is in it at most once, so a send
 	// never blocks the node's loop.
 	writeQueue chan *connection
@@ -66,7 +68,9 @@ func NewServer(config Config) *Server {
 		metrics:        newMetrics(config.Registerer),
 		coordinator:    coordinator.New(config.Node, config.Logger),
 		metadataWindow: semaphore.NewWeighted(metadataWindowBytes),
+		searchSlots:    semaphore.NewWeighted(maxSearchCount),
 		cpuSlots:       make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
+		probeSlots:     make(chan struct{}, maxProbeCount),
 		writeQueue:     make(chan *connection, config.Limits.MaxConnections),
 		startTime:      time.Now(),
 		connections:    map[*connection]struct{}{},
@@ -110,14 +114,22 @@ func (s *Server) startConnection(conn *net.TCPConn) error {
 	switch {
 	case s.ctx.Err() != nil:
 	case len(s.connections) >= s.config.Limits.MaxConnections:
-		s.metrics.countClose(closeConnectionLimit)
-		s.logLimited("refused a Kafka connection at the connection limit", "limit", s.config.Limits.MaxConnections)
+		return s.refuseConnection(conn, func() {
+			s.metrics.countClose(closeConnectionLimit)
+			s.logLimited("refused a Kafka connection at the connection limit", "limit", s.config.Limits.MaxConnections)
+		})
 	case len(s.connections) >= guaranteedConnectionCount && memory.IsExhausted():
-		s.metrics.countClose(closeConnectionLimit)
-		s.logLimited("refused a Kafka connection because --memory-limit is in use", "connection_count", len(s.connections))
+		connectionCount := len(s.connections)
+		return s.refuseConnection(conn, func() {
+			s.metrics.countClose(closeConnectionLimit)
+			s.logLimited("refused a Kafka connection because --memory-limit is in use", "connection_count", connectionCount)
+		})
 	case s.isIsolated():
 		s.metrics.countClose(closeIsolated)
 	case s.config.Authenticator != nil && !s.node.AreUsersCurrent(): // It may lack a revocation, or a new user.
+		if len(s.connections) > 0 {
+			return s.refuseConnection(conn, func() { s.metrics.countClose(closeStarting) })
+		}
 		s.metrics.countClose(closeStarting)
 	default:
 		socket, err := s.config.Loop.AdoptSocket(conn)
@@ -135,10 +147,14 @@ func (s *Server) startConnection(conn *net.TCPConn) error {
 		})
 		return nil
 	}
+	resetConnection(conn)
+	return nil
+}
+
+func resetConnection(conn *net.TCPConn) {
 	// A reset is retried indefinitely. franz-go takes a minute of orderly closes for a TLS mismatch, and fails its records.
 	_ = conn.SetLinger(0)
 	conn.Close()
-	return nil
 }
 
 func (s *Server) removeConnection(c *connection) {

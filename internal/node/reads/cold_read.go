@@ -98,7 +98,7 @@ func (c *coldRead) readChunk() {
 			if c.bytes > 0 {
 				minOffset = requested.Start
 			}
-			c.service.decodeChunk(stored, chunkBytes, minOffset, func(data []byte, nextOffset int64, err error) {
+			c.service.decodeChunk(stored, chunkBytes, minOffset, requested.Start, func(data []byte, nextOffset int64, err error) {
 				finishChunk(data, nextOffset, err)
 				c.service.Stores.ReleaseStore(g)
 			})

@@ -33,12 +33,30 @@ func removeOverlaps(data []byte, previousEnd int64) (_ []byte, err error) {
 	return data, nil
 }
 
+// dropExhaustedBatch removes the first batch if compaction has left it no record from offset on. kafka-go does not
+// advance past such a batch, and would fetch it again at once.
+func dropExhaustedBatch(data []byte, offset int64) ([]byte, error) {
+	first := batch.Batch(data)
+	if len(data) == 0 || first.GetBaseOffset() >= offset || int64(first.GetRecordCount()) == first.GetOffsetCount() {
+		return data, nil
+	}
+	isExhausted := true
+	err := first[:first.GetSize()].VisitRecords(func(record *batch.Record) bool {
+		isExhausted = record.Offset < offset
+		return isExhausted
+	})
+	if isExhausted {
+		data = data[first.GetSize():]
+	}
+	return data, err
+}
+
 // decodeChunk calls done on the loop with the batches of stored, which was read for at most limitBytes. They have no
-// record below minOffset.
-func (s *Service) decodeChunk(stored *segment.StoredRead, limitBytes int, minOffset int64, done func([]byte, int64, error)) {
+// record below minOffset, and each has one from startOffset on.
+func (s *Service) decodeChunk(stored *segment.StoredRead, limitBytes int, minOffset, startOffset int64, done func([]byte, int64, error)) {
 	q := &s.decodes
 	if q.runningCount == maxDecodeCount {
-		q.waiting = append(q.waiting, func() { s.decodeChunk(stored, limitBytes, minOffset, done) })
+		q.waiting = append(q.waiting, func() { s.decodeChunk(stored, limitBytes, minOffset, startOffset, done) })
 		return
 	}
 	q.runningCount++
@@ -48,6 +66,9 @@ func (s *Service) decodeChunk(stored *segment.StoredRead, limitBytes int, minOff
 	s.Loop.Go(func() {
 		if data, nextOffset, err = stored.DecodeBatches(); err == nil {
 			data, err = removeOverlaps(data, minOffset)
+		}
+		if err == nil {
+			data, err = dropExhaustedBatch(data, startOffset)
 		}
 		memory.WaitForCollector(cap(data) - limitBytes) // a batch above the limit has no reservation yet
 		if cap(data)-len(data) > max(len(data)/2, maxColdSlackBytes) {

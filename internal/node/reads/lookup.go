@@ -17,6 +17,9 @@ import (
 
 const producerPollInterval = time.Millisecond
 
+// maxRunningTimestampCount bounds a group's running timestamp searches. Each holds a list of all batches in memory.
+const maxRunningTimestampCount = 2
+
 // StartLookup starts a lookup.
 func (s *Service) StartLookup(lookup *Lookup) {
 	s.Loop.Post(func() {
@@ -43,9 +46,8 @@ func (s *Service) answerLookup(g *group.Group, lookup *Lookup, result LookupResu
 		s.answerProducerLookup(g, lookup, result, s.Now()+producers.MaxProducerLoadDelay)
 		return
 	case LookupTimestamp, LookupMaxTimestamp:
-		if _, appliedOffset := g.GetAppliedPoint(); s.Stores.HasOpenStore(g) &&
-			appliedOffset == g.GetState().NextOffset {
-			s.findTimestamp(g, lookup, result)
+		if s.canSearch(g) {
+			s.queueTimestampSearch(g, lookup, result)
 			return
 		}
 		s.Backfill.RequireBackfill(g)
@@ -54,8 +56,38 @@ func (s *Service) answerLookup(g *group.Group, lookup *Lookup, result LookupResu
 	lookup.Done(result)
 }
 
+func (s *Service) canSearch(g *group.Group) bool {
+	_, appliedOffset := g.GetAppliedPoint()
+	return !g.IsClosed && s.Stores.HasOpenStore(g) && appliedOffset == g.GetState().NextOffset
+}
+
+func (s *Service) queueTimestampSearch(g *group.Group, lookup *Lookup, result LookupResult) {
+	refuse := func() {
+		result.Err = nodeerr.ErrUnavailable
+		lookup.Done(result)
+	}
+	state, wait := getState(g), s.startDiskWait(g, lookup.Consistency, refuse)
+	state.timestampSearches = append(state.timestampSearches, func() {
+		if wait.refuse != nil && s.canSearch(g) {
+			result.Position = g.GetPosition(result.Position.IsLeader)
+			s.findTimestamp(g, lookup, result, wait)
+		} else if wait.finish() {
+			refuse()
+		}
+	})
+	s.startTimestampSearches(g)
+}
+
+func (s *Service) startTimestampSearches(g *group.Group) {
+	for state := getState(g); len(state.timestampSearches) > 0 && state.runningTimestampCount < maxRunningTimestampCount; {
+		start := state.timestampSearches[0]
+		state.timestampSearches[0], state.timestampSearches = nil, state.timestampSearches[1:]
+		start()
+	}
+}
+
 // findTimestamp searches the store, and then the batches in memory, off the loop.
-func (s *Service) findTimestamp(g *group.Group, lookup *Lookup, result LookupResult) {
+func (s *Service) findTimestamp(g *group.Group, lookup *Lookup, result LookupResult, wait *diskWait) {
 	logStart, damageCount := result.Position.LogStart, g.GetCoverage().DamageCount
 	stored := segment.Range{Start: logStart, End: g.GetStoredEnd(logStart)}
 	var recent []batch.Batch
@@ -66,6 +98,7 @@ func (s *Service) findTimestamp(g *group.Group, lookup *Lookup, result LookupRes
 	})
 	if end < result.Position.LogEnd {
 		s.Flusher.FlushEverything(g)
+		wait.finish()
 		result.Err = nodeerr.ErrUnavailable
 		lookup.Done(result)
 		return
@@ -75,10 +108,7 @@ func (s *Service) findTimestamp(g *group.Group, lookup *Lookup, result LookupRes
 	if lookup.Kind == LookupMaxTimestamp {
 		search = segment.NewMaxTimestampSearch(within)
 	}
-	wait := s.startDiskWait(g, lookup.Consistency, func() {
-		result.Err = nodeerr.ErrUnavailable
-		lookup.Done(result)
-	})
+	getState(g).runningTimestampCount++
 	s.Stores.RunStoreJob(g, iosched.ColdRead, coldChunkBytes/4, func(store *segment.Store) (vfs.Usage, error) {
 		usage, err := search.SearchStore(store)
 		if err == nil {
@@ -86,6 +116,8 @@ func (s *Service) findTimestamp(g *group.Group, lookup *Lookup, result LookupRes
 		}
 		return usage, err
 	}, func(err error) {
+		getState(g).runningTimestampCount--
+		defer s.startTimestampSearches(g)
 		if !wait.finish() {
 			return
 		}

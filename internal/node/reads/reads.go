@@ -34,6 +34,10 @@ func (s *Service) Init(context *process.Context, dependencies Dependencies) {
 type groupState struct {
 	readers      []*pendingRead
 	settledBytes int64
+
+	// The front ends bound timestampSearches, which wait for one of maxRunningTimestampCount to end.
+	timestampSearches     []func()
+	runningTimestampCount int
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)
