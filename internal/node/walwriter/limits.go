@@ -19,7 +19,7 @@ func (w *Writer) GetTargetBytes() int64 {
 	target := w.Limits.WALTargetBytes
 	switch {
 	case w.IsRetaining():
-		target *= 2 // bases and segment syncs are all that a deferred flush costs
+		target += target / 2 // bases and segment syncs are all that a deferred flush costs
 	case w.CatchUp.IsReceiving() && !w.isDiskFull: // a full disk cannot add the files that this takes
 		target += target / 2 // fewer segment syncs leave more disk time to the backfill
 	case w.GetTickCount() > uint64(walTargetSeconds*time.Second/process.TickInterval): // until then the rate is unknown
@@ -34,8 +34,12 @@ func (w *Writer) GetTargetBytes() int64 {
 // GetPressure returns how close a lagging flush is to stopping appends, from 0 to 1.
 func (w *Writer) GetPressure() float64 {
 	excess := w.GetLiveBytes() - max(w.GetTargetBytes(), w.allowedBytes)
-	excess = max(excess, w.unsyncedBytes-w.Limits.UnsyncedBytes)
-	return min(1, max(0, float64(excess)/float64(w.Limits.WALLimitBytes-w.Limits.WALTargetBytes)))
+	room := w.Limits.WALLimitBytes - w.Limits.WALTargetBytes
+	memoryPressure := float64(w.unsyncedBytes-w.Limits.UnsyncedBytes) / float64(room)
+	if w.IsRetaining() {
+		room -= w.Limits.WALTargetBytes / 2 // the larger target must not raise the limit
+	}
+	return min(1, max(0, float64(excess)/float64(room), memoryPressure))
 }
 
 // CanSaveEntries reports whether the WAL has room for more data.

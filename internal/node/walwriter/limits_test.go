@@ -43,3 +43,13 @@ func TestTargetOnAFullDiskFitsTheInitialFilesUnderALargeMemoryLimit(t *testing.T
 	w.UpdateLimits(Pin{}, 0, true)
 	require.True(t, w.CanSaveEntries())
 }
+
+func TestWALIsFullAtItsLimitDuringADeferredFlush(t *testing.T) {
+	var w Writer
+	w.Init(&process.Context{Limits: process.NewLimits(512 << 20)}, Dependencies{CatchUp: pendingCatchUp{}})
+	w.SetRetaining(true, 1)
+	w.UpdateLimits(Pin{}, 0, false)
+	w.position = w.Limits.WALLimitBytes
+	w.UpdateLimits(Pin{}, 0, false)
+	require.False(t, w.CanSaveEntries())
+}
