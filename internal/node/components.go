@@ -152,7 +152,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	})
 	n.health.Init(n.process, health.Dependencies{
 		Scheduler: n.scheduler, Directory: &n.directory, WAL: &n.wal, Disk: &n.disk, Peers: &n.peers,
-		Groups: &n.groups, Flusher: &n.flusher, Admission: &n.admission, Metadata: &n.metadata,
+		Groups: &n.groups, Flusher: &n.flusher, Admission: &n.admission, Metadata: &n.metadata, Deferral: &n.deferral,
 	})
 	n.access.Init(n.process, access.Dependencies{
 		Peers: &n.peers, Rounds: &n.rounds, Groups: &n.groups, Routes: &n.routes, Rollback: &n.rollback,

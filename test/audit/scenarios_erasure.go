@@ -12,7 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 )
 
-// eraseDuringDeferral requires that a secret is in no file, not even of the WAL, once the deferred flush has finished.
+// eraseDuringDeferral requires that a secret is in no file, not even of the WAL, at its deadline and after the congestion.
 func eraseDuringDeferral(c *cluster) {
 	const topic, deadline = "erased", 40 * time.Second
 	c.mustRunCLI(fmt.Sprintf("topic create %s --groups 2 --policy compact --set max.compaction.lag.ms=%d", topic, deadline.Milliseconds()))
@@ -20,7 +20,7 @@ func eraseDuringDeferral(c *cluster) {
 	secret := rand.Text()
 	deferFlush(func(c *cluster) { c.eraseValues(topic, secret, deadline) })(c)
 	for _, n := range c.nodes {
-		c.history.addAssertion(promiseErasure, "files with the secret after the congestion", []string{}, findFiles(n, "", secret))
+		c.history.addAssertion(promiseErasure, "files with the secret after the congestion", []string{}, findFiles(n, secret))
 	}
 }
 
@@ -49,14 +49,14 @@ func (c *cluster) eraseValues(topic, secret string, deadline time.Duration) {
 	}
 	writeAllKeys(secret)
 	for _, n := range c.nodes {
-		c.history.addAssertion(promiseErasure, "a search finds the secret on node "+n.String(), true, len(findFiles(n, "", secret)) > 0)
+		c.history.addAssertion(promiseErasure, "a search finds the secret on node "+n.String(), true, len(findFiles(n, secret)) > 0)
 	}
 	writeAllKeys(rand.Text())
 	erasureTime := time.Now().Add(deadline)
 	c.injectFault(pickCrashName(), c.pickNode())()
 	time.Sleep(time.Until(erasureTime))
 	for _, n := range c.nodes {
-		c.history.addAssertion(promiseErasure, "files of replicas with the secret", []string{}, findFiles(n, "/groups/", secret))
+		c.history.addAssertion(promiseErasure, "files with the secret", []string{}, findFiles(n, secret))
 		for partition := range 2 {
 			var page httpResponse
 			path := fmt.Sprintf("/v1/topics/%s/partitions/%d/records?offset=start&consistency=local&limit=1", topic, partition)
@@ -67,9 +67,9 @@ func (c *cluster) eraseValues(topic, secret string, deadline time.Duration) {
 	}
 }
 
-// findFiles lists the files of readFiles that contain text.
-func findFiles(n *node, pattern, text string) []string {
-	contents := readFiles(n, pattern)
+// findFiles lists the node's files that contain text.
+func findFiles(n *node, text string) []string {
+	contents := readFiles(n, "")
 	maps.DeleteFunc(contents, func(_ string, content []byte) bool { return !bytes.Contains(content, []byte(text)) })
 	return slices.Sorted(maps.Keys(contents))
 }

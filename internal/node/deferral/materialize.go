@@ -132,7 +132,9 @@ func (m *Manager) startRound() {
 		m.Loop.After(surveyInterval, m.finishStep)
 		return
 	}
-	maxBytes := min(m.Scheduler.GetWindowBytes(iosched.DeferredRead), maxReadBytes)
+	// In an overload the window is smallest, and each round waits in a long disk queue.
+	urgentBytes := int64(min(m.getUrgency(), 1) * maxReadBytes)
+	maxBytes := min(max(m.Scheduler.GetWindowBytes(iosched.DeferredRead), urgentBytes), maxReadBytes)
 	m.Scheduler.SubmitJob(iosched.Job{Class: iosched.DeferredRead, EstimatedBytes: int(maxBytes), Run: func() vfs.Usage {
 		return segment.GatherReferences(materializers, maxBytes)
 	}, Done: func() {

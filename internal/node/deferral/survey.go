@@ -3,6 +3,7 @@ package deferral
 import (
 	"math"
 
+	"pacelog/internal/load"
 	"pacelog/internal/storage/segment"
 )
 
@@ -105,4 +106,14 @@ func (m *Manager) getUrgency() float64 {
 		urgency = max(urgency, 8*float64(age)/float64(m.survey.erasureLag)-1)
 	}
 	return urgency
+}
+
+// GetBacklog slows appends, like a lagging flush, while materialization is still unfinished after the deferral had to
+// end. Its steps are serial, so no share of a saturated disk makes it fast enough.
+func (m *Manager) GetBacklog() float64 {
+	const maxBacklog = 0.85
+	if len(m.jobs) == 0 || m.getUrgency() <= 1 {
+		return 0
+	}
+	return min(load.BacklogThreshold+(m.getUrgency()-1)/3, maxBacklog)
 }

@@ -89,11 +89,14 @@ func (q *Flusher) TickFlush(g *group.Group) {
 	if g.GetRecentBytes() == 0 {
 		f.syncTime = now
 	}
-	isPinOld := g.IsPinOld()
+	isPinOld, maxCopyBytes := g.IsPinOld(), q.Limits.CopyBytes
+	if g.Config != nil && g.Config.Compact && g.Config.MaxCompactionLagMillis > 0 {
+		maxCopyBytes = 0 // a copy in a later WAL file could be retained beyond the deadline
+	}
 	switch {
 	case f.needsSync:
 		q.ScheduleFlush(g)
-	case isPinOld && g.CountUnsyncedBytes(q.Limits.CopyBytes) <= q.Limits.CopyBytes:
+	case isPinOld && g.CountUnsyncedBytes(maxCopyBytes) <= maxCopyBytes:
 		if g.Pin.Sequence <= q.WAL.GetSyncedSequence() && q.admitBase(g) {
 			g.TrimRecent(g.GetState().NextOffset)
 			g.DetachRecent()

@@ -20,6 +20,7 @@ type Dependencies struct {
 	Peers     Peers
 	Groups    Groups
 	Flusher   Flusher
+	Deferral  Deferral
 	Admission Admission
 	Metadata  Metadata
 }
@@ -69,6 +70,11 @@ type Groups interface {
 // Flusher is implemented by flush.Flusher.
 type Flusher interface {
 	GetFlushPressure() float64
+}
+
+// Deferral is implemented by deferral.Manager.
+type Deferral interface {
+	GetBacklog() float64
 }
 
 // Admission is implemented by admission.Controller.

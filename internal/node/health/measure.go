@@ -90,7 +90,7 @@ func (m *Monitor) UpdateHealth(latencyTarget time.Duration) {
 	}
 	m.diskProblem = problem
 	conditions := leadership.Conditions{
-		LatencyTarget: latencyTarget, Pressure: max(m.WAL.GetPressure(), m.Flusher.GetFlushPressure()),
+		LatencyTarget: latencyTarget, Pressure: max(m.WAL.GetPressure(), m.Flusher.GetFlushPressure(), m.Deferral.GetBacklog()),
 		IsFailed: problem != "" || m.isResigning,
 	}
 	conditions.IsShedding, conditions.UncommittedBytes = m.Load.IsSaturated(), m.Admission.GetUncommittedBytes()
