@@ -1,9 +1,16 @@
 package batch
 
-import "hash/crc32"
+import (
+	"hash/crc32"
 
-// FingerprintBits is the width of a Fingerprint. It leaves room for a batch's record count in 64 bits.
+	"github.com/zeebo/xxh3"
+)
+
+// FingerprintBits is the width of a Fingerprint without HashFlag. It leaves room for a batch's record count in 64 bits.
 const FingerprintBits = 40
+
+// HashFlag distinguishes Fingerprints.Hash from Fingerprints.Checksum.
+const HashFlag Fingerprint = 1 << FingerprintBits
 
 const firstRecordBits = 12
 
@@ -11,23 +18,42 @@ const firstRecordBits = 12
 // fields. Its low firstRecordBits depend on the first record only. The value 0 means unknown.
 type Fingerprint uint64
 
-// MayShareFirstRecord reports whether the two batches may start with the same record.
-func (f Fingerprint) MayShareFirstRecord(other Fingerprint) bool {
-	return f == 0 || other == 0 || (f^other)&(1<<firstRecordBits-1) == 0
+// Fingerprints holds both kinds of a batch's Fingerprint. They are stored, so neither function can change.
+type Fingerprints struct {
+	// Hash is an XXH3, which groups store from cluster version 4 on.
+	Hash Fingerprint
+	// Checksum is the CRC-32C of cluster version 3. It is equal for all values of one size that end with their own
+	// CRC-32C, so it proves only a difference.
+	Checksum Fingerprint
 }
 
-// fingerprinter computes a Fingerprint from the records of a batch, in order.
-type fingerprinter struct{ checksum, firstChecksum uint32 }
+// MayShareFirstRecord reports whether the two batches may start with the same record.
+func (f Fingerprint) MayShareFirstRecord(other Fingerprint) bool {
+	return !f.IsComparableWith(other) || (f^other)&(1<<firstRecordBits-1) == 0
+}
+
+// IsComparableWith reports whether both fingerprints are known, and of the same kind.
+func (f Fingerprint) IsComparableWith(other Fingerprint) bool {
+	return f != 0 && other != 0 && (f^other)&HashFlag == 0
+}
+
+// fingerprinter computes Fingerprints from the records of a batch, in order.
+type fingerprinter struct {
+	hash, firstHash         uint64
+	checksum, firstChecksum uint32
+}
 
 func (f *fingerprinter) addRecord(record *parsedRecord) {
 	// The content includes the length of each field, so no two lists of records give the same bytes.
+	f.hash = xxh3.HashSeed(record.content, f.hash)
 	f.checksum = crc32.Update(f.checksum, castagnoliTable, record.content)
 	if record.offsetDelta == 0 {
-		f.firstChecksum = f.checksum
+		f.firstHash, f.firstChecksum = f.hash, f.checksum
 	}
 }
 
-func (f *fingerprinter) getFingerprint() Fingerprint {
-	combined := Fingerprint(f.checksum)<<firstRecordBits | Fingerprint(f.firstChecksum>>(32-firstRecordBits))
-	return max(1, combined&(1<<FingerprintBits-1))
+func (f *fingerprinter) getFingerprints() Fingerprints {
+	hash := Fingerprint(f.hash<<firstRecordBits | f.firstHash>>(64-firstRecordBits))
+	checksum := Fingerprint(f.checksum)<<firstRecordBits | Fingerprint(f.firstChecksum>>(32-firstRecordBits))
+	return Fingerprints{Hash: hash&(HashFlag-1) | HashFlag, Checksum: max(1, checksum&(HashFlag-1))}
 }

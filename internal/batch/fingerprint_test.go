@@ -10,7 +10,7 @@ import (
 func computeFingerprint(t *testing.T, b Batch) Fingerprint {
 	fingerprint, err := Validate(b, false)
 	require.NoError(t, err)
-	return fingerprint
+	return fingerprint.Hash
 }
 
 func TestFingerprintIgnoresCodecAndTimestamps(t *testing.T) {
@@ -36,4 +36,10 @@ func TestFingerprintCoversKeysValuesAndHeaders(t *testing.T) {
 		require.NotContains(t, fingerprints, fingerprint, "%v", records)
 		fingerprints = append(fingerprints, fingerprint)
 	}
+}
+
+func TestStoredFingerprintsNeverChange(t *testing.T) {
+	fingerprints, err := Validate(Build([]Record{{Key: []byte("key"), Value: []byte("first")}, {Value: []byte("second")}}), false)
+	require.NoError(t, err)
+	require.Equal(t, Fingerprints{Hash: 0x1320970aead, Checksum: 0x7c0de52a90}, fingerprints)
 }

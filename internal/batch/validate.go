@@ -26,12 +26,12 @@ var (
 )
 
 // Validate checks that data is exactly one well-formed batch from a client, in any codec. It returns the
-// batch's fingerprint. Some clients leave the header's maximum timestamp unset; time lookups depend on it, so
+// batch's fingerprints. Some clients leave the header's maximum timestamp unset; time lookups depend on it, so
 // Validate corrects it in place.
-func Validate(data []byte, requireKeys bool) (Fingerprint, error) {
+func Validate(data []byte, requireKeys bool) (Fingerprints, error) {
 	b := Batch(data)
 	if err := b.validateHeader(); err != nil {
-		return 0, err
+		return Fingerprints{}, err
 	}
 	var recordErr error
 	var content fingerprinter
@@ -51,15 +51,15 @@ func Validate(data []byte, requireKeys bool) (Fingerprint, error) {
 		return recordErr == nil
 	})
 	if err != nil {
-		return 0, err
+		return Fingerprints{}, err
 	}
 	if recordErr != nil {
-		return 0, recordErr
+		return Fingerprints{}, recordErr
 	}
 	if maxTimestamp != b.GetMaxTimestamp() {
 		b.finishHeader(b.GetRecordCount(), maxTimestamp)
 	}
-	return content.getFingerprint(), nil
+	return content.getFingerprints(), nil
 }
 
 // CheckRecordSizes requires each record to have at most maxBytes when decompressed.

@@ -28,13 +28,14 @@ type errorMapping struct {
 
 // appendErrors never yields UNKNOWN_PRODUCER_ID, THROTTLING_QUOTA_EXCEEDED or UNKNOWN_SERVER_ERROR: they make
 // clients renumber batches of unknown outcome, which writes duplicates. So does OUT_OF_ORDER_SEQUENCE_NUMBER,
-// which is left for a batch that partly overlaps a stored one: its producer can continue only in a new epoch.
+// which is left for a producer that can continue only in a new epoch.
 var appendErrors = []errorMapping{
 	{node.ErrNotLeader, kerr.NotLeaderForPartition},
 	{node.ErrUnknownGroup, kerr.NotLeaderForPartition},
 	{node.ErrUnavailable, kerr.NotLeaderForPartition},
 	{node.ErrOverloaded, kerr.NotEnoughReplicas},
 	{node.ErrDiskFull, kerr.KafkaStorageError},
+	{replica.ErrPermanentGap, kerr.OutOfOrderSequenceNumber},
 	{replica.ErrSequenceGap, kerr.NotEnoughReplicas},
 	{replica.ErrSequenceReused, kerr.NotEnoughReplicas},
 	{replica.ErrSequenceConflict, kerr.OutOfOrderSequenceNumber},

@@ -14,6 +14,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/memory"
 	"pacelog/internal/node"
+	"pacelog/internal/replica"
 )
 
 const (
@@ -109,9 +110,7 @@ func (c *connection) admitProduce(frame []byte, reserved memory.Reservation) err
 			err = c.queueAppend(p, partition, topic, timeout)
 		}
 		if err != nil {
-			partition.result.Err = err
-			c.appendStream.NoteRefusal()
-			c.refused.recordRefusal(partition)
+			partition.result.Err = c.refuseBatch(partition, err)
 		}
 		partition.records = nil
 	}
@@ -176,8 +175,8 @@ func (c *connection) findProduceTopic(name string, requestErr error) (*controlle
 }
 
 func (c *connection) queueAppend(p *produce, partition *producePartition, topic *controller.Topic, timeout time.Duration) error {
-	if err := c.refused.checkOrder(partition); err != nil {
-		return err
+	if followsRefusal, isResend := c.refused.findOrder(partition); followsRefusal && !isResend {
+		return replica.ErrSequenceGap
 	}
 	records, fingerprint, err := p.prepareBatch(partition.records, c.server.node.GetGroupConfig(topic, partition.group))
 	if err != nil {
@@ -186,11 +185,13 @@ func (c *connection) queueAppend(p *produce, partition *producePartition, topic 
 	if c.takeProduceNotice(records) {
 		return errFailureNotice
 	}
+	c.refused.recordAdmission(partition)
 	p.pendingCount.Add(1)
 	c.pendingAppends = append(c.pendingAppends, &node.AppendRequest{
 		Group:            partition.group,
 		Batch:            records,
 		Fingerprint:      fingerprint,
+		SkippedSequence:  c.getSkippedSequence(partition),
 		Owner:            c.principal.Owner,
 		Stream:           &c.appendStream,
 		Timeout:          timeout,

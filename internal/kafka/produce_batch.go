@@ -17,9 +17,9 @@ const maxExpandedBatchBytes = 960 << 10
 var errProducerSetAppendTime = fmt.Errorf("%w: the batch selects LogAppendTime, which a producer may not set", batch.ErrInvalidRecord)
 
 // prepareBatch validates one batch of the request, and returns it as the node is to store it.
-func (p *produce) prepareBatch(records batch.Batch, config *controller.TopicConfig) (batch.Batch, batch.Fingerprint, error) {
+func (p *produce) prepareBatch(records batch.Batch, config *controller.TopicConfig) (batch.Batch, batch.Fingerprints, error) {
 	if len(records) > config.MaxMessageBytes {
-		return nil, 0, fmt.Errorf("%w: %d bytes exceed max.message.bytes, which is %d", batch.ErrTooLarge, len(records), config.MaxMessageBytes)
+		return nil, batch.Fingerprints{}, fmt.Errorf("%w: %d bytes exceed max.message.bytes, which is %d", batch.ErrTooLarge, len(records), config.MaxMessageBytes)
 	}
 	// The node keeps the batch, which must not keep the rest of the frame.
 	needsCopy := len(records) < p.frameBytes/2 || len(p.partitions) > 1
@@ -33,7 +33,7 @@ func (p *produce) prepareBatch(records batch.Batch, config *controller.TopicConf
 			})
 		}
 		if err != nil {
-			return nil, 0, err
+			return nil, batch.Fingerprints{}, err
 		}
 		needsCopy = needsCopy && records.IsCompressed()
 	}
@@ -42,10 +42,10 @@ func (p *produce) prepareBatch(records batch.Batch, config *controller.TopicConf
 		err = records.CheckRecordSizes(config.MaxDecompressedRecordBytes)
 	}
 	if err != nil {
-		return nil, 0, err
+		return nil, batch.Fingerprints{}, err
 	}
 	if records.HasLogAppendTime() {
-		return nil, 0, errProducerSetAppendTime
+		return nil, batch.Fingerprints{}, errProducerSetAppendTime
 	}
 	if needsCopy {
 		records = bytes.Clone(records)

@@ -1,11 +1,16 @@
 package kafka
 
 import (
+	"math"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+
 	"pacelog/internal/batch"
 	"pacelog/internal/replica"
 )
 
-// maxRefusedSequences bounds a connection's refusedSequences. At the bound, the connection is closed.
+// maxRefusedSequences bounds a connection's refusedSequences and skippedSequences. At the former's bound, the
+// connection is closed.
 const maxRefusedSequences = 2 * maxProducePartitions
 
 type producerPartition struct {
@@ -42,16 +47,75 @@ func (r *refusedSequences) recordRefusal(partition *producePartition) {
 	}
 }
 
-// checkOrder refuses a producer's batches until it resends one, or takes a new epoch.
-func (r *refusedSequences) checkOrder(partition *producePartition) error {
-	if len(*r) == 0 {
-		return nil
+// findOrder reports whether the producer has had a refusal in its epoch, and has now gone back to its oldest batch.
+func (r refusedSequences) findOrder(partition *producePartition) (followsRefusal, isResend bool) {
+	if len(r) == 0 {
+		return false, false
 	}
 	key, id, _ := identifyBatch(partition)
-	refused, isFound := (*r)[key]
-	if isFound && id.epoch == refused.epoch && replica.IsSequenceAfter(int64(id.sequence), int64(refused.sequence)) {
-		return replica.ErrSequenceGap
+	refused, isFound := r[key]
+	followsRefusal = isFound && id.epoch == refused.epoch
+	return followsRefusal, followsRefusal && !replica.IsSequenceAfter(int64(id.sequence), int64(refused.sequence))
+}
+
+func (r refusedSequences) recordAdmission(partition *producePartition) {
+	if len(r) > 0 {
+		key, _, _ := identifyBatch(partition)
+		delete(r, key)
 	}
-	delete(*r, key)
+}
+
+// refuseBatch returns the answer to a batch that the front end refuses with err. After a final error, Java and
+// librdkafka resend their earlier batches in a new epoch, although those may be written. They therefore get it only
+// for their oldest batch.
+func (c *connection) refuseBatch(partition *producePartition, err error) error {
+	key, id, isIdempotent := identifyBatch(partition)
+	_, isResend := c.refused.findOrder(partition)
+	c.refused.recordRefusal(partition)
+	switch {
+	case !isIdempotent || kerr.IsRetriable(kerr.ErrorForCode(getAppendErrorCode(err))):
+	case (c.library == Java || c.library == Librdkafka) && id.sequence != 0 && !isResend:
+		return refuse(kerr.NotEnoughReplicas, err.Error()+"; the retry gets the final error")
+	default:
+		c.skipped.addBatch(key, id, batch.Batch(partition.records).GetRecordCount())
+	}
+	return err
+}
+
+// skippedSequences holds each idempotent producer's latest run of batches that got a final error. aiokafka and
+// kafka-python neither reuse those sequences nor take a new epoch.
+type skippedSequences map[producerPartition]sequenceRange
+
+type sequenceRange struct {
+	start int32
+	end   batchSequence
+}
+
+func (s *skippedSequences) addBatch(key producerPartition, id batchSequence, recordCount int) {
+	skipped, isFound := (*s)[key]
+	if !isFound || skipped.end != id {
+		skipped.start = id.sequence
+	}
+	skipped.end = batchSequence{id.epoch, (id.sequence + int32(recordCount)) & math.MaxInt32}
+	if *s == nil || len(*s) >= maxRefusedSequences {
+		*s = skippedSequences{}
+	}
+	(*s)[key] = skipped
+}
+
+// getSkippedSequence returns replica.Proposal.SkippedSequence for a batch. OUT_OF_ORDER_SEQUENCE_NUMBER is fatal in
+// librdkafka if a group has lost the whole producer, so it may skip from 0.
+func (c *connection) getSkippedSequence(partition *producePartition) *int32 {
+	if len(c.skipped) > 0 {
+		key, id, _ := identifyBatch(partition)
+		if skipped, isFound := c.skipped[key]; isFound && skipped.end == id {
+			return new(skipped.start)
+		}
+	}
+	if c.library == Librdkafka {
+		return &firstSequence
+	}
 	return nil
 }
+
+var firstSequence int32

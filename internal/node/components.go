@@ -165,7 +165,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	n.appends.Init(n.process, appends.Dependencies{
 		Directory: &n.directory, WAL: &n.wal, Peers: &n.peers, Groups: &n.groups,
 		Routes: &n.routes, Compactor: &n.compactor, Backfill: &n.backfill, Health: &n.health, Admission: &n.admission,
-		Reads: &n.reads, Metadata: &n.metadata,
+		Access: &n.access, Reads: &n.reads, Metadata: &n.metadata,
 	})
 	n.reads.Init(n.process, reads.Dependencies{
 		CatchUp: n.catchUp, Groups: &n.groups, Stores: &n.stores, Flusher: &n.flusher, Backfill: &n.backfill,

@@ -122,10 +122,10 @@ func TestRetryWithOtherBatchBoundariesIsNotWritten(t *testing.T) {
 	c.requireConvergence("a", "b", "c")
 }
 
-func TestAppendWithoutAFingerprintIsComparedByCount(t *testing.T) {
+func TestAppendWithoutAFingerprintIsComparedWithTheLog(t *testing.T) {
 	c := newScenario(t).connectProducer()
 	request := c.buildRequest(0, "a")
-	request.Fingerprint = 0
+	request.Fingerprint = batch.Fingerprints{}
 	require.NoError(t, c.sendRequest(c.leader, request))
 	c.requireResult(nil, 0, "a")
 	c.requireResult(replica.ErrSequenceReused, 0, "b", "c")
@@ -139,12 +139,13 @@ func TestBatchOfAForgottenProducerDoesNotOvertakeARefusedOne(t *testing.T) {
 			limits := &c.leader.node.process.Limits
 			defer func(original int) { limits.ProducerBytes = original }(limits.ProducerBytes)
 			limits.ProducerBytes = 0
+			c.requireResult(replica.ErrSequenceGap, 1, "a")
 			c.requireResult(replica.ErrProducerMemory, 1, "a")
 		},
 		"not leader": func(c *kafkaConnection) {
 			require.ErrorIs(c.t, c.sendRequest(c.second, c.buildRequest(1, "a")), ErrNotLeader)
 		},
-		"front end": func(c *kafkaConnection) { c.stream.NoteRefusal() },
+		"front end or another node": func(*kafkaConnection) {},
 		"full table": func(c *kafkaConnection) {
 			request := c.buildRequest(1, "a")
 			for range appends.MaxRefusalCount + 1 {

@@ -37,7 +37,7 @@ func (f CompleterFunc) Complete(outcome Outcome) { f(outcome) }
 // Proposal is a batch to append.
 type Proposal struct {
 	Batch        batch.Batch
-	Fingerprint  batch.Fingerprint
+	Fingerprint  batch.Fingerprints
 	Draft        delta.Draft // from PrepareDraft, or zero
 	Named        *NamedProducer
 	Owner        uint64
@@ -51,8 +51,11 @@ type Proposal struct {
 	ConflictOffset *int64
 	// RefusedBatches are the producer's latest refusals on this connection.
 	RefusedBatches BatchList
-	Deadline       time.Duration
-	Completer      Completer
+	// SkippedSequence, unless nil, starts a range that ends at this batch, and that the client may have given up.
+	SkippedSequence *int32
+	Comparison      Comparison // see Deduplication.ComparisonOffset
+	Deadline        time.Duration
+	Completer       Completer
 }
 
 // Classification is what the producer's state says about a proposal.
@@ -69,6 +72,9 @@ const (
 // Deduplication is the result of Deduplicate. It is valid until the replica's log or producers change.
 type Deduplication struct {
 	Classification Classification
+	// ComparisonOffset, unless nil, makes a DuplicateBatch provisional. The caller compares the proposal with the log
+	// there, and repeats the call with the result.
+	ComparisonOffset *int64
 
 	incoming    producerSequence
 	fingerprint batch.Fingerprint
@@ -76,6 +82,9 @@ type Deduplication struct {
 	outcome     Outcome // of a batch that is not proposed
 	isPending   bool    // outcome rests on uncommitted entries
 }
+
+// IsPending reports whether the outcome rests on uncommitted entries.
+func (d *Deduplication) IsPending() bool { return d.isPending }
 
 // waiter holds an outcome until the entry (index, term) commits.
 type waiter struct {
@@ -89,8 +98,8 @@ type waiter struct {
 // Deduplicate compares p with its producer's state at the end of the leader's log. It writes nothing, and does not
 // complete p. It requires CanPropose.
 func (r *Replica) Deduplicate(p *Proposal) (result Deduplication) {
-	if p.Named == nil && p.Batch.GetProducerID() >= 0 && r.proposedClusterVersion >= version.Cluster3 {
-		result.fingerprint = p.Fingerprint
+	if p.Named == nil && p.Batch.GetProducerID() >= 0 {
+		result.fingerprint = SelectFingerprint(p.Fingerprint, r.proposedClusterVersion)
 	}
 	result.incoming = newProducerSequence(p.Batch, result.fingerprint, p.Named, p.Owner)
 	if p.Named != nil && r.isStaleGroupCount(p.Named.GroupCount) {
@@ -104,7 +113,11 @@ func (r *Replica) Deduplicate(p *Proposal) (result Deduplication) {
 		return classifyUnproposed(Outcome{Err: err}, false)
 	}
 	if outcome := r.checkSequence(known, p, &result.incoming); outcome != nil {
-		return classifyUnproposed(*outcome, isPending)
+		sequence := result.incoming.sequence
+		if result = classifyUnproposed(*outcome, isPending); outcome.IsDuplicate && r.needsComparison(known, p, sequence) {
+			result.ComparisonOffset = &outcome.BaseOffset
+		}
+		return result
 	}
 	result.Classification, result.known = NewBatch, known
 	return result
@@ -177,7 +190,14 @@ func (r *Replica) PrefetchProducer(data batch.Batch, named *NamedProducer) {
 // checkSequence returns nil if the append is new. known is from findNewest.
 func (r *Replica) checkSequence(known *producer, p *Proposal, incoming *producerSequence) *Outcome {
 	switch {
-	case !incoming.isIdempotent() || r.isReleasedTo(known, incoming.owner):
+	case !incoming.isIdempotent():
+		return nil
+	case r.isReleasedTo(known, incoming.owner):
+		// The name's next owner may be the same device with a new login.
+		index := known.findSequence(incoming.sequence)
+		if index >= 0 && known.epoch == incoming.epoch && incoming.check != 0 && known.window[index].check == incoming.check {
+			return r.verifyRetry(known, index, p)
+		}
 		return nil
 	case known != nil:
 		return r.checkKnownProducer(known, p, incoming)

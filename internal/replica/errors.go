@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 
 	"pacelog/internal/storage/producerstore"
 )
@@ -20,6 +21,12 @@ var (
 	ErrProducerOwner       = errors.New("the producer belongs to another user")
 	ErrProducerLoading     = producerstore.ErrLoading
 	ErrProducerUnavailable = producerstore.ErrIncomplete
+)
+
+// Special cases of the producer errors.
+var (
+	ErrPermanentGap = fmt.Errorf("%w, and its client has not sent it again", ErrSequenceGap)
+	ErrAppendLost   = fmt.Errorf("%w: a recovery has lost its records", ErrSequenceTooOld)
 )
 
 // Errors of the search for an old retry. Both wrap ErrProducerUnavailable, so clients get the same refusal.

@@ -12,24 +12,25 @@ import (
 )
 
 // offsetCountBits holds any batch's record count: batch.MaxDecompressedBytes allows fewer than 5 million.
-const offsetCountBits = 64 - batch.FingerprintBits
+const offsetCountBits = 64 - batch.FingerprintBits - 1
 
-// kafkaCheck is the check of a Kafka batch: its fingerprint, then its offset count. Entries from before
+// kafkaCheck is the check of a Kafka batch: its fingerprint, batch.HashFlag, then its offset count. Entries from before
 // version.Cluster3 have no fingerprint.
 type kafkaCheck uint64
 
 func newKafkaCheck(offsetCount int64, fingerprint batch.Fingerprint) kafkaCheck {
-	return kafkaCheck(fingerprint)<<offsetCountBits | kafkaCheck(offsetCount)
+	return kafkaCheck(fingerprint<<1|fingerprint>>batch.FingerprintBits)<<offsetCountBits | kafkaCheck(offsetCount)
 }
 
 func (c kafkaCheck) getOffsetCount() int64 { return int64(c & (1<<offsetCountBits - 1)) }
 
 func (c kafkaCheck) getFingerprint() batch.Fingerprint {
-	return batch.Fingerprint(c >> offsetCountBits)
+	rotated := batch.Fingerprint(c >> offsetCountBits)
+	return rotated>>1 | rotated&1<<batch.FingerprintBits
 }
 
 func (c kafkaCheck) isSameBatch(other kafkaCheck) bool {
-	if c.getFingerprint() == 0 || other.getFingerprint() == 0 {
+	if !c.getFingerprint().IsComparableWith(other.getFingerprint()) {
 		return c.getOffsetCount() == other.getOffsetCount()
 	}
 	return c == other
@@ -96,8 +97,8 @@ func (p *producer) checkKafkaSequence(s *producerSequence) *Outcome {
 	return &Outcome{Err: ErrSequenceTooOld}
 }
 
-// checkKnownProducer is producer.checkSequence with the two cases in which a Kafka producer continues at another
-// sequence than its next. Both require a resend, which shows that no earlier batch is still to come.
+// checkKnownProducer is producer.checkSequence with the cases in which a Kafka producer continues at another
+// sequence than its next. All require a resend, which shows that no earlier batch is still to come.
 func (r *Replica) checkKnownProducer(known *producer, p *Proposal, s *producerSequence) *Outcome {
 	lastOffset := known.window[0].offset
 	// While the producer has appended nothing since a conflict was reported, a resend is newer than all its appends.
@@ -105,29 +106,48 @@ func (r *Replica) checkKnownProducer(known *producer, p *Proposal, s *producerSe
 	if isConflictReported && !p.IsResend {
 		return &Outcome{Err: ErrSequenceGap}
 	}
-	outcome := known.checkSequence(s)
+	compared, index := *s, known.findSequence(s.sequence)
+	if index >= 0 && !s.isNamed() && kafkaCheck(known.window[index].check).getFingerprint()&batch.HashFlag == 0 {
+		compared.check = uint64(newKafkaCheck(p.Batch.GetOffsetCount(), p.Fingerprint.Checksum))
+	}
+	outcome := known.checkSequence(&compared)
+	if outcome != nil && outcome.IsDuplicate {
+		if outcome = r.verifyRetry(known, index, p); outcome == nil {
+			return nil
+		}
+	}
 	switch {
 	case outcome == nil && !p.IsResend && known.requiresResend(s, p.RefusedBatches):
 		return &Outcome{Err: ErrSequenceGap}
 	case outcome == nil || s.isNamed():
-	case errors.Is(outcome.Err, ErrSequenceGap) && p.IsResend && lastOffset < r.state.LastRecovery.Offset:
-		return nil
+	case errors.Is(outcome.Err, ErrSequenceGap):
+		var missingSequence int64
+		if s.epoch == known.epoch {
+			missingSequence = known.getNextSequence()
+		}
+		if p.IsResend && lastOffset < r.state.LastRecovery.Offset || p.hasSkipped(missingSequence) {
+			return nil
+		}
 	case errors.Is(outcome.Err, ErrSequenceConflict) && !isConflictReported:
 		return &Outcome{Err: ErrSequenceReused, BaseOffset: lastOffset}
 	case errors.Is(outcome.Err, ErrSequenceConflict):
 		// The client has abandoned the stored batch, and given its sequences to new records.
-		index := known.findSequence(s.sequence)
-		if index >= 0 && !kafkaCheck(s.check).mayBeRegrouped(kafkaCheck(known.window[index].check)) {
+		if index >= 0 && !kafkaCheck(compared.check).mayBeRegrouped(kafkaCheck(known.window[index].check)) {
 			return nil
 		}
 	}
 	return outcome
 }
 
+// hasSkipped reports whether the client has given up everything from missingSequence to this batch.
+func (p *Proposal) hasSkipped(missingSequence int64) bool {
+	return p.IsResend && p.SkippedSequence != nil && int64(*p.SkippedSequence) == missingSequence
+}
+
 // maySkipSequences reports whether a Kafka producer without state may start above sequence 0. If a later batch
 // overtook a refused one, clients would report the refused one as written.
 func (r *Replica) maySkipSequences(p *Proposal, id int64) bool {
-	if p.MayResume && r.MayHaveExpired(id) {
+	if p.MayResume && r.MayHaveExpired(id) || p.hasSkipped(0) {
 		return true
 	}
 	if !p.IsResend {

@@ -4,6 +4,7 @@ import (
 	"sort"
 
 	"pacelog/internal/storage/segment"
+	"pacelog/internal/wire"
 )
 
 // findRangeEnd returns the end of the range that contains offset, or offset if none does. ranges is sorted.
@@ -13,4 +14,19 @@ func findRangeEnd(ranges []segment.Range, offset int64) int64 {
 		return ranges[i].End
 	}
 	return offset
+}
+
+func encodeRanges(w *wire.Writer, ranges []segment.Range) {
+	w.PutCount(len(ranges))
+	for _, offsets := range ranges {
+		w.PutInt(offsets.Start)
+		w.PutInt(offsets.End)
+	}
+}
+
+func decodeRanges(r *wire.Reader) (ranges []segment.Range) {
+	for count := r.GetCount(); count > 0 && r.Err == nil; count-- {
+		ranges = append(ranges, segment.Range{Start: r.GetInt(), End: r.GetInt()})
+	}
+	return ranges
 }

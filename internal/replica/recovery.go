@@ -3,6 +3,7 @@ package replica
 import (
 	"pacelog/internal/raft"
 	"pacelog/internal/storage/segment"
+	"pacelog/internal/version"
 )
 
 // AdoptStoredRecords extends the log to the end of the store, which is ahead if the WAL has lost its newest
@@ -50,6 +51,9 @@ func (r *Replica) PlanRecovery(host Host, node raft.Member, knownTerm uint64, st
 	r.consensus.CommitAll()
 	for _, state := range states {
 		r.mergeState(state)
+	}
+	if r.state.GetClusterVersion() >= version.Cluster4 {
+		r.state.addLostRanges(r.GetGaps())
 	}
 	r.state.Placement = Placement{} // the lost entries may have held a newer one
 	knownTerm = max(knownTerm, r.consensus.GetTerm())

@@ -118,6 +118,8 @@ func (r *Replica) Apply(entry *raft.Entry) int64 {
 		r.applyEviction(entry)
 	case entryRestore:
 		r.applyRestore(entry)
+	case entryLoss:
+		r.state.addLostRanges(decodeRanges(&wire.Reader{Buffer: entry.Data}))
 	case entryDrop:
 		r.applyDrop(entry)
 	case raft.EntryLeader:

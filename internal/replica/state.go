@@ -3,6 +3,7 @@ package replica
 import (
 	"pacelog/internal/ids"
 	"pacelog/internal/raft"
+	"pacelog/internal/storage/segment"
 	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
@@ -20,6 +21,7 @@ const (
 	entryRestore                                     // the whole state of one producer
 	entryDrop                                        // the Expiry of the evicted producers that are forgotten
 	entryPlacement                                   // a Placement
+	entryLoss                                        // the offset ranges that a recovery gives up
 
 	entryKindEnd // kinds from here on are never stored or acknowledged
 )
@@ -57,7 +59,8 @@ type State struct {
 	GroupCount           Version
 	Placement            Placement
 	evictions            evictionState
-	LastRecovery         Recovery // zero if there was none
+	LastRecovery         Recovery        // zero if there was none
+	lostRanges           []segment.Range // that recoveries have given up
 
 	clusterVersion version.Cluster // 0 until the group has committed one
 }

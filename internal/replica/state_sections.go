@@ -18,6 +18,7 @@ var stateSections = []stateSection{
 	{1, version.Cluster3, (*State).encodeLastRecovery, (*State).decodeLastRecovery},
 	{2, version.Cluster3, encodeEvictionState, decodeEvictionState},
 	{3, version.Cluster4, (*State).encodePlacement, (*State).decodePlacement},
+	{4, version.Cluster4, (*State).encodeLostRanges, (*State).decodeLostRanges},
 }
 
 // encodeSections follows the fields of version.Cluster2, and writes nothing in that version.

@@ -170,6 +170,13 @@ func (w *workload) runIdempotentBatchProducer(name string, group Group) {
 				expected = []any{-1, kerr.DuplicateSequenceNumber}
 			}
 			offset, err := p.retryAttempt(repeated)
+			if age >= rememberedCount {
+				w.oldRetryCount.Add(1)
+				if errors.Is(err, kerr.InvalidRecord) {
+					w.unverifiedRetryCount.Add(1)
+					break
+				}
+			}
 			w.history.addAssertion(promiseKafkaProducer, "retry of "+repeated.Records[0].ID, expected, []any{offset, err})
 		case age == 2*rememberedCount+1 && len(stored) > age:
 			other := Append{Group: group, Client: name, Sequence: stored[len(stored)-age].Sequence, Records: buildBatch(name+"-refused", &refusedIndex)[:1]}
@@ -193,12 +200,15 @@ func (w *workload) runIdempotentBatchProducer(name string, group Group) {
 	}
 }
 
-// requireConflictDetection tolerates some misses, because compaction, retention or 16 MiB end a search.
-// The previous release does not search, so its answers do not count.
+// requireConflictDetection permits no false duplicate, except from the previous release. Some true retries are refused,
+// because compaction, retention or 16 MiB end a search.
 func (w *workload) requireConflictDetection() {
 	foundCount, missedCount := w.foundConflictCount.Load(), w.missedConflictCount.Load()
 	subject := fmt.Sprintf("other records at an old sequence: %d out of order, %d called duplicates, %d sent to the previous release",
 		foundCount, missedCount, w.previousReleaseConflictCount.Load())
 	log.Print(subject)
-	w.history.addAssertion(promiseKafkaProducer, subject, true, missedCount <= max(foundCount, 3))
+	w.history.addAssertion(promiseKafkaProducer, subject, true, missedCount == 0)
+	retryCount, unverifiedCount := w.oldRetryCount.Load(), w.unverifiedRetryCount.Load()
+	subject = fmt.Sprintf("%d of %d old retries could not be compared", unverifiedCount, retryCount)
+	w.history.addAssertion(promiseKafkaProducer, subject, true, unverifiedCount <= max(retryCount/2, 3))
 }

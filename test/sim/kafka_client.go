@@ -76,9 +76,6 @@ func (k *kafkaClient) addBatch() {
 
 func (k *kafkaClient) abandonBatches() {
 	if len(k.window) > 0 && k.hasFingerprints {
-		for _, a := range k.window {
-			a.isAbandoned = true
-		}
 		k.nextSequence, k.window = k.window[0].sequence, nil
 		k.closeConnection()
 	}
@@ -153,15 +150,11 @@ func (k *kafkaClient) sendBatches() {
 
 func (k *kafkaClient) sendBatch(a *appendModel) {
 	c, target, round := k.cluster, k.target, k.round
-	fingerprint, err := batch.Validate(a.data, true)
-	if err != nil {
-		panic(err)
-	}
 	a.possibleWriteCount++
 	a.response = nil
 	finish := target.beginCall("append", func() {})
 	target.node.Append(&node.AppendRequest{
-		Group: k.group, Batch: bytes.Clone(a.data), Fingerprint: fingerprint, Stream: k.stream, Timeout: appendTimeout,
+		Group: k.group, Batch: bytes.Clone(a.data), Fingerprint: a.computeFingerprints(), Stream: k.stream, Timeout: appendTimeout,
 		Done: func(result node.AppendResult) {
 			finish()
 			c.scheduler.After(c.profile.networkDelay, func() {
@@ -186,6 +179,8 @@ func (k *kafkaClient) readResponses() {
 		case errors.Is(a.response.Err, replica.ErrSequenceConflict):
 			k.bumpEpoch()
 			k.endRound()
+		case errors.Is(a.response.Err, replica.ErrPermanentGap):
+			c.fail(checkAtMostOnce, "%v makes its client renumber its batches: %v", a, a.response.Err)
 		default:
 			if errors.Is(a.response.Err, replica.ErrSequenceReused) {
 				c.counts["sequence reused"]++

@@ -43,7 +43,6 @@ type appendModel struct {
 	offset             int64 // -1 until the batch is committed
 	groupCount         int   // with which a named producer mapped its key
 	isRemapped         bool  // its group has promised never to commit it
-	isAbandoned        bool  // its client has closed the connection, and given its sequences to other records
 	isFinished         bool
 	attemptCount       int
 	createdTime        time.Duration
@@ -180,7 +179,7 @@ func (p *producer) sendAttempt(a *appendModel) {
 	a.possibleWriteCount++
 	a.stream = p.stream
 	a.retryTime, a.isFinished = c.getTime()+c.drawDuration(100*time.Millisecond, requestTimeout), p.kind == plainProducer
-	request := &node.AppendRequest{Group: p.group, Batch: bytes.Clone(a.data), Stream: p.stream, Timeout: appendTimeout}
+	request := &node.AppendRequest{Group: p.group, Batch: bytes.Clone(a.data), Fingerprint: a.computeFingerprints(), Stream: p.stream, Timeout: appendTimeout}
 	if p.kind == namedProducer {
 		request.Producer = a.buildNamedProducer(a.groupCount)
 	}
@@ -195,6 +194,14 @@ func (p *producer) sendAttempt(a *appendModel) {
 	target.node.Append(request)
 }
 
+func (a *appendModel) computeFingerprints() batch.Fingerprints {
+	fingerprints, err := batch.Validate(a.data, false)
+	if err != nil {
+		panic(err)
+	}
+	return fingerprints
+}
+
 func (a *appendModel) buildNamedProducer(groupCount int) *replica.NamedProducer {
 	return &replica.NamedProducer{Name: a.producer.getName(), Epoch: a.epoch, Sequence: a.sequence, Fingerprint: uint64(a.data.GetChecksum()), GroupCount: groupCount}
 }
@@ -207,7 +214,7 @@ func (p *producer) checkResult(a *appendModel, source *process, result node.Appe
 	switch {
 	case err == nil && result.BaseOffset != a.offset:
 		c.fail(checkDurability, "node %d acknowledged %v at offset %d", source.config.ID, a, result.BaseOffset)
-	case errors.Is(err, replica.ErrDuplicate) && a.offset < 0 && !a.isAbandoned:
+	case errors.Is(err, replica.ErrDuplicate) && a.offset < 0:
 		c.fail(checkDurability, "node %d reported %v as a duplicate", source.config.ID, a)
 	case p.kind != orderedKafkaProducer && (errors.Is(err, replica.ErrSequenceConflict) || errors.Is(err, replica.ErrSequenceReused)),
 		errors.Is(err, replica.ErrProducerOwner), errors.Is(err, replica.ErrFencedEpoch) && a.epoch == p.epoch:

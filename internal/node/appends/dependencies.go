@@ -26,6 +26,7 @@ type Dependencies struct {
 	Backfill  Backfill
 	Health    Health
 	Admission Admission
+	Access    Access
 	Reads     Reads
 	Metadata  Metadata
 }
@@ -85,8 +86,14 @@ type Admission interface {
 	ReleaseTicket(g *group.Group, ticket admission.Ticket, latency time.Duration, isCommitted bool)
 }
 
+// Access is implemented by access.Verifier.
+type Access interface {
+	ConfirmLeader(id ids.Group, done func(*group.Group, error))
+}
+
 // Reads is implemented by reads.Service.
 type Reads interface {
+	CompareStoredBatch(g *group.Group, retry batch.Batch, offset int64, deadline time.Duration, done func(error))
 	CompareOldRetry(g *group.Group, retry batch.Batch, endOffset int64, deadline time.Duration, done func(error))
 }
 

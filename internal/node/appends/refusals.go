@@ -2,7 +2,7 @@ package appends
 
 import (
 	"errors"
-	"sync/atomic"
+	"time"
 
 	"pacelog/internal/ids"
 	"pacelog/internal/replica"
@@ -11,12 +11,13 @@ import (
 // MaxRefusalCount bounds a refusalTable. It is above the number of groups that a node leads. A full table is emptied.
 const MaxRefusalCount = 4096
 
+// maxGapDuration is how long the resends of a batch get a retriable error, in case the missing batch still arrives.
+const maxGapDuration = 2 * time.Second
+
 // refusalTable tracks the Kafka producers of one connection from a refused batch until their next proposed one.
 // After a refusal, a client sends its oldest unacknowledged batch again before any later one.
 type refusalTable struct {
 	entries map[refusalKey]refusal
-	// isIncomplete means that some refusal has no entry. The connection's reader sets it too.
-	isIncomplete atomic.Bool
 }
 
 type refusalKey struct {
@@ -29,14 +30,14 @@ type refusal struct {
 	lastSequence   int32  // of the latest batch that arrived
 	conflictOffset *int64 // see replica.Proposal
 	batches        replica.BatchList
+	// The resends of the batch at gapSequence have met a gap since gapTime, unless that is 0.
+	gapSequence int32
+	gapTime     time.Duration
 }
 
 func (r *Request) getRefusalKey() refusalKey {
 	return refusalKey{r.Group, r.Batch.GetProducerID()}
 }
-
-// NoteRefusal records that the front end has refused a batch itself. Any goroutine may call it.
-func (s *Stream) NoteRefusal() { s.refusals.isIncomplete.Store(true) }
 
 // getRefusals returns nil unless the request is an idempotent Kafka batch on a connection.
 func (r *Request) getRefusals() *refusalTable {
@@ -71,11 +72,23 @@ func (t *refusalTable) recordArrival(request *Request) (isResend bool) {
 
 // describeOrder fills in what the connection shows about the producer's earlier batches.
 func (t *refusalTable) describeOrder(request *Request, proposal *replica.Proposal) {
-	entry, isFound := t.findEntry(request)
-	mayFollowRefusal := isFound || (t != nil && t.isIncomplete.Load())
-	proposal.MayResume = request.isResend || !mayFollowRefusal
+	entry, _ := t.findEntry(request)
+	proposal.MayResume = request.isResend || t == nil // an earlier batch may have gone to another node
 	proposal.IsResend, proposal.ConflictOffset = request.isResend, entry.conflictOffset
 	proposal.RefusedBatches = entry.batches
+}
+
+// recordGap returns for how long the resends of request have met a gap.
+func (t *refusalTable) recordGap(request *Request, now time.Duration) time.Duration {
+	entry, isFound := t.findEntry(request)
+	if !isFound || !request.isResend {
+		return 0
+	}
+	if sequence := request.Batch.GetBaseSequence(); entry.gapTime == 0 || entry.gapSequence != sequence {
+		entry.gapSequence, entry.gapTime = sequence, now
+		t.entries[request.getRefusalKey()] = entry
+	}
+	return now - entry.gapTime
 }
 
 func (t *refusalTable) recordProposal(request *Request) {
@@ -95,13 +108,13 @@ func (t *refusalTable) recordRefusal(request *Request, outcome replica.Outcome) 
 	case entry.epoch > epoch:
 		return
 	}
-	entry.batches = entry.batches.AddBatch(request.Batch, request.Fingerprint)
+	fingerprint := replica.SelectFingerprint(request.Fingerprint, request.service.Directory.GetClusterVersion())
+	entry.batches = entry.batches.AddBatch(request.Batch, fingerprint)
 	if errors.Is(outcome.Err, replica.ErrSequenceReused) {
 		entry.conflictOffset = new(outcome.BaseOffset)
 	}
 	if !isFound && len(t.entries) >= MaxRefusalCount {
 		t.entries = nil
-		t.isIncomplete.Store(true)
 	}
 	if t.entries == nil {
 		t.entries = map[refusalKey]refusal{}

@@ -24,8 +24,9 @@ type Request struct {
 	// Batch has passed batch.Validate. The node modifies and keeps it, so its memory must not be reused,
 	// and should not be a small part of a large allocation.
 	Batch batch.Batch
-	// Fingerprint is the result of batch.Validate. Without it, a Kafka retry is compared by its record count.
-	Fingerprint batch.Fingerprint
+	// Fingerprint is the result of batch.Validate. Without it, a Kafka retry is compared with the log.
+	Fingerprint     batch.Fingerprints
+	SkippedSequence *int32 // see replica.Proposal
 	// Owner identifies the authenticated user (a hash of the name), or is 0. A producer belongs to one owner.
 	Owner uint64
 	// Producer, if set, replaces the batch's Kafka producer fields for deduplication.
@@ -47,7 +48,9 @@ type Request struct {
 	proposeTime   time.Duration
 	loadStartTime time.Duration // of its producer's state
 	ticket        admission.Ticket
-	isResend      bool // see replica.Proposal
+	comparison    *replica.Comparison // the latest that was started
+	isResend      bool                // see replica.Proposal
+	awaitsCommit  bool                // of the earlier attempt that it repeats
 }
 
 // Result is the outcome of an append. Err may also be one of replica's producer errors.

@@ -2,7 +2,6 @@ package appends
 
 import (
 	"cmp"
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -53,7 +52,7 @@ const (
 	appendRefused                         // it is answered with an error, and wrote nothing
 	appendQueued                          // it waits for its turn
 	appendBlocked                         // it waits, as any append to its group would
-	appendLoading                         // it waits for its producer's state
+	appendLoading                         // it waits for its producer's state, or for a comparison with the log
 )
 
 func (o attemptOutcome) isWaiting() bool { return o >= appendQueued }
@@ -64,7 +63,7 @@ func (s *Service) StartAppend(request *Request) {
 	s.NoteActivity()
 	request.service, request.group = s, g
 	request.arrivalTime, request.proposeTime = s.Now(), 0
-	request.loadStartTime = 0
+	request.loadStartTime, request.comparison = 0, nil
 	request.isResend = request.getRefusals().recordArrival(request)
 	if g == nil {
 		request.getRefusals().recordRefusal(request, replica.Outcome{})
@@ -123,6 +122,10 @@ func (s *Service) attemptAppend(request *Request, hasTurn bool) attemptOutcome {
 	case replica.ProducerLoading:
 		return request.deferOrRefuse(appendLoading)
 	case replica.DuplicateBatch:
+		if checked.ComparisonOffset != nil {
+			return request.awaitComparison(*checked.ComparisonOffset)
+		}
+		request.awaitsCommit = checked.IsPending()
 		g.AnswerUnproposed(&proposal, &checked)
 		g.RequestFlush()
 		return appendDuplicate
@@ -186,7 +189,10 @@ func (r *Request) buildProposal() replica.Proposal {
 	proposal := replica.Proposal{
 		Batch: r.Batch, Fingerprint: r.Fingerprint, Draft: r.draft, Named: r.Producer, Owner: r.Owner,
 		MaxProducers: r.service.Metadata.GetCatalog().Settings.MaxProducersPerGroup,
-		Deadline:     r.arrivalTime + r.Timeout, Completer: (*appendCompleter)(r),
+		Deadline:     r.arrivalTime + r.Timeout, Completer: (*appendCompleter)(r), SkippedSequence: r.SkippedSequence,
+	}
+	if r.comparison != nil {
+		proposal.Comparison = *r.comparison
 	}
 	r.getRefusals().describeOrder(r, &proposal)
 	return proposal
@@ -226,21 +232,6 @@ func (s *Service) isElectionExpected(g *group.Group) bool {
 	}
 	return g.GetMembership().HasQuorum(func(member raft.Member) bool {
 		return member.Node == s.Config.ID || s.Peers.EnsurePeer(member.Node).Link.IsAlive
-	})
-}
-
-// appendCompleter is a Request as the receiver of its outcome.
-type appendCompleter Request
-
-func (c *appendCompleter) Complete(outcome replica.Outcome) {
-	r := (*Request)(c)
-	if !errors.Is(outcome.Err, replica.ErrDuplicate) {
-		r.sendAnswer(outcome)
-		return
-	}
-	// Clients take ErrDuplicate for success, and the producer's state has no fingerprint of this batch.
-	r.service.Reads.CompareOldRetry(r.group, r.Batch, outcome.BaseOffset, r.arrivalTime+r.Timeout/2, func(err error) {
-		r.sendAnswer(replica.Outcome{Err: err})
 	})
 }
 

@@ -2,14 +2,16 @@ package reads
 
 import (
 	"fmt"
-	"hash/fnv"
 	"math"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"pacelog/internal/batch"
 	"pacelog/internal/node/access"
 	"pacelog/internal/node/group"
 	"pacelog/internal/replica"
+	"pacelog/internal/storage/segment"
 )
 
 const (
@@ -20,9 +22,11 @@ const (
 	maxSearchReadBytes = 1 << 20
 	// firstSearchLength is the offset count of the first range. Each earlier range is twice as long.
 	firstSearchLength = 16
+	// maxMatchedBatchCount bounds the searches for a retry that its client has batched differently.
+	maxMatchedBatchCount = 16
 )
 
-// retrySearch looks backwards for the stored batch that holds the first sequence of retry. Limits.ColdReadBytes
+// retrySearch looks backwards for each stored batch that holds sequences of retry. Limits.ColdReadBytes
 // bounds the searches that run; the memory budget of requests bounds those that wait.
 type retrySearch struct {
 	service  *Service
@@ -30,6 +34,10 @@ type retrySearch struct {
 	retry    batch.Batch
 	deadline time.Duration
 	done     func(error)
+	// knownOffset, unless nil, is where the stored batch begins.
+	knownOffset *int64
+	// matchedRecordCount records of retry are in matchedBatchCount stored batches.
+	matchedRecordCount, matchedBatchCount int
 
 	searchProgress
 	key searchKey
@@ -40,9 +48,9 @@ type retrySearch struct {
 }
 
 // CompareOldRetry compares a Kafka batch that is older than its producer's fingerprints with the log below endOffset.
-// done gets the append's answer: ErrSequenceConflict for other records, ErrSearchUnfinished if the search advances
-// until deadline, ErrSearchFailed if it cannot, and otherwise ErrDuplicate, also if the uncompacted log lacks the
-// stored batch within maxSearchBytes. A repeated call continues the search.
+// done gets the append's answer: ErrDuplicate if the log has every record, ErrSequenceConflict for other records,
+// ErrSearchUnfinished if the search advances until deadline, ErrSearchFailed if it cannot, and ErrSequenceTooOld if
+// the uncompacted log lacks a stored batch within maxSearchBytes. A repeated call continues the search.
 func (s *Service) CompareOldRetry(
 	g *group.Group, retry batch.Batch, endOffset int64, deadline time.Duration, done func(error),
 ) {
@@ -50,7 +58,18 @@ func (s *Service) CompareOldRetry(
 		group: g.ID, term: g.GetTerm(), endOffset: endOffset,
 		producerID: retry.GetProducerID(), producerEpoch: retry.GetProducerEpoch(), sequence: retry.GetBaseSequence(),
 	}
-	search := &retrySearch{service: s, group: g, retry: retry, deadline: deadline, done: done, key: key}
+	s.queueSearch(&retrySearch{service: s, group: g, retry: retry, deadline: deadline, done: done, key: key})
+}
+
+// CompareStoredBatch compares retry with the batch at offset, which may be uncommitted. done gets
+// replica.Comparison.Result.
+func (s *Service) CompareStoredBatch(
+	g *group.Group, retry batch.Batch, offset int64, deadline time.Duration, done func(error),
+) {
+	s.queueSearch(&retrySearch{service: s, group: g, retry: retry, deadline: deadline, done: done, knownOffset: &offset})
+}
+
+func (s *Service) queueSearch(search *retrySearch) {
 	if s.runningSearchCount >= max(1, s.Limits.ColdReadBytes/maxSearchReadBytes) {
 		s.queuedSearches = append(s.queuedSearches, search)
 		return
@@ -61,8 +80,41 @@ func (s *Service) CompareOldRetry(
 }
 
 func (r *retrySearch) startSearch() {
+	if r.knownOffset != nil {
+		r.readKnownBatch(*r.knownOffset)
+		return
+	}
 	r.searchProgress = r.service.getProgress(r.key)
 	r.continueSearch()
+}
+
+func (r *retrySearch) readKnownBatch(offset int64) {
+	if inMemory := r.group.GetBatchesInMemory(segment.Range{Start: offset, End: offset + 1}, 1); len(inMemory) > 0 {
+		r.found = inMemory[0].Data
+		r.compareRecords()
+		return
+	}
+	if offset < r.group.GetState().LogStart {
+		r.finishSearch(replica.ErrSequenceTooOld)
+		return
+	}
+	r.readLog(offset, 1, func(part *GroupRead) {
+		for _, chunk := range part.Chunks {
+			for stored := range batch.Split(chunk) {
+				if stored.GetBaseOffset() == offset && stored.GetRecordCount() == r.retry.GetRecordCount() {
+					r.found = stored
+				}
+			}
+		}
+		switch {
+		case r.found != nil:
+			r.compareRecords()
+		case offset < r.group.GetState().CompactionPoint:
+			r.finishSearch(replica.ErrSequenceTooOld)
+		default:
+			r.finishSearch(replica.ErrAppendLost)
+		}
+	})
 }
 
 func (r *retrySearch) finishSearch(answer error) {
@@ -97,7 +149,7 @@ func (r *retrySearch) continueSearch() {
 			r.continueSearch()
 		})
 	case !isRangeRead || r.matchOffset < minOffset:
-		r.finishSearch(replica.ErrDuplicate)
+		r.finishSearch(replica.ErrSequenceTooOld)
 	case r.found == nil:
 		r.readLog(r.matchOffset, 1, func(part *GroupRead) {
 			r.scanChunks(part.Chunks)
@@ -133,9 +185,9 @@ func (r *retrySearch) readLog(offset int64, maxBytes int, handlePart func(*Group
 	r.service.StartRead(request, true)
 }
 
-// findRecordIndex returns the index that the retry's first record has in stored, by their sequences.
+// findRecordIndex returns the index that the retry's first unmatched record has in stored, by their sequences.
 func (r *retrySearch) findRecordIndex(stored batch.Batch) int {
-	return int((r.retry.GetBaseSequence() - stored.GetBaseSequence()) & math.MaxInt32)
+	return int((r.key.sequence - stored.GetBaseSequence()) & math.MaxInt32)
 }
 
 // scanChunks keeps the last match, because a client may have abandoned an earlier batch and reused its sequences.
@@ -154,34 +206,46 @@ func (r *retrySearch) scanChunks(chunks [][]byte) {
 	}
 }
 
-// compareRecords takes only the sequences that both batches have, because a client may batch a retry differently.
+// compareRecords takes the sequences that both batches have, and then searches for the remaining ones.
 func (r *retrySearch) compareRecords() {
 	s, g := r.service, r.group
-	if g.IsClosed || !s.Stores.HasOpenStore(g) || r.found == nil ||
-		r.found.GetBaseOffset() < g.GetState().CompactionPoint {
+	if g.IsClosed || !s.Stores.HasOpenStore(g) || r.found == nil || int64(r.found.GetRecordCount()) != r.found.GetOffsetCount() {
 		r.finishSearch(replica.ErrSearchFailed)
 		return
 	}
-	index, answer := r.findRecordIndex(r.found), replica.ErrDuplicate
-	count := min(r.retry.GetRecordCount(), r.found.GetRecordCount()-index)
+	index, answer := 0, replica.ErrDuplicate
+	if r.knownOffset == nil {
+		index = r.findRecordIndex(r.found)
+	}
+	count := min(r.retry.GetRecordCount()-r.matchedRecordCount, r.found.GetRecordCount()-index)
 	s.Stores.AcquireStore(g) // a stopping node waits for its stores, and so for this answer
 	s.Loop.Go(func() {
 		storedHash, storedErr := hashRecords(r.found, index, count)
-		retryHash, retryErr := hashRecords(r.retry, 0, count)
+		retryHash, retryErr := hashRecords(r.retry, r.matchedRecordCount, count)
 		if storedErr != nil || retryErr != nil {
 			answer = replica.ErrSearchFailed
 		} else if storedHash != retryHash {
 			answer = replica.ErrSequenceConflict
 		}
 	}, func() {
-		r.finishSearch(answer)
+		r.matchedRecordCount, r.matchedBatchCount = r.matchedRecordCount+count, r.matchedBatchCount+1
+		switch {
+		case answer != replica.ErrDuplicate || r.matchedRecordCount == r.retry.GetRecordCount():
+			r.finishSearch(answer)
+		case r.matchedBatchCount == maxMatchedBatchCount || r.knownOffset != nil:
+			r.finishSearch(replica.ErrSequenceTooOld)
+		default:
+			s.saveProgress(r.key, r.searchProgress)
+			r.key.sequence, r.found = (r.key.sequence+int32(count))&math.MaxInt32, nil
+			r.startSearch()
+		}
 		s.Stores.ReleaseStore(g)
 	})
 }
 
 // hashRecords covers the keys, values and headers of count records from firstIndex on.
 func hashRecords(data batch.Batch, firstIndex, count int) (uint64, error) {
-	hash, index := fnv.New64a(), -1
+	hash, index := xxh3.New(), -1
 	addField := func(field []byte) { // a hash returns no error
 		_, _ = fmt.Fprintln(hash, len(field), field == nil)
 		_, _ = hash.Write(field)

@@ -67,11 +67,19 @@ func (s *Service) abandonRanges(g *group.Group, lost []segment.Range, done func(
 	}
 	s.Stores.RefreshFromStore(g)
 	var blocks []segment.Block
+	var ranges []segment.Range
 	for _, gap := range g.GetGaps() {
 		for _, abandoned := range gap.Subtract(gap.Subtract(lost)) {
 			s.Logger.Warn("abandoning records that no reachable node holds", "group", g.ID, "offsets", abandoned)
+			ranges = append(ranges, abandoned)
 			blocks = append(blocks, segment.EncodeEmptyBlock(abandoned, g.GetWallTime().UnixMilli()))
 		}
 	}
-	s.writeDurably(g, blocks, vfs.Alignment, func(err error) { s.WAL.AfterSync(func() { done(err) }) })
+	g.CommitLoss(ranges, s.Now()+group.ControlEntryTimeout, func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		s.writeDurably(g, blocks, vfs.Alignment, func(err error) { s.WAL.AfterSync(func() { done(err) }) })
+	})
 }

@@ -41,7 +41,7 @@ var mutations = []mutation{
 	{"ignore-gap-in-evicted-producers", []edit{{"replica", "r.evicted.SetCommitted(state.evictions.count, ", "r.evicted.SetCommitted(0, "}}},
 	{"base-without-unwritten-evictions", []edit{{"replica", "r.evicted.DecodeUnwritten(reader)", ""}}},
 	{"forget-uncommitted-producers", []edit{{"replica", "r.recordPending(data, &incoming, entry.Index)", "r.proposedOffset, _ = data.GetNextOffset(), incoming"}}},
-	{"compare-only-record-counts", []edit{{"replica", "if c.getFingerprint() == 0 || other.getFingerprint() == 0 {", "if true {"}}},
+	{"compare-only-record-counts", []edit{{"replica", "if !c.getFingerprint().IsComparableWith(other.getFingerprint()) {", "if true {"}}},
 	{"refuse-producers-of-a-deleted-topic", []edit{{"replica", "return lossTime != 0 && ", "return false && "}}},
 	{"skip-sequences-without-a-resend", []edit{{"replica", "if !p.IsResend {", "if false {"}}},
 	{"accept-stale-group-count", []edit{{"replica", "p.Named != nil && r.isStaleGroupCount(p.Named.GroupCount)", "false"}}},

@@ -177,3 +177,19 @@ func TestProducersContinueAfterARecoveryLostTheirAppends(t *testing.T) {
 			"--abandon-nodes", fmt.Sprintf("%d,%d", description.Replicas[1].Node, description.Replicas[2].Node))
 	})
 }
+
+func TestProducersContinueInANewClusterAtTheSameAddresses(t *testing.T) {
+	senders := listSenders()
+	delete(senders, "franz")  // as in a recreated topic
+	delete(senders, "sarama") // it reports OUT_OF_ORDER_SEQUENCE_NUMBER to its application
+	runSequenceTest(t, senders, 3, func(s *sequenceTest) {
+		s.Wipe(1, 2, 3)
+		s.Restart(1, 2, 3)
+		s.Init()
+		s.CreateTopic(api.CreateTopicRequest{Name: affectedTopic})
+		s.CreateTopic(api.CreateTopicRequest{Name: otherTopic, GroupCount: 3})
+		for value := range s.topics {
+			s.topics[value] = affectedTopic // whose earlier values may be lost
+		}
+	})
+}

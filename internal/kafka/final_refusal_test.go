@@ -1,0 +1,50 @@
+package kafka
+
+import (
+	"hash/crc32"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+func buildSequencedBatch(t *testing.T, sequence int32, valueBytes int) []byte {
+	const checksummedStart = 21
+	var records kmsg.RecordBatch
+	require.NoError(t, records.ReadFrom(buildBatch(valueBytes)))
+	records.ProducerID, records.ProducerEpoch, records.FirstSequence = 1, 0, sequence
+	records.CRC = int32(crc32.Checksum(records.AppendTo(nil)[checksummedStart:], crc32.MakeTable(crc32.Castagnoli)))
+	return records.AppendTo(nil)
+}
+
+func TestRenumberingClientsGetAFinalErrorOnlyForTheirOldestBatch(t *testing.T) {
+	for _, softwareName := range []string{"apache-kafka-java", "librdkafka"} {
+		h := startHarness(t)
+		h.createTopic("small", 1, map[string]string{"max.message.bytes": "1000"})
+		c := h.connect()
+		exchange[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: softwareName, ClientSoftwareVersion: "1"})
+		produce := func(sequence int32, valueBytes int) int16 {
+			return c.produce(newProduce(11, "small", 0, buildSequencedBatch(t, sequence, valueBytes))).ErrorCode
+		}
+		for range 2 { // The client has no outcome of its first batch.
+			requireCode(t, nil, produce(0, 10))
+			requireCode(t, kerr.NotEnoughReplicas, produce(1, 2000))
+			requireCode(t, kerr.NotEnoughReplicas, produce(2, 10))
+		}
+		requireCode(t, kerr.MessageTooLarge, produce(1, 2000))
+	}
+}
+
+func TestBatchAfterFinalErrorsNamesTheSkippedSequences(t *testing.T) {
+	var c connection
+	buildPartition := func(sequence int32) *producePartition {
+		return &producePartition{records: buildSequencedBatch(t, sequence, 10)}
+	}
+	for sequence, kind := range []*kerr.Error{kerr.NotLeaderForPartition, kerr.MessageTooLarge, kerr.InvalidRecord} {
+		requireCode(t, kind, getAppendErrorCode(c.refuseBatch(buildPartition(int32(sequence)), refuse(kind, ""))))
+	}
+	require.Equal(t, new(int32(1)), c.getSkippedSequence(buildPartition(3)))
+	require.Nil(t, c.getSkippedSequence(buildPartition(1)))
+	require.Nil(t, c.getSkippedSequence(buildPartition(4)))
+}

@@ -1,0 +1,62 @@
+package appends
+
+import (
+	"errors"
+
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/nodeerr"
+	"pacelog/internal/replica"
+)
+
+// awaitComparison compares the request with the batch at offset. The sender's later appends wait too, because the
+// request may turn out to be new.
+func (r *Request) awaitComparison(offset int64) attemptOutcome {
+	s, g := r.service, r.group
+	deadline := r.arrivalTime + r.getMaxDelay()
+	if s.Now() >= deadline {
+		r.refuseForLoad(replica.ErrSearchFailed)
+		return appendRefused
+	}
+	if r.comparison == nil || r.comparison.Offset != offset {
+		comparison := &replica.Comparison{Offset: offset}
+		r.comparison = comparison
+		s.Reads.CompareStoredBatch(g, r.Batch, offset, deadline, func(result error) {
+			s.Loop.Post(func() { // the flow is not parked yet if the result is immediate
+				comparison.Result = result
+				s.ReleaseHeldAppends(g)
+			})
+		})
+	}
+	return appendLoading
+}
+
+// appendCompleter is a Request as the receiver of its outcome.
+type appendCompleter Request
+
+func (c *appendCompleter) Complete(outcome replica.Outcome) {
+	switch r := (*Request)(c); {
+	case errors.Is(outcome.Err, replica.ErrDuplicate):
+		// Clients take ErrDuplicate for success, and the producer's state has no fingerprint of this batch.
+		r.service.Reads.CompareOldRetry(r.group, r.Batch, outcome.BaseOffset, r.arrivalTime+r.Timeout/2, func(err error) {
+			r.sendConfirmedAnswer(replica.Outcome{Err: err})
+		})
+	case outcome.IsDuplicate && !r.awaitsCommit:
+		r.sendConfirmedAnswer(outcome)
+	case errors.Is(outcome.Err, replica.ErrSequenceGap) && r.getRefusals().recordGap(r, r.service.Now()) >= maxGapDuration:
+		r.sendConfirmedAnswer(replica.Outcome{Err: replica.ErrPermanentGap})
+	default:
+		r.sendAnswer(outcome)
+	}
+}
+
+// sendConfirmedAnswer sends an outcome for which nothing has committed, once a majority has confirmed this leader.
+// Otherwise the topic may have been deleted, or another leader may have taken further appends.
+func (r *Request) sendConfirmedAnswer(outcome replica.Outcome) {
+	term := r.group.GetTerm()
+	r.service.Access.ConfirmLeader(r.Group, func(g *group.Group, err error) {
+		if err != nil || g != r.group || g.GetTerm() != term {
+			outcome = replica.Outcome{Err: nodeerr.ErrNotLeader}
+		}
+		r.sendAnswer(outcome)
+	})
+}

@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/raft"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/version"
+	"pacelog/internal/wire"
+)
+
+// A retry is acknowledged only if its records are in the log, or were until retention or compaction removed them.
+// From version.Cluster4 on, the replicated state decides that. Any earlier append is compared with the log.
+
+// maxLostRangeCount bounds State.lostRanges. It is an apply rule.
+const maxLostRangeCount = 4096
+
+// Comparison is what the log holds where a producer's state has an earlier attempt of a proposal.
+type Comparison struct {
+	Offset int64
+	// Result is ErrDuplicate for the same records, ErrSequenceConflict for others, ErrAppendLost, ErrSequenceTooOld
+	// if retention or compaction has removed any, or an error that wraps ErrProducerUnavailable. nil means not compared.
+	Result error
+}
+
+// SelectFingerprint returns the fingerprint that a group stores at clusterVersion.
+func SelectFingerprint(fingerprints batch.Fingerprints, clusterVersion version.Cluster) batch.Fingerprint {
+	switch {
+	case clusterVersion >= version.Cluster4:
+		return fingerprints.Hash
+	case clusterVersion == version.Cluster3:
+		return fingerprints.Checksum
+	}
+	return 0
+}
+
+// verifyRetry returns the outcome of a proposal that resembles known.window[index], or nil if it must be written again.
+func (r *Replica) verifyRetry(known *producer, index int, p *Proposal) *Outcome {
+	stored := known.window[index]
+	var result error
+	if p.Comparison.Offset == stored.offset {
+		result = p.Comparison.Result
+	}
+	if r.isLost(stored) || errors.Is(result, ErrAppendLost) {
+		if slices.ContainsFunc(known.window[:index], func(later rememberedAppend) bool { return !r.isLost(later) }) {
+			return &Outcome{Err: ErrAppendLost} // it would follow a later append of its producer
+		}
+		return nil
+	}
+	hasFingerprint := kafkaCheck(stored.check).getFingerprint() != 0
+	switch {
+	case result == nil, p.Named != nil, errors.Is(result, ErrDuplicate), errors.Is(result, ErrSequenceTooOld) && hasFingerprint:
+		return &Outcome{BaseOffset: stored.offset, IsDuplicate: true}
+	}
+	return &Outcome{Err: result}
+}
+
+// needsComparison reports whether the replicated state alone cannot show that p repeats the append at sequence.
+func (r *Replica) needsComparison(known *producer, p *Proposal, sequence int64) bool {
+	stored := known.window[known.findSequence(sequence)]
+	switch {
+	case p.Comparison.Offset == stored.offset && p.Comparison.Result != nil:
+		return false
+	case p.Named != nil:
+		return r.proposedClusterVersion < version.Cluster4 && stored.offset < r.state.NextOffset
+	}
+	return kafkaCheck(stored.check).getFingerprint()&batch.HashFlag == 0
+}
+
+func (r *Replica) isLost(stored rememberedAppend) bool {
+	return stored.offset >= r.state.LogStart && slices.ContainsFunc(r.state.lostRanges, func(lost segment.Range) bool {
+		return lost.Start <= stored.offset && stored.offset < lost.End
+	})
+}
+
+// CommitLoss commits that the group gives up the records of ranges. It does nothing unless the replica leads at
+// version.Cluster4 or later.
+func (r *Replica) CommitLoss(ranges []segment.Range, deadline time.Duration, done func(error)) {
+	if len(ranges) == 0 || !r.CanPropose() || r.proposedClusterVersion < version.Cluster4 {
+		done(nil)
+		return
+	}
+	var w wire.Writer
+	encodeRanges(&w, ranges)
+	index := r.consensus.Propose(raft.Entry{Kind: entryLoss, Data: w.Buffer})
+	complete := CompleterFunc(func(outcome Outcome) { done(outcome.Err) })
+	r.waiters = append(r.waiters, waiter{index: index, term: r.GetTerm(), deadline: deadline, isOwnEntry: true, completer: complete})
+}
+
+func (s *State) addLostRanges(ranges []segment.Range) {
+	kept := slices.DeleteFunc(slices.Clone(s.lostRanges), func(lost segment.Range) bool { return lost.End <= s.LogStart })
+	for _, lost := range ranges {
+		if !slices.Contains(kept, lost) {
+			kept = append(kept, lost)
+		}
+	}
+	s.lostRanges = kept[max(0, len(kept)-maxLostRangeCount):]
+}
+
+func (s *State) encodeLostRanges(w *wire.Writer) { encodeRanges(w, s.lostRanges) }
+
+func (s *State) decodeLostRanges(r *wire.Reader) { s.lostRanges = decodeRanges(r) }
