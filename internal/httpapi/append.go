@@ -67,7 +67,7 @@ func (s *Server) appendBody(w http.ResponseWriter, r *http.Request, principal *a
 	if producer != nil {
 		producer.Fingerprint = computeFingerprint(records)
 	}
-	operation := &routedOperation{topic, index, records, producer, principal.NameOwner, time.Now().Add(timeout)}
+	operation := &routedOperation{topic, index, records, producer, principal.NameOwner, time.Now().Add(timeout), reserved}
 	return s.runWithCurrentGroupCount(r.Context(), operation, func() *apiError {
 		response, failure := s.appendRecords(r.Context(), operation)
 		if failure == nil {

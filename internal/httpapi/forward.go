@@ -75,6 +75,7 @@ type dispatch struct {
 	timeout time.Duration
 	// minLogEnd refuses the answer of a replica whose log is shorter.
 	minLogEnd int64
+	memory    *exchange
 }
 
 // isRepeatable reports whether the request may be sent again after an attempt with an unknown outcome.
@@ -105,6 +106,13 @@ func (s *Server) runDispatch(ctx context.Context, d *dispatch) (groupResponse, *
 	deadline := time.Now().Add(d.timeout)
 	// Once one attempt may have written the batch, no later refusal proves that it is unwritten.
 	mayBeWritten := false
+	var unmarkIdle func()
+	isIdle := false
+	defer func() {
+		if isIdle {
+			unmarkIdle()
+		}
+	}()
 	for delay := firstRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		attemptTimeout := max(time.Until(deadline), min(d.timeout, minAttemptTimeout))
 		response := s.runAttempt(d, attemptTimeout)
@@ -117,8 +125,13 @@ func (s *Server) runDispatch(ctx context.Context, d *dispatch) (groupResponse, *
 			if failure = s.checkPartitionAbsent(d.target.topic.Name, 0); failure == nil {
 				failure = newError(errUnknownTopic, "topic %q was deleted", d.target.topic.Name)
 			}
-		} else if d.shouldRetry(response.err) && time.Until(deadline) > delay && s.sleep(ctx, delay) {
-			continue
+		} else if d.shouldRetry(response.err) && time.Until(deadline) > delay {
+			if !isIdle {
+				unmarkIdle, isIdle = d.memory.TryMarkIdle()
+			}
+			if isIdle && s.sleep(ctx, delay) {
+				continue
+			}
 		}
 		failure.isOutcomeUnknown = mayBeWritten && d.request.kind == appendKind
 		return response, failure

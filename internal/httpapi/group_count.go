@@ -59,6 +59,7 @@ type routedOperation struct {
 	producer *replica.NamedProducer // may be nil
 	owner    uint64
 	deadline time.Time
+	memory   *exchange
 }
 
 // listPreviousPartitions returns the partitions, other than current, that a named producer's keys selected
@@ -102,7 +103,7 @@ func (s *Server) runWithCurrentGroupCount(ctx context.Context, o *routedOperatio
 func (s *Server) runGroupRequest(ctx context.Context, o *routedOperation, kind requestKind, target partition, data batch.Batch) (groupResponse, *apiError) {
 	return s.runDispatch(ctx, &dispatch{
 		request: groupRequest{kind: kind, batch: data, owner: o.owner, producer: o.producer},
-		target:  target, timeout: max(time.Until(o.deadline), time.Millisecond),
+		target:  target, timeout: max(time.Until(o.deadline), time.Millisecond), memory: o.memory,
 	})
 }
 

@@ -81,6 +81,18 @@ func (e *exchange) reserveBytes(payloadBytes int) *apiError {
 	return convertMemoryError(e.Resize(payloadBytes + requestOverheadBytes))
 }
 
+// admitWaitingRead admits a tail or a long poll, which calls unmark when it ends.
+func (e *exchange) admitWaitingRead() (unmark func(), failure *apiError) {
+	if failure := e.reserveBytes(0); failure != nil {
+		return nil, failure
+	}
+	unmark, isMarked := e.TryMarkIdle()
+	if !isMarked {
+		return nil, newError(errOverloaded, "this node has as many tails and reads with wait_ms as its memory-limit allows")
+	}
+	return unmark, nil
+}
+
 // TryGrow adds the request's overhead to Reservation.TryGrow. It implements node.ReadMemory.
 func (e *exchange) TryGrow(payloadBytes int) bool {
 	return e.Reservation.TryGrow(payloadBytes + requestOverheadBytes)

@@ -41,7 +41,7 @@ func (s *Server) getProducer(w http.ResponseWriter, r *http.Request, principal *
 	}
 	// Every stored append precedes this one, so previous partitions answer with their last.
 	highest := &replica.NamedProducer{Name: name, Epoch: math.MaxInt64, Sequence: math.MaxInt64}
-	operation := &routedOperation{topic, index, []batch.Record{{Key: key}}, highest, principal.NameOwner, time.Now().Add(timeout)}
+	operation := &routedOperation{topic, index, []batch.Record{{Key: key}}, highest, principal.NameOwner, time.Now().Add(timeout), reserved}
 	return s.runWithCurrentGroupCount(r.Context(), operation, func() *apiError {
 		response, failure := s.findLastAppend(r.Context(), operation)
 		if failure == nil {

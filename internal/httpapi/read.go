@@ -102,7 +102,7 @@ func (s *Server) newCursor(w http.ResponseWriter, r *http.Request, principal *au
 
 func (c *cursor) runRequest(ctx context.Context, request groupRequest) (groupResponse, *apiError) {
 	request.consistency, request.memory = c.consistency, c.memory
-	response, failure := c.server.runDispatch(ctx, &dispatch{request: request, target: c.target, timeout: c.timeout, minLogEnd: c.minLogEnd})
+	response, failure := c.server.runDispatch(ctx, &dispatch{request: request, target: c.target, timeout: c.timeout, minLogEnd: c.minLogEnd, memory: c.memory})
 	if failure != nil && failure.kind == errOffsetOutOfRange {
 		failure = newError(errOffsetOutOfRange, "offset %d is outside topic %q partition %d, whose log starts at %d and ends before %d",
 			request.offset, c.target.topic.Name, c.target.index, response.position.LogStart, response.position.LogEnd)
@@ -238,6 +238,13 @@ func (s *Server) readRecords(w http.ResponseWriter, r *http.Request, principal *
 		return failure
 	}
 	defer c.memory.Release()
+	if limits.wait > 0 {
+		unmark, failure := c.memory.admitWaitingRead()
+		if failure != nil {
+			return failure
+		}
+		defer unmark()
+	}
 	const prefix = `{"records":[`
 	body, label, failure := c.readPage(r.Context(), prefix, limits, func(buffer []byte, record *batch.Record) []byte {
 		if len(buffer) > len(prefix) {

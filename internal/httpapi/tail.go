@@ -32,6 +32,11 @@ func (s *Server) tailRecords(w http.ResponseWriter, r *http.Request, principal *
 		return failure
 	}
 	defer c.memory.Release()
+	unmark, failure := c.memory.admitWaitingRead()
+	if failure != nil {
+		return failure
+	}
+	defer unmark()
 	if lastEventID != "" {
 		c.nextOffset = resumeOffset
 	}
@@ -76,6 +81,9 @@ func (c *cursor) awaitEvents(ctx context.Context, previous pageLabel) ([]byte, p
 		limits = pageLimits{maxBytes: defaultReadBytes}
 	}
 	events, label, failure := c.readEvents(ctx, limits)
+	if failure != nil {
+		c.memory.Release()
+	}
 	if failure != nil && failure.kind.isRetriable() && c.server.sleep(ctx, tailRetryDelay) {
 		return []byte(": " + failure.kind.code + "\n\n"), previous, nil
 	}

@@ -29,11 +29,14 @@ type Limits struct {
 	SmallPoolBytes, LargePoolBytes int
 	// SlowDuration is the remaining time above which a transfer is slow. Only slow transfers are revoked.
 	SlowDuration time.Duration
+	// IdlePercent of each pool may be held by requests that only wait; see TryMarkIdle.
+	IdlePercent int
 }
 
 // Budget is a bound in bytes that reservations share. It is safe for concurrent use.
 type Budget struct {
 	slowDuration  time.Duration
+	idlePercent   int
 	maxLargeBytes int // large.capacityBytes is lower near the ceiling
 
 	mutex                 sync.Mutex // also guards the budget's reservations and transfers
@@ -46,6 +49,7 @@ type Budget struct {
 
 type pool struct {
 	capacityBytes, usedBytes int
+	idleBytes                int
 	waiters                  []*waiter // ordered by priorityTime
 	isBlocked                bool      // by a waiter that no new reservation may overtake
 }
@@ -71,6 +75,7 @@ type waiter struct {
 func NewBudget(limits Limits) *Budget {
 	return &Budget{
 		slowDuration:  limits.SlowDuration,
+		idlePercent:   limits.IdlePercent,
 		maxLargeBytes: limits.LargePoolBytes,
 		small:         pool{capacityBytes: limits.SmallPoolBytes},
 		large:         pool{capacityBytes: limits.LargePoolBytes},

@@ -24,9 +24,9 @@ func NewClientBudgets(memoryLimitBytes int64) *ClientBudgets {
 	const slowUpload, slowDownload = 500 * time.Millisecond, 2 * time.Second
 	total := int(memoryLimitBytes)
 	return &ClientBudgets{
-		Appends:        NewBudget(Limits{SmallPoolBytes: total / 8, LargePoolBytes: total / 16 * 3, SlowDuration: slowUpload}),
+		Appends:        NewBudget(Limits{SmallPoolBytes: total / 8, LargePoolBytes: total / 16 * 3, SlowDuration: slowUpload, IdlePercent: 50}),
 		Requests:       NewBudget(Limits{SmallPoolBytes: total / 32, LargePoolBytes: total / 16, SlowDuration: slowUpload}),
-		Responses:      NewBudget(Limits{SmallPoolBytes: total / 8, LargePoolBytes: total / 8, SlowDuration: slowDownload}),
+		Responses:      NewBudget(Limits{SmallPoolBytes: total / 32 * 5, LargePoolBytes: total / 8, SlowDuration: slowDownload, IdlePercent: 80}),
 		ForwardedReads: NewBudget(Limits{SmallPoolBytes: total / 64, LargePoolBytes: total / 16}),
 		Admin:          NewBudget(Limits{SmallPoolBytes: total / 64, LargePoolBytes: total / 8}),
 	}

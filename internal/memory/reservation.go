@@ -24,6 +24,7 @@ type Reservation struct {
 	pool         *pool // nil while size is 0
 	size         int
 	refusedBytes int
+	idleBytes    int
 	// capacityBytes is the most that pool had at a grant. A claim stays valid if the pool shrinks, or holders could deadlock.
 	capacityBytes int
 	transfer      *transfer
