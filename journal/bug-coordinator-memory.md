@@ -13,3 +13,6 @@ held in memory, so a node that leads most shards while they are full of those ca
 **Cost:** OffsetFetch reads the log for such offsets.
 
 **Test:** `TestLargeOffsetMetadataStaysInTheLog`.
+
+**Open:** `TestLoadedMembersFitTheMemoryLimit` is an expected failure for the rest. Refusing the load would stop every
+group of the shard, and a lower limit would break the documented one. Paging whole groups in from the log was not tried.

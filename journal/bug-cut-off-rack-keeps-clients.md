@@ -14,3 +14,7 @@ starting node has 3 s to connect.
 **Cost:** A cut-off rack's topics with one replica are unavailable through Kafka meanwhile.
 
 **Test:** `TestCutOffRackIsIsolated`.
+
+**Limit:** A cut-off minority that holds the majority of some group must serve it, and so still keeps its clients.
+Listing the lost nodes for as long as that lasts was written and dropped: if they are really dead, requests that go to
+every broker would wait for them.

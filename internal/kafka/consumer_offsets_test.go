@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"fmt"
 	"runtime"
 	"strconv"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/node"
 )
 
@@ -121,18 +123,41 @@ func TestShardReloadedInTheSameTermSeesEarlierWrites(t *testing.T) {
 	c.requireOffset(2)
 }
 
+func measureHeap() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // empties the pools
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+// One node may have to load 16 shards of 64 MiB, which is twice its default memory limit.
+func TestLoadedMembersFitTheMemoryLimit(t *testing.T) {
+	const groupCount, subscriptionBytes = 4, 3 << 20
+	h := startHarness(t)
+	c := h.newConsumer()
+	for index := range groupCount {
+		join := c.newJoin()
+		join.Version, join.Group, join.Protocols[0].Metadata = 3, strconv.Itoa(index), make([]byte, subscriptionBytes)
+		joined := exchange[*kmsg.JoinGroupResponse](c.client, join)
+		requireCode(t, nil, exchange[*kmsg.SyncGroupResponse](c.client,
+			&kmsg.SyncGroupRequest{Group: join.Group, Generation: joined.Generation, MemberID: joined.MemberID}).ErrorCode)
+	}
+	initialBytes := measureHeap()
+	successor := startHarness(t, func(_ *fakeNode, config *Config) { config.Node = h.node })
+	require.Len(t, exchange[*kmsg.ListGroupsResponse](successor.connect(), &kmsg.ListGroupsRequest{}).Groups, groupCount)
+	var err error
+	if loadedBytes := measureHeap() - initialBytes; loadedBytes > groupCount*subscriptionBytes/2 {
+		err = fmt.Errorf("the load took %d bytes, which is over half of the stored state", loadedBytes)
+	}
+	expectedtest.RequireFailure(t, err, "over half of the stored state")
+}
+
 func TestLargeOffsetMetadataStaysInTheLog(t *testing.T) {
 	const groupCount, partitionCount, metadataBytes = 100, 64, 4096
 	h := startHarness(t)
 	h.createTopic("wide", partitionCount, nil)
 	c := h.newConsumer()
-	measureHeap := func() int {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.GC() // empties the pools
-		runtime.ReadMemStats(&stats)
-		return int(stats.HeapAlloc)
-	}
 	buildMetadata := func(partition int32) string { return strings.Repeat(string('0'+partition), metadataBytes) }
 	request := &kmsg.OffsetCommitRequest{Version: 9, Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{{Topic: "wide"}}}
 	for partition := range int32(partitionCount) {

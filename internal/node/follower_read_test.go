@@ -97,3 +97,22 @@ func TestFollowerRefusesOffsetsOutsideItsLog(t *testing.T) {
 	s.runFor(time.Second)
 	require.ErrorIs(t, s.readAsRackConsumer(s.second, 0, 0).Err, ErrOffsetOutOfRange)
 }
+
+func TestFollowerOfANewLeaderOmitsNoAcknowledgedRecord(t *testing.T) {
+	s := newScenario(t)
+	s.frameDelay = 20 * time.Millisecond
+	s.appendKeys("key")
+	s.cutPower(s.members...)
+	s.runFor(10 * time.Second)
+	s.start(s.members...)
+	s.waitUntil("both followers are in step", func() bool {
+		inStepCount := 0
+		for _, m := range s.members {
+			if g := m.getGroup(); g != nil && g.GetLeader() != m.id && g.IsInStep() {
+				require.EqualValues(t, 2, g.GetPosition(false).LogEnd)
+				inStepCount++
+			}
+		}
+		return inStepCount == 2
+	})
+}

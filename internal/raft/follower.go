@@ -80,7 +80,8 @@ func (g *Group) becomeFollower(cause Cause) {
 func (g *Group) tickFollower(now time.Duration) {
 	f := &g.follower
 	if g.hasLiveLeader() {
-		if f.acknowledgedIndex > 0 {
+		// Until a leader commits in its own term, its commit index may lack acknowledged entries.
+		if f.acknowledgedIndex > 0 && g.GetTermAt(g.commit) == g.GetTerm() {
 			f.lag.update(now, f.acknowledgedIndex, f.leaderCommit)
 		}
 		return
