@@ -77,6 +77,9 @@ func NewUnknownTopicError(name string) *Error {
 }
 
 func planAlterTopic(catalog *Catalog, view View, command *AlterTopic) ([]batch.Record, *Error) {
+	if err := catalog.CheckNameIsFree(command.Name); err != nil {
+		return nil, err
+	}
 	previous := catalog.Topics[command.Name]
 	if previous == nil {
 		return nil, NewUnknownTopicError(command.Name)

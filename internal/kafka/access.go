@@ -56,7 +56,7 @@ func (s *Server) getTopic(name string) (*controller.Topic, error) {
 		return topic, nil
 	}
 	// The catalog is read again because it may have become current since the first lookup.
-	if !s.node.IsCatalogCurrent() || s.node.GetCatalog().Topics[name] != nil {
+	if !s.node.IsCatalogCurrent() || s.node.GetCatalog().Topics[name] != nil || s.node.GetCatalog().CheckNameIsFree(name) != nil {
 		return nil, errCatalogLoading
 	}
 	return nil, errUnknownTopic

@@ -49,6 +49,7 @@ const (
 
 // cluster is the simulated world, and the model that it is checked against.
 type cluster struct {
+	commands  commandSequence
 	upgrade   upgradePhase
 	profile   profile
 	scheduler *looptest.Scheduler

@@ -25,7 +25,8 @@ type faultState struct {
 	isEnabled       bool
 	preferredTarget *server
 	// soleTarget, if set, takes every fault, and keeps it until endFaults.
-	soleTarget *server
+	soleTarget         *server
+	hasCutMetadataLink bool
 	dataLossState
 }
 
@@ -55,6 +56,7 @@ func listFaults() []action {
 		{"message loss", func(c *cluster) { c.raiseRate(&c.network.lossRate) }},
 		{"message duplication", func(c *cluster) { c.raiseRate(&c.network.duplicateRate) }},
 		{"message reordering", func(c *cluster) { c.raiseRate(&c.network.reorderRate) }},
+		{"cut link to the metadata leader", (*cluster).cutMetadataLink},
 		{"connection reset", (*cluster).resetConnections},
 		{"rolling outage", (*cluster).startRollingOutage},
 		{"disks full in turn", (*cluster).fillDisksInTurn},

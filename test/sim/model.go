@@ -227,6 +227,7 @@ func (c *cluster) recordBatch(m *groupModel, data batch.Batch) {
 		c.fail(checkAgreement, "the metadata group commits invalid records at offset %d: %v", data.GetBaseOffset(), err)
 	}
 	c.recordTopicConfigs()
+	c.checkCommandNumbers()
 	c.recordPlacements()
 }
 

@@ -178,6 +178,10 @@ func (e *endpoint) Send(peer ids.Node, lane transport.Lane, parts ...[]byte) boo
 	if c.drawChance(n.reorderRate) {
 		delay += c.drawDuration(time.Millisecond, 2*time.Second)
 	}
+	if e.process.commandDelay > 0 && bytes.Contains(payload, []byte(`"alter_topic"`)) {
+		c.counts["command delayed"]++
+		delay += e.process.commandDelay
+	}
 	e.deliverFrame(outgoing, lane, payload, delay)
 	return true
 }

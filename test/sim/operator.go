@@ -29,6 +29,7 @@ func listOperations() []action {
 		{"compact", (*cluster).compactGroup},
 		{"delete records", (*cluster).deleteRecords},
 		{"change retention", (*cluster).changeRetention},
+		{"delay command", (*cluster).delayCommand},
 		{"transfer leader", (*cluster).transferLeader},
 		{"add node", (*cluster).addNode},
 		{"decommission node", (*cluster).decommissionNode},

@@ -34,6 +34,7 @@ type server struct {
 
 	clockRate         float64
 	wallOffset        time.Duration
+	commandDelay      time.Duration // of the frames that carry a change of a topic
 	extraNetworkDelay time.Duration
 	uplink            uplink
 	extraBatchDelay   time.Duration

@@ -154,7 +154,7 @@ func (r *commandRequest) handleReply(condition *controller.Precondition, reply c
 	switch {
 	case reply.IsUnavailable || hasCode(codeTicketExpired):
 		r.retryOrFail(errNoMetadataLeader)
-	case hasCode(codeSuperseded) && condition.Age == 0:
+	case hasCode(codeSuperseded) && condition.Age == 0 && r.service.Now() < r.deadline:
 		r.requestTicket()
 	case hasCode(codeSuperseded):
 		r.fail(errSuperseded)

@@ -26,6 +26,7 @@ var mutations = []mutation{
 	{"defer-before-upgrade", []edit{{"node/deferral", ">= version.Cluster3", ">= version.OldestCluster"}}},
 	{"reuse-without-comparison", []edit{{"node/reuse", "(hasSameDigest || hasSameHash)", "(hasSameDigest || hasSameHash || true)"}}},
 	{"move-quarantined-file-without-majority", []edit{{"node/reuse", "t.candidate.isReleased || isHeld", "true"}}},
+	{"run-superseded-command", []edit{{"node/metadata", "condition != nil && o.isSuperseded(", "false && o.isSuperseded("}}},
 	{"vote-with-wiped-disk", []edit{ignoreWitness, {"node/datadir", "d.Random.Uint64()|1", "1"}}},
 	{"vote-with-rolled-back-disk", []edit{ignoreWitness}},
 	{"vote-with-restored-copy", []edit{{"node/rollback", "isCopy: fileID != newest.fileID || len(markers) > 1", "isCopy: false"}}},

@@ -1,0 +1,31 @@
+package admin
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/api"
+	"pacelog/internal/auth"
+)
+
+func TestAmbiguousRequestIsRefusedBeforeItReachesTheNode(t *testing.T) {
+	mux := http.NewServeMux()
+	for pattern, handler := range new(Service).getRoutes() {
+		mux.Handle(pattern, handler)
+	}
+	for _, test := range []struct{ method, path, body, expectedText string }{
+		{http.MethodDelete, "/topics/events?dry_run=true", "", "dry_run"},
+		{http.MethodDelete, "/topics/events?topic_id=", "", "topic_id"},
+		{http.MethodGet, "/groups?topic=a&topic=b", "", "repeated"},
+		{http.MethodPost, "/acls", `{"user": "truck", "right": "admin"}`, "topic_prefix"},
+	} {
+		response, ctx := httptest.NewRecorder(), auth.WithPrincipal(t.Context(), auth.Anonymous)
+		mux.ServeHTTP(response, httptest.NewRequestWithContext(ctx, test.method, api.PathPrefix+test.path, strings.NewReader(test.body)))
+		require.Equal(t, http.StatusBadRequest, response.Code, test.path)
+		require.Contains(t, response.Body.String(), test.expectedText)
+	}
+}

@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/expectedtest"
+	"pacelog/internal/node"
+)
+
+func TestVoterConfirmsADeletionAfterItsRestart(t *testing.T) {
+	runScenario(t, 7, 3, func(s *scenario) {
+		metadataLeader := s.moveMetadataLeaderFromReplicas()
+		dead, stopped, restarted := s.leader, s.followers[0], s.followers[1]
+		dead.kill()
+		stopped.kill()
+		s.scheduler.RunFor(3 * time.Second)
+		require.ErrorIs(t, s.executeOn(metadataLeader, deleteCommand), node.ErrOutcomeUnknown)
+		restarted.kill()
+		restarted.start()
+		s.scheduler.RunFor(15 * time.Second)
+		stopped.start()
+		s.scheduler.RunFor(15 * time.Second)
+		require.NoError(t, s.executeOn(metadataLeader, createCommand))
+		dead.start()
+	})
+}
+
+func TestIsolatedNodeServesNoDeletedTopic(t *testing.T) {
+	runScenario(t, 7, 3, func(s *scenario) {
+		var heal func()
+		absent, _ := s.deleteTopicDuring(func(isolated *server) { heal = s.isolateServers(isolated) })
+		var err error
+		if read := s.readGroup(absent, dataGroup, 0, node.Local); read.Err == nil && read.NextOffset > 0 {
+			err = errors.New("a local read returned records of a deleted topic")
+		}
+		expectedtest.RequireFailure(t, err, "records of a deleted topic")
+		heal()
+	})
+}
+
+func TestUnconfirmedDeletionDiscardsNoLaterAppend(t *testing.T) {
+	runScenario(t, 7, 3, func(s *scenario) {
+		metadataLeader := s.moveMetadataLeaderFromReplicas()
+		heal := s.isolateServers(s.leader, s.followers[0])
+		s.scheduler.RunFor(3 * time.Second)
+		require.ErrorIs(t, s.executeOn(metadataLeader, deleteCommand), node.ErrOutcomeUnknown)
+		sent := s.sendRecord(s.leader, "key", "value")
+		s.scheduler.RunFor(time.Second)
+		heal()
+		s.scheduler.RunFor(10 * time.Second)
+		var err error
+		if sent.offset >= 0 && s.leader.getReplica(dataGroup) == nil {
+			err = errors.New("an append committed after the deletion, and was discarded")
+		}
+		expectedtest.RequireFailure(t, err, "was discarded")
+	})
+}
