@@ -3,6 +3,7 @@ package admin
 import (
 	"time"
 
+	"pacelog/internal/auth"
 	"pacelog/internal/controller"
 )
 
@@ -13,8 +14,15 @@ func checkCertificateCutoff(command *controller.Command) error {
 		return nil
 	}
 	value := command.AlterSettings.Set[controller.AdminCertificateCutoffSetting]
-	if cutoff, err := time.Parse(time.RFC3339, value); err == nil && cutoff.After(time.Now()) {
+	cutoff, err := time.Parse(time.RFC3339, value)
+	keepsCaller := command.Caller != nil && !command.Caller.CertificateStart.Before(cutoff)
+	switch {
+	case err != nil:
+	case cutoff.After(time.Now()):
 		return newError(controller.CodeInvalidConfig, "cluster setting %s=%s is in the future", controller.AdminCertificateCutoffSetting, value)
+	case cutoff.After(auth.GetNewCertificateStart()) && !keepsCaller:
+		return newError(controller.CodeInvalidConfig, "cluster setting %s=%s would also revoke new certificates, whose validity begins an hour before they are issued; "+
+			"use pacelog cert revoke", controller.AdminCertificateCutoffSetting, value)
 	}
 	return nil
 }

@@ -5,11 +5,13 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/api"
 	"pacelog/internal/auth"
+	"pacelog/internal/controller"
 )
 
 func TestAmbiguousRequestIsRefusedBeforeItReachesTheNode(t *testing.T) {
@@ -28,4 +30,14 @@ func TestAmbiguousRequestIsRefusedBeforeItReachesTheNode(t *testing.T) {
 		require.Equal(t, http.StatusBadRequest, response.Code, test.path)
 		require.Contains(t, response.Body.String(), test.expectedText)
 	}
+}
+
+func TestCertificateCutoffLocksNoNewCertificateOut(t *testing.T) {
+	cutoff := time.Now().Add(-time.Minute)
+	command := &controller.Command{AlterSettings: &controller.AlterSettings{
+		Set: map[string]string{controller.AdminCertificateCutoffSetting: cutoff.Format(time.RFC3339)},
+	}}
+	require.ErrorContains(t, checkCertificateCutoff(command), "new certificates")
+	command.Caller = &controller.Caller{CertificateStart: cutoff} // issued by a host with a fast clock
+	require.NoError(t, checkCertificateCutoff(command))
 }

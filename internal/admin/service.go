@@ -105,11 +105,11 @@ func (s *Service) execute(ctx context.Context, command controller.Command) (*con
 	if s.node.GetCluster() == 0 {
 		return s.getCatalog()
 	}
-	if err := checkCertificateCutoff(&command); err != nil {
-		return nil, err
-	}
 	if principal := auth.GetPrincipal(ctx); principal != nil {
 		command.Caller = principal.GetCaller()
+	}
+	if err := checkCertificateCutoff(&command); err != nil {
+		return nil, err
 	}
 	command.IsAbandoned = func() bool { return ctx.Err() != nil }
 	err := awaitError(ctx, func(done func(error)) { s.node.Execute(command, commandTimeout, done) })

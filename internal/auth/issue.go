@@ -100,7 +100,7 @@ func CreateCertificates(directory string, request CertificateRequest) error {
 func newLeafTemplate(name, role string, usages ...x509.ExtKeyUsage) *x509.Certificate {
 	return &x509.Certificate{
 		Subject:     pkix.Name{CommonName: name, OrganizationalUnit: []string{role}},
-		NotBefore:   time.Now().Add(-clockSkewMargin),
+		NotBefore:   GetNewCertificateStart(),
 		NotAfter:    time.Now().Add(leafValidity),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: usages,
@@ -131,7 +131,7 @@ func loadOrCreateAuthority(directory string) (tls.Certificate, error) {
 	if isMissing(certificatePath) && isMissing(keyPath) {
 		template := &x509.Certificate{
 			Subject:               pkix.Name{CommonName: "pacelog CA " + rand.Text()[:8]},
-			NotBefore:             time.Now().Add(-clockSkewMargin),
+			NotBefore:             GetNewCertificateStart(),
 			NotAfter:              time.Now().Add(authorityValidity),
 			KeyUsage:              x509.KeyUsageCertSign,
 			IsCA:                  true,
@@ -189,3 +189,6 @@ func replaceFile(path string, content []byte, mode fs.FileMode) error {
 	}
 	return os.Rename(temporaryPath, path)
 }
+
+// GetNewCertificateStart returns the NotBefore of a certificate that is issued now.
+func GetNewCertificateStart() time.Time { return time.Now().Add(-clockSkewMargin) }

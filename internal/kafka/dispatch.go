@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/twmb/franz-go/pkg/kbin"
@@ -154,6 +155,9 @@ func (c *connection) dispatch(frame []byte) error {
 		request.SetVersion(header.version)
 		if err := c.server.decodeRequest(request, &d); err != nil {
 			return fmt.Errorf("%w: %s version %d is malformed: %w", errBadRequest, key.Name(), header.version, err)
+		}
+		if isDeletion := key == kmsg.DeleteRecords || key == kmsg.DeleteGroups || key == kmsg.OffsetDelete; isDeletion && c.socket.isClosedByClient() {
+			return io.EOF // it would delete what was written after the client gave up
 		}
 		// A client reads the ApiVersions response before it knows any version, so its header is never flexible.
 		current.output.beginResponse(header.correlationID, request.IsFlexible() && key != kmsg.ApiVersions)

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,4 +42,15 @@ func TestUnconfirmedDeletionIsFoundByTopicID(t *testing.T) {
 	h.node.catalog.Store(reserving)
 	request := &kmsg.DeleteTopicsRequest{Version: 6, Topics: []kmsg.DeleteTopicsRequestTopic{{TopicID: catalog.Topics[testTopic].ID}}}
 	require.Equal(t, new(testTopic), exchange[*kmsg.DeleteTopicsResponse](h.connect(), request).Topics[0].Topic)
+}
+
+func TestDeletionOfRecordsDoesNotStartForAClosedConnection(t *testing.T) {
+	h := startHarness(t)
+	c, poll := h.connect(), h.newFetch(12, 0, 0)
+	poll.MinBytes, poll.MaxWaitMillis = 1, 30_000
+	require.NoError(t, c.SendRequests(poll, &kmsg.DeleteRecordsRequest{Version: 2}))
+	require.NoError(t, c.Conn.(*net.TCPConn).CloseWrite())
+	require.Zero(t, h.connect().produce(newProduce(11, testTopic, 0, buildBatch(10))).ErrorCode)
+	receive[*kmsg.FetchResponse](c, poll)
+	c.requireClosed()
 }

@@ -155,3 +155,24 @@ func TestChangeOfAccessReturnsOnceEveryReachableNodeAppliesIt(t *testing.T) {
 		require.Nil(t, follower.node.GetCatalog().GetUser("operator"), "isLinkCut=%v", isLinkCut)
 	}
 }
+
+func TestOriginChecksACommandForALeaderWithoutTickets(t *testing.T) {
+	s := newScenario(t)
+	leader, origin, _ := s.getMetadataRoles()
+	var lastPayload string
+	leader.node.HandleCalls("node.relay", func(payload []byte, reply func([]byte)) {
+		lastPayload = string(payload)
+		// With a space, the request for a ticket is an empty command, as it is to release 0.3.0.
+		leader.node.Call(leader.id, transport.Control, "node.execute", []byte(" "+lastPayload), time.Minute, func(result CallResult) { reply(result.Payload) })
+	})
+	origin.executeCommand(t, controller.Command{AlterTopic: &controller.AlterTopic{
+		Name: "topic", ListChanges: []controller.ListChange{{Name: controller.CleanupPolicySetting, Items: "compact,delete"}},
+	}})
+	require.Contains(t, lastPayload, `"cleanup.policy":"compact,delete"`)
+
+	revoked := topicDeletion
+	revoked.Caller = controller.NewUserCaller("operator", "previous credentials")
+	require.ErrorContains(t, origin.tryCommand(t, revoked), "revoked")
+	origin.executeCommand(t, topicDeletion)
+	require.Contains(t, lastPayload, `"id":[`)
+}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
+	"pacelog/internal/ids"
 	"pacelog/internal/storage/vfs/memfs"
 	"pacelog/internal/transport"
 )
@@ -103,4 +106,23 @@ func TestGroupConfirmsNoOutdatedGroupCount(t *testing.T) {
 	s.runFor(3 * time.Second)
 	require.Len(t, stale.node.GetCatalog().Topics["unreplicated"].Groups, 3)
 	require.False(t, stale.confirmTopics(t, true, "unreplicated").ConfirmedIDs[topicID])
+}
+
+func TestRecoveryFromAnAbsentSurvivorKeepsARevocation(t *testing.T) {
+	s := newScenario(t)
+	leader, survivor, other := s.getMetadataRoles()
+	leader.createOperator(t)
+	s.runFor(time.Second)
+	s.cutPower(survivor)
+	leader.executeCommand(t, controller.Command{DeleteUser: &controller.DeleteUser{Name: "operator"}})
+	s.cutPower(leader, other)
+	s.start(survivor)
+	s.runFor(5 * time.Second)
+	s.recoverGroups(survivor, ids.MetadataGroup)
+	s.waitUntil("logins are admitted", survivor.node.AreUsersCurrent)
+	var err error
+	if survivor.node.GetCatalog().GetUser("operator") != nil {
+		err = errors.New("the revoked user exists again")
+	}
+	expectedtest.RequireFailure(t, err, "exists again")
 }

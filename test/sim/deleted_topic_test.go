@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -48,12 +49,17 @@ func TestUnconfirmedDeletionDiscardsNoLaterAppend(t *testing.T) {
 		heal := s.isolateServers(s.leader, s.followers[0])
 		s.scheduler.RunFor(3 * time.Second)
 		require.ErrorIs(t, s.executeOn(metadataLeader, deleteCommand), node.ErrOutcomeUnknown)
-		sent := s.sendRecord(s.leader, "key", "value")
+		sent := s.addProducer(plainProducer, dataGroup).newAppend(s.drawRecords(), 0)
+		isAcknowledged := false
+		s.leader.process.node.Append(&node.AppendRequest{
+			Group: dataGroup, Batch: slices.Clone(sent.data), Timeout: time.Second,
+			Done: func(result node.AppendResult) { isAcknowledged = result.Err == nil },
+		})
 		s.scheduler.RunFor(time.Second)
 		heal()
 		s.scheduler.RunFor(10 * time.Second)
 		var err error
-		if sent.offset >= 0 && s.leader.getReplica(dataGroup) == nil {
+		if isAcknowledged && s.leader.getReplica(dataGroup) == nil {
 			err = errors.New("an append committed after the deletion, and was discarded")
 		}
 		expectedtest.RequireFailure(t, err, "was discarded")
