@@ -176,3 +176,23 @@ func TestOriginChecksACommandForALeaderWithoutTickets(t *testing.T) {
 	origin.executeCommand(t, topicDeletion)
 	require.Contains(t, lastPayload, `"id":[`)
 }
+
+func TestDeletionWhoseNameStaysReservedHasAnUnknownOutcome(t *testing.T) {
+	s := newScenario(t)
+	leader, _, _ := s.getMetadataRoles()
+	var replies []func([]byte)
+	for _, m := range s.members {
+		m.node.HandleCalls("node.confirm-deletion", func(_ []byte, reply func([]byte)) { replies = append(replies, reply) })
+	}
+	var result error
+	leader.node.Execute(topicDeletion, time.Minute, func(err error) { result = err })
+	require.True(t, s.scheduler.RunUntil(func() bool { return len(replies) == len(s.members) }, time.Second))
+	const votersDeleted = 1
+	for _, reply := range replies {
+		reply([]byte{votersDeleted})
+	}
+	s.scheduler.RunFor(2 * time.Millisecond)
+	s.isBlocked = func(a, _ *testMember) bool { return a == leader }
+	s.runFor(20 * time.Second)
+	require.ErrorContains(t, result, "may still be reserved")
+}

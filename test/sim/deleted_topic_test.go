@@ -50,6 +50,7 @@ func TestUnconfirmedDeletionDiscardsNoLaterAppend(t *testing.T) {
 		s.scheduler.RunFor(3 * time.Second)
 		require.ErrorIs(t, s.executeOn(metadataLeader, deleteCommand), node.ErrOutcomeUnknown)
 		sent := s.addProducer(plainProducer, dataGroup).newAppend(s.drawRecords(), 0)
+		sent.possibleWriteCount++
 		isAcknowledged := false
 		s.leader.process.node.Append(&node.AppendRequest{
 			Group: dataGroup, Batch: slices.Clone(sent.data), Timeout: time.Second,

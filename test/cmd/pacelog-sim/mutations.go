@@ -60,7 +60,7 @@ var mutations = []mutation{
 	{"hide-failed-appends", []edit{{"node/appends", "r.service.recordAppendFailure(r.group, r.getReportedError(outcome.Err))", ""}}},
 	{"hide-stalled-commits", []edit{{"node/appends", "s.recordAppendFailure(g, errCommitStalled)", ""}}},
 	{"hide-leader-behind-broken-link", []edit{{"node/indirect", "view, isKnown := published.views[group]", "view, isKnown := direct, false"}}},
-	{"confirm-settings-before-storing", []edit{{"node/metadata", "s.distributeSettings(&command, propagationDeadline, done)", "_ = propagationDeadline\ndone(nil)"}}},
+	{"confirm-settings-before-storing", []edit{{"node/metadata", "s.distributeSettings(&command, deadline-propagationDeadlineMargin, done)", "done(nil)"}}},
 	{"label-before-compaction", []edit{{"node/reads", "current.CompactionPoint > part.Position.LogEnd &&", "false &&"}}},
 	{"discard-unverified-suffix", []edit{{"raft", "prefix := min(g.GetLastIndex(), checkpoint.Index)", "prefix := g.commit"}}},
 	{"read-incomplete-snapshot", []edit{{"replica", "return r.localCoverage.coverage.GetReadableEnd(heldEnd)", "return heldEnd"}}},

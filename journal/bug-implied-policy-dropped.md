@@ -1,0 +1,11 @@
+# AlterConfigs drops the implied compact policy
+
+**Found by:** a model that had not written the code, reading it.
+
+**Symptom:** Sending the settings of a topic's creation again changed its policy to `delete`.
+
+**Cause:** `compaction.retain.bytes` implied `compact` only at the creation.
+
+**Fix:** It does so for every whole configuration.
+
+**Test:** `TestReplacedConfigKeepsTheImpliedPolicy`.

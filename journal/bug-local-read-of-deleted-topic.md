@@ -1,0 +1,18 @@
+# An isolated node serves a deleted topic to local reads
+
+**Found by:** the developers, who documented it; a model that had not written the code, reproduced it.
+
+**Symptom:** A read with `min_offset` from the recreated topic returned the deleted topic's records.
+
+**Cause:** The node had not heard of the deletion.
+
+**Fix:** Partial. A read with `min_offset` needs a confirmation of the topic, and a node learns of a deletion from any
+peer. A plain local read on a node that reaches no informed peer stays wrong: the node receives the same messages with
+and without a deletion. Either local reads would need a leader, or one dead replica would block every deletion, and both
+are promised otherwise.
+
+**Cost:** A local read with `min_offset` takes a read round, and needs a leader of the metadata group or of one of the
+topic's groups.
+
+**Test:** `TestUnconfirmedTopicHasNoDescriptionAndNoMinOffset`. `TestIsolatedNodeServesNoDeletedTopic` is an expected
+failure.

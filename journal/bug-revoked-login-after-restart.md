@@ -1,0 +1,16 @@
+# Revoked credentials work on a node that starts without a metadata leader
+
+**Found by:** the developers, who documented it; a model that had not written the code, reproduced it.
+
+**Symptom:** A revoked user appended through a restarted node whose peer knew of the revocation. A revoked certificate
+recovered the metadata group through a wiped node.
+
+**Cause:** After 3 s without a leader, a node trusted its own catalog, or none.
+
+**Fix:** It first gets the newest catalog of its live peers. A node that has reached no peer since it started admits
+only `/metrics`, the status of the cluster, nodes and groups, and `group recover`.
+
+**Cost:** The last running node of a cluster admits no client after a restart, until a peer returns or the metadata
+group is recovered.
+
+**Test:** `TestStartingNodeLearnsOfARevocationWithoutAMetadataLeader`, `TestNodeThatStartedIsolatedAdmitsOnlyDiagnosis`.
