@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,13 +12,17 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/ids"
+	"pacelog/internal/version"
 	"pacelog/test/testcluster"
 )
 
-// releasedCommit is the latest release, from which a cluster must be able to upgrade while it runs.
-const releasedCommit = "3d63ece"
+// releasedCommits holds the releases from which a cluster must be able to upgrade while it runs.
+var releasedCommits = map[version.Cluster]string{version.Cluster2: "3d63ece", version.Cluster3: "ec953b9"}
 
-func buildReleasedBinary(t *testing.T) string {
+func buildReleasedBinary(t *testing.T) string { return buildRelease(t, version.Cluster2) }
+
+func buildRelease(t *testing.T, clusterVersion version.Cluster) string {
+	releasedCommit := releasedCommits[clusterVersion]
 	if exec.Command("git", "cat-file", "-e", releasedCommit+"^{commit}").Run() != nil {
 		t.Skipf("needs a git clone that has commit %s", releasedCommit)
 	}
@@ -28,18 +33,24 @@ func buildReleasedBinary(t *testing.T) string {
 	return filepath.Join(directory, "pacelog")
 }
 
-// With each mix of versions, a replica backfills, the catalog changes and the replicas are compared.
+// With each mix of versions, a replica backfills, the catalog and memberships change, and the replicas are compared.
 func TestRollingUpgradeFromTheRelease(t *testing.T) {
 	if testing.Short() {
 		t.Skip("builds the released version")
 	}
 	t.Parallel()
+	for clusterVersion, commit := range releasedCommits {
+		t.Run(commit, func(t *testing.T) { checkRollingUpgrade(t, clusterVersion) })
+	}
+}
+
+func checkRollingUpgrade(t *testing.T, clusterVersion version.Cluster) {
 	link := filepath.Join(t.TempDir(), "pacelog")
 	install := func(binary string) {
 		require.NoError(t, os.RemoveAll(link))
 		require.NoError(t, os.Symlink(binary, link))
 	}
-	released, current := buildReleasedBinary(t), testcluster.GetBinary(t)
+	released, current := buildRelease(t, clusterVersion), testcluster.GetBinary(t)
 	install(released)
 	c := startLoad(t, testcluster.Start(t, testcluster.Options{Command: []string{link, "serve"}}))
 	restartWithBacklog := func(id ids.Node, binary string) {
@@ -62,12 +73,24 @@ func TestRollingUpgradeFromTheRelease(t *testing.T) {
 		restartWithBacklog(id, current)
 		if id < 3 {
 			_, err := c.GetNodeClient(1).FinalizeUpgrade(t.Context())
-			require.ErrorContains(t, err, "supports cluster version 2, not 4")
+			require.ErrorContains(t, err, fmt.Sprintf("supports cluster version %d, not 4", clusterVersion))
 			restartWithBacklog(3, released) // it fetches from upgraded nodes
 		}
 		topic := fmt.Sprint("after-", id)
 		c.CreateTopic(api.CreateTopicRequest{Name: topic, GroupCount: 6})
 		c.MustRun(formatNumberedLines(0, 100), "produce", topic, "--group", "0")
+		for _, replicaCount := range []int{1, 3} {
+			c.MustRun("", "topic", "alter", topic, "--replicas", fmt.Sprint(replicaCount), "--force")
+			for partition := range 6 {
+				c.WaitUntil("the replicas have moved", func(ctx context.Context) error {
+					group, err := c.GetClient().DescribeGroup(ctx, fmt.Sprint(topic, ":", partition))
+					if err == nil && (len(group.Voters) != replicaCount || len(group.InStep) != replicaCount) {
+						err = fmt.Errorf("the voters are %v, and %v are in step", group.Voters, group.InStep)
+					}
+					return err
+				})
+			}
+		}
 		require.Equal(t, formatNumberedLines(0, 100), c.MustRun("", "consume", topic))
 		c.RequireEqualReplicas()
 	}
