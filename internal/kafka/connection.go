@@ -50,6 +50,7 @@ type connection struct {
 	appendStream   node.Stream
 	refused        refusedSequences
 	skipped        skippedSequences
+	redirects      redirectPeriod        // shared with the writers
 	pendingAppends []*node.AppendRequest // parsed from the current read, not yet passed to the node
 	responses      responseQueue         // shared with the node's loop and the writers
 	hasProduced    bool

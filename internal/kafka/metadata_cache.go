@@ -73,16 +73,26 @@ func listLeaders(n Node, topic *controller.Topic) []ids.Node {
 }
 
 func (c *call) getEncodedPartitions(t *topology, topic *controller.Topic) []byte {
+	if c.mayHaveCachedHigherEpochs(t, topic) {
+		return c.encodePartitions(t, topic, true)
+	}
 	cached := c.server.getCachedTopic(t, topic)
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
 	if cached.encodingsByVersion[c.version] == nil {
-		cached.encodingsByVersion[c.version] = c.encodePartitions(t, topic)
+		cached.encodingsByVersion[c.version] = c.encodePartitions(t, topic, false)
 	}
 	return cached.encodingsByVersion[c.version]
 }
 
-func (c *call) encodePartitions(t *topology, topic *controller.Topic) []byte {
+// mayHaveCachedHigherEpochs reports whether a librdkafka producer may know an earlier topic of this name. It keeps that
+// topic's leader epochs, and ignores a leader with any lower one but -1.
+func (c *call) mayHaveCachedHigherEpochs(t *topology, topic *controller.Topic) bool {
+	return c.library == Librdkafka && c.hasProduced &&
+		(t.catalog.GetNameReleaseTime(topic.Name) != 0 || c.redirects.isPersistent(c.server.uptime.Load()))
+}
+
+func (c *call) encodePartitions(t *topology, topic *controller.Topic, omitsEpochs bool) []byte {
 	e := &encoder{isFlexible: c.output.isFlexible}
 	e.writeLength(len(topic.Groups))
 	for partition, group := range topic.Groups {
@@ -94,7 +104,9 @@ func (c *call) encodePartitions(t *topology, topic *controller.Topic) []byte {
 		}
 		e.writeInt32(int32(partition))
 		e.writeInt32(int32(state.leader))
-		if c.version >= 7 {
+		if c.version >= 7 && omitsEpochs {
+			e.writeInt32(-1)
+		} else if c.version >= 7 {
 			e.writeInt32(state.getLeaderEpoch())
 		}
 		e.writeNodes(state.replicas)

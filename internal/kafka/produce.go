@@ -289,6 +289,7 @@ func (p *produce) encodePartition(e *encoder, partition *producePartition, hints
 	isRedirect := code == kerr.NotLeaderForPartition.Code && partition.group != 0
 	if isRedirect {
 		server.noteRedirect()
+		p.connection.redirects.addRedirect(server.uptime.Load())
 	}
 	if version >= 10 && (isRedirect || code == 0 && p.connection.takeHintNotice(hints)) {
 		hints.writeLeaderTag(server, e, 0, partition.group)

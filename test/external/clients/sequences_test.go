@@ -193,3 +193,31 @@ func TestProducersContinueInANewClusterAtTheSameAddresses(t *testing.T) {
 		}
 	})
 }
+
+func TestProducersContinueInARecreatedTopicWithLowerLeaderEpochs(t *testing.T) {
+	senders := listSenders()
+	delete(senders, "franz") // as in any recreated topic
+	runSequenceTest(t, senders, 3, func(s *sequenceTest) {
+		const group = affectedTopic + ":0"
+		moveLeader := func() {
+			target := fmt.Sprint(s.WaitForLeader(group)%3 + 1)
+			s.WaitUntil("the leader has moved", func(context.Context) error {
+				result := s.Run("", "group", "transfer-leader", group, "--to", target, "--force")
+				if leader := fmt.Sprint(s.WaitForLeader(group)); leader != target {
+					return fmt.Errorf("node %s leads: %s", leader, result.Stderr)
+				}
+				return nil
+			})
+		}
+		for range 4 {
+			moveLeader()
+		}
+		s.sendValues()
+		previousLeader := s.WaitForLeader(group)
+		s.MustRun("", "topic", "delete", affectedTopic, "--force")
+		s.CreateTopic(api.CreateTopicRequest{Name: affectedTopic})
+		if s.WaitForLeader(group) == previousLeader {
+			moveLeader()
+		}
+	})
+}
