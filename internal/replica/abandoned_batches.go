@@ -14,6 +14,10 @@ import (
 // abandonedMarker, which is no valid window length, announces a producer's abandoned batches in its encoding.
 const abandonedMarker = 0
 
+// maxAbandonedDistance is how many sequences before a full list's batches need a resend. They need one again
+// whenever the sequences wrap.
+const maxAbandonedDistance = 1 << 16
+
 type batchID struct {
 	sequence int64
 	check    uint64
@@ -38,8 +42,14 @@ func (l BatchList) addID(id batchID) BatchList {
 // noteAbandoned skips the appends without a fingerprint, so the encoding changes only from version.Cluster3 on.
 func (p *producer) noteAbandoned(appends []rememberedAppend) {
 	for _, stored := range slices.Backward(appends) {
-		if kafkaCheck(stored.check).getFingerprint() != 0 {
-			p.abandoned = new(p.getAbandoned().addID(batchID{stored.sequence, stored.check}))
+		fingerprint, abandoned := kafkaCheck(stored.check).getFingerprint(), p.getAbandoned()
+		if fingerprint&batch.HashFlag != 0 { // From version.Cluster4 on, a full list loses its lowest sequence.
+			abandoned = slices.SortedStableFunc(slices.Values(abandoned), func(a, b batchID) int {
+				return int(int32(a.sequence-b.sequence) << 1) // sequences wrap at 31 bits
+			})
+		}
+		if fingerprint != 0 {
+			p.abandoned = new(abandoned.addID(batchID{stored.sequence, stored.check}))
 		}
 	}
 }
@@ -63,7 +73,11 @@ func (p *producer) requiresResend(next *producerSequence, refusedBatches BatchLi
 			return true
 		}
 	}
-	return slices.Contains(p.getAbandoned(), batchID{next.sequence, next.check})
+	mayHaveOverflowed := len(p.getAbandoned()) == windowLength
+	return slices.ContainsFunc(p.getAbandoned(), func(abandoned batchID) bool {
+		isCopy := abandoned.sequence == next.sequence && kafkaCheck(abandoned.check).isSameBatch(kafkaCheck(next.check))
+		return isCopy || mayHaveOverflowed && (abandoned.sequence-next.sequence)&sequenceMask < maxAbandonedDistance
+	})
 }
 
 func (p *producer) encodeAbandoned(w *wire.Writer) {

@@ -45,8 +45,8 @@ func (r *Replica) inheritEvictions(source *Replica) {
 	}
 	r.state.clusterVersion = max(r.state.clusterVersion, version.Cluster3) // a salvaged WAL may lack that entry
 	state.count = count
-	if source.firstUnappliedOffset != nil {
-		// Those entries may have evicted any producer, in a newer state than the table has. The store selects the newer.
+	if source.firstUnappliedOffset != nil || hasLoss {
+		// The store may have a newer state of any producer than the table or the segments. It selects the newer.
 		state.bound, state.maxID = r.state.NextOffset, math.MaxInt64
 		for range (len(r.producers.list) + maxEvictionLength - 1) / maxEvictionLength {
 			r.moveToStore(state.count, state.bound, source.consensus.GetLastTerm(), false)

@@ -31,3 +31,14 @@ func TestNewOwnerOfAReleasedNameInheritsNothing(t *testing.T) {
 		require.Equal(t, Outcome{Err: ErrProducerOwner}, appendNamed(revokedOwner, previousEpoch, 3))
 	}
 }
+
+func TestRetryOfARevokedOwnersAppendIsADuplicate(t *testing.T) {
+	h := newLeader(t)
+	appendNamed := func(owner, fingerprint uint64) Outcome {
+		named := &NamedProducer{Name: "truck", Sequence: 1, Fingerprint: fingerprint}
+		return h.append(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: named, Owner: owner})
+	}
+	require.Equal(t, Outcome{}, appendNamed(revokedOwner, 7))
+	require.Equal(t, Outcome{IsDuplicate: true}, appendNamed(1, 7))
+	require.Equal(t, Outcome{BaseOffset: 1}, appendNamed(1, 8))
+}

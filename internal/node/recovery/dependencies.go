@@ -16,7 +16,6 @@ import (
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/transport"
-	"pacelog/internal/version"
 )
 
 // Dependencies is everything outside this package that it may call.
@@ -40,7 +39,6 @@ type Dependencies struct {
 
 // Directory is implemented by datadir.Directory.
 type Directory interface {
-	GetClusterVersion() version.Cluster
 	GetCurrentDirectory() string
 	GetIdentity() datadir.Identity
 	GetIncarnation() ids.Incarnation

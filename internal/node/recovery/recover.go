@@ -63,6 +63,8 @@ func (s *Service) RecoverGroup(request Request, done func(error)) {
 			done(err)
 		}
 		switch g := s.Groups.FindGroup(request.Group); {
+		case request.KnownTerm > math.MaxInt32/2 && !request.KeepsMembership: // the other half is left for elections
+			finish(fmt.Errorf("group %d has term %d, and another recovery could overflow its Kafka leader epoch", request.Group, request.KnownTerm))
 		case request.StartsEmpty:
 			s.recoverWithoutCopy(request, finish)
 		case request.FromQuarantine:
@@ -113,7 +115,7 @@ func (s *Service) prepareRecovery(g *group.Group, request Request, done func([]r
 					finish(nil, err)
 					return
 				}
-				s.Producers.CollectProducers(g, request.Donors, states, func(err error) { finish(states, err) })
+				s.collectProducers(g, request.Donors, states, finish)
 			})
 		}
 	})

@@ -8,14 +8,12 @@ import (
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
-	"pacelog/internal/version"
 )
 
 // collectLostState calls done with what the replica's segments and donors know of the entries that it has lost.
 func (s *Service) collectLostState(g *group.Group, donors []producers.Donor, done func([]replica.SharedState, error)) {
 	request := g.NewStateRequest()
-	// An older release refuses a producer whose owner is unknown.
-	if request == nil || g.IsClosed || s.Directory.GetClusterVersion() < version.Cluster3 {
+	if request == nil || g.IsClosed {
 		s.fetchSharedStates(g, donors, nil, done)
 		return
 	}
@@ -26,6 +24,21 @@ func (s *Service) collectLostState(g *group.Group, donors []producers.Donor, don
 		} else {
 			s.fetchSharedStates(g, donors, []replica.SharedState{state}, done)
 		}
+	})
+}
+
+// collectProducers completes the replica's producer store from donors. If it keeps a gap, done also gets the Kafka
+// sequences of the whole log.
+func (s *Service) collectProducers(
+	g *group.Group, donors []producers.Donor, states []replica.SharedState, done func([]replica.SharedState, error),
+) {
+	s.Producers.CollectProducers(g, donors, states, func(err error) {
+		if err != nil || !g.GetProducerStore().HasGaps() {
+			done(states, err)
+			return
+		}
+		state := g.NewStoredState()
+		s.scanSequences(g, g.GetState().LogStart, state, func(err error) { done(append(states, state), err) })
 	})
 }
 

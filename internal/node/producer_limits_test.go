@@ -1,0 +1,139 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
+	"pacelog/internal/ids"
+	"pacelog/internal/replica"
+	"pacelog/internal/storage/vfs/memfs"
+	"pacelog/internal/version"
+)
+
+func (s *scenario) setClusterSetting(name, value string) {
+	command := controller.Command{AlterSettings: &controller.AlterSettings{Set: map[string]string{name: value}}}
+	s.awaitCall(func(done func(error)) { s.second.node.Execute(command, time.Minute, done) })
+}
+
+// checkRetryWritesNothing sends a retry and its resend.
+func (c *kafkaConnection) checkRetryWritesNothing(buildRetry func() *AppendRequest) error {
+	leader := c.findLeader()
+	endOffset := leader.getGroup().GetState().NextOffset
+	for range 2 {
+		_ = c.sendRequest(leader, buildRetry()) // a refusal is correct too
+	}
+	if leader.getGroup().GetState().NextOffset != endOffset {
+		return errors.New("the retry was written again")
+	}
+	return nil
+}
+
+func TestDelayedCopyOfAnAbandonedBatchIsNotWrittenAfterManyReuses(t *testing.T) {
+	c := newScenario(t).connectProducer()
+	for sequence := range uint32(5) {
+		c.requireResult(nil, sequence, fmt.Sprint("abandoned ", sequence))
+	}
+	for index := range 10 {
+		c.requireResult(replica.ErrSequenceReused, 0, fmt.Sprint("replacement ", index))
+		c.requireResult(nil, 0, fmt.Sprint("replacement ", index))
+	}
+	for sequence := uint32(1); sequence < 5; sequence++ {
+		c.openAnother().requireResult(replica.ErrSequenceGap, sequence, fmt.Sprint("abandoned ", sequence))
+		c.requireResult(replica.ErrSequenceGap, sequence, "new")
+		c.requireResult(nil, sequence, "new")
+	}
+	c.requireResult(nil, 5, "beyond the abandoned sequences")
+}
+
+func TestExpiredProducerIsForgottenOnlyWhenItsTableFills(t *testing.T) {
+	c := newScenarioAtVersion(t, version.Cluster2).connectProducer()
+	c.setClusterSetting("producer.expiry", "1s")
+	c.requireResult(nil, 0, "a")
+	buildRetry := func() *AppendRequest { return c.buildRequest(0, "a") }
+	c.runFor(30 * time.Second)
+	require.NoError(t, c.checkRetryWritesNothing(buildRetry))
+
+	c.setClusterSetting("producers.max.per.group", "2")
+	c.runFor(30 * time.Second)
+	require.Equal(t, 1, c.leader.getGroup().GetProducerCount(), "the named producer remains")
+	expectedtest.RequireFailure(t, c.checkRetryWritesNothing(buildRetry), "written again")
+}
+
+// recoverFromSegments loses every WAL.
+func (s *scenario) recoverFromSegments() {
+	source := s.third
+	s.runFor(time.Second)
+	for _, g := range source.node.groups.ListGroups() {
+		source.loop.Post(func() { source.node.flusher.SyncEverything(g) })
+	}
+	s.runFor(time.Second)
+	directory := source.node.directory.GetIncarnationDirectory(source.node.directory.GetIncarnation())
+	s.cutPower(s.members...)
+	s.leader.fs, s.second.fs = memfs.New(2), memfs.New(2)
+	removeFiles(s.t, source.fs, directory+"/wal")
+	s.start(s.members...)
+	for _, id := range []ids.Group{ids.MetadataGroup, testGroup} {
+		s.awaitCall(func(done func(error)) {
+			source.node.RecoverGroup(RecoveryRequest{Group: id, FromQuarantine: true}, done)
+		})
+		s.runFor(2 * time.Second)
+	}
+}
+
+func TestRecoveryFromSegmentsKeepsSequencesBeforeFinalization(t *testing.T) {
+	c := newScenarioAtVersion(t, version.Cluster2).connectProducer()
+	c.requireResult(nil, 0, "kafka-value")
+	c.recoverFromSegments()
+	c.requireConvergence("kafka-value")
+	require.NoError(t, c.checkRetryWritesNothing(func() *AppendRequest { return c.buildRequest(0, "kafka-value") }))
+}
+
+func TestRecoveryFromSegmentsKeepsNamedProducers(t *testing.T) {
+	c := newScenario(t).connectProducer()
+	buildRetry := func() *AppendRequest { return buildNamedRequest(1, "named-value") }
+	require.NoError(t, c.sendRequest(c.leader, buildRetry()))
+	c.recoverFromSegments()
+	c.requireConvergence("named-value")
+	expectedtest.RequireFailure(t, c.checkRetryWritesNothing(buildRetry), "written again")
+}
+
+func TestRecoveryRebuildsLostProducerFilesFromTheLog(t *testing.T) {
+	c := newScenario(t).connectProducer()
+	c.requireResult(nil, 0, "a")
+	c.setClusterSetting("producer.expiry", "1s")
+	source := c.second
+	c.waitUntil("the producer is evicted", func() bool { return source.getGroup().HasEvictedProducers() })
+	c.moveToSegments(source)
+	c.cutPower(c.members...)
+	for _, file := range source.fs.ListFiles() {
+		if strings.HasSuffix(file.Path, ".run") {
+			require.NoError(t, source.fs.Remove(file.Path))
+		}
+	}
+	c.start(source)
+	c.runFor(5 * time.Second)
+	require.True(t, source.getGroup().GetProducerStore().HasGaps())
+	c.recoverGroups(source, ids.MetadataGroup, testGroup)
+	c.runFor(5 * time.Second)
+	require.NoError(t, c.checkRetryWritesNothing(func() *AppendRequest { return c.buildRequest(0, "a") }))
+	c.requireResult(nil, 1, "b")
+}
+
+func TestRecoveryKeepsTermsWithinKafkaLeaderEpochs(t *testing.T) {
+	s := newScenario(t)
+	s.cutPower(s.leader, s.third)
+	s.runFor(5 * time.Second)
+	err := s.awaitError(t, func(done func(error)) {
+		s.second.node.RecoverGroup(RecoveryRequest{Group: testGroup, KnownTerm: 1<<31 - 100}, done)
+	})
+	require.ErrorContains(t, err, "leader epoch")
+	s.start(s.leader)
+	s.appendKeys("the replica is intact")
+}
