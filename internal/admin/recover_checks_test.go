@@ -112,3 +112,13 @@ func TestOnlyAPrefixOfTheRecoveredLogIsRedundant(t *testing.T) {
 	require.Len(t, request.RedundantCopies, 1)
 	require.EqualValues(t, 2, request.RedundantCopies[0].Node)
 }
+
+func TestGapIsFilledFromTheLeastCompactedCopy(t *testing.T) {
+	partialSnapshot := newCopyReport(1, 90, segment.Range{Start: 20, End: 60})
+	partialSnapshot.CompactedThrough = 20
+	_, request, err := planRecovery(threeVoterGroup, map[ids.Node]*node.GroupCopies{
+		1: newAnswer(newCopyReport(1, 100, segment.Range{End: 60})), 2: newAnswer(partialSnapshot), 3: newAnswer(newCopyReport(1, 20)),
+	}, "")
+	require.NoError(t, err)
+	require.Equal(t, []node.Fill{{Node: 3, Offsets: segment.Range{End: 20}}}, request.Fills)
+}

@@ -98,6 +98,10 @@ func (s survivor) listMissingOrStale(other *node.CopyReport) []segment.Range {
 // staleFills is the part of fills that may bring back deleted keys.
 func planFills(source survivor, survivors []survivor, policy api.StaleCopyPolicy) (fills, staleFills []node.Fill, lost []segment.Range) {
 	lost = source.report.Gaps
+	// A compacted copy lacks the earlier values of keys whose later records may be lost.
+	survivors = slices.SortedStableFunc(slices.Values(survivors), func(a, b survivor) int {
+		return cmp.Compare(a.report.CompactedThrough, b.report.CompactedThrough)
+	})
 	assignGaps := func(getMissing func(*node.CopyReport) []segment.Range) (assigned []node.Fill) {
 		assigned, lost = recovery.AssignFills(lost, source.listOffers(survivors, getMissing))
 		return assigned

@@ -40,6 +40,7 @@ func TestCreateFailsIfRetentionIsFasterThanTheCopy(t *testing.T) {
 			return newTransientError("the offset is below the log start")
 		}
 		require.ErrorIs(t, f.createBackup(), errOutrun)
+		require.Len(t, f.listFiles(), 4+2, "the previous backup, and one chunk with its progress file")
 		f.requireUnchangedBackup(previous)
 	}
 }

@@ -72,7 +72,8 @@ func Create(ctx context.Context, cluster *Cluster, path string, options CreateOp
 		return nil, err
 	}
 	if catalog, err = c.copyCluster(ctx, catalog); err != nil {
-		return nil, err
+		// Runs that keep failing must not fill the disk.
+		return nil, errors.Join(err, c.directory.deleteUnlistedFiles(c.previous, true))
 	}
 	if err := c.next.checkCoverage(&catalog.Export); err != nil {
 		return nil, fmt.Errorf("the new backup is incomplete, so the previous one stays: %w", err)
@@ -196,7 +197,7 @@ func (c *creation) commitManifest(catalog *api.BackupCatalog) error {
 	if err := writeChecksummedJSON(c.directory.getManifestPath(), c.next); err != nil {
 		return err
 	}
-	if err := c.directory.deleteUnlistedFiles(c.next); err != nil {
+	if err := c.directory.deleteUnlistedFiles(c.next, false); err != nil {
 		return fmt.Errorf("the backup is complete, but obsolete files remain: %w", err)
 	}
 	return nil

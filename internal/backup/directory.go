@@ -161,8 +161,9 @@ func (d directory) readVerified(group ids.Group, expected file) ([]byte, error) 
 	return content.Bytes(), err
 }
 
-// deleteUnlistedFiles deletes what earlier and interrupted backups have left.
-func (d directory) deleteUnlistedFiles(m *manifest) error {
+// deleteUnlistedFiles deletes what earlier and interrupted backups have left. With keepsProgress, the files stay from
+// which the next run can continue.
+func (d directory) deleteUnlistedFiles(m *manifest, keepsProgress bool) error {
 	isListed := map[string]bool{d.getFilePath(ids.MetadataGroup, m.Catalog.SHA256): true}
 	for id, group := range m.Groups {
 		for _, listed := range group.listFiles() {
@@ -174,6 +175,13 @@ func (d directory) deleteUnlistedFiles(m *manifest) error {
 		id, parseErr := strconv.ParseUint(groupName, 10, 64)
 		if parseErr != nil {
 			continue
+		}
+		var unfinished groupCopy
+		if path := d.getFilePath(ids.Group(id), progressName); keepsProgress && readChecksummedJSON(path, &unfinished) == nil {
+			isListed[path] = true
+			for _, listed := range unfinished.listFiles() {
+				isListed[d.getFilePath(ids.Group(id), listed.SHA256)] = true
+			}
 		}
 		names, listErr := vfs.NewOS().List(d.getGroupPath(ids.Group(id)))
 		keptCount := len(names)

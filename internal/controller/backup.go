@@ -210,6 +210,8 @@ func (l *layout) placeRestoredTopic(view View, saved Topic, groups []*placedGrou
 	maps.Copy(creation.Config, saved.Overrides)
 	if creation.IsInternal = saved.Name == OffsetsTopic; !creation.IsInternal {
 		maps.Copy(creation.Config, command.SetConfig)
+	} else if minimum, isSet := command.SetConfig[minInSyncReplicasSetting]; isSet && saved.Overrides[minInSyncReplicasSetting] != "" {
+		creation.Config[minInSyncReplicasSetting] = minimum // the saved value may exceed a majority of fewer replicas
 	}
 	if _, isSet := creation.Config[CleanupPolicySetting]; !isSet && !saved.Config.Compact {
 		creation.Config[CleanupPolicySetting] = "delete" // in a new topic, other settings imply compaction

@@ -24,7 +24,7 @@ type CopyReport struct {
 	Membership *raft.Membership `json:"membership,omitempty"`
 	// IsBlocked means that the replica has diverged, or belongs to a copied directory that is not confirmed.
 	IsBlocked bool `json:"is_blocked"`
-	// WALRanges is what the WAL files still hold of a current replica that has gaps.
+	// WALRanges is what the WAL files still hold of a quarantined replica, or of a current one that has gaps.
 	WALRanges []segment.Range `json:"wal_ranges"`
 }
 
@@ -60,6 +60,7 @@ type GroupCopies struct {
 type quarantinedReplica struct {
 	group     *group.Group
 	directory string // of its store
+	walRanges []segment.Range
 }
 
 // findQuarantined returns the quarantined replicas of a group by store ID, with their stores not yet read.
@@ -72,7 +73,7 @@ func (s *Service) findQuarantined(id ids.Group, current datadir.Identity) (map[u
 		err = errors.Join(err, salvageErr)
 		if g != nil {
 			found[g.StoreID] = quarantinedReplica{
-				g, path.Join(directory, datadir.StoresName, datadir.FormatStoreName(id, g.StoreID)),
+				group: g, directory: path.Join(directory, datadir.StoresName, datadir.FormatStoreName(id, g.StoreID)),
 			}
 		}
 	}
@@ -93,7 +94,7 @@ func (s *Service) findQuarantined(id ids.Group, current datadir.Identity) (map[u
 					g = s.newGroupWithoutBase(id)
 				}
 				g.AssignStore(storeID)
-				found[storeID] = quarantinedReplica{g, path.Join(directory, datadir.StoresName, name)}
+				found[storeID] = quarantinedReplica{group: g, directory: path.Join(directory, datadir.StoresName, name)}
 			}
 		}
 	}
@@ -119,6 +120,9 @@ func (s *Service) loadQuarantined(id ids.Group, done func([]quarantinedReplica, 
 					readErr = errors.Join(readErr, err)
 					continue
 				}
+				candidate.walRanges = slices.Clone(candidate.group.GetRecentRanges())
+				// The recovered replica will drop these, because they may hold deleted keys. The plan must know the gap.
+				candidate.group.DropSyncedBatches(max(candidate.group.GetState().PurgePoint, store.GetCoverage().MaxProgress.PurgedPoint))
 				candidate.group.RefreshGaps(store.GetCoverage())
 				candidate.group.AdoptStoredRecords()
 				candidate.group.TrimRecent(candidate.group.GetState().NextOffset)
@@ -158,7 +162,9 @@ func (s *Service) GetGroupCopies(id ids.Group, done func(*GroupCopies)) {
 		}
 		s.loadQuarantined(id, func(found []quarantinedReplica, readErr error) {
 			for _, candidate := range found {
-				copies.Quarantined = append(copies.Quarantined, s.buildCopyReport(candidate.group))
+				report := s.buildCopyReport(candidate.group)
+				report.WALRanges = candidate.walRanges
+				copies.Quarantined = append(copies.Quarantined, report)
 			}
 			finish := func() {
 				if readErr != nil {
