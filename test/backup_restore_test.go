@@ -89,6 +89,7 @@ func TestRestoreFinishesWithoutADecommissionedNode(t *testing.T) {
 		BackupID: summary.ID, Begin: &controller.BeginRestore{Topics: catalog.Topics, NextGroup: catalog.NextGroup, ReplicaCount: 3},
 	})
 	require.NoError(t, err)
+	requireCommandError(t, target.Run("", "group", "recover", "t:0", "--force"), "is being restored")
 	target.Kill(4)
 	target.WaitUntil("the dead node is being decommissioned", func(ctx context.Context) error {
 		_, err := target.GetClient().StartDecommission(ctx, 4)

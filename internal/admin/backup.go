@@ -89,9 +89,13 @@ func (s *Service) takeSnapshot(request *http.Request, body *api.SnapshotRequest)
 	if err != nil {
 		return nil, err
 	}
-	return awaitResult(request.Context(), func(done func(*node.Snapshot, error)) {
+	snapshot, err := awaitResult(request.Context(), func(done func(*node.Snapshot, error)) {
 		s.node.GetSnapshots().TakeSnapshot(ids.Group(id), body.Earlier, done)
 	})
+	if err == nil {
+		snapshot.Cluster = s.node.GetCluster()
+	}
+	return snapshot, err
 }
 
 func (s *Service) readSnapshotBlocks(request *http.Request, body *api.BlocksRequest) (*api.Binary, error) {

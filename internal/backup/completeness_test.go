@@ -6,8 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/api"
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
 	"pacelog/internal/storage/segment"
 )
 
@@ -118,4 +121,32 @@ func TestVerifyChecksTheOffsets(t *testing.T) {
 			require.Equal(t, []string{"t:0"}, m.summarize(0).TruncatedGroups)
 		}
 	}
+}
+
+func TestCreateRefusesALeaderOfAnotherCluster(t *testing.T) {
+	f := startFakeNode(t)
+	f.catalog.Cluster = 2
+	require.ErrorContains(t, f.createBackup(), "leads to cluster 0000000000000001")
+}
+
+func TestRestoreWaitsForALeaderWithAGap(t *testing.T) {
+	f := startFakeNode(t)
+	leader, follower := &node.ReplicaReport{Gaps: []segment.Range{{End: 10}}}, &node.ReplicaReport{}
+	f.group = api.GroupDetail{
+		Group:    api.Group{ID: 2, Health: api.GroupHealthy, Leader: 1, Voters: []ids.Node{1, 2}},
+		Replicas: []api.Replica{{Node: 1, Report: leader}, {Node: 2, Report: follower}},
+	}
+	r := &restoration{Backup: &Backup{manifest: &manifest{Groups: map[ids.Group]*groupCopy{2: {}}}}, cluster: f.cluster, progress: discardedProgress{}}
+	isDone, err := r.pollReplicas(t.Context(), map[*groupCopy]bool{})
+	require.NoError(t, err)
+	require.False(t, isDone)
+
+	follower.Gaps = leader.Gaps
+	_, err = r.pollReplicas(t.Context(), map[*groupCopy]bool{})
+	require.ErrorContains(t, err, "repeat the command")
+
+	leader.Gaps, follower.Gaps = nil, nil
+	isDone, err = r.pollReplicas(t.Context(), map[*groupCopy]bool{})
+	require.NoError(t, err)
+	require.True(t, isDone)
 }

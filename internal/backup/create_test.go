@@ -44,6 +44,7 @@ type fakeNode struct {
 	compactedThrough            int64
 	blockRawBytes               int // unless 0, blocks hold a record of about this size
 	options                     CreateOptions
+	group                       api.GroupDetail
 	beforeRead                  func(offset int64) error
 	reads                       []string // "GROUP@OFFSET"
 }
@@ -58,12 +59,12 @@ func startFakeNode(t *testing.T) *fakeNode {
 	mux := http.NewServeMux()
 	for path, serve := range map[string]func(*http.Request) any{
 		"/nodes":                     func(*http.Request) any { return api.Nodes{Nodes: []api.Node{{}}} },
-		"/groups":                    func(*http.Request) any { return api.Groups{} },
+		"/groups":                    func(*http.Request) any { return api.Groups{Groups: []api.Group{f.group.Group}} },
 		"/groups/{id}":               f.describeGroup,
 		"/backup/catalog":            func(*http.Request) any { return f.catalog },
 		"/backup/groups/{id}/blocks": f.readBlocks,
 		"/backup/groups/{id}/snapshot": func(*http.Request) any {
-			return node.Snapshot{Offsets: f.offsets, State: fmt.Append(nil, f.offsets), ContinuesEarlier: !f.isForked, CompactedThrough: f.compactedThrough}
+			return node.Snapshot{Cluster: 1, Offsets: f.offsets, State: fmt.Append(nil, f.offsets), ContinuesEarlier: !f.isForked, CompactedThrough: f.compactedThrough}
 		},
 	} {
 		mux.HandleFunc(api.PathPrefix+path, func(w http.ResponseWriter, request *http.Request) {
@@ -95,7 +96,7 @@ func (f *fakeNode) describeGroup(*http.Request) any {
 	if len(f.catalog.Topics) == 0 {
 		return &api.Error{Code: string(controller.CodeNotFound), Message: "deleted"}
 	}
-	return api.GroupDetail{}
+	return f.group
 }
 
 func (f *fakeNode) readBlocks(request *http.Request) any {

@@ -116,6 +116,10 @@ func (g *groupCopier) copySnapshot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if snapshot.Cluster != 0 && snapshot.Cluster != g.next.Cluster {
+		return fmt.Errorf("its leader's advertised HTTP address leads to cluster %016x, not to cluster %016x; run the command where that address is valid",
+			uint64(snapshot.Cluster), uint64(g.next.Cluster))
+	}
 	if !snapshot.ContinuesEarlier {
 		if err := g.checkLostRecords(ctx, leader); err != nil {
 			return err

@@ -271,29 +271,45 @@ func (r *restoration) pollReplicas(ctx context.Context, isReplicated map[*groupC
 		case restored == nil || isReplicated[restored]:
 		case group.Health == api.GroupLeaderless || group.Health == api.GroupAtRisk:
 			return false, newTransientError("group %s lacks a leader or a voter; see pacelog cluster status, then repeat the command", group.Name)
-		case group.Health == api.GroupDegraded:
-			isDone = false
+		case group.Health == api.GroupDegraded && !isDone: // one such group per poll is inspected
 		default:
-			if isCompacted, err := r.isCompactedAsNeeded(ctx, group.ID); err != nil || !isCompacted {
+			isComplete, err := r.areVotersComplete(ctx, group.ID)
+			if err != nil {
 				return false, err
 			}
-			isReplicated[restored] = true
-			r.progress.AddBytes(restored.sumChunkBytes())
+			if isReplicated[restored] = isComplete && group.Health != api.GroupDegraded; isReplicated[restored] {
+				r.progress.AddBytes(restored.sumChunkBytes())
+			} else {
+				isDone = false
+			}
 		}
 	}
 	return isDone, nil
 }
 
-func (r *restoration) isCompactedAsNeeded(ctx context.Context, id ids.Group) (bool, error) {
-	if !r.needsCompaction[id] {
-		return true, nil
-	}
+// areVotersComplete asks the replicas themselves, because the announced in-step set always includes the leader.
+func (r *restoration) areVotersComplete(ctx context.Context, id ids.Group) (bool, error) {
 	group, err := r.cluster.Client.DescribeGroup(ctx, fmt.Sprint(id))
 	if err != nil {
 		return false, err
 	}
-	point := min(group.CompactionPoint, r.manifest.Groups[id].Offsets.End)
-	return group.Leader != ids.NoNode && !slices.ContainsFunc(group.Replicas, func(replica api.Replica) bool {
-		return replica.Report == nil || max(replica.Report.CompactedThrough, group.LogStart) < point
-	}), nil
+	var requiredPoint int64
+	if r.needsCompaction[id] {
+		requiredPoint = min(group.CompactionPoint, r.manifest.Groups[id].Offsets.End)
+	}
+	completeCount, hasSource := 0, false
+	for _, replica := range group.Replicas {
+		report := replica.Report
+		if report == nil || len(report.Gaps) > 0 || report.HasProducerGap {
+			continue
+		}
+		hasSource = true
+		if slices.Contains(group.Voters, replica.Node) && max(report.CompactedThrough, group.LogStart) >= requiredPoint {
+			completeCount++
+		}
+	}
+	if !hasSource {
+		return false, newTransientError("no running replica of group %s holds all of its records; repeat the command", group.Name)
+	}
+	return group.Leader != ids.NoNode && completeCount == len(group.Voters), nil
 }

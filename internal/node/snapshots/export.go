@@ -16,6 +16,8 @@ import (
 
 // Snapshot is a group at its commit index. The records in Offsets and the ProducerFiles complete it.
 type Snapshot struct {
+	// Cluster is set by the admin API. Version 0.3.0 omits it.
+	Cluster       ids.Cluster             `json:"cluster,string"`
 	Term          int64                   `json:"term"`
 	Offsets       segment.Range           `json:"offsets"`
 	State         []byte                  `json:"state"`
