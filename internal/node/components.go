@@ -122,7 +122,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	})
 	n.rollback.Init(n.process, rollback.Dependencies{
 		FS: environment.FS, Directory: &n.directory, WAL: &n.wal, Peers: &n.peers, Calls: &n.calls, Groups: &n.groups,
-		Routes: &n.routes, Metadata: &n.metadata,
+		Routes: &n.routes, Metadata: &n.metadata, Network: environment.Network,
 	})
 	n.stores.Init(n.process, stores.Dependencies{
 		FS: vfs.NewSplitFS(environment.FS, n.scheduler.GetMaxOperationBytes), Scheduler: n.scheduler,

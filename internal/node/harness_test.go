@@ -36,6 +36,8 @@ type testCluster struct {
 	droppedLanes []transport.Lane
 	frameDelay   time.Duration
 	memoryBytes  int64 // the limit of each node that opens
+	// isHandshakeSlow makes a blocked link look like one that is still connecting.
+	isHandshakeSlow bool
 	// wrapLoop, if set, returns the loop of a node that opens.
 	wrapLoop func(*testMember) loop.Loop
 }
@@ -72,6 +74,8 @@ func (m *testMember) canReach(peer *testMember) bool {
 func (m *testMember) SetCluster(transport.Cluster) {}
 
 func (m *testMember) GetMismatch(ids.Node) error { return nil }
+
+func (m *testMember) MayBeReachable(ids.Node) bool { return m.cluster.isHandshakeSlow }
 
 func (m *testMember) SetPeerAddress(ids.Node, string)                    {}
 func (m *testMember) SetKeepaliveMode(ids.Node, transport.KeepaliveMode) {}

@@ -28,6 +28,8 @@ func (emptyNetwork) SetCluster(transport.Cluster) {}
 
 func (emptyNetwork) GetMismatch(ids.Node) error { return nil }
 
+func (emptyNetwork) MayBeReachable(ids.Node) bool { return false }
+
 func (emptyNetwork) SetPeerAddress(ids.Node, string)                    {}
 func (emptyNetwork) SetKeepaliveMode(ids.Node, transport.KeepaliveMode) {}
 

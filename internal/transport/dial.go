@@ -137,7 +137,7 @@ func (t *TCP) recordDialFailure(p *peer, lane Lane, address string, err error) i
 		slot.queue = nil
 	}
 	slot.failureCount++
-	p.mismatch = nil
+	p.mismatch, p.hasDialFailed = nil, p.hasDialFailed || !errors.Is(err, errRedundant)
 	if errors.Is(err, errForeignCluster) || errors.Is(err, errIncompatibleProtocol) {
 		p.mismatch = err
 	}
@@ -147,4 +147,12 @@ func (t *TCP) recordDialFailure(p *peer, lane Lane, address string, err error) i
 		t.reportRefusal(p, lostSerial)
 	}
 	return failureCount
+}
+
+// MayBeReachable implements Network.
+func (t *TCP) MayBeReachable(node ids.Node) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.peers[node]
+	return p != nil && (p.isConnected() || p.lanes[Control].isDialing && !p.hasDialFailed)
 }

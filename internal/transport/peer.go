@@ -26,7 +26,8 @@ type peer struct {
 	configuredAddress, learnedAddress string
 	process                           uint64
 	// mismatch is the error of the latest dial, if it wraps errForeignCluster or errIncompatibleProtocol.
-	mismatch error
+	mismatch      error
+	hasDialFailed bool
 	// lostSerial identifies a lost Control connection until HandleRefusal or the next connection. It is 0 otherwise.
 	lostSerial uint64
 	lanes      [LaneCount]laneSlot

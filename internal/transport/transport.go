@@ -46,6 +46,8 @@ type Network interface {
 	SetCluster(cluster Cluster)
 	// GetMismatch returns why the process at peer's address is refused, if its cluster or version is the cause.
 	GetMismatch(peer ids.Node) error
+	// MayBeReachable reports that peer is connected, or is being dialed and no dial to it has failed yet.
+	MayBeReachable(peer ids.Node) bool
 	// SetPeerAddress makes the network keep peer connected, or stop if address is empty. Seeds and nodes
 	// that dial in are kept connected without this call.
 	SetPeerAddress(peer ids.Node, address string)

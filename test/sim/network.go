@@ -69,6 +69,8 @@ func (e *endpoint) SetKeepaliveMode(ids.Node, transport.KeepaliveMode) {}
 // GetMismatch finds none, because dialPeers fails the run at a second cluster.
 func (e *endpoint) GetMismatch(ids.Node) error { return nil }
 
+func (e *endpoint) MayBeReachable(ids.Node) bool { return false }
+
 func (e *endpoint) SetPeerAddress(peer ids.Node, address string) {
 	if index := slices.Index(e.dialed, peer); address == "" && index >= 0 {
 		e.dialed = slices.Delete(e.dialed, index, index+1)

@@ -24,10 +24,17 @@ type Dependencies struct {
 	Groups    Groups
 	Routes    Routes
 	Metadata  Metadata
+	Network   Network
+}
+
+// Network is implemented by transport.Network.
+type Network interface {
+	MayBeReachable(peer ids.Node) bool
 }
 
 // Directory is implemented by datadir.Directory.
 type Directory interface {
+	ListIncarnationDirectories() ([]string, error)
 	AddBoot(replayed []datadir.Boot, startSequence uint64)
 	GetBoot() datadir.Boot
 	GetBoots() []datadir.Boot

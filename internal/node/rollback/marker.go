@@ -120,6 +120,9 @@ func (d *Detector) openMarker(directory string, lastSequence uint64, boots []dat
 	if d.marker.isCopy {
 		d.Logger.Warn("the data directory is a copy, so each replica waits until all of its voters have confirmed it",
 			"directory", directory)
+		if err := d.syncCopiedFiles(); err != nil {
+			return fmt.Errorf("sync the copied data directory: %w", err)
+		}
 	}
 	if len(markers) == 1 {
 		return nil

@@ -83,6 +83,10 @@ func (m *model) StartCall(target ids.Node, _ transport.Lane, _ string, _ []byte,
 	done(rpc.Result{Payload: w.Buffer})
 }
 
+type settledNetwork struct{}
+
+func (settledNetwork) MayBeReachable(ids.Node) bool { return false }
+
 // modelPeers lets contradictionTimeout pass only with passFloorTimeout, which keeps the model finite.
 type modelPeers struct {
 	*componenttest.Peers
@@ -98,7 +102,7 @@ func (p modelPeers) GetNetworkStartTime() time.Duration {
 
 func runModel(t *testing.T, isCopy bool, actions []action) *model {
 	m := &model{Fixture: componenttest.NewFixture(t)}
-	m.detector.Init(m.Context, Dependencies{Directory: m, Calls: m, Routes: m, Groups: m.Groups, Peers: modelPeers{m.Peers, m}})
+	m.detector.Init(m.Context, Dependencies{Network: settledNetwork{}, Directory: m, Calls: m, Routes: m, Groups: m.Groups, Peers: modelPeers{m.Peers, m}})
 	m.detector.marker.isCopy = isCopy
 	m.replica = m.AddFollower()
 	m.replica.SuspendVoting()

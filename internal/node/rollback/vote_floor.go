@@ -230,7 +230,9 @@ func (d *Detector) isAnswerMissing(g *group.Group, member raft.Member, answers v
 		return false
 	}
 	if link := g.GetLink(member.Node); !d.marker.isCopy {
-		return answers[member.Node] == nil && link.CanReach(member) && !link.IsFailed
+		// The handshake with a distant witness outlasts contradictionTimeout.
+		isConnecting := getPeerState(d.Peers.EnsurePeer(member.Node)).confirmingIncarnation == 0 && d.Network.MayBeReachable(member.Node)
+		return answers[member.Node] == nil && (link.CanReach(member) || isConnecting) && !link.IsFailed
 	}
 	state, hasReplica := answers[member.Node][g.ID]
 	return answers[member.Node] == nil || d.isAwaitedByCopy(member) ||
