@@ -1425,6 +1425,8 @@ components:
       type: object
     node.Snapshot:
       properties:
+        cluster:
+          type: string
         compacted_through:
           type: integer
         continues_earlier:
