@@ -81,6 +81,7 @@ func (s *Service) getBackupCatalog(request *http.Request, _ *api.Empty) (*api.Ba
 	}
 	return &api.BackupCatalog{
 		Cluster: s.node.GetCluster(), ClusterVersion: catalog.ClusterVersion, SkippedGroups: catalog.GetSkippedGroups(), Export: catalog.BuildExport(),
+		IsRestoring: catalog.Restore.IsRunning(),
 	}, nil
 }
 

@@ -62,6 +62,8 @@ components:
           type: string
         cluster_version:
           type: integer
+        is_restoring:
+          type: boolean
         next_group:
           type: integer
         revoked_owners:

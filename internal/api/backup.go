@@ -22,6 +22,7 @@ type BackupCatalog struct {
 	ClusterVersion version.Cluster `json:"cluster_version"`
 	// SkippedGroups is empty from version 0.3.0.
 	SkippedGroups controller.SkippedGroups `json:"skipped_groups"`
+	IsRestoring   bool                     `json:"is_restoring,omitempty"`
 	controller.Export
 }
 

@@ -150,3 +150,9 @@ func TestRestoreWaitsForALeaderWithAGap(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, isDone)
 }
+
+func TestCreateRefusesAnUnfinishedRestore(t *testing.T) {
+	f := startFakeNode(t)
+	f.catalog.IsRestoring = true
+	require.ErrorContains(t, f.createBackup(), "restore has not finished")
+}

@@ -89,6 +89,9 @@ func (c *creation) fetchCatalog(ctx context.Context) (*api.BackupCatalog, error)
 	if err != nil {
 		return nil, err
 	}
+	if catalog.IsRestoring {
+		return nil, errors.New("the cluster's restore has not finished, so it lacks users and ACLs; repeat pacelog backup restore first")
+	}
 	if c.next.Cluster != 0 && c.next.Cluster != catalog.Cluster {
 		return nil, fmt.Errorf("the servers belong to two clusters, %016x and %016x", uint64(c.next.Cluster), uint64(catalog.Cluster))
 	}
