@@ -1,22 +1,14 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
-	"encoding/csv"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"strings"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
 	"pacelog/internal/api"
-	"pacelog/internal/controller"
 )
 
 func newUserCommand() *cobra.Command {
@@ -62,7 +54,8 @@ func newUserImportCommand() *cobra.Command {
 		Short: "Create many users, or replace their passwords",
 		Long: `Create many users, or replace their passwords. FILE, or - for standard input, has one user per line:
 CSV with the columns name and password, or JSON Lines with those fields. The whole file is checked
-before any user is stored, and repeating an import is safe.`,
+before any user is stored, and repeating an import is safe. The header name,password is skipped wherever
+it occurs. Any other row that may be a header, a title or a total is an error.`,
 		Example: "  pacelog user import trucks.csv",
 	}, func(s *session, arguments []string) error {
 		input, err := openInput(s.command, arguments[0])
@@ -82,71 +75,6 @@ before any user is stored, and repeating an import is safe.`,
 		}
 		return s.printMessage(map[string]int{"user_count": len(logins)}, "Imported %s.", formatCount(len(logins), "user"))
 	})
-}
-
-// readLogins reads an import file. Its errors quote nothing that could be a password.
-func readLogins(input io.Reader) ([]api.Login, error) {
-	var logins []api.Login
-	nameLines := map[string]int{}
-	for lines := newLineReader(input); ; {
-		line, err := lines.readLine()
-		if err == io.EOF && len(logins) == 0 {
-			return nil, errors.New("the file lists no user")
-		} else if err == io.EOF {
-			return logins, nil
-		}
-		var login api.Login
-		if err == nil {
-			login, err = parseLogin(line)
-		}
-		isHeader := len(logins) == 0 && strings.EqualFold(login.Password, "password")
-		switch {
-		case err != nil:
-		case login == api.Login{} || isHeader && slices.Contains([]string{"name", "user", "username"}, strings.ToLower(login.Name)):
-			continue
-		case len(logins) == 0 && strings.EqualFold(login.Name, "password") || isHeader:
-			err = errors.New("looks like a header, which must be name,password")
-		case controller.ValidateUserName(login.Name) != nil:
-			err = errors.New("has an invalid name: expected 1 to 128 ASCII letters, digits or any of . _ @ + -")
-		case controller.ValidateLogin(login.Name, login.Password) != nil:
-			err = fmt.Errorf("needs a password of 1 to %d bytes", controller.MaxPasswordBytes)
-		case nameLines[login.Name] != 0:
-			err = fmt.Errorf("repeats the user of line %d", nameLines[login.Name])
-		case len(logins) == controller.MaxUsers:
-			err = fmt.Errorf("is past the limit of %d users", controller.MaxUsers)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("line %d %w", lines.lineNumber, err)
-		}
-		nameLines[login.Name] = lines.lineNumber
-		logins = append(logins, login)
-	}
-}
-
-// parseLogin returns the zero Login for a spreadsheet's empty row.
-func parseLogin(line []byte) (login api.Login, err error) {
-	if !utf8.Valid(line) {
-		return login, errNotUTF8
-	}
-	if bytes.HasPrefix(bytes.TrimSpace(line), []byte("{")) {
-		if json.Unmarshal(line, &login) != nil || login.Name == "" {
-			return login, errors.New(`is not a JSON object with the strings "name" and "password"`)
-		}
-		return login, nil
-	}
-	// A name contains no delimiter, so the first one on the line is the file's.
-	reader := csv.NewReader(bytes.NewReader(line))
-	if index := bytes.IndexAny(line, ",;\t"); index >= 0 {
-		reader.Comma = rune(line[index])
-	}
-	fields, err := reader.Read()
-	if err != nil || len(fields) < 2 || strings.Join(fields[2:], "") != "" {
-		return login, errors.New("does not have exactly two CSV fields, name and password")
-	}
-	if fields[1] != strings.TrimSpace(fields[1]) {
-		return login, errors.New("has spaces around the password; remove them, or use JSON Lines if they belong to it")
-	}
-	return api.Login{Name: strings.TrimSpace(fields[0]), Password: fields[1]}, nil
 }
 
 func newUserListCommand() *cobra.Command {

@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"pacelog/internal/api"
+)
+
+// A row that is not a user would become a login that anyone can guess, and a CSV file does not mark such rows.
+
+const (
+	digits         = "0123456789"
+	passwordLabels = `pass ?words?|passwd|passphrase|passwort|kennwort|mot de passe|contraseña|senha|wachtwoord|lösenord|hasło|пароль|密码|パスワード`
+)
+
+var (
+	nameLabelPattern = regexp.MustCompile(
+		`(?i)^(\D*(name|[ _.-]id)|(user|login|account|device|client|principal|identity|serial|e-?mail|benutzer|utilisateur|usuario|nom|nombre)(s|id)?|u?id)$`)
+	passwordLabelPattern = regexp.MustCompile(`(?i)^(` + passwordLabels + `)$`)
+	// secretLabelPattern also matches weak passwords, so it is evidence only beside a name label.
+	secretLabelPattern = regexp.MustCompile(`(?i)^\D*(` + passwordLabels + `|pass|pwd?|secret|token|key|pin|code|credentials?)([ _*:(].*)?$`)
+	totalLabelPattern  = regexp.MustCompile(`(?i)^((sub)?totals?|sum|count|rows)$`)
+)
+
+func isStandardHeader(row api.Login) bool {
+	return strings.EqualFold(row.Password, "password") && slices.Contains([]string{"name", "user", "username"}, strings.ToLower(row.Name))
+}
+
+// isPossibleHeader needs less evidence for the first row of a file without a header.
+func isPossibleHeader(row api.Login, isFirstRow bool) bool {
+	switch {
+	case passwordLabelPattern.MatchString(row.Name), hasNumberedColumns(row):
+		return true
+	case passwordLabelPattern.MatchString(row.Password):
+		return isFirstRow || !hasDigit(row)
+	}
+	return nameLabelPattern.MatchString(row.Name) && (secretLabelPattern.MatchString(row.Password) || isFirstRow && !hasDigit(row))
+}
+
+// hasNumberedColumns recognizes generated headers, such as Column1,Column2 and 0,1.
+func hasNumberedColumns(row api.Login) bool {
+	prefix := strings.TrimRight(row.Name, digits)
+	return row == api.Login{Name: prefix + "0", Password: prefix + "1"} || row == api.Login{Name: prefix + "1", Password: prefix + "2"}
+}
+
+func isTotalRow(row api.Login) bool {
+	return totalLabelPattern.MatchString(row.Name) && strings.Trim(row.Password, digits+"., ") == ""
+}
+
+func hasDigit(row api.Login) bool {
+	return strings.ContainsAny(row.Name, digits) || strings.ContainsAny(row.Password, digits)
+}
