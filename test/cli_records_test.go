@@ -133,10 +133,13 @@ func TestConsumeCommandWarnsOfRecordsDeletedAheadOfIt(t *testing.T) {
 	responses, err := kadm.NewClient(c.NewKafkaClient()).DeleteRecords(t.Context(), offsets)
 	require.NoError(t, errors.Join(err, responses.Error()))
 	rest, err := io.ReadAll(output)
-	require.NoError(t, errors.Join(err, consume.Wait()), warnings.String())
+	require.NoError(t, err)
+	require.EqualError(t, consume.Wait(), "exit status 1")
 	require.True(t, strings.HasSuffix(string(rest), "\nlast\n"))
 	readCount := strings.Count(string(rest), "\n") - 1
-	require.Equal(t, fmt.Sprintf("warning: offsets %d to %d of group 0 were deleted before they were read\n", readCount, recordCount-1), warnings.String())
+	warning, failure, _ := strings.Cut(warnings.String(), "\n")
+	require.Equal(t, fmt.Sprintf("warning: offsets %d to %d of group 0 were deleted before they were read", readCount, recordCount-1), warning)
+	require.Contains(t, failure, "the output is incomplete")
 }
 
 func TestProduceAndConsumeCommandsSurviveLeaderFailures(t *testing.T) {

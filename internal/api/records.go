@@ -23,10 +23,16 @@ type RecordPage struct {
 		TimestampMillis int64  `json:"timestamp_ms"`
 		Key             []byte `json:"key_base64"`
 		Value           []byte `json:"value_base64"`
+		Headers         []struct {
+			Key   []byte `json:"key_base64"`
+			Value []byte `json:"value_base64"`
+		} `json:"headers"`
 	} `json:"records"`
-	NextOffset int64 `json:"next_offset"`
-	LogStart   int64 `json:"log_start"`
-	LogEnd     int64 `json:"log_end"`
+	NextOffset      int64 `json:"next_offset"`
+	LogStart        int64 `json:"log_start"`
+	LogEnd          int64 `json:"log_end"`
+	IsCompacted     bool  `json:"is_compacted"`
+	CompactionPoint int64 `json:"compaction_point"`
 }
 
 // GetTopicPartitions calls the data API, which needs no admin right.

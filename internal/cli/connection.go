@@ -159,7 +159,7 @@ func (c *connectionFlags) newFailoverClient(addresses []string, startupTime time
 }
 
 // failoverTransport sends requests to one server until that fails. It repeats a request on the next server
-// only if the request was not sent or changes nothing.
+// only if the request was not sent, was refused as unavailable, or changes nothing.
 type failoverTransport struct {
 	transport *http.Transport
 	servers   []*url.URL
@@ -235,11 +235,12 @@ func (t *failoverTransport) sendWithFailover(request *http.Request) (*http.Respo
 			}
 		}
 		response, err := t.transport.RoundTrip(attempt)
-		if err == nil && (response.StatusCode != http.StatusServiceUnavailable || request.Method != http.MethodGet || offset == len(t.servers)-1) {
+		if err == nil && (response.StatusCode != http.StatusServiceUnavailable || offset == len(t.servers)-1 ||
+			request.Method != http.MethodGet && !isRefusedAsUnavailable(response)) {
 			return response, nil
 		}
 		t.index.Store(int32((index + 1) % len(t.servers)))
-		if err == nil { // a node that is starting cannot answer yet
+		if err == nil { // the node is starting, or is isolated
 			_ = response.Body.Close()
 			continue
 		}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,8 +11,8 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -27,6 +28,10 @@ const (
 	idlePollTimeout = time.Second
 	// fetchMaxWait bounds how long a long poll of idle groups holds up the other groups of its node.
 	fetchMaxWait = 250 * time.Millisecond
+	// topicPollInterval is how often --follow looks for added groups.
+	topicPollInterval = 2 * time.Second
+	// maxExtensionCount bounds how often compaction may move the end of a group's range.
+	maxExtensionCount = 10
 
 	startTimestamp, endTimestamp = -2, -1 // as in Kafka's ListOffsets
 )
@@ -46,11 +51,12 @@ func newConsumeCommand() *cobra.Command {
 		Use:   "consume TOPIC",
 		Short: "Print a topic's records, one per line",
 		Long: `Print a topic's records, one per line, up to the end that the topic had when the command started.
-Each group is printed in order; different groups interleave.
+Each group is printed in order; different groups interleave. A compacted group is read further if newer
+records may have replaced unread ones. The exit code is 1 if records were deleted before they were read.
 
---json prints JSON Lines with group, offset, time, timestamp_ms, key and value. time is null for a
+--json prints JSON Lines with group, offset, time, timestamp_ms, key, value and headers. time is null for a
 timestamp outside the years 0 to 9999. A key or value that is not UTF-8 is given as key_base64 or
-value_base64. Use it for values that may contain line breaks.
+value_base64. Use it for values that may contain line breaks, and with 'produce --format records' to copy a topic.
 
 --key, --since and --until filter on the server, through --server. Times are the records' timestamps, in any
 order. --key reads the groups that the key maps to, also from before the topic gained groups.`,
@@ -88,7 +94,10 @@ order. --key reads the groups that the key maps to, also from before the topic g
 			return err
 		}
 		defer client.Close()
-		poller, err := kgo.NewClient(append(connection.getKafkaOptions(), kgo.FetchMaxWait(fetchMaxWait), kgo.ConsumeResetOffset(kgo.NoResetOffset()))...)
+		poller, err := kgo.NewClient(append(connection.getKafkaOptions(),
+			kgo.FetchMaxWait(fetchMaxWait), kgo.ConsumeResetOffset(kgo.NoResetOffset()),
+			kgo.MetadataMaxAge(5*topicPollInterval), // the node that it asks first may not know an added group yet
+		)...)
 		if err != nil {
 			return err
 		}
@@ -100,13 +109,33 @@ order. --key reads the groups that the key maps to, also from before the topic g
 		if err := c.findRanges(command.Context()); err != nil {
 			return err
 		}
-		return c.run(command.Context())
+		if err := c.run(command.Context()); err != nil {
+			return err
+		}
+		return c.checkCompleteness()
 	}
 	return command
 }
 
 // offsetRange is what remains to be read of one group.
-type offsetRange struct{ next, end int64 }
+type offsetRange struct {
+	next, end int64
+	// isCompacted is set if compaction may have removed records of the range, in favor of ones past its end.
+	isCompacted    bool
+	extensionCount int
+}
+
+// extendRange moves the end of a compacted range that has been read. No record of it was replaced by one from end on.
+func (r *offsetRange) extendRange(end int64) error {
+	if r.isCompacted = false; end <= r.end {
+		return nil
+	}
+	if r.extensionCount++; r.extensionCount > maxExtensionCount {
+		return fmt.Errorf("compaction overtook the read %d times, so the output may lack keys; read the output faster", r.extensionCount)
+	}
+	r.end = end
+	return nil
+}
 
 type consumer struct {
 	client       *kgo.Client
@@ -118,6 +147,16 @@ type consumer struct {
 	warnings     io.Writer
 	ranges       map[int32]*offsetRange // of the unfinished groups
 	printedCount uint64
+	deletedCount int64 // of the offsets that were deleted before they were read
+	hasWarned    bool  // of a value that is not one line
+	latestTopic  atomic.Pointer[kadm.TopicDetail]
+}
+
+func (c *consumer) checkCompleteness() error {
+	if c.deletedCount > 0 {
+		return fmt.Errorf("the output is incomplete: it lacks %s", formatCount(int(c.deletedCount), "deleted offset"))
+	}
+	return nil
 }
 
 func (c *consumer) findRanges(ctx context.Context) error {
@@ -141,17 +180,18 @@ func (c *consumer) findRanges(ctx context.Context) error {
 	} else if from != "start" && offsetErr != nil {
 		return fmt.Errorf("--from %q is not start, end, an offset, an age such as 15m, or a time such as 2027-01-31T08:00:00Z", from)
 	}
-	starts, err := c.listOffsets(ctx, groups, timestamp)
+	// If no record has the timestamp, the client asks for the log end afterwards. That may be past a newer record.
+	ends, err := c.listOffsets(ctx, groups, endTimestamp)
 	if err != nil {
 		return err
 	}
-	ends, err := c.listOffsets(ctx, groups, endTimestamp)
+	starts, err := c.listOffsets(ctx, groups, timestamp)
 	if err != nil {
 		return err
 	}
 	c.ranges = map[int32]*offsetRange{}
 	for _, group := range groups {
-		remaining := &offsetRange{next: starts[group], end: ends[group]}
+		remaining := &offsetRange{next: min(starts[group], ends[group]), end: ends[group]}
 		if offsetErr == nil {
 			if int64(offset) < remaining.next || int64(offset) > remaining.end {
 				return fmt.Errorf("--from %d is outside group %d, which starts at offset %d and ends at %d", offset, group, remaining.next, remaining.end)
@@ -205,11 +245,19 @@ func (c *consumer) run(ctx context.Context) error {
 		offsets[group] = kgo.NewOffset().At(remaining.next)
 	}
 	c.poller.AddConsumePartitions(map[string]map[int32]kgo.Offset{c.topic.name: offsets})
+	if c.options.isFollowing {
+		watchCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go c.watchTopic(watchCtx)
+	}
 	for progressTime := time.Now(); len(c.ranges) > 0; {
+		if err := c.applyTopicChange(); err != nil {
+			return err
+		}
 		pollCtx, cancel := context.WithTimeout(ctx, idlePollTimeout)
 		fetches := c.poller.PollFetches(pollCtx)
 		cancel()
-		if err := c.printRecords(fetches); err != nil || len(c.ranges) == 0 {
+		if err := c.printRecords(ctx, fetches); err != nil || len(c.ranges) == 0 {
 			return err
 		}
 		for _, failure := range fetches.Errors() {
@@ -230,7 +278,39 @@ func (c *consumer) run(ctx context.Context) error {
 		case time.Since(progressTime) > c.timeout:
 			return c.newTimeoutError(slices.Sorted(maps.Keys(c.ranges)))
 		default:
-			c.finishEmptyRanges(ctx)
+			if err := c.finishEmptyRanges(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// watchTopic updates latestTopic until ctx ends.
+func (c *consumer) watchTopic(ctx context.Context) {
+	for retry.Sleep(ctx, topicPollInterval) {
+		requestCtx, cancel := context.WithTimeout(ctx, c.timeout)
+		details, err := kadm.NewClient(c.client).ListTopicsWithInternal(requestCtx, c.topic.name)
+		cancel()
+		if detail, isListed := details[c.topic.name]; err == nil && isListed && detail.Err == nil {
+			c.latestTopic.Store(&detail)
+		}
+	}
+}
+
+// applyTopicChange starts to read the groups that the topic has gained, from their first record.
+func (c *consumer) applyTopicChange() error {
+	detail := c.latestTopic.Swap(nil)
+	if detail == nil {
+		return nil
+	}
+	if detail.ID != c.topic.id {
+		return fmt.Errorf("topic %s was deleted and created again", c.topic.name)
+	}
+	for group := range detail.Partitions {
+		if c.ranges[group] == nil && len(c.options.groups) == 0 {
+			c.ranges[group] = &offsetRange{}
+			c.poller.AddConsumePartitions(map[string]map[int32]kgo.Offset{c.topic.name: {group: kgo.NewOffset().At(0)}})
 		}
 	}
 	return nil
@@ -255,14 +335,14 @@ func (c *consumer) handleFetchError(ctx context.Context, group int32, fetchErr e
 			c.warnOfDeletion(group, start)
 			c.poller.RemoveConsumePartitions(map[string][]int32{c.topic.name: {group}})
 			c.poller.AddConsumePartitions(map[string]map[int32]kgo.Offset{c.topic.name: {group: kgo.NewOffset().At(start)}})
-			c.advance(group, start)
-			return nil
+			return c.advance(ctx, group, start)
 		}
 	}
 	return fmt.Errorf("read group %d of topic %s: %w", group, c.topic.name, fetchErr)
 }
 
 func (c *consumer) warnOfDeletion(group int32, start int64) {
+	c.deletedCount += start - c.ranges[group].next
 	fmt.Fprintf(c.warnings, "warning: offsets %d to %d of group %d were deleted before they were read\n", c.ranges[group].next, start-1, group)
 }
 
@@ -272,29 +352,37 @@ func (c *consumer) newEncoder() *json.Encoder {
 	return encoder
 }
 
-func (c *consumer) printRecords(fetches kgo.Fetches) error {
+func (c *consumer) printRecords(ctx context.Context, fetches kgo.Fetches) (err error) {
+	defer func() { err = cmp.Or(err, c.output.Flush()) }() // also after an error, so that the last line is whole
 	encoder := c.newEncoder()
 	for record := range fetches.RecordsAll() {
-		remaining := c.ranges[record.Partition]
-		if remaining == nil {
+		if err := c.skipCompactedOffsets(ctx, record.Partition, record.Offset); err != nil {
+			return err
+		}
+		if c.ranges[record.Partition] == nil {
 			continue
 		}
-		if c.options.isFollowing || record.Offset < remaining.end {
-			if err := c.printRecord(encoder, record); err != nil {
-				return fmt.Errorf("print offset %d of group %d: %w", record.Offset, record.Partition, err)
-			}
-			if c.printedCount++; c.printedCount == c.options.maxCount {
-				clear(c.ranges)
-			}
+		if err := c.printRecord(encoder, record); err != nil {
+			return fmt.Errorf("print offset %d of group %d: %w", record.Offset, record.Partition, err)
 		}
-		c.advance(record.Partition, record.Offset+1)
+		if c.printedCount++; c.printedCount == c.options.maxCount {
+			clear(c.ranges)
+		}
+		if err := c.advance(ctx, record.Partition, record.Offset+1); err != nil {
+			return err
+		}
 	}
-	return c.output.Flush()
+	return nil
 }
 
 func (c *consumer) printRecord(encoder *json.Encoder, record *kgo.Record) error {
 	if c.options.isJSON {
 		return encoder.Encode(newPrintedRecord(record))
+	}
+	if !c.hasWarned && !isTextLine(record.Value) {
+		c.hasWarned = true
+		fmt.Fprintf(c.warnings, "warning: offset %d of group %d is a tombstone, is blank or is not one line of text; only --json prints such records exactly\n",
+			record.Offset, record.Partition)
 	}
 	if _, err := c.output.Write(record.Value); err != nil {
 		return err
@@ -302,22 +390,64 @@ func (c *consumer) printRecord(encoder *json.Encoder, record *kgo.Record) error 
 	return c.output.WriteByte('\n')
 }
 
-func (c *consumer) advance(group int32, next int64) {
+// skipCompactedOffsets advances to next over offsets that have no record.
+func (c *consumer) skipCompactedOffsets(ctx context.Context, group int32, next int64) error {
+	for remaining := c.ranges[group]; remaining != nil && remaining.next < next && !c.options.isFollowing; remaining = c.ranges[group] {
+		remaining.isCompacted = true
+		if err := c.advance(ctx, group, min(next, remaining.end)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *consumer) advance(ctx context.Context, group int32, next int64) error {
 	remaining := c.ranges[group]
 	if remaining == nil {
-		return
+		return nil
 	}
-	remaining.next = next
-	if next >= remaining.end && !c.options.isFollowing {
+	if remaining.next = next; next < remaining.end || c.options.isFollowing {
+		return nil
+	}
+	if remaining.isCompacted { // The Kafka protocol does not tell the compaction point, but the log end bounds it.
+		end, err := c.getLogEnd(ctx, group)
+		if err == nil {
+			err = remaining.extendRange(end)
+		}
+		if err != nil {
+			return fmt.Errorf("read group %d of topic %s: %w", group, c.topic.name, err)
+		}
+	}
+	if next >= remaining.end {
 		delete(c.ranges, group)
 		c.poller.PauseFetchPartitions(map[string][]int32{c.topic.name: {group}})
+	}
+	return nil
+}
+
+// getLogEnd asks for one group, whereas listOffsets asks for all of the topic's.
+func (c *consumer) getLogEnd(ctx context.Context, group int32) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	for {
+		partition := kmsg.NewListOffsetsRequestTopicPartition()
+		partition.Partition, partition.Timestamp = group, endTimestamp
+		request := kmsg.NewPtrListOffsetsRequest()
+		request.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: c.topic.name, Partitions: []kmsg.ListOffsetsRequestTopicPartition{partition}}}
+		response, err := request.RequestWith(ctx, c.client)
+		if err == nil && len(response.Topics) == 1 && len(response.Topics[0].Partitions) == 1 && response.Topics[0].Partitions[0].ErrorCode == 0 {
+			return response.Topics[0].Partitions[0].Offset, nil
+		}
+		if !retry.Sleep(ctx, retryInterval) {
+			return 0, c.newTimeoutError([]int32{group})
+		}
 	}
 }
 
 // finishEmptyRanges ends the groups whose last records were removed by compaction. The client skips such
 // a range without delivering anything, so it is fetched once more here. Failures are left to the next call.
-func (c *consumer) finishEmptyRanges(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, idlePollTimeout)
+func (c *consumer) finishEmptyRanges(ctx context.Context) error {
+	fetchCtx, cancel := context.WithTimeout(ctx, idlePollTimeout)
 	defer cancel()
 	for group, remaining := range c.ranges {
 		leader, _, _ := c.poller.PartitionLeader(c.topic.name, group)
@@ -325,43 +455,21 @@ func (c *consumer) finishEmptyRanges(ctx context.Context) {
 		partition.Partition, partition.FetchOffset, partition.PartitionMaxBytes = group, remaining.next, 1<<20
 		request := kmsg.NewPtrFetchRequest()
 		request.Topics = []kmsg.FetchRequestTopic{{Topic: c.topic.name, TopicID: c.topic.id, Partitions: []kmsg.FetchRequestTopicPartition{partition}}}
-		response, err := request.RequestWith(ctx, c.client.Broker(int(leader)))
+		response, err := request.RequestWith(fetchCtx, c.client.Broker(int(leader)))
 		if err != nil || len(response.Topics) != 1 || len(response.Topics[0].Partitions) != 1 {
 			continue
 		}
 		options := kgo.ProcessFetchPartitionOpts{Offset: remaining.next, Topic: c.topic.name, Partition: group}
 		fetched, next := kgo.ProcessFetchPartition(options, &response.Topics[0].Partitions[0], kgo.DefaultDecompressor(), nil)
-		if fetched.Err == nil && (len(fetched.Records) == 0 || fetched.Records[0].Offset >= remaining.end) {
-			c.advance(group, next)
+		if fetched.Err != nil {
+			continue
+		}
+		if len(fetched.Records) > 0 { // The poller delivers these.
+			next = fetched.Records[0].Offset
+		}
+		if err := c.skipCompactedOffsets(ctx, group, next); err != nil {
+			return err
 		}
 	}
-}
-
-// printedRecord is a line of --json. A missing key or a tombstone's value has neither of its fields.
-type printedRecord struct {
-	Group           int32      `json:"group"`
-	Offset          int64      `json:"offset"`
-	Time            *time.Time `json:"time"` // nil if RFC 3339 cannot express it
-	TimestampMillis int64      `json:"timestamp_ms"`
-	Key             *string    `json:"key,omitempty"`
-	KeyBase64       []byte     `json:"key_base64,omitempty"`
-	Value           *string    `json:"value,omitempty"`
-	ValueBase64     []byte     `json:"value_base64,omitempty"`
-}
-
-func newPrintedRecord(record *kgo.Record) printedRecord {
-	printed := printedRecord{Group: record.Partition, Offset: record.Offset, TimestampMillis: record.Timestamp.UnixMilli()}
-	if instant := record.Timestamp.UTC(); instant.Year() >= 0 && instant.Year() <= 9999 {
-		printed.Time = &instant
-	}
-	printed.Key, printed.KeyBase64 = splitText(record.Key)
-	printed.Value, printed.ValueBase64 = splitText(record.Value)
-	return printed
-}
-
-func splitText(content []byte) (text *string, binary []byte) {
-	if content == nil || !utf8.Valid(content) {
-		return nil, content
-	}
-	return new(string(content)), nil
+	return nil
 }

@@ -83,8 +83,8 @@ func consumeFiltered(command *cobra.Command, connection *connectionFlags, topic 
 		output: bufio.NewWriter(command.OutOrStdout()), warnings: command.ErrOrStderr(),
 	}}
 	err = c.readGroups(command.Context())
-	if errors.Is(err, errCountReached) || options.isFollowing && command.Context().Err() != nil {
-		return c.output.Flush()
+	if err == nil || errors.Is(err, errCountReached) || options.isFollowing && command.Context().Err() != nil {
+		return errors.Join(c.output.Flush(), c.checkCompleteness())
 	}
 	return err
 }
@@ -135,25 +135,31 @@ func (c *filteredConsumer) listGroups(ctx context.Context) (groups []int32, err 
 	return topic.KeyPartitions, nil
 }
 
-// readGroup prints the matching records up to the log end of its first page.
+// readGroup prints the matching records up to the log end of its first page, or up to the compaction point if that passes it.
 func (c *filteredConsumer) readGroup(ctx context.Context, group int32, from string) error {
 	encoder := c.newEncoder()
-	for end := int64(-1); end < 0 || c.ranges[group].next < end; {
+	for remaining := (&offsetRange{end: -1}); remaining.end < 0 || remaining.next < remaining.end; {
 		page, err := c.readNextPage(ctx, group, from)
 		if err != nil {
 			return err
 		}
-		if end < 0 {
-			end = page.LogEnd
+		if remaining.end < 0 {
+			remaining.end, c.ranges[group] = page.LogEnd, remaining
 		}
-		c.ranges[group] = &offsetRange{next: page.NextOffset, end: end}
+		if err := c.advancePastPage(ctx, group, page); err != nil {
+			return err
+		}
 		for _, record := range page.Records {
-			if record.Offset >= end && !c.options.isFollowing {
+			if record.Offset >= remaining.end && !c.options.isFollowing {
 				break
 			}
-			if err := c.printRecord(encoder, &kgo.Record{
+			converted := &kgo.Record{
 				Partition: group, Offset: record.Offset, Timestamp: time.UnixMilli(record.TimestampMillis), Key: record.Key, Value: record.Value,
-			}); err != nil {
+			}
+			for _, header := range record.Headers {
+				converted.Headers = append(converted.Headers, kgo.RecordHeader{Key: string(header.Key), Value: header.Value})
+			}
+			if err := c.printRecord(encoder, converted); err != nil {
 				return err
 			}
 			if c.printedCount++; c.printedCount == c.options.maxCount {
@@ -165,6 +171,19 @@ func (c *filteredConsumer) readGroup(ctx context.Context, group int32, from stri
 		}
 	}
 	return nil
+}
+
+func (c *filteredConsumer) advancePastPage(ctx context.Context, group int32, page *api.RecordPage) error {
+	remaining := c.ranges[group]
+	remaining.next, remaining.isCompacted = page.NextOffset, remaining.isCompacted || page.IsCompacted
+	if remaining.next < remaining.end || !remaining.isCompacted || c.options.isFollowing {
+		return nil
+	}
+	latest, err := c.readPage(ctx, group, "end") // The page's own label may be older than its records.
+	if err != nil {
+		return err
+	}
+	return remaining.extendRange(latest.CompactionPoint)
 }
 
 // readNextPage continues, with a warning, after records that were deleted before they could be read.

@@ -27,7 +27,7 @@ func TestConsumePrintsRecordsWithAnyTimestamp(t *testing.T) {
 			options: consumeOptions{isJSON: true}, output: bufio.NewWriter(&printed), ranges: map[int32]*offsetRange{0: {end: 2}},
 		}
 		partition := kgo.FetchPartition{Records: []*kgo.Record{{Timestamp: time.UnixMilli(timestamp), Value: []byte("v")}}}
-		require.NoError(t, c.printRecords(kgo.Fetches{{Topics: []kgo.FetchTopic{{Partitions: []kgo.FetchPartition{partition}}}}}))
+		require.NoError(t, c.printRecords(t.Context(), kgo.Fetches{{Topics: []kgo.FetchTopic{{Partitions: []kgo.FetchPartition{partition}}}}}))
 		expected := fmt.Sprintf(`{"group":0,"offset":0,"time":%s,"timestamp_ms":%d,"value":"v"}`, expectedTime, timestamp)
 		require.Equal(t, expected+"\n", printed.String())
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
+	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/retry"
 	"pacelog/internal/server"
@@ -42,24 +43,42 @@ func (c *connectionFlags) loadBrokers(ctx context.Context) error {
 		c.brokers = splitList(c.brokers)
 		return nil
 	}
-	client, err := c.newAdminClient()
-	if err != nil {
-		return err
-	}
-	list, err := client.ListNodes(ctx)
-	if err != nil {
-		return fmt.Errorf("ask --server for the Kafka addresses, which --brokers can give instead: %w", err)
-	}
 	c.brokers = nil
-	for _, node := range list.Nodes {
-		if node.IsAlive {
-			c.brokers = append(c.brokers, node.KafkaAddress)
+	// An isolated node lists only itself, so the later addresses are asked until one reaches a majority.
+	for servers := splitList(c.servers); ; servers = servers[1:] {
+		brokers, nodeCount, err := c.listBrokers(ctx, servers)
+		if err != nil && c.brokers == nil {
+			return err
+		}
+		if len(brokers) > len(c.brokers) {
+			c.brokers = brokers
+		}
+		if err != nil || 2*len(brokers) > nodeCount || len(servers) == 1 {
+			break
 		}
 	}
 	if len(c.brokers) == 0 {
 		return errors.New("the cluster has no node yet; run 'pacelog cluster init'")
 	}
 	return nil
+}
+
+// listBrokers returns the Kafka addresses of the nodes that the first answering one of servers reaches.
+func (c *connectionFlags) listBrokers(ctx context.Context, servers []string) (brokers []string, nodeCount int, err error) {
+	client, err := c.newFailoverClient(servers, min(c.timeout, startupTimeout))
+	if err != nil {
+		return nil, 0, err
+	}
+	list, err := client.ListNodes(ctx)
+	if err != nil {
+		return nil, 0, fmt.Errorf("ask --server for the Kafka addresses, which --brokers can give instead: %w", err)
+	}
+	for _, node := range list.Nodes {
+		if node.IsAlive {
+			brokers = append(brokers, node.KafkaAddress)
+		}
+	}
+	return brokers, len(list.Nodes), nil
 }
 
 // getKafkaOptions returns the client options for the flags, after loadBrokers.
@@ -76,12 +95,14 @@ func (c *connectionFlags) getKafkaOptions() []kgo.Opt {
 
 // topicInfo is what a Kafka client can learn about a topic.
 type topicInfo struct {
-	name           string
-	id             [16]byte
-	groups         []int32
-	isCompacted    bool
-	maxBatchBytes  int
-	retentionBytes int64 // not positive without a limit
+	name              string
+	id                [16]byte
+	groups            []int32
+	isCompacted       bool
+	usesLogAppendTime bool
+	isReadOnly        bool // for this user
+	maxBatchBytes     int
+	retentionBytes    int64 // not positive without a limit
 }
 
 func (t *topicInfo) validateGroup(group int32) error {
@@ -125,7 +146,7 @@ func (c *connectionFlags) openTopic(ctx context.Context, name string) (*kgo.Clie
 func describeKafkaTopic(ctx context.Context, client *kadm.Client, name string) (*topicInfo, error) {
 	var detail kadm.TopicDetail
 	for len(detail.Partitions) == 0 {
-		details, err := client.ListTopicsWithInternal(ctx, name)
+		details, err := client.ListTopicsWithInternal(kadm.WithAuthorizedOps(ctx), name)
 		if detail = details[name]; err == nil {
 			err = detail.Err
 		}
@@ -139,6 +160,7 @@ func describeKafkaTopic(ctx context.Context, client *kadm.Client, name string) (
 		}
 	}
 	topic := &topicInfo{name: name, id: detail.ID, groups: slices.Sorted(slices.Values(detail.Partitions.Numbers())), maxBatchBytes: defaultMaxBatchBytes}
+	topic.isReadOnly = len(detail.AuthorizedOperations) > 0 && !slices.Contains(detail.AuthorizedOperations, kadm.OpWrite)
 	// The settings only allow earlier error messages; the server enforces them.
 	resources, _ := client.DescribeTopicConfigs(ctx, name)
 	for _, resource := range resources {
@@ -146,11 +168,14 @@ func describeKafkaTopic(ctx context.Context, client *kadm.Client, name string) (
 			if setting.Key == controller.CleanupPolicySetting {
 				topic.isCompacted = strings.Contains(setting.MaybeValue(), "compact")
 			}
+			if setting.Key == "message.timestamp.type" {
+				topic.usesLogAppendTime = setting.MaybeValue() == "LogAppendTime"
+			}
 			if size, err := strconv.ParseInt(setting.MaybeValue(), 10, 64); err == nil && setting.Key == "retention.bytes" {
 				topic.retentionBytes = size
 			}
 			if size, err := strconv.Atoi(setting.MaybeValue()); err == nil && setting.Key == "max.message.bytes" {
-				topic.maxBatchBytes = size
+				topic.maxBatchBytes = min(size, batch.MaxBytes)
 			}
 		}
 	}

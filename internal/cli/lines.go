@@ -94,6 +94,16 @@ func (r *lineReader) readLine() ([]byte, error) {
 	return nil, fmt.Errorf("cannot be read: %w", err)
 }
 
+// isTextLine reports whether readLine would return value unchanged.
+func isTextLine(value []byte) bool {
+	for _, byteOrderMark := range []string{"\ufeff", "\xff\xfe", "\xfe\xff"} {
+		if bytes.HasPrefix(value, []byte(byteOrderMark)) {
+			return false
+		}
+	}
+	return len(bytes.TrimSpace(value)) > 0 && bytes.IndexByte(value, '\n') < 0 && bytes.IndexByte(value, '\r') < 0 && bytes.IndexByte(value, 0) < 0
+}
+
 // validateJSON returns the reason why line is not one JSON value.
 func validateJSON(line []byte) error {
 	if !utf8.Valid(line) {

@@ -8,11 +8,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/retry"
 )
@@ -21,6 +23,7 @@ const (
 	maxProduceBufferBytes = 64 << 20
 	maxListedRangeCount   = 20
 	minClientBatchBytes   = 512 // the lowest limit that franz-go accepts
+	recordsFormat         = "records"
 )
 
 type produceOptions struct {
@@ -32,21 +35,25 @@ type produceOptions struct {
 }
 
 func newProduceCommand() *cobra.Command {
-	options := produceOptions{format: newChoice("lines", "jsonl")}
+	options := produceOptions{format: newChoice("lines", "jsonl", recordsFormat)}
 	command := &cobra.Command{
 		Use:   "produce TOPIC [FILE]",
 		Short: "Append each line of a file or of standard input as a record",
 		Long: `Append each line of a file or of standard input as a record. Blank lines are skipped; line
 terminators and a byte order mark are not stored. Records with the same key go to the same group, in order.
 
+--format records reads the output of 'consume --json', and keeps each record's group, timestamp, key,
+value and headers. Create the topic with the group count of the original.
+
 The first bad line ends the command: every line before it is written, and none from it on.`,
 		Example: `  echo hello | pacelog produce events
   pacelog produce telemetry trucks.jsonl --key-field truck_id
-  pacelog produce telemetry trucks.jsonl --key-field truck_id --from-line 1207`,
+  pacelog produce telemetry trucks.jsonl --key-field truck_id --from-line 1207
+  pacelog consume events --json | pacelog produce events-copy --format records`,
 		Args: requireArguments("TOPIC", "[FILE]"),
 	}
 	flags := command.Flags()
-	flags.Var(options.format, "format", "jsonl refuses a line that is not one JSON value")
+	flags.Var(options.format, "format", "jsonl refuses a line that is not one JSON value; records reads the output of 'consume --json'")
 	flags.StringVar(&options.keyField, "key-field", "", "take the key from this JSON `field` (a.b for a nested one); implies --format jsonl")
 	flags.StringVar(&options.key, "key", "", "`key` of every record")
 	flags.Int32Var(&options.group, "group", 0, "append to the group with this `number` (default: chosen by key)")
@@ -56,6 +63,9 @@ The first bad line ends the command: every line before it is written, and none f
 	output := addOutputFlags(command)
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if options.format.value == recordsFormat && slices.ContainsFunc([]string{"key", "key-field", "group"}, flags.Changed) {
+			return errors.New("--format records takes the key and the group from each line; remove --key, --key-field and --group")
+		}
 		path := append(arguments, "-")[1]
 		input, err := openInput(command, path)
 		if err != nil {
@@ -69,7 +79,13 @@ The first bad line ends the command: every line before it is written, and none f
 		if path == "-" && isTerminal(command.InOrStdin()) {
 			command.PrintErrln("Type one record per line; Ctrl-D ends the input.")
 		}
+		if options.format.value == recordsFormat && p.topic.usesLogAppendTime {
+			command.PrintErrf("warning: topic %s has message.timestamp.type=LogAppendTime, which replaces the records' timestamps\n", arguments[0])
+		}
 		result, err := p.run(command.Context(), input, connection.timeout)
+		if count := p.blankLineCount.Load(); count > 0 {
+			command.PrintErrf("Skipped %s.\n", formatCount(int(count), "blank line"))
+		}
 		if err != nil && !output.isJSON {
 			return err
 		}
@@ -95,12 +111,34 @@ type producer struct {
 	keyField keyField
 	failed   chan struct{} // closed at the first failed record
 
+	blankLineCount atomic.Int64
+	requests       *produceRequestCounter
+
 	mutex        sync.Mutex
 	result       produceResult
-	pendingLines map[int]struct{}
-	progressTime time.Time // of the last answer, or of the send that ended an idle period
+	pendingLines map[int]int64 // requests.endedCount when each was sent
+	progressTime time.Time     // of the last answer, or of the send that ended an idle period
 	failure      error
 	isFinished   bool
+}
+
+// produceRequestCounter tells whether the client may have sent a record twice, which it does not report itself.
+type produceRequestCounter struct {
+	endedCount      atomic.Int64
+	hasLostResponse atomic.Bool
+}
+
+// OnBrokerE2E implements kgo.HookBrokerE2E.
+func (c *produceRequestCounter) OnBrokerE2E(_ kgo.BrokerMetadata, key int16, exchange kgo.BrokerE2E) {
+	if key == kmsg.Produce.Int16() {
+		c.endedCount.Add(1)
+		c.hasLostResponse.CompareAndSwap(false, exchange.Err() != nil)
+	}
+}
+
+// mayHaveRetried applies to a record that was sent when endedCount was startCount, and has just been answered.
+func (c *produceRequestCounter) mayHaveRetried(startCount int64) bool {
+	return c.hasLostResponse.Load() || c.endedCount.Load() > startCount+1
 }
 
 func newProducer(ctx context.Context, connection *connectionFlags, topicName string, options produceOptions, hasGroup bool) (*producer, error) {
@@ -109,7 +147,12 @@ func newProducer(ctx context.Context, connection *connectionFlags, topicName str
 		return nil, err
 	}
 	client.Close()
+	if topic.isReadOnly {
+		return nil, fmt.Errorf("this user has no right to produce to topic %s; see 'pacelog acl add'. Nothing was written", topicName)
+	}
+	requests := &produceRequestCounter{}
 	clientOptions := []kgo.Opt{
+		kgo.WithHooks(requests),
 		kgo.DefaultProduceTopic(topicName),
 		kgo.MaxBufferedBytes(maxProduceBufferBytes),
 		kgo.MaxBufferedRecords(100_000),
@@ -120,9 +163,12 @@ func newProducer(ctx context.Context, connection *connectionFlags, topicName str
 		if err := topic.validateGroup(options.group); err != nil {
 			return nil, err
 		}
+	}
+	isCopy := options.format.value == recordsFormat
+	if hasGroup || isCopy {
 		clientOptions = append(clientOptions, kgo.RecordPartitioner(kgo.ManualPartitioner()))
 	}
-	if topic.isCompacted && options.key == "" && options.keyField == "" {
+	if topic.isCompacted && !isCopy && options.key == "" && options.keyField == "" {
 		return nil, fmt.Errorf("topic %s is compacted by key, so records need --key or --key-field; nothing was written", topicName)
 	}
 	if client, err = kgo.NewClient(append(connection.getKafkaOptions(), clientOptions...)...); err != nil {
@@ -130,7 +176,7 @@ func newProducer(ctx context.Context, connection *connectionFlags, topicName str
 	}
 	return &producer{
 		client: client, topic: topic, options: options, keyField: newKeyField(options.keyField),
-		failed: make(chan struct{}), pendingLines: map[int]struct{}{},
+		failed: make(chan struct{}), pendingLines: map[int]int64{}, requests: requests,
 	}, nil
 }
 
@@ -193,10 +239,13 @@ func (p *producer) watchProgress(ctx context.Context, markStalled context.Cancel
 
 func (p *producer) sendLines(lines *lineReader) error {
 	for {
+		previousLine := max(lines.lineNumber, p.options.firstLine-1)
 		line, err := lines.readLine()
 		if err == io.EOF {
+			p.blankLineCount.Add(int64(max(0, lines.lineNumber-previousLine)))
 			return nil
 		}
+		p.blankLineCount.Add(int64(max(0, lines.lineNumber-previousLine-1)))
 		if lines.lineNumber < p.options.firstLine && (err == nil || errors.Is(err, errBinaryLine)) {
 			continue
 		}
@@ -215,7 +264,42 @@ func (p *producer) sendLines(lines *lineReader) error {
 	}
 }
 
-func (p *producer) buildRecord(line []byte) (record *kgo.Record, err error) {
+func (p *producer) buildRecord(line []byte) (*kgo.Record, error) {
+	parseLine := p.parseValueLine
+	if p.options.format.value == recordsFormat {
+		parseLine = p.parseRecordLine
+	}
+	record, err := parseLine(line)
+	if err != nil {
+		return nil, err
+	}
+	const batchOverheadBytes = 100 // the batch header and the record's lengths
+	const headerOverheadBytes = 8
+	size := len(record.Key) + len(record.Value)
+	for _, header := range record.Headers {
+		size += len(header.Key) + len(header.Value) + headerOverheadBytes
+	}
+	if limit := p.topic.maxBatchBytes - batchOverheadBytes; size > limit {
+		return nil, fmt.Errorf("has %d bytes with its key; the topic's max.message.bytes allows %d", size, limit)
+	}
+	return record, nil
+}
+
+func (p *producer) parseRecordLine(line []byte) (*kgo.Record, error) {
+	record, err := parsePrintedRecord(line)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("is not a record as 'consume --json' prints it: %w", err)
+	case record.Partition < 0 || int(record.Partition) >= len(p.topic.groups):
+		return nil, fmt.Errorf("has group %d, but topic %s has the groups 0 to %d; see 'pacelog topic alter --groups'",
+			record.Partition, p.topic.name, len(p.topic.groups)-1)
+	case record.Key == nil && p.topic.isCompacted:
+		return nil, fmt.Errorf("has no key, but topic %s is compacted by key", p.topic.name)
+	}
+	return record, nil
+}
+
+func (p *producer) parseValueLine(line []byte) (record *kgo.Record, err error) {
 	record = &kgo.Record{Value: line, Partition: p.options.group}
 	if p.options.format.value == "jsonl" || p.options.keyField != "" {
 		if err := validateJSON(line); err != nil {
@@ -228,10 +312,6 @@ func (p *producer) buildRecord(line []byte) (record *kgo.Record, err error) {
 		if record.Key, err = p.keyField.extractKey(line); err != nil {
 			return nil, err
 		}
-	}
-	const batchOverheadBytes = 100 // the batch header and the record's lengths
-	if size, limit := len(record.Key)+len(line), p.topic.maxBatchBytes-batchOverheadBytes; size > limit {
-		return nil, fmt.Errorf("has %d bytes with its key; the topic's max.message.bytes allows %d", size, limit)
 	}
 	return record, nil
 }
@@ -246,7 +326,7 @@ func (p *producer) startLine(lineNumber int) bool {
 	if len(p.pendingLines) == 0 {
 		p.progressTime = time.Now()
 	}
-	p.pendingLines[lineNumber] = struct{}{}
+	p.pendingLines[lineNumber] = p.requests.endedCount.Load()
 	p.result.LastSentLine = lineNumber
 	return true
 }
@@ -254,13 +334,14 @@ func (p *producer) startLine(lineNumber int) bool {
 func (p *producer) finishLine(lineNumber int, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	mayHaveRetried := p.requests.mayHaveRetried(p.pendingLines[lineNumber])
 	delete(p.pendingLines, lineNumber)
 	p.progressTime = time.Now()
 	switch {
 	case err == nil:
 		p.result.RecordCount++
 		return
-	case isRefusal(err):
+	case isRefusal(err) && !mayHaveRetried:
 		p.result.RefusedLines = append(p.result.RefusedLines, lineNumber)
 	default:
 		p.result.UnknownLines = append(p.result.UnknownLines, lineNumber)
@@ -271,7 +352,7 @@ func (p *producer) finishLine(lineNumber int, err error) {
 	}
 }
 
-// isRefusal reports whether err shows that no attempt wrote the record.
+// isRefusal reports whether err shows that the last attempt did not write the record.
 func isRefusal(err error) bool {
 	refusals := []error{kerr.TopicAuthorizationFailed, kerr.ClusterAuthorizationFailed, kerr.MessageTooLarge, kerr.InvalidRecord}
 	return slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(err, refusal) })
