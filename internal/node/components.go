@@ -126,7 +126,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	})
 	n.stores.Init(n.process, stores.Dependencies{
 		FS: vfs.NewSplitFS(environment.FS, n.scheduler.GetMaxOperationBytes), Scheduler: n.scheduler,
-		Directory: &n.directory, WAL: &n.wal, Disk: &n.disk, Events: n.events,
+		Directory: &n.directory, WAL: &n.wal, Disk: &n.disk, Routes: &n.routes, Events: n.events,
 	})
 	n.flusher.Init(n.process, flush.Dependencies{
 		Scheduler: n.scheduler, WAL: &n.wal, Disk: &n.disk, Stores: &n.stores, Health: &n.health,
@@ -143,7 +143,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	})
 	n.scrubber.Init(n.process, scrub.Dependencies{
 		CatchUp: n.catchUp, FS: environment.FS, Directory: &n.directory, Disk: &n.disk, Groups: &n.groups,
-		Routes: &n.routes, Stores: &n.stores,
+		Stores: &n.stores,
 	})
 	n.backfill.Init(n.process, backfill.Dependencies{
 		CatchUp: n.catchUp, Scheduler: n.scheduler, WAL: &n.wal, Disk: &n.disk, Peers: &n.peers, Groups: &n.groups,

@@ -28,6 +28,7 @@ type Dependencies struct {
 // Scheduler is implemented by iosched.Scheduler.
 type Scheduler interface {
 	GetStatus() iosched.Status
+	HasHungRead() bool
 }
 
 // Directory is implemented by datadir.Directory.

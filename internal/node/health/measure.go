@@ -75,6 +75,8 @@ func (m *Monitor) checkDisk() (problem string, canVote bool) {
 		return ProblemDiskFull, true
 	case m.Disk.GetStoreError() != nil:
 		return fmt.Sprintf("segment write failed: %v", m.Disk.GetStoreError()), true
+	case m.Scheduler.HasHungRead():
+		return "a read has stalled for more than " + iosched.HungReadTimeout.String(), true
 	case m.Now()-m.flushProgressTime > stuckFlushTimeout:
 		return "segment flush is stuck and the WAL is at its limit", true
 	}

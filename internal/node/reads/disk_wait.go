@@ -11,19 +11,22 @@ import (
 // failedDiskTimeout is how long a client waits for a failed disk that may never complete its read.
 const failedDiskTimeout = time.Second
 
-// diskWait is a request that waits for segments, and that another replica could answer.
+// diskWaitTimeout ends every other wait, before the usual timeout of a client.
+const diskWaitTimeout = 20 * time.Second
+
+// diskWait is a request that waits for segments.
 type diskWait struct {
 	group     *group.Group
 	startTime time.Duration
+	isLocal   bool   // no other replica could answer
 	refuse    func() // nil once the request has its answer
 }
 
-// startDiskWait calls refuse if the disk fails and the replica does not lead, unless finish precedes that.
+// startDiskWait calls refuse if the disk fails and the replica does not lead, or after diskWaitTimeout, unless finish
+// precedes that.
 func (s *Service) startDiskWait(g *group.Group, consistency access.Consistency, refuse func()) *diskWait {
-	wait := &diskWait{group: g, startTime: s.Now(), refuse: refuse}
-	if consistency != access.Local {
-		s.diskWaits = append(s.diskWaits, wait)
-	}
+	wait := &diskWait{group: g, startTime: s.Now(), isLocal: consistency == access.Local, refuse: refuse}
+	s.diskWaits = append(s.diskWaits, wait)
 	return wait
 }
 
@@ -36,12 +39,12 @@ func (w *diskWait) finish() bool {
 
 func (s *Service) expireDiskWaits() {
 	s.diskWaits = slices.DeleteFunc(s.diskWaits, func(wait *diskWait) bool { return wait.refuse == nil })
-	if len(s.diskWaits) == 0 || s.Health.GetDiskProblem() == "" {
-		return
-	}
 	for _, wait := range s.diskWaits {
-		isExpired := s.Now()-wait.startTime >= failedDiskTimeout && wait.group.GetLeaderTerm() == 0
-		if refuse := wait.refuse; isExpired && wait.finish() {
+		timeout := diskWaitTimeout
+		if !wait.isLocal && s.Health.GetDiskProblem() != "" && wait.group.GetLeaderTerm() == 0 {
+			timeout = failedDiskTimeout
+		}
+		if refuse := wait.refuse; s.Now()-wait.startTime >= timeout && wait.finish() {
 			refuse()
 		}
 	}

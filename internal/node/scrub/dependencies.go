@@ -1,8 +1,6 @@
 package scrub
 
 import (
-	"pacelog/internal/controller"
-	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
@@ -17,7 +15,6 @@ type Dependencies struct {
 	Directory Directory
 	Disk      Disk
 	Groups    Groups
-	Routes    Routes
 	Stores    Stores
 }
 
@@ -43,15 +40,11 @@ type Groups interface {
 	ListGroups() []*group.Group
 }
 
-// Routes is implemented by routing.Table.
-type Routes interface {
-	GetGroupView(group ids.Group) controller.GroupView
-}
-
 // Stores is implemented by stores.Manager.
 type Stores interface {
 	GetStore(g *group.Group) *segment.Store
 	HasOpenStore(g *group.Group) bool
+	HasOtherReplicaInStep(g *group.Group) bool
 	RunStoreJob(g *group.Group, class iosched.Class, estimatedBytes int, run func(*segment.Store) (vfs.Usage, error),
 		done func(error))
 }

@@ -1,17 +1,18 @@
 package scrub
 
 import (
-	"slices"
 	"time"
 
-	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/stores"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 )
 
-const readErrorLogInterval = time.Minute
+const (
+	readErrorLogInterval   = time.Minute
+	suspendedRetryInterval = 5 * time.Second
+)
 
 // recheckFailedReads scrubs, ahead of the sweep, each range whose read has returned an I/O error.
 func (s *Scrubber) recheckFailedReads() {
@@ -19,6 +20,22 @@ func (s *Scrubber) recheckFailedReads() {
 		if store := s.Stores.GetStore(g); store != nil && !getState(g).isRechecking && store.GetReadError() != nil {
 			s.recheckStore(g, store)
 		}
+		s.retrySuspendedRange(g)
+	}
+}
+
+// retrySuspendedRange ends a gap whose I/O error has passed before any replica could supply the range.
+func (s *Scrubber) retrySuspendedRange(g *group.Group) {
+	state := getState(g)
+	if !g.GetCoverage().HasSuspendedRanges {
+		state.suspendedRetryTime = s.Now() + suspendedRetryInterval
+	} else if s.Now() >= state.suspendedRetryTime && !state.isRechecking {
+		state.isRechecking, state.suspendedRetryTime = true, s.Now()+suspendedRetryInterval
+		s.Stores.RunStoreJob(g, iosched.ColdRead, stores.StepBytes, (*segment.Store).RetrySuspendedRange, func(err error) {
+			if state.isRechecking = false; err == nil {
+				state.suspendedRetryTime = 0
+			}
+		})
 	}
 }
 
@@ -29,7 +46,7 @@ func (s *Scrubber) recheckStore(g *group.Group, store *segment.Store) {
 		s.Logger.Error("could not read a segment", "group", g.ID, "error", store.GetReadError())
 	}
 	// Dropping the range early helps only if another replica can supply it.
-	if !slices.ContainsFunc(s.Routes.GetGroupView(g.ID).InStep, func(id ids.Node) bool { return id != s.Config.ID }) {
+	if !s.Stores.HasOtherReplicaInStep(g) {
 		store.ClearReadError()
 		return
 	}

@@ -36,6 +36,7 @@ type groupState struct {
 	scrubTime            time.Duration
 	isRechecking         bool
 	nextReadErrorLogTime time.Duration
+	suspendedRetryTime   time.Duration
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)

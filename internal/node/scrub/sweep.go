@@ -30,7 +30,7 @@ const (
 	minScrubStepBytes = 64 << 10
 	// maxUnsavedScrubBytes bounds what is read again after a crash.
 	maxUnsavedScrubBytes = 128 << 20
-	// MaxScrubErrorCount consecutive I/O errors end a store's pass, so that it cannot block the other stores.
+	// MaxScrubErrorCount consecutive I/O errors skip a file, so that it cannot block the others.
 	MaxScrubErrorCount = 32
 	scrubPollInterval  = 250 * time.Millisecond
 )
@@ -173,9 +173,14 @@ func (s *Scrubber) countError(g *group.Group, err error) {
 	if err == nil || errors.Is(err, vfs.ErrDamaged) {
 		s.errorCount = 0
 	} else if s.errorCount++; s.errorCount >= MaxScrubErrorCount {
-		s.Logger.Error("the scrubber cannot read a store; continuing with the next", "group", g.ID,
+		s.Logger.Error("the scrubber cannot read a file; continuing with the next", "group", g.ID,
 			"offset", s.cursor.Offset, "error", err)
-		s.cursor, getState(g).scrubTime = scrubCursor{Group: g.ID + 1}, s.Now()
+		part, isFound := s.Stores.GetStore(g).FindPart(segment.Range{Start: s.cursor.Offset, End: s.cursor.EndOffset})
+		if s.errorCount = 0; isFound && part.End < s.cursor.EndOffset {
+			s.cursor.Offset = part.End
+		} else {
+			s.cursor, getState(g).scrubTime = scrubCursor{Group: g.ID + 1}, s.Now()
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package stores
 
 import (
+	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
 	"pacelog/internal/storage/iosched"
@@ -14,6 +15,7 @@ type Dependencies struct {
 	Directory Directory
 	WAL       WAL
 	Disk      Disk
+	Routes    Routes
 	Events    Events
 }
 
@@ -36,6 +38,11 @@ type WAL interface {
 type Disk interface {
 	IsFull() bool
 	RecordStoreError(id ids.Group, operation string, err error)
+}
+
+// Routes is implemented by routing.Table.
+type Routes interface {
+	GetGroupView(group ids.Group) controller.GroupView
 }
 
 // Events is implemented by the node, which passes each event to the components that act on it.

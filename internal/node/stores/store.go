@@ -3,8 +3,10 @@ package stores
 import (
 	"errors"
 	"path"
+	"slices"
 	"time"
 
+	"pacelog/internal/ids"
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/group"
 	"pacelog/internal/storage/iosched"
@@ -17,6 +19,14 @@ const StepBytes = 256 << 10
 
 // StoreRetryDelay follows a failed open, write or sync.
 const StoreRetryDelay = 500 * time.Millisecond
+
+// After maxOpenFailureCount attempts, a store opens without the files that it cannot read.
+const maxOpenFailureCount = 8
+
+// HasOtherReplicaInStep reports that another node could supply a range that this replica gives up.
+func (s *Manager) HasOtherReplicaInStep(g *group.Group) bool {
+	return slices.ContainsFunc(s.Routes.GetGroupView(g.ID).InStep, func(id ids.Node) bool { return id != s.Config.ID })
+}
 
 func (s *Manager) GetStoreDirectory(g *group.Group) string {
 	return path.Join(s.Directory.GetStoresDirectory(), datadir.FormatStoreName(g.ID, g.StoreID))
@@ -31,16 +41,20 @@ func (s *Manager) OpenStore(g *group.Group) {
 	state.isStoreOpening = true
 	s.openStoreCount++
 	directory := s.GetStoreDirectory(g)
+	options := s.Limits.Segments
+	options.SkipsUnreadableManifest = state.openFailureCount >= maxOpenFailureCount
+	options.SkipsUnreadableFiles = options.SkipsUnreadableManifest && s.HasOtherReplicaInStep(g)
 	var store *segment.Store
 	var err error
 	s.Scheduler.SubmitJob(iosched.Job{Class: iosched.Flush, EstimatedBytes: 4 *
 		vfs.Alignment, Run: func() (usage vfs.Usage) {
-		store, usage, err = segment.Open(s.FS, directory, s.Limits.Segments)
+		store, usage, err = segment.Open(s.FS, directory, options)
 		return usage
 	}, Done: func() {
 		state.isStoreOpening = false
 		if err != nil {
 			s.openStoreCount--
+			state.openFailureCount++
 			s.NoteStoreError(g, "open", err)
 			s.Loop.After(StoreRetryDelay, func() { s.OpenStore(g) })
 			s.Events.FinishStop()
@@ -162,8 +176,13 @@ func (s *Manager) RefreshFromStore(g *group.Group) {
 		return
 	}
 	coverage := state.store.GetCoverage()
-	hadGap := len(g.GetGaps()) > 0
+	hadGap, hadSuspendedRanges := len(g.GetGaps()) > 0, g.GetCoverage().HasSuspendedRanges
 	g.RefreshGaps(coverage)
+	if coverage.HasSkippedFiles && g.IsInStep() {
+		state.store.ReleaseSkippedFiles()
+		state.hasObsoleteSegments = true
+	}
+	state.hasObsoleteSegments = state.hasObsoleteSegments || hadSuspendedRanges && !coverage.HasSuspendedRanges
 	if coverage.DamageCount != state.damageCount {
 		s.Logger.Error("dropped a damaged range of segments; it will be fetched from another replica", "group", g.ID,
 			"file", coverage.LastDamage.Path, "offsets", coverage.LastDamage.Range, "gaps", g.GetGaps())

@@ -28,6 +28,7 @@ func (s *Manager) Init(context *process.Context, dependencies Dependencies) {
 
 // groupState is this package's state for one replica.
 type groupState struct {
+	openFailureCount    int
 	store               *segment.Store
 	storeUseCount       int
 	isStoreOpening      bool

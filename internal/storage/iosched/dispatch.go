@@ -2,6 +2,7 @@ package iosched
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"pacelog/internal/storage/vfs"
@@ -140,11 +141,14 @@ func (s *Scheduler) startJob(now time.Duration, job Job) {
 	s.runningCount++
 	limiter.runningBytes, limiter.startTime = limiter.runningBytes+estimate, now
 	limiter.chargeBytes(now, estimate)
+	running := &runningJob{class: job.Class, estimatedCost: estimate, startTime: now}
+	s.runningJobs = append(s.runningJobs, running)
 	var usage vfs.Usage
 	s.loop.Go(func() { usage = job.Run() }, func() {
-		queue.runningCount--
-		s.runningCount--
-		limiter.runningBytes -= estimate
+		s.runningJobs = slices.DeleteFunc(s.runningJobs, func(other *runningJob) bool { return other == running })
+		if running.overdueTime == 0 {
+			s.releaseWindow(running)
+		}
 		s.settleJob(job, usage)
 		job.Done()
 		s.dispatchJobs()

@@ -54,7 +54,8 @@ type Scheduler struct {
 	maxOperationBytes atomic.Int64
 
 	virtualTime  float64 // of the job that started last
-	runningCount int
+	runningCount int     // of runningJobs that are not overdue
+	runningJobs  []*runningJob
 	yieldEndTime time.Duration // until when deferrable classes yield to queued appends
 	wakeupTime   time.Duration // of the earliest pending timer, or never
 
@@ -100,6 +101,7 @@ func (s *Scheduler) ObserveWALStart() {
 // ObserveWALDone is called when that write has finished after duration.
 func (s *Scheduler) ObserveWALDone(usage vfs.Usage, duration time.Duration) {
 	s.finishedWALStartTime, s.walStartTime = s.walStartTime, 0
+	s.releaseOverdueReads()
 	s.status.WALUsage.Add(usage)
 	s.controller.detector.recordWrite(duration)
 	s.longestWALWrite = max(s.longestWALWrite, duration)

@@ -34,6 +34,7 @@ type background struct {
 	merge          *merge
 	mergeRetryTime time.Duration
 	transferState
+	unreadableState
 	verification   *verification
 	nextVerifyTime time.Duration
 	isVerifyingAll bool
@@ -45,6 +46,7 @@ func (s *Store) Tick() {
 		return
 	}
 	s.expireLookups()
+	s.tickSuspendedRuns()
 	s.startWork()
 	s.verifyNextBlocks()
 }
@@ -109,6 +111,7 @@ func (s *Store) handleError(err error) time.Duration {
 		}
 	} else if err != nil {
 		s.host.HandleError(err)
+		s.noteReadFailure(err)
 		return retryDelay
 	}
 	return 0
@@ -165,6 +168,7 @@ func (s *Store) loadRuns() {
 	var headers []header
 	var damages []*damageError
 	var temporaryNames []string
+	var readErrors []*unreadableError
 	s.submitExclusiveJob(iosched.Flush, 8*blockBytes, func(d *directory) error {
 		names, err := d.listNames()
 		if err != nil || len(names) == 0 {
@@ -173,9 +177,12 @@ func (s *Store) loadRuns() {
 		for _, name := range names {
 			if id, isRun := parseName(name); isRun {
 				var damage *damageError
+				var unreadable *unreadableError
 				switch loaded, err := d.readHeader(id); {
 				case errors.As(err, &damage):
 					damages = append(damages, damage)
+				case errors.As(err, &unreadable):
+					readErrors = append(readErrors, unreadable)
 				case err != nil:
 					return err
 				default:
@@ -187,10 +194,18 @@ func (s *Store) loadRuns() {
 		}
 		return d.syncNames() // The last process may have ended between a rename and its sync.
 	}, func(err error) {
+		for _, unreadable := range readErrors {
+			if s.retryTime = s.host.Now() + s.handleError(unreadable); !s.canSuspend(unreadable.run) {
+				err = unreadable
+			}
+		}
 		if err != nil {
 			return
 		}
 		s.isLoaded, s.obsoleteNames = true, temporaryNames
+		for _, unreadable := range readErrors {
+			s.suspendRun(unreadable)
+		}
 		for _, loaded := range headers {
 			s.addRun(&run{header: loaded})
 		}
@@ -287,6 +302,7 @@ func (s *Store) verifyNextBlocks() {
 		}
 		if err == nil && slices.Contains(s.runs, v.run) {
 			v.run.verifyTime = s.host.Now() + verifyPeriod
+			delete(s.failuresByRun, v.run.runID)
 			if v.filter != nil {
 				v.run.filter, v.filter = v.filter, nil
 			}

@@ -178,6 +178,8 @@ func (d *directory) readBlocks(id runID, index, count int64) ([]byte, error) {
 		err = nil
 	case errors.Is(err, io.EOF):
 		err = &damageError{id, index, "is beyond the end of the file"}
+	case vfs.IsMediaError(err):
+		err = &unreadableError{id, err}
 	}
 	return blocks, errors.Join(err, file.Close())
 }

@@ -77,7 +77,7 @@ type Store struct {
 // Start gives the store its directory, in which it ignores the files of others.
 func (s *Store) Start(host Host, budget *Budget, fs vfs.FS, path string) {
 	s.host, s.budget, s.directory = host, budget, directory{fs: fs, path: path}
-	s.lookups = map[Key]*lookup{}
+	s.lookups, s.failuresByRun = map[Key]*lookup{}, map[runID]readFailures{}
 }
 
 // IsStarted reports whether Start was called.

@@ -84,7 +84,7 @@ func (s *Store) SaveTimeFloor(offset, appendTime int64) (vfs.Usage, error) {
 func (l *storeLoader) loadTimeFloors() error {
 	content, err := vfs.ReadSmallFile(l.fs, path.Join(l.directory, timeFloorsName))
 	l.usage.ReadBytes += vfs.Alignment
-	if errors.Is(err, vfs.ErrDamaged) {
+	if errors.Is(err, vfs.ErrDamaged) || l.options.SkipsUnreadableManifest && vfs.IsMediaError(err) {
 		return nil
 	}
 	reader := fieldReader{remaining: content}

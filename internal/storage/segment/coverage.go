@@ -17,9 +17,11 @@ type Coverage struct {
 	CompactedThrough int64 // below this offset, all content is durably compacted to at least this point
 	PurgedThrough    int64 // below this offset, no tombstone remains
 	// MaxProgress is the furthest that a local pass has got, even if the store has lost an earlier range since.
-	MaxProgress Progress
-	DamageCount int64 // ranges dropped since Open because they failed verification
-	LastDamage  Damage
+	MaxProgress        Progress
+	DamageCount        int64 // ranges dropped since Open because they failed verification
+	LastDamage         Damage
+	HasSuspendedRanges bool // see RetrySuspendedRange
+	HasSkippedFiles    bool // see ReleaseSkippedFiles
 	// EndDigest is the log's running digest at the end of Written, or 0 if that is unknown.
 	EndDigest  uint64
 	References References

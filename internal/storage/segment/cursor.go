@@ -59,8 +59,16 @@ func (s *Store) dropDamagedRange(file *segmentFile, damaged Range) bool {
 
 // reportDamage turns damaged into a gap and returns the error for the caller.
 func (s *Store) reportDamage(file *segmentFile, damaged Range, cause error) error {
+	return s.dropAndReport(file, damaged, cause, func() {})
+}
+
+// dropAndReport calls prepareDrop under the mutex.
+func (s *Store) dropAndReport(file *segmentFile, damaged Range, cause error, prepareDrop func()) error {
 	var isDropped bool
-	s.update(func() { isDropped = s.dropDamagedRange(file, damaged) })
+	s.update(func() {
+		prepareDrop()
+		isDropped = s.dropDamagedRange(file, damaged)
+	})
 	if !isDropped {
 		return errMoved
 	}
@@ -86,7 +94,11 @@ func (s *Store) loadIndex(v *view, usage *vfs.Usage) error {
 	}
 	var loaded *header
 	if err := s.useView(v, usage, func(file dataFile) (err error) {
-		loaded, err = file.loadHeader()
+		if loaded, err = file.loadHeader(); vfs.IsMediaError(err) {
+			if matching, slotErr := file.loadMatchingSlot(&v.layout.summary); slotErr == nil {
+				loaded, err = matching, nil
+			}
+		}
 		return err
 	}); err != nil {
 		s.noteFailedRead(Range{v.Start, v.Start + 1}, err)

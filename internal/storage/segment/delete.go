@@ -13,6 +13,9 @@ import (
 // made obsolete. It seals the segment that logStart has entered, so that it can be deleted in its turn.
 func (s *Store) DeleteStep(logStart int64) (isDone bool, usage vfs.Usage, err error) {
 	isFirstExpired := func() bool { return len(s.extents) > 0 && s.extents[0].End <= logStart }
+	if s.GetCoverage().HasSuspendedRanges {
+		s.update(func() { s.releaseSuspended([]Range{{0, logStart}}) })
+	}
 	s.mutex.Lock()
 	s.sealBelow(logStart)
 	hasExpired := isFirstExpired()

@@ -70,12 +70,15 @@ func (s *Store) cutExtents(removed Range, matches func(*segmentFile) bool) bool 
 
 // retireIfUnused queues a file without extents for deletion.
 func (s *Store) retireIfUnused(file *segmentFile) {
-	if !s.hasExtent(file) && !slices.Contains(s.obsoleteIDs, file.id) {
+	if s.hasExtent(file) || slices.Contains(s.obsoleteIDs, file.id) {
+		return
+	}
+	s.resident = slices.DeleteFunc(s.resident, func(other *segmentFile) bool { return other == file })
+	if !s.isSuspended(file) {
 		s.obsoleteIDs = append(s.obsoleteIDs, file.id)
 		if file.written.hasReferences() {
 			s.obsoleteReferrers = append(s.obsoleteReferrers, file)
 		}
-		s.resident = slices.DeleteFunc(s.resident, func(other *segmentFile) bool { return other == file })
 	}
 }
 

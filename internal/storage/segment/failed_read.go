@@ -7,7 +7,7 @@ import (
 	"pacelog/internal/storage/vfs"
 )
 
-// maxRecheckErrorCount ends the recheck of a file that is unreadable as a whole, which is not taken for damage.
+// maxRecheckErrorCount ends the recheck of a store that is unreadable as a whole, which is not taken for damage.
 const maxRecheckErrorCount = 4 * maxScrubFailureCount
 
 // failedRead is a range whose read has returned an I/O error. Its reader is stuck, so it does not wait for the sweep.

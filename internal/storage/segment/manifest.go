@@ -1,10 +1,12 @@
 package segment
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 
 	"pacelog/internal/storage/vfs"
 )
@@ -87,7 +89,7 @@ func (s *Store) repairManifest(usage *vfs.Usage) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if errors.Is(err, vfs.ErrDamaged) {
+	if errors.Is(err, vfs.ErrDamaged) || vfs.IsMediaError(err) {
 		return s.saveManifest(getCurrentMarks, usage)
 	}
 	return err
@@ -112,7 +114,7 @@ func (s *Store) saveManifest(mark func(extent) marks, usage *vfs.Usage) error {
 	var finalFiles []*segmentFile
 	s.mutex.Lock()
 	saved := manifest{nextID: s.nextID}
-	for _, current := range s.extents {
+	for _, current := range slices.Concat(s.extents, s.suspended) {
 		durable := current.file.durable
 		entry := manifestEntry{served: current.intersect(durable.Range), marks: mark(current), id: current.file.id, summary: durable.summary}
 		if current.file.isFinal() {
@@ -127,6 +129,7 @@ func (s *Store) saveManifest(mark func(extent) marks, usage *vfs.Usage) error {
 	s.isManifestStale = false
 	s.mutex.Unlock()
 
+	slices.SortFunc(saved.entries, func(a, b manifestEntry) int { return cmp.Compare(a.served.Start, b.served.Start) })
 	content := saved.encode()
 	usage.Add(vfs.Usage{WrittenBytes: int64(vfs.AlignUp(len(content))), SyncCount: 2})
 	err := vfs.WriteSmallFile(s.fs, path.Join(s.directory, manifestName), content)

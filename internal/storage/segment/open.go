@@ -104,7 +104,7 @@ func parseID(name, suffix string) (int64, bool) {
 
 func (l *storeLoader) loadManifest() error {
 	loaded, err := l.readManifest(&l.usage)
-	if errors.Is(err, vfs.ErrDamaged) {
+	if errors.Is(err, vfs.ErrDamaged) || l.options.SkipsUnreadableManifest && vfs.IsMediaError(err) {
 		l.isManifestStale = true
 		return nil
 	}
@@ -139,7 +139,12 @@ func (l *storeLoader) loadSegment(id int64) error {
 		return file.sync()
 	})
 	file := l.files[id]
-	if errors.Is(err, vfs.ErrDamaged) || err == nil && loaded.isEmpty() {
+	isSkipped := l.options.SkipsUnreadableFiles && vfs.IsMediaError(err)
+	if isSkipped {
+		l.skippedIDs, l.lastDamage = append(l.skippedIDs, id), Damage{Path: l.getPath(id, segmentSuffix)}
+		l.damageCount++
+	}
+	if isSkipped || errors.Is(err, vfs.ErrDamaged) || err == nil && loaded.isEmpty() {
 		if file != nil {
 			l.dropDamagedRange(file, file.written.Range)
 		}
@@ -182,6 +187,9 @@ func (l *storeLoader) removeUnusedFiles(names []string) error {
 	isUsed := make(map[int64]bool, len(l.extents))
 	for index := range l.extents {
 		isUsed[l.extents[index].file.id] = true
+	}
+	for _, id := range l.skippedIDs {
+		isUsed[id] = true
 	}
 	var unusedNames []string
 	for _, name := range names {

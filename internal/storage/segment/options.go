@@ -17,6 +17,8 @@ type Options struct {
 	// OnCodecError, unless nil, is told of a columnar block that failed its verification and was stored with zstd.
 	// Both functions are called from any goroutine.
 	OnCodecError func(error)
+	// After a vfs.IsMediaError, Open fails unless these let it do without the small files, or without a segment.
+	SkipsUnreadableManifest, SkipsUnreadableFiles bool
 	// ReadCache may be nil. Each ReadBatches then reads whole spans.
 	ReadCache *ReadCache
 	// ParentSyncs may be nil. Each new store then syncs its parent directory.

@@ -76,7 +76,10 @@ func (s *Store) readPartialSpan(requested Range, maxBytes int, usage *vfs.Usage)
 		err = read.readBlocks(stored, spanRange.End)
 	}
 	if err != nil {
-		return nil, ignoreDamage(err)
+		if err = ignoreDamage(err); err != nil {
+			s.noteFailedRead(Range{spanRange.Start, spanRange.End + 1}, err) // a read includes the next block's header
+		}
+		return nil, err
 	}
 	return stored, nil
 }

@@ -3,6 +3,7 @@ package segment
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/storage/wal"
@@ -11,14 +12,15 @@ import (
 const (
 	scrubStepBytes = 256 << 10
 	// maxScrubFailureCount read errors in a row at one span, while the file's header stays readable,
-	// indicate a bad sector. Any other I/O error may be transient and must not cost a copy of the data.
+	// indicate a bad sector. So do as many at a header, while other pages of the store stay readable.
 	maxScrubFailureCount = 8
 )
 
 type scrubPosition struct {
-	offset       int64
-	end          int64 // 0 means no limit
-	failureCount int
+	offset             int64
+	end                int64 // 0 means no limit
+	failureCount       int
+	headerFailureCount int
 }
 
 // SetScrubRange sets what remains of the current pass. By default a pass runs until it reaches the newest block.
@@ -64,7 +66,7 @@ func (s *Store) scrubNextChunk(position *scrubPosition, usage *vfs.Usage) error 
 
 func (s *Store) scrubView(v *view, position *scrubPosition, usage *vfs.Usage) error {
 	if err := s.loadIndex(v, usage); err != nil {
-		return err
+		return s.countHeaderFailure(v, position, err, usage)
 	}
 	first := v.layout.findSpan(v.Start)
 	end := first + 1
@@ -76,8 +78,9 @@ func (s *Store) scrubView(v *view, position *scrubPosition, usage *vfs.Usage) er
 	if readEnd == v.End || position.failureCount > 0 {
 		if err := s.useView(v, usage, func(file dataFile) error { return s.repairHeader(v, file) }); err != nil {
 			position.failureCount = 0
-			return err
+			return s.countHeaderFailure(v, position, err, usage)
 		}
+		position.headerFailureCount = 0
 	}
 	_, err := s.readSpans(v, first, end, usage)
 	if err == nil {
@@ -86,10 +89,33 @@ func (s *Store) scrubView(v *view, position *scrubPosition, usage *vfs.Usage) er
 		if position.failureCount++; position.failureCount < maxScrubFailureCount {
 			return err
 		}
-		err = s.reportDamage(v.file, v.layout.getSpanRange(first), err)
+		err = s.suspendRange(v.file, v.layout.getSpanRange(first), err)
 	}
 	position.failureCount = 0
 	return err
+}
+
+// countHeaderFailure suspends the file of v, and moves position past it, after maxScrubFailureCount media errors.
+func (s *Store) countHeaderFailure(v *view, position *scrubPosition, err error, usage *vfs.Usage) error {
+	if !vfs.IsMediaError(err) || !s.hasReadablePage(v, usage) {
+		position.headerFailureCount = 0
+		return err
+	}
+	if position.headerFailureCount++; position.headerFailureCount < maxScrubFailureCount {
+		return err
+	}
+	position.offset, position.headerFailureCount = v.End, 0
+	return s.suspendRange(v.file, v.layout.Range, err)
+}
+
+// hasReadablePage tells an error of v from one of the whole disk, by the last pages of its file and the first files.
+func (s *Store) hasReadablePage(v *view, usage *vfs.Usage) bool {
+	return slices.ContainsFunc(append(s.listViews(allOffsets, 2), *v), func(probed view) bool {
+		return s.useSegment(probed.file.id, usage, func(file dataFile) error {
+			_, err := file.read(probed.layout.endPosition-1, probed.layout.endPosition)
+			return err
+		}) == nil
+	})
 }
 
 // repairHeader rewrites each invalid header slot. It takes syncMutex only once a slot looks invalid,

@@ -77,6 +77,8 @@ type Store struct {
 	extents         []extent       // sorted and disjoint
 	resident        []*segmentFile // the files whose index is in memory, least recently used first
 	obsoleteIDs     []int64        // files without an extent, to be deleted
+	suspended       []extent       // see unreadable.go
+	skippedIDs      []int64        // see Options.SkipsUnreadableFiles
 	nextID          int64
 	deletedEnd      int64 // DeleteStep has removed extents up to here
 	damageCount     int64
@@ -101,7 +103,10 @@ func (s *Store) update(change func()) {
 	defer s.mutex.Unlock()
 	change()
 	s.evictIndexes()
-	s.coverage.Store(s.computeCoverage())
+	coverage := s.computeCoverage()
+	s.releaseSuspended(coverage.Durable)
+	coverage.HasSuspendedRanges, coverage.HasSkippedFiles = len(s.suspended) > 0, len(s.skippedIDs) > 0
+	s.coverage.Store(coverage)
 }
 
 func (s *Store) allocateID() int64 {

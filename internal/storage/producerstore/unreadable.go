@@ -1,0 +1,100 @@
+package producerstore
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"pacelog/internal/storage/iosched"
+)
+
+// A run whose reads keep failing becomes a gap, but the error may pass or hit every replica. It is therefore only
+// suspended: its file stays until the gaps are filled, and is listed again while no source fills them.
+
+const (
+	// maxReadFailureCount failures, at least retryDelay apart and without a successful verification, suspend a run.
+	maxReadFailureCount    = 4
+	suspendedRetryInterval = 10 * time.Second
+)
+
+// unreadableError is a vfs.IsMediaError from a run.
+type unreadableError struct {
+	run   runID
+	cause error
+}
+
+func (e *unreadableError) Error() string { return e.cause.Error() }
+
+func (e *unreadableError) Unwrap() error { return e.cause }
+
+type readFailures struct {
+	count    int
+	lastTime time.Duration
+}
+
+type unreadableState struct {
+	failuresByRun      map[runID]readFailures
+	suspendedRuns      []runID
+	suspendedRetryTime time.Duration
+}
+
+// canSuspend reports that the reads of a run have failed often enough, and that a source may replace it.
+func (s *Store) canSuspend(id runID) bool {
+	return s.failuresByRun[id].count >= maxReadFailureCount && len(s.host.ListSources()) > 0
+}
+
+// noteReadFailure has the run that err names verified, which repeats a lasting error until the run is suspended.
+func (s *Store) noteReadFailure(err error) {
+	unreadable, isUnreadable := errors.AsType[*unreadableError](err)
+	if !isUnreadable {
+		return
+	}
+	if failures := s.failuresByRun[unreadable.run]; s.host.Now() >= failures.lastTime+retryDelay {
+		s.failuresByRun[unreadable.run] = readFailures{failures.count + 1, s.host.Now()}
+	}
+	index := slices.IndexFunc(s.runs, func(held *run) bool { return held.runID == unreadable.run })
+	if index < 0 {
+		return
+	}
+	if s.runs[index].verifyTime = 0; s.canSuspend(unreadable.run) {
+		s.budget.releaseFilter(s.runs[index].filter)
+		s.runs = slices.Delete(s.runs, index, index+1)
+		s.suspendRun(unreadable)
+		s.refreshGaps()
+		s.host.HandleChange()
+	}
+}
+
+func (s *Store) suspendRun(unreadable *unreadableError) {
+	delete(s.failuresByRun, unreadable.run)
+	s.suspendedRuns, s.suspendedRetryTime = append(s.suspendedRuns, unreadable.run), s.host.Now()+suspendedRetryInterval
+	s.host.HandleDamage(s.directory.getPath(unreadable.run), unreadable)
+}
+
+func (s *Store) tickSuspendedRuns() {
+	if len(s.suspendedRuns) == 0 || s.isBusy {
+		return
+	}
+	id := s.suspendedRuns[0]
+	if s.IsComplete() {
+		s.suspendedRuns, s.obsoleteNames = s.suspendedRuns[1:], append(s.obsoleteNames, id.formatName())
+		return
+	}
+	if s.host.Now() < s.suspendedRetryTime || s.transfer != nil && s.transfer.output != nil {
+		return
+	}
+	var loaded header
+	s.submitExclusiveJob(iosched.Flush, blockBytes, func(d *directory) (err error) {
+		loaded, err = d.readHeader(id)
+		return err
+	}, func(err error) {
+		s.suspendedRuns = s.suspendedRuns[1:]
+		if err != nil {
+			s.suspendedRuns, s.suspendedRetryTime = append(s.suspendedRuns, id), s.host.Now()+suspendedRetryInterval
+			return
+		}
+		s.addRun(&run{header: loaded})
+		s.refreshGaps()
+		s.host.HandleChange()
+	})
+}

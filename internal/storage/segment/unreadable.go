@@ -1,0 +1,88 @@
+package segment
+
+import (
+	"cmp"
+	"slices"
+
+	"pacelog/internal/storage/vfs"
+)
+
+// A range whose reads keep failing becomes a gap, but the error may pass or hit every replica. Its extent is therefore
+// only suspended: the file and the manifest keep it until another file durably holds the range.
+
+// suspendRange is reportDamage for an I/O error.
+func (s *Store) suspendRange(file *segmentFile, unreadable Range, cause error) error {
+	return s.dropAndReport(file, unreadable, cause, func() {
+		for _, current := range s.extents {
+			if part := current.intersect(unreadable).intersect(file.durable.Range); current.file == file && !part.isEmpty() {
+				s.suspended = append(s.suspended, extent{Range: part, file: file})
+			}
+		}
+	})
+}
+
+// isSuspended requires the mutex.
+func (s *Store) isSuspended(file *segmentFile) bool {
+	return slices.ContainsFunc(s.suspended, func(current extent) bool { return current.file == file })
+}
+
+// releaseSuspended forgets the suspended parts of the sorted ranges. It requires the mutex.
+func (s *Store) releaseSuspended(ranges []Range) {
+	previous := s.suspended
+	s.suspended = nil
+	for _, current := range previous {
+		for _, part := range current.Subtract(ranges) {
+			s.suspended = append(s.suspended, extent{Range: part, file: current.file})
+		}
+	}
+	for _, current := range previous {
+		s.retireIfUnused(current.file)
+	}
+}
+
+// RetrySuspendedRange reads the start of one suspended extent, and serves it again if that succeeds.
+func (s *Store) RetrySuspendedRange() (usage vfs.Usage, err error) {
+	s.mutex.Lock()
+	if len(s.suspended) == 0 {
+		s.mutex.Unlock()
+		return usage, nil
+	}
+	retried := s.suspended[0]
+	expected := retried.file.durable.summary
+	s.suspended = append(s.suspended[1:], retried)
+	s.mutex.Unlock()
+	if err = s.useSegment(retried.file.id, &usage, func(file dataFile) error {
+		loaded, readErr := file.loadMatchingSlot(&expected)
+		if readErr == nil {
+			index := loaded.findSpan(retried.Start)
+			_, readErr = file.read(loaded.getSpanPosition(index), loaded.spans[index].endPosition)
+		}
+		return readErr
+	}); err != nil {
+		return usage, err
+	}
+	s.update(func() {
+		if slices.Contains(s.suspended, retried) {
+			s.overlayExtent(retried)
+		}
+	})
+	return usage, nil
+}
+
+// loadMatchingSlot reads the slots one at a time, so that a bad sector in one leaves the other.
+func (f dataFile) loadMatchingSlot(expected *summary) (_ *header, err error) {
+	for slot := range int64(slotCount) {
+		data, readErr := f.read(slot*vfs.Alignment, (slot+1)*vfs.Alignment)
+		if loaded, decodeErr := decodeHeader(data); decodeErr == nil && loaded.summary == *expected {
+			return loaded, nil
+		}
+		err = cmp.Or(err, readErr)
+	}
+	return nil, cmp.Or(err, vfs.ErrDamaged)
+}
+
+// ReleaseSkippedFiles lets DeleteStep remove the files that Options.SkipsUnreadableFiles has left out. The caller knows
+// that the store is complete without them. It does no I/O.
+func (s *Store) ReleaseSkippedFiles() {
+	s.update(func() { s.obsoleteIDs, s.skippedIDs = append(s.obsoleteIDs, s.skippedIDs...), nil })
+}

@@ -1,0 +1,13 @@
+package vfs
+
+import (
+	"errors"
+	"syscall"
+)
+
+// IsMediaError reports an error that a bad sector or a file system's own checksum causes, as opposed to a lack of
+// permission, descriptors or memory. It may still be transient.
+func IsMediaError(err error) bool {
+	number, _ := errors.AsType[syscall.Errno](err)
+	return number == syscall.EIO || number == syscall.ENODATA || number == syscall.EILSEQ || number == syscall.EBADMSG
+}
