@@ -40,6 +40,7 @@ type backfill struct {
 
 	gap          segment.Range // the oldest range that has not been received; empty if there is none
 	laterOffsets int64         // in the gaps after it
+	skippedEnd   int64         // no source offers the gaps below it, so the later ones go first
 	sources      []Source
 	offers       []offer
 	plan         plan
@@ -66,6 +67,8 @@ type receiver struct {
 	lastStreamID     uint64
 	remainingBytes   int64 // as of the last tick
 	unwrittenBytes   int64
+	abandoned        []abandonedRequest
+	abandonedExpiry  time.Duration
 	fixedRateBucket  load.TokenBucket // for Options.FixedBytesPerSecond
 	tickTime         time.Duration
 	nextLogTime      time.Duration
@@ -104,7 +107,9 @@ func (r *receiver) hasDiskSpace(b *backfill) bool {
 	return r.host.HasDiskSpace(b.group, b.gap.Start < b.plan.compactedEnd)
 }
 
-func (r *receiver) getInflightBytes() int64 { return r.window.usedBytes + r.unwrittenBytes }
+func (r *receiver) getInflightBytes() int64 {
+	return r.window.usedBytes + r.unwrittenBytes + r.getAbandonedBytes()
+}
 
 func (r *receiver) addGroup(group ids.Group) {
 	b := r.backfillsByGroup[group]
@@ -117,6 +122,9 @@ func (r *receiver) addGroup(group ids.Group) {
 
 func (r *receiver) handleTick(now time.Duration) {
 	r.remainingBytes = r.getRemainingBytes()
+	if now >= r.abandonedExpiry {
+		r.abandoned = nil
+	}
 	if len(r.backfills) == 0 || now == r.tickTime {
 		r.tickTime, r.meter, r.retrialCount = now, load.RateMeter{}, 0
 		return
@@ -154,7 +162,7 @@ func (r *receiver) refreshBackfill(b *backfill) {
 	if replica == nil {
 		r.setGaps(b, nil)
 	} else {
-		r.setGaps(b, replica.GetGaps())
+		r.setGaps(b, b.skipUnofferedGaps(replica.GetGaps()))
 	}
 	if !b.hasGap() {
 		r.writeBlocks(b)
@@ -176,6 +184,23 @@ func (r *receiver) refreshBackfill(b *backfill) {
 		}
 	}
 	r.updatePlan(b, replica)
+}
+
+// skipUnofferedGaps omits the ranges that no source holds, until only those remain.
+func (b *backfill) skipUnofferedGaps(gaps []segment.Range) []segment.Range {
+	if b.hasGap() && !b.hasPlan && len(b.offers) > 0 && b.queryInterval == maxQueryInterval {
+		b.skippedEnd = b.gap.End
+		for _, o := range b.offers {
+			if o.estimate.End > max(o.start, b.gap.Start) {
+				b.skippedEnd = min(b.skippedEnd, max(o.start, b.gap.Start))
+			}
+		}
+	}
+	if later := segment.SubtractRanges(gaps, []segment.Range{{End: b.skippedEnd}}); len(later) > 0 {
+		return later
+	}
+	b.skippedEnd = 0
+	return gaps
 }
 
 // setGaps selects the oldest range that has not been received. A stream continues while its position

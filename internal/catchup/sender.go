@@ -75,9 +75,14 @@ func (s *sender) handleQuery(peer ids.Node, query *message) {
 		}
 	}
 	if replica := s.findReplica(query.group, query.replicaID); replica != nil {
-		reply.estimate = replica.AcquireStore().EstimateRange(query.offsets)
-		replica.ReleaseStore()
+		store := replica.AcquireStore()
+		reply.estimate = store.EstimateRange(query.offsets)
 		heldEnd := reply.estimate.End
+		if part, isFound := store.FindPart(query.offsets); isFound && part.Start > query.offsets.Start {
+			reply.offsets.Start = part.Start // in case no source holds the start
+			reply.estimate = store.EstimateRange(reply.offsets)
+		}
+		replica.ReleaseStore()
 		if heldEnd < query.offsets.End && !slices.ContainsFunc(replica.GetGaps(), func(gap segment.Range) bool {
 			return gap.Start <= heldEnd && heldEnd < gap.End
 		}) {

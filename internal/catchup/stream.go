@@ -150,8 +150,10 @@ func (r *receiver) checkTimeout(b *backfill, now time.Duration) {
 	if speed := r.sourceSpeeds[stream.source]; speed != nil {
 		timeout = speed.getStreamTimeout()
 	}
+	timeout += getSlowestTransferTime(max(0, stream.blockBytes-maxChunkBytes)) // a block shows no progress until it is whole
 	if len(stream.requests) > 0 && now-stream.waitStart > timeout {
 		r.recordSourceSpeed(stream.source, 0, now-stream.waitStart).timeoutCount++
+		r.abandonOldestRequest(stream)
 		r.closeStream(b)
 	}
 }
@@ -243,6 +245,7 @@ func (r *receiver) handleRefusal(peer ids.Node, refusal *message) {
 func (r *receiver) handleChunk(peer ids.Node, chunk *message) {
 	b := r.findStream(peer, chunk)
 	if b == nil {
+		r.releaseAbandoned(peer, chunk)
 		r.sendMessage(peer, message{kind: kindClose, group: chunk.group, stream: chunk.stream})
 		return
 	}
