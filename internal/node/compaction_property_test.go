@@ -11,6 +11,7 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/transport"
 )
 
 const boundedAllowanceBytes = 256 << 10
@@ -162,4 +163,27 @@ func TestPassOverrulesAnEstimateWithoutGarbage(t *testing.T) {
 		return recordShape{key: index, zeroBytes: 100 << 10}
 	})
 	require.Less(t, l.leader.node.groups.FindGroup(l.id).GetCoverage().RawBytes, int64(1200<<10))
+}
+
+func TestFollowerThatCommitsNeedBoundsItsLogDuringAGap(t *testing.T) {
+	const retainBytes, inFlightBytes = 64 << 10, 256 << 10
+	s := newScenarioWithMemory(t, 8<<20)
+	require.NoError(t, s.alterTopicSetting("compaction.retain.bytes", fmt.Sprint(retainBytes)))
+	s.cutPower(s.third)
+	s.appendReplacedValues(10, 1)
+	s.runFor(time.Minute)
+	s.droppedLanes = []transport.Lane{transport.Bulk}
+	s.start(s.third)
+	s.setCompactionAllowance(boundedAllowanceBytes)
+	s.runFor(5 * time.Second)
+	s.cutPower(s.second)
+	load := s.startOpenLoop(&openLoop{
+		groups: []ids.Group{testGroup}, bytesPerSecond: 200e3, batchBytes: 2000, randomBytes: 1, maxPendingBytes: 64 << 10, timeout: time.Minute,
+	})
+	s.runFor(20 * time.Second)
+	require.NotEmpty(t, s.third.getGroup().GetGaps())
+	require.Less(t, s.third.getGroup().GetCoverage().UncompactedBytes, int64(3*retainBytes+2*boundedAllowanceBytes+inFlightBytes))
+	s.droppedLanes = nil
+	acknowledgedBytes := load.acknowledgedBytes
+	s.waitUntil("appends continue", func() bool { return load.acknowledgedBytes > acknowledgedBytes+1e6 })
 }

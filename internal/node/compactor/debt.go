@@ -119,9 +119,11 @@ func (c *Runner) isCompactionBlocked(g *group.Group) bool {
 	return g.HasGapBelow(c.getCompactionTarget(g).CompactionPoint)
 }
 
-// MustDropRecords never makes commits wait for a gap, which may have no source.
+// MustDropRecords never makes commits wait for a gap without a source. The leader has that gap too, and so the same
+// bound.
 func (c *Runner) MustDropRecords(g *group.Group) bool {
-	return c.isOverFollowerBound(g) && (!c.isCompactionBlocked(g) || !c.Backfill.IsPartOfEveryQuorum(g))
+	return c.isOverFollowerBound(g) &&
+		(!c.isCompactionBlocked(g) || !c.Backfill.IsPartOfEveryQuorum(g) || c.Stores.HasOtherReplicaInStep(g))
 }
 
 func (c *Runner) MustPauseBackfill(g *group.Group) bool {

@@ -47,6 +47,7 @@ type Disk interface {
 type Stores interface {
 	GetStore(g *group.Group) *segment.Store
 	HasOpenStore(g *group.Group) bool
+	HasOtherReplicaInStep(g *group.Group) bool
 	PauseForDeletion(g *group.Group, byteCount int64, resume func())
 	RunStoreJob(g *group.Group, class iosched.Class, estimatedBytes int, run func(*segment.Store) (vfs.Usage, error),
 		done func(error))
