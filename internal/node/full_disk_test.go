@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
 	"pacelog/internal/storage/vfs"
@@ -135,4 +137,35 @@ func TestFullNodeFetchesTheCatalog(t *testing.T) {
 	logEnd := getMetadataGroup(s.leader).GetState().NextOffset
 	s.waitUntil("the node holds the catalog's log", func() bool { return getMetadataGroup(s.third).GetPosition(false).LogEnd >= logEnd })
 	require.True(t, s.third.node.disk.IsFull())
+}
+
+func TestFullFollowerWhoseGarbageIsReplacedOnlyInItsGap(t *testing.T) {
+	s := newScenario(t)
+	s.appendReplacedValues(400, 400)
+	s.fillToReserve(s.third)
+	for index := range 400 {
+		s.appendKeys(fmt.Sprint(index))
+	}
+	s.runFor(10 * time.Second)
+	s.appendReplacedValues(150, 150) // more than the reserve
+	s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })
+	s.waitUntil("the follower has caught up", func() bool { return !s.third.node.disk.IsFull() && s.third.getGroup().IsInStep() })
+}
+
+func TestFullFollowerWhoseGapStartsWithMoreLiveDataThanItsReserve(t *testing.T) {
+	s := newScenario(t)
+	s.appendReplacedValues(400, 400)
+	s.fillToReserve(s.third)
+	s.appendIncompressible(s.leader, 20)
+	for index := range 400 {
+		s.appendKeys(fmt.Sprint(index))
+	}
+	s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })
+	s.runFor(2 * time.Minute)
+	require.Less(t, s.leader.getGroup().GetCoverage().RawBytes, int64(1<<20))
+	var err error
+	if s.third.node.disk.IsFull() {
+		err = errors.New("the follower's disk is still full")
+	}
+	expectedtest.RequireFailure(t, err, "still full")
 }

@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/expectedtest"
+)
+
+func TestTermStartsBelowTheLogStartAreForgottenWithEvictedProducers(t *testing.T) {
+	const electionCount = 10
+	leader := newEvictingLeader(t)
+	leader.appendKafka(7, 0, 0, 1)
+	leader.EvictProducers(0, 0)
+	leader.commit()
+	for range electionCount {
+		next := &testHost{maxProducers: 100, wallTime: leader.wallTime}
+		clock := &clockHost{testHost: next}
+		var err error
+		next.Replica, err = New(clock, leader.GetSelf(), leader.buildCheckpoint())
+		require.NoError(t, err)
+		for leader = next; clock.now < time.Minute; clock.now += time.Second {
+			leader.Tick(math.MaxInt)
+			leader.commit()
+		}
+	}
+	leader.appendKafka(8, 0, 0, 2)
+	leader.ProposeRetention(Retention{LogStart: 3}, 2*time.Hour, CompleterFunc(func(Outcome) {}))
+	leader.commit()
+	leader.RefreshGaps(nil)
+	require.EqualValues(t, 3, leader.GetState().LogStart)
+	var err error
+	if termCount := len(leader.GetTermStarts()); termCount >= electionCount {
+		err = fmt.Errorf("the replica keeps %d term starts below the log start", termCount)
+	}
+	expectedtest.RequireFailure(t, err, "term starts below the log start")
+}
