@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/storage/vfs"
+	"pacelog/internal/storage/vfs/memfs"
 )
 
 // readHookFS calls beforeRead with the byte range of each read, and fails the read with its error.
@@ -173,4 +174,32 @@ func TestHungReadEndsAndBlocksNoOtherFile(t *testing.T) {
 	require.NoError(t, s.readLocalOffset(s.third, 200))
 	s.runFor(10 * time.Minute)
 	require.Empty(t, s.third.node.health.GetDiskProblem())
+}
+
+func TestNodeRejoinsWithABadSectorOutsideItsStores(t *testing.T) {
+	for _, name := range []string{"/identity", "wal/manifest", "wal/000000.wal"} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenarioWithMemory(t, 512<<20)
+			s.appendKeys("a")
+			if !path.IsAbs(name) {
+				name = path.Join(s.third.node.directory.GetCurrentDirectory(), name)
+			}
+			s.restartWithBadPage(s.third, name, 0, new(true))
+			s.requireConvergence("a")
+		})
+	}
+}
+
+func TestLeaderThatCanReadNoSegmentHandsOver(t *testing.T) {
+	s := newScenarioWithFullSegments(t)
+	s.leader.fs.SetFaultHook(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.Read {
+			return syscall.EIO
+		}
+		return nil
+	})
+	require.ErrorIs(t, s.readLocalOffset(s.leader, 2), ErrUnavailable)
+	s.runFor(20 * time.Second)
+	require.Len(t, readValues(t, s.findLeader().node, Linearizable, s.awaitCall), 301)
+	require.Zero(t, s.leader.getGroup().GetCoverage().DamageCount)
 }

@@ -15,7 +15,7 @@ import (
 // loadIdentity returns the stored identity. If there is none that can be trusted, ResetCause says why.
 func (d *Directory) loadIdentity() (Identity, error) {
 	stored, err := d.ReadIdentity(d.Config.DataDirectory)
-	if !IsMissingOrDamaged(err) {
+	if !IsMissingOrDamaged(err) && (!vfs.IsMediaError(err) || !d.hasBadIdentityPage()) {
 		return stored, err
 	}
 	directories, err := d.ListIncarnationDirectories()
@@ -28,6 +28,18 @@ func (d *Directory) loadIdentity() (Identity, error) {
 		}
 	}
 	return Identity{Node: d.Config.ID}, err
+}
+
+// hasBadIdentityPage compares the identity file with a copy of it.
+func (d *Directory) hasBadIdentityPage() bool {
+	newRead := func(directory string) func() error {
+		return func() error {
+			_, err := d.ReadIdentity(directory)
+			return err
+		}
+	}
+	directories, err := d.ListIncarnationDirectories()
+	return err == nil && len(directories) > 0 && vfs.IsBadSector(newRead(d.Config.DataDirectory), newRead(directories[0]))
 }
 
 // RecoverDataDirectory loads the identity and calls replayWAL. Without an identity, or after vfs.ErrDamaged from

@@ -51,7 +51,10 @@ func (s *Scrubber) recheckStore(g *group.Group, store *segment.Store) {
 		return
 	}
 	state.isRechecking = true
-	s.Stores.RunStoreJob(g, iosched.ColdRead, stores.StepBytes, (*segment.Store).RecheckStep, func(error) {
+	s.Stores.RunStoreJob(g, iosched.ColdRead, stores.StepBytes, (*segment.Store).RecheckStep, func(err error) {
 		state.isRechecking = false // the store keeps the error, and reports damage in its coverage
+		if store.GetReadError() == nil {
+			s.Stores.NoteStoreError(g, "read", err) // an error that outlasts the recheck is one of the disk
+		}
 	})
 }

@@ -1,16 +1,18 @@
 package wal
 
-import "pacelog/internal/storage/vfs"
+import (
+	"errors"
+	"path/filepath"
 
-// badPageAttemptCount failed reads of a page, each followed by a successful one elsewhere, indicate a bad sector.
-const badPageAttemptCount = 8
+	"pacelog/internal/storage/vfs"
+)
 
 // readAroundBadPages fills extent, with a wrong checksum in place of each bad page, so that recovery treats it as any
 // other damage. It reports false if no page is bad, or if the error may be one of the whole file.
 func (r *reader) readAroundBadPages(file vfs.File, extent []byte, offset int64) (hasBadPage bool) {
 	for ; len(extent) > 0; extent, offset = extent[pageBytes:], offset+pageBytes {
 		page := extent[:pageBytes]
-		if _, err := file.ReadAt(page, offset); err == nil {
+		if readPage(file, page, offset) == nil {
 			continue
 		}
 		if !r.isBadPage(file, page, offset) {
@@ -26,13 +28,22 @@ func (r *reader) readAroundBadPages(file vfs.File, extent []byte, offset int64) 
 
 func (r *reader) isBadPage(file vfs.File, buffer []byte, offset int64) bool {
 	otherOffset := (offset + vfs.AlignUp(r.ring.fileBytes/2)) % r.ring.fileBytes
-	for range badPageAttemptCount {
-		if _, err := file.ReadAt(buffer, offset); !vfs.IsMediaError(err) {
-			return false
+	return vfs.IsBadSector(func() error { return readPage(file, buffer, offset) }, func() error { return readPage(file, buffer, otherOffset) })
+}
+
+func readPage(file vfs.File, buffer []byte, offset int64) error {
+	_, err := file.ReadAt(buffer, offset)
+	return err
+}
+
+// hasBadManifestPage compares the manifest with the first file of the log.
+func (r *ring) hasBadManifestPage() bool {
+	names, err := r.fs.List(r.directory)
+	return err == nil && len(names) > 0 && vfs.IsBadSector(r.readManifest, func() error {
+		file, openErr := r.fs.Open(filepath.Join(r.directory, names[0]), vfs.Existing)
+		if openErr != nil {
+			return openErr
 		}
-		if _, err := file.ReadAt(buffer, otherOffset); err != nil {
-			return false
-		}
-	}
-	return true
+		return errors.Join(readPage(file, vfs.NewBuffer(pageBytes), 0), file.Close())
+	})
 }

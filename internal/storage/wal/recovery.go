@@ -88,7 +88,9 @@ func replayIntactPayloads(fs vfs.FS, directory string, replay func(sequence uint
 //	newest record corrupt                                    damaged: the write had reached every sector
 //	a record from the release point to the last not complete damaged
 func (l *Log) recoverState(replay func(sequence uint64, payload []byte) error) error {
-	if err := l.ring.readManifest(); err != nil {
+	if err := l.ring.readManifest(); vfs.IsMediaError(err) && l.ring.hasBadManifestPage() {
+		return fmt.Errorf("%w: %w", vfs.ErrDamaged, err)
+	} else if err != nil {
 		return err
 	}
 	if err := l.ring.openFiles(); err != nil {
