@@ -1,0 +1,41 @@
+# One bad sector was never repaired, and could stop a node
+
+## How it showed
+
+Models that had not written the code, testing storage and consensus, made one page unreadable: in the WAL, a manifest, a segment header, a
+span and a producer file. The node did not start, stayed failed, or failed those reads for good. The scrubber skipped the rest of the store.
+
+## Cause
+
+Only an I/O error in a read of whole spans was ever taken for damage.
+
+## Fix
+
+A read that keeps failing with a media error is damage, but discards nothing.
+
+| File | What happens |
+|---|---|
+| Segment span or header | After 8 failures beside a readable page, the range is suspended: it is a gap, but stays in its file and the manifest until it is replaced, and is tried again every 5 s |
+| Segment header at startup | After 8 failed opens, and with another replica in step, the store opens without the file, which is deleted once the replica is in step |
+| Segment manifest | It is rebuilt after 8 failed opens |
+| Producer file | It is suspended after 4 failures, and tried again every 10 s |
+| WAL page, WAL manifest, identity | 8 failures between successful reads of another page count as a wrong checksum. If the page is needed, the data is quarantined |
+| A store without a readable page | It is a problem of the disk, so the leader hands over |
+
+The scrubber skips only the file that it cannot read.
+
+## Failed attempt
+
+Suspending a file without any readable page beside it opened gaps whenever a whole disk failed its reads. Three existing tests rejected
+that.
+
+## Cost
+
+The node counts as failed for the seconds that this takes at startup or in a producer file, and loses its leaderships. The attempts in the
+WAL follow each other at once, so a passing error of one page can cause a rebuild.
+
+## Tests
+
+`TestBadSectorInAStoreIsRepaired`, `TestReadErrorsOnAllReplicasDiscardNoRecord`, `TestScrubberContinuesAfterAnUnreadableSegment`,
+`TestUnreadableRunIsFetchedAndThenDeleted`, `TestBadSectorIsDamageOnlyWhereTheLogNeedsIt`, `TestNodeRejoinsWithABadSectorOutsideItsStores`,
+`TestLeaderThatCanReadNoSegmentHandsOver`

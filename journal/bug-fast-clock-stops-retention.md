@@ -1,0 +1,29 @@
+# One entry from a fast clock stopped retention, erasure and compaction
+
+## How it showed
+
+A model that had not written the code, testing wrong clocks, set one of three clocks 30 days ahead while another node restarted. Nothing was
+deleted afterwards, and a topic with a minimum compaction lag refused appends.
+
+## Cause
+
+The median of two clocks is one of them. A search by age ends at the first block that is not old.
+
+## Fix
+
+With fewer than three live clocks, the last report of a stopped peer is continued. A node that has heard only one peer can still date an
+entry in the future, so each use bears that:
+
+| Use | A time in the future | A time in the past |
+|---|---|---|
+| Retention, compaction lags | The file counts as appended when the leader noticed it, or with the next file | The upper median dates it; [a lone clock gets a floor](bug-lone-clock-deletes-records.md) |
+| The flush before an erasure | It starts at once | It starts early |
+| The purge of tombstones | The leader also counts on its monotonic clock | As for retention, without the floor |
+
+## Cost
+
+The cap is in memory, so a restart renews it for the newest file. A `LogAppendTime` that was stored stays wrong.
+
+## Tests
+
+`TestOneWrongClockIsOutvotedWhileAnotherNodeIsDown`, `TestEntryFromTheFutureStopsNoDeletion`

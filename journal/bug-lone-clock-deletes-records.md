@@ -1,0 +1,29 @@
+# One wrong clock at startup deleted a single replica's new records
+
+## How it showed
+
+A model that had not written the code, testing the core, started one node 5 s before the others with a clock that was wrong by 30 days. A
+retention of 7 days deleted all 20 records within a minute.
+
+## Cause
+
+A slow clock dated the appends while no peer could contradict it. A fast clock judged them old, because the guard applied only to an
+isolated node, which a sole metadata voter never is.
+
+## Fix
+
+Nothing is old until a peer has told its time, unless the catalog has no other node. Appends that a sole voter took before that count as
+appended at that moment. The store's file `time-floors` keeps this across restarts, and 0.3.0 ignores it.
+
+## Rejected
+
+Refusing appends until a peer answers would stop topics that need no other node.
+
+## Cost
+
+A node that starts alone deletes by size only until a peer answers or the others are decommissioned. The floors are local: a replica added
+later, or a restore, has only the stored times.
+
+## Tests
+
+`TestWrongClockAtStartupDeletesNoRecordOfASingleReplica`
