@@ -41,5 +41,5 @@ func TestFingerprintCoversKeysValuesAndHeaders(t *testing.T) {
 func TestStoredFingerprintsNeverChange(t *testing.T) {
 	fingerprints, err := Validate(Build([]Record{{Key: []byte("key"), Value: []byte("first")}, {Value: []byte("second")}}), false)
 	require.NoError(t, err)
-	require.Equal(t, Fingerprints{Hash: 0x1320970aead, Checksum: 0x7c0de52a90}, fingerprints)
+	require.Equal(t, Fingerprints{Hash: 0x1320970aead, TimedHash: 0x174dffa1e29, Checksum: 0x7c0de52a90}, fingerprints)
 }

@@ -46,8 +46,9 @@ func Validate(data []byte, requireKeys bool) (Fingerprints, error) {
 			recordErr = fmt.Errorf("%w: record %d has no key, which a compacted topic requires", ErrInvalidRecord, index)
 		}
 		index++
-		content.addRecord(&record)
-		maxTimestamp = max(maxTimestamp, b.getTimestamp(&record))
+		timestamp := b.getTimestamp(&record)
+		content.addRecord(&record, timestamp)
+		maxTimestamp = max(maxTimestamp, timestamp)
 		return recordErr == nil
 	})
 	if err != nil {

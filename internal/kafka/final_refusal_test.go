@@ -48,3 +48,22 @@ func TestBatchAfterFinalErrorsNamesTheSkippedSequences(t *testing.T) {
 	require.Nil(t, c.getSkippedSequence(buildPartition(1)))
 	require.Nil(t, c.getSkippedSequence(buildPartition(4)))
 }
+
+func TestTimestampsAreStableOnlyForClientsThatMayReuseSequences(t *testing.T) {
+	h := startHarness(t)
+	c, held := h.connect(), h.node.holdAppends()
+	hasStableTimestamps := func(version int16) bool {
+		request := newProduce(version, testTopic, 0, buildBatch(10))
+		c.send(request)
+		appended := <-held
+		h.node.commit(appended)
+		receive[*kmsg.ProduceResponse](c, request)
+		return appended.Fingerprint.HasStableTimestamps
+	}
+	require.False(t, hasStableTimestamps(7))
+	require.True(t, hasStableTimestamps(11))
+	for name, expected := range map[string]bool{"kgo": true, "sarama": false} {
+		exchange[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: name, ClientSoftwareVersion: "v1.20.7"})
+		require.Equal(t, expected, hasStableTimestamps(11), name)
+	}
+}

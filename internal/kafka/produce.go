@@ -185,6 +185,7 @@ func (c *connection) queueAppend(p *produce, partition *producePartition, topic 
 	if c.takeProduceNotice(records) {
 		return errFailureNotice
 	}
+	fingerprint.HasStableTimestamps = p.hasStableTimestamps()
 	c.refused.recordAdmission(partition)
 	p.pendingCount.Add(1)
 	c.pendingAppends = append(c.pendingAppends, &node.AppendRequest{

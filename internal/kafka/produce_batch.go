@@ -3,6 +3,7 @@ package kafka
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"time"
 
 	"pacelog/internal/batch"
@@ -51,6 +52,15 @@ func (p *produce) prepareBatch(records batch.Batch, config *controller.TopicConf
 		records = bytes.Clone(records)
 	}
 	return records, fingerprint, config.ApplyTimestampRules(records, time.Now)
+}
+
+// sequenceReusingSoftware matches franz-go before 1.22, which gives a cancelled batch's sequences to new records.
+var sequenceReusingSoftware = regexp.MustCompile(`^kgo v?1\.(1?\d|2[01])\.`)
+
+// hasStableTimestamps reports whether other timestamps mean other records. sarama and KafkaJS take the time again for
+// a retry. franz-go up to 1.20 names itself only on its first connection, but unlike KafkaJS uses flexible versions.
+func (p *produce) hasStableTimestamps() bool {
+	return !p.connection.neverReusesSequences && p.header.version >= 9
 }
 
 // reserveExpansion covers a decompressed batch. The request already holds memory, so it may not wait for more.

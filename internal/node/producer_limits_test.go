@@ -104,19 +104,60 @@ func TestRecoveryFromSegmentsKeepsNamedProducers(t *testing.T) {
 	expectedtest.RequireFailure(t, c.checkRetryWritesNothing(buildRetry), "written again")
 }
 
-func TestRecoveryRebuildsLostProducerFilesFromTheLog(t *testing.T) {
+// loseProducerFiles returns a stopped cluster that has lost the state of a producer with one batch.
+func loseProducerFiles(t *testing.T) *kafkaConnection {
 	c := newScenario(t).connectProducer()
 	c.requireResult(nil, 0, "a")
 	c.setClusterSetting("producer.expiry", "1s")
-	source := c.second
-	c.waitUntil("the producer is evicted", func() bool { return source.getGroup().HasEvictedProducers() })
-	c.moveToSegments(source)
+	c.waitUntil("the producer is evicted", func() bool { return c.leader.getGroup().HasEvictedProducers() })
+	for _, m := range c.members {
+		c.moveToSegments(m)
+	}
 	c.cutPower(c.members...)
-	for _, file := range source.fs.ListFiles() {
-		if strings.HasSuffix(file.Path, ".run") {
-			require.NoError(t, source.fs.Remove(file.Path))
+	for _, m := range c.members {
+		for _, file := range m.fs.ListFiles() {
+			if strings.HasSuffix(file.Path, ".run") {
+				require.NoError(t, m.fs.Remove(file.Path))
+			}
 		}
 	}
+	return c
+}
+
+func TestRepairUnderALeaderRebuildsLostProducerFiles(t *testing.T) {
+	c := loseProducerFiles(t)
+	c.start(c.members...)
+	c.runFor(10 * time.Second)
+	request := RecoveryRequest{Group: testGroup, KeepsMembership: true, AbandonsProducers: true}
+	c.awaitCall(func(done func(error)) { c.findLeader().node.RecoverGroup(request, done) })
+	expectedtest.RequireFailure(t, c.checkRetryWritesNothing(func() *AppendRequest { return c.buildRequest(0, "a") }), "written again")
+}
+
+func TestResendInANewEpochIsWrittenOnce(t *testing.T) {
+	c := newScenario(t).connectProducer()
+	c.requireResult(nil, 0, "a")
+	c.epoch++
+	expectedtest.RequireFailure(t, c.checkRetryWritesNothing(func() *AppendRequest { return c.buildRequest(0, "a") }), "written again")
+}
+
+func TestOldRetryIsAnsweredWithinItsTimeoutOnASlowDisk(t *testing.T) {
+	c := newScenarioWithTimedDisks(t, 1<<20).connectProducer()
+	for sequence := range uint32(10) {
+		c.requireResult(nil, sequence, fmt.Sprint(sequence))
+		c.appendIncompressible(c.findLeader(), 5)
+		c.runFor(2 * time.Second)
+	}
+	c.runFor(time.Minute)
+	err := c.sendRequest(c.findLeader(), c.buildRequest(0, "0"))
+	if errors.Is(err, replica.ErrDuplicate) {
+		err = nil
+	}
+	expectedtest.RequireFailure(t, err, replica.ErrSearchUnfinished.Error())
+}
+
+func TestRecoveryRebuildsLostProducerFilesFromTheLog(t *testing.T) {
+	c := loseProducerFiles(t)
+	source := c.second
 	c.start(source)
 	c.runFor(5 * time.Second)
 	require.True(t, source.getGroup().GetProducerStore().HasGaps())

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -186,4 +187,40 @@ func TestResendSkipsOnlyTheSequencesThatItsClientHasGivenUp(t *testing.T) {
 	require.NoError(t, sendBatch(3, 4))
 	c.requireResult(replica.ErrSequenceTooOld, 3, "3")
 	c.requireConvergence("1", "2", "4")
+}
+
+func TestStableTimestampsDistinguishEqualValues(t *testing.T) {
+	runAtEachVersion(t, func(t *testing.T, s *scenario) {
+		c := s.connectProducer()
+		sendCopy := func(original *AppendRequest, hasStableTimestamps bool) error {
+			request := *original
+			request.Batch, request.Fingerprint.HasStableTimestamps = bytes.Clone(request.Batch), hasStableTimestamps
+			return c.sendRequest(c.leader, &request)
+		}
+		first := c.buildRequest(0, "open")
+		c.runFor(time.Second)
+		second := c.buildRequest(0, "open")
+		for _, hasStableTimestamps := range []bool{true, true, false} {
+			require.NoError(t, sendCopy(first, hasStableTimestamps))
+		}
+		require.ErrorIs(t, sendCopy(second, true), replica.ErrSequenceReused)
+		require.NoError(t, sendCopy(second, true))
+		c.requireConvergence("open", "open")
+
+		for sequence := range uint32(5) {
+			c.requireResult(nil, 1+sequence, "later")
+		}
+		require.ErrorIs(t, sendCopy(second, true), replica.ErrDuplicate)
+		require.ErrorIs(t, sendCopy(c.buildRequest(0, "open"), true), replica.ErrSequenceConflict)
+	})
+}
+
+func TestBatchDoesNotOvertakeARefusedOneWithAnEqualChecksum(t *testing.T) {
+	runAtEachVersion(t, func(t *testing.T, s *scenario) {
+		c := s.connectProducer()
+		c.requireResult(nil, 0, appendOwnChecksum("speed=074"))
+		// The node becomes the leader between two batches of one connection.
+		require.ErrorIs(t, c.sendRequest(c.second, c.buildRequest(0, appendOwnChecksum("door=open"))), ErrNotLeader)
+		c.requireResult(replica.ErrSequenceGap, 1, "next")
+	})
 }

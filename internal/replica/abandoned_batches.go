@@ -69,7 +69,12 @@ func (p *producer) requiresResend(next *producerSequence, refusedBatches BatchLi
 	}
 	for _, refused := range refusedBatches {
 		outcome := p.checkKafkaSequence(&producerSequence{sequence: refused.sequence, check: refused.check})
-		if outcome != nil && errors.Is(outcome.Err, ErrSequenceConflict) {
+		if outcome == nil {
+			continue
+		}
+		// Only a hash shows that the refused batch is the stored one.
+		if errors.Is(outcome.Err, ErrSequenceConflict) || outcome.IsDuplicate &&
+			kafkaCheck(p.window[p.findSequence(refused.sequence)].check).getFingerprint()&batch.HashFlag == 0 {
 			return true
 		}
 	}

@@ -107,8 +107,9 @@ func (r *Replica) checkKnownProducer(known *producer, p *Proposal, s *producerSe
 		return &Outcome{Err: ErrSequenceGap}
 	}
 	compared, index := *s, known.findSequence(s.sequence)
-	if index >= 0 && !s.isNamed() && kafkaCheck(known.window[index].check).getFingerprint()&batch.HashFlag == 0 {
-		compared.check = uint64(newKafkaCheck(p.Batch.GetOffsetCount(), p.Fingerprint.Checksum))
+	if index >= 0 && !s.isNamed() {
+		fingerprint := selectComparableFingerprint(p.Fingerprint, kafkaCheck(known.window[index].check).getFingerprint())
+		compared.check = uint64(newKafkaCheck(p.Batch.GetOffsetCount(), fingerprint))
 	}
 	outcome := known.checkSequence(&compared)
 	if outcome != nil && outcome.IsDuplicate {

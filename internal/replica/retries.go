@@ -29,12 +29,25 @@ type Comparison struct {
 // SelectFingerprint returns the fingerprint that a group stores at clusterVersion.
 func SelectFingerprint(fingerprints batch.Fingerprints, clusterVersion version.Cluster) batch.Fingerprint {
 	switch {
+	case clusterVersion >= version.Cluster4 && fingerprints.HasStableTimestamps:
+		return fingerprints.TimedHash
 	case clusterVersion >= version.Cluster4:
 		return fingerprints.Hash
 	case clusterVersion == version.Cluster3:
 		return fingerprints.Checksum
 	}
 	return 0
+}
+
+// selectComparableFingerprint returns the one of fingerprints to compare with stored.
+func selectComparableFingerprint(fingerprints batch.Fingerprints, stored batch.Fingerprint) batch.Fingerprint {
+	switch {
+	case stored&batch.HashFlag == 0:
+		return fingerprints.Checksum
+	case stored == fingerprints.Hash || stored == fingerprints.TimedHash:
+		return stored
+	}
+	return SelectFingerprint(fingerprints, version.Cluster4)
 }
 
 // verifyRetry returns the outcome of a proposal that resembles known.window[index], or nil if it must be written again.

@@ -179,6 +179,9 @@ func (k *kafkaClient) readResponses() {
 		case errors.Is(a.response.Err, replica.ErrSequenceConflict):
 			k.bumpEpoch()
 			k.endRound()
+		case errors.Is(a.response.Err, replica.ErrSequenceTooOld) && a.offset >= 0 && !k.hasFingerprints:
+			k.window = slices.Delete(k.window, 0, 1) // a final error: retention or compaction has left nothing to compare
+			k.endRound()
 		case errors.Is(a.response.Err, replica.ErrPermanentGap):
 			c.fail(checkAtMostOnce, "%v makes its client renumber its batches: %v", a, a.response.Err)
 		default:

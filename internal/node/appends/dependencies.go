@@ -93,8 +93,8 @@ type Access interface {
 
 // Reads is implemented by reads.Service.
 type Reads interface {
-	CompareStoredBatch(g *group.Group, retry batch.Batch, offset int64, deadline time.Duration, done func(error))
-	CompareOldRetry(g *group.Group, retry batch.Batch, endOffset int64, deadline time.Duration, done func(error))
+	CompareStoredBatch(g *group.Group, retry batch.Batch, comparesTimestamps bool, offset int64, deadline time.Duration, done func(error))
+	CompareOldRetry(g *group.Group, retry batch.Batch, comparesTimestamps bool, endOffset int64, deadline time.Duration, done func(error))
 }
 
 // Metadata is implemented by metadata.Service.

@@ -20,7 +20,7 @@ func (r *Request) awaitComparison(offset int64) attemptOutcome {
 	if r.comparison == nil || r.comparison.Offset != offset {
 		comparison := &replica.Comparison{Offset: offset}
 		r.comparison = comparison
-		s.Reads.CompareStoredBatch(g, r.Batch, offset, deadline, func(result error) {
+		s.Reads.CompareStoredBatch(g, r.Batch, r.Fingerprint.HasStableTimestamps, offset, deadline, func(result error) {
 			s.Loop.Post(func() { // the flow is not parked yet if the result is immediate
 				comparison.Result = result
 				s.ReleaseHeldAppends(g)
@@ -37,12 +37,15 @@ func (c *appendCompleter) Complete(outcome replica.Outcome) {
 	switch r := (*Request)(c); {
 	case errors.Is(outcome.Err, replica.ErrDuplicate):
 		// Clients take ErrDuplicate for success, and the producer's state has no fingerprint of this batch.
-		r.service.Reads.CompareOldRetry(r.group, r.Batch, outcome.BaseOffset, r.arrivalTime+r.Timeout/2, func(err error) {
+		reads, deadline := r.service.Reads, r.arrivalTime+r.Timeout/2
+		reads.CompareOldRetry(r.group, r.Batch, r.Fingerprint.HasStableTimestamps, outcome.BaseOffset, deadline, func(err error) {
 			r.sendConfirmedAnswer(replica.Outcome{Err: err})
 		})
 	case outcome.IsDuplicate && !r.awaitsCommit:
 		r.sendConfirmedAnswer(outcome)
-	case errors.Is(outcome.Err, replica.ErrSequenceGap) && r.getRefusals().recordGap(r, r.service.Now()) >= maxGapDuration:
+	// A leader whose catalog lacks the group cannot tell whether a deleted topic had the missing batches.
+	case errors.Is(outcome.Err, replica.ErrSequenceGap) && r.group.Placement != nil &&
+		r.getRefusals().recordGap(r, r.service.Now()) >= maxGapDuration:
 		r.sendConfirmedAnswer(replica.Outcome{Err: replica.ErrPermanentGap})
 	default:
 		r.sendAnswer(outcome)

@@ -34,6 +34,8 @@ type retrySearch struct {
 	retry    batch.Batch
 	deadline time.Duration
 	done     func(error)
+
+	comparesTimestamps bool
 	// knownOffset, unless nil, is where the stored batch begins.
 	knownOffset *int64
 	// matchedRecordCount records of retry are in matchedBatchCount stored batches.
@@ -52,21 +54,25 @@ type retrySearch struct {
 // ErrSearchUnfinished if the search advances until deadline, ErrSearchFailed if it cannot, and ErrSequenceTooOld if
 // the uncompacted log lacks a stored batch within maxSearchBytes. A repeated call continues the search.
 func (s *Service) CompareOldRetry(
-	g *group.Group, retry batch.Batch, endOffset int64, deadline time.Duration, done func(error),
+	g *group.Group, retry batch.Batch, comparesTimestamps bool, endOffset int64, deadline time.Duration, done func(error),
 ) {
 	key := searchKey{
 		group: g.ID, term: g.GetTerm(), endOffset: endOffset,
 		producerID: retry.GetProducerID(), producerEpoch: retry.GetProducerEpoch(), sequence: retry.GetBaseSequence(),
 	}
-	s.queueSearch(&retrySearch{service: s, group: g, retry: retry, deadline: deadline, done: done, key: key})
+	s.queueSearch(&retrySearch{
+		service: s, group: g, retry: retry, comparesTimestamps: comparesTimestamps, deadline: deadline, done: done, key: key,
+	})
 }
 
 // CompareStoredBatch compares retry with the batch at offset, which may be uncommitted. done gets
 // replica.Comparison.Result.
 func (s *Service) CompareStoredBatch(
-	g *group.Group, retry batch.Batch, offset int64, deadline time.Duration, done func(error),
+	g *group.Group, retry batch.Batch, comparesTimestamps bool, offset int64, deadline time.Duration, done func(error),
 ) {
-	s.queueSearch(&retrySearch{service: s, group: g, retry: retry, deadline: deadline, done: done, knownOffset: &offset})
+	s.queueSearch(&retrySearch{
+		service: s, group: g, retry: retry, comparesTimestamps: comparesTimestamps, deadline: deadline, done: done, knownOffset: &offset,
+	})
 }
 
 func (s *Service) queueSearch(search *retrySearch) {
@@ -220,8 +226,9 @@ func (r *retrySearch) compareRecords() {
 	count := min(r.retry.GetRecordCount()-r.matchedRecordCount, r.found.GetRecordCount()-index)
 	s.Stores.AcquireStore(g) // a stopping node waits for its stores, and so for this answer
 	s.Loop.Go(func() {
-		storedHash, storedErr := hashRecords(r.found, index, count)
-		retryHash, retryErr := hashRecords(r.retry, r.matchedRecordCount, count)
+		hasTimestamps := r.comparesTimestamps && !r.found.HasLogAppendTime() && !r.retry.HasLogAppendTime()
+		storedHash, storedErr := hashRecords(r.found, index, count, hasTimestamps)
+		retryHash, retryErr := hashRecords(r.retry, r.matchedRecordCount, count, hasTimestamps)
 		if storedErr != nil || retryErr != nil {
 			answer = replica.ErrSearchFailed
 		} else if storedHash != retryHash {
@@ -243,8 +250,8 @@ func (r *retrySearch) compareRecords() {
 	})
 }
 
-// hashRecords covers the keys, values and headers of count records from firstIndex on.
-func hashRecords(data batch.Batch, firstIndex, count int) (uint64, error) {
+// hashRecords covers the keys, values, headers and optionally timestamps of count records from firstIndex on.
+func hashRecords(data batch.Batch, firstIndex, count int, hasTimestamps bool) (uint64, error) {
 	hash, index := xxh3.New(), -1
 	addField := func(field []byte) { // a hash returns no error
 		_, _ = fmt.Fprintln(hash, len(field), field == nil)
@@ -253,6 +260,9 @@ func hashRecords(data batch.Batch, firstIndex, count int) (uint64, error) {
 	err := data.VisitRecords(func(record *batch.Record) bool {
 		if index++; index >= firstIndex {
 			_, _ = fmt.Fprintln(hash, len(record.Headers))
+			if hasTimestamps {
+				_, _ = fmt.Fprintln(hash, record.Timestamp)
+			}
 			addField(record.Key)
 			addField(record.Value)
 			for _, header := range record.Headers {
