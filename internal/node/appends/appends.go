@@ -16,6 +16,9 @@ type Service struct {
 	*process.Context
 	Dependencies
 
+	// forgottenProducers holds their refusals on all connections, because a client may reconnect for each retry.
+	forgottenProducers refusalTable
+
 	heldBytes         int
 	queue             fairqueue.Queue[*flow]
 	queueEmptyTime    time.Duration

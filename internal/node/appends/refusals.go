@@ -72,8 +72,9 @@ func (t *refusalTable) recordArrival(request *Request) (isResend bool) {
 
 // describeOrder fills in what the connection shows about the producer's earlier batches.
 func (t *refusalTable) describeOrder(request *Request, proposal *replica.Proposal) {
-	entry, _ := t.findEntry(request)
-	proposal.MayResume = request.isResend || t == nil // an earlier batch may have gone to another node
+	entry, isFound := t.findEntry(request)
+	// At a first attempt, an earlier batch may have gone to another node.
+	proposal.MayResume = request.isResend || t == nil || !isFound && request.isResendOnAnyConnection
 	proposal.IsResend, proposal.ConflictOffset = request.isResend, entry.conflictOffset
 	proposal.RefusedBatches = entry.batches
 }

@@ -41,16 +41,17 @@ type Request struct {
 	// Done is called exactly once, on the loop. It must not block.
 	Done func(Result)
 
-	service       *Service
-	group         *group.Group
-	draft         delta.Draft
-	arrivalTime   time.Duration
-	proposeTime   time.Duration
-	loadStartTime time.Duration // of its producer's state
-	ticket        admission.Ticket
-	comparison    *replica.Comparison // the latest that was started
-	isResend      bool                // see replica.Proposal
-	awaitsCommit  bool                // of the earlier attempt that it repeats
+	service                 *Service
+	group                   *group.Group
+	draft                   delta.Draft
+	arrivalTime             time.Duration
+	proposeTime             time.Duration
+	loadStartTime           time.Duration // of its producer's state
+	ticket                  admission.Ticket
+	comparison              *replica.Comparison // the latest that was started
+	isResend                bool                // see replica.Proposal
+	isResendOnAnyConnection bool                // by Service.forgottenProducers
+	awaitsCommit            bool                // of the earlier attempt that it repeats
 }
 
 // Result is the outcome of an append. Err may also be one of replica's producer errors.

@@ -65,6 +65,7 @@ func (s *Service) StartAppend(request *Request) {
 	request.arrivalTime, request.proposeTime = s.Now(), 0
 	request.loadStartTime, request.comparison = 0, nil
 	request.isResend = request.getRefusals().recordArrival(request)
+	request.isResendOnAnyConnection = s.forgottenProducers.recordArrival(request)
 	if g == nil {
 		request.getRefusals().recordRefusal(request, replica.Outcome{})
 		request.Done(Result{Err: s.Groups.GetMissingGroupError(request.Group)})
@@ -158,6 +159,7 @@ func (s *Service) attemptAppend(request *Request, hasTurn bool) attemptOutcome {
 	})
 	g.Propose(&proposal, &checked)
 	request.getRefusals().recordProposal(request)
+	s.forgottenProducers.recordProposal(request)
 	g.RequestFlush()
 	return appendProposed
 }
@@ -253,6 +255,9 @@ func (r *Request) sendAnswer(outcome replica.Outcome) {
 		r.service.Counters.ObserveAppend(appended, r.service.Now()-r.arrivalTime)
 	default:
 		r.getRefusals().recordRefusal(r, outcome)
+		if r.getRefusals() != nil && r.group.MayHaveExpired(r.Batch.GetProducerID()) {
+			r.service.forgottenProducers.recordRefusal(r, outcome)
+		}
 	}
 	r.Done(Result{
 		Err: outcome.Err, BaseOffset: outcome.BaseOffset, LogStart: state.LogStart, IsDuplicate: outcome.IsDuplicate,
