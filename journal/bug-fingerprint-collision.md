@@ -1,0 +1,18 @@
+# Values that end with their own CRC-32C are taken for retries
+
+**Found by:** a model that had not written the code, checking histories of requests.
+
+**Symptom:** franz-go 1.20 reused a cancelled record's sequence. The next frame of the same size was acknowledged and
+never written.
+
+**Cause:** The fingerprint was a CRC-32C, which is constant over such values.
+
+**Fix:** From cluster version 4 it is an XXH3, marked by a spare bit. A retry that matches a stored CRC is compared with
+the batch in the log, while the producer's later batches wait. If retention or compaction has removed that batch, the
+CRC decides, because true retries must still succeed.
+
+**Cost:** Validation computes both functions. A retry of a batch from before finalization may need a disk read, and is
+refused retriably while that fails.
+
+**Test:** `TestValuesWithEqualChecksumsAreNoRetry`, `TestRetryOfADeletedBatchNeedsAFingerprint`,
+`TestBatchDoesNotOvertakeARefusedOneWithAnEqualChecksum`.
