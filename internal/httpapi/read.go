@@ -29,6 +29,9 @@ var (
 
 // cursor reads a partition page by page.
 type cursor struct {
+	// needsConfirmation is set until a local read with min_offset knows that it has not read a deleted topic.
+	needsConfirmation bool
+
 	server      *Server
 	target      partition
 	consistency node.Consistency
@@ -91,11 +94,7 @@ func (s *Server) newCursor(w http.ResponseWriter, r *http.Request, principal *au
 	if query.failure != nil {
 		return nil, query.failure
 	}
-	if c.consistency == node.Local && c.minLogEnd > 0 { // a deleted topic of that name may have reached min_offset too
-		if topic, failure = s.confirmTopic(r.Context(), topic); failure != nil {
-			return nil, failure
-		}
-	}
+	c.needsConfirmation = c.consistency == node.Local && c.minLogEnd > 0
 	c.target, failure = s.getIndexedPartition(topic, index)
 	return c, failure
 }
@@ -103,6 +102,13 @@ func (s *Server) newCursor(w http.ResponseWriter, r *http.Request, principal *au
 func (c *cursor) runRequest(ctx context.Context, request groupRequest) (groupResponse, *apiError) {
 	request.consistency, request.memory = c.consistency, c.memory
 	response, failure := c.server.runDispatch(ctx, &dispatch{request: request, target: c.target, timeout: c.timeout, minLogEnd: c.minLogEnd, memory: c.memory})
+	if failure == nil && c.needsConfirmation {
+		topic, unconfirmed := c.server.confirmTopic(ctx, c.target.topic)
+		if failure = unconfirmed; failure == nil && topic.ID != c.target.topic.ID {
+			failure = newError(errUnavailable, "topic %q has been deleted and created again; retry", topic.Name)
+		}
+		c.needsConfirmation = failure != nil
+	}
 	if failure != nil && failure.kind == errOffsetOutOfRange {
 		failure = newError(errOffsetOutOfRange, "offset %d is outside topic %q partition %d, whose log starts at %d and ends before %d",
 			request.offset, c.target.topic.Name, c.target.index, response.position.LogStart, response.position.LogEnd)
