@@ -13,6 +13,9 @@ import (
 	"pacelog/internal/storage/vfs"
 )
 
+// More than maxSkippedFileCount unreadable headers are an error of the disk, which must not cause a whole rebuild.
+const maxSkippedFileCount = 4
+
 // Open loads or creates the store in directory, reading a bounded amount however much is retained.
 // Everything that the store holds on return is durable. It needs no free disk space.
 func Open(fileSystem vfs.FS, directory string, options Options) (*Store, vfs.Usage, error) {
@@ -139,7 +142,7 @@ func (l *storeLoader) loadSegment(id int64) error {
 		return file.sync()
 	})
 	file := l.files[id]
-	isSkipped := l.options.SkipsUnreadableFiles && vfs.IsMediaError(err)
+	isSkipped := l.options.SkipsUnreadableFiles && vfs.IsMediaError(err) && len(l.skippedIDs) < maxSkippedFileCount
 	if isSkipped {
 		l.skippedIDs, l.lastDamage = append(l.skippedIDs, id), Damage{Path: l.getPath(id, segmentSuffix)}
 		l.damageCount++

@@ -1,0 +1,23 @@
+package segment_test
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs/memfs"
+)
+
+func TestOpenDoesNotSkipAllFilesOfAnUnreadableDisk(t *testing.T) {
+	fs, log := memfs.New(1), generateLog(1, 6)
+	options := segment.Options{SkipsUnreadableManifest: true, SkipsUnreadableFiles: true}
+	for index := range log.Batches { // each Open starts a file
+		store, _, err := segment.Open(fs, "/store", options)
+		require.NoError(t, err)
+		writeAndSync(t, store, log.Batches[index:index+1])
+	}
+	_, _, err := segment.Open(&hookedFS{fs, func(bool, int64, int) error { return syscall.EIO }}, "/store", options)
+	require.ErrorIs(t, err, syscall.EIO)
+}
