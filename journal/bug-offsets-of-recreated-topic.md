@@ -15,3 +15,6 @@ unconfirmed gets `COORDINATOR_LOAD_IN_PROGRESS`.
 commit while the metadata group is down too.
 
 **Test:** `TestOffsetsNeedAConfirmedTopic`.
+
+**Failed attempt:** The first version asked for an urgent confirmation without topics, which returns at once, so a
+commit for an unknown topic never got its definite answer. The comparison with Apache Kafka showed it.

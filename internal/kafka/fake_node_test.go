@@ -104,7 +104,11 @@ func (n *fakeNode) GetLatestClusterTime() time.Time {
 	return time.Now().Add(-time.Duration(n.clockError.Load()))
 }
 
-func (n *fakeNode) ConfirmTopics(_ []*controller.Topic, _ bool, done func(node.TopicConfirmation)) {
+func (n *fakeNode) ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(node.TopicConfirmation)) {
+	if isUrgent && len(topics) == 0 { // The real node waits for nothing.
+		done(node.TopicConfirmation{})
+		return
+	}
 	if id := n.onlyConfirmedID.Load(); id != nil {
 		done(node.TopicConfirmation{ConfirmedIDs: map[[16]byte]bool{*id: true}})
 		return

@@ -24,8 +24,8 @@ func (s *shard) confirmPartitions(ctx context.Context, keys []topicPartition) (c
 		}
 	}
 	confirmTopics := func(topics []*controller.Topic) {
-		// After an error, the result confirms nothing.
-		confirmation, _ = node.Await(ctx, func(done func(node.TopicConfirmation)) { s.node.ConfirmTopics(topics, true, done) })
+		// An urgent check waits only for its topics. After an error, the result confirms nothing.
+		confirmation, _ = node.Await(ctx, func(done func(node.TopicConfirmation)) { s.node.ConfirmTopics(topics, len(topics) > 0, done) })
 	}
 	if hasUnknownPartition {
 		confirmTopics(nil)
