@@ -50,9 +50,10 @@ func (c *call) resolveDeletedName(id [16]byte) (string, error) {
 		return topic.Name, nil
 	}
 	for _, deletion := range catalog.ListDeletions() {
-		if deletion.TopicID == [16]byte{} {
+		switch deletion.TopicID {
+		case [16]byte{}:
 			return "", node.ErrUnavailable // it may have had id
-		} else if deletion.TopicID == id {
+		case id:
 			return deletion.Name, nil
 		}
 	}
