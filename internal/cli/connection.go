@@ -88,26 +88,13 @@ func (c *connectionFlags) load() (err error) {
 	}
 	c.tlsConfig.Certificates = nil // a certificate would log in as the administrator instead
 	if c.passwordPath != "" {
-		c.password, err = readPasswordFile(c.passwordPath)
+		c.password, _, err = readPasswordFile(c.passwordPath)
 		return err
 	}
 	if c.password = os.Getenv(passwordVariable); c.password == "" {
 		return fmt.Errorf("--user %s needs --password-file or %s", c.user, passwordVariable)
 	}
 	return nil
-}
-
-func readPasswordFile(path string) (string, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return "", err
-	}
-	defer file.Close()
-	line, err := newLineReader(file).readLine()
-	if err != nil {
-		return "", fmt.Errorf("%s holds no password: %w", path, err)
-	}
-	return string(line), nil
 }
 
 // newAdminClient returns a client for --server that also fails over to extraAddresses.

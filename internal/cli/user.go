@@ -34,7 +34,7 @@ func newPasswordCommand(command *cobra.Command, message string, store func(*api.
 	return newAdminCommand(command, func(s *session, arguments []string) (err error) {
 		login := api.Login{Name: arguments[0], Password: rand.Text()}
 		if path != "" {
-			if login.Password, err = readPasswordFile(path); err != nil {
+			if login.Password, err = readNewPasswordFile(path); err != nil {
 				return err
 			}
 		}
