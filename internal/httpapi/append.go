@@ -53,7 +53,9 @@ func (s *Server) appendBody(w http.ResponseWriter, r *http.Request, principal *a
 	}
 	reserved := s.newExchange(s.config.Memory.Appends, w, timeout)
 	defer reserved.Release()
+	stopWatch := reserved.watchSocketReads(r)
 	body, failure := reserved.readBody(r, format)
+	stopWatch()
 	if failure != nil {
 		return failure
 	}
@@ -88,10 +90,26 @@ func (s *Server) appendRecords(ctx context.Context, o *routedOperation) (*append
 	}
 	built, failure := buildBatch(o.topic, s.node.GetGroupConfig(o.topic, target.getGroup()), o.records)
 	if failure != nil {
-		return nil, failure
+		return s.findStoredAttempt(ctx, o, target, failure)
 	}
 	response, failure := s.runGroupRequest(ctx, o, appendKind, target, built)
 	return &appendResponse{target.index, response.offset, len(o.records), response.isDuplicate}, failure
+}
+
+// findStoredAttempt returns refusal unless the append was stored while the topic's settings still allowed it.
+func (s *Server) findStoredAttempt(ctx context.Context, o *routedOperation, target partition, refusal *apiError) (*appendResponse, *apiError) {
+	if o.producer == nil {
+		return nil, refusal
+	}
+	response, failure := s.runGroupRequest(ctx, o, producerKind, target, nil)
+	if failure != nil {
+		return nil, failure
+	}
+	if stored := response.producer; stored == nil ||
+		stored.Epoch != o.producer.Epoch || stored.Sequence != o.producer.Sequence || stored.Fingerprint != o.producer.Fingerprint {
+		return nil, refusal
+	}
+	return &appendResponse{target.index, response.offset, len(o.records), true}, nil
 }
 
 func (p *parameters) getProducer() *replica.NamedProducer {

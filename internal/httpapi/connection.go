@@ -43,6 +43,11 @@ type connection struct {
 	isExcess bool
 	// holdsCore is set while the connection computes a TLS handshake; see limitHandshakes.
 	holdsCore atomic.Bool
+	// upload is the HTTP/1 request whose body is being read, or nil.
+	upload atomic.Pointer[exchange]
+
+	deadlineMutex    sync.Mutex
+	hasWriteDeadline bool
 
 	mutex     sync.Mutex
 	isClosed  bool

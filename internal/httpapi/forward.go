@@ -22,8 +22,10 @@ const (
 	minAttemptTimeout = time.Second
 	// callMargin lets the other node's own timeout, which says more, arrive first.
 	callMargin = time.Second
-	// maxLiveReadBytes is the largest read that shares the connection with replication.
+	// maxLiveReadBytes is the page of a tail at the end of the log.
 	maxLiveReadBytes = 64 << 10
+	// maxLiveAppendBytes bounds this node's unanswered batches on the connections that replication uses.
+	maxLiveAppendBytes = 256 << 10
 )
 
 var errBelowMinOffset = errors.New("the replica has not applied min_offset")
@@ -46,26 +48,10 @@ func (s *Server) serveForwardedCall(payload []byte, reply func([]byte)) {
 		return
 	}
 	if request.kind == readKind {
-		go s.serveForwardedRead(request, reply)
+		s.serveForwardedRead(request, reply)
 		return
 	}
 	request.start(s.node, func(response groupResponse) { reply(response.encode()) })
-}
-
-// serveForwardedRead reserves the records and their encoding until the transport, which is bounded, has taken them.
-func (s *Server) serveForwardedRead(request *groupRequest, reply func([]byte)) {
-	reserved := s.newExchange(s.config.Memory.ForwardedReads, nil, minAttemptTimeout)
-	defer reserved.Release()
-	for request.memory = reserved; ; request.timeout = 0 {
-		if response := s.runLocally(request); !response.isMemoryRefused && reserved.TryGrow(2*response.countChunkBytes()) {
-			reply(response.encode())
-			return
-		}
-		if _, err := reserved.RetryRefused(); err != nil {
-			reply((&groupResponse{err: fmt.Errorf("%w: node %d: %w", node.ErrOverloaded, s.node.GetID(), err)}).encode())
-			return
-		}
-	}
 }
 
 // dispatch runs a groupRequest where it belongs, and retries it across elections.
@@ -188,7 +174,11 @@ func (s *Server) runAttempt(d *dispatch, timeout time.Duration) groupResponse {
 		}
 	default:
 		s.metrics.forwarded.Inc()
-		response = s.runRemotely(&request, target, callTimeout, d.isRepeatable())
+		if request.isShareable {
+			response = s.runSharedRead(&request, target, callTimeout)
+		} else {
+			response = s.runRemotely(&request, target, callTimeout, d.isRepeatable())
+		}
 	}
 	response.node = target
 	return response
@@ -205,9 +195,11 @@ func (s *Server) runLocally(request *groupRequest) groupResponse {
 // runRemotely gives up on a repeatable request as soon as another node should answer it, rather than
 // wait out the timeout of a node that died.
 func (s *Server) runRemotely(request *groupRequest, target ids.Node, timeout time.Duration, isRepeatable bool) groupResponse {
-	lane := transport.Live
-	if request.maxBytes > maxLiveReadBytes {
-		lane = transport.Bulk
+	// Records must not queue ahead of Raft's messages. A read returns its first batch whatever maxBytes is.
+	lane := transport.Bulk
+	if batchBytes := int64(len(request.batch)); request.kind != readKind && s.liveAppendBytes.TryAcquire(batchBytes) {
+		defer s.liveAppendBytes.Release(batchBytes)
+		lane = transport.Live
 	}
 	results := make(chan node.CallResult, 1)
 	s.node.Call(target, lane, forwardMethod, request.encode(), timeout, func(result node.CallResult) { results <- result })

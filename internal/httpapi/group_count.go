@@ -111,7 +111,14 @@ func (s *Server) runGroupRequest(ctx context.Context, o *routedOperation, kind r
 // none does or ever will. See replica/group_count.go.
 func (s *Server) findPreviousAttempt(ctx context.Context, o *routedOperation, current partition) (*appendResponse, *apiError) {
 	var refusal *apiError
-	for _, previous := range o.listPreviousPartitions(current) {
+	partitions := o.listPreviousPartitions(current)
+	// A key can return to a previous partition. That one also has to commit the group count before it takes
+	// the append, which would otherwise count as one by the previous mapping.
+	if o.producer != nil && o.producer.GroupCount != 0 && current.topic != nil &&
+		slices.ContainsFunc(o.topic.PreviousGroupCounts, func(groupCount int) bool { return current.index < groupCount }) {
+		partitions = append(partitions, current)
+	}
+	for _, previous := range partitions {
 		key := previousAppendKey{previous.getGroup(), o.producer.GroupCount, o.owner, o.producer.Name}
 		if s.previousAppends.isKnownToBeNew(key, o.producer) {
 			continue

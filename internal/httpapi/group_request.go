@@ -36,6 +36,7 @@ type groupRequest struct {
 	offset      int64
 	maxBytes    int
 	memory      node.ReadMemory // of a read on this node; not encoded
+	isShareable bool            // see pageLimits; not encoded
 }
 
 // groupResponse answers a groupRequest.
@@ -91,6 +92,7 @@ func (r *groupRequest) start(local Node, done func(groupResponse)) {
 		switch r.kind {
 		case producerKind:
 			lookup.Kind, lookup.Producer, lookup.GroupCount = node.LookupProducer, r.producer.Name, r.producer.GroupCount
+			lookup.Append = r.producer
 		case timestampKind:
 			lookup.Kind, lookup.Timestamp = node.LookupTimestamp, r.offset
 		case previousAppendKind:

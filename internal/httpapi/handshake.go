@@ -36,10 +36,10 @@ func (c *connection) releaseCore() {
 
 func (c *connection) Read(buffer []byte) (int, error) {
 	c.releaseCore()
-	return c.Conn.Read(buffer)
+	return c.readWithProgress(buffer)
 }
 
 func (c *connection) Write(buffer []byte) (int, error) {
 	c.releaseCore()
-	return c.Conn.Write(buffer)
+	return c.writeUntilStalled(buffer)
 }

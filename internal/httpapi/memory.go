@@ -20,6 +20,8 @@ type exchange struct {
 	controller *http.ResponseController
 	// timeout bounds each wait for memory.
 	timeout time.Duration
+	// isMultiplexed is set for an HTTP/2 response, which can stall although its socket does not.
+	isMultiplexed bool
 
 	mutex                sync.Mutex // keeps an extension of a deadline from undoing AbortTransfer
 	isSending, isAborted bool
@@ -66,8 +68,10 @@ func (e *exchange) extendDeadline(isSending bool) error {
 		return memory.ErrRevoked
 	}
 	limits, now := &e.server.config.Limits, time.Now()
-	if e.isSending = isSending; isSending {
+	if e.isSending = isSending; isSending && e.isMultiplexed {
 		return e.controller.SetWriteDeadline(now.Add(limits.StallTimeout))
+	} else if isSending {
+		return e.controller.SetWriteDeadline(time.Time{}) // connection.writeUntilStalled detects a stall
 	}
 	// net/http counts the time for the response from the request's header.
 	if err := e.controller.SetWriteDeadline(now.Add(limits.getResponseTimeout())); err != nil {
@@ -106,7 +110,7 @@ func (e *exchange) sendBody(w http.ResponseWriter, data []byte) error {
 	}
 	return e.Send(func(parts ...[]byte) error {
 		for _, part := range parts {
-			if _, err := w.Write(part); err != nil {
+			if err := e.writePart(w, part); err != nil {
 				return err
 			}
 		}

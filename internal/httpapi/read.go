@@ -48,6 +48,8 @@ type pageLimits struct {
 	maxRecords int
 	maxBytes   int
 	wait       time.Duration // for a first record
+	// isShareable allows the answer to an equal read that started earlier.
+	isShareable bool
 }
 
 // pageLabel says what a page was read from.
@@ -79,6 +81,7 @@ func (s *Server) newCursor(w http.ResponseWriter, r *http.Request, principal *au
 		filter:      query.getRecordFilter(),
 	}
 	c.memory = s.newExchange(s.config.Memory.Responses, w, c.timeout)
+	c.memory.isMultiplexed = r.ProtoMajor > 1
 	if query.getChoice("consistency", "linearizable", "local") == "local" {
 		c.consistency = node.Local
 	}
@@ -148,18 +151,30 @@ func (c *cursor) readPage(ctx context.Context, prefix string, limits pageLimits,
 	if failure := c.memory.reserveBytes(expectedBytes); failure != nil {
 		return nil, pageLabel{}, failure
 	}
+	isAtStart, deadline := c.nextOffset == startOffset, time.Now().Add(c.timeout)
 	if failure := c.resolveOffset(ctx); failure != nil {
 		return nil, pageLabel{}, failure
 	}
 	// An attempt that lacks memory drops what it has read, and waits for a larger reservation.
 	for ; ; limits.wait = 0 {
-		response, failure := c.runRequest(ctx, groupRequest{kind: readKind, offset: c.nextOffset, maxBytes: limits.maxBytes, timeout: limits.wait})
+		response, failure := c.runRequest(ctx, groupRequest{
+			kind: readKind, offset: c.nextOffset, maxBytes: limits.maxBytes, timeout: limits.wait, isShareable: limits.isShareable,
+		})
+		if failure != nil && isAtStart && c.nextOffset < response.position.LogStart {
+			if c.nextOffset = response.position.LogStart; time.Now().Before(deadline) {
+				continue
+			}
+			failure = newError(errUnavailable, "the log start of topic %q partition %d advanced during the read", c.target.topic.Name, c.target.index)
+		}
 		if failure != nil {
 			return nil, pageLabel{}, failure
 		}
 		page, nextOffset, err := c.renderRecords(prefix, &response, limits, appendRecord)
 		if err == nil {
-			return page, c.advanceOffset(&response, nextOffset), c.memory.reserveBytes(cap(page))
+			if failure := c.memory.reserveBytes(cap(page)); failure != nil {
+				return nil, pageLabel{}, failure
+			}
+			return page, c.advanceOffset(&response, nextOffset), nil
 		}
 		if !errors.Is(err, memory.ErrExhausted) {
 			return nil, pageLabel{}, convertNodeError(err, c.target)

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"pacelog/internal/admin"
 	"pacelog/internal/api"
@@ -78,6 +80,10 @@ type Server struct {
 	connectionCount   atomic.Int64
 	memoryWaiterCount atomic.Int64
 
+	liveAppendBytes    *semaphore.Weighted
+	sharedReads        singleflight.Group
+	forwardedWaitCount atomic.Int64
+
 	previousAppends previousAppendCache
 	// stopContext ends tails and long polls at Close.
 	stopContext context.Context
@@ -87,7 +93,7 @@ type Server struct {
 // New returns a server and registers the handlers of forwarded requests with the node.
 func New(config Config) *Server {
 	config.Limits.fillDefaults()
-	s := &Server{config: config, node: config.Node}
+	s := &Server{config: config, node: config.Node, liveAppendBytes: semaphore.NewWeighted(maxLiveAppendBytes)}
 	s.stopContext, s.stop = context.WithCancel(context.Background())
 	s.metrics = newServerMetrics(s)
 	s.httpServer = &http.Server{
@@ -101,9 +107,8 @@ func New(config Config) *Server {
 		ErrorLog:          log.New(errorLogWriter{config.Logger}, "", 0),
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          maxStreamsPerConnection,
-			MaxReadFrameSize:              64 << 10,
+			MaxReadFrameSize:              multiplexedPartBytes,
 			MaxReceiveBufferPerConnection: 1 << 20,
-			WriteByteTimeout:              config.Limits.StallTimeout,
 		},
 	}
 	s.handleForwardedCalls()

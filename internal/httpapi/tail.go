@@ -76,13 +76,17 @@ func checkTailRights(principal *auth.Principal, target partition) *apiError {
 // awaitEvents returns the events after the page with the given label. While the partition is unavailable
 // it returns a comment, which tests the connection.
 func (c *cursor) awaitEvents(ctx context.Context, previous pageLabel) ([]byte, pageLabel, *apiError) {
-	limits := pageLimits{maxBytes: maxLiveReadBytes, wait: tailHeartbeat}
+	limits := pageLimits{maxBytes: maxLiveReadBytes, wait: tailHeartbeat, isShareable: true}
 	if previous.NextOffset < previous.LogEnd {
 		limits = pageLimits{maxBytes: defaultReadBytes}
 	}
 	events, label, failure := c.readEvents(ctx, limits)
 	if failure != nil {
 		c.memory.Release()
+		// A new request would find the new topic, but the cursor's offset belongs to the deleted one.
+		if topic := c.server.node.GetCatalog().Topics[c.target.topic.Name]; topic != nil && topic.ID != c.target.topic.ID {
+			failure = newError(errUnknownTopic, "topic %q was deleted and created again", topic.Name)
+		}
 	}
 	if failure != nil && failure.kind.isRetriable() && c.server.sleep(ctx, tailRetryDelay) {
 		return []byte(": " + failure.kind.code + "\n\n"), previous, nil

@@ -28,7 +28,8 @@ type Result struct {
 }
 
 // Handler serves a method on the loop, so it starts a goroutine for anything that blocks. It calls
-// reply exactly once, from any goroutine.
+// reply exactly once, from any goroutine. Only a call without effects may have a reply above maxSharedPayloadBytes,
+// because a full Bulk lane turns that into a refusal.
 type Handler func(payload []byte, reply func([]byte))
 
 type pendingCall struct {
@@ -124,11 +125,18 @@ func (e *Endpoint) serveCall(method string, payload []byte, reply func([]byte)) 
 func (e *Endpoint) HandleCall(p *peers.Peer, lane transport.Lane, r *wire.Reader) {
 	id, method, payload := r.GetUint(), r.GetString(), r.GetBytes()
 	sendReply := func(isAccepted bool, reply []byte) {
-		e.sendCallMessage(p, lane, reply, func(w *wire.Writer) {
+		putHeader := func(w *wire.Writer) {
 			w.PutByte(peers.MessageReply)
 			w.PutUint(id)
 			w.PutBool(isAccepted)
-		})
+		}
+		// Without an answer on another lane, the caller would wait for its whole timeout.
+		if !e.sendCallMessage(p, lane, reply, putHeader) && lane == transport.Bulk {
+			if len(reply) > maxSharedPayloadBytes {
+				isAccepted, reply = false, nil
+			}
+			e.sendCallMessage(p, transport.Live, reply, putHeader)
+		}
 	}
 	if r.Err == nil && !e.serveCall(method, payload, func(reply []byte) { sendReply(true, reply) }) {
 		sendReply(false, nil)
