@@ -209,3 +209,12 @@ func TestSCRAMProofIsValidInItsOwnConversationOnly(t *testing.T) {
 		require.Equal(t, expected, err)
 	}
 }
+
+func TestReplacedCredentialsDuringSCRAMAreRetriable(t *testing.T) {
+	catalog := authtest.NewCatalog(t)
+	catalog.PutUser("truck-1", "secret")
+	_, err := logIn(t, catalog.StartAuthenticator(), newMechanisms("", "truck-1", "secret")[0], func() {
+		catalog.PutUser("truck-1", "secret")
+	})
+	require.Equal(t, auth.ErrBusy, err)
+}

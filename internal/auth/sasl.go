@@ -87,8 +87,11 @@ func (c *Conversation) Step(ctx context.Context, message []byte) (reply []byte, 
 	}
 	if c.exchange.serverFirst != "" {
 		reply, isValid := c.exchange.verifyProof(string(message))
-		if !isValid || c.candidate == nil || c.candidate.IsRevoked() {
+		if !isValid || c.candidate == nil || c.authenticator.getCatalog().GetCredentialVersion(c.candidate.Name) == "" {
 			return nil, nil, ErrBadCredentials
+		}
+		if c.candidate.IsRevoked() { // An import may have stored the same password with another salt.
+			return nil, nil, ErrBusy
 		}
 		return reply, c.candidate, nil
 	}
