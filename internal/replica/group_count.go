@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"pacelog/internal/raft"
 	"pacelog/internal/wire"
 )
@@ -78,7 +80,7 @@ func (r *Replica) ResolvePreviousAppend(next *NamedProducer, owner uint64) (prev
 		return PreviousAppend{Last: last, Offset: p.beforeGroupCount.offset}, true, nil
 	}
 	// The producer's state is at or after last, so it has an outcome for next.
-	outcome := p.checkSequence(&incoming)
+	outcome := cmp.Or(r.FindNamedRetry(next, owner), p.checkSequence(&incoming))
 	return PreviousAppend{Last: last, Offset: outcome.BaseOffset, IsDuplicate: outcome.IsDuplicate}, true, outcome.Err
 }
 

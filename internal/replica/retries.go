@@ -116,3 +116,20 @@ func (s *State) addLostRanges(ranges []segment.Range) {
 func (s *State) encodeLostRanges(w *wire.Writer) { encodeRanges(w, s.lostRanges) }
 
 func (s *State) decodeLostRanges(r *wire.Reader) { s.lostRanges = decodeRanges(r) }
+
+// FindNamedRetry returns nil unless next repeats a remembered, committed append.
+func (r *Replica) FindNamedRetry(next *NamedProducer, owner uint64) *Outcome {
+	incoming := newProducerSequence(nil, 0, next, owner)
+	p, _ := r.findCommitted(incoming.key) // nil after an error
+	if p == nil {
+		return nil
+	}
+	switch outcome := p.checkSequence(&incoming); {
+	case outcome == nil || !outcome.IsDuplicate:
+		return nil
+	case r.isLost(rememberedAppend{offset: outcome.BaseOffset}):
+		return &Outcome{Err: ErrAppendLost}
+	default:
+		return outcome
+	}
+}

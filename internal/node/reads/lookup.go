@@ -136,6 +136,11 @@ func (s *Service) answerProducerLookup(g *group.Group, lookup *Lookup, result Lo
 	isReady := true
 	if lookup.Kind == LookupProducer {
 		result.Producer, result.Offset, result.Err = g.FindProducer(lookup.Producer, lookup.Owner, lookup.GroupCount)
+		if result.Producer != nil && lookup.Append != nil {
+			if outcome := g.FindNamedRetry(lookup.Append, lookup.Owner); outcome != nil {
+				result.Producer, result.Offset, result.Err = lookup.Append, outcome.BaseOffset, outcome.Err
+			}
+		}
 	} else {
 		var previous replica.PreviousAppend
 		previous, isReady, result.Err = g.ResolvePreviousAppend(lookup.Append, lookup.Owner)

@@ -77,8 +77,8 @@ type Lookup struct {
 	Timestamp   int64
 	OfTerm      uint64
 	Producer    string
-	GroupCount  int // with Producer, as in replica.NamedProducer
-	Append      *replica.NamedProducer
+	GroupCount  int                    // with Producer, as in replica.NamedProducer
+	Append      *replica.NamedProducer // LookupProducer returns it instead of the last append, if it is stored
 	Owner       uint64
 	// Done is called exactly once, on the loop. It must not block.
 	Done func(LookupResult)

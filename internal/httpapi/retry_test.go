@@ -1,0 +1,62 @@
+package httpapi
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
+)
+
+func TestRetryAfterAKeyReturnsToItsPartition(t *testing.T) {
+	r, key := startResizeTest(t, 1), findKey(1, 0)
+	r.current.sendSequence(key, 1).requireOK()
+	r.resize(2)
+	r.current.sendSequence(key, 3).requireOK()
+	r.resize(3)
+	require.Equal(t, appendResponse{0, 0, 1, true}, decodeResponse[appendResponse](r.current.sendSequence(key, 1)))
+	r.current.sendSequence(key, 2).requireError(errSequenceTooOld, "partition 1")
+}
+
+func TestAppendsToTwoPartitionsMayBeReorderedAfterGrowth(t *testing.T) {
+	r := startResizeTest(t, 1)
+	r.current.sendSequence(findKey(1), 10).requireOK()
+	r.resize(2)
+	r.current.sendSequence(findKey(0), 12).requireOK()
+	require.Equal(t, appendResponse{1, 0, 1, false}, decodeResponse[appendResponse](r.current.sendSequence(findKey(1), 11)))
+}
+
+func TestAppendsToTwoPartitionsMayBeReorderedAcrossASecondGrowth(t *testing.T) {
+	r := startResizeTest(t, 1)
+	r.resize(2)
+	r.current.sendSequence(findKey(0), 12).requireOK()
+	r.resize(3)
+	var err error
+	if response := r.current.sendSequence(findKey(1, 1), 11); response.status != http.StatusOK {
+		err = errors.New(response.body)
+	}
+	expectedtest.RequireFailure(t, err, errSequenceTooOld.code)
+}
+
+func TestRetryIsRecognizedAlthoughTheSettingsNowRefuseIt(t *testing.T) {
+	const body = `{"records":[{"value":"v","timestamp_ms":5}]}`
+	for setting, value := range map[string]string{"message.timestamp.before.max.ms": "1000", "max.message.bytes": "10"} {
+		r := startResizeTest(t, 1)
+		formatPath := func(sequence int) string { return formatProducerPath("batches", "&key=k", sequence, conditionTimeout) }
+		for sequence := range 2 {
+			r.current.sendPost(formatPath(sequence), body).requireOK()
+		}
+		r.execute(controller.Command{AlterTopic: &controller.AlterTopic{Name: "events", SetConfig: map[string]string{setting: value}}})
+		r.node.catalog.Store(r.node.Node.GetCatalog())
+		for _, server := range []testServer{r.current, r.lagging} {
+			require.Contains(t, server.sendPost(formatPath(2), body).body, `"unwritten"`)
+			require.Contains(t, server.sendPost(formatPath(1), `{"records":[{"value":"other","timestamp_ms":5}]}`).body, `"unwritten"`)
+			for sequence := range 2 {
+				require.Equal(t, appendResponse{0, int64(sequence), 1, true}, decodeResponse[appendResponse](server.sendPost(formatPath(sequence), body)))
+			}
+		}
+	}
+}
