@@ -8,13 +8,11 @@ the new leaders.
 **Cause:** A node counted as isolated only with fewer than half of the nodes, with no leader of any group, and after it
 had seen a peer fail. Exactly half, a topic with one replica, or a start during the partition each defeated that.
 
-**Fix:** A node is isolated if it reaches at most half of the nodes and knows no leader of a replicated group. A
-starting node has 3 s to connect.
+**Fix:** A node is isolated if it reaches at most half of the nodes and knows no leader; a starting node has 3 s to
+connect. If it knows some leader, it resets only the connections that ask for topics without any. The first attempt
+ignored the leaders of groups with one replica instead. That cut off their clients when the majority was really dead, as
+`TestLoginWhileTheMetadataGroupIsDown` showed.
 
-**Cost:** A cut-off rack's topics with one replica are unavailable through Kafka meanwhile.
+**Cost:** A client that also asks for a topic which the rack still leads is answered, and may stay there.
 
-**Test:** `TestCutOffRackIsIsolated`.
-
-**Limit:** A cut-off minority that holds the majority of some group must serve it, and so still keeps its clients.
-Listing the lost nodes for as long as that lasts was written and dropped: if they are really dead, requests that go to
-every broker would wait for them.
+**Test:** `TestCutOffRackIsIsolated`, `TestCutOffRackResetsOnlyClientsOfLeaderlessTopics`.

@@ -2,9 +2,13 @@ package kafka
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"net"
+	"slices"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	adminapi "pacelog/internal/api"
 	"pacelog/internal/controller"
@@ -19,6 +23,8 @@ const (
 	// peerConnectTimeout is how long a starting node may lack most of its peers without counting as isolated.
 	peerConnectTimeout = 3 * time.Second
 )
+
+var errIsolatedFromTopics = errors.New("this node reaches no majority of the nodes, and no leader of the requested topics")
 
 // answerHealthProbe always ends the connection. The answer waits for the event loop, so a stalled node gives none.
 // It needs no TLS handshake, which would queue behind those of a reconnect storm and make the proxy cause another.
@@ -64,22 +70,39 @@ func (s *Server) refuseConnection(conn *net.TCPConn, countRefusal func()) error 
 }
 
 // isIsolated reports whether clients must look elsewhere: the node reaches no other node, or at most half of the nodes
-// and no leader of a replicated group, as in a rack without its uplink. Its Metadata would make clients forget the
+// and no leader, as in a rack without its uplink. Its Metadata would make clients forget the
 // working nodes.
 func (s *Server) isIsolated() bool {
 	if s.node.IsIsolated() {
 		return true
 	}
 	t := s.getTopology()
-	if isConnecting := t.failureTime.IsZero() && time.Since(s.startTime) < peerConnectTimeout; isConnecting || !t.isMinority() {
+	if !s.mayBeCutOff(t) {
 		return false
 	}
-	for id, group := range t.catalog.Groups {
-		if (len(group.Voters) > 1 || id == ids.MetadataGroup) && s.node.GetGroupView(id).Leader != ids.NoNode {
+	for id := range t.catalog.Groups {
+		if s.node.GetGroupView(id).Leader != ids.NoNode {
 			return false
 		}
 	}
 	return true
+}
+
+func (s *Server) mayBeCutOff(t *topology) bool {
+	isConnecting := t.failureTime.IsZero() && time.Since(s.startTime) < peerConnectTimeout
+	return !isConnecting && t.isMinority()
+}
+
+// isIsolatedFromTopics is isIsolated for the topics of one request. A cut-off rack may still lead other groups, such as
+// those with one replica, and must keep serving their clients.
+func (c *call) isIsolatedFromTopics(t *topology, request *kmsg.MetadataRequest) bool {
+	if !c.server.mayBeCutOff(t) {
+		return false
+	}
+	topics := c.listRequestedTopics(t, request)
+	return len(topics) > 0 && !slices.ContainsFunc(topics, func(topic *controller.Topic) bool {
+		return len(listLeaders(c.server.node, topic)) > 0
+	})
 }
 
 // isMinority reports whether the live nodes are no majority of the registered ones.

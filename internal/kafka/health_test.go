@@ -20,6 +20,11 @@ const unreplicatedGroup = ids.MetadataGroup + 1
 // cutOffNode knows no leader but that of unreplicatedGroup.
 type cutOffNode struct{ *fakeNode }
 
+// IsNodeAlive is false from deadNode on.
+func (n cutOffNode) IsNodeAlive(id ids.Node) bool {
+	return n.deadNode.Load() == 0 || id < ids.Node(n.deadNode.Load())
+}
+
 func (cutOffNode) GetGroupView(group ids.Group) controller.GroupView {
 	if group == unreplicatedGroup {
 		return controller.GroupView{Leader: 1}
@@ -35,7 +40,7 @@ func TestCutOffRackIsIsolated(t *testing.T) {
 	}{
 		"majority":               {nodeCount: 3},
 		"half of the nodes":      {nodeCount: 4, expected: true},
-		"unreplicated topic":     {nodeCount: 5, hasUnreplicatedGroup: true, expected: true},
+		"unreplicated topic":     {nodeCount: 5, hasUnreplicatedGroup: true},
 		"started while cut off":  {nodeCount: 5, hasRestarted: true, expected: true},
 		"connecting after start": {nodeCount: 5, hasRestarted: true, isStarting: true},
 	} {
@@ -61,6 +66,23 @@ func TestCutOffRackIsIsolated(t *testing.T) {
 			require.Equal(t, test.expected, s.isIsolated())
 		})
 	}
+}
+
+func TestCutOffRackResetsOnlyClientsOfLeaderlessTopics(t *testing.T) {
+	h := startHarness(t, func(n *fakeNode, config *Config) { config.Node = cutOffNode{n} })
+	require.Equal(t, unreplicatedGroup, h.getGroup(0))
+	h.createTopic("leaderless", 1, nil)
+	catalog := *h.node.GetCatalog()
+	catalog.Nodes = maps.Clone(catalog.Nodes)
+	catalog.Nodes[4] = &controller.Node{ID: 4, State: controller.NodeActive}
+	h.node.catalog.Store(&catalog)
+	c := h.connect()
+	exchange[*kmsg.MetadataResponse](c, newMetadata(12, "leaderless"))
+
+	h.node.changeTopology(func() { h.node.deadNode.Store(3) })
+	exchange[*kmsg.MetadataResponse](c, newMetadata(12, testTopic, "leaderless"))
+	c.send(newMetadata(12, "leaderless"))
+	c.requireClosed()
 }
 
 func TestHealthProbeIsAnsweredWhileConnectionsAreRefused(t *testing.T) {

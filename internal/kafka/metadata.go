@@ -62,6 +62,10 @@ func (c *call) handleMetadata(request *kmsg.MetadataRequest) error {
 		c.abortWithReset(closeCatalogBehind) // the protocol has no error for this; the client asks another node
 		return errCatalogBehind
 	}
+	if c.isIsolatedFromTopics(t, request) {
+		c.abortWithReset(closeIsolated)
+		return errIsolatedFromTopics
+	}
 	e := c.output
 	if c.version >= 3 {
 		e.writeInt32(0) // throttle time
