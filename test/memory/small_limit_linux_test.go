@@ -1,0 +1,29 @@
+package memory
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"pacelog/internal/api"
+	"pacelog/internal/batch"
+	"pacelog/internal/expectedtest"
+	"pacelog/test/testcluster"
+)
+
+func TestDecompressionStaysWithinASmallMemoryLimit(t *testing.T) {
+	const limitBytes = 64 << 20
+	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, Arguments: []string{"--memory-limit=64MiB"}})
+	s := &scenario{Node: cluster.GetNode(1), t: t, cluster: cluster}
+	cluster.CreateTopic(api.CreateTopicRequest{Name: topic, GroupCount: 1, ReplicaCount: 1})
+	for _, codec := range []kgo.CompressionCodec{kgo.ZstdCompression(), kgo.GzipCompression(), kgo.Lz4Compression()} {
+		s.produceValues(make([]byte, batch.MaxDecompressedBytes-1<<20), 3, codec)
+		s.produceValues(make([]byte, 1_000_000), 50, kgo.NoCompression())
+	}
+	var err error
+	if peakBytes := getPeakResidentBytes(t, s.GetProcessID()); peakBytes > limitBytes {
+		err = fmt.Errorf("peak RSS is %d MiB, above the memory limit", peakBytes>>20)
+	}
+	expectedtest.RequireFailure(t, err, "above the memory limit")
+}
