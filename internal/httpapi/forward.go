@@ -24,8 +24,6 @@ const (
 	callMargin = time.Second
 	// maxLiveReadBytes is the page of a tail at the end of the log.
 	maxLiveReadBytes = 64 << 10
-	// maxLiveAppendBytes bounds this node's unanswered batches on the connections that replication uses.
-	maxLiveAppendBytes = 256 << 10
 )
 
 var errBelowMinOffset = errors.New("the replica has not applied min_offset")
@@ -195,11 +193,15 @@ func (s *Server) runLocally(request *groupRequest) groupResponse {
 // runRemotely gives up on a repeatable request as soon as another node should answer it, rather than
 // wait out the timeout of a node that died.
 func (s *Server) runRemotely(request *groupRequest, target ids.Node, timeout time.Duration, isRepeatable bool) groupResponse {
-	// Records must not queue ahead of Raft's messages. A read returns its first batch whatever maxBytes is.
-	lane := transport.Bulk
-	if batchBytes := int64(len(request.batch)); request.kind != readKind && s.liveAppendBytes.TryAcquire(batchBytes) {
-		defer s.liveAppendBytes.Release(batchBytes)
-		lane = transport.Live
+	startTime := time.Now()
+	lane, release, err := s.reserveLane(request, target)
+	if err != nil {
+		return groupResponse{err: err}
+	}
+	defer release()
+	if lane == transport.Bulk && request.kind == appendKind {
+		waitTime := time.Since(startTime)
+		request.timeout, timeout = max(request.timeout-waitTime, request.timeout/2), max(timeout-waitTime, timeout/2)
 	}
 	results := make(chan node.CallResult, 1)
 	s.node.Call(target, lane, forwardMethod, request.encode(), timeout, func(result node.CallResult) { results <- result })

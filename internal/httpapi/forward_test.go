@@ -94,3 +94,23 @@ func TestForwardedWaitsAreBounded(t *testing.T) {
 		require.EqualValues(t, maxForwardedWaitCount, leader.forwardedWaitCount.Load())
 	})
 }
+
+func TestUnansweredForwardedAppendsAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newFakeCluster(t)
+		cluster.unreachableNode = 2
+		server, _ := startBubbleServers(t, cluster)
+		data, errs := make(batch.Batch, batch.MaxBytes), make(chan error, 5)
+		for _, group := range []ids.Group{2, 2, 3, 4, 5} {
+			go func() {
+				errs <- server.runRemotely(&groupRequest{group: group, batch: data, timeout: defaultTimeout}, 2, defaultTimeout, false).err
+			}()
+			synctest.Wait()
+		}
+		for _, expected := range []error{node.ErrOverloaded, node.ErrOverloaded, node.ErrOutcomeUnknown, node.ErrOutcomeUnknown, node.ErrOutcomeUnknown} {
+			require.ErrorIs(t, <-errs, expected)
+		}
+		require.Empty(t, server.groupWindows.windows)
+		require.Empty(t, server.nodeWindows.windows)
+	})
+}

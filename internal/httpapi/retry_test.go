@@ -21,12 +21,21 @@ func TestRetryAfterAKeyReturnsToItsPartition(t *testing.T) {
 	r.current.sendSequence(key, 2).requireError(errSequenceTooOld, "partition 1")
 }
 
+// Only the front end's catalog changes here, so no group has been told of the growth yet.
 func TestAppendsToTwoPartitionsMayBeReorderedAfterGrowth(t *testing.T) {
-	r := startResizeTest(t, 1)
-	r.current.sendSequence(findKey(1), 10).requireOK()
-	r.resize(2)
-	r.current.sendSequence(findKey(0), 12).requireOK()
-	require.Equal(t, appendResponse{1, 0, 1, false}, decodeResponse[appendResponse](r.current.sendSequence(findKey(1), 11)))
+	r := startResizeTest(t, 2)
+	setGroupCounts := func(current int, previous ...int) {
+		catalog := *r.node.Node.GetCatalog()
+		topic := *catalog.Topics["events"]
+		topic.Groups, topic.PreviousGroupCounts = topic.Groups[:current], previous
+		catalog.Topics = map[string]*controller.Topic{"events": &topic}
+		r.node.catalog.Store(&catalog)
+	}
+	setGroupCounts(1)
+	r.lagging.sendSequence(findKey(1), 10).requireOK()
+	setGroupCounts(2, 1)
+	r.lagging.sendSequence(findKey(0), 12).requireOK()
+	require.Equal(t, appendResponse{1, 0, 1, false}, decodeResponse[appendResponse](r.lagging.sendSequence(findKey(1), 11)))
 }
 
 func TestAppendsToTwoPartitionsMayBeReorderedAcrossASecondGrowth(t *testing.T) {

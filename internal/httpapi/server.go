@@ -81,6 +81,8 @@ type Server struct {
 	memoryWaiterCount atomic.Int64
 
 	liveAppendBytes    *semaphore.Weighted
+	groupWindows       byteWindows[replicaKey]
+	nodeWindows        byteWindows[ids.Node]
 	sharedReads        singleflight.Group
 	forwardedWaitCount atomic.Int64
 
