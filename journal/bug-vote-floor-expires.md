@@ -10,6 +10,10 @@ node without it.
 **Fix.** The floor lasts while a voter with the longer log answers. After any restart, a replica that starts from a checkpoint
 gets one too.
 
+That first version failed in the simulator: a deposed leader whose large packets were dropped answered polls, and its uncommitted
+entry blocked the election for good. A former leader that has not restarted now reports only what it may have committed
+(`TestVoteFloorOmitsWhatADeposedLeaderNeverCommitted`). Any other holder cannot know that.
+
 **Cost.** A majority that includes a restarted node elects no leader while a longer log is reachable from that node alone.
 
 **Tests.** `TestVoteFloorLastsWhileTheLongerLogAnswers`, `TestReplicaFromACheckpointHasAVoteFloorAfterARestart`.

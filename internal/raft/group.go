@@ -167,6 +167,7 @@ type Group struct {
 	compressor     delta.Compressor // empty except in the Leader role
 
 	voteFloor            LogEnd // see SuspendVoting
+	lastLedTerm          uint64 // in this process
 	hasUnverifiedEntries bool   // see NoteLostWrite
 	assumption           electionAssumption
 	hasHadLeader         bool

@@ -55,6 +55,7 @@ func (l *leaderState) findFollower(id ReplicaID) *follower {
 }
 
 func (g *Group) becomeLeader() {
+	g.lastLedTerm = g.term
 	cause := g.election.cause
 	if g.GetLastIndex() == 0 {
 		cause = Cause{Reason: ReasonFirstElection}

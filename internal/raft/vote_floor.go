@@ -13,6 +13,16 @@ func (e LogEnd) IsAfter(other LogEnd) bool {
 // GetLogEnd returns the term and index of the last entry.
 func (g *Group) GetLogEnd() LogEnd { return LogEnd{g.GetLastTerm(), g.GetLastIndex()} }
 
+// GetProtectedEnd returns the part of the log that another replica's vote floor must cover. A deposed leader that has not
+// restarted knows which entries of its term it committed. Whoever commits the others later has a higher term.
+func (g *Group) GetProtectedEnd() LogEnd {
+	index := g.GetLastIndex()
+	for g.GetRole() != Leader && index > g.commit && g.GetTermAt(index) == g.lastLedTerm {
+		index--
+	}
+	return LogEnd{g.GetTermAt(index), index}
+}
+
 // SuspendVoting sets the vote floor above every log. A replica whose disk may lack entries that counted toward a
 // commit votes as if its log ended at the floor, and does not campaign, until it has saved a log that reaches it.
 func (g *Group) SuspendVoting() { g.voteFloor = LogEnd{math.MaxUint64, math.MaxUint64} }

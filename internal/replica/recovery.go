@@ -94,3 +94,6 @@ func (r *Replica) GetBatchesInMemory(offsets segment.Range, maxBytes int) (batch
 func (r *Replica) RemoveMember(id raft.ReplicaID) {
 	r.consensus.RemoveMember(id, r.host.GetWallTime().UnixMilli())
 }
+
+// GetProtectedEnd is raft.Group.GetProtectedEnd.
+func (r *Replica) GetProtectedEnd() raft.LogEnd { return r.consensus.GetProtectedEnd() }

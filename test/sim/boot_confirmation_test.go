@@ -132,3 +132,18 @@ func TestReplicaFromACheckpointHasAVoteFloorAfterARestart(t *testing.T) {
 		require.True(t, receiver.getReplica(dataGroup).HasVoteFloor())
 	})
 }
+
+func TestVoteFloorOmitsWhatADeposedLeaderNeverCommitted(t *testing.T) {
+	runScenario(t, 3, 3, func(s *scenario) {
+		restarted, other := s.followers[0], s.followers[1]
+		restarted.cutPower()
+		// The leader answers polls, but delivers no entry.
+		s.network.shouldDrop = func(path route, lane transport.Lane) bool {
+			return path.from == s.leader.config.ID && (lane == transport.Live || path.to == other.config.ID)
+		}
+		s.sendRecord(s.leader, "a", "value")
+		s.waitUntil("the stepdown", time.Minute, func() bool { return !s.isLeader(s.leader) })
+		restarted.start()
+		s.waitUntil("the end of the vote floor", 30*time.Second, func() bool { return !restarted.getReplica(dataGroup).HasVoteFloor() })
+	})
+}

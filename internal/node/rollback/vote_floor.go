@@ -62,6 +62,7 @@ func (d *Detector) serveVoterStates(payload []byte, reply func([]byte)) {
 	for r := (wire.Reader{Buffer: payload}); len(r.Buffer) > 0 && r.Err == nil; {
 		if g := d.Groups.FindGroup(ids.Group(r.GetUint())); g != nil {
 			state := d.getVoterState(g)
+			state.logEnd = g.GetProtectedEnd()
 			for _, field := range [...]uint64{
 				uint64(g.ID), uint64(state.replica), state.term, state.logEnd.Term, state.logEnd.Index,
 			} {
