@@ -7,10 +7,13 @@ all records.
 
 **Cause:** Any catalog of a new generation outranked the settings in the group's log.
 
-**Fix:** Settings whose catalog offset the recovery has discarded stay in effect until a command stores others. An
-adopted topic takes the settings of its adoption.
+**Fix:** If the recovery has discarded the catalog offset of a group's stored settings, the group takes, for each
+setting, the value that deletes less. That lasts until a command names the setting.
 
-**Cost:** Until the change is repeated, `topic describe` shows the recovered values, which are not those in effect. Any
-later change of the topic's settings, or of a producer expiry, applies all the shown values.
+The first fix kept the stored settings whole, until any command stored others. Another model broke it twice: a lost,
+shorter retention deleted records while every node reported -1, and adding a partition brought the old retention back.
+
+**Cost:** Until the change is repeated, records can outlive the retention that `topic describe` shows. Each leader logs
+a warning.
 
 **Test:** `TestSettingsInTheLogSurviveARecoveryOfAnOlderCatalog`.

@@ -81,19 +81,21 @@ func TestLeaderWithAnOldCatalogKeepsACompletedMembershipChange(t *testing.T) {
 
 func TestSettingsInTheLogSurviveARecoveryOfAnOlderCatalog(t *testing.T) {
 	s := newScenario(t)
-	setRetention := func(m *testMember, millis string) {
-		command := controller.Command{AlterTopic: &controller.AlterTopic{Name: "topic", SetConfig: map[string]string{"retention.ms": millis}}}
-		s.awaitCall(func(done func(error)) { m.node.Execute(command, time.Minute, done) })
+	alterTopic := func(groupCount int, config map[string]string) {
+		command := controller.Command{AlterTopic: &controller.AlterTopic{Name: "topic", GroupCount: groupCount, SetConfig: config}}
+		s.awaitCall(func(done func(error)) { s.leader.node.Execute(command, time.Minute, done) })
 		s.runFor(2 * time.Second)
 	}
 	requireRetention := func(expectedMillis int64) {
+		t.Helper()
 		for _, m := range s.members {
 			require.Equal(t, expectedMillis, m.getGroup().Config.RetentionMillis, "node %d", m.id)
+			require.EqualValues(t, -1, m.getGroup().Config.RetentionBytes, "the catalog shows no limit")
 		}
 	}
-	setRetention(s.leader, "1000")
+	alterTopic(0, map[string]string{"retention.ms": "1000"})
 	s.cutPower(s.third)
-	setRetention(s.leader, "-1")
+	alterTopic(0, map[string]string{"retention.ms": "-1", "retention.bytes": "1000"})
 	s.cutPower(s.leader, s.second)
 	s.start(s.third)
 	s.runFor(5 * time.Second)
@@ -103,7 +105,12 @@ func TestSettingsInTheLogSurviveARecoveryOfAnOlderCatalog(t *testing.T) {
 	require.EqualValues(t, 1000, s.leader.node.GetCatalog().Topics["topic"].Config.RetentionMillis)
 	requireRetention(-1)
 
-	setRetention(s.third, "1000")
+	alterTopic(2, nil)
+	alterTopic(0, map[string]string{"max.message.bytes": "1000"})
+	s.setClusterSetting("producer.expiry", "100h")
+	requireRetention(-1)
+
+	alterTopic(0, map[string]string{"retention.ms": "1000"})
 	requireRetention(1000)
 }
 

@@ -1,9 +1,6 @@
 package group
 
 import (
-	"encoding/json"
-	"fmt"
-	"slices"
 	"time"
 
 	"pacelog/internal/controller"
@@ -38,6 +35,8 @@ type effectiveSettings struct {
 	DeletionSettings
 	catalogConfig *controller.TopicConfig // nil while the local catalog does not know the group
 	storedVersion replica.Version
+	stored        StoredSettings
+	hasWarned     bool // of lost settings
 }
 
 func (g *Group) getStoredSettings() replica.Settings {
@@ -52,35 +51,31 @@ func (g *Group) selectSettings(catalogConfig *controller.TopicConfig) {
 	if g.IsClosed {
 		return
 	}
-	stored := g.getStoredSettings()
-	g.settings, g.Config = effectiveSettings{
-		catalogConfig: catalogConfig, storedVersion: stored.Version,
-	}, &g.settings.Config
-	switch {
-	case catalogConfig == nil:
-		g.Config = nil
-		g.table.newerConfigs.Delete(g.ID)
-	case g.isMissingFromCatalog(stored.Version):
-		if err := json.Unmarshal([]byte(stored.Data), &g.settings.DeletionSettings); err != nil {
-			panic(fmt.Sprintf("node: decode the settings %q of group %d: %v", stored.Data, g.ID, err))
-		}
-		g.table.newerConfigs.Store(g.ID, new(g.settings.Config))
-	default:
-		g.settings.DeletionSettings = NewDeletionSettings(g.table.Metadata.GetCatalog(), catalogConfig)
-		g.table.newerConfigs.Delete(g.ID)
+	stored, effective := g.getStoredSettings(), &g.settings
+	if stored.Version != effective.storedVersion {
+		effective.stored, effective.storedVersion = g.decodeSettings(stored), stored.Version
 	}
-}
-
-// isMissingFromCatalog reports whether the catalog has yet to reach storedVersion, or has lost it in a recovery of
-// the metadata group. An adopted group takes the settings that the operator gave with the adoption.
-func (g *Group) isMissingFromCatalog(storedVersion replica.Version) bool {
+	effective.catalogConfig, effective.DeletionSettings, g.Config = catalogConfig, DeletionSettings{}, nil
+	if catalogConfig == nil {
+		g.table.newerConfigs.Delete(g.ID)
+		return
+	}
 	catalogVersion := g.table.Metadata.GetCatalogVersion()
-	if storedVersion.Number == 0 || catalogVersion.Generation <= storedVersion.Generation {
-		return catalogVersion.IsBefore(storedVersion)
+	effective.DeletionSettings, g.Config = NewDeletionSettings(g.table.Metadata.GetCatalog(), catalogConfig), &effective.Config
+	if catalogVersion.IsBefore(stored.Version) {
+		effective.DeletionSettings = effective.stored.DeletionSettings
 	}
-	metadata := g.table.FindGroup(ids.MetadataGroup)
-	isAdopted := slices.ContainsFunc(g.Placement.InitialVoters, func(voter controller.InitialVoter) bool { return voter.Incarnation == 0 })
-	return !isAdopted && (metadata == nil || metadata.MayHaveDiscarded(storedVersion))
+	lostNames := g.findLostSettings(&effective.stored, stored.Version, catalogVersion.Generation).mergeInto(&effective.DeletionSettings)
+	if len(lostNames) > 0 && !effective.hasWarned && g.GetLeaderTerm() != 0 {
+		effective.hasWarned = true
+		g.table.Logger.Warn("a recovery of the metadata group has lost settings; the group keeps more records than the catalog requires until they are set again",
+			"group", g.ID, "settings", lostNames)
+	}
+	if effective.Config == *catalogConfig {
+		g.table.newerConfigs.Delete(g.ID)
+	} else {
+		g.table.newerConfigs.Store(g.ID, new(g.settings.Config))
+	}
 }
 
 // RefreshSettings follows the settings in the group's log.

@@ -26,6 +26,8 @@ type settingsUpdate struct {
 	GroupCount int `json:"group_count,omitempty"`
 	// AwaitsCompaction also requires that the passes by the previous settings have ended.
 	AwaitsCompaction bool `json:"awaits_compaction,omitempty"`
+	// SetNames are the settings that the command names.
+	SetNames []string `json:"set_names,omitempty"`
 }
 
 // handleSettingsUpdate replies with the groups that have committed the update or a newer one.
@@ -36,7 +38,6 @@ func (s *Service) handleSettingsUpdate(payload []byte, reply func([]byte)) {
 		reply(nil)
 		return
 	}
-	settings := replica.Settings{Version: update.Version, Data: string(rpc.EncodeJSON(update.Settings))}
 	groupCount := replica.Version{Generation: update.Version.Generation, Number: int64(update.GroupCount)}
 	for _, id := range update.Groups {
 		switch g := s.Groups.FindGroup(id); {
@@ -48,7 +49,8 @@ func (s *Service) handleSettingsUpdate(payload []byte, reply func([]byte)) {
 				confirmed = append(confirmed, id)
 			}
 		case g.CanPropose():
-			g.ProposeSettings(settings)
+			settings := g.BuildStoredSettings(update.Settings, update.Version.Generation, update.SetNames)
+			g.ProposeSettings(replica.Settings{Version: update.Version, Data: string(rpc.EncodeJSON(settings))})
 		}
 	}
 	reply(rpc.EncodeJSON(confirmed))
@@ -64,6 +66,7 @@ type settingsDistribution struct {
 	done        func(error)
 
 	awaitsCompaction, setsGroupCount bool
+	setNames                         []string
 }
 
 // distributeSettings completes a committed command that the local catalog reflects.
@@ -78,7 +81,7 @@ func (s *Service) distributeSettings(command *controller.Command, deadline time.
 }
 
 func (s *Service) startDistribution(command *controller.Command, deadline time.Duration, awaitsCompaction bool, done func(error)) {
-	d := &settingsDistribution{s, s.GetCatalog(), s.GetCatalogVersion(), map[ids.Group]bool{}, deadline, done, awaitsCompaction, command.SetsGroupCount()}
+	d := &settingsDistribution{s, s.GetCatalog(), s.GetCatalogVersion(), map[ids.Group]bool{}, deadline, done, awaitsCompaction, command.SetsGroupCount(), command.ListSettingNames()}
 	for _, name := range slices.Sorted(maps.Keys(d.catalog.Topics)) {
 		if command.AlterTopic == nil || command.AlterTopic.Name == name {
 			groups, counts := d.catalog.Topics[name].Groups, d.catalog.Topics[name].PreviousGroupCounts
@@ -128,7 +131,7 @@ func (d *settingsDistribution) runRound() {
 		topic := d.catalog.Topics[to.topic]
 		update := settingsUpdate{
 			Version: d.version, Settings: group.NewDeletionSettings(d.catalog, &topic.Config),
-			Groups: groupsByDestination[to], AwaitsCompaction: d.awaitsCompaction,
+			Groups: groupsByDestination[to], AwaitsCompaction: d.awaitsCompaction, SetNames: d.setNames,
 		}
 		if d.setsGroupCount && len(topic.PreviousGroupCounts) > 0 {
 			update.GroupCount = len(topic.Groups)
