@@ -110,6 +110,7 @@ func planAlterTopic(catalog *Catalog, view View, command *AlterTopic) ([]batch.R
 		records, err = newLayout(catalog, view).addGroups(&topic, command.GroupCount)
 	case topic.ReplicaCount != previous.ReplicaCount:
 		err = newLayout(catalog, view).checkCapacity(&topic, len(topic.Groups))
+	case view.Generation > 0: // a group drops a setting that the recovery has lost only for a new catalog version
 	case maps.Equal(topic.Overrides, previous.Overrides) && topic.awaitsReplicas() == previous.awaitsReplicas():
 		return nil, nil
 	}
