@@ -11,12 +11,12 @@ Only an I/O error in a read of whole spans was ever taken for damage.
 
 ## Fix
 
-A read that keeps failing with a media error is damage, but discards nothing.
+A read that keeps failing with a media error, while a page near it is readable, is damage, but discards nothing.
 
 | File | What happens |
 |---|---|
 | Segment span or header | After 8 failures beside a readable page, the range is suspended: it is a gap, but stays in its file and the manifest until it is replaced, and is tried again every 5 s |
-| Segment header at startup | After 8 failed opens, and with another replica in step, the store opens without up to four such files, which are deleted once the replica is in step |
+| Segment header at startup | After 8 failed opens, and with another replica in step, the store opens without the file, which is deleted once the replica is in step |
 | Segment manifest | It is rebuilt after 8 failed opens |
 | Producer file | It is suspended after 4 failures, and tried again every 10 s |
 | WAL page, WAL manifest, identity | 8 failures between successful reads of another page count as a wrong checksum. If the page is needed, the data is quarantined |
@@ -28,6 +28,7 @@ The scrubber skips only the file that it cannot read.
 
 Suspending a file without any readable page beside it opened gaps whenever a whole disk failed its reads. Three existing tests rejected
 that.
+The simulator then found the same mistake in producer files.
 
 ## Cost
 

@@ -178,7 +178,10 @@ func (d *directory) readBlocks(id runID, index, count int64) ([]byte, error) {
 		err = nil
 	case errors.Is(err, io.EOF):
 		err = &damageError{id, index, "is beyond the end of the file"}
-	case vfs.IsMediaError(err):
+	case vfs.IsMediaError(err) && vfs.IsBadSector(func() error {
+		_, retryErr := file.ReadAt(blocks, index*blockBytes)
+		return retryErr
+	}, func() error { return vfs.ReadNearbyPage(d.fs, d.getPath(id)) }):
 		err = &unreadableError{id, err}
 	}
 	return blocks, errors.Join(err, file.Close())

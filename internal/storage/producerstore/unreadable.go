@@ -17,7 +17,7 @@ const (
 	suspendedRetryInterval = 10 * time.Second
 )
 
-// unreadableError is a vfs.IsMediaError from a run.
+// unreadableError is a failed read of a run for which vfs.IsBadSector holds.
 type unreadableError struct {
 	run   runID
 	cause error

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/storage/vfs"
 	"pacelog/internal/storage/vfs/memfs"
 )
 
@@ -25,6 +26,7 @@ func newReplicasWithOneRun(t *testing.T) ([]*testReplica, *model) {
 // failReadsOfExistingFiles then makes the store notice, by a lookup or by loading its runs.
 func (r *testReplica) failReadsOfExistingFiles(shouldRestart bool) {
 	files := r.fs.ListFiles()
+	require.NoError(r.t, vfs.WriteSmallFile(r.fs, "/store/readable", nil))
 	if shouldRestart {
 		r.restartAfterPowerLoss()
 	}
@@ -45,7 +47,7 @@ func TestUnreadableRunIsFetchedAndThenDeleted(t *testing.T) {
 		r.failReadsOfExistingFiles(shouldRestart)
 		r.scheduler.RunFor(10 * time.Second)
 		m.requireEqual(r)
-		require.Len(t, r.fs.ListFiles(), 1)
+		require.Len(t, r.fs.ListFiles(), 2)
 	}
 }
 
@@ -64,4 +66,19 @@ func TestReadErrorsOnAllReplicasDiscardNoRun(t *testing.T) {
 			m.requireEqual(r)
 		}
 	}
+}
+
+func TestReadErrorsOfTheWholeDiskOpenNoGap(t *testing.T) {
+	replicas, _ := newReplicasWithOneRun(t)
+	r := replicas[0]
+	r.fs.SetFaultHook(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.Read {
+			return syscall.EIO
+		}
+		return nil
+	})
+	r.StartFullVerification()
+	r.scheduler.RunFor(time.Minute)
+	require.Positive(t, r.errorCount)
+	require.Zero(t, r.damageCount)
 }

@@ -13,9 +13,6 @@ import (
 	"pacelog/internal/storage/vfs"
 )
 
-// More than maxSkippedFileCount unreadable headers are an error of the disk, which must not cause a whole rebuild.
-const maxSkippedFileCount = 4
-
 // Open loads or creates the store in directory, reading a bounded amount however much is retained.
 // Everything that the store holds on return is durable. It needs no free disk space.
 func Open(fileSystem vfs.FS, directory string, options Options) (*Store, vfs.Usage, error) {
@@ -142,7 +139,7 @@ func (l *storeLoader) loadSegment(id int64) error {
 		return file.sync()
 	})
 	file := l.files[id]
-	isSkipped := l.options.SkipsUnreadableFiles && vfs.IsMediaError(err) && len(l.skippedIDs) < maxSkippedFileCount
+	isSkipped := l.options.SkipsUnreadableFiles && vfs.IsMediaError(err) && l.hasBadSector(id)
 	if isSkipped {
 		l.skippedIDs, l.lastDamage = append(l.skippedIDs, id), Damage{Path: l.getPath(id, segmentSuffix)}
 		l.damageCount++
@@ -175,6 +172,21 @@ func (l *storeLoader) loadSegment(id int64) error {
 		l.evictIndexes()
 	}
 	return nil
+}
+
+// hasBadSector repeats the reads of loadSegment. An error of the whole disk must not cause a rebuild.
+func (l *storeLoader) hasBadSector(id int64) bool {
+	return vfs.IsBadSector(func() error {
+		var readErr error
+		_ = l.useSegment(id, &l.usage, func(file dataFile) error { // a failure to open the file is no bad sector
+			var loaded *header
+			if loaded, readErr = file.loadHeader(); readErr == nil && loaded.pendingPosition != 0 {
+				_, readErr = file.findInvalidPending(loaded)
+			}
+			return nil
+		})
+		return readErr
+	}, func() error { return vfs.ReadNearbyPage(l.fs, l.getPath(id, segmentSuffix)) })
 }
 
 // dropMissingFiles handles the manifest's files that are gone. They do not count as damage: DeleteStep does

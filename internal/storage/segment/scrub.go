@@ -3,7 +3,6 @@ package segment
 import (
 	"errors"
 	"math"
-	"slices"
 
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/storage/wal"
@@ -66,7 +65,7 @@ func (s *Store) scrubNextChunk(position *scrubPosition, usage *vfs.Usage) error 
 
 func (s *Store) scrubView(v *view, position *scrubPosition, usage *vfs.Usage) error {
 	if err := s.loadIndex(v, usage); err != nil {
-		return s.countHeaderFailure(v, position, err, usage)
+		return s.countHeaderFailure(v, position, err)
 	}
 	first := v.layout.findSpan(v.Start)
 	end := first + 1
@@ -78,7 +77,7 @@ func (s *Store) scrubView(v *view, position *scrubPosition, usage *vfs.Usage) er
 	if readEnd == v.End || position.failureCount > 0 {
 		if err := s.useView(v, usage, func(file dataFile) error { return s.repairHeader(v, file) }); err != nil {
 			position.failureCount = 0
-			return s.countHeaderFailure(v, position, err, usage)
+			return s.countHeaderFailure(v, position, err)
 		}
 		position.headerFailureCount = 0
 	}
@@ -96,8 +95,8 @@ func (s *Store) scrubView(v *view, position *scrubPosition, usage *vfs.Usage) er
 }
 
 // countHeaderFailure suspends the file of v, and moves position past it, after maxScrubFailureCount media errors.
-func (s *Store) countHeaderFailure(v *view, position *scrubPosition, err error, usage *vfs.Usage) error {
-	if !vfs.IsMediaError(err) || !s.hasReadablePage(v, usage) {
+func (s *Store) countHeaderFailure(v *view, position *scrubPosition, err error) error {
+	if !vfs.IsMediaError(err) || vfs.ReadNearbyPage(s.fs, s.getPath(v.file.id, segmentSuffix)) != nil {
 		position.headerFailureCount = 0
 		return err
 	}
@@ -106,16 +105,6 @@ func (s *Store) countHeaderFailure(v *view, position *scrubPosition, err error, 
 	}
 	position.offset, position.headerFailureCount = v.End, 0
 	return s.suspendRange(v.file, v.layout.Range, err)
-}
-
-// hasReadablePage tells an error of v from one of the whole disk, by the last pages of its file and the first files.
-func (s *Store) hasReadablePage(v *view, usage *vfs.Usage) bool {
-	return slices.ContainsFunc(append(s.listViews(allOffsets, 2), *v), func(probed view) bool {
-		return s.useSegment(probed.file.id, usage, func(file dataFile) error {
-			_, err := file.read(probed.layout.endPosition-1, probed.layout.endPosition)
-			return err
-		}) == nil
-	})
 }
 
 // repairHeader rewrites each invalid header slot. It takes syncMutex only once a slot looks invalid,

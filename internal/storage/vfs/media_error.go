@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"errors"
+	"path/filepath"
 	"syscall"
 )
 
@@ -13,7 +14,6 @@ func IsMediaError(err error) bool {
 }
 
 // IsBadSector reports that read keeps failing with a media error while readOther, of another page, keeps succeeding.
-// It serves the start of a node, which can neither wait nor ask a peer.
 func IsBadSector(read, readOther func() error) bool {
 	const attemptCount = 8
 	for range attemptCount {
@@ -22,4 +22,32 @@ func IsBadSector(read, readOther func() error) bool {
 		}
 	}
 	return true
+}
+
+// ReadNearbyPage is a readOther for IsBadSector. It succeeds if one of the first pages of path, or of the first files in
+// its directory, is readable.
+func ReadNearbyPage(fs FS, path string) error {
+	const fileCount, pageCount = 2, 3
+	names, err := fs.List(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	buffer := NewBuffer(Alignment)
+	for _, name := range append([]string{filepath.Base(path)}, names[:min(len(names), fileCount)]...) {
+		for index := range int64(pageCount) {
+			if err = readPage(fs, filepath.Join(filepath.Dir(path), name), buffer, index*Alignment); err == nil {
+				return nil
+			}
+		}
+	}
+	return err
+}
+
+func readPage(fs FS, path string, buffer []byte, position int64) error {
+	file, err := fs.Open(path, Existing)
+	if err != nil {
+		return err
+	}
+	_, err = file.ReadAt(buffer, position)
+	return errors.Join(err, file.Close())
 }

@@ -1,11 +1,6 @@
 package wal
 
-import (
-	"errors"
-	"path/filepath"
-
-	"pacelog/internal/storage/vfs"
-)
+import "pacelog/internal/storage/vfs"
 
 // readAroundBadPages fills extent, with a wrong checksum in place of each bad page, so that recovery treats it as any
 // other damage. It reports false if no page is bad, or if the error may be one of the whole file.
@@ -36,14 +31,6 @@ func readPage(file vfs.File, buffer []byte, offset int64) error {
 	return err
 }
 
-// hasBadManifestPage compares the manifest with the first file of the log.
 func (r *ring) hasBadManifestPage() bool {
-	names, err := r.fs.List(r.directory)
-	return err == nil && len(names) > 0 && vfs.IsBadSector(r.readManifest, func() error {
-		file, openErr := r.fs.Open(filepath.Join(r.directory, names[0]), vfs.Existing)
-		if openErr != nil {
-			return openErr
-		}
-		return errors.Join(readPage(file, vfs.NewBuffer(pageBytes), 0), file.Close())
-	})
+	return vfs.IsBadSector(r.readManifest, func() error { return vfs.ReadNearbyPage(r.fs, r.getManifestPath()) })
 }
