@@ -170,7 +170,7 @@ func TestLatencyWithoutAQueueLimitsNoLoad(t *testing.T) {
 			m.loop.GetDoneDelay = func() time.Duration { return 0 }
 		}
 		s.frameDelay = roundTrip / 2
-		s.runFor(12 * time.Second)
+		s.runFor(6 * time.Second)
 		c.takeP99()
 		s.runFor(time.Second)
 		require.Less(t, c.takeP99(), roundTrip+20*time.Millisecond)

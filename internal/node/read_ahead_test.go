@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/batch"
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/flush"
 	"pacelog/internal/storage/iosched"
@@ -33,7 +35,7 @@ func TestShrinkingFetchesUseAllThatWasReadAhead(t *testing.T) {
 }
 
 func TestFetchesOfManyGroupsFindTheirReadAheadsInAnyOrder(t *testing.T) {
-	const groupCount, batchCount, partBytes = 20, 8, 512 << 10
+	const groupCount, partBytes = 20, 512 << 10
 	reorderings := map[string]func(parts []GroupRead) []GroupRead{
 		"rotated by one": func(parts []GroupRead) []GroupRead { return append(parts[1:], parts[0]) },
 		"served parts last": func(parts []GroupRead) []GroupRead {
@@ -43,39 +45,51 @@ func TestFetchesOfManyGroupsFindTheirReadAheadsInAnyOrder(t *testing.T) {
 	}
 	for name, reorderParts := range reorderings {
 		t.Run(name, func(t *testing.T) {
-			s := newScenarioWithMemory(t, 512<<20)
-			var parts []GroupRead
-			for _, id := range s.createTopicWithConfig("replayed", groupCount, nil) {
-				parts = append(parts, GroupRead{Group: id})
-				for range batchCount {
-					data := batch.Build([]batch.Record{{Value: make([]byte, partBytes-1000)}})
-					s.awaitCall(func(done func(error)) { s.appendUntil(s.scheduler.Now()+time.Minute, id, data, done) })
-				}
-			}
-			s.runFor(2 * flush.MaxUnsyncedAge)
-			s.leader.emulateDisk(100<<20, 0)
-			delayedCount, servedGroups := 0, map[ids.Group]bool{}
-			for range groupCount {
-				for index, part := range parts {
-					parts[index] = GroupRead{Group: part.Group, Offset: part.NextOffset, MaxBytes: partBytes, Term: NoTerm}
-				}
-				startTime := s.scheduler.Now()
-				s.leader.node.Read(&ReadRequest{Consistency: Local, MaxBytes: 16 << 20, Groups: parts, Done: func() {
-					if s.scheduler.Now() > startTime {
-						delayedCount++
-					}
-				}})
-				s.runFor(500 * time.Millisecond)
-				for _, part := range parts {
-					require.NoError(t, part.Err)
-					if len(part.Chunks) > 0 {
-						servedGroups[part.Group] = true
-					}
-				}
-				parts = reorderParts(parts)
-			}
+			delayedCount := countDelayedFetches(t, 512<<20, groupCount, partBytes, reorderParts)
 			require.LessOrEqual(t, delayedCount, groupCount/4, "a fetch waits only at first, or if the replay limit rises")
-			require.Len(t, servedGroups, groupCount)
+
+			var err error
+			if delayedCount = countDelayedFetches(t, 64<<20, 40, 128<<10, reorderParts); delayedCount > 2 {
+				err = fmt.Errorf("with 64 MiB, %d of 40 fetches wait for the disk", delayedCount)
+			}
+			expectedtest.RequireFailure(t, err, "wait for the disk")
 		})
 	}
+}
+
+func countDelayedFetches(t *testing.T, memoryBytes int64, groupCount, partBytes int, reorderParts func([]GroupRead) []GroupRead) int {
+	const batchCount = 8
+	s := newScenarioWithMemory(t, memoryBytes)
+	var parts []GroupRead
+	for _, id := range s.createTopicWithConfig("replayed", groupCount, nil) {
+		parts = append(parts, GroupRead{Group: id})
+		for range batchCount {
+			data := batch.Build([]batch.Record{{Value: make([]byte, partBytes-1000)}})
+			s.awaitCall(func(done func(error)) { s.appendUntil(s.scheduler.Now()+time.Minute, id, data, done) })
+		}
+	}
+	s.runFor(2 * flush.MaxUnsyncedAge)
+	s.leader.emulateDisk(100<<20, 0)
+	delayedCount, servedGroups := 0, map[ids.Group]bool{}
+	for range groupCount {
+		for index, part := range parts {
+			parts[index] = GroupRead{Group: part.Group, Offset: part.NextOffset, MaxBytes: partBytes, Term: NoTerm}
+		}
+		startTime := s.scheduler.Now()
+		s.leader.node.Read(&ReadRequest{Consistency: Local, MaxBytes: 16 << 20, Groups: parts, Done: func() {
+			if s.scheduler.Now() > startTime {
+				delayedCount++
+			}
+		}})
+		s.runFor(500 * time.Millisecond)
+		for _, part := range parts {
+			require.NoError(t, part.Err)
+			if len(part.Chunks) > 0 {
+				servedGroups[part.Group] = true
+			}
+		}
+		parts = reorderParts(parts)
+	}
+	require.Len(t, servedGroups, groupCount)
+	return delayedCount
 }

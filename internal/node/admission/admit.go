@@ -36,6 +36,9 @@ func (c *Controller) CheckBounds(g *group.Group) Decision {
 	return Granted
 }
 
+// IsAtCompactionBound reports that CheckBounds grants nothing until the replica has compacted.
+func (c *Controller) IsAtCompactionBound(g *group.Group) bool { return c.Compactor.IsAtLeaderBound(g) }
+
 // RequestRoom reports whether the node has room for the append of size bytes whose turn it is. Without room, the
 // caller asks again after the next commit, and after retryDelay unless that is 0.
 func (c *Controller) RequestRoom(size int) (hasRoom bool, retryDelay time.Duration) {

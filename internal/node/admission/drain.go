@@ -135,3 +135,9 @@ func (m *drainMeter) getLoopDelay() (delay time.Duration) {
 	}
 	return delay
 }
+
+// isLoadSteady reports that the rate has not risen by half since the oldest sample.
+func (m *drainMeter) isLoadSteady(now time.Duration) bool {
+	admissionRate := float64(m.current.admittedBytes) / max(now-m.startTime, sampleInterval).Seconds()
+	return max(admissionRate, m.getPeakRate()) < 1.5*m.recent[len(m.recent)-1].bytesPerSecond
+}

@@ -26,6 +26,7 @@ type window struct {
 	committedAdmissionTime time.Duration
 	drain                  drainMeter
 	base                   baseLatency
+	step                   latencyStep
 	pacer                  pacer
 }
 
@@ -42,10 +43,12 @@ func (w *window) getBudgetLatency() time.Duration {
 	return w.budget.Commit + time.Duration(share*share*float64(w.budget.Target))
 }
 
+func (w *window) getBaseLatency() time.Duration { return max(w.base.getValue(), w.step.latency) }
+
 // getPipelineLatency returns the latency of a full pipeline. A disk with slow syncs needs writes of several sync times
 // to be busy. A long link only needs room to speed up.
 func (w *window) getPipelineLatency() time.Duration {
-	base := w.base.getValue()
+	base := w.getBaseLatency()
 	return base*3/2 + min(base, w.budget.Stall)
 }
 
@@ -70,9 +73,12 @@ func (w *window) getLimit() int {
 func (w *window) requestRoom(now time.Duration, size int) (hasRoom bool, retryDelay time.Duration) {
 	w.pacer.refillTokens(now, size)
 	if w.inflightBytes >= w.getLimit() || !w.base.allowsAppend(now, w.inflightBytes, size, w.baseBytes/4) {
+		w.step.recordFullWindow(now, now-w.progressTime >= w.budget.Commit)
 		return false, max(0, w.base.probeEnd-now)
 	}
-	retryDelay = w.pacer.getDelay(size)
+	if retryDelay = w.pacer.getDelay(size); retryDelay > 0 {
+		w.step.recordFullWindow(now, false)
+	}
 	return retryDelay == 0, retryDelay
 }
 
@@ -82,7 +88,7 @@ func (w *window) hasOvertakingRoom() bool {
 }
 
 func (w *window) getOverdueAge() time.Duration {
-	return overdueFactor*w.budget.Target + 2*w.base.getValue()
+	return overdueFactor*w.budget.Target + 2*w.getBaseLatency()
 }
 
 // isOverdue takes when a group last made progress. A long queue that all groups share makes none overdue: either much
@@ -100,11 +106,17 @@ func (w *window) addBytes(now time.Duration, size int) {
 	w.inflightBytes += size
 }
 
+// isSuddenRise reports a higher latency that no higher load explains.
+func (w *window) isSuddenRise(now, latency time.Duration) bool {
+	return latency > max(w.base.latest+w.budget.Target/2, w.base.getValue()+w.budget.Target) && w.drain.isLoadSteady(now)
+}
+
 func (w *window) recordCommit(now time.Duration, size int, latency time.Duration) {
 	w.drain.recordStall(now - w.progressTime)
+	w.step.recordCommit(now, latency, w.isSuddenRise(now, latency))
 	w.progressTime = now
 	if w.drain.finishSampleIfDue(now) {
-		allowedStall := w.getBudgetLatency() + w.base.getValue()
+		allowedStall := w.getBudgetLatency() + w.getBaseLatency()
 		w.pacer.adjustToStalls(&w.drain, allowedStall, w.budget.Target, w.getFixedBytes())
 	}
 	w.drain.recordCommit(size, latency)
