@@ -24,7 +24,7 @@ func (e *Engine) CheckInvariants() error {
 	}
 	return errors.Join(
 		invariant.CheckTotal("sender.window.usedBytes", e.sender.window.usedBytes, unconfirmedBytes),
-		invariant.CheckTotal("receiver.window.usedBytes", r.window.usedBytes, requestedBytes),
+		invariant.CheckTotal("receiver.window.usedBytes", r.window.usedBytes, requestedBytes+r.externalBytes),
 		invariant.CheckTotal("receiver.unwrittenBytes", r.unwrittenBytes, unwrittenBytes),
 		invariant.CheckTotal("the length of receiver.running", len(r.running), streamCount),
 	)

@@ -75,6 +75,9 @@ type receiver struct {
 	progressTime     time.Duration // when blocks last arrived
 	meter            load.RateMeter
 	totals           Status
+
+	externalRequests []externalRequest
+	externalBytes    int64 // their part of window.usedBytes
 }
 
 func newReceiver(shared *environment, receiveWindow *window) *receiver {
@@ -125,6 +128,7 @@ func (r *receiver) handleTick(now time.Duration) {
 	if now >= r.abandonedExpiry {
 		r.abandoned = nil
 	}
+	r.sendExternalRequests()
 	if len(r.backfills) == 0 || now == r.tickTime {
 		r.tickTime, r.meter, r.retrialCount = now, load.RateMeter{}, 0
 		return

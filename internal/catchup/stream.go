@@ -164,6 +164,9 @@ func (r *receiver) isDiskBacklogged() bool {
 
 // sendRequests fills the window, unless the disk has enough queued.
 func (r *receiver) sendRequests() {
+	if !r.sendExternalRequests() {
+		return
+	}
 	chunkBytes := r.getChunkBytes(r.window, iosched.BackfillWrite)
 	now := r.loop.Now()
 	if rate := float64(r.options.FixedBytesPerSecond); rate > 0 && now < r.fixedRateBucket.GetReadyTime(rate) {
@@ -184,8 +187,7 @@ func (r *receiver) sendRequests() {
 			continue
 		}
 		bytes := max(chunkBytes, stream.blockBytes, min(stream.blockBytes*9/8, r.window.maxBytes))
-		// Only a single block that is larger than the cap may pass it, and then alone.
-		if inflight := r.getInflightBytes(); (inflight > 0 && inflight+bytes > r.window.maxBytes) || !r.window.hasRoom(bytes) {
+		if !r.hasRoom(bytes) {
 			return
 		}
 		r.running = append(slices.Delete(r.running, index, index+1), b)

@@ -96,7 +96,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	n.producers.Init(n.process, producers.Dependencies{
 		FS: environment.FS, Scheduler: n.scheduler, Directory: &n.directory, WAL: &n.wal, Disk: &n.disk,
 		Peers: &n.peers, Calls: &n.calls, Groups: &n.groups, Rollback: &n.rollback, Stores: &n.stores,
-		Metadata: &n.metadata,
+		Metadata: &n.metadata, CatchUp: n.catchUp,
 	})
 	n.rounds.Init(n.process, rounds.Dependencies{Directory: &n.directory, Peers: &n.peers})
 	n.calls.Init(n.process, rpc.Dependencies{Peers: &n.peers})

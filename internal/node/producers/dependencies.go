@@ -19,6 +19,7 @@ import (
 type Dependencies struct {
 	FS        vfs.FS
 	Scheduler Scheduler
+	CatchUp   CatchUp
 	Directory Directory
 	WAL       WAL
 	Disk      Disk
@@ -35,6 +36,11 @@ type Scheduler interface {
 	GetWindowBytes(class iosched.Class) int64
 	StartForegroundJob(job iosched.Job)
 	SubmitJob(job iosched.Job)
+}
+
+// CatchUp is implemented by catchup.Engine.
+type CatchUp interface {
+	RequestReceiveWindow(byteCount int64, send func(release func()))
 }
 
 // Directory is implemented by datadir.Directory.

@@ -105,10 +105,13 @@ func (h *producerStoreHost) newSource(target ids.Node, method string, copyID uin
 		var w wire.Writer
 		w.PutUint(uint64(h.ID))
 		w.PutUint(copyID)
-		h.manager.Calls.StartCall(target, transport.Bulk, method, append(w.Buffer, request...), producerReadTimeout,
-			func(result rpc.Result) {
-				done(result.Payload)
-			})
+		h.manager.CatchUp.RequestReceiveWindow(producerstore.MaxChunkBytes, func(release func()) {
+			h.manager.Calls.StartCall(target, transport.Bulk, method, append(w.Buffer, request...), producerReadTimeout,
+				func(result rpc.Result) {
+					release()
+					done(result.Payload)
+				})
+		})
 	}
 }
 

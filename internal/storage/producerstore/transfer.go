@@ -17,6 +17,9 @@ import (
 // maxTransferCount bounds the transfers into a node. Each has at most stepBytes in flight.
 const maxTransferCount = 2
 
+// MaxChunkBytes bounds the blocks in the reply of a Source.
+const MaxChunkBytes = stepBytes
+
 // Source sends request to ReadChunk or Store.ServeChunk of another replica. It calls done once, on the loop, and
 // with an empty reply after a failure.
 type Source func(request []byte, done func(reply []byte))

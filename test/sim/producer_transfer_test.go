@@ -1,0 +1,22 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/storage/producerstore"
+)
+
+func TestProducerFilesCountAgainstTheCatchUpCap(t *testing.T) {
+	runScenario(t, 3, 3, func(s *scenario) {
+		receiver := s.followers[0]
+		s.evictNewProducers()
+		s.releaseWAL()
+		s.removeProducerFiles(receiver)
+		s.scheduler.RunFor(10 * time.Second)
+		require.NotEmpty(t, receiver.listProducerFiles())
+		require.EqualValues(t, producerstore.MaxChunkBytes, receiver.process.report.CatchUp.PeakInflightBytes)
+	})
+}
