@@ -79,6 +79,15 @@ func (h Health) IsMuchFasterThan(slow Health) bool {
 	return delayRatio*h.Delay < slow.Delay
 }
 
+// GetTimeoutExtension returns how much longer than usual its peers should wait for an overloaded node. The load that
+// pauses it would pause its successor too.
+func (h Health) GetTimeoutExtension() time.Duration {
+	if !h.IsOverloaded || !h.IsShedding && !h.WasQueueing {
+		return 0
+	}
+	return min(h.Delay*starvedDelayFactor, maxTimeoutExtension)
+}
+
 // Encode appends the health to w.
 func (h Health) Encode(w *wire.Writer) {
 	w.PutBool(h.IsFailed)

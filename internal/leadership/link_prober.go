@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -45,6 +46,7 @@ type SlowGroup struct {
 	Delay       time.Duration
 	QueuedBytes float64    // of all groups, which share the link
 	Peers       []ids.Node // the other voters that are alive
+	Unreachable []ids.Node // the remaining voters, which a successor may reach
 	HasQuorum   func(condition func(ids.Node) bool) bool
 }
 
@@ -119,13 +121,14 @@ func (p *LinkProber) FindFasterLeaders(now time.Duration, group SlowGroup) []ids
 		health := p.host.GetHealth(peer)
 		return health.IsFailed || delayRatio*health.Delay >= group.Delay
 	})
-	if !group.HasQuorum(func(node ids.Node) bool { return slices.Contains(fit, node) }) {
+	members := slices.Concat(fit, group.Unreachable)
+	if !group.HasQuorum(func(node ids.Node) bool { return slices.Contains(members, node) }) {
 		return nil
 	}
 	var faster []ids.Node
 	for _, candidate := range fit {
 		reached := []ids.Node{candidate}
-		for _, peer := range fit {
+		for _, peer := range members {
 			if peer != candidate && p.checkPeerLink(now, linkKey{candidate, peer}, group.getMaxRoundTrip()) {
 				reached = append(reached, peer)
 			}
@@ -142,6 +145,12 @@ func (p *LinkProber) FindFasterLeaders(now time.Duration, group SlowGroup) []ids
 		return nil
 	}
 	return faster
+}
+
+// CanPeerReach reports whether peer has a working link to target. Like FindFasterLeaders, it starts the probes for
+// the next call.
+func (p *LinkProber) CanPeerReach(now time.Duration, peer, target ids.Node) bool {
+	return p.checkPeerLink(now, linkKey{peer, target}, probeTimeout)
 }
 
 // MarkDegraded records that this node gives up group because of its links.
@@ -205,12 +214,19 @@ func (p *LinkProber) probeLink(now time.Duration, key laneKey) *linkSamples {
 	if samples.sendTime = now; samples.waitStart == 0 {
 		samples.waitStart = now
 	}
-	w := wire.Writer{Buffer: []byte{messageProbe, byte(key.lane)}}
-	w.PutInt(int64(now))
-	w.PutBytes(make([]byte, probeBytes))
-	p.host.SendProbeMessage(key.peer, key.lane, w.Buffer)
+	p.host.SendProbeMessage(key.peer, key.lane, encodeProbe(key.lane, now, probeBytes))
 	return samples
 }
+
+func encodeProbe(replyLane transport.Lane, sendTime time.Duration, paddingBytes int) []byte {
+	w := wire.Writer{Buffer: []byte{messageProbe, byte(replyLane)}}
+	w.PutInt(int64(sendTime))
+	w.PutBytes(make([]byte, paddingBytes))
+	return w.Buffer
+}
+
+// EncodeReplyRequest returns a probe that the peer answers on lane. Its send time keeps the reply out of the samples.
+func EncodeReplyRequest(lane transport.Lane) []byte { return encodeProbe(lane, math.MaxInt64, 0) }
 
 // checkPeerLink reports whether the latest result of link is within maxRoundTrip, and asks for the next.
 func (p *LinkProber) checkPeerLink(now time.Duration, link linkKey, maxRoundTrip time.Duration) bool {

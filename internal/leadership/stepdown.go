@@ -16,6 +16,7 @@ const (
 	ReasonStall    = "commits stalled"
 	ReasonSlowLink = "slow link"
 	ReasonOverload = "overload"
+	ReasonFailing  = "appends failing"
 	ReasonGap      = "gap"
 	ReasonDrain    = "drain"
 	ReasonRemoval  = "replica removal"
@@ -28,6 +29,7 @@ const (
 	HoldRecentChange = "recent change"
 	HoldNoSuccessor  = "no successor with headroom"
 	HoldNoSpace      = "no majority with free space"
+	HoldCommonStall  = "no majority with faster disks"
 )
 
 const (
@@ -57,7 +59,8 @@ type Group struct {
 	IsThrottled bool
 	IsRemoved   bool       // the membership change in progress removes this replica
 	InStep      []ids.Node // the other voters that are in step, on nodes that are not drained
-	// HasOtherMajority means that the other nodes with a working disk are a majority. It matters only on a full disk.
+	// HasOtherMajority means that the other nodes with a working disk are a majority. It matters on a full disk, and on
+	// a stalled one, where only much faster disks count.
 	HasOtherMajority bool
 	// FullInStep is the part of InStep whose disk is full. Such a leader refuses appends, but serves reads and compacts.
 	FullInStep []ids.Node
@@ -65,6 +68,8 @@ type Group struct {
 	FasterLeaders []ids.Node
 	// IsStalled means that entries have waited for StallTimeout without any commit.
 	IsStalled bool
+	// Alternatives are the voters that may do better, once appends have failed for FailureTimeout; see Fallback.
+	Alternatives []ids.Node
 }
 
 // PlannerInput is the input of one planning round.
@@ -78,12 +83,15 @@ type PlannerInput struct {
 	// its clients connect to the successor, and all of that at once would delay every append there.
 	ForcedDeadline time.Duration
 	// IsDiskFull means that the forced reason is only a full disk, with which a leader commits through its followers.
-	IsDiskFull     bool
-	IsDrained      bool
-	IsTransferring bool // a transfer that an earlier round began has not ended
-	MayBalance     bool
-	Groups         []Group
-	GetHealth      func(ids.Node) Health
+	IsDiskFull bool
+	// IsDiskStalled means that it is only a write that has not ended, which an overload can cause on any node.
+	// IsDiskHung means that it has lasted too long for that.
+	IsDiskStalled, IsDiskHung bool
+	IsDrained                 bool
+	IsTransferring            bool // a transfer that an earlier round began has not ended
+	MayBalance                bool
+	Groups                    []Group
+	GetHealth                 func(ids.Node) Health
 }
 
 // Decision is a transfer, or a record of why there is none.
@@ -239,7 +247,11 @@ func (p *Planner) PlanTransfers(input PlannerInput) []Decision {
 	}
 	var decisions []Decision
 	for i := range r.Groups {
-		if decision := p.planGroup(r, &r.Groups[i]); decision.Reason != "" {
+		decision := p.planGroup(r, &r.Groups[i])
+		if decision.Reason == "" || decision.Hold != "" {
+			decision = cmp.Or(r.planFallback(&r.Groups[i]), decision)
+		}
+		if decision.Reason != "" {
 			decisions = append(decisions, decision)
 		}
 	}
@@ -299,10 +311,15 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 		decision.Hold = HoldNoSpace // a successor would refuse appends too
 		return decision
 	}
+	if r.IsDiskStalled && !group.HasOtherMajority {
+		decision.Hold = HoldCommonStall
+		return decision
+	}
 	if r.IsDiskFull && group.IsStalled {
 		decision.Reason = ReasonStall // the followers alone do not commit for this leader
 	}
-	if !group.MayMove && (r.ForcedReason == "" || r.IsDiskFull && !group.IsStalled) {
+	isStallHarmless := r.IsDiskStalled && !r.IsDiskHung && !group.IsStalled // the followers commit meanwhile
+	if !group.MayMove && (r.ForcedReason == "" || isStallHarmless || r.IsDiskFull && !group.IsStalled) {
 		decision.Hold = HoldRecentChange
 		return decision
 	}

@@ -26,6 +26,10 @@ const (
 	// voteWindow is how long an election may take before a second one starts. It doubles with each
 	// consecutive failure, so that slow disks elect a leader too.
 	voteWindow = 500 * time.Millisecond
+	// An election takes a write of the candidate and then one of each voter, and each may wait for the write before it.
+	// It so gets voteWriteCount write delays beyond voteWindow, up to maxVoteExtension.
+	voteWriteCount   = 6
+	maxVoteExtension = 8 * time.Second
 	// barDuration keeps a leader that heard nothing from live followers out of the next election. Its log
 	// is the longest, so it would win every time.
 	barDuration = 3 * time.Second
@@ -40,6 +44,9 @@ type electionState struct {
 	votes        []ReplicaID
 	preVoteCount int
 	failureCount int
+	// isVotePending holds from a vote until a leader is known or the next pre-vote starts.
+	isVotePending bool
+	voteTime      time.Duration
 }
 
 func (e *electionState) isScheduled() bool { return e.deadline != 0 }
@@ -92,12 +99,34 @@ func (g *Group) scheduleElection(cause Cause, delay time.Duration) {
 	g.election.cause, g.election.deadline, g.election.preVoteCount = cause, g.host.Now()+delay, 0
 }
 
+// getVoteExtension returns how much longer the election of the current term may take, if the replica has voted in it
+// and knows no result. Another election would wait for the same disks, and depose this one's winner.
+func (g *Group) getVoteExtension() time.Duration {
+	candidate, hasVoted := g.membership.FindMember(g.vote)
+	if !hasVoted || !g.election.isVotePending || !g.isMemberAlive(candidate) {
+		return 0
+	}
+	return g.getVoteWriteTime()
+}
+
+// getVoteWriteTime returns voteWriteCount write delays of the fastest majority, so that a hung disk postpones nothing.
+func (g *Group) getVoteWriteTime() time.Duration {
+	margin := g.membership.getQuorumValue(func(index int) uint64 {
+		member := g.membership.Members[index]
+		if !g.isMemberAlive(member) {
+			return 0
+		}
+		return uint64(max(0, maxVoteExtension-voteWriteCount*g.host.GetLink(member.Node).WriteDelay))
+	})
+	return maxVoteExtension - time.Duration(margin)
+}
+
 func (g *Group) tickElection(now time.Duration) {
 	e := &g.election
 	if !e.isScheduled() {
 		g.scheduleElection(Cause{Reason: ReasonNoLeader}, 0)
 	}
-	if now < max(e.deadline, e.barredUntil) || !g.IsVoter() {
+	if now < max(e.deadline+g.getVoteExtension(), e.barredUntil) || !g.IsVoter() {
 		return
 	}
 	if !g.canCampaign() || !g.membership.HasQuorum(g.isMemberAlive) {
@@ -108,7 +137,7 @@ func (g *Group) tickElection(now time.Duration) {
 	interval := preVoteInterval << min(e.preVoteCount/8, 3)
 	e.deadline = now + interval + g.host.GetJitter(interval)
 	e.preVoteCount++
-	g.role, e.votes = PreCandidate, e.votes[:0]
+	g.role, e.votes, e.isVotePending = PreCandidate, e.votes[:0], false
 	for _, member := range g.membership.Members {
 		if member.CanVote() && member.ID != g.self.ID {
 			g.send(member.Node, Message{Kind: MessagePreVote, To: member.ID, Term: g.term + 1, Index: g.GetLastIndex(), LogTerm: g.GetLastTerm()})
@@ -122,10 +151,11 @@ func (g *Group) startElection(isTransfer bool) {
 	g.SaveHeldEntries()
 	g.term++
 	g.host.AdvanceEpoch()
-	g.role, g.vote, e.votes = Candidate, g.self.ID, e.votes[:0]
+	g.role, g.vote, e.votes, e.isVotePending = Candidate, g.self.ID, e.votes[:0], true
 	g.follower = followerState{leaderNode: g.follower.leaderNode, lag: lagTracker{caughtUpTime: g.follower.lag.caughtUpTime}}
 	window := voteWindow << min(e.failureCount, 3)
 	e.deadline = g.host.Now() + window/2 + g.host.GetJitter(window)
+	e.voteTime = g.host.Now()
 	e.failureCount++
 	g.saveVote()
 	// Requests wait for the disk too: after a crash, a vote granted for entries that were never synced
@@ -177,10 +207,13 @@ func (g *Group) handlePreVote(from ids.Node, message *Message) {
 			g.tickElection(g.host.Now())
 		}
 		return
+	case e.isVotePending && message.From != g.vote && g.host.Now() < e.voteTime+g.getVoteExtension():
+		return // the sender may not have heard of the election in progress yet
 	case g.role == PreCandidate && message.From > g.self.ID && message.Index == g.GetLastIndex() && e.preVoteCount < 3:
 		return // of two simultaneous, equal candidates only one proceeds
 	case g.role != Candidate:
-		g.role, e.deadline = Follower, max(e.deadline, g.host.Now()+2*rankInterval)
+		// The candidate's request follows the first half of the election's writes.
+		g.role, e.deadline = Follower, max(e.deadline, g.host.Now()+2*rankInterval+g.getVoteWriteTime()/2)
 	}
 	g.send(from, reply)
 }
@@ -207,7 +240,7 @@ func (g *Group) handleVote(from ids.Node, message *Message) {
 	}
 	g.SaveHeldEntries()
 	if g.vote == 0 {
-		g.vote = message.From
+		g.vote, g.election.isVotePending, g.election.voteTime = message.From, true, g.host.Now()
 		g.saveVote()
 	}
 	g.sendDurably(from, Message{Kind: MessageVoteReply, To: message.From})

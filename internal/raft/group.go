@@ -55,6 +55,10 @@ type Link struct {
 	IsFull bool
 	// TimeoutExtension is how much later than usual the peer's frames may be, because the processors are starved.
 	TimeoutExtension time.Duration
+	// QueueDelay is the round trip of messages that queue with the entries. It stops growing when none arrives.
+	QueueDelay time.Duration
+	// WriteDelay is the time that the node's disk and processor add to a durable reply. The local node's Link has it too.
+	WriteDelay time.Duration
 	// IsFailed means that the peer is stopping, or that its disk has failed or, with IsDiskFull, is full.
 	IsFailed, IsDiskFull bool
 
@@ -62,7 +66,9 @@ type Link struct {
 }
 
 // getGroupTimeout allows for a group's messages waiting behind entries, over several turns of both nodes.
-func (l *Link) getGroupTimeout() time.Duration { return groupTimeout + 4*l.TimeoutExtension }
+func (l *Link) getGroupTimeout() time.Duration {
+	return groupTimeout + 4*l.TimeoutExtension + l.QueueDelay
+}
 
 // CanReach reports whether the peer is alive and still has the disk on which member was created.
 func (l *Link) CanReach(member Member) bool { return l.IsAlive && l.Incarnation == member.Incarnation }

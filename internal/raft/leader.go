@@ -67,6 +67,10 @@ func (g *Group) becomeLeader() {
 	// The voters' logs most likely match, so the first entry goes out without a probe.
 	for _, f := range g.leader.followers {
 		f.isReplicating = f.isAlive()
+		// That entry may queue behind other groups' for longer than the voters wait for the election's result.
+		if f.isAlive() && f.link.QueueDelay > rankInterval {
+			g.send(f.member.Node, Message{Kind: MessageHeartbeat, To: f.member.ID, IsUrgent: true})
+		}
 	}
 	g.Propose(g.machine.NewLeaderEntry(cause))
 }
@@ -228,6 +232,9 @@ func (g *Group) Transfer(target ReplicaID, cause Cause, isForced bool) error {
 		return ErrBadTransferTarget
 	}
 	l.transfer = transferState{target: target, cause: cause, deadline: g.host.Now() + transferTimeout, isForced: isForced}
+	if !isForced {
+		l.transfer.deadline += min(f.link.QueueDelay, 2*transferTimeout) // the target must acknowledge the last entry
+	}
 	g.continueTransfer(f)
 	return nil
 }

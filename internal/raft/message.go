@@ -52,6 +52,9 @@ type Message struct {
 	Entries    []Entry
 	Checkpoint *Checkpoint
 
+	// IsUrgent asks the host to send the message like one of an election. It is not encoded.
+	IsUrgent bool
+
 	knownDictionary *delta.Dictionary // what earlier messages have given the receiver; not encoded
 }
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -136,8 +137,23 @@ func checkOffsets(v *verdict, operations []OffsetOperation) {
 	}
 }
 
-// checkLeaderChanges requires a minute before each transfer, and with HasStrictLeadership between any two
-// changes. A group's first election is not a change. The tolerance covers the duration of the elections.
+// isChangeExplained reports whether a command caused change, or it is near a start, an exit or a fault. Load and slow
+// disks are no such fault.
+func isChangeExplained(history *History, change LeaderChange) bool {
+	const margin = 15 * time.Second
+	changeTime := change.Time.Sub(history.StartTime)
+	return change.Reason == "operator" || strings.Contains(change.Reason, "recover") ||
+		slices.ContainsFunc(history.StartAndExitTimes, func(eventTime time.Duration) bool { return (changeTime - eventTime).Abs() < margin }) ||
+		slices.ContainsFunc(history.Faults, func(fault Fault) bool {
+			isNear := fault.Start <= changeTime && changeTime <= fault.End+margin
+			isLoad := slices.Contains([]string{"overload", "congestion", "slow-disk"}, fault.Name)
+			return isNear && !isLoad || fault.Name == "wrong-clock" // which may have dated the change
+		})
+}
+
+// checkLeaderChanges requires a minute before each transfer and each unexplained election, and with HasStrictLeadership
+// between any two changes. A group's first election is not a change.
+// The tolerance covers the duration of the elections.
 func checkLeaderChanges(v *verdict, history *History) {
 	const minimumInterval = time.Minute - time.Second
 	changes := slices.SortedFunc(slices.Values(history.LeaderChanges), func(a, b LeaderChange) int {
@@ -146,11 +162,12 @@ func checkLeaderChanges(v *verdict, history *History) {
 	var previous LeaderChange
 	for _, change := range changes {
 		if change.Group == previous.Group {
-			if change.Leader == previous.Leader {
+			isExplained := isChangeExplained(history, change)
+			if change.Leader == previous.Leader && (isExplained || change.Term == previous.Term) {
 				continue
 			}
-			isTransfer := slices.Contains([]string{"balance", "overload", "gap", "drain", "replica removal"}, change.Reason)
-			if (isTransfer || history.HasStrictLeadership) && previous.Reason != "first election" {
+			isTransfer := slices.Contains([]string{"balance", "overload", "gap", "drain", "replica removal", "slow link", "appends failing"}, change.Reason)
+			if (isTransfer || !isExplained || history.HasStrictLeadership) && previous.Reason != "first election" {
 				interval := change.Time.Sub(previous.Time)
 				v.require(promiseOneMinute, interval >= minimumInterval, "%s at %v: node %d (%s) to node %d (%s) after %v", change.Group,
 					change.Time.Sub(history.StartTime), previous.Leader, previous.Reason, change.Leader, change.Reason, interval)

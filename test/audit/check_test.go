@@ -89,6 +89,9 @@ func TestAlteredHistoryFails(t *testing.T) {
 		{"committed offset is lost", promiseOffsets, func(h *History) { h.OffsetOperations[2].Value = 7 }},
 		{"consumer group misses records", promiseDelivery, func(h *History) { h.Reads[memberRead].Client = "other" }},
 		{"term has two leaders", promiseOneLeader, func(h *History) { h.Reads[localRead].IsLeader = true }},
+		{"election has no fault", promiseOneMinute, func(h *History) {
+			h.LeaderChanges[1] = LeaderChange{Group: "events:0", Term: 3, Leader: 1, Reason: "leader unreachable", Time: time.Unix(30, 0)}
+		}},
 		{"transfer is early", promiseOneMinute, func(h *History) { h.LeaderChanges[1].Time = time.Unix(30, 0) }},
 		{"record is deleted before retention.ms", promiseRetentionAge, func(h *History) { h.Reads[agedScan].End = 14 * time.Second }},
 		{"log is below retention.bytes", promiseRetentionSize, func(h *History) { h.Reads[agedScan].Topic = truncatedTopic }},

@@ -155,12 +155,14 @@ func (c *cluster) startBinary(n *node, binary string, mayExit bool) {
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	n.isPreviousRelease.Store(binary != c.binary)
 	mustSucceed(command.Start())
+	addEvent(c.history, &c.history.StartAndExitTimes, c.history.getTime())
 	n.processID.Store(int64(command.Process.Pid))
 	n.mayExit.Store(mayExit)
 	n.exited = make(chan struct{})
 	go func() {
 		err := command.Wait()
 		n.processID.Store(0)
+		addEvent(c.history, &c.history.StartAndExitTimes, c.history.getTime())
 		n.exitCode = command.ProcessState.ExitCode()
 		const panicExitCode = 2
 		if !n.mayExit.Load() || n.exitCode == panicExitCode {

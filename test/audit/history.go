@@ -121,6 +121,7 @@ type History struct {
 	Assertions          []Assertion
 	LeaderChanges       []LeaderChange
 	Faults              []Fault
+	StartAndExitTimes   []time.Duration // of the nodes' processes
 }
 
 func (h *History) getTime() time.Duration { return time.Since(h.StartTime) }

@@ -15,6 +15,9 @@ import (
 const (
 	maxClockRate      = 1.25
 	diskCapacityBytes = 1 << 40
+	slowDiskFault     = "slow disk"
+	// faultRecoveryTime covers a restart, its verification and a group's timeout.
+	faultRecoveryTime = 15 * time.Second
 )
 
 // faultState is the faults in effect.
@@ -27,13 +30,15 @@ type faultState struct {
 	// soleTarget, if set, takes every fault, and keeps it until endFaults.
 	soleTarget         *server
 	hasCutMetadataLink bool
+	// effectEnd is when the faults so far, other than slow disks, no longer explain an election.
+	effectEnd time.Duration
 	dataLossState
 }
 
 // listServerFaults returns the faults that can be confined to one server, and that last until they are undone.
 func listServerFaults() []action {
 	return []action{
-		{"slow disk", (*cluster).slowDisk},
+		{slowDiskFault, (*cluster).slowDisk},
 		{"message delay", (*cluster).delayMessages},
 		{"partition", (*cluster).partitionNetwork},
 		{"one-way partition", (*cluster).partitionOneWay},
@@ -86,8 +91,19 @@ func (c *cluster) canInjectFault() bool { return c.faults.isEnabled && !c.isLoad
 
 func (c *cluster) injectFault() {
 	if c.canInjectFault() {
-		c.runAction("fault: ", c.profile.faults)
+		if c.runAction("fault: ", c.profile.faults) != slowDiskFault {
+			c.recordFault(c.profile.maxFaultDuration)
+		}
 	}
+}
+
+func (c *cluster) recordFault(duration time.Duration) {
+	c.faults.effectEnd = max(c.faults.effectEnd, c.getTime()+duration+faultRecoveryTime)
+}
+
+// hasRecentFault is also true outside the random faults of a run, where the caller injects its own.
+func (c *cluster) hasRecentFault() bool {
+	return !c.canInjectFault() || c.getTime() < c.faults.effectEnd
 }
 
 // noteTransition sometimes aims a fault at a server that has just been elected or changed a membership.

@@ -238,20 +238,23 @@ func (c *cluster) visitRecords(data batch.Batch, visit func(*batch.Record)) {
 }
 
 var voluntaryReasons = []string{
-	leadership.ReasonSlowLink,
+	leadership.ReasonSlowLink, leadership.ReasonFailing,
 	leadership.ReasonOverload, leadership.ReasonGap, leadership.ReasonDrain, leadership.ReasonRemoval, leadership.ReasonBalance, leadership.ReasonOperator,
 }
 
 func (c *cluster) recordLeaderChange(m *groupModel, change replica.LeaderChange) {
 	c.counts["leader change: "+change.Cause.Reason]++
 	m.changes = append(m.changes, change)
-	isForced := change.Cause.Reason == leadership.ReasonOperator && c.profile.forcesTransfers
+	// The target of a transfer that loses its election deposes the leader all the same.
+	isForced := c.profile.forcesTransfers &&
+		(change.Cause.Reason == leadership.ReasonOperator || change.Cause.Reason == raft.ReasonHigherTerm)
 	isVoluntary := slices.Contains(voluntaryReasons, change.Cause.Reason) || isFullDiskCause(change.Cause)
-	if len(m.changes) < 3 || isForced || !isVoluntary {
+	isUnexplained := !c.hasRecentFault()
+	if len(m.changes) < 3 || isForced || !isVoluntary && !isUnexplained {
 		return
 	}
 	// A transfer whose first election fails leaves the group without a leader, like any failure.
-	if previous := m.changes[len(m.changes)-2]; change.Term == previous.Term+1 {
+	if previous := m.changes[len(m.changes)-2]; change.Term == previous.Term+1 || isUnexplained {
 		c.counts["voluntary change after a minute"]++
 		if age := m.elections[change.Term].time - m.elections[previous.Term].time; float64(age)*maxClockRate < float64(leadership.MinLeaderAge) {
 			c.fail(checkOneMinute, "group %d changed its leader for reason %q %v after its previous change", m.id, change.Cause.Reason, age)

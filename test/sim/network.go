@@ -156,7 +156,7 @@ func (e *endpoint) Send(peer ids.Node, lane transport.Lane, parts ...[]byte) boo
 		return false
 	}
 	n, queue, now := &c.network, &outgoing.lanes[lane], c.getTime()
-	if queue.idleTime-now > getTransferTime(maxQueuedBytesPerLane, c.profile.networkBytesPerSecond) {
+	if !e.process.uplink.hasDeepQueue && queue.idleTime-now > getTransferTime(maxQueuedBytesPerLane, c.profile.networkBytesPerSecond) {
 		return false
 	}
 	payload := bytes.Join(parts, nil)

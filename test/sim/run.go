@@ -99,11 +99,12 @@ func (c *cluster) runRandomScenario() {
 	c.checkBrokenLink()
 }
 
-func (c *cluster) runAction(prefix string, actions []action) {
+func (c *cluster) runAction(prefix string, actions []action) (name string) {
 	drawn := drawElement(c.random, actions...)
 	c.counts[prefix+drawn.name]++
 	c.logEvent("%s%s", prefix, drawn.name)
 	drawn.run(c)
+	return drawn.name
 }
 
 // startProducing runs a producer, and replaces it when its topic is deleted and now and then.

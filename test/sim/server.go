@@ -210,6 +210,7 @@ func (s *server) endProcess(isHostUp bool) {
 		return
 	}
 	s.cluster.logEvent("node %d ends", s.config.ID)
+	s.cluster.recordFault(0) // also for an upgrade or a decommission
 	s.process, p.isEnded = nil, true
 	p.loop.Kill()
 	p.endpoint.close(isHostUp)

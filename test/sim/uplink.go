@@ -9,8 +9,6 @@ import (
 
 const (
 	maxPacketBytes = 1400
-	// maxReplyBytes is the size up to which a frame does not wait for other connections, as under fair queueing.
-	maxReplyBytes = 128
 	// stuckLaneTimeout is when the kernel ends a connection whose data stays unacknowledged.
 	stuckLaneTimeout = 3 * time.Second
 )
@@ -21,11 +19,13 @@ type uplink struct {
 	// bytesPerSecond, unless 0, is shared by the Live and Bulk lanes to all peers.
 	bytesPerSecond int64
 	idleTime       time.Duration
+	// hasDeepQueue keeps the frames that a lane with a long delay would drop.
+	hasDeepQueue bool
 }
 
 // sendFrame returns when the frame has left the server.
 func (u *uplink) sendFrame(now time.Duration, lane transport.Lane, size int) time.Duration {
-	if u.bytesPerSecond == 0 || lane == transport.Control || size <= maxReplyBytes {
+	if u.bytesPerSecond == 0 || lane == transport.Control {
 		return now
 	}
 	u.idleTime = max(u.idleTime, now) + getTransferTime(int64(size), u.bytesPerSecond)

@@ -8,6 +8,7 @@ import (
 
 	"pacelog/internal/appendhealth"
 	"pacelog/internal/ids"
+	"pacelog/internal/node/attachment"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/raft"
@@ -91,8 +92,25 @@ func (r *Request) getReportedError(err error) error {
 func (s *Service) recordAppendFailure(g *group.Group, err error) {
 	isRedirection := errors.Is(err, nodeerr.ErrNotLeader) && s.Routes.GetGroupView(g.ID).Leader != s.Config.ID
 	if !isRedirection && !errors.Is(err, replica.ErrDuplicate) {
-		s.appendMonitor.Record(s.Now(), appendhealth.Event{Cause: classifyAppendError(err), Group: g.ID, Err: err})
+		cause := classifyAppendError(err)
+		s.appendMonitor.Record(s.Now(), appendhealth.Event{Cause: cause, Group: g.ID, Err: err})
+		// Every replica has the same producers, and would refuse the same sequences.
+		if !cause.IsClientError && cause != otherCause && cause.Name != CauseSequenceGap {
+			failureKey.Get(g.Attachments).expiry = s.Now() + failureMemory
+		}
 	}
+}
+
+// failureMemory covers the backoff of a client between two attempts.
+const failureMemory = 3 * time.Second
+
+type recentFailure struct{ expiry time.Duration }
+
+var failureKey = attachment.Register[recentFailure](&group.Registry)
+
+// IsFailing reports that an append to g has recently been refused, stalled or not committed, through no client's fault.
+func (s *Service) IsFailing(g *group.Group) bool {
+	return s.Now() < failureKey.Get(g.Attachments).expiry
 }
 
 func classifyAppendError(err error) appendhealth.Cause {

@@ -17,6 +17,8 @@ const (
 	// A WAL write counts as stalled after stallTimeout, plus the time that its size takes on a very slow disk.
 	stallTimeout           = time.Second
 	slowDiskBytesPerSecond = 4 << 20
+	// hangTimeout is the age of a stalled write that no load explains.
+	hangTimeout = 5 * time.Second
 	// maxQueueingTime bounds the time that does not count because the disk completed other work.
 	maxQueueingTime = 10 * time.Second
 	// stuckFlushTimeout is how long the WAL may stay at its bound without a segment write before the disk
@@ -29,6 +31,8 @@ const (
 
 	// ProblemDiskFull is the result of GetDiskProblem for a lack of space.
 	ProblemDiskFull = "disk is full"
+	// ProblemWriteStalled is its result for a WAL write that has exceeded stallTimeout.
+	ProblemWriteStalled = "WAL write stalled for more than 1s"
 )
 
 // StartElectionBackoff bars a node from leading until it has been in step for a while, unless it is bootstrapping
@@ -70,7 +74,7 @@ func (m *Monitor) checkDisk() (problem string, canVote bool) {
 	case m.WAL.IsWriting() &&
 		writeAge > stallTimeout+m.monitor.GetTimeoutExtension()+time.Duration(m.WAL.GetWritingBytes())*time.Second/
 			slowDiskBytesPerSecond:
-		return "WAL write stalled for more than " + stallTimeout.String(), false
+		return ProblemWriteStalled, false
 	case m.Disk.IsFull():
 		return ProblemDiskFull, true
 	case m.Disk.GetStoreError() != nil:
@@ -81,6 +85,11 @@ func (m *Monitor) checkDisk() (problem string, canVote bool) {
 		return "segment flush is stuck and the WAL is at its limit", true
 	}
 	return "", true
+}
+
+// IsDiskHung reports that a WAL write has lasted for hangTimeout.
+func (m *Monitor) IsDiskHung() bool {
+	return m.WAL.IsWriting() && m.Now()-m.WAL.GetWriteStart() > hangTimeout
 }
 
 func (m *Monitor) UpdateHealth(latencyTarget time.Duration) {

@@ -39,6 +39,7 @@ type Peers interface {
 	FindPeer(id ids.Node) *peers.Peer
 	GetPeerHealth(id ids.Node) leadership.Health
 	GetTimeBounds() peers.TimeBounds
+	RecordFailedTransfer(id ids.Node)
 	SendFrame(to ids.Node, lane transport.Lane, parts ...[]byte) bool
 	SendHeartbeats()
 }
@@ -59,6 +60,7 @@ type Health interface {
 	GetDiskProblem() string
 	GetHealth() leadership.Health
 	GetTimeoutExtension() time.Duration
+	IsDiskHung() bool
 	IsDrained(id ids.Node) bool
 	IsResigning() bool
 	MarkResigning()
@@ -74,10 +76,12 @@ type Access interface {
 // Admission is implemented by admission.Controller.
 type Admission interface {
 	GetUncommittedBytes() int
+	IsAtCompactionBound(g *group.Group) bool
 }
 
 // Appends is implemented by appends.Service.
 type Appends interface {
+	IsFailing(g *group.Group) bool
 	IsThrottled(g *group.Group) bool
 	HasHeldAppends(g *group.Group) bool
 	HasRedirectBackoff(g *group.Group) bool

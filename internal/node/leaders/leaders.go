@@ -40,6 +40,8 @@ type groupState struct {
 	commitProgress leadership.CommitProgress
 	heldTransfer   string
 	handoverTime   time.Duration // see scheduleHandovers
+	fallback       fallbackState
+	attempt        transferAttempt
 
 	observedPlacement observedPlacement
 }

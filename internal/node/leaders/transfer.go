@@ -18,12 +18,24 @@ func (s *Supervisor) mayMove(g *group.Group) bool {
 	return g.IsEstablishedLeader() && (len(changes) == 1 || g.GetLeaderAge() >= leadership.MinLeaderAge)
 }
 
+// hasOtherMajority implements leadership.Group.HasOtherMajority.
+func (s *Supervisor) hasOtherMajority(g *group.Group) bool {
+	if s.Health.GetDiskProblem() != health.ProblemWriteStalled {
+		return g.CanOthersElect()
+	}
+	// The peers of a common stall report their failure a moment later, but their delay has already risen.
+	return g.GetMembership().HasQuorum(func(member raft.Member) bool {
+		peer := s.Peers.GetPeerHealth(member.Node)
+		return g.GetLink(member.Node).CanReach(member) && !peer.IsFailed && peer.IsMuchFasterThan(s.Health.GetHealth())
+	})
+}
+
 func (s *Supervisor) describeLeadership(g *group.Group) leadership.Group {
 	state := getState(g)
 	described := leadership.Group{
 		ID: g.ID, BytesPerSecond: int64(g.ByteRate.PerSecond), MayMove: s.mayMove(g), HasGap: len(g.GetGaps()) > 0,
 		IsRemoved:   state.isLeaving,
-		IsThrottled: s.Appends.IsThrottled(g), HasOtherMajority: s.Health.GetHealth().IsFailed && g.CanOthersElect(),
+		IsThrottled: s.Appends.IsThrottled(g), HasOtherMajority: s.Health.GetHealth().IsFailed && s.hasOtherMajority(g),
 	}
 	var drained []ids.Node
 	g.VisitProgress(func(progress raft.Progress) {
@@ -60,6 +72,7 @@ func (s *Supervisor) buildPlannerInput() leadership.PlannerInput {
 	} else if s.Health.GetDiskProblem() != "" {
 		input.ForcedReason, input.ForcedDetail = leadership.ReasonDisk, s.Health.GetDiskProblem()
 		input.IsDiskFull = s.Health.GetDiskProblem() == health.ProblemDiskFull
+		input.IsDiskStalled, input.IsDiskHung = s.Health.GetDiskProblem() == health.ProblemWriteStalled, s.Health.IsDiskHung()
 	}
 	return input
 }
@@ -71,8 +84,11 @@ func (s *Supervisor) planTransfers() {
 	for _, g := range s.Groups.ListGroups() {
 		input.IsTransferring = input.IsTransferring || (g.GetRole() == raft.Leader && !g.CanPropose())
 		if g.CanPropose() && (g.IsEstablishedLeader() || input.ForcedReason != "" || s.isCommitStalled(g)) {
+			s.settleTransferAttempt(g)
 			described := s.describeLeadership(g)
+			described.MayMove = described.MayMove && s.Now() >= getState(g).attempt.retryTime
 			described.IsStalled, described.FasterLeaders = s.isCommitStalled(g), s.findFasterLeaders(g)
+			described.Alternatives = s.findAlternatives(g, &described)
 			if !s.isHandoverDeferred(g, &described, input) {
 				input.Groups = append(input.Groups, described)
 			}
@@ -84,7 +100,7 @@ func (s *Supervisor) planTransfers() {
 	for _, decision := range s.planner.PlanTransfers(input) {
 		g, cause := s.Groups.FindGroup(decision.Group), raft.Cause{Reason: decision.Reason, Detail: decision.Detail}
 		switch {
-		case decision.MustStepDown:
+		case decision.MustStepDown || decision.Reason == leadership.ReasonFailing && getState(g).fallback.hasSlowLinks:
 			s.links.MarkDegraded(s.Now(), s.describeSlowGroup(g))
 			s.LogSummary.AddEvent("stepped down", decision.Reason, g.ID)
 			g.StepDown(cause)
@@ -93,7 +109,8 @@ func (s *Supervisor) planTransfers() {
 		case decision.Target != ids.NoNode:
 			_ = s.transferTo(g, decision.Target, cause, input.ForcedReason != "") // the target is a voter and no transfer runs
 			// Only a node that is slower than its peers is quarantined, so a common overload marks none.
-			if decision.Reason == leadership.ReasonOverload && input.Self.IsOverloaded {
+			if decision.Reason == leadership.ReasonOverload && input.Self.IsOverloaded ||
+				decision.Reason == leadership.ReasonFailing {
 				s.Health.RecordLeaderFailure()
 			}
 		case input.ForcedReason != "" && decision.Hold == leadership.HoldNoSuccessor && g.CanOthersElect():
@@ -113,7 +130,11 @@ func (s *Supervisor) transferTo(g *group.Group, target ids.Node, cause raft.Caus
 	link := g.GetLink(target)
 	for _, member := range g.GetMembership().Members {
 		if member.Node == target && member.Incarnation == link.Incarnation {
-			return g.Transfer(member.ID, cause, isForced)
+			err := g.Transfer(member.ID, cause, isForced)
+			if err == nil {
+				getState(g).attempt.target, getState(g).attempt.isOpen = target, true
+			}
+			return err
 		}
 	}
 	return raft.ErrBadTransferTarget
@@ -129,7 +150,7 @@ func (s *Supervisor) HandleElection(g *group.Group) {
 		s.Counters.LeaderWithGapCount++
 	}
 	state.heldTransfer, state.isLeaving = "", false
-	state.commitProgress = leadership.CommitProgress{}
+	state.commitProgress, state.fallback, state.attempt = leadership.CommitProgress{}, fallbackState{}, transferAttempt{}
 }
 
 func (s *Supervisor) HandleStepDown(g *group.Group) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
 	"pacelog/internal/raft"
 	"pacelog/internal/transport"
 	"pacelog/internal/version"
@@ -75,7 +76,7 @@ func (t *Table) sendOutbox(p *Peer, lane transport.Lane) {
 	// A frame with only a pong carries no ping, or idle peers would never stop.
 	if lane == transport.Live && t.Now()-p.lastPing >= pingInterval &&
 		(outbox.Buffer[0] != messagePong || len(outbox.Buffer) > 1+binary.MaxVarintLen64) {
-		p.lastPing = t.Now()
+		p.lastPing, p.pingWaitStart = t.Now(), cmp.Or(p.pingWaitStart, t.Now())
 		outbox.PutByte(messagePing)
 		outbox.PutInt(int64(t.Loop.Now()))
 	}
@@ -90,10 +91,24 @@ func (t *Table) sendOutbox(p *Peer, lane transport.Lane) {
 
 // SendFrame also makes sure that a broken link is noticed as soon as with slow heartbeats.
 func (t *Table) SendFrame(to ids.Node, lane transport.Lane, parts ...[]byte) bool {
-	if p := t.FindPeer(to); p != nil {
+	p := t.FindPeer(to)
+	if p != nil {
 		t.scheduleProbe(p, max(p.lastReceipt, p.probe.sendTime)+SlowHeartbeatInterval)
 	}
-	return t.transmitFrame(to, lane, parts...)
+	isSent := t.transmitFrame(to, lane, parts...)
+	if !isSent && p != nil && lane != transport.Control {
+		t.requestDial(p, lane)
+	}
+	return isSent
+}
+
+// requestDial makes p dial a data lane too, because a firewall may pass only its connections. A node dials a lane
+// once it has a frame for it, which the reply to a probe is.
+func (t *Table) requestDial(p *Peer, lane transport.Lane) {
+	if p.Link.IsAlive && t.Now() >= p.nextDialRequest[lane] && t.Directory.GetClusterVersion() >= version.Cluster3 {
+		p.nextDialRequest[lane] = t.Now() + SlowHeartbeatInterval
+		t.transmitFrame(p.ID, transport.Control, []byte{MessageLinkProbe}, leadership.EncodeReplyRequest(lane))
+	}
 }
 
 func (t *Table) transmitFrame(to ids.Node, lane transport.Lane, parts ...[]byte) bool {
@@ -116,7 +131,7 @@ func (t *Table) transmitFrame(to ids.Node, lane transport.Lane, parts ...[]byte)
 
 func (t *Table) SendRaftMessage(id ids.Group, to ids.Node, message *raft.Message) {
 	lane := transport.Live
-	if message.Kind.IsElection() {
+	if message.Kind.IsElection() || message.IsUrgent {
 		lane = transport.Control
 	}
 	if p := t.EnsurePeer(to); p.HasAcceptedBoot {
@@ -138,6 +153,7 @@ func (t *Table) HandleConnect(id ids.Node, lane transport.Lane) {
 		t.SendHeartbeat(p)
 	case transport.Live:
 		p.Link.Connection++
+		p.resetQueueDelay()
 	}
 }
 
@@ -185,6 +201,9 @@ func (t *Table) HandleFrame(id ids.Node, lane transport.Lane, payload []byte) {
 	for len(r.Buffer) > 0 && !t.IsStopped() {
 		t.handleMessage(p, lane, &r)
 	}
+	if lane == transport.Live {
+		p.recordLiveFrame(t.Now())
+	}
 	if r.Err != nil {
 		t.Logger.Error("dropped the rest of a malformed frame", "peer", id)
 	}
@@ -200,7 +219,9 @@ func (t *Table) handleMessage(p *Peer, lane transport.Lane, r *wire.Reader) {
 		w.PutByte(messagePong)
 		w.PutInt(sentTime)
 	case messagePong:
-		if roundTrip := t.Loop.Now() - time.Duration(r.GetInt()); roundTrip >= 0 && roundTrip < time.Minute {
+		sendTime := time.Duration(r.GetInt())
+		if roundTrip := t.Loop.Now() - sendTime; roundTrip >= 0 && roundTrip < time.Minute {
+			p.recordPong(sendTime, roundTrip)
 			t.CatchUp.ObserveRoundTrip(p.ID, roundTrip)
 			t.minRoundTrip = min(cmp.Or(t.minRoundTrip, roundTrip), roundTrip)
 		}

@@ -68,6 +68,8 @@ type Peer struct {
 	isActive           bool // is in Table.activePeers
 	isHeartbeatDue     bool
 	lastPing           time.Duration
+	pingWaitStart      time.Duration // no ping sent since has been answered; 0 if none is outstanding
+	nextDialRequest    [transport.LaneCount]time.Duration
 	outboxes           [transport.LaneCount]wire.Writer
 	isQueuedForSend    bool
 }
@@ -99,6 +101,7 @@ func (t *Table) updateLiveness(p *Peer) {
 	p.Link.IsAlive = isAlive
 	t.clusterClock.earliest.asOf = 0 // the cached median may be this node's clock alone
 	p.Link.Connection++
+	p.resetQueueDelay()
 	if isAlive {
 		t.livePeerCount++
 		p.IsSilent = false
@@ -146,4 +149,9 @@ func (t *Table) GetPeerHealth(id ids.Node) leadership.Health {
 		health.HeadroomAge = 0
 	}
 	return health
+}
+
+// RecordFailedTransfer starts the election backoff of a peer that did not take over a group in time.
+func (t *Table) RecordFailedTransfer(id ids.Node) {
+	t.EnsurePeer(id).electionBackoff.RecordFailure(t.Now())
 }

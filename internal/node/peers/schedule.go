@@ -66,6 +66,7 @@ func (t *Table) TickPeers(lateness time.Duration) {
 	if t.networkStartTime == 0 {
 		return
 	}
+	t.EnsurePeer(t.Config.ID).Link.WriteDelay = t.Health.GetHealth().Delay
 	if lateness > process.PauseThreshold {
 		t.discountPause(lateness)
 	}
@@ -107,7 +108,8 @@ func (t *Table) tickAllPeers() {
 }
 
 func (t *Table) tickPeer(p *Peer) {
-	p.Link.TimeoutExtension = t.Health.GetTimeoutExtension()
+	p.Link.TimeoutExtension = max(t.Health.GetTimeoutExtension(), p.Health.GetTimeoutExtension())
+	p.Link.WriteDelay = p.Health.Delay
 	if p.LastHeard != 0 {
 		switch delay := t.Now() - p.getExpectedTime() - p.Link.TimeoutExtension; {
 		case delay > SilenceTimeout:
