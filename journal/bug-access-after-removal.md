@@ -10,6 +10,7 @@ another node.
 **Fix:** After any change of users or rights, the leader asks every node that it reaches, directly or through a peer,
 until its published catalog has the change. After 5 s the outcome is unknown.
 
-**Cost:** These commands wait for the slowest running node. A node of release 0.3.0 cannot be asked.
+**Cost:** These commands wait for the slowest running node. A node of release 0.3.0 cannot be asked. While one runs,
+only directly linked nodes are: the first version waited in vain for a node behind such a peer.
 
 **Test:** `TestChangeOfAccessReturnsOnceEveryReachableNodeAppliesIt`.

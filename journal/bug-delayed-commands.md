@@ -13,13 +13,16 @@ whose ticket is of another term, over 10 s old, or not newer than one that it ha
 or setting. A request that waited over 500 ms for its ticket, or may have waited out a pause, also needs the entity to
 be as it was on arrival. No attempt starts for a closed connection, and `topic delete` names the ID of the topic that it
 described. A version in each catalog record was the first idea. It needs a new format, and misses a later command that
-changes nothing.
+changes nothing. A model that tested the fix found that a new leader missed such a command too. It now leaves a record,
+and a delayed request is refused if its node had not seen the whole log of the earlier terms.
 
-**Cost:** One more round trip per command. A delayed command can get `unavailable` although its client still waits. A
-client that closes its sending side before the answer is refused. A metadata leader of release 0.3.0 issues no tickets,
-so until it is upgraded only the topic ID protects against a copy in a TCP queue. A request that is delayed before it
-reaches the node, and whose close is lost, looks like a new one; `?topic_id=` covers that for deletions.
+**Cost:** One more round trip per command, and a commit for one without an effect. A delayed command can get
+`unavailable` although its client still waits. A client that closes its sending side before the answer is refused. A
+metadata leader of release 0.3.0 issues no tickets, so until it is upgraded only the topic ID protects against a copy in
+a TCP queue. A request that is delayed before it reaches the node, and whose close is lost, looks like a new one;
+`?topic_id=` covers that for deletions.
 
 **Test:** `TestDelayedCommandUndoesNoLaterOne`, `TestCommandThatWaitedForTheLeaderKeepsARecreatedTopic`,
-`TestRequestFromBeforeAPauseKeepsARecreatedTopic`, `TestAbandonedCommandDoesNotStart`,
-`TestDeletionOfRecordsDoesNotStartForAClosedConnection`, and the simulator's check "command order".
+`TestRequestFromBeforeAPauseKeepsARecreatedTopic`, `TestCommandWithoutEffectSupersedesAcrossALeaderChange`,
+`TestAbandonedCommandDoesNotStart`, `TestDeletionOfRecordsDoesNotStartForAClosedConnection`, and the simulator's check
+"command order".

@@ -6,9 +6,10 @@
 
 **Cause:** Knowing no metadata leader was taken for proof that the catalog cannot change.
 
-**Fix:** Absence needs a confirmed catalog, in the HTTP API, the admin API and Kafka's Metadata. So do the lists of
-users, ACLs and settings.
+**Fix:** Absence needs a confirmed catalog, in the HTTP API, the admin API and Kafka's Metadata. The first version also
+refused descriptions and lists, which operators, Connect and Streams need during an outage. The admin API now marks
+those as unconfirmed.
 
-**Cost:** These answers are retriable errors while the metadata group is down.
+**Cost:** Absence is a retriable error while the metadata group is down.
 
 **Test:** `TestOldCatalogDoesNotCauseNotFound`, `TestUnconfirmedCatalogGivesNoDefiniteAnswer`.

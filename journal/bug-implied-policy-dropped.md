@@ -6,6 +6,7 @@
 
 **Cause:** `compaction.retain.bytes` implied `compact` only at the creation.
 
-**Fix:** It does so for every whole configuration.
+**Fix:** It does so for every whole configuration of a compacted topic. The first version omitted that condition, and a
+model that tested it lost records of a `delete` topic.
 
-**Test:** `TestReplacedConfigKeepsTheImpliedPolicy`.
+**Test:** `TestReplacedConfigKeepsTheImpliedPolicy`, `TestReplacedConfigStartsNoCompaction`.

@@ -11,8 +11,8 @@ peer. A plain local read on a node that reaches no informed peer stays wrong: th
 and without a deletion. Either local reads would need a leader, or one dead replica would block every deletion, and both
 are promised otherwise.
 
-**Cost:** A local read with `min_offset` takes a read round, and needs a leader of the metadata group or of one of the
-topic's groups.
+**Cost:** A local read with `min_offset` takes a read round. Without any leader it is refused while a node is silent,
+and served unconfirmed if the missing nodes have stopped.
 
 **Test:** `TestUnconfirmedTopicHasNoDescriptionAndNoMinOffset`. `TestIsolatedNodeServesNoDeletedTopic` is an expected
 failure.

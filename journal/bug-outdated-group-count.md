@@ -11,6 +11,6 @@ groups, which knew nothing of the count.
 lower one. Asking only the metadata leader would have stopped readers during its outage.
 
 **Cost:** `topic alter --groups` has an unknown outcome while a previous group has no leader. The description takes a
-read round, and needs a leader of the metadata group or of one of the topic's groups.
+read round, and fails on a partitioned node without any leader.
 
 **Test:** `TestGroupConfirmsNoOutdatedGroupCount`, `TestUnconfirmedTopicHasNoDescriptionAndNoMinOffset`.

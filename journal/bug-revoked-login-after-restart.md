@@ -8,9 +8,11 @@ recovered the metadata group through a wiped node.
 **Cause:** After 3 s without a leader, a node trusted its own catalog, or none.
 
 **Fix:** It first gets the newest catalog of its live peers. A node that has reached no peer since it started admits
-only `/metrics`, the status of the cluster, nodes and groups, and `group recover`.
+only `/metrics`, the status of the cluster, nodes and groups, and `group recover`, unless the voters refuse connections.
+The first version lacked that exception, and so stopped logins during a plain outage. A revocation that only stopped
+nodes have is therefore still missed.
 
-**Cost:** The last running node of a cluster admits no client after a restart, until a peer returns or the metadata
-group is recovered.
+**Cost:** A node whose peers are all silent admits no client after a restart, until a peer returns or the metadata group
+is recovered.
 
 **Test:** `TestStartingNodeLearnsOfARevocationWithoutAMetadataLeader`, `TestNodeThatStartedIsolatedAdmitsOnlyDiagnosis`.

@@ -31,15 +31,15 @@ A copy can therefore be an hour old only on a node that reaches no informed peer
 | Any check of the cluster version | It only grows, so the older format is used |
 | `auth`: logins and rights | **Revoked credentials work for existing topics** on a running node until it reaches an informed peer. Commands are authorized again by the leader |
 | `httpapi`, `kafka`: appends and linearizable reads | The group's majority decides; a deleted topic has none |
-| `httpapi`: local reads | **May serve a deleted topic,** unless `min_offset` is set |
+| `httpapi`: local reads | **May serve a deleted topic,** except with `min_offset` during a partition |
 | `httpapi`, `kafka`, `admin`: absence of a topic or partition | Confirmed, or a retriable error. Produce and Fetch get `UNKNOWN_TOPIC_OR_PARTITION`, which makes clients ask Metadata |
 | `httpapi`, `kafka`: a topic's ID and group count | `ConfirmTopics`, or a retriable error |
 | `httpapi`: mapping a key | A named producer is refused by the count in the group's log; another append goes to the key's previous group |
-| `kafka`: DescribeConfigs, CreatePartitions, DeleteTopics | Confirmed, or a retriable error |
+| `kafka`: CreatePartitions, DeleteTopics | Confirmed, or a retriable error |
 | `kafka/coordinator`: commits and fetches of offsets | `ConfirmTopics`, or a retriable error |
 | `kafka`, `httpapi`: brokers, forwarding, log directories, reassignments, metrics | Hints and diagnosis |
 | `admin`, `kafka`: the result of a command | Read after the copy reflects it; otherwise the outcome is unknown |
-| `admin`: users, ACLs, settings, backup, `safe-to-stop` | Confirmed, or no definite answer |
-| `admin`, `kafka`: lists and descriptions of topics | Confirmed if a metadata leader is known. **Otherwise they may lag,** because an outage must stay diagnosable |
+| `admin`: backup, `safe-to-stop` | Confirmed, or no definite answer |
+| `admin`, `kafka`: lists and descriptions of topics, users, ACLs and settings | Confirmed if a metadata leader is known. **Otherwise they may lag,** because an outage must stay diagnosable; the admin API says so |
 | `admin`: status, groups, nodes, consumer lag | Waits 100 ms for a confirmation, and then may lag |
 | `admin`: recovery | Must work without a leader, and asks the replicas themselves |

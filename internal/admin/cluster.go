@@ -43,11 +43,11 @@ func (s *Service) finalizeUpgrade(request *http.Request, _ *api.Empty) (*api.Fin
 }
 
 func (s *Service) getSettings(request *http.Request, _ *api.Empty) (*api.Settings, error) {
-	catalog, err := s.getConfirmedCatalog(request.Context())
+	catalog, err := s.getNewestCatalog(request.Context())
 	if err != nil {
 		return nil, err
 	}
-	return &api.Settings{Settings: catalog.DescribeSettings()}, nil
+	return &api.Settings{Settings: catalog.DescribeSettings(), IsUnconfirmed: catalog.isUnconfirmed}, nil
 }
 
 func (s *Service) alterSettings(request *http.Request, body *api.AlterSettingsRequest) (*api.Settings, error) {

@@ -14,6 +14,8 @@ components:
           items:
             $ref: '#/components/schemas/controller.ACL'
           type: array
+        is_unconfirmed:
+          type: boolean
       type: object
     AdoptTopicRequest:
       properties:
@@ -704,6 +706,8 @@ components:
       type: object
     Settings:
       properties:
+        is_unconfirmed:
+          type: boolean
         settings:
           items:
             $ref: '#/components/schemas/controller.ConfigValue'
@@ -809,6 +813,8 @@ components:
           type: string
         is_internal:
           type: boolean
+        is_unconfirmed:
+          type: boolean
         leaderless_group_count:
           type: integer
         name:
@@ -838,6 +844,8 @@ components:
       type: object
     Topics:
       properties:
+        is_unconfirmed:
+          type: boolean
         topics:
           items:
             $ref: '#/components/schemas/Topic'
@@ -861,6 +869,8 @@ components:
       type: object
     Users:
       properties:
+        is_unconfirmed:
+          type: boolean
         users:
           items:
             type: string

@@ -31,27 +31,33 @@ func findTopic(catalog *controller.Catalog, name string) (*controller.Topic, err
 	return nil, newError(controller.CodeNotFound, "topic %.260q does not exist", name)
 }
 
-// getTopicCatalog returns a confirmed catalog, or the local one while this node knows no metadata leader.
-func (s *Service) getTopicCatalog(ctx context.Context) (*controller.Catalog, error) {
+// labelledCatalog is a catalog for answers that say whether it is confirmed.
+type labelledCatalog struct {
+	*controller.Catalog
+	isUnconfirmed bool
+}
+
+// getNewestCatalog falls back on the local catalog, because operators need it while a majority is lost.
+func (s *Service) getNewestCatalog(ctx context.Context) (labelledCatalog, error) {
 	if s.hasMetadataLeader() {
-		if catalog, err := s.getConfirmedCatalog(ctx); err == nil || s.hasMetadataLeader() {
-			return catalog, err
+		if catalog, err := s.getConfirmedCatalog(ctx); err == nil {
+			return labelledCatalog{Catalog: catalog}, nil
 		}
 	}
-	return s.getCatalog()
+	catalog, err := s.getCatalog()
+	return labelledCatalog{catalog, true}, err
 }
 
 // getPathTopic returns the topic that the request's path names.
-func (s *Service) getPathTopic(request *http.Request) (*controller.Catalog, *controller.Topic, error) {
-	getCatalog := s.getTopicCatalog
-	if s.node.GetCatalog().Topics[request.PathValue("topic")] == nil {
-		getCatalog = s.getConfirmedCatalog
+func (s *Service) getPathTopic(request *http.Request) (labelledCatalog, *controller.Topic, error) {
+	catalog, err := s.getNewestCatalog(request.Context())
+	if err == nil && catalog.isUnconfirmed && catalog.Topics[request.PathValue("topic")] == nil {
+		catalog.Catalog, err = s.getConfirmedCatalog(request.Context())
 	}
-	catalog, err := getCatalog(request.Context())
 	if err != nil {
-		return nil, nil, err
+		return catalog, nil, err
 	}
-	topic, err := findTopic(catalog, request.PathValue("topic"))
+	topic, err := findTopic(catalog.Catalog, request.PathValue("topic"))
 	return catalog, topic, err
 }
 
@@ -63,13 +69,13 @@ func (s *Service) summarizeTopic(topic *controller.Topic) api.Topic {
 }
 
 func (s *Service) listTopics(request *http.Request, _ *api.Empty) (*api.Topics, error) {
-	catalog, err := s.getTopicCatalog(request.Context())
+	catalog, err := s.getNewestCatalog(request.Context())
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), statusTimeout)
 	defer cancel()
-	state := s.collectState(ctx, catalog, reportRequest{AllGroups: true, LeadersOnly: true, OmitDetails: true})
+	state := s.collectState(ctx, catalog.Catalog, reportRequest{AllGroups: true, LeadersOnly: true, OmitDetails: true})
 	leaders := state.getLeaderReports()
 	topics := []api.Topic{}
 	for _, name := range slices.Sorted(maps.Keys(catalog.Topics)) {
@@ -77,7 +83,7 @@ func (s *Service) listTopics(request *http.Request, _ *api.Empty) (*api.Topics, 
 		topic.Rate = state.sumRates(catalog.Topics[name], leaders)
 		topics = append(topics, topic)
 	}
-	return &api.Topics{Topics: topics}, nil
+	return &api.Topics{Topics: topics, IsUnconfirmed: catalog.isUnconfirmed}, nil
 }
 
 // sumRates returns nil if the leader of one of the topic's groups is missing from leaders.
@@ -153,8 +159,9 @@ func (s *Service) describeTopic(request *http.Request, _ *api.Empty) (*api.Topic
 	if err != nil {
 		return nil, err
 	}
-	state := s.collectState(request.Context(), catalog, reportRequest{Groups: topic.Groups, LeadersOnly: true, OmitDetails: true})
+	state := s.collectState(request.Context(), catalog.Catalog, reportRequest{Groups: topic.Groups, LeadersOnly: true, OmitDetails: true})
 	detail := &api.TopicDetail{Topic: s.summarizeTopic(topic), ID: hex.EncodeToString(topic.ID[:]), Config: topic.DescribeConfig(), Groups: state.describeGroups(topic.Groups)}
+	detail.IsUnconfirmed = catalog.isUnconfirmed
 	detail.Rate = state.sumRates(topic, state.getLeaderReports())
 	for _, group := range detail.Groups {
 		detail.StoredBytes += group.StoredBytes

@@ -14,11 +14,11 @@ func (s *Service) runCommand(request *http.Request, command controller.Command) 
 }
 
 func (s *Service) listUsers(request *http.Request, _ *api.Empty) (*api.Users, error) {
-	catalog, err := s.getConfirmedCatalog(request.Context())
+	catalog, err := s.getNewestCatalog(request.Context())
 	if err != nil {
 		return nil, err
 	}
-	return &api.Users{Users: append([]string{}, catalog.GetUserNames()...)}, nil
+	return &api.Users{Users: append([]string{}, catalog.GetUserNames()...), IsUnconfirmed: catalog.isUnconfirmed}, nil
 }
 
 func (s *Service) putUsers(request *http.Request, body *api.PutUsersRequest) (*api.Empty, error) {
@@ -30,11 +30,11 @@ func (s *Service) revokeUser(request *http.Request, _ *api.Empty) (*api.Empty, e
 }
 
 func (s *Service) listACLs(request *http.Request, _ *api.Empty) (*api.ACLs, error) {
-	catalog, err := s.getConfirmedCatalog(request.Context())
+	catalog, err := s.getNewestCatalog(request.Context())
 	if err != nil {
 		return nil, err
 	}
-	return &api.ACLs{ACLs: catalog.GetACLs()}, nil
+	return &api.ACLs{ACLs: catalog.GetACLs(), IsUnconfirmed: catalog.isUnconfirmed}, nil
 }
 
 // newACL is an api.ACL whose prefix must be present, because the empty one matches every topic.

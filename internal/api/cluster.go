@@ -135,7 +135,8 @@ type LeaderChanges struct {
 
 // Settings holds every cluster setting.
 type Settings struct {
-	Settings []controller.ConfigValue `json:"settings"`
+	Settings      []controller.ConfigValue `json:"settings"`
+	IsUnconfirmed bool                     `json:"is_unconfirmed,omitempty"` // as in Topics
 }
 
 // AlterSettingsRequest changes cluster settings.

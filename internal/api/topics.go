@@ -47,15 +47,18 @@ type AppendRate struct {
 // Topics lists topics by name.
 type Topics struct {
 	Topics []Topic `json:"topics"`
+	// IsUnconfirmed means that the answering node reached no metadata leader, and may lack recent changes.
+	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
 }
 
 // TopicDetail adds what the groups' leaders report.
 type TopicDetail struct {
 	Topic
-	ID          string                   `json:"id,omitempty"` // release 0.3.0 sends none
-	Config      []controller.ConfigValue `json:"config"`
-	StoredBytes int64                    `json:"stored_bytes"` // of one replica of each group
-	RawBytes    int64                    `json:"raw_bytes"`
+	ID            string                   `json:"id,omitempty"`             // release 0.3.0 sends none
+	IsUnconfirmed bool                     `json:"is_unconfirmed,omitempty"` // as in Topics
+	Config        []controller.ConfigValue `json:"config"`
+	StoredBytes   int64                    `json:"stored_bytes"` // of one replica of each group
+	RawBytes      int64                    `json:"raw_bytes"`
 	// WholeHistorySince is the time from which every group still has every record. It is absent if
 	// nothing was ever compacted or deleted.
 	WholeHistorySince time.Time `json:"whole_history_since,omitzero"`

@@ -28,7 +28,8 @@ type PutUsersRequest = controller.PutUsers
 
 // Users lists user names in ascending order.
 type Users struct {
-	Users []string `json:"users"`
+	Users         []string `json:"users"`
+	IsUnconfirmed bool     `json:"is_unconfirmed,omitempty"` // as in Topics
 }
 
 // ACL grants a right on a topic prefix.
@@ -36,7 +37,8 @@ type ACL = controller.ACL
 
 // ACLs lists ACLs by user.
 type ACLs struct {
-	ACLs []ACL `json:"acls"`
+	ACLs          []ACL `json:"acls"`
+	IsUnconfirmed bool  `json:"is_unconfirmed,omitempty"` // as in Topics
 }
 
 // CreateUser adds a user, who has no right until an ACL grants one.

@@ -30,7 +30,10 @@ the others, and admin on the empty prefix is the right to operate the cluster.`,
 			Short:   "List the granted rights",
 			Example: "  pacelog acl list",
 		}, func(s *session, _ []string) error {
-			_, err := show(s, func() (*api.ACLs, error) { return s.client.ListACLs(s.ctx) }, renderACLs)
+			_, err := show(s, func() (*api.ACLs, error) { return s.client.ListACLs(s.ctx) }, func(w io.Writer, list *api.ACLs) {
+				s.warnIfUnconfirmed(list.IsUnconfirmed)
+				renderACLs(w, list)
+			})
 			return err
 		}),
 		newACLChangeCommand(&cobra.Command{

@@ -155,6 +155,7 @@ func newClusterConfigCommand() *cobra.Command {
 		var settings *api.Settings
 		if len(set)+len(unset) == 0 {
 			settings, err = s.client.GetSettings(s.ctx)
+			s.warnIfUnconfirmed(err == nil && settings.IsUnconfirmed)
 		} else {
 			settings, err = s.client.AlterSettings(s.ctx, api.AlterSettingsRequest{Set: set, Unset: unset})
 		}

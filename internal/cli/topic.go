@@ -113,6 +113,12 @@ func summarizeTopic(topic *api.Topic) string {
 	return text
 }
 
+func (s *session) warnIfUnconfirmed(isUnconfirmed bool) {
+	if isUnconfirmed {
+		s.command.PrintErrln("Warning: no metadata leader has confirmed this answer, so it may lack recent changes.")
+	}
+}
+
 func newTopicListCommand() *cobra.Command {
 	return newAdminCommand(&cobra.Command{
 		Use:     "list",
@@ -120,6 +126,7 @@ func newTopicListCommand() *cobra.Command {
 		Example: "  pacelog topic list",
 	}, func(s *session, _ []string) error {
 		_, err := show(s, func() (*api.Topics, error) { return s.client.ListTopics(s.ctx) }, func(w io.Writer, list *api.Topics) {
+			s.warnIfUnconfirmed(list.IsUnconfirmed)
 			writeRow(w, "TOPIC", "GROUPS", "REPLICAS", "POLICY", "LEADERLESS", "RECORDS/S", "RATE")
 			for _, topic := range list.Topics {
 				recordRate, byteRate := "-", "-"
@@ -141,7 +148,10 @@ func newTopicDescribeCommand() *cobra.Command {
 		Example: "  pacelog topic describe telemetry\n  pacelog topic describe telemetry --all",
 	}, func(s *session, arguments []string) error {
 		_, err := show(s, func() (*api.TopicDetail, error) { return s.client.DescribeTopic(s.ctx, arguments[0]) },
-			func(w io.Writer, topic *api.TopicDetail) { renderTopic(w, topic, showsAll) })
+			func(w io.Writer, topic *api.TopicDetail) {
+				s.warnIfUnconfirmed(topic.IsUnconfirmed)
+				renderTopic(w, topic, showsAll)
+			})
 		return err
 	}))
 	command.Flags().BoolVar(&showsAll, "all", false, "show every group and every setting")

@@ -33,3 +33,13 @@ func TestTopicCommandsSendWhatTheOperatorMeant(t *testing.T) {
 	require.Contains(t, compaction, "/compact")
 	require.NotContains(t, compaction, `"retain_bytes":5`)
 }
+
+func TestUnconfirmedTopicAnswerPrintsAWarning(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"is_unconfirmed": true}`) }))
+	defer server.Close()
+	for _, arguments := range []string{"topic list", "topic describe events"} {
+		exitCode, _, stderr := runCommand(t, "", strings.Fields(arguments+" --server "+server.URL)...)
+		require.Zero(t, exitCode)
+		require.Contains(t, stderr, "no metadata leader has confirmed")
+	}
+}

@@ -84,6 +84,7 @@ func newUserListCommand() *cobra.Command {
 		Example: "  pacelog user list",
 	}, func(s *session, _ []string) error {
 		_, err := show(s, func() (*api.Users, error) { return s.client.ListUsers(s.ctx) }, func(w io.Writer, list *api.Users) {
+			s.warnIfUnconfirmed(list.IsUnconfirmed)
 			for _, name := range list.Users {
 				fmt.Fprintln(w, name)
 			}

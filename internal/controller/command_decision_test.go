@@ -65,3 +65,11 @@ func TestOldAnnouncementOfAMovingGroupVacatesNoNode(t *testing.T) {
 	l.groups[0].view.Voters = group.Voters[:1]
 	require.False(t, l.isVacated(leaving))
 }
+
+func TestReplacedConfigStartsNoCompaction(t *testing.T) {
+	m := newModel(t, 1, 1, 1)
+	m.createTopic("events", 1, 3)
+	config := map[string]string{CompactionRetainBytesSetting: "1000000"}
+	m.runCommand(Command{AlterTopic: &AlterTopic{Name: "events", SetConfig: config, ReplaceConfig: true}})
+	require.Equal(t, "delete", m.catalog.Topics["events"].GetCleanupPolicy())
+}

@@ -90,7 +90,10 @@ func planAlterTopic(catalog *Catalog, view View, command *AlterTopic) ([]batch.R
 	}
 	overrides := previous.Overrides
 	if command.ReplaceConfig {
-		overrides = getImpliedConfig(command.SetConfig)
+		overrides = nil
+		if previous.Config.Compact {
+			overrides = getImpliedConfig(command.SetConfig)
+		}
 	}
 	config, err := command.ResolveListChanges(previous)
 	if err != nil {

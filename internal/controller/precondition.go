@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"pacelog/internal/batch"
 	"pacelog/internal/ids"
 )
 
@@ -21,6 +22,14 @@ type Precondition struct {
 	// DigestEntities when it arrived.
 	Age         time.Duration `json:"age,omitempty"`
 	StateDigest string        `json:"state_digest,omitempty"`
+	// CatalogGeneration and CatalogOffset are the version of the catalog that StateDigest is from.
+	CatalogGeneration uint64 `json:"catalog_generation,omitempty"`
+	CatalogOffset     int64  `json:"catalog_offset,omitempty"`
+}
+
+// NewUnchangedRecord returns a record that advances only the catalog's offset.
+func NewUnchangedRecord(catalog *Catalog) batch.Record {
+	return newRecord(kindNextGroup, "", encodeJSON(catalog.NextGroup))
 }
 
 // ListEntities names what the command changes. It returns nothing for a command that is harmless at any later time.

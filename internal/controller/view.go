@@ -30,6 +30,7 @@ type View struct {
 	// TimeMillis is the upper median of the nodes' clocks.
 	TimeMillis int64
 	Term       uint64 // of the metadata group
+	Offset     int64  // where the catalog ends
 	// Generation grows with each recovery of the metadata group.
 	Generation uint64
 	// MaxClusterVersions holds the newest version that each running node supports.

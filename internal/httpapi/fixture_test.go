@@ -36,6 +36,7 @@ type fakeCluster struct {
 	*authtest.Catalog
 	t                            *testing.T
 	isCatalogOld, isMetadataDown atomic.Bool
+	arePeersSilent               atomic.Bool
 	areUsersOld                  atomic.Bool
 	confirmCatalog               atomic.Pointer[func() bool] // if set, decides ConfirmTopics
 
@@ -85,11 +86,12 @@ type fakeNode struct {
 	id ids.Node
 }
 
-func (n fakeNode) GetID() ids.Node         { return n.id }
-func (n fakeNode) AreUsersCurrent() bool   { return n.IsCatalogCurrent() && !n.areUsersOld.Load() }
-func (n fakeNode) IsCatalogCurrent() bool  { return !n.isCatalogOld.Load() }
-func (n fakeNode) IsMetadataDown() bool    { return n.isMetadataDown.Load() }
-func (fakeNode) IsNodeAlive(ids.Node) bool { return true }
+func (n fakeNode) GetID() ids.Node            { return n.id }
+func (n fakeNode) IsNodeSilent(ids.Node) bool { return n.arePeersSilent.Load() }
+func (n fakeNode) AreUsersCurrent() bool      { return n.IsCatalogCurrent() && !n.areUsersOld.Load() }
+func (n fakeNode) IsCatalogCurrent() bool     { return !n.isCatalogOld.Load() }
+func (n fakeNode) IsMetadataDown() bool       { return n.isMetadataDown.Load() }
+func (fakeNode) IsNodeAlive(ids.Node) bool    { return true }
 
 func (n fakeNode) ConfirmTopics(_ []*controller.Topic, _ bool, done func(node.TopicConfirmation)) {
 	confirmCatalog := n.confirmCatalog.Load()

@@ -113,7 +113,7 @@ func (s *Server) authenticateRequest(r *http.Request) (*auth.Principal, *apiErro
 	}
 	name, password, hasPassword := r.BasicAuth()
 	if (hasPassword || r.TLS != nil && len(r.TLS.PeerCertificates) > 0) && !s.node.AreUsersCurrent() && !s.isAllowedWithOldCatalog(r) {
-		return nil, newError(errUnavailable, "this node has not loaded the current users and revocations yet; for a new cluster, run pacelog cluster init")
+		return nil, newError(errUnavailable, "this node has not loaded the current users and revocations yet; check its links to the other nodes or, for a new cluster, run pacelog cluster init")
 	}
 	if !hasPassword {
 		if principal := authenticator.GetCertificatePrincipal(r.TLS); principal != nil {

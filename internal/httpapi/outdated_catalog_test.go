@@ -11,6 +11,7 @@ import (
 
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
+	"pacelog/internal/ids"
 )
 
 func TestUnconfirmedTopicHasNoDescriptionAndNoMinOffset(t *testing.T) {
@@ -21,6 +22,11 @@ func TestUnconfirmedTopicHasNoDescriptionAndNoMinOffset(t *testing.T) {
 	server.sendGet("/v1/topics/events").requireError(errUnavailable, "no leader has confirmed")
 	server.sendGet(readPath+"?consistency=local&min_offset=0").requireError(errUnavailable, "no leader has confirmed")
 	server.sendGet(readPath + "?consistency=local").requireOK()
+
+	cluster.update(func() { cluster.leader = ids.NoNode })
+	server.sendGet(readPath + "?consistency=local&min_offset=0").requireOK()
+	cluster.arePeersSilent.Store(true)
+	server.sendGet(readPath+"?consistency=local&min_offset=0").requireError(errUnavailable, "no leader has confirmed")
 }
 
 func TestTopicIsNotAbsentBeforeItsDeletionIsConfirmed(t *testing.T) {

@@ -35,6 +35,7 @@ type Node interface {
 	GetCatalog() *controller.Catalog
 	IsCatalogCurrent() bool
 	AreUsersCurrent() bool
+	IsNodeSilent(id ids.Node) bool
 	IsMetadataDown() bool
 	ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(node.TopicConfirmation))
 	GetGroupView(ids.Group) node.GroupView

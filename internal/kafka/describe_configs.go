@@ -37,7 +37,12 @@ func (c *call) handleDescribeConfigs(request *kmsg.DescribeConfigsRequest) *kmsg
 	}
 	response := &kmsg.DescribeConfigsResponse{}
 	// A tool writes what it reads here back with AlterConfigs.
-	confirmCatalog := sync.OnceValues(func() (*controller.Catalog, error) { return node.GetConfirmedCatalog(c.ctx, c.server.node) })
+	confirmCatalog := sync.OnceValues(func() (*controller.Catalog, error) {
+		if !c.server.hasMetadataLeader() {
+			return nil, node.ErrCatalogUnconfirmed
+		}
+		return node.GetConfirmedCatalog(c.ctx, c.server.node)
+	})
 	for _, resource := range removeRepeats(request.Resources, func(resource kmsg.DescribeConfigsRequestResource) resourceKey {
 		return resourceKey{resource.ResourceType, resource.ResourceName}
 	}) {
@@ -46,6 +51,10 @@ func (c *call) handleDescribeConfigs(request *kmsg.DescribeConfigsRequest) *kmsg
 		var err error
 		if resource.ResourceType == kmsg.ConfigResourceTypeTopic {
 			_, err = confirmCatalog()
+			// Connect and Streams describe their existing topics, which must work while the metadata group is down.
+			if _, findErr := c.findVisibleTopic(resource.ResourceName); findErr == nil && !c.server.hasMetadataLeader() && c.server.node.IsCatalogCurrent() {
+				err = nil
+			}
 		}
 		if err == nil {
 			settings, err = c.listSettings(resource.ResourceType, resource.ResourceName)

@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/controller"
+	"pacelog/internal/ids"
 )
 
 func TestUnconfirmedCatalogGivesNoDefiniteAnswer(t *testing.T) {
@@ -20,6 +21,8 @@ func TestUnconfirmedCatalogGivesNoDefiniteAnswer(t *testing.T) {
 		{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: testTopic},
 	}}
 	requireCode(t, kerr.RequestTimedOut, exchange[*kmsg.DescribeConfigsResponse](c, description).Resources[0].ErrorCode)
+	h.node.electLeader(ids.NoNode)
+	requireCode(t, nil, exchange[*kmsg.DescribeConfigsResponse](c, description).Resources[0].ErrorCode)
 }
 
 func TestStreamsConsumerGetsNoTopicWithoutPartitions(t *testing.T) {

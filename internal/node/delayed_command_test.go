@@ -10,6 +10,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/transport"
+	"pacelog/internal/version"
 )
 
 // delayingHandler holds back the first frame that contains text.
@@ -195,4 +196,29 @@ func TestDeletionWhoseNameStaysReservedHasAnUnknownOutcome(t *testing.T) {
 	s.isBlocked = func(a, _ *testMember) bool { return a == leader }
 	s.runFor(20 * time.Second)
 	require.ErrorContains(t, result, "may still be reserved")
+}
+
+func TestCommandWithoutEffectSupersedesAcrossALeaderChange(t *testing.T) {
+	s := newScenario(t)
+	leader, origin, other := s.getMetadataRoles()
+	other.executeCommand(t, newRetentionChange("-1"))
+	s.runFor(time.Second)
+	s.isBlocked = func(a, _ *testMember) bool { return a == origin }
+	var result error
+	origin.node.Execute(newRetentionChange("1000"), time.Minute, func(err error) { result = err })
+	s.runFor(2 * time.Second)
+	other.executeCommand(t, newRetentionChange("-1"))
+	s.cutPower(leader)
+	s.start(leader)
+	s.isBlocked = nil
+	s.runFor(10 * time.Second)
+	require.ErrorIs(t, result, ErrUnavailable)
+	require.EqualValues(t, -1, other.node.GetCatalog().Topics["topic"].Config.RetentionMillis)
+}
+
+func TestChangeOfAccessAwaitsNoNodeBehindThePreviousRelease(t *testing.T) {
+	s := newScenarioAtVersion(t, version.Cluster3)
+	leader, _, _ := s.cutMetadataLink()
+	s.droppedLanes = []transport.Lane{transport.Bulk}
+	leader.createOperator(t)
 }

@@ -126,3 +126,16 @@ func TestRecoveryFromAnAbsentSurvivorKeepsARevocation(t *testing.T) {
 	}
 	expectedtest.RequireFailure(t, err, "exists again")
 }
+
+func TestStartingNodeAdmitsLoginsIfItsPeersAreStopped(t *testing.T) {
+	s := newScenario(t)
+	s.cutPower(s.members...)
+	s.start(s.leader)
+	s.runFor(5 * time.Second)
+	require.False(t, s.leader.node.AreUsersCurrent())
+	for _, stopped := range []*testMember{s.second, s.third} {
+		s.leader.loop.Post(func() { s.leader.handler.HandleRefusal(stopped.id) })
+	}
+	s.runFor(time.Second)
+	require.True(t, s.leader.node.AreUsersCurrent())
+}

@@ -145,6 +145,8 @@ func (t *TCP) recordDialFailure(p *peer, lane Lane, address string, err error) i
 	t.mutex.Unlock()
 	if lostSerial != 0 && isLearnedAddress && isRefusal(err) {
 		t.reportRefusal(p, lostSerial)
+	} else if lane == Control && isRefusal(err) {
+		t.reportInitialRefusal(p)
 	}
 	return failureCount
 }

@@ -46,3 +46,15 @@ func (t *TCP) reportRefusal(p *peer, lostSerial uint64) {
 		}
 	})
 }
+
+// reportInitialRefusal calls HandleRefusal unless the peer has ever connected.
+func (t *TCP) reportInitialRefusal(p *peer) {
+	t.postEvent(func() {
+		t.mutex.Lock()
+		hasConnected := p.process != 0
+		t.mutex.Unlock()
+		if !hasConnected {
+			t.handler.HandleRefusal(p.node)
+		}
+	})
+}

@@ -33,6 +33,7 @@ type Handler interface {
 	// HandleFrame delivers a payload, which the handler may keep.
 	HandleFrame(peer ids.Node, lane Lane, payload []byte)
 	// HandleRefusal reports that peer's connection was closed and a new one has failed: its process is gone.
+	// Until the first connection, it reports every refused dial.
 	HandleRefusal(peer ids.Node)
 }
 

@@ -47,8 +47,8 @@ func (s *Service) GetCatalog() *controller.Catalog { return s.catalog.Load() }
 // with every live peer, and is not known to lag now. It proves nothing: a definite answer needs ConfirmCatalog.
 func (s *Service) IsCatalogCurrent() bool { return s.isCatalogCurrent.Load() }
 
-// AreUsersCurrent is IsCatalogCurrent, except on a node that has been isolated ever since it started. Such a node
-// may have missed any number of revocations.
+// AreUsersCurrent is IsCatalogCurrent, except on a node that has been isolated ever since it started, from a metadata
+// group that may be running. Such a node may have missed any number of revocations.
 func (s *Service) AreUsersCurrent() bool { return s.hasLoadedUsers.Load() && s.IsCatalogCurrent() }
 
 // IsCatalogFromPeer reports that the catalog is ahead of the local replica, so that a restart would load an older one.
@@ -184,13 +184,25 @@ func (s *Service) checkCatalogCurrent() {
 	if isFresh := s.IsCatalogFresh(); isFresh ||
 		hasCompared && (leader == ids.NoNode || hasLeaderCatalog) && s.publishedVersion.Number > 0 {
 		s.hasLoadedCatalog = true
-		if isFresh || len(s.comparisons.byNode) > 0 {
+		if isFresh || len(s.comparisons.byNode) > 0 || s.isMajorityStopped() {
 			s.hasLoadedUsers.Store(true)
 		}
 	}
 	if isCurrent := s.hasLoadedCatalog && !s.isBehindPeer(); s.isCatalogCurrent.Swap(isCurrent) != isCurrent {
 		s.Routes.AdvanceTopologyVersion()
 	}
+}
+
+// isMajorityStopped reports that so many voters refuse connections that the others have no leader without this node.
+func (s *Service) isMajorityStopped() bool {
+	g := s.Groups.FindGroup(ids.MetadataGroup)
+	return g != nil && !g.GetMembership().HasQuorum(func(member raft.Member) bool {
+		if member.Node == s.Config.ID {
+			return false
+		}
+		lastRefusal := s.Peers.EnsurePeer(member.Node).LastRefusal
+		return lastRefusal == 0 || s.Now()-lastRefusal > MetadataDownTimeout
+	})
 }
 
 // GetCatalogVersion returns the version of GetCatalog.

@@ -5,6 +5,7 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
+	"pacelog/internal/replica"
 )
 
 // maxOrderedEntityCount bounds commandOrder. It holds two of the largest commands.
@@ -17,8 +18,10 @@ const (
 )
 
 // commandOrder holds the newest ticket that the leader has decided for each entity, also if that command changed
-// nothing. A ticket is valid only in its term, so memory suffices. Only the running plan uses it.
+// nothing. Of earlier terms it knows only termStart, so their commands leave a record. Only the running plan uses it.
 type commandOrder struct {
+	term        uint64
+	termStart   replica.Version // of the catalog before the first command of term
 	ticketTimes map[string]time.Duration
 	// evictedTime applies to every entity.
 	evictedTime, newestTime time.Duration
@@ -28,6 +31,9 @@ type commandOrder struct {
 func (o *commandOrder) planCommand(
 	catalog *controller.Catalog, view controller.View, command controller.Command, arrivalTime time.Duration,
 ) ([]batch.Record, *controller.Error) {
+	if o.term != view.Term {
+		o.term, o.termStart = view.Term, replica.Version{Generation: view.Generation, Number: view.Offset}
+	}
 	condition, ticketTime := command.Precondition, arrivalTime
 	if condition != nil {
 		if ticketTime = condition.TicketTime; condition.Term != view.Term || arrivalTime-ticketTime > commandTimeout {
@@ -54,7 +60,8 @@ func (o *commandOrder) isSuperseded(catalog *controller.Catalog, condition *cont
 			return true
 		}
 	}
-	return condition.StateDigest != "" && condition.StateDigest != catalog.DigestEntities(entities)
+	origin := replica.Version{Generation: condition.CatalogGeneration, Number: condition.CatalogOffset}
+	return condition.StateDigest != "" && (origin.IsBefore(o.termStart) || condition.StateDigest != catalog.DigestEntities(entities))
 }
 
 func (o *commandOrder) recordDecision(entities []string, ticketTime time.Duration) {

@@ -83,7 +83,8 @@ func (s *Service) planCommand(plan planFunction, term uint64, finish func(comman
 		s.Appends.StartAppend(&appends.Request{Group: ids.MetadataGroup, Batch: data, RequiredTerm: term, Timeout: commandTimeout, Done: func(result appends.Result) {
 			isUnknown := result.Err == nodeerr.ErrOutcomeUnknown
 			finish(commandReply{
-				Offset: offset + data.GetOffsetCount(), Term: term, IsUnknown: isUnknown,
+				Refusal: refusal,
+				Offset:  offset + data.GetOffsetCount(), Term: term, IsUnknown: isUnknown,
 				IsUnavailable: result.Err != nil && !isUnknown,
 			})
 		}})
@@ -102,6 +103,7 @@ func (s *Service) buildView(term uint64) controller.View {
 		NewRandom:          rand.New(rand.NewPCG(s.Random.Uint64(), s.Random.Uint64())).Uint64,
 		TimeMillis:         s.Peers.GetTimeBounds().Latest.UnixMilli(),
 		Term:               term,
+		Offset:             s.reader.offset,
 		Generation:         raft.GetGeneration(term),
 		MaxClusterVersions: s.Peers.GetMaxClusterVersions(), FullNodes: s.Producers.ListNodesWithFullProducerMemory(),
 	}

@@ -7,6 +7,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/node/rpc"
+	"pacelog/internal/replica"
 )
 
 const (
@@ -32,6 +33,7 @@ const emptyCommand = "{}"
 type requestOrigin struct {
 	time    time.Duration
 	catalog *controller.Catalog
+	version replica.Version
 }
 
 // commandRequest is one call of Execute.
@@ -49,7 +51,7 @@ type commandRequest struct {
 func (s *Service) ObservePause(lateness time.Duration) {
 	if lateness > maxTicketDelay {
 		if s.Now() >= s.pauseBacklogEnd {
-			s.pauseOrigin = requestOrigin{s.Now() - lateness, s.GetCatalog()}
+			s.pauseOrigin = requestOrigin{s.Now() - lateness, s.GetCatalog(), s.publishedVersion}
 		}
 		s.pauseBacklogEnd = s.Now() + pauseBacklogDuration
 	} else if s.Now() >= s.pauseBacklogEnd {
@@ -61,7 +63,7 @@ func (s *Service) getRequestOrigin() requestOrigin {
 	if s.ObservePause(s.GetTickLateness()); s.Now() < s.pauseBacklogEnd { // a request can precede the first tick
 		return s.pauseOrigin
 	}
-	return requestOrigin{s.Now(), s.GetCatalog()}
+	return requestOrigin{s.Now(), s.GetCatalog(), s.GetCatalogVersion()}
 }
 
 func (r *commandRequest) requestTicket() {
@@ -93,6 +95,7 @@ func (r *commandRequest) sendWithTicket(ticket commandReply) {
 			command.Precondition.Age = age
 			if len(r.origin.catalog.Nodes) > 0 {
 				command.Precondition.StateDigest = r.origin.catalog.DigestEntities(command.ListEntities())
+				command.Precondition.CatalogGeneration, command.Precondition.CatalogOffset = r.origin.version.Generation, r.origin.version.Number
 			}
 		}
 		return nil

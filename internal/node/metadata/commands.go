@@ -132,6 +132,9 @@ func (s *Service) serveCommand(payload []byte, reply func([]byte)) {
 			// "Not found" would tell the caller that the topic takes no more appends.
 			deletion, refusal = catalog.FindDeletion(deleted.Name), nil
 		}
+		if len(records) == 0 && !command.ValidateOnly && len(command.ListEntities()) > 0 {
+			records = append(records, controller.NewUnchangedRecord(catalog)) // see commandOrder
+		}
 		return records, refusal
 	}, func(result commandReply) {
 		if changesAccess && !result.IsUnavailable && !result.IsUnknown {

@@ -3,6 +3,7 @@ package metadata
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 	"pacelog/internal/transport"
+	"pacelog/internal/version"
 )
 
 const errRevocationUnconfirmed unconfirmedError = "the change is committed, but the metadata leader changed before " +
@@ -33,8 +35,12 @@ func (s *Service) awaitAccessChange(committed commandReply, done func(unconfirme
 func (s *Service) awaitPublication(required replica.Version, nodes []ids.Node, deadline time.Duration, done func(unconfirmedError)) {
 	var remaining []ids.Node
 	openCount, payload := len(nodes), rpc.EncodeJSON(required)
+	startCall := s.Indirect.CallByAnyRoute
+	if oldest := slices.Sorted(maps.Values(s.Peers.GetMaxClusterVersions()))[0]; oldest <= version.Cluster3 {
+		startCall = s.Calls.StartCall // a node cannot copy the catalog from such a peer
+	}
 	for _, id := range nodes {
-		s.Indirect.CallByAnyRoute(id, transport.Control, methodGetCatalogVersion, payload, propagationCallTimeout, func(result rpc.Result) {
+		startCall(id, transport.Control, methodGetCatalogVersion, payload, propagationCallTimeout, func(result rpc.Result) {
 			var versions catalogVersions
 			if result.Err != nodeerr.ErrUnavailable && (json.Unmarshal(result.Payload, &versions) != nil || versions.Published.IsBefore(required)) {
 				remaining = append(remaining, id)

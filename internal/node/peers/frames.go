@@ -160,7 +160,7 @@ func (t *Table) HandleConnect(id ids.Node, lane transport.Lane) {
 // HandleRefusal implements transport.Handler.
 func (t *Table) HandleRefusal(id ids.Node) {
 	if p := t.EnsurePeer(id); !t.IsStopped() {
-		p.LastHeard = 0
+		p.LastHeard, p.LastRefusal = 0, t.Now()
 		t.updateLiveness(p)
 	}
 }
