@@ -148,15 +148,27 @@ func (l *layout) planRepair(group *placedGroup) []*server {
 	})
 	kept, dropped := splitServers(preferred, voterCount, rackLimit)
 	servers := l.fillVoters(kept, voterCount, l.getRepairCost(group, group.hasLostReplica()))
-	for _, s := range dropped {
-		if len(servers) < voterCount && !slices.Contains(servers, s) {
-			servers = append(servers, s)
+	// A replica that stays may exceed its rack's limit only as far as the group does now.
+	for _, limit := range []int{l.rackLimits[voterCount], getLargestRackSize(group.servers)} {
+		for _, s := range dropped {
+			if len(servers) < voterCount && canJoin(s, servers, nil, limit) {
+				servers = append(servers, s)
+			}
 		}
 	}
 	if len(servers) < voterCount || !hasLiveMajority(servers) {
 		return group.servers
 	}
 	return servers
+}
+
+func getLargestRackSize(servers []*server) (largestSize int) {
+	sizes := rackSizes{}
+	for _, s := range servers {
+		sizes[s.Rack]++
+		largestSize = max(largestSize, sizes[s.Rack])
+	}
+	return largestSize
 }
 
 // splitServers keeps the first voterCount eligible servers that fit rackLimit.

@@ -52,7 +52,7 @@ func TestCompleteLearnerStaysUntilAMajorityHoldsTheLog(t *testing.T) {
 		c.nodes[2].SetStatus(Status{IsComplete: isComplete})
 		c.nodes[3].SetStatus(Status{})
 		c.runFor(time.Second)
-		leader.Reconfigure(placements, 0)
+		leader.Reconfigure(placements, getEmptyRack, 0)
 		require.Equal(t, isComplete, leader.GetMembership().HasRemoved(4))
 	}
 }

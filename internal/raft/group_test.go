@@ -134,7 +134,7 @@ func TestJointMembershipEndsOnlyWhenTheNewVotersHoldTheLog(t *testing.T) {
 	c.nodes[3].SetStatus(Status{})
 	reconfigure := func() *Membership {
 		for range 5 {
-			require.False(t, c.nodes[1].Reconfigure(placements, 0))
+			require.False(t, c.nodes[1].Reconfigure(placements, getEmptyRack, 0))
 			c.runFor(time.Second)
 		}
 		return c.nodes[1].GetCommittedMembership()

@@ -30,7 +30,7 @@ func findPlacement(placements []Placement, member Member) (Placement, bool) {
 // Reconfigure takes the next step toward placements, on the leader: add learners, enter a joint membership
 // once the new voters have backfilled, and leave it once a majority of them holds the whole log. It
 // returns true if the next step needs another leader, because this one is not among the new voters.
-func (g *Group) Reconfigure(placements []Placement, time int64) (needsTransfer bool) {
+func (g *Group) Reconfigure(placements []Placement, getRack RackFunc, time int64) (needsTransfer bool) {
 	if !g.IsEstablishedLeader() || g.leader.transfer.isActive() || g.membership.Index > g.commit {
 		return false
 	}
@@ -59,7 +59,7 @@ func (g *Group) Reconfigure(placements []Placement, time int64) (needsTransfer b
 		g.proposeMembership(next, time)
 	case g.membership.IsJoint():
 		return g.leaveJointMembership(time)
-	case g.planJointMembership(next, placements):
+	case g.planJointMembership(next, placements, getRack):
 		g.proposeMembership(next, time)
 	}
 	return false
@@ -68,17 +68,19 @@ func (g *Group) Reconfigure(placements []Placement, time int64) (needsTransfer b
 // planJointMembership turns next, a copy of the membership, into a joint one if the voters should change
 // and can do so safely. Each learner that is in step replaces one outgoing voter, so that a replica that
 // is missing for good does not block the others' promotion, and the number of voters never falls below
-// its target.
-func (g *Group) planJointMembership(next *Membership, placements []Placement) bool {
-	surplusCount, isChanged := 0, false
+// its target. No step depends more on one rack than both the present voters and the placed ones do.
+func (g *Group) planJointMembership(next *Membership, placements []Placement, getRack RackFunc) bool {
+	targetCount, targetRacks := 0, rackCounts{}
 	for _, placement := range placements {
 		if placement.IsVoter {
-			surplusCount--
+			targetCount++
+			targetRacks[getRack(placement.Node)]++
 		}
 	}
-	if surplusCount == 0 {
+	if targetCount == 0 {
 		return false
 	}
+	surplusCount, targetRisk, isChanged := -targetCount, targetRacks.getMaxRisk(), false
 	for i := range next.Members {
 		member, follower := &next.Members[i], g.leader.followers[i]
 		member.WasVoter = member.IsVoter
@@ -99,15 +101,23 @@ func (g *Group) planJointMembership(next *Membership, placements []Placement) bo
 			surplusCount--
 		}
 	}
-	for _, isAlive := range []bool{false, true} {
+	racks := countVoterRacks(next.Members, getRack)
+	for _, pass := range []struct{ isAnyRack, isAlive bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
 		for i := range next.Members {
 			member := &next.Members[i]
+			if surplusCount <= 0 || !member.IsVoter || g.isMemberAlive(*member) != pass.isAlive {
+				continue
+			}
 			placement, _ := findPlacement(placements, *member)
-			if surplusCount > 0 && member.IsVoter && !placement.IsVoter && g.isMemberAlive(*member) == isAlive {
+			if rack := getRack(member.Node); !placement.IsVoter && (pass.isAnyRack || getRackRisk(racks[rack], targetCount) > targetRisk) {
 				member.IsVoter, isChanged = false, true
+				racks[rack]--
 				surplusCount--
 			}
 		}
+	}
+	if racks.getMaxRisk() > max(targetRisk, countVoterRacks(g.membership.Members, getRack).getMaxRisk()) {
+		return false
 	}
 	// A joint membership without a live quorum would stop the group.
 	return isChanged && next.HasQuorum(g.isMemberAlive)

@@ -109,8 +109,8 @@ func (r *Replica) Transfer(target raft.ReplicaID, cause raft.Cause, isForced boo
 	return r.consensus.Transfer(target, cause, isForced)
 }
 
-func (r *Replica) Reconfigure(placements []raft.Placement, time int64) (needsTransfer bool) {
-	return r.consensus.Reconfigure(placements, time)
+func (r *Replica) Reconfigure(placements []raft.Placement, getRack raft.RackFunc, time int64) (needsTransfer bool) {
+	return r.consensus.Reconfigure(placements, getRack, time)
 }
 
 func (r *Replica) SetDiskless(isDiskless bool) { r.consensus.SetDiskless(isDiskless) }

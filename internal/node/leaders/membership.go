@@ -16,7 +16,14 @@ func (s *Supervisor) AdvanceMembership(g *group.Group) {
 		return // an earlier leader may have acted on records that this node has not applied yet
 	}
 	now := s.Peers.GetTimeBounds().Earliest.UnixMilli()
-	getState(g).isLeaving = g.Reconfigure(s.getPlacements(g), now)
+	getState(g).isLeaving = g.Reconfigure(s.getPlacements(g), s.getRack, now)
+}
+
+func (s *Supervisor) getRack(id ids.Node) string {
+	if registered := s.Metadata.GetCatalog().Nodes[id]; registered != nil {
+		return registered.Rack
+	}
+	return ""
 }
 
 // getPlacements returns where the group's replicas should be. A node that has taken a new incarnation gets
