@@ -531,6 +531,8 @@ components:
           type: number
         version:
           type: string
+        was_drained:
+          type: boolean
       type: object
     NodeSelection:
       properties:

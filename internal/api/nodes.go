@@ -112,7 +112,7 @@ func (c *Client) GetDecommission(ctx context.Context, id ids.Node) (*Decommissio
 	return call[Decommission](ctx, c, http.MethodGet, getDecommissionPath(id), nil)
 }
 
-// CancelDecommission makes a decommissioning node active again.
+// CancelDecommission makes a decommissioning node active again, or drained if it was before.
 func (c *Client) CancelDecommission(ctx context.Context, id ids.Node) error {
 	return send(ctx, c, http.MethodDelete, getDecommissionPath(id), nil)
 }

@@ -38,6 +38,8 @@ type Node struct {
 	KafkaAddress string          `json:"kafka_address"`
 	HTTPAddress  string          `json:"http_address"`
 	State        NodeState       `json:"state"`
+	// WasDrained is set while a drained node is decommissioning. A metadata leader of release 0.3.0 ignores it.
+	WasDrained bool `json:"was_drained,omitempty"`
 }
 
 // TopicConfig is a topic's configuration with defaults filled in. A negative limit means none.

@@ -39,7 +39,7 @@ func planRegisterNode(catalog *Catalog, node Node) ([]batch.Record, *Error) {
 	}
 	node.State = NodeActive
 	if previous := catalog.Nodes[node.ID]; previous != nil {
-		node.State = previous.State
+		node.State, node.WasDrained = previous.State, previous.WasDrained
 		if node == *previous {
 			return nil, nil
 		}
@@ -65,13 +65,18 @@ func planSetNodeState(catalog *Catalog, view View, command *SetNodeState) ([]bat
 			return nil, newError(CodeNotFound, "node %d does not exist", id)
 		case node.State == command.State, node.State == NodeDecommissioned && command.State == NodeDecommissioning:
 			continue
+		case node.State == NodeDrained && command.From == NodeDecommissioning: // a repeated cancellation
+			continue
 		case node.State == NodeDecommissioned, command.From != "" && node.State != command.From:
 			return nil, newError(CodeConflict, "node %d is %s, so this command cannot make it %s", id, node.State, command.State)
 		case node.State == NodeDecommissioning:
 			retainedNodes = append(retainedNodes, id)
 		}
 		changed := *node
-		changed.State = command.State
+		changed.State, changed.WasDrained = command.State, node.State == NodeDrained && command.State == NodeDecommissioning
+		if node.State == NodeDecommissioning && node.WasDrained {
+			changed.State = NodeDrained
+		}
 		next.Nodes[id] = &changed
 		records = append(records, newNodeRecord(changed))
 	}
