@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -28,6 +29,7 @@ import (
 type restartState struct {
 	Cluster          ids.Cluster  `json:"cluster,string"`
 	Command          string       `json:"command"`
+	Owner            string       `json:"owner"` // this run's value of controller.RestartOwnerSetting
 	WasInMaintenance bool         `json:"was_in_maintenance"`
 	AlreadyDrained   []ids.Node   `json:"already_drained"` // stay drained afterwards
 	Steps            [][]ids.Node `json:"steps"`           // the nodes that restart together
@@ -54,7 +56,7 @@ func newRollingRestartCommand() *cobra.Command {
 		Long: `Patch and restart every node, rack by rack, without failing an append. For each rack, this drains
 its nodes, checks that they are safe to stop, runs --exec for each of them in parallel, and waits
 until they have restarted and are in step. A rack that holds a group's majority goes node by node.
-Rebalancing is suspended meanwhile.
+Rebalancing is suspended meanwhile, and a second rolling restart is refused.
 
 --exec is run by sh on this machine with PACELOG_NODE_ID, PACELOG_NODE_HOST and PACELOG_RACK set.
 After a failure or Ctrl-C, continue with --resume or undo the drain and the suspension with --abort.`,
@@ -92,9 +94,22 @@ func (r *rollingRestart) run() error {
 	if r.client, err = r.connection.newAdminClient(addresses...); err != nil {
 		return err
 	}
+	if r.statePath == "" {
+		directory, err := os.UserCacheDir()
+		if err != nil {
+			return fmt.Errorf("set --state-file: %w", err)
+		}
+		r.statePath = filepath.Join(directory, "pacelog", fmt.Sprintf("rolling-restart-%016x.json", status.Cluster))
+	}
+	unlock, err := r.lockStateFile()
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	if err := r.prepareState(status); err != nil {
 		return err
 	}
+	r.state.Owner = cmp.Or(r.state.Owner, newRestartOwner())
 	if r.isAbort {
 		if err := r.restoreCluster(); err != nil {
 			return err
@@ -102,7 +117,16 @@ func (r *rollingRestart) run() error {
 		return r.printMessage(r.state, "Aborted the rolling restart after %d of %s.", r.state.DoneStepCount, formatCount(len(r.state.Steps), "step"))
 	}
 	start := time.Now()
-	if err := r.runSteps(); err != nil {
+	if err := r.saveState(); err != nil {
+		return err
+	}
+	switch err = r.lockCluster(); {
+	case err == nil:
+		err = r.runSteps()
+	case hasErrorCode(err, controller.CodeConflict) && !r.isResume:
+		return errors.Join(fmt.Errorf("nothing was restarted: %w", err), os.Remove(r.statePath))
+	}
+	if err != nil {
 		return fmt.Errorf("%s\nThe rolling restart stopped after %d of %s, and rebalancing stays suspended. Run it with --resume or --abort",
 			describeError(err), r.state.DoneStepCount, formatCount(len(r.state.Steps), "step"))
 	}
@@ -111,13 +135,6 @@ func (r *rollingRestart) run() error {
 
 // prepareState loads the unfinished rolling restart, or plans a new one.
 func (r *rollingRestart) prepareState(status *api.Status) error {
-	if r.statePath == "" {
-		directory, err := os.UserCacheDir()
-		if err != nil {
-			return fmt.Errorf("set --state-file: %w", err)
-		}
-		r.statePath = filepath.Join(directory, "pacelog", fmt.Sprintf("rolling-restart-%016x.json", status.Cluster))
-	}
 	content, err := os.ReadFile(r.statePath)
 	isContinued := r.isResume || r.isAbort
 	switch {
@@ -149,13 +166,13 @@ func (r *rollingRestart) planSteps(status *api.Status) error {
 	if index := slices.IndexFunc(status.Problems, func(p api.Problem) bool { return p.Cause != node.CauseSequenceGap }); index >= 0 {
 		return fmt.Errorf("the cluster is unhealthy, so nothing was restarted: %s", status.Problems[index].Message)
 	}
-	settings, err := r.client.GetSettings(r.ctx)
+	settings, err := r.getUnlockedSettings()
 	if err != nil {
 		return err
 	}
 	r.state = restartState{
 		Cluster: status.Cluster, Command: r.shellCommand, ExecutedAt: map[ids.Node]time.Time{},
-		WasInMaintenance: getSettingValue(settings.Settings, controller.MaintenanceSetting) == "true",
+		WasInMaintenance: getSettingValue(settings, controller.MaintenanceSetting) == "true",
 	}
 	racks := map[string][]ids.Node{}
 	for _, node := range status.Nodes {
@@ -216,16 +233,17 @@ func (r *rollingRestart) repeatRequest(request func() (any, error)) error {
 }
 
 func (r *rollingRestart) runSteps() error {
-	if err := r.saveState(); err != nil {
-		return err
-	}
-	suspend := api.AlterSettingsRequest{Set: map[string]string{controller.MaintenanceSetting: "true"}}
-	if err := r.repeatRequest(func() (any, error) { return r.client.AlterSettings(r.ctx, suspend) }); err != nil {
-		return err
-	}
 	for r.state.DoneStepCount < len(r.state.Steps) {
+		if err := r.refreshNodes(); err != nil {
+			return err
+		}
 		if err := r.runStep(r.getCurrentStep()); err != nil {
 			return err
+		}
+		for _, id := range r.state.Steps[r.state.DoneStepCount] {
+			if _, isExecuted := r.state.ExecutedAt[id]; !isExecuted {
+				r.command.PrintErrf("node %d was not restarted, because it is leaving the cluster\n", id)
+			}
 		}
 		r.state.DoneStepCount++
 		if err := r.saveState(); err != nil {
@@ -235,15 +253,47 @@ func (r *rollingRestart) runSteps() error {
 	return r.restoreCluster()
 }
 
-// getCurrentStep returns the nodes of the first unfinished step, without those decommissioned since.
+// getCurrentStep returns the nodes of the first unfinished step, without those that are leaving the cluster.
 func (r *rollingRestart) getCurrentStep() []ids.Node {
 	if r.state.DoneStepCount >= len(r.state.Steps) {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(r.state.Steps[r.state.DoneStepCount]), func(id ids.Node) bool {
-		_, isMember := r.nodes[id]
-		return !isMember
+		node, isMember := r.nodes[id]
+		return !isMember || isLeavingCluster(node)
 	})
+}
+
+func isLeavingCluster(node api.Node) bool {
+	return node.State == controller.NodeDecommissioning || node.State == controller.NodeDecommissioned
+}
+
+func (r *rollingRestart) refreshNodes() error {
+	list, err := retryTransient(r.ctx, r.stepTimeout, func() (*api.Nodes, error) { return r.client.ListNodes(r.ctx) })
+	if err != nil {
+		return err
+	}
+	for _, node := range list.Nodes {
+		r.nodes[node.ID] = node
+	}
+	return nil
+}
+
+// getStopObstacle counts the nodes that someone else has drained during this run as stopped, since that is why
+// nodes are drained.
+func (r *rollingRestart) getStopObstacle(nodes []ids.Node) (string, error) {
+	if err := r.refreshNodes(); err != nil {
+		return "", err
+	}
+	stopped := slices.DeleteFunc(slices.Sorted(maps.Keys(r.nodes)), func(id ids.Node) bool {
+		isNewlyDrained := r.nodes[id].State == controller.NodeDrained && !slices.Contains(r.state.AlreadyDrained, id)
+		return !isNewlyDrained && !slices.Contains(nodes, id)
+	})
+	answer, err := r.client.CheckSafeToStop(r.ctx, api.NodeSelection{Nodes: stopped})
+	if err != nil || answer.IsSafe {
+		return "", err
+	}
+	return fmt.Sprintf("not safe to stop the drained %s: %s", formatNodes(stopped), strings.Join(answer.Reasons, "; ")), nil
 }
 
 func (r *rollingRestart) runStep(nodes []ids.Node) error {
@@ -261,14 +311,10 @@ func (r *rollingRestart) runStep(nodes []ids.Node) error {
 	if err := r.waitUntilDrained(nodes, r.stepTimeout); err != nil {
 		return err
 	}
-	err := r.waitUntil(r.stepTimeout, func() (string, error) {
-		answer, err := r.client.CheckSafeToStop(r.ctx, selection)
-		if err != nil || answer.IsSafe {
-			return "", err
-		}
-		return "not safe to stop: " + strings.Join(answer.Reasons, "; "), nil
-	})
-	if err != nil {
+	if err := r.waitUntil(r.stepTimeout, func() (string, error) { return r.getStopObstacle(nodes) }); err != nil {
+		return err
+	}
+	if err := r.lockCluster(); err != nil { // an operator may have given the lock to another run
 		return err
 	}
 	report("restarting")
@@ -279,7 +325,7 @@ func (r *rollingRestart) runStep(nodes []ids.Node) error {
 		return err
 	}
 	report("in step")
-	return r.undrainNodes(nodes)
+	return r.undrainNodes()
 }
 
 // executeCommands runs the operator's command for each node on which it has not succeeded yet. Names reach
@@ -323,6 +369,7 @@ func (r *rollingRestart) getRestartObstacle(nodes []ids.Node) (string, error) {
 	for _, id := range nodes {
 		index := slices.Index(getNodeIDs(list.Nodes), id)
 		switch {
+		case index >= 0 && isLeavingCluster(list.Nodes[index]):
 		case index < 0 || !list.Nodes[index].IsAlive:
 			obstacles = append(obstacles, fmt.Sprintf("node %d is down", id))
 		case !r.hasRestarted(list.Nodes[index]):
@@ -335,8 +382,12 @@ func (r *rollingRestart) getRestartObstacle(nodes []ids.Node) (string, error) {
 	return strings.Join(obstacles, "; "), nil
 }
 
-func (r *rollingRestart) undrainNodes(nodes []ids.Node) error {
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(id ids.Node) bool { return slices.Contains(r.state.AlreadyDrained, id) })
+// undrainNodes undrains the current step.
+func (r *rollingRestart) undrainNodes() error {
+	if err := r.refreshNodes(); err != nil {
+		return err
+	}
+	nodes := slices.DeleteFunc(r.getCurrentStep(), func(id ids.Node) bool { return slices.Contains(r.state.AlreadyDrained, id) })
 	if len(nodes) == 0 {
 		return nil
 	}
@@ -345,14 +396,14 @@ func (r *rollingRestart) undrainNodes(nodes []ids.Node) error {
 
 // restoreCluster undoes the drain and the suspension, and deletes the state.
 func (r *rollingRestart) restoreCluster() error {
-	if err := r.undrainNodes(r.getCurrentStep()); err != nil {
+	if _, err := r.getUnlockedSettings(); err != nil {
 		return err
 	}
-	if !r.state.WasInMaintenance {
-		resume := api.AlterSettingsRequest{Unset: []string{controller.MaintenanceSetting}}
-		if err := r.repeatRequest(func() (any, error) { return r.client.AlterSettings(r.ctx, resume) }); err != nil {
-			return err
-		}
+	if err := r.undrainNodes(); err != nil {
+		return err
+	}
+	if err := r.unlockCluster(); err != nil {
+		return err
 	}
 	return os.Remove(r.statePath)
 }

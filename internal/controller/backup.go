@@ -31,7 +31,7 @@ func (c *Catalog) BuildExport() Export {
 		export.Topics = append(export.Topics, *c.Topics[name])
 	}
 	for _, setting := range c.DescribeSettings() {
-		if setting.IsOverride && setting.Name != MaintenanceSetting {
+		if setting.IsOverride && setting.Name != MaintenanceSetting && setting.Name != RestartOwnerSetting {
 			export.Settings[setting.Name] = setting.Value
 		}
 	}

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"strconv"
 	"time"
@@ -11,6 +12,11 @@ import (
 
 // MaintenanceSetting is the name of Settings.Maintenance.
 const MaintenanceSetting = "maintenance"
+
+// RestartOwnerSetting names the lock of a rolling restart. Release 0.3.0 keeps its value but ignores it.
+const RestartOwnerSetting = "rolling.restart.owner"
+
+const maxRestartOwnerBytes = 200
 
 // AdminCertificateCutoffSetting is the name of Settings.AdminCertificateCutoff.
 const AdminCertificateCutoffSetting = "admin.certificates.valid.from"
@@ -86,6 +92,22 @@ var clusterOptions = []option[Settings]{
 			return nil
 		},
 	},
+	{
+		RestartOwnerSetting, TypeString, "",
+		"Set by 'pacelog cluster rolling-restart', which it keeps from running twice. It cannot be replaced, and ends with maintenance.",
+		func(_ *Settings, value string) error {
+			if len(value) > maxRestartOwnerBytes {
+				return fmt.Errorf("expected at most %d bytes", maxRestartOwnerBytes)
+			}
+			return nil
+		},
+	},
+}
+
+// NewRestartConflict refuses a rolling restart while that of owner is unfinished.
+func NewRestartConflict(owner string) *Error {
+	return newError(CodeConflict, "the rolling restart %q is unfinished; wait for it, or give --resume or --abort where it was "+
+		"started. If its process and state file are gone, run pacelog cluster config --unset %s", owner, MaintenanceSetting)
 }
 
 // DescribeSettings returns every cluster setting.
@@ -94,9 +116,20 @@ func (c *Catalog) DescribeSettings() []ConfigValue {
 }
 
 func planAlterSettings(catalog *Catalog, command *AlterSettings) ([]batch.Record, *Error) {
-	overrides, _, err := changeOverrides(clusterOptions, "cluster", catalog.SettingOverrides, command.Set, command.Unset)
-	if err != nil || maps.Equal(overrides, catalog.SettingOverrides) {
+	overrides, settings, err := changeOverrides(clusterOptions, "cluster", catalog.SettingOverrides, command.Set, command.Unset)
+	if err != nil {
 		return nil, err
+	}
+	owner, nextOwner := catalog.SettingOverrides[RestartOwnerSetting], command.Set[RestartOwnerSetting]
+	if catalog.Settings.Maintenance && owner != "" && nextOwner != "" && nextOwner != owner {
+		return nil, NewRestartConflict(owner)
+	}
+	// A leader of release 0.3.0 may have ended maintenance, and left the owner.
+	if !settings.Maintenance || !catalog.Settings.Maintenance && nextOwner == "" {
+		delete(overrides, RestartOwnerSetting)
+	}
+	if maps.Equal(overrides, catalog.SettingOverrides) {
+		return nil, nil
 	}
 	return []batch.Record{newRecord(kindSettings, "", encodeJSON(overrides))}, nil
 }

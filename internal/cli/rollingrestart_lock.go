@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"pacelog/internal/api"
+	"pacelog/internal/controller"
+	"pacelog/internal/storage/vfs"
+)
+
+// lockStateFile keeps --resume and --abort from running beside the process whose state they read.
+func (r *rollingRestart) lockStateFile() (unlock func(), err error) {
+	path := r.statePath + ".lock"
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := vfs.LockDirectory(path, true)
+	if err != nil {
+		return nil, fmt.Errorf("another rolling-restart process may be using %s: %w", r.statePath, err)
+	}
+	return func() {
+		if _, err := os.Stat(r.statePath); err != nil {
+			_ = os.Remove(path) // an empty directory is harmless
+		}
+		lock.Close()
+	}, nil
+}
+
+// newRestartOwner returns a unique value that also tells an operator where the rolling restart runs.
+func newRestartOwner() string {
+	host, _ := os.Hostname() // the random part alone is unique
+	return fmt.Sprintf("%.100s/uid-%d/%s/%.8s", host, os.Getuid(), time.Now().UTC().Format(time.RFC3339), rand.Text())
+}
+
+// lockCluster suspends rebalancing, and takes or confirms this run's ownership of the cluster.
+func (r *rollingRestart) lockCluster() error {
+	values := map[string]string{controller.MaintenanceSetting: "true", controller.RestartOwnerSetting: r.state.Owner}
+	alterSettings := func() (any, error) { return r.client.AlterSettings(r.ctx, api.AlterSettingsRequest{Set: values}) }
+	err := r.repeatRequest(alterSettings)
+	if !hasErrorCode(err, controller.CodeInvalidConfig) {
+		return err
+	}
+	// A metadata leader of release 0.3.0 has no lock, so maintenance is the only sign of another run.
+	if r.state.WasInMaintenance && !r.isResume {
+		return &api.Error{Code: string(controller.CodeConflict), Message: "maintenance is on, and the metadata leader's " +
+			"version cannot tell whether another rolling restart is running; if none is, unset maintenance first"}
+	}
+	delete(values, controller.RestartOwnerSetting)
+	return r.repeatRequest(alterSettings)
+}
+
+// getUnlockedSettings returns the cluster's settings, or an error if another run owns the cluster.
+func (r *rollingRestart) getUnlockedSettings() ([]controller.ConfigValue, error) {
+	settings, err := retryTransient(r.ctx, r.stepTimeout, func() (*api.Settings, error) { return r.client.GetSettings(r.ctx) })
+	if err != nil {
+		return nil, err
+	}
+	owner := getSettingValue(settings.Settings, controller.RestartOwnerSetting)
+	if owner != "" && owner != r.state.Owner && getSettingValue(settings.Settings, controller.MaintenanceSetting) == "true" {
+		return nil, controller.NewRestartConflict(owner)
+	}
+	return settings.Settings, nil
+}
+
+// unlockCluster ends the ownership, and the suspension unless that preceded this run.
+func (r *rollingRestart) unlockCluster() error {
+	name := controller.MaintenanceSetting // its end removes the owner too
+	if r.state.WasInMaintenance {
+		name = controller.RestartOwnerSetting
+	}
+	err := r.repeatRequest(func() (any, error) {
+		return r.client.AlterSettings(r.ctx, api.AlterSettingsRequest{Unset: []string{name}})
+	})
+	if r.state.WasInMaintenance && hasErrorCode(err, controller.CodeInvalidConfig) {
+		return nil // the metadata leader runs release 0.3.0
+	}
+	return err
+}
+
+func hasErrorCode(err error, code controller.ErrorCode) bool {
+	refusal, isRefusal := errors.AsType[*api.Error](err)
+	return isRefusal && refusal.Code == string(code)
+}
