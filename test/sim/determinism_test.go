@@ -23,7 +23,7 @@ var orderIndependentFunctions = strings.Fields(`
 	controller.GetACLs controller.ListNodeGroups controller.checkCapacity controller.getNodeCount controller.getRackLimit
 	memfs.copyEntries
 	leaders.listMetadataPlacements recovery.areAllGroupsHeld routing.GetLiveNodes
-	replica.hasProducerCount routing.DropDeletedRoutes
+	raft.getMaxRisk replica.hasProducerCount routing.DropDeletedRoutes
 	sim.addReportCounts sim.decommissionNode sim.noteIncarnation sim.recordTopicConfigs
 `)
 
