@@ -162,7 +162,7 @@ func TestDeepQueueOnSlowLinksChangesNoLeader(t *testing.T) {
 		groups := s.queueOnSlowLinks()
 		s.scheduler.RunFor(30 * time.Second)
 		for _, id := range groups {
-			require.Empty(t, s.listChangeReasons(id), "group %d", id)
+			require.EqualValues(t, 1, s.leader.getReplica(id).GetTerm(), "group %d", id)
 		}
 		for _, repaired := range s.servers {
 			repaired.uplink = uplink{}
