@@ -116,3 +116,12 @@ func TestFollowerOfANewLeaderOmitsNoAcknowledgedRecord(t *testing.T) {
 		return inStepCount == 2
 	})
 }
+
+func TestFollowerThatMissedATransferRefusesReads(t *testing.T) {
+	s := newScenario(t)
+	s.isBlocked = func(a, b *testMember) bool { return a == s.second && b == s.third }
+	s.awaitCall(func(done func(error)) { s.leader.node.TransferLeader(testGroup, s.second.id, true, done) })
+	s.appendKeys("key")
+	s.runFor(1600 * time.Millisecond)
+	require.ErrorIs(t, s.readAsRackConsumer(s.third, 0, 0).Err, ErrNotLeader)
+}

@@ -54,6 +54,12 @@ func (g *Group) hasLiveLeader() bool {
 		g.host.Now()-f.lastContact < f.leaderLink.getGroupTimeout()
 }
 
+// isHeartbeatOverdue reports that the leader's node is alive but may have a successor that this replica cannot hear.
+func (g *Group) isHeartbeatOverdue() bool {
+	f := &g.follower
+	return g.hasLiveLeader() && g.host.Now()-f.lastContact > heartbeatInterval*3/2+f.leaderLink.TimeoutExtension
+}
+
 // HasHadLeader reports whether the replica has led, or been addressed by a leader, in this process.
 func (g *Group) HasHadLeader() bool { return g.hasHadLeader }
 
@@ -64,7 +70,7 @@ func (g *Group) IsInQuorum() bool {
 
 // IsInStep reports whether the replica has no gap and is durable to within a second of the commit index.
 func (g *Group) IsInStep() bool {
-	isDelayed := g.follower.leaderLink != nil && g.follower.leaderLink.IsDelayed
+	isDelayed := g.follower.leaderLink != nil && g.follower.leaderLink.IsDelayed || g.isHeartbeatOverdue()
 	return g.status.IsComplete && (g.role == Leader || !isDelayed && g.follower.lag.isWithin(g.host.Now(), maxInStepLag))
 }
 
@@ -81,7 +87,7 @@ func (g *Group) tickFollower(now time.Duration) {
 	f := &g.follower
 	if g.hasLiveLeader() {
 		// Until a leader commits in its own term, its commit index may lack acknowledged entries.
-		if f.acknowledgedIndex > 0 && g.GetTermAt(g.commit) == g.GetTerm() {
+		if f.acknowledgedIndex > 0 && g.GetTermAt(g.commit) == g.GetTerm() && !g.isHeartbeatOverdue() {
 			f.lag.update(now, f.acknowledgedIndex, f.leaderCommit)
 		}
 		return
