@@ -64,10 +64,7 @@ var mutations = []mutation{
 	{"label-before-compaction", []edit{{"node/reads", "current.CompactionPoint > part.Position.LogEnd &&", "false &&"}}},
 	{"discard-unverified-suffix", []edit{{"raft", "prefix := min(g.GetLastIndex(), checkpoint.Index)", "prefix := g.commit"}}},
 	{"read-incomplete-snapshot", []edit{{"replica", "return r.localCoverage.coverage.GetReadableEnd(heldEnd)", "return heldEnd"}}},
-	{"purge-without-all-members", []edit{
-		{"node/retention", "if compactedThrough < state.PurgeCandidate {", "if compactedThrough < 0 {"},
-		{"node/retention", "isComplete && progress.Status.IsComplete", "true"},
-	}},
+	{"purge-without-all-members", []edit{{"node/retention", "g.VisitProgress(func(", "_ = (func("}}},
 	{"leave-joint-without-gap", []edit{{"raft", "return f.heldIndex", "return g.GetLastIndex()"}}},
 	{"count-leader-with-gap", []edit{{"raft", "case f.isSelf && g.status.IsComplete:", "case f.isSelf:"}}},
 	{"ready-with-lost-voter", []edit{{"node/status", " && !r.hasLostVoter(id)", ""}}},
