@@ -1,0 +1,69 @@
+package node
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/expectedtest"
+)
+
+type catchUpResult struct {
+	// The worst p99 of any 5 s, with the node down and during its catch-up.
+	baseP99, catchUpP99 time.Duration
+	duration            time.Duration
+	isInStep            bool
+}
+
+// measureCatchUp returns a node to a cluster whose incompressible appends take loadPercent of each disk's bandwidth,
+// before they are written a second time.
+func measureCatchUp(t *testing.T, diskRate, loadPercent int64) (result catchUpResult) {
+	const groupCount, batchBytes, window, timeout = 20, 4000, 5 * time.Second, 2 * time.Minute
+	s := newScenarioWithTimedDisks(t, diskRate)
+	groups := s.createTopicWithConfig("loaded", groupCount, nil)
+	s.cutPower(s.third)
+	s.runFor(3 * time.Second)
+	interval := time.Second * groupCount * batchBytes * 100 / time.Duration(diskRate*loadPercent)
+	var connections []*testConnection
+	for _, id := range groups {
+		leader := s.members[s.leader.node.GetGroupView(id).Leader-1]
+		connections = append(connections, leader.connectTo(id, batchBytes).sendEvery(interval))
+		s.scheduler.RunFor(interval / groupCount)
+	}
+	measureP99 := func() time.Duration {
+		s.runFor(window)
+		var total testConnection
+		for _, c := range connections {
+			total.latencies, c.latencies = append(total.latencies, c.latencies...), nil
+		}
+		for _, m := range s.members {
+			m.received = nil
+		}
+		return total.takeP99()
+	}
+	result.baseP99 = max(measureP99(), measureP99())
+	s.start(s.third)
+	for ; !result.isInStep && result.duration < timeout; result.duration += window {
+		result.catchUpP99 = max(result.catchUpP99, measureP99())
+		result.isInStep = s.third.node.status.BuildReport(nil).IsReady
+	}
+	return result
+}
+
+func TestCatchUpOnSlowDisksKeepsTheLatencyTarget(t *testing.T) {
+	const latencyTarget = 50 * time.Millisecond
+	result := measureCatchUp(t, 10<<20, 20)
+	require.True(t, result.isInStep)
+	require.Less(t, result.baseP99, latencyTarget)
+	var err error
+	if result.catchUpP99 > latencyTarget {
+		err = fmt.Errorf("the catch-up raises the p99 from %v to %v", result.baseP99, result.catchUpP99)
+	}
+	expectedtest.RequireFailure(t, err, "raises the p99")
+}
+
+func TestCatchUpEndsBesideALoadThatNeedsMostOfTheDisks(t *testing.T) {
+	require.True(t, measureCatchUp(t, 4<<20, 45).isInStep)
+}
