@@ -28,7 +28,8 @@ The scrubber skips only the file that it cannot read.
 
 Suspending a file without any readable page beside it opened gaps whenever a whole disk failed its reads. Three existing tests rejected
 that.
-The simulator then found the same mistake in producer files.
+The simulator then found the same mistake in producer files. A model that had not written the fix had intact data quarantined by a
+2 s outage, because an unwritten page reads as zeros without the device (`TestReadableZerosDoNotShowThatTheDiskWorks`).
 
 ## Cost
 

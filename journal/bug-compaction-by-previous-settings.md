@@ -14,11 +14,14 @@ groups at a time.
 
 A change of a topic now also waits until the leader and its in-step followers have reached the point that the previous settings caused, if
 the new ones may protect more (`node/compactor/settings.go`). If that outlasts the timeout, the outcome is unknown, and a repetition waits
-again. Replicas reach a committed point even after the policy has changed.
+again. A running replica reaches a committed point even after the policy has changed.
 
 ## Rejected
 
 Cancelling the pending passes. Some replica may have finished its own, so a record would vanish at the next leader change.
+
+Finishing the pass after a restart too, under the delete policy. The first version did, and a model that had not written it lost records
+by upgrading a topic whose passes 0.3.0 had dropped. A replica that restarts after such a change therefore keeps its extra records.
 
 ## Cost
 
@@ -27,4 +30,4 @@ later, and may serve those records until then. Only the leader is awaited for a 
 
 ## Tests
 
-`TestSettingsThatKeepMoreRecordsWaitForPendingPasses`
+`TestSettingsThatKeepMoreRecordsWaitForPendingPasses`, `TestRestartedReplicasDoNotCompactUnderTheDeletePolicy`

@@ -11,7 +11,8 @@ The median of two clocks is one of them. A search by age ends at the first block
 
 ## Fix
 
-With fewer than three live clocks, the last report of a stopped peer is continued. A node that has heard only one peer can still date an
+For 10 minutes, the last report of a stopped peer can confirm a node's own clock against a fast peer's.
+A node that has heard only one peer can still date an
 entry in the future, so each use bears that:
 
 | Use | A time in the future | A time in the past |
@@ -19,6 +20,11 @@ entry in the future, so each use bears that:
 | Retention, compaction lags | The file counts as appended when the leader noticed it, or with the next file | The upper median dates it; [a lone clock gets a floor](bug-lone-clock-deletes-records.md) |
 | The flush before an erasure | It starts at once | It starts early |
 | The purge of tombstones | The leader also counts on its monotonic clock | As for retention, without the floor |
+
+## Failed attempt
+
+That report first had a full vote. A model that had not written the fix made it agree with a second wrong clock, which deleted new records
+(`TestClockOfAStoppedNodeFormsNoMajorityWithAWrongOne`).
 
 ## Cost
 

@@ -21,9 +21,14 @@ Refusing appends until a peer answers would stop topics that need no other node.
 
 ## Cost
 
-A node that starts alone deletes by size only until a peer answers or the others are decommissioned. The floors are local: a replica added
-later, or a restore, has only the stored times.
+A node that starts alone deletes by size only until a peer answers or the others are decommissioned. A floor from a fast peer is capped like a block's time.
+
+## Still open
+
+The floors are local. A model that had not written the fix added two replicas and moved the leader, which deleted the records. A restore
+would too. The floors would have to be part of the replicated state, which was not attempted.
 
 ## Tests
 
-`TestWrongClockAtStartupDeletesNoRecordOfASingleReplica`
+`TestWrongClockAtStartupDeletesNoRecordOfASingleReplica`, `TestFastClockOfTheFirstPeerStopsNoRetention`.
+`TestAddedReplicaKeepsRecordsThatALoneSlowClockDated` is an expected failure.

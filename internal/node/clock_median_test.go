@@ -17,9 +17,27 @@ func TestOneWrongClockIsOutvotedWhileAnotherNodeIsDown(t *testing.T) {
 		s.runFor(10 * time.Second)
 		for _, m := range []*testMember{s.leader, s.second} {
 			for _, bounds := range []peers.TimeBounds{m.node.peers.GetTimeBounds(), m.node.peers.GetPublishedTimeBounds()} {
-				require.WithinDuration(t, s.leader.loop.GetWallTime(), bounds.Earliest, time.Second)
-				require.WithinDuration(t, s.leader.loop.GetWallTime(), bounds.Latest, time.Second)
+				expected := s.leader.loop.GetWallTime()
+				require.WithinDuration(t, expected.Add(min(offset, 0)), bounds.Earliest, time.Second)
+				if m == s.second {
+					expected = expected.Add(max(offset, 0))
+				}
+				require.WithinDuration(t, expected, bounds.Latest, time.Second)
 			}
 		}
+	}
+}
+
+func TestClockOfAStoppedNodeFormsNoMajorityWithAWrongOne(t *testing.T) {
+	for _, offset := range []time.Duration{-wrongClockOffset, wrongClockOffset} {
+		s := newScenario(t)
+		s.third.loop.SetWallOffset(offset)
+		s.runFor(3 * time.Second)
+		s.cutPower(s.third)
+		s.runFor(3 * time.Second)
+		s.second.loop.SetWallOffset(offset)
+		s.runFor(3 * time.Second)
+		bounds := s.leader.node.peers.GetTimeBounds()
+		require.WithinRange(t, s.leader.loop.GetWallTime(), bounds.Earliest.Add(-time.Second), bounds.Latest.Add(time.Second))
 	}
 }

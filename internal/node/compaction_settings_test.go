@@ -41,3 +41,28 @@ func TestSettingsThatKeepMoreRecordsWaitForPendingPasses(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartedReplicasDoNotCompactUnderTheDeletePolicy(t *testing.T) {
+	s := newScenario(t)
+	s.appendKeys("a", "a")
+	suspendCompaction(s.members)
+	s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })
+	require.Error(t, s.alterTopicSetting("cleanup.policy", "delete"))
+	s.cutPower(s.members...)
+	s.start(s.members...)
+	s.runFor(10 * time.Second)
+	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
+	s.requireConvergence("a", "a")
+}
+
+func TestRestartedFollowerBlocksNoChangeOfSettingsForGood(t *testing.T) {
+	s := newScenario(t)
+	s.appendKeys("a", "a")
+	suspendCompaction([]*testMember{s.third})
+	s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })
+	require.Error(t, s.alterTopicSetting("cleanup.policy", "delete"))
+	s.cutPower(s.third)
+	s.start(s.third)
+	s.runFor(time.Minute)
+	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
+}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
+	"pacelog/internal/ids"
 )
 
 const wrongClockOffset = 30 * 24 * time.Hour
@@ -144,4 +147,52 @@ func TestErasureCoversValuesBelowTheLogStart(t *testing.T) {
 	}
 	require.True(t, isTextStored(t, files, "d value"))
 	require.False(t, isTextStored(t, files, "secret value"))
+}
+
+// newScenarioWithLoneAppend leaves only s.leader running. It has taken one append to its single replica since its start.
+func newScenarioWithLoneAppend(t *testing.T, clockOffset time.Duration) (s *scenario, id ids.Group) {
+	s = newScenario(t)
+	topic := &controller.CreateTopic{Name: "single", GroupCount: 3, ReplicaCount: 1, Config: map[string]string{"retention.ms": "120000"}}
+	s.awaitCall(func(done func(error)) {
+		s.leader.node.Execute(controller.Command{CreateTopic: topic}, time.Minute, done)
+	})
+	s.runFor(2 * time.Second)
+	for _, candidate := range s.leader.node.GetCatalog().Topics[topic.Name].Groups {
+		if s.leader.node.groups.FindGroup(candidate) != nil {
+			id = candidate
+		}
+	}
+	s.cutPower(s.members...)
+	s.start(s.leader)
+	s.leader.loop.SetWallOffset(clockOffset)
+	s.runFor(5 * time.Second)
+	s.appendRandomValue(id, "key", "alone")
+	return s, id
+}
+
+func TestFastClockOfTheFirstPeerStopsNoRetention(t *testing.T) {
+	s, id := newScenarioWithLoneAppend(t, 0)
+	s.start(s.second)
+	s.second.loop.SetWallOffset(wrongClockOffset)
+	s.runFor(4 * time.Second)
+	s.second.loop.SetWallOffset(0)
+	s.waitUntil("the record expires", func() bool { return s.leader.node.groups.FindGroup(id).GetState().LogStart == 1 })
+}
+
+func TestAddedReplicaKeepsRecordsThatALoneSlowClockDated(t *testing.T) {
+	s, id := newScenarioWithLoneAppend(t, -wrongClockOffset)
+	s.leader.loop.SetWallOffset(0)
+	s.start(s.second, s.third)
+	s.runFor(10 * time.Second)
+	command := controller.Command{AlterTopic: &controller.AlterTopic{Name: "single", ReplicaCount: 3}}
+	s.awaitCall(func(done func(error)) { s.leader.node.Execute(command, time.Minute, done) })
+	s.runFor(30 * time.Second)
+	require.Zero(t, s.leader.node.groups.FindGroup(id).GetState().LogStart)
+	s.awaitCall(func(done func(error)) { s.leader.node.TransferLeader(id, s.second.id, true, done) })
+	s.runFor(5 * time.Second)
+	var err error
+	if logStart := s.second.node.groups.FindGroup(id).GetState().LogStart; logStart > 0 {
+		err = fmt.Errorf("the new leader has deleted the records below offset %d early", logStart)
+	}
+	expectedtest.RequireFailure(t, err, "the new leader has deleted")
 }

@@ -29,8 +29,9 @@ func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 		return
 	}
 	state.settings.observeConfig(g)
-	// A committed target outlasts the policy, or the records that a read finds would depend on the replica.
-	if !g.Config.Compact && !c.isBehindTarget(g) {
+	// A committed target outlasts the policy, so that all replicas serve the same records. It does not outlast a
+	// restart too, because the change may have succeeded long ago.
+	if !g.Config.Compact && (state.settings.compactPolicyTime == 0 || !c.isBehindTarget(g)) {
 		return
 	}
 	c.updateCompactionTarget(g)

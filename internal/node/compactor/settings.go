@@ -1,6 +1,8 @@
 package compactor
 
 import (
+	"time"
+
 	"pacelog/internal/controller"
 	"pacelog/internal/node/group"
 	"pacelog/internal/raft"
@@ -10,6 +12,10 @@ import (
 // A committed target cannot be withdrawn, because some replica may have reached it. A change of settings that protects
 // more records therefore succeeds only once the passes that the previous settings caused have ended.
 
+// followerTimeout ends the wait for followers after the compact policy has ended. One that has restarted since, or runs
+// release 0.3.0, starts no further pass.
+const followerTimeout = time.Minute
+
 // settingsState is kept by followers too, because a repeated command may find another leader.
 type settingsState struct {
 	config    controller.TopicConfig
@@ -17,6 +23,8 @@ type settingsState struct {
 	// keepsMoreRecords reports a change of config that previousTarget does not cover yet.
 	keepsMoreRecords bool
 	previousTarget   compaction.Target
+	// compactPolicyTime is when this process last saw the compact policy, or 0.
+	compactPolicyTime time.Duration
 }
 
 // keepsMoreRecords reports whether next may protect a record that previous lets a pass remove.
@@ -35,6 +43,9 @@ func getCommittedTarget(g *group.Group) compaction.Target {
 
 // observeConfig requires g.Config. The settings behind the target that a replica first learns are unknown.
 func (s *settingsState) observeConfig(g *group.Group) {
+	if g.Config.Compact {
+		s.compactPolicyTime = g.Now()
+	}
 	switch {
 	case s.hasConfig && s.config != *g.Config:
 		s.keepsMoreRecords = s.keepsMoreRecords || keepsMoreRecords(&s.config, g.Config)
@@ -58,9 +69,15 @@ func (c *Runner) HasFinishedPreviousPasses(g *group.Group) bool {
 	if settings.observeConfig(g); settings.keepsMoreRecords {
 		settings.previousTarget, settings.keepsMoreRecords = getCommittedTarget(g), false
 	}
+	if settings.compactPolicyTime == 0 {
+		return true
+	}
 	target := settings.previousTarget
 	target.LogStart = g.GetState().LogStart
 	isFinished := !compaction.IsNeeded(g.GetCoverage(), target)
+	if c.Now()-settings.compactPolicyTime > followerTimeout {
+		return isFinished
+	}
 	g.VisitProgress(func(progress raft.Progress) {
 		if progress.IsAlive && progress.WasInStep && progress.Status.CompactedThrough < target.CompactionPoint {
 			isFinished = false

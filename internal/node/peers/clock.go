@@ -1,7 +1,6 @@
 package peers
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -10,8 +9,8 @@ import (
 // clusterClockLifetime is how long the peers' median is reused in a small cluster.
 const clusterClockLifetime = 100 * time.Millisecond
 
-// minClockCount is the fewest clocks whose median one wrong clock cannot move.
-const minClockCount = 3
+// lastReportLifetime is how long the clock of a peer that is down can break a tie. It covers a restart.
+const lastReportLifetime = 10 * time.Minute
 
 // peerClock is a wall time, and this node's monotonic time when it was current.
 type peerClock struct {
@@ -37,26 +36,30 @@ func findMedians(clocks []time.Time) TimeBounds {
 	return TimeBounds{clocks[(len(clocks)-1)/2], clocks[len(clocks)/2]}
 }
 
-// listClocks returns the time by this node and its live peers. While those are too few to outvote a wrong clock, it
-// continues the clocks that the other peers last reported, newest report first.
-func (t *Table) listClocks() []time.Time {
-	clocks := []time.Time{t.GetWallTime()}
-	var lastReports []peerClock
+// computeBounds returns the time by this node and its live peers. With none alive, it continues the clocks that its
+// peers last reported.
+func (t *Table) computeBounds() TimeBounds {
+	ownTime := t.GetWallTime()
+	clocks := []time.Time{ownTime}
+	var lastReport peerClock // of a peer that is down
+	hasLivePeer := t.HasLivePeer()
 	for _, p := range t.peerList {
-		if p.HasClock() && p.Link.IsAlive {
+		if p.HasClock() && (p.Link.IsAlive || !hasLivePeer) {
 			clocks = append(clocks, p.clock.getTimeAt(t.Now()))
-		} else if p.HasClock() {
-			lastReports = append(lastReports, p.clock)
+		} else if p.clock.asOf > lastReport.asOf {
+			lastReport = p.clock
 		}
 	}
-	slices.SortStableFunc(lastReports, func(a, b peerClock) int { return cmp.Compare(b.asOf, a.asOf) })
-	for _, report := range lastReports[:min(len(lastReports), max(0, minClockCount-len(clocks)))] {
-		clocks = append(clocks, report.getTimeAt(t.Now()))
+	bounds := findMedians(clocks)
+	if len(clocks) == 2 && lastReport.asOf != 0 && t.Now()-lastReport.asOf < lastReportLifetime {
+		// The report may be wrong too, so it only keeps a fast peer from dating this node's entries.
+		tieBreakTime := findMedians(append(clocks, lastReport.getTimeAt(t.Now()))).Latest
+		bounds.Latest = findMedians([]time.Time{ownTime, tieBreakTime}).Latest
 	}
-	return clocks
+	return bounds
 }
 
-// GetTimeBounds returns the medians of listClocks.
+// GetTimeBounds returns the cached result of computeBounds.
 func (t *Table) GetTimeBounds() TimeBounds {
 	t.RefreshClusterTime()
 	return TimeBounds{t.clusterClock.earliest.getTimeAt(t.Now()), t.clusterClock.latest.getTimeAt(t.Now())}
@@ -66,7 +69,7 @@ func (t *Table) GetTimeBounds() TimeBounds {
 func (t *Table) RefreshClusterTime() {
 	c, now := &t.clusterClock, t.Now()
 	if c.earliest.asOf == 0 || now-c.earliest.asOf > clusterClockLifetime*t.getSizeFactor() {
-		medians := findMedians(t.listClocks())
+		medians := t.computeBounds()
 		c.earliest, c.latest = peerClock{medians.Earliest, now}, peerClock{medians.Latest, now}
 		c.published.Store(&[2]peerClock{c.earliest, c.latest})
 	}

@@ -94,6 +94,9 @@ func (t *Table) handleHeartbeat(p *Peer, bootID uint64, peerVersion version.Clus
 	if bootID != p.BootID && (boots == nil || !t.acceptBoot(p, received, boots)) {
 		return
 	}
+	if !p.HasClock() {
+		t.clusterClock.earliest.asOf = 0 // the cached median lacks this clock
+	}
 	p.clock = peerClock{clock, t.Now()}
 	wasAccepted, wasHeard, wasFast := p.HasAcceptedBoot, p.LastHeard != 0, p.requestsFast
 	p.HasAcceptedBoot = acceptedBootID == t.Directory.GetBoot().ID

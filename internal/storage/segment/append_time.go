@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"path"
@@ -20,13 +21,24 @@ const (
 )
 
 // timeFloor makes the records from offset on count as appended at appendTime or later.
-type timeFloor struct{ offset, appendTime int64 }
+type timeFloor struct {
+	offset, appendTime int64
+	appendTimeCap      int64 // as for a file
+}
 
-// CapAppendTimes makes the files with a time after maxValidTime count as appended no later than now, or than the
+// CapAppendTimes makes the files and floors with a time after maxValidTime count as appended no later than now, or than the
 // next file. A cap lasts only while the time is invalid, so a clock that is corrected leaves none. It does no I/O.
 func (s *Store) CapAppendTimes(now, maxValidTime int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.timeFloors = slices.Clone(s.timeFloors)
+	for index := range s.timeFloors {
+		if floor := &s.timeFloors[index]; floor.appendTime <= maxValidTime || floor.appendTime == UnknownTime {
+			floor.appendTimeCap = 0
+		} else {
+			floor.appendTimeCap = cmp.Or(floor.appendTimeCap, now)
+		}
+	}
 	laterTime := now
 	for _, current := range slices.Backward(s.extents) {
 		file := current.file
@@ -68,7 +80,7 @@ func (s *Store) SaveTimeFloor(offset, appendTime int64) (vfs.Usage, error) {
 	if s.HasUnknownTimeFloor() {
 		floors[len(floors)-1].appendTime = appendTime
 	} else {
-		floors = append(floors[max(0, len(floors)+1-maxTimeFloorCount):], timeFloor{offset, appendTime})
+		floors = append(floors[max(0, len(floors)+1-maxTimeFloorCount):], timeFloor{offset: offset, appendTime: appendTime})
 	}
 	var content []byte
 	for _, floor := range floors {
@@ -97,8 +109,8 @@ func (l *storeLoader) loadTimeFloors() error {
 // applyTimeFloors lowers boundary to the first floor from appendTime on.
 func (s *Store) applyTimeFloors(boundary AgeBoundary, appendTime int64) AgeBoundary {
 	for _, floor := range s.listTimeFloors() {
-		if floor.appendTime >= appendTime && floor.offset < boundary.Offset {
-			boundary = AgeBoundary{floor.offset, floor.appendTime}
+		if floorTime := cmp.Or(floor.appendTimeCap, floor.appendTime); floorTime >= appendTime && floor.offset < boundary.Offset {
+			boundary = AgeBoundary{floor.offset, floorTime}
 		}
 	}
 	return boundary

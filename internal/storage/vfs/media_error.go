@@ -3,6 +3,7 @@ package vfs
 import (
 	"errors"
 	"path/filepath"
+	"slices"
 	"syscall"
 )
 
@@ -25,7 +26,7 @@ func IsBadSector(read, readOther func() error) bool {
 }
 
 // ReadNearbyPage is a readOther for IsBadSector. It succeeds if one of the first pages of path, or of the first files in
-// its directory, is readable.
+// its directory, is readable. Zeros do not count, because an unwritten extent yields them without any I/O.
 func ReadNearbyPage(fs FS, path string) error {
 	const fileCount, pageCount = 2, 3
 	names, err := fs.List(filepath.Dir(path))
@@ -48,6 +49,8 @@ func readPage(fs FS, path string, buffer []byte, position int64) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.ReadAt(buffer, position)
+	if _, err = file.ReadAt(buffer, position); err == nil && slices.Max(buffer) == 0 {
+		err = errors.New("the page holds only zeros")
+	}
 	return errors.Join(err, file.Close())
 }

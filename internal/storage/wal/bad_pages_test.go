@@ -31,3 +31,17 @@ func TestBadSectorIsDamageOnlyWhereTheLogNeedsIt(t *testing.T) {
 	require.ErrorIs(t, err, syscall.EIO)
 	require.NotErrorIs(t, err, vfs.ErrDamaged)
 }
+
+// A file system reads an unwritten extent without the device.
+func TestReadableZerosDoNotShowThatTheDiskWorks(t *testing.T) {
+	base := memfs.New(1)
+	log := createLog(t, base, testDirectory, Geometry{FileBytes: 16 * pageBytes, FileCount: 4})
+	appendPayload(t, log, []byte("payload"), 0)
+	var fs vfs.FS = base
+	for position := int64(0); position < log.end; position += pageBytes {
+		fs = badPageFS{fs, filePage{log.ring.getFilePath(0), position}}
+	}
+	err := readLog(fs, testDirectory, ignorePayload)
+	require.ErrorIs(t, err, syscall.EIO)
+	require.NotErrorIs(t, err, vfs.ErrDamaged)
+}

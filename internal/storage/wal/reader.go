@@ -54,7 +54,7 @@ func (r *reader) readExtent(fileNumber int, offset, length int64) ([]byte, error
 	byteCount := 0
 	if file := r.ring.files[fileNumber]; file != nil {
 		var err error
-		if byteCount, err = file.ReadAt(extent, offset); vfs.IsMediaError(err) && r.readAroundBadPages(file, extent, offset) {
+		if byteCount, err = file.ReadAt(extent, offset); vfs.IsMediaError(err) && r.readAroundBadPages(fileNumber, extent, offset) {
 			return extent, nil
 		} else if err != nil && !errors.Is(err, io.EOF) {
 			return nil, err
