@@ -30,6 +30,8 @@ type Fingerprints struct {
 	Checksum Fingerprint
 	// HasStableTimestamps is set by a front end whose client repeats the timestamps in a retry.
 	HasStableTimestamps bool
+	// MayHaveStableTimestamps is set instead if only a resend can show whether the client repeats them.
+	MayHaveStableTimestamps bool
 }
 
 // MayShareFirstRecord reports whether the two batches may start with the same record.

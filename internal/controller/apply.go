@@ -20,7 +20,7 @@ func NewCatalog() *Catalog {
 		Nodes: map[ids.Node]*Node{}, Topics: map[string]*Topic{}, Groups: map[ids.Group]*Group{},
 		SettingOverrides: map[string]string{}, NextGroup: ids.MetadataGroup + 1, ClusterVersion: version.OldestCluster,
 		topicsByID: map[[16]byte]*Topic{}, users: map[string]string{}, exactACLs: map[string][]ACL{},
-		revokedOwners: map[uint64]bool{},
+		revokedOwners: map[uint64]bool{}, recreatedUsers: map[uint64]string{},
 	}
 	if err := parseOptions(clusterOptions, "cluster", nil, &catalog.Settings); err != nil {
 		panic(err)
@@ -57,7 +57,7 @@ func (c *Catalog) copyMaps(kind string) {
 	case kindGroup, kindVoters:
 		c.Groups = maps.Clone(c.Groups)
 	case kindUser:
-		c.users = maps.Clone(c.users)
+		c.users, c.recreatedUsers = maps.Clone(c.users), maps.Clone(c.recreatedUsers)
 		c.UserVersion++
 	case kindRevoked:
 		c.revokedOwners = maps.Clone(c.revokedOwners)
@@ -92,8 +92,12 @@ func (c *Catalog) applyRecord(kind, name string, value []byte) error {
 	case kindUser:
 		if value == nil {
 			delete(c.users, name)
+			delete(c.recreatedUsers, c.GetNameOwner(name))
 		} else {
 			c.users[name] = string(value)
+			if c.revokedOwners[ComputeOwner(name)] {
+				c.recreatedUsers[c.GetNameOwner(name)] = name
+			}
 		}
 		return nil
 	case kindRevoked:

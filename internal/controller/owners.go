@@ -16,9 +16,18 @@ const maxRevokedOwners = MaxUsers
 func ComputeOwner(name string) uint64 { return max(xxh3.HashString(name), 1) }
 
 // GetNameOwner returns the owner of a user's named producers. A user who is created again gets another one.
-func (c *Catalog) GetNameOwner(name string) uint64 {
+func (c *Catalog) GetNameOwner(name string) uint64 { return c.findOwner(name, 0) }
+
+// IsSameUser reports whether owner is a user that was created again with the name of revokedOwner.
+func (c *Catalog) IsSameUser(revokedOwner, owner uint64) bool {
+	name, isRecreated := c.recreatedUsers[owner]
+	return isRecreated && c.findOwner(name, revokedOwner) == revokedOwner
+}
+
+// findOwner returns candidate if name has had that owner, and otherwise its current one.
+func (c *Catalog) findOwner(name string, candidate uint64) uint64 {
 	owner := ComputeOwner(name)
-	for generation := 1; c.revokedOwners[owner]; generation++ {
+	for generation := 1; owner != candidate && c.revokedOwners[owner]; generation++ {
 		owner = ComputeOwner(name + "/" + strconv.Itoa(generation)) // no user name has a slash
 	}
 	return owner

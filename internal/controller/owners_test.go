@@ -33,3 +33,15 @@ func TestNoCatalogTakesARecreatedUserForARevokedOne(t *testing.T) {
 func TestRevocationReleasesNothingBeforeFinalization(t *testing.T) {
 	require.Empty(t, createAndRevokeUser(t, foundCatalog(t, 1, version.Cluster2), "truck").revokedOwners)
 }
+
+func TestRecreatedUserIsTheSameAsEachOfItsRevokedOwners(t *testing.T) {
+	initial := createAndRevokeUser(t, foundCatalog(t, 1, version.Cluster3), "van")
+	first := createAndRevokeUser(t, initial, "truck")
+	catalog, err := createAndRevokeUser(t, first, "truck").Apply([]batch.Record{newRecord(kindUser, "truck", encodeJSON(User{Name: "truck"}))})
+	require.NoError(t, err)
+	owner := catalog.GetNameOwner("truck")
+	require.True(t, catalog.IsSameUser(initial.GetNameOwner("truck"), owner))
+	require.True(t, catalog.IsSameUser(first.GetNameOwner("truck"), owner))
+	require.False(t, catalog.IsSameUser(ComputeOwner("van"), owner))
+	require.False(t, catalog.IsSameUser(ComputeOwner("truck"), ComputeOwner("bus")))
+}

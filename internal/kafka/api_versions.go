@@ -10,7 +10,6 @@ import (
 
 func (c *call) handleAPIVersions(request *kmsg.ApiVersionsRequest) *kmsg.ApiVersionsResponse {
 	c.library = identifyLibrary(request)
-	c.neverReusesSequences = !sequenceReusingSoftware.MatchString(request.ClientSoftwareName + " " + request.ClientSoftwareVersion)
 	if c.library == Librdkafka || c.library == Sarama {
 		c.appendStream.MarkRedirectBackoff()
 	}

@@ -41,7 +41,6 @@ type connection struct {
 	sizeField, keyAndVersion [4]byte
 	clientID                 string // of the latest request
 	library                  ClientLibrary
-	neverReusesSequences     bool
 	handledNotice            atomic.Pointer[failureNotice]
 
 	principal           *auth.Principal // nil until authenticated

@@ -198,6 +198,9 @@ func (n *fakeNode) commit(request *node.AppendRequest) {
 		err = node.ErrNotLeader
 	}
 	if err == nil {
+		err = request.Refusal
+	}
+	if err == nil {
 		stored := batch.Batch(bytes.Clone(request.Batch))
 		stored.SetPosition(position.LogEnd, int32(n.term))
 		n.logs[request.Group] = append(n.logs[request.Group], stored)

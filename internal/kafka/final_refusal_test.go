@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/node"
 )
 
 func buildSequencedBatch(t *testing.T, sequence int32, valueBytes int) []byte {
@@ -49,21 +51,38 @@ func TestBatchAfterFinalErrorsNamesTheSkippedSequences(t *testing.T) {
 	require.Nil(t, c.getSkippedSequence(buildPartition(4)))
 }
 
-func TestTimestampsAreStableOnlyForClientsThatMayReuseSequences(t *testing.T) {
+func TestTimestampsAreIgnoredOnlyForSarama(t *testing.T) {
 	h := startHarness(t)
-	c, held := h.connect(), h.node.holdAppends()
-	hasStableTimestamps := func(version int16) bool {
-		request := newProduce(version, testTopic, 0, buildBatch(10))
+	held := h.node.holdAppends()
+	for _, test := range []struct {
+		softwareName          string
+		version               int16
+		isStable, mayBeStable bool
+	}{
+		{"", 7, false, true}, {"", 11, true, false}, {"kgo", 7, true, false}, {"gateway", 11, true, false},
+		{"sarama", 7, false, false}, {"sarama", 11, false, false},
+	} {
+		c := h.connect()
+		if test.softwareName != "" {
+			exchange[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: test.softwareName, ClientSoftwareVersion: "1"})
+		}
+		request := newProduce(test.version, testTopic, 0, buildBatch(10))
 		c.send(request)
 		appended := <-held
 		h.node.commit(appended)
 		receive[*kmsg.ProduceResponse](c, request)
-		return appended.Fingerprint.HasStableTimestamps
+		require.Equal(t, test.isStable, appended.Fingerprint.HasStableTimestamps, test)
+		require.Equal(t, test.mayBeStable, appended.Fingerprint.MayHaveStableTimestamps, test)
 	}
-	require.False(t, hasStableTimestamps(7))
-	require.True(t, hasStableTimestamps(11))
-	for name, expected := range map[string]bool{"kgo": true, "sarama": false} {
-		exchange[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: name, ClientSoftwareVersion: "v1.20.7"})
-		require.Equal(t, expected, hasStableTimestamps(11), name)
-	}
+}
+
+func TestStoredBatchAboveTheSizeLimitIsAcknowledged(t *testing.T) {
+	h := startHarness(t)
+	h.createTopic("small", 1, map[string]string{"max.message.bytes": "1000"})
+	h.node.mutex.Lock()
+	h.node.onAppend = func(request *node.AppendRequest) { request.Done(node.AppendResult{BaseOffset: 7, IsDuplicate: true}) }
+	h.node.mutex.Unlock()
+	response := h.connect().produce(newProduce(11, "small", 0, buildSequencedBatch(t, 0, 2000)))
+	requireCode(t, nil, response.ErrorCode)
+	require.EqualValues(t, 7, response.BaseOffset)
 }

@@ -178,21 +178,32 @@ func (c *connection) queueAppend(p *produce, partition *producePartition, topic 
 	if followsRefusal, isResend := c.refused.findOrder(partition); followsRefusal && !isResend {
 		return replica.ErrSequenceGap
 	}
+	isStable, mayBeStable := p.classifyTimestamps(partition.records)
 	records, fingerprint, err := p.prepareBatch(partition.records, c.server.node.GetGroupConfig(topic, partition.group))
-	if err != nil {
+	var settingsErr error
+	switch _, _, isIdempotent := identifyBatch(partition); {
+	case err != nil && isIdempotent && p.acks != 0:
+		// An earlier attempt may have been stored under other settings, or within the timestamp limits.
+		var formatErr error
+		if records, fingerprint, formatErr = p.prepareBatch(partition.records, &unrestrictedConfig); formatErr != nil {
+			return err
+		}
+		settingsErr = c.refuseBatch(partition, err)
+	case err != nil:
 		return err
-	}
-	if c.takeProduceNotice(records) {
+	case c.takeProduceNotice(records):
 		return errFailureNotice
+	default:
+		c.refused.recordAdmission(partition)
 	}
-	fingerprint.HasStableTimestamps = p.hasStableTimestamps()
-	c.refused.recordAdmission(partition)
+	fingerprint.HasStableTimestamps, fingerprint.MayHaveStableTimestamps = isStable, mayBeStable
 	p.pendingCount.Add(1)
 	c.pendingAppends = append(c.pendingAppends, &node.AppendRequest{
 		Group:            partition.group,
 		Batch:            records,
 		Fingerprint:      fingerprint,
 		SkippedSequence:  c.getSkippedSequence(partition),
+		Refusal:          settingsErr,
 		Owner:            c.principal.Owner,
 		Stream:           &c.appendStream,
 		Timeout:          timeout,

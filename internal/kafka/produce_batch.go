@@ -3,7 +3,6 @@ package kafka
 import (
 	"bytes"
 	"fmt"
-	"regexp"
 	"time"
 
 	"pacelog/internal/batch"
@@ -54,13 +53,20 @@ func (p *produce) prepareBatch(records batch.Batch, config *controller.TopicConf
 	return records, fingerprint, config.ApplyTimestampRules(records, time.Now)
 }
 
-// sequenceReusingSoftware matches franz-go before 1.22, which gives a cancelled batch's sequences to new records.
-var sequenceReusingSoftware = regexp.MustCompile(`^kgo v?1\.(1?\d|2[01])\.`)
+// unrestrictedConfig accepts every batch that any topic does.
+var unrestrictedConfig = controller.TopicConfig{MaxMessageBytes: batch.MaxBytes}
 
-// hasStableTimestamps reports whether other timestamps mean other records. sarama and KafkaJS take the time again for
-// a retry. franz-go up to 1.20 names itself only on its first connection, but unlike KafkaJS uses flexible versions.
-func (p *produce) hasStableTimestamps() bool {
-	return !p.connection.neverReusesSequences && p.header.version >= 9
+// classifyTimestamps tells whether other timestamps mean other records; see batch.Fingerprints. It precedes the
+// validation of records. KafkaJS, which has no flexible version, takes the time again for each attempt unless the
+// application sets it. sarama does so for some attempts only, so its resend shows nothing. Before 1.46 it may omit
+// ApiVersions, and before 1.45.1 it leaves the maximum timestamp unset.
+func (p *produce) classifyTimestamps(records batch.Batch) (isStable, mayBeStable bool) {
+	library := p.connection.library
+	if library == Sarama || p.clientID == string(Sarama) || len(records) < batch.HeaderBytes || records.GetMaxTimestamp() < 0 {
+		return false, false
+	}
+	isStable = library != "" || p.header.version >= 9
+	return isStable, !isStable
 }
 
 // reserveExpansion covers a decompressed batch. The request already holds memory, so it may not wait for more.

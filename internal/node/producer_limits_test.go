@@ -46,7 +46,6 @@ func TestDelayedCopyOfAnAbandonedBatchIsNotWrittenAfterManyReuses(t *testing.T) 
 	}
 	for sequence := uint32(1); sequence < 5; sequence++ {
 		c.openAnother().requireResult(replica.ErrSequenceGap, sequence, fmt.Sprint("abandoned ", sequence))
-		c.requireResult(replica.ErrSequenceGap, sequence, "new")
 		c.requireResult(nil, sequence, "new")
 	}
 	c.requireResult(nil, 5, "beyond the abandoned sequences")

@@ -62,12 +62,12 @@ func (p *producer) getAbandoned() BatchList {
 }
 
 // requiresResend reports that next may be a delayed copy of an abandoned batch, or would overtake one of
-// refusedBatches whose sequences an abandoned batch still holds.
-func (p *producer) requiresResend(next *producerSequence, refusedBatches BatchList) bool {
+// proposal.RefusedBatches whose sequences an abandoned batch still holds.
+func (p *producer) requiresResend(next *producerSequence, proposal *Proposal) bool {
 	if next.isNamed() || next.epoch != p.epoch {
 		return false
 	}
-	for _, refused := range refusedBatches {
+	for _, refused := range proposal.RefusedBatches {
 		outcome := p.checkKafkaSequence(&producerSequence{sequence: refused.sequence, check: refused.check})
 		if outcome == nil {
 			continue
@@ -78,11 +78,20 @@ func (p *producer) requiresResend(next *producerSequence, refusedBatches BatchLi
 			return true
 		}
 	}
-	mayHaveOverflowed := len(p.getAbandoned()) == windowLength
+	// A client sends no copy of an abandoned batch after a batch that replaces it, and a connection keeps that order.
+	followsLastAppend := proposal.PreviousOffset != nil && *proposal.PreviousOffset == p.window[0].offset
+	mayHaveOverflowed := len(p.getAbandoned()) == windowLength && !followsLastAppend
 	return slices.ContainsFunc(p.getAbandoned(), func(abandoned batchID) bool {
 		isCopy := abandoned.sequence == next.sequence && kafkaCheck(abandoned.check).isSameBatch(kafkaCheck(next.check))
 		return isCopy || mayHaveOverflowed && (abandoned.sequence-next.sequence)&sequenceMask < maxAbandonedDistance
 	})
+}
+
+// NeedsPreviousOffset reports whether the next batch of a Kafka producer needs Proposal.PreviousOffset or a resend. The
+// call must follow Propose.
+func (r *Replica) NeedsPreviousOffset(producerID int64) bool {
+	pending := r.pendingProducers[producerKey{id: producerID}]
+	return pending != nil && len(pending.getAbandoned()) == windowLength
 }
 
 func (p *producer) encodeAbandoned(w *wire.Writer) {

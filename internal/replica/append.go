@@ -49,6 +49,10 @@ type Proposal struct {
 	IsResend bool
 	// ConflictOffset is Outcome.BaseOffset of the producer's last ErrSequenceReused on this connection, or nil.
 	ConflictOffset *int64
+	// PreviousOffset, unless nil, is the base offset of the producer's last batch that this connection proposed.
+	PreviousOffset *int64
+	// FollowsPermanentGap means that the batch directly before this one got ErrPermanentGap on this connection.
+	FollowsPermanentGap bool
 	// RefusedBatches are the producer's latest refusals on this connection.
 	RefusedBatches BatchList
 	// SkippedSequence, unless nil, starts a range that ends at this batch, and that the client may have given up.
@@ -85,6 +89,11 @@ type Deduplication struct {
 
 // IsPending reports whether the outcome rests on uncommitted entries.
 func (d *Deduplication) IsPending() bool { return d.isPending }
+
+// MayBeStored reports whether an earlier attempt of the proposal may be in the log.
+func (d *Deduplication) MayBeStored() bool {
+	return d.Classification == DuplicateBatch || d.Classification == ProducerLoading || errors.Is(d.outcome.Err, ErrProducerUnavailable)
+}
 
 // waiter holds an outcome until the entry (index, term) commits.
 type waiter struct {
@@ -193,10 +202,8 @@ func (r *Replica) checkSequence(known *producer, p *Proposal, incoming *producer
 	case !incoming.isIdempotent():
 		return nil
 	case r.isReleasedTo(known, incoming.owner):
-		// The name's next owner may be the same device with a new login.
-		index := known.findSequence(incoming.sequence)
-		if index >= 0 && known.epoch == incoming.epoch && incoming.check != 0 && known.window[index].check == incoming.check {
-			return r.verifyRetry(known, index, p)
+		if err := r.checkReleasedName(known, incoming); err != nil {
+			return &Outcome{Err: err}
 		}
 		return nil
 	case known != nil:

@@ -25,8 +25,9 @@ var (
 
 // Special cases of the producer errors.
 var (
-	ErrPermanentGap = fmt.Errorf("%w, and its client has not sent it again", ErrSequenceGap)
-	ErrAppendLost   = fmt.Errorf("%w: a recovery has lost its records", ErrSequenceTooOld)
+	ErrPermanentGap   = fmt.Errorf("%w, and its client has not sent it again", ErrSequenceGap)
+	ErrAppendLost     = fmt.Errorf("%w: a recovery has lost its records", ErrSequenceTooOld)
+	ErrAmbiguousRetry = fmt.Errorf("%w: this user stored an equal append before its revocation; send a new event with a higher epoch or sequence", ErrSequenceTooOld)
 )
 
 // Errors of the search for an old retry. Both wrap ErrProducerUnavailable, so clients get the same refusal.

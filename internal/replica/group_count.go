@@ -70,8 +70,10 @@ func (r *Replica) ResolvePreviousAppend(next *NamedProducer, owner uint64) (prev
 	incoming := newProducerSequence(nil, 0, next, owner)
 	p, err := r.findCommitted(incoming.key)
 	switch {
-	case p == nil || p.beforeGroupCount == nil || r.isReleasedTo(p, owner):
+	case p == nil || p.beforeGroupCount == nil:
 		return previous, true, err
+	case r.isReleasedTo(p, owner):
+		return previous, true, r.checkReleasedName(p, &incoming)
 	case p.owner != owner:
 		return previous, true, ErrProducerOwner
 	}

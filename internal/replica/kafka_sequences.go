@@ -118,7 +118,7 @@ func (r *Replica) checkKnownProducer(known *producer, p *Proposal, s *producerSe
 		}
 	}
 	switch {
-	case outcome == nil && !p.IsResend && known.requiresResend(s, p.RefusedBatches):
+	case outcome == nil && !p.IsResend && known.requiresResend(s, p):
 		return &Outcome{Err: ErrSequenceGap}
 	case outcome == nil || s.isNamed():
 	case errors.Is(outcome.Err, ErrSequenceGap):
@@ -142,7 +142,7 @@ func (r *Replica) checkKnownProducer(known *producer, p *Proposal, s *producerSe
 
 // hasSkipped reports whether the client has given up everything from missingSequence to this batch.
 func (p *Proposal) hasSkipped(missingSequence int64) bool {
-	return p.IsResend && p.SkippedSequence != nil && int64(*p.SkippedSequence) == missingSequence
+	return p.IsResend && (p.FollowsPermanentGap || p.SkippedSequence != nil && int64(*p.SkippedSequence) == missingSequence)
 }
 
 // maySkipSequences reports whether a Kafka producer without state may start above sequence 0. If a later batch

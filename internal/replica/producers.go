@@ -310,3 +310,14 @@ func (r *Replica) FindProducer(name string, owner uint64, groupCount int) (*Name
 func (r *Replica) isReleasedTo(p *producer, owner uint64) bool {
 	return p != nil && p.owner != owner && p.key.name != "" && r.host.IsOwnerRevoked(p.owner) && !r.host.IsOwnerRevoked(owner)
 }
+
+// checkReleasedName returns nil if incoming may start the released name of p anew. From a re-created user, a copy of a
+// remembered append is either a retry or a new event, so it can be neither written nor acknowledged.
+func (r *Replica) checkReleasedName(p *producer, incoming *producerSequence) error {
+	index := p.findSequence(incoming.sequence)
+	isCopy := index >= 0 && p.epoch == incoming.epoch && incoming.check != 0 && p.window[index].check == incoming.check
+	if isCopy && !r.isLost(p.window[index]) && r.host.IsSameUser(p.owner, incoming.owner) {
+		return ErrAmbiguousRetry
+	}
+	return nil
+}

@@ -6,7 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const revokedOwner = 1000
+const revokedOwner, recreatedOwner = 1000, 1001
+
+func (h *testHost) IsSameUser(_, owner uint64) bool { return owner == recreatedOwner }
 
 func (h *testHost) IsOwnerRevoked(owner uint64) bool { return owner == revokedOwner }
 
@@ -32,13 +34,33 @@ func TestNewOwnerOfAReleasedNameInheritsNothing(t *testing.T) {
 	}
 }
 
-func TestRetryOfARevokedOwnersAppendIsADuplicate(t *testing.T) {
-	h := newLeader(t)
-	appendNamed := func(owner, fingerprint uint64) Outcome {
-		named := &NamedProducer{Name: "truck", Sequence: 1, Fingerprint: fingerprint}
-		return h.append(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: named, Owner: owner})
+func TestCopyOfARevokedOwnersAppendIsRefusedOnlyForTheSameUser(t *testing.T) {
+	for _, owner := range []uint64{recreatedOwner, 1} {
+		h := newLeader(t)
+		appendNamed := func(owner uint64, epoch int64) Outcome {
+			named := &NamedProducer{Name: "truck", Epoch: epoch, Sequence: 1, Fingerprint: 7}
+			return h.append(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: named, Owner: owner})
+		}
+		require.Equal(t, Outcome{}, appendNamed(revokedOwner, 0))
+		if owner == recreatedOwner {
+			require.Equal(t, Outcome{Err: ErrAmbiguousRetry}, appendNamed(owner, 0))
+			require.Equal(t, Outcome{BaseOffset: 1}, appendNamed(owner, 1))
+		} else {
+			require.Equal(t, Outcome{BaseOffset: 1}, appendNamed(owner, 0))
+		}
 	}
-	require.Equal(t, Outcome{}, appendNamed(revokedOwner, 7))
-	require.Equal(t, Outcome{IsDuplicate: true}, appendNamed(1, 7))
-	require.Equal(t, Outcome{BaseOffset: 1}, appendNamed(1, 8))
+}
+
+func TestPreviousPartitionRefusesTheRetryOfARecreatedUser(t *testing.T) {
+	h := newLeader(t)
+	named := NamedProducer{Name: "truck", Sequence: 1, Fingerprint: 7, GroupCount: 2}
+	h.start(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: new(named), Owner: revokedOwner})
+	h.ProposeGroupCount(h.getGroupCountVersion(3))
+	h.commit()
+	named.GroupCount = 3
+	for owner, expected := range map[uint64]error{recreatedOwner: ErrAmbiguousRetry, 1: nil} {
+		previous, _, err := h.ResolvePreviousAppend(&named, owner)
+		require.Equal(t, expected, err)
+		require.False(t, previous.IsDuplicate)
+	}
 }

@@ -29,6 +29,8 @@ type Host interface {
 	ReserveProducerMemory(byteCount int) error
 	// IsOwnerRevoked reports whether the producer names of owner are known to be released, which is final.
 	IsOwnerRevoked(owner uint64) bool
+	// IsSameUser reports whether owner is a user that was created again with the name of revokedOwner.
+	IsSameUser(revokedOwner, owner uint64) bool
 }
 
 // Replica belongs to the node's loop.

@@ -13,7 +13,8 @@ import (
 )
 
 // A retry is acknowledged only if its records are in the log, or were until retention or compaction removed them.
-// From version.Cluster4 on, the replicated state decides that. Any earlier append is compared with the log.
+// From version.Cluster4 on, the replicated state decides that. Any earlier append is compared with the log, and so is
+// every named one, because its state does not show its version.
 
 // maxLostRangeCount bounds State.lostRanges. It is an apply rule.
 const maxLostRangeCount = 4096
@@ -78,9 +79,9 @@ func (r *Replica) needsComparison(known *producer, p *Proposal, sequence int64) 
 	case p.Comparison.Offset == stored.offset && p.Comparison.Result != nil:
 		return false
 	case p.Named != nil:
-		return r.proposedClusterVersion < version.Cluster4 && stored.offset < r.state.NextOffset
+		return stored.offset < r.state.NextOffset
 	}
-	return kafkaCheck(stored.check).getFingerprint()&batch.HashFlag == 0
+	return p.Fingerprint.MayHaveStableTimestamps || kafkaCheck(stored.check).getFingerprint()&batch.HashFlag == 0
 }
 
 func (r *Replica) isLost(stored rememberedAppend) bool {

@@ -2,8 +2,10 @@ package appends
 
 import (
 	"errors"
+	"math"
 	"time"
 
+	"pacelog/internal/batch"
 	"pacelog/internal/ids"
 	"pacelog/internal/replica"
 )
@@ -18,6 +20,13 @@ const maxGapDuration = 2 * time.Second
 // After a refusal, a client sends its oldest unacknowledged batch again before any later one.
 type refusalTable struct {
 	entries map[refusalKey]refusal
+	// lastProposals has only the producers that need replica.Proposal.PreviousOffset.
+	lastProposals map[refusalKey]logPosition
+}
+
+type logPosition struct {
+	term   uint64
+	offset int64
 }
 
 type refusalKey struct {
@@ -27,9 +36,11 @@ type refusalKey struct {
 
 type refusal struct {
 	epoch          int16
-	lastSequence   int32  // of the latest batch that arrived
-	conflictOffset *int64 // see replica.Proposal
+	lastSequence   int32             // of the latest batch that arrived
+	conflictOffset *int64            // see replica.Proposal
+	conflictHash   batch.Fingerprint // the TimedHash of the batch that set conflictOffset
 	batches        replica.BatchList
+	resumeSequence *int32 // follows the latest batch that got replica.ErrPermanentGap
 	// The resends of the batch at gapSequence have met a gap since gapTime, unless that is 0.
 	gapSequence int32
 	gapTime     time.Duration
@@ -77,6 +88,19 @@ func (t *refusalTable) describeOrder(request *Request, proposal *replica.Proposa
 	proposal.MayResume = request.isResend || t == nil || !isFound && request.isResendOnAnyConnection
 	proposal.IsResend, proposal.ConflictOffset = request.isResend, entry.conflictOffset
 	proposal.RefusedBatches = entry.batches
+	proposal.FollowsPermanentGap = entry.resumeSequence != nil && *entry.resumeSequence == request.Batch.GetBaseSequence()
+	if t != nil && len(t.lastProposals) > 0 {
+		if last := t.lastProposals[request.getRefusalKey()]; last.term == request.group.GetTerm() {
+			proposal.PreviousOffset = new(last.offset)
+		}
+	}
+}
+
+// hasChangedTimestamps reports that request is no exact copy of the batch that got replica.ErrSequenceReused. Its
+// client may then take the time again for each attempt.
+func (t *refusalTable) hasChangedTimestamps(request *Request) bool {
+	entry, _ := t.findEntry(request)
+	return entry.conflictOffset != nil && entry.conflictHash != request.Fingerprint.TimedHash
 }
 
 // recordGap returns for how long the resends of request have met a gap.
@@ -90,6 +114,15 @@ func (t *refusalTable) recordGap(request *Request, now time.Duration) time.Durat
 		t.entries[request.getRefusalKey()] = entry
 	}
 	return now - entry.gapTime
+}
+
+// recordLastProposal follows the proposal of request.
+func (t *refusalTable) recordLastProposal(request *Request) {
+	key := request.getRefusalKey()
+	if _, isFound := t.lastProposals[key]; t.lastProposals == nil || !isFound && len(t.lastProposals) >= MaxRefusalCount {
+		t.lastProposals = map[refusalKey]logPosition{}
+	}
+	t.lastProposals[key] = logPosition{request.group.GetTerm(), request.Batch.GetBaseOffset()}
 }
 
 func (t *refusalTable) recordProposal(request *Request) {
@@ -112,7 +145,10 @@ func (t *refusalTable) recordRefusal(request *Request, outcome replica.Outcome) 
 	fingerprint := replica.SelectFingerprint(request.Fingerprint, request.service.Directory.GetClusterVersion())
 	entry.batches = entry.batches.AddBatch(request.Batch, fingerprint)
 	if errors.Is(outcome.Err, replica.ErrSequenceReused) {
-		entry.conflictOffset = new(outcome.BaseOffset)
+		entry.conflictOffset, entry.conflictHash = new(outcome.BaseOffset), request.Fingerprint.TimedHash
+	}
+	if errors.Is(outcome.Err, replica.ErrPermanentGap) {
+		entry.resumeSequence = new((request.Batch.GetBaseSequence() + int32(request.Batch.GetOffsetCount())) & math.MaxInt32)
 	}
 	if !isFound && len(t.entries) >= MaxRefusalCount {
 		t.entries = nil

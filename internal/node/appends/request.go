@@ -27,6 +27,8 @@ type Request struct {
 	// Fingerprint is the result of batch.Validate. Without it, a Kafka retry is compared with the log.
 	Fingerprint     batch.Fingerprints
 	SkippedSequence *int32 // see replica.Proposal
+	// Refusal, if set, is the answer unless an earlier attempt has stored the batch. The request writes nothing.
+	Refusal error
 	// Owner identifies the authenticated user (a hash of the name), or is 0. A producer belongs to one owner.
 	Owner uint64
 	// Producer, if set, replaces the batch's Kafka producer fields for deduplication.

@@ -2,6 +2,7 @@ package appends
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -66,6 +67,9 @@ func (s *Service) StartAppend(request *Request) {
 	request.loadStartTime, request.comparison = 0, nil
 	request.isResend = request.getRefusals().recordArrival(request)
 	request.isResendOnAnyConnection = s.forgottenProducers.recordArrival(request)
+	if request.getRefusals().hasChangedTimestamps(request) {
+		request.Fingerprint.MayHaveStableTimestamps = false
+	}
 	if g == nil {
 		request.getRefusals().recordRefusal(request, replica.Outcome{})
 		request.Done(Result{Err: s.Groups.GetMissingGroupError(request.Group)})
@@ -119,6 +123,10 @@ func (s *Service) attemptAppend(request *Request, hasTurn bool) attemptOutcome {
 	}
 	proposal := request.buildProposal()
 	checked := g.Deduplicate(&proposal)
+	if request.Refusal != nil && !checked.MayBeStored() {
+		request.sendConfirmedAnswer(replica.Outcome{Err: request.Refusal})
+		return appendRefused
+	}
 	switch checked.Classification {
 	case replica.ProducerLoading:
 		return request.deferOrRefuse(appendLoading)
@@ -158,6 +166,9 @@ func (s *Service) attemptAppend(request *Request, hasTurn bool) attemptOutcome {
 		GroupHeldBytes: getState(g).heldBytes, StreamBytes: request.Stream.getPendingBytes(),
 	})
 	g.Propose(&proposal, &checked)
+	if (request.isResend || proposal.PreviousOffset != nil) && g.NeedsPreviousOffset(request.Batch.GetProducerID()) {
+		request.getRefusals().recordLastProposal(request)
+	}
 	request.getRefusals().recordProposal(request)
 	s.forgottenProducers.recordProposal(request)
 	g.RequestFlush()
@@ -243,7 +254,7 @@ func (r *Request) sendAnswer(outcome replica.Outcome) {
 	r.service.Admission.ReleaseTicket(r.group, r.ticket, r.service.Now()-r.proposeTime, outcome.Err == nil)
 	r.ticket = 0
 	r.Stream.addPendingBytes(-r.getCost())
-	if outcome.Err != nil {
+	if outcome.Err != nil && !errors.Is(outcome.Err, r.Refusal) {
 		r.service.recordAppendFailure(r.group, r.getReportedError(outcome.Err))
 	}
 	switch {

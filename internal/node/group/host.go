@@ -76,3 +76,7 @@ func (g *Group) ReserveProducerMemory(byteCount int) error {
 func (g *Group) IsOwnerRevoked(owner uint64) bool {
 	return g.table.Metadata.GetCatalog().IsOwnerRevoked(owner)
 }
+
+func (g *Group) IsSameUser(revokedOwner, owner uint64) bool {
+	return g.table.Metadata.GetCatalog().IsSameUser(revokedOwner, owner)
+}

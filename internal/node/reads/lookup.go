@@ -146,6 +146,10 @@ func (s *Service) answerProducerLookup(g *group.Group, lookup *Lookup, result Lo
 		previous, isReady, result.Err = g.ResolvePreviousAppend(lookup.Append, lookup.Owner)
 		result.Producer, result.Offset, result.IsDuplicate = previous.Last, previous.Offset, previous.IsDuplicate
 	}
+	if result.Err == nil && lookup.Append != nil && (result.IsDuplicate || result.Producer == lookup.Append) {
+		s.confirmStoredRetry(g, lookup, result, deadline)
+		return
+	}
 	isLoading := errors.Is(result.Err, replica.ErrProducerLoading)
 	if isLoading || !isReady || errors.Is(result.Err, replica.ErrProducerUnavailable) {
 		result.Err = nodeerr.ErrUnavailable

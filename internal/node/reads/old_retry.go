@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/node/access"
 	"pacelog/internal/node/group"
+	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/segment"
 )
@@ -66,12 +68,25 @@ func (s *Service) CompareOldRetry(
 }
 
 // CompareStoredBatch compares retry with the batch at offset, which may be uncommitted. done gets
-// replica.Comparison.Result.
+// replica.Comparison.Result. A nil retry matches any batch.
 func (s *Service) CompareStoredBatch(
 	g *group.Group, retry batch.Batch, comparesTimestamps bool, offset int64, deadline time.Duration, done func(error),
 ) {
 	s.queueSearch(&retrySearch{
 		service: s, group: g, retry: retry, comparesTimestamps: comparesTimestamps, deadline: deadline, done: done, knownOffset: &offset,
+	})
+}
+
+// confirmStoredRetry completes a lookup that has found its append in the producer's state, which lacks the losses from
+// before cluster version 4.
+func (s *Service) confirmStoredRetry(g *group.Group, lookup *Lookup, result LookupResult, deadline time.Duration) {
+	s.CompareStoredBatch(g, nil, false, result.Offset, deadline, func(err error) {
+		if errors.Is(err, replica.ErrAppendLost) {
+			result.IsDuplicate, result.Err = false, err
+		} else if errors.Is(err, replica.ErrProducerUnavailable) {
+			result.IsDuplicate, result.Err = false, nodeerr.ErrUnavailable
+		}
+		lookup.Done(result)
 	})
 }
 
@@ -107,7 +122,7 @@ func (r *retrySearch) readKnownBatch(offset int64) {
 	r.readLog(offset, 1, func(part *GroupRead) {
 		for _, chunk := range part.Chunks {
 			for stored := range batch.Split(chunk) {
-				if stored.GetBaseOffset() == offset && stored.GetRecordCount() == r.retry.GetRecordCount() {
+				if stored.GetBaseOffset() == offset && (r.retry == nil || stored.GetRecordCount() == r.retry.GetRecordCount()) {
 					r.found = stored
 				}
 			}
@@ -215,6 +230,10 @@ func (r *retrySearch) scanChunks(chunks [][]byte) {
 // compareRecords takes the sequences that both batches have, and then searches for the remaining ones.
 func (r *retrySearch) compareRecords() {
 	s, g := r.service, r.group
+	if r.retry == nil {
+		r.finishSearch(replica.ErrDuplicate)
+		return
+	}
 	if g.IsClosed || !s.Stores.HasOpenStore(g) || r.found == nil || int64(r.found.GetRecordCount()) != r.found.GetOffsetCount() {
 		r.finishSearch(replica.ErrSearchFailed)
 		return

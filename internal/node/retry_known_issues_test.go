@@ -1,0 +1,81 @@
+package node
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/expectedtest"
+	"pacelog/internal/node/flush"
+	"pacelog/internal/replica"
+	"pacelog/internal/version"
+)
+
+// checkAcknowledgedBatchIsWritten calls send for a batch that the log lacks, and for its resend.
+func (s *scenario) checkAcknowledgedBatchIsWritten(send func() error) error {
+	leader := s.findLeader()
+	endOffset := leader.getGroup().GetState().NextOffset
+	for range 2 {
+		if send() == nil && leader.getGroup().GetState().NextOffset == endOffset {
+			return errors.New("the batch was acknowledged and not written")
+		}
+	}
+	return nil
+}
+
+func TestEqualEventWithoutStableTimestampsIsWritten(t *testing.T) {
+	c := newScenario(t).connectProducer()
+	sendEvent := func() error { return c.sendUnclassified(c.buildRequest(0, "open")) }
+	require.NoError(t, sendEvent())
+	expectedtest.RequireFailure(t, c.checkAcknowledgedBatchIsWritten(sendEvent), "not written")
+}
+
+func TestEqualChecksumOfADeletedBatchIsNoRetry(t *testing.T) {
+	c := newScenarioAtVersion(t, version.Cluster3).connectProducer()
+	c.requireResult(nil, 0, appendOwnChecksum("speed=074"))
+	c.deleteRecordsBefore(2)
+	c.runFor(2 * flush.MaxUnsyncedAge)
+	err := c.checkAcknowledgedBatchIsWritten(func() error {
+		return c.sendRequest(c.leader, c.buildRequest(0, appendOwnChecksum("door=open")))
+	})
+	expectedtest.RequireFailure(t, err, "not written")
+}
+
+func TestAppendLostBeforeFinalizationIsNotAcknowledgedAfterCompaction(t *testing.T) {
+	c := newScenarioAtVersion(t, version.Cluster3).connectProducer()
+	sendBatch := func() error { return c.sendRequest(c.findLeader(), c.buildRequest(0, "lost")) }
+	c.abandonAppends(func() { require.NoError(t, sendBatch()) }, func() {})
+	leader := c.findLeader()
+	c.awaitCall(func(done func(error)) {
+		leader.loop.Post(func() {
+			g, complete := leader.getGroup(), replica.CompleterFunc(func(outcome replica.Outcome) { done(outcome.Err) })
+			g.ProposeRetention(replica.Retention{CompactionPoint: g.GetState().NextOffset}, time.Hour, complete)
+		})
+	})
+	c.runFor(2 * flush.MaxUnsyncedAge)
+	expectedtest.RequireFailure(t, c.checkAcknowledgedBatchIsWritten(sendBatch), "not written")
+}
+
+func TestDelayedCopyOfAnAbandonedBatchIsNotWrittenAtClusterVersion2(t *testing.T) {
+	c := newScenarioAtVersion(t, version.Cluster2).connectProducer()
+	c.requireResult(nil, 0, "abandoned 0")
+	c.requireResult(nil, 1, "abandoned 1")
+	c.requireResult(replica.ErrSequenceReused, 0, "new")
+	c.requireResult(nil, 0, "new")
+	err := c.checkRetryWritesNothing(func() *AppendRequest { return c.openAnother().buildRequest(1, "abandoned 1") })
+	expectedtest.RequireFailure(t, err, "written again")
+}
+
+// After a final error, the Java client sends its remaining batches from sequence 0 of a new epoch.
+func TestBatchAfterALostOneIsNotWrittenAgainInANewEpoch(t *testing.T) {
+	c := newScenario(t).connectProducer()
+	c.abandonAppends(func() { c.requireResult(nil, 0, "lost") }, func() { c.requireResult(nil, 1, "kept") })
+	sequence := uint32(1)
+	if errors.Is(c.sendRequest(c.findLeader(), c.buildRequest(0, "lost")), replica.ErrAppendLost) {
+		c.epoch, sequence = 1, 0
+	}
+	err := c.checkRetryWritesNothing(func() *AppendRequest { return c.buildRequest(sequence, "kept") })
+	expectedtest.RequireFailure(t, err, "written again")
+}
