@@ -179,7 +179,7 @@ func (k *kafkaClient) readResponses() {
 		case errors.Is(a.response.Err, replica.ErrSequenceConflict):
 			k.bumpEpoch()
 			k.endRound()
-		case errors.Is(a.response.Err, replica.ErrSequenceTooOld) && a.offset >= 0 && !k.hasFingerprints:
+		case errors.Is(a.response.Err, replica.ErrSequenceTooOld) && !k.hasFingerprints && k.isDeletedOrCompacted(a):
 			k.window = slices.Delete(k.window, 0, 1) // a final error: retention or compaction has left nothing to compare
 			k.endRound()
 		case errors.Is(a.response.Err, replica.ErrPermanentGap):
@@ -191,6 +191,17 @@ func (k *kafkaClient) readResponses() {
 			k.endRound()
 		}
 	}
+}
+
+// isDeletedOrCompacted reports whether a was committed, and retention or compaction may have removed a record of it.
+func (k *kafkaClient) isDeletedOrCompacted(a *appendModel) bool {
+	m := k.cluster.getModel(k.group)
+	for index := range a.data.GetOffsetCount() {
+		if a.offset >= 0 && m.isRemovable(a.offset+index, m.getNextOffset()) {
+			return true
+		}
+	}
+	return false
 }
 
 func (k *kafkaClient) completeOldestBatch() {
