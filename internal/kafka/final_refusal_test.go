@@ -57,16 +57,18 @@ func TestTimestampsAreIgnoredOnlyForSarama(t *testing.T) {
 	for _, test := range []struct {
 		softwareName          string
 		version               int16
+		timeoutMillis         int32
 		isStable, mayBeStable bool
 	}{
-		{"", 7, false, true}, {"", 11, true, false}, {"kgo", 7, true, false}, {"gateway", 11, true, false},
-		{"sarama", 7, false, false}, {"sarama", 11, false, false},
+		{"", 7, 30_000, false, true}, {"", 11, 10_000, true, false}, {"kgo", 7, 10_000, true, false}, {"gateway", 11, 10_000, true, false},
+		{"", 7, 10_000, false, false}, {"sarama", 7, 30_000, false, false}, {"sarama", 11, 30_000, false, false},
 	} {
 		c := h.connect()
 		if test.softwareName != "" {
 			exchange[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: test.softwareName, ClientSoftwareVersion: "1"})
 		}
 		request := newProduce(test.version, testTopic, 0, buildBatch(10))
+		request.TimeoutMillis = test.timeoutMillis
 		c.send(request)
 		appended := <-held
 		h.node.commit(appended)

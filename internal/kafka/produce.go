@@ -34,12 +34,13 @@ var (
 
 // produce is a Produce request from its admission until its response is written.
 type produce struct {
-	connection *connection
-	header     requestHeader
-	acks       int16
-	clientID   string
-	reserved   memory.Reservation
-	frameBytes int
+	connection    *connection
+	header        requestHeader
+	acks          int16
+	timeoutMillis int32 // as the client sent it
+	clientID      string
+	reserved      memory.Reservation
+	frameBytes    int
 	// copyBytes are reserved during admission for copies of batches, and expandedBytes for decompressed batches.
 	copyBytes, expandedBytes int
 	// pendingCount counts the batches that the node has yet to complete, plus one during admission.
@@ -138,7 +139,8 @@ func (p *produce) decode(d *decoder) (timeout time.Duration, isTransactional boo
 		isTransactional = transactionalID != ""
 	}
 	p.acks = d.Int16()
-	if timeout = clampTimeout(d.Int32(), minAppendTimeout, maxAppendTimeout); p.acks == 0 {
+	p.timeoutMillis = d.Int32()
+	if timeout = clampTimeout(p.timeoutMillis, minAppendTimeout, maxAppendTimeout); p.acks == 0 {
 		timeout = unacknowledgedTimeout
 	}
 	p.partitions = p.storage[:0]

@@ -58,15 +58,17 @@ var unrestrictedConfig = controller.TopicConfig{MaxMessageBytes: batch.MaxBytes}
 
 // classifyTimestamps tells whether other timestamps mean other records; see batch.Fingerprints. It precedes the
 // validation of records. KafkaJS, which has no flexible version, takes the time again for each attempt unless the
-// application sets it. sarama does so for some attempts only, so its resend shows nothing. Before 1.46 it may omit
-// ApiVersions, and before 1.45.1 it leaves the maximum timestamp unset.
+// application sets it. sarama does so for some attempts only, so its resend shows nothing.
 func (p *produce) classifyTimestamps(records batch.Batch) (isStable, mayBeStable bool) {
-	library := p.connection.library
-	if library == Sarama || p.clientID == string(Sarama) || len(records) < batch.HeaderBytes || records.GetMaxTimestamp() < 0 {
+	switch library := p.connection.library; {
+	case library == Sarama || p.clientID == string(Sarama) || len(records) < batch.HeaderBytes:
 		return false, false
+	case library != "" || p.header.version >= 9:
+		return true, false
 	}
-	isStable = library != "" || p.header.version >= 9
-	return isStable, !isStable
+	// Before 1.46, sarama may omit ApiVersions. Before 1.45.1, it leaves the maximum timestamp unset.
+	const saramaTimeoutMillis = 10_000
+	return false, records.GetMaxTimestamp() >= 0 && p.timeoutMillis != saramaTimeoutMillis
 }
 
 // reserveExpansion covers a decompressed batch. The request already holds memory, so it may not wait for more.
