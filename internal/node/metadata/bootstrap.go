@@ -215,7 +215,7 @@ func (s *Service) registerSelf() {
 	self := s.Directory.DescribeSelf()
 	if registered := s.GetCatalog().Nodes[self.ID]; registered != nil {
 		stored := *registered
-		stored.State = ""
+		stored.State, stored.WasDrained = "", false
 		if stored == self {
 			return
 		}
