@@ -32,6 +32,7 @@ type Certificates struct {
 type keyMaterial struct {
 	certificate tls.Certificate
 	authorities *x509.CertPool
+	expiry      time.Time
 }
 
 // LoadCertificates reads ca.crt, tls.crt and tls.key of a node from directory.
@@ -97,13 +98,14 @@ func (c *Certificates) GetPeerConfig() *tls.Config {
 			return &c.refreshMaterial().certificate, nil
 		},
 		VerifyConnection: func(state tls.ConnectionState) error {
-			return verifyNodeChain(state.PeerCertificates, c.refreshMaterial().authorities)
+			_, err := verifyNodeChain(state.PeerCertificates, c.refreshMaterial().authorities)
+			return err
 		},
 	}
 }
 
-// GetExpiry returns when the node's current certificate expires.
-func (c *Certificates) GetExpiry() time.Time { return c.refreshMaterial().certificate.Leaf.NotAfter }
+// GetExpiry returns when the node's current certificate, or an authority that it depends on, expires.
+func (c *Certificates) GetExpiry() time.Time { return c.refreshMaterial().expiry }
 
 // refreshMaterial reloads the directory if that is due. Concurrent handshakes do not wait for the disk.
 func (c *Certificates) refreshMaterial() *keyMaterial {
@@ -129,7 +131,7 @@ func (c *Certificates) reloadMaterial() {
 	c.lastFailure = ""
 	previous, leaf := c.current.Swap(material), material.certificate.Leaf
 	if !leaf.Equal(previous.certificate.Leaf) || !material.authorities.Equal(previous.authorities) {
-		c.logger.Info("reloaded certificates", "directory", c.directory, "expiry", leaf.NotAfter)
+		c.logger.Info("reloaded certificates", "directory", c.directory, "expiry", material.expiry)
 	}
 }
 
@@ -143,13 +145,14 @@ func loadNodeMaterial(directory string) (*keyMaterial, error) {
 		return nil, err
 	}
 	chain, err := x509.ParseCertificates(slices.Concat(certificate.Certificate...))
+	var expiry time.Time
 	if err == nil {
-		err = verifyNodeChain(chain, authorities)
+		expiry, err = verifyNodeChain(chain, authorities)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", filepath.Join(directory, certificateFile), err)
 	}
-	return &keyMaterial{certificate: certificate, authorities: authorities}, nil
+	return &keyMaterial{certificate: certificate, authorities: authorities, expiry: expiry}, nil
 }
 
 func loadAuthorities(directory string) (*x509.CertPool, error) {
@@ -173,21 +176,29 @@ func loadKeyPair(directory string) (tls.Certificate, error) {
 	return certificate, nil
 }
 
-func verifyNodeChain(chain []*x509.Certificate, authorities *x509.CertPool) error {
+// verifyNodeChain returns when the last path from chain[0] to one of authorities expires.
+func verifyNodeChain(chain []*x509.Certificate, authorities *x509.CertPool) (expiry time.Time, _ error) {
 	if len(chain) == 0 {
-		return errors.New("the peer presented no certificate")
+		return expiry, errors.New("the peer presented no certificate")
 	}
 	options := x509.VerifyOptions{Roots: authorities, Intermediates: x509.NewCertPool()}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
 	if !hasRole(chain[0], nodeRole) {
-		return fmt.Errorf("certificate %q is not a node certificate: expected OU=%s", chain[0].Subject, nodeRole)
+		return expiry, fmt.Errorf("certificate %q is not a node certificate: expected OU=%s", chain[0].Subject, nodeRole)
 	}
-	if _, err := chain[0].Verify(options); err != nil {
-		return fmt.Errorf("certificate %q from %q is not valid in this cluster: %w", chain[0].Subject, chain[0].Issuer, err)
+	paths, err := chain[0].Verify(options)
+	if err != nil {
+		return expiry, fmt.Errorf("certificate %q from %q is not valid in this cluster: %w", chain[0].Subject, chain[0].Issuer, err)
 	}
-	return nil
+	for _, path := range paths {
+		first := slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if first.NotAfter.After(expiry) {
+			expiry = first.NotAfter
+		}
+	}
+	return expiry, nil
 }
 
 func hasRole(certificate *x509.Certificate, role string) bool {

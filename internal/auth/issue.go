@@ -172,7 +172,7 @@ func issueCertificate(template *x509.Certificate, authority *tls.Certificate, di
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := makeDirectories(directory); err != nil {
 		return err
 	}
 	if err := replaceFile(filepath.Join(directory, keyName), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600); err != nil {
@@ -187,7 +187,39 @@ func replaceFile(path string, content []byte, mode fs.FileMode) error {
 	if err := os.WriteFile(temporaryPath, content, mode); err != nil {
 		return err
 	}
-	return os.Rename(temporaryPath, path)
+	if err := syncPath(temporaryPath); err != nil {
+		return err
+	}
+	if err := os.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return syncPath(filepath.Dir(path))
+}
+
+// makeDirectories is os.MkdirAll with durable names.
+func makeDirectories(path string) error {
+	if !isMissing(path) {
+		return nil
+	}
+	parent := filepath.Dir(filepath.Clean(path))
+	if parent != path {
+		if err := makeDirectories(parent); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncPath(parent)
+}
+
+// syncPath syncs a file or a directory. Tests observe it.
+var syncPath = func(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // GetNewCertificateStart returns the NotBefore of a certificate that is issued now.
