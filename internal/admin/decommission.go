@@ -11,6 +11,18 @@ import (
 )
 
 func (s *Service) startDecommission(request *http.Request, body *api.Empty) (*api.Decommission, error) {
+	id, err := parsePathNode(request)
+	if err != nil {
+		return nil, err
+	}
+	// No placement moves a forgotten group's replicas.
+	forgotten, err := s.findForgottenIDs(request.Context(), func(holders []ids.Node) bool { return slices.Contains(holders, id) })
+	if err != nil {
+		return nil, err
+	}
+	if len(forgotten) > 0 {
+		return nil, newError(controller.CodeConflict, "node %d holds %s", id, describeForgottenIDs(forgotten))
+	}
 	if err := s.setPathNodeState(request, controller.SetNodeState{State: controller.NodeDecommissioning}); err != nil {
 		return nil, err
 	}

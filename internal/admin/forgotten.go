@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -53,6 +54,19 @@ func (s *Service) findForgottenGroups(ctx context.Context) (map[ids.Group]api.Fo
 		}
 	}
 	return groups, nil
+}
+
+// findForgottenIDs returns the forgotten groups for whose live holders isSelected returns true.
+func (s *Service) findForgottenIDs(ctx context.Context, isSelected func(holders []ids.Node) bool) ([]ids.Group, error) {
+	if raft.GetGeneration(s.node.GetGroupView(ids.MetadataGroup).Term) == 0 {
+		return nil, nil // only a recovery forgets groups
+	}
+	groups, err := s.findForgottenGroups(ctx)
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(groups)), func(id ids.Group) bool { return !isSelected(groups[id].Nodes) }), err
+}
+
+func describeForgottenIDs(groups []ids.Group) string {
+	return fmt.Sprintf("forgotten groups (%d, the first with ID %d); adopt or delete them, see pacelog group forgotten --help", len(groups), groups[0])
 }
 
 func (s *Service) listForgottenGroups(request *http.Request, _ *api.Empty) (*api.ForgottenGroups, error) {

@@ -308,6 +308,8 @@ components:
           items:
             type: integer
           type: array
+        is_unreported:
+          type: boolean
         leader:
           type: integer
         log_end:
@@ -354,6 +356,8 @@ components:
           items:
             type: integer
           type: array
+        is_unreported:
+          type: boolean
         leader:
           type: integer
         leader_changes:
@@ -1234,6 +1238,8 @@ components:
         refusal_count:
           type: integer
         reused_bytes:
+          type: integer
+        slow_append_count:
           type: integer
       type: object
     node.LeaderChange:

@@ -24,7 +24,14 @@ func (s *Service) checkSafeToStop(request *http.Request, body *api.NodeSelection
 		result.IsSafe = false
 		result.Reasons = append(result.Reasons, "topics may be missing from this answer: "+confirmationErr.Error())
 	}
-	return result, nil
+	forgotten, err := s.findForgottenIDs(request.Context(), func(holders []ids.Node) bool {
+		return !slices.ContainsFunc(holders, func(id ids.Node) bool { return !slices.Contains(nodes, id) })
+	})
+	if len(forgotten) > 0 {
+		result.IsSafe = false
+		result.Reasons = append(result.Reasons, "would lose the only copy of "+describeForgottenIDs(forgotten))
+	}
+	return result, err
 }
 
 // checkSafeToStop decides from what the leaders report now, because a view keeps a replica in step for a

@@ -134,7 +134,7 @@ func (c *clusterState) describeGroup(group *controller.Group, leader *node.Repli
 	view := c.getView(group.ID)
 	result := api.Group{
 		ID: group.ID, Name: group.GetName(), Topic: group.Topic, Partition: group.Partition, Leader: view.Leader, Term: view.Term,
-		Voters: sortNodes(view.Voters), TargetVoters: sortNodes(group.Voters),
+		Voters: sortNodes(view.Voters), TargetVoters: sortNodes(group.Voters), IsUnreported: leader == nil,
 	}
 	if len(result.Voters) == 0 {
 		result.Voters = result.TargetVoters
@@ -145,7 +145,7 @@ func (c *clusterState) describeGroup(group *controller.Group, leader *node.Repli
 	majority := len(result.Voters)/2 + 1
 	switch {
 	case view.Leader == ids.NoNode || len(liveVoters) < majority && !view.IsChanging:
-		result.Health, result.Leader = api.GroupLeaderless, ids.NoNode
+		result.Health, result.Leader, result.InStep = api.GroupLeaderless, ids.NoNode, []ids.Node{}
 	case len(liveVoters) < max(len(result.Voters), len(group.Voters)) && len(liveVoters) <= majority:
 		result.Health = api.GroupAtRisk
 	case len(result.InStep) < len(result.Voters):

@@ -67,7 +67,8 @@ func (c *clusterState) classifyGroups() groupFindings {
 		}
 		if _, isNext := slices.BinarySearch(nextMoves, group.ID); isNext || c.catalog.Groups[group.ID].IsMoving(c.getView(group.ID)) {
 			findings.moving = append(findings.moving, group.Name)
-		} else if len(racks) >= controller.MinRacksWithoutMajority && c.hasRackMajority(group.Voters) {
+		}
+		if len(racks) >= controller.MinRacksWithoutMajority && c.hasRackMajority(group.Voters) {
 			findings.rackMajority = append(findings.rackMajority, group.Name)
 		}
 		for _, id := range group.Voters {
@@ -145,7 +146,8 @@ func (c *clusterState) buildStatus() *api.Status {
 		}
 	}
 	addNodes(problems, api.ProblemNodeNotReady, "not every replica is a voter in step", func(node api.Node) bool {
-		return node.IsAlive && !node.IsReady && len(node.Problems) == 0 && len(findings.leaderless) == 0 && len(findings.lagging[node.ID]) == 0 && !findings.isReceiving[node.ID]
+		isReceiving := node.IsAlive && findings.isReceiving[node.ID] && !c.reports[node.ID].HasObstacleBesidesReplicas()
+		return node.IsAlive && !node.IsReady && len(node.Problems) == 0 && len(findings.leaderless) == 0 && len(findings.lagging[node.ID]) == 0 && !isReceiving
 	})
 	isFilling := func(node api.Node) bool {
 		return node.SecondsUntilDiskFull > 0 && node.SecondsUntilDiskFull < diskWarningTime.Seconds()

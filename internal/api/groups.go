@@ -35,7 +35,8 @@ type Group struct {
 	TargetVoters []ids.Node  `json:"target_voters"` // differ from Voters during a move
 	InStep       []ids.Node  `json:"in_step"`
 
-	// The remaining fields come from the leader, and are zero without one.
+	// IsUnreported means that no leader answered. The remaining fields come from it, and are then zero.
+	IsUnreported      bool      `json:"is_unreported,omitempty"`
 	LogStart          int64     `json:"log_start"`
 	LogEnd            int64     `json:"log_end"`
 	CompactionPoint   int64     `json:"compaction_point"`

@@ -189,7 +189,7 @@ func renderTopic(w io.Writer, topic *api.TopicDetail, showsAll bool) {
 	writeRow(w, "GROUP", "HEALTH", "LEADER", "VOTERS", "IN STEP", "START", "END", "SIZE", "RATE", "RECORDS/S")
 	for _, group := range groups {
 		cells := []any{group.Name, group.Health, formatNodeID(group.Leader), formatList(group.Voters), formatList(group.InStep)}
-		if group.Health == api.GroupLeaderless {
+		if group.Health == api.GroupLeaderless || group.IsUnreported {
 			writeRow(w, append(cells, "-", "-", "-", "-", "-")...)
 		} else {
 			cells = append(cells, group.LogStart, group.LogEnd, formatBytes(group.RawBytes))

@@ -1,4 +1,5 @@
-const requestTimeoutMillis = 10_000;
+// A large response on a slow link may take longer, as long as it keeps arriving.
+const idleTimeoutMillis = 10_000;
 
 /** Reads the admin API of the node that served the page. */
 export class AdminClient {
@@ -30,16 +31,31 @@ export class AdminClient {
 
   /** @param {string} path */
   async #fetchBody(path) {
-    const response = await fetch(new URL(`v1/admin/${path}`, getPageURL()), {
-      headers: { "X-Requested-With": "pacelog-dashboard" }, // The server then sends no login challenge.
-      signal: AbortSignal.timeout(requestTimeoutMillis),
-    });
-    if (response.status === 401) this.loginFailure = "The node no longer accepts your login";
-    if (response.status === 403) this.loginFailure = "Your user no longer has the admin right";
-    const body = await response.json();
-    this.answerTime = performance.now();
-    if (!response.ok) throw new Error(body.message);
-    return body;
+    const request = new AbortController();
+    const startTimer = () => setTimeout(() => request.abort(new Error("the request timed out")), idleTimeoutMillis);
+    let timer = startTimer();
+    try {
+      const response = await fetch(new URL(`v1/admin/${path}`, getPageURL()), {
+        headers: { "X-Requested-With": "pacelog-dashboard" }, // The server then sends no login challenge.
+        signal: request.signal,
+      });
+      if (response.status === 401) this.loginFailure = "The node no longer accepts your login";
+      if (response.status === 403) this.loginFailure = "Your user no longer has the admin right";
+      const observer = new TransformStream({
+        transform: (chunk, output) => {
+          clearTimeout(timer);
+          timer = startTimer();
+          if (response.ok) this.answerTime = performance.now();
+          output.enqueue(chunk);
+        },
+      });
+      const body = await new Response(response.body?.pipeThrough(observer)).json();
+      this.answerTime = performance.now();
+      if (!response.ok) throw new Error(body.message);
+      return body;
+    } finally {
+      clearTimeout(timer);
+    }
   }
 }
 

@@ -8,7 +8,7 @@ const healthOrder = [...healthTones.keys()];
 
 /** @param {"term" | "log_end" | "stored_bytes" | "records_per_second" | "bytes_per_second"} field */
 function selectLeaderField(field) {
-  return (/** @type {Group} */ group) => (group.leader < 0 ? null : group[field]);
+  return (/** @type {Group} */ group) => (group.leader < 0 || group.is_unreported ? null : group[field]);
 }
 
 /** @type {import("./table.js").Column<Group>[]} */

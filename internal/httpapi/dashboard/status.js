@@ -54,23 +54,14 @@ function getNodeCondition(node) {
   return ["in step", "good"];
 }
 
-/**
- * A node that is catching up syncs its replicas together at the end, so until then none is in step.
- * @param {NodeStatus} node
- * @returns {[count: number, label: string]}
- */
-function getProgress(node) {
-  const gapCount = node.catch_up.replica_count;
-  return gapCount ? [Math.max(node.replica_count - gapCount, 0), "fetched"] : [node.in_step_count, "in step"];
-}
-
 /** @param {NodeStatus} node */
 function describeNode(node) {
   if (!node.is_alive) return [`${formatQuantity(node.placed_count, "replica")} offline`, node.http_address];
   const { replica_count, remaining_bytes, bytes_per_second } = node.catch_up;
-  const [doneCount, label] = getProgress(node);
+  // A node that is catching up syncs its replicas together at the end, so until then none is in step.
+  const [count, label] = replica_count ? [replica_count, "to fetch"] : [node.in_step_count, "in step"];
   return [
-    `${formatCount(doneCount)}/${formatCount(node.replica_count)} ${label} · leads ${formatCount(node.leader_count)}`,
+    `${formatCount(count)}/${formatCount(node.replica_count)} ${label} · leads ${formatCount(node.leader_count)}`,
     replica_count ? `${formatBytes(remaining_bytes)} left · ${formatRate(bytes_per_second)}` : `${formatBytes(node.disk_free_bytes)} free`,
   ];
 }
@@ -80,10 +71,9 @@ function createNode(node) {
   const [label, tone] = getNodeCondition(node);
   const title = createElement("div", "node-title", `Node ${node.id}`, createElement("span", "badge", label));
   const progress = createElement("progress", "");
-  const [doneCount, doneLabel] = getProgress(node);
-  progress.ariaLabel = `Replicas ${doneLabel}`;
+  progress.ariaLabel = "Replicas in step";
   progress.max = Math.max(node.replica_count, 1);
-  progress.value = doneCount;
+  progress.value = node.in_step_count;
   const element = createElement("div", `node ${tone}`, title, progress, ...describeNode(node).map((line) => createElement("div", "muted", line)));
   element.title = `${node.http_address} ${node.version}`;
   return element;

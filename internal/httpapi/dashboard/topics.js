@@ -3,7 +3,7 @@ import { formatBytes, formatCount, formatRate } from "./format.js";
 import { createNumberColumn, SortableTable } from "./table.js";
 
 /**
- * storedBytes is null if a group has no leader to report its size.
+ * storedBytes is null if no leader has reported the size of one of its groups.
  * @typedef {{name: string, groupCount: number, storedBytes: number | null, recordRate: number, byteRate: number}} Topic
  */
 
@@ -37,7 +37,7 @@ export function sumTopics(groups) {
     if (!group.topic) continue; // the metadata group
     const topic = topics.get(group.topic) ?? { name: group.topic, groupCount: 0, storedBytes: 0, recordRate: 0, byteRate: 0 };
     topic.groupCount++;
-    topic.storedBytes = topic.storedBytes === null || group.leader < 0 ? null : topic.storedBytes + group.stored_bytes;
+    topic.storedBytes = topic.storedBytes === null || group.leader < 0 || group.is_unreported ? null : topic.storedBytes + group.stored_bytes;
     topic.recordRate += group.records_per_second;
     topic.byteRate += group.bytes_per_second;
     topics.set(group.topic, topic);

@@ -64,6 +64,7 @@ interface Group {
   term: number;
   voters: number[] | null;
   in_step: number[] | null;
+  is_unreported?: boolean;
   log_start: number;
   log_end: number;
   stored_bytes: number;

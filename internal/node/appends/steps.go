@@ -263,7 +263,7 @@ func (r *Request) sendAnswer(outcome replica.Outcome) {
 	case outcome.Err == nil:
 		appended := stats.Traffic{RecordCount: r.Batch.GetOffsetCount(), Bytes: int64(len(r.Batch))}
 		getState(r.group).acknowledged.Add(appended)
-		r.service.Counters.ObserveAppend(appended, r.service.Now()-r.arrivalTime)
+		r.service.Counters.ObserveAppend(appended, r.service.Now()-r.arrivalTime, r.service.Load.Budget.Target)
 	default:
 		r.getRefusals().recordRefusal(r, outcome)
 		if r.getRefusals() != nil && r.group.MayHaveExpired(r.Batch.GetProducerID()) {

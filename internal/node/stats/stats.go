@@ -25,6 +25,7 @@ type Counters struct {
 	// AppendLatency counts acknowledged appends per bucket, not cumulatively. The last is unbounded.
 	AppendLatency          [len(LatencyBounds) + 1]int64 `json:"append_latency"`
 	AppendLatencySum       time.Duration                 `json:"append_latency_sum_ns"`
+	SlowAppendCount        int64                         `json:"slow_append_count"` // above the latency target
 	CheckpointInstallCount int64                         `json:"checkpoint_install_count"`
 	LeaderWithGapCount     int64                         `json:"leader_with_gap_count"`
 	DamagedRangeCount      int64                         `json:"damaged_range_count"`
@@ -46,8 +47,11 @@ func (t *Traffic) Add(other Traffic) {
 	t.Bytes += other.Bytes
 }
 
-func (c *Counters) ObserveAppend(appended Traffic, latency time.Duration) {
+func (c *Counters) ObserveAppend(appended Traffic, latency, latencyTarget time.Duration) {
 	c.AppendCount++
+	if latency > latencyTarget {
+		c.SlowAppendCount++
+	}
 	c.RecordCount += appended.RecordCount
 	c.AppendBytes += appended.Bytes
 	c.AppendLatencySum += latency

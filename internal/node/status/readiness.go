@@ -3,6 +3,7 @@ package status
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"pacelog/internal/controller"
@@ -74,9 +75,11 @@ func (r *Reporter) findReadinessObstacle() string {
 		return "the node is catching up: it has not loaded the current catalog"
 	case r.Rollback.MayRestartAsCopy():
 		return "the node is catching up: its data directory is not confirmed yet"
+	case r.isMetadataLearnerBehind():
+		return "the node is catching up: its replica of the metadata group is not in step"
 	}
 	if readyCount, requiredCount := r.countReadyReplicas(); readyCount != requiredCount {
-		return fmt.Sprintf("the node is catching up: %d of %d replicas are in step", readyCount, requiredCount)
+		return fmt.Sprintf("the node is catching up: %d of %d %s", readyCount, requiredCount, replicaCountSuffix)
 	}
 	for _, id := range r.lostVoters.unverified {
 		switch placement := r.Metadata.GetCatalog().Groups[id]; {
@@ -88,6 +91,20 @@ func (r *Reporter) findReadinessObstacle() string {
 		}
 	}
 	return ""
+}
+
+// replicaCountSuffix ends the NotReadyReason of a node that only waits for replicas, in release 0.3.0 too.
+const replicaCountSuffix = "replicas are in step"
+
+// HasObstacleBesidesReplicas reports whether the node is unready for a reason that no move to it explains.
+func (r *Report) HasObstacleBesidesReplicas() bool {
+	return r.NotReadyReason != "" && !strings.HasSuffix(r.NotReadyReason, replicaCountSuffix)
+}
+
+// isMetadataLearnerBehind needs a leader: an outage of the metadata group must not make every node unready.
+func (r *Reporter) isMetadataLearnerBehind() bool {
+	g := r.Groups.FindGroup(ids.MetadataGroup)
+	return g != nil && g.Placement != nil && !slices.Contains(g.Placement.Voters, r.Config.ID) && g.GetLeader() != ids.NoNode && !g.IsInStep()
 }
 
 // countReadyReplicas requires the replicas that are placed on this node, and those that vote until they have moved.
