@@ -9,6 +9,21 @@ groups:
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} have no leader"
           description: A group has lost its majority, or this node is cut off. Run pacelog cluster status.
+      - alert: PacelogGroupsOffline
+        # Every node counts every group, so this needs no running replica.
+        expr: max by (job) (pacelog_cluster_groups_leaderless) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups have no reachable leader"
+          description: All of a group's nodes may be down. Run pacelog cluster status.
+      - alert: PacelogClusterDown
+        expr: count by (job) (up{job="pacelog"}) unless on (job) pacelog_node_responsive == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "None of the {{ $value }} nodes answers"
+          description: Every node is down, or Prometheus can no longer reach them or log in.
       - alert: PacelogAppendsFailing
         # Over the cluster, because a failure may move with the leadership.
         expr: max by (job, cause) (pacelog_appends_failing{cause!~"producer_error|short_timeout|old_retry"}) > 0
@@ -18,8 +33,12 @@ groups:
           summary: "Appends are refused, stalled or not committed: {{ $labels.cause }}"
           description: pacelog cluster status names the groups, the nodes and the reason.
       - alert: PacelogAppendLatencyHigh
+        # The quantile is interpolated within a bucket, so it decides only for nodes of release 0.3.0.
         expr: >-
-          histogram_quantile(0.99, rate(pacelog_append_duration_seconds_bucket[2m])) > pacelog_latency_target_seconds
+          histogram_quantile(0.99, rate(pacelog_append_duration_seconds_bucket[2m]))
+          and rate(pacelog_appends_slow_total[2m]) / rate(pacelog_appends_total[2m]) > 0.01
+          or histogram_quantile(0.99, rate(pacelog_append_duration_seconds_bucket[2m])) > pacelog_latency_target_seconds
+          unless pacelog_appends_slow_total
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -35,9 +54,13 @@ groups:
           summary: "{{ $labels.instance }} refuses {{ $value | humanizePercentage }} of appends"
           description: The node is overloaded or its disk is full. pacelog cluster status gives the reason.
       - alert: PacelogRecordsDropped
+        # A series starts with its first drop. One that only a failed scrape has interrupted is not new.
         expr: >-
           increase(pacelog_kafka_dropped_records_total[5m]) > 0
-          or (pacelog_kafka_dropped_records_total unless pacelog_kafka_dropped_records_total offset 5m) > 0
+          or (last_over_time(pacelog_kafka_dropped_records_total[5m]) unless pacelog_kafka_dropped_records_total offset 5m) > 0
+          unless (last_over_time(pacelog_kafka_dropped_records_total[5m])
+          == last_over_time(pacelog_kafka_dropped_records_total[1d] offset 5m)
+          unless on (job, instance) up offset 5m == 1)
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} dropped records that were sent with acks=0"
@@ -99,7 +122,8 @@ groups:
           description: No live replica holds the missing range, or the disk lacks space. Run pacelog group describe.
       - alert: PacelogLeadershipUnstable
         expr: >-
-          sum by (job) (increase(pacelog_leader_changes_total[15m])) / sum by (job) (pacelog_groups_led) > 3
+          sum by (job) (increase(pacelog_leader_changes_total[15m]))
+          / (max_over_time(sum by (job) (pacelog_groups_led)[15m:1m]) > 0) > 3
           unless on (job) pacelog_maintenance == 1
         labels: {severity: warning}
         annotations:

@@ -138,3 +138,49 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="PacelogCertificateExpiring",alertstate="firing"})', eval_time: 5m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="PacelogCertificateExpiring",alertstate="firing"})', eval_time: 15m, exp_samples: [{value: 1}]}
+  - name: PacelogGroupsOffline
+    interval: 1m
+    input_series:
+      - {series: 'pacelog_cluster_groups_leaderless{job="pacelog",instance="a"}', values: 0 1 0 0 1+0x10}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogGroupsOffline",alertstate="firing"})', eval_time: 2m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogGroupsOffline",alertstate="firing"})', eval_time: 6m, exp_samples: [{value: 1}]}
+  - name: PacelogClusterDown
+    interval: 1m
+    input_series:
+      - {series: 'up{job="pacelog",instance="a"}', values: 0+0x10}
+      - {series: 'up{job="pacelog",instance="b"}', values: 1+0x3 0+0x6}
+      - {series: 'pacelog_node_responsive{job="pacelog",instance="b"}', values: 1+0x3 stale}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogClusterDown",alertstate="firing"})', eval_time: 3m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogClusterDown",alertstate="firing"})', eval_time: 6m, exp_samples: [{value: 1}]}
+  - name: PacelogRecordsDropped after a failed scrape
+    interval: 1m
+    input_series:
+      - {series: 'up{job="pacelog",instance="a"}', values: 1 1 1 0 1+0x20}
+      - {series: 'pacelog_kafka_dropped_records_total{job="pacelog",instance="a"}', values: _ 1 1 stale 1+0x6 2+0x5}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogRecordsDropped",alertstate="firing"})', eval_time: 1m, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname="PacelogRecordsDropped",alertstate="firing"})', eval_time: 3m, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname="PacelogRecordsDropped",alertstate="firing"})', eval_time: 8m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogRecordsDropped",alertstate="firing"})', eval_time: 12m, exp_samples: [{value: 1}]}
+  - name: PacelogAppendLatencyHigh with a target inside a bucket
+    interval: 1m
+    input_series:
+      - {series: 'pacelog_append_duration_seconds_bucket{job="pacelog",instance="a",le="0.1"}', values: 0+0x41}
+      - {series: 'pacelog_append_duration_seconds_bucket{job="pacelog",instance="a",le="0.25"}', values: 0+100x41}
+      - {series: 'pacelog_append_duration_seconds_bucket{job="pacelog",instance="a",le="+Inf"}', values: 0+100x41}
+      - {series: 'pacelog_appends_total{job="pacelog",instance="a"}', values: 0+100x41}
+      - {series: 'pacelog_appends_slow_total{job="pacelog",instance="a"}', values: 0+0x20 5+5x20}
+      - {series: 'pacelog_latency_target_seconds{job="pacelog",instance="a"}', values: 0.2+0x41}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogAppendLatencyHigh",alertstate="firing"})', eval_time: 19m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogAppendLatencyHigh",alertstate="firing"})', eval_time: 30m, exp_samples: [{value: 1}]}
+  - name: PacelogLeadershipUnstable without leaders
+    interval: 1m
+    input_series:
+      - {series: 'pacelog_leader_changes_total{job="pacelog",instance="a"}', values: 0+0x5 10+0x10}
+      - {series: 'pacelog_groups_led{job="pacelog",instance="a"}', values: 100+0x7 1 0+0x8}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogLeadershipUnstable",alertstate="firing"})', eval_time: 8m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogLeadershipUnstable",alertstate="firing"})', eval_time: 12m, exp_samples: []}

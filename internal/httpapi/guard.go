@@ -17,8 +17,12 @@ import (
 // guardRequests applies the checks that precede routing.
 func (s *Server) guardRequests(router http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if getConnection(r).isExcess {
+		isExcess := getConnection(r).isExcess
+		if isExcess {
 			w.Header().Set("Connection", "close")
+		}
+		// A node at its limit is neither dead nor unresponsive.
+		if isExcess && r.URL.Path != "/healthz" && r.URL.Path != "/metrics" {
 			s.writeError(w, r, newError(errConnectionLimit, "this node has reached its limit of %d HTTP connections", s.config.Limits.MaxConnections))
 		} else if failure := s.checkHost(r); failure != nil {
 			s.writeError(w, r, failure)

@@ -56,7 +56,7 @@ func TestTruncatedBodyIsNotAppended(t *testing.T) {
 }
 
 func TestConnectionLimitIsExplainedAndRecovers(t *testing.T) {
-	const request = "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n"
+	const request = "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n"
 	server := newFakeCluster(t).startServer(1, Config{Limits: Limits{MaxConnections: 1}})
 	first := server.openSocket(request)
 	readSocketResponse(t, first).requireOK()

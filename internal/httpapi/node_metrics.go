@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"pacelog/internal/appendhealth"
+	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/storage/iosched"
@@ -38,7 +39,21 @@ func (c nodeCollector) collectReport(sink metricSink) *node.Report {
 	catalog := c.server.node.GetCatalog()
 	sink.addGauge("latency_target_seconds", "The append latency that background work must preserve at p99.", catalog.Settings.LatencyTarget.Seconds())
 	sink.addGauge("maintenance", "1 if the cluster is in maintenance mode.", convertBool(catalog.Settings.Maintenance))
+	sink.addGauge("cluster_groups_leaderless", "Groups of the whole cluster for which this node knows no leader.", float64(c.countLeaderlessGroups(catalog)))
 	return report
+}
+
+// countLeaderlessGroups includes the groups without a running replica, which nobody else can report.
+func (c nodeCollector) countLeaderlessGroups(catalog *controller.Catalog) (groupCount int) {
+	if self := catalog.Nodes[c.server.node.GetID()]; self != nil && self.State == controller.NodeDecommissioned {
+		return 0
+	}
+	for id := range catalog.Groups {
+		if c.server.node.GetGroupView(id).Leader == ids.NoNode {
+			groupCount++
+		}
+	}
+	return groupCount
 }
 
 type metricSink chan<- prometheus.Metric
@@ -125,6 +140,7 @@ func hasLaggingVoter(replica *node.ReplicaReport) bool {
 
 func (s metricSink) addTraffic(counters *node.Counters) {
 	s.addCounter("appends_total", "Batches acknowledged by this node as leader.", counters.AppendCount)
+	s.addCounter("appends_slow_total", "Acknowledged batches that took longer than latency.target.", counters.SlowAppendCount)
 	s.addCounter("append_records_total", "Records acknowledged by this node as leader.", counters.RecordCount)
 	s.addCounter("append_bytes_total", "Bytes acknowledged by this node as leader.", counters.AppendBytes)
 	s.addCounter("append_duplicates_total", "Retries that were recognized and not written again.", counters.DuplicateCount)

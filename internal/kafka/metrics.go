@@ -37,8 +37,9 @@ type metrics struct {
 	droppedRecords    *prometheus.CounterVec
 	logRate           *rate.Limiter
 
-	mutex        sync.Mutex
-	clientLabels map[string]struct{}
+	mutex          sync.Mutex
+	clientLabels   map[string]struct{}
+	unscrapedDrops map[string]int // by client label
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -53,10 +54,16 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		requests: newCounter("pacelog_kafka_requests_total", "api", "Kafka requests received."),
 		produceErrors: newCounter("pacelog_kafka_produce_errors_total", "error",
 			"Batches that were answered with a Kafka error."),
-		droppedRecords: newCounter("pacelog_kafka_dropped_records_total", "client_id",
-			"Records sent with acks=0 that were refused or whose outcome is unknown."),
-		logRate:      rate.NewLimiter(1, 20),
-		clientLabels: map[string]struct{}{},
+		droppedRecords: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "pacelog_kafka_dropped_records_total",
+			Help: "Records sent with acks=0 that were refused or whose outcome is unknown, here or on a peer just before it stopped.",
+		}, []string{"client_id"}),
+		unscrapedDrops: map[string]int{},
+		logRate:        rate.NewLimiter(1, 20),
+		clientLabels:   map[string]struct{}{},
+	}
+	if registerer != nil {
+		registerer.MustRegister(droppedRecordsCollector{m})
 	}
 	m.produceRequests = m.requests.WithLabelValues("Produce")
 	return m
@@ -76,6 +83,7 @@ func (m *metrics) countDroppedRecords(clientID string, recordCount int) {
 		label = "other"
 	}
 	m.clientLabels[label] = struct{}{}
-	m.mutex.Unlock()
+	m.unscrapedDrops[label] += recordCount
 	m.droppedRecords.WithLabelValues(label).Add(float64(recordCount))
+	m.mutex.Unlock()
 }

@@ -147,6 +147,7 @@ func (s *server) resign(n *node.Node, kafkaServer *kafka.Server) {
 	}
 	if len(n.GetCatalog().Nodes) > 1 {
 		kafkaServer.WaitForRedirects(ctx, redirectQuietPeriod)
+		handOverDrops(n, kafkaServer)
 	}
 }
 
@@ -189,6 +190,7 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 		kafkaConfig.Authenticator, httpConfig.Authenticator = authenticator, authenticator
 	}
 	kafkaServer := kafka.NewServer(kafkaConfig)
+	s.acceptDrops(n, kafkaServer)
 	adminService := admin.New(n, kafkaServer)
 	go watchStorage(ctx, s.config.DataDirectory, logger, adminService.SetStorageWarnings)
 	adminService.PublishKafkaListener(s.config.describeKafkaListener())

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"pacelog/internal/storage/vfs"
 )
@@ -73,6 +74,16 @@ func (f dataFile) readHeaders() (headers [slotCount]*header, err error) {
 		}
 	}
 	return headers, nil
+}
+
+// areSlotsWritten tells damage from a power loss before the file's first sync, which leaves a slot blank.
+func (f dataFile) areSlotsWritten() bool {
+	data, err := f.read(0, dataPosition)
+	if err != nil || len(data) < slotCount*vfs.Alignment {
+		return false
+	}
+	isWritten := func(slot []byte) bool { return slices.Max(slot[:vfs.Alignment]) != 0 }
+	return isWritten(data) && isWritten(data[vfs.Alignment:])
 }
 
 // loadHeader returns the newest valid header.

@@ -127,8 +127,10 @@ func (l *storeLoader) loadManifest() error {
 func (l *storeLoader) loadSegment(id int64) error {
 	var loaded *header
 	var invalid []Range
+	var isOverwritten bool
 	err := l.useSegment(id, &l.usage, func(file dataFile) (err error) {
 		if loaded, err = file.loadHeader(); err != nil || loaded.pendingPosition == 0 {
+			isOverwritten = errors.Is(err, vfs.ErrDamaged) && file.areSlotsWritten()
 			return err
 		}
 		if invalid, err = file.findInvalidPending(loaded); err != nil {
@@ -141,7 +143,10 @@ func (l *storeLoader) loadSegment(id int64) error {
 	file := l.files[id]
 	isSkipped := l.options.SkipsUnreadableFiles && vfs.IsMediaError(err) && l.hasBadSector(id)
 	if isSkipped {
-		l.skippedIDs, l.lastDamage = append(l.skippedIDs, id), Damage{Path: l.getPath(id, segmentSuffix)}
+		l.skippedIDs = append(l.skippedIDs, id)
+	}
+	if isSkipped || isOverwritten && file == nil {
+		l.lastDamage = Damage{Path: l.getPath(id, segmentSuffix)}
 		l.damageCount++
 	}
 	if isSkipped || errors.Is(err, vfs.ErrDamaged) || err == nil && loaded.isEmpty() {
