@@ -172,3 +172,6 @@ func (n *Node) RecoverGroup(request RecoveryRequest, done func(error)) {
 
 // GetSnapshots returns the node's side of a backup or restore. Its methods are safe to call from any goroutine.
 func (n *Node) GetSnapshots() *snapshots.Service { return &n.snapshots }
+
+// NoteDuplicateNode reports the refusal of a new server that has a member's node ID. Any goroutine may call it.
+func (n *Node) NoteDuplicateNode(refusal error) { n.status.NoteDuplicateNode(refusal) }

@@ -106,6 +106,7 @@ func (s *server) runNode(ctx context.Context) error {
 		return err
 	}
 	network.WatchForeignNodes(n.NoteForeignNode)
+	network.WatchDuplicateNodes(n.NoteDuplicateNode)
 	kafkaServer, frontEndErrs, closeFrontEnds := s.startFrontEnds(n, eventLoop, listeners)
 	logger.Info("serving", "node", config.NodeID, "rack", config.Rack, "version", version.Get(), "tls", s.certificates != nil,
 		"kafka", config.AdvertisedKafkaAddress, "peer", config.AdvertisedPeerAddress, "http", config.AdvertisedHTTPAddress)

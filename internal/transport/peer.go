@@ -28,6 +28,7 @@ type peer struct {
 	// mismatch is the error of the latest dial, if it wraps errForeignCluster or errIncompatibleProtocol.
 	mismatch      error
 	hasDialFailed bool
+	claim         idClaim
 	// lostSerial identifies a lost Control connection until HandleRefusal or the next connection. It is 0 otherwise.
 	lostSerial uint64
 	lanes      [LaneCount]laneSlot
@@ -94,6 +95,9 @@ func (t *TCP) checkConnectionLocked(c *connection) error {
 		return fmt.Errorf("the processes at %s and %s both have node ID %d", t.config.AdvertisedAddress, remote.address, remote.node)
 	}
 	p := t.ensurePeer(remote.node)
+	if err := t.checkIDClaim(p, remote); err != nil {
+		return err
+	}
 	if control := p.lanes[Control].connection; control != nil && remote.process != p.process &&
 		(p.isTimeoutSuspended || t.getTime()-time.Duration(control.lastFrameTime.Load()) < duplicateWindow) {
 		return fmt.Errorf("the process at %s claims node ID %d, which the running process at %s has",

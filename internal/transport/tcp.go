@@ -37,12 +37,13 @@ type TCPConfig struct {
 
 // TCP implements Network with one connection per peer and lane, which carries both directions.
 type TCP struct {
-	config         TCPConfig
-	process        uint64
-	startTime      time.Time
-	cluster        atomic.Uint64
-	clusterVersion atomic.Int64
-	onForeignNode  atomic.Pointer[func(ids.Node)]
+	config          TCPConfig
+	process         uint64
+	startTime       time.Time
+	cluster         atomic.Uint64
+	clusterVersion  atomic.Int64
+	onForeignNode   atomic.Pointer[func(ids.Node)]
+	onDuplicateNode atomic.Pointer[func(error)]
 	// openContext ends when Close begins, and connectionContext when Close has flushed.
 	openContext, connectionContext context.Context
 	stopOpen, stopConnections      context.CancelFunc

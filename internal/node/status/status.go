@@ -16,6 +16,7 @@ type Reporter struct {
 
 	lostVoters       lostVoterCheck
 	foreignNodeTimes map[ids.Node]time.Duration
+	duplicate        duplicateNode
 }
 
 // Init must precede any other call.
