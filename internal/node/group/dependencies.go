@@ -24,6 +24,7 @@ type Dependencies struct {
 type WAL interface {
 	AddBaseBytes(byteCount int64)
 	AddOmittedBytes(byteCount int)
+	AddStalledBytes(byteCount int64)
 	AddSyncWaiter(waiter walwriter.SyncWaiter)
 	BeginRecord(kind byte, id uint64) *wire.Writer
 	EndRecord(isLazy bool) (size int)

@@ -44,6 +44,8 @@ type Group struct {
 	isDirty         bool
 	rebaseShare     float64
 	baseBytes       int
+	stalledBytes    int // uncommitted in the latest base, if nothing had committed since the one before
+	baseCommitIndex uint64
 	waitingSequence uint64
 	// basePin, unless zero, is a base that replaces the pin once the batches below baseOffset are durable.
 	basePin    walwriter.Pin

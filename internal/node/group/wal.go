@@ -57,7 +57,12 @@ func (g *Group) movePin(pin walwriter.Pin) {
 
 func (g *Group) setBaseBytes(size int) {
 	g.table.WAL.AddBaseBytes(int64(size - g.baseBytes))
-	g.baseBytes = size
+	stalledBytes := 0
+	if size > 0 && g.baseBytes > 0 && g.baseCommitIndex == g.GetCommitIndex() {
+		stalledBytes = g.GetUncommittedBytes()
+	}
+	g.table.WAL.AddStalledBytes(int64(stalledBytes - g.stalledBytes))
+	g.baseBytes, g.stalledBytes, g.baseCommitIndex = size, stalledBytes, g.GetCommitIndex()
 }
 
 // HandleWALSync implements walwriter.SyncWaiter.

@@ -28,7 +28,7 @@ func (w *Writer) GetTargetBytes() int64 {
 	if w.isDiskFull {
 		return min(target, fullDiskFileCount*w.Limits.WALGeometry.FileBytes) + 2*w.baseBytes
 	}
-	return target + 4*w.baseBytes
+	return target + 4*(w.baseBytes+w.stalledBytes)
 }
 
 // GetPressure returns how close a lagging flush is to stopping appends, from 0 to 1.
@@ -74,6 +74,10 @@ func (w *Writer) UpdateLimits(oldestPin Pin, unsyncedBytes int64, isDiskFull boo
 func (w *Writer) MoveNodePin() { w.nodePin = w.GetOpenPin() }
 
 func (w *Writer) AddBaseBytes(byteCount int64) { w.baseBytes += byteCount }
+
+// AddStalledBytes counts entries that every base repeats for lack of a quorum. They stretch the target, or each
+// such base would make the next one due.
+func (w *Writer) AddStalledBytes(byteCount int64) { w.stalledBytes += byteCount }
 
 // AddSkippedBytes counts entries that bypassed the log as written, which bounds their memory and schedules their
 // syncs in the same way.

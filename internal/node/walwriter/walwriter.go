@@ -40,6 +40,7 @@ type Writer struct {
 	nodePin        Pin
 	oldestPin      Pin
 	baseBytes      int64 // total size of the replicas' latest bases
+	stalledBytes   int64
 	byteRate       load.RateMeter
 	recentRate     load.RateMeter // follows a new load within a tick, whereas byteRate needs up to two seconds
 	// allowedBytes is the size from which the log is a backlog. It follows a falling target only as the log shrinks.
