@@ -10,7 +10,7 @@ import (
 	"pacelog/internal/batch"
 )
 
-// From a memory limit of about 2 GiB, the uncommitted entries can exceed the WAL's target.
+// Limits.UncommittedBytes can exceed the WAL's target, which is capped. An idle node writes about a page per second.
 func TestUncommittedEntriesAreNotRewrittenForEver(t *testing.T) {
 	s := newScenario(t)
 	value := make([]byte, 64<<10)
@@ -24,5 +24,5 @@ func TestUncommittedEntriesAreNotRewrittenForEver(t *testing.T) {
 	require.Greater(t, s.leader.getGroup().GetUncommittedBytes(), len(value))
 	before := s.leader.fs.GetUsage().WrittenBytes
 	s.runFor(time.Minute)
-	require.Less(t, s.leader.fs.GetUsage().WrittenBytes-before, int64(len(value)))
+	require.Less(t, s.leader.fs.GetUsage().WrittenBytes-before, int64(8*len(value)))
 }

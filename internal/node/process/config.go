@@ -107,7 +107,7 @@ func NewLimits(memoryBytes int64) Limits {
 		Segments:       segments,
 		WALTargetBytes: min(memoryBytes/10, 256<<20), WALLimitBytes: min(memoryBytes/4, 640<<20),
 		UnsyncedBytes: min(memoryBytes/5, 512<<20),
-		WALQueueBytes: min(memory/16, 64<<20), UncommittedBytes: memory / 16, TailBytes: memory / 8,
+		WALQueueBytes: min(memory/16, 64<<20), UncommittedBytes: min(memory/16, 512<<20), TailBytes: memory / 8,
 		ColdReadBytes: memory / 32, CompactionBytes: memory / 16, ProducerBytes: memory / 4,
 		CompactionAllowanceBytes: 128 << 20,
 		UnmeasuredBytes:          128 << 20,

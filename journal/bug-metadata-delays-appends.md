@@ -1,0 +1,11 @@
+# Metadata delays its connection's appends (open)
+
+**Found by:** the model that wrote the code, which listed it in this journal.
+
+**Symptom:** They wait up to 2 s when the leaders are alive but cannot confirm the topic.
+
+**Cause:** Kafka answers in order, and an unconfirmed topic ID could be that of a deleted topic.
+
+**Fix:** None. A shorter timeout would never confirm a topic over a slow link.
+
+**Test:** `TestUnconfirmableTopicDelaysAProducingConnectionBriefly`, an expected failure.
