@@ -129,7 +129,12 @@ func TestRepairUnderALeaderRebuildsLostProducerFiles(t *testing.T) {
 	c.runFor(10 * time.Second)
 	request := RecoveryRequest{Group: testGroup, KeepsMembership: true, AbandonsProducers: true}
 	c.awaitCall(func(done func(error)) { c.findLeader().node.RecoverGroup(request, done) })
-	expectedtest.RequireFailure(t, c.checkRetryWritesNothing(func() *AppendRequest { return c.buildRequest(0, "a") }), "written again")
+	require.NoError(t, c.checkRetryWritesNothing(func() *AppendRequest { return c.buildRequest(0, "a") }))
+	c.runFor(30 * time.Second) // the restored producer is evicted again
+	c.cutPower(c.findLeader())
+	c.runFor(10 * time.Second)
+	require.NoError(t, c.checkRetryWritesNothing(func() *AppendRequest { return c.buildRequest(0, "a") }))
+	require.NoError(t, c.sendRequest(c.findLeader(), c.buildRequest(1, "b")))
 }
 
 func TestResendInANewEpochIsWrittenOnce(t *testing.T) {

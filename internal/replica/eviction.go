@@ -188,6 +188,11 @@ func (r *Replica) findCommitted(key producerKey) (*producer, error) {
 	if record == nil {
 		return nil, err
 	}
+	return r.decodeCommitted(record)
+}
+
+// decodeCommitted returns the part of record that the log still has, or nil.
+func (r *Replica) decodeCommitted(record *producerstore.Record) (*producer, error) {
 	p, err := decodeEvicted(record)
 	if err != nil {
 		return nil, err
@@ -206,6 +211,10 @@ func (r *Replica) proposeRestore(known *producer) {
 	if known == nil || known.getLastOffset() >= r.proposedEviction.bound {
 		return
 	}
+	r.proposeProducerState(known)
+}
+
+func (r *Replica) proposeProducerState(known *producer) {
 	var w wire.Writer
 	known.encodeWhole(&w)
 	entry := raft.Entry{Kind: entryRestore, Data: w.Buffer}

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"pacelog/internal/raft"
@@ -72,6 +74,43 @@ func (r *Replica) getGenerationEnd(generation uint64) int64 {
 		}
 	}
 	return endOffset
+}
+
+// RestoreScannedProducers proposes the next producers of scanned of which the store has lost appends, and removes
+// them from scanned. The caller repeats it until isDone. It requires CanPropose.
+func (r *Replica) RestoreScannedProducers(scanned SharedState) (isDone bool, err error) {
+	const maxStepLength = 1024
+	table := &scanned.replica.producers
+	start := max(0, len(table.list)-max(0, maxStepLength-len(r.pendingProducers)))
+	loading := slices.DeleteFunc(table.list[start:], func(p *producer) bool {
+		restoreErr := r.restoreScannedProducer(p)
+		if restoreErr != nil && !errors.Is(restoreErr, ErrProducerLoading) {
+			err = restoreErr
+		}
+		return restoreErr == nil
+	})
+	table.list = table.list[:start+len(loading)]
+	return len(table.list) == 0, err
+}
+
+func (r *Replica) restoreScannedProducer(scanned *producer) error {
+	if r.producers.byKey[scanned.key] != nil || r.pendingProducers[scanned.key] != nil {
+		return nil
+	}
+	var surviving *producer
+	record, err := r.evicted.FindSurvivingRecord(scanned.key.toStoreKey())
+	if record != nil {
+		surviving, err = r.decodeCommitted(record)
+	}
+	switch {
+	case err != nil:
+		return err
+	case surviving == nil:
+		r.proposeProducerState(scanned)
+	case surviving.getLastOffset() < scanned.getLastOffset():
+		r.proposeProducerState(new(mergeProducers(*scanned, *surviving)))
+	}
+	return nil
 }
 
 // AbandonProducers gives up the gaps of the producer store. It first commits that the evicted producers may continue

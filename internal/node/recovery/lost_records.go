@@ -26,7 +26,7 @@ func (s *Service) repairGaps(g *group.Group, request Request, done func(error)) 
 	}
 	repairProducers := func() {
 		if request.AbandonsProducers {
-			s.Producers.RepairProducers(g, request.Donors, done)
+			s.repairProducerStore(g, request.Donors, done)
 		} else {
 			done(nil)
 		}

@@ -42,6 +42,32 @@ func (s *Service) collectProducers(
 	})
 }
 
+// repairProducerStore closes the gaps of a leader's producer store. What neither donors nor the log hold is given up.
+func (s *Service) repairProducerStore(g *group.Group, donors []producers.Donor, done func(error)) {
+	s.collectProducers(g, donors, nil, func(states []replica.SharedState, err error) {
+		if err != nil || len(states) == 0 {
+			done(err)
+			return
+		}
+		term := g.GetTerm()
+		s.WaitUntil(func() (isDone bool) {
+			if g.IsClosed || s.IsStopped() || !g.CanPropose() || g.GetTerm() != term {
+				err = nodeerr.ErrNotLeader
+				return true
+			}
+			isDone, err = g.RestoreScannedProducers(states[0])
+			g.RequestFlush()
+			return isDone || err != nil
+		}, func() {
+			if err != nil {
+				done(err)
+			} else {
+				s.Producers.RepairProducers(g, nil, done)
+			}
+		})
+	})
+}
+
 // scanSequences adds the stored blocks from startOffset on to state, in one job per read.
 func (s *Service) scanSequences(g *group.Group, startOffset int64, state replica.SharedState, done func(error)) {
 	if g.IsClosed || s.IsStopped() {

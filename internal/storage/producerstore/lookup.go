@@ -49,10 +49,18 @@ func (s *Store) FindRecord(key Key) (*Record, error) {
 }
 
 func (s *Store) findNewest(key Key) (*Record, error) {
-	switch known := s.lookups[key]; {
-	case s.isClosed, s.HasGaps() && s.isLoaded:
+	if s.HasGaps() && s.isLoaded {
 		return nil, ErrIncomplete
-	case s.HasGaps(), known != nil && known.endTime == 0:
+	}
+	return s.FindSurvivingRecord(key)
+}
+
+// FindSurvivingRecord returns the newest record of key that the store holds, or nil. A gap may hide a newer one.
+func (s *Store) FindSurvivingRecord(key Key) (*Record, error) {
+	switch known := s.lookups[key]; {
+	case s.isClosed:
+		return nil, ErrIncomplete
+	case s.HasGaps() && !s.isLoaded, known != nil && known.endTime == 0:
 		return nil, ErrLoading
 	case known != nil:
 		known.useTime = s.host.Now()
