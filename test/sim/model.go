@@ -249,7 +249,7 @@ func (c *cluster) recordLeaderChange(m *groupModel, change replica.LeaderChange)
 	isForced := c.profile.forcesTransfers &&
 		(change.Cause.Reason == leadership.ReasonOperator || change.Cause.Reason == raft.ReasonHigherTerm)
 	isVoluntary := slices.Contains(voluntaryReasons, change.Cause.Reason) || isFullDiskCause(change.Cause)
-	isUnexplained := !c.hasRecentFault()
+	isUnexplained := !c.hasRecentFault() && !c.catalog.IsDeleted(m.id) // replicas learn of a deletion one by one
 	if len(m.changes) < 3 || isForced || !isVoluntary && !isUnexplained {
 		return
 	}
