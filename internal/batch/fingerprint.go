@@ -34,6 +34,11 @@ type Fingerprints struct {
 	MayHaveStableTimestamps bool
 }
 
+// ComparesTimestamps reports whether a batch with other timestamps than the stored one may be new.
+func (f Fingerprints) ComparesTimestamps() bool {
+	return f.HasStableTimestamps || f.MayHaveStableTimestamps
+}
+
 // MayShareFirstRecord reports whether the two batches may start with the same record.
 func (f Fingerprint) MayShareFirstRecord(other Fingerprint) bool {
 	return !f.IsComparableWith(other) || (f^other)&(1<<firstRecordBits-1) == 0

@@ -60,12 +60,13 @@ func TestTimestampsAreIgnoredOnlyForSarama(t *testing.T) {
 		timeoutMillis         int32
 		isStable, mayBeStable bool
 	}{
-		{"", 7, 30_000, false, true}, {"", 11, 10_000, true, false}, {"kgo", 7, 10_000, true, false}, {"gateway", 11, 10_000, true, false},
+		{"", 7, 30_000, false, true}, {"", 11, 10_000, true, false}, {"kgo", 11, 1000, true, false},
+		{"gateway", 11, 10_000, true, false}, {"gateway", 11, 1000, false, true},
 		{"", 7, 10_000, false, false}, {"sarama", 7, 30_000, false, false}, {"sarama", 11, 30_000, false, false},
 	} {
 		c := h.connect()
 		if test.softwareName != "" {
-			exchange[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: test.softwareName, ClientSoftwareVersion: "1"})
+			exchange[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: test.softwareName, ClientSoftwareVersion: "v1.20.7"})
 		}
 		request := newProduce(test.version, testTopic, 0, buildBatch(10))
 		request.TimeoutMillis = test.timeoutMillis

@@ -3,6 +3,7 @@ package kafka
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"time"
 
 	"pacelog/internal/batch"
@@ -56,19 +57,30 @@ func (p *produce) prepareBatch(records batch.Batch, config *controller.TopicConf
 // unrestrictedConfig accepts every batch that any topic does.
 var unrestrictedConfig = controller.TopicConfig{MaxMessageBytes: batch.MaxBytes}
 
+// sequenceReusingSoftware matches franz-go before 1.22, which gives a cancelled batch's sequences to new records.
+var sequenceReusingSoftware = regexp.MustCompile(`^kgo v?1\.(1?\d|2[01])\.`)
+
+// goClientTimeoutMillis is the default timeout of a Produce request in franz-go and sarama.
+const goClientTimeoutMillis = 10_000
+
 // classifyTimestamps tells whether other timestamps mean other records; see batch.Fingerprints. It precedes the
-// validation of records. KafkaJS, which has no flexible version, takes the time again for each attempt unless the
-// application sets it. sarama does so for some attempts only, so its resend shows nothing.
+// validation of records. By default, a resend decides. That misjudges two clients: franz-go before 1.22 may replace a
+// refused batch, and sarama takes the time again after a lost response but not after a refusal.
 func (p *produce) classifyTimestamps(records batch.Batch) (isStable, mayBeStable bool) {
-	switch library := p.connection.library; {
-	case library == Sarama || p.clientID == string(Sarama) || len(records) < batch.HeaderBytes:
-		return false, false
-	case library != "" || p.header.version >= 9:
+	c := p.connection
+	mayBeGoClient := c.library == "" && p.timeoutMillis == goClientTimeoutMillis
+	switch {
+	case c.library == Java || c.library == Librdkafka: // their retries need no read of the log
 		return true, false
+	case c.library == Sarama || p.clientID == string(Sarama) || len(records) < batch.HeaderBytes:
+		return false, false
+	case p.header.version >= 9:
+		// franz-go up to 1.20 names itself only on its first connection, and an application can rename it.
+		isStable = !c.namesOtherSoftware || mayBeGoClient
+		return isStable, !isStable
 	}
 	// Before 1.46, sarama may omit ApiVersions. Before 1.45.1, it leaves the maximum timestamp unset.
-	const saramaTimeoutMillis = 10_000
-	return false, records.GetMaxTimestamp() >= 0 && p.timeoutMillis != saramaTimeoutMillis
+	return false, records.GetMaxTimestamp() >= 0 && !mayBeGoClient
 }
 
 // reserveExpansion covers a decompressed batch. The request already holds memory, so it may not wait for more.

@@ -52,6 +52,14 @@ func TestResendShowsWhetherTimestampsAreStable(t *testing.T) {
 	})
 }
 
+func TestStableTimestampsAreComparedWithABatchOfAnUnclassifiedConnection(t *testing.T) {
+	c := newScenario(t).connectProducer()
+	require.NoError(t, c.sendUnclassified(c.buildRequest(0, "open")))
+	event := c.openAnother().buildRequest(0, "open")
+	event.Fingerprint.HasStableTimestamps = true
+	require.ErrorIs(t, c.sendRequest(c.leader, event), replica.ErrSequenceReused)
+}
+
 func TestRefusalBySettingsAppliesOnlyToUnstoredBatches(t *testing.T) {
 	runAtEachVersion(t, func(t *testing.T, s *scenario) {
 		c := s.connectProducer()

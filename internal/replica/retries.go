@@ -81,7 +81,8 @@ func (r *Replica) needsComparison(known *producer, p *Proposal, sequence int64) 
 	case p.Named != nil:
 		return stored.offset < r.state.NextOffset
 	}
-	return p.Fingerprint.MayHaveStableTimestamps || kafkaCheck(stored.check).getFingerprint()&batch.HashFlag == 0
+	fingerprint := kafkaCheck(stored.check).getFingerprint()
+	return fingerprint&batch.HashFlag == 0 || p.Fingerprint.ComparesTimestamps() && fingerprint != p.Fingerprint.TimedHash
 }
 
 func (r *Replica) isLost(stored rememberedAppend) bool {
