@@ -9,7 +9,8 @@
 **Fix:** While the list is full, every batch up to its highest sequence needs a resend, which a delayed copy never gets.
 From cluster version 4, the list drops its lowest sequence instead of its oldest.
 
-**Cost:** One retry for each of those batches. The rule covers 65,536 sequences, because it applies again whenever they
+**Cost:** One retry [per connection](bug-refusals-after-abandoned-batches.md). The rule covers 65,536 sequences, because it applies again whenever they
 wrap. Cluster version 2 stores no list.
 
-**Test:** `TestDelayedCopyOfAnAbandonedBatchIsNotWrittenAfterManyReuses`.
+**Test:** `TestDelayedCopyOfAnAbandonedBatchIsNotWrittenAfterManyReuses`. Expected failure:
+`TestDelayedCopyOfAnAbandonedBatchIsNotWrittenAtClusterVersion2`.

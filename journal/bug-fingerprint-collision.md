@@ -15,4 +15,4 @@ CRC decides, because true retries must still succeed.
 refused retriably while that fails.
 
 **Test:** `TestValuesWithEqualChecksumsAreNoRetry`, `TestRetryOfADeletedBatchNeedsAFingerprint`,
-`TestBatchDoesNotOvertakeARefusedOneWithAnEqualChecksum`.
+`TestBatchDoesNotOvertakeARefusedOneWithAnEqualChecksum`. Expected failure: `TestEqualChecksumOfADeletedBatchIsNoRetry`.

@@ -14,6 +14,6 @@ That client names itself only on its first connection to a node. A first attempt
 without ApiVersions, and missed that connection.
 
 **Cost:** A custom client that sends Produce version 9 or later without ApiVersions must keep its timestamps in a retry.
-For all other clients, equal content at a reused sequence remains a retry.
+For other clients, [a resend decides](bug-timestamps-of-unnamed-clients.md).
 
-**Test:** `TestStableTimestampsDistinguishEqualValues`, `TestTimestampsAreStableOnlyForClientsThatMayReuseSequences`.
+**Test:** `TestStableTimestampsDistinguishEqualValues`, `TestTimestampsAreIgnoredOnlyForSarama`.

@@ -14,6 +14,6 @@ outcome.
 The simulator showed that a leader whose catalog lacks the group must not give it: the topic may have been recreated.
 
 **Cost:** librdkafka pauses for 2 to 3 s. A client that reconnects for every retry still gets only the retriable error.
-If aiokafka changes its connection right after the failed message, its later messages fail.
+If aiokafka changes its connection right after the failed message, [one more batch fails](bug-permanent-gap-after-leader-change.md).
 
 **Test:** `TestSequenceGapThatDoesNotCloseGetsAFinalAnswer`, `TestResendSkipsOnlyTheSequencesThatItsClientHasGivenUp`.

@@ -6,9 +6,10 @@
 
 **Cause:** A released name's next owner started without any state.
 
-**Fix:** An append with the epoch, sequence and content of one of the name's last five is a duplicate. Any other starts
-the name anew, as before.
+**Fix:** An append with the epoch, sequence and content of one of the name's last five is refused if its user has the
+revoked one's name. Any other starts the name anew, as before. Calling it a duplicate
+[lost a new event](bug-released-name-false-duplicate.md).
 
-**Cost:** The next owner can confirm a guess of such an append.
+**Cost:** The re-created user can confirm a guess of such an append.
 
-**Test:** `TestRetryOfARevokedOwnersAppendIsADuplicate`.
+**Test:** `TestCopyOfARevokedOwnersAppendIsRefusedOnlyForTheSameUser`.

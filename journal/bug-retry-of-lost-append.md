@@ -10,7 +10,8 @@ in the log.
 **Fix:** From cluster version 4, the abandoned ranges are replicated state. Before it, the leader looks for the batch in
 the log. The retry is written again, or refused if a later append of its producer has survived.
 
-**Cost:** Before finalization, a named producer's retry may need a disk read. A loss from before finalization goes
-unnoticed once compaction has passed it, and for named producers also after finalization.
+**Cost:** A named producer's retry may need a disk read. A loss from before finalization goes
+unnoticed once compaction has passed it.
 
-**Test:** `TestRetryOfALostAppendIsWrittenAgain`.
+**Test:** `TestRetryOfALostAppendIsWrittenAgain`. Expected failure:
+`TestAppendLostBeforeFinalizationIsNotAcknowledgedAfterCompaction`.

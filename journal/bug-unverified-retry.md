@@ -12,7 +12,8 @@ nothing, and at cluster version 2 if their count matched.
 would never end. The simulator and the audit no longer accept a false duplicate.
 
 **Cost:** A true retry fails although it was written, if its batch is deleted, compacted or more than 16 MiB away, and
-is behind the last five or has no fingerprint. The simulator's Kafka client had to learn that final error.
+is behind the last five or has no fingerprint. The simulator and the audit accept that final error only
+for a batch that retention or compaction has passed.
 
 **Test:** `TestOldRetryWithoutAStoredBatchIsNoDuplicate`, `TestValuesWithEqualChecksumsAreNoRetry`,
 `TestRetryOfADeletedBatchNeedsAFingerprint`.
