@@ -84,6 +84,7 @@ func (c *cluster) recordRetention(m *groupModel, retention replica.Retention) {
 
 // recordAppendTime follows recordBatch. A batch that is dated too early would be deleted too early.
 func (c *cluster) recordAppendTime(m *groupModel, appendTime time.Duration) {
+	appendTime = min(appendTime, c.getTime()) // a batch exists when it commits, whatever a fast clock says
 	// A fast clock may have dated earlier batches later, but they are at least as old as this one.
 	for index := len(m.appendTimes) - 1; index >= 0 && m.appendTimes[index] > appendTime; index-- {
 		m.appendTimes[index] = appendTime
