@@ -16,11 +16,11 @@ A read that keeps failing with a media error, while a page near it is readable, 
 | File | What happens |
 |---|---|
 | Segment span or header | After 8 failures beside a readable page, the range is suspended: it is a gap, but stays in its file and the manifest until it is replaced, and is tried again every 5 s |
-| Segment header at startup | After 8 failed opens, and with another replica in step, the store opens without the file, which is deleted once the replica is in step |
+| Segment header at startup | After 8 failed opens, and with another replica in step, the store opens without the file, which is deleted once the replica is in step. Without another replica, it uses the readable slot |
 | Segment manifest | It is rebuilt after 8 failed opens |
 | Producer file | It is suspended after 4 failures, and tried again every 10 s |
 | WAL page, WAL manifest, identity | 8 failures between successful reads of another page count as a wrong checksum. If the page is needed, the data is quarantined |
-| A store without a readable page | It is a problem of the disk, so the leader hands over |
+| A store without a readable page | It is a problem of the disk, so a leader of at least a minute hands over |
 
 The scrubber skips only the file that it cannot read.
 
@@ -30,6 +30,9 @@ Suspending a file without any readable page beside it opened gaps whenever a who
 that.
 The simulator then found the same mistake in producer files. A model that had not written the fix had intact data quarantined by a
 2 s outage, because an unwritten page reads as zeros without the device (`TestReadableZerosDoNotShowThatTheDiskWorks`).
+It also made leaders flap with read errors on all nodes (`TestReadErrorsOnAllNodesChangeTheLeaderOncePerMinute`), kept a single replica's
+store closed (`TestStoreWithoutASourceOpensWithOneHeaderSlot`), and saw that a suspended segment's retained WAL files could be deleted
+(`TestSuspendedSegmentKeepsItsWALFiles`).
 
 ## Cost
 

@@ -192,14 +192,40 @@ func TestNodeRejoinsWithABadSectorOutsideItsStores(t *testing.T) {
 
 func TestLeaderThatCanReadNoSegmentHandsOver(t *testing.T) {
 	s := newScenarioWithFullSegments(t)
-	s.leader.fs.SetFaultHook(func(operation memfs.Operation, _ string) error {
-		if operation == memfs.Read {
-			return syscall.EIO
-		}
-		return nil
-	})
+	s.runFor(time.Minute)
+	s.leader.fs.SetFaultHook(failAllReads)
 	require.ErrorIs(t, s.readLocalOffset(s.leader, 2), ErrUnavailable)
 	s.runFor(20 * time.Second)
 	require.Len(t, readValues(t, s.findLeader().node, Linearizable, s.awaitCall), 301)
 	require.Zero(t, s.leader.getGroup().GetCoverage().DamageCount)
+}
+
+func failAllReads(operation memfs.Operation, _ string) error {
+	if operation == memfs.Read {
+		return syscall.EIO
+	}
+	return nil
+}
+
+func TestReadErrorsOnAllNodesChangeTheLeaderOncePerMinute(t *testing.T) {
+	s := newScenarioWithFullSegments(t)
+	s.runFor(time.Minute)
+	term := s.leader.getGroup().GetTerm()
+	for range 50 {
+		for _, m := range s.members {
+			m.fs.SetFaultHook(failAllReads)
+			require.ErrorIs(t, s.readLocalOffset(m, 2), ErrUnavailable)
+		}
+		s.runFor(time.Second)
+	}
+	require.LessOrEqual(t, s.leader.getGroup().GetTerm(), term+1)
+}
+
+func TestStoreWithoutASourceOpensWithOneHeaderSlot(t *testing.T) {
+	s := newScenarioWithFullSegments(t)
+	s.cutPower(s.leader, s.second)
+	s.restartWithBadPage(s.third, s.third.listFullSegments()[0], 0, new(true))
+	s.runFor(10 * time.Second)
+	require.Empty(t, s.third.getGroup().GetGaps())
+	require.Empty(t, s.third.node.health.GetDiskProblem())
 }

@@ -18,7 +18,7 @@ const (
 
 // survey is what all replicas need of retained files at one time.
 type survey struct {
-	// isComplete is false while a replica that a restart would find has no open store.
+	// isComplete is false while a replica that a restart would find has no open store, or an unread segment.
 	isComplete bool
 	files      []segment.Range // of the current WAL
 	// hasOtherWAL means that a store from the quarantine refers to the WAL of an earlier incarnation.
@@ -39,6 +39,7 @@ func (m *Manager) surveyStores() survey {
 			result.isComplete = false
 			continue
 		}
+		result.isComplete = result.isComplete && !store.GetCoverage().HasSkippedFiles
 		firstPendingFile = m.Flusher.GetFirstPendingFile(g, firstPendingFile)
 		if g.Config != nil && g.Config.Compact && g.Config.MaxCompactionLagMillis > 0 {
 			result.erasureLag = min(result.erasureLag, g.Config.MaxCompactionLagMillis)

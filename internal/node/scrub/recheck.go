@@ -3,6 +3,7 @@ package scrub
 import (
 	"time"
 
+	"pacelog/internal/leadership"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/stores"
 	"pacelog/internal/storage/iosched"
@@ -53,8 +54,9 @@ func (s *Scrubber) recheckStore(g *group.Group, store *segment.Store) {
 	state.isRechecking = true
 	s.Stores.RunStoreJob(g, iosched.ColdRead, stores.StepBytes, (*segment.Store).RecheckStep, func(err error) {
 		state.isRechecking = false // the store keeps the error, and reports damage in its coverage
-		if store.GetReadError() == nil {
-			s.Stores.NoteStoreError(g, "read", err) // an error that outlasts the recheck is one of the disk
+		// An error that outlasts the recheck is one of the disk. That moves leaders, and their successors may have it too.
+		if store.GetReadError() == nil && g.IsEstablishedLeader() && g.GetLeaderAge() >= leadership.MinLeaderAge {
+			s.Stores.NoteStoreError(g, "read", err)
 		}
 	})
 }

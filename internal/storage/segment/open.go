@@ -129,7 +129,12 @@ func (l *storeLoader) loadSegment(id int64) error {
 	var invalid []Range
 	var isOverwritten bool
 	err := l.useSegment(id, &l.usage, func(file dataFile) (err error) {
-		if loaded, err = file.loadHeader(); err != nil || loaded.pendingPosition == 0 {
+		loaded, err = file.loadHeader()
+		if vfs.IsMediaError(err) && l.options.SkipsUnreadableManifest && !l.options.SkipsUnreadableFiles {
+			// No other replica can supply the file. After a power loss, this slot may lack the last sync.
+			loaded, err = file.findReadableSlot(func(slot *header) bool { return !slot.isEmpty() }, err)
+		}
+		if err != nil || loaded.pendingPosition == 0 {
 			isOverwritten = errors.Is(err, vfs.ErrDamaged) && file.areSlotsWritten()
 			return err
 		}

@@ -17,7 +17,8 @@ type Options struct {
 	// OnCodecError, unless nil, is told of a columnar block that failed its verification and was stored with zstd.
 	// Both functions are called from any goroutine.
 	OnCodecError func(error)
-	// After a vfs.IsMediaError, Open fails unless these let it do without the small files, or without a segment.
+	// After a vfs.IsMediaError, Open fails unless these let it do without the small files or one header slot, or
+	// without a whole segment.
 	SkipsUnreadableManifest, SkipsUnreadableFiles bool
 	// ReadCache may be nil. Each ReadBatches then reads whole spans.
 	ReadCache *ReadCache

@@ -70,6 +70,9 @@ func (s *Store) computeReferences() (references References) {
 	for _, file := range s.obsoleteReferrers {
 		references.addFiles(file.getReferences())
 	}
+	for _, current := range s.suspended {
+		references.addFiles(current.file.getReferences())
+	}
 	for index := range s.extents {
 		references.addExtent(&s.extents[index])
 	}

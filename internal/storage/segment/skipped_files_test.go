@@ -21,3 +21,23 @@ func TestOpenDoesNotSkipAllFilesOfAnUnreadableDisk(t *testing.T) {
 	_, _, err := segment.Open(&hookedFS{fs, func(bool, int64, int) error { return syscall.EIO }}, "/store", options)
 	require.ErrorIs(t, err, syscall.EIO)
 }
+
+func TestSuspendedSegmentKeepsItsWALFiles(t *testing.T) {
+	log := newReferencedLog(t, 10)
+	failingFS := &hookedFS{FS: log.fs}
+	store, _, err := segment.Open(failingFS, "/store", getReferenceOptions())
+	require.NoError(t, err)
+	expected := store.GetCoverage().References.Files
+	require.NotEmpty(t, expected)
+	failingFS.beforeIO = func(_ bool, position int64, _ int) error {
+		if position == 0 {
+			return syscall.EIO
+		}
+		return nil
+	}
+	for range 20 {
+		_, _, _ = store.ScrubStep() // the coverage shows the result
+	}
+	require.Empty(t, store.GetCoverage().Written)
+	require.Equal(t, expected, store.GetCoverage().References.Files)
+}

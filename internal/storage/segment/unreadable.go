@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"cmp"
 	"slices"
 
 	"pacelog/internal/storage/vfs"
@@ -69,16 +68,19 @@ func (s *Store) RetrySuspendedRange() (usage vfs.Usage, err error) {
 	return usage, nil
 }
 
-// loadMatchingSlot reads the slots one at a time, so that a bad sector in one leaves the other.
-func (f dataFile) loadMatchingSlot(expected *summary) (_ *header, err error) {
+func (f dataFile) loadMatchingSlot(expected *summary) (*header, error) {
+	return f.findReadableSlot(func(slot *header) bool { return slot.summary == *expected }, vfs.ErrDamaged)
+}
+
+// findReadableSlot reads the slots one at a time, so that a bad sector in one leaves the other.
+func (f dataFile) findReadableSlot(isUsable func(*header) bool, notFoundErr error) (*header, error) {
 	for slot := range int64(slotCount) {
-		data, readErr := f.read(slot*vfs.Alignment, (slot+1)*vfs.Alignment)
-		if loaded, decodeErr := decodeHeader(data); decodeErr == nil && loaded.summary == *expected {
+		data, _ := f.read(slot*vfs.Alignment, (slot+1)*vfs.Alignment) // without data, decoding fails
+		if loaded, err := decodeHeader(data); err == nil && isUsable(loaded) {
 			return loaded, nil
 		}
-		err = cmp.Or(err, readErr)
 	}
-	return nil, cmp.Or(err, vfs.ErrDamaged)
+	return nil, notFoundErr
 }
 
 // ReleaseSkippedFiles lets DeleteStep remove the files that Options.SkipsUnreadableFiles has left out. The caller knows
