@@ -9,6 +9,9 @@
 **Fix.** A stalled leader hands over only to a majority with a fifth of its delay. Within a minute of the last change it stays while
 its followers commit for it, until the write is 5 s old.
 
-**Cost.** Within that minute, reads from a hung leader's disk fail for up to 4 s longer.
+**Regression.** The first version counted only the peers that the leader reached. A model that had not written it hung a leader's disk beside one broken link,
+and nothing committed for 57 s. Unreachable voters now count as fit (`TestHungLeaderBehindABrokenLinkYieldsWithinItsMinute`).
+
+**Cost.** Within that minute, reads from a hung leader's disk fail for up to 4 s longer, and commits that need that disk wait 1 s longer.
 
 **Tests.** `TestStallOfAllDisksMovesNoLeader`, `TestOnlyAHungWriteChangesTheLeaderAgainWithinAMinute`.

@@ -184,3 +184,15 @@ func TestVotersLearnTheWinnerDespiteADeepQueue(t *testing.T) {
 		s.leader.start()
 	})
 }
+
+func TestHungLeaderBehindABrokenLinkYieldsWithinItsMinute(t *testing.T) {
+	runScenario(t, 3, 3, func(s *scenario) {
+		hung := s.followers[0]
+		s.transferLeader(hung)
+		defer s.breakLinks(hung, s.followers[1])()
+		s.scheduler.RunFor(3 * time.Second)
+		defer hung.suspendDisk()()
+		s.loadCurrentLeader(3*time.Second, 100*time.Millisecond, 10)
+		require.Equal(t, []string{leadership.ReasonOperator, leadership.ReasonDisk}, s.listChangeReasons(dataGroup))
+	})
+}

@@ -25,6 +25,9 @@ func (s *Supervisor) hasOtherMajority(g *group.Group) bool {
 	}
 	// The peers of a common stall report their failure a moment later, but their delay has already risen.
 	return g.GetMembership().HasQuorum(func(member raft.Member) bool {
+		if !s.IsAlive(member.Node) {
+			return member.Node != s.Config.ID // a successor may reach it
+		}
 		peer := s.Peers.GetPeerHealth(member.Node)
 		return g.GetLink(member.Node).CanReach(member) && !peer.IsFailed && peer.IsMuchFasterThan(s.Health.GetHealth())
 	})
