@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"log"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"time"
 
@@ -170,12 +171,9 @@ func (w *workload) runIdempotentBatchProducer(name string, group Group) {
 				expected = []any{-1, kerr.DuplicateSequenceNumber}
 			}
 			offset, err := p.retryAttempt(repeated)
-			if age >= rememberedCount {
-				w.oldRetryCount.Add(1)
-				if errors.Is(err, kerr.InvalidRecord) {
-					w.unverifiedRetryCount.Add(1)
-					break
-				}
+			if age >= rememberedCount && errors.Is(err, kerr.InvalidRecord) {
+				w.requireDeletedOrCompacted(repeated)
+				break
 			}
 			w.history.addAssertion(promiseKafkaProducer, "retry of "+repeated.Records[0].ID, expected, []any{offset, err})
 		case age == 2*rememberedCount+1 && len(stored) > age:
@@ -200,15 +198,27 @@ func (w *workload) runIdempotentBatchProducer(name string, group Group) {
 	}
 }
 
-// requireConflictDetection permits no false duplicate, except from the previous release. Some true retries are refused,
-// because compaction, retention or 16 MiB end a search.
+// requireConflictDetection permits no false duplicate, except from the previous release.
 func (w *workload) requireConflictDetection() {
 	foundCount, missedCount := w.foundConflictCount.Load(), w.missedConflictCount.Load()
 	subject := fmt.Sprintf("other records at an old sequence: %d out of order, %d called duplicates, %d sent to the previous release",
 		foundCount, missedCount, w.previousReleaseConflictCount.Load())
 	log.Print(subject)
 	w.history.addAssertion(promiseKafkaProducer, subject, true, missedCount == 0)
-	retryCount, unverifiedCount := w.oldRetryCount.Load(), w.unverifiedRetryCount.Load()
-	subject = fmt.Sprintf("%d of %d old retries could not be compared", unverifiedCount, retryCount)
-	w.history.addAssertion(promiseKafkaProducer, subject, true, unverifiedCount <= max(retryCount/2, 3))
+}
+
+// requireDeletedOrCompacted checks the only valid reason to refuse a true retry: stored can no longer be compared.
+func (w *workload) requireDeletedOrCompacted(stored Append) {
+	var labels httpResponse
+	path := fmt.Sprintf("/v1/topics/%s/partitions/%d/records?offset=end&timeout_ms=500", stored.Topic, stored.Partition)
+	for {
+		labels = sendRequest(w.pickNode(), path, nil, time.Second)
+		if labels.status == http.StatusOK || !sleepUnlessDone(w.readContext, 30*time.Millisecond) {
+			break
+		}
+	}
+	subject := fmt.Sprintf("refused retry of %s: offset %d is below log start %d or compaction point %d",
+		stored.Records[0].ID, stored.Offset, labels.LogStart, labels.CompactionPoint)
+	log.Print(subject)
+	w.history.addAssertion(promiseKafkaProducer, subject, true, stored.Offset < max(labels.LogStart, labels.CompactionPoint))
 }

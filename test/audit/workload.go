@@ -34,7 +34,6 @@ type workload struct {
 	isChangeRecorded          map[string]bool
 
 	foundConflictCount, missedConflictCount, previousReleaseConflictCount atomic.Int64 // See requireConflictDetection.
-	oldRetryCount, unverifiedRetryCount                                   atomic.Int64
 }
 
 func newWorkload(c *cluster, groups []Group) *workload {
