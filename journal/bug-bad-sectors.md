@@ -15,7 +15,7 @@ A read that keeps failing with a media error, while a page near it is readable, 
 
 | File | What happens |
 |---|---|
-| Segment span or header | After 8 failures beside a readable page, the range is suspended: it is a gap, but stays in its file and the manifest until it is replaced, and is tried again every 5 s |
+| Segment span, or both header slots | After 8 failures beside a readable page, the range is suspended: it is a gap, but stays in its file and the manifest until it is replaced, and is tried again every 5 s |
 | Segment header at startup | After 8 failed opens, and with another replica in step, the store opens without the file, which is deleted once the replica is in step. Without another replica, it uses the readable slot |
 | Segment manifest | It is rebuilt after 8 failed opens |
 | Producer file | It is suspended after 4 failures, and tried again every 10 s |

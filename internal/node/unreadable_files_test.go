@@ -225,7 +225,9 @@ func TestStoreWithoutASourceOpensWithOneHeaderSlot(t *testing.T) {
 	s := newScenarioWithFullSegments(t)
 	s.cutPower(s.leader, s.second)
 	s.restartWithBadPage(s.third, s.third.listFullSegments()[0], 0, new(true))
-	s.runFor(10 * time.Second)
+	*accessField[bool](&s.third.node.scrubber, "isBusy") = false
+	s.runFor(2 * time.Minute)
+	require.Zero(t, s.third.getGroup().GetCoverage().DamageCount)
 	require.Empty(t, s.third.getGroup().GetGaps())
 	require.Empty(t, s.third.node.health.GetDiskProblem())
 }

@@ -111,6 +111,11 @@ func (s *Store) countHeaderFailure(v *view, position *scrubPosition, err error) 
 // which can also be a read that raced with a sync.
 func (s *Store) repairHeader(v *view, file dataFile) error {
 	headers, err := file.readHeaders()
+	if vfs.IsMediaError(err) {
+		if _, slotErr := file.loadMatchingSlot(&v.layout.summary); slotErr == nil {
+			return nil // the other slot serves all reads, and a gap might have no source
+		}
+	}
 	if err != nil || headers[0] != nil && headers[1] != nil {
 		return err
 	}

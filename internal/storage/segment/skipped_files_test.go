@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
 	"pacelog/internal/storage/vfs/memfs"
 )
 
@@ -30,7 +31,7 @@ func TestSuspendedSegmentKeepsItsWALFiles(t *testing.T) {
 	expected := store.GetCoverage().References.Files
 	require.NotEmpty(t, expected)
 	failingFS.beforeIO = func(_ bool, position int64, _ int) error {
-		if position == 0 {
+		if position < 2*vfs.Alignment { // both header slots
 			return syscall.EIO
 		}
 		return nil
