@@ -125,3 +125,21 @@ func TestFollowerThatMissedATransferRefusesReads(t *testing.T) {
 	s.runFor(1600 * time.Millisecond)
 	require.ErrorIs(t, s.readAsRackConsumer(s.third, 0, 0).Err, ErrNotLeader)
 }
+
+func TestResumedFollowerIsNotInStepByOldMessages(t *testing.T) {
+	s := newScenario(t)
+	s.third.loop.Pause()
+	s.appendKeys("first")
+	s.isBlocked = func(a, _ *testMember) bool { return a == s.third }
+	s.appendKeys("second")
+	s.runFor(2 * time.Second)
+	s.third.loop.Resume()
+	s.scheduler.After(300*time.Millisecond, func() { s.isBlocked = nil })
+	for millis := range 3000 {
+		s.scheduler.RunFor(time.Millisecond)
+		if g := s.third.getGroup(); g.IsInStep() {
+			require.EqualValues(t, 3, g.GetPosition(false).LogEnd, "after %d ms", millis)
+		}
+	}
+	require.True(t, s.third.getGroup().IsInStep())
+}

@@ -38,6 +38,7 @@ type followerState struct {
 	leaderLink    *Link
 	leaderSession uint64
 	leaderCommit  uint64
+	isCommitStale bool // no message has arrived since leaderLink was delayed
 	lastContact   time.Duration
 	hasResigned   bool // the leader of this term has stepped down; its delayed messages do not revive it
 
@@ -86,8 +87,9 @@ func (g *Group) becomeFollower(cause Cause) {
 func (g *Group) tickFollower(now time.Duration) {
 	f := &g.follower
 	if g.hasLiveLeader() {
+		f.isCommitStale = f.isCommitStale || f.leaderLink.IsDelayed
 		// Until a leader commits in its own term, its commit index may lack acknowledged entries.
-		if f.acknowledgedIndex > 0 && g.GetTermAt(g.commit) == g.GetTerm() && !g.isHeartbeatOverdue() {
+		if f.acknowledgedIndex > 0 && g.GetTermAt(g.commit) == g.GetTerm() && !g.isHeartbeatOverdue() && !f.isCommitStale {
 			f.lag.update(now, f.acknowledgedIndex, f.leaderCommit)
 		}
 		return
@@ -108,6 +110,7 @@ func (g *Group) handleLeaderMessage(from ids.Node, message *Message) {
 		g.election.cause = Cause{Reason: ReasonLeaderLost}
 	}
 	f.leaderSession = f.leaderLink.Session // A leader's session changes without a restart if a twin interrupts it.
+	f.isCommitStale = f.leaderLink.IsDelayed
 	f.lastContact, f.leaderCommit = g.host.Now(), max(f.leaderCommit, message.Commit)
 	if g.role != Follower || g.election.isScheduled() {
 		if g.hasLiveLeader() || g.role == Candidate {

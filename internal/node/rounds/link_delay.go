@@ -22,17 +22,23 @@ type delayProbe struct {
 type linkDelay struct {
 	probes        []delayProbe // unanswered, and at most raft.MaxInStepLag old
 	nextProbeTime time.Duration
+	wasAlive      bool
 	expiry        time.Duration // of the latest answered probe
 }
 
 var delayKey = attachment.Register[linkDelay](&peers.Registry)
 
-// TickLinkDelays probes the links that are in use or delayed.
+// TickLinkDelays probes the links that are in use or delayed. After an outage, or a pause of this process, a link
+// counts as delayed until a probe returns, because the first messages may have waited in a socket.
 func (t *Tracker) TickLinkDelays() {
+	wasPaused := t.Now()-t.lastDelayTick > raft.MaxInStepLag
+	t.lastDelayTick = t.Now()
 	for _, p := range t.Peers.ListActivePeers() {
 		state, link := delayKey.Get(p.Attachments), &p.Link
-		if !link.IsAlive {
-			*state, link.IsDelayed = linkDelay{}, false
+		if state.wasAlive && (!link.IsAlive || wasPaused) {
+			*state, link.IsDelayed = linkDelay{}, true
+		}
+		if state.wasAlive = link.IsAlive; !link.IsAlive {
 			continue
 		}
 		t.settleProbes(p)

@@ -18,6 +18,7 @@ type Tracker struct {
 	hasProgress       bool
 	epoch             uint64 // starts at a random value in each process
 	nextLivenessRound time.Duration
+	lastDelayTick     time.Duration
 	livenessPeers     []*peers.Peer // of the requested round
 	livenessChecks    []livenessCheck
 }
