@@ -55,6 +55,12 @@ func (g *Group) AbstainThrough(term uint64) {
 	}
 }
 
+// IsIsolated reports that the replica hears no majority, or that no majority answers its repeated pre-votes.
+func (g *Group) IsIsolated() bool {
+	hearsMajority := g.membership.HasQuorum(g.isMemberAlive) || g.GetCommittedMembership().HasQuorum(g.isMemberAlive)
+	return !hearsMajority || g.role == PreCandidate && g.election.preVoteCount > 1
+}
+
 func (g *Group) canCampaign() bool {
 	return g.host.GetElectionPriority() != Ineligible && !g.voteFloor.IsAfter(g.GetLogEnd())
 }

@@ -127,6 +127,8 @@ func (r *Replica) SuspendVoting() { r.consensus.SuspendVoting() }
 
 func (r *Replica) LowerVoteFloor(floor raft.LogEnd) { r.consensus.LowerVoteFloor(floor) }
 
+func (r *Replica) IsIsolated() bool { return r.consensus.IsIsolated() }
+
 func (r *Replica) HasVoteFloor() bool { return r.consensus.HasVoteFloor() }
 
 func (r *Replica) AbstainThrough(term uint64) { r.consensus.AbstainThrough(term) }

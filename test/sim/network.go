@@ -11,6 +11,7 @@ import (
 
 const (
 	maxQueuedBytesPerLane = 16 << 20
+	dialTimeout           = 2 * time.Second
 	redialInterval        = 100 * time.Millisecond
 )
 
@@ -39,6 +40,7 @@ type connection struct {
 type endpoint struct {
 	process     *process
 	handler     transport.Handler // nil before Start
+	startTime   time.Duration
 	clusterID   ids.Cluster
 	dialed      []ids.Node
 	seedNodes   map[string]ids.Node
@@ -48,7 +50,7 @@ type endpoint struct {
 }
 
 func (e *endpoint) Start(handler transport.Handler, seeds []string) {
-	e.handler = handler
+	e.handler, e.startTime = handler, e.process.cluster.getTime()
 	for _, s := range e.process.cluster.servers {
 		if !slices.Contains(seeds, s.config.PeerAddress) {
 			continue
@@ -69,7 +71,11 @@ func (e *endpoint) SetKeepaliveMode(ids.Node, transport.KeepaliveMode) {}
 // GetMismatch finds none, because dialPeers fails the run at a second cluster.
 func (e *endpoint) GetMismatch(ids.Node) error { return nil }
 
-func (e *endpoint) MayBeReachable(ids.Node) bool { return false }
+// MayBeReachable also holds during the first dial, which is assumed to end in a timeout.
+func (e *endpoint) MayBeReachable(peer ids.Node) bool {
+	return e.connections[peer] != nil || e.lastPeers[peer] == nil && slices.Contains(e.dialed, peer) &&
+		e.process.cluster.getTime()-e.startTime < dialTimeout
+}
 
 func (e *endpoint) SetPeerAddress(peer ids.Node, address string) {
 	if index := slices.Index(e.dialed, peer); address == "" && index >= 0 {

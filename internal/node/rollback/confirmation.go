@@ -48,11 +48,19 @@ func (d *Detector) IsConfirmedBy(membership *raft.Membership) bool {
 		return member.Node == d.Config.ID || getPeerState(d.Peers.EnsurePeer(member.Node)).confirmingIncarnation != 0
 	}):
 		return false
+	case !d.hasOtherVoter(membership) && d.Now()-d.Peers.GetNetworkStartTime() < voteFloorTimeout &&
+		slices.ContainsFunc(d.Peers.ListPeers(), d.isConnecting):
+		return false // the group may have grown after a device snapshot, so any peer can be a witness
 	}
 	return d.Peers.GetNetworkStartTime() != 0 && (d.Now()-d.Peers.GetNetworkStartTime() >= contradictionTimeout ||
 		!slices.ContainsFunc(d.Peers.ListPeers(), func(p *peers.Peer) bool {
 			return getPeerState(p).confirmingIncarnation == 0
 		}))
+}
+
+// isConnecting reports that p may yet contradict this boot. The handshake with a distant peer outlasts contradictionTimeout.
+func (d *Detector) isConnecting(p *peers.Peer) bool {
+	return getPeerState(p).confirmingIncarnation == 0 && d.Network.MayBeReachable(p.ID)
 }
 
 func (d *Detector) hasOtherVoter(membership *raft.Membership) bool {

@@ -37,6 +37,7 @@ const (
 	advanceVerification
 	receiveLostEntry
 	passFloorTimeout
+	delayHandshakeOfNode3
 	findFork
 
 	actionCount
@@ -46,6 +47,7 @@ const (
 type history struct {
 	isConfirmedBy                                            [4]bool
 	hasFullPoll, hasAnyPoll, hasTimedOut, hasWaited, hasFork bool
+	isNode3Connecting                                        bool // its link is not alive yet
 }
 
 type model struct {
@@ -63,10 +65,14 @@ func (m *model) GetBoot() datadir.Boot { return datadir.Boot{Number: 2} }
 
 func (m *model) FindRoute(ids.Group) *routing.Route { return nil }
 
-func (m *model) StartCall(target ids.Node, _ transport.Lane, _ string, _ []byte, _ time.Duration, done func(rpc.Result)) {
+func (m *model) StartCall(target ids.Node, _ transport.Lane, method string, _ []byte, _ time.Duration, done func(rpc.Result)) {
 	m.hasAnyPoll = true
 	if !slices.Contains(m.answeringNodes, target) {
 		done(rpc.Result{Err: nodeerr.ErrOutcomeUnknown})
+		return
+	}
+	if method == methodListIsolatedGroups {
+		done(rpc.Result{})
 		return
 	}
 	var term, lastIndex uint64
@@ -83,9 +89,7 @@ func (m *model) StartCall(target ids.Node, _ transport.Lane, _ string, _ []byte,
 	done(rpc.Result{Payload: w.Buffer})
 }
 
-type settledNetwork struct{}
-
-func (settledNetwork) MayBeReachable(ids.Node) bool { return false }
+func (m *model) MayBeReachable(id ids.Node) bool { return id == 3 && m.isNode3Connecting }
 
 // modelPeers lets contradictionTimeout pass only with passFloorTimeout, which keeps the model finite.
 type modelPeers struct {
@@ -102,7 +106,7 @@ func (p modelPeers) GetNetworkStartTime() time.Duration {
 
 func runModel(t *testing.T, isCopy bool, actions []action) *model {
 	m := &model{Fixture: componenttest.NewFixture(t)}
-	m.detector.Init(m.Context, Dependencies{Network: settledNetwork{}, Directory: m, Calls: m, Routes: m, Groups: m.Groups, Peers: modelPeers{m.Peers, m}})
+	m.detector.Init(m.Context, Dependencies{Network: m, Directory: m, Calls: m, Routes: m, Groups: m.Groups, Peers: modelPeers{m.Peers, m}})
 	m.detector.marker.isCopy = isCopy
 	m.replica = m.AddFollower()
 	m.replica.SuspendVoting()
@@ -133,6 +137,10 @@ func (m *model) applyAction(next action) {
 	case passFloorTimeout:
 		m.RunFor(voteFloorTimeout)
 		m.hasWaited, m.hasTimedOut = true, m.hasAnyPoll
+	case delayHandshakeOfNode3:
+		if !m.isConfirmedBy[3] {
+			m.isNode3Connecting, m.Peers.EnsurePeer(3).Link.IsAlive = true, false
+		}
 	default:
 		m.detector.applyEvent(m.replica, forkFound)
 		m.hasFork = true
@@ -141,7 +149,8 @@ func (m *model) applyAction(next action) {
 
 func (m *model) confirmBoot(id ids.Node) {
 	m.detector.RecordConfirmation(m.Peers.EnsurePeer(id))
-	m.isConfirmedBy[id] = true
+	m.isConfirmedBy[id], m.Peers.EnsurePeer(id).Link.IsAlive = true, true
+	m.isNode3Connecting = m.isNode3Connecting && id != 3
 }
 
 func (m *model) pollVoters(answeringNodes ...ids.Node) {

@@ -65,6 +65,7 @@ func getPeerState(p *peers.Peer) *peerState { return peerKey.Get(p.Attachments) 
 func (d *Detector) StartChecks() {
 	d.Calls.RegisterHandler(methodGetPosition, d.servePosition)
 	d.Calls.RegisterHandler(methodGetVoterStates, d.serveVoterStates)
+	d.Calls.RegisterHandler(methodListIsolatedGroups, d.serveIsolatedGroups)
 	d.Calls.RegisterHandler(methodCompareHistories, d.compareHistories)
 }
 

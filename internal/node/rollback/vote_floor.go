@@ -21,6 +21,7 @@ const (
 	voterPollInterval    = 100 * time.Millisecond
 	voterPollTimeout     = 2 * time.Second
 	// After voteFloorTimeout, a directory that is no copy keeps only the floor that an answering voter's log sets.
+	// floor_holder.go bounds that.
 	voteFloorTimeout = 5 * time.Second
 	// membershipSearchInterval is how often an unconfirmed replica asks all peers for a newer membership.
 	membershipSearchInterval = time.Second
@@ -50,6 +51,7 @@ type voteFloorState struct {
 	membership    *raft.Membership // of the longest log in the last poll
 	// awaitedNodes have not answered, or hold the log that the replica has yet to reach.
 	awaitedNodes []ids.Node
+	holder       holderState
 }
 
 func (d *Detector) getVoterState(g *group.Group) voterState {
@@ -142,7 +144,8 @@ func (d *Detector) tickVoteFloors() {
 			requests[p.ID] = append(requests[p.ID], search.Buffer...)
 		}
 		if requests[p.ID] != nil {
-			openCount++
+			openCount += 2
+			d.pollIsolation(p.ID, groups, finishCall)
 			d.Calls.StartCall(p.ID, transport.Control, methodGetVoterStates, requests[p.ID], voterPollTimeout,
 				func(result rpc.Result) {
 					if result.Err == nil && (d.marker.isCopy || !p.Link.IsFailed) {
@@ -190,6 +193,9 @@ func (d *Detector) updateVoteFloor(g *group.Group, answers voterStates) {
 			f.awaitedNodes = append(f.awaitedNodes, member.Node)
 		}
 	}
+	if !d.marker.isCopy {
+		d.updateHolder(g, answers)
+	}
 	switch {
 	case !d.marker.isCopy && d.Now()-f.firstPollTime >= voteFloorTimeout:
 		// A learner's log cannot win an election, and has counted toward no commit.
@@ -206,7 +212,7 @@ func (d *Detector) updateVoteFloor(g *group.Group, answers voterStates) {
 }
 
 // findLongestLog skips the replicas that have removed this one or were removed by it. After a recovery, they have
-// another history.
+// another history. skipsLearners also skips the holders that have failed to deliver.
 func (d *Detector) findLongestLog(g *group.Group, answers voterStates, skipsLearners bool) (longest voterState, highestTerm uint64) {
 	longest, highestTerm = d.getVoterState(g), g.GetTerm()
 	for _, p := range d.Peers.ListPeers() {
@@ -215,7 +221,8 @@ func (d *Detector) findLongestLog(g *group.Group, answers voterStates, skipsLear
 			g.GetCommittedMembership().HasRemoved(state.replica) {
 			continue
 		}
-		if member, _ := state.membership.FindMember(state.replica); skipsLearners && !member.CanVote() {
+		if member, _ := state.membership.FindMember(state.replica); skipsLearners &&
+			(!member.CanVote() || getState(g).voteFloor.holder.hasFailed(p.ID)) {
 			continue
 		}
 		highestTerm = max(highestTerm, state.term)
@@ -231,8 +238,7 @@ func (d *Detector) isAnswerMissing(g *group.Group, member raft.Member, answers v
 		return false
 	}
 	if link := g.GetLink(member.Node); !d.marker.isCopy {
-		// The handshake with a distant witness outlasts contradictionTimeout.
-		isConnecting := getPeerState(d.Peers.EnsurePeer(member.Node)).confirmingIncarnation == 0 && d.Network.MayBeReachable(member.Node)
+		isConnecting := d.isConnecting(d.Peers.EnsurePeer(member.Node))
 		return answers[member.Node] == nil && (link.CanReach(member) || isConnecting) && !link.IsFailed
 	}
 	state, hasReplica := answers[member.Node][g.ID]
