@@ -125,6 +125,9 @@ func (g *groupCopier) copySnapshot(ctx context.Context) error {
 			return err
 		}
 	}
+	if slices.ContainsFunc(snapshot.LostRanges, func(lost segment.Range) bool { return g.holdsLostRange(lost, snapshot.Offsets.Start) }) {
+		return ErrLostRecords
+	}
 	// A copy that is slower than the group's appends never reaches the end of a snapshot.
 	if g.receivedBytes > 0 && snapshot.Offsets.Start > g.copy.getChunksEnd() {
 		if g.expiryCount++; g.expiryCount > maxExpiryCount {
@@ -171,7 +174,7 @@ func (g *groupCopier) checkLostRecords(ctx context.Context, leader *api.Client) 
 
 // adoptSnapshot drops the chunks that are not part of snapshot's log.
 func (g *groupCopy) adoptSnapshot(snapshot *node.Snapshot) {
-	g.Offsets, g.History = snapshot.Offsets, snapshot.History
+	g.Offsets, g.History, g.LostRanges = snapshot.Offsets, snapshot.History, snapshot.LostRanges
 	g.Chunks = slices.DeleteFunc(g.Chunks, func(c chunk) bool { return c.End <= g.Offsets.Start })
 	// A recovery can lower the log start.
 	if !snapshot.ContinuesEarlier || len(g.Chunks) > 0 && g.Chunks[0].Start > g.Offsets.Start {
@@ -274,6 +277,9 @@ func (g *groupCopier) copyChunk(ctx context.Context, leader *api.Client, term in
 		if purgePoint = result.PurgePoint; mayLackTombstone(next) || slices.ContainsFunc(g.copy.Chunks, mayLackTombstone) {
 			g.copy.Chunks = nil
 			return nil, errOvertaken
+		}
+		if slices.ContainsFunc(result.Blocks, func(block segment.Block) bool { return g.replacesLostRecords(block, result) }) {
+			return nil, ErrLostRecords
 		}
 		next.CleanPoint = min(next.CleanPoint, max(result.CleanPoint, next.End))
 		for _, block := range result.Blocks {

@@ -44,6 +44,8 @@ type groupCopy struct {
 	State     file            `json:"state"`
 	Producers []producerFile  `json:"producers"`
 	Chunks    []chunk         `json:"chunks"` // contiguous
+	// LostRanges were given up by a recovery before the snapshot.
+	LostRanges []segment.Range `json:"lost_ranges,omitempty"`
 	// IsTruncated means that Offsets starts above the log start in State. Only version 0.3.0 wrote such copies.
 	IsTruncated bool `json:"is_truncated,omitempty"`
 }

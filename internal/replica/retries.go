@@ -115,6 +115,9 @@ func (s *State) addLostRanges(ranges []segment.Range) {
 	s.lostRanges = kept[max(0, len(kept)-maxLostRangeCount):]
 }
 
+// ListLostRanges returns the latest ranges that recoveries have given up. Before version.Cluster4 it may omit any.
+func (s *State) ListLostRanges() []segment.Range { return slices.Clone(s.lostRanges) }
+
 func (s *State) encodeLostRanges(w *wire.Writer) { encodeRanges(w, s.lostRanges) }
 
 func (s *State) decodeLostRanges(r *wire.Reader) { s.lostRanges = decodeRanges(r) }

@@ -28,6 +28,8 @@ type Snapshot struct {
 	CompactedThrough int64 `json:"compacted_through"`
 	// ContinuesEarlier means that the log of the earlier snapshot is a prefix of this one.
 	ContinuesEarlier bool `json:"continues_earlier"`
+	// LostRanges were given up by a recovery. Before version.Cluster4, they may be omitted.
+	LostRanges []segment.Range `json:"lost_ranges,omitempty"`
 }
 
 // SnapshotBlocks is a part of a snapshot's records.
@@ -53,7 +55,7 @@ func (s *Service) TakeSnapshot(id ids.Group, earlier replica.History, done func(
 				State: g.EncodeSnapshot(), ProducerFiles: g.GetProducerStore().ListRunFiles(),
 				StoredBytes: g.GetCoverage().StoredBytes + int64(g.GetUnflushedBytes()),
 				History:     g.GetRecentHistory(), ContinuesEarlier: g.ContinuesHistory(&earlier),
-				CompactedThrough: g.GetCoverage().CompactedThrough,
+				CompactedThrough: g.GetCoverage().CompactedThrough, LostRanges: g.GetState().ListLostRanges(),
 			}, nil)
 		})
 	})

@@ -1,0 +1,33 @@
+package backup
+
+import (
+	"cmp"
+	"slices"
+
+	"pacelog/internal/node"
+	"pacelog/internal/storage/segment"
+)
+
+// listProtectedChunks returns the chunks of the previous backup that overlap offsets, unless the operator discards them.
+func (g *groupCopier) listProtectedChunks(offsets segment.Range) []chunk {
+	previous := g.previous.Groups[g.id]
+	if g.DiscardsLostRecords || previous == nil {
+		return nil
+	}
+	held := offsets.Subtract(slices.SortedFunc(slices.Values(previous.LostRanges), func(a, b segment.Range) int { return cmp.Compare(a.Start, b.Start) }))
+	return slices.DeleteFunc(slices.Clone(previous.Chunks), func(c chunk) bool {
+		return !slices.ContainsFunc(held, func(r segment.Range) bool { return max(r.Start, c.Start) < min(r.End, c.End) })
+	})
+}
+
+// holdsLostRange reports whether the previous backup predates the loss of offsets that retention has not passed.
+func (g *groupCopier) holdsLostRange(lost segment.Range, logStart int64) bool {
+	return lost.End > logStart && len(g.listProtectedChunks(segment.Range{Start: max(lost.Start, logStart), End: lost.End})) > 0
+}
+
+// replacesLostRecords recognizes a loss that the cluster does not report, by the segment.EncodeEmptyBlock that a recovery
+// leaves. Compaction cannot empty a block without a later record, or a purge.
+func (g *groupCopier) replacesLostRecords(block segment.Block, result *node.SnapshotBlocks) bool {
+	isLost := block.RawBytes == 0 && block.CompactionPoint == block.End && block.End > max(result.CleanPoint, result.PurgePoint)
+	return isLost && slices.ContainsFunc(g.listProtectedChunks(block.Range), func(c chunk) bool { return c.CompactionPoint < min(block.End, c.End) })
+}

@@ -1,0 +1,39 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/storage/segment"
+)
+
+func TestCreateKeepsARangeThatARecoveryGaveUp(t *testing.T) {
+	for name, loseRange := range map[string]func(*fakeNode){
+		"reported":            func(f *fakeNode) { f.lostRanges = []segment.Range{{Start: 10, End: 20}} },
+		"before finalization": func(f *fakeNode) { f.blockRawBytes, f.offsets.Start = 0, 10 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFakeNode(t)
+			f.blockRawBytes = 1000
+			previous := f.requireBackup("2@0", "2@10", "2@20")
+			loseRange(f)
+			for range 2 {
+				require.ErrorIs(t, f.createBackup(), ErrLostRecords)
+				f.requireUnchangedBackup(previous)
+			}
+			f.options.DiscardsLostRecords = true
+			require.NoError(t, f.createBackup())
+			f.options.DiscardsLostRecords, f.offsets.Start = false, f.offsets.Start+10
+			require.NoError(t, f.createBackup(), "the option is needed once")
+		})
+	}
+}
+
+func TestCreateAcceptsALostRangeThatItNeverHeld(t *testing.T) {
+	f := startFakeNode(t)
+	f.blockRawBytes = 1000
+	f.requireBackup("2@0", "2@10", "2@20")
+	f.blockRawBytes, f.offsets.End, f.lostRanges = 0, 40, []segment.Range{{Start: 30, End: 40}}
+	f.requireBackup("2@30")
+}
