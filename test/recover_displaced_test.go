@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/api"
+	"pacelog/internal/ids"
 	"pacelog/test/testcluster"
 )
 
@@ -30,7 +31,7 @@ func TestStoppedVoterIsGivenUpOnlyByNameAndKeepsItsRecords(t *testing.T) {
 	require.ErrorContains(t, err, "unreachable nodes (2, 3)")
 	requireCommandError(t, c.Run("", "group", "recover", "t:0", "--force", "--abandon-nodes", "2", "--server", c.GetURL(1)), "unreachable nodes (3)")
 
-	recoverGroups(c, "metadata", "t:0")
+	recoverGroups(c, []ids.Node{2, 3}, "metadata", "t:0")
 	c.Restart(2, 3)
 	c.WaitUntil("the status names the displaced replicas", func(ctx context.Context) error {
 		report, err := c.GetClient().GetNodeReport(ctx, 3, false)
@@ -70,7 +71,7 @@ func TestGroupWithoutACopyIsRecovered(t *testing.T) {
 	require.NoError(t, err)
 	c.Wipe(group.Voters[0])
 	c.Restart(group.Voters[0])
-	recoverGroups(c, "t:0")
+	recoverGroups(c, nil, "t:0")
 	c.WaitUntilHealthy()
 	c.MustRun("new\n", "produce", "t")
 	require.Equal(t, "new\n", c.MustRun("", "consume", "t"))

@@ -45,11 +45,17 @@ func waitForRecoveryPlan(c *testcluster.Cluster, group string) (plan *api.Recove
 	return plan
 }
 
-// recoverGroups abandons the nodes that each dry run lists as unreachable.
-func recoverGroups(c *testcluster.Cluster, groups ...string) {
+// recoverGroups requires that each dry run lists exactly the abandoned nodes as unreachable.
+func recoverGroups(c *testcluster.Cluster, abandoned []ids.Node, groups ...string) {
 	for _, group := range groups {
 		arguments := []string{"group", "recover", group, "--force", "--server", c.GetURL(1)}
-		for _, id := range waitForRecoveryPlan(c, group).UnreachableNodes {
+		c.WaitUntil(fmt.Sprint("the unreachable nodes are ", abandoned), func(context.Context) error {
+			if listed := waitForRecoveryPlan(c, group).UnreachableNodes; !slices.Equal(listed, abandoned) {
+				return fmt.Errorf("the plan for group %s lists %v", group, listed)
+			}
+			return nil
+		})
+		for _, id := range abandoned {
 			arguments = append(arguments, "--abandon-nodes", fmt.Sprint(id))
 		}
 		c.MustRun("", arguments...)
@@ -70,7 +76,7 @@ func TestRecoverAfterTwoNodesAreGone(t *testing.T) {
 	_, err = c.GetClient().RecoverGroup(t.Context(), "t:0", api.RecoverRequest{Confirmation: "yes"})
 	require.ErrorContains(t, err, "repeat the dry run")
 
-	recoverGroups(c, controller.MetadataGroupName, "t:0")
+	recoverGroups(c, []ids.Node{2, 3}, controller.MetadataGroupName, "t:0")
 	c.MustRun(formatNumberedLines(100, 200), "produce", "t")
 	c.AddNode("rack-2")
 	c.AddNode("rack-3")
@@ -96,7 +102,7 @@ func TestRecoverAfterTwoDisksAreWiped(t *testing.T) {
 	c.MustRun("acknowledged, but only on the lost disks\n", "produce", "t")
 	c.Wipe(2, 3)
 	c.Restart(1, 2, 3)
-	recoverGroups(c, controller.MetadataGroupName)
+	recoverGroups(c, nil, controller.MetadataGroupName)
 	require.Contains(t, waitForRecoveryPlan(c, "t:0").MayBeLost[0], "Acknowledged records")
 	result := c.Run("", "group", "recover", "t:0", "--force", "--server", c.GetURL(1))
 	require.Zero(t, result.ExitCode, result.Stderr)
@@ -125,7 +131,7 @@ func TestRecoverAfterEveryNodeWasQuarantined(t *testing.T) {
 	c.Restart(1)
 
 	require.True(t, waitForRecoveryPlan(c, controller.MetadataGroupName).Source.IsQuarantined)
-	recoverGroups(c, controller.MetadataGroupName, "t:0")
+	recoverGroups(c, nil, controller.MetadataGroupName, "t:0")
 	c.MustRun(formatNumberedLines(100, 200), "produce", "t")
 	c.WaitUntilHealthy()
 	require.Equal(t, formatNumberedLines(0, 200), c.MustRun("", "consume", "t"))
@@ -171,14 +177,14 @@ func TestRecoverFillsGapsFromQuarantinedData(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(c.GetNode(2).GetDataDirectory(), "identity")))
 	c.Restart(1, 2, 3)
 
-	recoverGroups(c, controller.MetadataGroupName)
+	recoverGroups(c, nil, controller.MetadataGroupName)
 	c.WaitUntil("node 1 reaches the quarantined data", func(context.Context) error {
 		if plan := waitForRecoveryPlan(c, "t:0"); plan.Source.Node != 1 || plan.Source.GapOffsets == 0 || plan.LostOffsetCount > 0 {
 			return fmt.Errorf("plan %+v", plan)
 		}
 		return nil
 	})
-	recoverGroups(c, "t:0")
+	recoverGroups(c, nil, "t:0")
 	require.True(t, early+formatNumberedLines(2000, 2100) == c.MustRun("", "consume", "t"))
 }
 
@@ -194,7 +200,7 @@ func TestForgottenGroupsAreAdoptedOrDeleted(t *testing.T) {
 	c.MustRun(formatNumberedLines(0, 100), "produce", "kept", "--group", "1")
 	c.Kill(2, 3)
 	c.Restart(1)
-	recoverGroups(c, controller.MetadataGroupName)
+	recoverGroups(c, []ids.Node{2, 3}, controller.MetadataGroupName)
 	c.Restart(2, 3)
 	waitForForgottenGroups := func(expected ...ids.Group) {
 		c.WaitUntil(fmt.Sprint("the forgotten groups are ", expected), func(ctx context.Context) error {

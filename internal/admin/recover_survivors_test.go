@@ -67,19 +67,27 @@ func TestGapOfALeaderIsGivenUpOnlyIfNoVoterCanHoldIt(t *testing.T) {
 }
 
 func TestCopyFromBeforeAPurgeIsTheLastChoice(t *testing.T) {
-	source, compacted := newCopyReport(1, 100, segment.Range{End: 60}), newCopyReport(1, 70, segment.Range{Start: 40, End: 70})
-	source.PurgePoint, compacted.CompactedThrough = 50, 50
-	recovery, request, err := planRecovery(&controller.Group{ID: 2, Voters: []ids.Node{1, 2, 3}}, map[ids.Node]*node.GroupCopies{
-		1: {Current: []node.CopyReport{source}, CanShareState: true},
-		2: {Quarantined: []node.CopyReport{newCopyReport(1, 90)}, CanShareState: true},
-		3: {Quarantined: []node.CopyReport{compacted}},
-	}, "")
-	require.NoError(t, err)
-	require.Equal(t, []node.Fill{
-		{Node: 2, Offsets: segment.Range{Start: 50, End: 60}},
-		{Node: 3, Offsets: segment.Range{End: 40}},
-		{Node: 2, Offsets: segment.Range{Start: 40, End: 50}},
-	}, request.Fills)
-	require.Empty(t, recovery.Refusals, "offsets 40 to 49 include their own tombstones")
-	require.Equal(t, []node.Donor{{Node: 2}}, request.Donors)
+	// Only a fill that reaches the purge point includes the tombstones of its own records.
+	for oldFillEnd, expectsWarning := range map[int64]bool{49: true, 50: false} {
+		source := newCopyReport(1, 100, segment.Range{End: 60})
+		compacted := newCopyReport(1, 70, segment.Range{Start: 40, End: 70}.Subtract([]segment.Range{{Start: oldFillEnd, End: 50}})...)
+		source.PurgePoint, compacted.CompactedThrough = 50, 50
+		recovery, request, err := planRecovery(&controller.Group{ID: 2, Voters: []ids.Node{1, 2, 3}}, map[ids.Node]*node.GroupCopies{
+			1: {Current: []node.CopyReport{source}, CanShareState: true},
+			2: {Quarantined: []node.CopyReport{newCopyReport(1, 90)}, CanShareState: true},
+			3: {Quarantined: []node.CopyReport{compacted}},
+		}, "")
+		require.NoError(t, err)
+		expectedFills := []node.Fill{{Node: 2, Offsets: segment.Range{Start: 50, End: 60}}, {Node: 3, Offsets: segment.Range{End: 40}}}
+		if warnings := strings.Join(recovery.MayBeLost, " "); expectsWarning {
+			expectedFills = append(expectedFills, node.Fill{Node: 3, Offsets: segment.Range{Start: oldFillEnd, End: 50}})
+			require.Contains(t, warnings, "Deleted keys may return in offsets 40 to 48")
+			require.Len(t, recovery.Refusals, 1)
+		} else {
+			require.NotContains(t, warnings, "Deleted keys may return")
+			require.Empty(t, recovery.Refusals)
+		}
+		require.Equal(t, append(expectedFills, node.Fill{Node: 2, Offsets: segment.Range{Start: 40, End: oldFillEnd}}), request.Fills)
+		require.Equal(t, []node.Donor{{Node: 2}}, request.Donors)
+	}
 }

@@ -19,10 +19,10 @@ func (s *scenario) recoverGroups(m *testMember, groups ...ids.Group) {
 
 // A block snapshot returns while its only witness is down, and the group commits other records.
 func TestLateContradictionStopsTheGroup(t *testing.T) {
-	for name, test := range map[string]struct{ electsBeforeRollback, commitsLater bool }{
+	for name, test := range map[string]struct{ electsBeforeRollback, commitsLater, forksMetadata bool }{
 		"different terms":     {},
 		"behind the new tail": {commitsLater: true},
-		"one term twice":      {electsBeforeRollback: true, commitsLater: true},
+		"one term twice":      {forksMetadata: true, electsBeforeRollback: true, commitsLater: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t)
@@ -54,7 +54,9 @@ func TestLateContradictionStopsTheGroup(t *testing.T) {
 
 			s.isBlocked = nil
 			s.runFor(3 * time.Second)
-			if s.third.node.GetGroupView(ids.MetadataGroup).Leader == ids.NoNode {
+			require.Equal(t, test.forksMetadata, s.third.node.rollback.IsDiverged(s.third.node.groups.FindGroup(ids.MetadataGroup)))
+			require.Equal(t, test.forksMetadata, s.third.node.GetGroupView(ids.MetadataGroup).Leader == ids.NoNode)
+			if test.forksMetadata {
 				s.recoverGroups(s.third, ids.MetadataGroup)
 			}
 			s.recoverGroups(s.third, testGroup)
