@@ -69,6 +69,9 @@ func newLayout(catalog *Catalog, view View) *layout {
 		isStaying := node.State != NodeDecommissioning
 		isLost := downtime >= catalog.Settings.DeadNodeTimeout && !catalog.Settings.Maintenance
 		s := &server{Node: node, ringIndex: index, isAlive: downtime == 0, isEligible: isStaying && !isLost, topicLoads: map[string]int{}}
+		if incarnation, isKnown := view.Incarnations[node.ID]; isKnown && incarnation != node.Incarnation {
+			s.isAlive = false // an initial voter with the registered incarnation would never exist
+		}
 		s.isFull = slices.Contains(view.FullNodes, node.ID)
 		l.ring, l.servers[node.ID] = append(l.ring, s), s
 		if isStaying {

@@ -37,7 +37,12 @@ type DeleteForgotten struct {
 
 // IsForgotten reports whether id may have been assigned by a record that a recovery of the metadata group lost.
 func (c *Catalog) IsForgotten(id ids.Group, generation uint64) bool {
-	return id > ids.MetadataGroup && id < c.getFirstGroupID(generation) && c.Groups[id] == nil && !c.IsDeleted(id)
+	return id > ids.MetadataGroup && c.IsCreatedBefore(id, generation) && c.Groups[id] == nil && !c.IsDeleted(id)
+}
+
+// IsCreatedBefore reports whether id was assigned before the recovery that started generation.
+func (c *Catalog) IsCreatedBefore(id ids.Group, generation uint64) bool {
+	return id < c.getFirstGroupID(generation)
 }
 
 // getSkippedRange returns the IDs between the catalog's next one and the first of generation. It may be empty.

@@ -35,6 +35,8 @@ type View struct {
 	Generation uint64
 	// MaxClusterVersions holds the newest version that each running node supports.
 	MaxClusterVersions map[ids.Node]version.Cluster
+	// Incarnations holds that of each running node. The catalog has another until a node has registered a new disk.
+	Incarnations map[ids.Node]ids.Incarnation
 	// FullNodes have no memory for more producers, which a moved replica would bring.
 	FullNodes []ids.Node
 	// Loads is nil unless replicas may move for their traffic or size now.

@@ -203,6 +203,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	n.snapshots.Init(n.process, snapshots.Dependencies{
 		WAL: &n.wal, Groups: &n.groups, Stores: &n.stores, Replicas: &n.replicas, Access: &n.access,
 		Metadata: &n.metadata, Disk: &n.disk, CatchUp: n.catchUp, Backfill: &n.backfill, Calls: &n.calls, Routes: &n.routes,
+		Peers: &n.peers,
 	})
 	n.recovery.Init(n.process, recovery.Dependencies{
 		FS: environment.FS, Directory: &n.directory, WAL: &n.wal, Calls: &n.calls, Groups: &n.groups,

@@ -85,13 +85,14 @@ func (g *Group) decodeSettings(stored replica.Settings) (decoded StoredSettings)
 }
 
 // findLostSettings returns the stored values that a catalog of generation may lack, or nil. An adopted group takes the
-// settings that the operator gave with the adoption.
+// settings that the operator gave with the adoption, instead of those from the generation that created it.
 func (g *Group) findLostSettings(stored *StoredSettings, storedVersion replica.Version, generation uint64) *lostSettings {
 	if storedVersion.Number == 0 || generation <= storedVersion.Generation {
 		return stored.Lost
 	}
 	hasNoIncarnation := func(voter controller.InitialVoter) bool { return voter.Incarnation == 0 }
-	if g.Placement != nil && slices.ContainsFunc(g.Placement.InitialVoters, hasNoIncarnation) {
+	if g.Placement != nil && slices.ContainsFunc(g.Placement.InitialVoters, hasNoIncarnation) &&
+		!g.table.Metadata.GetCatalog().IsCreatedBefore(g.ID, storedVersion.Generation) {
 		return nil
 	}
 	if metadata := g.table.FindGroup(ids.MetadataGroup); metadata != nil && !metadata.MayHaveDiscarded(storedVersion) {

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"slices"
 	"time"
 
 	"pacelog/internal/controller"
@@ -36,6 +37,7 @@ type effectiveSettings struct {
 	catalogConfig *controller.TopicConfig // nil while the local catalog does not know the group
 	storedVersion replica.Version
 	stored        StoredSettings
+	lostNames     []string
 	hasWarned     bool // of lost settings
 }
 
@@ -65,16 +67,21 @@ func (g *Group) selectSettings(catalogConfig *controller.TopicConfig) {
 	if catalogVersion.IsBefore(stored.Version) {
 		effective.DeletionSettings = effective.stored.DeletionSettings
 	}
+	requiresKeys := effective.Config.Compact
 	lostNames := g.findLostSettings(&effective.stored, stored.Version, catalogVersion.Generation).mergeInto(&effective.DeletionSettings)
+	effective.lostNames = lostNames
 	if len(lostNames) > 0 && !effective.hasWarned && g.GetLeaderTerm() != 0 {
 		effective.hasWarned = true
 		g.table.Logger.Warn("a recovery of the metadata group has lost settings; the group keeps more records than the catalog requires until they are set again",
 			"group", g.ID, "settings", lostNames)
 	}
-	if effective.Config == *catalogConfig {
+	// Compaction resumes once the policy is set again, and would then meet the keyless records.
+	requestConfig := effective.Config
+	requestConfig.Compact = requiresKeys
+	if requestConfig == *catalogConfig {
 		g.table.newerConfigs.Delete(g.ID)
 	} else {
-		g.table.newerConfigs.Store(g.ID, new(g.settings.Config))
+		g.table.newerConfigs.Store(g.ID, new(requestConfig))
 	}
 }
 
@@ -90,6 +97,9 @@ func (g *Group) ReloadDeletionSettings() DeletionSettings {
 	g.selectSettings(g.settings.catalogConfig) // a deletion must not wait for the end of the batch to see a change
 	return g.settings.DeletionSettings
 }
+
+// HasLostSetting reports whether a value that a recovery of the metadata group has discarded overrides the setting.
+func (g *Group) HasLostSetting(name string) bool { return slices.Contains(g.settings.lostNames, name) }
 
 // GetGroupConfig returns the configuration by which a front end validates requests for a group of topic.
 func (t *Table) GetGroupConfig(topic *controller.Topic, group ids.Group) *controller.TopicConfig {

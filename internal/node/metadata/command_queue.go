@@ -93,9 +93,12 @@ func (s *Service) planCommand(plan planFunction, term uint64, finish func(comman
 
 func (s *Service) buildView(term uint64) controller.View {
 	downtimes := map[ids.Node]time.Duration{}
+	incarnations := map[ids.Node]ids.Incarnation{s.Config.ID: s.Directory.GetIdentity().Incarnation}
 	for _, p := range s.Peers.ListPeers() {
 		if !p.Link.IsAlive {
 			downtimes[p.ID] = max(s.Now()-p.DownSince, 1)
+		} else {
+			incarnations[p.ID] = p.Link.Incarnation
 		}
 	}
 	return controller.View{
@@ -103,6 +106,7 @@ func (s *Service) buildView(term uint64) controller.View {
 		NewRandom:          rand.New(rand.NewPCG(s.Random.Uint64(), s.Random.Uint64())).Uint64,
 		TimeMillis:         s.Peers.GetTimeBounds().Latest.UnixMilli(),
 		Term:               term,
+		Incarnations:       incarnations,
 		Offset:             s.reader.offset,
 		Generation:         raft.GetGeneration(term),
 		MaxClusterVersions: s.Peers.GetMaxClusterVersions(), FullNodes: s.Producers.ListNodesWithFullProducerMemory(),

@@ -148,9 +148,11 @@ func (p *Planner) CompactGroup(id ids.Group, retainBytes int64, done func(error)
 			case err != nil:
 				done(err)
 			case g.Config == nil || !g.ReloadDeletionSettings().Config.Compact:
-				done(&controller.Error{
-					Code: controller.CodeInvalidConfig, Message: "the topic's cleanup.policy does not include compact",
-				})
+				message := "the topic's cleanup.policy does not include compact"
+				if g.HasLostSetting(controller.CleanupPolicySetting) {
+					message = "a recovery of the metadata group has lost a change of cleanup.policy; set it again with `pacelog topic alter`"
+				}
+				done(&controller.Error{Code: controller.CodeInvalidConfig, Message: message})
 			case retainBytes == 0 && g.Config.MinCompactionLagMillis == 0:
 				p.proposeRetention(g, replica.Retention{CompactionPoint: g.GetState().NextOffset}, done)
 			case !p.Stores.HasOpenStore(g) || len(g.GetGaps()) > 0 && !p.Disk.IsFull():

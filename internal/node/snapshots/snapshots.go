@@ -15,6 +15,7 @@ import (
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/transport"
+	"pacelog/internal/version"
 )
 
 // Service keeps no state between calls, so a caller can stop at any time.
@@ -57,6 +58,9 @@ type Dependencies struct {
 	Routes interface {
 		GetGroupView(id ids.Group) controller.GroupView
 		IsNodeAlive(id ids.Node) bool
+	}
+	Peers interface {
+		GetMaxClusterVersions() map[ids.Node]version.Cluster
 	}
 	Metadata interface{ GetCatalog() *controller.Catalog }
 	Disk     interface{ IsFull() bool }
