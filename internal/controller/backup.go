@@ -28,7 +28,7 @@ type Export struct {
 func (c *Catalog) BuildExport() Export {
 	export := Export{NextGroup: c.NextGroup, Settings: map[string]string{}, ACLs: c.GetACLs()}
 	for _, name := range slices.Sorted(maps.Keys(c.Topics)) {
-		export.Topics = append(export.Topics, *c.Topics[name])
+		export.Topics = append(export.Topics, *c.Topics[name].omitGenerations())
 	}
 	for _, setting := range c.DescribeSettings() {
 		if setting.IsOverride && setting.Name != MaintenanceSetting && setting.Name != RestartOwnerSetting {

@@ -74,6 +74,8 @@ type Topic struct {
 	IsReplicaCountDefault *bool `json:"is_replica_count_default,omitempty"`
 	// PreviousGroupCounts holds each length that Groups had before, oldest first.
 	PreviousGroupCounts []int `json:"previous_group_counts,omitempty"`
+	// Generations holds raft.GetGeneration of each recovered group's term. It is empty before version.Cluster4.
+	Generations map[ids.Group]uint64 `json:"generations,omitempty"`
 }
 
 // InitialVoter is one of a group's first voters.

@@ -87,7 +87,7 @@ func (c *Catalog) DigestEntities(entities []string) string {
 	for index, entity := range entities {
 		switch kind, name, _ := strings.Cut(entity, "/"); kind {
 		case kindTopic:
-			states[index] = c.Topics[name]
+			states[index] = c.Topics[name].omitGenerations()
 		case kindNode:
 			if id, err := strconv.Atoi(name); err == nil && c.Nodes[ids.Node(id)] != nil {
 				states[index] = c.Nodes[ids.Node(id)].State

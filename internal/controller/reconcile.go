@@ -17,6 +17,9 @@ const imbalanceDivisor = 32
 func Reconcile(catalog *Catalog, view View) []batch.Record {
 	l := newLayout(catalog, view)
 	records := l.planDefaultReplicaCount()
+	if len(records) == 0 { // both replace topic records
+		records = l.planGenerations()
+	}
 	for _, group := range l.planMoves() {
 		records = append(records, newVotersRecord(group.ID, getServerIDs(group.servers), group.listOffloads()...))
 	}

@@ -6,9 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/batch"
 	"pacelog/internal/ids"
-	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/recovery"
 	"pacelog/internal/storage/vfs/memfs"
 )
@@ -34,7 +32,7 @@ func TestDisplacedReplicaSurvivesAPowerLossAtAnyTime(t *testing.T) {
 		s.runFor(time.Second)
 		s.appendKeys("committed")
 		s.appendKeys("uncommitted")
-		directory := "/displaced/" + datadir.FormatStoreName(testGroup, s.second.getGroup().StoreID)
+		directory := s.second.getDisplacedPath()
 		s.cutPower(s.leader, s.second)
 		s.leader.fs = memfs.New(2)
 		s.start(s.third)
@@ -54,13 +52,7 @@ func TestDisplacedReplicaSurvivesAPowerLossAtAnyTime(t *testing.T) {
 		s.runFor(3 * recovery.QuarantineInterval)
 
 		require.Contains(t, s.second.node.ListDisplacedReplicas(), directory)
-		var keys []string
-		require.NoError(t, recovery.ReadDisplaced(s.second.fs, directory, func(batches []byte) error {
-			for stored := range batch.Split(batches) {
-				require.NoError(t, stored.VisitKeys(func(record batch.KeyedRecord) { keys = append(keys, string(record.Key)) }))
-			}
-			return nil
-		}))
+		keys := readDisplacedKeys(t, s.second, directory)
 		require.Equal(t, []string{"stored", "committed", "uncommitted"}, keys[1:], "power loss after %s", delay)
 	}
 }

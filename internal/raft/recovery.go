@@ -15,6 +15,9 @@ const generationLength = 1 << 16
 // GetGeneration returns a number that grows with each recovery of the group that has reached term.
 func GetGeneration(term uint64) uint64 { return term / generationLength }
 
+// GetFirstTerm returns the lowest term of generation.
+func GetFirstTerm(generation uint64) uint64 { return generation * generationLength }
+
 // IsRecoveredSince reports whether m descends from a recovery that earlier does not. Two recoveries of one log can
 // reach the same generation, but they share no member.
 func (m *Membership) IsRecoveredSince(earlier *Membership) bool {

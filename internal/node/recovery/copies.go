@@ -155,6 +155,7 @@ func (s *Service) GetGroupCopies(id ids.Group, done func(*GroupCopies)) {
 		}
 		if placement := s.Metadata.GetCatalog().Groups[id]; placement != nil {
 			copies.PlacedNodes = placement.Voters
+			copies.KnownTerm = max(copies.KnownTerm, s.Metadata.GetCatalog().GetMinTerm(placement))
 		}
 		if copies.IsRecovering {
 			done(copies)

@@ -101,7 +101,7 @@ func (s *Service) quarantineDisplaced(g *group.Group, done func(error)) {
 		}
 		batches := listUnsyncedBatches(g)
 		s.Stores.RunStoreJob(g, iosched.BackfillWrite, fillChunkBytes, func(store *segment.Store) (vfs.Usage, error) {
-			return s.saveRecentRecords(store, batches, directory)
+			return s.saveRecentRecords(store, batches, directory, nil)
 		}, func(err error) {
 			switch {
 			case g.IsClosed:
@@ -133,7 +133,8 @@ func listUnsyncedBatches(g *group.Group) (batches []segment.Batch) {
 }
 
 // saveRecentRecords durably writes batches, and the parts of source that refer to WAL files, below directory. It blocks.
-func (s *Service) saveRecentRecords(source *segment.Store, batches []segment.Batch, directory string) (vfs.Usage, error) {
+// quarantined is nil for a current replica. Otherwise its ranges are written too, and damaged parts are skipped.
+func (s *Service) saveRecentRecords(source *segment.Store, batches []segment.Batch, directory string, quarantined *quarantinedRanges) (vfs.Usage, error) {
 	for _, created := range []string{path.Dir(directory), directory} {
 		if err := errors.Join(s.FS.MakeDirectory(created), s.FS.SyncDirectory(path.Dir(created))); err != nil {
 			return vfs.Usage{}, err
@@ -154,11 +155,14 @@ func (s *Service) saveRecentRecords(source *segment.Store, batches []segment.Bat
 		if !isFound {
 			break
 		}
-		if remaining.Start = part.End; source.GetReferences(part.Range).RawBytes == 0 {
+		if remaining.Start = part.End; source.GetReferences(part.Range).RawBytes == 0 && !quarantined.overlapsRange(part.Range) {
 			continue
 		}
 		blocks, usage, readErr := source.ReadBlocks(part.Range, fillChunkBytes)
 		total.Add(usage)
+		if quarantined != nil && (errors.Is(readErr, vfs.ErrDamaged) || errors.Is(readErr, fs.ErrNotExist)) {
+			continue
+		}
 		if err = readErr; err == nil {
 			remaining.Start, err = blocks[len(blocks)-1].End, write(blocks)
 		}
@@ -174,11 +178,13 @@ func (s *Service) moveDisplacedStore(name string) {
 		if err = errors.Join(err, s.FS.SyncDirectory(directory), s.FS.SyncDirectory(path.Dir(source))); err != nil {
 			s.Logger.Error("could not move the segments of a displaced replica", "from", source, "to", directory, "error", err)
 		}
-	}, func() {
-		if known := s.ListDisplacedReplicas(); !slices.Contains(known, directory) {
-			s.displacedPaths.Store(new(append(slices.Clip(known), directory)))
-		}
-	})
+	}, func() { s.addDisplacedPath(directory) })
+}
+
+func (s *Service) addDisplacedPath(directory string) {
+	if known := s.ListDisplacedReplicas(); !slices.Contains(known, directory) {
+		s.displacedPaths.Store(new(append(slices.Clip(known), directory)))
+	}
 }
 
 // listDisplacedNames blocks.

@@ -117,6 +117,7 @@ func (s *Service) confirmMajorities(groupIDs []ids.Group, done func(isHeld map[i
 				}
 				openCount--
 				if openCount == 0 {
+					s.excludeUncompared(groupIDs, isHeld)
 					done(isHeld)
 				}
 			})

@@ -26,12 +26,18 @@ type Service struct {
 	isListingDisplaced bool
 	// displacedPaths is nil until the directory has been listed.
 	displacedPaths atomic.Pointer[[]string]
+
+	// comparedGenerations holds the generation that the quarantined copies of each group were compared with.
+	comparedGenerations map[ids.Group]uint64
+	comparisonQueue     []ids.Group
+	movedStores         []string // are displaced, but still in a quarantined WAL
 }
 
 // Init must precede any other call.
 func (s *Service) Init(context *process.Context, dependencies Dependencies) {
 	s.Context, s.Dependencies = context, dependencies
 	s.releasedCopies = map[ids.Group]RedundantCopy{}
+	s.comparedGenerations = map[ids.Group]uint64{}
 }
 
 func (s *Service) StartRecovery() {

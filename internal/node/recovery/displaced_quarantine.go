@@ -1,0 +1,147 @@
+package recovery
+
+import (
+	"errors"
+	"io/fs"
+	"path"
+	"slices"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/node/datadir"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/nodeerr"
+	"pacelog/internal/raft"
+	"pacelog/internal/storage/segment"
+)
+
+// A majority of a recovered group does not replace a quarantined copy from before that recovery. Such a copy is compared
+// with the recovered log before its deletion, and displaced if it has other records.
+
+// excludeUncompared removes the recovered groups from isHeld whose quarantined copies have not been compared yet, and
+// queues their comparison.
+func (s *Service) excludeUncompared(groupIDs []ids.Group, isHeld map[ids.Group]bool) {
+	for _, id := range groupIDs {
+		if !isHeld[id] || s.getGeneration(id) <= s.comparedGenerations[id] {
+			continue
+		}
+		if isHeld[id] = false; !slices.Contains(s.comparisonQueue, id) {
+			if s.comparisonQueue = append(s.comparisonQueue, id); len(s.comparisonQueue) == 1 {
+				s.compareNextGroup()
+			}
+		}
+	}
+}
+
+func (s *Service) getGeneration(id ids.Group) uint64 {
+	return raft.GetGeneration(s.Routes.GetGroupView(id).Term)
+}
+
+// compareNextGroup runs for one group at a time, because it replays the quarantined WAL.
+func (s *Service) compareNextGroup() {
+	id := s.comparisonQueue[0]
+	generation := s.getGeneration(id)
+	finish := func() {
+		if s.comparisonQueue = s.comparisonQueue[1:]; len(s.comparisonQueue) > 0 && !s.IsStopped() {
+			s.compareNextGroup()
+		}
+	}
+	// What cannot be read cannot be kept.
+	s.loadQuarantined(id, func(found []quarantinedReplica, _ error) {
+		current, placement := s.Groups.FindGroup(id), s.Metadata.GetCatalog().Groups[id]
+		if current != nil && raft.GetGeneration(current.GetTermAt(current.GetCommitIndex())) < generation {
+			current = nil
+		}
+		index := slices.IndexFunc(found, func(old quarantinedReplica) bool {
+			return raft.GetGeneration(old.group.GetLastTerm()) < generation && !slices.Contains(s.movedStores, old.directory) &&
+				len(listOtherRanges(old.group, current)) > 0
+		})
+		switch {
+		case index < 0:
+			s.comparedGenerations[id] = generation
+			finish()
+		case current == nil && placement != nil && slices.Contains(placement.Voters, s.Config.ID):
+			finish() // its checkpoint will allow a comparison
+		default:
+			var copied quarantinedRanges
+			if current != nil {
+				copied = listOtherRanges(found[index].group, current)
+			}
+			s.displaceQuarantined(found[index], copied, func(err error) {
+				if err != nil {
+					s.Logger.Error("could not save a quarantined replica that a recovery has replaced; will retry", "group", id, "error", err)
+				}
+				finish()
+			})
+		}
+	})
+}
+
+// quarantinedRanges are the offsets to copy from a quarantined store that stays, so that the new replica can reuse it.
+type quarantinedRanges []segment.Range
+
+func (q *quarantinedRanges) overlapsRange(part segment.Range) bool {
+	return q != nil && slices.ContainsFunc(*q, func(r segment.Range) bool { return r.Start < part.End && part.Start < r.End })
+}
+
+// listOtherRanges returns the offsets of old that the recovered replica, which may be nil, does not replace.
+func listOtherRanges(old, recovered *group.Group) []segment.Range {
+	history := old.GetWholeHistory()
+	held := segment.Range{Start: old.GetState().LogStart, End: history.EndOffset}.Subtract(old.GetGaps())
+	if recovered == nil {
+		return held
+	}
+	recoveredHistory := recovered.GetWholeHistory()
+	shared := []segment.Range{{End: min(recoveredHistory.FindSharedEnd(&history, history.EndOffset), recoveredHistory.EndOffset)}}
+	for _, lost := range recovered.GetState().ListLostRanges() {
+		shared = segment.SubtractRanges(shared, []segment.Range{lost})
+	}
+	return segment.SubtractRanges(held, shared)
+}
+
+// displaceQuarantined saves the copied ranges of old, or moves its whole store if there are none.
+func (s *Service) displaceQuarantined(old quarantinedReplica, copied quarantinedRanges, done func(error)) {
+	id, name := old.group.ID, path.Base(old.directory)
+	if s.IsRecovering(id) || s.IsStopped() {
+		done(nodeerr.ErrUnavailable)
+		return
+	}
+	s.recoveringGroups = append(s.recoveringGroups, id)
+	directory, batches := path.Join(s.getDisplacedDirectory(), name), listUnsyncedBatches(old.group)
+	var err error
+	s.Loop.Go(func() { err = s.saveQuarantinedStore(old.directory, copied, batches, directory) }, func() {
+		s.recoveringGroups = slices.DeleteFunc(s.recoveringGroups, func(other ids.Group) bool { return other == id })
+		if err == nil {
+			s.Logger.Warn("keeping a replica that a recovery has replaced", "group", id, "directory", directory)
+			s.movedStores = append(s.movedStores, old.directory)
+			s.addDisplacedPath(directory)
+		}
+		done(err)
+	})
+}
+
+// saveQuarantinedStore blocks. It creates destination last, which tells a repetition that the rest is durable.
+func (s *Service) saveQuarantinedStore(source string, copied quarantinedRanges, batches []segment.Batch, directory string) error {
+	destination := path.Join(directory, datadir.DisplacedSegmentsName)
+	if _, err := s.FS.List(destination); errors.Is(err, fs.ErrNotExist) {
+		store, _, err := segment.Open(s.FS, source, s.Limits.Segments)
+		if err != nil {
+			return err
+		}
+		_, err = s.saveRecentRecords(store, batches, directory, &copied)
+		// A replica that never wrote a segment has no directory.
+		if err = errors.Join(err, store.Close(), s.FS.MakeDirectory(source)); err != nil {
+			return err
+		}
+		if len(copied) > 0 {
+			err = s.FS.MakeDirectory(destination)
+		} else {
+			err = s.FS.Rename(source, destination)
+		}
+		if err != nil {
+			return err
+		}
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(s.FS.SyncDirectory(directory), s.FS.SyncDirectory(path.Dir(source)))
+}

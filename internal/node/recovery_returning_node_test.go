@@ -1,0 +1,156 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/expectedtest"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/datadir"
+	"pacelog/internal/node/recovery"
+	"pacelog/internal/raft"
+	"pacelog/internal/storage/vfs/memfs"
+)
+
+func (m *testMember) getDisplacedPath() string {
+	return "/displaced/" + datadir.FormatStoreName(testGroup, m.getGroup().StoreID)
+}
+
+func readDisplacedKeys(t *testing.T, m *testMember, directory string) (keys []string) {
+	require.NoError(t, recovery.ReadDisplaced(m.fs, directory, func(batches []byte) error {
+		for stored := range batch.Split(batches) {
+			require.NoError(t, stored.VisitKeys(func(record batch.KeyedRecord) { keys = append(keys, string(record.Key)) }))
+		}
+		return nil
+	}))
+	return keys
+}
+
+func TestQuarantinedCopyOfAnAbandonedNodeIsKeptIfItHasOtherRecords(t *testing.T) {
+	for name, test := range map[string]struct{ storedKeys, recentKeys []string }{
+		"segments and WAL": {[]string{"stored"}, []string{"recent"}},
+		"WAL":              {nil, []string{"recent"}},
+		"redundant":        {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			s.cutPower(s.third)
+			if s.appendKeys(test.storedKeys...); test.storedKeys != nil {
+				s.moveToSegments(s.second)
+			}
+			s.appendKeys(test.recentKeys...)
+			directory := s.second.getDisplacedPath()
+			s.cutPower(s.leader)
+			s.leader.fs = memfs.New(2)
+			s.quarantine(s.second)
+			s.runFor(time.Second)
+			s.cutPower(s.second)
+			s.start(s.third)
+			s.runFor(time.Second)
+			s.recoverGroups(s.third, ids.MetadataGroup, testGroup)
+			s.start(s.leader, s.second)
+			s.requireConvergence()
+			s.waitUntil("the quarantine is empty", func() bool {
+				directories, err := s.second.node.directory.ListQuarantined(s.second.node.directory.GetIdentity())
+				return err == nil && len(directories) == 0
+			})
+			s.cutPower(s.second)
+			s.start(s.second)
+			s.runFor(2 * recovery.QuarantineInterval)
+			if test.recentKeys == nil {
+				require.NotContains(t, s.second.node.ListDisplacedReplicas(), directory)
+				return
+			}
+			require.Contains(t, s.second.node.ListDisplacedReplicas(), directory)
+			require.Equal(t, slices.Concat(test.storedKeys, test.recentKeys), readDisplacedKeys(t, s.second, directory))
+		})
+	}
+}
+
+func TestAbandonedHolderOfALeadersGapKeepsItsReplica(t *testing.T) {
+	s := newScenario(t)
+	s.cutPower(s.third)
+	s.appendKeys("abandoned")
+	s.moveToSegments(s.leader)
+	store, directory := s.leader.node.stores.GetStoreDirectory(s.leader.getGroup()), s.second.getDisplacedPath()
+	s.cutPower(s.leader, s.second)
+	removeFiles(t, s.leader.fs, store)
+	s.start(s.leader, s.third)
+	s.runFor(10 * time.Second)
+	request := RecoveryRequest{
+		Group: testGroup, KeepsMembership: true, LostRanges: s.findLeader().getGroup().GetGaps(), AbandonedNodes: []ids.Node{s.second.id},
+	}
+	require.NotEmpty(t, request.LostRanges)
+	s.awaitCall(func(done func(error)) { s.findLeader().node.RecoverGroup(request, done) })
+	s.start(s.second)
+	s.runFor(30 * time.Second)
+	var err error
+	if !slices.Contains(s.second.node.ListDisplacedReplicas(), directory) {
+		err = errors.New("the only copy of the gap is deleted")
+	}
+	expectedtest.RequireFailure(t, err, "the only copy of the gap is deleted")
+}
+
+func TestMajorityResumesAfterAStartOnEmptyMountPoints(t *testing.T) {
+	s := newScenario(t)
+	s.appendKeys("a")
+	s.cutPower(s.leader, s.second)
+	leaderVolume, secondVolume := s.leader.fs, s.second.fs
+	s.leader.fs, s.second.fs = memfs.New(11), memfs.New(12)
+	s.start(s.leader, s.second)
+	s.runFor(5 * time.Second)
+	s.cutPower(s.leader, s.second)
+	s.leader.fs, s.second.fs = leaderVolume, secondVolume
+	s.start(s.leader, s.second)
+	s.runFor(30 * time.Second)
+	var err error
+	if s.findLeader() == nil {
+		err = errors.New("three intact volumes elect no leader")
+	}
+	expectedtest.RequireFailure(t, err, "three intact volumes elect no leader")
+	s.recoverGroups(s.third, ids.MetadataGroup, testGroup)
+	s.requireConvergence("a")
+}
+
+func TestOrdinaryElectionStartsNoGeneration(t *testing.T) {
+	s := newScenario(t)
+	for _, m := range s.members {
+		m.loop.Post(func() { m.getGroup().AbstainThrough(1<<16 - 1) })
+	}
+	s.runFor(5 * time.Second)
+	s.appendKeys("a")
+	var err error
+	if s.findLeader().getGroup().GetState().LastRecovery.Generation > 0 {
+		err = errors.New("term 65,536 counts as a recovery")
+	}
+	expectedtest.RequireFailure(t, err, "counts as a recovery")
+	s.requireConvergence("a")
+}
+
+func TestGenerationIsKnownAfterAllOtherNodesRestart(t *testing.T) {
+	s := newScenario(t)
+	s.setReplicaCount(1)
+	lost := s.findLeader()
+	recovered, other := s.members[lost.id%3], s.members[(lost.id+1)%3]
+	s.cutPower(lost)
+	lost.fs = memfs.New(2)
+	s.runFor(5 * time.Second)
+	getKnownTerm := func() (term uint64) {
+		s.awaitCall(func(done func(error)) {
+			other.node.GetGroupCopies(testGroup, func(copies *GroupCopies) { term = copies.KnownTerm; done(nil) })
+		})
+		return term
+	}
+	request := RecoveryRequest{Group: testGroup, StartsEmpty: true, KnownTerm: getKnownTerm()}
+	s.awaitCall(func(done func(error)) { recovered.node.RecoverGroup(request, done) })
+	s.runFor(10 * time.Second)
+	s.cutPower(recovered, other)
+	s.start(lost, other)
+	s.runFor(5 * time.Second)
+	require.EqualValues(t, 1, raft.GetGeneration(getKnownTerm()))
+}
