@@ -21,5 +21,5 @@ deleted. A node with a full disk rejoins the recovered group only once it can wr
 **Tests.** `TestRecoveryRequiresTheIDOfEverySilentMember`, `TestStoppedVoterIsGivenUpOnlyByNameAndKeepsItsRecords`,
 `TestDisplacedReplicaSurvivesAPowerLossAtAnyTime`, `TestRedundantCopyIsDeleted`.
 
-Not kept: data that a named node had already quarantined, and the replica of a node that was named while a leader's gap was given
+Not kept: the replica of a node that was named while a leader's gap was given
 up.

@@ -12,7 +12,7 @@ gets one too.
 
 That first version failed in the simulator: a deposed leader whose large packets were dropped answered polls, and its uncommitted
 entry blocked the election for good. A former leader that has not restarted now reports only what it may have committed
-(`TestVoteFloorOmitsWhatADeposedLeaderNeverCommitted`). Any other holder cannot know that.
+(`TestVoteFloorOmitsWhatADeposedLeaderNeverCommitted`). Any other holder has [a timeout](bug-vote-floor-blocks-majority.md).
 
 **Cost.** A majority that includes a restarted node elects no leader while a longer log is reachable from that node alone.
 

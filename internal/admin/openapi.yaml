@@ -1110,6 +1110,10 @@ components:
       properties:
         config:
           $ref: '#/components/schemas/controller.TopicConfig'
+        generations:
+          additionalProperties:
+            type: integer
+          type: object
         groups:
           items:
             type: integer
@@ -1453,6 +1457,10 @@ components:
           type: boolean
         history:
           $ref: '#/components/schemas/replica.History'
+        lost_ranges:
+          items:
+            $ref: '#/components/schemas/segment.Range'
+          type: array
         offsets:
           $ref: '#/components/schemas/segment.Range'
         producer_files:

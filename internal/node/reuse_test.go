@@ -171,6 +171,8 @@ func TestRepairAfterARecoveryReusesOnlyTheSharedHistory(t *testing.T) {
 		s.leader.fs = memfs.New(2)
 		s.start(s.leader, s.second)
 		require.Less(t, s.requireRepair(s.second), 0.4)
+		require.True(t, isTextStored(t, s.second.fs, "lost branch"))
+		removeFiles(t, s.second.fs, "/displaced")
 		require.False(t, isTextStored(t, s.second.fs, "lost branch"))
 	}
 }

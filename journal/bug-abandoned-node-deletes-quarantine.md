@@ -1,0 +1,17 @@
+# An abandoned node deleted the only copy of acknowledged records
+
+**Found by.** A model that read the code of recovery.
+
+**How it showed.** In a test, a node that had quarantined its data before it was abandoned returned, and kept nothing.
+
+**Cause.** A majority of the recovered group released the quarantine, although its log lacked those records.
+
+**Fix.** A quarantined copy of an earlier generation is first compared with the recovered log. What that lacks is saved in `displaced/`.
+Moving the whole store, the first attempt, made the node fetch the shared records again; only a node without a replica does that.
+
+**Cost.** A rebuilt node replays its quarantined WAL for each recovered or restored group, and needs space for the saved records.
+
+**Open.** If only a leader's gap is given up, the abandoned holder sees an ordinary removal and deletes its replica. The announced
+membership would have to carry the lost ranges; not tried.
+
+**Tests.** `TestQuarantinedCopyOfAnAbandonedNodeIsKeptIfItHasOtherRecords`. `TestAbandonedHolderOfALeadersGapKeepsItsReplica` is an expected failure.

@@ -1,0 +1,11 @@
+# Intact volumes need a recovery after one start without them
+
+**Found by.** A model that read the code of recovery.
+
+**How it showed.** In a test, two of three nodes started on empty directories, then got their volumes back. No group elected a leader.
+
+**Cause.** The third node retires an incarnation when it meets the next, so both volumes are quarantined.
+
+**Open.** No fix was tried: it needs proof that the newer incarnation never voted in any group. `group recover` returns every record.
+
+**Test.** `TestMajorityResumesAfterAStartOnEmptyMountPoints`, an expected failure.
