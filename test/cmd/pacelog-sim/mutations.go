@@ -56,7 +56,7 @@ var mutations = []mutation{
 	{"retain-too-little", []edit{{"node/retention", "store.FindOffsetBySize, config.RetentionBytes)", "store.FindOffsetBySize, config.RetentionBytes*9/10)"}}},
 	{"expire-too-early", []edit{{"node/retention", "FindAgeBoundary(now - config.RetentionMillis)", "FindAgeBoundary(now - config.RetentionMillis*9/10)"}}},
 	{"date-by-own-clock", []edit{{"node/group", "return g.table.Peers.GetTimeBounds().Latest", "return g.table.GetWallTime()"}}},
-	{"validate-by-stale-catalog", []edit{{"node/group", "g.table.newerConfigs.Store(g.ID, new(g.settings.Config))", ""}}},
+	{"validate-by-stale-catalog", []edit{{"node/group", "g.table.newerConfigs.Store(g.ID, new(requestConfig))", ""}}},
 	{"hide-failed-appends", []edit{{"node/appends", "r.service.recordAppendFailure(r.group, r.getReportedError(outcome.Err))", ""}}},
 	{"hide-stalled-commits", []edit{{"node/appends", "s.recordAppendFailure(g, errCommitStalled)", ""}}},
 	{"hide-leader-behind-broken-link", []edit{{"node/indirect", "view, isKnown := published.views[group]", "view, isKnown := direct, false"}}},
