@@ -55,7 +55,7 @@ func TestForgottenGroupsKeepTheirNodes(t *testing.T) {
 	c.MustRun("value\n", "produce", "forgotten")
 	c.Kill(2, 3)
 	c.Restart(1)
-	recoverGroups(c, controller.MetadataGroupName)
+	recoverGroups(c, []ids.Node{2, 3}, controller.MetadataGroupName)
 	c.Restart(2, 3)
 	client := c.GetNodeClient(1)
 	c.WaitUntil("node 2 holds a forgotten group", func(ctx context.Context) error {
