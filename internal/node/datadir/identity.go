@@ -10,6 +10,7 @@ import (
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/replica"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/version"
 )
@@ -30,6 +31,8 @@ type Identity struct {
 	Bootstrap
 	// ResetCause is set when the incarnation must be replaced at the next start.
 	ResetCause string `json:"reset_cause,omitempty"`
+	// CopiedCatalog is the version of the latest catalog that the node has held only in memory.
+	CopiedCatalog replica.Version `json:"copied_catalog,omitzero"`
 }
 
 func (d *Directory) ReadIdentity(directory string) (Identity, error) {
@@ -79,6 +82,11 @@ func (d *Directory) StoreBootstrap(joined Bootstrap, clusterVersion version.Clus
 // StoreResetCause has the next start quarantine the current incarnation.
 func (d *Directory) StoreResetCause(cause string, done func(error)) {
 	d.updateIdentity(func(stored *Identity) { stored.ResetCause = cause }, done)
+}
+
+// StoreCopiedCatalog sets Identity.CopiedCatalog.
+func (d *Directory) StoreCopiedCatalog(copied replica.Version, done func(error)) {
+	d.updateIdentity(func(stored *Identity) { stored.CopiedCatalog = copied }, done)
 }
 
 // updateIdentity changes the identity file, one update at a time. The node acts on a change once it is durable.

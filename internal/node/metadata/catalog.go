@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	catalogReadBytes  = 4 << 20
-	catalogRetryDelay = 50 * time.Millisecond
+	catalogReadBytes        = 4 << 20
+	catalogRetryDelay       = 50 * time.Millisecond
+	copiedVersionRetryDelay = 5 * time.Second
 	// MetadataDownTimeout is how long a starting node waits for the metadata group before it trusts its
 	// own copy of the catalog.
 	MetadataDownTimeout = 3 * time.Second
@@ -175,6 +176,7 @@ func (s *Service) checkCatalogCurrent() {
 	if stored := s.getStoredVersion(); s.isCatalogFromPeer && s.publishedVersion.IsBefore(stored) && s.reader.readOffset == s.reader.offset {
 		s.publishCatalog(s.reader.partial, stored, false)
 	}
+	s.storeCopiedVersion()
 	s.tickComparisons()
 	leader := s.Routes.GetGroupView(ids.MetadataGroup).Leader
 	hasCompared := s.Now()-s.GetStartTime() > MetadataDownTimeout && s.hasPeerCatalogs()
@@ -184,13 +186,29 @@ func (s *Service) checkCatalogCurrent() {
 	if isFresh := s.IsCatalogFresh(); isFresh ||
 		hasCompared && (leader == ids.NoNode || hasLeaderCatalog) && s.publishedVersion.Number > 0 {
 		s.hasLoadedCatalog = true
-		if isFresh || len(s.comparisons.byNode) > 0 || s.isMajorityStopped() {
+		hasLostCopy := s.lacksVersion(s.Directory.GetIdentity().CopiedCatalog)
+		if isFresh || !hasLostCopy && (len(s.comparisons.byNode) > 0 || s.isMajorityStopped()) {
 			s.hasLoadedUsers.Store(true)
 		}
 	}
 	if isCurrent := s.hasLoadedCatalog && !s.isBehindPeer(); s.isCatalogCurrent.Swap(isCurrent) != isCurrent {
 		s.Routes.AdvanceTopologyVersion()
 	}
+}
+
+// storeCopiedVersion keeps the next process from admitting logins by a catalog that is older than a peer's copy.
+func (s *Service) storeCopiedVersion() {
+	if !s.isCatalogFromPeer || s.isStoringCopiedVersion || s.IsStopped() || !s.Directory.GetIdentity().CopiedCatalog.IsBefore(s.publishedVersion) {
+		return
+	}
+	s.isStoringCopiedVersion = true
+	s.Directory.StoreCopiedCatalog(s.publishedVersion, func(err error) {
+		s.isStoringCopiedVersion = err != nil
+		if err != nil {
+			s.Logger.Warn("cannot store the version of the copied catalog", "error", err)
+			s.Loop.After(copiedVersionRetryDelay, func() { s.isStoringCopiedVersion = false })
+		}
+	})
 }
 
 // isMajorityStopped reports that so many voters refuse connections that the others have no leader without this node.

@@ -11,6 +11,7 @@ import (
 	"pacelog/internal/node/peers"
 	"pacelog/internal/node/reads"
 	"pacelog/internal/node/rpc"
+	"pacelog/internal/replica"
 	"pacelog/internal/transport"
 	"pacelog/internal/version"
 )
@@ -53,6 +54,7 @@ type Directory interface {
 	GetIdentity() datadir.Identity
 	IsForeignCluster(cluster ids.Cluster) bool
 	StoreBootstrap(joined datadir.Bootstrap, clusterVersion version.Cluster, done func(error))
+	StoreCopiedCatalog(copied replica.Version, done func(error))
 }
 
 // WAL is implemented by walwriter.Writer.

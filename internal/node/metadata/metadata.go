@@ -24,19 +24,20 @@ type Service struct {
 	order          commandOrder
 	lastTicketTime time.Duration
 	// pauseOrigin is the origin of the requests that arrive until pauseBacklogEnd.
-	pauseOrigin       requestOrigin
-	pauseBacklogEnd   time.Duration
-	isExecuting       bool
-	isRegistering     bool
-	isJoining         bool
-	catalog           atomic.Pointer[controller.Catalog]
-	isCatalogCurrent  atomic.Bool
-	isMetadataDown    atomic.Bool
-	hasLoadedUsers    atomic.Bool
-	hasLoadedCatalog  bool
-	comparisons       peerComparisons
-	publishedVersion  replica.Version
-	isCatalogFromPeer bool
+	pauseOrigin            requestOrigin
+	pauseBacklogEnd        time.Duration
+	isExecuting            bool
+	isRegistering          bool
+	isJoining              bool
+	catalog                atomic.Pointer[controller.Catalog]
+	isCatalogCurrent       atomic.Bool
+	isMetadataDown         atomic.Bool
+	hasLoadedUsers         atomic.Bool
+	hasLoadedCatalog       bool
+	comparisons            peerComparisons
+	publishedVersion       replica.Version
+	isCatalogFromPeer      bool
+	isStoringCopiedVersion bool
 	// deletedVoterTopics has the Deletion.Group of each unconfirmed deletion for which this process has removed all
 	// of its node's voters.
 	deletedVoterTopics []ids.Group

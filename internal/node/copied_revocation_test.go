@@ -1,0 +1,56 @@
+package node
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
+)
+
+// startWithRefusals starts member, whose peers refuse its connections, and reports whether "operator" can log in.
+func (s *scenario) startWithRefusals(member *testMember, peers ...*testMember) bool {
+	s.start(member)
+	s.runFor(5 * time.Second)
+	for _, peer := range peers {
+		member.loop.Post(func() { member.handler.HandleRefusal(peer.id) })
+	}
+	s.runFor(time.Second)
+	return member.node.AreUsersCurrent() && member.node.GetCatalog().GetUser("operator") != nil
+}
+
+func TestRestartUndoesNoRevocationThatWasCopiedFromAPeer(t *testing.T) {
+	s := newScenario(t)
+	leader, cut, other := s.getMetadataRoles()
+	leader.createOperator(t)
+	s.runFor(time.Second)
+	s.cutMetadataLink()
+	leader.executeCommand(t, controller.Command{DeleteUser: &controller.DeleteUser{Name: "operator"}})
+	s.runFor(time.Second)
+	require.Nil(t, cut.node.GetCatalog().GetUser("operator"))
+	s.cutPower(s.members...)
+	require.False(t, s.startWithRefusals(cut, leader, other))
+
+	s.start(other)
+	s.waitUntil("logins are admitted", cut.node.AreUsersCurrent)
+	require.Nil(t, cut.node.GetCatalog().GetUser("operator"))
+}
+
+// The node observes the same as in TestStartingNodeAdmitsLoginsIfItsPeersAreStopped.
+func TestNodeBehindARejectingFirewallAdmitsNoRevokedUser(t *testing.T) {
+	s := newScenario(t)
+	leader, restarted, other := s.getMetadataRoles()
+	leader.createOperator(t)
+	s.runFor(time.Second)
+	s.cutPower(restarted)
+	leader.executeCommand(t, controller.Command{DeleteUser: &controller.DeleteUser{Name: "operator"}})
+	s.isBlocked = func(a, _ *testMember) bool { return a == restarted }
+	var err error
+	if s.startWithRefusals(restarted, leader, other) {
+		err = errors.New("the revoked user can log in")
+	}
+	expectedtest.RequireFailure(t, err, "can log in")
+}

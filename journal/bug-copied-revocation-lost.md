@@ -1,0 +1,16 @@
+# A restart undid a revocation that was copied from a peer
+
+**Found by:** a model that had not written the code, testing the fixes of outdated catalogs.
+
+**Symptom:** A node without a link to the metadata leader refused a revoked user. After a stop of all nodes it started
+first, and accepted that user's appends.
+
+**Cause:** The copied catalog is only in memory, and a node whose peers are stopped trusts its stored one.
+
+**Fix:** The identity file keeps the copy's version. Without a metadata leader, an older catalog admits no login.
+
+**Cost and limits:** Such a node refuses all logins until a peer with that version runs, even if the copy changed no
+user. The version is written just after the copy takes effect, so that a failing disk delays no revocation. A power
+loss during that write loses it.
+
+**Test:** `TestRestartUndoesNoRevocationThatWasCopiedFromAPeer`.
