@@ -8,8 +8,9 @@
 a new epoch.
 
 **Fix:** A client that resends the batch directly after one with that error has given up all earlier ones, so the
-batch is written.
+batch is written. It must have had no other batch in flight: without that condition, a simulated client that resends in
+any order overtook its own batch.
 
 **Cost:** The first batch after the gap still fails, after 2 s.
 
-**Test:** `TestProducerContinuesInItsEpochAfterAPermanentGap`.
+**Test:** `TestProducerContinuesInItsEpochAfterAPermanentGap`, `TestPipelinedBatchDoesNotSkipAPermanentGap`.

@@ -90,6 +90,21 @@ func TestProducerContinuesInItsEpochAfterAPermanentGap(t *testing.T) {
 	c.requireConvergence("a", "b")
 }
 
+func TestPipelinedBatchDoesNotSkipAPermanentGap(t *testing.T) {
+	c := newScenario(t).connectProducer()
+	c.requireResult(nil, 0, "a")
+	for range 3 {
+		c.requireResult(replica.ErrSequenceGap, 3, "d")
+		c.requireResult(replica.ErrSequenceGap, 2, "c")
+		c.runFor(3 * time.Second)
+	}
+	c.requireResult(replica.ErrPermanentGap, 2, "c")
+	for range 2 {
+		c.requireResult(replica.ErrSequenceGap, 3, "d")
+	}
+	c.requireResult(nil, 1, "b")
+}
+
 // abandonAppends has a recovery give up what appendRecords writes.
 func (s *scenario) abandonAppends(appendRecords, appendKeptRecords func()) {
 	s.cutPower(s.third)

@@ -44,6 +44,8 @@ type refusal struct {
 	// The resends of the batch at gapSequence have met a gap since gapTime, unless that is 0.
 	gapSequence int32
 	gapTime     time.Duration
+	// hasOtherBatches means that another sequence has arrived since gapTime, so the client may resend in any order.
+	hasOtherBatches bool
 }
 
 func (r *Request) getRefusalKey() refusalKey {
@@ -77,6 +79,10 @@ func (t *refusalTable) recordArrival(request *Request) (isResend bool) {
 	}
 	previous := entry.lastSequence
 	entry.lastSequence = request.Batch.GetBaseSequence()
+	entry.hasOtherBatches = entry.hasOtherBatches || entry.lastSequence != entry.gapSequence
+	if entry.resumeSequence != nil && *entry.resumeSequence != entry.lastSequence {
+		entry.resumeSequence = nil // the client has not given up its earlier batches
+	}
 	t.entries[request.getRefusalKey()] = entry
 	return !replica.IsSequenceAfter(int64(entry.lastSequence), int64(previous))
 }
@@ -110,7 +116,7 @@ func (t *refusalTable) recordGap(request *Request, now time.Duration) time.Durat
 		return 0
 	}
 	if sequence := request.Batch.GetBaseSequence(); entry.gapTime == 0 || entry.gapSequence != sequence {
-		entry.gapSequence, entry.gapTime = sequence, now
+		entry.gapSequence, entry.gapTime, entry.hasOtherBatches = sequence, now, false
 		t.entries[request.getRefusalKey()] = entry
 	}
 	return now - entry.gapTime
@@ -147,7 +153,7 @@ func (t *refusalTable) recordRefusal(request *Request, outcome replica.Outcome) 
 	if errors.Is(outcome.Err, replica.ErrSequenceReused) {
 		entry.conflictOffset, entry.conflictHash = new(outcome.BaseOffset), request.Fingerprint.TimedHash
 	}
-	if errors.Is(outcome.Err, replica.ErrPermanentGap) {
+	if errors.Is(outcome.Err, replica.ErrPermanentGap) && !entry.hasOtherBatches {
 		entry.resumeSequence = new((request.Batch.GetBaseSequence() + int32(request.Batch.GetOffsetCount())) & math.MaxInt32)
 	}
 	if !isFound && len(t.entries) >= MaxRefusalCount {
