@@ -1,6 +1,6 @@
 # Journal
 
-One file per design decision: the problem, the options with their measurements, and what failed.
+One file per design decision: the problem, the options with their measurements, and what failed. One file per [bug](#bugs): who found it, its cause, its fix and its test.
 An entry describes the code of its time; [the manual](../README.md#documentation) describes the present.
 
 ## Replication and recovery
@@ -16,6 +16,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [repair](repair.md): A rebuilt replica reuses the quarantined segments that a member confirms.
 - [control-plane](control-plane.md): The catalog is a compacted log that every node holds.
 - [catalog-lag](catalog-lag.md): Which decisions are unsafe on an old catalog, and how they are made instead.
+- [catalog-uses](catalog-uses.md): Each package's use of the node's own catalog, and what guards it.
 - [cluster-version](cluster-version.md): One version gates every format, so that an upgrade can be rolled back.
 - [placement](placement.md): A ring bounds each node's peers, and one-way moves even out bytes.
 - [node-split](node-split.md): The node is split into components with narrow dependencies.
@@ -88,3 +89,249 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [fleet](fleet.md): Running on separate machines.
 - [figures-0.2.0](figures-0.2.0.md): The figures of release 0.2.0 and before.
 - [cluster-size](cluster-size.md): CPU time and traffic per server at 60 and 600 simulated servers.
+
+## Bugs
+
+The README has [the open ones](../README.md#known-issues).
+
+### Backup and restore
+
+- [A backup copied another cluster's records](bug-backup-copies-other-cluster.md)
+- [A periodic backup deleted the only copy of lost records](bug-backup-deletes-only-copy.md)
+- [A backup deleted the only copy of a range that a recovery had given up](bug-backup-drops-abandoned-range.md)
+- [Every backup failed after a change from compact to delete](bug-backup-fails-after-policy-change.md)
+- [A backup with a gap verified as intact](bug-backup-gap-after-recovery.md)
+- [A backup hung on a paused leader](bug-backup-hangs-on-paused-node.md)
+- [A small group's backup kept erased values](bug-backup-keeps-erased-values.md)
+- [A backup of an unfinished restore lacked users and ACLs](bug-backup-of-unfinished-restore.md)
+- [A backup that retention outran replaced a complete one](bug-backup-outrun-by-retention.md)
+- [A setting of the offsets topic blocked a restore to one node](bug-restore-blocked-by-offsets-setting.md)
+- [A restore deleted live keys of a compacted topic with a size limit](bug-restore-deletes-live-keys.md)
+- [A restore was refused before finalization](bug-restore-refused-before-finalization.md)
+- [A restore exited with 0 while records were missing](bug-restore-succeeds-while-incomplete.md)
+- [A restore could not finish after a node died](bug-restore-waits-for-dead-node.md)
+- [A restored consumer skipped records](bug-restored-consumer-skips-records.md)
+- [Offsets from an old backup expire at once](bug-restored-offsets-expire.md)
+- [Restored offsets were refused while release 0.3.0 led a group](bug-restored-offsets-in-mixed-cluster.md)
+
+### Recovery and copied disks
+
+- [An abandoned node deleted the only copy of acknowledged records](bug-abandoned-node-deletes-quarantine.md)
+- [An adopted topic took an old retention from a later recovery](bug-adopted-topic-loses-setting.md)
+- [A restored copy led alone a group that had grown since](bug-copy-of-sole-voter-leads.md)
+- [An abandoned replica displaced the recovered one](bug-empty-recovery-reuses-generation.md)
+- [Decommissioning and `safe-to-stop` ignored forgotten groups](bug-forgotten-groups-ignored.md)
+- [New groups were placed on lost disks](bug-groups-placed-on-lost-incarnations.md)
+- [A power loss after a move lost old records](bug-moved-directory-not-synced.md)
+- [Term 65,536 counts as a recovery](bug-ordinary-term-counts-as-recovery.md)
+- [A recovery forgets sequences that the log holds](bug-recovery-forgets-sequences.md)
+- [A recovery gave up a voter that was only restarting](bug-recovery-gives-up-stopped-voter.md)
+- [A group with a live leader was recovered](bug-recovery-of-group-with-leader.md)
+- [A leaderless group in a joint membership needed "no recovery"](bug-recovery-refused-in-joint-membership.md)
+- [A recovery brought deleted keys back](bug-recovery-restores-deleted-keys.md)
+- [A group without any copy could not be recovered](bug-recovery-without-copy.md)
+- [A voter that had missed a membership change never voted](bug-returning-voter-never-votes.md)
+- [A recovery dropped an intact entry before a skipped term](bug-salvage-drops-entry-before-skipped-term.md)
+- [A recovery read nothing from a WAL without its manifest](bug-salvage-needs-wal-manifest.md)
+- [A recovery stopped at the first unreadable WAL sector](bug-salvage-stops-at-io-error.md)
+- [A wiped sole seed founds a second cluster](bug-second-cluster.md)
+- [A snapshot of a sole voter led before its witnesses had connected](bug-snapshot-of-sole-voter.md)
+- [A restored snapshot voted before a distant witness had connected](bug-snapshot-outruns-distant-witness.md)
+- [Intact volumes need a recovery after one start without them](bug-start-on-empty-mount-points.md)
+- [Two directories that moved at once never voted again](bug-two-moved-directories.md)
+- [A vote floor left a healthy majority without a leader](bug-vote-floor-blocks-majority.md)
+- [A restored snapshot elected a log that it knew to be shorter](bug-vote-floor-expires.md)
+
+### Logins and rights
+
+- [Access outlasts its removal](bug-access-after-removal.md)
+- [An ACL without `topic_prefix` applies to everything](bug-acl-without-prefix.md)
+- [A trailing space or a title became a new password](bug-ambiguous-password-file.md)
+- [A cutoff at the current time locks out new certificates](bug-certificate-cutoff-lockout.md)
+- [`cert create` synced no file](bug-certificates-not-synced.md)
+- [A restart undid a revocation that was copied from a peer](bug-copied-revocation-lost.md)
+- [DeleteGroups deletes offsets of forbidden topics](bug-delete-groups-without-topic-right.md)
+- [A repeated import failed a SCRAM login in progress](bug-import-fails-scram-login.md)
+- [`user import` made a login of a header row](bug-import-header-becomes-user.md)
+- [A recovery or restore undoes a revocation](bug-revocation-lost-in-recovery.md)
+- [Revoked credentials work on a node that starts without a metadata leader](bug-revoked-login-after-restart.md)
+- [A node behind a rejecting firewall admits a revoked user (open)](bug-revoked-login-behind-firewall.md)
+- [A revoked operator changes the catalog](bug-revoked-operator-commands.md)
+- [A shared HTTP/2 connection watches only its latest user](bug-shared-connection-revocation.md)
+
+### Status, alerts and maintenance
+
+- [The authority's expiry fired no alert](bug-authority-expiry-alert.md)
+- [Cancelling a decommissioning ended an earlier drain](bug-cancel-drops-drain.md)
+- [Two rolling restarts stopped two racks](bug-concurrent-rolling-restarts.md)
+- [A damaged segment header was not counted](bug-damaged-header-uncounted.md)
+- [An outdated consumer group looked current](bug-dashboard-outdated-detail.md)
+- [Catch-up progress ran backwards](bug-dashboard-progress.md)
+- [The tables stopped updating on a slow link](bug-dashboard-slow-link.md)
+- [`node drain` printed "Drained" when no leader had answered](bug-drain-without-leader-report.md)
+- [`PacelogRecordsDropped` fired again without a drop](bug-dropped-records-alert-repeats.md)
+- [Records dropped by a node's stop fired no alert](bug-drops-at-stop-uncounted.md)
+- [A new server with a member's ID replaced it](bug-duplicate-node-id.md)
+- [The latency alert was wrong for a target inside a bucket](bug-latency-alert-interpolation.md)
+- [A survivor was listed as in step without a leader](bug-leaderless-group-in-step.md)
+- [`PacelogLeadershipUnstable` divided by zero](bug-leadership-alert-division.md)
+- [`/readyz` ignored a metadata learner that was behind](bug-learner-readiness.md)
+- [`/healthz` failed at the connection limit](bug-liveness-at-connection-limit.md)
+- [A move hid an unready node](bug-move-hides-unready-node.md)
+- [No critical alert fired when all replicas were down](bug-offline-group-alert.md)
+- [A rack held a majority during moves](bug-rack-majority-during-move.md)
+- [A repair ignored the rack limit](bug-repair-ignores-rack-limit.md)
+- [A rolling restart could not end during a decommissioning](bug-rolling-restart-during-decommission.md)
+- [`safe-to-stop` counted voters that could not reach each other](bug-safe-to-stop-broken-link.md)
+- [`safe-to-stop` counted a voter with a full disk](bug-safe-to-stop-full-disk.md)
+- [`safe-to-stop` missed topics](bug-safe-to-stop-outdated-catalog.md)
+- [A silent leader's groups had size 0](bug-silent-leader-size.md)
+- [`--groups 010` means 8, and `--replicas 1` asks no question](bug-topic-count-flags.md)
+
+### Producers and retries
+
+- [A delayed copy of an abandoned batch is written again](bug-delayed-abandoned-batch.md)
+- [A refused batch makes Java write the previous one twice](bug-duplicate-after-final-error.md)
+- [A leader acknowledges a retry without a majority](bug-duplicate-without-majority.md)
+- [Active producers were evicted beside idle groups](bug-equal-producer-quota.md)
+- [Values that end with their own CRC-32C are taken for retries](bug-fingerprint-collision.md)
+- [An event that differs only in its timestamp is taken for a retry](bug-fingerprint-timestamps.md)
+- [A new producer's second batch overtakes its first](bug-first-batch-overtaken.md)
+- [The retry of a stored HTTP append was refused as invalid](bug-http-retry-refused-by-settings.md)
+- [A lower size limit makes Java store records twice](bug-kafka-retry-refused-by-settings.md)
+- [librdkafka ignores the leaders of a recreated topic](bug-librdkafka-cached-epochs.md)
+- [An append lost before finalization is acknowledged after it](bug-lost-append-after-finalization.md)
+- [Only the start of an old retry is compared](bug-old-retry-partial-match.md)
+- [aiokafka fails every record after a refusal and a leader change](bug-permanent-gap-after-leader-change.md)
+- [A producer hangs after one failed message](bug-permanent-sequence-gap.md)
+- [A previous partition acknowledged an append that a recovery had lost](bug-previous-partition-acknowledges-lost-append.md)
+- [Producers hang in a cluster that is founded anew](bug-producer-in-new-cluster.md)
+- [Every batch is refused once after two cancelled bursts](bug-refusals-after-abandoned-batches.md)
+- [A replacement device's first append is taken for a retry](bug-released-name-false-duplicate.md)
+- [A refused retry of a lost batch can duplicate the next one](bug-renumbering-after-lost-append.md)
+- [A new HTTP append was refused as too old after a topic grew](bug-reordered-append-refused-after-growth.md)
+- [librdkafka's resend in a new epoch is stored twice](bug-resend-in-new-epoch.md)
+- [A forgotten producer's retry is written twice](bug-retry-after-expiry.md)
+- [A recent HTTP retry got 409 after its key returned to a partition](bug-retry-after-key-returns.md)
+- [A retry is written twice after a revocation and a topic's growth](bug-retry-after-revocation-and-growth.md)
+- [A retry is written twice after its user is revoked](bug-retry-after-revocation.md)
+- [A retry is acknowledged with an offset that a recovery has given up](bug-retry-of-lost-append.md)
+- [Searches for old retries time out](bug-slow-old-retry.md)
+- [A group with evicted producers keeps the start of every term](bug-term-starts-with-evicted-producers.md)
+- [An equal event of KafkaJS or a renamed franz-go is taken for a retry](bug-timestamps-of-unnamed-clients.md)
+- [A batch that cannot be compared is acknowledged](bug-unverified-retry.md)
+
+### Kafka clients and consumer groups
+
+- [A group's second assignor is refused after a change of coordinator](bug-assignor-after-failover.md)
+- [A commit with leader epoch 0 rewinds a Java consumer](bug-commit-with-epoch-zero.md)
+- [kafka-go spins on the tail of a compacted batch](bug-compacted-batch-spin.md)
+- [Consumers stay on a follower that refuses them](bug-consumer-stays-on-refusing-follower.md)
+- [A new coordinator exceeds the memory limit](bug-coordinator-memory.md)
+- [A cut-off rack passes the health check and keeps its clients](bug-cut-off-rack-keeps-clients.md)
+- [Empty consumer groups fill a coordinator](bug-empty-groups-fill-coordinator.md)
+- [A failure notice leaves a rack consumer with a wrong address](bug-failure-notice-wrong-address.md)
+- [A follower never reports an offset as out of range](bug-follower-offset-out-of-range.md)
+- [A node at its memory limit fails the proxy's check](bug-health-probe-refused-at-limit.md)
+- [kafka-go with a long wait rereads a compacted partition](bug-kafka-go-rewind.md)
+- [librdkafka stops after OffsetFetch reaches a former coordinator](bug-librdkafka-offset-fetch.md)
+- [Metadata delays its connection's appends (open)](bug-metadata-delays-appends.md)
+- [MirrorMaker cannot copy a topic with `compaction.retain.bytes`](bug-mirrormaker-own-setting.md)
+- [One slow clock expires consumer offsets](bug-offsets-dated-by-slow-clock.md)
+- [A coordinator with an old catalog mixes up a recreated topic](bug-offsets-of-recreated-topic.md)
+- [After a reload, the proxy keeps a hung node's connections](bug-proxy-reload-stops-checks.md)
+- [A rebalance deadlocks on request memory](bug-rebalance-memory-deadlock.md)
+- [A shard reloaded in the same term misses a write](bug-shard-reloaded-in-same-term.md)
+- [Without the proxy, clients wait for a silent node](bug-silent-node-without-proxy.md)
+- [A change of coordinator fences a static member](bug-static-member-fenced.md)
+- [Kafka Streams shuts down after a partition](bug-streams-stops-after-partition.md)
+- [Concurrent timestamp searches exceed the memory limit](bug-timestamp-search-memory.md)
+- [A closing connection discards `acks=0` records uncounted](bug-unacknowledged-records-discarded.md)
+
+### Compaction, retention and disks
+
+- [An abandoned range stopped retention for a period](bug-abandoned-range-stops-retention.md)
+- [An estimate refused a group's appends for good](bug-appends-refused-by-estimate.md)
+- [One bad sector was never repaired, and could stop a node](bug-bad-sectors.md)
+- [`topic compact` uses the previous retained size](bug-compact-by-previous-setting.md)
+- [Compaction by the previous settings after a change had succeeded](bug-compaction-by-previous-settings.md)
+- [A log of compressed batches with mixed record sizes was never compacted](bug-compressed-log-never-compacted.md)
+- [Erased values stayed in a segment below the log start](bug-erasure-below-log-start.md)
+- [Erased values stayed in retained WAL files during an overload](bug-erasure-in-retained-wal-files.md)
+- [One entry from a fast clock stopped retention, erasure and compaction](bug-fast-clock-stops-retention.md)
+- [A full follower with a gap never compacted](bug-full-follower-cannot-compact.md)
+- [A full follower ignored a shorter retention](bug-full-follower-ignores-retention.md)
+- [A full leader kept a gap, and neither served it nor compacted](bug-full-leader-keeps-gap.md)
+- [A full node never learned of a topic's deletion](bug-full-node-misses-catalog.md)
+- [One hung read blocked the reads of other topics](bug-hung-read.md)
+- [Retention was late by almost a period after a burst](bug-late-retention-after-burst.md)
+- [One wrong clock at startup deleted a single replica's new records](bug-lone-clock-deletes-records.md)
+- [The flush was deferred at a quarter of the disk's bandwidth](bug-needless-deferral.md)
+- [Deleted keys returned from the replaced half of a segment](bug-purged-keys-from-replaced-range.md)
+- [Deleted keys returned from the WAL](bug-purged-keys-from-wal.md)
+- [Replicas without a quorum kept the disk busy](bug-rewrites-without-quorum.md)
+- [A tombstone could be purged just after a late replica had served its key](bug-tombstone-purged-after-late-replica.md)
+- [A follower's log had no bound while commits needed it and it had a gap](bug-unbounded-follower-log.md)
+- [The WAL could exceed its limit during a deferred flush](bug-wal-exceeds-limit-while-deferring.md)
+- [The limits allowed a WAL payload over 2 GiB](bug-wal-payload-limit.md)
+
+### HTTP and the command line
+
+- [The admin API ignores unknown query parameters](bug-admin-query-ignored.md)
+- [`consume` omitted live keys and exited with 0](bug-consume-omits-compacted-keys.md)
+- [The documented copy of a topic changed its records](bug-copy-changes-records.md)
+- [`consume --from TIME --follow` could skip its first record](bug-follow-from-time-skips-record.md)
+- [`consume --follow` never read added groups](bug-follow-misses-added-groups.md)
+- [Forwarded HTTP records delayed Raft's messages](bug-forwarded-records-delay-raft.md)
+- [HTTP requests that only wait block other topics' clients](bug-idle-requests-fill-budgets.md)
+- [Idle tails made a leader refuse its peers' calls](bug-idle-tails-exhaust-peer-calls.md)
+- [`produce` built batches that no node accepts](bug-produce-builds-oversized-batches.md)
+- [`produce` could report a written line as refused](bug-produce-calls-written-line-refused.md)
+- [`offset=start` got 416](bug-read-from-start-out-of-range.md)
+- [`--server A,B` never tried B if A was isolated](bug-server-list-stops-at-isolated-node.md)
+- [Slow but steady HTTP transfers were ended as stalled](bug-slow-http-transfer-ended.md)
+- [A tail hung after its topic was recreated](bug-tail-hangs-after-recreation.md)
+
+### The catalog and topics
+
+- [Appends during an unconfirmed deletion are discarded](bug-append-during-unconfirmed-deletion.md)
+- [An abandoned command runs after newer ones](bug-delayed-commands.md)
+- [A deleted topic's name stays reserved](bug-deleted-name-stays-reserved.md)
+- [A topic takes appends after its deletion, during a move](bug-deletion-in-joint-membership.md)
+- [A command that took effect answers 404 or 409](bug-error-after-change.md)
+- [A node answers 404 for an existing topic](bug-existing-topic-not-found.md)
+- [AlterConfigs drops the implied compact policy](bug-implied-policy-dropped.md)
+- [A node led groups of topics that it did not know](bug-leader-without-its-topic.md)
+- [APPEND restores an earlier cleanup policy](bug-list-change-from-old-catalog.md)
+- [An isolated node serves a deleted topic to local reads](bug-local-read-of-deleted-topic.md)
+- [A compacted topic accepted keyless records after a recovery](bug-lost-policy-accepts-keyless-records.md)
+- [`consume` omits added groups](bug-outdated-group-count.md)
+- [A recreated topic blocks producers before finalization](bug-recreated-topic-before-finalization.md)
+- [AlterConfigs did not end a lost setting](bug-replaced-configuration-keeps-lost-setting.md)
+- [A recovered catalog brings an old retention back](bug-settings-after-metadata-recovery.md)
+- [A leader with an old catalog undoes membership changes](bug-stale-placement.md)
+- [Repeating an unconfirmed deletion by ID says that the topic is gone](bug-unconfirmed-deletion-by-id.md)
+- [A decommission ends on an old announcement](bug-vacated-by-old-announcement.md)
+
+### Leadership, catch-up and overload
+
+- [A firewall stopped backfill while its node counted as up](bug-blocked-inbound-lane.md)
+- [Catch-up exceeded its cap on a slow link](bug-catch-up-exceeds-cap.md)
+- [Catch-up on slow disks pushes the p99 past 50 ms (open)](bug-catch-up-misses-latency-target.md)
+- [One slow write changed leaders](bug-common-disk-stall.md)
+- [The collector ran continuously after a burst](bug-continuous-collection.md)
+- [Load caused elections, and repeated them](bug-elections-under-load.md)
+- [A follower is in step with a leader that has not committed yet](bug-follower-in-step-with-new-leader.md)
+- [A follower that missed a transfer serves old reads](bug-follower-of-former-leader.md)
+- [A range without a source blocked all later backfill](bug-gap-without-source-blocks-backfill.md)
+- [Appends waited 6 s after commits became 200 ms slower](bug-latency-rise-stalls-appends.md)
+- [Some memory is outside the budgets](bug-memory-outside-budgets.md)
+- [A preload of small records runs into timeouts (open)](bug-preload-timeouts.md)
+- [A quiet group waits behind a busy one on its connection (open)](bug-quiet-group-on-shared-connection.md)
+- [A failed transfer was repeated every second](bug-repeated-failed-transfer.md)
+- [A resumed follower is in step by old messages](bug-resumed-follower-in-step.md)
+- [A burst from many producers drains slowly (open)](bug-slow-drain-after-burst.md)
+- [A follower behind a slow link counts itself in step](bug-stale-follower-reads.md)
+- [A leader stayed while its appends failed](bug-stepdown-needs-a-known-cause.md)
+- [Terms can overflow Kafka's leader epoch](bug-term-overflow.md)
+- [Producer files bypassed the catch-up cap](bug-unpaced-producer-files.md)
