@@ -80,14 +80,48 @@ func (g *Group) planJointMembership(next *Membership, placements []Placement, ge
 	if targetCount == 0 {
 		return false
 	}
-	surplusCount, targetRisk, isChanged := -targetCount, targetRacks.getMaxRisk(), false
-	for i := range next.Members {
-		member, follower := &next.Members[i], g.leader.followers[i]
-		member.WasVoter = member.IsVoter
-		if placement, _ := findPlacement(placements, *member); placement.IsVoter && !member.IsVoter &&
+	voterCount := 0
+	var promotable []int
+	for i, member := range next.Members {
+		follower := g.leader.followers[i]
+		if member.IsVoter {
+			voterCount++
+		} else if placement, _ := findPlacement(placements, member); placement.IsVoter &&
 			g.isMemberInStep(follower) && g.getHeldIndex(follower) >= g.membership.Index {
-			member.IsVoter, isChanged = true, true
+			promotable = append(promotable, i)
 		}
+	}
+	step := voterStep{placements, getRack, targetRacks.getMaxRisk(), targetCount, promotable}
+	if g.planVoterStep(next, step) {
+		return true
+	}
+	// A growth that must wait for another rack blocks no replacement of a voter.
+	step.voterCount = min(targetCount, voterCount)
+	for step.promoted = range slices.Chunk(promotable, 1) {
+		copy(next.Members, g.membership.Members)
+		if g.planVoterStep(next, step) {
+			return true
+		}
+	}
+	return false
+}
+
+// voterStep is one candidate for the next joint membership.
+type voterStep struct {
+	placements []Placement
+	getRack    RackFunc
+	targetRisk int
+	voterCount int   // outgoing voters stay as far as this number needs them
+	promoted   []int // indexes of members
+}
+
+// planVoterStep applies step to next, and reports whether the result is a safe change.
+func (g *Group) planVoterStep(next *Membership, step voterStep) bool {
+	placements, getRack, targetRisk := step.placements, step.getRack, step.targetRisk
+	surplusCount, isChanged := -step.voterCount, len(step.promoted) > 0
+	for i := range next.Members {
+		member := &next.Members[i]
+		member.WasVoter, member.IsVoter = member.IsVoter, member.IsVoter || slices.Contains(step.promoted, i)
 		if member.IsVoter {
 			surplusCount++
 		}
@@ -109,7 +143,7 @@ func (g *Group) planJointMembership(next *Membership, placements []Placement, ge
 				continue
 			}
 			placement, _ := findPlacement(placements, *member)
-			if rack := getRack(member.Node); !placement.IsVoter && (pass.isAnyRack || getRackRisk(racks[rack], targetCount) > targetRisk) {
+			if rack := getRack(member.Node); !placement.IsVoter && (pass.isAnyRack || getRackRisk(racks[rack], step.voterCount) > targetRisk) {
 				member.IsVoter, isChanged = false, true
 				racks[rack]--
 				surplusCount--
