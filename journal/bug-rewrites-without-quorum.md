@@ -9,6 +9,6 @@
 **Fix:** Entries that two bases in a row repeat stretch the WAL's target. The same minute writes 0.35 MB.
 
 **Cost and limits:** Such a node can have a longer WAL. On a full disk the target is not stretched, so the rewrites
-remain.
+may remain; one attempt did not show them.
 
 **Test:** `TestUncommittedEntriesAreNotRewrittenForEver`.

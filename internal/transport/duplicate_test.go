@@ -1,24 +1,48 @@
 package transport
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/expectedtest"
 )
 
-func TestNewServerWithARunningNodesIDDoesNotReplaceIt(t *testing.T) {
+func startRefusedDuplicate(t *testing.T) (a, member, duplicate *testNode) {
 	original := duplicateOverlap
 	t.Cleanup(func() { duplicateOverlap = original })
 	duplicateOverlap = time.Millisecond
 	extendTimeout(t, &duplicateWindow)
-	a, member := newTestNode(t, 1), newTestNode(t, 2)
+	a, member = newTestNode(t, 1), newTestNode(t, 2)
 	a.SetCluster(Cluster{ID: 7})
 	member.SetCluster(Cluster{ID: 7})
 	connectNodes(t, a, member)
-	duplicate := newTestNode(t, 2).start(a.address)
+	duplicate = newTestNode(t, 2).start(a.address)
 	duplicate.waitForLog(t, "give it an unused ID")
+	return a, member, duplicate
+}
 
+func TestDuplicateIsRefusedByANodeThatNeverSawBothProcesses(t *testing.T) {
+	a, member, duplicate := startRefusedDuplicate(t)
+	a.close()
+	member.close()
+	other := newTestNode(t, 3)
+	other.SetCluster(Cluster{ID: 7})
+	refusals := make(chan error, 1024)
+	other.WatchDuplicateNodes(func(refusal error) { refusals <- refusal })
+	other.start(duplicate.address)
+	require.Eventually(t, func() bool { return len(refusals) > 0 || len(other.getConnections()) > 0 }, time.Minute, time.Millisecond)
+	var err error
+	if len(refusals) == 0 {
+		err = errors.New("the duplicate has connected")
+	}
+	expectedtest.RequireFailure(t, err, "has connected")
+}
+
+func TestNewServerWithARunningNodesIDDoesNotReplaceIt(t *testing.T) {
+	a, member, duplicate := startRefusedDuplicate(t)
 	member.close()
 	require.Eventually(t, func() bool { return len(a.getConnections()) == 0 }, time.Minute, time.Millisecond)
 	refusals := make(chan error, 1024)
