@@ -71,6 +71,7 @@ type Peer struct {
 	lastPing           time.Duration
 	pingWaitStart      time.Duration // no ping sent since has been answered; 0 if none is outstanding
 	nextDialRequest    [transport.LaneCount]time.Duration
+	overloadExtension  time.Duration
 	outboxes           [transport.LaneCount]wire.Writer
 	isQueuedForSend    bool
 }
@@ -116,7 +117,7 @@ func (t *Table) updateLiveness(p *Peer) {
 		p.probe = probeState{}
 		p.DownSince = t.Now()
 		p.electionBackoff.RecordFailure(t.Now())
-		t.Logger.Warn("peer is down", "peer", p.ID)
+		t.Logger.Warn("peer is down", "peer", p.ID, "is_silent", p.IsSilent, "timeout_extension", p.Link.TimeoutExtension)
 		if t.isDecommissioned(p) {
 			t.Network.SetPeerAddress(p.ID, "")
 		}

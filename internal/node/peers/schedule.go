@@ -108,7 +108,11 @@ func (t *Table) tickAllPeers() {
 }
 
 func (t *Table) tickPeer(p *Peer) {
-	p.Link.TimeoutExtension = max(t.Health.GetTimeoutExtension(), p.Health.GetTimeoutExtension())
+	// The queue of an overloaded node empties whenever its clients back off, so the extension lasts for the overload.
+	if p.overloadExtension = max(p.overloadExtension, p.Health.GetTimeoutExtension()); !p.Health.IsOverloaded {
+		p.overloadExtension = 0
+	}
+	p.Link.TimeoutExtension = max(t.Health.GetTimeoutExtension(), p.overloadExtension)
 	p.Link.WriteDelay = p.Health.Delay
 	if p.LastHeard != 0 {
 		switch delay := t.Now() - p.getExpectedTime() - p.Link.TimeoutExtension; {
