@@ -16,6 +16,11 @@ up to 4 times a minute. In the audit, four groups elected again as "leader unrea
 
 The third gives the audit's message with no peer down. That run's logs were not available, so it is a likely cause and not a proven one.
 
+**A later cause.** On a host with a load average of 200 on 32 cores, the burst still took live peers for down, and changed leaders twice within a minute.
+Keeping the extension for the whole overload did not stop the first (`TestPeerTimeoutStaysExtendedWhileAnOverloadedNodeHasNoQueue`). The log then showed refusals,
+not silence. The transport closes a connection after 3 s without a frame, and counts a reconnection of over 100 ms as refused. Both timeouts now
+grow by 4 s under overload (`TestSlowReconnectionOfAnOverloadedPeerIsNoRefusal`).
+
 **Checks.** The simulator and the audit now apply the one-minute rule to every change that no fault explains. Load and slow disks
 are no such fault (`TestLoadAndSlowDisksKeepTheOneMinuteRule`). Small frames no longer bypass the simulator's slow uplink.
 In runs that force transfers, "higher term" counts as forced: in 14 of 500 seeds the target lost its election.

@@ -12,7 +12,13 @@ type KeepaliveMode struct {
 	IsSendingSuspended bool
 	// IsTimeoutSuspended keeps a silent Control connection open, and the node ID with its process.
 	IsTimeoutSuspended bool
+	// IsTimeoutExtended adds overloadExtension to the timeouts of a silent connection and of its reconnection.
+	// A refused dial still counts at once.
+	IsTimeoutExtended bool
 }
+
+// overloadExtension is a variable for tests.
+var overloadExtension = 4 * time.Second
 
 // SetKeepaliveMode implements Network.
 func (t *TCP) SetKeepaliveMode(node ids.Node, mode KeepaliveMode) {
@@ -20,6 +26,9 @@ func (t *TCP) SetKeepaliveMode(node ids.Node, mode KeepaliveMode) {
 	defer t.mutex.Unlock()
 	p := t.ensurePeer(node)
 	p.isKeepaliveSuspended.Store(mode.IsSendingSuspended)
+	if p.timeoutExtension = 0; mode.IsTimeoutExtended {
+		p.timeoutExtension = overloadExtension
+	}
 	if p.isTimeoutSuspended == mode.IsTimeoutSuspended {
 		return
 	}
@@ -34,5 +43,5 @@ func (c *connection) restartSilenceTimeout() error {
 	if c.peer.isTimeoutSuspended {
 		return c.conn.SetReadDeadline(time.Time{})
 	}
-	return c.conn.SetReadDeadline(time.Now().Add(silenceTimeout))
+	return c.conn.SetReadDeadline(time.Now().Add(silenceTimeout + c.peer.timeoutExtension))
 }

@@ -36,6 +36,7 @@ type peer struct {
 	// See KeepaliveMode.
 	isKeepaliveSuspended atomic.Bool
 	isTimeoutSuspended   bool
+	timeoutExtension     time.Duration
 }
 
 type laneSlot struct {

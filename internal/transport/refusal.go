@@ -28,7 +28,7 @@ func isRefusal(err error) bool {
 // counts as refused, because a proxy may hold the new connection for seconds while it retries.
 func (t *TCP) expectRefusal(lost *connection) {
 	lost.peer.lostSerial = lost.serial
-	timeout := minReconnectTimeout + reconnectHandshakeFactor*(lost.installTime-lost.openTime)
+	timeout := minReconnectTimeout + lost.peer.timeoutExtension + reconnectHandshakeFactor*(lost.installTime-lost.openTime)
 	time.AfterFunc(timeout, func() { t.reportRefusal(lost.peer, lost.serial) })
 }
 

@@ -214,6 +214,7 @@ func (t *Table) ListSharingPeers() []*Peer { return t.sharingPeers }
 func (t *Table) updateKeepalives(p *Peer) {
 	mode := transport.KeepaliveMode{
 		IsSendingSuspended: p.Link.IsAlive && p.sentInterval > SlowHeartbeatInterval, IsTimeoutSuspended: p.isSparse(),
+		IsTimeoutExtended: p.Link.TimeoutExtension > SilenceTimeout,
 	}
 	if mode != p.keepaliveMode {
 		p.keepaliveMode = mode
