@@ -159,7 +159,7 @@ func (c *clusterState) buildStatus() *api.Status {
 		}
 	}
 	addNodes(warnings, api.ProblemDiskFilling, "disks are filling, and the first is full in "+formatSeconds(soonestSeconds), isFilling)
-	addNodes(warnings, api.ProblemNodeQuarantined, "quarantined, which bars leading for a minute or more after a start or failure", func(node api.Node) bool { return node.IsQuarantined })
+	addNodes(warnings, api.ProblemNodeQuarantined, "quarantined, so other nodes are preferred as leaders for a minute or more after a start or failure", func(node api.Node) bool { return node.IsQuarantined })
 	addNodes(warnings, api.ProblemNodeDrained, "drained", func(node api.Node) bool { return node.State == controller.NodeDrained })
 	addNodes(warnings, api.ProblemMoving, "decommissioning", func(node api.Node) bool { return node.State == controller.NodeDecommissioning })
 	addGroups(warnings, api.ProblemMoving, "replicas are moving", findings.moving)

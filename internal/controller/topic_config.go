@@ -25,7 +25,7 @@ const (
 var cluster2TopicOptions = []option[TopicConfig]{
 	{
 		CleanupPolicySetting, TypeList, "delete",
-		"delete, compact or compact,delete. A compacted topic keeps only the latest record per key of its older history, and refuses records without a key.",
+		"delete, compact or compact,delete. A compacted topic keeps only the latest record per key of its older history, and refuses records without a key. The default applies to Kafka's requests; 'topic create' and the admin API require a choice.",
 		parseCleanupPolicy,
 	},
 	{
@@ -98,7 +98,7 @@ var cluster2TopicOptions = []option[TopicConfig]{
 	},
 	{
 		"unclean.leader.election.enable", TypeBoolean, "false",
-		"Only false is accepted. A replica that lacks acknowledged records is never elected.",
+		"Only false is accepted. A replica whose log ends before an acknowledged record is never elected. A leader may still be backfilling earlier ones.",
 		func(_ *TopicConfig, value string) error {
 			if value != "false" {
 				return errors.New("only false is supported, because an unclean election loses acknowledged records")

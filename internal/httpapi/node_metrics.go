@@ -92,7 +92,7 @@ func (s metricSink) addState(report *node.Report) {
 	s.addGauge("node_ready", "1 if the node has joined and all its replicas are in step.", convertBool(report.IsReady))
 	s.addGauge("node_overloaded", "1 if the node is overloaded.", convertBool(report.IsOverloaded))
 	s.addGauge("admission_share_bytes_per_second", "The rate to which admission control limits each busy group that the node leads, or 16 GiB/s without a limit.", float64(report.ShareBytesPerSecond))
-	s.addGauge("node_quarantined", "1 if the node is barred from leading after a failure or a restart.", convertBool(report.IsQuarantined))
+	s.addGauge("node_quarantined", "1 while other nodes are preferred as leaders, after a failure or a restart.", convertBool(report.IsQuarantined))
 	s.addGauge("node_problems", "Problems that the node reports; cluster status lists them.", float64(len(report.Problems)))
 	for _, cause := range node.ListAppendFailureCauses() {
 		isFailing := slices.ContainsFunc(report.AppendFailures, func(f appendhealth.Failure) bool { return f.Cause == cause && f.IsPersistent })

@@ -202,7 +202,7 @@ paths:
   /readyz:
     get:
       operationId: getReadiness
-      summary: Succeeds when the node has joined and all its replicas are in step
+      summary: Succeeds when the node has joined, all its replicas are in step, and no group counts on a replica that it has lost
       security: []
       responses:
         "200": {$ref: "#/components/responses/Status"}
@@ -253,7 +253,7 @@ components:
     producer:
       name: producer
       in: query
-      description: An ID of up to 128 bytes that survives the device's restart. Needs sequence, and a key or a partition.
+      description: An ID of up to 128 bytes that survives the device's restart. Needs sequence, and a key or a partition unless the topic was created with one partition.
       schema: {type: string, minLength: 1, maxLength: 128}
     epoch:
       name: epoch
