@@ -300,6 +300,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A topic takes appends after its deletion, during a move](bug-deletion-in-joint-membership.md)
 - [A command that took effect answers 404 or 409](bug-error-after-change.md)
 - [A node answers 404 for an existing topic](bug-existing-topic-not-found.md)
+- [A waiting growth kept a rebuilt voter from voting](bug-growth-blocks-replacement.md)
 - [AlterConfigs drops the implied compact policy](bug-implied-policy-dropped.md)
 - [A node led groups of topics that it did not know](bug-leader-without-its-topic.md)
 - [APPEND restores an earlier cleanup policy](bug-list-change-from-old-catalog.md)
