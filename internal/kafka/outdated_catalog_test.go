@@ -49,11 +49,10 @@ func TestUnconfirmedDeletionIsFoundByTopicID(t *testing.T) {
 
 func TestDeletionOfRecordsDoesNotStartForAClosedConnection(t *testing.T) {
 	h := startHarness(t)
-	c, poll := h.connect(), h.newFetch(12, 0, 0)
-	poll.MinBytes, poll.MaxWaitMillis = 1, 30_000
-	require.NoError(t, c.SendRequests(poll, &kmsg.DeleteRecordsRequest{Version: 2}))
+	c, held, earlier := h.connect(), h.node.holdAppends(), newProduce(11, testTopic, 0, buildBatch(10))
+	require.NoError(t, c.SendRequests(earlier, &kmsg.DeleteRecordsRequest{Version: 2}))
 	require.NoError(t, c.Conn.(*net.TCPConn).CloseWrite())
-	require.Zero(t, h.connect().produce(newProduce(11, testTopic, 0, buildBatch(10))).ErrorCode)
-	receive[*kmsg.FetchResponse](c, poll)
+	h.node.commit(<-held)
+	receive[*kmsg.ProduceResponse](c, earlier)
 	c.requireClosed()
 }
