@@ -19,6 +19,7 @@ var (
 	nameLabelPattern = regexp.MustCompile(
 		`(?i)^(\D*(name|[ _.-]id)|(user|login|account|device|client|principal|identity|serial|e-?mail|benutzer|utilisateur|usuario|nom|nombre)(s|id)?|u?id)$`)
 	passwordLabelPattern = regexp.MustCompile(`(?i)^(` + passwordLabels + `)$`)
+	shortLabelPattern    = regexp.MustCompile(`(?i)^(pass|pwd?|passcode|token|key|pin|credentials?)$`)
 	// secretLabelPattern also matches weak passwords, so it is evidence only beside a name label.
 	secretLabelPattern = regexp.MustCompile(`(?i)^\D*(` + passwordLabels + `|pass|pwd?|secret|token|key|pin|code|credentials?)([ _*:(].*)?$`)
 	totalLabelPattern  = regexp.MustCompile(`(?i)^((sub)?totals?|sum|count|rows)$`)
@@ -32,6 +33,10 @@ func isStandardHeader(row api.Login) bool {
 func isPossibleHeader(row api.Login, isFirstRow bool) bool {
 	switch {
 	case passwordLabelPattern.MatchString(row.Name), hasNumberedColumns(row):
+		return true
+	case nameLabelPattern.MatchString(row.Name) && passwordLabelPattern.MatchString(strings.TrimRight(row.Password, digits)):
+		return true
+	case shortLabelPattern.MatchString(row.Password) && !hasDigit(row):
 		return true
 	case passwordLabelPattern.MatchString(row.Password):
 		return isFirstRow || !hasDigit(row)

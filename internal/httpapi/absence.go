@@ -2,11 +2,9 @@ package httpapi
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"pacelog/internal/controller"
-	"pacelog/internal/ids"
 	"pacelog/internal/node"
 )
 
@@ -34,12 +32,7 @@ func (s *Server) findConfirmedTopic(name string) (*controller.Topic, *apiError) 
 // confirmTopic returns the topic that has the name of known now, with all its groups. Either the metadata group or one
 // of the topic's groups must have a leader, unless all missing nodes have stopped.
 func (s *Server) confirmTopic(ctx context.Context, known *controller.Topic) (*controller.Topic, *apiError) {
-	isLed := func(id ids.Group) bool { return s.node.GetGroupView(id).Leader != ids.NoNode }
-	mayBeOutdated := func() bool {
-		return isLed(ids.MetadataGroup) || slices.ContainsFunc(known.Groups, isLed) || !s.node.AreUsersCurrent() ||
-			slices.ContainsFunc(s.node.GetCatalog().GetNodeIDs(), s.node.IsNodeSilent)
-	}
-	if !mayBeOutdated() {
+	if !node.MayTopicBeOutdated(s.node, known) {
 		return known, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, catalogCheckTimeout)
@@ -48,7 +41,7 @@ func (s *Server) confirmTopic(ctx context.Context, known *controller.Topic) (*co
 		s.node.ConfirmTopics([]*controller.Topic{known}, false, done)
 	})
 	topic, failure := s.findCatalogTopic(known.Name)
-	if failure == nil && !result.IsConfirmed(topic) && mayBeOutdated() {
+	if failure == nil && !result.IsConfirmed(topic) && node.MayTopicBeOutdated(s.node, known) {
 		return nil, newError(errUnavailable, "no leader has confirmed this node's description of topic %q", known.Name)
 	}
 	return topic, failure

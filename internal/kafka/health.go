@@ -33,7 +33,7 @@ func (c *connection) answerHealthProbe() error {
 	c.isHealthProbe = true
 	c.socket.LeaveLoop()
 	_, err := node.Await(s.ctx, func(done func(error)) { s.config.Loop.Post(func() { done(nil) }) })
-	if err == nil && !s.isIsolated() {
+	if err == nil && !s.isIsolated() && !s.isCutOffFromReplicatedGroups(s.getTopology()) {
 		_, err = io.WriteString(c.socket.Socket, adminapi.FormatHealthAnswer(s.node.GetID()))
 	}
 	return cmp.Or(err, io.EOF)
@@ -93,11 +93,28 @@ func (s *Server) mayBeCutOff(t *topology) bool {
 	return !isConnecting && t.isMinority()
 }
 
+// isCutOffFromReplicatedGroups is isIsolated without the groups that have one replica, while the other nodes may be
+// running. Only clients that name such a topic, and connect directly, are still served.
+func (s *Server) isCutOffFromReplicatedGroups(t *topology) bool {
+	if !s.mayBeCutOff(t) || !slices.ContainsFunc(t.catalog.GetNodeIDs(), s.node.IsNodeSilent) {
+		return false
+	}
+	for id, group := range t.catalog.Groups {
+		if (len(group.Voters) > 1 || id == ids.MetadataGroup) && s.node.GetGroupView(id).Leader != ids.NoNode {
+			return false
+		}
+	}
+	return true
+}
+
 // isIsolatedFromTopics is isIsolated for the topics of one request. A cut-off rack may still lead other groups, such as
 // those with one replica, and must keep serving their clients.
 func (c *call) isIsolatedFromTopics(t *topology, request *kmsg.MetadataRequest) bool {
 	if !c.server.mayBeCutOff(t) {
 		return false
+	}
+	if request.Topics == nil && c.server.isCutOffFromReplicatedGroups(t) {
+		return true
 	}
 	topics := c.listRequestedTopics(t, request)
 	return len(topics) > 0 && !slices.ContainsFunc(topics, func(topic *controller.Topic) bool {

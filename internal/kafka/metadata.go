@@ -57,7 +57,11 @@ func (c *call) handleMetadata(request *kmsg.MetadataRequest) error {
 		hasUnconfirmed = hasUnconfirmed || errors.Is(topics[index].err, errTopicUnconfirmed)
 	}
 	// Kafka Streams shuts down when a source topic has no partitions, whatever the error.
-	stopsClient := hasUnconfirmed && strings.Contains(c.clientID, streamsClientIDPart)
+	// For a pattern it asks for all topics, of which an unrelated one may be offline.
+	isPartialList := request.Topics == nil && slices.ContainsFunc(topics, func(topic metadataTopic) bool {
+		return topic.topic != nil && topic.topic.Name != controller.OffsetsTopic
+	})
+	stopsClient := hasUnconfirmed && !isPartialList && strings.Contains(c.clientID, streamsClientIDPart)
 	if len(t.brokers) == 0 || (confirmation.IsCatalogBehind || stopsClient) && !c.hasProduced {
 		c.abortWithReset(closeCatalogBehind) // the protocol has no error for this; the client asks another node
 		return errCatalogBehind
@@ -101,7 +105,8 @@ func (s *Server) getControllerID(t *topology) ids.Node {
 func (c *call) confirmTopics(request *kmsg.MetadataRequest) node.TopicConfirmation {
 	confirm := func(topics []*controller.Topic) node.TopicConfirmation {
 		confirmation, _ := node.Await(c.ctx, func(done func(node.TopicConfirmation)) {
-			c.server.node.ConfirmTopics(topics, c.hasProduced, done)
+			// An urgent check waits only for its topics, so it cannot show that a requested one is unknown.
+			c.server.node.ConfirmTopics(topics, c.hasProduced && (len(topics) > 0 || len(request.Topics) == 0), done)
 		})
 		return confirmation
 	}

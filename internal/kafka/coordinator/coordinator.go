@@ -60,13 +60,12 @@ const (
 
 // Node is the part of *node.Node that the coordinator uses.
 type Node interface {
+	node.OutageView
 	GetID() ids.Node
-	GetCatalog() *controller.Catalog
 	GetClusterTime() time.Time
 	GetLatestClusterTime() time.Time
 	ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(node.TopicConfirmation))
 	IsIsolated() bool
-	GetGroupView(group ids.Group) node.GroupView
 	WatchTopology() (uint64, <-chan struct{})
 	Append(requests ...*node.AppendRequest)
 	Read(request *node.ReadRequest)

@@ -32,6 +32,12 @@ func (s *shard) confirmPartitions(ctx context.Context, keys []topicPartition) (c
 	}
 	if len(topics) > 0 && !confirmation.IsCatalogConfirmed {
 		confirmTopics(slices.Collect(maps.Values(topics)))
+		// Clients commit and fetch all their topics together, so an offline one would stop the others.
+		confirmedIDs := map[[16]byte]bool{}
+		for _, topic := range topics {
+			confirmedIDs[topic.ID] = confirmation.ConfirmedIDs[topic.ID] || !node.MayTopicBeOutdated(s.node, topic)
+		}
+		confirmation.ConfirmedIDs = confirmedIDs
 	}
 	return confirmation
 }

@@ -21,7 +21,9 @@ func (c *Context) NoteActivity() {
 	c.lastActivity = c.Now()
 	if c.isIdle {
 		c.isIdle = false
-		c.scheduleTick(TickInterval)
+		if c.GetTickLateness() <= PauseThreshold { // or the next tick would not notice the pause
+			c.scheduleTick(TickInterval)
+		}
 	}
 }
 

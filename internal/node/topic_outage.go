@@ -1,0 +1,24 @@
+package node
+
+import (
+	"slices"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+)
+
+// OutageView is the part of *Node that MayTopicBeOutdated uses.
+type OutageView interface {
+	GetCatalog() *controller.Catalog
+	GetGroupView(group ids.Group) GroupView
+	AreUsersCurrent() bool
+	IsNodeSilent(id ids.Node) bool
+}
+
+// MayTopicBeOutdated is false if no leader can confirm topic, and no running node knows more of it: every missing node
+// has stopped, and the others have compared their catalogs.
+func MayTopicBeOutdated(n OutageView, topic *controller.Topic) bool {
+	isLed := func(id ids.Group) bool { return n.GetGroupView(id).Leader != ids.NoNode }
+	return isLed(ids.MetadataGroup) || slices.ContainsFunc(topic.Groups, isLed) || !n.AreUsersCurrent() ||
+		slices.ContainsFunc(n.GetCatalog().GetNodeIDs(), n.IsNodeSilent)
+}
