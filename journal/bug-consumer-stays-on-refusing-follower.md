@@ -13,3 +13,5 @@ answers with the error.
 **Cost:** The response waits 50 ms while the leader may still prefer this follower.
 
 **Test:** `TestRefusingFollowerNamesTheLeaderAsPreferredReplica`.
+
+**Open:** `TestFollowerWithoutALeaderSendsRackConsumersElsewhere` is an expected failure for a node that knows no leader.

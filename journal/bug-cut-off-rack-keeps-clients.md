@@ -20,3 +20,6 @@ ignored the leaders of groups with one replica instead. That cut off their clien
 **Second finding:** A tester showed that a rack with an unreplicated topic still passed `HEALTH`, and answered requests
 for all topics. It now refuses both while a missing node is silent, so behind the proxy that topic is unavailable in a
 partition or a power loss of half of the nodes. `TestCutOffRackWithAnUnreplicatedTopicFailsTheHealthProbe` shows it.
+
+**Open:** `TestCutOffRackThatLeadsOneTopicNamesTheOtherNodes` is an expected failure for a rack that leads one of a
+client's topics.
