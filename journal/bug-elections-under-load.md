@@ -19,7 +19,7 @@ The third gives the audit's message with no peer down. That run's logs were not 
 **A later cause.** On a host with a load average of 200 on 32 cores, the burst still took live peers for down, and changed leaders twice within a minute.
 Keeping the extension for the whole overload did not stop the first (`TestPeerTimeoutStaysExtendedWhileAnOverloadedNodeHasNoQueue`). The log then showed refusals,
 not silence. The transport closes a connection after 3 s without a frame, and counts a reconnection of over 100 ms as refused. Both timeouts now
-grow by 4 s under overload (`TestSlowReconnectionOfAnOverloadedPeerIsNoRefusal`).
+grow by 4 s under overload (`TestSlowReconnectionOfAnOverloadedPeerIsNoRefusal`). In one further run at that load, no leader changed.
 
 **Checks.** The simulator and the audit now apply the one-minute rule to every change that no fault explains. Load and slow disks
 are no such fault (`TestLoadAndSlowDisksKeepTheOneMinuteRule`). Small frames no longer bypass the simulator's slow uplink.
@@ -28,7 +28,8 @@ In runs that force transfers, "higher term" counts as forced: in 14 of 500 seeds
 **Wrong guess.** Smaller frames on a slow lane changed nothing. The test had failed because the simulated lane dropped frames instead of queueing them.
 
 **Left open.** Uncommitted entries beyond the WAL's limit, a quarter of the memory, count as a stuck flush and move leaders. The simulator showed it
-with 2 MiB nodes, so the queue tests use 16 MiB. Requiring a pending sync for that verdict was undone: the WAL then outgrew its bound.
+once with 2 MiB nodes, and a later attempt did not; the queue tests use 16 MiB. Requiring a pending sync for that verdict was undone: the WAL then outgrew its bound.
 
 **Cost.** An overloaded leader that loses power or its network is replaced up to 4 s later; a killed one is noticed at once. On slow disks,
-a failed election is repeated up to 8 s later. A link that takes over 4 s for one frame, usually at most 256 KiB, still changes leaders.
+a failed election is repeated up to 8 s later. A link that takes over 4 s for one frame, usually at most 256 KiB, still changes leaders
+(`TestLinkThatTakesSecondsPerFrameChangesNoLeader`, an expected failure).

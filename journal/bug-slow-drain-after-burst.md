@@ -3,12 +3,12 @@
 **Found by** a model that had not written the code, testing a burst from 2,200 producers into 640 groups.
 
 **Symptom.** After the [fix of the collector's limit](bug-continuous-collection.md), one run on a busy host drained after about 112 s, against a
-limit of 85. With 150 producers it takes 82 s, so the disks leave little margin.
+limit of 85. At a load average of 200, three runs did not drain at all. With 150 producers it takes 82 s, so the disks leave little margin.
 
 **Cause.** The budgets still add up to more than the runtime's limit, and for 20 s up to 19 collections ran per second. The burst also has about 470,000
 pairs of producer and group, and the default memory holds 220,000. Evictions and lookups then take disk time from appends.
 
 **Failed attempt.** Far above the memory ceiling, the pool for backlogged appends shrank to 8 MiB instead of 48. Requests then stayed unread until
-their clients reconnected and sent them again. Connections reached their limit, and 200,000 appends were never acknowledged.
+their clients reconnected and sent them again. Connections reached their limit, and 200,000 appends were never acknowledged. That was one run, on a busier host.
 
 **Test.** `TestBudgetsOfAnAppendBurstFitTheRuntimeLimit`, an expected failure, shows the sum of the budgets.

@@ -8,5 +8,6 @@
 **Fix.** Each request reserves its 128 KiB in the receiver's window, ahead of the backfill streams.
 
 **Not done.** The source's window still omits them, because it has no receipt that would release the bytes.
+The first test shows that as an expected failure.
 
 **Tests.** `TestProducerFilesCountAgainstTheCatchUpCap`, `TestExternalRequestWaitsForTheCap`.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/leadership"
 	"pacelog/internal/raft"
@@ -137,8 +139,8 @@ func TestLoadAndSlowDisksKeepTheOneMinuteRule(t *testing.T) {
 }
 
 // queueOnSlowLinks returns groups whose entries wait for seconds on every link.
-func (s *scenario) queueOnSlowLinks() []ids.Group {
-	s.profile.memoryBytes = 16 << 20 // for a WAL that holds the uncommitted entries
+func (s *scenario) queueOnSlowLinks(memoryBytes, linkRate int64, valueBytes int) []ids.Group {
+	s.profile.memoryBytes = memoryBytes
 	for _, restarted := range s.servers {
 		restarted.kill()
 		restarted.config.MemoryLimitBytes = s.profile.memoryBytes
@@ -151,15 +153,15 @@ func (s *scenario) queueOnSlowLinks() []ids.Group {
 	s.scheduler.RunFor(5 * time.Second)
 	groups := s.catalog.Topics["more"].Groups
 	for _, degraded := range s.servers {
-		degraded.uplink = uplink{bytesPerSecond: 200e3, hasDeepQueue: true}
+		degraded.uplink = uplink{bytesPerSecond: linkRate, hasDeepQueue: true}
 	}
-	s.runLoad(10*time.Second, time.Second, 0, 100_000, groups...)
+	s.runLoad(10*time.Second, time.Second, 0, valueBytes, groups...)
 	return groups
 }
 
 func TestDeepQueueOnSlowLinksChangesNoLeader(t *testing.T) {
 	runScenario(t, 3, 3, func(s *scenario) {
-		groups := s.queueOnSlowLinks()
+		groups := s.queueOnSlowLinks(16<<20, 200e3, 100_000)
 		s.scheduler.RunFor(30 * time.Second)
 		for _, id := range groups {
 			require.EqualValues(t, 1, s.leader.getReplica(id).GetTerm(), "group %d", id)
@@ -172,7 +174,7 @@ func TestDeepQueueOnSlowLinksChangesNoLeader(t *testing.T) {
 
 func TestVotersLearnTheWinnerDespiteADeepQueue(t *testing.T) {
 	runScenario(t, 3, 3, func(s *scenario) {
-		s.queueOnSlowLinks()
+		s.queueOnSlowLinks(16<<20, 200e3, 100_000)
 		s.leader.kill()
 		s.scheduler.RunFor(time.Second)
 		for _, follower := range s.followers {
@@ -194,5 +196,20 @@ func TestHungLeaderBehindABrokenLinkYieldsWithinItsMinute(t *testing.T) {
 		defer hung.suspendDisk()()
 		s.loadCurrentLeader(3*time.Second, 100*time.Millisecond, 10)
 		require.Equal(t, []string{leadership.ReasonOperator, leadership.ReasonDisk}, s.listChangeReasons(dataGroup))
+	})
+}
+
+func TestLinkThatTakesSecondsPerFrameChangesNoLeader(t *testing.T) {
+	runScenario(t, 3, 3, func(s *scenario) {
+		groups := s.queueOnSlowLinks(16<<20, 40e3, 24_000)
+		s.scheduler.RunFor(30 * time.Second)
+		var err error
+		if slices.ContainsFunc(groups, func(id ids.Group) bool { return s.leader.getReplica(id).GetTerm() > 1 }) {
+			err = errors.New("a group elected again")
+		}
+		expectedtest.RequireFailure(t, err, "elected again")
+		for _, repaired := range s.servers {
+			repaired.uplink = uplink{}
+		}
 	})
 }
