@@ -23,12 +23,18 @@ Refusing appends until a peer answers would stop topics that need no other node.
 
 A node that starts alone deletes by size only until a peer answers or the others are decommissioned. A floor from a fast peer is capped like a block's time.
 
+## The first fix was incomplete
+
+The floors were local. A model that had not written the fix added two replicas and moved the leader, which deleted the records. From
+cluster version 4 on, the leader commits its floors, and each later leader merges them into its store. They are part of the replicated
+state, which backups copy. That costs one entry per floor, and at most 64 pairs of integers in a checkpoint.
+
 ## Still open
 
-The floors are local. A model that had not written the fix added two replicas and moved the leader, which deleted the records. A restore
-would too. The floors would have to be part of the replicated state, which was not attempted.
+Until the upgrade is finalized the floors stay local, because 0.3.0 cannot read the entry.
 
 ## Tests
 
 `TestWrongClockAtStartupDeletesNoRecordOfASingleReplica`, `TestFastClockOfTheFirstPeerStopsNoRetention`.
-`TestAddedReplicaKeepsRecordsThatALoneSlowClockDated` is an expected failure.
+`TestAddedReplicaKeepsRecordsThatALoneSlowClockDated`. `TestAddedReplicaKeepsRecordsThatALoneSlowClockDatedBeforeFinalization` is an
+expected failure.

@@ -12,6 +12,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
+	"pacelog/internal/version"
 )
 
 const wrongClockOffset = 30 * 24 * time.Hour
@@ -150,8 +151,12 @@ func TestErasureCoversValuesBelowTheLogStart(t *testing.T) {
 }
 
 // newScenarioWithLoneAppend leaves only s.leader running. It has taken one append to its single replica since its start.
-func newScenarioWithLoneAppend(t *testing.T, clockOffset time.Duration) (s *scenario, id ids.Group) {
-	s = newScenario(t)
+func newScenarioWithLoneAppend(t *testing.T, clockOffset time.Duration) (*scenario, ids.Group) {
+	s := newScenario(t)
+	return s, s.appendWithoutPeers(clockOffset)
+}
+
+func (s *scenario) appendWithoutPeers(clockOffset time.Duration) (id ids.Group) {
 	topic := &controller.CreateTopic{Name: "single", GroupCount: 3, ReplicaCount: 1, Config: map[string]string{"retention.ms": "120000"}}
 	s.awaitCall(func(done func(error)) {
 		s.leader.node.Execute(controller.Command{CreateTopic: topic}, time.Minute, done)
@@ -167,7 +172,7 @@ func newScenarioWithLoneAppend(t *testing.T, clockOffset time.Duration) (s *scen
 	s.leader.loop.SetWallOffset(clockOffset)
 	s.runFor(5 * time.Second)
 	s.appendRandomValue(id, "key", "alone")
-	return s, id
+	return id
 }
 
 func TestFastClockOfTheFirstPeerStopsNoRetention(t *testing.T) {
@@ -179,8 +184,9 @@ func TestFastClockOfTheFirstPeerStopsNoRetention(t *testing.T) {
 	s.waitUntil("the record expires", func() bool { return s.leader.node.groups.FindGroup(id).GetState().LogStart == 1 })
 }
 
-func TestAddedReplicaKeepsRecordsThatALoneSlowClockDated(t *testing.T) {
-	s, id := newScenarioWithLoneAppend(t, -wrongClockOffset)
+// moveBackdatedGroup makes the second node lead a group whose only record a lone slow clock has dated.
+func (s *scenario) moveBackdatedGroup() (getLogStart func() int64) {
+	t, id := s.t, s.appendWithoutPeers(-wrongClockOffset)
 	s.leader.loop.SetWallOffset(0)
 	s.start(s.second, s.third)
 	s.runFor(10 * time.Second)
@@ -190,9 +196,25 @@ func TestAddedReplicaKeepsRecordsThatALoneSlowClockDated(t *testing.T) {
 	require.Zero(t, s.leader.node.groups.FindGroup(id).GetState().LogStart)
 	s.awaitCall(func(done func(error)) { s.leader.node.TransferLeader(id, s.second.id, true, done) })
 	s.runFor(5 * time.Second)
+	return func() int64 { return s.second.node.groups.FindGroup(id).GetState().LogStart }
+}
+
+func TestAddedReplicaKeepsRecordsThatALoneSlowClockDatedBeforeFinalization(t *testing.T) {
+	getLogStart := newScenarioAtVersion(t, version.Cluster3).moveBackdatedGroup()
 	var err error
-	if logStart := s.second.node.groups.FindGroup(id).GetState().LogStart; logStart > 0 {
+	if logStart := getLogStart(); logStart > 0 {
 		err = fmt.Errorf("the new leader has deleted the records below offset %d early", logStart)
 	}
 	expectedtest.RequireFailure(t, err, "the new leader has deleted")
+}
+
+func TestAddedReplicaKeepsRecordsThatALoneSlowClockDated(t *testing.T) {
+	s := newScenario(t)
+	getLogStart := s.moveBackdatedGroup()
+	require.Zero(t, getLogStart())
+	s.cutPower(s.members...)
+	s.start(s.second, s.third)
+	s.runFor(15 * time.Second)
+	require.Zero(t, getLogStart(), "after a restart without the first replica")
+	s.waitUntil("the record expires", func() bool { return getLogStart() == 1 })
 }

@@ -53,6 +53,7 @@ type Replica struct {
 	proposedSettings       Settings
 	proposedGroupCount     Version
 	proposedPlacement      Placement
+	proposedTimeFloors     []segment.TimeFloor
 	proposedClusterVersion version.Cluster
 	proposedEviction       proposedEviction
 	pendingProducers       map[producerKey]*producer
@@ -112,6 +113,8 @@ func (r *Replica) Apply(entry *raft.Entry) int64 {
 		r.state.Settings.applyEntry(entry)
 	case entryPlacement:
 		r.state.Placement = decodePlacement(&wire.Reader{Buffer: entry.Data})
+	case entryTimeFloors:
+		r.state.decodeTimeFloors(&wire.Reader{Buffer: entry.Data})
 	case entryGroupCount:
 		r.applyGroupCount(entry)
 	case entryClusterVersion:
@@ -156,6 +159,7 @@ func (r *Replica) releasePending(key producerKey, appliedIndex uint64) {
 func (r *Replica) NewLeaderEntry(cause raft.Cause) raft.Entry {
 	r.proposedOffset, r.pendingProducers = r.state.NextOffset, map[producerKey]*producer{}
 	r.proposedSettings, r.proposedGroupCount, r.proposedPlacement = r.state.Settings, r.state.GroupCount, r.state.Placement
+	r.proposedTimeFloors = r.state.TimeFloors
 	r.proposedClusterVersion = r.state.GetClusterVersion()
 	r.proposedEviction = proposedEviction{bound: r.state.evictions.bound}
 	entries := r.consensus.GetUncommittedEntries()

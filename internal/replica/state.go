@@ -22,6 +22,7 @@ const (
 	entryDrop                                        // the Expiry of the evicted producers that are forgotten
 	entryPlacement                                   // a Placement
 	entryLoss                                        // the offset ranges that a recovery gives up
+	entryTimeFloors                                  // all of State.TimeFloors
 
 	entryKindEnd // kinds from here on are never stored or acknowledged
 )
@@ -61,6 +62,7 @@ type State struct {
 	evictions            evictionState
 	LastRecovery         Recovery        // zero if there was none
 	lostRanges           []segment.Range // that recoveries have given up
+	TimeFloors           []segment.TimeFloor
 
 	clusterVersion version.Cluster // 0 until the group has committed one
 }

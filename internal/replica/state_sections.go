@@ -19,6 +19,7 @@ var stateSections = []stateSection{
 	{2, version.Cluster3, encodeEvictionState, decodeEvictionState},
 	{3, version.Cluster4, (*State).encodePlacement, (*State).decodePlacement},
 	{4, version.Cluster4, (*State).encodeLostRanges, (*State).decodeLostRanges},
+	{5, version.Cluster4, (*State).encodeTimeFloors, (*State).decodeTimeFloors},
 }
 
 // encodeSections follows the fields of version.Cluster2, and writes nothing in that version.

@@ -52,6 +52,7 @@ func (p *Planner) getAgeTime(g *group.Group) int64 {
 // have been slow, so they count as appended when the first peer answered. It reports whether that is yet to be saved.
 func (p *Planner) ProtectUnconfirmedTimes(g *group.Group) (isPending bool) {
 	local := getState(g)
+	p.replicateTimeFloors(g)
 	if local.hasConfirmedTimes || !g.IsEstablishedLeader() {
 		return false
 	}
@@ -78,4 +79,14 @@ func (p *Planner) ProtectUnconfirmedTimes(g *group.Group) (isPending bool) {
 		return store.SaveTimeFloor(startOffset, floorTime)
 	}, func(err error) { local.isSavingTimeFloor, local.hasConfirmedTimes = false, isConfirmed && err == nil })
 	return true
+}
+
+// replicateTimeFloors gives the leader's store the committed floors, and proposes those that only the store has.
+func (p *Planner) replicateTimeFloors(g *group.Group) {
+	if !g.IsEstablishedLeader() || !p.Stores.HasOpenStore(g) {
+		return
+	}
+	if floors := p.Stores.GetStore(g).MergeTimeFloors(g.GetState().TimeFloors); g.CanPropose() {
+		g.ProposeTimeFloors(floors)
+	}
 }

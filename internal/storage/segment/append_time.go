@@ -20,10 +20,12 @@ const (
 	UnknownTime = math.MaxInt64
 )
 
-// timeFloor makes the records from offset on count as appended at appendTime or later.
+// TimeFloor makes the records from Offset on count as appended at AppendTime or later.
+type TimeFloor struct{ Offset, AppendTime int64 }
+
 type timeFloor struct {
-	offset, appendTime int64
-	appendTimeCap      int64 // as for a file
+	TimeFloor
+	appendTimeCap int64 // as for a file
 }
 
 // CapAppendTimes makes the files and floors with a time after maxValidTime count as appended no later than now, or than the
@@ -33,7 +35,7 @@ func (s *Store) CapAppendTimes(now, maxValidTime int64) {
 	defer s.mutex.Unlock()
 	s.timeFloors = slices.Clone(s.timeFloors)
 	for index := range s.timeFloors {
-		if floor := &s.timeFloors[index]; floor.appendTime <= maxValidTime || floor.appendTime == UnknownTime {
+		if floor := &s.timeFloors[index]; floor.AppendTime <= maxValidTime || floor.AppendTime == UnknownTime {
 			floor.appendTimeCap = 0
 		} else {
 			floor.appendTimeCap = cmp.Or(floor.appendTimeCap, now)
@@ -68,7 +70,7 @@ func (s *Store) listTimeFloors() []timeFloor {
 // HasUnknownTimeFloor reports a floor at UnknownTime. It does no I/O.
 func (s *Store) HasUnknownTimeFloor() bool {
 	floors := s.listTimeFloors()
-	return len(floors) > 0 && floors[len(floors)-1].appendTime == UnknownTime
+	return len(floors) > 0 && floors[len(floors)-1].AppendTime == UnknownTime
 }
 
 // SaveTimeFloor durably makes the records from offset on count as appended at appendTime or later. If a floor at
@@ -78,19 +80,50 @@ func (s *Store) SaveTimeFloor(offset, appendTime int64) (vfs.Usage, error) {
 	defer s.syncMutex.Unlock()
 	floors := slices.Clone(s.listTimeFloors())
 	if s.HasUnknownTimeFloor() {
-		floors[len(floors)-1].appendTime = appendTime
+		floors[len(floors)-1].AppendTime = appendTime
 	} else {
-		floors = append(floors[max(0, len(floors)+1-maxTimeFloorCount):], timeFloor{offset: offset, appendTime: appendTime})
+		floors = append(floors[max(0, len(floors)+1-maxTimeFloorCount):], timeFloor{TimeFloor: TimeFloor{offset, appendTime}})
 	}
 	var content []byte
 	for _, floor := range floors {
-		content = appendFields(content, []*int64{&floor.offset, &floor.appendTime})
+		content = appendFields(content, []*int64{&floor.Offset, &floor.AppendTime})
 	}
 	err := vfs.WriteSmallFile(s.fs, path.Join(s.directory, timeFloorsName), content)
 	if err == nil {
 		s.update(func() { s.timeFloors = floors })
 	}
 	return vfs.Usage{WrittenBytes: vfs.Alignment, SyncCount: 2}, err
+}
+
+// MergeTimeFloors adds the floors of other replicas in memory, and returns all floors with a known time by offset.
+// It does no I/O.
+func (s *Store) MergeTimeFloors(others []TimeFloor) (known []TimeFloor) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	floors := slices.Clone(s.timeFloors)
+	for _, other := range others {
+		if !slices.ContainsFunc(floors, func(floor timeFloor) bool { return floor.TimeFloor == other }) {
+			floors = append(floors, timeFloor{TimeFloor: other})
+		}
+	}
+	slices.SortFunc(floors, func(a, b timeFloor) int {
+		return cmp.Or(cmp.Compare(a.getSortKey(), b.getSortKey()), cmp.Compare(a.AppendTime, b.AppendTime))
+	})
+	s.timeFloors = floors[max(0, len(floors)-maxTimeFloorCount):]
+	for _, floor := range s.timeFloors {
+		if floor.AppendTime != UnknownTime {
+			known = append(known, floor.TimeFloor)
+		}
+	}
+	return known
+}
+
+// getSortKey keeps a floor at UnknownTime last.
+func (f timeFloor) getSortKey() int64 {
+	if f.AppendTime == UnknownTime {
+		return math.MaxInt64
+	}
+	return f.Offset
 }
 
 func (l *storeLoader) loadTimeFloors() error {
@@ -100,7 +133,7 @@ func (l *storeLoader) loadTimeFloors() error {
 		return nil
 	}
 	reader := fieldReader{remaining: content}
-	for floor := (timeFloor{}); reader.readFields([]*int64{&floor.offset, &floor.appendTime}); {
+	for floor := (timeFloor{}); reader.readFields([]*int64{&floor.Offset, &floor.AppendTime}); {
 		l.timeFloors = append(l.timeFloors, floor)
 	}
 	return err
@@ -109,8 +142,8 @@ func (l *storeLoader) loadTimeFloors() error {
 // applyTimeFloors lowers boundary to the first floor from appendTime on.
 func (s *Store) applyTimeFloors(boundary AgeBoundary, appendTime int64) AgeBoundary {
 	for _, floor := range s.listTimeFloors() {
-		if floorTime := cmp.Or(floor.appendTimeCap, floor.appendTime); floorTime >= appendTime && floor.offset < boundary.Offset {
-			boundary = AgeBoundary{floor.offset, floorTime}
+		if floorTime := cmp.Or(floor.appendTimeCap, floor.AppendTime); floorTime >= appendTime && floor.Offset < boundary.Offset {
+			boundary = AgeBoundary{floor.Offset, floorTime}
 		}
 	}
 	return boundary
