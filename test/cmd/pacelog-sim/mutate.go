@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -194,14 +195,15 @@ func findMatches(pattern *regexp.Regexp, name string, arguments ...string) ([][]
 
 // writeOverlay writes the edited files of the repository at root to directory, and returns the path for -overlay.
 func (m mutation) writeOverlay(root, directory string) (string, error) {
-	replacements := map[string]string{}
+	replacements, editedSources := map[string]string{}, map[string]string{}
 	for index, e := range m.edits {
 		path, source, err := e.findSource(root)
 		if err != nil {
 			return "", err
 		}
 		replacements[path] = filepath.Join(directory, fmt.Sprintf("%d.go", index))
-		if err := os.WriteFile(replacements[path], []byte(strings.Replace(source, e.original, e.replacement, 1)), 0o600); err != nil {
+		editedSources[path] = strings.Replace(cmp.Or(editedSources[path], source), e.original, e.replacement, 1)
+		if err := os.WriteFile(replacements[path], []byte(editedSources[path]), 0o600); err != nil {
 			return "", err
 		}
 	}
