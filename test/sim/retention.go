@@ -84,6 +84,9 @@ func (c *cluster) recordRetention(m *groupModel, retention replica.Retention) {
 
 // recordAppendTime follows recordBatch. A batch that is dated too early would be deleted too early.
 func (c *cluster) recordAppendTime(m *groupModel, appendTime time.Duration) {
+	if len(c.clocks.skewedServers) == 0 && appendTime > c.getTime() {
+		c.fail(checkRetention, "group %d commits a batch that is dated %v, although all clocks are correct", m.id, appendTime)
+	}
 	appendTime = min(appendTime, c.getTime()) // a batch exists when it commits, whatever a fast clock says
 	// A fast clock may have dated earlier batches later, but they are at least as old as this one.
 	for index := len(m.appendTimes) - 1; index >= 0 && m.appendTimes[index] > appendTime; index-- {
