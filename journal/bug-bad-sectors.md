@@ -43,4 +43,5 @@ WAL follow each other at once, so a passing error of one page can cause a rebuil
 
 `TestBadSectorInAStoreIsRepaired`, `TestReadErrorsOnAllReplicasDiscardNoRecord`, `TestScrubberContinuesAfterAnUnreadableSegment`,
 `TestUnreadableRunIsFetchedAndThenDeleted`, `TestBadSectorIsDamageOnlyWhereTheLogNeedsIt`, `TestNodeRejoinsWithABadSectorOutsideItsStores`,
-`TestLeaderThatCanReadNoSegmentHandsOver`
+`TestLeaderThatCanReadNoSegmentHandsOver`.
+A store with no readable page counts as a disk problem and is not repaired: `TestStoreWithoutAReadablePageIsRepaired` is an expected failure.

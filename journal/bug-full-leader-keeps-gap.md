@@ -22,4 +22,5 @@ reserve stays until space is freed.
 
 ## Tests
 
-`TestFullLeaderWithAGapHandsOver`, `TestFullLeaderWithoutACompleteFollowerFillsItsGap`, `TestFullLeaderWithAGapCompacts`
+`TestFullLeaderWithAGapHandsOver`, `TestFullLeaderWithoutACompleteFollowerFillsItsGap`, `TestFullLeaderWithAGapCompacts`.
+`TestFullLeaderFillsALargeGapWithoutACompleteFollower` is an expected failure.

@@ -21,4 +21,5 @@ window and are not watched.
 
 ## Tests
 
-`TestHungReadEndsAndBlocksNoOtherFile`
+`TestHungReadEndsAndBlocksNoOtherFile`.
+`TestRangeOfAHungReadIsReplaced` is an expected failure.
