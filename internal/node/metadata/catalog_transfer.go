@@ -7,6 +7,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node/reads"
 	"pacelog/internal/node/rpc"
+	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 	"pacelog/internal/transport"
 	"pacelog/internal/wire"
@@ -74,9 +75,18 @@ func (t *catalogTransfer) applyReply(result rpc.Result) {
 			s.Logger.Warn("could not copy a peer's catalog", "peer", t.source, "error", err)
 		case !isEnd:
 			t.requestRecords()
-		case s.lacksVersion(t.version):
+		case s.lacksVersion(t.version) && !s.mayPrecedeEarlierCatalog(t.version):
 			s.publishCatalog(t.partial, t.version, true)
 		}
+	})
+}
+
+// mayPrecedeEarlierCatalog reports that no catalog has loaded yet, and that the previous process may have acted on a
+// newer one than copied. It has then dropped the tombstones of groups that the copy would create again, empty.
+func (s *Service) mayPrecedeEarlierCatalog(copied replica.Version) bool {
+	g := s.Groups.FindGroup(ids.MetadataGroup)
+	return g != nil && s.publishedVersion.Number == 0 && copied.IsBefore(replica.Version{
+		Generation: raft.GetGeneration(g.GetTermAt(g.GetCommitIndex())), Number: g.GetState().NextOffset,
 	})
 }
 
