@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -120,7 +121,7 @@ func (r *rollingRestart) run() error {
 	if err := r.saveState(); err != nil {
 		return err
 	}
-	switch err = r.lockCluster(); {
+	switch err = r.lockCluster(!r.isResume); {
 	case err == nil:
 		err = r.runSteps()
 	case hasErrorCode(err, controller.CodeConflict) && !r.isResume:
@@ -170,9 +171,14 @@ func (r *rollingRestart) planSteps(status *api.Status) error {
 	if err != nil {
 		return err
 	}
+	maintenance := getSettingValue(settings, controller.MaintenanceSetting)
+	if maintenance == controller.UnlockedMaintenance {
+		return errUnlockedRestart
+	}
+	wasInMaintenance, _ := strconv.ParseBool(maintenance) // the server has validated it
 	r.state = restartState{
 		Cluster: status.Cluster, Command: r.shellCommand, ExecutedAt: map[ids.Node]time.Time{},
-		WasInMaintenance: getSettingValue(settings, controller.MaintenanceSetting) == "true",
+		WasInMaintenance: wasInMaintenance,
 	}
 	racks := map[string][]ids.Node{}
 	for _, node := range status.Nodes {
@@ -314,7 +320,7 @@ func (r *rollingRestart) runStep(nodes []ids.Node) error {
 	if err := r.waitUntil(r.stepTimeout, func() (string, error) { return r.getStopObstacle(nodes) }); err != nil {
 		return err
 	}
-	if err := r.lockCluster(); err != nil { // an operator may have given the lock to another run
+	if err := r.lockCluster(false); err != nil { // an operator may have given the lock to another run
 		return err
 	}
 	report("restarting")

@@ -12,6 +12,9 @@ import (
 	"pacelog/internal/storage/vfs"
 )
 
+var errUnlockedRestart = &api.Error{Code: string(controller.CodeConflict), Message: "maintenance is on, and with nodes of " +
+	"release 0.3.0 that may be the only sign of another rolling restart; if none is running, unset maintenance first"}
+
 // lockStateFile keeps --resume and --abort from running beside the process whose state they read.
 func (r *rollingRestart) lockStateFile() (unlock func(), err error) {
 	path := r.statePath + ".lock"
@@ -37,19 +40,18 @@ func newRestartOwner() string {
 }
 
 // lockCluster suspends rebalancing, and takes or confirms this run's ownership of the cluster.
-func (r *rollingRestart) lockCluster() error {
-	values := map[string]string{controller.MaintenanceSetting: "true", controller.RestartOwnerSetting: r.state.Owner}
+func (r *rollingRestart) lockCluster(isNewRun bool) error {
+	values := map[string]string{controller.MaintenanceSetting: controller.LockedMaintenance, controller.RestartOwnerSetting: r.state.Owner}
 	alterSettings := func() (any, error) { return r.client.AlterSettings(r.ctx, api.AlterSettingsRequest{Set: values}) }
 	err := r.repeatRequest(alterSettings)
 	if !hasErrorCode(err, controller.CodeInvalidConfig) {
 		return err
 	}
 	// A metadata leader of release 0.3.0 has no lock, so maintenance is the only sign of another run.
-	if r.state.WasInMaintenance && !r.isResume {
-		return &api.Error{Code: string(controller.CodeConflict), Message: "maintenance is on, and the metadata leader's " +
-			"version cannot tell whether another rolling restart is running; if none is, unset maintenance first"}
+	if r.state.WasInMaintenance && isNewRun {
+		return errUnlockedRestart
 	}
-	delete(values, controller.RestartOwnerSetting)
+	values = map[string]string{controller.MaintenanceSetting: controller.UnlockedMaintenance}
 	return r.repeatRequest(alterSettings)
 }
 
@@ -60,7 +62,7 @@ func (r *rollingRestart) getUnlockedSettings() ([]controller.ConfigValue, error)
 		return nil, err
 	}
 	owner := getSettingValue(settings.Settings, controller.RestartOwnerSetting)
-	if owner != "" && owner != r.state.Owner && getSettingValue(settings.Settings, controller.MaintenanceSetting) == "true" {
+	if owner != "" && owner != r.state.Owner && getSettingValue(settings.Settings, controller.MaintenanceSetting) == controller.LockedMaintenance {
 		return nil, controller.NewRestartConflict(owner)
 	}
 	return settings.Settings, nil

@@ -22,7 +22,8 @@ import (
 type catalogFleet struct {
 	*fakeFleet
 	catalog      *controller.Catalog
-	hasOldLeader bool // of release 0.3.0
+	hasOldLeader bool     // of release 0.3.0
+	lastLeader   ids.Node // its drain elects a metadata leader of the other release
 }
 
 func startCatalogFleet(t *testing.T, maxStopCount int, racks ...string) *catalogFleet {
@@ -67,10 +68,17 @@ func (f *catalogFleet) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_ = json.NewEncoder(w).Encode(refusal)
 		return
 	case command.AlterSettings != nil:
+		owner := f.catalog.SettingOverrides[controller.RestartOwnerSetting]
 		f.catalog, _ = f.catalog.Apply(records)
+		if f.hasOldLeader && owner != "" {
+			f.catalog.SettingOverrides[controller.RestartOwnerSetting] = owner
+		}
 	default:
 		for _, id := range command.SetNodeState.Nodes {
 			f.nodes[id-1].State = command.SetNodeState.State
+			if id == f.lastLeader {
+				f.hasOldLeader, f.lastLeader = !f.hasOldLeader, 0
+			}
 		}
 	}
 	_ = json.NewEncoder(w).Encode(api.Settings{Settings: f.catalog.DescribeSettings()})
@@ -166,4 +174,19 @@ func TestRollingRestartEndsDuringADecommission(t *testing.T) {
 		f.requireCompletion(t, flag, "--exec", recordRestart)
 		require.NoFileExists(t, filepath.Join(f.directory, "1"))
 	}
+}
+
+func TestLockLeftByARollbackDoesNotStopTheNextUpgrade(t *testing.T) {
+	f := startCatalogFleet(t, 1, "a", "b", "c")
+	f.catalog.SettingOverrides = map[string]string{controller.RestartOwnerSetting: "rollback"}
+	f.hasOldLeader, f.lastLeader = true, 3
+	f.requireCompletion(t, "--force", "--exec", recordRestart)
+}
+
+func TestRollbackFinishesDuringEarlierMaintenance(t *testing.T) {
+	f := startCatalogFleet(t, 1, "a", "b", "c")
+	f.catalog.SettingOverrides, f.lastLeader = map[string]string{controller.MaintenanceSetting: "true"}, 3
+	exitCode, stderr := f.restart(t, "--force", "--exec", recordRestart)
+	require.Zero(t, exitCode, stderr)
+	require.True(t, f.catalog.Settings.Maintenance)
 }

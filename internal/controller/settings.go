@@ -16,6 +16,13 @@ const MaintenanceSetting = "maintenance"
 // RestartOwnerSetting names the lock of a rolling restart. Release 0.3.0 keeps its value but ignores it.
 const RestartOwnerSetting = "rolling.restart.owner"
 
+// The values of MaintenanceSetting during a rolling restart. The owner counts only beside LockedMaintenance. A leader
+// of release 0.3.0 can neither set nor remove an owner, so a run that it serves uses the other spelling.
+const (
+	LockedMaintenance   = "true"
+	UnlockedMaintenance = "True"
+)
+
 const maxRestartOwnerBytes = 200
 
 // AdminCertificateCutoffSetting is the name of Settings.AdminCertificateCutoff.
@@ -121,11 +128,12 @@ func planAlterSettings(catalog *Catalog, command *AlterSettings) ([]batch.Record
 		return nil, err
 	}
 	owner, nextOwner := catalog.SettingOverrides[RestartOwnerSetting], command.Set[RestartOwnerSetting]
-	if catalog.Settings.Maintenance && owner != "" && nextOwner != "" && nextOwner != owner {
+	isLocked := catalog.SettingOverrides[MaintenanceSetting] == LockedMaintenance
+	if isLocked && owner != "" && nextOwner != "" && nextOwner != owner {
 		return nil, NewRestartConflict(owner)
 	}
 	// A leader of release 0.3.0 may have ended maintenance, and left the owner.
-	if !settings.Maintenance || !catalog.Settings.Maintenance && nextOwner == "" {
+	if !settings.Maintenance || !isLocked && nextOwner == "" {
 		delete(overrides, RestartOwnerSetting)
 	}
 	if maps.Equal(overrides, catalog.SettingOverrides) {
