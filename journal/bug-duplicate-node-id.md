@@ -9,7 +9,7 @@
 **Fix:** A process without a cluster that has run beside the member for 10 s stays refused until it restarts, and the
 refusing node reports a problem.
 
-**Cost and limits:** Only the nodes that it has dialed know, in memory, and for one process per ID. A replacement that
+**Cost and limits:** See the [second fix](bug-duplicate-node-id-forgotten.md). A replacement that
 is started too early needs a restart.
 
 **Test:** `TestNewServerWithARunningNodesIDDoesNotReplaceIt`.

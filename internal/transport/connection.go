@@ -98,6 +98,7 @@ func (t *TCP) startConnection(c *connection, handshakeTimeout time.Duration) err
 		err = c.conn.SetDeadline(time.Time{})
 	}
 	if err != nil {
+		t.noteFailedHandshake(c, err)
 		t.endConnection(c, err)
 		return err
 	}

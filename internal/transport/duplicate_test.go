@@ -1,13 +1,10 @@
 package transport
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"pacelog/internal/expectedtest"
 )
 
 func startRefusedDuplicate(t *testing.T) (a, member, duplicate *testNode) {
@@ -30,15 +27,9 @@ func TestDuplicateIsRefusedByANodeThatNeverSawBothProcesses(t *testing.T) {
 	member.close()
 	other := newTestNode(t, 3)
 	other.SetCluster(Cluster{ID: 7})
-	refusals := make(chan error, 1024)
-	other.WatchDuplicateNodes(func(refusal error) { refusals <- refusal })
 	other.start(duplicate.address)
-	require.Eventually(t, func() bool { return len(refusals) > 0 || len(other.getConnections()) > 0 }, time.Minute, time.Millisecond)
-	var err error
-	if len(refusals) == 0 {
-		err = errors.New("the duplicate has connected")
-	}
-	expectedtest.RequireFailure(t, err, "has connected")
+	other.waitForLog(t, errKnownDuplicate.Error())
+	require.Empty(t, other.getConnections())
 }
 
 func TestNewServerWithARunningNodesIDDoesNotReplaceIt(t *testing.T) {

@@ -171,6 +171,8 @@ func (c *connection) sendVerdict(verdict error) error {
 	return err
 }
 
+const refusalPrefix = "refused by node"
+
 func (c *connection) receiveVerdict() error {
 	reason, err := c.readHandshakeFrame(verdictFrame)
 	switch {
@@ -181,5 +183,5 @@ func (c *connection) receiveVerdict() error {
 	case string(reason) == net.ErrClosed.Error():
 		return net.ErrClosed
 	}
-	return fmt.Errorf("refused by node %d: %s", c.remote.node, reason)
+	return fmt.Errorf("%s %d: %s", refusalPrefix, c.remote.node, reason)
 }

@@ -56,6 +56,7 @@ type TCP struct {
 	peers           map[ids.Node]*peer
 	seedNodes       map[string]ids.Node
 	connectionCount uint64
+	isDuplicate     bool
 }
 
 // NewTCP returns a network that is idle until Start. It owns the listener.
