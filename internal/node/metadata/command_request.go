@@ -20,7 +20,7 @@ const (
 
 var (
 	errNoMetadataLeader = fmt.Errorf("the metadata group has no leader that this node can reach: %w", nodeerr.ErrUnavailable)
-	errSuperseded       = fmt.Errorf("the command was delayed, and a later one has changed what it names: %w", nodeerr.ErrUnavailable)
+	errSuperseded       = fmt.Errorf("the command was delayed, and a later one may have changed what it names: %w", nodeerr.ErrUnavailable)
 	errAbandoned        = fmt.Errorf("the client has closed its connection: %w", nodeerr.ErrUnavailable)
 )
 
