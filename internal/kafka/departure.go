@@ -80,11 +80,21 @@ func (c *call) findLeaderForRackFetch(request *kmsg.FetchRequest, read *node.Gro
 		return ids.NoNode
 	}
 	if code := getReadErrorCode(read.Err); code == kerr.NotLeaderForPartition.Code || code == kerr.UnknownLeaderEpoch.Code {
-		if leader := c.server.node.GetGroupView(read.Group).Leader; leader != c.server.node.GetID() {
+		// A client whose rack has no node never got a preferred replica, so the error moves it.
+		if leader := c.server.node.GetGroupView(read.Group).Leader; leader != c.server.node.GetID() && c.server.hasRack(request.Rack) {
 			return leader
 		}
 	}
 	return ids.NoNode
+}
+
+func (s *Server) hasRack(rack string) bool {
+	for _, registered := range s.node.GetCatalog().Nodes {
+		if registered.Rack == rack {
+			return true
+		}
+	}
+	return false
 }
 
 // delayReturnToLeader keeps a client from spinning between this follower and a leader that still prefers it.
