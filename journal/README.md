@@ -153,6 +153,7 @@ The README has [the open ones](../README.md#known-issues).
 - [DeleteGroups deletes offsets of forbidden topics](bug-delete-groups-without-topic-right.md)
 - [A repeated import failed a SCRAM login in progress](bug-import-fails-scram-login.md)
 - [`user import` made a login of a header row](bug-import-header-becomes-user.md)
+- [`user import` makes logins of headers with short labels](bug-import-short-password-labels.md)
 - [A recovery or restore undoes a revocation](bug-revocation-lost-in-recovery.md)
 - [Revoked credentials work on a node that starts without a metadata leader](bug-revoked-login-after-restart.md)
 - [A node behind a rejecting firewall admits a revoked user (open)](bug-revoked-login-behind-firewall.md)
@@ -171,6 +172,7 @@ The README has [the open ones](../README.md#known-issues).
 - [`node drain` printed "Drained" when no leader had answered](bug-drain-without-leader-report.md)
 - [`PacelogRecordsDropped` fired again without a drop](bug-dropped-records-alert-repeats.md)
 - [Records dropped by a node's stop fired no alert](bug-drops-at-stop-uncounted.md)
+- [A restarted peer accepted a duplicate node ID](bug-duplicate-node-id-forgotten.md)
 - [A new server with a member's ID replaced it](bug-duplicate-node-id.md)
 - [The latency alert was wrong for a target inside a bucket](bug-latency-alert-interpolation.md)
 - [A survivor was listed as in step without a leader](bug-leaderless-group-in-step.md)
@@ -181,6 +183,7 @@ The README has [the open ones](../README.md#known-issues).
 - [No critical alert fired when all replicas were down](bug-offline-group-alert.md)
 - [A rack held a majority during moves](bug-rack-majority-during-move.md)
 - [A repair ignored the rack limit](bug-repair-ignores-rack-limit.md)
+- [The lock of a rollback stopped the next upgrade](bug-restart-lock-after-rollback.md)
 - [A rolling restart could not end during a decommissioning](bug-rolling-restart-during-decommission.md)
 - [`safe-to-stop` counted voters that could not reach each other](bug-safe-to-stop-broken-link.md)
 - [`safe-to-stop` counted a voter with a full disk](bug-safe-to-stop-full-disk.md)
@@ -206,6 +209,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A producer hangs after one failed message](bug-permanent-sequence-gap.md)
 - [A previous partition acknowledged an append that a recovery had lost](bug-previous-partition-acknowledges-lost-append.md)
 - [Producers hang in a cluster that is founded anew](bug-producer-in-new-cluster.md)
+- [A producer never learns that a topic is unknown](bug-producer-misses-unknown-topic.md)
 - [Every batch is refused once after two cancelled bursts](bug-refusals-after-abandoned-batches.md)
 - [A replacement device's first append is taken for a retry](bug-released-name-false-duplicate.md)
 - [A refused retry of a lost batch can duplicate the next one](bug-renumbering-after-lost-append.md)
@@ -237,6 +241,7 @@ The README has [the open ones](../README.md#known-issues).
 - [librdkafka stops after OffsetFetch reaches a former coordinator](bug-librdkafka-offset-fetch.md)
 - [Metadata delays its connection's appends (open)](bug-metadata-delays-appends.md)
 - [MirrorMaker cannot copy a topic with `compaction.retain.bytes`](bug-mirrormaker-own-setting.md)
+- [An offline topic stops a consumer's other topics](bug-offline-topic-blocks-offsets.md)
 - [One slow clock expires consumer offsets](bug-offsets-dated-by-slow-clock.md)
 - [A coordinator with an old catalog mixes up a recreated topic](bug-offsets-of-recreated-topic.md)
 - [After a reload, the proxy keeps a hung node's connections](bug-proxy-reload-stops-checks.md)
@@ -244,6 +249,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A shard reloaded in the same term misses a write](bug-shard-reloaded-in-same-term.md)
 - [Without the proxy, clients wait for a silent node](bug-silent-node-without-proxy.md)
 - [A change of coordinator fences a static member](bug-static-member-fenced.md)
+- [An unrelated offline topic stops Streams with a pattern](bug-streams-pattern-stalls.md)
 - [Kafka Streams shuts down after a partition](bug-streams-stops-after-partition.md)
 - [Concurrent timestamp searches exceed the memory limit](bug-timestamp-search-memory.md)
 - [A closing connection discards `acks=0` records uncounted](bug-unacknowledged-records-discarded.md)
@@ -306,13 +312,19 @@ The README has [the open ones](../README.md#known-issues).
 - [APPEND restores an earlier cleanup policy](bug-list-change-from-old-catalog.md)
 - [An isolated node serves a deleted topic to local reads](bug-local-read-of-deleted-topic.md)
 - [A compacted topic accepted keyless records after a recovery](bug-lost-policy-accepts-keyless-records.md)
+- [A starting node went back to a peer's older catalog](bug-older-peer-catalog.md)
 - [`consume` omits added groups](bug-outdated-group-count.md)
 - [A recreated topic blocks producers before finalization](bug-recreated-topic-before-finalization.md)
 - [AlterConfigs did not end a lost setting](bug-replaced-configuration-keeps-lost-setting.md)
 - [A recovered catalog brings an old retention back](bug-settings-after-metadata-recovery.md)
 - [A leader with an old catalog undoes membership changes](bug-stale-placement.md)
 - [Repeating an unconfirmed deletion by ID says that the topic is gone](bug-unconfirmed-deletion-by-id.md)
+- [A failover refuses commands that nothing has superseded (open)](bug-unrelated-command-supersedes.md)
 - [A decommission ends on an old announcement](bug-vacated-by-old-announcement.md)
+
+### Test tools
+
+- [A planted bug with two edits in one file got only the second](bug-planted-bug-lost-an-edit.md)
 
 ### Leadership, catch-up and overload
 
@@ -325,6 +337,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A follower is in step with a leader that has not committed yet](bug-follower-in-step-with-new-leader.md)
 - [A follower that missed a transfer serves old reads](bug-follower-of-former-leader.md)
 - [A range without a source blocked all later backfill](bug-gap-without-source-blocks-backfill.md)
+- [An idle node does not notice that it was paused](bug-idle-node-misses-pause.md)
 - [Appends waited 6 s after commits became 200 ms slower](bug-latency-rise-stalls-appends.md)
 - [Some memory is outside the budgets](bug-memory-outside-budgets.md)
 - [A preload of small records runs into timeouts (open)](bug-preload-timeouts.md)

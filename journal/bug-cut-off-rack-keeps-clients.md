@@ -17,7 +17,7 @@ ignored the leaders of groups with one replica instead. That cut off their clien
 
 **Test:** `TestCutOffRackIsIsolated`, `TestCutOffRackResetsOnlyClientsOfLeaderlessTopics`.
 
-**Second finding:** A tester showed that a rack with an unreplicated topic still passed `HEALTH`, and answered requests
+**Second finding:** A model that had not written the fix showed that a rack with an unreplicated topic still passed `HEALTH`, and answered requests
 for all topics. It now refuses both while a missing node is silent, so behind the proxy that topic is unavailable in a
 partition or a power loss of half of the nodes. `TestCutOffRackWithAnUnreplicatedTopicFailsTheHealthProbe` shows it.
 
