@@ -177,7 +177,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	})
 	n.leaders.Init(n.process, leaders.Dependencies{
 		Directory: &n.directory, Peers: &n.peers, Groups: &n.groups, Routes: &n.routes, Health: &n.health,
-		Access: &n.access, Admission: &n.admission, Appends: &n.appends, Metadata: &n.metadata,
+		Access: &n.access, Admission: &n.admission, Appends: &n.appends, Metadata: &n.metadata, Indirect: &n.indirect,
 	})
 	n.loads.Init(n.process, grouploads.Dependencies{Calls: &n.calls, Groups: &n.groups, Metadata: &n.metadata})
 	n.metadata.Init(n.process, metadata.Dependencies{

@@ -24,6 +24,12 @@ type Dependencies struct {
 	Admission Admission
 	Appends   Appends
 	Metadata  Metadata
+	Indirect  Indirect
+}
+
+// Indirect is implemented by indirect.Router.
+type Indirect interface {
+	IsNodeReachable(id ids.Node) bool
 }
 
 // Directory is implemented by datadir.Directory.
