@@ -13,7 +13,7 @@ either hash, so a producer can be identified differently on each connection.
 That client names itself only on its first connection to a node. A first attempt selected only flexible Produce requests
 without ApiVersions, and missed that connection.
 
-**Cost:** A custom client that sends Produce version 9 or later without ApiVersions must keep its timestamps in a retry.
-For other clients, [a resend decides](bug-timestamps-of-unnamed-clients.md).
+**Cost:** The client must be recognized, by its software name or its default client ID.
+[Other clients' timestamps are ignored](bug-timestamps-of-unnamed-clients.md), except Java's and librdkafka's.
 
-**Test:** `TestStableTimestampsDistinguishEqualValues`, `TestTimestampsAreIgnoredOnlyForSarama`.
+**Test:** `TestStableTimestampsDistinguishEqualValues`, `TestTimestampsAreStableOnlyForKnownClients`.

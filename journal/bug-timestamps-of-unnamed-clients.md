@@ -7,19 +7,18 @@ and not written.
 
 **Cause:** [Timestamps were compared](bug-fingerprint-timestamps.md) only for one software name.
 
-**Fix:** By default, a batch that differs from one of the last five only in its timestamps is refused once. If the resend
-repeats them, the client's timestamps are stable and the batch is written. If they change again, it is a retry. That
-test misjudges old franz-go and sarama, which are recognized by name or by their default timeout.
+**Fix:** A renamed franz-go is recognized by its default client ID, `kgo`.
 
-Two attempts wrote retries twice. Comparing timestamps for all flexible Produce versions failed in the audit, whose own
-client takes the time for each attempt. Testing sarama 1.45 failed because it does so only after a lost response.
+Two wider attempts wrote retries twice. Comparing timestamps for all flexible Produce versions failed in the audit, whose
+own client takes the time for each attempt. Refusing a batch once, to see whether its resend repeats the timestamps,
+[failed for KafkaJS and sarama](bug-retry-with-new-timestamps.md).
 
-**What remains:** If KafkaJS or sarama assigns the timestamps, an equal event and a retry are the same bytes, so no
-server can tell them apart.
+**What remains:** The event is still dropped for KafkaJS, and for franz-go before 1.22 with its own client ID on a
+connection where it does not name itself `kgo`. Such an event has the same bytes as the retry of a client that takes the
+time again, so a server must either drop the one or write the other twice. Retries are far more common.
 
-**Cost:** An unknown client's retry reads the stored batch, and needs a second attempt on the same connection if its
-timestamps changed. A client that changes them only for some attempts is written twice, unless it is recognized as sarama.
+**Cost:** If a producer is recognized only on some connections, its retry may read the stored batch.
 
-**Test:** `TestResendShowsWhetherTimestampsAreStable`, `TestTimestampsAreIgnoredOnlyForSarama`,
+**Test:** `TestTimestampsAreStableOnlyForKnownClients`,
 `TestStableTimestampsAreComparedWithABatchOfAnUnclassifiedConnection`. Expected failure:
 `TestEqualEventWithoutStableTimestampsIsWritten`.

@@ -30,13 +30,6 @@ type Fingerprints struct {
 	Checksum Fingerprint
 	// HasStableTimestamps is set by a front end whose client repeats the timestamps in a retry.
 	HasStableTimestamps bool
-	// MayHaveStableTimestamps is set instead if only a resend can show whether the client repeats them.
-	MayHaveStableTimestamps bool
-}
-
-// ComparesTimestamps reports whether a batch with other timestamps than the stored one may be new.
-func (f Fingerprints) ComparesTimestamps() bool {
-	return f.HasStableTimestamps || f.MayHaveStableTimestamps
 }
 
 // MayShareFirstRecord reports whether the two batches may start with the same record.

@@ -10,7 +10,7 @@ import (
 
 func (c *call) handleAPIVersions(request *kmsg.ApiVersionsRequest) *kmsg.ApiVersionsResponse {
 	c.library = identifyLibrary(request)
-	c.namesOtherSoftware = !sequenceReusingSoftware.MatchString(request.ClientSoftwareName + " " + request.ClientSoftwareVersion)
+	c.reusesSequences = sequenceReusingSoftware.MatchString(request.ClientSoftwareName + " " + request.ClientSoftwareVersion)
 	if c.library == Librdkafka || c.library == Sarama {
 		c.appendStream.MarkRedirectBackoff()
 	}

@@ -41,7 +41,7 @@ type connection struct {
 	sizeField, keyAndVersion [4]byte
 	clientID                 string // of the latest request
 	library                  ClientLibrary
-	namesOtherSoftware       bool // than sequenceReusingSoftware, in ApiVersions
+	reusesSequences          bool // ApiVersions named sequenceReusingSoftware
 	handledNotice            atomic.Pointer[failureNotice]
 
 	principal           *auth.Principal // nil until authenticated

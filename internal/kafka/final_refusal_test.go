@@ -51,31 +51,30 @@ func TestBatchAfterFinalErrorsNamesTheSkippedSequences(t *testing.T) {
 	require.Nil(t, c.getSkippedSequence(buildPartition(4)))
 }
 
-func TestTimestampsAreIgnoredOnlyForSarama(t *testing.T) {
+func TestTimestampsAreStableOnlyForKnownClients(t *testing.T) {
 	h := startHarness(t)
 	held := h.node.holdAppends()
 	for _, test := range []struct {
-		softwareName          string
-		version               int16
-		timeoutMillis         int32
-		isStable, mayBeStable bool
+		softwareName, softwareVersion, clientID string
+		isStable                                bool
 	}{
-		{"", 7, 30_000, false, true}, {"", 11, 10_000, true, false}, {"kgo", 11, 1000, true, false},
-		{"gateway", 11, 10_000, true, false}, {"gateway", 11, 1000, false, true},
-		{"", 7, 10_000, false, false}, {"sarama", 7, 30_000, false, false}, {"sarama", 11, 30_000, false, false},
+		{"apache-kafka-java", "4.4.0", "gateway", true}, {"librdkafka", "2.16.2", "gateway", true},
+		{"kgo", "v1.20.7", "gateway", true}, {"gateway", "1.0.0", "kgo", true}, {"", "", "kgo", true},
+		{"kgo", "v1.22.5", "kgo", false}, {"sarama", "v1.62.0", "kgo", false}, {"", "", "kafkajs", false},
+		{"gateway", "1.0.0", "gateway", false}, {"", "", "gateway", false},
 	} {
 		c := h.connect()
 		if test.softwareName != "" {
-			exchange[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: test.softwareName, ClientSoftwareVersion: "v1.20.7"})
+			exchange[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: test.softwareName, ClientSoftwareVersion: test.softwareVersion})
 		}
-		request := newProduce(test.version, testTopic, 0, buildBatch(10))
-		request.TimeoutMillis = test.timeoutMillis
-		c.send(request)
-		appended := <-held
-		h.node.commit(appended)
-		receive[*kmsg.ProduceResponse](c, request)
-		require.Equal(t, test.isStable, appended.Fingerprint.HasStableTimestamps, test)
-		require.Equal(t, test.mayBeStable, appended.Fingerprint.MayHaveStableTimestamps, test)
+		for _, version := range []int16{7, 11} {
+			formatter := kmsg.NewRequestFormatter(kmsg.FormatterClientID(test.clientID))
+			_, err := c.Write(formatter.AppendRequest(nil, newProduce(version, testTopic, 0, buildBatch(10)), 0))
+			require.NoError(t, err)
+			appended := <-held
+			h.node.commit(appended)
+			require.Equal(t, test.isStable, appended.Fingerprint.HasStableTimestamps, "%+v at version %d", test, version)
+		}
 	}
 }
 

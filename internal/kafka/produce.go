@@ -34,13 +34,12 @@ var (
 
 // produce is a Produce request from its admission until its response is written.
 type produce struct {
-	connection    *connection
-	header        requestHeader
-	acks          int16
-	timeoutMillis int32 // as the client sent it
-	clientID      string
-	reserved      memory.Reservation
-	frameBytes    int
+	connection *connection
+	header     requestHeader
+	acks       int16
+	clientID   string
+	reserved   memory.Reservation
+	frameBytes int
 	// copyBytes are reserved during admission for copies of batches, and expandedBytes for decompressed batches.
 	copyBytes, expandedBytes int
 	// pendingCount counts the batches that the node has yet to complete, plus one during admission.
@@ -139,8 +138,7 @@ func (p *produce) decode(d *decoder) (timeout time.Duration, isTransactional boo
 		isTransactional = transactionalID != ""
 	}
 	p.acks = d.Int16()
-	p.timeoutMillis = d.Int32()
-	if timeout = clampTimeout(p.timeoutMillis, minAppendTimeout, maxAppendTimeout); p.acks == 0 {
+	if timeout = clampTimeout(d.Int32(), minAppendTimeout, maxAppendTimeout); p.acks == 0 {
 		timeout = unacknowledgedTimeout
 	}
 	p.partitions = p.storage[:0]
@@ -180,7 +178,6 @@ func (c *connection) queueAppend(p *produce, partition *producePartition, topic 
 	if followsRefusal, isResend := c.refused.findOrder(partition); followsRefusal && !isResend {
 		return replica.ErrSequenceGap
 	}
-	isStable, mayBeStable := p.classifyTimestamps(partition.records)
 	records, fingerprint, err := p.prepareBatch(partition.records, c.server.node.GetGroupConfig(topic, partition.group))
 	var settingsErr error
 	switch _, _, isIdempotent := identifyBatch(partition); {
@@ -198,7 +195,7 @@ func (c *connection) queueAppend(p *produce, partition *producePartition, topic 
 	default:
 		c.refused.recordAdmission(partition)
 	}
-	fingerprint.HasStableTimestamps, fingerprint.MayHaveStableTimestamps = isStable, mayBeStable
+	fingerprint.HasStableTimestamps = p.hasStableTimestamps()
 	p.pendingCount.Add(1)
 	c.pendingAppends = append(c.pendingAppends, &node.AppendRequest{
 		Group:            partition.group,

@@ -60,27 +60,15 @@ var unrestrictedConfig = controller.TopicConfig{MaxMessageBytes: batch.MaxBytes}
 // sequenceReusingSoftware matches franz-go before 1.22, which gives a cancelled batch's sequences to new records.
 var sequenceReusingSoftware = regexp.MustCompile(`^kgo v?1\.(1?\d|2[01])\.`)
 
-// goClientTimeoutMillis is the default timeout of a Produce request in franz-go and sarama.
-const goClientTimeoutMillis = 10_000
+// franzGoClientID is the default of franz-go. Up to 1.20 it names its software only on its first connection to a node,
+// and an application can change that name.
+const franzGoClientID = "kgo"
 
-// classifyTimestamps tells whether other timestamps mean other records; see batch.Fingerprints. It precedes the
-// validation of records. By default, a resend decides. That misjudges two clients: franz-go before 1.22 may replace a
-// refused batch, and sarama takes the time again after a lost response but not after a refusal.
-func (p *produce) classifyTimestamps(records batch.Batch) (isStable, mayBeStable bool) {
+// hasStableTimestamps reports whether the client is known to repeat the timestamps in a retry. Any other may take the
+// time again, as sarama and KafkaJS do. Their retry must not even be refused: KafkaJS may then renumber it.
+func (p *produce) hasStableTimestamps() bool {
 	c := p.connection
-	mayBeGoClient := c.library == "" && p.timeoutMillis == goClientTimeoutMillis
-	switch {
-	case c.library == Java || c.library == Librdkafka: // their retries need no read of the log
-		return true, false
-	case c.library == Sarama || p.clientID == string(Sarama) || len(records) < batch.HeaderBytes:
-		return false, false
-	case p.header.version >= 9:
-		// franz-go up to 1.20 names itself only on its first connection, and an application can rename it.
-		isStable = !c.namesOtherSoftware || mayBeGoClient
-		return isStable, !isStable
-	}
-	// Before 1.46, sarama may omit ApiVersions. Before 1.45.1, it leaves the maximum timestamp unset.
-	return false, records.GetMaxTimestamp() >= 0 && !mayBeGoClient
+	return c.library == Java || c.library == Librdkafka || c.reusesSequences || c.library == "" && p.clientID == franzGoClientID
 }
 
 // reserveExpansion covers a decompressed batch. The request already holds memory, so it may not wait for more.

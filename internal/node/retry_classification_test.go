@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -25,36 +24,9 @@ func TestConnectionNeedsOneResendAfterManyAbandonedBatches(t *testing.T) {
 	}
 }
 
-// sendUnclassified sends a copy of original, as from a client that may take the time again for each attempt.
-func (c *kafkaConnection) sendUnclassified(original *AppendRequest) error {
-	request := *original
-	request.Batch, request.Fingerprint.MayHaveStableTimestamps = bytes.Clone(request.Batch), true
-	c.runFor(100 * time.Millisecond)
-	return c.sendRequest(c.leader, &request)
-}
-
-func TestResendShowsWhetherTimestampsAreStable(t *testing.T) {
-	runAtEachVersion(t, func(t *testing.T, s *scenario) {
-		c := s.connectProducer()
-		require.NoError(t, c.sendUnclassified(c.buildRequest(0, "open")))
-		event := c.buildRequest(0, "open")
-		require.ErrorIs(t, c.sendUnclassified(event), replica.ErrSequenceReused)
-		for range 2 {
-			require.NoError(t, c.sendUnclassified(event))
-		}
-
-		require.NoError(t, c.sendUnclassified(c.buildRequest(1, "shut")))
-		require.ErrorIs(t, c.sendUnclassified(c.buildRequest(1, "shut")), replica.ErrSequenceReused)
-		for range 2 {
-			require.NoError(t, c.sendUnclassified(c.buildRequest(1, "shut")))
-		}
-		c.requireConvergence("open", "open", "shut")
-	})
-}
-
 func TestStableTimestampsAreComparedWithABatchOfAnUnclassifiedConnection(t *testing.T) {
 	c := newScenario(t).connectProducer()
-	require.NoError(t, c.sendUnclassified(c.buildRequest(0, "open")))
+	c.requireResult(nil, 0, "open")
 	event := c.openAnother().buildRequest(0, "open")
 	event.Fingerprint.HasStableTimestamps = true
 	require.ErrorIs(t, c.sendRequest(c.leader, event), replica.ErrSequenceReused)

@@ -27,7 +27,7 @@ func (s *scenario) checkAcknowledgedBatchIsWritten(send func() error) error {
 
 func TestEqualEventWithoutStableTimestampsIsWritten(t *testing.T) {
 	c := newScenario(t).connectProducer()
-	sendEvent := func() error { return c.sendUnclassified(c.buildRequest(0, "open")) }
+	sendEvent := func() error { return c.sendRequest(c.leader, c.buildRequest(0, "open")) }
 	require.NoError(t, sendEvent())
 	expectedtest.RequireFailure(t, c.checkAcknowledgedBatchIsWritten(sendEvent), "not written")
 }

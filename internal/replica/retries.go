@@ -82,7 +82,7 @@ func (r *Replica) needsComparison(known *producer, p *Proposal, sequence int64) 
 		return stored.offset < r.state.NextOffset
 	}
 	fingerprint := kafkaCheck(stored.check).getFingerprint()
-	return fingerprint&batch.HashFlag == 0 || p.Fingerprint.ComparesTimestamps() && fingerprint != p.Fingerprint.TimedHash
+	return fingerprint&batch.HashFlag == 0 || p.Fingerprint.HasStableTimestamps && fingerprint != p.Fingerprint.TimedHash
 }
 
 func (r *Replica) isLost(stored rememberedAppend) bool {

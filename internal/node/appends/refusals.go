@@ -5,7 +5,6 @@ import (
 	"math"
 	"time"
 
-	"pacelog/internal/batch"
 	"pacelog/internal/ids"
 	"pacelog/internal/replica"
 )
@@ -36,9 +35,8 @@ type refusalKey struct {
 
 type refusal struct {
 	epoch          int16
-	lastSequence   int32             // of the latest batch that arrived
-	conflictOffset *int64            // see replica.Proposal
-	conflictHash   batch.Fingerprint // the TimedHash of the batch that set conflictOffset
+	lastSequence   int32  // of the latest batch that arrived
+	conflictOffset *int64 // see replica.Proposal
 	batches        replica.BatchList
 	resumeSequence *int32 // follows the latest batch that got replica.ErrPermanentGap
 	// The resends of the batch at gapSequence have met a gap since gapTime, unless that is 0.
@@ -102,13 +100,6 @@ func (t *refusalTable) describeOrder(request *Request, proposal *replica.Proposa
 	}
 }
 
-// hasChangedTimestamps reports that request is no exact copy of the batch that got replica.ErrSequenceReused. Its
-// client may then take the time again for each attempt.
-func (t *refusalTable) hasChangedTimestamps(request *Request) bool {
-	entry, _ := t.findEntry(request)
-	return entry.conflictOffset != nil && entry.conflictHash != request.Fingerprint.TimedHash
-}
-
 // recordGap returns for how long the resends of request have met a gap.
 func (t *refusalTable) recordGap(request *Request, now time.Duration) time.Duration {
 	entry, isFound := t.findEntry(request)
@@ -151,7 +142,7 @@ func (t *refusalTable) recordRefusal(request *Request, outcome replica.Outcome) 
 	fingerprint := replica.SelectFingerprint(request.Fingerprint, request.service.Directory.GetClusterVersion())
 	entry.batches = entry.batches.AddBatch(request.Batch, fingerprint)
 	if errors.Is(outcome.Err, replica.ErrSequenceReused) {
-		entry.conflictOffset, entry.conflictHash = new(outcome.BaseOffset), request.Fingerprint.TimedHash
+		entry.conflictOffset = new(outcome.BaseOffset)
 	}
 	if errors.Is(outcome.Err, replica.ErrPermanentGap) && !entry.hasOtherBatches {
 		entry.resumeSequence = new((request.Batch.GetBaseSequence() + int32(request.Batch.GetOffsetCount())) & math.MaxInt32)

@@ -20,7 +20,7 @@ func (r *Request) awaitComparison(offset int64) attemptOutcome {
 	if r.comparison == nil || r.comparison.Offset != offset {
 		comparison := &replica.Comparison{Offset: offset}
 		r.comparison = comparison
-		s.Reads.CompareStoredBatch(g, r.Batch, r.Fingerprint.ComparesTimestamps(), offset, deadline, func(result error) {
+		s.Reads.CompareStoredBatch(g, r.Batch, r.Fingerprint.HasStableTimestamps, offset, deadline, func(result error) {
 			s.Loop.Post(func() { // the flow is not parked yet if the result is immediate
 				comparison.Result = result
 				s.ReleaseHeldAppends(g)

@@ -67,9 +67,6 @@ func (s *Service) StartAppend(request *Request) {
 	request.loadStartTime, request.comparison = 0, nil
 	request.isResend = request.getRefusals().recordArrival(request)
 	request.isResendOnAnyConnection = s.forgottenProducers.recordArrival(request)
-	if request.getRefusals().hasChangedTimestamps(request) {
-		request.Fingerprint.MayHaveStableTimestamps = false
-	}
 	if g == nil {
 		request.getRefusals().recordRefusal(request, replica.Outcome{})
 		request.Done(Result{Err: s.Groups.GetMissingGroupError(request.Group)})
