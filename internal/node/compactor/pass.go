@@ -29,9 +29,7 @@ func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 		return
 	}
 	state.settings.observeConfig(g)
-	// A committed target outlasts the policy, so that all replicas serve the same records. It does not outlast a
-	// restart too, because the change may have succeeded long ago.
-	if !g.Config.Compact && (state.settings.compactPolicyTime == 0 || !c.isBehindTarget(g)) {
+	if !g.Config.Compact && (!outlastsCompactPolicy(g) || !c.isBehindTarget(g)) {
 		return
 	}
 	c.updateCompactionTarget(g)

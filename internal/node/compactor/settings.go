@@ -7,6 +7,7 @@ import (
 	"pacelog/internal/node/group"
 	"pacelog/internal/raft"
 	"pacelog/internal/storage/compaction"
+	"pacelog/internal/version"
 )
 
 // A committed target cannot be withdrawn, because some replica may have reached it. A change of settings that protects
@@ -55,6 +56,13 @@ func (s *settingsState) observeConfig(g *group.Group) {
 	}
 }
 
+// outlastsCompactPolicy reports whether passes toward the committed target still start after the compact policy has
+// ended, so that all replicas serve the same records. They do not if the change may have succeeded already: after a
+// restart, or below version.Cluster4, where a leader may confirm it without waiting.
+func outlastsCompactPolicy(g *group.Group) bool {
+	return getState(g).settings.compactPolicyTime != 0 && g.GetState().GetClusterVersion() >= version.Cluster4
+}
+
 // HasFinishedPreviousPasses reports that neither the leader nor a follower that could succeed it will remove a record
 // which the current settings protect. It requires that the group has committed those.
 func (c *Runner) HasFinishedPreviousPasses(g *group.Group) bool {
@@ -74,7 +82,8 @@ func (c *Runner) HasFinishedPreviousPasses(g *group.Group) bool {
 	}
 	target := settings.previousTarget
 	target.LogStart = g.GetState().LogStart
-	isFinished := !compaction.IsNeeded(g.GetCoverage(), target)
+	mayCompact := g.Config.Compact || outlastsCompactPolicy(g) || getState(g).isCompacting
+	isFinished := !mayCompact || !compaction.IsNeeded(g.GetCoverage(), target)
 	if c.Now()-settings.compactPolicyTime > followerTimeout {
 		return isFinished
 	}
