@@ -24,7 +24,9 @@ entry in the future, so each use bears that:
 ## Failed attempt
 
 That report first had a full vote. A model that had not written the fix made it agree with a second wrong clock, which deleted new records
-(`TestClockOfAStoppedNodeFormsNoMajorityWithAWrongOne`).
+(`TestClockOfAStoppedNodeFormsNoMajorityWithAWrongOne`). It then only confirmed a node's own clock against a later one, and another such
+model lost records with two slow clocks (`TestSlowClockOfAStoppedNodeBackdatesNoRecord`). Ignoring the report put `LogAppendTime` in the
+future again. So it still decides timestamps, but no longer the time from which a batch's age counts.
 
 ## Cost
 
@@ -32,4 +34,4 @@ The cap is in memory, so a restart renews it for the newest file. A `LogAppendTi
 
 ## Tests
 
-`TestOneWrongClockIsOutvotedWhileAnotherNodeIsDown`, `TestEntryFromTheFutureStopsNoDeletion`
+`TestOneWrongClockIsOutvotedWhileAnotherNodeIsDown`, `TestEntryFromTheFutureStopsNoDeletion`, `TestFastClockOfTheOnlyLivePeerStopsNoRetention`

@@ -153,7 +153,7 @@ func (r *Replica) Propose(p *Proposal, checked *Deduplication) {
 		p.Batch.SetLogAppendTime(appendTime) // The front ends' times are not in the order of the log.
 	}
 	kind, data := encodeBatchEntry(p.Batch, p.Named)
-	entry := raft.Entry{Kind: kind, Time: appendTime, Owner: p.Owner, Data: data, Fingerprint: uint64(checked.fingerprint)}
+	entry := raft.Entry{Kind: kind, Time: r.host.GetAppendTime().UnixMilli(), Owner: p.Owner, Data: data, Fingerprint: uint64(checked.fingerprint)}
 	var index uint64
 	// The catalog is small, and mixes the secrets of all users.
 	if r.proposedClusterVersion >= version.Cluster3 && r.host.CanFillDisk() {

@@ -20,6 +20,8 @@ import (
 type Host interface {
 	raft.Host
 	GetWallTime() time.Time
+	// GetAppendTime returns the time from which a new batch's age counts. It is never before GetWallTime.
+	GetAppendTime() time.Time
 	// GetCatalogGeneration returns Version.Generation of the node's catalog.
 	GetCatalogGeneration() uint64
 	// GetPredecessorEndTime returns the time, in Unix milliseconds, until which an earlier group of the same topic

@@ -26,6 +26,7 @@ type testHost struct {
 }
 
 func (h *testHost) Now() time.Duration                         { return time.Hour }
+func (h *testHost) GetAppendTime() time.Time                   { return h.wallTime }
 func (h *testHost) GetWallTime() time.Time                     { return h.wallTime }
 func (h *testHost) GetJitter(time.Duration) time.Duration      { return 0 }
 func (h *testHost) GetLink(ids.Node) *raft.Link                { return &raft.Link{} }

@@ -2,6 +2,7 @@ package componenttest
 
 import (
 	"slices"
+	"time"
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
@@ -55,6 +56,8 @@ func (p *Peers) TakeMessage() *wire.Reader {
 func (p *Peers) SendRaftMessage(_ ids.Group, _ ids.Node, message *raft.Message) {
 	p.RaftMessages = append(p.RaftMessages, *message)
 }
+
+func (p *Peers) GetAppendTime() time.Time { return p.GetTimeBounds().Latest }
 
 // GetTimeBounds returns a constant time.
 func (p *Peers) GetTimeBounds() peers.TimeBounds {

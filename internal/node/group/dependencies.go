@@ -1,6 +1,8 @@
 package group
 
 import (
+	"time"
+
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/peers"
@@ -39,6 +41,7 @@ type WAL interface {
 type Peers interface {
 	ClearSharedGroups()
 	EnsurePeer(id ids.Node) *peers.Peer
+	GetAppendTime() time.Time
 	GetTimeBounds() peers.TimeBounds
 	MarkSharedGroup(id ids.Node)
 	SendRaftMessage(id ids.Group, to ids.Node, message *raft.Message)

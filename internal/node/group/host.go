@@ -14,6 +14,8 @@ func (g *Group) Now() time.Duration { return g.table.Now() }
 
 func (g *Group) GetWallTime() time.Time { return g.table.Peers.GetTimeBounds().Latest }
 
+func (g *Group) GetAppendTime() time.Time { return g.table.Peers.GetAppendTime() }
+
 func (g *Group) GetJitter(limit time.Duration) time.Duration {
 	return time.Duration(g.table.Random.Int64N(int64(limit)))
 }

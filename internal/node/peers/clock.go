@@ -28,6 +28,7 @@ type TimeBounds struct{ Earliest, Latest time.Time }
 
 type clusterClock struct {
 	earliest, latest peerClock
+	upperMedian      peerClock                    // latest without the report of a peer that is down
 	published        atomic.Pointer[[2]peerClock] // earliest and latest, for other goroutines
 }
 
@@ -38,7 +39,7 @@ func findMedians(clocks []time.Time) TimeBounds {
 
 // computeBounds returns the time by this node and its live peers. With none alive, it continues the clocks that its
 // peers last reported.
-func (t *Table) computeBounds() TimeBounds {
+func (t *Table) computeBounds() (bounds TimeBounds, upperMedian time.Time) {
 	ownTime := t.GetWallTime()
 	clocks := []time.Time{ownTime}
 	var lastReport peerClock // of a peer that is down
@@ -50,13 +51,14 @@ func (t *Table) computeBounds() TimeBounds {
 			lastReport = p.clock
 		}
 	}
-	bounds := findMedians(clocks)
+	bounds = findMedians(clocks)
+	upperMedian = bounds.Latest
 	if len(clocks) == 2 && lastReport.asOf != 0 && t.Now()-lastReport.asOf < lastReportLifetime {
-		// The report may be wrong too, so it only keeps a fast peer from dating this node's entries.
+		// The report may be wrong too, so it only keeps a fast peer from setting this node's timestamps.
 		tieBreakTime := findMedians(append(clocks, lastReport.getTimeAt(t.Now()))).Latest
 		bounds.Latest = findMedians([]time.Time{ownTime, tieBreakTime}).Latest
 	}
-	return bounds
+	return bounds, upperMedian
 }
 
 // GetTimeBounds returns the cached result of computeBounds.
@@ -65,11 +67,19 @@ func (t *Table) GetTimeBounds() TimeBounds {
 	return TimeBounds{t.clusterClock.earliest.getTimeAt(t.Now()), t.clusterClock.latest.getTimeAt(t.Now())}
 }
 
+// GetAppendTime returns the time from which a new batch's age counts. Unlike TimeBounds.Latest, no report of a peer
+// that is down lowers it: a time in the future can be capped later, but one in the past deletes records.
+func (t *Table) GetAppendTime() time.Time {
+	t.RefreshClusterTime()
+	return t.clusterClock.upperMedian.getTimeAt(t.Now())
+}
+
 // RefreshClusterTime computes and publishes the medians, unless the cached ones are within clusterClockLifetime.
 func (t *Table) RefreshClusterTime() {
 	c, now := &t.clusterClock, t.Now()
 	if c.earliest.asOf == 0 || now-c.earliest.asOf > clusterClockLifetime*t.getSizeFactor() {
-		medians := t.computeBounds()
+		medians, upperMedian := t.computeBounds()
+		c.upperMedian = peerClock{upperMedian, now}
 		c.earliest, c.latest = peerClock{medians.Earliest, now}, peerClock{medians.Latest, now}
 		c.published.Store(&[2]peerClock{c.earliest, c.latest})
 	}

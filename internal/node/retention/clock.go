@@ -18,7 +18,7 @@ import (
 const maxClockSkew = 2 * time.Second
 
 func (p *Planner) getMaxValidTime() int64 {
-	return p.Peers.GetTimeBounds().Latest.Add(maxClockSkew).UnixMilli()
+	return p.Peers.GetAppendTime().Add(maxClockSkew).UnixMilli()
 }
 
 // isClockConfirmed reports that a peer has told its time, or that the cluster has no other node.
@@ -41,11 +41,10 @@ func (p *Planner) getAgeTime(g *group.Group) int64 {
 	if !p.isClockConfirmed() || p.ProtectUnconfirmedTimes(g) {
 		return 0
 	}
-	bounds := p.Peers.GetTimeBounds()
 	if p.Stores.HasOpenStore(g) {
-		p.Stores.GetStore(g).CapAppendTimes(bounds.Latest.UnixMilli(), p.getMaxValidTime())
+		p.Stores.GetStore(g).CapAppendTimes(p.Peers.GetAppendTime().UnixMilli(), p.getMaxValidTime())
 	}
-	return bounds.Earliest.UnixMilli()
+	return p.Peers.GetTimeBounds().Earliest.UnixMilli()
 }
 
 // ProtectUnconfirmedTimes covers the appends that a sole voter took before it had heard any peer's clock. Its own may
@@ -64,7 +63,7 @@ func (p *Planner) ProtectUnconfirmedTimes(g *group.Group) (isPending bool) {
 	startOffset := termStarts[len(termStarts)-1].Offset
 	hasUnconfirmedAppends := len(g.GetMembership().Members) == 1 && g.GetState().NextOffset > startOffset &&
 		(!isConfirmed || p.Now()-g.GetLeaderAge() < p.peerClockTime)
-	floorTime := p.Peers.GetTimeBounds().Latest.UnixMilli()
+	floorTime := p.Peers.GetAppendTime().UnixMilli()
 	switch {
 	case isConfirmed && !hasUnconfirmedAppends && !hasUnknownFloor:
 		local.hasConfirmedTimes = true

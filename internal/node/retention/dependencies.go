@@ -27,6 +27,7 @@ type Dependencies struct {
 
 // Peers is implemented by peers.Table.
 type Peers interface {
+	GetAppendTime() time.Time
 	GetTimeBounds() peers.TimeBounds
 	ListPeers() []*peers.Peer
 }

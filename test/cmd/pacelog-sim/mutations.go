@@ -55,7 +55,7 @@ var mutations = []mutation{
 	{"understate-applied-index", []edit{{"replica", "return r.consensus.GetCommitIndex(), offset", "return r.consensus.GetCommitIndex() / 2, offset"}}},
 	{"retain-too-little", []edit{{"node/retention", "store.FindOffsetBySize, config.RetentionBytes)", "store.FindOffsetBySize, config.RetentionBytes*9/10)"}}},
 	{"expire-too-early", []edit{{"node/retention", "FindAgeBoundary(now - config.RetentionMillis)", "FindAgeBoundary(now - config.RetentionMillis*9/10)"}}},
-	{"date-by-own-clock", []edit{{"node/group", "return g.table.Peers.GetTimeBounds().Latest", "return g.table.GetWallTime()"}}},
+	{"date-by-own-clock", []edit{{"node/group", "return g.table.Peers.GetAppendTime()", "return g.table.GetWallTime()"}}},
 	{"validate-by-stale-catalog", []edit{{"node/group", "g.table.newerConfigs.Store(g.ID, new(requestConfig))", ""}}},
 	{"hide-failed-appends", []edit{{"node/appends", "r.service.recordAppendFailure(r.group, r.getReportedError(outcome.Err))", ""}}},
 	{"hide-stalled-commits", []edit{{"node/appends", "s.recordAppendFailure(g, errCommitStalled)", ""}}},

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/version"
+)
+
+func TestSlowClockOfAStoppedNodeBackdatesNoRecord(t *testing.T) {
+	s := newScenarioWithRetention(t)
+	s.third.loop.SetWallOffset(-wrongClockOffset)
+	s.runFor(70 * time.Second) // the first record expires
+	s.cutPower(s.third)
+	s.runFor(3 * time.Second)
+	s.leader.loop.SetWallOffset(-wrongClockOffset)
+	s.runFor(time.Second)
+	s.appendRandomValue(testGroup, "key", "kept")
+	s.runFor(time.Second)
+	s.leader.loop.SetWallOffset(0)
+	s.runFor(50 * time.Second)
+	require.EqualValues(t, 1, s.leader.getGroup().GetState().LogStart)
+}
+
+func TestFastClockOfTheOnlyLivePeerStopsNoRetention(t *testing.T) {
+	s := newScenarioWithRetention(t)
+	s.second.loop.SetWallOffset(wrongClockOffset)
+	s.cutPower(s.third)
+	s.runFor(3 * time.Second)
+	s.appendRandomValue(testGroup, "key", "future")
+	s.start(s.third)
+	s.runFor(55 * time.Second)
+	require.Less(t, s.leader.getGroup().GetState().LogStart, int64(2))
+	s.runFor(10 * time.Second)
+	require.EqualValues(t, 2, s.leader.getGroup().GetState().LogStart)
+}
+
+func TestQueuedPassEndsWithTheCompactPolicyBeforeFinalization(t *testing.T) {
+	s := newScenarioAtVersion(t, version.Cluster3)
+	s.appendKeys("a", "a")
+	resumeCompaction := suspendCompaction(s.members)
+	s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })
+	require.Error(t, s.alterTopicSetting("cleanup.policy", "delete")) // 0.3.0 confirms it
+	resumeCompaction()
+	s.runFor(time.Minute)
+	s.requireConvergence("a", "a")
+	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
+}
