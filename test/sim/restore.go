@@ -85,6 +85,9 @@ func (c *cluster) scheduleRestore(countName string, copyDisk func(*memfs.FS) *me
 		}
 		c.scheduler.After(witnessDuration, func() {
 			defer restartAbsent()
+			if absent != nil {
+				c.recordFault(0) // its downtime ends here, even if nothing is restored
+			}
 			if f.isEnabled, f.isRollbackPending, f.needsAllWitnesses = true, false, false; !c.isLoadStopped && s.getIncarnation() == incarnation {
 				c.logEvent("node %d: %s", s.config.ID, countName)
 				c.counts[countName]++
