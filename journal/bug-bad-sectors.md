@@ -32,7 +32,8 @@ The simulator then found the same mistake in producer files. A model that had no
 2 s outage, because an unwritten page reads as zeros without the device (`TestReadableZerosDoNotShowThatTheDiskWorks`).
 It also made leaders flap with read errors on all nodes (`TestReadErrorsOnAllNodesChangeTheLeaderOncePerMinute`), kept a single replica's
 store closed (`TestStoreWithoutASourceOpensWithOneHeaderSlot`), and saw that a suspended segment's retained WAL files could be deleted
-(`TestSuspendedSegmentKeepsItsWALFiles`).
+(`TestSuspendedSegmentKeepsItsWALFiles`). The fix for the single replica made the scrubber ignore an unreadable header slot even with
+healthy peers, as another such model found. It now does so only while no other replica is in step (`TestScrubberReplacesAFileWithABadHeaderSlot`).
 
 ## Cost
 

@@ -132,11 +132,13 @@ func (s *Scrubber) runStep(g *group.Group, storedBytes int64) {
 	}
 	s.isBusy = true
 	cursor, filePath, startTime := s.cursor, s.GetScrubPath(), s.Now()
+	hasRepairSource := s.Stores.HasOtherReplicaInStep(g)
 	var isPassDone bool
 	var usage vfs.Usage
 	var saveErr error
 	s.Stores.RunStoreJob(g, iosched.Scrub, stores.StepBytes, func(store *segment.Store) (_ vfs.Usage, err error) {
 		store.SetScrubRange(segment.Range{Start: cursor.Offset, End: cursor.EndOffset})
+		store.SetRepairSource(hasRepairSource)
 		isPassDone, usage, err = store.ScrubStep()
 		cursor.Offset = store.GetScrubOffset()
 		if isPassDone {

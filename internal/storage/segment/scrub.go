@@ -30,6 +30,9 @@ func (s *Store) SetScrubRange(remaining Range) {
 	s.sweep.offset, s.sweep.end = remaining.Start, remaining.End
 }
 
+// SetRepairSource sets whether another replica can supply a file that the scrubber suspends for one unreadable header slot.
+func (s *Store) SetRepairSource(isAvailable bool) { s.hasRepairSource.Store(isAvailable) }
+
 // GetScrubOffset returns where the next ScrubStep starts. It waits for a running one.
 func (s *Store) GetScrubOffset() int64 {
 	s.scrubMutex.Lock()
@@ -111,9 +114,9 @@ func (s *Store) countHeaderFailure(v *view, position *scrubPosition, err error) 
 // which can also be a read that raced with a sync.
 func (s *Store) repairHeader(v *view, file dataFile) error {
 	headers, err := file.readHeaders()
-	if vfs.IsMediaError(err) {
+	if vfs.IsMediaError(err) && !s.hasRepairSource.Load() {
 		if _, slotErr := file.loadMatchingSlot(&v.layout.summary); slotErr == nil {
-			return nil // the other slot serves all reads, and a gap might have no source
+			return nil // the other slot serves all reads, and a gap would have no source
 		}
 	}
 	if err != nil || headers[0] != nil && headers[1] != nil {

@@ -65,6 +65,8 @@ type Store struct {
 	writeMutex   sync.Mutex // serializes Write
 	hasDirectory bool
 
+	hasRepairSource atomic.Bool
+
 	syncMutex      sync.Mutex // serializes changes to header slots and to the manifest
 	isParentSynced bool
 	minParentSync  uint64 // the first of Options.ParentSyncs that is known to follow the directory's creation
