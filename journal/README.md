@@ -220,6 +220,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A retry is written twice after a revocation and a topic's growth](bug-retry-after-revocation-and-growth.md)
 - [A retry is written twice after its user is revoked](bug-retry-after-revocation.md)
 - [A retry is acknowledged with an offset that a recovery has given up](bug-retry-of-lost-append.md)
+- [A retry with new timestamps is written twice](bug-retry-with-new-timestamps.md)
 - [Searches for old retries time out](bug-slow-old-retry.md)
 - [A group with evicted producers keeps the start of every term](bug-term-starts-with-evicted-producers.md)
 - [An equal event of KafkaJS or a renamed franz-go is taken for a retry](bug-timestamps-of-unnamed-clients.md)
@@ -275,6 +276,7 @@ The README has [the open ones](../README.md#known-issues).
 - [The flush was deferred at a quarter of the disk's bandwidth](bug-needless-deferral.md)
 - [Deleted keys returned from the replaced half of a segment](bug-purged-keys-from-replaced-range.md)
 - [Deleted keys returned from the WAL](bug-purged-keys-from-wal.md)
+- [An upgraded follower compacted after 0.3.0 had confirmed the delete policy](bug-queued-pass-in-mixed-cluster.md)
 - [Replicas without a quorum kept the disk busy](bug-rewrites-without-quorum.md)
 - [A tombstone could be purged just after a late replica had served its key](bug-tombstone-purged-after-late-replica.md)
 - [A follower's log had no bound while commits needed it and it had a gap](bug-unbounded-follower-log.md)
