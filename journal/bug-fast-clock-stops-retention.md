@@ -34,4 +34,4 @@ The cap is in memory, so a restart renews it for the newest file. A `LogAppendTi
 
 ## Tests
 
-`TestOneWrongClockIsOutvotedWhileAnotherNodeIsDown`, `TestEntryFromTheFutureStopsNoDeletion`, `TestFastClockOfTheOnlyLivePeerStopsNoRetention`
+`TestTimeBoundsIncludeTheCorrectClockWhileAnotherNodeIsDown`, `TestEntryFromTheFutureStopsNoDeletion`, `TestFastClockOfTheOnlyLivePeerStopsNoRetention`

@@ -9,7 +9,7 @@ import (
 	"pacelog/internal/node/peers"
 )
 
-func TestOneWrongClockIsOutvotedWhileAnotherNodeIsDown(t *testing.T) {
+func TestTimeBoundsIncludeTheCorrectClockWhileAnotherNodeIsDown(t *testing.T) {
 	for _, offset := range []time.Duration{-30 * 24 * time.Hour, 30 * 24 * time.Hour} {
 		s := newScenario(t)
 		s.second.loop.SetWallOffset(offset)
