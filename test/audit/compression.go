@@ -13,6 +13,8 @@ const (
 	// readingPrefix starts the names of the producers whose batches a leader can compress.
 	readingPrefix    = "readings"
 	savedBytesMetric = "pacelog_entry_compression_saved_bytes_total"
+	// maxReadingBatchBytes is the size up to which a leader compresses. Without a limit, batches grow with the latency.
+	maxReadingBatchBytes = 32 << 10
 )
 
 // buildReading returns one of three shapes of text, in which only the numbers vary.
@@ -33,7 +35,9 @@ func buildReading(id string, random *rand.Rand) string {
 func (w *workload) startReadingProducers() {
 	for index := 0; index < len(w.groups); index += 2 {
 		name, group := fmt.Sprint(readingPrefix, index), w.groups[index]
-		w.writers.Go(func() { w.runKafkaProducer(name, group, kgo.ProducerBatchCompression(kgo.NoCompression())) })
+		w.writers.Go(func() {
+			w.runKafkaProducer(name, group, kgo.ProducerBatchCompression(kgo.NoCompression()), kgo.ProducerBatchMaxBytes(maxReadingBatchBytes))
+		})
 		w.writers.Go(func() { w.runNamedProducer(name+"-named", group) })
 	}
 }
