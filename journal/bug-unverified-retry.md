@@ -11,8 +11,8 @@ nothing, and at cluster version 2 if their count matched.
 `INVALID_RECORD`. `OUT_OF_ORDER_SEQUENCE_NUMBER` would make clients write a true retry again, and a retriable error
 would never end. The simulator and the audit no longer accept a false duplicate.
 
-**Cost:** A true retry fails although it was written, if its batch is deleted, compacted or more than 16 MiB away, and
-is behind the last five or has no fingerprint. The simulator and the audit accept that final error only
+**Cost:** A true retry fails although it was written, if [the log has lost a record of its batch](bug-intact-old-retry-refused.md), and
+it is behind the last five or has no fingerprint. The simulator and the audit accept that final error only
 for a batch that retention or compaction has passed.
 
 **Test:** `TestOldRetryWithoutAStoredBatchIsNoDuplicate`, `TestValuesWithEqualChecksumsAreNoRetry`,

@@ -170,8 +170,14 @@ func (w *workload) runIdempotentBatchProducer(name string, group Group) {
 			if age >= rememberedCount {
 				expected = []any{-1, kerr.DuplicateSequenceNumber}
 			}
-			offset, err := p.retryAttempt(repeated)
+			var receiver *node
+			var processID int64
+			offset, err := p.repeatUntilFinal(func() (int64, error) {
+				receiver, processID = p.brokerNode, p.brokerNode.processID.Load()
+				return p.sendAttempt(repeated)
+			})
 			if age >= rememberedCount && errors.Is(err, kerr.InvalidRecord) {
+				w.requireMissingRecord(repeated, receiver, processID)
 				w.requireDeletedOrCompacted(repeated)
 				break
 			}
@@ -205,6 +211,21 @@ func (w *workload) requireConflictDetection() {
 		foundCount, missedCount, w.previousReleaseConflictCount.Load())
 	log.Print(subject)
 	w.history.addAssertion(promiseKafkaProducer, subject, true, missedCount == 0)
+}
+
+// requireMissingRecord checks that the process that refused a retry of stored lacks one of its records. Another replica
+// may not have compacted yet, nor may this one after a crash.
+func (w *workload) requireMissingRecord(stored Append, receiver *node, processID int64) {
+	read := Read{Group: stored.Group, Client: "http-page", From: stored.Offset}
+	page, isRead := w.readPage(receiver, read, fmt.Sprint("&limit=", len(stored.Records)))
+	if !isRead || page.Node != receiver.id || receiver.processID.Load() != processID {
+		return
+	}
+	endOffset := stored.Offset + int64(len(stored.Records))
+	keptCount := len(slices.DeleteFunc(slices.Clone(page.Records), func(record Record) bool { return record.Offset >= endOffset }))
+	subject := fmt.Sprintf("refused retry of %s: node %d has %d of its %d records", stored.Records[0].ID, receiver.id, keptCount, len(stored.Records))
+	log.Print(subject)
+	w.history.addAssertion(promiseKafkaProducer, subject, true, keptCount < len(stored.Records))
 }
 
 // requireDeletedOrCompacted checks the only valid reason to refuse a true retry: stored can no longer be compared.

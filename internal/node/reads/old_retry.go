@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// A search covers about maxSearchBytes at most, in reads of minSearchReadBytes to maxSearchReadBytes. Each read
-	// may wait in the I/O scheduler, so their count determines the search's duration.
-	maxSearchBytes     = 16 << 20
+	// After maxSearchBytes, a search yields to queued ones. A repeated request continues it.
+	maxSearchBytes = 16 << 20
+	// Each read may wait in the I/O scheduler, so their count determines the search's duration.
 	minSearchReadBytes = 64 << 10
 	maxSearchReadBytes = 1 << 20
 	// firstSearchLength is the offset count of the first range. Each earlier range is twice as long.
@@ -48,13 +48,15 @@ type retrySearch struct {
 	// mustRead exempts the first read of a search that did not queue from deadline, so that any timeout allows progress.
 	mustRead bool
 	hasRead  bool
-	found    batch.Batch // at matchOffset, or nil if an earlier request found it
+	// resumedBytes is readBytes when this request took over the search.
+	resumedBytes int
+	found        batch.Batch // at matchOffset, or nil if an earlier request found it
 }
 
 // CompareOldRetry compares a Kafka batch that is older than its producer's fingerprints with the log below endOffset.
 // done gets the append's answer: ErrDuplicate if the log has every record, ErrSequenceConflict for other records,
-// ErrSearchUnfinished if the search advances until deadline, ErrSearchFailed if it cannot, and ErrSequenceTooOld if
-// the uncompacted log lacks a stored batch within maxSearchBytes. A repeated call continues the search.
+// ErrSearchUnfinished if the search has advanced, ErrSearchFailed if it cannot, and ErrSequenceTooOld if
+// the log may have lost a stored batch or part of it. A repeated call continues the search.
 func (s *Service) CompareOldRetry(
 	g *group.Group, retry batch.Batch, comparesTimestamps bool, endOffset int64, deadline time.Duration, done func(error),
 ) {
@@ -106,6 +108,7 @@ func (r *retrySearch) startSearch() {
 		return
 	}
 	r.searchProgress = r.service.getProgress(r.key)
+	r.resumedBytes = r.readBytes
 	r.continueSearch()
 }
 
@@ -152,8 +155,7 @@ func (r *retrySearch) finishSearch(answer error) {
 }
 
 func (r *retrySearch) continueSearch() {
-	state := r.group.GetState()
-	minOffset := max(state.LogStart, state.CompactionPoint)
+	minOffset := r.group.GetState().LogStart
 	if r.nextOffset >= r.endOffset && r.matchOffset == noMatch {
 		length := max(firstSearchLength, 2*(r.endOffset-r.startOffset))
 		r.startOffset, r.endOffset = max(r.startOffset-length, minOffset), r.startOffset
@@ -162,14 +164,16 @@ func (r *retrySearch) continueSearch() {
 	r.nextOffset = max(r.nextOffset, minOffset)
 	isRangeRead := r.nextOffset >= r.endOffset
 	switch {
-	case !isRangeRead && r.readBytes < maxSearchBytes:
+	case !isRangeRead && r.readBytes-r.resumedBytes >= maxSearchBytes && len(r.service.queuedSearches) > 0:
+		r.finishSearch(replica.ErrSearchUnfinished)
+	case !isRangeRead:
 		// Doubling bounds the bytes that are read beyond a short range.
 		r.readLog(r.nextOffset, min(max(r.readBytes, minSearchReadBytes), maxSearchReadBytes), func(part *GroupRead) {
 			r.scanChunks(part.Chunks)
 			r.nextOffset = part.NextOffset
 			r.continueSearch()
 		})
-	case !isRangeRead || r.matchOffset < minOffset:
+	case r.matchOffset < minOffset:
 		r.finishSearch(replica.ErrSequenceTooOld)
 	case r.found == nil:
 		r.readLog(r.matchOffset, 1, func(part *GroupRead) {
@@ -220,7 +224,7 @@ func (r *retrySearch) scanChunks(chunks [][]byte) {
 			}
 			r.readBytes += len(stored)
 			if stored.GetProducerID() == r.retry.GetProducerID() && stored.GetProducerEpoch() == r.retry.GetProducerEpoch() &&
-				r.findRecordIndex(stored) < stored.GetRecordCount() {
+				int64(r.findRecordIndex(stored)) < stored.GetOffsetCount() {
 				r.found, r.matchOffset = stored, stored.GetNextOffset()-1
 			}
 		}
@@ -234,7 +238,13 @@ func (r *retrySearch) compareRecords() {
 		r.finishSearch(replica.ErrDuplicate)
 		return
 	}
-	if g.IsClosed || !s.Stores.HasOpenStore(g) || r.found == nil || int64(r.found.GetRecordCount()) != r.found.GetOffsetCount() {
+	isIntact := r.found != nil && int64(r.found.GetRecordCount()) == r.found.GetOffsetCount()
+	isCompacted := r.knownOffset == nil && r.matchOffset < g.GetState().CompactionPoint
+	if isCompacted && !isIntact {
+		r.finishSearch(replica.ErrSequenceTooOld)
+		return
+	}
+	if g.IsClosed || !s.Stores.HasOpenStore(g) || !isIntact {
 		r.finishSearch(replica.ErrSearchFailed)
 		return
 	}
@@ -256,6 +266,9 @@ func (r *retrySearch) compareRecords() {
 	}, func() {
 		r.matchedRecordCount, r.matchedBatchCount = r.matchedRecordCount+count, r.matchedBatchCount+1
 		switch {
+		case answer == replica.ErrSequenceConflict && isCompacted:
+			// The match may be an abandoned batch whose replacement is gone. After a conflict, clients write the retry again.
+			r.finishSearch(replica.ErrSequenceTooOld)
 		case answer != replica.ErrDuplicate || r.matchedRecordCount == r.retry.GetRecordCount():
 			r.finishSearch(answer)
 		case r.matchedBatchCount == maxMatchedBatchCount || r.knownOffset != nil:
