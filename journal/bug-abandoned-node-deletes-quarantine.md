@@ -9,7 +9,11 @@
 **Fix.** A quarantined copy of an earlier generation is first compared with the recovered log. What that lacks is saved in `displaced/`.
 Moving the whole store, the first attempt, made the node fetch the shared records again; only a node without a replica does that.
 
-**Cost.** A rebuilt node replays its quarantined WAL for each recovered or restored group, and needs space for the saved records.
+**Regression.** Another model measured 8,787 MiB of reads for a quarantine of 179 MiB: its WAL was replayed for every group that had ever been
+restored or recovered. One pass now finds the older copies (`TestQuarantineAfterARecoveryDoesNotReplayItsWALForEachGroup`).
+Segments of which the WAL has no record cannot be dated, and are not kept.
+
+**Cost.** A node that missed recoveries replays its quarantined WAL for each of those groups, and needs space for the saved records.
 
 **Open.** If only a leader's gap is given up, the abandoned holder sees an ordinary removal and deletes its replica. The announced
 membership would have to carry the lost ranges; not tried.

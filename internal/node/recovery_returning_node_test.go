@@ -3,12 +3,14 @@ package node
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/batch"
+	"pacelog/internal/controller"
 	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/datadir"
@@ -19,6 +21,13 @@ import (
 
 func (m *testMember) getDisplacedPath() string {
 	return "/displaced/" + datadir.FormatStoreName(testGroup, m.getGroup().StoreID)
+}
+
+func (s *scenario) waitForEmptyQuarantine(m *testMember) {
+	s.waitUntil("the quarantine is empty", func() bool {
+		directories, err := m.node.directory.ListQuarantined(m.node.directory.GetIdentity())
+		return err == nil && len(directories) == 0
+	})
 }
 
 func readDisplacedKeys(t *testing.T, m *testMember, directory string) (keys []string) {
@@ -55,10 +64,7 @@ func TestQuarantinedCopyOfAnAbandonedNodeIsKeptIfItHasOtherRecords(t *testing.T)
 			s.recoverGroups(s.third, ids.MetadataGroup, testGroup)
 			s.start(s.leader, s.second)
 			s.requireConvergence()
-			s.waitUntil("the quarantine is empty", func() bool {
-				directories, err := s.second.node.directory.ListQuarantined(s.second.node.directory.GetIdentity())
-				return err == nil && len(directories) == 0
-			})
+			s.waitForEmptyQuarantine(s.second)
 			s.cutPower(s.second)
 			s.start(s.second)
 			s.runFor(2 * recovery.QuarantineInterval)
@@ -153,4 +159,27 @@ func TestGenerationIsKnownAfterAllOtherNodesRestart(t *testing.T) {
 	s.start(lost, other)
 	s.runFor(5 * time.Second)
 	require.EqualValues(t, 1, raft.GetGeneration(getKnownTerm()))
+}
+
+func TestQuarantineAfterARecoveryDoesNotReplayItsWALForEachGroup(t *testing.T) {
+	s := newScenario(t)
+	s.applyCatalogCommand(controller.Command{CreateTopic: &controller.CreateTopic{Name: "wide", GroupCount: 30, ReplicaCount: 3}})
+	s.cutPower(s.leader, s.second)
+	s.runFor(5 * time.Second)
+	s.recoverGroups(s.third, s.third.node.GetCatalog().Topics["wide"].Groups...)
+	s.start(s.leader, s.second)
+	s.runFor(30 * time.Second)
+	directory, openCounts := s.second.node.directory.GetCurrentDirectory(), map[string]int{}
+	s.quarantine(s.second)
+	s.second.fs.SetFaultHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.Open && strings.HasPrefix(path, directory) && strings.HasSuffix(path, ".wal") {
+			openCounts[path]++
+		}
+		return nil
+	})
+	s.waitForEmptyQuarantine(s.second)
+	require.NotEmpty(t, openCounts)
+	for path, openCount := range openCounts {
+		require.LessOrEqual(t, openCount, 3, path)
+	}
 }

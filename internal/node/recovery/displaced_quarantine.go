@@ -3,6 +3,7 @@ package recovery
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"path"
 	"slices"
 
@@ -10,8 +11,10 @@ import (
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
+	"pacelog/internal/node/walwriter"
 	"pacelog/internal/raft"
 	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/wal"
 )
 
 // A majority of a recovered group does not replace a quarantined copy from before that recovery. Such a copy is compared
@@ -24,12 +27,73 @@ func (s *Service) excludeUncompared(groupIDs []ids.Group, isHeld map[ids.Group]b
 		if !isHeld[id] || s.getGeneration(id) <= s.comparedGenerations[id] {
 			continue
 		}
-		if isHeld[id] = false; !slices.Contains(s.comparisonQueue, id) {
+		if generation, isInWAL := s.walGenerations[id]; s.walGenerations != nil && (!isInWAL || generation >= s.getGeneration(id)) {
+			continue
+		}
+		if isHeld[id] = false; s.walGenerations == nil {
+			s.loadWALGenerations()
+		} else if !slices.Contains(s.comparisonQueue, id) {
 			if s.comparisonQueue = append(s.comparisonQueue, id); len(s.comparisonQueue) == 1 {
 				s.compareNextGroup()
 			}
 		}
 	}
+}
+
+// loadWALGenerations reads each quarantined WAL once, so that only the copies from before a recovery need a replay.
+func (s *Service) loadWALGenerations() {
+	if s.isLoadingGenerations {
+		return
+	}
+	s.isLoadingGenerations = true
+	current, oldest := s.Directory.GetIdentity(), map[ids.Group]uint64{}
+	var err error
+	s.Loop.Go(func() {
+		var directories []string
+		directories, err = s.Directory.ListQuarantined(current)
+		for _, directory := range directories {
+			generations := s.readWALGenerations(directory)
+			for _, id := range slices.Sorted(maps.Keys(generations)) {
+				if other, isKnown := oldest[id]; !isKnown || generations[id] < other {
+					oldest[id] = generations[id]
+				}
+			}
+		}
+	}, func() {
+		if s.isLoadingGenerations = false; err == nil { // TickQuarantine reports the error, and repeats the call
+			s.walGenerations = oldest
+		}
+	})
+}
+
+// readWALGenerations returns the generation of each group's last base, or 0 if the WAL has only its entries. It blocks.
+func (s *Service) readWALGenerations(directory string) map[ids.Group]uint64 {
+	generations, replicaIDs := map[ids.Group]uint64{}, map[ids.Group]raft.ReplicaID{}
+	var decoder walwriter.Decoder
+	err := wal.SalvagePayloads(s.FS, path.Join(directory, datadir.WALDirectoryName), func(sequence uint64, payload []byte) error {
+		return decoder.VisitRecords(sequence, payload, func(record walwriter.Record) error {
+			switch id := ids.Group(record.ID); record.Kind {
+			case walwriter.RecordTombstone:
+				if replicaIDs[id] <= raft.ReplicaID(record.Body.GetUint()) {
+					delete(generations, id)
+				}
+			case walwriter.RecordRaft:
+				if _, isKnown := generations[id]; !isKnown {
+					generations[id] = 0
+				}
+			case walwriter.RecordBase, walwriter.RecordSyncBase:
+				if g, err := s.Groups.DecodeGroup(record); err == nil {
+					replicaIDs[id] = g.GetSelf().ID
+					generations[id] = raft.GetGeneration(max(g.GetTerm(), g.GetLastTerm()))
+				}
+			}
+			return nil
+		})
+	})
+	if err != nil && !datadir.IsMissingOrDamaged(err) {
+		s.Logger.Error("could not read all of a WAL", "directory", directory, "error", err)
+	}
+	return generations
 }
 
 func (s *Service) getGeneration(id ids.Group) uint64 {

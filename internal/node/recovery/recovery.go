@@ -27,6 +27,9 @@ type Service struct {
 	// displacedPaths is nil until the directory has been listed.
 	displacedPaths atomic.Pointer[[]string]
 
+	// walGenerations holds the oldest generation of each group in the quarantined WALs. It is nil until they are read.
+	walGenerations       map[ids.Group]uint64
+	isLoadingGenerations bool
 	// comparedGenerations holds the generation that the quarantined copies of each group were compared with.
 	comparedGenerations map[ids.Group]uint64
 	comparisonQueue     []ids.Group
