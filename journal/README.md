@@ -201,6 +201,7 @@ The README has [the open ones](../README.md#known-issues).
 - [An event that differs only in its timestamp is taken for a retry](bug-fingerprint-timestamps.md)
 - [A new producer's second batch overtakes its first](bug-first-batch-overtaken.md)
 - [The retry of a stored HTTP append was refused as invalid](bug-http-retry-refused-by-settings.md)
+- [The retry of an intact batch is refused](bug-intact-old-retry-refused.md)
 - [A lower size limit makes Java store records twice](bug-kafka-retry-refused-by-settings.md)
 - [librdkafka ignores the leaders of a recreated topic](bug-librdkafka-cached-epochs.md)
 - [An append lost before finalization is acknowledged after it](bug-lost-append-after-finalization.md)
@@ -326,6 +327,7 @@ The README has [the open ones](../README.md#known-issues).
 
 ### Test tools
 
+- [The audit's compression check fails on a busy host](bug-audit-compression-under-overload.md)
 - [A planted bug with two edits in one file got only the second](bug-planted-bug-lost-an-edit.md)
 
 ### Leadership, catch-up and overload
