@@ -14,7 +14,10 @@ import (
 )
 
 func TestLeaderBehindABrokenLinkIsVisibleToClients(t *testing.T) {
-	s := newScenario(t)
+	runAtEachVersion(t, checkLeaderBehindABrokenLink)
+}
+
+func checkLeaderBehindABrokenLink(t *testing.T, s *scenario) {
 	// The observer never hears the new leader's own announcements, and loses the metadata leader too.
 	observer, successor := s.third, s.second
 	s.isBlocked = func(a, b *testMember) bool { return a == observer && b == successor }

@@ -11,7 +11,6 @@ import (
 	"pacelog/internal/node"
 	"pacelog/internal/raft"
 	"pacelog/internal/replica"
-	"pacelog/internal/version"
 )
 
 const (
@@ -104,7 +103,7 @@ func (c *cluster) checkBrokenLink() {
 		state := c.catalog.Nodes[s.config.ID].State
 		return state == controller.NodeDecommissioning || state == controller.NodeDecommissioned
 	})
-	if len(servers) < 3 || c.catalog.ClusterVersion < version.Cluster3 {
+	if len(servers) < 3 {
 		return
 	}
 	order := c.random.Perm(len(servers))

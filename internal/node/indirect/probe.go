@@ -13,7 +13,6 @@ import (
 	"pacelog/internal/node/peers"
 	"pacelog/internal/node/rpc"
 	"pacelog/internal/transport"
-	"pacelog/internal/version"
 )
 
 const (
@@ -47,8 +46,9 @@ func (t *Router) StartIndirect() {
 	t.Calls.RegisterHandler(methodListLedGroups, t.serveLedGroups)
 }
 
+// TickIndirect probes at every cluster version. Release 0.2.0 refuses the calls, so it is neither proxy nor target.
 func (t *Router) TickIndirect() {
-	if !t.IsDue(indirectProbeInterval, 0) || t.Directory.GetClusterVersion() < version.Cluster3 {
+	if !t.IsDue(indirectProbeInterval, 0) {
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(t.routes)) {

@@ -27,7 +27,7 @@ func (s *Supervisor) hasOtherMajority(g *group.Group) bool {
 	// The peers of a common stall report their failure a moment later, but their delay has already risen.
 	return g.GetMembership().HasQuorum(func(member raft.Member) bool {
 		if !s.IsAlive(member.Node) {
-			// A successor may reach it. Before version.Cluster3, no probe tells a broken link from a stopped node.
+			// A successor may reach it. Before version.Cluster3, it may run a release that answers no probe.
 			return member.Node != s.Config.ID && (s.Indirect.IsNodeReachable(member.Node) || s.Directory.GetClusterVersion() < version.Cluster3)
 		}
 		peer := s.Peers.GetPeerHealth(member.Node)
