@@ -117,6 +117,8 @@ func TestRetryAcrossNewGroupsIsWrittenOnce(t *testing.T) {
 	}
 	requireAppend(r.lagging, 7, appendResponse{1, 7, 1, false})
 	r.resize(3)
+	// The new group has no record of the producer yet, so only the resize can have fenced the previous one.
+	r.lagging.sendPost(formatProducerPath("records", "&key="+key, 8, time.Millisecond), "value").requireError(errStaleGroupCount, "group count")
 	requireAppend(r.current, 7, appendResponse{1, 7, 1, true})
 	require.Equal(t, producerResponse{"truck", 1, 0, 7, 7}, getProducer())
 	requireAppend(r.current, 8, appendResponse{2, 0, 1, false})

@@ -38,7 +38,8 @@ func TestCompressionTypeStoresPlainBatchesWithinLimits(t *testing.T) {
 		require.NoError(t, err)
 		request := send("plain", compressed)
 		require.EqualValues(t, buildBatch(2000), request.Batch)
-		require.Equal(t, fingerprint.TimedHash, request.Fingerprint.TimedHash, "a retry matches in either form")
+		fingerprint.HasStableTimestamps = request.Fingerprint.HasStableTimestamps // depends on the client, not the batch
+		require.Equal(t, fingerprint, request.Fingerprint, "a retry matches in either form")
 		require.Equal(t, compressed, send("limited", compressed).Batch)
 		require.Equal(t, compressed, send(testTopic, compressed).Batch)
 	}

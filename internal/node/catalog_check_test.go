@@ -69,17 +69,23 @@ func TestCatalogCheckWaitsForWhatTheLeaderHasCommitted(t *testing.T) {
 }
 
 func TestStartingNodeConfirmsNoDeletedTopicBeforeItHearsTheMetadataLeader(t *testing.T) {
-	c := startTestCluster(t)
-	c.scheduler.RunFor(time.Second)
-	leader, restarted, _ := c.getMetadataRoles()
-	restarted.loop.Kill()
-	restarted.fs.PowerCycle()
-	c.scheduler.RunFor(time.Second)
-	newID := leader.recreateTopic(t)
-	c.isBlocked = func(a, b *testMember) bool { return a == restarted && b == leader }
-	require.NoError(t, restarted.open())
-	c.scheduler.RunFor(time.Second)
-	restarted.requireConfirmedID(t, "topic", newID)
+	for _, canCopyCatalog := range []bool{true, false} {
+		c := startTestCluster(t)
+		c.scheduler.RunFor(time.Second)
+		leader, restarted, peer := c.getMetadataRoles()
+		restarted.loop.Kill()
+		restarted.fs.PowerCycle()
+		c.scheduler.RunFor(time.Second)
+		expectedID := leader.recreateTopic(t)
+		if !canCopyCatalog {
+			peer.refuseCatalogTransfers()
+			expectedID = [16]byte{}
+		}
+		c.isBlocked = func(a, b *testMember) bool { return a == restarted && b == leader }
+		require.NoError(t, restarted.open())
+		c.scheduler.RunFor(time.Second)
+		restarted.requireConfirmedID(t, "topic", expectedID)
+	}
 }
 
 func TestPartitionOfTwoNodesConfirmsNoDeletedTopic(t *testing.T) {
