@@ -23,7 +23,7 @@ type outageNode struct {
 func (n outageNode) IsNodeSilent(id ids.Node) bool { return id == 3 && n.hasSilentPeer.Load() }
 
 func (n outageNode) GetGroupView(id ids.Group) controller.GroupView {
-	if id == ids.MetadataGroup || n.GetCatalog().Groups[id].Topic == testTopic {
+	if group := n.GetCatalog().Groups[id]; id == ids.MetadataGroup || group == nil || group.Topic == testTopic {
 		return controller.GroupView{Leader: ids.NoNode}
 	}
 	return n.fakeNode.GetGroupView(id)

@@ -18,7 +18,11 @@ type OutageView interface {
 // MayTopicBeOutdated is false if no leader can confirm topic, and no running node knows more of it: every missing node
 // has stopped, and the others have compared their catalogs.
 func MayTopicBeOutdated(n OutageView, topic *controller.Topic) bool {
+	return !IsTopicUnconfirmable(n, topic) || slices.ContainsFunc(n.GetCatalog().GetNodeIDs(), n.IsNodeSilent)
+}
+
+// IsTopicUnconfirmable reports that no known leader can confirm topic, and no reachable node has a newer catalog.
+func IsTopicUnconfirmable(n OutageView, topic *controller.Topic) bool {
 	isLed := func(id ids.Group) bool { return n.GetGroupView(id).Leader != ids.NoNode }
-	return isLed(ids.MetadataGroup) || slices.ContainsFunc(topic.Groups, isLed) || !n.AreUsersCurrent() ||
-		slices.ContainsFunc(n.GetCatalog().GetNodeIDs(), n.IsNodeSilent)
+	return !isLed(ids.MetadataGroup) && !slices.ContainsFunc(topic.Groups, isLed) && n.AreUsersCurrent()
 }
