@@ -11,6 +11,7 @@ Moving the whole store, the first attempt, made the node fetch the shared record
 
 **Regression.** Another model measured 8,787 MiB of reads for a quarantine of 179 MiB: its WAL was replayed for every group that had ever been
 restored or recovered. One pass now finds the older copies (`TestQuarantineAfterARecoveryDoesNotReplayItsWALForEachGroup`).
+That model also noticed that a passing read error made a copy look empty. Reads are now retried for ten minutes.
 Segments of which the WAL has no record cannot be dated, and are not kept.
 
 **Cost.** A node that missed recoveries replays its quarantined WAL for each of those groups, and needs space for the saved records.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -41,10 +42,15 @@ func readDisplacedKeys(t *testing.T, m *testMember, directory string) (keys []st
 }
 
 func TestQuarantinedCopyOfAnAbandonedNodeIsKeptIfItHasOtherRecords(t *testing.T) {
-	for name, test := range map[string]struct{ storedKeys, recentKeys []string }{
-		"segments and WAL": {[]string{"stored"}, []string{"recent"}},
-		"WAL":              {nil, []string{"recent"}},
-		"redundant":        {},
+	for name, test := range map[string]struct {
+		storedKeys, recentKeys []string
+		unreadableDirectory    string // for the first minute after the return
+	}{
+		"segments and WAL":    {[]string{"stored"}, []string{"recent"}, ""},
+		"unreadable WAL":      {[]string{"stored"}, []string{"recent"}, datadir.WALDirectoryName},
+		"unreadable segments": {[]string{"stored"}, []string{"recent"}, datadir.StoresName},
+		"WAL":                 {nil, []string{"recent"}, ""},
+		"redundant":           {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t)
@@ -54,6 +60,7 @@ func TestQuarantinedCopyOfAnAbandonedNodeIsKeptIfItHasOtherRecords(t *testing.T)
 			}
 			s.appendKeys(test.recentKeys...)
 			directory := s.second.getDisplacedPath()
+			unreadablePath := s.second.node.directory.GetCurrentDirectory() + "/" + test.unreadableDirectory
 			s.cutPower(s.leader)
 			s.leader.fs = memfs.New(2)
 			s.quarantine(s.second)
@@ -62,6 +69,13 @@ func TestQuarantinedCopyOfAnAbandonedNodeIsKeptIfItHasOtherRecords(t *testing.T)
 			s.start(s.third)
 			s.runFor(time.Second)
 			s.recoverGroups(s.third, ids.MetadataGroup, testGroup)
+			faultEnd := s.scheduler.Now() + time.Minute
+			s.second.fs.SetFaultHook(func(operation memfs.Operation, path string) error {
+				if test.unreadableDirectory != "" && operation == memfs.Read && strings.HasPrefix(path, unreadablePath) && s.scheduler.Now() < faultEnd {
+					return syscall.EIO
+				}
+				return nil
+			})
 			s.start(s.leader, s.second)
 			s.requireConvergence()
 			s.waitForEmptyQuarantine(s.second)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"time"
 
 	"pacelog/internal/ids"
 	"pacelog/internal/node/datadir"
@@ -20,6 +21,25 @@ import (
 // A majority of a recovered group does not replace a quarantined copy from before that recovery. Such a copy is compared
 // with the recovered log before its deletion, and displaced if it has other records.
 
+// A read error postpones the comparison. Once errors have lasted for maxReadRetryCount retries they count as damage, and
+// only what is readable is kept, so that the quarantine does not stay for good.
+const (
+	readRetryInterval = 30 * time.Second
+	maxReadRetryCount = 20
+)
+
+// scheduleReadRetry reports whether the result of a read that ended with err must be ignored.
+func (s *Service) scheduleReadRetry(err error) bool {
+	if err == nil || s.readRetryCount >= maxReadRetryCount {
+		return false
+	}
+	if s.Now() >= s.readRetryTime {
+		s.Logger.Warn("could not read quarantined data before its deletion; will retry", "error", err)
+		s.readRetryCount, s.readRetryTime = s.readRetryCount+1, s.Now()+readRetryInterval
+	}
+	return true
+}
+
 // excludeUncompared removes the recovered groups from isHeld whose quarantined copies have not been compared yet, and
 // queues their comparison.
 func (s *Service) excludeUncompared(groupIDs []ids.Group, isHeld map[ids.Group]bool) {
@@ -30,7 +50,10 @@ func (s *Service) excludeUncompared(groupIDs []ids.Group, isHeld map[ids.Group]b
 		if generation, isInWAL := s.walGenerations[id]; s.walGenerations != nil && (!isInWAL || generation >= s.getGeneration(id)) {
 			continue
 		}
-		if isHeld[id] = false; s.walGenerations == nil {
+		if isHeld[id] = false; s.Now() < s.readRetryTime {
+			continue
+		}
+		if s.walGenerations == nil {
 			s.loadWALGenerations()
 		} else if !slices.Contains(s.comparisonQueue, id) {
 			if s.comparisonQueue = append(s.comparisonQueue, id); len(s.comparisonQueue) == 1 {
@@ -47,12 +70,13 @@ func (s *Service) loadWALGenerations() {
 	}
 	s.isLoadingGenerations = true
 	current, oldest := s.Directory.GetIdentity(), map[ids.Group]uint64{}
-	var err error
+	var err, readErr error
 	s.Loop.Go(func() {
 		var directories []string
 		directories, err = s.Directory.ListQuarantined(current)
 		for _, directory := range directories {
-			generations := s.readWALGenerations(directory)
+			generations, walErr := s.readWALGenerations(directory)
+			readErr = errors.Join(readErr, walErr)
 			for _, id := range slices.Sorted(maps.Keys(generations)) {
 				if other, isKnown := oldest[id]; !isKnown || generations[id] < other {
 					oldest[id] = generations[id]
@@ -60,14 +84,15 @@ func (s *Service) loadWALGenerations() {
 			}
 		}
 	}, func() {
-		if s.isLoadingGenerations = false; err == nil { // TickQuarantine reports the error, and repeats the call
+		// TickQuarantine reports a failed listing, and repeats the call.
+		if s.isLoadingGenerations = false; err == nil && !s.scheduleReadRetry(readErr) {
 			s.walGenerations = oldest
 		}
 	})
 }
 
 // readWALGenerations returns the generation of each group's last base, or 0 if the WAL has only its entries. It blocks.
-func (s *Service) readWALGenerations(directory string) map[ids.Group]uint64 {
+func (s *Service) readWALGenerations(directory string) (map[ids.Group]uint64, error) {
 	generations, replicaIDs := map[ids.Group]uint64{}, map[ids.Group]raft.ReplicaID{}
 	var decoder walwriter.Decoder
 	err := wal.SalvagePayloads(s.FS, path.Join(directory, datadir.WALDirectoryName), func(sequence uint64, payload []byte) error {
@@ -90,10 +115,10 @@ func (s *Service) readWALGenerations(directory string) map[ids.Group]uint64 {
 			return nil
 		})
 	})
-	if err != nil && !datadir.IsMissingOrDamaged(err) {
-		s.Logger.Error("could not read all of a WAL", "directory", directory, "error", err)
+	if datadir.IsMissingOrDamaged(err) {
+		err = nil
 	}
-	return generations
+	return generations, err
 }
 
 func (s *Service) getGeneration(id ids.Group) uint64 {
@@ -109,8 +134,11 @@ func (s *Service) compareNextGroup() {
 			s.compareNextGroup()
 		}
 	}
-	// What cannot be read cannot be kept.
-	s.loadQuarantined(id, func(found []quarantinedReplica, _ error) {
+	s.loadQuarantined(id, func(found []quarantinedReplica, readErr error) {
+		if s.scheduleReadRetry(readErr) {
+			s.comparisonQueue = nil
+			return
+		}
 		current, placement := s.Groups.FindGroup(id), s.Metadata.GetCatalog().Groups[id]
 		if current != nil && raft.GetGeneration(current.GetTermAt(current.GetCommitIndex())) < generation {
 			current = nil

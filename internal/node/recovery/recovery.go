@@ -5,6 +5,7 @@ package recovery
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"pacelog/internal/ids"
 	"pacelog/internal/node/process"
@@ -30,6 +31,8 @@ type Service struct {
 	// walGenerations holds the oldest generation of each group in the quarantined WALs. It is nil until they are read.
 	walGenerations       map[ids.Group]uint64
 	isLoadingGenerations bool
+	readRetryCount       int
+	readRetryTime        time.Duration
 	// comparedGenerations holds the generation that the quarantined copies of each group were compared with.
 	comparedGenerations map[ids.Group]uint64
 	comparisonQueue     []ids.Group
