@@ -14,3 +14,4 @@ beside a name label. This remains a list of words, because CSV does not mark hea
 **Test:** `TestShortAndNumberedPasswordLabelsArePossibleHeaders`.
 
 **Limit:** `truck,secret` still becomes a login. Nothing tells it from `alice,secret`, which is accepted on purpose.
+`TestLaterRowWithASecretLabelIsAPossibleHeader` is an expected failure.

@@ -15,4 +15,4 @@ are promised otherwise.
 and served unconfirmed if the missing nodes have stopped.
 
 **Test:** `TestUnconfirmedTopicHasNoDescriptionAndNoMinOffset`. `TestIsolatedNodeServesNoDeletedTopic` is an expected
-failure.
+failure, as is `TestIsolatedNodeServesAnAppliedMinOffset` for that refusal.
