@@ -203,6 +203,7 @@ The README has [the open ones](../README.md#known-issues).
 - [The retry of a stored HTTP append was refused as invalid](bug-http-retry-refused-by-settings.md)
 - [The retry of an intact batch is refused](bug-intact-old-retry-refused.md)
 - [A lower size limit makes Java store records twice](bug-kafka-retry-refused-by-settings.md)
+- [KafkaJS's overlapping sends are stored twice after a leader change](bug-kafkajs-renumbered-retry.md)
 - [librdkafka ignores the leaders of a recreated topic](bug-librdkafka-cached-epochs.md)
 - [An append lost before finalization is acknowledged after it](bug-lost-append-after-finalization.md)
 - [Only the start of an old retry is compared](bug-old-retry-partial-match.md)
