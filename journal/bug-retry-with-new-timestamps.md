@@ -13,6 +13,9 @@ sequence to its next send, and a new one to the retry.
 Java, librdkafka, franz-go before 1.22, and an unidentified library with franz-go's default client ID. For any other
 client, equal keys, values and headers at a used sequence are a retry, as in 0.3.0.
 
+A first version also trusted that client ID after an ApiVersions request without a name. franz-go sends one after two
+connection resets, so the audit's own batches were written twice during a partition.
+
 **Cost:** Part of the other fix is undone. An application that builds its own batches, and sends them through franz-go
 before 1.22 or a renamed one, must repeat their timestamps.
 

@@ -14,7 +14,8 @@ own client takes the time for each attempt. Refusing a batch once, to see whethe
 [failed for KafkaJS and sarama](bug-retry-with-new-timestamps.md).
 
 **What remains:** The event is still dropped for KafkaJS, and for franz-go before 1.22 with its own client ID on a
-connection where it does not name itself `kgo`. Such an event has the same bytes as the retry of a client that takes the
+connection where it does not name itself `kgo`, or with any client ID after its fallback to ApiVersions version 0.
+Such an event has the same bytes as the retry of a client that takes the
 time again, so a server must either drop the one or write the other twice. Retries are far more common.
 
 **Cost:** If a producer is recognized only on some connections, its retry may read the stored batch.

@@ -10,6 +10,7 @@ import (
 
 func (c *call) handleAPIVersions(request *kmsg.ApiVersionsRequest) *kmsg.ApiVersionsResponse {
 	c.library = identifyLibrary(request)
+	c.omitsSoftwareName = request.ClientSoftwareName == ""
 	c.reusesSequences = sequenceReusingSoftware.MatchString(request.ClientSoftwareName + " " + request.ClientSoftwareVersion)
 	if c.library == Librdkafka || c.library == Sarama {
 		c.appendStream.MarkRedirectBackoff()

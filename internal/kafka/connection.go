@@ -42,6 +42,7 @@ type connection struct {
 	clientID                 string // of the latest request
 	library                  ClientLibrary
 	reusesSequences          bool // ApiVersions named sequenceReusingSoftware
+	omitsSoftwareName        bool // in ApiVersions
 	handledNotice            atomic.Pointer[failureNotice]
 
 	principal           *auth.Principal // nil until authenticated

@@ -62,9 +62,12 @@ func TestTimestampsAreStableOnlyForKnownClients(t *testing.T) {
 		{"kgo", "v1.20.7", "gateway", true}, {"gateway", "1.0.0", "kgo", true}, {"", "", "kgo", true},
 		{"kgo", "v1.22.5", "kgo", false}, {"sarama", "v1.62.0", "kgo", false}, {"", "", "kafkajs", false},
 		{"gateway", "1.0.0", "gateway", false}, {"", "", "gateway", false},
+		{"", "v1.22.5", "kgo", false}, // ApiVersions without a name
 	} {
 		c := h.connect()
-		if test.softwareName != "" {
+		if test.softwareName == "" && test.softwareVersion != "" {
+			exchange[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{Version: 0})
+		} else if test.softwareName != "" {
 			exchange[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: test.softwareName, ClientSoftwareVersion: test.softwareVersion})
 		}
 		for _, version := range []int16{7, 11} {

@@ -68,7 +68,9 @@ const franzGoClientID = "kgo"
 // time again, as sarama and KafkaJS do. Their retry must not even be refused: KafkaJS may then renumber it.
 func (p *produce) hasStableTimestamps() bool {
 	c := p.connection
-	return c.library == Java || c.library == Librdkafka || c.reusesSequences || c.library == "" && p.clientID == franzGoClientID
+	// Any version of franz-go omits its name after two connection resets, and its application may build the batches.
+	mayBeOldFranzGo := c.library == "" && p.clientID == franzGoClientID && !c.omitsSoftwareName
+	return c.library == Java || c.library == Librdkafka || c.reusesSequences || mayBeOldFranzGo
 }
 
 // reserveExpansion covers a decompressed batch. The request already holds memory, so it may not wait for more.
