@@ -13,13 +13,16 @@ import (
 )
 
 func TestDecompressionStaysWithinASmallMemoryLimit(t *testing.T) {
-	const limitBytes = 64 << 20
+	const limitBytes, maxRoundCount = 64 << 20, 20
 	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, Arguments: []string{"--memory-limit=64MiB"}})
 	s := &scenario{Node: cluster.GetNode(1), t: t, cluster: cluster}
 	cluster.CreateTopic(api.CreateTopicRequest{Name: topic, GroupCount: 1, ReplicaCount: 1})
-	for _, codec := range []kgo.CompressionCodec{kgo.ZstdCompression(), kgo.GzipCompression(), kgo.Lz4Compression()} {
-		s.produceValues(make([]byte, batch.MaxDecompressedBytes-1<<20), 3, codec)
-		s.produceValues(make([]byte, 1_000_000), 50, kgo.NoCompression())
+	// The peak of one round depends on when the collector runs.
+	for round := 0; round < maxRoundCount && getPeakResidentBytes(t, s.GetProcessID()) <= limitBytes; round++ {
+		for _, codec := range []kgo.CompressionCodec{kgo.ZstdCompression(), kgo.GzipCompression(), kgo.Lz4Compression()} {
+			s.produceValues(make([]byte, batch.MaxDecompressedBytes-1<<20), 3, codec)
+			s.produceValues(make([]byte, 1_000_000), 50, kgo.NoCompression())
+		}
 	}
 	var err error
 	if peakBytes := getPeakResidentBytes(t, s.GetProcessID()); peakBytes > limitBytes {

@@ -190,11 +190,14 @@ func (c *Cluster) Restart(nodes ...ids.Node) {
 	c.startNodes(c.getNodes(nodes)...)
 }
 
-// Pause freezes nodes with SIGSTOP.
+// Pause freezes nodes with SIGSTOP, and returns once they have stopped.
 func (c *Cluster) Pause(nodes ...ids.Node) {
 	c.t.Helper()
 	for _, id := range nodes {
 		require.NoError(c.t, c.GetNode(id).SetPaused(true))
+	}
+	for _, id := range nodes {
+		c.waitUntilPaused(id)
 	}
 }
 
