@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"time"
 )
 
 const (
@@ -29,6 +30,7 @@ func chooseCollection(byteCount int) func() {
 	if byteCount < minThrottledBytes {
 		return nil
 	}
+	largeAllocationTime.Store(new(time.Now()))
 	samples := []metrics.Sample{
 		{Name: "/memory/classes/total:bytes"},
 		{Name: "/memory/classes/heap/released:bytes"},
@@ -37,7 +39,9 @@ func chooseCollection(byteCount int) func() {
 	}
 	metrics.Read(samples)
 	residentBytes := samples[0].Value.Uint64() - samples[1].Value.Uint64() + uint64(byteCount)
-	switch freeBytes, limitBytes := samples[2].Value.Uint64(), samples[3].Value.Uint64(); {
+	// Large allocations overshoot any limit, so they cannot also have what adjustSoftLimit has added.
+	limitBytes := uint64(getBaseLimit(int(samples[3].Value.Uint64())))
+	switch freeBytes := samples[2].Value.Uint64(); {
 	case residentBytes > limitBytes+maxResidentOvershootBytes:
 		return debug.FreeOSMemory
 	case residentBytes-freeBytes > limitBytes+maxOvershootBytes:

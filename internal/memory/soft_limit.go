@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"runtime/debug"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -12,6 +13,8 @@ const (
 	minGarbageDivisor = 5
 	// uncountedBytes is for the program's code and for maxResidentOvershootBytes.
 	uncountedBytes = 64 << 20
+	// largeAllocationHoldTime is how long the soft limit stays at its base after a large allocation.
+	largeAllocationHoldTime = time.Second
 )
 
 // softLimit is the range of the runtime's soft limit.
@@ -19,6 +22,9 @@ type softLimit struct{ baseBytes, memoryLimitBytes int }
 
 // processSoftLimit is nil if the soft limit is fixed.
 var processSoftLimit atomic.Pointer[softLimit]
+
+// largeAllocationTime is that of the last allocation of at least minThrottledBytes, or nil.
+var largeAllocationTime atomic.Pointer[time.Time]
 
 // SetSoftLimit gives the runtime a soft limit of baseBytes. While live memory is near that, EnforceCeiling raises it
 // toward memoryLimitBytes. The difference holds only garbage: budgets and IsExhausted go by baseBytes.
@@ -33,9 +39,15 @@ func (l *softLimit) computeLimit(liveBytes int) int {
 }
 
 func adjustSoftLimit(liveBytes int) {
-	if limit := processSoftLimit.Load(); limit != nil {
-		debug.SetMemoryLimit(int64(limit.computeLimit(liveBytes)))
+	limit := processSoftLimit.Load()
+	if limit == nil {
+		return
 	}
+	limitBytes := limit.computeLimit(liveBytes)
+	if last := largeAllocationTime.Load(); last != nil && time.Since(*last) < largeAllocationHoldTime {
+		limitBytes = limit.baseBytes // large buffers need the rest for their overshoot
+	}
+	debug.SetMemoryLimit(int64(limitBytes))
 }
 
 // getBaseLimit returns runtimeLimitBytes without what adjustSoftLimit has added.

@@ -3,9 +3,13 @@ package raft
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"pacelog/internal/wire"
 )
+
+// entryHeaderAllowanceBytes covers what a record holds of an entry besides its data.
+const entryHeaderAllowanceBytes = 32
 
 // The kinds of WAL record that follow a replica's base. The values are part of the WAL format.
 const (
@@ -28,6 +32,11 @@ func (g *Group) saveEntries(isLazy bool) {
 	w := g.host.BeginRecord()
 	w.PutByte(recordEntries)
 	entries := g.tail.getFrom(g.savedIndex + 1)
+	storedBytes := 0
+	for i := range entries {
+		storedBytes += entries[i].GetStoredBytes() + entryHeaderAllowanceBytes
+	}
+	w.Buffer = slices.Grow(w.Buffer, storedBytes) // growing entry by entry would allocate five times as much
 	g.encodeSuffix(w, g.savedIndex, func(entry *Entry) { g.saveEntry(w, entry) })
 	g.savedIndex, g.savedCommit = g.GetLastIndex(), g.commit
 	sequence := g.host.EndRecord(isLazy)

@@ -166,6 +166,18 @@ func (r *Replica) RewindFlush() { r.recent.flushedCount, r.recent.unflushedBytes
 // TrimRecent drops the oldest batches below offset that are durable in segments.
 func (r *Replica) TrimRecent(offset int64) { r.dropCovered(offset, r.localCoverage.coverage.Durable) }
 
+// TrimRecentBytes is TrimRecent for the oldest batches that fit in maxBytes.
+func (r *Replica) TrimRecentBytes(maxBytes int) {
+	var offset int64
+	for _, current := range r.recent.batches {
+		if maxBytes -= len(current.Data); maxBytes < 0 {
+			break
+		}
+		offset = current.end
+	}
+	r.TrimRecent(offset)
+}
+
 // DropSyncedBatches is TrimRecent for a replay, which knows from the WAL that the store holds all below offset.
 func (r *Replica) DropSyncedBatches(offset int64) {
 	r.dropCovered(offset, []segment.Range{{End: offset}})

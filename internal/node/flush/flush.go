@@ -20,6 +20,7 @@ type Flusher struct {
 	syncCount   int
 	queuedBytes int // ready to be written, as of the last tick
 	unsynced    unsyncedMemory
+	cache       syncedCache
 	syncWaiting []*group.Group // for one of the maxSyncCount slots
 	// hasRetainedFiles means that the WAL retains its files, as of the last tick. Jobs read it off the loop.
 	hasRetainedFiles atomic.Bool

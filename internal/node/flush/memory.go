@@ -31,18 +31,21 @@ func (q *Flusher) countUnsyncedMemory(g *group.Group) {
 	f, m := getState(g), &q.unsynced
 	size := min(int64(g.GetRecentBytes()-g.GetOptionalBytes()), g.GetAppliedBytes()-f.syncedBytes)
 	m.totalBytes += size
+	q.cache.addGroup(g, int64(g.GetRecentBytes()-g.GetOptionalBytes())-size)
 	if size > 0 && !f.needsSync && !f.isSyncQueued {
 		m.candidates = append(m.candidates, syncCandidate{g, size, float64(size) * (q.Now() - f.syncTime).Seconds()})
 		m.candidateBytes += size
 	}
 }
 
-// SyncForMemory follows the calls of TickFlush. It syncs replicas until the others fit Limits.UnsyncedBytes.
+// SyncForMemory follows the calls of TickFlush. It syncs replicas until the others fit Limits.UnsyncedBytes, and
+// drops synced batches beyond Limits.CachedBytes.
 func (q *Flusher) SyncForMemory() {
 	for _, candidate := range q.unsynced.selectExcess(q.Limits.UnsyncedBytes) {
 		q.SyncEverything(candidate.group)
 	}
 	clear(q.unsynced.candidates)
+	q.cache.trimGroups(q.Limits.CachedBytes)
 }
 
 // selectExcess returns the candidates without which the others take at most maxBytes.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pacelog/internal/memory"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/stores"
 	"pacelog/internal/storage/iosched"
@@ -22,7 +23,7 @@ const (
 	flushQueueSeconds = 2
 	// MaxUnsyncedAge is when a quiet replica's batches go to a segment, where retention can delete them.
 	MaxUnsyncedAge = 30 * time.Second
-	// cacheRetention is how long batches stay in memory at least, for tailing consumers.
+	// cacheRetention is how long batches stay in memory for tailing consumers, as far as Limits.CachedBytes allows.
 	cacheRetention = 250 * time.Millisecond
 )
 
@@ -191,6 +192,7 @@ func (q *Flusher) encodeWrite(g *group.Group) {
 		if added.hasReferences {
 			blocks = q.Limits.Segments.EncodeReferences(batches, &locator)
 		} else {
+			memory.WaitForCollector(added.rawBytes / len(batches)) // a large batch outgrows the pooled buffers
 			blocks = q.Limits.Segments.EncodeBlocks(batches, !q.Config.Experiments.DisableCompression)
 		}
 	}, func() {

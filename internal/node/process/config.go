@@ -66,6 +66,8 @@ type Limits struct {
 	// UnsyncedBytes is the target for the committed batches that stay in memory until a segment sync. The flush is
 	// stuck when they exceed it by as much as WALLimitBytes exceeds WALTargetBytes.
 	UnsyncedBytes int64
+	// CachedBytes bounds the synced batches that stay in memory for tailing consumers, who otherwise read segments.
+	CachedBytes int64
 	// WALQueueBytes bounds the records that wait for the disk. Beyond it, a follower drops appends.
 	WALQueueBytes int
 	// UncommittedBytes bounds all groups that the node leads. Beyond it, appends are refused.
@@ -106,7 +108,7 @@ func NewLimits(memoryBytes int64) Limits {
 	return Limits{
 		Segments:       segments,
 		WALTargetBytes: min(memoryBytes/10, 256<<20), WALLimitBytes: min(memoryBytes/4, 640<<20),
-		UnsyncedBytes: min(memoryBytes/5, 512<<20),
+		UnsyncedBytes: min(memoryBytes/5, 512<<20), CachedBytes: memoryBytes / 32,
 		WALQueueBytes: min(memory/16, 64<<20), UncommittedBytes: min(memory/16, 512<<20), TailBytes: memory / 8,
 		ColdReadBytes: memory / 32, CompactionBytes: memory / 16, ProducerBytes: memory / 4,
 		CompactionAllowanceBytes: 128 << 20,

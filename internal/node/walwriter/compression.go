@@ -6,6 +6,7 @@ import (
 
 	"github.com/pierrec/lz4/v4"
 
+	"pacelog/internal/memory"
 	"pacelog/internal/storage/wal"
 	"pacelog/internal/wire"
 )
@@ -40,6 +41,9 @@ func (c *compressor) observeWrite(storedBytes int, isWasted bool) {
 func (c *compressor) compressPayload(payload []byte) []byte {
 	header := binary.AppendUvarint(append(c.buffer[:0], 0, 0, 0, 0, recordCompressed), uint64(len(payload)))
 	maxBlockBytes := len(payload) - len(payload)/4
+	if maxBlockBytes > maxKeptBufferBytes {
+		memory.WaitForCollector(len(payload) + maxBlockBytes) // also for the next payload, which the loop allocates
+	}
 	c.buffer = slices.Grow(header, maxBlockBytes)
 	blockBytes, err := lz4.CompressBlock(payload, c.buffer[len(header):len(header)+maxBlockBytes], nil)
 	if err != nil || blockBytes == 0 { // either means that the block does not fit
