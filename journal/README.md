@@ -329,6 +329,7 @@ The README has [the open ones](../README.md#known-issues).
 ### Test tools
 
 - [The audit's compression check fails on a busy host](bug-audit-compression-under-overload.md)
+- [A paused node still answered a test's request](bug-pause-returns-early.md)
 - [A planted bug with two edits in one file got only the second](bug-planted-bug-lost-an-edit.md)
 
 ### Leadership, catch-up and overload
@@ -344,6 +345,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A follower that missed a transfer serves old reads](bug-follower-of-former-leader.md)
 - [A range without a source blocked all later backfill](bug-gap-without-source-blocks-backfill.md)
 - [An idle node does not notice that it was paused](bug-idle-node-misses-pause.md)
+- [Fast producers of large batches took a node past its memory limit](bug-large-batches-exceed-memory.md)
 - [Appends waited 6 s after commits became 200 ms slower](bug-latency-rise-stalls-appends.md)
 - [Some memory is outside the budgets](bug-memory-outside-budgets.md)
 - [A preload of small records runs into timeouts (open)](bug-preload-timeouts.md)
