@@ -48,3 +48,18 @@ func TestQueuedPassEndsWithTheCompactPolicyBeforeFinalization(t *testing.T) {
 	s.requireConvergence("a", "a")
 	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
 }
+
+func TestFinalizationResumesNoPassOfAnEndedCompactPolicy(t *testing.T) {
+	s := newScenarioAtVersion(t, version.Cluster3)
+	s.restartWithVersion(version.NewestCluster, s.members...)
+	s.appendKeys("a", "a")
+	resumeCompaction := suspendCompaction(s.members)
+	s.awaitCall(func(done func(error)) { s.findLeader().node.CompactGroup(testGroup, 0, done) })
+	require.Error(t, s.alterTopicSetting("cleanup.policy", "delete"))
+	resumeCompaction()
+	s.runFor(time.Minute)
+	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
+	require.NoError(t, s.finalizeUpgrade(s.leader))
+	s.runFor(time.Minute)
+	s.requireConvergence("a", "a")
+}

@@ -26,6 +26,8 @@ type settingsState struct {
 	previousTarget   compaction.Target
 	// compactPolicyTime is when this process last saw the compact policy, or 0.
 	compactPolicyTime time.Duration
+	// compactPolicyVersion is the group's cluster version at that time.
+	compactPolicyVersion version.Cluster
 }
 
 // keepsMoreRecords reports whether next may protect a record that previous lets a pass remove.
@@ -45,7 +47,7 @@ func getCommittedTarget(g *group.Group) compaction.Target {
 // observeConfig requires g.Config. The settings behind the target that a replica first learns are unknown.
 func (s *settingsState) observeConfig(g *group.Group) {
 	if g.Config.Compact {
-		s.compactPolicyTime = g.Now()
+		s.compactPolicyTime, s.compactPolicyVersion = g.Now(), g.GetState().GetClusterVersion()
 	}
 	switch {
 	case s.hasConfig && s.config != *g.Config:
@@ -58,9 +60,9 @@ func (s *settingsState) observeConfig(g *group.Group) {
 
 // outlastsCompactPolicy reports whether passes toward the committed target still start after the compact policy has
 // ended, so that all replicas serve the same records. They do not if the change may have succeeded already: after a
-// restart, or below version.Cluster4, where a leader may confirm it without waiting.
+// restart, or if it came below version.Cluster4, where a leader may confirm it without waiting.
 func outlastsCompactPolicy(g *group.Group) bool {
-	return getState(g).settings.compactPolicyTime != 0 && g.GetState().GetClusterVersion() >= version.Cluster4
+	return getState(g).settings.compactPolicyVersion >= version.Cluster4
 }
 
 // HasFinishedPreviousPasses reports that neither the leader nor a follower that could succeed it will remove a record
