@@ -1,11 +1,13 @@
 package node
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/version"
 )
 
@@ -62,4 +64,18 @@ func TestFinalizationResumesNoPassOfAnEndedCompactPolicy(t *testing.T) {
 	require.NoError(t, s.finalizeUpgrade(s.leader))
 	s.runFor(time.Minute)
 	s.requireConvergence("a", "a")
+}
+
+func TestRetentionContinuesWhileTheOnlyLivePeersClockIsFast(t *testing.T) {
+	s := newScenarioWithRetention(t)
+	s.cutPower(s.third)
+	s.second.loop.SetWallOffset(wrongClockOffset)
+	s.runFor(3 * time.Second)
+	s.appendRandomValue(testGroup, "key", "future")
+	s.runFor(3 * time.Minute)
+	var err error
+	if logStart := s.leader.getGroup().GetState().LogStart; logStart < 2 {
+		err = fmt.Errorf("the log still starts at offset %d", logStart)
+	}
+	expectedtest.RequireFailure(t, err, "the log still starts")
 }

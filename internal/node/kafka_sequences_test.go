@@ -123,14 +123,19 @@ func TestRetryWithOtherBatchBoundariesIsNotWritten(t *testing.T) {
 }
 
 func TestAppendWithoutAFingerprintIsComparedWithTheLog(t *testing.T) {
-	c := newScenario(t).connectProducer()
-	request := c.buildRequest(0, "a")
-	request.Fingerprint = batch.Fingerprints{}
-	require.NoError(t, c.sendRequest(c.leader, request))
-	c.requireResult(nil, 0, "a")
+	startProducer := func() *kafkaConnection {
+		c := newScenario(t).connectProducer()
+		request := c.buildRequest(0, "a")
+		request.Fingerprint = batch.Fingerprints{}
+		require.NoError(t, c.sendRequest(c.leader, request))
+		c.requireResult(nil, 0, "a")
+		return c
+	}
+	c := startProducer()
 	c.requireResult(replica.ErrSequenceReused, 0, "b", "c")
 	c.requireResult(replica.ErrSequenceConflict, 0, "b", "c")
 	c.requireConvergence("a")
+	startProducer().requireResult(replica.ErrSequenceReused, 0, "b")
 }
 
 func TestBatchOfAForgottenProducerDoesNotOvertakeARefusedOne(t *testing.T) {
