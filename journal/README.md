@@ -268,6 +268,7 @@ The README has [the open ones](../README.md#known-issues).
 - [Erased values stayed in a segment below the log start](bug-erasure-below-log-start.md)
 - [Erased values stayed in retained WAL files during an overload](bug-erasure-in-retained-wal-files.md)
 - [One entry from a fast clock stopped retention, erasure and compaction](bug-fast-clock-stops-retention.md)
+- [Finalization resumed the compaction of a topic with the delete policy](bug-finalization-resumes-compaction.md)
 - [A full follower with a gap never compacted](bug-full-follower-cannot-compact.md)
 - [A full follower ignored a shorter retention](bug-full-follower-ignores-retention.md)
 - [A full leader kept a gap, and neither served it nor compacted](bug-full-leader-keeps-gap.md)
