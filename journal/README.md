@@ -267,6 +267,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A log of compressed batches with mixed record sizes was never compacted](bug-compressed-log-never-compacted.md)
 - [Erased values stayed in a segment below the log start](bug-erasure-below-log-start.md)
 - [Erased values stayed in retained WAL files during an overload](bug-erasure-in-retained-wal-files.md)
+- [The fast clock of the only live peer suspends retention](bug-fast-clock-of-only-peer.md)
 - [One entry from a fast clock stopped retention, erasure and compaction](bug-fast-clock-stops-retention.md)
 - [Finalization resumed the compaction of a topic with the delete policy](bug-finalization-resumes-compaction.md)
 - [A full follower with a gap never compacted](bug-full-follower-cannot-compact.md)
