@@ -166,6 +166,7 @@ The README has [the open ones](../README.md#known-issues).
 - [Cancelling a decommissioning ended an earlier drain](bug-cancel-drops-drain.md)
 - [Two rolling restarts stopped two racks](bug-concurrent-rolling-restarts.md)
 - [A damaged segment header was not counted](bug-damaged-header-uncounted.md)
+- [A power loss counted as a damaged header](bug-torn-slots-count-as-damage.md)
 - [An outdated consumer group looked current](bug-dashboard-outdated-detail.md)
 - [Catch-up progress ran backwards](bug-dashboard-progress.md)
 - [The tables stopped updating on a slow link](bug-dashboard-slow-link.md)

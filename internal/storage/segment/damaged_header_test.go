@@ -38,3 +38,18 @@ func TestZeroedHeaderCountsOutsideTheManifest(t *testing.T) {
 	}
 	expectedtest.RequireFailure(t, err, "not counted")
 }
+
+func TestTwoTornSlotsOfANewFileAreNoDamage(t *testing.T) {
+	fs := memfs.New(1)
+	writeAndSync(t, openStore(t, fs), generateLog(1, 20).Batches)
+	file, err := fs.Open(fs.ListFiles()[0].Path, vfs.Existing)
+	require.NoError(t, err)
+	slots := vfs.NewBuffer(2 * vfs.Alignment)
+	_, err = file.ReadAt(slots, 0)
+	require.NoError(t, err)
+	clear(slots[512:vfs.Alignment])
+	clear(slots[vfs.Alignment+512:])
+	_, err = file.WriteAt(slots, 0)
+	require.NoError(t, errors.Join(err, file.Close()))
+	require.Zero(t, openStore(t, fs).GetCoverage().DamageCount)
+}

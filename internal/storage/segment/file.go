@@ -76,13 +76,17 @@ func (f dataFile) readHeaders() (headers [slotCount]*header, err error) {
 	return headers, nil
 }
 
-// areSlotsWritten tells damage from a power loss before the file's first sync, which leaves a slot blank.
+// areSlotsWritten tells damage from a power loss before the file's first sync, which leaves a slot's first or last
+// sector blank.
 func (f dataFile) areSlotsWritten() bool {
 	data, err := f.read(0, dataPosition)
 	if err != nil || len(data) < slotCount*vfs.Alignment {
 		return false
 	}
-	isWritten := func(slot []byte) bool { return slices.Max(slot[:vfs.Alignment]) != 0 }
+	const sectorBytes = 512
+	isWritten := func(slot []byte) bool {
+		return slices.Max(slot[:sectorBytes]) != 0 && slices.Max(slot[vfs.Alignment-sectorBytes:vfs.Alignment]) != 0
+	}
 	return isWritten(data) && isWritten(data[vfs.Alignment:])
 }
 
