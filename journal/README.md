@@ -320,6 +320,7 @@ The README has [the open ones](../README.md#known-issues).
 - [An isolated node serves a deleted topic to local reads](bug-local-read-of-deleted-topic.md)
 - [A compacted topic accepted keyless records after a recovery](bug-lost-policy-accepts-keyless-records.md)
 - [A starting node went back to a peer's older catalog](bug-older-peer-catalog.md)
+- [A stop left a follower read unanswered](bug-follower-read-outlives-stop.md)
 - [`consume` omits added groups](bug-outdated-group-count.md)
 - [A recreated topic blocks producers before finalization](bug-recreated-topic-before-finalization.md)
 - [AlterConfigs did not end a lost setting](bug-replaced-configuration-keeps-lost-setting.md)

@@ -116,6 +116,7 @@ func (n *Node) stopComponents() {
 	n.calls.FailCalls(func(ids.Node) bool { return true })
 	n.metadata.ReleaseCatalogWaiters()
 	n.access.ReleaseWaitingReads()
+	n.access.FailProbingReads()
 	n.leaders.FinishResign()
 }
 

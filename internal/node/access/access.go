@@ -15,11 +15,16 @@ type Verifier struct {
 	waiting []*group.Group // with confirmations
 	spare   []*group.Group // the other buffer of waiting
 	absence absenceCheck
+
+	// probingReads wait for a round trip to their leader, for at most rounds.LivenessTimeout.
+	probingReads map[uint64]func(error)
+	probeCount   uint64
 }
 
 // Init must precede any other call.
 func (v *Verifier) Init(context *process.Context, dependencies Dependencies) {
 	v.Context, v.Dependencies = context, dependencies
+	v.probingReads = map[uint64]func(error){}
 }
 
 // groupState is this package's state for one replica.

@@ -1,6 +1,8 @@
 package access
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"pacelog/internal/ids"
@@ -129,9 +131,26 @@ func (v *Verifier) confirmFollower(g *group.Group, done func(*group.Group, error
 		case err != nil || g.GetRole() == raft.Leader || v.Rounds.IsLinkMeasured(g.GetLeader()):
 			done(g, err)
 		default:
-			v.Rounds.ConfirmLiveness([]ids.Node{g.GetLeader()}, func(err error) { done(g, err) })
+			v.probeCount++
+			probeID := v.probeCount
+			v.probingReads[probeID] = func(err error) { done(g, err) }
+			v.Rounds.ConfirmLiveness([]ids.Node{g.GetLeader()}, func(err error) { v.finishProbe(probeID, err) })
 		}
 	})
+}
+
+func (v *Verifier) finishProbe(probeID uint64, err error) {
+	if done := v.probingReads[probeID]; done != nil {
+		delete(v.probingReads, probeID)
+		done(err)
+	}
+}
+
+// FailProbingReads answers the reads that wait in confirmFollower, when the node stops.
+func (v *Verifier) FailProbingReads() {
+	for _, probeID := range slices.Sorted(maps.Keys(v.probingReads)) {
+		v.finishProbe(probeID, nodeerr.ErrUnavailable)
+	}
 }
 
 // ConfirmLeader is ConfirmAccess for a Linearizable request in any term.
