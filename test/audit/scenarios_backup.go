@@ -5,6 +5,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -13,6 +14,8 @@ import (
 )
 
 const restoredSubnetOffset = 128
+
+var outrunBackupPattern = regexp.MustCompile("copy group " + congestionTopic + `:\d+: retention deletes records faster than they are copied`)
 
 // backUpAndRestore updates one backup during a deferred flush and then during faults, and restores it into a second cluster.
 func backUpAndRestore(c *cluster, deadline time.Time) {
@@ -42,7 +45,8 @@ func backUpAndRestore(c *cluster, deadline time.Time) {
 	mustSucceed(os.RemoveAll(directory))
 }
 
-// requireBackupEnds requires success, although the retention of congestionTopic may be faster than the copy.
+// requireBackupEnds requires success, unless the retention of congestionTopic is faster than the copy. The command must
+// then say so, and leave nothing that verifies as a backup.
 func (c *cluster) requireBackupEnds(directory string) {
 	result := make(chan error, 1)
 	go func() {
@@ -52,7 +56,11 @@ func (c *cluster) requireBackupEnds(directory string) {
 	select {
 	case err := <-result:
 		log.Printf("backup during the congestion: %v", err)
-		c.history.addAssertion(promiseBackup, "the backup during the congestion", nil, err)
+		_, verifyErr := c.runCLI("backup verify " + directory)
+		c.history.addAssertion(promiseBackup, "the backup during the congestion verifies", err == nil, verifyErr == nil)
+		if err == nil || !outrunBackupPattern.MatchString(err.Error()) {
+			c.history.addAssertion(promiseBackup, "the backup during the congestion", nil, err)
+		}
 	case <-time.After(2 * recoveryTimeout):
 		log.Panicf("backup create has not ended after %v", 2*recoveryTimeout)
 	}
