@@ -76,6 +76,26 @@ func TestQuarantineOutlivesALeaderWithAGap(t *testing.T) {
 	})
 }
 
+func TestLeaderWithAGapIsNoPartOfADurableMajority(t *testing.T) {
+	runScenario(t, 3, 3, func(s *scenario) {
+		successor, complete := s.followers[0], s.followers[1]
+		s.blockBackfill()
+		s.appendKeys(s.leader, "a")
+		s.createGap(successor, "b")
+		complete.cutPower()
+		s.appendKeys(s.leader, "c")
+		s.leader.cutPower()
+		complete.start()
+		require.True(t, s.awaitLeader() == successor)
+		s.appendKeys(successor, "d")
+		for range 300 {
+			s.scheduler.RunFor(10 * time.Millisecond)
+			require.False(t, successor.getReplica(dataGroup).IsLogHeldByMajority())
+		}
+		s.leader.start()
+	})
+}
+
 func (s *scenario) blockBackfillTo(receiver *server) {
 	s.network.shouldDrop = func(path route, lane transport.Lane) bool {
 		return lane == transport.Bulk && path.to == receiver.config.ID
