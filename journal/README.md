@@ -269,6 +269,8 @@ The README has [the open ones](../README.md#known-issues).
 - [Erased values stayed in a segment below the log start](bug-erasure-below-log-start.md)
 - [Erased values stayed in retained WAL files during an overload](bug-erasure-in-retained-wal-files.md)
 - [The fast clock of the only live peer suspends retention](bug-fast-clock-of-only-peer.md)
+- [A restarted leader confirms the delete policy before its followers' passes end](bug-restarted-leader-confirms-policy.md)
+- [Large batches near the memory limit make the collector run continuously](bug-large-batches-cause-continuous-collection.md)
 - [One entry from a fast clock stopped retention, erasure and compaction](bug-fast-clock-stops-retention.md)
 - [Finalization resumed the compaction of a topic with the delete policy](bug-finalization-resumes-compaction.md)
 - [A full follower with a gap never compacted](bug-full-follower-cannot-compact.md)

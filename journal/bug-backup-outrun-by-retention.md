@@ -12,3 +12,5 @@ would fill the disk. Pinning segments was rejected again, because a slow backup 
 **Cost.** One such group fails the whole run.
 
 **Tests.** `TestCreateFailsIfRetentionIsFasterThanTheCopy`.
+
+The audit had required exit code 0 from such a backup. It now accepts only success or this error, and requires that `backup verify` agrees.

@@ -1,12 +1,15 @@
 package memory
 
 import (
+	"errors"
 	"runtime"
 	"runtime/debug"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/expectedtest"
 )
 
 func TestSoftLimitStaysWithinTheMemoryLimit(t *testing.T) {
@@ -34,4 +37,22 @@ func TestLiveMemoryAtTheSoftLimitLeavesRoomForGarbage(t *testing.T) {
 	require.True(t, IsExhausted(), "the added space is not for lasting state")
 	runtime.KeepAlive(live)
 	waitForLimit(func(limit int64) bool { return limit == baseBytes })
+}
+
+func TestLargeAllocationLeavesRoomForGarbage(t *testing.T) {
+	previousLimit := debug.SetMemoryLimit(-1)
+	t.Cleanup(func() {
+		processSoftLimit.Store(nil)
+		largeAllocationTime.Store(nil)
+		debug.SetMemoryLimit(previousLimit)
+	})
+	const baseBytes = 384 << 20
+	SetSoftLimit(baseBytes, 512<<20)
+	largeAllocationTime.Store(new(time.Now().Add(time.Hour))) // a client keeps sending large batches
+	adjustSoftLimit(baseBytes)
+	var err error
+	if debug.SetMemoryLimit(-1) <= baseBytes {
+		err = errors.New("the soft limit equals the live memory")
+	}
+	expectedtest.RequireFailure(t, err, "equals the live memory")
 }

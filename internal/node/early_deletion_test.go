@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -78,4 +79,22 @@ func TestRetentionContinuesWhileTheOnlyLivePeersClockIsFast(t *testing.T) {
 		err = fmt.Errorf("the log still starts at offset %d", logStart)
 	}
 	expectedtest.RequireFailure(t, err, "the log still starts")
+}
+
+func TestRestartedLeaderWaitsForItsFollowersPasses(t *testing.T) {
+	s := newScenario(t)
+	s.appendKeys("a", "a")
+	suspendCompaction(s.members)
+	s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })
+	require.Error(t, s.alterTopicSetting("cleanup.policy", "delete"))
+	s.cutPower(s.second)
+	s.start(s.second)
+	s.runFor(3 * time.Second)
+	s.awaitCall(func(done func(error)) { s.leader.node.TransferLeader(testGroup, s.second.id, true, done) })
+	s.waitUntil("the restarted node leads", func() bool { return s.findLeader() == s.second })
+	var err error
+	if s.alterTopicSetting("cleanup.policy", "delete") == nil {
+		err = errors.New("the change succeeded before the followers' passes")
+	}
+	expectedtest.RequireFailure(t, err, "before the followers' passes")
 }
