@@ -1,12 +1,17 @@
 # A restarted leader confirms the delete policy before its followers' passes end
 
-**Found by** a model that had not written the code, testing the fixes for changed compaction settings. The bug is open, and 0.3.0 passes the same run.
+**Found by** a model that had not written the code, testing the fixes for changed compaction settings. No release had the bug.
 
 **Symptom.** A node restarted and became leader while `topic alter` waited. The command succeeded, and the other replicas then compacted 100 records of one key to 1.
 
 **Cause.** Queued passes outlast the compact policy, and the command waits for them. A leader whose process never saw that policy
 does not check its followers (`HasFinishedPreviousPasses`).
 
-**Not tried.** Such a leader could wait for followers that are behind the committed target, for a minute after its start.
+**Fix.** A command that sets a policy without `compact` also asks each in-step follower whether it still has a pass to run. The request is the existing one.
 
-**Test.** `TestRestartedLeaderWaitsForItsFollowersPasses`, an expected failure.
+**Rejected.** Waiting for a minute after the leader's start. A pass can be queued for longer, which also defeated a leader that had not restarted.
+
+**Cost.** One call per follower. A follower that has just failed delays the command until it is out of step. The restarted replica still
+[keeps its extra records](bug-compaction-by-previous-settings.md).
+
+**Tests.** `TestRestartedLeaderWaitsForItsFollowersPasses`, `TestDeletePolicyWaitsForAFollowersPassOfOverAMinute`.

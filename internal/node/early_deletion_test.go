@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -84,7 +83,8 @@ func TestRetentionContinuesWhileTheOnlyLivePeersClockIsFast(t *testing.T) {
 func TestRestartedLeaderWaitsForItsFollowersPasses(t *testing.T) {
 	s := newScenario(t)
 	s.appendKeys("a", "a")
-	suspendCompaction(s.members)
+	resumeCompaction := suspendCompaction([]*testMember{s.leader, s.third})
+	suspendCompaction([]*testMember{s.second})
 	s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })
 	require.Error(t, s.alterTopicSetting("cleanup.policy", "delete"))
 	s.cutPower(s.second)
@@ -92,9 +92,24 @@ func TestRestartedLeaderWaitsForItsFollowersPasses(t *testing.T) {
 	s.runFor(3 * time.Second)
 	s.awaitCall(func(done func(error)) { s.leader.node.TransferLeader(testGroup, s.second.id, true, done) })
 	s.waitUntil("the restarted node leads", func() bool { return s.findLeader() == s.second })
-	var err error
-	if s.alterTopicSetting("cleanup.policy", "delete") == nil {
-		err = errors.New("the change succeeded before the followers' passes")
+	for range 2 {
+		require.ErrorContains(t, s.alterTopicSetting("cleanup.policy", "delete"), "has not finished a compaction")
+		s.runFor(70 * time.Second) // longer than the leader's own wait for followers
 	}
-	expectedtest.RequireFailure(t, err, "before the followers' passes")
+	resumeCompaction()
+	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
+	require.Equal(t, []string{"", "a"}, readValues(t, s.third.node, Local, s.awaitCall))
+}
+
+func TestDeletePolicyWaitsForAFollowersPassOfOverAMinute(t *testing.T) {
+	s := newScenario(t)
+	s.appendKeys("a", "a")
+	suspendCompaction([]*testMember{s.third})
+	s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })
+	for range 2 {
+		require.ErrorContains(t, s.alterTopicSetting("cleanup.policy", "delete"), "has not finished a compaction")
+		s.runFor(70 * time.Second)
+	}
+	s.cutPower(s.third)
+	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"), "a follower that is down")
 }

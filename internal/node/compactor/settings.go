@@ -65,17 +65,27 @@ func outlastsCompactPolicy(g *group.Group) bool {
 	return getState(g).settings.compactPolicyVersion >= version.Cluster4
 }
 
+// hasPendingPass reports whether this replica may still remove records on its way to target.
+func hasPendingPass(g *group.Group, target compaction.Target) bool {
+	target.LogStart = g.GetState().LogStart
+	mayCompact := g.Config.Compact || outlastsCompactPolicy(g) || getState(g).isCompacting
+	return mayCompact && compaction.IsNeeded(g.GetCoverage(), target)
+}
+
 // HasFinishedPreviousPasses reports that neither the leader nor a follower that could succeed it will remove a record
-// which the current settings protect. It requires that the group has committed those.
+// which the current settings protect. It requires that the group has committed those. Once the compact policy has ended,
+// only each replica knows whether it still compacts, so a follower then answers for itself.
 func (c *Runner) HasFinishedPreviousPasses(g *group.Group) bool {
 	if g.GetState().CompactionPoint <= g.GetState().LogStart {
 		return true
 	}
-	if g.Config == nil || !g.IsEstablishedLeader() {
+	if g.RefreshSettings(); g.Config == nil {
 		return false
 	}
+	if !g.IsEstablishedLeader() {
+		return !g.Config.Compact && !hasPendingPass(g, getCommittedTarget(g))
+	}
 	settings := &getState(g).settings
-	g.RefreshSettings()
 	if settings.observeConfig(g); settings.keepsMoreRecords {
 		settings.previousTarget, settings.keepsMoreRecords = getCommittedTarget(g), false
 	}
@@ -83,9 +93,7 @@ func (c *Runner) HasFinishedPreviousPasses(g *group.Group) bool {
 		return true
 	}
 	target := settings.previousTarget
-	target.LogStart = g.GetState().LogStart
-	mayCompact := g.Config.Compact || outlastsCompactPolicy(g) || getState(g).isCompacting
-	isFinished := !mayCompact || !compaction.IsNeeded(g.GetCoverage(), target)
+	isFinished := !hasPendingPass(g, target)
 	if c.Now()-settings.compactPolicyTime > followerTimeout {
 		return isFinished
 	}

@@ -96,6 +96,16 @@ func (s *Service) startDistribution(command *controller.Command, deadline time.D
 	d.runRound()
 }
 
+// listConfirmingNodes returns the group's leader, and at the end of the compact policy also its in-step followers.
+func (d *settingsDistribution) listConfirmingNodes(id ids.Group) []ids.Node {
+	view, topic := d.service.Indirect.GetClientGroupView(id), d.service.GetCatalog().Topics[d.catalog.Groups[id].Topic]
+	endsCompactPolicy := topic != nil && !topic.Config.Compact && slices.Contains(d.setNames, controller.CleanupPolicySetting)
+	if d.awaitsCompaction && endsCompactPolicy && slices.Contains(view.InStep, view.Leader) {
+		return view.InStep
+	}
+	return []ids.Node{view.Leader}
+}
+
 func (d *settingsDistribution) runRound() {
 	s := d.service
 	groups := slices.DeleteFunc(slices.Sorted(maps.Keys(d.unconfirmed)), s.GetCatalog().IsDeleted)
@@ -114,17 +124,21 @@ func (d *settingsDistribution) runRound() {
 		return
 	}
 	type destination struct {
-		leader ids.Node
-		topic  string
+		node  ids.Node
+		topic string
 	}
 	var destinations []destination
 	groupsByDestination := map[destination][]ids.Group{}
+	missingCounts := map[ids.Group]int{} // of confirmations in this round
 	for _, id := range groups {
-		to := destination{s.Indirect.GetClientGroupView(id).Leader, d.catalog.Groups[id].Topic}
-		if groupsByDestination[to] == nil {
-			destinations = append(destinations, to)
+		for _, node := range d.listConfirmingNodes(id) {
+			to := destination{node, d.catalog.Groups[id].Topic}
+			if groupsByDestination[to] == nil {
+				destinations = append(destinations, to)
+			}
+			groupsByDestination[to] = append(groupsByDestination[to], id)
+			missingCounts[id]++
 		}
-		groupsByDestination[to] = append(groupsByDestination[to], id)
 	}
 	openCount, timeout := len(destinations), min(propagationCallTimeout, d.deadline-s.Now())
 	for _, to := range destinations {
@@ -136,12 +150,14 @@ func (d *settingsDistribution) runRound() {
 		if d.setsGroupCount && len(topic.PreviousGroupCounts) > 0 {
 			update.GroupCount = len(topic.Groups)
 		}
-		s.Indirect.CallByAnyRoute(to.leader, transport.Live, methodStoreSettings, rpc.EncodeJSON(update), timeout,
+		s.Indirect.CallByAnyRoute(to.node, transport.Live, methodStoreSettings, rpc.EncodeJSON(update), timeout,
 			func(result rpc.Result) {
 				var confirmed []ids.Group
 				if result.Err == nil && json.Unmarshal(result.Payload, &confirmed) == nil {
 					for _, id := range confirmed {
-						delete(d.unconfirmed, id)
+						if missingCounts[id]--; missingCounts[id] == 0 {
+							delete(d.unconfirmed, id)
+						}
 					}
 				}
 				openCount--
