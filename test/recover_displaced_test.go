@@ -48,6 +48,7 @@ func TestStoppedVoterIsGivenUpOnlyByNameAndKeepsItsRecords(t *testing.T) {
 	for line := range strings.Lines(c.MustRun("", "group", "print-displaced", directories[0])) {
 		var record struct{ Value string }
 		require.NoError(t, json.Unmarshal([]byte(line), &record))
+		require.Contains(t, line, `"group":null`)
 		fmt.Fprintln(&values, record.Value)
 	}
 	require.Equal(t, formatNumberedLines(0, 200), values.String())

@@ -328,7 +328,7 @@ func checkGapRepair(recovery *api.Recovery, leader survivor, copies map[ids.Node
 			"start them, or give up their data with --abandon-nodes", recovery.Group, formatList(recovery.UnreachableNodes), leader.Node)
 	}
 	recovery.MayBeLost = append(recovery.MayBeLost, fmt.Sprintf("Unreachable voters (%s) may hold what is lost. "+
-		"If records are given up, their replicas of the group are deleted when they return.", formatList(recovery.UnreachableNodes)))
+		"If records are given up, their replicas of the group move to the subdirectory `displaced` when they return.", formatList(recovery.UnreachableNodes)))
 	return nil
 }
 

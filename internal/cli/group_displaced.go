@@ -26,10 +26,12 @@ status names. The last records may never have been acknowledged, and the first a
 			encoder, decompressor := json.NewEncoder(output), kgo.DefaultDecompressor()
 			encoder.SetEscapeHTML(false)
 			err := recovery.ReadDisplaced(vfs.NewOS(), arguments[0], func(batches []byte) error {
-				stored := &kmsg.FetchResponseTopicPartition{Partition: -1, RecordBatches: batches} // the partition is not stored
+				stored := &kmsg.FetchResponseTopicPartition{RecordBatches: batches}
 				decoded, _ := kgo.ProcessFetchPartition(kgo.ProcessFetchPartitionOpts{}, stored, decompressor, nil)
 				for _, record := range decoded.Records {
-					if err := encoder.Encode(newPrintedRecord(record)); err != nil {
+					printed := newPrintedRecord(record)
+					printed.Group = nil // the partition is not stored
+					if err := encoder.Encode(printed); err != nil {
 						return err
 					}
 				}

@@ -93,27 +93,33 @@ func TestQuarantinedCopyOfAnAbandonedNodeIsKeptIfItHasOtherRecords(t *testing.T)
 }
 
 func TestAbandonedHolderOfALeadersGapKeepsItsReplica(t *testing.T) {
-	s := newScenario(t)
-	s.cutPower(s.third)
-	s.appendKeys("abandoned")
-	s.moveToSegments(s.leader)
-	store, directory := s.leader.node.stores.GetStoreDirectory(s.leader.getGroup()), s.second.getDisplacedPath()
-	s.cutPower(s.leader, s.second)
-	removeFiles(t, s.leader.fs, store)
-	s.start(s.leader, s.third)
-	s.runFor(10 * time.Second)
-	request := RecoveryRequest{
-		Group: testGroup, KeepsMembership: true, LostRanges: s.findLeader().getGroup().GetGaps(), AbandonedNodes: []ids.Node{s.second.id},
+	for name, isQuarantined := range map[string]bool{"current": false, "quarantined": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			s.cutPower(s.third)
+			s.appendKeys("abandoned")
+			s.moveToSegments(s.leader)
+			store, directory := s.leader.node.stores.GetStoreDirectory(s.leader.getGroup()), s.second.getDisplacedPath()
+			s.cutPower(s.leader)
+			if isQuarantined {
+				s.quarantine(s.second)
+				s.runFor(time.Second)
+			}
+			s.cutPower(s.second)
+			removeFiles(t, s.leader.fs, store)
+			s.start(s.leader, s.third)
+			s.runFor(10 * time.Second)
+			request := RecoveryRequest{
+				Group: testGroup, KeepsMembership: true, LostRanges: s.findLeader().getGroup().GetGaps(), AbandonedNodes: []ids.Node{s.second.id},
+			}
+			require.NotEmpty(t, request.LostRanges)
+			s.awaitCall(func(done func(error)) { s.findLeader().node.RecoverGroup(request, done) })
+			s.start(s.second)
+			s.runFor(30 * time.Second)
+			require.Contains(t, s.second.node.ListDisplacedReplicas(), directory)
+			require.Contains(t, readDisplacedKeys(t, s.second, directory), "abandoned")
+		})
 	}
-	require.NotEmpty(t, request.LostRanges)
-	s.awaitCall(func(done func(error)) { s.findLeader().node.RecoverGroup(request, done) })
-	s.start(s.second)
-	s.runFor(30 * time.Second)
-	var err error
-	if !slices.Contains(s.second.node.ListDisplacedReplicas(), directory) {
-		err = errors.New("the only copy of the gap is deleted")
-	}
-	expectedtest.RequireFailure(t, err, "the only copy of the gap is deleted")
 }
 
 func TestMajorityResumesAfterAStartOnEmptyMountPoints(t *testing.T) {

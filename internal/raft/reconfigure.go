@@ -182,7 +182,7 @@ func (g *Group) RemoveMember(id ReplicaID, time int64) {
 	if !g.IsEstablishedLeader() || g.leader.transfer.isActive() || g.membership.Index > g.commit || id == g.self.ID {
 		return
 	}
-	next := &Membership{NextID: g.membership.NextID}
+	next := &Membership{NextID: g.membership.NextID + abandonedIDCount}
 	next.Members = slices.DeleteFunc(slices.Clone(g.membership.Members), func(member Member) bool { return member.ID == id })
 	if len(next.Members) < len(g.membership.Members) && next.HasQuorum(g.isMemberAlive) {
 		g.proposeMembership(next, time)

@@ -12,6 +12,15 @@ import (
 // anything that the lost majority can have issued. Terms stay Kafka leader epochs for 32,767 recoveries.
 const generationLength = 1 << 16
 
+// abandonedIDCount replica IDs are skipped by RemoveMember. Every later membership thereby tells the removed replica, at
+// any cluster version, that the group may have given up records which it holds.
+const abandonedIDCount = 1 << 8
+
+// MayHaveAbandoned reports whether RemoveMember may have run between two values of Membership.NextID in one generation.
+func MayHaveAbandoned(earlierID, laterID ReplicaID) bool {
+	return earlierID+abandonedIDCount <= laterID && laterID < earlierID+generationLength
+}
+
 // GetGeneration returns a number that grows with each recovery of the group that has reached term.
 func GetGeneration(term uint64) uint64 { return term / generationLength }
 
@@ -26,7 +35,8 @@ func (m *Membership) IsRecoveredSince(earlier *Membership) bool {
 		other, isFound := earlier.FindMember(member.ID)
 		return isFound && other.Node == member.Node
 	})
-	return generation > GetGeneration(uint64(earlier.NextID)) || generation > 0 && !sharesMember
+	return generation > GetGeneration(uint64(earlier.NextID)) || generation > 0 && !sharesMember ||
+		MayHaveAbandoned(earlier.NextID, m.NextID)
 }
 
 // DiscardUncommitted removes the entries above the commit index, from a replica that is being recovered.

@@ -8,6 +8,7 @@ import (
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/producers"
+	"pacelog/internal/node/routing"
 	"pacelog/internal/node/rpc"
 	"pacelog/internal/node/status"
 	"pacelog/internal/node/walwriter"
@@ -70,6 +71,7 @@ type Groups interface {
 
 // Routes is implemented by routing.Table.
 type Routes interface {
+	FindRoute(id ids.Group) *routing.Route
 	GetGroupView(group ids.Group) controller.GroupView
 }
 
@@ -111,6 +113,7 @@ type Access interface {
 type Metadata interface {
 	GetCatalog() *controller.Catalog
 	IsCatalogFresh() bool
+	RepeatRevocations(readDisplaced func(visit func(batches []byte) error) error, done func(error))
 }
 
 // Replicas is implemented by replicas.Driver.

@@ -28,6 +28,20 @@ const (
 	maxReadRetryCount = 20
 )
 
+// recoveryPosition dates a copy relative to the recoveries of its group, those that only give up a gap included.
+type recoveryPosition struct {
+	generation uint64
+	nextID     raft.ReplicaID
+}
+
+func getCopyPosition(g *group.Group) recoveryPosition {
+	return recoveryPosition{raft.GetGeneration(g.GetLastTerm()), g.GetCommittedMembership().NextID}
+}
+
+func (p recoveryPosition) isBefore(other recoveryPosition) bool {
+	return p.generation < other.generation || raft.MayHaveAbandoned(p.nextID, other.nextID)
+}
+
 // scheduleReadRetry reports whether the result of a read that ended with err must be ignored.
 func (s *Service) scheduleReadRetry(err error) bool {
 	if err == nil || s.readRetryCount >= maxReadRetryCount {
@@ -44,10 +58,10 @@ func (s *Service) scheduleReadRetry(err error) bool {
 // queues their comparison.
 func (s *Service) excludeUncompared(groupIDs []ids.Group, isHeld map[ids.Group]bool) {
 	for _, id := range groupIDs {
-		if !isHeld[id] || s.getGeneration(id) <= s.comparedGenerations[id] {
+		if !isHeld[id] || !s.comparedGenerations[id].isBefore(s.getAnnouncedPosition(id)) {
 			continue
 		}
-		if generation, isInWAL := s.walGenerations[id]; s.walGenerations != nil && (!isInWAL || generation >= s.getGeneration(id)) {
+		if position, isInWAL := s.walGenerations[id]; s.walGenerations != nil && (!isInWAL || !position.isBefore(s.getAnnouncedPosition(id))) {
 			continue
 		}
 		if isHeld[id] = false; s.Now() < s.readRetryTime {
@@ -69,7 +83,7 @@ func (s *Service) loadWALGenerations() {
 		return
 	}
 	s.isLoadingGenerations = true
-	current, oldest := s.Directory.GetIdentity(), map[ids.Group]uint64{}
+	current, oldest := s.Directory.GetIdentity(), map[ids.Group]recoveryPosition{}
 	var err, readErr error
 	s.Loop.Go(func() {
 		var directories []string
@@ -78,7 +92,7 @@ func (s *Service) loadWALGenerations() {
 			generations, walErr := s.readWALGenerations(directory)
 			readErr = errors.Join(readErr, walErr)
 			for _, id := range slices.Sorted(maps.Keys(generations)) {
-				if other, isKnown := oldest[id]; !isKnown || generations[id] < other {
+				if other, isKnown := oldest[id]; !isKnown || generations[id].isBefore(other) {
 					oldest[id] = generations[id]
 				}
 			}
@@ -91,9 +105,9 @@ func (s *Service) loadWALGenerations() {
 	})
 }
 
-// readWALGenerations returns the generation of each group's last base, or 0 if the WAL has only its entries. It blocks.
-func (s *Service) readWALGenerations(directory string) (map[ids.Group]uint64, error) {
-	generations, replicaIDs := map[ids.Group]uint64{}, map[ids.Group]raft.ReplicaID{}
+// readWALGenerations returns the position of each group's last base, or zero if the WAL has only its entries. It blocks.
+func (s *Service) readWALGenerations(directory string) (map[ids.Group]recoveryPosition, error) {
+	generations, replicaIDs := map[ids.Group]recoveryPosition{}, map[ids.Group]raft.ReplicaID{}
 	var decoder walwriter.Decoder
 	err := wal.SalvagePayloads(s.FS, path.Join(directory, datadir.WALDirectoryName), func(sequence uint64, payload []byte) error {
 		return decoder.VisitRecords(sequence, payload, func(record walwriter.Record) error {
@@ -104,12 +118,12 @@ func (s *Service) readWALGenerations(directory string) (map[ids.Group]uint64, er
 				}
 			case walwriter.RecordRaft:
 				if _, isKnown := generations[id]; !isKnown {
-					generations[id] = 0
+					generations[id] = recoveryPosition{}
 				}
 			case walwriter.RecordBase, walwriter.RecordSyncBase:
 				if g, err := s.Groups.DecodeGroup(record); err == nil {
 					replicaIDs[id] = g.GetSelf().ID
-					generations[id] = raft.GetGeneration(max(g.GetTerm(), g.GetLastTerm()))
+					generations[id] = recoveryPosition{raft.GetGeneration(max(g.GetTerm(), g.GetLastTerm())), g.GetCommittedMembership().NextID}
 				}
 			}
 			return nil
@@ -121,14 +135,18 @@ func (s *Service) readWALGenerations(directory string) (map[ids.Group]uint64, er
 	return generations, err
 }
 
-func (s *Service) getGeneration(id ids.Group) uint64 {
-	return raft.GetGeneration(s.Routes.GetGroupView(id).Term)
+func (s *Service) getAnnouncedPosition(id ids.Group) recoveryPosition {
+	position := recoveryPosition{generation: raft.GetGeneration(s.Routes.GetGroupView(id).Term)}
+	if route := s.Routes.FindRoute(id); route != nil {
+		position.nextID = route.Membership.NextID
+	}
+	return position
 }
 
 // compareNextGroup runs for one group at a time, because it replays the quarantined WAL.
 func (s *Service) compareNextGroup() {
 	id := s.comparisonQueue[0]
-	generation := s.getGeneration(id)
+	announced := s.getAnnouncedPosition(id)
 	finish := func() {
 		if s.comparisonQueue = s.comparisonQueue[1:]; len(s.comparisonQueue) > 0 && !s.IsStopped() {
 			s.compareNextGroup()
@@ -140,16 +158,16 @@ func (s *Service) compareNextGroup() {
 			return
 		}
 		current, placement := s.Groups.FindGroup(id), s.Metadata.GetCatalog().Groups[id]
-		if current != nil && raft.GetGeneration(current.GetTermAt(current.GetCommitIndex())) < generation {
+		if current != nil && raft.GetGeneration(current.GetTermAt(current.GetCommitIndex())) < announced.generation {
 			current = nil
 		}
 		index := slices.IndexFunc(found, func(old quarantinedReplica) bool {
-			return raft.GetGeneration(old.group.GetLastTerm()) < generation && !slices.Contains(s.movedStores, old.directory) &&
+			return getCopyPosition(old.group).isBefore(announced) && !slices.Contains(s.movedStores, old.directory) &&
 				len(listOtherRanges(old.group, current)) > 0
 		})
 		switch {
 		case index < 0:
-			s.comparedGenerations[id] = generation
+			s.comparedGenerations[id] = announced
 			finish()
 		case current == nil && placement != nil && slices.Contains(placement.Voters, s.Config.ID):
 			finish() // its checkpoint will allow a comparison
@@ -179,7 +197,9 @@ func (q *quarantinedRanges) overlapsRange(part segment.Range) bool {
 func listOtherRanges(old, recovered *group.Group) []segment.Range {
 	history := old.GetWholeHistory()
 	held := segment.Range{Start: old.GetState().LogStart, End: history.EndOffset}.Subtract(old.GetGaps())
-	if recovered == nil {
+	// A gap that was given up before version.Cluster4 is not listed as lost.
+	if recovered == nil || len(recovered.GetState().ListLostRanges()) == 0 &&
+		raft.MayHaveAbandoned(getCopyPosition(old).nextID, getCopyPosition(recovered).nextID) {
 		return held
 	}
 	recoveredHistory := recovered.GetWholeHistory()

@@ -27,14 +27,17 @@ type Service struct {
 	isListingDisplaced bool
 	// displacedPaths is nil until the directory has been listed.
 	displacedPaths atomic.Pointer[[]string]
+	// searchedCatalogs are the displacedPaths whose revocations the catalog has.
+	searchedCatalogs       []string
+	isRepeatingRevocations bool
 
 	// walGenerations holds the oldest generation of each group in the quarantined WALs. It is nil until they are read.
-	walGenerations       map[ids.Group]uint64
+	walGenerations       map[ids.Group]recoveryPosition
 	isLoadingGenerations bool
 	readRetryCount       int
 	readRetryTime        time.Duration
 	// comparedGenerations holds the generation that the quarantined copies of each group were compared with.
-	comparedGenerations map[ids.Group]uint64
+	comparedGenerations map[ids.Group]recoveryPosition
 	comparisonQueue     []ids.Group
 	movedStores         []string // are displaced, but still in a quarantined WAL
 }
@@ -43,7 +46,7 @@ type Service struct {
 func (s *Service) Init(context *process.Context, dependencies Dependencies) {
 	s.Context, s.Dependencies = context, dependencies
 	s.releasedCopies = map[ids.Group]RedundantCopy{}
-	s.comparedGenerations = map[ids.Group]uint64{}
+	s.comparedGenerations = map[ids.Group]recoveryPosition{}
 }
 
 func (s *Service) StartRecovery() {
