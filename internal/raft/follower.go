@@ -155,15 +155,7 @@ func (g *Group) handleAppend(message *Message) {
 		return
 	}
 	lastIndex := max(previousIndex+uint64(len(entries)), g.commit)
-	for len(entries) > 0 && (entries[0].Index <= g.commit || g.GetTermAt(entries[0].Index) == entries[0].Term) {
-		entries = entries[1:]
-	}
-	if len(entries) > 0 && entries[0].Index <= g.GetLastIndex() {
-		g.truncateFrom(entries[0].Index)
-	}
-	for _, entry := range entries {
-		g.appendEntry(entry)
-	}
+	g.mergeEntries(entries)
 	g.commitThrough(min(message.Commit, lastIndex))
 	if g.hasHeldEntries() && g.canHoldEntries() {
 		g.holdEntries(lastIndex)
@@ -175,18 +167,33 @@ func (g *Group) handleAppend(message *Message) {
 	g.acknowledge(lastIndex)
 }
 
+// mergeEntries appends the entries that the log lacks, in place of any that conflict with them.
+func (g *Group) mergeEntries(entries []Entry) {
+	for len(entries) > 0 && (entries[0].Index <= g.commit || g.GetTermAt(entries[0].Index) == entries[0].Term) {
+		entries = entries[1:]
+	}
+	if len(entries) > 0 && entries[0].Index <= g.GetLastIndex() {
+		g.truncateFrom(entries[0].Index)
+	}
+	for _, entry := range entries {
+		g.appendEntry(entry)
+	}
+}
+
 func (g *Group) handleCheckpoint(checkpoint *Checkpoint) {
 	g.SaveHeldEntries()
-	isReplaced, err := g.installCheckpoint(checkpoint)
-	if err != nil {
-		return
+	if g.storeCheckpoint(checkpoint) {
+		g.acknowledge(g.commit) // even if the checkpoint changes nothing
 	}
+}
+
+func (g *Group) storeCheckpoint(checkpoint *Checkpoint) (isWellFormed bool) {
+	isReplaced, err := g.installCheckpoint(checkpoint)
 	if isReplaced {
 		g.status.IsComplete = false
 		g.saveCheckpoint(checkpoint)
 	}
-	// Every checkpoint is acknowledged, even one that changes nothing.
-	g.acknowledge(g.commit)
+	return err == nil
 }
 
 func (g *Group) acknowledge(index uint64) {

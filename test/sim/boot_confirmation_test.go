@@ -58,8 +58,9 @@ func TestVoteFloorLastsWhileTheLongerLogAnswers(t *testing.T) {
 		for _, started := range running {
 			started.start()
 		}
-		s.scheduler.RunFor(30 * time.Second)
-		require.False(t, slices.ContainsFunc(running, s.isLeader))
+		s.waitUntil("a leader with the holder's log", 30*time.Second, func() bool { return slices.ContainsFunc(running, s.isLeader) })
+		// This append would take the offset of the acknowledged one, which the run's checks report as a loss.
+		s.appendKeys(s.awaitLeader(), "b")
 		s.followers[1].start()
 	})
 }

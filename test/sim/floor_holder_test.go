@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/storage/vfs/memfs"
 	"pacelog/internal/transport"
@@ -65,6 +63,23 @@ func TestVoteFloorLastsWhileNoMajorityHearsItsHolder(t *testing.T) {
 		for _, started := range running {
 			started.start()
 		}
+		s.waitUntil("a leader with the holder's log", time.Minute, func() bool { return slices.ContainsFunc(running, s.isLeader) })
+		// This append would take the offset of the acknowledged one, which the run's checks report as a loss.
+		s.appendKeys(s.awaitLeader(), "b")
+		s.followers[1].start()
+	})
+}
+
+func TestVoteFloorLastsWhileAnIsolatedHoldersLogIsUnavailable(t *testing.T) {
+	runScenario(t, 5, 5, func(s *scenario) {
+		s.restoreSnapshotAmongFive()
+		s.network.shouldDrop = func(path route, lane transport.Lane) bool {
+			return path.from == s.followers[0].config.ID && (path.to != s.leader.config.ID || lane == transport.Bulk)
+		}
+		running := []*server{s.leader, s.followers[0], s.followers[2], s.followers[3]}
+		for _, started := range running {
+			started.start()
+		}
 		s.scheduler.RunFor(time.Minute)
 		require.False(t, slices.ContainsFunc(running, s.isLeader))
 		s.followers[1].start()
@@ -73,23 +88,32 @@ func TestVoteFloorLastsWhileNoMajorityHearsItsHolder(t *testing.T) {
 
 // The first voter of the majority cannot tell this run from TestVoteFloorLastsWhileTheLongerLogAnswers.
 func TestMajorityElectsWithoutAnIsolatedHolder(t *testing.T) {
-	runScenario(t, 5, 5, func(s *scenario) {
-		holder, majority := s.followers[0], s.followers[1:]
-		s.stopWithUncommittedEntryOn(holder)
-		s.network.shouldDrop = func(path route, _ transport.Lane) bool {
-			ends := []ids.Node{path.from, path.to}
-			return slices.Contains(ends, holder.config.ID) && !slices.Contains(ends, majority[0].config.ID)
-		}
-		for _, started := range s.followers {
-			started.start()
-		}
-		var err error
-		if !s.scheduler.RunUntil(func() bool { return slices.ContainsFunc(majority, s.isLeader) }, time.Minute) {
-			err = errors.New("an intact majority has no leader")
-		}
-		expectedtest.RequireFailure(t, err, "an intact majority has no leader")
-		s.leader.start()
-	})
+	for name, needsCheckpoint := range map[string]bool{"entries": false, "checkpoint": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 5, 5, func(s *scenario) {
+				holder, majority := s.followers[0], s.followers[1:]
+				if needsCheckpoint {
+					s.network.shouldDrop = func(path route, _ transport.Lane) bool { return path.to == majority[0].config.ID }
+					s.appendKeys(s.leader, "missed")
+					s.scheduler.RunFor(tailExpiry)
+				}
+				s.stopWithUncommittedEntryOn(holder)
+				s.network.shouldDrop = func(path route, _ transport.Lane) bool {
+					ends := []ids.Node{path.from, path.to}
+					return slices.Contains(ends, holder.config.ID) && !slices.Contains(ends, majority[0].config.ID)
+				}
+				holder.start()
+				if needsCheckpoint {
+					s.scheduler.RunFor(tailExpiry)
+				}
+				for _, started := range majority {
+					started.start()
+				}
+				s.waitUntil("a leader among the others", time.Minute, func() bool { return slices.ContainsFunc(majority, s.isLeader) })
+				s.leader.start()
+			})
+		})
+	}
 }
 
 func TestSnapshotOfASoleVoterWaitsForConnectingWitnesses(t *testing.T) {

@@ -46,6 +46,7 @@ type Directory interface {
 type WAL interface {
 	AfterSync(callback func())
 	BeginRecord(kind byte, id uint64) *wire.Writer
+	CanSaveEntries() bool
 	EndRecord(isLazy bool) (size int)
 	GetOpenSequence() uint64
 	GetSyncedSequence() uint64

@@ -27,6 +27,7 @@ type holderState struct {
 	node             ids.Node
 	isBlocking       bool
 	isIsolated       bool // node has reported in the current poll that it reaches no majority
+	isTransferring   bool
 	updateTime       time.Duration
 	blockedDurations map[ids.Node]time.Duration
 }
@@ -94,6 +95,9 @@ func (d *Detector) updateHolder(g *group.Group, answers voterStates) {
 			d.Logger.Warn("a voter has not delivered its longer log, which no longer restricts this replica's votes",
 				"group", g.ID, "peer", holder.node, "timeout", deliveryTimeout)
 		}
+	}
+	if isBlocking && holder.node == longest.node && holder.isIsolated {
+		d.fetchHolderLog(g)
 	}
 	holder.node = longest.node
 	holder.isBlocking, holder.isIsolated, holder.updateTime = isBlocking, false, d.Now()

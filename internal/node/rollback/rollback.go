@@ -20,9 +20,10 @@ type Detector struct {
 	*process.Context
 	Dependencies
 
-	marker       markerState
-	hasDiverged  bool // some replica has, in this boot
-	voterPolling voterPolling
+	marker             markerState
+	hasDiverged        bool // some replica has, in this boot
+	voterPolling       voterPolling
+	floorTransferCount int
 	// advancedPeers includes every peer with an unsaved sequence.
 	advancedPeers []*peers.Peer
 	historyStep   int
@@ -65,6 +66,7 @@ func getPeerState(p *peers.Peer) *peerState { return peerKey.Get(p.Attachments) 
 func (d *Detector) StartChecks() {
 	d.Calls.RegisterHandler(methodGetPosition, d.servePosition)
 	d.Calls.RegisterHandler(methodGetVoterStates, d.serveVoterStates)
+	d.Calls.RegisterHandler(methodReadFloorLog, d.serveFloorLog)
 	d.Calls.RegisterHandler(methodListIsolatedGroups, d.serveIsolatedGroups)
 	d.Calls.RegisterHandler(methodCompareHistories, d.compareHistories)
 }
