@@ -12,11 +12,12 @@ Moving the whole store, the first attempt, made the node fetch the shared record
 **Regression.** Another model measured 8,787 MiB of reads for a quarantine of 179 MiB: its WAL was replayed for every group that had ever been
 restored or recovered. One pass now finds the older copies (`TestQuarantineAfterARecoveryDoesNotReplayItsWALForEachGroup`).
 That model also noticed that a passing read error made a copy look empty. Reads are now retried for ten minutes.
-Segments of which the WAL has no record cannot be dated, and are not kept.
+Segments of which the WAL has no record are dated by the term of their last batch.
 
 **Cost.** A node that missed recoveries replays its quarantined WAL for each of those groups, and needs space for the saved records.
 
-**Open.** If only a leader's gap is given up, the abandoned holder sees an ordinary removal and deletes its replica. The announced
-membership would have to carry the lost ranges; not tried.
+**A leader's gap.** If only a gap was given up, its abandoned holder saw an ordinary removal, and deleted its replica or its quarantine.
+That removal now skips 256 replica IDs, which every later membership shows. Announcing the lost ranges would have needed a finalized upgrade.
+A replica that is removed for another reason while it misses the skip is kept needlessly.
 
-**Tests.** `TestQuarantinedCopyOfAnAbandonedNodeIsKeptIfItHasOtherRecords`. `TestAbandonedHolderOfALeadersGapKeepsItsReplica` is an expected failure.
+**Tests.** `TestQuarantinedCopyOfAnAbandonedNodeIsKeptIfItHasOtherRecords`. `TestAbandonedHolderOfALeadersGapKeepsItsReplica`.

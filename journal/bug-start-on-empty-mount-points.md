@@ -6,6 +6,7 @@
 
 **Cause.** The third node retires an incarnation when it meets the next, so both volumes are quarantined.
 
-**Open.** No fix was tried: it needs proof that the newer incarnation never voted in any group. `group recover` returns every record.
+**Open.** No fix was tried. A witness would have to store the WAL position of each retired incarnation, to tell an intact volume from a
+rolled-back one, and to tell its return from a delayed handshake. `group recover` returns every record.
 
 **Test.** `TestMajorityResumesAfterAStartOnEmptyMountPoints`, an expected failure.

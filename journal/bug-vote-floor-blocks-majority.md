@@ -14,8 +14,11 @@ A plain timeout would bring the loss back. Counting copies cannot decide either:
 **Cost.** Such an election takes 10 s. After a restored snapshot, an append is lost if its only reachable holder also cannot deliver it,
 or is partitioned and runs release 0.3.0.
 
-**Open.** With five voters, one down and the holder reachable only from a restarted voter, the other three elect nobody. They cannot tell
-that run from a restored snapshot. Fetching the entries from the holder would end it, but needs replication without a leader; not tried.
+**An isolated holder.** With five voters, one down and the holder reachable only from a restarted voter, the other three elected nobody. They cannot tell
+that run from a restored snapshot. The restarted voter now copies the holder's checkpoint and entries without a leader, and can then win.
+Its log stays a prefix of some leader's log, only becomes more up to date, and is acknowledged to nobody.
+If the holder is isolated and also cannot send on the bulk lane, the floor stays: the alternative is the loss.
 
 **Tests.** `TestMajorityElectsWithoutAHolderThatCannotDeliver`, `TestMajorityElectsWithoutAnUnconfirmedCopy`,
-`TestVoteFloorLastsWhileNoMajorityHearsItsHolder`. `TestMajorityElectsWithoutAnIsolatedHolder` is an expected failure.
+`TestVoteFloorLastsWhileNoMajorityHearsItsHolder`. `TestMajorityElectsWithoutAnIsolatedHolder`,
+`TestVoteFloorLastsWhileAnIsolatedHoldersLogIsUnavailable`.

@@ -14,7 +14,7 @@ That first version failed in the simulator: a deposed leader whose large packets
 entry blocked the election for good. A former leader that has not restarted now reports only what it may have committed
 (`TestVoteFloorOmitsWhatADeposedLeaderNeverCommitted`). Any other holder has [a timeout](bug-vote-floor-blocks-majority.md).
 
-**Cost.** A majority that includes a restarted node elects no leader while a longer log is reachable from that node alone.
+**Cost.** A majority that includes a restarted node elects no leader until that node has copied a longer log that it alone reaches.
 
 **Tests.** `TestVoteFloorLastsWhileTheLongerLogAnswers`, `TestReplicaFromACheckpointHasAVoteFloorAfterARestart`.
 `TestSnapshotWithoutAReachableHolderDoesNotVote` is an expected failure.

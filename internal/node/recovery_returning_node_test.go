@@ -46,11 +46,12 @@ func TestQuarantinedCopyOfAnAbandonedNodeIsKeptIfItHasOtherRecords(t *testing.T)
 		storedKeys, recentKeys []string
 		unreadableDirectory    string // for the first minute after the return
 	}{
-		"segments and WAL":    {[]string{"stored"}, []string{"recent"}, ""},
-		"unreadable WAL":      {[]string{"stored"}, []string{"recent"}, datadir.WALDirectoryName},
-		"unreadable segments": {[]string{"stored"}, []string{"recent"}, datadir.StoresName},
-		"WAL":                 {nil, []string{"recent"}, ""},
-		"redundant":           {},
+		"segments and WAL":       {[]string{"stored"}, []string{"recent"}, ""},
+		"unreadable WAL":         {[]string{"stored"}, []string{"recent"}, datadir.WALDirectoryName},
+		"unreadable segments":    {[]string{"stored"}, []string{"recent"}, datadir.StoresName},
+		"WAL":                    {nil, []string{"recent"}, ""},
+		"segments without a WAL": {[]string{"stored"}, []string{}, ""},
+		"redundant":              {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t)
@@ -66,6 +67,9 @@ func TestQuarantinedCopyOfAnAbandonedNodeIsKeptIfItHasOtherRecords(t *testing.T)
 			s.quarantine(s.second)
 			s.runFor(time.Second)
 			s.cutPower(s.second)
+			if name == "segments without a WAL" {
+				removeFiles(t, s.second.fs, unreadablePath+datadir.WALDirectoryName)
+			}
 			s.start(s.third)
 			s.runFor(time.Second)
 			s.recoverGroups(s.third, ids.MetadataGroup, testGroup)

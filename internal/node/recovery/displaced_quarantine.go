@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"pacelog/internal/batch"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/group"
@@ -90,7 +91,7 @@ func (s *Service) loadWALGenerations() {
 		directories, err = s.Directory.ListQuarantined(current)
 		for _, directory := range directories {
 			generations, walErr := s.readWALGenerations(directory)
-			readErr = errors.Join(readErr, walErr)
+			readErr = errors.Join(readErr, walErr, s.addStoreGenerations(directory, generations))
 			for _, id := range slices.Sorted(maps.Keys(generations)) {
 				if other, isKnown := oldest[id]; !isKnown || generations[id].isBefore(other) {
 					oldest[id] = generations[id]
@@ -133,6 +134,35 @@ func (s *Service) readWALGenerations(directory string) (map[ids.Group]recoveryPo
 		err = nil
 	}
 	return generations, err
+}
+
+// addStoreGenerations dates each store of which the WAL has no record by its last batch. It blocks.
+func (s *Service) addStoreGenerations(directory string, generations map[ids.Group]recoveryPosition) error {
+	names, err := s.Directory.ListStores(directory)
+	for _, name := range names {
+		id, _, isStore := datadir.ParseStoreName(name)
+		if _, isInWAL := generations[id]; isStore && !isInWAL {
+			generations[id] = recoveryPosition{generation: s.readLastGeneration(path.Join(directory, datadir.StoresName, name))}
+		}
+	}
+	return err
+}
+
+// readLastGeneration returns 0 if the store's last batch is unreadable, so that the store is compared. It blocks.
+func (s *Service) readLastGeneration(directory string) (generation uint64) {
+	store, _, err := segment.Open(s.FS, directory, s.Limits.Segments)
+	if err != nil {
+		return 0
+	}
+	defer func() { _ = store.Close() }() // nothing was written
+	if written := store.GetCoverage().Written; len(written) > 0 {
+		end := written[len(written)-1].End
+		batches, _, _, _ := store.ReadBatches(segment.Range{Start: end - 1, End: end}, fillChunkBytes)
+		for stored := range batch.Split(batches) {
+			generation = raft.GetGeneration(uint64(stored.GetLeaderEpoch()))
+		}
+	}
+	return generation
 }
 
 func (s *Service) getAnnouncedPosition(id ids.Group) recoveryPosition {
