@@ -77,3 +77,29 @@ func TestGroupWithoutACopyIsRecovered(t *testing.T) {
 	c.MustRun("new\n", "produce", "t")
 	require.Equal(t, "new\n", c.MustRun("", "consume", "t"))
 }
+
+func TestRevocationReturnsWithAnAbandonedNode(t *testing.T) {
+	t.Parallel()
+	c := startWithRecords(t)
+	c.MustRun("", "user", "create", "kept")
+	c.MustRun("", "user", "create", "revoked")
+	waitForUsers := func(expected string) {
+		c.WaitUntil("the users are "+expected, func(context.Context) error {
+			if result := c.Run("", "user", "list", "--server", c.GetURL(1)); result.Stdout != expected {
+				return fmt.Errorf("user list: %+v", result)
+			}
+			return nil
+		})
+	}
+	waitForUsers("kept\nrevoked\n")
+	c.Kill(1)
+	c.WaitForLeader("metadata")
+	c.MustRun("", "user", "revoke", "revoked", "--force")
+	c.Kill(2)
+	c.Kill(3)
+	c.Restart(1)
+	recoverGroups(c, []ids.Node{2, 3}, "metadata")
+	waitForUsers("kept\nrevoked\n")
+	c.Restart(2, 3)
+	waitForUsers("kept\n")
+}
