@@ -29,12 +29,24 @@ The floors were local. A model that had not written the fix added two replicas a
 cluster version 4 on, the leader commits its floors, and each later leader merges them into its store. They are part of the replicated
 state, which backups copy. That costs one entry per floor, and at most 64 pairs of integers in a checkpoint.
 
-## Still open
+## Before finalization
 
-Until the upgrade is finalized the floors stay local, because 0.3.0 cannot read the entry.
+Release 0.3.0 cannot read that entry. The blocks that a store gives to a backfill, a backup or a recovery therefore get the floor as their
+append time, which needs no new format. Older records in the same block expire later with it. A node that is rolled back to 0.3.0 ignores
+its own floors, and a backup that is taken before any peer has answered has none.
+
+## The floor was saved too late
+
+A model that had not written the code suspected it from reading. The floor was saved by a later tick, so a power loss just after the
+acknowledgement lost it. The first append of a lone sole voter now waits for the floor, which costs two syncs per group. A sole voter with a
+learner gets a floor too.
+
+## Wrong guess
+
+The floor does not come from a cached time that lacks the first peer's clock: that peer's heartbeat clears the cache.
 
 ## Tests
 
-`TestWrongClockAtStartupDeletesNoRecordOfASingleReplica`, `TestFastClockOfTheFirstPeerStopsNoRetention`.
-`TestAddedReplicaKeepsRecordsThatALoneSlowClockDated`. `TestAddedReplicaKeepsRecordsThatALoneSlowClockDatedBeforeFinalization` is an
-expected failure.
+`TestWrongClockAtStartupDeletesNoRecordOfASingleReplica`, `TestFastClockOfTheFirstPeerStopsNoRetention`,
+`TestAddedReplicaKeepsRecordsThatALoneSlowClockDated`, `TestAddedReplicaKeepsRecordsThatALoneSlowClockDatedBeforeFinalization`,
+`TestBackupBlocksCarryTheTimeFloorBeforeFinalization`, `TestTimeFloorIsDurableBeforeALoneAppendIsAcknowledged`.

@@ -12,3 +12,8 @@ within a minute.
 **Cost:** One fast clock of two delays the expiry of what was committed meanwhile.
 
 **Test:** `TestSlowClockDoesNotBackdateACommit`.
+
+**A second cause,** suspected from reading by another such model: the last report of a stopped node with a slow clock could confirm the
+coordinator's slow one. Commits now ignore that report, [as records do](bug-fast-clock-stops-retention.md)
+(`TestSlowClockOfAStoppedNodeBackdatesNoRecord`). `TestTimeBoundsIncludeTheCorrectClockWhileAnotherNodeIsDown` had required the report to
+count there, and now requires the later live clock.

@@ -200,6 +200,7 @@ func (s *sender) readBlocks(stream *outboundStream, readBytes int64) {
 		EstimatedBytes: int(readBytes),
 		Run: func() (usage vfs.Usage) {
 			blocks, usage, err = store.ReadBlocks(offsets, int(readBytes))
+			store.RaiseAppendTimes(blocks)
 			return usage
 		},
 		Done: func() {

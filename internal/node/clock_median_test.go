@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"pacelog/internal/node/peers"
 )
 
 func TestTimeBoundsIncludeTheCorrectClockWhileAnotherNodeIsDown(t *testing.T) {
@@ -16,14 +14,14 @@ func TestTimeBoundsIncludeTheCorrectClockWhileAnotherNodeIsDown(t *testing.T) {
 		s.cutPower(s.third)
 		s.runFor(10 * time.Second)
 		for _, m := range []*testMember{s.leader, s.second} {
-			for _, bounds := range []peers.TimeBounds{m.node.peers.GetTimeBounds(), m.node.peers.GetPublishedTimeBounds()} {
-				expected := s.leader.loop.GetWallTime()
-				require.WithinDuration(t, expected.Add(min(offset, 0)), bounds.Earliest, time.Second)
-				if m == s.second {
-					expected = expected.Add(max(offset, 0))
-				}
-				require.WithinDuration(t, expected, bounds.Latest, time.Second)
+			bounds, published, expected := m.node.peers.GetTimeBounds(), m.node.peers.GetPublishedTimeBounds(), s.leader.loop.GetWallTime()
+			require.WithinDuration(t, expected.Add(min(offset, 0)), bounds.Earliest, time.Second)
+			require.WithinDuration(t, expected.Add(min(offset, 0)), published.Earliest, time.Second)
+			require.WithinDuration(t, expected.Add(max(offset, 0)), published.Latest, time.Second, "ages count from the later live clock")
+			if m == s.second {
+				expected = expected.Add(max(offset, 0))
 			}
+			require.WithinDuration(t, expected, bounds.Latest, time.Second)
 		}
 	}
 }

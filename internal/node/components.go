@@ -159,8 +159,8 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 		Indirect: &n.indirect, Metadata: &n.metadata,
 	})
 	n.admission.Init(n.process, admission.Dependencies{
-		Queue: &n.appends,
-		WAL:   &n.wal, Disk: &n.disk, Peers: &n.peers, Flusher: &n.flusher, Compactor: &n.compactor, Health: &n.health,
+		Queue: &n.appends, Retention: &n.retention,
+		WAL: &n.wal, Disk: &n.disk, Peers: &n.peers, Flusher: &n.flusher, Compactor: &n.compactor, Health: &n.health,
 	})
 	n.appends.Init(n.process, appends.Dependencies{
 		Directory: &n.directory, WAL: &n.wal, Peers: &n.peers, Groups: &n.groups,

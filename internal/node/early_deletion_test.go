@@ -1,13 +1,11 @@
 package node
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/version"
 )
 
@@ -20,6 +18,7 @@ func TestSlowClockOfAStoppedNodeBackdatesNoRecord(t *testing.T) {
 	s.leader.loop.SetWallOffset(-wrongClockOffset)
 	s.runFor(time.Second)
 	s.appendRandomValue(testGroup, "key", "kept")
+	require.WithinDuration(t, s.second.loop.GetWallTime(), s.leader.node.GetLatestClusterTime(), time.Second, "dates offset commits")
 	s.runFor(time.Second)
 	s.leader.loop.SetWallOffset(0)
 	s.runFor(50 * time.Second)
@@ -72,12 +71,14 @@ func TestRetentionContinuesWhileTheOnlyLivePeersClockIsFast(t *testing.T) {
 	s.second.loop.SetWallOffset(wrongClockOffset)
 	s.runFor(3 * time.Second)
 	s.appendRandomValue(testGroup, "key", "future")
-	s.runFor(3 * time.Minute)
-	var err error
-	if logStart := s.leader.getGroup().GetState().LogStart; logStart < 2 {
-		err = fmt.Errorf("the log still starts at offset %d", logStart)
-	}
-	expectedtest.RequireFailure(t, err, "the log still starts")
+	s.runFor(55 * time.Second)
+	s.appendRandomValue(testGroup, "key", "later")
+	s.runFor(4 * time.Second)
+	require.Less(t, s.leader.getGroup().GetState().LogStart, int64(2))
+	s.runFor(10 * time.Second)
+	require.EqualValues(t, 2, s.leader.getGroup().GetState().LogStart)
+	s.runFor(time.Minute)
+	require.EqualValues(t, 3, s.leader.getGroup().GetState().LogStart)
 }
 
 func TestRestartedLeaderWaitsForItsFollowersPasses(t *testing.T) {

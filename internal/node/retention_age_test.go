@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -10,8 +9,9 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
+	"pacelog/internal/node/snapshots"
+	"pacelog/internal/storage/segment"
 	"pacelog/internal/version"
 )
 
@@ -200,12 +200,33 @@ func (s *scenario) moveBackdatedGroup() (getLogStart func() int64) {
 }
 
 func TestAddedReplicaKeepsRecordsThatALoneSlowClockDatedBeforeFinalization(t *testing.T) {
-	getLogStart := newScenarioAtVersion(t, version.Cluster3).moveBackdatedGroup()
-	var err error
-	if logStart := getLogStart(); logStart > 0 {
-		err = fmt.Errorf("the new leader has deleted the records below offset %d early", logStart)
-	}
-	expectedtest.RequireFailure(t, err, "the new leader has deleted")
+	s := newScenarioAtVersion(t, version.Cluster3)
+	getLogStart := s.moveBackdatedGroup()
+	require.Zero(t, getLogStart())
+	s.waitUntil("the record expires", func() bool { return getLogStart() == 1 })
+}
+
+func TestBackupBlocksCarryTheTimeFloorBeforeFinalization(t *testing.T) {
+	s := newScenarioAtVersion(t, version.Cluster3)
+	id := s.appendWithoutPeers(-wrongClockOffset)
+	s.start(s.second, s.third)
+	s.runFor(5 * time.Second)
+	term := int64(s.leader.node.groups.FindGroup(id).GetTerm())
+	s.awaitCall(func(done func(error)) {
+		s.leader.node.snapshots.ReadSnapshotBlocks(id, term, segment.Range{End: 1}, func(result *snapshots.SnapshotBlocks, err error) {
+			require.NoError(t, err)
+			require.WithinDuration(t, s.second.loop.GetWallTime(), time.UnixMilli(result.Blocks[0].AppendTime), 10*time.Second)
+			done(nil)
+		})
+	})
+}
+
+func TestTimeFloorIsDurableBeforeALoneAppendIsAcknowledged(t *testing.T) {
+	s, id := newScenarioWithLoneAppend(t, -wrongClockOffset)
+	s.cutPower(s.leader)
+	s.start(s.members...)
+	s.runFor(time.Minute)
+	require.Zero(t, s.leader.node.groups.FindGroup(id).GetState().LogStart)
 }
 
 func TestAddedReplicaKeepsRecordsThatALoneSlowClockDated(t *testing.T) {

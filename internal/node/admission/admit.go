@@ -30,7 +30,7 @@ func (c *Controller) CheckBounds(g *group.Group) Decision {
 		// One command runs at a time, and deleting a topic must work on a full disk.
 	case needsDisk && c.Disk.IsFull(), g.IsOutOfSpace():
 		return DiskFull
-	case needsDisk && !c.WAL.CanSaveEntries(), isMemoryFull, state.isOverdue, c.Compactor.IsAtLeaderBound(g):
+	case needsDisk && !c.WAL.CanSaveEntries(), isMemoryFull, state.isOverdue, c.Compactor.IsAtLeaderBound(g), c.Retention.AwaitsTimeFloor(g):
 		return Overloaded
 	}
 	return Granted

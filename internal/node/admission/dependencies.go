@@ -15,6 +15,12 @@ type Dependencies struct {
 	Compactor Compactor
 	Health    Health
 	Queue     Queue
+	Retention Retention
+}
+
+// Retention is implemented by retention.Planner.
+type Retention interface {
+	AwaitsTimeFloor(g *group.Group) bool
 }
 
 // Queue is implemented by appends.Service.

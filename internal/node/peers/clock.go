@@ -29,7 +29,7 @@ type TimeBounds struct{ Earliest, Latest time.Time }
 type clusterClock struct {
 	earliest, latest peerClock
 	upperMedian      peerClock                    // latest without the report of a peer that is down
-	published        atomic.Pointer[[2]peerClock] // earliest and latest, for other goroutines
+	published        atomic.Pointer[[2]peerClock] // earliest and upperMedian, for other goroutines
 }
 
 func findMedians(clocks []time.Time) TimeBounds {
@@ -81,14 +81,15 @@ func (t *Table) RefreshClusterTime() {
 		medians, upperMedian := t.computeBounds()
 		c.upperMedian = peerClock{upperMedian, now}
 		c.earliest, c.latest = peerClock{medians.Earliest, now}, peerClock{medians.Latest, now}
-		c.published.Store(&[2]peerClock{c.earliest, c.latest})
+		c.published.Store(&[2]peerClock{c.earliest, c.upperMedian})
 	}
 }
 
 // GetClusterTime returns the lower median of the nodes' clocks, as of the last tick.
 func (t *Table) GetClusterTime() time.Time { return t.GetPublishedTimeBounds().Earliest }
 
-// GetPublishedTimeBounds is GetTimeBounds for any goroutine, by the clocks of the last tick.
+// GetPublishedTimeBounds is GetTimeBounds for any goroutine, by the clocks of the last tick. Latest is as
+// GetAppendTime, because ages count from it.
 func (t *Table) GetPublishedTimeBounds() TimeBounds {
 	if clocks := t.clusterClock.published.Load(); clocks != nil {
 		now := t.Loop.Now()

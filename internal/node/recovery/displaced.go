@@ -159,6 +159,7 @@ func (s *Service) saveRecentRecords(source *segment.Store, batches []segment.Bat
 			continue
 		}
 		blocks, usage, readErr := source.ReadBlocks(part.Range, fillChunkBytes)
+		source.RaiseAppendTimes(blocks)
 		total.Add(usage)
 		if quarantined != nil && (errors.Is(readErr, vfs.ErrDamaged) || errors.Is(readErr, fs.ErrNotExist)) {
 			continue

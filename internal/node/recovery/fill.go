@@ -142,6 +142,7 @@ func (s *Service) serveCopyRead(payload []byte, reply func([]byte)) {
 				if len(blocks) == 0 {
 					blocks, usage, err = store.ReadBlocks(request.Offsets, fillChunkBytes)
 				}
+				store.RaiseAppendTimes(blocks)
 				return usage, err
 			}, func(err error) {
 				if !errors.Is(err, segment.ErrNotHeld) {
@@ -168,6 +169,7 @@ func (s *Service) ReadQuarantined(request CopyRead, current datadir.Identity) ([
 			continue
 		}
 		blocks, _, err := store.ReadBlocks(request.Offsets, fillChunkBytes)
+		store.RaiseAppendTimes(blocks)
 		err = saveDamage(store, err)
 		_ = store.Close() // nothing is unsynced
 		if !errors.Is(err, segment.ErrNotHeld) {

@@ -9,6 +9,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/peers"
+	"pacelog/internal/raft"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
@@ -47,6 +48,25 @@ func (p *Planner) getAgeTime(g *group.Group) int64 {
 	return p.Peers.GetTimeBounds().Earliest.UnixMilli()
 }
 
+func isSoleVoter(g *group.Group) bool {
+	return !slices.ContainsFunc(g.GetMembership().Members, func(member raft.Member) bool {
+		return member.CanVote() && member.ID != g.GetSelf().ID
+	})
+}
+
+// AwaitsTimeFloor reports that an append must wait, because only this node's clock would date it and no durable floor
+// says so yet. It starts to save that floor.
+func (p *Planner) AwaitsTimeFloor(g *group.Group) bool {
+	local := getState(g)
+	if local.hasConfirmedTimes || !isSoleVoter(g) || p.Stores.HasOpenStore(g) && p.Stores.GetStore(g).HasUnknownTimeFloor() ||
+		p.isClockConfirmed() {
+		return false
+	}
+	local.hasDelayedAppend = true
+	p.ProtectUnconfirmedTimes(g)
+	return true
+}
+
 // ProtectUnconfirmedTimes covers the appends that a sole voter took before it had heard any peer's clock. Its own may
 // have been slow, so they count as appended when the first peer answered. It reports whether that is yet to be saved.
 func (p *Planner) ProtectUnconfirmedTimes(g *group.Group) (isPending bool) {
@@ -61,7 +81,7 @@ func (p *Planner) ProtectUnconfirmedTimes(g *group.Group) (isPending bool) {
 	isConfirmed, hasUnknownFloor := p.isClockConfirmed(), p.Stores.GetStore(g).HasUnknownTimeFloor()
 	termStarts := g.GetTermStarts()
 	startOffset := termStarts[len(termStarts)-1].Offset
-	hasUnconfirmedAppends := len(g.GetMembership().Members) == 1 && g.GetState().NextOffset > startOffset &&
+	hasUnconfirmedAppends := isSoleVoter(g) && (g.GetState().NextOffset > startOffset || local.hasDelayedAppend) &&
 		(!isConfirmed || p.Now()-g.GetLeaderAge() < p.peerClockTime)
 	floorTime := p.Peers.GetAppendTime().UnixMilli()
 	switch {
@@ -72,6 +92,8 @@ func (p *Planner) ProtectUnconfirmedTimes(g *group.Group) (isPending bool) {
 		return false
 	case !isConfirmed:
 		floorTime = segment.UnknownTime
+	case hasUnknownFloor:
+		p.Stores.GetStore(g).CapUnknownTimeFloor(floorTime)
 	}
 	local.isSavingTimeFloor = true
 	p.Stores.RunStoreJob(g, iosched.Flush, vfs.Alignment, func(store *segment.Store) (vfs.Usage, error) {

@@ -61,9 +61,12 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 	isRestoring := config.Compact && p.Metadata.GetCatalog().Restore.IsRunning() && p.Metadata.GetCatalog().Restore.HasGroup(g.ID)
 	isTooLarge := config.Delete && config.RetentionBytes >= 0 && coverage.RawBytes > config.RetentionBytes && !isRestoring
 	isTooOld := config.Delete && config.RetentionMillis >= 0 && p.mayHaveOldRecords(g, now-config.RetentionMillis)
+	if config.Delete && config.RetentionMillis >= 0 {
+		proposed.LogStart = p.findElapsedOffset(g, config.RetentionMillis)
+	}
 	lags, currentPoint := newLagPolicy(&config, now), max(state.CompactionPoint, state.LogStart)
 	checksErasure := mayCompact && config.MaxCompactionLagMillis > 0 && p.startErasureCheck(g, now, lags)
-	if !needsCompaction && !checksErasure && !isTooLarge && !isTooOld && proposed.PurgePoint <= state.PurgePoint {
+	if !needsCompaction && !checksErasure && !isTooLarge && !isTooOld && proposed.LogStart == 0 && proposed.PurgePoint <= state.PurgePoint {
 		return
 	}
 	local.isDeciding = true

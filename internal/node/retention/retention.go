@@ -29,8 +29,10 @@ type groupState struct {
 	// nextAppendTime is that of the oldest record that the last search by age kept, or 0.
 	nextAppendTime int64
 	purgeWait      purgeWait
+	logEnds        logEndHistory
 
 	isSavingTimeFloor, hasConfirmedTimes bool
+	hasDelayedAppend                     bool // see AwaitsTimeFloor
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)

@@ -88,6 +88,7 @@ func (s *Service) ReadSnapshotBlocks(id ids.Group, term int64, offsets segment.R
 			if result.Blocks = s.Limits.Segments.EncodeBlocks(batches, true); len(result.Blocks) == 0 {
 				result.Blocks, usage, err = store.ReadBlocks(offsets, maxBytes)
 			}
+			store.RaiseAppendTimes(result.Blocks)
 			return usage, err
 		}, func(err error) {
 			if err != nil || g.IsClosed {

@@ -73,6 +73,30 @@ func (s *Store) HasUnknownTimeFloor() bool {
 	return len(floors) > 0 && floors[len(floors)-1].AppendTime == UnknownTime
 }
 
+// CapUnknownTimeFloor gives the floor at UnknownTime a time in memory, which serves until SaveTimeFloor succeeds.
+func (s *Store) CapUnknownTimeFloor(now int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if last := len(s.timeFloors) - 1; last >= 0 && s.timeFloors[last].AppendTime == UnknownTime {
+		s.timeFloors = slices.Clone(s.timeFloors)
+		s.timeFloors[last].appendTimeCap = now
+	}
+}
+
+// RaiseAppendTimes applies the floors to blocks that leave the store, because a replica or backup that receives them
+// may never learn the floors. It does no I/O.
+func (s *Store) RaiseAppendTimes(blocks []Block) {
+	for _, floor := range slices.Backward(s.listTimeFloors()) {
+		floorTime := cmp.Or(floor.appendTimeCap, floor.AppendTime)
+		for index := range blocks {
+			if block := &blocks[index]; floorTime != UnknownTime && block.End > floor.Offset && block.AppendTime < floorTime {
+				block.AppendTime = floorTime
+				block.encodePayload(block.getPayload(), block.getCodec())
+			}
+		}
+	}
+}
+
 // SaveTimeFloor durably makes the records from offset on count as appended at appendTime or later. If a floor at
 // UnknownTime exists, it gets appendTime instead.
 func (s *Store) SaveTimeFloor(offset, appendTime int64) (vfs.Usage, error) {
