@@ -7,16 +7,22 @@ of a producer file, and for a named producer that no WAL held.
 
 **Cause:** The scan of the segments was off at version 2, and did not run for lost files. Segments hold no names.
 
-**Fix:** Partial. The scan runs at every version, and covers the whole log if producer files are lost. It keeps at least
+**Fix:** The scan runs at every version, and covers the whole log if producer files are lost. It keeps at least
 the newest 100,000 producers. A group that keeps its leader commits each scanned producer that is newer than its
 surviving record, before it gives up the files.
 
-Named producers remain open: nothing that survives says who wrote a batch, and adding that to blocks was not tried.
-Neither was a retry that is older than five lost appends.
+Before it syncs its segments, a replica now saves its named producers in the file `named-producers`, which earlier releases ignore.
+A recovery merges that file from its source and from quarantined donors, unless it is from another generation. Names in the blocks would have needed
+cluster version 4, and would not survive compaction. If a recovery loses all five remembered appends, a floor refuses every earlier sequence.
+
+No state is left of an idle named producer whose producer files are lost on every node. A replica that only backfills saves the file within 30 s,
+and a full disk may not save it.
 
 **Cost:** Such a recovery reads the whole log. A scanned producer has no owner until its next append, and 0.2.0 refuses
-it after a rollback.
+it after a rollback. A sync that follows a named append rewrites the file with two more syncs, and the replica's segment writes wait
+for it. Below a floor, lost appends are refused too, and the producer's lookup gives offset -1.
 
 **Test:** `TestRecoveryFromSegmentsKeepsSequencesBeforeFinalization`, `TestRecoveryRebuildsLostProducerFilesFromTheLog`,
-`TestRepairUnderALeaderRebuildsLostProducerFiles`. Expected failures: `TestRecoveryFromSegmentsKeepsNamedProducers`,
+`TestRepairUnderALeaderRebuildsLostProducerFiles`, `TestNamedSnapshotOfAnotherGenerationIsIgnored`,
+`TestRecoveryFromSegmentsKeepsNamedProducers`,
 `TestRecoveryKeepsANamedAppendThatPrecedesFiveLostOnes`.

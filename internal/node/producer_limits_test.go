@@ -95,12 +95,15 @@ func TestRecoveryFromSegmentsKeepsSequencesBeforeFinalization(t *testing.T) {
 }
 
 func TestRecoveryFromSegmentsKeepsNamedProducers(t *testing.T) {
-	c := newScenario(t).connectProducer()
-	buildRetry := func() *AppendRequest { return buildNamedRequest(1, "named-value") }
-	require.NoError(t, c.sendRequest(c.leader, buildRetry()))
-	c.recoverFromSegments()
-	c.requireConvergence("named-value")
-	expectedtest.RequireFailure(t, c.checkRetryWritesNothing(buildRetry), "written again")
+	runAtEachVersion(t, func(t *testing.T, s *scenario) {
+		c := s.connectProducer()
+		buildRetry := func() *AppendRequest { return buildNamedRequest(1, "named-value") }
+		require.NoError(t, c.sendRequest(c.leader, buildRetry()))
+		c.recoverFromSegments()
+		c.requireConvergence("named-value")
+		require.NoError(t, c.checkRetryWritesNothing(buildRetry))
+		require.NoError(t, c.sendRequest(c.findLeader(), buildRetry()))
+	})
 }
 
 // loseProducerFiles returns a stopped cluster that has lost the state of a producer with one batch.

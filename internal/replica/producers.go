@@ -132,7 +132,7 @@ func (p *producer) checkSequence(s *producerSequence) *Outcome {
 		return nil
 	}
 	switch index := p.findSequence(s.sequence); {
-	case index < 0:
+	case index < 0 || p.window[index].check == floorCheck:
 		return &Outcome{Err: ErrSequenceTooOld}
 	case p.window[index].check != s.check:
 		return &Outcome{Err: ErrSequenceConflict}
@@ -303,6 +303,9 @@ func (r *Replica) FindProducer(name string, owner uint64, groupCount int) (*Name
 		return nil, -1, ErrProducerOwner
 	}
 	last := p.window[0]
+	if last.check == floorCheck {
+		last.offset = -1
+	}
 	return &NamedProducer{Name: name, Epoch: p.epoch, Sequence: last.sequence, Fingerprint: last.check}, last.offset, nil
 }
 

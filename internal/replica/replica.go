@@ -49,6 +49,8 @@ type Replica struct {
 	hasLostEntries bool
 	// firstUnappliedOffset is nil unless a salvage or AdoptStoredRecords has skipped entries.
 	firstUnappliedOffset *int64
+	// namedEndOffset is above the base offset of the last named append that the table has held.
+	namedEndOffset int64
 
 	// Leader only: the log's end, the newest values in it, and the producers with entries above the commit index.
 	proposedOffset         int64
@@ -141,7 +143,9 @@ func (r *Replica) Apply(entry *raft.Entry) int64 {
 func (r *Replica) applyBatch(entry *raft.Entry) {
 	data, incoming := decodeBatchEntry(entry)
 	if incoming.isIdempotent() {
-		r.producers.getOrCreate(incoming.key).record(&incoming, data.GetBaseOffset(), entry.Time)
+		p := r.producers.getOrCreate(incoming.key)
+		p.record(&incoming, data.GetBaseOffset(), entry.Time)
+		r.noteNamedAppend(p)
 		r.releasePending(incoming.key, entry.Index)
 	}
 	r.recent.add(segment.Batch{Data: data, AppendTime: entry.Time, DigestBefore: r.state.Digest, Location: getBatchLocation(entry)})

@@ -145,6 +145,9 @@ func (r *Replica) DecodeState(encoded []byte) (func(), error) {
 	return func() {
 		r.noteCheckpointInstall()
 		r.state, r.producers = state, producers
+		for _, p := range producers.list {
+			r.noteNamedAppend(p)
+		}
 		r.evicted.SetCommitted(state.evictions.count, state.evictions.dropped)
 	}, reader.Err
 }

@@ -18,6 +18,8 @@ type StateRequest struct {
 	// Digest is the requester's at CommitOffset. It confirms entries of which the requester has only the records.
 	CommitOffset int64
 	Digest       uint64
+	// Generation is what the requester's store shows. History lacks it if the WAL is lost.
+	Generation uint64
 }
 
 // noteUnappliedEntries records that entries at or after offset were skipped.
@@ -36,12 +38,12 @@ func (r *Replica) NewStateRequest() *StateRequest {
 	if offset == nil {
 		return nil
 	}
-	return &StateRequest{r.GetWholeHistory(), *offset, r.state.GroupCount, r.state.NextOffset, r.state.Digest}
+	return &StateRequest{r.GetWholeHistory(), *offset, r.state.GroupCount, r.state.NextOffset, r.state.Digest, 0}
 }
 
 // EncodeSharedState answers request with the state of the entries, uncommitted ones included, that belong to the
-// requester's log too. It does not modify r.
-func (r *Replica) EncodeSharedState(request *StateRequest) ([]byte, error) {
+// requester's log too. namedSnapshot may be nil. It does not modify r.
+func (r *Replica) EncodeSharedState(request *StateRequest, namedSnapshot []byte) ([]byte, error) {
 	shared, err := r.decodeDetachedState(r.EncodeState())
 	if err != nil {
 		return nil, err
@@ -77,6 +79,7 @@ func (r *Replica) EncodeSharedState(request *StateRequest) ([]byte, error) {
 		}
 	}
 	shared.producers = producers
+	SharedState{shared}.AddNamedSnapshot(namedSnapshot, request, false)
 	return shared.EncodeState(), nil
 }
 
@@ -128,8 +131,23 @@ func (r *Replica) mergeState(shared SharedState) {
 	}
 }
 
-// truncateWindow forgets the appends at or after endOffset.
+// floorCheck marks a named producer's element that is no append: any sequence up to its own may be in the log, at or
+// below its offset.
+const floorCheck = 0xf100
+
+// truncateWindow forgets the appends at or after endOffset. If they are a named producer's whole window, a floor
+// stands for the earlier ones.
 func (p *producer) truncateWindow(endOffset int64) {
+	if p.key.name != "" && p.windowCount > 0 && endOffset > 0 {
+		oldest := &p.window[p.windowCount-1]
+		switch {
+		case oldest.offset < endOffset:
+		case oldest.check == floorCheck:
+			oldest.offset = endOffset - 1
+		case p.windowCount == windowLength && oldest.sequence > 0:
+			*oldest = rememberedAppend{oldest.sequence - 1, floorCheck, endOffset - 1}
+		}
+	}
 	for p.windowCount > 0 && p.window[0].offset >= endOffset {
 		if p.key.name == "" {
 			p.sequenceCount -= p.getLastOffsetCount()
@@ -153,6 +171,12 @@ func mergeProducers(newer, older producer) producer {
 		return newer
 	}
 	appends := slices.Concat(newer.window[:newer.windowCount], older.window[:older.windowCount])
+	// An append at or above a floor's sequence makes the floor redundant.
+	for _, stored := range slices.Clone(appends) {
+		if newer.key.name != "" && stored.check != floorCheck {
+			appends = slices.DeleteFunc(appends, func(a rememberedAppend) bool { return a.check == floorCheck && a.sequence <= stored.sequence })
+		}
+	}
 	// Of two checks of one append, the higher has a fingerprint.
 	slices.SortFunc(appends, func(a, b rememberedAppend) int {
 		return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(b.check, a.check))

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"pacelog/internal/batch"
+	"pacelog/internal/raft"
 	"pacelog/internal/storage/segment"
 )
 
@@ -32,6 +33,7 @@ func (s SharedState) AddStoredBlock(block *segment.Block) error {
 		return err
 	}
 	for data := range batch.Split(raw) {
+		s.replica.state.LastRecovery.Generation = raft.GetGeneration(uint64(max(0, data.GetLeaderEpoch())))
 		// Compaction may have removed records, so the fingerprint is unknown.
 		if incoming := newProducerSequence(data, 0, nil, unknownOwner); incoming.isIdempotent() && data.GetBaseOffset() >= block.Start {
 			s.replica.producers.getOrCreate(incoming.key).record(&incoming, data.GetBaseOffset(), block.AppendTime)

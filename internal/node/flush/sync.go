@@ -3,7 +3,9 @@ package flush
 import (
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/process"
+	"pacelog/internal/node/stores"
 	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
 )
 
 const maxSyncCount = 16
@@ -75,8 +77,26 @@ func (q *Flusher) syncIfWritten(g *group.Group) {
 		return
 	}
 	f.isSyncing = true
-	q.runJob(g, q.isDeferred(g), q.Scheduler.GetSyncBytes(), (*segment.Store).Sync, func(err error) {
-		f.isSyncing = false
+	var snapshot []byte
+	var snapshotErr error
+	snapshotVersion := g.GetNamedSnapshotVersion()
+	if f.isSavingSnapshot = snapshotVersion != f.snapshotVersion; f.isSavingSnapshot {
+		snapshot = g.EncodeNamedSnapshot()
+	}
+	q.runJob(g, q.isDeferred(g), q.Scheduler.GetSyncBytes()+len(snapshot), func(store *segment.Store) (usage vfs.Usage, err error) {
+		if snapshot != nil { // A full disk must release its WAL even if the snapshot does not fit.
+			usage, snapshotErr = stores.WriteNamedSnapshot(store.GetFS(), store.GetDirectory(), snapshot)
+		}
+		syncUsage, err := store.Sync()
+		usage.Add(syncUsage)
+		return usage, err
+	}, func(err error) {
+		f.isSyncing, f.isSavingSnapshot = false, false
+		if snapshotErr == nil {
+			f.snapshotVersion = snapshotVersion
+		} else if !vfs.IsOutOfSpace(snapshotErr) {
+			q.Logger.Warn("could not save the named producers; the next sync retries", "group", g.ID, "error", snapshotErr)
+		}
 		q.EndSync(g)
 		if err != nil {
 			q.restartFlush(g, "sync", err)
@@ -84,6 +104,9 @@ func (q *Flusher) syncIfWritten(g *group.Group) {
 			f.syncTime, f.syncedBytes = q.Now(), f.syncingBytes
 			g.TrimRecent(f.cachedOffset)
 			g.ActivateSyncBase()
+		}
+		if snapshot != nil {
+			q.ScheduleFlush(g)
 		}
 		q.StartSyncs()
 	})

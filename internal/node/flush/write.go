@@ -7,6 +7,7 @@ import (
 	"pacelog/internal/memory"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/stores"
+	"pacelog/internal/replica"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
@@ -61,6 +62,11 @@ type groupState struct {
 	usesReferences bool
 	baseSequence   uint64
 
+	// snapshotVersion is that of the saved named producers. Writes wait during a sync with isSavingSnapshot, which would
+	// otherwise make later appends durable too.
+	snapshotVersion  replica.Version
+	isSavingSnapshot bool
+
 	cachedOffset, markOffset int64
 	markTime                 time.Duration
 }
@@ -87,7 +93,7 @@ func (q *Flusher) TickFlush(g *group.Group) {
 			q.queuedBytes += queued.rawBytes
 		}
 	}
-	if g.GetRecentBytes() == 0 {
+	if g.GetRecentBytes() == 0 && f.snapshotVersion == g.GetNamedSnapshotVersion() {
 		f.syncTime = now
 	}
 	isPinOld, maxCopyBytes := g.IsPinOld(), q.Limits.CopyBytes
@@ -224,7 +230,7 @@ func (f *groupState) mergeWrites(maxBytes int64) {
 
 func (q *Flusher) startNextWrite(g *group.Group) {
 	f := getState(g)
-	if f.isWriting || len(f.writes) == 0 || !f.writes[0].isEncoded {
+	if f.isWriting || f.isSavingSnapshot || len(f.writes) == 0 || !f.writes[0].isEncoded {
 		return
 	}
 	f.isWriting = true

@@ -4,6 +4,7 @@ import (
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/node/producers"
+	"pacelog/internal/node/stores"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
@@ -14,17 +15,36 @@ import (
 func (s *Service) collectLostState(g *group.Group, donors []producers.Donor, done func([]replica.SharedState, error)) {
 	request := g.NewStateRequest()
 	if request == nil || g.IsClosed {
-		s.fetchSharedStates(g, donors, nil, done)
+		s.fetchSharedStates(g, request, donors, nil, done)
 		return
 	}
 	state := g.NewStoredState()
 	s.scanSequences(g, request.FirstUnappliedOffset, state, func(err error) {
 		if err != nil {
 			done(nil, err)
-		} else {
-			s.fetchSharedStates(g, donors, []replica.SharedState{state}, done)
+			return
 		}
+		s.readNamedSnapshot(g, func(snapshot []byte, err error) {
+			if err != nil {
+				done(nil, err)
+				return
+			}
+			state.AddNamedSnapshot(snapshot, request, true)
+			s.fetchSharedStates(g, request, donors, []replica.SharedState{state}, done)
+		})
 	})
+}
+
+func (s *Service) readNamedSnapshot(g *group.Group, done func([]byte, error)) {
+	if g.IsClosed || s.IsStopped() {
+		done(nil, nodeerr.ErrUnavailable)
+		return
+	}
+	var snapshot []byte
+	s.Stores.RunStoreJob(g, iosched.BackfillRead, vfs.Alignment, func(store *segment.Store) (usage vfs.Usage, err error) {
+		snapshot, err = stores.ReadNamedSnapshot(store.GetFS(), store.GetDirectory())
+		return vfs.Usage{ReadBytes: int64(len(snapshot))}, err
+	}, func(err error) { done(snapshot, err) })
 }
 
 // collectProducers completes the replica's producer store from donors. If it keeps a gap, done also gets the Kafka

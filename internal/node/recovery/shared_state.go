@@ -8,6 +8,7 @@ import (
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/producers"
 	"pacelog/internal/node/rpc"
+	"pacelog/internal/node/stores"
 	"pacelog/internal/replica"
 	"pacelog/internal/transport"
 )
@@ -21,11 +22,11 @@ type stateRead struct {
 	Request replica.StateRequest `json:"request"`
 }
 
-// fetchSharedStates calls done with states and the answers of donors. It asks none if g has lost no entry.
+// fetchSharedStates calls done with states and the answers of donors. It asks none if request is nil.
 func (s *Service) fetchSharedStates(
-	g *group.Group, donors []producers.Donor, states []replica.SharedState, done func([]replica.SharedState, error),
+	g *group.Group, request *replica.StateRequest, donors []producers.Donor, states []replica.SharedState,
+	done func([]replica.SharedState, error),
 ) {
-	request := g.NewStateRequest()
 	if len(donors) == 0 || request == nil {
 		done(states, nil)
 		return
@@ -42,7 +43,7 @@ func (s *Service) fetchSharedStates(
 			done(nil, fmt.Errorf("copy the producer state from node %d: %w", donor.Node, err))
 			return
 		}
-		s.fetchSharedStates(g, donors[1:], append(states, state), done)
+		s.fetchSharedStates(g, request, donors[1:], append(states, state), done)
 	})
 }
 
@@ -53,24 +54,29 @@ func (s *Service) serveStateRead(payload []byte, reply func([]byte)) {
 		reply(wrapCopyReply(nil, err))
 		return
 	}
-	encodeState := func(g *group.Group) []byte {
+	encodeState := func(g *group.Group, namedSnapshot []byte) []byte {
 		if g == nil {
 			return wrapCopyReply(nil, newMissingCopyError(read.Group, read.StoreID))
 		}
-		return wrapCopyReply(g.EncodeSharedState(&read.Request))
+		return wrapCopyReply(g.EncodeSharedState(&read.Request, namedSnapshot))
 	}
 	if g := s.Groups.FindGroup(read.Group); g != nil && g.StoreID == read.StoreID {
-		reply(encodeState(g))
+		reply(encodeState(g, nil))
 		return
 	}
 	var answer []byte
 	current := s.Directory.GetIdentity()
 	s.Loop.Go(func() {
 		found, err := s.findQuarantined(read.Group, current)
-		if g := found[read.StoreID].group; g == nil && err != nil {
+		var namedSnapshot []byte
+		source := found[read.StoreID]
+		if source.group != nil {
+			namedSnapshot, err = stores.ReadNamedSnapshot(s.FS, source.directory)
+		}
+		if err != nil {
 			answer = wrapCopyReply(nil, err)
 		} else {
-			answer = encodeState(g)
+			answer = encodeState(source.group, namedSnapshot)
 		}
 	}, func() { reply(answer) })
 }

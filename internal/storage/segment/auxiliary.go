@@ -17,3 +17,6 @@ func (s *Store) AllocateTemporaryPath() string { return s.getPath(s.allocateID()
 
 // GetBlockBytes returns the uncompressed size that a new block aims for.
 func (s *Store) GetBlockBytes() int { return s.options.BlockBytes }
+
+// GetDirectory returns the directory that Open was given.
+func (s *Store) GetDirectory() string { return s.directory }
