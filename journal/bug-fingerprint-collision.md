@@ -9,10 +9,13 @@ never written.
 
 **Fix:** From cluster version 4 it is an XXH3, marked by a spare bit. A retry that matches a stored CRC is compared with
 the batch in the log, while the producer's later batches wait. If retention or compaction has removed that batch, the
-CRC decides, because true retries must still succeed.
+CRC decides, because true retries must still succeed, unless a field has a range that ends with its own CRC-32C. Such a batch is refused.
+Storing a hash at version 3 is not possible: a 0.3.0 leader would take every retry for other records.
 
 **Cost:** Validation computes both functions. A retry of a batch from before finalization may need a disk read, and is
-refused retriably while that fails.
+refused retriably while that fails. If its stored batch is gone, a true retry is refused when it has such a range. By calculation that happens by
+chance to one field of 1 kB in 8,000, and it is assumed of any field above 64 KiB.
 
 **Test:** `TestValuesWithEqualChecksumsAreNoRetry`, `TestRetryOfADeletedBatchNeedsAFingerprint`,
-`TestBatchDoesNotOvertakeARefusedOneWithAnEqualChecksum`. Expected failure: `TestEqualChecksumOfADeletedBatchIsNoRetry`.
+`TestBatchDoesNotOvertakeARefusedOneWithAnEqualChecksum`, `TestEqualChecksumOfADeletedBatchIsNoRetry`,
+`TestEmbeddedChecksumIsFoundAtAnyPosition`.

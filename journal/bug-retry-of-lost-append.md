@@ -10,8 +10,11 @@ in the log.
 **Fix:** From cluster version 4, the abandoned ranges are replicated state. Before it, the leader looks for the batch in
 the log. The retry is written again, or refused if a later append of its producer has survived.
 
-**Cost:** A named producer's retry may need a disk read. A loss from before finalization goes
-unnoticed once compaction has passed it.
+That first fix still acknowledged the retry once compaction had passed the gap. Such a retry is now refused if it precedes the last
+recovery. At version 3, a recovery that keeps its leader records that offset with an eviction and a drop, which 0.3.0 applies alike.
+Version 2 records no recovery, so it refuses every retry whose batch compaction has changed.
 
-**Test:** `TestRetryOfALostAppendIsWrittenAgain`. Expected failure:
-`TestAppendLostBeforeFinalizationIsNotAcknowledgedAfterCompaction`.
+**Cost:** A named producer's retry may need a disk read. A true retry is refused too if compaction has changed its batch, and it precedes a
+recovery or the version is 2; Kafka batches of version 4 are exempt. A gap that an earlier release gave up under a leader left no record, and goes unnoticed.
+
+**Test:** `TestRetryOfALostAppendIsWrittenAgain`, `TestAppendLostBeforeFinalizationIsNotAcknowledgedAfterCompaction`.

@@ -40,22 +40,26 @@ func TestEqualChecksumOfADeletedBatchIsNoRetry(t *testing.T) {
 	err := c.checkAcknowledgedBatchIsWritten(func() error {
 		return c.sendRequest(c.leader, c.buildRequest(0, appendOwnChecksum("door=open")))
 	})
-	expectedtest.RequireFailure(t, err, "not written")
+	require.NoError(t, err)
 }
 
 func TestAppendLostBeforeFinalizationIsNotAcknowledgedAfterCompaction(t *testing.T) {
-	c := newScenarioAtVersion(t, version.Cluster3).connectProducer()
-	sendBatch := func() error { return c.sendRequest(c.findLeader(), c.buildRequest(0, "lost")) }
-	c.abandonAppends(func() { require.NoError(t, sendBatch()) }, func() {})
-	leader := c.findLeader()
-	c.awaitCall(func(done func(error)) {
-		leader.loop.Post(func() {
-			g, complete := leader.getGroup(), replica.CompleterFunc(func(outcome replica.Outcome) { done(outcome.Err) })
-			g.ProposeRetention(replica.Retention{CompactionPoint: g.GetState().NextOffset}, time.Hour, complete)
+	runAtEachVersion(t, func(t *testing.T, s *scenario) {
+		c := s.connectProducer()
+		sendBatch := func() error { return c.sendRequest(c.findLeader(), c.buildRequest(0, "lost")) }
+		sendNamed := func() error { return c.sendRequest(c.findLeader(), buildNamedRequest(1, "named")) }
+		c.abandonAppends(func() { require.NoError(t, errors.Join(sendBatch(), sendNamed())) }, func() {})
+		leader := c.findLeader()
+		c.awaitCall(func(done func(error)) {
+			leader.loop.Post(func() {
+				g, complete := leader.getGroup(), replica.CompleterFunc(func(outcome replica.Outcome) { done(outcome.Err) })
+				g.ProposeRetention(replica.Retention{CompactionPoint: g.GetState().NextOffset}, time.Hour, complete)
+			})
 		})
+		c.runFor(2 * flush.MaxUnsyncedAge)
+		require.NoError(t, c.checkAcknowledgedBatchIsWritten(sendBatch))
+		require.NoError(t, c.checkAcknowledgedBatchIsWritten(sendNamed))
 	})
-	c.runFor(2 * flush.MaxUnsyncedAge)
-	expectedtest.RequireFailure(t, c.checkAcknowledgedBatchIsWritten(sendBatch), "not written")
 }
 
 func TestDelayedCopyOfAnAbandonedBatchIsNotWrittenAtClusterVersion2(t *testing.T) {

@@ -58,7 +58,8 @@ func TestRetryOfADeletedBatchNeedsAFingerprint(t *testing.T) {
 	runAtEachVersion(t, func(t *testing.T, s *scenario) {
 		c, storedVersion := s.connectProducer(), s.leader.node.GetClusterVersion()
 		c.requireResult(nil, 0, first)
-		c.deleteRecordsBefore(2)
+		c.requireResult(nil, 1, "plain")
+		c.deleteRecordsBefore(3)
 		c.runFor(2 * flush.MaxUnsyncedAge)
 		c.restartWithVersion(version.NewestCluster, c.members...)
 		require.NoError(t, c.finalizeUpgrade(c.leader))
@@ -67,7 +68,8 @@ func TestRetryOfADeletedBatchNeedsAFingerprint(t *testing.T) {
 		case version.Cluster2:
 			c.requireResult(replica.ErrSequenceTooOld, 0, "other")
 		case version.Cluster3:
-			c.requireResult(nil, 0, first)
+			c.requireResult(nil, 1, "plain")
+			c.requireResult(replica.ErrWeakChecksum, 0, first)
 			c.requireResult(replica.ErrSequenceReused, 0, "other")
 		default:
 			c.requireResult(nil, 0, first)
@@ -92,7 +94,7 @@ func TestOldRetryWithoutAStoredBatchIsNoDuplicate(t *testing.T) {
 		c.requireResult(nil, sequence, fmt.Sprint(sequence))
 	}
 	c.deleteRecordsBefore(2)
-	c.requireResult(replica.ErrSequenceTooOld, 0, "new")
+	c.requireResult(replica.ErrBatchRemoved, 0, "new")
 	c.requireResult(replica.ErrDuplicate, 1, "1")
 }
 

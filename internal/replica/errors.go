@@ -27,6 +27,8 @@ var (
 var (
 	ErrPermanentGap   = fmt.Errorf("%w, and its client has not sent it again", ErrSequenceGap)
 	ErrAppendLost     = fmt.Errorf("%w: a recovery has lost its records", ErrSequenceTooOld)
+	ErrBatchRemoved   = fmt.Errorf("%w: retention or compaction has removed the stored records, which may have been the same", ErrSequenceTooOld)
+	ErrWeakChecksum   = fmt.Errorf("%w: only a CRC-32C of the stored records is left, and it cannot distinguish values that contain their own", ErrSequenceTooOld)
 	ErrAmbiguousRetry = fmt.Errorf("%w: this user stored an equal append before its revocation; send a new event with a higher epoch or sequence", ErrSequenceTooOld)
 )
 

@@ -90,8 +90,18 @@ func (r *Replica) proposeEviction(bound int64) {
 	if r.proposedEviction.index > r.consensus.GetCommitIndex() {
 		return
 	}
+	r.appendEviction(bound)
+}
+
+func (r *Replica) appendEviction(bound int64) {
+	number := r.state.evictions.count
+	for _, entry := range r.consensus.GetUncommittedEntries() {
+		if entry.Kind == entryEviction {
+			number++
+		}
+	}
 	var w wire.Writer
-	w.PutInt(r.state.evictions.count)
+	w.PutInt(number)
 	w.PutInt(bound)
 	entry := raft.Entry{Kind: entryEviction, Data: w.Buffer}
 	entry.Index = r.consensus.Propose(entry)

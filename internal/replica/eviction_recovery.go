@@ -116,9 +116,7 @@ func (r *Replica) restoreScannedProducer(scanned *producer) error {
 // AbandonProducers gives up the gaps of the producer store. It first commits that the evicted producers may continue
 // at a later sequence than the store has. It requires CanPropose.
 func (r *Replica) AbandonProducers(deadline time.Duration, done func(error)) {
-	var w wire.Writer
-	r.state.evictions.dropped.Encode(&w)
-	index := r.consensus.Propose(raft.Entry{Kind: entryDrop, Time: r.host.GetWallTime().UnixMilli(), Data: w.Buffer})
+	index := r.proposeResumption()
 	complete := CompleterFunc(func(outcome Outcome) {
 		if outcome.Err == nil {
 			r.evicted.AbandonGaps()
@@ -127,4 +125,11 @@ func (r *Replica) AbandonProducers(deadline time.Duration, done func(error)) {
 		done(outcome.Err)
 	})
 	r.waiters = append(r.waiters, waiter{index: index, term: r.consensus.GetTerm(), deadline: deadline, isOwnEntry: true, completer: complete})
+}
+
+// proposeResumption returns the index of an entry that raises LastRecovery.Offset to the bound of the evictions.
+func (r *Replica) proposeResumption() uint64 {
+	var w wire.Writer
+	r.state.evictions.dropped.Encode(&w)
+	return r.consensus.Propose(raft.Entry{Kind: entryDrop, Time: r.host.GetWallTime().UnixMilli(), Data: w.Buffer})
 }

@@ -64,12 +64,20 @@ func (r *Replica) verifyRetry(known *producer, index int, p *Proposal) *Outcome 
 		}
 		return nil
 	}
-	hasFingerprint := kafkaCheck(stored.check).getFingerprint() != 0
+	fingerprint, isRemoved := kafkaCheck(stored.check).getFingerprint(), errors.Is(result, ErrSequenceTooOld)
+	mayPrecedeCluster4 := p.Named != nil || fingerprint&batch.HashFlag == 0
 	switch {
-	case result == nil, p.Named != nil, errors.Is(result, ErrDuplicate), errors.Is(result, ErrSequenceTooOld) && hasFingerprint:
+	case mayPrecedeCluster4 && (isRemoved || errors.Is(result, ErrProducerUnavailable)) && r.MayBeLost(stored.offset):
+	case mayPrecedeCluster4 && errors.Is(result, ErrWeakChecksum):
+	case result == nil, p.Named != nil, errors.Is(result, ErrDuplicate), isRemoved && fingerprint != 0:
 		return &Outcome{BaseOffset: stored.offset, IsDuplicate: true}
 	}
 	return &Outcome{Err: result}
+}
+
+// MayBeLost reports whether a recovery before version.Cluster4 may have given up offset. version.Cluster2 records none.
+func (r *Replica) MayBeLost(offset int64) bool {
+	return offset >= r.state.LogStart && (offset < r.state.LastRecovery.Offset || r.state.GetClusterVersion() < version.Cluster3)
 }
 
 // needsComparison reports whether the replicated state alone cannot show that p repeats the append at sequence.
@@ -91,16 +99,23 @@ func (r *Replica) isLost(stored rememberedAppend) bool {
 	})
 }
 
-// CommitLoss commits that the group gives up the records of ranges. It does nothing unless the replica leads at
-// version.Cluster4 or later.
+// CommitLoss commits that the group gives up the records of the sorted ranges. It does nothing unless the replica leads
+// at version.Cluster3 or later.
 func (r *Replica) CommitLoss(ranges []segment.Range, deadline time.Duration, done func(error)) {
-	if len(ranges) == 0 || !r.CanPropose() || r.proposedClusterVersion < version.Cluster4 {
+	if len(ranges) == 0 || !r.CanPropose() || r.proposedClusterVersion < version.Cluster3 {
 		done(nil)
 		return
 	}
-	var w wire.Writer
-	encodeRanges(&w, ranges)
-	index := r.consensus.Propose(raft.Entry{Kind: entryLoss, Data: w.Buffer})
+	var index uint64
+	if r.proposedClusterVersion == version.Cluster3 {
+		// Only this pair of entries raises LastRecovery.Offset at that version.
+		r.appendEviction(ranges[len(ranges)-1].End)
+		index = r.proposeResumption()
+	} else {
+		var w wire.Writer
+		encodeRanges(&w, ranges)
+		index = r.consensus.Propose(raft.Entry{Kind: entryLoss, Data: w.Buffer})
+	}
 	complete := CompleterFunc(func(outcome Outcome) { done(outcome.Err) })
 	r.waiters = append(r.waiters, waiter{index: index, term: r.GetTerm(), deadline: deadline, isOwnEntry: true, completer: complete})
 }

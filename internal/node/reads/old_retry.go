@@ -55,7 +55,7 @@ type retrySearch struct {
 
 // CompareOldRetry compares a Kafka batch that is older than its producer's fingerprints with the log below endOffset.
 // done gets the append's answer: ErrDuplicate if the log has every record, ErrSequenceConflict for other records,
-// ErrSearchUnfinished if the search has advanced, ErrSearchFailed if it cannot, and ErrSequenceTooOld if
+// ErrSearchUnfinished if the search has advanced, ErrSearchFailed if it cannot, and ErrBatchRemoved if
 // the log may have lost a stored batch or part of it. A repeated call continues the search.
 func (s *Service) CompareOldRetry(
 	g *group.Group, retry batch.Batch, comparesTimestamps bool, endOffset int64, deadline time.Duration, done func(error),
@@ -83,7 +83,7 @@ func (s *Service) CompareStoredBatch(
 // before cluster version 4.
 func (s *Service) confirmStoredRetry(g *group.Group, lookup *Lookup, result LookupResult, deadline time.Duration) {
 	s.CompareStoredBatch(g, nil, false, result.Offset, deadline, func(err error) {
-		if errors.Is(err, replica.ErrAppendLost) {
+		if errors.Is(err, replica.ErrAppendLost) || errors.Is(err, replica.ErrSequenceTooOld) && g.MayBeLost(result.Offset) {
 			result.IsDuplicate, result.Err = false, err
 		} else if errors.Is(err, replica.ErrProducerUnavailable) {
 			result.IsDuplicate, result.Err = false, nodeerr.ErrUnavailable
@@ -119,7 +119,7 @@ func (r *retrySearch) readKnownBatch(offset int64) {
 		return
 	}
 	if offset < r.group.GetState().LogStart {
-		r.finishSearch(replica.ErrSequenceTooOld)
+		r.finishWithoutBatch()
 		return
 	}
 	r.readLog(offset, 1, func(part *GroupRead) {
@@ -134,11 +134,32 @@ func (r *retrySearch) readKnownBatch(offset int64) {
 		case r.found != nil:
 			r.compareRecords()
 		case offset < r.group.GetState().CompactionPoint:
-			r.finishSearch(replica.ErrSequenceTooOld)
+			r.finishWithoutBatch()
 		default:
 			r.finishSearch(replica.ErrAppendLost)
 		}
 	})
+}
+
+// finishWithoutBatch reports that the batch at knownOffset was removed, and whether a checksum can stand in for it.
+func (r *retrySearch) finishWithoutBatch() {
+	s, g, answer := r.service, r.group, replica.ErrSequenceTooOld
+	switch {
+	case r.retry == nil || r.retry.GetProducerID() < 0:
+		r.finishSearch(answer)
+	case g.IsClosed || !s.Stores.HasOpenStore(g):
+		r.finishSearch(replica.ErrSearchFailed)
+	default:
+		s.Stores.AcquireStore(g) // as in compareRecords
+		s.Loop.Go(func() {
+			if r.retry.MayEmbedChecksum() {
+				answer = replica.ErrWeakChecksum
+			}
+		}, func() {
+			r.finishSearch(answer)
+			s.Stores.ReleaseStore(g)
+		})
+	}
 }
 
 func (r *retrySearch) finishSearch(answer error) {
@@ -174,7 +195,7 @@ func (r *retrySearch) continueSearch() {
 			r.continueSearch()
 		})
 	case r.matchOffset < minOffset:
-		r.finishSearch(replica.ErrSequenceTooOld)
+		r.finishSearch(replica.ErrBatchRemoved)
 	case r.found == nil:
 		r.readLog(r.matchOffset, 1, func(part *GroupRead) {
 			r.scanChunks(part.Chunks)
@@ -241,7 +262,7 @@ func (r *retrySearch) compareRecords() {
 	isIntact := r.found != nil && int64(r.found.GetRecordCount()) == r.found.GetOffsetCount()
 	isCompacted := r.knownOffset == nil && r.matchOffset < g.GetState().CompactionPoint
 	if isCompacted && !isIntact {
-		r.finishSearch(replica.ErrSequenceTooOld)
+		r.finishSearch(replica.ErrBatchRemoved)
 		return
 	}
 	if g.IsClosed || !s.Stores.HasOpenStore(g) || !isIntact {
@@ -268,7 +289,7 @@ func (r *retrySearch) compareRecords() {
 		switch {
 		case answer == replica.ErrSequenceConflict && isCompacted:
 			// The match may be an abandoned batch whose replacement is gone. After a conflict, clients write the retry again.
-			r.finishSearch(replica.ErrSequenceTooOld)
+			r.finishSearch(replica.ErrBatchRemoved)
 		case answer != replica.ErrDuplicate || r.matchedRecordCount == r.retry.GetRecordCount():
 			r.finishSearch(answer)
 		case r.matchedBatchCount == maxMatchedBatchCount || r.knownOffset != nil:
