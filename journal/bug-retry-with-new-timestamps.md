@@ -10,7 +10,7 @@ batch once, to see whether its resend repeats the timestamps. sarama's does, so 
 sequence to its next send, and a new one to the retry.
 
 **Fix:** That refusal is gone, as are the guesses from a request's version and timeout. Timestamps are compared only for
-Java, librdkafka, franz-go before 1.22, and an unidentified library with franz-go's default client ID. For any other
+Java, librdkafka, franz-go before 1.22, and an unidentified library with franz-go's default client ID or encoding. For any other
 client, equal keys, values and headers at a used sequence are a retry, as in 0.3.0.
 
 A first version also trusted that client ID after an ApiVersions request without a name. franz-go sends one after two

@@ -13,13 +13,18 @@ Two wider attempts wrote retries twice. Comparing timestamps for all flexible Pr
 own client takes the time for each attempt. Refusing a batch once, to see whether its resend repeats the timestamps,
 [failed for KafkaJS and sarama](bug-retry-with-new-timestamps.md).
 
-**What remains:** The event is still dropped for KafkaJS, and for franz-go before 1.22 with its own client ID on a
-connection where it does not name itself `kgo`, or with any client ID after its fallback to ApiVersions version 0.
-Such an event has the same bytes as the retry of a client that takes the
-time again, so a server must either drop the one or write the other twice. Retries are far more common.
+A later fix recognizes franz-go under any name, also after its fallback to ApiVersions version 0: its batches have leader
+epoch -1 in a flexible Produce version. sarama and KafkaJS send 0. The audit's own client imitates those two, so it now sends 0 too.
 
-**Cost:** If a producer is recognized only on some connections, its retry may read the stored batch.
+**What remains:** The event is still dropped for KafkaJS, and for a renamed franz-go that is pinned below Produce version 9.
+KafkaJS rewinds its sequence after every failed request, and takes the time when it encodes one. Its new event therefore has the
+same bytes as its retry, on the same kind of connection, and no server can handle both. Writing both would duplicate records at ordinary
+leader changes. Refusing both would block the producer for as long as it sends that value. Dropping leaves a record with the
+same key, value and headers at the acknowledged offset, and one stored record for the one acknowledgement; only its timestamp is the failed send's.
 
-**Test:** `TestTimestampsAreStableOnlyForKnownClients`,
+**Cost:** If a producer is recognized only on some connections, its retry may read the stored batch. An unidentified client with
+franz-go's encoding must repeat its timestamps.
+
+**Test:** `TestTimestampsAreStableOnlyForKnownClients`, `TestFranzGoWithItsOwnClientIDHasStableTimestamps`,
 `TestStableTimestampsAreComparedWithABatchOfAnUnclassifiedConnection`. Expected failure:
 `TestEqualEventWithoutStableTimestampsIsWritten`.

@@ -39,6 +39,7 @@ var appendErrors = []errorMapping{
 	{replica.ErrSequenceGap, kerr.NotEnoughReplicas},
 	{replica.ErrSequenceReused, kerr.NotEnoughReplicas},
 	{replica.ErrSequenceConflict, kerr.OutOfOrderSequenceNumber},
+	{replica.ErrBatchRemoved, kerr.RequestTimedOut}, // A final error would report stored records as unwritten.
 	{replica.ErrSequenceTooOld, kerr.InvalidRecord},
 	{replica.ErrProducerLoading, kerr.NotEnoughReplicas},
 	{replica.ErrProducerUnavailable, kerr.NotEnoughReplicas},

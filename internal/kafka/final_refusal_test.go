@@ -8,7 +8,9 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"pacelog/internal/batch"
 	"pacelog/internal/node"
+	"pacelog/internal/replica"
 )
 
 func buildSequencedBatch(t *testing.T, sequence int32, valueBytes int) []byte {
@@ -90,4 +92,29 @@ func TestStoredBatchAboveTheSizeLimitIsAcknowledged(t *testing.T) {
 	response := h.connect().produce(newProduce(11, "small", 0, buildSequencedBatch(t, 0, 2000)))
 	requireCode(t, nil, response.ErrorCode)
 	require.EqualValues(t, 7, response.BaseOffset)
+}
+
+func TestFranzGoWithItsOwnClientIDHasStableTimestamps(t *testing.T) {
+	h := startHarness(t)
+	held := h.node.holdAppends()
+	for _, request := range []*kmsg.ApiVersionsRequest{nil, {Version: 0}, {Version: 3, ClientSoftwareName: "gateway", ClientSoftwareVersion: "1"}} {
+		c := h.connect()
+		if request != nil {
+			exchange[*kmsg.ApiVersionsResponse](c, request)
+		}
+		for leaderEpoch, isStable := range map[int32]bool{-1: true, 0: false} {
+			data := batch.Batch(buildBatch(10))
+			data.SetPosition(0, leaderEpoch)
+			_, err := c.Write(kmsg.NewRequestFormatter(kmsg.FormatterClientID("gateway")).AppendRequest(nil, newProduce(11, testTopic, 0, data), 0))
+			require.NoError(t, err)
+			appended := <-held
+			h.node.commit(appended)
+			require.Equal(t, isStable, appended.Fingerprint.HasStableTimestamps, "leader epoch %d after %+v", leaderEpoch, request)
+		}
+	}
+}
+
+func TestRetryOfARemovedBatchHasAnUnknownOutcome(t *testing.T) {
+	requireCode(t, kerr.RequestTimedOut, getAppendErrorCode(replica.ErrBatchRemoved))
+	requireCode(t, kerr.InvalidRecord, getAppendErrorCode(replica.ErrAppendLost))
 }

@@ -195,7 +195,7 @@ func (c *connection) queueAppend(p *produce, partition *producePartition, topic 
 	default:
 		c.refused.recordAdmission(partition)
 	}
-	fingerprint.HasStableTimestamps = p.hasStableTimestamps()
+	fingerprint.HasStableTimestamps = p.hasStableTimestamps(partition.records)
 	p.pendingCount.Add(1)
 	c.pendingAppends = append(c.pendingAppends, &node.AppendRequest{
 		Group:            partition.group,

@@ -66,10 +66,12 @@ const franzGoClientID = "kgo"
 
 // hasStableTimestamps reports whether the client is known to repeat the timestamps in a retry. Any other may take the
 // time again, as sarama and KafkaJS do. Their retry must not even be refused: KafkaJS may then renumber it.
-func (p *produce) hasStableTimestamps() bool {
+func (p *produce) hasStableTimestamps(sent batch.Batch) bool {
 	c := p.connection
+	// No option of franz-go changes its leader epoch of -1. sarama and KafkaJS send 0.
+	hasFranzGoEncoding := p.header.version >= 9 && sent.GetLeaderEpoch() == -1
 	// Any version of franz-go omits its name after two connection resets, and its application may build the batches.
-	mayBeOldFranzGo := c.library == "" && p.clientID == franzGoClientID && !c.omitsSoftwareName
+	mayBeOldFranzGo := c.library == "" && (hasFranzGoEncoding || p.clientID == franzGoClientID && !c.omitsSoftwareName)
 	return c.library == Java || c.library == Librdkafka || c.reusesSequences || mayBeOldFranzGo
 }
 

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -64,8 +65,8 @@ func (p *batchProducer) requestProducerID() {
 
 func encodeBatch(producerID int64, sequence int32, records []kmsg.Record) []byte {
 	const lengthEnd, checksumStart, checksumEnd = 12, 17, 21
-	now := time.Now().UnixMilli()
-	batch := kmsg.RecordBatch{Magic: 2, PartitionLeaderEpoch: -1, FirstTimestamp: now, MaxTimestamp: now, ProducerID: producerID,
+	now := time.Now().UnixMilli() // Like sarama and KafkaJS, each attempt has a new time and leader epoch 0.
+	batch := kmsg.RecordBatch{Magic: 2, FirstTimestamp: now, MaxTimestamp: now, ProducerID: producerID,
 		FirstSequence: sequence, NumRecords: int32(len(records)), LastOffsetDelta: int32(len(records) - 1)}
 	if producerID < 0 {
 		batch.ProducerEpoch, batch.FirstSequence = -1, -1
@@ -81,6 +82,9 @@ func encodeBatch(producerID int64, sequence int32, records []kmsg.Record) []byte
 	return encoded
 }
 
+// errBatchRemoved is an unknown outcome that no further attempt resolves.
+var errBatchRemoved = fmt.Errorf("the stored batch was removed: %w", kerr.RequestTimedOut)
+
 // sendEncoded sends one request. After an error, the next one goes to another node.
 func (p *batchProducer) sendEncoded(batch []byte) (offset int64, err error) {
 	request := kmsg.NewPtrProduceRequest() // The client sets its acks.
@@ -93,6 +97,9 @@ func (p *batchProducer) sendEncoded(batch []byte) (offset int64, err error) {
 		result := response.Topics[0].Partitions[0]
 		if err = kerr.ErrorForCode(result.ErrorCode); err == nil {
 			return result.BaseOffset, nil
+		}
+		if errors.Is(err, kerr.RequestTimedOut) && result.ErrorMessage != nil && strings.Contains(*result.ErrorMessage, "retention or compaction has removed") {
+			err = errBatchRemoved
 		}
 	}
 	p.pickBroker()
@@ -130,7 +137,7 @@ func (p *batchProducer) repeatUntilFinal(send func() (int64, error)) (offset int
 	for {
 		offset, err = send()
 		code, isCode := errors.AsType[*kerr.Error](err)
-		if err == nil || isCode && !code.Retriable || !sleepUnlessDone(p.readContext, 30*time.Millisecond) {
+		if err == nil || isCode && !code.Retriable || errors.Is(err, errBatchRemoved) || !sleepUnlessDone(p.readContext, 30*time.Millisecond) {
 			return offset, err
 		}
 	}
@@ -176,7 +183,7 @@ func (w *workload) runIdempotentBatchProducer(name string, group Group) {
 				receiver, processID = p.brokerNode, p.brokerNode.processID.Load()
 				return p.sendAttempt(repeated)
 			})
-			if age >= rememberedCount && errors.Is(err, kerr.InvalidRecord) {
+			if age >= rememberedCount && errors.Is(err, errBatchRemoved) {
 				w.requireMissingRecord(repeated, receiver, processID)
 				w.requireDeletedOrCompacted(repeated)
 				break
