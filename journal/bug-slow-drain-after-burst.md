@@ -8,6 +8,11 @@ limit of 85. At a load average of 200, three runs did not drain at all. With 150
 **Cause.** The budgets still add up to more than the runtime's limit, and for 20 s up to 19 collections ran per second. The burst also has about 470,000
 pairs of producer and group, and the default memory holds 220,000. Evictions and lookups then take disk time from appends.
 
+**Profile on a quiet host.** Two runs drained after about 95 and 105 s, with no leader change and a peak RSS of 444 MiB. About 35 s into the second,
+one node held 269 MiB: 48 of peer frames, 47 of producers, 42 of batch copies, 36 of request buffers and 23 of refusal state (`recordRefusal`,
+`keepRefusedTurn`). It collected four times a second, and no append waited for memory in three samples. The WAL wrote 7.3 MB/s before the first eviction and 7.1 in the
+next 35 s, on a disk of 12 MiB/s. So evictions alone do not explain the drain time.
+
 **Failed attempt.** Far above the memory ceiling, the pool for backlogged appends shrank to 8 MiB instead of 48. Requests then stayed unread until
 their clients reconnected and sent them again. Connections reached their limit, and 200,000 appends were never acknowledged. That was one run, on a busier host.
 
