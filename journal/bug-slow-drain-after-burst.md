@@ -13,6 +13,10 @@ one node held 269 MiB: 48 of peer frames, 47 of producers, 42 of batch copies, 3
 `keepRefusedTurn`). It collected four times a second, and no append waited for memory in three samples. The WAL wrote 7.3 MB/s before the first eviction and 7.1 in the
 next 35 s, on a disk of 12 MiB/s. So evictions alone do not explain the drain time.
 
+**Wrong guess.** On a quiet host, collection does not set the drain time. In one run with `GOMEMLIMIT=1200MiB`, the node collected 12 times in 70 s instead of 210,
+and CPU per append halved, but the backlog drained after about 100 s. Each disk wrote about 865 MiB in all three runs, which takes 72 s. A lead that
+was not followed: in the profiled run, one node counted 1,014,402 refusals for 131,842 appends.
+
 **Failed attempt.** Far above the memory ceiling, the pool for backlogged appends shrank to 8 MiB instead of 48. Requests then stayed unread until
 their clients reconnected and sent them again. Connections reached their limit, and 200,000 appends were never acknowledged. That was one run, on a busier host.
 
