@@ -6,12 +6,14 @@
 
 **Cause:** A short label counted only beside a known label for the name, and a numbered one never.
 
-**Fix:** A row without digits whose password is such a label is a possible header, as is a numbered password label
-beside a name label. This remains a list of words, because CSV does not mark headers.
+**Fix:** A CSV row without digits is a possible header if its password is up to 24 characters of plain words, in any script.
+So is any row whose password is a label such as `secret` or `api-key`, a numbered password label beside a name label, and a
+first row without digits that other rows follow. The first attempt, a list of words, left out `secret` to accept
+`alice,secret`, which nothing tells from a header.
 
-**Cost:** A real user with such a password is treated as a possible header too.
+**Cost:** A real user with such a password must be given as JSON Lines.
 
-**Test:** `TestShortAndNumberedPasswordLabelsArePossibleHeaders`.
+**Test:** `TestShortAndNumberedPasswordLabelsArePossibleHeaders`, `TestLaterRowWithASecretLabelIsAPossibleHeader`,
+`TestFirstRowWithoutADigitNeedsAHeader`.
 
-**Limit:** `truck,secret` still becomes a login. Nothing tells it from `alice,secret`, which is accepted on purpose.
-`TestLaterRowWithASecretLabelIsAPossibleHeader` is an expected failure.
+**Limit:** CSV does not mark headers, so an unknown label with a digit or a hyphen still counts as a password.

@@ -93,13 +93,13 @@ func TestReadLogins(t *testing.T) {
 	}
 	for content, message := range map[string]string{
 		"":                         "lists no user",
-		"a,secret\n\na,secret":     "line 3 repeats the user of line 1",
+		"a,secret1\n\na,secret1":   "line 3 repeats the user of line 1",
 		"a,secret,admin":           "line 1 does not have exactly two",
 		"a secret":                 "line 1 does not have exactly two",
 		"a, secret":                "line 1 has spaces around the password",
 		"password,name\nsecret,a":  "line 1 looks like a header",
-		"a,secret\nsecret!,b":      "line 2 has an invalid name",
-		"a,secret\nb,":             "line 2 needs a password",
+		"a,secret1\nsecret!,b":     "line 2 has an invalid name",
+		"a,secret1\nb,":            "line 2 needs a password",
 		`{"name":"a","secret":"x"`: "line 1 is not a JSON object",
 	} {
 		_, err := readLogins(strings.NewReader(content))

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -24,7 +23,7 @@ func readLogins(input io.Reader) ([]api.Login, error) {
 		line, err := lines.readLine()
 		if err == io.EOF && len(logins) == 0 {
 			return nil, errors.New("the file lists no user")
-		} else if err == io.EOF && isFirstRowAmbiguous && slices.ContainsFunc(logins, hasDigit) {
+		} else if err == io.EOF && isFirstRowAmbiguous && len(logins) > 1 {
 			return nil, fmt.Errorf("line %d may be a header or a user; replace a header with name,password, or add that line above a user", nameLines[logins[0].Name])
 		} else if err == io.EOF {
 			return logins, nil

@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"pacelog/internal/api"
 )
@@ -13,13 +14,20 @@ import (
 const (
 	digits         = "0123456789"
 	passwordLabels = `pass ?words?|passwd|passphrase|passwort|kennwort|mot de passe|contraseña|senha|wachtwoord|lösenord|hasło|пароль|密码|パスワード`
+	labelWord      = `((\p{Lu}?\p{Ll}{2,}){1,3}|\p{Lu}+|[\p{Lo}\p{Lm}\p{M}]+)`
+	// maxLabelLength, in characters, is below the length of a generated password.
+	maxLabelLength = 24
 )
 
 var (
 	nameLabelPattern = regexp.MustCompile(
 		`(?i)^(\D*(name|[ _.-]id)|(user|login|account|device|client|principal|identity|serial|e-?mail|benutzer|utilisateur|usuario|nom|nombre)(s|id)?|u?id)$`)
 	passwordLabelPattern = regexp.MustCompile(`(?i)^(` + passwordLabels + `)$`)
-	shortLabelPattern    = regexp.MustCompile(`(?i)^(pass|pwd?|passcode|token|key|pin|credentials?)$`)
+	// wordsPattern matches a label in any language. A hyphen indicates a passphrase instead.
+	wordsPattern = regexp.MustCompile(`^\(?` + labelWord + `([ _./(]+` + labelWord + `)*[ .)*:]*$`)
+	// explicitLabelPattern is evidence even in a row with digits.
+	explicitLabelPattern = regexp.MustCompile(`(?i)^(((api|access|auth|client|secret|shared)[ _-]?)?(secret|token|key)|pass|pwd?|passcode|pin|credentials?|(` +
+		passwordLabels + `|secret|token|key|pin) ?\(.*\))$`)
 	// secretLabelPattern also matches weak passwords, so it is evidence only beside a name label.
 	secretLabelPattern = regexp.MustCompile(`(?i)^\D*(` + passwordLabels + `|pass|pwd?|secret|token|key|pin|code|credentials?)([ _*:(].*)?$`)
 	totalLabelPattern  = regexp.MustCompile(`(?i)^((sub)?totals?|sum|count|rows)$`)
@@ -36,7 +44,9 @@ func isPossibleHeader(row api.Login, isFirstRow bool) bool {
 		return true
 	case nameLabelPattern.MatchString(row.Name) && passwordLabelPattern.MatchString(strings.TrimRight(row.Password, digits)):
 		return true
-	case shortLabelPattern.MatchString(row.Password) && !hasDigit(row):
+	case explicitLabelPattern.MatchString(row.Password):
+		return true
+	case !hasDigit(row) && utf8.RuneCountInString(row.Password) <= maxLabelLength && wordsPattern.MatchString(row.Password):
 		return true
 	case passwordLabelPattern.MatchString(row.Password):
 		return isFirstRow || !hasDigit(row)

@@ -1,17 +1,23 @@
 package cli
 
 import (
-	"errors"
+	"strings"
 	"testing"
 
-	"pacelog/internal/api"
-	"pacelog/internal/expectedtest"
+	"github.com/stretchr/testify/assert"
 )
 
 func TestLaterRowWithASecretLabelIsAPossibleHeader(t *testing.T) {
-	var err error
-	if !isPossibleHeader(api.Login{Name: "truck", Password: "secret"}, false) {
-		err = errors.New("the header row truck,secret becomes a login")
+	for _, row := range []string{
+		"truck,secret", "Ajoneuvo;Salasana", "VIN,API KEY", "vehicle,sharedSecret", "depot,initial_password", "plate,Geheimes Wort*", "car,암호",
+		"truck,api-key", "Truck,Password (at least 8 characters)", "Trucks2027,Secret",
+	} {
+		_, err := readLogins(strings.NewReader("name,password\n" + firstUserRow + row + "\n" + secondUserRow))
+		assert.ErrorContains(t, err, "line 3 looks like a header", row)
 	}
-	expectedtest.RequireFailure(t, err, "becomes a login")
+}
+
+func TestFirstRowWithoutADigitNeedsAHeader(t *testing.T) {
+	_, err := readLogins(strings.NewReader("depot,log-in-phrase\nhamburg,correct-horse-battery\n"))
+	assert.ErrorContains(t, err, "line 1 may be a header or a user")
 }

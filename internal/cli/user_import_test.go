@@ -30,7 +30,7 @@ func TestImportRefusesARowThatMayNotBeAUser(t *testing.T) {
 		assert.ErrorContains(t, err, "line 3 looks like a", row)
 	}
 	for content, message := range map[string]string{
-		"\nAjoneuvo,Salasana\n" + firstUserRow:                "line 2 may be a header or a user",
+		"\nAjoneuvo,Salasana\n" + firstUserRow:                "line 2 looks like a header",
 		"Exported,2027-01-08\nname,password\n" + firstUserRow: "line 1 may be a title",
 	} {
 		_, err := readLogins(strings.NewReader(content))
@@ -40,8 +40,8 @@ func TestImportRefusesARowThatMayNotBeAUser(t *testing.T) {
 
 func TestImportAcceptsUsersThatResembleAHeader(t *testing.T) {
 	for _, content := range []string{
-		"alice,secret\nbob,wonderland\n",
-		"name,password\nalice,secret\n" + firstUserRow,
+		"name,password\nalice,correct-horse-battery\nbob,ZkvQxwLmPtRc\n",
+		"name,password\nalice,QWKDJFHGNVMCXZLAPSOEIRUTYB\n" + firstUserRow,
 		"truck-1,test-password\ntruck-2,password\n",
 		`{"name":"device","password":"secret"}` + "\n" + firstUserRow,
 	} {
