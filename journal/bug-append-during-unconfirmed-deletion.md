@@ -5,14 +5,21 @@
 **Symptom:** Two cut-off voters acknowledged appends for 20 s after the other nodes had begun to answer 404 for the
 topic.
 
-**Cause:** The topic counted as absent from the commit of its deletion, not from the confirmation.
+**Cause:** The deletion committed although a group's majority could not learn of it, and the topic counted as absent from
+that commit on.
 
-**Fix:** Partial. Until the confirmation, a lookup of the name fails without saying that the topic is absent, so these
-appends precede the end of the deletion. Voters also learn of it from any peer. Lists of topics omit it already, and a
-majority without any informed peer still acknowledges appends that the deletion then removes: it cannot tell the
-deletion from an outage of the metadata group, during which it must commit.
+**Fix:** The metadata leader first calls every node. It refuses the deletion if a majority of one of the topic's groups
+does not answer, unless all of those nodes refuse connections. Nodes that are being decommissioned do not count. Until a
+committed deletion is confirmed, a lookup of the name fails without saying that the topic is absent; that alone, the first
+attempt, left the appends lost.
 
-**Cost:** Clients of that name retry until the deletion is confirmed.
+**Cost:** A deletion takes another round trip, or up to 2 s while a node fails. A topic whose majority has lost power can
+be deleted only after `group recover` or `node decommission`.
 
-**Test:** `TestTopicIsNotAbsentBeforeItsDeletionIsConfirmed`. `TestUnconfirmedDeletionDiscardsNoLaterAppend` is an
-expected failure.
+**Open:** A majority that was stopped during the deletion and starts behind a partition still acknowledges appends, as does
+one behind a rejecting firewall, or one that is cut off between the calls and the commit. The command then reports an unknown
+outcome. Such a majority observes the same as in an outage of the metadata group, during which it must commit. A final entry
+in each group before the deletion would close this, but no topic with a stopped majority could then be deleted.
+
+**Test:** `TestUnconfirmedDeletionDiscardsNoLaterAppend`, `TestTopicIsNotAbsentBeforeItsDeletionIsConfirmed`.
+`TestMajorityThatStartsBehindAPartitionTakesNoAppendToADeletedTopic` is an expected failure.

@@ -16,3 +16,8 @@ and served unconfirmed if the missing nodes have stopped.
 
 **Test:** `TestUnconfirmedTopicHasNoDescriptionAndNoMinOffset`. `TestIsolatedNodeServesNoDeletedTopic` is an expected
 failure, as is `TestIsolatedNodeServesAnAppliedMinOffset` for that refusal.
+
+**Why both stay:** An isolated node has one state whether or not the topic was recreated, so it must give one answer.
+`TestIsolatedNodeServesAnAppliedMinOffset` demands records where a recreation would make them a wrong answer to a read of
+one's own write, so the refusal stays. `TestIsolatedNodeServesNoDeletedTopic` demands a refusal where
+`TestLocalReadsNeedNoLeader` demands records. A plain local read may be of any age, so the records stay.

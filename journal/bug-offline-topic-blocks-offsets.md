@@ -10,19 +10,19 @@ librdkafka consumer did not start.
 clients retry the whole request.
 
 **Fix:** If every missing node has stopped and the running ones have compared their catalogs, such a topic needs no
-confirmation, as in HTTP. While a node is silent, it takes the commits that continue its stored offset: neither the
-offset nor the leader epoch falls, and the commit comes from a member, names an epoch, or repeats the offset.
+confirmation, as in HTTP. For silent nodes, a deleted topic's name now stays reserved until a majority of each group of
+the offsets topic knows of the deletion. A coordinator therefore asks its own group's voters: if a majority has no newer
+catalog, no topic has been recreated, and it serves every commit and fetch.
 
-**Open:** While a node is silent, the coordinator refuses that topic's other commits, and any OffsetFetch that includes
-its stored offset. So a consumer that starts or rebalances then still waits for all its topics. The coordinator sees the
-same in a power loss as in a partition whose other side has recreated the topic, and every answer is wrong in one of
-them: the stored offset skips the successor's first records, and -1 resets a consumer of the surviving topic. An error
-for one partition does not help, since the Java consumer then retries or fails the whole request.
+**Failed attempt:** The first rule for silent nodes took the commits that continued the stored offset, and refused
+OffsetFetch. A starting consumer then waited for all its topics, and a commit for a successor behind a partition was
+acknowledged and later read -1.
 
-**Cost:** A recreation that only the stopped nodes knew of is missed. If a consumer reaches both sides of a partition and
-follows a recreation, a commit that looks like a continuation is acknowledged, and later reads -1. A refusal would have
-left -1 too, and the offset is never served for the successor.
+**Cost:** While a group of the offsets topic lacks a majority, a deletion has an unknown outcome and its name stays
+reserved. A metadata leader of 0.3.0 does not wait for that, so while a peer is known to run 0.3.0 and a node is silent, the
+offsets of an offline topic are refused retriably.
 
 **Tests:** `TestOfflineTopicKeepsItsOffsetsWhileTheMissingNodesAreStopped`,
-`TestRunningConsumerCommitsAnOfflineTopicWhileANodeIsSilent`. Expected failures:
-`TestStartingConsumerFetchesAnOfflineTopicsOffsetWhileANodeIsSilent`, `TestCommitSurvivesARecreationBehindAPartition`.
+`TestRunningConsumerCommitsAnOfflineTopicWhileANodeIsSilent`,
+`TestStartingConsumerFetchesAnOfflineTopicsOffsetWhileANodeIsSilent`, `TestCommitSurvivesARecreationBehindAPartition`,
+`TestNameStaysReservedWhileACoordinatorIsCutOff`, `TestTopicNamesNeedAMajorityWithoutANewerCatalog`.

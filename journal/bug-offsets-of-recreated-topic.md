@@ -11,8 +11,8 @@ acknowledged a commit that later read -1.
 metadata leader, so they work while the metadata group is down. An unknown partition needs a confirmed catalog. Anything
 unconfirmed gets `COORDINATOR_LOAD_IN_PROGRESS`.
 
-**Cost:** Each such request takes another quorum round and up to 5 ms of batching. A topic without any leader takes
-[only some commits](bug-offline-topic-blocks-offsets.md) while the metadata group is down too.
+**Cost:** Each such request takes another quorum round and up to 5 ms of batching. A topic without any leader is
+[confirmed by the coordinator's group](bug-offline-topic-blocks-offsets.md) while the metadata group is down too.
 
 **Test:** `TestOffsetsNeedAConfirmedTopic`.
 

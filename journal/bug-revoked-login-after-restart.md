@@ -16,3 +16,6 @@ nodes have is therefore still missed.
 is recovered.
 
 **Test:** `TestStartingNodeLearnsOfARevocationWithoutAMetadataLeader`, `TestNodeThatStartedIsolatedAdmitsOnlyDiagnosis`.
+
+**Why the cost stays:** A node that starts among silent peers observes the same after their power loss as behind a
+partition whose other side has revoked a user. Any login that it admits in the first case, it admits in the second.

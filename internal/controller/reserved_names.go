@@ -20,8 +20,8 @@ type Deletion struct {
 	Name string `json:"name"`
 	// Group stands for all of the topic's groups, because one catalog entry deletes them.
 	Group ids.Group `json:"group"`
-	// VoterSets holds the distinct placements and memberships of the groups, which differ during a move. Each side
-	// of a joint membership is a set, because either may become the whole.
+	// VoterSets holds the distinct placements and memberships of its groups and those of the offsets topic, which
+	// differ during a move. Each side of a joint membership is a set, because either may become the whole.
 	VoterSets [][]ids.Node `json:"voter_sets"`
 	// The remaining fields are zero if release 0.3.0 deleted the topic.
 	TopicID [16]byte `json:"topic_id,omitzero"`
@@ -31,7 +31,12 @@ type Deletion struct {
 
 // NewDeletion records what catalog is about to forget of an existing topic.
 func NewDeletion(catalog *Catalog, view View, name string) Deletion {
-	groups := catalog.Topics[name].Groups
+	topicGroups := catalog.Topics[name].Groups
+	groups := topicGroups
+	// A coordinator that is cut off with a majority of its group would take the successor's commits for this topic's.
+	if offsets := catalog.Topics[OffsetsTopic]; offsets != nil {
+		groups = slices.Concat(topicGroups, offsets.Groups)
+	}
 	var sets [][]ids.Node
 	for _, id := range groups {
 		for _, voters := range append(listVoterSides(view.GetGroup(id)), catalog.Groups[id].Voters) {
@@ -52,7 +57,7 @@ func NewDeletion(catalog *Catalog, view View, name string) Deletion {
 	slices.SortFunc(sets, slices.Compare)
 	return Deletion{
 		Name: name, Group: groups[0], VoterSets: slices.CompactFunc(sets, slices.Equal),
-		TopicID: catalog.Topics[name].ID, Incarnations: getVoterIncarnations(catalog, view, groups),
+		TopicID: catalog.Topics[name].ID, Incarnations: getVoterIncarnations(catalog, view, topicGroups),
 	}
 }
 

@@ -104,6 +104,8 @@ func (n *fakeNode) GetLatestClusterTime() time.Time {
 	return time.Now().Add(-time.Duration(n.clockError.Load()))
 }
 
+func (n *fakeNode) ConfirmTopicNames(_ ids.Group, done func(bool)) { done(false) }
+
 func (n *fakeNode) ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(node.TopicConfirmation)) {
 	if isUrgent && len(topics) == 0 { // The real node waits for nothing.
 		done(node.TopicConfirmation{})

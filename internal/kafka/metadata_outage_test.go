@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"maps"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -29,9 +30,10 @@ func (n outageNode) GetGroupView(id ids.Group) controller.GroupView {
 	return n.fakeNode.GetGroupView(id)
 }
 
-func startOutageHarness(t *testing.T) (h *harness, hasSilentPeer *atomic.Bool) {
+func startOutageHarness(t *testing.T, options ...func(*fakeNode, *Config)) (h *harness, hasSilentPeer *atomic.Bool) {
 	hasSilentPeer = new(atomic.Bool)
-	h = startHarness(t, func(n *fakeNode, config *Config) { config.Node = outageNode{n, hasSilentPeer} })
+	setNode := func(n *fakeNode, config *Config) { config.Node = outageNode{n, hasSilentPeer} }
+	h = startHarness(t, slices.Insert(options, 0, setNode)...)
 	h.createTopic("healthy", 1, nil)
 	h.node.onlyConfirmedID.Store(&h.node.GetCatalog().Topics["healthy"].ID)
 	return h, hasSilentPeer

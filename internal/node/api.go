@@ -140,6 +140,10 @@ func (n *Node) ConfirmTopics(topics []*controller.Topic, isUrgent bool, done fun
 	n.metadata.ConfirmTopics(topics, isUrgent, done)
 }
 
+func (n *Node) ConfirmTopicNames(offsetsGroup ids.Group, done func(isConfirmed bool)) {
+	n.metadata.ConfirmTopicNames(offsetsGroup, done)
+}
+
 func (n *Node) Execute(command controller.Command, timeout time.Duration, done func(error)) {
 	n.metadata.Execute(command, timeout, done)
 }

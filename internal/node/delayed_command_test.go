@@ -183,7 +183,13 @@ func TestDeletionWhoseNameStaysReservedHasAnUnknownOutcome(t *testing.T) {
 	leader, _, _ := s.getMetadataRoles()
 	var replies []func([]byte)
 	for _, m := range s.members {
-		m.node.HandleCalls("node.confirm-deletion", func(_ []byte, reply func([]byte)) { replies = append(replies, reply) })
+		m.node.HandleCalls("node.confirm-deletion", func(payload []byte, reply func([]byte)) {
+			if isProbe := len(payload) == 0; isProbe {
+				reply(nil)
+			} else {
+				replies = append(replies, reply)
+			}
+		})
 	}
 	var result error
 	leader.node.Execute(topicDeletion, time.Minute, func(err error) { result = err })

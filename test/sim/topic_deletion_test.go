@@ -18,13 +18,8 @@ var (
 
 func TestDeletionIsNotConfirmedWhileAGroupCanCommit(t *testing.T) {
 	runScenario(t, 7, 3, func(s *scenario) {
-		metadataLeader := s.moveMetadataLeaderFromReplicas()
-		heal := s.isolateServers(s.leader, s.followers[0])
-		s.scheduler.RunFor(3 * time.Second)
-		err := s.executeOn(metadataLeader, deleteCommand)
+		metadataLeader, heal := s.deleteTopicOfStoppedMajority()
 		require.True(t, s.awaitLeader().getReplica(dataGroup).CanPropose())
-		require.ErrorIs(t, err, node.ErrOutcomeUnknown)
-		require.ErrorContains(t, err, "is deleted, but nodes")
 
 		s.scheduler.RunFor(10 * time.Second)
 		require.ErrorContains(t, s.executeOn(metadataLeader, createCommand), "may still acknowledge appends")

@@ -65,6 +65,7 @@ type Node interface {
 	GetClusterTime() time.Time
 	GetLatestClusterTime() time.Time
 	ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(node.TopicConfirmation))
+	ConfirmTopicNames(offsetsGroup ids.Group, done func(isConfirmed bool))
 	IsIsolated() bool
 	WatchTopology() (uint64, <-chan struct{})
 	Append(requests ...*node.AppendRequest)

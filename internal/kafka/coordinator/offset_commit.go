@@ -12,7 +12,6 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
-	"pacelog/internal/node"
 )
 
 // requestedCommit is one partition of an OffsetCommit request.
@@ -65,7 +64,7 @@ func findLogGroup(catalog *controller.Catalog, key topicPartition) ids.Group {
 }
 
 // resolveCommits returns the offsets to store, and sets the code of the other commits. It releases the mutex meanwhile.
-func (s *shard) resolveCommits(ctx context.Context, request *kmsg.OffsetCommitRequest, commits []requestedCommit) map[topicPartition]committedOffset {
+func (s *shard) resolveCommits(ctx context.Context, commits []requestedCommit) map[topicPartition]committedOffset {
 	s.mutex.Unlock()
 	keys := make([]topicPartition, len(commits))
 	for index, requested := range commits {
@@ -79,9 +78,6 @@ func (s *shard) resolveCommits(ctx context.Context, request *kmsg.OffsetCommitRe
 	for _, requested := range commits {
 		requested.offset.commitMillis = now
 		requested.offset.logGroup, *requested.code = resolvePartition(catalog, confirmation, requested.key)
-		if *requested.code != 0 && s.acceptsUnconfirmedCommit(catalog, request, requested) {
-			requested.offset.logGroup, *requested.code = findLogGroup(catalog, requested.key), 0
-		}
 		if *requested.code == 0 {
 			offsets[requested.key] = requested.offset
 		}
@@ -89,29 +85,12 @@ func (s *shard) resolveCommits(ctx context.Context, request *kmsg.OffsetCommitRe
 	return offsets
 }
 
-// acceptsUnconfirmedCommit reports whether requested continues the stored offset of a topic that no leader can confirm.
-// A refusal would stop the consumer's other topics. The offset keeps its log group, so no successor of the topic gets it.
-func (s *shard) acceptsUnconfirmedCommit(catalog *controller.Catalog, request *kmsg.OffsetCommitRequest, requested requestedCommit) bool {
-	g, logGroup := s.groups[request.Group], findLogGroup(catalog, requested.key)
-	if g == nil || logGroup == 0 || !node.IsTopicUnconfirmable(s.node, catalog.Topics[requested.key.topic]) {
-		return false
-	}
-	stored, next := g.offsets[requested.key], requested.offset
-	hasEpoch := next.leaderEpoch > 0
-	// A successor's offsets and leader epochs start again.
-	if stored.logGroup != logGroup || next.offset < stored.offset || hasEpoch && next.leaderEpoch < stored.leaderEpoch {
-		return false
-	}
-	// A consumer got its position before the outage, since OffsetFetch is refused. A tool sets offsets without reading.
-	return request.Generation >= 0 || hasEpoch || next.offset == stored.offset
-}
-
 func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequest, commits []requestedCommit) int16 {
 	s, code := c.lockShard(ctx, request.Group)
 	if code != 0 {
 		return code
 	}
-	offsets := s.resolveCommits(ctx, request, commits)
+	offsets := s.resolveCommits(ctx, commits)
 	if len(offsets) == 0 || s.ctx.Err() != nil {
 		s.mutex.Unlock()
 		return kerr.NotCoordinator.Code // without offsets, every commit has its own code

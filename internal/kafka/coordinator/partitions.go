@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
@@ -34,8 +35,13 @@ func (s *shard) confirmPartitions(ctx context.Context, keys []topicPartition) (c
 		confirmTopics(slices.Collect(maps.Values(topics)))
 		// Clients commit and fetch all their topics together, so an offline one would stop the others.
 		confirmedIDs := map[[16]byte]bool{}
+		areNamesConfirmed := sync.OnceValue(func() bool {
+			isConfirmed, _ := node.Await(ctx, func(done func(bool)) { s.node.ConfirmTopicNames(s.logGroup, done) })
+			return isConfirmed
+		})
 		for _, topic := range topics {
-			confirmedIDs[topic.ID] = confirmation.ConfirmedIDs[topic.ID] || !node.MayTopicBeOutdated(s.node, topic)
+			confirmedIDs[topic.ID] = confirmation.ConfirmedIDs[topic.ID] || !node.MayTopicBeOutdated(s.node, topic) ||
+				node.IsTopicUnconfirmable(s.node, topic) && areNamesConfirmed()
 		}
 		confirmation.ConfirmedIDs = confirmedIDs
 	}

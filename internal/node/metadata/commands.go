@@ -108,15 +108,22 @@ func (s *Service) serveCommand(payload []byte, reply func([]byte)) {
 		s.issueTicket(reply)
 		return
 	}
+	s.runCommand(payload, s.Now(), nil, reply)
+}
+
+// runCommand queues a deletion a second time, with the reachability of the nodes, so that the probe delays no other command.
+func (s *Service) runCommand(payload []byte, arrivalTime time.Duration, reachability map[ids.Node]controller.Reachability, reply func([]byte)) {
 	var deletion *controller.Deletion
-	var changesAccess bool
-	arrivalTime := s.Now()
+	var changesAccess, needsProbe bool
 	s.enqueueCommand(func(catalog *controller.Catalog, view controller.View) ([]batch.Record, *controller.Error) {
 		var command controller.Command
 		if err := json.Unmarshal(payload, &command); err != nil {
 			return nil, &controller.Error{
 				Code: controller.CodeInvalid, Message: fmt.Sprintf("malformed command: %v", err),
 			}
+		}
+		if needsProbe = command.DeleteTopic != nil && reachability == nil; needsProbe {
+			return nil, nil
 		}
 		records, refusal := s.order.planCommand(catalog, view, command, arrivalTime)
 		if refusal != nil && refusal.Code != controller.CodeNotFound {
@@ -127,6 +134,9 @@ func (s *Service) serveCommand(payload []byte, reply func([]byte)) {
 		switch deleted := command.DeleteTopic; {
 		case deleted == nil || command.ValidateOnly:
 		case len(records) > 0:
+			if refusal := catalog.CheckDeletionReachesGroups(view, deleted.Name, reachability); refusal != nil {
+				return nil, refusal
+			}
 			deletion = new(controller.NewDeletion(catalog, view, deleted.Name))
 		case catalog.FindDeletion(deleted.Name) != nil:
 			// "Not found" would tell the caller that the topic takes no more appends.
@@ -137,6 +147,10 @@ func (s *Service) serveCommand(payload []byte, reply func([]byte)) {
 		}
 		return records, refusal
 	}, func(result commandReply) {
+		if needsProbe {
+			s.probeNodes(func(probed map[ids.Node]controller.Reachability) { s.runCommand(payload, arrivalTime, probed, reply) })
+			return
+		}
 		if changesAccess && !result.IsUnavailable && !result.IsUnknown {
 			s.awaitAccessChange(result, func(unconfirmed unconfirmedError) {
 				result.IsUnknown, result.Unconfirmed = unconfirmed != "", unconfirmed

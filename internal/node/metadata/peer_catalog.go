@@ -149,5 +149,10 @@ func (s *Service) serveCatalogVersion(payload []byte, reply func([]byte)) {
 	if json.Unmarshal(payload, &required) == nil && s.lacksVersion(required) {
 		s.requestComparison()
 	}
+	// The previous process may have confirmed a deletion by the copy that it lost.
+	if len(payload) > 0 && s.lacksVersion(s.Directory.GetIdentity().CopiedCatalog) {
+		reply(nil)
+		return
+	}
 	reply(rpc.EncodeJSON(catalogVersions{Stored: s.getStoredVersion(), Published: s.GetCatalogVersion()}))
 }

@@ -31,6 +31,30 @@ type topicDeletion struct {
 	isAsked map[ids.Node]bool // a call is open
 }
 
+// probeNodes calls every node, because heartbeats do not show a partition that has just begun.
+func (s *Service) probeNodes(done func(map[ids.Node]controller.Reachability)) {
+	nodes, reachability := s.GetCatalog().GetNodeIDs(), map[ids.Node]controller.Reachability{}
+	if len(nodes) == 0 {
+		done(reachability)
+	}
+	for _, id := range nodes {
+		// Every release answers an empty request.
+		s.Indirect.CallByAnyRoute(id, transport.Control, methodConfirmDeletion, nil, propagationCallTimeout, func(result rpc.Result) {
+			switch p := s.Peers.FindPeer(id); {
+			case result.Err == nil:
+				reachability[id] = controller.Reachable
+			case p != nil && p.HasStopped():
+				reachability[id] = controller.Stopped
+			default:
+				reachability[id] = controller.Unreachable
+			}
+			if len(reachability) == len(nodes) {
+				done(reachability)
+			}
+		})
+	}
+}
+
 // completeDeletion requires that deletion has committed. It waits until no group has a majority left, and frees the
 // name.
 func (s *Service) completeDeletion(
@@ -88,7 +112,7 @@ func (d *topicDeletion) awaitRemoval(deadline time.Duration, done func(unconfirm
 		return
 	case d.service.IsStopped() || d.service.Now() >= deadline:
 		done(unconfirmedError(fmt.Sprintf("topic %q is deleted, but nodes %v have not confirmed that; "+
-			"if they are running, they acknowledge appends to it until they reconnect, and then delete those too",
+			"its name stays reserved, and if they are running, they may acknowledge appends to it until they reconnect, and then delete those too",
 			d.Name, awaited)))
 		return
 	}
@@ -97,7 +121,7 @@ func (d *topicDeletion) awaitRemoval(deadline time.Duration, done func(unconfirm
 	for _, id := range awaited {
 		if !d.isAsked[id] {
 			d.isAsked[id] = true
-			d.service.Calls.StartCall(id, transport.Control, methodConfirmDeletion, request.Buffer,
+			d.service.Indirect.CallByAnyRoute(id, transport.Control, methodConfirmDeletion, request.Buffer,
 				propagationCallTimeout, func(result rpc.Result) {
 					d.isAsked[id] = false
 					if len(result.Payload) > 0 {

@@ -157,3 +157,11 @@ func (t *Table) GetPeerHealth(id ids.Node) leadership.Health {
 func (t *Table) RecordFailedTransfer(id ids.Node) {
 	t.EnsurePeer(id).electionBackoff.RecordFailure(t.Now())
 }
+
+// HasStopped reports that the peer is down, and that its host has refused a connection.
+func (p *Peer) HasStopped() bool {
+	return !p.Link.IsAlive && p.LastRefusal != 0 && (!p.IsSilent || p.LastRefusal > p.DownSince)
+}
+
+// GetMaxClusterVersion returns what the peer's last heartbeat supported, or 0 before the first one.
+func (p *Peer) GetMaxClusterVersion() version.Cluster { return p.maxClusterVersion }

@@ -1,0 +1,62 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+)
+
+func (m *testMember) confirmTopicNames(t *testing.T, offsetsGroup ids.Group) (isConfirmed bool) {
+	require.NoError(t, m.cluster.awaitError(t, func(done func(error)) {
+		m.node.ConfirmTopicNames(offsetsGroup, func(result bool) { isConfirmed = result; done(nil) })
+	}))
+	return isConfirmed
+}
+
+func (m *testMember) createOffsetsTopic(t *testing.T, groupCount, replicaCount int) {
+	m.executeCommand(t, controller.Command{CreateTopic: &controller.CreateTopic{
+		Name: controller.OffsetsTopic, IsInternal: true, GroupCount: groupCount, ReplicaCount: replicaCount,
+	}})
+}
+
+func TestNameStaysReservedWhileACoordinatorIsCutOff(t *testing.T) {
+	s := newScenario(t)
+	leader, coordinator, _ := s.getMetadataRoles()
+	leader.createOffsetsTopic(t, 3, 1)
+	s.runFor(3 * time.Second)
+	var offsetsGroup ids.Group
+	for _, id := range leader.node.GetCatalog().Topics[controller.OffsetsTopic].Groups {
+		if leader.node.GetGroupView(id).Leader == coordinator.id {
+			offsetsGroup = id
+		}
+	}
+	s.isBlocked = func(a, _ *testMember) bool { return a == coordinator }
+	s.runFor(3 * time.Second)
+	require.ErrorIs(t, s.awaitError(t, func(done func(error)) { leader.node.Execute(topicDeletion, time.Minute, done) }), ErrOutcomeUnknown)
+	require.NotNil(t, leader.node.GetCatalog().CheckNameIsFree("topic"))
+	require.True(t, coordinator.confirmTopicNames(t, offsetsGroup))
+
+	s.isBlocked = nil
+	s.waitUntil("the name is free", func() bool { return leader.node.GetCatalog().CheckNameIsFree("topic") == nil })
+	require.Nil(t, coordinator.node.GetCatalog().Topics["topic"])
+}
+
+func TestTopicNamesNeedAMajorityWithoutANewerCatalog(t *testing.T) {
+	s := newScenario(t)
+	leader, coordinator, other := s.getMetadataRoles()
+	leader.createOffsetsTopic(t, 1, 3)
+	s.runFor(3 * time.Second)
+	offsetsGroup := leader.node.GetCatalog().Topics[controller.OffsetsTopic].Groups[0]
+	s.cutPower(other)
+	require.True(t, coordinator.confirmTopicNames(t, offsetsGroup))
+
+	*accessField[uint64](&coordinator.node.metadata, "reader.generation")++ // stops the reader
+	leader.createTopic(t, "newer", 1, 1)
+	require.False(t, coordinator.confirmTopicNames(t, offsetsGroup))
+	s.cutPower(leader)
+	require.False(t, coordinator.confirmTopicNames(t, offsetsGroup))
+}
