@@ -9,6 +9,8 @@ transfer, one send was stored twice. 0.3.0 does the same.
 the backoff takes those sequences, and the retry gets new ones.
 
 **Fix:** Open. No server can fix it: the retry has the same bytes as a new event with an equal value.
+With two overlapping sends and one lost response, Apache Kafka 4.4.0 stored the first twice, and acknowledged the second without storing it.
+pacelog stored each once in that run.
 
 **Cost:** None.
 

@@ -6,6 +6,9 @@
 
 **Cause.** The generation is the term divided by 65,536.
 
-**Open.** No fix was tried: stored producers, histories and catalog versions all derive it that way. It takes 65,536 elections of one group.
+**Fix.** From cluster version 4, a leader's entry records a recovery only if its term is 65,536 or more above the previous leader's. Stored producers, histories
+and catalog versions still derive their generation from the term. A first attempt tested the replica IDs instead, which a restore does not advance.
 
-**Test.** `TestOrdinaryElectionStartsNoGeneration`, an expected failure.
+**Cost.** None. Version 3 keeps the old rule, because 0.3.0 must apply the entry alike.
+
+**Test.** `TestOrdinaryElectionStartsNoGeneration`.

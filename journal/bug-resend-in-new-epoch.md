@@ -7,9 +7,9 @@
 **Cause:** It renumbers them, in every partition.
 
 **Fix:** Open. The server [no longer provokes it](bug-duplicate-after-final-error.md) within a partition. Matching
-content across epochs was rejected: an equal new record would be acknowledged and dropped. Eight pauses of a single
-server around `message.timeout.ms` gave no duplicate, with pacelog or with Apache Kafka, so that comparison shows
-nothing.
+content across epochs was rejected: an equal new record would be acknowledged and dropped. Pauses of a single
+server gave no duplicate. Dropping its responses for 10 s does, with `message.timeout.ms=8000` and messages at 0 and 6 s:
+pacelog and Apache Kafka 4.4.0 both stored the second message twice, in one run each.
 
 **Cost:** None.
 

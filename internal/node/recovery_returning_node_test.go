@@ -154,12 +154,14 @@ func TestOrdinaryElectionStartsNoGeneration(t *testing.T) {
 	}
 	s.runFor(5 * time.Second)
 	s.appendKeys("a")
-	var err error
-	if s.findLeader().getGroup().GetState().LastRecovery.Generation > 0 {
-		err = errors.New("term 65,536 counts as a recovery")
-	}
-	expectedtest.RequireFailure(t, err, "counts as a recovery")
+	require.Zero(t, s.findLeader().getGroup().GetState().LastRecovery)
 	s.requireConvergence("a")
+
+	s.cutPower(s.leader, s.third)
+	s.runFor(5 * time.Second)
+	s.recoverGroups(s.second, testGroup)
+	s.runFor(5 * time.Second)
+	require.EqualValues(t, 2, s.second.getGroup().GetState().LastRecovery.Generation)
 }
 
 func TestGenerationIsKnownAfterAllOtherNodesRestart(t *testing.T) {

@@ -88,7 +88,11 @@ func (s *State) applyRetention(entry *raft.Entry) {
 }
 
 func (s *State) applyLeaderChange(entry *raft.Entry) {
-	s.detectRecovery(entry)
+	// Elections can reach the next generation, but only a recovery or a restore skips a whole one.
+	if count := len(s.LeaderChanges); count == 0 || s.GetClusterVersion() < version.Cluster4 ||
+		raft.GetGeneration(entry.Term-s.LeaderChanges[count-1].Term) > 0 {
+		s.detectRecovery(entry)
+	}
 	r := wire.Reader{Buffer: entry.Data}
 	kept := s.LeaderChanges[max(0, len(s.LeaderChanges)+1-leaderHistoryLength):]
 	s.LeaderChanges = append(kept, LeaderChange{
