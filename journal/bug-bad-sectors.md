@@ -20,7 +20,7 @@ A read that keeps failing with a media error, while a page near it is readable, 
 | Segment manifest | It is rebuilt after 8 failed opens |
 | Producer file | It is suspended after 4 failures, and tried again every 10 s |
 | WAL page, WAL manifest, identity | 8 failures between successful reads of another page count as a wrong checksum. If the page is needed, the data is quarantined |
-| A store without a readable page | It is a problem of the disk, so a leader of at least a minute hands over |
+| A store without a readable page | If the identity file is readable and another replica is in step, as for a header, but only in an open store. Otherwise it is a problem of the disk, so a leader of at least a minute hands over |
 
 The scrubber skips only the file that it cannot read.
 
@@ -45,4 +45,9 @@ WAL follow each other at once, so a passing error of one page can cause a rebuil
 `TestBadSectorInAStoreIsRepaired`, `TestReadErrorsOnAllReplicasDiscardNoRecord`, `TestScrubberContinuesAfterAnUnreadableSegment`,
 `TestUnreadableRunIsFetchedAndThenDeleted`, `TestBadSectorIsDamageOnlyWhereTheLogNeedsIt`, `TestNodeRejoinsWithABadSectorOutsideItsStores`,
 `TestLeaderThatCanReadNoSegmentHandsOver`.
-A store with no readable page counts as a disk problem and is not repaired: `TestStoreWithoutAReadablePageIsRepaired` is an expected failure.
+`TestStoreWithoutAReadablePageIsRepaired`, `TestUnreadableStoresOnAllNodesDiscardNoRecord`.
+
+## Still open
+
+A store that has no readable page at startup stays closed (`TestStoreWithoutAReadablePageAtStartupIsRepaired`, an expected failure). Skipping
+its files after 30 s left reads failing after an error on all nodes had passed, because skipped files are tried again only at a restart.

@@ -12,14 +12,15 @@ The read kept the I/O scheduler's window. A wait for the disk ended only after a
 ## Fix
 
 A read that WAL writes have overtaken for 5 s leaves the window, and after 15 s is a disk problem, so the leaders move. Every client's wait
-ends after 20 s with a retriable error.
+ends after 20 s with a retriable error. If another replica is in step, the files of a consumer's hung read are
+[suspended](bug-bad-sectors.md), and backfill replaces them.
 
 ## Cost
 
-Other reads wait for those 5 s. The hung system call keeps its thread, and the range is not replaced. Lookups in producer files bypass the
+Other reads wait for those 5 s. The hung system call keeps its thread. Lookups in producer files bypass the
 window and are not watched.
 
 ## Tests
 
 `TestHungReadEndsAndBlocksNoOtherFile`.
-`TestRangeOfAHungReadIsReplaced` is an expected failure.
+`TestRangeOfAHungReadIsReplaced`.

@@ -25,3 +25,8 @@ Two syncs per pass. A file from 0.3.0 gets the field with the group's next pass.
 ## Tests
 
 `TestReplacedRecordsDoNotReturnWithoutManifestAndReplacement`
+
+## The first fix ignored I/O errors
+
+A model that had not written it saw by reading that a pass succeeded although the header's write or sync had failed. The pass now fails and
+is repeated (`TestPassReportsAFailedWriteOfTheReplacedPrefix`). An unreadable header still stays unmarked until the next pass.

@@ -68,23 +68,67 @@ func TestRangeOfAHungReadIsReplaced(t *testing.T) {
 	}
 	s.runFor(3 * time.Second)
 	isHanging = true
-	expectedtest.RequireFailure(t, s.checkOffsetIsRepaired(s.third, 2), "no peer has replaced")
+	require.NoError(t, s.checkOffsetIsRepaired(s.third, 2))
+	require.Len(t, readValues(t, s.third.node, Local, s.awaitCall), 301)
 }
 
-func TestStoreWithoutAReadablePageIsRepaired(t *testing.T) {
-	s := newScenarioWithFullSegments(t)
+// restartWithUnreadableStore fails all reads of the files that m's store has now, while *isFailing is set.
+func (s *scenario) restartWithUnreadableStore(m *testMember, isFailing *bool) {
 	var badPaths []string
-	s.restartWithReadHook(s.third, func(name string, _, _ int64) error {
-		if slices.Contains(badPaths, name) {
+	for _, file := range m.fs.ListFiles() {
+		if path.Dir(file.Path) == m.node.stores.GetStoreDirectory(m.getGroup()) {
+			badPaths = append(badPaths, file.Path)
+		}
+	}
+	s.restartWithReadHook(m, func(name string, _, _ int64) error {
+		if *isFailing && slices.Contains(badPaths, name) {
 			return syscall.EIO
 		}
 		return nil
 	})
+}
+
+func TestStoreWithoutAReadablePageIsRepaired(t *testing.T) {
+	s, isFailing := newScenarioWithFullSegments(t), false
+	s.restartWithUnreadableStore(s.third, &isFailing)
 	s.runFor(3 * time.Second)
-	for _, file := range s.third.fs.ListFiles() {
-		if path.Dir(file.Path) == s.third.node.stores.GetStoreDirectory(s.third.getGroup()) {
-			badPaths = append(badPaths, file.Path)
+	isFailing = true
+	for _, offset := range []int64{2, 150, 300} {
+		require.NoError(t, s.checkOffsetIsRepaired(s.third, offset))
+	}
+}
+
+func TestStoreWithoutAReadablePageAtStartupIsRepaired(t *testing.T) {
+	s := newScenarioWithFullSegments(t)
+	s.restartWithUnreadableStore(s.third, new(true))
+	s.runFor(3 * time.Second)
+	expectedtest.RequireFailure(t, s.checkOffsetIsRepaired(s.third, 2), "no peer has replaced")
+}
+
+func TestUnreadableStoresOnAllNodesDiscardNoRecord(t *testing.T) {
+	for _, failsAtStartup := range []bool{false, true} {
+		for _, shouldRestart := range []bool{false, true} {
+			s, isFailing := newScenarioWithFullSegments(t), failsAtStartup
+			for _, m := range s.members {
+				s.restartWithUnreadableStore(m, &isFailing)
+				*accessField[bool](&m.node.scrubber, "isBusy") = false
+			}
+			s.runFor(5 * time.Second)
+			isFailing = true
+			for range 20 {
+				for _, m := range s.members {
+					require.Error(t, s.readLocalOffset(m, 2))
+				}
+				s.runFor(5 * time.Second)
+			}
+			if isFailing = false; shouldRestart {
+				s.cutPower(s.members...)
+				s.start(s.members...)
+			}
+			s.runFor(time.Minute)
+			for _, m := range s.members {
+				require.Len(t, readValues(t, m.node, Local, s.awaitCall), 301, "at startup=%v, restart=%v", failsAtStartup, shouldRestart)
+			}
 		}
 	}
-	expectedtest.RequireFailure(t, s.checkOffsetIsRepaired(s.third, 2), "no peer has replaced")
 }

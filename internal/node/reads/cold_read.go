@@ -84,12 +84,15 @@ func (c *coldRead) readChunk() {
 		}
 	}
 	var stored *segment.StoredRead
+	job := &chunkJob{group: g, requested: requested, maxBytes: chunkBytes}
+	c.service.chunkJobs = append(c.service.chunkJobs, job)
 	c.service.Stores.RunStoreJob(g, iosched.ColdRead, chunkBytes/ratio,
 		func(store *segment.Store) (usage vfs.Usage, err error) {
+			job.startTime.Store(int64(c.service.Loop.Now()))
 			stored, usage, err = store.ReadStored(requested, chunkBytes)
 			return usage, err
 		}, func(err error) {
-			if err != nil {
+			if job.isSettled = true; err != nil {
 				finishChunk(nil, 0, err)
 				return
 			}

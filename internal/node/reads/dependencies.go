@@ -41,6 +41,7 @@ type Stores interface {
 	HasOpenStore(g *group.Group) bool
 	AcquireStore(g *group.Group) *segment.Store
 	ReleaseStore(g *group.Group)
+	SuspendHungRead(g *group.Group, requested segment.Range, maxBytes int) bool
 	RunStoreJob(g *group.Group, class iosched.Class, estimatedBytes int, run func(*segment.Store) (vfs.Usage, error),
 		done func(error))
 }

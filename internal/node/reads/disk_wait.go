@@ -38,6 +38,7 @@ func (w *diskWait) finish() bool {
 }
 
 func (s *Service) expireDiskWaits() {
+	s.suspendHungChunks()
 	s.diskWaits = slices.DeleteFunc(s.diskWaits, func(wait *diskWait) bool { return wait.refuse == nil })
 	for _, wait := range s.diskWaits {
 		timeout := diskWaitTimeout

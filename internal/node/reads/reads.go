@@ -18,6 +18,7 @@ type Service struct {
 	coldBytes  int
 	decodes    decodeQueue
 	readAheads []*coldRead
+	chunkJobs  []*chunkJob // settled ones are removed at the next tick
 	diskWaits  []*diskWait // finished ones are removed at the next tick
 
 	runningSearchCount int

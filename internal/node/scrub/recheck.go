@@ -47,7 +47,8 @@ func (s *Scrubber) recheckStore(g *group.Group, store *segment.Store) {
 		s.Logger.Error("could not read a segment", "group", g.ID, "error", store.GetReadError())
 	}
 	// Dropping the range early helps only if another replica can supply it.
-	if !s.Stores.HasOtherReplicaInStep(g) {
+	hasRepairSource := s.Stores.HasOtherReplicaInStep(g)
+	if store.SetRepairSource(hasRepairSource); !hasRepairSource {
 		store.ClearReadError()
 		return
 	}

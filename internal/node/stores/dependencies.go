@@ -22,6 +22,7 @@ type Dependencies struct {
 // Scheduler is implemented by iosched.Scheduler.
 type Scheduler interface {
 	SubmitJob(job iosched.Job)
+	HasHungRead() bool
 }
 
 // Directory is implemented by datadir.Directory.

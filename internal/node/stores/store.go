@@ -44,6 +44,7 @@ func (s *Manager) OpenStore(g *group.Group) {
 	options := s.Limits.Segments
 	options.SkipsUnreadableManifest = state.openFailureCount >= maxOpenFailureCount
 	options.SkipsUnreadableFiles = options.SkipsUnreadableManifest && s.HasOtherReplicaInStep(g)
+	options.ProbePath = path.Join(path.Dir(s.Directory.GetStoresDirectory()), datadir.IdentityFileName)
 	var store *segment.Store
 	var err error
 	s.Scheduler.SubmitJob(iosched.Job{Class: iosched.Flush, EstimatedBytes: 4 *
@@ -139,6 +140,17 @@ func (s *Manager) NewStoreJob(
 		done(err)
 		s.ReleaseStore(g)
 	}}
+}
+
+// SuspendHungRead turns the files of a ReadStored that does not return into a gap, and reports whether it did. That
+// requires a disk that otherwise works, and another replica that can supply them.
+func (s *Manager) SuspendHungRead(g *group.Group, requested segment.Range, maxBytes int) bool {
+	if g.IsClosed || !s.Scheduler.HasHungRead() || !s.HasOtherReplicaInStep(g) {
+		return false
+	}
+	getState(g).store.SuspendFiles(requested, maxBytes)
+	s.RefreshFromStore(g)
+	return true
 }
 
 // DeleteStore deletes the files of a closed replica once nothing uses them.

@@ -15,6 +15,7 @@ import (
 // jobQueue holds the jobs until runJobs, and ignores the events.
 type jobQueue struct {
 	Events
+	Scheduler
 	jobs []iosched.Job
 }
 

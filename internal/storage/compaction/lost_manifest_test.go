@@ -3,6 +3,7 @@ package compaction
 import (
 	"path"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +11,27 @@ import (
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs/memfs"
 )
+
+func TestPassReportsAFailedWriteOfTheReplacedPrefix(t *testing.T) {
+	for _, failedOperation := range []memfs.Operation{memfs.Write, memfs.Sync} {
+		log, r := buildLog(100, func(index int) (int, int) { return index % 20, 100 }), newReplica(t, 1, segment.Options{})
+		r.write(t, log.Batches)
+		dividedPath := r.fs.ListFiles()[0].Path
+		r.fs.SetFaultHook(func(operation memfs.Operation, name string) error {
+			if operation == failedOperation && name == dividedPath {
+				return syscall.EIO
+			}
+			return nil
+		})
+		job := NewJob(r.store, Target{CompactionPoint: 50}, 16<<20)
+		var err error
+		for isDone := false; !isDone && err == nil; {
+			isDone, _, err = job.Step()
+		}
+		job.Close()
+		require.ErrorIs(t, err, syscall.EIO)
+	}
+}
 
 func TestReplacedRecordsDoNotReturnWithoutManifestAndReplacement(t *testing.T) {
 	const compactionPoint = 50

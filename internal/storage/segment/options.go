@@ -20,6 +20,8 @@ type Options struct {
 	// After a vfs.IsMediaError, Open fails unless these let it do without the small files or one header slot, or
 	// without a whole segment.
 	SkipsUnreadableManifest, SkipsUnreadableFiles bool
+	// ProbePath is a file outside the store, or empty. If no page of the store is readable, it shows whether the disk works.
+	ProbePath string
 	// ReadCache may be nil. Each ReadBatches then reads whole spans.
 	ReadCache *ReadCache
 	// ParentSyncs may be nil. Each new store then syncs its parent directory.

@@ -110,6 +110,9 @@ func (r *StoredRead) addRun(blocks []Block, served Range) {
 	}
 }
 
+// maxRunCount keeps a log of many small files from turning one ReadStored into many reads.
+const maxRunCount = 8
+
 // ReadStored is the part of ReadBatches that waits for the disk.
 func (s *Store) ReadStored(requested Range, maxBytes int) (stored *StoredRead, usage vfs.Usage, err error) {
 	err = retryIfMoved(func() (readErr error) {
@@ -123,8 +126,6 @@ func (s *Store) ReadStored(requested Range, maxBytes int) (stored *StoredRead, u
 }
 
 func (s *Store) readWholeSpans(requested Range, maxBytes int, usage *vfs.Usage) (*StoredRead, error) {
-	// A log of many small files must not turn one call into many reads.
-	const maxRunCount = 8
 	stored := &StoredRead{requested: requested, maxBytes: maxBytes}
 	for runIndex := range maxRunCount {
 		budget := readBudget{storedBytes: math.MaxInt64, rawBytes: int64(maxBytes - stored.rawBytes), isOptional: stored.rawBytes > 0}

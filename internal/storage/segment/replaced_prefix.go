@@ -18,9 +18,8 @@ func (s *Store) markReplacedPrefixes(end int64, usage *vfs.Usage) error {
 	for _, v := range s.listViews(Range{0, end + 1}, math.MaxInt) {
 		if !hasEarlierExtent[v.file.id] && v.Start > max(v.layout.Start, v.file.replacedEnd) {
 			err := s.useSegment(v.file.id, usage, func(opened dataFile) error { return v.file.saveReplacedEnd(opened, v.Start) })
-			// Open restores nothing from a file that is missing or has no valid header. A bad sector must not stop compaction,
-			// and the next pass tries again.
-			if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, vfs.ErrDamaged) && !vfs.IsMediaError(err) {
+			// Open restores nothing from a file that is missing or has no valid header.
+			if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, vfs.ErrDamaged) {
 				return err
 			}
 		}
@@ -32,6 +31,9 @@ func (s *Store) markReplacedPrefixes(end int64, usage *vfs.Usage) error {
 // saveReplacedEnd keeps the newest header durable in one slot while it writes the other.
 func (f *segmentFile) saveReplacedEnd(opened dataFile, replacedEnd int64) error {
 	newest, slot, err := opened.findNewestHeader()
+	if vfs.IsMediaError(err) {
+		return nil // a bad sector must not stop compaction: the scrubber replaces the file, or the next pass tries again
+	}
 	if err != nil {
 		return err
 	}

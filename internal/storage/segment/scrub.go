@@ -30,7 +30,8 @@ func (s *Store) SetScrubRange(remaining Range) {
 	s.sweep.offset, s.sweep.end = remaining.Start, remaining.End
 }
 
-// SetRepairSource sets whether another replica can supply a file that the scrubber suspends for one unreadable header slot.
+// SetRepairSource sets whether another replica can supply a file that the scrubber suspends for one unreadable header slot,
+// or in a store without a readable page.
 func (s *Store) SetRepairSource(isAvailable bool) { s.hasRepairSource.Store(isAvailable) }
 
 // GetScrubOffset returns where the next ScrubStep starts. It waits for a running one.
@@ -99,7 +100,7 @@ func (s *Store) scrubView(v *view, position *scrubPosition, usage *vfs.Usage) er
 
 // countHeaderFailure suspends the file of v, and moves position past it, after maxScrubFailureCount media errors.
 func (s *Store) countHeaderFailure(v *view, position *scrubPosition, err error) error {
-	if !vfs.IsMediaError(err) || vfs.ReadNearbyPage(s.fs, s.getPath(v.file.id, segmentSuffix)) != nil {
+	if !vfs.IsMediaError(err) || s.readOtherPage(v.file.id, s.hasRepairSource.Load()) != nil {
 		position.headerFailureCount = 0
 		return err
 	}

@@ -20,6 +20,26 @@ func (s *Store) suspendRange(file *segmentFile, unreadable Range, cause error) e
 	})
 }
 
+// SuspendFiles suspends each file that ReadStored may read for the same arguments. It does no I/O.
+func (s *Store) SuspendFiles(requested Range, maxBytes int) {
+	remainingBytes := int64(maxBytes)
+	for _, v := range s.listViews(requested, maxRunCount) {
+		_ = s.suspendRange(v.file, v.layout.Range, vfs.ErrDamaged) // the coverage reports it
+		if remainingBytes -= v.layout.prorate(v.layout.rawBytes, v.Range); remainingBytes <= 0 {
+			return
+		}
+	}
+}
+
+// readOtherPage shows that the disk works by a page near segment id, or with mayUseProbe by Options.ProbePath.
+func (s *Store) readOtherPage(id int64, mayUseProbe bool) error {
+	err := vfs.ReadNearbyPage(s.fs, s.getPath(id, segmentSuffix))
+	if err != nil && mayUseProbe && s.options.ProbePath != "" {
+		return vfs.ReadNearbyPage(s.fs, s.options.ProbePath)
+	}
+	return err
+}
+
 // isSuspended requires the mutex.
 func (s *Store) isSuspended(file *segmentFile) bool {
 	return slices.ContainsFunc(s.suspended, func(current extent) bool { return current.file == file })
