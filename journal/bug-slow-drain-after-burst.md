@@ -17,6 +17,9 @@ next 35 s, on a disk of 12 MiB/s. So evictions alone do not explain the drain ti
 and CPU per append halved, but the backlog drained after about 100 s. Each disk wrote about 865 MiB in all three runs, which takes 72 s. A lead that
 was not followed: in the profiled run, one node counted 1,014,402 refusals for 131,842 appends.
 
+**More memory is no workaround.** One run with `--memory-limit 2GiB` had a p99 of 35 s at 85 to 90 s, against 6 and 17 s. After about 70 s, the sampled node had evicted no
+producer, but its flush had written 270 MB instead of 58. Why it wrote more was not examined.
+
 **Failed attempt.** Far above the memory ceiling, the pool for backlogged appends shrank to 8 MiB instead of 48. Requests then stayed unread until
 their clients reconnected and sent them again. Connections reached their limit, and 200,000 appends were never acknowledged. That was one run, on a busier host.
 
