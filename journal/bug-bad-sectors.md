@@ -20,7 +20,7 @@ A read that keeps failing with a media error, while a page near it is readable, 
 | Segment manifest | It is rebuilt after 8 failed opens |
 | Producer file | It is suspended after 4 failures, and tried again every 10 s |
 | WAL page, WAL manifest, identity | 8 failures between successful reads of another page count as a wrong checksum. If the page is needed, the data is quarantined |
-| A store without a readable page | If the identity file is readable and another replica is in step, as for a header, but only in an open store. Otherwise it is a problem of the disk, so a leader of at least a minute hands over |
+| A store without a readable page | If reads have failed for 2 minutes, the identity file is readable and another replica is in step, as for a header, but only in an open store. Otherwise it is a problem of the disk, so a leader of at least a minute hands over |
 
 The scrubber skips only the file that it cannot read.
 
@@ -46,6 +46,11 @@ WAL follow each other at once, so a passing error of one page can cause a rebuil
 `TestUnreadableRunIsFetchedAndThenDeleted`, `TestBadSectorIsDamageOnlyWhereTheLogNeedsIt`, `TestNodeRejoinsWithABadSectorOutsideItsStores`,
 `TestLeaderThatCanReadNoSegmentHandsOver`.
 `TestStoreWithoutAReadablePageIsRepaired`, `TestUnreadableStoresOnAllNodesDiscardNoRecord`.
+
+## A passing error of a whole store
+
+The first repair of such stores began after 2 s. A leader with a gap is announced as in step, so the last complete replica suspended its files during
+a passing error (`TestQuarantineOutlivesALeaderWithAGap`). The repair now waits for 2 minutes of failing reads.
 
 ## Still open
 

@@ -13,6 +13,9 @@ import (
 const (
 	readErrorLogInterval   = time.Minute
 	suspendedRetryInterval = 5 * time.Second
+	maxReadErrorInterval   = time.Minute
+	// An error of a whole store counts as passing for minStoreErrorDuration.
+	minStoreErrorDuration = 2 * time.Minute
 )
 
 // recheckFailedReads scrubs, ahead of the sweep, each range whose read has returned an I/O error.
@@ -42,18 +45,24 @@ func (s *Scrubber) retrySuspendedRange(g *group.Group) {
 
 func (s *Scrubber) recheckStore(g *group.Group, store *segment.Store) {
 	state := getState(g)
+	if s.Now()-state.lastReadErrorTime > maxReadErrorInterval || state.lastReadErrorTime == 0 {
+		state.firstReadErrorTime = s.Now()
+	}
+	state.lastReadErrorTime = s.Now()
 	if s.Now() >= state.nextReadErrorLogTime {
 		state.nextReadErrorLogTime = s.Now() + readErrorLogInterval
 		s.Logger.Error("could not read a segment", "group", g.ID, "error", store.GetReadError())
 	}
 	// Dropping the range early helps only if another replica can supply it.
-	hasRepairSource := s.Stores.HasOtherReplicaInStep(g)
-	if store.SetRepairSource(hasRepairSource); !hasRepairSource {
+	if !s.Stores.HasOtherReplicaInStep(g) {
 		store.ClearReadError()
 		return
 	}
 	state.isRechecking = true
+	store.SetRepairSource(true)
+	store.SetErrorIsLasting(s.Now()-state.firstReadErrorTime >= minStoreErrorDuration)
 	s.Stores.RunStoreJob(g, iosched.ColdRead, stores.StepBytes, (*segment.Store).RecheckStep, func(err error) {
+		store.SetErrorIsLasting(false)
 		state.isRechecking = false // the store keeps the error, and reports damage in its coverage
 		// An error that outlasts the recheck is one of the disk. That moves leaders, and their successors may have it too.
 		if store.GetReadError() == nil && g.IsEstablishedLeader() && g.GetLeaderAge() >= leadership.MinLeaderAge {

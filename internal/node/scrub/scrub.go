@@ -37,6 +37,8 @@ type groupState struct {
 	isRechecking         bool
 	nextReadErrorLogTime time.Duration
 	suspendedRetryTime   time.Duration
+	// The first and the last of a series of read errors that are at most maxReadErrorInterval apart.
+	firstReadErrorTime, lastReadErrorTime time.Duration
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)

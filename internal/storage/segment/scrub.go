@@ -30,9 +30,11 @@ func (s *Store) SetScrubRange(remaining Range) {
 	s.sweep.offset, s.sweep.end = remaining.Start, remaining.End
 }
 
-// SetRepairSource sets whether another replica can supply a file that the scrubber suspends for one unreadable header slot,
-// or in a store without a readable page.
+// SetRepairSource sets whether another replica can supply a file that the scrubber suspends for one unreadable header slot.
 func (s *Store) SetRepairSource(isAvailable bool) { s.hasRepairSource.Store(isAvailable) }
+
+// SetErrorIsLasting sets whether the scrubber may suspend the files of a store that has no readable page.
+func (s *Store) SetErrorIsLasting(isLasting bool) { s.isErrorLasting.Store(isLasting) }
 
 // GetScrubOffset returns where the next ScrubStep starts. It waits for a running one.
 func (s *Store) GetScrubOffset() int64 {
@@ -100,7 +102,7 @@ func (s *Store) scrubView(v *view, position *scrubPosition, usage *vfs.Usage) er
 
 // countHeaderFailure suspends the file of v, and moves position past it, after maxScrubFailureCount media errors.
 func (s *Store) countHeaderFailure(v *view, position *scrubPosition, err error) error {
-	if !vfs.IsMediaError(err) || s.readOtherPage(v.file.id, s.hasRepairSource.Load()) != nil {
+	if !vfs.IsMediaError(err) || s.readOtherPage(v.file.id, s.isErrorLasting.Load()) != nil {
 		position.headerFailureCount = 0
 		return err
 	}

@@ -66,6 +66,7 @@ type Store struct {
 	hasDirectory bool
 
 	hasRepairSource atomic.Bool
+	isErrorLasting  atomic.Bool
 
 	syncMutex      sync.Mutex // serializes changes to header slots and to the manifest
 	isParentSynced bool
