@@ -119,6 +119,7 @@ The README has [the open ones](../README.md#known-issues).
 - [An abandoned node deleted the only copy of acknowledged records](bug-abandoned-node-deletes-quarantine.md)
 - [An adopted topic took an old retention from a later recovery](bug-adopted-topic-loses-setting.md)
 - [A restored copy led alone a group that had grown since](bug-copy-of-sole-voter-leads.md)
+- [`group print-displaced` printed group -1](bug-displaced-records-group.md)
 - [An abandoned replica displaced the recovered one](bug-empty-recovery-reuses-generation.md)
 - [Decommissioning and `safe-to-stop` ignored forgotten groups](bug-forgotten-groups-ignored.md)
 - [New groups were placed on lost disks](bug-groups-placed-on-lost-incarnations.md)
@@ -215,6 +216,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A producer never learns that a topic is unknown](bug-producer-misses-unknown-topic.md)
 - [Every batch is refused once after two cancelled bursts](bug-refusals-after-abandoned-batches.md)
 - [A replacement device's first append is taken for a retry](bug-released-name-false-duplicate.md)
+- [An old retry of a removed batch is reported as an invalid record](bug-removed-retry-reported-invalid.md)
 - [A refused retry of a lost batch can duplicate the next one](bug-renumbering-after-lost-append.md)
 - [A new HTTP append was refused as too old after a topic grew](bug-reordered-append-refused-after-growth.md)
 - [librdkafka's resend in a new epoch is stored twice](bug-resend-in-new-epoch.md)
