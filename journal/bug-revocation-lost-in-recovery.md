@@ -2,19 +2,30 @@
 
 **Found by:** the developers, who documented it.
 
-**Symptom:** A revoked user exists again after `group recover metadata` from a node that was away, or after the restore
-of an earlier backup.
+**Symptom:** A revoked user, password, ACL or admin certificate is valid again after `group recover metadata` from a node
+that was away, or after the restore of an earlier backup.
 
 **Cause:** No remaining copy has the revocation.
 
-**Fix:** Partial. A node that returns with the revocation keeps its replica in `displaced/`. It repeats each deletion of a user or ACL,
-and each password change, whose record has a higher term and offset than the recovered log's record for that key. Changes from after
-the recovery therefore stay. Lost grants are not repeated, so a lost replacement of the only administrator leaves none.
-The user is valid until the repetition, and for good if compaction has purged the tombstone.
-
-While no node with the revocation returns, no fix is possible: the survivor's disk, or the backup, is the same with and without it. Disabling all users
+**Fix:** Open. While no node with the revocation returns, no fix is possible: the survivor's disk, or the backup, is the same with and without it. Disabling all users
 would stop the clients of every healthy group. For the same reason, nodes that all missed a revocation accept the
 credentials until one of them reaches a node that has it.
 
-**Tests:** `TestReturningNodeRepeatsTheRevocationsThatARecoveryLost`.
-`TestRecoveryFromAnAbsentSurvivorKeepsARevocation` is an expected failure.
+A node that returns with the revocation keeps its replica in `displaced/`, where `group print-displaced` shows it.
+
+**Failed attempt:** That node repeated each deletion of a user or ACL, and each password change, unless the recovered log had
+a later record with the same key. A model that had not written the code, testing the recovery fixes, found two regressions.
+The attempt was undone before any release.
+
+| Regression | Cause |
+|---|---|
+| A password was installed that had later been revoked, or had never committed | A returning log is only a prefix of the lost history. The repeated rotation then also superseded the revocation that a second node brought |
+| An `acl add` from after the recovery was undone | Adding an ACL that exists writes no record for it. A repeated deletion of a user also removes the user's newer ACLs |
+
+Repeating only deletions cures the first. For the second, a grant that changes nothing would have to write its record. Releases
+0.3.0 and 0.4.0 write none, so the logs are the same whether or not an operator has confirmed the access since the recovery. An upgrade
+would then remove access by a replica that was displaced months earlier.
+
+**Tests:** `TestReturningNodeInstallsNoPassword` and `TestReturningNodeUndoesNoLaterGrant` fail with that attempt.
+`TestDisplacedCatalogShowsALostRevocation`. `TestRecoveryFromAnAbsentSurvivorKeepsARevocation` and
+`TestReturningNodeRestoresALostRevocation` are expected failures.

@@ -78,7 +78,7 @@ func TestGroupWithoutACopyIsRecovered(t *testing.T) {
 	require.Equal(t, "new\n", c.MustRun("", "consume", "t"))
 }
 
-func TestRevocationReturnsWithAnAbandonedNode(t *testing.T) {
+func TestDisplacedCatalogShowsALostRevocation(t *testing.T) {
 	t.Parallel()
 	c := startWithRecords(t)
 	c.MustRun("", "user", "create", "kept")
@@ -101,5 +101,14 @@ func TestRevocationReturnsWithAnAbandonedNode(t *testing.T) {
 	recoverGroups(c, []ids.Node{2, 3}, "metadata")
 	waitForUsers("kept\nrevoked\n")
 	c.Restart(2, 3)
-	waitForUsers("kept\n")
+	var directories []string
+	c.WaitUntil("node 3 has displaced its catalog", func(context.Context) (err error) {
+		directories, err = filepath.Glob(filepath.Join(c.GetNode(3).GetDataDirectory(), "displaced", "*", "segments"))
+		if len(directories) != 1 {
+			err = fmt.Errorf("displaced replicas %q", directories)
+		}
+		return err
+	})
+	printed := c.MustRun("", "group", "print-displaced", filepath.Dir(directories[0]))
+	require.Contains(t, printed, `"key":"user/revoked"}`, "a record without a value")
 }

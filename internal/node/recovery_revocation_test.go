@@ -1,69 +1,121 @@
 package node
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 )
 
-func (m *testMember) upsertPassword(t *testing.T, name, password string) {
-	user, err := controller.NewUser(name, password, make([]byte, controller.SaltBytes))
+var operatorACL = controller.ACL{User: "operator", Right: controller.Admin}
+
+func newPasswordCommand(t *testing.T, password string) controller.Command {
+	user, err := controller.NewUser("operator", password, make([]byte, controller.SaltBytes))
 	require.NoError(t, err)
-	m.executeCommand(t, controller.Command{PutUsers: &controller.PutUsers{Users: []controller.User{user}, Mode: controller.PutUpsert}})
+	return controller.Command{PutUsers: &controller.PutUsers{Users: []controller.User{user}, Mode: controller.PutUpsert}}
 }
 
-func TestReturningNodeRepeatsTheRevocationsThatARecoveryLost(t *testing.T) {
-	for name, isQuarantined := range map[string]bool{"current": false, "quarantined": true} {
+// recoverCatalogWithout creates "operator" with the password "first" and operatorACL, and recovers the metadata group
+// from a survivor that lacks the command lost. Only holder has it. All nodes but survivor stay down.
+func (s *scenario) recoverCatalogWithout(lost controller.Command, isCommitted bool) (holder, survivor *testMember) {
+	holder, survivor, other := s.getMetadataRoles()
+	holder.executeCommand(s.t, newPasswordCommand(s.t, "first"))
+	holder.executeCommand(s.t, controller.Command{AddACL: &operatorACL})
+	s.runFor(time.Second)
+	s.cutPower(survivor)
+	if isCommitted {
+		holder.executeCommand(s.t, lost)
+		s.cutPower(other)
+	} else {
+		g := holder.node.groups.FindGroup(ids.MetadataGroup)
+		lastIndex := g.GetLastIndex()
+		holder.node.Execute(lost, time.Minute, func(error) {})
+		require.True(s.t, s.scheduler.RunUntil(func() bool { return g.GetLastIndex() > lastIndex }, time.Second))
+		s.cutPower(other)
+		s.runFor(100 * time.Millisecond)
+		require.Equal(s.t, lastIndex, g.GetCommitIndex())
+	}
+	s.cutPower(holder)
+	s.start(survivor)
+	s.runFor(5 * time.Second)
+	s.recoverGroups(survivor, ids.MetadataGroup)
+	s.waitUntil("logins are admitted", survivor.node.AreUsersCurrent)
+	return holder, survivor
+}
+
+func (s *scenario) startDisplacedNode(m *testMember) {
+	s.start(m)
+	s.runFor(time.Minute)
+	require.NotEmpty(s.t, m.node.ListDisplacedReplicas())
+}
+
+// The holder cannot tell whether the lost history later revoked a password, or ever committed it.
+func TestReturningNodeInstallsNoPassword(t *testing.T) {
+	for name, isCommitted := range map[string]bool{"committed": true, "uncommitted": false} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t)
-			leader, survivor, other := s.getMetadataRoles()
-			for _, user := range []string{"deleted", "rotated", "renewed", "unchanged"} {
-				leader.upsertPassword(t, user, "first")
-			}
-			acl := &controller.ACL{User: "unchanged", Right: controller.Admin}
-			leader.executeCommand(t, controller.Command{AddACL: acl})
-			s.runFor(time.Second)
-			s.cutPower(survivor)
-			for _, user := range []string{"deleted", "renewed"} {
-				leader.executeCommand(t, controller.Command{DeleteUser: &controller.DeleteUser{Name: user}})
-			}
-			leader.upsertPassword(t, "rotated", "second")
-			leader.executeCommand(t, controller.Command{RemoveACL: acl})
-			s.cutPower(leader)
-			if isQuarantined {
-				s.quarantine(other)
-				s.runFor(time.Second)
-			}
-			s.cutPower(other)
-			s.start(survivor)
-			s.runFor(5 * time.Second)
-			s.recoverGroups(survivor, ids.MetadataGroup)
-			s.waitUntil("logins are admitted", survivor.node.AreUsersCurrent)
-			survivor.upsertPassword(t, "renewed", "third")
+			holder, survivor := s.recoverCatalogWithout(newPasswordCommand(t, "second"), isCommitted)
+			s.startDisplacedNode(holder)
+			require.False(t, survivor.node.GetCatalog().GetUser("operator").HasPassword("second"))
+		})
+	}
+}
 
-			s.start(other)
-			s.runFor(20 * time.Second)
-			catalog := survivor.node.GetCatalog()
-			require.Equal(t, []string{"renewed", "rotated", "unchanged"}, catalog.GetUserNames())
-			require.True(t, catalog.GetUser("rotated").HasPassword("second"))
-			require.True(t, catalog.GetUser("renewed").HasPassword("third"))
-			require.Empty(t, catalog.GetACLs())
+func TestReturningNodeUndoesNoLaterGrant(t *testing.T) {
+	for name, test := range map[string]struct {
+		lost    controller.Command
+		granted controller.ACL
+	}{
+		"existing ACL": {controller.Command{RemoveACL: &operatorACL}, operatorACL},
+		"new ACL":      {controller.Command{DeleteUser: &controller.DeleteUser{Name: "operator"}}, controller.ACL{User: "operator", Right: controller.Produce}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			holder, survivor := s.recoverCatalogWithout(test.lost, true)
+			survivor.executeCommand(t, controller.Command{AddACL: &test.granted})
+			s.startDisplacedNode(holder)
+			require.Contains(t, survivor.node.GetCatalog().GetACLs(), test.granted)
+		})
+	}
+}
 
-			// Neither a restart nor a second displaced replica overrides later changes.
-			survivor.upsertPassword(t, "deleted", "first")
-			survivor.upsertPassword(t, "rotated", "first")
-			survivor.executeCommand(t, controller.Command{AddACL: acl})
-			s.cutPower(other)
-			s.start(leader, other)
-			s.runFor(20 * time.Second)
-			catalog = survivor.node.GetCatalog()
-			require.NotNil(t, catalog.GetUser("deleted"))
-			require.True(t, catalog.GetUser("rotated").HasPassword("first"))
-			require.Equal(t, []controller.ACL{*acl}, catalog.GetACLs())
+func TestReturningNodeRestoresALostRevocation(t *testing.T) {
+	cutoff := map[string]string{controller.AdminCertificateCutoffSetting: "2020-01-01T00:00:00Z"}
+	for name, test := range map[string]struct {
+		lost      controller.Command
+		hasAccess func(*controller.Catalog) bool
+	}{
+		"user": {
+			controller.Command{DeleteUser: &controller.DeleteUser{Name: "operator"}},
+			func(c *controller.Catalog) bool { return c.GetUser("operator") != nil },
+		},
+		"password": {
+			newPasswordCommand(t, "second"),
+			func(c *controller.Catalog) bool { return c.GetUser("operator").HasPassword("first") },
+		},
+		"ACL": {
+			controller.Command{RemoveACL: &operatorACL},
+			func(c *controller.Catalog) bool { return c.IsAllowed("operator", controller.Admin, "") },
+		},
+		"certificate": {
+			controller.Command{AlterSettings: &controller.AlterSettings{Set: cutoff}},
+			func(c *controller.Catalog) bool { return c.Settings.AdminCertificateCutoff.Year() < 2020 },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			holder, survivor := s.recoverCatalogWithout(test.lost, true)
+			s.startDisplacedNode(holder)
+			var err error
+			if test.hasAccess(survivor.node.GetCatalog()) {
+				err = errors.New("the revoked access remains")
+			}
+			expectedtest.RequireFailure(t, err, "access remains")
 		})
 	}
 }

@@ -113,7 +113,6 @@ type Access interface {
 type Metadata interface {
 	GetCatalog() *controller.Catalog
 	IsCatalogFresh() bool
-	RepeatRevocations(readDisplaced func(visit func(batches []byte) error) error, done func(error))
 }
 
 // Replicas is implemented by replicas.Driver.

@@ -27,7 +27,6 @@ const (
 // TickQuarantine deletes quarantined data group by group, once a majority holds the group without it.
 func (s *Service) TickQuarantine() {
 	s.tickDisplaced()
-	s.tickLostRevocations()
 	if s.isQuarantineEmpty || s.isQuarantineListed || len(s.Stores.ListPendingDeletions()) > 0 ||
 		!s.IsDue(QuarantineInterval, 0) || !s.Metadata.IsCatalogFresh() {
 		return

@@ -27,9 +27,6 @@ type Service struct {
 	isListingDisplaced bool
 	// displacedPaths is nil until the directory has been listed.
 	displacedPaths atomic.Pointer[[]string]
-	// searchedCatalogs are the displacedPaths whose revocations the catalog has.
-	searchedCatalogs       []string
-	isRepeatingRevocations bool
 
 	// walGenerations holds the oldest generation of each group in the quarantined WALs. It is nil until they are read.
 	walGenerations       map[ids.Group]recoveryPosition
