@@ -13,6 +13,10 @@ does not answer, unless all of those nodes refuse connections. Nodes that are be
 committed deletion is confirmed, a lookup of the name fails without saying that the topic is absent; that alone, the first
 attempt, left the appends lost.
 
+The second attempt took the failure detector's refusals for stopped nodes. On real sockets a reconnection that times out counts as one too, so the
+check ended 3 s into a partition; the simulator reports no such refusal. A model that had not written the code found that, testing clients.
+Only a refusal of the latest dial counts now (`TestOnlyARefusalOfTheLatestDialShowsAStoppedPeer`).
+
 **Cost:** A deletion takes another round trip, or up to 2 s while a node fails. A topic whose majority has lost power can
 be deleted only after `group recover` or `node decommission`.
 

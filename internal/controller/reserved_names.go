@@ -132,7 +132,7 @@ func (c *Catalog) CheckNameIsFree(name string) *Error {
 	if _, isReserved := c.SettingOverrides[reservedNamePrefix+name]; !isReserved {
 		return nil
 	}
-	return newError(CodeConflict, "a deleted topic %q may still acknowledge appends on nodes that have not confirmed its deletion; "+
+	return newError(CodeConflict, "a deleted topic %q may still acknowledge appends or commits of consumer offsets on nodes that have not confirmed its deletion; "+
 		"start or decommission the nodes that are down to free the name", name)
 }
 

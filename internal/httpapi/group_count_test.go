@@ -26,6 +26,7 @@ func (emptyNetwork) Start(transport.Handler, []string)                  {}
 func (emptyNetwork) SetCluster(transport.Cluster)                       {}
 func (emptyNetwork) GetMismatch(ids.Node) error                         { return nil }
 func (emptyNetwork) MayBeReachable(ids.Node) bool                       { return false }
+func (emptyNetwork) IsRefusingDials(ids.Node) bool                      { return false }
 func (emptyNetwork) SetPeerAddress(ids.Node, string)                    {}
 func (emptyNetwork) SetKeepaliveMode(ids.Node, transport.KeepaliveMode) {}
 func (emptyNetwork) GetSeedNode(string) ids.Node                        { return ids.NoNode }

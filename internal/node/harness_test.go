@@ -77,6 +77,8 @@ func (m *testMember) GetMismatch(ids.Node) error { return nil }
 
 func (m *testMember) MayBeReachable(ids.Node) bool { return m.cluster.isHandshakeSlow }
 
+func (m *testMember) IsRefusingDials(ids.Node) bool { return false }
+
 func (m *testMember) SetPeerAddress(ids.Node, string)                    {}
 func (m *testMember) SetKeepaliveMode(ids.Node, transport.KeepaliveMode) {}
 

@@ -30,6 +30,8 @@ func (emptyNetwork) GetMismatch(ids.Node) error { return nil }
 
 func (emptyNetwork) MayBeReachable(ids.Node) bool { return false }
 
+func (emptyNetwork) IsRefusingDials(ids.Node) bool { return false }
+
 func (emptyNetwork) SetPeerAddress(ids.Node, string)                    {}
 func (emptyNetwork) SetKeepaliveMode(ids.Node, transport.KeepaliveMode) {}
 

@@ -142,6 +142,10 @@ func (t *TCP) recordDialFailure(p *peer, lane Lane, address string, err error) i
 		p.mismatch = err
 	}
 	lostSerial, isLearnedAddress := p.lostSerial, address == p.learnedAddress
+	// A refusal at an outdated address says nothing about the peer.
+	if lane == Control && (isLearnedAddress || p.learnedAddress == "") {
+		p.isRefusingDials = isRefusal(err) && !p.isConnected()
+	}
 	t.mutex.Unlock()
 	if lostSerial != 0 && isLearnedAddress && isRefusal(err) {
 		t.reportRefusal(p, lostSerial)
@@ -157,4 +161,12 @@ func (t *TCP) MayBeReachable(node ids.Node) bool {
 	defer t.mutex.Unlock()
 	p := t.peers[node]
 	return p != nil && (p.isConnected() || p.lanes[Control].isDialing && !p.hasDialFailed)
+}
+
+// IsRefusingDials implements Network.
+func (t *TCP) IsRefusingDials(node ids.Node) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.peers[node]
+	return p != nil && p.isRefusingDials
 }

@@ -28,7 +28,9 @@ type peer struct {
 	// mismatch is the error of the latest dial, if it wraps errForeignCluster or errIncompatibleProtocol.
 	mismatch      error
 	hasDialFailed bool
-	claim         idClaim
+	// isRefusingDials holds from a refused dial until the next dial's result or connection.
+	isRefusingDials bool
+	claim           idClaim
 	// lostSerial identifies a lost Control connection until HandleRefusal or the next connection. It is 0 otherwise.
 	lostSerial uint64
 	lanes      [LaneCount]laneSlot
@@ -151,7 +153,7 @@ func (t *TCP) installConnection(c *connection) error {
 		p.lanes[lane].failureCount = 0
 	}
 	if c.lane == Control {
-		p.lostSerial, p.mismatch = 0, nil
+		p.lostSerial, p.mismatch, p.isRefusingDials = 0, nil, false
 	}
 	if c.sentCluster != t.getCluster() {
 		t.announceCluster(c)

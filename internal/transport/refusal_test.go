@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -52,4 +53,27 @@ func TestProxyThatClosesCountsAsRefusal(t *testing.T) {
 
 func TestProxyThatHoldsTheConnectionCountsAsRefusal(t *testing.T) {
 	requireRefusalBehindProxy(t, func(conn *net.TCPConn) { _, _ = io.Copy(io.Discard, conn) })
+}
+
+func TestOnlyARefusalOfTheLatestDialShowsAStoppedPeer(t *testing.T) {
+	var dialErr atomic.Pointer[error]
+	b := newTestNode(t, 2, withoutDial).start()
+	a := newTestNode(t, 1, func(config *TCPConfig) {
+		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			if err := dialErr.Load(); err != nil {
+				return nil, *err
+			}
+			return dialTCP(ctx, address)
+		}
+	}).start(b.address)
+	a.waitForEvent(t, "connect 2 0", 1)
+	dialErr.Store(&context.DeadlineExceeded)
+	b.close()
+	a.waitForEvent(t, "refusal 2", 1)
+	require.False(t, a.IsRefusingDials(2))
+
+	dialErr.Store(new(error(syscall.ECONNREFUSED)))
+	waitUntil(t, "a refused dial counts", func() bool { return a.IsRefusingDials(2) })
+	dialErr.Store(&context.DeadlineExceeded)
+	waitUntil(t, "a timeout ends the refusal", func() bool { return !a.IsRefusingDials(2) })
 }

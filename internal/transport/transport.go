@@ -49,6 +49,9 @@ type Network interface {
 	GetMismatch(peer ids.Node) error
 	// MayBeReachable reports that peer is connected, or is being dialed and no dial to it has failed yet.
 	MayBeReachable(peer ids.Node) bool
+	// IsRefusingDials reports that peer is not connected, and that its host has refused the latest dial. Unlike
+	// HandleRefusal, it takes no timeout for a refusal.
+	IsRefusingDials(peer ids.Node) bool
 	// SetPeerAddress makes the network keep peer connected, or stop if address is empty. Seeds and nodes
 	// that dial in are kept connected without this call.
 	SetPeerAddress(peer ids.Node, address string)

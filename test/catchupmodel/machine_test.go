@@ -66,6 +66,7 @@ func (m *machine) SetCluster(transport.Cluster)                       {}
 func (m *machine) SetKeepaliveMode(ids.Node, transport.KeepaliveMode) {}
 func (m *machine) GetMismatch(ids.Node) error                         { return nil }
 func (m *machine) MayBeReachable(ids.Node) bool                       { return false }
+func (m *machine) IsRefusingDials(ids.Node) bool                      { return false }
 func (m *machine) SetPeerAddress(ids.Node, string)                    {}
 func (m *machine) GetSeedNode(address string) ids.Node                { return ids.Node(address[0] - '0') }
 

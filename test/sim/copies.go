@@ -112,6 +112,7 @@ func (disconnectedNetwork) Start(transport.Handler, []string)                  {
 func (disconnectedNetwork) SetCluster(transport.Cluster)                       {}
 func (disconnectedNetwork) GetMismatch(ids.Node) error                         { return nil }
 func (disconnectedNetwork) MayBeReachable(ids.Node) bool                       { return false }
+func (disconnectedNetwork) IsRefusingDials(ids.Node) bool                      { return false }
 func (disconnectedNetwork) SetPeerAddress(ids.Node, string)                    {}
 func (disconnectedNetwork) SetKeepaliveMode(ids.Node, transport.KeepaliveMode) {}
 func (disconnectedNetwork) GetSeedNode(string) ids.Node                        { return ids.NoNode }

@@ -47,6 +47,8 @@ type endpoint struct {
 	connections map[ids.Node]*connection
 	// lastPeers holds the latest process of each node that has connected.
 	lastPeers map[ids.Node]*endpoint
+	// isPortClosed is set if the process has ended on a host that stays up.
+	isPortClosed bool
 }
 
 func (e *endpoint) Start(handler transport.Handler, seeds []string) {
@@ -75,6 +77,11 @@ func (e *endpoint) GetMismatch(ids.Node) error { return nil }
 func (e *endpoint) MayBeReachable(peer ids.Node) bool {
 	return e.connections[peer] != nil || e.lastPeers[peer] == nil && slices.Contains(e.dialed, peer) &&
 		e.process.cluster.getTime()-e.startTime < dialTimeout
+}
+
+func (e *endpoint) IsRefusingDials(peer ids.Node) bool {
+	last := e.lastPeers[peer]
+	return last != nil && last.isPortClosed && last.process.server.process == nil && e.process.cluster.network.isOpen(e.process.config.ID, peer)
 }
 
 func (e *endpoint) SetPeerAddress(peer ids.Node, address string) {
@@ -138,6 +145,7 @@ func (e *endpoint) resetConnection(peer ids.Node) {
 // up refuses its peers' next dial.
 func (e *endpoint) close(isHostUp bool) {
 	c, id := e.process.cluster, e.process.config.ID
+	e.isPortClosed = isHostUp
 	for _, s := range c.servers {
 		outgoing := e.connections[s.config.ID]
 		if outgoing == nil {

@@ -70,6 +70,7 @@ type Peers interface {
 	GetMaxClusterVersions() map[ids.Node]version.Cluster
 	GetNetworkStartTime() time.Duration
 	GetTimeBounds() peers.TimeBounds
+	HasStopped(id ids.Node) bool
 	ListPeers() []*peers.Peer
 }
 

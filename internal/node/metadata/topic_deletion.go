@@ -40,10 +40,10 @@ func (s *Service) probeNodes(done func(map[ids.Node]controller.Reachability)) {
 	for _, id := range nodes {
 		// Every release answers an empty request.
 		s.Indirect.CallByAnyRoute(id, transport.Control, methodConfirmDeletion, nil, propagationCallTimeout, func(result rpc.Result) {
-			switch p := s.Peers.FindPeer(id); {
+			switch {
 			case result.Err == nil:
 				reachability[id] = controller.Reachable
-			case p != nil && p.HasStopped():
+			case s.Peers.HasStopped(id):
 				reachability[id] = controller.Stopped
 			default:
 				reachability[id] = controller.Unreachable
@@ -112,7 +112,8 @@ func (d *topicDeletion) awaitRemoval(deadline time.Duration, done func(unconfirm
 		return
 	case d.service.IsStopped() || d.service.Now() >= deadline:
 		done(unconfirmedError(fmt.Sprintf("topic %q is deleted, but nodes %v have not confirmed that; "+
-			"its name stays reserved, and if they are running, they may acknowledge appends to it until they reconnect, and then delete those too",
+			"its name stays reserved, and if they are running, they may acknowledge appends to it or commits of its consumer offsets until they reconnect, "+
+			"and then delete those too",
 			d.Name, awaited)))
 		return
 	}

@@ -34,6 +34,7 @@ type CatchUp interface {
 
 // Network is implemented by transport.Network.
 type Network interface {
+	IsRefusingDials(peer ids.Node) bool
 	GetSeedNode(address string) ids.Node
 	Send(peer ids.Node, lane transport.Lane, parts ...[]byte) bool
 	SetCluster(cluster transport.Cluster)

@@ -158,10 +158,8 @@ func (t *Table) RecordFailedTransfer(id ids.Node) {
 	t.EnsurePeer(id).electionBackoff.RecordFailure(t.Now())
 }
 
-// HasStopped reports that the peer is down, and that its host has refused a connection.
-func (p *Peer) HasStopped() bool {
-	return !p.Link.IsAlive && p.LastRefusal != 0 && (!p.IsSilent || p.LastRefusal > p.DownSince)
-}
+// HasStopped reports that the host of a peer refuses connections, which a partition does not cause.
+func (t *Table) HasStopped(id ids.Node) bool { return t.Network.IsRefusingDials(id) }
 
 // GetMaxClusterVersion returns what the peer's last heartbeat supported, or 0 before the first one.
 func (p *Peer) GetMaxClusterVersion() version.Cluster { return p.maxClusterVersion }
