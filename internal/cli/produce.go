@@ -157,6 +157,7 @@ func newProducer(ctx context.Context, connection *connectionFlags, topicName str
 		kgo.MaxBufferedBytes(maxProduceBufferBytes),
 		kgo.MaxBufferedRecords(100_000),
 		kgo.ProducerBatchMaxBytes(int32(max(topic.maxBatchBytes, minClientBatchBytes))),
+		kgo.ProducerBatchCompression(kgo.NoCompression()), // The nodes compress better, but only uncompressed batches.
 		kgo.StopProducerOnDataLossDetected(),
 	}
 	if hasGroup {

@@ -1,0 +1,13 @@
+# `pacelog produce` defeats the nodes' compression
+
+**Found by:** a model that had not written the code, testing clients.
+
+**Symptom:** Its batches were stored with Snappy. 40 MB of generated JSON lines took 15.7 MB on disk.
+
+**Cause:** That is franz-go's default, and block compression gains nothing on compressed batches.
+
+**Fix:** It sends uncompressed batches. The same lines take 3.2 MB.
+
+**Cost:** More bytes reach the leader, and count against `retention.bytes`.
+
+**Test:** `TestProduceSendsUncompressedBatches`.
