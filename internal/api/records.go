@@ -12,6 +12,7 @@ const CodeOffsetOutOfRange = "offset_out_of_range"
 
 // TopicPartitions is the part of the data API's topic description that a reader needs.
 type TopicPartitions struct {
+	TopicID       string  `json:"topic_id"` // empty from an older node
 	Partitions    []Empty `json:"partitions"`
 	KeyPartitions []int32 `json:"key_partitions"`
 }
@@ -28,11 +29,12 @@ type RecordPage struct {
 			Value []byte `json:"value_base64"`
 		} `json:"headers"`
 	} `json:"records"`
-	NextOffset      int64 `json:"next_offset"`
-	LogStart        int64 `json:"log_start"`
-	LogEnd          int64 `json:"log_end"`
-	IsCompacted     bool  `json:"is_compacted"`
-	CompactionPoint int64 `json:"compaction_point"`
+	TopicID         string `json:"topic_id"` // empty from an older node
+	NextOffset      int64  `json:"next_offset"`
+	LogStart        int64  `json:"log_start"`
+	LogEnd          int64  `json:"log_end"`
+	IsCompacted     bool   `json:"is_compacted"`
+	CompactionPoint int64  `json:"compaction_point"`
 }
 
 // GetTopicPartitions calls the data API, which needs no admin right.

@@ -298,6 +298,10 @@ func (c *consumer) watchTopic(ctx context.Context) {
 	}
 }
 
+func newRecreatedTopicError(name string) error {
+	return fmt.Errorf("topic %s was deleted and created again", name)
+}
+
 // applyTopicChange starts to read the groups that the topic has gained, from their first record.
 func (c *consumer) applyTopicChange() error {
 	detail := c.latestTopic.Swap(nil)
@@ -305,7 +309,7 @@ func (c *consumer) applyTopicChange() error {
 		return nil
 	}
 	if detail.ID != c.topic.id {
-		return fmt.Errorf("topic %s was deleted and created again", c.topic.name)
+		return newRecreatedTopicError(c.topic.name)
 	}
 	for group := range detail.Partitions {
 		if c.ranges[group] == nil && len(c.options.groups) == 0 {

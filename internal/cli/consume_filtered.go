@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,6 +60,7 @@ type filteredConsumer struct {
 	consumer
 	server    *api.Client
 	topicName string
+	topicID   string // of the first response that had one
 	filter    url.Values
 }
 
@@ -90,21 +92,55 @@ func consumeFiltered(command *cobra.Command, connection *connectionFlags, topic 
 }
 
 func (c *filteredConsumer) readGroups(ctx context.Context) error {
-	// A group that the topic gains meanwhile is read from its start.
-	for from := c.options.from; ; from = "start" {
-		groups, err := c.listGroups(ctx)
-		if err != nil {
+	groups, err := c.listGroups(ctx)
+	if err != nil {
+		return err
+	}
+	// All ranges are fixed before any output, which may block, so that a later deletion in any group is noticed.
+	if err := c.visitGroups(ctx, groups, c.findRange); err != nil {
+		return err
+	}
+	for {
+		if err := c.visitGroups(ctx, groups, c.readGroup); err != nil {
 			return err
-		}
-		for _, group := range groups {
-			if err := c.readGroup(ctx, group, from); err != nil {
-				return fmt.Errorf("read group %d of topic %s: %w", group, c.topicName, err)
-			}
 		}
 		if !c.options.isFollowing || !retry.Sleep(ctx, fetchMaxWait) {
 			return nil
 		}
+		if groups, err = c.listGroups(ctx); err != nil {
+			return err
+		}
 	}
+}
+
+func (c *filteredConsumer) visitGroups(ctx context.Context, groups []int32, visit func(context.Context, int32) error) error {
+	for _, group := range groups {
+		if err := visit(ctx, group); err != nil {
+			return fmt.Errorf("read group %d of topic %s: %w", group, c.topicName, err)
+		}
+	}
+	return nil
+}
+
+// checkTopicID refuses a response about another topic of the same name, to which the ranges do not apply.
+func (c *filteredConsumer) checkTopicID(topicID string) error {
+	if c.topicID = cmp.Or(c.topicID, topicID); topicID != "" && topicID != c.topicID {
+		return newRecreatedTopicError(c.topicName)
+	}
+	return nil
+}
+
+// findRange starts a group's range at --from, or after the first records if they do not match.
+func (c *filteredConsumer) findRange(ctx context.Context, group int32) error {
+	page, err := c.readPage(ctx, group, url.Values{"offset": {c.options.from}, "max_bytes": {"1"}})
+	if err != nil {
+		return err
+	}
+	c.ranges[group] = &offsetRange{next: page.NextOffset, end: page.LogEnd, isCompacted: page.IsCompacted}
+	if len(page.Records) > 0 {
+		c.ranges[group].next = page.Records[0].Offset
+	}
+	return nil
 }
 
 func (c *filteredConsumer) listGroups(ctx context.Context) (groups []int32, err error) {
@@ -118,6 +154,9 @@ func (c *filteredConsumer) listGroups(ctx context.Context) (groups []int32, err 
 	topic, err := retryTransient(ctx, c.timeout, func() (*api.TopicPartitions, error) {
 		return c.server.GetTopicPartitions(ctx, c.topicName, query)
 	})
+	if err == nil {
+		err = c.checkTopicID(topic.TopicID)
+	}
 	switch {
 	case err != nil:
 		return nil, err
@@ -135,16 +174,22 @@ func (c *filteredConsumer) listGroups(ctx context.Context) (groups []int32, err 
 	return topic.KeyPartitions, nil
 }
 
-// readGroup prints the matching records up to the log end of its first page, or up to the compaction point if that passes it.
-func (c *filteredConsumer) readGroup(ctx context.Context, group int32, from string) error {
-	encoder := c.newEncoder()
-	for remaining := (&offsetRange{end: -1}); remaining.end < 0 || remaining.next < remaining.end; {
-		page, err := c.readNextPage(ctx, group, from)
+// readGroup prints the matching records of the group's range. With --follow, that ends at the log end of the first page.
+func (c *filteredConsumer) readGroup(ctx context.Context, group int32) error {
+	if c.ranges[group] == nil { // The topic has gained groups.
+		c.ranges[group] = &offsetRange{}
+	}
+	encoder, remaining := c.newEncoder(), c.ranges[group]
+	if c.options.isFollowing {
+		remaining.end = -1
+	}
+	for remaining.end < 0 || remaining.next < remaining.end {
+		page, err := c.readNextPage(ctx, group)
 		if err != nil {
 			return err
 		}
 		if remaining.end < 0 {
-			remaining.end, c.ranges[group] = page.LogEnd, remaining
+			remaining.end = page.LogEnd
 		}
 		if err := c.advancePastPage(ctx, group, page); err != nil {
 			return err
@@ -179,7 +224,7 @@ func (c *filteredConsumer) advancePastPage(ctx context.Context, group int32, pag
 	if remaining.next < remaining.end || !remaining.isCompacted || c.options.isFollowing {
 		return nil
 	}
-	latest, err := c.readPage(ctx, group, "end") // The page's own label may be older than its records.
+	latest, err := c.readPage(ctx, group, url.Values{"offset": {"end"}}) // The page's own label may be older than its records.
 	if err != nil {
 		return err
 	}
@@ -187,14 +232,15 @@ func (c *filteredConsumer) advancePastPage(ctx context.Context, group int32, pag
 }
 
 // readNextPage continues, with a warning, after records that were deleted before they could be read.
-func (c *filteredConsumer) readNextPage(ctx context.Context, group int32, from string) (*api.RecordPage, error) {
+func (c *filteredConsumer) readNextPage(ctx context.Context, group int32) (*api.RecordPage, error) {
 	remaining := c.ranges[group]
-	if remaining == nil {
-		return c.readPage(ctx, group, from)
-	}
-	page, err := c.readPage(ctx, group, strconv.FormatInt(remaining.next, 10))
+	page, err := c.readPage(ctx, group, url.Values{"offset": {strconv.FormatInt(remaining.next, 10)}})
 	if refusal, isRefusal := errors.AsType[*api.Error](err); isRefusal && refusal.Code == api.CodeOffsetOutOfRange {
-		if first, firstErr := c.readPage(ctx, group, "start"); firstErr == nil && first.LogStart > remaining.next {
+		first, err := c.readPage(ctx, group, url.Values{"offset": {"start"}})
+		if err != nil {
+			return nil, err
+		}
+		if first.LogStart > remaining.next {
 			c.warnOfDeletion(group, first.LogStart)
 			return first, nil
 		}
@@ -202,8 +248,8 @@ func (c *filteredConsumer) readNextPage(ctx context.Context, group int32, from s
 	return page, err
 }
 
-func (c *filteredConsumer) readPage(ctx context.Context, group int32, offset string) (page *api.RecordPage, err error) {
-	query := url.Values{"offset": {offset}, "encoding": {"base64"}}
+func (c *filteredConsumer) readPage(ctx context.Context, group int32, query url.Values) (page *api.RecordPage, err error) {
+	query.Set("encoding", "base64")
 	maps.Copy(query, c.filter)
 	policy := retry.Policy{Interval: retryInterval, Timeout: c.timeout, IsRetriable: func(err error) bool {
 		if refusal, isRefusal := errors.AsType[*api.Error](err); isRefusal {
@@ -215,5 +261,8 @@ func (c *filteredConsumer) readPage(ctx context.Context, group int32, offset str
 		page, err = c.server.ReadRecords(ctx, c.topicName, group, query)
 		return err
 	})
-	return page, err
+	if err != nil {
+		return nil, err
+	}
+	return page, c.checkTopicID(page.TopicID)
 }

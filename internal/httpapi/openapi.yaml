@@ -107,9 +107,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [topic, partitions]
+                required: [topic, topic_id, partitions]
                 properties:
                   topic: {type: string}
+                  topic_id: {$ref: "#/components/schemas/TopicID"}
                   key_partitions:
                     description: With a key, where the default partitioners of Kafka and librdkafka have put it under any partition count.
                     type: array
@@ -129,11 +130,12 @@ paths:
     get:
       operationId: readRecords
       summary: Read a range of a partition
-      description: A page may be shorter than its limits, or empty. Continue at next_offset until it reaches log_end.
+      description: A page may be shorter than its limits, or empty. Continue at next_offset, with the page's topic_id, until it reaches log_end.
       parameters:
         - $ref: "#/components/parameters/topic"
         - $ref: "#/components/parameters/partitionPath"
         - $ref: "#/components/parameters/offset"
+        - $ref: "#/components/parameters/topic_id"
         - $ref: "#/components/parameters/consistency"
         - $ref: "#/components/parameters/min_offset"
         - $ref: "#/components/parameters/encoding"
@@ -170,6 +172,7 @@ paths:
         - $ref: "#/components/parameters/topic"
         - $ref: "#/components/parameters/partitionPath"
         - $ref: "#/components/parameters/offset"
+        - $ref: "#/components/parameters/topic_id"
         - $ref: "#/components/parameters/consistency"
         - $ref: "#/components/parameters/min_offset"
         - $ref: "#/components/parameters/encoding"
@@ -180,14 +183,17 @@ paths:
         - $ref: "#/components/parameters/until_ms"
         - name: Last-Event-ID
           in: header
-          description: Resume after this offset. It overrides the offset parameter.
-          schema: {type: integer, format: int64, minimum: -1}
+          description: >-
+            Resume after this event ID or offset. It overrides the offset parameter. The topic ID in an event ID acts
+            as topic_id.
+          schema: {type: string, pattern: "^(-1|[0-9]+)(@[0-9a-f]{32})?$"}
       responses:
         "200":
           description: >-
             An unnamed event holds a Record. A "position" event holds a Position; one follows each run of records,
             and one is sent after 10 s without any. A "failure" event holds an Error and ends the stream. The stream
-            continues across elections.
+            continues across elections. An event's ID is the last offset passed. From cluster version 4, it is
+            OFFSET@TOPIC_ID if the request has "Accept: text/event-stream", as that of an EventSource does.
           content:
             text/event-stream: {}
         default: {$ref: "#/components/responses/Error"}
@@ -276,6 +282,11 @@ components:
       description: The first offset. The default is start for a range and end for a tail.
       schema:
         anyOf: [{type: integer, format: int64, minimum: 0}, {enum: [start, end]}]
+    topic_id:
+      name: topic_id
+      in: query
+      description: The topic that the offset belongs to. If the name now belongs to another, the answer is 404 unknown_topic.
+      schema: {$ref: "#/components/schemas/TopicID"}
     consistency:
       name: consistency
       in: query
@@ -338,10 +349,15 @@ components:
       required: [offset, timestamp_ms]
       properties:
         offset: {type: integer, format: int64}
+    TopicID:
+      description: It changes when a topic is deleted and created again.
+      type: string
+      pattern: "^[0-9a-f]{32}$"
     Position:
       type: object
-      required: [partition, next_offset, is_compacted, node, is_leader, term, applied_index, log_start, log_end, compaction_point]
+      required: [topic_id, partition, next_offset, is_compacted, node, is_leader, term, applied_index, log_start, log_end, compaction_point]
       properties:
+        topic_id: {$ref: "#/components/schemas/TopicID"}
         partition: {type: integer}
         next_offset: {type: integer, format: int64, description: Where to continue.}
         is_compacted: {type: boolean, description: "The range starts below the compaction point, so replaced records may be missing."}

@@ -23,7 +23,7 @@ const (
 )
 
 var (
-	tailParameters = []string{"offset", "consistency", "min_offset", "encoding", "timeout_ms", "key", "key_base64", "since_ms", "until_ms"}
+	tailParameters = []string{"offset", "topic_id", "consistency", "min_offset", "encoding", "timeout_ms", "key", "key_base64", "since_ms", "until_ms"}
 	readParameters = slices.Concat(tailParameters, []string{"limit", "max_bytes", "wait_ms"})
 )
 
@@ -41,6 +41,8 @@ type cursor struct {
 	filter      recordFilter
 	memory      *exchange
 	nextOffset  int64
+	// eventIDSuffix follows the offset in a tail's event IDs.
+	eventIDSuffix string
 }
 
 // pageLimits bounds one page. Its first record is returned whatever its size.
@@ -54,8 +56,9 @@ type pageLimits struct {
 
 // pageLabel says what a page was read from.
 type pageLabel struct {
-	Partition  int   `json:"partition"`
-	NextOffset int64 `json:"next_offset"`
+	TopicID    string `json:"topic_id"`
+	Partition  int    `json:"partition"`
+	NextOffset int64  `json:"next_offset"`
 	// IsCompacted is set if compaction may have removed records of the page's range.
 	IsCompacted     bool     `json:"is_compacted"`
 	Node            ids.Node `json:"node"`
@@ -94,8 +97,12 @@ func (s *Server) newCursor(w http.ResponseWriter, r *http.Request, principal *au
 		c.nextOffset = query.getInteger("offset", defaultOffset, 0, math.MaxInt64)
 	}
 	index := query.parseInteger("partition", r.PathValue("partition"), 0, math.MaxInt32)
+	expectedTopicID := query.getTopicID()
 	if query.failure != nil {
 		return nil, query.failure
+	}
+	if topic, failure = s.findExpectedTopic(topic, expectedTopicID); failure != nil {
+		return nil, failure
 	}
 	c.needsConfirmation = c.consistency == node.Local && c.minLogEnd > 0
 	c.target, failure = s.getIndexedPartition(topic, index)
@@ -189,7 +196,7 @@ func (c *cursor) readPage(ctx context.Context, prefix string, limits pageLimits,
 func (c *cursor) advanceOffset(response *groupResponse, nextOffset int64) pageLabel {
 	position := response.position
 	label := pageLabel{
-		Partition: c.target.index, NextOffset: nextOffset, IsCompacted: c.nextOffset < position.CompactionPoint,
+		TopicID: formatTopicID(c.target.topic), Partition: c.target.index, NextOffset: nextOffset, IsCompacted: c.nextOffset < position.CompactionPoint,
 		Node: response.node, IsLeader: position.HasLeaderRole, Term: position.Term, AppliedIndex: position.AppliedIndex,
 		LogStart: position.LogStart, LogEnd: position.LogEnd, CompactionPoint: position.CompactionPoint,
 	}

@@ -5,10 +5,12 @@ import (
 	"math"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"pacelog/internal/auth"
 	"pacelog/internal/batch"
+	"pacelog/internal/version"
 )
 
 const (
@@ -16,16 +18,18 @@ const (
 	// finds clients that are gone.
 	tailHeartbeat  = 10 * time.Second
 	tailRetryDelay = 250 * time.Millisecond
+	// eventIDSeparator is between the offset and the topic ID.
+	eventIDSeparator = "@"
 )
 
-// tailRecords streams a partition as server-sent events. An event's ID is the last offset passed, so a
+// tailRecords streams a partition as server-sent events. An event's ID has the last offset passed, so a
 // client that reconnects with Last-Event-ID misses and repeats nothing.
 func (s *Server) tailRecords(w http.ResponseWriter, r *http.Request, principal *auth.Principal) *apiError {
 	query := parseParameters(r, tailParameters)
 	lastEventID := r.Header.Get("Last-Event-ID")
 	var resumeOffset int64
 	if lastEventID != "" {
-		resumeOffset = query.parseInteger("Last-Event-ID", lastEventID, -1, math.MaxInt64-1) + 1
+		resumeOffset = query.parseLastEventID(lastEventID) + 1
 	}
 	c, failure := s.newCursor(w, r, principal, &query, endOffset)
 	if failure != nil {
@@ -39,6 +43,11 @@ func (s *Server) tailRecords(w http.ResponseWriter, r *http.Request, principal *
 	defer unmark()
 	if lastEventID != "" {
 		c.nextOffset = resumeOffset
+	}
+	// An EventSource, which sends this header, cannot add topic_id when it reconnects. Other clients may parse an
+	// event ID as an integer, as do nodes of release 0.3.0.
+	if strings.Contains(r.Header.Get("Accept"), "text/event-stream") && s.node.GetCatalog().ClusterVersion >= version.Cluster4 {
+		c.eventIDSuffix = eventIDSeparator + formatTopicID(c.target.topic)
 	}
 	// The first page does not wait, so that a refusal still gets its status.
 	events, label, failure := c.readEvents(r.Context(), pageLimits{maxBytes: maxLiveReadBytes})
@@ -66,6 +75,18 @@ func (s *Server) tailRecords(w http.ResponseWriter, r *http.Request, principal *
 	return nil
 }
 
+// parseLastEventID returns the offset of an event ID. Its topic ID, if any, becomes the topic_id parameter.
+func (p *parameters) parseLastEventID(eventID string) int64 {
+	offset, topicID, hasTopicID := strings.Cut(eventID, eventIDSeparator)
+	if hasTopicID {
+		if actual, expected := p.parseTopicID("the topic ID of Last-Event-ID", topicID), p.getTopicID(); expected != nil && *actual != *expected {
+			p.fail("the topic ID of Last-Event-ID %s differs from topic_id %x", quoteInput(eventID), *expected)
+		}
+		p.values.Set("topic_id", topicID)
+	}
+	return p.parseInteger("Last-Event-ID", offset, -1, math.MaxInt64-1)
+}
+
 func checkTailRights(principal *auth.Principal, target partition) *apiError {
 	if principal.IsRevoked() || !principal.IsAllowed(auth.Consume, target.topic.Name) {
 		return newError(errForbidden, "user %q lost the consume right on topic %q", principal.Name, target.topic.Name)
@@ -85,7 +106,7 @@ func (c *cursor) awaitEvents(ctx context.Context, previous pageLabel) ([]byte, p
 		c.memory.Release()
 		// A new request would find the new topic, but the cursor's offset belongs to the deleted one.
 		if topic := c.server.node.GetCatalog().Topics[c.target.topic.Name]; topic != nil && topic.ID != c.target.topic.ID {
-			failure = newError(errUnknownTopic, "topic %q was deleted and created again", topic.Name)
+			failure = newRecreatedTopicError(topic.Name)
 		}
 	}
 	if failure != nil && failure.kind.isRetriable() && c.server.sleep(ctx, tailRetryDelay) {
@@ -98,17 +119,18 @@ func (c *cursor) awaitEvents(ctx context.Context, previous pageLabel) ([]byte, p
 func (c *cursor) readEvents(ctx context.Context, limits pageLimits) ([]byte, pageLabel, *apiError) {
 	limits.maxRecords = math.MaxInt
 	events, label, failure := c.readPage(ctx, "", limits, func(buffer []byte, record *batch.Record) []byte {
-		buffer = append(appendEventID(buffer, record.Offset), "data: "...)
+		buffer = append(c.appendEventID(buffer, record.Offset), "data: "...)
 		return append(appendRecordJSON(buffer, record, c.forceBase64), "\n\n"...)
 	})
 	if failure != nil {
 		return nil, label, failure
 	}
-	return appendEvent(appendEventID(events, label.NextOffset-1), "position", &label), label, nil
+	return appendEvent(c.appendEventID(events, label.NextOffset-1), "position", &label), label, nil
 }
 
-func appendEventID(buffer []byte, offset int64) []byte {
-	return append(strconv.AppendInt(append(buffer, "id: "...), offset, 10), '\n')
+func (c *cursor) appendEventID(buffer []byte, offset int64) []byte {
+	buffer = strconv.AppendInt(append(buffer, "id: "...), offset, 10)
+	return append(append(buffer, c.eventIDSuffix...), '\n')
 }
 
 func appendEvent(buffer []byte, name string, data any) []byte {

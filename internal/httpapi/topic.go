@@ -67,6 +67,7 @@ func (s *Server) findCatalogTopic(name string) (*controller.Topic, *apiError) {
 
 type topicResponse struct {
 	Topic         string              `json:"topic"`
+	TopicID       string              `json:"topic_id"`
 	Partitions    []partitionResponse `json:"partitions"`
 	KeyPartitions []int               `json:"key_partitions,omitempty"`
 }
@@ -97,7 +98,7 @@ func (s *Server) getTopic(w http.ResponseWriter, r *http.Request, principal *aut
 	if failure != nil {
 		return failure
 	}
-	response := topicResponse{Topic: name}
+	response := topicResponse{Topic: name, TopicID: formatTopicID(topic)}
 	if key != nil {
 		response.KeyPartitions = listKeyPartitions(topic, key)
 		response.Partitions = append(response.Partitions, s.describePartition(partition{topic, mapKey(key, len(topic.Groups))}))

@@ -202,7 +202,7 @@ func TestOnlyTheNodesOwnOriginCanAppend(t *testing.T) {
 	require.Equal(t, "opaque", page.evaluate(fmt.Sprintf(`fetch(%q, {method: "POST", mode: "no-cors", body: "other origin"}).then(response => response.type)`, topicURL+"/records")))
 
 	require.NoError(t, chromedp.Do(page.ctx, chromedp.Navigate(cluster.GetURL(1))))
-	require.Equal(t, "0,own origin", page.evaluate(fmt.Sprintf(`new Promise(resolve => {
+	require.Regexp(t, "^0@[0-9a-f]{32},own origin$", page.evaluate(fmt.Sprintf(`new Promise(resolve => {
 		const events = new EventSource(%q);
 		events.onopen = () => fetch(%q, {method: "POST", body: "own origin"});
 		events.onmessage = event => resolve([event.lastEventId, JSON.parse(event.data).value]);
