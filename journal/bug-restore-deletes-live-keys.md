@@ -10,6 +10,8 @@ ran before compaction.
 **Fix.** Such a group is copied again once its backup exceeds the limit. That alone would not help older backups, so retention by
 size also waits while the restore runs, and the restore waits until every voter is compacted as far as the source was.
 
+That missed a topic whose policy had since become `delete`. [The general rule](bug-uncompacted-leader-deletes-live-keys.md) covers it.
+
 **Cost.** A group at its size limit is copied whole at each run.
 
 **Tests.** `TestCompactedGroupAboveItsRetentionSizeIsCopiedAgain`, `TestCompactedGroupIsNotCutToSizeDuringItsRestore`.

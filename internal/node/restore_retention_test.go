@@ -20,11 +20,7 @@ func TestCompactedGroupIsNotCutToSizeDuringItsRestore(t *testing.T) {
 	s := &soleNode{t: t, scheduler: looptest.NewScheduler(), files: memfs.New(2)}
 	s.startProcess()
 	s.awaitCall(func(done func(error)) { s.InitCluster(time.Minute, done) })
-	runStep := func(step controller.RestoreStep) {
-		step.BackupID = "A"
-		s.awaitCall(func(done func(error)) { s.Execute(controller.Command{Restore: &step}, time.Minute, done) })
-	}
-	runStep(controller.RestoreStep{Begin: &controller.BeginRestore{
+	s.runRestoreStep(controller.RestoreStep{Begin: &controller.BeginRestore{
 		Topics: export.Topics, NextGroup: export.NextGroup, SetConfig: map[string]string{"cleanup.policy": "compact,delete", "retention.bytes": "300000"},
 	}})
 	s.awaitCall(func(done func(error)) {
@@ -40,7 +36,7 @@ func TestCompactedGroupIsNotCutToSizeDuringItsRestore(t *testing.T) {
 	s.syncSegments()
 	s.scheduler.RunFor(10 * time.Second)
 	require.EqualValues(t, 1, s.groups.FindGroup(dataGroup).GetState().LogStart)
-	runStep(controller.RestoreStep{Finish: &controller.FinishRestore{}})
+	s.runRestoreStep(controller.RestoreStep{Finish: &controller.FinishRestore{}})
 	s.scheduler.RunFor(10 * time.Second)
 	require.Greater(t, s.groups.FindGroup(dataGroup).GetState().LogStart, int64(1))
 }

@@ -67,7 +67,7 @@ func TestEntryFromTheFutureStopsNoDeletion(t *testing.T) {
 		s.runWithFastClocks(func() { s.appendKeys("future") })
 		s.appendKeys("a", "a")
 		s.runFor(10 * time.Second)
-		require.Equal(t, []string{"future", "a"}, readValues(t, s.leader.node, Local, s.awaitCall))
+		require.Equal(t, []string{"", "future", "a"}, readValues(t, s.leader.node, Local, s.awaitCall))
 	})
 	t.Run("purge", func(t *testing.T) {
 		s := newScenario(t)
@@ -238,4 +238,17 @@ func TestAddedReplicaKeepsRecordsThatALoneSlowClockDated(t *testing.T) {
 	s.runFor(15 * time.Second)
 	require.Zero(t, getLogStart(), "after a restart without the first replica")
 	s.waitUntil("the record expires", func() bool { return getLogStart() == 1 })
+}
+
+func TestCompactionDoesNotPostponeRetentionByAge(t *testing.T) {
+	s := newScenario(t)
+	require.NoError(t, s.alterTopicSetting("cleanup.policy", "compact,delete"))
+	require.NoError(t, s.alterTopicSetting("retention.ms", "60000"))
+	s.appendKeys("old", "old")
+	s.compactAndPurge()
+	s.runFor(20 * time.Second)
+	s.appendKeys("new", "new")
+	s.compactAndPurge()
+	s.runFor(10 * time.Second)
+	require.Contains(t, []int64{3, 4}, s.leader.getGroup().GetState().LogStart, "only offset 4 is still needed")
 }

@@ -30,8 +30,9 @@ func DecodeSnapshot(
 	if s.GroupCount.Number > int64(groupCount) { // a recovery of the old catalog has lost that count
 		s.GroupCount.Number = 0
 	}
-	// A backup can be less compacted than its source. No replica may purge until all have compacted again.
-	s.PurgePoint = 0
+	// A backup can be less compacted than its source. No replica may purge until all have compacted again, and the
+	// restored consumers have had delete.retention.ms.
+	s.PurgePoint, s.HasPurgeWaitStarted = 0, false
 	s.LogStart = max(s.LogStart, min(minLogStart, s.NextOffset))
 	r.localCoverage.isStale = true
 	return r, encoded.Err

@@ -12,7 +12,7 @@ import (
 const (
 	entryBatch          = raft.FirstUserEntry + iota // a record batch
 	entryNamedBatch                                  // a NamedProducer, then a record batch
-	entryRetention                                   // a Retention
+	entryRetention                                   // a Retention, then optionally a candidate for applyPurgeWait
 	entryExpiry                                      // the times before which idle producers expire
 	entrySettings                                    // a Settings
 	entryGroupCount                                  // a Version whose Number is the topic's group count
@@ -53,6 +53,8 @@ type State struct {
 	// PurgeCandidate became the compaction point at PurgeCandidateTime, and is the next purge point.
 	PurgeCandidate     int64
 	PurgeCandidateTime int64
+	// HasPurgeWaitStarted means that PurgeCandidateTime is instead a time by which every member had compacted through it.
+	HasPurgeWaitStarted bool
 	// MaxExpiredProducerID bounds the Kafka producers that may have written here and been forgotten.
 	MaxExpiredProducerID int64
 	LeaderChanges        []LeaderChange
@@ -78,12 +80,14 @@ func decodeRetention(r *wire.Reader) Retention {
 }
 
 func (s *State) applyRetention(entry *raft.Entry) {
-	proposed := decodeRetention(&wire.Reader{Buffer: entry.Data})
+	reader := wire.Reader{Buffer: entry.Data}
+	proposed := decodeRetention(&reader)
+	s.applyPurgeWait(&reader, entry.Time)
 	s.LogStart = max(s.LogStart, min(proposed.LogStart, s.NextOffset))
 	s.CompactionPoint = max(s.CompactionPoint, min(proposed.CompactionPoint, s.NextOffset))
 	s.PurgePoint = max(s.PurgePoint, min(proposed.PurgePoint, s.CompactionPoint))
 	if s.PurgeCandidate <= s.PurgePoint {
-		s.PurgeCandidate, s.PurgeCandidateTime = s.CompactionPoint, entry.Time
+		s.PurgeCandidate, s.PurgeCandidateTime, s.HasPurgeWaitStarted = s.CompactionPoint, entry.Time, false
 	}
 }
 
@@ -108,7 +112,7 @@ func (r *Replica) EncodeState() []byte {
 	w.PutUint(s.Digest)
 	s.encode(&w)
 	w.PutInt(s.PurgeCandidate)
-	w.PutInt(s.PurgeCandidateTime)
+	w.PutInt(s.encodePurgeCandidateTime())
 	w.PutInt(s.MaxExpiredProducerID)
 	w.PutCount(len(s.LeaderChanges))
 	for _, change := range s.LeaderChanges {
@@ -134,6 +138,7 @@ func (r *Replica) DecodeState(encoded []byte) (func(), error) {
 		NextOffset: reader.GetInt(), Digest: reader.GetUint(), Retention: decodeRetention(&reader),
 		PurgeCandidate: reader.GetInt(), PurgeCandidateTime: reader.GetInt(), MaxExpiredProducerID: reader.GetInt(),
 	}
+	state.decodePurgeWaitFlag()
 	for count := reader.GetCount(); count > 0 && reader.Err == nil; count-- {
 		state.LeaderChanges = append(state.LeaderChanges, LeaderChange{
 			Time: reader.GetInt(), Term: reader.GetUint(), Node: ids.Node(reader.GetInt()),

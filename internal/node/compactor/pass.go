@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"pacelog/internal/controller"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/stores"
 	"pacelog/internal/storage/compaction"
@@ -14,6 +15,9 @@ import (
 
 // MaxCompactionCount bounds the passes that run at once.
 const MaxCompactionCount = 2
+
+// intervalsPerRetention bounds by how much a pass makes records outlive retention.ms, as a fraction of it.
+const intervalsPerRetention = 64
 
 // Survey is the result of SurveyCompaction for all replicas in one tick.
 type Survey struct {
@@ -77,6 +81,7 @@ func (c *Runner) getCompactionTarget(g *group.Group) compaction.Target {
 	target, committed := getState(g).earlierTarget, g.GetState()
 	target.LogStart = committed.LogStart
 	target.MustErase = g.Config != nil && g.Config.MaxCompactionLagMillis > 0
+	target.AppendTimeIntervalMillis = getAppendTimeIntervalMillis(g.Config)
 	if !g.HasGapBelow(committed.CompactionPoint) || !compaction.IsNeeded(g.GetCoverage(), target) {
 		target.CompactionPoint, target.PurgePoint = committed.CompactionPoint, committed.PurgePoint
 	}
@@ -88,6 +93,13 @@ func (c *Runner) getCompactionTarget(g *group.Group) compaction.Target {
 		}
 	}
 	return target
+}
+
+func getAppendTimeIntervalMillis(config *controller.TopicConfig) int64 {
+	if config == nil || !config.Delete || config.RetentionMillis < 0 {
+		return 0
+	}
+	return max(config.RetentionMillis/intervalsPerRetention, time.Second.Milliseconds())
 }
 
 // updateCompactionTarget records the target that getCompactionTarget keeps during a gap.

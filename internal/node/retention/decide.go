@@ -9,6 +9,7 @@ import (
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/replica"
+	"pacelog/internal/storage/compaction"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
@@ -40,6 +41,17 @@ func (p *Planner) mayHaveOldRecords(g *group.Group, cutoff int64) bool {
 	return local.nextAppendTime < cutoff && len(written) > 0 && written[len(written)-1].End > g.GetState().LogStart
 }
 
+// getCountedStart returns the offset from which the store's bytes count toward retention.bytes. Until the store has reached
+// the committed target, it may hold records below it that the group has removed, and their size would displace live keys.
+func getCountedStart(g *group.Group) int64 {
+	state := g.GetState()
+	target := compaction.Target{LogStart: state.LogStart, CompactionPoint: state.CompactionPoint, PurgePoint: state.PurgePoint}
+	if compaction.IsNeeded(g.GetCoverage(), target) {
+		return state.CompactionPoint
+	}
+	return 0
+}
+
 func (p *Planner) decideRetention(g *group.Group, now int64, config controller.TopicConfig) {
 	local := getState(g)
 	state, coverage := g.GetState(), g.GetCoverage()
@@ -47,8 +59,14 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 	// A gap only makes the store look smaller and younger, so deletion goes on; the gap may never be filled.
 	// Compaction goes on too if only that can free the space to fill it.
 	mayCompact := config.Compact && (len(g.GetGaps()) == 0 || p.Disk.IsFull())
-	if config.Compact && len(g.GetGaps()) == 0 {
-		proposed.PurgePoint = p.getPurgePoint(g, now, config.DeleteRetentionMillis)
+	// A backup can be less compacted than its source. The restore ends once compaction has caught up.
+	isRestoring := config.Compact && p.Metadata.GetCatalog().Restore.IsRunning() && p.Metadata.GetCatalog().Restore.HasGroup(g.ID)
+	isTooLarge := config.Delete && config.RetentionBytes >= 0 && coverage.RawBytes > config.RetentionBytes && !isRestoring
+	countedStart := getCountedStart(g)
+	// The committed target stays until the leader has reached it, or its size might never be known.
+	mayCompact = mayCompact && (!isTooLarge || countedStart == 0)
+	if mayCompact && len(g.GetGaps()) == 0 && !isRestoring {
+		proposed.PurgePoint = p.advancePurgeWait(g, now, config.DeleteRetentionMillis)
 	}
 	retainBytes := p.Compactor.GetRetainBytes(g)
 	needsCompaction := mayCompact && max(coverage.CompactedThrough, state.LogStart) >= state.CompactionPoint &&
@@ -57,9 +75,6 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 		p.Flusher.FlushEverything(g)
 	}
 	keptBytes := p.Compactor.GetBytesAfterPass(g, retainBytes)
-	// A backup can be less compacted than its source. The restore ends once compaction has caught up.
-	isRestoring := config.Compact && p.Metadata.GetCatalog().Restore.IsRunning() && p.Metadata.GetCatalog().Restore.HasGroup(g.ID)
-	isTooLarge := config.Delete && config.RetentionBytes >= 0 && coverage.RawBytes > config.RetentionBytes && !isRestoring
 	isTooOld := config.Delete && config.RetentionMillis >= 0 && p.mayHaveOldRecords(g, now-config.RetentionMillis)
 	if config.Delete && config.RetentionMillis >= 0 {
 		proposed.LogStart = p.findElapsedOffset(g, config.RetentionMillis)
@@ -81,7 +96,10 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 			}
 		}
 		find(needsCompaction, &proposed.CompactionPoint, store.FindBatchBySize, keptBytes)
-		find(isTooLarge, &proposed.LogStart, store.FindOffsetBySize, config.RetentionBytes)
+		var sizeBoundary int64
+		if find(isTooLarge, &sizeBoundary, store.FindOffsetBySize, config.RetentionBytes); sizeBoundary >= countedStart {
+			proposed.LogStart = max(proposed.LogStart, sizeBoundary)
+		}
 		if isTooOld && err == nil {
 			var usage vfs.Usage
 			ageBoundary, usage, err = store.FindAgeBoundary(now - config.RetentionMillis)

@@ -24,6 +24,8 @@ type Target struct {
 	PurgePoint      int64
 	// MustErase also rewrites the rest of a file that an earlier pass replaced in part, so that the file is deleted.
 	MustErase bool
+	// AppendTimeIntervalMillis, unless it is 0, bounds by how much a merge of blocks postpones a record's deletion by age.
+	AppendTimeIntervalMillis int64
 }
 
 // IsNeeded reports, without I/O, whether a store with this coverage differs from target.

@@ -40,6 +40,7 @@ func newPass(store *segment.Store, target Target, table *keyTable, spillBytes in
 	if err != nil || len(rewriter.Extents) == 0 {
 		return nil, err
 	}
+	rewriter.LimitAppendTimeInterval(target.AppendTimeIntervalMillis)
 	table.removeAll()
 	coverage := store.GetCoverage()
 	start := min(max(coverage.CompactedThrough, rewriter.Extents[0].Start), target.CompactionPoint)

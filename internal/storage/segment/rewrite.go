@@ -8,11 +8,7 @@ import (
 	"pacelog/internal/storage/vfs"
 )
 
-const (
-	// Records of different intervals never share a rewritten block, or the newest would keep the others
-	// from ageing out.
-	appendTimeIntervalMillis = 10 * 60 * 1000
-)
+const maxAppendTimeIntervalMillis = 10 * 60 * 1000
 
 // ErrRewriteConflict reports that a range was dropped during a rewrite, which must then start again.
 var ErrRewriteConflict = errors.New("store lost a range during the rewrite")
@@ -41,6 +37,10 @@ type Rewriter struct {
 	Extents    []Extent // contiguous from the start of the range; the last may extend beyond it
 	BlockBytes int
 
+	// Records of different intervals never share a rewritten block, or the newest would keep the others
+	// from ageing out.
+	appendTimeIntervalMillis int64
+
 	store       *Store
 	damageCount int64
 	idLimit     int64 // files from this ID on were created after the start
@@ -64,7 +64,10 @@ func (s *Store) NewRewriter(bounds Range) (*Rewriter, error) {
 		return nil, fmt.Errorf("compact %s of %s: range %s is not durable: %w", bounds.format(), s.directory, missing[0].format(), ErrNotHeld)
 	}
 	s.sealBelow(bounds.End)
-	rewriter := &Rewriter{BlockBytes: s.options.BlockBytes, store: s, damageCount: s.damageCount, idLimit: s.nextID}
+	rewriter := &Rewriter{
+		BlockBytes: s.options.BlockBytes, appendTimeIntervalMillis: maxAppendTimeIntervalMillis,
+		store: s, damageCount: s.damageCount, idLimit: s.nextID,
+	}
 	for index := s.findExtent(bounds.Start); index < len(s.extents) && s.extents[index].overlaps(bounds); index++ {
 		current := &s.extents[index]
 		written := current.file.written
@@ -80,6 +83,13 @@ func (s *Store) NewRewriter(bounds Range) (*Rewriter, error) {
 		})
 	}
 	return rewriter, nil
+}
+
+// LimitAppendTimeInterval keeps blocks apart whose append times differ by intervalMillis or more. 0 has no effect.
+func (r *Rewriter) LimitAppendTimeInterval(intervalMillis int64) {
+	if intervalMillis > 0 {
+		r.appendTimeIntervalMillis = min(r.appendTimeIntervalMillis, intervalMillis)
+	}
 }
 
 // GetDeletedEnd returns the offset below which DeleteStep has removed everything.
@@ -110,7 +120,7 @@ func (r *Rewriter) Append(source *Block, batches []byte, compactionPoint int64, 
 	}
 	storedBytes := len(batches) * len(source.Encoded) / max(source.RawBytes, 1)
 	if len(batches) > 0 && len(r.pendingRaw) > 0 && (!r.store.options.fitsBlock(len(r.pendingRaw)+len(batches), r.pendingStoredBytes+storedBytes) ||
-		source.AppendTime/appendTimeIntervalMillis != r.pending.AppendTime/appendTimeIntervalMillis) {
+		source.AppendTime/r.appendTimeIntervalMillis != r.pending.AppendTime/r.appendTimeIntervalMillis) {
 		r.encodePending()
 	}
 	if len(batches) > 0 || len(r.pendingRaw) == 0 {
