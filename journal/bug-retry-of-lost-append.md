@@ -14,7 +14,11 @@ That first fix still acknowledged the retry once compaction had passed the gap. 
 recovery. At version 3, a recovery that keeps its leader records that offset with an eviction and a drop, which 0.3.0 applies alike.
 Version 2 records no recovery, so it refuses every retry whose batch compaction has changed.
 
-**Cost:** A named producer's retry may need a disk read. A true retry is refused too if compaction has changed its batch, and it precedes a
-recovery or the version is 2; Kafka batches of version 4 are exempt. A gap that an earlier release gave up under a leader left no record, and goes unnoticed.
+That second fix also refused true retries after a recovery at version 4, which lists its losses. Such a recovery, and a restore, now
+keep the offset of the last earlier recovery, and only retries below it are refused. A state without that offset gets the stricter rule.
 
-**Test:** `TestRetryOfALostAppendIsWrittenAgain`, `TestAppendLostBeforeFinalizationIsNotAcknowledgedAfterCompaction`.
+**Cost:** A named producer's retry may need a disk read. A true retry is refused too if compaction has changed its batch, and it precedes a
+recovery from before version 4, or the version is 2; Kafka batches of version 4 are exempt. A gap that an earlier release gave up under a leader left no record, and goes unnoticed.
+
+**Test:** `TestRetryOfALostAppendIsWrittenAgain`, `TestAppendLostBeforeFinalizationIsNotAcknowledgedAfterCompaction`,
+`TestRecoveryAtVersion4RemembersEarlierLosses`, `TestRecoveryKeepsEvictedProducers`.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -49,17 +50,46 @@ func TestAppendLostBeforeFinalizationIsNotAcknowledgedAfterCompaction(t *testing
 		sendBatch := func() error { return c.sendRequest(c.findLeader(), c.buildRequest(0, "lost")) }
 		sendNamed := func() error { return c.sendRequest(c.findLeader(), buildNamedRequest(1, "named")) }
 		c.abandonAppends(func() { require.NoError(t, errors.Join(sendBatch(), sendNamed())) }, func() {})
-		leader := c.findLeader()
-		c.awaitCall(func(done func(error)) {
-			leader.loop.Post(func() {
-				g, complete := leader.getGroup(), replica.CompleterFunc(func(outcome replica.Outcome) { done(outcome.Err) })
-				g.ProposeRetention(replica.Retention{CompactionPoint: g.GetState().NextOffset}, time.Hour, complete)
-			})
-		})
-		c.runFor(2 * flush.MaxUnsyncedAge)
+		c.commitCompactionPoint()
 		require.NoError(t, c.checkAcknowledgedBatchIsWritten(sendBatch))
 		require.NoError(t, c.checkAcknowledgedBatchIsWritten(sendNamed))
 	})
+}
+
+// commitCompactionPoint compacts the whole log, and waits until memory holds none of it.
+func (s *scenario) commitCompactionPoint() {
+	leader := s.findLeader()
+	s.awaitCall(func(done func(error)) {
+		leader.loop.Post(func() {
+			g, complete := leader.getGroup(), replica.CompleterFunc(func(outcome replica.Outcome) { done(outcome.Err) })
+			g.ProposeRetention(replica.Retention{CompactionPoint: g.GetState().NextOffset}, time.Hour, complete)
+		})
+	})
+	s.runFor(2 * flush.MaxUnsyncedAge)
+}
+
+func TestRecoveryAtVersion4RemembersEarlierLosses(t *testing.T) {
+	for recoveryCount := range 3 {
+		c := newScenarioAtVersion(t, version.Cluster3).connectProducer()
+		sendLost := func() error { return c.sendRequest(c.findLeader(), buildNamedRequest(1, "lost")) }
+		c.abandonAppends(func() { require.NoError(t, sendLost()) }, func() {})
+		c.upgradeAndFinalize()
+		c.appendKeys("later")
+		for range recoveryCount {
+			survivor := c.findLeader()
+			others := slices.DeleteFunc(slices.Clone(c.members), func(m *testMember) bool { return m == survivor })
+			c.cutPower(others...)
+			c.runFor(10 * time.Second)
+			c.recoverGroups(survivor, testGroup)
+			c.start(others...)
+			c.runFor(30 * time.Second)
+		}
+		c.commitCompactionPoint()
+		require.NoError(t, c.checkAcknowledgedBatchIsWritten(sendLost), "after %d recoveries", recoveryCount)
+		g := c.findLeader().getGroup()
+		require.EqualValues(t, recoveryCount, g.GetState().LastRecovery.Generation)
+		require.False(t, g.MayBeLost(g.GetState().CompactionPoint-1), "after %d recoveries", recoveryCount)
+	}
 }
 
 func TestDelayedCopyOfAnAbandonedBatchIsNotWrittenAtClusterVersion2(t *testing.T) {

@@ -34,6 +34,7 @@ func DecodeSnapshot(
 	// restored consumers have had delete.retention.ms.
 	s.PurgePoint, s.HasPurgeWaitStarted = 0, false
 	s.LogStart = max(s.LogStart, min(minLogStart, s.NextOffset))
+	s.prepareRecovery(nil)
 	r.localCoverage.isStale = true
 	return r, encoded.Err
 }

@@ -3,7 +3,6 @@ package replica
 import (
 	"pacelog/internal/raft"
 	"pacelog/internal/storage/segment"
-	"pacelog/internal/version"
 )
 
 // AdoptStoredRecords extends the log to the end of the store, which is ahead if the WAL has lost its newest
@@ -52,8 +51,8 @@ func (r *Replica) PlanRecovery(host Host, node raft.Member, knownTerm uint64, st
 	for _, state := range states {
 		r.mergeState(state)
 	}
-	if r.state.GetClusterVersion() >= version.Cluster4 {
-		r.state.addLostRanges(r.GetGaps())
+	if r.state.prepareRecovery(r.GetGaps()); r.firstUnappliedOffset != nil {
+		r.state.unlistedLossEnd = nil // the skipped entries may have listed a loss
 	}
 	r.state.Placement = Placement{} // the lost entries may have held a newer one
 	knownTerm = max(knownTerm, r.consensus.GetTerm())

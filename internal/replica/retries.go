@@ -77,7 +77,23 @@ func (r *Replica) verifyRetry(known *producer, index int, p *Proposal) *Outcome 
 
 // MayBeLost reports whether a recovery before version.Cluster4 may have given up offset. version.Cluster2 records none.
 func (r *Replica) MayBeLost(offset int64) bool {
-	return offset >= r.state.LogStart && (offset < r.state.LastRecovery.Offset || r.state.GetClusterVersion() < version.Cluster3)
+	return offset >= r.state.LogStart && (offset < r.state.getUnlistedLossEnd() || r.state.GetClusterVersion() < version.Cluster3)
+}
+
+// getUnlistedLossEnd returns the offset below which a recovery may have given up records that lostRanges omits.
+func (s *State) getUnlistedLossEnd() int64 {
+	if s.unlistedLossEnd == nil {
+		return s.LastRecovery.Offset
+	}
+	return *s.unlistedLossEnd
+}
+
+// prepareRecovery lists the ranges that a recovery or a restore gives up, if the cluster version can.
+func (s *State) prepareRecovery(lost []segment.Range) {
+	if s.GetClusterVersion() >= version.Cluster4 {
+		s.unlistedLossEnd = new(s.getUnlistedLossEnd())
+		s.addLostRanges(lost)
+	}
 }
 
 // needsComparison reports whether the replicated state alone cannot show that p repeats the append at sequence.
@@ -127,15 +143,30 @@ func (s *State) addLostRanges(ranges []segment.Range) {
 			kept = append(kept, lost)
 		}
 	}
-	s.lostRanges = kept[max(0, len(kept)-maxLostRangeCount):]
+	excessCount := max(0, len(kept)-maxLostRangeCount)
+	if s.lostRanges = kept[excessCount:]; excessCount > 0 {
+		s.unlistedLossEnd = nil
+	}
 }
 
 // ListLostRanges returns the latest ranges that recoveries have given up. Before version.Cluster4 it may omit any.
 func (s *State) ListLostRanges() []segment.Range { return slices.Clone(s.lostRanges) }
 
-func (s *State) encodeLostRanges(w *wire.Writer) { encodeRanges(w, s.lostRanges) }
+// encodeLostRanges puts unlistedLossEnd first, as an empty range at the negative offset that is its complement. A build
+// of version.Cluster4 without that field finds no record in it.
+func (s *State) encodeLostRanges(w *wire.Writer) {
+	ranges := s.lostRanges
+	if end := s.unlistedLossEnd; end != nil {
+		ranges = slices.Concat([]segment.Range{{Start: ^*end, End: ^*end}}, ranges)
+	}
+	encodeRanges(w, ranges)
+}
 
-func (s *State) decodeLostRanges(r *wire.Reader) { s.lostRanges = decodeRanges(r) }
+func (s *State) decodeLostRanges(r *wire.Reader) {
+	if s.lostRanges = decodeRanges(r); len(s.lostRanges) > 0 && s.lostRanges[0].Start < 0 {
+		s.unlistedLossEnd, s.lostRanges = new(^s.lostRanges[0].Start), s.lostRanges[1:]
+	}
+}
 
 // FindNamedRetry returns nil unless next repeats a remembered, committed append.
 func (r *Replica) FindNamedRetry(next *NamedProducer, owner uint64) *Outcome {

@@ -64,6 +64,7 @@ type State struct {
 	evictions            evictionState
 	LastRecovery         Recovery        // zero if there was none
 	lostRanges           []segment.Range // that recoveries have given up
+	unlistedLossEnd      *int64          // see getUnlistedLossEnd
 	TimeFloors           []segment.TimeFloor
 
 	clusterVersion version.Cluster // 0 until the group has committed one
