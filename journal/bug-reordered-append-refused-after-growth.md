@@ -14,10 +14,15 @@ could be a later one.
 
 A group commits the count when the topic grows, and at the latest before it takes an append whose key was mapped with it.
 
-One case is open. A group keeps only the append before the latest count, so the refusal returns if the topic grows again while sequence 11
-is unanswered. Accepting any sequence that the last five lack would also write a key's skipped sequences out of order. A fix needs one saved
-append per count in checkpoints and producer files, and was not tried.
+A group stores only the append before the latest count, so the refusal returned if the topic grew again while sequence 11 was unanswered.
+Accepting any sequence that the last five lack would also write a key's skipped sequences out of order. A group now keeps the bound that a
+new count replaces, in memory, and the request names the last count with which its key mapped there. If the key had left before that
+bound, the answer is the one from before the growth. That costs 24 bytes per named producer in a topic that has grown.
+
+The refusal remains if the append stays unanswered during two growths, or if the leader has loaded the producer from a checkpoint or a producer
+file since the growth. That needs one stored append per count, which is a new format.
 
 ## Tests
 
-`TestAppendsToTwoPartitionsMayBeReorderedAfterGrowth`; `TestAppendsToTwoPartitionsMayBeReorderedAcrossASecondGrowth` is an expected failure.
+`TestAppendsToTwoPartitionsMayBeReorderedAfterGrowth`, `TestAppendsToTwoPartitionsMayBeReorderedAcrossASecondGrowth`,
+`TestRetryFromBeforeTwoGrowthsIsWrittenOnce`; `TestAppendMayStayUnansweredDuringTwoGrowths` is an expected failure.

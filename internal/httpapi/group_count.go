@@ -77,6 +77,16 @@ func (o *routedOperation) listPreviousPartitions(current partition) (previous []
 	return previous
 }
 
+// findLastMappedGroupCount returns the topic's highest group count with which the keys select target, or 0.
+func (o *routedOperation) findLastMappedGroupCount(target partition) int {
+	for _, groupCount := range slices.Backward(append(slices.Clone(o.topic.PreviousGroupCounts), len(o.topic.Groups))) {
+		if index, failure := mapKeys(o.records, groupCount); failure == nil && index == target.index {
+			return groupCount
+		}
+	}
+	return 0
+}
+
 // runWithCurrentGroupCount repeats run with this node's next catalog while a leader knows of more groups.
 func (s *Server) runWithCurrentGroupCount(ctx context.Context, o *routedOperation, run func() *apiError) *apiError {
 	isKeyed := o.producer != nil && o.index == noPartition && slices.ContainsFunc(o.records, func(record batch.Record) bool { return record.Key != nil })
@@ -101,9 +111,12 @@ func (s *Server) runWithCurrentGroupCount(ctx context.Context, o *routedOperatio
 }
 
 func (s *Server) runGroupRequest(ctx context.Context, o *routedOperation, kind requestKind, target partition, data batch.Batch) (groupResponse, *apiError) {
+	request := groupRequest{kind: kind, batch: data, owner: o.owner, producer: o.producer}
+	if kind == previousAppendKind {
+		request.offset = int64(o.findLastMappedGroupCount(target))
+	}
 	return s.runDispatch(ctx, &dispatch{
-		request: groupRequest{kind: kind, batch: data, owner: o.owner, producer: o.producer},
-		target:  target, timeout: max(time.Until(o.deadline), time.Millisecond), memory: o.memory,
+		request: request, target: target, timeout: max(time.Until(o.deadline), time.Millisecond), memory: o.memory,
 	})
 }
 

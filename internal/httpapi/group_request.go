@@ -20,8 +20,8 @@ const (
 	readKind
 	positionKind
 	producerKind
-	previousAppendKind
-	timestampKind // from version.Cluster3; the request's offset is the timestamp
+	previousAppendKind // the request's offset is NamedProducer.LastMappedGroupCount; older nodes send 0 and ignore it
+	timestampKind      // from version.Cluster3; the request's offset is the timestamp
 )
 
 // groupRequest is one operation on a group, run on this node or forwarded to another.
@@ -96,7 +96,8 @@ func (r *groupRequest) start(local Node, done func(groupResponse)) {
 		case timestampKind:
 			lookup.Kind, lookup.Timestamp = node.LookupTimestamp, r.offset
 		case previousAppendKind:
-			lookup.Kind, lookup.Append, lookup.Consistency = node.LookupPreviousAppend, r.producer, node.Linearizable
+			lookup.Kind, lookup.Append, lookup.Consistency = node.LookupPreviousAppend, new(*r.producer), node.Linearizable
+			lookup.Append.LastMappedGroupCount = int(r.offset)
 		}
 		local.StartLookup(lookup)
 	}

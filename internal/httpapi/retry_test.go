@@ -43,8 +43,36 @@ func TestAppendsToTwoPartitionsMayBeReorderedAcrossASecondGrowth(t *testing.T) {
 	r.resize(2)
 	r.current.sendSequence(findKey(0), 12).requireOK()
 	r.resize(3)
+	for _, server := range []testServer{r.current, r.lagging} { // The second one forwards.
+		r.node.catalog.Store(r.node.Node.GetCatalog())
+		server.sendSequence(findKey(1, 1), 11).requireOK()
+		// These keys mapped to partition 0 when it took sequence 12.
+		server.sendSequence(findKey(0, 2), 11).requireError(errSequenceTooOld, "partition 0")
+		server.sendSequence(findKey(0, 0), 11).requireError(errSequenceTooOld, "partition 0")
+	}
+}
+
+func TestRetryFromBeforeTwoGrowthsIsWrittenOnce(t *testing.T) {
+	r, movedKey := startResizeTest(t, 1), findKey(1, 1)
+	r.current.sendSequence(movedKey, 11).requireOK()
+	r.resize(2)
+	for sequence := range 10 {
+		r.current.sendSequence(findKey(0), 12+sequence).requireOK()
+	}
+	r.resize(3)
+	r.current.sendSequence(movedKey, 10).requireError(errSequenceTooOld, "partition 0")
+	r.current.sendSequence(movedKey, 11).requireError(errSequenceTooOld, "partition 0")
+	require.Equal(t, appendResponse{1, 0, 1, false}, decodeResponse[appendResponse](r.current.sendSequence(movedKey, 12)))
+}
+
+func TestAppendMayStayUnansweredDuringTwoGrowths(t *testing.T) {
+	r := startResizeTest(t, 1)
+	r.resize(2)
+	r.current.sendSequence(findKey(0), 12).requireOK()
+	r.resize(3)
+	r.resize(4)
 	var err error
-	if response := r.current.sendSequence(findKey(1, 1), 11); response.status != http.StatusOK {
+	if response := r.current.sendSequence(findKey(1, 1, 1), 11); response.status != http.StatusOK {
 		err = errors.New(response.body)
 	}
 	expectedtest.RequireFailure(t, err, errSequenceTooOld.code)

@@ -56,6 +56,9 @@ type NamedProducer struct {
 	Fingerprint uint64 `json:"fingerprint"`
 	// GroupCount is the topic's group count with which the append's key was mapped, or 0. It is not stored.
 	GroupCount int `json:"-"`
+	// LastMappedGroupCount is the highest group count with which the key maps to the asked group, or 0 if that is
+	// unknown. Only ResolvePreviousAppend uses it.
+	LastMappedGroupCount int `json:"-"`
 }
 
 // IsAfter reports whether p has a higher epoch or sequence than other, which may be nil.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 
 	"pacelog/internal/raft"
 	"pacelog/internal/wire"
@@ -13,7 +14,20 @@ import (
 // everything that the previous mapping can have written here.
 
 // storedAppend identifies a named producer's append, and its base offset.
-type storedAppend struct{ epoch, sequence, offset int64 }
+type storedAppend struct {
+	epoch, sequence, offset int64
+	earlier                 sequenceBound // in memory only
+}
+
+// sequenceBound is a named producer's last append before the entry of groupCount. Its epoch is -1 if there is none.
+// The zero value bounds nothing.
+type sequenceBound struct{ groupCount, epoch, sequence int64 }
+
+// excludesAppend reports that the key of next had left this group before the bound, and that next follows the bound.
+func (b sequenceBound) excludesAppend(next *NamedProducer) bool {
+	return next.LastMappedGroupCount > 0 && int64(next.LastMappedGroupCount) < b.groupCount &&
+		next.IsAfter(&NamedProducer{Epoch: b.epoch, Sequence: b.sequence})
+}
 
 func (r *Replica) getGroupCountVersion(groupCount int) Version {
 	return Version{r.host.GetCatalogGeneration(), int64(groupCount)}
@@ -36,16 +50,23 @@ func (r *Replica) ProposeGroupCount(count Version) {
 }
 
 func (r *Replica) applyGroupCount(entry *raft.Entry) {
+	replaced := r.state.GroupCount
 	r.state.GroupCount = decodeVersion(&wire.Reader{Buffer: entry.Data})
 	for _, p := range r.producers.list {
-		p.savePreviousAppend()
+		earlier := sequenceBound{groupCount: replaced.Number, epoch: -1}
+		if p.beforeGroupCount != nil {
+			earlier.epoch, earlier.sequence = p.beforeGroupCount.epoch, p.beforeGroupCount.sequence
+		}
+		if p.savePreviousAppend(); p.beforeGroupCount != nil && replaced.Generation == r.state.GroupCount.Generation {
+			p.beforeGroupCount.earlier = earlier
+		}
 	}
 	r.state.noteGroupCountOffset()
 }
 
 func (p *producer) savePreviousAppend() {
 	if p.key.name != "" {
-		p.beforeGroupCount = &storedAppend{p.epoch, p.window[0].sequence, p.window[0].offset}
+		p.beforeGroupCount = &storedAppend{epoch: p.epoch, sequence: p.window[0].sequence, offset: p.window[0].offset}
 	}
 }
 
@@ -82,7 +103,11 @@ func (r *Replica) ResolvePreviousAppend(next *NamedProducer, owner uint64) (prev
 		return PreviousAppend{Last: last, Offset: p.beforeGroupCount.offset}, true, nil
 	}
 	// The producer's state is at or after last, so it has an outcome for next.
-	outcome := cmp.Or(r.FindNamedRetry(next, owner), p.checkSequence(&incoming))
+	outcome := p.checkSequence(&incoming)
+	if errors.Is(outcome.Err, ErrSequenceTooOld) && p.beforeGroupCount.earlier.excludesAppend(next) {
+		return PreviousAppend{Last: last, Offset: p.beforeGroupCount.offset}, true, nil // Only other keys have overtaken next.
+	}
+	outcome = cmp.Or(r.FindNamedRetry(next, owner), outcome)
 	return PreviousAppend{Last: last, Offset: outcome.BaseOffset, IsDuplicate: outcome.IsDuplicate}, true, outcome.Err
 }
 

@@ -144,7 +144,7 @@ func TestProducerLimitRefusesOnlyNewProducers(t *testing.T) {
 func TestNamedProducerSurvivesABase(t *testing.T) {
 	h := newLeader(t)
 	appendNamed := func(epoch, sequence int64, fingerprint uint64) Outcome {
-		return h.append(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: &NamedProducer{"truck", epoch, sequence, fingerprint, 0}})
+		return h.append(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: &NamedProducer{Name: "truck", Epoch: epoch, Sequence: sequence, Fingerprint: fingerprint}})
 	}
 	require.Equal(t, Outcome{}, appendNamed(0, 10, 1))
 	require.Equal(t, Outcome{BaseOffset: 1}, appendNamed(0, 20, 2))
@@ -159,7 +159,7 @@ func TestNamedProducerSurvivesABase(t *testing.T) {
 	require.NoError(t, err)
 	producer, offset, err := restored.FindProducer("truck", 0, 0)
 	require.NoError(t, err)
-	require.Equal(t, &NamedProducer{"truck", 1, 5, 4, 0}, producer)
+	require.Equal(t, &NamedProducer{Name: "truck", Epoch: 1, Sequence: 5, Fingerprint: 4}, producer)
 	require.EqualValues(t, 2, offset)
 	require.Equal(t, h.GetState(), restored.GetState())
 	require.Equal(t, h.GetRecentBytes(), restored.GetRecentBytes())
