@@ -27,7 +27,7 @@ const (
 // ErrAlreadyRestored means that an earlier Restore of the same backup has finished.
 var ErrAlreadyRestored = errors.New("the cluster has already been restored from this backup")
 
-// RestoreOptions change the restored topics. A repeated Restore keeps those of the first.
+// RestoreOptions change the restored topics. A repeated Restore may omit those of the first, and fails with others.
 type RestoreOptions struct {
 	ReplicaCount int
 	TopicConfig  map[string]string
@@ -47,12 +47,7 @@ type restoration struct {
 // Restore verifies the backup, loads it into a new cluster, and waits until all replicas hold it. Each step is
 // idempotent, so a repeated call continues an interrupted one.
 func (b *Backup) Restore(ctx context.Context, cluster *Cluster, options RestoreOptions, progress Progress) (*Summary, error) {
-	r := &restoration{Backup: b, cluster: cluster, progress: progress, needsCompaction: map[ids.Group]bool{}}
-	for _, topic := range b.catalog.Topics {
-		for _, id := range topic.Groups {
-			r.needsCompaction[id] = limitsCompactedSize(&topic.Config) || topic.Config.Compact && options.TopicConfig["retention.bytes"] != ""
-		}
-	}
+	r := &restoration{Backup: b, cluster: cluster, progress: progress}
 	// A wrong address or login should not wait for the verification.
 	target, err := retryRequest(ctx, cluster, func() (*api.BackupCatalog, error) { return cluster.Client.GetBackupCatalog(ctx) })
 	if err != nil {
@@ -87,6 +82,9 @@ func (b *Backup) Restore(ctx context.Context, cluster *Cluster, options RestoreO
 		return nil, err
 	}
 	progress.StartPhase("replicating", totalBytes)
+	if err := r.findGroupsToCompact(ctx); err != nil {
+		return nil, err
+	}
 	if err := r.waitForReplicas(ctx); err != nil {
 		return nil, err
 	}
@@ -178,6 +176,21 @@ func (r *restoration) findLeavingNodes(ctx context.Context) error {
 	r.isLeaving = map[ids.Node]bool{}
 	for _, member := range list.Nodes {
 		r.isLeaving[member.ID] = member.State == controller.NodeDecommissioning || member.State == controller.NodeDecommissioned
+	}
+	return nil
+}
+
+// findGroupsToCompact reads the target's settings, which the options of any run may have changed from the backup's.
+func (r *restoration) findGroupsToCompact(ctx context.Context) error {
+	target, err := retryRequest(ctx, r.cluster, func() (*api.BackupCatalog, error) { return r.cluster.Client.GetBackupCatalog(ctx) })
+	if err != nil {
+		return err
+	}
+	r.needsCompaction = map[ids.Group]bool{}
+	for _, topic := range target.Topics {
+		for _, id := range topic.Groups {
+			r.needsCompaction[id] = limitsCompactedSize(&topic.Config)
+		}
 	}
 	return nil
 }

@@ -123,7 +123,7 @@ func newBackupRestoreCommand() *cobra.Command {
 		Use:   "restore DIRECTORY",
 		Short: "Load a backup into a new cluster",
 		Long: `Verify a backup, load it into an initialized cluster of any size that has never had a topic, and wait until
-every replica holds it. An interrupted run continues when it is repeated, with the flags of the first.
+every replica holds it. An interrupted run continues when it is repeated, with the flags of the first; others are refused.
 Retention counts from the original appends, so records of an old backup expire at once unless --set extends it.`,
 		Example: "  pacelog backup restore /mnt/backup/pacelog\n  pacelog backup restore /mnt/backup/pacelog --replicas 1 --set retention.ms=-1",
 	}, func(s *session, arguments []string) (err error) {

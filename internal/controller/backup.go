@@ -2,6 +2,7 @@ package controller
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -74,6 +75,11 @@ func (r RestoreState) IsRunning() bool { return r.BackupID != "" && !r.IsFinishe
 // HasGroup reports whether the group's initial voters start from a snapshot. None of them may create an empty replica.
 func (r RestoreState) HasGroup(id ids.Group) bool { return id != ids.MetadataGroup && id < r.NextGroup }
 
+// HasTime reports whether something that a restored group dates timeMillis may come from the backup.
+func (r RestoreState) HasTime(timeMillis int64) bool {
+	return r.IsRunning() || timeMillis < r.FinishMillis
+}
+
 // CheckRunning refuses a step that does not belong to the running restore.
 func (r RestoreState) CheckRunning(backupID string) *Error {
 	if !r.IsRunning() || r.BackupID != backupID {
@@ -125,7 +131,9 @@ func planRestoreStep(catalog *Catalog, view View, step *RestoreStep) ([]batch.Re
 	switch {
 	case step.BackupID == "":
 		return nil, newError(CodeInvalid, "backup_id is empty")
-	case state.BackupID == step.BackupID && (step.Begin != nil || step.Finish != nil && state.IsFinished):
+	case state.BackupID == step.BackupID && step.Begin != nil:
+		return nil, checkRepeatedBegin(catalog, step.Begin)
+	case state.BackupID == step.BackupID && step.Finish != nil && state.IsFinished:
 		return nil, nil
 	case step.Begin != nil:
 		return planBeginRestore(catalog, view, step.BackupID, step.Begin)
@@ -157,6 +165,30 @@ func planRestoreStep(catalog *Catalog, view View, step *RestoreStep) ([]batch.Re
 		records = append(records, added...)
 	}
 	return records, nil
+}
+
+// checkRepeatedBegin refuses an option that a restored topic does not meet, because a repetition changes no topic.
+func checkRepeatedBegin(catalog *Catalog, command *BeginRestore) *Error {
+	newConflict := func(topic *Topic, difference string) *Error {
+		return newError(CodeConflict, "topic %q %s, and a repeated restore changes no topic; "+
+			"give the options of the first run or none, and then alter the topics", topic.Name, difference)
+	}
+	for _, saved := range command.Topics {
+		topic := catalog.GetTopicByID(saved.ID)
+		if topic == nil {
+			continue
+		}
+		isDefault := command.ReplicaCount == -1 && topic.hasDefaultReplicaCount()
+		if command.ReplicaCount != 0 && !isDefault && roundReplicaCount(command.ReplicaCount) != topic.ReplicaCount {
+			return newConflict(topic, fmt.Sprintf("has replica count %d, not %d", topic.ReplicaCount, command.ReplicaCount))
+		}
+		for _, name := range slices.Sorted(maps.Keys(command.SetConfig)) {
+			if value, isSet := topic.Overrides[name]; topic.Name != OffsetsTopic && (!isSet || value != command.SetConfig[name]) {
+				return newConflict(topic, fmt.Sprintf("does not have the setting %.80s=%.80q", name, command.SetConfig[name]))
+			}
+		}
+	}
+	return nil
 }
 
 func planBeginRestore(catalog *Catalog, view View, backupID string, command *BeginRestore) ([]batch.Record, *Error) {

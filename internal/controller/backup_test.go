@@ -55,6 +55,33 @@ func TestRestoreKeepsIDsAndPolicy(t *testing.T) {
 	require.ErrorContains(t, refusal, "started from backup A")
 }
 
+func TestRepeatedRestoreRefusesOtherOptions(t *testing.T) {
+	beginRestore := func(catalog *Catalog, replicaCount int, config map[string]string) (*Catalog, *Error) {
+		step := newBeginStep(5)
+		offsets := Topic{Name: OffsetsTopic, ID: [16]byte{8}, ReplicaCount: 3, Groups: []ids.Group{6}}
+		step.Begin.Topics = append([]Topic{offsets}, step.Begin.Topics...)
+		step.Begin.ReplicaCount, step.Begin.SetConfig = replicaCount, config
+		return applyRestoreStep(t, catalog, step)
+	}
+	config := map[string]string{"retention.ms": "1000"}
+	running, refusal := beginRestore(foundCatalog(t, 3, version.Cluster3), 2, config)
+	require.Nil(t, refusal)
+	finished, refusal := applyRestoreStep(t, running, RestoreStep{BackupID: "A", Finish: &FinishRestore{}})
+	require.Nil(t, refusal)
+	for _, catalog := range []*Catalog{running, finished} {
+		_, refusal = beginRestore(catalog, 2, config)
+		require.Nil(t, refusal)
+		_, refusal = beginRestore(catalog, 0, nil)
+		require.Nil(t, refusal)
+		_, refusal = beginRestore(catalog, 1, config)
+		require.ErrorContains(t, refusal, "has replica count 3, not 1")
+		_, refusal = beginRestore(catalog, 2, map[string]string{"retention.ms": "-1"})
+		require.ErrorContains(t, refusal, `topic "t" does not have the setting retention.ms="-1"`)
+		_, refusal = beginRestore(catalog, 0, map[string]string{"retention.bytes": "5"})
+		require.ErrorContains(t, refusal, "retention.bytes")
+	}
+}
+
 func TestRestoreRefusals(t *testing.T) {
 	used := *foundCatalog(t, 3, version.Cluster3)
 	used.NextGroup++

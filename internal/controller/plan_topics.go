@@ -163,9 +163,7 @@ func planDeleteTopic(catalog *Catalog, view View, command DeleteTopic) ([]batch.
 
 // changeConfig sets Overrides and Config, and checks them against ReplicaCount, which it rounds up.
 func (t *Topic) changeConfig(catalog *Catalog, overrides, set map[string]string, unset []string) (err *Error) {
-	if t.ReplicaCount == 2 || t.ReplicaCount == 4 {
-		t.ReplicaCount++ // An even count tolerates no more failures than the odd count below it.
-	}
+	t.ReplicaCount = roundReplicaCount(t.ReplicaCount)
 	if t.ReplicaCount != 1 && t.ReplicaCount != 3 && t.ReplicaCount != maxReplicaCount {
 		return newError(CodeInvalidReplicaCount, "replica count %d is not from 1 to 5", t.ReplicaCount)
 	}
@@ -187,6 +185,14 @@ func (t *Topic) changeConfig(catalog *Catalog, overrides, set map[string]string,
 			minInSyncReplicasSetting, minimum, majority, t.ReplicaCount)
 	}
 	return nil
+}
+
+// roundReplicaCount raises an even count, which tolerates no more failures than the odd count below it.
+func roundReplicaCount(count int) int {
+	if count == 2 || count == 4 {
+		return count + 1
+	}
+	return count
 }
 
 // checkCapacity refuses a topic that the cluster cannot hold with groupCount groups.
