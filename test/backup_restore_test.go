@@ -3,6 +3,7 @@ package test
 import (
 	"archive/zip"
 	"context"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
 
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
@@ -72,6 +74,46 @@ func TestRestoredOffsetIsNotBelowTheLogStart(t *testing.T) {
 	require.EqualValues(t, 50, fetchBillingOffset(target, admin))
 	commitBillingOffset(target, admin, 20)
 	require.EqualValues(t, 20, fetchBillingOffset(target, admin), "a commit after the restore is returned unchanged")
+}
+
+func TestCompactedTopicRestoresWithTheDeletePolicy(t *testing.T) {
+	t.Parallel()
+	source, directory := testcluster.Start(t, singleNode), t.TempDir()
+	source.CreateTopic(api.CreateTopicRequest{Name: "state", Config: map[string]string{"cleanup.policy": "compact,delete", "retention.bytes": "100000000"}})
+	producer := source.NewKafkaClient(kgo.DefaultProduceTopic("state"))
+	require.NoError(t, producer.ProduceSync(t.Context(), kgo.KeyStringRecord("key", "old"), kgo.KeyStringRecord("key", "new")).FirstErr())
+	createBackup(t, source, directory)
+	source.MustRun("", "topic", "compact", "state", "--retain", "0", "--force")
+	createBackup(t, source, directory)
+
+	target := testcluster.Start(t, singleNode)
+	restoreBackup(target, directory, "--set", "cleanup.policy=delete")
+	require.Contains(t, target.MustRun("", "consume", "state"), "new\n")
+	requireCommandError(t, target.Run("", "backup", "restore", directory, "--set", "cleanup.policy=compact"), "does not have the setting")
+}
+
+func TestRestoredConsumerWithoutACommitSkipsNoRecord(t *testing.T) {
+	t.Parallel()
+	source, directory := testcluster.Start(t, singleNode), t.TempDir()
+	source.CreateTopic(api.CreateTopicRequest{Name: "t"})
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	options := []kgo.Opt{kgo.ConsumerGroup("billing"), kgo.ConsumeTopics("t"), kgo.ConsumeResetOffset(kgo.NewOffset().AtEnd()), kgo.DisableAutoCommit()}
+	admin := kadm.NewClient(source.NewKafkaClient(options...))
+	source.WaitUntil("the consumer has joined", func(ctx context.Context) error {
+		if groups, err := admin.DescribeGroups(ctx, "billing"); err != nil || groups["billing"].State != "Stable" {
+			return fmt.Errorf("groups %v: %w", groups, err)
+		}
+		return nil
+	})
+	source.MustRun("first\n", "produce", "t")
+	createBackup(t, source, directory)
+
+	target := testcluster.Start(t, singleNode)
+	restoreBackup(target, directory)
+	fetches := target.NewKafkaClient(options...).PollFetches(ctx)
+	require.NoError(t, fetches.Err())
+	require.Equal(t, "first", string(fetches.Records()[0].Value))
 }
 
 func TestRestoreFinishesWithoutADecommissionedNode(t *testing.T) {

@@ -32,6 +32,7 @@ type fakeNode struct {
 	isDeposed  atomic.Bool
 	producerID atomic.Int64
 	deadNode   atomic.Int32
+	logStart   atomic.Int64 // as GetLogStarts reports it for every group
 	// groupConfig, if set, is in every group's log and newer than the catalog.
 	groupConfig atomic.Pointer[controller.TopicConfig]
 
@@ -250,7 +251,13 @@ func (n *fakeNode) Read(request *node.ReadRequest) {
 	request.Done()
 }
 
-func (n *fakeNode) GetLogStarts(_ []ids.Group, done func(map[ids.Group]int64)) { done(nil) }
+func (n *fakeNode) GetLogStarts(groups []ids.Group, done func(map[ids.Group]int64)) {
+	logStarts := map[ids.Group]int64{}
+	for _, id := range groups {
+		logStarts[id] = n.logStart.Load()
+	}
+	done(logStarts)
+}
 
 func (n *fakeNode) StartLookup(lookup *node.Lookup) {
 	n.mutex.Lock()

@@ -237,7 +237,7 @@ func (c *Coordinator) VisitCommittedOffsets(visit func(groupID, topic string, pa
 		if s.isLoaded {
 			for _, groupID := range slices.Sorted(maps.Keys(s.groups)) {
 				for key, offset := range s.groups[groupID].offsets {
-					if !offset.isOrphaned(catalog) {
+					if !offset.isFallback() && !offset.isOrphaned(catalog) {
 						visit(groupID, key.topic, key.partition, offset.offset)
 					}
 				}

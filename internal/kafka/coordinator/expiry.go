@@ -34,17 +34,18 @@ func (s *shard) sweepGroups(now time.Time) {
 func (g *group) expireOffsets(emptyRetention time.Duration) {
 	catalog := g.shard.node.GetCatalog()
 	lastUse, retention := max(g.stateTime.UnixMilli(), catalog.Restore.FinishMillis), emptyRetention
-	var orphans []topicPartition
+	var obsolete []topicPartition
 	for key, offset := range g.offsets {
 		lastUse, retention = max(lastUse, offset.commitMillis), offsetRetention
 		if offset.isOrphaned(catalog) {
-			orphans = append(orphans, key)
+			obsolete = append(obsolete, key)
 		}
 	}
+	obsolete = append(obsolete, g.listExpiredFallbacks()...)
 	isUnused := g.state == stateEmpty && len(g.invitedMembers) == 0 && !catalog.Restore.IsRunning()
 	if isUnused && g.shard.node.GetClusterTime().Sub(time.UnixMilli(lastUse)) > retention {
 		g.writeDeletion()
-	} else if len(orphans) > 0 {
-		g.writeOffsetDeletion(orphans)
+	} else if len(obsolete) > 0 {
+		g.writeOffsetDeletion(obsolete)
 	}
 }

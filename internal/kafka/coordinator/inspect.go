@@ -48,7 +48,7 @@ func (g *group) buildDetail(catalog *controller.Catalog) api.ConsumerGroupDetail
 		}
 	}
 	for key, committed := range g.offsets {
-		if committed.offset < 0 || committed.isOrphaned(catalog) {
+		if committed.offset < 0 || committed.isFallback() || committed.isOrphaned(catalog) {
 			continue
 		}
 		partitions[committed.logGroup] = api.ConsumerPartition{

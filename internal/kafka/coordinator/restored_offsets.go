@@ -16,7 +16,7 @@ func (c *Coordinator) raiseRestoredOffsets(ctx context.Context, offsets map[topi
 	var keys []topicPartition
 	var groups []ids.Group
 	for key, committed := range offsets {
-		if restore.HasGroup(committed.logGroup) && committed.offset >= 0 && (restore.IsRunning() || committed.commitMillis < restore.FinishMillis) {
+		if restore.HasGroup(committed.logGroup) && committed.offset >= 0 && restore.HasTime(committed.commitMillis) {
 			keys, groups = append(keys, key), append(groups, committed.logGroup)
 		}
 	}

@@ -98,6 +98,9 @@ func (s *shard) load() {
 	for {
 		err := s.readLog()
 		if err == nil {
+			err = s.resetRestoredGroups()
+		}
+		if err == nil {
 			break
 		}
 		retryDelay := tickInterval
