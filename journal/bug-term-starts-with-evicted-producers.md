@@ -1,8 +1,8 @@
-# A group with evicted producers keeps the start of every term
+# A group with evicted producers kept the start of every term
 
 ## How it showed
 
-A model that had not written the code suspected it from reading. Each election adds a few bytes to the group's checkpoints for good.
+A model that had not written the code suspected it from reading. Each election added a few bytes to the group's checkpoints for good.
 
 ## Cause
 
@@ -10,8 +10,15 @@ A follower discards its entries of terms that a checkpoint does not list, and an
 
 ## Fix
 
-None was attempted. It needs the term of the oldest eviction that some member may hold uncommitted, which the replicated state lacks.
+A member that durably holds an entry of a later term finds its match there, and commits everything before it. Each retention entry of
+such a group therefore carries the lowest index that all members hold, and replicas forget the terms before that index's. Earlier releases
+ignore the field. It was first thought to need replicated state, but a replica that lacks the index merely keeps more terms.
+
+## Cost
+
+A few bytes per retention entry. Terms stay while a member is away.
 
 ## Tests
 
-`TestTermStartsBelowTheLogStartAreForgottenWithEvictedProducers` is an expected failure.
+`TestTermStartsBelowTheLogStartAreForgottenWithEvictedProducers`. `TestCheckpointKeepsAnEvictionFromATermBelowTheLogStart` now lists its
+follower as a member, as a real leader would.

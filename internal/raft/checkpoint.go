@@ -64,6 +64,13 @@ func (g *Group) TrimTermStarts(logStart int64) {
 	}
 }
 
+// GetMinDurableIndex returns the index through which every member durably holds the log. It requires the Leader role.
+func (g *Group) GetMinDurableIndex() uint64 {
+	index := g.leader.durableIndex
+	g.VisitProgress(func(progress Progress) { index = min(index, progress.MatchIndex) })
+	return index
+}
+
 // Checkpoint is the replicated state at a committed index, without records.
 type Checkpoint struct {
 	Index      uint64

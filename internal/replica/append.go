@@ -237,6 +237,7 @@ func (r *Replica) hasProducerCount(minCount int) bool {
 func (r *Replica) ProposeRetention(retention Retention, deadline time.Duration, completer Completer) {
 	var w wire.Writer
 	retention.encode(&w)
+	r.encodeMinDurableIndex(&w)
 	r.consensus.DiscardDictionary() // it may hold records that this deletes
 	index := r.consensus.Propose(raft.Entry{Kind: entryRetention, Time: r.host.GetWallTime().UnixMilli(), Data: w.Buffer})
 	r.waiters = append(r.waiters, waiter{index: index, term: r.consensus.GetTerm(), deadline: deadline, isOwnEntry: true, completer: completer})

@@ -40,7 +40,10 @@ func TestCheckpointKeepsAnEvictionFromATermBelowTheLogStart(t *testing.T) {
 
 	second := &testHost{maxProducers: 100, wallTime: first.wallTime}
 	clock := &clockHost{testHost: second}
-	second.Replica, err = New(clock, first.GetSelf(), first.buildCheckpoint())
+	checkpoint := first.buildCheckpoint()
+	membership := *checkpoint.Membership
+	membership.Members, checkpoint.Membership = append(slices.Clone(membership.Members), follower.GetSelf()), &membership
+	second.Replica, err = New(clock, first.GetSelf(), checkpoint)
 	require.NoError(t, err)
 	for ; clock.now < time.Minute; clock.now += time.Second {
 		second.Tick(math.MaxInt)

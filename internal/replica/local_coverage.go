@@ -39,11 +39,7 @@ func (r *Replica) RefreshGaps(coverage *segment.Coverage) {
 	h.isStale = false
 	notInMemory := segment.SubtractRanges([]segment.Range{{Start: r.state.LogStart, End: r.state.NextOffset}}, r.recent.ranges)
 	h.gaps = segment.SubtractRanges(notInMemory, h.coverage.Written)
-	// A follower discards its entries of the terms that a checkpoint does not list. Unlike a batch, an eviction is
-	// still needed below the log start, and that copy may be one of the majority's.
-	if !r.HasEvictedProducers() {
-		r.consensus.TrimTermStarts(r.state.LogStart)
-	}
+	r.trimTermStarts()
 	hasDurableRecords := len(segment.SubtractRanges(notInMemory, h.coverage.Durable)) == 0
 	r.consensus.SetStatus(raft.Status{
 		IsComplete:       hasDurableRecords && r.evicted.IsComplete() && !r.HasSkippedBatches(),

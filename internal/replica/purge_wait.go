@@ -10,6 +10,9 @@ import (
 // without that field would refuse a further section. It takes this for a time in the future, and waits by its own clock.
 const purgeWaitFlag = 1 << 62
 
+// noPurgeCandidate fills that field of a retention entry that starts no wait.
+const noPurgeCandidate = -1
+
 // ProposePurgeWait records that every member has compacted through candidate by now. It requires CanPropose, and
 // reports false below version.Cluster4, where release 0.3.0 would never purge a candidate with purgeWaitFlag.
 func (r *Replica) ProposePurgeWait(candidate int64) (isProposed bool) {

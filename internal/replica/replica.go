@@ -51,6 +51,8 @@ type Replica struct {
 	firstUnappliedOffset *int64
 	// namedEndOffset is above the base offset of the last named append that the table has held.
 	namedEndOffset int64
+	// minDurableIndex is raft.Group.GetMinDurableIndex as of the last applied retention entry that has it, or 0.
+	minDurableIndex uint64
 
 	// Leader only: the log's end, the newest values in it, and the producers with entries above the commit index.
 	proposedOffset         int64
@@ -109,8 +111,7 @@ func (r *Replica) Apply(entry *raft.Entry) int64 {
 	case entryBatch, entryNamedBatch:
 		r.applyBatch(entry)
 	case entryRetention:
-		r.state.applyRetention(entry)
-		r.localCoverage.isStale = true
+		r.applyRetention(entry)
 	case entryExpiry:
 		r.applyExpiry(entry)
 	case entrySettings:

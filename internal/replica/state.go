@@ -12,7 +12,7 @@ import (
 const (
 	entryBatch          = raft.FirstUserEntry + iota // a record batch
 	entryNamedBatch                                  // a NamedProducer, then a record batch
-	entryRetention                                   // a Retention, then optionally a candidate for applyPurgeWait
+	entryRetention                                   // a Retention, then optionally a purge candidate and an index
 	entryExpiry                                      // the times before which idle producers expire
 	entrySettings                                    // a Settings
 	entryGroupCount                                  // a Version whose Number is the topic's group count
@@ -80,15 +80,14 @@ func decodeRetention(r *wire.Reader) Retention {
 	return Retention{LogStart: r.GetInt(), CompactionPoint: r.GetInt(), PurgePoint: r.GetInt()}
 }
 
-func (s *State) applyRetention(entry *raft.Entry) {
-	reader := wire.Reader{Buffer: entry.Data}
-	proposed := decodeRetention(&reader)
-	s.applyPurgeWait(&reader, entry.Time)
+func (s *State) applyRetention(r *wire.Reader, entryTime int64) {
+	proposed := decodeRetention(r)
+	s.applyPurgeWait(r, entryTime)
 	s.LogStart = max(s.LogStart, min(proposed.LogStart, s.NextOffset))
 	s.CompactionPoint = max(s.CompactionPoint, min(proposed.CompactionPoint, s.NextOffset))
 	s.PurgePoint = max(s.PurgePoint, min(proposed.PurgePoint, s.CompactionPoint))
 	if s.PurgeCandidate <= s.PurgePoint {
-		s.PurgeCandidate, s.PurgeCandidateTime, s.HasPurgeWaitStarted = s.CompactionPoint, entry.Time, false
+		s.PurgeCandidate, s.PurgeCandidateTime, s.HasPurgeWaitStarted = s.CompactionPoint, entryTime, false
 	}
 }
 

@@ -1,14 +1,11 @@
 package replica
 
 import (
-	"fmt"
 	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"pacelog/internal/expectedtest"
 )
 
 func TestTermStartsBelowTheLogStartAreForgottenWithEvictedProducers(t *testing.T) {
@@ -33,9 +30,5 @@ func TestTermStartsBelowTheLogStartAreForgottenWithEvictedProducers(t *testing.T
 	leader.commit()
 	leader.RefreshGaps(nil)
 	require.EqualValues(t, 3, leader.GetState().LogStart)
-	var err error
-	if termCount := len(leader.GetTermStarts()); termCount >= electionCount {
-		err = fmt.Errorf("the replica keeps %d term starts below the log start", termCount)
-	}
-	expectedtest.RequireFailure(t, err, "term starts below the log start")
+	require.Len(t, leader.GetTermStarts(), 1)
 }
