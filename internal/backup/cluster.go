@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +21,8 @@ const (
 	// workerCount groups are copied at a time, each with one request in flight and at most one file in memory.
 	workerCount = 8
 	retryDelay  = 100 * time.Millisecond
+	// groupViewTimeout bounds the wait for a node that may be paused. It exceeds a node's own wait for reports.
+	groupViewTimeout = 6 * time.Second
 )
 
 // Cluster is the connection to the source of a backup, or to the target of a restore.
@@ -67,10 +71,68 @@ func (c *Cluster) connectLeader(ctx context.Context, id ids.Group) (*api.Client,
 	if err != nil {
 		return nil, err
 	}
-	if group.Leader == ids.NoNode {
+	leader := group.Leader
+	if leader == ids.NoNode {
+		c.visitGroupViews(ctx, id, group.Voters, func(_ ids.Node, view *api.GroupDetail) bool {
+			leader = view.Leader
+			return leader == ids.NoNode
+		})
+	}
+	if leader == ids.NoNode {
 		return nil, newTransientError("the group has no leader")
 	}
-	return c.getNodeClient(ctx, group.Leader)
+	return c.getNodeClient(ctx, leader)
+}
+
+// visitGroupViews asks nodes themselves for a group, because the node behind Client may lack a link to some of them.
+// It visits the answers as they arrive, until visit returns false.
+func (c *Cluster) visitGroupViews(ctx context.Context, id ids.Group, nodes []ids.Node, visit func(ids.Node, *api.GroupDetail) bool) {
+	ctx, cancel := context.WithTimeout(ctx, groupViewTimeout)
+	defer cancel()
+	type answer struct {
+		node ids.Node
+		view *api.GroupDetail // nil after an error
+	}
+	answers := make(chan answer, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			result := answer{node: node}
+			if client, err := c.getNodeClient(ctx, node); err == nil {
+				if view, err := client.DescribeGroup(ctx, fmt.Sprint(id)); err == nil {
+					result.view = view
+				}
+			}
+			answers <- result
+		}()
+	}
+	for range nodes {
+		if result := <-answers; result.view != nil && !visit(result.node, result.view) {
+			return
+		}
+	}
+}
+
+// describeReplicas is DescribeGroup with the reports of the members that only this machine reaches.
+func (c *Cluster) describeReplicas(ctx context.Context, id ids.Group) (*api.GroupDetail, error) {
+	group, err := c.Client.DescribeGroup(ctx, fmt.Sprint(id))
+	if err != nil {
+		return nil, err
+	}
+	unreported := map[ids.Node]*api.Replica{}
+	for index, replica := range group.Replicas {
+		if replica.Report == nil {
+			unreported[replica.Node] = &group.Replicas[index]
+		}
+	}
+	c.visitGroupViews(ctx, id, slices.Collect(maps.Keys(unreported)), func(node ids.Node, view *api.GroupDetail) bool {
+		for _, replica := range view.Replicas {
+			if replica.Node == node {
+				unreported[node].Report = replica.Report
+			}
+		}
+		return true
+	})
+	return group, nil
 }
 
 func newTransientError(format string, arguments ...any) error {

@@ -22,6 +22,9 @@ const (
 	// accessBatchLength users or ACLs go into one command.
 	accessBatchLength       = 10_000
 	replicationPollInterval = 250 * time.Millisecond
+
+	// Values of node.ReplicaReport.Role.
+	leaderRole, learnerRole = "leader", "learner"
 )
 
 // ErrAlreadyRestored means that an earlier Restore of the same backup has finished.
@@ -282,15 +285,13 @@ func (r *restoration) pollReplicas(ctx context.Context, isReplicated map[*groupC
 	for _, group := range list.Groups {
 		switch restored := r.manifest.Groups[group.ID]; {
 		case restored == nil || isReplicated[restored]:
-		case group.Health == api.GroupLeaderless || group.Health == api.GroupAtRisk:
-			return false, newTransientError("group %s lacks a leader or a voter; see pacelog cluster status, then repeat the command", group.Name)
-		case group.Health == api.GroupDegraded && !isDone: // one such group per poll is inspected
+		case group.Health != api.GroupHealthy && group.Health != api.GroupMoving && !isDone: // one such group per poll is inspected
 		default:
 			isComplete, err := r.areVotersComplete(ctx, group.ID)
 			if err != nil {
 				return false, err
 			}
-			if isReplicated[restored] = isComplete && group.Health != api.GroupDegraded; isReplicated[restored] {
+			if isReplicated[restored] = isComplete; isComplete {
 				r.progress.AddBytes(restored.sumChunkBytes())
 			} else {
 				isDone = false
@@ -300,29 +301,45 @@ func (r *restoration) pollReplicas(ctx context.Context, isReplicated map[*groupC
 	return isDone, nil
 }
 
-// areVotersComplete asks the replicas themselves, because the announced in-step set always includes the leader.
+// areVotersComplete asks the replicas themselves, because the announced in-step set always includes the leader, and a
+// group's health depends on the links of the node that reports it.
 func (r *restoration) areVotersComplete(ctx context.Context, id ids.Group) (bool, error) {
-	group, err := r.cluster.Client.DescribeGroup(ctx, fmt.Sprint(id))
+	group, err := r.cluster.describeReplicas(ctx, id)
 	if err != nil {
 		return false, err
 	}
-	var requiredPoint int64
-	if r.needsCompaction[id] {
-		requiredPoint = min(group.CompactionPoint, r.manifest.Groups[id].Offsets.End)
-	}
-	completeCount, hasSource := 0, false
+	var leader *node.ReplicaReport
+	voters, hasSource := map[ids.Node]*node.ReplicaReport{}, false
 	for _, replica := range group.Replicas {
 		report := replica.Report
-		if report == nil || len(report.Gaps) > 0 || report.HasProducerGap {
+		if report == nil {
 			continue
 		}
-		hasSource = true
-		if slices.Contains(group.Voters, replica.Node) && max(report.CompactedThrough, group.LogStart) >= requiredPoint {
-			completeCount++
+		hasSource = hasSource || !hasGaps(report)
+		if replica.Node == group.Leader || report.Role == leaderRole {
+			leader = report
 		}
+		if slices.Contains(group.Voters, replica.Node) && report.Role != learnerRole {
+			voters[replica.Node] = report
+		}
+	}
+	if leader == nil || len(voters) < len(group.Voters) {
+		return false, newTransientError("group %s lacks a leader or a voter; see pacelog cluster status, then repeat the command", group.Name)
 	}
 	if !hasSource {
 		return false, newTransientError("no running replica of group %s holds all of its records; repeat the command", group.Name)
 	}
-	return group.Leader != ids.NoNode && completeCount == len(group.Voters), nil
+	var requiredPoint int64
+	end := r.manifest.Groups[id].Offsets.End
+	if r.needsCompaction[id] {
+		requiredPoint = min(leader.Position.CompactionPoint, end)
+	}
+	for _, report := range voters {
+		if hasGaps(report) || report.Position.LogEnd < end || max(report.CompactedThrough, leader.Position.LogStart) < requiredPoint {
+			return false, nil
+		}
+	}
+	return true, nil
 }
+
+func hasGaps(report *node.ReplicaReport) bool { return len(report.Gaps) > 0 || report.HasProducerGap }
