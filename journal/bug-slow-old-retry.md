@@ -4,11 +4,17 @@
 
 **Symptom:** Under load, a retry behind its producer's last five batches was refused retriably for up to 18 s.
 
-**Cause:** Its search reads the log through the I/O scheduler.
+**Cause:** Its search reads the log backwards in ranges, through the I/O scheduler. Each read was a consumer's: it went past the end
+of its range, and started a read-ahead of offsets that the search had already seen. The next read then waited behind that one.
 
-**Fix:** Open, and not attempted again; [the earlier attempts](kafka-sequences.md) either acknowledged unwritten records
-or never finished. Each repeated request continues the search. A client with at most five batches in flight needs none.
+**Fix:** A search reads segments only up to the end of its range. In the test it takes 904 ms instead of 1,213, which is about the
+time that the disk needs for the bytes between the batch and the producer's window.
 
 **Cost:** None.
 
-**Test:** `TestOldRetryIsAnsweredWithinItsTimeoutOnASlowDisk`, an expected failure.
+**Test:** `TestOldRetryIsAnsweredWithinItsTimeoutOnASlowDisk`.
+
+**Open:** `TestDistantOldRetryIsAnsweredWithinItsTimeout` is an expected failure. Segments have no index by producer, and the distance
+has no bound, so no search can meet every timeout. Unpaced reads were not tried: one client could then delay every append.
+[The earlier attempts](kafka-sequences.md) either acknowledged unwritten records or never finished. Each repeated request continues
+the search, and a client with at most five batches in flight needs none.

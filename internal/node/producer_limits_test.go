@@ -147,15 +147,24 @@ func TestResendInANewEpochIsWrittenOnce(t *testing.T) {
 	expectedtest.RequireFailure(t, c.checkRetryWritesNothing(func() *AppendRequest { return c.buildRequest(0, "a") }), "written again")
 }
 
-func TestOldRetryIsAnsweredWithinItsTimeoutOnASlowDisk(t *testing.T) {
+// sendOldRetryOnASlowDisk repeats the first of batchCount batches. Each is followed by what the disk reads in 150 ms.
+func sendOldRetryOnASlowDisk(t *testing.T, batchCount uint32) error {
 	c := newScenarioWithTimedDisks(t, 1<<20).connectProducer()
-	for sequence := range uint32(10) {
+	for sequence := range batchCount {
 		c.requireResult(nil, sequence, fmt.Sprint(sequence))
 		c.appendIncompressible(c.findLeader(), 5)
 		c.runFor(2 * time.Second)
 	}
 	c.runFor(time.Minute)
-	err := c.sendRequest(c.findLeader(), c.buildRequest(0, "0"))
+	return c.sendRequest(c.findLeader(), c.buildRequest(0, "0"))
+}
+
+func TestOldRetryIsAnsweredWithinItsTimeoutOnASlowDisk(t *testing.T) {
+	require.ErrorIs(t, sendOldRetryOnASlowDisk(t, 10), replica.ErrDuplicate)
+}
+
+func TestDistantOldRetryIsAnsweredWithinItsTimeout(t *testing.T) {
+	err := sendOldRetryOnASlowDisk(t, 20)
 	if errors.Is(err, replica.ErrDuplicate) {
 		err = nil
 	}

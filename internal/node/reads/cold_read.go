@@ -1,6 +1,8 @@
 package reads
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"pacelog/internal/node/group"
@@ -142,6 +144,11 @@ func (r *pendingRead) reserveColdPart(g *group.Group, part *GroupRead, collected
 	return isReserved
 }
 
+// getColdRange returns what part may read from segments at startOffset, also ahead. It may be empty.
+func (r *pendingRead) getColdRange(part *GroupRead, startOffset int64) segment.Range {
+	return segment.Range{Start: startOffset, End: min(part.Position.LogEnd, cmp.Or(r.request.searchEnd, math.MaxInt64))}
+}
+
 type coldLimits struct {
 	clientBytes     int
 	readBytes       int  // of a new read
@@ -154,7 +161,7 @@ func (r *pendingRead) readColdPart(g *group.Group, part *GroupRead, limits coldL
 	s := r.service
 	read := s.findReadAhead(g, part)
 	if read == nil {
-		read = s.startColdRead(g, segment.Range{Start: part.NextOffset, End: part.Position.LogEnd}, limits.readBytes)
+		read = s.startColdRead(g, r.getColdRange(part, part.NextOffset), limits.readBytes)
 	}
 	size := min(read.limitBytes, limits.clientBytes, s.estimateRawBytes(g, read.requested))
 	r.openCount++
@@ -187,7 +194,7 @@ func (r *pendingRead) readColdPart(g *group.Group, part *GroupRead, limits coldL
 		if rest != nil && s.hasReadAheadRoom(rest.limitBytes) {
 			s.addReadAhead(rest)
 		} else if limits.shouldReadAhead {
-			s.readAhead(g, segment.Range{Start: read.nextOffset, End: part.Position.LogEnd}, limits.readBytes)
+			s.readAhead(g, r.getColdRange(part, read.nextOffset), limits.readBytes)
 		}
 	}
 	if read.isDone {

@@ -122,7 +122,7 @@ func (r *retrySearch) readKnownBatch(offset int64) {
 		r.finishWithoutBatch()
 		return
 	}
-	r.readLog(offset, 1, func(part *GroupRead) {
+	r.readLog(offset, offset+1, 1, func(part *GroupRead) {
 		for _, chunk := range part.Chunks {
 			for stored := range batch.Split(chunk) {
 				if stored.GetBaseOffset() == offset && (r.retry == nil || stored.GetRecordCount() == r.retry.GetRecordCount()) {
@@ -189,7 +189,7 @@ func (r *retrySearch) continueSearch() {
 		r.finishSearch(replica.ErrSearchUnfinished)
 	case !isRangeRead:
 		// Doubling bounds the bytes that are read beyond a short range.
-		r.readLog(r.nextOffset, min(max(r.readBytes, minSearchReadBytes), maxSearchReadBytes), func(part *GroupRead) {
+		r.readLog(r.nextOffset, r.endOffset, min(max(r.readBytes, minSearchReadBytes), maxSearchReadBytes), func(part *GroupRead) {
 			r.scanChunks(part.Chunks)
 			r.nextOffset = part.NextOffset
 			r.continueSearch()
@@ -197,7 +197,7 @@ func (r *retrySearch) continueSearch() {
 	case r.matchOffset < minOffset:
 		r.finishSearch(replica.ErrBatchRemoved)
 	case r.found == nil:
-		r.readLog(r.matchOffset, 1, func(part *GroupRead) {
+		r.readLog(r.matchOffset, r.matchOffset+1, 1, func(part *GroupRead) {
 			r.scanChunks(part.Chunks)
 			r.compareRecords()
 		})
@@ -206,8 +206,8 @@ func (r *retrySearch) continueSearch() {
 	}
 }
 
-// readLog calls handlePart with the batches from offset on, or refuses the append.
-func (r *retrySearch) readLog(offset int64, maxBytes int, handlePart func(*GroupRead)) {
+// readLog calls handlePart with the batches from offset on, or refuses the append. Those from endOffset on may be missing.
+func (r *retrySearch) readLog(offset, endOffset int64, maxBytes int, handlePart func(*GroupRead)) {
 	isExpired := r.service.Now() >= r.deadline
 	if isExpired && r.hasRead {
 		r.finishSearch(replica.ErrSearchUnfinished)
@@ -218,7 +218,7 @@ func (r *retrySearch) readLog(offset int64, maxBytes int, handlePart func(*Group
 		return
 	}
 	r.hasRead = true
-	request := &Request{Consistency: access.Local, MaxBytes: maxBytes, Groups: []GroupRead{
+	request := &Request{Consistency: access.Local, MaxBytes: maxBytes, searchEnd: endOffset, Groups: []GroupRead{
 		{Group: r.group.ID, Offset: offset, MaxBytes: maxBytes, Term: access.NoTerm},
 	}}
 	request.Done = func() {

@@ -53,6 +53,9 @@ type Request struct {
 	IsMemoryRefused bool
 	// Done is called exactly once, on the loop. It must not block.
 	Done func()
+
+	// searchEnd, unless 0, is the offset from which a search needs nothing. Segments are read only below it.
+	searchEnd int64
 }
 
 // LookupKind selects what a Lookup finds.
