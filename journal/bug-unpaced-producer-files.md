@@ -5,9 +5,10 @@
 **Cause.** Files of evicted producers move through calls, outside the backfill protocol. The disk controller paced them, but their
 256 KiB in flight per receiver counted against neither the network window nor `catchup.max.inflight.bytes`.
 
-**Fix.** Each request reserves its 128 KiB in the receiver's window, ahead of the backfill streams.
+**Fix.** Each request reserves its 128 KiB in the receiver's window, and each reply waits for the source's window, both ahead of the
+backfill streams. The receiver confirms a reply with a backfill receipt for stream 0, which earlier releases ignore. They send none, so
+their next request for that group counts as one. Without either, the bytes are released after 1 s, as those of a chunk are.
 
-**Not done.** The source's window still omits them, because it has no receipt that would release the bytes.
-The first test shows that as an expected failure.
+**Cost.** While a receiver runs an earlier release, the last reply of each transfer holds the source's window for that second.
 
-**Tests.** `TestProducerFilesCountAgainstTheCatchUpCap`, `TestExternalRequestWaitsForTheCap`.
+**Tests.** `TestProducerFilesCountAgainstTheCatchUpCap`, `TestExternalRequestWaitsForTheCap`, `TestExternalRepliesToSeveralPeersShareTheCap`.

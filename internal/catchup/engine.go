@@ -69,7 +69,9 @@ func (e *Engine) GetMovingBytes() int64 {
 }
 
 // IsSending reports whether any peer is being served.
-func (e *Engine) IsSending() bool { return len(e.sender.streams) > 0 }
+func (e *Engine) IsSending() bool {
+	return len(e.sender.streams)+len(e.sender.queuedReplies)+len(e.sender.sentReplies) > 0
+}
 
 // HandleMessage processes what a peer's engine sent. payload may be kept.
 func (e *Engine) HandleMessage(peer ids.Node, payload []byte) {

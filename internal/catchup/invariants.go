@@ -14,6 +14,9 @@ func (e *Engine) CheckInvariants() error {
 			unconfirmedBytes += sent.bytes
 		}
 	}
+	for _, reply := range e.sender.sentReplies {
+		unconfirmedBytes += reply.bytes
+	}
 	r, streamCount := e.receiver, 0
 	for _, b := range r.backfills {
 		unwrittenBytes += getEncodedBytes(b.unwritten)

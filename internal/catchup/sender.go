@@ -43,6 +43,8 @@ type sender struct {
 	window    *window
 	streams   []*outboundStream // least recently served first
 	sentBytes int64
+
+	queuedReplies, sentReplies []externalReply
 }
 
 func (s *outboundStream) isAddressed(peer ids.Node, m *message) bool {
@@ -117,13 +119,16 @@ func (s *sender) handleRequest(peer ids.Node, request *message) {
 }
 
 func (s *sender) handleReceipt(peer ids.Node, receipt *message) {
-	if stream := s.findStream(peer, receipt); stream != nil {
+	if receipt.stream == externalStream {
+		s.releaseExternalReply(peer, receipt.group)
+	} else if stream := s.findStream(peer, receipt); stream != nil {
 		s.window.usedBytes -= releaseReservations(&stream.unconfirmed, receipt.sequence)
 		s.serveRequests()
 	}
 }
 
 func (s *sender) handleTick(now time.Duration) {
+	s.releaseExternalReplies(func(reply externalReply) bool { return now > reply.deadline })
 	for _, stream := range s.streams {
 		for len(stream.unconfirmed) > 0 && now-stream.unconfirmed[0].time > receiptTimeout {
 			s.window.usedBytes -= releaseReservations(&stream.unconfirmed, stream.unconfirmed[0].sequence)
@@ -146,12 +151,13 @@ func (s *sender) closeStreams(isSelected func(*outboundStream) bool) {
 // serveRequests answers requests in round-robin order while the window has room, and reads what the next
 // ones need. Reads take no window space, or a wait for the disk would idle the link and the reverse.
 func (s *sender) serveRequests() {
+	isWindowFree := s.sendExternalReplies()
 	for {
 		s.startReads()
 		index := slices.IndexFunc(s.streams, func(stream *outboundStream) bool {
 			return len(stream.requests) > 0 && (stream.isExhausted || getEncodedBytes(stream.blocks) >= s.getAnswerBytes(stream)/2)
 		})
-		if index < 0 {
+		if index < 0 || !isWindowFree {
 			return
 		}
 		stream := s.streams[index]

@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/storage/producerstore"
 )
 
@@ -20,11 +18,7 @@ func TestProducerFilesCountAgainstTheCatchUpCap(t *testing.T) {
 		s.scheduler.RunFor(10 * time.Second)
 		require.NotEmpty(t, receiver.listProducerFiles())
 		require.EqualValues(t, producerstore.MaxChunkBytes, receiver.process.report.CatchUp.PeakInflightBytes)
-
-		var err error
-		if s.leader.process.report.CatchUp.SentBytes+s.followers[1].process.report.CatchUp.SentBytes == 0 {
-			err = errors.New("no source counts the file")
-		}
-		expectedtest.RequireFailure(t, err, "no source counts")
+		require.Positive(t, s.leader.process.report.CatchUp.SentBytes+s.followers[1].process.report.CatchUp.SentBytes,
+			"no source counts the file")
 	})
 }

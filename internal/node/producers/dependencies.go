@@ -41,6 +41,9 @@ type Scheduler interface {
 // CatchUp is implemented by catchup.Engine.
 type CatchUp interface {
 	RequestReceiveWindow(byteCount int64, send func(release func()))
+	SendExternalReceipt(source ids.Node, group ids.Group)
+	ReleaseExternalReply(peer ids.Node, group ids.Group)
+	QueueExternalReply(peer ids.Node, group ids.Group, payload []byte, deadline time.Duration, send func([]byte))
 }
 
 // Directory is implemented by datadir.Directory.
@@ -69,7 +72,7 @@ type Peers interface {
 
 // Calls is implemented by rpc.Endpoint.
 type Calls interface {
-	RegisterHandler(method string, handler rpc.Handler)
+	RegisterPeerHandler(method string, handler rpc.PeerHandler)
 	StartCall(target ids.Node, lane transport.Lane, method string, payload []byte, timeout time.Duration,
 		done func(rpc.Result))
 }

@@ -30,8 +30,8 @@ func (m *Manager) AllocateProducerID() int64 {
 
 func (m *Manager) StartProducers() {
 	m.budget.MaxFilterBytes = m.Limits.ProducerBytes / 2
-	m.Calls.RegisterHandler(methodReadProducers, m.serveProducers)
-	m.Calls.RegisterHandler(methodReadCopyProducers, m.serveCopyProducers)
+	m.Calls.RegisterPeerHandler(methodReadProducers, m.paceReplies(m.serveProducers))
+	m.Calls.RegisterPeerHandler(methodReadCopyProducers, m.paceReplies(m.serveCopyProducers))
 }
 
 func (m *Manager) TickProducers() {

@@ -109,8 +109,28 @@ func (h *producerStoreHost) newSource(target ids.Node, method string, copyID uin
 			h.manager.Calls.StartCall(target, transport.Bulk, method, append(w.Buffer, request...), producerReadTimeout,
 				func(result rpc.Result) {
 					release()
+					if target != h.manager.Config.ID && len(result.Payload) > 0 {
+						h.manager.CatchUp.SendExternalReceipt(target, h.ID)
+					}
 					done(result.Payload)
 				})
+		})
+	}
+}
+
+// paceReplies counts the replies of serve, which must give them on the loop, against the send window of catch-up.
+func (m *Manager) paceReplies(serve rpc.Handler) rpc.PeerHandler {
+	return func(caller ids.Node, payload []byte, reply func([]byte)) {
+		r := wire.Reader{Buffer: payload}
+		id, deadline := ids.Group(r.GetUint()), m.Now()+producerReadTimeout
+		// A store has one request at a time, so this one stands in for the receipt that earlier releases do not send.
+		m.CatchUp.ReleaseExternalReply(caller, id)
+		serve(payload, func(chunk []byte) {
+			if caller == m.Config.ID || len(chunk) == 0 {
+				reply(chunk)
+				return
+			}
+			m.CatchUp.QueueExternalReply(caller, id, chunk, deadline, reply)
 		})
 	}
 }

@@ -32,6 +32,9 @@ type Result struct {
 // because a full Bulk lane turns that into a refusal.
 type Handler func(payload []byte, reply func([]byte))
 
+// PeerHandler is a Handler that needs to know the calling node.
+type PeerHandler func(caller ids.Node, payload []byte, reply func([]byte))
+
 type pendingCall struct {
 	target   ids.Node
 	deadline time.Duration
@@ -59,7 +62,7 @@ func (e *Endpoint) StartCall(
 	e.pending[id] = pendingCall{target, e.Now() + timeout, done}
 	isSent := false
 	if p := e.Peers.FindPeer(target); target == e.Config.ID {
-		isSent = e.serveCall(method, payload, func(reply []byte) { e.completeCall(id, Result{Payload: reply}) })
+		isSent = e.serveCall(target, method, payload, func(reply []byte) { e.completeCall(id, Result{Payload: reply}) })
 	} else if p != nil && p.Link.IsAlive {
 		isSent = e.sendCallMessage(p, lane, payload, func(w *wire.Writer) {
 			w.PutByte(peers.MessageCall)
@@ -107,13 +110,13 @@ func (e *Endpoint) SettleOutboxCalls(p *peers.Peer, isSent bool) {
 	state.outboxCallIDs = state.outboxCallIDs[:0]
 }
 
-func (e *Endpoint) serveCall(method string, payload []byte, reply func([]byte)) bool {
+func (e *Endpoint) serveCall(caller ids.Node, method string, payload []byte, reply func([]byte)) bool {
 	handler := e.handlers[method]
 	if handler == nil || e.IsStopped() || e.servedCount >= maxServedCalls {
 		return false
 	}
 	e.servedCount++
-	handler(payload, func(result []byte) {
+	handler(caller, payload, func(result []byte) {
 		e.Loop.Post(func() {
 			e.servedCount--
 			reply(result)
@@ -138,7 +141,7 @@ func (e *Endpoint) HandleCall(p *peers.Peer, lane transport.Lane, r *wire.Reader
 			e.sendCallMessage(p, transport.Live, reply, putHeader)
 		}
 	}
-	if r.Err == nil && !e.serveCall(method, payload, func(reply []byte) { sendReply(true, reply) }) {
+	if r.Err == nil && !e.serveCall(p.ID, method, payload, func(reply []byte) { sendReply(true, reply) }) {
 		sendReply(false, nil)
 	}
 }
@@ -172,6 +175,11 @@ func (e *Endpoint) FailCalls(isLost func(target ids.Node) bool) {
 
 // RegisterHandler is HandleCalls on the loop.
 func (e *Endpoint) RegisterHandler(method string, handler Handler) {
+	e.RegisterPeerHandler(method, func(_ ids.Node, payload []byte, reply func([]byte)) { handler(payload, reply) })
+}
+
+// RegisterPeerHandler is RegisterHandler for a PeerHandler.
+func (e *Endpoint) RegisterPeerHandler(method string, handler PeerHandler) {
 	e.handlers[method] = handler
 }
 

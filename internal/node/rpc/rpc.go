@@ -12,7 +12,7 @@ type Endpoint struct {
 	*process.Context
 	Dependencies
 
-	handlers    map[string]Handler
+	handlers    map[string]PeerHandler
 	pending     map[uint64]pendingCall
 	lastID      uint64
 	servedCount int
@@ -21,7 +21,7 @@ type Endpoint struct {
 // Init must precede any other call.
 func (e *Endpoint) Init(context *process.Context, dependencies Dependencies) {
 	e.Context, e.Dependencies = context, dependencies
-	e.handlers, e.pending = map[string]Handler{}, map[uint64]pendingCall{}
+	e.handlers, e.pending = map[string]PeerHandler{}, map[uint64]pendingCall{}
 	e.lastID = e.Random.Uint64() >> 1 // so that a reply to an earlier process matches no call
 }
 
