@@ -158,6 +158,9 @@ func (p *produce) decode(d *decoder) (timeout time.Duration, isTransactional boo
 		}
 		d.skipTags()
 	}
+	if len(p.partitions) > len(p.storage) {
+		clear(p.storage[:]) // its outdated copy would keep the frame alive
+	}
 	if d.skipTags(); !d.Ok() || len(d.Src) > 0 {
 		return 0, false, fmt.Errorf("%w: Produce version %d is malformed", errBadRequest, p.header.version)
 	}
