@@ -10,9 +10,11 @@ of its range, and started a read-ahead of offsets that the search had already se
 **Fix:** A search reads segments only up to the end of its range. In the test it takes 904 ms instead of 1,213, which is about the
 time that the disk needs for the bytes between the batch and the producer's window.
 
+**Failed attempt:** Ending the read of one known batch at its first offset cut that batch. It then seemed lost, and the simulator saw its retry written again.
+
 **Cost:** None.
 
-**Test:** `TestOldRetryIsAnsweredWithinItsTimeoutOnASlowDisk`.
+**Tests:** `TestOldRetryIsAnsweredWithinItsTimeoutOnASlowDisk`, `TestRetryOfSeveralRecordsIsComparedWithItsWholeBatchInSegments`.
 
 **Open:** `TestDistantOldRetryIsAnsweredWithinItsTimeout` is an expected failure. Segments have no index by producer, and the distance
 has no bound, so no search can meet every timeout. Unpaced reads were not tried: one client could then delay every append.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/batch"
 	"pacelog/internal/node/flush"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/vfs/memfs"
@@ -126,4 +127,15 @@ func TestRepeatedRequestContinuesASearchThatTimedOut(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRetryOfSeveralRecordsIsComparedWithItsWholeBatchInSegments(t *testing.T) {
+	c := newScenario(t).connectProducer()
+	for range 2 {
+		request := c.buildRequest(0, "a", "b", "c")
+		request.Fingerprint = batch.Fingerprints{} // only the log can tell
+		require.NoError(t, c.sendRequest(c.findLeader(), request))
+		c.runFor(2 * flush.MaxUnsyncedAge)
+	}
+	require.EqualValues(t, 3, c.findLeader().getGroup().GetState().NextOffset)
 }

@@ -122,7 +122,7 @@ func (r *retrySearch) readKnownBatch(offset int64) {
 		r.finishWithoutBatch()
 		return
 	}
-	r.readLog(offset, offset+1, 1, func(part *GroupRead) {
+	r.readLog(offset, math.MaxInt64, 1, func(part *GroupRead) {
 		for _, chunk := range part.Chunks {
 			for stored := range batch.Split(chunk) {
 				if stored.GetBaseOffset() == offset && (r.retry == nil || stored.GetRecordCount() == r.retry.GetRecordCount()) {
@@ -188,7 +188,7 @@ func (r *retrySearch) continueSearch() {
 	case !isRangeRead && r.readBytes-r.resumedBytes >= maxSearchBytes && len(r.service.queuedSearches) > 0:
 		r.finishSearch(replica.ErrSearchUnfinished)
 	case !isRangeRead:
-		// Doubling bounds the bytes that are read beyond a short range.
+		// Doubling bounds the bytes that are read beyond a short range. A batch that endOffset cuts was whole in the previous range.
 		r.readLog(r.nextOffset, r.endOffset, min(max(r.readBytes, minSearchReadBytes), maxSearchReadBytes), func(part *GroupRead) {
 			r.scanChunks(part.Chunks)
 			r.nextOffset = part.NextOffset
@@ -197,7 +197,7 @@ func (r *retrySearch) continueSearch() {
 	case r.matchOffset < minOffset:
 		r.finishSearch(replica.ErrBatchRemoved)
 	case r.found == nil:
-		r.readLog(r.matchOffset, r.matchOffset+1, 1, func(part *GroupRead) {
+		r.readLog(r.matchOffset, math.MaxInt64, 1, func(part *GroupRead) {
 			r.scanChunks(part.Chunks)
 			r.compareRecords()
 		})
@@ -206,7 +206,7 @@ func (r *retrySearch) continueSearch() {
 	}
 }
 
-// readLog calls handlePart with the batches from offset on, or refuses the append. Those from endOffset on may be missing.
+// readLog calls handlePart with the batches from offset on, or refuses the append. Records from endOffset on may be missing.
 func (r *retrySearch) readLog(offset, endOffset int64, maxBytes int, handlePart func(*GroupRead)) {
 	isExpired := r.service.Now() >= r.deadline
 	if isExpired && r.hasRead {

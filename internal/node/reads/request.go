@@ -54,7 +54,7 @@ type Request struct {
 	// Done is called exactly once, on the loop. It must not block.
 	Done func()
 
-	// searchEnd, unless 0, is the offset from which a search needs nothing. Segments are read only below it.
+	// searchEnd, unless 0, is the offset from which a search needs nothing. A read of segments ends there, even inside a batch.
 	searchEnd int64
 }
 
