@@ -131,26 +131,74 @@ func measureHeap() int {
 	return int(stats.HeapAlloc)
 }
 
-// One node may have to load 16 shards of 64 MiB, which is twice its default memory limit.
-func TestLoadedMembersFitTheMemoryLimit(t *testing.T) {
-	const groupCount, subscriptionBytes = 4, 3 << 20
+// checkLoadOfMembers requires a load to keep at most half of the members' data. One node may have to load 16 shards of
+// 64 MiB, which is twice its default memory limit.
+func checkLoadOfMembers(t *testing.T, subscriptionBytes, assignmentBytes int) error {
+	const groupCount = 4
 	h := startHarness(t)
 	c := h.newConsumer()
 	for index := range groupCount {
 		join := c.newJoin()
 		join.Version, join.Group, join.Protocols[0].Metadata = 3, strconv.Itoa(index), make([]byte, subscriptionBytes)
 		joined := exchange[*kmsg.JoinGroupResponse](c.client, join)
-		requireCode(t, nil, exchange[*kmsg.SyncGroupResponse](c.client,
-			&kmsg.SyncGroupRequest{Group: join.Group, Generation: joined.Generation, MemberID: joined.MemberID}).ErrorCode)
+		requireCode(t, nil, exchange[*kmsg.SyncGroupResponse](c.client, &kmsg.SyncGroupRequest{
+			Group: join.Group, Generation: joined.Generation, MemberID: joined.MemberID,
+			GroupAssignment: []kmsg.SyncGroupRequestGroupAssignment{{MemberID: joined.MemberID, MemberAssignment: make([]byte, assignmentBytes)}},
+		}).ErrorCode)
 	}
 	initialBytes := measureHeap()
 	successor := startHarness(t, func(_ *fakeNode, config *Config) { config.Node = h.node })
 	require.Len(t, exchange[*kmsg.ListGroupsResponse](successor.connect(), &kmsg.ListGroupsRequest{}).Groups, groupCount)
-	var err error
-	if loadedBytes := measureHeap() - initialBytes; loadedBytes > groupCount*subscriptionBytes/2 {
-		err = fmt.Errorf("the load took %d bytes, which is over half of the stored state", loadedBytes)
+	if loadedBytes := measureHeap() - initialBytes; loadedBytes > groupCount*(subscriptionBytes+assignmentBytes)/2 {
+		return fmt.Errorf("the load took %d bytes, which is over half of the stored state", loadedBytes)
 	}
-	expectedtest.RequireFailure(t, err, "over half of the stored state")
+	return nil
+}
+
+func TestLoadedMembersFitTheMemoryLimit(t *testing.T) {
+	require.NoError(t, checkLoadOfMembers(t, 3<<20, 1))
+}
+
+func TestLoadedAssignmentsFitTheMemoryLimit(t *testing.T) {
+	expectedtest.RequireFailure(t, checkLoadOfMembers(t, 1, 3<<20), "over half of the stored state")
+}
+
+func TestLargeSubscriptionsSurviveCoordinatorChanges(t *testing.T) {
+	h := startHarness(t)
+	first, second, restarted := h.newConsumer(), h.newConsumer(), h.newConsumer()
+	first.instanceID, second.instanceID, restarted.instanceID = new("worker-1"), new("worker-2"), new("worker-2")
+	subscription := (&kmsg.ConsumerMemberMetadata{Version: 3, Topics: []string{testTopic}, UserData: make([]byte, 8192)}).AppendTo(nil)
+	sendJoin := func(c *consumer) *consumer {
+		request := c.newJoin()
+		request.Protocols[0].Metadata = subscription
+		c.send(request)
+		return c
+	}
+	requireSubscriptions := func() {
+		members := first.describeGroup().Members
+		require.Len(t, members, 2)
+		for _, described := range members {
+			require.Equal(t, subscription, described.ProtocolMetadata)
+		}
+	}
+	requireCode(t, nil, sendJoin(first).finishJoin().ErrorCode)
+	sendJoin(second)
+	first.waitForRebalance()
+	requireCode(t, nil, sendJoin(first).finishJoin().ErrorCode)
+	requireCode(t, nil, second.finishJoin().ErrorCode)
+	requireCode(t, nil, first.sync(first, second).ErrorCode)
+
+	h.node.electLeader(1)
+	requireCode(t, nil, first.commit(1))
+	requireSubscriptions()
+	requireCode(t, kerr.GroupSubscribedToTopic, exchange[*kmsg.OffsetDeleteResponse](first.client, &kmsg.OffsetDeleteRequest{
+		Group: testGroup, Topics: []kmsg.OffsetDeleteRequestTopic{{Topic: testTopic, Partitions: make([]kmsg.OffsetDeleteRequestTopicPartition, 1)}},
+	}).Topics[0].Partitions[0].ErrorCode)
+	require.Equal(t, first.generation, sendJoin(restarted).finishJoin().Generation, "an equal subscription starts no rebalance")
+
+	h.node.electLeader(1) // loads the state that the restart has stored
+	requireCode(t, nil, restarted.sendHeartbeat())
+	requireSubscriptions()
 }
 
 func TestLargeOffsetMetadataStaysInTheLog(t *testing.T) {

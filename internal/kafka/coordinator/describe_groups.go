@@ -24,6 +24,11 @@ func (c *Coordinator) DescribeGroup(ctx context.Context, groupID string) kmsg.De
 	if description.ErrorCode = code; code != 0 {
 		return description
 	}
+	evict, code := g.loadSubscriptions(ctx)
+	if description.ErrorCode = code; code != 0 {
+		return description
+	}
+	defer evict()
 	description.State, description.ProtocolType = string(g.state), g.protocolType
 	for _, m := range g.listMembers() {
 		described := kmsg.DescribeGroupsResponseGroupMember{MemberID: m.id, InstanceID: m.instanceID, ClientID: m.client.ID, ClientHost: m.client.Host}

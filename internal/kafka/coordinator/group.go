@@ -117,7 +117,9 @@ type group struct {
 	offsets  map[topicPartition]committedOffset // committed only
 	isStored bool                               // the log may hold a record of its state
 	// storedState is the committed record of its state if that has static members, and otherwise nil.
-	storedState       *kmsg.GroupMetadataValue
+	storedState *kmsg.GroupMetadataValue
+	// evictedOffset, unless nil, is that of the record that alone holds the subscriptions of members and storedState.
+	evictedOffset     *int64
 	pendingStateCount int // the part of pendingWriteCount that replaces that record
 	pendingWriteCount int
 	usedBytes         int

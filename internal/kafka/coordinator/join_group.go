@@ -28,6 +28,10 @@ func (c *Coordinator) JoinGroup(ctx context.Context, request *kmsg.JoinGroupRequ
 	}
 	responses := make(chan *kmsg.JoinGroupResponse, 1)
 	g := s.ensureGroup(request.Group)
+	if _, code := g.loadSubscriptions(ctx); code != 0 {
+		s.mutex.Unlock()
+		return RefuseJoin(code, request.MemberID)
+	}
 	if response := g.join(request, client, responses); response != nil {
 		responses <- response
 	}

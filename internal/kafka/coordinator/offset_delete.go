@@ -26,7 +26,11 @@ func (c *Coordinator) DeleteOffsets(ctx context.Context, request *kmsg.OffsetDel
 	g, code := s.findGroup(ctx, request.Group)
 	var subscribedTopics map[string]bool
 	if code == 0 {
-		subscribedTopics, code = g.getSubscribedTopics()
+		var evict func()
+		if evict, code = g.loadSubscriptions(ctx); code == 0 {
+			subscribedTopics, code = g.getSubscribedTopics()
+			evict()
+		}
 	}
 	if code != 0 {
 		s.mutex.Unlock()
@@ -65,7 +69,7 @@ func (c *Coordinator) DeleteOffsets(ctx context.Context, request *kmsg.OffsetDel
 	return response
 }
 
-// getSubscribedTopics fails if there are members whose subscriptions cannot be read.
+// getSubscribedTopics fails if there are members whose subscriptions cannot be read. They must not be evicted.
 func (g *group) getSubscribedTopics() (map[string]bool, int16) {
 	isSubscribed := map[string]bool{}
 	for _, m := range g.members {

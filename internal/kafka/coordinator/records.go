@@ -113,16 +113,26 @@ func (s *shard) replayOffset(record *batch.Record) error {
 	return nil
 }
 
+// decodeState copies each subscription and assignment, so that none keeps the others in memory.
+func decodeState(record *batch.Record) (value kmsg.GroupMetadataValue, err error) {
+	if record.Value != nil {
+		err = value.ReadFrom(record.Value)
+	}
+	for index := range value.Members {
+		stored := &value.Members[index]
+		stored.Subscription, stored.Assignment = bytes.Clone(stored.Subscription), bytes.Clone(stored.Assignment)
+	}
+	return value, err
+}
+
 func (s *shard) replayGroup(record *batch.Record) error {
 	var key kmsg.GroupMetadataKey
 	if err := key.ReadFrom(record.Key); err != nil {
 		return err
 	}
-	var value kmsg.GroupMetadataValue
-	if record.Value != nil {
-		if err := value.ReadFrom(bytes.Clone(record.Value)); err != nil {
-			return err
-		}
+	value, err := decodeState(record)
+	if err != nil {
+		return err
 	}
 	g := s.ensureGroup(key.Group)
 	for _, m := range g.members {
@@ -143,6 +153,9 @@ func (s *shard) replayGroup(record *batch.Record) error {
 			protocols:        []kmsg.JoinGroupRequestProtocol{{Name: g.protocol, Metadata: stored.Subscription}},
 			assignment:       stored.Assignment, hasUnknownProtocols: true,
 		})
+	}
+	if g.shouldEvictSubscriptions() {
+		g.evictSubscriptions(record.Offset)
 	}
 	return nil
 }

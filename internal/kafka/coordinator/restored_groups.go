@@ -21,13 +21,17 @@ const fallbackRetention = 10 * time.Minute
 // isFallback reports that no consumer committed the offset.
 func (o committedOffset) isFallback() bool { return o.commitMillis == 0 }
 
+func (g *group) hasRestoredMembers(catalog *controller.Catalog) bool {
+	return len(g.members) > 0 && catalog.Restore.HasGroup(g.shard.logGroup) && catalog.Restore.HasTime(g.stateTime.UnixMilli())
+}
+
 // resetRestoredGroups replaces the members that come from a backup with fallback offsets. It runs before the shard is loaded.
 func (s *shard) resetRestoredGroups() error {
 	catalog := s.node.GetCatalog()
 	var writes []<-chan int16
 	s.mutex.Lock()
 	for _, g := range s.groups {
-		if len(g.members) > 0 && catalog.Restore.HasGroup(s.logGroup) && catalog.Restore.HasTime(g.stateTime.UnixMilli()) {
+		if g.hasRestoredMembers(catalog) {
 			writes = append(writes, g.writeReset(catalog))
 		}
 	}

@@ -31,6 +31,8 @@ type shard struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	loaded chan struct{}
+	// subscriptionRead admits one loadSubscriptions at a time.
+	subscriptionRead chan struct{}
 
 	mutex      sync.Mutex
 	isLoaded   bool
@@ -43,7 +45,7 @@ type shard struct {
 func newShard(n Node, logger *slog.Logger, logGroup ids.Group, writes termWrites) *shard {
 	s := &shard{
 		node: n, logger: logger, logGroup: logGroup, termWrites: writes,
-		loaded: make(chan struct{}), groups: map[string]*group{},
+		loaded: make(chan struct{}), subscriptionRead: make(chan struct{}, 1), groups: map[string]*group{},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s

@@ -7,7 +7,7 @@ import (
 )
 
 func (g *group) setStoredState(value *kmsg.GroupMetadataValue) {
-	g.storedState = nil
+	g.storedState, g.evictedOffset = nil, nil
 	if slices.ContainsFunc(value.Members, func(m kmsg.GroupMetadataValueMember) bool { return m.InstanceID != nil }) {
 		g.storedState = value
 	}
