@@ -131,11 +131,12 @@ func TestRepeatedRequestContinuesASearchThatTimedOut(t *testing.T) {
 
 func TestRetryOfSeveralRecordsIsComparedWithItsWholeBatchInSegments(t *testing.T) {
 	c := newScenario(t).connectProducer()
+	startOffset := c.findLeader().getGroup().GetState().NextOffset
 	for range 2 {
 		request := c.buildRequest(0, "a", "b", "c")
 		request.Fingerprint = batch.Fingerprints{} // only the log can tell
 		require.NoError(t, c.sendRequest(c.findLeader(), request))
 		c.runFor(2 * flush.MaxUnsyncedAge)
 	}
-	require.EqualValues(t, 3, c.findLeader().getGroup().GetState().NextOffset)
+	require.Equal(t, startOffset+3, c.findLeader().getGroup().GetState().NextOffset)
 }
