@@ -7,12 +7,13 @@ RSS passed 800 MiB under a limit of 512.
 
 **Cause:** Commits are refused when memory is short, but a load cannot be, and 16 shards may hold 1 GiB.
 
-**Fix:** Metadata above 64 bytes stays in the log, and OffsetFetch reads it from there. Offsets and members are still
-held in memory, so a node that leads most shards while they are full of those can exceed a small limit.
+**Fix:** Metadata above 64 bytes stays in the log, and OffsetFetch reads it from there. So do a loaded group's subscriptions if they
+average over 1 KiB: the first JoinGroup reads them, and DescribeGroups and OffsetDelete read them without keeping them.
 
-**Cost:** OffsetFetch reads the log for such offsets.
+**Cost:** Those requests read the log, one read of subscriptions per shard at a time.
 
-**Test:** `TestLargeOffsetMetadataStaysInTheLog`.
+**Tests:** `TestLargeOffsetMetadataStaysInTheLog`, `TestLoadedMembersFitTheMemoryLimit`, `TestLargeSubscriptionsSurviveCoordinatorChanges`.
 
-**Open:** `TestLoadedMembersFitTheMemoryLimit` is an expected failure for the rest. Refusing the load would stop every
-group of the shard, and a lower limit would break the documented one. Paging whole groups in from the log was not tried.
+**Open:** `TestLoadedAssignmentsFitTheMemoryLimit` is an expected failure for the rest: assignments and offsets stay in memory, and so do
+the subscriptions of a group that has rebalanced. The dashboard reads all assignments and offsets of a shard at once. Refusing the load would
+stop every group of the shard, and a lower limit would break the documented one. Paging whole groups in from the log was not tried.
