@@ -12,7 +12,15 @@ harmless. A file lock keeps `--resume` from running beside the first process. No
 run count as stopped.
 
 **Cost and limits:** A run whose state file is lost needs `cluster config --unset maintenance`. A 0.3.0 metadata leader
-has no lock: a run then refuses to start during maintenance, which misses two runs that were both planned before either
-began. The 0.3.0 command takes no lock.
+has no lock: a run then refuses to start during maintenance, which it reads again after the planning and the
+confirmation. The 0.3.0 command takes no lock.
+
+**Still open:** Under that leader, two runs both pass if each reads the setting before the other's write commits
+(`TestSimultaneousRunsExcludeEachOtherUnderAnOldLeader`). The release changes settings unconditionally, and has none that can hold
+a run's name for reading back. A topic or user as the lock was rejected without an attempt: clients and backups would see it.
+
+**Related lead:** `finalize-upgrade` can pass while a node that has just stopped still counts as running. If that node is then
+rolled back, its peers refuse it and the status names the versions, as after any rollback that follows a finalization. In one
+such run under load, no append was lost, and the node rejoined with the new release.
 
 **Test:** `internal/cli/rollingrestart_lock_test.go`.

@@ -9,8 +9,10 @@ maintenance also stopped at its last rack. No release had this bug.
 on. Each step also repeated the check that is meant for the start of a run.
 
 **Fix:** The owner counts only beside `maintenance=true`. Under a 0.3.0 leader a run writes `True`, which both releases
-parse, and which also keeps a new run from starting. The check runs once.
+parse, and which also keeps a new run from starting. The check runs once. A run that began during maintenance and ends
+under a 0.3.0 leader writes `TRUE`, which stands for neither a run nor an owner; leaving `True` or `true` refused the next run.
 
-**Cost and limits:** After a rollback during earlier maintenance, unset it before the next rolling restart.
+**Cost and limits:** Under a 0.3.0 leader, no run starts during maintenance.
 
-**Test:** `TestLockLeftByARollbackDoesNotStopTheNextUpgrade`, `TestRollbackFinishesDuringEarlierMaintenance`.
+**Test:** `TestLockLeftByARollbackDoesNotStopTheNextUpgrade`, `TestRollbackFinishesDuringEarlierMaintenance`,
+`TestRollbackDuringEarlierMaintenanceDoesNotStopTheNextRun`.

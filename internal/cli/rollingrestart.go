@@ -12,7 +12,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -167,18 +166,9 @@ func (r *rollingRestart) planSteps(status *api.Status) error {
 	if index := slices.IndexFunc(status.Problems, func(p api.Problem) bool { return p.Cause != node.CauseSequenceGap }); index >= 0 {
 		return fmt.Errorf("the cluster is unhealthy, so nothing was restarted: %s", status.Problems[index].Message)
 	}
-	settings, err := r.getUnlockedSettings()
-	if err != nil {
+	r.state = restartState{Cluster: status.Cluster, Command: r.shellCommand, ExecutedAt: map[ids.Node]time.Time{}}
+	if err := r.readMaintenance(); err != nil {
 		return err
-	}
-	maintenance := getSettingValue(settings, controller.MaintenanceSetting)
-	if maintenance == controller.UnlockedMaintenance {
-		return errUnlockedRestart
-	}
-	wasInMaintenance, _ := strconv.ParseBool(maintenance) // the server has validated it
-	r.state = restartState{
-		Cluster: status.Cluster, Command: r.shellCommand, ExecutedAt: map[ids.Node]time.Time{},
-		WasInMaintenance: wasInMaintenance,
 	}
 	racks := map[string][]ids.Node{}
 	for _, node := range status.Nodes {
@@ -195,7 +185,11 @@ func (r *rollingRestart) planSteps(status *api.Status) error {
 			return err
 		}
 	}
-	return r.confirm("This restarts %s in %s, running for each node: %s", formatCount(len(status.Nodes), "node"), formatCount(len(r.state.Steps), "step"), r.shellCommand)
+	err := r.confirm("This restarts %s in %s, running for each node: %s", formatCount(len(status.Nodes), "node"), formatCount(len(r.state.Steps), "step"), r.shellCommand)
+	if err != nil {
+		return err
+	}
+	return r.readMaintenance() // another run may have begun meanwhile
 }
 
 // planNodes adds one step for nodes, or one per node if they cannot stop together.
@@ -402,13 +396,14 @@ func (r *rollingRestart) undrainNodes() error {
 
 // restoreCluster undoes the drain and the suspension, and deletes the state.
 func (r *rollingRestart) restoreCluster() error {
-	if _, err := r.getUnlockedSettings(); err != nil {
+	settings, err := r.getUnlockedSettings()
+	if err != nil {
 		return err
 	}
 	if err := r.undrainNodes(); err != nil {
 		return err
 	}
-	if err := r.unlockCluster(); err != nil {
+	if err := r.unlockCluster(settings); err != nil {
 		return err
 	}
 	return os.Remove(r.statePath)

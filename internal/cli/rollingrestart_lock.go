@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"time"
 
 	"pacelog/internal/api"
@@ -68,19 +69,40 @@ func (r *rollingRestart) getUnlockedSettings() ([]controller.ConfigValue, error)
 	return settings.Settings, nil
 }
 
+// readMaintenance records whether the suspension precedes this run, or returns an error if it belongs to another run.
+func (r *rollingRestart) readMaintenance() error {
+	settings, err := r.getUnlockedSettings()
+	if err != nil {
+		return err
+	}
+	if getSettingValue(settings, controller.MaintenanceSetting) == controller.UnlockedMaintenance {
+		return errUnlockedRestart
+	}
+	r.state.WasInMaintenance = isInMaintenance(settings)
+	return nil
+}
+
+func isInMaintenance(settings []controller.ConfigValue) bool {
+	isOn, _ := strconv.ParseBool(getSettingValue(settings, controller.MaintenanceSetting)) // the server has validated it
+	return isOn
+}
+
 // unlockCluster ends the ownership, and the suspension unless that preceded this run.
-func (r *rollingRestart) unlockCluster() error {
-	name := controller.MaintenanceSetting // its end removes the owner too
-	if r.state.WasInMaintenance {
-		name = controller.RestartOwnerSetting
+func (r *rollingRestart) unlockCluster(settings []controller.ConfigValue) error {
+	request := api.AlterSettingsRequest{Unset: []string{controller.MaintenanceSetting}} // its end removes the owner too
+	alterSettings := func() (any, error) { return r.client.AlterSettings(r.ctx, request) }
+	if !r.state.WasInMaintenance || !isInMaintenance(settings) {
+		return r.repeatRequest(alterSettings)
 	}
-	err := r.repeatRequest(func() (any, error) {
-		return r.client.AlterSettings(r.ctx, api.AlterSettingsRequest{Unset: []string{name}})
-	})
-	if r.state.WasInMaintenance && hasErrorCode(err, controller.CodeInvalidConfig) {
-		return nil // the metadata leader runs release 0.3.0
+	request = api.AlterSettingsRequest{
+		Set: map[string]string{controller.MaintenanceSetting: controller.LockedMaintenance}, Unset: []string{controller.RestartOwnerSetting},
 	}
-	return err
+	if err := r.repeatRequest(alterSettings); !hasErrorCode(err, controller.CodeInvalidConfig) {
+		return err
+	}
+	// The metadata leader runs release 0.3.0.
+	request = api.AlterSettingsRequest{Set: map[string]string{controller.MaintenanceSetting: controller.ReleasedMaintenance}}
+	return r.repeatRequest(alterSettings)
 }
 
 func hasErrorCode(err error, code controller.ErrorCode) bool {

@@ -2,12 +2,14 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,15 +17,17 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 )
 
 // catalogFleet is a fakeFleet whose settings and drains obey the controller's rules.
 type catalogFleet struct {
 	*fakeFleet
-	catalog      *controller.Catalog
-	hasOldLeader bool     // of release 0.3.0
-	lastLeader   ids.Node // its drain elects a metadata leader of the other release
+	catalog       *controller.Catalog
+	hasOldLeader  bool     // of release 0.3.0
+	lastLeader    ids.Node // its drain elects a metadata leader of the other release
+	beforeRequest atomic.Pointer[func(*http.Request)]
 }
 
 func startCatalogFleet(t *testing.T, maxStopCount int, racks ...string) *catalogFleet {
@@ -39,6 +43,9 @@ func startCatalogFleet(t *testing.T, maxStopCount int, racks ...string) *catalog
 }
 
 func (f *catalogFleet) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if hook := f.beforeRequest.Load(); hook != nil {
+		(*hook)(r)
+	}
 	var command controller.Command
 	switch strings.TrimPrefix(r.URL.Path, api.PathPrefix) {
 	case "/cluster/config":
@@ -189,4 +196,48 @@ func TestRollbackFinishesDuringEarlierMaintenance(t *testing.T) {
 	exitCode, stderr := f.restart(t, "--force", "--exec", recordRestart)
 	require.Zero(t, exitCode, stderr)
 	require.True(t, f.catalog.Settings.Maintenance)
+}
+
+func TestRollbackDuringEarlierMaintenanceDoesNotStopTheNextRun(t *testing.T) {
+	f := startCatalogFleet(t, 1, "a", "b", "c")
+	f.catalog.SettingOverrides, f.lastLeader = map[string]string{controller.MaintenanceSetting: "true"}, 3
+	for range 2 {
+		exitCode, stderr := f.restart(t, "--force", "--exec", recordRestart)
+		require.Zero(t, exitCode, stderr)
+		require.True(t, f.catalog.Settings.Maintenance)
+		f.hasOldLeader = false
+	}
+	require.Equal(t, map[string]string{controller.MaintenanceSetting: "true"}, f.catalog.SettingOverrides)
+}
+
+// checkOverlappingRuns starts a second run under a leader of release 0.3.0 just before a request of the first, and leaves
+// it unfinished. It returns an error if the first still restarts a node.
+func checkOverlappingRuns(t *testing.T, method, path string) error {
+	f := startCatalogFleet(t, 1, "a", "b", "c")
+	f.hasOldLeader = true
+	statePath, secondOutput := filepath.Join(t.TempDir(), "state"), make(chan string, 1)
+	f.beforeRequest.Store(new(func(r *http.Request) {
+		if r.Method == method && r.URL.Path == api.PathPrefix+path {
+			f.beforeRequest.Store(nil)
+			_, _, stderr := runCommand(t, "", "cluster", "rolling-restart", "--server", f.url, "--state-file", statePath, "--force", "--exec", "false")
+			secondOutput <- stderr
+		}
+	}))
+	exitCode, stderr := f.restart(t, "--force", "--exec", recordRestart)
+	require.Len(t, secondOutput, 1)
+	require.Contains(t, <-secondOutput, "--exec failed")
+	if exitCode == 0 {
+		return errors.New("both runs restarted nodes")
+	}
+	require.Contains(t, stderr, "maintenance is on")
+	require.NoFileExists(t, filepath.Join(f.directory, "1"))
+	return nil
+}
+
+func TestRunThatBeginsDuringThePlanningIsNoticedUnderAnOldLeader(t *testing.T) {
+	require.NoError(t, checkOverlappingRuns(t, http.MethodPost, "/nodes/safe-to-stop"))
+}
+
+func TestSimultaneousRunsExcludeEachOtherUnderAnOldLeader(t *testing.T) {
+	expectedtest.RequireFailure(t, checkOverlappingRuns(t, http.MethodPatch, "/cluster/config"), "both runs restarted nodes")
 }

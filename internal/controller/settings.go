@@ -21,6 +21,8 @@ const RestartOwnerSetting = "rolling.restart.owner"
 const (
 	LockedMaintenance   = "true"
 	UnlockedMaintenance = "True"
+	// ReleasedMaintenance continues an earlier maintenance after such a run.
+	ReleasedMaintenance = "TRUE"
 )
 
 const maxRestartOwnerBytes = 200
