@@ -207,6 +207,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A lower size limit makes Java store records twice](bug-kafka-retry-refused-by-settings.md)
 - [KafkaJS's overlapping sends are stored twice after a leader change](bug-kafkajs-renumbered-retry.md)
 - [librdkafka ignores the leaders of a recreated topic](bug-librdkafka-cached-epochs.md)
+- [A producer's lookup named an append that a recovery had given up](bug-lookup-names-lost-append.md)
 - [An append lost before finalization is acknowledged after it](bug-lost-append-after-finalization.md)
 - [Only the start of an old retry is compared](bug-old-retry-partial-match.md)
 - [aiokafka fails every record after a refusal and a leader change](bug-permanent-gap-after-leader-change.md)

@@ -90,7 +90,7 @@ paths:
                   partition: {type: integer}
                   epoch: {type: integer, format: int64}
                   sequence: {type: integer, format: int64}
-                  offset: {type: integer, format: int64, description: Of the append's first record.}
+                  offset: {type: integer, format: int64, description: "Of the append's first record, or -1 if a recovery has given up the remembered appends. No later sequence is stored."}
         default: {$ref: "#/components/responses/Error"}
   /v1/topics/{topic}:
     get:

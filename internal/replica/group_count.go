@@ -100,7 +100,8 @@ func (r *Replica) ResolvePreviousAppend(next *NamedProducer, owner uint64) (prev
 	}
 	last := &NamedProducer{Name: next.Name, Epoch: p.beforeGroupCount.epoch, Sequence: p.beforeGroupCount.sequence}
 	if next.IsAfter(last) {
-		return PreviousAppend{Last: last, Offset: p.beforeGroupCount.offset}, true, nil
+		previous.Last, previous.Offset = r.findLastStoredAppend(p, last.Epoch, rememberedAppend{sequence: last.Sequence, offset: p.beforeGroupCount.offset})
+		return previous, true, nil
 	}
 	// The producer's state is at or after last, so it has an outcome for next.
 	outcome := p.checkSequence(&incoming)

@@ -22,3 +22,32 @@ func TestPreviousPartitionAcknowledgesNoLostAppend(t *testing.T) {
 	_, _, err = h.ResolvePreviousAppend(retry, 0)
 	require.ErrorIs(t, err, ErrAppendLost)
 }
+
+func TestProducerLookupNamesNoLostAppend(t *testing.T) {
+	h := newLeader(t)
+	for sequence := range int64(6) {
+		h.start(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: &NamedProducer{Name: "truck", Sequence: 10 * (sequence + 1), GroupCount: 2}})
+	}
+	h.ProposeGroupCount(h.getGroupCountVersion(3))
+	h.commit()
+	for _, expected := range []struct{ lostStart, sequence, offset int64 }{{6, 60, 5}, {5, 50, 4}, {1, 19, -1}} {
+		h.state.addLostRanges([]segment.Range{{Start: expected.lostStart, End: 7}})
+		last, offset, err := h.FindProducer("truck", 0, 3)
+		require.NoError(t, err)
+		require.Equal(t, []int64{expected.sequence, expected.offset}, []int64{last.Sequence, offset})
+
+		previous, _, err := h.ResolvePreviousAppend(&NamedProducer{Name: "truck", Sequence: 99, GroupCount: 3}, 0)
+		require.NoError(t, err)
+		require.Equal(t, []int64{expected.sequence, expected.offset}, []int64{previous.Last.Sequence, previous.Offset})
+	}
+}
+
+func TestProducerWhoseOnlyAppendIsLostIsUnknown(t *testing.T) {
+	h := newLeader(t)
+	h.start(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: &NamedProducer{Name: "truck", Sequence: 1}})
+	h.commit()
+	h.state.addLostRanges([]segment.Range{{Start: 0, End: 1}})
+	last, _, err := h.FindProducer("truck", 0, 0)
+	require.NoError(t, err)
+	require.Nil(t, last)
+}

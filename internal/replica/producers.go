@@ -302,11 +302,30 @@ func (r *Replica) FindProducer(name string, owner uint64, groupCount int) (*Name
 	case p.owner != owner:
 		return nil, -1, ErrProducerOwner
 	}
-	last := p.window[0]
+	last, offset := r.findLastStoredAppend(p, p.epoch, p.window[0])
+	return last, offset, nil
+}
+
+// findLastStoredAppend returns last, an append of p in epoch, or the latest before it that no recovery has given up. If
+// p does not remember that one, the sequence is an upper bound and the offset is -1.
+func (r *Replica) findLastStoredAppend(p *producer, epoch int64, last rememberedAppend) (*NamedProducer, int64) {
+	for last.check != floorCheck && r.isLost(last) {
+		switch index := p.findSequence(last.sequence); {
+		case epoch == p.epoch && index >= 0 && index+1 < int(p.windowCount):
+			last = p.window[index+1]
+		case p.epoch == 0 && p.windowCount < windowLength && r.state.LastRecovery.Generation == 0:
+			return nil, -1 // the window has every append of p
+		default:
+			last = rememberedAppend{sequence: last.sequence - 1, check: floorCheck}
+		}
+	}
+	if last.sequence < 0 {
+		return nil, -1
+	}
 	if last.check == floorCheck {
 		last.offset = -1
 	}
-	return &NamedProducer{Name: name, Epoch: p.epoch, Sequence: last.sequence, Fingerprint: last.check}, last.offset, nil
+	return &NamedProducer{Name: p.key.name, Epoch: epoch, Sequence: last.sequence, Fingerprint: last.check}, last.offset
 }
 
 // isReleasedTo reports whether p, which may be nil, is a revoked user's named producer, which owner may start anew.
