@@ -55,13 +55,16 @@ func (b Batch) Compress(codec uint16) (Batch, error) {
 	return compressed, nil
 }
 
-// Decompress returns an uncompressed copy of a client's compressed batch, or b itself if mayAllocate refuses the
-// size of the copy. It checks the header and the checksum of b, so that Validate need only see the result.
+// Decompress returns an uncompressed copy of a client's compressed batch, or b itself if the copy would exceed
+// commonOutputBytes or mayAllocate refuses its size. It checks the header and the checksum of b, so that Validate need only see the result.
 func (b Batch) Decompress(mayAllocate func(size int) bool) (Batch, error) {
 	if err := b.validateHeader(); err != nil {
 		return nil, err
 	}
-	decoder, err := decompressRecords(b.getAttributes()&attributeCodec, b[HeaderBytes:])
+	decoder, err := decompressorPools[0].decompressRecords(b.getAttributes()&attributeCodec, b[HeaderBytes:])
+	if errors.Is(err, ErrTooLarge) {
+		return b, nil
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -56,18 +56,23 @@ func ScaleDecompression(memoryLimitBytes int64) {
 // decompressors, so the caller must not hold one.
 func decompressRecords(codec uint16, compressed []byte) (d *decompressor, err error) {
 	for _, pool := range decompressorPools {
-		if d, err = pool.acquireDecompressor(getDecoderBytes(codec, compressed)); err != nil {
-			return nil, err
-		}
-		if err = d.decompress(codec, compressed); err == nil {
-			return d, nil
-		}
-		d.release()
-		if !errors.Is(err, ErrTooLarge) {
+		if d, err = pool.decompressRecords(codec, compressed); !errors.Is(err, ErrTooLarge) {
 			break
 		}
 	}
-	return nil, err
+	return d, err
+}
+
+func (p *decompressorPool) decompressRecords(codec uint16, compressed []byte) (*decompressor, error) {
+	d, err := p.acquireDecompressor(getDecoderBytes(codec, compressed))
+	if err != nil {
+		return nil, err
+	}
+	if err = d.decompress(codec, compressed); err != nil {
+		d.release()
+		return nil, err
+	}
+	return d, nil
 }
 
 // getDecoderBytes returns the memory that decompression needs besides its output.

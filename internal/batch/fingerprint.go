@@ -51,11 +51,14 @@ type fingerprinter struct {
 
 func (f *fingerprinter) addRecord(record *parsedRecord, timestamp int64) {
 	// The content includes the length of each field, so no two lists of records give the same bytes.
-	f.hash = xxh3.HashSeed(record.content, f.hash)
+	if record.streamed != nil {
+		f.hash, f.checksum = record.streamed.hash, record.streamed.checksum
+	} else {
+		f.hash, f.checksum = xxh3.HashSeed(record.content, f.hash), crc32.Update(f.checksum, castagnoliTable, record.content)
+	}
 	var encodedTimestamp [8]byte
 	binary.LittleEndian.PutUint64(encodedTimestamp[:], uint64(timestamp))
 	f.timedHash = xxh3.HashSeed(encodedTimestamp[:], f.timedHash^f.hash)
-	f.checksum = crc32.Update(f.checksum, castagnoliTable, record.content)
 	if record.offsetDelta == 0 {
 		f.firstHash, f.firstTimedHash, f.firstChecksum = f.hash, f.timedHash, f.checksum
 	}

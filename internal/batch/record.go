@@ -73,6 +73,14 @@ type parsedRecord struct {
 	key, value     []byte
 	headerCount    int64
 	encodedHeaders []byte
+	streamed       *streamedRecord // set if the record was too large to hold
+}
+
+func (p *parsedRecord) getSize() int {
+	if p.streamed != nil {
+		return p.streamed.size
+	}
+	return len(p.encoded)
 }
 
 // parse decodes the first record of data and reports whether it is well formed.
@@ -111,6 +119,11 @@ func (b Batch) scanRecords(visit func(parsedRecord) bool) error {
 		defer decoder.release()
 		data = decoder.output
 	}
+	return b.scanData(data, visit)
+}
+
+// scanData is scanRecords for the uncompressed records of b.
+func (b Batch) scanData(data []byte, visit func(parsedRecord) bool) error {
 	recordCount := b.GetRecordCount()
 	var record parsedRecord
 	for index := range recordCount {

@@ -28,7 +28,7 @@ func (b Batch) getTimestamp(record *parsedRecord) int64 {
 // CheckTimestamps requires each record that has a timestamp to have one from minTimestamp to maxTimestamp.
 func (b Batch) CheckTimestamps(minTimestamp, maxTimestamp int64) error {
 	var recordErr error
-	err := b.scanRecords(func(record parsedRecord) bool {
+	err := b.inspectRecords(&fingerprinter{}, func(record parsedRecord) bool {
 		timestamp := b.getTimestamp(&record)
 		if timestamp != noTimestamp && (timestamp < minTimestamp || timestamp > maxTimestamp) {
 			recordErr = fmt.Errorf("%w: record %d has %d, expected %d to %d",

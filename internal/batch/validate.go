@@ -36,7 +36,7 @@ func Validate(data []byte, requireKeys bool) (Fingerprints, error) {
 	var recordErr error
 	var content fingerprinter
 	index, maxTimestamp := int64(0), int64(math.MinInt64)
-	err := b.scanRecords(func(record parsedRecord) bool {
+	err := b.inspectRecords(&content, func(record parsedRecord) bool {
 		switch {
 		case record.offsetDelta != index:
 			recordErr = fmt.Errorf("%w: record %d has offset delta %d", ErrInvalidRecord, index, record.offsetDelta)
@@ -66,10 +66,10 @@ func Validate(data []byte, requireKeys bool) (Fingerprints, error) {
 // CheckRecordSizes requires each record to have at most maxBytes when decompressed.
 func (b Batch) CheckRecordSizes(maxBytes int) error {
 	var recordErr error
-	err := b.scanRecords(func(record parsedRecord) bool {
-		if len(record.encoded) > maxBytes {
+	err := b.inspectRecords(&fingerprinter{}, func(record parsedRecord) bool {
+		if record.getSize() > maxBytes {
 			recordErr = fmt.Errorf("%w: record %d has %d bytes, and max.decompressed.message.bytes is %d",
-				ErrInvalidRecord, record.offsetDelta, len(record.encoded), maxBytes)
+				ErrInvalidRecord, record.offsetDelta, record.getSize(), maxBytes)
 		}
 		return recordErr == nil
 	})
