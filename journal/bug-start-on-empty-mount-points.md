@@ -4,9 +4,22 @@
 
 **How it showed.** In a test, two of three nodes started on empty directories, then got their volumes back. No group elected a leader.
 
-**Cause.** The third node retires an incarnation when it meets the next, so both volumes are quarantined.
+**Cause.** The third node retired an incarnation when it met the next, so both volumes were quarantined.
 
-**Open.** No fix was tried. A witness would have to store the WAL position of each retired incarnation, to tell an intact volume from a
-rolled-back one, and to tell its return from a delayed handshake. `group recover` returns every record.
+**Fix.** A new incarnation is provisional until a witness sees it in a membership. It has no writes to witness until then, so the witness's
+WAL keeps the position of the predecessor. A returning volume is checked against that position like any restart. If a third node
+shows it as retired, the query is repeated with the volume's boots, which selects that position. No format changes.
 
-**Test.** `TestMajorityResumesAfterAStartOnEmptyMountPoints`, an expected failure.
+**Wrong guess.** A recovered group was expected to add the new incarnation at once. Without a metadata leader it does not, and the returning
+volumes could have formed the former majority. Any recovery now retires all predecessors.
+
+**Cost and limits.** A node of an earlier release retires at once, as before.
+
+**Open.** If the metadata group keeps its majority, the empty node joins it within a second, and its volume is retired. Groups that had a majority
+on such volumes need `group recover`, which returns every record. Admitting the volume later needs a stored position for each retired
+incarnation, which is a new format. It is also unsafe as it stands: a recovery or a topic's deletion may by then have taken
+the new incarnation's answer as proof that the old replicas are gone, and nothing records that.
+
+**Tests.** `TestMajorityResumesAfterAStartOnEmptyMountPoints`, `TestVolumeReturnsBehindABrokenLinkToItsWitness`,
+`TestSnapshotIsRefusedAfterAStartOnEmptyMountPoints`, `TestVolumeIsRefusedAfterARecoveryWithoutIt`.
+`TestVolumeReturnsAfterItsSuccessorHasJoinedAnotherGroup` is an expected failure.

@@ -90,6 +90,7 @@ func (n events) HandleCatalogChange(update metadata.CatalogUpdate) {
 
 // HandleMembershipAnnouncement takes a committed membership, which may be older than the known one.
 func (n events) HandleMembershipAnnouncement(id ids.Group, membership *raft.Membership) {
+	n.rollback.ObserveMembership(id, membership)
 	n.replicas.RemoveIfExcluded(id, membership)
 }
 

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"syscall"
@@ -12,7 +11,6 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/recovery"
@@ -124,27 +122,6 @@ func TestAbandonedHolderOfALeadersGapKeepsItsReplica(t *testing.T) {
 			require.Contains(t, readDisplacedKeys(t, s.second, directory), "abandoned")
 		})
 	}
-}
-
-func TestMajorityResumesAfterAStartOnEmptyMountPoints(t *testing.T) {
-	s := newScenario(t)
-	s.appendKeys("a")
-	s.cutPower(s.leader, s.second)
-	leaderVolume, secondVolume := s.leader.fs, s.second.fs
-	s.leader.fs, s.second.fs = memfs.New(11), memfs.New(12)
-	s.start(s.leader, s.second)
-	s.runFor(5 * time.Second)
-	s.cutPower(s.leader, s.second)
-	s.leader.fs, s.second.fs = leaderVolume, secondVolume
-	s.start(s.leader, s.second)
-	s.runFor(30 * time.Second)
-	var err error
-	if s.findLeader() == nil {
-		err = errors.New("three intact volumes elect no leader")
-	}
-	expectedtest.RequireFailure(t, err, "three intact volumes elect no leader")
-	s.recoverGroups(s.third, ids.MetadataGroup, testGroup)
-	s.requireConvergence("a")
 }
 
 func TestOrdinaryElectionStartsNoGeneration(t *testing.T) {

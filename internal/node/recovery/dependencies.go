@@ -12,6 +12,7 @@ import (
 	"pacelog/internal/node/rpc"
 	"pacelog/internal/node/status"
 	"pacelog/internal/node/walwriter"
+	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
@@ -79,6 +80,7 @@ type Routes interface {
 type Rollback interface {
 	IsDiverged(g *group.Group) bool
 	IsUnconfirmedCopy(g *group.Group) bool
+	ObserveMembership(id ids.Group, membership *raft.Membership)
 	StopReplica(g *group.Group)
 }
 

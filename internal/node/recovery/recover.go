@@ -230,6 +230,7 @@ func (s *Service) recoverGroup(source *group.Group, states []replica.SharedState
 		return
 	}
 	s.Logger.Warn("recovering a group from this node's replica", "group", g.ID, "next_offset", g.GetState().NextOffset)
+	s.Rollback.ObserveMembership(g.ID, g.GetCommittedMembership())
 	// The new replica takes over the segments once the old one has closed them.
 	s.Stores.DeferStoreOpen(g)
 	s.Replicas.AddGroup(g)

@@ -81,7 +81,7 @@ func decodePosition(r *wire.Reader) peerWALPosition {
 }
 
 // servePosition replies with the position that this node has recorded for a third node. A request with that
-// node's boots also advances the position to the last one.
+// node's boots selects the position by their incarnation, and also advances it to the last one.
 func (d *Detector) servePosition(payload []byte, reply func([]byte)) {
 	r := wire.Reader{Buffer: payload}
 	id := ids.Node(r.GetUint())
@@ -90,26 +90,26 @@ func (d *Detector) servePosition(payload []byte, reply func([]byte)) {
 		return
 	}
 	p := d.Peers.EnsurePeer(id)
+	position := getPeerState(p).position
 	if len(r.Buffer) > 0 {
 		incarnation, boots := ids.Incarnation(r.GetUint()), datadir.DecodeBoots(&r)
+		position = getPeerState(p).selectPosition(incarnation)
 		// A delayed request must not retire a newer incarnation.
-		isKnown := getPeerState(p).position.incarnation == incarnation || getPeerState(p).position.incarnation == 0
-		if r.Err == nil && isKnown && getPeerState(p).position.bootID != boots[len(boots)-1].ID &&
-			!getPeerState(p).position.contradicts(incarnation, boots) {
-			advanced := getPeerState(p).position
-			advanced.advance(incarnation, boots[len(boots)-1])
-			d.replacePosition(p, advanced)
+		isKnown := position.incarnation == incarnation || position.incarnation == 0
+		if r.Err == nil && isKnown && position.bootID != boots[len(boots)-1].ID && !position.contradicts(incarnation, boots) {
+			position.advance(incarnation, boots[len(boots)-1])
+			d.replacePosition(p, position)
 		}
 	}
 	var w wire.Writer
-	getPeerState(p).position.encode(&w)
+	position.encode(&w)
 	reply(w.Buffer)
 }
 
 // replacePosition drops the accepted boot, which another node's recorded position supersedes or contradicts.
 func (d *Detector) replacePosition(p *peers.Peer, replacement peerWALPosition) {
 	state := getPeerState(p)
-	state.position, state.copyBoots = replacement, nil
+	state.position, state.predecessor, state.copyBoots = replacement, peerWALPosition{}, nil
 	d.savePosition(p)
 	d.Peers.RejectBoot(p)
 }
@@ -118,7 +118,7 @@ func (d *Detector) replacePosition(p *peers.Peer, replacement peerWALPosition) {
 func (d *Detector) CheckBoot(p *peers.Peer, incarnation ids.Incarnation, boots []datadir.Boot) bool {
 	state := getPeerState(p)
 	bootID := boots[len(boots)-1].ID
-	if state.position.contradicts(incarnation, boots) || bootID == state.contradictedBootID {
+	if position := state.selectPosition(incarnation); position.contradicts(incarnation, boots) || bootID == state.contradictedBootID {
 		d.contradictBoot(p, bootID)
 		return false
 	}
@@ -151,6 +151,7 @@ func (d *Detector) GetKnownAddress(p *peers.Peer) string { return getPeerState(p
 // such a voter later.
 func (d *Detector) VerifyBoot(p *peers.Peer, boots []datadir.Boot, isCopy bool) {
 	state := getPeerState(p)
+	d.switchIncarnation(p, p.Description.Incarnation)
 	state.position.address = p.Description.PeerAddress
 	state.previousPosition = state.position
 	state.position.advance(p.Description.Incarnation, boots[len(boots)-1])
@@ -173,7 +174,7 @@ func (d *Detector) VerifyBoot(p *peers.Peer, boots []datadir.Boot, isCopy bool) 
 	d.savePosition(p)
 	d.WAL.AfterSync(finishCheck)
 	for _, other := range others {
-		d.comparePosition(p, boots, other, finishCheck)
+		d.comparePosition(p, boots, isCopy, other, finishCheck)
 	}
 }
 
@@ -181,18 +182,18 @@ func (d *Detector) VerifyBoot(p *peers.Peer, boots []datadir.Boot, isCopy bool) 
 func (d *Detector) RelayCopyBoots(other *peers.Peer) {
 	for _, p := range d.Peers.ListPeers() {
 		if getPeerState(p).copyBoots != nil && p != other {
-			d.comparePosition(p, getPeerState(p).copyBoots, other, func() {})
+			d.comparePosition(p, getPeerState(p).copyBoots, true, other, func() {})
 		}
 	}
 }
 
 // comparePosition checks the accepted boots of p against the position that other has. It calls done after the first
 // attempt, and repeats one that was lost.
-func (d *Detector) comparePosition(p *peers.Peer, boots []datadir.Boot, other *peers.Peer, done func()) {
+func (d *Detector) comparePosition(p *peers.Peer, boots []datadir.Boot, sendsBoots bool, other *peers.Peer, done func()) {
 	session := p.Link.Session
 	var request wire.Writer
 	request.PutUint(uint64(p.ID))
-	if getPeerState(p).copyBoots != nil {
+	if sendsBoots {
 		request.PutUint(uint64(p.Link.Incarnation))
 		datadir.EncodeBoots(&request, boots)
 	}
@@ -202,7 +203,10 @@ func (d *Detector) comparePosition(p *peers.Peer, boots []datadir.Boot, other *p
 			switch shown := decodePosition(&r); {
 			case p.Link.Session != session || p.BootID == 0 || d.IsStopped():
 			case errors.Is(result.Err, nodeerr.ErrOutcomeUnknown):
-				d.comparePosition(p, boots, other, func() {})
+				d.comparePosition(p, boots, sendsBoots, other, func() {})
+			case r.Err == nil && !sendsBoots && slices.Contains(shown.retired, p.Link.Incarnation):
+				d.comparePosition(p, boots, true, other, done) // other may still have its position as the predecessor
+				return
 			case r.Err == nil && shown.contradicts(p.Link.Incarnation, boots):
 				bootID := p.BootID
 				d.replacePosition(p, d.mergeContradiction(p, shown, boots))

@@ -67,8 +67,8 @@ func (d *Detector) HasUnsavedPositions() bool {
 
 func (d *Detector) savePosition(p *peers.Peer) {
 	state := getPeerState(p)
-	if state.position.incarnation != 0 {
-		state.position.encode(d.WAL.BeginRecord(walwriter.RecordPeerPosition, uint64(p.ID)))
+	if durable := state.getDurablePosition(); durable.incarnation != 0 {
+		durable.encode(d.WAL.BeginRecord(walwriter.RecordPeerPosition, uint64(p.ID)))
 		d.WAL.EndRecord(false)
 		state.savedSequence = state.position.sequence
 	}
@@ -76,7 +76,7 @@ func (d *Detector) savePosition(p *peers.Peer) {
 
 func (d *Detector) hasUnsavedPosition(p *peers.Peer) bool {
 	state := getPeerState(p)
-	return state.position.sequence != state.savedSequence
+	return state.position.sequence != state.savedSequence && !state.isProvisional()
 }
 
 // SaveChangedSequences adds a few bytes per peer to the WAL write that is about to start.

@@ -1,0 +1,136 @@
+package node
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/expectedtest"
+	"pacelog/internal/ids"
+	"pacelog/internal/storage/vfs/memfs"
+)
+
+// replaceVolume restarts m on volume, and returns the previous one.
+func (s *scenario) replaceVolume(m *testMember, volume *memfs.FS) (previous *memfs.FS) {
+	if m.node != nil {
+		s.cutPower(m)
+	}
+	previous, m.fs = m.fs, volume
+	s.start(m)
+	return previous
+}
+
+func (s *scenario) startMajorityOnEmptyMountPoints() (leaderVolume, secondVolume *memfs.FS) {
+	s.cutPower(s.leader, s.second)
+	leaderVolume, secondVolume = s.replaceVolume(s.leader, memfs.New(11)), s.replaceVolume(s.second, memfs.New(12))
+	s.runFor(5 * time.Second)
+	return leaderVolume, secondVolume
+}
+
+func TestMajorityResumesAfterAStartOnEmptyMountPoints(t *testing.T) {
+	for name, prepare := range map[string]func(*scenario){
+		"witness is a follower": func(*scenario) {},
+		"witness is the leader": func(s *scenario) { s.leader, s.third = s.third, s.leader },
+	} {
+		for restarts, restartNodes := range map[string]func(*scenario){
+			"no restart":           func(*scenario) {},
+			"witness restarts":     func(s *scenario) { s.replaceVolume(s.third, s.third.fs) },
+			"empty node restarts":  func(s *scenario) { s.replaceVolume(s.leader, s.leader.fs) },
+			"second empty volumes": func(s *scenario) { s.startMajorityOnEmptyMountPoints() },
+		} {
+			t.Run(name+"/"+restarts, func(t *testing.T) {
+				s := newScenario(t)
+				s.appendKeys("a")
+				prepare(s)
+				leaderVolume, secondVolume := s.startMajorityOnEmptyMountPoints()
+				restartNodes(s)
+				s.runFor(5 * time.Second)
+				s.cutPower(s.leader, s.second)
+				s.replaceVolume(s.leader, leaderVolume)
+				s.replaceVolume(s.second, secondVolume)
+				s.requireConvergence("a")
+				s.appendKeys("b")
+			})
+		}
+	}
+}
+
+// The third node has not seen the return when the second asks it.
+func TestVolumeReturnsBehindABrokenLinkToItsWitness(t *testing.T) {
+	s := newScenario(t)
+	s.appendKeys("a")
+	incarnation := s.leader.node.directory.GetIncarnation()
+	leaderVolume, secondVolume := s.startMajorityOnEmptyMountPoints()
+	s.cutPower(s.leader, s.second)
+	s.runFor(5 * time.Second)
+	s.isBlocked = func(a, b *testMember) bool { return a == s.leader && b == s.third }
+	s.replaceVolume(s.second, secondVolume)
+	s.waitUntil("the nodes connect", func() bool { return s.second.node.peers.EnsurePeer(s.third.id).Link.IsAlive })
+	s.replaceVolume(s.leader, leaderVolume)
+	s.runFor(10 * time.Second)
+	require.Equal(t, incarnation, s.leader.node.directory.GetIncarnation())
+}
+
+func TestSnapshotIsRefusedAfterAStartOnEmptyMountPoints(t *testing.T) {
+	for name, isLinkBroken := range map[string]bool{"direct": false, "through another voter": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			incarnation, snapshot := s.leader.node.directory.GetIncarnation(), s.leader.fs.Clone()
+			s.cutPower(s.second)
+			s.appendKeys("a")
+			s.runFor(time.Second)
+			s.cutPower(s.leader)
+			s.runFor(5 * time.Second)
+			s.replaceVolume(s.leader, memfs.New(11))
+			s.runFor(5 * time.Second)
+			s.replaceVolume(s.third, s.third.fs)
+			s.runFor(5 * time.Second)
+			s.cutPower(s.leader)
+			s.runFor(5 * time.Second)
+			if isLinkBroken {
+				s.isBlocked = func(a, b *testMember) bool { return a == s.leader && b == s.third }
+				s.start(s.second)
+				s.runFor(5 * time.Second)
+			}
+			s.replaceVolume(s.leader, snapshot)
+			s.runFor(10 * time.Second)
+			require.NotEqual(t, incarnation, s.leader.node.directory.GetIncarnation())
+		})
+	}
+}
+
+func TestVolumeIsRefusedAfterARecoveryWithoutIt(t *testing.T) {
+	s := newScenario(t)
+	incarnation := s.leader.node.directory.GetIncarnation()
+	leaderVolume, _ := s.startMajorityOnEmptyMountPoints()
+	s.recoverGroups(s.third, testGroup)
+	s.runFor(time.Second)
+	s.cutPower(s.members...)
+	s.start(s.third)
+	s.replaceVolume(s.leader, leaderVolume)
+	s.runFor(10 * time.Second)
+	require.NotEqual(t, incarnation, s.leader.node.directory.GetIncarnation())
+}
+
+func TestVolumeReturnsAfterItsSuccessorHasJoinedAnotherGroup(t *testing.T) {
+	s := newScenario(t)
+	s.appendKeys("a")
+	s.setReplicaCount(1)
+	holder := s.findLeader()
+	volume := s.replaceVolume(holder, memfs.New(11))
+	s.runFor(10 * time.Second)
+	require.NotNil(t, holder.node.groups.FindGroup(ids.MetadataGroup))
+	s.replaceVolume(holder, volume)
+	s.runFor(30 * time.Second)
+	var err error
+	if s.findLeader() == nil {
+		err = errors.New("the intact volume elects no leader")
+	}
+	expectedtest.RequireFailure(t, err, "elects no leader")
+	request := RecoveryRequest{Group: testGroup, FromQuarantine: true}
+	s.awaitCall(func(done func(error)) { holder.node.RecoverGroup(request, done) })
+	s.runFor(5 * time.Second)
+	require.Equal(t, []string{"", "a"}, readValues(t, holder.node, Local, s.awaitCall))
+}
