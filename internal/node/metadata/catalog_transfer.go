@@ -7,7 +7,6 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node/reads"
 	"pacelog/internal/node/rpc"
-	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 	"pacelog/internal/transport"
 	"pacelog/internal/wire"
@@ -85,9 +84,7 @@ func (t *catalogTransfer) applyReply(result rpc.Result) {
 // newer one than copied. It has then dropped the tombstones of groups that the copy would create again, empty.
 func (s *Service) mayPrecedeEarlierCatalog(copied replica.Version) bool {
 	g := s.Groups.FindGroup(ids.MetadataGroup)
-	return g != nil && s.publishedVersion.Number == 0 && copied.IsBefore(replica.Version{
-		Generation: raft.GetGeneration(g.GetTermAt(g.GetCommitIndex())), Number: g.GetState().NextOffset,
-	})
+	return g != nil && s.publishedVersion.Number == 0 && copied.IsBefore(getCommittedVersion(g))
 }
 
 // serveCatalogRead replies with nothing unless the local replica has records at the requested version.

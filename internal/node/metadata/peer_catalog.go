@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
 	"pacelog/internal/node/peers"
 	"pacelog/internal/node/rpc"
+	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 	"pacelog/internal/transport"
 	"pacelog/internal/version"
@@ -49,6 +51,8 @@ type peerComparisons struct {
 	// nextUrgentTime limits the rate of requestComparison.
 	nextUrgentTime time.Duration
 	isTransferring bool
+	// replica is the local replica's commit offset, while it has a leader and a gap.
+	replica peerComparison
 }
 
 func (s *Service) isFollowingLeader() bool {
@@ -72,6 +76,11 @@ func (s *Service) requestComparison() {
 
 func (s *Service) tickComparisons() {
 	c := &s.comparisons
+	if g := s.Groups.FindGroup(ids.MetadataGroup); g != nil && g.GetLeader() != ids.NoNode && len(g.GetGaps()) > 0 {
+		s.awaitVersion(&c.replica, getCommittedVersion(g))
+	} else {
+		c.replica = peerComparison{}
+	}
 	if s.isFollowingLeader() || s.Directory.GetCluster() == 0 {
 		c.list, c.byNode = nil, nil
 		return
@@ -105,13 +114,21 @@ func (s *Service) compareWithPeer(p *peers.Peer, comparison *peerComparison) {
 			return
 		}
 		comparison.hasAnswered, comparison.version = true, versions.Stored
-		if !s.lacksVersion(comparison.awaitedVersion) || versions.Stored.IsBefore(comparison.awaitedVersion) {
-			comparison.awaitedVersion, comparison.awaitedTime = versions.Stored, s.Now()
-		}
+		s.awaitVersion(comparison, versions.Stored)
 		if s.lacksVersion(versions.Stored) && !s.comparisons.isTransferring && !s.isFollowingLeader() && !s.IsStopped() {
 			s.startCatalogTransfer(p.ID, versions.Stored.Generation)
 		}
 	})
+}
+
+func (s *Service) awaitVersion(comparison *peerComparison, reported replica.Version) {
+	if !s.lacksVersion(comparison.awaitedVersion) || reported.IsBefore(comparison.awaitedVersion) {
+		comparison.awaitedVersion, comparison.awaitedTime = reported, s.Now()
+	}
+}
+
+func getCommittedVersion(g *group.Group) replica.Version {
+	return replica.Version{Generation: raft.GetGeneration(g.GetTermAt(g.GetCommitIndex())), Number: g.GetState().NextOffset}
 }
 
 // isPreviousRelease reports whether a live node runs a release without methodGetCatalogVersion.
@@ -134,14 +151,13 @@ func (s *Service) hasPeerCatalogs() bool {
 	return true
 }
 
-// isBehindPeer reports whether a live peer has held a newer catalog for longer than maxCatalogLag.
+// isBehindPeer reports whether a live peer has held a newer catalog for longer than maxCatalogLag, or the leader has
+// committed one that no peer can deliver.
 func (s *Service) isBehindPeer() bool {
-	for _, comparison := range s.comparisons.list {
-		if s.lacksVersion(comparison.awaitedVersion) && s.Now()-comparison.awaitedTime > maxCatalogLag {
-			return true
-		}
+	isOverdue := func(comparison *peerComparison) bool {
+		return s.lacksVersion(comparison.awaitedVersion) && s.Now()-comparison.awaitedTime > maxCatalogLag
 	}
-	return false
+	return isOverdue(&s.comparisons.replica) || slices.ContainsFunc(s.comparisons.list, isOverdue)
 }
 
 func (s *Service) serveCatalogVersion(payload []byte, reply func([]byte)) {
