@@ -9,6 +9,10 @@ returned, about 32 later appends left the log.
 
 **Fix.** The metadata leader stores each group's generation in its topic record, and every recovery exceeds it.
 
-**Cost.** A format change. It needs cluster version 4, and a metadata leader that saw the earlier recovery.
+That needs cluster version 4. Before it, each node without a replica stores a tombstone for the replica IDs below the announced
+generation. Every release reads that record.
+
+**Cost.** A format change, and before finalization one WAL record per recovered group and node. The metadata leader, or before finalization
+a node that answers, must have seen the earlier recovery. If none has, nothing reachable shows that it happened, and the displaced appends stay in `displaced/`.
 
 **Test.** `TestGenerationIsKnownAfterAllOtherNodesRestart`.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -16,6 +17,7 @@ import (
 	"pacelog/internal/node/recovery"
 	"pacelog/internal/raft"
 	"pacelog/internal/storage/vfs/memfs"
+	"pacelog/internal/version"
 )
 
 func (m *testMember) getDisplacedPath() string {
@@ -142,7 +144,12 @@ func TestOrdinaryElectionStartsNoGeneration(t *testing.T) {
 }
 
 func TestGenerationIsKnownAfterAllOtherNodesRestart(t *testing.T) {
-	s := newScenario(t)
+	for _, clusterVersion := range []version.Cluster{version.Cluster2, version.Cluster3, version.Cluster4} {
+		t.Run(fmt.Sprint("version ", clusterVersion), func(t *testing.T) { checkSecondEmptyRecovery(t, newScenarioAtVersion(t, clusterVersion)) })
+	}
+}
+
+func checkSecondEmptyRecovery(t *testing.T, s *scenario) {
 	s.setReplicaCount(1)
 	lost := s.findLeader()
 	recovered, other := s.members[lost.id%3], s.members[(lost.id+1)%3]
@@ -162,6 +169,14 @@ func TestGenerationIsKnownAfterAllOtherNodesRestart(t *testing.T) {
 	s.start(lost, other)
 	s.runFor(5 * time.Second)
 	require.EqualValues(t, 1, raft.GetGeneration(getKnownTerm()))
+
+	request.KnownTerm = getKnownTerm()
+	s.awaitCall(func(done func(error)) { other.node.RecoverGroup(request, done) })
+	s.runFor(10 * time.Second)
+	s.appendKeys("later")
+	s.start(recovered)
+	s.runFor(30 * time.Second)
+	require.Equal(t, []string{"later"}, readValues(t, s.findLeader().node, Local, s.awaitCall))
 }
 
 func TestQuarantineAfterARecoveryDoesNotReplayItsWALForEachGroup(t *testing.T) {

@@ -146,7 +146,7 @@ func (s *Service) buildCopyReport(g *group.Group) CopyReport {
 func (s *Service) GetGroupCopies(id ids.Group, done func(*GroupCopies)) {
 	s.Loop.Post(func() {
 		copies := &GroupCopies{
-			Incarnation: s.Directory.GetIncarnation(), KnownTerm: s.Routes.GetGroupView(id).Term,
+			Incarnation: s.Directory.GetIncarnation(), KnownTerm: max(s.Routes.GetGroupView(id).Term, s.Replicas.GetMinTerm(id)),
 			IsRecovering: slices.Contains(s.recoveringGroups, id),
 		}
 		copies.CanShareState = true

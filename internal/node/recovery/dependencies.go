@@ -120,6 +120,7 @@ type Metadata interface {
 // Replicas is implemented by replicas.Driver.
 type Replicas interface {
 	AddGroup(g *group.Group)
+	GetMinTerm(id ids.Group) uint64
 	RemoveGroup(g *group.Group, deletesStore bool)
 }
 
