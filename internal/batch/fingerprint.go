@@ -30,6 +30,8 @@ type Fingerprints struct {
 	Checksum Fingerprint
 	// HasStableTimestamps is set by a front end whose client repeats the timestamps in a retry.
 	HasStableTimestamps bool
+	// HasUniqueSequences is set by a front end whose client never gives a sequence to other records within an epoch.
+	HasUniqueSequences bool
 }
 
 // MayShareFirstRecord reports whether the two batches may start with the same record.

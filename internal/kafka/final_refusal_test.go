@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"hash/crc32"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -79,6 +80,7 @@ func TestTimestampsAreStableOnlyForKnownClients(t *testing.T) {
 			appended := <-held
 			h.node.commit(appended)
 			require.Equal(t, test.isStable, appended.Fingerprint.HasStableTimestamps, "%+v at version %d", test, version)
+			require.Equal(t, slices.Contains([]string{"apache-kafka-java", "librdkafka", "sarama"}, test.softwareName), appended.Fingerprint.HasUniqueSequences, "%+v", test)
 		}
 	}
 }

@@ -199,6 +199,7 @@ func (c *connection) queueAppend(p *produce, partition *producePartition, topic 
 		c.refused.recordAdmission(partition)
 	}
 	fingerprint.HasStableTimestamps = p.hasStableTimestamps(partition.records)
+	fingerprint.HasUniqueSequences = p.hasUniqueSequences()
 	p.pendingCount.Add(1)
 	c.pendingAppends = append(c.pendingAppends, &node.AppendRequest{
 		Group:            partition.group,

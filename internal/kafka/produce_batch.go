@@ -75,6 +75,13 @@ func (p *produce) hasStableTimestamps(sent batch.Batch) bool {
 	return c.library == Java || c.library == Librdkafka || c.reusesSequences || mayBeOldFranzGo
 }
 
+// hasUniqueSequences reports whether the client is known to raise its epoch after a failed batch. It then resends its
+// other batches, so the refusal of a true retry would duplicate them.
+func (p *produce) hasUniqueSequences() bool {
+	library := p.connection.library
+	return library == Java || library == Librdkafka || library == Sarama
+}
+
 // reserveExpansion covers a decompressed batch. The request already holds memory, so it may not wait for more.
 func (p *produce) reserveExpansion(size int) bool {
 	if !p.reserved.TryGrow(p.getCost() + p.copyBytes + size) {

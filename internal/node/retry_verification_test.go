@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"strings"
 	"testing"
 	"time"
 
@@ -225,4 +226,15 @@ func TestBatchDoesNotOvertakeARefusedOneWithAnEqualChecksum(t *testing.T) {
 		require.ErrorIs(t, c.sendRequest(c.second, c.buildRequest(0, appendOwnChecksum("door=open"))), ErrNotLeader)
 		c.requireResult(replica.ErrSequenceGap, 1, "next")
 	})
+}
+
+func TestLargeRetryOfADeletedBatchSucceedsWithUniqueSequences(t *testing.T) {
+	c, value := newScenarioAtVersion(t, version.Cluster3).connectProducer(), strings.Repeat("v", 70_000)
+	c.requireResult(nil, 0, value)
+	c.deleteRecordsBefore(2)
+	c.runFor(2 * flush.MaxUnsyncedAge)
+	endOffset, retry := c.leader.getGroup().GetState().NextOffset, c.buildRequest(0, value)
+	retry.Fingerprint.HasUniqueSequences = true
+	require.NoError(t, c.sendRequest(c.leader, retry))
+	require.Equal(t, endOffset, c.leader.getGroup().GetState().NextOffset)
 }

@@ -68,7 +68,7 @@ func (r *Replica) verifyRetry(known *producer, index int, p *Proposal) *Outcome 
 	mayPrecedeCluster4 := p.Named != nil || fingerprint&batch.HashFlag == 0
 	switch {
 	case mayPrecedeCluster4 && (isRemoved || errors.Is(result, ErrProducerUnavailable)) && r.MayBeLost(stored.offset):
-	case mayPrecedeCluster4 && errors.Is(result, ErrWeakChecksum):
+	case mayPrecedeCluster4 && errors.Is(result, ErrWeakChecksum) && !p.Fingerprint.HasUniqueSequences:
 	case result == nil, p.Named != nil, errors.Is(result, ErrDuplicate), isRemoved && fingerprint != 0:
 		return &Outcome{BaseOffset: stored.offset, IsDuplicate: true}
 	}

@@ -81,7 +81,7 @@ func (e *endpoint) MayBeReachable(peer ids.Node) bool {
 
 func (e *endpoint) IsRefusingDials(peer ids.Node) bool {
 	last := e.lastPeers[peer]
-	return last != nil && last.isPortClosed && last.process.server.process == nil && e.process.cluster.network.isOpen(e.process.config.ID, peer)
+	return last != nil && last.isPortClosed && last.process.process == nil && e.process.cluster.network.isOpen(e.process.config.ID, peer)
 }
 
 func (e *endpoint) SetPeerAddress(peer ids.Node, address string) {
