@@ -17,8 +17,11 @@ Version 2 records no recovery, so it refuses every retry whose batch compaction 
 That second fix also refused true retries after a recovery at version 4, which lists its losses. Such a recovery, and a restore, now
 keep the offset of the last earlier recovery, and only retries below it are refused. A state without that offset gets the stricter rule.
 
+A model that had not written the code, testing these fixes, then showed that finalization ended version 2's refusal. A group that goes
+from version 2 to 4 now takes its log end as that offset.
+
 **Cost:** A named producer's retry may need a disk read. A true retry is refused too if compaction has changed its batch, and it precedes a
-recovery from before version 4, or the version is 2; Kafka batches of version 4 are exempt. A gap that an earlier release gave up under a leader left no record, and goes unnoticed.
+recovery from before version 4, or was appended at version 2; Kafka batches of version 4 are exempt. A gap that an earlier release gave up under a leader left no record, and goes unnoticed.
 
 **Test:** `TestRetryOfALostAppendIsWrittenAgain`, `TestAppendLostBeforeFinalizationIsNotAcknowledgedAfterCompaction`,
-`TestRecoveryAtVersion4RemembersEarlierLosses`, `TestRecoveryKeepsEvictedProducers`.
+`TestVersion4RemembersEarlierLosses`, `TestRecoveryKeepsEvictedProducers`.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -68,9 +69,15 @@ func (s *scenario) commitCompactionPoint() {
 	s.runFor(2 * flush.MaxUnsyncedAge)
 }
 
-func TestRecoveryAtVersion4RemembersEarlierLosses(t *testing.T) {
+func TestVersion4RemembersEarlierLosses(t *testing.T) {
+	for _, lossVersion := range []version.Cluster{version.Cluster2, version.Cluster3} {
+		t.Run(fmt.Sprint("version ", lossVersion), func(t *testing.T) { requireLossIsRemembered(t, lossVersion) })
+	}
+}
+
+func requireLossIsRemembered(t *testing.T, lossVersion version.Cluster) {
 	for recoveryCount := range 3 {
-		c := newScenarioAtVersion(t, version.Cluster3).connectProducer()
+		c := newScenarioAtVersion(t, lossVersion).connectProducer()
 		sendLost := func() error { return c.sendRequest(c.findLeader(), buildNamedRequest(1, "lost")) }
 		c.abandonAppends(func() { require.NoError(t, sendLost()) }, func() {})
 		c.upgradeAndFinalize()

@@ -29,8 +29,13 @@ func (r *Replica) ProposeClusterVersion(target version.Cluster) {
 }
 
 func (r *Replica) applyClusterVersion(entry *raft.Entry) {
-	r.state.clusterVersion = max(r.state.clusterVersion, decodeClusterVersion(entry))
-	r.state.detectRecovery(entry)
+	s := &r.state
+	mayHaveUnlistedLoss := s.GetClusterVersion() < version.Cluster3 && s.NextOffset > s.LogStart
+	s.clusterVersion = max(s.clusterVersion, decodeClusterVersion(entry))
+	if mayHaveUnlistedLoss && s.clusterVersion >= version.Cluster4 {
+		s.unlistedLossEnd = new(s.NextOffset)
+	}
+	s.detectRecovery(entry)
 }
 
 func decodeClusterVersion(entry *raft.Entry) version.Cluster {
