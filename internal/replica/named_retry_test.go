@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/storage/segment"
+	"pacelog/internal/version"
 )
 
 func TestPreviousPartitionAcknowledgesNoLostAppend(t *testing.T) {
@@ -50,4 +51,17 @@ func TestProducerWhoseOnlyAppendIsLostIsUnknown(t *testing.T) {
 	last, _, err := h.FindProducer("truck", 0, 0)
 	require.NoError(t, err)
 	require.Nil(t, last)
+}
+
+func TestRangeThatLeavesTheFullListMayBeLost(t *testing.T) {
+	r := &Replica{state: State{NextOffset: 3 * maxLostRangeCount, clusterVersion: version.Cluster4}}
+	var ranges []segment.Range
+	for index := range int64(maxLostRangeCount + 1) {
+		ranges = append(ranges, segment.Range{Start: 2 * index, End: 2*index + 1})
+	}
+	r.state.addLostRanges(ranges[1:])
+	require.False(t, r.MayBeLost(2))
+	r.state.addLostRanges(ranges[:1])
+	require.False(t, r.isLost(rememberedAppend{offset: 2}))
+	require.True(t, r.MayBeLost(2))
 }

@@ -145,7 +145,7 @@ func (s *State) addLostRanges(ranges []segment.Range) {
 	}
 	excessCount := max(0, len(kept)-maxLostRangeCount)
 	if s.lostRanges = kept[excessCount:]; excessCount > 0 {
-		s.unlistedLossEnd = nil
+		s.unlistedLossEnd = new(s.NextOffset)
 	}
 }
 
