@@ -96,6 +96,7 @@ The README has [the open ones](../README.md#known-issues).
 
 ### Backup and restore
 
+- [One broken link failed backups and restores](bug-backup-broken-link.md)
 - [A backup copied another cluster's records](bug-backup-copies-other-cluster.md)
 - [A periodic backup deleted the only copy of lost records](bug-backup-deletes-only-copy.md)
 - [A backup deleted the only copy of a range that a recovery had given up](bug-backup-drops-abandoned-range.md)
@@ -105,12 +106,15 @@ The README has [the open ones](../README.md#known-issues).
 - [A small group's backup kept erased values](bug-backup-keeps-erased-values.md)
 - [A backup of an unfinished restore lacked users and ACLs](bug-backup-of-unfinished-restore.md)
 - [A backup that retention outran replaced a complete one](bug-backup-outrun-by-retention.md)
+- [A repeated restore ignored other flags](bug-repeated-restore-ignores-flags.md)
 - [A setting of the offsets topic blocked a restore to one node](bug-restore-blocked-by-offsets-setting.md)
 - [A restore deleted live keys of a compacted topic with a size limit](bug-restore-deletes-live-keys.md)
 - [A restore was refused before finalization](bug-restore-refused-before-finalization.md)
 - [A restore exited with 0 while records were missing](bug-restore-succeeds-while-incomplete.md)
 - [A restore could not finish after a node died](bug-restore-waits-for-dead-node.md)
+- [A restore with the delete policy waited for a compaction](bug-restore-waits-for-disabled-compaction.md)
 - [A restored consumer skipped records](bug-restored-consumer-skips-records.md)
+- [A restored consumer without a commit skipped records](bug-restored-consumer-without-commit.md)
 - [Offsets from an old backup expire at once](bug-restored-offsets-expire.md)
 - [Restored offsets were refused while release 0.3.0 led a group](bug-restored-offsets-in-mixed-cluster.md)
 
@@ -148,6 +152,7 @@ The README has [the open ones](../README.md#known-issues).
 - [Access outlasts its removal](bug-access-after-removal.md)
 - [An ACL without `topic_prefix` applies to everything](bug-acl-without-prefix.md)
 - [A trailing space or a title became a new password](bug-ambiguous-password-file.md)
+- [A node behind a gap in the catalog admitted a revoked user](bug-catalog-behind-gap.md)
 - [A cutoff at the current time locks out new certificates](bug-certificate-cutoff-lockout.md)
 - [`cert create` synced no file](bug-certificates-not-synced.md)
 - [A restart undid a revocation that was copied from a peer](bug-copied-revocation-lost.md)
@@ -268,12 +273,11 @@ The README has [the open ones](../README.md#known-issues).
 - [One bad sector was never repaired, and could stop a node](bug-bad-sectors.md)
 - [`topic compact` uses the previous retained size](bug-compact-by-previous-setting.md)
 - [Compaction by the previous settings after a change had succeeded](bug-compaction-by-previous-settings.md)
+- [Compaction postponed retention by age](bug-compaction-postpones-retention.md)
 - [A log of compressed batches with mixed record sizes was never compacted](bug-compressed-log-never-compacted.md)
 - [Erased values stayed in a segment below the log start](bug-erasure-below-log-start.md)
 - [Erased values stayed in retained WAL files during an overload](bug-erasure-in-retained-wal-files.md)
 - [The fast clock of the only live peer suspends retention](bug-fast-clock-of-only-peer.md)
-- [A restarted leader confirms the delete policy before its followers' passes end](bug-restarted-leader-confirms-policy.md)
-- [Large batches near the memory limit make the collector run continuously](bug-large-batches-cause-continuous-collection.md)
 - [One entry from a fast clock stopped retention, erasure and compaction](bug-fast-clock-stops-retention.md)
 - [Finalization resumed the compaction of a topic with the delete policy](bug-finalization-resumes-compaction.md)
 - [A full follower with a gap never compacted](bug-full-follower-cannot-compact.md)
@@ -281,15 +285,18 @@ The README has [the open ones](../README.md#known-issues).
 - [A full leader kept a gap, and neither served it nor compacted](bug-full-leader-keeps-gap.md)
 - [A full node never learned of a topic's deletion](bug-full-node-misses-catalog.md)
 - [One hung read blocked the reads of other topics](bug-hung-read.md)
+- [Large batches near the memory limit make the collector run continuously](bug-large-batches-cause-continuous-collection.md)
 - [Retention was late by almost a period after a burst](bug-late-retention-after-burst.md)
 - [One wrong clock at startup deleted a single replica's new records](bug-lone-clock-deletes-records.md)
 - [The flush was deferred at a quarter of the disk's bandwidth](bug-needless-deferral.md)
 - [Deleted keys returned from the replaced half of a segment](bug-purged-keys-from-replaced-range.md)
 - [Deleted keys returned from the WAL](bug-purged-keys-from-wal.md)
 - [An upgraded follower compacted after 0.3.0 had confirmed the delete policy](bug-queued-pass-in-mixed-cluster.md)
+- [A restarted leader confirms the delete policy before its followers' passes end](bug-restarted-leader-confirms-policy.md)
 - [Replicas without a quorum kept the disk busy](bug-rewrites-without-quorum.md)
 - [A tombstone could be purged just after a late replica had served its key](bug-tombstone-purged-after-late-replica.md)
 - [A follower's log had no bound while commits needed it and it had a gap](bug-unbounded-follower-log.md)
+- [A leader that had not compacted yet deleted live keys by size](bug-uncompacted-leader-deletes-live-keys.md)
 - [The WAL could exceed its limit during a deferred flush](bug-wal-exceeds-limit-while-deferring.md)
 - [The limits allowed a WAL payload over 2 GiB](bug-wal-payload-limit.md)
 
@@ -298,13 +305,16 @@ The README has [the open ones](../README.md#known-issues).
 - [The admin API ignores unknown query parameters](bug-admin-query-ignored.md)
 - [`consume` omitted live keys and exited with 0](bug-consume-omits-compacted-keys.md)
 - [The documented copy of a topic changed its records](bug-copy-changes-records.md)
+- [A filtered `consume` misses deleted records and succeeds](bug-filtered-consume-misses-deletions.md)
 - [`consume --from TIME --follow` could skip its first record](bug-follow-from-time-skips-record.md)
 - [`consume --follow` never read added groups](bug-follow-misses-added-groups.md)
 - [Forwarded HTTP records delayed Raft's messages](bug-forwarded-records-delay-raft.md)
+- [An HTTP reader continues at its old offset in a recreated topic](bug-http-cursor-in-recreated-topic.md)
 - [HTTP requests that only wait block other topics' clients](bug-idle-requests-fill-budgets.md)
 - [Idle tails made a leader refuse its peers' calls](bug-idle-tails-exhaust-peer-calls.md)
 - [`produce` built batches that no node accepts](bug-produce-builds-oversized-batches.md)
 - [`produce` could report a written line as refused](bug-produce-calls-written-line-refused.md)
+- [`pacelog produce` defeats the nodes' compression](bug-produce-sends-snappy.md)
 - [`offset=start` got 416](bug-read-from-start-out-of-range.md)
 - [`--server A,B` never tried B if A was isolated](bug-server-list-stops-at-isolated-node.md)
 - [Slow but steady HTTP transfers were ended as stalled](bug-slow-http-transfer-ended.md)
