@@ -11,6 +11,6 @@ first, and accepted that user's appends.
 
 **Cost and limits:** Such a node refuses all logins until a peer with that version runs, even if the copy changed no
 user. The version is written just after the copy takes effect, so that a failing disk delays no revocation. A power
-loss during that write loses it.
+loss during that write loses it, as does a disk that refuses it. The disk is then the same as without the copy.
 
-**Test:** `TestRestartUndoesNoRevocationThatWasCopiedFromAPeer`.
+**Test:** `TestRestartUndoesNoRevocationThatWasCopiedFromAPeer`. Expected failure: `TestRestartUndoesNoCopiedRevocationWhoseVersionWasNotStored`.

@@ -15,4 +15,4 @@ generation. Every release reads that record.
 **Cost.** A format change, and before finalization one WAL record per recovered group and node. The metadata leader, or before finalization
 a node that answers, must have seen the earlier recovery. If none has, nothing reachable shows that it happened, and the displaced appends stay in `displaced/`.
 
-**Test.** `TestGenerationIsKnownAfterAllOtherNodesRestart`.
+**Test.** `TestGenerationIsKnownAfterAllOtherNodesRestart`. `TestEmptyRecoveryOutlastsAnEarlierOneThatNoLiveNodeSaw` is an expected failure.

@@ -16,7 +16,8 @@ A recovery merges that file from its source and from quarantined donors, unless 
 cluster version 4, and would not survive compaction. If a recovery loses all five remembered appends, a floor refuses every earlier sequence.
 
 No state is left of an idle named producer whose producer files are lost on every node. A replica that only backfills saves the file within 30 s,
-and a full disk may not save it.
+and a full disk may not save it. In each case no surviving file has the name. Making the segments wait for that file would keep a full
+node from releasing its WAL.
 
 **Cost:** Such a recovery reads the whole log. A scanned producer has no owner until its next append, and 0.2.0 refuses
 it after a rollback. A sync that follows a named append rewrites the file with two more syncs, and the replica's segment writes wait
@@ -25,4 +26,5 @@ for it. Below a floor, lost appends are refused too, and the producer's lookup g
 **Test:** `TestRecoveryFromSegmentsKeepsSequencesBeforeFinalization`, `TestRecoveryRebuildsLostProducerFilesFromTheLog`,
 `TestRepairUnderALeaderRebuildsLostProducerFiles`, `TestNamedSnapshotOfAnotherGenerationIsIgnored`,
 `TestRecoveryFromSegmentsKeepsNamedProducers`,
-`TestRecoveryKeepsANamedAppendThatPrecedesFiveLostOnes`.
+`TestRecoveryKeepsANamedAppendThatPrecedesFiveLostOnes`. Expected failures: `TestNamedProducerSurvivesTheLossOfAllProducerFiles`,
+`TestRecoveryFromSegmentsKeepsNamedProducersThatCouldNotBeSaved`.

@@ -21,5 +21,4 @@ deleted. A node with a full disk rejoins the recovered group only once it can wr
 **Tests.** `TestRecoveryRequiresTheIDOfEverySilentMember`, `TestStoppedVoterIsGivenUpOnlyByNameAndKeepsItsRecords`,
 `TestDisplacedReplicaSurvivesAPowerLossAtAnyTime`, `TestRedundantCopyIsDeleted`.
 
-Not kept: the replica of a node that was named while a leader's gap was given
-up.
+The holder of a leader's gap [keeps its replica too](bug-abandoned-node-deletes-quarantine.md).

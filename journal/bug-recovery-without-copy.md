@@ -8,8 +8,7 @@ leaderless. That blocked `/readyz` and decommissions, and `__consumer_offsets` c
 **Cause.** A recovery needed a source.
 
 **Fix.** The group restarts empty, under the same rules for silent nodes. A read error, or a voter that does not know the group
-yet, still refuses. A topic that is created before a wiped node has registered again can still be placed on its old incarnation,
-and then needs this recovery.
+yet, still refuses.
 
 **Cost.** Offsets start again at 0.
 

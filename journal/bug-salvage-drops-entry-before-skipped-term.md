@@ -8,8 +8,9 @@
 
 **Fix.** A leader's entry takes an index but no offsets, so the next batch's offset shows such a replacement. The salvage keeps
 the entries, and is repeated without them if the offsets disagree. If no batch follows, or a replacement of several entries has
-exactly as many offsets, an unacknowledged record can stay at a lost offset.
+exactly as many offsets, an unacknowledged record can stay at a lost offset. No fix is possible: the intact writes are the same
+if the lost term had no leader, and dropping the entry then loses an acknowledged record.
 
 **Cost.** The WAL is read twice in the rare case.
 
-**Tests.** `TestSalvageKeepsAnEntryBeforeATermWithoutALeader`.
+**Tests.** `TestSalvageKeepsAnEntryBeforeATermWithoutALeader`. `TestSalvageKeepsNoReplacedEntryAtTheLogEnd` is an expected failure.

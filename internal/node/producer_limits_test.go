@@ -112,6 +112,12 @@ func loseProducerFiles(t *testing.T) *kafkaConnection {
 	c.requireResult(nil, 0, "a")
 	c.setClusterSetting("producer.expiry", "1s")
 	c.waitUntil("the producer is evicted", func() bool { return c.leader.getGroup().HasEvictedProducers() })
+	c.removeProducerFiles()
+	return c
+}
+
+// removeProducerFiles stops the cluster.
+func (c *kafkaConnection) removeProducerFiles() {
 	for _, m := range c.members {
 		c.moveToSegments(m)
 	}
@@ -119,11 +125,10 @@ func loseProducerFiles(t *testing.T) *kafkaConnection {
 	for _, m := range c.members {
 		for _, file := range m.fs.ListFiles() {
 			if strings.HasSuffix(file.Path, ".run") {
-				require.NoError(t, m.fs.Remove(file.Path))
+				require.NoError(c.t, m.fs.Remove(file.Path))
 			}
 		}
 	}
-	return c
 }
 
 func TestRepairUnderALeaderRebuildsLostProducerFiles(t *testing.T) {

@@ -1,0 +1,114 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
+	"pacelog/internal/node/datadir"
+	"pacelog/internal/storage/vfs/memfs"
+	"pacelog/internal/version"
+)
+
+// failWrites makes writes fail as on a full disk, in files whose path contains name.
+func (m *testMember) failWrites(name string) {
+	m.fs.SetFaultHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.Write && strings.Contains(path, name) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+}
+
+func TestNamedProducerSurvivesTheLossOfAllProducerFiles(t *testing.T) {
+	c := newScenario(t).connectProducer()
+	buildRetry := func() *AppendRequest { return buildNamedRequest(1, "named") }
+	require.NoError(t, c.sendRequest(c.leader, buildRetry()))
+	c.setClusterSetting("producer.expiry", "1s")
+	c.setClusterSetting("producers.max.per.group", "1")
+	c.waitUntil("the producers are evicted", func() bool { return c.leader.getGroup().GetProducerCount() == 0 })
+	c.appendKeys("later")
+	c.removeProducerFiles()
+	c.start(c.members...)
+	c.runFor(10 * time.Second)
+	request := RecoveryRequest{Group: testGroup, KeepsMembership: true, AbandonsProducers: true}
+	c.awaitCall(func(done func(error)) { c.findLeader().node.RecoverGroup(request, done) })
+	expectedtest.RequireFailure(t, c.checkRetryWritesNothing(buildRetry), "written again")
+}
+
+func TestRecoveryFromSegmentsKeepsNamedProducersThatCouldNotBeSaved(t *testing.T) {
+	c := newScenario(t).connectProducer()
+	c.third.failWrites("named-producers")
+	buildRetry := func() *AppendRequest { return buildNamedRequest(1, "named") }
+	require.NoError(t, c.sendRequest(c.leader, buildRetry()))
+	c.recoverFromSegments()
+	c.requireConvergence("named")
+	expectedtest.RequireFailure(t, c.checkRetryWritesNothing(buildRetry), "written again")
+}
+
+// At version.Cluster2, as in release 0.3.0 at any version, a leader gives up a gap without an entry.
+func TestAppendLostWithoutARecordIsNotAcknowledgedAfterCompaction(t *testing.T) {
+	c := newScenarioAtVersion(t, version.Cluster2).connectProducer()
+	sendLost := func() error { return c.sendRequest(c.findLeader(), buildNamedRequest(1, "lost")) }
+	c.abandonAppends(func() { require.NoError(t, sendLost()) }, func() {})
+	c.upgradeAndFinalize()
+	c.commitCompactionPoint()
+	expectedtest.RequireFailure(t, c.checkAcknowledgedBatchIsWritten(sendLost), "not written")
+}
+
+func TestRestartUndoesNoCopiedRevocationWhoseVersionWasNotStored(t *testing.T) {
+	s := newScenario(t)
+	leader, cut, other := s.getMetadataRoles()
+	leader.createOperator(t)
+	s.runFor(time.Second)
+	s.cutMetadataLink()
+	cut.failWrites(datadir.IdentityFileName)
+	leader.executeCommand(t, controller.Command{DeleteUser: &controller.DeleteUser{Name: "operator"}})
+	require.Nil(t, cut.node.GetCatalog().GetUser("operator"))
+	s.cutPower(s.members...)
+	var err error
+	if s.startWithRefusals(cut, leader, other) {
+		err = errors.New("the revoked user can log in")
+	}
+	expectedtest.RequireFailure(t, err, "can log in")
+}
+
+func TestEmptyRecoveryOutlastsAnEarlierOneThatNoLiveNodeSaw(t *testing.T) {
+	s := newScenario(t)
+	s.setReplicaCount(1)
+	lost := s.findLeader()
+	first, second := s.members[lost.id%3], s.members[(lost.id+1)%3]
+	s.cutPower(lost, second)
+	lost.fs = memfs.New(2)
+	s.runFor(5 * time.Second)
+	recoverEmpty := func(m *testMember) {
+		request := RecoveryRequest{Group: testGroup, StartsEmpty: true}
+		s.awaitCall(func(done func(error)) {
+			m.node.GetGroupCopies(testGroup, func(copies *GroupCopies) { request.KnownTerm = copies.KnownTerm; done(nil) })
+		})
+		s.awaitCall(func(done func(error)) { m.node.RecoverGroup(request, done) })
+		s.runFor(5 * time.Second)
+	}
+	recoverEmpty(first)
+	s.cutPower(first)
+	s.start(second)
+	s.runFor(5 * time.Second)
+	recoverEmpty(second)
+	s.appendKeys("later")
+	directory := second.getDisplacedPath()
+	s.start(first, lost)
+	s.runFor(30 * time.Second)
+	var err error
+	if slices.Contains(second.node.ListDisplacedReplicas(), directory) {
+		require.Equal(t, []string{"later"}, readDisplacedKeys(t, second, directory))
+		err = errors.New("the abandoned replica has displaced the later one")
+	}
+	expectedtest.RequireFailure(t, err, "has displaced")
+}
