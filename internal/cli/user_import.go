@@ -44,7 +44,9 @@ func readLogins(input io.Reader) ([]api.Login, error) {
 			continue
 		case isCSV && isPossibleHeader(login, isFirstRow):
 			err = errors.New("looks like a header, which must be name,password; give a user with these values as JSON Lines")
-		case isCSV && isTotalRow(login):
+		case isCSV && placeholderPattern.MatchString(login.Password):
+			err = errors.New("has a placeholder for a missing value instead of a password")
+		case isCSV && isTotalRow(login, len(logins)):
 			err = errors.New("looks like a total; remove it, or give a user with these values as JSON Lines")
 		case controller.ValidateUserName(login.Name) != nil:
 			err = errors.New("has an invalid name: expected 1 to 128 ASCII letters, digits or any of . _ @ + -")

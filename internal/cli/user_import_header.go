@@ -3,6 +3,7 @@ package cli
 import (
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -29,8 +30,12 @@ var (
 	explicitLabelPattern = regexp.MustCompile(`(?i)^(((api|access|auth|client|secret|shared)[ _-]?)?(secret|token|key)|pass|pwd?|passcode|pin|credentials?|(` +
 		passwordLabels + `|secret|token|key|pin) ?\(.*\))$`)
 	// secretLabelPattern also matches weak passwords, so it is evidence only beside a name label.
-	secretLabelPattern = regexp.MustCompile(`(?i)^\D*(` + passwordLabels + `|pass|pwd?|secret|token|key|pin|code|credentials?)([ _*:(].*)?$`)
-	totalLabelPattern  = regexp.MustCompile(`(?i)^((sub)?totals?|sum|count|rows)$`)
+	secretLabelPattern  = regexp.MustCompile(`(?i)^\D*(` + passwordLabels + `|pass|pwd?|secret|token|key|pin|code|credentials?)([ _*:(].*)?$`)
+	totalLabelPattern   = regexp.MustCompile(`(?i)^((sub)?totals?|sum|count|rows)$`)
+	leadingCountPattern = regexp.MustCompile(`^(\d+([.,' ]\d{3})*)( \D*)?$`)
+	datePattern         = regexp.MustCompile(`^(\d{4}-\d\d-\d\d|\d\d?[./]\d\d?[./]\d{4})([ T]\d\d?:\d\d.*)?$`)
+	// placeholderPattern matches what spreadsheets, databases and scripts write for a missing value.
+	placeholderPattern = regexp.MustCompile(`^(#\p{Lu}[\p{Lu}/0_ ]*[!?]?|Err:\d+|\\N|[-?]+|(?i:[(<]?(null|nil|none|nan|na|n/a|undefined|tbd)[)>]?))$`)
 )
 
 func isStandardHeader(row api.Login) bool {
@@ -60,8 +65,17 @@ func hasNumberedColumns(row api.Login) bool {
 	return row == api.Login{Name: prefix + "0", Password: prefix + "1"} || row == api.Login{Name: prefix + "1", Password: prefix + "2"}
 }
 
-func isTotalRow(row api.Login) bool {
-	return totalLabelPattern.MatchString(row.Name) && strings.Trim(row.Password, digits+"., ") == ""
+// isTotalRow recognizes a footer in any language by its date, or by its count of the userCount rows above it.
+func isTotalRow(row api.Login, userCount int) bool {
+	count := leadingCountPattern.FindStringSubmatch(row.Password)
+	switch {
+	case totalLabelPattern.MatchString(row.Name):
+		return count != nil || strings.Trim(row.Password, digits+"., ") == ""
+	case userCount == 0 || strings.ContainsAny(row.Name, digits):
+		return false
+	}
+	separators := strings.NewReplacer(".", "", ",", "", "'", "", " ", "")
+	return datePattern.MatchString(row.Password) || count != nil && separators.Replace(count[1]) == strconv.Itoa(userCount)
 }
 
 func hasDigit(row api.Login) bool {

@@ -311,7 +311,7 @@ func (r *Replica) FindProducer(name string, owner uint64, groupCount int) (*Name
 func (r *Replica) findLastStoredAppend(p *producer, epoch int64, last rememberedAppend) (*NamedProducer, int64) {
 	for last.check != floorCheck && r.isLost(last) {
 		switch index := p.findSequence(last.sequence); {
-		case epoch == p.epoch && index >= 0 && index+1 < int(p.windowCount):
+		case epoch == p.epoch && index >= 0 && index+1 < p.windowCount:
 			last = p.window[index+1]
 		case p.epoch == 0 && p.windowCount < windowLength && r.state.LastRecovery.Generation == 0:
 			return nil, -1 // the window has every append of p
