@@ -159,6 +159,7 @@ The README has [the open ones](../README.md#known-issues).
 - [DeleteGroups deletes offsets of forbidden topics](bug-delete-groups-without-topic-right.md)
 - [A repeated import failed a SCRAM login in progress](bug-import-fails-scram-login.md)
 - [`user import` made a login of a header row](bug-import-header-becomes-user.md)
+- [`user import` made logins of placeholders and footers](bug-import-placeholders.md)
 - [`user import` makes logins of headers with short labels](bug-import-short-password-labels.md)
 - [A recovery or restore undoes a revocation](bug-revocation-lost-in-recovery.md)
 - [Revoked credentials work on a node that starts without a metadata leader](bug-revoked-login-after-restart.md)

@@ -14,4 +14,7 @@ does not check its followers (`HasFinishedPreviousPasses`).
 **Cost.** One call per follower. A follower that has just failed delays the command until it is out of step. The restarted replica still
 [keeps its extra records](bug-compaction-by-previous-settings.md).
 
+A follower of debff7f never confirms, because it cannot tell whether it has a pass left. A model that had not written the fix found that, testing upgrades.
+Taking its silence for a confirmation would bring the loss back, so the outcome stays unknown until that node is upgraded.
+
 **Tests.** `TestRestartedLeaderWaitsForItsFollowersPasses`, `TestDeletePolicyWaitsForAFollowersPassOfOverAMinute`.

@@ -23,8 +23,9 @@ leader changes. Refusing both would block the producer for as long as it sends t
 same key, value and headers at the acknowledged offset, and one stored record for the one acknowledgement; only its timestamp is the failed send's.
 
 **Cost:** If a producer is recognized only on some connections, its retry may read the stored batch. An unidentified client with
-franz-go's encoding must repeat its timestamps.
+franz-go's encoding must repeat its timestamps, or its retry is written twice. A model that had not written the fix showed that with a raw client, and
+knew of no stock one. The two clients send the same bytes, so the fix stays: it ends a loss for a stock client.
 
 **Test:** `TestTimestampsAreStableOnlyForKnownClients`, `TestFranzGoWithItsOwnClientIDHasStableTimestamps`,
 `TestStableTimestampsAreComparedWithABatchOfAnUnclassifiedConnection`. Expected failure:
-`TestEqualEventWithoutStableTimestampsIsWritten`.
+`TestEqualEventWithoutStableTimestampsIsWritten`, `TestUnidentifiedClientWithFranzGoEncodingMayChangeItsTimestamps`.

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"errors"
 	"hash/crc32"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/batch"
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/node"
 	"pacelog/internal/replica"
 )
@@ -119,4 +121,19 @@ func TestFranzGoWithItsOwnClientIDHasStableTimestamps(t *testing.T) {
 func TestRetryOfARemovedBatchHasAnUnknownOutcome(t *testing.T) {
 	requireCode(t, kerr.RequestTimedOut, getAppendErrorCode(replica.ErrBatchRemoved))
 	requireCode(t, kerr.InvalidRecord, getAppendErrorCode(replica.ErrAppendLost))
+}
+
+// A retry with new timestamps is new records to a group that compares them.
+func TestUnidentifiedClientWithFranzGoEncodingMayChangeItsTimestamps(t *testing.T) {
+	h := startHarness(t)
+	held, data := h.node.holdAppends(), batch.Batch(buildBatch(10))
+	data.SetPosition(0, -1)
+	_, err := h.connect().Write(kmsg.NewRequestFormatter(kmsg.FormatterClientID("custom")).AppendRequest(nil, newProduce(11, testTopic, 0, data), 0))
+	require.NoError(t, err)
+	appended := <-held
+	h.node.commit(appended)
+	if appended.Fingerprint.HasStableTimestamps {
+		err = errors.New("its timestamps are compared")
+	}
+	expectedtest.RequireFailure(t, err, "timestamps are compared")
 }
