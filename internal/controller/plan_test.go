@@ -79,7 +79,7 @@ func TestRefusedCommandsChangeNothing(t *testing.T) {
 		{Command{AlterTopic: &AlterTopic{Name: OffsetsTopic, GroupCount: 3}}, CodeInvalidTopic, "internal"},
 		{Command{DeleteTopic: &DeleteTopic{Name: OffsetsTopic}}, CodeInvalidTopic, "internal"},
 		{Command{DeleteTopic: &DeleteTopic{Name: "x"}}, CodeNotFound, "x"},
-		{Command{DeleteTopic: &DeleteTopic{Name: "fleet", ID: [16]byte{1}}}, CodeNotFound, "fleet"},
+		{Command{DeleteTopic: &DeleteTopic{Name: "fleet", ID: [16]byte{1}}}, CodeNotFound, `"fleet" was not deleted: it has been created again`},
 		{Command{AlterSettings: &AlterSettings{Set: map[string]string{"dead.node.timeout": "5"}}}, CodeInvalidConfig, "unit"},
 		{Command{AlterSettings: &AlterSettings{Set: map[string]string{"timeout": "5s"}}}, CodeInvalidConfig, `"timeout"`},
 		{Command{SetNodeState: &SetNodeState{Nodes: []ids.Node{1, 9}, State: NodeDrained}}, CodeNotFound, "node 9"},

@@ -148,8 +148,11 @@ func (l *layout) planDefaultReplicaCount() []batch.Record {
 func planDeleteTopic(catalog *Catalog, view View, command DeleteTopic) ([]batch.Record, *Error) {
 	name := command.Name
 	topic := catalog.Topics[name]
-	if topic == nil || command.ID != [16]byte{} && command.ID != topic.ID {
+	if topic == nil {
 		return nil, NewUnknownTopicError(name)
+	}
+	if command.ID != [16]byte{} && command.ID != topic.ID {
+		return nil, newError(CodeNotFound, "topic %q was not deleted: it has been created again, and its ID is %x, not %x", name, topic.ID, command.ID)
 	}
 	if name == OffsetsTopic {
 		return nil, newError(CodeInvalidTopic, "topic %q is internal and cannot be deleted", name)
