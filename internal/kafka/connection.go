@@ -212,5 +212,8 @@ func (c *connection) serveRequest() error {
 		c.prepareToBlock()
 		c.responses.waitUntilEmpty()
 	}
+	if c.responses.dropCause != nil {
+		return nil // The output is closed. A failed write would discard the batches with acks=0 that follow.
+	}
 	return c.dispatch(frame)
 }

@@ -28,7 +28,7 @@ type responseQueue struct {
 	cost       int  // of the queued requests and of those being written
 	isWriting  bool // from scheduleWrite until finishWrite
 
-	// The writer that has the connection owns these.
+	// The writer that has the connection owns these. The reader may read them while the queue is empty.
 	droppedRecordCount int
 	dropCause          error
 }

@@ -31,3 +31,13 @@ func TestClosingConnectionDiscardsNoRequestWithAcksZero(t *testing.T) {
 	require.Eventually(t, func() bool { return len(h.server.listConnections()) == 0 }, testTimeout, pollInterval)
 	require.Equal(t, 2, h.node.countBatches(h.getGroup(0)))
 }
+
+func TestRequestAfterADroppedBatchDiscardsNoLaterBatch(t *testing.T) {
+	h := startHarness(t)
+	dropped, stored := newProduce(11, testTopic, 9, buildBatch(10)), newProduce(11, testTopic, 0, buildBatch(10))
+	dropped.Acks, stored.Acks = 0, 0
+	c := h.connect()
+	require.NoError(t, c.SendRequests(dropped, newMetadata(12, testTopic), stored))
+	c.requireClosed()
+	require.Eventually(t, func() bool { return h.node.countBatches(h.getGroup(0)) == 1 }, testTimeout, pollInterval)
+}
