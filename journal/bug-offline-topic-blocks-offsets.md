@@ -9,8 +9,7 @@ librdkafka consumer did not start.
 **Cause:** [Offsets need a confirmed topic](bug-offsets-of-recreated-topic.md), no leader could confirm that one, and
 clients retry the whole request.
 
-**Fix:** If every missing node has stopped and the running ones have compared their catalogs, such a topic needs no
-confirmation, as in HTTP. For silent nodes, a deleted topic's name now stays reserved until a majority of each group of
+**Fix:** A deleted topic's name now stays reserved until a majority of each group of
 the offsets topic knows of the deletion. A coordinator therefore asks its own group's voters: if a majority has no newer
 catalog, no topic has been recreated, and it serves every commit and fetch.
 
@@ -19,7 +18,7 @@ OffsetFetch. A starting consumer then waited for all its topics, and a commit fo
 acknowledged and later read -1.
 
 **Cost:** While a group of the offsets topic lacks a majority, a deletion has an unknown outcome and its name stays
-reserved. A metadata leader of 0.3.0 does not wait for that, so while a peer is known to run 0.3.0 and a node is silent, the
+reserved. A metadata leader of 0.3.0 does not wait for that, so while a peer [may run it](bug-offsets-after-restart-behind-partition.md), the
 offsets of an offline topic are refused retriably.
 
 **Tests:** `TestOfflineTopicKeepsItsOffsetsWhileTheMissingNodesAreStopped`,

@@ -87,6 +87,8 @@ type fakeNode struct {
 }
 
 func (n fakeNode) GetID() ids.Node            { return n.id }
+func (fakeNode) IsNodeStateUnknown(ids.Node) bool { return false }
+
 func (n fakeNode) IsNodeSilent(ids.Node) bool { return n.arePeersSilent.Load() }
 func (n fakeNode) AreUsersCurrent() bool      { return n.IsCatalogCurrent() && !n.areUsersOld.Load() }
 func (n fakeNode) IsCatalogCurrent() bool     { return !n.isCatalogOld.Load() }

@@ -36,6 +36,7 @@ type Node interface {
 	IsCatalogCurrent() bool
 	AreUsersCurrent() bool
 	IsNodeSilent(id ids.Node) bool
+	IsNodeStateUnknown(id ids.Node) bool
 	IsMetadataDown() bool
 	ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(node.TopicConfirmation))
 	GetGroupView(ids.Group) node.GroupView

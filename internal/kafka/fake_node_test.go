@@ -144,6 +144,8 @@ func (n *fakeNode) DeleteRecords(_ ids.Group, _ int64, done func(error)) {
 	done(node.ErrOffsetOutOfRange)
 }
 
+func (n *fakeNode) IsNodeStateUnknown(ids.Node) bool { return false }
+
 func (n *fakeNode) GetGroupView(ids.Group) node.GroupView {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -93,10 +93,15 @@ func (s *Server) mayBeCutOff(t *topology) bool {
 	return !isConnecting && t.isMinority()
 }
 
+// mayBeBehindPartition is mayBeCutOff, unless all the missing nodes have stopped.
+func (s *Server) mayBeBehindPartition(t *topology) bool {
+	return s.mayBeCutOff(t) && node.HasSilentNode(s.node)
+}
+
 // isCutOffFromReplicatedGroups is isIsolated without the groups that have one replica, while the other nodes may be
 // running. Only clients that name such a topic, and connect directly, are still served.
 func (s *Server) isCutOffFromReplicatedGroups(t *topology) bool {
-	if !s.mayBeCutOff(t) || !slices.ContainsFunc(t.catalog.GetNodeIDs(), s.node.IsNodeSilent) {
+	if !s.mayBeBehindPartition(t) {
 		return false
 	}
 	for id, group := range t.catalog.Groups {

@@ -21,7 +21,12 @@ type outageNode struct {
 	hasSilentPeer *atomic.Bool
 }
 
+func newOutageNode(n *fakeNode) outageNode { return outageNode{n, new(atomic.Bool)} }
+
 func (n outageNode) IsNodeSilent(id ids.Node) bool { return id == 3 && n.hasSilentPeer.Load() }
+
+// ConfirmTopicNames lacks a majority while a peer is silent.
+func (n outageNode) ConfirmTopicNames(_ ids.Group, done func(bool)) { done(!n.hasSilentPeer.Load()) }
 
 func (n outageNode) GetGroupView(id ids.Group) controller.GroupView {
 	if group := n.GetCatalog().Groups[id]; id == ids.MetadataGroup || group == nil || group.Topic == testTopic {

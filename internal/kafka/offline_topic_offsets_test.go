@@ -75,3 +75,38 @@ func TestCommitSurvivesARecreationBehindAPartition(t *testing.T) {
 	requireCode(t, nil, c.commitBothTopics(8, 3))
 	c.requireOffset(8)
 }
+
+// unconfirmedNamesNode has a voter that lost a copied catalog, or a peer of release 0.3.0.
+type unconfirmedNamesNode struct{ outageNode }
+
+func (unconfirmedNamesNode) ConfirmTopicNames(_ ids.Group, done func(bool)) { done(false) }
+
+func (c *consumer) requireOffsetsRefused() {
+	c.t.Helper()
+	requireCode(c.t, kerr.CoordinatorLoadInProgress, c.commit(8))
+	request := &kmsg.OffsetFetchRequest{Version: 7, Group: testGroup, Topics: []kmsg.OffsetFetchRequestTopic{{Topic: testTopic, Partitions: []int32{0}}}}
+	requireCode(c.t, kerr.CoordinatorLoadInProgress, exchange[*kmsg.OffsetFetchResponse](c.client, request).ErrorCode)
+}
+
+func TestOfflineTopicHasNoOffsetsWithoutConfirmedNames(t *testing.T) {
+	h, hasSilentPeer := startOutageHarness(t, func(_ *fakeNode, config *Config) { config.Node = unconfirmedNamesNode{config.Node.(outageNode)} })
+	c := h.newConsumer()
+	healthyID := h.node.onlyConfirmedID.Swap(nil)
+	requireCode(t, nil, c.commit(5))
+	h.node.onlyConfirmedID.Store(healthyID)
+	for _, isSilent := range []bool{false, true} {
+		hasSilentPeer.Store(isSilent)
+		c.requireOffsetsRefused()
+	}
+}
+
+func TestConfirmedNamesDoNotReplaceAConfirmationByALeader(t *testing.T) {
+	h := startPowerLossHarness(t)
+	c := h.newConsumer()
+	requireCode(t, nil, c.commit(5))
+	h.execute(controller.Command{DeleteTopic: &controller.DeleteTopic{Name: "healthy"}})
+	h.createTopic("healthy", 1, nil) // it has a leader, which has not confirmed it
+	request := c.newCommit(5)
+	request.Topics[0].Topic = "healthy"
+	requireCode(t, kerr.CoordinatorLoadInProgress, exchange[*kmsg.OffsetCommitResponse](c.client, request).Topics[0].Partitions[0].ErrorCode)
+}

@@ -98,6 +98,12 @@ func (n *Node) IsNodeAlive(id ids.Node) bool { return n.routes.IsNodeAlive(id) }
 // IsNodeSilent reports whether a node has stopped answering without closing its connections.
 func (n *Node) IsNodeSilent(id ids.Node) bool { return n.routes.IsNodeSilent(id) }
 
+// IsNodeStateUnknown reports that a node neither answers nor refuses connections. Unlike IsNodeSilent, it also holds for
+// a node that this process has never reached, or that closed its connections before a partition began.
+func (n *Node) IsNodeStateUnknown(id ids.Node) bool {
+	return !n.IsNodeAlive(id) && !n.peers.HasStopped(id)
+}
+
 func (n *Node) GetLiveNodes() []ids.Node { return n.routes.GetLiveNodes() }
 
 func (n *Node) IsIsolated() bool { return n.routes.IsIsolated() }

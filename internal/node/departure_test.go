@@ -19,3 +19,13 @@ func TestPeersLearnOfADepartureWithoutATimeout(t *testing.T) {
 	require.True(t, first.IsNodeSilent(3))
 	require.False(t, first.IsNodeSilent(2))
 }
+
+func TestNodeThatStartsBehindAPartitionTakesNoPeerForStopped(t *testing.T) {
+	s := newScenario(t)
+	require.False(t, HasSilentNode(s.leader.node))
+	s.cutPower(s.leader)
+	s.isBlocked = func(a, _ *testMember) bool { return a == s.leader }
+	s.start(s.leader)
+	s.runFor(5 * time.Second)
+	require.True(t, HasSilentNode(s.leader.node))
+}

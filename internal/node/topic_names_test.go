@@ -8,6 +8,9 @@ import (
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node/rpc"
+	"pacelog/internal/replica"
+	"pacelog/internal/version"
 )
 
 func (m *testMember) confirmTopicNames(t *testing.T, offsetsGroup ids.Group) (isConfirmed bool) {
@@ -59,4 +62,45 @@ func TestTopicNamesNeedAMajorityWithoutANewerCatalog(t *testing.T) {
 	require.False(t, coordinator.confirmTopicNames(t, offsetsGroup))
 	s.cutPower(leader)
 	require.False(t, coordinator.confirmTopicNames(t, offsetsGroup))
+}
+
+// createReplicatedOffsetsGroup returns a group of the offsets topic with a replica on each node.
+func (s *scenario) createReplicatedOffsetsGroup() ids.Group {
+	s.leader.createOffsetsTopic(s.t, 1, 3)
+	s.runFor(3 * time.Second)
+	return s.leader.node.GetCatalog().Topics[controller.OffsetsTopic].Groups[0]
+}
+
+func TestTopicNamesAreUnconfirmedWhileANodeMayRunThePreviousRelease(t *testing.T) {
+	s := newScenarioOfLastRelease(t)
+	offsetsGroup := s.createReplicatedOffsetsGroup()
+	s.restartWithVersion(version.NewestCluster, s.leader, s.second)
+	require.False(t, s.leader.confirmTopicNames(t, offsetsGroup))
+	s.restartWithVersion(version.NewestCluster, s.third)
+	s.cutPower(s.third)
+	require.True(t, s.leader.confirmTopicNames(t, offsetsGroup))
+
+	s.restartWithVersion(version.NewestCluster, s.leader)
+	require.False(t, s.leader.confirmTopicNames(t, offsetsGroup), "the new process has no heartbeat of the third node")
+}
+
+func TestVoterThatLostACopiedCatalogConfirmsNoTopicNames(t *testing.T) {
+	s := newScenario(t)
+	offsetsGroup := s.createReplicatedOffsetsGroup()
+	leader, cut, other := s.cutMetadataLink()
+	leader.recreateTopic(t)
+	s.runFor(time.Second)
+	s.cutPower(s.members...)
+	s.start(cut)
+	s.runFor(3 * time.Second)
+	// The second voter claims the old catalog, as one does that was stopped before the deletion.
+	oldVersion := cut.node.metadata.GetCatalogVersion()
+	s.start(other)
+	other.node.HandleCalls("node.catalog-version", func(_ []byte, reply func([]byte)) {
+		reply(rpc.EncodeJSON(map[string]replica.Version{"stored": oldVersion, "published": oldVersion}))
+	})
+	*accessField[uint64](&cut.node.metadata, "reader.generation")++ // stops the reader
+	s.waitUntil("the voters are connected", func() bool { return cut.node.IsNodeAlive(other.id) })
+	require.False(t, cut.confirmTopicNames(t, offsetsGroup))
+	require.Equal(t, oldVersion, cut.node.metadata.GetCatalogVersion())
 }

@@ -13,12 +13,21 @@ type OutageView interface {
 	GetGroupView(group ids.Group) GroupView
 	AreUsersCurrent() bool
 	IsNodeSilent(id ids.Node) bool
+	IsNodeStateUnknown(id ids.Node) bool
+}
+
+// HasSilentNode reports whether a registered node may be running behind a partition.
+func HasSilentNode(n OutageView) bool {
+	catalog := n.GetCatalog()
+	return slices.ContainsFunc(catalog.GetNodeIDs(), func(id ids.Node) bool {
+		return catalog.Nodes[id].State != controller.NodeDecommissioned && (n.IsNodeSilent(id) || n.IsNodeStateUnknown(id))
+	})
 }
 
 // MayTopicBeOutdated is false if no leader can confirm topic, and no running node knows more of it: every missing node
 // has stopped, and the others have compared their catalogs.
 func MayTopicBeOutdated(n OutageView, topic *controller.Topic) bool {
-	return !IsTopicUnconfirmable(n, topic) || slices.ContainsFunc(n.GetCatalog().GetNodeIDs(), n.IsNodeSilent)
+	return !IsTopicUnconfirmable(n, topic) || HasSilentNode(n)
 }
 
 // IsTopicUnconfirmable reports that no known leader can confirm topic, and no reachable node has a newer catalog.

@@ -40,8 +40,7 @@ func (s *shard) confirmPartitions(ctx context.Context, keys []topicPartition) (c
 			return isConfirmed
 		})
 		for _, topic := range topics {
-			confirmedIDs[topic.ID] = confirmation.ConfirmedIDs[topic.ID] || !node.MayTopicBeOutdated(s.node, topic) ||
-				node.IsTopicUnconfirmable(s.node, topic) && areNamesConfirmed()
+			confirmedIDs[topic.ID] = confirmation.ConfirmedIDs[topic.ID] || node.IsTopicUnconfirmable(s.node, topic) && areNamesConfirmed()
 		}
 		confirmation.ConfirmedIDs = confirmedIDs
 	}

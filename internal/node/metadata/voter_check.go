@@ -4,8 +4,8 @@ import (
 	"encoding/json"
 	"slices"
 
+	"pacelog/internal/controller"
 	"pacelog/internal/ids"
-	"pacelog/internal/node/peers"
 	"pacelog/internal/node/rpc"
 	"pacelog/internal/raft"
 	"pacelog/internal/transport"
@@ -18,7 +18,7 @@ import (
 func (s *Service) ConfirmTopicNames(offsetsGroup ids.Group, done func(isConfirmed bool)) {
 	s.Loop.Post(func() {
 		g := s.Groups.FindGroup(offsetsGroup)
-		if g == nil || len(g.GetMembership().Members) == 0 || slices.ContainsFunc(s.Peers.ListPeers(), s.mayRunPreviousRelease) {
+		if g == nil || len(g.GetMembership().Members) == 0 || slices.ContainsFunc(s.GetCatalog().GetNodeIDs(), s.mayRunPreviousRelease) {
 			done(false)
 			return
 		}
@@ -39,7 +39,11 @@ func (s *Service) ConfirmTopicNames(offsetsGroup ids.Group, done func(isConfirme
 	})
 }
 
-func (s *Service) mayRunPreviousRelease(p *peers.Peer) bool {
-	supported := p.GetMaxClusterVersion()
-	return s.Directory.GetClusterVersion() <= version.Cluster3 && supported != 0 && supported <= version.Cluster3
+// mayRunPreviousRelease also holds for a node that has sent this process no heartbeat.
+func (s *Service) mayRunPreviousRelease(id ids.Node) bool {
+	if s.Directory.GetClusterVersion() > version.Cluster3 || id == s.Config.ID || s.GetCatalog().Nodes[id].State == controller.NodeDecommissioned {
+		return false
+	}
+	p := s.Peers.FindPeer(id)
+	return p == nil || p.GetMaxClusterVersion() <= version.Cluster3
 }
