@@ -86,7 +86,7 @@ type fakeNode struct {
 	id ids.Node
 }
 
-func (n fakeNode) GetID() ids.Node            { return n.id }
+func (n fakeNode) GetID() ids.Node                { return n.id }
 func (fakeNode) IsNodeStateUnknown(ids.Node) bool { return false }
 
 func (n fakeNode) IsNodeSilent(ids.Node) bool { return n.arePeersSilent.Load() }

@@ -20,11 +20,21 @@ var (
 	errInternalTopic    = refuse(kerr.InvalidTopicException, controller.OffsetsTopic+" is written by the server only")
 )
 
+// resetIfDenialMayBeOutdated precedes every denial, which clients take for final. The majority behind a partition may
+// have added the user or the right, so the client must ask another node. A connection with acks=0 is exempt: a reset would
+// discard its input uncounted.
+func (c *connection) resetIfDenialMayBeOutdated() {
+	if s := c.server; !c.socket.expectsNoResponse.Load() && !s.hasMetadataLeader() && s.mayBeBehindPartition(s.getTopology()) {
+		c.abortWithReset(closeIsolated)
+	}
+}
+
 // checkRight is called before a topic is looked up, so that a refusal does not reveal whether it exists.
 func (c *connection) checkRight(right auth.Right, topicName string) error {
 	if c.principal.IsAllowed(right, topicName) {
 		return nil
 	}
+	c.resetIfDenialMayBeOutdated()
 	return refuse(kerr.TopicAuthorizationFailed, fmt.Sprintf("user %q lacks the %s right on this topic", c.principal.Name, right))
 }
 
@@ -32,6 +42,7 @@ func (c *connection) checkDescribeRight(topicName string) error {
 	if c.principal.CanDescribe(topicName) {
 		return nil
 	}
+	c.resetIfDenialMayBeOutdated()
 	return refuse(kerr.TopicAuthorizationFailed, fmt.Sprintf("user %q has no right on this topic", c.principal.Name))
 }
 

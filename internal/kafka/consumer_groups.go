@@ -31,6 +31,7 @@ func (c *call) checkConsumerGroup(groupID string) int16 {
 	if c.principal.IsAllowed(auth.Consume, groupID) {
 		return 0
 	}
+	c.resetIfDenialMayBeOutdated()
 	return kerr.GroupAuthorizationFailed.Code
 }
 

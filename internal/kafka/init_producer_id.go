@@ -13,6 +13,7 @@ func (c *call) handleInitProducerID(request *kmsg.InitProducerIDRequest) *kmsg.I
 	if request.TransactionalID != nil {
 		response.ErrorCode = getAppendErrorCode(c.getTransactionsError())
 	} else if !c.principal.IsAllowedAny(auth.Produce) {
+		c.resetIfDenialMayBeOutdated()
 		response.ErrorCode = kerr.ClusterAuthorizationFailed.Code
 	} else {
 		response.ProducerID, response.ProducerEpoch = c.server.node.AllocateProducerID(), 0

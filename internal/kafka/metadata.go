@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -20,9 +19,6 @@ var (
 	errCatalogBehind    = errors.New("this node's catalog is missing, or behind the metadata group")
 	errTopicUnconfirmed = refuse(kerr.LeaderNotAvailable, "no leader has confirmed that the topic still exists")
 )
-
-// streamsClientIDPart is in the client ID of every consumer of Kafka Streams.
-const streamsClientIDPart = "-StreamThread-"
 
 type metadataTopic struct {
 	name        *string
@@ -41,6 +37,7 @@ func (c *call) handleMetadata(request *kmsg.MetadataRequest) error {
 	confirmation := c.confirmTopics(request)
 	// A producing connection is exempt: its appends would wait behind the response.
 	if !c.hasProduced {
+		confirmation = c.confirmOfflineTopics(request, confirmation)
 		size := c.estimateMetadataBytes(request)
 		if err := c.server.metadataWindow.Acquire(c.ctx, size); err != nil {
 			return err
@@ -56,12 +53,7 @@ func (c *call) handleMetadata(request *kmsg.MetadataRequest) error {
 		}
 		hasUnconfirmed = hasUnconfirmed || errors.Is(topics[index].err, errTopicUnconfirmed)
 	}
-	// Kafka Streams shuts down when a source topic has no partitions, whatever the error.
-	// For a pattern it asks for all topics, of which an unrelated one may be offline.
-	isPartialList := request.Topics == nil && slices.ContainsFunc(topics, func(topic metadataTopic) bool {
-		return topic.topic != nil && topic.topic.Name != controller.OffsetsTopic
-	})
-	stopsClient := hasUnconfirmed && !isPartialList && strings.Contains(c.clientID, streamsClientIDPart)
+	stopsClient := hasUnconfirmed && c.isStoppedByUnconfirmedTopic(t, request, topics)
 	if len(t.brokers) == 0 || (confirmation.IsCatalogBehind || stopsClient) && !c.hasProduced {
 		c.abortWithReset(closeCatalogBehind) // the protocol has no error for this; the client asks another node
 		return errCatalogBehind

@@ -71,6 +71,8 @@ func (c *call) stepLogin(message []byte) ([]byte, error) {
 	reply, principal, err := c.conversation.Step(c.ctx, message)
 	if err == nil && principal != nil {
 		c.setPrincipal(principal)
+	} else if errors.Is(err, auth.ErrBadCredentials) {
+		c.resetIfDenialMayBeOutdated()
 	}
 	return reply, err
 }

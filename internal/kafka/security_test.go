@@ -26,7 +26,7 @@ type secureHarness struct {
 	adminConfig, userConfig *tls.Config
 }
 
-func startSecureHarness(t testing.TB) *secureHarness {
+func startSecureHarness(t testing.TB, options ...func(*fakeNode, *Config)) *secureHarness {
 	directory := t.TempDir()
 	require.NoError(t, auth.CreateCertificates(directory, auth.CertificateRequest{Nodes: map[ids.Node][]string{1: {"127.0.0.1"}}}))
 	h := &secureHarness{harness: startHarness(t, func(n *fakeNode, config *Config) {
@@ -34,6 +34,9 @@ func startSecureHarness(t testing.TB) *secureHarness {
 		require.NoError(t, err)
 		config.TLS, config.Authenticator = certificates.GetServerConfig(), auth.NewAuthenticator(n.GetCatalog)
 		go config.Authenticator.Run(t.Context(), n.WatchTopology)
+		for _, option := range options {
+			option(n, config)
+		}
 	})}
 	var err error
 	h.adminConfig, err = auth.LoadClientConfig(auth.GetAdminDirectory(directory))

@@ -35,6 +35,7 @@ type topology struct {
 	lostBrokers []broker // see listMetadataBrokers
 	// brokerGeneration advances when the set of broker IDs changes.
 	brokerGeneration uint64
+	brokerChangeTime time.Time // when brokerGeneration last advanced
 }
 
 type topologyCache struct {
@@ -70,9 +71,10 @@ func (s *Server) getTopology() *topology {
 	}
 	if previous != nil {
 		t.recordLostBrokers(previous)
-		t.brokerGeneration = previous.brokerGeneration
+		t.brokerGeneration, t.brokerChangeTime = previous.brokerGeneration, previous.brokerChangeTime
 		if !slices.EqualFunc(t.brokers, previous.brokers, func(a, b broker) bool { return a.id == b.id }) {
 			t.brokerGeneration++
+			t.brokerChangeTime = time.Now()
 		}
 	}
 	s.topology.current.Store(t)
