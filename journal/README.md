@@ -236,6 +236,7 @@ The README has [the open ones](../README.md#known-issues).
 - [Searches for old retries time out](bug-slow-old-retry.md)
 - [A group with evicted producers keeps the start of every term](bug-term-starts-with-evicted-producers.md)
 - [An equal event of KafkaJS or a renamed franz-go is taken for a retry](bug-timestamps-of-unnamed-clients.md)
+- [The retry of an append whose loss left no record is acknowledged](bug-unrecorded-loss.md)
 - [A batch that cannot be compared is acknowledged](bug-unverified-retry.md)
 
 ### Kafka clients and consumer groups
