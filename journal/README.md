@@ -156,6 +156,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A cutoff at the current time locks out new certificates](bug-certificate-cutoff-lockout.md)
 - [`cert create` synced no file](bug-certificates-not-synced.md)
 - [A restart undid a revocation that was copied from a peer](bug-copied-revocation-lost.md)
+- [A cut-off rack gives a new user a fatal error](bug-cut-off-rack-denies-new-user.md)
 - [DeleteGroups deletes offsets of forbidden topics](bug-delete-groups-without-topic-right.md)
 - [A repeated import failed a SCRAM login in progress](bug-import-fails-scram-login.md)
 - [`user import` made a login of a header row](bug-import-header-becomes-user.md)
@@ -247,6 +248,7 @@ The README has [the open ones](../README.md#known-issues).
 - [Consumers stay on a follower that refuses them](bug-consumer-stays-on-refusing-follower.md)
 - [A new coordinator exceeds the memory limit](bug-coordinator-memory.md)
 - [A cut-off rack passes the health check and keeps its clients](bug-cut-off-rack-keeps-clients.md)
+- [A cut-off rack stops Streams with a pattern, and aiokafka](bug-cut-off-rack-stops-consumers.md)
 - [Empty consumer groups fill a coordinator](bug-empty-groups-fill-coordinator.md)
 - [A failure notice leaves a rack consumer with a wrong address](bug-failure-notice-wrong-address.md)
 - [A follower never reports an offset as out of range](bug-follower-offset-out-of-range.md)
@@ -255,11 +257,14 @@ The README has [the open ones](../README.md#known-issues).
 - [librdkafka stops after OffsetFetch reaches a former coordinator](bug-librdkafka-offset-fetch.md)
 - [Metadata delays its connection's appends (open)](bug-metadata-delays-appends.md)
 - [MirrorMaker cannot copy a topic with `compaction.retain.bytes`](bug-mirrormaker-own-setting.md)
+- [An offline topic keeps a consumer from joining its group](bug-offline-topic-blocks-join.md)
 - [An offline topic stops a consumer's other topics](bug-offline-topic-blocks-offsets.md)
+- [A coordinator that starts behind a partition serves a deleted topic's offset](bug-offsets-after-restart-behind-partition.md)
 - [One slow clock expires consumer offsets](bug-offsets-dated-by-slow-clock.md)
 - [A coordinator with an old catalog mixes up a recreated topic](bug-offsets-of-recreated-topic.md)
 - [After a reload, the proxy keeps a hung node's connections](bug-proxy-reload-stops-checks.md)
 - [A rebalance deadlocks on request memory](bug-rebalance-memory-deadlock.md)
+- [A request after a dropped `acks=0` batch discards later batches](bug-request-after-dropped-batch.md)
 - [A shard reloaded in the same term misses a write](bug-shard-reloaded-in-same-term.md)
 - [Without the proxy, clients wait for a silent node](bug-silent-node-without-proxy.md)
 - [A change of coordinator fences a static member](bug-static-member-fenced.md)
@@ -326,10 +331,12 @@ The README has [the open ones](../README.md#known-issues).
 
 - [Appends during an unconfirmed deletion are discarded](bug-append-during-unconfirmed-deletion.md)
 - [An abandoned command runs after newer ones](bug-delayed-commands.md)
+- [`topic delete` says that an existing topic does not exist](bug-delete-denies-existing-topic.md)
 - [A deleted topic's name stays reserved](bug-deleted-name-stays-reserved.md)
 - [A topic takes appends after its deletion, during a move](bug-deletion-in-joint-membership.md)
 - [A command that took effect answers 404 or 409](bug-error-after-change.md)
 - [A node answers 404 for an existing topic](bug-existing-topic-not-found.md)
+- [A stop left a follower read unanswered](bug-follower-read-outlives-stop.md)
 - [A waiting growth kept a rebuilt voter from voting](bug-growth-blocks-replacement.md)
 - [AlterConfigs drops the implied compact policy](bug-implied-policy-dropped.md)
 - [A node led groups of topics that it did not know](bug-leader-without-its-topic.md)
@@ -337,7 +344,6 @@ The README has [the open ones](../README.md#known-issues).
 - [An isolated node serves a deleted topic to local reads](bug-local-read-of-deleted-topic.md)
 - [A compacted topic accepted keyless records after a recovery](bug-lost-policy-accepts-keyless-records.md)
 - [A starting node went back to a peer's older catalog](bug-older-peer-catalog.md)
-- [A stop left a follower read unanswered](bug-follower-read-outlives-stop.md)
 - [`consume` omits added groups](bug-outdated-group-count.md)
 - [A recreated topic blocks producers before finalization](bug-recreated-topic-before-finalization.md)
 - [AlterConfigs did not end a lost setting](bug-replaced-configuration-keeps-lost-setting.md)
