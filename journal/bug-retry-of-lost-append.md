@@ -20,8 +20,10 @@ keep the offset of the last earlier recovery, and only retries below it are refu
 A model that had not written the code, testing these fixes, then showed that finalization ended version 2's refusal. A group that goes
 from version 2 to 4 now takes its log end as that offset.
 
+Another such model, testing backups, showed that the restore of a version 3 backup still counted as such a recovery. It no longer does in a cluster of version 4.
+
 **Cost:** A named producer's retry may need a disk read. A true retry is refused too if compaction has changed its batch, and it precedes a
 recovery from before version 4, or was appended at version 2; Kafka batches of version 4 are exempt. A gap that an earlier release gave up under a leader left no record, and goes unnoticed.
 
 **Test:** `TestRetryOfALostAppendIsWrittenAgain`, `TestAppendLostBeforeFinalizationIsNotAcknowledgedAfterCompaction`,
-`TestVersion4RemembersEarlierLosses`, `TestRecoveryKeepsEvictedProducers`.
+`TestVersion4RemembersEarlierLosses`, `TestRecoveryKeepsEvictedProducers`, `TestRestoreOfAVersion3BackupImpliesNoLoss`.

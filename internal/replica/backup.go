@@ -2,6 +2,7 @@ package replica
 
 import (
 	"pacelog/internal/raft"
+	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
@@ -15,8 +16,10 @@ func (r *Replica) EncodeSnapshot() []byte {
 
 // DecodeSnapshot returns an initial voter of the group that continues snapshot in another cluster, where its topic has
 // groupCount groups. All records are a gap. The result depends only on the arguments, so all initial voters are equal.
+// clusterVersion is that of the new cluster.
 func DecodeSnapshot(
 	host Host, self raft.Member, initialMembership raft.Membership, groupCount int, snapshot []byte, minLogStart int64,
+	clusterVersion version.Cluster,
 ) (*Replica, error) {
 	r, encoded := newReplica(host), &wire.Reader{Buffer: snapshot}
 	var err error
@@ -34,7 +37,10 @@ func DecodeSnapshot(
 	// restored consumers have had delete.retention.ms.
 	s.PurgePoint, s.HasPurgeWaitStarted = 0, false
 	s.LogStart = max(s.LogStart, min(minLogStart, s.NextOffset))
-	s.prepareRecovery(nil)
+	// A restore gives up no range. Until the group commits clusterVersion, a restart forgets that, which only refuses more retries.
+	if max(clusterVersion, s.GetClusterVersion()) >= version.Cluster4 {
+		s.unlistedLossEnd = new(s.getUnlistedLossEnd())
+	}
 	r.localCoverage.isStale = true
 	return r, encoded.Err
 }

@@ -88,11 +88,13 @@ func (s *State) getUnlistedLossEnd() int64 {
 	return *s.unlistedLossEnd
 }
 
-// prepareRecovery lists the ranges that a recovery or a restore gives up, if the cluster version can.
+// prepareRecovery lists the ranges that a recovery gives up, if the cluster version can.
 func (s *State) prepareRecovery(lost []segment.Range) {
 	if s.GetClusterVersion() >= version.Cluster4 {
 		s.unlistedLossEnd = new(s.getUnlistedLossEnd())
 		s.addLostRanges(lost)
+	} else {
+		s.unlistedLossEnd = nil
 	}
 }
 

@@ -1,0 +1,28 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/raft"
+	"pacelog/internal/version"
+	"pacelog/internal/wire"
+)
+
+func TestRestoreOfAVersion3BackupImpliesNoLoss(t *testing.T) {
+	source := newLeader(t)
+	source.ProposeClusterVersion(version.Cluster3)
+	source.start(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: &NamedProducer{Name: "truck", Sequence: 1}})
+	source.commit()
+	for _, earlierRecovery := range []Recovery{{}, {Generation: 1, Offset: 1}} {
+		source.state.LastRecovery = earlierRecovery
+		restored, err := DecodeSnapshot(source, source.GetSelf(), *source.GetMembership(), 1, source.EncodeSnapshot(), 0, version.Cluster4)
+		require.NoError(t, err)
+		var w wire.Writer
+		w.PutUint(uint64(version.Cluster4))
+		restored.applyClusterVersion(&raft.Entry{Term: 2 << 16, Data: w.Buffer})
+		require.EqualValues(t, 2, restored.state.LastRecovery.Generation)
+		require.Equal(t, earlierRecovery.Offset > 0, restored.MayBeLost(0))
+	}
+}
