@@ -115,6 +115,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A restore with the delete policy waited for a compaction](bug-restore-waits-for-disabled-compaction.md)
 - [A restored consumer skipped records](bug-restored-consumer-skips-records.md)
 - [A restored consumer without a commit skipped records](bug-restored-consumer-without-commit.md)
+- [After a restore, an offline partition stops a consumer's other topics](bug-restored-offset-of-offline-partition.md)
 - [Offsets from an old backup expire at once](bug-restored-offsets-expire.md)
 - [Restored offsets were refused while release 0.3.0 led a group](bug-restored-offsets-in-mixed-cluster.md)
 

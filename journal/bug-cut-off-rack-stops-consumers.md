@@ -14,4 +14,4 @@ live nodes change, when leaders may be unannounced. Both clients are recognized 
 **Cost:** In a power loss of half of the nodes, these clients get no Metadata while one of the requested topics is
 offline. An aiokafka consumer with its own `client_id` still omits the topic until `metadata_max_age_ms` has passed.
 
-**Test:** `TestCutOffRackGivesSensitiveConsumersNoTopicWithoutPartitions`.
+**Test:** `TestCutOffRackGivesSensitiveConsumersNoTopicWithoutPartitions`. `TestCutOffRackGivesARenamedAiokafkaNoTopicWithoutPartitions` is an expected failure.

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"errors"
 	"maps"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/kafka/kafkatest"
 )
@@ -57,6 +59,17 @@ func TestCutOffRackGivesSensitiveConsumersNoTopicWithoutPartitions(t *testing.T)
 		h.setPartition(false, 2*time.Hour)
 		receive[*kmsg.MetadataResponse](h.sendMetadataAs(clientID, request), request)
 	}
+}
+
+func TestCutOffRackGivesARenamedAiokafkaNoTopicWithoutPartitions(t *testing.T) {
+	h, _ := startOutageHarness(t, useRackNode)
+	request := newMetadata(5, testTopic, "healthy")
+	h.setPartition(true, time.Hour)
+	var err error
+	if len(receive[*kmsg.MetadataResponse](h.sendMetadataAs("billing", request), request).Topics[0].Partitions) == 0 {
+		err = errors.New("the topic has no partitions")
+	}
+	expectedtest.RequireFailure(t, err, "no partitions")
 }
 
 func TestOfflineTopicIsListedWithLeaderlessPartitions(t *testing.T) {

@@ -9,6 +9,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
+	"pacelog/internal/ids"
 	"pacelog/internal/node"
 )
 
@@ -79,4 +81,18 @@ func TestRestoredGroupThatNeverCommitsLosesItsFallbackOffsets(t *testing.T) {
 	h.node.clockError.Store(-int64(time.Hour))
 	h.node.electLeader(1)
 	require.Eventually(t, func() bool { return c.fetchOffset().Offset == -1 }, testTimeout/2, pollInterval)
+}
+
+// offlineLogStartNode cannot ask any replica for its log start.
+type offlineLogStartNode struct{ *fakeNode }
+
+func (offlineLogStartNode) GetLogStarts(_ []ids.Group, done func(map[ids.Group]int64)) { done(nil) }
+
+func TestRestoredOffsetOfAnOfflinePartitionIsServed(t *testing.T) {
+	h := startHarness(t, func(n *fakeNode, config *Config) { config.Node = offlineLogStartNode{n} })
+	_, c := restoreConsumerGroup(h)
+	h.node.electLeader(1)
+	c.formGroup()
+	response := exchange[*kmsg.OffsetFetchResponse](c.client, &kmsg.OffsetFetchRequest{Version: 7, Group: testGroup})
+	expectedtest.RequireFailure(t, kerr.ErrorForCode(response.ErrorCode), "COORDINATOR_LOAD_IN_PROGRESS")
 }
