@@ -44,9 +44,9 @@ func decodeSettings(r *wire.Reader) Settings {
 	return Settings{Version: decodeVersion(r), Data: r.GetString()}
 }
 
-// applyEntry takes the settings of an entrySettings if they are newer.
+// applyEntry takes the settings of an entrySettings unless they are older.
 func (s *Settings) applyEntry(entry *raft.Entry) {
-	if proposed := decodeSettings(&wire.Reader{Buffer: entry.Data}); s.Version.IsBefore(proposed.Version) {
+	if proposed := decodeSettings(&wire.Reader{Buffer: entry.Data}); !proposed.Version.IsBefore(s.Version) {
 		*s = proposed
 	}
 }
@@ -55,11 +55,21 @@ func (s *Settings) applyEntry(entry *raft.Entry) {
 // effect once GetState has them. It requires CanPropose.
 func (r *Replica) ProposeSettings(settings Settings) {
 	if r.proposedSettings.Version.IsBefore(settings.Version) {
-		var w wire.Writer
-		settings.encode(&w)
-		r.consensus.Propose(raft.Entry{Kind: entrySettings, Data: w.Buffer})
-		r.proposedSettings = settings
+		r.proposeSettingsEntry(settings)
 	}
+}
+
+// AmendSettings proposes other data for the newest version in the leader's log. Earlier releases ignore such an entry.
+// It requires CanPropose.
+func (r *Replica) AmendSettings(data string) {
+	r.proposeSettingsEntry(Settings{Version: r.proposedSettings.Version, Data: data})
+}
+
+func (r *Replica) proposeSettingsEntry(settings Settings) {
+	var w wire.Writer
+	settings.encode(&w)
+	r.consensus.Propose(raft.Entry{Kind: entrySettings, Data: w.Buffer})
+	r.proposedSettings = settings
 }
 
 // GetProposedSettings returns the newest settings in the leader's log.

@@ -78,8 +78,8 @@ func (c *Runner) StartNextCompaction(survey *Survey) {
 // follower may always have such a gap, but it fills those below any fixed point. A full disk has no space for
 // that, so it first compacts what precedes the gap.
 func (c *Runner) getCompactionTarget(g *group.Group) compaction.Target {
-	target, committed := getState(g).earlierTarget, g.GetState()
-	target.LogStart = committed.LogStart
+	target, committed := getState(g).earlierTarget, getCommittedTarget(g)
+	target.LogStart = g.GetState().LogStart
 	target.MustErase = g.Config != nil && g.Config.MaxCompactionLagMillis > 0
 	target.AppendTimeIntervalMillis = getAppendTimeIntervalMillis(g.Config)
 	if !g.HasGapBelow(committed.CompactionPoint) || !compaction.IsNeeded(g.GetCoverage(), target) {

@@ -41,12 +41,12 @@ func keepsMoreRecords(previous, next *controller.TopicConfig) bool {
 }
 
 func getCommittedTarget(g *group.Group) compaction.Target {
-	return compaction.Target{CompactionPoint: g.GetState().CompactionPoint, PurgePoint: g.GetState().PurgePoint}
+	return compaction.Target{CompactionPoint: g.GetAllowedCompactionPoint(), PurgePoint: g.GetState().PurgePoint}
 }
 
 // observeConfig requires g.Config. The settings behind the target that a replica first learns are unknown.
 func (s *settingsState) observeConfig(g *group.Group) {
-	if g.Config.Compact {
+	if g.Config.Compact && !g.IsCompactPolicyAheadOfLog() {
 		s.compactPolicyTime, s.compactPolicyVersion = g.Now(), g.GetState().GetClusterVersion()
 	}
 	switch {
@@ -93,6 +93,9 @@ func (c *Runner) HasFinishedPreviousPasses(g *group.Group) bool {
 		return true
 	}
 	target := settings.previousTarget
+	if !getState(g).isRewriting {
+		target.CompactionPoint = min(target.CompactionPoint, g.GetAllowedCompactionPoint())
+	}
 	isFinished := !hasPendingPass(g, target)
 	if c.Now()-settings.compactPolicyTime > followerTimeout {
 		return isFinished

@@ -16,7 +16,8 @@ import (
 // StoredSettings is the content of replica.Settings.
 type StoredSettings struct {
 	DeletionSettings
-	Lost *lostSettings `json:"lost,omitempty"`
+	Lost            *lostSettings   `json:"lost,omitempty"`
+	CompactionLimit compactionLimit `json:"compaction_limit,omitzero"`
 }
 
 // lostSettings holds discarded values, of which those of Names still apply.
@@ -110,10 +111,12 @@ func (g *Group) findLostSettings(stored *StoredSettings, storedVersion replica.V
 // and generation.
 func (g *Group) BuildStoredSettings(settings DeletionSettings, generation uint64, setNames []string) StoredSettings {
 	next, previous := StoredSettings{DeletionSettings: settings}, g.getStoredSettings()
-	lost := g.findLostSettings(new(g.decodeSettings(previous)), previous.Version, generation)
+	decoded := g.decodeSettings(previous)
+	lost := g.findLostSettings(&decoded, previous.Version, generation)
 	names := slices.DeleteFunc(lost.mergeInto(&settings), func(name string) bool { return slices.Contains(setNames, name) })
 	if len(names) > 0 {
 		next.Lost = &lostSettings{lost.Values, names}
 	}
+	g.carryCompactionLimit(&decoded, &next)
 	return next
 }

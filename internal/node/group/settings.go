@@ -37,6 +37,7 @@ type effectiveSettings struct {
 	catalogConfig *controller.TopicConfig // nil while the local catalog does not know the group
 	storedVersion replica.Version
 	stored        StoredSettings
+	committed     committedSettings
 	lostNames     []string
 	hasWarned     bool // of lost settings
 }

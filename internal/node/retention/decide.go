@@ -27,6 +27,7 @@ func (p *Planner) ProposeDecisions(g *group.Group) {
 	// A catalog that is catching up may be about to bring settings that the group has not stored yet.
 	isMetadataDown := p.Routes.GetGroupView(ids.MetadataGroup).Leader == ids.NoNode
 	if p.Stores.HasOpenStore(g) && !getState(g).isDeciding && (p.Metadata.IsCatalogFresh() || isMetadataDown) {
+		g.StoreMissingPolicy(p.Metadata.GetCatalogVersion())
 		p.decideRetention(g, now, settings.Config)
 	}
 }
@@ -44,12 +45,15 @@ func (p *Planner) mayHaveOldRecords(g *group.Group, cutoff int64) bool {
 // getCountedStart returns the offset from which the store's bytes count toward retention.bytes. Until the store has reached
 // the committed target, it may hold records below it that the group has removed, and their size would displace live keys.
 func getCountedStart(g *group.Group) int64 {
-	state := g.GetState()
-	target := compaction.Target{LogStart: state.LogStart, CompactionPoint: state.CompactionPoint, PurgePoint: state.PurgePoint}
-	if compaction.IsNeeded(g.GetCoverage(), target) {
-		return state.CompactionPoint
+	if point := g.GetState().CompactionPoint; needsPassTo(g, point) {
+		return point
 	}
 	return 0
+}
+
+func needsPassTo(g *group.Group, point int64) bool {
+	state := g.GetState()
+	return compaction.IsNeeded(g.GetCoverage(), compaction.Target{LogStart: state.LogStart, CompactionPoint: point, PurgePoint: state.PurgePoint})
 }
 
 func (p *Planner) decideRetention(g *group.Group, now int64, config controller.TopicConfig) {
@@ -62,14 +66,14 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 	// A backup can be less compacted than its source. The restore ends once compaction has caught up.
 	isRestoring := config.Compact && p.Metadata.GetCatalog().Restore.IsRunning() && p.Metadata.GetCatalog().Restore.HasGroup(g.ID)
 	isTooLarge := config.Delete && config.RetentionBytes >= 0 && coverage.RawBytes > config.RetentionBytes && !isRestoring
-	countedStart := getCountedStart(g)
+	countedStart, allowedPoint := getCountedStart(g), g.GetAllowedCompactionPoint()
 	// The committed target stays until the leader has reached it, or its size might never be known.
-	mayCompact = mayCompact && (!isTooLarge || countedStart == 0)
+	mayCompact = mayCompact && (!isTooLarge || !needsPassTo(g, allowedPoint))
 	if mayCompact && len(g.GetGaps()) == 0 && !isRestoring {
 		proposed.PurgePoint = p.advancePurgeWait(g, now, config.DeleteRetentionMillis)
 	}
 	retainBytes := p.Compactor.GetRetainBytes(g)
-	needsCompaction := mayCompact && max(coverage.CompactedThrough, state.LogStart) >= state.CompactionPoint &&
+	needsCompaction := mayCompact && max(coverage.CompactedThrough, state.LogStart) >= allowedPoint &&
 		p.Compactor.IsPassDue(g, retainBytes)
 	if mayCompact && p.Compactor.IsPassWaitingForFlush(g, retainBytes) {
 		p.Flusher.FlushEverything(g)
@@ -79,7 +83,7 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 	if config.Delete && config.RetentionMillis >= 0 {
 		proposed.LogStart = p.findElapsedOffset(g, config.RetentionMillis)
 	}
-	lags, currentPoint := newLagPolicy(&config, now), max(state.CompactionPoint, state.LogStart)
+	lags, currentPoint := newLagPolicy(&config, now), max(allowedPoint, state.LogStart)
 	checksErasure := mayCompact && config.MaxCompactionLagMillis > 0 && p.startErasureCheck(g, now, lags)
 	if !needsCompaction && !checksErasure && !isTooLarge && !isTooOld && proposed.LogStart == 0 && proposed.PurgePoint <= state.PurgePoint {
 		return
@@ -133,10 +137,13 @@ func (p *Planner) proposeRetention(g *group.Group, proposed replica.Retention, d
 	switch current := g.GetState().Retention; {
 	case g.IsClosed || !g.CanPropose():
 		done(nodeerr.ErrNotLeader)
-	case proposed.LogStart <= current.LogStart && proposed.CompactionPoint <= current.CompactionPoint &&
+	case proposed.LogStart <= current.LogStart && proposed.CompactionPoint <= g.GetAllowedCompactionPoint() &&
 		proposed.PurgePoint <= current.PurgePoint:
 		done(nil)
 	default:
+		if proposed.CompactionPoint > g.GetAllowedCompactionPoint() {
+			g.ProposeCompactionLimit(proposed.CompactionPoint)
+		}
 		g.ProposeRetention(proposed, p.Now()+group.ControlEntryTimeout,
 			replica.CompleterFunc(func(outcome replica.Outcome) { done(outcome.Err) }))
 	}

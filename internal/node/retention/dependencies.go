@@ -7,6 +7,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/peers"
+	"pacelog/internal/replica"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
@@ -77,5 +78,6 @@ type Access interface {
 // Metadata is implemented by metadata.Service.
 type Metadata interface {
 	GetCatalog() *controller.Catalog
+	GetCatalogVersion() replica.Version
 	IsCatalogFresh() bool
 }

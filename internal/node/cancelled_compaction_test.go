@@ -1,0 +1,90 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/replica"
+	"pacelog/internal/version"
+)
+
+// newScenarioWithCancelledCompaction returns a topic with the delete policy, whose compaction point no replica has reached.
+// It holds two records of one key, and two more that are ten minutes newer.
+func newScenarioWithCancelledCompaction(t *testing.T, clusterVersion version.Cluster) *scenario {
+	s := newScenarioAtVersion(t, clusterVersion)
+	s.appendKeys("a", "a")
+	s.runFor(10 * time.Minute)
+	s.appendKeys("b", "b")
+	suspendCompaction(s.members)
+	s.awaitCall(func(done func(error)) { s.findLeader().node.CompactGroup(testGroup, 0, done) })
+	require.Error(t, s.alterTopicSetting("cleanup.policy", "delete"))
+	s.restartAllMembers()
+	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
+	return s
+}
+
+func (s *scenario) restartAllMembers() {
+	s.cutPower(s.members...)
+	s.start(s.members...)
+	s.runFor(10 * time.Second)
+}
+
+func (s *scenario) requireLocalValuesAfterAMinute(expected ...string) {
+	s.t.Helper()
+	s.runFor(time.Minute)
+	for _, m := range s.members {
+		require.Equal(s.t, expected, readValues(s.t, m.node, Local, s.awaitCall), "node %d", m.id)
+	}
+}
+
+func TestCancelledCompactionDoesNotResumeWithTheCompactPolicy(t *testing.T) {
+	for _, clusterVersion := range []version.Cluster{version.Cluster3, version.NewestCluster} {
+		s := newScenarioWithCancelledCompaction(t, clusterVersion)
+		for _, policy := range []string{"compact", "delete", "compact"} {
+			require.NoError(t, s.alterTopicSetting("cleanup.policy", policy))
+			s.requireLocalValuesAfterAMinute("", "a", "a", "b", "b")
+		}
+		require.NoError(t, s.alterTopicSetting("compaction.retain.bytes", "9000000000"))
+		s.restartAllMembers()
+		s.requireLocalValuesAfterAMinute("", "a", "a", "b", "b")
+		s.awaitCall(func(done func(error)) { s.findLeader().node.CompactGroup(testGroup, 0, done) })
+		s.requireLocalValuesAfterAMinute("", "a", "b")
+	}
+}
+
+func TestCompactionLagsApplyBelowACancelledCompactionPoint(t *testing.T) {
+	s := newScenarioWithCancelledCompaction(t, version.NewestCluster)
+	require.NoError(t, s.alterTopicSetting("cleanup.policy", "compact"))
+	require.NoError(t, s.alterTopicSetting("min.compaction.lag.ms", "400000"))
+	require.NoError(t, s.alterTopicSetting("max.compaction.lag.ms", "500000"))
+	s.requireLocalValuesAfterAMinute("", "a", "b", "b")
+	s.restartAllMembers()
+	s.requireLocalValuesAfterAMinute("", "a", "b", "b")
+	s.runFor(6 * time.Minute)
+	s.requireLocalValuesAfterAMinute("", "a", "b")
+}
+
+func TestCompactPolicyThatOnlyTheCatalogHasResumesNoCancelledCompaction(t *testing.T) {
+	s := newScenarioWithCancelledCompaction(t, version.NewestCluster)
+	for _, m := range s.members {
+		m.node.calls.RegisterHandler("node.store-settings", func(_ []byte, reply func([]byte)) { reply(nil) })
+	}
+	require.ErrorContains(t, s.alterTopicSetting("cleanup.policy", "compact"), "has not stored them")
+	s.requireLocalValuesAfterAMinute("", "a", "a", "b", "b")
+	s.awaitCall(func(done func(error)) { s.findLeader().node.CompactGroup(testGroup, 0, done) })
+	s.requireLocalValuesAfterAMinute("", "a", "b")
+}
+
+// A restore leaves the compaction point, and no stored settings.
+func TestCompactionPointWithoutStoredSettingsIsCancelledByTheDeletePolicy(t *testing.T) {
+	s := newScenarioWithCancelledCompaction(t, version.NewestCluster)
+	for _, m := range s.members {
+		m.getGroup().GetState().Settings = replica.Settings{}
+		*accessField[replica.Settings](m.getGroup().Replica, "proposedSettings") = replica.Settings{}
+	}
+	s.runFor(5 * time.Second)
+	require.NoError(t, s.alterTopicSetting("cleanup.policy", "compact"))
+	s.requireLocalValuesAfterAMinute("", "a", "a", "b", "b")
+}

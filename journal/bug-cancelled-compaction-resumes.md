@@ -1,0 +1,22 @@
+# A cancelled compaction ran when the compact policy returned
+
+**Found by** a model that had not written the code, testing disks and settings. 0.3.0 has the bug.
+
+**Symptom.** After a mistaken `topic compact --retain 0`, a change to the delete policy saved the records. A later change back to `compact`, with
+`min.compaction.lag.ms` of a day, removed them, although they were a minute old.
+
+**Cause.** The committed compaction point never falls, and passes toward it resumed with the policy.
+
+**Fix.** When the compact policy returns, the group's stored settings mark that point as cancelled. Until a higher one commits, passes end at an
+allowed point, which the leader raises by the current settings or for `topic compact` (`node/group/compaction_limit.go`). It does so with a settings
+entry of the same version. Earlier releases ignore that entry and the JSON field, so the fix needs no finalization. A restored group with the
+delete policy stores its settings for the same purpose.
+
+**Rejected.** Lowering the committed point: a replica may have reached it. No pass until a higher point commits: a group over its bound would
+refuse appends for good, and `max.compaction.lag.ms` would not hold.
+
+**Cost.** Below a cancelled point, `retention.bytes` counts no records, and tombstones stay until compaction has passed it. A replica or a leader
+of an earlier release still resumes the pass. So does the restore of a backup that was taken after the compact policy had returned.
+
+**Tests.** `TestCancelledCompactionDoesNotResumeWithTheCompactPolicy`, `TestCompactionLagsApplyBelowACancelledCompactionPoint`,
+`TestCompactPolicyThatOnlyTheCatalogHasResumesNoCancelledCompaction`, `TestCompactionPointWithoutStoredSettingsIsCancelledByTheDeletePolicy`.
