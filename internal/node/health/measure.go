@@ -80,7 +80,7 @@ func (m *Monitor) checkDisk() (problem string, canVote bool) {
 	case m.Disk.GetStoreError() != nil:
 		return fmt.Sprintf("segment write failed: %v", m.Disk.GetStoreError()), true
 	case m.Scheduler.HasHungRead():
-		return "a read has stalled for more than " + iosched.HungReadTimeout.String(), true
+		return "a segment write or a read has stalled for more than " + iosched.HungReadTimeout.String(), true
 	case m.Now()-m.flushProgressTime > stuckFlushTimeout:
 		return "segment flush is stuck and the WAL is at its limit", true
 	}

@@ -26,11 +26,16 @@ func (s *Scheduler) releaseWindow(job *runningJob) {
 	s.limiters[classProperties[job.class].direction].runningBytes -= job.estimatedCost
 }
 
+// mayRead also holds for the classes that are paced as writes, but have jobs that read.
+func (c Class) mayRead() bool {
+	return classProperties[c].direction == read || c == Compaction || c == Flush
+}
+
 // releaseOverdueReads judges by WAL writes that have overtaken a read, so neither a pause of the process nor a stall of
 // the whole disk counts. At most maxRunningJobs are overdue at once.
 func (s *Scheduler) releaseOverdueReads() {
 	for _, job := range s.runningJobs {
-		if job.overdueTime == 0 && classProperties[job.class].direction == read &&
+		if job.overdueTime == 0 && job.class.mayRead() &&
 			s.finishedWALStartTime-job.startTime > overdueTimeout && len(s.runningJobs)-s.runningCount < maxRunningJobs {
 			job.overdueTime = s.loop.Now()
 			s.releaseWindow(job)
@@ -38,7 +43,7 @@ func (s *Scheduler) releaseOverdueReads() {
 	}
 }
 
-// HasHungRead reports a read that has run for HungReadTimeout.
+// HasHungRead reports a job that may read and has run for HungReadTimeout.
 func (s *Scheduler) HasHungRead() bool {
 	return slices.ContainsFunc(s.runningJobs, func(job *runningJob) bool {
 		return job.overdueTime != 0 && s.loop.Now()-job.overdueTime > HungReadTimeout-overdueTimeout
