@@ -31,6 +31,7 @@ type groupState struct {
 	passRawBytes   int64         // an estimate of what the running pass has read
 	compactionTime time.Duration // of the last attempt
 	behindSince    time.Duration // see surveyErasure
+	writeError     error         // a media error of the last pass
 	// earlierTarget is a committed target that a gap has kept the store from reaching.
 	earlierTarget compaction.Target
 	sampling      samplingState

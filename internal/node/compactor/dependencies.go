@@ -48,6 +48,7 @@ type Stores interface {
 	GetStore(g *group.Group) *segment.Store
 	HasOpenStore(g *group.Group) bool
 	HasOtherReplicaInStep(g *group.Group) bool
+	NoteStoreError(g *group.Group, operation string, err error)
 	PauseForDeletion(g *group.Group, byteCount int64, resume func())
 	RunStoreJob(g *group.Group, class iosched.Class, estimatedBytes int, run func(*segment.Store) (vfs.Usage, error),
 		done func(error))

@@ -37,6 +37,7 @@ func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 		return
 	}
 	c.updateCompactionTarget(g)
+	c.reportWriteError(g)
 	if state.sampling.sampler == nil {
 		c.openSampler(g)
 		return
@@ -140,6 +141,15 @@ func (c *Runner) prepareCompaction(g *group.Group) bool {
 	return true
 }
 
+// reportWriteError keeps the disk marked as failed between the attempts of a pass that cannot write.
+func (c *Runner) reportWriteError(g *group.Group) {
+	if state := getState(g); state.writeError != nil && c.isBehindTarget(g) {
+		c.Stores.NoteStoreError(g, "compaction", state.writeError)
+	} else {
+		state.writeError = nil
+	}
+}
+
 func (c *Runner) acquireSlot(g *group.Group) {
 	getState(g).isCompacting = true
 	c.compactionCount++
@@ -195,6 +205,10 @@ func (c *Runner) startCompaction(g *group.Group) {
 					return
 				}
 				state.sampling.estimate, state.sampling.isPassDue = state.sampling.sampler.UpdateEstimate(), false
+				// The scrubber repairs or reports a failed read.
+				if state.writeError = nil; vfs.IsMediaError(err) && c.Stores.GetStore(g).GetReadError() == nil {
+					state.writeError = err
+				}
 				c.releaseSlot(g, err)
 			})
 	}

@@ -33,6 +33,27 @@ func TestPassReportsAFailedWriteOfTheReplacedPrefix(t *testing.T) {
 	}
 }
 
+func TestPassReplacesAFileWhoseHeaderIsUnwritable(t *testing.T) {
+	log, r := buildLog(100, func(index int) (int, int) { return max(index, 10), 100 }), newReplica(t, 1, segment.Options{SegmentBytes: 32 << 10})
+	r.write(t, log.Batches)
+	dividedPath := r.fs.ListFiles()[0].Path
+	r.fs.SetFaultHook(func(operation memfs.Operation, name string) error {
+		if operation == memfs.Write && name == dividedPath {
+			return syscall.EIO
+		}
+		return nil
+	})
+	job := NewJob(r.store, Target{CompactionPoint: 20}, 16<<20)
+	var err error
+	for isDone := false; !isDone && err == nil; {
+		isDone, _, err = job.Step()
+	}
+	job.Close()
+	require.ErrorIs(t, err, syscall.EIO)
+	r.compact(t, Target{CompactionPoint: log.End})
+	require.NotEqual(t, dividedPath, r.fs.ListFiles()[0].Path)
+}
+
 func TestReplacedRecordsDoNotReturnWithoutManifestAndReplacement(t *testing.T) {
 	const compactionPoint = 50
 	log, r := buildLog(100, func(index int) (int, int) { return index % 20, 100 }), newReplica(t, 1, segment.Options{})

@@ -123,7 +123,7 @@ func (p *pass) selectExtent(usage *vfs.Usage) error {
 	switch {
 	case p.needsRewrite[p.extentIndex] || extent.IsSmall && hasMergePartner || extent.IsPartial && p.target.MustErase:
 		p.runPhase = p.rewriteExtent
-	case extent.EndsBeforeFile: // a file's header can record only that a prefix is replaced
+	case extent.EndsBeforeFile, extent.IsUnwritable: // a file's header can record only that a prefix is replaced
 		p.runPhase = p.rewriteExtent
 	case extent.Start >= p.window.Start || p.table.keyCount == 0 && !mayHaveDueTombstone:
 		return p.finishCheck(false, usage)

@@ -18,6 +18,9 @@ func (s *Store) markReplacedPrefixes(end int64, usage *vfs.Usage) error {
 	for _, v := range s.listViews(Range{0, end + 1}, math.MaxInt) {
 		if !hasEarlierExtent[v.file.id] && v.Start > max(v.layout.Start, v.file.replacedEnd) {
 			err := s.useSegment(v.file.id, usage, func(opened dataFile) error { return v.file.saveReplacedEnd(opened, v.Start) })
+			if vfs.IsMediaError(err) {
+				s.update(func() { v.file.hasUnwritableHeader = true })
+			}
 			// Open restores nothing from a file that is missing or has no valid header.
 			if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, vfs.ErrDamaged) {
 				return err

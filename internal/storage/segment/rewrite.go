@@ -21,6 +21,7 @@ type Extent struct {
 	IsSmall         bool   // the file is worth merging with its neighbours
 	IsPartial       bool   // the file also has records that are replaced or below the log start
 	EndsBeforeFile  bool   // damage has cut the file after it
+	IsUnwritable    bool   // the file's header could not record its replaced prefix
 	KeysPath        string // where to cache data derived from the file; deleted with it
 	Fingerprint     uint64 // distinguishes the file from an earlier one with the same name
 }
@@ -78,6 +79,7 @@ func (s *Store) NewRewriter(bounds Range) (*Rewriter, error) {
 			IsSmall:         s.options.isSmall(&written.summary),
 			IsPartial:       current.Range != written.Range || current.Start < bounds.Start,
 			EndsBeforeFile:  current.End < written.End,
+			IsUnwritable:    current.file.hasUnwritableHeader,
 			KeysPath:        s.getPath(current.file.id, keysSuffix),
 			Fingerprint:     uint64(written.rawBytes)<<32 ^ uint64(written.blockBytes) ^ uint64(written.compactionPoint)<<16,
 		})

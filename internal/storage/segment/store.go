@@ -45,6 +45,8 @@ type segmentFile struct {
 	// replacedEnd is what this process has written to the header, or 0. Store.syncMutex guards it.
 	replacedEnd   int64
 	appendTimeCap int64 // see CapAppendTimes; 0 if there is none
+	// hasUnwritableHeader reports a media error while replacedEnd was written.
+	hasUnwritableHeader bool
 	// withdrawnReferences is written.references before a sync failed.
 	withdrawnReferences WALFiles
 }
