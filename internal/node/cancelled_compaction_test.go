@@ -11,11 +11,11 @@ import (
 )
 
 // newScenarioWithCancelledCompaction returns a topic with the delete policy, whose compaction point no replica has reached.
-// It holds two records of one key, and two more that are ten minutes newer.
+// It holds two records of one key, and two more that are three minutes newer.
 func newScenarioWithCancelledCompaction(t *testing.T, clusterVersion version.Cluster) *scenario {
 	s := newScenarioAtVersion(t, clusterVersion)
 	s.appendKeys("a", "a")
-	s.runFor(10 * time.Minute)
+	s.runFor(3 * time.Minute)
 	s.appendKeys("b", "b")
 	suspendCompaction(s.members)
 	s.awaitCall(func(done func(error)) { s.findLeader().node.CompactGroup(testGroup, 0, done) })
@@ -31,9 +31,9 @@ func (s *scenario) restartAllMembers() {
 	s.runFor(10 * time.Second)
 }
 
-func (s *scenario) requireLocalValuesAfterAMinute(expected ...string) {
+func (s *scenario) requireLocalValuesAfterPasses(expected ...string) {
 	s.t.Helper()
-	s.runFor(time.Minute)
+	s.runFor(15 * time.Second)
 	for _, m := range s.members {
 		require.Equal(s.t, expected, readValues(s.t, m.node, Local, s.awaitCall), "node %d", m.id)
 	}
@@ -44,26 +44,26 @@ func TestCancelledCompactionDoesNotResumeWithTheCompactPolicy(t *testing.T) {
 		s := newScenarioWithCancelledCompaction(t, clusterVersion)
 		for _, policy := range []string{"compact", "delete", "compact"} {
 			require.NoError(t, s.alterTopicSetting("cleanup.policy", policy))
-			s.requireLocalValuesAfterAMinute("", "a", "a", "b", "b")
+			s.requireLocalValuesAfterPasses("", "a", "a", "b", "b")
 		}
 		require.NoError(t, s.alterTopicSetting("compaction.retain.bytes", "9000000000"))
 		s.restartAllMembers()
-		s.requireLocalValuesAfterAMinute("", "a", "a", "b", "b")
+		s.requireLocalValuesAfterPasses("", "a", "a", "b", "b")
 		s.awaitCall(func(done func(error)) { s.findLeader().node.CompactGroup(testGroup, 0, done) })
-		s.requireLocalValuesAfterAMinute("", "a", "b")
+		s.requireLocalValuesAfterPasses("", "a", "b")
 	}
 }
 
 func TestCompactionLagsApplyBelowACancelledCompactionPoint(t *testing.T) {
 	s := newScenarioWithCancelledCompaction(t, version.NewestCluster)
 	require.NoError(t, s.alterTopicSetting("cleanup.policy", "compact"))
-	require.NoError(t, s.alterTopicSetting("min.compaction.lag.ms", "400000"))
-	require.NoError(t, s.alterTopicSetting("max.compaction.lag.ms", "500000"))
-	s.requireLocalValuesAfterAMinute("", "a", "b", "b")
+	require.NoError(t, s.alterTopicSetting("min.compaction.lag.ms", "120000"))
+	require.NoError(t, s.alterTopicSetting("max.compaction.lag.ms", "150000"))
+	s.requireLocalValuesAfterPasses("", "a", "b", "b")
 	s.restartAllMembers()
-	s.requireLocalValuesAfterAMinute("", "a", "b", "b")
-	s.runFor(6 * time.Minute)
-	s.requireLocalValuesAfterAMinute("", "a", "b")
+	s.requireLocalValuesAfterPasses("", "a", "b", "b")
+	s.runFor(90 * time.Second)
+	s.requireLocalValuesAfterPasses("", "a", "b")
 }
 
 func TestCompactPolicyThatOnlyTheCatalogHasResumesNoCancelledCompaction(t *testing.T) {
@@ -72,9 +72,9 @@ func TestCompactPolicyThatOnlyTheCatalogHasResumesNoCancelledCompaction(t *testi
 		m.node.calls.RegisterHandler("node.store-settings", func(_ []byte, reply func([]byte)) { reply(nil) })
 	}
 	require.ErrorContains(t, s.alterTopicSetting("cleanup.policy", "compact"), "has not stored them")
-	s.requireLocalValuesAfterAMinute("", "a", "a", "b", "b")
+	s.requireLocalValuesAfterPasses("", "a", "a", "b", "b")
 	s.awaitCall(func(done func(error)) { s.findLeader().node.CompactGroup(testGroup, 0, done) })
-	s.requireLocalValuesAfterAMinute("", "a", "b")
+	s.requireLocalValuesAfterPasses("", "a", "b")
 }
 
 // A restore leaves the compaction point, and no stored settings.
@@ -86,5 +86,5 @@ func TestCompactionPointWithoutStoredSettingsIsCancelledByTheDeletePolicy(t *tes
 	}
 	s.runFor(5 * time.Second)
 	require.NoError(t, s.alterTopicSetting("cleanup.policy", "compact"))
-	s.requireLocalValuesAfterAMinute("", "a", "a", "b", "b")
+	s.requireLocalValuesAfterPasses("", "a", "a", "b", "b")
 }
