@@ -39,8 +39,7 @@ func chooseCollection(byteCount int) func() {
 	}
 	metrics.Read(samples)
 	residentBytes := samples[0].Value.Uint64() - samples[1].Value.Uint64() + uint64(byteCount)
-	// Large allocations overshoot any limit, so they cannot also have what adjustSoftLimit has added.
-	limitBytes := uint64(getBaseLimit(int(samples[3].Value.Uint64())))
+	limitBytes := uint64(getLargeLimit(int(samples[3].Value.Uint64())))
 	switch freeBytes := samples[2].Value.Uint64(); {
 	case residentBytes > limitBytes+maxResidentOvershootBytes:
 		return debug.FreeOSMemory

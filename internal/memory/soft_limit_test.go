@@ -1,15 +1,12 @@
 package memory
 
 import (
-	"errors"
 	"runtime"
 	"runtime/debug"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"pacelog/internal/expectedtest"
 )
 
 func TestSoftLimitStaysWithinTheMemoryLimit(t *testing.T) {
@@ -50,9 +47,21 @@ func TestLargeAllocationLeavesRoomForGarbage(t *testing.T) {
 	SetSoftLimit(baseBytes, 512<<20)
 	largeAllocationTime.Store(new(time.Now().Add(time.Hour))) // a client keeps sending large batches
 	adjustSoftLimit(baseBytes)
-	var err error
-	if debug.SetMemoryLimit(-1) <= baseBytes {
-		err = errors.New("the soft limit equals the live memory")
+	require.EqualValues(t, baseBytes+32<<20, debug.SetMemoryLimit(-1))
+}
+
+func TestOnlyLastingMemoryRaisesTheLimitOfLargeAllocations(t *testing.T) {
+	limit, now := softLimit{baseBytes: 384 << 20, memoryLimitBytes: 512 << 20}, time.Now()
+	recordEachSecond := func(duration time.Duration, liveSizes ...int) {
+		for index := range int(duration / time.Second) {
+			now = now.Add(time.Second)
+			limit.recordLiveBytes(liveSizes[index%len(liveSizes)], now)
+		}
 	}
-	expectedtest.RequireFailure(t, err, "equals the live memory")
+	recordEachSecond(time.Minute, 200<<20, 400<<20, 400<<20, 400<<20)
+	require.Equal(t, 384<<20, limit.computeLargeLimit())
+	recordEachSecond(3*peakHoldTime, 400<<20)
+	require.Equal(t, 416<<20, limit.computeLargeLimit())
+	recordEachSecond(time.Second, 200<<20)
+	require.Equal(t, 384<<20, limit.computeLargeLimit())
 }
