@@ -38,7 +38,6 @@ select_row() {
 		# No block holds a record twice if the file's records exceed the 512 KiB of a block.
 		select_rack rack-slow "file:${1%=*}" 3000 "${1##*=}"
 		arguments+=(--repeat-file --set topic_config.compaction.retain.bytes=536870912)
-		arguments+=(--set append_timeout=60s) # for the preload, which queues millions of small records
 		;;
 	*)
 		echo "unknown row $1"$'\n'"$usage" >&2

@@ -39,6 +39,8 @@ type Runner struct {
 	exhaustion atomic.Pointer[error]
 	// See Progress.
 	pendingBytes, acknowledgedBytes atomic.Int64
+	// unmeasuredCounts has the pending appends of preloads, by stream.
+	unmeasuredCounts []atomic.Int32
 
 	generators    sync.WaitGroup
 	rateTimers    []*time.Timer
@@ -75,7 +77,9 @@ func Start(ctx context.Context, driver Driver, config Config) (*Runner, error) {
 	for index := range config.Workloads {
 		r.sources = append(r.sources, newSource(r, index, r.getGeneratorCount(&config.Workloads[index])))
 	}
-	if err := driver.Prepare(ctx, r.assignStreams()); err != nil {
+	streams := r.assignStreams()
+	r.unmeasuredCounts = make([]atomic.Int32, len(streams))
+	if err := driver.Prepare(ctx, streams); err != nil {
 		return nil, fmt.Errorf("prepare producers: %w", err)
 	}
 	if r.startOffsets, err = driver.GetEndOffsets(ctx); err != nil {

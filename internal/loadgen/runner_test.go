@@ -243,6 +243,28 @@ func TestPreloadIsVerifiedButNotMeasured(t *testing.T) {
 	require.Zero(t, result.Series[0].GetTotal().ScheduledCount)
 }
 
+func TestPreloadWaitsForItsSlowestStream(t *testing.T) {
+	driver, maxLength := newMemoryDriver(1), 0
+	queue := make(chan func(), 1000)
+	defer close(queue)
+	driver.respond = func(request *Append, offset int64) {
+		queue <- func() { request.Acknowledge(offset) }
+		maxLength = max(maxLength, len(queue))
+	}
+	go func() {
+		for acknowledge := range queue {
+			time.Sleep(time.Millisecond)
+			acknowledge()
+		}
+	}()
+	runner, err := Start(t.Context(), driver, Config{Workloads: []Workload{{RecordBytes: 200, ProducerCount: 1, ClientCount: 1}}})
+	require.NoError(t, err)
+	require.NoError(t, runner.Preload(t.Context(), "fleet", 100_000))
+	_, err = runner.Finish(t.Context())
+	require.NoError(t, err)
+	require.LessOrEqual(t, maxLength, 32)
+}
+
 func TestFewProducersReachAllGroups(t *testing.T) {
 	driver := newMemoryDriver(8)
 	_, err := Run(t.Context(), driver, Config{Workloads: []Workload{{ProducerCount: 4, ClientCount: 1}}}, 0)

@@ -18,6 +18,9 @@ const (
 	minSleep = 150 * time.Microsecond
 	// maxSleep bounds the time until a generator sees a new rate or the end of the run.
 	maxSleep = 10 * time.Millisecond
+	// maxPreloadQueueLength bounds a stream's pending appends in a preload. A stream has only a few in flight, so that
+	// of the most popular key would otherwise collect all of MaxPendingBytes, and its appends would expire unsent.
+	maxPreloadQueueLength = 32
 )
 
 // source is this process's part of one workload.
@@ -115,6 +118,8 @@ func (s *source) release(request *Append, isAcknowledged bool) {
 	}
 	if request.isMeasured {
 		s.runner.pendingBytes.Add(-s.getBatchBytes())
+	} else {
+		s.runner.unmeasuredCounts[request.Stream].Add(-1)
 	}
 	s.appendPool.Put(request)
 	s.pendingBytes.Add(-s.getBatchBytes())
@@ -184,7 +189,7 @@ func (g *generator) issue(scheduled time.Duration) {
 	}
 }
 
-// preload sends batchCount unmeasured appends as fast as MaxPendingBytes allows.
+// preload sends batchCount unmeasured appends as fast as MaxPendingBytes and maxPreloadQueueLength allow.
 func (g *generator) preload(ctx context.Context, batchCount int64) {
 	for batchCount > 0 && ctx.Err() == nil {
 		if !g.source.reserve() {
@@ -193,6 +198,12 @@ func (g *generator) preload(ctx context.Context, batchCount int64) {
 		}
 		g.mutex.Lock()
 		position := g.pickKey()
+		g.mutex.Unlock()
+		queueLength := &g.source.runner.unmeasuredCounts[g.source.keyStreams[g.keys[position]]]
+		for queueLength.Load() >= maxPreloadQueueLength && ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		g.mutex.Lock()
 		filePosition, ok := g.source.reserveFileRecords(g.source.workload.getGroup(g.keys[position]))
 		if !ok {
 			g.mutex.Unlock()
@@ -212,6 +223,9 @@ func (g *generator) send(position, filePosition int, scheduled time.Duration, is
 	g.nextSequences[position] += uint32(s.workload.RecordsPerBatch)
 	request.Stream, request.Group = s.keyStreams[request.key], s.workload.getGroup(request.key)
 	request.scheduled, request.isMeasured = scheduled, isMeasured
+	if !isMeasured {
+		runner.unmeasuredCounts[request.Stream].Add(1)
+	}
 	scheduledTime := runner.startTime.Add(scheduled)
 	request.Deadline = scheduledTime.Add(runner.config.Timeout)
 
