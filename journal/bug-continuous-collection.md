@@ -18,7 +18,6 @@
 
 **Cost.** None below about 280 MiB of live memory. A `memory-limit` of 256 MiB or less has no room to add.
 
-**Limit.** The soft limit does not rise within a second of an allocation of 512 KiB or more; see
-[bug-large-batches-exceed-memory.md](bug-large-batches-exceed-memory.md). The burst was not measured again with that rule.
+**Limit.** The soft limit [rises less](bug-large-batches-cause-continuous-collection.md) within a second of an allocation of 512 KiB or more.
 
 **Test.** `TestLiveMemoryAtTheSoftLimitLeavesRoomForGarbage`.

@@ -23,4 +23,23 @@ producer, but its flush had written 270 MB instead of 58. Why it wrote more was 
 **Failed attempt.** Far above the memory ceiling, the pool for backlogged appends shrank to 8 MiB instead of 48. Requests then stayed unread until
 their clients reconnected and sent them again. Connections reached their limit, and 200,000 appends were never acknowledged. That was one run, on a busier host.
 
+**Partial fix.** Waiting requests [held their batches twice](bug-produce-frame-retained.md). With that fixed, and [more room for garbage](bug-large-batches-cause-continuous-collection.md), at load averages of about 50 to 60:
+
+| Build | Drained after, s | Peak RSS, MiB | CPU per append, µs | Leader changes |
+|---|---|---|---|---|
+| Before, two runs | 156, 140 | 546, 565 | 1,713, 1,178 | 214, 0 |
+| After, two runs | 137, 97 | 491, 473 | 927, 1,020 | 0, 0 |
+
+**What remains.** The client's timeout of 2 s has each held append refused after 1.5 s, so one node still counted about 6 refusals per append. They cost CPU but no disk time. During the burst a disk made only 4 to 15 WAL
+syncs per second, of 0.5 to 2 MB, beside 50 to 100 syncs of the flush. Some commits then miss the timeout, and their clients reconnect. The leaders get unequal parts of the disks, so one drains long after the others.
+
+**Inconclusive attempts.** Each ran once beside a control, at load averages above 160 with up to 44% steal time, where no run drained. Neither was kept.
+
+| Change | Unacknowledged appends at the end | Control |
+|---|---|---|
+| A throttle time of 1.5 s in each response with a refusal for overload | 80,068 | 12,891 |
+| An `appends` budget of 120 MiB, with which the sum in the test fits | 111,249; the starved clients used at most 14 MiB of it | 82,872 |
+
+The second would satisfy the test, but leave 2 MiB for connections, peers' frames and every other budget.
+
 **Test.** `TestBudgetsOfAnAppendBurstFitTheRuntimeLimit`, an expected failure, shows the sum of the budgets.
