@@ -8,6 +8,8 @@
 
 **Fix:** It counts as damage if both header slots hold something. A power loss before the first sync leaves one blank.
 
-**Cost and limits:** A header of such a file that is overwritten with zeros is repaired, but still not counted.
+**Cost and limits:** A header of such a file that is overwritten with zeros is repaired, but still not counted. A power loss before the
+first sync can leave the same bytes in the store, and the WAL does not record whether a range was synced or was a gap. Counting it would need a
+further durable write after each file's first sync, such as the manifest's. That was not built (`TestZeroedHeaderCountsOutsideTheManifest`).
 
 **Test:** `TestDamagedHeaderCountsOutsideTheManifest`.

@@ -107,3 +107,45 @@ func TestWaitForAPurgeStartsAgainAfterARestore(t *testing.T) {
 	s.scheduler.RunFor(5 * time.Second)
 	require.EqualValues(t, 1, s.groups.FindGroup(dataGroup).GetState().PurgePoint)
 }
+
+func TestLoneSlowClockShortensNoWaitForAPurge(t *testing.T) {
+	s, id := newScenarioWithLoneAppend(t, 0)
+	s.start(s.second, s.third)
+	s.runFor(10 * time.Second)
+	s.awaitCall(func(done func(error)) {
+		config := map[string]string{"cleanup.policy": "compact", "delete.retention.ms": "30000"}
+		s.leader.node.Execute(controller.Command{AlterTopic: &controller.AlterTopic{Name: "single", SetConfig: config}}, time.Minute, done)
+	})
+	s.cutPower(s.members...)
+	s.start(s.leader)
+	s.leader.loop.SetWallOffset(-wrongClockOffset)
+	s.runFor(5 * time.Second)
+	s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(id, 0, done) })
+	s.runFor(3 * time.Second)
+	s.start(s.second, s.third)
+	s.runFor(20 * time.Second)
+	state := s.leader.node.groups.FindGroup(id).GetState()
+	require.Zero(t, state.PurgePoint)
+	s.runFor(20 * time.Second)
+	require.EqualValues(t, 1, state.PurgePoint)
+}
+
+func TestSlowClockOfAStoppedNodeShortensNoWaitForAPurge(t *testing.T) {
+	s := newScenario(t)
+	logEnd := s.appendTombstone()
+	resumeCompaction := suspendCompaction([]*testMember{s.leader})
+	s.third.loop.SetWallOffset(-wrongClockOffset)
+	s.compactAndPurge()
+	s.cutPower(s.third)
+	s.runFor(3 * time.Second)
+	s.leader.loop.SetWallOffset(-wrongClockOffset)
+	resumeCompaction()
+	s.runFor(3 * time.Second)
+	require.True(t, s.leader.getGroup().GetState().HasPurgeWaitStarted)
+	s.cutPower(s.leader)
+	s.start(s.leader, s.third)
+	s.runFor(20 * time.Second)
+	require.Less(t, s.findLeader().getGroup().GetState().PurgePoint, logEnd)
+	s.runFor(20 * time.Second)
+	require.Equal(t, logEnd, s.findLeader().getGroup().GetState().PurgePoint)
+}

@@ -22,7 +22,7 @@ func (r *Replica) ProposePurgeWait(candidate int64) (isProposed bool) {
 	var w wire.Writer
 	Retention{}.encode(&w)
 	w.PutInt(candidate)
-	r.consensus.Propose(raft.Entry{Kind: entryRetention, Time: r.host.GetWallTime().UnixMilli(), Data: w.Buffer})
+	r.consensus.Propose(raft.Entry{Kind: entryRetention, Time: r.host.GetAppendTime().UnixMilli(), Data: w.Buffer})
 	return true
 }
 
