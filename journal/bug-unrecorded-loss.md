@@ -6,9 +6,9 @@
 gap was acknowledged and not written. Release 0.3.0 gives up a gap in the same way at version 3.
 
 **Cause.** That recovery commits no entry, and after the compaction the lost offset looks like any other that was compacted away.
-[The earlier fix](bug-retry-of-lost-append.md) refuses such a retry only below a recorded recovery, or while the version is 2.
+[The earlier fix](bug-retry-of-lost-append.md) refuses such a retry only below a recorded recovery, or from version 2 if the group went straight to version 4.
 
 **Open.** The state and the log are the same with and without the loss. The remaining choice is to refuse, in every upgraded cluster, each named
-retry from before finalization whose record was compacted. That needs the offset of finalization in the replicated state, and was not built.
+retry from before finalization whose record was compacted. That is done for an upgrade from version 2, but not from version 3.
 
 **Test.** `TestAppendLostWithoutARecordIsNotAcknowledgedAfterCompaction`, an expected failure.

@@ -55,12 +55,24 @@ func TestRecoveryFromSegmentsKeepsNamedProducersThatCouldNotBeSaved(t *testing.T
 
 // At version.Cluster2, as in release 0.3.0 at any version, a leader gives up a gap without an entry.
 func TestAppendLostWithoutARecordIsNotAcknowledgedAfterCompaction(t *testing.T) {
-	c := newScenarioAtVersion(t, version.Cluster2).connectProducer()
-	sendLost := func() error { return c.sendRequest(c.findLeader(), buildNamedRequest(1, "lost")) }
-	c.abandonAppends(func() { require.NoError(t, sendLost()) }, func() {})
-	c.upgradeAndFinalize()
-	c.commitCompactionPoint()
-	expectedtest.RequireFailure(t, c.checkAcknowledgedBatchIsWritten(sendLost), "not written")
+	checkRetryAfterUpgradeFrom := func(previous version.Cluster) error {
+		c := newScenarioAtVersion(t, version.Cluster2).connectProducer()
+		sendLost := func() error { return c.sendRequest(c.findLeader(), buildNamedRequest(1, "lost")) }
+		c.abandonAppends(func() { require.NoError(t, sendLost()) }, func() {})
+		if previous > version.Cluster2 {
+			c.restartWithVersion(previous, c.members...)
+			c.awaitCall(func(done func(error)) {
+				c.leader.node.Execute(controller.Command{FinalizeUpgrade: &previous}, time.Minute, done)
+			})
+			c.runFor(5 * time.Second)
+			require.Equal(t, previous, c.findLeader().getGroup().GetState().GetClusterVersion())
+		}
+		c.upgradeAndFinalize()
+		c.commitCompactionPoint()
+		return c.checkAcknowledgedBatchIsWritten(sendLost)
+	}
+	require.NoError(t, checkRetryAfterUpgradeFrom(version.Cluster2))
+	expectedtest.RequireFailure(t, checkRetryAfterUpgradeFrom(version.Cluster3), "not written")
 }
 
 func TestRestartUndoesNoCopiedRevocationWhoseVersionWasNotStored(t *testing.T) {
