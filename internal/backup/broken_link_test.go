@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
 
@@ -16,8 +17,8 @@ import (
 )
 
 // startBrokenLinkCluster serves group 2, which node 3 leads. The cluster's Client is of node 1, which has no link to
-// node 3. A node without a report is down.
-func startBrokenLinkCluster(t *testing.T, reports map[ids.Node]*node.ReplicaReport) (*Cluster, map[ids.Node]*api.Client) {
+// node 3. A node without a report is down. unsyncedOffsets are written on node 1, but not durable.
+func startBrokenLinkCluster(t *testing.T, reports map[ids.Node]*node.ReplicaReport, unsyncedOffsets ...segment.Range) (*Cluster, map[ids.Node]*api.Client) {
 	voters, clients, nodes := []ids.Node{1, 2, 3}, map[ids.Node]*api.Client{}, api.Nodes{Nodes: make([]api.Node, 3)}
 	for _, self := range voters {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
@@ -34,6 +35,14 @@ func startBrokenLinkCluster(t *testing.T, reports map[ids.Node]*node.ReplicaRepo
 			}
 			if reports[self] == nil {
 				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			if request.Method == http.MethodPut { // RestoreReplica
+				var needs node.RestoredReplica
+				if self == 1 {
+					needs.MissingOffsets = unsyncedOffsets
+				}
+				_ = json.NewEncoder(w).Encode(needs)
 				return
 			}
 			responses := map[string]any{"/nodes": nodes, "/groups": api.Groups{Groups: []api.Group{group.Group}}, "/groups/2": group}
@@ -68,11 +77,14 @@ func TestLeaderBehindABrokenLinkIsFound(t *testing.T) {
 func TestRestoreChecksEveryVoterAcrossABrokenLink(t *testing.T) {
 	type reportsByNode = map[ids.Node]*node.ReplicaReport
 	for name, test := range map[string]struct {
-		change        func(reportsByNode)
-		isDone        bool
-		expectedError string
+		change          func(reportsByNode)
+		unsyncedOffsets []segment.Range
+		isDone          bool
+		expectedError   string
 	}{
 		"complete":      {change: func(reportsByNode) {}, isDone: true},
+		"unsynced":      {change: func(reportsByNode) {}, unsyncedOffsets: []segment.Range{{Start: 29, End: 40}}},
+		"later append":  {change: func(reportsByNode) {}, unsyncedOffsets: []segment.Range{{Start: 30, End: 40}}, isDone: true},
 		"gap":           {change: func(r reportsByNode) { r[3].Gaps = []segment.Range{{End: 10}} }},
 		"short log":     {change: func(r reportsByNode) { r[1].Position.LogEnd = 0 }},
 		"uncompacted":   {change: func(r reportsByNode) { r[1].CompactedThrough = 0 }},
@@ -86,11 +98,16 @@ func TestRestoreChecksEveryVoterAcrossABrokenLink(t *testing.T) {
 				report.CompactedThrough = 20
 			}
 			test.change(reports)
+			backupDirectory := directory(t.TempDir())
+			require.NoError(t, os.MkdirAll(backupDirectory.getGroupPath(2), 0o700))
+			state, err := backupDirectory.addSmallFile(2, []byte("state"))
+			require.NoError(t, err)
+			groups := map[ids.Group]*groupCopy{2: {Offsets: segment.Range{End: 30}, State: state}}
 			r := &restoration{
-				Backup:   &Backup{manifest: &manifest{Groups: map[ids.Group]*groupCopy{2: {Offsets: segment.Range{End: 30}}}}},
+				Backup:   &Backup{directory: backupDirectory, manifest: &manifest{Groups: groups}},
 				progress: discardedProgress{}, needsCompaction: map[ids.Group]bool{2: true},
 			}
-			r.cluster, _ = startBrokenLinkCluster(t, reports)
+			r.cluster, _ = startBrokenLinkCluster(t, reports, test.unsyncedOffsets...)
 			isDone, err := r.pollReplicas(t.Context(), map[*groupCopy]bool{})
 			if test.expectedError != "" {
 				require.ErrorContains(t, err, test.expectedError)

@@ -145,7 +145,7 @@ func TestRestoreWaitsForALeaderWithAGap(t *testing.T) {
 	_, err = r.pollReplicas(t.Context(), map[*groupCopy]bool{})
 	require.ErrorContains(t, err, "repeat the command")
 
-	leader.Gaps, follower.Gaps = nil, nil
+	*leader, *follower = node.ReplicaReport{IsInStep: true}, node.ReplicaReport{IsInStep: true}
 	isDone, err = r.pollReplicas(t.Context(), map[*groupCopy]bool{})
 	require.NoError(t, err)
 	require.True(t, isDone)

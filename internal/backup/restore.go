@@ -339,7 +339,38 @@ func (r *restoration) areVotersComplete(ctx context.Context, id ids.Group) (bool
 			return false, nil
 		}
 	}
+	for voter, report := range voters {
+		if report.IsInStep { // which implies that its records are synced
+			continue
+		}
+		if isSynced, err := r.hasSyncedRecords(ctx, voter, id); err != nil || !isSynced {
+			return false, err
+		}
+	}
 	return true, nil
+}
+
+// hasSyncedRecords reports whether a voter's restored records survive a power loss. Its report lists only unwritten ones
+// as gaps, but a repeated RestoreReplica lists all that are not durable.
+func (r *restoration) hasSyncedRecords(ctx context.Context, voter ids.Node, id ids.Group) (bool, error) {
+	restored := r.manifest.Groups[id]
+	state, err := r.directory.readVerified(id, restored.State)
+	if err != nil {
+		return false, err
+	}
+	client, err := r.cluster.getNodeClient(ctx, voter)
+	if err != nil {
+		return false, err
+	}
+	needs, err := client.RestoreReplica(ctx, api.RestoreTarget{BackupID: r.manifest.ID, Group: id}, state, restored.Offsets.Start)
+	if isNotFound(err) {
+		return false, newTransientError("node %d has lost its replica of group %s; repeat the command", voter, restored.Name)
+	}
+	if err != nil {
+		return false, fmt.Errorf("check group %s on node %d: %w", restored.Name, voter, err)
+	}
+	isRestored := func(missing segment.Range) bool { return missing.Start < restored.Offsets.End }
+	return !needs.LacksProducers && !slices.ContainsFunc(needs.MissingOffsets, isRestored), nil
 }
 
 func hasGaps(report *node.ReplicaReport) bool { return len(report.Gaps) > 0 || report.HasProducerGap }
