@@ -56,6 +56,15 @@ func needsPassTo(g *group.Group, point int64) bool {
 	return compaction.IsNeeded(g.GetCoverage(), compaction.Target{LogStart: state.LogStart, CompactionPoint: point, PurgePoint: state.PurgePoint})
 }
 
+// getRestoredTombstoneEnd returns the offset below which a restored group may hold tombstones that its source had purged.
+// They stay until its first purge, and must not count toward retention.bytes either.
+func (p *Planner) getRestoredTombstoneEnd(g *group.Group, config *controller.TopicConfig) int64 {
+	if state := g.GetState(); config.Compact && state.PurgePoint == 0 && p.Metadata.GetCatalog().Restore.HasGroup(g.ID) {
+		return state.PurgeCandidate
+	}
+	return 0
+}
+
 func (p *Planner) decideRetention(g *group.Group, now int64, config controller.TopicConfig) {
 	local := getState(g)
 	state, coverage := g.GetState(), g.GetCoverage()
@@ -89,6 +98,7 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 		return
 	}
 	local.isDeciding = true
+	countedStart = max(countedStart, p.getRestoredTombstoneEnd(g, &config))
 	var ageBoundary segment.AgeBoundary
 	hadGap := len(g.GetGaps()) > 0
 	p.Stores.RunStoreJob(g, iosched.Flush, vfs.Alignment, func(store *segment.Store) (total vfs.Usage, err error) {
