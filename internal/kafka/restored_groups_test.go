@@ -1,6 +1,11 @@
 package kafka
 
 import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -78,18 +83,118 @@ func TestRestoredGroupThatNeverCommitsLosesItsFallbackOffsets(t *testing.T) {
 	h.requireOffsetAfterSweep(c, restoredLogStart) // no member has read it yet
 	h.node.clockError.Store(0)
 	c.formGroup()
+	c.requireOffset(restoredLogStart)
 	h.node.clockError.Store(-int64(time.Hour))
 	h.node.electLeader(1)
 	require.Eventually(t, func() bool { return c.fetchOffset().Offset == -1 }, testTimeout/2, pollInterval)
 }
 
-// offlineLogStartNode cannot ask any replica for its log start.
-type offlineLogStartNode struct{ *fakeNode }
+func TestRestoredGroupWithoutRoomForFallbackOffsetsStartsAtTheLogStart(t *testing.T) {
+	h := startHarness(t)
+	_, c := restoreConsumerGroup(h)
+	const partitionCount = 50_000 // their offsets exceed the limit of a consumer group
+	catalog := *h.node.GetCatalog()
+	topic := *catalog.Topics[testTopic]
+	topic.Groups = slices.Repeat(topic.Groups[:1], partitionCount)
+	catalog.Topics = maps.Clone(catalog.Topics)
+	catalog.Topics[testTopic] = &topic
+	h.node.catalog.Store(&catalog)
+	h.node.electLeader(1)
+	request := &kmsg.OffsetFetchRequest{
+		Version: 7, Group: testGroup, Topics: []kmsg.OffsetFetchRequestTopic{{Topic: testTopic, Partitions: []int32{partitionCount - 1, partitionCount}}},
+	}
+	requireFallback := func() {
+		partitions := exchange[*kmsg.OffsetFetchResponse](c.client, request).Topics[0].Partitions
+		require.Equal(t, []int64{restoredLogStart, -1}, []int64{partitions[0].Offset, partitions[1].Offset})
+	}
+	requireFallback()
+	c.formGroup()
+	requireCode(t, nil, c.commit(9))
+	h.requireOffsetAfterSweep(c, 9)
+	requireFallback()
+	listed := exchange[*kmsg.OffsetFetchResponse](c.client, &kmsg.OffsetFetchRequest{Version: 7, Group: testGroup}).Topics
+	require.Len(t, listed, 1)
+	require.Len(t, listed[0].Partitions, 1)
+}
 
-func (offlineLogStartNode) GetLogStarts(_ []ids.Group, done func(map[ids.Group]int64)) { done(nil) }
+// offlineLogStartNode cannot ask any replica for its log start while isOffline is set.
+type offlineLogStartNode struct {
+	*fakeNode
+	isOffline *atomic.Bool
+}
 
+func (n offlineLogStartNode) GetLogStarts(groups []ids.Group, done func(map[ids.Group]int64)) {
+	if n.isOffline.Load() {
+		groups = nil
+	}
+	n.fakeNode.GetLogStarts(groups, done)
+}
+
+func startHarnessWithOutage(t *testing.T) (h *harness, isOffline *atomic.Bool) {
+	isOffline = &atomic.Bool{}
+	return startHarness(t, func(n *fakeNode, config *Config) { config.Node = offlineLogStartNode{n, isOffline} }), isOffline
+}
+
+func TestResumedOffsetOfAnOfflinePartitionIsServed(t *testing.T) {
+	for _, isCommitted := range []bool{false, true} {
+		t.Run(fmt.Sprint("committed ", isCommitted), func(t *testing.T) {
+			h, isOffline := startHarnessWithOutage(t)
+			metadata := ""
+			if isCommitted {
+				metadata = strings.Repeat("m", 100) // not resident
+				old := h.newConsumer()
+				request := old.newCommit(1)
+				request.Topics[0].Partitions[0].Metadata = &metadata
+				h.node.clockError.Store(int64(time.Hour))
+				old.send(request)
+				requireCode(t, nil, old.finishCommit())
+			}
+			_, c := restoreConsumerGroup(h)
+			h.node.electLeader(1)
+			c.requireOffset(restoredLogStart) // by no member
+			isOffline.Store(true)
+			requireCode(t, kerr.CoordinatorLoadInProgress, c.fetchOffset().ErrorCode)
+
+			isOffline.Store(false)
+			c.formGroup()
+			c.requireOffset(restoredLogStart)
+			isOffline.Store(true)
+			c.requireOffset(restoredLogStart)
+			h.requireOffsetAfterSweep(c, restoredLogStart)
+			require.Equal(t, metadata, *c.fetchOffset().Metadata)
+
+			isOffline.Store(false)
+			h.node.logStart.Store(restoredLogStart + 1)
+			c.requireOffset(restoredLogStart + 1)
+		})
+	}
+}
+
+func TestResumedOffsetReplacesNoPendingCommit(t *testing.T) {
+	h := startHarness(t)
+	other, c := restoreConsumerGroup(h)
+	h.node.electLeader(1)
+	c.formGroup()
+	held := h.node.holdAppends()
+	c.send(c.newCommit(9))
+	var pending *node.AppendRequest
+	select {
+	case pending = <-held:
+	case <-time.After(testTimeout):
+		require.FailNow(t, "the coordinator wrote no record")
+	}
+	h.node.setAppendHandler(nil)
+	other.requireOffset(restoredLogStart)
+	h.node.Append(pending)
+	requireCode(t, nil, c.finishCommit())
+	c.requireOffset(9)
+	h.requireOffsetAfterSweep(c, 9)
+}
+
+// No consumer of the partition has started since the restore.
 func TestRestoredOffsetOfAnOfflinePartitionIsServed(t *testing.T) {
-	h := startHarness(t, func(n *fakeNode, config *Config) { config.Node = offlineLogStartNode{n} })
+	h, isOffline := startHarnessWithOutage(t)
+	isOffline.Store(true)
 	_, c := restoreConsumerGroup(h)
 	h.node.electLeader(1)
 	c.formGroup()

@@ -29,7 +29,7 @@ func (c *Coordinator) FetchOffsets(
 		code = s.loadMetadata(ctx, offsets)
 	}
 	if code == 0 {
-		code = c.raiseRestoredOffsets(ctx, offsets)
+		code = s.raiseRestoredOffsets(ctx, groupID, offsets)
 	}
 	if code != 0 {
 		return nil, code
@@ -75,16 +75,19 @@ func (g *group) selectOffsets(topics []kmsg.OffsetFetchRequestGroupTopic, checkT
 	if topics == nil {
 		maps.Copy(offsets, g.offsets)
 	}
+	_, hasWildcardFallback := g.offsets[wildcardFallbackKey]
 	for _, topic := range topics {
 		for _, partition := range topic.Partitions {
 			key := topicPartition{topic.Topic, partition}
-			if offset, exists := g.offsets[key]; exists {
+			if fallback, isNeeded := g.findFallback(catalog, key); isNeeded && hasWildcardFallback {
+				offsets[key] = fallback
+			} else if offset, exists := g.offsets[key]; exists {
 				offsets[key] = offset
 			}
 		}
 	}
 	maps.DeleteFunc(offsets, func(key topicPartition, offset committedOffset) bool {
-		return offset.isOrphaned(catalog) || checkTopic(key.topic) != 0
+		return key == wildcardFallbackKey || offset.isOrphaned(catalog) || checkTopic(key.topic) != 0
 	})
 	return offsets
 }

@@ -18,8 +18,37 @@ import (
 // commits would otherwise read the whole log at every start.
 const fallbackRetention = 10 * time.Minute
 
+// wildcardFallbackKey names no partition. Its offset stands for the fallback offsets of all restored partitions, in a
+// consumer group that has no room for those of its subscriptions.
+var wildcardFallbackKey = topicPartition{controller.OffsetsTopic, -1}
+
 // isFallback reports that no consumer committed the offset.
-func (o committedOffset) isFallback() bool { return o.commitMillis == 0 }
+func (o committedOffset) isFallback() bool { return o.commitMillis <= 0 }
+
+// findFallback returns a fallback offset if the partition is restored and has no committed offset.
+func (g *group) findFallback(catalog *controller.Catalog, key topicPartition) (fallback committedOffset, isNeeded bool) {
+	logGroup := findLogGroup(catalog, key)
+	isCommitted := g.offsets[key].logGroup == logGroup && g.offsets[key].offset >= 0
+	return committedOffset{leaderEpoch: -1, logGroup: logGroup}, logGroup != 0 && !isCommitted && catalog.Restore.HasGroup(logGroup)
+}
+
+// planFallbacks returns the fallback offsets for the members' subscriptions. They leave room for the members to return.
+func (g *group) planFallbacks(catalog *controller.Catalog) map[topicPartition]committedOffset {
+	subscribedTopics, _ := g.getSubscribedTopics() // none for another protocol
+	fallbacks, byteCount := map[topicPartition]committedOffset{}, 0
+	for name := range subscribedTopics {
+		for key := (topicPartition{topic: name}); findLogGroup(catalog, key) != 0; key.partition++ {
+			if fallback, isNeeded := g.findFallback(catalog, key); isNeeded {
+				fallbacks[key] = fallback
+				byteCount += countOffsetBytes(key, fallback)
+			}
+		}
+	}
+	if !g.hasRoom(byteCount) {
+		return map[topicPartition]committedOffset{wildcardFallbackKey: {offset: -1, leaderEpoch: -1, logGroup: g.shard.logGroup}}
+	}
+	return fallbacks
+}
 
 func (g *group) hasRestoredMembers(catalog *controller.Catalog) bool {
 	return len(g.members) > 0 && catalog.Restore.HasGroup(g.shard.logGroup) && catalog.Restore.HasTime(g.stateTime.UnixMilli())
@@ -50,7 +79,7 @@ func (s *shard) resetRestoredGroups() error {
 // writeReset changes memory before the write commits, because a failure repeats the load. It is one batch: only the
 // members' record has the subscriptions.
 func (g *group) writeReset(catalog *controller.Catalog) <-chan int16 {
-	subscribedTopics, _ := g.getSubscribedTopics() // none for another protocol
+	fallbacks := g.planFallbacks(catalog)
 	for _, m := range g.members {
 		g.deleteMember(m)
 	}
@@ -61,15 +90,9 @@ func (g *group) writeReset(catalog *controller.Catalog) <-chan int16 {
 		Version: groupValueVersion, ProtocolType: g.protocolType, Generation: g.generation, CurrentStateTimestamp: g.stateTime.UnixMilli(),
 	}
 	records := []batch.Record{{Key: encodeGroupKey(g.id), Value: state.AppendTo(nil)}}
-	for name := range subscribedTopics {
-		for key := (topicPartition{topic: name}); findLogGroup(catalog, key) != 0; key.partition++ {
-			fallback := committedOffset{leaderEpoch: -1, logGroup: findLogGroup(catalog, key)}
-			isCommitted := g.offsets[key].logGroup == fallback.logGroup && g.offsets[key].offset >= 0
-			if !isCommitted && catalog.Restore.HasGroup(fallback.logGroup) && g.hasRoom(countOffsetBytes(key, fallback)) {
-				g.setOffset(key, fallback, 0) // only evicted metadata needs the record's offset
-				records = append(records, encodeOffset(g.id, key, fallback))
-			}
-		}
+	for key, fallback := range fallbacks {
+		g.setOffset(key, fallback, 0) // only evicted metadata needs the record's offset
+		records = append(records, encodeOffset(g.id, key, fallback))
 	}
 	return g.write(records, func(int16) {})
 }
@@ -86,7 +109,7 @@ func (g *group) listExpiredFallbacks() (keys []topicPartition) {
 	}
 	subscribedTopics, _ := g.getSubscribedTopics()
 	for key := range g.offsets {
-		if subscribedTopics[key.topic] {
+		if subscribedTopics[key.topic] || key == wildcardFallbackKey {
 			keys = append(keys, key)
 		}
 	}
