@@ -175,11 +175,35 @@ func (s *Service) saveRecentRecords(source *segment.Store, batches []segment.Bat
 func (s *Service) moveDisplacedStore(name string) {
 	source, directory := path.Join(s.Directory.GetStoresDirectory(), name), path.Join(s.getDisplacedDirectory(), name)
 	s.Loop.Go(func() {
-		err := s.FS.Rename(source, path.Join(directory, datadir.DisplacedSegmentsName))
+		destination := path.Join(directory, datadir.DisplacedSegmentsName)
+		err := s.FS.Rename(source, destination)
+		// saveQuarantinedStore leaves an empty destination if it copies ranges. Remove refuses any other.
+		if errors.Is(err, fs.ErrExist) && s.FS.Remove(destination) == nil {
+			err = s.FS.Rename(source, destination)
+		}
 		if err = errors.Join(err, s.FS.SyncDirectory(directory), s.FS.SyncDirectory(path.Dir(source))); err != nil {
 			s.Logger.Error("could not move the segments of a displaced replica", "from", source, "to", directory, "error", err)
 		}
 	}, func() { s.addDisplacedPath(directory) })
+}
+
+// releaseDisplacedName gives a completely displaced copy of the store a numbered name, which it returns, or "" if there is none.
+// A recovered replica keeps its source's name, and its own displacement must not be taken for a repetition. It blocks.
+func (s *Service) releaseDisplacedName(name string) (string, error) {
+	directory := path.Join(s.getDisplacedDirectory(), name)
+	if _, err := s.FS.List(path.Join(directory, datadir.DisplacedSegmentsName)); errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	for number := 1; ; number++ {
+		renamed := fmt.Sprintf("%s.%d", directory, number)
+		if err := s.FS.Rename(directory, renamed); err == nil {
+			return renamed, s.FS.SyncDirectory(s.getDisplacedDirectory())
+		} else if !errors.Is(err, fs.ErrExist) {
+			return "", err
+		}
+	}
 }
 
 func (s *Service) addDisplacedPath(directory string) {

@@ -179,8 +179,12 @@ func (s *Service) adoptQuarantined(
 	source quarantinedReplica, states []replica.SharedState, err error, request Request, done func(error),
 ) {
 	store, destination := s.Stores.SwapStore(source.group, nil), s.Stores.GetStoreDirectory(source.group)
+	var renamedPath string
 	s.Loop.Go(func() {
 		if err = errors.Join(err, store.Close()); err != nil {
+			return
+		}
+		if renamedPath, err = s.releaseDisplacedName(path.Base(destination)); err != nil {
 			return
 		}
 		if source.directory != destination {
@@ -193,6 +197,11 @@ func (s *Service) adoptQuarantined(
 		err = errors.Join(err, s.FS.SyncDirectory(path.Dir(destination)),
 			s.FS.SyncDirectory(path.Dir(source.directory)))
 	}, func() {
+		if renamedPath != "" {
+			s.Logger.Warn("renamed the displaced copy of a recovery's source", "group", source.group.ID, "directory", renamedPath)
+			s.addDisplacedPath(renamedPath)
+			s.movedStores = slices.DeleteFunc(s.movedStores, func(moved string) bool { return moved == source.directory })
+		}
 		if err != nil {
 			done(err)
 		} else {
