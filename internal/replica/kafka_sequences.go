@@ -90,11 +90,15 @@ func (p *producer) checkKafkaSequence(s *producerSequence) *Outcome {
 			return &Outcome{Err: ErrSequenceConflict}
 		}
 	}
-	// Clients take ErrDuplicate for success, so it requires that the whole range was written.
 	if (nextSequence-s.sequence)&sequenceMask <= p.sequenceCount {
-		return &Outcome{Err: ErrDuplicate, BaseOffset: p.window[p.windowCount-1].offset} // the batch is below that
+		return p.newOldRetryOutcome()
 	}
 	return &Outcome{Err: ErrSequenceTooOld}
+}
+
+// newOldRetryOutcome makes the node compare the batch with the log below BaseOffset before it answers.
+func (p *producer) newOldRetryOutcome() *Outcome {
+	return &Outcome{Err: ErrDuplicate, BaseOffset: p.window[p.windowCount-1].offset}
 }
 
 // checkKnownProducer is producer.checkSequence with the cases in which a Kafka producer continues at another
@@ -121,6 +125,9 @@ func (r *Replica) checkKnownProducer(known *producer, p *Proposal, s *producerSe
 	case outcome == nil && !p.IsResend && known.requiresResend(s, p):
 		return &Outcome{Err: ErrSequenceGap}
 	case outcome == nil || s.isNamed():
+	case outcome.Err == ErrSequenceTooOld && raft.GetGeneration(r.GetTerm()) > 0:
+		// sequenceCount starts again after the sequences that a recovery has lost, but the log keeps earlier batches.
+		return known.newOldRetryOutcome()
 	case errors.Is(outcome.Err, ErrSequenceGap):
 		var missingSequence int64
 		if s.epoch == known.epoch {

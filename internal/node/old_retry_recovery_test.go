@@ -1,0 +1,47 @@
+package node
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/replica"
+)
+
+func TestOldRetryIsFoundBeforeSequencesThatARecoveryHasLost(t *testing.T) {
+	runAtEachVersion(t, func(t *testing.T, s *scenario) {
+		c := s.connectProducer()
+		c.requireResult(nil, 0, "0")
+		c.requireResult(nil, 1, "1")
+		s.loseAppends(func() { require.NoError(t, c.sendRequest(s.leader, c.buildRequest(2, "lost"))) }, testGroup)
+		if s.second.getGroup().GetState().LastRecovery.Generation == 0 {
+			for range 2 {
+				c.requireResult(replica.ErrSequenceGap, 3, "3") // version.Cluster2 skips no sequence after a recovery
+			}
+			return
+		}
+		c.requireResult(replica.ErrSequenceGap, 3, "3")
+		c.requireResult(nil, 3, "3")
+
+		c.requireResult(replica.ErrDuplicate, 0, "0")
+		c.requireResult(replica.ErrDuplicate, 1, "1")
+		c.requireResult(replica.ErrSequenceConflict, 1, "other")
+		c.requireResult(replica.ErrBatchRemoved, 2, "lost")
+		c.requireResult(replica.ErrBatchRemoved, 1, "1", "lost")
+		require.EqualValues(t, 1+3, s.second.getGroup().GetState().NextOffset)
+	})
+}
+
+func TestOldRetryIsFoundBehindAnAbandonedRange(t *testing.T) {
+	c := newScenario(t).connectProducer()
+	c.requireResult(nil, 0, "intact")
+	c.moveToSegments(c.third)
+	c.abandonAppends(func() { c.requireResult(nil, 1, "lost") }, func() {
+		for sequence := range uint32(6) {
+			c.requireResult(nil, 2+sequence, fmt.Sprint(sequence))
+		}
+	})
+	c.requireResult(replica.ErrDuplicate, 0, "intact")
+	c.requireResult(replica.ErrBatchRemoved, 1, "lost")
+}
