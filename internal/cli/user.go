@@ -55,7 +55,8 @@ func newUserImportCommand() *cobra.Command {
 		Long: `Create many users, or replace their passwords. FILE, or - for standard input, has one user per line:
 CSV with the columns name and password, or JSON Lines with those fields. The whole file is checked
 before any user is stored, and repeating an import is safe. The header name,password is skipped wherever
-it occurs. Any other row that may be a header, a title or a total is an error.`,
+it occurs. Any other row that may be a header, a title or a total is an error, as is a file without a header
+whose first column looks like passwords.`,
 		Example: "  pacelog user import trucks.csv",
 	}, func(s *session, arguments []string) error {
 		input, err := openInput(s.command, arguments[0])

@@ -16,7 +16,7 @@ import (
 
 // readLogins reads an import file. Its errors quote nothing that could be a password.
 func readLogins(input io.Reader) ([]api.Login, error) {
-	var logins []api.Login
+	var logins, csvLogins []api.Login
 	nameLines := map[string]int{}
 	var hasHeader, isFirstRowAmbiguous bool
 	for lines := newLineReader(input); ; {
@@ -25,6 +25,8 @@ func readLogins(input io.Reader) ([]api.Login, error) {
 			return nil, errors.New("the file lists no user")
 		} else if err == io.EOF && isFirstRowAmbiguous && len(logins) > 1 {
 			return nil, fmt.Errorf("line %d may be a header or a user; replace a header with name,password, or add that line above a user", nameLines[logins[0].Name])
+		} else if err == io.EOF && !hasHeader && mayHaveSwappedColumns(csvLogins) {
+			return nil, errors.New("the first column may hold the passwords; put the names first, and start the file with name,password")
 		} else if err == io.EOF {
 			return logins, nil
 		}
@@ -64,7 +66,9 @@ func readLogins(input io.Reader) ([]api.Login, error) {
 			isFirstRowAmbiguous = isCSV && !hasDigit(login)
 		}
 		nameLines[login.Name] = lines.lineNumber
-		logins = append(logins, login)
+		if logins = append(logins, login); isCSV && !hasHeader {
+			csvLogins = append(csvLogins, login)
+		}
 	}
 }
 
