@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strconv"
 
@@ -10,6 +11,7 @@ import (
 	"pacelog/internal/appendhealth"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
 	"pacelog/internal/node"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/vfs"
@@ -151,7 +153,13 @@ func (s metricSink) addTraffic(counters *node.Counters) {
 	s.addCounter("damaged_ranges_total", "Stored ranges that failed their checksum and became gaps.", counters.DamagedRangeCount)
 	s.addCounter("entry_compression_saved_bytes_total", "WAL bytes saved because leaders compressed small batches.", counters.CompressionSavedBytes)
 	s.addCounter("reused_bytes_total", "Stored bytes that new replicas took from quarantined segments instead of fetching them.", counters.ReusedBytes)
-	for reason, count := range counters.LeaderChanges {
+	// increase() ignores the first sample of a series, so each one starts at 0.
+	leaderChanges := map[string]int64{}
+	for _, reason := range leadership.ListChangeReasons() {
+		leaderChanges[reason] = 0
+	}
+	maps.Copy(leaderChanges, counters.LeaderChanges)
+	for reason, count := range leaderChanges {
 		s.addCounter("leader_changes_total", "Elections won by this node, by reason.", count, "reason", reason)
 	}
 	for reason, count := range counters.HeldTransfers {

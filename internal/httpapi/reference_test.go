@@ -69,6 +69,7 @@ func TestMetricsAreAggregatedAndDocumented(t *testing.T) {
 	for _, line := range []string{
 		`pacelog_replicas_leaderless 500`, `pacelog_groups_under_replicated 500`, `pacelog_leader_changes_total{reason="drain"} 2`,
 		`pacelog_append_duration_seconds_bucket{le="0.04"} 5`, `pacelog_append_duration_seconds_bucket{le="0.05"} 7`,
+		`pacelog_leader_changes_total{reason="leader unreachable"} 0`, `pacelog_leader_changes_total{reason="overload"} 0`,
 		`pacelog_append_duration_seconds_count 8`, `pacelog_http_errors_total{code="unknown_topic"} 1`,
 	} {
 		require.Contains(t, exposition, "\n"+line+"\n")
