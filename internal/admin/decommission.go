@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"pacelog/internal/api"
+	"pacelog/internal/catchup"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 )
@@ -66,11 +67,15 @@ func (s *Service) getDecommission(request *http.Request, _ *api.Empty) (*api.Dec
 // measureDecommission reports on groups, which are those that the node still holds.
 func (c *clusterState) measureDecommission(id ids.Node, groups []ids.Group) *api.Decommission {
 	result := &api.Decommission{Node: id, State: controller.NodeDecommissioning, RemainingReplicas: len(groups)}
-	var leaderless []string
+	var leaderless, incomplete []string
 	var receivers []ids.Node
 	for _, group := range c.describeGroups(groups) {
 		if group.Health == api.GroupLeaderless {
 			leaderless = append(leaderless, group.Name)
+		}
+		if leader := c.findReplica(group.Leader, group.ID); leader != nil && len(leader.Gaps) > 0 &&
+			leader.CatchUp != nil && leader.CatchUp.Decision == catchup.NoOfferDecision {
+			incomplete = append(incomplete, group.Name)
 		}
 		if slices.Contains(group.TargetVoters, id) {
 			result.RemainingBytes += group.StoredBytes
@@ -99,6 +104,10 @@ func (c *clusterState) measureDecommission(id ids.Node, groups []ids.Group) *api
 		result.EstimatedSeconds = float64(result.RemainingBytes) / result.BytesPerSecond
 	}
 	result.StallReasons = c.explainStall(id, leaderless, receivers)
+	if len(incomplete) > 0 {
+		result.StallReasons = append(result.StallReasons,
+			"no live replica holds a range of the log; start the stopped nodes or run pacelog group recover: "+formatGroups(incomplete))
+	}
 	return result
 }
 
