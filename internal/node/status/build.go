@@ -71,6 +71,7 @@ func (r *Reporter) BuildReport(includeReplica func(ids.Group) bool) *Report {
 		report.Problems = append(report.Problems, problem)
 	}
 	report.Problems = append(report.Problems, r.describeDuplicateNode()...)
+	report.Problems = append(report.Problems, r.storeCheck.problems...)
 	report.Problems = append(report.Problems, r.Backfill.DescribeUnfillableGaps()...)
 	report.Problems = append(report.Problems, r.Producers.DescribeLostProducers()...)
 	for _, p := range r.Peers.ListPeers() {

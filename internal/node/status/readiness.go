@@ -27,6 +27,9 @@ func (r *Reporter) TickReadiness() {
 	if r.IsDue(lostVoterCheckInterval, 0) {
 		r.checkLostVoters()
 	}
+	if r.IsDue(storeCheckInterval, 0) {
+		r.checkStores()
+	}
 }
 
 func (r *Reporter) checkLostVoters() {

@@ -17,6 +17,7 @@ type Reporter struct {
 	lostVoters       lostVoterCheck
 	foreignNodeTimes map[ids.Node]time.Duration
 	duplicate        duplicateNode
+	storeCheck       storeCheck
 }
 
 // Init must precede any other call.
