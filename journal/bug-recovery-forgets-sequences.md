@@ -15,8 +15,8 @@ Before it syncs its segments, a replica now saves its named producers in the fil
 A recovery merges that file from its source and from quarantined donors, unless it is from another generation. Names in the blocks would have needed
 cluster version 4, and would not survive compaction. If a recovery loses all five remembered appends, a floor refuses every earlier sequence.
 
-No state is left of an idle named producer whose producer files are lost on every node. A replica that only backfills saves the file within 30 s,
-and a full disk may not save it. In each case no surviving file has the name. Making the segments wait for that file would keep a full
+No state is left of an idle named producer whose producer files are lost on every node. A full disk may not
+save the file. In each case no surviving file has the name. Making the segments wait for that file would keep a full
 node from releasing its WAL.
 
 **Cost:** Such a recovery reads the whole log. A scanned producer has no owner until its next append, and 0.2.0 refuses
@@ -27,4 +27,5 @@ for it. Below a floor, lost appends are refused too, and the producer's lookup g
 `TestRepairUnderALeaderRebuildsLostProducerFiles`, `TestNamedSnapshotOfAnotherGenerationIsIgnored`,
 `TestRecoveryFromSegmentsKeepsNamedProducers`,
 `TestRecoveryKeepsANamedAppendThatPrecedesFiveLostOnes`. Expected failures: `TestNamedProducerSurvivesTheLossOfAllProducerFiles`,
-`TestRecoveryFromSegmentsKeepsNamedProducersThatCouldNotBeSaved`.
+`TestRecoveryFromSegmentsKeepsNamedProducersThatCouldNotBeSaved`, and `TestScanOfTheLogKeepsEveryProducer` for the scan's limit, which
+bounds its memory. Lifting it needs a scan that writes producer files, which was not attempted.

@@ -14,3 +14,5 @@ retry or a new event, so it gets 409 `sequence_too_old`. The catalog derives whi
 again, as is one that reaches a leader whose catalog has the revocation but not yet the new user.
 
 **Test:** `TestCopyOfARevokedOwnersAppendIsRefusedOnlyForTheSameUser`, `TestRecreatedUserIsTheSameAsEachOfItsRevokedOwners`.
+Expected failure: `TestLeaderThatLacksARecreatedUserDoesNotWriteItsRetry`. An append carries only a hash of its user, so a fix needs
+the name in the request, or a catalog that finds users by that hash. Neither was attempted.

@@ -115,7 +115,10 @@ func (n events) HandleStoreOpen(g *group.Group) {
 	n.reads.WakeReaders(g)
 }
 
-func (n events) HandleFirstGap(g *group.Group) { n.catchUp.AddGroup(g.ID) }
+func (n events) HandleFirstGap(g *group.Group) {
+	n.catchUp.AddGroup(g.ID)
+	n.flusher.RequestNamedSnapshot(g)
+}
 
 func (n events) HandleGapsFilled(g *group.Group) { n.reads.WakeReaders(g) }
 

@@ -73,6 +73,12 @@ func (s *scenario) recoverFromSegments() {
 		source.loop.Post(func() { source.node.flusher.SyncEverything(g) })
 	}
 	s.runFor(time.Second)
+	s.recoverWithoutWAL()
+}
+
+// recoverWithoutWAL recovers from what the third node has synced to its segments so far.
+func (s *scenario) recoverWithoutWAL() {
+	source := s.third
 	directory := source.node.directory.GetIncarnationDirectory(source.node.directory.GetIncarnation())
 	s.cutPower(s.members...)
 	s.leader.fs, s.second.fs = memfs.New(2), memfs.New(2)

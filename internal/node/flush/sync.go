@@ -48,9 +48,14 @@ func (q *Flusher) SyncEverything(g *group.Group) {
 		q.WAL.AfterSync(func() { q.ScheduleFlush(g) })
 	}
 	f.needsSync, f.syncOffset, f.syncingBytes = true, g.GetState().NextOffset, g.GetAppliedBytes()
+	f.isSnapshotDue = false
 	q.syncCount++
 	q.FlushEverything(g)
 }
+
+// RequestNamedSnapshot starts one sync at the next tick, unless the named producers are saved. A backfill makes records
+// durable without a sync of the flush, and a recovery from them needs their producers.
+func (q *Flusher) RequestNamedSnapshot(g *group.Group) { getState(g).isSnapshotDue = true }
 
 // StartSyncs gives the free slots to the replicas that have waited longest.
 func (q *Flusher) StartSyncs() {

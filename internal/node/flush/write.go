@@ -66,6 +66,7 @@ type groupState struct {
 	// otherwise make later appends durable too.
 	snapshotVersion  replica.Version
 	isSavingSnapshot bool
+	isSnapshotDue    bool
 
 	cachedOffset, markOffset int64
 	markTime                 time.Duration
@@ -96,6 +97,7 @@ func (q *Flusher) TickFlush(g *group.Group) {
 	if g.GetRecentBytes() == 0 && f.snapshotVersion == g.GetNamedSnapshotVersion() {
 		f.syncTime = now
 	}
+	f.isSnapshotDue = f.isSnapshotDue && f.snapshotVersion != g.GetNamedSnapshotVersion()
 	isPinOld, maxCopyBytes := g.IsPinOld(), q.Limits.CopyBytes
 	if g.Config != nil && g.Config.Compact && g.Config.MaxCompactionLagMillis > 0 {
 		maxCopyBytes = 0 // a copy in a later WAL file could be retained beyond the deadline
@@ -109,7 +111,7 @@ func (q *Flusher) TickFlush(g *group.Group) {
 			g.DetachRecent()
 			g.SaveBase()
 		}
-	case isPinOld || now-f.syncTime > MaxUnsyncedAge:
+	case isPinOld || f.isSnapshotDue || now-f.syncTime > MaxUnsyncedAge:
 		q.SyncEverything(g)
 	}
 	q.countUnsyncedMemory(g)
