@@ -78,15 +78,6 @@ func TestRollingRestartFailsNoAppend(t *testing.T) {
 	}
 	t.Parallel()
 	c := startLoadedCluster(t, 6)
-	// The cluster is unhealthy while it promotes the two further voters, a moment after it was first healthy.
-	c.WaitUntil("the metadata group has five voters", func(ctx context.Context) error {
-		detail, err := c.GetClient().DescribeGroup(ctx, controller.MetadataGroupName)
-		if err == nil && len(detail.Voters) < 5 {
-			return fmt.Errorf("its voters are %v", detail.Voters)
-		}
-		return err
-	})
-	c.WaitUntilHealthy()
 	// The command creates a file named after its node, and waits until this test has restarted the node.
 	requests := t.TempDir()
 	template := c.NewCommand("cluster", "rolling-restart", "--force", "--state-file", filepath.Join(t.TempDir(), "state"),

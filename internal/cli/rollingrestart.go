@@ -22,7 +22,11 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/internal/retry"
 )
+
+// maxMoveDelay covers moves that copy little, such as the promotion of metadata voters after nodes have joined.
+const maxMoveDelay = 15 * time.Second
 
 // restartState is the progress of a rolling restart. It is saved before each change to the cluster that
 // must be undone or must not be repeated.
@@ -80,7 +84,7 @@ func (r *rollingRestart) run() error {
 	if r.shellCommand == "" && !r.isResume && !r.isAbort {
 		return errors.New("--exec is required: the shell command that restarts the node $PACELOG_NODE_ID")
 	}
-	status, err := r.client.GetStatus(r.ctx)
+	status, err := r.getInitialStatus()
 	if err != nil {
 		return err
 	}
@@ -131,6 +135,22 @@ func (r *rollingRestart) run() error {
 			describeError(err), r.state.DoneStepCount, formatCount(len(r.state.Steps), "step"))
 	}
 	return r.printMessage(r.state, "Restarted %s; this run took %s.", formatCount(len(r.state.ExecutedAt), "node"), formatSeconds(time.Since(start).Seconds()))
+}
+
+// getInitialStatus lets the moves of replicas finish for maxMoveDelay before a new run. While a move changes the
+// membership, no node of its group is safe to stop and the new voters are not ready.
+func (r *rollingRestart) getInitialStatus() (*api.Status, error) {
+	isNotReady := func(problem api.Problem) bool { return problem.Kind == api.ProblemNodeNotReady }
+	for deadline := time.Now().Add(maxMoveDelay); ; {
+		status, err := r.client.GetStatus(r.ctx)
+		if err != nil || r.isResume || r.isAbort || time.Now().After(deadline) ||
+			status.MovingGroupCount == 0 && !slices.ContainsFunc(status.Problems, isNotReady) {
+			return status, err
+		}
+		if !retry.Sleep(r.ctx, pollInterval) {
+			return nil, r.ctx.Err()
+		}
+	}
 }
 
 // prepareState loads the unfinished rolling restart, or plans a new one.

@@ -29,6 +29,8 @@ type fakeFleet struct {
 	nodes           []api.Node
 	isInMaintenance bool
 	drains          [][]ids.Node
+	// Each request for the status takes one of earlyStatuses. No node is safe to stop while any remain.
+	earlyStatuses []api.Status
 }
 
 func startFakeFleet(t *testing.T, maxStopCount int, racks ...string) *fakeFleet {
@@ -61,13 +63,17 @@ func (f *fakeFleet) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch path := strings.TrimPrefix(r.URL.Path, api.PathPrefix); path {
 	case "/cluster/status":
 		response = api.Status{IsHealthy: true, Cluster: 7, Nodes: f.nodes}
+		if len(f.earlyStatuses) > 0 {
+			f.earlyStatuses[0].Nodes = f.nodes
+			response, f.earlyStatuses = f.earlyStatuses[0], f.earlyStatuses[1:]
+		}
 	case "/cluster/config":
 		if r.Method == http.MethodPatch {
 			f.isInMaintenance = request.Set[controller.MaintenanceSetting] == "true"
 		}
 		response = api.Settings{Settings: []controller.ConfigValue{{Name: controller.MaintenanceSetting, Value: fmt.Sprint(f.isInMaintenance)}}}
 	case "/nodes/safe-to-stop":
-		response = api.SafeToStop{IsSafe: len(request.Nodes) <= f.maxStopCount, Reasons: []string{"events:0 would lose its majority"}}
+		response = api.SafeToStop{IsSafe: len(request.Nodes) <= f.maxStopCount && len(f.earlyStatuses) == 0, Reasons: []string{"events:0 would lose its majority"}}
 	case "/nodes/drain", "/nodes/undrain":
 		state := controller.NodeActive
 		if path == "/nodes/drain" {
@@ -121,6 +127,16 @@ func TestRollingRestartResumesWithoutRepeatingANode(t *testing.T) {
 		require.Equal(t, rack+"\n", string(content))
 	}
 	require.NoFileExists(t, filepath.Join(f.directory, "state"))
+}
+
+func TestRollingRestartWaitsForThePromotionOfVoters(t *testing.T) {
+	f := startFakeFleet(t, 1, "a", "b", "c")
+	f.earlyStatuses = []api.Status{
+		{IsHealthy: true, MovingGroupCount: 1},
+		{Problems: []api.Problem{{Kind: api.ProblemNodeNotReady, Message: "not every replica is a voter in step"}}},
+	}
+	exitCode, stderr := f.restart(t, "--force", "--exec", recordRestart)
+	require.Zero(t, exitCode, stderr)
 }
 
 func TestRollingRestartDetectsACommandThatRestartsNothing(t *testing.T) {

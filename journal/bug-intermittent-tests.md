@@ -1,0 +1,47 @@
+# Four tests that failed now and then
+
+**Found by** the models that [searched for flaky tests](flaky-tests.md). Each failure was reproduced again for this entry, on a host with a load average of 50 to 290.
+
+## `TestRollingRestartFailsNoAppend`: fixed in the command
+
+**Cause.** A cluster that is founded with three nodes promotes two more metadata voters about 1.5 s after they have joined. In 3 of 3 runs the status was healthy
+until then, and for 0.1 to 0.3 s afterwards it listed the two as not ready, or no node was safe to stop. Both answers are true of a joint membership.
+`rolling-restart` took one such answer as final, as it would have for an operator who had just added nodes.
+
+**Fix.** Before a new run, the command waits up to 15 s while replicas move or a node is not ready. The test's extra wait is removed.
+
+**Cost.** During a long rebalancing the command starts 15 s later, and can still meet a membership change.
+
+**Test.** `TestRollingRestartWaitsForThePromotionOfVoters`.
+
+## F07 and `TestAdminCommands`: the stall is a second fault
+
+A script sent SIGSTOP for 0.6 to 1 s, about every 2 s.
+
+| Stalled | `TestAdminCommands` | F07 |
+|---|---|---|
+| All processes at once, as on a suspended host | 0 of 15 runs failed | 0 of 5 |
+| One random process | 11 of 33 | 2 of 2 |
+
+A node excuses its own pause, so a stall of the host changes no leader. One node that is silent for longer than the peer timeout looks like a power loss.
+In F07 a link is already cut, so the leader either was that node or lost its majority. `TestAdminCommands` failed at six different assertions, with answers
+such as `not ready`, `did not answer` and `no leader answered`.
+
+Nothing is changed. A timeout above 1 s would delay every failover after a power loss, and retries would let the tests accept a needless election.
+
+## F03 on a slow disk: open
+
+**Cause.** If a node's fastest WAL write takes over 2 ms, compaction without a debt gets 256 KiB/s for as long as a backfill lasts, its pauses included. With 3 ms added to
+each sync, a copy of `TestF03SnapshotSpansSeveralCompactions` saw 2 compaction points, and the test requires 3.
+
+**Failed attempt.** Letting compaction use the pauses on any disk gave 33 points. But it takes latency that [a catch-up on slow disks](bug-catch-up-misses-latency-target.md)
+already lacks. These figures are from the scheduler's model of one node, with a disk of 20 MiB/s and 4 ms:
+
+| Pause between reads of 256 KiB | Backfill, MiB/s | Compaction, MiB/s | p99 of a WAL write, ms |
+|---|---|---|---|
+| 20 ms | 7.3, then 6.3 | 0.25, then 4.7 | 22, then 24 |
+| 200 ms | 1.2, then 1.1 | 0.25, then 11.4 | 20, then 28 |
+
+The rule stays, because a compaction that falls behind stops yielding anyway. Using the pauses only while commits are on time is untried.
+
+**Test.** `TestCompactionUsesASlowDiskThatABackfillLeavesIdle`, an expected failure.
