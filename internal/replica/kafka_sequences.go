@@ -121,6 +121,11 @@ func (r *Replica) checkKnownProducer(known *producer, p *Proposal, s *producerSe
 			return nil
 		}
 	}
+	if outcome != nil && s.isNamed() && (errors.Is(outcome.Err, ErrSequenceConflict) || errors.Is(outcome.Err, ErrSequenceTooOld)) && r.isLost(known.window[0]) {
+		if last, _ := r.findLastStoredAppend(known, known.epoch, known.window[0]); p.Named.IsAfter(last) {
+			return nil // the producer resumes after its last stored append
+		}
+	}
 	switch {
 	case outcome == nil && !p.IsResend && known.requiresResend(s, p):
 		return &Outcome{Err: ErrSequenceGap}

@@ -65,3 +65,24 @@ func TestRangeThatLeavesTheFullListMayBeLost(t *testing.T) {
 	require.False(t, r.isLost(rememberedAppend{offset: 2}))
 	require.True(t, r.MayBeLost(2))
 }
+
+func TestProducerResumesAfterItsLastStoredAppend(t *testing.T) {
+	h := newLeader(t)
+	appendReading := func(sequence int64, fingerprint uint64) {
+		h.start(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: &NamedProducer{Name: "truck", Sequence: sequence, Fingerprint: fingerprint}})
+		h.commit()
+	}
+	appendReading(1, 1)
+	for offset := int64(1); offset <= 3; offset++ {
+		appendReading(2, uint64(offset))
+		require.Equal(t, offset+1, h.state.NextOffset, "other content at a lost sequence is written")
+		appendReading(2, 9)
+		require.Equal(t, offset+1, h.state.NextOffset, "other content at a stored sequence is refused")
+		h.state.addLostRanges([]segment.Range{{Start: offset, End: offset + 1}})
+		last, lastOffset, err := h.FindProducer("truck", 0, 0)
+		require.NoError(t, err)
+		require.Equal(t, []int64{1, 0}, []int64{last.Sequence, lastOffset})
+		appendReading(1, 9)
+		require.Equal(t, offset+1, h.state.NextOffset)
+	}
+}

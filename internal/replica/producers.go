@@ -309,15 +309,17 @@ func (r *Replica) FindProducer(name string, owner uint64, groupCount int) (*Name
 // findLastStoredAppend returns last, an append of p in epoch, or the latest before it that no recovery has given up. If
 // p does not remember that one, the sequence is an upper bound and the offset is -1.
 func (r *Replica) findLastStoredAppend(p *producer, epoch int64, last rememberedAppend) (*NamedProducer, int64) {
-	for last.check != floorCheck && r.isLost(last) {
-		switch index := p.findSequence(last.sequence); {
-		case epoch == p.epoch && index >= 0 && index+1 < p.windowCount:
-			last = p.window[index+1]
-		case p.epoch == 0 && p.windowCount < windowLength && r.state.LastRecovery.Generation == 0:
-			return nil, -1 // the window has every append of p
-		default:
-			last = rememberedAppend{sequence: last.sequence - 1, check: floorCheck}
+	// A lost sequence that was written again is in the window twice.
+	for _, earlier := range p.window[:p.windowCount] {
+		if epoch == p.epoch && earlier.sequence < last.sequence && last.check != floorCheck && r.isLost(last) {
+			last = earlier
 		}
+	}
+	if last.check != floorCheck && r.isLost(last) {
+		if p.epoch == 0 && p.windowCount < windowLength && r.state.LastRecovery.Generation == 0 {
+			return nil, -1 // the window has every append of p
+		}
+		last = rememberedAppend{sequence: last.sequence - 1, check: floorCheck}
 	}
 	if last.sequence < 0 {
 		return nil, -1
