@@ -11,3 +11,6 @@
 **Cost:** More bytes reach the leader, and count against `retention.bytes`.
 
 **Test:** `TestProduceSendsUncompressedBatches`.
+
+**Regression.** Without compression, a backlog for one node made requests of up to 66 MB, which it refuses. A model that had not written the fix found that.
+Requests now have at most 16 MiB (`TestProduceSplitsABacklogIntoPermittedRequests`).

@@ -3,6 +3,7 @@ package test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -20,4 +21,19 @@ func TestProduceSendsUncompressedBatches(t *testing.T) {
 	fetches := c.NewKafkaClient(kgo.ConsumeTopics("events")).PollFetches(t.Context())
 	require.NoError(t, fetches.Err())
 	require.Equal(t, kgo.CodecNone, kgo.CompressionCodecType(fetches.Records()[0].Attrs.CompressionType()))
+}
+
+func TestProduceSplitsABacklogIntoPermittedRequests(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+	c.CreateTopic(api.CreateTopicRequest{Name: "events", GroupCount: 120})
+	consumer, result := c.NewKafkaClient(kgo.ConsumeTopics("events")), make(chan testcluster.Result, 1)
+	go func() { result <- c.Run(strings.Repeat(strings.Repeat("x", 999)+"\n", 120_000), "produce", "events") }()
+	require.NoError(t, consumer.PollFetches(t.Context()).Err())
+	consumer.Close()
+	c.Pause(1)
+	time.Sleep(2 * time.Second)
+	c.Resume(1)
+	produced := <-result
+	require.Zero(t, produced.ExitCode, produced.Stderr)
 }

@@ -20,10 +20,11 @@ import (
 )
 
 const (
-	maxProduceBufferBytes = 64 << 20
-	maxListedRangeCount   = 20
-	minClientBatchBytes   = 512 // the lowest limit that franz-go accepts
-	recordsFormat         = "records"
+	maxProduceBufferBytes  = 64 << 20
+	maxProduceRequestBytes = 16 << 20 // a node refuses a request above 32 MiB
+	maxListedRangeCount    = 20
+	minClientBatchBytes    = 512 // the lowest limit that franz-go accepts
+	recordsFormat          = "records"
 )
 
 type produceOptions struct {
@@ -156,6 +157,7 @@ func newProducer(ctx context.Context, connection *connectionFlags, topicName str
 		kgo.DefaultProduceTopic(topicName),
 		kgo.MaxBufferedBytes(maxProduceBufferBytes),
 		kgo.MaxBufferedRecords(100_000),
+		kgo.BrokerMaxWriteBytes(maxProduceRequestBytes),
 		kgo.ProducerBatchMaxBytes(int32(max(topic.maxBatchBytes, minClientBatchBytes))),
 		kgo.ProducerBatchCompression(kgo.NoCompression()), // The nodes compress better, but only uncompressed batches.
 		kgo.StopProducerOnDataLossDetected(),
