@@ -8,6 +8,8 @@
 
 **Fix.** A CSV password that is a spreadsheet's error or a null marker is an error. So is a row whose name has no digit, and whose password is a date or the number of users above it.
 
+The first list lacked masks, `0`, `FALSE` and Spanish errors, as another such model showed. It remains a list.
+
 **Cost.** Such a password must be given as JSON Lines.
 
 **Test.** `TestPlaceholdersAndFootersAreNoLogins`.

@@ -35,7 +35,9 @@ var (
 	leadingCountPattern = regexp.MustCompile(`^(\d+([.,' ]\d{3})*)( \D*)?$`)
 	datePattern         = regexp.MustCompile(`^(\d{4}-\d\d-\d\d|\d\d?[./]\d\d?[./]\d{4})([ T]\d\d?:\d\d.*)?$`)
 	// placeholderPattern matches what spreadsheets, databases and scripts write for a missing value.
-	placeholderPattern = regexp.MustCompile(`^(#\p{Lu}[\p{Lu}/0_ ]*[!?]?|Err:\d+|\\N|[-?]+|(?i:[(<]?(null|nil|none|nan|na|n/a|undefined|tbd)[)>]?))$`)
+	placeholderPattern = regexp.MustCompile(
+		`^(#[¡¿]?\p{Lu}[\p{Lu}/0_ ]*[!?]?|Err:\d+|\\N|0|[^\pL\pN]{1,3}|[#*•]+|System\.[\w.]+|` +
+			`(?i:[(<\[]?(null|nil|none|nan|na|n/a|undefined|tbd|true|false|#error)[)>\]]?))$`)
 )
 
 func isStandardHeader(row api.Login) bool {
