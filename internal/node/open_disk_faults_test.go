@@ -115,7 +115,7 @@ func TestUnreadableStoresOnAllNodesDiscardNoRecord(t *testing.T) {
 			}
 			s.runFor(5 * time.Second)
 			isFailing = true
-			for range 20 {
+			for range 60 {
 				for _, m := range s.members {
 					require.Error(t, s.readLocalOffset(m, 2))
 				}
