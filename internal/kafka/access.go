@@ -20,7 +20,7 @@ var (
 	errInternalTopic    = refuse(kerr.InvalidTopicException, controller.OffsetsTopic+" is written by the server only")
 )
 
-// resetIfDenialMayBeOutdated precedes every denial, which clients take for final. The majority behind a partition may
+// resetIfDenialMayBeOutdated precedes a denial, which clients take for final. The majority behind a partition may
 // have added the user or the right, so the client must ask another node. A connection with acks=0 is exempt: a reset would
 // discard its input uncounted.
 func (c *connection) resetIfDenialMayBeOutdated() {
@@ -29,12 +29,19 @@ func (c *connection) resetIfDenialMayBeOutdated() {
 	}
 }
 
+// resetIfUserMayHaveNewRights spares a user with any right, whose permitted requests would fail with each reset.
+func (c *connection) resetIfUserMayHaveNewRights() {
+	if !c.principal.IsAllowedAny(auth.Produce) && !c.principal.IsAllowedAny(auth.Consume) {
+		c.resetIfDenialMayBeOutdated()
+	}
+}
+
 // checkRight is called before a topic is looked up, so that a refusal does not reveal whether it exists.
 func (c *connection) checkRight(right auth.Right, topicName string) error {
 	if c.principal.IsAllowed(right, topicName) {
 		return nil
 	}
-	c.resetIfDenialMayBeOutdated()
+	c.resetIfUserMayHaveNewRights()
 	return refuse(kerr.TopicAuthorizationFailed, fmt.Sprintf("user %q lacks the %s right on this topic", c.principal.Name, right))
 }
 
@@ -42,7 +49,7 @@ func (c *connection) checkDescribeRight(topicName string) error {
 	if c.principal.CanDescribe(topicName) {
 		return nil
 	}
-	c.resetIfDenialMayBeOutdated()
+	c.resetIfUserMayHaveNewRights()
 	return refuse(kerr.TopicAuthorizationFailed, fmt.Sprintf("user %q has no right on this topic", c.principal.Name))
 }
 

@@ -31,7 +31,7 @@ func (c *call) checkConsumerGroup(groupID string) int16 {
 	if c.principal.IsAllowed(auth.Consume, groupID) {
 		return 0
 	}
-	c.resetIfDenialMayBeOutdated()
+	c.resetIfUserMayHaveNewRights()
 	return kerr.GroupAuthorizationFailed.Code
 }
 

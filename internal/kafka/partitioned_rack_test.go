@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"pacelog/internal/auth"
 	"pacelog/internal/controller"
 	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
@@ -98,6 +99,12 @@ func TestCutOffRackGivesNoFinalDenial(t *testing.T) {
 	requireCode(t, kerr.TopicAuthorizationFailed, exchange[*kmsg.MetadataResponse](h.connectAsUser(), newMetadata(12, "other")).Topics[0].ErrorCode)
 	h.createTopic("healthy", 1, nil) // its leader keeps the rack from refusing all connections
 	h.setPartition(true, time.Hour)
+	producer, unacknowledged := h.connectAsUser(), newProduce(11, testTopic, 0, buildBatch(10))
+	unacknowledged.Acks = 0
+	_, err := producer.Write(kafkatest.EncodeRequest(unacknowledged, 0)) // send would expect a response
+	require.NoError(t, err)
+	exchange[*kmsg.MetadataResponse](producer, newMetadata(12, "other"))
+	h.execute(controller.Command{RemoveACL: &controller.ACL{User: testUser, Right: auth.Produce, TopicPrefix: testTopic}})
 	for _, request := range []kmsg.Request{
 		newMetadata(12, "other"), newProduce(11, "other", 0, buildBatch(10)), &kmsg.FindCoordinatorRequest{CoordinatorKey: "group"},
 	} {
@@ -105,14 +112,28 @@ func TestCutOffRackGivesNoFinalDenial(t *testing.T) {
 		c.send(request)
 		c.requireClosed()
 	}
-	producer, unacknowledged := h.connectAsUser(), newProduce(11, testTopic, 0, buildBatch(10))
-	unacknowledged.Acks = 0
-	_, err := producer.Write(kafkatest.EncodeRequest(unacknowledged, 0)) // send would expect a response
-	require.NoError(t, err)
 	requireCode(t, kerr.TopicAuthorizationFailed, exchange[*kmsg.MetadataResponse](producer, newMetadata(12, "other")).Topics[0].ErrorCode)
 
 	c := h.connectTLS(h.userConfig)
 	exchange[*kmsg.SASLHandshakeResponse](c, &kmsg.SASLHandshakeRequest{Version: 1, Mechanism: "PLAIN"})
 	c.send(&kmsg.SASLAuthenticateRequest{Version: 2, SASLAuthBytes: []byte("\x00new-user\x00password")})
 	c.requireClosed()
+}
+
+func TestCutOffRackAnswersThePermittedTopicsOfARequest(t *testing.T) {
+	h := startSecureHarness(t, useRackNode)
+	h.createTopic("healthy", 1, nil)
+	h.execute(controller.Command{AddACL: &controller.ACL{User: testUser, Right: auth.Produce, TopicPrefix: "healthy"}})
+	h.setPartition(true, time.Hour)
+	topics := exchange[*kmsg.MetadataResponse](h.connectAsUser(), newMetadata(12, "healthy", "other")).Topics
+	requireCode(t, nil, topics[0].ErrorCode)
+}
+
+// The majority may have granted that right.
+func TestCutOffRackGivesNoFinalDenialOfAFurtherRight(t *testing.T) {
+	h := startSecureHarness(t, useRackNode)
+	h.createTopic("healthy", 1, nil)
+	h.setPartition(true, time.Hour)
+	topic := exchange[*kmsg.MetadataResponse](h.connectAsUser(), newMetadata(12, "other")).Topics[0]
+	expectedtest.RequireFailure(t, kerr.ErrorForCode(topic.ErrorCode), "TOPIC_AUTHORIZATION_FAILED")
 }

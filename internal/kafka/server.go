@@ -179,7 +179,12 @@ func (s *Server) superviseConnections() {
 		_, changed := s.node.WatchTopology()
 		if s.isIsolated() {
 			for _, c := range s.listConnections() {
-				c.abort(closeIsolated)
+				if c.socket.expectsNoResponse.Load() { // an abort would discard its input uncounted
+					c.socket.CloseWrite()
+					c.stopReading()
+				} else {
+					c.abort(closeIsolated)
+				}
 			}
 		}
 		select {
