@@ -254,6 +254,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A failure notice leaves a rack consumer with a wrong address](bug-failure-notice-wrong-address.md)
 - [A follower never reports an offset as out of range](bug-follower-offset-out-of-range.md)
 - [A node at its memory limit fails the proxy's check](bug-health-probe-refused-at-limit.md)
+- [An isolated leader discarded `acks=0` input uncounted](bug-isolation-discards-unacknowledged-input.md)
 - [kafka-go with a long wait rereads a compacted partition](bug-kafka-go-rewind.md)
 - [librdkafka stops after OffsetFetch reaches a former coordinator](bug-librdkafka-offset-fetch.md)
 - [Metadata delays its connection's appends (open)](bug-metadata-delays-appends.md)

@@ -18,3 +18,5 @@ offsets retriably until it has heard from every node.
 
 **Tests:** `TestOfflineTopicHasNoOffsetsWithoutConfirmedNames`, `TestTopicNamesAreUnconfirmedWhileANodeMayRunThePreviousRelease`,
 `TestNodeThatStartsBehindAPartitionTakesNoPeerForStopped`, `TestVoterThatLostACopiedCatalogConfirmsNoTopicNames`.
+
+**Limit.** A metadata leader of debff7f has cluster version 4 but reserves no name for the offsets groups, so the bug lasts until that node is upgraded. Another such model showed that.

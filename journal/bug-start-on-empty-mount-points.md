@@ -23,3 +23,6 @@ the new incarnation's answer as proof that the old replicas are gone, and nothin
 **Tests.** `TestMajorityResumesAfterAStartOnEmptyMountPoints`, `TestVolumeReturnsBehindABrokenLinkToItsWitness`,
 `TestSnapshotIsRefusedAfterAStartOnEmptyMountPoints`, `TestVolumeIsRefusedAfterARecoveryWithoutIt`.
 `TestVolumeReturnsAfterItsSuccessorHasJoinedAnotherGroup` is an expected failure.
+
+A model that had not written the fix showed that any data group with a leader also adds the new incarnation, within 100 ms. The fix therefore covers only
+clusters in which every group of those nodes loses its majority. Waiting for the catalog would delay a disk's replacement during an outage of the metadata group.
