@@ -7,10 +7,13 @@
 **Cause:** Its search reads the log backwards in ranges, through the I/O scheduler. Each read was a consumer's: it went past the end
 of its range, and started a read-ahead of offsets that the search had already seen. The next read then waited behind that one.
 
-**Fix:** A search reads segments only up to the end of its range. In the test it takes 904 ms instead of 1,213, which is about the
+**Fix:** A search reads segments only up to the end of its range. In the test it takes under 1 s instead of 1.2, which is about the
 time that the disk needs for the bytes between the batch and the producer's window.
 
 **Failed attempt:** Ending the read of one known batch at its first offset cut that batch. It then seemed lost, and the simulator saw its retry written again.
+
+**Regression:** A model that had not written the code, testing this fix, found the same duplicate by another path. A search that timed out left a read-ahead
+that ended inside a batch, and the next request claimed it. A search now leaves no read-ahead. `TestExpiredSearchLeavesNoCutBatchToOtherReads` shows it.
 
 **Cost:** None.
 

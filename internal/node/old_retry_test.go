@@ -3,6 +3,8 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -139,4 +141,29 @@ func TestRetryOfSeveralRecordsIsComparedWithItsWholeBatchInSegments(t *testing.T
 		c.runFor(2 * flush.MaxUnsyncedAge)
 	}
 	require.Equal(t, startOffset+3, c.findLeader().getGroup().GetState().NextOffset)
+}
+
+func TestExpiredSearchLeavesNoCutBatchToOtherReads(t *testing.T) {
+	const batchCount, recordCount = 40, 7
+	c := newScenarioWithMemory(t, 64<<20).connectProducer()
+	leader, values := c.findLeader(), slices.Repeat([]string{strings.Repeat("x", 3000)}, recordCount)
+	startOffset := leader.getGroup().GetState().NextOffset
+	for index := range uint32(batchCount) {
+		c.requireResult(nil, index*recordCount, values...)
+	}
+	c.runFor(2 * flush.MaxUnsyncedAge)
+	for err := replica.ErrSearchUnfinished; errors.Is(err, replica.ErrSearchUnfinished); {
+		retry := c.buildRequest(0, values...)
+		retry.Timeout = time.Nanosecond // allows one read
+		err = c.sendRequest(leader, retry)
+		for index := range int64(batchCount) {
+			offset := startOffset + index*recordCount
+			read := &ReadRequest{Consistency: Local, MaxBytes: 1, Groups: []GroupRead{{Group: testGroup, Offset: offset, MaxBytes: 1, Term: NoTerm}}}
+			c.awaitCall(func(done func(error)) {
+				read.Done = func() { done(read.Groups[0].Err) }
+				leader.node.Read(read)
+			})
+			require.Equal(t, recordCount, batch.Batch(read.Groups[0].Chunks[0]).GetRecordCount(), "offset %d", offset)
+		}
+	}
 }

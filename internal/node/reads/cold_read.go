@@ -144,11 +144,6 @@ func (r *pendingRead) reserveColdPart(g *group.Group, part *GroupRead, collected
 	return isReserved
 }
 
-// getColdRange returns what part may read from segments at startOffset, also ahead. It may be empty.
-func (r *pendingRead) getColdRange(part *GroupRead, startOffset int64) segment.Range {
-	return segment.Range{Start: startOffset, End: min(part.Position.LogEnd, cmp.Or(r.request.searchEnd, math.MaxInt64))}
-}
-
 type coldLimits struct {
 	clientBytes     int
 	readBytes       int  // of a new read
@@ -161,7 +156,8 @@ func (r *pendingRead) readColdPart(g *group.Group, part *GroupRead, limits coldL
 	s := r.service
 	read := s.findReadAhead(g, part)
 	if read == nil {
-		read = s.startColdRead(g, r.getColdRange(part, part.NextOffset), limits.readBytes)
+		endOffset := min(part.Position.LogEnd, cmp.Or(r.request.searchEnd, math.MaxInt64))
+		read = s.startColdRead(g, segment.Range{Start: part.NextOffset, End: endOffset}, limits.readBytes)
 	}
 	size := min(read.limitBytes, limits.clientBytes, s.estimateRawBytes(g, read.requested))
 	r.openCount++
@@ -191,10 +187,13 @@ func (r *pendingRead) readColdPart(g *group.Group, part *GroupRead, limits coldL
 		part.Chunks, part.NextOffset = read.chunks, read.nextOffset
 		r.hasEmptyRange = r.hasEmptyRange || read.bytes == 0
 		s.Counters.ReadBytes += int64(read.bytes)
+		if r.request.searchEnd != 0 {
+			return // another request could claim the read-ahead, and take a cut batch for the stored one
+		}
 		if rest != nil && s.hasReadAheadRoom(rest.limitBytes) {
 			s.addReadAhead(rest)
 		} else if limits.shouldReadAhead {
-			s.readAhead(g, r.getColdRange(part, read.nextOffset), limits.readBytes)
+			s.readAhead(g, segment.Range{Start: read.nextOffset, End: part.Position.LogEnd}, limits.readBytes)
 		}
 	}
 	if read.isDone {
