@@ -7,8 +7,9 @@
 
 **Fix.** Each request reserves its 128 KiB in the receiver's window, and each reply waits for the source's window, both ahead of the
 backfill streams. The receiver confirms a reply with a backfill receipt for stream 0, which earlier releases ignore. They send none, so
-their next request for that group counts as one. Without either, the bytes are released after 1 s, as those of a chunk are.
+their next request counts as one for that group, and for all other replies but the newest. Without either, the bytes are released after 1 s, as those of a chunk are.
 
-**Cost.** While a receiver runs an earlier release, the last reply of each transfer holds the source's window for that second.
+**Cost.** While a receiver runs an earlier release, its last replies hold the source's window for that second. At first the last reply of every group did,
+and a model that had not written the code measured a rebuild of 15 s instead of 1.
 
-**Tests.** `TestProducerFilesCountAgainstTheCatchUpCap`, `TestExternalRequestWaitsForTheCap`, `TestExternalRepliesToSeveralPeersShareTheCap`.
+**Tests.** `TestProducerFilesCountAgainstTheCatchUpCap`, `TestExternalRequestWaitsForTheCap`, `TestExternalRepliesToSeveralPeersShareTheCap`, `TestRequestConfirmsAllButTheNewestReplyToItsPeer`.

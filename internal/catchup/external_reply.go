@@ -33,8 +33,21 @@ func (e *Engine) SendExternalReceipt(source ids.Node, group ids.Group) {
 	e.sendMessage(source, message{kind: kindReceipt, group: group, stream: externalStream})
 }
 
-// ReleaseExternalReply acts as a receipt from peer.
+// ReleaseExternalReply acts as a receipt from peer, which asks for group. A peer has at most two requests at a time, and
+// replies arrive in order, so that also confirms all its other replies but the newest.
 func (e *Engine) ReleaseExternalReply(peer ids.Node, group ids.Group) {
+	remainingCount := 0
+	for _, reply := range e.sender.sentReplies {
+		if reply.peer == peer {
+			remainingCount++
+		}
+	}
+	e.sender.releaseExternalReplies(func(reply externalReply) bool {
+		if reply.peer == peer {
+			remainingCount--
+		}
+		return reply.peer == peer && remainingCount > 0
+	})
 	e.sender.releaseExternalReply(peer, group)
 }
 

@@ -53,3 +53,12 @@ func TestExternalRepliesToSeveralPeersShareTheCap(t *testing.T) {
 	require.False(t, engine.IsSending())
 	require.NoError(t, engine.CheckInvariants())
 }
+
+func TestRequestConfirmsAllButTheNewestReplyToItsPeer(t *testing.T) {
+	engine := NewEngine(looptest.NewScheduler().NewLoop(), nil, nil, nil, Options{})
+	for group := range ids.Group(6) {
+		engine.QueueExternalReply(ids.Node(group%2), group, make([]byte, 1<<group), engine.loop.Now(), func([]byte) {})
+	}
+	engine.ReleaseExternalReply(0, 9)
+	require.EqualValues(t, 1<<1+1<<3+1<<4+1<<5, engine.sender.window.usedBytes)
+}
