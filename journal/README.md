@@ -280,6 +280,7 @@ The README has [the open ones](../README.md#known-issues).
 - [An abandoned range stopped retention for a period](bug-abandoned-range-stops-retention.md)
 - [An estimate refused a group's appends for good](bug-appends-refused-by-estimate.md)
 - [One bad sector was never repaired, and could stop a node](bug-bad-sectors.md)
+- [A cancelled compaction ran when the compact policy returned](bug-cancelled-compaction-resumes.md)
 - [`topic compact` uses the previous retained size](bug-compact-by-previous-setting.md)
 - [Compaction by the previous settings after a change had succeeded](bug-compaction-by-previous-settings.md)
 - [Compaction postponed retention by age](bug-compaction-postpones-retention.md)
@@ -293,6 +294,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A full follower ignored a shorter retention](bug-full-follower-ignores-retention.md)
 - [A full leader kept a gap, and neither served it nor compacted](bug-full-leader-keeps-gap.md)
 - [A full node never learned of a topic's deletion](bug-full-node-misses-catalog.md)
+- [A hung read of a compaction was never noticed](bug-hung-compaction-read.md)
 - [One hung read blocked the reads of other topics](bug-hung-read.md)
 - [Large batches near the memory limit make the collector run continuously](bug-large-batches-cause-continuous-collection.md)
 - [Retention was late by almost a period after a burst](bug-late-retention-after-burst.md)
@@ -303,9 +305,11 @@ The README has [the open ones](../README.md#known-issues).
 - [An upgraded follower compacted after 0.3.0 had confirmed the delete policy](bug-queued-pass-in-mixed-cluster.md)
 - [A restarted leader confirms the delete policy before its followers' passes end](bug-restarted-leader-confirms-policy.md)
 - [Replicas without a quorum kept the disk busy](bug-rewrites-without-quorum.md)
+- [A slow clock shortened the wait for a purge](bug-slow-clock-purges-tombstone.md)
 - [A tombstone could be purged just after a late replica had served its key](bug-tombstone-purged-after-late-replica.md)
 - [A follower's log had no bound while commits needed it and it had a gap](bug-unbounded-follower-log.md)
 - [A leader that had not compacted yet deleted live keys by size](bug-uncompacted-leader-deletes-live-keys.md)
+- [An unwritable segment header stopped a group's purge, unreported](bug-unwritable-header-blocks-purge.md)
 - [The WAL could exceed its limit during a deferred flush](bug-wal-exceeds-limit-while-deferring.md)
 - [The limits allowed a WAL payload over 2 GiB](bug-wal-payload-limit.md)
 
@@ -377,7 +381,8 @@ The README has [the open ones](../README.md#known-issues).
 - [Fast producers of large batches took a node past its memory limit](bug-large-batches-exceed-memory.md)
 - [Appends waited 6 s after commits became 200 ms slower](bug-latency-rise-stalls-appends.md)
 - [Some memory is outside the budgets](bug-memory-outside-budgets.md)
-- [A preload of small records runs into timeouts (open)](bug-preload-timeouts.md)
+- [A preload of small records runs into timeouts](bug-preload-timeouts.md)
+- [Waiting Produce requests held their batches twice](bug-produce-frame-retained.md)
 - [A quiet group waits behind a busy one on its connection (open)](bug-quiet-group-on-shared-connection.md)
 - [A failed transfer was repeated every second](bug-repeated-failed-transfer.md)
 - [A resumed follower is in step by old messages](bug-resumed-follower-in-step.md)

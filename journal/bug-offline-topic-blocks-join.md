@@ -15,3 +15,5 @@ the others have more likely added partitions, and so does a producing connection
 hold majorities of both the metadata group and the topic, and are running.
 
 **Test:** `TestOfflineTopicIsListedWithLeaderlessPartitions`.
+
+**Limit.** Another such model showed that sarama and KafkaJS still fail. They do so at any leaderless partition, also while the metadata group is up.
