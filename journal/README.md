@@ -106,11 +106,13 @@ The README has [the open ones](../README.md#known-issues).
 - [A small group's backup kept erased values](bug-backup-keeps-erased-values.md)
 - [A backup of an unfinished restore lacked users and ACLs](bug-backup-of-unfinished-restore.md)
 - [A backup that retention outran replaced a complete one](bug-backup-outrun-by-retention.md)
+- [Fallback offsets were omitted when the coordinator had no room](bug-fallback-offsets-without-room.md)
 - [A repeated restore ignored other flags](bug-repeated-restore-ignores-flags.md)
 - [A setting of the offsets topic blocked a restore to one node](bug-restore-blocked-by-offsets-setting.md)
 - [A restore deleted live keys of a compacted topic with a size limit](bug-restore-deletes-live-keys.md)
 - [A restore was refused before finalization](bug-restore-refused-before-finalization.md)
 - [A restore exited with 0 while records were missing](bug-restore-succeeds-while-incomplete.md)
+- [A restore ended before a voter had synced its records](bug-restore-unsynced-voter.md)
 - [A restore could not finish after a node died](bug-restore-waits-for-dead-node.md)
 - [A restore with the delete policy waited for a compaction](bug-restore-waits-for-disabled-compaction.md)
 - [A restored consumer skipped records](bug-restored-consumer-skips-records.md)
@@ -118,6 +120,7 @@ The README has [the open ones](../README.md#known-issues).
 - [After a restore, an offline partition stops a consumer's other topics](bug-restored-offset-of-offline-partition.md)
 - [Offsets from an old backup expire at once](bug-restored-offsets-expire.md)
 - [Restored offsets were refused while release 0.3.0 led a group](bug-restored-offsets-in-mixed-cluster.md)
+- [Restored tombstones displaced live keys](bug-restored-tombstones-count.md)
 
 ### Recovery and copied disks
 
@@ -144,6 +147,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A snapshot of a sole voter led before its witnesses had connected](bug-snapshot-of-sole-voter.md)
 - [A restored snapshot voted before a distant witness had connected](bug-snapshot-outruns-distant-witness.md)
 - [Intact volumes need a recovery after one start without them](bug-start-on-empty-mount-points.md)
+- [A store that is displaced twice loses its later records](bug-store-displaced-twice.md)
 - [Two directories that moved at once never voted again](bug-two-moved-directories.md)
 - [A vote floor left a healthy majority without a leader](bug-vote-floor-blocks-majority.md)
 - [A restored snapshot elected a log that it knew to be shorter](bug-vote-floor-expires.md)
@@ -163,6 +167,7 @@ The README has [the open ones](../README.md#known-issues).
 - [`user import` made a login of a header row](bug-import-header-becomes-user.md)
 - [`user import` made logins of placeholders and footers](bug-import-placeholders.md)
 - [`user import` makes logins of headers with short labels](bug-import-short-password-labels.md)
+- [`user import` made user names of passwords](bug-import-swapped-columns.md)
 - [A recovery or restore undoes a revocation](bug-revocation-lost-in-recovery.md)
 - [Revoked credentials work on a node that starts without a metadata leader](bug-revoked-login-after-restart.md)
 - [A node behind a rejecting firewall admits a revoked user (open)](bug-revoked-login-behind-firewall.md)
@@ -175,16 +180,17 @@ The README has [the open ones](../README.md#known-issues).
 - [Cancelling a decommissioning ended an earlier drain](bug-cancel-drops-drain.md)
 - [Two rolling restarts stopped two racks](bug-concurrent-rolling-restarts.md)
 - [A damaged segment header was not counted](bug-damaged-header-uncounted.md)
-- [A power loss counted as a damaged header](bug-torn-slots-count-as-damage.md)
 - [An outdated consumer group looked current](bug-dashboard-outdated-detail.md)
 - [Catch-up progress ran backwards](bug-dashboard-progress.md)
 - [The tables stopped updating on a slow link](bug-dashboard-slow-link.md)
+- [A decommission that a lost range blocked gave no reason](bug-decommission-silent-on-lost-range.md)
 - [`node drain` printed "Drained" when no leader had answered](bug-drain-without-leader-report.md)
 - [`PacelogRecordsDropped` fired again without a drop](bug-dropped-records-alert-repeats.md)
 - [Records dropped by a node's stop fired no alert](bug-drops-at-stop-uncounted.md)
 - [A restarted peer accepted a duplicate node ID](bug-duplicate-node-id-forgotten.md)
 - [A new server with a member's ID replaced it](bug-duplicate-node-id.md)
 - [The latency alert was wrong for a target inside a bucket](bug-latency-alert-interpolation.md)
+- [The leadership alert missed the first changes of each reason](bug-leader-changes-undercounted.md)
 - [A survivor was listed as in step without a leader](bug-leaderless-group-in-step.md)
 - [`PacelogLeadershipUnstable` divided by zero](bug-leadership-alert-division.md)
 - [`/readyz` ignored a metadata learner that was behind](bug-learner-readiness.md)
@@ -199,10 +205,13 @@ The README has [the open ones](../README.md#known-issues).
 - [`safe-to-stop` counted a voter with a full disk](bug-safe-to-stop-full-disk.md)
 - [`safe-to-stop` missed topics](bug-safe-to-stop-outdated-catalog.md)
 - [A silent leader's groups had size 0](bug-silent-leader-size.md)
+- [The status hid two faults of a store](bug-silent-store-faults.md)
 - [`--groups 010` means 8, and `--replicas 1` asks no question](bug-topic-count-flags.md)
+- [A power loss counted as a damaged header](bug-torn-slots-count-as-damage.md)
 
 ### Producers and retries
 
+- [A recovery from freshly backfilled segments forgot named producers](bug-backfill-without-named-producers.md)
 - [A delayed copy of an abandoned batch is written again](bug-delayed-abandoned-batch.md)
 - [A refused batch makes Java write the previous one twice](bug-duplicate-after-final-error.md)
 - [A leader acknowledges a retry without a majority](bug-duplicate-without-majority.md)
@@ -217,6 +226,7 @@ The README has [the open ones](../README.md#known-issues).
 - [librdkafka ignores the leaders of a recreated topic](bug-librdkafka-cached-epochs.md)
 - [A producer's lookup named an append that a recovery had given up](bug-lookup-names-lost-append.md)
 - [An append lost before finalization is acknowledged after it](bug-lost-append-after-finalization.md)
+- [After a recovery, an old retry of a stored batch is reported as invalid](bug-old-retry-before-lost-sequences.md)
 - [Only the start of an old retry is compared](bug-old-retry-partial-match.md)
 - [aiokafka fails every record after a refusal and a leader change](bug-permanent-gap-after-leader-change.md)
 - [A producer hangs after one failed message](bug-permanent-sequence-gap.md)
@@ -362,6 +372,7 @@ The README has [the open ones](../README.md#known-issues).
 ### Test tools
 
 - [The audit's compression check fails on a busy host](bug-audit-compression-under-overload.md)
+- [Four tests that failed now and then](bug-intermittent-tests.md)
 - [A paused node still answered a test's request](bug-pause-returns-early.md)
 - [A planted bug with two edits in one file got only the second](bug-planted-bug-lost-an-edit.md)
 
