@@ -7,10 +7,19 @@
 **Cause.** The lost write might have held a leader of the skipped term, whose entry would have replaced the append.
 
 **Fix.** A leader's entry takes an index but no offsets, so the next batch's offset shows such a replacement. The salvage keeps
-the entries, and is repeated without them if the offsets disagree. If no batch follows, or a replacement of several entries has
-exactly as many offsets, an unacknowledged record can stay at a lost offset. No fix is possible: the intact writes are the same
-if the lost term had no leader, and dropping the entry then loses an acknowledged record.
+the entries, and is repeated without them if the offsets disagree.
 
-**Cost.** The WAL is read twice in the rare case.
+That could keep an unacknowledged record if no batch followed. A WAL record that starts with a leader's entry now also names
+the preceding term and its first index, and the salvage removes exactly the entries that contradict them.
 
-**Tests.** `TestSalvageKeepsAnEntryBeforeATermWithoutALeader`. `TestSalvageKeepsNoReplacedEntryAtTheLogEnd` is an expected failure.
+**Wrong guess.** That no fix was possible. The intact writes of the two histories were equal only because they lacked that term.
+
+**Rejected.** Dropping all uncommitted entries when the term differs: the earlier ones may be acknowledged.
+
+**Open.** A replaced record can still stay in a WAL of an earlier release, whose intact writes are the same if the lost term had no leader.
+It can also stay if the lost writes held several leaders, or in the metadata group, whose salvage cannot pass a missing entry.
+
+**Cost.** A few bytes per election, which earlier releases ignore. The WAL is read twice in the rare case.
+
+**Tests.** `TestSalvageKeepsAnEntryBeforeATermWithoutALeader`, `TestSalvageKeepsNoReplacedEntryAtTheLogEnd`.
+`TestSalvageOfAnOldWALKeepsNoReplacedEntryAtTheLogEnd` is an expected failure.

@@ -38,6 +38,9 @@ func (g *Group) saveEntries(isLazy bool) {
 	}
 	w.Buffer = slices.Grow(w.Buffer, storedBytes) // growing entry by entry would allocate five times as much
 	g.encodeSuffix(w, g.savedIndex, func(entry *Entry) { g.saveEntry(w, entry) })
+	if len(entries) > 0 && entries[0].Kind == EntryLeader {
+		g.encodePreviousTerm(w, g.savedIndex) // Replay ignores it
+	}
 	g.savedIndex, g.savedCommit = g.GetLastIndex(), g.commit
 	sequence := g.host.EndRecord(isLazy)
 	if !isLazy {

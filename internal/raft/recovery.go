@@ -3,6 +3,7 @@ package raft
 import (
 	"math"
 	"slices"
+	"sort"
 
 	"pacelog/internal/ids"
 	"pacelog/internal/wire"
@@ -80,6 +81,9 @@ func (g *Group) SalvageRecord(r *wire.Reader, canSkip bool) (hasSkipped bool, er
 	isElectionLost := len(entries) > 0 && g.mayLackElection(&entries[0])
 	if isElectionLost && g.assumption.isEnabled && entries[0].Kind == EntryLeader && previousIndex <= g.GetLastIndex() {
 		isElectionLost, g.assumption.terms = false, append(g.assumption.terms, entries[0].Term)
+		if canSkip {
+			g.discardReplacedEntries(&header, previousIndex)
+		}
 	}
 	if g.commit <= previousIndex && previousIndex <= g.GetLastIndex() && !isElectionLost {
 		g.hasUnverifiedEntries = false
@@ -95,6 +99,27 @@ func (g *Group) SalvageRecord(r *wire.Reader, canSkip bool) (hasSkipped bool, er
 	g.DiscardUncommitted()
 	g.tail, g.commit, g.hasUnverifiedEntries = tail{baseIndex: previousIndex, baseTerm: entries[0].Term}, previousIndex, false
 	return true, g.Replay(r)
+}
+
+// encodePreviousTerm writes the term at previousIndex, which precedes a leader's entry, and that term's first index.
+func (g *Group) encodePreviousTerm(w *wire.Writer, previousIndex uint64) {
+	term := g.GetTermAt(previousIndex)
+	w.PutUint(term)
+	w.PutUint(uint64(sort.Search(int(previousIndex), func(index int) bool { return g.GetTermAt(uint64(index)) >= term })))
+}
+
+// discardReplacedEntries removes the entries that contradict what encodePreviousTerm wrote. Release 0.3.0 wrote nothing.
+func (g *Group) discardReplacedEntries(r *wire.Reader, previousIndex uint64) {
+	if len(r.Buffer) == 0 {
+		return
+	}
+	term, firstIndex := r.GetUint(), r.GetUint()
+	for index := max(firstIndex, g.commit+1); r.Err == nil && index <= previousIndex; index++ {
+		if g.GetTermAt(index) != term {
+			g.truncateFrom(index)
+			return
+		}
+	}
 }
 
 // mayLackElection reports whether another term may have begun between this log and next.

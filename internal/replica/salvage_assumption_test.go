@@ -13,8 +13,23 @@ import (
 )
 
 // salvageBatchBeforeLostWrite salvages a batch at offset 0, a lost write, the leader's entry of term 3, and batches at
-// nextOffsets. With hasSecondLeader, the lost write has replaced the first batch.
+// nextOffsets. With hasSecondLeader, the lost write has replaced the first batch. The records are those of release 0.3.0.
 func salvageBatchBeforeLostWrite(t *testing.T, hasSecondLeader bool, nextOffsets ...int64) *Replica {
+	scenario := lostWriteScenario{batchCount: 1, isOldFormat: true, nextOffsets: nextOffsets}
+	if hasSecondLeader {
+		scenario.replacedCount = 1
+	}
+	return scenario.salvageReplica(t)
+}
+
+// lostWriteScenario has batchCount batches of term 1, of which the lost term 2 replaces the last replacedCount.
+type lostWriteScenario struct {
+	batchCount, replacedCount int64
+	isOldFormat               bool // no record has a previous term
+	nextOffsets               []int64
+}
+
+func (s lostWriteScenario) salvageReplica(t *testing.T) *Replica {
 	const leaderEntry = -1
 	h := &recordingHost{}
 	membership := &raft.Membership{NextID: 3, Members: []raft.Member{{ID: 1, Node: 1, IsVoter: true}, {ID: 2, Node: 2, IsVoter: true}}}
@@ -38,6 +53,9 @@ func salvageBatchBeforeLostWrite(t *testing.T, hasSecondLeader bool, nextOffsets
 			Commit: 1, Entries: []raft.Entry{entry},
 		})
 		follower.consensus.Flush()
+		if last := h.records[len(h.records)-1]; s.isOldFormat && offset == leaderEntry {
+			last.Buffer = last.Buffer[:len(last.Buffer)-2]
+		}
 		for _, record := range h.records {
 			if term != 2 { // the lost write
 				require.NoError(t, salvaged.SalvageRecord(&wire.Reader{Buffer: record.Buffer}, true))
@@ -45,14 +63,20 @@ func salvageBatchBeforeLostWrite(t *testing.T, hasSecondLeader bool, nextOffsets
 		}
 	}
 	receiveEntry(1, 1, leaderEntry)
-	receiveEntry(1, 2, 0)
-	if hasSecondLeader {
-		receiveEntry(2, 2, leaderEntry)
+	for offset := range s.batchCount {
+		receiveEntry(1, uint64(2+offset), offset)
+	}
+	keptCount := s.batchCount - s.replacedCount
+	if s.replacedCount > 0 {
+		receiveEntry(2, uint64(2+keptCount), leaderEntry)
+	}
+	for offset := keptCount; offset < s.batchCount-1; offset++ {
+		receiveEntry(2, uint64(3+offset), offset)
 	}
 	salvaged.NoteLostWrite()
-	receiveEntry(3, 3, leaderEntry)
-	for index, offset := range nextOffsets {
-		receiveEntry(3, uint64(4+index), offset)
+	receiveEntry(3, uint64(2+s.batchCount), leaderEntry)
+	for index, offset := range s.nextOffsets {
+		receiveEntry(3, uint64(3+s.batchCount)+uint64(index), offset)
 	}
 	return salvaged
 }
@@ -67,6 +91,15 @@ func TestSalvageKeepsAnEntryBeforeATermWithoutALeader(t *testing.T) {
 }
 
 func TestSalvageKeepsNoReplacedEntryAtTheLogEnd(t *testing.T) {
+	for replacedCount := range int64(3) {
+		salvaged := lostWriteScenario{batchCount: 3, replacedCount: replacedCount}.salvageReplica(t)
+		require.True(t, salvaged.CheckAssumedTerms())
+		salvaged.FinishSalvage()
+		require.Equal(t, []segment.Range{{End: 3 - replacedCount}}, salvaged.GetRecentRanges())
+	}
+}
+
+func TestSalvageOfAnOldWALKeepsNoReplacedEntryAtTheLogEnd(t *testing.T) {
 	var err error
 	if salvageBatchBeforeLostWrite(t, true).CheckAssumedTerms() {
 		err = errors.New("the replaced batch is kept")
