@@ -8,9 +8,15 @@ first, and accepted that user's appends.
 **Cause:** The copied catalog is only in memory, and a node whose peers are stopped trusts its stored one.
 
 **Fix:** The identity file keeps the copy's version. Without a metadata leader, an older catalog admits no login.
+A change to users or ACLs is confirmed only once that version is durable.
 
 **Cost and limits:** Such a node refuses all logins until a peer with that version runs, even if the copy changed no
-user. The version is written just after the copy takes effect, so that a failing disk delays no revocation. A power
-loss during that write loses it, as does a disk that refuses it. The disk is then the same as without the copy.
+user. The version is written just after the copy takes effect, so that a failing disk delays no revocation. While the
+write fails, the command reports that the node has not applied the change. The node's disk is then the same as if it had
+been down, so the known issue of a node that missed a revocation applies.
 
-**Test:** `TestRestartUndoesNoRevocationThatWasCopiedFromAPeer`. Expected failure: `TestRestartUndoesNoCopiedRevocationWhoseVersionWasNotStored`.
+**Failed attempt:** The first fix confirmed a revocation before that write, so a failing disk or a power loss undid a
+confirmed one. Withholding the whole reply until the write would also have failed the coordinators' check of topic names,
+which uses the same call.
+
+**Tests:** `TestRestartUndoesNoRevocationThatWasCopiedFromAPeer`, `TestRestartUndoesNoCopiedRevocationWhoseVersionWasNotStored`.

@@ -30,7 +30,7 @@ func (s *Service) awaitAccessChange(committed commandReply, done func(unconfirme
 	})
 }
 
-// awaitPublication waits until each of nodes has published required, or refuses the call: it is then unreachable by
+// awaitPublication waits until each of nodes has published required durably, or refuses the call: it is then unreachable by
 // any route, or runs release 0.3.0.
 func (s *Service) awaitPublication(required replica.Version, nodes []ids.Node, deadline time.Duration, done func(unconfirmedError)) {
 	var remaining []ids.Node
@@ -42,7 +42,7 @@ func (s *Service) awaitPublication(required replica.Version, nodes []ids.Node, d
 	for _, id := range nodes {
 		startCall(id, transport.Control, methodGetCatalogVersion, payload, propagationCallTimeout, func(result rpc.Result) {
 			var versions catalogVersions
-			if result.Err != nodeerr.ErrUnavailable && (json.Unmarshal(result.Payload, &versions) != nil || versions.Published.IsBefore(required)) {
+			if result.Err != nodeerr.ErrUnavailable && (json.Unmarshal(result.Payload, &versions) != nil || versions.Published.IsBefore(required) || versions.IsVolatile) {
 				remaining = append(remaining, id)
 			}
 			switch openCount--; {
