@@ -44,6 +44,28 @@ type Load struct {
 	// RoundTrip is the typical one to a peer without queueing, or 0 without live traffic.
 	RoundTrip  time.Duration
 	Redundancy Redundancy
+	Commits    CommitCounts
+}
+
+// CommitCounts classifies the appends that a node committed as their leader.
+type CommitCounts struct {
+	Total int
+	// Late commits took over nearTargetShare of the latency target. Missed ones, a subset, took over all of it.
+	Late, Missed int
+}
+
+// nearTargetShare leaves room for the variation of a p99 between windows.
+const nearTargetShare = 0.8
+
+// RecordCommit takes the latency of an append, including the client's round trip.
+func (c *CommitCounts) RecordCommit(latency, target time.Duration) {
+	c.Total++
+	if float64(latency) > nearTargetShare*float64(target) {
+		c.Late++
+	}
+	if latency > target {
+		c.Missed++
+	}
 }
 
 // BacklogThreshold is the Backlog up to which admission ignores it.

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"pacelog/internal/expectedtest"
 )
 
 type catchUpResult struct {
@@ -54,14 +52,14 @@ func measureCatchUp(t *testing.T, diskRate, loadPercent int64) (result catchUpRe
 
 func TestCatchUpOnSlowDisksKeepsTheLatencyTarget(t *testing.T) {
 	const latencyTarget = 50 * time.Millisecond
-	result := measureCatchUp(t, 10<<20, 20)
-	require.True(t, result.isInStep)
-	require.Less(t, result.baseP99, latencyTarget)
-	var err error
-	if result.catchUpP99 > latencyTarget {
-		err = fmt.Errorf("the catch-up raises the p99 from %v to %v", result.baseP99, result.catchUpP99)
+	for _, setup := range []struct{ diskRate, loadPercent int64 }{{10 << 20, 20}, {10 << 20, 30}, {8 << 20, 15}} {
+		t.Run(fmt.Sprintf("%d percent of %d MiB per second", setup.loadPercent, setup.diskRate>>20), func(t *testing.T) {
+			result := measureCatchUp(t, setup.diskRate, setup.loadPercent)
+			require.True(t, result.isInStep)
+			require.Less(t, result.baseP99, latencyTarget)
+			require.LessOrEqual(t, result.catchUpP99, latencyTarget)
+		})
 	}
-	expectedtest.RequireFailure(t, err, "raises the p99")
 }
 
 func TestCatchUpEndsBesideALoadThatNeedsMostOfTheDisks(t *testing.T) {

@@ -47,7 +47,7 @@ func (n *Node) tick() {
 	n.process.Load = load.Load{
 		Budget: load.DivideTarget(latencyTarget), LoopDelay: lateness, QueueDelay: n.appends.GetQueueDelay(),
 		Backlog: n.health.GetHealth().Pressure, RoundTrip: n.catchUp.GetBaseRoundTrip(),
-		Redundancy: n.backfill.GetRedundancy(),
+		Redundancy: n.backfill.GetRedundancy(), Commits: n.admission.TakeCommitCounts(),
 	}
 	n.admission.UpdateLimits()
 	n.scheduler.ObserveLoad(n.process.Load)

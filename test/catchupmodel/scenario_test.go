@@ -69,6 +69,12 @@ func setPeakLoad(s *scenario) {
 	s.liveBytesPerSecond, s.batchRecordCount, s.backlogBytes = 33e6, 8, 400e6
 }
 
+// setQuarterLoad makes live traffic, at a quarter of a disk of 28 MiB/s, the whole backlog.
+func setQuarterLoad(s *scenario) {
+	s.groupCount, s.retainBytes, s.liveBytesPerSecond, s.batchRecordCount = 96, 768<<10, 6e6, 1
+	s.backlogBytes, s.absence = 0, 35*time.Second
+}
+
 // newScenario applies options to the lab's default profile under kernel limits.
 func newScenario(options ...option) scenario {
 	s := scenario{
@@ -101,6 +107,7 @@ func listRows() []row {
 		{"queue-slow-random", newScenario(setSlowProfile, setSlowQueue)},
 		{"queue-slow-compressible", newScenario(setSlowProfile, setSlowQueue, setCompressible)},
 		{"queue-compacting", newScenario(setSlowProfile, setSlowQueue, setCompacting)},
+		{"queue-quarter-load", newScenario(setQueueDisk(28*mebibyte, 2*time.Millisecond), setQuarterLoad)},
 		{"operation-limit", newScenario(setThrottledDisk(100*mebibyte, 1000))},
 		{"disk-pauses", newScenario(setDiskPauses(20*time.Millisecond, 300*time.Millisecond))},
 		{"long-disk-pauses", newScenario(setDiskPauses(80*time.Millisecond, time.Second))},

@@ -19,6 +19,7 @@ type Controller struct {
 	window           window
 	uncommittedBytes int
 	processorTime    load.RateMeter // in nanoseconds
+	commits          load.CommitCounts
 }
 
 // Init must precede any other call.
@@ -41,3 +42,9 @@ var groupKey = attachment.Register[groupState](&group.Registry)
 func getState(g *group.Group) *groupState { return groupKey.Get(g.Attachments) }
 
 func (c *Controller) GetUncommittedBytes() int { return c.uncommittedBytes }
+
+// TakeCommitCounts returns the commits since its previous call.
+func (c *Controller) TakeCommitCounts() (counts load.CommitCounts) {
+	counts, c.commits = c.commits, load.CommitCounts{}
+	return counts
+}

@@ -4,6 +4,7 @@
 package deferral
 
 import (
+	"cmp"
 	"time"
 
 	"pacelog/internal/load"
@@ -16,6 +17,8 @@ import (
 
 const (
 	surveyInterval = 100 * time.Millisecond
+	// minBacklogDuration is how long a backlog of the flush must last to show a lack of bandwidth.
+	minBacklogDuration = 500 * time.Millisecond
 	// retryDelay follows a failure to retain or delete files, or to materialize references.
 	retryDelay = time.Second
 	// failureDelay follows an I/O error of a job.
@@ -32,6 +35,8 @@ type Manager struct {
 	policy     policy
 	resumeTime time.Duration // of the retention of files, after an error
 	survey     survey        // the latest
+
+	backlogStartTime time.Duration // 0 while the flush has no backlog
 
 	releasedFiles []int // sorted; some store or queued write may refer to them
 	unusedFiles   []int // wait for their deletion
@@ -75,10 +80,20 @@ func (m *Manager) GetStatus() Status {
 	}
 }
 
+// checkFlushBehind ignores a brief backlog that delays no append, as when many groups fill a block at the same time.
+func (m *Manager) checkFlushBehind() bool {
+	if m.Load.Backlog <= load.BacklogThreshold/2 {
+		m.backlogStartTime = 0
+		return false
+	}
+	m.backlogStartTime = cmp.Or(m.backlogStartTime, m.Now())
+	return m.Load.IsSaturated() || m.Now()-m.backlogStartTime >= minBacklogDuration
+}
+
 // ObserveWALWrite takes the duration of each successful write.
 func (m *Manager) ObserveWALWrite(duration time.Duration) {
 	threshold := m.Load.Budget.Disk
-	isFlushBehind := m.Load.Backlog > load.BacklogThreshold/2
+	isFlushBehind := m.checkFlushBehind()
 	hasBacklog := m.Load.IsSaturated() || isFlushBehind
 	if hasBacklog {
 		threshold /= 2 // admission and pacing keep the writes of a saturated disk short

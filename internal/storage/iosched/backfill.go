@@ -12,6 +12,8 @@ const (
 	backfillSyncDivisor = 4
 )
 
+func (c Class) isBackfill() bool { return c == BackfillRead || c == BackfillWrite }
+
 // NoteBackfill reports that a replica of a local group is being backfilled.
 func (s *Scheduler) NoteBackfill() { s.backfillEndTime = s.loop.Now() + backfillTimeout }
 

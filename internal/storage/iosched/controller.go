@@ -21,6 +21,7 @@ type controller struct {
 
 	rates   [directionCount]rateLimit
 	spacing walSpacing
+	duty    dutyCycle
 
 	stallCount int64
 }
@@ -38,6 +39,7 @@ func newController() controller {
 func (c *controller) observeLoad(current load.Load) {
 	c.budget, c.growthFactor = current.GetDiskBudget(), current.GetDiskFactor()
 	c.detector.budget = c.budget
+	c.duty.addCommits(current.Commits)
 }
 
 func (c *controller) getWindowBytes(of direction) int64 {

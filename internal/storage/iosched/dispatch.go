@@ -12,6 +12,7 @@ func (s *Scheduler) dispatchJobs() {
 	now := s.loop.Now()
 	// A stall ends the interval early, or the next slice of a throttle would stall as well.
 	if elapsed := now - s.intervalStart; elapsed >= controlInterval || (elapsed >= minInterval && s.longestWALWrite > s.controller.detector.getThreshold()) {
+		s.controller.duty.adjustLevel(elapsed, s.isBackfillRunning())
 		s.finishInterval(now)
 	}
 	for s.runningCount < maxRunningJobs {
@@ -46,6 +47,12 @@ func (s *Scheduler) selectClass(now time.Duration) (selected Class, startTime ti
 		}
 		// Weights protect neither queued appends nor backfill reads: compaction does not wait for the read limiter.
 		if class.isDeferrable() && (now < s.yieldEndTime || s.isDiskNeededByBackfill()) && queue.pressure < maxYieldingPressure {
+			continue
+		}
+		if class.isBackfill() && now < s.controller.duty.resumeTime && queue.pressure < maxYieldingPressure {
+			if s.controller.duty.resumeTime < startTime {
+				selected, startTime = class, s.controller.duty.resumeTime
+			}
 			continue
 		}
 		next := &nextByDirection[classProperties[class].direction]
@@ -130,7 +137,7 @@ func (s *Scheduler) scheduleWakeup(now, wakeupTime time.Duration) {
 
 func (s *Scheduler) startJob(now time.Duration, job Job) {
 	queue, limiter := &s.queues[job.Class], &s.limiters[classProperties[job.Class].direction]
-	if job.Class == BackfillRead || job.Class == BackfillWrite {
+	if job.Class.isBackfill() {
 		s.NoteBackfill()
 	}
 	estimate := getEstimatedCost(job)
@@ -148,6 +155,9 @@ func (s *Scheduler) startJob(now time.Duration, job Job) {
 		s.runningJobs = slices.DeleteFunc(s.runningJobs, func(other *runningJob) bool { return other == running })
 		if running.overdueTime == 0 {
 			s.releaseWindow(running)
+		}
+		if job.Class.isBackfill() && !s.controller.ambient.isDominant {
+			s.controller.duty.recordJob(running.startTime, s.loop.Now())
 		}
 		s.settleJob(job, usage)
 		job.Done()
