@@ -87,6 +87,9 @@ func (g *Group) becomeFollower(cause Cause) {
 func (g *Group) tickFollower(now time.Duration) {
 	f := &g.follower
 	if g.hasLiveLeader() {
+		if g.isHeartbeatOverdue() {
+			f.leaderLink.NeedsDelayProbe = true // Link.QueueDelay needs an outstanding request
+		}
 		f.isCommitStale = f.isCommitStale || f.leaderLink.IsDelayed
 		// Until a leader commits in its own term, its commit index may lack acknowledged entries.
 		if f.acknowledgedIndex > 0 && g.GetTermAt(g.commit) == g.GetTerm() && !g.isHeartbeatOverdue() && !f.isCommitStale {

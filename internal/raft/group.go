@@ -55,7 +55,7 @@ type Link struct {
 	IsFull bool
 	// TimeoutExtension is how much later than usual the peer's frames may be, because the processors are starved.
 	TimeoutExtension time.Duration
-	// QueueDelay is the round trip of messages that queue with the entries. It stops growing when none arrives.
+	// QueueDelay is the round trip of messages that queue with the entries. It stops growing when their lane is down.
 	QueueDelay time.Duration
 	// WriteDelay is the time that the node's disk and processor add to a durable reply. The local node's Link has it too.
 	WriteDelay time.Duration

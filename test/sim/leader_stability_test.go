@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -12,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/leadership"
+	"pacelog/internal/transport"
 	"pacelog/internal/raft"
 )
 
@@ -203,13 +202,48 @@ func TestLinkThatTakesSecondsPerFrameChangesNoLeader(t *testing.T) {
 	runScenario(t, 3, 3, func(s *scenario) {
 		groups := s.queueOnSlowLinks(16<<20, 40e3, 24_000)
 		s.scheduler.RunFor(30 * time.Second)
-		var err error
-		if slices.ContainsFunc(groups, func(id ids.Group) bool { return s.leader.getReplica(id).GetTerm() > 1 }) {
-			err = errors.New("a group elected again")
+		for _, id := range groups {
+			require.EqualValues(t, 1, s.leader.getReplica(id).GetTerm(), "group %d", id)
 		}
-		expectedtest.RequireFailure(t, err, "elected again")
 		for _, repaired := range s.servers {
 			repaired.uplink = uplink{}
 		}
 	})
+}
+
+// The followers lead no group that sends on the lane, so only their own probes can measure it.
+func TestOneBatchThatTakesSecondsChangesNoLeader(t *testing.T) {
+	runScenario(t, 3, 3, func(s *scenario) {
+		term := s.leader.getReplica(dataGroup).GetTerm()
+		for _, degraded := range s.servers {
+			degraded.uplink = uplink{bytesPerSecond: 12e3, hasDeepQueue: true}
+		}
+		s.runLoad(time.Second, time.Second, 0, 100_000, dataGroup)
+		s.scheduler.RunFor(30 * time.Second)
+		require.Equal(t, term, s.leader.getReplica(dataGroup).GetTerm())
+		for _, repaired := range s.servers {
+			repaired.uplink = uplink{}
+		}
+	})
+}
+
+func TestLeaderWhoseLiveLaneDeliversNothingIsReplaced(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasAppends bool
+		timeout    time.Duration
+	}{"idle": {false, 21 * time.Second}, "with appends": {true, 0}} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, 3, func(s *scenario) {
+				s.network.shouldDrop = func(path route, lane transport.Lane) bool {
+					return lane == transport.Live && (path.from == s.leader.config.ID || path.to == s.leader.config.ID)
+				}
+				if test.hasAppends {
+					s.runLoad(3*time.Second, 100*time.Millisecond, 0, 10, dataGroup)
+				}
+				s.scheduler.RunFor(test.timeout)
+				require.True(t, slices.ContainsFunc(s.followers, s.isLeader))
+				s.network.shouldDrop = nil
+			})
+		})
+	}
 }

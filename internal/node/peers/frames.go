@@ -81,6 +81,7 @@ func (t *Table) sendOutbox(p *Peer, lane transport.Lane) {
 		outbox.PutInt(int64(t.Loop.Now()))
 	}
 	if isSent := t.SendFrame(p.ID, lane, outbox.Buffer); lane == transport.Live {
+		p.isLiveLaneRefusing = !isSent
 		t.Events.HandleLiveFrameEnd(p, isSent)
 	}
 	outbox.Buffer = outbox.Buffer[:0]
@@ -220,7 +221,7 @@ func (t *Table) handleMessage(p *Peer, lane transport.Lane, r *wire.Reader) {
 		w.PutInt(sentTime)
 	case messagePong:
 		sendTime := time.Duration(r.GetInt())
-		if roundTrip := t.Loop.Now() - sendTime; roundTrip >= 0 && roundTrip < time.Minute {
+		if roundTrip := t.Loop.Now() - sendTime; roundTrip >= 0 && roundTrip < maxQueueDelay {
 			p.recordPong(sendTime, roundTrip)
 			t.CatchUp.ObserveRoundTrip(p.ID, roundTrip)
 			t.minRoundTrip = min(cmp.Or(t.minRoundTrip, roundTrip), roundTrip)

@@ -70,6 +70,8 @@ type Peer struct {
 	isHeartbeatDue     bool
 	lastPing           time.Duration
 	pingWaitStart      time.Duration // no ping sent since has been answered; 0 if none is outstanding
+	provenQueueDelay   time.Duration // the part of Link.QueueDelay that received frames confirm
+	isLiveLaneRefusing bool          // the transport did not accept the latest frame
 	nextDialRequest    [transport.LaneCount]time.Duration
 	overloadExtension  time.Duration
 	outboxes           [transport.LaneCount]wire.Writer

@@ -114,6 +114,7 @@ func (t *Table) tickPeer(p *Peer) {
 	}
 	p.Link.TimeoutExtension = max(t.Health.GetTimeoutExtension(), p.overloadExtension)
 	p.Link.WriteDelay = p.Health.Delay
+	p.updateQueueDelay(t.Now())
 	if p.LastHeard != 0 {
 		switch delay := t.Now() - p.getExpectedTime() - p.Link.TimeoutExtension; {
 		case delay > SilenceTimeout:
