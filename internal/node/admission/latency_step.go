@@ -19,9 +19,11 @@ type latencyStep struct {
 	fullTime, riseDeadline time.Duration
 }
 
+func (s *latencyStep) hasHadRoom(now time.Duration) bool { return now-s.fullTime > probePeriod }
+
 // recordFullWindow takes whether commits had paused before the window filled. A burst fills it without a pause.
 func (s *latencyStep) recordFullWindow(now time.Duration, haveCommitsPaused bool) {
-	if now-s.fullTime > probePeriod && haveCommitsPaused {
+	if s.hasHadRoom(now) && haveCommitsPaused {
 		s.riseDeadline = now + maxStepLatency
 	}
 	s.fullTime = now
@@ -29,7 +31,7 @@ func (s *latencyStep) recordFullWindow(now time.Duration, haveCommitsPaused bool
 
 func (s *latencyStep) recordCommit(now, latency time.Duration, isSuddenRise bool) {
 	switch {
-	case isSuddenRise && (now-s.fullTime > probePeriod || now < s.riseDeadline):
+	case isSuddenRise && (s.hasHadRoom(now) || now < s.riseDeadline):
 		s.latency, s.expiry = min(latency, maxStepLatency), now+stepLifetime
 	case now >= s.expiry:
 		s.latency = 0

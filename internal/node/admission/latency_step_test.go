@@ -38,9 +38,7 @@ func TestAppendsWaitNoLongerThanAnAddedLatency(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			m := newSteadyLoad()
 			disturb(m)
-			queueDelay := m.measureQueueDelay(20 * time.Second)
-			require.LessOrEqual(t, queueDelay, addedLatency)
-			expectedtest.RequireFailure(t, checkNoWait(queueDelay), "appends wait")
+			require.Zero(t, m.measureQueueDelay(20*time.Second))
 		})
 	}
 }

@@ -69,10 +69,21 @@ func (w *window) getLimit() int {
 	return w.getFixedBytes() + w.drain.getStartupBytes() + int(w.drain.getRate()*latency.Seconds())
 }
 
+// getPauseLimit lets a steady load that had room continue while no append commits. Only the next commit can show
+// whether the path has become longer or the disk slower.
+func (w *window) getPauseLimit(now time.Duration) int {
+	hadQueue := w.base.latest > w.base.getValue()+w.budget.Commit
+	if w.inflightBytes == 0 || hadQueue || !w.step.hasHadRoom(now) || !w.drain.isLoadSteady(now) {
+		return 0
+	}
+	pause := min(now-w.progressTime, overdueFactor*w.budget.Target) // a longer one makes the groups overdue
+	return w.getFixedBytes() + int(w.drain.getRate()*pause.Seconds())
+}
+
 // requestRoom implements Controller.RequestRoom.
 func (w *window) requestRoom(now time.Duration, size int) (hasRoom bool, retryDelay time.Duration) {
 	w.pacer.refillTokens(now, size)
-	if w.inflightBytes >= w.getLimit() || !w.base.allowsAppend(now, w.inflightBytes, size, w.baseBytes/4) {
+	if w.inflightBytes >= max(w.getLimit(), w.getPauseLimit(now)) || !w.base.allowsAppend(now, w.inflightBytes, size, w.baseBytes/4) {
 		w.step.recordFullWindow(now, now-w.progressTime >= w.budget.Commit)
 		return false, max(0, w.base.probeEnd-now)
 	}
