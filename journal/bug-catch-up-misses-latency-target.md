@@ -1,21 +1,33 @@
-# Catch-up on slow disks pushes the p99 past 50 ms (open)
+# Catch-up on slow disks pushed the p99 past 50 ms
 
 **Found by** the benchmarks, and by a model that had not written the code, testing catch-up on limited disks.
 
-**Symptom.** In virtual time, on disks of 10 MiB/s, the worst p99 of any 5 s was:
+**Symptom.** In virtual time, the worst p99 of any 5 s in ms, and the seconds until in step, rounded up to 5:
 
-| Appends, as a share of the disk | Node down | Catch-up | Without deferral | With at most 10 reads/s per source |
-|---|---|---|---|---|
-| 20% | 38 ms | 61 ms | 47 ms | 44 ms |
-| 30% | 46 ms | 76 ms | 61 ms | 50 ms |
+| Disk, MiB/s | Appends, as a share of it | Node down | Catch-up before | Now | Seconds before | Now |
+|---|---|---|---|---|---|---|
+| 8 | 15% | 41 | 73 | 43 | 5 | 10 |
+| 10 | 20% | 36 | 58 | 39 | 10 | 10 |
+| 10 | 30% | 43 | 70 | 42 | 10 | 25 |
+| 10 | 35% | 48 | 72 | 46 | 15 | 45 |
+| 14 | 30% | 32 | 51 | 37 | 10 | 10 |
 
-**Cause.** The disk controller allows background work a fixed delay per WAL write. It does not see commits, which wait for both remaining
-disks and may already be near the target.
+**Causes.** The disk controller allowed background work a fixed delay per WAL write. It did not see commits, which wait for both remaining
+disks and may already be near the target. The sources had also [deferred their flush without need](bug-needless-deferral.md), so they read
+2.2 bytes per byte sent, and up to 570 KB in one job.
 
-**Attempts.** One backfill job at a time gained 1 to 2 ms, and splitting operations at 64 KiB nothing. Spacing the sources' reads works, but allows only
-about 1.3 MB/s each. It would need the commit latency as its signal, and must not starve a catch-up where the host causes the delay.
-That was not built, because no quiet machine was available to check it.
+**Fix.** While over 1% of the commits that a node leads take more than 80% of the target, it pauses between backfill jobs, down to a duty cycle
+of one eighth. That floor ends a catch-up whatever delays the commits. There are no pauses if over 2% of the commits missed the target
+before the backfill, or if the WAL misses it without any background work.
 
-**Starvation.** In the same model, catch-up ended within 30 s at loads up to 55% of the disk. The benchmark that starved was not rerun.
+**Failed attempts.** One backfill job at a time gained 1 to 2 ms, and splitting operations at 64 KiB nothing. The pauses alone left 61 ms in the first row
+and 52 ms in the third: one read of references exceeded the target.
 
-**Tests.** `TestCatchUpOnSlowDisksKeepsTheLatencyTarget`, an expected failure, and `TestCatchUpEndsBesideALoadThatNeedsMostOfTheDisks`.
+**Cost.** Catch-up takes up to three times as long in the table. In `test/catchupmodel`, `queue-slow-random` went from 19 to 26 s, with a p99.9 of 49 ms
+instead of 56, and `queue-peak` from 5.4 to 7.7 s.
+
+**Limits.** A node that leads no group has no commits to measure. References from a deferral that was needed still read slowly. Processors take no time
+in these models, and the benchmarks on busy servers, like the one that starved, were not rerun.
+
+**Tests.** `TestCatchUpOnSlowDisksKeepsTheLatencyTarget`, `TestCatchUpEndsBesideALoadThatNeedsMostOfTheDisks`,
+`TestBackfillPausesAreBoundedAndEndWithTheLateCommits` and `TestBackfillDoesNotPauseForALoadThatMissedTheTargetBeforeIt`.

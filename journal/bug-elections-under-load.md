@@ -21,6 +21,12 @@ Keeping the extension for the whole overload did not stop the first (`TestPeerTi
 not silence. The transport closes a connection after 3 s without a frame, and counts a reconnection of over 100 ms as refused. Both timeouts now
 grow by 4 s under overload (`TestSlowReconnectionOfAnOverloadedPeerIsNoRefusal`). In one further run at that load, no leader changed.
 
+**Links that take seconds per frame.** The queueing delay grew only when a frame arrived, and only to 30 s, so at 40 kB/s every group elected again.
+It now also grows for up to 15 s between frames, unless the lane refuses frames, and to 5 minutes in all. A follower whose heartbeat is overdue sends
+a probe, because it may have nothing else in flight (`TestLinkThatTakesSecondsPerFrameChangesNoLeader`, `TestOneBatchThatTakesSecondsChangesNoLeader`).
+Growth between frames alone only postponed the elections to 35 s. Heartbeats on the control lane were rejected by reasoning: they would make a
+follower that receives no entries count as in step.
+
 **Checks.** The simulator and the audit now apply the one-minute rule to every change that no fault explains. Load and slow disks
 are no such fault (`TestLoadAndSlowDisksKeepTheOneMinuteRule`). Small frames no longer bypass the simulator's slow uplink.
 In runs that force transfers, "higher term" counts as forced: in 14 of 500 seeds the target lost its election.
@@ -31,5 +37,6 @@ In runs that force transfers, "higher term" counts as forced: in 14 of 500 seeds
 once with 2 MiB nodes, and a later attempt did not; the queue tests use 16 MiB. Requiring a pending sync for that verdict was undone: the WAL then outgrew its bound.
 
 **Cost.** An overloaded leader that loses power or its network is replaced up to 4 s later; a killed one is noticed at once. On slow disks,
-a failed election is repeated up to 8 s later. A link that takes over 4 s for one frame, usually at most 256 KiB, still changes leaders
-(`TestLinkThatTakesSecondsPerFrameChangesNoLeader`, an expected failure).
+a failed election is repeated up to 8 s later. If the live lane accepts frames and delivers none while the control lane works, an idle
+leader is replaced after 20 s instead of 5, and one with appends still within 3 s (`TestLeaderWhoseLiveLaneDeliversNothingIsReplaced`). A link that
+delivers no frame for 20 s counts as broken.

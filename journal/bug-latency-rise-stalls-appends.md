@@ -8,6 +8,9 @@ Until then the window and the rate lowered each other.
 **Fix.** A sudden rise under a steady load that had room becomes a provisional base, of at most 500 ms. Any faster commit lowers it, so a stall
 or a slower disk is corrected by the next probe. The longest wait fell from 6.1 s to 100 ms.
 
+The window still filled before the first late commit. While no append commits, a steady load that had room and no queue now continues at its rate
+for up to four times the latency target, so none waits. Without the condition on the queue, and with 500 ms, a slower disk had a p99 of 4.9 s.
+
 **Failed attempts.** Each took a queue for a longer path:
 
 | Condition for the rise | Result |
@@ -16,7 +19,8 @@ or a slower disk is corrected by the next probe. The longest wait fell from 6.1 
 | Commits paused before the window filled | The rise repeated itself, to a p99 of 2 s |
 | That, after 2 s without a full window | The start of a flood counted, and the test of erasure under overload missed its deadline. The rate must now be steady too |
 
-**Cost.** A disk that stalls and then stays slow has a longer queue until the next probe.
+**Cost.** A disk that stalls and then stays slow has a longer queue until the next probe. In the model, a load of 7.5 MB/s on a disk that
+falls to between 1 and 7 MB/s can have commits of seconds for over 10 s, both with and without the allowance for pauses.
 
 **Tests.** `TestAppendsWaitNoLongerThanAnAddedLatency`, `TestSuddenlySlowDiskKeepsNoLongQueue`, and `TestLatencyWithoutAQueueLimitsNoLoad` with its old 6 s.
 
@@ -24,8 +28,11 @@ or a slower disk is corrected by the next probe. The longest wait fell from 6.1 
 
 | Test | Bound | Now |
 |---|---|---|
-| `TestAppendsWaitNoLongerThanAnAddedLatency` | No wait | 96 to 100 ms |
 | `TestLoadFromIdleIsNotThrottled` | No wait | 6 ms |
 | `TestLargeBatchesGetTheCapacityOfAFastDisk` | 90% | 72% |
 | `TestBurstGetsFourFifthsOfTheDisk` | 80% | 73% |
 | `TestFetchesOfManyGroupsFindTheirReadAheadsInAnyOrder` | 2 of 40 wait | 7 to 9 |
+
+**Attempt for a load from idle.** Until the first commit, 300 MB/s on a fast disk looks like a flood on a slow one. A window of 1 MiB for any sudden load
+left a wait of 2 ms. One of 2 MiB left none, but raised the p99 of quiet producers to 117 ms in
+`TestQuietProducersKeepTheLatencyTargetBesideAFlood`. The wait of 6 ms is within the latency target and that is not, so the window stays.

@@ -11,8 +11,12 @@ ended only once the disk had shown 1.85 times the WAL's rate, which a steady loa
 
 **Fix.** Slow writes start a deferral only while appends queue or the flush is behind.
 
+**A second cause.** When 20 groups filled a block at the same time, the flush was behind for one interval, which started a deferral at 15% of the
+bandwidth. Unless appends queue, the backlog must now last for 500 ms. At 55% of a disk of 10 MiB/s, where the deferral is needed, the
+p99 of the load's first 5 s rose from 74 to 133 ms.
+
 **Rejected, by reasoning.** Ending a deferral whenever a peer needs backfill: at a load that needs the deferral, each attempt delays appends for seconds.
 
 **Cost.** A burst is written twice until appends have queued for the latency target.
 
-**Test.** `TestFlushIsNotDeferredAtAQuarterOfTheBandwidth`.
+**Tests.** `TestFlushIsNotDeferredAtAQuarterOfTheBandwidth` and `TestCatchUpOnSlowDisksKeepsTheLatencyTarget`.

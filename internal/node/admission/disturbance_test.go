@@ -24,7 +24,6 @@ func newOpenLoop(capacity, offeredRate float64, batchBytes int) *model {
 	return m
 }
 
-// Longer stalls and delays do make appends wait; see journal/changed-tests.md.
 func TestLatencyAloneThrottlesNoLoad(t *testing.T) {
 	for name, disturb := range map[string]func(*model){
 		"stalls in every slice": func(m *model) { m.periodicStall = 60 * ms },

@@ -28,7 +28,6 @@ func checkNoWait(queueDelay time.Duration) error {
 	return nil
 }
 
-// The window is full before the first late commit shows that the delay is no queue.
 func TestAppendsWaitNoLongerThanAnAddedLatency(t *testing.T) {
 	const addedLatency = 200 * ms
 	for name, disturb := range map[string]func(*model){
