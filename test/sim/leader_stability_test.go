@@ -13,8 +13,8 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/leadership"
-	"pacelog/internal/transport"
 	"pacelog/internal/raft"
+	"pacelog/internal/transport"
 )
 
 func TestStallOfAllDisksMovesNoLeader(t *testing.T) {
