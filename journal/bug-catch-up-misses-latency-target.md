@@ -24,7 +24,7 @@ before the backfill, or if the WAL misses it without any background work.
 and 52 ms in the third: one read of references exceeded the target.
 
 **Cost.** Catch-up takes up to three times as long in the table. In `test/catchupmodel`, `queue-slow-random` went from 19 to 26 s, with a p99.9 of 49 ms
-instead of 56, and `queue-peak` from 5.4 to 7.7 s.
+instead of 56, and `queue-peak` from 5.4 to 7.7 s. `queue-quarter-load` fell from 26 to 16 s, at a p99 of 24 ms.
 
 **Limits.** A node that leads no group has no commits to measure. References from a deferral that was needed still read slowly. Processors take no time
 in these models, and the benchmarks on busy servers, like the one that starved, were not rerun.
