@@ -1,20 +1,16 @@
-# After a restore, an offline partition stopped a consumer's other topics
+# After a restore, an offline partition stops a consumer's other topics
 
 **Found by** a model that had not written the code, testing the fixes for restored consumers. Release 0.3.0 did not have it.
 
 **Symptom.** A group had not committed a partition since the restore, and all replicas of that partition were down. A starting librdkafka consumer read nothing until they returned.
 
-**Cause.** A restored offset is [raised to the log start](bug-restored-consumer-without-commit.md), so OffsetFetch failed while that was unknown, at any time after the restore.
+**Cause.** A restored offset is [raised to the log start](bug-restored-consumer-without-commit.md), so OffsetFetch fails while that is unknown.
 
-**Fix.** The first fetch while the topic has a subscriber stores the raised offset, with the restore's end as its commit time (negated for a fallback offset).
-A consumer has then started from it, so it is served like any commit while the log start is unknown.
+**Open.** Only the offline replicas know an offset that is valid and skips nothing. Retention passes an offset at the log start with its next deletion,
+so any stored offset may be invalid, and the consumer would reset to the log end.
 
-**Rejected.** Storing the offsets when the restore ends. Retention passes an offset at the log start with its next deletion, so a consumer that first started
-during an outage would get an invalid offset, reset to the log end, and skip records.
+**Failed attempt.** The first fetch by a subscriber stored the raised offset, which was then served without a log start. A model that had not written
+that change showed a loss: a consumer stopped before its first commit, retention passed the offset, and its successor started while the partition's
+leader was paused. It skipped all 104 retained records. A fetch does not show that anything was consumed, so the change was undone.
 
-**Cost.** One write per restored offset, which delays that fetch by at most a second. The group's last commit time becomes the restore's end.
-
-**Open.** The fetch still waits if no subscriber has fetched that offset since the restore, or if it comes from a [wildcard](bug-fallback-offsets-without-room.md).
-Only the offline replicas know an offset that is valid and skips nothing.
-
-**Tests.** `TestResumedOffsetOfAnOfflinePartitionIsServed`, `TestResumedOffsetReplacesNoPendingCommit`. `TestRestoredOffsetOfAnOfflinePartitionIsServed` is an expected failure.
+**Tests.** `TestFetchedRestoredOffsetIsNotServedBelowAnUnknownLogStart`. `TestRestoredOffsetOfAnOfflinePartitionIsServed` is an expected failure.

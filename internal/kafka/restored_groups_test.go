@@ -1,10 +1,8 @@
 package kafka
 
 import (
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -135,63 +133,19 @@ func startHarnessWithOutage(t *testing.T) (h *harness, isOffline *atomic.Bool) {
 	return startHarness(t, func(n *fakeNode, config *Config) { config.Node = offlineLogStartNode{n, isOffline} }), isOffline
 }
 
-func TestResumedOffsetOfAnOfflinePartitionIsServed(t *testing.T) {
-	for _, isCommitted := range []bool{false, true} {
-		t.Run(fmt.Sprint("committed ", isCommitted), func(t *testing.T) {
-			h, isOffline := startHarnessWithOutage(t)
-			metadata := ""
-			if isCommitted {
-				metadata = strings.Repeat("m", 100) // not resident
-				old := h.newConsumer()
-				request := old.newCommit(1)
-				request.Topics[0].Partitions[0].Metadata = &metadata
-				h.node.clockError.Store(int64(time.Hour))
-				old.send(request)
-				requireCode(t, nil, old.finishCommit())
-			}
-			_, c := restoreConsumerGroup(h)
-			h.node.electLeader(1)
-			c.requireOffset(restoredLogStart) // by no member
-			isOffline.Store(true)
-			requireCode(t, kerr.CoordinatorLoadInProgress, c.fetchOffset().ErrorCode)
-
-			isOffline.Store(false)
-			c.formGroup()
-			c.requireOffset(restoredLogStart)
-			isOffline.Store(true)
-			c.requireOffset(restoredLogStart)
-			h.requireOffsetAfterSweep(c, restoredLogStart)
-			require.Equal(t, metadata, *c.fetchOffset().Metadata)
-
-			isOffline.Store(false)
-			h.node.logStart.Store(restoredLogStart + 1)
-			c.requireOffset(restoredLogStart + 1)
-		})
-	}
-}
-
-func TestResumedOffsetReplacesNoPendingCommit(t *testing.T) {
-	h := startHarness(t)
-	other, c := restoreConsumerGroup(h)
+func TestFetchedRestoredOffsetIsNotServedBelowAnUnknownLogStart(t *testing.T) {
+	h, isOffline := startHarnessWithOutage(t)
+	_, c := restoreConsumerGroup(h)
 	h.node.electLeader(1)
 	c.formGroup()
-	held := h.node.holdAppends()
-	c.send(c.newCommit(9))
-	var pending *node.AppendRequest
-	select {
-	case pending = <-held:
-	case <-time.After(testTimeout):
-		require.FailNow(t, "the coordinator wrote no record")
-	}
-	h.node.setAppendHandler(nil)
-	other.requireOffset(restoredLogStart)
-	h.node.Append(pending)
-	requireCode(t, nil, c.finishCommit())
-	c.requireOffset(9)
-	h.requireOffsetAfterSweep(c, 9)
+	c.requireOffset(restoredLogStart)
+	h.node.logStart.Store(restoredLogStart + 1)
+	isOffline.Store(true)
+	requireCode(t, kerr.CoordinatorLoadInProgress, c.fetchOffset().ErrorCode)
+	isOffline.Store(false)
+	c.requireOffset(restoredLogStart + 1)
 }
 
-// No consumer of the partition has started since the restore.
 func TestRestoredOffsetOfAnOfflinePartitionIsServed(t *testing.T) {
 	h, isOffline := startHarnessWithOutage(t)
 	isOffline.Store(true)

@@ -29,7 +29,7 @@ func (c *Coordinator) FetchOffsets(
 		code = s.loadMetadata(ctx, offsets)
 	}
 	if code == 0 {
-		code = s.raiseRestoredOffsets(ctx, groupID, offsets)
+		code = c.raiseRestoredOffsets(ctx, offsets)
 	}
 	if code != 0 {
 		return nil, code

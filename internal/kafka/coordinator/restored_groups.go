@@ -23,7 +23,7 @@ const fallbackRetention = 10 * time.Minute
 var wildcardFallbackKey = topicPartition{controller.OffsetsTopic, -1}
 
 // isFallback reports that no consumer committed the offset.
-func (o committedOffset) isFallback() bool { return o.commitMillis <= 0 }
+func (o committedOffset) isFallback() bool { return o.commitMillis == 0 }
 
 // findFallback returns a fallback offset if the partition is restored and has no committed offset.
 func (g *group) findFallback(catalog *controller.Catalog, key topicPartition) (fallback committedOffset, isNeeded bool) {
