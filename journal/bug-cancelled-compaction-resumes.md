@@ -10,13 +10,15 @@
 **Fix.** When the compact policy returns, the group's stored settings mark that point as cancelled. Until a higher one commits, passes end at an
 allowed point, which the leader raises by the current settings or for `topic compact` (`node/group/compaction_limit.go`). It does so with a settings
 entry of the same version. Earlier releases ignore that entry and the JSON field, so the fix needs no finalization. A restored group with the
-delete policy stores its settings for the same purpose.
+delete policy stores its settings for the same purpose. A restore discards the stored settings, but keeps both points (`EncodeRestoredSettings`),
+and waits for compaction only up to the allowed one.
 
 **Rejected.** Lowering the committed point: a replica may have reached it. No pass until a higher point commits: a group over its bound would
 refuse appends for good, and `max.compaction.lag.ms` would not hold.
 
 **Cost.** Below a cancelled point, `retention.bytes` counts no records, and tombstones stay until compaction has passed it. A replica or a leader
-of an earlier release still resumes the pass. So does the restore of a backup that was taken after the compact policy had returned.
+of an earlier release still resumes the pass.
 
 **Tests.** `TestCancelledCompactionDoesNotResumeWithTheCompactPolicy`, `TestCompactionLagsApplyBelowACancelledCompactionPoint`,
-`TestCompactPolicyThatOnlyTheCatalogHasResumesNoCancelledCompaction`, `TestCompactionPointWithoutStoredSettingsIsCancelledByTheDeletePolicy`.
+`TestCompactPolicyThatOnlyTheCatalogHasResumesNoCancelledCompaction`, `TestCompactionPointWithoutStoredSettingsIsCancelledByTheDeletePolicy`,
+`TestRestoreResumesNoCancelledCompaction`.

@@ -1294,6 +1294,10 @@ components:
       properties:
         acknowledged:
           $ref: '#/components/schemas/node.Traffic'
+        allowed_compaction_point:
+          oneOf:
+            - type: integer
+            - type: "null"
         bytes_per_second:
           type: number
         catch_up:

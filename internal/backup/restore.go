@@ -333,6 +333,9 @@ func (r *restoration) areVotersComplete(ctx context.Context, id ids.Group) (bool
 	end := r.manifest.Groups[id].Offsets.End
 	if r.needsCompaction[id] {
 		requiredPoint = min(leader.Position.CompactionPoint, end)
+		if leader.AllowedCompactionPoint != nil {
+			requiredPoint = min(requiredPoint, *leader.AllowedCompactionPoint)
+		}
 	}
 	for _, report := range voters {
 		if hasGaps(report) || report.Position.LogEnd < end || max(report.CompactedThrough, leader.Position.LogStart) < requiredPoint {

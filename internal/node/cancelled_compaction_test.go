@@ -6,7 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/controller"
+	"pacelog/internal/loop/looptest"
 	"pacelog/internal/replica"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs/memfs"
 	"pacelog/internal/version"
 )
 
@@ -87,4 +91,43 @@ func TestCompactionPointWithoutStoredSettingsIsCancelledByTheDeletePolicy(t *tes
 	s.runFor(5 * time.Second)
 	require.NoError(t, s.alterTopicSetting("cleanup.policy", "compact"))
 	s.requireLocalValuesAfterPasses("", "a", "a", "b", "b")
+}
+
+func TestRestoreResumesNoCancelledCompaction(t *testing.T) {
+	for _, policies := range [][2]string{{"compact", "compact"}, {"delete", "compact"}, {"compact", "delete"}} {
+		backupPolicy, restorePolicy := policies[0], policies[1]
+		source := newScenarioWithCancelledCompaction(t, version.NewestCluster)
+		require.NoError(t, source.alterTopicSetting("cleanup.policy", backupPolicy))
+		source.requireLocalValuesAfterPasses("", "a", "a", "b", "b")
+		leader := source.findLeader()
+		g, export := leader.getGroup(), leader.node.GetCatalog().BuildExport()
+		blocks, _, err := leader.node.stores.GetStore(g).ReadBlocks(segment.Range{End: 5}, 1<<20)
+		require.NoError(t, err)
+
+		s := &soleNode{t: t, scheduler: looptest.NewScheduler(), files: memfs.New(2)}
+		s.scheduler.RunFor(10 * time.Minute)
+		s.startProcess()
+		s.awaitCall(func(done func(error)) { s.InitCluster(time.Minute, done) })
+		s.runRestoreStep(controller.RestoreStep{Begin: &controller.BeginRestore{
+			Topics: export.Topics, NextGroup: export.NextGroup, ReplicaCount: 1,
+			SetConfig: map[string]string{"cleanup.policy": restorePolicy},
+		}})
+		s.awaitCall(func(done func(error)) {
+			s.GetSnapshots().RestoreReplica(testGroup, g.EncodeSnapshot(), 0, func(_ *RestoredReplica, err error) { done(err) })
+		})
+		s.awaitCall(func(done func(error)) { s.GetSnapshots().RestoreBlocks(testGroup, blocks, true, done) })
+		s.scheduler.RunFor(15 * time.Second)
+		s.runRestoreStep(controller.RestoreStep{Finish: &controller.FinishRestore{}})
+		s.awaitCall(func(done func(error)) {
+			alteration := &controller.AlterTopic{Name: "topic", SetConfig: map[string]string{"cleanup.policy": "compact"}}
+			s.Execute(controller.Command{AlterTopic: alteration}, time.Minute, done)
+		})
+		s.scheduler.RunFor(15 * time.Second)
+		require.Equal(t, []string{"", "a", "a", "b", "b"}, readValues(t, s.Node, Linearizable, s.awaitCall), "%v", policies)
+		require.Equal(t, new(int64(0)), s.status.BuildReplicaReport(s.groups.FindGroup(testGroup)).AllowedCompactionPoint)
+
+		s.awaitCall(func(done func(error)) { s.CompactGroup(testGroup, 0, done) })
+		s.scheduler.RunFor(15 * time.Second)
+		require.Equal(t, []string{"", "a", "b"}, readValues(t, s.Node, Linearizable, s.awaitCall), "%v", policies)
+	}
 }

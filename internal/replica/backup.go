@@ -16,10 +16,10 @@ func (r *Replica) EncodeSnapshot() []byte {
 
 // DecodeSnapshot returns an initial voter of the group that continues snapshot in another cluster, where its topic has
 // groupCount groups. All records are a gap. The result depends only on the arguments, so all initial voters are equal.
-// clusterVersion is that of the new cluster.
+// clusterVersion is that of the new cluster. keepSettings, unless nil, returns the data that remains of the settings.
 func DecodeSnapshot(
 	host Host, self raft.Member, initialMembership raft.Membership, groupCount int, snapshot []byte, minLogStart int64,
-	clusterVersion version.Cluster,
+	clusterVersion version.Cluster, keepSettings func(*State) string,
 ) (*Replica, error) {
 	r, encoded := newReplica(host), &wire.Reader{Buffer: snapshot}
 	var err error
@@ -28,8 +28,12 @@ func DecodeSnapshot(
 	}
 	r.evicted.DecodeUnwritten(encoded)
 	s := &r.state
+	var settings Settings
+	if keepSettings != nil {
+		settings.Data = keepSettings(s)
+	}
 	// Versions of the old catalog, and IDs of the old nodes, mean nothing here.
-	s.Settings, s.Placement, s.LeaderChanges, s.GroupCount.Generation = Settings{}, Placement{}, nil, 0
+	s.Settings, s.Placement, s.LeaderChanges, s.GroupCount.Generation = settings, Placement{}, nil, 0
 	if s.GroupCount.Number > int64(groupCount) { // a recovery of the old catalog has lost that count
 		s.GroupCount.Number = 0
 	}

@@ -17,7 +17,7 @@ func TestRestoreOfAVersion3BackupImpliesNoLoss(t *testing.T) {
 	source.commit()
 	for _, earlierRecovery := range []Recovery{{}, {Generation: 1, Offset: 1}} {
 		source.state.LastRecovery = earlierRecovery
-		restored, err := DecodeSnapshot(source, source.GetSelf(), *source.GetMembership(), 1, source.EncodeSnapshot(), 0, version.Cluster4)
+		restored, err := DecodeSnapshot(source, source.GetSelf(), *source.GetMembership(), 1, source.EncodeSnapshot(), 0, version.Cluster4, nil)
 		require.NoError(t, err)
 		var w wire.Writer
 		w.PutUint(uint64(version.Cluster4))

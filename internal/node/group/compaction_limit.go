@@ -88,9 +88,29 @@ func (g *Group) ProposeCompactionLimit(point int64) {
 // StoreMissingPolicy stores the catalog's settings in a restored group that has a compaction point but no compact
 // policy, which cancels that point.
 func (g *Group) StoreMissingPolicy(catalogVersion replica.Version) {
-	if state := g.GetState(); !g.Config.Compact && state.CompactionPoint > state.LogStart && g.CanPropose() && g.GetProposedSettings().Data == "" {
+	state, proposed := g.GetState(), g.GetProposedSettings()
+	if !g.Config.Compact && state.CompactionPoint > state.LogStart && g.CanPropose() && proposed.Version == (replica.Version{}) {
 		g.ProposeSettings(replica.Settings{Version: catalogVersion, Data: g.encodeSettings(&StoredSettings{DeletionSettings: g.settings.DeletionSettings})})
 	}
+}
+
+// EncodeRestoredSettings returns the stored settings of the group that a restore creates from state: only the limit
+// of a cancelled compaction, or nothing.
+func EncodeRestoredSettings(state *replica.State) string {
+	var stored StoredSettings
+	if json.Unmarshal([]byte(state.Settings.Data), &stored) != nil {
+		return "" // the group has stored no settings
+	}
+	limit := stored.CompactionLimit
+	if stored.cancelsAllPoints() {
+		limit = compactionLimit{CancelledPoint: state.CompactionPoint}
+	}
+	// The restore resets the purge point, and the backup may be less compacted than that.
+	limit.AllowedPoint, limit.HasResumed = max(limit.AllowedPoint, state.PurgePoint), false
+	if state.CompactionPoint > limit.CancelledPoint || state.CompactionPoint <= limit.AllowedPoint {
+		return ""
+	}
+	return fmt.Sprintf(`{"compaction_limit":{"cancelled_point":%d,"allowed_point":%d}}`, limit.CancelledPoint, limit.AllowedPoint)
 }
 
 func (g *Group) encodeSettings(stored *StoredSettings) string {

@@ -61,7 +61,8 @@ func (s *Service) createReplica(id ids.Group, snapshot []byte, logStart int64) e
 		return ErrNotInitialVoter
 	}
 	g, err := s.Groups.NewGroup(id, s.Random.Uint64(), func(host replica.Host) (*replica.Replica, error) {
-		return replica.DecodeSnapshot(host, self, *membership, len(catalog.Topics[placement.Topic].Groups), snapshot, logStart, catalog.ClusterVersion)
+		return replica.DecodeSnapshot(host, self, *membership, len(catalog.Topics[placement.Topic].Groups), snapshot, logStart,
+			catalog.ClusterVersion, group.EncodeRestoredSettings)
 	})
 	if err != nil {
 		return fmt.Errorf("decode the snapshot, which a newer release may have written: %w", err)

@@ -107,6 +107,9 @@ func (r *Reporter) BuildReplicaReport(g *group.Group) ReplicaReport {
 		HasProducerGap:     g.GetProducerStore().HasGaps(),
 	}
 	report.IsChanging = g.GetMembership().IsJoint() || g.GetCommittedMembership().IsJoint()
+	if allowedPoint := g.GetAllowedCompactionPoint(); allowedPoint < state.CompactionPoint {
+		report.AllowedCompactionPoint = &allowedPoint
+	}
 	wholeStart := max(state.LogStart, state.CompactionPoint)
 	if r.Stores.HasOpenStore(g) {
 		report.WholeHistoryTime = r.Stores.GetStore(g).EstimateAppendTime(wholeStart)

@@ -35,35 +35,36 @@ type MemberReport struct {
 
 // ReplicaReport describes one local replica.
 type ReplicaReport struct {
-	Group              ids.Group         `json:"group"`
-	Role               string            `json:"role"` // leader, candidate, follower or learner
-	Leader             ids.Node          `json:"leader"`
-	Position           group.Position    `json:"position"`
-	LastIndex          uint64            `json:"last_index"`
-	LastTerm           uint64            `json:"last_term"`
-	CommitIndex        uint64            `json:"commit_index"`
-	CommitOffset       int64             `json:"commit_offset"`
-	Digest             uint64            `json:"digest,string"` // of everything appended below CommitOffset
-	CompactedThrough   int64             `json:"compacted_through"`
-	PurgePoint         int64             `json:"purge_point"`
-	PurgedThrough      int64             `json:"purged_through"`
-	IsInStep           bool              `json:"is_in_step"`
-	Gaps               []segment.Range   `json:"gaps,omitempty"`
-	CatchUp            *catchup.Progress `json:"catch_up,omitempty"`
-	StoredBytes        int64             `json:"stored_bytes"`
-	RawBytes           int64             `json:"raw_bytes"`
-	UncompactedBytes   int64             `json:"uncompacted_bytes"`
-	WholeHistoryTime   int64             `json:"whole_history_time_ms"` // append time at the compaction point or log start
-	ProducerCount      int               `json:"producer_count"`
-	ProducerStoreBytes int64             `json:"producer_store_bytes"`
-	HasProducerGap     bool              `json:"has_producer_gap"`
-	BytesPerSecond     float64           `json:"bytes_per_second"`
-	RecordsPerSecond   float64           `json:"records_per_second"`
-	Acknowledged       stats.Traffic     `json:"acknowledged,omitzero"` // as leader, since the replica was opened
-	Members            []MemberReport    `json:"members,omitempty"`
-	IsChanging         bool              `json:"is_changing,omitempty"`    // the membership is joint
-	LeaderChanges      []LeaderChange    `json:"leader_changes,omitempty"` // the latest few, oldest first
-	HeldTransfer       string            `json:"held_transfer,omitempty"`  // why an unfit leader stays
+	Group                  ids.Group         `json:"group"`
+	Role                   string            `json:"role"` // leader, candidate, follower or learner
+	Leader                 ids.Node          `json:"leader"`
+	Position               group.Position    `json:"position"`
+	LastIndex              uint64            `json:"last_index"`
+	LastTerm               uint64            `json:"last_term"`
+	CommitIndex            uint64            `json:"commit_index"`
+	CommitOffset           int64             `json:"commit_offset"`
+	Digest                 uint64            `json:"digest,string"` // of everything appended below CommitOffset
+	CompactedThrough       int64             `json:"compacted_through"`
+	AllowedCompactionPoint *int64            `json:"allowed_compaction_point,omitempty"` // if a compaction beyond it was cancelled
+	PurgePoint             int64             `json:"purge_point"`
+	PurgedThrough          int64             `json:"purged_through"`
+	IsInStep               bool              `json:"is_in_step"`
+	Gaps                   []segment.Range   `json:"gaps,omitempty"`
+	CatchUp                *catchup.Progress `json:"catch_up,omitempty"`
+	StoredBytes            int64             `json:"stored_bytes"`
+	RawBytes               int64             `json:"raw_bytes"`
+	UncompactedBytes       int64             `json:"uncompacted_bytes"`
+	WholeHistoryTime       int64             `json:"whole_history_time_ms"` // append time at the compaction point or log start
+	ProducerCount          int               `json:"producer_count"`
+	ProducerStoreBytes     int64             `json:"producer_store_bytes"`
+	HasProducerGap         bool              `json:"has_producer_gap"`
+	BytesPerSecond         float64           `json:"bytes_per_second"`
+	RecordsPerSecond       float64           `json:"records_per_second"`
+	Acknowledged           stats.Traffic     `json:"acknowledged,omitzero"` // as leader, since the replica was opened
+	Members                []MemberReport    `json:"members,omitempty"`
+	IsChanging             bool              `json:"is_changing,omitempty"`    // the membership is joint
+	LeaderChanges          []LeaderChange    `json:"leader_changes,omitempty"` // the latest few, oldest first
+	HeldTransfer           string            `json:"held_transfer,omitempty"`  // why an unfit leader stays
 }
 
 // Report describes a node.
