@@ -12,4 +12,8 @@ long after `max.compaction.lag.ms`.
 **Cost.** The pass is not abandoned, because it could still install its output. Until the read returns or the node restarts, that replica keeps its
 replaced values and one of the node's two compaction slots. A write of those classes that stalls as long is reported too.
 
-**Test.** `TestHungReadOfACompactionIsADiskProblem`.
+**Still open.** No fix was built. A slot bounds the memory of a pass, which a hung one keeps, so releasing it would exceed the memory limit.
+Backfill could replace the file, as for a consumer's hung read, but the node does not track which file a step reads.
+
+**Tests.** `TestHungReadOfACompactionIsADiskProblem`. `TestHungCompactionReleasesItsSlot` and
+`TestReplicaWithAHungCompactionRemovesReplacedValues` are expected failures.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"strings"
 	"syscall"
 	"testing"
@@ -8,10 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/storage/vfs/memfs"
 )
 
-func TestHungReadOfACompactionIsADiskProblem(t *testing.T) {
+// newScenarioWithHungCompaction returns 30 s after a read of the third node's pass has begun to hang for two minutes.
+func newScenarioWithHungCompaction(t *testing.T) *scenario {
 	s, isHanging, doneDelay := newScenarioWithFullSegments(t), false, time.Duration(0)
 	hungPath := s.third.listFullSegments()[0]
 	s.restartWithReadHook(s.third, func(name string, _, _ int64) error {
@@ -26,8 +29,40 @@ func TestHungReadOfACompactionIsADiskProblem(t *testing.T) {
 	}
 	s.runFor(3 * time.Second)
 	isHanging = true
+	s.appendKeys("replaced", "replaced")
 	s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })
 	s.runFor(30 * time.Second)
+	return s
+}
+
+func TestHungCompactionReleasesItsSlot(t *testing.T) {
+	s := newScenarioWithHungCompaction(t)
+	s.runFor(time.Minute)
+	usedSlotCount := accessField[int](&s.third.node.compactor, "compactionCount")
+	var err error
+	if *usedSlotCount > 0 {
+		err = errors.New("the hung pass still has its slot")
+	}
+	expectedtest.RequireFailure(t, err, "still has its slot")
+	s.runFor(time.Minute)
+	require.Zero(t, *usedSlotCount)
+}
+
+func TestReplicaWithAHungCompactionRemovesReplacedValues(t *testing.T) {
+	s := newScenarioWithHungCompaction(t)
+	s.runFor(time.Minute)
+	expected := readValues(t, s.leader.node, Linearizable, s.awaitCall)
+	var err error
+	if actual := readValues(t, s.third.node, Local, s.awaitCall); len(actual) > len(expected) {
+		err = errors.New("the replica still serves replaced values")
+	}
+	expectedtest.RequireFailure(t, err, "still serves replaced values")
+	s.runFor(time.Minute)
+	require.Equal(t, expected, readValues(t, s.third.node, Local, s.awaitCall))
+}
+
+func TestHungReadOfACompactionIsADiskProblem(t *testing.T) {
+	s := newScenarioWithHungCompaction(t)
 	require.Contains(t, s.third.node.health.GetDiskProblem(), "a read has stalled")
 	s.runFor(2 * time.Minute)
 	require.Empty(t, s.third.node.health.GetDiskProblem())
