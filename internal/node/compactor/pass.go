@@ -38,6 +38,7 @@ func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 	}
 	c.updateCompactionTarget(g)
 	c.reportWriteError(g)
+	c.advanceReplacement(g)
 	if state.sampling.sampler == nil {
 		c.openSampler(g)
 		return
@@ -89,7 +90,7 @@ func (c *Runner) getCompactionTarget(g *group.Group) compaction.Target {
 	if g.HasGapBelow(target.CompactionPoint) {
 		prefix := target
 		prefix.CompactionPoint = g.GetGaps()[0].Start
-		if compaction.IsNeeded(g.GetCoverage(), prefix) && c.Disk.IsFull() {
+		if compaction.IsNeeded(g.GetCoverage(), prefix) && c.Disk.IsFull() && !getState(g).replacement.isProgressing() {
 			return prefix
 		}
 	}
