@@ -9,6 +9,9 @@
 **Fix.** An unforced transfer also gets the target's round trip, up to a second. After a failure the leader treats the target as quarantined,
 for 1 to 16 minutes. A drain or removal, which must still move the group, retries after 2 s, doubling to a minute.
 
-**Cost.** One transfer can hold appends for 1.5 s.
+That let the transfer succeed in about half of the runs on real processes, and the distant leader then delayed every append of its group for a minute.
+Balancing now skips a follower whose round trip exceeds 250 ms.
+
+**Cost.** One transfer can hold appends for 1.5 s. Leaders are not balanced across links of over 250 ms.
 
 **Tests.** `TestTransfersToADistantFollowerDoNotRepeat`, `TestFailedTransfersBackOff`.

@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"slices"
 	"time"
 
 	"pacelog/internal/ids"
@@ -47,7 +48,8 @@ func (p *Planner) planBalance(r *round) []Decision {
 			// The move must leave the peer with less than this node, or it would be undone.
 			// A peer whose groups are busier than this node's gets quiet ones, which evens count and traffic together.
 			isTooHot := group.BytesPerSecond > r.getWeight(0, 1) && health.BytesPerSecond > r.getWeight(0, health.LeaderCount)
-			return group.MayMove && r.Now >= state.nextMoveTime && !isTooHot && r.getLoad(health)+weight <= load-weight
+			return group.MayMove && r.Now >= state.nextMoveTime && !isTooHot && r.getLoad(health)+weight <= load-weight &&
+				!slices.Contains(group.DistantInStep, node)
 		})
 		if target != ids.NoNode {
 			decisions = append(decisions, r.assignGroup(group, target, ReasonBalance, "leader: "+r.Self.String()))

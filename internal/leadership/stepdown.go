@@ -64,6 +64,8 @@ type Group struct {
 	HasOtherMajority bool
 	// FullInStep is the part of InStep whose disk is full. Such a leader refuses appends, but serves reads and compacts.
 	FullInStep []ids.Node
+	// DistantInStep is the part of InStep whose round trip would delay each of its commits as a leader.
+	DistantInStep []ids.Node
 	// FasterLeaders are the voters that are shown to commit much sooner without this node; see LinkProber.
 	FasterLeaders []ids.Node
 	// IsStalled means that entries have waited for StallTimeout without any commit.

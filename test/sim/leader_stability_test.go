@@ -111,9 +111,11 @@ func TestTransfersToADistantFollowerDoNotRepeat(t *testing.T) {
 				}
 			}
 		}
-		require.Positive(t, heldTime, "balancing selects the distant follower")
-		require.Less(t, heldTime, 4*time.Second)
+		require.Zero(t, heldTime)
+		isLeader := func(id ids.Group) bool { return distant.getReplica(id).GetRole() == raft.Leader }
+		require.False(t, slices.ContainsFunc(groups, isLeader))
 		distant.extraNetworkDelay = 0
+		s.waitUntil("balancing to the follower once it is near", 2*time.Minute, func() bool { return slices.ContainsFunc(groups, isLeader) })
 	})
 }
 

@@ -35,6 +35,9 @@ func (s *Supervisor) hasOtherMajority(g *group.Group) bool {
 	})
 }
 
+// maxBalanceRoundTrip is above the round trip between continents.
+const maxBalanceRoundTrip = 250 * time.Millisecond
+
 func (s *Supervisor) describeLeadership(g *group.Group) leadership.Group {
 	state := getState(g)
 	described := leadership.Group{
@@ -57,6 +60,10 @@ func (s *Supervisor) describeLeadership(g *group.Group) leadership.Group {
 	for _, node := range described.InStep {
 		if g.GetLink(node).IsDiskFull {
 			described.FullInStep = append(described.FullInStep, node)
+		}
+		if link := g.GetLink(node); link.QueueDelay > maxBalanceRoundTrip {
+			link.NeedsDelayProbe = true // an idle link keeps its last sample
+			described.DistantInStep = append(described.DistantInStep, node)
 		}
 	}
 	return described
