@@ -238,6 +238,7 @@ The README has [the open ones](../README.md#known-issues).
 - [An old retry of a removed batch is reported as an invalid record](bug-removed-retry-reported-invalid.md)
 - [A refused retry of a lost batch can duplicate the next one](bug-renumbering-after-lost-append.md)
 - [A new HTTP append was refused as too old after a topic grew](bug-reordered-append-refused-after-growth.md)
+- [The resend of a lost append crashed each leader in turn](bug-resend-after-growth-crashes.md)
 - [librdkafka's resend in a new epoch is stored twice](bug-resend-in-new-epoch.md)
 - [A forgotten producer's retry is written twice](bug-retry-after-expiry.md)
 - [A recent HTTP retry got 409 after its key returned to a partition](bug-retry-after-key-returns.md)

@@ -99,16 +99,16 @@ func (r *Replica) ResolvePreviousAppend(next *NamedProducer, owner uint64) (prev
 		return previous, true, ErrProducerOwner
 	}
 	last := &NamedProducer{Name: next.Name, Epoch: p.beforeGroupCount.epoch, Sequence: p.beforeGroupCount.sequence}
-	if next.IsAfter(last) {
-		previous.Last, previous.Offset = r.findLastStoredAppend(p, last.Epoch, rememberedAppend{sequence: last.Sequence, offset: p.beforeGroupCount.offset})
+	previous.Last, previous.Offset = r.findLastStoredAppend(p, last.Epoch, rememberedAppend{sequence: last.Sequence, offset: p.beforeGroupCount.offset})
+	retry, outcome := r.FindNamedRetry(next, owner), p.checkSequence(&incoming)
+	// After a loss, the producer may have written an earlier sequence again, so its state can be before last.
+	if next.IsAfter(last) || outcome == nil || next.IsAfter(previous.Last) && (retry == nil || !retry.IsDuplicate) {
 		return previous, true, nil
 	}
-	// The producer's state is at or after last, so it has an outcome for next.
-	outcome := p.checkSequence(&incoming)
 	if errors.Is(outcome.Err, ErrSequenceTooOld) && p.beforeGroupCount.earlier.excludesAppend(next) {
 		return PreviousAppend{Last: last, Offset: p.beforeGroupCount.offset}, true, nil // Only other keys have overtaken next.
 	}
-	outcome = cmp.Or(r.FindNamedRetry(next, owner), outcome)
+	outcome = cmp.Or(retry, outcome)
 	return PreviousAppend{Last: last, Offset: outcome.BaseOffset, IsDuplicate: outcome.IsDuplicate}, true, outcome.Err
 }
 

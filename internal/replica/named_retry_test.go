@@ -20,8 +20,34 @@ func TestPreviousPartitionAcknowledgesNoLostAppend(t *testing.T) {
 	require.True(t, previous.IsDuplicate)
 
 	h.state.addLostRanges([]segment.Range{{Start: 0, End: 1}})
-	_, _, err = h.ResolvePreviousAppend(retry, 0)
-	require.ErrorIs(t, err, ErrAppendLost)
+	previous, _, err = h.ResolvePreviousAppend(retry, 0)
+	require.NoError(t, err)
+	require.False(t, previous.IsDuplicate)
+	require.Nil(t, previous.Last)
+}
+
+func TestLostAppendsAreResentInOrderAfterAGrowth(t *testing.T) {
+	h := newLeader(t)
+	appendReading := func(sequence int64) {
+		h.start(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: &NamedProducer{Name: "truck", Sequence: sequence}})
+		h.commit()
+	}
+	isDuplicate := func(sequence int64) bool {
+		previous, _, err := h.ResolvePreviousAppend(&NamedProducer{Name: "truck", Sequence: sequence, GroupCount: 3}, 0)
+		require.NoError(t, err)
+		return previous.IsDuplicate
+	}
+	for sequence := range int64(3) {
+		appendReading(sequence + 1)
+	}
+	h.ProposeGroupCount(h.getGroupCountVersion(3))
+	h.commit()
+	h.state.addLostRanges([]segment.Range{{Start: 1, End: 3}})
+	require.Equal(t, []bool{true, false, false}, []bool{isDuplicate(1), isDuplicate(2), isDuplicate(3)})
+	appendReading(2)
+	require.Equal(t, []bool{true, true, false}, []bool{isDuplicate(1), isDuplicate(2), isDuplicate(3)})
+	appendReading(3)
+	require.True(t, isDuplicate(3))
 }
 
 func TestProducerLookupNamesNoLostAppend(t *testing.T) {
