@@ -15,12 +15,17 @@ would refuse appends too. A leader with a gap proposed no compaction.
 It hands over to a replica that is in step, even a full one. If there is none, and no voter has the space to become one, it fills the gap
 from half of its reserve. On a full disk it proposes compaction despite a gap.
 
+A gap can exceed the leader's free space, so no share of the reserve fills every one. A leader without space for backfill therefore passes a
+read in its gap to the live members in turn (`node/reads/gap_read.go`). At first they refused offsets beyond their own first gap, as for any
+local read.
+
 ## Cost
 
 The handover still waits until the previous leader change is a minute old. Without any complete replica, a gap larger than half of the
-reserve stays until space is freed.
+reserve stays until space is freed. Reads of it cross the network twice, and need a source of this release. Backups, and searches by
+timestamp, still wait for the gap to be filled.
 
 ## Tests
 
 `TestFullLeaderWithAGapHandsOver`, `TestFullLeaderWithoutACompleteFollowerFillsItsGap`, `TestFullLeaderWithAGapCompacts`.
-`TestFullLeaderFillsALargeGapWithoutACompleteFollower` is an expected failure.
+`TestFullLeaderServesALargeGapWithoutACompleteFollower` replaces an expected failure that required the leader to store more than its free space.

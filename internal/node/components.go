@@ -169,7 +169,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	})
 	n.reads.Init(n.process, reads.Dependencies{
 		CatchUp: n.catchUp, Groups: &n.groups, Stores: &n.stores, Flusher: &n.flusher, Backfill: &n.backfill,
-		Health: &n.health, Access: &n.access,
+		Health: &n.health, Access: &n.access, Calls: &n.calls,
 	})
 	n.retention.Init(n.process, retention.Dependencies{
 		Peers: &n.peers, Routes: &n.routes, Stores: &n.stores, Compactor: &n.compactor, Producers: &n.producers,

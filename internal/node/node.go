@@ -73,6 +73,7 @@ func (n *Node) start() {
 	n.rollback.StartChecks()
 	n.recovery.StartRecovery()
 	n.snapshots.RegisterHandlers()
+	n.reads.RegisterHandlers()
 	n.reuse.StartReuse()
 	n.loads.StartCollector()
 	n.producers.StartProducers()

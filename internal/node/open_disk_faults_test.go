@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"fmt"
 	"path"
 	"slices"
 	"syscall"
@@ -15,7 +14,8 @@ import (
 	"pacelog/internal/transport"
 )
 
-func TestFullLeaderFillsALargeGapWithoutACompleteFollower(t *testing.T) {
+// The gap is larger than the leader's free space.
+func TestFullLeaderServesALargeGapWithoutACompleteFollower(t *testing.T) {
 	s := newScenarioWithRecentElection(t)
 	s.fillToReserve(s.third)
 	s.appendIncompressible(s.leader, 20)
@@ -31,13 +31,18 @@ func TestFullLeaderFillsALargeGapWithoutACompleteFollower(t *testing.T) {
 	require.NotEmpty(t, s.third.getGroup().GetGaps())
 	s.droppedLanes = nil
 	s.runFor(2 * time.Minute)
-	var err error
-	if gaps := s.findLeader().getGroup().GetGaps(); len(gaps) > 0 {
-		err = fmt.Errorf("the leader still lacks offsets %v", gaps)
-	}
-	expectedtest.RequireFailure(t, err, "the leader still lacks offsets")
-	s.leader.setDiskFull(false)
+	require.NotEmpty(t, s.findLeader().getGroup().GetGaps())
+	values := readValues(t, s.findLeader().node, Linearizable, s.awaitCall)
+	require.Len(t, values, 41)
+
+	s.cutPower(s.third)
+	s.start(s.third)
+	s.runFor(time.Minute)
+	require.Equal(t, values, readValues(t, s.findLeader().node, Linearizable, s.awaitCall))
+
+	s.findLeader().setDiskFull(false)
 	s.waitForCompleteLeader()
+	require.Equal(t, values, readValues(t, s.findLeader().node, Linearizable, s.awaitCall))
 }
 
 // checkOffsetIsRepaired reads offset from m for five minutes, and returns an error unless a read succeeds.

@@ -15,6 +15,9 @@ func (c *Coordinator) RequireBackfill(g *group.Group) {
 	c.CatchUp.AddGroup(g.ID)
 }
 
+// IsOutOfSpace reports that the disk has no space for a backfill of the replica's entries.
+func (c *Coordinator) IsOutOfSpace(g *group.Group) bool { return !c.HasDiskSpace(g.ID, false) }
+
 // HasUnfillableGap reports that the replica leads with a gap that no live member offers.
 func (c *Coordinator) HasUnfillableGap(g *group.Group) bool {
 	if g.GetLeaderTerm() == 0 || !c.Stores.HasOpenStore(g) || len(g.GetGaps()) == 0 {

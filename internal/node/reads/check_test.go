@@ -18,6 +18,8 @@ type backfillCounter struct {
 
 func (c *backfillCounter) RequireBackfill(*group.Group) { c.requestCount++ }
 
+func (*backfillCounter) IsOutOfSpace(*group.Group) bool { return false }
+
 func TestReadInsideAGapIsRefusedAndRequestsBackfill(t *testing.T) {
 	f, backfill := componenttest.NewFixture(t), &backfillCounter{}
 	var service Service

@@ -29,6 +29,7 @@ type coldRead struct {
 	limitBytes int // only the first batch may exceed it
 	expiry     time.Duration
 	coverage   *segment.Coverage // at the start
+	readsGap   bool              // see gap_read.go
 
 	chunks     [][]byte
 	bytes      int
@@ -43,6 +44,7 @@ func (s *Service) startColdRead(g *group.Group, requested segment.Range, limitBy
 	read := &coldRead{
 		service: s, group: g, requested: requested, limitBytes: limitBytes, coverage: g.GetCoverage(),
 		nextOffset: requested.Start,
+		readsGap:   requested.Start < requested.End && s.canReadGap(g, requested.Start),
 	}
 	read.readChunk()
 	return read
@@ -69,6 +71,10 @@ func (c *coldRead) readChunk() {
 		return
 	}
 	requested := segment.Range{Start: c.nextOffset, End: min(c.requested.End, g.GetStoredEnd(c.nextOffset))}
+	if c.readsGap {
+		c.readGapChunk()
+		return
+	}
 	if g.IsClosed || requested.Start >= requested.End {
 		c.finish()
 		return

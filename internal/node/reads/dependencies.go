@@ -1,12 +1,16 @@
 package reads
 
 import (
+	"time"
+
 	"pacelog/internal/ids"
 	"pacelog/internal/node/access"
 	"pacelog/internal/node/group"
+	"pacelog/internal/node/rpc"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
+	"pacelog/internal/transport"
 )
 
 // Dependencies is everything outside this package that it may call.
@@ -18,6 +22,13 @@ type Dependencies struct {
 	Backfill Backfill
 	Health   Health
 	Access   Access
+	Calls    Calls
+}
+
+// Calls is implemented by rpc.Endpoint.
+type Calls interface {
+	RegisterHandler(method string, handler rpc.Handler)
+	StartCall(target ids.Node, lane transport.Lane, method string, payload []byte, timeout time.Duration, done func(rpc.Result))
 }
 
 // Health is implemented by health.Monitor.
@@ -54,6 +65,7 @@ type Flusher interface {
 // Backfill is implemented by backfill.Coordinator.
 type Backfill interface {
 	RequireBackfill(g *group.Group)
+	IsOutOfSpace(g *group.Group) bool
 }
 
 // Access is implemented by access.Verifier.

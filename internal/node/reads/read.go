@@ -107,7 +107,7 @@ func (r *pendingRead) checkParts() (isReady bool) {
 	for i, state := range r.parts {
 		part, g := &r.request.Groups[i], state.group
 		if g != nil {
-			part.Position = g.GetPosition(state.leaderTerm != 0)
+			part.Position = g.GetPosition(state.leaderTerm != 0 || r.request.passesGaps)
 		}
 		if part.Err == nil {
 			part.Err = r.checkFollowerPart(i)
@@ -178,6 +178,9 @@ func (s *Service) checkRead(g *group.Group, part *GroupRead, leaderTerm uint64) 
 		return nil
 	}
 	s.Backfill.RequireBackfill(g)
+	if leaderTerm != 0 && part.NextOffset < position.LogEnd && s.canReadGap(g, part.NextOffset) {
+		return nil
+	}
 	return nodeerr.ErrUnavailable
 }
 

@@ -56,6 +56,8 @@ type Request struct {
 
 	// searchEnd, unless 0, is the offset from which a search needs nothing. A read of segments ends there, even inside a batch.
 	searchEnd int64
+	// passesGaps lets a follower serve offsets beyond its first gap, for a read that its leader has confirmed.
+	passesGaps bool
 }
 
 // LookupKind selects what a Lookup finds.
