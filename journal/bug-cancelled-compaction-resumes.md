@@ -13,6 +13,11 @@ entry of the same version. Earlier releases ignore that entry and the JSON field
 delete policy stores its settings for the same purpose. A restore discards the stored settings, but keeps both points (`EncodeRestoredSettings`),
 and waits for compaction only up to the allowed one.
 
+**Regression.** Another such model showed that the first fix also cancelled passes that had never stopped. The leader's waited for a slot, the return
+of the policy succeeded at once, and the followers' running passes removed records that the leader still served. A leader whose passes outlast the
+compact policy now cancels nothing, so the command waits for all replicas. Where the leader does cancel, a command that sets the policy also waits for the
+running passes of in-step followers; those followers then lack records that the leader keeps. A follower of an earlier release does not report such a pass.
+
 **Rejected.** Lowering the committed point: a replica may have reached it. No pass until a higher point commits: a group over its bound would
 refuse appends for good, and `max.compaction.lag.ms` would not hold.
 
@@ -21,4 +26,4 @@ of an earlier release still resumes the pass.
 
 **Tests.** `TestCancelledCompactionDoesNotResumeWithTheCompactPolicy`, `TestCompactionLagsApplyBelowACancelledCompactionPoint`,
 `TestCompactPolicyThatOnlyTheCatalogHasResumesNoCancelledCompaction`, `TestCompactionPointWithoutStoredSettingsIsCancelledByTheDeletePolicy`,
-`TestRestoreResumesNoCancelledCompaction`.
+`TestRestoreResumesNoCancelledCompaction`, `TestCompactPolicyCancelsNoPassThatOutlastedIt`, `TestChangeOfPolicyWaitsForAFollowersCancelledPass`.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -130,4 +131,46 @@ func TestRestoreResumesNoCancelledCompaction(t *testing.T) {
 		s.scheduler.RunFor(15 * time.Second)
 		require.Equal(t, []string{"", "a", "b"}, readValues(t, s.Node, Linearizable, s.awaitCall), "%v", policies)
 	}
+}
+
+func TestCompactPolicyCancelsNoPassThatOutlastedIt(t *testing.T) {
+	s := newScenario(t)
+	s.appendKeys("a", "a")
+	resumeCompaction := suspendCompaction([]*testMember{s.leader})
+	s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })
+	for _, policy := range []string{"delete", "compact"} {
+		require.ErrorContains(t, s.alterTopicSetting("cleanup.policy", policy), "has not finished a compaction")
+	}
+	resumeCompaction()
+	require.NoError(t, s.alterTopicSetting("cleanup.policy", "compact"))
+	for _, m := range s.members {
+		require.Equal(t, []string{"", "a"}, readValues(t, m.node, Local, s.awaitCall), "node %d", m.id)
+	}
+}
+
+// Below version.Cluster4, the leader's pass does not outlast the compact policy.
+func TestChangeOfPolicyWaitsForAFollowersCancelledPass(t *testing.T) {
+	s := newScenarioAtVersion(t, version.Cluster3)
+	s.appendKeys("a", "a")
+	suspendCompaction([]*testMember{s.leader, s.second})
+	isRewriting := func() bool { return s.third.node.compactor.IsRewriting(s.third.getGroup()) }
+	isDelayed := false
+	s.third.fs.SetFaultHook(func(operation memfs.Operation, name string) error {
+		if operation == memfs.Write && strings.HasSuffix(name, ".tmp") && isRewriting() && !isDelayed {
+			isDelayed = true
+			s.third.loop.GetDoneDelay = func() time.Duration {
+				s.third.loop.GetDoneDelay = nil
+				return time.Minute
+			}
+		}
+		return nil
+	})
+	s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })
+	s.waitUntil("the follower's pass runs", func() bool { return isDelayed })
+	for _, policy := range []string{"delete", "compact", "delete", "compact"} {
+		require.ErrorContains(t, s.alterTopicSetting("cleanup.policy", policy), "has not finished a compaction")
+	}
+	s.waitUntil("the pass ends", func() bool { return !isRewriting() })
+	require.NoError(t, s.alterTopicSetting("cleanup.policy", "compact"))
+	require.Equal(t, []string{"", "a", "a"}, readValues(t, s.leader.node, Local, s.awaitCall))
 }

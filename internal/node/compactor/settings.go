@@ -26,8 +26,8 @@ type settingsState struct {
 	previousTarget   compaction.Target
 	// compactPolicyTime is when this process last saw the compact policy, or 0.
 	compactPolicyTime time.Duration
-	// compactPolicyVersion is the group's cluster version at that time.
-	compactPolicyVersion version.Cluster
+	// passPoint is the allowed compaction point of the last survey without a running pass. It bounds that pass's target.
+	passPoint int64
 }
 
 // keepsMoreRecords reports whether next may protect a record that previous lets a pass remove.
@@ -47,7 +47,11 @@ func getCommittedTarget(g *group.Group) compaction.Target {
 // observeConfig requires g.Config. The settings behind the target that a replica first learns are unknown.
 func (s *settingsState) observeConfig(g *group.Group) {
 	if g.Config.Compact && !g.IsCompactPolicyAheadOfLog() {
-		s.compactPolicyTime, s.compactPolicyVersion = g.Now(), g.GetState().GetClusterVersion()
+		s.compactPolicyTime = g.Now()
+		g.SetOutlastsCompactPolicy(g.GetState().GetClusterVersion() >= version.Cluster4)
+	}
+	if !getState(g).isRewriting {
+		s.passPoint = g.GetAllowedCompactionPoint()
 	}
 	switch {
 	case s.hasConfig && s.config != *g.Config:
@@ -61,8 +65,11 @@ func (s *settingsState) observeConfig(g *group.Group) {
 // outlastsCompactPolicy reports whether passes toward the committed target still start after the compact policy has
 // ended, so that all replicas serve the same records. They do not if the change may have succeeded already: after a
 // restart, or if it came below version.Cluster4, where a leader may confirm it without waiting.
-func outlastsCompactPolicy(g *group.Group) bool {
-	return getState(g).settings.compactPolicyVersion >= version.Cluster4
+func outlastsCompactPolicy(g *group.Group) bool { return g.OutlastsCompactPolicy() }
+
+// IsRunningCancelledPass reports a pass that started before its target was cancelled, and still removes records.
+func (c *Runner) IsRunningCancelledPass(g *group.Group) bool {
+	return getState(g).isRewriting && getState(g).settings.passPoint > g.GetAllowedCompactionPoint()
 }
 
 // hasPendingPass reports whether this replica may still remove records on its way to target.
@@ -79,7 +86,7 @@ func (c *Runner) HasFinishedPreviousPasses(g *group.Group) bool {
 	if g.GetState().CompactionPoint <= g.GetState().LogStart {
 		return true
 	}
-	if g.RefreshSettings(); g.Config == nil {
+	if g.RefreshSettings(); g.Config == nil || c.IsRunningCancelledPass(g) {
 		return false
 	}
 	if !g.IsEstablishedLeader() {
@@ -93,9 +100,7 @@ func (c *Runner) HasFinishedPreviousPasses(g *group.Group) bool {
 		return true
 	}
 	target := settings.previousTarget
-	if !getState(g).isRewriting {
-		target.CompactionPoint = min(target.CompactionPoint, g.GetAllowedCompactionPoint())
-	}
+	target.CompactionPoint = min(target.CompactionPoint, g.GetAllowedCompactionPoint())
 	isFinished := !hasPendingPass(g, target)
 	if c.Now()-settings.compactPolicyTime > followerTimeout {
 		return isFinished

@@ -9,6 +9,7 @@ import (
 
 // The end of the compact policy can cancel the passes toward the committed compaction point. That point cannot fall,
 // since a replica may have reached it. Once the policy returns, passes go only as far as a leader has decided since.
+// A leader whose passes outlast the policy cancels nothing: its followers' passes go on too.
 
 // compactionLimit is part of the stored settings. Releases without it ignore it.
 type compactionLimit struct {
@@ -42,9 +43,9 @@ func (g *Group) getCommittedSettings() *committedSettings {
 	return cached
 }
 
-// IsCompactPolicyAheadOfLog reports that only the catalog knows of the compact policy's return.
+// IsCompactPolicyAheadOfLog reports that only the catalog knows of the compact policy's return, which may cancel passes.
 func (g *Group) IsCompactPolicyAheadOfLog() bool {
-	return g.Config != nil && g.Config.Compact && g.getCommittedSettings().cancelsAllPoints
+	return g.Config != nil && g.Config.Compact && g.getCommittedSettings().cancelsAllPoints && !g.OutlastsCompactPolicy()
 }
 
 // GetAllowedCompactionPoint returns how far a pass may go. Every member has compacted through the purge point.
@@ -61,7 +62,7 @@ func (g *Group) GetAllowedCompactionPoint() int64 {
 
 // carryCompactionLimit sets the limit of the settings that follow previous.
 func (g *Group) carryCompactionLimit(previous, next *StoredSettings) {
-	if previous.cancelsAllPoints() && !next.cancelsAllPoints() {
+	if previous.cancelsAllPoints() && !next.cancelsAllPoints() && !g.OutlastsCompactPolicy() {
 		next.CompactionLimit = compactionLimit{CancelledPoint: g.GetState().CompactionPoint}
 	} else {
 		next.CompactionLimit = previous.CompactionLimit
@@ -75,7 +76,7 @@ func (g *Group) ProposeCompactionLimit(point int64) {
 	proposed, committedPoint := g.GetProposedSettings(), g.GetState().CompactionPoint
 	stored := g.decodeSettings(proposed)
 	switch limit := &stored.CompactionLimit; {
-	case stored.cancelsAllPoints():
+	case stored.cancelsAllPoints() && !g.OutlastsCompactPolicy():
 		*limit = compactionLimit{CancelledPoint: committedPoint, AllowedPoint: point, HasResumed: true}
 	case point > limit.AllowedPoint && point <= limit.CancelledPoint:
 		limit.AllowedPoint = point

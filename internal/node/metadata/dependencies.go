@@ -39,6 +39,7 @@ type Dependencies struct {
 // Compactor is implemented by compactor.Runner.
 type Compactor interface {
 	HasFinishedPreviousPasses(g *group.Group) bool
+	IsRunningCancelledPass(g *group.Group) bool
 }
 
 // Network is implemented by transport.Network.

@@ -26,6 +26,8 @@ type settingsUpdate struct {
 	GroupCount int `json:"group_count,omitempty"`
 	// AwaitsCompaction also requires that the passes by the previous settings have ended.
 	AwaitsCompaction bool `json:"awaits_compaction,omitempty"`
+	// AwaitsCancelledPass replaces AwaitsCompaction for a follower under the compact policy. Earlier releases ignore it.
+	AwaitsCancelledPass bool `json:"awaits_cancelled_pass,omitempty"`
 	// SetNames are the settings that the command names.
 	SetNames []string `json:"set_names,omitempty"`
 }
@@ -45,7 +47,9 @@ func (s *Service) handleSettingsUpdate(payload []byte, reply func([]byte)) {
 		case update.GroupCount != 0 && g.GetState().GroupCount.IsBefore(groupCount):
 			g.ProposeGroupCount(groupCount)
 		case !g.GetState().Settings.Version.IsBefore(update.Version):
-			if !update.AwaitsCompaction || s.Compactor.HasFinishedPreviousPasses(g) {
+			hasPendingPass := update.AwaitsCompaction && !s.Compactor.HasFinishedPreviousPasses(g) ||
+				update.AwaitsCancelledPass && s.Compactor.IsRunningCancelledPass(g)
+			if !hasPendingPass {
 				confirmed = append(confirmed, id)
 			}
 		case g.CanPropose():
@@ -96,14 +100,26 @@ func (s *Service) startDistribution(command *controller.Command, deadline time.D
 	d.runRound()
 }
 
-// listConfirmingNodes returns the group's leader, and at the end of the compact policy also its in-step followers.
-func (d *settingsDistribution) listConfirmingNodes(id ids.Group) []ids.Node {
-	view, topic := d.service.Indirect.GetClientGroupView(id), d.service.GetCatalog().Topics[d.catalog.Groups[id].Topic]
-	endsCompactPolicy := topic != nil && !topic.Config.Compact && slices.Contains(d.setNames, controller.CleanupPolicySetting)
-	if d.awaitsCompaction && endsCompactPolicy && slices.Contains(view.InStep, view.Leader) {
-		return view.InStep
+// settingsDestination is the receiver of one settingsUpdate.
+type settingsDestination struct {
+	node                ids.Node
+	topic               string
+	awaitsCancelledPass bool
+}
+
+// listDestinations returns the group's leader, and for a command that sets the policy also its in-step followers.
+func (d *settingsDistribution) listDestinations(id ids.Group) []settingsDestination {
+	name := d.catalog.Groups[id].Topic
+	view, topic := d.service.Indirect.GetClientGroupView(id), d.service.GetCatalog().Topics[name]
+	setsPolicy := topic != nil && slices.Contains(d.setNames, controller.CleanupPolicySetting)
+	if !d.awaitsCompaction || !setsPolicy || !slices.Contains(view.InStep, view.Leader) {
+		return []settingsDestination{{view.Leader, name, false}}
 	}
-	return []ids.Node{view.Leader}
+	var destinations []settingsDestination
+	for _, node := range view.InStep {
+		destinations = append(destinations, settingsDestination{node, name, topic.Config.Compact && node != view.Leader})
+	}
+	return destinations
 }
 
 func (d *settingsDistribution) runRound() {
@@ -123,16 +139,11 @@ func (d *settingsDistribution) runRound() {
 			"repeat the command once each group has a leader", d.catalog.Groups[groups[0]].GetName(), len(groups))))
 		return
 	}
-	type destination struct {
-		node  ids.Node
-		topic string
-	}
-	var destinations []destination
-	groupsByDestination := map[destination][]ids.Group{}
+	var destinations []settingsDestination
+	groupsByDestination := map[settingsDestination][]ids.Group{}
 	missingCounts := map[ids.Group]int{} // of confirmations in this round
 	for _, id := range groups {
-		for _, node := range d.listConfirmingNodes(id) {
-			to := destination{node, d.catalog.Groups[id].Topic}
+		for _, to := range d.listDestinations(id) {
 			if groupsByDestination[to] == nil {
 				destinations = append(destinations, to)
 			}
@@ -145,7 +156,8 @@ func (d *settingsDistribution) runRound() {
 		topic := d.catalog.Topics[to.topic]
 		update := settingsUpdate{
 			Version: d.version, Settings: group.NewDeletionSettings(d.catalog, &topic.Config),
-			Groups: groupsByDestination[to], AwaitsCompaction: d.awaitsCompaction, SetNames: d.setNames,
+			Groups: groupsByDestination[to], SetNames: d.setNames,
+			AwaitsCompaction: d.awaitsCompaction && !to.awaitsCancelledPass, AwaitsCancelledPass: to.awaitsCancelledPass,
 		}
 		if d.setsGroupCount && len(topic.PreviousGroupCounts) > 0 {
 			update.GroupCount = len(topic.Groups)
