@@ -9,8 +9,11 @@
 **Fix.** A CSV file without a header is refused if its second column could be the names, and either the first looks more like generated passwords
 or only the second has a common prefix. The error quotes no value.
 
+**Regression.** Another such model showed that the first rule refused 1,000 VINs with random passwords, a few of which did not look generated, and that one
+repeated name ended the check. The first column now needs more than twice as many generated values, and a tenth of the rows may be irregular.
+
 **Cost.** A correct file with random names and weaker passwords needs the header `name,password`.
 
 **Open.** `hunter2,alice` is a valid row in both orders, so no rule on the values can decide it. Requiring a header would, but would refuse every file without one that 0.3.0 accepts.
 
-**Tests.** `TestImportRefusesPasswordsInTheFirstColumn`. Expected failure: `TestImportRefusesSwappedColumnsThatLookAlike`.
+**Tests.** `TestImportRefusesPasswordsInTheFirstColumn`, `TestImportComparesColumnsByAClearMajority`. Expected failure: `TestImportRefusesSwappedColumnsThatLookAlike`.

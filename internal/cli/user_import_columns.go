@@ -16,15 +16,17 @@ const (
 	minClassChangeCount = 3
 	// minNamePrefixLength is the length of a common prefix that indicates the names of a fleet.
 	minNamePrefixLength = 3
+	// One row in rowsPerIrregularName may have a repeated or invalid name.
+	rowsPerIrregularName = 10
 )
 
 // mayHaveSwappedColumns reports whether the rows of a file without a header are more plausible as password,name.
 func mayHaveSwappedColumns(rows []api.Login) bool {
-	var generatedNameCount, generatedPasswordCount, lengthDifference int
+	var generatedNameCount, generatedPasswordCount, irregularCount, lengthDifference int
 	seenPasswords := map[string]bool{}
 	for _, row := range rows {
 		if seenPasswords[row.Password] || controller.ValidateUserName(row.Password) != nil {
-			return false
+			irregularCount++
 		}
 		seenPasswords[row.Password] = true
 		lengthDifference += len(row.Name) - len(row.Password)
@@ -35,11 +37,12 @@ func mayHaveSwappedColumns(rows []api.Login) bool {
 			generatedPasswordCount++
 		}
 	}
-	if hasCommonPrefix(rows, func(row api.Login) string { return row.Name }) {
+	if irregularCount > len(rows)/rowsPerIrregularName || hasCommonPrefix(rows, func(row api.Login) string { return row.Name }) {
 		return false
 	}
 	hasFleetNames := hasCommonPrefix(rows, func(row api.Login) string { return row.Password })
-	return generatedNameCount > generatedPasswordCount || hasFleetNames && (generatedNameCount > 0 || lengthDifference > 0)
+	// Names such as VINs all look generated, and some random passwords do not.
+	return generatedNameCount > 2*generatedPasswordCount || hasFleetNames && (generatedNameCount > 0 || lengthDifference > 0)
 }
 
 func hasCommonPrefix(rows []api.Login, getField func(api.Login) string) bool {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -32,6 +33,18 @@ func TestImportRefusesPasswordsInTheFirstColumn(t *testing.T) {
 		_, err := readLogins(strings.NewReader(content))
 		require.NoError(t, err, content)
 	}
+}
+
+func TestImportComparesColumnsByAClearMajority(t *testing.T) {
+	_, err := readLogins(strings.NewReader("WDB9634031L1,Zk3vQ9xw\nYV2RT40A8LB2,Hs8cR4tn\nXLR4TE300G3,qwhzkfXB7\n"))
+	require.NoError(t, err)
+
+	var swapped strings.Builder
+	for index := range rowsPerIrregularName {
+		fmt.Fprintf(&swapped, "%dZk3vQ9xw,truck-%d\n", index, max(index, 1))
+	}
+	_, err = readLogins(strings.NewReader(swapped.String()))
+	require.ErrorContains(t, err, "the first column may hold the passwords")
 }
 
 func TestImportRefusesSwappedColumnsThatLookAlike(t *testing.T) {
