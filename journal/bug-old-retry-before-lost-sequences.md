@@ -10,7 +10,12 @@ sequence. The search itself, which was suspected first, passes an abandoned rang
 
 **Fix.** In a group that has been recovered, every batch behind the producer's window is compared with the log.
 
-**Cost.** A retry of the lost batch reads the whole log before the window, and then gets `REQUEST_TIMED_OUT` instead of `INVALID_RECORD`, because
-the search cannot tell it from a batch that retention or compaction has removed.
+**Cost.** A retry of the lost batch reads the whole log before the window, and then gets `INVALID_RECORD`.
+
+**Regression.** The first fix answered it with `REQUEST_TIMED_OUT`, like a batch that retention or compaction has removed. Another such model showed that
+franz-go then repeated it without end and wrote nothing more.
+
+**Open.** The search cannot tell the two apart, so a stored batch before the skipped sequence still gets `INVALID_RECORD` once it has been removed.
+`TestRemovedBatchBeforeALostSequenceIsNotReportedInvalid` is an expected failure.
 
 **Tests.** `TestOldRetryIsFoundBeforeSequencesThatARecoveryHasLost`. `TestOldRetryIsFoundBehindAnAbandonedRange` passes without the fix too.

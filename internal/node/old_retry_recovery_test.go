@@ -1,11 +1,13 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/replica"
 )
 
@@ -27,8 +29,9 @@ func TestOldRetryIsFoundBeforeSequencesThatARecoveryHasLost(t *testing.T) {
 		c.requireResult(replica.ErrDuplicate, 0, "0")
 		c.requireResult(replica.ErrDuplicate, 1, "1")
 		c.requireResult(replica.ErrSequenceConflict, 1, "other")
-		c.requireResult(replica.ErrBatchRemoved, 2, "lost")
-		c.requireResult(replica.ErrBatchRemoved, 1, "1", "lost")
+		// ErrBatchRemoved wraps this error, but is retriable.
+		require.Equal(t, replica.ErrSequenceTooOld, c.sendRequest(s.findLeader(), c.buildRequest(2, "lost")))
+		require.Equal(t, replica.ErrSequenceTooOld, c.sendRequest(s.findLeader(), c.buildRequest(1, "1", "lost")))
 		require.EqualValues(t, 1+3, s.second.getGroup().GetState().NextOffset)
 	})
 }
@@ -44,4 +47,20 @@ func TestOldRetryIsFoundBehindAnAbandonedRange(t *testing.T) {
 	})
 	c.requireResult(replica.ErrDuplicate, 0, "intact")
 	c.requireResult(replica.ErrBatchRemoved, 1, "lost")
+}
+
+func TestRemovedBatchBeforeALostSequenceIsNotReportedInvalid(t *testing.T) {
+	s := newScenario(t)
+	c := s.connectProducer()
+	c.requireResult(nil, 0, "0")
+	s.loseAppends(func() { require.NoError(t, c.sendRequest(s.leader, c.buildRequest(1, "lost"))) }, testGroup)
+	c.requireResult(replica.ErrSequenceGap, 2, "2")
+	c.requireResult(nil, 2, "2")
+	c.deleteRecordsBefore(2)
+	err := c.sendRequest(s.findLeader(), c.buildRequest(0, "0"))
+	require.ErrorIs(t, err, replica.ErrSequenceTooOld)
+	if errors.Is(err, replica.ErrBatchRemoved) {
+		err = nil
+	}
+	expectedtest.RequireFailure(t, err, "cannot be compared")
 }

@@ -32,6 +32,9 @@ var (
 	ErrAmbiguousRetry = fmt.Errorf("%w: this user stored an equal append before its revocation; send a new event with a higher epoch or sequence", ErrSequenceTooOld)
 )
 
+// ErrPossiblySkipped is ErrDuplicate for a sequence that the producer may have skipped after a recovery. It only starts a search.
+var ErrPossiblySkipped = fmt.Errorf("%w, unless a recovery has lost it", ErrDuplicate)
+
 // Errors of the search for an old retry. Both wrap ErrProducerUnavailable, so clients get the same refusal.
 var (
 	ErrSearchUnfinished error = searchError("the log search for an old retry timed out; the next retry continues it")
