@@ -98,6 +98,34 @@ func TestRestartUndoesNoCopiedRevocationWhoseVersionWasNotStored(t *testing.T) {
 	require.False(t, s.startWithRefusals(cut, leader, other), "the revoked user can log in")
 }
 
+func TestFailedDiskStopsNoNewUserOrRight(t *testing.T) {
+	s := newScenario(t)
+	leader, cut, _ := s.getMetadataRoles()
+	s.cutMetadataLink()
+	cut.failWrites(datadir.IdentityFileName)
+	leader.createOperator(t)
+	require.NotNil(t, cut.node.GetCatalog().GetUser("operator"))
+}
+
+func TestRestartUndoesNoRevocationThatAStalledDiskMissed(t *testing.T) {
+	s := newScenario(t)
+	leader, stalled, other := s.getMetadataRoles()
+	leader.createOperator(t)
+	s.runFor(time.Second)
+	stalled.loop.GetDoneDelay = func() time.Duration { return time.Hour }
+	s.appendKeys("a") // Its WAL write does not return, so no later one starts.
+	s.runFor(3 * time.Second)
+	stalled.loop.GetDoneDelay = nil
+	command := controller.Command{DeleteUser: &controller.DeleteUser{Name: "operator"}}
+	isConfirmed := s.awaitError(t, func(done func(error)) { leader.node.Execute(command, time.Minute, done) }) == nil
+	s.cutPower(s.members...)
+	var err error
+	if isConfirmed && s.startWithRefusals(stalled, leader, other) {
+		err = errors.New("the revoked user can log in")
+	}
+	expectedtest.RequireFailure(t, err, "can log in")
+}
+
 func TestEmptyRecoveryOutlastsAnEarlierOneThatNoLiveNodeSaw(t *testing.T) {
 	s := newScenario(t)
 	s.setReplicaCount(1)
