@@ -86,6 +86,8 @@ type PlannerInput struct {
 	ForcedDeadline time.Duration
 	// IsDiskFull means that the forced reason is only a full disk, with which a leader commits through its followers.
 	IsDiskFull bool
+	// IsReadStalled means that it is only a background job that has not ended, which slow disks can cause on every node in turn.
+	IsReadStalled bool
 	// IsDiskStalled means that it is only a write that has not ended, which an overload can cause on any node.
 	// IsDiskHung means that it has lasted too long for that.
 	IsDiskStalled, IsDiskHung bool
@@ -321,7 +323,7 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 		decision.Reason = ReasonStall // the followers alone do not commit for this leader
 	}
 	isStallHarmless := r.IsDiskStalled && !r.IsDiskHung && !group.IsStalled // the followers commit meanwhile
-	if !group.MayMove && (r.ForcedReason == "" || isStallHarmless || r.IsDiskFull && !group.IsStalled) {
+	if !group.MayMove && (r.ForcedReason == "" || isStallHarmless || (r.IsDiskFull || r.IsReadStalled) && !group.IsStalled) {
 		decision.Hold = HoldRecentChange
 		return decision
 	}

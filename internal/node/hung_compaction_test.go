@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/expectedtest"
+	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/vfs"
 	"pacelog/internal/storage/vfs/memfs"
 )
 
@@ -66,6 +68,26 @@ func TestHungReadOfACompactionIsADiskProblem(t *testing.T) {
 	require.Contains(t, s.third.node.health.GetDiskProblem(), "a read has stalled")
 	s.runFor(2 * time.Minute)
 	require.Empty(t, s.third.node.health.GetDiskProblem())
+}
+
+func TestHungReadMovesALeaderOnlyAMinuteAfterThePreviousChange(t *testing.T) {
+	s := newScenario(t)
+	s.awaitCall(func(done func(error)) { s.findLeader().node.TransferLeader(testGroup, s.third.id, true, done) })
+	s.third.node.scheduler.SubmitJob(iosched.Job{Class: iosched.Compaction, Done: func() {}, Run: func() vfs.Usage {
+		s.third.loop.GetDoneDelay = func() time.Duration {
+			s.third.loop.GetDoneDelay = nil
+			return 10 * time.Minute
+		}
+		return vfs.Usage{}
+	}})
+	for range 50 {
+		s.appendKeys("a")
+		s.runFor(time.Second)
+	}
+	require.Contains(t, s.third.node.health.GetDiskProblem(), "a read has stalled")
+	require.Equal(t, s.third.id, s.findLeader().id)
+	s.runFor(15 * time.Second)
+	require.NotEqual(t, s.third.id, s.findLeader().id)
 }
 
 func TestCompactionThatCannotWriteIsADiskProblem(t *testing.T) {

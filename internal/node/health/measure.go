@@ -35,6 +35,9 @@ const (
 	ProblemWriteStalled = "WAL write stalled for more than 1s"
 )
 
+// ProblemReadStalled is the result of GetDiskProblem for a job that has exceeded iosched.HungReadTimeout.
+var ProblemReadStalled = "a segment write or a read has stalled for more than " + iosched.HungReadTimeout.String()
+
 // StartElectionBackoff bars a node from leading until it has been in step for a while, unless it is bootstrapping
 // its cluster.
 func (m *Monitor) StartElectionBackoff() {
@@ -79,10 +82,10 @@ func (m *Monitor) checkDisk() (problem string, canVote bool) {
 		return ProblemDiskFull, true
 	case m.Disk.GetStoreError() != nil:
 		return fmt.Sprintf("segment write failed: %v", m.Disk.GetStoreError()), true
-	case m.Scheduler.HasHungRead():
-		return "a segment write or a read has stalled for more than " + iosched.HungReadTimeout.String(), true
 	case m.Now()-m.flushProgressTime > stuckFlushTimeout:
 		return "segment flush is stuck and the WAL is at its limit", true
+	case m.Scheduler.HasHungRead(): // last, because the other problems move leaders sooner
+		return ProblemReadStalled, true
 	}
 	return "", true
 }

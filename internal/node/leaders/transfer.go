@@ -84,6 +84,7 @@ func (s *Supervisor) buildPlannerInput() leadership.PlannerInput {
 	} else if s.Health.GetDiskProblem() != "" {
 		input.ForcedReason, input.ForcedDetail = leadership.ReasonDisk, s.Health.GetDiskProblem()
 		input.IsDiskFull = s.Health.GetDiskProblem() == health.ProblemDiskFull
+		input.IsReadStalled = s.Health.GetDiskProblem() == health.ProblemReadStalled
 		input.IsDiskStalled, input.IsDiskHung = s.Health.GetDiskProblem() == health.ProblemWriteStalled, s.Health.IsDiskHung()
 	}
 	return input
