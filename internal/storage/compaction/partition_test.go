@@ -90,3 +90,23 @@ func TestDamagedSpillLosesNothing(t *testing.T) {
 	}
 	require.Greater(t, failureCount, 3)
 }
+
+// The node takes any other media error of a pass for a failed write, and then marks its whole disk as failed.
+func TestUnreadableSpillCountsAsDamage(t *testing.T) {
+	log := generateLog(300, segmenttest.Shape{KeyCount: 1000, MaxRecordCount: 10, ValueBytes: 10})
+	r, target := newReplica(t, 1, smallOptions), Target{CompactionPoint: log.End}
+	r.write(t, log.Batches)
+	r.fs.SetFaultHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.Read && strings.HasSuffix(path, ".tmp") {
+			return syscall.EIO
+		}
+		return nil
+	})
+	_, err := runJob(r.store, target, 32<<10, func() {})
+	require.ErrorIs(t, err, syscall.EIO)
+	require.ErrorIs(t, err, vfs.ErrDamaged)
+	require.Zero(t, r.countFiles(".tmp"))
+	r.fs.SetFaultHook(nil)
+	r.compact(t, target)
+	r.requireContent(t, log, target)
+}

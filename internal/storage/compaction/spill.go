@@ -43,6 +43,8 @@ func (f *spillFile) readChunk(chunk spilledChunk, usage *vfs.Usage) ([]byte, err
 	usage.ReadBytes += int64(byteCount)
 	if err == nil && crc32.Checksum(buffer[:chunk.size], castagnoliTable) != chunk.checksum {
 		err = fmt.Errorf("%w: the chunk at position %d of %s fails its checksum", vfs.ErrDamaged, chunk.position, f.path)
+	} else if vfs.IsMediaError(err) { // no failure of the disk: the next pass writes a new file
+		err = fmt.Errorf("%w: the chunk at position %d of %s is unreadable: %w", vfs.ErrDamaged, chunk.position, f.path, err)
 	}
 	return buffer[:chunk.size], err
 }
