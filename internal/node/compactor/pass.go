@@ -172,7 +172,10 @@ func (c *Runner) startCompaction(g *group.Group) {
 	state := getState(g)
 	c.acquireSlot(g)
 	state.isRewriting = true
-	job := compaction.NewJob(c.Stores.GetStore(g), c.getCompactionTarget(g), c.Limits.CompactionBytes)
+	target := c.getCompactionTarget(g)
+	// Only the committed point is a batch boundary on every replica. A leader finds a lower one in its own compacted batches.
+	target.MaySplitBatch = target.CompactionPoint < g.GetState().CompactionPoint
+	job := compaction.NewJob(c.Stores.GetStore(g), target, c.Limits.CompactionBytes)
 	isDone := false
 	var obsoleteBytes int64 // replaced, and not yet deleted
 	var runStep func()

@@ -20,8 +20,10 @@ const maxBufferBytes = 2 << 20 // the part of a job's memory that is set aside f
 // whole range. Records without a key, written before the topic was compacted, all remain.
 type Target struct {
 	LogStart        int64
-	CompactionPoint int64 // a batch boundary
+	CompactionPoint int64 // a batch boundary, unless MaySplitBatch is set
 	PurgePoint      int64
+	// MaySplitBatch allows a CompactionPoint inside a batch, which another replica's compaction may have divided there.
+	MaySplitBatch bool
 	// MustErase also rewrites the rest of a file that an earlier pass replaced in part, so that the file is deleted.
 	MustErase bool
 	// AppendTimeIntervalMillis, unless it is 0, bounds by how much a merge of blocks postpones a record's deletion by age.

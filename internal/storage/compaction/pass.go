@@ -76,7 +76,7 @@ func (p *pass) readKeys(end int64, usage *vfs.Usage, visit func(*segment.Block, 
 	shouldContinue := true
 	return p.readBlocks(end, usage, func(block *segment.Block, raw []byte) (bool, error) {
 		for contained := range batch.Split(raw) {
-			if contained.GetNextOffset() > p.target.CompactionPoint {
+			if contained.GetNextOffset() > p.target.CompactionPoint && !p.target.MaySplitBatch {
 				return false, fmt.Errorf("the compaction point is inside the batch at offset %d", contained.GetBaseOffset())
 			}
 			if err := contained.VisitKeys(func(record batch.KeyedRecord) {
