@@ -289,6 +289,7 @@ The README has [the open ones](../README.md#known-issues).
 ### Compaction, retention and disks
 
 - [An abandoned range stopped retention for a period](bug-abandoned-range-stops-retention.md)
+- [An allowed compaction point inside a batch stopped a replica's compaction](bug-allowed-point-inside-batch.md)
 - [An estimate refused a group's appends for good](bug-appends-refused-by-estimate.md)
 - [One bad sector was never repaired, and could stop a node](bug-bad-sectors.md)
 - [A cancelled compaction ran when the compact policy returned](bug-cancelled-compaction-resumes.md)
@@ -320,6 +321,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A tombstone could be purged just after a late replica had served its key](bug-tombstone-purged-after-late-replica.md)
 - [A follower's log had no bound while commits needed it and it had a gap](bug-unbounded-follower-log.md)
 - [A leader that had not compacted yet deleted live keys by size](bug-uncompacted-leader-deletes-live-keys.md)
+- [An unreadable spill file marked the disk as failed](bug-unreadable-spill-fails-disk.md)
 - [An unwritable segment header stopped a group's purge, unreported](bug-unwritable-header-blocks-purge.md)
 - [The WAL could exceed its limit during a deferred flush](bug-wal-exceeds-limit-while-deferring.md)
 - [The limits allowed a WAL payload over 2 GiB](bug-wal-payload-limit.md)
@@ -399,6 +401,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A failed transfer was repeated every second](bug-repeated-failed-transfer.md)
 - [A resumed follower is in step by old messages](bug-resumed-follower-in-step.md)
 - [A burst from many producers drains slowly (open)](bug-slow-drain-after-burst.md)
+- [Slow reads changed leaders many times a minute](bug-slow-reads-flap-leaders.md)
 - [A follower behind a slow link counts itself in step](bug-stale-follower-reads.md)
 - [A leader stayed while its appends failed](bug-stepdown-needs-a-known-cause.md)
 - [Terms can overflow Kafka's leader epoch](bug-term-overflow.md)
