@@ -19,6 +19,9 @@ A gap can exceed the leader's free space, so no share of the reserve fills every
 read in its gap to the live members in turn (`node/reads/gap_read.go`). At first they refused offsets beyond their own first gap, as for any
 local read.
 
+A model that had not written that fix showed that a Fetch of 24 such gaps returned 7 MB for a `max_bytes` of 1 MiB, because the leader's store
+estimated their size as 0. A read of a gap now counts with its whole limit.
+
 ## Cost
 
 The handover still waits until the previous leader change is a minute old. Without any complete replica, a gap larger than half of the

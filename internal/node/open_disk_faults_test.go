@@ -35,6 +35,18 @@ func TestFullLeaderServesALargeGapWithoutACompleteFollower(t *testing.T) {
 	values := readValues(t, s.findLeader().node, Linearizable, s.awaitCall)
 	require.Len(t, values, 41)
 
+	// Each part stands for a partition with a gap.
+	const maxBytes = 512 << 10
+	part := GroupRead{Group: testGroup, Offset: s.findLeader().getGroup().GetGaps()[0].Start, MaxBytes: maxBytes, Term: NoTerm}
+	request := &ReadRequest{Consistency: Linearizable, MaxBytes: maxBytes, Groups: slices.Repeat([]GroupRead{part}, 8)}
+	s.awaitCall(func(done func(error)) { request.Done = func() { done(nil) }; s.findLeader().node.Read(request) })
+	responseBytes := 0
+	for _, served := range request.Groups {
+		responseBytes += len(slices.Concat(served.Chunks...))
+	}
+	require.Positive(t, responseBytes)
+	require.LessOrEqual(t, responseBytes, maxBytes)
+
 	s.cutPower(s.third)
 	s.start(s.third)
 	s.runFor(time.Minute)

@@ -1,6 +1,8 @@
 package reads
 
 import (
+	"math"
+
 	"pacelog/internal/node/group"
 	"pacelog/internal/storage/segment"
 )
@@ -67,5 +69,8 @@ func (c *coldSelection) getReadyBytes(index int) int {
 }
 
 func (s *Service) estimateRawBytes(g *group.Group, offsets segment.Range) int {
+	if s.canReadGap(g, offsets.Start) {
+		return math.MaxInt32 // Only the source knows the size, so a read counts with its whole limit.
+	}
 	return int(s.Stores.GetStore(g).EstimateRange(offsets).RawBytes)
 }
