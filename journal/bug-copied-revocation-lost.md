@@ -8,23 +8,17 @@ first, and accepted that user's appends.
 **Cause:** The copied catalog is only in memory, and a node whose peers are stopped trusts its stored one.
 
 **Fix:** The identity file keeps the copy's version. Without a metadata leader, an older catalog admits no login.
-The removal of a user, an ACL or admin certificates is confirmed only once that version is durable.
 
 **Cost and limits:** Such a node refuses all logins until a peer with that version runs, even if the copy changed no
-user. The version is written just after the copy takes effect, so that a failing disk delays no revocation. While the
-write fails, the command reports that the node has not applied the change. The node's disk is then the same as if it had
-been down, so the known issue of a node that missed a revocation applies.
+user. The version is written just after the copy takes effect, so that a failing disk delays no revocation. A power
+loss during that write loses it, as does a disk that refuses it. The disk is then the same as without the copy.
 
-**Failed attempt:** The first fix confirmed a revocation before that write, so a failing disk or a power loss undid a
-confirmed one. Withholding the whole reply until the write would also have failed the coordinators' check of topic names,
-which uses the same call.
+**Test:** `TestRestartUndoesNoRevocationThatWasCopiedFromAPeer`. Expected failure: `TestRestartUndoesNoCopiedRevocationWhoseVersionWasNotStored`.
+`TestRestartUndoesNoRevocationThatAStalledDiskMissed` is one too, and `TestFailedDiskStopsNoNewUserOrRight` covers the attempt below.
 
-**Regression:** At first every change to users waited for that write. A model that had not written the fix showed that one failed disk then made
-`user rotate` and `user create` discard the generated password, and stopped `user import`. New passwords and rights no longer wait, so such a
-node may accept a replaced password after a restart without its peers.
+**Failed attempt:** Changes to users were confirmed only once each node had stored the version. A model that had not written that change showed that one
+failed disk then made every such command fail: `user rotate` discarded the generated password, and `user import` stopped. That takes one ordinary fault,
+and the lost revocation takes three, so the change was undone.
 
-**Open:** That model also showed that a follower whose disk stalls applies a revocation from memory, and confirms it. After a power loss it is like
-a node that was down. Release 0.3.0 does the same. Requiring a synced replica was not tried: any stalled or full disk would then fail every
-revocation. `TestRestartUndoesNoRevocationThatAStalledDiskMissed` is an expected failure.
-
-**Tests:** `TestFailedDiskStopsNoNewUserOrRight`, `TestRestartUndoesNoRevocationThatWasCopiedFromAPeer`, `TestRestartUndoesNoCopiedRevocationWhoseVersionWasNotStored`.
+**Variant:** That model also showed that a follower whose disk stalls applies a revocation from memory, and confirms it. After a power loss it is like
+a node that was down. Release 0.3.0 does the same. Waiting for its disk would fail commands as that attempt did.

@@ -114,7 +114,7 @@ func (s *Service) serveCommand(payload []byte, reply func([]byte)) {
 // runCommand queues a deletion a second time, with the reachability of the nodes, so that the probe delays no other command.
 func (s *Service) runCommand(payload []byte, arrivalTime time.Duration, reachability map[ids.Node]controller.Reachability, reply func([]byte)) {
 	var deletion *controller.Deletion
-	var changesAccess, requiresDurability, needsProbe bool
+	var changesAccess, needsProbe bool
 	s.enqueueCommand(func(catalog *controller.Catalog, view controller.View) ([]batch.Record, *controller.Error) {
 		var command controller.Command
 		if err := json.Unmarshal(payload, &command); err != nil {
@@ -131,8 +131,6 @@ func (s *Service) runCommand(payload []byte, arrivalTime time.Duration, reachabi
 		}
 		// A command without an effect may repeat one that is not in effect everywhere.
 		changesAccess = command.MayChangeAccess()
-		// One failed disk must not stop new users and rights, or make a client discard a generated password.
-		requiresDurability = command.PutUsers == nil && command.AddACL == nil
 		switch deleted := command.DeleteTopic; {
 		case deleted == nil || command.ValidateOnly:
 		case len(records) > 0:
@@ -154,7 +152,7 @@ func (s *Service) runCommand(payload []byte, arrivalTime time.Duration, reachabi
 			return
 		}
 		if changesAccess && !result.IsUnavailable && !result.IsUnknown {
-			s.awaitAccessChange(result, requiresDurability, func(unconfirmed unconfirmedError) {
+			s.awaitAccessChange(result, func(unconfirmed unconfirmedError) {
 				result.IsUnknown, result.Unconfirmed = unconfirmed != "", unconfirmed
 				reply(rpc.EncodeJSON(result))
 			})

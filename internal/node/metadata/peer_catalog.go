@@ -32,8 +32,6 @@ const (
 type catalogVersions struct {
 	Stored    replica.Version `json:"stored"` // what methodReadCatalog can serve
 	Published replica.Version `json:"published"`
-	// IsVolatile means that the receiver holds the requested version only as a copy, which a restart would forget.
-	IsVolatile bool `json:"is_volatile,omitzero"`
 }
 
 // peerComparison is what one live peer has answered since the local replica stopped following a leader.
@@ -172,7 +170,5 @@ func (s *Service) serveCatalogVersion(payload []byte, reply func([]byte)) {
 		reply(nil)
 		return
 	}
-	stored := s.getStoredVersion()
-	isVolatile := s.isCatalogFromPeer && stored.IsBefore(required) && s.Directory.GetIdentity().CopiedCatalog.IsBefore(required)
-	reply(rpc.EncodeJSON(catalogVersions{Stored: stored, Published: s.GetCatalogVersion(), IsVolatile: isVolatile}))
+	reply(rpc.EncodeJSON(catalogVersions{Stored: s.getStoredVersion(), Published: s.GetCatalogVersion()}))
 }

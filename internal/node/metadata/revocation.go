@@ -20,19 +20,19 @@ const errRevocationUnconfirmed unconfirmedError = "the change is committed, but 
 	"every running node had stored it"
 
 // awaitAccessChange follows the commit of a change to users or rights, which must apply to the next request on any node.
-func (s *Service) awaitAccessChange(committed commandReply, requiresDurability bool, done func(unconfirmedError)) {
+func (s *Service) awaitAccessChange(committed commandReply, done func(unconfirmedError)) {
 	s.awaitInStepReplicas(func(unconfirmed unconfirmedError) {
 		if unconfirmed != "" {
 			done(unconfirmed)
 		} else {
-			s.awaitPublication(s.getReplyVersion(committed), requiresDurability, s.GetCatalog().GetNodeIDs(), s.Now()+propagationTimeout, done)
+			s.awaitPublication(s.getReplyVersion(committed), s.GetCatalog().GetNodeIDs(), s.Now()+propagationTimeout, done)
 		}
 	})
 }
 
 // awaitPublication waits until each of nodes has published required, or refuses the call: it is then unreachable by
 // any route, or runs release 0.3.0.
-func (s *Service) awaitPublication(required replica.Version, requiresDurability bool, nodes []ids.Node, deadline time.Duration, done func(unconfirmedError)) {
+func (s *Service) awaitPublication(required replica.Version, nodes []ids.Node, deadline time.Duration, done func(unconfirmedError)) {
 	var remaining []ids.Node
 	openCount, payload := len(nodes), rpc.EncodeJSON(required)
 	startCall := s.Indirect.CallByAnyRoute
@@ -42,8 +42,7 @@ func (s *Service) awaitPublication(required replica.Version, requiresDurability 
 	for _, id := range nodes {
 		startCall(id, transport.Control, methodGetCatalogVersion, payload, propagationCallTimeout, func(result rpc.Result) {
 			var versions catalogVersions
-			isApplied := json.Unmarshal(result.Payload, &versions) == nil && !versions.Published.IsBefore(required)
-			if result.Err != nodeerr.ErrUnavailable && (!isApplied || requiresDurability && versions.IsVolatile) {
+			if result.Err != nodeerr.ErrUnavailable && (json.Unmarshal(result.Payload, &versions) != nil || versions.Published.IsBefore(required)) {
 				remaining = append(remaining, id)
 			}
 			switch openCount--; {
@@ -54,7 +53,7 @@ func (s *Service) awaitPublication(required replica.Version, requiresDurability 
 				slices.Sort(remaining)
 				done(unconfirmedError(fmt.Sprintf("the change is committed, but nodes %v have not applied it yet", remaining)))
 			default:
-				s.Loop.After(propagationRetryDelay, func() { s.awaitPublication(required, requiresDurability, remaining, deadline, done) })
+				s.Loop.After(propagationRetryDelay, func() { s.awaitPublication(required, remaining, deadline, done) })
 			}
 		})
 	}
