@@ -11,7 +11,8 @@
 allowed point, which the leader raises by the current settings or for `topic compact` (`node/group/compaction_limit.go`). It does so with a settings
 entry of the same version. Earlier releases ignore that entry and the JSON field, so the fix needs no finalization. A restored group with the
 delete policy stores its settings for the same purpose. A restore discards the stored settings, but keeps both points (`EncodeRestoredSettings`),
-and waits for compaction only up to the allowed one.
+and waits for compaction only up to the allowed one. It takes that from each voter too: another such model showed that it otherwise never ended
+under a leader of an earlier release. The `backup restore` of an earlier release still waits without end for such a backup.
 
 **Regression.** Another such model showed that the first fix also cancelled passes that had never stopped. The leader's waited for a slot, the return
 of the policy succeeded at once, and the followers' running passes removed records that the leader still served. A leader whose passes outlast the

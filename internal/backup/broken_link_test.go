@@ -88,6 +88,7 @@ func TestRestoreChecksEveryVoterAcrossABrokenLink(t *testing.T) {
 		"gap":           {change: func(r reportsByNode) { r[3].Gaps = []segment.Range{{End: 10}} }},
 		"short log":     {change: func(r reportsByNode) { r[1].Position.LogEnd = 0 }},
 		"uncompacted":   {change: func(r reportsByNode) { r[1].CompactedThrough = 0 }},
+		"cancelled":     {change: func(r reportsByNode) { r[1].CompactedThrough, r[1].AllowedCompactionPoint = 0, new(int64(0)) }, isDone: true},
 		"stopped voter": {change: func(r reportsByNode) { delete(r, 2) }, expectedError: "lacks a leader or a voter"},
 		"replaced disk": {change: func(r reportsByNode) { r[2].Role = "learner" }, expectedError: "lacks a leader or a voter"},
 		"no leader":     {change: func(r reportsByNode) { r[3].Role = "candidate" }, expectedError: "lacks a leader or a voter"},

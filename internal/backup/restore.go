@@ -338,7 +338,11 @@ func (r *restoration) areVotersComplete(ctx context.Context, id ids.Group) (bool
 		}
 	}
 	for _, report := range voters {
-		if hasGaps(report) || report.Position.LogEnd < end || max(report.CompactedThrough, leader.Position.LogStart) < requiredPoint {
+		voterPoint := requiredPoint
+		if report.AllowedCompactionPoint != nil { // which a leader of an earlier release does not report
+			voterPoint = min(voterPoint, *report.AllowedCompactionPoint)
+		}
+		if hasGaps(report) || report.Position.LogEnd < end || max(report.CompactedThrough, leader.Position.LogStart) < voterPoint {
 			return false, nil
 		}
 	}
