@@ -315,6 +315,7 @@ The README has [the open ones](../README.md#known-issues).
 - [Deleted keys returned from the replaced half of a segment](bug-purged-keys-from-replaced-range.md)
 - [Deleted keys returned from the WAL](bug-purged-keys-from-wal.md)
 - [An upgraded follower compacted after 0.3.0 had confirmed the delete policy](bug-queued-pass-in-mixed-cluster.md)
+- [Random I/O errors were taken for a bad sector](bug-random-errors-taken-for-bad-sector.md)
 - [A restarted leader confirms the delete policy before its followers' passes end](bug-restarted-leader-confirms-policy.md)
 - [Replicas without a quorum kept the disk busy](bug-rewrites-without-quorum.md)
 - [A slow clock shortened the wait for a purge](bug-slow-clock-purges-tombstone.md)

@@ -19,7 +19,7 @@ A read that keeps failing with a media error, while a page near it is readable, 
 | Segment header at startup | After 8 failed opens, and with another replica in step, the store opens without the file, which is deleted once the replica is in step. Without another replica, it uses the readable slot |
 | Segment manifest | It is rebuilt after 8 failed opens |
 | Producer file | It is suspended after 4 failures, and tried again every 10 s |
-| WAL page, WAL manifest, identity | 8 failures between successful reads of another page count as a wrong checksum. If the page is needed, the data is quarantined |
+| WAL page, WAL manifest, identity | 24 failures between successful reads of another page count as a wrong checksum. If the page is needed, the data is quarantined |
 | A store without a readable page | If reads have failed for 2 minutes, the identity file is readable and another replica is in step, as for a header, but only in an open store. Otherwise it is a problem of the disk, so a leader of at least a minute hands over |
 
 The scrubber skips only the file that it cannot read.

@@ -16,7 +16,7 @@ func IsMediaError(err error) bool {
 
 // IsBadSector reports that read keeps failing with a media error while readOther, of another page, keeps succeeding.
 func IsBadSector(read, readOther func() error) bool {
-	const attemptCount = 8
+	const attemptCount = 24 // random errors must not pass for a bad sector, even if half of the reads fail
 	for range attemptCount {
 		if !IsMediaError(read()) || readOther() != nil {
 			return false
