@@ -12,23 +12,19 @@ A pass needed the whole log below the committed point, and the backfill of that 
 
 On a full disk, the start of the first gap serves as the target (`getCompactionTarget`). Passes and backfill then alternate.
 
-If only records in the gap replace the follower's garbage, it may have no space to reach them. After 15 s without progress it suspends its
-files one at a time, and backfill replaces each by a peer's compacted range (`node/compactor/replacement.go`). A file is deleted only once its
-replacement is durable, and is served again if none arrives.
+## Still open
 
-## Failed attempts
-
-Discarding the follower's copy would delete records on the word of an announcement that may be old. Waiting until half of the reserve was used,
-and accepting only snapshots, stopped at any file that the peer's pass had left unchanged. A quarter of the reserve was too little after the
-gap's backfill had overshot its half.
-
-## Cost
-
-A round transfers the live data before the gap again, and may use all but a sixteenth of the reserve. Where that data does not fit, rounds
-repeat after 10 minutes, doubling up to a day. Local reads on the follower fail from the suspended file on.
+If only records in the gap replace the follower's garbage, and more live data than half of its reserve precedes them, it stays full. It
+could discard its own copy and fetch the snapshot. That was not built: it would delete records on the word of an announcement that may be
+old, and would repeat without end where the live data does not fit.
 
 ## Tests
 
-`TestFullFollowerCompactsWhatPrecedesItsGap`, `TestFullFollowerWhoseGapStartsWithMoreLiveDataThanItsReserve`,
-`TestFullFollowerReplacesItsFilesAcrossAPowerLoss`, `TestFullFollowerKeepsAFileThatNoPeerReplaces`,
-`TestFullFollowerWhoseLiveDataDoesNotFitStopsReplacingFiles`.
+`TestFullFollowerCompactsWhatPrecedesItsGap`. `TestFullFollowerWhoseGapStartsWithMoreLiveDataThanItsReserve` is an expected failure.
+
+## Failed attempt
+
+The follower suspended its files one at a time, and backfill replaced each by a peer's compacted range, using all but a sixteenth of the reserve. That
+passed with one group. A model that had not written it showed that 24 groups on a slow link suspended a file together, so the reserve ended before any
+was replaced whole. The disk stayed at 0 bytes free instead of 50 MiB, and the change was undone. One replacement per node, started only if the
+free space exceeds the file's size, was not tried.

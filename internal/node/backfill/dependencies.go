@@ -53,7 +53,6 @@ type WAL interface {
 type Disk interface {
 	GetStoreError() error
 	HasBackfillSpace(isSnapshot bool) bool
-	HasReplacementSpace() bool
 }
 
 // Peers is implemented by peers.Table.
@@ -94,7 +93,6 @@ type Flusher interface {
 // Compactor is implemented by compactor.Runner.
 type Compactor interface {
 	GetCompactionPressure(g *group.Group) float64
-	IsReplacingFile(g *group.Group, isSnapshot bool) bool
 	MustPauseBackfill(g *group.Group) bool
 }
 

@@ -31,8 +31,7 @@ func (c *Coordinator) HasDiskSpace(id ids.Group, isSnapshot bool) bool {
 		return true
 	}
 	g := c.Groups.FindGroup(id)
-	return g != nil && (leadsWithoutSuccessor(g) && c.Disk.HasBackfillSpace(true) ||
-		c.Compactor.IsReplacingFile(g, isSnapshot) && c.Disk.HasReplacementSpace())
+	return g != nil && leadsWithoutSuccessor(g) && c.Disk.HasBackfillSpace(true)
 }
 
 // leadsWithoutSuccessor reports that no other live voter is complete or has the space to become so. The leader's

@@ -36,7 +36,6 @@ type groupState struct {
 	earlierTarget compaction.Target
 	sampling      samplingState
 	settings      settingsState
-	replacement   replacementState
 	// protectedBytes estimates, and maxProtectedBytes bounds, the records within the minimum compaction lag.
 	protectedBytes, maxProtectedBytes int64
 }

@@ -62,7 +62,6 @@ type Flusher interface {
 // Backfill is implemented by backfill.Coordinator.
 type Backfill interface {
 	IsPartOfEveryQuorum(g *group.Group) bool
-	RequireBackfill(g *group.Group)
 }
 
 // Health is implemented by health.Monitor.

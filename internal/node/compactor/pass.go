@@ -38,7 +38,6 @@ func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 	}
 	c.updateCompactionTarget(g)
 	c.reportWriteError(g)
-	c.advanceReplacement(g)
 	if state.sampling.sampler == nil {
 		c.openSampler(g)
 		return
@@ -90,7 +89,7 @@ func (c *Runner) getCompactionTarget(g *group.Group) compaction.Target {
 	if g.HasGapBelow(target.CompactionPoint) {
 		prefix := target
 		prefix.CompactionPoint = g.GetGaps()[0].Start
-		if compaction.IsNeeded(g.GetCoverage(), prefix) && c.Disk.IsFull() && !getState(g).replacement.isProgressing() {
+		if compaction.IsNeeded(g.GetCoverage(), prefix) && c.Disk.IsFull() {
 			return prefix
 		}
 	}

@@ -58,8 +58,5 @@ func (m *Monitor) HasBackfillSpace(isSnapshot bool) bool {
 	return !m.IsFull() || (isSnapshot && !m.isBelow(m.GetReserveBytes()/2))
 }
 
-// HasReplacementSpace gives most of the reserve to the backfill that replaces a file, which is then deleted.
-func (m *Monitor) HasReplacementSpace() bool { return !m.isBelow(m.GetReserveBytes() / 16) }
-
 // GetGrowthRate returns the growth of the used space in bytes per second.
 func (m *Monitor) GetGrowthRate() float64 { return m.growth.getRate(m.freeBytes) }
