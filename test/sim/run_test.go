@@ -34,3 +34,13 @@ func TestScaleScenario(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// At this seed, a retry reaches a new leader whose segments are compacted beyond its applied compaction point.
+func TestRetryAtARestartedLeaderIsNotTakenForLost(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a whole seed")
+	}
+	if result := Run(8419, nil); result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+}

@@ -135,6 +135,8 @@ func (r *retrySearch) readKnownBatch(offset int64) {
 			r.compareRecords()
 		case offset < r.group.GetState().CompactionPoint:
 			r.finishWithoutBatch()
+		case !r.group.IsEstablishedLeader(): // after a restart, the segments can be compacted beyond the applied point
+			r.finishSearch(replica.ErrSearchFailed)
 		default:
 			r.finishSearch(replica.ErrAppendLost)
 		}
