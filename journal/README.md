@@ -244,6 +244,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A recent HTTP retry got 409 after its key returned to a partition](bug-retry-after-key-returns.md)
 - [A retry is written twice after a revocation and a topic's growth](bug-retry-after-revocation-and-growth.md)
 - [A retry is written twice after its user is revoked](bug-retry-after-revocation.md)
+- [A restarted leader took a compacted batch for a lost one](bug-retry-at-restarted-leader.md)
 - [A retry is acknowledged with an offset that a recovery has given up](bug-retry-of-lost-append.md)
 - [A retry with new timestamps is written twice](bug-retry-with-new-timestamps.md)
 - [Searches for old retries time out](bug-slow-old-retry.md)
@@ -291,6 +292,7 @@ The README has [the open ones](../README.md#known-issues).
 - [An abandoned range stopped retention for a period](bug-abandoned-range-stops-retention.md)
 - [An allowed compaction point inside a batch stopped a replica's compaction](bug-allowed-point-inside-batch.md)
 - [An estimate refused a group's appends for good](bug-appends-refused-by-estimate.md)
+- [A backfill of many groups overshoots a small disk's reserve](bug-backfill-overshoots-reserve.md)
 - [One bad sector was never repaired, and could stop a node](bug-bad-sectors.md)
 - [A cancelled compaction ran when the compact policy returned](bug-cancelled-compaction-resumes.md)
 - [`topic compact` uses the previous retained size](bug-compact-by-previous-setting.md)

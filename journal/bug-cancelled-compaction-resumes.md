@@ -28,3 +28,6 @@ of an earlier release still resumes the pass.
 **Tests.** `TestCancelledCompactionDoesNotResumeWithTheCompactPolicy`, `TestCompactionLagsApplyBelowACancelledCompactionPoint`,
 `TestCompactPolicyThatOnlyTheCatalogHasResumesNoCancelledCompaction`, `TestCompactionPointWithoutStoredSettingsIsCancelledByTheDeletePolicy`,
 `TestRestoreResumesNoCancelledCompaction`, `TestCompactPolicyCancelsNoPassThatOutlastedIt`, `TestChangeOfPolicyWaitsForAFollowersCancelledPass`.
+
+**A change without the policy.** Another such model showed that only a command that named the policy waited for the followers' cancelled passes. Every change
+of a compacted topic's deletion rules now does (`TestChangeOfPolicyWaitsForAFollowersCancelledPass`).

@@ -170,6 +170,7 @@ func TestChangeOfPolicyWaitsForAFollowersCancelledPass(t *testing.T) {
 	for _, policy := range []string{"delete", "compact", "delete", "compact"} {
 		require.ErrorContains(t, s.alterTopicSetting("cleanup.policy", policy), "has not finished a compaction")
 	}
+	require.ErrorContains(t, s.alterTopicSetting("min.compaction.lag.ms", "1000"), "has not finished a compaction")
 	s.waitUntil("the pass ends", func() bool { return !isRewriting() })
 	require.NoError(t, s.alterTopicSetting("cleanup.policy", "compact"))
 	require.Equal(t, []string{"", "a", "a"}, readValues(t, s.leader.node, Local, s.awaitCall))

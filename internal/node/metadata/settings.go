@@ -107,12 +107,12 @@ type settingsDestination struct {
 	awaitsCancelledPass bool
 }
 
-// listDestinations returns the group's leader, and for a command that sets the policy also its in-step followers.
+// listDestinations returns the group's leader, and also its in-step followers if the topic is compacted or the command sets the policy.
 func (d *settingsDistribution) listDestinations(id ids.Group) []settingsDestination {
 	name := d.catalog.Groups[id].Topic
 	view, topic := d.service.Indirect.GetClientGroupView(id), d.service.GetCatalog().Topics[name]
-	setsPolicy := topic != nil && slices.Contains(d.setNames, controller.CleanupPolicySetting)
-	if !d.awaitsCompaction || !setsPolicy || !slices.Contains(view.InStep, view.Leader) {
+	asksFollowers := topic != nil && (topic.Config.Compact || slices.Contains(d.setNames, controller.CleanupPolicySetting))
+	if !d.awaitsCompaction || !asksFollowers || !slices.Contains(view.InStep, view.Leader) {
 		return []settingsDestination{{view.Leader, name, false}}
 	}
 	var destinations []settingsDestination
