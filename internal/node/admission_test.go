@@ -162,6 +162,7 @@ func TestProducerKeepsItsOrderAcrossConnections(t *testing.T) {
 }
 
 func TestLatencyWithoutAQueueLimitsNoLoad(t *testing.T) {
+	skipInShortMode(t)
 	for _, roundTrip := range []time.Duration{80 * time.Millisecond, 300 * time.Millisecond} {
 		s, groups := newAdmissionScenario(t, 1)
 		c := s.leader.connectTo(groups[0], 20_000).sendEvery(5 * time.Millisecond)

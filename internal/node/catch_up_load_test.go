@@ -51,6 +51,7 @@ func measureCatchUp(t *testing.T, diskRate, loadPercent int64) (result catchUpRe
 }
 
 func TestCatchUpOnSlowDisksKeepsTheLatencyTarget(t *testing.T) {
+	skipInShortMode(t)
 	const latencyTarget = 50 * time.Millisecond
 	for _, setup := range []struct{ diskRate, loadPercent int64 }{{10 << 20, 20}, {10 << 20, 30}, {8 << 20, 15}} {
 		t.Run(fmt.Sprintf("%d percent of %d MiB per second", setup.loadPercent, setup.diskRate>>20), func(t *testing.T) {
@@ -63,5 +64,6 @@ func TestCatchUpOnSlowDisksKeepsTheLatencyTarget(t *testing.T) {
 }
 
 func TestCatchUpEndsBesideALoadThatNeedsMostOfTheDisks(t *testing.T) {
+	skipInShortMode(t)
 	require.True(t, measureCatchUp(t, 4<<20, 45).isInStep)
 }

@@ -78,6 +78,7 @@ func (l *keyedLog) requireBound() {
 }
 
 func TestCompactionCostFollowsTheNewData(t *testing.T) {
+	skipInShortMode(t)
 	for name, test := range map[string]struct {
 		drawKey         func(random *rand.Rand, index int) int
 		maxWrittenRatio float64

@@ -119,6 +119,7 @@ func isTextStored(t *testing.T, files *memfs.FS, text string) bool {
 }
 
 func TestBurstIsWrittenOnceAndFlushedLater(t *testing.T) {
+	skipInShortMode(t)
 	const diskRate, burstSeconds = 10 << 20, 6
 	s := newScenarioWithTimedDisks(t, diskRate)
 	groups := s.createTopicWithConfig("burst", 10, nil)
@@ -146,6 +147,7 @@ func TestBurstIsWrittenOnceAndFlushedLater(t *testing.T) {
 }
 
 func TestFlushIsNotDeferredWithoutNeed(t *testing.T) {
+	skipInShortMode(t)
 	for name, load := range map[string]openLoop{
 		"moderate load":         {bytesPerSecond: 1 << 20, randomBytes: 8000},
 		"compressible overload": {bytesPerSecond: 40 << 20, randomBytes: 1000},
@@ -175,6 +177,7 @@ func (s *scenario) appendToHotAndColdGroup(hot, cold ids.Group, valueCount int) 
 }
 
 func TestColdGroupDoesNotKeepDeadSpaceGrowing(t *testing.T) {
+	skipInShortMode(t)
 	s := newScenario(t)
 	hot, cold := s.createTopicWithConfig("hot", 1, map[string]string{"retention.bytes": "100000"}), s.createTopicWithConfig("cold", 1, nil)
 	forceDeferral(s.second.node)
@@ -185,6 +188,7 @@ func TestColdGroupDoesNotKeepDeadSpaceGrowing(t *testing.T) {
 }
 
 func TestRetentionStarvesNoneOfManyGroups(t *testing.T) {
+	skipInShortMode(t)
 	s := newScenario(t) // segments of 64 KiB
 	groups := s.createTopicWithConfig("many", 80, map[string]string{"retention.bytes": "20000"})
 	load := s.startOpenLoop(&openLoop{

@@ -57,6 +57,7 @@ func (s *scenario) waitForCompleteLeader() {
 }
 
 func TestFullLeaderWithAGapHandsOver(t *testing.T) {
+	skipInShortMode(t)
 	for name, endMajorityWithSpace := range map[string]func(*scenario){
 		"one follower is full":    func(s *scenario) { s.fillToReserve(s.second) },
 		"both followers are full": func(s *scenario) { s.fillToReserve(s.second, s.third) },

@@ -85,6 +85,7 @@ func TestDamagedBlockOfAQuarantinedCopyIsNotOfferedAgain(t *testing.T) {
 }
 
 func TestUnfillableGapIsReportedAndBoundsTheLog(t *testing.T) {
+	skipInShortMode(t)
 	const retainBytes, allowanceBytes, inFlightBytes = 256 << 10, 512 << 10, 1 << 20
 	s := newScenarioWithLostRecord(t)
 	s.setCompactionAllowance(allowanceBytes)

@@ -123,6 +123,7 @@ func TestStoreWithoutAReadablePageAtStartupIsRepaired(t *testing.T) {
 }
 
 func TestUnreadableStoresOnAllNodesDiscardNoRecord(t *testing.T) {
+	skipInShortMode(t)
 	for _, failsAtStartup := range []bool{false, true} {
 		for _, shouldRestart := range []bool{false, true} {
 			s, isFailing := newScenarioWithFullSegments(t), failsAtStartup

@@ -129,6 +129,7 @@ func (s *scenario) getChangeTimes(duration time.Duration, isFull func(index int,
 }
 
 func TestDisksThatKeepFillingChangeALeaderOnceAMinute(t *testing.T) {
+	skipInShortMode(t)
 	for name, test := range map[string]struct {
 		shift, fullDuration time.Duration
 	}{
@@ -163,6 +164,7 @@ func TestFullLeaderStaysUntilAMajorityHasSpace(t *testing.T) {
 }
 
 func TestNewLoadIsNoBacklogOnAFastDisk(t *testing.T) {
+	skipInShortMode(t)
 	// One load begins just before an update of the WAL's byteRate.
 	for _, age := range []time.Duration{100 * time.Millisecond, 700 * time.Millisecond} {
 		for _, test := range []struct {
@@ -200,6 +202,7 @@ func TestFallingWALTargetIsNoBacklog(t *testing.T) {
 }
 
 func TestLargeGroupIsCompactedInShortPasses(t *testing.T) {
+	skipInShortMode(t)
 	const retainBytes = 16 << 20
 	s := newScenarioWithMemory(t, 32<<20)
 	s.setCompactionAllowance(1 << 20)
@@ -243,6 +246,7 @@ func suspendCompaction(members []*testMember) (resume func()) {
 }
 
 func TestFollowerThatCannotCompactBoundsItsLog(t *testing.T) {
+	skipInShortMode(t)
 	const retainBytes, allowanceBytes, inFlightBytes = 256 << 10, 512 << 10, 1 << 20
 	for _, stuckCount := range []int{1, 2} {
 		s := newScenarioWithMemory(t, 8<<20)
@@ -268,6 +272,7 @@ func TestFollowerThatCannotCompactBoundsItsLog(t *testing.T) {
 }
 
 func TestCompactionKeepsUpWithAnOverload(t *testing.T) {
+	skipInShortMode(t)
 	s := newScenarioWithMemory(t, 512<<20)
 	s.setCompactionAllowance(12 << 20)
 	groups := s.createCompactedTopic(10, 1<<20)

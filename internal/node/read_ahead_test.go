@@ -35,6 +35,7 @@ func TestShrinkingFetchesUseAllThatWasReadAhead(t *testing.T) {
 }
 
 func TestFetchesOfManyGroupsFindTheirReadAheadsInAnyOrder(t *testing.T) {
+	skipInShortMode(t)
 	const groupCount, partBytes = 20, 512 << 10
 	reorderings := map[string]func(parts []GroupRead) []GroupRead{
 		"rotated by one": func(parts []GroupRead) []GroupRead { return append(parts[1:], parts[0]) },

@@ -186,6 +186,7 @@ func drawModelBatch(random *rand.Rand) []batch.Record {
 }
 
 func TestMemoryAndSegmentsGiveTheSameAnswers(t *testing.T) {
+	skipInShortMode(t)
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			l, random := newModelledLog(t), rand.New(rand.NewPCG(seed, 0))

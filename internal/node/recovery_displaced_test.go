@@ -23,6 +23,7 @@ func TestSourceRefusesToRecoverAGroupWithALeader(t *testing.T) {
 }
 
 func TestDisplacedReplicaSurvivesAPowerLossAtAnyTime(t *testing.T) {
+	skipInShortMode(t)
 	for delay := time.Duration(0); delay < 20*time.Millisecond; delay += 500 * time.Microsecond {
 		s := newScenario(t)
 		s.cutPower(s.third)

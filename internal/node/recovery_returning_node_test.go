@@ -42,6 +42,7 @@ func readDisplacedKeys(t *testing.T, m *testMember, directory string) (keys []st
 }
 
 func TestQuarantinedCopyOfAnAbandonedNodeIsKeptIfItHasOtherRecords(t *testing.T) {
+	skipInShortMode(t)
 	for name, test := range map[string]struct {
 		storedKeys, recentKeys []string
 		unreadableDirectory    string // for the first minute after the return

@@ -70,6 +70,7 @@ func (s *scenario) commitCompactionPoint() {
 }
 
 func TestVersion4RemembersEarlierLosses(t *testing.T) {
+	skipInShortMode(t)
 	for _, lossVersion := range []version.Cluster{version.Cluster2, version.Cluster3} {
 		t.Run(fmt.Sprint("version ", lossVersion), func(t *testing.T) { requireLossIsRemembered(t, lossVersion) })
 	}

@@ -81,6 +81,7 @@ func (m *testMember) listSegmentFiles() (paths []string) {
 }
 
 func TestRepairFetchesOnlyWhatIsMissing(t *testing.T) {
+	skipInShortMode(t)
 	for name, damage := range map[string]func(*scenario){
 		"damaged WAL": func(s *scenario) {
 			s.appendKeys("damaged", "later", "last")
