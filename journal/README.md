@@ -387,7 +387,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A firewall stopped backfill while its node counted as up](bug-blocked-inbound-lane.md)
 - [A broken link hides a leader until the upgrade from 0.2.0 is finalized](bug-broken-link-before-finalization.md)
 - [Catch-up exceeded its cap on a slow link](bug-catch-up-exceeds-cap.md)
-- [Catch-up on slow disks pushed the p99 past 50 ms](bug-catch-up-misses-latency-target.md)
+- [Catch-up on slow disks pushes the p99 past 50 ms (open)](bug-catch-up-misses-latency-target.md)
 - [One slow write changed leaders](bug-common-disk-stall.md)
 - [The collector ran continuously after a burst](bug-continuous-collection.md)
 - [Load caused elections, and repeated them](bug-elections-under-load.md)

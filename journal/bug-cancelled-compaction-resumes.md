@@ -31,3 +31,5 @@ of an earlier release still resumes the pass.
 
 **A change without the policy.** Another such model showed that only a command that named the policy waited for the followers' cancelled passes. Every change
 of a compacted topic's deletion rules now does (`TestChangeOfPolicyWaitsForAFollowersCancelledPass`).
+
+Followers that finish such a pass before the change succeeds still lack replaced values that the leader keeps, so those can disappear at a leader change.

@@ -31,3 +31,6 @@ in these models, and the benchmarks on busy servers, like the one that starved, 
 
 **Tests.** `TestCatchUpOnSlowDisksKeepsTheLatencyTarget`, `TestCatchUpEndsBesideALoadThatNeedsMostOfTheDisks`,
 `TestBackfillPausesAreBoundedAndEndWithTheLateCommits` and `TestBackfillDoesNotPauseForALoadThatMissedTheTargetBeforeIt`.
+
+**Still open on real processes.** On disks of 28 MiB/s, the catch-up now takes half the time, but the p99 of its first 5 s is 96 to 117 ms, against 67 to 78 in 0.3.0.
+[The manual](../docs/performance.md#cost-of-the-fixes-of-040) has the runs.
