@@ -84,7 +84,7 @@ var mutations = []mutation{
 	{"end-read-at-compacted-range", []edit{{"node/reads", "r.hasEmptyRange || read.bytes == 0", "false"}}},
 	{"recover-without-lost-state", []edit{{"replica", "r.mergeState(state)", "_ = state"}}},
 	{"keep-unfillable-gap", []edit{{"node/recovery", "s.abandonRanges(g, request.LostRanges, ", "s.abandonRanges(g, nil, "}}},
-	{"leave-a-full-disk-at-once", []edit{{"leadership", " || r.IsDiskFull && !group.IsStalled)", ")"}}},
+	{"leave-a-full-disk-at-once", []edit{{"leadership", "(r.IsDiskFull || r.IsReadStalled) && !group.IsStalled", "r.IsReadStalled && !group.IsStalled"}}},
 	{"count-a-diskless-leader", []edit{{"raft", "l.flushedIndex = g.GetLastIndex()", "if l.flushedIndex = g.GetLastIndex(); l.isDiskless {\ng.acknowledgeOwnEntries()\n}"}}},
 	{"keep-a-stalled-leader", []edit{{"leadership", "case group.IsStalled && len(", "case false && len("}}},
 	{"keep-the-whole-tail", []edit{{"raft", "\tt.dropThrough(index)\n", "\t_ = index\n"}}},
