@@ -10,30 +10,37 @@ import (
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node"
 )
 
 var (
-	errUnknownTopic     = refuse(kerr.UnknownTopicOrPartition, "the topic does not exist, and topics are not created automatically")
-	errUnknownPartition = refuse(kerr.UnknownTopicOrPartition, "the topic has no such partition")
-	errUnknownTopicID   = refuse(kerr.UnknownTopicID, "no topic has this ID")
-	errCatalogLoading   = refuse(kerr.NotLeaderForPartition, "this node is still loading the list of topics")
-	errInternalTopic    = refuse(kerr.InvalidTopicException, controller.OffsetsTopic+" is written by the server only")
+	errUnknownTopic      = refuse(kerr.UnknownTopicOrPartition, "the topic does not exist, and topics are not created automatically")
+	errUnknownPartition  = refuse(kerr.UnknownTopicOrPartition, "the topic has no such partition")
+	errUnknownTopicID    = refuse(kerr.UnknownTopicID, "no topic has this ID")
+	errCatalogLoading    = refuse(kerr.NotLeaderForPartition, "this node is still loading the list of topics")
+	errInternalTopic     = refuse(kerr.InvalidTopicException, controller.OffsetsTopic+" is written by the server only")
+	errRightsUnconfirmed = fmt.Errorf("the user lacks the right in this node's catalog, which may be outdated: %w", node.ErrUnavailable)
 )
 
-// resetIfDenialMayBeOutdated precedes a denial, which clients take for final. The majority behind a partition may
+// resetIfDenialMayBeOutdated precedes a denial, which clients take for final. A metadata leader behind a partition may
 // have added the user or the right, so the client must ask another node. A connection with acks=0 is exempt: a reset would
 // discard its input uncounted.
 func (c *connection) resetIfDenialMayBeOutdated() {
-	if s := c.server; !c.socket.expectsNoResponse.Load() && !s.hasMetadataLeader() && s.mayBeBehindPartition(s.getTopology()) {
+	if !c.socket.expectsNoResponse.Load() && c.server.node.MayHaveMissedChanges() {
 		c.abortWithReset(closeIsolated)
 	}
 }
 
-// resetIfUserMayHaveNewRights spares a user with any right, whose permitted requests would fail with each reset.
-func (c *connection) resetIfUserMayHaveNewRights() {
+// denyRequest returns denial, or the retriable errRightsUnconfirmed if the right may have been granted. Only a user
+// without any right is also reset, because the permitted requests of another would fail with each reset.
+func (c *connection) denyRequest(denial error) error {
+	if !c.server.node.MayHaveMissedChanges() {
+		return denial
+	}
 	if !c.principal.IsAllowedAny(auth.Produce) && !c.principal.IsAllowedAny(auth.Consume) {
 		c.resetIfDenialMayBeOutdated()
 	}
+	return errRightsUnconfirmed
 }
 
 // checkRight is called before a topic is looked up, so that a refusal does not reveal whether it exists.
@@ -41,16 +48,14 @@ func (c *connection) checkRight(right auth.Right, topicName string) error {
 	if c.principal.IsAllowed(right, topicName) {
 		return nil
 	}
-	c.resetIfUserMayHaveNewRights()
-	return refuse(kerr.TopicAuthorizationFailed, fmt.Sprintf("user %q lacks the %s right on this topic", c.principal.Name, right))
+	return c.denyRequest(refuse(kerr.TopicAuthorizationFailed, fmt.Sprintf("user %q lacks the %s right on this topic", c.principal.Name, right)))
 }
 
 func (c *connection) checkDescribeRight(topicName string) error {
 	if c.principal.CanDescribe(topicName) {
 		return nil
 	}
-	c.resetIfUserMayHaveNewRights()
-	return refuse(kerr.TopicAuthorizationFailed, fmt.Sprintf("user %q has no right on this topic", c.principal.Name))
+	return c.denyRequest(refuse(kerr.TopicAuthorizationFailed, fmt.Sprintf("user %q has no right on this topic", c.principal.Name)))
 }
 
 // findTopic returns the topic on which the user has right.

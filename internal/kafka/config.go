@@ -30,6 +30,7 @@ type Node interface {
 	GetCluster() ids.Cluster
 	IsCatalogCurrent() bool
 	AreUsersCurrent() bool
+	MayHaveMissedChanges() bool
 	GetGroupConfig(topic *controller.Topic, group ids.Group) *controller.TopicConfig
 	IsNodeAlive(id ids.Node) bool
 	IsNodeSilent(id ids.Node) bool

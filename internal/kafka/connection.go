@@ -47,6 +47,7 @@ type connection struct {
 
 	principal           *auth.Principal // nil until authenticated
 	conversation        *auth.Conversation
+	mayLoginBeOutdated  bool
 	stopRevocationWatch func()
 
 	appendStream   node.Stream

@@ -31,15 +31,19 @@ func (c *call) checkConsumerGroup(groupID string) int16 {
 	if c.principal.IsAllowed(auth.Consume, groupID) {
 		return 0
 	}
-	c.resetIfUserMayHaveNewRights()
-	return kerr.GroupAuthorizationFailed.Code
+	return getGroupDenialCode(c.denyRequest(errGroupDenied))
+}
+
+// getGroupDenialCode returns the code of a denial in a request to the coordinator, or 0 for nil.
+func getGroupDenialCode(denial error) int16 {
+	return getErrorCode(denial, nil, kerr.CoordinatorNotAvailable)
 }
 
 // getTopicCheck returns the check of the topics whose offsets a request changes.
 func (c *call) getTopicCheck(groupID string) coordinator.TopicCheck {
 	groupCode := c.checkConsumerGroup(groupID)
 	return func(topic string) int16 {
-		return cmp.Or(groupCode, getReadErrorCode(c.checkRight(auth.Consume, topic)))
+		return cmp.Or(groupCode, getGroupDenialCode(c.checkRight(auth.Consume, topic)))
 	}
 }
 

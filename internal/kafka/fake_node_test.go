@@ -19,15 +19,16 @@ import (
 // fakeNode is node 1 of three. It keeps logs in memory, leads every group unless told otherwise, and lets a
 // test decide the outcome and the time of each append.
 type fakeNode struct {
-	catalog          atomic.Pointer[controller.Catalog]
-	clockError       atomic.Int64 // of this process, against the cluster
-	clockSpread      atomic.Int64 // between the lower and the upper median
-	isCatalogBehind  atomic.Bool
-	onlyConfirmedID  atomic.Pointer[[16]byte]   // if set, the metadata group is down
-	noticeFailure    atomic.Pointer[func()]     // runs in the next ConfirmLiveness
-	probedNodes      atomic.Pointer[[]ids.Node] // of the latest ConfirmLiveness
-	isCatalogLoading atomic.Bool
-	isIsolated       atomic.Bool
+	catalog              atomic.Pointer[controller.Catalog]
+	clockError           atomic.Int64 // of this process, against the cluster
+	clockSpread          atomic.Int64 // between the lower and the upper median
+	isCatalogBehind      atomic.Bool
+	onlyConfirmedID      atomic.Pointer[[16]byte]   // if set, the metadata group is down
+	noticeFailure        atomic.Pointer[func()]     // runs in the next ConfirmLiveness
+	probedNodes          atomic.Pointer[[]ids.Node] // of the latest ConfirmLiveness
+	mayHaveMissedChanges atomic.Bool
+	isCatalogLoading     atomic.Bool
+	isIsolated           atomic.Bool
 	// isDeposed makes reads and appends fail while the views still name this node as the leader.
 	isDeposed  atomic.Bool
 	producerID atomic.Int64
@@ -143,6 +144,8 @@ func (n *fakeNode) AllocateProducerID() int64 { return n.producerID.Add(1) }
 func (n *fakeNode) DeleteRecords(_ ids.Group, _ int64, done func(error)) {
 	done(node.ErrOffsetOutOfRange)
 }
+
+func (n *fakeNode) MayHaveMissedChanges() bool { return n.mayHaveMissedChanges.Load() }
 
 func (n *fakeNode) IsNodeStateUnknown(ids.Node) bool { return false }
 

@@ -6,6 +6,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/auth"
 )
 
 const (
@@ -16,7 +18,10 @@ const (
 	maxCoordinatorWait = 2 * time.Second
 )
 
-var errNoCoordinator = refuse(kerr.CoordinatorNotAvailable, "the consumer group's part of the offsets topic has no leader")
+var (
+	errNoCoordinator = refuse(kerr.CoordinatorNotAvailable, "the consumer group's part of the offsets topic has no leader")
+	errGroupDenied   = refuse(kerr.GroupAuthorizationFailed, "the user lacks the consume right on a prefix of the consumer group's name")
+)
 
 func (c *call) handleFindCoordinator(request *kmsg.FindCoordinatorRequest) *kmsg.FindCoordinatorResponse {
 	ctx, cancel := context.WithTimeout(c.ctx, maxCoordinatorWait)
@@ -52,8 +57,9 @@ func (c *call) findCoordinator(ctx context.Context, coordinatorType int8, key st
 		return broker{}, c.getTransactionsError()
 	case coordinatorType != coordinatorTypeGroup:
 		return broker{}, refuse(kerr.InvalidRequest, "only consumer groups have coordinators")
-	case c.checkConsumerGroup(key) != 0:
-		return broker{}, refuse(kerr.GroupAuthorizationFailed, "the user lacks the consume right on a prefix of the consumer group's name")
+	case !c.principal.IsAllowed(auth.Consume, key):
+		denial := c.denyRequest(errGroupDenied)
+		return broker{}, &refusal{getGroupDenialCode(denial), denial.Error()}
 	}
 	id := c.server.coordinator.FindNode(ctx, key)
 	if b, isAlive := c.server.getTopology().findBroker(id); isAlive {

@@ -176,7 +176,7 @@ func (c *call) selectMetadataTopics(t *topology, request *kmsg.MetadataRequest, 
 		case result.err == nil:
 			isListed[topic] = true
 			result.name, result.topic = &topic.Name, topic
-		case !c.server.node.IsCatalogCurrent():
+		case !c.server.node.IsCatalogCurrent() || errors.Is(result.err, errRightsUnconfirmed):
 			result.err = errTopicUnconfirmed
 		case errors.Is(result.err, errUnknownTopic) || errors.Is(result.err, errUnknownTopicID):
 			if !isCatalogCurrent || requested.Topic != nil && t.catalog.CheckNameIsFree(*requested.Topic) != nil {

@@ -24,7 +24,14 @@ func (c *call) fetchOffsets(groupID string, topics []kmsg.OffsetFetchRequestGrou
 	if code := c.checkConsumerGroup(groupID); code != 0 {
 		return nil, code
 	}
-	return c.server.coordinator.FetchOffsets(c.ctx, groupID, topics, c.getTopicCheck(groupID))
+	results, code := c.server.coordinator.FetchOffsets(c.ctx, groupID, topics, c.getTopicCheck(groupID))
+	for _, topic := range results {
+		// Clients retry this code only for the whole group.
+		if len(topic.Partitions) > 0 && topic.Partitions[0].ErrorCode == kerr.CoordinatorNotAvailable.Code {
+			return nil, kerr.CoordinatorNotAvailable.Code
+		}
+	}
+	return results, code
 }
 
 // fetchSingleGroupOffsets serves the versions that carry one consumer group.

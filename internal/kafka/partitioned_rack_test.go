@@ -30,6 +30,7 @@ func (h *harness) setPartition(isPartitioned bool, age time.Duration) {
 	h.server.getTopology()
 	h.node.changeTopology(func() {
 		h.server.node.(rackNode).hasSilentPeer.Store(isPartitioned)
+		h.node.mayHaveMissedChanges.Store(isPartitioned)
 		h.node.catalog.Store(&catalog)
 	})
 	aged := *h.server.getTopology()
@@ -112,7 +113,7 @@ func TestCutOffRackGivesNoFinalDenial(t *testing.T) {
 		c.send(request)
 		c.requireClosed()
 	}
-	requireCode(t, kerr.TopicAuthorizationFailed, exchange[*kmsg.MetadataResponse](producer, newMetadata(12, "other")).Topics[0].ErrorCode)
+	requireCode(t, kerr.LeaderNotAvailable, exchange[*kmsg.MetadataResponse](producer, newMetadata(12, "other")).Topics[0].ErrorCode)
 
 	c := h.connectTLS(h.userConfig)
 	exchange[*kmsg.SASLHandshakeResponse](c, &kmsg.SASLHandshakeRequest{Version: 1, Mechanism: "PLAIN"})
@@ -134,6 +135,35 @@ func TestCutOffRackGivesNoFinalDenialOfAFurtherRight(t *testing.T) {
 	h := startSecureHarness(t, useRackNode)
 	h.createTopic("healthy", 1, nil)
 	h.setPartition(true, time.Hour)
-	topic := exchange[*kmsg.MetadataResponse](h.connectAsUser(), newMetadata(12, "other")).Topics[0]
-	expectedtest.RequireFailure(t, kerr.ErrorForCode(topic.ErrorCode), "TOPIC_AUTHORIZATION_FAILED")
+	c := h.connectAsUser()
+	requireCode(t, kerr.LeaderNotAvailable, exchange[*kmsg.MetadataResponse](c, newMetadata(12, "other")).Topics[0].ErrorCode)
+	requireCode(t, kerr.NotLeaderForPartition, c.fetch(h.newFetch(11, 0, 0)).ErrorCode)
+	requireCode(t, kerr.CoordinatorNotAvailable, exchange[*kmsg.FindCoordinatorResponse](c, &kmsg.FindCoordinatorRequest{CoordinatorKey: testGroup}).ErrorCode)
+	requireCode(t, kerr.CoordinatorNotAvailable, exchange[*kmsg.HeartbeatResponse](c, &kmsg.HeartbeatRequest{Group: testGroup}).ErrorCode)
+	requireCode(t, kerr.RequestTimedOut, exchange[*kmsg.DeleteTopicsResponse](c, &kmsg.DeleteTopicsRequest{TopicNames: []string{testTopic}}).Topics[0].ErrorCode)
+	requireCode(t, kerr.NotLeaderForPartition, c.produce(newProduce(11, "healthy", 0, buildBatch(10))).ErrorCode)
+
+	h.setPartition(false, time.Hour)
+	requireCode(t, kerr.TopicAuthorizationFailed, exchange[*kmsg.MetadataResponse](c, newMetadata(12, "other")).Topics[0].ErrorCode)
+}
+
+func TestOffsetsOfAnUnconfirmedRightGetAGroupError(t *testing.T) {
+	h := startSecureHarness(t)
+	h.execute(controller.Command{AddACL: &controller.ACL{User: testUser, Right: auth.Consume, TopicPrefix: testGroup}})
+	c := h.connectAsUser()
+	requireCode(t, nil, exchange[*kmsg.FindCoordinatorResponse](c, &kmsg.FindCoordinatorRequest{CoordinatorKey: testGroup}).ErrorCode)
+	request := &kmsg.OffsetFetchRequest{Version: 7, Group: testGroup, Topics: []kmsg.OffsetFetchRequestTopic{{Topic: "other", Partitions: []int32{0}}}}
+	requireCode(t, kerr.TopicAuthorizationFailed, exchange[*kmsg.OffsetFetchResponse](c, request).Topics[0].Partitions[0].ErrorCode)
+	h.node.mayHaveMissedChanges.Store(true)
+	requireCode(t, kerr.CoordinatorNotAvailable, exchange[*kmsg.OffsetFetchResponse](c, request).ErrorCode)
+}
+
+// The node reaches most nodes, but the metadata group may have its majority among the others.
+func TestLargerSideOfAPartitionGivesNoFinalDenialOfALogin(t *testing.T) {
+	h := startSecureHarness(t)
+	h.node.mayHaveMissedChanges.Store(true)
+	c := h.connectTLS(h.userConfig)
+	exchange[*kmsg.SASLHandshakeResponse](c, &kmsg.SASLHandshakeRequest{Version: 1, Mechanism: "PLAIN"})
+	c.send(&kmsg.SASLAuthenticateRequest{Version: 2, SASLAuthBytes: []byte("\x00new-user\x00password")})
+	c.requireClosed()
 }

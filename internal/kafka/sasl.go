@@ -68,11 +68,13 @@ func (c *call) handleSASLAuthenticate(request *kmsg.SASLAuthenticateRequest) err
 }
 
 func (c *call) stepLogin(message []byte) ([]byte, error) {
+	// The catalog may catch up between the lookup of the user and the last step.
+	c.mayLoginBeOutdated = c.mayLoginBeOutdated || c.server.node.MayHaveMissedChanges()
 	reply, principal, err := c.conversation.Step(c.ctx, message)
 	if err == nil && principal != nil {
 		c.setPrincipal(principal)
-	} else if errors.Is(err, auth.ErrBadCredentials) {
-		c.resetIfDenialMayBeOutdated()
+	} else if errors.Is(err, auth.ErrBadCredentials) && c.mayLoginBeOutdated {
+		c.abortWithReset(closeIsolated)
 	}
 	return reply, err
 }

@@ -140,6 +140,8 @@ func (n *Node) IsCatalogCurrent() bool { return n.metadata.IsCatalogCurrent() }
 
 func (n *Node) AreUsersCurrent() bool { return n.metadata.AreUsersCurrent() }
 
+func (n *Node) MayHaveMissedChanges() bool { return n.metadata.MayHaveMissedChanges() }
+
 func (n *Node) IsMetadataDown() bool { return n.metadata.IsMetadataDown() }
 
 func (n *Node) ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(TopicConfirmation)) {

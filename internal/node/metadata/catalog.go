@@ -183,6 +183,7 @@ func (s *Service) checkCatalogCurrent() {
 	s.isMetadataDown.Store(hasCompared && (leader == ids.NoNode || leader == s.Config.ID))
 	comparison := s.comparisons.byNode[leader]
 	hasLeaderCatalog := comparison != nil && comparison.version.Number > 0
+	s.updateMissedChanges()
 	if isFresh := s.IsCatalogFresh(); isFresh ||
 		hasCompared && (leader == ids.NoNode || hasLeaderCatalog) && s.publishedVersion.Number > 0 {
 		s.hasLoadedCatalog = true

@@ -32,6 +32,8 @@ type Service struct {
 	catalog                atomic.Pointer[controller.Catalog]
 	isCatalogCurrent       atomic.Bool
 	isMetadataDown         atomic.Bool
+	mayHaveMissedChanges   atomic.Bool
+	missedChangesEnd       time.Duration // the earliest, unless the replica follows a leader
 	hasLoadedUsers         atomic.Bool
 	hasLoadedCatalog       bool
 	comparisons            peerComparisons

@@ -1,0 +1,29 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestNodeMayHaveMissedChangesUntilItsCatalogHasCaughtUp(t *testing.T) {
+	s := newScenario(t)
+	leader, isolated, _ := s.getMetadataRoles()
+	require.False(t, isolated.node.MayHaveMissedChanges())
+	s.isBlocked = func(a, _ *testMember) bool { return a == isolated }
+	s.runFor(3 * time.Second)
+	leader.createTopic(t, "other", 1, 1)
+	require.False(t, leader.node.MayHaveMissedChanges())
+	require.True(t, isolated.node.MayHaveMissedChanges())
+	s.isBlocked = nil
+	require.True(t, s.scheduler.RunUntil(func() bool { return !isolated.node.MayHaveMissedChanges() }, 5*time.Second))
+	require.NotNil(t, isolated.node.GetCatalog().Topics["other"])
+}
+
+func TestNodeWithoutALinkToTheLeaderMissesNoChanges(t *testing.T) {
+	s := newScenario(t)
+	_, cut, _ := s.cutMetadataLink()
+	s.runFor(3 * time.Second)
+	require.False(t, cut.node.MayHaveMissedChanges())
+}
