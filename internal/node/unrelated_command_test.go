@@ -4,20 +4,43 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/controller"
 	"pacelog/internal/expectedtest"
 )
 
-func TestUnrelatedCommandSupersedesNothingAcrossALeaderChange(t *testing.T) {
-	s := newScenario(t)
+// changeRetentionAcrossALeaderChange returns the result of a command that waits through later, and then an election.
+func (s *scenario) changeRetentionAcrossALeaderChange(later ...controller.Command) error {
 	leader, origin, other := s.getMetadataRoles()
+	other.executeCommand(s.t, newRetentionChange("-1"))
+	s.runFor(time.Second)
 	s.isBlocked = func(a, _ *testMember) bool { return a == origin }
-	var result error
+	result := ErrOutcomeUnknown
 	origin.node.Execute(newRetentionChange("1000"), time.Minute, func(err error) { result = err })
 	s.runFor(2 * time.Second)
-	other.createTopic(t, "unrelated", 1, 1)
+	for _, command := range later {
+		other.executeCommand(s.t, command)
+	}
 	s.cutPower(leader)
 	s.start(leader)
 	s.isBlocked = nil
 	s.runFor(10 * time.Second)
-	expectedtest.RequireFailure(t, result, "a later one may have changed")
+	return result
+}
+
+var unrelatedCreation = controller.Command{CreateTopic: &controller.CreateTopic{Name: "unrelated", GroupCount: 1, ReplicaCount: 1}}
+
+func TestUnrelatedCommandSupersedesNothingAcrossALeaderChange(t *testing.T) {
+	require.NoError(t, newScenario(t).changeRetentionAcrossALeaderChange(unrelatedCreation))
+}
+
+func TestRevertedChangeSupersedesAcrossALeaderChange(t *testing.T) {
+	err := newScenario(t).changeRetentionAcrossALeaderChange(newRetentionChange("5000"), newRetentionChange("-1"))
+	require.ErrorContains(t, err, "a later one may have changed")
+}
+
+func TestUnrelatedCommandWithoutEffectSupersedesNothingAcrossALeaderChange(t *testing.T) {
+	noChange := controller.Command{AlterTopic: &controller.AlterTopic{Name: "unrelated"}}
+	expectedtest.RequireFailure(t, newScenario(t).changeRetentionAcrossALeaderChange(unrelatedCreation, noChange), "a later one may have changed")
 }

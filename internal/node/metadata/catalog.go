@@ -27,6 +27,7 @@ type CatalogUpdate struct {
 	Catalog     *controller.Catalog
 	Change      controller.Change // since the last published catalog
 	LocalGroups []ids.Group       // the result of Catalog.ListNodeGroups for this node
+	recent      controller.RecentCommands
 }
 
 // catalogReader follows the local replica of the metadata group.
@@ -127,6 +128,7 @@ func (u *CatalogUpdate) applyChunks(part *reads.GroupRead, localNode ids.Node) e
 	var records []batch.Record
 	for _, chunk := range part.Chunks {
 		for data := range batch.Split(chunk) {
+			batchStart := len(records)
 			if err := data.VisitRecords(func(record *batch.Record) bool {
 				records = append(records, batch.Record{
 					Offset: record.Offset, Key: bytes.Clone(record.Key), Value: bytes.Clone(record.Value),
@@ -135,6 +137,7 @@ func (u *CatalogUpdate) applyChunks(part *reads.GroupRead, localNode ids.Node) e
 			}); err != nil {
 				return err
 			}
+			u.recent.AddBatch(records[batchStart:])
 		}
 	}
 	catalog, err := u.Catalog.Apply(records)

@@ -18,10 +18,11 @@ const (
 )
 
 // commandOrder holds the newest ticket that the leader has decided for each entity, also if that command changed
-// nothing. Of earlier terms it knows only termStart, so their commands leave a record. Only the running plan uses it.
+// nothing. Of earlier terms it knows only the log, so their commands leave a record. Only the running plan uses it.
 type commandOrder struct {
 	term        uint64
 	termStart   replica.Version // of the catalog before the first command of term
+	recent      controller.RecentCommands
 	ticketTimes map[string]time.Duration
 	// evictedTime applies to every entity.
 	evictedTime, newestTime time.Duration
@@ -61,7 +62,13 @@ func (o *commandOrder) isSuperseded(catalog *controller.Catalog, condition *cont
 		}
 	}
 	origin := replica.Version{Generation: condition.CatalogGeneration, Number: condition.CatalogOffset}
-	return condition.StateDigest != "" && (origin.IsBefore(o.termStart) || condition.StateDigest != catalog.DigestEntities(entities))
+	return condition.StateDigest != "" && (o.mayEarlierTermName(entities, origin) || condition.StateDigest != catalog.DigestEntities(entities))
+}
+
+// mayEarlierTermName reports whether a command of an earlier term that origin lacks may have named any of entities.
+func (o *commandOrder) mayEarlierTermName(entities []string, origin replica.Version) bool {
+	return origin.IsBefore(o.termStart) &&
+		(origin.Generation != o.termStart.Generation || o.recent.MayName(entities, origin.Number, o.termStart.Number))
 }
 
 func (o *commandOrder) recordDecision(entities []string, ticketTime time.Duration) {
