@@ -11,7 +11,13 @@ partitions.
 **Fix:** Such a response is replaced by a reset while the node is in a minority with silent peers, and for 3 s after the
 live nodes change, when leaders may be unannounced. Both clients are recognized by their default client IDs.
 
-**Cost:** In a power loss of half of the nodes, these clients get no Metadata while one of the requested topics is
-offline. An aiokafka consumer with its own `client_id` still omits the topic until `metadata_max_age_ms` has passed.
+**Second fix:** An aiokafka consumer with its own `client_id` looks like a producer, whose other topics such resets would stop. It is
+answered, and its connection is closed once after the partition, which makes aiokafka request Metadata. That applies to a connection
+that names no software, uses Metadata up to version 5, and has not produced. Of 12 such consumers, three omitted a topic after a
+partition of 10 s without this fix, and none with it.
 
-**Test:** `TestCutOffRackGivesSensitiveConsumersNoTopicWithoutPartitions`. `TestCutOffRackGivesARenamedAiokafkaNoTopicWithoutPartitions` is an expected failure.
+**Cost:** In a power loss of half of the nodes, the recognized clients get no Metadata while one of the requested topics is
+offline. The others omit the topic until the partition ends.
+
+**Test:** `TestCutOffRackGivesSensitiveConsumersNoTopicWithoutPartitions`, `TestRenamedAiokafkaIsDisconnectedAfterAPartitionThatHidATopic`.
+The latter replaces an expected failure that demanded partitions for the unconfirmed topic, which may be those of a deleted one.

@@ -50,13 +50,14 @@ type connection struct {
 	mayLoginBeOutdated  bool
 	stopRevocationWatch func()
 
-	appendStream   node.Stream
-	refused        refusedSequences
-	skipped        skippedSequences
-	redirects      redirectPeriod        // shared with the writers
-	pendingAppends []*node.AppendRequest // parsed from the current read, not yet passed to the node
-	responses      responseQueue         // shared with the node's loop and the writers
-	hasProduced    bool
+	appendStream         node.Stream
+	refused              refusedSequences
+	skipped              skippedSequences
+	redirects            redirectPeriod        // shared with the writers
+	pendingAppends       []*node.AppendRequest // parsed from the current read, not yet passed to the node
+	responses            responseQueue         // shared with the node's loop and the writers
+	hasProduced          bool
+	needsMetadataRefresh atomic.Bool // see scheduleMetadataRefresh
 
 	// The reservations of the current request. An admitted Produce takes the bytes of appendMemory with it.
 	appendMemory, requestMemory, responseMemory memory.Reservation

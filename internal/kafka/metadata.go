@@ -62,6 +62,9 @@ func (c *call) handleMetadata(request *kmsg.MetadataRequest) error {
 		c.abortWithReset(closeIsolated)
 		return errIsolatedFromTopics
 	}
+	if hasUnconfirmed {
+		c.scheduleMetadataRefresh()
+	}
 	e := c.output
 	if c.version >= 3 {
 		e.writeInt32(0) // throttle time

@@ -18,6 +18,8 @@ const (
 	streamsClientIDPart = "-StreamThread-"
 	// The default client IDs of aiokafka's clients, and of its producers, have these prefixes.
 	aiokafkaClientIDPrefix, aiokafkaProducerIDPrefix = "aiokafka-", "aiokafka-producer-"
+	// maxAiokafkaMetadataVersion separates it from KafkaJS, which also names no software.
+	maxAiokafkaMetadataVersion = 5
 	// leaderDiscoveryTimeout is how long after a change of the live nodes their leaders may still be unknown.
 	leaderDiscoveryTimeout = 3 * time.Second
 )
@@ -61,16 +63,41 @@ func (c *call) confirmTopicNames(t *topology) bool {
 // isStoppedByUnconfirmedTopic reports whether the client is better served by a reset than by topics, of which one has
 // no partitions. Kafka Streams then shuts down whatever the error, and an aiokafka consumer omits it for 5 minutes.
 func (c *call) isStoppedByUnconfirmedTopic(t *topology, request *kmsg.MetadataRequest, topics []metadataTopic) bool {
-	mayFindTopicElsewhere := func() bool {
-		return c.server.mayBeBehindPartition(t) || time.Since(t.brokerChangeTime) < leaderDiscoveryTimeout
-	}
 	if strings.Contains(c.clientID, streamsClientIDPart) {
 		// For a pattern it asks for all topics, of which an unrelated one may be offline.
 		isPartialList := request.Topics == nil && slices.ContainsFunc(topics, func(topic metadataTopic) bool {
 			return topic.topic != nil && topic.topic.Name != controller.OffsetsTopic
 		})
-		return !isPartialList || mayFindTopicElsewhere()
+		return !isPartialList || c.server.mayTopicsBeLedElsewhere(t)
 	}
 	isAiokafkaConsumer := strings.HasPrefix(c.clientID, aiokafkaClientIDPrefix) && !strings.HasPrefix(c.clientID, aiokafkaProducerIDPrefix)
-	return isAiokafkaConsumer && mayFindTopicElsewhere()
+	return isAiokafkaConsumer && c.server.mayTopicsBeLedElsewhere(t)
+}
+
+func (s *Server) mayTopicsBeLedElsewhere(t *topology) bool {
+	return s.mayBeBehindPartition(t) || time.Since(t.brokerChangeTime) < leaderDiscoveryTimeout
+}
+
+// mayPartitionHideTopics holds on either side of a partition, and until the node has caught up after it.
+func (s *Server) mayPartitionHideTopics() bool {
+	return s.node.MayHaveMissedChanges() || s.mayTopicsBeLedElsewhere(s.getTopology())
+}
+
+// scheduleMetadataRefresh follows a response with an unconfirmed topic. An aiokafka consumer with its own client ID
+// cannot be told from a producer, whose other topics a reset would stop.
+func (c *call) scheduleMetadataRefresh() {
+	if c.omitsSoftwareName && c.version <= maxAiokafkaMetadataVersion && !c.hasProduced && c.server.mayPartitionHideTopics() {
+		c.needsMetadataRefresh.Store(true)
+	}
+}
+
+// promptMetadataRefreshes closes the connections of scheduleMetadataRefresh once the partition has ended. aiokafka
+// requests Metadata after any lost connection.
+func (s *Server) promptMetadataRefreshes() {
+	for _, c := range s.listConnections() {
+		if c.needsMetadataRefresh.Load() && !s.mayPartitionHideTopics() && c.needsMetadataRefresh.Swap(false) {
+			s.metrics.countClose(closeIsolated)
+			c.stopReading()
+		}
+	}
 }

@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"errors"
 	"maps"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/kafka/kafkatest"
 )
@@ -63,15 +61,28 @@ func TestCutOffRackGivesSensitiveConsumersNoTopicWithoutPartitions(t *testing.T)
 	}
 }
 
-func TestCutOffRackGivesARenamedAiokafkaNoTopicWithoutPartitions(t *testing.T) {
+func TestRenamedAiokafkaIsDisconnectedAfterAPartitionThatHidATopic(t *testing.T) {
 	h, _ := startOutageHarness(t, useRackNode)
-	request := newMetadata(5, testTopic, "healthy")
 	h.setPartition(true, time.Hour)
-	var err error
-	if len(receive[*kmsg.MetadataResponse](h.sendMetadataAs("billing", request), request).Topics[0].Partitions) == 0 {
-		err = errors.New("the topic has no partitions")
+	requestTopics := func(request *kmsg.MetadataRequest) *client {
+		c := h.connect()
+		exchange[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{})
+		exchange[*kmsg.MetadataResponse](c, request)
+		return c
 	}
-	expectedtest.RequireFailure(t, err, "no partitions")
+	request := newMetadata(5, testTopic, "healthy")
+	consumer, producer := requestTopics(request), requestTopics(request)
+	producer.produce(newProduce(7, "healthy", 0, buildBatch(10)))
+	unaffected := []*client{producer, requestTopics(newMetadata(5, "healthy")), requestTopics(newMetadata(6, testTopic, "healthy"))}
+	h.server.promptMetadataRefreshes()
+	exchange[*kmsg.ApiVersionsResponse](consumer, &kmsg.ApiVersionsRequest{})
+
+	h.setPartition(false, time.Hour)
+	consumer.requireClosed()
+	h.server.promptMetadataRefreshes()
+	for _, c := range unaffected {
+		exchange[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{})
+	}
 }
 
 func TestOfflineTopicIsListedWithLeaderlessPartitions(t *testing.T) {

@@ -64,7 +64,10 @@ type producePartition struct {
 
 // admitProduce validates a request and queues its batches for submitAppends. It takes over reserved.
 func (c *connection) admitProduce(frame []byte, reserved memory.Reservation) error {
-	c.hasProduced = true
+	if !c.hasProduced {
+		c.hasProduced = true
+		c.needsMetadataRefresh.Store(false)
+	}
 	c.server.metrics.produceRequests.Inc()
 	header, d := c.readHeader(frame)
 	p := &produce{connection: c, header: header, clientID: c.clientID, reserved: reserved, frameBytes: len(frame)}

@@ -200,6 +200,7 @@ func (s *Server) superviseConnections() {
 					c.abort(closeTimedOut)
 				}
 			}
+			s.promptMetadataRefreshes()
 		}
 	}
 }
