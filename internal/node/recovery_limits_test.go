@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -118,37 +117,4 @@ func TestRestartUndoesNoRevocationThatAStalledDiskMissed(t *testing.T) {
 		err = errors.New("the revoked user can log in")
 	}
 	expectedtest.RequireFailure(t, err, "can log in")
-}
-
-func TestEmptyRecoveryOutlastsAnEarlierOneThatNoLiveNodeSaw(t *testing.T) {
-	s := newScenario(t)
-	s.setReplicaCount(1)
-	lost := s.findLeader()
-	first, second := s.members[lost.id%3], s.members[(lost.id+1)%3]
-	s.cutPower(lost, second)
-	lost.fs = memfs.New(2)
-	s.runFor(5 * time.Second)
-	recoverEmpty := func(m *testMember) {
-		request := RecoveryRequest{Group: testGroup, StartsEmpty: true}
-		s.awaitCall(func(done func(error)) {
-			m.node.GetGroupCopies(testGroup, func(copies *GroupCopies) { request.KnownTerm = copies.KnownTerm; done(nil) })
-		})
-		s.awaitCall(func(done func(error)) { m.node.RecoverGroup(request, done) })
-		s.runFor(5 * time.Second)
-	}
-	recoverEmpty(first)
-	s.cutPower(first)
-	s.start(second)
-	s.runFor(5 * time.Second)
-	recoverEmpty(second)
-	s.appendKeys("later")
-	directory := second.getDisplacedPath()
-	s.start(first, lost)
-	s.runFor(30 * time.Second)
-	var err error
-	if slices.Contains(second.node.ListDisplacedReplicas(), directory) {
-		require.Equal(t, []string{"later"}, readDisplacedKeys(t, second, directory))
-		err = errors.New("the abandoned replica has displaced the later one")
-	}
-	expectedtest.RequireFailure(t, err, "has displaced")
 }

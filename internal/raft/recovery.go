@@ -4,13 +4,14 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"pacelog/internal/ids"
 	"pacelog/internal/wire"
 )
 
 // generationLength is added to the replica IDs and the term of a recovered group, which puts them above
-// anything that the lost majority can have issued. Terms stay Kafka leader epochs for 32,767 recoveries.
+// anything that the lost majority can have issued. Terms stay Kafka leader epochs for 32,767 generations.
 const generationLength = 1 << 16
 
 // abandonedIDCount replica IDs are skipped by RemoveMember. Every later membership thereby tells the removed replica, at
@@ -27,6 +28,26 @@ func GetGeneration(term uint64) uint64 { return term / generationLength }
 
 // GetFirstTerm returns the lowest term of generation.
 func GetFirstTerm(generation uint64) uint64 { return generation * generationLength }
+
+// clockTermInterval is the time per term of GetClockTerm. It is longer than elections take on average.
+const clockTermInterval = 2 * time.Second
+
+// maxClockTerm leaves half of the terms from which a group can be recovered. A correct clock reaches it in 2043.
+const maxClockTerm = math.MaxInt32 / 4
+
+var clockTermOrigin = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// GetClockTerm returns the lowest known term of a recovery at wallTime. Of two recoveries that know nothing of each
+// other, the later one thereby gets the higher term and replica IDs. The result is in the first half of a generation,
+// so that elections do not reach the next one. It is 0 if wallTime is out of range.
+func GetClockTerm(wallTime time.Time) uint64 {
+	const usedLength = generationLength / 2
+	intervalCount := uint64(max(0, wallTime.Sub(clockTermOrigin)/clockTermInterval))
+	if term := GetFirstTerm(intervalCount/usedLength) + intervalCount%usedLength; term <= maxClockTerm {
+		return term
+	}
+	return 0
+}
 
 // IsRecoveredSince reports whether m descends from a recovery that earlier does not. Two recoveries of one log can
 // reach the same generation, but they share no member.

@@ -232,7 +232,7 @@ func (s *Service) recoverGroup(source *group.Group, states []replica.SharedState
 	s.releaseCopies(request.RedundantCopies)
 	self := raft.Member{Node: s.Config.ID, Incarnation: s.Directory.GetIncarnation()}
 	g, err := s.Groups.NewGroup(source.ID, source.StoreID, func(host replica.Host) (*replica.Replica, error) {
-		return source.PlanRecovery(host, self, request.KnownTerm, states...)
+		return source.PlanRecovery(host, self, max(request.KnownTerm, raft.GetClockTerm(host.GetWallTime())), states...)
 	})
 	if err != nil {
 		done(err)
