@@ -10,9 +10,11 @@ append was acknowledged and not written.
 **Fix:** Another user's append is written. From a user that was created again with the same name, the copy may be a
 retry or a new event, so it gets 409 `sequence_too_old`. The catalog derives which users were created again.
 
-**Cost:** That user sends such a new event with a higher epoch or sequence. A retry under another user name is written
-again, as is one that reaches a leader whose catalog has the revocation but not yet the new user.
+A leader whose catalog had the revocation, but not yet the new user, still wrote the retry, because an append carried only a hash of its
+user. The append of a user that was created again now also carries the name, at the end of the forwarded request, where earlier builds ignore it.
 
-**Test:** `TestCopyOfARevokedOwnersAppendIsRefusedOnlyForTheSameUser`, `TestRecreatedUserIsTheSameAsEachOfItsRevokedOwners`.
-Expected failure: `TestLeaderThatLacksARecreatedUserDoesNotWriteItsRetry`. An append carries only a hash of its user, so a fix needs
-the name in the request, or a catalog that finds users by that hash. Neither was attempted.
+**Cost:** That user sends such a new event with a higher epoch or sequence. A retry under another user name is written
+again. During a rolling upgrade, the leader's catalog decides unless both nodes are upgraded.
+
+**Test:** `TestCopyOfARevokedOwnersAppendIsRefusedOnlyForTheSameUser`, `TestRecreatedUserIsTheSameAsEachOfItsRevokedOwners`,
+`TestLeaderThatLacksARecreatedUserDoesNotWriteItsRetry`, `TestForwardedAppendNamesOnlyARecreatedUser`.

@@ -68,6 +68,9 @@ func (s *Server) appendBody(w http.ResponseWriter, r *http.Request, principal *a
 	}
 	if producer != nil {
 		producer.Fingerprint = computeFingerprint(records)
+		if principal.NameOwner != principal.Owner {
+			producer.RecreatedUser = principal.Name
+		}
 	}
 	operation := &routedOperation{topic, index, records, producer, principal.NameOwner, time.Now().Add(timeout), reserved}
 	return s.runWithCurrentGroupCount(r.Context(), operation, func() *apiError {

@@ -119,6 +119,9 @@ func (r *groupRequest) encode() []byte {
 	w.PutBytes(r.batch)
 	if r.producer != nil {
 		w.PutCount(r.producer.GroupCount)
+		if r.producer.RecreatedUser != "" { // older nodes ignore it
+			w.PutString(r.producer.RecreatedUser)
+		}
 	}
 	return w.Buffer
 }
@@ -139,6 +142,9 @@ func decodeGroupRequest(payload []byte) (*groupRequest, error) {
 	}
 	if request.producer != nil {
 		request.producer.GroupCount = int(min(r.GetUint(), controller.MaxGroups))
+		if len(r.Buffer) > 0 {
+			request.producer.RecreatedUser = r.GetString()
+		}
 	}
 	switch {
 	case r.Err != nil:

@@ -7,24 +7,28 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
+	"pacelog/internal/replica"
 )
 
 func TestLeaderThatLacksARecreatedUserDoesNotWriteItsRetry(t *testing.T) {
 	c := newScenario(t).connectProducer()
 	c.leader.createOperator(t)
 	c.runFor(time.Second)
-	// After the revocation, this is the owner that a node sends once its catalog has the new user.
+	// After the revocation, this is what a node sends once its catalog has the new user.
 	buildRetry := func() *AppendRequest {
 		request := buildNamedRequest(1, "named")
 		request.Owner = c.leader.node.GetCatalog().GetNameOwner("operator")
+		if request.Owner != controller.ComputeOwner("operator") {
+			request.Producer.RecreatedUser = "operator"
+		}
 		return request
 	}
 	require.NoError(t, c.sendRequest(c.leader, buildRetry()))
 	c.executeCommand(controller.Command{DeleteUser: &controller.DeleteUser{Name: "operator"}})
 	c.runFor(time.Second)
-	expectedtest.RequireFailure(t, c.checkRetryWritesNothing(buildRetry), "written again")
+	require.NoError(t, c.checkRetryWritesNothing(buildRetry))
+	require.ErrorIs(t, c.sendRequest(c.leader, buildRetry()), replica.ErrAmbiguousRetry)
 }
 
 func TestRecoveryFromBackfilledSegmentsKeepsNamedProducers(t *testing.T) {

@@ -202,7 +202,7 @@ func (r *Replica) checkSequence(known *producer, p *Proposal, incoming *producer
 	case !incoming.isIdempotent():
 		return nil
 	case r.isReleasedTo(known, incoming.owner):
-		if err := r.checkReleasedName(known, incoming); err != nil {
+		if err := r.checkReleasedName(known, incoming, p.Named.RecreatedUser); err != nil {
 			return &Outcome{Err: err}
 		}
 		return nil

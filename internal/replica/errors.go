@@ -62,6 +62,8 @@ type NamedProducer struct {
 	// LastMappedGroupCount is the highest group count with which the key maps to the asked group, or 0 if that is
 	// unknown. Only ResolvePreviousAppend uses it.
 	LastMappedGroupCount int `json:"-"`
+	// RecreatedUser is the name of the append's user if an earlier user of that name was revoked. It is not stored.
+	RecreatedUser string `json:"-"`
 }
 
 // IsAfter reports whether p has a higher epoch or sequence than other, which may be nil.

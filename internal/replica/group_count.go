@@ -94,7 +94,7 @@ func (r *Replica) ResolvePreviousAppend(next *NamedProducer, owner uint64) (prev
 	case p == nil || p.beforeGroupCount == nil:
 		return previous, true, err
 	case r.isReleasedTo(p, owner):
-		return previous, true, r.checkReleasedName(p, &incoming)
+		return previous, true, r.checkReleasedName(p, &incoming, next.RecreatedUser)
 	case p.owner != owner:
 		return previous, true, ErrProducerOwner
 	}

@@ -337,10 +337,10 @@ func (r *Replica) isReleasedTo(p *producer, owner uint64) bool {
 
 // checkReleasedName returns nil if incoming may start the released name of p anew. From a re-created user, a copy of a
 // remembered append is either a retry or a new event, so it can be neither written nor acknowledged.
-func (r *Replica) checkReleasedName(p *producer, incoming *producerSequence) error {
+func (r *Replica) checkReleasedName(p *producer, incoming *producerSequence, recreatedUser string) error {
 	index := p.findSequence(incoming.sequence)
 	isCopy := index >= 0 && p.epoch == incoming.epoch && incoming.check != 0 && p.window[index].check == incoming.check
-	if isCopy && !r.isLost(p.window[index]) && r.host.IsSameUser(p.owner, incoming.owner) {
+	if isCopy && !r.isLost(p.window[index]) && r.host.IsSameUser(p.owner, incoming.owner, recreatedUser) {
 		return ErrAmbiguousRetry
 	}
 	return nil

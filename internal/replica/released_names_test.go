@@ -8,7 +8,7 @@ import (
 
 const revokedOwner, recreatedOwner = 1000, 1001
 
-func (h *testHost) IsSameUser(_, owner uint64) bool { return owner == recreatedOwner }
+func (h *testHost) IsSameUser(_, owner uint64, _ string) bool { return owner == recreatedOwner }
 
 func (h *testHost) IsOwnerRevoked(owner uint64) bool { return owner == revokedOwner }
 

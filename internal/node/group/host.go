@@ -79,6 +79,6 @@ func (g *Group) IsOwnerRevoked(owner uint64) bool {
 	return g.table.Metadata.GetCatalog().IsOwnerRevoked(owner)
 }
 
-func (g *Group) IsSameUser(revokedOwner, owner uint64) bool {
-	return g.table.Metadata.GetCatalog().IsSameUser(revokedOwner, owner)
+func (g *Group) IsSameUser(revokedOwner, owner uint64, name string) bool {
+	return g.table.Metadata.GetCatalog().IsSameUser(revokedOwner, owner, name)
 }
