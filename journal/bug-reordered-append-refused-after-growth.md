@@ -15,14 +15,15 @@ could be a later one.
 A group commits the count when the topic grows, and at the latest before it takes an append whose key was mapped with it.
 
 A group stores only the append before the latest count, so the refusal returned if the topic grew again while sequence 11 was unanswered.
-Accepting any sequence that the last five lack would also write a key's skipped sequences out of order. A group now keeps the bound that a
-new count replaces, in memory, and the request names the last count with which its key mapped there. If the key had left before that
-bound, the answer is the one from before the growth. That costs 24 bytes per named producer in a topic that has grown.
+Accepting any sequence that the last five lack would also write a key's skipped sequences out of order. A group now keeps the last eight distinct bounds
+that new counts have replaced, in memory, and the request names the last count with which its key mapped there. If the key had left before such a
+bound, the answer is the one from before the growth. The first version kept one bound, which covered one further growth. Each costs 24 bytes per named producer.
 
-The refusal remains if the append stays unanswered during two growths, or if the leader has loaded the producer from a checkpoint or a producer
-file since the growth. That needs one stored append per count, which is a new format.
+The refusal remains if the leader has loaded the producer from a checkpoint or a producer file since a later growth. That needs one stored append per count.
+A producer's encoding has no optional field, and earlier builds of cluster version 4 reject an unknown state section, so it needs a new cluster version.
 
 ## Tests
 
 `TestAppendsToTwoPartitionsMayBeReorderedAfterGrowth`, `TestAppendsToTwoPartitionsMayBeReorderedAcrossASecondGrowth`,
-`TestRetryFromBeforeTwoGrowthsIsWrittenOnce`; `TestAppendMayStayUnansweredDuringTwoGrowths` is an expected failure.
+`TestRetryFromBeforeTwoGrowthsIsWrittenOnce`, `TestAppendMayStayUnansweredDuringTwoGrowths`, `TestEachGrowthBoundsTheKeysThatHadLeft`.
+`TestAppendMayStayUnansweredDuringAGrowthAndARestart` is an expected failure.

@@ -1,14 +1,11 @@
 package httpapi
 
 import (
-	"errors"
-	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 )
 
 func TestRetryAfterAKeyReturnsToItsPartition(t *testing.T) {
@@ -71,11 +68,9 @@ func TestAppendMayStayUnansweredDuringTwoGrowths(t *testing.T) {
 	r.current.sendSequence(findKey(0), 12).requireOK()
 	r.resize(3)
 	r.resize(4)
-	var err error
-	if response := r.current.sendSequence(findKey(1, 1, 1), 11); response.status != http.StatusOK {
-		err = errors.New(response.body)
-	}
-	expectedtest.RequireFailure(t, err, errSequenceTooOld.code)
+	r.current.sendSequence(findKey(1, 1, 1), 11).requireOK()
+	// This key mapped to partition 0 when it took sequence 12.
+	r.current.sendSequence(findKey(0, 2, 2), 11).requireError(errSequenceTooOld, "partition 0")
 }
 
 func TestRetryIsRecognizedAlthoughTheSettingsNowRefuseIt(t *testing.T) {

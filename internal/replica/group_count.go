@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"pacelog/internal/raft"
 	"pacelog/internal/wire"
@@ -16,17 +17,32 @@ import (
 // storedAppend identifies a named producer's append, and its base offset.
 type storedAppend struct {
 	epoch, sequence, offset int64
-	earlier                 sequenceBound // in memory only
+	earlier                 []sequenceBound // the oldest first; immutable, and in memory only
 }
 
 // sequenceBound is a named producer's last append before the entry of groupCount. Its epoch is -1 if there is none.
-// The zero value bounds nothing.
 type sequenceBound struct{ groupCount, epoch, sequence int64 }
 
-// excludesAppend reports that the key of next had left this group before the bound, and that next follows the bound.
-func (b sequenceBound) excludesAppend(next *NamedProducer) bool {
-	return next.LastMappedGroupCount > 0 && int64(next.LastMappedGroupCount) < b.groupCount &&
-		next.IsAfter(&NamedProducer{Epoch: b.epoch, Sequence: b.sequence})
+// maxSequenceBoundCount limits the memory of storedAppend.earlier.
+const maxSequenceBoundCount = 8
+
+// excludesAppend reports that the key of next had left this group before an earlier bound, and that next follows that bound.
+func (a *storedAppend) excludesAppend(next *NamedProducer) bool {
+	return next.LastMappedGroupCount > 0 && slices.ContainsFunc(a.earlier, func(b sequenceBound) bool {
+		return int64(next.LastMappedGroupCount) < b.groupCount && next.IsAfter(&NamedProducer{Epoch: b.epoch, Sequence: b.sequence})
+	})
+}
+
+// listBounds returns the bounds of a, which may be nil, and a itself as that of groupCount.
+func (a *storedAppend) listBounds(groupCount int64) []sequenceBound {
+	if a == nil {
+		return []sequenceBound{{groupCount: groupCount, epoch: -1}}
+	}
+	kept := a.earlier
+	if last := len(kept) - 1; last >= 0 && kept[last].epoch == a.epoch && kept[last].sequence == a.sequence {
+		kept = kept[:last] // the higher count excludes the same appends
+	}
+	return slices.Concat(kept[max(0, len(kept)+1-maxSequenceBoundCount):], []sequenceBound{{groupCount, a.epoch, a.sequence}})
 }
 
 func (r *Replica) getGroupCountVersion(groupCount int) Version {
@@ -53,12 +69,9 @@ func (r *Replica) applyGroupCount(entry *raft.Entry) {
 	replaced := r.state.GroupCount
 	r.state.GroupCount = decodeVersion(&wire.Reader{Buffer: entry.Data})
 	for _, p := range r.producers.list {
-		earlier := sequenceBound{groupCount: replaced.Number, epoch: -1}
-		if p.beforeGroupCount != nil {
-			earlier.epoch, earlier.sequence = p.beforeGroupCount.epoch, p.beforeGroupCount.sequence
-		}
+		previous := p.beforeGroupCount
 		if p.savePreviousAppend(); p.beforeGroupCount != nil && replaced.Generation == r.state.GroupCount.Generation {
-			p.beforeGroupCount.earlier = earlier
+			p.beforeGroupCount.earlier = previous.listBounds(replaced.Number)
 		}
 	}
 	r.state.noteGroupCountOffset()
@@ -105,7 +118,7 @@ func (r *Replica) ResolvePreviousAppend(next *NamedProducer, owner uint64) (prev
 	if next.IsAfter(last) || outcome == nil || next.IsAfter(previous.Last) && (retry == nil || !retry.IsDuplicate) {
 		return previous, true, nil
 	}
-	if errors.Is(outcome.Err, ErrSequenceTooOld) && p.beforeGroupCount.earlier.excludesAppend(next) {
+	if errors.Is(outcome.Err, ErrSequenceTooOld) && p.beforeGroupCount.excludesAppend(next) {
 		return PreviousAppend{Last: last, Offset: p.beforeGroupCount.offset}, true, nil // Only other keys have overtaken next.
 	}
 	outcome = cmp.Or(retry, outcome)

@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/expectedtest"
+	"pacelog/internal/wire"
+)
+
+// newGrownLeader has taken the sequences from 100*count on at each group count from 1 to lastCount-1.
+func newGrownLeader(t *testing.T, lastCount int) *testHost {
+	h := newLeader(t)
+	for count := 1; count < lastCount; count++ {
+		for index := range 2 * windowLength {
+			named := &NamedProducer{Name: "truck", Sequence: int64(100*count + index), GroupCount: count}
+			h.start(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: named})
+		}
+		h.ProposeGroupCount(h.getGroupCountVersion(count + 1))
+		h.commit()
+	}
+	return h
+}
+
+func TestEachGrowthBoundsTheKeysThatHadLeft(t *testing.T) {
+	const lastCount = maxSequenceBoundCount + 2
+	h := newGrownLeader(t, lastCount)
+	for mappedCount := 1; mappedCount < lastCount-1; mappedCount++ {
+		lastSequence := int64(100*mappedCount + 2*windowLength - 1)
+		for sequence, expected := range map[int64]error{lastSequence: ErrSequenceTooOld, lastSequence + 1: nil} {
+			next := &NamedProducer{Name: "truck", Sequence: sequence, GroupCount: lastCount, LastMappedGroupCount: mappedCount}
+			_, _, err := h.ResolvePreviousAppend(next, 0)
+			require.Equal(t, expected, err, "sequence %d", sequence)
+		}
+	}
+	require.Len(t, h.producers.list[0].beforeGroupCount.earlier, maxSequenceBoundCount)
+}
+
+func TestAppendMayStayUnansweredDuringAGrowthAndARestart(t *testing.T) {
+	h := newGrownLeader(t, 3)
+	next := &NamedProducer{Name: "truck", Sequence: 199, GroupCount: 3, LastMappedGroupCount: 1}
+	_, _, err := h.ResolvePreviousAppend(next, 0)
+	require.NoError(t, err)
+	var w wire.Writer
+	h.encodeBase(&w)
+	restarted, err := DecodeBase(h, &wire.Reader{Buffer: w.Buffer})
+	require.NoError(t, err)
+	_, _, err = restarted.ResolvePreviousAppend(next, 0)
+	expectedtest.RequireFailure(t, err, "cannot be compared")
+}
