@@ -7,9 +7,12 @@ of a producer file, and for a named producer that no WAL held.
 
 **Cause:** The scan of the segments was off at version 2, and did not run for lost files. Segments hold no names.
 
-**Fix:** The scan runs at every version, and covers the whole log if producer files are lost. It keeps at least
-the newest 100,000 producers. A group that keeps its leader commits each scanned producer that is newer than its
+**Fix:** The scan runs at every version, and covers the whole log if producer files are lost. A group that keeps its leader commits each scanned producer that is newer than its
 surviving record, before it gives up the files.
+
+A scan holds at most 200,000 producers, and at first forgot the others. A leader now scans the log once for each range of producer IDs that fits. Any other
+recovery whose scan overflows starts with a gap in its producer store, so that it refuses producers, and then continues as such a leader. Cluster version 2
+has no store; it keeps as many of the newest producers as its table may hold.
 
 Before it syncs its segments, a replica now saves its named producers in the file `named-producers`, which earlier releases ignore.
 A recovery merges that file from its source and from quarantined donors, unless it is from another generation. Names in the blocks would have needed
@@ -19,13 +22,12 @@ No state is left of an idle named producer whose producer files are lost on ever
 save the file. In each case no surviving file has the name. Making the segments wait for that file would keep a full
 node from releasing its WAL.
 
-**Cost:** Such a recovery reads the whole log. A scanned producer has no owner until its next append, and 0.2.0 refuses
+**Cost:** Such a recovery reads the whole log, and again for each further 100,000 to 200,000 producers, while idempotent appends get retriable errors. A scanned producer has no owner until its next append, and 0.2.0 refuses
 it after a rollback. A sync that follows a named append rewrites the file with two more syncs, and the replica's segment writes wait
 for it. Below a floor, lost appends are refused too, and the producer's lookup gives offset -1.
 
 **Test:** `TestRecoveryFromSegmentsKeepsSequencesBeforeFinalization`, `TestRecoveryRebuildsLostProducerFilesFromTheLog`,
 `TestRepairUnderALeaderRebuildsLostProducerFiles`, `TestNamedSnapshotOfAnotherGenerationIsIgnored`,
 `TestRecoveryFromSegmentsKeepsNamedProducers`,
-`TestRecoveryKeepsANamedAppendThatPrecedesFiveLostOnes`. Expected failures: `TestNamedProducerSurvivesTheLossOfAllProducerFiles`,
-`TestRecoveryFromSegmentsKeepsNamedProducersThatCouldNotBeSaved`, and `TestScanOfTheLogKeepsEveryProducer` for the scan's limit, which
-bounds its memory. Lifting it needs a scan that writes producer files, which was not attempted.
+`TestRecoveryKeepsANamedAppendThatPrecedesFiveLostOnes`, `TestScanOfTheLogKeepsEveryProducer`. Expected failures: `TestNamedProducerSurvivesTheLossOfAllProducerFiles`,
+`TestRecoveryFromSegmentsKeepsNamedProducersThatCouldNotBeSaved`.

@@ -49,14 +49,29 @@ func (r *Replica) inheritEvictions(source *Replica) {
 	state.count = count
 	if source.firstUnappliedOffset != nil || hasLoss {
 		// The store may have a newer state of any producer than the table or the segments. It selects the newer.
-		state.bound, state.maxID = r.state.NextOffset, math.MaxInt64
-		for range (len(r.producers.list) + maxEvictionLength - 1) / maxEvictionLength {
-			r.moveToStore(state.count, state.bound, source.consensus.GetLastTerm(), false)
-		}
+		r.moveTableToStore(source.consensus.GetLastTerm())
 	}
 	if hasLoss {
 		r.permitResuming(r.host.GetWallTime())
 	}
+}
+
+func (r *Replica) moveTableToStore(term uint64) {
+	state := &r.state.evictions
+	state.bound, state.maxID = r.state.NextOffset, math.MaxInt64
+	for range (len(r.producers.list) + maxEvictionLength - 1) / maxEvictionLength {
+		r.moveToStore(state.count, state.bound, term, false)
+	}
+}
+
+// AddProducerGap makes a replica from PlanRecovery refuse all producers until AbandonProducers, so that
+// RestoreScannedProducers can first add those that a truncated state lacked. The cluster must be at version.Cluster3 or later.
+func (r *Replica) AddProducerGap() {
+	r.state.clusterVersion = max(r.state.clusterVersion, version.Cluster3)
+	r.moveTableToStore(r.consensus.GetLastTerm())
+	r.state.evictions.count++
+	r.evicted.SetCommitted(r.state.evictions.count, r.state.evictions.dropped)
+	r.localCoverage.isStale = true
 }
 
 // getGenerationEnd returns the offset from which a recovery has discarded the appends of generation.

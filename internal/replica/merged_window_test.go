@@ -17,7 +17,7 @@ func TestRecoveryKeepsANamedAppendThatPrecedesFiveLostOnes(t *testing.T) {
 		for sequence := range 1 + lostCount {
 			require.NoError(t, appendNamed(donor, sequence).Err)
 		}
-		recovered.mergeState(SharedState{donor.Replica})
+		recovered.mergeState(SharedState{replica: donor.Replica})
 		if outcome := appendNamed(recovered, 0); outcome.Err == nil && !outcome.IsDuplicate {
 			return errors.New("the retry was written again")
 		}

@@ -79,7 +79,7 @@ func (r *Replica) EncodeSharedState(request *StateRequest, namedSnapshot []byte)
 		}
 	}
 	shared.producers = producers
-	SharedState{shared}.AddNamedSnapshot(namedSnapshot, request, false)
+	SharedState{replica: shared}.AddNamedSnapshot(namedSnapshot, request, false)
 	return shared.EncodeState(), nil
 }
 
@@ -94,12 +94,15 @@ func (r *Replica) decodeDetachedState(encoded []byte) (*Replica, error) {
 }
 
 // SharedState is a survivor's answer to a StateRequest.
-type SharedState struct{ replica *Replica }
+type SharedState struct {
+	replica *Replica
+	scan    *producerScan // nil unless the state is from AddStoredBlock
+}
 
 // DecodeSharedState reads what EncodeSharedState returned.
 func (r *Replica) DecodeSharedState(encoded []byte) (SharedState, error) {
 	detached, err := r.decodeDetachedState(encoded)
-	return SharedState{detached}, err
+	return SharedState{replica: detached}, err
 }
 
 // mergeState adds shared to a replica that has committed its whole log.

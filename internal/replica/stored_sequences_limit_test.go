@@ -2,31 +2,47 @@ package replica
 
 import (
 	"encoding/binary"
-	"errors"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/storage/segment"
 )
 
-func TestScanOfTheLogKeepsEveryProducer(t *testing.T) {
-	const producerCount = 2*maxStoredProducerCount + 1
-	batches := make([]segment.Batch, producerCount)
-	for id := range int64(producerCount) {
-		batches[id].Data = buildBatch(id, 0, 0, 1)
-		binary.BigEndian.PutUint64(batches[id].Data, uint64(id)) // the base offset
+// scanProducers adds two batches of each of producerCount producers to state. The highest ID appends first.
+func scanProducers(t *testing.T, state SharedState, producerCount int64) {
+	for offset := range 2 * producerCount {
+		data := buildBatch(producerCount-1-offset%producerCount, 0, int32(offset/producerCount), 1)
+		binary.BigEndian.PutUint64(data, uint64(offset))
+		require.NoError(t, state.AddStoredBlock(&(segment.Options{}).EncodeBlocks([]segment.Batch{{Data: data}}, false)[0]))
+		require.LessOrEqual(t, len(state.replica.producers.list), 2*state.scan.keptCount)
 	}
-	state := newLeader(t).NewStoredState()
-	for _, block := range (segment.Options{}).EncodeBlocks(batches, false) {
-		require.NoError(t, state.AddStoredBlock(&block))
+}
+
+func TestTruncatedScanKeepsTheNewestProducers(t *testing.T) {
+	const keptCount = 10
+	state := newLeader(t).NewStoredState(keptCount)
+	scanProducers(t, state, 5*keptCount)
+	require.True(t, state.IsTruncated())
+	for id := range int64(keptCount) {
+		require.Contains(t, state.replica.producers.byKey, producerKey{id: id})
 	}
-	producers := state.replica.producers.byKey
-	require.Contains(t, producers, producerKey{id: producerCount - maxStoredProducerCount})
-	var err error
-	if producers[producerKey{id: 0}] == nil {
-		err = errors.New("the oldest producer is forgotten")
+}
+
+func TestScansByIDFindEachProducerOnce(t *testing.T) {
+	const producerCount = 55
+	foundIDs := map[int64]bool{}
+	for maxID := int64(math.MaxInt64); maxID >= 0; {
+		state := newLeader(t).NewStoredStateThroughID(10, maxID)
+		scanProducers(t, state, producerCount)
+		for _, p := range state.replica.producers.list {
+			require.NotContains(t, foundIDs, p.key.id)
+			require.Equal(t, 2, p.windowCount)
+			foundIDs[p.key.id] = true
+		}
+		maxID = state.GetOmittedID()
+		require.Equal(t, maxID >= 0, state.IsTruncated())
 	}
-	expectedtest.RequireFailure(t, err, "is forgotten")
+	require.Len(t, foundIDs, producerCount)
 }

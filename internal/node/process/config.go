@@ -83,6 +83,8 @@ type Limits struct {
 	UnmeasuredBytes int64
 	// ProducerBytes bounds the producer tables of all replicas. Beyond it, their groups refuse new producers.
 	ProducerBytes int
+	// ScannedProducerCount is half of the most producers that a recovery keeps in memory while it scans a log.
+	ScannedProducerCount int
 	// FlushBytes is the raw size of one segment write. A replica with less than CopyBytes unsynced is
 	// copied forward in the WAL instead.
 	FlushBytes int
@@ -111,6 +113,7 @@ func NewLimits(memoryBytes int64) Limits {
 		UnsyncedBytes: min(memoryBytes/5, 512<<20), CachedBytes: memoryBytes / 32,
 		WALQueueBytes: min(memory/16, 64<<20), UncommittedBytes: min(memory/16, 512<<20), TailBytes: memory / 8,
 		ColdReadBytes: memory / 32, CompactionBytes: memory / 16, ProducerBytes: memory / 4,
+		ScannedProducerCount:     100_000,
 		CompactionAllowanceBytes: 128 << 20,
 		UnmeasuredBytes:          128 << 20,
 		FlushBytes:               min(memory/512, maxFlushBytes), CopyBytes: min(memory/4096, 16<<10),

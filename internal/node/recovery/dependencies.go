@@ -18,6 +18,7 @@ import (
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/transport"
+	"pacelog/internal/version"
 )
 
 // Dependencies is everything outside this package that it may call.
@@ -41,6 +42,7 @@ type Dependencies struct {
 
 // Directory is implemented by datadir.Directory.
 type Directory interface {
+	GetClusterVersion() version.Cluster
 	GetCurrentDirectory() string
 	GetIdentity() datadir.Identity
 	GetIncarnation() ids.Incarnation

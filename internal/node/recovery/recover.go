@@ -15,6 +15,7 @@ import (
 	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/segment"
+	"pacelog/internal/version"
 )
 
 // Request asks a node to make its replica the group's only voter.
@@ -231,8 +232,13 @@ func (s *Service) recoverGroup(source *group.Group, states []replica.SharedState
 	}
 	s.releaseCopies(request.RedundantCopies)
 	self := raft.Member{Node: s.Config.ID, Incarnation: s.Directory.GetIncarnation()}
+	needsScan := slices.ContainsFunc(states, replica.SharedState.IsTruncated) && s.Directory.GetClusterVersion() >= version.Cluster3
 	g, err := s.Groups.NewGroup(source.ID, source.StoreID, func(host replica.Host) (*replica.Replica, error) {
-		return source.PlanRecovery(host, self, max(request.KnownTerm, raft.GetClockTerm(host.GetWallTime())), states...)
+		recovered, err := source.PlanRecovery(host, self, max(request.KnownTerm, raft.GetClockTerm(host.GetWallTime())), states...)
+		if err == nil && needsScan {
+			recovered.AddProducerGap()
+		}
+		return recovered, err
 	})
 	if err != nil {
 		done(err)
@@ -246,7 +252,13 @@ func (s *Service) recoverGroup(source *group.Group, states []replica.SharedState
 	s.WaitUntil(func() bool { return !s.Stores.HasOpenStore(source) && !s.Stores.IsStoreInUse(source) }, func() {
 		s.Stores.ResumeStoreOpen(g)
 		s.WaitUntil(func() bool { return s.Stores.HasOpenStore(g) || g.IsClosed }, func() {
-			s.abandonRanges(g, []segment.Range{{End: math.MaxInt64}}, done)
+			s.abandonRanges(g, []segment.Range{{End: math.MaxInt64}}, func(err error) {
+				if err == nil && needsScan {
+					s.closeProducerGap(g, done)
+				} else {
+					done(err)
+				}
+			})
 		})
 	})
 }

@@ -1,6 +1,9 @@
 package recovery
 
 import (
+	"fmt"
+	"math"
+
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/node/producers"
@@ -9,6 +12,7 @@ import (
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
+	"pacelog/internal/version"
 )
 
 // collectLostState calls done with what the replica's segments and donors know of the entries that it has lost.
@@ -18,7 +22,11 @@ func (s *Service) collectLostState(g *group.Group, donors []producers.Donor, don
 		s.fetchSharedStates(g, request, donors, nil, done)
 		return
 	}
-	state := g.NewStoredState()
+	keptCount := s.Limits.ScannedProducerCount
+	if s.Directory.GetClusterVersion() < version.Cluster3 { // no later scan is possible without a producer store
+		keptCount = max(keptCount, s.Metadata.GetCatalog().Settings.MaxProducersPerGroup)
+	}
+	state := g.NewStoredState(keptCount)
 	s.scanSequences(g, request.FirstUnappliedOffset, state, func(err error) {
 		if err != nil {
 			done(nil, err)
@@ -57,15 +65,41 @@ func (s *Service) collectProducers(
 			done(states, err)
 			return
 		}
-		state := g.NewStoredState()
+		state := g.NewStoredState(s.Limits.ScannedProducerCount)
 		s.scanSequences(g, g.GetState().LogStart, state, func(err error) { done(append(states, state), err) })
 	})
 }
 
 // repairProducerStore closes the gaps of a leader's producer store. What neither donors nor the log hold is given up.
 func (s *Service) repairProducerStore(g *group.Group, donors []producers.Donor, done func(error)) {
-	s.collectProducers(g, donors, nil, func(states []replica.SharedState, err error) {
-		if err != nil || len(states) == 0 {
+	s.Producers.CollectProducers(g, donors, nil, func(err error) {
+		if err != nil || !g.GetProducerStore().HasGaps() {
+			done(err)
+		} else {
+			s.restoreProducers(g, math.MaxInt64, done)
+		}
+	})
+}
+
+// closeProducerGap follows replica.Replica.AddProducerGap. After a failure, the node's status asks for repairProducerStore.
+func (s *Service) closeProducerGap(g *group.Group, done func(error)) {
+	deadline := s.Now() + group.ControlEntryTimeout
+	s.WaitUntil(func() bool { return g.IsClosed || g.CanPropose() || s.Now() > deadline }, func() {
+		s.repairProducerStore(g, nil, func(err error) {
+			if err != nil {
+				err = fmt.Errorf("the records are recovered, but not all producers; repeat the command: %w", err)
+			}
+			done(err)
+		})
+	})
+}
+
+// restoreProducers commits the producers of the log with IDs up to maxID, and then gives up the gaps of the producer
+// store. It scans the log once for each range of IDs that fits in memory.
+func (s *Service) restoreProducers(g *group.Group, maxID int64, done func(error)) {
+	state := g.NewStoredStateThroughID(s.Limits.ScannedProducerCount, maxID)
+	s.scanSequences(g, g.GetState().LogStart, state, func(err error) {
+		if err != nil {
 			done(err)
 			return
 		}
@@ -75,13 +109,16 @@ func (s *Service) repairProducerStore(g *group.Group, donors []producers.Donor, 
 				err = nodeerr.ErrNotLeader
 				return true
 			}
-			isDone, err = g.RestoreScannedProducers(states[0])
+			isDone, err = g.RestoreScannedProducers(state)
 			g.RequestFlush()
 			return isDone || err != nil
 		}, func() {
-			if err != nil {
+			switch {
+			case err != nil:
 				done(err)
-			} else {
+			case state.IsTruncated():
+				s.restoreProducers(g, state.GetOmittedID(), done)
+			default:
 				s.Producers.RepairProducers(g, nil, done)
 			}
 		})
