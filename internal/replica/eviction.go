@@ -127,10 +127,11 @@ func (r *Replica) noteProposedEviction(entry *raft.Entry) {
 func (r *Replica) applyEviction(entry *raft.Entry) {
 	number, bound := decodeEviction(entry)
 	isVolatile := r.bypass.isEnabled || r.consensus != nil && r.consensus.IsCopyOptional(entry.Index)
-	r.moveToStore(number, bound, entry.Term, isVolatile)
+	r.moveToStore(number, bound, entry.Term, nil, isVolatile)
 }
 
-func (r *Replica) moveToStore(number, bound int64, term uint64, isVolatile bool) {
+// moveToStore gives each record the generation of term, unless scanned shows a later one for its last append.
+func (r *Replica) moveToStore(number, bound int64, term uint64, scanned generationStarts, isVolatile bool) {
 	state := &r.state.evictions
 	var records []producerstore.Record
 	var values wire.Writer
@@ -143,8 +144,8 @@ func (r *Replica) moveToStore(number, bound int64, term uint64, isVolatile bool)
 		value.key, value.lastTime = producerKey{}, 0 // the record has them
 		value.encodeWhole(&values)
 		records = append(records, producerstore.Record{
-			Key: p.key.toStoreKey(), Time: p.lastTime, Generation: raft.GetGeneration(term), Offset: p.getLastOffset(),
-			Value: values.Buffer[start:],
+			Key: p.key.toStoreKey(), Time: p.lastTime, Offset: p.getLastOffset(), Value: values.Buffer[start:],
+			Generation: max(raft.GetGeneration(term), scanned.findGeneration(p.getLastOffset())),
 		})
 		state.maxID = max(state.maxID, p.key.id)
 		return true

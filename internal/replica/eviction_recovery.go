@@ -39,7 +39,7 @@ func (s *evictionState) mergeState(other evictionState) {
 }
 
 // inheritEvictions gives a recovered replica the producer store of source, whose directory it takes over.
-func (r *Replica) inheritEvictions(source *Replica) {
+func (r *Replica) inheritEvictions(source *Replica, scanned generationStarts) {
 	state := &r.state.evictions
 	count, hasLoss := r.evicted.InheritEvictions(&source.evicted)
 	if count == 0 {
@@ -49,18 +49,18 @@ func (r *Replica) inheritEvictions(source *Replica) {
 	state.count = count
 	if source.firstUnappliedOffset != nil || hasLoss {
 		// The store may have a newer state of any producer than the table or the segments. It selects the newer.
-		r.moveTableToStore(source.consensus.GetLastTerm())
+		r.moveTableToStore(source.consensus.GetLastTerm(), scanned)
 	}
 	if hasLoss {
 		r.permitResuming(r.host.GetWallTime())
 	}
 }
 
-func (r *Replica) moveTableToStore(term uint64) {
+func (r *Replica) moveTableToStore(term uint64, scanned generationStarts) {
 	state := &r.state.evictions
 	state.bound, state.maxID = r.state.NextOffset, math.MaxInt64
 	for range (len(r.producers.list) + maxEvictionLength - 1) / maxEvictionLength {
-		r.moveToStore(state.count, state.bound, term, false)
+		r.moveToStore(state.count, state.bound, term, scanned, false)
 	}
 }
 
@@ -68,7 +68,7 @@ func (r *Replica) moveTableToStore(term uint64) {
 // RestoreScannedProducers can first add those that a truncated state lacked. The cluster must be at version.Cluster3 or later.
 func (r *Replica) AddProducerGap() {
 	r.state.clusterVersion = max(r.state.clusterVersion, version.Cluster3)
-	r.moveTableToStore(r.consensus.GetLastTerm())
+	r.moveTableToStore(r.consensus.GetLastTerm(), nil) // empty unless the store has no file
 	r.state.evictions.count++
 	r.evicted.SetCommitted(r.state.evictions.count, r.state.evictions.dropped)
 	r.localCoverage.isStale = true

@@ -49,6 +49,9 @@ func (s SharedState) AddNamedSnapshot(snapshot []byte, request *StateRequest, is
 	if reader.Err != nil || history.getGeneration() != max(request.Generation, request.History.getGeneration()) {
 		return
 	}
+	if isOwn && s.scan != nil && len(s.scan.generations) == 0 { // retention has removed every batch
+		s.scan.generations.addStart(history.getGeneration(), 0)
+	}
 	sharedEnd := request.History.FindSharedEnd(&history, history.EndOffset)
 	for _, p := range named.list {
 		if p.truncateWindow(sharedEnd); p.windowCount > 0 && p.getLastOffset() >= request.FirstUnappliedOffset {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"math"
+
 	"pacelog/internal/raft"
 	"pacelog/internal/storage/segment"
 )
@@ -55,14 +57,15 @@ func (r *Replica) PlanRecovery(host Host, node raft.Member, knownTerm uint64, st
 		r.state.unlistedLossEnd = nil // the skipped entries may have listed a loss
 	}
 	r.state.Placement = Placement{} // the lost entries may have held a newer one
-	knownTerm = max(knownTerm, r.consensus.GetTerm())
+	scanned := findGenerationStarts(states)
+	knownTerm = max(knownTerm, r.consensus.GetTerm(), raft.GetFirstTerm(scanned.findGeneration(math.MaxInt64)))
 	self, checkpoint := r.consensus.PlanRecovery(node.Node, node.Incarnation, knownTerm)
 	recovered, err := New(host, self, checkpoint)
 	if err != nil {
 		return nil, err
 	}
 	recovered.consensus.SkipTermsAfterRecovery(knownTerm)
-	recovered.inheritEvictions(r)
+	recovered.inheritEvictions(r, scanned)
 	recovered.recent = r.recent
 	recovered.RewindFlush()
 	return recovered, nil

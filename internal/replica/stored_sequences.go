@@ -20,6 +20,7 @@ type producerScan struct {
 	isByID           bool
 	omittedID, maxID int64
 	isTruncated      bool
+	generations      generationStarts
 }
 
 func (p *producer) isOwnedBy(owner uint64) bool { return p.owner == owner || p.owner == unknownOwner }
@@ -53,6 +54,7 @@ func (s SharedState) AddStoredBlock(block *segment.Block) error {
 	}
 	for data := range batch.Split(raw) {
 		s.replica.state.LastRecovery.Generation = raft.GetGeneration(uint64(max(0, data.GetLeaderEpoch())))
+		s.scan.generations.addStart(s.replica.state.LastRecovery.Generation, data.GetBaseOffset())
 		// Compaction may have removed records, so the fingerprint is unknown.
 		incoming := newProducerSequence(data, 0, nil, unknownOwner)
 		if s.scan.omittedID < incoming.key.id && incoming.key.id <= s.scan.maxID && data.GetBaseOffset() >= block.Start {
