@@ -15,7 +15,12 @@ sequence. The search itself, which was suspected first, passes an abandoned rang
 **Regression.** The first fix answered it with `REQUEST_TIMED_OUT`, like a batch that retention or compaction has removed. Another such model showed that
 franz-go then repeated it without end and wrote nothing more.
 
-**Open.** The search cannot tell the two apart, so a stored batch before the skipped sequence still gets `INVALID_RECORD` once it has been removed.
-`TestRemovedBatchBeforeALostSequenceIsNotReportedInvalid` is an expected failure.
+**Second fix.** The search cannot tell the two apart, so a stored batch before the skipped sequence still got `INVALID_RECORD` once it had been removed. From cluster
+version 4, a producer's state keeps the range of sequences that it had stored before its last skip, and a batch in it is answered like any other old retry. The range
+is an element of the list of abandoned batches, because earlier builds of that version reject a new field. They keep no range, and answer as before.
 
-**Tests.** `TestOldRetryIsFoundBeforeSequencesThatARecoveryHasLost`. `TestOldRetryIsFoundBehindAnAbandonedRange` passes without the fix too.
+**Open.** The wrong answer remains before an earlier skip, in a state that was rebuilt from the log, and if the producer has abandoned four batches. Bounded
+state cannot hold every skip, and more ranges in that list would fill it, which costs resends. A client skips only once it has an outcome for all earlier batches.
+
+**Tests.** `TestOldRetryIsFoundBeforeSequencesThatARecoveryHasLost`, `TestRemovedBatchBeforeALostSequenceIsNotReportedInvalid`.
+`TestOldRetryIsFoundBehindAnAbandonedRange` passes without the fix too. `TestRemovedBatchBeforeTwoSkipsIsNotReportedInvalid` is an expected failure.

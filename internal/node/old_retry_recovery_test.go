@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,15 +50,47 @@ func TestOldRetryIsFoundBehindAnAbandonedRange(t *testing.T) {
 	c.requireResult(replica.ErrBatchRemoved, 1, "lost")
 }
 
+// loseSequence gives up the batch at sequence in a recovery, and continues after it.
+func (c *kafkaConnection) loseSequence(sequence uint32) {
+	c.loseAppends(func() { require.NoError(c.t, c.sendRequest(c.findLeader(), c.buildRequest(sequence, "lost"))) }, testGroup)
+	c.requireResult(replica.ErrSequenceGap, sequence+1, "next")
+	c.requireResult(nil, sequence+1, "next")
+}
+
 func TestRemovedBatchBeforeALostSequenceIsNotReportedInvalid(t *testing.T) {
-	s := newScenario(t)
-	c := s.connectProducer()
+	c := newScenario(t).connectProducer()
 	c.requireResult(nil, 0, "0")
-	s.loseAppends(func() { require.NoError(t, c.sendRequest(s.leader, c.buildRequest(1, "lost"))) }, testGroup)
-	c.requireResult(replica.ErrSequenceGap, 2, "2")
-	c.requireResult(nil, 2, "2")
+	c.loseSequence(1)
 	c.deleteRecordsBefore(2)
-	err := c.sendRequest(s.findLeader(), c.buildRequest(0, "0"))
+	requireAnswers := func() {
+		require.ErrorIs(t, c.sendRequest(c.findLeader(), c.buildRequest(0, "0")), replica.ErrBatchRemoved)
+		// ErrBatchRemoved wraps this error, but is retriable.
+		require.Equal(t, replica.ErrSequenceTooOld, c.sendRequest(c.findLeader(), c.buildRequest(1, "lost")))
+		require.Equal(t, replica.ErrSequenceTooOld, c.sendRequest(c.findLeader(), c.buildRequest(0, "0", "lost")))
+	}
+	requireAnswers()
+	leader := c.findLeader()
+	c.moveToSegments(leader)
+	c.cutPower(leader)
+	c.start(leader)
+	c.runFor(10 * time.Second)
+	requireAnswers()
+	c.requireResult(nil, 3, "3")
+}
+
+func TestRemovedBatchBeforeTwoSkipsIsNotReportedInvalid(t *testing.T) {
+	c := newScenario(t).connectProducer()
+	c.requireResult(nil, 0, "0")
+	c.loseSequence(1)
+	skipping := func() *AppendRequest {
+		request := c.buildRequest(4, "4")
+		request.SkippedSequence = new(int32(3))
+		return request
+	}
+	require.ErrorIs(t, c.sendRequest(c.findLeader(), skipping()), replica.ErrSequenceGap)
+	require.NoError(t, c.sendRequest(c.findLeader(), skipping()))
+	c.deleteRecordsBefore(3)
+	err := c.sendRequest(c.findLeader(), c.buildRequest(0, "0"))
 	require.ErrorIs(t, err, replica.ErrSequenceTooOld)
 	if errors.Is(err, replica.ErrBatchRemoved) {
 		err = nil

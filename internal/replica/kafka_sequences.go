@@ -90,7 +90,7 @@ func (p *producer) checkKafkaSequence(s *producerSequence) *Outcome {
 			return &Outcome{Err: ErrSequenceConflict}
 		}
 	}
-	if (nextSequence-s.sequence)&sequenceMask <= p.sequenceCount {
+	if (nextSequence-s.sequence)&sequenceMask <= p.sequenceCount || p.isStoredBeforeSkip(s) {
 		return p.newOldRetryOutcome(ErrDuplicate)
 	}
 	return &Outcome{Err: ErrSequenceTooOld}

@@ -92,7 +92,7 @@ type producer struct {
 	window        [windowLength]rememberedAppend // newest first
 	// beforeGroupCount is a named producer's last append before State.GroupCount, or nil.
 	beforeGroupCount *storedAppend
-	// abandoned is the stored batches whose sequences a Kafka client has reused, or nil.
+	// abandoned is the stored batches whose sequences a Kafka client has reused, or nil. See also noteSkip.
 	abandoned *BatchList
 
 	lastIndex uint64 // of the producer's last entry, in the leader's pending copy
@@ -106,6 +106,7 @@ func (p *producer) record(s *producerSequence, offset, appendTime int64) {
 		p.windowCount, p.sequenceCount, p.abandoned = 0, 0, nil
 	}
 	if !s.isNamed() {
+		p.noteSkip(s)
 		p.moveToSequence(s.sequence)
 		p.sequenceCount += kafkaCheck(s.check).getOffsetCount()
 	}
