@@ -19,8 +19,10 @@ A recovery merges that file from its source and from quarantined donors, unless 
 cluster version 4, and would not survive compaction. If a recovery loses all five remembered appends, a floor refuses every earlier sequence.
 
 No state is left of an idle named producer whose producer files are lost on every node. A full disk may not
-save the file. In each case no surviving file has the name. Making the segments wait for that file would keep a full
-node from releasing its WAL.
+save the file. In each case no surviving file has the name.
+
+**Failed attempt:** The segments' sync waited for that file. The survivor then did not become ready while the file could not be written. At best it would have lost
+the acknowledged record instead of its producer's name, so a disk that takes the record but not the name leaves no correct choice.
 
 **Cost:** Such a recovery reads the whole log, and again for each further 100,000 to 200,000 producers, while idempotent appends get retriable errors. A scanned producer has no owner until its next append, and 0.2.0 refuses
 it after a rollback. A sync that follows a named append rewrites the file with two more syncs, and the replica's segment writes wait

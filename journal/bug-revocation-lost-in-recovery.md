@@ -26,6 +26,9 @@ Repeating only deletions cures the first. For the second, a grant that changes n
 0.3.0 and 0.4.0 write none, so the logs are the same whether or not an operator has confirmed the access since the recovery. An upgrade
 would then remove access by a replica that was displaced months earlier.
 
+Repeating only the deletion of a user whom no later record mentions would fail in the same way: a confirming `acl add` leaves no record. It would also stop, without
+any command, a device that has worked since the recovery.
+
 **Tests:** `TestReturningNodeInstallsNoPassword` and `TestReturningNodeUndoesNoLaterGrant` fail with that attempt.
 `TestDisplacedCatalogShowsALostRevocation`. `TestRecoveryFromAnAbsentSurvivorKeepsARevocation` and
 `TestReturningNodeRestoresALostRevocation` are expected failures.
