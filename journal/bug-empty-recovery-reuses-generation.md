@@ -14,7 +14,7 @@ generation. Every release reads that record.
 
 Both need a node that has seen the earlier recovery. Without one, only time orders the two, so a recovery now also exceeds a term that
 its node derives from the clock: one per 2 s since 2026, in the first half of each generation. The same tie existed between recoveries from
-two survivors, where a test showed nodes that did not become ready after the first survivor returned.
+two survivors: when the first returned, real processes lost the later append, and nodes in virtual time did not become ready.
 
 **Wrong guess.** That no fix was possible because nothing reachable shows the earlier recovery. The later one need not know of it to exceed it.
 

@@ -27,7 +27,8 @@ Repeating only deletions cures the first. For the second, a grant that changes n
 would then remove access by a replica that was displaced months earlier.
 
 Repeating only the deletion of a user whom no later record mentions would fail in the same way: a confirming `acl add` leaves no record. It would also stop, without
-any command, a device that has worked since the recovery.
+any command, a device that has worked since the recovery. A narrower version is possible, and was not built: let every grant write its record,
+and repeat only deletions of users and certificate cutoffs, after a recovery by such a build. It would leave passwords and ACLs, which the lost history may have changed again.
 
 **Tests:** `TestReturningNodeInstallsNoPassword` and `TestReturningNodeUndoesNoLaterGrant` fail with that attempt.
 `TestDisplacedCatalogShowsALostRevocation`. `TestRecoveryFromAnAbsentSurvivorKeepsARevocation` and
