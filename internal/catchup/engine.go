@@ -68,6 +68,12 @@ func (e *Engine) GetMovingBytes() int64 {
 	return e.receiver.getRemainingBytes()
 }
 
+// GetPendingWriteBytes returns the bytes that the streams have requested or received, and not written yet.
+func (e *Engine) GetPendingWriteBytes() int64 {
+	r := e.receiver
+	return r.window.usedBytes - r.externalBytes + r.unwrittenBytes
+}
+
 // IsSending reports whether any peer is being served.
 func (e *Engine) IsSending() bool {
 	return len(e.sender.streams)+len(e.sender.queuedReplies)+len(e.sender.sentReplies) > 0

@@ -19,6 +19,8 @@ type Monitor struct {
 	isWALOutOfSpace bool
 	storeError      error
 	storeErrTime    time.Duration
+	// measuredBackfillBytes is getBackfillWrittenBytes at the start of the poll that returned freeBytes.
+	measuredBackfillBytes int64
 }
 
 // Init must precede any other call.

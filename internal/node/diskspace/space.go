@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/vfs"
 )
 
@@ -14,6 +15,8 @@ const (
 	spacePollInterval = 250 * time.Millisecond
 	// storeErrorMemory is how long a failed segment write keeps the disk marked as failed.
 	storeErrorMemory = 2 * time.Second
+	// preallocationFactor bounds the space that a segment allocates per written byte.
+	preallocationFactor = 2
 )
 
 // GetReserveBytes returns the free space below which the disk is full.
@@ -36,10 +39,11 @@ func (m *Monitor) PollDisk() {
 	m.isPolling = true
 	var freeBytes, totalBytes int64
 	var err error
+	backfillBytes := m.getBackfillWrittenBytes()
 	m.Loop.Go(func() { freeBytes, totalBytes, err = m.FS.GetSpace(m.Config.DataDirectory) }, func() {
 		m.isPolling = false
 		if err == nil {
-			m.freeBytes, m.totalBytes = freeBytes, totalBytes
+			m.freeBytes, m.totalBytes, m.measuredBackfillBytes = freeBytes, totalBytes, backfillBytes
 			m.growth.observeUsage(m.Now(), totalBytes-freeBytes)
 		}
 	})
@@ -54,8 +58,19 @@ func (m *Monitor) RecordStoreError(id ids.Group, operation string, err error) {
 }
 
 // HasBackfillSpace gives snapshots half of the reserve: a gap below the compaction point blocks compaction.
+// Backfill can write more than a small reserve in spacePollInterval, so the bytes that freeBytes does not reflect
+// count as used.
 func (m *Monitor) HasBackfillSpace(isSnapshot bool) bool {
-	return !m.IsFull() || (isSnapshot && !m.isBelow(m.GetReserveBytes()/2))
+	minFreeBytes := m.GetReserveBytes()
+	if isSnapshot {
+		minFreeBytes /= 2
+	}
+	unmeasuredBytes := m.getBackfillWrittenBytes() - m.measuredBackfillBytes + m.CatchUp.GetPendingWriteBytes()
+	return !m.isBelow(minFreeBytes + preallocationFactor*unmeasuredBytes)
+}
+
+func (m *Monitor) getBackfillWrittenBytes() int64 {
+	return m.Scheduler.GetStatus().UsageByClass[iosched.BackfillWrite].WrittenBytes
 }
 
 // GetGrowthRate returns the growth of the used space in bytes per second.
