@@ -22,13 +22,22 @@ local read.
 A model that had not written that fix showed that a Fetch of 24 such gaps returned 7 MB for a `max_bytes` of 1 MiB, because the leader's store
 estimated their size as 0. A read of a gap now counts with its whole limit.
 
+Backups and timestamp searches still failed there, which was known from the code. The leader now passes on a member's blocks
+(`node/snapshots/gap_blocks.go`), and searches the log range by range, each on a replica that holds it (`node/reads/gap_search.go`).
+
+The model that wrote this found two more faults in the reads. A backfill that stopped inside a snapshot left the snapshot's start
+unreadable, although it was no gap. And a read of a gap that waited for memory crashed the node if the leader had stepped down meanwhile,
+because it listed the followers of a replica that has none.
+
 ## Cost
 
 The handover still waits until the previous leader change is a minute old. Without any complete replica, a gap larger than half of the
-reserve stays until space is freed. Reads of it cross the network twice, and need a source of this release. Backups, and searches by
-timestamp, still wait for the gap to be filled.
+reserve stays until space is freed. Reads and backups of it cross the network twice. They and searches need a source of this release.
+A backup still waits while the leader lacks producer files and has less than half of its reserve.
 
 ## Tests
 
 `TestFullLeaderWithAGapHandsOver`, `TestFullLeaderWithoutACompleteFollowerFillsItsGap`, `TestFullLeaderWithAGapCompacts`.
 `TestFullLeaderServesALargeGapWithoutACompleteFollower` replaces an expected failure that required the leader to store more than its free space.
+`TestFullLeaderServesABackupOfItsGap`, `TestFullLeaderSearchesTimestampsInItsGap`, `TestFullLeaderServesTheSnapshotBeforeItsGap`,
+`TestQueuedGapReadFailsAfterItsLeaderStepsDown`.

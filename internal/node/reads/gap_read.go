@@ -2,7 +2,6 @@ package reads
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"pacelog/internal/batch"
@@ -11,8 +10,6 @@ import (
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/node/rpc"
-	"pacelog/internal/raft"
-	"pacelog/internal/storage/segment"
 	"pacelog/internal/transport"
 	"pacelog/internal/wire"
 )
@@ -26,22 +23,24 @@ const (
 )
 
 // RegisterHandlers runs on the loop.
-func (s *Service) RegisterHandlers() { s.Calls.RegisterHandler(methodReadGap, s.serveGapRead) }
+func (s *Service) RegisterHandlers() {
+	s.Calls.RegisterHandler(methodReadGap, s.serveGapRead)
+	s.Calls.RegisterHandler(methodSearchRange, s.serveRangeSearch)
+}
 
-// canReadGap reports whether a read of offset goes to another member.
+func (s *Service) leadsWithGapOnFullDisk(g *group.Group) bool {
+	return g.GetLeaderTerm() != 0 && len(g.GetGaps()) > 0 && s.Backfill.IsOutOfSpace(g) && s.Stores.HasOpenStore(g)
+}
+
+// canReadGap reports whether a read of offset goes to another member. A gap also makes the compacted content before
+// it unreadable, if it lies below that content's compaction point.
 func (s *Service) canReadGap(g *group.Group, offset int64) bool {
-	hasOffset := func(gap segment.Range) bool { return gap.Start <= offset && offset < gap.End }
-	return g.GetLeaderTerm() != 0 && slices.ContainsFunc(g.GetGaps(), hasOffset) && s.Backfill.IsOutOfSpace(g) && s.Stores.HasOpenStore(g)
+	return s.leadsWithGapOnFullDisk(g) && offset < g.GetGaps()[len(g.GetGaps())-1].End &&
+		g.GetStoredEnd(offset) <= offset && !s.isInMemory(g, offset)
 }
 
 // readGapChunk asks the live members in turn for the first chunk, and ends the read.
 func (c *coldRead) readGapChunk() {
-	var sources []ids.Node
-	c.group.VisitProgress(func(progress raft.Progress) {
-		if progress.IsAlive && progress.Member.Node != c.service.Config.ID {
-			sources = append(sources, progress.Member.Node)
-		}
-	})
 	chunkBytes := max(1, min(c.limitBytes, coldChunkBytes))
 	var request wire.Writer
 	request.PutUint(uint64(c.group.ID))
@@ -49,24 +48,23 @@ func (c *coldRead) readGapChunk() {
 	request.PutInt(c.nextOffset)
 	request.PutInt(int64(chunkBytes))
 	c.service.coldBytes += chunkBytes
-	c.callGapSources(sources, request.Buffer, func(data []byte, nextOffset int64, err error) {
+	c.callGapSources(request.Buffer, func(data []byte, nextOffset int64, err error) {
 		c.service.releaseColdBytes(chunkBytes)
 		c.addChunk(data, nextOffset, err)
 		c.finish()
 	})
 }
 
-func (c *coldRead) callGapSources(sources []ids.Node, request []byte, done func([]byte, int64, error)) {
-	if len(sources) == 0 || c.group.IsClosed {
-		done(nil, 0, nodeerr.ErrUnavailable)
-		return
+func (c *coldRead) callGapSources(request []byte, done func([]byte, int64, error)) {
+	call := &rpc.FailoverCall{
+		Lane: transport.Bulk, Method: methodReadGap, Payload: request, Timeout: gapReadTimeout,
+		HandleFailure: func() { done(nil, 0, nodeerr.ErrUnavailable) },
 	}
-	c.service.Calls.StartCall(sources[0], transport.Bulk, methodReadGap, request, gapReadTimeout, func(result rpc.Result) {
-		reply := wire.Reader{Buffer: result.Payload}
+	call.AcceptReply = func(payload []byte) bool {
+		reply := wire.Reader{Buffer: payload}
 		nextOffset, data := reply.GetInt(), reply.GetBytes()
-		if result.Err != nil || reply.Err != nil || nextOffset <= c.nextOffset {
-			c.callGapSources(sources[1:], request, done)
-			return
+		if reply.Err != nil || nextOffset <= c.nextOffset {
+			return false
 		}
 		size := 0 // the source may have applied appends beyond the read's position
 		for received := range batch.Split(data) {
@@ -76,7 +74,13 @@ func (c *coldRead) callGapSources(sources []ids.Node, request []byte, done func(
 			size += len(received)
 		}
 		done(bytes.Clone(data[:size]), min(nextOffset, c.requested.End), nil)
-	})
+		return true
+	}
+	if c.group.IsClosed {
+		call.HandleFailure()
+		return
+	}
+	call.CallTargets(c.service.Calls, c.group.ListLivePeers())
 }
 
 // serveGapRead replies with nothing if the local replica cannot serve the offset.

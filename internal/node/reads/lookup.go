@@ -46,19 +46,30 @@ func (s *Service) answerLookup(g *group.Group, lookup *Lookup, result LookupResu
 		s.answerProducerLookup(g, lookup, result, s.Now()+producers.MaxProducerLoadDelay)
 		return
 	case LookupTimestamp, LookupMaxTimestamp:
-		if s.canSearch(g) {
+		if s.canSearch(g, lookup) {
 			s.queueTimestampSearch(g, lookup, result)
 			return
 		}
 		s.Backfill.RequireBackfill(g)
+		if result.Position.IsLeader && s.leadsWithGapOnFullDisk(g) {
+			s.startGapSearch(g, lookup, result)
+			return
+		}
 		result.Err = nodeerr.ErrUnavailable
 	}
 	lookup.Done(result)
 }
 
-func (s *Service) canSearch(g *group.Group) bool {
+func (s *Service) canSearch(g *group.Group, lookup *Lookup) bool {
+	if g.IsClosed || !s.Stores.HasOpenStore(g) {
+		return false
+	}
+	if offsets := lookup.searchRange; offsets != nil {
+		return offsets.Start >= g.GetState().LogStart && offsets.Start < min(offsets.End, g.GetState().NextOffset) &&
+			(g.GetStoredEnd(offsets.Start) > offsets.Start || s.isInMemory(g, offsets.Start))
+	}
 	_, appliedOffset := g.GetAppliedPoint()
-	return !g.IsClosed && s.Stores.HasOpenStore(g) && appliedOffset == g.GetState().NextOffset
+	return appliedOffset == g.GetState().NextOffset
 }
 
 func (s *Service) queueTimestampSearch(g *group.Group, lookup *Lookup, result LookupResult) {
@@ -68,7 +79,7 @@ func (s *Service) queueTimestampSearch(g *group.Group, lookup *Lookup, result Lo
 	}
 	state, wait := getState(g), s.startDiskWait(g, lookup.Consistency, refuse)
 	state.timestampSearches = append(state.timestampSearches, func() {
-		if wait.refuse != nil && s.canSearch(g) {
+		if wait.refuse != nil && s.canSearch(g, lookup) {
 			result.Position = g.GetPosition(result.Position.IsLeader)
 			s.findTimestamp(g, lookup, result, wait)
 		} else if wait.finish() {
@@ -88,22 +99,27 @@ func (s *Service) startTimestampSearches(g *group.Group) {
 
 // findTimestamp searches the store, and then the batches in memory, off the loop.
 func (s *Service) findTimestamp(g *group.Group, lookup *Lookup, result LookupResult, wait *diskWait) {
-	logStart, damageCount := result.Position.LogStart, g.GetCoverage().DamageCount
-	stored := segment.Range{Start: logStart, End: g.GetStoredEnd(logStart)}
+	within, damageCount := segment.Range{Start: result.Position.LogStart, End: result.Position.LogEnd}, g.GetCoverage().DamageCount
+	if lookup.searchRange != nil {
+		within = *lookup.searchRange
+	}
+	stored := segment.Range{Start: within.Start, End: g.GetStoredEnd(within.Start)}
 	var recent []batch.Batch
-	end := stored.End
-	g.VisitRecent(stored.End, func(data batch.Batch) bool {
+	end := max(stored.Start, stored.End)
+	g.VisitRecent(end, func(data batch.Batch) bool {
 		recent, end = append(recent, data), data.GetNextOffset()
 		return true
 	})
-	if end < result.Position.LogEnd {
+	if lookup.searchRange != nil {
+		within.End = min(within.End, end, g.GetState().NextOffset)
+		*lookup.searchRange = within
+	} else if end < within.End {
 		s.Flusher.FlushEverything(g)
 		wait.finish()
 		result.Err = nodeerr.ErrUnavailable
 		lookup.Done(result)
 		return
 	}
-	within := segment.Range{Start: logStart, End: result.Position.LogEnd}
 	search := segment.NewTimestampSearch(within, lookup.Timestamp)
 	if lookup.Kind == LookupMaxTimestamp {
 		search = segment.NewMaxTimestampSearch(within)
@@ -123,7 +139,7 @@ func (s *Service) findTimestamp(g *group.Group, lookup *Lookup, result LookupRes
 		}
 		result.Offset, result.Timestamp = search.Offset, search.Timestamp
 		// The search skips any range that the store has dropped meanwhile. A closed replica's coverage is stale.
-		isIntact := !g.IsClosed && g.GetCoverage().DamageCount == damageCount && g.GetStoredEnd(logStart) >= stored.End
+		isIntact := !g.IsClosed && g.GetCoverage().DamageCount == damageCount && g.GetStoredEnd(stored.Start) >= stored.End
 		result.OffsetTerm = g.GetTermStarts().GetTermAtOffset(result.Offset)
 		if err != nil || !isIntact {
 			result.Err = nodeerr.ErrUnavailable

@@ -7,6 +7,7 @@ import (
 	"pacelog/internal/node/access"
 	"pacelog/internal/node/group"
 	"pacelog/internal/replica"
+	"pacelog/internal/storage/segment"
 )
 
 // GroupRead is one group's part of a read. The node fills in the fields from Err on.
@@ -87,6 +88,10 @@ type Lookup struct {
 	Owner       uint64
 	// Done is called exactly once, on the loop. It must not block.
 	Done func(LookupResult)
+
+	// searchRange, unless nil, replaces the whole log in a timestamp search. The search lowers its End to the first
+	// offset that the replica lacks.
+	searchRange *segment.Range
 }
 
 // LookupResult answers a Lookup.

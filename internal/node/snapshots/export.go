@@ -81,7 +81,11 @@ func (s *Service) ReadSnapshotBlocks(id ids.Group, term int64, offsets segment.R
 			result.CleanPoint = max(g.GetCoverage().CompactedThrough, g.GetState().PurgePoint)
 		} else if batches = g.GetBatchesInMemory(offsets, maxBytes); len(batches) == 0 {
 			s.Backfill.RequireBackfill(g)
-			done(nil, fmt.Errorf("the leader lacks offset %d: %w", offsets.Start, nodeerr.ErrUnavailable))
+			if g.GetLeaderTerm() != 0 && s.Backfill.IsOutOfSpace(g) {
+				s.readGapBlocks(g, offsets, done)
+			} else {
+				done(nil, newMissingOffsetError(offsets.Start))
+			}
 			return
 		}
 		s.Stores.RunStoreJob(g, iosched.ColdRead, maxBytes, func(store *segment.Store) (usage vfs.Usage, err error) {
@@ -99,6 +103,10 @@ func (s *Service) ReadSnapshotBlocks(id ids.Group, term int64, offsets segment.R
 			done(result, nil)
 		})
 	})
+}
+
+func newMissingOffsetError(offset int64) error {
+	return fmt.Errorf("the leader lacks offset %d: %w", offset, nodeerr.ErrUnavailable)
 }
 
 // ReadProducerFile returns the next part of one of a snapshot's ProducerFiles.

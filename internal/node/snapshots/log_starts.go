@@ -18,7 +18,10 @@ const (
 )
 
 // RegisterHandlers runs on the loop.
-func (s *Service) RegisterHandlers() { s.Calls.RegisterHandler(methodGetLogStarts, s.serveLogStarts) }
+func (s *Service) RegisterHandlers() {
+	s.Calls.RegisterHandler(methodGetLogStarts, s.serveLogStarts)
+	s.Calls.RegisterHandler(methodReadGapBlocks, s.serveGapBlocks)
+}
 
 // GetLogStarts asks the leaders of groups, which must not be empty. The result lacks the groups without an answer.
 // It has 0 for a group whose running voters are all of release 0.3.0, which lacks the call.

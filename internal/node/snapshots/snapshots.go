@@ -6,6 +6,7 @@ import (
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node/access"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/process"
 	"pacelog/internal/node/rpc"
@@ -49,6 +50,7 @@ type Dependencies struct {
 		PlanInitialMembership(id ids.Group, initialVoters []controller.InitialVoter) (*raft.Membership, raft.Member)
 	}
 	Access interface {
+		ConfirmAccess(id ids.Group, consistency access.Consistency, clientTerm int64, done func(*group.Group, error))
 		ConfirmLeader(id ids.Group, done func(*group.Group, error))
 	}
 	Calls interface {
@@ -65,5 +67,8 @@ type Dependencies struct {
 	Metadata interface{ GetCatalog() *controller.Catalog }
 	Disk     interface{ IsFull() bool }
 	CatchUp  interface{ TakeReplayBytes() int }
-	Backfill interface{ RequireBackfill(g *group.Group) }
+	Backfill interface {
+		IsOutOfSpace(g *group.Group) bool
+		RequireBackfill(g *group.Group)
+	}
 }
