@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"strings"
 	"syscall"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/storage/vfs/memfs"
@@ -41,11 +39,7 @@ func TestHungCompactionReleasesItsSlot(t *testing.T) {
 	s := newScenarioWithHungCompaction(t)
 	s.runFor(time.Minute)
 	usedSlotCount := accessField[int](&s.third.node.compactor, "compactionCount")
-	var err error
-	if *usedSlotCount > 0 {
-		err = errors.New("the hung pass still has its slot")
-	}
-	expectedtest.RequireFailure(t, err, "still has its slot")
+	require.Zero(t, *usedSlotCount)
 	s.runFor(time.Minute)
 	require.Zero(t, *usedSlotCount)
 }
@@ -54,11 +48,7 @@ func TestReplicaWithAHungCompactionRemovesReplacedValues(t *testing.T) {
 	s := newScenarioWithHungCompaction(t)
 	s.runFor(time.Minute)
 	expected := readValues(t, s.leader.node, Linearizable, s.awaitCall)
-	var err error
-	if actual := readValues(t, s.third.node, Local, s.awaitCall); len(actual) > len(expected) {
-		err = errors.New("the replica still serves replaced values")
-	}
-	expectedtest.RequireFailure(t, err, "still serves replaced values")
+	require.Equal(t, expected, readValues(t, s.third.node, Local, s.awaitCall))
 	s.runFor(time.Minute)
 	require.Equal(t, expected, readValues(t, s.third.node, Local, s.awaitCall))
 }

@@ -16,7 +16,8 @@ type Runner struct {
 	Dependencies
 
 	compactionCount int
-	maxDebt         float64 // of compaction, among the replicas
+	tasks           []*slotTask // those with a slot, and the abandoned ones
+	maxDebt         float64     // of compaction, among the replicas
 }
 
 // Init must precede any other call.

@@ -25,6 +25,7 @@ type Dependencies struct {
 
 // Scheduler is implemented by iosched.Scheduler.
 type Scheduler interface {
+	HasHungRead() bool
 	SetPressure(class iosched.Class, pressure float64)
 }
 
@@ -49,6 +50,7 @@ type Stores interface {
 	HasOpenStore(g *group.Group) bool
 	HasOtherReplicaInStep(g *group.Group) bool
 	NoteStoreError(g *group.Group, operation string, err error)
+	SuspendHungRead(g *group.Group, requested segment.Range, maxBytes int) bool
 	PauseForDeletion(g *group.Group, byteCount int64, resume func())
 	RunStoreJob(g *group.Group, class iosched.Class, estimatedBytes int, run func(*segment.Store) (vfs.Usage, error),
 		done func(error))

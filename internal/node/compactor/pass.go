@@ -2,6 +2,7 @@ package compactor
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"pacelog/internal/controller"
@@ -44,7 +45,7 @@ func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 	}
 	c.refreshProtectedBytes(g)
 	survey.maxDebt = max(survey.maxDebt, c.getDebtAfterReading(g, state.passRawBytes))
-	isReady := c.prepareCompaction(g) || c.needsSampling(g)
+	isReady := !c.hasHungRead(g) && (c.prepareCompaction(g) || c.needsSampling(g))
 	if isReady && (survey.next == nil || c.isCompactedBefore(g, survey.next)) {
 		survey.next = g
 	}
@@ -57,6 +58,7 @@ func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 
 // StartNextCompaction starts the pass or sampling run that survey has selected, if fewer than MaxCompactionCount run.
 func (c *Runner) StartNextCompaction(survey *Survey) {
+	defer c.abandonHungTasks() // it may open a gap, which survey does not reflect
 	c.maxDebt = survey.maxDebt
 	c.Scheduler.SetPressure(iosched.Compaction, survey.maxDebt)
 	if survey.next == nil || c.compactionCount >= MaxCompactionCount {
@@ -150,13 +152,24 @@ func (c *Runner) reportWriteError(g *group.Group) {
 	}
 }
 
-func (c *Runner) acquireSlot(g *group.Group) {
+func (c *Runner) acquireSlot(g *group.Group) *slotTask {
 	getState(g).isCompacting = true
 	c.compactionCount++
+	task := &slotTask{group: g}
+	c.tasks = append(c.tasks, task)
+	return task
 }
 
-// releaseSlot delays the replica's next job if this one ended with err.
-func (c *Runner) releaseSlot(g *group.Group, err error) {
+// releaseSlot ends task, which has no slot if it was abandoned.
+func (c *Runner) releaseSlot(task *slotTask, err error) {
+	c.tasks = slices.DeleteFunc(c.tasks, func(other *slotTask) bool { return other == task })
+	if !task.isAbandoned {
+		c.freeSlot(task.group, err)
+	}
+}
+
+// freeSlot delays the replica's next job if this one ended with err.
+func (c *Runner) freeSlot(g *group.Group, err error) {
 	state := getState(g)
 	c.compactionCount--
 	state.isRewriting = false
@@ -169,12 +182,13 @@ func (c *Runner) releaseSlot(g *group.Group, err error) {
 
 func (c *Runner) startCompaction(g *group.Group) {
 	state := getState(g)
-	c.acquireSlot(g)
+	task := c.acquireSlot(g)
 	state.isRewriting = true
 	target := c.getCompactionTarget(g)
 	// Only the committed point is a batch boundary on every replica. A leader finds a lower one in its own compacted batches.
 	target.MaySplitBatch = target.CompactionPoint < g.GetState().CompactionPoint
 	job := compaction.NewJob(c.Stores.GetStore(g), target, c.Limits.CompactionBytes)
+	task.abandon = job.Abandon
 	isDone := false
 	var obsoleteBytes int64 // replaced, and not yet deleted
 	var runStep func()
@@ -182,7 +196,7 @@ func (c *Runner) startCompaction(g *group.Group) {
 		isAbandoned, storedBytes := g.IsClosed, g.GetCoverage().StoredBytes
 		stepCount := c.getCompactionStepCount()
 		var total vfs.Usage
-		c.Stores.RunStoreJob(g, iosched.Compaction, stepCount*stores.StepBytes,
+		c.runTaskStep(task, stepCount*stores.StepBytes,
 			func(*segment.Store) (_ vfs.Usage, err error) {
 				for isDone = isAbandoned; !isDone && err == nil && stepCount > 0; stepCount-- {
 					var usage vfs.Usage
@@ -198,6 +212,14 @@ func (c *Runner) startCompaction(g *group.Group) {
 				return total, err
 			}, func(err error) {
 				g.TrimRecent(g.GetCoverage().CompactedThrough) // memory is never compacted
+				if task.isAbandoned {
+					if isDone || err != nil {
+						c.releaseSlot(task, err)
+					} else {
+						runStep() // closes the job
+					}
+					return
+				}
 				if !isDone && err == nil {
 					state.passRawBytes += int64(float64(total.ReadBytes) * float64(g.GetCoverage().RawBytes) /
 						float64(max(g.GetCoverage().StoredBytes, 1)))
@@ -212,7 +234,7 @@ func (c *Runner) startCompaction(g *group.Group) {
 				if state.writeError = nil; vfs.IsMediaError(err) && c.Stores.GetStore(g).GetReadError() == nil {
 					state.writeError = err
 				}
-				c.releaseSlot(g, err)
+				c.releaseSlot(task, err)
 			})
 	}
 	runStep()

@@ -111,42 +111,49 @@ func (c *Runner) needsSampling(g *group.Group) bool {
 func (c *Runner) startSampling(g *group.Group) {
 	input := samplingInput{g.GetCoverage(), c.GetRetainBytes(g)}
 	getState(g).sampling.startTime = c.Now()
-	c.acquireSlot(g)
+	task := c.acquireSlot(g)
+	task.abandon = func() (compaction.PendingRead, bool) { return compaction.PendingRead{}, true } // the search changes nothing
 	var end int64
-	c.Stores.RunStoreJob(g, iosched.Compaction, vfs.Alignment, func(store *segment.Store) (usage vfs.Usage, err error) {
+	c.runTaskStep(task, vfs.Alignment, func(store *segment.Store) (usage vfs.Usage, err error) {
 		end, usage, err = store.FindOffsetBySize(input.retainBytes)
 		return usage, err
 	}, func(err error) {
-		if err != nil {
-			c.releaseSlot(g, err)
+		if err != nil || task.isAbandoned {
+			c.releaseSlot(task, err)
 		} else {
-			c.runSamplingStep(g, input, end)
+			c.runSamplingStep(task, input, end)
 		}
 	})
 }
 
-func (c *Runner) runSamplingStep(g *group.Group, input samplingInput, end int64) {
+func (c *Runner) runSamplingStep(task *slotTask, input samplingInput, end int64) {
+	g := task.group
 	sampling, bounds := &getState(g).sampling, segment.Range{Start: g.GetState().LogStart, End: end}
 	if g.IsClosed || c.isBehindTarget(g) {
-		c.releaseSlot(g, nil)
+		c.releaseSlot(task, nil)
 		return
 	}
 	sampler, isDone := sampling.sampler, false
+	task.abandon = sampler.Abandon
 	var estimate compaction.Estimate
-	c.Stores.RunStoreJob(g, iosched.Compaction, stores.StepBytes, func(*segment.Store) (usage vfs.Usage, err error) {
+	c.runTaskStep(task, stores.StepBytes, func(*segment.Store) (usage vfs.Usage, err error) {
 		isDone, usage, err = sampler.Step(bounds)
 		estimate = sampler.UpdateEstimate()
 		return usage, err
 	}, func(err error) {
+		if task.isAbandoned {
+			c.releaseSlot(task, err)
+			return
+		}
 		// The estimate extends beyond end if the retained bytes were raised.
 		sampling.estimate, sampling.isPassDue = estimate, isDone && estimate.End <= end && estimate.IsPassDue()
 		if isDone {
 			sampling.input = input
 		}
 		if isDone || err != nil {
-			c.releaseSlot(g, err)
+			c.releaseSlot(task, err)
 		} else {
-			c.runSamplingStep(g, input, end)
+			c.runSamplingStep(task, input, end)
 		}
 	})
 }

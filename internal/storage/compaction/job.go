@@ -46,6 +46,7 @@ type Job struct {
 	pass         *pass // nil between passes
 	isCleanupDue bool
 	err          error
+	guard        stepGuard
 }
 
 // NewJob does no I/O. The job uses at most memoryBytes, however many keys there are, plus buffers for a
@@ -59,6 +60,11 @@ func NewJob(store *segment.Store, target Target, memoryBytes int) *Job {
 // Step does about 256 KiB of I/O. A crash between or during steps loses only work. After an error the job
 // is over: close it, and start a new one once the store holds the range again.
 func (j *Job) Step() (isDone bool, usage vfs.Usage, err error) {
+	j.guard.mutex.Lock()
+	defer j.guard.mutex.Unlock()
+	if j.guard.isAbandoned {
+		return false, usage, ErrAbandoned
+	}
 	if j.err == nil {
 		if isDone, err = j.runStep(&usage); err != nil {
 			j.err = fmt.Errorf("compact to offset %d: %w", j.target.CompactionPoint, err)
@@ -82,7 +88,7 @@ func (j *Job) runStep(usage *vfs.Usage) (isDone bool, err error) {
 		if j.table == nil {
 			j.table = newKeyTable(j.tableBytes)
 		}
-		if j.pass, err = newPass(j.store, j.target, j.table, j.spillBytes); err != nil || j.pass == nil {
+		if j.pass, err = newPass(j.store, &j.guard, j.target, j.table, j.spillBytes); err != nil || j.pass == nil {
 			return err == nil, err
 		}
 	}
@@ -104,6 +110,8 @@ func (j *Job) runStep(usage *vfs.Usage) (isDone bool, err error) {
 
 // Close releases the job's files, whether or not it is done. It may block on the disk.
 func (j *Job) Close() {
+	j.guard.mutex.Lock()
+	defer j.guard.mutex.Unlock()
 	if j.pass != nil {
 		j.pass.releaseFiles()
 	}

@@ -35,7 +35,7 @@ type pass struct {
 }
 
 // newPass returns nil if retention has deleted the whole range.
-func newPass(store *segment.Store, target Target, table *keyTable, spillBytes int) (*pass, error) {
+func newPass(store *segment.Store, guard *stepGuard, target Target, table *keyTable, spillBytes int) (*pass, error) {
 	rewriter, err := store.NewRewriter(segment.Range{Start: target.LogStart, End: target.CompactionPoint})
 	if err != nil || len(rewriter.Extents) == 0 {
 		return nil, err
@@ -45,7 +45,8 @@ func newPass(store *segment.Store, target Target, table *keyTable, spillBytes in
 	coverage := store.GetCoverage()
 	start := min(max(coverage.CompactedThrough, rewriter.Extents[0].Start), target.CompactionPoint)
 	p := &pass{
-		blockReader: blockReader{store: store, offset: start}, rewriter: rewriter, target: target, table: table, spillBytes: spillBytes,
+		blockReader: blockReader{store: store, guard: guard, offset: start},
+		rewriter:    rewriter, target: target, table: table, spillBytes: spillBytes,
 		window:       segment.Range{Start: start, End: target.CompactionPoint},
 		progress:     segment.Progress{CleanPoint: coverage.CompactedThrough, PurgedPoint: coverage.PurgedThrough},
 		needsRewrite: make([]bool, len(rewriter.Extents)),

@@ -10,6 +10,7 @@ const stepRawBytes = 4 << 20 // bounds the CPU time of a step over highly compre
 // blockReader decompresses a store's blocks in order, one step's worth per call.
 type blockReader struct {
 	store  *segment.Store
+	guard  *stepGuard
 	offset int64 // of the next read
 	raw    []byte
 }
@@ -19,8 +20,16 @@ func (r *blockReader) getStepBytes() int { return r.store.GetBlockBytes() * 5 / 
 
 // readBlocks calls visit for the next blocks below end, until it returns false, and advances r.offset.
 func (r *blockReader) readBlocks(end int64, usage *vfs.Usage, visit func(*segment.Block, []byte) (bool, error)) error {
-	blocks, readUsage, err := r.store.ReadBlocks(segment.Range{Start: r.offset, End: end}, r.getStepBytes())
-	usage.Add(readUsage)
+	var blocks []segment.Block
+	var err error
+	read := PendingRead{Offsets: segment.Range{Start: r.offset, End: end}, StoredBytes: r.getStepBytes()}
+	if guardErr := r.guard.runRead(read, func() {
+		var readUsage vfs.Usage
+		blocks, readUsage, err = r.store.ReadBlocks(read.Offsets, read.StoredBytes)
+		usage.Add(readUsage)
+	}); guardErr != nil {
+		return guardErr
+	}
 	shouldContinue := err == nil
 	for index, rawBytes := 0, 0; shouldContinue && index < len(blocks) && rawBytes < stepRawBytes; index++ {
 		block := &blocks[index]

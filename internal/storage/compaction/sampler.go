@@ -109,6 +109,11 @@ func (s *Sampler) dropRemovedSamples(coverage *segment.Coverage) {
 
 // Step reads about 256 KiB towards bounds.End, a block boundary. bounds.Start is the log start.
 func (s *Sampler) Step(bounds segment.Range) (isDone bool, usage vfs.Usage, err error) {
+	s.guard.mutex.Lock()
+	defer s.guard.mutex.Unlock()
+	if s.guard.isAbandoned {
+		return false, usage, ErrAbandoned
+	}
 	coverage := s.store.GetCoverage()
 	s.dropRemovedSamples(coverage)
 	hasMissedTombstones := s.offset < coverage.PurgedThrough && s.purgedThrough < coverage.PurgedThrough
@@ -121,6 +126,9 @@ func (s *Sampler) Step(bounds segment.Range) (isDone bool, usage vfs.Usage, err 
 			s.unsavedBytes += int64(len(block.Encoded))
 			return true, s.addBlock(block, raw)
 		})
+	}
+	if s.guard.isAbandoned {
+		return false, usage, ErrAbandoned // the file now belongs to the next sampler
 	}
 	if isDone = s.offset >= bounds.End; isDone || err != nil {
 		s.raw, s.liveKeys = nil, nil

@@ -14,10 +14,10 @@ const (
 
 // OpenSampler continues from the store's sample file. Without a valid one it starts at the log start.
 func OpenSampler(store *segment.Store) (*Sampler, vfs.Usage) {
-	loaded := &Sampler{blockReader: blockReader{store: store}}
+	loaded := &Sampler{blockReader: blockReader{store: store, guard: new(stepGuard)}}
 	content, err := vfs.ReadSmallFile(store.GetFS(), store.GetSamplePath())
 	if err != nil || !loaded.decode(content) {
-		loaded = &Sampler{blockReader: blockReader{store: store}, intervalBytes: minIntervalBytes}
+		loaded = &Sampler{blockReader: blockReader{store: store, guard: new(stepGuard)}, intervalBytes: minIntervalBytes}
 	}
 	loaded.random.Seed(uint64(loaded.offset), 0)
 	// The peak is not saved. A restart after a mass deletion must not put the log over its bound.

@@ -1,0 +1,65 @@
+package compaction
+
+import (
+	"errors"
+	"sync"
+
+	"pacelog/internal/storage/segment"
+)
+
+// ErrAbandoned is the result of every step after Abandon.
+var ErrAbandoned = errors.New("abandoned because a read of a segment did not return")
+
+// stepGuard lets another goroutine end a Job or a Sampler whose step waits for a read. A step holds the mutex at all
+// other times, so no write follows a successful abandonStep.
+type stepGuard struct {
+	mutex       sync.Mutex
+	isAbandoned bool
+	lastRead    PendingRead
+}
+
+// PendingRead is the arguments of a segment.Store.ReadBlocks. Its range is empty if no step has read yet.
+type PendingRead struct {
+	Offsets     segment.Range
+	StoredBytes int
+}
+
+// runRead requires the mutex, and releases it during read.
+func (g *stepGuard) runRead(arguments PendingRead, read func()) error {
+	g.lastRead = arguments
+	g.mutex.Unlock()
+	read()
+	g.mutex.Lock()
+	if g.isAbandoned {
+		return ErrAbandoned
+	}
+	return nil
+}
+
+func (g *stepGuard) abandonStep(releaseMemory func()) (read PendingRead, isAbandoned bool) {
+	if !g.mutex.TryLock() {
+		return read, false
+	}
+	defer g.mutex.Unlock()
+	g.isAbandoned = true
+	releaseMemory()
+	return g.lastRead, true
+}
+
+// Abandon may run beside Step, and does not block. It fails while the step does anything but read a segment. After it
+// succeeds, the job holds only its I/O buffers and another job may run on the store. It must still be closed.
+func (j *Job) Abandon() (read PendingRead, isAbandoned bool) {
+	return j.guard.abandonStep(func() {
+		if j.table != nil {
+			*j.table = keyTable{}
+		}
+		if j.pass != nil && j.pass.partitioner != nil {
+			*j.pass.partitioner = partitioner{spill: j.pass.partitioner.spill}
+		}
+	})
+}
+
+// Abandon is Job.Abandon for a sampler, which OpenSampler may then replace.
+func (s *Sampler) Abandon() (read PendingRead, isAbandoned bool) {
+	return s.guard.abandonStep(func() {})
+}
