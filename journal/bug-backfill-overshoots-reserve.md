@@ -7,9 +7,11 @@
 **Cause.** Backfill compared its limit with a measurement that is up to 250 ms old, and ignored its requests in flight. A backfill of entries did the same.
 
 **Fix.** The bytes that are requested, received, or written since the measurement began count as used, twice, because a segment preallocates up to its size.
-The reuse of quarantined segments and the transfer of producer files follow the same rule.
 
-**Cost.** Close to the limit, a backfill takes half of the remaining space per measurement, and a range that could have been reused may be fetched.
+**Failed attempt.** Counting every write of the backfill class included the reuse of quarantined segments, which deletes as much as it copies.
+On a nearly full disk, half of a replica was then fetched instead (`TestRepairFetchesOnlyWhatIsMissing`).
+
+**Cost.** Close to the limit, a backfill takes half of the remaining space per measurement.
 The last request can still pass the limit by its own size.
 
 **Test.** `TestBackfillOfManyGroupsKeepsHalfOfTheReserve`. Without the fix, 491 bytes of a reserve of 2.4 MB remained.

@@ -74,6 +74,11 @@ func (e *Engine) GetPendingWriteBytes() int64 {
 	return r.window.usedBytes - r.externalBytes + r.unwrittenBytes
 }
 
+// GetWrittenBytes returns the bytes of all blocks that have been written, or discarded after an error.
+func (e *Engine) GetWrittenBytes() int64 {
+	return e.receiver.totals.ReceivedBytes - e.receiver.unwrittenBytes
+}
+
 // IsSending reports whether any peer is being served.
 func (e *Engine) IsSending() bool {
 	return len(e.sender.streams)+len(e.sender.queuedReplies)+len(e.sender.sentReplies) > 0

@@ -102,7 +102,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	n.calls.Init(n.process, rpc.Dependencies{Peers: &n.peers})
 	n.directory.Init(n.process, datadir.Dependencies{FS: environment.FS, Events: n.events})
 	n.wal.Init(n.process, walwriter.Dependencies{CatchUp: n.catchUp, Scheduler: n.scheduler, Events: n.events})
-	n.disk.Init(n.process, diskspace.Dependencies{FS: environment.FS, WAL: &n.wal, Scheduler: n.scheduler, CatchUp: n.catchUp})
+	n.disk.Init(n.process, diskspace.Dependencies{FS: environment.FS, WAL: &n.wal, CatchUp: n.catchUp})
 	n.peers.Init(n.process, peers.Dependencies{
 		CatchUp: n.catchUp, Network: environment.Network, Directory: &n.directory, WAL: &n.wal, Disk: &n.disk,
 		Rollback: &n.rollback, Producers: &n.producers, Health: &n.health, Metadata: &n.metadata, Routes: &n.routes,

@@ -19,7 +19,7 @@ type Monitor struct {
 	isWALOutOfSpace bool
 	storeError      error
 	storeErrTime    time.Duration
-	// measuredBackfillBytes is getBackfillWrittenBytes at the start of the poll that returned freeBytes.
+	// measuredBackfillBytes is CatchUp.GetWrittenBytes at the start of the poll that returned freeBytes.
 	measuredBackfillBytes int64
 }
 

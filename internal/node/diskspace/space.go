@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
-	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/vfs"
 )
 
@@ -39,7 +38,7 @@ func (m *Monitor) PollDisk() {
 	m.isPolling = true
 	var freeBytes, totalBytes int64
 	var err error
-	backfillBytes := m.getBackfillWrittenBytes()
+	backfillBytes := m.CatchUp.GetWrittenBytes()
 	m.Loop.Go(func() { freeBytes, totalBytes, err = m.FS.GetSpace(m.Config.DataDirectory) }, func() {
 		m.isPolling = false
 		if err == nil {
@@ -65,12 +64,8 @@ func (m *Monitor) HasBackfillSpace(isSnapshot bool) bool {
 	if isSnapshot {
 		minFreeBytes /= 2
 	}
-	unmeasuredBytes := m.getBackfillWrittenBytes() - m.measuredBackfillBytes + m.CatchUp.GetPendingWriteBytes()
+	unmeasuredBytes := m.CatchUp.GetWrittenBytes() - m.measuredBackfillBytes + m.CatchUp.GetPendingWriteBytes()
 	return !m.isBelow(minFreeBytes + preallocationFactor*unmeasuredBytes)
-}
-
-func (m *Monitor) getBackfillWrittenBytes() int64 {
-	return m.Scheduler.GetStatus().UsageByClass[iosched.BackfillWrite].WrittenBytes
 }
 
 // GetGrowthRate returns the growth of the used space in bytes per second.
