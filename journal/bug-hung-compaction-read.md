@@ -8,12 +8,16 @@ long after `max.compaction.lag.ms`.
 **Cause.** The scheduler watched only the classes that it paces as reads. Compaction is paced as writes, and so are the searches of retention.
 
 **Fix.** It also watches the classes `Compaction` and `Flush`. Their job leaves the window after 5 s, and is a disk problem after 15 s, so the leaders move.
+A write of those classes that stalls as long is reported too.
 
-**Cost.** The pass is not abandoned, because it could still install its output. Until the read returns or the node restarts, that replica keeps its
-replaced values and one of the node's two compaction slots. A write of those classes that stalls as long is reported too.
+**Second fix.** The pass still kept its slot, and the replica its replaced values. A slot bounds the memory of a pass, and the pass could still
+install its output. A step now holds a lock except while it reads a segment (`storage/compaction/abandon.go`). After 15 s the loop takes that
+lock, frees the key table and marks the pass as abandoned, so it writes nothing more. The slot is released, the files of the read are suspended
+as for a consumer's hung read, and a new pass starts once backfill has replaced them. Sampling follows the same rule.
 
-**Still open.** No fix was built. A slot bounds the memory of a pass, which a hung one keeps, so releasing it would exceed the memory limit.
-Backfill could replace the file, as for a consumer's hung read, but the node does not track which file a step reads.
+**Cost and limits.** An abandoned pass keeps its I/O buffers, about 2 MiB, so a node abandons at most four at a time. Without another replica in
+step, the replica waits for the read, but holds no slot. A step that hangs in a write, a key file or a spill file keeps its slot; the node reports
+a disk failure.
 
-**Tests.** `TestHungReadOfACompactionIsADiskProblem`. `TestHungCompactionReleasesItsSlot` and
-`TestReplicaWithAHungCompactionRemovesReplacedValues` are expected failures.
+**Tests.** `TestHungReadOfACompactionIsADiskProblem`, `TestHungCompactionReleasesItsSlot`, `TestReplicaWithAHungCompactionRemovesReplacedValues`,
+`TestJobAbandonedAtEveryReadLeavesTheStoreToItsSuccessor`, `TestAbandonedSamplerDoesNotSaveItsFile`.
