@@ -20,7 +20,7 @@ A read that keeps failing with a media error, while a page near it is readable, 
 | Segment manifest | It is rebuilt after 8 failed opens |
 | Producer file | It is suspended after 4 failures, and tried again every 10 s |
 | WAL page, WAL manifest, identity | 24 failures between successful reads of another page count as a wrong checksum. If the page is needed, the data is quarantined |
-| A store without a readable page | If reads have failed for 2 minutes, the identity file is readable and another replica is in step, as for a header, but only in an open store. Otherwise it is a problem of the disk, so a leader of at least a minute hands over |
+| A store without a readable page | If reads have failed for 2 minutes, the identity file is readable and another replica is in step, as for a header. Otherwise it is a problem of the disk, so a leader of at least a minute hands over |
 
 The scrubber skips only the file that it cannot read.
 
@@ -52,7 +52,13 @@ WAL follow each other at once, so a passing error of one page can cause a rebuil
 The first repair of such stores began after 2 s. A leader with a gap is announced as in step, so the last complete replica suspended its files during
 a passing error (`TestQuarantineOutlivesALeaderWithAGap`). The repair now waits for 2 minutes of failing reads.
 
-## Still open
+## A store without a readable page at startup
 
-A store that has no readable page at startup stays closed (`TestStoreWithoutAReadablePageAtStartupIsRepaired`, an expected failure). Skipping
-its files after 30 s left reads failing after an error on all nodes had passed, because skipped files are tried again only at a restart.
+It stayed closed for good. A first attempt skipped its files after 30 s. That left reads failing after an error on all nodes had passed,
+because skipped files are tried again only at a restart, and a leader with a gap or a closed store is announced as in step.
+
+The store now skips them after 2 minutes of media errors, if the identity file is readable and a peer has just confirmed an open store without a
+gap or a failed read (`node/stores/unreadable_store.go`). The last complete replica therefore keeps its files. A peer of an earlier release
+confirms nothing, and the store then stays closed as before.
+
+`TestStoreWithoutAReadablePageAtStartupIsRepaired`, `TestStoresThatBecomeUnreadableInTurnRecoverWithoutARestart`.

@@ -127,6 +127,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	n.stores.Init(n.process, stores.Dependencies{
 		FS: vfs.NewSplitFS(environment.FS, n.scheduler.GetMaxOperationBytes), Scheduler: n.scheduler,
 		Directory: &n.directory, WAL: &n.wal, Disk: &n.disk, Routes: &n.routes, Events: n.events,
+		Calls: &n.calls, Groups: &n.groups,
 	})
 	n.flusher.Init(n.process, flush.Dependencies{
 		Scheduler: n.scheduler, WAL: &n.wal, Disk: &n.disk, Stores: &n.stores, Health: &n.health,

@@ -74,6 +74,7 @@ func (n *Node) start() {
 	n.recovery.StartRecovery()
 	n.snapshots.RegisterHandlers()
 	n.reads.RegisterHandlers()
+	n.stores.RegisterHandlers()
 	n.reuse.StartReuse()
 	n.loads.StartCollector()
 	n.producers.StartProducers()

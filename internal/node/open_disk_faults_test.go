@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/transport"
 )
 
@@ -119,7 +118,27 @@ func TestStoreWithoutAReadablePageAtStartupIsRepaired(t *testing.T) {
 	s := newScenarioWithFullSegments(t)
 	s.restartWithUnreadableStore(s.third, new(true))
 	s.runFor(3 * time.Second)
-	expectedtest.RequireFailure(t, s.checkOffsetIsRepaired(s.third, 2), "no peer has replaced")
+	require.NoError(t, s.checkOffsetIsRepaired(s.third, 2))
+	s.waitUntil("the node is ready", func() bool { return s.third.node.status.BuildReport(nil).IsReady })
+	require.Len(t, readValues(t, s.third.node, Local, s.awaitCall), 301)
+	require.Empty(t, s.third.node.health.GetDiskProblem())
+}
+
+// The last complete replica keeps its files, so the others can fetch from it once the error has passed.
+func TestStoresThatBecomeUnreadableInTurnRecoverWithoutARestart(t *testing.T) {
+	skipInShortMode(t)
+	s, isFailing := newScenarioWithFullSegments(t), true
+	s.droppedLanes = []transport.Lane{transport.Bulk}
+	for _, m := range []*testMember{s.third, s.second, s.leader} {
+		s.restartWithUnreadableStore(m, &isFailing)
+		s.runFor(150 * time.Second)
+		require.Equal(t, m != s.leader, m.node.stores.HasOpenStore(m.getGroup()))
+	}
+	isFailing, s.droppedLanes = false, nil
+	s.runFor(time.Minute)
+	for _, m := range s.members {
+		require.Len(t, readValues(t, m.node, Local, s.awaitCall), 301)
+	}
 }
 
 func TestUnreadableStoresOnAllNodesDiscardNoRecord(t *testing.T) {

@@ -14,8 +14,6 @@ const (
 	readErrorLogInterval   = time.Minute
 	suspendedRetryInterval = 5 * time.Second
 	maxReadErrorInterval   = time.Minute
-	// An error of a whole store counts as passing for minStoreErrorDuration.
-	minStoreErrorDuration = 2 * time.Minute
 )
 
 // recheckFailedReads scrubs, ahead of the sweep, each range whose read has returned an I/O error.
@@ -60,7 +58,7 @@ func (s *Scrubber) recheckStore(g *group.Group, store *segment.Store) {
 	}
 	state.isRechecking = true
 	store.SetRepairSource(true)
-	store.SetErrorIsLasting(s.Now()-state.firstReadErrorTime >= minStoreErrorDuration)
+	store.SetErrorIsLasting(s.Now()-state.firstReadErrorTime >= stores.MinStoreErrorDuration)
 	s.Stores.RunStoreJob(g, iosched.ColdRead, stores.StepBytes, (*segment.Store).RecheckStep, func(err error) {
 		store.SetErrorIsLasting(false)
 		state.isRechecking = false // the store keeps the error, and reports damage in its coverage

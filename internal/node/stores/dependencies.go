@@ -4,6 +4,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
+	"pacelog/internal/node/rpc"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/vfs"
 )
@@ -17,6 +18,19 @@ type Dependencies struct {
 	Disk      Disk
 	Routes    Routes
 	Events    Events
+	Calls     Calls
+	Groups    Groups
+}
+
+// Calls is implemented by rpc.Endpoint.
+type Calls interface {
+	rpc.Caller
+	RegisterHandler(method string, handler rpc.Handler)
+}
+
+// Groups is implemented by group.Table.
+type Groups interface {
+	FindGroup(id ids.Group) *group.Group
 }
 
 // Scheduler is implemented by iosched.Scheduler.

@@ -1,6 +1,7 @@
 package stores
 
 import (
+	"cmp"
 	"errors"
 	"path"
 	"slices"
@@ -33,7 +34,9 @@ func (s *Manager) GetStoreDirectory(g *group.Group) string {
 }
 
 // OpenStore opens the segments in the background: a replica counts for quorum without them.
-func (s *Manager) OpenStore(g *group.Group) {
+func (s *Manager) OpenStore(g *group.Group) { s.openStore(g, false) }
+
+func (s *Manager) openStore(g *group.Group, isErrorLasting bool) {
 	state := getState(g)
 	if g.IsClosed || state.store != nil || state.isStoreOpening {
 		return
@@ -44,6 +47,7 @@ func (s *Manager) OpenStore(g *group.Group) {
 	options := s.Limits.Segments
 	options.SkipsUnreadableManifest = state.openFailureCount >= maxOpenFailureCount
 	options.SkipsUnreadableFiles = options.SkipsUnreadableManifest && s.HasOtherReplicaInStep(g)
+	options.IsErrorLasting = isErrorLasting
 	options.ProbePath = path.Join(path.Dir(s.Directory.GetStoresDirectory()), datadir.IdentityFileName)
 	var store *segment.Store
 	var err error
@@ -56,8 +60,11 @@ func (s *Manager) OpenStore(g *group.Group) {
 		if err != nil {
 			s.openStoreCount--
 			state.openFailureCount++
+			if state.firstMediaErrorTime = cmp.Or(state.firstMediaErrorTime, s.Now()); !vfs.IsMediaError(err) {
+				state.firstMediaErrorTime = 0
+			}
 			s.NoteStoreError(g, "open", err)
-			s.Loop.After(StoreRetryDelay, func() { s.OpenStore(g) })
+			s.Loop.After(StoreRetryDelay, func() { s.retryOpen(g) })
 			s.Events.FinishStop()
 		} else if state.store = store; !g.IsClosed {
 			dropStaleBatches(g, store.GetCoverage())

@@ -2,6 +2,8 @@
 package stores
 
 import (
+	"time"
+
 	"pacelog/internal/node/attachment"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/process"
@@ -29,6 +31,7 @@ func (s *Manager) Init(context *process.Context, dependencies Dependencies) {
 // groupState is this package's state for one replica.
 type groupState struct {
 	openFailureCount    int
+	firstMediaErrorTime time.Duration // of the opens that have failed in a row with one, or 0
 	store               *segment.Store
 	storeUseCount       int
 	isStoreOpening      bool

@@ -196,7 +196,7 @@ func (l *storeLoader) hasBadSector(id int64) bool {
 			return nil
 		})
 		return readErr
-	}, func() error { return vfs.ReadNearbyPage(l.fs, l.getPath(id, segmentSuffix)) })
+	}, func() error { return l.readOtherPage(id, l.options.IsErrorLasting) })
 }
 
 // dropMissingFiles handles the manifest's files that are gone. They do not count as damage: DeleteStep does

@@ -22,6 +22,8 @@ type Options struct {
 	SkipsUnreadableManifest, SkipsUnreadableFiles bool
 	// ProbePath is a file outside the store, or empty. If no page of the store is readable, it shows whether the disk works.
 	ProbePath string
+	// IsErrorLasting lets Open use ProbePath for SkipsUnreadableFiles.
+	IsErrorLasting bool
 	// ReadCache may be nil. Each ReadBatches then reads whole spans.
 	ReadCache *ReadCache
 	// ParentSyncs may be nil. Each new store then syncs its parent directory.
