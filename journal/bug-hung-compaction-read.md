@@ -15,6 +15,9 @@ install its output. A step now holds a lock except while it reads a segment (`st
 lock, frees the key table and marks the pass as abandoned, so it writes nothing more. The slot is released, the files of the read are suspended
 as for a consumer's hung read, and a new pass starts once backfill has replaced them. Sampling follows the same rule.
 
+At first a step that had just returned from a slow write could be abandoned too, and the file of an earlier read was then suspended
+(`TestChangeOfPolicyWaitsForAFollowersCancelledPass`).
+
 **Cost and limits.** An abandoned pass keeps its I/O buffers, about 2 MiB, so a node abandons at most four at a time. Without another replica in
 step, the replica waits for the read, but holds no slot. A step that hangs in a write, a key file or a spill file keeps its slot; the node reports
 a disk failure.

@@ -15,7 +15,7 @@ import (
 // files. A store without a readable page therefore skips them only if a peer has just confirmed a complete store.
 
 const (
-	// An error of a whole store counts as passing for MinStoreErrorDuration.
+	// MinStoreErrorDuration is how long an error of a whole store counts as passing.
 	MinStoreErrorDuration = 2 * time.Minute
 	methodCheckStore      = "node.check-store"
 	checkStoreTimeout     = time.Second

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
 )
 
 // ErrAbandoned is the result of every step after Abandon.
@@ -15,13 +16,28 @@ var ErrAbandoned = errors.New("abandoned because a read of a segment did not ret
 type stepGuard struct {
 	mutex       sync.Mutex
 	isAbandoned bool
-	lastRead    PendingRead
+	lastRead    PendingRead // of the latest step; zero if that read nothing, or has ended with a write
 }
 
-// PendingRead is the arguments of a segment.Store.ReadBlocks. Its range is empty if no step has read yet.
+// PendingRead is the arguments of a segment.Store.ReadBlocks.
 type PendingRead struct {
 	Offsets     segment.Range
 	StoredBytes int
+}
+
+// runStep runs step, which adds its I/O to usage, under the mutex.
+func (g *stepGuard) runStep(usage *vfs.Usage, step func() error) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.isAbandoned {
+		return ErrAbandoned
+	}
+	g.lastRead = PendingRead{}
+	err := step()
+	if usage.WrittenBytes > 0 || usage.SyncCount > 0 {
+		g.lastRead = PendingRead{} // the caller may not know yet that a slow write has returned
+	}
+	return err
 }
 
 // runRead requires the mutex, and releases it during read.
@@ -41,6 +57,9 @@ func (g *stepGuard) abandonStep(releaseMemory func()) (read PendingRead, isAband
 		return read, false
 	}
 	defer g.mutex.Unlock()
+	if g.lastRead == (PendingRead{}) {
+		return read, false
+	}
 	g.isAbandoned = true
 	releaseMemory()
 	return g.lastRead, true

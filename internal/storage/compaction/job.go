@@ -60,13 +60,11 @@ func NewJob(store *segment.Store, target Target, memoryBytes int) *Job {
 // Step does about 256 KiB of I/O. A crash between or during steps loses only work. After an error the job
 // is over: close it, and start a new one once the store holds the range again.
 func (j *Job) Step() (isDone bool, usage vfs.Usage, err error) {
-	j.guard.mutex.Lock()
-	defer j.guard.mutex.Unlock()
-	if j.guard.isAbandoned {
-		return false, usage, ErrAbandoned
-	}
 	if j.err == nil {
-		if isDone, err = j.runStep(&usage); err != nil {
+		if err = j.guard.runStep(&usage, func() (stepErr error) {
+			isDone, stepErr = j.runStep(&usage)
+			return stepErr
+		}); err != nil {
 			j.err = fmt.Errorf("compact to offset %d: %w", j.target.CompactionPoint, err)
 		}
 	}

@@ -109,11 +109,14 @@ func (s *Sampler) dropRemovedSamples(coverage *segment.Coverage) {
 
 // Step reads about 256 KiB towards bounds.End, a block boundary. bounds.Start is the log start.
 func (s *Sampler) Step(bounds segment.Range) (isDone bool, usage vfs.Usage, err error) {
-	s.guard.mutex.Lock()
-	defer s.guard.mutex.Unlock()
-	if s.guard.isAbandoned {
-		return false, usage, ErrAbandoned
-	}
+	err = s.guard.runStep(&usage, func() (stepErr error) {
+		isDone, stepErr = s.runStep(bounds, &usage)
+		return stepErr
+	})
+	return isDone, usage, err
+}
+
+func (s *Sampler) runStep(bounds segment.Range, usage *vfs.Usage) (isDone bool, err error) {
 	coverage := s.store.GetCoverage()
 	s.dropRemovedSamples(coverage)
 	hasMissedTombstones := s.offset < coverage.PurgedThrough && s.purgedThrough < coverage.PurgedThrough
@@ -122,22 +125,22 @@ func (s *Sampler) Step(bounds segment.Range) (isDone bool, usage vfs.Usage, err 
 	}
 	s.offset, s.purgedThrough = max(s.offset, bounds.Start), coverage.PurgedThrough
 	if s.offset < bounds.End {
-		err = s.readBlocks(bounds.End, &usage, func(block *segment.Block, raw []byte) (bool, error) {
+		err = s.readBlocks(bounds.End, usage, func(block *segment.Block, raw []byte) (bool, error) {
 			s.unsavedBytes += int64(len(block.Encoded))
 			return true, s.addBlock(block, raw)
 		})
 	}
 	if s.guard.isAbandoned {
-		return false, usage, ErrAbandoned // the file now belongs to the next sampler
+		return false, ErrAbandoned // the file now belongs to the next sampler
 	}
 	if isDone = s.offset >= bounds.End; isDone || err != nil {
 		s.raw, s.liveKeys = nil, nil
-		s.saveIfDue(&usage)
+		s.saveIfDue(usage)
 	}
 	if err != nil {
-		return false, usage, fmt.Errorf("sample keys at offset %d: %w", s.offset, err)
+		return false, fmt.Errorf("sample keys at offset %d: %w", s.offset, err)
 	}
-	return isDone, usage, nil
+	return isDone, nil
 }
 
 func (s *Sampler) addBlock(block *segment.Block, raw []byte) error {
