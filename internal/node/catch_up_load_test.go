@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/ids"
 )
 
 type catchUpResult struct {
@@ -13,6 +15,27 @@ type catchUpResult struct {
 	baseP99, catchUpP99 time.Duration
 	duration            time.Duration
 	isInStep            bool
+}
+
+// startEvenLoad sends incompressible batches to the groups in turn. takeP99 covers the appends since its previous call.
+func (s *scenario) startEvenLoad(groups []ids.Group, batchBytes int, bytesPerSecond int64) (takeP99 func() time.Duration) {
+	interval := time.Second * time.Duration(len(groups)*batchBytes) / time.Duration(bytesPerSecond)
+	var connections []*testConnection
+	for _, id := range groups {
+		leader := s.members[s.leader.node.GetGroupView(id).Leader-1]
+		connections = append(connections, leader.connectTo(id, batchBytes).sendEvery(interval))
+		s.scheduler.RunFor(interval / time.Duration(len(groups)))
+	}
+	return func() time.Duration {
+		var total testConnection
+		for _, c := range connections {
+			total.latencies, c.latencies = append(total.latencies, c.latencies...), nil
+		}
+		for _, m := range s.members {
+			m.received = nil
+		}
+		return total.takeP99()
+	}
 }
 
 // measureCatchUp returns a node to a cluster whose incompressible appends take loadPercent of each disk's bandwidth,
@@ -23,23 +46,10 @@ func measureCatchUp(t *testing.T, diskRate, loadPercent int64) (result catchUpRe
 	groups := s.createTopicWithConfig("loaded", groupCount, nil)
 	s.cutPower(s.third)
 	s.runFor(3 * time.Second)
-	interval := time.Second * groupCount * batchBytes * 100 / time.Duration(diskRate*loadPercent)
-	var connections []*testConnection
-	for _, id := range groups {
-		leader := s.members[s.leader.node.GetGroupView(id).Leader-1]
-		connections = append(connections, leader.connectTo(id, batchBytes).sendEvery(interval))
-		s.scheduler.RunFor(interval / groupCount)
-	}
+	takeP99 := s.startEvenLoad(groups, batchBytes, diskRate*loadPercent/100)
 	measureP99 := func() time.Duration {
 		s.runFor(window)
-		var total testConnection
-		for _, c := range connections {
-			total.latencies, c.latencies = append(total.latencies, c.latencies...), nil
-		}
-		for _, m := range s.members {
-			m.received = nil
-		}
-		return total.takeP99()
+		return takeP99()
 	}
 	result.baseP99 = max(measureP99(), measureP99())
 	s.start(s.third)

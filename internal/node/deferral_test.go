@@ -53,15 +53,17 @@ func (l *timedDiskLoop) finishWork() (delay time.Duration) {
 	return delay
 }
 
+func (m *testMember) newTimedDiskLoop(bytesPerSecond int64, syncTime time.Duration) loop.Loop {
+	m.emulateDisk(bytesPerSecond, syncTime)
+	timed := &timedDiskLoop{Loop: m.loop, chargeDisk: m.loop.GetDoneDelay}
+	m.loop.GetDoneDelay = timed.finishWork
+	return timed
+}
+
 func newScenarioWithTimedDisks(t *testing.T, bytesPerSecond int64) *scenario {
 	c := newTestCluster()
 	c.memoryBytes = 64 << 20
-	c.wrapLoop = func(m *testMember) loop.Loop {
-		m.emulateDisk(bytesPerSecond, 300*time.Microsecond)
-		timed := &timedDiskLoop{Loop: m.loop, chargeDisk: m.loop.GetDoneDelay}
-		m.loop.GetDoneDelay = timed.finishWork
-		return timed
-	}
+	c.wrapLoop = func(m *testMember) loop.Loop { return m.newTimedDiskLoop(bytesPerSecond, 300*time.Microsecond) }
 	return newScenarioOn(t, c)
 }
 

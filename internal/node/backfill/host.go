@@ -64,7 +64,7 @@ func (b *backfillReplica) GetGaps() []segment.Range {
 	return b.coordinator.Reuse.ListGapsToFetch(b.Group)
 }
 
-func (b *backfillReplica) FlushBatches() { b.coordinator.Flusher.FlushEverything(b.Group) }
+func (b *backfillReplica) FlushBatches() { b.coordinator.Flusher.RequestFlush(b.Group) }
 
 func (b *backfillReplica) IsUrgent() bool {
 	return b.LedTerm != 0 || b.coordinator.Now() < getState(b.Group).urgentUntil
@@ -102,6 +102,7 @@ func (b *backfillReplica) GetRedundancy() int { return b.coordinator.countOthers
 
 func (c *Coordinator) TickBackfill() {
 	c.CatchUp.HandleTick(c.Load)
+	c.Flusher.StartRequestedFlushes()
 	if c.IsDue(2*process.TickInterval, 0) {
 		target, networkTime := c.Load.Budget.Target, 2*c.Load.RoundTrip
 		// A prompt third replica hides the slowest writes of the other two, which a slow network has no room for.

@@ -26,6 +26,10 @@ type Flusher struct {
 	hasRetainedFiles atomic.Bool
 	output           Output
 
+	// requested are the groups of RequestFlush. From guaranteedRequestTime on, the first starts at any pressure.
+	requested             []*group.Group
+	guaranteedRequestTime time.Duration
+
 	// blockedPinSequence is the oldest pin whose base found no room in the WAL, until blockedPinExpiry.
 	blockedPinSequence uint64
 	blockedPinExpiry   time.Duration

@@ -45,6 +45,7 @@ type groupState struct {
 	writes       []*segmentWrite
 	isQueued     bool
 	isSyncQueued bool
+	isRequested  bool
 	isWriting    bool
 	isSyncing    bool
 	// Everything below targetOffset is written even if it is less than FlushBytes. takenOffset is how far
