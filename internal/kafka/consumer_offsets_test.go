@@ -146,10 +146,15 @@ func checkLoadOfMembers(t *testing.T, subscriptionBytes, assignmentBytes int) er
 			GroupAssignment: []kmsg.SyncGroupRequestGroupAssignment{{MemberID: joined.MemberID, MemberAssignment: make([]byte, assignmentBytes)}},
 		}).ErrorCode)
 	}
+	return h.checkLoadedBytes(groupCount, groupCount*(subscriptionBytes+assignmentBytes))
+}
+
+// checkLoadedBytes lets another server load the consumer groups, and requires it to keep at most half of stateBytes.
+func (h *harness) checkLoadedBytes(groupCount, stateBytes int) error {
 	initialBytes := measureHeap()
-	successor := startHarness(t, func(_ *fakeNode, config *Config) { config.Node = h.node })
-	require.Len(t, exchange[*kmsg.ListGroupsResponse](successor.connect(), &kmsg.ListGroupsRequest{}).Groups, groupCount)
-	if loadedBytes := measureHeap() - initialBytes; loadedBytes > groupCount*(subscriptionBytes+assignmentBytes)/2 {
+	successor := startHarness(h.t, func(_ *fakeNode, config *Config) { config.Node = h.node })
+	require.Len(h.t, exchange[*kmsg.ListGroupsResponse](successor.connect(), &kmsg.ListGroupsRequest{}).Groups, groupCount)
+	if loadedBytes := measureHeap() - initialBytes; loadedBytes > stateBytes/2 {
 		return fmt.Errorf("the load took %d bytes, which is over half of the stored state", loadedBytes)
 	}
 	return nil
@@ -160,7 +165,24 @@ func TestLoadedMembersFitTheMemoryLimit(t *testing.T) {
 }
 
 func TestLoadedAssignmentsFitTheMemoryLimit(t *testing.T) {
-	expectedtest.RequireFailure(t, checkLoadOfMembers(t, 1, 3<<20), "over half of the stored state")
+	require.NoError(t, checkLoadOfMembers(t, 1, 3<<20))
+}
+
+func TestLoadedOffsetsFitTheMemoryLimit(t *testing.T) {
+	const groupCount, partitionCount, chargedBytesPerOffset = 100, 200, 128
+	h := startHarness(t)
+	h.createTopic("wide", partitionCount, nil)
+	c := h.newConsumer()
+	request := &kmsg.OffsetCommitRequest{Version: 9, Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{{Topic: "wide"}}}
+	for partition := range int32(partitionCount) {
+		request.Topics[0].Partitions = append(request.Topics[0].Partitions, kmsg.OffsetCommitRequestTopicPartition{Partition: partition})
+	}
+	for index := range groupCount {
+		request.Group = strconv.Itoa(index)
+		c.send(request)
+		requireCode(t, nil, c.finishCommit())
+	}
+	expectedtest.RequireFailure(t, h.checkLoadedBytes(groupCount, groupCount*partitionCount*chargedBytesPerOffset), "over half of the stored state")
 }
 
 func TestLargeSubscriptionsSurviveCoordinatorChanges(t *testing.T) {

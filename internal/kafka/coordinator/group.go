@@ -118,7 +118,8 @@ type group struct {
 	isStored bool                               // the log may hold a record of its state
 	// storedState is the committed record of its state if that has static members, and otherwise nil.
 	storedState *kmsg.GroupMetadataValue
-	// evictedOffset, unless nil, is that of the record that alone holds the subscriptions of members and storedState.
+	// evictedOffset, unless nil, is that of the record that alone holds the subscriptions and whole assignments of members
+	// and storedState.
 	evictedOffset     *int64
 	pendingStateCount int // the part of pendingWriteCount that replaces that record
 	pendingWriteCount int

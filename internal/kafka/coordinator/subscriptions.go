@@ -12,31 +12,47 @@ import (
 )
 
 // A node may have to load every shard, and their limits add up to more than its memory. Heartbeats and commits need no
-// subscription, so a load leaves large ones in the log until a member joins. They remain charged to their group.
+// subscription or assignment, so a load leaves large ones in the log until a member joins or syncs. They remain charged
+// to their group. The functions below evict and load the assignments together with the subscriptions.
 
 func (g *group) shouldEvictSubscriptions() bool {
 	byteCount := 0
 	for _, m := range g.members {
-		byteCount += len(m.getMetadata(g.protocol))
+		byteCount += len(m.getMetadata(g.protocol)) + len(m.assignment) - len(g.trimAssignment(m.assignment))
 	}
 	// The fallback offsets of a restore are made and expired by subscription. They precede any later members in the log.
 	return byteCount > len(g.members)*memberOverheadBytes && !g.hasRestoredMembers(g.shard.node.GetCatalog()) &&
 		!slices.ContainsFunc(slices.Collect(maps.Values(g.offsets)), committedOffset.isFallback)
 }
 
+// trimAssignment returns only the partitions of an assignment. They stay in memory for InspectShard, at 4 bytes each.
+func (g *group) trimAssignment(encoded []byte) []byte {
+	var assignment kmsg.ConsumerMemberAssignment
+	if g.protocolType != consumerProtocolType || assignment.ReadFrom(encoded) != nil {
+		return nil
+	}
+	assignment.UserData = nil
+	return assignment.AppendTo(nil)
+}
+
 // evictSubscriptions requires that no member has joined since the record at recordOffset was replayed.
 func (g *group) evictSubscriptions(recordOffset int64) {
-	g.setSubscriptions(nil)
+	trimmedByMember := make(map[string]kmsg.GroupMetadataValueMember, len(g.members))
+	for _, m := range g.members {
+		trimmedByMember[m.id] = kmsg.GroupMetadataValueMember{Assignment: g.trimAssignment(m.assignment)}
+	}
+	g.setSubscriptions(trimmedByMember)
 	g.evictedOffset = &recordOffset
 }
 
-func (g *group) setSubscriptions(subscriptionByMember map[string][]byte) {
+func (g *group) setSubscriptions(storedByMember map[string]kmsg.GroupMetadataValueMember) {
 	for _, m := range g.members {
-		m.protocols[0].Metadata = subscriptionByMember[m.id]
+		m.protocols[0].Metadata, m.assignment = storedByMember[m.id].Subscription, storedByMember[m.id].Assignment
 	}
 	if g.storedState != nil {
-		for index, stored := range g.storedState.Members {
-			g.storedState.Members[index].Subscription = subscriptionByMember[stored.MemberID]
+		for index := range g.storedState.Members {
+			stored := &g.storedState.Members[index]
+			stored.Subscription, stored.Assignment = storedByMember[stored.MemberID].Subscription, storedByMember[stored.MemberID].Assignment
 		}
 	}
 }
@@ -60,10 +76,10 @@ func (g *group) loadSubscriptions(ctx context.Context) (evict func(), code int16
 	case <-ctx.Done():
 	}
 	s.mutex.Lock()
-	var subscriptionByMember map[string][]byte
+	var storedByMember map[string]kmsg.GroupMetadataValueMember
 	if g.evictedOffset != nil && ctx.Err() == nil {
 		s.mutex.Unlock()
-		subscriptionByMember = s.readSubscriptions(ctx, evictedOffset)
+		storedByMember = s.readSubscriptions(ctx, evictedOffset)
 		s.mutex.Lock()
 	}
 	switch {
@@ -73,16 +89,16 @@ func (g *group) loadSubscriptions(ctx context.Context) (evict func(), code int16
 		return nil, kerr.CoordinatorLoadInProgress.Code
 	case g.evictedOffset == nil:
 		return func() {}, 0
-	case subscriptionByMember == nil:
+	case storedByMember == nil:
 		return nil, kerr.CoordinatorLoadInProgress.Code
 	}
-	g.setSubscriptions(subscriptionByMember)
+	g.setSubscriptions(storedByMember)
 	g.evictedOffset = nil
 	return func() { g.evictSubscriptions(evictedOffset) }, 0
 }
 
 // readSubscriptions returns nil if the record cannot be read. Compaction removes it only once a later one has committed.
-func (s *shard) readSubscriptions(ctx context.Context, recordOffset int64) (subscriptionByMember map[string][]byte) {
+func (s *shard) readSubscriptions(ctx context.Context, recordOffset int64) (storedByMember map[string]kmsg.GroupMetadataValueMember) {
 	var value kmsg.GroupMetadataValue
 	if _, err := s.readRecords(ctx, recordOffset, 1, func(record *batch.Record) (err error) {
 		if record.Offset == recordOffset {
@@ -92,9 +108,9 @@ func (s *shard) readSubscriptions(ctx context.Context, recordOffset int64) (subs
 	}); err != nil || len(value.Members) == 0 {
 		return nil
 	}
-	subscriptionByMember = make(map[string][]byte, len(value.Members))
+	storedByMember = make(map[string]kmsg.GroupMetadataValueMember, len(value.Members))
 	for _, stored := range value.Members {
-		subscriptionByMember[stored.MemberID] = stored.Subscription
+		storedByMember[stored.MemberID] = stored
 	}
-	return subscriptionByMember
+	return storedByMember
 }

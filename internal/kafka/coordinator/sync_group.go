@@ -17,7 +17,9 @@ func (c *Coordinator) SyncGroup(ctx context.Context, request *kmsg.SyncGroupRequ
 		return &kmsg.SyncGroupResponse{ErrorCode: code}
 	}
 	responses := make(chan *kmsg.SyncGroupResponse, 1)
-	code = s.groups[request.Group].sync(request, responses)
+	if code = s.groups[request.Group].loadAssignments(ctx); code == 0 {
+		code = s.groups[request.Group].sync(request, responses)
+	}
 	s.mutex.Unlock()
 	if code != 0 {
 		return &kmsg.SyncGroupResponse{ErrorCode: code}
@@ -27,6 +29,18 @@ func (c *Coordinator) SyncGroup(ctx context.Context, request *kmsg.SyncGroupRequ
 		return response
 	}
 	return &kmsg.SyncGroupResponse{ErrorCode: kerr.NotCoordinator.Code}
+}
+
+// loadAssignments returns 0 if sync may send the assignments, or an error code. It releases the mutex meanwhile. g may be nil.
+func (g *group) loadAssignments(ctx context.Context) int16 {
+	if g == nil || g.state != stateStable {
+		return 0
+	}
+	_, code := g.loadSubscriptions(ctx)
+	if code == kerr.CoordinatorLoadInProgress.Code {
+		return kerr.RebalanceInProgress.Code // the member joins again; the other code in a SyncGroup response ends a Java consumer
+	}
+	return code
 }
 
 // sync returns an error code, or 0 if the response is sent to responses. g may be nil.
