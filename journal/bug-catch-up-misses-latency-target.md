@@ -32,5 +32,34 @@ in these models, and the benchmarks on busy servers, like the one that starved, 
 **Tests.** `TestCatchUpOnSlowDisksKeepsTheLatencyTarget`, `TestCatchUpEndsBesideALoadThatNeedsMostOfTheDisks`,
 `TestBackfillPausesAreBoundedAndEndWithTheLateCommits` and `TestBackfillDoesNotPauseForALoadThatMissedTheTargetBeforeIt`.
 
-**Still open on real processes.** On disks of 28 MiB/s, the catch-up now takes half the time, but the p99 of its first 5 s is 96 to 117 ms, against 67 to 78 in 0.3.0.
-[The manual](../docs/performance.md#cost-of-the-fixes-of-040) has the runs.
+## The first seconds
+
+**Symptom.** On real processes with disks of 28 MiB/s, the p99 of the catch-up's first 5 s was then 96 to 117 ms, against 67 to 78 in 0.3.0.
+
+**Cause.** The end of a gap is still in the sources' memory, so each query made them flush that group. A returning node asks for all groups at once.
+In a trace of real processes with the deferral off, the flush pressure of both sources rose from about 0.15 to 0.6 within half a second. Such a backlog raises the floor of the write rate
+and starts a deferral, and from 0.25 on the deferral's syncs are not paced. The pauses between backfill jobs reach none of that. In 0.3.0 the sources were already deferring, and flushed only references.
+
+**Wrong guess.** That backfill starts too fast. In the trace it read about 2 MB/s. The first model did not show the bug either: its returning node opened its stores slowly, which spread the queries.
+
+**Fix.** Requested flushes wait in a queue. They start while the flush pressure is below 1/32, and at 1 MiB/s under any pressure. The metadata group does not wait.
+
+**Result.** In virtual time, with 96 groups and 6.4 MB/s of appends, the first window's p99 in ms:
+
+| Disk, MiB/s | Sync, ms | Before | After |
+|---|---|---|---|
+| 28 | 3.3 | 46 | 25 |
+| 24 | 3.3 | 49 | 47 |
+| 28 | 4 | 59 | 40 |
+| 30 | 4 | 58 | 26 |
+| 32 | 4.5 | 62 | 34 |
+
+In one real run with the deferral off, the pressure rose from about 0.25 to at most 0.36. That host was too busy to measure latency.
+
+**Cost.** By calculation, a source with the default memory starts about 32 MB/s of requested flushes, so the ends of short gaps can arrive about a second later on a fast disk.
+
+**Limit.** A source that misses the target before the catch-up can miss it in the first window too: 70 ms in one of four model runs with compaction, after 137 with the node down.
+Its flush was deferred, and without a backfill the syncs of a deferred flush are not paced. Pacing them on every slow device gave 40 and 53 ms there, but that catch-up took 60 s instead of 25,
+and the effect on an overload was not measured. It was not kept.
+
+**Tests.** `TestStartOfACatchUpOnSlowDisksKeepsTheLatencyTarget` and `TestRequestedFlushesStartSlowlyUnderALastingBacklog`.
