@@ -14,8 +14,11 @@ answers with the error.
 
 **Test:** `TestRefusingFollowerNamesTheLeaderAsPreferredReplica`.
 
-**Open:** `TestFollowerWithoutALeaderSendsRackConsumersElsewhere` is an expected failure for a node that knows no leader.
+**A node that knows no leader:**
 With five nodes, a cut-off rack of two, and an unreplicated topic, franz-go and kafka-python had moved within 15 s; six
 KafkaJS consumers received nothing for 45 s. Two attempts, run once each, were dropped. Resetting the connection of a
 leaderless fetch moved none of the six. Naming a silent voter as the preferred replica moved four, but that voter may be
 dead, and KafkaJS keeps a preference for 5 minutes.
+
+**Wrong guess:** That KafkaJS stayed on that node. It had [stopped fetching](bug-rack-consumer-lacks-its-follower.md), so no answer of the follower could
+move it, and the expected failure that demanded one was removed. With that fix, consumers of seven libraries all read again within 25 s of the partition.

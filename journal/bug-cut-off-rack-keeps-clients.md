@@ -23,3 +23,8 @@ partition or a power loss of half of the nodes. `TestCutOffRackWithAnUnreplicate
 
 **Open:** `TestCutOffRackThatLeadsOneTopicNamesTheOtherNodes` is an expected failure for a rack that leads one of a
 client's topics.
+
+**Failed attempt:** The rack also listed the silent nodes. Two consumers of each of nine clients started in a rack that led 3 of 10 partitions, and ran
+for 30 s, once per case. In a partition, franz-go, kafka-python and aiokafka then found the other 7. Java, librdkafka, KafkaJS and kafka-go did not.
+In a power loss, which looks the same to the rack, both kafka-python consumers and one each of aiokafka and sarama lost the partitions that they read
+without the change. It was dropped.

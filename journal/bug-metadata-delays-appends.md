@@ -6,6 +6,7 @@
 
 **Cause:** Kafka answers in order, and an unconfirmed topic ID could be that of a deleted topic.
 
-**Fix:** None. A shorter timeout would never confirm a topic over a slow link.
+**Fix:** None. A shorter timeout would never confirm a topic over a slow link. A late confirmation cannot
+serve the client's next request either, because the topic may have been recreated between the two.
 
 **Test:** `TestUnconfirmableTopicDelaysAProducingConnectionBriefly`, an expected failure.

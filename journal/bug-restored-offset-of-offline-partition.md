@@ -7,7 +7,8 @@
 **Cause.** A restored offset is [raised to the log start](bug-restored-consumer-without-commit.md), so OffsetFetch fails while that is unknown.
 
 **Open.** Only the offline replicas know an offset that is valid and skips nothing. Retention passes an offset at the log start with its next deletion,
-so any stored offset may be invalid, and the consumer would reset to the log end.
+so any stored offset may be invalid, and the consumer would reset to the log end. An error for that partition alone does not help: by its source,
+librdkafka then reports it and does not start the partition before the next assignment, even if the replicas return.
 
 **Failed attempt.** The first fetch by a subscriber stored the raised offset, which was then served without a log start. A model that had not written
 that change showed a loss: a consumer stopped before its first commit, retention passed the offset, and its successor started while the partition's

@@ -11,6 +11,7 @@ import (
 func (c *call) handleAPIVersions(request *kmsg.ApiVersionsRequest) *kmsg.ApiVersionsResponse {
 	c.library = identifyLibrary(request)
 	c.omitsSoftwareName = request.ClientSoftwareName == ""
+	c.isNotKafkaJS = c.version != kafkaJSAPIVersionsVersion
 	c.reusesSequences = sequenceReusingSoftware.MatchString(request.ClientSoftwareName + " " + request.ClientSoftwareVersion)
 	if c.library == Librdkafka || c.library == Sarama {
 		c.appendStream.MarkRedirectBackoff()

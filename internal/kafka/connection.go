@@ -43,6 +43,8 @@ type connection struct {
 	library                  ClientLibrary
 	reusesSequences          bool // ApiVersions named sequenceReusingSoftware
 	omitsSoftwareName        bool // in ApiVersions
+	isNotKafkaJS             bool // by ApiVersions, which KafkaJS sends only on its first connection
+	hasPreferredReplica      bool // the last Fetch response named one
 	handledNotice            atomic.Pointer[failureNotice]
 
 	principal           *auth.Principal // nil until authenticated

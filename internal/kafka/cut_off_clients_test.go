@@ -5,12 +5,10 @@ import (
 	"maps"
 	"testing"
 
-	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/controller"
 	"pacelog/internal/expectedtest"
-	"pacelog/internal/ids"
 )
 
 func TestCutOffRackThatLeadsOneTopicNamesTheOtherNodes(t *testing.T) {
@@ -28,12 +26,4 @@ func TestCutOffRackThatLeadsOneTopicNamesTheOtherNodes(t *testing.T) {
 		err = fmt.Errorf("the response lists only %d brokers", len(brokers))
 	}
 	expectedtest.RequireFailure(t, err, "the response lists only")
-}
-
-func TestFollowerWithoutALeaderSendsRackConsumersElsewhere(t *testing.T) {
-	h := startHarness(t)
-	h.node.electLeader(ids.NoNode)
-	request := h.newFetch(11, 0, 0)
-	request.Rack = "rack-1"
-	expectedtest.RequireFailure(t, kerr.ErrorForCode(h.connect().fetch(request).ErrorCode), kerr.NotLeaderForPartition.Message)
 }

@@ -32,6 +32,9 @@ const (
 	// maxCompactedEndWait replaces it where the response would be a batch without records. kafka-go returns to offset 1
 	// if that arrives before its own wait ends.
 	maxCompactedEndWait = 10 * time.Minute
+
+	// The highest versions of these requests in KafkaJS.
+	kafkaJSAPIVersionsVersion, kafkaJSFetchVersion = 2, 11
 )
 
 // fetchPartition is one requested partition: an error, or an index into the read's groups.
@@ -93,6 +96,9 @@ func (c *call) handleFetch(request *kmsg.FetchRequest) error {
 	if err != nil {
 		return err
 	}
+	c.hasPreferredReplica = request.Rack != "" && slices.ContainsFunc(plan.partitions, func(partition fetchPartition) bool {
+		return partition.err == nil && partition.preferredReplica != ids.NoNode
+	})
 	c.waitForSuccessors(groups)
 	c.delayReturnToLeader(request, groups)
 	copiedBytes += len(plan.partitions)*fetchPartitionBytes + len(request.Topics)*fetchTopicBytes
@@ -162,6 +168,7 @@ func (c *call) planFetch(request *kmsg.FetchRequest, laggingNodes []ids.Node) *f
 	if request.Rack != "" {
 		read.Consistency = node.LeaderOrFollower
 	}
+	preferredRack := c.getPreferredRack(request)
 	for _, requestedTopic := range request.Topics {
 		topic, topicErr := c.findFetchTopic(&requestedTopic)
 		for _, requested := range requestedTopic.Partitions {
@@ -181,7 +188,7 @@ func (c *call) planFetch(request *kmsg.FetchRequest, laggingNodes []ids.Node) *f
 				MaxBytes: max(1, int(requested.PartitionMaxBytes)),
 				Term:     c.getFetchTerm(group, requested.CurrentLeaderEpoch),
 			}
-			preferredReplica := c.server.choosePreferredReplica(group, request.Rack, laggingNodes)
+			preferredReplica := c.server.choosePreferredReplica(group, preferredRack, laggingNodes)
 			if preferredReplica != ids.NoNode {
 				// The leader still checks the offset, because a follower may not call it out of range.
 				groupRead.MaxBytes, read.MaxWait = 1, 0
@@ -213,6 +220,16 @@ func getRequestedTerm(leaderEpoch int32) int64 {
 		return node.NoTerm
 	}
 	return int64(leaderEpoch)
+}
+
+// getPreferredRack returns the rack to which this fetch may be sent, or "". A client's last Metadata lacks a follower
+// that has failed or has just returned. KafkaJS then fetches from no node for 5 minutes, so it is never sent away.
+// kafka-python and aiokafka return to the leader, so it serves each fetch that follows a preference.
+func (c *call) getPreferredRack(request *kmsg.FetchRequest) string {
+	if c.hasPreferredReplica || !c.isNotKafkaJS && c.version <= kafkaJSFetchVersion {
+		return ""
+	}
+	return request.Rack
 }
 
 // choosePreferredReplica returns an in-step follower in rack if this node leads group from another rack.

@@ -39,7 +39,10 @@ func TestFetchRedirectsOnlyToAFollowerInStepWithAValidOffset(t *testing.T) {
 	h := startHarness(t)
 	c := h.connect()
 	c.produce(newProduce(11, testTopic, 0, buildBatch(10)))
+	c.nameSoftware()
 	for rack, expected := range map[string]int32{"": -1, "rack-1": -1, "rack-2": 2, "rack-3": -1, "elsewhere": -1} {
+		c := h.connect()
+		c.nameSoftware()
 		request := h.newFetch(11, 0, 0)
 		request.Rack = rack
 		result := c.fetch(request)

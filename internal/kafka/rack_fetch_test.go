@@ -48,11 +48,42 @@ func TestLeaderPrefersNoLaggingFollower(t *testing.T) {
 		request.Groups[0].LaggingNodes = []ids.Node{2}
 	})
 	c, request := h.connect(), h.newFetch(11, 0, 0)
+	c.nameSoftware()
 	c.produce(newProduce(11, testTopic, 0, buildBatch(10)))
 	request.Rack = "rack-2"
 	result := c.fetch(request)
 	require.EqualValues(t, ids.NoNode, result.PreferredReadReplica)
 	require.NotEmpty(t, result.RecordBatches)
+}
+
+func (c *client) nameSoftware() {
+	exchange[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: "kafka-python", ClientSoftwareVersion: "3"})
+}
+
+func TestLeaderDoesNotSendKafkaJSToAFollower(t *testing.T) {
+	h := startHarness(t)
+	h.connect().produce(newProduce(11, testTopic, 0, buildBatch(10)))
+	request := h.newFetch(11, 0, 0)
+	request.Rack = "rack-2"
+	seed, other := h.connect(), h.connect()
+	exchange[*kmsg.ApiVersionsResponse](seed, &kmsg.ApiVersionsRequest{Version: 2})
+	for _, c := range []*client{seed, other} {
+		result := c.fetch(request)
+		require.EqualValues(t, ids.NoNode, result.PreferredReadReplica)
+		require.NotEmpty(t, result.RecordBatches)
+	}
+}
+
+func TestLeaderServesAClientThatIgnoresItsPreferredReplica(t *testing.T) {
+	h := startHarness(t)
+	c, request := h.connect(), h.newFetch(11, 0, 0)
+	exchange[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{}) // as aiokafka does
+	c.produce(newProduce(11, testTopic, 0, buildBatch(10)))
+	request.Rack = "rack-2"
+	for range 2 {
+		require.EqualValues(t, 2, c.fetch(request).PreferredReadReplica)
+		require.NotEmpty(t, c.fetch(request).RecordBatches)
+	}
 }
 
 func TestLibrdkafkaGetsTheAddressOfItsPreferredReplica(t *testing.T) {
