@@ -61,4 +61,7 @@ The store now skips them after 2 minutes of media errors, if the identity file i
 gap or a failed read (`node/stores/unreadable_store.go`). The last complete replica therefore keeps its files. A peer of an earlier release
 confirms nothing, and the store then stays closed as before.
 
-`TestStoreWithoutAReadablePageAtStartupIsRepaired`, `TestStoresThatBecomeUnreadableInTurnRecoverWithoutARestart`.
+At first a store with producer files became readable but never in step: no page near those files was readable, and the skipped segments are
+deleted only once the replica is in step. A page of the newest segment now also shows that the disk works.
+
+`TestProducerFilesOfAStoreWithoutAReadablePageAreReplaced`, `TestStoreWithoutAReadablePageAtStartupIsRepaired`, `TestStoresThatBecomeUnreadableInTurnRecoverWithoutARestart`.

@@ -181,10 +181,19 @@ func (d *directory) readBlocks(id runID, index, count int64) ([]byte, error) {
 	case vfs.IsMediaError(err) && vfs.IsBadSector(func() error {
 		_, retryErr := file.ReadAt(blocks, index*blockBytes)
 		return retryErr
-	}, func() error { return vfs.ReadNearbyPage(d.fs, d.getPath(id)) }):
+	}, func() error { return d.readOtherPage(id) }):
 		err = &unreadableError{id, err}
 	}
 	return blocks, errors.Join(err, file.Close())
+}
+
+// readOtherPage shows that the disk works. If all older files of the directory are unreadable, only a segment that
+// backfill has written since can.
+func (d *directory) readOtherPage(id runID) error {
+	if vfs.ReadNearbyPage(d.fs, d.getPath(id)) == nil {
+		return nil
+	}
+	return segment.ReadNewestSegmentPage(d.fs, d.path)
 }
 
 func (d *directory) readHeader(id runID) (header, error) {
