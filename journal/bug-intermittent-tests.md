@@ -8,11 +8,14 @@
 until then, and for 0.1 to 0.3 s afterwards it listed the two as not ready, or no node was safe to stop. Both answers are true of a joint membership.
 `rolling-restart` took one such answer as final, as it would have for an operator who had just added nodes.
 
-**Fix.** Before a new run, the command waits up to 15 s while replicas move or a node is not ready. The test's extra wait is removed.
+At a load average of 160 it failed once more, because one node reported an overload 5 s after its start. That answer was true as well.
+
+**Fix.** Before a new run, the command waits up to 15 s while replicas move, or a node is not ready or overloaded. The test's extra wait is removed.
+A host that stays overloaded can still fail it.
 
 **Cost.** During a long rebalancing the command starts 15 s later, and can still meet a membership change.
 
-**Test.** `TestRollingRestartWaitsForThePromotionOfVoters`.
+**Tests.** `TestRollingRestartWaitsForThePromotionOfVoters` and `TestRollingRestartWaitsForABriefOverload`.
 
 ## F07 and `TestAdminCommands`: the stall is a second fault
 

@@ -137,14 +137,16 @@ func (r *rollingRestart) run() error {
 	return r.printMessage(r.state, "Restarted %s; this run took %s.", formatCount(len(r.state.ExecutedAt), "node"), formatSeconds(time.Since(start).Seconds()))
 }
 
-// getInitialStatus lets the moves of replicas finish for maxMoveDelay before a new run. While a move changes the
-// membership, no node of its group is safe to stop and the new voters are not ready.
+// getInitialStatus lets the moves of replicas and a brief overload end for maxMoveDelay before a new run. While a move
+// changes the membership, no node of its group is safe to stop and the new voters are not ready.
 func (r *rollingRestart) getInitialStatus() (*api.Status, error) {
-	isNotReady := func(problem api.Problem) bool { return problem.Kind == api.ProblemNodeNotReady }
+	isTransient := func(problem api.Problem) bool {
+		return problem.Kind == api.ProblemNodeNotReady || problem.Kind == api.ProblemNodeOverloaded
+	}
 	for deadline := time.Now().Add(maxMoveDelay); ; {
 		status, err := r.client.GetStatus(r.ctx)
 		if err != nil || r.isResume || r.isAbort || time.Now().After(deadline) ||
-			status.MovingGroupCount == 0 && !slices.ContainsFunc(status.Problems, isNotReady) {
+			status.MovingGroupCount == 0 && !slices.ContainsFunc(status.Problems, isTransient) {
 			return status, err
 		}
 		if !retry.Sleep(r.ctx, pollInterval) {

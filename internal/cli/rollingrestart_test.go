@@ -139,6 +139,13 @@ func TestRollingRestartWaitsForThePromotionOfVoters(t *testing.T) {
 	require.Zero(t, exitCode, stderr)
 }
 
+func TestRollingRestartWaitsForABriefOverload(t *testing.T) {
+	f := startFakeFleet(t, 1, "a", "b", "c")
+	f.earlyStatuses = []api.Status{{Problems: []api.Problem{{Kind: api.ProblemNodeOverloaded, Message: "overloaded: 1 node (1)"}}}}
+	exitCode, stderr := f.restart(t, "--force", "--exec", recordRestart)
+	require.Zero(t, exitCode, stderr)
+}
+
 func TestRollingRestartDetectsACommandThatRestartsNothing(t *testing.T) {
 	f := startFakeFleet(t, 1, "a", "b", "c")
 	exitCode, stderr := f.restart(t, "--force", "--exec", "true", "--step-timeout", "1ms")
