@@ -57,6 +57,9 @@ func (c *Coordinator) FetchOffsets(
 			offset, exists := offsets[key]
 			if !exists || topicCode != 0 {
 				offset = committedOffset{offset: -1, leaderEpoch: -1}
+			} else if offset.leaderEpoch > 0 && uint64(offset.leaderEpoch) > c.node.GetGroupView(offset.logGroup).Term {
+				// The epoch may be from a deleted topic of this name. Java would ignore all Metadata with a lower one.
+				offset.leaderEpoch = -1
 			}
 			results[index].Partitions = append(results[index].Partitions, kmsg.OffsetFetchResponseGroupTopicPartition{
 				Partition: partition, Offset: offset.offset, LeaderEpoch: offset.leaderEpoch, Metadata: &offset.metadata, ErrorCode: topicCode,
