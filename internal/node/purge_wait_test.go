@@ -66,6 +66,11 @@ func TestFrequentRestartsPreventNoPurge(t *testing.T) {
 // restoreCopy returns a new node with the group of s, whose restore has not finished. Its clock is backupAge ahead.
 func (s *soleNode) restoreCopy(backupAge time.Duration) *soleNode {
 	s.syncSegments()
+	return s.restoreSnapshot(s.groups.FindGroup(dataGroup).EncodeSnapshot(), backupAge)
+}
+
+// restoreSnapshot is restoreCopy with an earlier snapshot, and the blocks that the store holds now.
+func (s *soleNode) restoreSnapshot(snapshot []byte, backupAge time.Duration) *soleNode {
 	g := s.groups.FindGroup(dataGroup)
 	export := s.GetCatalog().BuildExport()
 	blocks, _, err := s.stores.GetStore(g).ReadBlocks(segment.Range{End: g.GetState().NextOffset}, 1<<20)
@@ -76,7 +81,7 @@ func (s *soleNode) restoreCopy(backupAge time.Duration) *soleNode {
 	target.awaitCall(func(done func(error)) { target.InitCluster(time.Minute, done) })
 	target.runRestoreStep(controller.RestoreStep{Begin: &controller.BeginRestore{Topics: export.Topics, NextGroup: export.NextGroup}})
 	target.awaitCall(func(done func(error)) {
-		target.GetSnapshots().RestoreReplica(dataGroup, g.EncodeSnapshot(), 0, func(_ *RestoredReplica, err error) { done(err) })
+		target.GetSnapshots().RestoreReplica(dataGroup, snapshot, 0, func(_ *RestoredReplica, err error) { done(err) })
 	})
 	target.awaitCall(func(done func(error)) { target.GetSnapshots().RestoreBlocks(dataGroup, blocks, true, done) })
 	return target

@@ -51,6 +51,12 @@ func (r *Replica) RefreshGaps(coverage *segment.Coverage) {
 // GetCoverage returns the store's coverage as of the last RefreshGaps.
 func (r *Replica) GetCoverage() *segment.Coverage { return r.localCoverage.coverage }
 
+// GetRemovalEnd returns the offset below which compaction may have removed records from this replica. The segments can be
+// ahead of State.CompactionPoint: after a restart, a backfill, a recovery, or the restore of a backup that overlapped a pass.
+func (r *Replica) GetRemovalEnd() int64 {
+	return max(r.state.CompactionPoint, r.localCoverage.coverage.MaxPassPoint)
+}
+
 // GetGaps returns the committed ranges that the replica lacks, as of the last RefreshGaps.
 func (r *Replica) GetGaps() []segment.Range { return r.localCoverage.gaps }
 

@@ -133,9 +133,9 @@ func (r *retrySearch) readKnownBatch(offset int64) {
 		switch {
 		case r.found != nil:
 			r.compareRecords()
-		case offset < r.group.GetState().CompactionPoint:
+		case offset < r.group.GetRemovalEnd():
 			r.finishWithoutBatch()
-		case !r.group.IsEstablishedLeader(): // after a restart, the segments can be compacted beyond the applied point
+		case !r.group.IsEstablishedLeader(): // it may not have applied a point whose pass left no record
 			r.finishSearch(replica.ErrSearchFailed)
 		default:
 			r.finishSearch(replica.ErrAppendLost)
@@ -262,7 +262,7 @@ func (r *retrySearch) compareRecords() {
 		return
 	}
 	isIntact := r.found != nil && int64(r.found.GetRecordCount()) == r.found.GetOffsetCount()
-	isCompacted := r.knownOffset == nil && r.matchOffset < g.GetState().CompactionPoint
+	isCompacted := r.knownOffset == nil && r.matchOffset < g.GetRemovalEnd()
 	if isCompacted && !isIntact {
 		r.finishSearch(replica.ErrBatchRemoved)
 		return

@@ -110,7 +110,7 @@ func (r *Reporter) BuildReplicaReport(g *group.Group) ReplicaReport {
 	if allowedPoint := g.GetAllowedCompactionPoint(); allowedPoint < state.CompactionPoint {
 		report.AllowedCompactionPoint = &allowedPoint
 	}
-	wholeStart := max(state.LogStart, state.CompactionPoint)
+	wholeStart := max(state.LogStart, g.GetRemovalEnd())
 	if r.Stores.HasOpenStore(g) {
 		report.WholeHistoryTime = r.Stores.GetStore(g).EstimateAppendTime(wholeStart)
 	}

@@ -16,6 +16,9 @@ type Coverage struct {
 	UncompactedBytes int64 // the part of RawBytes that no compaction has processed
 	CompactedThrough int64 // below this offset, all content is durably compacted to at least this point
 	PurgedThrough    int64 // below this offset, no tombstone remains
+	// MaxPassPoint is the highest point of a compaction pass, on any replica, that has produced some of the content.
+	// Unlike GetCompactionPoint, it omits the ranges of EncodeEmptyBlock.
+	MaxPassPoint int64
 	// MaxProgress is the furthest that a local pass has got, even if the store has lost an earlier range since.
 	MaxProgress        Progress
 	DamageCount        int64 // ranges dropped since Open because they failed verification
@@ -77,6 +80,9 @@ func (s *Store) computeCoverage() *Coverage {
 			coverage.snapshots[last].End = max(coverage.snapshots[last].End, written.compactionPoint)
 		} else {
 			coverage.snapshots = append(coverage.snapshots, Range{current.Start, written.compactionPoint})
+		}
+		if isAbandoned := written.rawBytes == 0 && written.compactionPoint == written.End; !isAbandoned {
+			coverage.MaxPassPoint = max(coverage.MaxPassPoint, written.compactionPoint)
 		}
 		coverage.MaxProgress = Progress{
 			max(coverage.MaxProgress.CleanPoint, current.cleanPoint), max(coverage.MaxProgress.PurgedPoint, current.purgedPoint),
