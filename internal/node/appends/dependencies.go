@@ -93,6 +93,7 @@ type Access interface {
 
 // Reads is implemented by reads.Service.
 type Reads interface {
+	FindStoredAppend(g *group.Group, offset int64, deadline time.Duration, done func(error))
 	CompareStoredBatch(g *group.Group, retry batch.Batch, comparesTimestamps bool, offset int64, deadline time.Duration, done func(error))
 	CompareOldRetry(g *group.Group, retry batch.Batch, comparesTimestamps bool, endOffset int64, deadline time.Duration, done func(error))
 }

@@ -20,12 +20,17 @@ func (r *Request) awaitComparison(offset int64) attemptOutcome {
 	if r.comparison == nil || r.comparison.Offset != offset {
 		comparison := &replica.Comparison{Offset: offset}
 		r.comparison = comparison
-		s.Reads.CompareStoredBatch(g, r.Batch, r.Fingerprint.HasStableTimestamps, offset, deadline, func(result error) {
+		setResult := func(result error) {
 			s.Loop.Post(func() { // the flow is not parked yet if the result is immediate
 				comparison.Result = result
 				s.ReleaseHeldAppends(g)
 			})
-		})
+		}
+		if r.Producer != nil { // its fingerprint has identified the content
+			s.Reads.FindStoredAppend(g, offset, deadline, setResult)
+		} else {
+			s.Reads.CompareStoredBatch(g, r.Batch, r.Fingerprint.HasStableTimestamps, offset, deadline, setResult)
+		}
 	}
 	return appendLoading
 }

@@ -82,7 +82,7 @@ func (s *Service) CompareStoredBatch(
 // confirmStoredRetry completes a lookup that has found its append in the producer's state, which lacks the losses from
 // before cluster version 4.
 func (s *Service) confirmStoredRetry(g *group.Group, lookup *Lookup, result LookupResult, deadline time.Duration) {
-	s.CompareStoredBatch(g, nil, false, result.Offset, deadline, func(err error) {
+	s.FindStoredAppend(g, result.Offset, deadline, func(err error) {
 		if errors.Is(err, replica.ErrAppendLost) || errors.Is(err, replica.ErrSequenceTooOld) && g.MayBeLost(result.Offset) {
 			result.IsDuplicate, result.Err = false, err
 		} else if errors.Is(err, replica.ErrProducerUnavailable) {

@@ -39,6 +39,8 @@ type groupState struct {
 	// The front ends bound timestampSearches, which wait for one of maxRunningTimestampCount to end.
 	timestampSearches     []func()
 	runningTimestampCount int
+
+	lateResults []lateResult // oldest first
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)

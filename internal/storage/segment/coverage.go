@@ -2,6 +2,7 @@ package segment
 
 import (
 	"math"
+	"slices"
 
 	"pacelog/internal/storage/vfs"
 )
@@ -49,6 +50,12 @@ func (c *Coverage) GetReadableEnd(heldEnd int64) int64 {
 		}
 	}
 	return heldEnd
+}
+
+// HasUncompactedOffset reports that the store holds offset, and that neither a compaction nor an abandoned range covers it.
+func (c *Coverage) HasUncompactedOffset(offset int64) bool {
+	containsOffset := func(current Range) bool { return current.Start <= offset && offset < current.End }
+	return slices.ContainsFunc(c.Written, containsOffset) && !slices.ContainsFunc(c.snapshots, containsOffset)
 }
 
 // GetCompactionPoint returns the highest compaction point of any content, or 0.
