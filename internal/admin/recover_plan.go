@@ -173,6 +173,9 @@ func planRecovery(
 		return nil, nil, err
 	}
 	fills, staleFills, lost := planFills(source, survivors, policy)
+	if err := checkHungReads(group, survivors, lost); err != nil {
+		return nil, nil, err
+	}
 	request := &node.RecoveryRequest{Group: group.ID, FromQuarantine: source.IsQuarantined, StoreID: source.report.StoreID, Fills: fills}
 	request.MinOffsetCount = source.report.CountHeldOffsets()
 	for _, answer := range copies {
@@ -286,6 +289,19 @@ func planEmptyRecovery(group *controller.Group, copies map[ids.Node]*node.GroupC
 	requireAbandonment(recovery, recovery.UnreachableNodes, abandoned)
 	recovery.Confirmation = formatConfirmation(group, recovery, "empty")
 	return recovery, request, nil
+}
+
+// checkHungReads refuses to give up offsets that a copy lacks only because its disk is slow.
+func checkHungReads(group *controller.Group, survivors []survivor, lost []segment.Range) error {
+	for _, candidate := range survivors {
+		for _, hung := range candidate.report.HungRanges {
+			if slices.ContainsFunc(lost, func(gap segment.Range) bool { return gap.Start < hung.End && hung.Start < gap.End }) {
+				return newError(controller.CodeConflict, "node %d holds offsets %d to %d of group %s, but a read of them has stalled; "+
+					"they return when its disk responds, or when the node restarts", candidate.Node, hung.Start, hung.End-1, group.GetName())
+			}
+		}
+	}
+	return nil
 }
 
 func describeReadErrors(copies map[ids.Node]*node.GroupCopies) (descriptions []string) {

@@ -26,6 +26,8 @@ type CopyReport struct {
 	IsBlocked bool `json:"is_blocked"`
 	// WALRanges is what the WAL files still hold of a quarantined replica, or of a current one that has gaps.
 	WALRanges []segment.Range `json:"wal_ranges"`
+	// HungRanges are gaps only until a read of them returns. Older releases omit it.
+	HungRanges []segment.Range `json:"hung_ranges,omitempty"`
 }
 
 // CountHeldOffsets returns the number of offsets below the copy's end that are in none of its gaps.
@@ -139,7 +141,7 @@ func (s *Service) loadQuarantined(id ids.Group, done func([]quarantinedReplica, 
 func (s *Service) buildCopyReport(g *group.Group) CopyReport {
 	history := g.GetWholeHistory()
 	return CopyReport{s.Status.BuildReplicaReport(g), g.StoreID, &history, g.GetMembership(), s.Rollback.IsDiverged(g) ||
-		s.Rollback.IsUnconfirmedCopy(g), nil}
+		s.Rollback.IsUnconfirmedCopy(g), nil, g.GetCoverage().HungRanges}
 }
 
 // GetGroupCopies describes this node's replicas of a group, reading the quarantined ones from disk.

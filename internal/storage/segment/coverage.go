@@ -26,6 +26,8 @@ type Coverage struct {
 	LastDamage         Damage
 	HasSuspendedRanges bool // see RetrySuspendedRange
 	HasSkippedFiles    bool // see ReleaseSkippedFiles
+	// HungRanges are suspended because a read did not return. No error has shown that they are damaged.
+	HungRanges []Range
 	// EndDigest is the log's running digest at the end of Written, or 0 if that is unknown.
 	EndDigest  uint64
 	References References

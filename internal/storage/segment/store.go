@@ -45,6 +45,8 @@ type segmentFile struct {
 	// replacedEnd is what this process has written to the header, or 0. Store.syncMutex guards it.
 	replacedEnd   int64
 	appendTimeCap int64 // see CapAppendTimes; 0 if there is none
+	// hasHungRead reports that SuspendFiles has suspended the file, and no retry has failed since.
+	hasHungRead bool
 	// hasUnwritableHeader reports a media error while replacedEnd was written.
 	hasUnwritableHeader bool
 	// withdrawnReferences is written.references before a sync failed.
@@ -111,6 +113,7 @@ func (s *Store) update(change func()) {
 	coverage := s.computeCoverage()
 	s.releaseSuspended(coverage.Durable)
 	coverage.HasSuspendedRanges, coverage.HasSkippedFiles = len(s.suspended) > 0, len(s.skippedIDs) > 0
+	coverage.HungRanges = s.listHungRanges()
 	s.coverage.Store(coverage)
 }
 

@@ -24,11 +24,26 @@ func (s *Store) suspendRange(file *segmentFile, unreadable Range, cause error) e
 func (s *Store) SuspendFiles(requested Range, maxBytes int) {
 	remainingBytes := int64(maxBytes)
 	for _, v := range s.listViews(requested, maxRunCount) {
+		s.setHungRead(v.file, true)
 		_ = s.suspendRange(v.file, v.layout.Range, vfs.ErrDamaged) // the coverage reports it
 		if remainingBytes -= v.layout.prorate(v.layout.rawBytes, v.Range); remainingBytes <= 0 {
 			return
 		}
 	}
+}
+
+func (s *Store) setHungRead(file *segmentFile, hasHungRead bool) {
+	s.update(func() { file.hasHungRead = hasHungRead })
+}
+
+// listHungRanges requires the mutex.
+func (s *Store) listHungRanges() (ranges []Range) {
+	for _, current := range s.suspended {
+		if current.file.hasHungRead {
+			ranges = append(ranges, current.Range)
+		}
+	}
+	return ranges
 }
 
 // readOtherPage shows that the disk works by a page near segment id, or with mayUseProbe by Options.ProbePath.
@@ -78,6 +93,7 @@ func (s *Store) RetrySuspendedRange() (usage vfs.Usage, err error) {
 		}
 		return readErr
 	}); err != nil {
+		s.setHungRead(retried.file, false)
 		return usage, err
 	}
 	s.update(func() {
