@@ -190,6 +190,11 @@ func (c *creation) startCopyPhase(ctx context.Context, copiers []*groupCopier) e
 }
 
 func (c *creation) commitManifest(catalog *api.BackupCatalog) error {
+	for index, topic := range catalog.Topics {
+		for _, id := range topic.Groups {
+			c.next.Groups[id].lostSettings.ApplyToTopic(&catalog.Topics[index])
+		}
+	}
 	encoded, err := json.Marshal(catalog.Export)
 	if err != nil {
 		return err

@@ -41,6 +41,7 @@ type fakeNode struct {
 	offsets                     segment.Range
 	compactionPoint, purgePoint int64
 	lostRanges                  []segment.Range
+	lostSettings                *node.ExportedSettings
 	isForked                    bool
 	compactedThrough            int64
 	blockRawBytes               int // unless 0, blocks hold a record of about this size
@@ -65,7 +66,7 @@ func startFakeNode(t *testing.T) *fakeNode {
 		"/backup/catalog":            func(*http.Request) any { return f.catalog },
 		"/backup/groups/{id}/blocks": f.readBlocks,
 		"/backup/groups/{id}/snapshot": func(*http.Request) any {
-			return node.Snapshot{Cluster: 1, Offsets: f.offsets, State: fmt.Append(nil, f.offsets), ContinuesEarlier: !f.isForked, CompactedThrough: f.compactedThrough, LostRanges: f.lostRanges}
+			return node.Snapshot{Cluster: 1, Offsets: f.offsets, State: fmt.Append(nil, f.offsets), ContinuesEarlier: !f.isForked, CompactedThrough: f.compactedThrough, LostRanges: f.lostRanges, LostSettings: f.lostSettings}
 		},
 	} {
 		mux.HandleFunc(api.PathPrefix+path, func(w http.ResponseWriter, request *http.Request) {

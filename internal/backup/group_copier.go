@@ -175,6 +175,7 @@ func (g *groupCopier) checkLostRecords(ctx context.Context, leader *api.Client) 
 // adoptSnapshot drops the chunks that are not part of snapshot's log.
 func (g *groupCopy) adoptSnapshot(snapshot *node.Snapshot) {
 	g.Offsets, g.History, g.LostRanges = snapshot.Offsets, snapshot.History, snapshot.LostRanges
+	g.lostSettings = snapshot.LostSettings
 	g.Chunks = slices.DeleteFunc(g.Chunks, func(c chunk) bool { return c.End <= g.Offsets.Start })
 	// A recovery can lower the log start.
 	if !snapshot.ContinuesEarlier || len(g.Chunks) > 0 && g.Chunks[0].Start > g.Offsets.Start {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/node"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/version"
@@ -48,6 +49,8 @@ type groupCopy struct {
 	LostRanges []segment.Range `json:"lost_ranges,omitempty"`
 	// IsTruncated means that Offsets starts above the log start in State. Only version 0.3.0 wrote such copies.
 	IsTruncated bool `json:"is_truncated,omitempty"`
+
+	lostSettings *node.ExportedSettings // of the snapshot; they are saved in the catalog
 }
 
 type producerFile struct {

@@ -50,6 +50,7 @@ type (
 	GroupCopies       = recovery.GroupCopies
 	Fill              = recovery.Fill
 	Snapshot          = snapshots.Snapshot
+	ExportedSettings  = group.ExportedSettings
 	SnapshotBlocks    = snapshots.SnapshotBlocks
 	RestoredReplica   = snapshots.RestoredReplica
 )

@@ -1,9 +1,13 @@
 package group
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
+	"strconv"
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
@@ -73,6 +77,56 @@ func (l *lostSettings) mergeInto(settings *DeletionSettings) (changedNames []str
 		}
 	}
 	return changedNames
+}
+
+// ExportLostSettings returns the values in effect that the catalog lacks, or nil.
+func (g *Group) ExportLostSettings() *ExportedSettings {
+	if g.selectSettings(g.settings.catalogConfig); g.Config == nil || len(g.settings.lostNames) == 0 {
+		return nil
+	}
+	return &ExportedSettings{g.settings.DeletionSettings, slices.Clone(g.settings.lostNames)}
+}
+
+// ExportedSettings are the lost settings of a group in a backup's snapshot. A restored group stores none.
+type ExportedSettings lostSettings
+
+// ApplyToTopic makes each lost topic setting an override of topic, unless its own value deletes less. e may be nil.
+func (e *ExportedSettings) ApplyToTopic(topic *controller.Topic) {
+	settings := DeletionSettings{Config: topic.Config}
+	if len((*lostSettings)(e).mergeInto(&settings)) == 0 {
+		return
+	}
+	previous, config := formatDeletionConfig(topic), &settings.Config
+	if !config.Compact && !config.Delete { // no policy has this meaning
+		config.Delete, config.RetentionMillis, config.RetentionBytes = true, -1, -1
+	}
+	if config.MaxCompactionLagMillis != 0 {
+		config.MaxCompactionLagMillis = max(config.MaxCompactionLagMillis, config.MinCompactionLagMillis)
+	}
+	overrides := map[string]string{}
+	maps.Copy(overrides, topic.Overrides)
+	topic.Config, topic.Overrides = *config, overrides
+	for name, value := range formatDeletionConfig(topic) {
+		if value != previous[name] {
+			overrides[name] = value
+		}
+	}
+}
+
+func formatDeletionConfig(topic *controller.Topic) map[string]string {
+	config := &topic.Config
+	values := map[string]string{controller.CleanupPolicySetting: topic.GetCleanupPolicy()}
+	for name, value := range map[string]int64{
+		"retention.ms":                          config.RetentionMillis,
+		"retention.bytes":                       config.RetentionBytes,
+		"delete.retention.ms":                   config.DeleteRetentionMillis,
+		controller.CompactionRetainBytesSetting: config.CompactionRetainBytes,
+		controller.MinCompactionLagSetting:      config.MinCompactionLagMillis,
+		controller.MaxCompactionLagSetting:      cmp.Or(config.MaxCompactionLagMillis, math.MaxInt64),
+	} {
+		values[name] = strconv.FormatInt(value, 10)
+	}
+	return values
 }
 
 func (g *Group) decodeSettings(stored replica.Settings) (decoded StoredSettings) {

@@ -30,6 +30,8 @@ type Snapshot struct {
 	ContinuesEarlier bool `json:"continues_earlier"`
 	// LostRanges were given up by a recovery. Before version.Cluster4, they may be omitted.
 	LostRanges []segment.Range `json:"lost_ranges,omitempty"`
+	// LostSettings protect records that the catalog's settings would delete. Older releases omit them.
+	LostSettings *group.ExportedSettings `json:"lost_settings,omitempty"`
 }
 
 // SnapshotBlocks is a part of a snapshot's records.
@@ -56,6 +58,7 @@ func (s *Service) TakeSnapshot(id ids.Group, earlier replica.History, done func(
 				StoredBytes: g.GetCoverage().StoredBytes + int64(g.GetUnflushedBytes()),
 				History:     g.GetRecentHistory(), ContinuesEarlier: g.ContinuesHistory(&earlier),
 				CompactedThrough: g.GetCoverage().CompactedThrough, LostRanges: g.GetState().ListLostRanges(),
+				LostSettings: g.ExportLostSettings(),
 			}, nil)
 		})
 	})
