@@ -85,7 +85,7 @@ func (g *Group) GetAssumedTerms() []uint64 { return g.assumption.terms }
 
 // SalvageRecord is Replay for a WAL that may have lost earlier records. Entries that do not continue the log are
 // ignored unless canSkip, which commits the log and moves its end to them. The replica is then fit only for a recovery.
-func (g *Group) SalvageRecord(r *wire.Reader, canSkip bool) (hasSkipped bool, err error) {
+func (g *Group) SalvageRecord(r *wire.Reader, canSkip bool, hasRecords func(Entry) bool) (hasSkipped bool, err error) {
 	header := *r
 	if header.GetByte() != recordEntries {
 		return false, g.Replay(r)
@@ -100,10 +100,13 @@ func (g *Group) SalvageRecord(r *wire.Reader, canSkip bool) (hasSkipped bool, er
 		return false, header.Err // a commit index alone names no term
 	}
 	isElectionLost := len(entries) > 0 && g.mayLackElection(&entries[0])
-	if isElectionLost && g.assumption.isEnabled && entries[0].Kind == EntryLeader && previousIndex <= g.GetLastIndex() {
-		isElectionLost, g.assumption.terms = false, append(g.assumption.terms, entries[0].Term)
-		if canSkip {
-			g.discardReplacedEntries(&header, previousIndex)
+	if isElectionLost && entries[0].Kind == EntryLeader {
+		if g.assumption.isEnabled && previousIndex <= g.GetLastIndex() {
+			isElectionLost, g.assumption.terms = false, append(g.assumption.terms, entries[0].Term)
+		}
+		// Without canSkip, a removal also loses all later entries. Only replaced records are worth that.
+		if replaced := g.listReplacedEntries(header, previousIndex); len(replaced) > 0 && (canSkip || slices.ContainsFunc(replaced, hasRecords)) {
+			g.truncateFrom(replaced[0].Index)
 		}
 	}
 	if g.commit <= previousIndex && previousIndex <= g.GetLastIndex() && !isElectionLost {
@@ -122,25 +125,38 @@ func (g *Group) SalvageRecord(r *wire.Reader, canSkip bool) (hasSkipped bool, er
 	return true, g.Replay(r)
 }
 
-// encodePreviousTerm writes the term at previousIndex, which precedes a leader's entry, and that term's first index.
-func (g *Group) encodePreviousTerm(w *wire.Writer, previousIndex uint64) {
-	term := g.GetTermAt(previousIndex)
-	w.PutUint(term)
-	w.PutUint(uint64(sort.Search(int(previousIndex), func(index int) bool { return g.GetTermAt(uint64(index)) >= term })))
-}
+// maxPreviousTermCount bounds what encodePreviousTerm adds to a record.
+const maxPreviousTermCount = 16
 
-// discardReplacedEntries removes the entries that contradict what encodePreviousTerm wrote. Release 0.3.0 wrote nothing.
-func (g *Group) discardReplacedEntries(r *wire.Reader, previousIndex uint64) {
-	if len(r.Buffer) == 0 {
-		return
-	}
-	term, firstIndex := r.GetUint(), r.GetUint()
-	for index := max(firstIndex, g.commit+1); r.Err == nil && index <= previousIndex; index++ {
-		if g.GetTermAt(index) != term {
-			g.truncateFrom(index)
+// encodePreviousTerm writes the term at previousIndex, which precedes a leader's entry, and that term's first index.
+// The same follows for the terms before it.
+func (g *Group) encodePreviousTerm(w *wire.Writer, previousIndex uint64) {
+	for range maxPreviousTermCount {
+		term := g.GetTermAt(previousIndex)
+		firstIndex := uint64(sort.Search(int(previousIndex), func(index int) bool { return g.GetTermAt(uint64(index)) >= term }))
+		w.PutUint(term)
+		w.PutUint(firstIndex)
+		if firstIndex == 0 || g.GetTermAt(firstIndex-1) == 0 {
 			return
 		}
+		previousIndex = firstIndex - 1
 	}
+}
+
+// listReplacedEntries returns the uncommitted entries from the first that contradicts what encodePreviousTerm wrote.
+// Release 0.3.0 wrote nothing.
+func (g *Group) listReplacedEntries(r wire.Reader, previousIndex uint64) (replaced []Entry) {
+	for endIndex := previousIndex + 1; len(r.Buffer) > 0 && r.Err == nil; {
+		term, firstIndex := r.GetUint(), r.GetUint()
+		for index := max(firstIndex, g.commit+1); r.Err == nil && index < endIndex && index <= g.GetLastIndex(); index++ {
+			if g.GetTermAt(index) != term {
+				replaced = g.tail.getFrom(index)
+				break
+			}
+		}
+		endIndex = firstIndex
+	}
+	return replaced
 }
 
 // mayLackElection reports whether another term may have begun between this log and next.

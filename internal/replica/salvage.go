@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"pacelog/internal/raft"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/wire"
 )
@@ -11,7 +12,7 @@ import (
 // batches of skipped entries become a gap. FinishSalvage follows the last record.
 func (r *Replica) SalvageRecord(record *wire.Reader, canSkip bool) error {
 	offset := r.state.NextOffset
-	hasSkipped, err := r.consensus.SalvageRecord(record, canSkip)
+	hasSkipped, err := r.consensus.SalvageRecord(record, canSkip, func(entry raft.Entry) bool { return GetBatch(&entry) != nil })
 	if hasSkipped {
 		r.hasLostEntries = true
 		r.noteUnappliedEntries(offset)

@@ -54,7 +54,11 @@ func (s lostWriteScenario) salvageReplica(t *testing.T) *Replica {
 		})
 		follower.consensus.Flush()
 		if last := h.records[len(h.records)-1]; s.isOldFormat && offset == leaderEntry {
-			last.Buffer = last.Buffer[:len(last.Buffer)-2]
+			previousTermCount := 1
+			if term == 3 && s.replacedCount > 0 {
+				previousTermCount = 2
+			}
+			last.Buffer = last.Buffer[:len(last.Buffer)-2*previousTermCount]
 		}
 		for _, record := range h.records {
 			if term != 2 { // the lost write
