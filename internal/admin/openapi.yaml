@@ -1246,6 +1246,24 @@ components:
         slow_append_count:
           type: integer
       type: object
+    node.DeletionSettings:
+      properties:
+        config:
+          $ref: '#/components/schemas/controller.TopicConfig'
+        named_producer_expiry:
+          type: integer
+        producer_expiry:
+          type: integer
+      type: object
+    node.ExportedSettings:
+      properties:
+        names:
+          items:
+            type: string
+          type: array
+        values:
+          $ref: '#/components/schemas/node.DeletionSettings'
+      type: object
     node.LeaderChange:
       properties:
         detail:
@@ -1465,6 +1483,10 @@ components:
           items:
             $ref: '#/components/schemas/segment.Range'
           type: array
+        lost_settings:
+          oneOf:
+            - $ref: '#/components/schemas/node.ExportedSettings'
+            - type: "null"
         offsets:
           $ref: '#/components/schemas/segment.Range'
         producer_files:

@@ -106,27 +106,26 @@ func (e *ExportedSettings) ApplyToTopic(topic *controller.Topic) {
 	overrides := map[string]string{}
 	maps.Copy(overrides, topic.Overrides)
 	topic.Config, topic.Overrides = *config, overrides
-	for name, value := range formatDeletionConfig(topic) {
-		if value != previous[name] {
-			overrides[name] = value
+	current := formatDeletionConfig(topic)
+	for _, rule := range deletionRules {
+		if current[rule.name] != previous[rule.name] {
+			overrides[rule.name] = current[rule.name]
 		}
 	}
 }
 
 func formatDeletionConfig(topic *controller.Topic) map[string]string {
 	config := &topic.Config
-	values := map[string]string{controller.CleanupPolicySetting: topic.GetCleanupPolicy()}
-	for name, value := range map[string]int64{
-		"retention.ms":                          config.RetentionMillis,
-		"retention.bytes":                       config.RetentionBytes,
-		"delete.retention.ms":                   config.DeleteRetentionMillis,
-		controller.CompactionRetainBytesSetting: config.CompactionRetainBytes,
-		controller.MinCompactionLagSetting:      config.MinCompactionLagMillis,
-		controller.MaxCompactionLagSetting:      cmp.Or(config.MaxCompactionLagMillis, math.MaxInt64),
-	} {
-		values[name] = strconv.FormatInt(value, 10)
+	formatInteger := func(value int64) string { return strconv.FormatInt(value, 10) }
+	return map[string]string{
+		controller.CleanupPolicySetting:         topic.GetCleanupPolicy(),
+		"retention.ms":                          formatInteger(config.RetentionMillis),
+		"retention.bytes":                       formatInteger(config.RetentionBytes),
+		"delete.retention.ms":                   formatInteger(config.DeleteRetentionMillis),
+		controller.CompactionRetainBytesSetting: formatInteger(config.CompactionRetainBytes),
+		controller.MinCompactionLagSetting:      formatInteger(config.MinCompactionLagMillis),
+		controller.MaxCompactionLagSetting:      formatInteger(cmp.Or(config.MaxCompactionLagMillis, math.MaxInt64)),
 	}
-	return values
 }
 
 func (g *Group) decodeSettings(stored replica.Settings) (decoded StoredSettings) {
