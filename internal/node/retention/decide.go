@@ -24,9 +24,7 @@ func (p *Planner) ProposeDecisions(g *group.Group) {
 	now := p.getAgeTime(g)
 	settings := g.ReloadDeletionSettings()
 	p.Producers.ProposeProducerExpiry(g, now, settings.ProducerExpiry, settings.NamedProducerExpiry)
-	// A catalog that is catching up may be about to bring settings that the group has not stored yet.
-	isMetadataDown := p.Routes.GetGroupView(ids.MetadataGroup).Leader == ids.NoNode
-	if p.Stores.HasOpenStore(g) && !getState(g).isDeciding && (p.Metadata.IsCatalogFresh() || isMetadataDown) {
+	if p.Stores.HasOpenStore(g) && !getState(g).isDeciding && p.mayUseCatalog() {
 		g.StoreMissingPolicy(p.Metadata.GetCatalogVersion())
 		p.decideRetention(g, now, settings.Config)
 	}

@@ -77,6 +77,7 @@ type Access interface {
 
 // Metadata is implemented by metadata.Service.
 type Metadata interface {
+	ConfirmCatalog(done func(isConfirmed, isBehind bool))
 	GetCatalog() *controller.Catalog
 	GetCatalogVersion() replica.Version
 	IsCatalogFresh() bool

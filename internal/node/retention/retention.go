@@ -15,6 +15,7 @@ type Planner struct {
 	Dependencies
 
 	peerClockTime time.Duration // when isClockConfirmed first found a peer's clock, or 0
+	catalogCheck  catalogCheck
 }
 
 // Init must precede any other call.
