@@ -62,6 +62,7 @@ const (
 type Node interface {
 	node.OutageView
 	GetID() ids.Node
+	// GetClusterTime returns the zero time, by which nothing is old, until a peer has confirmed the clock.
 	GetClusterTime() time.Time
 	GetLatestClusterTime() time.Time
 	ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(node.TopicConfirmation))

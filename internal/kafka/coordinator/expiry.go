@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -26,6 +27,26 @@ func (s *shard) sweepGroups(now time.Time) {
 	}
 }
 
+// unknownTime is the stateTime of an empty consumer group that was last used under an unconfirmed clock, which may have
+// been slow. It is in the future, so that no release expires the group.
+var unknownTime = time.UnixMilli(math.MaxInt64)
+
+func (s *shard) isClockConfirmed() bool { return !s.node.GetClusterTime().IsZero() }
+
+// getStateTime dates a state. A group with members needs no unknownTime: it is dated again when the last one leaves.
+func (s *shard) getStateTime(state groupState) time.Time {
+	if state == stateEmpty && !s.isClockConfirmed() {
+		return unknownTime
+	}
+	return s.node.GetLatestClusterTime()
+}
+
+// renewEmptyState records a use of a consumer group without members.
+func (g *group) renewEmptyState() {
+	g.setState(stateEmpty)
+	g.storeState(func(int16) {})
+}
+
 // expireOffsets deletes the offsets of deleted topics. It deletes a consumer group without members after
 // offsetRetention, or after emptyRetention if it has no offsets either.
 //
@@ -45,6 +66,8 @@ func (g *group) expireOffsets(emptyRetention time.Duration) {
 	isUnused := g.state == stateEmpty && len(g.invitedMembers) == 0 && !catalog.Restore.IsRunning()
 	if isUnused && g.shard.node.GetClusterTime().Sub(time.UnixMilli(lastUse)) > retention {
 		g.writeDeletion()
+	} else if isUnused && g.stateTime.Equal(unknownTime) && g.shard.isClockConfirmed() {
+		g.renewEmptyState()
 	} else if len(obsolete) > 0 {
 		g.writeOffsetDeletion(obsolete)
 	}

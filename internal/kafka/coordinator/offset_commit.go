@@ -90,6 +90,7 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 	if code != 0 {
 		return code
 	}
+	isClockConfirmed := s.isClockConfirmed() // before the commits are dated
 	offsets := s.resolveCommits(ctx, commits)
 	if len(offsets) == 0 || s.ctx.Err() != nil {
 		s.mutex.Unlock()
@@ -109,6 +110,9 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 		g.removeIfUnused()
 		s.mutex.Unlock()
 		return code
+	}
+	if !isClockConfirmed && g.state == stateEmpty && !g.stateTime.Equal(unknownTime) {
+		g.renewEmptyState()
 	}
 	codes := g.write(records, func(code int16) {
 		if code == 0 {

@@ -261,7 +261,5 @@ func (s *shard) expireGroups(now time.Time) {
 		}
 		g.removeIfUnused()
 	}
-	if !s.node.IsIsolated() { // An isolated node may have only its own clock.
-		s.sweepGroups(now)
-	}
+	s.sweepGroups(now)
 }

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
 )
 
 // clusterClockLifetime is how long the peers' median is reused in a small cluster.
@@ -30,6 +33,7 @@ type clusterClock struct {
 	earliest, latest peerClock
 	upperMedian      peerClock                    // latest without the report of a peer that is down
 	published        atomic.Pointer[[2]peerClock] // earliest and upperMedian, for other goroutines
+	hasPeerClock     atomic.Bool                  // set once published includes a peer's clock
 }
 
 func findMedians(clocks []time.Time) TimeBounds {
@@ -82,11 +86,32 @@ func (t *Table) RefreshClusterTime() {
 		c.upperMedian = peerClock{upperMedian, now}
 		c.earliest, c.latest = peerClock{medians.Earliest, now}, peerClock{medians.Latest, now}
 		c.published.Store(&[2]peerClock{c.earliest, c.upperMedian})
+		if !c.hasPeerClock.Load() && slices.ContainsFunc(t.peerList, (*Peer).HasClock) {
+			c.hasPeerClock.Store(true)
+		}
 	}
 }
 
-// GetClusterTime returns the lower median of the nodes' clocks, as of the last tick.
-func (t *Table) GetClusterTime() time.Time { return t.GetPublishedTimeBounds().Earliest }
+// IsClockConfirmed reports that the medians include a peer's clock, or that the cluster has no other node. Until then
+// nothing may be deleted by age. Any goroutine may call it.
+func (t *Table) IsClockConfirmed() bool {
+	if t.clusterClock.hasPeerClock.Load() {
+		return true
+	}
+	catalog := t.Metadata.GetCatalog()
+	return !slices.ContainsFunc(catalog.GetNodeIDs(), func(id ids.Node) bool {
+		return id != t.Config.ID && catalog.Nodes[id].State != controller.NodeDecommissioned
+	})
+}
+
+// GetClusterTime returns the lower median of the nodes' clocks, as of the last tick. Without IsClockConfirmed it
+// returns the zero time, by which nothing is old.
+func (t *Table) GetClusterTime() time.Time {
+	if !t.IsClockConfirmed() {
+		return time.Time{}
+	}
+	return t.GetPublishedTimeBounds().Earliest
+}
 
 // GetPublishedTimeBounds is GetTimeBounds for any goroutine, by the clocks of the last tick. Latest is as
 // GetAppendTime, because ages count from it.

@@ -66,7 +66,7 @@ type Disk interface {
 // Peers is implemented by peers.Table.
 type Peers interface {
 	EnsurePeer(id ids.Node) *peers.Peer
-	GetClusterTime() time.Time
+	GetPublishedTimeBounds() peers.TimeBounds
 	ListPeers() []*peers.Peer
 }
 

@@ -25,7 +25,7 @@ const (
 // AllocateProducerID returns a new Kafka producer ID without the disk or the metadata group. Its counter
 // starts at a random value in each process.
 func (m *Manager) AllocateProducerID() int64 {
-	return replica.NewProducerID(m.Peers.GetClusterTime(), m.counter.Add(1))
+	return replica.NewProducerID(m.Peers.GetPublishedTimeBounds().Earliest, m.counter.Add(1))
 }
 
 func (m *Manager) StartProducers() {

@@ -1,12 +1,9 @@
 package retention
 
 import (
-	"maps"
 	"slices"
 	"time"
 
-	"pacelog/internal/controller"
-	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/peers"
 	"pacelog/internal/raft"
@@ -22,18 +19,13 @@ func (p *Planner) getMaxValidTime() int64 {
 	return p.Peers.GetAppendTime().Add(maxClockSkew).UnixMilli()
 }
 
-// isClockConfirmed reports that a peer has told its time, or that the cluster has no other node.
+// isClockConfirmed is Peers.IsClockConfirmed with every clock that has arrived. It also sets peerClockTime.
 func (p *Planner) isClockConfirmed() bool {
 	if p.peerClockTime == 0 && slices.ContainsFunc(p.Peers.ListPeers(), (*peers.Peer).HasClock) {
 		p.peerClockTime = p.Now()
+		p.Peers.RefreshClusterTime()
 	}
-	if p.peerClockTime != 0 {
-		return true
-	}
-	nodes := p.Metadata.GetCatalog().Nodes
-	return !slices.ContainsFunc(slices.Sorted(maps.Keys(nodes)), func(id ids.Node) bool {
-		return id != p.Config.ID && nodes[id].State != controller.NodeDecommissioned
-	})
+	return p.Peers.IsClockConfirmed()
 }
 
 // getAgeTime returns the Unix milliseconds by which the leader judges ages. It is 0, so that nothing is old, while a

@@ -30,7 +30,9 @@ type Dependencies struct {
 type Peers interface {
 	GetAppendTime() time.Time
 	GetTimeBounds() peers.TimeBounds
+	IsClockConfirmed() bool
 	ListPeers() []*peers.Peer
+	RefreshClusterTime()
 }
 
 // Routes is implemented by routing.Table.
