@@ -58,7 +58,7 @@ type Health struct {
 	// WasOverloaded means that it was overloaded or shedding within overloadMemory.
 	WasOverloaded bool
 	// IsInElectionBackoff, which operators see as "quarantined", means that
-	// the node is catching up, or has not been well for long enough.
+	// the node is catching up, has not been well for long enough, or reaches too few voters of a group to lead it.
 	IsInElectionBackoff bool
 	// HeadroomAge is how long the node has been neither busy nor shedding.
 	HeadroomAge time.Duration
@@ -189,15 +189,16 @@ func (m *Monitor) GetTimeoutExtension() time.Duration {
 
 // Conditions is what the node knows at the time of an update.
 type Conditions struct {
-	LatencyTarget    time.Duration
-	PendingWriteAge  time.Duration // of the WAL write in progress
-	Pressure         float64
-	IsFailed         bool
-	IsCatchingUp     bool
-	IsShedding       bool
-	LeaderCount      int
-	UncommittedBytes int
-	LeaderByteRate   int64
+	LatencyTarget      time.Duration
+	PendingWriteAge    time.Duration // of the WAL write in progress
+	Pressure           float64
+	IsFailed           bool
+	IsCatchingUp       bool
+	IsShedding         bool
+	IsCutOffFromQuorum bool
+	LeaderCount        int
+	UncommittedBytes   int
+	LeaderByteRate     int64
 }
 
 // UpdateHealth returns the node's health. It is called several times per sampleInterval.
@@ -237,7 +238,7 @@ func (m *Monitor) UpdateHealth(now time.Duration, c Conditions) Health {
 	}
 	return Health{
 		IsFailed: c.IsFailed, IsOverloaded: m.isOverloaded, IsShedding: isShedding, WasOverloaded: now < m.overloadMemoryEnd,
-		IsInElectionBackoff: m.IsActive(now), HeadroomAge: headroomAge,
+		IsInElectionBackoff: m.IsActive(now) || c.IsCutOffFromQuorum, HeadroomAge: headroomAge,
 		IsQueueing: m.queueing.countSamples() >= overloadEnterCount, WasQueueing: m.queueing.countSamples() >= overloadExitCount,
 		Delay: m.delay, Pressure: c.Pressure, LeaderCount: c.LeaderCount, BytesPerSecond: c.LeaderByteRate,
 	}

@@ -61,6 +61,16 @@ func (g *Group) isHeartbeatOverdue() bool {
 	return g.hasLiveLeader() && g.host.Now()-f.lastContact > heartbeatInterval*3/2+f.leaderLink.TimeoutExtension
 }
 
+// reachesQuorumWithLeader counts the leader as reachable whatever its link says, because it may be stopping.
+func (g *Group) reachesQuorumWithLeader() bool {
+	return g.membership.HasQuorum(func(member Member) bool { return member.ID == g.follower.leaderID || g.isMemberAlive(member) })
+}
+
+// IsCutOffFromQuorum reports that the replica is a voter with a live leader, but reaches too few voters to succeed it.
+func (g *Group) IsCutOffFromQuorum() bool {
+	return g.hasLiveLeader() && g.IsVoter() && !g.reachesQuorumWithLeader()
+}
+
 // HasHadLeader reports whether the replica has led, or been addressed by a leader, in this process.
 func (g *Group) HasHadLeader() bool { return g.hasHadLeader }
 
@@ -134,7 +144,7 @@ func (g *Group) handleLeaderMessage(from ids.Node, message *Message) {
 		// This confirms only that no higher term is known, so it need not wait for the disk.
 		g.send(from, Message{Kind: MessageHeartbeatReply, To: message.From, Round: message.Round, Epoch: g.host.GetEpoch(), Status: g.status})
 	case MessageTimeoutNow:
-		if g.IsVoter() && g.canCampaign() {
+		if g.IsVoter() && g.canCampaign() && g.reachesQuorumWithLeader() { // a hopeless election would only depose the leader
 			g.election.cause = message.Cause
 			g.startElection(true)
 		}

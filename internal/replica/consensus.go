@@ -65,6 +65,8 @@ func (r *Replica) IsInStep() bool { return r.consensus.IsInStep() }
 
 func (r *Replica) IsInQuorum() bool { return r.consensus.IsInQuorum() }
 
+func (r *Replica) IsCutOffFromQuorum() bool { return r.consensus.IsCutOffFromQuorum() }
+
 func (r *Replica) IsCommitWaiting() bool { return r.consensus.IsCommitWaiting() }
 
 func (r *Replica) IsOutOfSpace() bool { return r.consensus.IsOutOfSpace() }

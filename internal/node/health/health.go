@@ -27,7 +27,8 @@ type Monitor struct {
 	usages           [iosched.ClassCount]vfs.Usage
 	diskProgressTime time.Duration
 
-	isResigning bool
+	isResigning        bool
+	isCutOffFromQuorum bool // of any group, as of rateTime
 }
 
 // Init must precede any other call.

@@ -8,6 +8,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/leadership"
+	"pacelog/internal/node/group"
 	"pacelog/internal/raft"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/vfs"
@@ -105,7 +106,7 @@ func (m *Monitor) UpdateHealth(latencyTarget time.Duration) {
 	m.diskProblem = problem
 	conditions := leadership.Conditions{
 		LatencyTarget: latencyTarget, Pressure: max(m.WAL.GetPressure(), m.Flusher.GetFlushPressure(), m.Deferral.GetBacklog()),
-		IsFailed: problem != "" || m.isResigning,
+		IsFailed: problem != "" || m.isResigning, IsCutOffFromQuorum: m.isCutOffFromQuorum,
 	}
 	conditions.IsShedding, conditions.UncommittedBytes = m.Load.IsSaturated(), m.Admission.GetUncommittedBytes()
 	if m.WAL.IsWriting() {
@@ -114,6 +115,7 @@ func (m *Monitor) UpdateHealth(latencyTarget time.Duration) {
 	isRateDue := m.Now()-m.rateTime >= rateInterval
 	if isRateDue {
 		m.rateTime = m.Now()
+		m.isCutOffFromQuorum = slices.ContainsFunc(m.Groups.ListGroups(), (*group.Group).IsCutOffFromQuorum)
 	}
 	for _, g := range m.Groups.ListGroups() {
 		if isRateDue {
