@@ -88,9 +88,9 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 	keptBytes := p.Compactor.GetBytesAfterPass(g, retainBytes)
 	isTooOld := config.Delete && config.RetentionMillis >= 0 && p.mayHaveOldRecords(g, now-config.RetentionMillis)
 	if config.Delete && config.RetentionMillis >= 0 {
-		proposed.LogStart = p.findElapsedOffset(g, config.RetentionMillis)
+		proposed.LogStart = p.findElapsedOffset(g, &local.logEnds, state.LogStart, config.RetentionMillis)
 	}
-	lags, currentPoint := newLagPolicy(&config, now), max(allowedPoint, state.LogStart)
+	lags, currentPoint := p.buildLagPolicy(g, &config, now), max(allowedPoint, state.LogStart)
 	checksErasure := mayCompact && config.MaxCompactionLagMillis > 0 && p.startErasureCheck(g, now, lags)
 	if !needsCompaction && !checksErasure && !isTooLarge && !isTooOld && proposed.LogStart == 0 && proposed.PurgePoint <= state.PurgePoint {
 		return
@@ -196,7 +196,7 @@ func (p *Planner) CompactGroup(id ids.Group, retainBytes int64, done func(error)
 			default:
 				var point int64
 				config := *g.Config
-				lags := newLagPolicy(&config, p.getAgeTime(g))
+				lags := p.buildLagPolicy(g, &config, p.getAgeTime(g))
 				recentPoint := findRecentOffsetBySize(g, retainBytes)
 				storedRetainBytes := max(0, retainBytes-int64(g.GetUnflushedBytes()))
 				p.Stores.RunStoreJob(g, iosched.Flush, vfs.Alignment,

@@ -31,6 +31,7 @@ type groupState struct {
 	nextAppendTime int64
 	purgeWait      purgeWait
 	logEnds        logEndHistory
+	lagLogEnds     struct{ protected, due, covered logEndHistory } // see lagPolicy
 
 	isSavingTimeFloor, hasConfirmedTimes bool
 	hasDelayedAppend                     bool // see AwaitsTimeFloor
