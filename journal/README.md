@@ -121,6 +121,7 @@ The README has [the open ones](../README.md#known-issues).
 - [Offsets from an old backup expire at once](bug-restored-offsets-expire.md)
 - [Restored offsets were refused while release 0.3.0 led a group](bug-restored-offsets-in-mixed-cluster.md)
 - [Restored tombstones displaced live keys](bug-restored-tombstones-count.md)
+- [A restore deleted the records that a lost setting protected](bug-restore-drops-lost-setting.md)
 
 ### Recovery and copied disks
 
@@ -151,6 +152,7 @@ The README has [the open ones](../README.md#known-issues).
 - [Two directories that moved at once never voted again](bug-two-moved-directories.md)
 - [A vote floor left a healthy majority without a leader](bug-vote-floor-blocks-majority.md)
 - [A restored snapshot elected a log that it knew to be shorter](bug-vote-floor-expires.md)
+- [A recovery gave up records whose reads were only slow](bug-recovery-gives-up-slow-file.md)
 
 ### Logins and rights
 
@@ -252,6 +254,10 @@ The README has [the open ones](../README.md#known-issues).
 - [An equal event of KafkaJS or a renamed franz-go is taken for a retry](bug-timestamps-of-unnamed-clients.md)
 - [The retry of an append whose loss left no record is acknowledged](bug-unrecorded-loss.md)
 - [A batch that cannot be compared is acknowledged](bug-unverified-retry.md)
+- [A named retry was never acknowledged on a slow disk](bug-named-retry-waits-for-slow-read.md)
+- [A restored leader took a compacted batch for a lost one](bug-retry-after-backup-during-compaction.md)
+- [A second recovery without a WAL prefers an outdated producer file](bug-second-recovery-prefers-old-producer-file.md)
+- [A true retry is refused after a restore at cluster version 3 (open)](bug-retry-refused-after-version-3-restore.md)
 
 ### Kafka clients and consumer groups
 
@@ -286,6 +292,9 @@ The README has [the open ones](../README.md#known-issues).
 - [Kafka Streams shuts down after a partition](bug-streams-stops-after-partition.md)
 - [Concurrent timestamp searches exceed the memory limit](bug-timestamp-search-memory.md)
 - [A closing connection discards `acks=0` records uncounted](bug-unacknowledged-records-discarded.md)
+- [A Java consumer group stays stuck on a recreated topic](bug-committed-epoch-of-deleted-topic.md)
+- [A coordinator that starts alone with a wrong clock deletes consumer offsets](bug-lone-coordinator-expires-offsets.md)
+- [A rack consumer stalls when its follower fails or returns](bug-rack-consumer-lacks-its-follower.md)
 
 ### Compaction, retention and disks
 
@@ -328,6 +337,8 @@ The README has [the open ones](../README.md#known-issues).
 - [An unwritable segment header stopped a group's purge, unreported](bug-unwritable-header-blocks-purge.md)
 - [The WAL could exceed its limit during a deferred flush](bug-wal-exceeds-limit-while-deferring.md)
 - [The limits allowed a WAL payload over 2 GiB](bug-wal-payload-limit.md)
+- [A slow link to the metadata leader stops retention and compaction](bug-slow-metadata-link-stops-retention.md)
+- [The wrong clock of the only live peer suspends the compaction lags](bug-wrong-clock-suspends-erasure.md)
 
 ### HTTP and the command line
 
@@ -387,7 +398,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A firewall stopped backfill while its node counted as up](bug-blocked-inbound-lane.md)
 - [A broken link hides a leader until the upgrade from 0.2.0 is finalized](bug-broken-link-before-finalization.md)
 - [Catch-up exceeded its cap on a slow link](bug-catch-up-exceeds-cap.md)
-- [Catch-up on slow disks pushes the p99 past 50 ms (open)](bug-catch-up-misses-latency-target.md)
+- [Catch-up on slow disks pushes the p99 past 50 ms](bug-catch-up-misses-latency-target.md)
 - [One slow write changed leaders](bug-common-disk-stall.md)
 - [The collector ran continuously after a burst](bug-continuous-collection.md)
 - [Load caused elections, and repeated them](bug-elections-under-load.md)
@@ -409,3 +420,4 @@ The README has [the open ones](../README.md#known-issues).
 - [A leader stayed while its appends failed](bug-stepdown-needs-a-known-cause.md)
 - [Terms can overflow Kafka's leader epoch](bug-term-overflow.md)
 - [Producer files bypassed the catch-up cap](bug-unpaced-producer-files.md)
+- [Balancing hands groups to a node that reaches no majority](bug-transfer-to-node-without-quorum.md)

@@ -56,6 +56,9 @@ and starts a deferral, and from 0.25 on the deferral's syncs are not paced. The 
 
 In one real run with the deferral off, the pressure rose from about 0.25 to at most 0.36. That host was too busy to measure latency.
 
+On a separate VM, two of three runs had a worst p99 of 29 and 30 ms, and were in step after 24 and 26 s. The third, during which the VM waited 710 s for its host's processors,
+had 76 to 638 ms with the node down and up to 193 ms afterwards, and was not in step after 80 s. It was not repeated.
+
 **Cost.** By calculation, a source with the default memory starts about 32 MB/s of requested flushes, so the ends of short gaps can arrive about a second later on a fast disk.
 
 **Limit.** A source that misses the target before the catch-up can miss it in the first window too: 70 ms in one of four model runs with compaction, after 137 with the node down.
