@@ -12,4 +12,5 @@ all Metadata with a lower epoch.
 **Cost:** While the coordinator has not heard of a term, a starting consumer does not validate an offset from it. The old offset itself is still
 stored, as in Apache Kafka, because a commit names its topic only by name. The consumer skips that many records if the new topic has them by then.
 
-**Test:** `TestCommittedEpochAboveThePartitionsTermIsNotServed`.
+**Test:** `TestCommittedEpochAboveThePartitionsTermIsNotServed`. `TestPositionInADeletedTopicIsNotCommittedForItsSuccessor` is an
+expected failure for the skipped records.

@@ -78,6 +78,8 @@ type Node interface {
 
 // Coordinator serves the consumer groups of the shards that its node leads. It is safe for concurrent use.
 type Coordinator struct {
+	writeOrder writeOrder
+
 	node   Node
 	logger *slog.Logger
 	// creation admits one attempt at a time to create the offsets topic.

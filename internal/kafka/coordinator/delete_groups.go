@@ -9,14 +9,17 @@ import (
 // DeleteGroup deletes a consumer group without members, with its offsets, and returns an error code or 0.
 // The topic of every offset must pass checkTopic.
 func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string, checkTopic TopicCheck) int16 {
+	write := c.writeOrder.registerGroup(groupID)
+	defer write.release()
 	s, code := c.lockShard(ctx, groupID)
 	if code != 0 {
 		return code
 	}
-	// The last member's departure may still be in flight.
-	earlierWrites := s.lastWrite
 	s.mutex.Unlock()
-	await(ctx, s, earlierWrites)
+	// The last member's departure may still be in flight.
+	if code := s.awaitEarlierWrites(ctx, write); code != 0 {
+		return code
+	}
 	s.mutex.Lock()
 	g, code := s.findGroup(ctx, groupID)
 	if code == 0 {
@@ -31,6 +34,7 @@ func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string, checkTopi
 	default:
 		codes := g.writeDeletion()
 		s.mutex.Unlock()
+		write.release()
 		return s.awaitWrite(ctx, codes)
 	}
 	s.mutex.Unlock()

@@ -12,6 +12,7 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node"
 )
 
 // requestedCommit is one partition of an OffsetCommit request.
@@ -63,15 +64,8 @@ func findLogGroup(catalog *controller.Catalog, key topicPartition) ids.Group {
 	return 0
 }
 
-// resolveCommits returns the offsets to store, and sets the code of the other commits. It releases the mutex meanwhile.
-func (s *shard) resolveCommits(ctx context.Context, commits []requestedCommit) map[topicPartition]committedOffset {
-	s.mutex.Unlock()
-	keys := make([]topicPartition, len(commits))
-	for index, requested := range commits {
-		keys[index] = requested.key
-	}
-	confirmation := s.confirmPartitions(ctx, keys)
-	s.mutex.Lock()
+// resolveCommits returns the offsets to store, and sets the code of the other commits.
+func (s *shard) resolveCommits(commits []requestedCommit, confirmation node.TopicConfirmation) map[topicPartition]committedOffset {
 	// The catalog is read under the mutex, so a deleted topic's offset never follows one of its successor.
 	catalog, now := s.node.GetCatalog(), s.node.GetLatestClusterTime().UnixMilli()
 	offsets := map[topicPartition]committedOffset{}
@@ -86,12 +80,24 @@ func (s *shard) resolveCommits(ctx context.Context, commits []requestedCommit) m
 }
 
 func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequest, commits []requestedCommit) int16 {
+	requestedKeys := make([]topicPartition, len(commits))
+	for index, requested := range commits {
+		requestedKeys[index] = requested.key
+	}
+	write := c.writeOrder.registerOffsets(request.Group, requestedKeys)
+	defer write.release()
 	s, code := c.lockShard(ctx, request.Group)
 	if code != 0 {
 		return code
 	}
 	isClockConfirmed := s.isClockConfirmed() // before the commits are dated
-	offsets := s.resolveCommits(ctx, commits)
+	s.mutex.Unlock()
+	confirmation := s.confirmPartitions(ctx, requestedKeys)
+	if code := s.awaitPredecessors(ctx, write); code != 0 {
+		return code
+	}
+	s.mutex.Lock()
+	offsets := s.resolveCommits(commits, confirmation)
 	if len(offsets) == 0 || s.ctx.Err() != nil {
 		s.mutex.Unlock()
 		return kerr.NotCoordinator.Code // without offsets, every commit has its own code
@@ -122,6 +128,7 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 		}
 	})
 	s.mutex.Unlock()
+	write.release()
 	return s.awaitWrite(ctx, codes)
 }
 

@@ -10,18 +10,23 @@ import (
 
 // DeleteOffsets deletes committed offsets of topics to which no member subscribes.
 func (c *Coordinator) DeleteOffsets(ctx context.Context, request *kmsg.OffsetDeleteRequest, checkTopic TopicCheck) *kmsg.OffsetDeleteResponse {
-	s, code := c.lockShard(ctx, request.Group)
-	if code != 0 {
-		return &kmsg.OffsetDeleteResponse{ErrorCode: code}
-	}
-	s.mutex.Unlock()
 	var requestedKeys []topicPartition
 	for _, topic := range request.Topics {
 		for _, partition := range topic.Partitions {
 			requestedKeys = append(requestedKeys, topicPartition{topic.Topic, partition.Partition})
 		}
 	}
+	write := c.writeOrder.registerOffsets(request.Group, requestedKeys)
+	defer write.release()
+	s, code := c.lockShard(ctx, request.Group)
+	if code != 0 {
+		return &kmsg.OffsetDeleteResponse{ErrorCode: code}
+	}
+	s.mutex.Unlock()
 	confirmation := s.confirmPartitions(ctx, requestedKeys)
+	if code := s.awaitEarlierWrites(ctx, write); code != 0 {
+		return &kmsg.OffsetDeleteResponse{ErrorCode: code}
+	}
 	s.mutex.Lock()
 	g, code := s.findGroup(ctx, request.Group)
 	var subscribedTopics map[string]bool
@@ -63,6 +68,7 @@ func (c *Coordinator) DeleteOffsets(ctx context.Context, request *kmsg.OffsetDel
 	slices.SortFunc(keys, compareTopicPartitions)
 	codes := g.writeOffsetDeletion(slices.Compact(keys))
 	s.mutex.Unlock()
+	write.release()
 	if code := s.awaitWrite(ctx, codes); code != 0 {
 		return &kmsg.OffsetDeleteResponse{ErrorCode: code}
 	}

@@ -1,0 +1,121 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+)
+
+// writeOrder makes requests that change the same offset submit their writes in the order of their arrival. Their
+// waits for the shard's load and for confirmations end in any order, and a client that has abandoned one request
+// sends the next on another connection.
+type writeOrder struct {
+	mutex   sync.Mutex
+	pending map[writeScope][]*orderedWrite
+}
+
+// writeScope is one offset of a consumer group, or with isWholeGroup all of them.
+type writeScope struct {
+	groupID      string
+	key          topicPartition
+	isWholeGroup bool
+}
+
+// orderedWrite is a request from its arrival until it has submitted its write or failed.
+type orderedWrite struct {
+	predecessors map[chan struct{}]bool // their released channels
+	released     chan struct{}
+	release      func() // idempotent
+}
+
+func (w *orderedWrite) addPredecessors(writes []*orderedWrite) {
+	for _, earlier := range writes {
+		w.predecessors[earlier.released] = true
+	}
+}
+
+// registerOffsets registers a request that changes the offsets of keys. The caller must release the result.
+func (o *writeOrder) registerOffsets(groupID string, keys []topicPartition) *orderedWrite {
+	scopes := make([]writeScope, len(keys))
+	for index, key := range keys {
+		scopes[index] = writeScope{groupID: groupID, key: key}
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	write := o.registerScopes(scopes)
+	write.addPredecessors(o.pending[writeScope{groupID: groupID, isWholeGroup: true}])
+	return write
+}
+
+// registerGroup registers a request that changes every offset of groupID. The caller must release the result.
+func (o *writeOrder) registerGroup(groupID string) *orderedWrite {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	write := o.registerScopes([]writeScope{{groupID: groupID, isWholeGroup: true}})
+	for scope, writes := range o.pending {
+		if scope.groupID == groupID && !scope.isWholeGroup {
+			write.addPredecessors(writes)
+		}
+	}
+	return write
+}
+
+// registerScopes requires the mutex. scopes may have duplicates.
+func (o *writeOrder) registerScopes(scopes []writeScope) *orderedWrite {
+	if o.pending == nil {
+		o.pending = map[writeScope][]*orderedWrite{}
+	}
+	write := &orderedWrite{predecessors: map[chan struct{}]bool{}, released: make(chan struct{})}
+	for _, scope := range scopes {
+		if writes := o.pending[scope]; len(writes) == 0 || writes[len(writes)-1] != write {
+			write.addPredecessors(writes)
+			o.pending[scope] = append(writes, write)
+		}
+	}
+	write.release = sync.OnceFunc(func() {
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		for _, scope := range scopes {
+			o.pending[scope] = slices.DeleteFunc(o.pending[scope], func(other *orderedWrite) bool { return other == write })
+			if len(o.pending[scope]) == 0 {
+				delete(o.pending, scope)
+			}
+		}
+		close(write.released)
+	})
+	return write
+}
+
+// awaitPredecessors returns 0 once every earlier request in write's scopes has submitted its write or failed, or an
+// error code after requestTimeout. The caller does not hold the mutex.
+func (s *shard) awaitPredecessors(ctx context.Context, write *orderedWrite) int16 {
+	if len(write.predecessors) == 0 {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	for released := range write.predecessors {
+		if _, isDone := await(ctx, s, released); !isDone {
+			return kerr.CoordinatorLoadInProgress.Code
+		}
+	}
+	return 0
+}
+
+// awaitEarlierWrites is awaitPredecessors for a deletion, which also needs their writes applied to memory.
+func (s *shard) awaitEarlierWrites(ctx context.Context, write *orderedWrite) int16 {
+	if code := s.awaitPredecessors(ctx, write); code != 0 {
+		return code
+	}
+	s.mutex.Lock()
+	lastWrite := s.lastWrite
+	s.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if _, isDone := await(ctx, s, lastWrite); !isDone {
+		return kerr.NotCoordinator.Code
+	}
+	return 0
+}
