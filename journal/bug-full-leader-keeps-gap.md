@@ -41,3 +41,4 @@ A backup still waits while the leader lacks producer files and has less than hal
 `TestFullLeaderServesALargeGapWithoutACompleteFollower` replaces an expected failure that required the leader to store more than its free space.
 `TestFullLeaderServesABackupOfItsGap`, `TestFullLeaderSearchesTimestampsInItsGap`, `TestFullLeaderServesTheSnapshotBeforeItsGap`,
 `TestQueuedGapReadFailsAfterItsLeaderStepsDown`.
+`TestFullLeaderWithoutItsProducerFilesServesABackup` is an expected failure.

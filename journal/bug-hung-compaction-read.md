@@ -24,3 +24,4 @@ a disk failure.
 
 **Tests.** `TestHungReadOfACompactionIsADiskProblem`, `TestHungCompactionReleasesItsSlot`, `TestReplicaWithAHungCompactionRemovesReplacedValues`,
 `TestJobAbandonedAtEveryReadLeavesTheStoreToItsSuccessor`, `TestAbandonedSamplerDoesNotSaveItsFile`.
+`TestCompactionThatHangsInAWriteReleasesItsSlot` is an expected failure.

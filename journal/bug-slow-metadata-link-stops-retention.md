@@ -17,3 +17,6 @@ stays marked as a copy, and a group without a leader refuses local reads. The ot
 **Cost.** At most one call per second from a node whose metadata replica is not in step.
 
 **Test.** `TestRetentionContinuesWithASlowLinkToTheMetadataLeader`. `TestSlowLinkToTheMetadataLeaderDeletesNothingByReplacedSettings` passes without the fix too.
+
+**Still open.** The node's metadata replica is not in step, so the node is not ready, and it keeps quarantined data.
+`TestNodeBehindASlowMetadataLinkBecomesReady` and `TestNodeBehindASlowMetadataLinkDeletesItsQuarantine` are expected failures.

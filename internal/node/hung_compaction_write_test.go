@@ -1,0 +1,39 @@
+package node
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/expectedtest"
+	"pacelog/internal/storage/vfs/memfs"
+)
+
+func TestCompactionThatHangsInAWriteReleasesItsSlot(t *testing.T) {
+	s, hasHung, doneDelay := newScenario(t), false, time.Duration(0)
+	s.appendKeys("a", "a")
+	directory := s.third.node.stores.GetStoreDirectory(s.third.getGroup())
+	s.third.fs.SetFaultHook(func(operation memfs.Operation, name string) error {
+		if !hasHung && operation == memfs.Write && strings.HasPrefix(name, directory) && strings.HasSuffix(name, ".tmp") &&
+			s.third.node.compactor.IsRewriting(s.third.getGroup()) {
+			hasHung, doneDelay = true, 10*time.Minute
+		}
+		return nil
+	})
+	s.third.loop.GetDoneDelay = func() (delay time.Duration) {
+		delay, doneDelay = doneDelay, 0
+		return delay
+	}
+	s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })
+	s.runFor(90 * time.Second)
+	require.True(t, hasHung)
+	require.NotEmpty(t, s.third.node.health.GetDiskProblem())
+	var err error
+	if *accessField[int](&s.third.node.compactor, "compactionCount") > 0 {
+		err = errors.New("the hung pass keeps its slot")
+	}
+	expectedtest.RequireFailure(t, err, "keeps its slot")
+}
