@@ -18,12 +18,15 @@ groups:
           summary: "{{ $value }} groups have no reachable leader"
           description: All of a group's nodes may be down. Run pacelog cluster status.
       - alert: PacelogClusterDown
-        expr: count by (job) (up{job="pacelog"}) unless on (job) pacelog_node_responsive == 1
+        # A node without a cluster answers, but is unready and has no replica, not even of the metadata group.
+        expr: >-
+          count by (job) (up{job="pacelog"})
+          unless on (job) (pacelog_node_responsive == 1 unless (pacelog_replicas == 0 and pacelog_node_ready == 0))
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "None of the {{ $value }} nodes answers"
-          description: Every node is down, or Prometheus can no longer reach them or log in.
+          summary: "None of the {{ $value }} nodes answers as a member of a cluster"
+          description: Every node is down or has no cluster, as on an empty mount point, or Prometheus can no longer reach them or log in.
       - alert: PacelogAppendsFailing
         # Over the cluster, because a failure may move with the leadership.
         expr: max by (job, cause) (pacelog_appends_failing{cause!~"producer_error|short_timeout|old_retry"}) > 0
@@ -91,8 +94,8 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} reports a problem with its disk, its load, its data or a peer link"
-          description: pacelog cluster status prints it.
+          summary: "{{ $labels.instance }} reports a problem with its disk, its load, its data, its cluster membership or a peer link"
+          description: pacelog cluster status prints it. If the cluster does not reach the node, see its /readyz and its log.
       - alert: PacelogProducerErrors
         expr: pacelog_appends_failing{cause="producer_error"} > 0
         for: 5m

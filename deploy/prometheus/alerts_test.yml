@@ -154,6 +154,20 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="PacelogClusterDown",alertstate="firing"})', eval_time: 3m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="PacelogClusterDown",alertstate="firing"})', eval_time: 6m, exp_samples: [{value: 1}]}
+  - name: PacelogClusterDown when no running node has a cluster
+    interval: 1m
+    input_series:
+      - {series: 'up{job="pacelog",instance="a"}', values: 1+0x10}
+      - {series: 'pacelog_node_responsive{job="pacelog",instance="a"}', values: 1+0x10}
+      - {series: 'pacelog_node_ready{job="pacelog",instance="a"}', values: 0+0x10}
+      - {series: 'pacelog_replicas{job="pacelog",instance="a"}', values: 0+0x10}
+      - {series: 'up{job="pacelog",instance="b"}', values: 1+0x10}
+      - {series: 'pacelog_node_responsive{job="pacelog",instance="b"}', values: 1+0x10}
+      - {series: 'pacelog_node_ready{job="pacelog",instance="b"}', values: 0+0x10}
+      - {series: 'pacelog_replicas{job="pacelog",instance="b"}', values: 1+0x3 0+0x6}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogClusterDown",alertstate="firing"})', eval_time: 3m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogClusterDown",alertstate="firing"})', eval_time: 6m, exp_samples: [{value: 1}]}
   - name: PacelogRecordsDropped after a failed scrape
     interval: 1m
     input_series:

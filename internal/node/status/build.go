@@ -11,6 +11,9 @@ import (
 	"pacelog/internal/raft"
 )
 
+// joinTimeout is the uptime after which a node without a cluster reports a problem.
+const joinTimeout = 30 * time.Second
+
 // GetReport describes this node, and the replicas for which includeReplica, if not nil, returns true.
 func (r *Reporter) GetReport(includeReplica func(ids.Group) bool, done func(*Report)) {
 	r.Loop.Post(func() { done(r.BuildReport(includeReplica)) })
@@ -60,6 +63,9 @@ func (r *Reporter) BuildReport(includeReplica func(ids.Group) bool) *Report {
 	if r.Health.GetDiskProblem() != "" {
 		report.HasDiskProblem = true
 		report.Problems = append(report.Problems, r.Health.GetDiskProblem())
+	}
+	if report.Cluster == 0 && report.Uptime > joinTimeout {
+		report.Problems = append(report.Problems, "the node has not joined a cluster; check its seeds and its data directory")
 	}
 	if report.IsOverloaded {
 		report.Problems = append(report.Problems, "overloaded: "+health.String())
