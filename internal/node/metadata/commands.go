@@ -14,6 +14,7 @@ import (
 	"pacelog/internal/node/peers"
 	"pacelog/internal/node/rpc"
 	"pacelog/internal/transport"
+	"pacelog/internal/version"
 )
 
 const (
@@ -176,7 +177,7 @@ func (s *Service) runCommand(payload []byte, arrivalTime time.Duration, reachabi
 func (s *Service) Execute(command controller.Command, timeout time.Duration, done func(error)) {
 	s.Loop.Post(func() {
 		if target := command.FinalizeUpgrade; target != nil { // An older metadata leader could not name the cause.
-			if refusal := s.GetCatalog().CheckUpgrade(*target, s.Peers.GetMaxClusterVersions()); refusal != nil {
+			if refusal := s.checkFinalization(*target); refusal != nil {
 				done(refusal)
 				return
 			}
@@ -195,6 +196,22 @@ func (s *Service) Execute(command controller.Command, timeout time.Duration, don
 		request := &commandRequest{service: s, command: command, origin: s.getRequestOrigin(), deadline: deadline, done: finish}
 		request.requestTicket()
 	})
+}
+
+// checkFinalization also refuses target while a member may be unable to store it, which would disconnect that member.
+func (s *Service) checkFinalization(target version.Cluster) *controller.Error {
+	catalog := s.GetCatalog()
+	if refusal := catalog.CheckUpgrade(target, s.Peers.GetMaxClusterVersions()); refusal != nil || catalog.ClusterVersion >= target {
+		return refusal
+	}
+	for _, id := range s.Peers.ListFailedNodes() {
+		if registered := catalog.Nodes[id]; registered == nil || registered.State != controller.NodeDecommissioned {
+			return &controller.Error{Code: controller.CodeConflict, Message: fmt.Sprintf(
+				"node %d may be unable to store cluster version %d: its disk is full, failed or stalled, or it is stopping; "+
+					"see pacelog cluster status, and repair or decommission the node", id, target)}
+		}
+	}
+	return nil
 }
 
 // selectCommandTarget returns the metadata leader, or else a peer that may reach it.

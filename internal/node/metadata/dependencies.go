@@ -72,6 +72,7 @@ type Peers interface {
 	GetNetworkStartTime() time.Duration
 	GetTimeBounds() peers.TimeBounds
 	HasStopped(id ids.Node) bool
+	ListFailedNodes() []ids.Node
 	ListPeers() []*peers.Peer
 }
 

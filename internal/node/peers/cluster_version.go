@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"cmp"
 	"time"
 
 	"pacelog/internal/ids"
@@ -12,6 +13,8 @@ const (
 	// maxDeferredFrameBytes bounds the frames that wait for the identity file. Further ones are dropped.
 	maxDeferredFrameBytes = 16 << 20
 	versionRetryDelay     = time.Second
+	// versionStoreTimeout is how long a node counts as alive while it defers frames.
+	versionStoreTimeout = 3 * time.Second
 )
 
 type deferredFrame struct {
@@ -37,6 +40,19 @@ func (t *Table) GetMaxClusterVersions() map[ids.Node]version.Cluster {
 	return versions
 }
 
+// ListFailedNodes returns the running nodes, including this one, that report leadership.Health.IsFailed.
+func (t *Table) ListFailedNodes() (failedNodes []ids.Node) {
+	if t.Health.GetHealth().IsFailed {
+		failedNodes = append(failedNodes, t.Config.ID)
+	}
+	for _, p := range t.peerList {
+		if p.Link.IsAlive && p.Link.IsFailed {
+			failedNodes = append(failedNodes, p.ID)
+		}
+	}
+	return failedNodes
+}
+
 // RaiseClusterVersion follows the catalog or a peer, whichever shows a finalization first.
 func (t *Table) RaiseClusterVersion(target version.Cluster) {
 	if target <= t.Directory.GetClusterVersion() || t.isRaising || t.Directory.GetCluster() == 0 || t.IsStopped() {
@@ -45,10 +61,10 @@ func (t *Table) RaiseClusterVersion(target version.Cluster) {
 	if target > t.GetMaxClusterVersion() {
 		return
 	}
-	t.isRaising = true
+	t.isRaising, t.raiseDeadline = true, cmp.Or(t.raiseDeadline, t.Now()+versionStoreTimeout)
 	t.Directory.StoreClusterVersion(target, func(err error) {
 		if err == nil {
-			t.isRaising = false
+			t.isRaising, t.raiseDeadline = false, 0
 			t.Logger.Info("raised the cluster version", "version", target)
 			t.HandleDeferredFrames()
 			return
@@ -59,6 +75,12 @@ func (t *Table) RaiseClusterVersion(target version.Cluster) {
 			t.RaiseClusterVersion(target)
 		})
 	})
+}
+
+// IsVersionStoreOverdue reports that the disk has not stored a raised cluster version within versionStoreTimeout.
+// The node then ignores the heartbeats of peers with that version, so that both sides act as in a network partition.
+func (t *Table) IsVersionStoreOverdue() bool {
+	return t.raiseDeadline != 0 && t.Now() >= t.raiseDeadline
 }
 
 func (t *Table) HandleDeferredFrames() {

@@ -181,15 +181,18 @@ func (t *Table) HandleFrame(id ids.Node, lane transport.Lane, payload []byte) {
 	if peerVersion > t.GetMaxClusterVersion() {
 		return
 	}
+	provesLiveness := peerVersion <= t.Directory.GetClusterVersion() || !t.IsVersionStoreOverdue()
 	if len(r.Buffer) > 0 && r.Buffer[0] == messageHeartbeat {
-		t.handleHeartbeat(p, bootID, peerVersion, &wire.Reader{Buffer: r.Buffer[1:]})
+		if provesLiveness {
+			t.handleHeartbeat(p, bootID, peerVersion, &wire.Reader{Buffer: r.Buffer[1:]})
+		}
 		r.Buffer = nil
 	}
 	if bootID != p.BootID || bootID == 0 {
 		return
 	}
 	t.Rollback.ObserveSequence(p, sequence)
-	if p.LastHeard != 0 && t.Now() < p.healthExpiry {
+	if provesLiveness && p.LastHeard != 0 && t.Now() < p.healthExpiry {
 		p.LastHeard = t.Now()
 	}
 	if peerVersion > t.Directory.GetClusterVersion() {

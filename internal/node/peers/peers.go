@@ -16,6 +16,7 @@ type Table struct {
 	Dependencies
 
 	isRaising          bool
+	raiseDeadline      time.Duration // for storing a cluster version; 0 if none is pending
 	deferredFrames     []deferredFrame
 	deferredFrameBytes int
 	clusterClock       clusterClock

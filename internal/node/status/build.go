@@ -64,6 +64,9 @@ func (r *Reporter) BuildReport(includeReplica func(ids.Group) bool) *Report {
 		report.HasDiskProblem = true
 		report.Problems = append(report.Problems, r.Health.GetDiskProblem())
 	}
+	if r.Peers.IsVersionStoreOverdue() {
+		report.Problems = append(report.Problems, "the disk has not stored the new cluster version, so the node is disconnected from the nodes that have")
+	}
 	if report.Cluster == 0 && report.Uptime > joinTimeout {
 		report.Problems = append(report.Problems, "the node has not joined a cluster; check its seeds and its data directory")
 	}

@@ -81,6 +81,7 @@ type Disk interface {
 // Peers is implemented by peers.Table.
 type Peers interface {
 	EnsurePeer(id ids.Node) *peers.Peer
+	IsVersionStoreOverdue() bool
 	ListPeers() []*peers.Peer
 }
 
