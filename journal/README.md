@@ -210,6 +210,8 @@ The README has [the open ones](../README.md#known-issues).
 - [The status hid two faults of a store](bug-silent-store-faults.md)
 - [`--groups 010` means 8, and `--replicas 1` asks no question](bug-topic-count-flags.md)
 - [A power loss counted as a damaged header](bug-torn-slots-count-as-damage.md)
+- [Finalization makes a node with a failed disk ignore its peers while it counts as alive](bug-finalization-with-failed-disk.md)
+- [No alert fires when the running nodes have no cluster](bug-no-alert-without-cluster.md)
 
 ### Producers and retries
 
@@ -295,6 +297,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A Java consumer group stays stuck on a recreated topic](bug-committed-epoch-of-deleted-topic.md)
 - [A coordinator that starts alone with a wrong clock deletes consumer offsets](bug-lone-coordinator-expires-offsets.md)
 - [A rack consumer stalls when its follower fails or returns](bug-rack-consumer-lacks-its-follower.md)
+- [An abandoned offset commit replaced a later one](bug-abandoned-commit-replaces-later-one.md)
 
 ### Compaction, retention and disks
 
@@ -421,3 +424,4 @@ The README has [the open ones](../README.md#known-issues).
 - [Terms can overflow Kafka's leader epoch](bug-term-overflow.md)
 - [Producer files bypassed the catch-up cap](bug-unpaced-producer-files.md)
 - [Balancing hands groups to a node that reaches no majority](bug-transfer-to-node-without-quorum.md)
+- [A moving sole replica depends on two nodes for a minute (open)](bug-sole-replica-moves-for-a-minute.md)
