@@ -94,7 +94,8 @@ order. --key reads the groups that the key maps to, also from before the topic g
 			return err
 		}
 		defer client.Close()
-		poller, err := kgo.NewClient(append(connection.getKafkaOptions(),
+		window := newTransferWindow()
+		poller, err := kgo.NewClient(append(connection.getKafkaOptions(), kgo.WithHooks(window),
 			kgo.FetchMaxWait(fetchMaxWait), kgo.ConsumeResetOffset(kgo.NoResetOffset()),
 			kgo.MetadataMaxAge(5*topicPollInterval), // the node that it asks first may not know an added group yet
 		)...)
@@ -103,7 +104,7 @@ order. --key reads the groups that the key maps to, also from before the topic g
 		}
 		defer poller.Close()
 		c := &consumer{
-			client: client, poller: poller, topic: topic, options: options, timeout: connection.timeout,
+			client: client, poller: poller, window: window, topic: topic, options: options, timeout: connection.timeout,
 			output: bufio.NewWriterSize(command.OutOrStdout(), 256<<10), warnings: command.ErrOrStderr(),
 		}
 		if err := c.findRanges(command.Context()); err != nil {
@@ -140,6 +141,7 @@ func (r *offsetRange) extendRange(end int64) error {
 type consumer struct {
 	client       *kgo.Client
 	poller       *kgo.Client // separate, because its long polls hold up other fetches on their connections
+	window       *transferWindow
 	topic        *topicInfo
 	options      consumeOptions
 	timeout      time.Duration
@@ -244,6 +246,7 @@ func (c *consumer) run(ctx context.Context) error {
 	for group, remaining := range c.ranges {
 		offsets[group] = kgo.NewOffset().At(remaining.next)
 	}
+	c.updateFetchLimit()
 	c.poller.AddConsumePartitions(map[string]map[int32]kgo.Offset{c.topic.name: offsets})
 	if c.options.isFollowing {
 		watchCtx, cancel := context.WithCancel(ctx)
@@ -254,6 +257,7 @@ func (c *consumer) run(ctx context.Context) error {
 		if err := c.applyTopicChange(); err != nil {
 			return err
 		}
+		c.updateFetchLimit()
 		pollCtx, cancel := context.WithTimeout(ctx, idlePollTimeout)
 		fetches := c.poller.PollFetches(pollCtx)
 		cancel()
@@ -284,6 +288,12 @@ func (c *consumer) run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// updateFetchLimit applies to later fetches. A node returns its first batch even if that exceeds the limit.
+func (c *consumer) updateFetchLimit() {
+	limit := c.window.getFetchLimit(min(len(c.client.DiscoveredBrokers()), len(c.ranges)))
+	c.poller.UpdateFetchMaxBytes(limit, min(limit, maxGroupFetchBytes))
 }
 
 // watchTopic updates latestTopic until ctx ends.

@@ -114,6 +114,7 @@ type producer struct {
 
 	blankLineCount atomic.Int64
 	requests       *produceRequestCounter
+	window         *transferWindow
 
 	mutex        sync.Mutex
 	result       produceResult
@@ -179,7 +180,7 @@ func newProducer(ctx context.Context, connection *connectionFlags, topicName str
 	}
 	return &producer{
 		client: client, topic: topic, options: options, keyField: newKeyField(options.keyField),
-		failed: make(chan struct{}), pendingLines: map[int]int64{}, requests: requests,
+		failed: make(chan struct{}), pendingLines: map[int]int64{}, requests: requests, window: newTransferWindow(),
 	}, nil
 }
 
@@ -259,11 +260,15 @@ func (p *producer) sendLines(lines *lineReader) error {
 		if err != nil {
 			return fmt.Errorf("line %d %w", lines.lineNumber, err)
 		}
-		lineNumber := lines.lineNumber
+		lineNumber, size := lines.lineNumber, measureRecord(record)+maxRecordHeaderBytes
+		p.window.acquireBytes(size) // closing the client fails the pending records, which ends the wait
 		if !p.startLine(lineNumber) {
 			return nil
 		}
-		p.client.Produce(context.Background(), record, func(_ *kgo.Record, err error) { p.finishLine(lineNumber, err) })
+		p.client.Produce(context.Background(), record, func(_ *kgo.Record, err error) {
+			p.finishLine(lineNumber, err)
+			p.window.releaseBytes(size)
+		})
 	}
 }
 
@@ -277,15 +282,19 @@ func (p *producer) buildRecord(line []byte) (*kgo.Record, error) {
 		return nil, err
 	}
 	const batchOverheadBytes = 100 // the batch header and the record's lengths
+	if size, limit := measureRecord(record), p.topic.maxBatchBytes-batchOverheadBytes; size > limit {
+		return nil, fmt.Errorf("has %d bytes with its key; the topic's max.message.bytes allows %d", size, limit)
+	}
+	return record, nil
+}
+
+func measureRecord(record *kgo.Record) int {
 	const headerOverheadBytes = 8
 	size := len(record.Key) + len(record.Value)
 	for _, header := range record.Headers {
 		size += len(header.Key) + len(header.Value) + headerOverheadBytes
 	}
-	if limit := p.topic.maxBatchBytes - batchOverheadBytes; size > limit {
-		return nil, fmt.Errorf("has %d bytes with its key; the topic's max.message.bytes allows %d", size, limit)
-	}
-	return record, nil
+	return size
 }
 
 func (p *producer) parseRecordLine(line []byte) (*kgo.Record, error) {
