@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -62,6 +63,7 @@ type filteredConsumer struct {
 	topicName string
 	topicID   string // of the first response that had one
 	filter    url.Values
+	keyBounds sync.Map // by group; see getKeyBound
 }
 
 func consumeFiltered(command *cobra.Command, connection *connectionFlags, topic string, options consumeOptions, filter url.Values) error {
@@ -95,6 +97,11 @@ func (c *filteredConsumer) readGroups(ctx context.Context) error {
 	groups, err := c.listGroups(ctx)
 	if err != nil {
 		return err
+	}
+	if c.options.isFollowing && c.selectsGroupsByKey() {
+		watchCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go c.watchKeyBounds(watchCtx)
 	}
 	// All ranges are fixed before any output, which may block, so that a later deletion in any group is noticed.
 	if err := c.visitGroups(ctx, groups, c.findRange); err != nil {
@@ -143,12 +150,16 @@ func (c *filteredConsumer) findRange(ctx context.Context, group int32) error {
 	return nil
 }
 
+func (c *filteredConsumer) selectsGroupsByKey() bool {
+	return c.filter.Get("key") != "" && !c.options.isEveryGroup && len(c.options.groups) == 0 // librdkafka spreads an empty key
+}
+
 func (c *filteredConsumer) listGroups(ctx context.Context) (groups []int32, err error) {
 	if len(c.options.groups) > 0 {
 		return slices.Compact(slices.Sorted(slices.Values(c.options.groups))), nil
 	}
 	var query url.Values
-	if c.filter.Get("key") != "" && !c.options.isEveryGroup { // librdkafka spreads an empty key
+	if c.selectsGroupsByKey() {
 		query = url.Values{"key": c.filter["key"]}
 	}
 	topic, err := retryTransient(ctx, c.timeout, func() (*api.TopicPartitions, error) {
@@ -176,7 +187,7 @@ func (c *filteredConsumer) listGroups(ctx context.Context) (groups []int32, err 
 
 // readGroup prints the matching records of the group's range. With --follow, that ends at the log end of the first page.
 func (c *filteredConsumer) readGroup(ctx context.Context, group int32) error {
-	if c.ranges[group] == nil { // The topic has gained groups.
+	if c.ranges[group] == nil { // The topic has gained groups, which may also map the key to an old one.
 		c.ranges[group] = &offsetRange{}
 	}
 	encoder, remaining := c.newEncoder(), c.ranges[group]
@@ -241,7 +252,9 @@ func (c *filteredConsumer) readNextPage(ctx context.Context, group int32) (*api.
 			return nil, err
 		}
 		if first.LogStart > remaining.next {
-			c.warnOfDeletion(group, first.LogStart)
+			if remaining.next = max(remaining.next, c.getKeyBound(group)); first.LogStart > remaining.next {
+				c.warnOfDeletion(group, first.LogStart)
+			}
 			return first, nil
 		}
 	}
