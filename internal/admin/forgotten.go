@@ -30,6 +30,9 @@ func (s *Service) findForgottenGroups(ctx context.Context) (map[ids.Group]api.Fo
 		return nil, err
 	}
 	generation := raft.GetGeneration(s.node.GetGroupView(ids.MetadataGroup).Term)
+	if generation == 0 {
+		return nil, nil // only a recovery forgets groups
+	}
 	answers := unplacedMethod.callAll(ctx, s, s.node.GetLiveNodes(), api.Empty{})
 	groups := map[ids.Group]api.ForgottenGroup{}
 	for _, id := range slices.Sorted(maps.Keys(answers)) {
@@ -58,9 +61,6 @@ func (s *Service) findForgottenGroups(ctx context.Context) (map[ids.Group]api.Fo
 
 // findForgottenIDs returns the forgotten groups for whose live holders isSelected returns true.
 func (s *Service) findForgottenIDs(ctx context.Context, isSelected func(holders []ids.Node) bool) ([]ids.Group, error) {
-	if raft.GetGeneration(s.node.GetGroupView(ids.MetadataGroup).Term) == 0 {
-		return nil, nil // only a recovery forgets groups
-	}
 	groups, err := s.findForgottenGroups(ctx)
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(groups)), func(id ids.Group) bool { return !isSelected(groups[id].Nodes) }), err
 }

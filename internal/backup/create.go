@@ -71,6 +71,9 @@ func Create(ctx context.Context, cluster *Cluster, path string, options CreateOp
 	if err != nil {
 		return nil, err
 	}
+	// The first listing has the groups that are adopted too late for the copy, the second those of a recovery meanwhile.
+	forgotten := forgottenGroups{groups: map[ids.Group]bool{}}
+	forgotten.collectGroups(ctx, cluster)
 	if catalog, err = c.copyCluster(ctx, catalog); err != nil {
 		// Runs that keep failing must not fill the disk.
 		return nil, errors.Join(err, c.directory.deleteUnlistedFiles(c.previous, true))
@@ -79,6 +82,10 @@ func Create(ctx context.Context, cluster *Cluster, path string, options CreateOp
 		return nil, fmt.Errorf("the new backup is incomplete, so the previous one stays: %w", err)
 	}
 	if err := c.commitManifest(catalog); err != nil {
+		return nil, err
+	}
+	forgotten.collectGroups(ctx, cluster)
+	if err := forgotten.checkOmissions(c.next); err != nil {
 		return nil, err
 	}
 	return c.next.summarize(c.copiedBytes.Load()), nil

@@ -38,6 +38,7 @@ type fakeNode struct {
 
 	mutex                       sync.Mutex
 	catalog                     api.BackupCatalog
+	forgotten                   api.ForgottenGroups
 	offsets                     segment.Range
 	compactionPoint, purgePoint int64
 	lostRanges                  []segment.Range
@@ -62,6 +63,7 @@ func startFakeNode(t *testing.T) *fakeNode {
 	for path, serve := range map[string]func(*http.Request) any{
 		"/nodes":                     func(*http.Request) any { return api.Nodes{Nodes: []api.Node{{}}} },
 		"/groups":                    func(*http.Request) any { return api.Groups{Groups: []api.Group{f.group.Group}} },
+		"/forgotten-groups":          func(*http.Request) any { return f.forgotten },
 		"/groups/{id}":               f.describeGroup,
 		"/backup/catalog":            func(*http.Request) any { return f.catalog },
 		"/backup/groups/{id}/blocks": f.readBlocks,

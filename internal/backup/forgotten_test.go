@@ -1,0 +1,31 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/api"
+)
+
+func TestCreateReportsOmittedForgottenGroups(t *testing.T) {
+	f := startFakeNode(t)
+	f.forgotten.Groups = []api.ForgottenGroup{{ID: 7}}
+	require.ErrorContains(t, f.createBackup(), "forgot (1, the first with ID 7)")
+	written, err := verifyBackup(t.Context(), f.path)
+	require.NoError(t, err)
+	require.Len(t, written.Groups, 1)
+
+	f.forgotten.Groups, f.catalog.Topics = nil, append(f.catalog.Topics, newTopic("adopted", 7))
+	require.NoError(t, f.createBackup())
+}
+
+func TestCreateReportsAGroupAdoptedDuringTheCopy(t *testing.T) {
+	f := startFakeNode(t)
+	f.forgotten.Groups = []api.ForgottenGroup{{ID: 7}}
+	f.runAtOffset(10, func() error {
+		f.forgotten.Groups, f.catalog.Topics = nil, append(f.catalog.Topics, newTopic("adopted", 7))
+		return nil
+	})
+	require.ErrorContains(t, f.createBackup(), "the first with ID 7")
+}
