@@ -320,7 +320,7 @@ func (r *rollingRestart) getStopObstacle(nodes []ids.Node) (string, error) {
 
 func (r *rollingRestart) runStep(nodes []ids.Node) error {
 	if len(nodes) == 0 {
-		return nil
+		return r.undrainNodes()
 	}
 	report := func(action string) {
 		r.command.PrintErrf("[%d/%d] rack %q, %s: %s\n", r.state.DoneStepCount+1, len(r.state.Steps), r.nodes[nodes[0]].Rack, formatNodes(nodes), action)
@@ -409,11 +409,21 @@ func (r *rollingRestart) undrainNodes() error {
 	if err := r.refreshNodes(); err != nil {
 		return err
 	}
-	nodes := slices.DeleteFunc(r.getCurrentStep(), func(id ids.Node) bool { return slices.Contains(r.state.AlreadyDrained, id) })
-	if len(nodes) == 0 {
+	if r.state.DoneStepCount >= len(r.state.Steps) {
 		return nil
 	}
-	return r.repeatRequest(func() (any, error) { return r.client.UndrainNodes(r.ctx, api.NodeSelection{Nodes: nodes}) })
+	for _, id := range r.state.Steps[r.state.DoneStepCount] {
+		node, isMember := r.nodes[id]
+		if !isMember || slices.Contains(r.state.AlreadyDrained, id) {
+			continue
+		}
+		// A leaving node would be drained again if its decommissioning were cancelled. One that has no drain refuses.
+		err := r.repeatRequest(func() (any, error) { return r.client.UndrainNodes(r.ctx, api.NodeSelection{Nodes: []ids.Node{id}}) })
+		if err != nil && (!isLeavingCluster(node) || !hasErrorCode(err, controller.CodeConflict)) {
+			return err
+		}
+	}
+	return nil
 }
 
 // restoreCluster undoes the drain and the suspension, and deletes the state.

@@ -81,8 +81,9 @@ func (f *catalogFleet) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			f.catalog.SettingOverrides[controller.RestartOwnerSetting] = owner
 		}
 	default:
+		next, _ := f.catalog.Apply(records)
 		for _, id := range command.SetNodeState.Nodes {
-			f.nodes[id-1].State = command.SetNodeState.State
+			f.nodes[id-1].State, f.nodes[id-1].WasDrained = next.Nodes[id].State, next.Nodes[id].WasDrained
 			if id == f.lastLeader {
 				f.hasOldLeader, f.lastLeader = !f.hasOldLeader, 0
 			}

@@ -67,6 +67,11 @@ func planSetNodeState(catalog *Catalog, view View, command *SetNodeState) ([]bat
 			continue
 		case node.State == NodeDrained && command.From == NodeDecommissioning: // a repeated cancellation
 			continue
+		case node.State == NodeDecommissioning && node.WasDrained && command.From == NodeDrained: // an undrain; the decommissioning continues
+			changed := *node
+			changed.WasDrained = false
+			records = append(records, newNodeRecord(changed))
+			continue
 		case node.State == NodeDecommissioned, command.From != "" && node.State != command.From:
 			return nil, newError(CodeConflict, "node %d is %s, so this command cannot make it %s", id, node.State, command.State)
 		case node.State == NodeDecommissioning:
