@@ -122,6 +122,7 @@ The README has [the open ones](../README.md#known-issues).
 - [Restored offsets were refused while release 0.3.0 led a group](bug-restored-offsets-in-mixed-cluster.md)
 - [Restored tombstones displaced live keys](bug-restored-tombstones-count.md)
 - [A restore deleted the records that a lost setting protected](bug-restore-drops-lost-setting.md)
+- [A new backup silently lacked forgotten groups](bug-backup-omits-forgotten-groups.md)
 
 ### Recovery and copied disks
 
@@ -212,6 +213,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A power loss counted as a damaged header](bug-torn-slots-count-as-damage.md)
 - [Finalization makes a node with a failed disk ignore its peers while it counts as alive](bug-finalization-with-failed-disk.md)
 - [No alert fires when the running nodes have no cluster](bug-no-alert-without-cluster.md)
+- [Cancelling a decommissioning brought back the drain of an ended rolling restart](bug-cancel-revives-aborted-drain.md)
 
 ### Producers and retries
 
@@ -362,6 +364,8 @@ The README has [the open ones](../README.md#known-issues).
 - [`--server A,B` never tried B if A was isolated](bug-server-list-stops-at-isolated-node.md)
 - [Slow but steady HTTP transfers were ended as stalled](bug-slow-http-transfer-ended.md)
 - [A tail hung after its topic was recreated](bug-tail-hangs-after-recreation.md)
+- [`produce` and `consume` made no progress over a slow link](bug-cli-requests-exceed-slow-link.md)
+- [`consume --key --follow` reported deletions that it had not missed](bug-follow-key-reports-old-deletions.md)
 
 ### The catalog and topics
 
