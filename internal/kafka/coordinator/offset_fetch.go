@@ -20,6 +20,8 @@ func (c *Coordinator) FetchOffsets(
 		return nil, code
 	}
 	code = s.relockAfterConfirming(ctx)
+	// After a grant between the two checks, an offset that selectOffsets dropped would look uncommitted.
+	checkTopic = memoizeDenials(checkTopic)
 	offsets := s.groups[groupID].selectOffsets(topics, checkTopic)
 	s.mutex.Unlock()
 	if code == 0 {
@@ -67,6 +69,17 @@ func (c *Coordinator) FetchOffsets(
 		}
 	}
 	return results, 0
+}
+
+// memoizeDenials returns a check that repeats the first error code of each topic. A revocation still takes effect.
+func memoizeDenials(checkTopic TopicCheck) TopicCheck {
+	codes := map[string]int16{}
+	return func(topic string) int16 {
+		if codes[topic] == 0 {
+			codes[topic] = checkTopic(topic)
+		}
+		return codes[topic]
+	}
 }
 
 // selectOffsets copies the requested offsets that pass checkTopic. g may be nil.
