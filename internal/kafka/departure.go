@@ -66,23 +66,29 @@ func (s *Server) lacksSuccessor(read node.GroupRead) bool {
 func (c *call) findLeaderToPrefer(group ids.Group) ids.Node {
 	// librdkafka also needs the leader hint of version 16, or it would return here when the preference expires.
 	if c.library == Sarama && c.version >= 11 || c.library == Librdkafka && c.version >= 16 {
-		if leader := c.server.node.GetGroupView(group).Leader; leader != c.server.node.GetID() {
-			return leader
-		}
+		return c.getPreferableLeader(group)
+	}
+	return ids.NoNode
+}
+
+// getPreferableLeader returns the leader of group if it is another node and the client may prefer it, or ids.NoNode.
+func (c *call) getPreferableLeader(group ids.Group) ids.Node {
+	if leader := c.server.node.GetGroupView(group).Leader; leader != c.server.node.GetID() && c.acceptsPreferredReplica() {
+		return leader
 	}
 	return ids.NoNode
 }
 
 // findLeaderForRackFetch is findLeaderToPrefer for a fetch with a rack that this node has refused as a follower. After
-// an error, franz-go, kafka-python and KafkaJS stay with their preferred replica for 5 minutes or more.
+// an error, franz-go and kafka-python stay with their preferred replica for 5 minutes or more.
 func (c *call) findLeaderForRackFetch(request *kmsg.FetchRequest, read *node.GroupRead) ids.Node {
 	if request.Rack == "" || read.Group == 0 || c.library == Java || c.library == Librdkafka {
 		return ids.NoNode
 	}
 	if code := getReadErrorCode(read.Err); code == kerr.NotLeaderForPartition.Code || code == kerr.UnknownLeaderEpoch.Code {
 		// A client whose rack has no node never got a preferred replica, so the error moves it.
-		if leader := c.server.node.GetGroupView(read.Group).Leader; leader != c.server.node.GetID() && c.server.hasRack(request.Rack) {
-			return leader
+		if c.server.hasRack(request.Rack) {
+			return c.getPreferableLeader(read.Group)
 		}
 	}
 	return ids.NoNode

@@ -222,11 +222,17 @@ func getRequestedTerm(leaderEpoch int32) int64 {
 	return int64(leaderEpoch)
 }
 
+// acceptsPreferredReplica guards every source of a preferred replica, be it a follower or the leader. KafkaJS keeps one
+// that has failed and left its Metadata, and then fetches from no node for 5 minutes.
+func (c *call) acceptsPreferredReplica() bool {
+	return c.isNotKafkaJS || c.version > kafkaJSFetchVersion
+}
+
 // getPreferredRack returns the rack to which this fetch may be sent, or "". A client's last Metadata lacks a follower
-// that has failed or has just returned. KafkaJS then fetches from no node for 5 minutes, so it is never sent away.
-// kafka-python and aiokafka return to the leader, so it serves each fetch that follows a preference.
+// that has failed or has just returned. kafka-python and aiokafka then return to the leader, so it serves each fetch
+// that follows a preference.
 func (c *call) getPreferredRack(request *kmsg.FetchRequest) string {
-	if c.hasPreferredReplica || !c.isNotKafkaJS && c.version <= kafkaJSFetchVersion {
+	if c.hasPreferredReplica || !c.acceptsPreferredReplica() {
 		return ""
 	}
 	return request.Rack

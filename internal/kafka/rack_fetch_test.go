@@ -36,6 +36,7 @@ func TestRefusingFollowerNamesTheLeaderAsPreferredReplica(t *testing.T) {
 	h := startHarness(t)
 	h.node.electLeader(2)
 	c, request := h.connect(), h.newFetch(11, 0, 0)
+	c.nameSoftware()
 	requireCode(t, kerr.NotLeaderForPartition, c.fetch(request).ErrorCode)
 	request.Rack = "rack-1"
 	result := c.fetch(request)
@@ -71,6 +72,20 @@ func TestLeaderDoesNotSendKafkaJSToAFollower(t *testing.T) {
 		result := c.fetch(request)
 		require.EqualValues(t, ids.NoNode, result.PreferredReadReplica)
 		require.NotEmpty(t, result.RecordBatches)
+	}
+}
+
+func TestFollowerNamesNoPreferredReplicaToKafkaJS(t *testing.T) {
+	h := startHarness(t)
+	h.node.electLeader(2)
+	request := h.newFetch(11, 0, 0)
+	request.Rack = "rack-1"
+	seed, other := h.connect(), h.connect()
+	exchange[*kmsg.ApiVersionsResponse](seed, &kmsg.ApiVersionsRequest{Version: 2})
+	for _, c := range []*client{seed, other} {
+		result := c.fetch(request)
+		requireCode(t, kerr.NotLeaderForPartition, result.ErrorCode)
+		require.EqualValues(t, ids.NoNode, result.PreferredReadReplica)
 	}
 }
 
