@@ -19,7 +19,8 @@ and a delayed request is refused if its node had not seen the whole log of the e
 **Cost:** One more round trip per command, and a commit for one without an effect. A delayed command can get
 `unavailable` although its client still waits. A client that closes its sending side before the answer is refused. A
 metadata leader of release 0.3.0 issues no tickets, so until it is upgraded only the topic ID protects against a copy in
-a TCP queue. A request that is delayed before it reaches the node, and whose close is lost, looks like a new one;
+a TCP queue. It also leaves no record of a command without an effect, so a command whose client still waits can then run after
+that one; a model that tested mixed releases saw that. A request that is delayed before it reaches the node, and whose close is lost, looks like a new one;
 `?topic_id=` covers that for deletions.
 
 **Test:** `TestDelayedCommandUndoesNoLaterOne`, `TestCommandThatWaitedForTheLeaderKeepsARecreatedTopic`,

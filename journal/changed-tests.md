@@ -68,6 +68,8 @@ and no remaining test noticed. b057ac9 fixed that.
 | `TestDiskThatStaysFullLosesItsGroupsWithinTheMinute` | A full leader now commits through its followers; three simulator tests cover that |
 | Tests of 0.1.0 peers, the connection backoff, decompression slots, the source latency limit, conditional WAL compression and experiments | Deleted with their mechanisms |
 | Refusals of gzip bodies, two replicas, `LogAppendTime` and some settings | These are now valid, and other invalid values took their place |
+| The expected failure of a renamed aiokafka in a cut-off rack | Its replacement is weaker, as a second reader noted: the topic stays hidden during the partition, because its partitions may be those of a deleted one. The omission for 5 minutes afterwards is gone with the real client |
+| The expected failure of a rack consumer on a follower without a leader | The server's answer is unchanged. Only KafkaJS stayed there, and it is no longer sent to followers; seven libraries resumed within 12 s |
 
 The other missing tests were renamed. Stricter than before: disks that fill in turn, safe-to-stop with a gap, the compaction bound, recovery in the
 audit without waiting, and a backup during congestion.
