@@ -1524,12 +1524,25 @@ components:
         size_bytes:
           type: integer
       type: object
+    raft.SkippedEntries:
+      properties:
+        FirstIndex:
+          type: integer
+        LastIndex:
+          type: integer
+        NextTerm:
+          type: integer
+      type: object
     replica.History:
       properties:
         EndOffset:
           type: integer
         LastIndex:
           type: integer
+        Skipped:
+          items:
+            $ref: '#/components/schemas/raft.SkippedEntries'
+          type: array
         Terms:
           items:
             $ref: '#/components/schemas/replica.Term'

@@ -176,6 +176,7 @@ type Group struct {
 	lastLedTerm          uint64 // in this process
 	hasUnverifiedEntries bool   // see NoteLostWrite
 	assumption           electionAssumption
+	skippedEntries       []SkippedEntries
 	hasHadLeader         bool
 
 	role     Role

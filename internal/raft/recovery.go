@@ -121,8 +121,26 @@ func (g *Group) SalvageRecord(r *wire.Reader, canSkip bool, hasRecords func(Entr
 		g.commitThrough(min(previousIndex, g.GetLastIndex()))
 	}
 	g.DiscardUncommitted()
+	g.noteSkippedEntries(SkippedEntries{g.commit + 1, previousIndex, entries[0].Term})
 	g.tail, g.commit, g.hasUnverifiedEntries = tail{baseIndex: previousIndex, baseTerm: entries[0].Term}, previousIndex, false
 	return true, g.Replay(r)
+}
+
+// SkippedEntries is a range of indexes in which SalvageRecord has skipped entries, so GetTermStarts may lack starts.
+type SkippedEntries struct {
+	FirstIndex, LastIndex uint64
+	NextTerm              uint64 // of the entry after LastIndex
+}
+
+// GetSkippedEntries returns one range per NextTerm.
+func (g *Group) GetSkippedEntries() []SkippedEntries { return slices.Clone(g.skippedEntries) }
+
+func (g *Group) noteSkippedEntries(skipped SkippedEntries) {
+	if count := len(g.skippedEntries); count > 0 && g.skippedEntries[count-1].NextTerm == skipped.NextTerm {
+		g.skippedEntries[count-1].LastIndex = skipped.LastIndex
+	} else {
+		g.skippedEntries = append(g.skippedEntries, skipped)
+	}
 }
 
 // maxPreviousTermCount bounds what encodePreviousTerm adds to a record.

@@ -21,6 +21,8 @@ type History struct {
 	Terms     []Term // ordered by index; early ones may be missing
 	LastIndex uint64
 	EndOffset int64
+	// Skipped is set only by GetWholeHistory of a salvaged replica. Encode omits it.
+	Skipped []raft.SkippedEntries `json:",omitempty"`
 }
 
 func (r *Replica) getHistory(starts raft.TermStarts) History {
@@ -46,6 +48,7 @@ func (r *Replica) GetRecentHistory() History {
 // GetWholeHistory describes the log with its uncommitted entries.
 func (r *Replica) GetWholeHistory() History {
 	history := r.getHistory(r.consensus.GetTermStarts())
+	history.Skipped = r.consensus.GetSkippedEntries()
 	for _, entry := range r.consensus.GetUncommittedEntries() {
 		history.LastIndex = entry.Index
 		if data := GetBatch(&entry); data != nil {
@@ -89,7 +92,11 @@ func (h *History) FindSharedEnd(other *History, otherCommitOffset int64) int64 {
 	if other.LastIndex > h.LastIndex {
 		end = otherCommitOffset // nothing confirms the rest
 	}
-	if offset, isForked := h.FindFork(other); isForked {
+	completed, needsCommit := h.completeTerms(other, func(term Term) bool { return term.Offset < otherCommitOffset })
+	if needsCommit {
+		end = min(end, otherCommitOffset)
+	}
+	if offset, isForked := completed.FindFork(other); isForked {
 		end = min(end, offset)
 	}
 	// Segments that have outlived their WAL have no terms to compare, and a recovery reuses offsets.

@@ -5,7 +5,8 @@ package replica
 func (h *History) MayHaveOtherEntries(other *History, otherCommitIndex uint64) bool {
 	committed := *other
 	committed.LastIndex = otherCommitIndex
-	_, isForked := h.FindFork(&committed)
+	completed, _ := h.completeTerms(other, func(term Term) bool { return term.Index <= otherCommitIndex })
+	_, isForked := completed.FindFork(&committed)
 	// The files of a copy from before a recovery can be ahead of its WAL.
 	return isForked || other.getGeneration() < h.getGeneration()
 }

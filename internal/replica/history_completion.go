@@ -1,0 +1,37 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"pacelog/internal/raft"
+)
+
+// completeTerms returns h with the term starts that its salvage has lost, as far as other proves them. A start of other
+// belongs to this log if other has also reached the term after the skipped entries, or has committed the start in that
+// term's generation. needsCommit reports the latter, which proves nothing about the uncommitted entries of other.
+func (h *History) completeTerms(other *History, isCommitted func(Term) bool) (completed History, needsCommit bool) {
+	completed = *h
+	completed.Terms = slices.Clone(h.Terms)
+	for _, skipped := range h.Skipped {
+		hasNextTerm := slices.ContainsFunc(other.Terms, func(term Term) bool {
+			return term.Term == skipped.NextTerm && term.Index <= skipped.LastIndex+1
+		})
+		for _, term := range other.Terms {
+			if term.Index < skipped.FirstIndex {
+				continue
+			}
+			if index := slices.IndexFunc(completed.Terms, func(own Term) bool { return own.Term == term.Term }); index >= 0 {
+				// Until the next batch, a salvage has the offset from before the skipped entries.
+				if own := &completed.Terms[index]; own.Index == term.Index {
+					own.Offset = max(own.Offset, term.Offset)
+				}
+			} else if term.Index <= skipped.LastIndex && term.Term <= skipped.NextTerm &&
+				raft.GetGeneration(term.Term) == raft.GetGeneration(skipped.NextTerm) && (hasNextTerm || isCommitted(term)) {
+				completed.Terms, needsCommit = append(completed.Terms, term), needsCommit || !hasNextTerm
+			}
+		}
+	}
+	slices.SortStableFunc(completed.Terms, func(a, b Term) int { return cmp.Compare(a.Index, b.Index) })
+	return completed, needsCommit
+}
