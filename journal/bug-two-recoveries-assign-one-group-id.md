@@ -18,4 +18,4 @@ They also do if a metadata leader of 0.3.0 makes both assignments.
 
 **Cost:** None.
 
-**Test:** `TestTwoRecoveriesOfOneGenerationAssignDifferentGroupIDs`.
+**Test:** `TestTwoRecoveriesOfOneGenerationAssignDifferentGroupIDs`. `TestTwoRecoveriesOfOneTermAssignDifferentGroupIDs` is expected to fail.

@@ -1,10 +1,12 @@
 package controller
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/raft"
 )
@@ -45,4 +47,17 @@ func TestTwoRecoveriesOfOneGenerationAssignDifferentGroupIDs(t *testing.T) {
 			require.True(t, later.catalog.IsDeleted(abandonedID))
 		}
 	}
+}
+
+// Two recoveries reach one term if both follow a third one within 18 hours.
+func TestTwoRecoveriesOfOneTermAssignDifferentGroupIDs(t *testing.T) {
+	earlier, later := newModel(t, 2, 2, 2), newModel(t, 2, 2, 2)
+	earlier.generation, later.generation = 2, 2
+	earlier.createTopic("first", 1, 3)
+	later.createTopic("second", 1, 3)
+	var err error
+	if earlier.catalog.Topics["first"].Groups[0] == later.catalog.Topics["second"].Groups[0] {
+		err = errors.New("both topics have the same group ID")
+	}
+	expectedtest.RequireFailure(t, err, "same group ID")
 }
