@@ -14,3 +14,7 @@ check a right once, or take their whole answer from the last check.
 **Cost:** That request gets the denial, as it would have a moment earlier.
 
 **Test:** `TestRightChangeDuringOffsetFetchDoesNotHideACommit`.
+
+**The same mistake elsewhere:** A restored consumer group with a wildcard fallback offset chose that fallback on one catalog and confirmed it on a later one.
+If the coordinator had not yet seen the topic's deletion and re-creation, the fallback displaced the new topic's commit and was then dropped. Such a
+commit now takes precedence. It was found by reading, and shown only by `TestWildcardFallbackOnAnOutdatedCatalogDoesNotHideACommit`.

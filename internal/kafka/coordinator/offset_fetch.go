@@ -95,9 +95,12 @@ func (g *group) selectOffsets(topics []kmsg.OffsetFetchRequestGroupTopic, checkT
 	for _, topic := range topics {
 		for _, partition := range topic.Partitions {
 			key := topicPartition{topic.Topic, partition}
-			if fallback, isNeeded := g.findFallback(catalog, key); isNeeded && hasWildcardFallback {
+			offset, exists := g.offsets[key]
+			// A commit since the restore for a log group unknown here is for a recreated topic, which needs no fallback.
+			isCatalogBehind := offset.logGroup >= catalog.NextGroup && !catalog.Restore.HasTime(offset.commitMillis)
+			if fallback, isNeeded := g.findFallback(catalog, key); isNeeded && hasWildcardFallback && !isCatalogBehind {
 				offsets[key] = fallback
-			} else if offset, exists := g.offsets[key]; exists {
+			} else if exists {
 				offsets[key] = offset
 			}
 		}
