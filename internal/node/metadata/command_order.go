@@ -67,8 +67,12 @@ func (o *commandOrder) isSuperseded(catalog *controller.Catalog, condition *cont
 
 // mayEarlierTermName reports whether a command of an earlier term that origin lacks may have named any of entities.
 func (o *commandOrder) mayEarlierTermName(entities []string, origin replica.Version) bool {
-	return origin.IsBefore(o.termStart) &&
-		(origin.Generation != o.termStart.Generation || o.recent.MayName(entities, origin.Number, o.termStart.Number))
+	return mayNameEntities(&o.recent, entities, origin, o.termStart)
+}
+
+// mayNameEntities reports whether a command that the catalog at end has, and that at start lacks, may have named any of entities.
+func mayNameEntities(recent *controller.RecentCommands, entities []string, start, end replica.Version) bool {
+	return start.IsBefore(end) && (start.Generation != end.Generation || recent.MayName(entities, start.Number, end.Number))
 }
 
 func (o *commandOrder) recordDecision(entities []string, ticketTime time.Duration) {

@@ -106,11 +106,15 @@ func (r *commandRequest) sendWithTicket(ticket commandReply) {
 func (r *commandRequest) sendToPreviousRelease() {
 	command, catalog := r.command, r.service.GetCatalog()
 	isDelayed := r.service.Now()-r.origin.time > maxTicketDelay && len(r.origin.catalog.Nodes) > 0
+	recent, catalogVersion := r.service.reader.partial.recent, r.service.GetCatalogVersion()
+	// The digest misses a reverted change. Node commands rely on it alone, because restarts in an upgrade write node records too.
+	checksRecords := command.GetTopicName() != "" || command.AlterSettings != nil || command.MayChangeAccess()
 	r.sendAttempt(methodRelay, &command, func() error {
 		if refusal := catalog.AuthorizeCommand(&command); refusal != nil {
 			return refusal
 		}
-		if entities := command.ListEntities(); isDelayed && catalog.DigestEntities(entities) != r.origin.catalog.DigestEntities(entities) {
+		if entities := command.ListEntities(); isDelayed && (catalog.DigestEntities(entities) != r.origin.catalog.DigestEntities(entities) ||
+			checksRecords && mayNameEntities(&recent, entities, r.origin.version, catalogVersion)) {
 			return errSuperseded
 		}
 		switch topic := catalog.Topics[command.GetTopicName()]; {
