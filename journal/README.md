@@ -300,6 +300,8 @@ The README has [the open ones](../README.md#known-issues).
 - [A coordinator that starts alone with a wrong clock deletes consumer offsets](bug-lone-coordinator-expires-offsets.md)
 - [A rack consumer stalls when its follower fails or returns](bug-rack-consumer-lacks-its-follower.md)
 - [An abandoned offset commit replaced a later one](bug-abandoned-commit-replaces-later-one.md)
+- [A grant during OffsetFetch hides a committed offset](bug-grant-hides-committed-offset.md)
+- [A KafkaJS rack consumer stalls when a new leader crashes](bug-kafkajs-prefers-dead-leader.md)
 
 ### Compaction, retention and disks
 
@@ -392,6 +394,7 @@ The README has [the open ones](../README.md#known-issues).
 - [Repeating an unconfirmed deletion by ID says that the topic is gone](bug-unconfirmed-deletion-by-id.md)
 - [A failover refuses commands that nothing has superseded (open)](bug-unrelated-command-supersedes.md)
 - [A decommission ends on an old announcement](bug-vacated-by-old-announcement.md)
+- [A delayed command overrides one that a 0.3.0 leader answered (partly open) (open)](bug-delayed-command-under-previous-release.md)
 
 ### Test tools
 
