@@ -36,8 +36,8 @@ func (r *Request) getSender() sender {
 	return sender{stream: r.Stream, producerID: -1}
 }
 
-// flow holds the appends of one sender to one group, in order. Those without a connection share one flow. It is either
-// in the node's fair queue, or parked because its group cannot take its first append.
+// flow holds the appends of one sender to one group, in order. Those without a connection share one flow. It is
+// in the node's fair queue, parked because its group cannot take its first append, or awaits that append's comparison.
 type flow struct {
 	turn     fairqueue.Flow[*flow]
 	group    *group.Group
@@ -95,7 +95,8 @@ func (s *Service) placeFlow(f *flow, outcome attemptOutcome) {
 	case outcome != appendQueued && isQueued:
 		s.queue.Remove(&f.turn)
 	}
-	if outcome != appendQueued && !f.isParked {
+	// Each change of the group attempts all parked flows, which would delay the comparisons of thousands of retries.
+	if outcome != appendQueued && outcome != appendComparing && !f.isParked {
 		f.isParked = true
 		getState(f.group).parked = append(getState(f.group).parked, f)
 	}

@@ -18,12 +18,15 @@ func (r *Request) awaitComparison(offset int64) attemptOutcome {
 		return appendRefused
 	}
 	if r.comparison == nil || r.comparison.Offset != offset {
-		comparison := &replica.Comparison{Offset: offset}
+		comparison, from := &replica.Comparison{Offset: offset}, r.getSender()
 		r.comparison = comparison
 		setResult := func(result error) {
-			s.Loop.Post(func() { // the flow is not parked yet if the result is immediate
+			s.Loop.Post(func() { // the flow does not exist yet if the result is immediate
 				comparison.Result = result
-				s.ReleaseHeldAppends(g)
+				// Attempting every parked flow would cost quadratic time when many results arrive together.
+				if f := getState(g).flowsBySender[from]; f != nil {
+					s.advanceFlow(f, false)
+				}
 			})
 		}
 		if r.Producer != nil { // its fingerprint has identified the content
@@ -32,7 +35,7 @@ func (r *Request) awaitComparison(offset int64) attemptOutcome {
 			s.Reads.CompareStoredBatch(g, r.Batch, r.Fingerprint.HasStableTimestamps, offset, deadline, setResult)
 		}
 	}
-	return appendLoading
+	return appendComparing
 }
 
 // appendCompleter is a Request as the receiver of its outcome.

@@ -53,7 +53,8 @@ const (
 	appendRefused                         // it is answered with an error, and wrote nothing
 	appendQueued                          // it waits for its turn
 	appendBlocked                         // it waits, as any append to its group would
-	appendLoading                         // it waits for its producer's state, or for a comparison with the log
+	appendLoading                         // it waits for its producer's state
+	appendComparing                       // it waits for a comparison with the log, whose result advances its flow
 )
 
 func (o attemptOutcome) isWaiting() bool { return o >= appendQueued }
