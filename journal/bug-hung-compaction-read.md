@@ -18,8 +18,8 @@ as for a consumer's hung read, and a new pass starts once backfill has replaced 
 At first a step that had just returned from a slow write could be abandoned too, and the file of an earlier read was then suspended
 (`TestChangeOfPolicyWaitsForAFollowersCancelledPass`).
 
-**Cost and limits.** An abandoned pass keeps its I/O buffers, about 2 MiB, so a node abandons at most four at a time. Without another replica in
-step, the replica waits for the read, but holds no slot. A step that hangs in a write, a key file or a spill file keeps its slot; the node reports
+**Cost and limits.** An abandoned pass keeps its I/O buffers, about 2 MiB, so a node abandons at most four at a time. The timeout
+[was too short](bug-slow-read-restarts-compaction.md), and is now at least a minute. A step that hangs in a write, a key file or a spill file keeps its slot; the node reports
 a disk failure.
 
 **Tests.** `TestHungReadOfACompactionIsADiskProblem`, `TestHungCompactionReleasesItsSlot`, `TestReplicaWithAHungCompactionRemovesReplacedValues`,

@@ -33,6 +33,8 @@ type groupState struct {
 	compactionTime time.Duration // of the last attempt
 	behindSince    time.Duration // see surveyErasure
 	writeError     error         // a media error of the last pass
+	// maxStepDuration covers the last finished pass and all later steps.
+	maxStepDuration time.Duration
 	// earlierTarget is a committed target that a gap has kept the store from reaching.
 	earlierTarget compaction.Target
 	sampling      samplingState

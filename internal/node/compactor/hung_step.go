@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
 	"pacelog/internal/storage/compaction"
 	"pacelog/internal/storage/iosched"
@@ -15,6 +16,9 @@ import (
 // maxAbandonedTaskCount bounds the goroutines and I/O buffers that reads without a slot keep.
 const maxAbandonedTaskCount = 4
 
+// minAbandonTimeout exceeds iosched.HungReadTimeout: leaders move first, and an abandoned pass loses its work.
+const minAbandonTimeout = time.Minute
+
 // slotTask is a pass or a sampling run, from acquireSlot to releaseSlot.
 type slotTask struct {
 	group *group.Group
@@ -23,7 +27,8 @@ type slotTask struct {
 	stepStartTime atomic.Int64 // set off the loop; 0 unless a step runs
 	isAbandoned   bool         // it has no slot, and may not change the replica's state
 	// hungRead is the read of an abandoned task until its files are suspended. The replica's next task would hang too.
-	hungRead *compaction.PendingRead
+	hungRead        *compaction.PendingRead
+	maxStepDuration time.Duration
 }
 
 // runTaskStep is Stores.RunStoreJob for a step of task.
@@ -32,7 +37,11 @@ func (c *Runner) runTaskStep(task *slotTask, estimatedBytes int, run func(*segme
 		task.stepStartTime.Store(int64(c.Loop.Now()))
 		return run(store)
 	}, func(err error) {
-		task.stepStartTime.Store(0)
+		if startTime := time.Duration(task.stepStartTime.Swap(0)); startTime != 0 {
+			state := getState(task.group)
+			task.maxStepDuration = max(task.maxStepDuration, c.Now()-startTime)
+			state.maxStepDuration = max(state.maxStepDuration, task.maxStepDuration)
+		}
 		done(err)
 	})
 }
@@ -41,22 +50,34 @@ func (c *Runner) hasHungRead(g *group.Group) bool {
 	return slices.ContainsFunc(c.tasks, func(task *slotTask) bool { return task.group == g && task.hungRead != nil })
 }
 
+// getAbandonTimeout exceeds the steps that have returned, so a read that is only slow does not end every pass.
+func getAbandonTimeout(g *group.Group) time.Duration {
+	return max(minAbandonTimeout, 2*getState(g).maxStepDuration)
+}
+
+// canReplaceFiles holds only for a follower, so that one replica keeps files that are slow on all disks.
+func (c *Runner) canReplaceFiles(g *group.Group) bool {
+	return !g.IsClosed && g.GetLeader() != ids.NoNode && g.GetLeader() != c.Config.ID && c.Stores.HasOtherReplicaInStep(g)
+}
+
 // abandonHungTasks frees the slot of each task whose read does not return, and makes backfill replace the files.
-func (c *Runner) abandonHungTasks() {
+// A task whose files cannot be replaced continues, unless isSlotNeeded by another replica.
+func (c *Runner) abandonHungTasks(isSlotNeeded bool) {
 	for _, task := range c.tasks {
 		startTime := time.Duration(task.stepStartTime.Load())
-		if startTime == 0 || c.Now()-startTime <= iosched.HungReadTimeout || !c.Scheduler.HasHungRead() {
+		if startTime == 0 || c.Now()-startTime <= getAbandonTimeout(task.group) || !c.Scheduler.HasHungRead() {
 			continue
 		}
 		g := task.group
-		if !task.isAbandoned && len(c.tasks)-c.compactionCount < maxAbandonedTaskCount {
+		canReplace := c.canReplaceFiles(g)
+		if !task.isAbandoned && (canReplace || isSlotNeeded) && len(c.tasks)-c.compactionCount < maxAbandonedTaskCount {
 			if read, isAbandoned := task.abandon(); isAbandoned {
 				c.freeSlot(g, compaction.ErrAbandoned)
-				task.isAbandoned, task.hungRead = true, &read
+				task.isAbandoned, task.hungRead, isSlotNeeded = true, &read, false
 				getState(g).sampling = samplingState{} // a hung step may own the sampler
 			}
 		}
-		if read := task.hungRead; read != nil && read.Offsets.Start < read.Offsets.End {
+		if read := task.hungRead; canReplace && read != nil && read.Offsets.Start < read.Offsets.End {
 			ratio := g.GetCoverage().RawBytes/max(g.GetCoverage().StoredBytes, 1) + 1
 			if c.Stores.SuspendHungRead(g, read.Offsets, read.StoredBytes*int(ratio)) {
 				task.hungRead = nil

@@ -58,7 +58,8 @@ func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 
 // StartNextCompaction starts the pass or sampling run that survey has selected, if fewer than MaxCompactionCount run.
 func (c *Runner) StartNextCompaction(survey *Survey) {
-	defer c.abandonHungTasks() // it may open a gap, which survey does not reflect
+	isSlotNeeded := survey.next != nil && c.compactionCount >= MaxCompactionCount
+	defer c.abandonHungTasks(isSlotNeeded) // it may open a gap, which survey does not reflect
 	c.maxDebt = survey.maxDebt
 	c.Scheduler.SetPressure(iosched.Compaction, survey.maxDebt)
 	if survey.next == nil || c.compactionCount >= MaxCompactionCount {
@@ -230,6 +231,9 @@ func (c *Runner) startCompaction(g *group.Group) {
 					return
 				}
 				state.sampling.estimate, state.sampling.isPassDue = state.sampling.sampler.UpdateEstimate(), false
+				if err == nil {
+					state.maxStepDuration = task.maxStepDuration
+				}
 				// The scrubber repairs or reports a failed read.
 				if state.writeError = nil; vfs.IsMediaError(err) && c.Stores.GetStore(g).GetReadError() == nil {
 					state.writeError = err
