@@ -10,6 +10,7 @@
 
 **Rejected.** Reading the ranges again during the plan would hang the command with the disk. A stricter check before the suspension cannot stop replicas that suspend at the same moment.
 
-**Cost.** If the read never returns, the recovery needs a restart of that node first. A node of an earlier build that plans the recovery ignores the new field.
+**Cost.** If the read never returns, the recovery needs a restart of that node first. A node of an earlier build that plans the recovery ignores the new field,
+as a later test of disks showed. The leader therefore checks its own ranges again before it gives them up. A range that hangs only on a follower, and that the leader has lost, is still unprotected from such a plan.
 
-**Test.** `TestRecoveryGivesUpNoRangeWhoseReadOnlyHangs`, `TestCopyReportsAHungRangeUntilItsReadFails`.
+**Test.** `TestRecoveryGivesUpNoRangeWhoseReadOnlyHangs`, `TestCopyReportsAHungRangeUntilItsReadFails`, `TestLeaderAbandonsNoRangeWhoseReadOnlyHangs`.

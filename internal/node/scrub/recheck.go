@@ -14,6 +14,8 @@ const (
 	readErrorLogInterval   = time.Minute
 	suspendedRetryInterval = 5 * time.Second
 	maxReadErrorInterval   = time.Minute
+	// hungRetryDelay follows a follower's suspension of a range for a hung read, and each progress of its backfill.
+	hungRetryDelay = 20 * time.Second
 )
 
 // recheckFailedReads scrubs, ahead of the sweep, each range whose read has returned an I/O error.
@@ -29,16 +31,33 @@ func (s *Scrubber) recheckFailedReads() {
 // retrySuspendedRange ends a gap whose I/O error has passed before any replica could supply the range.
 func (s *Scrubber) retrySuspendedRange(g *group.Group) {
 	state := getState(g)
+	// The retry reads only the start of the range, so it would end a slow backfill before the page that hangs.
+	hungOffsetCount := countHungOffsets(g)
+	isBackfillStarting := hungOffsetCount > 0 && state.hungOffsetCount == 0 && g.LedTerm == 0
+	if isBackfillStarting || 0 < hungOffsetCount && hungOffsetCount < state.hungOffsetCount {
+		state.suspendedRetryTime = s.Now() + hungRetryDelay
+	}
+	state.hungOffsetCount = hungOffsetCount
 	if !g.GetCoverage().HasSuspendedRanges {
 		state.suspendedRetryTime = s.Now() + suspendedRetryInterval
 	} else if s.Now() >= state.suspendedRetryTime && !state.isRechecking {
 		state.isRechecking, state.suspendedRetryTime = true, s.Now()+suspendedRetryInterval
 		s.Stores.RunStoreJob(g, iosched.ColdRead, stores.StepBytes, (*segment.Store).RetrySuspendedRange, func(err error) {
 			if state.isRechecking = false; err == nil {
-				state.suspendedRetryTime = 0
+				state.suspendedRetryTime, state.hungOffsetCount = 0, countHungOffsets(g)
 			}
 		})
 	}
+}
+
+// countHungOffsets returns the number of offsets that a hung read has suspended and backfill has not yet written.
+func countHungOffsets(g *group.Group) (offsetCount int64) {
+	for _, hung := range g.GetCoverage().HungRanges {
+		for _, missing := range hung.Subtract(hung.Subtract(g.GetGaps())) {
+			offsetCount += missing.End - missing.Start
+		}
+	}
+	return offsetCount
 }
 
 func (s *Scrubber) recheckStore(g *group.Group, store *segment.Store) {

@@ -37,6 +37,7 @@ type groupState struct {
 	isRechecking         bool
 	nextReadErrorLogTime time.Duration
 	suspendedRetryTime   time.Duration
+	hungOffsetCount      int64 // the last result of countHungOffsets
 	// The first and the last of a series of read errors that are at most maxReadErrorInterval apart.
 	firstReadErrorTime, lastReadErrorTime time.Duration
 }
