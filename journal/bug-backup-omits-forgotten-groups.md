@@ -12,3 +12,5 @@
 they are not copied. A group whose holders are all unreachable is not noticed, and `backup verify` does not know of it.
 
 **Tests:** `TestCreateReportsOmittedForgottenGroups`, `TestCreateReportsAGroupAdoptedDuringTheCopy`.
+`TestBackupReportsAForgottenGroupWithUnreachableHolders` is an expected failure for the open limit. Only the holders know of such a group.
+A fix was considered and not written: failing whenever a node is unreachable would fail every backup during an outage, in any cluster that was ever recovered.
