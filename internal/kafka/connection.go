@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/auth"
+	"pacelog/internal/kafka/coordinator"
 	"pacelog/internal/loop"
 	"pacelog/internal/memory"
 	"pacelog/internal/node"
@@ -46,6 +47,7 @@ type connection struct {
 	isNotKafkaJS             bool // by ApiVersions, which KafkaJS sends only on its first connection
 	hasPreferredReplica      bool // the last Fetch response named one
 	handledNotice            atomic.Pointer[failureNotice]
+	commitStream             coordinator.CommitStream
 
 	principal           *auth.Principal // nil until authenticated
 	conversation        *auth.Conversation

@@ -77,7 +77,9 @@ func (c *call) handleLeaveGroup(request *kmsg.LeaveGroupRequest) *kmsg.LeaveGrou
 }
 
 func (c *call) handleOffsetCommit(request *kmsg.OffsetCommitRequest) *kmsg.OffsetCommitResponse {
-	return c.server.coordinator.CommitOffsets(c.ctx, request, c.getTopicCheck(request.Group))
+	response := c.server.coordinator.CommitOffsets(c.ctx, request, &c.commitStream, c.getTopicCheck(request.Group))
+	c.commitStream.IsClosed = c.socket.isClosedByClient()
+	return response
 }
 
 func (c *call) handleOffsetDelete(request *kmsg.OffsetDeleteRequest) *kmsg.OffsetDeleteResponse {

@@ -23,15 +23,18 @@ type requestedCommit struct {
 }
 
 // CommitOffsets stores the acceptable offsets of a request atomically, and answers once they are committed.
-func (c *Coordinator) CommitOffsets(ctx context.Context, request *kmsg.OffsetCommitRequest, checkTopic TopicCheck) *kmsg.OffsetCommitResponse {
+func (c *Coordinator) CommitOffsets(
+	ctx context.Context, request *kmsg.OffsetCommitRequest, stream *CommitStream, checkTopic TopicCheck,
+) *kmsg.OffsetCommitResponse {
 	response := &kmsg.OffsetCommitResponse{Topics: make([]kmsg.OffsetCommitResponseTopic, len(request.Topics))}
+	c.writeOrder.assignSequence(stream)
 	var commits []requestedCommit
 	for topicIndex, topic := range request.Topics {
 		results := make([]kmsg.OffsetCommitResponseTopicPartition, len(topic.Partitions))
 		response.Topics[topicIndex] = kmsg.OffsetCommitResponseTopic{Topic: topic.Topic, Partitions: results}
 		topicCode := checkTopic(topic.Topic)
 		for index, partition := range topic.Partitions {
-			offset := committedOffset{offset: partition.Offset, leaderEpoch: partition.LeaderEpoch}
+			offset := committedOffset{offset: partition.Offset, leaderEpoch: partition.LeaderEpoch, arrivalSequence: stream.arrivalSequence}
 			if partition.Metadata != nil {
 				offset.metadata = *partition.Metadata
 			}
@@ -48,7 +51,7 @@ func (c *Coordinator) CommitOffsets(ctx context.Context, request *kmsg.OffsetCom
 		}
 	}
 	if len(commits) > 0 {
-		code := c.commit(ctx, request, commits)
+		code := c.commit(ctx, request, commits, stream.IsClosed)
 		for _, requested := range commits {
 			*requested.code = cmp.Or(*requested.code, code)
 		}
@@ -79,7 +82,20 @@ func (s *shard) resolveCommits(commits []requestedCommit, confirmation node.Topi
 	return offsets
 }
 
-func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequest, commits []requestedCommit) int16 {
+// rejectSupersededCommits sets the code of the commits whose stored offset arrived later, and returns the others.
+func (s *shard) rejectSupersededCommits(groupID string, commits []requestedCommit) (remaining []requestedCommit) {
+	g := s.groups[groupID]
+	for _, requested := range commits {
+		if g != nil && g.offsets[requested.key].arrivalSequence > requested.offset.arrivalSequence {
+			*requested.code = kerr.RequestTimedOut.Code
+		} else {
+			remaining = append(remaining, requested)
+		}
+	}
+	return remaining
+}
+
+func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequest, commits []requestedCommit, isAbandoned bool) int16 {
 	requestedKeys := make([]topicPartition, len(commits))
 	for index, requested := range commits {
 		requestedKeys[index] = requested.key
@@ -93,10 +109,17 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 	isClockConfirmed := s.isClockConfirmed() // before the commits are dated
 	s.mutex.Unlock()
 	confirmation := s.confirmPartitions(ctx, requestedKeys)
-	if code := s.awaitPredecessors(ctx, write); code != 0 {
+	awaitOrder := s.awaitPredecessors
+	if isAbandoned {
+		awaitOrder = s.awaitEarlierWrites
+	}
+	if code := awaitOrder(ctx, write); code != 0 {
 		return code
 	}
 	s.mutex.Lock()
+	if isAbandoned {
+		commits = s.rejectSupersededCommits(request.Group, commits)
+	}
 	offsets := s.resolveCommits(commits, confirmation)
 	if len(offsets) == 0 || s.ctx.Err() != nil {
 		s.mutex.Unlock()

@@ -18,13 +18,14 @@ type topicPartition struct {
 }
 
 type committedOffset struct {
-	offset       int64
-	leaderEpoch  int32
-	evictedBytes int32 // the length of metadata that only the record holds
-	metadata     string
-	commitMillis int64
-	logGroup     ids.Group
-	recordOffset int64 // in the offsets topic
+	offset          int64
+	leaderEpoch     int32
+	evictedBytes    int32 // the length of metadata that only the record holds
+	metadata        string
+	commitMillis    int64
+	logGroup        ids.Group
+	recordOffset    int64  // in the offsets topic
+	arrivalSequence uint64 // see CommitStream; 0 if loaded from the log
 }
 
 // isOrphaned reports that the offset's topic was deleted, even if another now has its name. A catalog that

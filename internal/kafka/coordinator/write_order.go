@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 )
@@ -14,6 +15,22 @@ import (
 type writeOrder struct {
 	mutex   sync.Mutex
 	pending map[writeScope][]*orderedWrite
+
+	lastArrivalSequence atomic.Uint64
+}
+
+// CommitStream is the state of one connection's commits, which are served one at a time. Commits that are still
+// unread when the client closes the connection count as having arrived with the last one before them, so they do
+// not replace what the client commits on its next connection.
+type CommitStream struct {
+	IsClosed        bool // the client had closed the connection when the previous commit finished
+	arrivalSequence uint64
+}
+
+func (o *writeOrder) assignSequence(stream *CommitStream) {
+	if !stream.IsClosed {
+		stream.arrivalSequence = o.lastArrivalSequence.Add(1)
+	}
 }
 
 // writeScope is one offset of a consumer group, or with isWholeGroup all of them.
@@ -104,7 +121,7 @@ func (s *shard) awaitPredecessors(ctx context.Context, write *orderedWrite) int1
 	return 0
 }
 
-// awaitEarlierWrites is awaitPredecessors for a deletion, which also needs their writes applied to memory.
+// awaitEarlierWrites is awaitPredecessors for a request that also needs their writes applied to memory.
 func (s *shard) awaitEarlierWrites(ctx context.Context, write *orderedWrite) int16 {
 	if code := s.awaitPredecessors(ctx, write); code != 0 {
 		return code
