@@ -154,6 +154,8 @@ The README has [the open ones](../README.md#known-issues).
 - [A vote floor left a healthy majority without a leader](bug-vote-floor-blocks-majority.md)
 - [A restored snapshot elected a log that it knew to be shorter](bug-vote-floor-expires.md)
 - [A recovery gave up records whose reads were only slow](bug-recovery-gives-up-slow-file.md)
+- [Two recoveries of the metadata group assign the same group ID](bug-two-recoveries-assign-one-group-id.md)
+- [A salvage takes a lost term start for a fork](bug-salvage-takes-lost-term-start-for-fork.md)
 
 ### Logins and rights
 
@@ -262,6 +264,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A restored leader took a compacted batch for a lost one](bug-retry-after-backup-during-compaction.md)
 - [A second recovery without a WAL prefers an outdated producer file](bug-second-recovery-prefers-old-producer-file.md)
 - [A true retry is refused after a restore at cluster version 3 (open)](bug-retry-refused-after-version-3-restore.md)
+- [Thousands of simultaneous Kafka retries stall a node](bug-simultaneous-retries-stall-the-loop.md)
 
 ### Kafka clients and consumer groups
 
