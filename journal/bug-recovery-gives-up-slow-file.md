@@ -14,3 +14,4 @@
 as a later test of disks showed. The leader therefore checks its own ranges again before it gives them up. A range that hangs only on a follower, and that the leader has lost, is still unprotected from such a plan.
 
 **Test.** `TestRecoveryGivesUpNoRangeWhoseReadOnlyHangs`, `TestCopyReportsAHungRangeUntilItsReadFails`, `TestLeaderAbandonsNoRangeWhoseReadOnlyHangs`.
+`TestLeaderAbandonsNoRangeWhoseReadHangsOnAFollower` is an expected failure.

@@ -1,12 +1,15 @@
 package node
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/expectedtest"
+	"pacelog/internal/storage/segment"
 	"pacelog/internal/transport"
 )
 
@@ -73,4 +76,33 @@ func TestLeaderAbandonsNoRangeWhoseReadOnlyHangs(t *testing.T) {
 	request := RecoveryRequest{Group: testGroup, KeepsMembership: true, LostRanges: gaps}
 	require.ErrorContains(t, s.awaitError(t, func(done func(error)) { m.node.RecoverGroup(request, done) }), "a read of them has stalled")
 	require.Equal(t, gaps, m.getGroup().GetGaps())
+}
+
+// An earlier build plans the recovery without CopyReport.HungRanges.
+func TestLeaderAbandonsNoRangeWhoseReadHangsOnAFollower(t *testing.T) {
+	s, isHanging := newScenarioWithFullSegments(t), false
+	hungPath := s.third.listFullSegments()[0]
+	s.restartWithReadDelay(s.third, func(name string) time.Duration {
+		if isHanging && name == hungPath {
+			return time.Hour
+		}
+		return 0
+	})
+	s.droppedLanes, isHanging = []transport.Lane{transport.Bulk}, true
+	s.suspendByHungRead(s.third)
+	for _, m := range []*testMember{s.leader, s.second} {
+		require.NoError(t, m.fs.FlipBit(m.listFullSegments()[0], 8*(50<<10)))
+		require.Error(t, s.readLocalOffset(m, 12))
+	}
+	s.droppedLanes = nil
+	s.runFor(10 * time.Second)
+	leader := s.findLeader()
+	request := RecoveryRequest{Group: testGroup, KeepsMembership: true, LostRanges: leader.getGroup().GetGaps()}
+	require.NotEmpty(t, request.LostRanges)
+	require.Empty(t, segment.SubtractRanges(request.LostRanges, s.third.getGroup().GetCoverage().HungRanges))
+	var err error
+	if s.awaitError(t, func(done func(error)) { leader.node.RecoverGroup(request, done) }) == nil {
+		err = errors.New("the leader gave up offsets that a follower holds")
+	}
+	expectedtest.RequireFailure(t, err, "that a follower holds")
 }

@@ -55,13 +55,29 @@ func (s *Service) TakeSnapshot(id ids.Group, earlier replica.History, done func(
 			done(&Snapshot{
 				Term: int64(g.GetTerm()), Offsets: segment.Range{Start: g.GetState().LogStart, End: g.GetState().NextOffset},
 				State: g.EncodeSnapshot(), ProducerFiles: g.GetProducerStore().ListRunFiles(),
-				StoredBytes: g.GetCoverage().StoredBytes + int64(g.GetUnflushedBytes()),
+				StoredBytes: estimateLogBytes(g),
 				History:     g.GetRecentHistory(), ContinuesEarlier: g.ContinuesHistory(&earlier),
 				CompactedThrough: g.GetCoverage().CompactedThrough, LostRanges: g.GetState().ListLostRanges(),
 				LostSettings: g.ExportLostSettings(),
 			}, nil)
 		})
 	})
+}
+
+// estimateLogBytes extrapolates from the stored offsets if the replica has gaps, because a backup also copies those.
+func estimateLogBytes(g *group.Group) int64 {
+	coverage := g.GetCoverage()
+	heldBytes := coverage.StoredBytes + int64(g.GetUnflushedBytes())
+	var writtenOffsetCount int64
+	for _, written := range coverage.Written {
+		writtenOffsetCount += written.End - written.Start
+	}
+	if len(g.GetGaps()) == 0 || writtenOffsetCount == 0 {
+		return heldBytes
+	}
+	const maxLogBytes = 1 << 60 // the backup doubles the result
+	bytesPerOffset := float64(coverage.StoredBytes) / float64(writtenOffsetCount)
+	return max(heldBytes, int64(min(bytesPerOffset*float64(g.GetState().NextOffset-g.GetState().LogStart), maxLogBytes)))
 }
 
 // ReadSnapshotBlocks returns the first blocks of offsets, paced like a consumer's replay. It fails once the replica
