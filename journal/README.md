@@ -123,6 +123,7 @@ The README has [the open ones](../README.md#known-issues).
 - [Restored tombstones displaced live keys](bug-restored-tombstones-count.md)
 - [A restore deleted the records that a lost setting protected](bug-restore-drops-lost-setting.md)
 - [A new backup silently lacked forgotten groups](bug-backup-omits-forgotten-groups.md)
+- [Each backup copied a full leader's group again](bug-backup-recopies-gap.md)
 
 ### Recovery and copied disks
 
@@ -349,6 +350,10 @@ The README has [the open ones](../README.md#known-issues).
 - [The limits allowed a WAL payload over 2 GiB](bug-wal-payload-limit.md)
 - [A slow link to the metadata leader stops retention and compaction](bug-slow-metadata-link-stops-retention.md)
 - [The wrong clock of the only live peer suspends the compaction lags](bug-wrong-clock-suspends-erasure.md)
+- [A slow read made compaction start again for ever](bug-slow-read-restarts-compaction.md)
+- [A retry ended the backfill of a file whose read hung](bug-retry-ends-backfill-of-hung-file.md)
+- [Full replicas do not serve a compacted log that each holds in part (open)](bug-full-replicas-with-damaged-snapshots.md)
+- [A leader change restarts the erasure deadline of a record from a fast clock (open) (open)](bug-leader-change-restarts-erasure-deadline.md)
 
 ### HTTP and the command line
 
