@@ -14,7 +14,9 @@
 the last one to two seconds, and at least 512 KiB. One record or batch always fits.
 
 **Cost and limits:** One record, or one stored batch, must still cross the link in about 10 s. The load takes 25 s at
-10 Mbit/s, where 0.3.0 compressed it and took 3 s. An unavailable group pauses the other groups' lines sooner.
+10 Mbit/s, where 0.3.0 compressed it and took 3 s. An unavailable group pauses the other groups' lines sooner,
+for [20 s at a time](bug-produce-window-blocks-healthy-groups.md). The minimum window is too large for 230 kbit/s, where `produce` stores nothing;
+300 kbit/s works. The window grows slowly at long round trips: at 1.5 s, 20 MB took `produce` 41 s instead of 27 s, and `consume` ran at a third of its rate.
 
 **Tests:** `TestProduceBuffersOnlyTheWindowBeforeAnAcknowledgement`, `TestTransferWindowAdmitsOneOversizedRecord`,
-`TestFetchLimitFollowsTheTransferRate`.
+`TestFetchLimitFollowsTheTransferRate`. Expected failures: `TestTransferWindowFitsAVerySlowLink`, `TestFetchLimitGrowsAtALongRoundTrip`.

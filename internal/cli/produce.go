@@ -261,13 +261,13 @@ func (p *producer) sendLines(lines *lineReader) error {
 			return fmt.Errorf("line %d %w", lines.lineNumber, err)
 		}
 		lineNumber, size := lines.lineNumber, measureRecord(record)+maxRecordHeaderBytes
-		p.window.acquireBytes(size) // closing the client fails the pending records, which ends the wait
+		generation := p.window.acquireBytes(size) // closing the client fails the pending records, which ends the wait
 		if !p.startLine(lineNumber) {
 			return nil
 		}
 		p.client.Produce(context.Background(), record, func(_ *kgo.Record, err error) {
 			p.finishLine(lineNumber, err)
-			p.window.releaseBytes(size)
+			p.window.releaseBytes(size, generation)
 		})
 	}
 }

@@ -14,6 +14,8 @@ const (
 	maxFetchBytes        = 50 << 20
 	maxGroupFetchBytes   = 1 << 20
 	maxRecordHeaderBytes = 16 // the lengths and deltas of a small record
+	// stallTimeout is below the default --timeout, and above the time of minTransferBytes on a link of 250 kbit/s.
+	stallTimeout = 20 * time.Second
 )
 
 // transferWindow limits the bytes in flight to those transferred in the last one to two rateIntervals. franz-go
@@ -23,7 +25,8 @@ type transferWindow struct {
 	released                    sync.Cond
 	intervalStart               time.Time
 	currentBytes, previousBytes int
-	pendingBytes                int
+	pendingBytes                int // acquired in generation
+	generation                  int // the number of stalls
 }
 
 func newTransferWindow() *transferWindow {
@@ -51,23 +54,37 @@ func (w *transferWindow) computeLimit() int {
 	return max(minTransferBytes, w.previousBytes+w.currentBytes)
 }
 
-// acquireBytes blocks until size fits into the window. Any size fits into an empty window.
-func (w *transferWindow) acquireBytes(size int) {
+// acquireBytes blocks until size fits into the window. Any size fits into an empty window. After stallTimeout without
+// a release, the pending bytes stop counting, so that an unavailable group does not block the others.
+func (w *transferWindow) acquireBytes(size int) (generation int) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for w.pendingBytes > 0 && w.pendingBytes+size > minTransferBytes && w.pendingBytes+size > w.computeLimit() {
+		timer := time.AfterFunc(stallTimeout, w.startGeneration)
 		w.released.Wait()
+		timer.Stop()
 	}
 	w.pendingBytes += size
+	return w.generation
 }
 
-// releaseBytes counts size acquired bytes as transferred.
-func (w *transferWindow) releaseBytes(size int) {
+func (w *transferWindow) startGeneration() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.generation++
+	w.pendingBytes = 0
+	w.released.Signal()
+}
+
+// releaseBytes counts size bytes, acquired in generation, as transferred.
+func (w *transferWindow) releaseBytes(size, generation int) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.advanceInterval()
 	w.currentBytes += size
-	w.pendingBytes -= size
+	if generation == w.generation {
+		w.pendingBytes -= size
+	}
 	w.released.Signal()
 }
 

@@ -35,7 +35,7 @@ func TestProduceBuffersOnlyTheWindowBeforeAnAcknowledgement(t *testing.T) {
 func TestTransferWindowAdmitsOneOversizedRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		window := newTransferWindow()
-		window.acquireBytes(8 << 20)
+		generation := window.acquireBytes(8 << 20)
 		var isAcquired atomic.Bool
 		go func() {
 			window.acquireBytes(8 << 20)
@@ -43,9 +43,22 @@ func TestTransferWindowAdmitsOneOversizedRecord(t *testing.T) {
 		}()
 		synctest.Wait()
 		require.False(t, isAcquired.Load())
-		window.releaseBytes(8 << 20)
+		window.releaseBytes(8<<20, generation)
 		synctest.Wait()
 		require.True(t, isAcquired.Load())
+	})
+}
+
+func TestStalledRecordsLeaveTheTransferWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window, start := newTransferWindow(), time.Now()
+		stalledGeneration := window.acquireBytes(minTransferBytes)
+		window.acquireBytes(minTransferBytes)
+		require.Equal(t, stallTimeout, time.Since(start))
+
+		window.releaseBytes(minTransferBytes, stalledGeneration)
+		window.acquireBytes(minTransferBytes)
+		require.Equal(t, 2*stallTimeout, time.Since(start), "a stalled record's release must not free the window twice")
 	})
 }
 
