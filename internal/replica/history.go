@@ -93,10 +93,10 @@ func (h *History) FindSharedEnd(other *History, otherCommitOffset int64) int64 {
 		end = otherCommitOffset // nothing confirms the rest
 	}
 	completed, needsCommit := h.completeTerms(other, func(term Term) bool { return term.Offset < otherCommitOffset })
-	if needsCommit {
+	if needsCommit || h.mayHaveReplacedEntries(other) {
 		end = min(end, otherCommitOffset)
 	}
-	if offset, isForked := completed.FindFork(other); isForked {
+	if offset, isForked := completed.FindFork(h.completeOtherTerms(other)); isForked {
 		end = min(end, offset)
 	}
 	// Segments that have outlived their WAL have no terms to compare, and a recovery reuses offsets.

@@ -3,7 +3,7 @@ package replica
 // MayHaveOtherEntries reports whether other may have committed, through otherCommitIndex, an entry that does not
 // belong to this log. Unlike FindSharedEnd, it also covers the entries without records.
 func (h *History) MayHaveOtherEntries(other *History, otherCommitIndex uint64) bool {
-	committed := *other
+	committed := *h.completeOtherTerms(other)
 	committed.LastIndex = otherCommitIndex
 	completed, _ := h.completeTerms(other, func(term Term) bool { return term.Index <= otherCommitIndex })
 	_, isForked := completed.FindFork(&committed)
