@@ -157,6 +157,8 @@ The README has [the open ones](../README.md#known-issues).
 - [A recovery gave up records whose reads were only slow](bug-recovery-gives-up-slow-file.md)
 - [Two recoveries of the metadata group assign the same group ID](bug-two-recoveries-assign-one-group-id.md)
 - [A salvage takes a lost term start for a fork](bug-salvage-takes-lost-term-start-for-fork.md)
+- [A salvage fills its gap with a deposed leader's uncommitted records](bug-salvage-fills-gap-with-uncommitted-records.md)
+- [A donor that lost a term start is taken for a fork](bug-donor-with-lost-term-start-taken-for-fork.md)
 
 ### Logins and rights
 
@@ -306,6 +308,7 @@ The README has [the open ones](../README.md#known-issues).
 - [An abandoned offset commit replaced a later one](bug-abandoned-commit-replaces-later-one.md)
 - [A grant during OffsetFetch hides a committed offset](bug-grant-hides-committed-offset.md)
 - [A KafkaJS rack consumer stalls when a new leader crashes](bug-kafkajs-prefers-dead-leader.md)
+- [Pipelined commits of a closed connection replaced a later one](bug-pipelined-commits-replace-later-one.md)
 
 ### Compaction, retention and disks
 
@@ -376,6 +379,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A tail hung after its topic was recreated](bug-tail-hangs-after-recreation.md)
 - [`produce` and `consume` made no progress over a slow link](bug-cli-requests-exceed-slow-link.md)
 - [`consume --key --follow` reported deletions that it had not missed](bug-follow-key-reports-old-deletions.md)
+- [`produce` gave up while only some groups were unavailable](bug-produce-window-blocks-healthy-groups.md)
 
 ### The catalog and topics
 
