@@ -13,7 +13,7 @@ files for a pass. Any other replica waits for its read, and gives up its slot on
 
 **Rejected.** A stricter check of the replicas in step cannot stop those that suspend at the same moment. A longer fixed timeout only moves the cycle.
 
-**Cost.** A pass that really hangs keeps its slot for a minute. A leader's file is replaced only after its leadership has moved. A read above the
+**Cost.** A pass that really hangs keeps its slot for a minute. A leader's file was replaced [only after its leadership had moved](bug-leader-with-hung-read-never-compacts.md). A read above the
 timeout can still open a gap on every follower, until it has returned once.
 
 **Tests.** `TestSlowReadsOnAllReplicasDoNotStopCompaction`, `TestReplicaWithoutPeersWaitsForASlowCompactionRead`.

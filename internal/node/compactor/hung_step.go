@@ -19,6 +19,9 @@ const maxAbandonedTaskCount = 4
 // minAbandonTimeout exceeds iosched.HungReadTimeout: leaders move first, and an abandoned pass loses its work.
 const minAbandonTimeout = time.Minute
 
+// leaderTimeoutFactor multiplies a leader's timeout, so that followers with the same slow read suspend their files first.
+const leaderTimeoutFactor = 2
+
 // slotTask is a pass or a sampling run, from acquireSlot to releaseSlot.
 type slotTask struct {
 	group *group.Group
@@ -29,6 +32,7 @@ type slotTask struct {
 	// hungRead is the read of an abandoned task until its files are suspended. The replica's next task would hang too.
 	hungRead        *compaction.PendingRead
 	maxStepDuration time.Duration
+	noSourceTime    time.Duration // when checkFileReplacement last found no source
 }
 
 // runTaskStep is Stores.RunStoreJob for a step of task.
@@ -55,9 +59,15 @@ func getAbandonTimeout(g *group.Group) time.Duration {
 	return max(minAbandonTimeout, 2*getState(g).maxStepDuration)
 }
 
-// canReplaceFiles holds only for a follower, so that one replica keeps files that are slow on all disks.
-func (c *Runner) canReplaceFiles(g *group.Group) bool {
-	return !g.IsClosed && g.GetLeader() != ids.NoNode && g.GetLeader() != c.Config.ID && c.Stores.HasOtherReplicaInStep(g)
+// checkFileReplacement reports whether backfill may replace the files of task's overdue step. A leader's timeout restarts
+// while no follower is in step, so that one replica keeps files that are slow on all disks.
+func (c *Runner) checkFileReplacement(task *slotTask, stepStartTime time.Duration) bool {
+	g := task.group
+	if g.IsClosed || g.GetLeader() == ids.NoNode || !c.Stores.HasOtherReplicaInStep(g) {
+		task.noSourceTime = c.Now()
+		return false
+	}
+	return g.GetLeader() != c.Config.ID || c.Now()-max(stepStartTime, task.noSourceTime) > leaderTimeoutFactor*getAbandonTimeout(g)
 }
 
 // abandonHungTasks frees the slot of each task whose read does not return, and makes backfill replace the files.
@@ -69,7 +79,7 @@ func (c *Runner) abandonHungTasks(isSlotNeeded bool) {
 			continue
 		}
 		g := task.group
-		canReplace := c.canReplaceFiles(g)
+		canReplace := c.checkFileReplacement(task, startTime)
 		if !task.isAbandoned && (canReplace || isSlotNeeded) && len(c.tasks)-c.compactionCount < maxAbandonedTaskCount {
 			if read, isAbandoned := task.abandon(); isAbandoned {
 				c.freeSlot(g, compaction.ErrAbandoned)
