@@ -1,4 +1,4 @@
-# A leader change restarts the erasure deadline of a record from a fast clock (open)
+# A leader change restarted the erasure deadline of a record from a fast clock (partly fixed)
 
 ## How it showed
 
@@ -11,15 +11,26 @@ for 71 s while the leader restarted every 8 s. With correct clocks it was erased
 The batch has an append time in the future. `CapAppendTimes` [caps it](bug-fast-clock-stops-retention.md) in memory, and only on the leader.
 A leader without that cap dates the newest file from its own election. Retention uses the same cap.
 
-## Fixes that were considered
+## Fix
 
-Neither was implemented.
+While clocks disagreed, the leader already noted its log end on the monotonic clock, for one term. Every replica now does so, also while it holds a
+batch with an append time in the future, and keeps those samples across terms. A record is at least as old as the time for which a replica has known
+it, so no wall clock can make this erase early. In a rerun with a leader restart every 8 s, the old value was erased after 12 s, as with correct clocks.
+
+## Fixes that were rejected
 
 - A stored or replicated cap needs a new disk or peer format.
-- A cap on followers would cover transfers, but not restarts. It could also delete early: a file keeps its first cap, so one that a follower
-  took from a slow clock would still apply when that follower leads.
+- A cap on followers could delete early: a file keeps its first cap, so one that a follower took from a slow clock would still apply when it leads.
+- A time floor at the log end could serve as a durable cap for the records below it. One from slow clocks would delete early too, and such floors
+  would displace those that protect records.
+- Treating a future time as already due would remove recent history after each step back of the clocks.
 
-## Test
+## Still open
 
-`TestLeaderChangeKeepsTheErasureDeadlineOfAFutureAppendTime` is an expected failure, for transfers and for restarts. It also requires that
-correct clocks meet the deadline, and that the value is erased once the leader stays.
+The samples are in memory, so a leader counts from its own start at the earliest. Repeated restarts of all nodes, or of one that then leads again, still
+extend the deadline.
+
+## Tests
+
+`TestLeaderChangeKeepsTheErasureDeadlineOfAFutureAppendTime`, `TestLeaderChangesNeitherShortenNorExtendTheRetentionOfAFutureAppendTime`.
+`TestRestartOfAllNodesKeepsTheErasureDeadlineOfAFutureAppendTime` is an expected failure.

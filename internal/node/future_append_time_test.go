@@ -54,7 +54,49 @@ func TestLeaderChangeKeepsTheErasureDeadlineOfAFutureAppendTime(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			require.NoError(t, checkErasureAcrossLeaderChanges(t, 0, changeLeader), "with correct clocks")
-			expectedtest.RequireFailure(t, checkErasureAcrossLeaderChanges(t, wrongClockOffset, changeLeader), "served after max.compaction.lag.ms")
+			require.NoError(t, checkErasureAcrossLeaderChanges(t, wrongClockOffset, changeLeader))
 		})
+	}
+}
+
+func TestRestartOfAllNodesKeepsTheErasureDeadlineOfAFutureAppendTime(t *testing.T) {
+	restartNodes := func(s *scenario, _ *testMember) {
+		s.cutPower(s.members...)
+		for _, m := range s.members {
+			s.start(m)
+		}
+	}
+	require.NoError(t, checkErasureAcrossLeaderChanges(t, 0, restartNodes), "with correct clocks")
+	expectedtest.RequireFailure(t, checkErasureAcrossLeaderChanges(t, wrongClockOffset, restartNodes), "served after max.compaction.lag.ms")
+}
+
+func TestLeaderChangesNeitherShortenNorExtendTheRetentionOfAFutureAppendTime(t *testing.T) {
+	const retention, maxDelay = time.Minute, 8 * time.Second
+	s := newScenario(t)
+	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
+	require.NoError(t, s.alterTopicSetting("retention.ms", fmt.Sprint(retention.Milliseconds())))
+	s.cutPower(s.third)
+	s.second.loop.SetWallOffset(wrongClockOffset)
+	expiryByOffset := map[int64]time.Duration{}
+	for range 2 {
+		s.runFor(20 * time.Second)
+		expiryByOffset[s.leader.getGroup().GetState().NextOffset] = s.scheduler.Now() + retention
+		s.appendKeys("a")
+	}
+	s.second.loop.SetWallOffset(0)
+	s.start(s.third)
+	for _, next := range []*testMember{s.second, s.third, s.leader, s.second, s.third} {
+		for range 15 {
+			s.runFor(time.Second)
+			logStart := s.leader.getGroup().GetState().LogStart
+			for offset, expiry := range expiryByOffset {
+				if s.scheduler.Now() < expiry {
+					require.LessOrEqual(t, logStart, offset, "deleted before retention.ms")
+				} else if s.scheduler.Now() > expiry+maxDelay {
+					require.Greater(t, logStart, offset, "kept after retention.ms")
+				}
+			}
+		}
+		s.awaitCall(func(done func(error)) { s.findLeader().node.TransferLeader(testGroup, next.id, true, done) })
 	}
 }

@@ -61,9 +61,11 @@ func (p *Planner) AwaitsTimeFloor(g *group.Group) bool {
 
 // ProtectUnconfirmedTimes covers the appends that a sole voter took before it had heard any peer's clock. Its own may
 // have been slow, so they count as appended when the first peer answered. It reports whether that is yet to be saved.
+// It must run on every replica's maintenance tick.
 func (p *Planner) ProtectUnconfirmedTimes(g *group.Group) (isPending bool) {
 	local := getState(g)
 	p.replicateTimeFloors(g)
+	p.sampleFollowerLogEnd(g)
 	if local.hasConfirmedTimes || !g.IsEstablishedLeader() {
 		return false
 	}

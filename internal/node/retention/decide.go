@@ -87,9 +87,7 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 	}
 	keptBytes := p.Compactor.GetBytesAfterPass(g, retainBytes)
 	isTooOld := config.Delete && config.RetentionMillis >= 0 && p.mayHaveOldRecords(g, now-config.RetentionMillis)
-	if config.Delete && config.RetentionMillis >= 0 {
-		proposed.LogStart = p.findElapsedOffset(g, &local.logEnds, state.LogStart, config.RetentionMillis)
-	}
+	proposed.LogStart = p.findElapsedLogStart(g, &config)
 	lags, currentPoint := p.buildLagPolicy(g, &config, now), max(allowedPoint, state.LogStart)
 	checksErasure := mayCompact && config.MaxCompactionLagMillis > 0 && p.startErasureCheck(g, now, lags)
 	if !needsCompaction && !checksErasure && !isTooLarge && !isTooOld && proposed.LogStart == 0 && proposed.PurgePoint <= state.PurgePoint {

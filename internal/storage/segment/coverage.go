@@ -17,6 +17,7 @@ type Coverage struct {
 	UncompactedBytes int64 // the part of RawBytes that no compaction has processed
 	CompactedThrough int64 // below this offset, all content is durably compacted to at least this point
 	PurgedThrough    int64 // below this offset, no tombstone remains
+	MaxAppendTime    int64 // of the files in use, without caps or floors
 	// MaxPassPoint is the highest point of a compaction pass, on any replica, that has produced some of the content.
 	// Unlike GetCompactionPoint, it omits the ranges of EncodeEmptyBlock.
 	MaxPassPoint int64
@@ -83,6 +84,7 @@ func (s *Store) computeCoverage() *Coverage {
 		coverage.Durable = appendMerged(coverage.Durable, current.intersect(current.file.durable.Range))
 		coverage.StoredBytes += current.prorate(vfs.AlignUp(written.getStoredBytes()), current.Range)
 		coverage.RawBytes += current.countRawBytes(current.Range)
+		coverage.MaxAppendTime = max(coverage.MaxAppendTime, written.appendTime)
 		if last := len(coverage.snapshots) - 1; written.compactionPoint == 0 {
 			coverage.UncompactedBytes += current.countRawBytes(Range{current.cleanPoint, current.End})
 		} else if last >= 0 && current.Start < coverage.snapshots[last].End {
