@@ -76,7 +76,7 @@ func (r *Replica) proposeSettingsEntry(settings Settings) {
 func (r *Replica) GetProposedSettings() Settings { return r.proposedSettings }
 
 // MayHaveDiscarded reports whether the committed log of the metadata group may lack the catalog of v, which is from
-// before a recovery.
+// before a recovery. The offset decides only in generation 0: any other can belong to an abandoned recovery.
 func (r *Replica) MayHaveDiscarded(v Version) bool {
-	return raft.GetGeneration(r.GetTermAt(r.GetCommitIndex())) <= v.Generation || v.Number > r.getGenerationEnd(v.Generation)
+	return v.Generation > 0 || raft.GetGeneration(r.GetTermAt(r.GetCommitIndex())) <= v.Generation || v.Number > r.getGenerationEnd(v.Generation)
 }

@@ -24,22 +24,24 @@ type Service struct {
 	order          commandOrder
 	lastTicketTime time.Duration
 	// pauseOrigin is the origin of the requests that arrive until pauseBacklogEnd.
-	pauseOrigin            requestOrigin
-	pauseBacklogEnd        time.Duration
-	isExecuting            bool
-	isRegistering          bool
-	isJoining              bool
-	catalog                atomic.Pointer[controller.Catalog]
-	isCatalogCurrent       atomic.Bool
-	isMetadataDown         atomic.Bool
-	mayHaveMissedChanges   atomic.Bool
-	missedChangesEnd       time.Duration // the earliest, unless the replica follows a leader
-	hasLoadedUsers         atomic.Bool
-	hasLoadedCatalog       bool
-	comparisons            peerComparisons
-	publishedVersion       replica.Version
-	isCatalogFromPeer      bool
-	isStoringCopiedVersion bool
+	pauseOrigin             requestOrigin
+	pauseBacklogEnd         time.Duration
+	isExecuting             bool
+	isRegistering           bool
+	isJoining               bool
+	catalog                 atomic.Pointer[controller.Catalog]
+	isCatalogCurrent        atomic.Bool
+	isMetadataDown          atomic.Bool
+	mayHaveMissedChanges    atomic.Bool
+	missedChangesEnd        time.Duration // the earliest, unless the replica follows a leader
+	hasLoadedUsers          atomic.Bool
+	hasLoadedCatalog        bool
+	comparisons             peerComparisons
+	publishedVersion        replica.Version
+	publishedFirstTerm      uint64 // see getStoredFirstTerm
+	isCheckingStoredVersion bool
+	isCatalogFromPeer       bool
+	isStoringCopiedVersion  bool
 	// deletedVoterTopics has the Deletion.Group of each unconfirmed deletion for which this process has removed all
 	// of its node's voters.
 	deletedVoterTopics []ids.Group

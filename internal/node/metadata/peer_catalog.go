@@ -32,6 +32,8 @@ const (
 type catalogVersions struct {
 	Stored    replica.Version `json:"stored"` // what methodReadCatalog can serve
 	Published replica.Version `json:"published"`
+	// FirstTerm is getStoredFirstTerm. Earlier builds omit it.
+	FirstTerm uint64 `json:"first_term,omitempty"`
 }
 
 // peerComparison is what one live peer has answered since the local replica stopped following a leader.
@@ -113,10 +115,13 @@ func (s *Service) compareWithPeer(p *peers.Peer, comparison *peerComparison) {
 			comparison.hasAnswered = comparison.hasAnswered || s.isPreviousRelease(p.ID)
 			return
 		}
+		if isEarlierRecovery(versions.FirstTerm, s.getCatalogFirstTerm()) {
+			versions = catalogVersions{}
+		}
 		comparison.hasAnswered, comparison.version = true, versions.Stored
 		s.awaitVersion(comparison, versions.Stored)
-		if s.lacksVersion(versions.Stored) && !s.comparisons.isTransferring && !s.isFollowingLeader() && !s.IsStopped() {
-			s.startCatalogTransfer(p.ID, versions.Stored.Generation)
+		if s.lacksVersion(versions.Stored) && !s.comparisons.isTransferring && !s.isFollowingLeader() && !s.IsStopped() && !s.requiresNextGeneration(versions) {
+			s.startCatalogTransfer(p.ID, versions.Stored.Generation, versions.FirstTerm)
 		}
 	})
 }
@@ -170,5 +175,5 @@ func (s *Service) serveCatalogVersion(payload []byte, reply func([]byte)) {
 		reply(nil)
 		return
 	}
-	reply(rpc.EncodeJSON(catalogVersions{Stored: s.getStoredVersion(), Published: s.GetCatalogVersion()}))
+	reply(rpc.EncodeJSON(catalogVersions{Stored: s.getStoredVersion(), Published: s.GetCatalogVersion(), FirstTerm: s.getStoredFirstTerm()}))
 }

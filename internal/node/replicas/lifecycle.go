@@ -73,6 +73,9 @@ func (d *Driver) RemoveGroup(g *group.Group, deletesStore bool) {
 	}
 	d.tombstones[g.ID] = g.GetSelf().ID
 	d.SaveTombstone(g.ID)
+	if g.ID == ids.MetadataGroup {
+		d.removedMetadataTerm = g.GetLastTerm()
+	}
 	d.removalSequence = d.WAL.GetOpenSequence()
 	d.Groups.UnregisterGroup(g)
 	d.closeGroup(g)

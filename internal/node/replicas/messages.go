@@ -85,5 +85,22 @@ func (d *Driver) handleMessageForMissingReplica(p *peers.Peer, id ids.Group, mes
 			return nil
 		}
 	}
+	if minTerm := d.GetMinMetadataTerm(); id == ids.MetadataGroup && message.Term < minTerm {
+		reply := message.NewMissingReply()
+		reply.Term = minTerm // the leader steps down, and its successor has a higher term
+		d.Peers.SendRaftMessage(id, p.ID, reply)
+		return nil
+	}
 	return d.CreateGroup(id, self, message.Checkpoint)
+}
+
+// GetMinMetadataTerm returns the lowest term in which this node accepts a new replica of the metadata group. The removed
+// replica may be from an abandoned recovery of the leader's generation, whose catalog versions remain in the logs of
+// other groups. Only a later generation outranks all of them.
+func (d *Driver) GetMinMetadataTerm() uint64 {
+	generation := raft.GetGeneration(max(uint64(d.tombstones[ids.MetadataGroup]), d.removedMetadataTerm))
+	if generation == 0 {
+		return 0
+	}
+	return raft.GetFirstTerm(generation + 1)
 }

@@ -1,0 +1,180 @@
+package node
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/rpc"
+	"pacelog/internal/raft"
+	"pacelog/internal/replica"
+	"pacelog/internal/storage/vfs/memfs"
+)
+
+func (s *scenario) executeOn(m *testMember, command controller.Command) {
+	s.t.Helper()
+	s.awaitCall(func(done func(error)) { m.node.Execute(command, time.Minute, done) })
+}
+
+func (s *scenario) setRetentionOn(m *testMember, retentionMillis string) {
+	s.t.Helper()
+	s.executeOn(m, controller.Command{AlterTopic: &controller.AlterTopic{Name: "topic", SetConfig: map[string]string{"retention.ms": retentionMillis}}})
+}
+
+// advanceCatalogOffset appends recordCount records that affect no group.
+func (s *scenario) advanceCatalogOffset(m *testMember, recordCount int) {
+	for index := range recordCount {
+		s.executeOn(m, controller.Command{AlterSettings: &controller.AlterSettings{Set: map[string]string{"dead.node.timeout": fmt.Sprint(index+1, "h")}}})
+	}
+}
+
+// recoverMetadataTwice recovers the metadata group on two nodes that never run at the same time. It leaves abandoned
+// stopped, with the only replica of testGroup, and the other nodes running.
+func (s *scenario) recoverMetadataTwice(changeAbandoned, changeSurviving func(m *testMember)) (abandoned, survivor *testMember) {
+	s.setReplicaCount(1)
+	abandoned = s.findLeader()
+	survivor, wiped := s.members[abandoned.id%3], s.members[(abandoned.id+1)%3]
+	s.cutPower(s.members...)
+	wiped.fs = memfs.New(2)
+	recoverOn := func(m *testMember) {
+		s.runFor(time.Minute)
+		s.start(m)
+		s.runFor(5 * time.Second)
+		s.recoverWithKnownTerm(m, RecoveryRequest{Group: ids.MetadataGroup})
+	}
+	recoverOn(abandoned)
+	changeAbandoned(abandoned)
+	s.runFor(time.Second)
+	generation := abandoned.node.metadata.GetCatalogVersion().Generation
+	s.cutPower(abandoned)
+	recoverOn(survivor)
+	require.Equal(s.t, generation, survivor.node.metadata.GetCatalogVersion().Generation)
+	changeSurviving(survivor)
+	s.start(wiped)
+	s.runFor(10 * time.Second)
+	return abandoned, survivor
+}
+
+func TestVersionsOfAnAbandonedCatalogOutrankNoLaterChange(t *testing.T) {
+	runAtEachVersion(t, func(t *testing.T, s *scenario) {
+		var addedID ids.Group
+		abandoned, survivor := s.recoverMetadataTwice(func(m *testMember) {
+			s.advanceCatalogOffset(m, 30)
+			s.setRetentionOn(m, "3600000")
+			s.executeOn(m, controller.Command{AlterTopic: &controller.AlterTopic{Name: "topic", GroupCount: 2}})
+			addedID = m.node.GetCatalog().Topics["topic"].Groups[1]
+			m.getGroup().ProposePlacement(replica.Placement{Version: m.node.metadata.GetCatalogVersion(), Voters: []ids.Node{m.id}})
+		}, func(*testMember) {})
+		s.start(abandoned)
+		s.runFor(10 * time.Second)
+
+		s.setRetentionOn(survivor, "-1")
+		require.EqualValues(t, -1, abandoned.getGroup().Config.RetentionMillis)
+		generation := survivor.node.metadata.GetCatalogVersion().Generation
+		require.True(t, survivor.node.GetCatalog().IsForgotten(addedID, generation))
+		require.True(t, abandoned.getGroup().GetState().GroupCount.IsBefore(replica.Version{Generation: generation, Number: 1}))
+		s.leader = survivor
+		s.setReplicaCount(3)
+	})
+}
+
+func TestGroupsOfAnAbandonedCatalogAreForgottenWithoutACommand(t *testing.T) {
+	s := newScenario(t)
+	var id ids.Group
+	abandoned, survivor := s.recoverMetadataTwice(func(m *testMember) {
+		s.executeOn(m, controller.Command{CreateTopic: &controller.CreateTopic{Name: "abandoned", GroupCount: 1, ReplicaCount: 1}})
+		id = m.node.GetCatalog().Topics["abandoned"].Groups[0]
+	}, func(*testMember) {})
+	s.start(abandoned)
+	s.runFor(10 * time.Second)
+	generation := survivor.node.metadata.GetCatalogVersion().Generation
+	require.True(t, survivor.node.GetCatalog().IsForgotten(id, generation))
+
+	s.cutPower(s.members...)
+	s.start(s.members...)
+	s.runFor(10 * time.Second)
+	require.Equal(t, generation, abandoned.node.metadata.GetCatalogVersion().Generation, "the generation advances only once")
+}
+
+func TestRetentionOfAnAbandonedCatalogSurvivesALongerCatalog(t *testing.T) {
+	runAtEachVersion(t, func(t *testing.T, s *scenario) {
+		s.setRetentionOn(s.leader, "3600000")
+		abandoned, survivor := s.recoverMetadataTwice(
+			func(m *testMember) { s.setRetentionOn(m, "-1") },
+			func(m *testMember) { s.advanceCatalogOffset(m, 30) })
+		s.start(abandoned)
+		for range 10_000 {
+			if s.runFor(time.Millisecond); abandoned.getGroup().Config != nil {
+				require.EqualValues(t, -1, abandoned.getGroup().Config.RetentionMillis)
+			}
+		}
+		require.EqualValues(t, 3600000, abandoned.node.GetCatalog().Topics["topic"].Config.RetentionMillis)
+		s.setRetentionOn(survivor, "3600000")
+		require.EqualValues(t, 3600000, abandoned.getGroup().Config.RetentionMillis)
+	})
+}
+
+func TestNodeWithoutAMetadataLeaderCopiesNoAbandonedCatalog(t *testing.T) {
+	s := newScenario(t)
+	abandoned, survivor := s.recoverMetadataTwice(func(m *testMember) {
+		s.advanceCatalogOffset(m, 30)
+		s.setRetentionOn(m, "3600000")
+	}, func(*testMember) {})
+	s.cutPower(survivor, s.members[survivor.id%3])
+	s.start(survivor, abandoned)
+	s.runFor(10 * time.Second)
+	require.NotEqualValues(t, 3600000, survivor.node.GetCatalog().Topics["topic"].Config.RetentionMillis)
+}
+
+func newScenarioWithRecoveredMetadata(t *testing.T) *scenario {
+	s := newScenario(t)
+	s.cutPower(s.second, s.third)
+	s.runFor(5 * time.Second)
+	s.recoverGroups(s.leader, ids.MetadataGroup)
+	s.start(s.second, s.third)
+	s.requireConvergence()
+	s.runFor(5 * time.Second)
+	return s
+}
+
+// No replica of the abandoned catalog returns, so only the group's log shows it.
+func TestSettingsChangeReplacesAVersionThatNoCatalogHas(t *testing.T) {
+	s := newScenarioWithRecoveredMetadata(t)
+	leader := s.findLeader()
+	stored := replica.Settings{
+		Version: leader.node.metadata.GetCatalogVersion(),
+		Data:    string(rpc.EncodeJSON(group.StoredSettings{DeletionSettings: leader.getGroup().ReloadDeletionSettings()})),
+	}
+	stored.Version.Number += 1000
+	leader.getGroup().ProposeSettings(stored)
+	s.runFor(time.Second)
+
+	command := controller.Command{AlterTopic: &controller.AlterTopic{Name: "topic", SetConfig: map[string]string{"retention.ms": "-1"}}}
+	require.ErrorContains(t, s.awaitError(t, func(done func(error)) { leader.node.Execute(command, time.Minute, done) }), "repeat the command")
+	s.executeOn(leader, command)
+	require.EqualValues(t, -1, s.findLeader().getGroup().Config.RetentionMillis)
+}
+
+// The second recovery starts from a replica that has missed the change of generation, and so reaches the same one.
+func TestRecoveryOutranksAGenerationThatAnElectionStarted(t *testing.T) {
+	s := newScenarioWithRecoveredMetadata(t)
+	s.cutPower(s.third)
+	metadata := s.leader.node.groups.FindGroup(ids.MetadataGroup)
+	metadata.AbstainThrough(raft.GetFirstTerm(raft.GetGeneration(metadata.GetTerm()) + 1))
+	s.runFor(10 * time.Second)
+	s.advanceCatalogOffset(s.leader, 30)
+	s.setRetentionOn(s.leader, "3600000")
+	s.cutPower(s.leader, s.second)
+	s.start(s.third)
+	s.runFor(5 * time.Second)
+	s.recoverWithKnownTerm(s.third, RecoveryRequest{Group: ids.MetadataGroup})
+	s.start(s.leader, s.second)
+	s.runFor(10 * time.Second)
+	s.setRetentionOn(s.third, "-1")
+	require.EqualValues(t, -1, s.findLeader().getGroup().Config.RetentionMillis)
+}
