@@ -27,3 +27,4 @@ A peer's reply with its catalog version has an optional field, which earlier bui
 
 **Test:** `TestVersionsOfAnAbandonedCatalogOutrankNoLaterChange`, `TestRetentionOfAnAbandonedCatalogSurvivesALongerCatalog`,
 `TestNodeWithoutAMetadataLeaderCopiesNoAbandonedCatalog`, `TestSettingsChangeReplacesAVersionThatNoCatalogHas`, `TestRecoveryOutranksAGenerationThatAnElectionStarted`.
+`TestRetentionOfAnUndetectedAbandonedCatalogSurvives` is expected to fail.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/rpc"
@@ -177,4 +178,20 @@ func TestRecoveryOutranksAGenerationThatAnElectionStarted(t *testing.T) {
 	s.runFor(10 * time.Second)
 	s.setRetentionOn(s.third, "-1")
 	require.EqualValues(t, -1, s.findLeader().getGroup().Config.RetentionMillis)
+}
+
+// No replica of the abandoned catalog returns, and its version in the group's log is one that the surviving catalog has had.
+func TestRetentionOfAnUndetectedAbandonedCatalogSurvives(t *testing.T) {
+	s := newScenarioWithRecoveredMetadata(t)
+	leader := s.findLeader()
+	stored := group.StoredSettings{DeletionSettings: leader.getGroup().ReloadDeletionSettings()}
+	stored.Config.RetentionMillis = -1
+	leader.getGroup().ProposeSettings(replica.Settings{Version: leader.node.metadata.GetCatalogVersion(), Data: string(rpc.EncodeJSON(stored))})
+	s.advanceCatalogOffset(leader, 1)
+	s.runFor(time.Second)
+	var err error
+	if retentionMillis := leader.getGroup().Config.RetentionMillis; retentionMillis != -1 {
+		err = fmt.Errorf("the group deletes by retention.ms=%d", retentionMillis)
+	}
+	expectedtest.RequireFailure(t, err, "the group deletes by")
 }
