@@ -11,6 +11,7 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
+	"pacelog/internal/version"
 )
 
 func newClusterCommand() *cobra.Command {
@@ -48,6 +49,11 @@ must be running that release. Afterwards no node can return to the previous one.
 		result, err := s.client.FinalizeUpgrade(s.ctx)
 		if err != nil {
 			return err
+		}
+		// A node finalizes its own release, which an earlier one can do without waiting for any upgrade.
+		if result.ClusterVersion < version.NewestCluster {
+			return fmt.Errorf("the cluster version is %d, not %d: the node that answered runs an earlier release; upgrade every node and repeat the command",
+				result.ClusterVersion, version.NewestCluster)
 		}
 		return s.printMessage(result, "The cluster version is %d.", result.ClusterVersion)
 	})
