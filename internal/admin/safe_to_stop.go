@@ -106,7 +106,7 @@ func (c *clusterState) countRemaining(leader *node.ReplicaReport, stopped []ids.
 }
 
 // findQuorumObstacle says why remainingVoters, a majority of voterCount, could not commit. It returns "" if one of
-// them has links to enough others, and all of those have working disks.
+// them has links to enough others, and all of those have working disks and are not stopping.
 func (c *clusterState) findQuorumObstacle(remainingVoters []ids.Node, voterCount int) (obstacle string) {
 	for _, leader := range remainingVoters {
 		quorumCount := 0
@@ -114,13 +114,15 @@ func (c *clusterState) findQuorumObstacle(remainingVoters []ids.Node, voterCount
 			switch {
 			case c.reports[voter].HasDiskProblem:
 				obstacle = fmt.Sprintf("the disk of node %d is full or failing", voter)
+			case c.reports[voter].IsStoppingOrFailed():
+				obstacle = fmt.Sprintf("node %d is stopping, or its disk has failed", voter)
 			case slices.Contains(c.reports[leader].UnreachablePeers, voter) || slices.Contains(c.reports[voter].UnreachablePeers, leader):
 				obstacle = fmt.Sprintf("the link between nodes %d and %d is broken", min(leader, voter), max(leader, voter))
 			default:
 				quorumCount++
 			}
 		}
-		if quorumCount > voterCount/2 && !c.reports[leader].HasDiskProblem {
+		if quorumCount > voterCount/2 && !c.reports[leader].HasDiskProblem && !c.reports[leader].IsStoppingOrFailed() {
 			return ""
 		}
 	}

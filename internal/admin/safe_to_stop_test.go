@@ -13,6 +13,9 @@ func TestSafeToStopNeedsVotersThatCanCommit(t *testing.T) {
 	for expected, change := range map[string]func(*testState){
 		"the disk of node 3 is full or failing":    func(s *testState) { s.reports[3].HasDiskProblem = true },
 		"the link between nodes 2 and 3 is broken": func(s *testState) { s.reports[3].UnreachablePeers = []ids.Node{2} },
+		"node 3 is stopping, or its disk has failed": func(s *testState) {
+			s.reports[3].NotReadyReason = "the node is stopping, or its disk has failed" // also the text of release 0.3.0
+		},
 	} {
 		s := newTestState(t, 3, 1)
 		change(s)

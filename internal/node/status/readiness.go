@@ -69,7 +69,7 @@ func (r *Reporter) findReadinessObstacle() string {
 	case r.Directory.GetCluster() == 0:
 		return "the node has not joined a cluster"
 	case r.IsStopped() || r.Health.GetHealth().IsFailed:
-		return "the node is stopping, or its disk has failed"
+		return stoppingOrFailedReason
 	case r.describeSecondCluster() != "":
 		return r.describeSecondCluster()
 	case r.Routes.IsIsolated():
@@ -95,6 +95,12 @@ func (r *Reporter) findReadinessObstacle() string {
 	}
 	return ""
 }
+
+// stoppingOrFailedReason is a NotReadyReason of release 0.3.0 too.
+const stoppingOrFailedReason = "the node is stopping, or its disk has failed"
+
+// IsStoppingOrFailed reports whether the node is shutting down or has a failed disk, so that no quorum can rely on it.
+func (r *Report) IsStoppingOrFailed() bool { return r.NotReadyReason == stoppingOrFailedReason }
 
 // replicaCountSuffix ends the NotReadyReason of a node that only waits for replicas, in release 0.3.0 too.
 const replicaCountSuffix = "replicas are in step"
