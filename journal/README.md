@@ -219,6 +219,8 @@ The README has [the open ones](../README.md#known-issues).
 - [Finalization makes a node with a failed disk ignore its peers while it counts as alive](bug-finalization-with-failed-disk.md)
 - [No alert fires when the running nodes have no cluster](bug-no-alert-without-cluster.md)
 - [Cancelling a decommissioning brought back the drain of an ended rolling restart](bug-cancel-revives-aborted-drain.md)
+- [`safe-to-stop` counted a voter that was shutting down](bug-safe-to-stop-counts-stopping-node.md)
+- [`finalize-upgrade` succeeded through a node that was not upgraded](bug-finalization-through-earlier-release.md)
 
 ### Producers and retries
 
@@ -356,7 +358,8 @@ The README has [the open ones](../README.md#known-issues).
 - [A slow read made compaction start again for ever](bug-slow-read-restarts-compaction.md)
 - [A retry ended the backfill of a file whose read hung](bug-retry-ends-backfill-of-hung-file.md)
 - [Full replicas do not serve a compacted log that each holds in part (open)](bug-full-replicas-with-damaged-snapshots.md)
-- [A leader change restarts the erasure deadline of a record from a fast clock (open) (open)](bug-leader-change-restarts-erasure-deadline.md)
+- [A leader change restarted the erasure deadline of a record from a fast clock](bug-leader-change-restarts-erasure-deadline.md)
+- [A leader with a hung read never compacted while its followers had one too](bug-leader-with-hung-read-never-compacts.md)
 
 ### HTTP and the command line
 
