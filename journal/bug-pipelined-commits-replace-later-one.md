@@ -12,8 +12,7 @@ finishes, the commits behind it inherit its sequence, and skip every offset with
 Discarding them all would have lost the asynchronous commits of a consumer that exits.
 
 **Cost and limits.** One `poll` per commit and 8 bytes per offset. Such an unacknowledged commit also yields to another connection's commit that
-arrived between its predecessor and itself. Still open: it can undo a later deletion, which leaves no sequence. The fix does not apply if the close has not
+arrived between its predecessor and itself. Deletions needed [another fix](bug-pipelined-commits-undo-deletion.md). The fix does not apply if the close has not
 reached the node, or if the commit waits behind requests of other types only. As before, a failed write of a response discards the unread commits.
 
 **Tests.** `TestPipelinedCommitsOfAClosedConnectionDoNotReplaceALaterCommit`, `TestPipelinedCommitsOfAClosedConnectionAreStored`.
-`TestPipelinedCommitsOfAClosedConnectionDoNotUndoALaterDeletion` is an expected failure.

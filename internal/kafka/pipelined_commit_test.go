@@ -1,26 +1,23 @@
 package kafka
 
 import (
-	"fmt"
 	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kmsg"
-
-	"pacelog/internal/expectedtest"
 )
 
-// abandonPipelinedCommits commits offset 1. Another connection then pipelines a delayed commit of partition 1 and
-// offsets 2 and 3 of partition 0, and closes its output. finishCommits returns once all three are answered.
-func abandonPipelinedCommits(t *testing.T) (c *consumer, finishCommits func()) {
+// abandonPipelinedCommits commits offset 1. Another connection then pipelines a delayed commit of partition 1 for firstGroup
+// and offsets 2 and 3 of partition 0, and closes its output. finishCommits returns once all three are answered.
+func abandonPipelinedCommits(t *testing.T, firstGroup string) (c *consumer, finishCommits func()) {
 	gates, gate := make(chan chan struct{}, 1), make(chan struct{})
 	h := startHarness(t, func(n *fakeNode, config *Config) { config.Node = delayedConfirmationNode{n, gates} })
 	c, other := h.newConsumer(), h.connect()
 	requireCode(t, nil, c.commit(1))
 	gates <- gate
 	requests := []*kmsg.OffsetCommitRequest{c.newCommit(1), c.newCommit(2), c.newCommit(3)}
-	requests[0].Topics[0].Partitions[0].Partition = 1
+	requests[0].Group, requests[0].Topics[0].Partitions[0].Partition = firstGroup, 1
 	for _, request := range requests {
 		other.send(request)
 	}
@@ -47,13 +44,13 @@ func hasClosedClient(server *Server) bool {
 }
 
 func TestPipelinedCommitsOfAClosedConnectionAreStored(t *testing.T) {
-	c, finishCommits := abandonPipelinedCommits(t)
+	c, finishCommits := abandonPipelinedCommits(t, testGroup)
 	finishCommits()
 	c.requireOffset(3)
 }
 
 func TestPipelinedCommitsOfAClosedConnectionDoNotReplaceALaterCommit(t *testing.T) {
-	c, finishCommits := abandonPipelinedCommits(t)
+	c, finishCommits := abandonPipelinedCommits(t, testGroup)
 	requireCode(t, nil, c.commit(4))
 	finishCommits()
 	c.requireOffset(4)
@@ -61,17 +58,34 @@ func TestPipelinedCommitsOfAClosedConnectionDoNotReplaceALaterCommit(t *testing.
 	c.requireOffset(2)
 }
 
-func TestPipelinedCommitsOfAClosedConnectionDoNotUndoALaterDeletion(t *testing.T) {
-	c, finishCommits := abandonPipelinedCommits(t)
-	response := exchange[*kmsg.OffsetDeleteResponse](c.client, &kmsg.OffsetDeleteRequest{
-		Group: testGroup, Topics: []kmsg.OffsetDeleteRequestTopic{{Topic: testTopic, Partitions: make([]kmsg.OffsetDeleteRequestTopicPartition, 1)}},
-	})
+func deletePartitionOffset(t *testing.T, c *consumer, partition int32) {
+	response := exchange[*kmsg.OffsetDeleteResponse](c.client, &kmsg.OffsetDeleteRequest{Group: testGroup, Topics: []kmsg.OffsetDeleteRequestTopic{
+		{Topic: testTopic, Partitions: []kmsg.OffsetDeleteRequestTopicPartition{{Partition: partition}}},
+	}})
 	requireCode(t, nil, response.ErrorCode)
+	requireCode(t, nil, response.Topics[0].Partitions[0].ErrorCode)
+}
+
+func TestPipelinedCommitsOfAClosedConnectionDoNotUndoALaterDeletion(t *testing.T) {
+	c, finishCommits := abandonPipelinedCommits(t, testGroup)
+	deletePartitionOffset(t, c, 0)
 	c.requireOffset(-1)
 	finishCommits()
-	var err error
-	if offset := c.fetchOffset().Offset; offset != -1 {
-		err = fmt.Errorf("offset %d is stored after the deletion", offset)
-	}
-	expectedtest.RequireFailure(t, err, "offset 3 is stored")
+	c.requireOffset(-1)
+	requireCode(t, nil, c.commit(2))
+	c.requireOffset(2)
+}
+
+func TestPipelinedCommitsOfAClosedConnectionDoNotRecreateADeletedGroup(t *testing.T) {
+	c, finishCommits := abandonPipelinedCommits(t, "other")
+	requireCode(t, nil, c.deleteGroup())
+	finishCommits()
+	c.requireOffset(-1)
+}
+
+func TestPipelinedCommitsOfAClosedConnectionIgnoreTheDeletionOfAnotherOffset(t *testing.T) {
+	c, finishCommits := abandonPipelinedCommits(t, "other")
+	deletePartitionOffset(t, c, 1)
+	finishCommits()
+	c.requireOffset(3)
 }

@@ -32,6 +32,7 @@ func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string, checkTopi
 	case g.pendingWriteCount > 0:
 		code = kerr.CoordinatorLoadInProgress.Code // retriable; the write may add offsets that need tombstones
 	default:
+		c.writeOrder.recordDeletion(write, writeScope{groupID: groupID, isWholeGroup: true})
 		codes := g.writeDeletion()
 		s.mutex.Unlock()
 		write.release()

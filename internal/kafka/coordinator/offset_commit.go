@@ -82,11 +82,12 @@ func (s *shard) resolveCommits(commits []requestedCommit, confirmation node.Topi
 	return offsets
 }
 
-// rejectSupersededCommits sets the code of the commits whose stored offset arrived later, and returns the others.
-func (s *shard) rejectSupersededCommits(groupID string, commits []requestedCommit) (remaining []requestedCommit) {
+// rejectSupersededCommits sets the code of the commits that precede a stored offset or a deletion, and returns the others.
+func (s *shard) rejectSupersededCommits(order *writeOrder, groupID string, commits []requestedCommit) (remaining []requestedCommit) {
 	g := s.groups[groupID]
 	for _, requested := range commits {
-		if g != nil && g.offsets[requested.key].arrivalSequence > requested.offset.arrivalSequence {
+		sequence := requested.offset.arrivalSequence
+		if g != nil && g.offsets[requested.key].arrivalSequence > sequence || order.mayBeDeletedAfter(groupID, requested.key, sequence) {
 			*requested.code = kerr.RequestTimedOut.Code
 		} else {
 			remaining = append(remaining, requested)
@@ -118,7 +119,7 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 	}
 	s.mutex.Lock()
 	if isAbandoned {
-		commits = s.rejectSupersededCommits(request.Group, commits)
+		commits = s.rejectSupersededCommits(&c.writeOrder, request.Group, commits)
 	}
 	offsets := s.resolveCommits(commits, confirmation)
 	if len(offsets) == 0 || s.ctx.Err() != nil {

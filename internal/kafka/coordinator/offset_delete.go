@@ -54,8 +54,11 @@ func (c *Coordinator) DeleteOffsets(ctx context.Context, request *kmsg.OffsetDel
 				result.ErrorCode = partitionCode
 			case subscribedTopics[topic.Topic]:
 				result.ErrorCode = kerr.GroupSubscribedToTopic.Code
-			case g.getOffsetBytes(key) > 0:
-				keys = append(keys, key)
+			default:
+				c.writeOrder.recordDeletion(write, writeScope{groupID: g.id, key: key})
+				if g.getOffsetBytes(key) > 0 {
+					keys = append(keys, key)
+				}
 			}
 			results.Partitions = append(results.Partitions, result)
 		}

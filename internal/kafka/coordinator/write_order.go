@@ -17,11 +17,17 @@ type writeOrder struct {
 	pending map[writeScope][]*orderedWrite
 
 	lastArrivalSequence atomic.Uint64
+	// deletionSequences has the arrival sequence of each scope's last deletion, if that is above evictedSequence.
+	deletionSequences map[writeScope]uint64
+	evictedSequence   uint64
 }
+
+// maxDeletionCount bounds writeOrder.deletionSequences.
+const maxDeletionCount = 1024
 
 // CommitStream is the state of one connection's commits, which are served one at a time. Commits that are still
 // unread when the client closes the connection count as having arrived with the last one before them, so they do
-// not replace what the client commits on its next connection.
+// not undo what the client commits or deletes on its next connection.
 type CommitStream struct {
 	IsClosed        bool // the client had closed the connection when the previous commit finished
 	arrivalSequence uint64
@@ -31,6 +37,27 @@ func (o *writeOrder) assignSequence(stream *CommitStream) {
 	if !stream.IsClosed {
 		stream.arrivalSequence = o.lastArrivalSequence.Add(1)
 	}
+}
+
+// recordDeletion must precede the release of write, which deletes scope.
+func (o *writeOrder) recordDeletion(write *orderedWrite, scope writeScope) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.deletionSequences == nil || len(o.deletionSequences) == maxDeletionCount {
+		for _, sequence := range o.deletionSequences {
+			o.evictedSequence = max(o.evictedSequence, sequence)
+		}
+		o.deletionSequences = map[writeScope]uint64{}
+	}
+	o.deletionSequences[scope] = write.arrivalSequence
+}
+
+// mayBeDeletedAfter reports whether a deletion of the offset may have arrived after arrivalSequence.
+func (o *writeOrder) mayBeDeletedAfter(groupID string, key topicPartition, arrivalSequence uint64) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	offsetScope, groupScope := writeScope{groupID: groupID, key: key}, writeScope{groupID: groupID, isWholeGroup: true}
+	return max(o.deletionSequences[offsetScope], o.deletionSequences[groupScope], o.evictedSequence) > arrivalSequence
 }
 
 // writeScope is one offset of a consumer group, or with isWholeGroup all of them.
@@ -45,6 +72,8 @@ type orderedWrite struct {
 	predecessors map[chan struct{}]bool // their released channels
 	released     chan struct{}
 	release      func() // idempotent
+
+	arrivalSequence uint64
 }
 
 func (w *orderedWrite) addPredecessors(writes []*orderedWrite) {
@@ -84,7 +113,7 @@ func (o *writeOrder) registerScopes(scopes []writeScope) *orderedWrite {
 	if o.pending == nil {
 		o.pending = map[writeScope][]*orderedWrite{}
 	}
-	write := &orderedWrite{predecessors: map[chan struct{}]bool{}, released: make(chan struct{})}
+	write := &orderedWrite{predecessors: map[chan struct{}]bool{}, released: make(chan struct{}), arrivalSequence: o.lastArrivalSequence.Add(1)}
 	for _, scope := range scopes {
 		if writes := o.pending[scope]; len(writes) == 0 || writes[len(writes)-1] != write {
 			write.addPredecessors(writes)
