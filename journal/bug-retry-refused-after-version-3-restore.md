@@ -9,4 +9,8 @@
 **Rejected.** The catalog shows that the group was restored, and generation 1 that it never got new members by a recovery. But a recovery that keeps its leader starts no generation.
 At version 3 it only raises the offset that the restore sets too, whether it ran before or after the restore. Exempting restored groups would therefore acknowledge lost appends, which is worse than the refusal.
 
+**Second attempt.** This release's recovery also raises the bound of the evictions, so a prototype exempted only restored groups of generation 1, and only offsets from that bound on.
+On real processes it acknowledged the true retry. But it also acknowledged a lost append, whose key was missing from the topic: a recovery under 0.3.0 had given it up before the backup,
+and that commits no entry. Once compaction has passed the offset, neither the state nor the log shows whether the append was lost or replaced. The prototype was discarded.
+
 **Test.** `TestRestoreAtClusterVersion3ImpliesNoLoss` is an expected failure.
