@@ -13,8 +13,8 @@ to other groups at most 0.1 s.
 **Failed attempts:** Advancing only the result's flow left the attempts after each change of the group, and gave 250 answers per second. Restarting the timeout for loading a
 producer after its comparison changed nothing.
 
-**Still open:** Each retry reads and decodes its span on its own, so such a burst gets retriable errors for some seconds, and its group can change its leader.
+**Limit:** Each retry still read and decoded its span on its own, until [a later fix](bug-simultaneous-retries-repeat-reads.md).
 
 **Cost:** None.
 
-**Test:** `TestRetryIsNotAttemptedAgainBeforeItsComparisonEnds`. `TestSimultaneousRetriesShareTheReadOfASpan` is expected to fail.
+**Test:** `TestRetryIsNotAttemptedAgainBeforeItsComparisonEnds`.

@@ -19,6 +19,9 @@ const (
 	heldBytesFactor = 6
 	// maxWakeupDelay lets a waiting append see a rate that has risen.
 	maxWakeupDelay = 5 * time.Millisecond
+	// maxLoadingAttemptCount bounds the attempts per change of a group that find their producer still loading. Lookups
+	// start in the order of their flows, fewer than this at a time, and the end of each is a change.
+	maxLoadingAttemptCount = 128
 )
 
 // sender is whatever must keep its order: an idempotent Kafka producer, or else a connection. A producer that
@@ -39,13 +42,14 @@ func (r *Request) getSender() sender {
 // flow holds the appends of one sender to one group, in order. Those without a connection share one flow. It is
 // in the node's fair queue, parked because its group cannot take its first append, or awaits that append's comparison.
 type flow struct {
-	turn     fairqueue.Flow[*flow]
-	group    *group.Group
-	sender   sender
-	stream   *Stream // of the latest append
-	requests []*Request
-	index    int // in groupState.flows
-	isParked bool
+	turn      fairqueue.Flow[*flow]
+	group     *group.Group
+	sender    sender
+	stream    *Stream // of the latest append
+	requests  []*Request
+	index     int // in groupState.flows
+	isParked  bool
+	isLoading bool // the last outcome was appendLoading
 }
 
 // mayHold reports whether there is memory for request to wait. Only a connection can be left unread, so other appends
@@ -89,6 +93,7 @@ func (s *Service) deleteFlow(f *flow) {
 
 // placeFlow queues or parks f, by the outcome of its first append.
 func (s *Service) placeFlow(f *flow, outcome attemptOutcome) {
+	f.isLoading = outcome == appendLoading
 	switch isQueued := f.turn.IsQueued(); {
 	case outcome == appendQueued && !isQueued:
 		s.queue.Push(&f.turn, f.requests[0].getCost())
@@ -177,11 +182,19 @@ func (s *Service) ReleaseHeldAppends(g *group.Group) {
 	}
 	parked := state.parked
 	state.parked = nil
+	loadingCount := 0
 	for index, f := range parked {
+		if f.isLoading && loadingCount >= maxLoadingAttemptCount && len(f.requests) > 0 {
+			state.parked = append(state.parked, f)
+			continue
+		}
 		f.isParked = false
 		if len(f.requests) > 0 && s.advanceFlow(f, false) == appendBlocked {
 			state.parked = append(parked[index+1:], state.parked...)
 			return
+		}
+		if f.isParked && f.isLoading {
+			loadingCount++
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"pacelog/internal/node/admission"
 	"pacelog/internal/node/componenttest"
 	"pacelog/internal/node/group"
+	"pacelog/internal/node/producers"
 	"pacelog/internal/replica"
 	"pacelog/internal/version"
 )
@@ -72,4 +73,26 @@ func TestRetryIsNotAttemptedAgainBeforeItsComparisonEnds(t *testing.T) {
 	}
 	require.Equal(t, 2*producerCount, host.attemptCount)
 	require.False(t, s.HasHeldAppends(g))
+}
+
+func TestChangeOfAGroupAttemptsABoundedCountOfLoadingFlows(t *testing.T) {
+	const producerCount = 4 * maxLoadingAttemptCount
+	f := componenttest.NewFixture(t)
+	g := f.AddLeader(0)
+	g.AddProducerGap() // the store never loads
+	host := &retryHost{group: g, catalog: controller.NewCatalog()}
+	var s Service
+	s.Init(f.Context, Dependencies{Directory: host, Groups: f.Groups, Admission: host, Access: host, Reads: host, Metadata: host})
+	for producerID := range uint64(producerCount) {
+		data := batch.Build(make([]batch.Record, 1))
+		binary.BigEndian.PutUint64(data[43:], producerID)
+		s.StartAppend(&Request{Group: g.ID, Batch: data, Stream: &Stream{}, Timeout: time.Minute, Done: func(result Result) {
+			require.ErrorIs(t, result.Err, replica.ErrProducerLoading)
+		}})
+	}
+	s.ReleaseHeldAppends(g)
+	require.Equal(t, producerCount+maxLoadingAttemptCount, host.attemptCount)
+	f.RunFor(2 * producers.MaxProducerLoadDelay)
+	s.ReleaseHeldAppends(g)
+	require.False(t, s.HasHeldAppends(g), "a skipped flow has outlasted its timeout")
 }

@@ -36,10 +36,14 @@ type retrySearch struct {
 	retry    batch.Batch
 	deadline time.Duration
 	done     func(error)
+	// startNext follows done.
+	startNext func()
 
 	comparesTimestamps bool
 	// knownOffset, unless nil, is where the stored batch begins.
 	knownOffset *int64
+	// hasSharedRead means that a read of a sharedSearch has covered knownOffset, and set found if it had the batch.
+	hasSharedRead bool
 	// matchedRecordCount records of retry are in matchedBatchCount stored batches.
 	matchedRecordCount, matchedBatchCount int
 
@@ -93,13 +97,36 @@ func (s *Service) confirmStoredRetry(g *group.Group, lookup *Lookup, result Look
 }
 
 func (s *Service) queueSearch(search *retrySearch) {
-	if s.runningSearchCount >= max(1, s.Limits.ColdReadBytes/maxSearchReadBytes) {
-		s.queuedSearches = append(s.queuedSearches, search)
+	search.startNext = s.startQueuedSearch
+	switch {
+	case s.canStartSearch():
+		s.runningSearchCount++
+		search.mustRead = true
+		search.startSearch()
+	case search.knownOffset != nil:
+		s.queueSharedSearch(search)
+	default:
+		s.queuedSearches = append(s.queuedSearches, search.startSearch)
+	}
+}
+
+func (s *Service) canStartSearch() bool {
+	return s.runningSearchCount < max(1, s.Limits.ColdReadBytes/maxSearchReadBytes)
+}
+
+// startQueuedSearch replaces a running search that has finished. Searches that finish immediately do not deepen the stack.
+func (s *Service) startQueuedSearch() {
+	if s.runningSearchCount--; s.isStartingSearches {
 		return
 	}
-	s.runningSearchCount++
-	search.mustRead = true
-	search.startSearch()
+	s.isStartingSearches = true
+	for len(s.queuedSearches) > 0 && s.canStartSearch() {
+		start := s.queuedSearches[0]
+		s.queuedSearches[0], s.queuedSearches = nil, s.queuedSearches[1:]
+		s.runningSearchCount++
+		start()
+	}
+	s.isStartingSearches = false
 }
 
 func (r *retrySearch) startSearch() {
@@ -118,14 +145,15 @@ func (r *retrySearch) readKnownBatch(offset int64) {
 		r.compareRecords()
 		return
 	}
-	if offset < r.group.GetState().LogStart {
+	if offset < r.group.GetState().LogStart || r.hasSharedRead && r.found == nil && offset < r.group.GetRemovalEnd() {
 		r.finishWithoutBatch()
 		return
 	}
+	r.found = nil
 	r.readLog(offset, math.MaxInt64, 1, func(part *GroupRead) {
 		for _, chunk := range part.Chunks {
 			for stored := range batch.Split(chunk) {
-				if stored.GetBaseOffset() == offset && (r.retry == nil || stored.GetRecordCount() == r.retry.GetRecordCount()) {
+				if r.isKnownBatch(stored) {
 					r.found = stored
 				}
 			}
@@ -141,6 +169,14 @@ func (r *retrySearch) readKnownBatch(offset int64) {
 			r.finishSearch(replica.ErrAppendLost)
 		}
 	})
+}
+
+func (r *retrySearch) isKnownBatch(stored batch.Batch) bool {
+	return stored.GetBaseOffset() == *r.knownOffset && (r.retry == nil || stored.GetRecordCount() == r.retry.GetRecordCount())
+}
+
+func isIntactBatch(stored batch.Batch) bool {
+	return stored != nil && int64(stored.GetRecordCount()) == stored.GetOffsetCount()
 }
 
 // finishWithoutBatch reports that the batch at knownOffset was removed, and whether a checksum can stand in for it.
@@ -165,16 +201,9 @@ func (r *retrySearch) finishWithoutBatch() {
 }
 
 func (r *retrySearch) finishSearch(answer error) {
-	s := r.service
-	s.saveProgress(r.key, r.searchProgress)
+	r.service.saveProgress(r.key, r.searchProgress)
 	r.done(answer)
-	if len(s.queuedSearches) == 0 {
-		s.runningSearchCount--
-		return
-	}
-	next := s.queuedSearches[0]
-	s.queuedSearches[0], s.queuedSearches = nil, s.queuedSearches[1:]
-	next.startSearch()
+	r.startNext()
 }
 
 func (r *retrySearch) continueSearch() {
@@ -220,17 +249,21 @@ func (r *retrySearch) readLog(offset, endOffset int64, maxBytes int, handlePart 
 		return
 	}
 	r.hasRead = true
-	request := &Request{Consistency: access.Local, MaxBytes: maxBytes, searchEnd: endOffset, Groups: []GroupRead{
-		{Group: r.group.ID, Offset: offset, MaxBytes: maxBytes, Term: access.NoTerm},
-	}}
-	request.Done = func() {
-		if part := &request.Groups[0]; part.Err != nil || part.NextOffset == offset {
+	r.service.readSearchedLog(r.group, offset, endOffset, maxBytes, func(part *GroupRead) {
+		if part.Err != nil || part.NextOffset == offset {
 			r.finishSearch(replica.ErrSearchFailed)
 		} else {
 			handlePart(part)
 		}
-	}
-	r.service.StartRead(request, true)
+	})
+}
+
+func (s *Service) readSearchedLog(g *group.Group, offset, endOffset int64, maxBytes int, done func(*GroupRead)) {
+	request := &Request{Consistency: access.Local, MaxBytes: maxBytes, searchEnd: endOffset, Groups: []GroupRead{
+		{Group: g.ID, Offset: offset, MaxBytes: maxBytes, Term: access.NoTerm},
+	}}
+	request.Done = func() { done(&request.Groups[0]) }
+	s.StartRead(request, true)
 }
 
 // findRecordIndex returns the index that the retry's first unmatched record has in stored, by their sequences.
@@ -261,7 +294,7 @@ func (r *retrySearch) compareRecords() {
 		r.finishSearch(replica.ErrDuplicate)
 		return
 	}
-	isIntact := r.found != nil && int64(r.found.GetRecordCount()) == r.found.GetOffsetCount()
+	isIntact := isIntactBatch(r.found)
 	isCompacted := r.knownOffset == nil && r.matchOffset < g.GetRemovalEnd()
 	if isCompacted && !isIntact {
 		r.finishSearch(replica.ErrBatchRemoved)
@@ -278,14 +311,7 @@ func (r *retrySearch) compareRecords() {
 	count := min(r.retry.GetRecordCount()-r.matchedRecordCount, r.found.GetRecordCount()-index)
 	s.Stores.AcquireStore(g) // a stopping node waits for its stores, and so for this answer
 	s.Loop.Go(func() {
-		hasTimestamps := r.comparesTimestamps && !r.found.HasLogAppendTime() && !r.retry.HasLogAppendTime()
-		storedHash, storedErr := hashRecords(r.found, index, count, hasTimestamps)
-		retryHash, retryErr := hashRecords(r.retry, r.matchedRecordCount, count, hasTimestamps)
-		if storedErr != nil || retryErr != nil {
-			answer = replica.ErrSearchFailed
-		} else if storedHash != retryHash {
-			answer = replica.ErrSequenceConflict
-		}
+		answer = r.compareHashes(index, count)
 	}, func() {
 		r.matchedRecordCount, r.matchedBatchCount = r.matchedRecordCount+count, r.matchedBatchCount+1
 		switch {
@@ -303,6 +329,23 @@ func (r *retrySearch) compareRecords() {
 		}
 		s.Stores.ReleaseStore(g)
 	})
+}
+
+// compareHashes compares count records of found, from index on, with the first unmatched ones of retry. It runs off the loop.
+func (r *retrySearch) compareHashes(index, count int) error {
+	if r.retry == nil {
+		return replica.ErrDuplicate
+	}
+	hasTimestamps := r.comparesTimestamps && !r.found.HasLogAppendTime() && !r.retry.HasLogAppendTime()
+	storedHash, storedErr := hashRecords(r.found, index, count, hasTimestamps)
+	retryHash, retryErr := hashRecords(r.retry, r.matchedRecordCount, count, hasTimestamps)
+	switch {
+	case storedErr != nil || retryErr != nil:
+		return replica.ErrSearchFailed
+	case storedHash != retryHash:
+		return replica.ErrSequenceConflict
+	}
+	return replica.ErrDuplicate
 }
 
 // hashRecords covers the keys, values, headers and optionally timestamps of count records from firstIndex on.

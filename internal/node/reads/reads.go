@@ -22,7 +22,8 @@ type Service struct {
 	diskWaits  []*diskWait // finished ones are removed at the next tick
 
 	runningSearchCount int
-	queuedSearches     []*retrySearch
+	isStartingSearches bool
+	queuedSearches     []func()
 	savedSearches      []savedSearch // least recently used first
 }
 
@@ -40,7 +41,8 @@ type groupState struct {
 	timestampSearches     []func()
 	runningTimestampCount int
 
-	lateResults []lateResult // oldest first
+	lateResults    []lateResult            // oldest first
+	sharedSearches map[int64]*sharedSearch // the last queued one of each bucket
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)
