@@ -10,13 +10,17 @@
 
 **Rejected:** A longer timeout would delay leaving a dead node. A smaller batch limit would refuse large records.
 
-**Fix:** `transferWindow` limits the unacknowledged bytes, and the sum of the fetch limits, to what was transferred in
-the last one to two seconds, and at least 512 KiB. One record or batch always fits.
+**Failed attempt:** A window limited the unacknowledged bytes to those of the last two seconds, and at least 512 KiB. It
+[blocked healthy groups](bug-produce-window-blocks-healthy-groups.md), stored nothing at 230 kbit/s, and cut `consume` to a third of its rate at a round trip of 1.5 s.
 
-**Cost and limits:** One record, or one stored batch, must still cross the link in about 10 s. The load takes 25 s at
-10 Mbit/s, where 0.3.0 compressed it and took 3 s. An unavailable group pauses the other groups' lines sooner,
-for [20 s at a time](bug-produce-window-blocks-healthy-groups.md). The minimum window is too large for 230 kbit/s, where `produce` stores nothing;
-300 kbit/s works. The window grows slowly at long round trips: at 1.5 s, 20 MB took `produce` 41 s instead of 27 s, and `consume` ran at a third of its rate.
+**Fix:** `kafkaConnection` renews the library's deadlines whenever bytes move, and `TCP_NOTSENT_LOWAT` makes writes follow the link.
+`transferMonitor` extends `--timeout` while a message that has been on the wire for 0.5 s makes progress, by at most three times the
+longest such transfer. The fetch limit starts at 256 KiB and doubles, so the first records arrive early.
+Both commands finish at 300 kbit/s to 10 Mbit/s, and still exit with 1 about `--timeout` after a total outage begins.
 
-**Tests:** `TestProduceBuffersOnlyTheWindowBeforeAnAcknowledgement`, `TestTransferWindowAdmitsOneOversizedRecord`,
-`TestFetchLimitFollowsTheTransferRate`. Expected failures: `TestTransferWindowFitsAVerySlowLink`, `TestFetchLimitGrowsAtALongRoundTrip`.
+**Cost and limits:** Leaving a node that falls silent within a long transfer takes up to 20 s instead of 10 s. As in 0.3.0, `produce`
+buffers up to 64 MiB: a failure leaves those lines with an unknown outcome, and the first interrupt waits until they are sent.
+The load takes 25 s at 10 Mbit/s, where 0.3.0 compressed it and took 3 s.
+
+**Tests:** `TestProduceAndConsumeCrossAVerySlowLink`, `TestEndlessRetriesOverASlowLinkTimeOut`, `TestStalledTransferTimesOut`,
+`TestProgressDoesNotUndoACancellation`.

@@ -45,6 +45,7 @@ type connectionFlags struct {
 	user         string
 	passwordPath string
 	timeout      time.Duration
+	transfers    transferMonitor // of all Kafka connections
 
 	// Set by load.
 	tlsConfig *tls.Config

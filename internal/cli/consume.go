@@ -32,6 +32,10 @@ const (
 	topicPollInterval = 2 * time.Second
 	// maxExtensionCount bounds how often compaction may move the end of a group's range.
 	maxExtensionCount = 10
+	// initialFetchBytes lets the first records arrive early on a slow link. The limit doubles with each response.
+	initialFetchBytes  = 256 << 10
+	maxFetchBytes      = 50 << 20
+	maxGroupFetchBytes = 1 << 20
 
 	startTimestamp, endTimestamp = -2, -1 // as in Kafka's ListOffsets
 )
@@ -94,8 +98,7 @@ order. --key reads the groups that the key maps to, also from before the topic g
 			return err
 		}
 		defer client.Close()
-		window := newTransferWindow()
-		poller, err := kgo.NewClient(append(connection.getKafkaOptions(), kgo.WithHooks(window),
+		poller, err := kgo.NewClient(append(connection.getKafkaOptions(),
 			kgo.FetchMaxWait(fetchMaxWait), kgo.ConsumeResetOffset(kgo.NoResetOffset()),
 			kgo.MetadataMaxAge(5*topicPollInterval), // the node that it asks first may not know an added group yet
 		)...)
@@ -104,7 +107,7 @@ order. --key reads the groups that the key maps to, also from before the topic g
 		}
 		defer poller.Close()
 		c := &consumer{
-			client: client, poller: poller, window: window, topic: topic, options: options, timeout: connection.timeout,
+			client: client, poller: poller, transfers: &connection.transfers, topic: topic, options: options, timeout: connection.timeout,
 			output: bufio.NewWriterSize(command.OutOrStdout(), 256<<10), warnings: command.ErrOrStderr(),
 		}
 		if err := c.findRanges(command.Context()); err != nil {
@@ -141,7 +144,7 @@ func (r *offsetRange) extendRange(end int64) error {
 type consumer struct {
 	client       *kgo.Client
 	poller       *kgo.Client // separate, because its long polls hold up other fetches on their connections
-	window       *transferWindow
+	transfers    *transferMonitor
 	topic        *topicInfo
 	options      consumeOptions
 	timeout      time.Duration
@@ -246,7 +249,8 @@ func (c *consumer) run(ctx context.Context) error {
 	for group, remaining := range c.ranges {
 		offsets[group] = kgo.NewOffset().At(remaining.next)
 	}
-	c.updateFetchLimit()
+	fetchBytes := int32(initialFetchBytes)
+	c.poller.UpdateFetchMaxBytes(fetchBytes, fetchBytes)
 	c.poller.AddConsumePartitions(map[string]map[int32]kgo.Offset{c.topic.name: offsets})
 	if c.options.isFollowing {
 		watchCtx, cancel := context.WithCancel(ctx)
@@ -257,10 +261,13 @@ func (c *consumer) run(ctx context.Context) error {
 		if err := c.applyTopicChange(); err != nil {
 			return err
 		}
-		c.updateFetchLimit()
 		pollCtx, cancel := context.WithTimeout(ctx, idlePollTimeout)
 		fetches := c.poller.PollFetches(pollCtx)
 		cancel()
+		if !fetches.Empty() {
+			fetchBytes = min(2*fetchBytes, maxFetchBytes)
+			c.poller.UpdateFetchMaxBytes(fetchBytes, min(fetchBytes, maxGroupFetchBytes))
+		}
 		if err := c.printRecords(ctx, fetches); err != nil || len(c.ranges) == 0 {
 			return err
 		}
@@ -279,21 +286,15 @@ func (c *consumer) run(ctx context.Context) error {
 			return errors.New("interrupted")
 		case c.options.isFollowing || !fetches.Empty():
 			progressTime = time.Now()
-		case time.Since(progressTime) > c.timeout:
+		case c.transfers.hasTimedOut(progressTime, c.timeout):
 			return c.newTimeoutError(slices.Sorted(maps.Keys(c.ranges)))
-		default:
+		case c.transfers.getIdleDuration() >= idlePollTimeout: // more fetches would compete for a slow link
 			if err := c.finishEmptyRanges(ctx); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
-}
-
-// updateFetchLimit applies to later fetches. A node returns its first batch even if that exceeds the limit.
-func (c *consumer) updateFetchLimit() {
-	limit := c.window.getFetchLimit(min(len(c.client.DiscoveredBrokers()), len(c.ranges)))
-	c.poller.UpdateFetchMaxBytes(limit, min(limit, maxGroupFetchBytes))
 }
 
 // watchTopic updates latestTopic until ctx ends.

@@ -83,10 +83,7 @@ func (c *connectionFlags) listBrokers(ctx context.Context, servers []string) (br
 
 // getKafkaOptions returns the client options for the flags, after loadBrokers.
 func (c *connectionFlags) getKafkaOptions() []kgo.Opt {
-	options := []kgo.Opt{kgo.SeedBrokers(c.brokers...), kgo.ClientID("pacelog"), kgo.DialTimeout(dialTimeout), kgo.MetadataMinAge(retryInterval)}
-	if c.tlsConfig != nil {
-		options = append(options, kgo.DialTLSConfig(c.tlsConfig))
-	}
+	options := []kgo.Opt{kgo.SeedBrokers(c.brokers...), kgo.ClientID("pacelog"), kgo.Dialer(c.dialKafka), kgo.MetadataMinAge(retryInterval)}
 	if c.user != "" {
 		options = append(options, kgo.SASL(scram.Auth{User: c.user, Pass: c.password}.AsSha256Mechanism()))
 	}

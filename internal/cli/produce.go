@@ -114,7 +114,7 @@ type producer struct {
 
 	blankLineCount atomic.Int64
 	requests       *produceRequestCounter
-	window         *transferWindow
+	transfers      *transferMonitor
 
 	mutex        sync.Mutex
 	result       produceResult
@@ -180,7 +180,7 @@ func newProducer(ctx context.Context, connection *connectionFlags, topicName str
 	}
 	return &producer{
 		client: client, topic: topic, options: options, keyField: newKeyField(options.keyField),
-		failed: make(chan struct{}), pendingLines: map[int]int64{}, requests: requests, window: newTransferWindow(),
+		failed: make(chan struct{}), pendingLines: map[int]int64{}, requests: requests, transfers: &connection.transfers,
 	}, nil
 }
 
@@ -234,7 +234,7 @@ func (p *producer) hasPendingLines() bool {
 func (p *producer) watchProgress(ctx context.Context, markStalled context.CancelCauseFunc, timeout time.Duration) {
 	for retry.Sleep(ctx, timeout/10) {
 		p.mutex.Lock()
-		if len(p.pendingLines) > 0 && time.Since(p.progressTime) > timeout {
+		if len(p.pendingLines) > 0 && p.transfers.hasTimedOut(p.progressTime, timeout) {
 			markStalled(fmt.Errorf("no append was acknowledged within --timeout %s; see 'pacelog cluster status'", timeout))
 		}
 		p.mutex.Unlock()
@@ -260,15 +260,11 @@ func (p *producer) sendLines(lines *lineReader) error {
 		if err != nil {
 			return fmt.Errorf("line %d %w", lines.lineNumber, err)
 		}
-		lineNumber, size := lines.lineNumber, measureRecord(record)+maxRecordHeaderBytes
-		generation := p.window.acquireBytes(size) // closing the client fails the pending records, which ends the wait
+		lineNumber := lines.lineNumber
 		if !p.startLine(lineNumber) {
 			return nil
 		}
-		p.client.Produce(context.Background(), record, func(_ *kgo.Record, err error) {
-			p.finishLine(lineNumber, err)
-			p.window.releaseBytes(size, generation)
-		})
+		p.client.Produce(context.Background(), record, func(_ *kgo.Record, err error) { p.finishLine(lineNumber, err) })
 	}
 }
 

@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// slowTransferDuration is the time on the wire from which a request or response extends --timeout.
+	slowTransferDuration = 500 * time.Millisecond
+	// transferAttemptCount lets a slow transfer be repeated, as after a change of leader.
+	transferAttemptCount = 3
+)
+
+// transferMonitor distinguishes a slow link from a cluster that does not answer.
+type transferMonitor struct {
+	mutex           sync.Mutex
+	answerTime      time.Time     // the latest argument of hasTimedOut
+	activeTime      time.Time     // of the latest progress of a slow transfer
+	longestDuration time.Duration // of the slow transfers that made progress since answerTime changed
+}
+
+// recordProgress notes that bytes of the message whose transfer began at startTime have been sent or received.
+func (m *transferMonitor) recordProgress(startTime time.Time) {
+	if duration := time.Since(startTime); duration >= slowTransferDuration {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.activeTime, m.longestDuration = time.Now(), max(m.longestDuration, duration)
+	}
+}
+
+// getIdleDuration returns the time since a slow transfer made progress.
+func (m *transferMonitor) getIdleDuration() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return time.Since(m.activeTime)
+}
+
+// hasTimedOut reports whether timeout has passed since both answerTime and the last progress of a slow transfer.
+// The extension is at most transferAttemptCount times the longest transfer, so endless retries time out too.
+func (m *transferMonitor) hasTimedOut(answerTime time.Time, timeout time.Duration) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	overdueDuration := time.Since(answerTime) - timeout
+	if overdueDuration > 0 {
+		return time.Since(m.activeTime) > timeout || overdueDuration > transferAttemptCount*m.longestDuration
+	}
+	if !answerTime.Equal(m.answerTime) {
+		m.answerTime, m.longestDuration = answerTime, 0
+	}
+	return false
+}
