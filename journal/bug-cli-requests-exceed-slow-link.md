@@ -24,3 +24,6 @@ The load takes 25 s at 10 Mbit/s, where 0.3.0 compressed it and took 3 s.
 
 **Tests:** `TestProduceAndConsumeCrossAVerySlowLink`, `TestEndlessRetriesOverASlowLinkTimeOut`, `TestStalledTransferTimesOut`,
 `TestProgressDoesNotUndoACancellation`.
+
+**Open:** At 128 kbit/s to five nodes, `produce` loaded 1 MB but exited with 1 on 2 MB, as 0.3.0 does with incompressible lines. The likely cause is
+that Linux accepts writes in steps of up to 64 KiB, which then take longer than the idle timeout. Expected failure: `TestWriteOutlastsTheSendBufferOfAVerySlowLink`.

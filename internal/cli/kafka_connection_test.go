@@ -20,6 +20,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/kversion"
+
+	"pacelog/internal/expectedtest"
 )
 
 const packetBytes = 1024
@@ -217,4 +219,24 @@ func TestProgressDoesNotUndoACancellation(t *testing.T) {
 		deadline.renewDeadline(time.Now())
 		require.Equal(t, expected, applied)
 	}
+}
+
+// Linux accepts writes in steps of up to 64 KiB, which take 20 s when five connections share 128 kbit/s.
+func TestWriteOutlastsTheSendBufferOfAVerySlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		socket, peer := net.Pipe()
+		var reader sync.WaitGroup
+		defer reader.Wait()
+		defer socket.Close()
+		reader.Go(func() {
+			for range 2 {
+				_, _ = io.CopyN(io.Discard, peer, 64<<10) // the write reports a failure
+				time.Sleep(20 * time.Second)
+			}
+		})
+		conn := newKafkaConnection(socket, &transferMonitor{})
+		require.NoError(t, conn.SetWriteDeadline(time.Now().Add(10*time.Second)))
+		_, err := conn.Write(make([]byte, 128<<10))
+		expectedtest.RequireFailure(t, err, "i/o timeout")
+	})
 }
