@@ -159,6 +159,8 @@ The README has [the open ones](../README.md#known-issues).
 - [A salvage takes a lost term start for a fork](bug-salvage-takes-lost-term-start-for-fork.md)
 - [A salvage fills its gap with a deposed leader's uncommitted records](bug-salvage-fills-gap-with-uncommitted-records.md)
 - [A donor that lost a term start is taken for a fork](bug-donor-with-lost-term-start-taken-for-fork.md)
+- [The settings of an abandoned catalog outrank the surviving one](bug-abandoned-catalog-outranks-settings.md)
+- [The groups of an abandoned recovery are not listed as forgotten](bug-abandoned-recovery-hides-groups.md)
 
 ### Logins and rights
 
@@ -270,6 +272,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A second recovery without a WAL prefers an outdated producer file](bug-second-recovery-prefers-old-producer-file.md)
 - [A true retry is refused after a restore at cluster version 3 (open)](bug-retry-refused-after-version-3-restore.md)
 - [Thousands of simultaneous Kafka retries stall a node](bug-simultaneous-retries-stall-the-loop.md)
+- [Simultaneous Kafka retries each read the same span](bug-simultaneous-retries-repeat-reads.md)
 
 ### Kafka clients and consumer groups
 
@@ -311,6 +314,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A grant during OffsetFetch hides a committed offset](bug-grant-hides-committed-offset.md)
 - [A KafkaJS rack consumer stalls when a new leader crashes](bug-kafkajs-prefers-dead-leader.md)
 - [Pipelined commits of a closed connection replaced a later one](bug-pipelined-commits-replace-later-one.md)
+- [Pipelined commits of a closed connection undid a later deletion](bug-pipelined-commits-undo-deletion.md)
 
 ### Compaction, retention and disks
 
