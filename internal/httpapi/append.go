@@ -41,7 +41,7 @@ func (s *Server) appendBatch(w http.ResponseWriter, r *http.Request, principal *
 }
 
 func (s *Server) appendBody(w http.ResponseWriter, r *http.Request, principal *auth.Principal, format *bodyFormat) *apiError {
-	topic, failure := s.findTopic(r.PathValue("topic"), principal, auth.Produce)
+	topic, failure := s.findTopic(r.Context(), r.PathValue("topic"), principal, auth.Produce)
 	if failure != nil {
 		return failure
 	}

@@ -38,6 +38,7 @@ type fakeCluster struct {
 	isCatalogOld, isMetadataDown atomic.Bool
 	arePeersSilent               atomic.Bool
 	areUsersOld                  atomic.Bool
+	mayHaveMissedChanges         atomic.Bool
 	confirmCatalog               atomic.Pointer[func() bool] // if set, decides ConfirmTopics
 
 	mutex    sync.Mutex
@@ -91,6 +92,7 @@ func (fakeNode) IsNodeStateUnknown(ids.Node) bool { return false }
 
 func (n fakeNode) IsNodeSilent(ids.Node) bool { return n.arePeersSilent.Load() }
 func (n fakeNode) AreUsersCurrent() bool      { return n.IsCatalogCurrent() && !n.areUsersOld.Load() }
+func (n fakeNode) MayHaveMissedChanges() bool { return n.mayHaveMissedChanges.Load() }
 func (n fakeNode) IsCatalogCurrent() bool     { return !n.isCatalogOld.Load() }
 func (n fakeNode) IsMetadataDown() bool       { return n.isMetadataDown.Load() }
 func (fakeNode) IsNodeAlive(ids.Node) bool    { return true }

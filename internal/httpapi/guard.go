@@ -86,8 +86,10 @@ func (s *Server) authorizeRequest(r *http.Request, access accessLevel) (*auth.Pr
 		return nil, nil
 	}
 	principal, failure := s.authenticateRequest(r)
-	if failure == nil && access == operatorAccess && !principal.IsOperator() {
-		failure = newError(errForbidden, "user %q lacks the admin right on the empty prefix", principal.Name)
+	if failure == nil && access == operatorAccess {
+		failure = s.checkRight(r.Context(), principal, principal.IsOperator, func() *apiError {
+			return newError(errForbidden, "user %q lacks the admin right on the empty prefix", principal.Name)
+		})
 	}
 	return principal, failure
 }
@@ -126,8 +128,17 @@ func (s *Server) authenticateRequest(r *http.Request) (*auth.Principal, *apiErro
 		}
 		return nil, newError(errUnauthenticated, "send a user name and password with HTTP basic authentication, or an admin certificate that is not revoked")
 	}
+	catalog, isDenialFinal := s.node.GetCatalog(), true
 	principal, err := authenticator.CheckPassword(r.Context(), name, password)
+	if errors.Is(err, auth.ErrBadCredentials) {
+		isDenialFinal = s.confirmAccessRules(r.Context())
+		if isDenialFinal && s.node.GetCatalog() != catalog {
+			principal, err = authenticator.CheckPassword(r.Context(), name, password)
+		}
+	}
 	switch {
+	case errors.Is(err, auth.ErrBadCredentials) && !isDenialFinal && r.URL.Path != "/": // only 401 makes a browser ask again
+		return nil, newUnconfirmedDenial(newError(errUnauthenticated, "%v", err))
 	case errors.Is(err, auth.ErrBadCredentials) && s.node.AreUsersCurrent():
 		return nil, newError(errUnauthenticated, "%v", err)
 	case errors.Is(err, auth.ErrBadCredentials):

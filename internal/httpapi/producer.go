@@ -24,7 +24,7 @@ type producerResponse struct {
 // getProducer returns a producer's last stored append in one partition, linearizably. With a key, it also
 // covers the partitions that the key mapped to before the topic gained groups.
 func (s *Server) getProducer(w http.ResponseWriter, r *http.Request, principal *auth.Principal) *apiError {
-	topic, failure := s.findTopic(r.PathValue("topic"), principal, auth.Produce)
+	topic, failure := s.findTopic(r.Context(), r.PathValue("topic"), principal, auth.Produce)
 	if failure != nil {
 		return failure
 	}

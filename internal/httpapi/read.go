@@ -72,7 +72,7 @@ type pageLabel struct {
 
 // newCursor reads the path and the parameters that ranges and tails share.
 func (s *Server) newCursor(w http.ResponseWriter, r *http.Request, principal *auth.Principal, query *parameters, defaultOffset int64) (*cursor, *apiError) {
-	topic, failure := s.findTopic(r.PathValue("topic"), principal, auth.Consume)
+	topic, failure := s.findTopic(r.Context(), r.PathValue("topic"), principal, auth.Consume)
 	if failure != nil {
 		return nil, failure
 	}

@@ -35,6 +35,7 @@ type Node interface {
 	GetCatalog() *controller.Catalog
 	IsCatalogCurrent() bool
 	AreUsersCurrent() bool
+	MayHaveMissedChanges() bool
 	IsNodeSilent(id ids.Node) bool
 	IsNodeStateUnknown(id ids.Node) bool
 	IsMetadataDown() bool
@@ -191,6 +192,8 @@ func (s *Server) getDataRoutes() []route {
 func (s *Server) newRouter() http.Handler {
 	routes := append(s.getDataRoutes(),
 		route{"admin", "/v1/admin/", userAccess, s.serveAdmin},
+		route{"admin", "/v1/admin/topics/{topic}", userAccess, s.serveAdmin},
+		route{"admin", "/v1/admin/topics/{topic}/", userAccess, s.serveAdmin},
 		route{"pprof", "GET /debug/pprof/", operatorAccess, adaptHandler(http.HandlerFunc(pprof.Index))},
 		route{"pprof", "GET /debug/pprof/profile", operatorAccess, adaptHandler(http.HandlerFunc(pprof.Profile))},
 		route{"pprof", "GET /debug/pprof/trace", operatorAccess, adaptHandler(http.HandlerFunc(pprof.Trace))},
@@ -229,6 +232,12 @@ func adaptHandler(handler http.Handler) handlerFunc {
 }
 
 func (s *Server) serveAdmin(w http.ResponseWriter, r *http.Request, principal *auth.Principal) *apiError {
+	failure := s.checkRight(r.Context(), principal, func() bool { return principal.IsAllowed(auth.Admin, r.PathValue("topic")) }, func() *apiError {
+		return newError(errForbidden, "user %q lacks the admin right", principal.Name)
+	})
+	if failure != nil && failure.kind != errForbidden { // the admin API writes its own final denial
+		return failure
+	}
 	reserved := s.newExchange(s.config.Memory.Admin, w, defaultTimeout)
 	defer reserved.Release()
 	if err := reserved.Resize(estimateAdminBytes(r)); err != nil {

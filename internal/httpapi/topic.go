@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"math"
 	"net/http"
 
@@ -45,9 +46,11 @@ func (p *parameters) getPartition() int64 {
 }
 
 // findTopic checks the right first, so that a user learns nothing about other topics.
-func (s *Server) findTopic(name string, principal *auth.Principal, right auth.Right) (*controller.Topic, *apiError) {
-	if !principal.IsAllowed(right, name) {
-		return nil, newError(errForbidden, "user %q lacks the %s right on topic %s", principal.Name, right, quoteInput(name))
+func (s *Server) findTopic(ctx context.Context, name string, principal *auth.Principal, right auth.Right) (*controller.Topic, *apiError) {
+	if failure := s.checkRight(ctx, principal, func() bool { return principal.IsAllowed(right, name) }, func() *apiError {
+		return newError(errForbidden, "user %q lacks the %s right on topic %s", principal.Name, right, quoteInput(name))
+	}); failure != nil {
+		return nil, failure
 	}
 	if name == controller.OffsetsTopic && right == auth.Produce {
 		return nil, newError(errForbidden, "topic %q is internal", name)
@@ -88,8 +91,10 @@ func (s *Server) getTopic(w http.ResponseWriter, r *http.Request, principal *aut
 	if query.failure != nil {
 		return query.failure
 	}
-	if !principal.CanDescribe(name) {
+	if failure := s.checkRight(r.Context(), principal, func() bool { return principal.CanDescribe(name) }, func() *apiError {
 		return newError(errForbidden, "user %q has no right on topic %s", principal.Name, quoteInput(name))
+	}); failure != nil {
+		return failure
 	}
 	topic, failure := s.findCatalogTopic(name)
 	if failure == nil {

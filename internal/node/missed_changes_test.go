@@ -27,3 +27,21 @@ func TestNodeWithoutALinkToTheLeaderMissesNoChanges(t *testing.T) {
 	s.runFor(3 * time.Second)
 	require.False(t, cut.node.MayHaveMissedChanges())
 }
+
+func TestResumedNodeMayHaveMissedChangesUntilItsCatalogHasCaughtUp(t *testing.T) {
+	for _, isLeaderPaused := range []bool{false, true} {
+		s := newScenario(t)
+		running, paused, _ := s.getMetadataRoles()
+		if isLeaderPaused {
+			running, paused = paused, running
+		}
+		paused.loop.Pause()
+		s.runFor(5 * time.Second)
+		running.createTopic(t, "other", 1, 1)
+		paused.loop.Resume()
+		require.True(t, paused.node.MayHaveMissedChanges(), "isLeaderPaused=%v", isLeaderPaused)
+		require.True(t, s.scheduler.RunUntil(func() bool { return !paused.node.MayHaveMissedChanges() }, 5*time.Second))
+		require.NotNil(t, paused.node.GetCatalog().Topics["other"], "isLeaderPaused=%v", isLeaderPaused)
+		require.False(t, s.scheduler.RunUntil(paused.node.MayHaveMissedChanges, 10*time.Second), "an idle node is not paused")
+	}
+}

@@ -49,6 +49,7 @@ type commandRequest struct {
 
 // ObservePause takes the lateness of the loop's tick.
 func (s *Service) ObservePause(lateness time.Duration) {
+	s.extendTickExpiry()
 	if lateness > maxTicketDelay {
 		if s.Now() >= s.pauseBacklogEnd {
 			s.pauseOrigin = requestOrigin{s.Now() - lateness, s.GetCatalog(), s.publishedVersion}

@@ -2,14 +2,51 @@ package metadata
 
 import (
 	"slices"
+	"time"
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node/peers"
+	"pacelog/internal/node/process"
 )
+
+// maxTickGap is the longest pause during which the peers still take this node for alive, so that a change of users or
+// rights waits for it.
+const maxTickGap = peers.SilenceTimeout - process.IdleTickInterval
 
 // MayHaveMissedChanges reports that a metadata leader may have committed changes behind a partition. It holds from
 // the loss of the leader while a node neither answers nor refuses connections, until the catalog has caught up.
-func (s *Service) MayHaveMissedChanges() bool { return s.mayHaveMissedChanges.Load() }
+// It also holds after a pause, even before the loop runs again, until a leader has confirmed the catalog.
+func (s *Service) MayHaveMissedChanges() bool {
+	// The loop sets each condition before it clears the previous one.
+	return s.isTickExpired(s.Loop.Now()) || s.pauseCheckCount.Load() > 0 || s.mayHaveMissedChanges.Load()
+}
+
+func (s *Service) isTickExpired(now time.Duration) bool {
+	expiry := time.Duration(s.tickExpiry.Load())
+	return expiry != 0 && now > expiry
+}
+
+func (s *Service) extendTickExpiry() {
+	now := s.Loop.Now()
+	if s.isTickExpired(now) {
+		s.pauseCheckCount.Add(1)
+		s.ConfirmCatalog(s.completePauseCheck)
+	}
+	s.tickExpiry.Store(int64(now + maxTickGap))
+}
+
+func (s *Service) completePauseCheck(isConfirmed, isBehind bool) {
+	if s.IsStopped() {
+		return
+	}
+	if !isConfirmed && (isBehind || s.Indirect.GetClientGroupView(ids.MetadataGroup).Leader != ids.NoNode) {
+		s.ConfirmCatalog(s.completePauseCheck)
+		return
+	}
+	s.updateMissedChanges()
+	s.pauseCheckCount.Add(-1)
+}
 
 func (s *Service) updateMissedChanges() {
 	switch {
