@@ -83,3 +83,14 @@ func TestFullShardAdmitsMembersOfExistingGroups(t *testing.T) {
 	requireCode(t, kerr.GroupMaxSizeReached, code)
 	h.newConsumer().formGroup()
 }
+
+func TestStaticMemberWithoutAMemberIDIsNotFenced(t *testing.T) {
+	consumer := startHarness(t).newConsumer()
+	consumer.instanceID = new("worker-1")
+	consumer.formGroup()
+	consumer.memberID = ""
+	requireCode(t, kerr.UnknownMemberID, consumer.commit(1))
+	requireCode(t, kerr.UnknownMemberID, consumer.sendHeartbeat())
+	requireCode(t, nil, consumer.join().ErrorCode)
+	requireCode(t, nil, consumer.commit(1))
+}

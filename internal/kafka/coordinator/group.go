@@ -220,7 +220,8 @@ func (g *group) listMembers() []*member {
 
 // findMember returns the member with memberID, or an error code. g may be nil.
 func (g *group) findMember(memberID string, instanceID *string) (*member, int16) {
-	if g == nil {
+	// librdkafka clears its member ID at a session timeout, and commits before it rejoins. Fencing it would be fatal.
+	if g == nil || memberID == "" {
 		return nil, kerr.UnknownMemberID.Code
 	}
 	m := g.members[memberID]
