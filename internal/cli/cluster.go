@@ -76,9 +76,16 @@ func newClusterStatusCommand() *cobra.Command {
   pacelog cluster status --watch
   pacelog cluster status --wait 5m --json`,
 	}, func(s *session, _ []string) error {
-		getStatus := func() (*api.Status, error) { return s.client.GetStatus(s.ctx) }
+		var healthyStatus *api.Status
 		if waitTimeout > 0 {
-			_ = s.waitUntilHealthy(waitTimeout, 0) // the status below reports the outcome
+			healthyStatus, _ = s.waitUntilHealthy(waitTimeout, 0) // the status below reports a failure
+		}
+		getStatus := func() (*api.Status, error) {
+			if status := healthyStatus; status != nil {
+				healthyStatus = nil // --watch continues with current ones
+				return status, nil
+			}
+			return s.client.GetStatus(s.ctx)
 		}
 		status, err := show(s, getStatus, renderStatus)
 		if err == nil && status != nil && !status.IsHealthy {
@@ -91,8 +98,8 @@ func newClusterStatusCommand() *cobra.Command {
 	return command
 }
 
-func (s *session) waitUntilHealthy(timeout time.Duration, minNodeCount int) error {
-	return s.waitUntil(timeout, func() (string, error) {
+func (s *session) waitUntilHealthy(timeout time.Duration, minNodeCount int) (healthyStatus *api.Status, err error) {
+	err = s.waitUntil(timeout, func() (string, error) {
 		status, err := s.client.GetStatus(s.ctx)
 		switch {
 		case err != nil:
@@ -102,8 +109,10 @@ func (s *session) waitUntilHealthy(timeout time.Duration, minNodeCount int) erro
 		case len(status.Nodes) < minNodeCount:
 			return fmt.Sprintf("%d of %d nodes have joined", len(status.Nodes), minNodeCount), nil
 		}
+		healthyStatus = status
 		return "", nil
 	})
+	return healthyStatus, err
 }
 
 func renderStatus(w io.Writer, status *api.Status) {

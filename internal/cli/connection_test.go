@@ -64,3 +64,14 @@ func TestUnhealthyStatusExitsWith2AndPrintsNoControlCharacter(t *testing.T) {
 	require.Equal(t, "UNHEALTHY\n  problem: consumer group \ufffd[2J is behind\n", stdout)
 	require.Empty(t, stderr)
 }
+
+func TestStatusReportsTheHealthyAnswerThatEndedItsWait(t *testing.T) {
+	var requestCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(api.Status{IsHealthy: requestCount.Add(1) == 1})
+	}))
+	defer server.Close()
+	exitCode, stdout, _ := runCommand(t, "", "cluster", "status", "--wait", "1m", "--server", server.URL)
+	require.Zero(t, exitCode)
+	require.Equal(t, "HEALTHY\n", stdout)
+}

@@ -157,7 +157,7 @@ func startDevCluster(command *cobra.Command, cluster *localcluster.Cluster) (*se
 		}
 	}()
 	if _, err = s.initCluster(); err == nil {
-		err = s.waitUntilHealthy(devStartTimeout, len(cluster.Nodes))
+		_, err = s.waitUntilHealthy(devStartTimeout, len(cluster.Nodes))
 	}
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
