@@ -50,9 +50,10 @@ func (r *Replica) getGroupCountVersion(groupCount int) Version {
 }
 
 // isStaleGroupCount reports whether a key was mapped with a lower count than the leader's log has. A count of
-// 0 means that no key selected the group.
+// 0 means that no key selected the group. A later generation permits a lower count only as far as its catalog has it.
 func (r *Replica) isStaleGroupCount(groupCount int) bool {
-	return groupCount != 0 && r.getGroupCountVersion(groupCount).IsBefore(r.proposedGroupCount)
+	return groupCount != 0 && (r.getGroupCountVersion(groupCount).IsBefore(r.proposedGroupCount) ||
+		int64(groupCount) < r.proposedGroupCount.Number && groupCount < r.host.GetTopicGroupCount())
 }
 
 // ProposeGroupCount does nothing unless the replica leads, and its log has an older count.

@@ -66,7 +66,10 @@ func TestGroupCountIsOrderedWithAppendsAndSurvivesABase(t *testing.T) {
 	_, _, err = restored.ResolvePreviousAppend(newProducer(1, 3), 0)
 	require.ErrorIs(t, err, ErrSequenceTooOld)
 
-	h.generation++ // A recovered catalog may have forgotten the third group.
+	h.generation, h.topicGroupCount = h.generation+1, 3
+	require.ErrorIs(t, startAppend(30, 2).Err, ErrStaleGroupCount, "the next generation's catalog still has three groups")
+
+	h.topicGroupCount = 2 // A recovered catalog may have forgotten the third group.
 	recovered := startAppend(30, 2)
 	h.commit()
 	require.NoError(t, recovered.Err)

@@ -24,6 +24,8 @@ type Host interface {
 	GetAppendTime() time.Time
 	// GetCatalogGeneration returns Version.Generation of the node's catalog.
 	GetCatalogGeneration() uint64
+	// GetTopicGroupCount returns the number of groups of the replica's topic in that catalog, or 0 if it is unknown.
+	GetTopicGroupCount() int
 	// GetPredecessorEndTime returns the time, in Unix milliseconds, until which an earlier group of the same topic
 	// name and partition may have acknowledged appends, or 0.
 	GetPredecessorEndTime() int64

@@ -21,6 +21,7 @@ type testHost struct {
 	sequence           uint64
 	maxProducers       int
 	generation         uint64
+	topicGroupCount    int
 	wallTime           time.Time
 	predecessorEndTime int64
 }
@@ -34,6 +35,7 @@ func (h *testHost) CanFillDisk() bool                          { return true }
 func (h *testHost) GetElectionPriority() raft.ElectionPriority { return raft.NormalPriority }
 func (h *testHost) GetEpoch() uint64                           { return 1 }
 func (h *testHost) GetCatalogGeneration() uint64               { return h.generation }
+func (h *testHost) GetTopicGroupCount() int                    { return h.topicGroupCount }
 func (h *testHost) ReserveProducerMemory(int) error            { return nil }
 func (h *testHost) GetPredecessorEndTime() int64               { return h.predecessorEndTime }
 func (h *testHost) AdvanceEpoch()                              {}

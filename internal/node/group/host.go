@@ -59,6 +59,16 @@ func (g *Group) CanFillDisk() bool { return g.ID != ids.MetadataGroup }
 
 func (g *Group) GetCatalogGeneration() uint64 { return g.table.Metadata.GetCatalogVersion().Generation }
 
+// GetTopicGroupCount implements replica.Host.
+func (g *Group) GetTopicGroupCount() int {
+	if g.Placement != nil {
+		if topic := g.table.Metadata.GetCatalog().Topics[g.Placement.Topic]; topic != nil {
+			return len(topic.Groups)
+		}
+	}
+	return 0
+}
+
 // GetPredecessorEndTime implements replica.Host. An earlier group of the same name ended when its topic was
 // deleted, or when a recovery of the metadata group forgot it.
 func (g *Group) GetPredecessorEndTime() (endTime int64) {
