@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -194,4 +195,43 @@ func TestRetentionOfAnUndetectedAbandonedCatalogSurvives(t *testing.T) {
 		err = fmt.Errorf("the group deletes by retention.ms=%d", retentionMillis)
 	}
 	expectedtest.RequireFailure(t, err, "the group deletes by")
+}
+
+// A demoted voter is removed, and added again as a learner.
+func TestDemotionOfAMetadataVoterStartsNoGeneration(t *testing.T) {
+	s := newScenarioWithRecoveredMetadata(t)
+	added := &testMember{cluster: s.testCluster, id: 4, fs: memfs.New(1)}
+	s.members = append(s.members, added)
+	s.start(added)
+	s.runFor(10 * time.Second)
+	generation := s.leader.node.metadata.GetCatalogVersion().Generation
+	voter := s.third.node.groups.FindGroup(ids.MetadataGroup)
+	require.True(t, voter.IsVoter())
+
+	s.executeOn(s.leader, controller.Command{SetNodeState: &controller.SetNodeState{Nodes: []ids.Node{s.third.id}, State: controller.NodeDecommissioning}})
+	s.waitUntil("the voter is removed", func() bool { return voter.IsClosed })
+	s.runFor(10 * time.Second)
+	require.Equal(t, generation, s.leader.node.metadata.GetCatalogVersion().Generation)
+
+	s.cutPower(s.third)
+	s.start(s.third)
+	require.Zero(t, s.third.node.replicas.GetMinMetadataTerm(), "the learner may copy a peer's catalog of this generation")
+}
+
+// Release 0.3.0 does not say which settings a command names, so the group keeps the value that deletes less.
+func TestShorterRetentionFromThePreviousReleaseAppliesAfterASecondGeneration(t *testing.T) {
+	s := newScenarioWithRecoveredMetadata(t)
+	s.setRetentionOn(s.leader, "3600000")
+	metadata := s.leader.node.groups.FindGroup(ids.MetadataGroup)
+	metadata.AbstainThrough(raft.GetFirstTerm(raft.GetGeneration(metadata.GetTerm()) + 1))
+	s.runFor(10 * time.Second)
+
+	leader := s.findLeader()
+	settings := leader.getGroup().ReloadDeletionSettings()
+	settings.Config.RetentionMillis = 5000
+	var err error
+	if leader.getGroup().BuildStoredSettings(settings, leader.node.metadata.GetCatalogVersion().Generation, nil).Lost != nil {
+		err = errors.New("the previous retention.ms stays in effect")
+	}
+	expectedtest.RequireFailure(t, err, "stays in effect")
 }

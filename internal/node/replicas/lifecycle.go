@@ -113,9 +113,16 @@ func (d *Driver) CloseGroups() {
 func (d *Driver) RemoveIfExcluded(id ids.Group, membership *raft.Membership) {
 	if g := d.Groups.FindGroup(id); g != nil && membership.HasRemoved(g.GetSelf().ID) {
 		d.LogSummary.AddEvent("replicas removed from this node", "", id)
-		d.Recovery.RemoveExcluded(g, membership)
+		d.removeExcluded(g, membership)
 	}
 	d.excludeEarlierGenerations(id, membership)
+}
+
+func (d *Driver) removeExcluded(g *group.Group, membership *raft.Membership) (isRemoved bool) {
+	if g.ID == ids.MetadataGroup && !membership.IsRecoveredSince(g.GetMembership()) {
+		d.demotedMetadataID = g.GetSelf().ID
+	}
+	return d.Recovery.RemoveExcluded(g, membership)
 }
 
 // excludeEarlierGenerations gives a node without a replica a tombstone for all replica IDs from before the group's last

@@ -81,7 +81,7 @@ func (d *Driver) handleMessageForMissingReplica(p *peers.Peer, id ids.Group, mes
 		return nil
 	}
 	if old := d.Groups.FindGroup(id); old != nil {
-		if !membership.HasRemoved(old.GetSelf().ID) || !d.Recovery.RemoveExcluded(old, membership) {
+		if !membership.HasRemoved(old.GetSelf().ID) || !d.removeExcluded(old, membership) {
 			return nil
 		}
 	}
@@ -99,7 +99,7 @@ func (d *Driver) handleMessageForMissingReplica(p *peers.Peer, id ids.Group, mes
 // other groups. Only a later generation outranks all of them.
 func (d *Driver) GetMinMetadataTerm() uint64 {
 	generation := raft.GetGeneration(max(uint64(d.tombstones[ids.MetadataGroup]), d.removedMetadataTerm))
-	if generation == 0 {
+	if generation == 0 || d.tombstones[ids.MetadataGroup] == d.demotedMetadataID || d.Groups.FindGroup(ids.MetadataGroup) != nil {
 		return 0
 	}
 	return raft.GetFirstTerm(generation + 1)

@@ -20,8 +20,10 @@ type Driver struct {
 	tombstones      map[ids.Group]raft.ReplicaID
 	// removedMetadataTerm is the last term of the removed metadata replica, whose ID can be of an earlier generation.
 	removedMetadataTerm uint64
-	tailBytes           int
-	isGroupTickPosted   bool
+	// demotedMetadataID is the last metadata replica that a membership change without a recovery has removed.
+	demotedMetadataID raft.ReplicaID
+	tailBytes         int
+	isGroupTickPosted bool
 }
 
 // Init must precede any other call.
