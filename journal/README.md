@@ -161,6 +161,8 @@ The README has [the open ones](../README.md#known-issues).
 - [A donor that lost a term start is taken for a fork](bug-donor-with-lost-term-start-taken-for-fork.md)
 - [The settings of an abandoned catalog outrank the surviving one](bug-abandoned-catalog-outranks-settings.md)
 - [The groups of an abandoned recovery are not listed as forgotten](bug-abandoned-recovery-hides-groups.md)
+- [The demotion of a metadata voter started a catalog generation](bug-demoted-voter-starts-generation.md)
+- [A once-demoted metadata voter copied no catalog from a peer](bug-demoted-voter-copies-no-catalog.md)
 
 ### Logins and rights
 
@@ -183,6 +185,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A node behind a rejecting firewall admits a revoked user (open)](bug-revoked-login-behind-firewall.md)
 - [A revoked operator changes the catalog](bug-revoked-operator-commands.md)
 - [A shared HTTP/2 connection watches only its latest user](bug-shared-connection-revocation.md)
+- [A cut-off or resuming node gives a valid user a final denial](bug-outdated-node-denies-valid-user.md)
 
 ### Status, alerts and maintenance
 
@@ -223,6 +226,7 @@ The README has [the open ones](../README.md#known-issues).
 - [Cancelling a decommissioning brought back the drain of an ended rolling restart](bug-cancel-revives-aborted-drain.md)
 - [`safe-to-stop` counted a voter that was shutting down](bug-safe-to-stop-counts-stopping-node.md)
 - [`finalize-upgrade` succeeded through a node that was not upgraded](bug-finalization-through-earlier-release.md)
+- [`cluster status --wait` could fail at once](bug-status-wait-discards-healthy-answer.md)
 
 ### Producers and retries
 
@@ -273,6 +277,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A true retry is refused after a restore at cluster version 3 (open)](bug-retry-refused-after-version-3-restore.md)
 - [Thousands of simultaneous Kafka retries stall a node](bug-simultaneous-retries-stall-the-loop.md)
 - [Simultaneous Kafka retries each read the same span](bug-simultaneous-retries-repeat-reads.md)
+- [A new catalog generation accepted an outdated group count](bug-new-generation-accepts-stale-group-count.md)
 
 ### Kafka clients and consumer groups
 
@@ -315,6 +320,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A KafkaJS rack consumer stalls when a new leader crashes](bug-kafkajs-prefers-dead-leader.md)
 - [Pipelined commits of a closed connection replaced a later one](bug-pipelined-commits-replace-later-one.md)
 - [Pipelined commits of a closed connection undid a later deletion](bug-pipelined-commits-undo-deletion.md)
+- [A static librdkafka consumer is fenced after a long outage](bug-static-consumer-fenced-after-outage.md)
 
 ### Compaction, retention and disks
 

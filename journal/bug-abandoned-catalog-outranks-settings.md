@@ -22,7 +22,7 @@ With the rejection alone, the returning node first copied the surviving catalog 
 **Limits:** The returning node must run this build, and the recoveries must have [different terms](bug-empty-recovery-reuses-generation.md).
 If a group's log returns without any replica of the abandoned catalog, only a settings change detects it, and only while its version is the higher one.
 
-**Cost:** One metadata election and one generation per abandoned recovery, and also when a recovered metadata group replaces a replica on the same disk.
+**Cost:** One metadata election and one generation per abandoned recovery.
 A peer's reply with its catalog version has an optional field, which earlier builds ignore. No stored format changes.
 
 **Test:** `TestVersionsOfAnAbandonedCatalogOutrankNoLaterChange`, `TestRetentionOfAnAbandonedCatalogSurvivesALongerCatalog`,

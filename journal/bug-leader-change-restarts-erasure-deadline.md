@@ -28,7 +28,8 @@ it, so no wall clock can make this erase early. In a rerun with a leader restart
 ## Still open
 
 The samples are in memory, so a leader counts from its own start at the earliest. Repeated restarts of all nodes, or of one that then leads again, still
-extend the deadline.
+extend the deadline. So does a leader that received the record late: a model that had not written the code, testing this fix, saw a `retention.ms` of
+100 s take 181 s after a node returned from a partition of 80 s and led.
 
 ## Tests
 
