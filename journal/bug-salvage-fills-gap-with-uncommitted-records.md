@@ -10,7 +10,7 @@ the deposed leader had never committed, and no loss was named. Release 0.3.0 doe
 **Fix:** A copy that reaches the skipped indexes shares only its committed records, unless both logs have entries of the same term after those indexes,
 or the terms around them are consecutive and the later start is known.
 
-**Cost:** Acknowledged records that such a copy does not know to be committed are named as lost. The histories do not distinguish them from replaced ones.
+**Cost:** Acknowledged records that such a copy does not know to be committed are named as lost. See [bug-recovery-gives-up-crashed-leaders-last-append.md](bug-recovery-gives-up-crashed-leaders-last-append.md).
 
 **Not examined:** `EncodeSharedState` still applies such a copy's uncommitted entries, and limits only the producers' windows to the shared records.
 

@@ -1524,6 +1524,24 @@ components:
         size_bytes:
           type: integer
       type: object
+    raft.DiscardedTail:
+      properties:
+        Index:
+          type: integer
+        QuorumPeers:
+          items:
+            type: integer
+          type: array
+        Term:
+          type: integer
+      type: object
+    raft.LeaderPrefix:
+      properties:
+        Index:
+          type: integer
+        Term:
+          type: integer
+      type: object
     raft.SkippedEntries:
       properties:
         FirstIndex:
@@ -1535,9 +1553,33 @@ components:
       type: object
     replica.History:
       properties:
+        BatchEnds:
+          items:
+            $ref: '#/components/schemas/replica.LogPosition'
+          type: array
+        CurrentTerm:
+          type: integer
+        DiscardedRanges:
+          items:
+            $ref: '#/components/schemas/segment.Range'
+          type: array
+        DiscardedTails:
+          items:
+            $ref: '#/components/schemas/raft.DiscardedTail'
+          type: array
         EndOffset:
           type: integer
         LastIndex:
+          type: integer
+        Prefixes:
+          items:
+            $ref: '#/components/schemas/raft.LeaderPrefix'
+          type: array
+        ProvenCommit:
+          oneOf:
+            - $ref: '#/components/schemas/replica.LogPosition'
+            - type: "null"
+        Replica:
           type: integer
         Skipped:
           items:
@@ -1547,6 +1589,13 @@ components:
           items:
             $ref: '#/components/schemas/replica.Term'
           type: array
+      type: object
+    replica.LogPosition:
+      properties:
+        EndOffset:
+          type: integer
+        Index:
+          type: integer
       type: object
     replica.Term:
       properties:

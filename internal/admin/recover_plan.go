@@ -13,6 +13,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/node/recovery"
+	"pacelog/internal/raft"
 	"pacelog/internal/storage/segment"
 )
 
@@ -41,12 +42,19 @@ func (s survivor) findSharedEnd(other survivor) int64 {
 	return s.report.History.FindSharedEnd(other.report.History, other.CommitOffset)
 }
 
+// hasReplacedTail reports whether other has committed records in place of the uncommitted entries of s. Its last term
+// can be the lower one if it has received only a part of a later leader's log.
+func (s survivor) hasReplacedTail(other survivor) bool {
+	return other.report.History.CurrentTerm > s.LastTerm && raft.GetGeneration(other.LastTerm) == raft.GetGeneration(s.LastTerm) &&
+		other.CommitOffset > s.findSharedEnd(other) && s.CommitOffset <= other.findSharedEnd(s)
+}
+
 func compareLogs(a, b survivor) int {
 	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
 }
 
 // rankSurvivors puts the copy first that an election would pick, because its log reaches every committed entry
-// of the others. The exception is a copy whose segments continue that log, beyond its own damaged WAL.
+// of the others. The exceptions are a copy whose segments continue that log beyond its own damaged WAL, and hasReplacedTail.
 func rankSurvivors(copies map[ids.Node]*node.GroupCopies) ([]survivor, error) {
 	var survivors []survivor
 	for _, id := range slices.Sorted(maps.Keys(copies)) {
@@ -58,7 +66,8 @@ func rankSurvivors(copies map[ids.Node]*node.GroupCopies) ([]survivor, error) {
 				return nil, newError(controller.CodeConflict, "node %d runs an older version; upgrade it, or send the command to that node", id)
 			}
 			candidate := api.RecoveryCandidate{
-				Node: id, IsQuarantined: i >= len(copies[id].Current), LastTerm: report.LastTerm, LastIndex: report.LastIndex, CommitOffset: report.CommitOffset,
+				Node: id, IsQuarantined: i >= len(copies[id].Current), LastTerm: report.LastTerm, LastIndex: report.LastIndex,
+				CommitOffset: report.History.LimitCommitOffset(report.CommitOffset),
 			}
 			for _, gap := range report.Gaps {
 				candidate.GapOffsets += gap.End - gap.Start
@@ -70,7 +79,7 @@ func rankSurvivors(copies map[ids.Node]*node.GroupCopies) ([]survivor, error) {
 	}
 	slices.SortStableFunc(survivors, func(a, b survivor) int { return cmp.Or(compareLogs(b, a), cmp.Compare(a.GapOffsets, b.GapOffsets)) })
 	for i, other := range survivors {
-		if best := survivors[0]; best.findSharedEnd(other) > best.report.History.EndOffset {
+		if best := survivors[0]; best.findSharedEnd(other) > best.report.History.EndOffset || best.hasReplacedTail(other) {
 			copy(survivors[1:], survivors[:i])
 			survivors[0] = other
 		}
@@ -194,7 +203,7 @@ func planRecovery(
 	}
 	for _, gap := range lost {
 		recovery.LostOffsetCount += gap.End - gap.Start
-		recovery.MayBeLost = append(recovery.MayBeLost, fmt.Sprintf("Offsets %d to %d are lost: no reachable node holds them.", gap.Start, gap.End-1))
+		recovery.MayBeLost = append(recovery.MayBeLost, describeLostRange(gap, source, survivors))
 	}
 	recovery.MayBeLost = append(recovery.MayBeLost, readErrors...)
 	if len(lost) > 0 {
@@ -304,6 +313,25 @@ func checkHungReads(group *controller.Group, survivors []survivor, lost []segmen
 	return nil
 }
 
+// describeLostRange names the survivors that have records in gap without a proof that they belong to the log of source.
+func describeLostRange(gap segment.Range, source survivor, survivors []survivor) string {
+	var holders []ids.Node
+	for _, other := range survivors {
+		history := other.report.History
+		unshared := segment.Range{Start: max(source.findSharedEnd(other), other.report.Position.LogStart), End: history.EndOffset}
+		if slices.ContainsFunc(slices.Concat(unshared.Subtract(other.report.Gaps), history.DiscardedRanges), func(held segment.Range) bool {
+			return max(gap.Start, held.Start) < min(gap.End, held.End)
+		}) {
+			holders = append(holders, other.Node)
+		}
+	}
+	if len(holders) == 0 {
+		return fmt.Sprintf("Offsets %d to %d are lost: no reachable node holds them.", gap.Start, gap.End-1)
+	}
+	return fmt.Sprintf("Offsets %d to %d are lost: reachable nodes (%s) hold only unconfirmed records there, which a later leader may have replaced.",
+		gap.Start, gap.End-1, formatList(slices.Compact(sortNodes(holders))))
+}
+
 func describeReadErrors(copies map[ids.Node]*node.GroupCopies) (descriptions []string) {
 	for _, id := range slices.Sorted(maps.Keys(copies)) {
 		if text := copies[id].ReadError; text != "" {
@@ -359,6 +387,14 @@ func describeRisks(group *controller.Group, source survivor, survivors []survivo
 			risks = append(risks, fmt.Sprintf("Node %d has committed offsets %d to %d, which are not part of the recovered log. "+
 				"It keeps them in the subdirectory `displaced` of its data directory, unless they are quarantined data: then copy that directory first.", other.Node, end, other.CommitOffset-1))
 		}
+	}
+	commitOffset := source.CommitOffset
+	for _, other := range survivors {
+		commitOffset = max(commitOffset, min(other.CommitOffset, source.findSharedEnd(other)))
+	}
+	if end := source.report.History.EndOffset; commitOffset < end && len(source.report.Members) != 1 {
+		risks = append(risks, fmt.Sprintf("No reachable node has recorded the commit of offsets %d to %d. They are kept, "+
+			"but a later leader may have acknowledged other records there.", commitOffset, end-1))
 	}
 	if source.IsQuarantined {
 		risks = append(risks, "The source was quarantined because its disk was rolled back or damaged, so it may be old or incomplete.")

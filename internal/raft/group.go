@@ -177,6 +177,7 @@ type Group struct {
 	hasUnverifiedEntries bool   // see NoteLostWrite
 	assumption           electionAssumption
 	skippedEntries       []SkippedEntries
+	salvage              salvageState
 	hasHadLeader         bool
 
 	role     Role

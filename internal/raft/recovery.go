@@ -72,8 +72,8 @@ func (g *Group) NoteLostWrite() { g.hasUnverifiedEntries = true }
 
 // electionAssumption is that a term of which a salvaged WAL has no entry had no leader.
 type electionAssumption struct {
-	isEnabled bool
-	terms     []uint64
+	isEnabled             bool
+	terms, confirmedTerms []uint64
 }
 
 // AssumeNoLostElection keeps the uncommitted entries before a lost write if the next leader's entry continues them,
@@ -83,14 +83,22 @@ func (g *Group) AssumeNoLostElection() { g.assumption.isEnabled = true }
 // GetAssumedTerms returns the terms whose preceding entries were kept only by AssumeNoLostElection.
 func (g *Group) GetAssumedTerms() []uint64 { return g.assumption.terms }
 
+// IsTermConfirmed reports whether the WAL record of the start of term names the terms of the entries that were kept before it.
+func (g *Group) IsTermConfirmed(term uint64) bool {
+	return slices.Contains(g.assumption.confirmedTerms, term)
+}
+
 // SalvageRecord is Replay for a WAL that may have lost earlier records. Entries that do not continue the log are
 // ignored unless canSkip, which commits the log and moves its end to them. The replica is then fit only for a recovery.
-func (g *Group) SalvageRecord(r *wire.Reader, canSkip bool, hasRecords func(Entry) bool) (hasSkipped bool, err error) {
+func (g *Group) SalvageRecord(r *wire.Reader, canSkip bool, hooks SalvageHooks) (hasSkipped bool, err error) {
 	header := *r
-	if header.GetByte() != recordEntries {
+	if kind := header.GetByte(); kind == recordCheckpoint {
+		r.GetByte()
+		return false, g.salvageCheckpoint(r)
+	} else if kind != recordEntries {
 		return false, g.Replay(r)
 	}
-	_, previousIndex := header.GetUint(), header.GetUint()
+	commitIndex, previousIndex := header.GetUint(), header.GetUint()
 	entries := decodeEntries(&header, previousIndex, nil)
 	if trial := g.dictionaries; len(trial.expandEntries(entries, math.MaxInt)) < len(entries) {
 		g.NoteLostWrite() // every copy of the dictionary is lost
@@ -99,31 +107,56 @@ func (g *Group) SalvageRecord(r *wire.Reader, canSkip bool, hasRecords func(Entr
 	if len(entries) == 0 && g.hasUnverifiedEntries {
 		return false, header.Err // a commit index alone names no term
 	}
+	previousTerms := decodePreviousTerms(header, previousIndex)
+	// The entries that were applied to pass an earlier gap can be replaced too.
+	provenIndex := g.GetProvenCommitIndex()
+	if len(entries) > 0 && provenIndex <= previousIndex && provenIndex <= g.salvage.assumedCommit && canSkip {
+		keptIndex := previousIndex
+		if g.hasUnverifiedEntries && len(previousTerms) > 0 {
+			keptIndex = g.findConfirmedIndex(previousTerms)
+		}
+		if keptIndex <= g.commit && keptIndex < g.GetLastIndex() {
+			g.revertEntries(keptIndex, entries[0].Term, true, hooks)
+			if !g.hasUnverifiedEntries { // the term at previousIndex may be unknown, but no election is lost
+				return false, g.replaySalvaged(r, commitIndex)
+			}
+		}
+	}
 	isElectionLost := len(entries) > 0 && g.mayLackElection(&entries[0])
-	if isElectionLost && entries[0].Kind == EntryLeader {
-		if g.assumption.isEnabled && previousIndex <= g.GetLastIndex() {
+	if g.hasUnverifiedEntries && entries[0].Kind == EntryLeader {
+		if isElectionLost && g.assumption.isEnabled && previousIndex <= g.GetLastIndex() {
 			isElectionLost, g.assumption.terms = false, append(g.assumption.terms, entries[0].Term)
 		}
 		// Without canSkip, a removal also loses all later entries. Only replaced records are worth that.
-		if replaced := g.listReplacedEntries(header, previousIndex); len(replaced) > 0 && (canSkip || slices.ContainsFunc(replaced, hasRecords)) {
+		if replaced := g.listReplacedEntries(header, previousIndex); len(replaced) > 0 && (canSkip || slices.ContainsFunc(replaced, hooks.HasRecords)) {
 			g.truncateFrom(replaced[0].Index)
+		}
+		if g.findConfirmedIndex(previousTerms) >= min(previousIndex, g.GetLastIndex()) {
+			isElectionLost, g.assumption.confirmedTerms = false, append(g.assumption.confirmedTerms, entries[0].Term)
 		}
 	}
 	if g.commit <= previousIndex && previousIndex <= g.GetLastIndex() && !isElectionLost {
 		g.hasUnverifiedEntries = false
-		return false, g.Replay(r)
+		return false, g.replaySalvaged(r, commitIndex)
 	}
 	if !canSkip || len(entries) == 0 {
 		return false, header.Err
 	}
+	next := &entries[0]
 	// The leader of a lost election may have replaced the uncommitted entries, unless no other replica can lead.
-	if !isElectionLost || g.membership.HasQuorum(func(member Member) bool { return member.ID == g.self.ID }) {
-		g.commitThrough(min(previousIndex, g.GetLastIndex()))
+	if isElectionLost && !g.hasQuorumWith(g.self.ID) {
+		g.noteDiscardedTail(next.Term)
+		g.revertEntries(g.GetProvenCommitIndex(), next.Term, false, hooks)
 	}
+	g.AssumeCommitted(min(previousIndex, g.GetLastIndex()), hooks)
 	g.DiscardUncommitted()
-	g.noteSkippedEntries(SkippedEntries{g.commit + 1, previousIndex, entries[0].Term})
-	g.tail, g.commit, g.hasUnverifiedEntries = tail{baseIndex: previousIndex, baseTerm: entries[0].Term}, previousIndex, false
-	return true, g.Replay(r)
+	if isElectionLost && next.Kind != EntryLeader && previousIndex > g.commit {
+		g.salvage.lostStarts = append(g.salvage.lostStarts, TermStart{Term: next.Term, Index: previousIndex})
+	}
+	g.noteSkippedEntries(SkippedEntries{g.commit + 1, previousIndex, next.Term})
+	g.salvage.Prefixes, g.salvage.assumedCommit = append(g.salvage.Prefixes, previousTerms...), previousIndex
+	g.tail, g.commit, g.hasUnverifiedEntries = tail{baseIndex: previousIndex, baseTerm: next.Term}, previousIndex, false
+	return true, g.replaySalvaged(r, commitIndex)
 }
 
 // SkippedEntries is a range of indexes in which SalvageRecord has skipped entries, so GetTermStarts may lack starts.

@@ -5,6 +5,7 @@ import (
 
 	"pacelog/internal/ids"
 	"pacelog/internal/raft"
+	"pacelog/internal/storage/segment"
 	"pacelog/internal/wire"
 )
 
@@ -21,8 +22,18 @@ type History struct {
 	Terms     []Term // ordered by index; early ones may be missing
 	LastIndex uint64
 	EndOffset int64
-	// Skipped is set only by GetWholeHistory of a salvaged replica. Encode omits it.
-	Skipped []raft.SkippedEntries `json:",omitempty"`
+
+	// Only GetWholeHistory sets the other fields. Encode and older releases omit them.
+	Replica     raft.ReplicaID `json:",omitempty"`
+	CurrentTerm uint64         `json:",omitempty"`
+	// BatchEnds locates the proven commit index and the batches above it.
+	BatchEnds []LogPosition `json:",omitempty"`
+	// ProvenCommit is nil unless a salvage has applied entries above it, which the copy then reports as committed.
+	ProvenCommit *LogPosition          `json:",omitempty"`
+	Skipped      []raft.SkippedEntries `json:",omitempty"`
+	raft.SalvageEvidence
+	// DiscardedRanges are intact in the WAL, but the leader of a lost election may have replaced them.
+	DiscardedRanges []segment.Range `json:",omitempty"`
 }
 
 func (r *Replica) getHistory(starts raft.TermStarts) History {
@@ -48,7 +59,7 @@ func (r *Replica) GetRecentHistory() History {
 // GetWholeHistory describes the log with its uncommitted entries.
 func (r *Replica) GetWholeHistory() History {
 	history := r.getHistory(r.consensus.GetTermStarts())
-	history.Skipped = r.consensus.GetSkippedEntries()
+	r.addEvidence(&history)
 	for _, entry := range r.consensus.GetUncommittedEntries() {
 		history.LastIndex = entry.Index
 		if data := GetBatch(&entry); data != nil {
@@ -88,16 +99,16 @@ func (h *History) FindFork(other *History) (offset int64, isForked bool) {
 // FindSharedEnd returns the offset below which the records of other, which is committed up to
 // otherCommitOffset, belong to this log too.
 func (h *History) FindSharedEnd(other *History, otherCommitOffset int64) int64 {
-	end := other.EndOffset
-	if other.LastIndex > h.LastIndex {
-		end = otherCommitOffset // nothing confirms the rest
-	}
-	completed, needsCommit := h.completeTerms(other, func(term Term) bool { return term.Offset < otherCommitOffset })
-	if needsCommit || h.mayHaveReplacedEntries(other) {
-		end = min(end, otherCommitOffset)
-	}
-	if offset, isForked := completed.FindFork(h.completeOtherTerms(other)); isForked {
+	otherCommitOffset = other.LimitCommitOffset(otherCommitOffset)
+	matchEnd := h.findMatchEnd(other)
+	end := max(min(otherCommitOffset, other.EndOffset), matchEnd)
+	completed := h.completeTerms(other, func(term Term) bool { return term.Offset < end })
+	if offset, isForked := completed.FindFork(completed.completeOtherTerms(other)); isForked {
 		end = min(end, offset)
+	}
+	// A salvage lacks term starts or their offsets, so the fork may appear earlier than it is.
+	if len(h.Skipped)+len(other.Skipped) > 0 && !h.hasConflictingElection(other) {
+		end = max(end, matchEnd)
 	}
 	// Segments that have outlived their WAL have no terms to compare, and a recovery reuses offsets.
 	for _, term := range h.Terms {

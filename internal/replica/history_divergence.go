@@ -5,7 +5,10 @@ package replica
 func (h *History) MayHaveOtherEntries(other *History, otherCommitIndex uint64) bool {
 	committed := *h.completeOtherTerms(other)
 	committed.LastIndex = otherCommitIndex
-	completed, _ := h.completeTerms(other, func(term Term) bool { return term.Index <= otherCommitIndex })
+	if other.ProvenCommit != nil {
+		otherCommitIndex = min(otherCommitIndex, other.ProvenCommit.Index)
+	}
+	completed := h.completeTerms(other, func(term Term) bool { return term.Index <= otherCommitIndex })
 	_, isForked := completed.FindFork(&committed)
 	// The files of a copy from before a recovery can be ahead of its WAL.
 	return isForked || other.getGeneration() < h.getGeneration()

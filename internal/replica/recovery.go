@@ -50,6 +50,9 @@ func (r *Replica) hasUncommittedPrefix(offset int64, expectedDigest uint64) bool
 func (r *Replica) PlanRecovery(host Host, node raft.Member, knownTerm uint64, states ...SharedState) (*Replica, error) {
 	r.AdoptStoredRecords()
 	r.consensus.CommitAll()
+	for _, start := range r.salvage.lostStarts {
+		r.consensus.InsertTermStart(start)
+	}
 	for _, state := range states {
 		r.mergeState(state)
 	}

@@ -8,11 +8,54 @@ import (
 	"pacelog/internal/wire"
 )
 
+type salvageState struct {
+	assumedEnds     []LogPosition   // before and after each batch that was applied without a proof of its commit
+	discardedRanges []segment.Range // see History.DiscardedRanges
+	lostStarts      raft.TermStarts // raft.Group.GetLostTermStarts with offsets
+}
+
+func (r *Replica) getSalvageHooks() raft.SalvageHooks {
+	return raft.SalvageHooks{
+		HasRecords: func(entry raft.Entry) bool { return GetBatch(&entry) != nil },
+		NoteAssumedEntries: func(entries []raft.Entry) {
+			r.salvage.assumedEnds = appendBatchEnds(append(r.salvage.assumedEnds, LogPosition{r.GetCommitIndex(), r.state.NextOffset}), entries)
+		},
+		RevertEntries: r.revertBatches,
+	}
+}
+
+// revertBatches implements raft.SalvageHooks.RevertEntries.
+func (r *Replica) revertBatches(lastIndex uint64, isReplaced bool) {
+	s := &r.salvage
+	reverted := segment.Range{Start: r.state.NextOffset}
+	reverted.End = max(r.state.NextOffset, findEndOffset(appendBatchEnds(nil, r.GetUncommittedEntries()), r.GetLastIndex()))
+	if lastIndex < r.GetCommitIndex() {
+		reverted.Start = findEndOffset(s.assumedEnds, lastIndex)
+		r.state.NextOffset = reverted.Start
+		s.assumedEnds = slices.DeleteFunc(s.assumedEnds, func(position LogPosition) bool { return position.Index > lastIndex })
+		r.recent.batches = slices.DeleteFunc(r.recent.batches, func(b recentBatch) bool { return b.end > reverted.Start })
+		var producers producerTable
+		for _, p := range r.producers.list {
+			if p.truncateWindow(reverted.Start); p.windowCount > 0 {
+				*producers.getOrCreate(p.key) = *p
+			}
+		}
+		r.producers = producers
+	}
+	if !isReplaced && reverted.Start < reverted.End {
+		s.discardedRanges = append(s.discardedRanges, reverted)
+	}
+}
+
+func (r *Replica) assumeAllCommitted() {
+	r.consensus.AssumeCommitted(r.GetLastIndex(), r.getSalvageHooks())
+}
+
 // SalvageRecord applies a record of a WAL that may have lost earlier ones; see raft.Group.SalvageRecord. The
 // batches of skipped entries become a gap. FinishSalvage follows the last record.
 func (r *Replica) SalvageRecord(record *wire.Reader, canSkip bool) error {
 	offset := r.state.NextOffset
-	hasSkipped, err := r.consensus.SalvageRecord(record, canSkip, func(entry raft.Entry) bool { return GetBatch(&entry) != nil })
+	hasSkipped, err := r.consensus.SalvageRecord(record, canSkip, r.getSalvageHooks())
 	if hasSkipped {
 		r.hasLostEntries = true
 		r.noteUnappliedEntries(offset)
@@ -40,7 +83,7 @@ func (r *Replica) InheritBatches(earlier *Replica, maxBytes int) {
 // FinishSalvage makes the batches in memory consistent. Of two that overlap, the one that was saved later stays.
 func (r *Replica) FinishSalvage() {
 	if r.hasLostEntries {
-		r.consensus.CommitAll()
+		r.assumeAllCommitted()
 		r.state.Digest = segment.UnknownDigest
 	}
 	var kept []segment.Batch
@@ -56,6 +99,14 @@ func (r *Replica) FinishSalvage() {
 	r.recent, r.localCoverage.isStale = recentBatches{}, true
 	for _, current := range slices.Backward(kept) {
 		r.recent.add(current)
+	}
+	r.salvage.lostStarts = r.consensus.GetLostTermStarts()
+	for i := range r.salvage.lostStarts {
+		start := &r.salvage.lostStarts[i]
+		start.Offset = r.state.NextOffset
+		if index := slices.IndexFunc(r.recent.batches, func(b recentBatch) bool { return b.Data.GetLeaderEpoch() >= int32(start.Term) }); index >= 0 {
+			start.Offset = r.recent.batches[index].start
+		}
 	}
 }
 

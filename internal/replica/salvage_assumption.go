@@ -10,10 +10,10 @@ func (r *Replica) AssumeNoLostElection() { r.consensus.AssumeNoLostElection() }
 func (r *Replica) CheckAssumedTerms() (isConsistent bool) {
 	for _, term := range r.consensus.GetAssumedTerms() {
 		r.hasLostEntries = true // the digest is uncertain
-		r.consensus.CommitAll()
+		r.assumeAllCommitted()
 		batches := r.recent.batches
 		index := slices.IndexFunc(batches, func(b recentBatch) bool { return b.Data.GetLeaderEpoch() >= int32(term) })
-		if index > 0 && batches[index-1].end != batches[index].start {
+		if index > 0 && batches[index-1].end != batches[index].start && !r.consensus.IsTermConfirmed(term) {
 			return false
 		}
 	}

@@ -1,0 +1,186 @@
+package admin
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
+	"pacelog/internal/raft"
+	"pacelog/internal/replica"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/wire"
+)
+
+// walHost collects the WAL records of a follower.
+type walHost struct {
+	replica.Host
+	records []*wire.Writer
+}
+
+func (*walHost) Now() time.Duration                         { return time.Hour }
+func (*walHost) GetJitter(time.Duration) time.Duration      { return 0 }
+func (*walHost) GetLink(ids.Node) *raft.Link                { return &raft.Link{} }
+func (*walHost) GetElectionPriority() raft.ElectionPriority { return raft.NormalPriority }
+func (*walHost) CanFillDisk() bool                          { return true }
+func (*walHost) GetEpoch() uint64                           { return 1 }
+func (*walHost) AdvanceEpoch()                              {}
+func (*walHost) Send(ids.Node, *raft.Message)               {}
+func (*walHost) EndRecord(bool) uint64                      { return 1 }
+func (*walHost) RequestFlush()                              {}
+func (h *walHost) BeginRecord() *wire.Writer {
+	h.records = append(h.records, &wire.Writer{})
+	return h.records[len(h.records)-1]
+}
+
+// modelEntry is a leader's entry if it has no offsets.
+type modelEntry struct {
+	term, index uint64
+	offsets     segment.Range
+}
+
+type modelWrite struct {
+	records           []*wire.Writer
+	entries           []modelEntry
+	term, commitIndex uint64
+	isLost            bool
+}
+
+// modelVoter has the log of a Raft model, and the WAL that a replica writes for that log.
+type modelVoter struct {
+	walHost
+	id       ids.Node
+	follower *replica.Replica
+	log      []modelEntry // log[0] is a zero entry
+	term     uint64
+	writes   []modelWrite
+}
+
+func (v *modelVoter) newReplica(t *testing.T) *replica.Replica {
+	membership := &raft.Membership{NextID: 4}
+	for id := 1; id <= 3; id++ {
+		membership.Members = append(membership.Members, raft.Member{ID: raft.ReplicaID(id), Node: ids.Node(id), IsVoter: true})
+	}
+	r, err := replica.New(&v.walHost, membership.Members[v.id-1], replica.NewFirstCheckpoint(membership))
+	require.NoError(t, err)
+	return r
+}
+
+func (v *modelVoter) getLastEntry() modelEntry { return v.log[len(v.log)-1] }
+
+// saveEntries adds one WAL write, in which entries replace those after previousIndex.
+func (v *modelVoter) saveEntries(previousIndex uint64, entries []modelEntry, commitIndex uint64) {
+	sender := v.id%3 + 1
+	message := &raft.Message{
+		Kind: raft.MessageAppend, From: raft.ReplicaID(sender), To: raft.ReplicaID(v.id), Term: v.term,
+		Index: previousIndex, LogTerm: v.log[previousIndex].term, Commit: commitIndex,
+	}
+	for _, entry := range entries {
+		encoded := raft.Entry{Term: entry.term, Index: entry.index, Kind: raft.EntryLeader, Time: int64(entry.term)}
+		if count := entry.offsets.End - entry.offsets.Start; count > 0 {
+			data := batch.Build(make([]batch.Record, count))
+			data.SetPosition(entry.offsets.Start, int32(entry.term))
+			encoded.Kind, encoded.Data = raft.FirstUserEntry, data
+		}
+		message.Entries, v.log = append(message.Entries, encoded), append(v.log[:entry.index], entry)
+	}
+	v.follower.Step(sender, message)
+	v.follower.Flush()
+	v.follower.SaveCommit()
+	if len(v.records) > 0 {
+		v.writes = append(v.writes, modelWrite{v.records, slices.Clone(entries), v.term, v.follower.GetCommitIndex(), false})
+	}
+	v.records = nil
+}
+
+// salvageWAL follows recovery.Service.salvageReplica.
+func (v *modelVoter) salvageWAL(t *testing.T, assumesNoLostElection bool) *replica.Replica {
+	r := v.newReplica(t)
+	if assumesNoLostElection {
+		r.AssumeNoLostElection()
+	}
+	for _, write := range v.writes {
+		if write.isLost {
+			r.NoteLostWrite()
+			continue
+		}
+		for _, record := range write.records {
+			require.NoError(t, r.SalvageRecord(&wire.Reader{Buffer: record.Buffer}, true))
+		}
+	}
+	if !r.CheckAssumedTerms() {
+		return v.salvageWAL(t, false)
+	}
+	r.FinishSalvage()
+	r.RefreshGaps(&segment.Coverage{})
+	return r
+}
+
+func buildCopyReport(r *replica.Replica) node.CopyReport {
+	return node.CopyReport{History: new(r.GetWholeHistory()), ReplicaReport: node.ReplicaReport{
+		LastTerm: r.GetLastTerm(), LastIndex: r.GetLastIndex(), CommitIndex: r.GetCommitIndex(), CommitOffset: r.GetState().NextOffset, Gaps: r.GetGaps(),
+	}}
+}
+
+// modelGroup is Raft with three voters.
+type modelGroup struct {
+	voters            []*modelVoter
+	leader            *modelVoter
+	term, commitIndex uint64 // of leader
+	committed         []modelEntry
+}
+
+func newModelGroup(t *testing.T) *modelGroup {
+	g := &modelGroup{voters: []*modelVoter{{id: 1}, {id: 2}, {id: 3}}}
+	for _, v := range g.voters {
+		v.follower, v.log = v.newReplica(t), []modelEntry{{}}
+	}
+	g.electLeader(g.voters[0], g.voters[1], 1)
+	return g
+}
+
+func (g *modelGroup) electLeader(candidate, voter *modelVoter, term uint64) {
+	if a, b := candidate.getLastEntry(), voter.getLastEntry(); a.term < b.term || a.term == b.term && a.index < b.index {
+		candidate, voter = voter, candidate
+	}
+	g.leader, g.commitIndex = candidate, candidate.follower.GetCommitIndex()
+	g.term, candidate.term, voter.term = term, term, term
+	voter.saveEntries(0, nil, 0) // only its term
+	g.appendEntry(0)
+}
+
+func (g *modelGroup) appendEntry(recordCount int64) {
+	last := g.leader.getLastEntry()
+	entry := modelEntry{g.term, last.index + 1, segment.Range{Start: last.offsets.End, End: last.offsets.End + recordCount}}
+	g.leader.saveEntries(last.index, []modelEntry{entry}, g.commitIndex)
+}
+
+func (g *modelGroup) replicateEntries(follower *modelVoter, maxCount int) {
+	log, nextIndex := g.leader.log, 1
+	for nextIndex < min(len(log), len(follower.log)) && log[nextIndex] == follower.log[nextIndex] {
+		nextIndex++
+	}
+	endIndex := min(len(log), nextIndex+maxCount)
+	follower.term = g.term
+	follower.saveEntries(uint64(nextIndex-1), log[nextIndex:endIndex], g.commitIndex)
+	if last := log[endIndex-1]; last.term == g.term && last.index > g.commitIndex {
+		g.commitIndex, g.committed = last.index, slices.Clone(log[:endIndex])
+	}
+}
+
+func (g *modelGroup) runRandomStep(random *rand.Rand) {
+	index := random.IntN(3)
+	switch voter, choice := g.voters[index], random.IntN(10); {
+	case choice < 2:
+		g.electLeader(voter, g.voters[(index+1+random.IntN(2))%3], g.term+1+random.Uint64N(4)/3)
+	case choice < 5 || voter == g.leader:
+		g.appendEntry(1 + random.Int64N(4)/3)
+	default:
+		g.replicateEntries(voter, 1+random.IntN(6))
+	}
+}
