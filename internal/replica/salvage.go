@@ -9,9 +9,33 @@ import (
 )
 
 type salvageState struct {
-	assumedEnds     []LogPosition   // before and after each batch that was applied without a proof of its commit
-	discardedRanges []segment.Range // see History.DiscardedRanges
-	lostStarts      raft.TermStarts // raft.Group.GetLostTermStarts with offsets
+	assumedEnds     []LogPosition                      // before and after each batch that was applied without a proof of its commit
+	discardedRanges []segment.Range                    // see History.DiscardedRanges
+	lostStarts      raft.TermStarts                    // raft.Group.GetLostTermStarts with offsets
+	assumedAppends  map[producerKey][]rememberedAppend // the named appends of assumedEnds, oldest first
+}
+
+func (s *salvageState) noteAssumedAppend(entry *raft.Entry) {
+	if entry.Kind != entryNamedBatch {
+		return
+	}
+	if s.assumedAppends == nil {
+		s.assumedAppends = map[producerKey][]rememberedAppend{}
+	}
+	data, incoming := decodeBatchEntry(entry)
+	s.assumedAppends[incoming.key] = append(s.assumedAppends[incoming.key], rememberedAppend{incoming.sequence, incoming.check, data.GetBaseOffset()})
+}
+
+// truncateWindow is producer.truncateWindow with a floor below all the assumed appends that it forgets.
+func (s *salvageState) truncateWindow(p *producer, endOffset int64) {
+	if p.truncateWindow(endOffset); p.windowCount == 0 || p.window[0].check != floorCheck {
+		return
+	}
+	for _, assumed := range s.assumedAppends[p.key] {
+		if assumed.offset >= endOffset {
+			p.window[0].sequence = min(p.window[0].sequence, max(0, assumed.sequence-1))
+		}
+	}
 }
 
 func (r *Replica) getSalvageHooks() raft.SalvageHooks {
@@ -19,6 +43,9 @@ func (r *Replica) getSalvageHooks() raft.SalvageHooks {
 		HasRecords: func(entry raft.Entry) bool { return GetBatch(&entry) != nil },
 		NoteAssumedEntries: func(entries []raft.Entry) {
 			r.salvage.assumedEnds = appendBatchEnds(append(r.salvage.assumedEnds, LogPosition{r.GetCommitIndex(), r.state.NextOffset}), entries)
+			for i := range entries {
+				r.salvage.noteAssumedAppend(&entries[i])
+			}
 		},
 		RevertEntries: r.revertBatches,
 	}
@@ -36,8 +63,11 @@ func (r *Replica) revertBatches(lastIndex uint64, isReplaced bool) {
 		r.recent.batches = slices.DeleteFunc(r.recent.batches, func(b recentBatch) bool { return b.end > reverted.Start })
 		var producers producerTable
 		for _, p := range r.producers.list {
-			if p.truncateWindow(reverted.Start); p.windowCount > 0 {
+			if s.truncateWindow(p, reverted.Start); p.windowCount > 0 {
 				*producers.getOrCreate(p.key) = *p
+			}
+			if appends := s.assumedAppends[p.key]; appends != nil {
+				s.assumedAppends[p.key] = slices.DeleteFunc(appends, func(a rememberedAppend) bool { return a.offset >= reverted.Start })
 			}
 		}
 		r.producers = producers

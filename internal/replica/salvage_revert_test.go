@@ -12,6 +12,11 @@ import (
 // replayReceivedEntries returns a follower that has committed only index 1, and the salvage of its WAL.
 // The producer ID of a batch is its index.
 func replayReceivedEntries(t *testing.T, entries ...receivedEntry) (follower, salvaged *Replica) {
+	return replayProducerEntries(t, "", entries)
+}
+
+// replayProducerEntries is replayReceivedEntries. Unless producerName is empty, a batch's index is its named sequence.
+func replayProducerEntries(t *testing.T, producerName string, entries []receivedEntry) (follower, salvaged *Replica) {
 	h := &recordingHost{}
 	membership := &raft.Membership{NextID: 3, Members: []raft.Member{{ID: 1, Node: 1, IsVoter: true}, {ID: 2, Node: 2, IsVoter: true}}}
 	follower, err := New(h, membership.Members[0], NewFirstCheckpoint(membership))
@@ -24,6 +29,9 @@ func replayReceivedEntries(t *testing.T, entries ...receivedEntry) (follower, sa
 			data := buildBatch(int64(received.index), 0, 0, 1)
 			data.SetPosition(*received.offset, int32(received.term))
 			entry.Kind, entry.Data = entryBatch, data
+			if producerName != "" {
+				entry.Kind, entry.Data = encodeBatchEntry(data, &NamedProducer{Name: producerName, Sequence: int64(received.index)})
+			}
 		}
 		h.records = nil
 		follower.Step(2, &raft.Message{
@@ -69,5 +77,27 @@ func TestRecoveryFromALostElectionContinuesTheHistory(t *testing.T) {
 		require.True(t, recovered.ContinuesHistory(buildHistory(entries...)))
 		require.False(t, recovered.ContinuesHistory(buildHistory(append(entries[:5:5], receivedEntry{3, 6, new(int64(2)), false})...)))
 		require.False(t, recovered.ContinuesHistory(buildHistory(append(entries[:3:3], receivedEntry{2, 4, new(int64(1)), false})...)))
+	}
+}
+
+func TestSharedStateHasNoSequenceOfAReplacedAppend(t *testing.T) {
+	common := []receivedEntry{{1, 1, nil, false}, {1, 2, new(int64(0)), false}}
+	elections := common[:2:2]
+	for index := uint64(3); index <= 6+windowLength; index++ {
+		elections = append(elections, receivedEntry{index, index, nil, index < 6+windowLength})
+	}
+	_, source := replayReceivedEntries(t, elections...)
+	for _, isDonorDamaged := range []bool{false, true} {
+		entries := common[:2:2]
+		for index := uint64(3); index < 6+windowLength; index++ {
+			entries = append(entries, receivedEntry{1, index, new(int64(index - 2)), isDonorDamaged && index == 4})
+		}
+		_, donor := replayProducerEntries(t, "truck", entries)
+		encoded, err := donor.EncodeSharedState(source.NewStateRequest(), nil)
+		require.NoError(t, err)
+		shared, err := source.DecodeSharedState(encoded)
+		require.NoError(t, err)
+		require.Len(t, shared.replica.producers.list, 1)
+		require.EqualValues(t, 2, shared.replica.producers.list[0].window[0].sequence, "isDonorDamaged %t", isDonorDamaged)
 	}
 }

@@ -54,6 +54,10 @@ func (r *Replica) EncodeSharedState(request *StateRequest, namedSnapshot []byte)
 		sharedEnd = max(sharedEnd, request.CommitOffset)
 	}
 	for _, entry := range r.consensus.GetUncommittedEntries() {
+		// The append would displace a shared one from its producer's window.
+		if data := GetBatch(&entry); data != nil && data.GetBaseOffset() >= sharedEnd {
+			break
+		}
 		if term, isKnown := request.History.findTermAt(entry.Index); !isKnown || term.Term != entry.Term {
 			// The requester's WAL may have lost the start of the term. The records still fill its gaps.
 			if shared.state.NextOffset >= sharedEnd {
@@ -70,7 +74,7 @@ func (r *Replica) EncodeSharedState(request *StateRequest, namedSnapshot []byte)
 	needsPreviousAppends := request.GroupCount.IsBefore(shared.state.GroupCount)
 	var producers producerTable
 	for _, p := range shared.producers.list {
-		p.truncateWindow(sharedEnd)
+		r.salvage.truncateWindow(p, sharedEnd)
 		if !needsPreviousAppends {
 			p.beforeGroupCount = nil
 		}
