@@ -186,6 +186,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A revoked operator changes the catalog](bug-revoked-operator-commands.md)
 - [A shared HTTP/2 connection watches only its latest user](bug-shared-connection-revocation.md)
 - [A cut-off or resuming node gives a valid user a final denial](bug-outdated-node-denies-valid-user.md)
+- [An outdated catalog took the next generation, and admitted a revoked user](bug-outdated-catalog-takes-next-generation.md)
 
 ### Status, alerts and maintenance
 

@@ -1,6 +1,6 @@
 # A new catalog generation accepted an outdated group count
 
-**Found by:** a model that had not written the code, testing [the fix for abandoned catalogs](bug-abandoned-catalog-outranks-settings.md).
+**Found by:** a model that had not written the code, testing [the fix for abandoned catalogs](bug-abandoned-catalog-outranks-settings.md). Release 0.3.0 shows it after a recovery.
 
 **Symptom:** A node missed a topic's growth and the start of a generation. The named retries that it forwarded on its return were written again, to the old partition.
 

@@ -144,6 +144,12 @@ func newScenarioWithRecoveredMetadata(t *testing.T) *scenario {
 	return s
 }
 
+func (s *scenario) startNextGeneration() {
+	metadata := s.leader.node.groups.FindGroup(ids.MetadataGroup)
+	metadata.AbstainThrough(raft.GetFirstTerm(raft.GetGeneration(metadata.GetTerm()) + 1))
+	s.runFor(10 * time.Second)
+}
+
 // No replica of the abandoned catalog returns, so only the group's log shows it.
 func TestSettingsChangeReplacesAVersionThatNoCatalogHas(t *testing.T) {
 	s := newScenarioWithRecoveredMetadata(t)
@@ -166,9 +172,7 @@ func TestSettingsChangeReplacesAVersionThatNoCatalogHas(t *testing.T) {
 func TestRecoveryOutranksAGenerationThatAnElectionStarted(t *testing.T) {
 	s := newScenarioWithRecoveredMetadata(t)
 	s.cutPower(s.third)
-	metadata := s.leader.node.groups.FindGroup(ids.MetadataGroup)
-	metadata.AbstainThrough(raft.GetFirstTerm(raft.GetGeneration(metadata.GetTerm()) + 1))
-	s.runFor(10 * time.Second)
+	s.startNextGeneration()
 	s.advanceCatalogOffset(s.leader, 30)
 	s.setRetentionOn(s.leader, "3600000")
 	s.cutPower(s.leader, s.second)
@@ -222,9 +226,7 @@ func TestDemotionOfAMetadataVoterStartsNoGeneration(t *testing.T) {
 func TestShorterRetentionFromThePreviousReleaseAppliesAfterASecondGeneration(t *testing.T) {
 	s := newScenarioWithRecoveredMetadata(t)
 	s.setRetentionOn(s.leader, "3600000")
-	metadata := s.leader.node.groups.FindGroup(ids.MetadataGroup)
-	metadata.AbstainThrough(raft.GetFirstTerm(raft.GetGeneration(metadata.GetTerm()) + 1))
-	s.runFor(10 * time.Second)
+	s.startNextGeneration()
 
 	leader := s.findLeader()
 	settings := leader.getGroup().ReloadDeletionSettings()
@@ -234,4 +236,18 @@ func TestShorterRetentionFromThePreviousReleaseAppliesAfterASecondGeneration(t *
 		err = errors.New("the previous retention.ms stays in effect")
 	}
 	expectedtest.RequireFailure(t, err, "stays in effect")
+}
+
+func TestOutdatedCatalogDoesNotTakeTheNextGeneration(t *testing.T) {
+	s := newScenarioWithRecoveredMetadata(t)
+	s.third.loop.GetDoneDelay = func() time.Duration { return 20 * time.Millisecond } // its reader follows the commit index late
+	s.isBlocked = func(a, _ *testMember) bool { return a == s.third }
+	s.runFor(5 * time.Second)
+	s.advanceCatalogOffset(s.leader, 3)
+	previous := s.leader.node.metadata.GetCatalogVersion()
+	s.startNextGeneration()
+	s.isBlocked = nil
+	getVersion := s.third.node.metadata.GetCatalogVersion
+	require.True(t, s.scheduler.RunUntil(func() bool { return getVersion().Generation > previous.Generation }, time.Minute))
+	require.GreaterOrEqual(t, getVersion().Number, previous.Number, "it would replace a peer's copy of the previous generation")
 }

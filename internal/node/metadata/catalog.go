@@ -244,5 +244,7 @@ func (s *Service) getStoredVersion() replica.Version {
 	if g == nil || s.reader.offset == 0 {
 		return replica.Version{}
 	}
-	return replica.Version{Generation: raft.GetGeneration(g.GetTermAt(g.GetCommitIndex())), Number: s.reader.offset}
+	// A catalog is of a generation only once it includes the records before that generation's first term.
+	term := min(g.GetTermAt(g.GetCommitIndex()), g.GetTermStarts().GetTermAtOffset(s.reader.offset))
+	return replica.Version{Generation: raft.GetGeneration(term), Number: s.reader.offset}
 }
