@@ -163,6 +163,10 @@ The README has [the open ones](../README.md#known-issues).
 - [The groups of an abandoned recovery are not listed as forgotten](bug-abandoned-recovery-hides-groups.md)
 - [The demotion of a metadata voter started a catalog generation](bug-demoted-voter-starts-generation.md)
 - [A once-demoted metadata voter copied no catalog from a peer](bug-demoted-voter-copies-no-catalog.md)
+- [A backup is refused after a salvage that lost nothing](bug-backup-refused-after-lossless-salvage.md)
+- [A recovery gives up a crashed leader's last append](bug-recovery-gives-up-crashed-leaders-last-append.md)
+- [A recovery reports the sequence of a replaced append](bug-recovery-reports-sequence-of-replaced-append.md)
+- [A salvage reports its uncommitted tail as committed](bug-salvage-reports-uncommitted-tail-as-committed.md)
 
 ### Logins and rights
 
