@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"pacelog/internal/auth"
+	"pacelog/internal/ids"
 	"pacelog/internal/node"
 )
 
@@ -14,7 +15,8 @@ import (
 func (s *Server) confirmAccessRules(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, catalogCheckTimeout)
 	defer cancel()
-	result, err := node.Await(ctx, func(done func(node.TopicConfirmation)) { s.node.ConfirmTopics(nil, true, done) })
+	isUrgent := s.node.GetGroupView(ids.MetadataGroup).Leader == ids.NoNode // an urgent check without topics ends at once
+	result, err := node.Await(ctx, func(done func(node.TopicConfirmation)) { s.node.ConfirmTopics(nil, isUrgent, done) })
 	return result.IsCatalogConfirmed ||
 		err == nil && !result.IsCatalogBehind && !s.node.MayHaveMissedChanges() && !node.HasSilentNode(s.node)
 }

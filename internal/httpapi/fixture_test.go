@@ -97,7 +97,11 @@ func (n fakeNode) IsCatalogCurrent() bool     { return !n.isCatalogOld.Load() }
 func (n fakeNode) IsMetadataDown() bool       { return n.isMetadataDown.Load() }
 func (fakeNode) IsNodeAlive(ids.Node) bool    { return true }
 
-func (n fakeNode) ConfirmTopics(_ []*controller.Topic, _ bool, done func(node.TopicConfirmation)) {
+func (n fakeNode) ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(node.TopicConfirmation)) {
+	if isUrgent && len(topics) == 0 { // the real node then waits for no answer
+		done(node.TopicConfirmation{})
+		return
+	}
 	confirmCatalog := n.confirmCatalog.Load()
 	done(node.TopicConfirmation{IsCatalogConfirmed: confirmCatalog == nil || (*confirmCatalog)()})
 }
