@@ -73,7 +73,7 @@ func (s *Server) appendBody(w http.ResponseWriter, r *http.Request, principal *a
 		}
 	}
 	operation := &routedOperation{topic, index, records, producer, principal.NameOwner, time.Now().Add(timeout), reserved}
-	return s.runWithCurrentGroupCount(r.Context(), operation, func() *apiError {
+	return s.runWithConfirmedRefusal(r.Context(), operation, principal, func() *apiError {
 		response, failure := s.appendRecords(r.Context(), operation)
 		if failure == nil {
 			writeJSON(w, http.StatusOK, response)
@@ -89,10 +89,12 @@ func (s *Server) appendRecords(ctx context.Context, o *routedOperation) (*append
 		return duplicate, failure
 	}
 	if routingFailure != nil {
+		routingFailure.dependsOnCatalog = routingFailure.kind == errInvalid
 		return nil, routingFailure
 	}
 	built, failure := buildBatch(o.topic, s.node.GetGroupConfig(o.topic, target.getGroup()), o.records)
 	if failure != nil {
+		failure.dependsOnCatalog = true
 		return s.findStoredAttempt(ctx, o, target, failure)
 	}
 	response, failure := s.runGroupRequest(ctx, o, appendKind, target, built)

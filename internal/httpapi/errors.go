@@ -87,6 +87,8 @@ type apiError struct {
 	message string
 	// isOutcomeUnknown is set if an append may have been written.
 	isOutcomeUnknown bool
+	// dependsOnCatalog is set if newer settings or another group count of the topic may admit the append.
+	dependsOnCatalog bool
 }
 
 func newError(kind errorKind, format string, arguments ...any) *apiError {

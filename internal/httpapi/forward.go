@@ -41,6 +41,9 @@ func (s *Server) handleForwardedCalls() {
 
 func (s *Server) serveForwardedCall(payload []byte, reply func([]byte)) {
 	request, err := decodeGroupRequest(payload)
+	if err == nil && request.kind == appendKind {
+		err = s.checkForwardedBatch(request)
+	}
 	if err != nil {
 		reply((&groupResponse{err: err}).encode())
 		return
