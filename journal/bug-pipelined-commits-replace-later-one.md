@@ -13,6 +13,7 @@ Discarding them all would have lost the asynchronous commits of a consumer that 
 
 **Cost and limits.** One `poll` per commit and 8 bytes per offset. Such an unacknowledged commit also yields to another connection's commit that
 arrived between its predecessor and itself. Deletions needed [another fix](bug-pipelined-commits-undo-deletion.md). The fix does not apply if the close has not
-reached the node, or if the commit waits behind requests of other types only. As before, a failed write of a response discards the unread commits.
+reached the node. Commits behind other requests needed [a third fix](bug-commit-behind-other-request-replaces-later-one.md).
+As before, a failed write of a response discards the unread commits.
 
 **Tests.** `TestPipelinedCommitsOfAClosedConnectionDoNotReplaceALaterCommit`, `TestPipelinedCommitsOfAClosedConnectionAreStored`.

@@ -48,6 +48,7 @@ type connection struct {
 	hasPreferredReplica      bool // the last Fetch response named one
 	handledNotice            atomic.Pointer[failureNotice]
 	commitStream             coordinator.CommitStream
+	serverWaitDepth          int // see beginServerWait
 
 	principal           *auth.Principal // nil until authenticated
 	conversation        *auth.Conversation
@@ -152,6 +153,19 @@ func (c *connection) prepareToBlock() {
 	c.suspendDeadline()
 }
 
+// beginServerWait and endServerWait enclose a delay of the unread requests, and may nest. If the client has closed the
+// connection by its end, the remaining commits count as having arrived at its start.
+func (c *connection) beginServerWait() {
+	if c.serverWaitDepth++; c.serverWaitDepth == 1 {
+		c.server.coordinator.AssignArrivalSequence(&c.commitStream)
+	}
+}
+
+func (c *connection) endServerWait() {
+	c.serverWaitDepth--
+	c.commitStream.IsClosed = c.socket.isClosedByClient()
+}
+
 func (c *connection) suspendDeadline() {
 	if c.principal != nil {
 		c.deadline.Store(math.MaxInt64)
@@ -196,7 +210,9 @@ func (c *connection) setPrincipal(principal *auth.Principal) {
 func (c *connection) waitForBacklog() {
 	if c.appendStream.IsBacklogged() && c.responses.getCost() > maxBackloggedInflightBytes {
 		c.prepareToBlock()
+		c.beginServerWait()
 		c.responses.waitForCost(maxBackloggedInflightBytes)
+		c.endServerWait()
 	}
 }
 
@@ -216,7 +232,9 @@ func (c *connection) serveRequest() error {
 	}
 	if getKey(frame) != kmsg.Fetch || !c.responses.isEmpty() {
 		c.prepareToBlock()
+		c.beginServerWait()
 		c.responses.waitUntilEmpty()
+		c.endServerWait()
 	}
 	if c.responses.dropCause != nil {
 		return nil // The output is closed. A failed write would discard the batches with acks=0 that follow.

@@ -77,9 +77,7 @@ func (c *call) handleLeaveGroup(request *kmsg.LeaveGroupRequest) *kmsg.LeaveGrou
 }
 
 func (c *call) handleOffsetCommit(request *kmsg.OffsetCommitRequest) *kmsg.OffsetCommitResponse {
-	response := c.server.coordinator.CommitOffsets(c.ctx, request, &c.commitStream, c.getTopicCheck(request.Group))
-	c.commitStream.IsClosed = c.socket.isClosedByClient()
-	return response
+	return c.server.coordinator.CommitOffsets(c.ctx, request, &c.commitStream, c.getTopicCheck(request.Group))
 }
 
 func (c *call) handleOffsetDelete(request *kmsg.OffsetDeleteRequest) *kmsg.OffsetDeleteResponse {
@@ -119,6 +117,9 @@ func (c *call) handleDeleteGroups(request *kmsg.DeleteGroupsRequest) *kmsg.Delet
 	response := &kmsg.DeleteGroupsResponse{}
 	for _, groupID := range request.Groups {
 		code := c.checkConsumerGroup(groupID)
+		if code == 0 && c.socket.isClosedByClient() {
+			code = kerr.RequestTimedOut.Code // it would delete what was committed after the client gave up
+		}
 		if code == 0 {
 			code = c.server.coordinator.DeleteGroup(c.ctx, groupID, c.getTopicCheck(groupID))
 		}

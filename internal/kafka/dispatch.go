@@ -161,7 +161,10 @@ func (c *connection) dispatch(frame []byte) error {
 		}
 		// A client reads the ApiVersions response before it knows any version, so its header is never flexible.
 		current.output.beginResponse(header.correlationID, request.IsFlexible() && key != kmsg.ApiVersions)
-		if err := description.handle(current, request); err != nil {
+		c.beginServerWait()
+		err := description.handle(current, request)
+		c.endServerWait()
+		if err != nil {
 			return err
 		}
 	}

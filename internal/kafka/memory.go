@@ -23,7 +23,8 @@ const (
 // PrepareToWait implements memory.Client. The connection is not read while it waits, which is TCP backpressure.
 func (c *connection) PrepareToWait() (context.Context, func()) {
 	c.prepareToBlock()
-	return c.server.ctx, func() {}
+	c.beginServerWait()
+	return c.server.ctx, c.endServerWait
 }
 
 // AbortTransfer implements memory.Client. Clients connect again, and retry.

@@ -127,7 +127,9 @@ func (c *connection) admitProduce(frame []byte, reserved memory.Reservation) err
 
 	if isQueueFull {
 		c.prepareToBlock()
+		c.beginServerWait()
 		c.responses.waitForRoom()
+		c.endServerWait()
 	}
 	return nil
 }

@@ -26,11 +26,16 @@ type writeOrder struct {
 const maxDeletionCount = 1024
 
 // CommitStream is the state of one connection's commits, which are served one at a time. Commits that are still
-// unread when the client closes the connection count as having arrived with the last one before them, so they do
-// not undo what the client commits or deletes on its next connection.
+// unread when the client closes the connection count as having arrived with the last request before them, so they
+// do not undo what the client commits or deletes on its next connection.
 type CommitStream struct {
-	IsClosed        bool // the client had closed the connection when the previous commit finished
+	IsClosed        bool // the client had closed the connection when the previous request finished
 	arrivalSequence uint64
+}
+
+// AssignArrivalSequence precedes a delay of the stream's unread commits. It has no effect on a closed stream.
+func (c *Coordinator) AssignArrivalSequence(stream *CommitStream) {
+	c.writeOrder.assignSequence(stream)
 }
 
 func (o *writeOrder) assignSequence(stream *CommitStream) {
