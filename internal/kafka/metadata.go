@@ -55,11 +55,11 @@ func (c *call) handleMetadata(request *kmsg.MetadataRequest) error {
 	}
 	stopsClient := hasUnconfirmed && c.isStoppedByUnconfirmedTopic(t, request, topics)
 	if len(t.brokers) == 0 || (confirmation.IsCatalogBehind || stopsClient) && !c.hasProduced {
-		c.abortWithReset(closeCatalogBehind) // the protocol has no error for this; the client asks another node
+		c.refuseMetadata(closeCatalogBehind)
 		return errCatalogBehind
 	}
 	if c.isIsolatedFromTopics(t, request) {
-		c.abortWithReset(closeIsolated)
+		c.refuseMetadata(closeIsolated)
 		return errIsolatedFromTopics
 	}
 	if hasUnconfirmed {
@@ -85,6 +85,29 @@ func (c *call) handleMetadata(request *kmsg.MetadataRequest) error {
 	}
 	e.writeNoTags()
 	return nil
+}
+
+// refuseMetadata ends the connection, because the protocol has no error that makes a client ask another node. With
+// acks=0 it first admits the Produce requests that the client has sent, which a reset would discard uncounted.
+func (c *connection) refuseMetadata(reason string) {
+	if !c.socket.expectsNoResponse.Load() {
+		c.abortWithReset(reason)
+		return
+	}
+	c.server.metrics.countClose(reason)
+	c.socket.CloseWrite()
+	time.AfterFunc(dropGracePeriod, c.stopReading)
+	for {
+		c.requestMemory.Release() // of the previous request, which gets no response
+		c.waitForBacklog()
+		frame, reserved, err := c.readFrame()
+		if err == nil && getKey(frame) == kmsg.Produce {
+			err = c.admitProduce(frame, reserved.Detach())
+		}
+		if err != nil {
+			return
+		}
+	}
 }
 
 // getControllerID names this node, since every node serves administrative requests.
