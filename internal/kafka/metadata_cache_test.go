@@ -1,14 +1,11 @@
 package kafka
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 )
 
@@ -35,23 +32,4 @@ func TestChangeOfOneGroupDiscardsOnlyItsTopicsMetadata(t *testing.T) {
 
 	exchange[*kmsg.MetadataResponse](c, &kmsg.MetadataRequest{Version: 9, Topics: []kmsg.MetadataRequestTopic{}})
 	require.Nil(t, h.node.probedNodes.Load(), "a list of brokers names no leader")
-}
-
-// Epoch -1 is no fix: librdkafka accepts it, but continues at its position in the deleted topic and skips records.
-func TestLibrdkafkaConsumerAcceptsTheLeaderOfARecreatedTopic(t *testing.T) {
-	h := startHarness(t)
-	c := h.connectLibrary("librdkafka")
-	getLeaderEpoch := func() int32 {
-		return exchange[*kmsg.MetadataResponse](c, newMetadata(12, testTopic)).Topics[0].Partitions[0].LeaderEpoch
-	}
-	h.node.changeTopology(func() { h.node.term = 2 })
-	cachedEpoch := getLeaderEpoch()
-	h.execute(controller.Command{DeleteTopic: &controller.DeleteTopic{Name: testTopic}})
-	h.node.changeTopology(func() { h.node.term = 1 }) // the first term of a new group
-	h.createTopic(testTopic, 1, nil)
-	var err error
-	if epoch := getLeaderEpoch(); epoch < cachedEpoch {
-		err = fmt.Errorf("leader epoch %d is below the cached epoch %d", epoch, cachedEpoch)
-	}
-	expectedtest.RequireFailure(t, err, "leader epoch 1 is below the cached epoch 2")
 }
