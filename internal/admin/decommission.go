@@ -49,6 +49,12 @@ func (s *Service) getDecommission(request *http.Request, _ *api.Empty) (*api.Dec
 	if err != nil {
 		return nil, err
 	}
+	// A refusal ends the caller's wait, so it must not come from a catalog that predates the decommissioning.
+	if known := s.node.GetCatalog().Nodes[id]; known == nil || known.State == controller.NodeActive || known.State == controller.NodeDrained {
+		if _, err := s.getConfirmedCatalog(request.Context()); err != nil {
+			return nil, err
+		}
+	}
 	catalog, nodes, err := s.selectNodes(api.NodeSelection{Nodes: []ids.Node{id}})
 	if err != nil {
 		return nil, err
