@@ -55,7 +55,12 @@ func (s *Supervisor) MeasureLeaders(latencyTarget time.Duration) {
 	if s.links.CheckDegraded(s.Now()) {
 		s.Health.RecordLeaderFailure()
 	}
+	wasFailed := s.Health.GetHealth().IsFailed
 	s.measureCommits(latencyTarget)
+	if !wasFailed && s.Health.GetHealth().IsFailed {
+		// The failure must precede this node's transfers, or a successor that has failed too hands the groups back.
+		s.Peers.SendHeartbeats()
+	}
 }
 
 func (s *Supervisor) measureCommits(latencyTarget time.Duration) {
