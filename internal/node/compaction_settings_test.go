@@ -1,12 +1,15 @@
 package node
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
 )
 
 // alterTopicSetting changes the topic of testGroup, and returns the command's result.
@@ -65,4 +68,28 @@ func TestRestartedFollowerBlocksNoChangeOfSettingsForGood(t *testing.T) {
 	s.start(s.third)
 	s.runFor(time.Minute)
 	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
+}
+
+func TestReplicaThatWasDownFinishesACompactionUnderTheDeletePolicy(t *testing.T) {
+	checkValuesAcrossLeaderChange := func(name, value string) error {
+		s := newScenario(t)
+		s.appendKeys("a", "a")
+		s.runFor(5 * time.Second)
+		s.cutPower(s.third)
+		s.runFor(5 * time.Second)
+		s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })
+		require.NoError(t, s.alterTopicSetting(name, value))
+		s.start(s.third)
+		s.runFor(time.Minute)
+		s.awaitCall(func(done func(error)) { s.findLeader().node.TransferLeader(testGroup, s.third.id, true, done) })
+		before := readValues(t, s.third.node, Local, s.awaitCall)
+		s.runFor(time.Second)
+		s.awaitCall(func(done func(error)) { s.third.node.TransferLeader(testGroup, s.second.id, true, done) })
+		if after := readValues(t, s.second.node, Local, s.awaitCall); !slices.Equal(before, after) {
+			return fmt.Errorf("the leader change replaced the values %q by %q", before, after)
+		}
+		return nil
+	}
+	require.NoError(t, checkValuesAcrossLeaderChange("min.compaction.lag.ms", "86400000"), "under the compact policy")
+	expectedtest.RequireFailure(t, checkValuesAcrossLeaderChange("cleanup.policy", "delete"), "the leader change replaced the values")
 }
