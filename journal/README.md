@@ -191,6 +191,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A shared HTTP/2 connection watches only its latest user](bug-shared-connection-revocation.md)
 - [A cut-off or resuming node gives a valid user a final denial](bug-outdated-node-denies-valid-user.md)
 - [An outdated catalog took the next generation, and admitted a revoked user](bug-outdated-catalog-takes-next-generation.md)
+- [An HTTP denial did not wait for its confirmation](bug-denial-awaits-no-confirmation.md)
 
 ### Status, alerts and maintenance
 
@@ -232,6 +233,7 @@ The README has [the open ones](../README.md#known-issues).
 - [`safe-to-stop` counted a voter that was shutting down](bug-safe-to-stop-counts-stopping-node.md)
 - [`finalize-upgrade` succeeded through a node that was not upgraded](bug-finalization-through-earlier-release.md)
 - [`cluster status --wait` could fail at once](bug-status-wait-discards-healthy-answer.md)
+- [An outdated node denied a running decommissioning](bug-outdated-node-denies-decommission.md)
 
 ### Producers and retries
 
@@ -326,6 +328,10 @@ The README has [the open ones](../README.md#known-issues).
 - [Pipelined commits of a closed connection replaced a later one](bug-pipelined-commits-replace-later-one.md)
 - [Pipelined commits of a closed connection undid a later deletion](bug-pipelined-commits-undo-deletion.md)
 - [A static librdkafka consumer is fenced after a long outage](bug-static-consumer-fenced-after-outage.md)
+- [A deletion of several consumer groups deleted a later commit](bug-deletion-of-several-groups-deletes-later-commit.md)
+- [A running librdkafka consumer reads nothing from a recreated topic (open)](bug-librdkafka-consumer-stalls-in-recreated-topic.md)
+- [A refused Metadata request discarded `acks=0` input uncounted](bug-metadata-reset-discards-unacknowledged-input.md)
+- [A closed connection's commit behind another request replaced a later one](bug-commit-behind-other-request-replaces-later-one.md)
 
 ### Compaction, retention and disks
 
@@ -375,6 +381,7 @@ The README has [the open ones](../README.md#known-issues).
 - [Full replicas do not serve a compacted log that each holds in part (open)](bug-full-replicas-with-damaged-snapshots.md)
 - [A leader change restarted the erasure deadline of a record from a fast clock](bug-leader-change-restarts-erasure-deadline.md)
 - [A leader with a hung read never compacted while its followers had one too](bug-leader-with-hung-read-never-compacts.md)
+- [A restarted replica never finishes a compaction under the delete policy](bug-restarted-replica-skips-compaction.md)
 
 ### HTTP and the command line
 
@@ -398,6 +405,8 @@ The README has [the open ones](../README.md#known-issues).
 - [`produce` and `consume` made no progress over a slow link](bug-cli-requests-exceed-slow-link.md)
 - [`consume --key --follow` reported deletions that it had not missed](bug-follow-key-reports-old-deletions.md)
 - [`produce` gave up while only some groups were unavailable](bug-produce-window-blocks-healthy-groups.md)
+- [A node without a replica judged HTTP appends by its old catalog](bug-forwarding-node-applies-old-settings.md)
+- [`produce` fails on a slow link behind a TCP proxy (open)](bug-produce-fails-behind-proxy-on-slow-link.md)
 
 ### The catalog and topics
 
@@ -462,3 +471,4 @@ The README has [the open ones](../README.md#known-issues).
 - [Producer files bypassed the catch-up cap](bug-unpaced-producer-files.md)
 - [Balancing hands groups to a node that reaches no majority](bug-transfer-to-node-without-quorum.md)
 - [A moving sole replica depends on two nodes for a minute (open)](bug-sole-replica-moves-for-a-minute.md)
+- [Nodes whose disks failed together exchanged their leaderships](bug-failed-nodes-exchange-leadership.md)

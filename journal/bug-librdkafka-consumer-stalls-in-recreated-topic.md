@@ -10,8 +10,8 @@ got neither a record nor an error in 6 of 9 partitions.
 
 **Attempt.** Sending -1 to every librdkafka connection for a reused name cured 2 of 2 runs with librdkafka 2.16. It was not kept.
 Consumers use the epoch to detect a truncation after `group recover`, and would lack it for as long as the name is known to be reused.
-That risks skipped records in exchange for a stall. Neither that case nor older clients were tested.
+With 30 old and 100 new records per partition, all 9 pairs of consumer and partition then skipped the first 30. Without the change, 6 stalled and 3 skipped.
 
-**Workaround.** Restart the consumers when a topic is created again.
+**Workaround.** Stop the consumers before a topic is deleted.
 
 **Test.** Expected failure `TestLibrdkafkaConsumerGetsNoLowerEpochForARecreatedTopic`.

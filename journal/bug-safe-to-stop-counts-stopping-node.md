@@ -6,7 +6,7 @@
 
 **Cause:** Every voter that answered and was in step counted toward the remaining majority.
 
-**Fix:** A voter that reports that it is stopping does not count. The check uses the readiness reason that 0.3.0 also sends, so it works during an upgrade.
+**Fix:** A voter that reports that it is stopping does not count. The check uses the readiness reason that 0.3.0 also sends, so an upgraded node answers correctly during an upgrade.
 
 **Cost and limits:** None. The answer still describes one moment: it cannot know of a signal that is sent later.
 

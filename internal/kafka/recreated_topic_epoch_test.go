@@ -10,7 +10,7 @@ import (
 	"pacelog/internal/expectedtest"
 )
 
-// librdkafka keeps a deleted topic's leader epochs, and ignores a leader with any lower one but -1.
+// librdkafka keeps a deleted topic's leader epochs, and ignores a leader with a lower one. With -1, it skips records instead.
 func TestLibrdkafkaConsumerGetsNoLowerEpochForARecreatedTopic(t *testing.T) {
 	h := startHarness(t)
 	c := h.connect()
@@ -24,7 +24,7 @@ func TestLibrdkafkaConsumerGetsNoLowerEpochForARecreatedTopic(t *testing.T) {
 	h.node.changeTopology(func() { h.node.term-- })
 	h.createTopic(testTopic, 1, nil)
 	var err error
-	if epoch := getEpoch(); epoch != -1 && epoch < cachedEpoch {
+	if epoch := getEpoch(); epoch < cachedEpoch {
 		err = fmt.Errorf("epoch %d is below the cached epoch %d", epoch, cachedEpoch)
 	}
 	expectedtest.RequireFailure(t, err, "below the cached epoch")
