@@ -86,13 +86,17 @@ func (t *Router) needsRoute(p *peers.Peer) bool {
 	return registered != nil && registered.State != controller.NodeDecommissioned
 }
 
-func (t *Router) searchRoutes(unrouted []ids.Node) {
-	var proxies []ids.Node
+func (t *Router) listProxies() (proxies []ids.Node) {
 	for _, p := range t.Peers.ListPeers() {
 		if p.Link.IsAlive {
 			proxies = append(proxies, p.ID)
 		}
 	}
+	return proxies
+}
+
+func (t *Router) searchRoutes(unrouted []ids.Node) {
+	proxies := t.listProxies()
 	if len(proxies) == 0 {
 		return
 	}

@@ -50,6 +50,33 @@ func (t *Router) callThrough(proxy ids.Node, request proxyRequest, done func(rpc
 	})
 }
 
+// CallWithRouteSearch is CallByAnyRoute, but tries every live peer as a proxy before it reports ErrUnavailable, because
+// the periodic probes find a route only some time after a link has broken. method must be idempotent.
+func (t *Router) CallWithRouteSearch(
+	target ids.Node, lane transport.Lane, method string, payload []byte, timeout time.Duration, done func(rpc.Result),
+) {
+	t.CallByAnyRoute(target, lane, method, payload, timeout, func(first rpc.Result) {
+		proxies := t.listProxies()
+		if p := t.Peers.FindPeer(target); first.Err != nodeerr.ErrUnavailable || p == nil || !t.needsRoute(p) || len(proxies) == 0 {
+			done(first)
+			return
+		}
+		openCount, isAnswered := len(proxies), false
+		for _, proxy := range proxies {
+			t.callThrough(proxy, proxyRequest{target, lane, timeout, method, payload}, func(result rpc.Result) {
+				switch openCount--; {
+				case isAnswered:
+				case result.Err == nil:
+					isAnswered = true
+					done(result)
+				case openCount == 0:
+					done(first)
+				}
+			})
+		}
+	})
+}
+
 func (t *Router) serveProxyCall(payload []byte, reply func([]byte)) {
 	r := wire.Reader{Buffer: payload}
 	request := proxyRequest{

@@ -98,6 +98,8 @@ type Routes interface {
 type Indirect interface {
 	CallByAnyRoute(target ids.Node, lane transport.Lane, method string, payload []byte, timeout time.Duration,
 		done func(rpc.Result))
+	CallWithRouteSearch(target ids.Node, lane transport.Lane, method string, payload []byte, timeout time.Duration,
+		done func(rpc.Result))
 	GetClientGroupView(group ids.Group) controller.GroupView
 }
 

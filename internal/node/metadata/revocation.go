@@ -35,7 +35,7 @@ func (s *Service) awaitAccessChange(committed commandReply, done func(unconfirme
 func (s *Service) awaitPublication(required replica.Version, nodes []ids.Node, deadline time.Duration, done func(unconfirmedError)) {
 	var remaining []ids.Node
 	openCount, payload := len(nodes), rpc.EncodeJSON(required)
-	startCall := s.Indirect.CallByAnyRoute
+	startCall := s.Indirect.CallWithRouteSearch
 	if oldest := slices.Sorted(maps.Values(s.Peers.GetMaxClusterVersions()))[0]; oldest <= version.Cluster3 {
 		startCall = s.Calls.StartCall // a node cannot copy the catalog from such a peer
 	}
