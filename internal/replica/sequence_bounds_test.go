@@ -49,3 +49,32 @@ func TestAppendMayStayUnansweredDuringAGrowthAndARestart(t *testing.T) {
 	_, _, err = restarted.ResolvePreviousAppend(next, 0)
 	expectedtest.RequireFailure(t, err, "cannot be compared")
 }
+
+// resolveInNewGeneration stores sequence 500, whose key was mapped with mappedGroupCount, and then resolves sequence
+// for a key that maps elsewhere with 2 groups. The previous generation had 2 groups too.
+func resolveInNewGeneration(t *testing.T, mappedGroupCount int, sequence int64) (PreviousAppend, error) {
+	h := newGrownLeader(t, 2)
+	h.generation, h.topicGroupCount = h.generation+1, mappedGroupCount
+	outcome := h.start(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: &NamedProducer{Name: "truck", Sequence: 500, GroupCount: mappedGroupCount}})
+	h.commit()
+	require.NoError(t, outcome.Err)
+	h.topicGroupCount = 2
+	next := &NamedProducer{Name: "truck", Sequence: sequence, GroupCount: 2, LastMappedGroupCount: 1}
+	_, _, err := h.ResolvePreviousAppend(next, 0)
+	require.NoError(t, err)
+	h.commit()
+	previous, isReady, err := h.ResolvePreviousAppend(next, 0)
+	require.True(t, isReady)
+	return previous, err
+}
+
+func TestNewGenerationWithAnUnchangedGroupCountKeepsTheSequenceBound(t *testing.T) {
+	_, err := resolveInNewGeneration(t, 2, 499)
+	expectedtest.RequireFailure(t, err, "cannot be compared")
+}
+
+func TestRetryIsADuplicateAfterAForgottenGrowthIsRepeated(t *testing.T) {
+	previous, err := resolveInNewGeneration(t, 1, 500)
+	require.NoError(t, err)
+	require.True(t, previous.IsDuplicate)
+}

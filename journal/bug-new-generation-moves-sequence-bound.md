@@ -1,0 +1,17 @@
+# After a metadata recovery, a grown topic refuses a named producer's retry (open)
+
+**Found by:** a model that had not written the code, testing recoveries. Release 0.3.0 has it too.
+
+**Symptom:** On a topic that had grown, a producer with several keys sent sequence 1 to the new partition and stored sequence 2 in the
+old one. After `group recover metadata`, sequence 1 got 409 `sequence_too_old` with the outcome `unwritten`, whether it was stored or not.
+
+**Cause:** The old partition commits the unchanged group count again for the new catalog generation. That entry
+[bounds the previous mapping](bug-reordered-append-refused-after-growth.md), so every append since the growth counts as one from before it.
+
+**Failed attempt:** The leader proposed no entry if only the generation differed. That ended the refusal. But a recovered catalog can
+forget a growth, map keys with the lower count, and grow to the same count again. The retry of such an append was then taken for a new one,
+which would store it twice. The replicated state does not say with which count an append was mapped, so a leader cannot distinguish
+the two cases. Applying the entry differently has the same fault, and would make replicas of different releases diverge.
+
+**Test:** `TestNewGenerationWithAnUnchangedGroupCountKeepsTheSequenceBound` is an expected failure.
+`TestRetryIsADuplicateAfterAForgottenGrowthIsRepeated` fails with the attempt.
