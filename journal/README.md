@@ -192,6 +192,8 @@ The README has [the open ones](../README.md#known-issues).
 - [A cut-off or resuming node gives a valid user a final denial](bug-outdated-node-denies-valid-user.md)
 - [An outdated catalog took the next generation, and admitted a revoked user](bug-outdated-catalog-takes-next-generation.md)
 - [An HTTP denial did not wait for its confirmation](bug-denial-awaits-no-confirmation.md)
+- [A change of access does not wait for a node whose link has just broken](bug-access-change-skips-broken-link.md)
+- [A node whose peers refuse connections denies a granted right (open)](bug-granted-right-denied-after-refusals.md)
 
 ### Status, alerts and maintenance
 
@@ -285,6 +287,8 @@ The README has [the open ones](../README.md#known-issues).
 - [Thousands of simultaneous Kafka retries stall a node](bug-simultaneous-retries-stall-the-loop.md)
 - [Simultaneous Kafka retries each read the same span](bug-simultaneous-retries-repeat-reads.md)
 - [A new catalog generation accepted an outdated group count](bug-new-generation-accepts-stale-group-count.md)
+- [After a metadata recovery, a grown topic refuses a named producer's retry (open)](bug-new-generation-moves-sequence-bound.md)
+- [The retry of a removed batch with a field above 64 KiB is refused (open)](bug-large-retry-of-removed-batch.md)
 
 ### Kafka clients and consumer groups
 
