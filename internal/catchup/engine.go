@@ -44,7 +44,7 @@ func NewEngine(eventLoop loop.Loop, host Host, disk *iosched.Scheduler, logger *
 	}
 	e := &Engine{environment: shared, pacer: newPacer(options.getFixedWindowBytes())}
 	e.receiver = newReceiver(shared, &e.pacer.receiveWindow)
-	e.sender = &sender{environment: shared, window: &e.pacer.sendWindow}
+	e.sender = &sender{environment: shared, window: &e.pacer.sendWindow, pendingReads: map[readPosition][]pendingRead{}}
 	e.SetMaxInflightBytes(defaultMaxInflightBytes)
 	return e
 }

@@ -44,6 +44,8 @@ type sender struct {
 	streams   []*outboundStream // least recently served first
 	sentBytes int64
 
+	pendingReads map[readPosition][]pendingRead // oldest first
+
 	queuedReplies, sentReplies []externalReply
 }
 
@@ -197,6 +199,11 @@ func (s *sender) readBlocks(stream *outboundStream, readBytes int64) {
 	if stream.isExhausted = replica == nil || stream.unread.Start >= stream.unread.End; stream.isExhausted {
 		return
 	}
+	position := readPosition{group: stream.group, replicaID: stream.replicaID, offset: stream.unread.Start}
+	if s.mustDelayRead(position) {
+		return
+	}
+	s.pendingReads[position] = append(s.pendingReads[position], pendingRead{stream: stream, submitTime: s.loop.Now()})
 	store, offsets := replica.AcquireStore(), stream.unread
 	stream.readingBytes = readBytes
 	var blocks []segment.Block
@@ -210,6 +217,7 @@ func (s *sender) readBlocks(stream *outboundStream, readBytes int64) {
 			return usage
 		},
 		Done: func() {
+			s.removePendingRead(position, stream)
 			replica.ReleaseStore()
 			stream.readingBytes, stream.isExhausted = 0, err != nil
 			if err == nil {
