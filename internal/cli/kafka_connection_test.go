@@ -31,11 +31,13 @@ type fakeBroker struct {
 	packetDuration time.Duration
 	electionTime   time.Time // group 1 has no leader before it
 	transfers      transferMonitor
+	port           int32 // advertised; 0 if newClient connects through a pipe
 
 	mutex        sync.Mutex
 	refusalCount int // of the batches still to refuse
 	logEnds      [2]int64
 	batches      map[[2]int64][]byte // by group and first offset
+	fetchLimits  [][2]int32          // of each fetch: in total and per group
 }
 
 func (b *fakeBroker) newClient(t *testing.T) *kgo.Client {
@@ -70,6 +72,9 @@ func (b *fakeBroker) serveConnection(socket net.Conn) {
 		request := kmsg.RequestForKey(reader.Int16())
 		request.SetVersion(reader.Int16())
 		correlationID, _ := reader.Int32(), reader.NullableString()
+		if request.IsFlexible() {
+			kmsg.SkipTags(&reader)
+		}
 		if request.ReadFrom(reader.Src) != nil {
 			return
 		}
@@ -97,7 +102,7 @@ func (b *fakeBroker) answerRequest(request kmsg.Request) kmsg.Response {
 		if time.Now().Before(b.electionTime) {
 			partitions[1].Leader, partitions[1].ErrorCode = -1, kerr.LeaderNotAvailable.Code
 		}
-		response.Brokers = []kmsg.MetadataResponseBroker{{Host: "localhost", Port: 1}}
+		response.Brokers = []kmsg.MetadataResponseBroker{{Host: "127.0.0.1", Port: b.port}}
 		response.Topics = []kmsg.MetadataResponseTopic{{Topic: new("events"), Partitions: partitions}}
 	case *kmsg.ProduceResponse:
 		response.Topics = []kmsg.ProduceResponseTopic{{Topic: "events"}}
@@ -106,6 +111,7 @@ func (b *fakeBroker) answerRequest(request kmsg.Request) kmsg.Response {
 		}
 	case *kmsg.FetchResponse:
 		partition := request.(*kmsg.FetchRequest).Topics[0].Partitions[0]
+		b.fetchLimits = append(b.fetchLimits, [2]int32{request.(*kmsg.FetchRequest).MaxBytes, partition.PartitionMaxBytes})
 		response.Topics = []kmsg.FetchResponseTopic{{Topic: "events", Partitions: []kmsg.FetchResponseTopicPartition{{
 			Partition: partition.Partition, HighWatermark: b.logEnds[partition.Partition],
 			RecordBatches: b.batches[[2]int64{int64(partition.Partition), partition.FetchOffset}],
