@@ -28,11 +28,19 @@ func (c *connectionFlags) dialKafka(ctx context.Context, network, address string
 	if c.tlsConfig != nil {
 		dial = (&tls.Dialer{NetDialer: dialer, Config: c.tlsConfig}).DialContext
 	}
-	conn, err := dial(ctx, network, address)
+	return openKafkaConnection(ctx, func(ctx context.Context) (net.Conn, error) { return dial(ctx, network, address) }, &c.transfers)
+}
+
+// openKafkaConnection returns a kafkaConnection that probes its node until it is closed.
+func openKafkaConnection(ctx context.Context, dial func(context.Context) (net.Conn, error), transfers *transferMonitor) (net.Conn, error) {
+	socket, err := dial(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return newKafkaConnection(conn, &c.transfers), nil
+	conn := newKafkaConnection(socket, transfers)
+	ctx, conn.stopProbes = context.WithCancel(context.WithoutCancel(ctx))
+	go conn.runProbes(ctx, dial)
+	return conn, nil
 }
 
 // limitUnsentBytes makes writes follow the link. Otherwise one blocks until a third of the send buffer is free.
@@ -48,6 +56,8 @@ type kafkaConnection struct {
 	net.Conn
 	transfers                   *transferMonitor
 	readDeadline, writeDeadline idleDeadline
+	requests                    requestQueue
+	stopProbes                  context.CancelFunc
 
 	reader            *bufio.Reader
 	responseStartTime time.Time
@@ -56,13 +66,19 @@ type kafkaConnection struct {
 
 func newKafkaConnection(conn net.Conn, transfers *transferMonitor) *kafkaConnection {
 	return &kafkaConnection{
-		Conn: conn, transfers: transfers, reader: bufio.NewReader(conn),
+		Conn: conn, transfers: transfers, reader: bufio.NewReader(conn), stopProbes: func() {},
 		readDeadline: idleDeadline{applyDeadline: conn.SetReadDeadline}, writeDeadline: idleDeadline{applyDeadline: conn.SetWriteDeadline},
 	}
 }
 
+func (c *kafkaConnection) Close() error {
+	c.stopProbes()
+	return c.Conn.Close()
+}
+
 // Write takes one whole request.
 func (c *kafkaConnection) Write(request []byte) (int, error) {
+	c.requests.addRequest(len(request))
 	startTime, writtenBytes := time.Now(), 0
 	for chunk := range slices.Chunk(request, writeChunkBytes) {
 		byteCount, err := c.Conn.Write(chunk)
@@ -86,6 +102,7 @@ func (c *kafkaConnection) Read(buffer []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
+		c.requests.removeOldestRequest()
 		c.responseStartTime, c.unreadBytes = time.Now(), sizePrefixBytes+int64(binary.BigEndian.Uint32(prefix))
 	}
 	byteCount, err := c.reader.Read(buffer[:min(int64(len(buffer)), c.unreadBytes)])

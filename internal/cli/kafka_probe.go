@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"golang.org/x/sys/unix"
+
+	"pacelog/internal/retry"
+)
+
+const (
+	probeInterval = 3 * time.Second
+	probeTimeout  = 10 * time.Second
+	// minLinkBytesPerSecond and maxTransitDuration bound the wait on a broken connection to a node that answers probes.
+	minLinkBytesPerSecond = 4 << 10
+	maxTransitDuration    = 10 * time.Minute
+)
+
+// runProbes counts an answered probe as progress of the oldest request, until ctx ends. A proxy's buffers accept a
+// request long before it has crossed a slow link, and only a second connection distinguishes that from a silent node.
+func (c *kafkaConnection) runProbes(ctx context.Context, dial func(context.Context) (net.Conn, error)) {
+	for retry.Sleep(ctx, probeInterval) {
+		if startTime, isInTransit := c.requests.getSlowRequest(); isInTransit && c.probeNode(ctx, dial) == nil {
+			c.readDeadline.renewDeadline(startTime)
+			c.writeDeadline.renewDeadline(startTime)
+			c.transfers.recordProgress(startTime)
+		}
+	}
+}
+
+// probeNode sends ApiVersions, which needs no authentication. A proxy or a paused node's kernel would accept a mere dial.
+func (c *kafkaConnection) probeNode(ctx context.Context, dial func(context.Context) (net.Conn, error)) error {
+	if isRetransmitting(c.Conn) { // a firewall may drop this connection and pass new ones
+		return errors.New("the TCP peer does not acknowledge the request")
+	}
+	conn, err := dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if err := conn.SetDeadline(time.Now().Add(probeTimeout)); err != nil {
+		return err
+	}
+	if _, err := conn.Write(kmsg.NewRequestFormatter().AppendRequest(nil, kmsg.NewPtrApiVersionsRequest(), 0)); err != nil {
+		return err
+	}
+	const maxResponseBytes = 1 << 10 // unread bytes would make Close reset the connection
+	_, err = io.ReadAtLeast(conn, make([]byte, maxResponseBytes), sizePrefixBytes)
+	return err
+}
+
+// isRetransmitting reports whether a TCP retransmission timeout has expired since the peer last acknowledged data.
+func isRetransmitting(conn net.Conn) (hasRetransmits bool) {
+	if tlsConn, isTLS := conn.(*tls.Conn); isTLS {
+		conn = tlsConn.NetConn()
+	}
+	tcpConn, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
+		return false
+	}
+	if socket, err := tcpConn.SyscallConn(); err == nil {
+		_ = socket.Control(func(descriptor uintptr) { // fails only on a closed connection
+			info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+			hasRetransmits = err == nil && info.Retransmits > 0
+		})
+	}
+	return hasRetransmits
+}
+
+// requestQueue tracks the unanswered requests of a connection, which a node answers in order.
+type requestQueue struct {
+	mutex     sync.Mutex
+	sizes     []int
+	startTime time.Time // when sizes[0] became the oldest
+}
+
+func (q *requestQueue) addRequest(size int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.sizes) == 0 {
+		q.startTime = time.Now()
+	}
+	q.sizes = append(q.sizes, size)
+}
+
+func (q *requestQueue) removeOldestRequest() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.sizes) > 0 {
+		q.sizes, q.startTime = q.sizes[1:], time.Now()
+	}
+}
+
+// getSlowRequest reports whether the oldest request has waited for probeInterval and its size can explain the wait.
+func (q *requestQueue) getSlowRequest() (startTime time.Time, isInTransit bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.sizes) == 0 {
+		return time.Time{}, false
+	}
+	duration, limit := time.Since(q.startTime), time.Duration(q.sizes[0])*time.Second/minLinkBytesPerSecond
+	return q.startTime, duration >= probeInterval && duration < min(limit, maxTransitDuration)
+}
