@@ -386,6 +386,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A leader change restarted the erasure deadline of a record from a fast clock](bug-leader-change-restarts-erasure-deadline.md)
 - [A leader with a hung read never compacted while its followers had one too](bug-leader-with-hung-read-never-compacts.md)
 - [A restarted replica never finishes a compaction under the delete policy](bug-restarted-replica-skips-compaction.md)
+- [Backfill retries of a hung page stalled the reads of other topics](bug-backfill-rereads-hung-page.md)
 
 ### HTTP and the command line
 
@@ -410,7 +411,7 @@ The README has [the open ones](../README.md#known-issues).
 - [`consume --key --follow` reported deletions that it had not missed](bug-follow-key-reports-old-deletions.md)
 - [`produce` gave up while only some groups were unavailable](bug-produce-window-blocks-healthy-groups.md)
 - [A node without a replica judged HTTP appends by its old catalog](bug-forwarding-node-applies-old-settings.md)
-- [`produce` fails on a slow link behind a TCP proxy (open)](bug-produce-fails-behind-proxy-on-slow-link.md)
+- [`produce` failed on a slow link behind a TCP proxy](bug-produce-fails-behind-proxy-on-slow-link.md)
 
 ### The catalog and topics
 
