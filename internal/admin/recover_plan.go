@@ -46,7 +46,8 @@ func (s survivor) findSharedEnd(other survivor) int64 {
 // can be the lower one if it has received only a part of a later leader's log.
 func (s survivor) hasReplacedTail(other survivor) bool {
 	return other.report.History.CurrentTerm > s.LastTerm && raft.GetGeneration(other.LastTerm) == raft.GetGeneration(s.LastTerm) &&
-		other.CommitOffset > s.findSharedEnd(other) && s.CommitOffset <= other.findSharedEnd(s)
+		other.LastTerm < s.LastTerm && other.CommitOffset > s.findSharedEnd(other) &&
+		s.CommitOffset <= min(other.findSharedEnd(s), other.report.History.EndOffset)
 }
 
 func compareLogs(a, b survivor) int {

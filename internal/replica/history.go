@@ -111,8 +111,9 @@ func (h *History) FindSharedEnd(other *History, otherCommitOffset int64) int64 {
 		end = max(end, matchEnd)
 	}
 	// Segments that have outlived their WAL have no terms to compare, and a recovery reuses offsets.
+	otherGeneration := h.findOtherGeneration(other)
 	for _, term := range h.Terms {
-		if raft.GetGeneration(term.Term) > other.getGeneration() {
+		if raft.GetGeneration(term.Term) > otherGeneration {
 			end = min(end, term.Offset)
 		}
 	}
@@ -122,6 +123,18 @@ func (h *History) FindSharedEnd(other *History, otherCommitOffset int64) int64 {
 func (h *History) getGeneration() uint64 {
 	last, _ := h.findTermAt(h.LastIndex)
 	return raft.GetGeneration(last.Term)
+}
+
+// findOtherGeneration returns the generation of other. If its salvage has lost the term starts, the entries after the
+// skipped ones show it, unless this log has another term there: independent recoveries can reach the same generation.
+func (h *History) findOtherGeneration(other *History) uint64 {
+	generation := other.getGeneration()
+	for _, skipped := range other.Skipped {
+		if term := h.findProvenTerm(skipped.LastIndex + 1); term == 0 || term == skipped.NextTerm {
+			generation = max(generation, raft.GetGeneration(skipped.NextTerm))
+		}
+	}
+	return generation
 }
 
 // Encode appends the history to w.
