@@ -94,7 +94,7 @@ func (g *Group) SalvageRecord(r *wire.Reader, canSkip bool, hooks SalvageHooks) 
 	header := *r
 	if kind := header.GetByte(); kind == recordCheckpoint {
 		r.GetByte()
-		return false, g.salvageCheckpoint(r)
+		return false, g.salvageCheckpoint(r, hooks)
 	} else if kind != recordEntries {
 		return false, g.Replay(r)
 	}

@@ -146,11 +146,25 @@ func (g *Group) noteDiscardedTail(nextTerm uint64) {
 	g.salvage.accepted = nil
 }
 
+func (c *Checkpoint) listPrefixes() (prefixes []LeaderPrefix) {
+	endIndex := c.Index + 1
+	for _, start := range slices.Backward(c.TermStarts) {
+		if start.Index < endIndex {
+			prefixes, endIndex = append(prefixes, LeaderPrefix{start.Term, endIndex - 1}), start.Index
+		}
+	}
+	return prefixes
+}
+
 // salvageCheckpoint is Replay for a checkpoint. The evidence about a log that it replaces is obsolete.
-func (g *Group) salvageCheckpoint(r *wire.Reader) error {
+func (g *Group) salvageCheckpoint(r *wire.Reader, hooks SalvageHooks) error {
 	checkpoint := decodeCheckpoint(r)
 	if r.Err != nil {
 		return r.Err
+	}
+	// installCheckpoint takes all applied entries for committed.
+	if confirmedIndex := g.findConfirmedIndex(checkpoint.listPrefixes()); confirmedIndex < min(g.commit, checkpoint.Index) {
+		g.revertEntries(confirmedIndex, checkpoint.TermStarts.GetTermAt(checkpoint.Index), true, hooks)
 	}
 	isReplaced, err := g.installCheckpoint(checkpoint)
 	if isReplaced {
