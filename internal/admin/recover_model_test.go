@@ -59,11 +59,13 @@ type modelVoter struct {
 	log      []modelEntry // log[0] is a zero entry
 	term     uint64
 	writes   []modelWrite
+	// extraVoterCount voters exist only in the membership.
+	extraVoterCount int
 }
 
 func (v *modelVoter) newReplica(t *testing.T) *replica.Replica {
-	membership := &raft.Membership{NextID: 4}
-	for id := 1; id <= 3; id++ {
+	membership := &raft.Membership{NextID: raft.ReplicaID(4 + v.extraVoterCount)}
+	for id := 1; id <= 3+v.extraVoterCount; id++ {
 		membership.Members = append(membership.Members, raft.Member{ID: raft.ReplicaID(id), Node: ids.Node(id), IsVoter: true})
 	}
 	r, err := replica.New(&v.walHost, membership.Members[v.id-1], replica.NewFirstCheckpoint(membership))

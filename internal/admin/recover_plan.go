@@ -14,6 +14,7 @@ import (
 	"pacelog/internal/node"
 	"pacelog/internal/node/recovery"
 	"pacelog/internal/raft"
+	"pacelog/internal/replica"
 	"pacelog/internal/storage/segment"
 )
 
@@ -69,6 +70,11 @@ func rankSurvivors(copies map[ids.Node]*node.GroupCopies) ([]survivor, error) {
 			candidate := api.RecoveryCandidate{
 				Node: id, IsQuarantined: i >= len(copies[id].Current), LastTerm: report.LastTerm, LastIndex: report.LastIndex,
 				CommitOffset: report.History.LimitCommitOffset(report.CommitOffset),
+			}
+			// An older release omits BatchEnds. Its commit index is proven unless it results from a salvage.
+			if len(report.History.BatchEnds) == 0 && !candidate.IsQuarantined {
+				report.History = new(*report.History)
+				report.History.BatchEnds = []replica.LogPosition{{Index: report.CommitIndex, EndOffset: report.CommitOffset}}
 			}
 			for _, gap := range report.Gaps {
 				candidate.GapOffsets += gap.End - gap.Start
@@ -382,8 +388,21 @@ func describeUnreachable(voters []ids.Node) string {
 		"Recover only if they are gone for good; never start them again with their old data.", formatList(voters))
 }
 
+// mayLackProducersOf reports whether other runs a release that takes a term start which s has lost for a fork.
+func (s survivor) mayLackProducersOf(other survivor) bool {
+	history, otherHistory := s.report.History, other.report.History
+	return len(history.Skipped) > 0 && otherHistory.CurrentTerm == 0 && slices.ContainsFunc(otherHistory.Terms, func(term replica.Term) bool {
+		isKnown := slices.ContainsFunc(history.Terms, func(own replica.Term) bool { return own.Term == term.Term })
+		return !isKnown && term.Index >= history.Skipped[0].FirstIndex && term.Offset < s.findSharedEnd(other)
+	})
+}
+
 func describeRisks(group *controller.Group, source survivor, survivors []survivor, unreachable []ids.Node) (risks []string) {
 	for _, other := range survivors {
+		if source.mayLackProducersOf(other) {
+			risks = append(risks, fmt.Sprintf("Node %d runs an older version, which may omit the sequences of the records that it supplies. "+
+				"Upgrade it first, or a retry of those appends may be written again.", other.Node))
+		}
 		if end := min(source.findSharedEnd(other), source.report.History.EndOffset); end < other.CommitOffset {
 			risks = append(risks, fmt.Sprintf("Node %d has committed offsets %d to %d, which are not part of the recovered log. "+
 				"It keeps them in the subdirectory `displaced` of its data directory, unless they are quarantined data: then copy that directory first.", other.Node, end, other.CommitOffset-1))

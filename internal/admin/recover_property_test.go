@@ -258,3 +258,18 @@ func TestRecoveryKeepsADiscardedRecordThatTheSourceConfirms(t *testing.T) {
 	}
 	expectedtest.RequireFailure(t, err, "Offsets 0 to 0 are lost: reachable nodes (2) hold only unconfirmed records")
 }
+
+func TestRecoveryKeepsTheLastAppendOfACrashedLeaderWithFiveVoters(t *testing.T) {
+	g := newModelGroup(t)
+	crashed, damaged, wiped := g.voters[0], g.voters[1], g.voters[2]
+	crashed.extraVoterCount, damaged.extraVoterCount = 2, 2
+	g.commitRecord(damaged)
+	g.electLeader(damaged, wiped, 2)
+	damaged.loseLastWrite()
+	g.commitRecord(wiped)
+	var err error
+	if result := recoverModel(t, crashed, damaged); result.termByOffset[0] != 1 {
+		err = errors.New(strings.Join(result.messages, " "))
+	}
+	expectedtest.RequireFailure(t, err, "Offsets 0 to 0 are lost: reachable nodes (1, 2) hold only unconfirmed records")
+}

@@ -85,12 +85,17 @@ func (h *History) findTermAt(index uint64) (Term, bool) {
 
 // FindFork returns the first offset from which the two logs are known to differ.
 func (h *History) FindFork(other *History) (offset int64, isForked bool) {
+	return h.findForkOffset(other, func(start Term) int64 { return start.Offset })
+}
+
+// findForkOffset returns the lowest getOffset of the term starts at which the two logs differ.
+func (h *History) findForkOffset(other *History, getOffset func(Term) int64) (offset int64, isForked bool) {
 	for _, start := range slices.Concat(h.Terms, other.Terms) {
 		a, isKnown := h.findTermAt(start.Index)
 		b, isOtherKnown := other.findTermAt(start.Index)
 		isDifferent := a.TermStart != b.TermStart || a.ElectionTime != 0 && b.ElectionTime != 0 && a != b
-		if isKnown && isOtherKnown && isDifferent && (!isForked || start.Offset < offset) {
-			offset, isForked = start.Offset, true
+		if isKnown && isOtherKnown && isDifferent && (!isForked || getOffset(start) < offset) {
+			offset, isForked = getOffset(start), true
 		}
 	}
 	return offset, isForked
@@ -103,11 +108,19 @@ func (h *History) FindSharedEnd(other *History, otherCommitOffset int64) int64 {
 	matchEnd := h.findMatchEnd(other)
 	end := max(min(otherCommitOffset, other.EndOffset), matchEnd)
 	completed := h.completeTerms(other, func(term Term) bool { return term.Offset < end })
-	if offset, isForked := completed.FindFork(completed.completeOtherTerms(other)); isForked {
+	mayLackOffsets := len(h.Skipped)+len(other.Skipped) > 0 && !h.hasConflictingElection(other)
+	getOffset := func(start Term) int64 {
+		// A start after skipped entries can have the offset from before them, so its index locates it in other.
+		if mayLackOffsets && len(h.Skipped) > 0 && h.Skipped[0].LastIndex < start.Index {
+			return max(start.Offset, findEndOffset(other.BatchEnds, start.Index-1))
+		}
+		return start.Offset
+	}
+	if offset, isForked := completed.findForkOffset(completed.completeOtherTerms(other), getOffset); isForked {
 		end = min(end, offset)
 	}
 	// A salvage lacks term starts or their offsets, so the fork may appear earlier than it is.
-	if len(h.Skipped)+len(other.Skipped) > 0 && !h.hasConflictingElection(other) {
+	if mayLackOffsets {
 		end = max(end, matchEnd)
 	}
 	// Segments that have outlived their WAL have no terms to compare, and a recovery reuses offsets.

@@ -13,6 +13,7 @@ type salvageState struct {
 	discardedRanges []segment.Range                    // see History.DiscardedRanges
 	lostStarts      raft.TermStarts                    // raft.Group.GetLostTermStarts with offsets
 	assumedAppends  map[producerKey][]rememberedAppend // the named appends of assumedEnds, oldest first
+	startOffsets    map[uint64]int64                   // by term; see findStartOffsets
 }
 
 func (s *salvageState) noteAssumedAppend(entry *raft.Entry) {
@@ -130,6 +131,7 @@ func (r *Replica) FinishSalvage() {
 	for _, current := range slices.Backward(kept) {
 		r.recent.add(current)
 	}
+	r.salvage.startOffsets = r.findStartOffsets()
 	r.salvage.lostStarts = r.consensus.GetLostTermStarts()
 	for i := range r.salvage.lostStarts {
 		start := &r.salvage.lostStarts[i]
@@ -138,6 +140,24 @@ func (r *Replica) FinishSalvage() {
 			start.Offset = r.recent.batches[index].start
 		}
 	}
+}
+
+// findStartOffsets returns, by term, the offsets of the term starts after skipped entries that a later batch proves.
+// The starts themselves have the offset from before the skipped entries.
+func (r *Replica) findStartOffsets() map[uint64]int64 {
+	offsets, skipped := map[uint64]int64{}, r.consensus.GetSkippedEntries()
+	for _, start := range r.consensus.GetTermStarts() {
+		if len(skipped) == 0 || start.Index <= skipped[0].LastIndex {
+			continue
+		}
+		index := slices.IndexFunc(r.recent.batches, func(b recentBatch) bool { return b.Data.GetLeaderEpoch() >= int32(start.Term) })
+		if index >= 0 && !slices.ContainsFunc(skipped, func(s raft.SkippedEntries) bool {
+			return s.LastIndex >= start.Index && int32(s.NextTerm) <= r.recent.batches[index].Data.GetLeaderEpoch()
+		}) {
+			offsets[start.Term] = r.recent.batches[index].start
+		}
+	}
+	return offsets
 }
 
 // GetRecentRanges returns the offsets of the committed batches in memory.

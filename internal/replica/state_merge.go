@@ -38,7 +38,12 @@ func (r *Replica) NewStateRequest() *StateRequest {
 	if offset == nil {
 		return nil
 	}
-	return &StateRequest{r.GetWholeHistory(), *offset, r.state.GroupCount, r.state.NextOffset, r.state.Digest, 0}
+	history := r.GetWholeHistory()
+	// A donor of an older release shares no producer beyond the offset of a start that differs from its own.
+	for i, term := range history.Terms {
+		history.Terms[i].Offset = max(term.Offset, r.salvage.startOffsets[term.Term])
+	}
+	return &StateRequest{history, *offset, r.state.GroupCount, r.state.NextOffset, r.state.Digest, 0}
 }
 
 // EncodeSharedState answers request with the state of the entries, uncommitted ones included, that belong to the
