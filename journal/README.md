@@ -387,6 +387,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A leader with a hung read never compacted while its followers had one too](bug-leader-with-hung-read-never-compacts.md)
 - [A restarted replica never finishes a compaction under the delete policy](bug-restarted-replica-skips-compaction.md)
 - [Backfill retries of a hung page stalled the reads of other topics](bug-backfill-rereads-hung-page.md)
+- [A failed header repair turned a readable segment into a gap](bug-failed-header-repair-suspends-file.md)
 
 ### HTTP and the command line
 

@@ -2,6 +2,7 @@ package segment_test
 
 import (
 	"errors"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -52,4 +53,26 @@ func TestTwoTornSlotsOfANewFileAreNoDamage(t *testing.T) {
 	_, err = file.WriteAt(slots, 0)
 	require.NoError(t, errors.Join(err, file.Close()))
 	require.Zero(t, openStore(t, fs).GetCoverage().DamageCount)
+}
+
+func TestFailedHeaderRepairSuspendsNoReadableFile(t *testing.T) {
+	fs, log := memfs.New(1), generateLog(1, 20)
+	writeAndSync(t, openStore(t, fs), log.Batches)
+	failingFS := &hookedFS{FS: fs}
+	store := openStore(t, failingFS)
+	require.NoError(t, fs.FlipBit(fs.ListFiles()[0].Path, 100*8))
+	failingFS.beforeIO = func(isWrite bool, _ int64, _ int) error {
+		if isWrite {
+			return syscall.EIO
+		}
+		return nil
+	}
+	var scrubErr error
+	for range 50 {
+		_, _, err := store.ScrubStep()
+		scrubErr = errors.Join(scrubErr, err)
+	}
+	require.ErrorIs(t, scrubErr, syscall.EIO)
+	require.Zero(t, store.GetCoverage().DamageCount)
+	requireContent(t, store, log)
 }

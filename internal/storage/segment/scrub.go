@@ -1,7 +1,9 @@
 package segment
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"math"
 
 	"pacelog/internal/storage/vfs"
@@ -14,6 +16,9 @@ const (
 	// indicate a bad sector. So do as many at a header, while other pages of the store stay readable.
 	maxScrubFailureCount = 8
 )
+
+// errHeaderRepair marks a failed write or sync, which does not show that the file is unreadable.
+var errHeaderRepair = errors.New("rewrite a header slot")
 
 type scrubPosition struct {
 	offset             int64
@@ -80,10 +85,12 @@ func (s *Store) scrubView(v *view, position *scrubPosition, usage *vfs.Usage) er
 		end++
 	}
 	readEnd := min(v.layout.spans[end-1].end, v.End)
+	var headerErr error
 	if readEnd == v.End || position.failureCount > 0 {
-		if err := s.useView(v, usage, func(file dataFile) error { return s.repairHeader(v, file) }); err != nil {
+		headerErr = s.useView(v, usage, func(file dataFile) error { return s.repairHeader(v, file) })
+		if headerErr != nil && !errors.Is(headerErr, errHeaderRepair) {
 			position.failureCount = 0
-			return s.countHeaderFailure(v, position, err)
+			return s.countHeaderFailure(v, position, headerErr)
 		}
 		position.headerFailureCount = 0
 	}
@@ -97,7 +104,7 @@ func (s *Store) scrubView(v *view, position *scrubPosition, usage *vfs.Usage) er
 		err = s.suspendRange(v.file, v.layout.getSpanRange(first), err)
 	}
 	position.failureCount = 0
-	return err
+	return cmp.Or(err, headerErr)
 }
 
 // countHeaderFailure suspends the file of v, and moves position past it, after maxScrubFailureCount media errors.
@@ -148,7 +155,7 @@ func (s *Store) repairHeader(v *view, file dataFile) error {
 				repaired = *other // keeps an announcement from turning into a confirmation
 			}
 			if err = errors.Join(file.writeHeader(repaired, slot, 1), file.sync()); err != nil {
-				return err
+				return fmt.Errorf("%w: %w", errHeaderRepair, err)
 			}
 		}
 	}
