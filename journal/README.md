@@ -167,6 +167,11 @@ The README has [the open ones](../README.md#known-issues).
 - [A recovery gives up a crashed leader's last append](bug-recovery-gives-up-crashed-leaders-last-append.md)
 - [A recovery reports the sequence of a replaced append](bug-recovery-reports-sequence-of-replaced-append.md)
 - [A salvage reports its uncommitted tail as committed](bug-salvage-reports-uncommitted-tail-as-committed.md)
+- [A checkpoint commits the batches that a salvage has only assumed](bug-checkpoint-commits-assumed-batches.md)
+- [A recovery of five voters gives up a crashed leader's last append (open)](bug-five-voter-recovery-gives-up-last-append.md)
+- [An older donor omits producers after a lost election (open)](bug-older-donor-omits-producers-after-lost-election.md)
+- [A recovery gives up a deposed leader's committed records after an upgrade](bug-recovery-gives-up-records-of-older-deposed-leader.md)
+- [A second recovery misreads a copy whose base is damaged](bug-second-recovery-misreads-copy-without-base.md)
 
 ### Logins and rights
 
