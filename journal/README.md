@@ -418,6 +418,7 @@ The README has [the open ones](../README.md#known-issues).
 - [`produce` gave up while only some groups were unavailable](bug-produce-window-blocks-healthy-groups.md)
 - [A node without a replica judged HTTP appends by its old catalog](bug-forwarding-node-applies-old-settings.md)
 - [`produce` failed on a slow link behind a TCP proxy](bug-produce-fails-behind-proxy-on-slow-link.md)
+- [`produce` waits for minutes on a connection that was lost beyond a proxy (open)](bug-produce-waits-on-connection-lost-beyond-proxy.md)
 
 ### The catalog and topics
 
@@ -483,3 +484,4 @@ The README has [the open ones](../README.md#known-issues).
 - [Balancing hands groups to a node that reaches no majority](bug-transfer-to-node-without-quorum.md)
 - [A moving sole replica depends on two nodes for a minute (open)](bug-sole-replica-moves-for-a-minute.md)
 - [Nodes whose disks failed together exchanged their leaderships](bug-failed-nodes-exchange-leadership.md)
+- [A catch-up of large batches from slow disks stalls for minutes (open)](bug-large-batches-stall-catch-up-from-slow-disk.md)
