@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
-	"golang.org/x/sys/unix"
 
 	"pacelog/internal/retry"
 )
@@ -67,8 +66,7 @@ func isRetransmitting(conn net.Conn) (hasRetransmits bool) {
 	}
 	if socket, err := tcpConn.SyscallConn(); err == nil {
 		_ = socket.Control(func(descriptor uintptr) { // fails only on a closed connection
-			info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-			hasRetransmits = err == nil && info.Retransmits > 0
+			hasRetransmits = hasSocketRetransmits(int(descriptor))
 		})
 	}
 	return hasRetransmits
