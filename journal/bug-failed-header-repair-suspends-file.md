@@ -6,8 +6,8 @@
 
 **Cause:** The scrubber rewrites an invalid header slot. It counted the errors of that write and its sync as read errors, and suspended the file after eight.
 
-**Fix:** It reports such an error, verifies the data and moves on. The next pass repeats the repair.
+**Fix:** It logs such an error, verifies the data and moves on. The next pass repeats the repair.
 
-**Cost:** A slot that can never be written is reported in every pass, and its file is not replaced.
+**Cost:** A slot that can never be written is logged in every pass, and its file is not replaced.
 
 **Test:** `TestFailedHeaderRepairSuspendsNoReadableFile`.

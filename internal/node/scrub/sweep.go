@@ -158,6 +158,9 @@ func (s *Scrubber) runStep(g *group.Group, storedBytes int64) {
 			getState(g).scrubTime = s.Now()
 		}
 		chargedBytes := max(usage.ReadBytes, minScrubStepBytes)
+		if errors.Is(err, segment.ErrHeaderRepair) {
+			s.Logger.Warn("could not repair a segment header; the next pass retries", "group", g.ID, "error", err)
+		}
 		s.countError(g, err)
 		if err != nil {
 			chargedBytes = max(chargedBytes, stores.StepBytes) // quick retries would take a transient error for a bad sector

@@ -17,8 +17,8 @@ const (
 	maxScrubFailureCount = 8
 )
 
-// errHeaderRepair marks a failed write or sync, which does not show that the file is unreadable.
-var errHeaderRepair = errors.New("rewrite a header slot")
+// ErrHeaderRepair marks a failed write or sync, which does not show that the file is unreadable.
+var ErrHeaderRepair = errors.New("rewrite a header slot")
 
 type scrubPosition struct {
 	offset             int64
@@ -88,7 +88,7 @@ func (s *Store) scrubView(v *view, position *scrubPosition, usage *vfs.Usage) er
 	var headerErr error
 	if readEnd == v.End || position.failureCount > 0 {
 		headerErr = s.useView(v, usage, func(file dataFile) error { return s.repairHeader(v, file) })
-		if headerErr != nil && !errors.Is(headerErr, errHeaderRepair) {
+		if headerErr != nil && !errors.Is(headerErr, ErrHeaderRepair) {
 			position.failureCount = 0
 			return s.countHeaderFailure(v, position, headerErr)
 		}
@@ -155,7 +155,7 @@ func (s *Store) repairHeader(v *view, file dataFile) error {
 				repaired = *other // keeps an announcement from turning into a confirmation
 			}
 			if err = errors.Join(file.writeHeader(repaired, slot, 1), file.sync()); err != nil {
-				return fmt.Errorf("%w: %w", errHeaderRepair, err)
+				return fmt.Errorf("%w: %w", ErrHeaderRepair, err)
 			}
 		}
 	}
