@@ -172,6 +172,8 @@ The README has [the open ones](../README.md#known-issues).
 - [An older donor omits producers after a lost election (open)](bug-older-donor-omits-producers-after-lost-election.md)
 - [A recovery gives up a deposed leader's committed records after an upgrade](bug-recovery-gives-up-records-of-older-deposed-leader.md)
 - [A second recovery misreads a copy whose base is damaged](bug-second-recovery-misreads-copy-without-base.md)
+- [A salvage joins an abandoned replica to its successor (partly fixed)](bug-salvage-joins-two-generations.md)
+- [A source without a base takes records of an abandoned generation (open)](bug-source-without-base-takes-abandoned-records.md)
 
 ### Logins and rights
 

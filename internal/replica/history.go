@@ -140,9 +140,13 @@ func (h *History) getGeneration() uint64 {
 
 // findOtherGeneration returns the generation of other. If its salvage has lost the term starts, the entries after the
 // skipped ones show it, unless this log has another term there: independent recoveries can reach the same generation.
+// A salvage that skips into a later generation may have joined an abandoned replica to its successor, so the earlier one counts.
 func (h *History) findOtherGeneration(other *History) uint64 {
 	generation := other.getGeneration()
 	for _, skipped := range other.Skipped {
+		if previous := other.findProvenTerm(skipped.FirstIndex - 1); previous != 0 && raft.GetGeneration(previous) < raft.GetGeneration(skipped.NextTerm) {
+			return raft.GetGeneration(previous)
+		}
 		if term := h.findProvenTerm(skipped.LastIndex + 1); term == 0 || term == skipped.NextTerm {
 			generation = max(generation, raft.GetGeneration(skipped.NextTerm))
 		}

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/expectedtest"
+	"pacelog/internal/raft"
+)
+
+// A recovery reuses the offsets from recoveryOffset on.
+const recoveryOffset = 2
+
+var (
+	abandonedStart = Term{TermStart: raft.TermStart{Term: 1, Index: 1}}
+	recoveredStart = Term{TermStart: raft.TermStart{Term: raft.GetFirstTerm(1), Index: 4, Offset: recoveryOffset}}
+)
+
+// The salvage has missed the removal of the abandoned replica, and continues its entries with those of the rebuilt one.
+func TestCopyThatJoinsTwoGenerationsSharesNoReusedOffset(t *testing.T) {
+	election := Term{TermStart: raft.TermStart{Term: recoveredStart.Term + 1, Index: 16, Offset: 8}}
+	for name, laterStarts := range map[string][]Term{"one leader": nil, "later election": {election}} {
+		source := History{Terms: append([]Term{abandonedStart, recoveredStart}, laterStarts...), LastIndex: 22, EndOffset: 14}
+		joined := History{
+			Terms: append([]Term{abandonedStart}, laterStarts...), LastIndex: 21, EndOffset: 13,
+			Skipped: []raft.SkippedEntries{{FirstIndex: 10, LastIndex: 15, NextTerm: source.Terms[len(source.Terms)-1].Term}},
+		}
+		t.Run(name, func(t *testing.T) {
+			require.EqualValues(t, recoveryOffset, source.FindSharedEnd(&joined, joined.EndOffset))
+		})
+	}
+}
+
+func TestSourceWithoutABaseSharesNoReusedOffset(t *testing.T) {
+	source := History{LastIndex: 22, EndOffset: 14, Skipped: []raft.SkippedEntries{{FirstIndex: 1, LastIndex: 6, NextTerm: recoveredStart.Term}}}
+	abandoned := History{Terms: []Term{abandonedStart}, LastIndex: 9, EndOffset: 8}
+	var err error
+	if end := source.FindSharedEnd(&abandoned, abandoned.EndOffset); end > recoveryOffset {
+		err = fmt.Errorf("the abandoned copy is shared up to offset %d", end)
+	}
+	expectedtest.RequireFailure(t, err, "the abandoned copy is shared")
+}
+
+func TestSalvageDropsTheEntriesOfAnEarlierGeneration(t *testing.T) {
+	term := recoveredStart.Term
+	history := salvageWithoutEntries(t, 5, 5, 1, 1, 1, 1, term, term, term)
+	require.EqualValues(t, 7, history.LastIndex)
+	var err error
+	if history.findProvenTerm(4) == 1 {
+		err = fmt.Errorf("the entries of term %d continue those of term 1", term)
+	}
+	expectedtest.RequireFailure(t, err, "continue those of term 1")
+}
