@@ -229,6 +229,7 @@ func (p *process) stop() {
 	}
 	c := p.cluster
 	p.isStopping = true
+	c.recordFault(0) // its groups lose their leader now, before the process ends
 	calls, finish := p.calls, p.beginCall("stop", func() {})
 	p.node.Stop(func(error) {
 		finish()
