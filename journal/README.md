@@ -296,6 +296,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A new catalog generation accepted an outdated group count](bug-new-generation-accepts-stale-group-count.md)
 - [After a metadata recovery, a grown topic refuses a named producer's retry (open)](bug-new-generation-moves-sequence-bound.md)
 - [The retry of a removed batch with a field above 64 KiB is refused (open)](bug-large-retry-of-removed-batch.md)
+- [A resend overtakes a new producer's refused first batch (open)](bug-resend-overtakes-refused-first-batch.md)
 
 ### Kafka clients and consumer groups
 
@@ -455,6 +456,7 @@ The README has [the open ones](../README.md#known-issues).
 - [Four tests that failed now and then](bug-intermittent-tests.md)
 - [A paused node still answered a test's request](bug-pause-returns-early.md)
 - [A planted bug with two edits in one file got only the second](bug-planted-bug-lost-an-edit.md)
+- [The simulator took the election after its own stop for flapping](bug-simulator-records-stop-late.md)
 
 ### Leadership, catch-up and overload
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"encoding/binary"
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/node/appends"
 	"pacelog/internal/replica"
 )
@@ -199,4 +201,17 @@ func TestProducerContinuesInARecreatedTopic(t *testing.T) {
 	for range 2 {
 		c.requireResult(replica.ErrSequenceGap, 1, "issued after the deletion")
 	}
+}
+
+// The producer's ID is one that the group may have forgotten, and the client repeats only its second batch.
+func TestResendOfTheSecondBatchDoesNotOvertakeARefusedFirstOne(t *testing.T) {
+	c := newScenario(t).connectProducer()
+	c.leader.getGroup().GetState().MaxExpiredProducerID = c.producerID
+	require.ErrorIs(t, c.sendRequest(c.second, c.buildRequest(0, "a")), ErrNotLeader)
+	c.requireResult(replica.ErrSequenceGap, 1, "b")
+	err := c.sendRequest(c.leader, c.buildRequest(1, "b"))
+	if err == nil {
+		err = errors.New("sequence 1 is written before sequence 0")
+	}
+	expectedtest.RequireFailure(t, err, "written before sequence 0")
 }
