@@ -10,7 +10,8 @@ the source's gap with a displaced record, named no loss, and acknowledged retrie
 
 **Fix:** A donor that skips into a later generation counts as one of the earlier generation, and shares no offset that the recovery has reused.
 
-**Failed attempt:** Ignoring the skipped entries' term for a copy with term starts missed the case with an election after the rebuild.
+**Failed attempts:** Ignoring the skipped entries' term for a copy with term starts missed the case with an election after the rebuild.
+Another model showed that taking the term just before the skip missed an abandoned log that is longer than its successor.
 
 **Cost:** That donor's later records fill no gap, and are named as lost.
 

@@ -144,7 +144,12 @@ func (h *History) getGeneration() uint64 {
 func (h *History) findOtherGeneration(other *History) uint64 {
 	generation := other.getGeneration()
 	for _, skipped := range other.Skipped {
-		if previous := other.findProvenTerm(skipped.FirstIndex - 1); previous != 0 && raft.GetGeneration(previous) < raft.GetGeneration(skipped.NextTerm) {
+		// The skip goes backwards if the abandoned log is the longer one.
+		previous := other.findProvenTerm(min(skipped.FirstIndex-1, skipped.LastIndex))
+		if previous == 0 && len(other.Terms) > 0 && other.Terms[0].Index > skipped.LastIndex {
+			previous = other.Terms[0].Term
+		}
+		if previous != 0 && raft.GetGeneration(previous) < raft.GetGeneration(skipped.NextTerm) {
 			return raft.GetGeneration(previous)
 		}
 		if term := h.findProvenTerm(skipped.LastIndex + 1); term == 0 || term == skipped.NextTerm {

@@ -29,6 +29,10 @@ func TestCopyThatJoinsTwoGenerationsSharesNoReusedOffset(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) {
 			require.EqualValues(t, recoveryOffset, source.FindSharedEnd(&joined, joined.EndOffset))
+			joined.Skipped[0].FirstIndex = 44
+			require.EqualValues(t, recoveryOffset, source.FindSharedEnd(&joined, joined.EndOffset), "the abandoned log is longer")
+			joined.Terms[0] = Term{TermStart: raft.TermStart{Term: 2, Index: 30, Offset: 28}}
+			require.EqualValues(t, recoveryOffset, source.FindSharedEnd(&joined, joined.EndOffset), "its first term is trimmed")
 		})
 	}
 }
