@@ -15,10 +15,20 @@ stale group count, on which the sender retries with its next catalog, so no form
 **Cost.** A refusal takes a round trip to the metadata leader. An accepted append takes none, but the leader parses a forwarded batch of a
 compacted topic twice. A node whose catalog stays old answers an invalid append with 503 `stale_partition_count` after its timeout.
 
-**Still open.** Until its catalog arrives, such a node maps the key of an append without a named producer by the old group count, and
-admits records by the old timestamp settings. The forwarded request does not say whether a key chose the partition, or which settings and
-time the sender used, so a fix needs a new encoding; that was not tried. Confirming each append would stop appends with the metadata group.
+**Second fix.** Such a node still mapped the key of an append without a named producer by the old group count, and admitted records by the
+old timestamp settings. An append now carries the group count by which its keys were mapped, and the leader compares it with the count in its
+log, as for a named producer. It also carries the time at which the batch was built, by which the leader checks the timestamp type and limits.
+Earlier builds ignore both fields, so they need no cluster version. A node that is elected while an append waits checks that batch again too.
+The refused sender gets the next catalog from any peer, so no metadata leader is needed. Each attempt assigns the server's timestamps anew:
+those of the first could be too old for `message.timestamp.before.max.ms`. The remaining settings of an append concern only compressed batches,
+which the HTTP API does not build.
+
+**Rejected.** Confirming each append, which would stop appends with the metadata group. Checking by the leader's clock, which would refuse valid
+records for clock skew. Setting the timestamp type on the leader, whose own settings can be the older ones.
+
+**Cost and limits.** Such an append waits until sender and leader have the same settings, at least 50 ms. The check needs this fix on both nodes.
 
 **Tests.** `TestAppendIsNotRefusedByOutdatedSettings`, `TestUnconfirmedRefusalIsFinalOnlyIfEveryMissingNodeHasStopped`,
-`TestLeaderRefusesABatchThatOutdatedSettingsAdmitted`; expected failures `TestLaggingNodeMapsAKeyByTheCurrentGroupCount`,
-`TestLaggingNodeAppliesTheCurrentTimestampType`.
+`TestLeaderRefusesABatchThatOutdatedSettingsAdmitted`, `TestLaggingNodeMapsAKeyByTheCurrentGroupCount`,
+`TestLeaderRefusesALowerGroupCountWithoutAProducer`, `TestLaggingNodeAppliesTheCurrentTimestampType`, `TestLeaderChecksTimestampsByTheSendersTime`,
+`TestNodeThatIsElectedDuringAnAppendAppliesTheCurrentSettings`, `TestRepeatedAppendGetsANewServerTimestamp`.

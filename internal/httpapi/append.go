@@ -92,12 +92,13 @@ func (s *Server) appendRecords(ctx context.Context, o *routedOperation) (*append
 		routingFailure.dependsOnCatalog = routingFailure.kind == errInvalid
 		return nil, routingFailure
 	}
-	built, failure := buildBatch(o.topic, s.node.GetGroupConfig(o.topic, target.getGroup()), o.records)
+	now := time.Now().UnixMilli()
+	built, failure := buildBatch(o.topic, s.node.GetGroupConfig(o.topic, target.getGroup()), o.records, now)
 	if failure != nil {
 		failure.dependsOnCatalog = true
 		return s.findStoredAttempt(ctx, o, target, failure)
 	}
-	response, failure := s.runGroupRequest(ctx, o, appendKind, target, built)
+	response, failure := s.runGroupRequest(ctx, o, groupRequest{kind: appendKind, batch: built, offset: now}, target)
 	return &appendResponse{target.index, response.offset, len(o.records), response.isDuplicate}, failure
 }
 
@@ -106,7 +107,7 @@ func (s *Server) findStoredAttempt(ctx context.Context, o *routedOperation, targ
 	if o.producer == nil {
 		return nil, refusal
 	}
-	response, failure := s.runGroupRequest(ctx, o, producerKind, target, nil)
+	response, failure := s.runGroupRequest(ctx, o, groupRequest{kind: producerKind}, target)
 	if failure != nil {
 		return nil, failure
 	}
@@ -213,14 +214,19 @@ func computeFingerprint(records []batch.Record) uint64 {
 	return hash
 }
 
-func buildBatch(topic *controller.Topic, config *controller.TopicConfig, records []batch.Record) (batch.Batch, *apiError) {
-	now := time.Now().UnixMilli()
+func buildBatch(topic *controller.Topic, config *controller.TopicConfig, records []batch.Record, now int64) (batch.Batch, *apiError) {
+	var assignedIndexes []int
+	defer func() { // A repeated append would otherwise age beyond message.timestamp.before.max.ms.
+		for _, index := range assignedIndexes {
+			records[index].Timestamp = noTimestamp
+		}
+	}()
 	for index := range records {
 		if records[index].Key == nil && config.Compact {
 			return nil, newError(errInvalid, "topic %q is compacted, so record %d needs a key", topic.Name, index)
 		}
 		if records[index].Timestamp == noTimestamp {
-			records[index].Timestamp = now
+			records[index].Timestamp, assignedIndexes = now, append(assignedIndexes, index)
 		}
 	}
 	built := batch.Build(records)

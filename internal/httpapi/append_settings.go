@@ -2,10 +2,13 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"pacelog/internal/auth"
 	"pacelog/internal/batch"
+	"pacelog/internal/controller"
 	"pacelog/internal/replica"
 )
 
@@ -36,7 +39,7 @@ func (s *Server) runWithConfirmedRefusal(ctx context.Context, o *routedOperation
 	return failure
 }
 
-// checkForwardedBatch applies this node's size limit and cleanup policy. It returns ErrStaleGroupCount, because a sender
+// checkForwardedBatch applies this node's settings of the topic. It returns ErrStaleGroupCount, because a sender
 // of any version then repeats the append with its next catalog, which yields the refusal or finds a stored attempt.
 func (s *Server) checkForwardedBatch(request *groupRequest) error {
 	catalog := s.node.GetCatalog()
@@ -45,13 +48,29 @@ func (s *Server) checkForwardedBatch(request *groupRequest) error {
 		return nil
 	}
 	var err error
-	if config := s.node.GetGroupConfig(catalog.Topics[placement.Topic], request.group); len(request.batch) > config.MaxMessageBytes {
+	config := s.node.GetGroupConfig(catalog.Topics[placement.Topic], request.group)
+	if len(request.batch) > config.MaxMessageBytes {
 		err = fmt.Errorf("the encoded batch has %d bytes; max.message.bytes is %d", len(request.batch), config.MaxMessageBytes)
 	} else if config.Compact {
 		_, err = batch.Validate(request.batch, true)
+	}
+	// Release 0.3.0 sends no time, and cannot get a catalog while the metadata group is down.
+	if err == nil && request.offset != 0 {
+		err = checkBatchTimestamps(config, request.batch, time.UnixMilli(request.offset))
 	}
 	if err != nil {
 		return &remoteError{"the leader's settings differ from this node's: " + err.Error(), replica.ErrStaleGroupCount}
 	}
 	return nil
+}
+
+// checkBatchTimestamps uses the sender's buildTime, so nodes with the same config agree despite clock skew and delay.
+func checkBatchTimestamps(config *controller.TopicConfig, built batch.Batch, buildTime time.Time) error {
+	switch {
+	case config.UsesLogAppendTime != built.HasLogAppendTime():
+		return errors.New("the batch's timestamp type differs from message.timestamp.type")
+	case config.UsesLogAppendTime:
+		return nil
+	}
+	return config.ApplyTimestampRules(built, func() time.Time { return buildTime })
 }

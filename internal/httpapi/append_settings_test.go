@@ -1,15 +1,17 @@
 package httpapi
 
 import (
-	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/batch"
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
+	"pacelog/internal/replica"
 )
 
 // outdatedFakeNode has its own catalog.
@@ -72,23 +74,66 @@ func TestLeaderRefusesABatchThatOutdatedSettingsAdmitted(t *testing.T) {
 }
 
 func TestLaggingNodeMapsAKeyByTheCurrentGroupCount(t *testing.T) {
-	_, server := startLaggingServer(t, controller.AlterTopic{Name: "events", GroupCount: 7})
-	response := decodeResponse[appendResponse](server.sendPost(appendPath+"?key=truck-17", "v"))
-	var err error
-	if expected := mapKey([]byte("truck-17"), 7); response.Partition != expected {
-		err = fmt.Errorf("the record is in partition %d, expected %d", response.Partition, expected)
+	cluster, server := startLaggingServer(t, controller.AlterTopic{Name: "events", GroupCount: 7})
+	for _, query := range []string{"?timeout_ms=1", "?timeout_ms=1&partition=0&key=truck-17"} { // no key selects the partition
+		server.sendPost(appendPath+query, "v").requireOK()
 	}
-	expectedtest.RequireFailure(t, err, "in partition 0")
+	response := decodeResponse[appendResponse](server.sendPost(appendPath+"?key=truck-17", "v"))
+	require.Equal(t, mapKey([]byte("truck-17"), 7), response.Partition)
+	cluster.update(func() { require.Len(t, cluster.appendRequests, 3) })
+}
+
+var logAppendTimeChange = controller.AlterTopic{Name: "events", SetConfig: map[string]string{"message.timestamp.type": "LogAppendTime"}}
+
+func requireOneBatchWithLogAppendTime(t *testing.T, cluster *fakeCluster) {
+	var requests []node.AppendRequest
+	cluster.update(func() { requests = cluster.appendRequests })
+	require.Len(t, requests, 1)
+	require.True(t, requests[0].Batch.HasLogAppendTime())
 }
 
 func TestLaggingNodeAppliesTheCurrentTimestampType(t *testing.T) {
-	cluster, server := startLaggingServer(t, controller.AlterTopic{Name: "events", SetConfig: map[string]string{"message.timestamp.type": "LogAppendTime"}})
+	cluster, server := startLaggingServer(t, logAppendTimeChange)
 	server.sendPost(appendPath, "v").requireOK()
-	var err error
-	cluster.update(func() {
-		if request := cluster.appendRequests[0]; !request.Batch.HasLogAppendTime() {
-			err = fmt.Errorf("the batch of group %d has CreateTime", request.Group)
-		}
-	})
-	expectedtest.RequireFailure(t, err, "has CreateTime")
+	requireOneBatchWithLogAppendTime(t, cluster)
+}
+
+func TestLeaderChecksTimestampsByTheSendersTime(t *testing.T) {
+	cluster := newFakeCluster(t)
+	leader := cluster.startServer(1, Config{})
+	cluster.Execute(controller.Command{AlterTopic: &controller.AlterTopic{Name: "events", SetConfig: map[string]string{"message.timestamp.before.max.ms": "10"}}})
+	built := batch.Build([]batch.Record{{Timestamp: 1000}})
+	checkBatch := func(buildTime int64) error {
+		return leader.checkForwardedBatch(&groupRequest{group: cluster.GetCatalog().Topics["events"].Groups[0], batch: built, offset: buildTime})
+	}
+	require.NoError(t, checkBatch(1010))
+	require.NoError(t, checkBatch(0), "from an earlier release")
+	require.ErrorIs(t, checkBatch(1011), replica.ErrStaleGroupCount)
+	built.SetLogAppendTime(1000)
+	require.ErrorIs(t, checkBatch(1000), replica.ErrStaleGroupCount)
+}
+
+// electedFakeNode knows no leader until the first append has asked for one, and then learns of logAppendTimeChange.
+type electedFakeNode struct {
+	fakeNode
+	isElected atomic.Bool
+}
+
+func (n *electedFakeNode) GetGroupView(group ids.Group) node.GroupView {
+	if group != ids.MetadataGroup && !n.isElected.Swap(true) {
+		n.Execute(controller.Command{AlterTopic: new(logAppendTimeChange)})
+		return node.GroupView{Leader: ids.NoNode}
+	}
+	return n.fakeNode.GetGroupView(group)
+}
+
+func TestNodeThatIsElectedDuringAnAppendAppliesTheCurrentSettings(t *testing.T) {
+	cluster := newFakeCluster(t)
+	startTestServer(t, Config{Node: &electedFakeNode{fakeNode: fakeNode{cluster, 1}}}).sendPost(appendPath, "v").requireOK()
+	requireOneBatchWithLogAppendTime(t, cluster)
+}
+
+func TestRepeatedAppendGetsANewServerTimestamp(t *testing.T) {
+	_, server := startLaggingServer(t, controller.AlterTopic{Name: "events", GroupCount: 7, SetConfig: map[string]string{"message.timestamp.before.max.ms": "0"}})
+	server.sendPost(appendPath+"?key=truck-17", "v").requireOK()
 }

@@ -22,6 +22,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/memory"
 	"pacelog/internal/node"
+	"pacelog/internal/replica"
 	"pacelog/internal/transport"
 )
 
@@ -138,6 +139,11 @@ func (n fakeNode) Append(requests ...*node.AppendRequest) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	request := requests[0]
+	if catalog := n.GetCatalog(); request.GroupCount != 0 && catalog.Groups[request.Group] != nil &&
+		request.GroupCount < len(catalog.Topics[catalog.Groups[request.Group].Topic].Groups) {
+		request.Done(node.AppendResult{Err: replica.ErrStaleGroupCount})
+		return
+	}
 	n.appendRequests = append(n.appendRequests, *request)
 	result := node.AppendResult{BaseOffset: n.getPosition(request.Group, n.id).LogEnd}
 	if len(n.appendErrors) > 0 {

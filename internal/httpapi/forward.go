@@ -63,6 +63,7 @@ type dispatch struct {
 	// minLogEnd refuses the answer of a replica whose log is shorter.
 	minLogEnd int64
 	memory    *exchange
+	isRetry   bool
 }
 
 // isRepeatable reports whether the request may be sent again after an attempt with an unknown outcome.
@@ -117,6 +118,7 @@ func (s *Server) runDispatch(ctx context.Context, d *dispatch) (groupResponse, *
 				unmarkIdle, isIdle = d.memory.TryMarkIdle()
 			}
 			if isIdle && s.sleep(ctx, delay) {
+				d.isRetry = true
 				continue
 			}
 		}
@@ -169,6 +171,11 @@ func (s *Server) runAttempt(d *dispatch, timeout time.Duration) groupResponse {
 	case ids.NoNode:
 		response.err = node.ErrNotLeader
 	case s.node.GetID():
+		if d.isRetry && request.kind == appendKind { // The replica may have caught up since the batch was built.
+			if response.err = s.checkForwardedBatch(&request); response.err != nil {
+				break
+			}
+		}
 		response = s.runLocally(&request)
 		if response.err != nil {
 			d.request.batch = bytes.Clone(request.batch) // The node may still hold the first copy.

@@ -9,6 +9,7 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node"
 	"pacelog/internal/replica"
 )
 
@@ -87,19 +88,30 @@ func (o *routedOperation) findLastMappedGroupCount(target partition) int {
 	return 0
 }
 
+// getMappingGroupCount returns the group count with which the keys select the partition, or 0 if no key does.
+func (o *routedOperation) getMappingGroupCount() int {
+	if o.index == noPartition && slices.ContainsFunc(o.records, func(record batch.Record) bool { return record.Key != nil }) {
+		return len(o.topic.Groups)
+	}
+	return 0
+}
+
 // runWithCurrentGroupCount repeats run with this node's next catalog while a leader knows of more groups.
 func (s *Server) runWithCurrentGroupCount(ctx context.Context, o *routedOperation, run func() *apiError) *apiError {
-	isKeyed := o.producer != nil && o.index == noPartition && slices.ContainsFunc(o.records, func(record batch.Record) bool { return record.Key != nil })
-	for mayBeWritten := false; ; {
-		if isKeyed {
+	for mayBeWritten, isFirstAttempt := false, true; ; isFirstAttempt = false {
+		if groupCount := o.getMappingGroupCount(); o.producer != nil && groupCount != 0 {
 			o.producer = new(*o.producer) // The node may still hold the previous one.
-			o.producer.GroupCount = len(o.topic.Groups)
+			o.producer.GroupCount = groupCount
 		}
 		failure := run()
 		if failure == nil {
 			return nil
 		}
 		mayBeWritten = mayBeWritten || failure.isOutcomeUnknown
+		if failure.kind == errStaleGroupCount && isFirstAttempt {
+			// This only hastens the next catalog, which peers also provide without a metadata leader.
+			s.node.ConfirmTopics(nil, false, func(node.TopicConfirmation) {})
+		}
 		if failure.kind != errStaleGroupCount || time.Until(o.deadline) <= maxRetryDelay || !s.sleep(ctx, maxRetryDelay) {
 			failure.isOutcomeUnknown = mayBeWritten
 			return failure
@@ -110,9 +122,12 @@ func (s *Server) runWithCurrentGroupCount(ctx context.Context, o *routedOperatio
 	}
 }
 
-func (s *Server) runGroupRequest(ctx context.Context, o *routedOperation, kind requestKind, target partition, data batch.Batch) (groupResponse, *apiError) {
-	request := groupRequest{kind: kind, batch: data, owner: o.owner, producer: o.producer}
-	if kind == previousAppendKind {
+func (s *Server) runGroupRequest(ctx context.Context, o *routedOperation, request groupRequest, target partition) (groupResponse, *apiError) {
+	request.owner, request.producer = o.owner, o.producer
+	if o.producer == nil {
+		request.groupCount = o.getMappingGroupCount()
+	}
+	if request.kind == previousAppendKind {
 		request.offset = int64(o.findLastMappedGroupCount(target))
 	}
 	return s.runDispatch(ctx, &dispatch{
@@ -136,7 +151,7 @@ func (s *Server) findPreviousAttempt(ctx context.Context, o *routedOperation, cu
 		if s.previousAppends.isKnownToBeNew(key, o.producer) {
 			continue
 		}
-		response, failure := s.runGroupRequest(ctx, o, previousAppendKind, previous, nil)
+		response, failure := s.runGroupRequest(ctx, o, groupRequest{kind: previousAppendKind}, previous)
 		switch {
 		case failure == nil && response.isDuplicate:
 			return &appendResponse{previous.index, response.offset, len(o.records), true}, nil

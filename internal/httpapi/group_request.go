@@ -16,7 +16,7 @@ import (
 type requestKind byte
 
 const (
-	appendKind requestKind = iota
+	appendKind requestKind = iota // the request's offset is the batch's build time in Unix ms; older nodes send 0 and ignore it
 	readKind
 	positionKind
 	producerKind
@@ -32,6 +32,7 @@ type groupRequest struct {
 	consistency node.Consistency
 	owner       uint64
 	producer    *replica.NamedProducer
+	groupCount  int // see node.AppendRequest
 	batch       batch.Batch
 	offset      int64
 	maxBytes    int
@@ -64,7 +65,7 @@ func (r *groupRequest) start(local Node, done func(groupResponse)) {
 	switch r.kind {
 	case appendKind:
 		local.Append(&node.AppendRequest{
-			Group: r.group, Batch: r.batch, Owner: r.owner, Producer: r.producer, Timeout: r.timeout,
+			Group: r.group, Batch: r.batch, Owner: r.owner, Producer: r.producer, GroupCount: r.groupCount, Timeout: r.timeout,
 			Done: func(result node.AppendResult) {
 				done(groupResponse{err: result.Err, offset: result.BaseOffset, isDuplicate: result.IsDuplicate})
 			},
@@ -122,6 +123,8 @@ func (r *groupRequest) encode() []byte {
 		if r.producer.RecreatedUser != "" { // older nodes ignore it
 			w.PutString(r.producer.RecreatedUser)
 		}
+	} else if r.groupCount != 0 { // older nodes ignore it
+		w.PutCount(r.groupCount)
 	}
 	return w.Buffer
 }
@@ -145,6 +148,8 @@ func decodeGroupRequest(payload []byte) (*groupRequest, error) {
 		if len(r.Buffer) > 0 {
 			request.producer.RecreatedUser = r.GetString()
 		}
+	} else if len(r.Buffer) > 0 {
+		request.groupCount = int(min(r.GetUint(), controller.MaxGroups))
 	}
 	switch {
 	case r.Err != nil:

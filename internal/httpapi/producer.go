@@ -63,7 +63,7 @@ func (s *Server) findLastAppend(ctx context.Context, o *routedOperation) (*produ
 		if target == current {
 			kind = producerKind
 		}
-		response, failure := s.runGroupRequest(ctx, o, kind, target, nil)
+		response, failure := s.runGroupRequest(ctx, o, groupRequest{kind: kind}, target)
 		if failure != nil {
 			return nil, failure
 		}

@@ -42,6 +42,7 @@ type Proposal struct {
 	Named        *NamedProducer
 	Owner        uint64
 	MaxProducers int // until the group uses the producer store
+	GroupCount   int // as in NamedProducer, if Named is nil
 	// MayResume lets a Kafka producer that may have expired continue at any sequence.
 	MayResume bool
 	// IsResend means that a Kafka client has returned to this sequence after a refusal on the same connection, so
@@ -111,7 +112,7 @@ func (r *Replica) Deduplicate(p *Proposal) (result Deduplication) {
 		result.fingerprint = SelectFingerprint(p.Fingerprint, r.proposedClusterVersion)
 	}
 	result.incoming = newProducerSequence(p.Batch, result.fingerprint, p.Named, p.Owner)
-	if p.Named != nil && r.isStaleGroupCount(p.Named.GroupCount) {
+	if p.Named != nil && r.isStaleGroupCount(p.Named.GroupCount) || r.isLowerGroupCount(p.GroupCount) {
 		return classifyUnproposed(Outcome{Err: ErrStaleGroupCount}, false)
 	}
 	known, isPending, err := r.findNewest(&result.incoming)

@@ -56,6 +56,11 @@ func (r *Replica) isStaleGroupCount(groupCount int) bool {
 		int64(groupCount) < r.proposedGroupCount.Number && groupCount < r.host.GetTopicGroupCount())
 }
 
+// isLowerGroupCount is isStaleGroupCount for an append without a producer, which depends on no state of a generation.
+func (r *Replica) isLowerGroupCount(groupCount int) bool {
+	return int64(groupCount) < r.proposedGroupCount.Number && r.isStaleGroupCount(groupCount)
+}
+
 // ProposeGroupCount does nothing unless the replica leads, and its log has an older count.
 func (r *Replica) ProposeGroupCount(count Version) {
 	if r.proposedGroupCount.IsBefore(count) && r.consensus.CanPropose() {

@@ -33,6 +33,8 @@ type Request struct {
 	Owner uint64
 	// Producer, if set, replaces the batch's Kafka producer fields for deduplication.
 	Producer *replica.NamedProducer
+	// GroupCount replaces Producer.GroupCount if Producer is nil.
+	GroupCount int
 	// RequiredTerm, if not 0, refuses the append with ErrNotLeader in any other term.
 	RequiredTerm uint64
 	Stream       *Stream // may be nil
