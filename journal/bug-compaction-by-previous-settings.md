@@ -21,7 +21,8 @@ again. A running replica reaches a committed point even after the policy has cha
 Cancelling the pending passes. Some replica may have finished its own, so a record would vanish at the next leader change.
 
 Finishing the pass after a restart too, under the delete policy. The first version did, and a model that had not written it lost records
-by upgrading a topic whose passes 0.3.0 had dropped. A replica that restarts after such a change therefore keeps its extra records.
+by upgrading a topic whose passes 0.3.0 had dropped. A replica that restarts after such a change therefore
+[compacts only as far as another has](bug-restarted-replica-skips-compaction.md).
 
 ## Cost
 

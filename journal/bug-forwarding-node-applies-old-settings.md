@@ -27,6 +27,8 @@ which the HTTP API does not build.
 records for clock skew. Setting the timestamp type on the leader, whose own settings can be the older ones.
 
 **Cost and limits.** Such an append waits until sender and leader have the same settings, at least 50 ms. The check needs this fix on both nodes.
+A group whose log keeps a higher count or another timestamp type of an [undetected abandoned catalog](bug-abandoned-catalog-outranks-settings.md)
+refuses such appends too.
 
 **Tests.** `TestAppendIsNotRefusedByOutdatedSettings`, `TestUnconfirmedRefusalIsFinalOnlyIfEveryMissingNodeHasStopped`,
 `TestLeaderRefusesABatchThatOutdatedSettingsAdmitted`, `TestLaggingNodeMapsAKeyByTheCurrentGroupCount`,

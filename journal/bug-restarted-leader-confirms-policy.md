@@ -11,8 +11,8 @@ does not check its followers (`HasFinishedPreviousPasses`).
 
 **Rejected.** Waiting for a minute after the leader's start. A pass can be queued for longer, which also defeated a leader that had not restarted.
 
-**Cost.** One call per follower. A follower that has just failed delays the command until it is out of step. The restarted replica still
-[keeps its extra records](bug-compaction-by-previous-settings.md).
+**Cost.** One call per follower. A follower that has just failed delays the command until it is out of step. The restarted replica kept
+its extra records until [a later fix](bug-restarted-replica-skips-compaction.md).
 
 A follower of debff7f never confirms, because it cannot tell whether it has a pass left. A model that had not written the fix found that, testing upgrades.
 Taking its silence for a confirmation would bring the loss back, so the outcome stays unknown until that node is upgraded.

@@ -91,5 +91,90 @@ func TestReplicaThatWasDownFinishesACompactionUnderTheDeletePolicy(t *testing.T)
 		return nil
 	}
 	require.NoError(t, checkValuesAcrossLeaderChange("min.compaction.lag.ms", "86400000"), "under the compact policy")
-	expectedtest.RequireFailure(t, checkValuesAcrossLeaderChange("cleanup.policy", "delete"), "the leader change replaced the values")
+	require.NoError(t, checkValuesAcrossLeaderChange("cleanup.policy", "delete"))
+}
+
+func TestReturningReplicaRemovesOnlyWhatItsPeersHaveRemoved(t *testing.T) {
+	for _, policy := range []string{"delete", "compact"} {
+		s := newScenario(t)
+		s.appendKeys("a", "a")
+		s.runFor(5 * time.Second)
+		s.cutPower(s.third)
+		s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })
+		s.runFor(5 * time.Second)
+
+		s.appendKeys("a", "b", "b")
+		suspendCompaction([]*testMember{s.leader, s.second})
+		s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })
+		require.Error(t, s.alterTopicSetting("cleanup.policy", "delete"))
+		s.cutPower(s.leader, s.second) // cancels the second compaction
+		s.start(s.leader, s.second)
+		s.runFor(10 * time.Second)
+		require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
+		s.appendKeys("a", "b")
+		require.NoError(t, s.alterTopicSetting("cleanup.policy", policy))
+		s.start(s.third)
+		s.requireLocalValuesAfterPasses("", "a", "a", "b", "b", "a", "b")
+	}
+}
+
+func TestRestartedLeaderFinishesItsFollowersCompactionBeforeTheChangeSucceeds(t *testing.T) {
+	s := newScenario(t)
+	s.appendKeys("a", "a")
+	suspendCompaction([]*testMember{s.leader, s.second})
+	resumeCompaction := suspendCompaction([]*testMember{s.third})
+	s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })
+	require.Error(t, s.alterTopicSetting("cleanup.policy", "delete"))
+	s.cutPower(s.leader, s.second)
+	s.start(s.leader, s.second)
+	s.runFor(10 * time.Second)
+	s.awaitCall(func(done func(error)) { s.findLeader().node.TransferLeader(testGroup, s.second.id, true, done) })
+	require.Error(t, s.alterTopicSetting("cleanup.policy", "delete"))
+	resumeCompaction()
+	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
+	for _, m := range s.members {
+		require.Equal(t, []string{"", "a"}, readValues(t, m.node, Local, s.awaitCall), "node %d", m.id)
+	}
+}
+
+// newScenarioWithOneCompactedReplica returns a topic whose change to the delete policy succeeded while the third
+// replica, the only one that had compacted, was down.
+func newScenarioWithOneCompactedReplica(t *testing.T) *scenario {
+	s := newScenario(t)
+	s.appendKeys("a", "a")
+	suspendCompaction([]*testMember{s.leader, s.second})
+	s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })
+	s.runFor(5 * time.Second)
+	s.cutPower(s.members...)
+	s.start(s.leader, s.second)
+	suspendCompaction([]*testMember{s.leader, s.second})
+	s.runFor(10 * time.Second)
+	require.Error(t, s.alterTopicSetting("cleanup.policy", "delete"))
+	s.cutPower(s.leader, s.second)
+	s.start(s.leader, s.second)
+	s.runFor(10 * time.Second)
+	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
+	s.start(s.third)
+	s.runFor(15 * time.Second)
+	return s
+}
+
+func TestCompactedReplicaThatReturnsAfterTheChangeCausesNoPass(t *testing.T) {
+	s := newScenarioWithOneCompactedReplica(t)
+	s.awaitCall(func(done func(error)) { s.findLeader().node.TransferLeader(testGroup, s.third.id, true, done) })
+	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
+	require.NoError(t, s.alterTopicSetting("retention.ms", "-1"))
+	s.runFor(15 * time.Second)
+	for _, m := range []*testMember{s.leader, s.second} {
+		require.Equal(t, []string{"", "a", "a"}, readValues(t, m.node, Local, s.awaitCall), "node %d", m.id)
+	}
+}
+
+func TestSoleCompactedReplicaRegainsTheValuesOfACancelledCompaction(t *testing.T) {
+	s := newScenarioWithOneCompactedReplica(t)
+	var err error
+	if values := readValues(t, s.third.node, Local, s.awaitCall); !slices.Equal(values, readValues(t, s.second.node, Local, s.awaitCall)) {
+		err = fmt.Errorf("node %d holds only the values %q", s.third.id, values)
+	}
+	expectedtest.RequireFailure(t, err, "holds only the values")
 }

@@ -34,7 +34,10 @@ func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 		return
 	}
 	state.settings.observeConfig(g)
-	if !g.Config.Compact && (!outlastsCompactPolicy(g) || !c.isBehindTarget(g)) {
+	if end := g.GetCompactionEnd(); end.IsPending && g.CanPropose() && findHighestCompactedPoint(g) > end.Point {
+		g.ProposeCompactionEnd(findHighestCompactedPoint(g), false)
+	}
+	if !g.Config.Compact && (getMaxPassPoint(g) == 0 || !c.isBehindTarget(g)) {
 		return
 	}
 	c.updateCompactionTarget(g)
@@ -83,6 +86,8 @@ func (c *Runner) StartNextCompaction(survey *Survey) {
 // that, so it first compacts what precedes the gap.
 func (c *Runner) getCompactionTarget(g *group.Group) compaction.Target {
 	target, committed := getState(g).earlierTarget, getCommittedTarget(g)
+	maxPoint := getMaxPassPoint(g)
+	target.CompactionPoint, committed.CompactionPoint = min(target.CompactionPoint, maxPoint), min(committed.CompactionPoint, maxPoint)
 	target.LogStart = g.GetState().LogStart
 	target.MustErase = g.Config != nil && g.Config.MaxCompactionLagMillis > 0
 	target.AppendTimeIntervalMillis = getAppendTimeIntervalMillis(g.Config)

@@ -1,6 +1,7 @@
 package compactor
 
 import (
+	"math"
 	"time"
 
 	"pacelog/internal/controller"
@@ -13,8 +14,8 @@ import (
 // A committed target cannot be withdrawn, because some replica may have reached it. A change of settings that protects
 // more records therefore succeeds only once the passes that the previous settings caused have ended.
 
-// followerTimeout ends the wait for followers after the compact policy has ended. One that has restarted since, or runs
-// release 0.3.0, starts no further pass.
+// followerTimeout ends the wait for followers after the compact policy has ended. One of an earlier build may start
+// no further pass.
 const followerTimeout = time.Minute
 
 // settingsState is kept by followers too, because a repeated command may find another leader.
@@ -49,6 +50,8 @@ func (s *settingsState) observeConfig(g *group.Group) {
 	if g.Config.Compact && !g.IsCompactPolicyAheadOfLog() {
 		s.compactPolicyTime = g.Now()
 		g.SetOutlastsCompactPolicy(g.GetState().GetClusterVersion() >= version.Cluster4)
+	} else if g.GetCompactionEnd().IsFinal {
+		g.SetOutlastsCompactPolicy(false)
 	}
 	if !getState(g).isRewriting {
 		s.passPoint = g.GetAllowedCompactionPoint()
@@ -67,6 +70,27 @@ func (s *settingsState) observeConfig(g *group.Group) {
 // restart, or if it came below version.Cluster4, where a leader may confirm it without waiting.
 func outlastsCompactPolicy(g *group.Group) bool { return g.OutlastsCompactPolicy() }
 
+// getMaxPassPoint returns the cleanup policy's bound on the compaction point of a new pass.
+func getMaxPassPoint(g *group.Group) int64 {
+	if g.Config == nil || g.Config.Compact || outlastsCompactPolicy(g) {
+		return math.MaxInt64
+	}
+	return g.GetCompactionEnd().Point
+}
+
+// findHighestCompactedPoint returns how far this replica has compacted, or on a leader any member. It returns 0 if that
+// is not above the log start.
+func findHighestCompactedPoint(g *group.Group) int64 {
+	point := g.GetCoverage().CompactedThrough
+	if g.IsEstablishedLeader() {
+		g.VisitProgress(func(progress raft.Progress) { point = max(point, progress.Status.CompactedThrough) })
+	}
+	if point = min(point, g.GetAllowedCompactionPoint()); point <= g.GetState().LogStart {
+		return 0
+	}
+	return point
+}
+
 // IsRunningCancelledPass reports a pass that started before its target was cancelled, and still removes records.
 func (c *Runner) IsRunningCancelledPass(g *group.Group) bool {
 	return getState(g).isRewriting && getState(g).settings.passPoint > g.GetAllowedCompactionPoint()
@@ -75,8 +99,26 @@ func (c *Runner) IsRunningCancelledPass(g *group.Group) bool {
 // hasPendingPass reports whether this replica may still remove records on its way to target.
 func hasPendingPass(g *group.Group, target compaction.Target) bool {
 	target.LogStart = g.GetState().LogStart
-	mayCompact := g.Config.Compact || outlastsCompactPolicy(g) || getState(g).isCompacting
-	return mayCompact && compaction.IsNeeded(g.GetCoverage(), target)
+	if !getState(g).isCompacting {
+		target.CompactionPoint = min(target.CompactionPoint, getMaxPassPoint(g))
+	}
+	return compaction.IsNeeded(g.GetCoverage(), target)
+}
+
+// ConfirmCompactionEnd reports whether this replica lets a change of the settings succeed as far as the group's
+// CompactionEnd is concerned. It requires HasFinishedPreviousPasses. With mayBePending, it suffices that the committed
+// point covers this replica's passes. Otherwise the point must be final, which a leader proposes.
+func (c *Runner) ConfirmCompactionEnd(g *group.Group, mayBePending bool) bool {
+	switch end := g.GetCompactionEnd(); {
+	case !end.IsPending:
+		return true
+	case !c.Stores.HasOpenStore(g) && g.GetState().CompactionPoint > g.GetState().LogStart: // its progress is unknown
+	case mayBePending:
+		return findHighestCompactedPoint(g) <= end.Point
+	case g.CanPropose():
+		g.ProposeCompactionEnd(findHighestCompactedPoint(g), true)
+	}
+	return false
 }
 
 // HasFinishedPreviousPasses reports that neither the leader nor a follower that could succeed it will remove a record
@@ -95,6 +137,9 @@ func (c *Runner) HasFinishedPreviousPasses(g *group.Group) bool {
 	settings := &getState(g).settings
 	if settings.observeConfig(g); settings.keepsMoreRecords {
 		settings.previousTarget, settings.keepsMoreRecords = getCommittedTarget(g), false
+	}
+	if !g.Config.Compact && hasPendingPass(g, getCommittedTarget(g)) {
+		return false
 	}
 	if settings.compactPolicyTime == 0 {
 		return true

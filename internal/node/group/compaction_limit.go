@@ -24,6 +24,7 @@ type compactionLimit struct {
 type committedSettings struct {
 	encoded          replica.Settings
 	limit            compactionLimit
+	end              CompactionEnd
 	cancelsAllPoints bool
 }
 
@@ -38,7 +39,7 @@ func (g *Group) getCommittedSettings() *committedSettings {
 	cached := &g.settings.committed
 	if encoded := g.GetState().Settings; encoded != cached.encoded {
 		decoded := g.decodeSettings(encoded)
-		*cached = committedSettings{encoded, decoded.CompactionLimit, decoded.cancelsAllPoints()}
+		*cached = committedSettings{encoded, decoded.CompactionLimit, decoded.CompactionEnd, decoded.cancelsAllPoints()}
 	}
 	return cached
 }
@@ -51,18 +52,20 @@ func (g *Group) IsCompactPolicyAheadOfLog() bool {
 // GetAllowedCompactionPoint returns how far a pass may go. Every member has compacted through the purge point.
 func (g *Group) GetAllowedCompactionPoint() int64 {
 	state, limit := g.GetState(), g.getCommittedSettings().limit
+	minPoint := max(min(g.GetCompactionEnd().Point, state.CompactionPoint), state.PurgePoint)
 	switch {
 	case g.IsCompactPolicyAheadOfLog():
-		return state.PurgePoint
+		return minPoint
 	case state.CompactionPoint <= limit.CancelledPoint:
-		return max(min(limit.AllowedPoint, state.CompactionPoint), state.PurgePoint)
+		return max(min(limit.AllowedPoint, state.CompactionPoint), minPoint)
 	}
 	return state.CompactionPoint
 }
 
 // carryCompactionLimit sets the limit of the settings that follow previous.
 func (g *Group) carryCompactionLimit(previous, next *StoredSettings) {
-	if previous.cancelsAllPoints() && !next.cancelsAllPoints() && !g.OutlastsCompactPolicy() {
+	if previous.cancelsAllPoints() && !next.cancelsAllPoints() && !g.OutlastsCompactPolicy() &&
+		previous.CompactionEnd.Point < g.GetState().CompactionPoint {
 		next.CompactionLimit = compactionLimit{CancelledPoint: g.GetState().CompactionPoint}
 	} else {
 		next.CompactionLimit = previous.CompactionLimit
@@ -78,6 +81,7 @@ func (g *Group) ProposeCompactionLimit(point int64) {
 	switch limit := &stored.CompactionLimit; {
 	case stored.cancelsAllPoints() && !g.OutlastsCompactPolicy():
 		*limit = compactionLimit{CancelledPoint: committedPoint, AllowedPoint: point, HasResumed: true}
+		stored.CompactionEnd = CompactionEnd{Point: stored.CompactionEnd.Point}
 	case point > limit.AllowedPoint && point <= limit.CancelledPoint:
 		limit.AllowedPoint = point
 	default:

@@ -22,6 +22,7 @@ type StoredSettings struct {
 	DeletionSettings
 	Lost            *lostSettings   `json:"lost,omitempty"`
 	CompactionLimit compactionLimit `json:"compaction_limit,omitzero"`
+	CompactionEnd   CompactionEnd   `json:"compaction_end,omitzero"`
 }
 
 // lostSettings holds discarded values, of which those of Names still apply.
@@ -171,5 +172,6 @@ func (g *Group) BuildStoredSettings(settings DeletionSettings, generation uint64
 		next.Lost = &lostSettings{lost.Values, names}
 	}
 	g.carryCompactionLimit(&decoded, &next)
+	g.carryCompactionEnd(&decoded, &next)
 	return next
 }

@@ -28,6 +28,8 @@ type settingsUpdate struct {
 	AwaitsCompaction bool `json:"awaits_compaction,omitempty"`
 	// AwaitsCancelledPass replaces AwaitsCompaction for a follower under the compact policy. Earlier releases ignore it.
 	AwaitsCancelledPass bool `json:"awaits_cancelled_pass,omitempty"`
+	// MayBePending keeps the leader from making a group.CompactionEnd final while its followers' passes are awaited.
+	MayBePending bool `json:"may_be_pending,omitempty"`
 	// SetNames are the settings that the command names.
 	SetNames []string `json:"set_names,omitempty"`
 }
@@ -49,7 +51,8 @@ func (s *Service) handleSettingsUpdate(payload []byte, reply func([]byte)) {
 		case s.mayBeAbandoned(g.GetState().Settings.Version, update.Version):
 			s.supersedeIfAbandoned(g.GetState().Settings.Version)
 		case !g.GetState().Settings.Version.IsBefore(update.Version):
-			hasPendingPass := update.AwaitsCompaction && !s.Compactor.HasFinishedPreviousPasses(g) ||
+			hasPendingPass := update.AwaitsCompaction &&
+				(!s.Compactor.HasFinishedPreviousPasses(g) || !s.Compactor.ConfirmCompactionEnd(g, update.MayBePending)) ||
 				update.AwaitsCancelledPass && s.Compactor.IsRunningCancelledPass(g)
 			if !hasPendingPass {
 				confirmed = append(confirmed, id)
@@ -71,23 +74,45 @@ type settingsDistribution struct {
 	deadline    time.Duration
 	done        func(error)
 
-	awaitsCompaction, setsGroupCount bool
-	setNames                         []string
+	phase          distributionPhase
+	setsGroupCount bool
+	setNames       []string
 }
+
+// distributionPhase is what a settingsDistribution waits for.
+type distributionPhase uint8
+
+const (
+	awaitingStorage        distributionPhase = iota
+	awaitingFollowerPasses                   // only for a command that sets a policy without compact; see settingsUpdate.MayBePending
+	awaitingAllPasses
+)
 
 // distributeSettings completes a committed command that the local catalog reflects.
 func (s *Service) distributeSettings(command *controller.Command, deadline time.Duration, done func(error)) {
-	s.startDistribution(command, min(deadline, s.Now()+propagationTimeout), false, func(err error) {
+	s.startDistribution(command, min(deadline, s.Now()+propagationTimeout), awaitingStorage, func(err error) {
 		if err != nil || command.AlterTopic == nil || !command.SetsDeletionRules() {
 			done(err)
+			return
+		}
+		awaitAllPasses := func(err error) {
+			if err != nil {
+				done(err)
+			} else {
+				s.startDistribution(command, deadline, awaitingAllPasses, done)
+			}
+		}
+		topic := s.GetCatalog().Topics[command.AlterTopic.Name]
+		if topic != nil && !topic.Config.Compact && slices.Contains(command.ListSettingNames(), controller.CleanupPolicySetting) {
+			s.startDistribution(command, deadline, awaitingFollowerPasses, awaitAllPasses)
 		} else {
-			s.startDistribution(command, deadline, true, done)
+			awaitAllPasses(nil)
 		}
 	})
 }
 
-func (s *Service) startDistribution(command *controller.Command, deadline time.Duration, awaitsCompaction bool, done func(error)) {
-	d := &settingsDistribution{s, s.GetCatalog(), s.GetCatalogVersion(), map[ids.Group]bool{}, deadline, done, awaitsCompaction, command.SetsGroupCount(), command.ListSettingNames()}
+func (s *Service) startDistribution(command *controller.Command, deadline time.Duration, phase distributionPhase, done func(error)) {
+	d := &settingsDistribution{s, s.GetCatalog(), s.GetCatalogVersion(), map[ids.Group]bool{}, deadline, done, phase, command.SetsGroupCount(), command.ListSettingNames()}
 	for _, name := range slices.Sorted(maps.Keys(d.catalog.Topics)) {
 		if command.AlterTopic == nil || command.AlterTopic.Name == name {
 			groups, counts := d.catalog.Topics[name].Groups, d.catalog.Topics[name].PreviousGroupCounts
@@ -114,7 +139,7 @@ func (d *settingsDistribution) listDestinations(id ids.Group) []settingsDestinat
 	name := d.catalog.Groups[id].Topic
 	view, topic := d.service.Indirect.GetClientGroupView(id), d.service.GetCatalog().Topics[name]
 	asksFollowers := topic != nil && (topic.Config.Compact || slices.Contains(d.setNames, controller.CleanupPolicySetting))
-	if !d.awaitsCompaction || !asksFollowers || !slices.Contains(view.InStep, view.Leader) {
+	if d.phase == awaitingStorage || !asksFollowers || !slices.Contains(view.InStep, view.Leader) {
 		return []settingsDestination{{view.Leader, name, false}}
 	}
 	var destinations []settingsDestination
@@ -131,7 +156,7 @@ func (d *settingsDistribution) runRound() {
 		d.done(nil)
 		return
 	}
-	if d.awaitsCompaction && s.Now() >= d.deadline {
+	if d.phase != awaitingStorage && s.Now() >= d.deadline {
 		d.done(unconfirmedError(fmt.Sprintf("the settings are changed, but %s has not finished a compaction by the previous ones (unconfirmed groups: %d); "+
 			"repeat the command to wait for it", d.catalog.Groups[groups[0]].GetName(), len(groups))))
 		return
@@ -158,8 +183,8 @@ func (d *settingsDistribution) runRound() {
 		topic := d.catalog.Topics[to.topic]
 		update := settingsUpdate{
 			Version: d.version, Settings: group.NewDeletionSettings(d.catalog, &topic.Config),
-			Groups: groupsByDestination[to], SetNames: d.setNames,
-			AwaitsCompaction: d.awaitsCompaction && !to.awaitsCancelledPass, AwaitsCancelledPass: to.awaitsCancelledPass,
+			Groups: groupsByDestination[to], SetNames: d.setNames, MayBePending: d.phase == awaitingFollowerPasses,
+			AwaitsCompaction: d.phase != awaitingStorage && !to.awaitsCancelledPass, AwaitsCancelledPass: to.awaitsCancelledPass,
 		}
 		if d.setsGroupCount && len(topic.PreviousGroupCounts) > 0 {
 			update.GroupCount = len(topic.Groups)
