@@ -209,6 +209,84 @@ func TestResendOfTheSecondBatchDoesNotOvertakeARefusedFirstOne(t *testing.T) {
 	c.leader.getGroup().GetState().MaxExpiredProducerID = c.producerID
 	require.ErrorIs(t, c.sendRequest(c.second, c.buildRequest(0, "a")), ErrNotLeader)
 	c.requireResult(replica.ErrSequenceGap, 1, "b")
+	c.requireResult(replica.ErrSequenceGap, 1, "b")
+	c.requireResult(nil, 0, "a")
+	c.requireResult(nil, 1, "b")
+	c.requireConvergence("a", "b")
+}
+
+// connectRefusedProducer returns a producer that the group may have forgotten, and whose sequence 0 the leader has refused.
+func connectRefusedProducer(t *testing.T) *kafkaConnection {
+	c := newScenario(t).connectProducer()
+	c.executeCommand(controller.Command{AlterSettings: &controller.AlterSettings{Set: map[string]string{"producer.expiry": "1s"}}})
+	c.leader.getGroup().GetState().MaxExpiredProducerID = c.producerID
+	limits := &c.leader.node.process.Limits
+	defer func(original int) { limits.ProducerBytes = original }(limits.ProducerBytes)
+	limits.ProducerBytes = 0
+	c.requireResult(replica.ErrProducerMemory, 0, "a")
+	return c
+}
+
+func TestResendOnAnotherConnectionDoesNotOvertakeARefusedBatch(t *testing.T) {
+	c := connectRefusedProducer(t)
+	for range 3 {
+		c.runFor(10 * time.Second)
+		c.openAnother().requireResult(replica.ErrSequenceGap, 1, "b")
+	}
+	c.requireResult(nil, 0, "a")
+	c.requireResult(nil, 1, "b")
+	c.requireConvergence("a", "b")
+}
+
+func TestProducerContinuesAfterItGivesUpARefusedFirstBatch(t *testing.T) {
+	c := connectRefusedProducer(t)
+	for range 2 {
+		c.requireResult(replica.ErrSequenceGap, 1, "b")
+	}
+	c.runFor(3 * time.Second)
+	c.requireResult(replica.ErrPermanentGap, 1, "b")
+	c.requireResult(replica.ErrSequenceGap, 2, "c")
+	c.requireResult(nil, 2, "c")
+	c.requireConvergence("c")
+}
+
+func TestRefusedBatchThatMayBeStoredAndForgottenBlocksNoResend(t *testing.T) {
+	for name, forgetProducer := range map[string]func(*kafkaConnection){
+		"expiry": func(c *kafkaConnection) {
+			c.executeCommand(controller.Command{AlterSettings: &controller.AlterSettings{Set: map[string]string{"producer.expiry": "1s"}}})
+			c.runFor(2 * time.Second)
+		},
+		"recovery": func(c *kafkaConnection) { c.leader.getGroup().GetState().LastRecovery.Time++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newScenario(t).connectProducer()
+			c.leader.getGroup().GetState().MaxExpiredProducerID = c.producerID
+			require.ErrorIs(t, c.sendRequest(c.second, c.buildRequest(0, "a")), ErrNotLeader)
+			forgetProducer(c)
+			c.requireResult(replica.ErrSequenceGap, 1, "b")
+			c.requireResult(nil, 1, "b")
+		})
+	}
+}
+
+func TestResendAfterARecoveryDoesNotOvertakeARefusedBatch(t *testing.T) {
+	c := newScenario(t).connectProducer()
+	c.requireResult(nil, 0, "a")
+	state := c.leader.getGroup().GetState()
+	state.LastRecovery.Offset = state.NextOffset // sequence 1 is lost
+	c.requireResult(replica.ErrSequenceGap, 2, "c")
+	for range 2 {
+		c.requireResult(replica.ErrSequenceGap, 3, "d")
+	}
+	c.requireResult(nil, 2, "c")
+	c.requireResult(nil, 3, "d")
+}
+
+func TestResendDoesNotOvertakeAFirstBatchThatAnotherNodeRefused(t *testing.T) {
+	c := newScenario(t).connectProducer()
+	c.leader.getGroup().GetState().MaxExpiredProducerID = c.producerID
+	require.ErrorIs(t, c.sendRequest(c.second, c.openAnother().buildRequest(0, "a")), ErrNotLeader)
+	c.requireResult(replica.ErrSequenceGap, 1, "b")
 	err := c.sendRequest(c.leader, c.buildRequest(1, "b"))
 	if err == nil {
 		err = errors.New("sequence 1 is written before sequence 0")

@@ -56,6 +56,9 @@ type Proposal struct {
 	FollowsPermanentGap bool
 	// RefusedBatches are the producer's latest refusals on this connection.
 	RefusedBatches BatchList
+	// RefusedSequence, unless nil, starts an earlier batch that this node has refused, and that no loss or expiry can
+	// have removed since.
+	RefusedSequence *int32
 	// SkippedSequence, unless nil, starts a range that ends at this batch, and that the client may have given up.
 	SkippedSequence *int32
 	Comparison      Comparison // see Deduplication.ComparisonOffset

@@ -138,7 +138,8 @@ func (r *Replica) checkKnownProducer(known *producer, p *Proposal, s *producerSe
 		if s.epoch == known.epoch {
 			missingSequence = known.getNextSequence()
 		}
-		if p.IsResend && lastOffset < r.state.LastRecovery.Offset || p.hasSkipped(missingSequence) {
+		isRefusedBatchMissing := p.followsRefusedBatch() && !IsSequenceAfter(missingSequence, int64(*p.RefusedSequence))
+		if p.IsResend && lastOffset < r.state.LastRecovery.Offset && !isRefusedBatchMissing || p.hasSkipped(missingSequence) {
 			return nil
 		}
 	case errors.Is(outcome.Err, ErrSequenceConflict) && !isConflictReported:
@@ -157,9 +158,17 @@ func (p *Proposal) hasSkipped(missingSequence int64) bool {
 	return p.IsResend && (p.FollowsPermanentGap || p.SkippedSequence != nil && int64(*p.SkippedSequence) == missingSequence)
 }
 
+// followsRefusedBatch reports whether the client may still resend the batch at RefusedSequence.
+func (p *Proposal) followsRefusedBatch() bool {
+	return p.RefusedSequence != nil && p.SkippedSequence == nil
+}
+
 // maySkipSequences reports whether a Kafka producer without state may start above sequence 0. If a later batch
 // overtook a refused one, clients would report the refused one as written.
 func (r *Replica) maySkipSequences(p *Proposal, id int64) bool {
+	if p.followsRefusedBatch() {
+		return p.hasSkipped(0)
+	}
 	if p.MayResume && r.MayHaveExpired(id) || p.hasSkipped(0) {
 		return true
 	}

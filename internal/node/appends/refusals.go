@@ -15,6 +15,9 @@ const MaxRefusalCount = 4096
 // maxGapDuration is how long the resends of a batch get a retriable error, in case the missing batch still arrives.
 const maxGapDuration = 2 * time.Second
 
+// minRefusalRetention exceeds the default request timeouts of the clients.
+const minRefusalRetention = time.Minute
+
 // refusalTable tracks the Kafka producers of one connection from a refused batch until their next proposed one.
 // After a refusal, a client sends its oldest unacknowledged batch again before any later one.
 type refusalTable struct {
@@ -44,6 +47,37 @@ type refusal struct {
 	gapTime     time.Duration
 	// hasOtherBatches means that another sequence has arrived since gapTime, so the client may resend in any order.
 	hasOtherBatches bool
+	oldest          *refusedBatch // has the lowest sequence, or is nil
+}
+
+// refusedBatch is the latest refusal of one batch.
+type refusedBatch struct {
+	sequence     int32
+	time         time.Duration
+	leaderTerm   uint64 // 0 if the node did not lead
+	lastRecovery replica.Recovery
+}
+
+// precedesRequest reports whether b, which may be nil, must be written before request. After a recovery or the
+// producer expiry, the group may have stored and forgotten b, and its client would never resend it.
+func (b *refusedBatch) precedesRequest(request *Request) bool {
+	s, g := request.service, request.group
+	if b == nil || !replica.IsSequenceAfter(int64(request.Batch.GetBaseSequence()), int64(b.sequence)) {
+		return false
+	}
+	retention := s.Metadata.GetCatalog().Settings.ProducerExpiry
+	if b.leaderTerm == g.GetTerm() { // no other leader can have stored b
+		retention = max(retention, minRefusalRetention)
+	}
+	return b.lastRecovery == g.GetState().LastRecovery && s.Now()-b.time < retention
+}
+
+// findRefusedSequence returns replica.Proposal.RefusedSequence.
+func (t *refusalTable) findRefusedSequence(request *Request) *int32 {
+	if entry, _ := t.findEntry(request); entry.oldest.precedesRequest(request) {
+		return &entry.oldest.sequence
+	}
+	return nil
 }
 
 func (r *Request) getRefusalKey() refusalKey {
@@ -128,6 +162,14 @@ func (t *refusalTable) recordProposal(request *Request) {
 	}
 }
 
+// recordDuplicate follows the acknowledgement of a retry, whose client resends no earlier batch.
+func (t *refusalTable) recordDuplicate(request *Request) {
+	if entry, isFound := t.findEntry(request); isFound {
+		entry.oldest = nil
+		t.entries[request.getRefusalKey()] = entry
+	}
+}
+
 func (t *refusalTable) recordRefusal(request *Request, outcome replica.Outcome) {
 	if t == nil {
 		return
@@ -141,6 +183,11 @@ func (t *refusalTable) recordRefusal(request *Request, outcome replica.Outcome) 
 	}
 	fingerprint := replica.SelectFingerprint(request.Fingerprint, request.service.Directory.GetClusterVersion())
 	entry.batches = entry.batches.AddBatch(request.Batch, fingerprint)
+	if errors.Is(outcome.Err, replica.ErrDuplicate) {
+		entry.oldest = nil
+	} else if g := request.group; g != nil && !entry.oldest.precedesRequest(request) {
+		entry.oldest = &refusedBatch{request.Batch.GetBaseSequence(), request.service.Now(), g.GetLeaderTerm(), g.GetState().LastRecovery}
+	}
 	if errors.Is(outcome.Err, replica.ErrSequenceReused) {
 		entry.conflictOffset = new(outcome.BaseOffset)
 	}

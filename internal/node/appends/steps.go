@@ -206,6 +206,7 @@ func (r *Request) buildProposal() replica.Proposal {
 		proposal.Comparison = *r.comparison
 	}
 	r.getRefusals().describeOrder(r, &proposal)
+	proposal.RefusedSequence = cmp.Or(r.getRefusals().findRefusedSequence(r), r.service.forgottenProducers.findRefusedSequence(r))
 	return proposal
 }
 
@@ -258,6 +259,8 @@ func (r *Request) sendAnswer(outcome replica.Outcome) {
 	switch {
 	case outcome.IsDuplicate:
 		r.service.Counters.DuplicateCount++
+		r.getRefusals().recordDuplicate(r)
+		r.service.forgottenProducers.recordDuplicate(r)
 	case outcome.Err == nil:
 		appended := stats.Traffic{RecordCount: r.Batch.GetOffsetCount(), Bytes: int64(len(r.Batch))}
 		getState(r.group).acknowledged.Add(appended)
