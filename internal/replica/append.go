@@ -150,6 +150,7 @@ func (r *Replica) PrepareDraft(data batch.Batch) delta.Draft { return r.consensu
 // Propose assigns the offsets of a NewBatch and adds it to the log. p.Completer gets the outcome later.
 func (r *Replica) Propose(p *Proposal, checked *Deduplication) {
 	r.proposeRestore(checked.known)
+	r.proposeLowerGroupCount(p.Named)
 	offset, term := r.proposedOffset, r.consensus.GetTerm()
 	p.Batch.SetPosition(offset, int32(term))
 	appendTime := r.host.GetWallTime().UnixMilli()

@@ -71,12 +71,22 @@ func (r *Replica) ProposeGroupCount(count Version) {
 	}
 }
 
+// proposeLowerGroupCount precedes the append of named, which may be nil. If its catalog has forgotten a growth, the
+// append violates the bounds of the higher count, and this entry discards them.
+func (r *Replica) proposeLowerGroupCount(named *NamedProducer) {
+	if named != nil && named.GroupCount != 0 && int64(named.GroupCount) < r.proposedGroupCount.Number {
+		r.ProposeGroupCount(r.getGroupCountVersion(named.GroupCount))
+	}
+}
+
 func (r *Replica) applyGroupCount(entry *raft.Entry) {
 	replaced := r.state.GroupCount
 	r.state.GroupCount = decodeVersion(&wire.Reader{Buffer: entry.Data})
+	keepsBounds := replaced.Generation == r.state.GroupCount.Generation ||
+		replaced.Number == r.state.GroupCount.Number && r.host.HasRetainedGroups(replaced)
 	for _, p := range r.producers.list {
 		previous := p.beforeGroupCount
-		if p.savePreviousAppend(); p.beforeGroupCount != nil && replaced.Generation == r.state.GroupCount.Generation {
+		if p.savePreviousAppend(); p.beforeGroupCount != nil && keepsBounds {
 			p.beforeGroupCount.earlier = previous.listBounds(replaced.Number)
 		}
 	}

@@ -26,6 +26,8 @@ type Host interface {
 	GetCatalogGeneration() uint64
 	// GetTopicGroupCount returns the number of groups of the replica's topic in that catalog, or 0 if it is unknown.
 	GetTopicGroupCount() int
+	// HasRetainedGroups reports whether that topic has count.Number groups from count.Generation or earlier.
+	HasRetainedGroups(count Version) bool
 	// GetPredecessorEndTime returns the time, in Unix milliseconds, until which an earlier group of the same topic
 	// name and partition may have acknowledged appends, or 0.
 	GetPredecessorEndTime() int64

@@ -22,6 +22,7 @@ type testHost struct {
 	maxProducers       int
 	generation         uint64
 	topicGroupCount    int
+	hasRetainedGroups  bool
 	wallTime           time.Time
 	predecessorEndTime int64
 }
@@ -36,6 +37,7 @@ func (h *testHost) GetElectionPriority() raft.ElectionPriority { return raft.Nor
 func (h *testHost) GetEpoch() uint64                           { return 1 }
 func (h *testHost) GetCatalogGeneration() uint64               { return h.generation }
 func (h *testHost) GetTopicGroupCount() int                    { return h.topicGroupCount }
+func (h *testHost) HasRetainedGroups(Version) bool             { return h.hasRetainedGroups }
 func (h *testHost) ReserveProducerMemory(int) error            { return nil }
 func (h *testHost) GetPredecessorEndTime() int64               { return h.predecessorEndTime }
 func (h *testHost) AdvanceEpoch()                              {}

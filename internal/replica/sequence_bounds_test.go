@@ -55,6 +55,7 @@ func TestAppendMayStayUnansweredDuringAGrowthAndARestart(t *testing.T) {
 func resolveInNewGeneration(t *testing.T, mappedGroupCount int, sequence int64) (PreviousAppend, error) {
 	h := newGrownLeader(t, 2)
 	h.generation, h.topicGroupCount = h.generation+1, mappedGroupCount
+	h.hasRetainedGroups = mappedGroupCount == 2
 	outcome := h.start(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: &NamedProducer{Name: "truck", Sequence: 500, GroupCount: mappedGroupCount}})
 	h.commit()
 	require.NoError(t, outcome.Err)
@@ -70,11 +71,26 @@ func resolveInNewGeneration(t *testing.T, mappedGroupCount int, sequence int64) 
 
 func TestNewGenerationWithAnUnchangedGroupCountKeepsTheSequenceBound(t *testing.T) {
 	_, err := resolveInNewGeneration(t, 2, 499)
-	expectedtest.RequireFailure(t, err, "cannot be compared")
+	require.NoError(t, err)
 }
 
 func TestRetryIsADuplicateAfterAForgottenGrowthIsRepeated(t *testing.T) {
 	previous, err := resolveInNewGeneration(t, 1, 500)
 	require.NoError(t, err)
 	require.True(t, previous.IsDuplicate)
+}
+
+// The first recovery forgets a growth, and the second one starts from a catalog that has it.
+func TestAppendWithAForgottenGroupCountDiscardsTheSequenceBounds(t *testing.T) {
+	h := newGrownLeader(t, 2)
+	h.generation, h.topicGroupCount = 1, 1
+	for index := range int64(2 * windowLength) {
+		h.start(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: &NamedProducer{Name: "truck", Sequence: 500 + index, GroupCount: 1}})
+	}
+	h.commit()
+	h.generation, h.topicGroupCount, h.hasRetainedGroups = 2, 2, true
+	h.ProposeGroupCount(h.getGroupCountVersion(2))
+	h.commit()
+	_, _, err := h.ResolvePreviousAppend(&NamedProducer{Name: "truck", Sequence: 500, GroupCount: 2, LastMappedGroupCount: 1}, 0)
+	require.ErrorIs(t, err, ErrSequenceTooOld)
 }

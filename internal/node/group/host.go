@@ -7,6 +7,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node/walwriter"
 	"pacelog/internal/raft"
+	"pacelog/internal/replica"
 	"pacelog/internal/wire"
 )
 
@@ -67,6 +68,15 @@ func (g *Group) GetTopicGroupCount() int {
 		}
 	}
 	return 0
+}
+
+// HasRetainedGroups implements replica.Host.
+func (g *Group) HasRetainedGroups(count replica.Version) bool {
+	if count.Number < 1 || count.Number > int64(g.GetTopicGroupCount()) {
+		return false
+	}
+	catalog := g.table.Metadata.GetCatalog()
+	return catalog.IsCreatedBefore(catalog.Topics[g.Placement.Topic].Groups[count.Number-1], count.Generation+1)
 }
 
 // GetPredecessorEndTime implements replica.Host. An earlier group of the same name ended when its topic was
