@@ -65,6 +65,8 @@ func TestTimestampsAreStableOnlyForKnownClients(t *testing.T) {
 	}{
 		{"apache-kafka-java", "4.4.0", "gateway", true}, {"librdkafka", "2.16.2", "gateway", true},
 		{"kgo", "v1.20.7", "gateway", true}, {"gateway", "1.0.0", "kgo", true}, {"", "", "kgo", true},
+		{"kgo", "v1.22.0", "gateway", true}, {"kgo", "v1.22.1", "gateway", true}, {"kgo", "v1.22.2-0.20261001000000-0123456789ab", "gateway", true},
+		{"kgo", "v1.22.2", "kgo", false}, {"kgo", "v1.22.10", "kgo", false},
 		{"kgo", "v1.22.5", "kgo", false}, {"sarama", "v1.62.0", "kgo", false}, {"", "", "kafkajs", false},
 		{"gateway", "1.0.0", "gateway", false}, {"", "", "gateway", false},
 		{"", "v1.22.5", "kgo", false}, // ApiVersions without a name

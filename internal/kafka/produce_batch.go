@@ -57,8 +57,8 @@ func (p *produce) prepareBatch(records batch.Batch, config *controller.TopicConf
 // unrestrictedConfig accepts every batch that any topic does.
 var unrestrictedConfig = controller.TopicConfig{MaxMessageBytes: batch.MaxBytes}
 
-// sequenceReusingSoftware matches franz-go before 1.22, which gives a cancelled batch's sequences to new records.
-var sequenceReusingSoftware = regexp.MustCompile(`^kgo v?1\.(1?\d|2[01])\.`)
+// sequenceReusingSoftware matches franz-go before 1.22.2, which gives a cancelled batch's sequences to new records.
+var sequenceReusingSoftware = regexp.MustCompile(`^kgo v?1\.((1?\d|2[01])\.|22\.([01]\b|2-))`)
 
 // franzGoClientID is the default of franz-go. Up to 1.20 it names its software only on its first connection to a node,
 // and an application can change that name.
