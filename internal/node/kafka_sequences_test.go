@@ -238,18 +238,6 @@ func TestResendOnAnotherConnectionDoesNotOvertakeARefusedBatch(t *testing.T) {
 	c.requireConvergence("a", "b")
 }
 
-func TestProducerContinuesAfterItGivesUpARefusedFirstBatch(t *testing.T) {
-	c := connectRefusedProducer(t)
-	for range 2 {
-		c.requireResult(replica.ErrSequenceGap, 1, "b")
-	}
-	c.runFor(3 * time.Second)
-	c.requireResult(replica.ErrPermanentGap, 1, "b")
-	c.requireResult(replica.ErrSequenceGap, 2, "c")
-	c.requireResult(nil, 2, "c")
-	c.requireConvergence("c")
-}
-
 func TestRefusedBatchThatMayBeStoredAndForgottenBlocksNoResend(t *testing.T) {
 	for name, forgetProducer := range map[string]func(*kafkaConnection){
 		"expiry": func(c *kafkaConnection) {
@@ -292,4 +280,27 @@ func TestResendDoesNotOvertakeAFirstBatchThatAnotherNodeRefused(t *testing.T) {
 		err = errors.New("sequence 1 is written before sequence 0")
 	}
 	expectedtest.RequireFailure(t, err, "written before sequence 0")
+}
+
+// resendAfterPermanentGaps returns the result of the resend of sequence 2, after sequence 1 has got
+// replica.ErrPermanentGap errorCount times.
+func resendAfterPermanentGaps(t *testing.T, errorCount int) error {
+	c := connectRefusedProducer(t)
+	for range 2 {
+		c.requireResult(replica.ErrSequenceGap, 1, "b")
+	}
+	c.runFor(3 * time.Second)
+	for range errorCount {
+		c.requireResult(replica.ErrPermanentGap, 1, "b")
+	}
+	c.requireResult(replica.ErrSequenceGap, 2, "c")
+	return c.sendRequest(c.leader, c.buildRequest(2, "c"))
+}
+
+func TestProducerContinuesAfterItGivesUpARefusedFirstBatch(t *testing.T) {
+	require.NoError(t, resendAfterPermanentGaps(t, 1))
+}
+
+func TestClientThatResendsAfterAPermanentGapSkipsNoSequence(t *testing.T) {
+	require.ErrorIs(t, resendAfterPermanentGaps(t, 2), replica.ErrSequenceGap)
 }

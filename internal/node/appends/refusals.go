@@ -45,7 +45,8 @@ type refusal struct {
 	// The resends of the batch at gapSequence have met a gap since gapTime, unless that is 0.
 	gapSequence int32
 	gapTime     time.Duration
-	// hasOtherBatches means that another sequence has arrived since gapTime, so the client may resend in any order.
+	// hasOtherBatches means that another sequence has arrived since gapTime, or that the client has ignored
+	// replica.ErrPermanentGap while an earlier batch is refused, so it may resend in any order.
 	hasOtherBatches bool
 	oldest          *refusedBatch // has the lowest sequence, or is nil
 }
@@ -114,6 +115,7 @@ func (t *refusalTable) recordArrival(request *Request) (isResend bool) {
 	entry.hasOtherBatches = entry.hasOtherBatches || entry.lastSequence != entry.gapSequence
 	if entry.resumeSequence != nil && *entry.resumeSequence != entry.lastSequence {
 		entry.resumeSequence = nil // the client has not given up its earlier batches
+		entry.hasOtherBatches = entry.hasOtherBatches || request.group != nil && entry.oldest.precedesRequest(request)
 	}
 	t.entries[request.getRefusalKey()] = entry
 	return !replica.IsSequenceAfter(int64(entry.lastSequence), int64(previous))
