@@ -22,5 +22,8 @@ is an element of the list of abandoned batches, because earlier builds of that v
 **Open.** The wrong answer remains before an earlier skip, in a state that was rebuilt from the log, and if the producer has abandoned four batches. Bounded
 state cannot hold every skip, and more ranges in that list would fill it, which costs resends. A client skips only once it has an outcome for all earlier batches.
 
+**Failed attempt.** Every batch before the last skip was answered like an old retry, which needs no further state. The stored batch then got `REQUEST_TIMED_OUT`, but so did the one
+that the earlier skip had lost. A damaged WAL can lose two of a client's batches in flight, so the regression above could return. The attempt was discarded.
+
 **Tests.** `TestOldRetryIsFoundBeforeSequencesThatARecoveryHasLost`, `TestRemovedBatchBeforeALostSequenceIsNotReportedInvalid`.
 `TestOldRetryIsFoundBehindAnAbandonedRange` passes without the fix too. `TestRemovedBatchBeforeTwoSkipsIsNotReportedInvalid` is an expected failure.
