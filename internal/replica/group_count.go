@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"pacelog/internal/raft"
+	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
@@ -82,7 +83,8 @@ func (r *Replica) proposeLowerGroupCount(named *NamedProducer) {
 func (r *Replica) applyGroupCount(entry *raft.Entry) {
 	replaced := r.state.GroupCount
 	r.state.GroupCount = decodeVersion(&wire.Reader{Buffer: entry.Data})
-	keepsBounds := replaced.Generation == r.state.GroupCount.Generation ||
+	// Before version.Cluster4, a leader may lack proposeLowerGroupCount.
+	keepsBounds := replaced.Generation == r.state.GroupCount.Generation || r.state.GetClusterVersion() >= version.Cluster4 &&
 		replaced.Number == r.state.GroupCount.Number && r.host.HasRetainedGroups(replaced)
 	for _, p := range r.producers.list {
 		previous := p.beforeGroupCount

@@ -6,12 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/expectedtest"
+	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
 // newGrownLeader has taken the sequences from 100*count on at each group count from 1 to lastCount-1.
 func newGrownLeader(t *testing.T, lastCount int) *testHost {
 	h := newLeader(t)
+	h.ProposeClusterVersion(version.Cluster4)
 	for count := 1; count < lastCount; count++ {
 		for index := range 2 * windowLength {
 			named := &NamedProducer{Name: "truck", Sequence: int64(100*count + index), GroupCount: count}
