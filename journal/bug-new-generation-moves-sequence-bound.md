@@ -17,8 +17,8 @@ the two cases. Applying the entry differently has the same fault, and would make
 A repeated growth assigns a later ID. A second recovery can also restore a forgotten growth, so a leader commits the lower count before it takes an append
 that was mapped with it, which discards the bounds.
 
-**Limits:** The refusal returns once the leader has [loaded the producer from disk](bug-reordered-append-refused-after-growth.md) after that entry. Its outcome is then
-[`unknown`](bug-unwritten-outcome-of-stored-append.md). A leader of an earlier build commits no lower count. If it took appends between two such recoveries,
+**Limits:** The refusal returns once the leader has [loaded the producer from disk](bug-reordered-append-refused-after-growth.md) after that entry.
+A leader of an earlier build commits no lower count. If it took appends between two such recoveries,
 and the cluster is at version 4 when the group commits the second, the retry of one behind the producer's last five in that partition is written again.
 
 **Cost:** One more entry per group after a forgotten growth.

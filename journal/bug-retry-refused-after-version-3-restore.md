@@ -13,7 +13,6 @@ At version 3 it only raises the offset that the restore sets too, whether it ran
 On real processes it acknowledged the true retry. But it also acknowledged a lost append, whose key was missing from the topic: a recovery under 0.3.0 had given it up before the backup,
 and that commits no entry. Once compaction has passed the offset, neither the state nor the log shows whether the append was lost or replaced. The prototype was discarded.
 
-**No fix is possible** for that reason: the lost and the replaced append need different answers from the same state. The refusal now has
-[the outcome `unknown`](bug-unwritten-outcome-of-stored-append.md), which is true of both.
+**No fix is possible** for that reason: the lost and the replaced append need different answers from the same state.
 
 **Test.** `TestRestoreAtClusterVersion3ImpliesNoLoss` is an expected failure.

@@ -1,14 +1,12 @@
 # The final refusal of a stored HTTP append says `unwritten`
 
-**Found by:** a model that had not written the code, testing recoveries. Release 0.3.0 has it too.
+**Found by:** a model that had not written the code, testing recoveries. Release 0.3.0 answers the same.
 
 **Symptom:** The retry of a stored append got 409 `sequence_too_old` with the outcome `unwritten`. A client that then sends it with a new sequence stores it twice.
 
-**Cause:** The outcome described only the refused request. After a final refusal, no retry can reveal an earlier attempt.
+**Cause:** The outcome describes only the refused request. The manual defines it so, and says of `sequence_too_old` that an earlier copy may exist.
 
-**Fix:** The outcome is `unknown` for `sequence_too_old` and `fenced_epoch`, and for a 400 or 413 by the topic's settings if the sequence is before the producer's last.
-A retriable refusal, or one for a missing right, still describes only its own request.
+**Failed attempt:** The outcome became `unknown` for `sequence_too_old`, `fenced_epoch` and a refusal of an earlier sequence by the topic's settings.
+But `unknown` means that the request may still be written, and the manual tells a named producer to retry it. Such a client would repeat a final refusal without end.
 
-**Cost:** Those answers are also `unknown` for an append that was never stored. The status, not the outcome, says whether to retry.
-
-**Test:** `TestFinalRefusalOfAStoredAppendHasAnUnknownOutcome`.
+**Result:** The attempt was undone. The answer is true as documented.

@@ -113,8 +113,6 @@ func (s *Server) findStoredAttempt(ctx context.Context, o *routedOperation, targ
 	}
 	if stored := response.producer; stored == nil ||
 		stored.Epoch != o.producer.Epoch || stored.Sequence != o.producer.Sequence || stored.Fingerprint != o.producer.Fingerprint {
-		// A stored attempt may precede the appends that the producer's state remembers.
-		refusal.isOutcomeUnknown = !o.producer.IsAfter(stored) && (stored.IsAfter(o.producer) || response.offset < 0)
 		return nil, refusal
 	}
 	return &appendResponse{target.index, response.offset, len(o.records), true}, nil

@@ -24,9 +24,6 @@ func (k errorKind) isRetriable() bool {
 	return k.status == http.StatusTooManyRequests || k.status == http.StatusServiceUnavailable
 }
 
-// mayHaveStoredAttempt reports a final refusal for which the append was not compared with the stored ones.
-func (k errorKind) mayHaveStoredAttempt() bool { return k == errSequenceTooOld || k == errFencedEpoch }
-
 var (
 	errInvalid          = errorKind{http.StatusBadRequest, "invalid"}
 	errUnauthenticated  = errorKind{http.StatusUnauthorized, "unauthenticated"}
@@ -144,7 +141,7 @@ func (s *Server) writeError(w http.ResponseWriter, r *http.Request, failure *api
 		w.Header().Set("WWW-Authenticate", `Basic realm="pacelog", charset="UTF-8"`)
 	}
 	response := errorResponse{Code: failure.kind.code, Message: failure.message}
-	if failure.isOutcomeUnknown || failure.kind.mayHaveStoredAttempt() {
+	if failure.isOutcomeUnknown {
 		response.Outcome = "unknown"
 	} else if r.Method == http.MethodPost {
 		response.Outcome = "unwritten"

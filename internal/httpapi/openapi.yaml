@@ -404,5 +404,5 @@ components:
             - stale_partition_count
         message: {type: string}
         outcome:
-          description: Of an append. unwritten means that this request certainly wrote nothing. A final refusal of a sequence that can no longer be compared is unknown.
+          description: Of an append. unwritten means that this request certainly wrote nothing.
           enum: [unwritten, unknown]

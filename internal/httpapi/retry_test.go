@@ -3,7 +3,6 @@ package httpapi
 import (
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
@@ -92,23 +91,4 @@ func TestRetryIsRecognizedAlthoughTheSettingsNowRefuseIt(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestFinalRefusalOfAStoredAppendHasAnUnknownOutcome(t *testing.T) {
-	r := startResizeTest(t, 1)
-	requireUnknownOutcome := func(expected errorKind, sequence int) {
-		t.Helper()
-		for _, server := range []testServer{r.current, r.lagging} { // The second one forwards.
-			assert.Equal(t, "unknown", server.sendSequence("k", sequence).requireError(expected, "").Outcome, expected.code)
-		}
-	}
-	for sequence := range 7 {
-		r.current.sendSequence("k", sequence).requireOK()
-	}
-	requireUnknownOutcome(errSequenceTooOld, 0)
-	r.current.sendPost(formatProducerPath("records", "&key=k&epoch=1", 0, conditionTimeout), "value").requireOK()
-	requireUnknownOutcome(errFencedEpoch, 6)
-	r.execute(controller.Command{AlterTopic: &controller.AlterTopic{Name: "events", SetConfig: map[string]string{"max.message.bytes": "10"}}})
-	r.node.catalog.Store(r.node.Node.GetCatalog())
-	requireUnknownOutcome(errTooLarge, 6)
 }

@@ -148,8 +148,7 @@ func (w *workload) sendAppend(attempt Append, query string) httpResponse {
 	attempt.Interval, attempt.Outcome, attempt.Offset = w.history.endInterval(start), outcomeUnknown, -1
 	if response.status == http.StatusOK {
 		attempt.Outcome, attempt.Offset = outcomeAcknowledged, response.Offset
-	} else if response.Outcome == outcomeUnwritten || response.Code == "sequence_too_old" || response.Code == "fenced_epoch" {
-		// The outcome of these two codes is unknown only because of earlier attempts.
+	} else if response.Outcome == outcomeUnwritten {
 		attempt.Outcome = outcomeUnwritten
 	}
 	w.addAppend(attempt)
