@@ -294,9 +294,11 @@ The README has [the open ones](../README.md#known-issues).
 - [Thousands of simultaneous Kafka retries stall a node](bug-simultaneous-retries-stall-the-loop.md)
 - [Simultaneous Kafka retries each read the same span](bug-simultaneous-retries-repeat-reads.md)
 - [A new catalog generation accepted an outdated group count](bug-new-generation-accepts-stale-group-count.md)
-- [After a metadata recovery, a grown topic refuses a named producer's retry (open)](bug-new-generation-moves-sequence-bound.md)
+- [After a metadata recovery, a grown topic refuses a named producer's retry](bug-new-generation-moves-sequence-bound.md)
 - [The retry of a removed batch with a field above 64 KiB is refused (open)](bug-large-retry-of-removed-batch.md)
-- [A resend overtakes a new producer's refused first batch (open)](bug-resend-overtakes-refused-first-batch.md)
+- [A resend overtakes a producer's refused first batch (partly open)](bug-resend-overtakes-refused-first-batch.md)
+- [An equal event from franz-go 1.22.0 or 1.22.1 is taken for a retry](bug-franz-go-1-22-reuses-sequences.md)
+- [The final refusal of a stored HTTP append says `unwritten`](bug-unwritten-outcome-of-stored-append.md)
 
 ### Kafka clients and consumer groups
 
@@ -393,7 +395,7 @@ The README has [the open ones](../README.md#known-issues).
 - [Full replicas do not serve a compacted log that each holds in part (open)](bug-full-replicas-with-damaged-snapshots.md)
 - [A leader change restarted the erasure deadline of a record from a fast clock](bug-leader-change-restarts-erasure-deadline.md)
 - [A leader with a hung read never compacted while its followers had one too](bug-leader-with-hung-read-never-compacts.md)
-- [A restarted replica never finishes a compaction under the delete policy](bug-restarted-replica-skips-compaction.md)
+- [A restarted replica never finished a compaction under the delete policy](bug-restarted-replica-skips-compaction.md)
 - [Backfill retries of a hung page stalled the reads of other topics](bug-backfill-rereads-hung-page.md)
 - [A failed header repair turned a readable segment into a gap](bug-failed-header-repair-suspends-file.md)
 
