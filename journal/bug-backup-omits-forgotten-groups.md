@@ -9,8 +9,6 @@
 **Fix:** It lists them before and after the copy. It still commits the backup, and then exits with 1 if that lacks one.
 
 **Cost and limits:** A scheduled backup exits with 1 until the groups are adopted or deleted. They have no topic, so
-they are not copied. A group whose holders are all unreachable is not noticed, and `backup verify` does not know of it.
+they are not copied. `backup verify` does not know of them. A group with [unreachable holders](bug-backup-misses-unreachable-forgotten-group.md) needed another fix.
 
 **Tests:** `TestCreateReportsOmittedForgottenGroups`, `TestCreateReportsAGroupAdoptedDuringTheCopy`.
-`TestBackupReportsAForgottenGroupWithUnreachableHolders` is an expected failure for the open limit. Only the holders know of such a group.
-A fix was considered and not written: failing whenever a node is unreachable would fail every backup during an outage, in any cluster that was ever recovered.

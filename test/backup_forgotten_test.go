@@ -2,16 +2,12 @@ package test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/test/testcluster"
 )
@@ -25,6 +21,7 @@ func TestBackupReportsAForgottenGroupWithUnreachableHolders(t *testing.T) {
 	c.WaitForLeader(controller.MetadataGroupName)
 	c.CreateTopic(api.CreateTopicRequest{Name: "forgotten"})
 	c.MustRun("value\n", "produce", "forgotten")
+	c.MustRun("", "backup", "create", filepath.Join(t.TempDir(), "backup")) // without a recovery, node 1 may be down
 	c.Kill(2, 3)
 	c.Restart(1)
 	recoverGroups(c, []ids.Node{2, 3}, controller.MetadataGroupName)
@@ -39,11 +36,5 @@ func TestBackupReportsAForgottenGroupWithUnreachableHolders(t *testing.T) {
 		}
 		return err
 	})
-	var err error
-	if result.ExitCode == 0 {
-		err = errors.New("backup create exited with 0 without the forgotten group")
-	} else {
-		require.Contains(t, result.Stderr, "forgot")
-	}
-	expectedtest.RequireFailure(t, err, "exited with 0")
+	requireCommandError(t, result, "nodes [2 3] may hold groups that a metadata recovery forgot")
 }

@@ -24,18 +24,23 @@ func (s *Service) getLocalUnplaced(ctx context.Context, _ api.Empty) (*[]node.Co
 	return &reports, err
 }
 
-func (s *Service) findForgottenGroups(ctx context.Context) (map[ids.Group]api.ForgottenGroup, error) {
+// findForgottenGroups asks the live nodes, of which failedNodes have not answered.
+func (s *Service) findForgottenGroups(ctx context.Context) (groups map[ids.Group]api.ForgottenGroup, failedNodes []ids.Node, err error) {
 	catalog, err := s.getCatalog()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	generation := raft.GetGeneration(s.node.GetGroupView(ids.MetadataGroup).Term)
 	if generation == 0 {
-		return nil, nil // only a recovery forgets groups
+		return nil, nil, nil // only a recovery forgets groups
 	}
-	answers := unplacedMethod.callAll(ctx, s, s.node.GetLiveNodes(), api.Empty{})
-	groups := map[ids.Group]api.ForgottenGroup{}
-	for _, id := range slices.Sorted(maps.Keys(answers)) {
+	liveNodes := s.node.GetLiveNodes()
+	answers := unplacedMethod.callAll(ctx, s, liveNodes, api.Empty{})
+	groups = map[ids.Group]api.ForgottenGroup{}
+	for _, id := range liveNodes {
+		if _, hasAnswered := answers[id]; !hasAnswered {
+			failedNodes = append(failedNodes, id)
+		}
 		if answers[id] == nil {
 			continue
 		}
@@ -56,12 +61,12 @@ func (s *Service) findForgottenGroups(ctx context.Context) (map[ids.Group]api.Fo
 			groups[report.Group] = group
 		}
 	}
-	return groups, nil
+	return groups, failedNodes, nil
 }
 
 // findForgottenIDs returns the forgotten groups for whose live holders isSelected returns true.
 func (s *Service) findForgottenIDs(ctx context.Context, isSelected func(holders []ids.Node) bool) ([]ids.Group, error) {
-	groups, err := s.findForgottenGroups(ctx)
+	groups, _, err := s.findForgottenGroups(ctx)
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(groups)), func(id ids.Group) bool { return !isSelected(groups[id].Nodes) }), err
 }
 
@@ -70,7 +75,10 @@ func describeForgottenIDs(groups []ids.Group) string {
 }
 
 func (s *Service) listForgottenGroups(request *http.Request, _ *api.Empty) (*api.ForgottenGroups, error) {
-	groups, err := s.findForgottenGroups(request.Context())
+	groups, failedNodes, err := s.findForgottenGroups(request.Context())
+	if len(groups) == 0 && len(failedNodes) > 0 { // a backup takes an empty list for proof
+		return nil, newError(api.CodeUnavailable, "nodes %v are alive, but have not listed their replicas", failedNodes)
+	}
 	list := &api.ForgottenGroups{Groups: []api.ForgottenGroup{}}
 	for _, id := range slices.Sorted(maps.Keys(groups)) {
 		list.Groups = append(list.Groups, groups[id])
@@ -82,7 +90,7 @@ func (s *Service) adoptTopic(request *http.Request, body *api.AdoptTopicRequest)
 	if err := checkPolicyIsSet(body.Config); err != nil {
 		return nil, err
 	}
-	groups, err := s.findForgottenGroups(request.Context())
+	groups, _, err := s.findForgottenGroups(request.Context())
 	if err != nil {
 		return nil, err
 	}

@@ -39,6 +39,7 @@ type fakeNode struct {
 	mutex                       sync.Mutex
 	catalog                     api.BackupCatalog
 	forgotten                   api.ForgottenGroups
+	otherNodes                  []api.Node
 	offsets                     segment.Range
 	compactionPoint, purgePoint int64
 	lostRanges                  []segment.Range
@@ -61,7 +62,7 @@ func startFakeNode(t *testing.T) *fakeNode {
 	f.catalog = api.BackupCatalog{Cluster: 1, Export: controller.Export{Topics: []controller.Topic{newTopic("t", 2)}, NextGroup: 10}}
 	mux := http.NewServeMux()
 	for path, serve := range map[string]func(*http.Request) any{
-		"/nodes":                     func(*http.Request) any { return api.Nodes{Nodes: []api.Node{{}}} },
+		"/nodes":                     func(*http.Request) any { return api.Nodes{Nodes: append([]api.Node{{IsAlive: true}}, f.otherNodes...)} },
 		"/groups":                    func(*http.Request) any { return api.Groups{Groups: []api.Group{f.group.Group}} },
 		"/forgotten-groups":          func(*http.Request) any { return f.forgotten },
 		"/groups/{id}":               f.describeGroup,

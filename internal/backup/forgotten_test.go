@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/api"
+	"pacelog/internal/controller"
+	"pacelog/internal/raft"
 )
 
 func TestCreateReportsOmittedForgottenGroups(t *testing.T) {
@@ -28,4 +30,16 @@ func TestCreateReportsAGroupAdoptedDuringTheCopy(t *testing.T) {
 		return nil
 	})
 	require.ErrorContains(t, f.createBackup(), "the first with ID 7")
+}
+
+func TestCreateReportsUnreachableNodesOnlyAfterAMetadataRecovery(t *testing.T) {
+	f := startFakeNode(t)
+	f.otherNodes = []api.Node{{Node: controller.Node{ID: 2}}, {Node: controller.Node{ID: 3, State: controller.NodeDecommissioned}}}
+	require.NoError(t, f.createBackup())
+
+	f.group.Term = raft.GetFirstTerm(1)
+	require.ErrorContains(t, f.createBackup(), "the unreachable nodes [2] may hold")
+
+	f.otherNodes[0].IsAlive = true
+	require.NoError(t, f.createBackup())
 }
