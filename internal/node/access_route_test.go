@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 )
 
@@ -69,7 +68,7 @@ func TestNodeWhosePeersRefuseConnectionsDeniesNoGrantedRight(t *testing.T) {
 				leader.executeCommand(t, controller.Command{AddACL: acl})
 			}
 			s.runFor(10 * time.Second)
-			expectedtest.RequireFailure(t, outdated.checkMissedRight(acl), "is final")
+			require.NoError(t, outdated.checkMissedRight(acl))
 		})
 	}
 }
