@@ -20,7 +20,7 @@ Both commands finish at 300 kbit/s to 10 Mbit/s, and still exit with 1 about `--
 
 **Cost and limits:** Leaving a node that falls silent within a long transfer takes up to 20 s instead of 10 s. As in 0.3.0, `produce`
 buffers up to 64 MiB: a failure leaves those lines with an unknown outcome, and the first interrupt waits until they are sent.
-The load takes 25 s at 10 Mbit/s, where 0.3.0 compressed it and took 3 s.
+The load took 25 s at 10 Mbit/s, against 3 s with 0.3.0, until `produce` [compressed again](bug-produce-uncompressed-on-slow-link.md).
 
 **Tests:** `TestProduceAndConsumeCrossAVerySlowLink`, `TestEndlessRetriesOverASlowLinkTimeOut`, `TestStalledTransferTimesOut`,
 `TestProgressDoesNotUndoACancellation`.

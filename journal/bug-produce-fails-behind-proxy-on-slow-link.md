@@ -16,7 +16,7 @@ Smaller requests would refuse large records.
 ApiVersions to the same node on a new connection every 3 s. An answer counts as progress of the request, for at most 10 minutes.
 A silent node gets no extension, nor does a connection whose own packets are unacknowledged. The load takes 174 s, the link's rate.
 
-**Cost.** If a connection breaks silently beyond a proxy while new ones work, the client reconnects after up to 11 minutes instead of 20 s.
+**Cost.** If a connection breaks silently beyond a proxy while new ones work, the client reconnected after up to 11 minutes instead of 20 s, until [a later fix](bug-produce-waits-on-connection-lost-beyond-proxy.md).
 A node that answers probes but holds a large request for its append timeout of 10 s can extend `--timeout` by up to 30 s.
 
 **Tests.** `TestReadOutlastsTheBuffersOfAProxyBeforeASlowLink`, `TestProbesDoNotExtendTheDeadlineOfASilentNode`,

@@ -8,7 +8,7 @@
 
 **Fix:** It sends uncompressed batches. The same lines take 3.2 MB.
 
-**Cost:** More bytes reach the leader, and count against `retention.bytes`.
+**Cost:** More bytes reach the leader, and count against `retention.bytes`. On a slow link it [compresses again](bug-produce-uncompressed-on-slow-link.md).
 
 **Test:** `TestProduceSendsUncompressedBatches`.
 

@@ -21,14 +21,18 @@ const (
 	sizePrefixBytes = 4
 )
 
-// dialKafka connects to a Kafka address, with TLS if it is configured.
-func (c *connectionFlags) dialKafka(ctx context.Context, network, address string) (net.Conn, error) {
+// dialSocket connects to a Kafka address, with TLS if it is configured.
+func (c *connectionFlags) dialSocket(ctx context.Context, network, address string) (net.Conn, error) {
 	dialer := &net.Dialer{Timeout: dialTimeout, Control: limitUnsentBytes}
-	dial := dialer.DialContext
 	if c.tlsConfig != nil {
-		dial = (&tls.Dialer{NetDialer: dialer, Config: c.tlsConfig}).DialContext
+		return (&tls.Dialer{NetDialer: dialer, Config: c.tlsConfig}).DialContext(ctx, network, address)
 	}
-	return openKafkaConnection(ctx, func(ctx context.Context) (net.Conn, error) { return dial(ctx, network, address) }, &c.transfers)
+	return dialer.DialContext(ctx, network, address)
+}
+
+// dialKafka is dialSocket for a kafkaConnection.
+func (c *connectionFlags) dialKafka(ctx context.Context, network, address string) (net.Conn, error) {
+	return openKafkaConnection(ctx, func(ctx context.Context) (net.Conn, error) { return c.dialSocket(ctx, network, address) }, &c.transfers)
 }
 
 // openKafkaConnection returns a kafkaConnection that probes its node until it is closed.
@@ -40,6 +44,7 @@ func openKafkaConnection(ctx context.Context, dial func(context.Context) (net.Co
 	conn := newKafkaConnection(socket, transfers)
 	ctx, conn.stopProbes = context.WithCancel(context.WithoutCancel(ctx))
 	go conn.runProbes(ctx, dial)
+	go conn.detectConnectionLoss(ctx, dial)
 	return conn, nil
 }
 
@@ -89,6 +94,7 @@ func (c *kafkaConnection) Write(request []byte) (int, error) {
 			}
 			return writtenBytes, err
 		}
+		c.requests.recordActivity()
 		c.writeDeadline.renewDeadline(startTime)
 		c.transfers.recordProgress(startTime)
 	}
@@ -108,6 +114,7 @@ func (c *kafkaConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.reader.Read(buffer[:min(int64(len(buffer)), c.unreadBytes)])
 	if byteCount > 0 {
 		c.unreadBytes -= int64(byteCount)
+		c.requests.recordActivity()
 		c.readDeadline.renewDeadline(c.responseStartTime)
 		c.transfers.recordProgress(c.responseStartTime)
 	}

@@ -17,7 +17,9 @@ import (
 const (
 	probeInterval = 3 * time.Second
 	probeTimeout  = 10 * time.Second
-	// minLinkBytesPerSecond and maxTransitDuration bound the wait on a broken connection to a node that answers probes.
+	// minStallDuration is the longest idle timeout of a produce request, since connections share a link unevenly.
+	minStallDuration = 40 * time.Second
+	// minLinkBytesPerSecond and maxTransitDuration bound the wait on a broken connection that detectConnectionLoss misses.
 	minLinkBytesPerSecond = 4 << 10
 	maxTransitDuration    = 10 * time.Minute
 )
@@ -31,6 +33,25 @@ func (c *kafkaConnection) runProbes(ctx context.Context, dial func(context.Conte
 			c.writeDeadline.renewDeadline(startTime)
 			c.transfers.recordProgress(startTime)
 		}
+	}
+}
+
+// detectConnectionLoss expires the deadlines if a new connection carries as many bytes as the oldest request while this
+// one transfers none. The link then cannot explain the stall, and a resend takes at most half as long.
+func (c *kafkaConnection) detectConnectionLoss(ctx context.Context, dial func(context.Context) (net.Conn, error)) {
+	var nextProbeTime time.Time
+	for retry.Sleep(ctx, probeInterval) {
+		probeCtx, cancel := context.WithCancel(ctx)
+		requestBytes, stallDuration := c.requests.watchStall(cancel)
+		if stallDuration < minStallDuration {
+			nextProbeTime = time.Time{}
+		} else if _, isInTransit := c.requests.getSlowRequest(); isInTransit && time.Now().After(nextProbeTime) {
+			nextProbeTime = time.Now().Add(stallDuration)
+			if probeBandwidth(probeCtx, dial, requestBytes, stallDuration/2, probeInterval) == nil && probeCtx.Err() == nil {
+				_ = c.SetDeadline(time.Now()) // fails only on a closed connection
+			}
+		}
+		cancel()
 	}
 }
 
@@ -77,6 +98,29 @@ type requestQueue struct {
 	mutex     sync.Mutex
 	sizes     []int
 	startTime time.Time // when sizes[0] became the oldest
+
+	activityTime time.Time          // when bytes were last written or read
+	cancelProbe  context.CancelFunc // the argument of watchStall, until the next activity
+}
+
+func (q *requestQueue) recordActivity() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.cancelProbe != nil {
+		q.cancelProbe()
+	}
+	q.activityTime, q.cancelProbe = time.Now(), nil
+}
+
+// watchStall returns the oldest request's size and time without activity, or zeros. The next activity calls cancelProbe.
+func (q *requestQueue) watchStall(cancelProbe context.CancelFunc) (requestBytes int, stallDuration time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.sizes) == 0 {
+		return 0, 0
+	}
+	q.cancelProbe = cancelProbe
+	return q.sizes[0], min(time.Since(q.startTime), time.Since(q.activityTime))
 }
 
 func (q *requestQueue) addRequest(size int) {

@@ -16,13 +16,16 @@ import (
 
 // openProbedConnection returns a connection to serveProxy. Its probes connect to serveProbe.
 func openProbedConnection(t *testing.T, transfers *transferMonitor, serveProxy, serveProbe func(net.Conn)) net.Conn {
-	serve := serveProxy
+	var hasDialed atomic.Bool
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel() // a connection outlives the context of its dial
 	conn, err := openKafkaConnection(ctx, func(context.Context) (net.Conn, error) {
 		socket, peer := net.Pipe()
-		go serve(peer)
-		serve = serveProbe
+		if hasDialed.Swap(true) {
+			go serveProbe(peer)
+		} else {
+			go serveProxy(peer)
+		}
 		return socket, nil
 	}, transfers)
 	require.NoError(t, err)
@@ -31,6 +34,14 @@ func openProbedConnection(t *testing.T, transfers *transferMonitor, serveProxy, 
 		time.Sleep(time.Hour) // lets the probes and serveProxy end
 	})
 	return conn
+}
+
+// throttledConnection reads full packets at half of minLinkBytesPerSecond, and smaller ones without a delay.
+type throttledConnection struct{ net.Conn }
+
+func (c throttledConnection) Read(buffer []byte) (int, error) {
+	time.Sleep(time.Duration(len(buffer)/packetBytes) * 2 * packetBytes * time.Second / minLinkBytesPerSecond)
+	return c.Conn.Read(buffer)
 }
 
 func discardRequests(peer net.Conn) {
@@ -79,6 +90,7 @@ func TestProbesDoNotExtendTheDeadlineOfASilentNode(t *testing.T) {
 	})
 }
 
+// The probes cross a link that is too slow for a bandwidth probe to show the loss.
 func TestRequestSizeBoundsTheWaitOnABrokenConnection(t *testing.T) {
 	for requestBytes, expected := range map[int]time.Duration{1 << 10: 20 * time.Second, 400 << 10: 139 * time.Second, 8 << 20: 637 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
@@ -86,7 +98,7 @@ func TestRequestSizeBoundsTheWaitOnABrokenConnection(t *testing.T) {
 			startTime := time.Now()
 			conn := openProbedConnection(t, &transferMonitor{}, discardRequests, func(peer net.Conn) {
 				hasProbed.Store(true)
-				(&fakeBroker{}).serveConnection(peer)
+				(&fakeBroker{}).serveConnection(throttledConnection{peer})
 			})
 			require.ErrorIs(t, exchangeRequest(t, conn, requestBytes), os.ErrDeadlineExceeded)
 			require.Equal(t, expected, time.Since(startTime), "the deadline is 40 s after the last probe")

@@ -152,15 +152,19 @@ func newProducer(ctx context.Context, connection *connectionFlags, topicName str
 	if topic.isReadOnly {
 		return nil, fmt.Errorf("this user has no right to produce to topic %s; see 'pacelog acl add'. Nothing was written", topicName)
 	}
+	compressor, err := newSlowLinkCompressor(connection.dialSocket)
+	if err != nil {
+		return nil, err
+	}
 	requests := &produceRequestCounter{}
 	clientOptions := []kgo.Opt{
-		kgo.WithHooks(requests),
+		kgo.WithHooks(requests, compressor),
 		kgo.DefaultProduceTopic(topicName),
 		kgo.MaxBufferedBytes(maxProduceBufferBytes),
 		kgo.MaxBufferedRecords(100_000),
 		kgo.BrokerMaxWriteBytes(maxProduceRequestBytes),
 		kgo.ProducerBatchMaxBytes(int32(max(topic.maxBatchBytes, minClientBatchBytes))),
-		kgo.ProducerBatchCompression(kgo.NoCompression()), // The nodes compress better, but only uncompressed batches.
+		kgo.WithCompressor(compressor),
 		kgo.StopProducerOnDataLossDetected(),
 	}
 	if hasGroup {
