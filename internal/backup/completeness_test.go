@@ -11,6 +11,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/internal/node/health"
 	"pacelog/internal/storage/segment"
 )
 
@@ -149,6 +150,23 @@ func TestRestoreWaitsForALeaderWithAGap(t *testing.T) {
 	isDone, err = r.pollReplicas(t.Context(), map[*groupCopy]bool{})
 	require.NoError(t, err)
 	require.True(t, isDone)
+}
+
+func TestRestoreReportsAVoterWithAGapAndAFullDisk(t *testing.T) {
+	f := startFakeNode(t)
+	f.group = api.GroupDetail{
+		Group:    api.Group{ID: 2, Leader: 1, Voters: []ids.Node{1, 2}},
+		Replicas: []api.Replica{{Node: 1, Report: &node.ReplicaReport{}}, {Node: 2, Report: &node.ReplicaReport{Gaps: []segment.Range{{End: 10}}}}},
+	}
+	f.otherNodes = []api.Node{{Node: controller.Node{ID: 1}, Problems: []string{health.ProblemDiskFull}}}
+	r := &restoration{Backup: &Backup{manifest: &manifest{Groups: map[ids.Group]*groupCopy{2: {}}}}, cluster: f.cluster, progress: discardedProgress{}}
+	_, err := r.pollReplicas(t.Context(), map[*groupCopy]bool{})
+	require.NoError(t, err)
+
+	f.otherNodes[0].ID = 2
+	_, err = r.pollReplicas(t.Context(), map[*groupCopy]bool{})
+	require.ErrorContains(t, err, "node 2, whose disk is full")
+	require.True(t, f.cluster.IsTransient(err))
 }
 
 func TestCreateRefusesAnUnfinishedRestore(t *testing.T) {

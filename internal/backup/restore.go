@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/internal/node/health"
 	"pacelog/internal/retry"
 	"pacelog/internal/storage/segment"
 )
@@ -262,7 +264,8 @@ func (u *groupUpload) sendChunk(ctx context.Context, client *api.Client, sent ch
 	return err
 }
 
-// waitForReplicas waits as long as backfill takes, but only for the timeout while a group lacks a leader or a voter.
+// waitForReplicas waits as long as backfill takes, but only for the timeout while a group lacks a leader, a voter
+// or disk space.
 func (r *restoration) waitForReplicas(ctx context.Context) error {
 	isReplicated := map[*groupCopy]bool{}
 	for {
@@ -329,6 +332,9 @@ func (r *restoration) areVotersComplete(ctx context.Context, id ids.Group) (bool
 	if !hasSource {
 		return false, newTransientError("no running replica of group %s holds all of its records; repeat the command", group.Name)
 	}
+	if err := r.checkFreeSpace(ctx, group.Name, voters); err != nil {
+		return false, err
+	}
 	var requiredPoint int64
 	end := r.manifest.Groups[id].Offsets.End
 	if r.needsCompaction[id] {
@@ -355,6 +361,25 @@ func (r *restoration) areVotersComplete(ctx context.Context, id ids.Group) (bool
 		}
 	}
 	return true, nil
+}
+
+// checkFreeSpace fails if a full disk stops the backfill of one of voters, unless that voter is being replaced.
+func (r *restoration) checkFreeSpace(ctx context.Context, groupName string, voters map[ids.Node]*node.ReplicaReport) error {
+	if !slices.ContainsFunc(slices.Collect(maps.Values(voters)), hasGaps) {
+		return nil
+	}
+	list, err := r.cluster.Client.ListNodes(ctx)
+	if err != nil {
+		return err
+	}
+	for _, member := range list.Nodes {
+		isFull := slices.Contains(member.Problems, health.ProblemDiskFull)
+		if report := voters[member.ID]; isFull && report != nil && hasGaps(report) && member.State != controller.NodeDecommissioning {
+			return newTransientError("group %s cannot be copied to node %d, whose disk is full; free space on it, then repeat the command",
+				groupName, member.ID)
+		}
+	}
+	return nil
 }
 
 // hasSyncedRecords reports whether a voter's restored records survive a power loss. Its report lists only unwritten ones
