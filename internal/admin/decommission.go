@@ -73,14 +73,17 @@ func (s *Service) getDecommission(request *http.Request, _ *api.Empty) (*api.Dec
 // measureDecommission reports on groups, which are those that the node still holds.
 func (c *clusterState) measureDecommission(id ids.Node, groups []ids.Group) *api.Decommission {
 	result := &api.Decommission{Node: id, State: controller.NodeDecommissioning, RemainingReplicas: len(groups)}
-	var leaderless, incomplete []string
+	var leaderless, incomplete, restoring []string
 	var receivers []ids.Node
 	for _, group := range c.describeGroups(groups) {
-		if group.Health == api.GroupLeaderless {
+		leader, isLeaderless := c.findReplica(group.Leader, group.ID), group.Health == api.GroupLeaderless
+		isIncomplete := leader != nil && len(leader.Gaps) > 0 && leader.CatchUp != nil && leader.CatchUp.Decision == catchup.NoOfferDecision
+		switch {
+		case (isLeaderless || isIncomplete) && c.catalog.Restore.IsRunning() && c.catalog.Restore.HasGroup(group.ID):
+			restoring = append(restoring, group.Name) // which `group recover` refuses
+		case isLeaderless:
 			leaderless = append(leaderless, group.Name)
-		}
-		if leader := c.findReplica(group.Leader, group.ID); leader != nil && len(leader.Gaps) > 0 &&
-			leader.CatchUp != nil && leader.CatchUp.Decision == catchup.NoOfferDecision {
+		case isIncomplete:
 			incomplete = append(incomplete, group.Name)
 		}
 		if slices.Contains(group.TargetVoters, id) {
@@ -109,7 +112,7 @@ func (c *clusterState) measureDecommission(id ids.Node, groups []ids.Group) *api
 	if result.BytesPerSecond >= 1 {
 		result.EstimatedSeconds = float64(result.RemainingBytes) / result.BytesPerSecond
 	}
-	result.StallReasons = c.explainStall(id, leaderless, receivers)
+	result.StallReasons = c.explainStall(id, leaderless, restoring, receivers)
 	if len(incomplete) > 0 {
 		result.StallReasons = append(result.StallReasons,
 			"no live replica holds a range of the log; start the stopped nodes or run pacelog group recover: "+formatGroups(incomplete))
@@ -117,7 +120,7 @@ func (c *clusterState) measureDecommission(id ids.Node, groups []ids.Group) *api
 	return result
 }
 
-func (c *clusterState) explainStall(id ids.Node, leaderless []string, receivers []ids.Node) []string {
+func (c *clusterState) explainStall(id ids.Node, leaderless, restoring []string, receivers []ids.Node) []string {
 	reasons := []string{}
 	addGroups := func(condition string, names []string) {
 		if len(names) > 0 {
@@ -128,6 +131,7 @@ func (c *clusterState) explainStall(id ids.Node, leaderless []string, receivers 
 		reasons = append(reasons, "the metadata group has no leader, so no move can start")
 	}
 	addGroups("cannot move without a leader; restart the voters or run pacelog group recover", leaderless)
+	addGroups("cannot move before it is restored; if pacelog backup restore is not running, repeat it", restoring)
 	var held, blocked, unknown []string
 	if report := c.reports[id]; report != nil {
 		for _, replica := range report.Replicas {
@@ -138,7 +142,7 @@ func (c *clusterState) explainStall(id ids.Node, leaderless []string, receivers 
 	}
 	addGroups("waiting to hand over leadership, which takes up to a minute after a leader change or restart", held)
 	for _, group := range controller.GetBlockedGroups(c.catalog, c.getControllerView(), id) {
-		if name := c.catalog.Groups[group].GetName(); !slices.Contains(leaderless, name) {
+		if name := c.catalog.Groups[group].GetName(); !slices.Contains(leaderless, name) && !slices.Contains(restoring, name) {
 			blocked = append(blocked, name)
 		}
 	}

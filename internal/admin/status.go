@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -137,7 +138,7 @@ func (c *clusterState) buildStatus() *api.Status {
 	}
 	for _, node := range status.Nodes {
 		for _, problem := range node.Problems {
-			if !strings.HasPrefix(problem, "overloaded") { // one line above covers all nodes
+			if !strings.HasPrefix(problem, "overloaded") && !c.isCausedByRestore(problem) { // one line above covers all nodes
 				*problems = append(*problems, api.Problem{Kind: api.ProblemNodeReported, Message: fmt.Sprintf("node %d: %s", node.ID, problem), Nodes: []ids.Node{node.ID}})
 			}
 		}
@@ -179,6 +180,19 @@ func (c *clusterState) buildStatus() *api.Status {
 	}
 	status.IsHealthy = len(status.Problems) == 0
 	return status
+}
+
+// recoveryAdvice matches the end of a node's report of a gap, and captures the topic.
+var recoveryAdvice = regexp.MustCompile("`pacelog group recover (.+):[0-9]+`$")
+
+// isCausedByRestore reports whether a node's problem is a gap that the running restore has yet to fill.
+func (c *clusterState) isCausedByRestore(problem string) bool {
+	match := recoveryAdvice.FindStringSubmatch(problem)
+	if match == nil || !c.catalog.Restore.IsRunning() {
+		return false
+	}
+	topic := c.catalog.Topics[match[1]]
+	return topic != nil && c.catalog.Restore.HasGroup(topic.Groups[0])
 }
 
 func describeCatchUp(node api.Node, groups []string) api.Problem {
