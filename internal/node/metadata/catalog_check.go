@@ -45,6 +45,7 @@ type topicCheck struct {
 	unconfirmed  []*controller.Topic
 	confirmedIDs map[[16]byte]bool
 	catalogEnd   commandReply // zero until the metadata leader has answered
+	hasTopics    bool
 	isUrgent     bool
 	usesGroups   bool
 	usesCatalog  bool
@@ -70,7 +71,7 @@ type topicChecks struct {
 func (s *Service) ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(TopicConfirmation)) {
 	check := &topicCheck{
 		unconfirmed: slices.Clone(topics), confirmedIDs: map[[16]byte]bool{}, isUrgent: isUrgent, done: done,
-		usesCatalog: len(topics) == 0,
+		hasTopics: len(topics) > 0, usesCatalog: len(topics) == 0,
 	}
 	s.Loop.Post(func() {
 		check.startTime, check.deadline = s.Now(), s.Now()+access.ConfirmationTimeout
@@ -103,7 +104,9 @@ func (s *Service) pollTopicChecks() {
 	for _, check := range checks.waiting {
 		age := s.Now() - check.startTime
 		check.usesCatalog = check.usesCatalog || !isCatalogSettled || age >= groupConfirmationTimeout
-		check.usesGroups = check.isUrgent || !check.usesCatalog || !expectsCatalog || age >= rounds.LivenessTimeout
+		// Without a topic there is no group to fall back on, so a known leader has until the deadline.
+		mayFallBack := check.hasTopics || metadataLeader == ids.NoNode
+		check.usesGroups = check.isUrgent || !check.usesCatalog || !expectsCatalog || mayFallBack && age >= rounds.LivenessTimeout
 		if !check.usesGroups {
 			continue
 		}

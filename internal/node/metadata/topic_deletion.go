@@ -38,8 +38,7 @@ func (s *Service) probeNodes(done func(map[ids.Node]controller.Reachability)) {
 		done(reachability)
 	}
 	for _, id := range nodes {
-		// Every release answers an empty request.
-		s.Indirect.CallByAnyRoute(id, transport.Control, methodConfirmDeletion, nil, propagationCallTimeout, func(result rpc.Result) {
+		s.probeNode(id, s.Now()+propagationCallTimeout, func(result rpc.Result) {
 			switch {
 			case result.Err == nil:
 				reachability[id] = controller.Reachable
@@ -53,6 +52,20 @@ func (s *Service) probeNodes(done func(map[ids.Node]controller.Reachability)) {
 			}
 		})
 	}
+}
+
+// probeNode repeats a failed call over the direct link until deadline, because other routes are tried only once that
+// link counts as down.
+func (s *Service) probeNode(id ids.Node, deadline time.Duration, done func(rpc.Result)) {
+	isDirect := !s.isNodeMissing(id)
+	// Every release answers an empty request.
+	s.Indirect.CallWithRouteSearch(id, transport.Control, methodConfirmDeletion, nil, propagationCallTimeout, func(result rpc.Result) {
+		if result.Err != nil && isDirect && s.Now() < deadline && !s.IsStopped() {
+			s.Loop.After(propagationRetryDelay, func() { s.probeNode(id, deadline, done) })
+		} else {
+			done(result)
+		}
+	})
 }
 
 // completeDeletion requires that deletion has committed. It waits until no group has a majority left, and frees the
