@@ -14,10 +14,6 @@ earlier requests for those partitions have submitted theirs or failed. Confirmat
 earlier writes' results, because it reads from memory what to delete.
 
 **Cost and limits.** A request can wait up to 5 s for an earlier one of the same consumer group and partition, and then gets a retriable error.
-Requests that wait unread in two sockets, as while the process is paused, have no order of arrival, here as in Apache Kafka.
+Requests that wait unread in two sockets, as while the process is paused, needed [another fix](bug-unread-commit-replaces-later-one.md).
 
-**Still open.** With the coordinator paused for 0.1 s, a closed connection's commit replaced the acknowledged one of the next connection
-in 11 of 16 runs, and in 4 of 6 with release 0.3.0. No fix was tried.
-
-**Tests.** `TestOffsetWritesKeepTheirOrderOfArrival`, `TestDelayedCommitDelaysNoOtherPartition`;
-expected failure `TestUnreadCommitOfAClosedConnectionDoesNotReplaceALaterCommit`.
+**Tests.** `TestOffsetWritesKeepTheirOrderOfArrival`, `TestDelayedCommitDelaysNoOtherPartition`.

@@ -161,10 +161,7 @@ func (c *connection) beginServerWait() {
 	}
 }
 
-func (c *connection) endServerWait() {
-	c.serverWaitDepth--
-	c.commitStream.IsClosed = c.socket.isClosedByClient()
-}
+func (c *connection) endServerWait() { c.serverWaitDepth-- }
 
 func (c *connection) suspendDeadline() {
 	if c.principal != nil {

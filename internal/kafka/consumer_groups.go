@@ -77,6 +77,7 @@ func (c *call) handleLeaveGroup(request *kmsg.LeaveGroupRequest) *kmsg.LeaveGrou
 }
 
 func (c *call) handleOffsetCommit(request *kmsg.OffsetCommitRequest) *kmsg.OffsetCommitResponse {
+	defer c.server.pollAcceptQueues()
 	return c.server.coordinator.CommitOffsets(c.ctx, request, &c.commitStream, c.getTopicCheck(request.Group))
 }
 
@@ -84,7 +85,8 @@ func (c *call) handleOffsetDelete(request *kmsg.OffsetDeleteRequest) *kmsg.Offse
 	if code := c.checkConsumerGroup(request.Group); code != 0 {
 		return &kmsg.OffsetDeleteResponse{ErrorCode: code}
 	}
-	return c.server.coordinator.DeleteOffsets(c.ctx, request, c.getTopicCheck(request.Group))
+	defer c.server.pollAcceptQueues()
+	return c.server.coordinator.DeleteOffsets(c.ctx, request, &c.commitStream, c.getTopicCheck(request.Group))
 }
 
 func (c *call) handleDescribeGroups(request *kmsg.DescribeGroupsRequest) *kmsg.DescribeGroupsResponse {
@@ -114,14 +116,12 @@ func (c *call) handleListGroups(request *kmsg.ListGroupsRequest) *kmsg.ListGroup
 }
 
 func (c *call) handleDeleteGroups(request *kmsg.DeleteGroupsRequest) *kmsg.DeleteGroupsResponse {
+	defer c.server.pollAcceptQueues()
 	response := &kmsg.DeleteGroupsResponse{}
 	for _, groupID := range request.Groups {
 		code := c.checkConsumerGroup(groupID)
-		if code == 0 && c.socket.isClosedByClient() {
-			code = kerr.RequestTimedOut.Code // it would delete what was committed after the client gave up
-		}
 		if code == 0 {
-			code = c.server.coordinator.DeleteGroup(c.ctx, groupID, c.getTopicCheck(groupID))
+			code = c.server.coordinator.DeleteGroup(c.ctx, groupID, &c.commitStream, c.getTopicCheck(groupID))
 		}
 		response.Groups = append(response.Groups, kmsg.DeleteGroupsResponseGroup{Group: groupID, ErrorCode: code})
 	}

@@ -53,8 +53,9 @@ type Server struct {
 	background sync.WaitGroup
 	readers    sync.WaitGroup
 
-	mutex       sync.Mutex
-	connections map[*connection]struct{}
+	mutex        sync.Mutex
+	connections  map[*connection]struct{}
+	acceptQueues []*acceptQueue
 }
 
 // NewServer returns a server that is ready for Serve. The caller must call Close.
@@ -88,10 +89,17 @@ func NewServer(config Config) *Server {
 // Serve accepts TCP connections until Close, which closes listener, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
 	defer context.AfterFunc(s.ctx, func() { listener.Close() })()
+	queue, err := s.openAcceptQueue(listener.(*net.TCPListener))
+	if s.ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
 	for {
+		arrivalSequence := queue.awaitConnection()
 		conn, err := listener.Accept()
 		if err == nil {
-			err = s.startConnection(conn.(*net.TCPConn))
+			err = s.startConnection(conn.(*net.TCPConn), arrivalSequence)
 		}
 		switch {
 		case err == nil:
@@ -108,7 +116,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 }
 
-func (s *Server) startConnection(conn *net.TCPConn) error {
+func (s *Server) startConnection(conn *net.TCPConn, arrivalSequence uint64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
@@ -137,6 +145,7 @@ func (s *Server) startConnection(conn *net.TCPConn) error {
 			return err
 		}
 		c := newConnection(s, socket)
+		c.commitStream = coordinator.NewCommitStream(arrivalSequence, c.socket.isClosedByClient)
 		s.connections[c] = struct{}{}
 		s.metrics.connections.Inc()
 		s.readers.Add(1)
@@ -210,6 +219,9 @@ func (s *Server) superviseConnections() {
 func (s *Server) Close() {
 	s.closeOnce.Do(func() {
 		s.cancel()
+		for _, queue := range s.listAcceptQueues() {
+			queue.file.Close()
+		}
 		connections := s.listConnections()
 		for _, c := range connections {
 			c.stopReading()

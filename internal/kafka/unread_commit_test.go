@@ -1,14 +1,15 @@
 package kafka
 
 import (
-	"fmt"
 	"net"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"pacelog/internal/expectedtest"
+	"pacelog/internal/kafka/coordinator"
 )
 
 // A listener that is served late keeps the first commit and its close in the kernel, as a pause of the process does.
@@ -30,8 +31,54 @@ func TestUnreadCommitOfAClosedConnectionDoesNotReplaceALaterCommit(t *testing.T)
 
 	serving.Go(func() { _ = h.server.Serve(listener) }) // finishCommit reports a failure
 	closed.finishCommit()
-	if offset := c.fetchOffset().Offset; offset != 4 {
-		err = fmt.Errorf("the offset is %d, expected 4", offset)
+	c.requireOffset(4)
+}
+
+// runWithBlockedLoop keeps the server from reading its sockets during action.
+func (h *harness) runWithBlockedLoop(action func()) {
+	blocked, gate := make(chan struct{}), make(chan struct{})
+	defer close(gate)
+	go h.server.config.Loop.Post(func() { // an idle loop runs the task on the caller's goroutine
+		close(blocked)
+		<-gate
+	})
+	<-blocked
+	action()
+}
+
+func TestUnreadCommitOfAClosedConnectionFollowsEarlierChanges(t *testing.T) {
+	for name, changeOffset := range map[string]func(*consumer){
+		"commit":          func(c *consumer) { requireCode(t, nil, c.commit(8)) },
+		"offset deletion": func(c *consumer) { deletePartitionOffset(t, c, 0) },
+		"group deletion":  func(c *consumer) { requireCode(t, nil, c.deleteGroup()) },
+	} {
+		for _, isFirstRequest := range []bool{false, true} {
+			h := startHarness(t)
+			reader, closed := h.newConsumer(), h.newConsumer()
+			requireCode(t, nil, closed.commit(7))
+			changeOffset(closed)
+			h.runWithBlockedLoop(func() {
+				if isFirstRequest {
+					closed = &consumer{client: h.connect(), generation: -1}
+				}
+				closed.send(closed.newCommit(2))
+				closeClientOutput(t, h, closed.client)
+			})
+			require.Zero(t, closed.finishCommit(), "after a %s, isFirstRequest=%t", name, isFirstRequest)
+			reader.requireOffset(2)
+		}
 	}
-	expectedtest.RequireFailure(t, err, "the offset is 2")
+}
+
+func TestCloseBeforeTheRegistrationOfAnOffsetDeletionCancelsIt(t *testing.T) {
+	h := startHarness(t)
+	c := h.newConsumer()
+	requireCode(t, nil, c.commit(4))
+	request := &kmsg.OffsetDeleteRequest{
+		Group: testGroup, Topics: []kmsg.OffsetDeleteRequestTopic{{Topic: testTopic, Partitions: make([]kmsg.OffsetDeleteRequestTopicPartition, 1)}},
+	}
+	stream := coordinator.NewCommitStream(0, func() bool { return true })
+	response := h.server.coordinator.DeleteOffsets(t.Context(), request, &stream, func(string) int16 { return 0 })
+	requireCode(t, kerr.RequestTimedOut, response.ErrorCode)
+	c.requireOffset(4)
 }

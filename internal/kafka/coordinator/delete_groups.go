@@ -8,9 +8,12 @@ import (
 
 // DeleteGroup deletes a consumer group without members, with its offsets, and returns an error code or 0.
 // The topic of every offset must pass checkTopic.
-func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string, checkTopic TopicCheck) int16 {
+func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string, stream *CommitStream, checkTopic TopicCheck) int16 {
 	write := c.writeOrder.registerGroup(groupID)
 	defer write.release()
+	if code := write.admitDeletion(stream); code != 0 {
+		return code
+	}
 	s, code := c.lockShard(ctx, groupID)
 	if code != 0 {
 		return code

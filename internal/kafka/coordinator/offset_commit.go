@@ -23,11 +23,11 @@ type requestedCommit struct {
 }
 
 // CommitOffsets stores the acceptable offsets of a request atomically, and answers once they are committed.
+// AssignArrivalSequence must precede it.
 func (c *Coordinator) CommitOffsets(
 	ctx context.Context, request *kmsg.OffsetCommitRequest, stream *CommitStream, checkTopic TopicCheck,
 ) *kmsg.OffsetCommitResponse {
 	response := &kmsg.OffsetCommitResponse{Topics: make([]kmsg.OffsetCommitResponseTopic, len(request.Topics))}
-	c.writeOrder.assignSequence(stream)
 	var commits []requestedCommit
 	for topicIndex, topic := range request.Topics {
 		results := make([]kmsg.OffsetCommitResponseTopicPartition, len(topic.Partitions))
@@ -51,7 +51,7 @@ func (c *Coordinator) CommitOffsets(
 		}
 	}
 	if len(commits) > 0 {
-		code := c.commit(ctx, request, commits, stream.IsClosed)
+		code := c.commit(ctx, request, commits, stream)
 		for _, requested := range commits {
 			*requested.code = cmp.Or(*requested.code, code)
 		}
@@ -96,13 +96,14 @@ func (s *shard) rejectSupersededCommits(order *writeOrder, groupID string, commi
 	return remaining
 }
 
-func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequest, commits []requestedCommit, isAbandoned bool) int16 {
+func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequest, commits []requestedCommit, stream *CommitStream) int16 {
 	requestedKeys := make([]topicPartition, len(commits))
 	for index, requested := range commits {
 		requestedKeys[index] = requested.key
 	}
 	write := c.writeOrder.registerOffsets(request.Group, requestedKeys)
 	defer write.release()
+	isAbandoned := stream.isClosed()
 	s, code := c.lockShard(ctx, request.Group)
 	if code != 0 {
 		return code

@@ -9,7 +9,9 @@ import (
 )
 
 // DeleteOffsets deletes committed offsets of topics to which no member subscribes.
-func (c *Coordinator) DeleteOffsets(ctx context.Context, request *kmsg.OffsetDeleteRequest, checkTopic TopicCheck) *kmsg.OffsetDeleteResponse {
+func (c *Coordinator) DeleteOffsets(
+	ctx context.Context, request *kmsg.OffsetDeleteRequest, stream *CommitStream, checkTopic TopicCheck,
+) *kmsg.OffsetDeleteResponse {
 	var requestedKeys []topicPartition
 	for _, topic := range request.Topics {
 		for _, partition := range topic.Partitions {
@@ -18,6 +20,9 @@ func (c *Coordinator) DeleteOffsets(ctx context.Context, request *kmsg.OffsetDel
 	}
 	write := c.writeOrder.registerOffsets(request.Group, requestedKeys)
 	defer write.release()
+	if code := write.admitDeletion(stream); code != 0 {
+		return &kmsg.OffsetDeleteResponse{ErrorCode: code}
+	}
 	s, code := c.lockShard(ctx, request.Group)
 	if code != 0 {
 		return &kmsg.OffsetDeleteResponse{ErrorCode: code}

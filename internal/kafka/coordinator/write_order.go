@@ -29,8 +29,21 @@ const maxDeletionCount = 1024
 // unread when the client closes the connection count as having arrived with the last request before them, so they
 // do not undo what the client commits or deletes on its next connection.
 type CommitStream struct {
-	IsClosed        bool // the client had closed the connection when the previous request finished
-	arrivalSequence uint64
+	isClosedByClient func() bool // nil for a stream that never closes
+	arrivalSequence  uint64      // was allocated before the client closed the connection
+}
+
+// NewCommitStream returns the stream of a connection that was opened after arrivalSequence was allocated.
+func NewCommitStream(arrivalSequence uint64, isClosedByClient func() bool) CommitStream {
+	return CommitStream{isClosedByClient: isClosedByClient, arrivalSequence: arrivalSequence}
+}
+
+// isClosed polls the connection. What precedes a false result also precedes every request that is sent after the close.
+func (s *CommitStream) isClosed() bool { return s.isClosedByClient != nil && s.isClosedByClient() }
+
+// AllocateArrivalSequence returns a sequence above those of all requests so far.
+func (c *Coordinator) AllocateArrivalSequence() uint64 {
+	return c.writeOrder.lastArrivalSequence.Add(1)
 }
 
 // AssignArrivalSequence precedes a delay of the stream's unread commits. It has no effect on a closed stream.
@@ -39,8 +52,8 @@ func (c *Coordinator) AssignArrivalSequence(stream *CommitStream) {
 }
 
 func (o *writeOrder) assignSequence(stream *CommitStream) {
-	if !stream.IsClosed {
-		stream.arrivalSequence = o.lastArrivalSequence.Add(1)
+	if sequence := o.lastArrivalSequence.Add(1); !stream.isClosed() {
+		stream.arrivalSequence = sequence
 	}
 }
 
@@ -54,7 +67,7 @@ func (o *writeOrder) recordDeletion(write *orderedWrite, scope writeScope) {
 		}
 		o.deletionSequences = map[writeScope]uint64{}
 	}
-	o.deletionSequences[scope] = write.arrivalSequence
+	o.deletionSequences[scope] = max(o.deletionSequences[scope], write.arrivalSequence)
 }
 
 // mayBeDeletedAfter reports whether a deletion of the offset may have arrived after arrivalSequence.
@@ -79,6 +92,16 @@ type orderedWrite struct {
 	release      func() // idempotent
 
 	arrivalSequence uint64
+}
+
+// admitDeletion gives a registered deletion the sequence of its request, so that it supersedes no later commit of stream.
+// It returns an error code for a closed stream, because a commit of the client's next connection may precede w.
+func (w *orderedWrite) admitDeletion(stream *CommitStream) int16 {
+	if stream.isClosed() {
+		return kerr.RequestTimedOut.Code
+	}
+	w.arrivalSequence = stream.arrivalSequence
+	return 0
 }
 
 func (w *orderedWrite) addPredecessors(writes []*orderedWrite) {
