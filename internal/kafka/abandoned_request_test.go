@@ -1,14 +1,12 @@
 package kafka
 
 import (
-	"fmt"
 	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/node"
 )
 
@@ -83,7 +81,9 @@ func commitDuringGroupDeletion(t *testing.T, isClosed bool) int64 {
 	}
 	requireCode(t, nil, c.commit(4))
 	close(gate)
-	requireCode(t, nil, receive[*kmsg.DeleteGroupsResponse](other, deletion).Groups[0].ErrorCode)
+	results := receive[*kmsg.DeleteGroupsResponse](other, deletion).Groups
+	requireCode(t, nil, results[0].ErrorCode)
+	require.NotZero(t, results[1].ErrorCode)
 	return c.fetchOffset().Offset
 }
 
@@ -92,9 +92,5 @@ func TestDeletionOfSeveralGroupsEndsWhenItsClientCloses(t *testing.T) {
 }
 
 func TestDeletionOfSeveralGroupsOnAnOpenConnectionPrecedesALaterCommit(t *testing.T) {
-	var err error
-	if offset := commitDuringGroupDeletion(t, false); offset != 4 {
-		err = fmt.Errorf("the offset is %d, expected 4", offset)
-	}
-	expectedtest.RequireFailure(t, err, "the offset is -1")
+	require.EqualValues(t, 4, commitDuringGroupDeletion(t, false))
 }

@@ -30,7 +30,7 @@ func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string, stream *C
 	}
 	switch {
 	case code != 0:
-	case g.state != stateEmpty:
+	case g.state != stateEmpty, g.hasCommitAfter(write.arrivalSequence):
 		code = kerr.NonEmptyGroup.Code
 	case g.pendingWriteCount > 0:
 		code = kerr.CoordinatorLoadInProgress.Code // retriable; the write may add offsets that need tombstones
@@ -43,6 +43,16 @@ func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string, stream *C
 	}
 	s.mutex.Unlock()
 	return code
+}
+
+// hasCommitAfter reports whether an offset arrived after arrivalSequence, as while a DeleteGroups served its earlier groups.
+func (g *group) hasCommitAfter(arrivalSequence uint64) bool {
+	for _, offset := range g.offsets {
+		if offset.arrivalSequence > arrivalSequence {
+			return true
+		}
+	}
+	return false
 }
 
 // checkTopics returns the error code of an existing topic that has an offset and fails checkTopic, or 0.
