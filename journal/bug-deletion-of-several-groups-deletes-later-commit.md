@@ -12,8 +12,9 @@ closed connection ran only before the first.
 
 **Cost.** One `poll` per group. A client that does not wait for the response gets only some groups deleted.
 
-**Still open.** While the client waits, a commit can still overtake the deletion of a later group. The two requests overlap, so the
-result is linearizable, but it is not the order of arrival. Registering all groups at once would make their commits wait for the whole
-request; that was not tried.
+**Second fix.** While the client waited, such a commit was still deleted, in 6 of 6 runs. A group that has an offset with a later arrival
+sequence than the request now gets `NON_EMPTY_GROUP` and keeps all its offsets, and no commit was lost in 6 runs.
+Registering all groups at once would make their commits wait for the whole request. Deleting only the older offsets would not be linearizable,
+because a client may have read them after its commit. The cost is that the deletion of such a group must be repeated.
 
-**Tests.** `TestDeletionOfSeveralGroupsEndsWhenItsClientCloses`; expected failure `TestDeletionOfSeveralGroupsOnAnOpenConnectionPrecedesALaterCommit`.
+**Tests.** `TestDeletionOfSeveralGroupsEndsWhenItsClientCloses`, `TestDeletionOfSeveralGroupsOnAnOpenConnectionPrecedesALaterCommit`.
