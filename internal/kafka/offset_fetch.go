@@ -61,10 +61,13 @@ func (c *call) fetchSingleGroupOffsets(request *kmsg.OffsetFetchRequest) *kmsg.O
 
 // getOffsetPartitionCode returns the partitions' code in a response with groupCode. librdkafka looks for the new
 // coordinator after the codes below, but repeats the request only if a partition has UNSTABLE_OFFSET_COMMIT.
-// Without that, it never starts the partitions.
+// Without that, it never starts the partitions. aiokafka takes COORDINATOR_NOT_AVAILABLE in a partition for fatal.
 func (c *call) getOffsetPartitionCode(groupCode int16) int16 {
 	if c.library == Librdkafka && (groupCode == kerr.NotCoordinator.Code || groupCode == kerr.CoordinatorNotAvailable.Code) {
 		return kerr.UnstableOffsetCommit.Code
+	}
+	if c.version < 8 && groupCode == kerr.CoordinatorNotAvailable.Code {
+		return kerr.NotCoordinator.Code
 	}
 	return groupCode
 }

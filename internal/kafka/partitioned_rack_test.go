@@ -167,6 +167,8 @@ func TestOffsetsOfAnUnconfirmedRightGetAGroupError(t *testing.T) {
 	requireCode(t, kerr.TopicAuthorizationFailed, exchange[*kmsg.OffsetFetchResponse](c, request).Topics[0].Partitions[0].ErrorCode)
 	h.node.mayHaveMissedChanges.Store(true)
 	requireCode(t, kerr.CoordinatorNotAvailable, exchange[*kmsg.OffsetFetchResponse](c, request).ErrorCode)
+	// aiokafka reads only this code.
+	requireCode(t, kerr.NotCoordinator, exchange[*kmsg.OffsetFetchResponse](c, request).Topics[0].Partitions[0].ErrorCode)
 }
 
 // The node reaches most nodes, but the metadata group may have its majority among the others.
