@@ -222,6 +222,9 @@ func (c *connection) serveRequest() error {
 	}
 	c.socket.ChargeTurn(requestTurnBytes)
 	if c.principal != nil && getKey(frame) == kmsg.Produce {
+		if hasAcksZero(frame) {
+			c.socket.expectsNoResponse.Store(true)
+		}
 		return c.admitProduce(frame, reserved.Detach())
 	}
 	if c.hasRequestMemory = reserved != nil; c.hasRequestMemory {

@@ -5,12 +5,25 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/memory"
 )
 
 func getKey(frame []byte) kmsg.Key { return kmsg.Key(binary.BigEndian.Uint16(frame)) }
+
+// hasAcksZero reports whether the Produce request in frame expects no response.
+func hasAcksZero(frame []byte) bool {
+	d := decoder{Reader: kbin.Reader{Src: frame}}
+	_, version, _ := d.Int16(), d.Int16(), d.Int32()
+	d.readNullableString() // client ID
+	d.isFlexible = version >= 9
+	if d.skipTags(); version >= 3 {
+		d.readNullableString() // transactional ID
+	}
+	return d.Int16() == 0 && d.Ok()
+}
 
 // readSize reads the length that precedes every request.
 func (c *connection) readSize(minimum, maximum int) (int, error) {

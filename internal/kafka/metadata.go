@@ -28,6 +28,16 @@ type metadataTopic struct {
 }
 
 func (c *call) handleMetadata(request *kmsg.MetadataRequest) error {
+	err := c.writeMetadata(request) // returns before a refusal, which must not hold metadataWindow while it reads
+	if errors.Is(err, errCatalogBehind) {
+		c.refuseMetadata(closeCatalogBehind)
+	} else if errors.Is(err, errIsolatedFromTopics) {
+		c.refuseMetadata(closeIsolated)
+	}
+	return err
+}
+
+func (c *call) writeMetadata(request *kmsg.MetadataRequest) error {
 	if !c.hasProduced {
 		c.confirmLeaders(c.ctx, request)
 		c.waitForElections(c.ctx, request)
@@ -55,11 +65,9 @@ func (c *call) handleMetadata(request *kmsg.MetadataRequest) error {
 	}
 	stopsClient := hasUnconfirmed && c.isStoppedByUnconfirmedTopic(t, request, topics)
 	if len(t.brokers) == 0 || (confirmation.IsCatalogBehind || stopsClient) && !c.hasProduced {
-		c.refuseMetadata(closeCatalogBehind)
 		return errCatalogBehind
 	}
 	if c.isIsolatedFromTopics(t, request) {
-		c.refuseMetadata(closeIsolated)
 		return errIsolatedFromTopics
 	}
 	if hasUnconfirmed {
@@ -87,25 +95,46 @@ func (c *call) handleMetadata(request *kmsg.MetadataRequest) error {
 	return nil
 }
 
-// refuseMetadata ends the connection, because the protocol has no error that makes a client ask another node. With
-// acks=0 it first admits the Produce requests that the client has sent, which a reset would discard uncounted.
+// refuseMetadata ends the connection, because the protocol has no error that makes a client ask another node. It first
+// admits the Produce requests with acks=0, which a reset would discard uncounted. The client repeats the others.
 func (c *connection) refuseMetadata(reason string) {
-	if !c.socket.expectsNoResponse.Load() {
-		c.abortWithReset(reason)
-		return
+	var frame []byte
+	if !c.socket.expectsNoResponse.Swap(true) {
+		c.stopReading() // only the input that has arrived is searched for a first request with acks=0
+		if frame = c.readNextProduce(); !hasAcksZero(frame) {
+			c.appendMemory.Release()
+			c.abortWithReset(reason)
+			return
+		}
+		_ = c.socket.SetReadDeadline(time.Time{}) // the next read reports a closed socket
 	}
 	c.server.metrics.countClose(reason)
 	c.socket.CloseWrite()
-	time.AfterFunc(dropGracePeriod, c.stopReading)
+	ctx, cancel := context.WithTimeout(c.server.ctx, dropGracePeriod)
+	defer cancel()
+	defer context.AfterFunc(ctx, c.stopReading)()
+	for {
+		if hasAcksZero(frame) && c.admitProduce(frame, c.appendMemory.Detach()) != nil {
+			return
+		}
+		c.appendMemory.Release()
+		if frame = c.readNextProduce(); frame == nil {
+			return
+		}
+	}
+}
+
+// readNextProduce skips to the next Produce request, which appendMemory then holds. It returns nil after a read error.
+func (c *connection) readNextProduce() []byte {
 	for {
 		c.requestMemory.Release() // of the previous request, which gets no response
 		c.waitForBacklog()
-		frame, reserved, err := c.readFrame()
-		if err == nil && getKey(frame) == kmsg.Produce {
-			err = c.admitProduce(frame, reserved.Detach())
-		}
+		frame, _, err := c.readFrame()
 		if err != nil {
-			return
+			return nil
+		}
+		if getKey(frame) == kmsg.Produce {
+			return frame
 		}
 	}
 }

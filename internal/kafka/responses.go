@@ -156,10 +156,9 @@ func (c *connection) writeProduceResponses() {
 		} else {
 			p.encodeResponse(e)
 		}
-		c.socket.expectsNoResponse.Store(p.acks == 0)
 	}
 	var err error
-	if len(e.data) > 0 {
+	if len(e.data) > 0 && c.responses.dropCause == nil { // otherwise the output is closed, and a failed write would end dropGracePeriod
 		_, err = c.output.Write(e.data)
 	}
 	backlogBytes := len(e.data)

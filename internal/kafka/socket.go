@@ -31,7 +31,7 @@ type socket struct {
 	onInputDrained    func()        // called when everything received so far has been consumed
 	cpuSlots          chan struct{} // if set, the reader holds a slot, which it releases while it waits for input
 	isBetweenRequests bool
-	// expectsNoResponse means that the client sends with acks=0, so it would not learn of input that a close discards.
+	// expectsNoResponse means that the client has used acks=0, so it would not learn of input that a close discards.
 	expectsNoResponse atomic.Bool
 	readBuffer        *[readBufferBytes]byte
 	unread            []byte

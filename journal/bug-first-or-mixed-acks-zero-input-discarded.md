@@ -1,0 +1,17 @@
+# `acks=0` input was discarded uncounted on a new or mixed connection
+
+**Found by** a model that had not written the code, testing [an earlier fix](bug-metadata-reset-discards-unacknowledged-input.md).
+
+**Symptom.** A cut-off node refused a Metadata request. Of 200 batches with `acks=0` behind it on a new connection, none was stored or counted.
+After a Produce with `acks=1`, the same happened to 20 batches.
+
+**Cause.** A connection counted as using `acks=0` only if its last completed Produce did. The failed write of a response to the closed output also stopped the reader.
+
+**Fix.** A connection keeps that mark from its first such request on, and no Produce response is written after a dropped batch.
+A refusal first reads the input that has arrived up to its first Produce, and resets the connection only if that expects a response or there is none.
+It admits no Produce that expects a response, because the client would send it again.
+
+**Cost and limits.** That reset waits for the rest of a request that has arrived in part. A client that ignores the close of the node's output is still
+reset after 5 s, and what it sends later is neither stored nor counted.
+
+**Tests.** `TestRefusedMetadataRequestAdmitsExactlyTheBatchesWithAcksZero`, `TestAcknowledgedProduceAfterADroppedBatchDiscardsNoLaterBatch`.
