@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 
@@ -67,6 +68,10 @@ func (c *connection) readFrame() ([]byte, *memory.Reservation, error) {
 	upload := memory.Upload{Size: size, Prefix: prefix, OverheadBytes: partitionOverheadBytes, ClaimBytes: decodedBytes}
 	upload.IsBacklogged = reservation == &c.appendMemory && c.appendStream.IsBacklogged()
 	frame, err := c.receiveUpload(reservation, upload)
+	if errors.Is(err, memory.ErrRevoked) && reservation == &c.appendMemory && hasAcksZero(frame) {
+		c.readHeader(frame)
+		c.server.metrics.countDroppedRecords(c.clientID, 1) // a lower bound, because frame is incomplete
+	}
 	if err != nil {
 		reservation.Release()
 		return nil, nil, err

@@ -109,3 +109,21 @@ func TestLargeZstdWindowNeedsAFinalizedUpgrade(t *testing.T) {
 	requireCode(t, kerr.InvalidRecord, result.ErrorCode)
 	require.Contains(t, *result.ErrorMessage, "zstd window of 134217728 bytes")
 }
+
+func TestRevokedUploadWithAcksZeroCountsAsDropped(t *testing.T) {
+	for acks, expectedCount := range map[int16]int{0: 1, -1: 0} {
+		h, budgets := startHarnessWithMemory(t, 8<<20)
+		request := newProduce(11, testTopic, 0, buildBatch(1_000_000))
+		request.Acks = acks
+		stalled := h.connect()
+		_, err := stalled.Write(kafkatest.EncodeRequest(request, 0)[:50_000])
+		require.NoError(t, err)
+		require.Eventually(t, func() bool { return budgets.Appends.GetUsage().UsedBytes > 1_000_000 }, testTimeout, pollInterval)
+
+		request.Acks = -1
+		require.Zero(t, h.connect().produce(request).ErrorCode)
+		stalled.requireClosed()
+		h.server.Close()
+		require.Len(t, h.server.metrics.unscrapedDrops, expectedCount)
+	}
+}
