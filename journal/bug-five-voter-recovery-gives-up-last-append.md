@@ -12,6 +12,6 @@ It may also hold a leader's entry at i and a new batch of the same record count 
 The intact writes have the same indexes, terms and offsets in both cases, and in the second the old record would replace an acknowledged one:
 [bug-salvage-fills-gap-with-uncommitted-records.md](bug-salvage-fills-gap-with-uncommitted-records.md).
 
-**Not tried:** Repeating the previous terms in a later WAL write, which changes what the WAL stores.
+**Possible fix:** Only repeating the previous terms in a later WAL write, which changes what the WAL stores. The salvage already uses them in any record.
 
-**Test:** `TestRecoveryKeepsTheLastAppendOfACrashedLeaderWithFiveVoters` is an expected failure.
+**Tests:** `TestIntactWritesDoNotShowWhetherALostLeaderKeptARecord` builds both histories. `TestRecoveryKeepsTheLastAppendOfACrashedLeaderWithFiveVoters` is an expected failure.

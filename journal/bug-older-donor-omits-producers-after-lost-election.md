@@ -1,4 +1,4 @@
-# An older donor omits producers after a lost election (open)
+# An older donor omits producers after a lost election
 
 **Found by:** a model that had not written the code, testing recoveries.
 
@@ -12,8 +12,9 @@
 
 **Rejected:** Omitting the earlier terms from the request. A deposed leader would then share uncommitted appends, whose retries would be acknowledged without a record.
 
-**Not tried:** A separate request for each donor, with the term starts from that donor's report.
+**Fix:** The source's node reads the donors' reports and computes the shared end itself. An older donor gets a history with only the start of a later generation
+at that offset, below which every release shares its producers.
 
-**Until then:** The plan names the risk and the node. Upgrading that node before the recovery avoids it.
+**Cost:** A recovery from a quarantined copy asks each donor for its report once more. The plan still names the older node, because the source may run an older build too.
 
-**Test:** `TestOlderDonorSharesProducersAfterALostElection` is an expected failure.
+**Tests:** `TestOlderDonorSharesProducersAfterALostElection`, `TestOlderDonorSharesNoReplacedAppendAfterALostElection`.

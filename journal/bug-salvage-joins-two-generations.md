@@ -1,4 +1,4 @@
-# A salvage joins an abandoned replica to its successor (partly fixed)
+# A salvage joins an abandoned replica to its successor
 
 **Found by:** a model that had not written the code, testing the fixes for damaged WALs.
 
@@ -8,13 +8,18 @@ the source's gap with a displaced record, named no loss, and acknowledged retrie
 **Cause:** The salvage continues the old replica's entries with the new one's. [Two](bug-second-recovery-misreads-copy-without-base.md)
 [fixes](bug-salvage-reports-uncommitted-tail-as-committed.md) took the later entries as proof for the whole copy.
 
-**Fix:** A donor that skips into a later generation counts as one of the earlier generation, and shares no offset that the recovery has reused.
+**Fix:** A replica never leaves its generation, so the salvage starts an empty replica at the first record of a later one. The exception is the leader's entry
+that directly follows the whole log, which only a recovery's source saves. A later base takes over the earlier batches that its terms confirm.
+The catalog cannot pass a gap: it keeps the earlier replica, and the plan says that the source predates a recovery.
+A donor of an older release that skips into a later generation counts as one of the earlier generation.
 
-**Failed attempts:** Ignoring the skipped entries' term for a copy with term starts missed the case with an election after the rebuild.
-Another model showed that taking the term just before the skip missed an abandoned log that is longer than its successor.
+**Failed attempts:** Three rules for comparing the joined copy missed, in turn, an election after the rebuild, an abandoned log that is longer than its successor,
+and the copy as the source. Keeping the entries whose terms the successor names failed in a model: the first recovery may have skipped them and reused their offsets.
 
-**Cost:** That donor's later records fill no gap, and are named as lost.
+**Cost:** If a recovery's source loses the writes of both its base and its leader's entry, its earlier records that no segment or later base holds are named as lost.
 
-**Still open:** As the source, such a copy keeps the abandoned records. No fix was tried; the salvage would have to discard its state when it skips into a later generation.
+**Not covered:** Two recoveries that know nothing of each other can reach the same generation. In a WAL of release 0.3.0, which names no previous terms,
+a later election at exactly the abandoned log's next index passes for the exception.
 
-**Tests:** `TestCopyThatJoinsTwoGenerationsSharesNoReusedOffset`. `TestSalvageDropsTheEntriesOfAnEarlierGeneration` is an expected failure.
+**Tests:** `TestRepeatedRecoveriesFromDamagedWALs`, `TestSalvageOfARebuiltReplicaKeepsNoAbandonedRecord`, `TestSalvageDropsTheEntriesOfAnEarlierGeneration`,
+`TestRecoveryFromAnAbandonedCatalogNamesTheEarlierRecovery`, `TestCopyThatJoinsTwoGenerationsSharesNoReusedOffset`.

@@ -24,7 +24,28 @@ func (s *Service) getLocalCopies(ctx context.Context, group ids.Group) (*node.Gr
 }
 
 func (s *Service) recoverLocalGroup(ctx context.Context, request node.RecoveryRequest) (*api.Empty, error) {
+	if request.FromQuarantine {
+		request.Donors = s.describeOlderDonors(ctx, request.Group, request.Donors)
+	}
 	return &api.Empty{}, awaitError(ctx, func(done func(error)) { s.node.RecoverGroup(request, done) })
+}
+
+// describeOlderDonors sets OlderHistory in the donors whose nodes run an older release.
+func (s *Service) describeOlderDonors(ctx context.Context, group ids.Group, donors []node.Donor) []node.Donor {
+	var targets []ids.Node
+	for _, donor := range donors {
+		if donor.Node != s.node.GetID() {
+			targets = append(targets, donor.Node)
+		}
+	}
+	survivors, _ := rankSurvivors(copiesMethod.callAll(ctx, s, targets, group)) // the other donors get the usual request
+	for _, other := range survivors {
+		index := slices.IndexFunc(donors, func(donor node.Donor) bool { return donor.Node == other.Node && donor.StoreID == other.report.StoreID })
+		if index >= 0 && other.isOlderRelease {
+			donors[index].OlderHistory, donors[index].CommitOffset = other.report.History, other.CommitOffset
+		}
+	}
+	return donors
 }
 
 func (s *Service) recoverGroup(request *http.Request, body *api.RecoverRequest) (*api.Recovery, error) {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -20,7 +21,8 @@ import (
 // walHost collects the WAL records of a follower.
 type walHost struct {
 	replica.Host
-	records []*wire.Writer
+	records  []*wire.Writer
+	sequence uint64
 }
 
 func (*walHost) Now() time.Duration                         { return time.Hour }
@@ -32,13 +34,14 @@ func (*walHost) GetEpoch() uint64                           { return 1 }
 func (*walHost) AdvanceEpoch()                              {}
 func (*walHost) Send(ids.Node, *raft.Message)               {}
 func (*walHost) EndRecord(bool) uint64                      { return 1 }
+func (h *walHost) GetOpenSequence() uint64                  { return h.sequence }
 func (*walHost) RequestFlush()                              {}
 func (h *walHost) BeginRecord() *wire.Writer {
 	h.records = append(h.records, &wire.Writer{})
 	return h.records[len(h.records)-1]
 }
 
-// modelEntry is a leader's entry if it has no offsets.
+// modelEntry without offsets is a leader's entry if it is the first of its term, and otherwise a control entry.
 type modelEntry struct {
 	term, index uint64
 	offsets     segment.Range
@@ -49,6 +52,8 @@ type modelWrite struct {
 	entries           []modelEntry
 	term, commitIndex uint64
 	isLost            bool
+	isTombstone       bool
+	base              []byte
 }
 
 // modelVoter has the log of a Raft model, and the WAL that a replica writes for that log.
@@ -61,6 +66,7 @@ type modelVoter struct {
 	writes   []modelWrite
 	// extraVoterCount voters exist only in the membership.
 	extraVoterCount int
+	nextMembership  *raft.Membership // for control entries; nil keeps the membership
 }
 
 func (v *modelVoter) newReplica(t *testing.T) *replica.Replica {
@@ -88,16 +94,25 @@ func (v *modelVoter) saveEntries(previousIndex uint64, entries []modelEntry, com
 			data := batch.Build(make([]batch.Record, count))
 			data.SetPosition(entry.offsets.Start, int32(entry.term))
 			encoded.Kind, encoded.Data = raft.FirstUserEntry, data
+		} else if v.log[entry.index-1].term == entry.term {
+			var w wire.Writer
+			cmp.Or(v.nextMembership, v.follower.GetMembership()).Encode(&w)
+			encoded.Kind, encoded.Data = raft.EntryMembership, w.Buffer
 		}
 		message.Entries, v.log = append(message.Entries, encoded), append(v.log[:entry.index], entry)
 	}
 	v.follower.Step(sender, message)
 	v.follower.Flush()
 	v.follower.SaveCommit()
+	v.finishWrite(entries)
+}
+
+func (v *modelVoter) finishWrite(entries []modelEntry) {
 	if len(v.records) > 0 {
-		v.writes = append(v.writes, modelWrite{v.records, slices.Clone(entries), v.term, v.follower.GetCommitIndex(), false})
+		v.writes = append(v.writes, modelWrite{records: v.records, entries: slices.Clone(entries), term: v.term, commitIndex: v.follower.GetCommitIndex()})
 	}
 	v.records = nil
+	v.sequence++
 }
 
 // salvageWAL follows recovery.Service.salvageReplica.

@@ -1,14 +1,13 @@
 package admin
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
+	"pacelog/internal/node"
 	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 )
@@ -54,10 +53,33 @@ func TestOlderDonorSharesProducersAfterALostElection(t *testing.T) {
 	report.History.CurrentTerm = 0
 	survivors := rankReports(t, buildCopyReport(source), report)
 	require.Contains(t, strings.Join(describeRisks(&controller.Group{ID: 2}, survivors[1], survivors, nil), " "), "Node 2 runs an older version")
-	// Release 0.3.0 shares producers only below the result of FindFork.
-	var err error
-	if offset, isForked := source.NewStateRequest().History.FindFork(report.History); isForked {
-		err = fmt.Errorf("the donor omits the producers from offset %d", offset)
+	require.EqualValues(t, 3, findOlderSharedEnd(source, &report))
+}
+
+// findOlderSharedEnd returns the offset below which donor shares producers with source under release 0.3.0, in generation 0.
+func findOlderSharedEnd(source *replica.Replica, donor *node.CopyReport) int64 {
+	history, end := source.NewStateRequest().ConvertForOlderDonor(donor.History, donor.CommitOffset).History, donor.History.EndOffset
+	if donor.History.LastIndex > history.LastIndex {
+		end = donor.CommitOffset
 	}
-	expectedtest.RequireFailure(t, err, "the donor omits the producers from offset 1")
+	if offset, isForked := history.FindFork(donor.History); isForked {
+		end = min(end, offset)
+	}
+	for _, term := range history.Terms {
+		if raft.GetGeneration(term.Term) > 0 {
+			end = min(end, term.Offset)
+		}
+	}
+	return end
+}
+
+func TestOlderDonorSharesNoReplacedAppendAfterALostElection(t *testing.T) {
+	g := newModelGroup(t)
+	deposed, damaged, wiped := g.voters[0], g.voters[1], g.voters[2]
+	g.commitRecord(damaged)
+	g.appendEntry(1) // never committed
+	g.electLeader(damaged, wiped, 2)
+	damaged.loseLastWrite()
+	g.commitRecord(wiped)
+	require.EqualValues(t, 1, findOlderSharedEnd(damaged.salvageWAL(t, true), new(buildCopyReport(deposed.follower))))
 }

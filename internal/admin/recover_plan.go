@@ -21,7 +21,8 @@ import (
 // survivor is a candidate with the report that it came from.
 type survivor struct {
 	api.RecoveryCandidate
-	report *node.CopyReport
+	report         *node.CopyReport
+	isOlderRelease bool
 }
 
 func (s survivor) isLeader() bool { return !s.IsQuarantined && s.report.Role == leaderRole }
@@ -40,7 +41,11 @@ func (s survivor) findStaleEnd(other *node.CopyReport) int64 {
 
 // findSharedEnd returns the offset below which the records of other belong to the log of s too.
 func (s survivor) findSharedEnd(other survivor) int64 {
-	return s.report.History.FindSharedEnd(other.report.History, other.CommitOffset)
+	end := s.report.History.FindSharedEnd(other.report.History, other.CommitOffset)
+	if logStart := s.report.Position.LogStart; s.report.History.MayHaveReusedOffsets(other.report.History, logStart) {
+		return min(end, logStart)
+	}
+	return end
 }
 
 // hasReplacedTail reports whether other has committed records in place of the uncommitted entries of s. Its last term
@@ -72,7 +77,8 @@ func rankSurvivors(copies map[ids.Node]*node.GroupCopies) ([]survivor, error) {
 				CommitOffset: report.History.LimitCommitOffset(report.CommitOffset),
 			}
 			// An older release omits BatchEnds. Its commit index is proven unless it results from a salvage.
-			if len(report.History.BatchEnds) == 0 && !candidate.IsQuarantined {
+			isOlderRelease := len(report.History.BatchEnds) == 0
+			if isOlderRelease && !candidate.IsQuarantined {
 				report.History = new(*report.History)
 				report.History.BatchEnds = []replica.LogPosition{{Index: report.CommitIndex, EndOffset: report.CommitOffset}}
 			}
@@ -80,7 +86,7 @@ func rankSurvivors(copies map[ids.Node]*node.GroupCopies) ([]survivor, error) {
 				candidate.GapOffsets += gap.End - gap.Start
 			}
 			if report.LastIndex > 0 || report.CommitOffset > 0 {
-				survivors = append(survivors, survivor{candidate, &report})
+				survivors = append(survivors, survivor{candidate, &report, isOlderRelease})
 			}
 		}
 	}
@@ -254,7 +260,8 @@ func planRecovery(
 	requireAbandonment(recovery, recovery.UnreachableNodes, abandoned)
 	recovery.Confirmation = formatConfirmation(group, recovery, fmt.Sprintf("%d-%t", source.LastIndex, source.IsQuarantined))
 	tailLoss := fmt.Sprintf("Acknowledged records from offset %d on are lost, if there are any; their offsets will be reused.", source.report.History.EndOffset)
-	recovery.MayBeLost = slices.Concat([]string{tailLoss}, recovery.MayBeLost, describeRisks(group, source, survivors, recovery.UnreachableNodes))
+	recovery.MayBeLost = slices.Concat([]string{tailLoss}, recovery.MayBeLost, describeMissedRecovery(source, copies),
+		describeRisks(group, source, survivors, recovery.UnreachableNodes))
 	return recovery, request, nil
 }
 
@@ -395,6 +402,21 @@ func (s survivor) mayLackProducersOf(other survivor) bool {
 		isKnown := slices.ContainsFunc(history.Terms, func(own replica.Term) bool { return own.Term == term.Term })
 		return !isKnown && term.Index >= history.Skipped[0].FirstIndex && term.Offset < s.findSharedEnd(other)
 	})
+}
+
+// describeMissedRecovery returns a message if a node knows of a later generation than that of source.
+func describeMissedRecovery(source survivor, copies map[ids.Node]*node.GroupCopies) []string {
+	var knownTerm uint64
+	for _, answer := range copies {
+		knownTerm = max(knownTerm, answer.KnownTerm)
+		for _, report := range slices.Concat(answer.Current, answer.Quarantined) {
+			knownTerm = max(knownTerm, report.LastTerm, report.History.CurrentTerm)
+		}
+	}
+	if raft.GetGeneration(knownTerm) <= raft.GetGeneration(source.LastTerm) {
+		return nil
+	}
+	return []string{"The source's log predates an earlier recovery, after which other records may have been acknowledged at its offsets."}
 }
 
 func describeRisks(group *controller.Group, source survivor, survivors []survivor, unreachable []ids.Node) (risks []string) {

@@ -164,7 +164,7 @@ func (r *modelRecovery) formatState() string {
 	var text strings.Builder
 	for _, v := range r.survivors {
 		for _, write := range v.writes {
-			fmt.Fprintf(&text, "node %d: term %d, commit %d, lost %t: %v\n", v.id, write.term, write.commitIndex, write.isLost, write.entries)
+			fmt.Fprintf(&text, "node %d: term %d, commit %d, lost %t, base %t: %v\n", v.id, write.term, write.commitIndex, write.isLost, write.base != nil, write.entries)
 		}
 	}
 	return fmt.Sprintf("%ssource %d, terms by offset %v, messages %.70q", &text, r.source.id, r.termByOffset, r.messages)
@@ -257,6 +257,24 @@ func TestRecoveryKeepsADiscardedRecordThatTheSourceConfirms(t *testing.T) {
 		err = errors.New(strings.Join(result.messages, " "))
 	}
 	expectedtest.RequireFailure(t, err, "Offsets 0 to 0 are lost: reachable nodes (2) hold only unconfirmed records")
+}
+
+// Three of five voters can elect a leader without the record at offset 0. No recovery can tell whether they did.
+func TestIntactWritesDoNotShowWhetherALostLeaderKeptARecord(t *testing.T) {
+	first, second, third := segment.Range{End: 1}, segment.Range{Start: 1, End: 2}, segment.Range{Start: 2, End: 3}
+	listIntactWrites := func(election ...modelEntry) []modelWrite {
+		v := &modelVoter{id: 2, extraVoterCount: 2, term: 1, log: []modelEntry{{}}}
+		v.follower = v.newReplica(t)
+		v.saveEntries(0, []modelEntry{{1, 1, segment.Range{}}, {1, 2, first}}, 1)
+		v.term = 2
+		v.saveEntries(election[0].index-1, election, 1)
+		v.saveEntries(3, []modelEntry{{2, 4, second}}, 3)
+		v.saveEntries(4, []modelEntry{{2, 5, third}}, 4)
+		require.Len(t, v.writes, 4)
+		return slices.Delete(v.writes, 1, 3)
+	}
+	require.Equal(t, listIntactWrites(modelEntry{2, 3, segment.Range{Start: 1, End: 1}}),
+		listIntactWrites(modelEntry{2, 2, segment.Range{}}, modelEntry{2, 3, first}))
 }
 
 func TestRecoveryKeepsTheLastAppendOfACrashedLeaderWithFiveVoters(t *testing.T) {

@@ -175,6 +175,8 @@ type Group struct {
 	voteFloor            LogEnd // see SuspendVoting
 	lastLedTerm          uint64 // in this process
 	hasUnverifiedEntries bool   // see NoteLostWrite
+	generationBeforeLoss uint64 // valid with hasUnverifiedEntries
+	lostWriteCount       uint64 // since hasUnverifiedEntries was set
 	assumption           electionAssumption
 	skippedEntries       []SkippedEntries
 	salvage              salvageState

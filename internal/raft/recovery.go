@@ -68,7 +68,12 @@ func (g *Group) DiscardUncommitted() { g.truncateFrom(g.commit + 1) }
 func (g *Group) CommitAll() { g.commitThrough(g.GetLastIndex()) }
 
 // NoteLostWrite precedes the first SalvageRecord after a damaged WAL write, which may have replaced the uncommitted entries.
-func (g *Group) NoteLostWrite() { g.hasUnverifiedEntries = true }
+func (g *Group) NoteLostWrite() {
+	if !g.hasUnverifiedEntries {
+		g.hasUnverifiedEntries, g.generationBeforeLoss, g.lostWriteCount = true, GetGeneration(g.term), 0
+	}
+	g.lostWriteCount++
+}
 
 // electionAssumption is that a term of which a salvaged WAL has no entry had no leader.
 type electionAssumption struct {
@@ -107,6 +112,14 @@ func (g *Group) SalvageRecord(r *wire.Reader, canSkip bool, hooks SalvageHooks) 
 	if len(entries) == 0 && g.hasUnverifiedEntries {
 		return false, header.Err // a commit index alone names no term
 	}
+	if !canSkip && len(entries) > 0 {
+		if GetGeneration(entries[0].Term) > GetGeneration(g.term) {
+			g.term = entries[0].Term // shows that the log predates a recovery
+		}
+		if g.IsSuccessorRecord(*r) {
+			return false, header.Err
+		}
+	}
 	previousTerms := decodePreviousTerms(header, previousIndex)
 	// The entries that were applied to pass an earlier gap can be replaced too.
 	provenIndex := g.GetProvenCommitIndex()
@@ -144,15 +157,18 @@ func (g *Group) SalvageRecord(r *wire.Reader, canSkip bool, hooks SalvageHooks) 
 	}
 	next := &entries[0]
 	// The leader of a lost election may have replaced the uncommitted entries, unless no other replica can lead.
-	if isElectionLost && !g.hasQuorumWith(g.self.ID) {
+	if isElectionLost && !g.isProvenSoleVoter() {
+		keptIndex := max(g.GetProvenCommitIndex(), min(g.findConfirmedIndex(previousTerms), g.GetLastIndex()))
 		g.noteDiscardedTail(next.Term)
-		g.revertEntries(g.GetProvenCommitIndex(), next.Term, false, hooks)
+		g.AssumeCommitted(keptIndex, hooks)
+		g.revertEntries(keptIndex, next.Term, false, hooks)
 	}
 	g.AssumeCommitted(min(previousIndex, g.GetLastIndex()), hooks)
 	g.DiscardUncommitted()
 	if isElectionLost && next.Kind != EntryLeader && previousIndex > g.commit {
 		g.salvage.lostStarts = append(g.salvage.lostStarts, TermStart{Term: next.Term, Index: previousIndex})
 	}
+	g.salvage.skippedWriteCount += min(g.lostWriteCount, previousIndex-min(previousIndex, g.commit))
 	g.noteSkippedEntries(SkippedEntries{g.commit + 1, previousIndex, next.Term})
 	g.salvage.Prefixes, g.salvage.assumedCommit = append(g.salvage.Prefixes, previousTerms...), previousIndex
 	g.tail, g.commit, g.hasUnverifiedEntries = tail{baseIndex: previousIndex, baseTerm: next.Term}, previousIndex, false

@@ -52,6 +52,7 @@ type salvageState struct {
 	provenCommit, assumedCommit uint64
 	accepted                    []LeaderPrefix // the last entry of each term that was saved in that term
 	lostStarts                  TermStarts     // see GetLostTermStarts
+	skippedWriteCount           uint64         // lost writes that may have held entries
 }
 
 // GetSalvageEvidence returns a copy of the evidence, which is empty unless entries were skipped.
@@ -69,6 +70,15 @@ func (g *Group) GetProvenCommitIndex() uint64 {
 
 func (g *Group) hasQuorumWith(peer ReplicaID) bool {
 	return g.membership.HasQuorum(func(member Member) bool { return member.ID == g.self.ID || member.ID == peer })
+}
+
+// VoterAdditionWriteCount is the minimum number of WAL writes in which a sole voter adds a learner and promotes it.
+const VoterAdditionWriteCount = 2
+
+// isProvenSoleVoter reports whether no other replica can have voted when the salvaged entries were saved.
+func (g *Group) isProvenSoleVoter() bool {
+	count := g.salvage.skippedWriteCount
+	return g.hasQuorumWith(g.self.ID) && (count == 0 || count < VoterAdditionWriteCount && len(g.membership.Members) == 1)
 }
 
 // AssumeCommitted applies the entries through index, and leaves GetProvenCommitIndex unchanged.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 
 	"pacelog/internal/ids"
@@ -124,13 +125,44 @@ func (h *History) FindSharedEnd(other *History, otherCommitOffset int64) int64 {
 		end = max(end, matchEnd)
 	}
 	// Segments that have outlived their WAL have no terms to compare, and a recovery reuses offsets.
-	otherGeneration := h.findOtherGeneration(other)
+	return min(end, h.findGenerationEnd(other, otherCommitOffset))
+}
+
+// findGenerationEnd returns an offset below which no recovery that only one of the two logs descends from has reused any.
+func (h *History) findGenerationEnd(other *History, otherCommitOffset int64) int64 {
+	generation, end := h.findOtherGeneration(other), int64(math.MaxInt64)
+	if h == other {
+		return end
+	}
 	for _, term := range h.Terms {
-		if raft.GetGeneration(term.Term) > otherGeneration {
-			end = min(end, term.Offset)
+		if raft.GetGeneration(term.Term) > generation {
+			// A recovery from a salvage can record a term start too late, so equal terms confirm no uncommitted entry.
+			end = min(end, term.Offset, otherCommitOffset)
 		}
 	}
-	return end
+	return min(end, h.findOffsetBeforeSkip(func(next uint64) bool { return next > generation }), other.findOffsetBeforeSkip(h.lacksGeneration))
+}
+
+// findOffsetBeforeSkip returns an offset below all skipped entries after which the log has a generation that matches.
+func (h *History) findOffsetBeforeSkip(matches func(generation uint64) bool) int64 {
+	for _, skipped := range h.Skipped {
+		if matches(raft.GetGeneration(skipped.NextTerm)) {
+			previous, _ := h.findTermAt(skipped.FirstIndex - 1)
+			return previous.Offset
+		}
+	}
+	return math.MaxInt64
+}
+
+func (h *History) lacksGeneration(generation uint64) bool {
+	return generation > 0 && !slices.ContainsFunc(h.Terms, func(term Term) bool { return raft.GetGeneration(term.Term) == generation }) &&
+		!slices.ContainsFunc(h.Skipped, func(skipped raft.SkippedEntries) bool { return raft.GetGeneration(skipped.NextTerm) == generation })
+}
+
+// MayHaveReusedOffsets reports whether an earlier salvage has left this log without term starts between logStart and a
+// generation after that of other. Another recovery may then have reused any of those offsets.
+func (h *History) MayHaveReusedOffsets(other *History, logStart int64) bool {
+	return len(h.Terms) > 0 && h.Terms[0].Offset > logStart && raft.GetGeneration(h.Terms[0].Term) > h.findOtherGeneration(other)
 }
 
 func (h *History) getGeneration() uint64 {
@@ -140,7 +172,8 @@ func (h *History) getGeneration() uint64 {
 
 // findOtherGeneration returns the generation of other. If its salvage has lost the term starts, the entries after the
 // skipped ones show it, unless this log has another term there: independent recoveries can reach the same generation.
-// A salvage that skips into a later generation may have joined an abandoned replica to its successor, so the earlier one counts.
+// An older release that skips beyond the generation of its base may have joined an abandoned replica to its successor, so the
+// earlier one counts.
 func (h *History) findOtherGeneration(other *History) uint64 {
 	generation := other.getGeneration()
 	for _, skipped := range other.Skipped {
@@ -149,7 +182,7 @@ func (h *History) findOtherGeneration(other *History) uint64 {
 		if previous == 0 && len(other.Terms) > 0 && other.Terms[0].Index > skipped.LastIndex {
 			previous = other.Terms[0].Term
 		}
-		if previous != 0 && raft.GetGeneration(previous) < raft.GetGeneration(skipped.NextTerm) {
+		if previous != 0 && raft.GetGeneration(max(previous, uint64(other.Replica))) < raft.GetGeneration(skipped.NextTerm) {
 			return raft.GetGeneration(previous)
 		}
 		if term := h.findProvenTerm(skipped.LastIndex + 1); term == 0 || term == skipped.NextTerm {

@@ -1,13 +1,12 @@
 package replica
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/raft"
+	"pacelog/internal/storage/segment"
 )
 
 // A recovery reuses the offsets from recoveryOffset on.
@@ -40,20 +39,24 @@ func TestCopyThatJoinsTwoGenerationsSharesNoReusedOffset(t *testing.T) {
 func TestSourceWithoutABaseSharesNoReusedOffset(t *testing.T) {
 	source := History{LastIndex: 22, EndOffset: 14, Skipped: []raft.SkippedEntries{{FirstIndex: 1, LastIndex: 6, NextTerm: recoveredStart.Term}}}
 	abandoned := History{Terms: []Term{abandonedStart}, LastIndex: 9, EndOffset: 8}
-	var err error
-	if end := source.FindSharedEnd(&abandoned, abandoned.EndOffset); end > recoveryOffset {
-		err = fmt.Errorf("the abandoned copy is shared up to offset %d", end)
-	}
-	expectedtest.RequireFailure(t, err, "the abandoned copy is shared")
+	require.LessOrEqual(t, source.FindSharedEnd(&abandoned, abandoned.EndOffset), int64(recoveryOffset))
 }
 
 func TestSalvageDropsTheEntriesOfAnEarlierGeneration(t *testing.T) {
 	term := recoveredStart.Term
 	history := salvageWithoutEntries(t, 5, 5, 1, 1, 1, 1, term, term, term)
 	require.EqualValues(t, 7, history.LastIndex)
-	var err error
-	if history.findProvenTerm(4) == 1 {
-		err = fmt.Errorf("the entries of term %d continue those of term 1", term)
-	}
-	expectedtest.RequireFailure(t, err, "continue those of term 1")
+	require.Zero(t, history.findProvenTerm(4))
+	require.Equal(t, []segment.Range{{End: 3}}, history.DiscardedRanges)
+}
+
+func TestCopyWithoutABaseSharesNoOffsetOfARecoveryThatTheSourceMissed(t *testing.T) {
+	source := History{Terms: []Term{abandonedStart, {TermStart: raft.TermStart{Term: raft.GetFirstTerm(2), Index: 10, Offset: 8}}}, LastIndex: 10, EndOffset: 8}
+	other := History{LastIndex: 22, EndOffset: 14, Skipped: []raft.SkippedEntries{{FirstIndex: 1, LastIndex: 6, NextTerm: recoveredStart.Term}}}
+	require.LessOrEqual(t, source.FindSharedEnd(&other, other.EndOffset), int64(recoveryOffset))
+}
+
+func TestEarlierGenerationSharesNoUncommittedRecord(t *testing.T) {
+	source := History{Terms: []Term{abandonedStart, recoveredStart}, LastIndex: 22, EndOffset: 14}
+	require.EqualValues(t, 1, source.FindSharedEnd(&History{Terms: []Term{abandonedStart}, LastIndex: 3, EndOffset: 2}, 1))
 }

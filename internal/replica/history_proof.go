@@ -11,6 +11,7 @@ import (
 //   - Both logs are prefixes of the log of one leader through its index.
 //   - Both copies accepted it in its own term, and they are a quorum, so every later leader holds it.
 //
+// Each holds only within a generation. An entry of an earlier one must also lie below the known start offset of the next.
 // The absence of a fork is no proof, because a salvage may have skipped the start of a term.
 
 // LogPosition is the offset after the entries through Index.

@@ -23,6 +23,38 @@ func (r *Replica) AdoptStoredRecords() {
 	r.RefreshGaps(coverage)
 }
 
+// AdoptQuarantinedStore is AdoptStoredRecords for a salvaged replica, whose segments may be from a later leader or
+// generation than its intact WAL records. readLastTerm returns the term of their last batch, or 0.
+func (r *Replica) AdoptQuarantinedStore(readLastTerm func() uint64) {
+	coverage, currentTerm, hasBase := r.GetCoverage(), r.GetTerm(), r.GetSelf().ID != 0
+	hasAssumedEntries := r.consensus.GetProvenCommitIndex() < r.GetCommitIndex()
+	var storedTerm uint64
+	if !hasBase || hasAssumedEntries || r.isStoreAheadOfLog() {
+		storedTerm = readLastTerm()
+	}
+	// Only a base names the store.
+	if !hasBase && raft.GetGeneration(storedTerm) > raft.GetGeneration(r.GetLastTerm()) {
+		r.resetToSuccessor()
+	} else if hasAssumedEntries && storedTerm != 0 && r.contradictsLastStoredBatch(storedTerm) {
+		r.consensus.RevertAssumedEntries(storedTerm, r.getSalvageHooks())
+		r.FinishSalvage()
+	}
+	r.RefreshGaps(coverage)
+	if r.AdoptStoredRecords(); storedTerm > r.GetLastTerm() {
+		r.consensus.SkipToStoredTerm(storedTerm, currentTerm)
+	}
+}
+
+func (r *Replica) contradictsLastStoredBatch(storedTerm uint64) bool {
+	written := r.GetCoverage().Written
+	end := written[len(written)-1].End
+	if batches := r.GetBatchesInMemory(segment.Range{Start: end - 1, End: end}, 1); len(batches) > 0 {
+		return batches[0].Data.GetLeaderEpoch() != int32(storedTerm)
+	}
+	provenEnd := findEndOffset(r.salvage.assumedEnds, r.consensus.GetProvenCommitIndex())
+	return provenEnd < r.state.NextOffset && r.state.NextOffset < end && storedTerm != r.GetLastTerm()
+}
+
 func (r *Replica) isStoreAheadOfLog() bool {
 	coverage := r.localCoverage.coverage
 	if len(coverage.Written) == 0 {
@@ -50,6 +82,9 @@ func (r *Replica) hasUncommittedPrefix(offset int64, expectedDigest uint64) bool
 func (r *Replica) PlanRecovery(host Host, node raft.Member, knownTerm uint64, states ...SharedState) (*Replica, error) {
 	r.AdoptStoredRecords()
 	r.consensus.CommitAll()
+	if r.firstUnappliedOffset != nil {
+		r.consensus.InsertGenerationStart(*r.firstUnappliedOffset)
+	}
 	for _, start := range r.salvage.lostStarts {
 		r.consensus.InsertTermStart(start)
 	}

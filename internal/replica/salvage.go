@@ -14,6 +14,8 @@ type salvageState struct {
 	lostStarts      raft.TermStarts                    // raft.Group.GetLostTermStarts with offsets
 	assumedAppends  map[producerKey][]rememberedAppend // the named appends of assumedEnds, oldest first
 	startOffsets    map[uint64]int64                   // by term; see findStartOffsets
+	// predecessorBatches precede resetToSuccessor, oldest first.
+	predecessorBatches []recentBatch
 }
 
 func (s *salvageState) noteAssumedAppend(entry *raft.Entry) {
@@ -85,6 +87,9 @@ func (r *Replica) assumeAllCommitted() {
 // SalvageRecord applies a record of a WAL that may have lost earlier ones; see raft.Group.SalvageRecord. The
 // batches of skipped entries become a gap. FinishSalvage follows the last record.
 func (r *Replica) SalvageRecord(record *wire.Reader, canSkip bool) error {
+	if (canSkip || raft.IsCheckpointRecord(*record)) && r.consensus.IsSuccessorRecord(*record) {
+		r.resetToSuccessor()
+	}
 	offset := r.state.NextOffset
 	hasSkipped, err := r.consensus.SalvageRecord(record, canSkip, r.getSalvageHooks())
 	if hasSkipped {
@@ -94,13 +99,29 @@ func (r *Replica) SalvageRecord(record *wire.Reader, canSkip bool) error {
 	return err
 }
 
+// resetToSuccessor makes r an empty replica without a base. Only a later base can confirm the batches that it had.
+func (r *Replica) resetToSuccessor() {
+	r.consensus.CommitAll()
+	r.FinishSalvage()
+	salvage := salvageState{
+		discardedRanges:    slices.Concat(r.salvage.discardedRanges, r.recent.ranges),
+		predecessorBatches: slices.Concat(r.salvage.predecessorBatches, r.recent.batches),
+	}
+	*r = *newReplica(r.host)
+	r.consensus, _ = raft.NewGroup(r.host, r, raft.Member{}, NewFirstCheckpoint(&raft.Membership{})) // always well formed
+	r.salvage = salvage
+}
+
 // InheritBatches gives a replica that was decoded from a base the committed batches of the WAL records before
 // that base, from which earlier was salvaged: the newest, up to maxBytes. earlier must be discarded.
 func (r *Replica) InheritBatches(earlier *Replica, maxBytes int) {
 	earlier.consensus.CommitAll()
 	earlier.FinishSalvage()
-	inherited := earlier.recent.batches
-	for size := earlier.recent.bytes; size > maxBytes; inherited = inherited[1:] {
+	inherited, size := slices.Concat(earlier.salvage.predecessorBatches, earlier.recent.batches), earlier.recent.bytes
+	for _, b := range earlier.salvage.predecessorBatches {
+		size += len(b.Data)
+	}
+	for ; size > maxBytes; inherited = inherited[1:] {
 		size -= len(inherited[0].Data)
 	}
 	inherited = slices.DeleteFunc(inherited, func(b recentBatch) bool {
@@ -113,6 +134,12 @@ func (r *Replica) InheritBatches(earlier *Replica, maxBytes int) {
 
 // FinishSalvage makes the batches in memory consistent. Of two that overlap, the one that was saved later stays.
 func (r *Replica) FinishSalvage() {
+	// The base of a log that was recovered from segments alone has offsets but no index, so its loss skips no entry.
+	entries := r.GetUncommittedEntries()
+	if index := slices.IndexFunc(entries, r.getSalvageHooks().HasRecords); index >= 0 && GetBatch(&entries[index]).GetBaseOffset() > r.state.NextOffset {
+		r.hasLostEntries = true
+		r.noteUnappliedEntries(r.state.NextOffset)
+	}
 	if r.hasLostEntries {
 		r.assumeAllCommitted()
 		r.state.Digest = segment.UnknownDigest

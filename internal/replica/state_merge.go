@@ -3,6 +3,8 @@ package replica
 import (
 	"cmp"
 	"slices"
+
+	"pacelog/internal/raft"
 )
 
 // A replica that is being recovered can hold records whose entries it never applied: its WAL has lost them, and
@@ -44,6 +46,18 @@ func (r *Replica) NewStateRequest() *StateRequest {
 		history.Terms[i].Offset = max(term.Offset, r.salvage.startOffsets[term.Term])
 	}
 	return &StateRequest{history, *offset, r.state.GroupCount, r.state.NextOffset, r.state.Digest, 0}
+}
+
+// ConvertForOlderDonor returns the request for a donor that ignores History.Skipped, and would find a fork where there is
+// none, or miss one. Its history has only the start of a later generation, below which every release shares all offsets.
+func (s StateRequest) ConvertForOlderDonor(donor *History, commitOffset int64) StateRequest {
+	if len(s.History.Skipped) == 0 {
+		return s
+	}
+	end := raft.TermStart{Term: raft.GetFirstTerm(donor.getGeneration() + 1), Index: donor.LastIndex + 1, Offset: s.History.FindSharedEnd(donor, commitOffset)}
+	s.Generation = max(s.Generation, s.History.getGeneration())
+	s.History = History{Terms: []Term{{TermStart: end}}, LastIndex: donor.LastIndex, EndOffset: s.History.EndOffset}
+	return s
 }
 
 // EncodeSharedState answers request with the state of the entries, uncommitted ones included, that belong to the

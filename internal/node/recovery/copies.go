@@ -126,7 +126,9 @@ func (s *Service) loadQuarantined(id ids.Group, done func([]quarantinedReplica, 
 				// The recovered replica will drop these, because they may hold deleted keys. The plan must know the gap.
 				candidate.group.DropSyncedBatches(max(candidate.group.GetState().PurgePoint, store.GetCoverage().MaxProgress.PurgedPoint))
 				candidate.group.RefreshGaps(store.GetCoverage())
-				candidate.group.AdoptStoredRecords()
+				earlierRanges := slices.Clone(candidate.group.GetRecentRanges())
+				candidate.group.AdoptQuarantinedStore(func() uint64 { return readLastTerm(store) })
+				candidate.walRanges = segment.SubtractRanges(candidate.walRanges, segment.SubtractRanges(earlierRanges, candidate.group.GetRecentRanges()))
 				candidate.group.TrimRecent(candidate.group.GetState().NextOffset)
 				_ = store.Close() // nothing was written
 				loaded = append(loaded, candidate)

@@ -149,20 +149,25 @@ func (s *Service) addStoreGenerations(directory string, generations map[ids.Grou
 }
 
 // readLastGeneration returns 0 if the store's last batch is unreadable, so that the store is compared. It blocks.
-func (s *Service) readLastGeneration(directory string) (generation uint64) {
+func (s *Service) readLastGeneration(directory string) uint64 {
 	store, _, err := segment.Open(s.FS, directory, s.Limits.Segments)
 	if err != nil {
 		return 0
 	}
 	defer func() { _ = store.Close() }() // nothing was written
+	return raft.GetGeneration(readLastTerm(store))
+}
+
+// readLastTerm returns the term of the last batch in store, or 0 if that is unreadable. It blocks.
+func readLastTerm(store *segment.Store) (term uint64) {
 	if written := store.GetCoverage().Written; len(written) > 0 {
 		end := written[len(written)-1].End
 		batches, _, _, _ := store.ReadBatches(segment.Range{Start: end - 1, End: end}, fillChunkBytes)
 		for stored := range batch.Split(batches) {
-			generation = raft.GetGeneration(uint64(stored.GetLeaderEpoch()))
+			term = uint64(max(0, stored.GetLeaderEpoch()))
 		}
 	}
-	return generation
+	return term
 }
 
 func (s *Service) getAnnouncedPosition(id ids.Group) recoveryPosition {

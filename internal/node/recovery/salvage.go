@@ -38,7 +38,9 @@ func (s *Service) replayIntactRecords(directory string, id ids.Group, assumesNoL
 	err := wal.SalvagePayloads(s.FS, path.Join(directory, datadir.WALDirectoryName),
 		func(sequence uint64, payload []byte) error {
 			if g != nil && sequence != lastSequence+1 {
-				g.NoteLostWrite()
+				for range min(sequence-lastSequence-1, raft.VoterAdditionWriteCount) {
+					g.NoteLostWrite()
+				}
 			}
 			if g != nil && assumesNoLostElection {
 				g.AssumeNoLostElection()
@@ -76,7 +78,11 @@ func (s *Service) SalvageRecord(id ids.Group, earlier *group.Group, record walwr
 		if earlier == nil {
 			earlier = s.newGroupWithoutBase(id)
 		}
-		return earlier, earlier.SalvageRecord(body, id != ids.MetadataGroup) // a catalog with a gap cannot be recovered
+		err := earlier.SalvageRecord(body, id != ids.MetadataGroup) // a catalog with a gap cannot be recovered
+		if earlier.GetSelf().ID == 0 {
+			earlier.AssignStore(0) // a successor can have another store
+		}
+		return earlier, err
 	case walwriter.RecordBase, walwriter.RecordSyncBase:
 		g, err := s.Groups.DecodeGroup(record)
 		if err != nil {

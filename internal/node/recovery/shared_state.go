@@ -32,7 +32,11 @@ func (s *Service) fetchSharedStates(
 		return
 	}
 	donor := donors[0]
-	payload := rpc.EncodeJSON(stateRead{g.ID, donor.StoreID, *request})
+	read := stateRead{g.ID, donor.StoreID, *request}
+	if donor.OlderHistory != nil {
+		read.Request = request.ConvertForOlderDonor(donor.OlderHistory, donor.CommitOffset)
+	}
+	payload := rpc.EncodeJSON(read)
 	s.Calls.StartCall(donor.Node, transport.Bulk, methodReadState, payload, fillTimeout, func(result rpc.Result) {
 		var state replica.SharedState
 		encoded, err := unwrapCopyReply(result)

@@ -1,0 +1,289 @@
+package admin
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/raft"
+	"pacelog/internal/replica"
+	"pacelog/internal/storage/segment"
+	"pacelog/internal/wire"
+)
+
+// modelRecords identifies the record at each offset by its term.
+type modelRecords map[int64]uint64
+
+// modelNode is a modelVoter whose WAL outlasts its replicas.
+type modelNode struct {
+	modelVoter
+	stored       modelRecords // in the segments of the latest replica
+	matchIndex   uint64       // accepted from the current leader
+	storeCreator raft.ReplicaID
+	baseWriter   wire.Writer
+}
+
+func (n *modelNode) BeginBase(bool) *wire.Writer { return &n.baseWriter }
+func (n *modelNode) EndBase() int {
+	n.writes = append(n.writes, modelWrite{base: n.baseWriter.Buffer, term: n.term, commitIndex: n.follower.GetCommitIndex()})
+	n.baseWriter = wire.Writer{}
+	return 0
+}
+
+func (n *modelNode) replaceReplica(r *replica.Replica, log []modelEntry, stored modelRecords) {
+	if len(n.writes) > 0 {
+		n.writes = append(n.writes, modelWrite{isTombstone: true})
+	}
+	n.follower, n.log, n.term, n.stored, n.matchIndex = r, slices.Clone(log), r.GetTerm(), stored, 0
+	r.SaveBase(n)
+}
+
+func (n *modelNode) newReplicaWithoutBase(t *testing.T) *replica.Replica {
+	r, err := replica.New(&n.walHost, raft.Member{}, replica.NewFirstCheckpoint(&raft.Membership{}))
+	require.NoError(t, err)
+	return r
+}
+
+// salvageReplica follows recovery.Service.salvageReplica.
+func (n *modelNode) salvageReplica(t *testing.T, canSkip, assumesNoLostElection bool) *replica.Replica {
+	r := n.newReplicaWithoutBase(t)
+	for _, write := range n.writes {
+		if assumesNoLostElection {
+			r.AssumeNoLostElection()
+		}
+		switch {
+		case write.isLost:
+			r.NoteLostWrite()
+		case write.isTombstone:
+			r = n.newReplicaWithoutBase(t)
+		case write.base != nil:
+			decoded, err := replica.DecodeBase(&n.walHost, &wire.Reader{Buffer: write.base})
+			require.NoError(t, err)
+			decoded.InheritBatches(r, 1<<30)
+			r = decoded
+		default:
+			for _, record := range write.records {
+				require.NoError(t, r.SalvageRecord(&wire.Reader{Buffer: record.Buffer}, canSkip))
+			}
+		}
+	}
+	if !r.CheckAssumedTerms() {
+		return n.salvageReplica(t, canSkip, false)
+	}
+	r.FinishSalvage()
+	return r
+}
+
+type modelCopy struct {
+	*replica.Replica
+	stored modelRecords
+}
+
+func newModelCopy(r *replica.Replica, stored modelRecords) modelCopy {
+	var coverage segment.Coverage
+	var lastTerm uint64
+	for _, offset := range slices.Sorted(maps.Keys(stored)) {
+		lastTerm = stored[offset]
+		if count := len(coverage.Written); count > 0 && coverage.Written[count-1].End == offset {
+			coverage.Written[count-1].End++
+		} else {
+			coverage.Written = append(coverage.Written, segment.Range{Start: offset, End: offset + 1})
+		}
+	}
+	r.RefreshGaps(&coverage)
+	r.AdoptQuarantinedStore(func() uint64 { return lastTerm })
+	return modelCopy{r, stored}
+}
+
+// loadCopies follows recovery.Service.loadQuarantined. The index of a copy is its store ID.
+func (n *modelNode) loadCopies(t *testing.T, canSkip bool) []modelCopy {
+	r := n.salvageReplica(t, canSkip, true)
+	if id := r.GetSelf().ID; id == 0 || id >= n.storeCreator {
+		return []modelCopy{newModelCopy(r, n.stored)}
+	}
+	return []modelCopy{newModelCopy(r, nil), newModelCopy(n.newReplicaWithoutBase(t), n.stored)}
+}
+
+// modelCluster is Raft with checkpoints, and with nodes that stay in the generation which a recovery has abandoned.
+type modelCluster struct {
+	random            *rand.Rand
+	nodes             []*modelNode
+	membership        *raft.Membership
+	leader            *modelNode
+	term, commitIndex uint64 // of leader
+	// acknowledged has the records that no recovery has removed from the log's end. It includes those given up in gaps.
+	acknowledged modelRecords
+	givenUp      map[int64]bool
+}
+
+func newModelCluster(t *testing.T, random *rand.Rand, voterCount int) *modelCluster {
+	c := &modelCluster{random: random, acknowledged: modelRecords{}, givenUp: map[int64]bool{}}
+	for index := range voterCount {
+		c.nodes = append(c.nodes, &modelNode{modelVoter: modelVoter{id: ids.Node(index + 1)}})
+	}
+	c.assignReplicaIDs(c.nodes[0], 1)
+	for _, n := range c.nodes {
+		r, err := replica.New(&n.walHost, c.getMember(n), replica.NewFirstCheckpoint(c.membership))
+		require.NoError(t, err)
+		n.replaceReplica(r, []modelEntry{{}}, modelRecords{})
+	}
+	c.electLeader()
+	return c
+}
+
+func (c *modelCluster) assignReplicaIDs(first *modelNode, firstID raft.ReplicaID) {
+	c.membership = &raft.Membership{NextID: firstID + raft.ReplicaID(len(c.nodes))}
+	for index := range c.nodes {
+		id := ids.Node((int(first.id)-1+index)%len(c.nodes) + 1)
+		c.membership.Members = append(c.membership.Members, raft.Member{ID: firstID + raft.ReplicaID(index), Node: id, IsVoter: true})
+	}
+}
+
+func (c *modelCluster) getMember(n *modelNode) raft.Member {
+	return c.membership.Members[slices.IndexFunc(c.membership.Members, func(member raft.Member) bool { return member.Node == n.id })]
+}
+
+func (c *modelCluster) needsRebuild(n *modelNode) bool {
+	return n.follower.GetSelf().ID != c.getMember(n).ID
+}
+
+func (c *modelCluster) shuffleNodes() []*modelNode {
+	nodes := slices.Clone(c.nodes)
+	c.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
+}
+
+func (c *modelCluster) electLeader() {
+	quorumSize, voters := len(c.nodes)/2+1, slices.DeleteFunc(c.shuffleNodes(), c.needsRebuild)
+	if len(voters) >= quorumSize {
+		c.startTerm(c.term+1+c.random.Uint64N(4)/3, voters[:quorumSize])
+	}
+}
+
+func (c *modelCluster) startTerm(term uint64, voters []*modelNode) {
+	c.term, c.leader = term, voters[0]
+	for _, n := range c.nodes {
+		n.matchIndex = 0
+	}
+	for _, voter := range voters {
+		if a, b := c.leader.getLastEntry(), voter.getLastEntry(); a.term < b.term || a.term == b.term && a.index < b.index {
+			c.leader = voter
+		}
+		voter.term = term
+		voter.saveEntries(0, nil, 0) // only its term
+	}
+	c.commitIndex = c.leader.follower.GetCommitIndex()
+	c.appendEntry(0)
+}
+
+func (c *modelCluster) appendEntry(recordCount int64) {
+	last := c.leader.getLastEntry()
+	entry := modelEntry{c.term, last.index + 1, segment.Range{Start: last.offsets.End, End: last.offsets.End + recordCount}}
+	c.leader.saveEntries(last.index, []modelEntry{entry}, c.commitIndex)
+	c.leader.matchIndex = entry.index
+}
+
+func (c *modelCluster) commitThrough(index uint64) {
+	for ; c.commitIndex < index; c.commitIndex++ {
+		entry := c.leader.log[c.commitIndex+1]
+		for offset := entry.offsets.Start; offset < entry.offsets.End; offset++ {
+			c.acknowledged[offset] = entry.term
+		}
+	}
+}
+
+func (c *modelCluster) replicateEntries(follower *modelNode, maxCount int) {
+	log, nextIndex := c.leader.log, 1
+	for nextIndex < min(len(log), len(follower.log)) && log[nextIndex] == follower.log[nextIndex] {
+		nextIndex++
+	}
+	endIndex := min(len(log), nextIndex+maxCount)
+	follower.term, follower.matchIndex = c.term, uint64(endIndex-1)
+	follower.saveEntries(uint64(nextIndex-1), log[nextIndex:endIndex], c.commitIndex)
+	holders := slices.DeleteFunc(slices.Clone(c.nodes), func(n *modelNode) bool { return n.matchIndex < follower.matchIndex })
+	if log[follower.matchIndex].term == c.term && len(holders) > len(c.nodes)/2 {
+		c.commitThrough(follower.matchIndex)
+	}
+}
+
+// sendCheckpoint also rebuilds a follower of an earlier generation.
+func (c *modelCluster) sendCheckpoint(t *testing.T, follower *modelNode) {
+	c.leader.saveEntries(c.commitIndex, nil, c.commitIndex)
+	r, log := c.leader.follower, c.leader.log[:c.commitIndex+1]
+	checkpoint := &raft.Checkpoint{Index: c.commitIndex, TermStarts: r.GetTermStarts(), Membership: c.membership, State: r.EncodeState()}
+	if c.needsRebuild(follower) {
+		rebuilt, err := replica.New(&follower.walHost, c.getMember(follower), checkpoint)
+		require.NoError(t, err)
+		follower.replaceReplica(rebuilt, log, modelRecords{})
+		follower.storeCreator = rebuilt.GetSelf().ID
+	} else {
+		follower.term = c.term
+		follower.follower.Step(c.leader.id, &raft.Message{Kind: raft.MessageCheckpoint, From: r.GetSelf().ID, Term: c.term, Checkpoint: checkpoint})
+		follower.follower.SaveCommit()
+		if follower.finishWrite(nil); !slices.Contains(follower.log, log[c.commitIndex]) {
+			follower.log = slices.Clone(log)
+		}
+	}
+}
+
+// writeSegments stores the records through lastIndex, which n has committed.
+func (c *modelCluster) writeSegments(n *modelNode, lastIndex uint64) {
+	for offset := range n.log[lastIndex].offsets.End {
+		if !c.givenUp[offset] {
+			n.stored[offset] = c.acknowledged[offset]
+		}
+	}
+}
+
+func (c *modelCluster) runRandomStep(t *testing.T) {
+	switch n, choice := c.nodes[c.random.IntN(len(c.nodes))], c.random.IntN(8*len(c.nodes)); {
+	case choice < 3:
+		c.electLeader()
+	case choice == 3:
+		c.appendEntry(0)
+	case choice == 4 && !c.needsRebuild(n):
+		n.follower.SaveBase(n)
+	case choice < 8 || n == c.leader:
+		c.appendEntry(1 + c.random.Int64N(4)/3)
+	case choice == 8 || c.needsRebuild(n):
+		c.sendCheckpoint(t, n)
+		c.writeSegments(n, min(c.commitIndex, c.random.Uint64N(2)*c.random.Uint64N(40)))
+	default:
+		c.replicateEntries(n, 1+c.random.IntN(6))
+	}
+}
+
+// startGeneration makes the salvaged replica of source, with the recovered records, the leader of a new membership.
+func (c *modelCluster) startGeneration(t *testing.T, source *modelNode, salvaged *replica.Replica, records modelRecords) {
+	recovered, err := salvaged.PlanRecovery(&source.walHost, raft.Member{Node: source.id}, c.term)
+	require.NoError(t, err)
+	endOffset, log := recovered.GetState().NextOffset, []modelEntry{}
+	for index := range recovered.GetLastIndex() + 1 {
+		log = append(log, modelEntry{recovered.GetTermAt(index), index, segment.Range{Start: endOffset, End: endOffset}})
+	}
+	maps.DeleteFunc(c.acknowledged, func(offset int64, _ uint64) bool { return offset >= endOffset })
+	maps.Copy(c.acknowledged, records)
+	clear(c.givenUp)
+	for offset := range endOffset {
+		c.givenUp[offset] = records[offset] == 0
+	}
+	if slices.ContainsFunc(source.writes, func(write modelWrite) bool { return write.isLost }) {
+		source.writes = nil // a damaged WAL is quarantined
+	}
+	source.replaceReplica(recovered, log, records)
+	c.assignReplicaIDs(source, recovered.GetSelf().ID)
+	c.startTerm(recovered.GetTerm()+1, []*modelNode{source})
+	withLearners := &raft.Membership{NextID: c.membership.NextID, Members: slices.Clone(c.membership.Members)}
+	for index := range withLearners.Members {
+		withLearners.Members[index].IsVoter = index == 0
+	}
+	for _, source.nextMembership = range []*raft.Membership{withLearners, c.membership} {
+		c.appendEntry(0)
+	}
+	source.nextMembership = nil
+	c.commitThrough(source.matchIndex)
+}
