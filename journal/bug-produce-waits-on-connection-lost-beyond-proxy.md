@@ -11,14 +11,14 @@
 
 **Rejected.** A bound from the connection's earlier rate: its first large request has none, and a link can become slower.
 
-**Failed attempt.** Probes that could take as long as the stall competed with the load, which took 200 s instead of 135 s at 500 kbit/s.
+**Failed attempt.** Probes that could take as long as the stall competed with the load, which took 165 to 200 s instead of 135 s at 500 kbit/s.
 
 **Fix.** After 40 s without a byte written or read, the client sends as many bytes as the oldest request has, as padded ApiVersions requests, on a new
 connection. If they are answered while the first connection stays idle, it reconnects. The probe ends once it is too slow to finish in half the time
-that the stall has lasted, and is repeated when that time has doubled. On real processes, 40 MB of random text then took 71 s.
+that the stall has lasted, and is repeated when that time has doubled. On real processes, 40 MB of random text then took 71 and 94 s.
 
 **Cost.** The client reconnects after 40 s plus one transfer of the request, or up to about five transfers on a slow link, and that still extends `--timeout`.
-The load at 500 kbit/s takes 141 to 154 s. A proxy that throttles only one connection, and holds its request for over 40 s, causes a resend.
+The load at 500 kbit/s takes 139 to 154 s. A proxy that throttles only one connection, and holds its request for over 40 s, causes a resend.
 
 **Tests.** `TestConnectionLostBeyondAProxyFailsWithinAMinute`, `TestTransferTimeBoundsTheWaitOnALostConnection`.
 `TestBandwidthProbesNeitherFailNorSaturateASlowLink` and `TestFastProbesDoNotFailAConnectionThatMakesProgress` pass without the fix too.
