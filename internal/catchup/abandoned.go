@@ -34,9 +34,9 @@ func (r *receiver) getAbandonedBytes() (total int64) {
 	return total
 }
 
-// releaseAbandoned follows any chunk from source, whose earlier chunks of that stream have then arrived or are lost.
-func (r *receiver) releaseAbandoned(source ids.Node, chunk *message) {
+// releaseAbandoned follows a chunk or refusal from source, whose earlier chunks of that stream have then arrived or are lost.
+func (r *receiver) releaseAbandoned(source ids.Node, answer *message) {
 	r.abandoned = slices.DeleteFunc(r.abandoned, func(request abandonedRequest) bool {
-		return request.source == source && request.stream == chunk.stream && request.sequence <= chunk.sequence
+		return request.source == source && request.stream == answer.stream && (answer.kind == kindRefusal || request.sequence <= answer.sequence)
 	})
 }

@@ -99,7 +99,7 @@ func (e *Engine) HandleMessage(peer ids.Node, payload []byte) {
 	case kindReceipt:
 		e.sender.handleReceipt(peer, &m)
 	case kindClose:
-		e.sender.closeStreams(func(s *outboundStream) bool { return s.isAddressed(peer, &m) })
+		e.sender.handleClose(peer, &m)
 	case kindOffer:
 		e.receiver.handleOffer(peer, &m)
 	case kindChunk:

@@ -52,3 +52,11 @@ func TestSlowReadsServeTwoReceiversOfTheSameRange(t *testing.T) {
 		}, 5*time.Minute), "read delay %v", delay)
 	}
 }
+
+func TestRequestsForAHungReadDoNotFillTheCap(t *testing.T) {
+	cluster, source := newClusterWithReadDelay(t, time.Hour)
+	cluster.clock.RunFor(5 * time.Minute)
+	source.jobTime = 0
+	otherReplica := cluster.addGroup(testGroup+1, mebibyte)
+	require.True(t, cluster.clock.RunUntil(func() bool { return len(otherReplica.GetGaps()) == 0 }, time.Second))
+}

@@ -29,6 +29,7 @@ type outboundStream struct {
 	id           uint64
 	unread       segment.Range
 	blocks       []segment.Block // read and not sent
+	version      storeVersion    // before the first read of blocks
 	requests     []reservation   // not answered, at most maxPipelineDepth
 	unconfirmed  []reservation   // sent chunks that hold window space
 	lastSequence uint64
@@ -45,6 +46,7 @@ type sender struct {
 	sentBytes int64
 
 	pendingReads map[readPosition][]pendingRead // oldest first
+	unsent       []unsentBlocks                 // oldest first
 
 	queuedReplies, sentReplies []externalReply
 }
@@ -129,8 +131,23 @@ func (s *sender) handleReceipt(peer ids.Node, receipt *message) {
 	}
 }
 
+// handleClose refuses what the stream has left unanswered, so that the receiver stops counting it against its cap.
+func (s *sender) handleClose(peer ids.Node, m *message) {
+	if stream := s.findStream(peer, m); stream == nil || len(stream.requests) > 0 {
+		s.sendRefusal(peer, m.group, m.stream)
+	}
+	s.closeStreams(func(stream *outboundStream) bool { return stream.isAddressed(peer, m) })
+}
+
+// sendRefusal uses the lane of the chunks, so that all of the stream's chunks arrive before it.
+func (s *sender) sendRefusal(peer ids.Node, group ids.Group, streamID uint64) {
+	refusal := message{kind: kindRefusal, group: group, stream: streamID}
+	s.host.SendCatchUp(peer, transport.Bulk, refusal.encodeHeader())
+}
+
 func (s *sender) handleTick(now time.Duration) {
 	s.releaseExternalReplies(func(reply externalReply) bool { return now > reply.deadline })
+	s.unsent = slices.DeleteFunc(s.unsent, func(entry unsentBlocks) bool { return now > entry.expiryTime })
 	for _, stream := range s.streams {
 		for len(stream.unconfirmed) > 0 && now-stream.unconfirmed[0].time > receiptTimeout {
 			s.window.usedBytes -= releaseReservations(&stream.unconfirmed, stream.unconfirmed[0].sequence)
@@ -144,6 +161,7 @@ func (s *sender) closeStreams(isSelected func(*outboundStream) bool) {
 		isClosed := isSelected(stream)
 		if isClosed {
 			s.window.usedBytes -= releaseReservations(&stream.unconfirmed, stream.lastSequence)
+			s.retainUnsentBlocks(stream)
 		}
 		return isClosed
 	})
@@ -180,6 +198,7 @@ func (s *sender) getAnswerBytes(stream *outboundStream) int64 {
 func (s *sender) startReads() {
 	var pendingBytes int64
 	for _, stream := range s.streams {
+		s.adoptUnsentBlocks(stream)
 		if len(stream.requests) == 0 {
 			continue
 		}
@@ -206,6 +225,9 @@ func (s *sender) readBlocks(stream *outboundStream, readBytes int64) {
 	s.pendingReads[position] = append(s.pendingReads[position], pendingRead{stream: stream, submitTime: s.loop.Now()})
 	store, offsets := replica.AcquireStore(), stream.unread
 	stream.readingBytes = readBytes
+	if len(stream.blocks) == 0 {
+		stream.version = getStoreVersion(store)
+	}
 	var blocks []segment.Block
 	var err error
 	s.disk.SubmitJob(iosched.Job{
@@ -226,6 +248,9 @@ func (s *sender) readBlocks(stream *outboundStream, readBytes int64) {
 			} else if !errors.Is(err, segment.ErrNotHeld) {
 				s.logger.Warn("backfill read failed", "group", stream.group, "offset", offsets.Start, "error", err)
 			}
+			if !slices.Contains(s.streams, stream) {
+				s.retainUnsentBlocks(stream)
+			}
 			s.serveRequests()
 		},
 	})
@@ -238,9 +263,7 @@ func (s *sender) answerRequest(stream *outboundStream) {
 	stream.requests = stream.requests[1:]
 	if len(stream.blocks) == 0 {
 		stream.requests = nil
-		// Behind the chunks on the same lane, so that the receiver keeps them.
-		refusal := message{kind: kindRefusal, group: stream.group, stream: stream.id}
-		s.host.SendCatchUp(stream.peer, transport.Bulk, refusal.encodeHeader())
+		s.sendRefusal(stream.peer, stream.group, stream.id)
 		return
 	}
 	chunk := message{kind: kindChunk, group: stream.group, stream: stream.id, sequence: request.sequence}

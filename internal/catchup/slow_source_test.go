@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"pacelog/internal/expectedtest"
 )
 
 // checkLargeBatchBackfill has two receivers fetch from a source whose disk serves one read at a time, at bytesPerSecond.
@@ -33,5 +31,6 @@ func checkLargeBatchBackfill(t *testing.T, bytesPerSecond int) error {
 
 func TestBackfillOfLargeBatchesFromASlowDiskDoesNotStall(t *testing.T) {
 	require.NoError(t, checkLargeBatchBackfill(t, 1_500_000))
-	expectedtest.RequireFailure(t, checkLargeBatchBackfill(t, 300_000), "the backfill is unfinished")
+	require.NoError(t, checkLargeBatchBackfill(t, 300_000))
+	require.NoError(t, checkLargeBatchBackfill(t, 100_000))
 }

@@ -237,6 +237,7 @@ func (r *receiver) findStream(peer ids.Node, m *message) *backfill {
 }
 
 func (r *receiver) handleRefusal(peer ids.Node, refusal *message) {
+	r.releaseAbandoned(peer, refusal)
 	if b := r.findStream(peer, refusal); b != nil {
 		b.removeOffer(peer)
 		r.closeStream(b)
