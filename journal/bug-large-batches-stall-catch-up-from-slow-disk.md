@@ -10,7 +10,7 @@ read them again, and often timed out too. The timed-out requests also [filled th
 
 **Fix.** A source retains the unsent blocks of a closed stream for two minutes, and gives them to the next stream at their offset. It reads
 again if the store was replaced or compacted meanwhile, or no longer holds them. On real processes the catch-up took 152 s, of which one read
-of the log takes 130 s; before, it was unfinished after 334 s. In virtual time, with reads of 14 s, the longest wait for a block fell from
+of the log takes 130 s; before, the replicas were not in step after 334 s. In virtual time, with reads of 14 s, the longest wait for a block fell from
 264 s to 28 s.
 
 **Cost.** After timeouts, a source holds further memory: up to the cap on catch-up bytes in flight, or one stream's blocks if those are larger.

@@ -5,13 +5,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
-)
-
-const (
-	// minRereadInterval is the first delay before repeating a read that has not returned.
-	minRereadInterval = time.Minute
-	// rereadBackoffFactor keeps the repeats few, because the scheduler exempts a limited number of hung reads from its window.
-	rereadBackoffFactor = 8
+	"pacelog/internal/storage/iosched"
 )
 
 // readPosition is where a read starts.
@@ -34,8 +28,7 @@ func (s *sender) mustDelayRead(position readPosition) bool {
 	if !slices.ContainsFunc(reads, func(read pendingRead) bool { return !slices.Contains(s.streams, read.stream) }) {
 		return false
 	}
-	firstTime, lastTime := reads[0].submitTime, reads[len(reads)-1].submitTime
-	return s.loop.Now()-lastTime < max(minRereadInterval, rereadBackoffFactor*(lastTime-firstTime))
+	return !iosched.IsRereadDue(s.loop.Now(), reads[0].submitTime, reads[len(reads)-1].submitTime)
 }
 
 func (s *sender) removePendingRead(position readPosition, stream *outboundStream) {

@@ -17,6 +17,9 @@ import (
 // maxTransferCount bounds the transfers into a node. Each has at most stepBytes in flight.
 const maxTransferCount = 2
 
+// maxChunkReplyCount bounds the requests that wait for one read. The older ones have usually timed out.
+const maxChunkReplyCount = 32
+
 // MaxChunkBytes bounds the blocks in the reply of a Source.
 const MaxChunkBytes = stepBytes
 
@@ -30,6 +33,19 @@ type transferState struct {
 	// failureCount is how many transfers in a row have brought nothing. sourceIndex advances with each.
 	failureCount int
 	sourceIndex  int
+	chunkReads   []*chunkRead
+}
+
+type chunkPosition struct {
+	run        runID
+	blockIndex int64
+}
+
+// chunkRead is a pending read for ServeChunk. Runs are immutable, so its result also answers later requests.
+type chunkRead struct {
+	position            chunkPosition
+	firstTime, lastTime time.Duration  // when its jobs were submitted
+	replies             []func([]byte) // oldest first
 }
 
 // transfer copies one run of another replica.
@@ -144,12 +160,50 @@ func (s *Store) ServeChunk(request []byte, reply func([]byte)) {
 	for _, held := range s.runs {
 		ids = append(ids, held.runID)
 	}
+	if position, isHeld, _ := selectChunk(ids, request); isHeld {
+		s.joinChunkRead(position, reply)
+	} else {
+		reply(nil)
+	}
+}
+
+// joinChunkRead shares a pending read of position. A repeat of a hung read would block the reads of other groups.
+func (s *Store) joinChunkRead(position chunkPosition, reply func([]byte)) {
+	now := s.host.Now()
+	index := slices.IndexFunc(s.chunkReads, func(read *chunkRead) bool { return read.position == position })
+	if index < 0 {
+		read := &chunkRead{position: position, firstTime: now, replies: []func([]byte){reply}}
+		s.chunkReads = append(s.chunkReads, read)
+		s.submitChunkRead(read)
+		return
+	}
+	read := s.chunkReads[index]
+	read.replies = append(read.replies, reply)
+	if iosched.IsRereadDue(now, read.firstTime, read.lastTime) {
+		s.submitChunkRead(read)
+	}
+	if len(read.replies) > maxChunkReplyCount {
+		oldestReply := read.replies[0]
+		read.replies = slices.Delete(read.replies, 0, 1)
+		oldestReply(nil)
+	}
+}
+
+// submitChunkRead starts a job for read. The first job that returns answers all of its requests.
+func (s *Store) submitChunkRead(read *chunkRead) {
+	read.lastTime = s.host.Now()
 	var chunk []byte
 	s.host.SubmitJob(s.newJob(iosched.BackfillRead, stepBytes, func(d *directory) (err error) {
-		chunk, err = d.readChunk(ids, request)
+		chunk, err = d.readChunk(read.position)
 		return err
 	}, func(err error) {
-		if reply(chunk); !s.isClosed && !errors.Is(err, wire.ErrMalformed) {
+		s.chunkReads = slices.DeleteFunc(s.chunkReads, func(other *chunkRead) bool { return other == read })
+		replies := read.replies
+		read.replies = nil
+		for _, reply := range replies {
+			reply(chunk)
+		}
+		if !s.isClosed && !errors.Is(err, wire.ErrMalformed) {
 			s.handleError(err)
 		}
 	}))
@@ -161,7 +215,11 @@ func ReadChunk(fs vfs.FS, path string, request []byte) ([]byte, error) {
 	names, err := d.listNames()
 	for _, name := range names {
 		if id, isRun := parseName(name); isRun {
-			chunk, readErr := d.readChunk([]runID{id}, request)
+			var chunk []byte
+			position, isHeld, readErr := selectChunk([]runID{id}, request)
+			if isHeld {
+				chunk, readErr = d.readChunk(position)
+			}
 			if len(chunk) > 0 {
 				return chunk, nil
 			}
@@ -171,7 +229,8 @@ func ReadChunk(fs vfs.FS, path string, request []byte) ([]byte, error) {
 	return nil, err
 }
 
-func (d *directory) readChunk(ids []runID, request []byte) ([]byte, error) {
+// selectChunk returns the position in one of ids that answers request.
+func selectChunk(ids []runID, request []byte) (position chunkPosition, isHeld bool, err error) {
 	r := wire.Reader{Buffer: request}
 	index, id := r.GetInt(), decodeRunID(&r)
 	for index == 0 && len(r.Buffer) > 0 {
@@ -182,9 +241,11 @@ func (d *directory) readChunk(ids []runID, request []byte) ([]byte, error) {
 			}
 		}
 	}
-	if r.Err != nil || !slices.Contains(ids, id) {
-		return nil, r.Err
-	}
+	return chunkPosition{run: id, blockIndex: index}, r.Err == nil && slices.Contains(ids, id), r.Err
+}
+
+func (d *directory) readChunk(position chunkPosition) ([]byte, error) {
+	id, index := position.run, position.blockIndex
 	h, err := d.readHeader(id)
 	if err != nil {
 		return nil, err
