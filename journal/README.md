@@ -346,6 +346,10 @@ The README has [the open ones](../README.md#known-issues).
 - [A running librdkafka consumer reads nothing from a recreated topic (open)](bug-librdkafka-consumer-stalls-in-recreated-topic.md)
 - [A refused Metadata request discarded `acks=0` input uncounted](bug-metadata-reset-discards-unacknowledged-input.md)
 - [A closed connection's commit behind another request replaced a later one](bug-commit-behind-other-request-replaces-later-one.md)
+- [An unread commit of a closed connection replaced a later one](bug-unread-commit-replaces-later-one.md)
+- [`acks=0` input was discarded uncounted on a new or mixed connection](bug-first-or-mixed-acks-zero-input-discarded.md)
+- [A revoked `acks=0` upload was not counted as dropped](bug-revoked-acks-zero-upload-uncounted.md)
+- [aiokafka failed to fetch offsets under a new right](bug-aiokafka-fails-on-unconfirmed-right.md)
 
 ### Compaction, retention and disks
 
