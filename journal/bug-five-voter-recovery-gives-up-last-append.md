@@ -1,4 +1,4 @@
-# A recovery of five voters gives up a crashed leader's last append (open)
+# A recovery of five voters gives up a crashed leader's last append (partly fixed)
 
 **Found by:** a model that had not written the code, testing the fix in [bug-recovery-gives-up-crashed-leaders-last-append.md](bug-recovery-gives-up-crashed-leaders-last-append.md).
 
@@ -12,6 +12,10 @@ It may also hold a leader's entry at i and a new batch of the same record count 
 The intact writes have the same indexes, terms and offsets in both cases, and in the second the old record would replace an acknowledged one:
 [bug-salvage-fills-gap-with-uncommitted-records.md](bug-salvage-fills-gap-with-uncommitted-records.md).
 
-**Possible fix:** Only repeating the previous terms in a later WAL write, which changes what the WAL stores. The salvage already uses them in any record.
+**Fix:** The next WAL write with entries repeats the previous terms, and the salvage keeps the entries that they confirm. That also holds for a single survivor.
 
-**Tests:** `TestIntactWritesDoNotShowWhetherALostLeaderKeptARecord` builds both histories. `TestRecoveryKeepsTheLastAppendOfACrashedLeaderWithFiveVoters` is an expected failure.
+**Cost:** Up to 16 pairs of a term and an index in one more write per term and restart. Earlier builds ignore them in a replay.
+
+**Still open:** If both writes are damaged, or an earlier build wrote the WAL, no fix is possible: `TestIntactWritesDoNotShowWhetherALostLeaderKeptARecord` builds both histories.
+
+**Tests:** `TestRepeatedRecoveriesFromDamagedWALs`. `TestRecoveryKeepsTheLastAppendOfACrashedLeaderWithFiveVoters` passes with one damaged write, and is an expected failure with two.

@@ -12,7 +12,7 @@ the replicas with which it is a quorum. Where no proof exists, the plan names th
 
 **Rejected:** Sharing entries whose indexes and offsets fit the gap. A leader's entry followed by a new batch fits it equally well.
 
-**Open:** An intact record is still given up, with that message, if its commit was not stored before the lost election and:
+**Open:** An intact record is still given up, with that message, if its commit was not stored before the lost election, [no later write](bug-five-voter-recovery-gives-up-last-append.md) names the previous terms, and:
 
 - no second holder makes a quorum with the source, as with one survivor or five voters. Copies are compared in pairs; or
 - every copy that has it lost an election after it. Another copy may prove it, but discarded batches are not served, and their producers' state is gone.

@@ -13,7 +13,6 @@ import (
 	"pacelog/internal/node"
 	"pacelog/internal/raft"
 	"pacelog/internal/storage/segment"
-	"pacelog/internal/wire"
 )
 
 // clusterRecovery is a modelRecovery of a modelCluster.
@@ -42,11 +41,6 @@ func countLostWrites(survivors []*modelNode) (lostCount int) {
 	for _, n := range survivors {
 		for _, write := range n.writes {
 			if write.isLost {
-				lostCount++
-			}
-			// An election counts twice; see TestRecoveryKeepsTheLastAppendOfACrashedLeaderWithFiveVoters.
-			if write.isLost && (slices.ContainsFunc(write.entries, func(entry modelEntry) bool { return entry.offsets.Start == entry.offsets.End }) ||
-				slices.ContainsFunc(write.records, func(w *wire.Writer) bool { return raft.IsCheckpointRecord(wire.Reader{Buffer: w.Buffer}) })) {
 				lostCount++
 			}
 		}

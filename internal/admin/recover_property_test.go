@@ -211,6 +211,9 @@ func TestRecoveryKeepsTheLastAppendOfACrashedLeader(t *testing.T) {
 	damaged.loseLastWrite()
 	g.commitRecord(wiped)
 	require.Equal(t, map[int64]uint64{0: 1, 1: 2}, recoverModel(t, crashed, damaged).termByOffset)
+	damaged.loseLastWrite() // it repeats the previous terms, so that only the quorum remains as a proof
+	g.commitRecord(wiped)
+	require.Equal(t, map[int64]uint64{0: 1, 2: 2}, recoverModel(t, crashed, damaged).termByOffset)
 }
 
 func TestRecoveryDoesNotPreferADeposedLeaderWithADamagedWAL(t *testing.T) {
@@ -252,6 +255,10 @@ func TestRecoveryKeepsADiscardedRecordThatTheSourceConfirms(t *testing.T) {
 	donor.loseLastWrite()
 	g.commitRecord(donor)
 	g.appendEntry(1)
+	require.EqualValues(t, 1, recoverModel(t, source, donor).termByOffset[0])
+	donor.loseLastWrite() // it repeats the previous terms
+	g.commitRecord(donor)
+	g.appendEntry(1)
 	var err error
 	if result := recoverModel(t, source, donor); result.termByOffset[0] != 1 {
 		err = errors.New(strings.Join(result.messages, " "))
@@ -285,9 +292,13 @@ func TestRecoveryKeepsTheLastAppendOfACrashedLeaderWithFiveVoters(t *testing.T) 
 	g.electLeader(damaged, wiped, 2)
 	damaged.loseLastWrite()
 	g.commitRecord(wiped)
+	require.Equal(t, map[int64]uint64{0: 1, 1: 2}, recoverModel(t, crashed, damaged).termByOffset)
+	require.Equal(t, map[int64]uint64{0: 1, 1: 2}, recoverModel(t, damaged).termByOffset)
+	damaged.loseLastWrite() // it repeats the previous terms
+	g.commitRecord(wiped)
 	var err error
 	if result := recoverModel(t, crashed, damaged); result.termByOffset[0] != 1 {
 		err = errors.New(strings.Join(result.messages, " "))
 	}
-	expectedtest.RequireFailure(t, err, "Offsets 0 to 0 are lost: reachable nodes (1, 2) hold only unconfirmed records")
+	expectedtest.RequireFailure(t, err, "Offsets 0 to 1 are lost: reachable nodes (1, 2) hold only unconfirmed records")
 }

@@ -172,6 +172,10 @@ type Group struct {
 	dictionaries   dictionaries
 	compressor     delta.Compressor // empty except in the Leader role
 
+	// See needsPreviousTerms.
+	lastSavedTerm, termStartSequence uint64
+	hasRepeatedTerms                 bool
+
 	voteFloor            LogEnd // see SuspendVoting
 	lastLedTerm          uint64 // in this process
 	hasUnverifiedEntries bool   // see NoteLostWrite

@@ -38,7 +38,7 @@ func (g *Group) saveEntries(isLazy bool) {
 	}
 	w.Buffer = slices.Grow(w.Buffer, storedBytes) // growing entry by entry would allocate five times as much
 	g.encodeSuffix(w, g.savedIndex, func(entry *Entry) { g.saveEntry(w, entry) })
-	if len(entries) > 0 && entries[0].Kind == EntryLeader {
+	if len(entries) > 0 && g.needsPreviousTerms(entries) {
 		g.encodePreviousTerm(w, g.savedIndex) // Replay ignores it
 	}
 	g.savedIndex, g.savedCommit = g.GetLastIndex(), g.commit
@@ -51,6 +51,17 @@ func (g *Group) saveEntries(isLazy bool) {
 			g.machine.HandleLateSave(&entries[i])
 		}
 	}
+}
+
+// needsPreviousTerms is called once for each record of entries. The first record in a later WAL write than a term's start
+// repeats the terms, so that a salvage which has lost that start knows which earlier entries the leader has kept.
+func (g *Group) needsPreviousTerms(entries []Entry) bool {
+	isNeeded := entries[0].Kind == EntryLeader || !g.hasRepeatedTerms
+	if entries[len(entries)-1].Term != g.GetTermAt(g.savedIndex) || entries[0].Term != g.lastSavedTerm {
+		g.termStartSequence = g.host.GetOpenSequence()
+	}
+	g.hasRepeatedTerms, g.lastSavedTerm = g.host.GetOpenSequence() > g.termStartSequence, entries[len(entries)-1].Term
+	return isNeeded
 }
 
 func (g *Group) saveEntry(w *wire.Writer, entry *Entry) {
