@@ -43,7 +43,10 @@ func DecodeSnapshot(
 	// restored consumers have had delete.retention.ms.
 	s.PurgePoint, s.HasPurgeWaitStarted = 0, false
 	s.LogStart = max(s.LogStart, min(minLogStart, s.NextOffset))
-	// A restore gives up no range. Until the group commits clusterVersion, a restart forgets that, which only refuses more retries.
+	// A restore gives up no range. Only a base of version.Cluster4 stores that, and a replay starts from the first base.
+	if s.GetClusterVersion() == version.Cluster3 && clusterVersion >= version.Cluster4 {
+		s.clusterVersion, r.isVersionUnlogged = version.Cluster4, true
+	}
 	if max(clusterVersion, s.GetClusterVersion()) >= version.Cluster4 {
 		s.unlistedLossEnd = new(s.getUnlistedLossEnd())
 	}

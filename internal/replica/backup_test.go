@@ -26,3 +26,20 @@ func TestRestoreOfAVersion3BackupImpliesNoLoss(t *testing.T) {
 		require.Equal(t, earlierRecovery.Offset > 0, restored.MayBeLost(0))
 	}
 }
+
+func TestFirstBaseOfARestoredVersion3BackupImpliesNoLoss(t *testing.T) {
+	source := newLeader(t)
+	source.ProposeClusterVersion(version.Cluster3)
+	source.start(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: &NamedProducer{Name: "truck", Sequence: 1}})
+	source.commit()
+	for _, target := range []version.Cluster{version.Cluster3, version.Cluster4} {
+		restored, err := DecodeSnapshot(source, source.GetSelf(), *source.GetMembership(), 1, source.EncodeSnapshot(), 0, target, nil)
+		require.NoError(t, err)
+		installBase, err := restored.DecodeState(restored.EncodeState())
+		require.NoError(t, err)
+		installBase()
+		restored.state.detectRecovery(&raft.Entry{Term: 2 << 16})
+		require.Equal(t, target < version.Cluster4, restored.MayBeLost(0))
+		require.Equal(t, target, restored.state.GetClusterVersion())
+	}
+}

@@ -19,13 +19,13 @@ func (r *Replica) GetProposedClusterVersion() version.Cluster { return r.propose
 
 // ProposeClusterVersion proposes target unless the leader's log has reached it. It requires CanPropose.
 func (r *Replica) ProposeClusterVersion(target version.Cluster) {
-	if r.proposedClusterVersion >= target {
+	if r.proposedClusterVersion > target || r.proposedClusterVersion == target && !r.isVersionUnlogged {
 		return
 	}
 	var w wire.Writer
 	w.PutUint(uint64(target))
 	r.consensus.Propose(raft.Entry{Kind: entryClusterVersion, Time: r.host.GetWallTime().UnixMilli(), Data: w.Buffer})
-	r.proposedClusterVersion = target
+	r.proposedClusterVersion, r.isVersionUnlogged = target, false
 }
 
 func (r *Replica) applyClusterVersion(entry *raft.Entry) {
