@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/storage/vfs"
 )
 
 // The files of a certificate directory. The names are those of a Kubernetes TLS secret.
@@ -90,7 +91,7 @@ func CreateCertificates(directory string, request CertificateRequest) error {
 		if err := issueCertificate(template, &authority, leafDirectory, certificateFile, keyFile); err != nil {
 			return err
 		}
-		if err := replaceFile(filepath.Join(leafDirectory, authorityFile), trustedPEM, 0o644); err != nil {
+		if err := vfs.ReplaceFile(filepath.Join(leafDirectory, authorityFile), trustedPEM, 0o644); err != nil {
 			return err
 		}
 	}
@@ -172,54 +173,13 @@ func issueCertificate(template *x509.Certificate, authority *tls.Certificate, di
 	if err != nil {
 		return err
 	}
-	if err := makeDirectories(directory); err != nil {
+	if err := vfs.MakeDirectories(directory); err != nil {
 		return err
 	}
-	if err := replaceFile(filepath.Join(directory, keyName), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600); err != nil {
+	if err := vfs.ReplaceFile(filepath.Join(directory, keyName), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600); err != nil {
 		return err
 	}
-	return replaceFile(filepath.Join(directory, certificateName), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}), 0o644)
-}
-
-// replaceFile renames a complete file into position, so that a reloading node never reads a partial one.
-func replaceFile(path string, content []byte, mode fs.FileMode) error {
-	temporaryPath := path + ".new"
-	if err := os.WriteFile(temporaryPath, content, mode); err != nil {
-		return err
-	}
-	if err := syncPath(temporaryPath); err != nil {
-		return err
-	}
-	if err := os.Rename(temporaryPath, path); err != nil {
-		return err
-	}
-	return syncPath(filepath.Dir(path))
-}
-
-// makeDirectories is os.MkdirAll with durable names.
-func makeDirectories(path string) error {
-	if !isMissing(path) {
-		return nil
-	}
-	parent := filepath.Dir(filepath.Clean(path))
-	if parent != path {
-		if err := makeDirectories(parent); err != nil {
-			return err
-		}
-	}
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return syncPath(parent)
-}
-
-// syncPath syncs a file or a directory. Tests observe it.
-var syncPath = func(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return vfs.ReplaceFile(filepath.Join(directory, certificateName), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}), 0o644)
 }
 
 // GetNewCertificateStart returns the NotBefore of a certificate that is issued now.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/storage/vfs"
 )
 
 var oneNode = CertificateRequest{Nodes: map[ids.Node][]string{1: {"one.test"}}}
@@ -29,9 +30,9 @@ func TestExpiryIncludesTheAuthority(t *testing.T) {
 }
 
 func TestCreatedCertificatesAreDurable(t *testing.T) {
-	isContentSynced, isNameSynced, originalSync := map[string]bool{}, map[string]bool{}, syncPath
-	t.Cleanup(func() { syncPath = originalSync })
-	syncPath = func(path string) error {
+	isContentSynced, isNameSynced, originalSync := map[string]bool{}, map[string]bool{}, vfs.SyncPath
+	t.Cleanup(func() { vfs.SyncPath = originalSync })
+	vfs.SyncPath = func(path string) error {
 		isContentSynced[path] = true
 		entries, _ := os.ReadDir(path) // a file has none
 		for _, entry := range entries {

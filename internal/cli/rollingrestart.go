@@ -23,6 +23,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/retry"
+	"pacelog/internal/storage/vfs"
 )
 
 // maxMoveDelay covers moves that copy little, such as the promotion of metadata voters after nodes have joined.
@@ -128,7 +129,7 @@ func (r *rollingRestart) run() error {
 	case err == nil:
 		err = r.runSteps()
 	case hasErrorCode(err, controller.CodeConflict) && !r.isResume:
-		return errors.Join(fmt.Errorf("nothing was restarted: %w", err), os.Remove(r.statePath))
+		return errors.Join(fmt.Errorf("nothing was restarted: %w", err), vfs.RemoveFile(r.statePath))
 	}
 	if err != nil {
 		return fmt.Errorf("%s\nThe rolling restart stopped after %d of %s, and rebalancing stays suspended. Run it with --resume or --abort",
@@ -239,13 +240,10 @@ func (r *rollingRestart) saveState() error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(r.statePath), 0o700); err != nil {
+	if err := vfs.MakeDirectories(filepath.Dir(r.statePath)); err != nil {
 		return err
 	}
-	if err := os.WriteFile(r.statePath+".tmp", content, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(r.statePath+".tmp", r.statePath)
+	return vfs.ReplaceFile(r.statePath, content, 0o600)
 }
 
 // repeatRequest sends an idempotent request until it succeeds.
@@ -438,5 +436,5 @@ func (r *rollingRestart) restoreCluster() error {
 	if err := r.unlockCluster(settings); err != nil {
 		return err
 	}
-	return os.Remove(r.statePath)
+	return vfs.RemoveFile(r.statePath)
 }

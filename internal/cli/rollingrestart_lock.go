@@ -19,7 +19,7 @@ var errUnlockedRestart = &api.Error{Code: string(controller.CodeConflict), Messa
 // lockStateFile keeps --resume and --abort from running beside the process whose state they read.
 func (r *rollingRestart) lockStateFile() (unlock func(), err error) {
 	path := r.statePath + ".lock"
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := vfs.MakeDirectories(path); err != nil {
 		return nil, err
 	}
 	lock, err := vfs.LockDirectory(path, true)

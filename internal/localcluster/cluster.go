@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/storage/vfs"
 )
 
 const (
@@ -113,7 +114,7 @@ func (c *Cluster) AddNode(rack string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return node, os.WriteFile(filepath.Join(c.options.Directory, layoutFileName), content, 0o600)
+	return node, vfs.ReplaceFile(filepath.Join(c.options.Directory, layoutFileName), content, 0o600)
 }
 
 // GetRack returns the nodes of a rack.
