@@ -15,9 +15,13 @@ const alterTimeoutMillis = 15_000
 func (c *call) handleAlterConfigs(request *kmsg.AlterConfigsRequest) *kmsg.AlterConfigsResponse {
 	defer c.limitCommandTime(alterTimeoutMillis)()
 	response := &kmsg.AlterConfigsResponse{}
-	for _, resource := range request.Resources {
+	results := runPerTopic(request.Resources, func(resource *kmsg.AlterConfigsRequestResource) string { return resource.ResourceName },
+		func(resource *kmsg.AlterConfigsRequestResource) error {
+			return c.replaceSettings(resource, request.ValidateOnly)
+		})
+	for index, resource := range request.Resources {
 		result := kmsg.AlterConfigsResponseResource{ResourceType: resource.ResourceType, ResourceName: resource.ResourceName}
-		result.ErrorCode, result.ErrorMessage = describeAdminError(c.replaceSettings(&resource, request.ValidateOnly))
+		result.ErrorCode, result.ErrorMessage = describeAdminError(results[index])
 		response.Resources = append(response.Resources, result)
 	}
 	return response

@@ -2,8 +2,11 @@ package kafka
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
@@ -17,6 +20,8 @@ const (
 	maxCommandTimeout = time.Minute
 	// maxLeaderWait bounds how long the creation of partitions waits for their first leaders.
 	maxLeaderWait = 10 * time.Second
+	// maxConcurrentCommands is per request. The metadata leader commits one at a time, but their waits for the groups overlap.
+	maxConcurrentCommands = 16
 )
 
 // limitCommandTime gives all the commands of the request one deadline. The caller defers the result.
@@ -37,6 +42,28 @@ func (c *call) execute(command controller.Command) error {
 		return node.ErrOutcomeUnknown
 	}
 	return result
+}
+
+// runPerTopic returns the result of run for each item. Items with the same topic name run in order, others concurrently.
+func runPerTopic[Item any](items []Item, getName func(*Item) string, run func(*Item) error) []error {
+	indexesByName := map[string][]int{}
+	for index := range items {
+		name := getName(&items[index])
+		indexesByName[name] = append(indexesByName[name], index)
+	}
+	results := make([]error, len(items))
+	var workers errgroup.Group
+	workers.SetLimit(maxConcurrentCommands)
+	for _, indexes := range slices.SortedFunc(maps.Values(indexesByName), slices.Compare) {
+		workers.Go(func() error {
+			for _, index := range indexes {
+				results[index] = run(&items[index])
+			}
+			return nil
+		})
+	}
+	_ = workers.Wait() // the errors are in results
+	return results
 }
 
 // isClosedByClient may be called from any goroutine.

@@ -15,9 +15,13 @@ func (c *call) handleCreatePartitions(request *kmsg.CreatePartitionsRequest) *km
 	defer c.limitCommandTime(request.TimeoutMillis)()
 	response := &kmsg.CreatePartitionsResponse{}
 	var grownNames []string
-	for _, requested := range request.Topics {
+	results := runPerTopic(request.Topics, func(requested *kmsg.CreatePartitionsRequestTopic) string { return requested.Topic },
+		func(requested *kmsg.CreatePartitionsRequestTopic) error {
+			return c.createPartitions(requested, request.ValidateOnly)
+		})
+	for index, requested := range request.Topics {
 		result := kmsg.CreatePartitionsResponseTopic{Topic: requested.Topic}
-		result.ErrorCode, result.ErrorMessage = describeAdminError(c.createPartitions(&requested, request.ValidateOnly))
+		result.ErrorCode, result.ErrorMessage = describeAdminError(results[index])
 		if result.ErrorCode == 0 && !request.ValidateOnly {
 			grownNames = append(grownNames, requested.Topic)
 		}

@@ -16,9 +16,16 @@ func (c *call) handleDeleteTopics(request *kmsg.DeleteTopicsRequest) *kmsg.Delet
 	}
 	response := &kmsg.DeleteTopicsResponse{}
 	for _, requested := range topics {
-		result := kmsg.DeleteTopicsResponseTopic{Topic: requested.Topic, TopicID: requested.TopicID}
-		result.ErrorCode, result.ErrorMessage = describeAdminError(c.deleteTopic(&result))
-		response.Topics = append(response.Topics, result)
+		response.Topics = append(response.Topics, kmsg.DeleteTopicsResponseTopic{Topic: requested.Topic, TopicID: requested.TopicID})
+	}
+	getName := func(requested *kmsg.DeleteTopicsResponseTopic) string {
+		if requested.Topic == nil {
+			return string(requested.TopicID[:])
+		}
+		return *requested.Topic
+	}
+	for index, err := range runPerTopic(response.Topics, getName, c.deleteTopic) {
+		response.Topics[index].ErrorCode, response.Topics[index].ErrorMessage = describeAdminError(err)
 	}
 	return response
 }

@@ -12,9 +12,13 @@ import (
 func (c *call) handleIncrementalAlterConfigs(request *kmsg.IncrementalAlterConfigsRequest) *kmsg.IncrementalAlterConfigsResponse {
 	defer c.limitCommandTime(alterTimeoutMillis)()
 	response := &kmsg.IncrementalAlterConfigsResponse{}
-	for _, resource := range request.Resources {
+	results := runPerTopic(request.Resources, func(resource *kmsg.IncrementalAlterConfigsRequestResource) string { return resource.ResourceName },
+		func(resource *kmsg.IncrementalAlterConfigsRequestResource) error {
+			return c.changeSettings(resource, request.ValidateOnly)
+		})
+	for index, resource := range request.Resources {
 		result := kmsg.IncrementalAlterConfigsResponseResource{ResourceType: resource.ResourceType, ResourceName: resource.ResourceName}
-		result.ErrorCode, result.ErrorMessage = describeAdminError(c.changeSettings(&resource, request.ValidateOnly))
+		result.ErrorCode, result.ErrorMessage = describeAdminError(results[index])
 		response.Resources = append(response.Resources, result)
 	}
 	return response
