@@ -10,6 +10,7 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 
@@ -164,6 +165,9 @@ func decodeBody(writer http.ResponseWriter, request *http.Request, body any) err
 	err := readBody(http.MaxBytesReader(writer, request.Body, limit), body)
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return newError(codeTooLarge, "the request body exceeds %d bytes", limit)
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return newError(api.CodeUnavailable, "the request body stalled; nothing was changed")
 	}
 	if err != io.EOF {
 		return newError(controller.CodeInvalid, "invalid request body: %.300v", err)

@@ -5,9 +5,11 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"regexp"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,4 +59,9 @@ func TestBodyDecoding(t *testing.T) {
 		require.Equal(t, test.statusCode, response.Code, "%.40s", test.body)
 		require.Contains(t, string(body), test.text)
 	}
+}
+
+func TestStalledBodyIsRetriable(t *testing.T) {
+	request := httptest.NewRequest(http.MethodPost, "/", iotest.ErrReader(os.ErrDeadlineExceeded))
+	require.Equal(t, api.CodeUnavailable, toAPIError(decodeBody(httptest.NewRecorder(), request, new(api.Binary))).Code)
 }

@@ -3,12 +3,15 @@ package cli
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
+	"net/http"
 
 	"github.com/spf13/cobra"
 
 	"pacelog/internal/api"
+	"pacelog/internal/controller"
 )
 
 func newUserCommand() *cobra.Command {
@@ -39,6 +42,10 @@ func newPasswordCommand(command *cobra.Command, message string, store func(*api.
 			}
 		}
 		if err := store(s.client, s.ctx, login); err != nil {
+			if path == "" && mayHaveTakenEffect(err) {
+				return errors.Join(err, s.printMessage(unconfirmedLogin{login, true},
+					"User %s may or may not have the new password.\nPassword, shown only now: %s", login.Name, login.Password))
+			}
 			return err
 		}
 		if path != "" {
@@ -46,6 +53,23 @@ func newPasswordCommand(command *cobra.Command, message string, store func(*api.
 		}
 		return s.printMessage(login, message+"\nPassword, shown only now: %s", login.Name, login.Password)
 	})
+}
+
+// unconfirmedLogin is a generated password that a failed command may have stored.
+type unconfirmedLogin struct {
+	api.Login
+	IsOutcomeUnknown bool `json:"is_outcome_unknown"`
+}
+
+// mayHaveTakenEffect returns false only if err shows that a request changed nothing.
+func mayHaveTakenEffect(err error) bool {
+	if refusal, isRefusal := errors.AsType[*api.Error](err); isRefusal {
+		return refusal.Code == api.CodeOutcomeUnknown || refusal.StatusCode >= http.StatusInternalServerError && refusal.Code != api.CodeUnavailable
+	}
+	if failure, isFailure := errors.AsType[*connectionError](err); isFailure {
+		return !failure.wasUnsent && isTransient(err)
+	}
+	return !errors.As(err, new(*controller.Error))
 }
 
 func newUserImportCommand() *cobra.Command {

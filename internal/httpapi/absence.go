@@ -35,7 +35,7 @@ func (s *Server) confirmTopic(ctx context.Context, known *controller.Topic) (*co
 	if !node.MayTopicBeOutdated(s.node, known) {
 		return known, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, catalogCheckTimeout)
+	ctx, cancel := detachContext(ctx, catalogCheckTimeout)
 	defer cancel()
 	result, _ := node.Await(ctx, func(done func(node.TopicConfirmation)) { // the result of an error confirms nothing
 		s.node.ConfirmTopics([]*controller.Topic{known}, false, done)

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"pacelog/internal/auth"
 )
@@ -45,6 +46,9 @@ type connection struct {
 	holdsCore atomic.Bool
 	// upload is the HTTP/1 request whose body is being read, or nil.
 	upload atomic.Pointer[exchange]
+	// credentialChanger is the caller of the running request for which mayChangeCredentials holds, or nil.
+	credentialChanger  atomic.Pointer[auth.Principal]
+	activeRequestCount atomic.Int32
 
 	deadlineMutex    sync.Mutex
 	hasWriteDeadline bool
@@ -77,6 +81,16 @@ func (c *connection) CloseWrite() error {
 	return nil
 }
 
+// closeRevoked closes the connection at once, unless its only request may be the one that revoked principal. Later
+// requests fail authentication meanwhile.
+func (c *connection) closeRevoked(principal *auth.Principal) {
+	if c.credentialChanger.Load() == principal && c.activeRequestCount.Load() <= 1 {
+		time.AfterFunc(revokedResponseTimeout, func() { c.Close() })
+	} else {
+		c.Close()
+	}
+}
+
 // bindPrincipal closes the connection when principal is revoked.
 func (c *connection) bindPrincipal(principal *auth.Principal) {
 	c.mutex.Lock()
@@ -88,7 +102,7 @@ func (c *connection) bindPrincipal(principal *auth.Principal) {
 		c.stopWatch()
 	}
 	c.principal = principal
-	c.stopWatch = c.server.config.Authenticator.WatchRevocation(principal, func() { c.Close() })
+	c.stopWatch = c.server.config.Authenticator.WatchRevocation(principal, func() { c.closeRevoked(principal) })
 }
 
 // watchRequest closes the connection when principal is revoked during r. Another user's request may bind an HTTP/2
@@ -96,7 +110,7 @@ func (c *connection) bindPrincipal(principal *auth.Principal) {
 func (c *connection) watchRequest(r *http.Request, principal *auth.Principal) {
 	c.bindPrincipal(principal)
 	if r.ProtoMajor > 1 {
-		context.AfterFunc(r.Context(), c.server.config.Authenticator.WatchRevocation(principal, func() { c.Close() }))
+		context.AfterFunc(r.Context(), c.server.config.Authenticator.WatchRevocation(principal, func() { c.closeRevoked(principal) }))
 	}
 }
 

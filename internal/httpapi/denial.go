@@ -13,7 +13,7 @@ import (
 // confirmAccessRules waits for the changes that have committed, but for no election. It reports whether a denial by
 // the catalog is final afterwards: the metadata leader has confirmed it, or every missing node has stopped.
 func (s *Server) confirmAccessRules(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, catalogCheckTimeout)
+	ctx, cancel := detachContext(ctx, catalogCheckTimeout)
 	defer cancel()
 	isUrgent := s.node.GetGroupView(ids.MetadataGroup).Leader == ids.NoNode // an urgent check without topics ends at once
 	result, err := node.Await(ctx, func(done func(node.TopicConfirmation)) { s.node.ConfirmTopics(nil, isUrgent, done) })

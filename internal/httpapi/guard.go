@@ -17,7 +17,10 @@ import (
 // guardRequests applies the checks that precede routing.
 func (s *Server) guardRequests(router http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		isExcess := getConnection(r).isExcess
+		c := getConnection(r)
+		c.activeRequestCount.Add(1)
+		defer c.activeRequestCount.Add(-1)
+		isExcess := c.isExcess
 		if isExcess {
 			w.Header().Set("Connection", "close")
 		}
@@ -129,11 +132,11 @@ func (s *Server) authenticateRequest(r *http.Request) (*auth.Principal, *apiErro
 		return nil, newError(errUnauthenticated, "send a user name and password with HTTP basic authentication, or an admin certificate that is not revoked")
 	}
 	catalog, isDenialFinal := s.node.GetCatalog(), true
-	principal, err := authenticator.CheckPassword(r.Context(), name, password)
+	principal, err := s.checkPassword(r.Context(), name, password)
 	if errors.Is(err, auth.ErrBadCredentials) {
 		isDenialFinal = s.confirmAccessRules(r.Context())
 		if isDenialFinal && s.node.GetCatalog() != catalog {
-			principal, err = authenticator.CheckPassword(r.Context(), name, password)
+			principal, err = s.checkPassword(r.Context(), name, password)
 		}
 	}
 	switch {

@@ -32,7 +32,7 @@ func (s *Server) getReadiness(w http.ResponseWriter, r *http.Request, _ *auth.Pr
 }
 
 func (s *Server) getReport(ctx context.Context, includeReplica func(ids.Group) bool) (*node.Report, error) {
-	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
+	ctx, cancel := detachContext(ctx, defaultTimeout)
 	defer cancel()
 	report, err := node.Await(ctx, func(done func(*node.Report)) { s.node.GetReport(includeReplica, done) })
 	if err == nil && report == nil {

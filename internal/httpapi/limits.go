@@ -21,6 +21,8 @@ const (
 	maxWait        = 30 * time.Second // of the timeout_ms and wait_ms parameters
 	adminTimeout   = 30 * time.Minute
 	closeTimeout   = 2 * time.Second
+	// revokedResponseTimeout covers the wait of a committed change of credentials for the other nodes.
+	revokedResponseTimeout = 15 * time.Second
 
 	defaultReadBytes = 1 << 20
 	maxReadBytes     = 8 << 20

@@ -243,11 +243,10 @@ func (s *Server) serveAdmin(w http.ResponseWriter, r *http.Request, principal *a
 	if err := reserved.Resize(estimateAdminBytes(r)); err != nil {
 		return newError(errUnavailable, "%v", err)
 	}
-	// Admin requests carry their own timeouts, which may exceed those of the data API.
-	if err := http.NewResponseController(w).SetWriteDeadline(time.Now().Add(adminTimeout)); err != nil {
+	if err := reserved.extendAdminDeadline(); err != nil {
 		return newError(errInternal, "extend the write deadline: %v", err)
 	}
-	s.config.Admin.ServeHTTP(w, r.WithContext(auth.WithPrincipal(r.Context(), principal)))
+	s.runAdminHandler(w, r, principal, reserved)
 	return nil
 }
 
