@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
@@ -36,6 +38,9 @@ type Cluster struct {
 
 	mutex   sync.Mutex
 	clients map[ids.Node]*api.Client
+	// uploadSlots has workerCount units; see runUpload.
+	uploadSlots     *semaphore.Weighted
+	uploadSlotsOnce sync.Once
 }
 
 // Progress follows a command. It is safe for concurrent use.
@@ -160,6 +165,36 @@ func (c *Cluster) retryWithProgress(ctx context.Context, position *int64, attemp
 			return ctx.Err()
 		}
 	}
+}
+
+// runUpload repeats a refused upload once, while no other runs. On a slow link, the others hold a node's memory for
+// longer than Timeout. A timeout is not repeated here, because the workers would wait for a paused node one by one.
+func (c *Cluster) runUpload(ctx context.Context, upload func() error) error {
+	c.uploadSlotsOnce.Do(func() { c.uploadSlots = semaphore.NewWeighted(workerCount) })
+	runAttempt := func(slotCount int64) error {
+		if err := c.uploadSlots.Acquire(ctx, slotCount); err != nil {
+			return err
+		}
+		defer c.uploadSlots.Release(slotCount)
+		return upload()
+	}
+	err := runAttempt(1)
+	if err != nil && c.IsTransient(err) && !isTimeout(err) && runAttempt(workerCount) == nil {
+		return nil
+	}
+	return err // the first attempt may have taken effect, and caused the second error
+}
+
+func isTimeout(err error) bool {
+	if refusal, isRefusal := errors.AsType[*api.Error](err); isRefusal {
+		return refusal.Code == api.CodeOutcomeUnknown
+	}
+	for ; err != nil; err = errors.Unwrap(err) {
+		if os.IsTimeout(err) {
+			return true
+		}
+	}
+	return false
 }
 
 func retryRequest[T any](ctx context.Context, c *Cluster, request func() (T, error)) (result T, err error) {

@@ -139,7 +139,11 @@ func (r *restoration) restoreGroup(ctx context.Context, group controller.Group) 
 			if err != nil {
 				return err
 			}
-			needs, err := client.RestoreReplica(ctx, upload.target, state, upload.copy.Offsets.Start)
+			var needs *node.RestoredReplica
+			err = r.cluster.runUpload(ctx, func() (err error) {
+				needs, err = client.RestoreReplica(ctx, upload.target, state, upload.copy.Offsets.Start)
+				return err
+			})
 			if err != nil || isUploaded {
 				return err
 			}
@@ -241,7 +245,7 @@ func (u *groupUpload) sendProducers(ctx context.Context, client *api.Client, pro
 		if _, err := opened.ReadAt(part, position); err != nil {
 			return err
 		}
-		if err := client.RestoreProducerFile(ctx, u.target, producers.Name, position, part); err != nil {
+		if err := u.cluster.runUpload(ctx, func() error { return client.RestoreProducerFile(ctx, u.target, producers.Name, position, part) }); err != nil {
 			return err
 		}
 		u.copiedBytes.Add(int64(len(part)))
@@ -258,7 +262,7 @@ func (u *groupUpload) sendChunk(ctx context.Context, client *api.Client, sent ch
 	for len(blocks) > 0 && err == nil {
 		count := segment.CountBlocksWithin(blocks, uploadBytes)
 		part := segment.AppendEncoded(make([]byte, 0, min(len(content), uploadBytes)), blocks[:count])
-		err, blocks = client.RestoreBlocks(ctx, u.target, part), blocks[count:]
+		err, blocks = u.cluster.runUpload(ctx, func() error { return client.RestoreBlocks(ctx, u.target, part) }), blocks[count:]
 		u.copiedBytes.Add(int64(len(part)))
 	}
 	return err

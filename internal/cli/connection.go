@@ -117,7 +117,7 @@ func (c *connectionFlags) newFailoverClient(addresses []string, startupTime time
 		scheme = "https"
 	}
 	transport := &failoverTransport{startupDeadline: time.Now().Add(startupTime), transport: &http.Transport{
-		DialContext:           (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		DialContext:           (&net.Dialer{Timeout: dialTimeout, Control: limitUnsentBytes}).DialContext,
 		TLSClientConfig:       c.tlsConfig,
 		TLSHandshakeTimeout:   c.timeout,
 		ResponseHeaderTimeout: c.timeout + responseMargin,
