@@ -28,10 +28,19 @@ func (c *call) fetchOffsets(groupID string, topics []kmsg.OffsetFetchRequestGrou
 	for _, topic := range results {
 		// Clients retry this code only for the whole group.
 		if len(topic.Partitions) > 0 && topic.Partitions[0].ErrorCode == kerr.CoordinatorNotAvailable.Code {
-			return nil, kerr.CoordinatorNotAvailable.Code
+			results, code = nil, kerr.CoordinatorNotAvailable.Code
+			break
 		}
 	}
+	if topics == nil && c.causesLibrdkafkaCoordinatorLookup(code) {
+		// Only its admin client requests all offsets, and the lookup crashes a client without group.id.
+		return nil, kerr.CoordinatorLoadInProgress.Code
+	}
 	return results, code
+}
+
+func (c *call) causesLibrdkafkaCoordinatorLookup(groupCode int16) bool {
+	return c.library == Librdkafka && (groupCode == kerr.NotCoordinator.Code || groupCode == kerr.CoordinatorNotAvailable.Code)
 }
 
 // fetchSingleGroupOffsets serves the versions that carry one consumer group.
@@ -60,10 +69,10 @@ func (c *call) fetchSingleGroupOffsets(request *kmsg.OffsetFetchRequest) *kmsg.O
 }
 
 // getOffsetPartitionCode returns the partitions' code in a response with groupCode. librdkafka looks for the new
-// coordinator after the codes below, but repeats the request only if a partition has UNSTABLE_OFFSET_COMMIT.
+// coordinator after some codes, but repeats the request only if a partition has UNSTABLE_OFFSET_COMMIT.
 // Without that, it never starts the partitions. aiokafka takes COORDINATOR_NOT_AVAILABLE in a partition for fatal.
 func (c *call) getOffsetPartitionCode(groupCode int16) int16 {
-	if c.library == Librdkafka && (groupCode == kerr.NotCoordinator.Code || groupCode == kerr.CoordinatorNotAvailable.Code) {
+	if c.causesLibrdkafkaCoordinatorLookup(groupCode) {
 		return kerr.UnstableOffsetCommit.Code
 	}
 	if c.version < 8 && groupCode == kerr.CoordinatorNotAvailable.Code {

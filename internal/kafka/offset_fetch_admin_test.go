@@ -1,0 +1,31 @@
+package kafka
+
+import (
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/expectedtest"
+)
+
+// fetchFromFormerCoordinator returns the consumer group's error code. Nil topics request all offsets.
+func fetchFromFormerCoordinator(t *testing.T, softwareName string, topics []kmsg.OffsetFetchRequestGroupTopic) int16 {
+	h := startHarness(t)
+	c := h.newConsumer()
+	exchange[*kmsg.ApiVersionsResponse](c.client, &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: softwareName, ClientSoftwareVersion: "2"})
+	h.node.electLeader(2)
+	request := &kmsg.OffsetFetchRequest{Version: 9, Groups: []kmsg.OffsetFetchRequestGroup{{Group: testGroup, Topics: topics}}}
+	return exchange[*kmsg.OffsetFetchResponse](c.client, request).Groups[0].ErrorCode
+}
+
+func TestLibrdkafkaAdminClientSurvivesListingAllOffsetsAtAFormerCoordinator(t *testing.T) {
+	requireCode(t, kerr.CoordinatorLoadInProgress, fetchFromFormerCoordinator(t, "librdkafka", nil))
+	requireCode(t, kerr.NotCoordinator, fetchFromFormerCoordinator(t, "apache-kafka-java", nil))
+}
+
+// The client crashes on NOT_COORDINATOR, and asks no other node while this one is reachable.
+func TestLibrdkafkaAdminClientGetsNamedOffsetsFromAFormerCoordinator(t *testing.T) {
+	code := fetchFromFormerCoordinator(t, "librdkafka", []kmsg.OffsetFetchRequestGroupTopic{{Topic: testTopic, Partitions: []int32{0}}})
+	expectedtest.RequireFailure(t, kerr.ErrorForCode(code), "NOT_COORDINATOR")
+}
