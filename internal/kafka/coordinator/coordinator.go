@@ -39,6 +39,8 @@ const (
 	maxProtocolCount       = 16
 	maxNameBytes           = 255 // of a consumer group, an instance ID or a protocol
 	maxOffsetMetadataBytes = 4096
+	// maxPendingStateCount bounds the generations of one consumer group that unfinished writes hold in memory.
+	maxPendingStateCount = 2
 
 	minSessionTimeout   = 6 * time.Second
 	maxSessionTimeout   = 30 * time.Minute

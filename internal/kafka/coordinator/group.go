@@ -124,6 +124,8 @@ type group struct {
 	pendingStateCount int // the part of pendingWriteCount that replaces that record
 	pendingWriteCount int
 	usedBytes         int
+	// queuedIDWrites holds the callbacks of storeMemberID that wait for pendingStateCount to reach 0.
+	queuedIDWrites map[*member]func(code int16)
 }
 
 func (s *shard) ensureGroup(id string) *group {

@@ -135,10 +135,14 @@ func (g *group) admitMember(request *kmsg.JoinGroupRequest) (*member, int16) {
 	if m != nil {
 		addedBytes -= countProtocolBytes(m.protocols) + memberOverheadBytes
 	}
+	code := g.checkMemberRoom(addedBytes)
 	if m == nil && len(g.members) >= maxMemberCount {
-		return nil, kerr.GroupMaxSizeReached.Code
+		code = kerr.GroupMaxSizeReached.Code
 	}
-	return m, g.checkMemberRoom(addedBytes)
+	if m == nil && code == kerr.GroupMaxSizeReached.Code && g.state == statePreparing {
+		code = kerr.CoordinatorLoadInProgress.Code // retriable: the rebalance may remove crashed members
+	}
+	return m, code
 }
 
 // checkProtocols returns 0 if the members other than joining, which may be nil, share a protocol of the request, or
@@ -196,7 +200,7 @@ func (g *group) hasSameTopics(oldMetadata []byte, m *member) bool {
 // new ID is stored.
 func (g *group) resumeStaticMember(m *member, oldLeaderID string, version int16) {
 	generation, responses := g.generation, m.joinResponses
-	g.storeState(func(code int16) {
+	g.storeMemberID(m, func(code int16) {
 		if m.joinResponses != responses || g.state != stateStable || g.generation != generation {
 			return // a rebalance answers
 		}

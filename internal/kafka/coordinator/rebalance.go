@@ -57,7 +57,7 @@ func (g *group) completeJoin(now time.Time) {
 		g.storeState(func(int16) {})
 		return
 	}
-	if !g.ensureStaticIDsStored() {
+	if g.pendingStateCount >= maxPendingStateCount || !g.ensureStaticIDsStored() {
 		return // the next tick continues
 	}
 	members := g.listMembers()

@@ -69,6 +69,7 @@ func (g *group) writeState(value *kmsg.GroupMetadataValue, finish func(code int1
 			g.setStoredState(value)
 		}
 		finish(code)
+		g.flushIDWrites()
 	})
 }
 

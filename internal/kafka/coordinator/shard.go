@@ -183,7 +183,7 @@ func visitChunk(chunk []byte, firstOffset int64, visit func(*batch.Record) error
 
 // write appends a consumer group's records atomically; the caller holds the mutex. Unless the shard closes
 // first, finish runs with the mutex held, in the order of the writes, and with code 0 if they committed.
-// Each record then has its Offset, and the channel receives the same code.
+// Each record then has only its Offset, and the channel receives the same code.
 func (g *group) write(records []batch.Record, finish func(code int16)) <-chan int16 {
 	s := g.shard
 	now := time.Now().UnixMilli()
@@ -198,6 +198,7 @@ func (g *group) write(records []batch.Record, finish func(code int16)) <-chan in
 		Group: s.logGroup, Batch: batch.Build(records), RequiredTerm: s.term, Timeout: appendTimeout,
 		Done: func(result node.AppendResult) { results <- result },
 	})
+	clear(records) // no memory budget covers the keys and values while earlier writes are pending
 	go func() {
 		defer close(thisWrite)
 		result := <-results

@@ -13,6 +13,32 @@ func (g *group) setStoredState(value *kmsg.GroupMetadataValue) {
 	}
 }
 
+// storeMemberID stores the new ID of a member of a stable consumer group. A write holds the whole state in memory, so
+// the members that restart during one share the next. finish does not run if a rebalance or another call for m precedes that.
+func (g *group) storeMemberID(m *member, finish func(code int16)) {
+	if g.queuedIDWrites == nil {
+		g.queuedIDWrites = map[*member]func(int16){}
+	}
+	g.queuedIDWrites[m] = finish
+	g.flushIDWrites()
+}
+
+func (g *group) flushIDWrites() {
+	callbacks := g.queuedIDWrites
+	if len(callbacks) == 0 || g.pendingStateCount > 0 {
+		return
+	}
+	g.queuedIDWrites = nil
+	if g.state != stateStable {
+		return // the rebalance stores the IDs, and answers the members
+	}
+	g.storeState(func(code int16) {
+		for _, finish := range callbacks {
+			finish(code)
+		}
+	})
+}
+
 // ensureStaticIDsStored reports whether the static members may learn their IDs. While the log has an older ID for an
 // instance, the next coordinator would fence the new one. It then rewrites the stored generation with the new IDs.
 func (g *group) ensureStaticIDsStored() bool {

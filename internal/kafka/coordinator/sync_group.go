@@ -54,6 +54,11 @@ func (g *group) sync(request *kmsg.SyncGroupRequest, responses chan *kmsg.SyncGr
 		return kerr.InconsistentGroupProtocol.Code
 	case g.state == statePreparing:
 		return kerr.RebalanceInProgress.Code
+	case g.state == stateStable && m.id == g.leaderID && m.instanceID != nil && g.hasUnassignedLastPartition():
+		// A restarted leader takes the current partition counts for those of the assignment, and would request no rebalance.
+		// It has read them by now, unlike at its JoinGroup.
+		g.rebalance(time.Now())
+		return kerr.RebalanceInProgress.Code
 	}
 	m.answerSync(&kmsg.SyncGroupResponse{ErrorCode: kerr.RebalanceInProgress.Code})
 	m.syncResponses = responses
@@ -63,6 +68,30 @@ func (g *group) sync(request *kmsg.SyncGroupRequest, responses chan *kmsg.SyncGr
 		g.storeAssignment(request.GroupAssignment)
 	}
 	return 0
+}
+
+// hasUnassignedLastPartition reports whether no member has the last partition of a subscribed topic, as after the topic's
+// growth or creation. It is false if a subscription or an assignment has an unknown format.
+func (g *group) hasUnassignedLastPartition() bool {
+	catalog, unassigned := g.shard.node.GetCatalog(), map[topicPartition]bool{}
+	subscribedTopics, _ := g.getSubscribedTopics()
+	for name := range subscribedTopics {
+		if topic := catalog.Topics[name]; topic != nil {
+			unassigned[topicPartition{name, int32(len(topic.Groups) - 1)}] = true
+		}
+	}
+	for _, m := range g.members {
+		var assignment kmsg.ConsumerMemberAssignment
+		if len(m.assignment) > 0 && assignment.ReadFrom(m.assignment) != nil {
+			return false
+		}
+		for _, topic := range assignment.Topics {
+			for _, partition := range topic.Partitions {
+				delete(unassigned, topicPartition{topic.Topic, partition})
+			}
+		}
+	}
+	return len(unassigned) > 0
 }
 
 func (g *group) sendAssignment(m *member) {

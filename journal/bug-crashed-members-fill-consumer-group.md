@@ -1,0 +1,15 @@
+# Crashed members fill a consumer group and end Java consumers
+
+**Found by:** a model that had not written the code, testing clients.
+
+**Symptom:** After 2,600 dynamic members were killed and restarted, a joining Java consumer exited with `GROUP_MAX_SIZE_REACHED`,
+although the limit is 5,000 members.
+
+**Cause:** The killed members count toward the limits on members and bytes until their sessions expire.
+
+**Fix:** While a rebalance waits for joins, a new member without room gets `COORDINATOR_LOAD_IN_PROGRESS`, which clients retry.
+A consumer group that is full outside that phase still refuses with the fatal code, even if its members have just crashed.
+
+**Cost:** A consumer above the limit learns so only after that phase.
+
+**Test:** `TestFullGroupRefusesRetriablyUntilItsMembersHaveRejoined`.
