@@ -124,6 +124,11 @@ The README has [the open ones](../README.md#known-issues).
 - [A restore deleted the records that a lost setting protected](bug-restore-drops-lost-setting.md)
 - [A new backup silently lacked forgotten groups](bug-backup-omits-forgotten-groups.md)
 - [Each backup copied a full leader's group again](bug-backup-recopies-gap.md)
+- [A backup silently lacked a forgotten group whose holders were unreachable](bug-backup-misses-unreachable-forgotten-group.md)
+- [A restore waited silently for a follower with a full disk](bug-restore-waits-on-full-follower.md)
+- [`group recover` was advised for a group that is being restored](bug-recovery-advised-during-restore.md)
+- [A restart after a restore refused true retries](bug-restart-after-restore-refuses-retries.md)
+- [A restore over a slow uplink never finished](bug-restore-fails-on-slow-uplink.md)
 
 ### Recovery and copied disks
 
@@ -168,12 +173,14 @@ The README has [the open ones](../README.md#known-issues).
 - [A recovery reports the sequence of a replaced append](bug-recovery-reports-sequence-of-replaced-append.md)
 - [A salvage reports its uncommitted tail as committed](bug-salvage-reports-uncommitted-tail-as-committed.md)
 - [A checkpoint commits the batches that a salvage has only assumed](bug-checkpoint-commits-assumed-batches.md)
-- [A recovery of five voters gives up a crashed leader's last append (open)](bug-five-voter-recovery-gives-up-last-append.md)
-- [An older donor omits producers after a lost election (open)](bug-older-donor-omits-producers-after-lost-election.md)
+- [A recovery of five voters gives up a crashed leader's last append (partly fixed)](bug-five-voter-recovery-gives-up-last-append.md)
+- [An older donor omits producers after a lost election](bug-older-donor-omits-producers-after-lost-election.md)
 - [A recovery gives up a deposed leader's committed records after an upgrade](bug-recovery-gives-up-records-of-older-deposed-leader.md)
 - [A second recovery misreads a copy whose base is damaged](bug-second-recovery-misreads-copy-without-base.md)
-- [A salvage joins an abandoned replica to its successor (partly fixed)](bug-salvage-joins-two-generations.md)
-- [A source without a base takes records of an abandoned generation (open)](bug-source-without-base-takes-abandoned-records.md)
+- [A salvage joins an abandoned replica to its successor](bug-salvage-joins-two-generations.md)
+- [A source without a base takes records of an abandoned generation](bug-source-without-base-takes-abandoned-records.md)
+- [A recovery ignores the term of a copy's segments](bug-recovery-ignores-term-of-segments.md)
+- [A salvage takes a replica for the sole voter after others were added](bug-salvage-trusts-outdated-sole-voter.md)
 
 ### Logins and rights
 
@@ -200,7 +207,8 @@ The README has [the open ones](../README.md#known-issues).
 - [An outdated catalog took the next generation, and admitted a revoked user](bug-outdated-catalog-takes-next-generation.md)
 - [An HTTP denial did not wait for its confirmation](bug-denial-awaits-no-confirmation.md)
 - [A change of access does not wait for a node whose link has just broken](bug-access-change-skips-broken-link.md)
-- [A node whose peers refuse connections denies a granted right (open)](bug-granted-right-denied-after-refusals.md)
+- [A node whose peers refused connections denied a granted right](bug-granted-right-denied-after-refusals.md)
+- [Rotating one's own password locked the operator out](bug-own-password-rotation-locks-out.md)
 
 ### Status, alerts and maintenance
 
@@ -243,6 +251,7 @@ The README has [the open ones](../README.md#known-issues).
 - [`finalize-upgrade` succeeded through a node that was not upgraded](bug-finalization-through-earlier-release.md)
 - [`cluster status --wait` could fail at once](bug-status-wait-discards-healthy-answer.md)
 - [An outdated node denied a running decommissioning](bug-outdated-node-denies-decommission.md)
+- [A power loss emptied the rolling restart's state file](bug-restart-state-not-synced.md)
 
 ### Producers and retries
 
@@ -350,6 +359,10 @@ The README has [the open ones](../README.md#known-issues).
 - [`acks=0` input was discarded uncounted on a new or mixed connection](bug-first-or-mixed-acks-zero-input-discarded.md)
 - [A revoked `acks=0` upload was not counted as dropped](bug-revoked-acks-zero-upload-uncounted.md)
 - [aiokafka failed to fetch offsets under a new right](bug-aiokafka-fails-on-unconfirmed-right.md)
+- [librdkafka's admin client fails after a coordinator moves (partly open)](bug-librdkafka-admin-coordinator-move.md)
+- [Crashed members fill a consumer group and end Java consumers](bug-crashed-members-fill-consumer-group.md)
+- [A group of static consumers never reads an added partition](bug-static-group-misses-added-partition.md)
+- [A restart of many static consumers exceeds the memory limit](bug-static-restart-exceeds-memory-limit.md)
 
 ### Compaction, retention and disks
 
@@ -402,6 +415,8 @@ The README has [the open ones](../README.md#known-issues).
 - [A restarted replica never finished a compaction under the delete policy](bug-restarted-replica-skips-compaction.md)
 - [Backfill retries of a hung page stalled the reads of other topics](bug-backfill-rereads-hung-page.md)
 - [A failed header repair turned a readable segment into a gap](bug-failed-header-repair-suspends-file.md)
+- [A node with a damaged WAL and a full disk exits at startup (open)](bug-damaged-wal-on-full-disk.md)
+- [Retried transfers of a hung producer file stalled the reads of other topics](bug-producer-transfer-rereads-hung-page.md)
 
 ### HTTP and the command line
 
@@ -427,7 +442,9 @@ The README has [the open ones](../README.md#known-issues).
 - [`produce` gave up while only some groups were unavailable](bug-produce-window-blocks-healthy-groups.md)
 - [A node without a replica judged HTTP appends by its old catalog](bug-forwarding-node-applies-old-settings.md)
 - [`produce` failed on a slow link behind a TCP proxy](bug-produce-fails-behind-proxy-on-slow-link.md)
-- [`produce` waits for minutes on a connection that was lost beyond a proxy (open)](bug-produce-waits-on-connection-lost-beyond-proxy.md)
+- [`produce` waited for minutes on a connection that was lost beyond a proxy](bug-produce-waits-on-connection-lost-beyond-proxy.md)
+- [`produce` was much slower than in 0.3.0 on a slow link](bug-produce-uncompressed-on-slow-link.md)
+- [HTTP reads failed after a half-close](bug-half-closed-http-read-refused.md)
 
 ### The catalog and topics
 
@@ -454,7 +471,10 @@ The README has [the open ones](../README.md#known-issues).
 - [Repeating an unconfirmed deletion by ID says that the topic is gone](bug-unconfirmed-deletion-by-id.md)
 - [A failover refuses commands that nothing has superseded (open)](bug-unrelated-command-supersedes.md)
 - [A decommission ends on an old announcement](bug-vacated-by-old-announcement.md)
-- [A delayed command overrides one that a 0.3.0 leader answered (partly open) (open)](bug-delayed-command-under-previous-release.md)
+- [A delayed command overrides one that a 0.3.0 leader answered (partly open)](bug-delayed-command-under-previous-release.md)
+- [A topic's deletion was refused just after one link broke](bug-deletion-refused-after-link-break.md)
+- [A node behind a slow link could not confirm its catalog](bug-catalog-check-ends-early.md)
+- [Bulk topic changes timed out half applied](bug-bulk-topic-changes-time-out.md)
 
 ### Test tools
 
@@ -494,4 +514,5 @@ The README has [the open ones](../README.md#known-issues).
 - [Balancing hands groups to a node that reaches no majority](bug-transfer-to-node-without-quorum.md)
 - [A moving sole replica depends on two nodes for a minute (open)](bug-sole-replica-moves-for-a-minute.md)
 - [Nodes whose disks failed together exchanged their leaderships](bug-failed-nodes-exchange-leadership.md)
-- [A catch-up of large batches from slow disks stalls for minutes (open)](bug-large-batches-stall-catch-up-from-slow-disk.md)
+- [A catch-up of large batches from slow disks stalled for minutes](bug-large-batches-stall-catch-up-from-slow-disk.md)
+- [Timed-out backfill requests filled the receiver's cap](bug-abandoned-requests-fill-the-cap.md)
