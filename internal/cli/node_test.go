@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,4 +21,14 @@ func TestDecommissionWarnsOfTheThirdRacksLastNode(t *testing.T) {
 	require.Contains(t, describeRackLoss(nodes, 1), "with 2 racks")
 	nodes[3].State = controller.NodeDecommissioned
 	require.Contains(t, describeRackLoss(nodes, 0), "with 2 racks")
+}
+
+func TestNodeSelectionRejectsARepeatedRackFlag(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	for _, name := range []string{"safe-to-stop", "drain", "undrain"} {
+		exitCode, _, stderr := runCommand(t, "", "node", name, "--server", server.URL, "--rack", "a", "--rack", "b")
+		require.Equal(t, exitError, exitCode)
+		require.Contains(t, stderr, "--rack is given 2 times")
+	}
 }
