@@ -144,7 +144,10 @@ func (l *layout) planRepair(group *placedGroup) []*server {
 		return group.servers
 	}
 	getKeepCost := func(s *server) []int {
-		return []int{toInt(!s.isAlive), toInt(!slices.Contains(group.view.Voters, s.ID)), toInt(s.ID != group.view.Leader), s.getReplicaCount()}
+		return []int{
+			toInt(!s.isAlive), toInt(!slices.Contains(group.view.Voters, s.ID)),
+			toInt(!slices.Contains(group.view.InStep, s.ID)), toInt(s.ID != group.view.Leader), s.getReplicaCount(),
+		}
 	}
 	preferred := slices.SortedStableFunc(slices.Values(group.servers), func(a, b *server) int {
 		return slices.Compare(getKeepCost(a), getKeepCost(b))

@@ -154,7 +154,23 @@ func (g *Group) planVoterStep(next *Membership, step voterStep) bool {
 		return false
 	}
 	// A joint membership without a live quorum would stop the group.
-	return isChanged && next.HasQuorum(g.isMemberAlive)
+	return isChanged && next.HasQuorum(g.isMemberAlive) && !g.losesQuorumWithSpace(next)
+}
+
+// losesQuorumWithSpace reports that next would need a voter with a full disk, and the present membership does not. The
+// group would refuse appends, and could not leave next, because that voter cannot backfill.
+func (g *Group) losesQuorumWithSpace(next *Membership) bool {
+	hasFullVoter := slices.ContainsFunc(next.Members, func(member Member) bool {
+		f := g.leader.findFollower(member.ID)
+		return member.IsVoter && f.isAlive() && f.link.IsDiskFull
+	})
+	return hasFullVoter && g.host.CanFillDisk() && g.hasQuorumWithSpace() && !next.HasQuorum(func(member Member) bool {
+		f := g.leader.findFollower(member.ID)
+		if f.isSelf {
+			return g.host.GetElectionPriority() == NormalPriority // a full local disk lowers the priority
+		}
+		return g.isMemberInStep(f) && !f.link.IsFailed
+	})
 }
 
 func (g *Group) leaveJointMembership(time int64) (needsTransfer bool) {
