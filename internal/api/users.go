@@ -64,6 +64,10 @@ func (c *Client) ImportUsers(ctx context.Context, logins []Login, onProgress fun
 		}
 		names[login.Name] = true
 	}
+	// The page with c.user invalidates c.password, so it must be the last.
+	if index := slices.IndexFunc(logins, func(login Login) bool { return login.Name == c.user }); index >= 0 {
+		logins = slices.Concat(logins[:index], logins[index+1:], logins[index:index+1])
+	}
 	storedCount := 0
 	for page := range slices.Chunk(logins, importPageSize) {
 		if err := c.putUsers(ctx, page, controller.PutUpsert); err != nil {
