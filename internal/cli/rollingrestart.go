@@ -212,7 +212,25 @@ func (r *rollingRestart) planSteps(status *api.Status) error {
 	if err != nil {
 		return err
 	}
+	if err := r.refreshNodes(); err != nil {
+		return err
+	}
+	r.recordExistingDrains()
 	return r.readMaintenance() // another run may have begun meanwhile
+}
+
+// recordExistingDrains updates AlreadyDrained for the first unfinished step, which must not have drained its nodes yet.
+func (r *rollingRestart) recordExistingDrains() {
+	if r.state.DoneStepCount >= len(r.state.Steps) {
+		return
+	}
+	step := r.state.Steps[r.state.DoneStepCount]
+	r.state.AlreadyDrained = slices.DeleteFunc(r.state.AlreadyDrained, func(id ids.Node) bool { return slices.Contains(step, id) })
+	for _, id := range step {
+		if node := r.nodes[id]; node.State == controller.NodeDrained || isLeavingCluster(node) && node.WasDrained {
+			r.state.AlreadyDrained = append(r.state.AlreadyDrained, id)
+		}
+	}
 }
 
 // planNodes adds one step for nodes, or one per node if they cannot stop together.
@@ -265,7 +283,11 @@ func (r *rollingRestart) runSteps() error {
 				r.command.PrintErrf("node %d was not restarted, because it is leaving the cluster\n", id)
 			}
 		}
+		if err := r.refreshNodes(); err != nil {
+			return err
+		}
 		r.state.DoneStepCount++
+		r.recordExistingDrains()
 		if err := r.saveState(); err != nil {
 			return err
 		}
