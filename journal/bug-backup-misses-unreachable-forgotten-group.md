@@ -10,6 +10,8 @@
 before or after the last listing. The listing answers 503 instead of an empty list if a live node has not answered; no test covers that part.
 
 **Cost and limits:** In such a cluster, every backup with a node down exits with 1, although it can be restored. Avoiding that takes a stored record of
-the nodes that were checked since the recovery. A node whose own registration was forgotten is not noticed until it returns.
+the nodes that were checked since the recovery. A node whose own registration was forgotten is not noticed until it returns. If the other nodes that knew of it
+have lost their disks, no fix is possible: every reachable disk is the same whether or not it ever joined. Searching a returned node's displaced catalog was not tried.
 
 **Tests:** `TestBackupReportsAForgottenGroupWithUnreachableHolders`, `TestCreateReportsUnreachableNodesOnlyAfterAMetadataRecovery`.
+`TestBackupReportsAGroupWhoseHolderARecoveryForgot` is an expected failure.

@@ -12,6 +12,8 @@ A refusal first reads the input that has arrived up to its first Produce, and re
 It admits no Produce that expects a response, because the client would send it again.
 
 **Cost and limits.** That reset waits for the rest of a request that has arrived in part. A client that ignores the close of the node's output is still
-reset after 5 s, and what it sends later is neither stored nor counted.
+reset after 5 s, and what it sends later is neither stored nor counted. Its writes fail once the reset arrives, so this
+affects one round trip of input. A node cannot count bytes in transit, and without the reset such a client would never leave a node that drops its batches.
 
 **Tests.** `TestRefusedMetadataRequestAdmitsExactlyTheBatchesWithAcksZero`, `TestAcknowledgedProduceAfterADroppedBatchDiscardsNoLaterBatch`.
+`TestBatchInTransitAtTheEndOfTheGracePeriodIsStoredOrCounted` is an expected failure.
