@@ -8,8 +8,9 @@ although the limit is 5,000 members.
 **Cause:** The killed members count toward the limits on members and bytes until their sessions expire.
 
 **Fix:** While a rebalance waits for joins, a new member without room gets `COORDINATOR_LOAD_IN_PROGRESS`, which clients retry.
-A consumer group that is full outside that phase still refuses with the fatal code, even if its members have just crashed.
+That first fix left the fatal code in the other phases. It now also requires that every member has sent a request since the first refusal.
 
-**Cost:** A consumer above the limit learns so only after that phase.
+**Cost:** A consumer above the limit learns so only after that phase and one heartbeat of each member. The check starts again after a minute,
+so a crash within a minute of a justified refusal can still end a joining consumer.
 
-**Test:** `TestFullGroupRefusesRetriablyUntilItsMembersHaveRejoined`.
+**Test:** `TestFullGroupRefusesRetriablyUntilItsMembersHaveRejoined`, `TestFullGroupRefusesRetriablyUntilEachMemberHasSentAHeartbeat`.

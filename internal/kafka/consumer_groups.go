@@ -52,7 +52,7 @@ func (c *call) handleJoinGroup(request *kmsg.JoinGroupRequest) *kmsg.JoinGroupRe
 		return coordinator.RefuseJoin(code, request.MemberID)
 	}
 	client := coordinator.Client{ID: c.clientID, Host: "/" + c.clientAddress.Addr().String()}
-	return c.server.coordinator.JoinGroup(c.ctx, request, client, c.requestMemory.Release)
+	return c.server.coordinator.JoinGroup(c.ctx, request, client, &c.commitStream, c.requestMemory.Release)
 }
 
 func (c *call) handleSyncGroup(request *kmsg.SyncGroupRequest) *kmsg.SyncGroupResponse {

@@ -48,6 +48,7 @@ type member struct {
 	hasUnknownProtocols bool                            // it was loaded from the log, which has only the chosen protocol
 	assignment          []byte
 	sessionDeadline     time.Time
+	lastRequestTime     time.Time
 	chargedBytes        int
 
 	// These are set while a request waits. Each has room for its one answer.
@@ -113,6 +114,7 @@ type group struct {
 	// phaseDeadline ends the wait for the members' JoinGroup or SyncGroup; joinDelay extends the former.
 	phaseDeadline, joinDelay time.Time
 	isStoringAssignment      bool
+	livenessCheckStart       time.Time // see checkForCrashedMembers
 
 	offsets  map[topicPartition]committedOffset // committed only
 	isStored bool                               // the log may hold a record of its state
@@ -248,7 +250,8 @@ func (g *group) findCurrentMember(memberID string, instanceID *string, generatio
 	if generation != g.generation {
 		return nil, kerr.IllegalGeneration.Code
 	}
-	m.renewSession(time.Now())
+	m.lastRequestTime = time.Now()
+	m.renewSession(m.lastRequestTime)
 	return m, 0
 }
 

@@ -18,7 +18,7 @@ func RefuseJoin(code int16, memberID string) *kmsg.JoinGroupResponse {
 
 // JoinGroup blocks until the member is part of a generation, or has been refused. It calls releaseRequest before it
 // waits for other members, and from then on has no reference to request.
-func (c *Coordinator) JoinGroup(ctx context.Context, request *kmsg.JoinGroupRequest, client Client, releaseRequest func()) *kmsg.JoinGroupResponse {
+func (c *Coordinator) JoinGroup(ctx context.Context, request *kmsg.JoinGroupRequest, client Client, stream *CommitStream, releaseRequest func()) *kmsg.JoinGroupResponse {
 	if code := validateJoin(request); code != 0 {
 		return RefuseJoin(code, request.MemberID)
 	}
@@ -32,7 +32,9 @@ func (c *Coordinator) JoinGroup(ctx context.Context, request *kmsg.JoinGroupRequ
 		s.mutex.Unlock()
 		return RefuseJoin(code, request.MemberID)
 	}
-	if response := g.join(request, client, responses); response != nil {
+	if g.replacesStaticMember(request) && stream.isClosed() { // that member may be the client's retry on another connection
+		responses <- RefuseJoin(kerr.CoordinatorNotAvailable.Code, "")
+	} else if response := g.join(request, client, responses); response != nil {
 		responses <- response
 	}
 	g.removeIfUnused()
@@ -43,6 +45,10 @@ func (c *Coordinator) JoinGroup(ctx context.Context, request *kmsg.JoinGroupRequ
 		return response
 	}
 	return RefuseJoin(kerr.NotCoordinator.Code, memberID)
+}
+
+func (g *group) replacesStaticMember(request *kmsg.JoinGroupRequest) bool {
+	return request.MemberID == "" && request.InstanceID != nil && g.staticMembers[*request.InstanceID] != nil
 }
 
 func validateJoin(request *kmsg.JoinGroupRequest) int16 {
@@ -93,7 +99,7 @@ func (g *group) join(request *kmsg.JoinGroupRequest, client Client, responses ch
 	m.failWaitingRequests(kerr.RebalanceInProgress)
 	isUnchanged, oldMetadata := m.hasProtocols(request.Protocols), m.getMetadata(g.protocol)
 	m.client, m.joinResponses, m.protocols = client, responses, cloneProtocols(request.Protocols)
-	m.hasUnknownProtocols = false
+	m.hasUnknownProtocols, m.lastRequestTime = false, now
 	m.sessionTimeout, m.rebalanceTimeout = sessionTimeout, sessionTimeout
 	if request.Version >= 1 {
 		m.rebalanceTimeout = min(time.Duration(request.RebalanceTimeoutMillis)*time.Millisecond, maxRebalanceTimeout)
@@ -139,10 +145,30 @@ func (g *group) admitMember(request *kmsg.JoinGroupRequest) (*member, int16) {
 	if m == nil && len(g.members) >= maxMemberCount {
 		code = kerr.GroupMaxSizeReached.Code
 	}
-	if m == nil && code == kerr.GroupMaxSizeReached.Code && g.state == statePreparing {
-		code = kerr.CoordinatorLoadInProgress.Code // retriable: the rebalance may remove crashed members
+	if m == nil && code == kerr.GroupMaxSizeReached.Code && g.checkForCrashedMembers(time.Now()) {
+		code = kerr.CoordinatorLoadInProgress.Code // retriable: their removal frees room
 	}
 	return m, code
+}
+
+// livenessCheckPeriod is how long one heartbeat of each member proves that a full consumer group has no crashed member.
+const livenessCheckPeriod = time.Minute
+
+// checkForCrashedMembers reports whether a rebalance waits for joins, or a member has sent no request since
+// livenessCheckStart. It starts a check unless one began within livenessCheckPeriod.
+func (g *group) checkForCrashedMembers(now time.Time) bool {
+	if now.Sub(g.livenessCheckStart) > livenessCheckPeriod {
+		g.livenessCheckStart = now
+	}
+	if g.state == statePreparing {
+		return true
+	}
+	for _, m := range g.members {
+		if m.lastRequestTime.Before(g.livenessCheckStart) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkProtocols returns 0 if the members other than joining, which may be nil, share a protocol of the request, or
