@@ -24,11 +24,27 @@ func (g *Group) IsSuccessorRecord(record wire.Reader) bool {
 	case recordEntries:
 		_, previousIndex := record.GetUint(), record.GetUint()
 		entries := decodeEntries(&record, previousIndex, nil)
-		if len(entries) > 0 && !g.isOwnRecoveryEntry(&entries[0], decodePreviousTerms(record, previousIndex)) {
+		previousTerms := decodePreviousTerms(record, previousIndex)
+		if len(entries) > 0 && g.omitsCommittedTerm(entries[0].Term, previousTerms) {
+			return true
+		}
+		if len(entries) > 0 && !g.isOwnRecoveryEntry(&entries[0], previousTerms) {
 			term = entries[0].Term
 		}
 	}
 	return GetGeneration(term) > max(g.generationBeforeLoss, GetGeneration(g.GetLastTerm()))
+}
+
+// omitsCommittedTerm reports whether the previousTerms of an entry of nextTerm skip the term of this log's proven commit.
+// No later leader lacks that term, so the entry follows an independent recovery that has reached the same generation.
+func (g *Group) omitsCommittedTerm(nextTerm uint64, previousTerms []LeaderPrefix) bool {
+	committedTerm := g.termStarts.GetTermAt(g.GetProvenCommitIndex())
+	generation := GetGeneration(committedTerm)
+	if generation == 0 || generation != GetGeneration(nextTerm) || nextTerm <= committedTerm {
+		return false
+	}
+	index := slices.IndexFunc(previousTerms, func(previous LeaderPrefix) bool { return previous.Term <= committedTerm })
+	return index >= 0 && previousTerms[index].Term != committedTerm && previousTerms[index].Term != 0 // 0 is a trimmed term
 }
 
 // isOwnRecoveryEntry reports whether entry, of a later generation, directly follows this log. Only the source of a recovery
