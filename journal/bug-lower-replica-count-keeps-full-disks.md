@@ -6,8 +6,8 @@
 
 **Cause:** The controller chose the remaining replicas without regard to their state. The leader entered the joint membership because the new majority was alive, and could not leave it, because a full disk cannot backfill.
 
-**Fix:** The controller keeps the replicas that are in step. A leader that has a quorum with disk space enters no membership that would need a full voter.
+**Fix:** The controller keeps the replicas that have disk space and are in step, and balances no replica counts toward a full disk. A leader that has a quorum with disk space enters no membership that would need a full voter.
 
 **Cost:** A group whose placement has a full majority keeps its voters, and counts as moving, until space is freed or the count is raised again.
 
-**Test:** `TestLowerReplicaCountKeepsTheReplicasThatAreInStep`, `TestMembershipChangeKeepsAQuorumWithDiskSpace`.
+**Test:** `TestLowerReplicaCountKeepsTheReplicasThatAreInStep`, `TestLowerReplicaCountDropsTheReplicasOfFailedNodes`, `TestRebalancingMovesNoReplicaToAFailedNode`, `TestMembershipChangeKeepsAQuorumWithDiskSpace`.

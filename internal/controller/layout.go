@@ -22,6 +22,7 @@ type server struct {
 	ringIndex int
 	isAlive   bool
 	isFull    bool // see View.FullNodes
+	isFailed  bool // see View.FailedNodes
 	// isEligible means that the node keeps its replicas: it is neither leaving nor dead for too long.
 	isEligible     bool
 	groups         []*placedGroup // data groups only
@@ -74,6 +75,7 @@ func newLayout(catalog *Catalog, view View) *layout {
 			s.isAlive = false // an initial voter with the registered incarnation would never exist
 		}
 		s.isFull = slices.Contains(view.FullNodes, node.ID)
+		s.isFailed = slices.Contains(view.FailedNodes, node.ID)
 		l.ring, l.servers[node.ID] = append(l.ring, s), s
 		if isStaying {
 			l.stayingRackSizes[node.Rack]++

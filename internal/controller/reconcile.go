@@ -70,7 +70,7 @@ func (l *layout) rebalance() {
 	isFilling := func(s *server) bool { return s.isAlive && s.incomingCount > 0 && s.getReplicaCount() < meanLoad }
 	l.balanceLoad(balancePolicy{
 		isWorthMoving: func(source, target *server) bool {
-			return target.State == NodeActive && !target.isFull && !l.isBusy(target) &&
+			return target.State == NodeActive && !target.isFull && !target.isFailed && !l.isBusy(target) &&
 				source.getReplicaCount()-target.getReplicaCount() > 1+source.getReplicaCount()/imbalanceDivisor &&
 				(target.getReplicaCount() < meanLoad || !slices.ContainsFunc(l.ring, isFilling))
 		},
@@ -145,7 +145,7 @@ func (l *layout) planRepair(group *placedGroup) []*server {
 	}
 	getKeepCost := func(s *server) []int {
 		return []int{
-			toInt(!s.isAlive), toInt(!slices.Contains(group.view.Voters, s.ID)),
+			toInt(!s.isAlive), toInt(!slices.Contains(group.view.Voters, s.ID)), toInt(s.isFailed),
 			toInt(!slices.Contains(group.view.InStep, s.ID)), toInt(s.ID != group.view.Leader), s.getReplicaCount(),
 		}
 	}

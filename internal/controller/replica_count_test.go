@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/ids"
 )
 
 func TestLowerReplicaCountKeepsTheReplicasThatAreInStep(t *testing.T) {
@@ -20,4 +22,25 @@ func TestLowerReplicaCountKeepsTheReplicasThatAreInStep(t *testing.T) {
 	for _, id := range groups {
 		require.ElementsMatch(t, m.views[id].InStep, m.catalog.Groups[id].Voters)
 	}
+}
+
+func TestLowerReplicaCountDropsTheReplicasOfFailedNodes(t *testing.T) {
+	m := newModel(t, 1, 1, 1, 1, 1)
+	m.createTopic("fleet", 20, 5)
+	m.runCommand(Command{AlterTopic: &AlterTopic{Name: "fleet", ReplicaCount: 3}})
+	view := m.getView()
+	view.FailedNodes = []ids.Node{1, 2}
+	m.apply(Reconcile(m.catalog, view))
+	for _, id := range m.catalog.Topics["fleet"].Groups {
+		require.ElementsMatch(t, []ids.Node{3, 4, 5}, m.catalog.Groups[id].Voters)
+	}
+}
+
+func TestRebalancingMovesNoReplicaToAFailedNode(t *testing.T) {
+	m := newModel(t, 1, 1, 1)
+	m.createTopic("fleet", 20, 3)
+	receiver, view := m.addNode(0), m.getView()
+	require.NotEmpty(t, GetNextMoves(m.catalog, view))
+	view.FailedNodes = []ids.Node{receiver}
+	require.Empty(t, GetNextMoves(m.catalog, view))
 }

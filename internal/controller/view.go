@@ -39,6 +39,8 @@ type View struct {
 	Incarnations map[ids.Node]ids.Incarnation
 	// FullNodes have no memory for more producers, which a moved replica would bring.
 	FullNodes []ids.Node
+	// FailedNodes are stopping, or have a full or failed disk. Their replicas of idle groups still count as in step.
+	FailedNodes []ids.Node
 	// Loads is nil unless replicas may move for their traffic or size now.
 	Loads *Loads
 }

@@ -108,6 +108,7 @@ func (s *Service) buildView(term uint64) controller.View {
 		TimeMillis:         s.Peers.GetTimeBounds().Latest.UnixMilli(),
 		Term:               term,
 		Incarnations:       incarnations,
+		FailedNodes:        s.Peers.ListFailedNodes(),
 		Offset:             s.reader.offset,
 		Generation:         raft.GetGeneration(term),
 		MaxClusterVersions: s.Peers.GetMaxClusterVersions(), FullNodes: s.Producers.ListNodesWithFullProducerMemory(),
