@@ -252,6 +252,9 @@ The README has [the open ones](../README.md#known-issues).
 - [`cluster status --wait` could fail at once](bug-status-wait-discards-healthy-answer.md)
 - [An outdated node denied a running decommissioning](bug-outdated-node-denies-decommission.md)
 - [A power loss emptied the rolling restart's state file](bug-restart-state-not-synced.md)
+- [A lower replica count kept the full disks, and stopped appends](bug-lower-replica-count-keeps-full-disks.md)
+- [Replicas never moved over slow links](bug-replicas-never-move-over-slow-links.md)
+- [`safe-to-stop` checked only the last `--rack`](bug-repeated-rack-flag.md)
 
 ### Producers and retries
 
