@@ -13,15 +13,18 @@ forget a growth, map keys with the lower count, and grow to the same count again
 which would store it twice. The replicated state does not say with which count an append was mapped, so a leader cannot distinguish
 the two cases. Applying the entry differently has the same fault, and would make replicas of different releases diverge.
 
-**Fix:** The entry remains, but from cluster version 4 the bounds in memory outlast it, if the topic's last group has an ID from the replaced count's generation or earlier.
+**Second failed attempt:** Every replica kept the bounds from cluster version 4. A leader of an earlier build commits no lower count, so the retry of an append
+that it took between two recoveries was written again. Requiring consecutive generations would not suffice, because two recoveries can reach the same one.
+
+**Fix:** The entry remains, but the bounds in memory outlast it on a leader that has led since the replaced count, if the topic's last group has an ID from the replaced count's generation or earlier.
 A repeated growth assigns a later ID. A second recovery can also restore a forgotten growth, so a leader commits the lower count before it takes an append
 that was mapped with it, which discards the bounds.
 
 **Limits:** The refusal returns once the leader has [loaded the producer from disk](bug-reordered-append-refused-after-growth.md) after that entry.
-A leader of an earlier build commits no lower count. If it took appends between two such recoveries,
-and the cluster is at version 4 when the group commits the second, the retry of one behind the producer's last five in that partition is written again.
+It also remains if the group has had an election since its previous count entry.
 
 **Cost:** One more entry per group after a forgotten growth.
 
 **Tests:** `TestNewGenerationWithAnUnchangedGroupCountKeepsTheSequenceBound`, `TestAppendWithAForgottenGroupCountDiscardsTheSequenceBounds`,
-`TestGroupOfALaterGenerationIsNotRetained`. `TestRetryIsADuplicateAfterAForgottenGrowthIsRepeated` fails with the first attempt.
+`TestGroupOfALaterGenerationIsNotRetained`. `TestRetryIsADuplicateAfterAForgottenGrowthIsRepeated` fails with the first attempt,
+and `TestAppendOfAnEarlierLeaderWithAForgottenGroupCountIsNotNew` with the second. `TestAppendMayStayUnansweredDuringARecoveryAfterALeaderChange` is an expected failure.

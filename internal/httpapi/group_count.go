@@ -10,6 +10,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 )
 
@@ -17,7 +18,7 @@ import (
 const maxCachedPreviousAppends = 1 << 16
 
 // previousAppendCache holds each producer's last append in a partition from before a group count, or nil. That
-// append is final, so a producer that is past it needs that partition no more.
+// append is final until the metadata group is recovered, so a producer that is past it needs that partition no more.
 type previousAppendCache struct {
 	mutex   sync.RWMutex
 	entries map[previousAppendKey]*replica.NamedProducer
@@ -25,7 +26,8 @@ type previousAppendCache struct {
 
 type previousAppendKey struct {
 	group      ids.Group
-	groupCount int
+	lastGroup  ids.Group // of the topic; unlike the count, it differs if a forgotten growth is repeated
+	generation uint64    // of the metadata group; a recovery can also restore a forgotten growth
 	owner      uint64
 	name       string
 }
@@ -147,8 +149,11 @@ func (s *Server) findPreviousAttempt(ctx context.Context, o *routedOperation, cu
 		partitions = append(partitions, current)
 	}
 	for _, previous := range partitions {
-		key := previousAppendKey{previous.getGroup(), o.producer.GroupCount, o.owner, o.producer.Name}
-		if s.previousAppends.isKnownToBeNew(key, o.producer) {
+		generation := raft.GetGeneration(s.node.GetGroupView(ids.MetadataGroup).Term)
+		key := previousAppendKey{previous.getGroup(), o.topic.Groups[len(o.topic.Groups)-1], generation, o.owner, o.producer.Name}
+		// A node that may have missed a recovery asks again, unless it would have to wait for a leader.
+		mustAsk := s.node.MayHaveMissedChanges() && s.node.GetGroupView(key.group).Leader != ids.NoNode
+		if !mustAsk && s.previousAppends.isKnownToBeNew(key, o.producer) {
 			continue
 		}
 		response, failure := s.runGroupRequest(ctx, o, groupRequest{kind: previousAppendKind}, previous)

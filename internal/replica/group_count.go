@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"pacelog/internal/raft"
-	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
@@ -50,11 +49,20 @@ func (r *Replica) getGroupCountVersion(groupCount int) Version {
 	return Version{r.host.GetCatalogGeneration(), int64(groupCount)}
 }
 
-// isStaleGroupCount reports whether a key was mapped with a lower count than the leader's log has. A count of
-// 0 means that no key selected the group. A later generation permits a lower count only as far as its catalog has it.
+// isStaleGroupCount reports whether a key was mapped with a lower count than the leader's log has, or with one that
+// may be forgotten. A count of 0 means that no key selected the group. A later generation permits a lower count only
+// as far as its catalog has it.
 func (r *Replica) isStaleGroupCount(groupCount int) bool {
 	return groupCount != 0 && (r.getGroupCountVersion(groupCount).IsBefore(r.proposedGroupCount) ||
-		int64(groupCount) < r.proposedGroupCount.Number && groupCount < r.host.GetTopicGroupCount())
+		int64(groupCount) < r.proposedGroupCount.Number && groupCount < r.host.GetTopicGroupCount() ||
+		r.mayGroupCountBeForgotten(groupCount))
+}
+
+// mayGroupCountBeForgotten reports that neither a recovered catalog nor the log has groupCount in this generation. A
+// request names no generation, and a forgotten count would outrank the topic's own once it was committed in this one.
+func (r *Replica) mayGroupCountBeForgotten(groupCount int) bool {
+	count := r.getGroupCountVersion(groupCount)
+	return count.Generation > 0 && count != r.proposedGroupCount && groupCount > r.host.GetTopicGroupCount()
 }
 
 // isLowerGroupCount is isStaleGroupCount for an append without a producer, which depends on no state of a generation.
@@ -83,9 +91,11 @@ func (r *Replica) proposeLowerGroupCount(named *NamedProducer) {
 func (r *Replica) applyGroupCount(entry *raft.Entry) {
 	replaced := r.state.GroupCount
 	r.state.GroupCount = decodeVersion(&wire.Reader{Buffer: entry.Data})
-	// Before version.Cluster4, a leader may lack proposeLowerGroupCount.
-	keepsBounds := replaced.Generation == r.state.GroupCount.Generation || r.state.GetClusterVersion() >= version.Cluster4 &&
-		replaced.Number == r.state.GroupCount.Number && r.host.HasRetainedGroups(replaced)
+	// Another leader may lack proposeLowerGroupCount, at any cluster version.
+	hasLedSinceReplaced := r.consensus.GetRole() == raft.Leader && r.consensus.GetTerm() == r.groupCountTerm
+	r.groupCountTerm = entry.Term
+	keepsBounds := replaced.Generation == r.state.GroupCount.Generation ||
+		hasLedSinceReplaced && replaced.Number == r.state.GroupCount.Number && r.host.HasRetainedGroups(replaced)
 	for _, p := range r.producers.list {
 		previous := p.beforeGroupCount
 		if p.savePreviousAppend(); p.beforeGroupCount != nil && keepsBounds {

@@ -59,6 +59,8 @@ type Replica struct {
 	namedEndOffset int64
 	// minDurableIndex is raft.Group.GetMinDurableIndex as of the last applied retention entry that has it, or 0.
 	minDurableIndex uint64
+	// groupCountTerm is the term of the last entryGroupCount that this process has applied, or 0.
+	groupCountTerm uint64
 
 	// Leader only: the log's end, the newest values in it, and the producers with entries above the commit index.
 	proposedOffset         int64

@@ -23,11 +23,12 @@ type testHost struct {
 	generation         uint64
 	topicGroupCount    int
 	hasRetainedGroups  bool
+	elapsedTime        time.Duration
 	wallTime           time.Time
 	predecessorEndTime int64
 }
 
-func (h *testHost) Now() time.Duration                         { return time.Hour }
+func (h *testHost) Now() time.Duration                         { return time.Hour + h.elapsedTime }
 func (h *testHost) GetAppendTime() time.Time                   { return h.wallTime }
 func (h *testHost) GetWallTime() time.Time                     { return h.wallTime }
 func (h *testHost) GetJitter(time.Duration) time.Duration      { return 0 }

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -95,4 +97,68 @@ func TestAppendWithAForgottenGroupCountDiscardsTheSequenceBounds(t *testing.T) {
 	h.commit()
 	_, _, err := h.ResolvePreviousAppend(&NamedProducer{Name: "truck", Sequence: 500, GroupCount: 2, LastMappedGroupCount: 1}, 0)
 	require.ErrorIs(t, err, ErrSequenceTooOld)
+}
+
+func (h *testHost) startNextTerm(t *testing.T) {
+	term := h.GetTerm()
+	h.AbstainThrough(term + 1)
+	for range 3 {
+		h.elapsedTime += time.Minute
+		h.Tick(math.MaxInt)
+		h.commit()
+	}
+	require.True(t, h.IsEstablishedLeader())
+	require.Greater(t, h.GetTerm(), term)
+}
+
+func TestAppendOfAnEarlierLeaderWithAForgottenGroupCountIsNotNew(t *testing.T) {
+	h := newGrownLeader(t, 2)
+	// Without a GroupCount, the log has the entries of a leader that lacks proposeLowerGroupCount.
+	for index := range int64(2 * windowLength) {
+		require.NoError(t, h.append(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: &NamedProducer{Name: "truck", Sequence: 500 + index}}).Err)
+	}
+	require.ErrorIs(t, h.resolveInNextTerm(t, 500), ErrSequenceTooOld)
+}
+
+func TestAppendMayStayUnansweredDuringARecoveryAfterALeaderChange(t *testing.T) {
+	h := newGrownLeader(t, 2)
+	require.NoError(t, h.appendMapped(500, 2).Err)
+	expectedtest.RequireFailure(t, h.resolveInNextTerm(t, 499), "cannot be compared")
+}
+
+// resolveInNextTerm resolves sequence after an election and a recovery from a catalog that has the second group.
+func (h *testHost) resolveInNextTerm(t *testing.T, sequence int64) error {
+	h.startNextTerm(t)
+	h.generation, h.topicGroupCount, h.hasRetainedGroups = 2, 2, true
+	h.ProposeGroupCount(h.getGroupCountVersion(2))
+	h.commit()
+	_, isReady, err := h.ResolvePreviousAppend(&NamedProducer{Name: "truck", Sequence: sequence, GroupCount: 2, LastMappedGroupCount: 1}, 0)
+	require.True(t, isReady)
+	return err
+}
+
+func (h *testHost) appendMapped(sequence int64, groupCount int) Outcome {
+	return h.append(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: &NamedProducer{Name: "truck", Sequence: sequence, GroupCount: groupCount}})
+}
+
+func TestForgottenGroupCountOfASenderIsNotCommitted(t *testing.T) {
+	h := newGrownLeader(t, 3)
+	h.generation, h.topicGroupCount = 1, 1
+	for _, groupCount := range []int{2, 3, 4} {
+		_, _, err := h.ResolvePreviousAppend(&NamedProducer{Name: "truck", Sequence: 500, GroupCount: groupCount}, 0)
+		require.ErrorIs(t, err, ErrStaleGroupCount)
+		require.ErrorIs(t, h.appendMapped(500, groupCount).Err, ErrStaleGroupCount)
+	}
+	require.NoError(t, h.append(Proposal{Batch: buildBatch(-1, -1, -1, 1), GroupCount: 1}).Err)
+	require.NoError(t, h.appendMapped(500, 1).Err)
+
+	h.ProposeGroupCount(Version{1, 2}) // A growth can reach the log before the leader's catalog.
+	require.NoError(t, h.appendMapped(501, 2).Err)
+}
+
+func TestCatalogOverridesAForgottenGroupCountThatAnEarlierReleaseCommitted(t *testing.T) {
+	h := newLeader(t)
+	h.generation, h.topicGroupCount = 1, 1
+	h.ProposeGroupCount(Version{1, 2})
+	expectedtest.RequireFailure(t, h.appendMapped(1, 1).Err, "outdated group count")
 }
