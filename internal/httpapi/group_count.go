@@ -137,6 +137,15 @@ func (s *Server) runGroupRequest(ctx context.Context, o *routedOperation, reques
 	})
 }
 
+// mayUseCachedBound is false on a node that may have missed a recovery, except that a previous partition without a
+// leader does not stop a current one that has one.
+func (s *Server) mayUseCachedBound(previous, current partition) bool {
+	hasLeader := func(p partition) bool {
+		return p.topic != nil && s.node.GetGroupView(p.getGroup()).Leader != ids.NoNode
+	}
+	return !s.node.MayHaveMissedChanges() || hasLeader(current) && !hasLeader(previous)
+}
+
 // findPreviousAttempt returns the answer to an append that a previous partition of its keys holds, or nil if
 // none does or ever will. See replica/group_count.go.
 func (s *Server) findPreviousAttempt(ctx context.Context, o *routedOperation, current partition) (*appendResponse, *apiError) {
@@ -151,9 +160,7 @@ func (s *Server) findPreviousAttempt(ctx context.Context, o *routedOperation, cu
 	for _, previous := range partitions {
 		generation := raft.GetGeneration(s.node.GetGroupView(ids.MetadataGroup).Term)
 		key := previousAppendKey{previous.getGroup(), o.topic.Groups[len(o.topic.Groups)-1], generation, o.owner, o.producer.Name}
-		// A node that may have missed a recovery asks again, unless it would have to wait for a leader.
-		mustAsk := s.node.MayHaveMissedChanges() && s.node.GetGroupView(key.group).Leader != ids.NoNode
-		if !mustAsk && s.previousAppends.isKnownToBeNew(key, o.producer) {
+		if s.mayUseCachedBound(previous, current) && s.previousAppends.isKnownToBeNew(key, o.producer) {
 			continue
 		}
 		response, failure := s.runGroupRequest(ctx, o, groupRequest{kind: previousAppendKind}, previous)

@@ -314,3 +314,13 @@ func TestSenderThatMissedARecoveryAndKnowsNoPreviousLeaderWritesARetryOnce(t *te
 	err := retryAfterRepeatedGrowth(t, func(s *modelSender) { s.unroutedGroup = s.catalog.topic.Groups[1] })
 	expectedtest.RequireFailure(t, err, "stored twice")
 }
+
+// The append would otherwise wait for its leader, and be sent unchecked when the node reconnects.
+func TestIsolatedSenderUsesNoCachedBound(t *testing.T) {
+	cluster := newFakeCluster(t)
+	server, topic := cluster.startServer(1, Config{}), cluster.GetCatalog().Topics["fleet"]
+	cluster.update(func() { cluster.leader = ids.NoNode })
+	require.True(t, server.mayUseCachedBound(partition{topic, 0}, partition{topic, 1}))
+	cluster.mayHaveMissedChanges.Store(true)
+	require.False(t, server.mayUseCachedBound(partition{topic, 0}, partition{topic, 1}))
+}
