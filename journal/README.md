@@ -181,6 +181,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A source without a base takes records of an abandoned generation](bug-source-without-base-takes-abandoned-records.md)
 - [A recovery ignores the term of a copy's segments](bug-recovery-ignores-term-of-segments.md)
 - [A salvage takes a replica for the sole voter after others were added](bug-salvage-trusts-outdated-sole-voter.md)
+- [A salvage joins two independent recoveries (partly open)](bug-salvage-joins-independent-recoveries.md)
 
 ### Logins and rights
 
@@ -209,6 +210,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A change of access does not wait for a node whose link has just broken](bug-access-change-skips-broken-link.md)
 - [A node whose peers refused connections denied a granted right](bug-granted-right-denied-after-refusals.md)
 - [Rotating one's own password locked the operator out](bug-own-password-rotation-locks-out.md)
+- [`user import` stopped after it had replaced its caller's password](bug-import-replaces-callers-password.md)
 
 ### Status, alerts and maintenance
 
@@ -255,6 +257,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A lower replica count kept the full disks, and stopped appends](bug-lower-replica-count-keeps-full-disks.md)
 - [Replicas never moved over slow links](bug-replicas-never-move-over-slow-links.md)
 - [`safe-to-stop` checked only the last `--rack`](bug-repeated-rack-flag.md)
+- [`rolling-restart` undrained a node that an operator had drained meanwhile](bug-rolling-restart-undoes-later-drain.md)
 
 ### Producers and retries
 
@@ -366,6 +369,7 @@ The README has [the open ones](../README.md#known-issues).
 - [Crashed members fill a consumer group and end Java consumers](bug-crashed-members-fill-consumer-group.md)
 - [A group of static consumers never reads an added partition](bug-static-group-misses-added-partition.md)
 - [A restart of many static consumers exceeds the memory limit](bug-static-restart-exceeds-memory-limit.md)
+- [An abandoned JoinGroup of a static member fenced its retry](bug-abandoned-static-join-fences-retry.md)
 
 ### Compaction, retention and disks
 
