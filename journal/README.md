@@ -314,6 +314,8 @@ The README has [the open ones](../README.md#known-issues).
 - [A resend overtakes a producer's refused first batch (partly open)](bug-resend-overtakes-refused-first-batch.md)
 - [An equal event from franz-go 1.22.0 or 1.22.1 is taken for a retry](bug-franz-go-1-22-reuses-sequences.md)
 - [The final refusal of a stored HTTP append says `unwritten`](bug-unwritten-outcome-of-stored-append.md)
+- [After a forgotten growth, a partition refused every keyed append](bug-forgotten-group-count-refuses-appends.md)
+- [Retries were written twice after a forgotten growth was repeated](bug-cached-bound-outlives-forgotten-growth.md)
 
 ### Kafka clients and consumer groups
 
