@@ -21,6 +21,8 @@ const (
 	maxRetainedInputBytes = 8 << 20
 	// drainPollInterval is how often a closing socket looks for the end of a request with acks=0.
 	drainPollInterval = 10 * time.Millisecond
+	// minCommitBacklogBytes is below the unread input of a full receive window, which holds back a proxy's close.
+	minCommitBacklogBytes = 16 << 10
 )
 
 var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
@@ -111,7 +113,7 @@ func (s *socket) waitForInput() error {
 			return err
 		}
 		// All that has arrived is still written or counted. A reset right after that fails the client's next write.
-		if s.hasKernelInput() {
+		if s.hasUnreadInput(1) {
 			return nil
 		}
 		if s.isBetweenRequests {
@@ -125,11 +127,18 @@ func (s *socket) waitForInput() error {
 	}
 }
 
-func (s *socket) hasKernelInput() (hasInput bool) {
+// hasUnreadInput reports whether the socket and the kernel hold minBytes together, which is at most readBufferBytes.
+func (s *socket) hasUnreadInput(minBytes int) (hasInput bool) {
+	missingBytes := minBytes - len(s.unread)
+	if missingBytes <= 0 {
+		return true
+	}
+	buffer := readBuffers.Get().(*[readBufferBytes]byte)
+	defer readBuffers.Put(buffer)
 	// A closed or failed socket has none.
 	_ = s.Control(func(descriptor uintptr) {
-		byteCount, _, _ := unix.Recvfrom(int(descriptor), make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
-		hasInput = byteCount > 0
+		byteCount, _, _ := unix.Recvfrom(int(descriptor), buffer[:missingBytes], unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		hasInput = byteCount == missingBytes
 	})
 	return hasInput
 }

@@ -1,0 +1,90 @@
+package kafka
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"golang.org/x/sys/unix"
+
+	"pacelog/internal/expectedtest"
+)
+
+const backlogMetadataBytes = 1 << 10
+
+// queueCommits leaves commitCount commits of offset 2 unread on an open connection, as a proxy does for a client that
+// is gone. finishCommits returns their codes.
+func queueCommits(t *testing.T, commitCount int) (queued, successor *consumer, finishCommits func() []int16) {
+	gates, gate := make(chan chan struct{}, 1), make(chan struct{})
+	h := startHarness(t, func(n *fakeNode, config *Config) { config.Node = delayedConfirmationNode{n, gates} })
+	queued, successor = h.newConsumer(), h.newConsumer()
+	requireCode(t, nil, successor.commit(1))
+	gates <- gate
+	delimiter := queued.newCommit(1)
+	delimiter.Topics[0].Partitions[0].Partition = 1
+	queued.send(delimiter)
+	require.Eventually(t, func() bool { return len(gates) == 0 }, testTimeout, pollInterval)
+	request := queued.newCommit(2)
+	request.Topics[0].Partitions[0].Metadata = new(strings.Repeat("m", backlogMetadataBytes))
+	for range commitCount {
+		queued.send(request)
+	}
+	delimiter.Topics[0].Partitions[0].Metadata = new("last commit")
+	queued.send(delimiter)
+	require.Eventually(t, func() bool { return hasKernelInput(h.server, "last commit") }, testTimeout, pollInterval)
+	return queued, successor, func() (codes []int16) {
+		close(gate)
+		require.Zero(t, queued.finishCommit())
+		for range commitCount {
+			codes = append(codes, queued.finishCommit())
+		}
+		require.Zero(t, queued.finishCommit())
+		return codes
+	}
+}
+
+func hasKernelInput(server *Server, text string) (isFound bool) {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	buffer := make([]byte, readBufferBytes)
+	for c := range server.connections {
+		_ = c.socket.Control(func(descriptor uintptr) { // a closed socket has no input
+			byteCount, _, _ := unix.Recvfrom(int(descriptor), buffer, unix.MSG_PEEK|unix.MSG_DONTWAIT)
+			isFound = isFound || strings.Contains(string(buffer[:max(byteCount, 0)]), text)
+		})
+	}
+	return isFound
+}
+
+func TestCommitBacklogDoesNotReplaceALaterCommit(t *testing.T) {
+	queued, successor, finishCommits := queueCommits(t, minCommitBacklogBytes/backlogMetadataBytes)
+	requireCode(t, nil, successor.commit(4))
+	for _, code := range finishCommits() {
+		requireCode(t, kerr.RebalanceInProgress, code)
+	}
+	successor.requireOffset(4)
+	requireCode(t, nil, queued.commit(3))
+	successor.requireOffset(3)
+}
+
+func TestCommitBacklogReplacesAnEarlierCommit(t *testing.T) {
+	_, successor, finishCommits := queueCommits(t, minCommitBacklogBytes/backlogMetadataBytes)
+	for _, code := range finishCommits() {
+		requireCode(t, nil, code)
+	}
+	successor.requireOffset(2)
+}
+
+// A slow link from the proxy keeps the backlog out of the node's socket.
+func TestCommitsDelayedByAProxyDoNotReplaceALaterCommit(t *testing.T) {
+	_, successor, finishCommits := queueCommits(t, 1)
+	requireCode(t, nil, successor.commit(4))
+	finishCommits()
+	var err error
+	if offset := successor.fetchOffset().Offset; offset != 4 {
+		err = fmt.Errorf("the committed offset is %d, expected 4", offset)
+	}
+	expectedtest.RequireFailure(t, err, "the committed offset is 2")
+}
