@@ -6,12 +6,13 @@
 
 **Cause:** `produce` [stopped compressing](bug-produce-sends-snappy.md), so that the nodes can compress better, whatever the link.
 
-**Rejected:** A decision for each batch, because a retry would then differ from its first attempt.
+**Failed attempt:** A probe with up to 8 MiB of padding, which [small inputs paid for too](bug-produce-uploads-padding.md).
 
-**Fix:** Before its first batch of 16 KiB or more, `produce` sends up to 8 MiB of padding to one node. Under about 45 Mbit/s, it compresses
-such batches with gzip for the rest of the run. The load takes 1.5 s, with or without TLS.
+**Fix:** `produce` sends the first 8 MiB of its records in samples that double from 128 KiB to 4 MiB, and waits up to 750 ms for each.
+After a timeout, which means under about 45 Mbit/s, it compresses batches of 16 KiB or more with gzip for the rest of the run.
+A retry may then have another codec than its first attempt, but nodes compare the records.
 
-**Cost and limits:** The measurement takes up to 1.5 s. A long round trip or a stalled node also counts as a slow link, and the nodes store
-the batches as they are. A link that becomes slow later gets no compression.
+**Cost and limits:** The samples are not compressed: about 2 MB at 10 Mbit/s. A long round trip or a stalled node also counts as a slow link,
+and the nodes store the batches as they are. A link that becomes slow later gets no compression.
 
-**Tests:** `TestProduceCompressesOnlyForASlowLink`, `TestProducerTellsItsCompressorWhichNodeToProbe`.
+**Tests:** `TestProduceMeasuresTheLinkWithItsRecords`, `TestProduceCompressesOnlyForASlowLink`.

@@ -29,7 +29,11 @@ func TestProduceSplitsABacklogIntoPermittedRequests(t *testing.T) {
 	c.CreateTopic(api.CreateTopicRequest{Name: "events", GroupCount: 120})
 	consumer, result := c.NewKafkaClient(kgo.ConsumeTopics("events")), make(chan testcluster.Result, 1)
 	go func() { result <- c.Run(strings.Repeat(strings.Repeat("x", 999)+"\n", 120_000), "produce", "events") }()
-	require.NoError(t, consumer.PollFetches(t.Context()).Err())
+	for recordCount := 0; recordCount < 9000; { // a pause within the first 8 MiB would turn on compression
+		fetches := consumer.PollFetches(t.Context())
+		require.NoError(t, fetches.Err())
+		recordCount += fetches.NumRecords()
+	}
 	consumer.Close()
 	c.Pause(1)
 	time.Sleep(2 * time.Second)

@@ -28,10 +28,12 @@ const packetBytes = 1024
 
 // fakeBroker serves the groups 0 and 1 of the topic events, over a link that takes packetDuration per packet.
 type fakeBroker struct {
-	packetDuration time.Duration
-	electionTime   time.Time // group 1 has no leader before it
-	transfers      transferMonitor
-	port           int32 // advertised; 0 if newClient connects through a pipe
+	packetDuration     time.Duration
+	electionTime       time.Time // group 1 has no leader before it
+	transfers          transferMonitor
+	compressor         slowLinkCompressor
+	port               int32         // advertised; 0 if newClient connects through a pipe
+	connectionLifetime time.Duration // 0 without a limit
 
 	mutex        sync.Mutex
 	refusalCount int // of the batches still to refuse
@@ -61,6 +63,9 @@ func (b *fakeBroker) newClient(t *testing.T) *kgo.Client {
 
 func (b *fakeBroker) serveConnection(socket net.Conn) {
 	defer socket.Close()
+	if b.connectionLifetime > 0 {
+		_ = socket.SetDeadline(time.Now().Add(b.connectionLifetime)) // fails only on a closed socket
+	}
 	for size := int32(0); binary.Read(socket, binary.BigEndian, &size) == nil; {
 		reader := kbin.Reader{Src: make([]byte, size)}
 		for packet := range slices.Chunk(reader.Src, packetBytes) {
@@ -96,6 +101,7 @@ func (b *fakeBroker) answerRequest(request kmsg.Request) kmsg.Response {
 	case *kmsg.ApiVersionsResponse:
 		response.ApiKeys = []kmsg.ApiVersionsResponseApiKey{
 			{ApiKey: kmsg.Produce.Int16(), MaxVersion: 3}, {ApiKey: kmsg.Fetch.Int16(), MaxVersion: 4}, {ApiKey: kmsg.Metadata.Int16(), MaxVersion: 1},
+			{ApiKey: kmsg.SASLHandshake.Int16(), MaxVersion: 1}, {ApiKey: kmsg.SASLAuthenticate.Int16()},
 		}
 	case *kmsg.MetadataResponse:
 		partitions := []kmsg.MetadataResponseTopicPartition{{}, {Partition: 1}}
@@ -141,6 +147,7 @@ func (b *fakeBroker) runProducer(t *testing.T, input io.Reader, timeout time.Dur
 	p := &producer{
 		client: b.newClient(t), topic: &topicInfo{maxBatchBytes: defaultMaxBatchBytes}, options: produceOptions{format: newChoice("lines")},
 		failed: make(chan struct{}), pendingLines: map[int]int64{}, requests: &produceRequestCounter{}, transfers: &b.transfers,
+		compressor: &b.compressor,
 	}
 	return p.run(t.Context(), input, timeout)
 }
@@ -244,5 +251,14 @@ func TestWriteOutlastsTheSendBufferOfAVerySlowLink(t *testing.T) {
 		require.NoError(t, conn.SetWriteDeadline(time.Now().Add(10*time.Second)))
 		_, err := conn.Write(make([]byte, 128<<10))
 		expectedtest.RequireFailure(t, err, "i/o timeout")
+	})
+}
+
+// A proxy whose checks time out on a saturated link closes each connection after a few seconds.
+func TestProduceProgressesBetweenFailedProxyChecks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		broker := &fakeBroker{packetDuration: 64 * time.Millisecond, connectionLifetime: 3 * time.Second}
+		_, err := broker.runProducer(t, strings.NewReader(buildLines("0", 2500)), 30*time.Second)
+		expectedtest.RequireFailure(t, err, "no append was acknowledged")
 	})
 }

@@ -4,14 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
 	"pacelog/internal/batch"
@@ -109,6 +113,17 @@ func (t *topicInfo) validateGroup(group int32) error {
 	return nil
 }
 
+// loginMonitor detects a reset in answer to credentials, by which a node refuses them if its users may be outdated.
+type loginMonitor struct{ wasReset atomic.Bool }
+
+// OnBrokerE2E implements kgo.HookBrokerE2E.
+func (m *loginMonitor) OnBrokerE2E(_ kgo.BrokerMetadata, key int16, exchange kgo.BrokerE2E) {
+	// A proxy may turn the reset into an orderly close.
+	if key == kmsg.SASLAuthenticate.Int16() && (errors.Is(exchange.ReadErr, syscall.ECONNRESET) || errors.Is(exchange.ReadErr, io.EOF)) {
+		m.wasReset.Store(true)
+	}
+}
+
 // openTopic connects, and fails at once if no broker is reachable or the topic does not exist.
 func (c *connectionFlags) openTopic(ctx context.Context, name string) (*kgo.Client, *topicInfo, error) {
 	if err := controller.ValidateTopicName(name); err != nil {
@@ -117,7 +132,8 @@ func (c *connectionFlags) openTopic(ctx context.Context, name string) (*kgo.Clie
 	if err := c.loadBrokers(ctx); err != nil {
 		return nil, nil, err
 	}
-	client, err := kgo.NewClient(c.getKafkaOptions()...)
+	logins := &loginMonitor{}
+	client, err := kgo.NewClient(append(c.getKafkaOptions(), kgo.WithHooks(logins))...)
 	if err != nil {
 		return nil, nil, fmt.Errorf("--brokers: %w", err)
 	}
@@ -126,6 +142,9 @@ func (c *connectionFlags) openTopic(ctx context.Context, name string) (*kgo.Clie
 	var topic *topicInfo
 	if err = client.Ping(ctx); errors.Is(err, kerr.SaslAuthenticationFailed) {
 		err = fmt.Errorf("the password of user %s was refused", c.user)
+	} else if err != nil && logins.wasReset.Load() {
+		err = fmt.Errorf("a node reset the connection during the login of user %s; check the password, "+
+			"which a node without the metadata majority refuses in this way (see 'pacelog cluster status')", c.user)
 	} else if errors.As(err, new(*kgo.ErrFirstReadEOF)) {
 		err = fmt.Errorf("%s closed the connection: either its cluster needs --tls-dir and --user, or it is not ready (see 'pacelog cluster status')", strings.Join(c.brokers, ","))
 	} else if err != nil {

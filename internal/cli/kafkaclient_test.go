@@ -15,13 +15,18 @@ import (
 
 // startLoopbackBroker returns the flags that reach a new fakeBroker over TCP.
 func startLoopbackBroker(t *testing.T) *connectionFlags {
+	return startWrappedBroker(t, func(socket net.Conn) net.Conn { return socket })
+}
+
+// startWrappedBroker is startLoopbackBroker, with wrapSocket applied to each accepted socket.
+func startWrappedBroker(t *testing.T, wrapSocket func(net.Conn) net.Conn) *connectionFlags {
 	listener, err := (&net.ListenConfig{}).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, listener.Close()) })
 	broker := &fakeBroker{port: int32(listener.Addr().(*net.TCPAddr).Port)}
 	go func() {
 		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
-			go broker.serveConnection(socket)
+			go broker.serveConnection(wrapSocket(socket))
 		}
 	}()
 	connection := addKafkaFlags(&cobra.Command{})

@@ -115,6 +115,7 @@ type producer struct {
 	blankLineCount atomic.Int64
 	requests       *produceRequestCounter
 	transfers      *transferMonitor
+	compressor     *slowLinkCompressor
 
 	mutex        sync.Mutex
 	result       produceResult
@@ -152,13 +153,13 @@ func newProducer(ctx context.Context, connection *connectionFlags, topicName str
 	if topic.isReadOnly {
 		return nil, fmt.Errorf("this user has no right to produce to topic %s; see 'pacelog acl add'. Nothing was written", topicName)
 	}
-	compressor, err := newSlowLinkCompressor(connection.dialSocket)
+	gzip, err := kgo.DefaultCompressor(kgo.GzipCompression())
 	if err != nil {
 		return nil, err
 	}
-	requests := &produceRequestCounter{}
+	requests, compressor := &produceRequestCounter{}, &slowLinkCompressor{gzip: gzip}
 	clientOptions := []kgo.Opt{
-		kgo.WithHooks(requests, compressor),
+		kgo.WithHooks(requests),
 		kgo.DefaultProduceTopic(topicName),
 		kgo.MaxBufferedBytes(maxProduceBufferBytes),
 		kgo.MaxBufferedRecords(100_000),
@@ -183,7 +184,7 @@ func newProducer(ctx context.Context, connection *connectionFlags, topicName str
 		return nil, err
 	}
 	return &producer{
-		client: client, topic: topic, options: options, keyField: newKeyField(options.keyField),
+		client: client, topic: topic, options: options, keyField: newKeyField(options.keyField), compressor: compressor,
 		failed: make(chan struct{}), pendingLines: map[int]int64{}, requests: requests, transfers: &connection.transfers,
 	}, nil
 }
@@ -264,11 +265,12 @@ func (p *producer) sendLines(lines *lineReader) error {
 		if err != nil {
 			return fmt.Errorf("line %d %w", lines.lineNumber, err)
 		}
-		lineNumber := lines.lineNumber
+		lineNumber, recordBytes := lines.lineNumber, measureRecord(record)
 		if !p.startLine(lineNumber) {
 			return nil
 		}
 		p.client.Produce(context.Background(), record, func(_ *kgo.Record, err error) { p.finishLine(lineNumber, err) })
+		p.compressor.measureLink(recordBytes, p.client.Flush)
 	}
 }
 

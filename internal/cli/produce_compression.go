@@ -3,11 +3,6 @@ package cli
 import (
 	"bytes"
 	"context"
-	"errors"
-	"net"
-	"os"
-	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,46 +10,43 @@ import (
 )
 
 const (
-	// minCompressedBatchBytes exempts small inputs from the bandwidth probe.
+	// minCompressedBatchBytes leaves small batches to the nodes, which compress many together.
 	minCompressedBatchBytes = 16 << 10
-	// A link is slow if it cannot carry fastLinkBytes in fastLinkDuration plus fastLinkLag, which is about 45 Mbit/s.
-	fastLinkBytes    = 8 << 20
-	fastLinkDuration = time.Second
-	fastLinkLag      = 500 * time.Millisecond
+	// The first records of the input form samples of doubling size. A link is slow if one of them is not acknowledged
+	// within sampleTimeout, which for maxSampleBytes is about 45 Mbit/s.
+	minSampleBytes = 128 << 10
+	maxSampleBytes = 4 << 20
+	sampleTimeout  = 750 * time.Millisecond
 )
 
 // slowLinkCompressor compresses only for a slow link, because the nodes compress better, but only uncompressed batches.
-// It measures the link once, so a retry has the bytes of its first attempt.
+// A node recognizes a retry by its records, so its codec may differ from that of the first attempt.
 type slowLinkCompressor struct {
-	gzip        kgo.Compressor         // the only codec that every Kafka client reads without a plugin
-	nodeAddress atomic.Pointer[string] // of the node that answered last; a Metadata response precedes any batch
-	isLinkSlow  func() bool
+	gzip       kgo.Compressor // the only codec that every Kafka client reads without a plugin
+	isLinkSlow atomic.Bool
+
+	sampleIndex, sampleBytes int // belong to the caller of measureLink
 }
 
-func newSlowLinkCompressor(dial func(ctx context.Context, network, address string) (net.Conn, error)) (*slowLinkCompressor, error) {
-	gzip, err := kgo.DefaultCompressor(kgo.GzipCompression())
-	c := &slowLinkCompressor{gzip: gzip}
-	c.isLinkSlow = sync.OnceValue(func() bool {
-		address := c.nodeAddress.Load()
-		if address == nil {
-			return false
-		}
-		dialNode := func(ctx context.Context) (net.Conn, error) { return dial(ctx, "tcp", *address) }
-		return errors.Is(probeBandwidth(context.Background(), dialNode, fastLinkBytes, fastLinkDuration, fastLinkLag), os.ErrDeadlineExceeded)
-	})
-	return c, err
-}
-
-// OnBrokerE2E implements kgo.HookBrokerE2E.
-func (c *slowLinkCompressor) OnBrokerE2E(broker kgo.BrokerMetadata, _ int16, exchange kgo.BrokerE2E) {
-	if exchange.Err() == nil {
-		c.nodeAddress.Store(new(net.JoinHostPort(broker.Host, strconv.Itoa(int(broker.Port)))))
+// measureLink follows each buffered record. At the end of a sample, it waits up to sampleTimeout for flush.
+// The first timeout ends the measurement, so an unavailable group delays the input only once.
+func (c *slowLinkCompressor) measureLink(recordBytes int, flush func(context.Context) error) {
+	sampleLimit := minSampleBytes << c.sampleIndex
+	if sampleLimit > maxSampleBytes || c.isLinkSlow.Load() {
+		return
 	}
+	if c.sampleBytes += recordBytes; c.sampleBytes < sampleLimit {
+		return
+	}
+	c.sampleIndex, c.sampleBytes = c.sampleIndex+1, 0
+	ctx, cancel := context.WithTimeout(context.Background(), sampleTimeout)
+	defer cancel()
+	c.isLinkSlow.Store(flush(ctx) != nil)
 }
 
 // Compress implements kgo.Compressor.
 func (c *slowLinkCompressor) Compress(buffer *bytes.Buffer, records []byte, flags ...kgo.CompressFlag) ([]byte, kgo.CompressionCodecType) {
-	if len(records) < minCompressedBatchBytes || !c.isLinkSlow() {
+	if len(records) < minCompressedBatchBytes || !c.isLinkSlow.Load() {
 		return records, kgo.CodecNone
 	}
 	return c.gzip.Compress(buffer, records, flags...)

@@ -44,3 +44,11 @@ func TestProxyConfigNamesEachMistake(t *testing.T) {
 		require.ErrorContains(t, err, test.expected)
 	}
 }
+
+// Without timeout check, HAProxy allows inter for the handshake and the answer together.
+func TestProxyConfigTimesEachRoundTripOfACheck(t *testing.T) {
+	var config strings.Builder
+	(&proxyPlan{}).renderHAProxyConfig(&config)
+	require.Contains(t, config.String(), "    timeout check 500ms\n")
+	require.Contains(t, config.String(), " check inter 500ms ")
+}
