@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"os"
 	"slices"
 	"sync"
@@ -168,7 +169,8 @@ func (c *Cluster) retryWithProgress(ctx context.Context, position *int64, attemp
 }
 
 // runUpload repeats a refused upload once, while no other runs. On a slow link, the others hold a node's memory for
-// longer than Timeout. A timeout is not repeated here, because the workers would wait for a paused node one by one.
+// longer than Timeout. A timeout or a dial error is not repeated here, because the workers would wait for a paused or
+// unreachable node one by one.
 func (c *Cluster) runUpload(ctx context.Context, upload func() error) error {
 	c.uploadSlotsOnce.Do(func() { c.uploadSlots = semaphore.NewWeighted(workerCount) })
 	runAttempt := func(slotCount int64) error {
@@ -179,10 +181,16 @@ func (c *Cluster) runUpload(ctx context.Context, upload func() error) error {
 		return upload()
 	}
 	err := runAttempt(1)
-	if err != nil && c.IsTransient(err) && !isTimeout(err) && runAttempt(workerCount) == nil {
+	if err != nil && c.IsTransient(err) && !isTimeout(err) && !isDialError(err) && runAttempt(workerCount) == nil {
 		return nil
 	}
 	return err // the first attempt may have taken effect, and caused the second error
+}
+
+// isDialError inspects the cause, because the command line's transport removes the *net.OpError.
+func isDialError(err error) bool {
+	syscallErr, isSyscallError := errors.AsType[*os.SyscallError](err)
+	return isSyscallError && syscallErr.Syscall == "connect" || errors.As(err, new(*net.DNSError))
 }
 
 func isTimeout(err error) bool {

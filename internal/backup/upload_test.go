@@ -2,7 +2,11 @@ package backup
 
 import (
 	"context"
+	"fmt"
+	"net"
+	"os"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,4 +30,19 @@ func TestUploadOutlastsSlowOnesThatHoldTheNodesMemory(t *testing.T) {
 			return c.retryWithProgress(ctx, new(int64), func() error { return c.runUpload(ctx, upload) })
 		}))
 	})
+}
+
+func TestDialErrorIsNotRepeatedExclusively(t *testing.T) {
+	for cause, expectedCount := range map[error]int{
+		os.NewSyscallError("connect", syscall.EHOSTUNREACH): 1,
+		&net.DNSError{Err: "server failure"}:                1,
+		os.NewSyscallError("write", syscall.ECONNRESET):     2, // a refusal before the end of the body
+	} {
+		c, attemptCount := &Cluster{IsTransient: func(error) bool { return true }}, 0
+		require.ErrorIs(t, c.runUpload(t.Context(), func() error {
+			attemptCount++
+			return fmt.Errorf("upload: %w", cause)
+		}), cause)
+		require.Equal(t, expectedCount, attemptCount, cause.Error())
+	}
 }
