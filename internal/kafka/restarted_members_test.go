@@ -175,3 +175,49 @@ func TestRebalancesDoNotAccumulateStateWrites(t *testing.T) {
 	requireCode(t, nil, awaitResponse().ErrorCode)
 	h.node.commit(secondWrite)
 }
+
+func TestPartitionAddedAfterAStaticLeaderRestartCausesOneRebalance(t *testing.T) {
+	for name, test := range map[string]struct {
+		changesCoordinator bool
+		userDataBytes      int
+	}{
+		"same coordinator":      {false, 0},
+		"new coordinator":       {true, 0},
+		"evicted subscriptions": {true, 1 << 16},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startHarness(t)
+			c := h.newStaticConsumer(0)
+			join := c.newJoin()
+			subscription := kmsg.ConsumerMemberMetadata{Topics: []string{testTopic}, UserData: make([]byte, test.userDataBytes)}
+			join.Version, join.Protocols[0].Metadata = 5, subscription.AppendTo(nil)
+			joinAndSync := func() {
+				requireCode(t, nil, h.startJoin(c, join)().ErrorCode)
+				assignment := kmsg.ConsumerMemberAssignment{Topics: []kmsg.ConsumerMemberAssignmentTopic{{Topic: testTopic, Partitions: []int32{0, 1, 2}}}}
+				requireCode(t, nil, exchange[*kmsg.SyncGroupResponse](c.client, &kmsg.SyncGroupRequest{
+					Group: testGroup, Generation: c.generation, MemberID: c.memberID,
+					GroupAssignment: []kmsg.SyncGroupRequestGroupAssignment{{MemberID: c.memberID, MemberAssignment: assignment.AppendTo(nil)}},
+				}).ErrorCode)
+				requireCode(t, nil, c.sendHeartbeat())
+			}
+			joinAndSync()
+			generation := c.generation
+			joinAndSync() // a restart, because join has no member ID
+			require.Equal(t, generation, c.generation)
+			if test.changesCoordinator {
+				h.node.electLeader(1)
+			}
+			h.createTopic("unsubscribed", 1, nil)
+			requireCode(t, nil, c.sendHeartbeat())
+
+			h.execute(controller.Command{AlterTopic: &controller.AlterTopic{Name: testTopic, GroupCount: 4}})
+			requireCode(t, kerr.RebalanceInProgress, c.sendHeartbeat())
+
+			// An assignor may omit the partition without causing another rebalance.
+			join.MemberID = c.memberID
+			joinAndSync()
+			h.createTopic("unsubscribed-2", 1, nil)
+			requireCode(t, nil, c.sendHeartbeat())
+		})
+	}
+}

@@ -50,6 +50,8 @@ type member struct {
 	sessionDeadline     time.Time
 	lastRequestTime     time.Time
 	chargedBytes        int
+	hasAssigned         bool                // its current process has sent this coordinator an assignment
+	checkedPartitions   partitionSetVersion // see checkAddedPartitions
 
 	// These are set while a request waits. Each has room for its one answer.
 	joinResponses chan *kmsg.JoinGroupResponse

@@ -212,7 +212,7 @@ func (g *group) replaceMemberID(m *member, memberID string) {
 	if g.leaderID == m.id {
 		g.leaderID = memberID
 	}
-	m.id = memberID
+	m.id, m.hasAssigned = memberID, false
 }
 
 // hasSameTopics is true for other protocol types than "consumer", whose metadata has no known meaning.

@@ -65,6 +65,7 @@ func (g *group) sync(request *kmsg.SyncGroupRequest, responses chan *kmsg.SyncGr
 	if g.state == stateStable {
 		g.sendAssignment(m)
 	} else if m.id == g.leaderID && !g.isStoringAssignment {
+		m.hasAssigned = true
 		g.storeAssignment(request.GroupAssignment)
 	}
 	return 0
