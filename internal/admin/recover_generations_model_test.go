@@ -12,6 +12,7 @@ import (
 	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/segment"
+	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
@@ -94,8 +95,16 @@ func newModelCopy(r *replica.Replica, stored modelRecords) modelCopy {
 			coverage.Written = append(coverage.Written, segment.Range{Start: offset, End: offset + 1})
 		}
 	}
+	digest := r.GetState().Digest
+	for _, entry := range r.GetUncommittedEntries() {
+		if data := replica.GetBatch(&entry); data != nil {
+			if digest = data.ExtendDigest(digest); entry.Term == lastTerm && data.GetNextOffset() == coverage.Written[len(coverage.Written)-1].End {
+				coverage.EndDigest = digest
+			}
+		}
+	}
 	r.RefreshGaps(&coverage)
-	r.AdoptQuarantinedStore(func() uint64 { return lastTerm })
+	r.AdoptQuarantinedStore(lastTerm)
 	return modelCopy{r, stored}
 }
 
@@ -255,6 +264,21 @@ func (c *modelCluster) runRandomStep(t *testing.T) {
 	default:
 		c.replicateEntries(n, 1+c.random.IntN(6))
 	}
+}
+
+// restoreBackup replaces all nodes by new ones that continue the leader's committed log.
+func (c *modelCluster) restoreBackup(t *testing.T) {
+	c.leader.saveEntries(c.commitIndex, nil, c.commitIndex)
+	snapshot, log := c.leader.follower.EncodeSnapshot(), c.leader.log[:c.commitIndex+1]
+	c.assignReplicaIDs(c.nodes[0], 1)
+	for _, n := range c.nodes {
+		restored, err := replica.DecodeSnapshot(&n.walHost, c.getMember(n), *c.membership, 1, snapshot, 0, version.Cluster3, nil)
+		require.NoError(t, err)
+		n.writes, n.storeCreator, c.term = nil, 0, restored.GetTerm()
+		n.replaceReplica(restored, log, modelRecords{})
+		c.writeSegments(n, c.commitIndex)
+	}
+	c.electLeader()
 }
 
 // startGeneration makes the salvaged replica of source, with the recovered records, the leader of a new membership.

@@ -18,6 +18,7 @@ import (
 // clusterRecovery is a modelRecovery of a modelCluster.
 type clusterRecovery struct {
 	modelRecovery
+	group      ids.Group
 	copies     map[ids.Node][]modelCopy
 	sourceCopy modelCopy
 }
@@ -37,6 +38,30 @@ func (c *modelCluster) damageWrites(survivors []*modelNode) {
 	}
 }
 
+// damageDisks flushes committed records of survivors to segments, and removes random ranges of those, and whole WALs.
+func (c *modelCluster) damageDisks(survivors []*modelNode) (lostRecordCount int) {
+	for _, n := range survivors {
+		if commitIndex := n.follower.GetCommitIndex(); !c.needsRebuild(n) {
+			c.writeSegments(n, min(commitIndex, c.random.Uint64N(3*commitIndex+1)))
+		}
+		start := c.random.Int64N(int64(len(n.stored) + 1))
+		for index := range c.random.Int64N(3) {
+			delete(n.stored, start+index)
+			lostRecordCount++
+		}
+		if c.random.IntN(2) == 0 {
+			n.loseWAL()
+		}
+	}
+	return lostRecordCount
+}
+
+func (n *modelNode) loseWAL() {
+	for index := range n.writes {
+		n.writes[index].isLost = true
+	}
+}
+
 func countLostWrites(survivors []*modelNode) (lostCount int) {
 	for _, n := range survivors {
 		for _, write := range n.writes {
@@ -49,7 +74,7 @@ func countLostWrites(survivors []*modelNode) (lostCount int) {
 }
 
 func (c *modelCluster) recoverGroup(t *testing.T, id ids.Group, survivors []*modelNode) (*clusterRecovery, error) {
-	result, copies := &clusterRecovery{copies: map[ids.Node][]modelCopy{}}, map[ids.Node]*node.GroupCopies{}
+	result, copies := &clusterRecovery{group: id, copies: map[ids.Node][]modelCopy{}}, map[ids.Node]*node.GroupCopies{}
 	for _, n := range survivors {
 		result.survivors, result.copies[n.id] = append(result.survivors, &n.modelVoter), n.loadCopies(t, id != ids.MetadataGroup)
 		copies[n.id] = &node.GroupCopies{PlacedNodes: []ids.Node{1, 2, 3}}
@@ -79,14 +104,19 @@ func (c *modelCluster) recoverGroup(t *testing.T, id ids.Group, survivors []*mod
 	return result, nil
 }
 
-// hasEntryOfGeneration reports whether an intact write or a segment of n has an entry of generation.
-func (n *modelNode) hasEntryOfGeneration(generation uint64) bool {
+func (n *modelNode) hasStoredGeneration(generation uint64) bool {
 	for _, term := range n.stored {
 		if raft.GetGeneration(term) == generation {
 			return true
 		}
 	}
-	return n.hasIntactEntry(func(_ modelWrite, entry modelEntry) bool { return raft.GetGeneration(entry.term) == generation })
+	return false
+}
+
+// hasEntryOfGeneration reports whether an intact write or a segment of n has an entry of generation.
+func (n *modelNode) hasEntryOfGeneration(generation uint64) bool {
+	return n.hasStoredGeneration(generation) ||
+		n.hasIntactEntry(func(_ modelWrite, entry modelEntry) bool { return raft.GetGeneration(entry.term) == generation })
 }
 
 // hasIntactRecord reports whether the latest replica of n has the record in a segment or in an intact write of entries.
@@ -112,6 +142,15 @@ func (c *modelCluster) checkOffset(r *clusterRecovery, survivors []*modelNode, o
 		return n.hasEntryOfGeneration(raft.GetGeneration(c.term)) && n.hasIntactRecord(offset, expectedTerm)
 	}):
 		return errors.New("given up although a survivor holds it")
+	case slices.ContainsFunc(survivors, func(n *modelNode) bool {
+		if copies := r.copies[n.id]; r.group == ids.MetadataGroup && len(copies[len(copies)-1].GetGaps()) > 0 {
+			return false // a catalog with a gap is no source
+		}
+		// Only its own batches, or the base that names it, tell a store from an abandoned one.
+		generation, hasBase := raft.GetGeneration(c.term), r.copies[n.id][0].GetSelf().ID == c.getMember(n).ID
+		return n.stored[offset] == expectedTerm && (n.hasStoredGeneration(generation) || hasBase && n.hasEntryOfGeneration(generation))
+	}):
+		return errors.New("given up although a survivor's segments hold it")
 	case !isHeld:
 		if offset < r.endOffset && !r.namesOffset("Offsets %d to %d are lost", offset) {
 			return errors.New("lost without a message")
@@ -136,19 +175,25 @@ func (r *clusterRecovery) formatHistories() string {
 	return r.formatState() + text.String()
 }
 
-func checkRandomRecoveries(t *testing.T, seed uint64) error {
+func checkRandomRecoveries(t *testing.T, seed uint64, hasDiskDamage bool) error {
 	random := rand.New(rand.NewPCG(seed, 1))
 	c, id := newModelCluster(t, random, 3+2*(random.IntN(3)/2)), ids.Group(2)
 	if random.IntN(5) == 0 {
 		id = ids.MetadataGroup
 	}
 	for range 4 {
+		if hasDiskDamage && random.IntN(5) == 0 {
+			c.restoreBackup(t)
+		}
 		for range 3 + random.IntN(8*len(c.nodes)) {
 			c.runRandomStep(t)
 		}
 		survivors := c.shuffleNodes()[:1+random.IntN(3)]
-		c.damageWrites(survivors)
-		mustKeepIntact := countLostWrites(survivors) <= 1 && id != ids.MetadataGroup // a catalog cannot pass a gap
+		var lostRecordCount int
+		if c.damageWrites(survivors); hasDiskDamage {
+			lostRecordCount = c.damageDisks(survivors)
+		}
+		mustKeepIntact := countLostWrites(survivors)+lostRecordCount <= 1 && id != ids.MetadataGroup // a catalog cannot pass a gap
 		result, err := c.recoverGroup(t, id, survivors)
 		if err != nil && id == ids.MetadataGroup {
 			continue // a catalog with a gap is refused
@@ -175,8 +220,10 @@ func TestRepeatedRecoveriesFromDamagedWALs(t *testing.T) {
 	}
 	t.Parallel()
 	for seed := range *salvageSeedCount {
-		if err := checkRandomRecoveries(t, seed); err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
+		for _, hasDiskDamage := range []bool{false, true} {
+			if err := checkRandomRecoveries(t, seed, hasDiskDamage); err != nil {
+				t.Fatalf("seed %d, hasDiskDamage %t: %v", seed, hasDiskDamage, err)
+			}
 		}
 	}
 }

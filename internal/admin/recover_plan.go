@@ -51,9 +51,21 @@ func (s survivor) findSharedEnd(other survivor) int64 {
 // hasReplacedTail reports whether other has committed records in place of the uncommitted entries of s. Its last term
 // can be the lower one if it has received only a part of a later leader's log.
 func (s survivor) hasReplacedTail(other survivor) bool {
-	return other.report.History.CurrentTerm > s.LastTerm && raft.GetGeneration(other.LastTerm) == raft.GetGeneration(s.LastTerm) &&
-		other.LastTerm < s.LastTerm && other.CommitOffset > s.findSharedEnd(other) &&
+	isReplaced := other.report.History.CurrentTerm > s.LastTerm && other.CommitOffset > s.findSharedEnd(other) || s.hasLaterTermBelowCommit(other)
+	return isReplaced && raft.GetGeneration(other.LastTerm) == raft.GetGeneration(s.LastTerm) && other.LastTerm < s.LastTerm &&
 		s.CommitOffset <= min(other.findSharedEnd(s), other.report.History.EndOffset)
+}
+
+// hasLaterTermBelowCommit reports whether s has an uncommitted record of a term after the last one of other, at an offset
+// that other has committed. Segments that are ahead of their WAL have no index at which a fork could show.
+func (s survivor) hasLaterTermBelowCommit(other survivor) bool {
+	history := s.report.History
+	index := slices.IndexFunc(history.Terms, func(start replica.Term) bool { return start.Term > other.LastTerm })
+	if index < 0 || other.LastTerm == 0 || other.isOlderRelease { // an older release omits the term of its segments
+		return false
+	}
+	offsets := segment.Range{Start: max(s.CommitOffset, history.Terms[index].Offset), End: min(history.EndOffset, other.CommitOffset)}
+	return offsets.Start < offsets.End && len(offsets.Subtract(s.report.Gaps)) > 0
 }
 
 func compareLogs(a, b survivor) int {
@@ -424,6 +436,10 @@ func describeRisks(group *controller.Group, source survivor, survivors []survivo
 		if source.mayLackProducersOf(other) {
 			risks = append(risks, fmt.Sprintf("Node %d runs an older version, which may omit the sequences of the records that it supplies. "+
 				"Upgrade it first, or a retry of those appends may be written again.", other.Node))
+		}
+		if history := source.report.History; len(history.Skipped) > 0 && history.MayBeRecoveredIndependently(other.report.History) {
+			risks = append(risks, fmt.Sprintf("Node %d may fill gaps, although no intact WAL shows that it took part in the group's latest recovery. "+
+				"If it has recovered the group independently, stop it first.", other.Node))
 		}
 		if end := min(source.findSharedEnd(other), source.report.History.EndOffset); end < other.CommitOffset {
 			risks = append(risks, fmt.Sprintf("Node %d has committed offsets %d to %d, which are not part of the recovered log. "+

@@ -67,6 +67,9 @@ func (g *Group) DiscardUncommitted() { g.truncateFrom(g.commit + 1) }
 // CommitAll commits every entry of a replica that is being recovered.
 func (g *Group) CommitAll() { g.commitThrough(g.GetLastIndex()) }
 
+// CommitStoredEntries commits the entries of a salvaged replica through index. Its segments prove that commit.
+func (g *Group) CommitStoredEntries(index uint64) { g.commitThrough(index) }
+
 // NoteLostWrite precedes the first SalvageRecord after a damaged WAL write, which may have replaced the uncommitted entries.
 func (g *Group) NoteLostWrite() {
 	if !g.hasUnverifiedEntries {

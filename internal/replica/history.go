@@ -72,6 +72,10 @@ func (r *Replica) GetWholeHistory() History {
 			history.Terms = append(history.Terms, Term{start, state.LeaderChanges[0].Node, entry.Time})
 		}
 	}
+	// A start with the offset from before skipped entries would appear as a fork at that offset.
+	for i, term := range history.Terms {
+		history.Terms[i].Offset = max(term.Offset, r.salvage.startOffsets[term.Term])
+	}
 	return history
 }
 
@@ -140,7 +144,9 @@ func (h *History) findGenerationEnd(other *History, otherCommitOffset int64) int
 			end = min(end, term.Offset, otherCommitOffset)
 		}
 	}
-	return min(end, h.findOffsetBeforeSkip(func(next uint64) bool { return next > generation }), other.findOffsetBeforeSkip(h.lacksGeneration))
+	// Logs that share a generation descend from the same earlier ones.
+	isMissed := func(next uint64) bool { return h.lacksGeneration(next) && h.lacksGeneration(max(next, generation)) }
+	return min(end, h.findOffsetBeforeSkip(func(next uint64) bool { return next > generation }), other.findOffsetBeforeSkip(isMissed))
 }
 
 // findOffsetBeforeSkip returns an offset below all skipped entries after which the log has a generation that matches.
@@ -182,14 +188,69 @@ func (h *History) findOtherGeneration(other *History) uint64 {
 		if previous == 0 && len(other.Terms) > 0 && other.Terms[0].Index > skipped.LastIndex {
 			previous = other.Terms[0].Term
 		}
-		if previous != 0 && raft.GetGeneration(max(previous, uint64(other.Replica))) < raft.GetGeneration(skipped.NextTerm) {
+		if previous != 0 && raft.GetGeneration(max(previous, uint64(other.Replica))) < raft.GetGeneration(skipped.NextTerm) && !other.isRestoredAfter(previous) {
 			return raft.GetGeneration(previous)
 		}
-		if term := h.findProvenTerm(skipped.LastIndex + 1); term == 0 || term == skipped.NextTerm {
+		if !h.contradictsNextTerm(other, skipped) {
 			generation = max(generation, raft.GetGeneration(skipped.NextTerm))
 		}
 	}
 	return generation
+}
+
+// isRestoredAfter reports whether this replica started from a backup that includes term. Its ID does not show that
+// generation, but only a restore forgets recent elections.
+func (h *History) isRestoredAfter(term uint64) bool {
+	recent := h.Terms[max(0, len(h.Terms)-leaderHistoryLength):]
+	return h.Replica != 0 && raft.GetGeneration(uint64(h.Replica)) == 0 &&
+		slices.ContainsFunc(recent, func(start Term) bool { return start.Term == term }) &&
+		!slices.ContainsFunc(recent, func(start Term) bool { return start.Term <= term && start.ElectionTime != 0 })
+}
+
+// isStoredTerm reports whether no entry follows skipped. Its NextTerm is then that of a stored batch, whose index is unknown.
+func (h *History) isStoredTerm(skipped raft.SkippedEntries) bool {
+	return skipped.LastIndex == h.LastIndex
+}
+
+// contradictsNextTerm reports whether the term after the skipped entries of other cannot belong to this log.
+func (h *History) contradictsNextTerm(other *History, skipped raft.SkippedEntries) bool {
+	switch term := h.findProvenTerm(skipped.LastIndex + 1); {
+	case term == 0 || term == skipped.NextTerm:
+		return false
+	case skipped.LastIndex < min(h.LastIndex, other.LastIndex):
+		// The entries at that index differ, as they do if other has the tail of a deposed leader of this log.
+		return !slices.Contains(h.listKnownTerms(), skipped.NextTerm)
+	case other.isStoredTerm(skipped) && skipped.NextTerm < term && other.EndOffset > h.EndOffset:
+		return true // terms never decrease with the offset
+	}
+	return !h.mayHaveTerm(skipped.NextTerm)
+}
+
+// MayBeRecoveredIndependently reports whether the two logs end in one recovered generation, without a known common term of it.
+func (h *History) MayBeRecoveredIndependently(other *History) bool {
+	generation, otherTerms := raft.GetGeneration(h.findProvenTerm(h.LastIndex+1)), other.listKnownTerms()
+	return generation > 0 && generation == h.findOtherGeneration(other) && !slices.ContainsFunc(h.listKnownTerms(), func(term uint64) bool {
+		return raft.GetGeneration(term) == generation && slices.Contains(otherTerms, term)
+	})
+}
+
+func (h *History) listKnownTerms() []uint64 {
+	terms := []uint64{h.findProvenTerm(h.LastIndex + 1)}
+	for _, prefix := range h.listPrefixes() {
+		terms = append(terms, prefix.Term)
+	}
+	return terms
+}
+
+// mayHaveTerm reports whether this log has the start of term, or may have lost it with skipped entries or the end of its WAL.
+func (h *History) mayHaveTerm(term uint64) bool {
+	mayStartAfter := func(index, maxTerm uint64) bool {
+		previous, _ := h.findTermAt(index)
+		return previous.Term < term && term <= maxTerm && raft.GetGeneration(term) == raft.GetGeneration(maxTerm)
+	}
+	return slices.ContainsFunc(h.Terms, func(start Term) bool { return start.Term == term }) ||
+		slices.ContainsFunc(h.Skipped, func(skipped raft.SkippedEntries) bool { return mayStartAfter(skipped.FirstIndex-1, skipped.NextTerm) }) ||
+		mayStartAfter(h.LastIndex, h.CurrentTerm) && !h.lacksGeneration(raft.GetGeneration(term))
 }
 
 // Encode appends the history to w.

@@ -13,9 +13,18 @@ import (
 func (h *History) completeTerms(other *History, isCommitted func(Term) bool) History {
 	completed := *h
 	completed.Terms = slices.Clone(h.Terms)
+	// A replay without a base begins at offset 0, even if it skips no entry.
+	for i, own := range h.Terms {
+		if own.Offset != 0 || own.ElectionTime == 0 || h.Replica != 0 {
+			continue
+		}
+		if term, _ := other.findTermAt(own.Index); term.Term == own.Term && term.ElectionTime == own.ElectionTime {
+			completed.Terms[i].Offset = term.Offset
+		}
+	}
 	for _, skipped := range h.Skipped {
 		hasNextTerm := slices.ContainsFunc(other.Terms, func(term Term) bool {
-			return term.Term == skipped.NextTerm && term.Index <= skipped.LastIndex+1
+			return term.Term == skipped.NextTerm && (term.Index <= skipped.LastIndex+1 || h.isStoredTerm(skipped))
 		})
 		for _, term := range other.Terms {
 			if term.Index < skipped.FirstIndex {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 
 	"pacelog/internal/raft"
 	"pacelog/internal/storage/segment"
@@ -24,13 +25,13 @@ func (r *Replica) AdoptStoredRecords() {
 }
 
 // AdoptQuarantinedStore is AdoptStoredRecords for a salvaged replica, whose segments may be from a later leader or
-// generation than its intact WAL records. readLastTerm returns the term of their last batch, or 0.
-func (r *Replica) AdoptQuarantinedStore(readLastTerm func() uint64) {
+// generation than its intact WAL records. lastTerm is the term of their last batch, or 0.
+func (r *Replica) AdoptQuarantinedStore(lastTerm uint64) {
 	coverage, currentTerm, hasBase := r.GetCoverage(), r.GetTerm(), r.GetSelf().ID != 0
 	hasAssumedEntries := r.consensus.GetProvenCommitIndex() < r.GetCommitIndex()
 	var storedTerm uint64
 	if !hasBase || hasAssumedEntries || r.isStoreAheadOfLog() {
-		storedTerm = readLastTerm()
+		storedTerm = lastTerm
 	}
 	// Only a base names the store.
 	if !hasBase && raft.GetGeneration(storedTerm) > raft.GetGeneration(r.GetLastTerm()) {
@@ -38,6 +39,11 @@ func (r *Replica) AdoptQuarantinedStore(readLastTerm func() uint64) {
 	} else if hasAssumedEntries && storedTerm != 0 && r.contradictsLastStoredBatch(storedTerm) {
 		r.consensus.RevertAssumedEntries(storedTerm, r.getSalvageHooks())
 		r.FinishSalvage()
+	}
+	if count := len(coverage.Written); count > 0 {
+		if index := r.findUncommittedPrefix(coverage.Written[count-1].End, coverage.EndDigest); index != 0 {
+			r.consensus.CommitStoredEntries(index)
+		}
 	}
 	r.RefreshGaps(coverage)
 	if r.AdoptStoredRecords(); storedTerm > r.GetLastTerm() {
@@ -48,8 +54,12 @@ func (r *Replica) AdoptQuarantinedStore(readLastTerm func() uint64) {
 func (r *Replica) contradictsLastStoredBatch(storedTerm uint64) bool {
 	written := r.GetCoverage().Written
 	end := written[len(written)-1].End
-	if batches := r.GetBatchesInMemory(segment.Range{Start: end - 1, End: end}, 1); len(batches) > 0 {
-		return batches[0].Data.GetLeaderEpoch() != int32(storedTerm)
+	// Terms never decrease with the offset.
+	if slices.ContainsFunc(r.recent.batches, func(b recentBatch) bool {
+		term := b.Data.GetLeaderEpoch()
+		return b.start < end && term > int32(storedTerm) || b.end >= end && term < int32(storedTerm)
+	}) {
+		return true
 	}
 	provenEnd := findEndOffset(r.salvage.assumedEnds, r.consensus.GetProvenCommitIndex())
 	return provenEnd < r.state.NextOffset && r.state.NextOffset < end && storedTerm != r.GetLastTerm()
@@ -66,15 +76,20 @@ func (r *Replica) isStoreAheadOfLog() bool {
 
 // hasUncommittedPrefix reports whether the uncommitted entries reach offset with the expected digest.
 func (r *Replica) hasUncommittedPrefix(offset int64, expectedDigest uint64) bool {
+	return r.findUncommittedPrefix(offset, expectedDigest) != 0
+}
+
+// findUncommittedPrefix returns the index of the uncommitted entry that ends at offset with expectedDigest, or 0.
+func (r *Replica) findUncommittedPrefix(offset int64, expectedDigest uint64) uint64 {
 	digest := r.state.Digest
 	for _, entry := range r.consensus.GetUncommittedEntries() {
 		if data := GetBatch(&entry); data != nil {
-			if digest = data.ExtendDigest(digest); data.GetNextOffset() == offset {
-				return digest == expectedDigest
+			if digest = data.ExtendDigest(digest); data.GetNextOffset() == offset && digest == expectedDigest {
+				return entry.Index
 			}
 		}
 	}
-	return false
+	return 0
 }
 
 // PlanRecovery returns a replica that starts from everything in r and states, as the only voter of the group, on

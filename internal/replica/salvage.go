@@ -99,13 +99,25 @@ func (r *Replica) SalvageRecord(record *wire.Reader, canSkip bool) error {
 	return err
 }
 
-// resetToSuccessor makes r an empty replica without a base. Only a later base can confirm the batches that it had.
-func (r *Replica) resetToSuccessor() {
+// finishPredecessor ends the salvage of r, and returns the batches that a later base may confirm by their terms. A recovery
+// can record a term start too late, so those of an earlier generation also need a proven commit.
+func (r *Replica) finishPredecessor(isEarlierGeneration bool) []recentBatch {
+	provenEnd := r.state.NextOffset
+	if index := r.consensus.GetProvenCommitIndex(); index < r.GetCommitIndex() {
+		provenEnd = findEndOffset(r.salvage.assumedEnds, index)
+	}
 	r.consensus.CommitAll()
 	r.FinishSalvage()
+	batches := slices.DeleteFunc(slices.Clone(r.recent.batches), func(b recentBatch) bool { return isEarlierGeneration && b.end > provenEnd })
+	return slices.Concat(r.salvage.predecessorBatches, batches)
+}
+
+// resetToSuccessor makes r an empty replica without a base. Only a later base can confirm the batches that it had.
+func (r *Replica) resetToSuccessor() {
+	batches := r.finishPredecessor(true)
 	salvage := salvageState{
 		discardedRanges:    slices.Concat(r.salvage.discardedRanges, r.recent.ranges),
-		predecessorBatches: slices.Concat(r.salvage.predecessorBatches, r.recent.batches),
+		predecessorBatches: batches,
 	}
 	*r = *newReplica(r.host)
 	r.consensus, _ = raft.NewGroup(r.host, r, raft.Member{}, NewFirstCheckpoint(&raft.Membership{})) // always well formed
@@ -115,10 +127,8 @@ func (r *Replica) resetToSuccessor() {
 // InheritBatches gives a replica that was decoded from a base the committed batches of the WAL records before
 // that base, from which earlier was salvaged: the newest, up to maxBytes. earlier must be discarded.
 func (r *Replica) InheritBatches(earlier *Replica, maxBytes int) {
-	earlier.consensus.CommitAll()
-	earlier.FinishSalvage()
-	inherited, size := slices.Concat(earlier.salvage.predecessorBatches, earlier.recent.batches), earlier.recent.bytes
-	for _, b := range earlier.salvage.predecessorBatches {
+	inherited, size := earlier.finishPredecessor(raft.GetGeneration(earlier.GetLastTerm()) < raft.GetGeneration(r.GetLastTerm())), 0
+	for _, b := range inherited {
 		size += len(b.Data)
 	}
 	for ; size > maxBytes; inherited = inherited[1:] {

@@ -40,12 +40,7 @@ func (r *Replica) NewStateRequest() *StateRequest {
 	if offset == nil {
 		return nil
 	}
-	history := r.GetWholeHistory()
-	// A donor of an older release shares no producer beyond the offset of a start that differs from its own.
-	for i, term := range history.Terms {
-		history.Terms[i].Offset = max(term.Offset, r.salvage.startOffsets[term.Term])
-	}
-	return &StateRequest{history, *offset, r.state.GroupCount, r.state.NextOffset, r.state.Digest, 0}
+	return &StateRequest{r.GetWholeHistory(), *offset, r.state.GroupCount, r.state.NextOffset, r.state.Digest, 0}
 }
 
 // ConvertForOlderDonor returns the request for a donor that ignores History.Skipped, and would find a fork where there is

@@ -122,12 +122,13 @@ func (s *Service) loadQuarantined(id ids.Group, done func([]quarantinedReplica, 
 					readErr = errors.Join(readErr, err)
 					continue
 				}
+				lastTerm := readLastTerm(store) // first, so that the coverage ends with no damaged batch of a later term
 				candidate.walRanges = slices.Clone(candidate.group.GetRecentRanges())
 				// The recovered replica will drop these, because they may hold deleted keys. The plan must know the gap.
 				candidate.group.DropSyncedBatches(max(candidate.group.GetState().PurgePoint, store.GetCoverage().MaxProgress.PurgedPoint))
 				candidate.group.RefreshGaps(store.GetCoverage())
 				earlierRanges := slices.Clone(candidate.group.GetRecentRanges())
-				candidate.group.AdoptQuarantinedStore(func() uint64 { return readLastTerm(store) })
+				candidate.group.AdoptQuarantinedStore(lastTerm)
 				candidate.walRanges = segment.SubtractRanges(candidate.walRanges, segment.SubtractRanges(earlierRanges, candidate.group.GetRecentRanges()))
 				candidate.group.TrimRecent(candidate.group.GetState().NextOffset)
 				_ = store.Close() // nothing was written

@@ -148,7 +148,7 @@ func (s *Service) addStoreGenerations(directory string, generations map[ids.Grou
 	return err
 }
 
-// readLastGeneration returns 0 if the store's last batch is unreadable, so that the store is compared. It blocks.
+// readLastGeneration returns 0 if the store has no readable batch, so that the store is compared. It blocks.
 func (s *Service) readLastGeneration(directory string) uint64 {
 	store, _, err := segment.Open(s.FS, directory, s.Limits.Segments)
 	if err != nil {
@@ -158,16 +158,42 @@ func (s *Service) readLastGeneration(directory string) uint64 {
 	return raft.GetGeneration(readLastTerm(store))
 }
 
-// readLastTerm returns the term of the last batch in store, or 0 if that is unreadable. It blocks.
+// readLastTerm returns the term of the last readable batch in store, or 0. The store drops the damaged ranges after that
+// batch from its coverage. It blocks.
 func readLastTerm(store *segment.Store) (term uint64) {
-	if written := store.GetCoverage().Written; len(written) > 0 {
-		end := written[len(written)-1].End
-		batches, _, _, _ := store.ReadBatches(segment.Range{Start: end - 1, End: end}, fillChunkBytes)
-		for stored := range batch.Split(batches) {
-			term = uint64(max(0, stored.GetLeaderEpoch()))
+	written := store.GetCoverage().Written
+	if len(written) == 0 {
+		return 0
+	}
+	// A bisection that begins at the last offset, because compaction may have removed any number of batches.
+	start, end := written[0].Start, written[len(written)-1].End
+	for offset := end - 1; start < end; offset = start + (end-start)/2 {
+		if next, isFound := readFirstTerm(store, segment.Range{Start: offset, End: end}); isFound {
+			term, start = next, offset+1
+		} else {
+			end = offset
 		}
 	}
 	return term
+}
+
+// readFirstTerm returns the term of the first readable batch in offsets. It blocks.
+func readFirstTerm(store *segment.Store, offsets segment.Range) (term uint64, isFound bool) {
+	for failedOffset := int64(-1); ; {
+		held := offsets.Subtract(offsets.Subtract(store.GetCoverage().Written))
+		if len(held) == 0 || held[0].Start == failedOffset { // not every error drops its range
+			return 0, false
+		}
+		batches, nextOffset, _, err := store.ReadBatches(held[0], 1)
+		if err != nil {
+			failedOffset = held[0].Start
+			continue
+		}
+		for stored := range batch.Split(batches) {
+			return uint64(max(0, stored.GetLeaderEpoch())), true
+		}
+		offsets.Start = nextOffset
+	}
 }
 
 func (s *Service) getAnnouncedPosition(id ids.Group) recoveryPosition {
