@@ -15,6 +15,7 @@ With lost WALs, damaged segments and restores in the property test, it showed mo
   and segments by an abandoned replica's uncommitted batch, which a term start that was recorded too late seemed to confirm.
 - Named as lost: a restored replica without its first election; segments above the last intact commit index; a term start with the offset 0 of a
   replay without a base; a donor that skips into an older generation; and a deposed leader's tail that counted as an independent recovery.
+- If the longest catalog had a gap, the other copies were ranked without their segments.
 
 **Cost:** One block is read per quarantined copy, or a bisection if it has no batch. A copy ends before a damaged last span, so those offsets are reused unless
 another survivor holds them. See also [the open case](bug-independent-recovery-fills-source-without-wal.md).

@@ -148,6 +148,9 @@ func (c *modelCluster) checkOffset(r *clusterRecovery, survivors []*modelNode, o
 		}
 		// Only its own batches, or the base that names it, tell a store from an abandoned one.
 		generation, hasBase := raft.GetGeneration(c.term), r.copies[n.id][0].GetSelf().ID == c.getMember(n).ID
+		if r.group == ids.MetadataGroup && raft.GetGeneration(r.copies[n.id][0].GetLastTerm()) < generation {
+			hasBase = false // its salvage skips no lost election
+		}
 		return n.stored[offset] == expectedTerm && (n.hasStoredGeneration(generation) || hasBase && n.hasEntryOfGeneration(generation))
 	}):
 		return errors.New("given up although a survivor's segments hold it")

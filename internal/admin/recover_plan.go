@@ -102,6 +102,12 @@ func rankSurvivors(copies map[ids.Node]*node.GroupCopies) ([]survivor, error) {
 			}
 		}
 	}
+	return sortSurvivors(survivors), nil
+}
+
+// sortSurvivors returns a copy of survivors in the order of rankSurvivors.
+func sortSurvivors(survivors []survivor) []survivor {
+	survivors = slices.Clone(survivors)
 	slices.SortStableFunc(survivors, func(a, b survivor) int { return cmp.Or(compareLogs(b, a), cmp.Compare(a.GapOffsets, b.GapOffsets)) })
 	for i, other := range survivors {
 		if best := survivors[0]; best.findSharedEnd(other) > best.report.History.EndOffset || best.hasReplacedTail(other) {
@@ -109,7 +115,7 @@ func rankSurvivors(copies map[ids.Node]*node.GroupCopies) ([]survivor, error) {
 			survivors[0] = other
 		}
 	}
-	return survivors, nil
+	return survivors
 }
 
 // listOffers returns the ranges of the log of s that survivors hold.
@@ -173,7 +179,8 @@ func chooseSource(group *controller.Group, survivors []survivor, policy api.Stal
 		}
 		survivors = append([]survivor{survivors[i]}, survivors...)
 	}
-	for _, candidate := range survivors {
+	for candidates := survivors; len(candidates) > 0; candidates = sortSurvivors(candidates[1:]) {
+		candidate := candidates[0]
 		// Nodes delete the replicas of a group whose record is missing from the middle of the catalog's log.
 		if _, _, lost := planFills(candidate, survivors, policy); group.ID != ids.MetadataGroup || len(lost) == 0 {
 			return candidate, nil

@@ -87,6 +87,7 @@ func TestRecoveriesAfterRareDiskDamage(t *testing.T) {
 		"term start after skipped entries":            12968,
 		"skip into an older generation":               8376,
 		"tail of a deposed leader":                    8744,
+		"longest catalog has a gap":                   6563,
 	} {
 		t.Run(name, func(t *testing.T) { require.NoError(t, checkRandomRecoveries(t, seed, true)) })
 	}
