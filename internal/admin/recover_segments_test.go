@@ -92,3 +92,7 @@ func TestRecoveriesAfterRareDiskDamage(t *testing.T) {
 		t.Run(name, func(t *testing.T) { require.NoError(t, checkRandomRecoveries(t, seed, true)) })
 	}
 }
+
+func TestRecoveryKeepsSegmentsBelowAForkAfterSkippedEntries(t *testing.T) {
+	expectedtest.RequireFailure(t, checkRandomRecoveries(t, 35025, false), "given up although a survivor's segments hold it")
+}
