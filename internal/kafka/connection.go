@@ -48,7 +48,8 @@ type connection struct {
 	hasPreferredReplica      bool // the last Fetch response named one
 	handledNotice            atomic.Pointer[failureNotice]
 	commitStream             coordinator.CommitStream
-	serverWaitDepth          int // see beginServerWait
+	serverWaitDepth          int       // see beginServerWait
+	requestWaitStart         time.Time // of the current request's first server wait, or zero
 
 	principal           *auth.Principal // nil until authenticated
 	conversation        *auth.Conversation
@@ -147,6 +148,9 @@ func (c *connection) extendDeadline(timeout time.Duration) {
 
 // prepareToBlock precedes every wait for the server. The connection is exempt from its deadline meanwhile.
 func (c *connection) prepareToBlock() {
+	if c.requestWaitStart.IsZero() {
+		c.requestWaitStart = time.Now()
+	}
 	c.submitAppends()
 	c.socket.LeaveLoop()
 	c.socket.retainInput()
@@ -214,6 +218,7 @@ func (c *connection) waitForBacklog() {
 }
 
 func (c *connection) serveRequest() error {
+	c.requestWaitStart = time.Time{}
 	c.waitForBacklog()
 	c.extendDeadline(math.MaxInt64)
 	frame, reserved, err := c.readFrame()
@@ -227,6 +232,8 @@ func (c *connection) serveRequest() error {
 	if c.principal != nil && getKey(frame) == kmsg.Produce {
 		if hasAcksZero(frame) {
 			c.socket.expectsNoResponse.Store(true)
+		} else if c.isProduceAbandoned(frame) {
+			return c.discardAbandonedRequests()
 		}
 		return c.admitProduce(frame, reserved.Detach())
 	}

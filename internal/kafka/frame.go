@@ -16,6 +16,12 @@ func getKey(frame []byte) kmsg.Key { return kmsg.Key(binary.BigEndian.Uint16(fra
 
 // hasAcksZero reports whether the Produce request in frame expects no response.
 func hasAcksZero(frame []byte) bool {
+	d := skipToAcks(frame)
+	return d.Int16() == 0 && d.Ok()
+}
+
+// skipToAcks returns a decoder at the acks field of the Produce request in frame. The timeout follows that field.
+func skipToAcks(frame []byte) decoder {
 	d := decoder{Reader: kbin.Reader{Src: frame}}
 	_, version, _ := d.Int16(), d.Int16(), d.Int32()
 	d.readNullableString() // client ID
@@ -23,7 +29,7 @@ func hasAcksZero(frame []byte) bool {
 	if d.skipTags(); version >= 3 {
 		d.readNullableString() // transactional ID
 	}
-	return d.Int16() == 0 && d.Ok()
+	return d
 }
 
 // readSize reads the length that precedes every request.
