@@ -47,4 +47,9 @@ It has no collector and no client budgets, and drained after 95 s. From the star
 A target of 60 MiB for unsynced batches instead of 102, with which the sum in the test fits, changed none of these figures: after the burst they took at most 39 MiB.
 It was not kept, because it would only satisfy the test. A faster drain needs fewer syncs, as with [references in the WAL's bases](deferred-flush.md), which change the disk format.
 
+**The worst runs had a second cause.** [Abandoned requests](bug-abandoned-produce-requests.md) exhausted a node's memory. With that fixed, one run at a load average
+of about 150 still had not drained after 160 s. At about 1.05 KB of WAL per append, a disk that did nothing else would drain at about 48 s. In that run each node wrote 670 MB of WAL,
+made about 10,000 syncs, and read 117 to 226 MB: about 110 s of disk time. Each also got 64,000 to 86,000 ApiVersions requests, so clients kept reconnecting, and a quarter of the
+acknowledged batches were retries of stored ones. An append can be admitted 0.5 s before its timeout, while a disk completes only about four WAL writes a second. Refusing it sooner was not tried.
+
 **Test.** `TestBudgetsOfAnAppendBurstFitTheRuntimeLimit`, an expected failure, shows the sum of the budgets.
