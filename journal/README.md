@@ -129,6 +129,7 @@ The README has [the open ones](../README.md#known-issues).
 - [`group recover` was advised for a group that is being restored](bug-recovery-advised-during-restore.md)
 - [A restart after a restore refused true retries](bug-restart-after-restore-refuses-retries.md)
 - [A restore over a slow uplink never finished](bug-restore-fails-on-slow-uplink.md)
+- [A restore waited for a powered-off node one group at a time](bug-restore-waits-serially-for-unreachable-node.md)
 
 ### Recovery and copied disks
 
@@ -372,6 +373,9 @@ The README has [the open ones](../README.md#known-issues).
 - [A group of static consumers never reads an added partition](bug-static-group-misses-added-partition.md)
 - [A restart of many static consumers exceeds the memory limit](bug-static-restart-exceeds-memory-limit.md)
 - [An abandoned JoinGroup of a static member fenced its retry](bug-abandoned-static-join-fences-retry.md)
+- [After a restart of its static leader, a consumer group never read partitions added later](bug-restarted-static-leader-ignores-later-partitions.md)
+- [Behind the proxy, a dead consumer's commits replaced its successor's](bug-commit-backlog-behind-proxy-replaces-later-one.md)
+- [The proxy marked healthy nodes down on a saturated link](bug-proxy-checks-fail-on-saturated-link.md)
 
 ### Compaction, retention and disks
 
@@ -454,6 +458,8 @@ The README has [the open ones](../README.md#known-issues).
 - [`produce` waited for minutes on a connection that was lost beyond a proxy](bug-produce-waits-on-connection-lost-beyond-proxy.md)
 - [`produce` was much slower than in 0.3.0 on a slow link](bug-produce-uncompressed-on-slow-link.md)
 - [HTTP reads failed after a half-close](bug-half-closed-http-read-refused.md)
+- [`produce` blamed the address for a wrong password](bug-cli-blames-address-for-wrong-password.md)
+- [`produce` uploaded 8 MB of padding for a small input](bug-produce-uploads-padding.md)
 
 ### The catalog and topics
 
