@@ -183,6 +183,9 @@ The README has [the open ones](../README.md#known-issues).
 - [A recovery ignores the term of a copy's segments](bug-recovery-ignores-term-of-segments.md)
 - [A salvage takes a replica for the sole voter after others were added](bug-salvage-trusts-outdated-sole-voter.md)
 - [A salvage joins two independent recoveries (partly open)](bug-salvage-joins-independent-recoveries.md)
+- [An independent recovery fills the gaps of a source without a WAL](bug-independent-recovery-fills-source-without-wal.md)
+- [The segments of a recovered or restored group count as abandoned](bug-segments-of-recovered-group-count-as-abandoned.md)
+- [A fork after skipped entries hides a survivor's segments](bug-fork-after-skipped-entries-hides-segments.md)
 
 ### Logins and rights
 
