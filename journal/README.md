@@ -534,3 +534,4 @@ The README has [the open ones](../README.md#known-issues).
 - [Nodes whose disks failed together exchanged their leaderships](bug-failed-nodes-exchange-leadership.md)
 - [A catch-up of large batches from slow disks stalled for minutes](bug-large-batches-stall-catch-up-from-slow-disk.md)
 - [Timed-out backfill requests filled the receiver's cap](bug-abandoned-requests-fill-the-cap.md)
+- [Abandoned Produce requests delayed their own retries](bug-abandoned-produce-requests.md)
