@@ -164,13 +164,22 @@ func (g *Group) losesQuorumWithSpace(next *Membership) bool {
 		f := g.leader.findFollower(member.ID)
 		return member.IsVoter && f.isAlive() && f.link.IsDiskFull
 	})
-	return hasFullVoter && g.host.CanFillDisk() && g.hasQuorumWithSpace() && !next.HasQuorum(func(member Member) bool {
-		f := g.leader.findFollower(member.ID)
-		if f.isSelf {
-			return g.host.GetElectionPriority() == NormalPriority // a full local disk lowers the priority
-		}
-		return g.isMemberInStep(f) && !f.link.IsFailed
-	})
+	if !hasFullVoter || !g.host.CanFillDisk() {
+		return false
+	}
+	hasQuorum := func(membership *Membership, hasLeaderSpace bool) bool {
+		return membership.HasQuorum(func(member Member) bool {
+			f := g.leader.findFollower(member.ID)
+			if f.isSelf {
+				return hasLeaderSpace
+			}
+			return f.isAlive() && !f.link.IsFailed && f.isReplicating && f.lag.isWithin(g.host.Now(), maxInStepLag)
+		})
+	}
+	// A full leader is diskless if its followers are a quorum. Otherwise only its priority shows a full disk, and a
+	// priority that is low for another reason blocks nothing.
+	hasLeaderSpace := !g.IsDiskless() && (hasQuorum(g.membership, false) || g.host.GetElectionPriority() == NormalPriority)
+	return hasQuorum(g.membership, hasLeaderSpace) && !hasQuorum(next, hasLeaderSpace)
 }
 
 func (g *Group) leaveJointMembership(time int64) (needsTransfer bool) {

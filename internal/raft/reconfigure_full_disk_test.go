@@ -1,6 +1,8 @@
 package raft
 
 import (
+	"math/bits"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,6 +32,7 @@ func TestMembershipChangeKeepsAQuorumWithDiskSpace(t *testing.T) {
 			leader := c.nodes[1]
 			if test.isLeaderFull {
 				leader.host = fullDiskHost{leader.host}
+				leader.SetDiskless(true)
 			}
 			reduceVoters := func(areFollowersFull bool) []Member {
 				for _, id := range test.fullFollowers {
@@ -47,4 +50,49 @@ func TestMembershipChangeKeepsAQuorumWithDiskSpace(t *testing.T) {
 			require.Len(t, reduceVoters(false), 3)
 		})
 	}
+}
+
+// Sets of nodes are bit masks, in which bit 0 is the leader.
+func TestFullDiskBlocksOnlyStepsThatWouldStopAppends(t *testing.T) {
+	const nodeCount = 6
+	const setCount = uint(1) << nodeCount
+	c := newTestCluster(t, nodeCount)
+	c.runFor(time.Second)
+	leader := c.nodes[1]
+	members := leader.membership.Members
+	newMembership := func(incoming, outgoing uint) *Membership {
+		membership := &Membership{Members: slices.Clone(members)}
+		for i := range members {
+			membership.Members[i].IsVoter, membership.Members[i].WasVoter = incoming>>i&1 == 1, outgoing>>i&1 == 1
+		}
+		return membership
+	}
+	for full := range setCount {
+		for i := 1; i < nodeCount; i++ {
+			link := leader.GetLink(members[i].Node)
+			link.IsFailed, link.IsDiskFull = full>>i&1 == 1, full>>i&1 == 1
+		}
+		isLeaderFull := full&1 == 1
+		for _, isDrained := range []bool{false, true} {
+			if leader.host = leader; isLeaderFull || isDrained {
+				leader.host = fullDiskHost{leader} // a drained node has the same priority
+			}
+			for voters := uint(1); voters < setCount; voters += 2 {
+				leader.membership = newMembership(voters, 0)
+				needsLeader := !hasMajorityWithout(voters, full|1)
+				leader.leader.isDiskless = isLeaderFull && !needsLeader
+				for next := uint(1); next < setCount; next++ {
+					stopsAppends := hasMajorityWithout(voters, full) && !hasMajorityWithout(next, full)
+					isDetectable := next&full&^1 != 0 && (!isDrained || !needsLeader)
+					if isBlocked := leader.losesQuorumWithSpace(newMembership(next, voters)); isBlocked != (stopsAppends && isDetectable) {
+						t.Fatalf("isBlocked=%t for voters=%06b next=%06b full=%06b isDrained=%t", isBlocked, voters, next, full, isDrained)
+					}
+				}
+			}
+		}
+	}
+}
+
+func hasMajorityWithout(voters, excluded uint) bool {
+	return bits.OnesCount(voters&^excluded) > bits.OnesCount(voters)/2
 }
