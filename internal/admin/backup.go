@@ -1,8 +1,11 @@
 package admin
 
 import (
+	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"strconv"
 
@@ -19,6 +22,9 @@ import (
 
 // restoreJobBytes is the size of one paced write of restored blocks.
 const restoreJobBytes = 512 << 10
+
+// catalogBufferBytes is the size of one write of a streamed catalog.
+const catalogBufferBytes = 64 << 10
 
 func (s *Service) getBackupRoutes() map[string]http.Handler {
 	const prefix = " " + api.PathPrefix
@@ -83,6 +89,47 @@ func (s *Service) getBackupCatalog(request *http.Request, _ *api.Empty) (*api.Ba
 		Cluster: s.node.GetCluster(), ClusterVersion: catalog.ClusterVersion, SkippedGroups: catalog.GetSkippedGroups(), Export: catalog.BuildExport(),
 		IsRestoring: catalog.Restore.IsRunning(),
 	}, nil
+}
+
+// writeBackupCatalog encodes one user or ACL at a time, because their whole encoding can exceed the memory limit.
+func writeBackupCatalog(writer io.Writer, catalog *api.BackupCatalog) error {
+	otherFields, err := json.Marshal(struct {
+		*api.BackupCatalog
+		// These shadow the fields of BackupCatalog.
+		Users struct{} `json:"users,omitzero"`
+		ACLs  struct{} `json:"acls,omitzero"`
+	}{BackupCatalog: catalog})
+	if err != nil {
+		return err
+	}
+	buffer := bufio.NewWriterSize(writer, catalogBufferBytes) // it repeats its first error on every later call
+	_, _ = buffer.Write(otherFields[:len(otherFields)-len("}")])
+	if err := writeArrayField(buffer, "users", catalog.Users); err != nil {
+		return err
+	}
+	if err := writeArrayField(buffer, "acls", catalog.ACLs); err != nil {
+		return err
+	}
+	_, _ = buffer.WriteString("}\n")
+	return buffer.Flush()
+}
+
+// writeArrayField continues a JSON object that has a field already.
+func writeArrayField[T any](buffer *bufio.Writer, name string, elements []T) error {
+	_, _ = buffer.WriteString(`,"` + name + `":[`)
+	separator := ""
+	for _, element := range elements {
+		encoded, err := json.Marshal(element)
+		if err != nil {
+			return err
+		}
+		_, _ = buffer.WriteString(separator)
+		if _, err := buffer.Write(encoded); err != nil {
+			return err
+		}
+		separator = ","
+	}
+	return buffer.WriteByte(']')
 }
 
 func (s *Service) takeSnapshot(request *http.Request, body *api.SnapshotRequest) (*node.Snapshot, error) {

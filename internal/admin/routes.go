@@ -103,14 +103,18 @@ func (h jsonHandler[Body, Response]) ServeHTTP(writer http.ResponseWriter, reque
 		response, err = h(request, &body)
 	}
 	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	writer.Header().Set("Cache-Control", "no-store")
+	if catalog, isCatalog := any(response).(*api.BackupCatalog); err == nil && isCatalog {
+		_ = writeBackupCatalog(writer, catalog) // after an error the JSON is incomplete, so no client accepts it
+		return
+	}
 	if content, isBinary := any(response).(*api.Binary); err == nil && isBinary {
 		encoded = *bytes.NewBuffer(*content)
 		writer.Header().Set("Content-Type", api.BinaryContentType)
 	} else if err == nil {
 		err = json.NewEncoder(&encoded).Encode(response) // before the status is sent, so that it can report a failure
 	}
-	writer.Header().Set("X-Content-Type-Options", "nosniff")
-	writer.Header().Set("Cache-Control", "no-store")
 	if err != nil {
 		apiError := toAPIError(err)
 		if apiError.StatusCode == http.StatusServiceUnavailable {
