@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"pacelog/internal/batch"
@@ -13,7 +14,7 @@ import (
 	"pacelog/internal/raft"
 )
 
-// maxQueuedCommands bounds the commands that wait on the metadata leader. Further ones are retried.
+// maxQueuedCommands is the queue length at which the metadata leader refuses new commands. They are retried.
 const maxQueuedCommands = 256
 
 // planFunction turns the current catalog into records. It runs off the loop.
@@ -22,27 +23,55 @@ type planFunction func(*controller.Catalog, controller.View) ([]batch.Record, *c
 type queuedCommand struct {
 	plan planFunction
 	done func(commandReply)
+	kind commandKind
 }
 
-func (s *Service) enqueueCommand(plan planFunction, done func(commandReply)) {
+type commandKind int
+
+const (
+	kindNew commandKind = iota
+	kindContinuation
+	kindPeriodic
+)
+
+// admitCommand queues a new command, unless the queue is full.
+func (s *Service) admitCommand(plan planFunction, done func(commandReply)) {
 	if len(s.queue) >= maxQueuedCommands {
 		done(commandReply{IsUnavailable: true})
 		return
 	}
-	s.queue = append(s.queue, queuedCommand{plan, done})
+	s.insertCommand(len(s.queue), queuedCommand{plan, done, kindNew})
+}
+
+// enqueueCommand queues a further step of an admitted command. New commands can neither displace nor delay it.
+func (s *Service) enqueueCommand(plan planFunction, done func(commandReply)) {
+	index := 0
+	for index < len(s.queue) && (index == 0 && s.isExecuting || s.queue[index].kind == kindContinuation) {
+		index++
+	}
+	s.insertCommand(index, queuedCommand{plan, done, kindContinuation})
+}
+
+func (s *Service) insertCommand(index int, command queuedCommand) {
+	s.queue = slices.Insert(s.queue, index, command)
 	s.runNextCommand()
 }
 
-// runNextCommand plans one command at a time, against a catalog that holds the whole log.
+func (s *Service) hasPeriodicCommand() bool {
+	return slices.ContainsFunc(s.queue, func(command queuedCommand) bool { return command.kind == kindPeriodic })
+}
+
+// runNextCommand plans one command at a time, against a catalog that holds the whole log. The command stays at
+// index 0 until it has finished.
 func (s *Service) runNextCommand() {
 	if s.isExecuting || len(s.queue) == 0 {
 		return
 	}
 	command := s.queue[0]
-	s.queue, s.isExecuting = s.queue[1:], true
+	s.isExecuting = true
 	finish := func(reply commandReply) {
 		command.done(reply)
-		s.isExecuting = false
+		s.queue, s.isExecuting = slices.Delete(s.queue, 0, 1), false
 		s.Loop.Post(s.runNextCommand)
 	}
 	s.Access.ConfirmLeader(ids.MetadataGroup, func(g *group.Group, err error) {

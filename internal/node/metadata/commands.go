@@ -116,7 +116,11 @@ func (s *Service) serveCommand(payload []byte, reply func([]byte)) {
 func (s *Service) runCommand(payload []byte, arrivalTime time.Duration, reachability map[ids.Node]controller.Reachability, reply func([]byte)) {
 	var deletion *controller.Deletion
 	var changesAccess, needsProbe bool
-	s.enqueueCommand(func(catalog *controller.Catalog, view controller.View) ([]batch.Record, *controller.Error) {
+	submitCommand := s.admitCommand
+	if reachability != nil {
+		submitCommand = s.enqueueCommand
+	}
+	submitCommand(func(catalog *controller.Catalog, view controller.View) ([]batch.Record, *controller.Error) {
 		var command controller.Command
 		if err := json.Unmarshal(payload, &command); err != nil {
 			return nil, &controller.Error{
@@ -304,15 +308,16 @@ func (s *Service) TickCommands() {
 		s.registerSelf()
 	}
 	g := s.Groups.FindGroup(ids.MetadataGroup)
-	if g == nil || !g.IsEstablishedLeader() || s.isExecuting {
+	if g == nil || !g.IsEstablishedLeader() {
 		return
 	}
-	if s.IsDue(time.Second, 0) && g.GetLeaderAge() > peers.SlowHeartbeatInterval {
+	if s.IsDue(time.Second, 0) && g.GetLeaderAge() > peers.SlowHeartbeatInterval && !s.hasPeriodicCommand() {
 		loads := s.Loads.TakeLoads()
-		s.enqueueCommand(func(catalog *controller.Catalog, view controller.View) ([]batch.Record, *controller.Error) {
+		plan := func(catalog *controller.Catalog, view controller.View) ([]batch.Record, *controller.Error) {
 			view.Loads = loads
 			return controller.Reconcile(catalog, view), nil
-		}, func(commandReply) {})
+		}
+		s.insertCommand(len(s.queue), queuedCommand{plan, func(commandReply) {}, kindPeriodic})
 		s.retryDeletions(time.Second)
 	}
 }
