@@ -11,7 +11,9 @@
 **Rejected.** Reading the ranges again during the plan would hang the command with the disk. A stricter check before the suspension cannot stop replicas that suspend at the same moment.
 
 **Cost.** If the read never returns, the recovery needs a restart of that node first. A node of an earlier build that plans the recovery ignores the new field,
-as a later test of disks showed. The leader therefore checks its own ranges again before it gives them up. A range that hangs only on a follower, and that the leader has lost, is still unprotected from such a plan.
+as a later test of disks showed. The node that executes a plan therefore checks again before it gives up a range. It first checked only its own ranges, and only
+in a group that still commits. Now it also asks the other copies' nodes, and does both after a lost majority too. That costs one call to each,
+and a connected node that does not answer in 15 s fails the command. The call is the plan's own, so no format changes.
 
-**Test.** `TestRecoveryGivesUpNoRangeWhoseReadOnlyHangs`, `TestCopyReportsAHungRangeUntilItsReadFails`, `TestLeaderAbandonsNoRangeWhoseReadOnlyHangs`.
-`TestLeaderAbandonsNoRangeWhoseReadHangsOnAFollower` is an expected failure.
+**Test.** `TestRecoveryGivesUpNoRangeWhoseReadOnlyHangs`, `TestCopyReportsAHungRangeUntilItsReadFails`, `TestLeaderAbandonsNoRangeWhoseReadOnlyHangs`,
+`TestLeaderAbandonsNoRangeWhoseReadHangsOnAFollower`.

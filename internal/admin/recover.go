@@ -11,11 +11,12 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/internal/node/recovery"
 	"pacelog/internal/transport"
 )
 
 var (
-	copiesMethod  = method[ids.Group, node.GroupCopies]{"admin.copies", transport.Bulk, commandTimeout}
+	copiesMethod  = method[ids.Group, node.GroupCopies]{recovery.MethodGetCopies, transport.Bulk, commandTimeout}
 	recoverMethod = method[node.RecoveryRequest, api.Empty]{"admin.recover", transport.Control, 10 * commandTimeout}
 )
 

@@ -1,14 +1,15 @@
 package node
 
 import (
-	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
+	"pacelog/internal/node/recovery"
+	"pacelog/internal/node/rpc"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/transport"
 )
@@ -73,9 +74,13 @@ func TestLeaderAbandonsNoRangeWhoseReadOnlyHangs(t *testing.T) {
 	s.droppedLanes, isHanging = []transport.Lane{transport.Bulk}, true
 	s.suspendByHungRead(m)
 	gaps := m.getGroup().GetGaps()
-	request := RecoveryRequest{Group: testGroup, KeepsMembership: true, LostRanges: gaps}
-	require.ErrorContains(t, s.awaitError(t, func(done func(error)) { m.node.RecoverGroup(request, done) }), "a read of them has stalled")
-	require.Equal(t, gaps, m.getGroup().GetGaps())
+	for _, request := range []RecoveryRequest{
+		{Group: testGroup, KeepsMembership: true, LostRanges: gaps},
+		{Group: testGroup, KnownTerm: m.getGroup().GetTerm()},
+	} {
+		require.ErrorContains(t, s.awaitError(t, func(done func(error)) { m.node.RecoverGroup(request, done) }), "a read of them has stalled")
+		require.Equal(t, gaps, m.getGroup().GetGaps())
+	}
 }
 
 // An earlier build plans the recovery without CopyReport.HungRanges.
@@ -95,14 +100,23 @@ func TestLeaderAbandonsNoRangeWhoseReadHangsOnAFollower(t *testing.T) {
 		require.Error(t, s.readLocalOffset(m, 12))
 	}
 	s.droppedLanes = nil
+	s.third.registerCopiesHandler()
 	s.runFor(10 * time.Second)
 	leader := s.findLeader()
 	request := RecoveryRequest{Group: testGroup, KeepsMembership: true, LostRanges: leader.getGroup().GetGaps()}
 	require.NotEmpty(t, request.LostRanges)
 	require.Empty(t, segment.SubtractRanges(request.LostRanges, s.third.getGroup().GetCoverage().HungRanges))
-	var err error
-	if s.awaitError(t, func(done func(error)) { leader.node.RecoverGroup(request, done) }) == nil {
-		err = errors.New("the leader gave up offsets that a follower holds")
+	donors := []Donor{{Node: s.third.id, StoreID: s.third.getGroup().StoreID}}
+	for _, planned := range []RecoveryRequest{request, {Group: testGroup, KnownTerm: leader.getGroup().GetTerm(), Donors: donors}} {
+		err := s.awaitError(t, func(done func(error)) { leader.node.RecoverGroup(planned, done) })
+		require.ErrorContains(t, err, fmt.Sprintf("node %d holds offsets", s.third.id))
+		require.Equal(t, request.LostRanges, leader.getGroup().GetGaps())
 	}
-	expectedtest.RequireFailure(t, err, "that a follower holds")
+}
+
+// registerCopiesHandler replaces the admin service, which a testMember lacks.
+func (m *testMember) registerCopiesHandler() {
+	m.node.HandleCalls(recovery.MethodGetCopies, func(_ []byte, reply func([]byte)) {
+		m.node.GetGroupCopies(testGroup, func(copies *GroupCopies) { reply(rpc.EncodeJSON(map[string]any{"result": copies})) })
+	})
 }

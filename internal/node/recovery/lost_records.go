@@ -33,25 +33,11 @@ func (s *Service) repairGaps(g *group.Group, request Request, done func(error)) 
 	}
 	s.fillGaps(g, request.Fills, continueWith(func() {
 		s.removeMembers(g, request.AbandonedNodes, continueWith(func() {
-			if err := s.checkHungRanges(g, request.LostRanges); err != nil {
-				done(err)
-				return
-			}
-			s.abandonRanges(g, request.LostRanges, continueWith(repairProducers))
+			s.checkHungRanges(g, request.LostRanges, listRetainedMembers(g, request.AbandonedNodes), continueWith(func() {
+				s.abandonRanges(g, request.LostRanges, continueWith(repairProducers))
+			}))
 		}))
 	}))
-}
-
-// checkHungRanges refuses to give up offsets that the replica lacks only because its disk is slow. The plan may come
-// from a release that ignores CopyReport.HungRanges.
-func (s *Service) checkHungRanges(g *group.Group, lost []segment.Range) error {
-	for _, hung := range g.GetCoverage().HungRanges {
-		if overlaps := hung.Subtract(hung.Subtract(lost)); len(overlaps) > 0 {
-			return fmt.Errorf("node %d holds offsets %d to %d, but a read of them has stalled; "+
-				"they return when its disk responds, or when the node restarts", s.Config.ID, overlaps[0].Start, overlaps[0].End-1)
-		}
-	}
-	return nil
 }
 
 // removeMembers commits the removal of the current replicas on nodes. One that returned would otherwise keep, and

@@ -107,6 +107,13 @@ func (s *Service) prepareRecovery(g *group.Group, request Request, done func([]r
 		}
 		done(states, err)
 	}
+	checkGaps := func(states []replica.SharedState, err error) {
+		if err != nil {
+			finish(nil, err)
+		} else {
+			s.checkHungRanges(g, g.GetGaps(), listDonorNodes(request.Donors), func(err error) { finish(states, err) })
+		}
+	}
 	s.completeRecords(g, request, func(err error) {
 		if err != nil {
 			finish(nil, err)
@@ -116,7 +123,7 @@ func (s *Service) prepareRecovery(g *group.Group, request Request, done func([]r
 					finish(nil, err)
 					return
 				}
-				s.collectProducers(g, request.Donors, states, finish)
+				s.collectProducers(g, request.Donors, states, checkGaps)
 			})
 		}
 	})
