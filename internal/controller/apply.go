@@ -43,6 +43,9 @@ func (c *Catalog) Apply(records []batch.Record) (*Catalog, error) {
 		if err := next.applyRecord(kind, name, record.Value); err != nil {
 			return nil, fmt.Errorf("catalog record %.300q at offset %d: %w", record.Key, record.Offset, err)
 		}
+		if kind == kindTopic && record.Value != nil {
+			next.Topics[name].recordOffset = record.Offset
+		}
 	}
 	return &next, nil
 }

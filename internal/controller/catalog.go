@@ -76,7 +76,12 @@ type Topic struct {
 	PreviousGroupCounts []int `json:"previous_group_counts,omitempty"`
 	// Generations holds raft.GetGeneration of each recovered group's term. It is empty before version.Cluster4.
 	Generations map[ids.Group]uint64 `json:"generations,omitempty"`
+
+	recordOffset int64
 }
+
+// IsUnchangedSince reports that the catalog which ended at endOffset of the same log had the same record of the topic.
+func (t *Topic) IsUnchangedSince(endOffset int64) bool { return t.recordOffset < endOffset }
 
 // InitialVoter is one of a group's first voters.
 type InitialVoter struct {

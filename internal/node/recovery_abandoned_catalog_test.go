@@ -185,14 +185,61 @@ func TestRecoveryOutranksAGenerationThatAnElectionStarted(t *testing.T) {
 	require.EqualValues(t, -1, s.findLeader().getGroup().Config.RetentionMillis)
 }
 
+// storeAbandonedRetention gives the group's log the retention.ms=-1 of an abandoned catalog with catalogVersion.
+func (s *scenario) storeAbandonedRetention(catalogVersion replica.Version) {
+	g := s.findLeader().getGroup()
+	stored := group.StoredSettings{DeletionSettings: g.ReloadDeletionSettings()}
+	stored.Config.RetentionMillis = -1
+	g.ProposeSettings(replica.Settings{Version: catalogVersion, Data: string(rpc.EncodeJSON(stored))})
+}
+
 // No replica of the abandoned catalog returns, and its version in the group's log is one that the surviving catalog has had.
 func TestRetentionOfAnUndetectedAbandonedCatalogSurvives(t *testing.T) {
 	s := newScenarioWithRecoveredMetadata(t)
+	requireRetention := func(expectedMillis int64) {
+		t.Helper()
+		require.Equal(t, expectedMillis, s.findLeader().getGroup().Config.RetentionMillis)
+	}
 	leader := s.findLeader()
-	stored := group.StoredSettings{DeletionSettings: leader.getGroup().ReloadDeletionSettings()}
-	stored.Config.RetentionMillis = -1
-	leader.getGroup().ProposeSettings(replica.Settings{Version: leader.node.metadata.GetCatalogVersion(), Data: string(rpc.EncodeJSON(stored))})
+	s.storeAbandonedRetention(leader.node.metadata.GetCatalogVersion())
 	s.advanceCatalogOffset(leader, 1)
+	s.runFor(time.Second)
+	requireRetention(-1)
+
+	s.executeOn(leader, controller.Command{AlterTopic: &controller.AlterTopic{Name: "topic", ReplicaCount: 1}})
+	s.runFor(time.Minute)
+	requireRetention(-1)
+	s.executeOn(leader, controller.Command{AlterTopic: &controller.AlterTopic{Name: "topic", GroupCount: 2}})
+	s.cutPower(s.members...)
+	s.start(s.members...)
+	s.runFor(10 * time.Second)
+	requireRetention(-1)
+
+	s.setRetentionOn(leader, "3600000")
+	requireRetention(3600000)
+}
+
+func TestUnstoredRetentionChangeIsNotTakenForAnAbandonedCatalog(t *testing.T) {
+	s := newScenarioWithRecoveredMetadata(t)
+	s.setReplicaCount(1)
+	leader := s.findLeader()
+	s.setRetentionOn(leader, "-1")
+	s.cutPower(leader)
+	s.runFor(10 * time.Second)
+	s.leader = s.members[leader.id%3]
+	require.ErrorContains(t, s.alterTopicSetting("retention.ms", "3600000"), "has not stored them")
+	s.start(leader)
+	s.runFor(10 * time.Second)
+	require.EqualValues(t, 3600000, leader.getGroup().Config.RetentionMillis)
+}
+
+// The surviving catalog has replaced the topic's record since the abandoned version, so it does not show the config at that version.
+func TestRetentionOfAnAbandonedCatalogSurvivesALaterTopicRecord(t *testing.T) {
+	s := newScenarioWithRecoveredMetadata(t)
+	catalogVersion := s.leader.node.metadata.GetCatalogVersion()
+	s.setReplicaCount(1)
+	leader := s.findLeader()
+	s.storeAbandonedRetention(catalogVersion)
 	s.runFor(time.Second)
 	var err error
 	if retentionMillis := leader.getGroup().Config.RetentionMillis; retentionMillis != -1 {

@@ -35,7 +35,7 @@ var metadataConfig = controller.TopicConfig{
 type effectiveSettings struct {
 	DeletionSettings
 	catalogConfig *controller.TopicConfig // nil while the local catalog does not know the group
-	storedVersion replica.Version
+	encoded       replica.Settings        // the source of stored
 	stored        StoredSettings
 	committed     committedSettings
 	lostNames     []string
@@ -63,8 +63,8 @@ func (g *Group) selectSettings(catalogConfig *controller.TopicConfig) {
 		return
 	}
 	stored, effective := g.getStoredSettings(), &g.settings
-	if stored.Version != effective.storedVersion {
-		effective.stored, effective.storedVersion = g.decodeSettings(stored), stored.Version
+	if stored != effective.encoded {
+		effective.stored, effective.encoded = g.decodeSettings(stored), stored
 	}
 	effective.catalogConfig, effective.DeletionSettings, g.Config = catalogConfig, DeletionSettings{}, nil
 	if catalogConfig == nil {
@@ -96,7 +96,7 @@ func (g *Group) selectSettings(catalogConfig *controller.TopicConfig) {
 
 // RefreshSettings follows the settings in the group's log.
 func (g *Group) RefreshSettings() {
-	if g.getStoredSettings().Version != g.settings.storedVersion {
+	if g.getStoredSettings() != g.settings.encoded {
 		g.selectSettings(g.settings.catalogConfig)
 	}
 }
