@@ -25,5 +25,11 @@ one behind a rejecting firewall, or one that is cut off between the calls and th
 outcome. Such a majority observes the same as in an outage of the metadata group, during which it must commit. A final entry
 in each group before the deletion would close this, but no topic with a stopped majority could then be deleted.
 
+No rule on the majority's side can help. In one history two voters stop, the topic is deleted, and they start behind a partition; in the other
+nobody deletes it. Their disks and messages are equal, and in the second they must acknowledge. Only refusing the deletion is left.
+That was tried, by counting stopped nodes as unreachable. It refuses the deletion of the test, but also every deletion with a stopped majority, which
+`TestVoterConfirmsADeletionAfterItsRestart` and `TestDeletionIsNotConfirmedWhileAGroupCanCommit` require to commit, and it leaves the window
+between the calls and the commit. It was not kept.
+
 **Test:** `TestUnconfirmedDeletionDiscardsNoLaterAppend`, `TestTopicIsNotAbsentBeforeItsDeletionIsConfirmed`.
 `TestMajorityThatStartsBehindAPartitionTakesNoAppendToADeletedTopic` is an expected failure.

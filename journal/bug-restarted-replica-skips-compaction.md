@@ -27,7 +27,13 @@ Earlier builds ignore the member, and as leaders drop it with the next change of
 
 **Still open.** If only unreachable replicas have finished the pass, and all others restart before theirs, the change succeeds as a cancellation.
 The returning replicas lack the replaced values, which disappear while one of them leads. The others must keep them, so a fix would have to fetch
-the range again; that was not tried. Before `finalize-upgrade`, ending the compact policy cancels every pass, as before.
+the range again. Before `finalize-upgrade`, ending the compact policy cancels every pass, as before.
+
+**Failed attempts at that.** A follower whose files are compacted beyond the final point suspended them, so that backfill replaced them. That restored
+the values in the test, also across a restart. Done once per process, it left them missing when the backfill was delayed by 45 s, because a suspended
+file that is readable is served again. Repeated until it succeeds, it never ended once a recovery had copied the compacted replica to the others: both
+followers reopened the gap every second, so the leader had the only complete copy. A follower must first learn that a peer's files are less compacted,
+and no message says so for an unfinished pass. Neither attempt repairs a replica while it leads.
 
 **Tests.** `TestReplicaThatWasDownFinishesACompactionUnderTheDeletePolicy`, `TestReturningReplicaRemovesOnlyWhatItsPeersHaveRemoved`,
 `TestRestartedLeaderFinishesItsFollowersCompactionBeforeTheChangeSucceeds`, `TestCompactedReplicaThatReturnsAfterTheChangeCausesNoPass`.
