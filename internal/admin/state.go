@@ -89,13 +89,16 @@ func (c *clusterState) getLiveNodes() []ids.Node {
 
 // getControllerView treats no node as dead for long: only the metadata leader's count of downtime matters.
 func (c *clusterState) getControllerView() controller.View {
-	var fullNodes []ids.Node
+	var fullNodes, failedNodes []ids.Node
 	for id, report := range c.reports {
 		if report.IsProducerMemoryFull {
 			fullNodes = append(fullNodes, id)
 		}
+		if report.IsStoppingOrFailed() {
+			failedNodes = append(failedNodes, id)
+		}
 	}
-	return controller.View{GetGroup: c.getView, FullNodes: fullNodes, GetDowntime: func(id ids.Node) time.Duration {
+	return controller.View{GetGroup: c.getView, FullNodes: fullNodes, FailedNodes: failedNodes, GetDowntime: func(id ids.Node) time.Duration {
 		if c.isAlive[id] {
 			return 0
 		}
