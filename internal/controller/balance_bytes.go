@@ -87,7 +87,7 @@ func (b *byteBalancer) isOverloaded(s *server) bool {
 }
 
 func (b *byteBalancer) canReceive(s *server) bool {
-	return s.isAlive && s.State == NodeActive && !s.isFull && !b.isBusy(s)
+	return s.isAlive && s.State == NodeActive && !s.isFull && !s.isFailed && !b.isBusy(s)
 }
 
 // offloadReplica makes the move that leaves the higher load of its two servers lowest, if any is worth it. A leader

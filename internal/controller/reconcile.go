@@ -199,14 +199,15 @@ func (l *layout) getVoterCount(group *placedGroup) int {
 
 // getRepairCost prefers the least loaded receiver, and waits for it, which needs the fewest moves. An
 // urgent repair takes any idle receiver instead, so that many nodes rebuild a dead one in parallel. Only an
-// urgent repair takes a full receiver, as its last choice.
+// urgent repair takes a full receiver, after those with room. A failed one comes last: it stores nothing until it recovers.
 func (l *layout) getRepairCost(group *placedGroup, isUrgent bool) costFunc {
 	return func(s *server, members []*server) (cost, bool) {
 		if group.ID == ids.MetadataGroup { // every node is the peer of its leader anyway
 			return cost{toInt(s.State != NodeActive), toInt(l.isBusy(s)), int(s.ID)}, s.isAlive
 		}
 		return cost{
-			toInt(s.isFull), l.getExcessDistance(s, members, nil), toInt(isUrgent && l.isBusy(s)), s.getReplicaCount(), s.topicLoads[group.Topic], hashPair(group.ID, s.ID),
+			2*toInt(s.isFailed) + toInt(s.isFull), l.getExcessDistance(s, members, nil), toInt(isUrgent && l.isBusy(s)),
+			s.getReplicaCount(), s.topicLoads[group.Topic], hashPair(group.ID, s.ID),
 		}, s.isAlive && (isUrgent || !s.isFull)
 	}
 }
