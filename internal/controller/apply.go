@@ -32,6 +32,11 @@ func NewCatalog() *Catalog {
 // not modify c or keep the records' slices. Until the compaction point has been applied, a group may lack
 // its topic or its nodes, and may have its initial voters as Voters.
 func (c *Catalog) Apply(records []batch.Record) (*Catalog, error) {
+	return c.ApplySharingUsers(records, c)
+}
+
+// ApplySharingUsers is Apply, except that a user whose record is identical in other shares its memory.
+func (c *Catalog) ApplySharingUsers(records []batch.Record, other *Catalog) (*Catalog, error) {
 	next := *c
 	copiedKinds := map[string]bool{}
 	for _, record := range records {
@@ -40,7 +45,7 @@ func (c *Catalog) Apply(records []batch.Record) (*Catalog, error) {
 			copiedKinds[kind] = true
 			next.copyMaps(kind)
 		}
-		if err := next.applyRecord(kind, name, record.Value); err != nil {
+		if err := next.applyRecord(kind, name, record.Value, other); err != nil {
 			return nil, fmt.Errorf("catalog record %.300q at offset %d: %w", record.Key, record.Offset, err)
 		}
 		if kind == kindTopic && record.Value != nil {
@@ -70,7 +75,7 @@ func (c *Catalog) copyMaps(kind string) {
 	}
 }
 
-func (c *Catalog) applyRecord(kind, name string, value []byte) error {
+func (c *Catalog) applyRecord(kind, name string, value []byte, other *Catalog) error {
 	switch kind {
 	case kindFormat:
 		return c.applyFormat(value)
@@ -97,7 +102,11 @@ func (c *Catalog) applyRecord(kind, name string, value []byte) error {
 			delete(c.users, name)
 			delete(c.recreatedUsers, c.GetNameOwner(name))
 		} else {
-			c.users[name] = string(value)
+			encoded := other.users[name]
+			if encoded != string(value) {
+				encoded = string(value)
+			}
+			c.users[name] = encoded
 			if c.revokedOwners[ComputeOwner(name)] {
 				c.recreatedUsers[c.GetNameOwner(name)] = name
 			}

@@ -17,6 +17,8 @@ const (
 	catalogReadBytes        = 4 << 20
 	catalogRetryDelay       = 50 * time.Millisecond
 	copiedVersionRetryDelay = 5 * time.Second
+	// backlogStallTimeout is how long a reader with a backlog may make no progress before a transfer can start.
+	backlogStallTimeout = 5 * time.Second
 	// MetadataDownTimeout is how long a starting node waits for the metadata group before it trusts its
 	// own copy of the catalog.
 	MetadataDownTimeout = 3 * time.Second
@@ -39,6 +41,15 @@ type catalogReader struct {
 	// offset is where the last complete catalog ends. A prefix of a compacted log is not a past state, so a
 	// catalog is published only at the replica's applied offset.
 	offset int64
+	// backlogBytes is what has been applied above offset, most recently at progressTime.
+	backlogBytes int
+	progressTime time.Duration
+}
+
+// isReadingBacklog reports that the reader is advancing through more than catalogReadBytes. A concurrent transfer
+// would hold a second copy of those records in memory.
+func (s *Service) isReadingBacklog() bool {
+	return s.reader.backlogBytes > catalogReadBytes && s.Now()-s.reader.progressTime < backlogStallTimeout
 }
 
 // GetCatalog returns the latest local catalog with one atomic load. It is available while the metadata
@@ -63,6 +74,7 @@ func (s *Service) IsMetadataDown() bool { return s.isMetadataDown.Load() }
 func (s *Service) RestartCatalog() {
 	reader := &s.reader
 	reader.generation++
+	reader.backlogBytes = 0
 	reader.partial, reader.readOffset, reader.offset = CatalogUpdate{Catalog: controller.NewCatalog()}, 0, 0
 	s.readCatalog(reader.generation)
 }
@@ -79,7 +91,7 @@ func (s *Service) readCatalog(generation uint64) {
 		}
 		update := reader.partial
 		var err error
-		s.Loop.Go(func() { err = update.applyChunks(part, s.Config.ID) }, func() {
+		s.Loop.Go(func() { err = update.applyChunks(part, s.GetCatalog(), s.Config.ID) }, func() {
 			if s.IsStopped() || generation != reader.generation {
 				return
 			}
@@ -88,8 +100,12 @@ func (s *Service) readCatalog(generation uint64) {
 				return
 			}
 			reader.partial, reader.readOffset = update, part.NextOffset
+			reader.progressTime = s.Now()
+			for _, chunk := range part.Chunks {
+				reader.backlogBytes += len(chunk)
+			}
 			if isEnd {
-				reader.offset = part.NextOffset
+				reader.offset, reader.backlogBytes = part.NextOffset, 0
 				reader.partial.Change = controller.Change{}
 				if stored := s.getStoredVersion(); !s.isCatalogFromPeer || !stored.IsBefore(s.publishedVersion) {
 					s.publishCatalog(update, stored, false)
@@ -124,7 +140,7 @@ func (s *Service) readCatalogLog(offset int64, maxWait time.Duration, done func(
 	s.Reads.StartRead(request, true)
 }
 
-func (u *CatalogUpdate) applyChunks(part *reads.GroupRead, localNode ids.Node) error {
+func (u *CatalogUpdate) applyChunks(part *reads.GroupRead, published *controller.Catalog, localNode ids.Node) error {
 	var records []batch.Record
 	for _, chunk := range part.Chunks {
 		for data := range batch.Split(chunk) {
@@ -140,7 +156,7 @@ func (u *CatalogUpdate) applyChunks(part *reads.GroupRead, localNode ids.Node) e
 			u.recent.AddBatch(records[batchStart:])
 		}
 	}
-	catalog, err := u.Catalog.Apply(records)
+	catalog, err := u.Catalog.ApplySharingUsers(records, published)
 	if err != nil {
 		return err
 	}

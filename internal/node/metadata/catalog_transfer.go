@@ -55,7 +55,7 @@ func (t *catalogTransfer) applyReply(result rpc.Result) {
 		part.Chunks = append(part.Chunks, reply.GetBytes())
 	}
 	switch {
-	case reply.Err != nil || s.IsStopped():
+	case reply.Err != nil || s.IsStopped() || s.isReadingBacklog():
 		s.comparisons.isTransferring = false
 		return
 	case t.version.Number == 0:
@@ -66,7 +66,7 @@ func (t *catalogTransfer) applyReply(result rpc.Result) {
 		return
 	}
 	var err error
-	s.Loop.Go(func() { err = t.partial.applyChunks(&part, s.Config.ID) }, func() {
+	s.Loop.Go(func() { err = t.partial.applyChunks(&part, s.GetCatalog(), s.Config.ID) }, func() {
 		t.version.Number = part.NextOffset
 		s.comparisons.isTransferring = err == nil && !isEnd
 		switch {

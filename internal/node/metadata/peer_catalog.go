@@ -53,7 +53,7 @@ type peerComparisons struct {
 	// nextUrgentTime limits the rate of requestComparison.
 	nextUrgentTime time.Duration
 	isTransferring bool
-	// replica is the local replica's commit offset, while it has a leader and a gap.
+	// replica is the commit offset of a local replica that is behind its leader. It is awaited until it is published.
 	replica peerComparison
 }
 
@@ -78,7 +78,8 @@ func (s *Service) requestComparison() {
 
 func (s *Service) tickComparisons() {
 	c := &s.comparisons
-	if g := s.Groups.FindGroup(ids.MetadataGroup); g != nil && g.GetLeader() != ids.NoNode && len(g.GetGaps()) > 0 {
+	if g := s.Groups.FindGroup(ids.MetadataGroup); g != nil && g.GetLeader() != ids.NoNode &&
+		(len(g.GetGaps()) > 0 || !g.IsInStep() || s.lacksVersion(c.replica.awaitedVersion)) {
 		s.awaitVersion(&c.replica, getCommittedVersion(g))
 	} else {
 		c.replica = peerComparison{}
@@ -120,7 +121,8 @@ func (s *Service) compareWithPeer(p *peers.Peer, comparison *peerComparison) {
 		}
 		comparison.hasAnswered, comparison.version = true, versions.Stored
 		s.awaitVersion(comparison, versions.Stored)
-		if s.lacksVersion(versions.Stored) && !s.comparisons.isTransferring && !s.isFollowingLeader() && !s.IsStopped() && !s.requiresNextGeneration(versions) {
+		if s.lacksVersion(versions.Stored) && !s.comparisons.isTransferring && !s.isFollowingLeader() && !s.isReadingBacklog() &&
+			!s.IsStopped() && !s.requiresNextGeneration(versions) {
 			s.startCatalogTransfer(p.ID, versions.Stored.Generation, versions.FirstTerm)
 		}
 	})
