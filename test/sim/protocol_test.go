@@ -118,10 +118,15 @@ func TestJointMembershipWaitsForAShortLog(t *testing.T) {
 		s.waitUntil("the new placement", time.Minute, func() bool { return len(s.catalog.Groups[dataGroup].Voters) == 3 })
 		return slices.DeleteFunc(slices.Clone(s.catalog.Groups[dataGroup].Voters), func(id ids.Node) bool { return id == s.leader.config.ID })
 	}
-	// Placement is deterministic, so a first run tells which followers stay.
-	var staying []ids.Node
-	runScenario(t, 5, 5, func(s *scenario) { staying = shrink(s) })
 	runScenario(t, 5, 5, func(s *scenario) {
+		// Placement prefers followers that are in step, so the rack limit must exclude those.
+		staying := []ids.Node{s.followers[0].config.ID, s.followers[1].config.ID}
+		for _, follower := range s.followers[2:] {
+			follower.cutPower()
+			follower.config.Rack = s.leader.config.Rack
+			s.restartAndRejoin(follower)
+		}
+		s.awaitConvergence()
 		s.network.shouldDrop = func(path route, lane transport.Lane) bool {
 			return lane == transport.Bulk || lane == transport.Live && path == route{s.leader.config.ID, staying[0]}
 		}
