@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"iter"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"pacelog/internal/api"
@@ -86,8 +88,8 @@ func (s *Service) getBackupCatalog(request *http.Request, _ *api.Empty) (*api.Ba
 		return nil, err
 	}
 	return &api.BackupCatalog{
-		Cluster: s.node.GetCluster(), ClusterVersion: catalog.ClusterVersion, SkippedGroups: catalog.GetSkippedGroups(), Export: catalog.BuildExport(),
-		IsRestoring: catalog.Restore.IsRunning(),
+		Cluster: s.node.GetCluster(), ClusterVersion: catalog.ClusterVersion, SkippedGroups: catalog.GetSkippedGroups(),
+		Export: catalog.BuildExportWithoutUsers(), StreamedUsers: catalog.IterateUsers(), IsRestoring: catalog.Restore.IsRunning(),
 	}, nil
 }
 
@@ -104,10 +106,10 @@ func writeBackupCatalog(writer io.Writer, catalog *api.BackupCatalog) error {
 	}
 	buffer := bufio.NewWriterSize(writer, catalogBufferBytes) // it repeats its first error on every later call
 	_, _ = buffer.Write(otherFields[:len(otherFields)-len("}")])
-	if err := writeArrayField(buffer, "users", catalog.Users); err != nil {
+	if err := writeArrayField(buffer, "users", catalog.StreamedUsers); err != nil {
 		return err
 	}
-	if err := writeArrayField(buffer, "acls", catalog.ACLs); err != nil {
+	if err := writeArrayField(buffer, "acls", slices.Values(catalog.ACLs)); err != nil {
 		return err
 	}
 	_, _ = buffer.WriteString("}\n")
@@ -115,10 +117,10 @@ func writeBackupCatalog(writer io.Writer, catalog *api.BackupCatalog) error {
 }
 
 // writeArrayField continues a JSON object that has a field already.
-func writeArrayField[T any](buffer *bufio.Writer, name string, elements []T) error {
+func writeArrayField[T any](buffer *bufio.Writer, name string, elements iter.Seq[T]) error {
 	_, _ = buffer.WriteString(`,"` + name + `":[`)
 	separator := ""
-	for _, element := range elements {
+	for element := range elements {
 		encoded, err := json.Marshal(element)
 		if err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,7 +36,9 @@ func TestBackupCatalogIsEncodedIncrementally(t *testing.T) {
 			catalog.Users = append(catalog.Users, controller.User{Name: name, SHA512: controller.Credential{Salt: []byte(name)}})
 			catalog.ACLs = append(catalog.ACLs, controller.ACL{User: name, Right: controller.Admin, TopicPrefix: name})
 		}
-		handler := serveJSON(func(*http.Request, *api.Empty) (*api.BackupCatalog, error) { return catalog, nil })
+		streamed := *catalog
+		streamed.Users, streamed.StreamedUsers = nil, slices.Values(catalog.Users)
+		handler := serveJSON(func(*http.Request, *api.Empty) (*api.BackupCatalog, error) { return &streamed, nil })
 		response, ctx := &writeSizeRecorder{ResponseRecorder: httptest.NewRecorder()}, auth.WithPrincipal(t.Context(), auth.Anonymous)
 		handler.ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil))
 

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"iter"
 	"net/http"
 	"net/url"
 	"slices"
@@ -24,6 +25,8 @@ type BackupCatalog struct {
 	SkippedGroups controller.SkippedGroups `json:"skipped_groups"`
 	IsRestoring   bool                     `json:"is_restoring,omitempty"`
 	controller.Export
+	// StreamedUsers replaces Users on the server, which must not hold all of them decoded.
+	StreamedUsers iter.Seq[controller.User] `json:"-"`
 }
 
 // SnapshotRequest asks a group's leader for a snapshot.

@@ -3,6 +3,7 @@ package controller
 import (
 	"encoding/json"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
@@ -27,6 +28,24 @@ type Export struct {
 
 // BuildExport shares slices and maps with the catalog.
 func (c *Catalog) BuildExport() Export {
+	export := c.BuildExportWithoutUsers()
+	export.Users = slices.Collect(c.IterateUsers())
+	return export
+}
+
+// IterateUsers decodes one user at a time, in ascending order of name.
+func (c *Catalog) IterateUsers() iter.Seq[User] {
+	return func(yield func(User) bool) {
+		for _, name := range c.GetUserNames() {
+			if !yield(*c.GetUser(name)) {
+				return
+			}
+		}
+	}
+}
+
+// BuildExportWithoutUsers is BuildExport for a caller that streams IterateUsers.
+func (c *Catalog) BuildExportWithoutUsers() Export {
 	export := Export{NextGroup: c.NextGroup, Settings: map[string]string{}, ACLs: c.GetACLs()}
 	for _, name := range slices.Sorted(maps.Keys(c.Topics)) {
 		export.Topics = append(export.Topics, *c.Topics[name].omitGenerations())
@@ -35,9 +54,6 @@ func (c *Catalog) BuildExport() Export {
 		if setting.IsOverride && setting.Name != MaintenanceSetting && setting.Name != RestartOwnerSetting {
 			export.Settings[setting.Name] = setting.Value
 		}
-	}
-	for _, name := range c.GetUserNames() {
-		export.Users = append(export.Users, *c.GetUser(name))
 	}
 	export.RevokedOwners = slices.Sorted(maps.Keys(c.revokedOwners))
 	return export
