@@ -130,6 +130,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A restart after a restore refused true retries](bug-restart-after-restore-refuses-retries.md)
 - [A restore over a slow uplink never finished](bug-restore-fails-on-slow-uplink.md)
 - [A restore waited for a powered-off node one group at a time](bug-restore-waits-serially-for-unreachable-node.md)
+- [A backup of many users took a node above its memory limit](bug-backup-catalog-exceeds-memory-limit.md)
 
 ### Recovery and copied disks
 
@@ -215,6 +216,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A node whose peers refused connections denied a granted right](bug-granted-right-denied-after-refusals.md)
 - [Rotating one's own password locked the operator out](bug-own-password-rotation-locks-out.md)
 - [`user import` stopped after it had replaced its caller's password](bug-import-replaces-callers-password.md)
+- [A node that missed a large user import refused logins for a minute](bug-catalog-transfer-doubles-users.md)
 
 ### Status, alerts and maintenance
 
@@ -262,6 +264,9 @@ The README has [the open ones](../README.md#known-issues).
 - [Replicas never moved over slow links](bug-replicas-never-move-over-slow-links.md)
 - [`safe-to-stop` checked only the last `--rack`](bug-repeated-rack-flag.md)
 - [`rolling-restart` undrained a node that an operator had drained meanwhile](bug-rolling-restart-undoes-later-drain.md)
+- [The full-disk guard blocked the moves that end an outage](bug-full-disk-guard-blocks-safe-moves.md)
+- [The status counted moves to a full disk that never start](bug-status-counts-moves-to-full-disk.md)
+- [A repair chose a full disk as its receiver](bug-repair-chooses-full-disk.md)
 
 ### Producers and retries
 
@@ -493,6 +498,8 @@ The README has [the open ones](../README.md#known-issues).
 - [A topic's deletion was refused just after one link broke](bug-deletion-refused-after-link-break.md)
 - [A node behind a slow link could not confirm its catalog](bug-catalog-check-ends-early.md)
 - [Bulk topic changes timed out half applied](bug-bulk-topic-changes-time-out.md)
+- [A stream of commands starved replica moves](bug-commands-starve-reconciliation.md)
+- [A full command queue failed deletions that had committed](bug-full-command-queue-fails-deletions.md)
 
 ### Test tools
 
