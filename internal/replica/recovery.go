@@ -19,6 +19,10 @@ func (r *Replica) AdoptStoredRecords() {
 	r.noteUnappliedEntries(state.NextOffset)
 	r.consensus.DiscardUncommitted()
 	state.NextOffset, state.Digest = coverage.Written[len(coverage.Written)-1].End, coverage.EndDigest
+	// Compacted content is readable only in a log that reaches its compaction point. The rest becomes a gap.
+	if point := coverage.GetCompactionPoint(); point > state.NextOffset {
+		state.NextOffset, state.Digest = point, segment.UnknownDigest
+	}
 	state.CompactionPoint, state.PurgePoint = max(state.CompactionPoint, coverage.CompactedThrough), max(state.PurgePoint, coverage.PurgedThrough)
 	r.localCoverage.isStale = true
 	r.RefreshGaps(coverage)
@@ -70,6 +74,9 @@ func (r *Replica) isStoreAheadOfLog() bool {
 	if len(coverage.Written) == 0 {
 		return false
 	}
+	if coverage.GetCompactionPoint() > r.state.NextOffset && len(r.consensus.GetUncommittedEntries()) == 0 {
+		return true
+	}
 	storedEnd := coverage.Written[len(coverage.Written)-1].End
 	return storedEnd > r.state.NextOffset && !r.hasUncommittedPrefix(storedEnd, coverage.EndDigest)
 }
@@ -97,6 +104,7 @@ func (r *Replica) findUncommittedPrefix(offset int64, expectedDigest uint64) uin
 func (r *Replica) PlanRecovery(host Host, node raft.Member, knownTerm uint64, states ...SharedState) (*Replica, error) {
 	r.AdoptStoredRecords()
 	r.consensus.CommitAll()
+	r.AdoptStoredRecords() // the entries may have ended below the compaction point
 	if r.firstUnappliedOffset != nil {
 		r.consensus.InsertGenerationStart(*r.firstUnappliedOffset)
 	}
