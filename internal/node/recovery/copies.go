@@ -63,6 +63,8 @@ type quarantinedReplica struct {
 	group     *group.Group
 	directory string // of its store
 	walRanges []segment.Range
+	// unreadableRanges are still in the store's files, but not in the coverage of group.
+	unreadableRanges []segment.Range
 }
 
 // findQuarantined returns the quarantined replicas of a group by store ID, with their stores not yet read.
@@ -104,9 +106,10 @@ func (s *Service) findQuarantined(id ids.Group, current datadir.Identity) (map[u
 }
 
 // loadQuarantined calls done with the quarantined replicas of a group, the most complete first, and the
-// errors that may have hidden or shortened any.
-func (s *Service) loadQuarantined(id ids.Group, done func([]quarantinedReplica, error)) {
+// errors that may have hidden or shortened any. Those of unreadableRanges that fail another read count as not held.
+func (s *Service) loadQuarantined(id ids.Group, unreadableRanges map[string][]segment.Range, done func([]quarantinedReplica, error)) {
 	current := s.Directory.GetIdentity()
+	unreadableRanges = maps.Clone(unreadableRanges) // it is read off the loop
 	var found map[uint64]quarantinedReplica
 	var loaded []quarantinedReplica
 	var readErr error
@@ -130,6 +133,10 @@ func (s *Service) loadQuarantined(id ids.Group, done func([]quarantinedReplica, 
 				earlierRanges := slices.Clone(candidate.group.GetRecentRanges())
 				candidate.group.AdoptQuarantinedStore(lastTerm)
 				candidate.walRanges = segment.SubtractRanges(candidate.walRanges, segment.SubtractRanges(earlierRanges, candidate.group.GetRecentRanges()))
+				// After the adoption, so that an unreadable last span is a gap, and its offsets are not assigned again.
+				store.SuspendIfUnreadable(unreadableRanges[candidate.directory])
+				candidate.unreadableRanges = store.ListSuspendedRanges()
+				candidate.group.RefreshGaps(store.GetCoverage())
 				candidate.group.TrimRecent(candidate.group.GetState().NextOffset)
 				_ = store.Close() // nothing was written
 				loaded = append(loaded, candidate)
@@ -166,7 +173,7 @@ func (s *Service) GetGroupCopies(id ids.Group, done func(*GroupCopies)) {
 			done(copies)
 			return
 		}
-		s.loadQuarantined(id, func(found []quarantinedReplica, readErr error) {
+		s.loadQuarantined(id, s.unreadableRanges, func(found []quarantinedReplica, readErr error) {
 			for _, candidate := range found {
 				report := s.buildCopyReport(candidate.group)
 				report.WALRanges = candidate.walRanges

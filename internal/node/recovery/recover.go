@@ -149,7 +149,7 @@ func (s *Service) recoverWithoutCopy(request Request, done func(error)) {
 }
 
 func (s *Service) recoverQuarantined(request Request, done func(error)) {
-	s.loadQuarantined(request.Group, func(found []quarantinedReplica, readErr error) {
+	s.loadQuarantined(request.Group, s.unreadableRanges, func(found []quarantinedReplica, readErr error) {
 		index := slices.IndexFunc(found, func(candidate quarantinedReplica) bool {
 			return request.StoreID == 0 || candidate.group.StoreID == request.StoreID
 		})
@@ -159,6 +159,9 @@ func (s *Service) recoverQuarantined(request Request, done func(error)) {
 			return
 		}
 		source := found[index]
+		if len(source.unreadableRanges) > 0 {
+			readErr = errors.Join(readErr, fmt.Errorf("offsets %v are unreadable", source.unreadableRanges))
+		}
 		if report := s.buildCopyReport(source.group); readErr != nil &&
 			report.CountHeldOffsets() < request.MinOffsetCount {
 			done(fmt.Errorf("node %d can read %d of the %d offsets that the plan found in its copy: %w",
@@ -167,7 +170,11 @@ func (s *Service) recoverQuarantined(request Request, done func(error)) {
 		}
 		var store *segment.Store
 		var err error
-		s.Loop.Go(func() { store, _, err = segment.Open(s.FS, source.directory, s.Limits.Segments) }, func() {
+		s.Loop.Go(func() {
+			if store, _, err = segment.Open(s.FS, source.directory, s.Limits.Segments); err == nil {
+				store.SuspendIfUnreadable(source.unreadableRanges)
+			}
+		}, func() {
 			if err != nil {
 				done(err)
 				return
@@ -175,7 +182,9 @@ func (s *Service) recoverQuarantined(request Request, done func(error)) {
 			s.Stores.SwapStore(source.group, store)
 			s.Producers.StartProducerStore(source.group, source.directory)
 			s.prepareRecovery(source.group, request, func(states []replica.SharedState, err error) {
-				s.adoptQuarantined(source, states, err, request, done)
+				s.locateReadError(source.group, request, err, func(err error) {
+					s.adoptQuarantined(source, states, err, request, done)
+				})
 			})
 		})
 	})
@@ -188,7 +197,14 @@ func (s *Service) adoptQuarantined(
 ) {
 	store, destination := s.Stores.SwapStore(source.group, nil), s.Stores.GetStoreDirectory(source.group)
 	var renamedPath string
+	delete(s.unreadableRanges, source.directory)
+	if err != nil {
+		s.unreadableRanges[source.directory] = store.ListSuspendedRanges()
+	}
 	s.Loop.Go(func() {
+		if err == nil { // each suspended range is a confirmed loss, or in the quarantined WAL
+			err = store.DropSuspendedRanges()
+		}
 		if err = errors.Join(err, store.Close()); err != nil {
 			return
 		}

@@ -63,7 +63,19 @@ func (s *Service) completeRecords(g *group.Group, request Request, done func(err
 	})
 }
 
-// verifyStore turns all damage into durable gaps.
+// locateReadError runs the verification that completeRecords omits for a sole copy, if a media error has ended its
+// recovery. It passes recoveryErr on to done.
+func (s *Service) locateReadError(g *group.Group, request Request, recoveryErr error, done func(error)) {
+	if request.hasOtherCopies() || !vfs.IsMediaError(recoveryErr) {
+		done(recoveryErr)
+		return
+	}
+	s.verifyStore(g, &segment.Verification{}, 0, func(err error) {
+		done(errors.Join(fmt.Errorf("%w; repeat the command to see what is lost", recoveryErr), err))
+	})
+}
+
+// verifyStore turns all damage into durable gaps, and suspends the ranges whose reads keep failing.
 func (s *Service) verifyStore(g *group.Group, verification *segment.Verification, errorCount int, done func(error)) {
 	if g.IsClosed || s.IsStopped() {
 		done(nodeerr.ErrUnavailable)

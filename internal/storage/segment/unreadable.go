@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"math"
 	"slices"
 
 	"pacelog/internal/storage/vfs"
@@ -102,6 +103,47 @@ func (s *Store) RetrySuspendedRange() (usage vfs.Usage, err error) {
 		}
 	})
 	return usage, nil
+}
+
+// ListSuspendedRanges returns the range of each suspended extent, unsorted.
+func (s *Store) ListSuspendedRanges() (ranges []Range) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, current := range s.suspended {
+		ranges = append(ranges, current.Range)
+	}
+	return ranges
+}
+
+// SuspendIfUnreadable takes the result of ListSuspendedRanges from before the store was reopened, and suspends the
+// ranges that still fail a read. It writes nothing.
+func (s *Store) SuspendIfUnreadable(ranges []Range) {
+	for _, unreadable := range ranges {
+		for _, v := range s.listViews(unreadable, maxRunCount) {
+			_ = s.suspendRange(v.file, v.Range, vfs.ErrDamaged) // the coverage reports it
+		}
+	}
+	for range s.ListSuspendedRanges() {
+		_, _ = s.RetrySuspendedRange() // after an error the range stays suspended
+	}
+}
+
+// DropSuspendedRanges durably gives up the suspended ranges.
+func (s *Store) DropSuspendedRanges() error {
+	if !s.GetCoverage().HasSuspendedRanges {
+		return nil
+	}
+	s.update(func() {
+		s.releaseSuspended([]Range{{0, math.MaxInt64}})
+		s.isManifestStale = true
+	})
+	s.syncMutex.Lock()
+	err := s.saveManifest(getCurrentMarks, &vfs.Usage{})
+	s.syncMutex.Unlock()
+	for isDone := false; err == nil && !isDone; { // Open would load a file that has left the manifest
+		isDone, _, err = s.DeleteStep(0)
+	}
+	return err
 }
 
 func (f dataFile) loadMatchingSlot(expected *summary) (*header, error) {
