@@ -382,8 +382,9 @@ The README has [the open ones](../README.md#known-issues).
 - [A restart of many static consumers exceeds the memory limit](bug-static-restart-exceeds-memory-limit.md)
 - [An abandoned JoinGroup of a static member fenced its retry](bug-abandoned-static-join-fences-retry.md)
 - [After a restart of its static leader, a consumer group never read partitions added later](bug-restarted-static-leader-ignores-later-partitions.md)
-- [Behind the proxy, a dead consumer's commits replaced its successor's](bug-commit-backlog-behind-proxy-replaces-later-one.md)
+- [Behind the proxy, a dead consumer's commits replace its successor's (open)](bug-commit-backlog-behind-proxy-replaces-later-one.md)
 - [The proxy marked healthy nodes down on a saturated link](bug-proxy-checks-fail-on-saturated-link.md)
+- [A rule for backlogged commits refused those of live clients](bug-backlog-rule-refuses-live-commits.md)
 
 ### Compaction, retention and disks
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"github.com/twmb/franz-go/pkg/kerr"
 	"golang.org/x/sys/unix"
 
 	"pacelog/internal/expectedtest"
@@ -58,26 +57,14 @@ func hasKernelInput(server *Server, text string) (isFound bool) {
 	return isFound
 }
 
-func TestCommitBacklogDoesNotReplaceALaterCommit(t *testing.T) {
-	queued, successor, finishCommits := queueCommits(t, minCommitBacklogBytes/backlogMetadataBytes)
-	requireCode(t, nil, successor.commit(4))
-	for _, code := range finishCommits() {
-		requireCode(t, kerr.RebalanceInProgress, code)
-	}
-	successor.requireOffset(4)
-	requireCode(t, nil, queued.commit(3))
-	successor.requireOffset(3)
-}
-
 func TestCommitBacklogReplacesAnEarlierCommit(t *testing.T) {
-	_, successor, finishCommits := queueCommits(t, minCommitBacklogBytes/backlogMetadataBytes)
+	_, successor, finishCommits := queueCommits(t, 16)
 	for _, code := range finishCommits() {
 		requireCode(t, nil, code)
 	}
 	successor.requireOffset(2)
 }
 
-// A slow link from the proxy keeps the backlog out of the node's socket.
 func TestCommitsDelayedByAProxyDoNotReplaceALaterCommit(t *testing.T) {
 	_, successor, finishCommits := queueCommits(t, 1)
 	requireCode(t, nil, successor.commit(4))

@@ -226,9 +226,6 @@ func (c *connection) serveRequest() error {
 		return err
 	}
 	c.socket.ChargeTurn(requestTurnBytes)
-	if c.commitStream.HasBacklog() && !c.socket.hasUnreadInput(1) {
-		c.commitStream.EndBacklog()
-	}
 	if c.principal != nil && getKey(frame) == kmsg.Produce {
 		if hasAcksZero(frame) {
 			c.socket.expectsNoResponse.Store(true)

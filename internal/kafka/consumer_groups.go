@@ -78,11 +78,7 @@ func (c *call) handleLeaveGroup(request *kmsg.LeaveGroupRequest) *kmsg.LeaveGrou
 
 func (c *call) handleOffsetCommit(request *kmsg.OffsetCommitRequest) *kmsg.OffsetCommitResponse {
 	defer c.server.pollAcceptQueues()
-	response := c.server.coordinator.CommitOffsets(c.ctx, request, &c.commitStream, c.getTopicCheck(request.Group))
-	if request.Generation < 0 && c.socket.hasUnreadInput(minCommitBacklogBytes) { // a member's generation fences its commits
-		c.commitStream.BeginBacklog()
-	}
-	return response
+	return c.server.coordinator.CommitOffsets(c.ctx, request, &c.commitStream, c.getTopicCheck(request.Group))
 }
 
 func (c *call) handleOffsetDelete(request *kmsg.OffsetDeleteRequest) *kmsg.OffsetDeleteResponse {

@@ -21,8 +21,6 @@ const (
 	maxRetainedInputBytes = 8 << 20
 	// drainPollInterval is how often a closing socket looks for the end of a request with acks=0.
 	drainPollInterval = 10 * time.Millisecond
-	// minCommitBacklogBytes is below the unread input of a full receive window, which holds back a proxy's close.
-	minCommitBacklogBytes = 16 << 10
 )
 
 var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
@@ -113,7 +111,7 @@ func (s *socket) waitForInput() error {
 			return err
 		}
 		// All that has arrived is still written or counted. A reset right after that fails the client's next write.
-		if s.hasUnreadInput(1) {
+		if s.hasKernelInput() {
 			return nil
 		}
 		if s.isBetweenRequests {
@@ -127,18 +125,11 @@ func (s *socket) waitForInput() error {
 	}
 }
 
-// hasUnreadInput reports whether the socket and the kernel hold minBytes together, which is at most readBufferBytes.
-func (s *socket) hasUnreadInput(minBytes int) (hasInput bool) {
-	missingBytes := minBytes - len(s.unread)
-	if missingBytes <= 0 {
-		return true
-	}
-	buffer := readBuffers.Get().(*[readBufferBytes]byte)
-	defer readBuffers.Put(buffer)
+func (s *socket) hasKernelInput() (hasInput bool) {
 	// A closed or failed socket has none.
 	_ = s.Control(func(descriptor uintptr) {
-		byteCount, _, _ := unix.Recvfrom(int(descriptor), buffer[:missingBytes], unix.MSG_PEEK|unix.MSG_DONTWAIT)
-		hasInput = byteCount == missingBytes
+		byteCount, _, _ := unix.Recvfrom(int(descriptor), make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		hasInput = byteCount > 0
 	})
 	return hasInput
 }

@@ -34,7 +34,7 @@ func (c *Coordinator) CommitOffsets(
 		response.Topics[topicIndex] = kmsg.OffsetCommitResponseTopic{Topic: topic.Topic, Partitions: results}
 		topicCode := checkTopic(topic.Topic)
 		for index, partition := range topic.Partitions {
-			offset := committedOffset{offset: partition.Offset, leaderEpoch: partition.LeaderEpoch, arrivalSequence: stream.getCommitSequence()}
+			offset := committedOffset{offset: partition.Offset, leaderEpoch: partition.LeaderEpoch, arrivalSequence: stream.arrivalSequence}
 			if partition.Metadata != nil {
 				offset.metadata = *partition.Metadata
 			}
@@ -83,12 +83,12 @@ func (s *shard) resolveCommits(commits []requestedCommit, confirmation node.Topi
 }
 
 // rejectSupersededCommits sets the code of the commits that precede a stored offset or a deletion, and returns the others.
-func (s *shard) rejectSupersededCommits(order *writeOrder, groupID string, commits []requestedCommit, code int16) (remaining []requestedCommit) {
+func (s *shard) rejectSupersededCommits(order *writeOrder, groupID string, commits []requestedCommit) (remaining []requestedCommit) {
 	g := s.groups[groupID]
 	for _, requested := range commits {
 		sequence := requested.offset.arrivalSequence
 		if g != nil && g.offsets[requested.key].arrivalSequence > sequence || order.mayBeDeletedAfter(groupID, requested.key, sequence) {
-			*requested.code = code
+			*requested.code = kerr.RequestTimedOut.Code
 		} else {
 			remaining = append(remaining, requested)
 		}
@@ -103,11 +103,7 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 	}
 	write := c.writeOrder.registerOffsets(request.Group, requestedKeys)
 	defer write.release()
-	isAbandoned, supersededCode := stream.isClosed(), kerr.RequestTimedOut.Code
-	if stream.HasBacklog() {
-		// The client may be alive. After a retriable code, it would resend these commits behind its newer ones.
-		isAbandoned, supersededCode = true, kerr.RebalanceInProgress.Code
-	}
+	isAbandoned := stream.isClosed()
 	s, code := c.lockShard(ctx, request.Group)
 	if code != 0 {
 		return code
@@ -124,7 +120,7 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 	}
 	s.mutex.Lock()
 	if isAbandoned {
-		commits = s.rejectSupersededCommits(&c.writeOrder, request.Group, commits, supersededCode)
+		commits = s.rejectSupersededCommits(&c.writeOrder, request.Group, commits)
 	}
 	offsets := s.resolveCommits(commits, confirmation)
 	if len(offsets) == 0 || s.ctx.Err() != nil {

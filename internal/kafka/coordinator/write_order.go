@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -32,7 +31,6 @@ const maxDeletionCount = 1024
 type CommitStream struct {
 	isClosedByClient func() bool // nil for a stream that never closes
 	arrivalSequence  uint64      // was allocated before the client closed the connection
-	backlogSequence  uint64      // the arrivalSequence at BeginBacklog, or 0 without a backlog
 }
 
 // NewCommitStream returns the stream of a connection that was opened after arrivalSequence was allocated.
@@ -42,24 +40,6 @@ func NewCommitStream(arrivalSequence uint64, isClosedByClient func() bool) Commi
 
 // isClosed polls the connection. What precedes a false result also precedes every request that is sent after the close.
 func (s *CommitStream) isClosed() bool { return s.isClosedByClient != nil && s.isClosedByClient() }
-
-// BeginBacklog makes the commits until EndBacklog count as having arrived with the current request. The close of a
-// client that is gone can wait behind them, in a proxy.
-func (s *CommitStream) BeginBacklog() { s.backlogSequence = s.getCommitSequence() }
-
-// EndBacklog applies once no input is unread. It has no effect on a closed stream.
-func (s *CommitStream) EndBacklog() {
-	if !s.isClosed() {
-		s.backlogSequence = 0
-	}
-}
-
-// HasBacklog reports whether the stream is between BeginBacklog and EndBacklog.
-func (s *CommitStream) HasBacklog() bool { return s.backlogSequence != 0 }
-
-func (s *CommitStream) getCommitSequence() uint64 {
-	return cmp.Or(s.backlogSequence, s.arrivalSequence)
-}
 
 // AllocateArrivalSequence returns a sequence above those of all requests so far.
 func (c *Coordinator) AllocateArrivalSequence() uint64 {
