@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -38,4 +39,18 @@ func TestProduceCompressesOnlyForASlowLink(t *testing.T) {
 	p.compressor.isLinkSlow.Store(true)
 	require.Equal(t, kgo.CodecNone, selectCodec(minCompressedBatchBytes-1))
 	require.Equal(t, kgo.CodecGzip, selectCodec(minCompressedBatchBytes))
+}
+
+func TestLinkMeasurementEndsAfterATimeoutOrItsLastSample(t *testing.T) {
+	for flushErr, expectedCount := range map[error]int{context.DeadlineExceeded: 1, nil: 6} {
+		var compressor slowLinkCompressor
+		flushCount := 0
+		for range 1000 {
+			compressor.measureLink(minSampleBytes, func(context.Context) error {
+				flushCount++
+				return flushErr
+			})
+		}
+		require.Equal(t, expectedCount, flushCount, "flush error %v", flushErr)
+	}
 }
