@@ -3,18 +3,17 @@ package kafka
 import (
 	"io"
 	"math"
-	"time"
 )
 
 // isProduceAbandoned reports whether the server has delayed the request in frame beyond its timeout, and the client has
 // closed the connection. A close alone may be a half-close, after which the client still reads responses.
 func (c *connection) isProduceAbandoned(frame []byte) bool {
-	if c.requestWaitStart.IsZero() {
+	if c.serverDelay == 0 {
 		return false
 	}
 	d := skipToAcks(frame)
 	_, timeout := d.Int16(), clampTimeout(d.Int32(), minAppendTimeout, math.MaxInt64)
-	return time.Since(c.requestWaitStart) >= timeout && c.socket.isClosedByClient()
+	return c.serverDelay >= timeout && c.socket.isClosedByClient()
 }
 
 // discardAbandonedRequests ends the connection. Its requests would hold the memory for which their retries wait, until

@@ -3,12 +3,14 @@ package kafka
 import (
 	"io"
 	"math"
+	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"pacelog/internal/kafka/kafkatest"
 	"pacelog/internal/memory"
 )
 
@@ -57,4 +59,32 @@ func TestDelayedProduceIsDiscardedOnlyAfterItsTimeoutAndAClose(t *testing.T) {
 			require.Equal(t, 1, h.node.countBatches(h.getGroup(1)))
 		})
 	}
+}
+
+func TestClientPauseDoesNotCountAsServerDelay(t *testing.T) {
+	const poolBytes, prefixEnd, correlationEnd = 64 << 10, 8, 12
+	budget := memory.NewBudget(memory.Limits{SmallPoolBytes: poolBytes, LargePoolBytes: poolBytes, SlowDuration: time.Hour})
+	h := startHarness(t, func(_ *fakeNode, config *Config) { config.Memory.Appends = budget })
+	holder := budget.NewReservation(nil)
+	require.NoError(t, holder.Resize(poolBytes))
+	c, request, start := h.connect(), newProduce(11, testTopic, 0, buildBatch(10)), time.Now()
+	writeBytes := func(part []byte) {
+		_, err := c.Write(part)
+		require.NoError(t, err)
+	}
+	writeBytes(kafkatest.EncodeRequest(request, 0)[:prefixEnd])
+	require.Eventually(t, func() bool {
+		return budget.GetUsage().WaiterCount == 1 && h.server.listConnections()[0].deadline.Load() == math.MaxInt64
+	}, testTimeout, pollInterval)
+	writeBytes(kafkatest.EncodeRequest(request, 0)[prefixEnd:correlationEnd])
+	require.Eventually(t, func() bool { return hasKernelInput(h.server, "\x00") }, testTimeout, pollInterval)
+	holder.Release()
+	require.Eventually(t, func() bool { return !hasKernelInput(h.server, "\x00") }, testTimeout, pollInterval)
+
+	timeout := time.Since(start) + minAppendTimeout // exceeds the server's wait, which has ended
+	request.TimeoutMillis = int32(timeout.Milliseconds())
+	time.Sleep(timeout)
+	writeBytes(kafkatest.EncodeRequest(request, 0)[correlationEnd:])
+	require.NoError(t, c.Conn.(*net.TCPConn).CloseWrite())
+	requireCode(t, nil, receive[*kmsg.ProduceResponse](c, request).Topics[0].Partitions[0].ErrorCode)
 }

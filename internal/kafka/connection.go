@@ -48,8 +48,9 @@ type connection struct {
 	hasPreferredReplica      bool // the last Fetch response named one
 	handledNotice            atomic.Pointer[failureNotice]
 	commitStream             coordinator.CommitStream
-	serverWaitDepth          int       // see beginServerWait
-	requestWaitStart         time.Time // of the current request's first server wait, or zero
+	serverWaitDepth          int           // see beginServerWait
+	serverWaitStart          time.Time     // of the outermost server wait
+	serverDelay              time.Duration // the sum of the server waits that have delayed the current request
 
 	principal           *auth.Principal // nil until authenticated
 	conversation        *auth.Conversation
@@ -148,9 +149,6 @@ func (c *connection) extendDeadline(timeout time.Duration) {
 
 // prepareToBlock precedes every wait for the server. The connection is exempt from its deadline meanwhile.
 func (c *connection) prepareToBlock() {
-	if c.requestWaitStart.IsZero() {
-		c.requestWaitStart = time.Now()
-	}
 	c.submitAppends()
 	c.socket.LeaveLoop()
 	c.socket.retainInput()
@@ -161,11 +159,16 @@ func (c *connection) prepareToBlock() {
 // connection by its end, the remaining commits count as having arrived at its start.
 func (c *connection) beginServerWait() {
 	if c.serverWaitDepth++; c.serverWaitDepth == 1 {
+		c.serverWaitStart = time.Now()
 		c.server.coordinator.AssignArrivalSequence(&c.commitStream)
 	}
 }
 
-func (c *connection) endServerWait() { c.serverWaitDepth-- }
+func (c *connection) endServerWait() {
+	if c.serverWaitDepth--; c.serverWaitDepth == 0 {
+		c.serverDelay += time.Since(c.serverWaitStart)
+	}
+}
 
 func (c *connection) suspendDeadline() {
 	if c.principal != nil {
@@ -214,11 +217,14 @@ func (c *connection) waitForBacklog() {
 		c.beginServerWait()
 		c.responses.waitForCost(maxBackloggedInflightBytes)
 		c.endServerWait()
+		if len(c.socket.unread) == 0 && !c.socket.hasKernelInput() {
+			c.serverDelay = 0 // no request has waited
+		}
 	}
 }
 
 func (c *connection) serveRequest() error {
-	c.requestWaitStart = time.Time{}
+	c.serverDelay = 0
 	c.waitForBacklog()
 	c.extendDeadline(math.MaxInt64)
 	frame, reserved, err := c.readFrame()
