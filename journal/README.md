@@ -187,6 +187,8 @@ The README has [the open ones](../README.md#known-issues).
 - [An independent recovery fills the gaps of a source without a WAL](bug-independent-recovery-fills-source-without-wal.md)
 - [The segments of a recovered or restored group count as abandoned](bug-segments-of-recovered-group-count-as-abandoned.md)
 - [A fork after skipped entries hides a survivor's segments](bug-fork-after-skipped-entries-hides-segments.md)
+- [A recovered log ends below the compaction point of its segments](bug-recovered-log-ends-below-compaction-point.md)
+- [A bad sector in a quarantined source blocks every recovery](bug-bad-sector-blocks-recovery-from-quarantine.md)
 
 ### Logins and rights
 
@@ -543,3 +545,4 @@ The README has [the open ones](../README.md#known-issues).
 - [A catch-up of large batches from slow disks stalled for minutes](bug-large-batches-stall-catch-up-from-slow-disk.md)
 - [Timed-out backfill requests filled the receiver's cap](bug-abandoned-requests-fill-the-cap.md)
 - [Abandoned Produce requests delayed their own retries](bug-abandoned-produce-requests.md)
+- [An idle node discarded a Produce request that it had not delayed](bug-client-pause-counts-as-server-delay.md)
