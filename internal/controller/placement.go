@@ -63,10 +63,13 @@ func (l *layout) placeGroups(groups []*placedGroup, topic *Topic) *Error {
 		servers := l.fillVoters(nil, topic.ReplicaCount, func(s *server, members []*server) (cost, bool) {
 			index := s.ringIndex
 			if len(members) == 0 {
-				return cost{toInt(s.State != NodeActive), topicLeaderCounts[index], leaderCounts[index], topicLoads[index], s.getReplicaCount()}, s.isAlive
+				return cost{2*toInt(s.isFailed) + toInt(s.State != NodeActive), topicLeaderCounts[index], leaderCounts[index], topicLoads[index], s.getReplicaCount()}, s.isAlive
 			}
 			followerCount := followerCounts[members[0].ringIndex*len(l.ring)+index]
-			return cost{toInt(!s.isAlive), l.getExcessDistance(s, members, nil), topicLoads[index] + followerCount, s.getReplicaCount(), hashPair(group.ID, s.ID)}, true
+			return cost{
+				2*toInt(!s.isAlive) + toInt(s.isFailed), l.getExcessDistance(s, members, nil),
+				topicLoads[index] + followerCount, s.getReplicaCount(), hashPair(group.ID, s.ID),
+			}, true
 		})
 		if len(servers) < topic.ReplicaCount || !hasLiveMajority(servers) {
 			return newError(CodeInvalidReplicaCount, "too few nodes or racks are alive for a majority of %d replicas", topic.ReplicaCount)
@@ -89,7 +92,7 @@ func (l *layout) refinePlacement(topic string, firstGroup ids.Group) {
 	l.balanceLoad(balancePolicy{
 		isWorthMoving: func(source, target *server) bool {
 			difference := source.topicLoads[topic] - target.topicLoads[topic]
-			return difference > 1 || difference == 1 && source.getReplicaCount()-target.getReplicaCount() > 1
+			return !target.isFailed && (difference > 1 || difference == 1 && source.getReplicaCount()-target.getReplicaCount() > 1)
 		},
 		isMovable: func(group *placedGroup, source *server) bool {
 			return group.ID >= firstGroup && group.servers[0] != source
