@@ -41,6 +41,7 @@ func (l *layout) moveReplica(source, target *server, policy balancePolicy) bool 
 			continue
 		}
 		groupCost := cost{
+			-toInt(source.isFailed) * group.countFailedServers(),
 			l.getExcessDistance(target, group.servers, source), target.topicLoads[group.Topic] - source.topicLoads[group.Topic],
 			toInt(group.view.Leader == source.ID), hashPair(group.ID, target.ID),
 		}
@@ -66,6 +67,13 @@ func (l *layout) canMove(group *placedGroup, source, target *server) bool {
 	excess := l.getExcessDistance(target, group.servers, source)
 	return (excess == 0 || excess < l.getExcessDistance(source, group.servers, nil)) &&
 		canJoin(target, group.servers, source, l.rackLimits[len(group.servers)])
+}
+
+func (g *placedGroup) countFailedServers() (failedCount int) {
+	for _, s := range g.servers {
+		failedCount += toInt(s.isFailed)
+	}
+	return failedCount
 }
 
 func (g *placedGroup) replaceServer(source, target *server) {

@@ -75,7 +75,7 @@ func (l *layout) rebalance() {
 				(target.getReplicaCount() < meanLoad || !slices.ContainsFunc(l.ring, isFilling))
 		},
 		isMovable: func(group *placedGroup, source *server) bool {
-			return group.isSettled() && group.findOffload(source) < 0
+			return group.canRebalanceFrom(source) && group.findOffload(source) < 0
 		},
 	})
 }
@@ -122,6 +122,20 @@ func (g *placedGroup) isSettled() bool {
 		!slices.ContainsFunc(g.servers, func(s *server) bool {
 			return !s.isAlive || !slices.Contains(g.view.Voters, s.ID) || !slices.Contains(g.view.InStep, s.ID)
 		})
+}
+
+// canRebalanceFrom is isSettled, except that a group with failed servers gives up only those, in step or not.
+func (g *placedGroup) canRebalanceFrom(source *server) bool {
+	assumed := *g
+	for _, s := range g.servers {
+		if s.isFailed {
+			if !source.isFailed {
+				return false
+			}
+			assumed.view.InStep = append(slices.Clip(assumed.view.InStep), s.ID)
+		}
+	}
+	return assumed.isSettled()
 }
 
 // repairGroup starts the move that a group needs, unless a receiver is busy.
