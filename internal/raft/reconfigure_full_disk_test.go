@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"errors"
 	"math/bits"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 )
 
@@ -50,6 +52,32 @@ func TestMembershipChangeKeepsAQuorumWithDiskSpace(t *testing.T) {
 			require.Len(t, reduceVoters(false), 3)
 		})
 	}
+}
+
+func TestDrainedLeaderKeepsAQuorumWithDiskSpace(t *testing.T) {
+	c := newTestCluster(t, 4)
+	c.runFor(time.Second)
+	leader := c.nodes[1]
+	// Node 4 replaces the leader among the voters 1, 2 and 3.
+	present := &Membership{Members: slices.Clone(leader.membership.Members)}
+	next := &Membership{Members: slices.Clone(present.Members)}
+	for i, member := range present.Members {
+		present.Members[i].IsVoter = member.Node != 4
+		next.Members[i].IsVoter, next.Members[i].WasVoter = member.Node != 1, member.Node != 4
+	}
+	leader.membership = present
+	for _, id := range []ids.Node{3, 4} {
+		link := leader.GetLink(id)
+		link.IsFailed, link.IsDiskFull = true, true
+	}
+	require.True(t, leader.losesQuorumWithSpace(next))
+
+	leader.host = fullDiskHost{leader.host} // a drained node has the same priority
+	var err error
+	if !leader.losesQuorumWithSpace(next) {
+		err = errors.New("the guard allows a majority of full disks")
+	}
+	expectedtest.RequireFailure(t, err, "majority of full disks")
 }
 
 // Sets of nodes are bit masks, in which bit 0 is the leader.
