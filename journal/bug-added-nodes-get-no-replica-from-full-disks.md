@@ -12,5 +12,6 @@ moved the healthy replica, and did not prefer groups with a full majority.
 that a move requires is unchanged, so a rolling restart of a balanced cluster moves nothing.
 
 **Cost:** Only as many replicas move as balancing by count allows. Decommissioning a full node moves the rest.
+As before, a move away from a recently changed leader takes up to about a minute.
 
 **Test:** `TestAddedNodesReceiveTheReplicasOfFailedNodes`. `TestStoppingNodesCauseNoMoveInABalancedCluster` covers restarts.
