@@ -269,6 +269,9 @@ The README has [the open ones](../README.md#known-issues).
 - [The full-disk guard blocked the moves that end an outage](bug-full-disk-guard-blocks-safe-moves.md)
 - [The status counted moves to a full disk that never start](bug-status-counts-moves-to-full-disk.md)
 - [A repair chose a full disk as its receiver](bug-repair-chooses-full-disk.md)
+- [A new topic was placed on full disks](bug-new-topic-on-full-disks.md)
+- [The full-disk guard takes a drained leader for a full one](bug-full-disk-guard-misses-drained-leader.md)
+- [Added nodes received no replica from full disks](bug-added-nodes-get-no-replica-from-full-disks.md)
 
 ### Producers and retries
 
