@@ -163,8 +163,11 @@ func (s *Service) ReadQuarantined(request CopyRead, current datadir.Identity) ([
 	directories, _ := s.Directory.ListQuarantined(current) // what is readable can still be recovered
 	// An interrupted recovery has already moved its store.
 	for _, directory := range append(directories, s.Directory.GetIncarnationDirectory(current.Incarnation)) {
-		store, _, err := segment.Open(s.FS, path.Join(directory, datadir.StoresName,
-			datadir.FormatStoreName(request.Group, request.StoreID)), s.Limits.Segments)
+		storeDirectory := path.Join(directory, datadir.StoresName, datadir.FormatStoreName(request.Group, request.StoreID))
+		if _, err := s.FS.List(storeDirectory); err != nil {
+			continue // Open would create an empty store, which findQuarantined would take for the moved one
+		}
+		store, _, err := segment.Open(s.FS, storeDirectory, s.Limits.Segments)
 		if err != nil {
 			continue
 		}

@@ -1,0 +1,16 @@
+# A repeated recovery gives up records that a quarantined donor holds
+
+**Found by:** a model that had not written the code, testing recoveries. Release 0.3.0 has it too.
+
+**Symptom:** An attempt of `group recover` took a record from a quarantined donor's WAL, and then ended with "repeat the command". The next plan saw none of
+that donor's segments, said "no reachable node holds them", and gave up six records that were intact there.
+
+**Cause:** For a range that the segments lack, `ReadQuarantined` also looks in the current incarnation's directory, to which an interrupted recovery may have
+moved the store. `segment.Open` created an empty store there. `findQuarantined` then took it for the moved store, and ignored the real one.
+
+**Fix:** `ReadQuarantined` opens a store only if it can list its directory. An empty store that an older binary has already created is not removed, and still
+hides the quarantined one.
+
+**Cost:** One more directory listing for each incarnation that a read tries.
+
+**Test:** `TestFillFromAQuarantinedWALKeepsTheSegmentsInTheNextPlan`.
