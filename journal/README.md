@@ -189,6 +189,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A fork after skipped entries hides a survivor's segments](bug-fork-after-skipped-entries-hides-segments.md)
 - [A recovered log ends below the compaction point of its segments](bug-recovered-log-ends-below-compaction-point.md)
 - [A bad sector in a quarantined source blocks every recovery](bug-bad-sector-blocks-recovery-from-quarantine.md)
+- [A damaged compacted copy outranked an intact one](bug-extended-copy-outranks-intact-one.md)
 
 ### Logins and rights
 

@@ -8,9 +8,9 @@ but every read returned 503 until new appends passed the old compaction point.
 **Cause:** The log ended with the last intact span. Compacted content is readable only once the replica holds everything through its compaction point,
 and offsets after the end of the log are no gap that a recovery could abandon.
 
-**Fix:** `AdoptStoredRecords` extends the log to the compaction point, so the rest is a gap that the recovery abandons.
+**Fix:** `ExtendToCompactionPoint` extends the log to the compaction point, so the rest is a gap that the recovery abandons.
 Uncommitted entries that continue the segments are committed first.
 
-**Cost:** For a current replica, or a copy with such entries, the extension follows the plan, which therefore does not list that gap.
+**Cost:** Except for a quarantined catalog, the extension [follows the plan](bug-extended-copy-outranks-intact-one.md), which therefore reports a lost tail instead of that gap.
 
 **Test:** `TestRecoveredLogReachesTheCompactionPointOfItsSegments`.

@@ -19,13 +19,21 @@ func (r *Replica) AdoptStoredRecords() {
 	r.noteUnappliedEntries(state.NextOffset)
 	r.consensus.DiscardUncommitted()
 	state.NextOffset, state.Digest = coverage.Written[len(coverage.Written)-1].End, coverage.EndDigest
-	// Compacted content is readable only in a log that reaches its compaction point. The rest becomes a gap.
-	if point := coverage.GetCompactionPoint(); point > state.NextOffset {
-		state.NextOffset, state.Digest = point, segment.UnknownDigest
-	}
 	state.CompactionPoint, state.PurgePoint = max(state.CompactionPoint, coverage.CompactedThrough), max(state.PurgePoint, coverage.PurgedThrough)
 	r.localCoverage.isStale = true
 	r.RefreshGaps(coverage)
+}
+
+// ExtendToCompactionPoint appends a gap to a log without uncommitted entries, because compacted content is readable only
+// in a log that reaches its compaction point. Before a plan, it would let the copy outrank one that holds more.
+func (r *Replica) ExtendToCompactionPoint() {
+	coverage := r.localCoverage.coverage
+	if point := coverage.GetCompactionPoint(); point > r.state.NextOffset && len(r.consensus.GetUncommittedEntries()) == 0 {
+		r.noteUnappliedEntries(r.state.NextOffset)
+		r.state.NextOffset, r.state.Digest = point, segment.UnknownDigest
+		r.localCoverage.isStale = true
+		r.RefreshGaps(coverage)
+	}
 }
 
 // AdoptQuarantinedStore is AdoptStoredRecords for a salvaged replica, whose segments may be from a later leader or
@@ -74,9 +82,6 @@ func (r *Replica) isStoreAheadOfLog() bool {
 	if len(coverage.Written) == 0 {
 		return false
 	}
-	if coverage.GetCompactionPoint() > r.state.NextOffset && len(r.consensus.GetUncommittedEntries()) == 0 {
-		return true
-	}
 	storedEnd := coverage.Written[len(coverage.Written)-1].End
 	return storedEnd > r.state.NextOffset && !r.hasUncommittedPrefix(storedEnd, coverage.EndDigest)
 }
@@ -104,7 +109,7 @@ func (r *Replica) findUncommittedPrefix(offset int64, expectedDigest uint64) uin
 func (r *Replica) PlanRecovery(host Host, node raft.Member, knownTerm uint64, states ...SharedState) (*Replica, error) {
 	r.AdoptStoredRecords()
 	r.consensus.CommitAll()
-	r.AdoptStoredRecords() // the entries may have ended below the compaction point
+	r.ExtendToCompactionPoint()
 	if r.firstUnappliedOffset != nil {
 		r.consensus.InsertGenerationStart(*r.firstUnappliedOffset)
 	}

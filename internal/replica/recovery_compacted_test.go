@@ -27,6 +27,8 @@ func TestRecoveredLogReachesTheCompactionPointOfItsSegments(t *testing.T) {
 			source.consensus.CommitStoredEntries(2)
 		}
 		source.RefreshGaps(store.GetCoverage())
+		source.AdoptStoredRecords()
+		require.EqualValues(t, 1, source.state.NextOffset, "the plan ranks the copy by this offset, batchCount %d", batchCount)
 		recovered, err := source.PlanRecovery(&testHost{}, raft.Member{Node: 1}, 0)
 		require.NoError(t, err)
 		recovered.RefreshGaps(store.GetCoverage())

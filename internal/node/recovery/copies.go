@@ -132,6 +132,9 @@ func (s *Service) loadQuarantined(id ids.Group, unreadableRanges map[string][]se
 				candidate.group.RefreshGaps(store.GetCoverage())
 				earlierRanges := slices.Clone(candidate.group.GetRecentRanges())
 				candidate.group.AdoptQuarantinedStore(lastTerm)
+				if id == ids.MetadataGroup { // the plan must see the gap, and choose another catalog
+					candidate.group.ExtendToCompactionPoint()
+				}
 				candidate.walRanges = segment.SubtractRanges(candidate.walRanges, segment.SubtractRanges(earlierRanges, candidate.group.GetRecentRanges()))
 				// After the adoption, so that an unreadable last span is a gap, and its offsets are not assigned again.
 				store.SuspendIfUnreadable(unreadableRanges[candidate.directory])
