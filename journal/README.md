@@ -190,6 +190,8 @@ The README has [the open ones](../README.md#known-issues).
 - [A recovered log ends below the compaction point of its segments](bug-recovered-log-ends-below-compaction-point.md)
 - [A bad sector in a quarantined source blocks every recovery](bug-bad-sector-blocks-recovery-from-quarantine.md)
 - [A damaged compacted copy outranked an intact one](bug-extended-copy-outranks-intact-one.md)
+- [A bad sector in a quarantined donor blocks every recovery (open)](bug-bad-sector-in-quarantined-donor.md)
+- [A repeated recovery gives up records that a quarantined donor holds](bug-wal-fill-hides-donor-segments.md)
 
 ### Logins and rights
 
