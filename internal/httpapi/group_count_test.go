@@ -17,20 +17,8 @@ import (
 	"pacelog/internal/loop"
 	"pacelog/internal/node"
 	"pacelog/internal/storage/vfs/memfs"
-	"pacelog/internal/transport"
+	"pacelog/internal/transport/transporttest"
 )
-
-type emptyNetwork struct{}
-
-func (emptyNetwork) Start(transport.Handler, []string)                  {}
-func (emptyNetwork) SetCluster(transport.Cluster)                       {}
-func (emptyNetwork) GetMismatch(ids.Node) error                         { return nil }
-func (emptyNetwork) MayBeReachable(ids.Node) bool                       { return false }
-func (emptyNetwork) IsRefusingDials(ids.Node) bool                      { return false }
-func (emptyNetwork) SetPeerAddress(ids.Node, string)                    {}
-func (emptyNetwork) SetKeepaliveMode(ids.Node, transport.KeepaliveMode) {}
-func (emptyNetwork) GetSeedNode(string) ids.Node                        { return ids.NoNode }
-func (emptyNetwork) Send(ids.Node, transport.Lane, ...[]byte) bool      { return false }
 
 // laggingNode is a second node whose catalog the test sets. It forwards every request.
 type laggingNode struct {
@@ -52,7 +40,7 @@ func startResizeTest(t *testing.T, groupCount int) *resizeTest {
 	eventLoop, err := loop.NewRealtime()
 	require.NoError(t, err)
 	n, err := node.Open(node.Config{ID: 1, Rack: "rack", DataDirectory: "/", MemoryLimitBytes: 64 << 20}, node.Environment{
-		Loop: eventLoop, FS: memfs.New(1), Network: emptyNetwork{}, Random: rand.New(rand.NewPCG(1, 0)), Logger: slog.New(slog.DiscardHandler),
+		Loop: eventLoop, FS: memfs.New(1), Network: transporttest.EmptyNetwork{}, Random: rand.New(rand.NewPCG(1, 0)), Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	r := &resizeTest{t: t, node: &laggingNode{Node: n}}

@@ -14,30 +14,10 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/loop/looptest"
 	"pacelog/internal/storage/vfs/memfs"
-	"pacelog/internal/transport"
+	"pacelog/internal/transport/transporttest"
 )
 
 const dataGroup ids.Group = 2
-
-// emptyNetwork has no peers.
-type emptyNetwork struct{}
-
-func (emptyNetwork) Start(transport.Handler, []string) {}
-
-func (emptyNetwork) SetCluster(transport.Cluster) {}
-
-func (emptyNetwork) GetMismatch(ids.Node) error { return nil }
-
-func (emptyNetwork) MayBeReachable(ids.Node) bool { return false }
-
-func (emptyNetwork) IsRefusingDials(ids.Node) bool { return false }
-
-func (emptyNetwork) SetPeerAddress(ids.Node, string)                    {}
-func (emptyNetwork) SetKeepaliveMode(ids.Node, transport.KeepaliveMode) {}
-
-func (emptyNetwork) GetSeedNode(string) ids.Node { return ids.NoNode }
-
-func (emptyNetwork) Send(ids.Node, transport.Lane, ...[]byte) bool { return false }
 
 // soleNode is a cluster of one node in virtual time. The simulator cannot run recoveries, because they
 // rewrite the history that it checks.
@@ -69,7 +49,7 @@ func (s *soleNode) openNode() {
 	s.processLoop = s.scheduler.NewLoop()
 	var err error
 	s.Node, err = Open(Config{ID: 1, Rack: "rack", DataDirectory: "/", MemoryLimitBytes: 64 << 20}, Environment{
-		Loop: s.processLoop, FS: s.files, Network: emptyNetwork{}, Random: rand.New(rand.NewPCG(s.startCount, 0)), Logger: slog.New(slog.DiscardHandler),
+		Loop: s.processLoop, FS: s.files, Network: transporttest.EmptyNetwork{}, Random: rand.New(rand.NewPCG(s.startCount, 0)), Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(s.t, err)
 }
