@@ -10,8 +10,6 @@
 before or after the last listing. The listing answers 503 instead of an empty list if a live node has not answered; no test covers that part.
 
 **Cost and limits:** In such a cluster, every backup with a node down exits with 1, although it can be restored. Avoiding that takes a stored record of
-the nodes that were checked since the recovery. A node whose own registration was forgotten is not noticed until it returns. If the other nodes that knew of it
-have lost their disks, no fix is possible: every reachable disk is the same whether or not it ever joined. Searching a returned node's displaced catalog was not tried.
+the nodes that were checked since the recovery. A node whose own registration was forgotten is [another bug](bug-backup-misses-forgotten-node.md).
 
 **Tests:** `TestBackupReportsAForgottenGroupWithUnreachableHolders`, `TestCreateReportsUnreachableNodesOnlyAfterAMetadataRecovery`.
-`TestBackupReportsAGroupWhoseHolderARecoveryForgot` is an expected failure.

@@ -7,6 +7,7 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
+	"pacelog/internal/ids"
 	"pacelog/internal/raft"
 )
 
@@ -41,5 +42,18 @@ func TestCreateReportsUnreachableNodesOnlyAfterAMetadataRecovery(t *testing.T) {
 	require.ErrorContains(t, f.createBackup(), "the unreachable nodes [2] may hold")
 
 	f.otherNodes[0].IsAlive = true
+	require.NoError(t, f.createBackup())
+}
+
+func TestCreateReportsUnregisteredPeersOnlyAfterAMetadataRecovery(t *testing.T) {
+	f := startFakeNode(t)
+	f.otherNodes = []api.Node{{Node: controller.Node{ID: 2}, IsAlive: true}, {Node: controller.Node{ID: 3, State: controller.NodeDecommissioned}}}
+	f.unreachablePeers = map[string][]ids.Node{"0": {2, 3, 5}, "2": {5, 4, 3}}
+	require.NoError(t, f.createBackup())
+
+	f.group.Term = raft.GetFirstTerm(1)
+	require.ErrorContains(t, f.createBackup(), "the unreachable nodes [4 5] may hold")
+
+	f.unreachablePeers = map[string][]ids.Node{"0": {2, 3}, "2": {3}}
 	require.NoError(t, f.createBackup())
 }
