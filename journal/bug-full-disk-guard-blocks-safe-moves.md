@@ -10,6 +10,6 @@
 
 **Fix:** Both quorums use one predicate. A leader counts as full if it is diskless, or if its priority is low and its followers alone are no quorum.
 
-**Cost:** In that last case the guard blocks nothing, also if the leader is only drained or overloaded. Then only the controller's choice of replicas avoids a full majority.
+**Cost:** In that last case the guard blocked nothing, also if the leader was only drained or overloaded, until [a later fix](bug-full-disk-guard-misses-drained-leader.md).
 
 **Test:** `TestFullDiskBlocksOnlyStepsThatWouldStopAppends` covers every present membership, next membership and set of full disks of six nodes, with and without a drained leader.

@@ -1,6 +1,4 @@
-# The full-disk guard takes a drained leader for a full one
-
-**Status:** open.
+# The full-disk guard took a drained leader for a full one
 
 **Found by:** a model that had not written the code, testing [the guard](bug-full-disk-guard-blocks-safe-moves.md).
 
@@ -10,6 +8,9 @@
 **Cause:** If the followers alone are no quorum, `losesQuorumWithSpace` infers the leader's disk state from its election priority. It
 concludes that the group already refuses appends, and allows the step.
 
-**Possible fix, not attempted:** Report the local disk state through `raft.Host`.
+**Fix:** A node whose disk is full or failing has its own `FailedDiskPriority`, which campaigns like `LowPriority`. The guard counts a leader that is only
+drained, overloaded or in its election backoff as having space. In the case above, only the 6 groups that already had two full disks refuse appends.
 
-**Test:** `TestDrainedLeaderKeepsAQuorumWithDiskSpace`, an expected failure.
+**Cost:** Such a move waits until a disk has space, as it does under any other leader.
+
+**Test:** `TestDrainedLeaderKeepsAQuorumWithDiskSpace`. `TestFullDiskBlocksOnlyStepsThatWouldStopAppends` no longer exempts a drained leader.

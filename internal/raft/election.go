@@ -19,7 +19,7 @@ const (
 const (
 	// rankInterval separates the candidates of one election, so that votes do not split.
 	rankInterval = 70 * time.Millisecond
-	// lowPriorityDelay is added once for a gap and once for a node of LowPriority.
+	// lowPriorityDelay is added once for a gap and once for a node without NormalPriority.
 	lowPriorityDelay = 300 * time.Millisecond
 	// preVoteInterval is short: a voter may notice a silent leader's failure a heartbeat after the candidate.
 	preVoteInterval = 60 * time.Millisecond

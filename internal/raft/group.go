@@ -76,11 +76,12 @@ func (l *Link) CanReach(member Member) bool { return l.IsAlive && l.Incarnation 
 // ElectionPriority is how suitable a replica's node is for leading.
 type ElectionPriority uint8
 
-// The election priorities.
+// The election priorities, from the most to the least suitable.
 const (
-	NormalPriority ElectionPriority = iota
-	LowPriority                     // campaigns only after every replica of NormalPriority has had its turn
-	Ineligible                      // never campaigns
+	NormalPriority     ElectionPriority = iota
+	LowPriority                         // campaigns only after every replica of NormalPriority has had its turn
+	FailedDiskPriority                  // campaigns like LowPriority, and its disk is full or failing
+	Ineligible                          // never campaigns
 )
 
 // Host is the node around one replica.

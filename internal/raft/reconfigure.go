@@ -176,9 +176,8 @@ func (g *Group) losesQuorumWithSpace(next *Membership) bool {
 			return f.isAlive() && !f.link.IsFailed && f.isReplicating && f.lag.isWithin(g.host.Now(), maxInStepLag)
 		})
 	}
-	// A full leader is diskless if its followers are a quorum. Otherwise only its priority shows a full disk, and a
-	// priority that is low for another reason blocks nothing.
-	hasLeaderSpace := !g.IsDiskless() && (hasQuorum(g.membership, false) || g.host.GetElectionPriority() == NormalPriority)
+	// A full leader is diskless if its followers are a quorum. Otherwise only its priority shows a full disk.
+	hasLeaderSpace := !g.IsDiskless() && (hasQuorum(g.membership, false) || g.host.GetElectionPriority() < FailedDiskPriority)
 	return hasQuorum(g.membership, hasLeaderSpace) && !hasQuorum(next, hasLeaderSpace)
 }
 

@@ -1,7 +1,6 @@
 package raft
 
 import (
-	"errors"
 	"math/bits"
 	"slices"
 	"testing"
@@ -9,14 +8,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 )
 
 // fullDiskHost has the election priority of a node whose disk is full.
 type fullDiskHost struct{ Host }
 
-func (fullDiskHost) GetElectionPriority() ElectionPriority { return LowPriority }
+func (fullDiskHost) GetElectionPriority() ElectionPriority { return FailedDiskPriority }
+
+// drainedHost has the election priority of a drained node.
+type drainedHost struct{ Host }
+
+func (drainedHost) GetElectionPriority() ElectionPriority { return LowPriority }
 
 func TestMembershipChangeKeepsAQuorumWithDiskSpace(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -72,12 +75,8 @@ func TestDrainedLeaderKeepsAQuorumWithDiskSpace(t *testing.T) {
 	}
 	require.True(t, leader.losesQuorumWithSpace(next))
 
-	leader.host = fullDiskHost{leader.host} // a drained node has the same priority
-	var err error
-	if !leader.losesQuorumWithSpace(next) {
-		err = errors.New("the guard allows a majority of full disks")
-	}
-	expectedtest.RequireFailure(t, err, "majority of full disks")
+	leader.host = drainedHost{leader.host}
+	require.True(t, leader.losesQuorumWithSpace(next))
 }
 
 // Sets of nodes are bit masks, in which bit 0 is the leader.
@@ -102,8 +101,10 @@ func TestFullDiskBlocksOnlyStepsThatWouldStopAppends(t *testing.T) {
 		}
 		isLeaderFull := full&1 == 1
 		for _, isDrained := range []bool{false, true} {
-			if leader.host = leader; isLeaderFull || isDrained {
-				leader.host = fullDiskHost{leader} // a drained node has the same priority
+			if leader.host = leader; isLeaderFull {
+				leader.host = fullDiskHost{leader}
+			} else if isDrained {
+				leader.host = drainedHost{leader}
 			}
 			for voters := uint(1); voters < setCount; voters += 2 {
 				leader.membership = newMembership(voters, 0)
@@ -111,7 +112,7 @@ func TestFullDiskBlocksOnlyStepsThatWouldStopAppends(t *testing.T) {
 				leader.leader.isDiskless = isLeaderFull && !needsLeader
 				for next := uint(1); next < setCount; next++ {
 					stopsAppends := hasMajorityWithout(voters, full) && !hasMajorityWithout(next, full)
-					isDetectable := next&full&^1 != 0 && (!isDrained || !needsLeader)
+					isDetectable := next&full&^1 != 0
 					if isBlocked := leader.losesQuorumWithSpace(newMembership(next, voters)); isBlocked != (stopsAppends && isDetectable) {
 						t.Fatalf("isBlocked=%t for voters=%06b next=%06b full=%06b isDrained=%t", isBlocked, voters, next, full, isDrained)
 					}

@@ -136,7 +136,9 @@ func (m *Monitor) UpdateHealth(latencyTarget time.Duration) {
 	switch {
 	case !canVote || m.isResigning:
 		m.electionPriority = raft.Ineligible
-	case m.health.IsFailed || m.health.IsInElectionBackoff || m.health.IsOverloaded || m.IsDrained(m.Config.ID):
+	case m.health.IsFailed:
+		m.electionPriority = raft.FailedDiskPriority
+	case m.health.IsInElectionBackoff || m.health.IsOverloaded || m.IsDrained(m.Config.ID):
 		m.electionPriority = raft.LowPriority
 	default:
 		m.electionPriority = raft.NormalPriority
