@@ -26,13 +26,6 @@ type Export struct {
 	RevokedOwners []uint64 `json:"revoked_owners,omitempty"`
 }
 
-// BuildExport shares slices and maps with the catalog.
-func (c *Catalog) BuildExport() Export {
-	export := c.BuildExportWithoutUsers()
-	export.Users = slices.Collect(c.IterateUsers())
-	return export
-}
-
 // IterateUsers decodes one user at a time, in ascending order of name.
 func (c *Catalog) IterateUsers() iter.Seq[User] {
 	return func(yield func(User) bool) {
@@ -44,7 +37,7 @@ func (c *Catalog) IterateUsers() iter.Seq[User] {
 	}
 }
 
-// BuildExportWithoutUsers is BuildExport for a caller that streams IterateUsers.
+// BuildExportWithoutUsers shares slices and maps with the catalog. The caller streams IterateUsers.
 func (c *Catalog) BuildExportWithoutUsers() Export {
 	export := Export{NextGroup: c.NextGroup, Settings: map[string]string{}, ACLs: c.GetACLs()}
 	for _, name := range slices.Sorted(maps.Keys(c.Topics)) {

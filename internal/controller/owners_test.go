@@ -24,7 +24,7 @@ func TestNoCatalogTakesARecreatedUserForARevokedOne(t *testing.T) {
 	first := createAndRevokeUser(t, initial, "truck")
 	second := createAndRevokeUser(t, first, "truck")
 	require.False(t, initial.IsOwnerRevoked(ComputeOwner("truck")))
-	require.ElementsMatch(t, []uint64{ComputeOwner("truck"), first.GetNameOwner("truck")}, second.BuildExport().RevokedOwners)
+	require.ElementsMatch(t, []uint64{ComputeOwner("truck"), first.GetNameOwner("truck")}, second.BuildExportWithoutUsers().RevokedOwners)
 	for _, catalog := range []*Catalog{initial, first, second} {
 		require.False(t, catalog.IsOwnerRevoked(second.GetNameOwner("truck")))
 	}

@@ -101,7 +101,7 @@ func TestRestoreResumesNoCancelledCompaction(t *testing.T) {
 		require.NoError(t, source.alterTopicSetting("cleanup.policy", backupPolicy))
 		source.requireLocalValuesAfterPasses("", "a", "a", "b", "b")
 		leader := source.findLeader()
-		g, export := leader.getGroup(), leader.node.GetCatalog().BuildExport()
+		g, export := leader.getGroup(), leader.node.GetCatalog().BuildExportWithoutUsers()
 		blocks, _, err := leader.node.stores.GetStore(g).ReadBlocks(segment.Range{End: 5}, 1<<20)
 		require.NoError(t, err)
 

@@ -72,7 +72,7 @@ func (s *soleNode) restoreCopy(backupAge time.Duration) *soleNode {
 // restoreSnapshot is restoreCopy with an earlier snapshot, and the blocks that the store holds now.
 func (s *soleNode) restoreSnapshot(snapshot []byte, backupAge time.Duration) *soleNode {
 	g := s.groups.FindGroup(dataGroup)
-	export := s.GetCatalog().BuildExport()
+	export := s.GetCatalog().BuildExportWithoutUsers()
 	blocks, _, err := s.stores.GetStore(g).ReadBlocks(segment.Range{End: g.GetState().NextOffset}, 1<<20)
 	require.NoError(s.t, err)
 	target := &soleNode{t: s.t, scheduler: looptest.NewScheduler(), files: memfs.New(2)}

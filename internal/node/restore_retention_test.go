@@ -18,7 +18,7 @@ import (
 func TestCompactedGroupIsNotCutToSizeDuringItsRestore(t *testing.T) {
 	source := newSoleNode(t)
 	source.appendValues("first")
-	export, state := source.GetCatalog().BuildExport(), source.groups.FindGroup(dataGroup).EncodeSnapshot()
+	export, state := source.GetCatalog().BuildExportWithoutUsers(), source.groups.FindGroup(dataGroup).EncodeSnapshot()
 	s := &soleNode{t: t, scheduler: looptest.NewScheduler(), files: memfs.New(2)}
 	s.startProcess()
 	s.awaitCall(func(done func(error)) { s.InitCluster(time.Minute, done) })
@@ -75,7 +75,7 @@ func TestRestoredTombstonesDisplaceNoLiveKey(t *testing.T) {
 		source.awaitCall(func(done func(error)) { source.CompactGroup(dataGroup, 0, done) })
 		source.scheduler.RunFor(2 * time.Minute)
 		require.EqualValues(t, 21, source.groups.FindGroup(dataGroup).GetState().PurgePoint)
-		export := source.GetCatalog().BuildExport()
+		export := source.GetCatalog().BuildExportWithoutUsers()
 
 		s := &soleNode{t: t, scheduler: looptest.NewScheduler(), files: memfs.New(2)}
 		s.scheduler.RunFor(source.scheduler.Now())

@@ -11,7 +11,7 @@ import (
 func TestSnapshotHasALostSettingUntilItIsSetAgain(t *testing.T) {
 	s := newScenario(t)
 	getExportedRetention := func() int64 {
-		topic := s.leader.node.GetCatalog().BuildExport().Topics[0]
+		topic := s.leader.node.GetCatalog().BuildExportWithoutUsers().Topics[0]
 		s.awaitCall(func(done func(error)) {
 			s.findLeader().node.GetSnapshots().TakeSnapshot(testGroup, replica.History{}, func(snapshot *Snapshot, err error) {
 				if err == nil {
