@@ -10,7 +10,7 @@ although the limit is 5,000 members.
 **Fix:** While a rebalance waits for joins, a new member without room gets `COORDINATOR_LOAD_IN_PROGRESS`, which clients retry.
 That first fix left the fatal code in the other phases. It now also requires that every member has sent a request since the first refusal.
 
-**Cost:** A consumer above the limit learns so only after that phase and one heartbeat of each member. The check starts again after a minute,
-so a crash within a minute of a justified refusal can still end a joining consumer.
+**Cost:** A consumer above the limit learns so only after that phase and one heartbeat of each member.
+Members can also [crash after that heartbeat](bug-liveness-check-reused-after-crash.md).
 
 **Test:** `TestFullGroupRefusesRetriablyUntilItsMembersHaveRejoined`, `TestFullGroupRefusesRetriablyUntilEachMemberHasSentAHeartbeat`.

@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/expectedtest"
 )
 
 func TestStaticJoinOfAClosedConnectionDoesNotFenceItsRetry(t *testing.T) {
@@ -50,4 +52,41 @@ func TestFullGroupRefusesRetriablyUntilEachMemberHasSentAHeartbeat(t *testing.T)
 		}
 		requireCode(t, kerr.GroupMaxSizeReached, startLargeJoin(joining)().ErrorCode)
 	}
+}
+
+// startLivenessCheck fills a consumer group, has it refuse one join retriably, and sends a heartbeat of each member.
+func startLivenessCheck(t *testing.T) (joinNewConsumer func() int16) {
+	h := startHarness(t)
+	joinGroup := func(c *consumer, metadataBytes int) func() *kmsg.JoinGroupResponse {
+		request := c.newJoin()
+		request.Version = 3
+		request.Protocols = append(request.Protocols, kmsg.JoinGroupRequestProtocol{Name: "large", Metadata: make([]byte, metadataBytes)})
+		return h.startJoin(c, request)
+	}
+	leader, follower := h.newConsumer(), h.newConsumer()
+	requireCode(t, nil, joinGroup(leader, 6<<20)().ErrorCode)
+	awaitFollower := joinGroup(follower, 6<<20)
+	requireCode(t, nil, joinGroup(leader, 6<<20)().ErrorCode)
+	requireCode(t, nil, awaitFollower().ErrorCode)
+	joinNewConsumer = func() int16 { return joinGroup(h.newConsumer(), 5<<20)().ErrorCode }
+	requireCode(t, kerr.CoordinatorLoadInProgress, joinNewConsumer())
+	requireCode(t, nil, leader.sendHeartbeat())
+	requireCode(t, nil, follower.sendHeartbeat())
+	return joinNewConsumer
+}
+
+func TestCrashAfterAJustifiedRefusalEndsNoJoiningConsumer(t *testing.T) {
+	joinNewConsumer := startLivenessCheck(t)
+	requireCode(t, kerr.GroupMaxSizeReached, joinNewConsumer())
+	requireCode(t, kerr.CoordinatorLoadInProgress, joinNewConsumer())
+}
+
+func TestCrashDuringAnUnfinishedLivenessCheckEndsNoJoiningConsumer(t *testing.T) {
+	joinNewConsumer := startLivenessCheck(t)
+	expectedtest.RequireFailure(t, func() error {
+		if err := kerr.ErrorForCode(joinNewConsumer()); !kerr.IsRetriable(err) {
+			return err
+		}
+		return nil
+	}(), "GROUP_MAX_SIZE_REACHED")
 }

@@ -151,11 +151,12 @@ func (g *group) admitMember(request *kmsg.JoinGroupRequest) (*member, int16) {
 	return m, code
 }
 
-// livenessCheckPeriod is how long one heartbeat of each member proves that a full consumer group has no crashed member.
+// livenessCheckPeriod is how long a check for crashed members waits for the retry of the join that started it.
 const livenessCheckPeriod = time.Minute
 
 // checkForCrashedMembers reports whether a rebalance waits for joins, or a member has sent no request since
-// livenessCheckStart. It starts a check unless one began within livenessCheckPeriod.
+// livenessCheckStart. It starts a check unless one began within livenessCheckPeriod. A completed check justifies only
+// one refusal, because members may crash before the next.
 func (g *group) checkForCrashedMembers(now time.Time) bool {
 	if now.Sub(g.livenessCheckStart) > livenessCheckPeriod {
 		g.livenessCheckStart = now
@@ -168,6 +169,7 @@ func (g *group) checkForCrashedMembers(now time.Time) bool {
 			return true
 		}
 	}
+	g.livenessCheckStart = time.Time{}
 	return false
 }
 
