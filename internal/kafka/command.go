@@ -12,6 +12,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/loop"
 	"pacelog/internal/node"
+	"pacelog/internal/retry"
 )
 
 const (
@@ -21,7 +22,8 @@ const (
 	// maxLeaderWait bounds how long the creation of partitions waits for their first leaders.
 	maxLeaderWait = 10 * time.Second
 	// maxConcurrentCommands is per request. The metadata leader commits one at a time, but their waits for the groups overlap.
-	maxConcurrentCommands = 16
+	maxConcurrentCommands     = 16
+	confirmationRetryInterval = 50 * time.Millisecond
 )
 
 // limitCommandTime gives all the commands of the request one deadline. The caller defers the result.
@@ -42,6 +44,16 @@ func (c *call) execute(command controller.Command) error {
 		return node.ErrOutcomeUnknown
 	}
 	return result
+}
+
+// waitForConfirmedCatalog outlasts an election of the metadata leader, within the deadline of limitCommandTime.
+func (c *call) waitForConfirmedCatalog() (*controller.Catalog, error) {
+	for {
+		catalog, err := node.GetConfirmedCatalog(c.ctx, c.server.node)
+		if err == nil || c.socket.isClosedByClient() || !retry.Sleep(c.ctx, confirmationRetryInterval) {
+			return catalog, err
+		}
+	}
 }
 
 // runPerTopic returns the result of run for each item. Items with the same topic name run in order, others concurrently.

@@ -39,7 +39,7 @@ func (c *call) createPartitions(requested *kmsg.CreatePartitionsRequestTopic, va
 		return errManualAssignment
 	}
 	// AlterTopic treats 0 and the present count as no change, which Kafka refuses.
-	catalog, err := node.GetConfirmedCatalog(c.ctx, c.server.node)
+	catalog, err := c.confirmCatalogForTopic(requested.Topic)
 	if err != nil {
 		return err
 	}
@@ -54,4 +54,17 @@ func (c *call) createPartitions(requested *kmsg.CreatePartitionsRequestTopic, va
 		ValidateOnly: validateOnly,
 		AlterTopic:   &controller.AlterTopic{Name: requested.Topic, GroupCount: int(requested.Count)},
 	})
+}
+
+// confirmCatalogForTopic fails if the topic is deleted during an election, so that a delayed request grows no successor.
+func (c *call) confirmCatalogForTopic(name string) (*controller.Catalog, error) {
+	original := c.server.node.GetCatalog().Topics[name]
+	if catalog, err := node.GetConfirmedCatalog(c.ctx, c.server.node); err == nil {
+		return catalog, nil
+	}
+	catalog, err := c.waitForConfirmedCatalog()
+	if err == nil && original != nil && catalog.GetTopicByID(original.ID) == nil {
+		return nil, node.ErrCatalogUnconfirmed
+	}
+	return catalog, err
 }

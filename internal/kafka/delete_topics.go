@@ -49,7 +49,7 @@ func (c *call) deleteTopic(result *kmsg.DeleteTopicsResponseTopic) error {
 
 // resolveDeletedName also finds a topic whose deletion is not confirmed, which may still acknowledge appends.
 func (c *call) resolveDeletedName(id [16]byte) (string, error) {
-	catalog, err := node.GetConfirmedCatalog(c.ctx, c.server.node)
+	catalog, err := c.waitForConfirmedCatalog()
 	if err != nil {
 		return "", err
 	}
