@@ -15,5 +15,10 @@ It admits no Produce that expects a response, because the client would send it a
 reset after 5 s, and what it sends later is neither stored nor counted. Its writes fail once the reset arrives, so this
 affects one round trip of input. A node cannot count bytes in transit, and without the reset such a client would never leave a node that drops its batches.
 
+**Failed attempt.** A build without that reset read and counted until the client closed. A sarama producer wrote for 30 s to three nodes, and the leader moved
+after 3 s. Every record was stored or counted, but sarama never left the old leader and lost 4,510 of 4,990. With the reset it lost 824 to 862 in three runs,
+of which one record in all was not counted. The attempt was undone. Only a reset fails the writes of a client that never reads, and the node receives nothing after
+it, so it cannot distinguish a client that wrote while the reset travelled from one that did not.
+
 **Tests.** `TestRefusedMetadataRequestAdmitsExactlyTheBatchesWithAcksZero`, `TestAcknowledgedProduceAfterADroppedBatchDiscardsNoLaterBatch`.
 `TestBatchInTransitAtTheEndOfTheGracePeriodIsStoredOrCounted` is an expected failure.

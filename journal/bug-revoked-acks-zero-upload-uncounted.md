@@ -8,9 +8,6 @@
 
 **Fix.** Such an upload counts as one dropped record. The rerun stored 37 and counted 5. Exempting it from the reset would let slow clients block all appends.
 
-**Limits.** The count is a lower bound, because the rest of the request never arrives. A reset for an unread response still discards
-the requests behind it uncounted; that was not tried on real processes. It takes a client that produces with `acks=0` on a connection whose large
-response it does not read, while the node is short of memory. The reset frees that memory and destroys the input. Counting any unread input as a record would
-raise a critical alert for other requests too. Ending only the write and reading on was not tried.
+**Limits.** That count was a lower bound, and the reset [still discarded later requests](bug-revoked-transfer-discards-acks-zero-input.md).
 
-**Test.** `TestRevokedUploadWithAcksZeroCountsAsDropped`. `TestBatchBehindARevokedResponseIsStoredOrCounted` is an expected failure.
+**Test.** `TestRevokedUploadWithAcksZeroCountsAsDropped`.

@@ -47,6 +47,14 @@ func (d *decoder) readArrayLength() int {
 	return int(d.ArrayLen())
 }
 
+// readUncheckedLength reads the length of an array or of bytes, whose content may lie beyond d.Src.
+func (d *decoder) readUncheckedLength() int {
+	if d.isFlexible {
+		return int(d.Uvarint()) - 1
+	}
+	return int(d.Int32())
+}
+
 func (d *decoder) skipTags() {
 	if !d.isFlexible {
 		return

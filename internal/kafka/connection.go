@@ -26,6 +26,9 @@ var (
 	errLoginFailed = errors.New("login failed")
 )
 
+// errResponseNotSent ends a connection between two requests, so its remaining input is still readable.
+var errResponseNotSent = errors.New("the response was not sent")
+
 // connection is one client. Fields without a note belong to its reader, which runs serve.
 type connection struct {
 	server *Server
@@ -38,6 +41,7 @@ type connection struct {
 	// deadline is the server's uptime at which the connection is aborted.
 	deadline                 atomic.Int64
 	isAborted                atomic.Bool
+	isReadingStopped         atomic.Bool
 	isHealthProbe            bool
 	sizeField, keyAndVersion [4]byte
 	clientID                 string // of the latest request
@@ -78,8 +82,8 @@ func newConnection(server *Server, conn *loop.Socket) *connection {
 	c := &connection{server: server}
 	c.handledNotice.Store(server.notifier.latest.Load())
 	c.setClientAddress(conn.RemoteAddr().(*net.TCPAddr).AddrPort())
-	c.appendMemory = server.config.Memory.Appends.NewReservation(c)
-	c.requestMemory = server.config.Memory.Requests.NewReservation(c)
+	c.appendMemory = server.config.Memory.Appends.NewReservation(uploadClient{c})
+	c.requestMemory = server.config.Memory.Requests.NewReservation(uploadClient{c})
 	c.responseMemory = server.config.Memory.Responses.NewReservation(c)
 	c.socket = &socket{Socket: conn, onInputDrained: c.handleInputDrained, totalRetainedBytes: &server.retainedInputBytes}
 	c.stream, c.output = c.socket, conn
@@ -98,6 +102,9 @@ func (c *connection) serve() {
 	}
 	for err == nil {
 		err = c.serveRequest()
+	}
+	if errors.Is(err, errResponseNotSent) && c.principal != nil {
+		c.drainRequests()
 	}
 	c.submitAppends()
 	c.socket.LeaveLoop()
@@ -121,9 +128,14 @@ func (c *connection) reportFailure(reason string, err error) {
 
 // abort closes the connection without writing outstanding responses. Any goroutine may call it.
 func (c *connection) abort(reason string) {
+	c.countAbort(reason)
+	c.socket.Close()
+}
+
+// countAbort counts only the first reason of a connection.
+func (c *connection) countAbort(reason string) {
 	if !c.isAborted.Swap(true) {
 		c.server.metrics.countClose(reason)
-		c.socket.Close()
 	}
 }
 
@@ -134,7 +146,18 @@ func (c *connection) abortWithReset(reason string) {
 }
 
 // stopReading makes the connection close after it has answered the requests that it has received.
-func (c *connection) stopReading() { _ = c.socket.SetReadDeadline(time.Unix(1, 0)) }
+func (c *connection) stopReading() {
+	c.isReadingStopped.Store(true)
+	c.socket.expireReadDeadline()
+}
+
+// restoreReadDeadline undoes expireReadDeadline, but not stopReading.
+func (c *connection) restoreReadDeadline() {
+	_ = c.socket.SetReadDeadline(time.Time{}) // the next read reports a closed socket
+	if c.isReadingStopped.Load() {
+		c.socket.expireReadDeadline()
+	}
+}
 
 func (c *connection) setDeadline(timeout time.Duration) {
 	c.deadline.Store(c.server.uptime.Load() + int64(timeout))

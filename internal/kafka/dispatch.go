@@ -175,7 +175,10 @@ func (c *connection) dispatch(frame []byte) error {
 			return closeErr
 		}
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("%w: %w", errResponseNotSent, err)
+	}
+	return nil
 }
 
 func (s *Server) decodeRequest(request kmsg.Request, d *decoder) error {

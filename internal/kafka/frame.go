@@ -47,6 +47,14 @@ func (c *connection) readSize(minimum, maximum int) (int, error) {
 
 // readFrame returns the next request, and its reservation unless it needs none.
 func (c *connection) readFrame() ([]byte, *memory.Reservation, error) {
+	for {
+		if frame, reservation, err := c.readOrSkipFrame(); !errors.Is(err, errRequestSkipped) {
+			return frame, reservation, err
+		}
+	}
+}
+
+func (c *connection) readOrSkipFrame() ([]byte, *memory.Reservation, error) {
 	maxBytes := maxProduceBytes
 	if c.principal == nil {
 		maxBytes = maxSmallRequestBytes
@@ -74,12 +82,11 @@ func (c *connection) readFrame() ([]byte, *memory.Reservation, error) {
 	upload := memory.Upload{Size: size, Prefix: prefix, OverheadBytes: partitionOverheadBytes, ClaimBytes: decodedBytes}
 	upload.IsBacklogged = reservation == &c.appendMemory && c.appendStream.IsBacklogged()
 	frame, err := c.receiveUpload(reservation, upload)
-	if errors.Is(err, memory.ErrRevoked) && reservation == &c.appendMemory && hasAcksZero(frame) {
-		c.readHeader(frame)
-		c.server.metrics.countDroppedRecords(c.clientID, 1) // a lower bound, because frame is incomplete
-	}
 	if err != nil {
 		reservation.Release()
+		if errors.Is(err, memory.ErrRevoked) {
+			err = c.handleRevokedUpload(frame, size)
+		}
 		return nil, nil, err
 	}
 	return frame, reservation, nil

@@ -27,10 +27,17 @@ func (c *connection) PrepareToWait() (context.Context, func()) {
 	return c.server.ctx, c.endServerWait
 }
 
-// AbortTransfer implements memory.Client. Clients connect again, and retry.
+// AbortTransfer implements memory.Client for responses. It fails only the writes, because the input may hold requests
+// with acks=0. The reader then resets the connection. Clients connect again, and retry.
 func (c *connection) AbortTransfer() {
+	c.reportRevokedTransfer()
+	c.socket.resetOnClose()
+	c.socket.CloseWrite()
+}
+
+func (c *connection) reportRevokedTransfer() {
 	c.server.logLimited("closed a Kafka connection", "address", c.clientAddress.String(), "error", memory.ErrRevoked)
-	c.abortWithReset(closeSlowTransfer)
+	c.countAbort(closeSlowTransfer)
 }
 
 // planReservation returns the reservation for a request of frameBytes, and its size once the request is decoded.
@@ -65,7 +72,11 @@ func (c *connection) writeResponse(e *encoder) error {
 func (c *connection) sendBuffers(reservation *memory.Reservation, heldBytes int, buffers ...[]byte) error {
 	defer reservation.Release()
 	if !reservation.ForceResize(heldBytes) {
-		c.abortWithReset(closeResponseMemory)
+		c.countAbort(closeResponseMemory)
+		c.socket.resetOnClose()
+		if c.socket.HasBacklog() { // otherwise the client would see an orderly close before the reset
+			c.socket.CloseWrite()
+		}
 		return memory.ErrExhausted
 	}
 	return reservation.Send(func(part ...[]byte) error {

@@ -95,20 +95,26 @@ func (c *call) writeMetadata(request *kmsg.MetadataRequest) error {
 	return nil
 }
 
-// refuseMetadata ends the connection, because the protocol has no error that makes a client ask another node. It first
-// admits the Produce requests with acks=0, which a reset would discard uncounted. The client repeats the others.
+// refuseMetadata ends the connection, because the protocol has no error that makes a client ask another node.
 func (c *connection) refuseMetadata(reason string) {
+	c.countAbort(reason)
+	c.drainRequests()
+}
+
+// drainRequests ends the connection after an unanswered request. It first admits the Produce requests with acks=0,
+// which a reset would discard uncounted. The client repeats the others.
+func (c *connection) drainRequests() {
 	var frame []byte
 	if !c.socket.expectsNoResponse.Swap(true) {
-		c.stopReading() // only the input that has arrived is searched for a first request with acks=0
+		c.socket.expireReadDeadline() // only the input that has arrived is searched for a first request with acks=0
 		if frame = c.readNextProduce(); !hasAcksZero(frame) {
 			c.appendMemory.Release()
-			c.abortWithReset(reason)
+			c.socket.resetOnClose()
+			c.socket.Close()
 			return
 		}
-		_ = c.socket.SetReadDeadline(time.Time{}) // the next read reports a closed socket
+		c.restoreReadDeadline()
 	}
-	c.server.metrics.countClose(reason)
 	c.socket.CloseWrite()
 	ctx, cancel := context.WithTimeout(c.server.ctx, dropGracePeriod)
 	defer cancel()

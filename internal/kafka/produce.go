@@ -154,10 +154,8 @@ func (p *produce) decode(d *decoder) (timeout time.Duration, isTransactional boo
 			return 0, false, fmt.Errorf("%w: Produce has more than %d partitions", errBadRequest, maxProducePartitions)
 		}
 		for ; partitionCount > 0 && d.Ok(); partitionCount-- {
-			partition := producePartition{topicName: topicName, index: d.Int32(), records: d.readNullableBytes(), recordCount: 1, appendTime: -1}
-			if len(partition.records) >= batch.HeaderBytes {
-				partition.recordCount = max(1, int32(batch.Batch(partition.records).GetRecordCount()))
-			}
+			partition := producePartition{topicName: topicName, index: d.Int32(), records: d.readNullableBytes(), appendTime: -1}
+			partition.recordCount = getDeclaredRecordCount(partition.records)
 			p.partitions = append(p.partitions, partition)
 			d.skipTags()
 		}
@@ -170,6 +168,14 @@ func (p *produce) decode(d *decoder) (timeout time.Duration, isTransactional boo
 		return 0, false, fmt.Errorf("%w: Produce version %d is malformed", errBadRequest, p.header.version)
 	}
 	return timeout, isTransactional, nil
+}
+
+// getDeclaredRecordCount needs only the header of an unvalidated batch. It returns at least 1.
+func getDeclaredRecordCount(records []byte) int32 {
+	if len(records) < batch.HeaderBytes {
+		return 1
+	}
+	return max(1, int32(batch.Batch(records).GetRecordCount()))
 }
 
 func (c *connection) findProduceTopic(name string, requestErr error) (*controller.Topic, error) {

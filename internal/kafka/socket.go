@@ -33,6 +33,7 @@ type socket struct {
 	isBetweenRequests bool
 	// expectsNoResponse means that the client has used acks=0, so it would not learn of input that a close discards.
 	expectsNoResponse atomic.Bool
+	isUploadRevoked   atomic.Bool // the read deadline applies despite expectsNoResponse
 	readBuffer        *[readBufferBytes]byte
 	unread            []byte
 	// retainedBytes is the size of the copy that unread is part of, if any. The total is that of all sockets.
@@ -101,13 +102,13 @@ func (s *socket) waitForInput() error {
 	// TLS writes while it reads. Waiting here bounds that backlog.
 	if s.HasBacklog() {
 		s.LeaveLoop()
-		if err := s.Flush(); err != nil {
+		if err := s.Flush(); err != nil && !s.expectsNoResponse.Load() {
 			return err
 		}
 	}
 	for {
 		err := s.WaitForInput()
-		if err == nil || !errors.Is(err, os.ErrDeadlineExceeded) || !s.expectsNoResponse.Load() {
+		if err == nil || !errors.Is(err, os.ErrDeadlineExceeded) || !s.expectsNoResponse.Load() || s.isUploadRevoked.Load() {
 			return err
 		}
 		// All that has arrived is still written or counted. A reset right after that fails the client's next write.
@@ -124,6 +125,8 @@ func (s *socket) waitForInput() error {
 		}
 	}
 }
+
+func (s *socket) expireReadDeadline() { _ = s.SetReadDeadline(time.Unix(1, 0)) }
 
 func (s *socket) hasKernelInput() (hasInput bool) {
 	// A closed or failed socket has none.

@@ -50,5 +50,5 @@ func TestBatchBehindARevokedResponseIsStoredOrCounted(t *testing.T) {
 	require.Eventually(t, func() bool { return len(gates) == 0 }, testTimeout, pollInterval)
 	h.server.listConnections()[0].AbortTransfer() // as when an unread response loses its memory
 	close(gate)
-	expectedtest.RequireFailure(t, h.checkBatchIsStoredOrCounted(0), "neither stored nor counted")
+	require.NoError(t, h.checkBatchIsStoredOrCounted(0))
 }

@@ -1,0 +1,68 @@
+package kafka
+
+import (
+	"maps"
+	"net"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/kafka/kafkatest"
+	"pacelog/internal/memory"
+)
+
+// revokeTransfer waits for a large transfer of budget, and takes its memory.
+func revokeTransfer(t *testing.T, budget *memory.Budget) {
+	require.Eventually(t, func() bool {
+		if budget.GetUsage().UsedBytes > memory.SmallBytes {
+			waiter := budget.NewReservation(nil)
+			_ = waiter.Resize(1 << 30) // a reservation without a client cannot fail
+			waiter.Release()
+		}
+		return budget.GetUsage().RevocationCount > 0
+	}, testTimeout, pollInterval)
+}
+
+func TestRevokedUploadWithAcksZeroDropsExactlyItsRecords(t *testing.T) {
+	for _, version := range []int16{3, 11} {
+		h, budgets := startHarnessWithMemory(t, 8<<20)
+		records := batch.Build(slices.Repeat([]batch.Record{{Timestamp: 1, Value: make([]byte, 40_000)}}, 7))
+		revoked, later := newProduce(version, testTopic, 1, records), newProduce(version, testTopic, 0, buildBatch(10))
+		revoked.Topics = append(revoked.Topics, revoked.Topics[0])
+		revoked.Topics[0].Partitions = append(revoked.Topics[0].Partitions, kmsg.ProduceRequestTopicPartition{Partition: 2, Records: buildBatch(10)})
+		revoked.Acks, later.Acks = 0, 0
+		c, input := h.connect(), slices.Concat(kafkatest.EncodeRequest(revoked, 0), kafkatest.EncodeRequest(later, 1))
+		const prefixBytes = 50_000
+		_, err := c.Write(input[:prefixBytes])
+		require.NoError(t, err)
+		revokeTransfer(t, budgets.Appends)
+		c.requireClosed()
+		_, err = c.Write(input[prefixBytes:])
+		require.NoError(t, err)
+		require.NoError(t, c.Close())
+
+		require.Eventually(t, func() bool { return len(h.server.listConnections()) == 0 }, testTimeout, pollInterval)
+		h.server.Close()
+		require.Equal(t, []int{7 + 1 + 7}, slices.Collect(maps.Values(h.server.metrics.unscrapedDrops)))
+		require.Equal(t, 1, h.node.countBatches(h.getGroup(0)))
+	}
+}
+
+func TestBatchBehindAnUnreadFetchResponseIsStored(t *testing.T) {
+	h, budgets := startHarnessWithMemory(t, 64<<20)
+	c := h.connect()
+	require.Zero(t, c.produce(newProduce(11, testTopic, 1, buildBatch(1_000_000))).ErrorCode)
+	require.NoError(t, c.Conn.(*net.TCPConn).SetReadBuffer(64<<10))
+	request := newProduce(11, testTopic, 0, buildBatch(10))
+	request.Acks = 0
+	const fetchCount = 100 // their responses exceed the socket's send buffer
+	require.NoError(t, c.SendRequests(append(slices.Repeat([]kmsg.Request{h.newFetch(12, 1, 0)}, fetchCount), request)...))
+	revokeTransfer(t, budgets.Responses)
+	_ = c.Conn.(*net.TCPConn).CloseWrite() // only shortens dropGracePeriod
+
+	require.Eventually(t, func() bool { return len(h.server.listConnections()) == 0 }, testTimeout, pollInterval)
+	require.Equal(t, 1, h.node.countBatches(h.getGroup(0)))
+}
