@@ -8,9 +8,10 @@ that donor's segments, said "no reachable node holds them", and gave up six reco
 **Cause:** For a range that the segments lack, `ReadQuarantined` also looks in the current incarnation's directory, to which an interrupted recovery may have
 moved the store. `segment.Open` created an empty store there. `findQuarantined` then took it for the moved store, and ignored the real one.
 
-**Fix:** `ReadQuarantined` opens a store only if it can list its directory. An empty store that an older binary has already created is not removed, and still
-hides the quarantined one.
+**Fix:** `ReadQuarantined` opens a store only if it can list its directory. An older binary may already have created the empty one, so `findQuarantined`
+skips an empty directory if an earlier incarnation has a store of that name. A recovery from that copy removes the directory before it moves the store there.
 
-**Cost:** One more directory listing for each incarnation that a read tries.
+**Cost:** One more directory listing for each incarnation that a read tries. If an unfinished recovery under an older binary has also written into that directory,
+it counts as the moved store, and the plan names the offsets that it lacks.
 
-**Test:** `TestFillFromAQuarantinedWALKeepsTheSegmentsInTheNextPlan`.
+**Test:** `TestFillFromAQuarantinedWALKeepsTheSegmentsInTheNextPlan`, `TestEmptyDirectoryHidesNoQuarantinedStore`.

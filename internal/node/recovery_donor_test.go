@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"path"
 	"syscall"
 	"testing"
@@ -9,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
+	"pacelog/internal/ids"
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/recovery"
 	"pacelog/internal/storage/segment"
@@ -43,7 +42,7 @@ func TestFillFromAQuarantinedWALKeepsTheSegmentsInTheNextPlan(t *testing.T) {
 }
 
 func TestUnreadableRangeOfAQuarantinedDonorIsNotOfferedAgain(t *testing.T) {
-	s := newScenarioWithFullSegments(t)
+	s, isFailing := newScenarioWithFullSegments(t), true
 	donor := s.second
 	badPath, offsets := donor.listFullSegments()[0], segment.Range{End: donor.getGroup().GetState().NextOffset}
 	walDirectory := path.Join(donor.node.directory.GetCurrentDirectory(), datadir.WALDirectoryName)
@@ -53,7 +52,7 @@ func TestUnreadableRangeOfAQuarantinedDonorIsNotOfferedAgain(t *testing.T) {
 	require.NoError(t, donor.fs.SyncDirectory(walDirectory))
 	s.start(donor)
 	s.quarantine(donor)
-	s.restartWithBadPage(donor, badPath, 50, new(true))
+	s.restartWithBadPage(donor, badPath, 50, &isFailing)
 	firstReport := getCopyReport(donor.node, s.awaitCall)
 	require.Nil(t, donor.getGroup(), "the only copy must be the quarantined one")
 	require.Empty(t, firstReport.WALRanges)
@@ -63,9 +62,74 @@ func TestUnreadableRangeOfAQuarantinedDonorIsNotOfferedAgain(t *testing.T) {
 	require.ErrorIs(t, err, syscall.EIO)
 	s.runFor(time.Second)
 
-	var planErr error
-	if len(getCopyReport(donor.node, s.awaitCall).Gaps) == 0 {
-		planErr = errors.New("the donor still offers the unreadable range")
+	gaps := getCopyReport(donor.node, s.awaitCall).Gaps
+	require.Len(t, gaps, 1)
+	offered := offsets.Subtract(gaps)
+	require.Len(t, offered, 2, "the spans before and after the bad sector stay")
+	for _, held := range offered {
+		_, err = donor.readQuarantinedRange(firstReport.StoreID, held)
+		require.NoError(t, err)
 	}
-	expectedtest.RequireFailure(t, planErr, "still offers the unreadable range")
+	var readError string
+	s.awaitCall(func(done func(error)) {
+		donor.node.GetGroupCopies(testGroup, func(copies *GroupCopies) { readError = copies.ReadError; done(nil) })
+	})
+	require.Contains(t, readError, "are unreadable")
+
+	isFailing = false
+	require.Empty(t, getCopyReport(donor.node, s.awaitCall).Gaps, "an error that has passed discards nothing")
+	blocks, err := donor.readQuarantinedRange(firstReport.StoreID, gaps[0])
+	require.NoError(t, err)
+	require.Equal(t, gaps[0], segment.Range{Start: blocks[0].Start, End: blocks[len(blocks)-1].End})
+}
+
+func TestWALOfAQuarantinedDonorSuppliesItsUnreadableRange(t *testing.T) {
+	s := newScenarioWithFullSegments(t)
+	donor := s.second
+	badPath, offsets := donor.listFullSegments()[0], segment.Range{End: donor.getGroup().GetState().NextOffset}
+	s.runFor(time.Minute) // all records reach synced segments
+	s.cutPower(s.leader, s.third)
+	s.quarantine(donor)
+	s.restartWithBadPage(donor, badPath, 50, new(true))
+	storeID := getCopyReport(donor.node, s.awaitCall).StoreID
+	_, err := donor.readQuarantinedRange(storeID, offsets)
+	require.ErrorIs(t, err, syscall.EIO, "no plan has checked the batches of the WAL")
+
+	require.Empty(t, getCopyReport(donor.node, s.awaitCall).Gaps)
+	for offsets.Start < offsets.End {
+		blocks, err := donor.readQuarantinedRange(storeID, offsets)
+		require.NoError(t, err)
+		require.Equal(t, offsets.Start, blocks[0].Start)
+		offsets.Start = blocks[len(blocks)-1].End
+	}
+}
+
+func TestEmptyDirectoryHidesNoQuarantinedStore(t *testing.T) {
+	for name, isQuarantinedAgain := range map[string]bool{"current incarnation": false, "later quarantine": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenarioWithFullSegments(t)
+			source := s.second
+			storeName := datadir.FormatStoreName(testGroup, source.getGroup().StoreID)
+			s.runFor(time.Minute) // all records reach synced segments
+			s.cutPower(s.leader, s.third)
+			s.quarantine(source)
+			expected := getCopyReport(source.node, s.awaitCall)
+			require.Positive(t, expected.StoredBytes)
+			storesDirectory := source.node.directory.GetStoresDirectory()
+			require.NoError(t, source.fs.MakeDirectory(path.Join(storesDirectory, storeName)))
+			require.NoError(t, source.fs.SyncDirectory(storesDirectory))
+			if isQuarantinedAgain {
+				s.quarantine(source)
+			}
+
+			require.Equal(t, expected.StoredBytes, getCopyReport(source.node, s.awaitCall).StoredBytes)
+			for _, id := range []ids.Group{testGroup, ids.MetadataGroup} {
+				s.awaitCall(func(done func(error)) {
+					source.node.RecoverGroup(RecoveryRequest{Group: id, FromQuarantine: true}, done)
+				})
+			}
+			s.runFor(5 * time.Second)
+			require.Len(t, readValues(t, source.node, Local, s.awaitCall), int(expected.CountHeldOffsets()))
+		})
+	}
 }

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"path"
 	"slices"
@@ -67,6 +68,13 @@ type quarantinedReplica struct {
 	unreadableRanges []segment.Range
 }
 
+func (r *quarantinedReplica) getUnreadableError() (err error) {
+	for _, unreadable := range r.unreadableRanges {
+		err = errors.Join(err, fmt.Errorf("offsets %d to %d are unreadable", unreadable.Start, unreadable.End-1))
+	}
+	return err
+}
+
 // findQuarantined returns the quarantined replicas of a group by store ID, with their stores not yet read.
 // After an error it returns what was readable. It blocks.
 func (s *Service) findQuarantined(id ids.Group, current datadir.Identity) (map[uint64]quarantinedReplica, error) {
@@ -85,11 +93,17 @@ func (s *Service) findQuarantined(id ids.Group, current datadir.Identity) (map[u
 		// An interrupted recovery has already moved its store.
 		directories = append(directories, s.Directory.GetIncarnationDirectory(current.Incarnation))
 	}
+	isListed := map[uint64]bool{}
 	for _, directory := range directories {
 		names, listErr := s.Directory.ListStores(directory)
 		err = errors.Join(err, listErr)
 		for _, name := range names {
 			if owner, storeID, isStore := datadir.ParseStoreName(name); isStore && owner == id {
+				// A read by release 0.3.0 can leave an empty directory with the name of a quarantined store.
+				if isListed[storeID] && s.isEmptyDirectory(path.Join(directory, datadir.StoresName, name)) {
+					continue
+				}
+				isListed[storeID] = true
 				g := found[storeID].group
 				if g == nil && path.Dir(found[0].directory) == path.Join(directory, datadir.StoresName) { // the WAL has lost the store's ID
 					g = found[0].group
@@ -105,11 +119,17 @@ func (s *Service) findQuarantined(id ids.Group, current datadir.Identity) (map[u
 	return found, err
 }
 
+// isEmptyDirectory returns false after an error. It blocks.
+func (s *Service) isEmptyDirectory(directory string) bool {
+	names, err := s.FS.List(directory)
+	return err == nil && len(names) == 0
+}
+
 // loadQuarantined calls done with the quarantined replicas of a group, the most complete first, and the
-// errors that may have hidden or shortened any. Those of unreadableRanges that fail another read count as not held.
-func (s *Service) loadQuarantined(id ids.Group, unreadableRanges map[string][]segment.Range, done func([]quarantinedReplica, error)) {
+// errors that may have hidden or shortened any. With excludesUnreadable, it reads the recorded unreadable ranges again:
+// those that fail count as not held, and the others are forgotten.
+func (s *Service) loadQuarantined(id ids.Group, excludesUnreadable bool, done func([]quarantinedReplica, error)) {
 	current := s.Directory.GetIdentity()
-	unreadableRanges = maps.Clone(unreadableRanges) // it is read off the loop
 	var found map[uint64]quarantinedReplica
 	var loaded []quarantinedReplica
 	var readErr error
@@ -137,8 +157,11 @@ func (s *Service) loadQuarantined(id ids.Group, unreadableRanges map[string][]se
 				}
 				candidate.walRanges = segment.SubtractRanges(candidate.walRanges, segment.SubtractRanges(earlierRanges, candidate.group.GetRecentRanges()))
 				// After the adoption, so that an unreadable last span is a gap, and its offsets are not assigned again.
-				store.SuspendIfUnreadable(unreadableRanges[candidate.directory])
-				candidate.unreadableRanges = store.ListSuspendedRanges()
+				if recorded := s.unreadableRanges.getRanges(candidate.directory); excludesUnreadable && len(recorded) > 0 {
+					store.SuspendIfUnreadable(recorded)
+					candidate.unreadableRanges = store.ListSuspendedRanges()
+					s.unreadableRanges.setRanges(candidate.directory, candidate.unreadableRanges)
+				}
 				candidate.group.RefreshGaps(store.GetCoverage())
 				candidate.group.TrimRecent(candidate.group.GetState().NextOffset)
 				_ = store.Close() // nothing was written
@@ -176,10 +199,11 @@ func (s *Service) GetGroupCopies(id ids.Group, done func(*GroupCopies)) {
 			done(copies)
 			return
 		}
-		s.loadQuarantined(id, s.unreadableRanges, func(found []quarantinedReplica, readErr error) {
+		s.loadQuarantined(id, true, func(found []quarantinedReplica, readErr error) {
 			for _, candidate := range found {
 				report := s.buildCopyReport(candidate.group)
 				report.WALRanges = candidate.walRanges
+				readErr = errors.Join(readErr, candidate.getUnreadableError())
 				copies.Quarantined = append(copies.Quarantined, report)
 			}
 			finish := func() {

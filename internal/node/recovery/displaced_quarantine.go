@@ -213,7 +213,7 @@ func (s *Service) compareNextGroup() {
 			s.compareNextGroup()
 		}
 	}
-	s.loadQuarantined(id, nil, func(found []quarantinedReplica, readErr error) {
+	s.loadQuarantined(id, false, func(found []quarantinedReplica, readErr error) {
 		if s.scheduleReadRetry(readErr) {
 			s.comparisonQueue = nil
 			return

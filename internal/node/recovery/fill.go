@@ -165,14 +165,20 @@ func (s *Service) ReadQuarantined(request CopyRead, current datadir.Identity) ([
 	for _, directory := range append(directories, s.Directory.GetIncarnationDirectory(current.Incarnation)) {
 		storeDirectory := path.Join(directory, datadir.StoresName, datadir.FormatStoreName(request.Group, request.StoreID))
 		if _, err := s.FS.List(storeDirectory); err != nil {
-			continue // Open would create an empty store, which findQuarantined would take for the moved one
+			continue // Open would create an empty store
 		}
 		store, _, err := segment.Open(s.FS, storeDirectory, s.Limits.Segments)
 		if err != nil {
 			continue
 		}
+		// The WAL serves an unreadable range only in the next attempt, whose plan has checked those batches.
+		store.SuspendIfUnreadable(s.unreadableRanges.getRanges(storeDirectory))
 		blocks, _, err := store.ReadBlocks(request.Offsets, fillChunkBytes)
 		store.RaiseAppendTimes(blocks)
+		if vfs.IsMediaError(err) && !errors.Is(err, vfs.ErrDamaged) {
+			s.recordUnreadableRanges(store, request.Offsets.Start)
+			err = fmt.Errorf("%w; repeat the command", err)
+		}
 		err = saveDamage(store, err)
 		_ = store.Close() // nothing is unsynced
 		if !errors.Is(err, segment.ErrNotHeld) {

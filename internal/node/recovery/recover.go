@@ -149,7 +149,7 @@ func (s *Service) recoverWithoutCopy(request Request, done func(error)) {
 }
 
 func (s *Service) recoverQuarantined(request Request, done func(error)) {
-	s.loadQuarantined(request.Group, s.unreadableRanges, func(found []quarantinedReplica, readErr error) {
+	s.loadQuarantined(request.Group, true, func(found []quarantinedReplica, readErr error) {
 		index := slices.IndexFunc(found, func(candidate quarantinedReplica) bool {
 			return request.StoreID == 0 || candidate.group.StoreID == request.StoreID
 		})
@@ -159,9 +159,7 @@ func (s *Service) recoverQuarantined(request Request, done func(error)) {
 			return
 		}
 		source := found[index]
-		if len(source.unreadableRanges) > 0 {
-			readErr = errors.Join(readErr, fmt.Errorf("offsets %v are unreadable", source.unreadableRanges))
-		}
+		readErr = errors.Join(readErr, source.getUnreadableError())
 		if report := s.buildCopyReport(source.group); readErr != nil &&
 			report.CountHeldOffsets() < request.MinOffsetCount {
 			done(fmt.Errorf("node %d can read %d of the %d offsets that the plan found in its copy: %w",
@@ -197,9 +195,9 @@ func (s *Service) adoptQuarantined(
 ) {
 	store, destination := s.Stores.SwapStore(source.group, nil), s.Stores.GetStoreDirectory(source.group)
 	var renamedPath string
-	delete(s.unreadableRanges, source.directory)
+	s.unreadableRanges.setRanges(source.directory, nil)
 	if err != nil {
-		s.unreadableRanges[source.directory] = store.ListSuspendedRanges()
+		s.unreadableRanges.setRanges(source.directory, store.ListSuspendedRanges())
 	}
 	s.Loop.Go(func() {
 		if err == nil { // each suspended range is a confirmed loss, or in the quarantined WAL
@@ -212,6 +210,7 @@ func (s *Service) adoptQuarantined(
 			return
 		}
 		if source.directory != destination {
+			_ = s.FS.Remove(destination) // only an empty directory, which findQuarantined skips and Rename would refuse
 			err = s.FS.Rename(source.directory, destination)
 		}
 		// A replica that never wrote a segment has no directory.

@@ -20,9 +20,7 @@ type Service struct {
 	isQuarantineListed bool
 	isQuarantineEmpty  bool
 	recoveringGroups   []ids.Group
-	// unreadableRanges holds, by directory, what a failed recovery has suspended in a quarantined store. No file records
-	// that, because the error may pass.
-	unreadableRanges map[string][]segment.Range
+	unreadableRanges   unreadableRanges
 
 	// releasedCopies has the latest RedundantCopy that a recovery has sent for each group.
 	releasedCopies map[ids.Group]RedundantCopy
@@ -46,7 +44,7 @@ type Service struct {
 // Init must precede any other call.
 func (s *Service) Init(context *process.Context, dependencies Dependencies) {
 	s.Context, s.Dependencies = context, dependencies
-	s.unreadableRanges = map[string][]segment.Range{}
+	s.unreadableRanges.byDirectory = map[string][]segment.Range{}
 	s.releasedCopies = map[ids.Group]RedundantCopy{}
 	s.comparedGenerations = map[ids.Group]recoveryPosition{}
 }

@@ -213,6 +213,31 @@ func TestOnlyABadSectorOfARetainedFileIsDamage(t *testing.T) {
 	}
 }
 
+func TestReopenedStoreSuspendsASpanWhoseRetainedFileHasABadSector(t *testing.T) {
+	l, hasBadSector := newReferencedLog(t, 20), true
+	openStore := func() *segment.Store {
+		isFailing := func(_ int, start, end int64) bool { return hasBadSector && start <= 9000 && end > 9000 }
+		store, _, err := segment.Open(&failingFS{FS: l.fs, isFailing: isFailing}, "/store", getReferenceOptions())
+		require.NoError(t, err)
+		return store
+	}
+	scrubbed := openStore()
+	for range 100 {
+		_, _, _ = scrubbed.ScrubStep() // the suspended ranges show the errors
+	}
+	unreadable := scrubbed.ListSuspendedRanges()
+	require.NotEmpty(t, unreadable)
+
+	reopened := openStore()
+	reopened.SuspendIfUnreadable(unreadable)
+	require.Equal(t, unreadable, reopened.ListSuspendedRanges())
+
+	hasBadSector = false
+	reopened = openStore()
+	reopened.SuspendIfUnreadable(unreadable)
+	require.Empty(t, reopened.ListSuspendedRanges())
+}
+
 // failingFS fails reads of one retained file.
 type failingFS struct {
 	vfs.FS

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"errors"
 	"math"
 	"slices"
 
@@ -120,11 +121,11 @@ func (s *Store) ListSuspendedRanges() (ranges []Range) {
 func (s *Store) SuspendIfUnreadable(ranges []Range) {
 	for _, unreadable := range ranges {
 		for _, v := range s.listViews(unreadable, maxRunCount) {
-			_ = s.suspendRange(v.file, v.Range, vfs.ErrDamaged) // the coverage reports it
+			// Unlike RetrySuspendedRange, this also reads the WAL pages that the span refers to.
+			if _, _, err := s.readRun(v.Range, readBudget{}, &vfs.Usage{}); err != nil && !errors.Is(err, vfs.ErrDamaged) {
+				_ = s.suspendRange(v.file, v.Range, err) // the coverage reports it
+			}
 		}
-	}
-	for range s.ListSuspendedRanges() {
-		_, _ = s.RetrySuspendedRange() // after an error the range stays suspended
 	}
 }
 

@@ -9,6 +9,11 @@ import (
 // Verification is one pass of ScrubStep's checks over a store, beside the scrubber's. The zero value starts one.
 type Verification struct{ position scrubPosition }
 
+// NewVerification returns a pass that omits the spans before startOffset.
+func NewVerification(startOffset int64) *Verification {
+	return &Verification{scrubPosition{offset: startOffset}}
+}
+
 // VerifyNext reads about maxBytes. The pass can continue after any error.
 func (v *Verification) VerifyNext(s *Store, maxBytes int64) (isDone bool, usage vfs.Usage, err error) {
 	s.scrubMutex.Lock()
