@@ -208,7 +208,10 @@ func (s *Manager) RefreshFromStore(g *group.Group) {
 		s.Counters.DamagedRangeCount += coverage.DamageCount - state.damageCount
 		state.damageCount, state.deletedThrough = coverage.DamageCount, -1
 	}
-	if hasGap := len(g.GetGaps()) > 0; hasGap && !hadGap {
+	// A gap can appear outside this function, or before the store is open.
+	hasGap, wasReported := len(g.GetGaps()) > 0, hadGap && state.isGapReported
+	state.isGapReported = hasGap
+	if hasGap && !wasReported {
 		s.Events.HandleFirstGap(g)
 	} else if hadGap && !hasGap {
 		s.Events.HandleGapsFilled(g)

@@ -40,6 +40,7 @@ type groupState struct {
 	deletedThrough      int64
 	isDeletionQueued    bool
 	hasObsoleteSegments bool
+	isGapReported       bool // to Events.HandleFirstGap
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)
