@@ -11,6 +11,6 @@ and offsets after the end of the log are no gap that a recovery could abandon.
 **Fix:** `ExtendToCompactionPoint` extends the log to the compaction point, so the rest is a gap that the recovery abandons.
 Uncommitted entries that continue the segments are committed first.
 
-**Cost:** Except for a quarantined catalog, the extension [follows the plan](bug-extended-copy-outranks-intact-one.md), which therefore reports a lost tail instead of that gap.
+**Cost:** Except for [a catalog](bug-catalog-extended-after-gap-check.md), the extension [follows the plan](bug-extended-copy-outranks-intact-one.md), which therefore reports a lost tail instead of that gap.
 
 **Test:** `TestRecoveredLogReachesTheCompactionPointOfItsSegments`.

@@ -174,9 +174,20 @@ func (s *Service) loadQuarantined(id ids.Group, excludesUnreadable bool, done fu
 	})
 }
 
+// listCatalogGapsAfterLogEnd returns the gaps that a recovery would add to the metadata group by extending its log to
+// the compaction point. Compaction has removed the earlier values of their keys.
+func listCatalogGapsAfterLogEnd(g *group.Group) []segment.Range {
+	if g.ID != ids.MetadataGroup {
+		return nil
+	}
+	extension := segment.Range{Start: g.GetWholeHistory().EndOffset, End: g.GetCoverage().GetCompactionPoint()}
+	return extension.Subtract(g.GetCoverage().Written)
+}
+
 func (s *Service) buildCopyReport(g *group.Group) CopyReport {
-	history := g.GetWholeHistory()
-	return CopyReport{s.Status.BuildReplicaReport(g), g.StoreID, &history, g.GetMembership(), s.Rollback.IsDiverged(g) ||
+	history, report := g.GetWholeHistory(), s.Status.BuildReplicaReport(g)
+	report.Gaps = append(slices.Clip(report.Gaps), listCatalogGapsAfterLogEnd(g)...)
+	return CopyReport{report, g.StoreID, &history, g.GetMembership(), s.Rollback.IsDiverged(g) ||
 		s.Rollback.IsUnconfirmedCopy(g), nil, g.GetCoverage().HungRanges}
 }
 

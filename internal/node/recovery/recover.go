@@ -91,7 +91,7 @@ func (s *Service) RecoverGroup(request Request, done func(error)) {
 func (s *Service) prepareRecovery(g *group.Group, request Request, done func([]replica.SharedState, error)) {
 	startTerm := s.Routes.GetGroupView(g.ID).Term
 	finish := func(states []replica.SharedState, err error) {
-		view := s.Routes.GetGroupView(g.ID)
+		view, gaps := s.Routes.GetGroupView(g.ID), slices.Concat(g.GetGaps(), listCatalogGapsAfterLogEnd(g))
 		switch {
 		case err != nil:
 		case g.IsClosed:
@@ -101,9 +101,9 @@ func (s *Service) prepareRecovery(g *group.Group, request Request, done func([]r
 			err = fmt.Errorf("node %d has become the leader of group %d, which needs no recovery", view.Leader, g.ID)
 		case view.Term > startTerm:
 			err = fmt.Errorf("group %d has elected a leader meanwhile, and may need no recovery", g.ID)
-		case g.ID == ids.MetadataGroup && len(g.GetGaps()) > 0:
+		case g.ID == ids.MetadataGroup && len(gaps) > 0:
 			err = fmt.Errorf("the catalog on node %d lacks offsets %v, and recovering from it would delete the topics created there",
-				s.Config.ID, g.GetGaps())
+				s.Config.ID, gaps)
 		}
 		done(states, err)
 	}
