@@ -170,6 +170,9 @@ func planFills(source survivor, survivors []survivor, policy api.StaleCopyPolicy
 // chooseSource returns the survivor to recover from, or an error if the group needs no recovery or allows none.
 func chooseSource(group *controller.Group, survivors []survivor, policy api.StaleCopyPolicy) (survivor, error) {
 	name := group.GetName()
+	if len(survivors) == 0 && len(group.Voters) == 0 { // this node has no catalog
+		return survivor{}, newError(controller.CodeConflict, "no reachable node holds a copy of group %s; start a node that has one, or restore a backup into a new cluster", name)
+	}
 	if len(survivors) == 0 {
 		return survivor{}, newError(controller.CodeConflict, "no reachable node holds a copy of group %s; it was placed on nodes %s", name, formatList(sortNodes(group.Voters)))
 	}
@@ -237,7 +240,7 @@ func planRecovery(
 		recovery.LostOffsetCount += gap.End - gap.Start
 		recovery.MayBeLost = append(recovery.MayBeLost, describeLostRange(gap, source, survivors))
 	}
-	recovery.MayBeLost = append(recovery.MayBeLost, readErrors...)
+	recovery.MayBeLost = append(recovery.MayBeLost, slices.Concat(describePossibleExpiry(source, lost), readErrors)...)
 	if len(lost) > 0 {
 		recovery.MayBeLost = append(recovery.MayBeLost, "In a compacted topic, a key whose latest record or tombstone is lost may keep an older value.")
 	}
@@ -363,6 +366,16 @@ func describeLostRange(gap segment.Range, source survivor, survivors []survivor)
 	}
 	return fmt.Sprintf("Offsets %d to %d are lost: reachable nodes (%s) hold only unconfirmed records there, which a later leader may have replaced.",
 		gap.Start, gap.End-1, formatList(slices.Compact(sortNodes(holders))))
+}
+
+// describePossibleExpiry returns a message if lost begins before the first record of a quarantined source. Only the WAL
+// records the log start, and a segment file that retention has deleted cannot be told from a lost one.
+func describePossibleExpiry(source survivor, lost []segment.Range) []string {
+	gaps := source.report.Gaps
+	if !source.IsQuarantined || len(lost) == 0 || gaps[0].Start > source.report.Position.LogStart || lost[0].Start >= gaps[0].End {
+		return nil
+	}
+	return []string{fmt.Sprintf("Retention may already have deleted the offsets below %d: the source's WAL may have lost the log start.", gaps[0].End)}
 }
 
 func describeReadErrors(copies map[ids.Node]*node.GroupCopies) (descriptions []string) {
