@@ -10,7 +10,6 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
-	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 )
 
@@ -157,10 +156,16 @@ func (s *Server) findPreviousAttempt(ctx context.Context, o *routedOperation, cu
 		slices.ContainsFunc(o.topic.PreviousGroupCounts, func(groupCount int) bool { return current.index < groupCount }) {
 		partitions = append(partitions, current)
 	}
+	if len(partitions) == 0 {
+		return nil, nil
+	}
+	// An attempt that relied on the cache is repeated only after a refusal, which the cache may have caused.
+	generation, mayUseCache := s.node.GetCatalogGeneration(), o.producer.BoundGeneration == nil
+	o.producer.BoundGeneration = nil
 	for _, previous := range partitions {
-		generation := raft.GetGeneration(s.node.GetGroupView(ids.MetadataGroup).Term)
 		key := previousAppendKey{previous.getGroup(), o.topic.Groups[len(o.topic.Groups)-1], generation, o.owner, o.producer.Name}
-		if s.mayUseCachedBound(previous, current) && s.previousAppends.isKnownToBeNew(key, o.producer) {
+		if mayUseCache && s.mayUseCachedBound(previous, current) && s.previousAppends.isKnownToBeNew(key, o.producer) {
+			o.producer.BoundGeneration = &generation
 			continue
 		}
 		response, failure := s.runGroupRequest(ctx, o, groupRequest{kind: previousAppendKind}, previous)

@@ -99,6 +99,7 @@ type modelSender struct {
 }
 
 func (*modelSender) GetID() ids.Node                   { return 1 }
+func (s *modelSender) GetCatalogGeneration() uint64    { return s.catalog.generation }
 func (*modelSender) IsCatalogCurrent() bool            { return true }
 func (s *modelSender) GetCatalog() *controller.Catalog { return s.model.placements }
 
@@ -283,9 +284,8 @@ func TestGrowthsAndRecoveriesCauseNoDuplicateAndNoLastingRefusal(t *testing.T) {
 	}
 }
 
-// retryAfterRepeatedGrowth stores an append while a growth is forgotten, and retries it through a sender that has
-// cached a bound of that growth.
-func retryAfterRepeatedGrowth(t *testing.T, prepareSender func(*modelSender)) error {
+// appendDuringForgottenGrowth stores an append while a growth is forgotten, of which the first sender has cached a bound.
+func appendDuringForgottenGrowth(t *testing.T) (*growthModel, *modelAppend) {
 	m, key := newGrowthModel(t, newFakeCluster(t).GetCatalog().Topics["events"].Config, 2), findKey(1, 0)
 	requireStored := func(sender *modelSender, a *modelAppend) {
 		sender.catalog = m.getCatalog()
@@ -297,6 +297,11 @@ func retryAfterRepeatedGrowth(t *testing.T, prepareSender func(*modelSender)) er
 	requireStored(m.senders[0], &modelAppend{key: key, sequence: 1})
 	m.recoverCatalog(original)
 	requireStored(m.senders[1], retried)
+	return m, retried
+}
+
+func retryAfterRepeatedGrowth(t *testing.T, prepareSender func(*modelSender)) error {
+	m, retried := appendDuringForgottenGrowth(t)
 	m.addGroups(1)
 	prepareSender(m.senders[0])
 	isAccepted, err := m.senders[0].sendAppend(retried)
@@ -311,8 +316,43 @@ func TestCachedBoundOfAForgottenGrowthIsNotUsed(t *testing.T) {
 }
 
 func TestSenderThatMissedARecoveryAndKnowsNoPreviousLeaderWritesARetryOnce(t *testing.T) {
-	err := retryAfterRepeatedGrowth(t, func(s *modelSender) { s.unroutedGroup = s.catalog.topic.Groups[1] })
+	for name, restoreGrowth := range map[string]func(*growthModel){
+		"repeated": func(m *growthModel) { m.addGroups(1) },
+		"restored": func(m *growthModel) { m.recoverCatalog(m.senders[0].catalog) },
+	} {
+		m, retried := appendDuringForgottenGrowth(t)
+		restoreGrowth(m)
+		sender := m.senders[0]
+		sender.unroutedGroup = sender.catalog.topic.Groups[1]
+		_, err := sender.sendAppend(retried)
+		require.NoError(t, err, name)
+
+		sender.unroutedGroup = ids.MetadataGroup
+		isAccepted, err := sender.sendAppend(retried)
+		require.NoError(t, err, name)
+		require.True(t, isAccepted, name)
+	}
+}
+
+func TestSenderAndLeaderThatMissedARecoveryWriteARetryOnce(t *testing.T) {
+	m, retried := appendDuringForgottenGrowth(t)
+	sender := m.senders[0]
+	m.recoverCatalog(sender.catalog)
+	groups := sender.catalog.topic.Groups
+	m.groups[groups[0]].catalog, sender.unroutedGroup = sender.catalog, groups[1]
+	_, err := sender.sendAppend(retried)
 	expectedtest.RequireFailure(t, err, "stored twice")
+}
+
+func TestForwardedRequestKeepsItsBoundGeneration(t *testing.T) {
+	for _, user := range []string{"", "driver"} {
+		for _, generation := range []*uint64{nil, new(uint64(0)), new(uint64(500))} {
+			request := groupRequest{kind: producerKind, producer: &replica.NamedProducer{Name: "truck", RecreatedUser: user, BoundGeneration: generation}}
+			decoded, err := decodeGroupRequest(request.encode())
+			require.NoError(t, err)
+			require.Equal(t, request.producer, decoded.producer)
+		}
+	}
 }
 
 // The append would otherwise wait for its leader, and be sent unchecked when the node reconnects.

@@ -120,8 +120,11 @@ func (r *groupRequest) encode() []byte {
 	w.PutBytes(r.batch)
 	if r.producer != nil {
 		w.PutCount(r.producer.GroupCount)
-		if r.producer.RecreatedUser != "" { // older nodes ignore it
+		if r.producer.RecreatedUser != "" || r.producer.BoundGeneration != nil { // older nodes ignore both
 			w.PutString(r.producer.RecreatedUser)
+		}
+		if r.producer.BoundGeneration != nil {
+			w.PutUint(*r.producer.BoundGeneration)
 		}
 	} else if r.groupCount != 0 { // older nodes ignore it
 		w.PutCount(r.groupCount)
@@ -147,6 +150,9 @@ func decodeGroupRequest(payload []byte) (*groupRequest, error) {
 		request.producer.GroupCount = int(min(r.GetUint(), controller.MaxGroups))
 		if len(r.Buffer) > 0 {
 			request.producer.RecreatedUser = r.GetString()
+		}
+		if len(r.Buffer) > 0 {
+			request.producer.BoundGeneration = new(r.GetUint())
 		}
 	} else if len(r.Buffer) > 0 {
 		request.groupCount = int(min(r.GetUint(), controller.MaxGroups))

@@ -33,6 +33,7 @@ import (
 type Node interface {
 	GetID() ids.Node
 	GetCatalog() *controller.Catalog
+	GetCatalogGeneration() uint64
 	IsCatalogCurrent() bool
 	AreUsersCurrent() bool
 	MayHaveMissedChanges() bool

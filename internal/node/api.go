@@ -136,6 +136,8 @@ func (n *Node) TransferLeader(id ids.Group, target ids.Node, force bool, done fu
 
 func (n *Node) GetCatalog() *controller.Catalog { return n.metadata.GetCatalog() }
 
+func (n *Node) GetCatalogGeneration() uint64 { return n.metadata.GetCatalogGeneration() }
+
 func (n *Node) IsCatalogCurrent() bool { return n.metadata.IsCatalogCurrent() }
 
 func (n *Node) AreUsersCurrent() bool { return n.metadata.AreUsersCurrent() }

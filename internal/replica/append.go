@@ -115,7 +115,7 @@ func (r *Replica) Deduplicate(p *Proposal) (result Deduplication) {
 		result.fingerprint = SelectFingerprint(p.Fingerprint, r.proposedClusterVersion)
 	}
 	result.incoming = newProducerSequence(p.Batch, result.fingerprint, p.Named, p.Owner)
-	if p.Named != nil && r.isStaleGroupCount(p.Named.GroupCount) || r.isLowerGroupCount(p.GroupCount) {
+	if p.Named != nil && r.isStaleMapping(p.Named) || r.isLowerGroupCount(p.GroupCount) {
 		return classifyUnproposed(Outcome{Err: ErrStaleGroupCount}, false)
 	}
 	known, isPending, err := r.findNewest(&result.incoming)

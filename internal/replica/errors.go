@@ -64,6 +64,8 @@ type NamedProducer struct {
 	LastMappedGroupCount int `json:"-"`
 	// RecreatedUser is the name of the append's user if an earlier user of that name was revoked. It is not stored.
 	RecreatedUser string `json:"-"`
+	// BoundGeneration, unless nil, is the catalog generation of the sender, which has relied on a cached PreviousAppend.
+	BoundGeneration *uint64 `json:"-"`
 }
 
 // IsAfter reports whether p has a higher epoch or sequence than other, which may be nil.

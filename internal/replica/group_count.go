@@ -58,6 +58,12 @@ func (r *Replica) isStaleGroupCount(groupCount int) bool {
 		r.mayGroupCountBeForgotten(groupCount))
 }
 
+// isStaleMapping is isStaleGroupCount for an append, which is also refused if it relies on a bound from before a
+// recovery: the previous group may have taken its key again.
+func (r *Replica) isStaleMapping(named *NamedProducer) bool {
+	return r.isStaleGroupCount(named.GroupCount) || named.BoundGeneration != nil && *named.BoundGeneration < r.host.GetCatalogGeneration()
+}
+
 // mayGroupCountBeForgotten reports that neither a recovered catalog nor the log has groupCount in this generation. A
 // request names no generation, and a forgotten count would outrank the topic's own once it was committed in this one.
 func (r *Replica) mayGroupCountBeForgotten(groupCount int) bool {

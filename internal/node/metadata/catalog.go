@@ -56,6 +56,9 @@ func (s *Service) isReadingBacklog() bool {
 // group is down. Until it has loaded, its Nodes map is empty.
 func (s *Service) GetCatalog() *controller.Catalog { return s.catalog.Load() }
 
+// GetCatalogGeneration is the generation of GetCatalogVersion for any goroutine. It may lag by a tick.
+func (s *Service) GetCatalogGeneration() uint64 { return s.catalogGeneration.Load() }
+
 // IsCatalogCurrent reports that the catalog has caught up since the process started, with the metadata group or else
 // with every live peer, and is not known to lag now. It proves nothing: a definite answer needs ConfirmCatalog.
 func (s *Service) IsCatalogCurrent() bool { return s.isCatalogCurrent.Load() }
@@ -198,6 +201,7 @@ func (s *Service) checkCatalogCurrent() {
 	if stored := s.getStoredVersion(); s.isCatalogFromPeer && s.publishedVersion.IsBefore(stored) && s.reader.readOffset == s.reader.offset {
 		s.publishCatalog(s.reader.partial, stored, false)
 	}
+	s.catalogGeneration.Store(s.GetCatalogVersion().Generation)
 	s.storeCopiedVersion()
 	s.tickComparisons()
 	leader := s.Routes.GetGroupView(ids.MetadataGroup).Leader

@@ -30,6 +30,7 @@ type Service struct {
 	isRegistering           bool
 	isJoining               bool
 	catalog                 atomic.Pointer[controller.Catalog]
+	catalogGeneration       atomic.Uint64
 	isCatalogCurrent        atomic.Bool
 	isMetadataDown          atomic.Bool
 	mayHaveMissedChanges    atomic.Bool
