@@ -11,10 +11,13 @@ From then on, keyed HTTP appends through any node got 503 `stale_partition_count
 **Fix:** After a recovery, a leader refuses a named producer's count that is above its catalog's, unless its log has it in this generation. The sender
 repeats the request with its next catalog. Before the first recovery no count can be forgotten, so nothing changes there.
 
-**Cost:** In a recovered cluster, a named append that overtakes a growth waits until the leader's log or catalog has it.
+A log can already have such a count from an earlier build. Its leader cannot tell that from a catalog that lags behind a growth, in which accepting the lower
+count would write retries twice. It therefore confirms its catalog with the metadata leader, and then commits the catalog's count. It starts over if a growth may
+have followed the confirmation: the log has newer settings, it has reported a bound, or its term has changed. The count is logged twice, first under the previous
+generation, because earlier builds discard their bounds only when the generation changes. No format changes.
 
-**Limits:** A log in which an earlier release committed such a count refuses keyed appends until the growth is repeated. Its leader cannot tell that
-state from a catalog that lags behind a growth, in which accepting them would write retries twice.
+**Cost:** In a recovered cluster, a named append that overtakes a growth waits until the leader's log or catalog has it. The repair needs a metadata leader.
 
-**Tests:** `TestForgottenGroupCountOfASenderIsNotCommitted`, `TestGrowthsAndRecoveriesCauseNoDuplicateAndNoLastingRefusal`.
-`TestCatalogOverridesAForgottenGroupCountThatAnEarlierReleaseCommitted` is an expected failure.
+**Tests:** `TestForgottenGroupCountOfASenderIsNotCommitted`, `TestGrowthsAndRecoveriesCauseNoDuplicateAndNoLastingRefusal`,
+`TestCatalogOverridesAForgottenGroupCountThatAnEarlierReleaseCommitted`, `TestCatalogThatMayLagOverridesNoGroupCount`,
+`TestLeaderReplacesAGroupCountThatTheConfirmedCatalogLacks`.

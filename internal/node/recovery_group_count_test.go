@@ -2,6 +2,7 @@ package node
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,4 +19,22 @@ func TestGroupOfALaterGenerationIsNotRetained(t *testing.T) {
 		require.False(t, m.getGroup().HasRetainedGroups(replica.Version{Number: 2}))
 		require.True(t, m.getGroup().HasRetainedGroups(replica.Version{Generation: m.getGroup().GetCatalogGeneration(), Number: 2}))
 	}, func(*testMember) {})
+}
+
+func TestLeaderReplacesAGroupCountThatTheConfirmedCatalogLacks(t *testing.T) {
+	runAtEachVersion(t, func(t *testing.T, s *scenario) {
+		s.recoverMetadataTwice(func(m *testMember) {
+			s.runFor(5 * time.Second)
+			g := m.getGroup()
+			grown := replica.Version{Generation: g.GetCatalogGeneration(), Number: 2}
+			require.Equal(t, grown.Generation, m.node.GetCatalogGeneration())
+			g.ProposeGroupCount(grown)
+			s.runFor(5 * time.Second)
+			require.Equal(t, replica.Version{Generation: grown.Generation, Number: 1}, g.GetState().GroupCount)
+
+			s.executeOn(m, controller.Command{AlterTopic: &controller.AlterTopic{Name: "topic", GroupCount: 2}})
+			s.runFor(5 * time.Second)
+			require.Equal(t, grown, g.GetState().GroupCount)
+		}, func(*testMember) {})
+	})
 }

@@ -79,11 +79,15 @@ func (r *Replica) isLowerGroupCount(groupCount int) bool {
 // ProposeGroupCount does nothing unless the replica leads, and its log has an older count.
 func (r *Replica) ProposeGroupCount(count Version) {
 	if r.proposedGroupCount.IsBefore(count) && r.consensus.CanPropose() {
-		var w wire.Writer
-		count.encode(&w)
-		r.consensus.Propose(raft.Entry{Kind: entryGroupCount, Data: w.Buffer})
-		r.proposedGroupCount = count
+		r.proposeGroupCountEntry(count)
 	}
+}
+
+func (r *Replica) proposeGroupCountEntry(count Version) {
+	var w wire.Writer
+	count.encode(&w)
+	r.proposedGroupCountIndex = r.consensus.Propose(raft.Entry{Kind: entryGroupCount, Data: w.Buffer})
+	r.proposedGroupCount = count
 }
 
 // proposeLowerGroupCount precedes the append of named, which may be nil. If its catalog has forgotten a growth, the
@@ -92,6 +96,42 @@ func (r *Replica) proposeLowerGroupCount(named *NamedProducer) {
 	if named != nil && named.GroupCount != 0 && int64(named.GroupCount) < r.proposedGroupCount.Number {
 		r.ProposeGroupCount(r.getGroupCountVersion(named.GroupCount))
 	}
+}
+
+// StartGroupCountCheck returns nil unless the log may have a forgotten count in the catalog's own generation, which a
+// leader without mayGroupCountBeForgotten can have committed. The caller then confirms the catalog with the metadata
+// leader, and calls finish, which replaces the count if the catalog still lacks it.
+func (r *Replica) StartGroupCountCheck() (finish func(isCatalogConfirmed bool)) {
+	if r.isCheckingGroupCount || !r.isGroupCountAboveCatalog() {
+		return nil
+	}
+	checked, term := r.state.GroupCount, r.GetTerm()
+	r.isCheckingGroupCount, r.hasReportedBound = true, false
+	return func(isCatalogConfirmed bool) {
+		r.isCheckingGroupCount = false
+		// A sender may rely on the bounds for a growth that followed the confirmation.
+		if !isCatalogConfirmed || r.hasReportedBound || r.GetTerm() != term || r.state.GroupCount != checked || !r.isGroupCountAboveCatalog() {
+			return
+		}
+		// A change of both the generation and the number discards the earlier bounds on a replica of any build.
+		count := r.getGroupCountVersion(r.host.GetTopicGroupCount())
+		r.proposeGroupCountEntry(Version{count.Generation - 1, count.Number})
+		r.proposeGroupCountEntry(count)
+	}
+}
+
+// isReplacingGroupCount can hold although the newest count equals the committed one: a replaced count can return.
+func (r *Replica) isReplacingGroupCount() bool {
+	return r.proposedGroupCountIndex > r.consensus.GetCommitIndex()
+}
+
+func (r *Replica) isGroupCountAboveCatalog() bool {
+	stored := r.state.GroupCount
+	if stored.Generation == 0 || r.isReplacingGroupCount() || !r.consensus.CanPropose() {
+		return false
+	}
+	count := r.getGroupCountVersion(r.host.GetTopicGroupCount())
+	return count.Generation == stored.Generation && count.Number > 0 && count.Number < stored.Number
 }
 
 func (r *Replica) applyGroupCount(entry *raft.Entry) {
@@ -131,10 +171,11 @@ func (r *Replica) ResolvePreviousAppend(next *NamedProducer, owner uint64) (prev
 	if r.isStaleGroupCount(next.GroupCount) {
 		return previous, true, ErrStaleGroupCount
 	}
-	if version := r.getGroupCountVersion(next.GroupCount); version != r.state.GroupCount {
+	if version := r.getGroupCountVersion(next.GroupCount); version != r.state.GroupCount || r.isReplacingGroupCount() {
 		r.ProposeGroupCount(version)
 		return previous, false, nil
 	}
+	r.hasReportedBound = true
 	incoming := newProducerSequence(nil, 0, next, owner)
 	p, err := r.findCommitted(incoming.key)
 	switch {

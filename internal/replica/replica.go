@@ -61,18 +61,21 @@ type Replica struct {
 	minDurableIndex uint64
 	// groupCountTerm is the term of the last entryGroupCount that this process has applied, or 0.
 	groupCountTerm uint64
+	// hasReportedBound means that ResolvePreviousAppend has answered since the last StartGroupCountCheck.
+	isCheckingGroupCount, hasReportedBound bool
 
 	// Leader only: the log's end, the newest values in it, and the producers with entries above the commit index.
-	proposedOffset         int64
-	proposedSettings       Settings
-	proposedGroupCount     Version
-	proposedPlacement      Placement
-	proposedTimeFloors     []segment.TimeFloor
-	proposedClusterVersion version.Cluster
-	isVersionUnlogged      bool // DecodeSnapshot raised the version, which another initial voter may not have done
-	proposedEviction       proposedEviction
-	pendingProducers       map[producerKey]*producer
-	waiters                []waiter
+	proposedOffset          int64
+	proposedSettings        Settings
+	proposedGroupCount      Version
+	proposedGroupCountIndex uint64
+	proposedPlacement       Placement
+	proposedTimeFloors      []segment.TimeFloor
+	proposedClusterVersion  version.Cluster
+	isVersionUnlogged       bool // DecodeSnapshot raised the version, which another initial voter may not have done
+	proposedEviction        proposedEviction
+	pendingProducers        map[producerKey]*producer
+	waiters                 []waiter
 }
 
 // pendingProducerPool recycles the elements of pendingProducers, of which most appends need one.
@@ -175,7 +178,7 @@ func (r *Replica) releasePending(key producerKey, appliedIndex uint64) {
 func (r *Replica) NewLeaderEntry(cause raft.Cause) raft.Entry {
 	r.proposedOffset, r.pendingProducers = r.state.NextOffset, map[producerKey]*producer{}
 	r.proposedSettings, r.proposedGroupCount, r.proposedPlacement = r.state.Settings, r.state.GroupCount, r.state.Placement
-	r.proposedTimeFloors = r.state.TimeFloors
+	r.proposedTimeFloors, r.proposedGroupCountIndex = r.state.TimeFloors, 0
 	r.proposedClusterVersion = r.state.GetClusterVersion()
 	r.proposedEviction = proposedEviction{bound: r.state.evictions.bound}
 	entries := r.consensus.GetUncommittedEntries()
@@ -188,7 +191,7 @@ func (r *Replica) NewLeaderEntry(cause raft.Cause) raft.Entry {
 		case entryClusterVersion:
 			r.proposedClusterVersion = decodeClusterVersion(entry)
 		case entryGroupCount:
-			r.proposedGroupCount = decodeVersion(&wire.Reader{Buffer: entry.Data})
+			r.proposedGroupCount, r.proposedGroupCountIndex = decodeVersion(&wire.Reader{Buffer: entry.Data}), entry.Index
 		case entryEviction:
 			r.noteProposedEviction(entry)
 		case entryRestore:

@@ -156,9 +156,49 @@ func TestForgottenGroupCountOfASenderIsNotCommitted(t *testing.T) {
 	require.NoError(t, h.appendMapped(501, 2).Err)
 }
 
-func TestCatalogOverridesAForgottenGroupCountThatAnEarlierReleaseCommitted(t *testing.T) {
+func newLeaderAboveItsCatalog(t *testing.T) *testHost {
 	h := newLeader(t)
 	h.generation, h.topicGroupCount = 1, 1
 	h.ProposeGroupCount(Version{1, 2})
-	expectedtest.RequireFailure(t, h.appendMapped(1, 1).Err, "outdated group count")
+	h.commit()
+	return h
+}
+
+func TestCatalogOverridesAForgottenGroupCountThatAnEarlierReleaseCommitted(t *testing.T) {
+	h := newLeaderAboveItsCatalog(t)
+	h.StartGroupCountCheck()(true)
+	for sequence := range int64(2 * windowLength) {
+		h.start(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: &NamedProducer{Name: "truck", Sequence: sequence, GroupCount: 1}})
+	}
+	require.EqualValues(t, 2*windowLength, h.GetProposedOffset())
+
+	h.topicGroupCount = 2
+	retry := &NamedProducer{Name: "truck", GroupCount: 2, LastMappedGroupCount: 1}
+	_, isReady, _ := h.ResolvePreviousAppend(retry, 0)
+	require.False(t, isReady, "the committed bounds are those of the forgotten growth")
+	_, isReady, _ = h.ResolvePreviousAppend(retry, 0)
+	require.False(t, isReady, "the repeated count is not committed")
+	h.commit()
+	_, _, err := h.ResolvePreviousAppend(retry, 0)
+	require.ErrorIs(t, err, ErrSequenceTooOld)
+	require.Nil(t, h.StartGroupCountCheck())
+}
+
+func TestCatalogThatMayLagOverridesNoGroupCount(t *testing.T) {
+	for name, confirmCatalog := range map[string]func(*testHost) bool{
+		"unconfirmed":  func(*testHost) bool { return false },
+		"caught up":    func(h *testHost) bool { h.topicGroupCount = 2; return true },
+		"next term":    func(h *testHost) bool { h.startNextTerm(t); return true },
+		"later growth": func(h *testHost) bool { h.ProposeGroupCount(Version{1, 3}); h.commit(); return true },
+		"reported bound": func(h *testHost) bool {
+			_, isReady, err := h.ResolvePreviousAppend(&NamedProducer{Name: "truck", GroupCount: 2}, 0)
+			require.True(t, isReady && err == nil)
+			return true
+		},
+	} {
+		h := newLeaderAboveItsCatalog(t)
+		finish := h.StartGroupCountCheck()
+		finish(confirmCatalog(h))
+		require.ErrorIs(t, h.appendMapped(1, 1).Err, ErrStaleGroupCount, name)
+	}
 }

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
 	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 )
@@ -65,4 +66,14 @@ func (s *Service) supersedeIfAbandoned(stored replica.Version) {
 			g.RequestFlush()
 		}
 	})
+}
+
+// ReplaceForgottenGroupCount runs replica.Replica.StartGroupCountCheck for g.
+func (s *Service) ReplaceForgottenGroupCount(g *group.Group) {
+	if finish := g.StartGroupCountCheck(); finish != nil {
+		s.ConfirmCatalog(func(isConfirmed, _ bool) {
+			// A growth after the confirmation completes only once the log has its settings.
+			finish(isConfirmed && !s.IsStopped() && !g.IsClosed && !s.lacksVersion(g.GetProposedSettings().Version))
+		})
+	}
 }

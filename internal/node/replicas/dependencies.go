@@ -209,5 +209,6 @@ type Metadata interface {
 	IsCatalogCurrent() bool
 	IsCatalogFromPeer() bool
 	RemindInitialVoters(g *group.Group)
+	ReplaceForgottenGroupCount(g *group.Group)
 	RestartCatalog()
 }

@@ -72,6 +72,7 @@ func (d *Driver) maintainGroup(g *group.Group) {
 		d.Metadata.IsCatalogCurrent() {
 		d.Leaders.AdvanceMembership(g)
 		d.Retention.ProposeDecisions(g)
+		d.Metadata.ReplaceForgottenGroupCount(g)
 	}
 	if d.Stores.HasOpenStore(g) {
 		d.Stores.StartDeletion(g)

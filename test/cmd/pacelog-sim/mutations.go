@@ -45,7 +45,7 @@ var mutations = []mutation{
 	{"compare-only-record-counts", []edit{{"replica", "if !c.getFingerprint().IsComparableWith(other.getFingerprint()) {", "if true {"}}},
 	{"refuse-producers-of-a-deleted-topic", []edit{{"replica", "return lossTime != 0 && ", "return false && "}}},
 	{"skip-sequences-without-a-resend", []edit{{"replica", "if !p.IsResend {", "if false {"}}},
-	{"accept-stale-group-count", []edit{{"replica", "p.Named != nil && r.isStaleGroupCount(p.Named.GroupCount)", "false"}}},
+	{"accept-stale-group-count", []edit{{"replica", "p.Named != nil && r.isStaleMapping(p.Named)", "false"}}},
 	{"acknowledge-replaced-entry", []edit{{"replica", "case w.index <= commit && term == w.term:", "case w.index <= commit:"}}},
 	{"read-without-read-index", []edit{{"node/access", "g.ConfirmRound(v.Rounds.GetStartedRound()) >= first.round:", "true:"}}},
 	{"read-before-first-commit", []edit{{"node/access", " && g.IsEstablishedLeader()", ""}}},
