@@ -16,15 +16,16 @@ the two cases. Applying the entry differently has the same fault, and would make
 **Second failed attempt:** Every replica kept the bounds from cluster version 4. A leader of an earlier build commits no lower count, so the retry of an append
 that it took between two recoveries was written again. Requiring consecutive generations would not suffice, because two recoveries can reach the same one.
 
-**Fix:** The entry remains, but the bounds in memory outlast it on a leader that has led since the replaced count, if the topic's last group has an ID from the replaced count's generation or earlier.
+**Fix:** The entry remains, but the bounds outlast it if the topic's last group has an ID from the replaced count's generation or earlier.
 A repeated growth assigns a later ID. A second recovery can also restore a forgotten growth, so a leader commits the lower count before it takes an append
-that was mapped with it, which discards the bounds.
+that was mapped with it, which discards the bounds. It declares that by a trailing byte in its count entries and in the first entry of its term, which earlier
+builds ignore. A replica keeps the bounds only if every leader since the replaced count has done so.
 
-**Limits:** The refusal returns once the leader has [loaded the producer from disk](bug-reordered-append-refused-after-growth.md) after that entry.
-It also remains if the group has had an election since its previous count entry.
+**Limits:** The refusal returns after [a checkpoint or an eviction](bug-reordered-append-refused-after-growth.md), after a leader of an earlier build,
+and if a restart replays the new generation's entry, because no catalog is loaded then.
 
 **Cost:** One more entry per group after a forgotten growth.
 
 **Tests:** `TestNewGenerationWithAnUnchangedGroupCountKeepsTheSequenceBound`, `TestAppendWithAForgottenGroupCountDiscardsTheSequenceBounds`,
 `TestGroupOfALaterGenerationIsNotRetained`. `TestRetryIsADuplicateAfterAForgottenGrowthIsRepeated` fails with the first attempt,
-and `TestAppendOfAnEarlierLeaderWithAForgottenGroupCountIsNotNew` with the second. `TestAppendMayStayUnansweredDuringARecoveryAfterALeaderChange` is an expected failure.
+and `TestAppendOfAnEarlierLeaderWithAForgottenGroupCountIsNotNew` with the second. `TestAppendMayStayUnansweredDuringARecoveryAfterALeaderChange` covers elections.

@@ -16,14 +16,18 @@ A group commits the count when the topic grows, and at the latest before it take
 
 A group stores only the append before the latest count, so the refusal returned if the topic grew again while sequence 11 was unanswered.
 Accepting any sequence that the last five lack would also write a key's skipped sequences out of order. A group now keeps the last eight distinct bounds
-that new counts have replaced, in memory, and the request names the last count with which its key mapped there. If the key had left before such a
+that new counts have replaced, and the request names the last count with which its key mapped there. If the key had left before such a
 bound, the answer is the one from before the growth. The first version kept one bound, which covered one further growth. Each costs 24 bytes per named producer.
 
-The refusal remains if the leader has loaded the producer from a checkpoint or a producer file since a later growth. That needs one stored append per count.
-A producer's encoding has no optional field, and earlier builds of cluster version 4 reject an unknown state section, so it needs a new cluster version.
+A restart lost those bounds. From cluster version 4, a grown topic's base records in the WAL therefore have them, behind a marker. No other node reads
+a base, so builds can be mixed, but an earlier build of that version cannot read such a WAL.
+
+The refusal remains if the leader has received the producer in a checkpoint, or has evicted it, since a later growth.
+A producer's encoding has no optional field, and earlier builds of cluster version 4 reject an unknown state section, so that needs a new cluster version.
 
 ## Tests
 
 `TestAppendsToTwoPartitionsMayBeReorderedAfterGrowth`, `TestAppendsToTwoPartitionsMayBeReorderedAcrossASecondGrowth`,
 `TestRetryFromBeforeTwoGrowthsIsWrittenOnce`, `TestAppendMayStayUnansweredDuringTwoGrowths`, `TestEachGrowthBoundsTheKeysThatHadLeft`.
-`TestAppendMayStayUnansweredDuringAGrowthAndARestart` is an expected failure.
+`TestAppendMayStayUnansweredDuringAGrowthAndARestart`, `TestBaseHasNoSequenceBoundsBeforeClusterVersion4`.
+`TestAppendMayStayUnansweredDuringAGrowthAndAnEviction` is an expected failure.

@@ -37,12 +37,14 @@ func (r *Replica) SaveSyncBase(writer BaseWriter) (stateBytes int) {
 func (r *Replica) encodeBase(w *wire.Writer) {
 	r.recent.encodeUnsynced(w, r.localCoverage.coverage.Durable, r.state.LogStart)
 	r.consensus.EncodeBase(w)
+	r.encodeSequenceBounds(w)
 	r.evicted.EncodeUnwritten(w)
 }
 
 func (r *Replica) encodeBaseWithoutBatches(w *wire.Writer) {
 	new(recentBatches).encodeUnsynced(w, nil, 0)
 	r.consensus.EncodeBase(w)
+	r.encodeSequenceBounds(w)
 	r.evicted.EncodeUnwritten(w)
 }
 
@@ -54,6 +56,7 @@ func DecodeBase(host Host, reader *wire.Reader) (*Replica, error) {
 	if r.consensus, err = raft.DecodeBase(host, r, reader); err != nil {
 		return r, err
 	}
+	r.decodeSequenceBounds(reader)
 	r.evicted.DecodeUnwritten(reader)
 	return r, reader.Err
 }

@@ -17,7 +17,7 @@ import (
 // storedAppend identifies a named producer's append, and its base offset.
 type storedAppend struct {
 	epoch, sequence, offset int64
-	earlier                 []sequenceBound // the oldest first; immutable, and in memory only
+	earlier                 []sequenceBound // the oldest first; immutable, and stored only in the local WAL
 }
 
 // sequenceBound is a named producer's last append before the entry of groupCount. Its epoch is -1 if there is none.
@@ -86,12 +86,14 @@ func (r *Replica) ProposeGroupCount(count Version) {
 func (r *Replica) proposeGroupCountEntry(count Version) {
 	var w wire.Writer
 	count.encode(&w)
+	w.PutBool(true) // see proposeLowerGroupCount
 	r.proposedGroupCountIndex = r.consensus.Propose(raft.Entry{Kind: entryGroupCount, Data: w.Buffer})
 	r.proposedGroupCount = count
 }
 
 // proposeLowerGroupCount precedes the append of named, which may be nil. If its catalog has forgotten a growth, the
-// append violates the bounds of the higher count, and this entry discards them.
+// append violates the bounds of the higher count, and this entry discards them. A leader of an earlier build may omit it,
+// at any cluster version, so any other appends a flag to its entryGroupCount and raft.EntryLeader.
 func (r *Replica) proposeLowerGroupCount(named *NamedProducer) {
 	if named != nil && named.GroupCount != 0 && int64(named.GroupCount) < r.proposedGroupCount.Number {
 		r.ProposeGroupCount(r.getGroupCountVersion(named.GroupCount))
@@ -136,12 +138,14 @@ func (r *Replica) isGroupCountAboveCatalog() bool {
 
 func (r *Replica) applyGroupCount(entry *raft.Entry) {
 	replaced := r.state.GroupCount
-	r.state.GroupCount = decodeVersion(&wire.Reader{Buffer: entry.Data})
-	// Another leader may lack proposeLowerGroupCount, at any cluster version.
-	hasLedSinceReplaced := r.consensus.GetRole() == raft.Leader && r.consensus.GetTerm() == r.groupCountTerm
-	r.groupCountTerm = entry.Term
+	reader := wire.Reader{Buffer: entry.Data}
+	r.state.GroupCount = decodeVersion(&reader)
 	keepsBounds := replaced.Generation == r.state.GroupCount.Generation ||
-		hasLedSinceReplaced && replaced.Number == r.state.GroupCount.Number && r.host.HasRetainedGroups(replaced)
+		r.groupCountTerm == entry.Term && replaced.Number == r.state.GroupCount.Number && r.host.HasRetainedGroups(replaced)
+	r.groupCountTerm = 0
+	if logsLowerCounts := reader.GetBool(); logsLowerCounts {
+		r.groupCountTerm = entry.Term
+	}
 	for _, p := range r.producers.list {
 		previous := p.beforeGroupCount
 		if p.savePreviousAppend(); p.beforeGroupCount != nil && keepsBounds {
@@ -149,6 +153,14 @@ func (r *Replica) applyGroupCount(entry *raft.Entry) {
 		}
 	}
 	r.state.noteGroupCountOffset()
+}
+
+func (r *Replica) applyLeaderChange(entry *raft.Entry) {
+	changes := r.state.LeaderChanges
+	isContiguous := r.groupCountTerm != 0 && len(changes) > 0 && changes[len(changes)-1].Term == r.groupCountTerm
+	if logsLowerCounts := r.state.applyLeaderChange(entry); logsLowerCounts && isContiguous {
+		r.groupCountTerm = entry.Term
+	}
 }
 
 func (p *producer) savePreviousAppend() {

@@ -59,7 +59,7 @@ type Replica struct {
 	namedEndOffset int64
 	// minDurableIndex is raft.Group.GetMinDurableIndex as of the last applied retention entry that has it, or 0.
 	minDurableIndex uint64
-	// groupCountTerm is the term of the last entryGroupCount that this process has applied, or 0.
+	// groupCountTerm is the term through which every leader since the last entryGroupCount has had proposeLowerGroupCount, or 0.
 	groupCountTerm uint64
 	// hasReportedBound means that ResolvePreviousAppend has answered since the last StartGroupCountCheck.
 	isCheckingGroupCount, hasReportedBound bool
@@ -145,7 +145,7 @@ func (r *Replica) Apply(entry *raft.Entry) int64 {
 	case entryDrop:
 		r.applyDrop(entry)
 	case raft.EntryLeader:
-		r.state.applyLeaderChange(entry)
+		r.applyLeaderChange(entry)
 	case raft.EntryMembership: // consensus applies it
 	default:
 		panic(fmt.Sprintf("replica: entry %d has kind %d, which Apply does not handle", entry.Index, entry.Kind))
@@ -205,6 +205,9 @@ func (r *Replica) NewLeaderEntry(cause raft.Cause) raft.Entry {
 	w.PutInt(int64(r.consensus.GetSelf().Node))
 	w.PutString(cause.Reason)
 	w.PutString(cause.Detail)
+	if r.proposedGroupCount.Number != 0 {
+		w.PutBool(true) // see proposeLowerGroupCount
+	}
 	return raft.Entry{Kind: raft.EntryLeader, Time: r.host.GetWallTime().UnixMilli(), Data: w.Buffer}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/expectedtest"
+	"pacelog/internal/raft"
 	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
@@ -46,12 +47,36 @@ func TestAppendMayStayUnansweredDuringAGrowthAndARestart(t *testing.T) {
 	next := &NamedProducer{Name: "truck", Sequence: 199, GroupCount: 3, LastMappedGroupCount: 1}
 	_, _, err := h.ResolvePreviousAppend(next, 0)
 	require.NoError(t, err)
+	for _, encodeBase := range []func(*wire.Writer){h.encodeBase, h.encodeBaseWithoutBatches} {
+		_, _, err = h.reloadBase(t, encodeBase).ResolvePreviousAppend(next, 0)
+		require.NoError(t, err)
+	}
+}
+
+func (h *testHost) reloadBase(t *testing.T, encodeBase func(*wire.Writer)) *Replica {
 	var w wire.Writer
-	h.encodeBase(&w)
+	encodeBase(&w)
 	restarted, err := DecodeBase(h, &wire.Reader{Buffer: w.Buffer})
 	require.NoError(t, err)
-	_, _, err = restarted.ResolvePreviousAppend(next, 0)
+	return restarted
+}
+
+func TestAppendMayStayUnansweredDuringAGrowthAndAnEviction(t *testing.T) {
+	h := newGrownLeader(t, 3)
+	h.evictAll()
+	restarted := h.reloadBase(t, h.encodeBase)
+	require.Equal(t, 1, restarted.evicted.GetStatus().UnwrittenCount, "the evictions follow the bounds")
+	_, _, err := restarted.ResolvePreviousAppend(&NamedProducer{Name: "truck", Sequence: 199, GroupCount: 3, LastMappedGroupCount: 1}, 0)
 	expectedtest.RequireFailure(t, err, "cannot be compared")
+}
+
+func TestBaseHasNoSequenceBoundsBeforeClusterVersion4(t *testing.T) {
+	h := newLeaderAboveItsCatalog(t)
+	h.ProposeClusterVersion(version.Cluster3)
+	h.commit()
+	var w wire.Writer
+	h.encodeBase(&w)
+	require.NotContains(t, string(w.Buffer), sequenceBoundsMarker)
 }
 
 // resolveInNewGeneration stores sequence 500, whose key was mapped with mappedGroupCount, and then resolves sequence
@@ -112,18 +137,29 @@ func (h *testHost) startNextTerm(t *testing.T) {
 }
 
 func TestAppendOfAnEarlierLeaderWithAForgottenGroupCountIsNotNew(t *testing.T) {
-	h := newGrownLeader(t, 2)
-	// Without a GroupCount, the log has the entries of a leader that lacks proposeLowerGroupCount.
-	for index := range int64(2 * windowLength) {
-		require.NoError(t, h.append(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: &NamedProducer{Name: "truck", Sequence: 500 + index}}).Err)
+	var count wire.Writer
+	Version{Number: 2}.encode(&count)
+	for name, startEarlierLeader := range map[string]func(*testHost){
+		"it committed the count": func(h *testHost) { h.consensus.Propose(raft.Entry{Kind: entryGroupCount, Data: count.Buffer}) },
+		"it was elected later": func(h *testHost) {
+			h.Apply(&raft.Entry{Kind: raft.EntryLeader, Term: h.GetTerm() + 1, Data: make([]byte, 3)})
+		},
+	} {
+		h := newGrownLeader(t, 2)
+		startEarlierLeader(h)
+		// Without a GroupCount, the log has the entries of a leader that lacks proposeLowerGroupCount.
+		for index := range int64(2 * windowLength) {
+			require.NoError(t, h.append(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: &NamedProducer{Name: "truck", Sequence: 500 + index}}).Err)
+		}
+		require.ErrorIs(t, h.resolveInNextTerm(t, 500), ErrSequenceTooOld, name)
 	}
-	require.ErrorIs(t, h.resolveInNextTerm(t, 500), ErrSequenceTooOld)
 }
 
 func TestAppendMayStayUnansweredDuringARecoveryAfterALeaderChange(t *testing.T) {
 	h := newGrownLeader(t, 2)
 	require.NoError(t, h.appendMapped(500, 2).Err)
-	expectedtest.RequireFailure(t, h.resolveInNextTerm(t, 499), "cannot be compared")
+	h.Replica = h.reloadBase(t, h.encodeBase)
+	require.NoError(t, h.resolveInNextTerm(t, 499))
 }
 
 // resolveInNextTerm resolves sequence after an election and a recovery from a catalog that has the second group.
@@ -201,4 +237,14 @@ func TestCatalogThatMayLagOverridesNoGroupCount(t *testing.T) {
 		finish(confirmCatalog(h))
 		require.ErrorIs(t, h.appendMapped(1, 1).Err, ErrStaleGroupCount, name)
 	}
+}
+
+func TestSharedStateIncludesAnUncommittedGroupCount(t *testing.T) {
+	h := newGrownLeader(t, 2)
+	h.ProposeGroupCount(h.getGroupCountVersion(3))
+	encoded, err := h.EncodeSharedState(&StateRequest{History: h.GetWholeHistory()}, nil)
+	require.NoError(t, err)
+	shared, err := h.DecodeSharedState(encoded)
+	require.NoError(t, err)
+	require.EqualValues(t, 3, shared.replica.state.GroupCount.Number)
 }

@@ -15,7 +15,7 @@ const (
 	entryRetention                                   // a Retention, then optionally a purge candidate and an index
 	entryExpiry                                      // the times before which idle producers expire
 	entrySettings                                    // a Settings
-	entryGroupCount                                  // a Version whose Number is the topic's group count
+	entryGroupCount                                  // a Version whose Number is the topic's group count, then optionally a flag
 	entryClusterVersion                              // a version.Cluster
 	entryEviction                                    // its number, and the offset below which a last append is evicted
 	entryRestore                                     // the whole state of one producer
@@ -91,7 +91,7 @@ func (s *State) applyRetention(r *wire.Reader, entryTime int64) {
 	}
 }
 
-func (s *State) applyLeaderChange(entry *raft.Entry) {
+func (s *State) applyLeaderChange(entry *raft.Entry) (logsLowerCounts bool) {
 	// Elections can reach the next generation, but only a recovery or a restore skips a whole one.
 	if count := len(s.LeaderChanges); count == 0 || s.GetClusterVersion() < version.Cluster4 ||
 		raft.GetGeneration(entry.Term-s.LeaderChanges[count-1].Term) > 0 {
@@ -102,6 +102,7 @@ func (s *State) applyLeaderChange(entry *raft.Entry) {
 	s.LeaderChanges = append(kept, LeaderChange{
 		Time: entry.Time, Term: entry.Term, Node: ids.Node(r.GetInt()), Cause: raft.Cause{Reason: r.GetString(), Detail: r.GetString()},
 	})
+	return r.GetBool()
 }
 
 // EncodeState implements raft.StateMachine.
@@ -154,6 +155,7 @@ func (r *Replica) DecodeState(encoded []byte) (func(), error) {
 	return func() {
 		r.noteCheckpointInstall()
 		r.state, r.producers = state, producers
+		r.groupCountTerm = 0
 		for _, p := range producers.list {
 			r.noteNamedAppend(p)
 		}
