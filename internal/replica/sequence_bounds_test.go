@@ -202,14 +202,15 @@ func newLeaderAboveItsCatalog(t *testing.T) *testHost {
 
 func TestCatalogOverridesAForgottenGroupCountThatAnEarlierReleaseCommitted(t *testing.T) {
 	h := newLeaderAboveItsCatalog(t)
+	require.NoError(t, h.appendMapped(0, 2).Err)
 	h.StartGroupCountCheck()(true)
 	for sequence := range int64(2 * windowLength) {
-		h.start(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: &NamedProducer{Name: "truck", Sequence: sequence, GroupCount: 1}})
+		h.start(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: &NamedProducer{Name: "truck", Sequence: 1 + sequence, GroupCount: 1}})
 	}
-	require.EqualValues(t, 2*windowLength, h.GetProposedOffset())
+	require.EqualValues(t, 1+2*windowLength, h.GetProposedOffset())
 
 	h.topicGroupCount = 2
-	retry := &NamedProducer{Name: "truck", GroupCount: 2, LastMappedGroupCount: 1}
+	retry := &NamedProducer{Name: "truck", Sequence: 1, GroupCount: 2, LastMappedGroupCount: 1}
 	_, isReady, _ := h.ResolvePreviousAppend(retry, 0)
 	require.False(t, isReady, "the committed bounds are those of the forgotten growth")
 	_, isReady, _ = h.ResolvePreviousAppend(retry, 0)
