@@ -18,9 +18,10 @@ and the copy as the source. Keeping the entries whose terms the successor names 
 
 **Cost:** If a recovery's source loses the writes of both its base and its leader's entry, its earlier records that no segment or later base holds are named as lost.
 
-**Open:** Two recoveries that know nothing of each other can [reach the same generation](bug-salvage-joins-independent-recoveries.md). In a WAL of release 0.3.0, which names no previous terms,
-a later election at exactly the abandoned log's next index passes for the exception. Without the exception, one damaged base in such a WAL would cost a recovery's source
-its acknowledged records, which is more likely. `TestSalvageOfARebuiltReplicaInAnOldWALKeepsNoAbandonedRecord` is an expected failure.
+**Open:** Two recoveries that know nothing of each other can [reach the same generation](bug-salvage-joins-independent-recoveries.md).
+
+**Later fix:** In a WAL of release 0.3.0, which names no previous terms, a later election at exactly the abandoned log's next index passed for the exception.
+A recovery's source keeps its store and a rebuilt replica does not, so another store now rules the exception out: `TestSalvageOfARebuiltReplicaInAnOldWALKeepsNoAbandonedRecord`.
 
 **Tests:** `TestRepeatedRecoveriesFromDamagedWALs`, `TestSalvageOfARebuiltReplicaKeepsNoAbandonedRecord`, `TestSalvageDropsTheEntriesOfAnEarlierGeneration`,
 `TestRecoveryFromAnAbandonedCatalogNamesTheEarlierRecovery`, `TestCopyThatJoinsTwoGenerationsSharesNoReusedOffset`.

@@ -4,18 +4,24 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/expectedtest"
+	"pacelog/internal/ids"
 	"pacelog/internal/raft"
 	"pacelog/internal/wire"
 )
 
 // checkRecoveredRecords returns an error if a recovery from survivors puts another record at an acknowledged offset.
 func (c scriptedCluster) checkRecoveredRecords(survivors ...*modelNode) error {
-	result, err := c.recoverGroup(c.t, 2, survivors)
+	return c.checkRecoveredGroup(2, survivors...)
+}
+
+func (c scriptedCluster) checkRecoveredGroup(id ids.Group, survivors ...*modelNode) error {
+	result, err := c.recoverGroup(c.t, id, survivors)
 	require.NoError(c.t, err)
 	for offset := range result.endOffset {
 		if term, isHeld := result.termByOffset[offset]; isHeld && term != c.acknowledged[offset] {
@@ -53,7 +59,7 @@ func TestSalvageOfARebuiltReplicaInAnOldWALKeepsNoAbandonedRecord(t *testing.T) 
 	require.NoError(t, c.checkRecoveredRecords(abandoned))
 
 	abandoned.removePreviousTerms(firstWriteIndex)
-	expectedtest.RequireFailure(t, c.checkRecoveredRecords(abandoned), "has an abandoned record")
+	require.NoError(t, c.checkRecoveredRecords(abandoned))
 }
 
 // newIndependentlyRecoveredCluster returns a cluster whose recovery has reached the generation of an unknown earlier one.
@@ -81,12 +87,95 @@ func TestSalvageKeepsNoRecordOfAnAbandonedRecoveryOfTheSameGeneration(t *testing
 	require.NoError(t, c.checkRecoveredRecords(abandoned))
 
 	abandoned.removePreviousTerms(firstWriteIndex)
-	expectedtest.RequireFailure(t, c.checkRecoveredRecords(abandoned), "has an abandoned record")
+	require.NoError(t, c.checkRecoveredRecords(abandoned))
 }
 
 func TestSourceWithoutABaseTakesNoRecordOfAnAbandonedRecoveryOfTheSameGeneration(t *testing.T) {
 	c, abandoned, rebuilt := newIndependentlyRecoveredCluster(t)
 	rebuilt.loseWrites(func() { c.commitRecords(1, rebuilt) })
 	c.commitRecords(4, rebuilt)
-	expectedtest.RequireFailure(t, c.checkRecoveredRecords(rebuilt, abandoned), "has an abandoned record")
+	require.NoError(t, c.checkRecoveredRecords(rebuilt, abandoned))
+}
+
+// newClusterWithLostElection returns a donor that has recovered the group and committed offset 1, and a source whose
+// intact writes start at offset 3 of a later term. That term follows an election, or an independent recovery.
+func newClusterWithLostElection(t *testing.T, isIndependent bool) (c scriptedCluster, donor, source *modelNode) {
+	c, donor, source, leader := newScriptedCluster(t)
+	sharedTerm := c.term
+	c.requireRecovery(donor)
+	c.commitRecords(1, source)
+	c.writeSegments(donor, c.commitIndex)
+	if isIndependent {
+		c.term = sharedTerm + 10
+		c.requireRecovery(leader)
+		c.appendEntry(0)
+		c.commitRecords(1, source)
+	} else {
+		c.syncFollowers(leader)
+		c.startTerm(c.term+10, []*modelNode{leader, source})
+		c.syncFollowers(source)
+	}
+	c.commitRecords(1, source)
+	source.loseWAL()
+	c.commitRecords(2, source)
+	return c, donor, source
+}
+
+func TestIntactWritesDoNotShowWhetherADonorRecoveredIndependently(t *testing.T) {
+	elected, electedDonor, electedSource := newClusterWithLostElection(t, false)
+	recovered, recoveredDonor, recoveredSource := newClusterWithLostElection(t, true)
+	listIntactWrites := func(n *modelNode) []modelWrite {
+		return slices.DeleteFunc(slices.Clone(n.writes), func(write modelWrite) bool { return write.isLost })
+	}
+	require.Equal(t, electedDonor.writes, recoveredDonor.writes)
+	require.Equal(t, listIntactWrites(electedSource), listIntactWrites(recoveredSource))
+	require.NotEqual(t, elected.acknowledged[1], recovered.acknowledged[1])
+	require.Contains(t, elected.requireRecovery(electedSource, electedDonor).termByOffset, int64(1))
+}
+
+func TestSourceWithoutPreviousTermsTakesNoRecordOfAnIndependentRecovery(t *testing.T) {
+	c, donor, source := newClusterWithLostElection(t, true)
+	result, err := c.recoverGroup(t, 2, []*modelNode{source, donor})
+	require.NoError(t, err)
+	require.Contains(t, strings.Join(result.messages, " "), "Node 1 may fill gaps")
+	expectedtest.RequireFailure(t, c.checkRecoveredRecords(source, donor), "has an abandoned record")
+}
+
+func TestSalvageOfACatalogKeepsNoRecordOfAnAbandonedRecoveryOfTheSameGeneration(t *testing.T) {
+	c, abandoned, wiped := newIndependentlyRecoveredCluster(t)
+	c.commitRecords(4, wiped)
+	abandoned.loseWrites(func() { c.syncFollowers(abandoned) })
+	c.commitRecords(4, abandoned)
+	expectedtest.RequireFailure(t, c.checkRecoveredGroup(ids.MetadataGroup, abandoned), "has an abandoned record")
+
+	c.writeSegments(abandoned, c.commitIndex)
+	require.NoError(t, c.checkRecoveredGroup(ids.MetadataGroup, abandoned))
+}
+
+func TestRebuiltReplicaWithoutABaseKeepsItsRecordsBeforeALostElection(t *testing.T) {
+	c, rebuilt, _, source := newRecoveredCluster(t)
+	rebuilt.loseWrites(func() { c.syncFollowers(rebuilt) })
+	c.commitRecords(2, rebuilt)
+	rebuilt.loseWrites(func() {
+		c.startTerm(c.term+1, []*modelNode{source, rebuilt})
+		c.commitRecords(2, rebuilt)
+	})
+	c.commitRecords(1, rebuilt)
+	require.Len(t, c.requireRecovery(rebuilt).termByOffset, 3)
+}
+
+func TestSalvageWithoutBothBasesKeepsNoRecordOfAnAbandonedRecovery(t *testing.T) {
+	c, abandoned, wiped := newIndependentlyRecoveredCluster(t)
+	tombstoneIndex := slices.IndexFunc(abandoned.writes, func(write modelWrite) bool { return write.isTombstone })
+	for index := range 4 { // the tombstone, base, vote and leader's entry of its own recovery
+		abandoned.writes[tombstoneIndex+index].isLost = true
+	}
+	c.commitRecords(4, wiped)
+	abandoned.loseWrites(func() { c.syncFollowers(abandoned) })
+	firstWriteIndex := len(abandoned.writes)
+	c.commitRecords(4, abandoned)
+	require.NoError(t, c.checkRecoveredRecords(abandoned))
+
+	abandoned.removePreviousTerms(firstWriteIndex)
+	expectedtest.RequireFailure(t, c.checkRecoveredRecords(abandoned), "has an abandoned record")
 }

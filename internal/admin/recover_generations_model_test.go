@@ -59,6 +59,9 @@ func (n *modelNode) salvageReplica(t *testing.T, canSkip, assumesNoLostElection 
 		switch {
 		case write.isLost:
 			r.NoteLostWrite()
+			if id := r.GetSelf().ID; id != 0 && id < n.storeCreator {
+				r.NoteSuccessor()
+			}
 		case write.isTombstone:
 			r = n.newReplicaWithoutBase(t)
 		case write.base != nil:

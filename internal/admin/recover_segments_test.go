@@ -74,6 +74,22 @@ func TestSegmentsOfAnIndependentRecoveryFillNoGap(t *testing.T) {
 	expectedtest.RequireFailure(t, err, "has an abandoned record")
 }
 
+// The running digest after the gap covers the batch at offset 2, which no survivor holds, so it cannot be compared.
+func TestIntactBatchesDoNotShowWhetherADonorRecoveredIndependently(t *testing.T) {
+	elected, electedDonor, electedSource := newClusterWithLostElection(t, false)
+	recovered, recoveredDonor, recoveredSource := newClusterWithLostElection(t, true)
+	listIntactBatches := func(c scriptedCluster, donor, source *modelNode) []modelRecords {
+		donor.loseWAL()
+		c.keepOnlySegments(source)
+		delete(source.stored, 1)
+		delete(source.stored, 2)
+		return []modelRecords{donor.stored, source.stored}
+	}
+	require.Equal(t, listIntactBatches(elected, electedDonor, electedSource), listIntactBatches(recovered, recoveredDonor, recoveredSource))
+	require.NotEqual(t, elected.acknowledged[1], recovered.acknowledged[1])
+	require.Contains(t, elected.requireRecovery(electedSource, electedDonor).termByOffset, int64(1))
+}
+
 // The default number of seeds of TestRepeatedRecoveriesFromDamagedWALs omits these histories.
 func TestRecoveriesAfterRareDiskDamage(t *testing.T) {
 	for name, seed := range map[string]uint64{

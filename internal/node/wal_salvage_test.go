@@ -151,3 +151,41 @@ func TestWALDamageRestoresNoReplacedEntry(t *testing.T) {
 		require.Equal(t, []segment.Range{{Start: 1, End: 3}}, getCopyReport(deposed.node, s.awaitCall).Gaps, "hasSecondElection %t", hasSecondElection)
 	}
 }
+
+// Only the store of the rebuilt replica shows that the entries after the damage are not those of the abandoned one.
+func TestSalvageDropsAnAbandonedRecoveryThatALaterStoreReplaced(t *testing.T) {
+	s := newScenarioWithMemory(t, 128<<20) // so that no base follows the damage
+	abandoned := s.second
+	s.requireConvergence()
+	s.cutPower(s.members...)
+	s.leader.fs = memfs.New(2)
+	for _, survivor := range []*testMember{abandoned, s.third} {
+		s.runFor(time.Minute)
+		s.start(survivor)
+		s.runFor(5 * time.Second)
+		for _, id := range []ids.Group{ids.MetadataGroup, testGroup} {
+			s.recoverWithKnownTerm(survivor, RecoveryRequest{Group: id})
+		}
+		if s.appendKeys("first", "second"); survivor == abandoned {
+			s.cutPower(abandoned)
+		}
+	}
+	s.appendKeys("third", "fourth")
+	s.start(abandoned, s.leader)
+	firstPage := abandoned.node.wal.GetSyncedSequence() + 1
+	s.runFor(time.Minute)
+	s.appendKeys("fifth", "sixth")
+	s.runFor(time.Second)
+	lastPage := abandoned.node.wal.GetSyncedSequence()
+	s.appendKeys("late")
+	s.runFor(time.Second)
+	filePath, storeID := path.Join(abandoned.node.directory.GetCurrentDirectory(), datadir.WALDirectoryName, "000000.wal"), abandoned.getGroup().StoreID
+	s.cutPower(s.members...)
+	for page := firstPage; page <= lastPage; page++ {
+		require.NoError(t, abandoned.fs.FlipBit(filePath, 8*(int64(page)*vfs.Alignment+20)))
+	}
+	s.start(abandoned)
+	report := getCopyReport(abandoned.node, s.awaitCall)
+	require.Equal(t, []segment.Range{{Start: 7, End: 8}}, report.WALRanges)
+	require.Equal(t, storeID, report.StoreID)
+}

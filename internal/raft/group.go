@@ -182,6 +182,7 @@ type Group struct {
 	hasUnverifiedEntries bool   // see NoteLostWrite
 	generationBeforeLoss uint64 // valid with hasUnverifiedEntries
 	lostWriteCount       uint64 // since hasUnverifiedEntries was set
+	hasSuccessor         bool   // see NoteSuccessor
 	assumption           electionAssumption
 	skippedEntries       []SkippedEntries
 	salvage              salvageState

@@ -12,6 +12,15 @@ import (
 
 // IsSuccessorRecord reports whether record belongs to a later replica that may have another log than this salvaged one.
 func (g *Group) IsSuccessorRecord(record wire.Reader) bool {
+	return g.isSuccessorRecord(record, g.hasSuccessor)
+}
+
+// MayPrecedeSuccessor reports whether a successor exists of which record is no proof, so that it may start in a later lost write.
+func (g *Group) MayPrecedeSuccessor(record wire.Reader) bool {
+	return g.hasSuccessor && !g.isSuccessorRecord(record, false)
+}
+
+func (g *Group) isSuccessorRecord(record wire.Reader, hasSuccessor bool) bool {
 	if !g.hasUnverifiedEntries || g.self.ID == 0 && g.GetLastIndex() == 0 {
 		return false
 	}
@@ -19,13 +28,15 @@ func (g *Group) IsSuccessorRecord(record wire.Reader) bool {
 	switch record.GetByte() {
 	case recordCheckpoint:
 		if checkpoint := decodeCheckpoint(&record); record.Err == nil {
-			term = checkpoint.TermStarts.GetTermAt(checkpoint.Index)
+			if term = checkpoint.TermStarts.GetTermAt(checkpoint.Index); hasSuccessor && g.mayStartSuccessor(term, checkpoint.listPrefixes()) {
+				return true
+			}
 		}
 	case recordEntries:
 		_, previousIndex := record.GetUint(), record.GetUint()
 		entries := decodeEntries(&record, previousIndex, nil)
 		previousTerms := decodePreviousTerms(record, previousIndex)
-		if len(entries) > 0 && g.omitsCommittedTerm(entries[0].Term, previousTerms) {
+		if len(entries) > 0 && (g.omitsCommittedTerm(entries[0].Term, previousTerms) || hasSuccessor && g.mayStartSuccessor(entries[0].Term, previousTerms)) {
 			return true
 		}
 		if len(entries) > 0 && !g.isOwnRecoveryEntry(&entries[0], previousTerms) {
@@ -35,10 +46,31 @@ func (g *Group) IsSuccessorRecord(record wire.Reader) bool {
 	return GetGeneration(term) > max(g.generationBeforeLoss, GetGeneration(g.GetLastTerm()))
 }
 
+// NoteSuccessor tells a salvaged replica that a later one has replaced it, so a lost write may hold that one's base.
+func (g *Group) NoteSuccessor() { g.hasSuccessor = true }
+
+// mayStartSuccessor reports whether nextTerm follows a recovery without previousTerms that link it to this log.
+func (g *Group) mayStartSuccessor(nextTerm uint64, previousTerms []LeaderPrefix) bool {
+	lastTerm, committedTerm := g.GetLastTerm(), g.getCommittedTerm()
+	return GetGeneration(nextTerm) > 0 && nextTerm != lastTerm && !slices.ContainsFunc(previousTerms, func(previous LeaderPrefix) bool {
+		return previous.Term != 0 && (previous.Term == lastTerm || previous.Term == committedTerm)
+	})
+}
+
+// getCommittedTerm returns the last term of which this salvaged log has a provably committed entry, or 0.
+func (g *Group) getCommittedTerm() uint64 {
+	index := g.GetProvenCommitIndex()
+	if index == 0 {
+		return 0
+	}
+	// The entry after a lost start has its term.
+	return max(g.termStarts.GetTermAt(index), g.salvage.lostStarts.GetTermAt(index-1))
+}
+
 // omitsCommittedTerm reports whether the previousTerms of an entry of nextTerm skip the term of this log's proven commit.
 // No later leader lacks that term, so the entry follows an independent recovery that has reached the same generation.
 func (g *Group) omitsCommittedTerm(nextTerm uint64, previousTerms []LeaderPrefix) bool {
-	committedTerm := g.termStarts.GetTermAt(g.GetProvenCommitIndex())
+	committedTerm := g.getCommittedTerm()
 	generation := GetGeneration(committedTerm)
 	if generation == 0 || generation != GetGeneration(nextTerm) || nextTerm <= committedTerm {
 		return false

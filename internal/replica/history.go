@@ -181,6 +181,9 @@ func (h *History) getGeneration() uint64 {
 // An older release that skips beyond the generation of its base may have joined an abandoned replica to its successor, so the
 // earlier one counts.
 func (h *History) findOtherGeneration(other *History) uint64 {
+	if h.omitsCommittedTerm(other) {
+		return 0
+	}
 	generation := other.getGeneration()
 	for _, skipped := range other.Skipped {
 		// The skip goes backwards if the abandoned log is the longer one.
@@ -196,6 +199,51 @@ func (h *History) findOtherGeneration(other *History) uint64 {
 		}
 	}
 	return generation
+}
+
+// omitsCommittedTerm reports whether other has committed a term of this log's generation that precedes this log's first term of
+// that generation, whose start the salvage has skipped. No later leader lacks a committed term, so the recoveries were independent.
+func (h *History) omitsCommittedTerm(other *History) bool {
+	firstTerm := h.findSkippedFirstTerm()
+	isSameGeneration := raft.GetGeneration(firstTerm) == raft.GetGeneration(other.findProvenTerm(other.LastIndex+1))
+	return isSameGeneration && slices.ContainsFunc(other.listCommittedTerms(), func(term uint64) bool {
+		return term < firstTerm && raft.GetGeneration(term) == raft.GetGeneration(firstTerm)
+	})
+}
+
+// findSkippedFirstTerm returns the first term of this log's generation if only the previous terms of a WAL record show it, or 0.
+func (h *History) findSkippedFirstTerm() uint64 {
+	generation := raft.GetGeneration(h.findProvenTerm(h.LastIndex + 1))
+	if h.Replica != 0 {
+		return 0
+	}
+	// Only the previous terms of one record descend in Prefixes, and they omit no term.
+	for i := 1; i < len(h.Prefixes); i++ {
+		next, previous := h.Prefixes[i-1], h.Prefixes[i]
+		if raft.GetGeneration(next.Term) == generation && previous.Term != 0 && raft.GetGeneration(previous.Term) < generation && previous.Index < next.Index {
+			return next.Term
+		}
+	}
+	return 0
+}
+
+// listCommittedTerms returns terms of which the copy has a provably committed entry.
+func (h *History) listCommittedTerms() (terms []uint64) {
+	if len(h.BatchEnds) == 0 {
+		return nil
+	}
+	commitIndex := h.BatchEnds[0].Index
+	for _, start := range h.Terms {
+		if start.Index <= commitIndex {
+			terms = append(terms, start.Term)
+		}
+	}
+	for _, skipped := range h.Skipped {
+		if skipped.LastIndex < commitIndex || h.isStoredTerm(skipped) {
+			terms = append(terms, skipped.NextTerm)
+		}
+	}
+	return terms
 }
 
 // isRestoredAfter reports whether this replica started from a backup that includes term. Its ID does not show that

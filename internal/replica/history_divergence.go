@@ -11,5 +11,5 @@ func (h *History) MayHaveOtherEntries(other *History, otherCommitIndex uint64) b
 	completed := h.completeTerms(other, func(term Term) bool { return term.Index <= otherCommitIndex })
 	_, isForked := completed.FindFork(&committed)
 	// The files of a copy from before a recovery can be ahead of its WAL.
-	return isForked || other.getGeneration() < h.getGeneration()
+	return isForked || other.getGeneration() < h.getGeneration() || h.omitsCommittedTerm(other)
 }

@@ -88,7 +88,10 @@ func (r *Replica) assumeAllCommitted() {
 // batches of skipped entries become a gap. FinishSalvage follows the last record.
 func (r *Replica) SalvageRecord(record *wire.Reader, canSkip bool) error {
 	if (canSkip || raft.IsCheckpointRecord(*record)) && r.consensus.IsSuccessorRecord(*record) {
-		r.resetToSuccessor()
+		mayPrecedeSuccessor := r.consensus.MayPrecedeSuccessor(*record)
+		if r.resetToSuccessor(); mayPrecedeSuccessor {
+			r.NoteSuccessor()
+		}
 	}
 	offset := r.state.NextOffset
 	hasSkipped, err := r.consensus.SalvageRecord(record, canSkip, r.getSalvageHooks())
@@ -123,6 +126,9 @@ func (r *Replica) resetToSuccessor() {
 	r.consensus, _ = raft.NewGroup(r.host, r, raft.Member{}, NewFirstCheckpoint(&raft.Membership{})) // always well formed
 	r.salvage = salvage
 }
+
+// NoteSuccessor is raft.Group.NoteSuccessor.
+func (r *Replica) NoteSuccessor() { r.consensus.NoteSuccessor() }
 
 // InheritBatches gives a replica that was decoded from a base the committed batches of the WAL records before
 // that base, from which earlier was salvaged: the newest, up to maxBytes. earlier must be discarded.

@@ -3,6 +3,8 @@ package recovery
 import (
 	"bytes"
 	"path"
+	"slices"
+	"sync"
 
 	"pacelog/internal/ids"
 	"pacelog/internal/node/datadir"
@@ -35,11 +37,24 @@ func (s *Service) replayIntactRecords(directory string, id ids.Group, assumesNoL
 	var g *group.Group
 	var decoder walwriter.Decoder
 	var lastSequence uint64
+	isNamedStore := map[uint64]bool{0: true}
+	listStores := sync.OnceValue(func() []string {
+		names, _ := s.Directory.ListStores(directory) // findQuarantined reports a failed listing
+		return names
+	})
+	// A replica keeps its store, so one that no base has named so far belongs to a later replica.
+	isSuccessorStore := func(name string) bool {
+		owner, storeID, isStore := datadir.ParseStoreName(name)
+		return isStore && owner == id && !isNamedStore[storeID]
+	}
 	err := wal.SalvagePayloads(s.FS, path.Join(directory, datadir.WALDirectoryName),
 		func(sequence uint64, payload []byte) error {
 			if g != nil && sequence != lastSequence+1 {
 				for range min(sequence-lastSequence-1, raft.VoterAdditionWriteCount) {
 					g.NoteLostWrite()
+				}
+				if g.StoreID != 0 && slices.ContainsFunc(listStores(), isSuccessorStore) {
+					g.NoteSuccessor()
 				}
 			}
 			if g != nil && assumesNoLostElection {
@@ -47,7 +62,9 @@ func (s *Service) replayIntactRecords(directory string, id ids.Group, assumesNoL
 			}
 			lastSequence = sequence
 			return decoder.VisitRecords(sequence, payload, func(record walwriter.Record) (err error) {
-				g, err = s.SalvageRecord(id, g, record)
+				if g, err = s.SalvageRecord(id, g, record); g != nil {
+					isNamedStore[g.StoreID] = true
+				}
 				return err
 			})
 		})
