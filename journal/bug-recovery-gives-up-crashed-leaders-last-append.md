@@ -17,6 +17,10 @@ the replicas with which it is a quorum. Where no proof exists, the plan names th
 - no second holder makes a quorum with the source, as with one survivor or five voters. Copies are compared in pairs; or
 - every copy that has it lost an election after it. Another copy may prove it, but discarded batches are not served, and their producers' state is gone.
 
+**Attempt, not included:** For the second case, a salvage kept its discarded batches and their named appends, and reported each one's term and index. The plan took those
+that the source's terms confirm. Real processes then kept the record and recognised its retry. It needs another field in the reports between nodes,
+because an earlier build cannot serve such a batch.
+
 **Cost:** Optional fields in the reports of a recovery. Both nodes need them.
 
 **Tests:** `TestRecoveryKeepsTheLastAppendOfACrashedLeader`, `TestRecoveryFromDamagedWALs`. `TestRecoveryKeepsADiscardedRecordThatTheSourceConfirms` is an expected failure.
