@@ -54,21 +54,22 @@ func TestFullGroupRefusesRetriablyUntilEachMemberHasSentAHeartbeat(t *testing.T)
 	}
 }
 
+func (h *harness) startSizedJoin(c *consumer, metadataBytes int) func() *kmsg.JoinGroupResponse {
+	request := c.newJoin()
+	request.Version = 3
+	request.Protocols = append(request.Protocols, kmsg.JoinGroupRequestProtocol{Name: "large", Metadata: make([]byte, metadataBytes)})
+	return h.startJoin(c, request)
+}
+
 // startLivenessCheck fills a consumer group, has it refuse one join retriably, and sends a heartbeat of each member.
 func startLivenessCheck(t *testing.T) (joinNewConsumer func() int16) {
 	h := startHarness(t)
-	joinGroup := func(c *consumer, metadataBytes int) func() *kmsg.JoinGroupResponse {
-		request := c.newJoin()
-		request.Version = 3
-		request.Protocols = append(request.Protocols, kmsg.JoinGroupRequestProtocol{Name: "large", Metadata: make([]byte, metadataBytes)})
-		return h.startJoin(c, request)
-	}
 	leader, follower := h.newConsumer(), h.newConsumer()
-	requireCode(t, nil, joinGroup(leader, 6<<20)().ErrorCode)
-	awaitFollower := joinGroup(follower, 6<<20)
-	requireCode(t, nil, joinGroup(leader, 6<<20)().ErrorCode)
+	requireCode(t, nil, h.startSizedJoin(leader, 6<<20)().ErrorCode)
+	awaitFollower := h.startSizedJoin(follower, 6<<20)
+	requireCode(t, nil, h.startSizedJoin(leader, 6<<20)().ErrorCode)
 	requireCode(t, nil, awaitFollower().ErrorCode)
-	joinNewConsumer = func() int16 { return joinGroup(h.newConsumer(), 5<<20)().ErrorCode }
+	joinNewConsumer = func() int16 { return h.startSizedJoin(h.newConsumer(), 5<<20)().ErrorCode }
 	requireCode(t, kerr.CoordinatorLoadInProgress, joinNewConsumer())
 	requireCode(t, nil, leader.sendHeartbeat())
 	requireCode(t, nil, follower.sendHeartbeat())
@@ -89,4 +90,19 @@ func TestCrashDuringAnUnfinishedLivenessCheckEndsNoJoiningConsumer(t *testing.T)
 		}
 		return nil
 	}(), "GROUP_MAX_SIZE_REACHED")
+}
+
+func TestGrowingMemberOfAFullGroupRetriesUntilACrashedMemberIsRemoved(t *testing.T) {
+	h := startHarness(t)
+	healthy, crashed, restarted := h.newConsumer(), h.newConsumer(), h.newConsumer()
+	requireCode(t, nil, h.startSizedJoin(healthy, 3<<20)().ErrorCode)
+	awaitCrashed := h.startSizedJoin(crashed, 6<<20)
+	requireCode(t, nil, h.startSizedJoin(healthy, 3<<20)().ErrorCode)
+	requireCode(t, nil, awaitCrashed().ErrorCode)
+	awaitRestarted := h.startSizedJoin(restarted, 6<<20)
+	requireCode(t, kerr.CoordinatorLoadInProgress, h.startSizedJoin(healthy, 5<<20)().ErrorCode)
+
+	requireCode(t, nil, crashed.leave())
+	requireCode(t, nil, h.startSizedJoin(healthy, 5<<20)().ErrorCode)
+	requireCode(t, nil, awaitRestarted().ErrorCode)
 }

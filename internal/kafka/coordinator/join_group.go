@@ -145,7 +145,7 @@ func (g *group) admitMember(request *kmsg.JoinGroupRequest) (*member, int16) {
 	if m == nil && len(g.members) >= maxMemberCount {
 		code = kerr.GroupMaxSizeReached.Code
 	}
-	if m == nil && code == kerr.GroupMaxSizeReached.Code && g.checkForCrashedMembers(time.Now()) {
+	if code == kerr.GroupMaxSizeReached.Code && g.checkForCrashedMembers(time.Now()) {
 		code = kerr.CoordinatorLoadInProgress.Code // retriable: their removal frees room
 	}
 	return m, code
