@@ -133,6 +133,7 @@ func (r *restoration) restoreGroup(ctx context.Context, group controller.Group) 
 	}
 	isUploaded := false
 	var lostNodes []ids.Node
+	var refusal error // of a leaving node, whose disk may be full
 	for _, initialVoter := range group.InitialVoters {
 		attempt := func() error {
 			client, err := r.cluster.getNodeClient(ctx, initialVoter.Node)
@@ -163,8 +164,15 @@ func (r *restoration) restoreGroup(ctx context.Context, group controller.Group) 
 			return fmt.Errorf("restore group %s on node %d: %w; restart or decommission that node, then repeat the command",
 				group.GetName(), initialVoter.Node, err)
 		default:
-			return fmt.Errorf("restore group %s on node %d: %w", group.GetName(), initialVoter.Node, err)
+			refusal = fmt.Errorf("restore group %s on node %d: %w", group.GetName(), initialVoter.Node, err)
+			if !r.isLeaving[initialVoter.Node] || !errors.As(err, new(*api.Error)) {
+				return refusal
+			}
+			lostNodes = append(lostNodes, initialVoter.Node)
 		}
+	}
+	if refusal != nil && !isUploaded {
+		return refusal
 	}
 	if 2*len(lostNodes) < len(group.InitialVoters) {
 		return nil
