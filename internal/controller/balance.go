@@ -17,7 +17,10 @@ func (l *layout) balanceLoad(policy balancePolicy) {
 	servers := slices.DeleteFunc(slices.Clone(l.ring), func(s *server) bool { return !s.isEligible || !s.isAlive })
 	for hasMoved := true; hasMoved; {
 		hasMoved = false
-		slices.SortStableFunc(servers, func(a, b *server) int { return cmp.Compare(a.getReplicaCount(), b.getReplicaCount()) })
+		// A failed server gets no new groups. As a later source, it would find every target more loaded than itself.
+		slices.SortStableFunc(servers, func(a, b *server) int {
+			return cmp.Or(cmp.Compare(toInt(a.isFailed), toInt(b.isFailed)), cmp.Compare(a.getReplicaCount(), b.getReplicaCount()))
+		})
 		for _, target := range servers {
 			for _, source := range slices.Backward(servers) {
 				if l.moveReplica(source, target, policy) {

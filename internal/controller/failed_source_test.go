@@ -22,6 +22,13 @@ func (m *model) getViewWithFailedNodes(areInStep bool, failedNodes ...ids.Node) 
 	return view
 }
 
+func (m *model) convergeWithFailedNodes(areInStep bool, failedNodes ...ids.Node) {
+	for range m.catalog.GetGroupIDs() {
+		m.apply(Reconcile(m.catalog, m.getViewWithFailedNodes(areInStep, failedNodes...)))
+	}
+	require.Empty(m.t, GetNextMoves(m.catalog, m.getViewWithFailedNodes(areInStep, failedNodes...)))
+}
+
 func TestAddedNodesReceiveTheReplicasOfFailedNodes(t *testing.T) {
 	for _, areInStep := range []bool{false, true} {
 		m := newModel(t, 1, 1, 1)
@@ -29,9 +36,7 @@ func TestAddedNodesReceiveTheReplicasOfFailedNodes(t *testing.T) {
 		for rack := range 3 {
 			m.addNode(rack)
 		}
-		for range m.catalog.GetGroupIDs() {
-			m.apply(Reconcile(m.catalog, m.getViewWithFailedNodes(areInStep, 1, 2)))
-		}
+		m.convergeWithFailedNodes(areInStep, 1, 2)
 		for _, id := range m.catalog.Topics["fleet"].Groups {
 			voters := m.catalog.Groups[id].Voters
 			require.NotSubset(t, voters, []ids.Node{1, 2}, "areInStep=%t", areInStep)
@@ -52,5 +57,32 @@ func TestStoppingNodesCauseNoMoveInABalancedCluster(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestFailedNodesGiveUpReplicasBeforeMoreLoadedOnes(t *testing.T) {
+	m := newModel(t, 1, 1, 1, 1, 1)
+	m.createTopic("fleet", 20, 3)
+	records, err := Plan(m.catalog, m.getViewWithFailedNodes(true, 1, 2), Command{
+		CreateTopic: &CreateTopic{Name: "later", GroupCount: 20, ReplicaCount: 3},
+	})
+	require.Nil(t, err)
+	m.apply(records)
+	for rack := 5; rack < 8; rack++ {
+		m.addNode(rack)
+	}
+	m.convergeWithFailedNodes(true, 1, 2)
+	for _, id := range m.catalog.Topics["fleet"].Groups {
+		require.NotSubset(t, m.catalog.Groups[id].Voters, []ids.Node{1, 2})
+	}
+}
+
+func TestFailedMinorityInStepDoesNotStopRebalancingInOtherRacks(t *testing.T) {
+	for failedCount, expectedCount := range []int{10, 10, 0} {
+		m := newModel(t, 1, 1, 1)
+		m.createTopic("fleet", 20, 3)
+		added := m.addNode(2)
+		m.convergeWithFailedNodes(true, []ids.Node{1, 2}[:failedCount]...)
+		require.Equal(t, expectedCount, newLayout(m.catalog, m.getView()).servers[added].getReplicaCount(), "failedCount=%d", failedCount)
 	}
 }

@@ -124,14 +124,14 @@ func (g *placedGroup) isSettled() bool {
 		})
 }
 
-// canRebalanceFrom is isSettled, except that a group with failed servers gives up only those, in step or not.
+// canRebalanceFrom is isSettled, except that a group gives up failed servers in step or not, and only those if they are a majority.
 func (g *placedGroup) canRebalanceFrom(source *server) bool {
+	if !source.isFailed {
+		return g.isSettled() && 2*g.countFailedServers() < len(g.servers)
+	}
 	assumed := *g
 	for _, s := range g.servers {
 		if s.isFailed {
-			if !source.isFailed {
-				return false
-			}
 			assumed.view.InStep = append(slices.Clip(assumed.view.InStep), s.ID)
 		}
 	}
