@@ -167,6 +167,17 @@ func TestRestoreReportsAVoterWithAGapAndAFullDisk(t *testing.T) {
 	_, err = r.pollReplicas(t.Context(), map[*groupCopy]bool{})
 	require.ErrorContains(t, err, "node 2, whose disk is full")
 	require.True(t, f.cluster.IsTransient(err))
+
+	t.Run("failed disk", func(t *testing.T) {
+		f.otherNodes[0].Problems = []string{"overloaded"}
+		_, err := r.pollReplicas(t.Context(), map[*groupCopy]bool{})
+		require.NoError(t, err)
+
+		f.otherNodes[0].Problems, f.hasDiskProblem = []string{"segment write failed"}, true
+		_, err = r.pollReplicas(t.Context(), map[*groupCopy]bool{})
+		require.ErrorContains(t, err, "node 2, whose disk is failing")
+		require.True(t, f.cluster.IsTransient(err))
+	})
 }
 
 func TestCreateRefusesAnUnfinishedRestore(t *testing.T) {

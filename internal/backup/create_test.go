@@ -41,6 +41,7 @@ type fakeNode struct {
 	forgotten                   api.ForgottenGroups
 	otherNodes                  []api.Node
 	unreachablePeers            map[string][]ids.Node // by the ID of the reporting node
+	hasDiskProblem              bool
 	offsets                     segment.Range
 	compactionPoint, purgePoint int64
 	lostRanges                  []segment.Range
@@ -70,7 +71,7 @@ func startFakeNode(t *testing.T) *fakeNode {
 		"/backup/catalog":            func(*http.Request) any { return f.catalog },
 		"/backup/groups/{id}/blocks": f.readBlocks,
 		"/nodes/{id}/report": func(request *http.Request) any {
-			return node.Report{UnreachablePeers: f.unreachablePeers[request.PathValue("id")]}
+			return node.Report{UnreachablePeers: f.unreachablePeers[request.PathValue("id")], HasDiskProblem: f.hasDiskProblem}
 		},
 		"/backup/groups/{id}/snapshot": func(*http.Request) any {
 			return node.Snapshot{Cluster: 1, Offsets: f.offsets, State: fmt.Append(nil, f.offsets), ContinuesEarlier: !f.isForked, CompactedThrough: f.compactedThrough, LostRanges: f.lostRanges, LostSettings: f.lostSettings}

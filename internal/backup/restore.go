@@ -375,7 +375,7 @@ func (r *restoration) areVotersComplete(ctx context.Context, id ids.Group) (bool
 	return true, nil
 }
 
-// checkFreeSpace fails if a full disk stops the backfill of one of voters, unless that voter is being replaced.
+// checkFreeSpace fails if a full or failing disk stops the backfill of one of voters, unless that voter is being replaced.
 func (r *restoration) checkFreeSpace(ctx context.Context, groupName string, voters map[ids.Node]*node.ReplicaReport) error {
 	if !slices.ContainsFunc(slices.Collect(maps.Values(voters)), hasGaps) {
 		return nil
@@ -385,13 +385,26 @@ func (r *restoration) checkFreeSpace(ctx context.Context, groupName string, vote
 		return err
 	}
 	for _, member := range list.Nodes {
-		isFull := slices.Contains(member.Problems, health.ProblemDiskFull)
-		if report := voters[member.ID]; isFull && report != nil && hasGaps(report) && member.State != controller.NodeDecommissioning {
-			return newTransientError("group %s cannot be copied to node %d, whose disk is full; free space on it, then repeat the command",
-				groupName, member.ID)
+		report := voters[member.ID]
+		if report != nil && hasGaps(report) && len(member.Problems) > 0 && member.State != controller.NodeDecommissioning {
+			if err := r.checkVoterDisk(ctx, groupName, member); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+func (r *restoration) checkVoterDisk(ctx context.Context, groupName string, voter api.Node) error {
+	problem := "full; free space on it"
+	if !slices.Contains(voter.Problems, health.ProblemDiskFull) {
+		if report, err := r.cluster.Client.GetNodeReport(ctx, voter.ID, false); err != nil || !report.HasDiskProblem {
+			return err
+		}
+		problem = "failing; repair it"
+	}
+	return newTransientError("group %s cannot be copied to node %d, whose disk is %s, or add a node and decommission this one, then repeat the command",
+		groupName, voter.ID, problem)
 }
 
 // hasSyncedRecords reports whether a voter's restored records survive a power loss. Its report lists only unwritten ones
