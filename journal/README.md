@@ -131,6 +131,9 @@ The README has [the open ones](../README.md#known-issues).
 - [A restore over a slow uplink never finished](bug-restore-fails-on-slow-uplink.md)
 - [A restore waited for a powered-off node one group at a time](bug-restore-waits-serially-for-unreachable-node.md)
 - [A backup of many users took a node above its memory limit](bug-backup-catalog-exceeds-memory-limit.md)
+- [A restore waited silently for a follower with a failed disk](bug-restore-waits-for-failed-disk.md)
+- [A backup silently lacked a group whose holder's registration was forgotten](bug-backup-misses-forgotten-node.md)
+- [A restore and the decommissioning of a full node waited for each other](bug-restore-waits-for-full-leaving-node.md)
 
 ### Recovery and copied disks
 
@@ -192,6 +195,10 @@ The README has [the open ones](../README.md#known-issues).
 - [A damaged compacted copy outranked an intact one](bug-extended-copy-outranks-intact-one.md)
 - [A bad sector in a quarantined donor blocks every recovery (open)](bug-bad-sector-in-quarantined-donor.md)
 - [A repeated recovery gives up records that a quarantined donor holds](bug-wal-fill-hides-donor-segments.md)
+- [An uncommitted group count crashed the donor of a recovery](bug-uncommitted-group-count-crashes-donor.md)
+- [A recovery added a gap to the catalog after it had checked for gaps](bug-catalog-extended-after-gap-check.md)
+- [A recovery from a freshly rebuilt replica forgot named producers](bug-rebuilt-replica-without-named-producers.md)
+- [A recovery's plan called expired offsets lost](bug-plan-names-expired-offsets.md)
 
 ### Logins and rights
 
@@ -275,6 +282,8 @@ The README has [the open ones](../README.md#known-issues).
 - [A new topic was placed on full disks](bug-new-topic-on-full-disks.md)
 - [The full-disk guard takes a drained leader for a full one](bug-full-disk-guard-misses-drained-leader.md)
 - [Added nodes received no replica from full disks](bug-added-nodes-get-no-replica-from-full-disks.md)
+- [One full disk stopped the rebalancing of idle groups in other racks](bug-full-disk-stops-rebalancing-in-other-racks.md)
+- [Added nodes relieved no full disk after another topic was created](bug-rebalancing-skips-less-loaded-full-disks.md)
 
 ### Producers and retries
 
@@ -393,6 +402,9 @@ The README has [the open ones](../README.md#known-issues).
 - [Behind the proxy, a dead consumer's commits replace its successor's (open)](bug-commit-backlog-behind-proxy-replaces-later-one.md)
 - [The proxy marked healthy nodes down on a saturated link](bug-proxy-checks-fail-on-saturated-link.md)
 - [A rule for backlogged commits refused those of live clients](bug-backlog-rule-refuses-live-commits.md)
+- [A revoked transfer discarded `acks=0` input uncounted](bug-revoked-transfer-discards-acks-zero-input.md)
+- [A full consumer group reused its check for crashed members (partly open)](bug-liveness-check-reused-after-crash.md)
+- [Crashed members ended the healthy members of a large consumer group](bug-crashed-members-end-healthy-members.md)
 
 ### Compaction, retention and disks
 
@@ -509,6 +521,7 @@ The README has [the open ones](../README.md#known-issues).
 - [Bulk topic changes timed out half applied](bug-bulk-topic-changes-time-out.md)
 - [A stream of commands starved replica moves](bug-commands-starve-reconciliation.md)
 - [A full command queue failed deletions that had committed](bug-full-command-queue-fails-deletions.md)
+- [CreatePartitions failed during an election of the metadata leader](bug-create-partitions-fails-during-election.md)
 
 ### Test tools
 
