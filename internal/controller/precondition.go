@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"maps"
@@ -12,6 +13,9 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
 )
+
+// RestoreEntity is the entity of every RestoreStep, whichever topics and users it changes.
+const RestoreEntity = "restore/"
 
 // Precondition keeps a delayed command from undoing a later one. The node that receives a command obtains Term and
 // TicketTime from the metadata leader before it sends the command.
@@ -61,9 +65,24 @@ func (c *Command) ListEntities() (entities []string) {
 	case c.DeleteForgotten != nil:
 		addEntities(kindSkipped, "")
 	case c.Restore != nil:
-		addEntities("restore", "")
+		entities = append(entities, RestoreEntity)
 	}
 	return entities
+}
+
+// ListAttributes names the ACL or the topic settings to which the command is confined. Commands on different attributes
+// of an entity do not overwrite each other. It returns nothing for a command on whole entities.
+func (c *Command) ListAttributes() (attributes []string) {
+	if acl := cmp.Or(c.AddACL, c.RemoveACL); acl != nil {
+		return []string{string(acl.Right) + "/" + acl.TopicPrefix}
+	}
+	if change := c.AlterTopic; change != nil && change.GroupCount == 0 && change.ReplicaCount == 0 && !change.ReplaceConfig {
+		attributes = append(slices.Sorted(maps.Keys(change.SetConfig)), change.UnsetConfig...)
+		for _, list := range change.ListChanges {
+			attributes = append(attributes, list.Name)
+		}
+	}
+	return attributes
 }
 
 // GetTopicName returns the topic that the command changes, or "".

@@ -58,6 +58,7 @@ func TestDelayedCommandUndoesNoLaterOne(t *testing.T) {
 		"setting":                          {"alter_topic", newRetentionChange("1000"), []controller.Command{newRetentionChange("5000")}},
 		"later command that has no effect": {"alter_topic", newRetentionChange("1000"), []controller.Command{newRetentionChange("-1")}},
 		"ACL":                              {"add_acl", controller.Command{AddACL: acl}, []controller.Command{{AddACL: acl}, {RemoveACL: acl}}},
+		"another ACL":                      {"add_acl", controller.Command{AddACL: acl}, []controller.Command{{AddACL: &controller.ACL{User: "*", Right: controller.Consume}}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t)

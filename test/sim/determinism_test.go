@@ -21,7 +21,7 @@ import (
 // orderIndependentFunctions iterate over a map, and have the same result and side effects in any order.
 var orderIndependentFunctions = strings.Fields(`
 	controller.GetACLs controller.ListNodeGroups controller.checkCapacity controller.getNodeCount controller.getRackLimit
-	memfs.copyEntries
+	memfs.copyEntries metadata.evictOlderHalf
 	leaders.listMetadataPlacements recovery.areAllGroupsHeld routing.GetLiveNodes
 	raft.getMaxRisk replica.hasProducerCount routing.DropDeletedRoutes
 	sim.addReportCounts sim.decommissionNode sim.noteIncarnation sim.recordTopicConfigs

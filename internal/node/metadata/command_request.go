@@ -171,6 +171,9 @@ func (r *commandRequest) handleReply(condition *controller.Precondition, reply c
 		// ticket supersedes this one.
 		r.mayHaveRun = true
 		r.retryOrFail(errNoMetadataLeader)
+	case r.command.DeleteTopic != nil && reply.Unconfirmed == newUnreleasedNameError(r.command.DeleteTopic.Name):
+		deadline := min(r.service.Now()+propagationTimeout, r.deadline-propagationDeadlineMargin)
+		r.service.awaitNameRelease(r.command.DeleteTopic.Name, reply, deadline, r.done)
 	case reply.Refusal != nil && r.mayHaveRun:
 		r.fail(reply.Refusal)
 	default:

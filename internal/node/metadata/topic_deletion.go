@@ -84,12 +84,32 @@ func (s *Service) completeDeletion(
 			return controller.PlanNameRelease(catalog, deletion, releaseTime), nil
 		}, func(release commandReply) {
 			if release.IsUnavailable || release.IsUnknown {
-				done(unconfirmedError(fmt.Sprintf("topic %q is deleted, but its name may still be reserved", deletion.Name)), 0)
+				done(newUnreleasedNameError(deletion.Name), 0)
 			} else {
 				done("", release.Offset)
 			}
 		})
 	})
+}
+
+// newUnreleasedNameError reports a confirmed deletion whose last step failed. Other nodes recognize it by its text.
+func newUnreleasedNameError(name string) unconfirmedError {
+	return unconfirmedError(fmt.Sprintf("topic %q is deleted, but its name may still be reserved", name))
+}
+
+// awaitNameRelease waits until the next metadata leader has completed the deletion that reply reports as committed.
+// Repeating the command could delete a successor of the topic.
+func (s *Service) awaitNameRelease(name string, reply commandReply, deadline time.Duration, done func(error)) {
+	// A recovery of the metadata group may have lost the deletion.
+	hasDeletion := s.catchUpWith(reply) && s.GetCatalogVersion().Generation == s.getReplyVersion(reply).Generation
+	switch {
+	case hasDeletion && s.GetCatalog().FindDeletion(name) == nil:
+		done(nil)
+	case s.IsStopped() || s.Now() >= deadline:
+		done(reply.Unconfirmed)
+	default:
+		s.Loop.After(propagationRetryDelay, func() { s.awaitNameRelease(name, reply, deadline, done) })
+	}
 }
 
 // retryDeletions continues the deletions that timed out, or whose metadata leader failed.
