@@ -565,3 +565,4 @@ The README has [the open ones](../README.md#known-issues).
 - [Timed-out backfill requests filled the receiver's cap](bug-abandoned-requests-fill-the-cap.md)
 - [Abandoned Produce requests delayed their own retries](bug-abandoned-produce-requests.md)
 - [An idle node discarded a Produce request that it had not delayed](bug-client-pause-counts-as-server-delay.md)
+- [A leader's message without a sender crashed a follower](bug-leader-message-without-sender.md)

@@ -285,6 +285,9 @@ func (g *Group) SetStatus(status Status) {
 
 // Step processes a message from a replica on the node from.
 func (g *Group) Step(from ids.Node, message *Message) {
+	if message.From == 0 && message.Kind.isFromLeader() {
+		return // malformed: a leaderID of 0 means no leader
+	}
 	switch message.Kind {
 	case MessagePreVote:
 		g.handlePreVote(from, message)
