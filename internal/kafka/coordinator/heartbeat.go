@@ -25,7 +25,13 @@ func (c *Coordinator) Heartbeat(ctx context.Context, request *kmsg.HeartbeatRequ
 	if code != 0 {
 		return code
 	}
-	defer s.mutex.Unlock()
+	code = s.renewMemberSession(ctx, request)
+	s.mutex.Unlock()
+	return s.confirmRefusal(ctx, code)
+}
+
+// renewMemberSession requires the mutex, and may release it meanwhile.
+func (s *shard) renewMemberSession(ctx context.Context, request *kmsg.HeartbeatRequest) (code int16) {
 	g := s.groups[request.Group]
 	if m, code := g.findCurrentMember(request.MemberID, request.InstanceID, request.Generation); code == 0 && g.isPassiveLeader(m) {
 		if g.checkAddedPartitions(ctx, m); s.ctx.Err() != nil {

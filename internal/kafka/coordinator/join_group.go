@@ -42,6 +42,9 @@ func (c *Coordinator) JoinGroup(ctx context.Context, request *kmsg.JoinGroupRequ
 	memberID := request.MemberID
 	releaseRequest()
 	if response, isDone := await(ctx, s, responses); isDone {
+		if code := s.confirmRefusal(ctx, response.ErrorCode); code != response.ErrorCode {
+			return RefuseJoin(code, memberID)
+		}
 		return response
 	}
 	return RefuseJoin(kerr.NotCoordinator.Code, memberID)

@@ -13,7 +13,21 @@ func (c *Coordinator) LeaveGroup(ctx context.Context, request *kmsg.LeaveGroupRe
 	if code != 0 {
 		return &kmsg.LeaveGroupResponse{ErrorCode: code}
 	}
-	defer s.mutex.Unlock()
+	response := s.removeLeavingMembers(request)
+	s.mutex.Unlock()
+	for _, result := range response.Members {
+		if isMembershipRefusal(result.ErrorCode) {
+			if code := s.confirmRefusal(ctx, result.ErrorCode); code != result.ErrorCode {
+				return &kmsg.LeaveGroupResponse{ErrorCode: code}
+			}
+			break // one confirmation covers all members
+		}
+	}
+	return response
+}
+
+// removeLeavingMembers requires the mutex.
+func (s *shard) removeLeavingMembers(request *kmsg.LeaveGroupRequest) *kmsg.LeaveGroupResponse {
 	leaving := request.Members
 	if request.Version < 3 {
 		leaving = []kmsg.LeaveGroupRequestMember{{MemberID: request.MemberID}}

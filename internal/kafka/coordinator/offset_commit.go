@@ -140,7 +140,8 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 	if code != 0 {
 		g.removeIfUnused()
 		s.mutex.Unlock()
-		return code
+		write.release()
+		return s.confirmRefusal(ctx, code)
 	}
 	if !isClockConfirmed && g.state == stateEmpty && !g.stateTime.Equal(unknownTime) {
 		g.renewEmptyState()

@@ -95,6 +95,30 @@ func (s *shard) relockAfterConfirming(ctx context.Context) int16 {
 	return 0
 }
 
+// isMembershipRefusal reports whether code depends on the shard's memory, and ends a consumer, its membership or its commit.
+func isMembershipRefusal(code int16) bool {
+	switch code {
+	case kerr.FencedInstanceID.Code, kerr.UnknownMemberID.Code, kerr.IllegalGeneration.Code,
+		kerr.InconsistentGroupProtocol.Code, kerr.GroupMaxSizeReached.Code, kerr.InvalidCommitOffsetSize.Code:
+		return true
+	}
+	return false
+}
+
+// confirmRefusal returns code, or NOT_COORDINATOR for a membership refusal in a term that no majority confirms: a
+// successor may have admitted the member. The caller does not hold the mutex.
+func (s *shard) confirmRefusal(ctx context.Context, code int16) int16 {
+	if !isMembershipRefusal(code) {
+		return code
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if _, err := s.confirmTerm(ctx); err != nil {
+		return kerr.NotCoordinator.Code
+	}
+	return code
+}
+
 // load reads the log, and retries until it succeeds or the shard closes.
 func (s *shard) load() {
 	for {

@@ -22,10 +22,11 @@ func (c *Coordinator) SyncGroup(ctx context.Context, request *kmsg.SyncGroupRequ
 	}
 	s.mutex.Unlock()
 	if code != 0 {
-		return &kmsg.SyncGroupResponse{ErrorCode: code}
+		return &kmsg.SyncGroupResponse{ErrorCode: s.confirmRefusal(ctx, code)}
 	}
 	releaseRequest()
 	if response, isDone := await(ctx, s, responses); isDone {
+		response.ErrorCode = s.confirmRefusal(ctx, response.ErrorCode)
 		return response
 	}
 	return &kmsg.SyncGroupResponse{ErrorCode: kerr.NotCoordinator.Code}
