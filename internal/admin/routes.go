@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -172,6 +173,9 @@ func decodeBody(writer http.ResponseWriter, request *http.Request, body any) err
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return newError(api.CodeUnavailable, "the request body stalled; nothing was changed")
+	}
+	if errors.Is(err, net.ErrClosed) {
+		return newError(api.CodeUnavailable, "the client has closed its connection; nothing was changed")
 	}
 	if err != io.EOF {
 		return newError(controller.CodeInvalid, "invalid request body: %.300v", err)

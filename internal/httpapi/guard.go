@@ -32,7 +32,7 @@ func (s *Server) guardRequests(router http.Handler) http.HandlerFunc {
 		} else if failure := checkOrigin(r); failure != nil {
 			s.writeError(w, r, failure)
 		} else if r.Method != http.MethodGet && strings.HasPrefix(r.URL.Path, api.PathPrefix) && isClosedByClient(r) {
-			s.writeError(w, r, newError(errUnavailable, "the client has closed its connection; nothing was changed"))
+			s.writeError(w, r, newClosedByClientError())
 		} else {
 			router.ServeHTTP(w, r)
 		}

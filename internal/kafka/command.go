@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sync/errgroup"
 
 	"pacelog/internal/controller"
@@ -76,6 +77,19 @@ func runPerTopic[Item any](items []Item, getName func(*Item) string, run func(*I
 	}
 	_ = workers.Wait() // the errors are in results
 	return results
+}
+
+// mayUndoLaterRequest reports whether request must not run once its client has closed the connection.
+func mayUndoLaterRequest(request kmsg.Request) bool {
+	switch request := request.(type) {
+	case *kmsg.CreateTopicsRequest, *kmsg.DeleteTopicsRequest, *kmsg.CreatePartitionsRequest,
+		*kmsg.AlterConfigsRequest, *kmsg.IncrementalAlterConfigsRequest,
+		*kmsg.DeleteRecordsRequest, *kmsg.DeleteGroupsRequest, *kmsg.OffsetDeleteRequest:
+		return true
+	case *kmsg.JoinGroupRequest:
+		return request.InstanceID != nil && request.MemberID == "" // it fences the instance's current member
+	}
+	return false
 }
 
 // isClosedByClient may be called from any goroutine.

@@ -96,3 +96,8 @@ func writeSocket(descriptor int, buffer []byte) (int, error) { return unix.Write
 func sleepPrecisely(delay time.Duration) { time.Sleep(delay) }
 
 const peerCloseEvent = unix.POLLHUP
+
+// sendPendingACK does nothing, because macOS has no TCP_QUICKACK.
+func sendPendingACK(int) {}
+
+func getRoundTripTime(int) time.Duration { return 0 }

@@ -133,3 +133,16 @@ func sleepPrecisely(delay time.Duration) {
 }
 
 const peerCloseEvent = unix.POLLRDHUP
+
+func sendPendingACK(descriptor int) {
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) // after an error, the ACK is only delayed
+}
+
+// getRoundTripTime returns 0 after an error. Unlike the minimum, the smoothed time includes the peer's delayed ACKs.
+func getRoundTripTime(descriptor int) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Min_rtt) * time.Microsecond
+}

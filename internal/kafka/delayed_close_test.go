@@ -1,0 +1,48 @@
+package kafka
+
+import (
+	"io"
+	"runtime"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/auth"
+)
+
+func TestDeletionDoesNotStartIfTheCloseFollowsItByARoundTrip(t *testing.T) {
+	h := startHarness(t)
+	client := h.connect()
+	exchange[kmsg.Response](client, newMetadata(12, testTopic))
+	// A second connection on the same socket dispatches in virtual time.
+	dispatcher := &connection{server: h.server, principal: auth.Anonymous}
+	h.server.mutex.Lock()
+	for c := range h.server.connections {
+		dispatcher.socket = c.socket
+	}
+	h.server.mutex.Unlock()
+	frame := kmsg.NewRequestFormatter().AppendRequest(nil, &kmsg.DeleteRecordsRequest{Version: 2}, 1)[4:]
+	synctest.Test(t, func(t *testing.T) {
+		time.AfterFunc(time.Millisecond, func() {
+			_ = client.Close()
+			for !dispatcher.socket.isClosedByClient() {
+				runtime.Gosched()
+			}
+		})
+		require.Equal(t, io.EOF, dispatcher.dispatch(frame))
+	})
+}
+
+func TestOnlyCommandsAndFirstStaticJoinsWaitForAClose(t *testing.T) {
+	for _, key := range []kmsg.Key{kmsg.DeleteTopics, kmsg.AlterConfigs, kmsg.IncrementalAlterConfigs, kmsg.DeleteGroups, kmsg.OffsetDelete} {
+		require.True(t, mayUndoLaterRequest(key.Request()), key.Name())
+	}
+	for _, key := range []kmsg.Key{kmsg.Fetch, kmsg.Metadata, kmsg.OffsetCommit, kmsg.Heartbeat, kmsg.JoinGroup} {
+		require.False(t, mayUndoLaterRequest(key.Request()), key.Name())
+	}
+	require.True(t, mayUndoLaterRequest(&kmsg.JoinGroupRequest{InstanceID: new("worker")}))
+	require.False(t, mayUndoLaterRequest(&kmsg.JoinGroupRequest{InstanceID: new("worker"), MemberID: "member"}))
+}
