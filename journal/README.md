@@ -405,6 +405,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A revoked transfer discarded `acks=0` input uncounted](bug-revoked-transfer-discards-acks-zero-input.md)
 - [A full consumer group reused its check for crashed members (partly open)](bug-liveness-check-reused-after-crash.md)
 - [Crashed members ended the healthy members of a large consumer group](bug-crashed-members-end-healthy-members.md)
+- [A deposed coordinator fences the current static member](bug-deposed-coordinator-fences-current-member.md)
 
 ### Compaction, retention and disks
 
@@ -522,6 +523,9 @@ The README has [the open ones](../README.md#known-issues).
 - [A stream of commands starved replica moves](bug-commands-starve-reconciliation.md)
 - [A full command queue failed deletions that had committed](bug-full-command-queue-fails-deletions.md)
 - [CreatePartitions failed during an election of the metadata leader](bug-create-partitions-fails-during-election.md)
+- [A retransmitted command runs after a later one](bug-retransmitted-command-precedes-its-close.md)
+- [Concurrent commands on one user or topic superseded each other](bug-concurrent-commands-supersede-each-other.md)
+- [A transfer of the metadata leadership failed deletions that had committed](bug-leader-transfer-fails-deletions.md)
 
 ### Test tools
 
