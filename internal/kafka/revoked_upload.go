@@ -20,10 +20,13 @@ var errRequestSkipped = errors.New("a revoked request with acks=0 was skipped")
 // uploadClient is the memory.Client of a connection's requests.
 type uploadClient struct{ *connection }
 
-// AbortTransfer only interrupts the reader, which continues in handleRevokedUpload.
+// AbortTransfer interrupts the reader, which continues in handleRevokedUpload.
 func (c uploadClient) AbortTransfer() {
 	c.socket.isUploadRevoked.Store(true)
 	c.socket.expireReadDeadline()
+	if c.socket.HasBacklog() { // the reader may be in Flush, which ignores the read deadline
+		c.socket.CloseWrite()
+	}
 }
 
 // handleRevokedUpload resets the connection, so that the client retries the request of size bytes that starts with

@@ -3,6 +3,7 @@ package kafka
 import (
 	"maps"
 	"net"
+	"os"
 	"slices"
 	"testing"
 
@@ -65,4 +66,29 @@ func TestBatchBehindAnUnreadFetchResponseIsStored(t *testing.T) {
 
 	require.Eventually(t, func() bool { return len(h.server.listConnections()) == 0 }, testTimeout, pollInterval)
 	require.Equal(t, 1, h.node.countBatches(h.getGroup(0)))
+}
+
+func TestRevokedUploadBehindAnUnreadResponseReleasesItsMemory(t *testing.T) {
+	h, budgets := startHarnessWithMemory(t, 8<<20)
+	client, input := h.connect(), kafkatest.EncodeRequest(newProduce(11, testTopic, 1, buildBatch(300_000)), 0)
+	require.NoError(t, client.Conn.(*net.TCPConn).SetReadBuffer(64<<10))
+	const prefixBytes = 50_000
+	_, err := client.Write(input[:prefixBytes])
+	require.NoError(t, err)
+	isReserved := func() bool { return budgets.Appends.GetUsage().UsedBytes > memory.SmallBytes }
+	require.Eventually(t, isReserved, testTimeout, pollInterval)
+
+	serverSocket := h.server.listConnections()[0].socket
+	_, err = serverSocket.Write(make([]byte, 64<<20)) // exceeds the send buffer
+	require.NoError(t, err)
+	_, err = client.Write(input[prefixBytes : prefixBytes+1]) // the reader then waits for the backlog
+	require.NoError(t, err)
+
+	waiter := budgets.Appends.NewReservation(nil)
+	require.Eventually(t, func() bool {
+		_ = waiter.Resize(1 << 30) // a reservation without a client cannot fail
+		waiter.Release()
+		return !isReserved()
+	}, testTimeout, pollInterval)
+	require.NotErrorIs(t, serverSocket.Flush(), os.ErrDeadlineExceeded, "the reader waited for the write stall timeout")
 }

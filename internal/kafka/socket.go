@@ -100,7 +100,7 @@ func (s *socket) waitForInput() error {
 		}()
 	}
 	// TLS writes while it reads. Waiting here bounds that backlog.
-	if s.HasBacklog() {
+	if s.HasBacklog() && !s.isUploadRevoked.Load() {
 		s.LeaveLoop()
 		if err := s.Flush(); err != nil && !s.expectsNoResponse.Load() {
 			return err
