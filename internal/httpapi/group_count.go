@@ -157,15 +157,17 @@ func (s *Server) findPreviousAttempt(ctx context.Context, o *routedOperation, cu
 		partitions = append(partitions, current)
 	}
 	if len(partitions) == 0 {
+		if o.producer != nil && o.producer.BoundGeneration != nil { // of an attempt with a forgotten growth
+			o.producer.BoundGeneration = nil
+		}
 		return nil, nil
 	}
-	// An attempt that relied on the cache is repeated only after a refusal, which the cache may have caused.
+	// An attempt is repeated only after a refusal, which the cache may have caused.
 	generation, mayUseCache := s.node.GetCatalogGeneration(), o.producer.BoundGeneration == nil
-	o.producer.BoundGeneration = nil
+	o.producer.BoundGeneration = &generation // even an uncached bound can expire while the append waits for its leader
 	for _, previous := range partitions {
 		key := previousAppendKey{previous.getGroup(), o.topic.Groups[len(o.topic.Groups)-1], generation, o.owner, o.producer.Name}
 		if mayUseCache && s.mayUseCachedBound(previous, current) && s.previousAppends.isKnownToBeNew(key, o.producer) {
-			o.producer.BoundGeneration = &generation
 			continue
 		}
 		response, failure := s.runGroupRequest(ctx, o, groupRequest{kind: previousAppendKind}, previous)

@@ -95,6 +95,7 @@ type modelSender struct {
 	server         *Server
 	catalog        modelCatalog
 	unroutedGroup  ids.Group
+	beforeAppend   func()
 	isViewOutdated bool // the catalog came from a peer, before any announcement of the recovered metadata group
 }
 
@@ -123,6 +124,9 @@ func (*modelSender) GetGroupConfig(topic *controller.Topic, _ ids.Group) *contro
 }
 
 func (s *modelSender) Append(requests ...*node.AppendRequest) {
+	if s.beforeAppend != nil {
+		s.beforeAppend()
+	}
 	request := requests[0]
 	g := s.model.groups[request.Group]
 	proposal := replica.Proposal{Batch: request.Batch, Named: request.Producer, GroupCount: request.GroupCount, MaxProducers: 10}
@@ -363,4 +367,34 @@ func TestIsolatedSenderUsesNoCachedBound(t *testing.T) {
 	require.True(t, server.mayUseCachedBound(partition{topic, 0}, partition{topic, 1}))
 	cluster.mayHaveMissedChanges.Store(true)
 	require.False(t, server.mayUseCachedBound(partition{topic, 0}, partition{topic, 1}))
+}
+
+func TestAppendThatWaitsDuringARecoveryIsWrittenOnce(t *testing.T) {
+	m := newGrowthModel(t, newFakeCluster(t).GetCatalog().Topics["events"].Config, 2)
+	original, retried, sender := m.getCatalog(), &modelAppend{key: findKey(1, 0)}, m.senders[0]
+	m.addGroups(1)
+	sender.catalog = m.getCatalog()
+	sender.beforeAppend = func() {
+		m.recoverCatalog(original)
+		m.senders[1].catalog = m.getCatalog()
+		isAccepted, err := m.senders[1].sendAppend(retried)
+		require.NoError(t, err)
+		require.True(t, isAccepted)
+		m.addGroups(1)
+		for _, g := range m.groups {
+			g.catalog = m.getCatalog()
+		}
+	}
+	_, err := sender.sendAppend(retried)
+	require.NoError(t, err)
+}
+
+func TestRepeatedAttemptWithoutPreviousPartitionsHasNoBoundGeneration(t *testing.T) {
+	m := newGrowthModel(t, newFakeCluster(t).GetCatalog().Topics["events"].Config, 2)
+	m.recoverCatalog(m.getCatalog())
+	_, failure := m.senders[0].server.appendRecords(t.Context(), &routedOperation{
+		topic: m.getCatalog().topic, index: noPartition, records: []batch.Record{{Key: []byte("key"), Timestamp: 1}},
+		producer: &replica.NamedProducer{Name: "truck", GroupCount: 2, BoundGeneration: new(uint64(0))},
+	})
+	require.Nil(t, failure)
 }

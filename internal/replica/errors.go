@@ -64,7 +64,7 @@ type NamedProducer struct {
 	LastMappedGroupCount int `json:"-"`
 	// RecreatedUser is the name of the append's user if an earlier user of that name was revoked. It is not stored.
 	RecreatedUser string `json:"-"`
-	// BoundGeneration, unless nil, is the catalog generation of the sender, which has relied on a cached PreviousAppend.
+	// BoundGeneration, unless nil, is the catalog generation of the sender, which has relied on a PreviousAppend.
 	BoundGeneration *uint64 `json:"-"`
 }
 
