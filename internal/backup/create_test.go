@@ -42,6 +42,7 @@ type fakeNode struct {
 	otherNodes                  []api.Node
 	unreachablePeers            map[string][]ids.Node // by the ID of the reporting node
 	hasDiskProblem              bool
+	reportErr                   error
 	offsets                     segment.Range
 	compactionPoint, purgePoint int64
 	lostRanges                  []segment.Range
@@ -71,6 +72,9 @@ func startFakeNode(t *testing.T) *fakeNode {
 		"/backup/catalog":            func(*http.Request) any { return f.catalog },
 		"/backup/groups/{id}/blocks": f.readBlocks,
 		"/nodes/{id}/report": func(request *http.Request) any {
+			if f.reportErr != nil {
+				return f.reportErr
+			}
 			return node.Report{UnreachablePeers: f.unreachablePeers[request.PathValue("id")], HasDiskProblem: f.hasDiskProblem}
 		},
 		"/backup/groups/{id}/snapshot": func(*http.Request) any {

@@ -56,6 +56,9 @@ func listUnreachableHolders(ctx context.Context, client *api.Client) (nodes []id
 		if node.IsAlive {
 			// A node's WAL keeps every peer that it has accepted, also one whose registration a recovery forgot.
 			report, err := client.GetNodeReport(ctx, node.ID, false)
+			if isNotFound(err) { // by a node whose catalog lags; checkOmissions would ignore that error
+				return nil, newTransientError("get the report of node %d: %v", node.ID, err)
+			}
 			if err != nil {
 				return nil, err
 			}

@@ -57,3 +57,12 @@ func TestCreateReportsUnregisteredPeersOnlyAfterAMetadataRecovery(t *testing.T) 
 	f.unreachablePeers = map[string][]ids.Node{"0": {2, 3}, "2": {3}}
 	require.NoError(t, f.createBackup())
 }
+
+func TestCreateFailsIfTheReportOfAListedNodeIsNotFound(t *testing.T) {
+	f := startFakeNode(t)
+	f.group.Term, f.cluster.Timeout = raft.GetFirstTerm(1), 0
+	f.reportErr = &api.Error{Code: string(controller.CodeNotFound), Message: "no such node"}
+	err := f.createBackup()
+	require.ErrorContains(t, err, "the check for forgotten groups failed")
+	require.True(t, f.cluster.IsTransient(err))
+}
