@@ -185,3 +185,22 @@ func TestCreateRefusesAnUnfinishedRestore(t *testing.T) {
 	f.catalog.IsRestoring = true
 	require.ErrorContains(t, f.createBackup(), "restore has not finished")
 }
+
+func TestRestoreWaitsForAFullLeavingVoterOnlyIfItHasAReplacement(t *testing.T) {
+	f, problems := startFakeNode(t), []string{health.ProblemDiskFull}
+	r := &restoration{cluster: f.cluster}
+	voters := map[ids.Node]*node.ReplicaReport{0: {}, 1: {Gaps: []segment.Range{{End: 10}}}}
+	leaving := api.Node{Node: controller.Node{ID: 1, State: controller.NodeDecommissioning}, IsAlive: true, Problems: problems}
+	replacement := controller.Node{ID: 2, State: controller.NodeActive}
+	f.hasDiskProblem = true
+	for _, unusable := range []api.Node{
+		{Node: replacement},
+		{Node: replacement, IsAlive: true, Problems: problems},
+		{Node: replacement, IsAlive: true, Problems: []string{"segment write failed"}},
+	} {
+		f.otherNodes = []api.Node{leaving, unusable}
+		require.ErrorContains(t, r.checkFreeSpace(t.Context(), "t:0", voters), "node 1, whose disk is full")
+	}
+	f.otherNodes = []api.Node{leaving, {Node: replacement, IsAlive: true}}
+	require.NoError(t, r.checkFreeSpace(t.Context(), "t:0", voters))
+}

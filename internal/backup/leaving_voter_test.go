@@ -13,6 +13,7 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/storage/segment"
@@ -50,4 +51,10 @@ func TestRestoreSkipsAFullVoterOnlyIfItIsLeaving(t *testing.T) {
 
 	group.InitialVoters = group.InitialVoters[:1]
 	require.ErrorContains(t, r.restoreGroup(t.Context(), group), "the disk is full")
+
+	t.Run("sole voter with a replacement", func(t *testing.T) {
+		f.otherNodes = []api.Node{{Node: controller.Node{ID: 2, State: controller.NodeActive}, IsAlive: true}}
+		f.group.Group = api.Group{ID: group.ID, Leader: fullNode, Voters: []ids.Node{fullNode}, TargetVoters: []ids.Node{2}}
+		expectedtest.RequireFailure(t, r.restoreGroup(t.Context(), group), "the disk is full")
+	})
 }

@@ -375,7 +375,8 @@ func (r *restoration) areVotersComplete(ctx context.Context, id ids.Group) (bool
 	return true, nil
 }
 
-// checkFreeSpace fails if a full or failing disk stops the backfill of one of voters, unless that voter is being replaced.
+// checkFreeSpace fails if a full or failing disk stops the backfill of one of voters, unless that voter is leaving and
+// another node can replace it.
 func (r *restoration) checkFreeSpace(ctx context.Context, groupName string, voters map[ids.Node]*node.ReplicaReport) error {
 	if !slices.ContainsFunc(slices.Collect(maps.Values(voters)), hasGaps) {
 		return nil
@@ -384,9 +385,13 @@ func (r *restoration) checkFreeSpace(ctx context.Context, groupName string, vote
 	if err != nil {
 		return err
 	}
+	canReplace := func(member api.Node) bool {
+		return voters[member.ID] == nil && member.IsAlive && (member.State == controller.NodeActive || member.State == controller.NodeDrained) &&
+			(len(member.Problems) == 0 || r.checkVoterDisk(ctx, groupName, member) == nil)
+	}
 	for _, member := range list.Nodes {
 		report := voters[member.ID]
-		if report != nil && hasGaps(report) && len(member.Problems) > 0 && member.State != controller.NodeDecommissioning {
+		if report != nil && hasGaps(report) && len(member.Problems) > 0 && (member.State != controller.NodeDecommissioning || !slices.ContainsFunc(list.Nodes, canReplace)) {
 			if err := r.checkVoterDisk(ctx, groupName, member); err != nil {
 				return err
 			}
