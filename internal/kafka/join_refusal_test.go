@@ -106,3 +106,13 @@ func TestGrowingMemberOfAFullGroupRetriesUntilACrashedMemberIsRemoved(t *testing
 	requireCode(t, nil, h.startSizedJoin(healthy, 5<<20)().ErrorCode)
 	requireCode(t, nil, awaitRestarted().ErrorCode)
 }
+
+func TestRebalanceDoesNotWaitForTheExpiryOfAMemberThatCannotFit(t *testing.T) {
+	h := startHarness(t)
+	growing, added := h.newConsumer(), h.newConsumer()
+	requireCode(t, nil, h.startSizedJoin(growing, 3<<20)().ErrorCode)
+	h.startSizedJoin(h.newConsumer(), 6<<20)
+	awaitAdded := h.startSizedJoin(added, 6<<20)
+	requireCode(t, kerr.UnknownMemberID, h.startSizedJoin(growing, 5<<20)().ErrorCode)
+	requireCode(t, nil, awaitAdded().ErrorCode)
+}

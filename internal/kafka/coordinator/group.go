@@ -46,6 +46,7 @@ type member struct {
 	rebalanceTimeout    time.Duration
 	protocols           []kmsg.JoinGroupRequestProtocol // most preferred first
 	hasUnknownProtocols bool                            // it was loaded from the log, which has only the chosen protocol
+	wasRejoinRefused    bool                            // its latest join exceeded maxGroupBytes
 	assignment          []byte
 	sessionDeadline     time.Time
 	lastRequestTime     time.Time

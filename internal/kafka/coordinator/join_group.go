@@ -102,7 +102,7 @@ func (g *group) join(request *kmsg.JoinGroupRequest, client Client, responses ch
 	m.failWaitingRequests(kerr.RebalanceInProgress)
 	isUnchanged, oldMetadata := m.hasProtocols(request.Protocols), m.getMetadata(g.protocol)
 	m.client, m.joinResponses, m.protocols = client, responses, cloneProtocols(request.Protocols)
-	m.hasUnknownProtocols, m.lastRequestTime = false, now
+	m.hasUnknownProtocols, m.wasRejoinRefused, m.lastRequestTime = false, false, now
 	m.sessionTimeout, m.rebalanceTimeout = sessionTimeout, sessionTimeout
 	if request.Version >= 1 {
 		m.rebalanceTimeout = min(time.Duration(request.RebalanceTimeoutMillis)*time.Millisecond, maxRebalanceTimeout)
@@ -150,8 +150,24 @@ func (g *group) admitMember(request *kmsg.JoinGroupRequest) (*member, int16) {
 	}
 	if code == kerr.GroupMaxSizeReached.Code && g.checkForCrashedMembers(time.Now()) {
 		code = kerr.CoordinatorLoadInProgress.Code // retriable: their removal frees room
+		if m != nil && m.id == request.MemberID && g.state == statePreparing {
+			if m.wasRejoinRefused = true; g.haveAllMembersSentJoins() { // no crashed member is left, so m would only expire
+				g.deleteMember(m)
+				g.rebalance(time.Now())
+				return nil, kerr.UnknownMemberID.Code
+			}
+		}
 	}
 	return m, code
+}
+
+func (g *group) haveAllMembersSentJoins() bool {
+	for _, m := range g.members {
+		if m.joinResponses == nil && !m.wasRejoinRefused {
+			return false
+		}
+	}
+	return true
 }
 
 // livenessCheckPeriod is how long a check for crashed members waits for the retry of the join that started it.
