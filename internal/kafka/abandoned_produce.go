@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"errors"
 	"io"
 	"math"
 )
@@ -22,8 +23,8 @@ func (c *connection) discardAbandonedRequests() error {
 	c.server.metrics.countClose(closeTimedOut)
 	for {
 		c.appendMemory.Release()
-		frame := c.readNextProduce()
-		if frame == nil {
+		frame, err := c.readNextProduce()
+		if err != nil && !errors.Is(err, errResponseNotSent) {
 			return io.EOF
 		}
 		if hasAcksZero(frame) {

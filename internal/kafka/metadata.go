@@ -107,7 +107,7 @@ func (c *connection) drainRequests() {
 	var frame []byte
 	if !c.socket.expectsNoResponse.Swap(true) {
 		c.socket.expireReadDeadline() // only the input that has arrived is searched for a first request with acks=0
-		if frame = c.readNextProduce(); !hasAcksZero(frame) {
+		if frame, _ = c.readNextProduce(); !hasAcksZero(frame) {
 			c.appendMemory.Release()
 			c.socket.resetOnClose()
 			c.socket.Close()
@@ -124,23 +124,24 @@ func (c *connection) drainRequests() {
 			return
 		}
 		c.appendMemory.Release()
-		if frame = c.readNextProduce(); frame == nil {
+		var err error
+		if frame, err = c.readNextProduce(); err != nil && !errors.Is(err, errResponseNotSent) {
 			return
 		}
 	}
 }
 
-// readNextProduce skips to the next Produce request, which appendMemory then holds. It returns nil after a read error.
-func (c *connection) readNextProduce() []byte {
+// readNextProduce skips to the next Produce request, which appendMemory then holds.
+func (c *connection) readNextProduce() ([]byte, error) {
 	for {
 		c.requestMemory.Release() // of the previous request, which gets no response
 		c.waitForBacklog()
 		frame, _, err := c.readFrame()
 		if err != nil {
-			return nil
+			return nil, err
 		}
 		if getKey(frame) == kmsg.Produce {
-			return frame
+			return frame, nil
 		}
 	}
 }

@@ -30,15 +30,24 @@ func (c uploadClient) AbortTransfer() {
 }
 
 // handleRevokedUpload resets the connection, so that the client retries the request of size bytes that starts with
-// prefix. With acks=0, a reset would discard all that the client has written, so only that request is dropped.
+// prefix. With acks=0, a reset would discard all that the client has written, so only that request is dropped. Any
+// other request of a client that has used acks=0 is skipped too, and drainRequests ends the connection.
 func (c *connection) handleRevokedUpload(prefix []byte, size int) error {
 	c.reportRevokedTransfer()
-	if d := skipToAcks(prefix); c.principal != nil && getKey(prefix) == kmsg.Produce && d.Int16() == 0 { // or acks is unread
+	d := skipToAcks(prefix)
+	mayHaveAcksZero := getKey(prefix) == kmsg.Produce && d.Int16() == 0 // or acks is unread
+	if hasUsedAcksZero := c.socket.expectsNoResponse.Load(); c.principal != nil && (mayHaveAcksZero || hasUsedAcksZero) {
 		c.socket.isUploadRevoked.Store(false)
 		c.restoreReadDeadline()
 		remainder := &io.LimitedReader{R: deadlineExtendingReader{c}, N: int64(size - len(prefix))}
-		if c.skipProduce(io.MultiReader(bytes.NewReader(prefix), remainder)) && remainder.N == 0 {
-			return errRequestSkipped
+		if mayHaveAcksZero && c.skipProduce(io.MultiReader(bytes.NewReader(prefix), remainder)) {
+			if remainder.N == 0 {
+				return errRequestSkipped
+			}
+		} else if hasUsedAcksZero {
+			if _, _ = io.Copy(io.Discard, remainder); remainder.N == 0 {
+				return errResponseNotSent
+			}
 		}
 	}
 	c.abortWithReset(closeSlowTransfer)

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"errors"
 	"maps"
 	"net"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/batch"
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/kafka/kafkatest"
 	"pacelog/internal/memory"
 )
@@ -91,4 +93,45 @@ func TestRevokedUploadBehindAnUnreadResponseReleasesItsMemory(t *testing.T) {
 		return !isReserved()
 	}, testTimeout, pollInterval)
 	require.NotErrorIs(t, serverSocket.Flush(), os.ErrDeadlineExceeded, "the reader waited for the write stall timeout")
+}
+
+func TestAcksZeroBatchBehindARevokedUploadIsStored(t *testing.T) {
+	h, budgets := startHarnessWithMemory(t, 8<<20)
+	request := newProduce(11, testTopic, 0, buildBatch(10))
+	request.Acks = 0
+	small, revoked := kafkatest.EncodeRequest(request, 0), kafkatest.EncodeRequest(newProduce(11, testTopic, 1, buildBatch(300_000)), 1)
+	later := kafkatest.EncodeRequest(newProduce(11, testTopic, 1, buildBatch(10)), 2)
+	c, input := h.connect(), slices.Concat(small, revoked, later, small)
+	const prefixBytes = 50_000
+	_, err := c.Write(input[:prefixBytes])
+	require.NoError(t, err)
+	revokeTransfer(t, budgets.Appends)
+	_, err = c.Write(input[prefixBytes:])
+	require.NoError(t, err)
+	c.requireClosed()
+	require.NoError(t, c.Close())
+
+	require.Eventually(t, func() bool { return len(h.server.listConnections()) == 0 }, testTimeout, pollInterval)
+	require.Equal(t, 2, h.node.countBatches(h.getGroup(0)))
+	require.Zero(t, h.node.countBatches(h.getGroup(1)), "a batch overtook the retry of the revoked one")
+}
+
+func TestFirstAcksZeroBatchBehindARevokedUploadIsStoredOrCounted(t *testing.T) {
+	h, budgets := startHarnessWithMemory(t, 8<<20)
+	revoked, later := newProduce(11, testTopic, 1, buildBatch(300_000)), newProduce(11, testTopic, 0, buildBatch(10))
+	later.Acks = 0
+	c, input := h.connect(), slices.Concat(kafkatest.EncodeRequest(revoked, 0), kafkatest.EncodeRequest(later, 1))
+	const prefixBytes = 50_000
+	_, err := c.Write(input[:prefixBytes])
+	require.NoError(t, err)
+	revokeTransfer(t, budgets.Appends)
+	_, _ = c.Write(input[prefixBytes:]) // on a slow link, this input is in the client's send buffer before the reset
+	require.NoError(t, c.Close())
+
+	require.Eventually(t, func() bool { return len(h.server.listConnections()) == 0 }, testTimeout, pollInterval)
+	h.server.Close()
+	if h.node.countBatches(h.getGroup(0))+len(h.server.metrics.unscrapedDrops) == 0 {
+		err = errors.New("the batch is neither stored nor counted")
+	}
+	expectedtest.RequireFailure(t, err, "neither stored nor counted")
 }
