@@ -12,12 +12,15 @@ the replicas with which it is a quorum. Where no proof exists, the plan names th
 
 **Rejected:** Sharing entries whose indexes and offsets fit the gap. A leader's entry followed by a new batch fits it equally well.
 
-**Open:** An intact record is still given up, with that message, if its commit was not stored before the lost election, [no later write](bug-five-voter-recovery-gives-up-last-append.md) names the previous terms,
-the source's terms do not confirm it, and no second holder makes a quorum with the source, as with one survivor or five voters. Copies are compared in pairs.
+**Open:** An intact record is still given up, with that message, if its commit was not stored before the lost election, [no later write](bug-five-voter-recovery-gives-up-last-append.md) names the previous terms, and:
 
-**Later fix:** A record was also given up if its only holder had lost an election after it, although the source confirmed it. A salvage now keeps its discarded batches
-and their named appends, and reports the terms and indexes of up to 4,096. The plan takes those that the source's terms confirm, as its last choice.
+- no second holder makes a quorum with the source, as with one survivor or five voters. Copies are compared in pairs; or
+- every copy that has it lost an election after it. Another copy may prove it, but discarded batches are not served, and their producers' state is gone.
+
+**Failed attempt:** For the second case, a salvage kept its discarded batches and their named appends, and reported each one's term and index. The plan took those
+that the source's terms confirm. Real processes then kept the record and recognised its retry. It was reverted, because it
+[replaced, duplicated and falsely acknowledged records](bug-kept-discarded-batches-give-wrong-answers.md) without a message.
 
 **Cost:** Optional fields in the reports of a recovery. Both nodes need them.
 
-**Tests:** `TestRecoveryKeepsTheLastAppendOfACrashedLeader`, `TestRecoveryFromDamagedWALs`, `TestRecoveryKeepsADiscardedRecordThatTheSourceConfirms`.
+**Tests:** `TestRecoveryKeepsTheLastAppendOfACrashedLeader`, `TestRecoveryFromDamagedWALs`. `TestRecoveryKeepsADiscardedRecordThatTheSourceConfirms` is an expected failure.

@@ -1551,15 +1551,6 @@ components:
         NextTerm:
           type: integer
       type: object
-    replica.DiscardedEntry:
-      properties:
-        Index:
-          type: integer
-        Offsets:
-          $ref: '#/components/schemas/segment.Range'
-        Term:
-          type: integer
-      type: object
     replica.History:
       properties:
         BatchEnds:
@@ -1568,10 +1559,6 @@ components:
           type: array
         CurrentTerm:
           type: integer
-        DiscardedEntries:
-          items:
-            $ref: '#/components/schemas/replica.DiscardedEntry'
-          type: array
         DiscardedRanges:
           items:
             $ref: '#/components/schemas/segment.Range'

@@ -96,11 +96,7 @@ func (c *modelCluster) recoverGroup(t *testing.T, id ids.Group, survivors []*mod
 			if term, isStored := r.stored[offset]; isStored {
 				result.termByOffset[offset] = term
 			}
-			getBatches := r.GetBatchesInMemory
-			if slices.Contains(request.Fills, fill) && result.termByOffset[offset] == 0 {
-				getBatches = r.GetSalvagedBatches
-			}
-			for _, held := range getBatches(segment.Range{Start: offset, End: offset + 1}, 1) {
+			for _, held := range r.GetBatchesInMemory(segment.Range{Start: offset, End: offset + 1}, 1) {
 				result.termByOffset[offset] = uint64(held.Data.GetLeaderEpoch())
 			}
 		}

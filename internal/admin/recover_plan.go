@@ -152,13 +152,6 @@ func planFills(source survivor, survivors []survivor, policy api.StaleCopyPolicy
 	walFills := assignGaps(func(report *node.CopyReport) []segment.Range {
 		return segment.Range{End: report.History.EndOffset}.Subtract(report.WALRanges)
 	})
-	for _, other := range survivors {
-		for _, offsets := range source.report.History.ListConfirmedRanges(other.report.History) {
-			var assigned []node.Fill
-			assigned, lost = recovery.AssignFills(lost, []node.Fill{{Node: other.Node, StoreID: other.report.StoreID, Offsets: offsets}})
-			walFills = append(walFills, assigned...)
-		}
-	}
 	for _, fill := range slices.Concat(walFills, oldFills) {
 		// A fill that reaches the purge point contains the tombstones of its own records.
 		if fill.Offsets.End < source.report.PurgePoint {

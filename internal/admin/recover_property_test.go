@@ -44,11 +44,7 @@ func recoverModel(t *testing.T, survivors ...*modelVoter) *modelRecovery {
 	}
 	for _, fill := range append(request.Fills, node.Fill{Node: plan.Source.Node, Offsets: segment.Range{End: result.endOffset}}) {
 		for offset := fill.Offsets.Start; offset < fill.Offsets.End; offset++ {
-			getBatches := replicas[fill.Node].GetBatchesInMemory
-			if slices.Contains(request.Fills, fill) && result.termByOffset[offset] == 0 {
-				getBatches = replicas[fill.Node].GetSalvagedBatches
-			}
-			for _, held := range getBatches(segment.Range{Start: offset, End: offset + 1}, 1) {
+			for _, held := range replicas[fill.Node].GetBatchesInMemory(segment.Range{Start: offset, End: offset + 1}, 1) {
 				result.termByOffset[offset] = uint64(held.Data.GetLeaderEpoch())
 			}
 		}
@@ -263,7 +259,11 @@ func TestRecoveryKeepsADiscardedRecordThatTheSourceConfirms(t *testing.T) {
 	donor.loseLastWrite() // it repeats the previous terms
 	g.commitRecord(donor)
 	g.appendEntry(1)
-	require.EqualValues(t, 1, recoverModel(t, source, donor).termByOffset[0])
+	var err error
+	if result := recoverModel(t, source, donor); result.termByOffset[0] != 1 {
+		err = errors.New(strings.Join(result.messages, " "))
+	}
+	expectedtest.RequireFailure(t, err, "Offsets 0 to 0 are lost: reachable nodes (2) hold only unconfirmed records")
 }
 
 // Three of five voters can elect a leader without the record at offset 0. No recovery can tell whether they did.

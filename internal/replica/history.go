@@ -35,8 +35,6 @@ type History struct {
 	raft.SalvageEvidence
 	// DiscardedRanges are intact in the WAL, but the leader of a lost election may have replaced them.
 	DiscardedRanges []segment.Range `json:",omitempty"`
-	// DiscardedEntries are the batches of DiscardedRanges that the copy can serve. Earlier builds omit and ignore them.
-	DiscardedEntries []DiscardedEntry `json:",omitempty"`
 }
 
 func (r *Replica) getHistory(starts raft.TermStarts) History {

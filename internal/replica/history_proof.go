@@ -137,10 +137,5 @@ func (r *Replica) addEvidence(history *History) {
 			history.BatchEnds = append(history.BatchEnds, position)
 		}
 	}
-	for _, d := range r.salvage.discarded {
-		if len(d.Offsets.Subtract(r.GetGaps())) == 0 && len(history.DiscardedEntries) < maxBatchEndCount { // a read names only offsets, so no other batch may have them
-			history.DiscardedEntries = append(history.DiscardedEntries, d.DiscardedEntry)
-		}
-	}
 	history.DiscardedRanges = slices.Clone(r.salvage.discardedRanges)
 }

@@ -16,8 +16,6 @@ type salvageState struct {
 	startOffsets    map[uint64]int64                   // by term; see findStartOffsets
 	// predecessorBatches precede resetToSuccessor, oldest first.
 	predecessorBatches []recentBatch
-	discarded          []discardedBatch                        // ordered by offset
-	namedByEntry       map[raft.LeaderPrefix]*producerSequence // of the entries that may be discarded
 }
 
 func (s *salvageState) noteAssumedAppend(entry *raft.Entry) {
@@ -50,7 +48,6 @@ func (r *Replica) getSalvageHooks() raft.SalvageHooks {
 			r.salvage.assumedEnds = appendBatchEnds(append(r.salvage.assumedEnds, LogPosition{r.GetCommitIndex(), r.state.NextOffset}), entries)
 			for i := range entries {
 				r.salvage.noteAssumedAppend(&entries[i])
-				r.salvage.noteNamedEntry(&entries[i])
 			}
 		},
 		RevertEntries: r.revertBatches,
@@ -62,9 +59,6 @@ func (r *Replica) revertBatches(lastIndex uint64, isReplaced bool) {
 	s := &r.salvage
 	reverted := segment.Range{Start: r.state.NextOffset}
 	reverted.End = max(r.state.NextOffset, findEndOffset(appendBatchEnds(nil, r.GetUncommittedEntries()), r.GetLastIndex()))
-	if !isReplaced {
-		r.keepDiscardedBatches(lastIndex)
-	}
 	if lastIndex < r.GetCommitIndex() {
 		reverted.Start = findEndOffset(s.assumedEnds, lastIndex)
 		r.state.NextOffset = reverted.Start

@@ -96,11 +96,6 @@ func (r *Replica) EncodeSharedState(request *StateRequest, namedSnapshot []byte)
 			*producers.getOrCreate(p.key) = *p
 		}
 	}
-	history.DiscardedEntries = nil // the gaps, which select them, are unknown before the store is read
-	for _, d := range r.salvage.discarded {
-		history.DiscardedEntries = append(history.DiscardedEntries, d.DiscardedEntry)
-	}
-	r.salvage.addConfirmedAppends(&producers, request.History.ListConfirmedRanges(&history))
 	shared.producers = producers
 	SharedState{replica: shared}.AddNamedSnapshot(namedSnapshot, request, false)
 	return shared.EncodeState(), nil

@@ -193,7 +193,7 @@ func (s *Service) ReadQuarantined(request CopyRead, current datadir.Identity) ([
 // read, is returned if nothing was found.
 func (s *Service) encodeSalvaged(g *group.Group, readErr error, request CopyRead) ([]segment.Block, error) {
 	if g != nil && g.StoreID == request.StoreID {
-		batches := g.GetSalvagedBatches(request.Offsets, fillChunkBytes)
+		batches := g.GetBatchesInMemory(request.Offsets, fillChunkBytes)
 		if len(batches) == 0 {
 			return nil, readErr
 		}
