@@ -18,7 +18,8 @@ func TestDeletionDoesNotStartIfTheCloseFollowsItByARoundTrip(t *testing.T) {
 	client := h.connect()
 	exchange[kmsg.Response](client, newMetadata(12, testTopic))
 	// A second connection on the same socket dispatches in virtual time.
-	dispatcher := &connection{server: h.server, principal: auth.Anonymous}
+	dispatcher := &connection{server: h.server, principal: auth.Anonymous, output: io.Discard}
+	dispatcher.responseMemory = h.server.config.Memory.Responses.NewReservation(dispatcher)
 	h.server.mutex.Lock()
 	for c := range h.server.connections {
 		dispatcher.socket = c.socket
