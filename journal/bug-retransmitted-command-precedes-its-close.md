@@ -15,7 +15,7 @@ restores, Kafka's topic and configuration commands, DeleteRecords, DeleteGroups,
 first join. The wait precedes `Execute`, so it does not count toward a command's age. The finder's prototype waited
 before the HTTP body, which may take further round trips, and blocked while it held the descriptor.
 
-**Cost:** That wait, once per request. Appends, commits and reads do not wait.
+**Cost:** That wait, once per request. Appends and reads do not wait, and commits [only after a conflict](bug-retransmitted-commit-replaces-later-one.md).
 
 **Still open:** If the FIN is lost too, or a proxy delays it beyond the wait, the node sees exactly what a waiting client
 sends, so no server can decide. On macOS the wait is 5 ms and the ACK stays delayed.

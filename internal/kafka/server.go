@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"pacelog/internal/kafka/coordinator"
+	"pacelog/internal/loop"
 	"pacelog/internal/memory"
 )
 
@@ -145,7 +146,7 @@ func (s *Server) startConnection(conn *net.TCPConn, arrivalSequence uint64) erro
 			return err
 		}
 		c := newConnection(s, socket)
-		c.commitStream = coordinator.NewCommitStream(arrivalSequence, c.socket.isClosedByClient)
+		c.commitStream = coordinator.NewCommitStream(arrivalSequence, c.socket.isClosedByClient, func() { loop.WaitForDelayedClose(c.socket.Control) })
 		s.connections[c] = struct{}{}
 		s.metrics.connections.Inc()
 		s.readers.Add(1)

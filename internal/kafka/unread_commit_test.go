@@ -77,7 +77,7 @@ func TestCloseBeforeTheRegistrationOfAnOffsetDeletionCancelsIt(t *testing.T) {
 	request := &kmsg.OffsetDeleteRequest{
 		Group: testGroup, Topics: []kmsg.OffsetDeleteRequestTopic{{Topic: testTopic, Partitions: make([]kmsg.OffsetDeleteRequestTopicPartition, 1)}},
 	}
-	stream := coordinator.NewCommitStream(0, func() bool { return true })
+	stream := coordinator.NewCommitStream(0, func() bool { return true }, func() {})
 	response := h.server.coordinator.DeleteOffsets(t.Context(), request, &stream, func(string) int16 { return 0 })
 	requireCode(t, kerr.RequestTimedOut, response.ErrorCode)
 	c.requireOffset(4)

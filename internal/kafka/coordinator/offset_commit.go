@@ -34,7 +34,7 @@ func (c *Coordinator) CommitOffsets(
 		response.Topics[topicIndex] = kmsg.OffsetCommitResponseTopic{Topic: topic.Topic, Partitions: results}
 		topicCode := checkTopic(topic.Topic)
 		for index, partition := range topic.Partitions {
-			offset := committedOffset{offset: partition.Offset, leaderEpoch: partition.LeaderEpoch, arrivalSequence: stream.arrivalSequence}
+			offset := committedOffset{offset: partition.Offset, leaderEpoch: partition.LeaderEpoch, streamID: stream.id}
 			if partition.Metadata != nil {
 				offset.metadata = *partition.Metadata
 			}
@@ -68,12 +68,14 @@ func findLogGroup(catalog *controller.Catalog, key topicPartition) ids.Group {
 }
 
 // resolveCommits returns the offsets to store, and sets the code of the other commits.
-func (s *shard) resolveCommits(commits []requestedCommit, confirmation node.TopicConfirmation) map[topicPartition]committedOffset {
+func (s *shard) resolveCommits(
+	commits []requestedCommit, confirmation node.TopicConfirmation, arrivalSequence uint64,
+) map[topicPartition]committedOffset {
 	// The catalog is read under the mutex, so a deleted topic's offset never follows one of its successor.
 	catalog, now := s.node.GetCatalog(), s.node.GetLatestClusterTime().UnixMilli()
 	offsets := map[topicPartition]committedOffset{}
 	for _, requested := range commits {
-		requested.offset.commitMillis = now
+		requested.offset.commitMillis, requested.offset.arrivalSequence = now, arrivalSequence
 		requested.offset.logGroup, *requested.code = resolvePartition(catalog, confirmation, requested.key)
 		if *requested.code == 0 {
 			offsets[requested.key] = requested.offset
@@ -82,12 +84,23 @@ func (s *shard) resolveCommits(commits []requestedCommit, confirmation node.Topi
 	return offsets
 }
 
+// isSuperseded reports whether requested yields to a stored offset or a deletion, if stream was closed after sequence
+// was allocated. It requires the mutex.
+func (s *shard) isSuperseded(order *writeOrder, groupID string, requested requestedCommit, stream *CommitStream, sequence uint64) bool {
+	if g := s.groups[groupID]; g != nil {
+		if stored := g.offsets[requested.key]; stored.arrivalSequence > sequence || stream.rewindsOtherStream(requested.offset.offset, stored) {
+			return true
+		}
+	}
+	return order.mayBeDeletedAfter(groupID, requested.key, sequence)
+}
+
 // rejectSupersededCommits sets the code of the commits that precede a stored offset or a deletion, and returns the others.
-func (s *shard) rejectSupersededCommits(order *writeOrder, groupID string, commits []requestedCommit) (remaining []requestedCommit) {
-	g := s.groups[groupID]
+func (s *shard) rejectSupersededCommits(
+	order *writeOrder, groupID string, commits []requestedCommit, stream *CommitStream,
+) (remaining []requestedCommit) {
 	for _, requested := range commits {
-		sequence := requested.offset.arrivalSequence
-		if g != nil && g.offsets[requested.key].arrivalSequence > sequence || order.mayBeDeletedAfter(groupID, requested.key, sequence) {
+		if s.isSuperseded(order, groupID, requested, stream, stream.arrivalSequence) {
 			*requested.code = kerr.RequestTimedOut.Code
 		} else {
 			remaining = append(remaining, requested)
@@ -109,7 +122,14 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 		return code
 	}
 	isClockConfirmed := s.isClockConfirmed() // before the commits are dated
+	wasOpenOnArrival := stream.arrivalSequence != stream.previousSequence
+	dependsOnClose := wasOpenOnArrival && slices.ContainsFunc(commits, func(requested requestedCommit) bool {
+		return s.isSuperseded(&c.writeOrder, request.Group, requested, stream, stream.previousSequence)
+	})
 	s.mutex.Unlock()
+	if dependsOnClose { // precedes awaitOrder, so that the waits of several connections overlap
+		isAbandoned = stream.detectDelayedClose()
+	}
 	confirmation := s.confirmPartitions(ctx, requestedKeys)
 	awaitOrder := s.awaitPredecessors
 	if isAbandoned {
@@ -120,9 +140,9 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 	}
 	s.mutex.Lock()
 	if isAbandoned {
-		commits = s.rejectSupersededCommits(&c.writeOrder, request.Group, commits)
+		commits = s.rejectSupersededCommits(&c.writeOrder, request.Group, commits, stream)
 	}
-	offsets := s.resolveCommits(commits, confirmation)
+	offsets := s.resolveCommits(commits, confirmation, stream.arrivalSequence)
 	if len(offsets) == 0 || s.ctx.Err() != nil {
 		s.mutex.Unlock()
 		return kerr.NotCoordinator.Code // without offsets, every commit has its own code

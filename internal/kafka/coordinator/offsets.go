@@ -26,6 +26,7 @@ type committedOffset struct {
 	logGroup        ids.Group
 	recordOffset    int64  // in the offsets topic
 	arrivalSequence uint64 // see CommitStream; 0 if loaded from the log
+	streamID        uint64 // of the CommitStream; 0 if loaded from the log
 }
 
 // isOrphaned reports that the offset's topic was deleted, even if another now has its name. A catalog that

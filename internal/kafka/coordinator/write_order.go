@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -30,16 +31,43 @@ const maxDeletionCount = 1024
 // do not undo what the client commits or deletes on its next connection.
 type CommitStream struct {
 	isClosedByClient func() bool // nil for a stream that never closes
-	arrivalSequence  uint64      // was allocated before the client closed the connection
+	arrivalSequence  uint64      // was allocated before the client closed the connection, unless that close is delayed
+
+	waitForDelayedClose func()
+	id                  uint64 // the first sequence that was allocated for the stream
+	openSequence        uint64 // precedes the opening of the connection
+	previousSequence    uint64 // arrivalSequence before the current request
 }
 
 // NewCommitStream returns the stream of a connection that was opened after arrivalSequence was allocated.
-func NewCommitStream(arrivalSequence uint64, isClosedByClient func() bool) CommitStream {
-	return CommitStream{isClosedByClient: isClosedByClient, arrivalSequence: arrivalSequence}
+func NewCommitStream(arrivalSequence uint64, isClosedByClient func() bool, waitForDelayedClose func()) CommitStream {
+	return CommitStream{
+		isClosedByClient: isClosedByClient, waitForDelayedClose: waitForDelayedClose,
+		arrivalSequence: arrivalSequence, openSequence: arrivalSequence,
+	}
 }
 
 // isClosed polls the connection. What precedes a false result also precedes every request that is sent after the close.
 func (s *CommitStream) isClosed() bool { return s.isClosedByClient != nil && s.isClosedByClient() }
+
+// detectDelayedClose waits for a close that follows the current request, which then counts as having been unread at
+// that close. The caller holds no mutex.
+func (s *CommitStream) detectDelayedClose() bool {
+	if s.isClosedByClient == nil {
+		return false
+	}
+	if s.waitForDelayedClose(); !s.isClosed() {
+		return false
+	}
+	s.arrivalSequence = s.previousSequence
+	return true
+}
+
+// rewindsOtherStream reports whether offset is below one that another connection has stored since s was opened.
+// Arrival sequences cannot order the two, because a request before this commit may have been retransmitted with it.
+func (s *CommitStream) rewindsOtherStream(offset int64, stored committedOffset) bool {
+	return offset < stored.offset && stored.streamID != s.id && stored.arrivalSequence > s.openSequence
+}
 
 // AllocateArrivalSequence returns a sequence above those of all requests so far.
 func (c *Coordinator) AllocateArrivalSequence() uint64 {
@@ -52,7 +80,9 @@ func (c *Coordinator) AssignArrivalSequence(stream *CommitStream) {
 }
 
 func (o *writeOrder) assignSequence(stream *CommitStream) {
-	if sequence := o.lastArrivalSequence.Add(1); !stream.isClosed() {
+	sequence := o.lastArrivalSequence.Add(1)
+	stream.id, stream.previousSequence = cmp.Or(stream.id, sequence), stream.arrivalSequence
+	if !stream.isClosed() {
 		stream.arrivalSequence = sequence
 	}
 }
