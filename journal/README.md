@@ -134,6 +134,9 @@ The README has [the open ones](../README.md#known-issues).
 - [A restore waited silently for a follower with a failed disk](bug-restore-waits-for-failed-disk.md)
 - [A backup silently lacked a group whose holder's registration was forgotten](bug-backup-misses-forgotten-node.md)
 - [A restore and the decommissioning of a full node waited for each other](bug-restore-waits-for-full-leaving-node.md)
+- [A not-found report skipped a backup's check for forgotten groups](bug-not-found-report-skips-forgotten-group-check.md)
+- [A restore waited silently for a full node without a usable replacement](bug-restore-waits-for-unusable-replacement.md)
+- [With one replica, a restore and the decommissioning of a full node wait for each other (open)](bug-restore-of-sole-replica-on-full-leaving-node.md)
 
 ### Recovery and copied disks
 
@@ -199,6 +202,8 @@ The README has [the open ones](../README.md#known-issues).
 - [A recovery added a gap to the catalog after it had checked for gaps](bug-catalog-extended-after-gap-check.md)
 - [A recovery from a freshly rebuilt replica forgot named producers](bug-rebuilt-replica-without-named-producers.md)
 - [A recovery's plan called expired offsets lost](bug-plan-names-expired-offsets.md)
+- [A replica that was removed and added again gives up committed records](bug-readded-replica-gives-up-committed-records.md)
+- [A recovery that kept discarded batches gave wrong answers](bug-kept-discarded-batches-give-wrong-answers.md)
 
 ### Logins and rights
 
@@ -342,6 +347,7 @@ The README has [the open ones](../README.md#known-issues).
 - [The final refusal of a stored HTTP append says `unwritten`](bug-unwritten-outcome-of-stored-append.md)
 - [After a forgotten growth, a partition refused every keyed append](bug-forgotten-group-count-refuses-appends.md)
 - [Retries were written twice after a forgotten growth was repeated](bug-cached-bound-outlives-forgotten-growth.md)
+- [An append that waited during a recovery was written twice](bug-waiting-append-outlives-its-bound.md)
 
 ### Kafka clients and consumer groups
 
@@ -406,6 +412,10 @@ The README has [the open ones](../README.md#known-issues).
 - [A full consumer group reused its check for crashed members (partly open)](bug-liveness-check-reused-after-crash.md)
 - [Crashed members ended the healthy members of a large consumer group](bug-crashed-members-end-healthy-members.md)
 - [A deposed coordinator fences the current static member](bug-deposed-coordinator-fences-current-member.md)
+- [A revoked upload kept its memory behind an unread response](bug-revoked-upload-behind-unread-response.md)
+- [A refused member stalled the rebalance of a full consumer group](bug-refused-member-stalls-rebalance.md)
+- [Records with acks=0 behind another revoked request were dropped uncounted](bug-acks-zero-input-behind-revoked-request.md)
+- [A retransmitted commit of a closed connection replaced a later one](bug-retransmitted-commit-replaces-later-one.md)
 
 ### Compaction, retention and disks
 
@@ -526,6 +536,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A retransmitted command runs after a later one](bug-retransmitted-command-precedes-its-close.md)
 - [Concurrent commands on one user or topic superseded each other](bug-concurrent-commands-supersede-each-other.md)
 - [A transfer of the metadata leadership failed deletions that had committed](bug-leader-transfer-fails-deletions.md)
+- [A delayed setting applied after a later change of a dependent one](bug-delayed-setting-overrides-dependent-one.md)
 
 ### Test tools
 

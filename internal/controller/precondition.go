@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"maps"
@@ -70,19 +69,13 @@ func (c *Command) ListEntities() (entities []string) {
 	return entities
 }
 
-// ListAttributes names the ACL or the topic settings to which the command is confined. Commands on different attributes
-// of an entity do not overwrite each other. It returns nothing for a command on whole entities.
-func (c *Command) ListAttributes() (attributes []string) {
-	if acl := cmp.Or(c.AddACL, c.RemoveACL); acl != nil {
-		return []string{string(acl.Right) + "/" + acl.TopicPrefix}
+// ListAttributes names the ACL of a grant, because different grants commute. Any other command is on whole entities:
+// a topic's settings depend on each other, and a removal can overlap another ACL.
+func (c *Command) ListAttributes() []string {
+	if c.AddACL == nil {
+		return nil
 	}
-	if change := c.AlterTopic; change != nil && change.GroupCount == 0 && change.ReplicaCount == 0 && !change.ReplaceConfig {
-		attributes = append(slices.Sorted(maps.Keys(change.SetConfig)), change.UnsetConfig...)
-		for _, list := range change.ListChanges {
-			attributes = append(attributes, list.Name)
-		}
-	}
-	return attributes
+	return []string{string(c.AddACL.Right) + "/" + c.AddACL.TopicPrefix}
 }
 
 // GetTopicName returns the topic that the command changes, or "".

@@ -39,7 +39,9 @@ func TestOnlyAConflictingCommandSupersedesADelayedOne(t *testing.T) {
 		"grant after its removal":        {"add_acl", grant, commands{grant, {RemoveACL: acl}}, ErrUnavailable},
 		"grant to a recreated user":      {"add_acl", grant, commands{userDeletion, userCreation}, ErrUnavailable},
 		"user deletion after a grant":    {"delete_user", userDeletion, commands{grant}, ErrUnavailable},
-		"setting after another setting":  {"alter_topic", retention, commands{otherSetting}, nil},
+		"setting after another setting":  {"alter_topic", retention, commands{otherSetting}, ErrUnavailable},
+		"retention after a policy":       {"alter_topic", retention, commands{policy}, ErrUnavailable},
+		"grant after another removal":    {"add_acl", grant, commands{otherGrant, {RemoveACL: otherGrant.AddACL}}, ErrUnavailable},
 		"setting after it is unset":      {"alter_topic", retention, commands{unset}, ErrUnavailable},
 		"setting after a replacement":    {"alter_topic", retention, commands{replacement}, ErrUnavailable},
 		"setting of a recreated topic":   {"alter_topic", retention, commands{topicDeletion, topicCreation}, ErrUnavailable},
@@ -67,8 +69,8 @@ func TestOnlyAConflictingCommandSupersedesADelayedOne(t *testing.T) {
 	}
 }
 
-func TestSettingFromAnOutdatedCatalogIsSupersededOnlyByThatSetting(t *testing.T) {
-	for setting, expected := range map[string]error{"retention.ms": ErrUnavailable, "retention.bytes": nil} {
+func TestSettingFromAnOutdatedCatalogIsSupersededByAnySetting(t *testing.T) {
+	for _, setting := range []string{"retention.ms", "retention.bytes"} {
 		t.Run(setting, func(t *testing.T) {
 			s := newScenario(t)
 			leader, origin, _ := s.getMetadataRoles()
@@ -81,7 +83,7 @@ func TestSettingFromAnOutdatedCatalogIsSupersededOnlyByThatSetting(t *testing.T)
 			s.runFor(time.Second)
 			s.isBlocked = nil
 			s.waitUntil("the command returns", func() bool { return len(results) > 0 })
-			require.ErrorIs(t, results[0], expected)
+			require.ErrorIs(t, results[0], ErrUnavailable)
 		})
 	}
 }
