@@ -537,6 +537,7 @@ The README has [the open ones](../README.md#known-issues).
 - [Concurrent commands on one user or topic superseded each other](bug-concurrent-commands-supersede-each-other.md)
 - [A transfer of the metadata leadership failed deletions that had committed](bug-leader-transfer-fails-deletions.md)
 - [A delayed setting applied after a later change of a dependent one](bug-delayed-setting-overrides-dependent-one.md)
+- [Pipelined Kafka commands each waited for a close](bug-pipelined-commands-each-wait-for-a-close.md)
 
 ### Test tools
 

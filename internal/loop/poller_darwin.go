@@ -100,4 +100,4 @@ const peerCloseEvent = unix.POLLHUP
 // sendPendingACK does nothing, because macOS has no TCP_QUICKACK.
 func sendPendingACK(int) {}
 
-func getRoundTripTime(int) time.Duration { return 0 }
+func getSocketTimes(int) (roundTripTime, idleTime time.Duration) { return 0, 0 }
