@@ -204,6 +204,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A recovery's plan called expired offsets lost](bug-plan-names-expired-offsets.md)
 - [A replica that was removed and added again gives up committed records](bug-readded-replica-gives-up-committed-records.md)
 - [A recovery that kept discarded batches gave wrong answers](bug-kept-discarded-batches-give-wrong-answers.md)
+- [A recovery from segments of release 0.3.0 forgets named producers](bug-segments-of-older-release-lack-named-producers.md)
 
 ### Logins and rights
 
@@ -416,6 +417,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A refused member stalled the rebalance of a full consumer group](bug-refused-member-stalls-rebalance.md)
 - [Records with acks=0 behind another revoked request were dropped uncounted](bug-acks-zero-input-behind-revoked-request.md)
 - [A retransmitted commit of a closed connection replaced a later one](bug-retransmitted-commit-replaces-later-one.md)
+- [An asynchronous commit is skipped if its consumer closes at once](bug-unanswered-commit-skipped-at-close.md)
 
 ### Compaction, retention and disks
 
