@@ -540,6 +540,7 @@ The README has [the open ones](../README.md#known-issues).
 - [A transfer of the metadata leadership failed deletions that had committed](bug-leader-transfer-fails-deletions.md)
 - [A delayed setting applied after a later change of a dependent one](bug-delayed-setting-overrides-dependent-one.md)
 - [Pipelined Kafka commands each waited for a close](bug-pipelined-commands-each-wait-for-a-close.md)
+- [A cancelled HTTP/2 command runs after a later one](bug-cancelled-http2-command-runs-late.md)
 
 ### Test tools
 

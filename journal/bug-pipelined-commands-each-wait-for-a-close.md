@@ -8,6 +8,6 @@
 
 **Fix:** The wait counts from the socket's last input, plus the longest delay of an ACK. Commands that arrived together wait for at most 450 ms in all.
 
-**Cost:** None. On macOS each command still waits for 5 ms.
+**Cost:** An HTTP command with old input does not wait either, which leaves no time to [parse a stream's reset](bug-cancelled-http2-command-runs-late.md). On macOS each command still waits for 5 ms.
 
 **Test:** `TestPipelinedCommandsShareTheWaitForAClose`.

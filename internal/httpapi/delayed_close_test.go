@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -26,7 +27,12 @@ func (recorderWithDeadlines) SetWriteDeadline(time.Time) error { return nil }
 var errAbandonedRequestRan = errors.New("the abandoned request ran")
 
 // serveBeforeDelayedClose serves an admin request whose client's FIN arrives closeDelay of virtual time later.
-func serveBeforeDelayedClose(t *testing.T, method, path, body string, closeDelay time.Duration) (result error) {
+func serveBeforeDelayedClose(t *testing.T, method, path, body string, closeDelay time.Duration) error {
+	return serveAbandonedRequest(t, method, path, body, closeDelay, false)
+}
+
+// With isStreamReset, serveAbandonedRequest cancels the context and leaves the socket open, as net/http does for HTTP/2.
+func serveAbandonedRequest(t *testing.T, method, path, body string, closeDelay time.Duration, isStreamReset bool) (result error) {
 	server := newFakeCluster(t).startServer(1, Config{})
 	server.config.Admin = http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if _, err := io.ReadAll(r.Body); err == nil {
@@ -36,23 +42,34 @@ func serveBeforeDelayedClose(t *testing.T, method, path, body string, closeDelay
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
+	dialTime := time.Now()
 	client, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
+	defer client.Close()
 	socket, err := listener.Accept()
 	require.NoError(t, err)
 	defer socket.Close()
 	handler := server.guardRequests(server.newRouter())
 	synctest.Test(t, func(t *testing.T) {
-		ctx := attachConnection(t.Context(), &connection{Conn: socket, server: server.Server})
+		ctx, cancel := context.WithCancel(attachConnection(t.Context(), &connection{Conn: socket, server: server.Server}))
+		defer cancel()
 		request := httptest.NewRequestWithContext(ctx, method, "http://localhost/v1/admin"+path, strings.NewReader(body))
 		go handler(recorderWithDeadlines{httptest.NewRecorder()}, request.Clone(ctx))
 		time.Sleep(closeDelay)
-		require.NoError(t, client.Close())
-		for !isClosedByClient(request) {
-			runtime.Gosched()
+		if isStreamReset {
+			cancel()
+		} else {
+			require.NoError(t, client.Close())
+			for !isClosedByClient(request) {
+				runtime.Gosched()
+			}
 		}
 		time.Sleep(time.Second) // for the handler's end
 	})
+	// The kernel measures the input's age in real time, so after a stall of the host the request rightly does not wait.
+	if time.Since(dialTime) > 150*time.Millisecond {
+		return serveAbandonedRequest(t, method, path, body, closeDelay, isStreamReset)
+	}
 	return result
 }
 
@@ -71,4 +88,10 @@ func TestReadsAndBackupTransfersDoNotWaitForAClose(t *testing.T) {
 
 func TestCommandDoesNotRunIfItsCloseIsLost(t *testing.T) {
 	expectedtest.RequireFailure(t, serveBeforeDelayedClose(t, http.MethodDelete, "/topics/events", "", time.Second), "the abandoned request ran")
+}
+
+func TestCommandDoesNotRunIfItsStreamResetIsParsedLate(t *testing.T) {
+	require.NoError(t, serveAbandonedRequest(t, http.MethodPatch, "/topics/events", "{}", time.Millisecond, true))
+	err := serveAbandonedRequest(t, http.MethodPatch, "/topics/events", "{}", 350*time.Millisecond, true)
+	expectedtest.RequireFailure(t, err, "the abandoned request ran")
 }

@@ -14,8 +14,13 @@ import (
 )
 
 func TestDeletionDoesNotStartIfTheCloseFollowsItByARoundTrip(t *testing.T) {
+	require.Equal(t, io.EOF, dispatchDeletionBeforeClose(t))
+}
+
+func dispatchDeletionBeforeClose(t *testing.T) (result error) {
 	h := startHarness(t)
 	client := h.connect()
+	inputTime := time.Now()
 	exchange[kmsg.Response](client, newMetadata(12, testTopic))
 	// A second connection on the same socket dispatches in virtual time.
 	dispatcher := &connection{server: h.server, principal: auth.Anonymous, output: io.Discard}
@@ -33,8 +38,13 @@ func TestDeletionDoesNotStartIfTheCloseFollowsItByARoundTrip(t *testing.T) {
 				runtime.Gosched()
 			}
 		})
-		require.Equal(t, io.EOF, dispatcher.dispatch(frame))
+		result = dispatcher.dispatch(frame)
 	})
+	// The kernel measures the input's age in real time, so after a stall of the host the request rightly does not wait.
+	if time.Since(inputTime) > 150*time.Millisecond {
+		return dispatchDeletionBeforeClose(t)
+	}
+	return result
 }
 
 func TestOnlyCommandsAndFirstStaticJoinsWaitForAClose(t *testing.T) {
