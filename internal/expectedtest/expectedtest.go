@@ -1,4 +1,4 @@
-// Package expectedtest marks the tests of open bugs as expected failures. The README lists those bugs.
+// Package expectedtest marks the tests of open bugs as expected failures. docs/known-issues.md lists those bugs.
 package expectedtest
 
 import (
