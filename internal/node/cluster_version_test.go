@@ -39,7 +39,7 @@ func (s *scenario) finalizeUpgrade(m *testMember) error {
 func TestFinalizationNeedsEveryMemberAndEndsRollbacks(t *testing.T) {
 	s := newScenarioOfLastRelease(t)
 	s.restartWithVersion(version.NewestCluster, s.leader, s.second)
-	require.ErrorContains(t, s.finalizeUpgrade(s.leader), "supports cluster version 2, not 4")
+	require.ErrorContains(t, s.finalizeUpgrade(s.leader), "supports cluster version 2, not 5")
 
 	s.restartWithVersion(version.NewestCluster, s.third)
 	s.appendKeys("a")

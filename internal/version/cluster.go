@@ -9,9 +9,10 @@ const (
 	Cluster2 Cluster = 2 // what release 0.2.0 understands
 	Cluster3 Cluster = 3 // what release 0.3.0 understands
 	Cluster4 Cluster = 4 // what release 0.4.0 understands
+	Cluster5 Cluster = 5 // what release 0.5.0 understands
 
 	// OldestCluster is the version of a cluster that has not stored one.
 	OldestCluster = Cluster2
 	// NewestCluster is the version of a new cluster.
-	NewestCluster = Cluster4
+	NewestCluster = Cluster5
 )
