@@ -11,6 +11,7 @@ import (
 )
 
 func TestBatchDoesNotOvertakeARefusedOneThatReusesASequence(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.requireResult(nil, 0, "abandoned")
 	// The node becomes the leader between two batches of one connection.
@@ -23,6 +24,7 @@ func TestBatchDoesNotOvertakeARefusedOneThatReusesASequence(t *testing.T) {
 }
 
 func TestRefusedBatchThatWasWrittenElsewhereDelaysNothing(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	require.ErrorIs(t, c.sendRequest(c.second, c.buildRequest(0, "a")), ErrNotLeader)
 	c.openAnother().requireResult(nil, 0, "a")
@@ -30,6 +32,7 @@ func TestRefusedBatchThatWasWrittenElsewhereDelaysNothing(t *testing.T) {
 }
 
 func TestDelayedCopyOfALaterAbandonedBatchIsNotWritten(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	for sequence, value := range []string{"x", "y", "z"} {
 		c.requireResult(nil, uint32(sequence), value)

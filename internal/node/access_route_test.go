@@ -12,6 +12,7 @@ import (
 )
 
 func TestChangeOfAccessAwaitsANodeWhoseLinkHasJustBroken(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay <= time.Second; delay += 50 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
 			s := newScenario(t)
@@ -47,6 +48,7 @@ func (m *testMember) checkMissedRight(acl *controller.ACL) error {
 }
 
 func TestNodeWhosePeersRefuseConnectionsDeniesNoGrantedRight(t *testing.T) {
+	t.Parallel()
 	for name, isStopped := range map[string]bool{"stopped peers": true, "rejecting firewall": false} {
 		t.Run(name, func(t *testing.T) {
 			s, acl := newScenario(t), &controller.ACL{User: "operator", Right: controller.Admin}

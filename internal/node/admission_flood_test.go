@@ -8,6 +8,7 @@ import (
 )
 
 func TestQuietProducersKeepTheLatencyTargetBesideAFlood(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("simulates a minute of saturated disks")
 	}

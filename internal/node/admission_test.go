@@ -87,6 +87,7 @@ func newAdmissionScenario(t *testing.T, groupCount int) (*scenario, []ids.Group)
 }
 
 func TestManySmallConnectionsDelayNoQuietGroup(t *testing.T) {
+	t.Parallel()
 	s, groups := newAdmissionScenario(t, 2)
 	quiet := s.leader.connectTo(groups[0], 1000).sendEvery(10 * time.Millisecond)
 	var flood []*testConnection
@@ -115,6 +116,7 @@ func TestManySmallConnectionsDelayNoQuietGroup(t *testing.T) {
 }
 
 func TestFloodingConnectionDelaysNoOtherOfItsGroup(t *testing.T) {
+	t.Parallel()
 	s, groups := newAdmissionScenario(t, 1)
 	quiet := s.leader.connectTo(groups[0], 1000).sendEvery(5 * time.Millisecond)
 	s.leader.connectTo(groups[0], 64_000).keepInFlight(200)
@@ -124,6 +126,7 @@ func TestFloodingConnectionDelaysNoOtherOfItsGroup(t *testing.T) {
 }
 
 func TestRetryContinuesTheWaitOfARefusedAppend(t *testing.T) {
+	t.Parallel()
 	s, groups := newAdmissionScenario(t, 1)
 	for range 100 {
 		s.leader.connectTo(groups[0], 8000).keepInFlight(2)
@@ -138,6 +141,7 @@ func TestRetryContinuesTheWaitOfARefusedAppend(t *testing.T) {
 }
 
 func TestProducerKeepsItsOrderAcrossConnections(t *testing.T) {
+	t.Parallel()
 	s, groups := newAdmissionScenario(t, 1)
 	s.leader.connectTo(groups[0], 64_000).keepInFlight(50)
 	s.runFor(100 * time.Millisecond)
@@ -162,6 +166,7 @@ func TestProducerKeepsItsOrderAcrossConnections(t *testing.T) {
 }
 
 func TestLatencyWithoutAQueueLimitsNoLoad(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	for _, roundTrip := range []time.Duration{80 * time.Millisecond, 300 * time.Millisecond} {
 		s, groups := newAdmissionScenario(t, 1)
@@ -180,6 +185,7 @@ func TestLatencyWithoutAQueueLimitsNoLoad(t *testing.T) {
 }
 
 func TestGroupThatCannotCommitLeavesTheWindowToOthers(t *testing.T) {
+	t.Parallel()
 	s, groups := newAdmissionScenario(t, 1)
 	topic := &controller.CreateTopic{
 		Name: "local", GroupCount: 3, ReplicaCount: 1, Config: map[string]string{controller.CleanupPolicySetting: "delete"},

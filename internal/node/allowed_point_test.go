@@ -10,6 +10,7 @@ import (
 )
 
 func TestPassReachesAnAllowedPointInsideABatch(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	record := batch.Record{Key: []byte("a"), Value: []byte("a")}
 	s.awaitCall(func(done func(error)) {

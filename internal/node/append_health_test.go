@@ -26,6 +26,7 @@ func (m *testMember) submitBatch(data batch.Batch, timeout time.Duration) {
 func buildOneKeyBatch() batch.Batch { return batch.Build([]batch.Record{{Key: []byte("key")}}) }
 
 func TestStalledCommitIsReportedWithoutFurtherAppends(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.droppedLanes = []transport.Lane{transport.Live}
 	s.leader.submitBatch(buildOneKeyBatch(), time.Hour)
@@ -43,6 +44,7 @@ func TestStalledCommitIsReportedWithoutFurtherAppends(t *testing.T) {
 }
 
 func TestTimeoutIsAnOutageOnlyFromOneSecond(t *testing.T) {
+	t.Parallel()
 	for timeout, expectedCause := range map[time.Duration]string{time.Millisecond: "short_timeout", time.Second: "timed_out"} {
 		s := newScenario(t)
 		for range 4 {
@@ -63,6 +65,7 @@ func TestTimeoutIsAnOutageOnlyFromOneSecond(t *testing.T) {
 }
 
 func TestRepeatedRefusalIsReported(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	producerID := s.leader.node.AllocateProducerID()
 	for _, sequence := range []uint32{0, 5, 5, 5} {
@@ -81,6 +84,7 @@ func TestRepeatedRefusalIsReported(t *testing.T) {
 }
 
 func TestRedirectionsAndSuccessesAreNotFailures(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	for range 500 {
 		s.leader.submitBatch(buildOneKeyBatch(), time.Second)

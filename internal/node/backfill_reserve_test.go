@@ -16,6 +16,7 @@ import (
 
 // The backfill is larger than the free space, and takes less time than the interval between two measurements.
 func TestBackfillOfManyGroupsKeepsHalfOfTheReserve(t *testing.T) {
+	t.Parallel()
 	for _, policy := range []string{"compact", "delete"} {
 		t.Run(policy, func(t *testing.T) {
 			s := newScenarioWithMemory(t, 16<<20)

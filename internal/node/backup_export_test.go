@@ -13,6 +13,7 @@ import (
 
 // A backup starts again whenever the purge point is above the clean point of its blocks.
 func TestBackfilledBlocksAreCleanThroughThePurgePoint(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.awaitCall(func(done func(error)) {
 		s.leader.node.Execute(controller.Command{AlterTopic: &controller.AlterTopic{

@@ -8,6 +8,7 @@ import (
 )
 
 func TestScrubberReplacesAFileWithABadHeaderSlot(t *testing.T) {
+	t.Parallel()
 	s, isFailing := newScenarioWithFullSegments(t), false
 	badPath := s.third.listFullSegments()[0]
 	s.restartWithBadPage(s.third, badPath, 0, &isFailing)

@@ -37,6 +37,7 @@ func (f badSectorFile) ReadAt(buffer []byte, position int64) (int, error) {
 }
 
 func TestReadOfABadSectorIsLoggedAndRepairedWithoutTheSweep(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithMemory(t, 64<<20)
 	s.appendIncompressible(s.leader, 250)
 	s.runFor(35 * time.Second)

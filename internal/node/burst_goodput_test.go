@@ -9,6 +9,7 @@ import (
 )
 
 func TestBurstGetsFourFifthsOfTheDisk(t *testing.T) {
+	t.Parallel()
 	const diskRate, burstSeconds = 10 << 20, 6
 	s := newScenarioWithTimedDisks(t, diskRate)
 	load := s.startOpenLoop(&openLoop{

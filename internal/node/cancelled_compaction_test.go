@@ -45,6 +45,7 @@ func (s *scenario) requireLocalValuesAfterPasses(expected ...string) {
 }
 
 func TestCancelledCompactionDoesNotResumeWithTheCompactPolicy(t *testing.T) {
+	t.Parallel()
 	for _, clusterVersion := range []version.Cluster{version.Cluster3, version.NewestCluster} {
 		s := newScenarioWithCancelledCompaction(t, clusterVersion)
 		for _, policy := range []string{"compact", "delete", "compact"} {
@@ -60,6 +61,7 @@ func TestCancelledCompactionDoesNotResumeWithTheCompactPolicy(t *testing.T) {
 }
 
 func TestCompactionLagsApplyBelowACancelledCompactionPoint(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithCancelledCompaction(t, version.NewestCluster)
 	require.NoError(t, s.alterTopicSetting("cleanup.policy", "compact"))
 	require.NoError(t, s.alterTopicSetting("min.compaction.lag.ms", "120000"))
@@ -72,6 +74,7 @@ func TestCompactionLagsApplyBelowACancelledCompactionPoint(t *testing.T) {
 }
 
 func TestCompactPolicyThatOnlyTheCatalogHasResumesNoCancelledCompaction(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithCancelledCompaction(t, version.NewestCluster)
 	for _, m := range s.members {
 		m.node.calls.RegisterHandler("node.store-settings", func(_ []byte, reply func([]byte)) { reply(nil) })
@@ -84,6 +87,7 @@ func TestCompactPolicyThatOnlyTheCatalogHasResumesNoCancelledCompaction(t *testi
 
 // A restore leaves the compaction point, and no stored settings.
 func TestCompactionPointWithoutStoredSettingsIsCancelledByTheDeletePolicy(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithCancelledCompaction(t, version.NewestCluster)
 	for _, m := range s.members {
 		m.getGroup().GetState().Settings = replica.Settings{}
@@ -95,6 +99,7 @@ func TestCompactionPointWithoutStoredSettingsIsCancelledByTheDeletePolicy(t *tes
 }
 
 func TestRestoreResumesNoCancelledCompaction(t *testing.T) {
+	t.Parallel()
 	for _, policies := range [][2]string{{"compact", "compact"}, {"delete", "compact"}, {"compact", "delete"}} {
 		backupPolicy, restorePolicy := policies[0], policies[1]
 		source := newScenarioWithCancelledCompaction(t, version.NewestCluster)
@@ -134,6 +139,7 @@ func TestRestoreResumesNoCancelledCompaction(t *testing.T) {
 }
 
 func TestCompactPolicyCancelsNoPassThatOutlastedIt(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.appendKeys("a", "a")
 	resumeCompaction := suspendCompaction([]*testMember{s.leader})
@@ -150,6 +156,7 @@ func TestCompactPolicyCancelsNoPassThatOutlastedIt(t *testing.T) {
 
 // Below version.Cluster4, the leader's pass does not outlast the compact policy.
 func TestChangeOfPolicyWaitsForAFollowersCancelledPass(t *testing.T) {
+	t.Parallel()
 	s := newScenarioAtVersion(t, version.Cluster3)
 	s.appendKeys("a", "a")
 	suspendCompaction([]*testMember{s.leader, s.second})

@@ -38,6 +38,7 @@ func (s *scenario) countCatalogTransferRequests() (requestCount int) {
 }
 
 func TestCatalogBacklogIsNotTransferredWhileTheReplicaIsRead(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("long under the race detector")
 	}
@@ -67,6 +68,7 @@ func TestCatalogBacklogIsNotTransferredWhileTheReplicaIsRead(t *testing.T) {
 }
 
 func TestReplicaCatalogSharesUsersWithTheCopiedCatalog(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, cut, _ := s.cutMetadataLink()
 	leader.createOperator(t)

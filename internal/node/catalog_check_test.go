@@ -55,6 +55,7 @@ func (m *testMember) requireConfirmedID(t *testing.T, name string, expectedID [1
 }
 
 func TestCatalogCheckWaitsForWhatTheLeaderHasCommitted(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	leader, lagging, _ := c.getMetadataRoles()
 	c.scheduler.RunFor(time.Second)
@@ -69,6 +70,7 @@ func TestCatalogCheckWaitsForWhatTheLeaderHasCommitted(t *testing.T) {
 }
 
 func TestStartingNodeConfirmsNoDeletedTopicBeforeItHearsTheMetadataLeader(t *testing.T) {
+	t.Parallel()
 	for _, canCopyCatalog := range []bool{true, false} {
 		c := startTestCluster(t)
 		c.scheduler.RunFor(time.Second)
@@ -89,6 +91,7 @@ func TestStartingNodeConfirmsNoDeletedTopicBeforeItHearsTheMetadataLeader(t *tes
 }
 
 func TestPartitionOfTwoNodesConfirmsNoDeletedTopic(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	added := &testMember{cluster: c, id: 4, fs: memfs.New(1)}
 	c.members = append(c.members, added)
@@ -111,6 +114,7 @@ func TestPartitionOfTwoNodesConfirmsNoDeletedTopic(t *testing.T) {
 }
 
 func TestDeposedLeaderConfirmsNoDeletedTopic(t *testing.T) {
+	t.Parallel()
 	for name, group := range map[string]ids.Group{"metadata group": ids.MetadataGroup, "topic's group": testGroup} {
 		t.Run(name, func(t *testing.T) {
 			c := startTestCluster(t)
@@ -128,6 +132,7 @@ func TestDeposedLeaderConfirmsNoDeletedTopic(t *testing.T) {
 }
 
 func TestGroupsConfirmTheirTopicWhileTheMetadataGroupIsDown(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	leader, survivor, other := c.getMetadataRoles()
 	expectedID := survivor.createTopic(t, "unreplicated", 3, 1)
@@ -147,6 +152,7 @@ func TestGroupsConfirmTheirTopicWhileTheMetadataGroupIsDown(t *testing.T) {
 }
 
 func TestKnownTopicIsConfirmedWithoutTheMetadataLeader(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	for _, m := range s.members {
 		confirmation := m.confirmTopics(t, false, "topic")

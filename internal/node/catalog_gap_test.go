@@ -13,6 +13,7 @@ import (
 )
 
 func TestNodeBehindAGapInTheCatalogAdmitsNoRevokedUser(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, outdated, damaged := s.getMetadataRoles()
 	leader.createOperator(t)

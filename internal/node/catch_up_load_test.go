@@ -61,6 +61,7 @@ func measureCatchUp(t *testing.T, diskRate, loadPercent int64) (result catchUpRe
 }
 
 func TestCatchUpOnSlowDisksKeepsTheLatencyTarget(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	const latencyTarget = 50 * time.Millisecond
 	for _, setup := range []struct{ diskRate, loadPercent int64 }{{10 << 20, 20}, {10 << 20, 30}, {8 << 20, 15}} {
@@ -74,6 +75,7 @@ func TestCatchUpOnSlowDisksKeepsTheLatencyTarget(t *testing.T) {
 }
 
 func TestCatchUpEndsBesideALoadThatNeedsMostOfTheDisks(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	require.True(t, measureCatchUp(t, 4<<20, 45).isInStep)
 }

@@ -13,6 +13,7 @@ import (
 
 // The returning node has a fast disk, so it asks for the gaps of all groups at once.
 func TestStartOfACatchUpOnSlowDisksKeepsTheLatencyTarget(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	const groupCount, batchBytes, bytesPerSecond, window = 96, 4000, 6_400_000, 5 * time.Second
 	c := newTestCluster()

@@ -8,6 +8,7 @@ import (
 )
 
 func TestTimeBoundsIncludeTheCorrectClockWhileAnotherNodeIsDown(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []time.Duration{-30 * 24 * time.Hour, 30 * 24 * time.Hour} {
 		s := newScenario(t)
 		s.second.loop.SetWallOffset(offset)
@@ -27,6 +28,7 @@ func TestTimeBoundsIncludeTheCorrectClockWhileAnotherNodeIsDown(t *testing.T) {
 }
 
 func TestClockOfAStoppedNodeFormsNoMajorityWithAWrongOne(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []time.Duration{-wrongClockOffset, wrongClockOffset} {
 		s := newScenario(t)
 		s.third.loop.SetWallOffset(offset)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestRestartedNodeUsesItsPeersClocksAtOnce(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.cutPower(s.second)
 	s.start(s.second)

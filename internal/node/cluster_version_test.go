@@ -37,6 +37,7 @@ func (s *scenario) finalizeUpgrade(m *testMember) error {
 }
 
 func TestFinalizationNeedsEveryMemberAndEndsRollbacks(t *testing.T) {
+	t.Parallel()
 	s := newScenarioOfLastRelease(t)
 	s.restartWithVersion(version.NewestCluster, s.leader, s.second)
 	require.ErrorContains(t, s.finalizeUpgrade(s.leader), "supports cluster version 2, not 5")
@@ -65,6 +66,7 @@ func TestFinalizationNeedsEveryMemberAndEndsRollbacks(t *testing.T) {
 }
 
 func TestNodeWithAnOldCatalogTakesTheVersionFromAPeer(t *testing.T) {
+	t.Parallel()
 	s := newScenarioOfLastRelease(t)
 	s.restartWithVersion(version.NewestCluster, s.members...)
 	leader, isolated, _ := s.getMetadataRoles()
@@ -76,6 +78,7 @@ func TestNodeWithAnOldCatalogTakesTheVersionFromAPeer(t *testing.T) {
 }
 
 func TestConfiguredClusterIDPreventsASecondCluster(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	cluster := s.leader.node.GetCluster()
 	s.cutPower(s.members...)

@@ -26,6 +26,7 @@ func (l coldLog) readWithMemory(maxBytes int, memory ReadMemory) *ReadRequest {
 }
 
 func TestColdReadStartsOnlyWithMemory(t *testing.T) {
+	t.Parallel()
 	l := newColdLog(t)
 	refused := l.readWithMemory(4096, fixedReadMemory(4095))
 	require.True(t, refused.IsMemoryRefused)
@@ -38,6 +39,7 @@ func TestColdReadStartsOnlyWithMemory(t *testing.T) {
 }
 
 func TestReadAheadIsDroppedIfItsBatchExceedsTheMemoryLimit(t *testing.T) {
+	t.Parallel()
 	for coldReadBytes, expectedCount := range map[int]int{500: 0, 5000: 1} {
 		l := newColdLog(t)
 		l.node.process.Limits.ColdReadBytes = coldReadBytes

@@ -56,6 +56,7 @@ func (l coldLog) compact() {
 }
 
 func TestReadAheadDoesNotOutliveACompaction(t *testing.T) {
+	t.Parallel()
 	l := newColdLog(t)
 	offset := l.startRead(1)().NextOffset
 	l.compact()
@@ -64,6 +65,7 @@ func TestReadAheadDoesNotOutliveACompaction(t *testing.T) {
 }
 
 func TestColdReadReportsACompactionThatOvertookIt(t *testing.T) {
+	t.Parallel()
 	l := newColdLog(t)
 	coldBytes := accessField[int](&l.node.reads, "coldBytes")
 	coldQueue := accessField[[]func()](&l.node.reads, "coldQueue")

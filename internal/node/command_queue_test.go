@@ -22,6 +22,7 @@ func (m *testMember) startCommandStreams(streamCount int) {
 }
 
 func TestCommandStreamDoesNotStarvePeriodicCommands(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, isolated, _ := s.getMetadataRoles()
 	leader.createOffsetsTopic(t, 3, 1)
@@ -39,6 +40,7 @@ func TestCommandStreamDoesNotStarvePeriodicCommands(t *testing.T) {
 }
 
 func TestFullCommandQueueFailsNoAcceptedDeletion(t *testing.T) {
+	t.Parallel()
 	const deletionCount, otherCommandCount = 20, 600
 	s := newScenario(t)
 	leader, _, _ := s.getMetadataRoles()

@@ -10,6 +10,7 @@ import (
 )
 
 func TestMetadataIsDownOnlyWithoutAnotherLeader(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	leaderID := c.members[0].node.GetGroupView(ids.MetadataGroup).Leader
 	follower := c.members[leaderID%3]

@@ -11,6 +11,7 @@ import (
 )
 
 func TestLeadershipDoesNotReturnToANodeWhoseDiskHasJustFailed(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < process.IdleTickInterval; delay += process.TickInterval / 2 {
 		s := newScenario(t)
 		s.appendKeys("a")

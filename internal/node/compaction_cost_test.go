@@ -78,6 +78,7 @@ func (l *keyedLog) requireBound() {
 }
 
 func TestCompactionCostFollowsTheNewData(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	for name, test := range map[string]struct {
 		drawKey         func(random *rand.Rand, index int) int
@@ -110,6 +111,7 @@ func TestCompactionCostFollowsTheNewData(t *testing.T) {
 }
 
 func TestMassDeletionStartsAPass(t *testing.T) {
+	t.Parallel()
 	l := newKeyedLog(t)
 	require.NoError(t, l.appendRecords(initialKeyCount*9/10, true, func() int { return l.recordCount * 7 % initialKeyCount }))
 	require.NoError(t, l.appendRecords(keyedRetainBytes/keyedValueBytes+40, false, func() int { return -1 }))
@@ -118,6 +120,7 @@ func TestMassDeletionStartsAPass(t *testing.T) {
 }
 
 func TestLeaderThatCannotCompactRefusesAtItsBound(t *testing.T) {
+	t.Parallel()
 	l := newKeyedLog(t)
 	resumeCompaction := suspendCompaction(l.members)
 	drawKey := func() int { return l.recordCount % initialKeyCount }
@@ -129,6 +132,7 @@ func TestLeaderThatCannotCompactRefusesAtItsBound(t *testing.T) {
 }
 
 func TestRestartKeepsTheEstimateOfLiveData(t *testing.T) {
+	t.Parallel()
 	l := newKeyedLog(t)
 	point := l.getLeaderGroup().GetState().CompactionPoint
 	l.cutPower(l.members...)

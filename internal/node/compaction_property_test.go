@@ -104,6 +104,7 @@ func (l *boundedLog) drawWorkload() func(index int) recordShape {
 }
 
 func TestLogStaysWithinItsBoundAndAppendsResume(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
@@ -124,6 +125,7 @@ func TestLogStaysWithinItsBoundAndAppendsResume(t *testing.T) {
 }
 
 func TestAppendsResumeWhenTheEstimateExtendsIntoTheRetainedBytes(t *testing.T) {
+	t.Parallel()
 	// The sampler must see the lowest setting between two of the leader's decisions, which are a second apart.
 	for _, delay := range []time.Duration{0, 500 * time.Millisecond} {
 		l := newBoundedLog(t, 0, 2<<20)
@@ -142,6 +144,7 @@ func TestAppendsResumeWhenTheEstimateExtendsIntoTheRetainedBytes(t *testing.T) {
 }
 
 func TestAppendsContinueAfterLargeAndSmallRecordsShareASegment(t *testing.T) {
+	t.Parallel()
 	l := newBoundedLog(t, 0, 64<<10)
 	l.appendBatches(3<<20, 1, 0, func(index int) recordShape { return recordShape{index, 10, 40 << 10} })
 	l.appendBatches(40<<10, 2000, 0, func(index int) recordShape { return recordShape{key: index} })
@@ -151,6 +154,7 @@ func TestAppendsContinueAfterLargeAndSmallRecordsShareASegment(t *testing.T) {
 
 // The sampler divides a compressed batch by uncompressed sizes, so it takes these batches for live data.
 func TestPassOverrulesAnEstimateWithoutGarbage(t *testing.T) {
+	t.Parallel()
 	l := newBoundedLog(t, 0, 64<<10)
 	for _, m := range l.members {
 		m.node.process.Limits.UnmeasuredBytes = boundedAllowanceBytes
@@ -166,6 +170,7 @@ func TestPassOverrulesAnEstimateWithoutGarbage(t *testing.T) {
 }
 
 func TestFollowerThatCommitsNeedBoundsItsLogDuringAGap(t *testing.T) {
+	t.Parallel()
 	const retainBytes, inFlightBytes = 64 << 10, 256 << 10
 	s := newScenarioWithMemory(t, 8<<20)
 	require.NoError(t, s.alterTopicSetting("compaction.retain.bytes", fmt.Sprint(retainBytes)))

@@ -22,6 +22,7 @@ func (s *scenario) alterTopicSetting(name, value string) (result error) {
 }
 
 func TestSettingsThatKeepMoreRecordsWaitForPendingPasses(t *testing.T) {
+	t.Parallel()
 	for name, value := range map[string]string{
 		"cleanup.policy": "delete", "compaction.retain.bytes": "9000000000", "min.compaction.lag.ms": "86400000",
 	} {
@@ -46,6 +47,7 @@ func TestSettingsThatKeepMoreRecordsWaitForPendingPasses(t *testing.T) {
 }
 
 func TestRestartedReplicasDoNotCompactUnderTheDeletePolicy(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.appendKeys("a", "a")
 	suspendCompaction(s.members)
@@ -59,6 +61,7 @@ func TestRestartedReplicasDoNotCompactUnderTheDeletePolicy(t *testing.T) {
 }
 
 func TestRestartedFollowerBlocksNoChangeOfSettingsForGood(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.appendKeys("a", "a")
 	suspendCompaction([]*testMember{s.third})
@@ -71,6 +74,7 @@ func TestRestartedFollowerBlocksNoChangeOfSettingsForGood(t *testing.T) {
 }
 
 func TestReplicaThatWasDownFinishesACompactionUnderTheDeletePolicy(t *testing.T) {
+	t.Parallel()
 	checkValuesAcrossLeaderChange := func(name, value string) error {
 		s := newScenario(t)
 		s.appendKeys("a", "a")
@@ -95,6 +99,7 @@ func TestReplicaThatWasDownFinishesACompactionUnderTheDeletePolicy(t *testing.T)
 }
 
 func TestReturningReplicaRemovesOnlyWhatItsPeersHaveRemoved(t *testing.T) {
+	t.Parallel()
 	for _, policy := range []string{"delete", "compact"} {
 		s := newScenario(t)
 		s.appendKeys("a", "a")
@@ -119,6 +124,7 @@ func TestReturningReplicaRemovesOnlyWhatItsPeersHaveRemoved(t *testing.T) {
 }
 
 func TestRestartedLeaderFinishesItsFollowersCompactionBeforeTheChangeSucceeds(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.appendKeys("a", "a")
 	suspendCompaction([]*testMember{s.leader, s.second})
@@ -160,6 +166,7 @@ func newScenarioWithOneCompactedReplica(t *testing.T) *scenario {
 }
 
 func TestCompactedReplicaThatReturnsAfterTheChangeCausesNoPass(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithOneCompactedReplica(t)
 	s.awaitCall(func(done func(error)) { s.findLeader().node.TransferLeader(testGroup, s.third.id, true, done) })
 	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
@@ -171,6 +178,7 @@ func TestCompactedReplicaThatReturnsAfterTheChangeCausesNoPass(t *testing.T) {
 }
 
 func TestSoleCompactedReplicaRegainsTheValuesOfACancelledCompaction(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithOneCompactedReplica(t)
 	var err error
 	if values := readValues(t, s.third.node, Local, s.awaitCall); !slices.Equal(values, readValues(t, s.second.node, Local, s.awaitCall)) {

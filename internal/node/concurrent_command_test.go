@@ -12,6 +12,7 @@ import (
 )
 
 func TestOnlyAConflictingCommandSupersedesADelayedOne(t *testing.T) {
+	t.Parallel()
 	type commands = []controller.Command
 	acl := &controller.ACL{User: "operator", Right: controller.Consume, TopicPrefix: "a."}
 	grant := controller.Command{AddACL: acl}
@@ -70,6 +71,7 @@ func TestOnlyAConflictingCommandSupersedesADelayedOne(t *testing.T) {
 }
 
 func TestSettingFromAnOutdatedCatalogIsSupersededByAnySetting(t *testing.T) {
+	t.Parallel()
 	for _, setting := range []string{"retention.ms", "retention.bytes"} {
 		t.Run(setting, func(t *testing.T) {
 			s := newScenario(t)
@@ -89,6 +91,7 @@ func TestSettingFromAnOutdatedCatalogIsSupersededByAnySetting(t *testing.T) {
 }
 
 func TestCommittedDeletionSucceedsAfterALeaderTransfer(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, origin, successor := s.getMetadataRoles()
 	isTransferred := false

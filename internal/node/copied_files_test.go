@@ -9,6 +9,7 @@ import (
 )
 
 func TestCopiedDirectoryIsSyncedAtTheStart(t *testing.T) {
+	t.Parallel()
 	s := newSoleNode(t)
 	s.appendValues("first")
 	s.syncSegments()

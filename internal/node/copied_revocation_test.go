@@ -23,6 +23,7 @@ func (s *scenario) startWithRefusals(member *testMember, peers ...*testMember) b
 }
 
 func TestRestartUndoesNoRevocationThatWasCopiedFromAPeer(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, cut, other := s.getMetadataRoles()
 	leader.createOperator(t)
@@ -41,6 +42,7 @@ func TestRestartUndoesNoRevocationThatWasCopiedFromAPeer(t *testing.T) {
 
 // The node observes the same as in TestStartingNodeAdmitsLoginsIfItsPeersAreStopped.
 func TestNodeBehindARejectingFirewallAdmitsNoRevokedUser(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, restarted, other := s.getMetadataRoles()
 	leader.createOperator(t)

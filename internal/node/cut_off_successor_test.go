@@ -11,6 +11,7 @@ import (
 )
 
 func TestBalancingSkipsANodeThatReachesNoQuorum(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	for id := ids.Node(4); id <= 5; id++ {
 		s.members = append(s.members, &testMember{cluster: s.testCluster, id: id, fs: memfs.New(1)})

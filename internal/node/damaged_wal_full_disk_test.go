@@ -11,6 +11,7 @@ import (
 )
 
 func TestNodeWithADamagedWALStartsOnAFullDisk(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.appendKeys("damaged", "later", "last")
 	s.runFor(50 * time.Millisecond)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestFlushIsNotDeferredAtAQuarterOfTheBandwidth(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithTimedDisks(t, 10<<20)
 	s.startOpenLoop(&openLoop{
 		groups: s.createTopicWithConfig("steady", 10, nil), bytesPerSecond: 2.5 * (1 << 20), batchBytes: 8000, randomBytes: 8000,

@@ -121,6 +121,7 @@ func isTextStored(t *testing.T, files *memfs.FS, text string) bool {
 }
 
 func TestBurstIsWrittenOnceAndFlushedLater(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	const diskRate, burstSeconds = 10 << 20, 6
 	s := newScenarioWithTimedDisks(t, diskRate)
@@ -149,6 +150,7 @@ func TestBurstIsWrittenOnceAndFlushedLater(t *testing.T) {
 }
 
 func TestFlushIsNotDeferredWithoutNeed(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	for name, load := range map[string]openLoop{
 		"moderate load":         {bytesPerSecond: 1 << 20, randomBytes: 8000},
@@ -179,6 +181,7 @@ func (s *scenario) appendToHotAndColdGroup(hot, cold ids.Group, valueCount int) 
 }
 
 func TestColdGroupDoesNotKeepDeadSpaceGrowing(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	s := newScenario(t)
 	hot, cold := s.createTopicWithConfig("hot", 1, map[string]string{"retention.bytes": "100000"}), s.createTopicWithConfig("cold", 1, nil)
@@ -190,6 +193,7 @@ func TestColdGroupDoesNotKeepDeadSpaceGrowing(t *testing.T) {
 }
 
 func TestRetentionStarvesNoneOfManyGroups(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	s := newScenario(t) // segments of 64 KiB
 	groups := s.createTopicWithConfig("many", 80, map[string]string{"retention.bytes": "20000"})
@@ -204,6 +208,7 @@ func TestRetentionStarvesNoneOfManyGroups(t *testing.T) {
 }
 
 func TestRetainedFilesAreFreedWhileCompactionIsBehind(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	groups := s.createCompactedTopic(6, 20_000)
 	endDeferral := forceDeferral(s.second.node)
@@ -217,6 +222,7 @@ func TestRetainedFilesAreFreedWhileCompactionIsBehind(t *testing.T) {
 }
 
 func TestDeletingATopicFreesAFullDiskDespiteReferences(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	hot, cold := s.createTopicWithConfig("hot", 1, nil), s.createTopicWithConfig("cold", 1, nil)
 	forceDeferral(s.second.node)
@@ -231,6 +237,7 @@ func TestDeletingATopicFreesAFullDiskDespiteReferences(t *testing.T) {
 }
 
 func TestRetainedFilesDoNotOutliveAnErasureDeadline(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	erasing := s.createTopicWithConfig("erasing", 1, map[string]string{
 		controller.CleanupPolicySetting: "compact", "max.compaction.lag.ms": "60000",
@@ -249,6 +256,7 @@ func TestRetainedFilesDoNotOutliveAnErasureDeadline(t *testing.T) {
 }
 
 func TestRecoveryFromQuarantineKeepsReferencedRecords(t *testing.T) {
+	t.Parallel()
 	s := newSoleNode(t)
 	forceDeferral(s.Node)
 	s.scheduler.RunFor(time.Second)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestRetainedFilesMeetTheErasureDeadlineDuringOverload(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	for _, groupCount := range []int{2, 10} {
 		t.Run(fmt.Sprint(groupCount, " flooded groups"), func(t *testing.T) { checkErasureOfRetainedFiles(t, groupCount) })

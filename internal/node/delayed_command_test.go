@@ -47,6 +47,7 @@ func (m *testMember) createOperator(t *testing.T) *controller.Caller {
 var topicDeletion = controller.Command{DeleteTopic: &controller.DeleteTopic{Name: "topic"}}
 
 func TestDelayedCommandUndoesNoLaterOne(t *testing.T) {
+	t.Parallel()
 	acl := &controller.ACL{User: "*", Right: controller.Admin}
 	creation := controller.Command{CreateTopic: &controller.CreateTopic{Name: "topic", GroupCount: 1, ReplicaCount: 3}}
 	for name, test := range map[string]struct {
@@ -81,6 +82,7 @@ func TestDelayedCommandUndoesNoLaterOne(t *testing.T) {
 }
 
 func TestCommandThatWaitedForTheLeaderKeepsARecreatedTopic(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, origin, _ := s.getMetadataRoles()
 	s.isBlocked = func(a, _ *testMember) bool { return a == origin }
@@ -96,6 +98,7 @@ func TestCommandThatWaitedForTheLeaderKeepsARecreatedTopic(t *testing.T) {
 }
 
 func TestRequestFromBeforeAPauseKeepsARecreatedTopic(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, origin, _ := s.getMetadataRoles()
 	origin.loop.Pause()
@@ -110,6 +113,7 @@ func TestRequestFromBeforeAPauseKeepsARecreatedTopic(t *testing.T) {
 }
 
 func TestAbandonedCommandDoesNotStart(t *testing.T) {
+	t.Parallel()
 	s, command := newScenario(t), topicDeletion
 	command.IsAbandoned = func() bool { return true }
 	require.ErrorIs(t, s.leader.tryCommand(t, command), ErrUnavailable)
@@ -117,6 +121,7 @@ func TestAbandonedCommandDoesNotStart(t *testing.T) {
 }
 
 func TestConcurrentChangesOfOneTopicAllSucceed(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	names := []string{"retention.ms", "retention.bytes", "max.message.bytes"}
 	var results []error
@@ -132,6 +137,7 @@ func TestConcurrentChangesOfOneTopicAllSucceed(t *testing.T) {
 }
 
 func TestMetadataLeaderRefusesARevokedOperator(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, stale, other := s.getMetadataRoles()
 	command := topicDeletion
@@ -146,6 +152,7 @@ func TestMetadataLeaderRefusesARevokedOperator(t *testing.T) {
 }
 
 func TestChangeOfAccessReturnsOnceEveryReachableNodeAppliesIt(t *testing.T) {
+	t.Parallel()
 	for _, isLinkCut := range []bool{false, true} {
 		s := newScenario(t)
 		leader, follower, _ := s.getMetadataRoles()
@@ -159,6 +166,7 @@ func TestChangeOfAccessReturnsOnceEveryReachableNodeAppliesIt(t *testing.T) {
 }
 
 func TestOriginChecksACommandForALeaderWithoutTickets(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, origin, _ := s.getMetadataRoles()
 	var lastPayload string
@@ -180,6 +188,7 @@ func TestOriginChecksACommandForALeaderWithoutTickets(t *testing.T) {
 }
 
 func TestDeletionWhoseNameStaysReservedHasAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, _, _ := s.getMetadataRoles()
 	var replies []func([]byte)
@@ -206,6 +215,7 @@ func TestDeletionWhoseNameStaysReservedHasAnUnknownOutcome(t *testing.T) {
 }
 
 func TestCommandWithoutEffectSupersedesAcrossALeaderChange(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, origin, other := s.getMetadataRoles()
 	other.executeCommand(t, newRetentionChange("-1"))
@@ -224,6 +234,7 @@ func TestCommandWithoutEffectSupersedesAcrossALeaderChange(t *testing.T) {
 }
 
 func TestChangeOfAccessAwaitsNoNodeBehindThePreviousRelease(t *testing.T) {
+	t.Parallel()
 	s := newScenarioAtVersion(t, version.Cluster3)
 	leader, _, _ := s.cutMetadataLink()
 	s.droppedLanes = []transport.Lane{transport.Bulk}

@@ -14,6 +14,7 @@ import (
 )
 
 func TestDeletionPausesAfterEachSegment(t *testing.T) {
+	t.Parallel()
 	s := newSoleNode(t)
 	value := make([]byte, 512<<10)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
@@ -39,6 +40,7 @@ func TestDeletionPausesAfterEachSegment(t *testing.T) {
 }
 
 func TestBlocksThatAreWrittenBelowTheLogStartAreDeleted(t *testing.T) {
+	t.Parallel()
 	for name, isDeferred := range map[string]bool{"blocks": false, "references": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newSoleNode(t)

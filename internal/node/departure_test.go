@@ -8,6 +8,7 @@ import (
 )
 
 func TestPeersLearnOfADepartureWithoutATimeout(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	first := c.members[0].node
 	require.NoError(t, c.awaitError(t, c.members[1].node.Stop))
@@ -21,6 +22,7 @@ func TestPeersLearnOfADepartureWithoutATimeout(t *testing.T) {
 }
 
 func TestNodeThatStartsBehindAPartitionTakesNoPeerForStopped(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	require.False(t, HasSilentNode(s.leader.node))
 	s.cutPower(s.leader)

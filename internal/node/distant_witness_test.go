@@ -6,6 +6,7 @@ import (
 )
 
 func TestSnapshotWaitsForAWitnessThatIsStillConnecting(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.cutPower(s.third)
 	snapshot := s.second.fs.Clone()

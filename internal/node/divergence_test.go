@@ -19,6 +19,7 @@ func (s *scenario) recoverGroups(m *testMember, groups ...ids.Group) {
 
 // A block snapshot returns while its only witness is down, and the group commits other records.
 func TestLateContradictionStopsTheGroup(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ electsBeforeRollback, commitsLater, forksMetadata bool }{
 		"different terms":     {},
 		"behind the new tail": {commitsLater: true},
@@ -68,6 +69,7 @@ func TestLateContradictionStopsTheGroup(t *testing.T) {
 
 // The other history is not known to be committed, so only the new leader's entries show the difference.
 func TestLeaderCannotContinueAnotherCommittedHistory(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.cutPower(s.third)
 	snapshot := s.second.fs.Clone()

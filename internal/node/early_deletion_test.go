@@ -10,6 +10,7 @@ import (
 )
 
 func TestSlowClockOfAStoppedNodeBackdatesNoRecord(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithRetention(t)
 	s.third.loop.SetWallOffset(-wrongClockOffset)
 	s.runFor(70 * time.Second) // the first record expires
@@ -26,6 +27,7 @@ func TestSlowClockOfAStoppedNodeBackdatesNoRecord(t *testing.T) {
 }
 
 func TestFastClockOfTheOnlyLivePeerStopsNoRetention(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithRetention(t)
 	s.second.loop.SetWallOffset(wrongClockOffset)
 	s.cutPower(s.third)
@@ -39,6 +41,7 @@ func TestFastClockOfTheOnlyLivePeerStopsNoRetention(t *testing.T) {
 }
 
 func TestQueuedPassEndsWithTheCompactPolicyBeforeFinalization(t *testing.T) {
+	t.Parallel()
 	s := newScenarioAtVersion(t, version.Cluster3)
 	s.appendKeys("a", "a")
 	resumeCompaction := suspendCompaction(s.members)
@@ -51,6 +54,7 @@ func TestQueuedPassEndsWithTheCompactPolicyBeforeFinalization(t *testing.T) {
 }
 
 func TestFinalizationResumesNoPassOfAnEndedCompactPolicy(t *testing.T) {
+	t.Parallel()
 	s := newScenarioAtVersion(t, version.Cluster3)
 	s.restartWithVersion(version.NewestCluster, s.members...)
 	s.appendKeys("a", "a")
@@ -66,6 +70,7 @@ func TestFinalizationResumesNoPassOfAnEndedCompactPolicy(t *testing.T) {
 }
 
 func TestRetentionContinuesWhileTheOnlyLivePeersClockIsFast(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithRetention(t)
 	s.cutPower(s.third)
 	s.second.loop.SetWallOffset(wrongClockOffset)
@@ -82,6 +87,7 @@ func TestRetentionContinuesWhileTheOnlyLivePeersClockIsFast(t *testing.T) {
 }
 
 func TestRestartedLeaderWaitsForItsFollowersPasses(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.appendKeys("a", "a")
 	resumeCompaction := suspendCompaction([]*testMember{s.leader, s.third})
@@ -103,6 +109,7 @@ func TestRestartedLeaderWaitsForItsFollowersPasses(t *testing.T) {
 }
 
 func TestDeletePolicyWaitsForAFollowersPassOfOverAMinute(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.appendKeys("a", "a")
 	suspendCompaction([]*testMember{s.third})

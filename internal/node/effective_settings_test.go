@@ -22,6 +22,7 @@ func (s *scenario) separateLeaders() (leader, metadataLeader, other *testMember)
 }
 
 func TestReplicaWithAStaleCatalogUsesTheSettingsInItsLog(t *testing.T) {
+	t.Parallel()
 	for name, value := range map[string]string{controller.CompactionRetainBytesSetting: "1073741824", controller.CleanupPolicySetting: "delete"} {
 		for _, role := range []string{"leader", "follower"} {
 			t.Run(name+" on the "+role, func(t *testing.T) {

@@ -18,6 +18,7 @@ type delayedCatalog struct {
 func (d *delayedCatalog) ConfirmCatalog(done func(isConfirmed, isBehind bool)) { d.done = done }
 
 func TestFollowerElectedDuringAReadNeedsAMajority(t *testing.T) {
+	t.Parallel()
 	for _, isIsolated := range []bool{false, true} {
 		s := newScenario(t)
 		answers := map[*testMember]*GroupRead{}

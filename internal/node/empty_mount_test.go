@@ -30,6 +30,7 @@ func (s *scenario) startMajorityOnEmptyMountPoints() (leaderVolume, secondVolume
 }
 
 func TestMajorityResumesAfterAStartOnEmptyMountPoints(t *testing.T) {
+	t.Parallel()
 	for name, prepare := range map[string]func(*scenario){
 		"witness is a follower": func(*scenario) {},
 		"witness is the leader": func(s *scenario) { s.leader, s.third = s.third, s.leader },
@@ -59,6 +60,7 @@ func TestMajorityResumesAfterAStartOnEmptyMountPoints(t *testing.T) {
 
 // The third node has not seen the return when the second asks it.
 func TestVolumeReturnsBehindABrokenLinkToItsWitness(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.appendKeys("a")
 	incarnation := s.leader.node.directory.GetIncarnation()
@@ -74,6 +76,7 @@ func TestVolumeReturnsBehindABrokenLinkToItsWitness(t *testing.T) {
 }
 
 func TestSnapshotIsRefusedAfterAStartOnEmptyMountPoints(t *testing.T) {
+	t.Parallel()
 	for name, isLinkBroken := range map[string]bool{"direct": false, "through another voter": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t)
@@ -102,6 +105,7 @@ func TestSnapshotIsRefusedAfterAStartOnEmptyMountPoints(t *testing.T) {
 }
 
 func TestVolumeIsRefusedAfterARecoveryWithoutIt(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	incarnation := s.leader.node.directory.GetIncarnation()
 	leaderVolume, _ := s.startMajorityOnEmptyMountPoints()
@@ -115,6 +119,7 @@ func TestVolumeIsRefusedAfterARecoveryWithoutIt(t *testing.T) {
 }
 
 func TestVolumeReturnsAfterItsSuccessorHasJoinedAnotherGroup(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.appendKeys("a")
 	s.setReplicaCount(1)

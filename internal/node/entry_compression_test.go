@@ -37,6 +37,7 @@ func (s *soleNode) countInWAL(text string) int {
 }
 
 func TestDamagedWALWriteLosesNoOtherCompressedRecord(t *testing.T) {
+	t.Parallel()
 	const text = "the trailer door is closed"
 	s, allValues := newSoleNode(t), buildSimilarValues(text, 11)
 	s.appendValues(allValues[:7]...) // the samples of the dictionary
@@ -64,6 +65,7 @@ func TestDamagedWALWriteLosesNoOtherCompressedRecord(t *testing.T) {
 }
 
 func TestDeletedRecordIsInNoLaterDictionary(t *testing.T) {
+	t.Parallel()
 	const secret = "the name of a driver"
 	s := newSoleNode(t)
 	s.appendValues(buildSimilarValues(secret, 20)...)
@@ -81,6 +83,7 @@ func TestDeletedRecordIsInNoLaterDictionary(t *testing.T) {
 }
 
 func TestEntriesAreCompressedOnlyAfterFinalization(t *testing.T) {
+	t.Parallel()
 	s, values := newScenarioOfLastRelease(t), buildSimilarValues("the trailer door is closed", 40)
 	s.restartWithVersion(version.NewestCluster, s.members...)
 	s.appendKeys(values[:20]...)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestErasureDeadlineHoldsDuringOverload(t *testing.T) {
+	t.Parallel()
 	for _, policy := range []string{"delete", "compact"} {
 		t.Run(policy, func(t *testing.T) {
 			t.Parallel()

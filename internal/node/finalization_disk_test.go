@@ -17,6 +17,7 @@ import (
 )
 
 func TestFinalizationIsRefusedWhileADiskIsFull(t *testing.T) {
+	t.Parallel()
 	s := newScenarioOfLastRelease(t)
 	s.restartWithVersion(version.NewestCluster, s.members...)
 	s.fillToReserve(s.third)
@@ -31,6 +32,7 @@ func TestFinalizationIsRefusedWhileADiskIsFull(t *testing.T) {
 }
 
 func TestNodeThatCannotStoreTheClusterVersionCountsAsDown(t *testing.T) {
+	t.Parallel()
 	for _, role := range []string{"follower", "metadata leader", "group leader"} {
 		t.Run(role, func(t *testing.T) {
 			s := newScenarioOfLastRelease(t)

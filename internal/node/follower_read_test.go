@@ -44,6 +44,7 @@ func (s *scenario) readAsRackConsumer(m *testMember, offset int64, maxWait time.
 }
 
 func TestFollowerBehindAGrowingQueueIsNotInStep(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	delayer := s.third.delayLiveLane(0)
 	for ; delayer.delay < 2*time.Second; delayer.delay += 20 * time.Millisecond {
@@ -68,6 +69,7 @@ func TestFollowerBehindAGrowingQueueIsNotInStep(t *testing.T) {
 }
 
 func TestIdleFollowerWithAStalledLinkRefusesReads(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.third.delayLiveLane(time.Hour)
 	s.appendKeys("key")
@@ -76,6 +78,7 @@ func TestIdleFollowerWithAStalledLinkRefusesReads(t *testing.T) {
 }
 
 func TestLongPollEndsWhenItsFollowerFallsOutOfStep(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.third.loop.After(time.Second, func() { s.third.delayLiveLane(time.Hour) })
 	startTime := s.scheduler.Now()
@@ -84,6 +87,7 @@ func TestLongPollEndsWhenItsFollowerFallsOutOfStep(t *testing.T) {
 }
 
 func TestFollowerRefusesOffsetsOutsideItsLog(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	require.NoError(t, s.readAsRackConsumer(s.second, 1, time.Second).Err)
 	require.ErrorIs(t, s.readAsRackConsumer(s.second, 2, time.Second).Err, ErrNotLeader)
@@ -99,6 +103,7 @@ func TestFollowerRefusesOffsetsOutsideItsLog(t *testing.T) {
 }
 
 func TestFollowerOfANewLeaderOmitsNoAcknowledgedRecord(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.frameDelay = 20 * time.Millisecond
 	s.appendKeys("key")
@@ -118,6 +123,7 @@ func TestFollowerOfANewLeaderOmitsNoAcknowledgedRecord(t *testing.T) {
 }
 
 func TestFollowerThatMissedATransferRefusesReads(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.isBlocked = func(a, b *testMember) bool { return a == s.second && b == s.third }
 	s.awaitCall(func(done func(error)) { s.leader.node.TransferLeader(testGroup, s.second.id, true, done) })
@@ -127,6 +133,7 @@ func TestFollowerThatMissedATransferRefusesReads(t *testing.T) {
 }
 
 func TestResumedFollowerIsNotInStepByOldMessages(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.third.loop.Pause()
 	s.appendKeys("first")

@@ -57,6 +57,7 @@ func (s *scenario) waitForCompleteLeader() {
 }
 
 func TestFullLeaderWithAGapHandsOver(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	for name, endMajorityWithSpace := range map[string]func(*scenario){
 		"one follower is full":    func(s *scenario) { s.fillToReserve(s.second) },
@@ -79,6 +80,7 @@ func TestFullLeaderWithAGapHandsOver(t *testing.T) {
 }
 
 func TestFullLeaderWithoutACompleteFollowerFillsItsGap(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithRecentElection(t)
 	s.fillToReserve(s.third)
 	s.appendKeys("a")
@@ -98,6 +100,7 @@ func TestFullLeaderWithoutACompleteFollowerFillsItsGap(t *testing.T) {
 }
 
 func TestFullLeaderWithAGapCompacts(t *testing.T) {
+	t.Parallel()
 	for name, compact := range map[string]func(*scenario){
 		"setting": func(s *scenario) { require.NoError(s.t, s.alterTopicSetting("compaction.retain.bytes", "10000")) },
 		"command": func(s *scenario) {
@@ -119,6 +122,7 @@ func TestFullLeaderWithAGapCompacts(t *testing.T) {
 }
 
 func TestFullFollowerCompactsWhatPrecedesItsGap(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.appendReplacedValues(400, 3)
 	s.fillToReserve(s.third)
@@ -128,6 +132,7 @@ func TestFullFollowerCompactsWhatPrecedesItsGap(t *testing.T) {
 }
 
 func TestFullNodeFetchesTheCatalog(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.cutPower(s.third)
 	s.fillToReserve(s.third)
@@ -141,6 +146,7 @@ func TestFullNodeFetchesTheCatalog(t *testing.T) {
 }
 
 func TestFullFollowerWhoseGarbageIsReplacedOnlyInItsGap(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.appendReplacedValues(400, 400)
 	s.fillToReserve(s.third)
@@ -154,6 +160,7 @@ func TestFullFollowerWhoseGarbageIsReplacedOnlyInItsGap(t *testing.T) {
 }
 
 func TestFullFollowerWhoseGapStartsWithMoreLiveDataThanItsReserve(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.appendReplacedValues(400, 400)
 	s.fillToReserve(s.third)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestSnapshotSizeIncludesTheGapOfAFullLeader(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithRecentElection(t)
 	s.appendWithTimestamps(make([]int64, 10))
 	s.fillToReserve(s.leader)
@@ -26,6 +27,7 @@ func TestSnapshotSizeIncludesTheGapOfAFullLeader(t *testing.T) {
 }
 
 func TestFullReplicasServeACompactedLogThatEachHoldsInPart(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithMemory(t, 16<<20)
 	s.appendReplacedValues(400, 300)
 	s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })

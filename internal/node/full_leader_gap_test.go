@@ -58,6 +58,7 @@ func (s *scenario) lookUpTimestamp(m *testMember, lookup Lookup) (result LookupR
 }
 
 func TestFullLeaderSearchesTimestampsInItsGap(t *testing.T) {
+	t.Parallel()
 	for _, maxIndex := range []int{15, 35} {
 		timestamps := make([]int64, 40)
 		for index := range timestamps {
@@ -87,6 +88,7 @@ func TestFullLeaderSearchesTimestampsInItsGap(t *testing.T) {
 }
 
 func TestFullLeaderServesABackupOfItsGap(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithComplementaryGaps(t, make([]int64, 40))
 	leader := s.findLeader()
 	var snapshot *Snapshot
@@ -123,6 +125,7 @@ func TestFullLeaderServesABackupOfItsGap(t *testing.T) {
 
 // The leader's backfill stops inside a snapshot, whose start it then holds but may not serve.
 func TestFullLeaderServesTheSnapshotBeforeItsGap(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithRecentElection(t)
 	s.fillToReserve(s.leader)
 	s.appendReplacedValues(400, 200)
@@ -135,6 +138,7 @@ func TestFullLeaderServesTheSnapshotBeforeItsGap(t *testing.T) {
 }
 
 func TestQueuedGapReadFailsAfterItsLeaderStepsDown(t *testing.T) {
+	t.Parallel()
 	const readCount = 50
 	s := newScenarioWithComplementaryGaps(t, make([]int64, 40))
 	leader := s.findLeader()

@@ -11,6 +11,7 @@ import (
 )
 
 func TestFullLeaderWithoutItsProducerFilesServesABackup(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	s := newScenarioWithMemory(t, 16<<20)
 	s.appendFromProducers(10000, 0)

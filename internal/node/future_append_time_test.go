@@ -42,6 +42,7 @@ func checkErasureAcrossLeaderChanges(t *testing.T, clockOffset time.Duration, ch
 }
 
 func TestLeaderChangeKeepsTheErasureDeadlineOfAFutureAppendTime(t *testing.T) {
+	t.Parallel()
 	for name, changeLeader := range map[string]func(*scenario, *testMember){
 		"transfer": func(s *scenario, next *testMember) {
 			s.awaitCall(func(done func(error)) { s.findLeader().node.TransferLeader(testGroup, next.id, true, done) })
@@ -60,6 +61,7 @@ func TestLeaderChangeKeepsTheErasureDeadlineOfAFutureAppendTime(t *testing.T) {
 }
 
 func TestRestartOfAllNodesKeepsTheErasureDeadlineOfAFutureAppendTime(t *testing.T) {
+	t.Parallel()
 	restartNodes := func(s *scenario, _ *testMember) {
 		s.cutPower(s.members...)
 		for _, m := range s.members {
@@ -71,6 +73,7 @@ func TestRestartOfAllNodesKeepsTheErasureDeadlineOfAFutureAppendTime(t *testing.
 }
 
 func TestLeaderChangesNeitherShortenNorExtendTheRetentionOfAFutureAppendTime(t *testing.T) {
+	t.Parallel()
 	const retention, maxDelay = time.Minute, 8 * time.Second
 	s := newScenario(t)
 	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))

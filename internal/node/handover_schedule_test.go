@@ -50,6 +50,7 @@ func measureHandovers(t *testing.T, stream *Stream, resigningCount int) (delays 
 }
 
 func TestResignationSpreadsTransfersOnlyForProducersThatBackOff(t *testing.T) {
+	t.Parallel()
 	newMarkedStream := func() *Stream {
 		stream := &Stream{}
 		stream.MarkRedirectBackoff()

@@ -36,6 +36,7 @@ func newScenarioWithHungCompaction(t *testing.T) *scenario {
 }
 
 func TestHungCompactionReleasesItsSlot(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithHungCompaction(t)
 	s.runFor(time.Minute)
 	usedSlotCount := accessField[int](&s.third.node.compactor, "compactionCount")
@@ -45,6 +46,7 @@ func TestHungCompactionReleasesItsSlot(t *testing.T) {
 }
 
 func TestReplicaWithAHungCompactionRemovesReplacedValues(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithHungCompaction(t)
 	s.runFor(time.Minute)
 	expected := readValues(t, s.leader.node, Linearizable, s.awaitCall)
@@ -54,6 +56,7 @@ func TestReplicaWithAHungCompactionRemovesReplacedValues(t *testing.T) {
 }
 
 func TestHungReadOfACompactionIsADiskProblem(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithHungCompaction(t)
 	require.Contains(t, s.third.node.health.GetDiskProblem(), "a read has stalled")
 	s.runFor(2 * time.Minute)
@@ -61,6 +64,7 @@ func TestHungReadOfACompactionIsADiskProblem(t *testing.T) {
 }
 
 func TestHungReadMovesALeaderOnlyAMinuteAfterThePreviousChange(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.awaitCall(func(done func(error)) { s.findLeader().node.TransferLeader(testGroup, s.third.id, true, done) })
 	s.third.node.scheduler.SubmitJob(iosched.Job{Class: iosched.Compaction, Done: func() {}, Run: func() vfs.Usage {
@@ -81,6 +85,7 @@ func TestHungReadMovesALeaderOnlyAMinuteAfterThePreviousChange(t *testing.T) {
 }
 
 func TestCompactionThatCannotWriteIsADiskProblem(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.appendKeys("a", "a")
 	directory := s.third.node.stores.GetStoreDirectory(s.third.getGroup())

@@ -13,6 +13,7 @@ import (
 )
 
 func TestCompactionThatHangsInAWriteReleasesItsSlot(t *testing.T) {
+	t.Parallel()
 	s, hasHung, doneDelay := newScenario(t), false, time.Duration(0)
 	s.appendKeys("a", "a")
 	directory := s.third.node.stores.GetStoreDirectory(s.third.getGroup())

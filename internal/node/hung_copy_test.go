@@ -12,6 +12,7 @@ import (
 )
 
 func TestCopyReportsAHungRangeUntilItsReadFails(t *testing.T) {
+	t.Parallel()
 	s, doneDelay := newScenarioWithFullSegments(t), time.Duration(0)
 	hungPath := s.third.listFullSegments()[0]
 	var readDelay time.Duration

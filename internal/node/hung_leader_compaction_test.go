@@ -49,6 +49,7 @@ func (s *scenario) compactWithHungPages(pages [3]segmentPage, duration time.Dura
 }
 
 func TestLeaderCompactsWhileEveryReplicaHasAHungRead(t *testing.T) {
+	t.Parallel()
 	for name, pages := range map[string][3]segmentPage{
 		"different files":  {{0, 200 << 10}, {1, 200 << 10}, {1, 200 << 10}},
 		"ascending pages":  {{0, 30 << 10}, {0, 210 << 10}, {0, 390 << 10}},
@@ -68,6 +69,7 @@ func TestLeaderCompactsWhileEveryReplicaHasAHungRead(t *testing.T) {
 }
 
 func TestPageThatHangsOnEveryReplicaLosesNoRecord(t *testing.T) {
+	t.Parallel()
 	s, page := newScenarioWithFullSegments(t), segmentPage{0, 200 << 10}
 	const hangSeconds = 600
 	expected := s.compactWithHungPages([3]segmentPage{page, page, page}, hangSeconds*time.Second)

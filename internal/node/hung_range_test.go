@@ -37,6 +37,7 @@ func (s *scenario) suspendByHungRead(m *testMember) {
 }
 
 func TestSlowBackfillReplacesTheWholeFileOfAHungRead(t *testing.T) {
+	t.Parallel()
 	s, sourceDelay, hungDelay := newScenarioWithFullSegments(t), time.Duration(0), time.Duration(0)
 	hungPath := s.third.listFullSegments()[0]
 	for _, m := range []*testMember{s.leader, s.second} {
@@ -61,6 +62,7 @@ func TestSlowBackfillReplacesTheWholeFileOfAHungRead(t *testing.T) {
 }
 
 func TestLeaderAbandonsNoRangeWhoseReadOnlyHangs(t *testing.T) {
+	t.Parallel()
 	s, isHanging := newScenarioWithFullSegments(t), false
 	m, hungPath := s.third, s.third.listFullSegments()[0]
 	s.restartWithReadDelay(m, func(name string) time.Duration {
@@ -85,6 +87,7 @@ func TestLeaderAbandonsNoRangeWhoseReadOnlyHangs(t *testing.T) {
 
 // An earlier build plans the recovery without CopyReport.HungRanges.
 func TestLeaderAbandonsNoRangeWhoseReadHangsOnAFollower(t *testing.T) {
+	t.Parallel()
 	s, isHanging := newScenarioWithFullSegments(t), false
 	hungPath := s.third.listFullSegments()[0]
 	s.restartWithReadDelay(s.third, func(name string) time.Duration {

@@ -15,6 +15,7 @@ import (
 )
 
 func TestNewerDataFormatIsRefused(t *testing.T) {
+	t.Parallel()
 	for name, hasRootIdentity := range map[string]bool{"identity": true, "only the copy of the identity": false} {
 		t.Run(name, func(t *testing.T) {
 			member := startTestCluster(t).members[0]
@@ -33,6 +34,7 @@ func TestNewerDataFormatIsRefused(t *testing.T) {
 }
 
 func TestFailedInitializationLeavesNoFiles(t *testing.T) {
+	t.Parallel()
 	member := newTestCluster().members[0]
 	member.fs.SetCapacity(100 << 10)
 	for range 3 {
@@ -46,6 +48,7 @@ func TestFailedInitializationLeavesNoFiles(t *testing.T) {
 }
 
 func TestMissingMarkerMeansACopyExceptInFormat1(t *testing.T) {
+	t.Parallel()
 	for _, format := range []version.Cluster{1, version.NewestCluster} {
 		s := newScenario(t)
 		m, stored := s.second, s.second.node.directory.GetIdentity()

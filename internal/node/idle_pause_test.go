@@ -8,6 +8,7 @@ import (
 )
 
 func TestIdleNodeChecksItsCatalogAfterAPause(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	catalog := &delayedCatalog{Metadata: s.third.node.access.Metadata}
 	s.third.node.access.Metadata = catalog

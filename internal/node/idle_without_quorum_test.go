@@ -12,6 +12,7 @@ import (
 
 // Limits.UncommittedBytes can exceed the WAL's target, which is capped. An idle node writes about a page per second.
 func TestUncommittedEntriesAreNotRewrittenForEver(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	value := make([]byte, 64<<10)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)

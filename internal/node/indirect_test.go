@@ -14,6 +14,7 @@ import (
 )
 
 func TestLeaderBehindABrokenLinkIsVisibleToClients(t *testing.T) {
+	t.Parallel()
 	runAtEachVersion(t, checkLeaderBehindABrokenLink)
 }
 
@@ -57,6 +58,7 @@ func checkLeaderBehindABrokenLink(t *testing.T, s *scenario) {
 }
 
 func TestFailedNodeIsNotReportedAliveThroughAPeer(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.cutPower(s.leader)
 	// Only one of the survivors notices at once.

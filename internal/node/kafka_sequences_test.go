@@ -65,6 +65,7 @@ func (c *kafkaConnection) executeCommand(command controller.Command) {
 }
 
 func TestReusedSequenceIsWrittenOnceAndInOrder(t *testing.T) {
+	t.Parallel()
 	for name, abandoned := range map[string][][]string{
 		"equal count": {{"x", "y"}}, "lower count": {{"x"}}, "higher count": {{"x", "y", "z"}}, "several batches": {{"x", "y"}, {"d"}, {"z"}},
 	} {
@@ -99,6 +100,7 @@ func TestReusedSequenceIsWrittenOnceAndInOrder(t *testing.T) {
 }
 
 func TestDelayedResendOfAnAbandonedBatchIsNotWritten(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.requireResult(nil, 0, "a")
 	c.requireResult(replica.ErrSequenceReused, 0, "b")
@@ -113,6 +115,7 @@ func TestDelayedResendOfAnAbandonedBatchIsNotWritten(t *testing.T) {
 }
 
 func TestRetryWithOtherBatchBoundariesIsNotWritten(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.requireResult(nil, 0, "a", "b")
 	c.requireResult(replica.ErrSequenceReused, 1, "b", "c")
@@ -125,6 +128,7 @@ func TestRetryWithOtherBatchBoundariesIsNotWritten(t *testing.T) {
 }
 
 func TestAppendWithoutAFingerprintIsComparedWithTheLog(t *testing.T) {
+	t.Parallel()
 	startProducer := func() *kafkaConnection {
 		c := newScenario(t).connectProducer()
 		request := c.buildRequest(0, "a")
@@ -141,6 +145,7 @@ func TestAppendWithoutAFingerprintIsComparedWithTheLog(t *testing.T) {
 }
 
 func TestBatchOfAForgottenProducerDoesNotOvertakeARefusedOne(t *testing.T) {
+	t.Parallel()
 	for name, refuseBatch := range map[string]func(*kafkaConnection){
 		"producer memory": func(c *kafkaConnection) {
 			limits := &c.leader.node.process.Limits
@@ -178,6 +183,7 @@ func TestBatchOfAForgottenProducerDoesNotOvertakeARefusedOne(t *testing.T) {
 }
 
 func TestProducerContinuesInARecreatedTopic(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	for range 2 {
 		c.requireResult(replica.ErrSequenceGap, 1, "b")
@@ -205,6 +211,7 @@ func TestProducerContinuesInARecreatedTopic(t *testing.T) {
 
 // The producer's ID is one that the group may have forgotten, and the client repeats only its second batch.
 func TestResendOfTheSecondBatchDoesNotOvertakeARefusedFirstOne(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.leader.getGroup().GetState().MaxExpiredProducerID = c.producerID
 	require.ErrorIs(t, c.sendRequest(c.second, c.buildRequest(0, "a")), ErrNotLeader)
@@ -228,6 +235,7 @@ func connectRefusedProducer(t *testing.T) *kafkaConnection {
 }
 
 func TestResendOnAnotherConnectionDoesNotOvertakeARefusedBatch(t *testing.T) {
+	t.Parallel()
 	c := connectRefusedProducer(t)
 	for range 3 {
 		c.runFor(10 * time.Second)
@@ -239,6 +247,7 @@ func TestResendOnAnotherConnectionDoesNotOvertakeARefusedBatch(t *testing.T) {
 }
 
 func TestRefusedBatchThatMayBeStoredAndForgottenBlocksNoResend(t *testing.T) {
+	t.Parallel()
 	for name, forgetProducer := range map[string]func(*kafkaConnection){
 		"expiry": func(c *kafkaConnection) {
 			c.executeCommand(controller.Command{AlterSettings: &controller.AlterSettings{Set: map[string]string{"producer.expiry": "1s"}}})
@@ -258,6 +267,7 @@ func TestRefusedBatchThatMayBeStoredAndForgottenBlocksNoResend(t *testing.T) {
 }
 
 func TestResendAfterARecoveryDoesNotOvertakeARefusedBatch(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.requireResult(nil, 0, "a")
 	state := c.leader.getGroup().GetState()
@@ -271,6 +281,7 @@ func TestResendAfterARecoveryDoesNotOvertakeARefusedBatch(t *testing.T) {
 }
 
 func TestResendDoesNotOvertakeAFirstBatchThatAnotherNodeRefused(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.leader.getGroup().GetState().MaxExpiredProducerID = c.producerID
 	require.ErrorIs(t, c.sendRequest(c.second, c.openAnother().buildRequest(0, "a")), ErrNotLeader)
@@ -298,9 +309,11 @@ func resendAfterPermanentGaps(t *testing.T, errorCount int) error {
 }
 
 func TestProducerContinuesAfterItGivesUpARefusedFirstBatch(t *testing.T) {
+	t.Parallel()
 	require.NoError(t, resendAfterPermanentGaps(t, 1))
 }
 
 func TestClientThatResendsAfterAPermanentGapSkipsNoSequence(t *testing.T) {
+	t.Parallel()
 	require.ErrorIs(t, resendAfterPermanentGaps(t, 2), replica.ErrSequenceGap)
 }

@@ -8,6 +8,7 @@ import (
 )
 
 func TestCompactionLagsHoldWhileTheOnlyLivePeersClockIsWrong(t *testing.T) {
+	t.Parallel()
 	for name, offset := range map[string]time.Duration{"fast": wrongClockOffset, "slow": -wrongClockOffset} {
 		for _, minLag := range []string{"0", "20000"} {
 			t.Run(name+" with min.compaction.lag.ms="+minLag, func(t *testing.T) {
@@ -35,6 +36,7 @@ func TestCompactionLagsHoldWhileTheOnlyLivePeersClockIsWrong(t *testing.T) {
 }
 
 func TestMinimumLagStopsNoCompactionWhileTheOnlyLivePeersClockIsSlow(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	require.NoError(t, s.alterTopicSetting("min.compaction.lag.ms", "20000"))
 	s.cutPower(s.third)

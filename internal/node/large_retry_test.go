@@ -10,6 +10,7 @@ import (
 )
 
 func TestLargeRetryOfADeletedBatchSucceedsForAnyClient(t *testing.T) {
+	t.Parallel()
 	c, value := newScenarioAtVersion(t, version.Cluster3).connectProducer(), strings.Repeat("v", 70_000)
 	c.requireResult(nil, 0, value)
 	c.deleteRecordsBefore(2)

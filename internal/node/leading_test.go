@@ -64,6 +64,7 @@ func (s *scenario) setMemoryLimit(memoryBytes int64) {
 }
 
 func TestSlowLeaderServesItsGroupsWhileItMustKeepThem(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.setMemoryLimit(16 << 20)
 	led, followed := s.addGroups(s.leader, "led", 1)[0], s.addGroups(s.second, "followed", 1)[0]
@@ -87,6 +88,7 @@ func TestSlowLeaderServesItsGroupsWhileItMustKeepThem(t *testing.T) {
 }
 
 func TestOneSlowPeerAddsNoBacklog(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	slow := s.leader.node.peers.EnsurePeer(s.second.id)
 	slow.Health = leadership.Health{Pressure: 1, IsOverloaded: true, BytesPerSecond: 1e6}
@@ -96,6 +98,7 @@ func TestOneSlowPeerAddsNoBacklog(t *testing.T) {
 }
 
 func TestGroupsTakeTurnsInTheWindowOfHeavyAppends(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.setMemoryLimit(512 << 20)
 	groups := s.addGroups(s.leader, "bulk", 4)
@@ -116,6 +119,7 @@ func TestGroupsTakeTurnsInTheWindowOfHeavyAppends(t *testing.T) {
 }
 
 func TestStarvedHostChangesNoLeader(t *testing.T) {
+	t.Parallel()
 	s, random := newScenario(t), rand.New(rand.NewPCG(1, 0))
 	term, start := s.leader.getGroup().GetTerm(), s.scheduler.Now()
 	for _, m := range s.members {

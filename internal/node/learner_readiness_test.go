@@ -11,6 +11,7 @@ import (
 )
 
 func TestMetadataLearnerIsReadyOnlyInStep(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	cluster := s.leader.cluster
 	learner := &testMember{cluster: cluster, id: 4, fs: memfs.New(1)}

@@ -14,6 +14,7 @@ func probeAllNodes(n *Node) func(done func(error)) {
 }
 
 func TestLivenessCheckWaitsForAPeerThatHasDied(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	first := c.members[0]
 	require.NoError(t, c.awaitError(t, probeAllNodes(first.node)))

@@ -8,6 +8,7 @@ import (
 )
 
 func TestLongPollEndsWhenItsMemoryIsNeeded(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	isNeeded, isDone := false, false
 	s.leader.node.Read(&ReadRequest{

@@ -49,6 +49,7 @@ func (s *scenario) abandonLeaderGaps() {
 }
 
 func TestLeaderAbandonsAGapWithoutReplacingItsFollowers(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithLostRecord(t)
 	follower := s.third.getGroup()
 	s.abandonLeaderGaps()
@@ -58,6 +59,7 @@ func TestLeaderAbandonsAGapWithoutReplacingItsFollowers(t *testing.T) {
 }
 
 func TestOnlyConfirmedRangesAreAbandoned(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithLostRecord(t)
 	request := RecoveryRequest{Group: testGroup, KeepsMembership: true, LostRanges: []segment.Range{{Start: 2, End: 3}}}
 	s.awaitCall(func(done func(error)) { s.findLeader().node.RecoverGroup(request, done) })
@@ -67,6 +69,7 @@ func TestOnlyConfirmedRangesAreAbandoned(t *testing.T) {
 }
 
 func TestDamagedBlockOfAQuarantinedCopyIsNotOfferedAgain(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	donor := s.second
 	s.appendKeys("damaged")
@@ -85,6 +88,7 @@ func TestDamagedBlockOfAQuarantinedCopyIsNotOfferedAgain(t *testing.T) {
 }
 
 func TestUnfillableGapIsReportedAndBoundsTheLog(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	const retainBytes, allowanceBytes, inFlightBytes = 256 << 10, 512 << 10, 1 << 20
 	s := newScenarioWithLostRecord(t)

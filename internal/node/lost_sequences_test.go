@@ -26,6 +26,7 @@ func (s *scenario) loseAppends(appendBatches func(), groups ...ids.Group) {
 }
 
 func TestProducersContinueAfterARecoveryLostTheirAppends(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	known, bumped, unknown := s.connectProducer(), s.connectProducer(), s.connectProducer()
 	known.requireResult(nil, 0, "a")
@@ -57,6 +58,7 @@ func TestProducersContinueAfterARecoveryLostTheirAppends(t *testing.T) {
 }
 
 func TestGroupCreatedAfterAMetadataRecoveryMayHaveAPredecessor(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.loseAppends(func() {}, ids.MetadataGroup)
 	n := s.second.node
@@ -72,6 +74,7 @@ func TestGroupCreatedAfterAMetadataRecoveryMayHaveAPredecessor(t *testing.T) {
 }
 
 func TestFingerprintsAreStoredFromTheFinalizationOn(t *testing.T) {
+	t.Parallel()
 	c := newScenarioOfLastRelease(t).connectProducer()
 	c.restartWithVersion(version.NewestCluster, c.members...)
 	c.requireResult(nil, 0, "a")

@@ -10,6 +10,7 @@ import (
 )
 
 func TestTopicDeletionReachesANodeWhoseLinkHasJustBroken(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay <= time.Second; delay += 50 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
 			s := newScenario(t)
@@ -24,6 +25,7 @@ func TestTopicDeletionReachesANodeWhoseLinkHasJustBroken(t *testing.T) {
 }
 
 func TestCatalogIsConfirmedOverASlowLink(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, follower, other := s.getMetadataRoles()
 	s.delayLink(follower, other, 800*time.Millisecond)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestNodeMayHaveMissedChangesUntilItsCatalogHasCaughtUp(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, isolated, _ := s.getMetadataRoles()
 	require.False(t, isolated.node.MayHaveMissedChanges())
@@ -22,6 +23,7 @@ func TestNodeMayHaveMissedChangesUntilItsCatalogHasCaughtUp(t *testing.T) {
 }
 
 func TestNodeWithoutALinkToTheLeaderMissesNoChanges(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	_, cut, _ := s.cutMetadataLink()
 	s.runFor(3 * time.Second)
@@ -29,6 +31,7 @@ func TestNodeWithoutALinkToTheLeaderMissesNoChanges(t *testing.T) {
 }
 
 func TestResumedNodeMayHaveMissedChangesUntilItsCatalogHasCaughtUp(t *testing.T) {
+	t.Parallel()
 	for _, isLeaderPaused := range []bool{false, true} {
 		s := newScenario(t)
 		running, paused, _ := s.getMetadataRoles()

@@ -10,6 +10,7 @@ import (
 )
 
 func TestOldRetryIsFoundAtAnyDistance(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	other := c.connectProducer()
 	c.requireResult(nil, 0, "first")
@@ -26,6 +27,7 @@ func TestOldRetryIsFoundAtAnyDistance(t *testing.T) {
 }
 
 func TestOldRetryIsComparedWithWhatCompactionHasKept(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.requireResult(nil, 0, "intact")
 	c.requireResult(nil, 1, "removed")

@@ -13,6 +13,7 @@ import (
 )
 
 func TestOldRetryIsFoundBeforeSequencesThatARecoveryHasLost(t *testing.T) {
+	t.Parallel()
 	runAtEachVersion(t, func(t *testing.T, s *scenario) {
 		c := s.connectProducer()
 		c.requireResult(nil, 0, "0")
@@ -38,6 +39,7 @@ func TestOldRetryIsFoundBeforeSequencesThatARecoveryHasLost(t *testing.T) {
 }
 
 func TestOldRetryIsFoundBehindAnAbandonedRange(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.requireResult(nil, 0, "intact")
 	c.moveToSegments(c.third)
@@ -58,6 +60,7 @@ func (c *kafkaConnection) loseSequence(sequence uint32) {
 }
 
 func TestRemovedBatchBeforeALostSequenceIsNotReportedInvalid(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.requireResult(nil, 0, "0")
 	c.loseSequence(1)
@@ -79,6 +82,7 @@ func TestRemovedBatchBeforeALostSequenceIsNotReportedInvalid(t *testing.T) {
 }
 
 func TestRemovedBatchBeforeTwoSkipsIsNotReportedInvalid(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.requireResult(nil, 0, "0")
 	c.loseSequence(1)

@@ -18,6 +18,7 @@ import (
 )
 
 func TestBatchBehindTheWindowIsComparedWithTheLog(t *testing.T) {
+	t.Parallel()
 	for name, idleTime := range map[string]time.Duration{"memory": 0, "segments": 2 * flush.MaxUnsyncedAge} {
 		t.Run(name, func(t *testing.T) {
 			c := newScenario(t).connectProducer()
@@ -40,6 +41,7 @@ func TestBatchBehindTheWindowIsComparedWithTheLog(t *testing.T) {
 }
 
 func TestBatchBehindTheWindowIsRefusedWhileTheLogIsUnreadable(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	for sequence := range uint32(10) {
 		c.requireResult(nil, sequence, fmt.Sprint(sequence))
@@ -75,6 +77,7 @@ func (c *kafkaConnection) sendExpiredRetries(count int) (countByError map[error]
 }
 
 func TestOnlySearchesThatDoNotAdvanceAreAnOutage(t *testing.T) {
+	t.Parallel()
 	const batchCount = 400
 	c := newScenarioWithMemory(t, 64<<20).connectProducer()
 	for sequence := range uint32(batchCount) {
@@ -102,6 +105,7 @@ func TestOnlySearchesThatDoNotAdvanceAreAnOutage(t *testing.T) {
 }
 
 func TestRepeatedRequestContinuesASearchThatTimedOut(t *testing.T) {
+	t.Parallel()
 	for name, idleTime := range map[string]time.Duration{"memory": 0, "segments": 2 * flush.MaxUnsyncedAge} {
 		t.Run(name, func(t *testing.T) {
 			c := newScenario(t).connectProducer()
@@ -132,6 +136,7 @@ func TestRepeatedRequestContinuesASearchThatTimedOut(t *testing.T) {
 }
 
 func TestRetryOfSeveralRecordsIsComparedWithItsWholeBatchInSegments(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	startOffset := c.findLeader().getGroup().GetState().NextOffset
 	for range 2 {
@@ -144,6 +149,7 @@ func TestRetryOfSeveralRecordsIsComparedWithItsWholeBatchInSegments(t *testing.T
 }
 
 func TestExpiredSearchLeavesNoCutBatchToOtherReads(t *testing.T) {
+	t.Parallel()
 	const batchCount, recordCount = 40, 7
 	c := newScenarioWithMemory(t, 64<<20).connectProducer()
 	leader, values := c.findLeader(), slices.Repeat([]string{strings.Repeat("x", 3000)}, recordCount)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestOlderCatalogOfAPeerCreatesNoDeletedReplica(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, outdated, restarted := s.getMetadataRoles()
 	s.cutPower(outdated)

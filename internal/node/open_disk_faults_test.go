@@ -15,6 +15,7 @@ import (
 
 // The gap is larger than the leader's free space.
 func TestFullLeaderServesALargeGapWithoutACompleteFollower(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithRecentElection(t)
 	s.fillToReserve(s.third)
 	s.appendIncompressible(s.leader, 20)
@@ -70,6 +71,7 @@ func (s *scenario) checkOffsetIsRepaired(m *testMember, offset int64) error {
 }
 
 func TestRangeOfAHungReadIsReplaced(t *testing.T) {
+	t.Parallel()
 	s, isHanging, doneDelay := newScenarioWithFullSegments(t), false, time.Duration(0)
 	hungPath := s.third.listFullSegments()[0]
 	s.restartWithReadHook(s.third, func(name string, _, _ int64) error {
@@ -105,6 +107,7 @@ func (s *scenario) restartWithUnreadableStore(m *testMember, isFailing *bool) {
 }
 
 func TestStoreWithoutAReadablePageIsRepaired(t *testing.T) {
+	t.Parallel()
 	s, isFailing := newScenarioWithFullSegments(t), false
 	s.restartWithUnreadableStore(s.third, &isFailing)
 	s.runFor(3 * time.Second)
@@ -115,6 +118,7 @@ func TestStoreWithoutAReadablePageIsRepaired(t *testing.T) {
 }
 
 func TestStoreWithoutAReadablePageAtStartupIsRepaired(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithFullSegments(t)
 	s.restartWithUnreadableStore(s.third, new(true))
 	s.runFor(3 * time.Second)
@@ -126,6 +130,7 @@ func TestStoreWithoutAReadablePageAtStartupIsRepaired(t *testing.T) {
 
 // The last complete replica keeps its files, so the others can fetch from it once the error has passed.
 func TestStoresThatBecomeUnreadableInTurnRecoverWithoutARestart(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	s, isFailing := newScenarioWithFullSegments(t), true
 	s.droppedLanes = []transport.Lane{transport.Bulk}
@@ -142,6 +147,7 @@ func TestStoresThatBecomeUnreadableInTurnRecoverWithoutARestart(t *testing.T) {
 }
 
 func TestUnreadableStoresOnAllNodesDiscardNoRecord(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	for _, failsAtStartup := range []bool{false, true} {
 		for _, shouldRestart := range []bool{false, true} {

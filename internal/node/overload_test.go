@@ -129,6 +129,7 @@ func (s *scenario) getChangeTimes(duration time.Duration, isFull func(index int,
 }
 
 func TestDisksThatKeepFillingChangeALeaderOnceAMinute(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	for name, test := range map[string]struct {
 		shift, fullDuration time.Duration
@@ -156,6 +157,7 @@ func TestDisksThatKeepFillingChangeALeaderOnceAMinute(t *testing.T) {
 }
 
 func TestFullLeaderStaysUntilAMajorityHasSpace(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	require.Empty(t, s.getChangeTimes(10*time.Second, func(index int, elapsed time.Duration) bool { return index == 1 || index == 0 && elapsed > 0 }))
 	require.Contains(t, s.leader.node.leaders.GetHeldTransfer(s.leader.getGroup()), "no majority with free space")
@@ -164,6 +166,7 @@ func TestFullLeaderStaysUntilAMajorityHasSpace(t *testing.T) {
 }
 
 func TestNewLoadIsNoBacklogOnAFastDisk(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	// One load begins just before an update of the WAL's byteRate.
 	for _, age := range []time.Duration{100 * time.Millisecond, 700 * time.Millisecond} {
@@ -182,6 +185,7 @@ func TestNewLoadIsNoBacklogOnAFastDisk(t *testing.T) {
 }
 
 func TestFallingWALTargetIsNoBacklog(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithMemory(t, 64<<20)
 	groups := s.createCompactedTopic(100, 2<<30)
 	workload := s.startOpenLoop(&openLoop{groups: groups, bytesPerSecond: 3e6, batchBytes: 20_000, randomBytes: 1, maxPendingBytes: 1 << 30, timeout: time.Second})
@@ -202,6 +206,7 @@ func TestFallingWALTargetIsNoBacklog(t *testing.T) {
 }
 
 func TestLargeGroupIsCompactedInShortPasses(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	const retainBytes = 16 << 20
 	s := newScenarioWithMemory(t, 32<<20)
@@ -246,6 +251,7 @@ func suspendCompaction(members []*testMember) (resume func()) {
 }
 
 func TestFollowerThatCannotCompactBoundsItsLog(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	const retainBytes, allowanceBytes, inFlightBytes = 256 << 10, 512 << 10, 1 << 20
 	for _, stuckCount := range []int{1, 2} {
@@ -272,6 +278,7 @@ func TestFollowerThatCannotCompactBoundsItsLog(t *testing.T) {
 }
 
 func TestCompactionKeepsUpWithAnOverload(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	s := newScenarioWithMemory(t, 512<<20)
 	s.setCompactionAllowance(12 << 20)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestPeerTimeoutStaysExtendedWhileAnOverloadedNodeHasNoQueue(t *testing.T) {
+	t.Parallel()
 	s, groups := newAdmissionScenario(t, 1)
 	s.emulateDisks(2e6, 150*time.Millisecond)
 	s.leader.connectTo(groups[0], 100).sendEvery(20 * time.Millisecond)

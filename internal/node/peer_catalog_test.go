@@ -24,6 +24,7 @@ func (s *scenario) cutMetadataLink() (leader, cut, other *testMember) {
 }
 
 func TestNodeWithoutALinkToTheLeaderGetsAConfirmedCatalog(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, cut, _ := s.cutMetadataLink()
 	newID := leader.recreateTopic(t)
@@ -33,6 +34,7 @@ func TestNodeWithoutALinkToTheLeaderGetsAConfirmedCatalog(t *testing.T) {
 }
 
 func TestCommandThatTheLocalCatalogLacksHasAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	_, cut, other := s.cutMetadataLink()
 	other.refuseCatalogTransfers()
@@ -41,6 +43,7 @@ func TestCommandThatTheLocalCatalogLacksHasAnUnknownOutcome(t *testing.T) {
 }
 
 func TestCatalogStopsBeingCurrentBehindAPeer(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, cut, _ := s.cutMetadataLink()
 	s.droppedLanes = []transport.Lane{transport.Bulk}
@@ -53,6 +56,7 @@ func TestCatalogStopsBeingCurrentBehindAPeer(t *testing.T) {
 }
 
 func TestReplicaThatAPeersCatalogDeletedStaysDeletedAfterARestart(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, cut, _ := s.cutMetadataLink()
 	leader.recreateTopic(t)
@@ -71,6 +75,7 @@ func TestReplicaThatAPeersCatalogDeletedStaysDeletedAfterARestart(t *testing.T) 
 }
 
 func TestStartingNodeLearnsOfARevocationWithoutAMetadataLeader(t *testing.T) {
+	t.Parallel()
 	for _, isWiped := range []bool{false, true} {
 		s := newScenario(t)
 		leader, restarted, _ := s.getMetadataRoles()
@@ -95,6 +100,7 @@ func TestStartingNodeLearnsOfARevocationWithoutAMetadataLeader(t *testing.T) {
 }
 
 func TestGroupConfirmsNoOutdatedGroupCount(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, stale, other := s.getMetadataRoles()
 	topicID := leader.createTopic(t, "unreplicated", 3, 1)
@@ -109,6 +115,7 @@ func TestGroupConfirmsNoOutdatedGroupCount(t *testing.T) {
 }
 
 func TestRecoveryFromAnAbsentSurvivorKeepsARevocation(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, survivor, other := s.getMetadataRoles()
 	leader.createOperator(t)
@@ -128,6 +135,7 @@ func TestRecoveryFromAnAbsentSurvivorKeepsARevocation(t *testing.T) {
 }
 
 func TestStartingNodeAdmitsLoginsIfItsPeersAreStopped(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.cutPower(s.members...)
 	s.start(s.leader)

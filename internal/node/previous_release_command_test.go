@@ -40,15 +40,18 @@ func (s *scenario) changeRetentionWithoutATicket(later ...controller.Command) er
 }
 
 func TestRevertedChangeSupersedesUnderThePreviousRelease(t *testing.T) {
+	t.Parallel()
 	err := newScenario(t).changeRetentionWithoutATicket(newRetentionChange("5000"), newRetentionChange("-1"))
 	require.ErrorContains(t, err, "a later one may have changed")
 }
 
 func TestUnrelatedCommandSupersedesNothingUnderThePreviousRelease(t *testing.T) {
+	t.Parallel()
 	require.NoError(t, newScenario(t).changeRetentionWithoutATicket(unrelatedCreation))
 }
 
 func TestCommandWithoutEffectSupersedesUnderThePreviousRelease(t *testing.T) {
+	t.Parallel()
 	noChange := newRetentionChange("-1")
 	noChange.ValidateOnly = true // leaves no record, like every command without an effect in release 0.3.0
 	s := newScenario(t)

@@ -36,6 +36,7 @@ func (c *kafkaConnection) checkRetryWritesNothing(buildRetry func() *AppendReque
 }
 
 func TestDelayedCopyOfAnAbandonedBatchIsNotWrittenAfterManyReuses(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	for sequence := range uint32(5) {
 		c.requireResult(nil, sequence, fmt.Sprint("abandoned ", sequence))
@@ -52,6 +53,7 @@ func TestDelayedCopyOfAnAbandonedBatchIsNotWrittenAfterManyReuses(t *testing.T) 
 }
 
 func TestExpiredProducerIsForgottenOnlyWhenItsTableFills(t *testing.T) {
+	t.Parallel()
 	c := newScenarioAtVersion(t, version.Cluster2).connectProducer()
 	c.setClusterSetting("producer.expiry", "1s")
 	c.requireResult(nil, 0, "a")
@@ -93,6 +95,7 @@ func (s *scenario) recoverWithoutWAL() {
 }
 
 func TestRecoveryFromSegmentsKeepsSequencesBeforeFinalization(t *testing.T) {
+	t.Parallel()
 	c := newScenarioAtVersion(t, version.Cluster2).connectProducer()
 	c.requireResult(nil, 0, "kafka-value")
 	c.recoverFromSegments()
@@ -101,6 +104,7 @@ func TestRecoveryFromSegmentsKeepsSequencesBeforeFinalization(t *testing.T) {
 }
 
 func TestRecoveryFromSegmentsKeepsNamedProducers(t *testing.T) {
+	t.Parallel()
 	runAtEachVersion(t, func(t *testing.T, s *scenario) {
 		c := s.connectProducer()
 		buildRetry := func() *AppendRequest { return buildNamedRequest(1, "named-value") }
@@ -138,6 +142,7 @@ func (c *kafkaConnection) removeProducerFiles() {
 }
 
 func TestRepairUnderALeaderRebuildsLostProducerFiles(t *testing.T) {
+	t.Parallel()
 	c := loseProducerFiles(t)
 	c.start(c.members...)
 	c.runFor(10 * time.Second)
@@ -152,6 +157,7 @@ func TestRepairUnderALeaderRebuildsLostProducerFiles(t *testing.T) {
 }
 
 func TestResendInANewEpochIsWrittenOnce(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.requireResult(nil, 0, "a")
 	c.epoch++
@@ -171,10 +177,12 @@ func sendOldRetryOnASlowDisk(t *testing.T, batchCount uint32) error {
 }
 
 func TestOldRetryIsAnsweredWithinItsTimeoutOnASlowDisk(t *testing.T) {
+	t.Parallel()
 	require.ErrorIs(t, sendOldRetryOnASlowDisk(t, 10), replica.ErrDuplicate)
 }
 
 func TestDistantOldRetryIsAnsweredWithinItsTimeout(t *testing.T) {
+	t.Parallel()
 	err := sendOldRetryOnASlowDisk(t, 20)
 	if errors.Is(err, replica.ErrDuplicate) {
 		err = nil
@@ -183,6 +191,7 @@ func TestDistantOldRetryIsAnsweredWithinItsTimeout(t *testing.T) {
 }
 
 func TestRecoveryRebuildsLostProducerFilesFromTheLog(t *testing.T) {
+	t.Parallel()
 	c := loseProducerFiles(t)
 	source := c.second
 	c.start(source)
@@ -195,6 +204,7 @@ func TestRecoveryRebuildsLostProducerFilesFromTheLog(t *testing.T) {
 }
 
 func TestRecoveryKeepsTermsWithinKafkaLeaderEpochs(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.cutPower(s.leader, s.third)
 	s.runFor(5 * time.Second)

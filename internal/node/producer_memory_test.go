@@ -27,6 +27,7 @@ func (s *scenario) appendFromProducers(producerCount int, sequence int64) {
 }
 
 func TestIdleGroupsLeaveTheirProducerMemoryToBusyOnes(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.awaitCall(func(done func(error)) {
 		topic := &controller.CreateTopic{Name: "idle", GroupCount: 20, ReplicaCount: 3}
@@ -37,6 +38,7 @@ func TestIdleGroupsLeaveTheirProducerMemoryToBusyOnes(t *testing.T) {
 }
 
 func TestProducerLookupsCountAsDiskReads(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.appendFromProducers(1200, 0)
 	require.True(t, s.findLeader().getGroup().HasEvictedProducers())

@@ -12,6 +12,7 @@ import (
 )
 
 func TestLeaderThatLacksARecreatedUserDoesNotWriteItsRetry(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.leader.createOperator(t)
 	c.runFor(time.Second)
@@ -32,6 +33,7 @@ func TestLeaderThatLacksARecreatedUserDoesNotWriteItsRetry(t *testing.T) {
 }
 
 func TestRecoveryFromBackfilledSegmentsKeepsNamedProducers(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.cutPower(c.third)
 	buildRetry := func() *AppendRequest { return buildNamedRequest(1, "named") }

@@ -11,6 +11,7 @@ import (
 )
 
 func TestScanOfTheLogKeepsEveryProducer(t *testing.T) {
+	t.Parallel()
 	const scannedProducerCount = 4
 	startMembers := func(s *scenario, members ...*testMember) {
 		s.start(members...)

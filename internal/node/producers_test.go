@@ -22,6 +22,7 @@ func (c *testCluster) awaitError(t *testing.T, start func(done func(error))) (re
 }
 
 func TestFullProducerTablesRefuseNewProducersOnlyUntilTheUpgrade(t *testing.T) {
+	t.Parallel()
 	c := newScenarioOfLastRelease(t)
 	c.restartWithVersion(version.NewestCluster, c.members...)
 	first := c.members[0].node
@@ -81,6 +82,7 @@ func TestFullProducerTablesRefuseNewProducersOnlyUntilTheUpgrade(t *testing.T) {
 }
 
 func TestProducerIDIsDatedByTheClusterClock(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t)
 	c.members[0].loop.SetWallOffset(30 * 24 * time.Hour)
 	c.scheduler.RunFor(time.Second)

@@ -25,6 +25,7 @@ func (s *scenario) appendTombstone() (logEnd int64) {
 }
 
 func TestLeaderChangeShortensNoWaitForAPurge(t *testing.T) {
+	t.Parallel()
 	for _, clusterVersion := range []version.Cluster{version.Cluster3, version.Cluster4} {
 		// The first leader does not see the end of the late pass within the shorter delay.
 		for _, delay := range []time.Duration{0, 5 * time.Second} {
@@ -52,6 +53,7 @@ func TestLeaderChangeShortensNoWaitForAPurge(t *testing.T) {
 }
 
 func TestFrequentRestartsPreventNoPurge(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	logEnd := s.appendTombstone()
 	s.compactAndPurge()
@@ -93,6 +95,7 @@ func (s *soleNode) runRestoreStep(step controller.RestoreStep) {
 }
 
 func TestWaitForAPurgeStartsAgainAfterARestore(t *testing.T) {
+	t.Parallel()
 	source := newSoleNode(t)
 	source.awaitCall(func(done func(error)) {
 		config := map[string]string{"cleanup.policy": "compact", "delete.retention.ms": "30000"}
@@ -114,6 +117,7 @@ func TestWaitForAPurgeStartsAgainAfterARestore(t *testing.T) {
 }
 
 func TestLoneSlowClockShortensNoWaitForAPurge(t *testing.T) {
+	t.Parallel()
 	s, id := newScenarioWithLoneAppend(t, 0)
 	s.start(s.second, s.third)
 	s.runFor(10 * time.Second)
@@ -136,6 +140,7 @@ func TestLoneSlowClockShortensNoWaitForAPurge(t *testing.T) {
 }
 
 func TestSlowClockOfAStoppedNodeShortensNoWaitForAPurge(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	logEnd := s.appendTombstone()
 	resumeCompaction := suspendCompaction([]*testMember{s.leader})

@@ -27,6 +27,7 @@ func newScenarioWithPurgedKey(t *testing.T) *scenario {
 }
 
 func TestRestartedReplicaNeverServesAPurgedKey(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithPurgedKey(t)
 	s.cutPower(s.third)
 	s.start(s.third)
@@ -46,6 +47,7 @@ func TestRestartedReplicaNeverServesAPurgedKey(t *testing.T) {
 }
 
 func TestWALDoesNotReplaceALostSegmentBelowThePurgePoint(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithPurgedKey(t)
 	directory := s.third.node.stores.GetStoreDirectory(s.third.getGroup())
 	s.cutPower(s.third)

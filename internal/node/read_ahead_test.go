@@ -16,6 +16,7 @@ import (
 )
 
 func TestShrinkingFetchesUseAllThatWasReadAhead(t *testing.T) {
+	t.Parallel()
 	l := newColdLog(t)
 	getReadBytes := func() int64 { return l.node.scheduler.GetStatus().UsageByClass[iosched.ColdRead].ReadBytes }
 	offset := l.readWithMemory(16<<10, nil).Groups[0].NextOffset
@@ -35,6 +36,7 @@ func TestShrinkingFetchesUseAllThatWasReadAhead(t *testing.T) {
 }
 
 func TestFetchesOfManyGroupsFindTheirReadAheadsInAnyOrder(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	const groupCount, partBytes = 20, 512 << 10
 	reorderings := map[string]func(parts []GroupRead) []GroupRead{

@@ -186,6 +186,7 @@ func drawModelBatch(random *rand.Rand) []batch.Record {
 }
 
 func TestMemoryAndSegmentsGiveTheSameAnswers(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -216,6 +217,7 @@ func TestMemoryAndSegmentsGiveTheSameAnswers(t *testing.T) {
 }
 
 func TestMaxTimestampIgnoresTheDeletedPartOfABatch(t *testing.T) {
+	t.Parallel()
 	l := newModelledLog(t)
 	l.appendBatch(0, batch.Record{Timestamp: 9000}, batch.Record{Timestamp: 1000}, batch.Record{Timestamp: 2000})
 	l.deleteBelow(1)
@@ -236,6 +238,7 @@ func newLogWithCompactedEnd(t *testing.T) *modelledLog {
 }
 
 func TestLongPollWaitsAtACompactedLogEnd(t *testing.T) {
+	t.Parallel()
 	l := newLogWithCompactedEnd(t)
 	request := ReadRequest{MinBytes: 1, MaxBytes: 1 << 20, MaxWait: 5 * time.Second}
 	for _, request.WaitAtCompactedEnd = range []bool{false, true} {
@@ -255,6 +258,7 @@ func TestLongPollWaitsAtACompactedLogEnd(t *testing.T) {
 }
 
 func TestCompactedLogEndDoesNotStarveAnotherGroup(t *testing.T) {
+	t.Parallel()
 	l := newLogWithCompactedEnd(t)
 	l.appendValues("value")
 	countChunks := func(maxBytes int) []int {

@@ -7,6 +7,7 @@ import (
 )
 
 func TestLocalReadReportsTheLeaderRoleWithoutConfirmingIt(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	for _, m := range s.members {
 		request := &ReadRequest{Consistency: Local, Groups: []GroupRead{{Group: testGroup, Term: NoTerm}}}

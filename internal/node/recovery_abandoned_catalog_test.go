@@ -63,6 +63,7 @@ func (s *scenario) recoverMetadataTwice(changeAbandoned, changeSurviving func(m 
 }
 
 func TestVersionsOfAnAbandonedCatalogOutrankNoLaterChange(t *testing.T) {
+	t.Parallel()
 	runAtEachVersion(t, func(t *testing.T, s *scenario) {
 		var addedID ids.Group
 		abandoned, survivor := s.recoverMetadataTwice(func(m *testMember) {
@@ -86,6 +87,7 @@ func TestVersionsOfAnAbandonedCatalogOutrankNoLaterChange(t *testing.T) {
 }
 
 func TestGroupsOfAnAbandonedCatalogAreForgottenWithoutACommand(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	var id ids.Group
 	abandoned, survivor := s.recoverMetadataTwice(func(m *testMember) {
@@ -104,6 +106,7 @@ func TestGroupsOfAnAbandonedCatalogAreForgottenWithoutACommand(t *testing.T) {
 }
 
 func TestRetentionOfAnAbandonedCatalogSurvivesALongerCatalog(t *testing.T) {
+	t.Parallel()
 	runAtEachVersion(t, func(t *testing.T, s *scenario) {
 		s.setRetentionOn(s.leader, "3600000")
 		abandoned, survivor := s.recoverMetadataTwice(
@@ -122,6 +125,7 @@ func TestRetentionOfAnAbandonedCatalogSurvivesALongerCatalog(t *testing.T) {
 }
 
 func TestNodeWithoutAMetadataLeaderCopiesNoAbandonedCatalog(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	abandoned, survivor := s.recoverMetadataTwice(func(m *testMember) {
 		s.advanceCatalogOffset(m, 30)
@@ -152,6 +156,7 @@ func (s *scenario) startNextGeneration() {
 
 // No replica of the abandoned catalog returns, so only the group's log shows it.
 func TestSettingsChangeReplacesAVersionThatNoCatalogHas(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithRecoveredMetadata(t)
 	leader := s.findLeader()
 	stored := replica.Settings{
@@ -170,6 +175,7 @@ func TestSettingsChangeReplacesAVersionThatNoCatalogHas(t *testing.T) {
 
 // The second recovery starts from a replica that has missed the change of generation, and so reaches the same one.
 func TestRecoveryOutranksAGenerationThatAnElectionStarted(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithRecoveredMetadata(t)
 	s.cutPower(s.third)
 	s.startNextGeneration()
@@ -195,6 +201,7 @@ func (s *scenario) storeAbandonedRetention(catalogVersion replica.Version) {
 
 // No replica of the abandoned catalog returns, and its version in the group's log is one that the surviving catalog has had.
 func TestRetentionOfAnUndetectedAbandonedCatalogSurvives(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithRecoveredMetadata(t)
 	requireRetention := func(expectedMillis int64) {
 		t.Helper()
@@ -220,6 +227,7 @@ func TestRetentionOfAnUndetectedAbandonedCatalogSurvives(t *testing.T) {
 }
 
 func TestUnstoredRetentionChangeIsNotTakenForAnAbandonedCatalog(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithRecoveredMetadata(t)
 	s.setReplicaCount(1)
 	leader := s.findLeader()
@@ -235,6 +243,7 @@ func TestUnstoredRetentionChangeIsNotTakenForAnAbandonedCatalog(t *testing.T) {
 
 // The surviving catalog has replaced the topic's record since the abandoned version, so it does not show the config at that version.
 func TestRetentionOfAnAbandonedCatalogSurvivesALaterTopicRecord(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithRecoveredMetadata(t)
 	catalogVersion := s.leader.node.metadata.GetCatalogVersion()
 	s.setReplicaCount(1)
@@ -250,6 +259,7 @@ func TestRetentionOfAnAbandonedCatalogSurvivesALaterTopicRecord(t *testing.T) {
 
 // A demoted voter is removed, and added again as a learner.
 func TestDemotionOfAMetadataVoterStartsNoGeneration(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithRecoveredMetadata(t)
 	added := &testMember{cluster: s.testCluster, id: 4, fs: memfs.New(1)}
 	s.members = append(s.members, added)
@@ -271,6 +281,7 @@ func TestDemotionOfAMetadataVoterStartsNoGeneration(t *testing.T) {
 
 // Release 0.3.0 does not say which settings a command names, so the group keeps the value that deletes less.
 func TestShorterRetentionFromThePreviousReleaseAppliesAfterASecondGeneration(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithRecoveredMetadata(t)
 	s.setRetentionOn(s.leader, "3600000")
 	s.startNextGeneration()
@@ -286,6 +297,7 @@ func TestShorterRetentionFromThePreviousReleaseAppliesAfterASecondGeneration(t *
 }
 
 func TestOutdatedCatalogDoesNotTakeTheNextGeneration(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithRecoveredMetadata(t)
 	s.third.loop.GetDoneDelay = func() time.Duration { return 20 * time.Millisecond } // its reader follows the commit index late
 	s.isBlocked = func(a, _ *testMember) bool { return a == s.third }

@@ -13,6 +13,7 @@ import (
 )
 
 func TestCatalogThatEndsBelowItsCompactionPointIsNotRecovered(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	source := s.second
 	s.cutPower(s.leader, s.third)

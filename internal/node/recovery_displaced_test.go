@@ -12,6 +12,7 @@ import (
 )
 
 func TestSourceRefusesToRecoverAGroupWithALeader(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	for _, m := range []*testMember{s.leader, s.third} {
 		var refusal error
@@ -23,6 +24,7 @@ func TestSourceRefusesToRecoverAGroupWithALeader(t *testing.T) {
 }
 
 func TestDisplacedReplicaSurvivesAPowerLossAtAnyTime(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	for delay := time.Duration(0); delay < 20*time.Millisecond; delay += 500 * time.Microsecond {
 		s := newScenario(t)
@@ -59,6 +61,7 @@ func TestDisplacedReplicaSurvivesAPowerLossAtAnyTime(t *testing.T) {
 }
 
 func TestRedundantCopyIsDeleted(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.runFor(time.Second)
 	s.cutPower(s.leader)

@@ -15,6 +15,7 @@ import (
 )
 
 func TestStoreThatIsDisplacedTwiceKeepsTheRecordsOfBothTimes(t *testing.T) {
+	t.Parallel()
 	for name, isQuarantined := range map[string]bool{"current": false, "quarantined": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t)
@@ -61,6 +62,7 @@ func TestStoreThatIsDisplacedTwiceKeepsTheRecordsOfBothTimes(t *testing.T) {
 }
 
 func TestDisplacedStoreReplacesAnEmptySegmentsDirectory(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.cutPower(s.third)
 	s.appendKeys("stored")

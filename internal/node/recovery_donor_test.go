@@ -20,6 +20,7 @@ func (m *testMember) readQuarantinedRange(storeID uint64, offsets segment.Range)
 }
 
 func TestFillFromAQuarantinedWALKeepsTheSegmentsInTheNextPlan(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	donor := s.second
 	s.appendKeys("in a segment")
@@ -42,6 +43,7 @@ func TestFillFromAQuarantinedWALKeepsTheSegmentsInTheNextPlan(t *testing.T) {
 }
 
 func TestUnreadableRangeOfAQuarantinedDonorIsNotOfferedAgain(t *testing.T) {
+	t.Parallel()
 	s, isFailing := newScenarioWithFullSegments(t), true
 	donor := s.second
 	badPath, offsets := donor.listFullSegments()[0], segment.Range{End: donor.getGroup().GetState().NextOffset}
@@ -84,6 +86,7 @@ func TestUnreadableRangeOfAQuarantinedDonorIsNotOfferedAgain(t *testing.T) {
 }
 
 func TestWALOfAQuarantinedDonorSuppliesItsUnreadableRange(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithFullSegments(t)
 	donor := s.second
 	badPath, offsets := donor.listFullSegments()[0], segment.Range{End: donor.getGroup().GetState().NextOffset}
@@ -105,6 +108,7 @@ func TestWALOfAQuarantinedDonorSuppliesItsUnreadableRange(t *testing.T) {
 }
 
 func TestEmptyDirectoryHidesNoQuarantinedStore(t *testing.T) {
+	t.Parallel()
 	for name, isQuarantinedAgain := range map[string]bool{"current incarnation": false, "later quarantine": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenarioWithFullSegments(t)

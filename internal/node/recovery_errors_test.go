@@ -37,6 +37,7 @@ func newNodeWithQuarantine(t *testing.T) (s *soleNode, directory string) {
 }
 
 func TestQuarantineThatCannotBeListedIsNotDeleted(t *testing.T) {
+	t.Parallel()
 	s, directory := newNodeWithQuarantine(t)
 	const forgottenGroup = 99
 	store := path.Join(directory, datadir.StoresName, datadir.FormatStoreName(forgottenGroup, 1))
@@ -51,6 +52,7 @@ func TestQuarantineThatCannotBeListedIsNotDeleted(t *testing.T) {
 }
 
 func TestRecoveryReportsAndRefusesACopyThatAnIOErrorShortened(t *testing.T) {
+	t.Parallel()
 	s, directory := newNodeWithQuarantine(t)
 	getCopies := func() (copies *GroupCopies) {
 		s.awaitCall(func(done func(error)) {

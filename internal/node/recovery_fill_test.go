@@ -32,6 +32,7 @@ func getCopyReport(n *Node, awaitCall func(func(done func(error)))) (report Copy
 
 // The longest log has a gap. Another survivor holds it in its segments, its WAL and its uncommitted entries.
 func TestRecoveryFillsGapsFromAnotherSurvivor(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ isSourceQuarantined, isDonorQuarantined bool }{
 		"current donor": {true, false}, "quarantined donor": {false, true}, "both quarantined": {true, true},
 	} {
@@ -79,6 +80,7 @@ func TestRecoveryFillsGapsFromAnotherSurvivor(t *testing.T) {
 }
 
 func TestBackfillAfterRecoveryIgnoresAnOldReplica(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.isBlocked = func(a, _ *testMember) bool { return a == s.third }
 	s.appendKeys("old")
@@ -97,6 +99,7 @@ func TestBackfillAfterRecoveryIgnoresAnOldReplica(t *testing.T) {
 }
 
 func TestNewReplicaWaitsForTheBackfillOfItsPredecessor(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.cutPower(s.third)
 	s.appendKeys("missed")

@@ -11,6 +11,7 @@ import (
 )
 
 func TestGroupOfALaterGenerationIsNotRetained(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.recoverMetadataTwice(func(m *testMember) {
 		require.True(t, m.getGroup().HasRetainedGroups(replica.Version{Number: 1}))
@@ -22,6 +23,7 @@ func TestGroupOfALaterGenerationIsNotRetained(t *testing.T) {
 }
 
 func TestLeaderReplacesAGroupCountThatTheConfirmedCatalogLacks(t *testing.T) {
+	t.Parallel()
 	runAtEachVersion(t, func(t *testing.T, s *scenario) {
 		s.recoverMetadataTwice(func(m *testMember) {
 			s.runFor(5 * time.Second)

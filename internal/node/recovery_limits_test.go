@@ -27,6 +27,7 @@ func (m *testMember) failWrites(name string) {
 }
 
 func TestNamedProducerSurvivesTheLossOfAllProducerFiles(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	buildRetry := func() *AppendRequest { return buildNamedRequest(1, "named") }
 	require.NoError(t, c.sendRequest(c.leader, buildRetry()))
@@ -43,6 +44,7 @@ func TestNamedProducerSurvivesTheLossOfAllProducerFiles(t *testing.T) {
 }
 
 func TestRecoveryFromSegmentsKeepsNamedProducersThatCouldNotBeSaved(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.third.failWrites("named-producers")
 	buildRetry := func() *AppendRequest { return buildNamedRequest(1, "named") }
@@ -54,6 +56,7 @@ func TestRecoveryFromSegmentsKeepsNamedProducersThatCouldNotBeSaved(t *testing.T
 
 // At version.Cluster2, as in release 0.3.0 at any version, a leader gives up a gap without an entry.
 func TestAppendLostWithoutARecordIsNotAcknowledgedAfterCompaction(t *testing.T) {
+	t.Parallel()
 	checkRetryAfterUpgradeFrom := func(previous version.Cluster) error {
 		c := newScenarioAtVersion(t, version.Cluster2).connectProducer()
 		sendLost := func() error { return c.sendRequest(c.findLeader(), buildNamedRequest(1, "lost")) }
@@ -75,6 +78,7 @@ func TestAppendLostWithoutARecordIsNotAcknowledgedAfterCompaction(t *testing.T) 
 }
 
 func TestRestartUndoesNoCopiedRevocationWhoseVersionWasNotStored(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, cut, other := s.getMetadataRoles()
 	leader.createOperator(t)
@@ -92,6 +96,7 @@ func TestRestartUndoesNoCopiedRevocationWhoseVersionWasNotStored(t *testing.T) {
 }
 
 func TestFailedDiskStopsNoNewUserOrRight(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, cut, _ := s.getMetadataRoles()
 	s.cutMetadataLink()
@@ -101,6 +106,7 @@ func TestFailedDiskStopsNoNewUserOrRight(t *testing.T) {
 }
 
 func TestRestartUndoesNoRevocationThatAStalledDiskMissed(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, stalled, other := s.getMetadataRoles()
 	leader.createOperator(t)

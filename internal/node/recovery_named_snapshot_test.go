@@ -13,6 +13,7 @@ import (
 
 // Release 0.3.0 stores no named-producers, so an upgraded replica lacks the file until its first sync.
 func TestRecoverySoonAfterAnUpgradeKeepsNamedProducers(t *testing.T) {
+	t.Parallel()
 	checkRetryAfterUptime := func(uptime time.Duration) error {
 		c := newScenario(t).connectProducer()
 		buildRetry := func() *AppendRequest { return buildNamedRequest(1, "named") }

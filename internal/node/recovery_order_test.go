@@ -53,6 +53,7 @@ func checkUnseenEmptyRecovery(t *testing.T, downtime time.Duration, prepare func
 }
 
 func TestEmptyRecoveryOutlastsAnEarlierOneThatNoLiveNodeSaw(t *testing.T) {
+	t.Parallel()
 	for _, downtime := range []time.Duration{0, time.Hour, 48 * time.Hour} {
 		require.NoError(t, checkUnseenEmptyRecovery(t, downtime, func(*scenario) {}), downtime)
 	}
@@ -60,6 +61,7 @@ func TestEmptyRecoveryOutlastsAnEarlierOneThatNoLiveNodeSaw(t *testing.T) {
 
 // After a recent recovery, the known term is above the one that the clock gives.
 func TestThirdRecoveryOfADayOutlastsASecondThatNoLiveNodeSaw(t *testing.T) {
+	t.Parallel()
 	err := checkUnseenEmptyRecovery(t, time.Hour, func(s *scenario) {
 		s.recoverWithKnownTerm(s.findLeader(), RecoveryRequest{Group: testGroup})
 	})
@@ -67,6 +69,7 @@ func TestThirdRecoveryOfADayOutlastsASecondThatNoLiveNodeSaw(t *testing.T) {
 }
 
 func TestRecoveryOutlastsAnEarlierOneFromAnotherSurvivor(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.appendKeys("shared")
 	s.requireConvergence("shared")

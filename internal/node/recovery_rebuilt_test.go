@@ -11,6 +11,7 @@ import (
 )
 
 func TestRecoveryFromARebuiltReplicaKeepsNamedProducers(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	buildRetry := func() *AppendRequest { return buildNamedRequest(1, "named") }
 	require.NoError(t, c.sendRequest(c.leader, buildRetry()))

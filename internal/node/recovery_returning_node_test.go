@@ -42,6 +42,7 @@ func readDisplacedKeys(t *testing.T, m *testMember, directory string) (keys []st
 }
 
 func TestQuarantinedCopyOfAnAbandonedNodeIsKeptIfItHasOtherRecords(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	for name, test := range map[string]struct {
 		storedKeys, recentKeys []string
@@ -98,6 +99,7 @@ func TestQuarantinedCopyOfAnAbandonedNodeIsKeptIfItHasOtherRecords(t *testing.T)
 }
 
 func TestAbandonedHolderOfALeadersGapKeepsItsReplica(t *testing.T) {
+	t.Parallel()
 	for name, isQuarantined := range map[string]bool{"current": false, "quarantined": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t)
@@ -128,6 +130,7 @@ func TestAbandonedHolderOfALeadersGapKeepsItsReplica(t *testing.T) {
 }
 
 func TestOrdinaryElectionStartsNoGeneration(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	for _, m := range s.members {
 		m.loop.Post(func() { m.getGroup().AbstainThrough(1<<16 - 1) })
@@ -145,6 +148,7 @@ func TestOrdinaryElectionStartsNoGeneration(t *testing.T) {
 }
 
 func TestGenerationIsKnownAfterAllOtherNodesRestart(t *testing.T) {
+	t.Parallel()
 	for _, clusterVersion := range []version.Cluster{version.Cluster2, version.Cluster3, version.Cluster4} {
 		t.Run(fmt.Sprint("version ", clusterVersion), func(t *testing.T) { checkSecondEmptyRecovery(t, newScenarioAtVersion(t, clusterVersion)) })
 	}
@@ -181,6 +185,7 @@ func checkSecondEmptyRecovery(t *testing.T, s *scenario) {
 }
 
 func TestQuarantineAfterARecoveryDoesNotReplayItsWALForEachGroup(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.applyCatalogCommand(controller.Command{CreateTopic: &controller.CreateTopic{Name: "wide", GroupCount: 30, ReplicaCount: 3}})
 	s.cutPower(s.leader, s.second)

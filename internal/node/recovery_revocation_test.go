@@ -56,6 +56,7 @@ func (s *scenario) startDisplacedNode(m *testMember) {
 
 // The holder cannot tell whether the lost history later revoked a password, or ever committed it.
 func TestReturningNodeInstallsNoPassword(t *testing.T) {
+	t.Parallel()
 	for name, isCommitted := range map[string]bool{"committed": true, "uncommitted": false} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t)
@@ -67,6 +68,7 @@ func TestReturningNodeInstallsNoPassword(t *testing.T) {
 }
 
 func TestReturningNodeUndoesNoLaterGrant(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		lost    controller.Command
 		granted controller.ACL
@@ -85,6 +87,7 @@ func TestReturningNodeUndoesNoLaterGrant(t *testing.T) {
 }
 
 func TestReturningNodeRestoresALostRevocation(t *testing.T) {
+	t.Parallel()
 	cutoff := map[string]string{controller.AdminCertificateCutoffSetting: "2020-01-01T00:00:00Z"}
 	for name, test := range map[string]struct {
 		lost      controller.Command

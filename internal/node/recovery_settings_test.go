@@ -37,6 +37,7 @@ func newSettingCommand(topic, name, value string) controller.Command {
 }
 
 func TestTopicThatReportsCompactRequiresKeysAfterALostPolicyChange(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.applyCatalogCommand(newSettingCommand("topic", "cleanup.policy", "compact"))
 	s.loseCatalogCommand(newSettingCommand("topic", "cleanup.policy", "delete"))
@@ -54,6 +55,7 @@ func TestTopicThatReportsCompactRequiresKeysAfterALostPolicyChange(t *testing.T)
 }
 
 func TestReplacedConfigurationEndsALostSetting(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.loseCatalogCommand(newSettingCommand("topic", "retention.ms", "-1"))
 	require.EqualValues(t, -1, s.findLeader().getGroup().Config.RetentionMillis)
@@ -62,6 +64,7 @@ func TestReplacedConfigurationEndsALostSetting(t *testing.T) {
 }
 
 func TestAdoptedTopicKeepsASettingThatALaterRecoveryLoses(t *testing.T) {
+	t.Parallel()
 	const adoptedGroup = testGroup + 1
 	s := newScenario(t)
 	creation := controller.CreateTopic{Name: "adopted", GroupCount: 1, ReplicaCount: 3}
@@ -77,6 +80,7 @@ func TestAdoptedTopicKeepsASettingThatALaterRecoveryLoses(t *testing.T) {
 }
 
 func TestNoGroupIsPlacedOnLostIncarnations(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.cutPower(s.leader, s.second)
 	s.leader.fs, s.second.fs = memfs.New(11), memfs.New(12)
@@ -93,6 +97,7 @@ func TestNoGroupIsPlacedOnLostIncarnations(t *testing.T) {
 }
 
 func TestLogStartIsKnownWhileAnOldReleaseLeads(t *testing.T) {
+	t.Parallel()
 	for _, hasNewVoter := range []bool{false, true} {
 		s := newScenarioAtVersion(t, version.Cluster3)
 		s.cutPower(s.members...)

@@ -64,6 +64,7 @@ func (s *scenario) recoverFromDamagedWAL(damagedText string, isDonorQuarantined 
 }
 
 func TestRecoveryTakesLostSequencesFromAnotherSurvivor(t *testing.T) {
+	t.Parallel()
 	values := []string{"value-0", "value-1", "value-2"}
 	for variant := range 8 {
 		isNamed, isDonorQuarantined, damagedText := variant&1 != 0, variant&2 != 0, values[variant/4]
@@ -88,6 +89,7 @@ func TestRecoveryTakesLostSequencesFromAnotherSurvivor(t *testing.T) {
 }
 
 func TestRecoveryTakesNoSequenceFromReplacedEntries(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithMemory(t, 128<<20)
 	deposed := s.leader
 	s.isBlocked = func(a, _ *testMember) bool { return a == deposed }
@@ -105,6 +107,7 @@ func TestRecoveryTakesNoSequenceFromReplacedEntries(t *testing.T) {
 }
 
 func TestRecoveryTakesKafkaSequencesFromSegments(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithMemory(t, 128<<20)
 	source := s.third
 	s.appendIdempotently(false, 0, "value-0")
@@ -127,6 +130,7 @@ func TestRecoveryTakesKafkaSequencesFromSegments(t *testing.T) {
 }
 
 func TestRecoveryWithoutAWALTakesKafkaSequencesFromTheWholeLog(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithMemory(t, 128<<20)
 	source := s.third
 	s.appendIdempotently(false, 0, "value-0")

@@ -63,6 +63,7 @@ func (s *soleNode) recoverFromQuarantine(groups ...ids.Group) {
 }
 
 func TestRecoveryKeepsSegmentsThatAreAheadOfADamagedWAL(t *testing.T) {
+	t.Parallel()
 	// The topic's name is in the catalog's log, which precedes the group's first base.
 	for _, damagedText := range []string{"second", "events"} {
 		t.Run(damagedText, func(t *testing.T) {
@@ -79,6 +80,7 @@ func TestRecoveryKeepsSegmentsThatAreAheadOfADamagedWAL(t *testing.T) {
 }
 
 func TestInterruptedRecoveryCanBeRepeated(t *testing.T) {
+	t.Parallel()
 	s := newSoleNode(t)
 	s.appendValues("first", "second")
 	s.syncSegments()
@@ -97,6 +99,7 @@ func TestInterruptedRecoveryCanBeRepeated(t *testing.T) {
 }
 
 func TestRecoveryPassesTheKnownTerm(t *testing.T) {
+	t.Parallel()
 	s := newSoleNode(t)
 	const knownTerm = 200_000
 	s.awaitCall(func(done func(error)) {
@@ -108,6 +111,7 @@ func TestRecoveryPassesTheKnownTerm(t *testing.T) {
 }
 
 func TestRecoveredCatalogNeitherReusesNorDeletesForgottenGroups(t *testing.T) {
+	t.Parallel()
 	s := newSoleNode(t)
 	const forgottenGroup = dataGroup + 1
 	s.process.Loop.Post(func() {
@@ -153,6 +157,7 @@ func (s *soleNode) requireDeletionByAge() {
 }
 
 func TestRecoveryLetsReadersPassALostSegment(t *testing.T) {
+	t.Parallel()
 	s := startWithLostSegment(t)
 	s.awaitCall(func(done func(error)) { s.RecoverGroup(RecoveryRequest{Group: dataGroup}, done) })
 	s.appendValues("third")
@@ -160,6 +165,7 @@ func TestRecoveryLetsReadersPassALostSegment(t *testing.T) {
 }
 
 func TestRetentionPassesAnAbandonedGap(t *testing.T) {
+	t.Parallel()
 	s := startWithLostSegment(t)
 	s.awaitCall(func(done func(error)) { s.RecoverGroup(RecoveryRequest{Group: dataGroup}, done) })
 	s.requireDeletionByAge()

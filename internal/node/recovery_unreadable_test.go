@@ -14,6 +14,7 @@ import (
 )
 
 func TestOnlyAConfirmedRecoveryDropsAnUnreadableRange(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ hasOtherCopy, isTransient, hasWAL bool }{
 		"sole copy":        {},
 		"other copy":       {hasOtherCopy: true},

@@ -38,6 +38,7 @@ func newScenarioWithHiddenDamage(t *testing.T, isQuarantined bool) (*scenario, R
 }
 
 func TestRecoveryRepairsUndetectedDamageFromAnotherSurvivor(t *testing.T) {
+	t.Parallel()
 	for _, isQuarantined := range []bool{false, true} {
 		s, request := newScenarioWithHiddenDamage(t, isQuarantined)
 		for _, request := range []RecoveryRequest{request, {Group: ids.MetadataGroup, FromQuarantine: isQuarantined}} {
@@ -48,6 +49,7 @@ func TestRecoveryRepairsUndetectedDamageFromAnotherSurvivor(t *testing.T) {
 }
 
 func TestRecoveryStopsAtALossThatWasNotConfirmed(t *testing.T) {
+	t.Parallel()
 	s, request := newScenarioWithHiddenDamage(t, false)
 	request.Offers[0].Offsets.Start = 2
 	var recoveryErr error
@@ -59,6 +61,7 @@ func TestRecoveryStopsAtALossThatWasNotConfirmed(t *testing.T) {
 }
 
 func TestAbandonedVoterDropsTheRecordsThatWereGivenUp(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.cutPower(s.third)
 	s.appendKeys("lost")

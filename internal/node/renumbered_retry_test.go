@@ -10,6 +10,7 @@ import (
 
 // After an error in another partition, KafkaJS gives a stored batch's sequence to an overlapping send.
 func TestRetryWithANewSequenceIsWrittenOnce(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.requireResult(nil, 0, "retried")
 	c.requireResult(replica.ErrSequenceReused, 0, "overlapping")

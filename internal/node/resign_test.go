@@ -10,6 +10,7 @@ import (
 )
 
 func TestResignReportsItsTimeout(t *testing.T) {
+	t.Parallel()
 	s := newSoleNode(t)
 	s.awaitCall(func(done func(error)) { s.Resign(time.Second, done) })
 

@@ -16,6 +16,7 @@ import (
 )
 
 func TestCompactedGroupIsNotCutToSizeDuringItsRestore(t *testing.T) {
+	t.Parallel()
 	source := newSoleNode(t)
 	source.appendValues("first")
 	export, state := source.GetCatalog().BuildExportWithoutUsers(), source.groups.FindGroup(dataGroup).EncodeSnapshot()
@@ -44,6 +45,7 @@ func TestCompactedGroupIsNotCutToSizeDuringItsRestore(t *testing.T) {
 }
 
 func TestRestoredTombstonesDisplaceNoLiveKey(t *testing.T) {
+	t.Parallel()
 	appendRecord := func(s *soleNode, record batch.Record) {
 		s.awaitCall(func(done func(error)) {
 			data := batch.Build([]batch.Record{record})

@@ -21,6 +21,7 @@ func (s *soleNode) sendAppend(request *AppendRequest) (result AppendResult) {
 }
 
 func TestRetryIsRecognizedInABackupThatOverlappedACompaction(t *testing.T) {
+	t.Parallel()
 	buildKafkaRequest := func(index uint32) *AppendRequest {
 		data := batch.Build([]batch.Record{{Key: []byte("key"), Value: []byte("v")}, {Key: []byte{byte(index)}, Value: []byte("v")}})
 		binary.BigEndian.PutUint64(data[43:], 7)

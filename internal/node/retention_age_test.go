@@ -25,6 +25,7 @@ func newScenarioWithRetention(t *testing.T) *scenario {
 }
 
 func TestRetentionIsPunctualAfterABurst(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithRetention(t)
 	s.awaitCall(func(done func(error)) {
 		s.appendUntil(s.scheduler.Now()+time.Second, testGroup, batch.Build(make([]batch.Record, 1000)), done)
@@ -51,6 +52,7 @@ func (s *scenario) runWithFastClocks(action func()) {
 }
 
 func TestEntryFromTheFutureStopsNoDeletion(t *testing.T) {
+	t.Parallel()
 	t.Run("retention", func(t *testing.T) {
 		s := newScenarioWithRetention(t)
 		s.runWithFastClocks(func() { s.appendRandomValue(testGroup, "key", "future") })
@@ -81,6 +83,7 @@ func TestEntryFromTheFutureStopsNoDeletion(t *testing.T) {
 }
 
 func TestWrongClockAtStartupDeletesNoRecordOfASingleReplica(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []time.Duration{-wrongClockOffset, wrongClockOffset} {
 		t.Run(offset.String(), func(t *testing.T) {
 			s := newScenario(t)
@@ -116,6 +119,7 @@ func TestWrongClockAtStartupDeletesNoRecordOfASingleReplica(t *testing.T) {
 }
 
 func TestTombstonesOutlastTheCompactionOfALateReplica(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	require.NoError(t, s.alterTopicSetting("delete.retention.ms", "20000"))
 	s.runFor(30 * time.Second)
@@ -131,6 +135,7 @@ func TestTombstonesOutlastTheCompactionOfALateReplica(t *testing.T) {
 }
 
 func TestErasureCoversValuesBelowTheLogStart(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	require.NoError(t, s.alterTopicSetting("max.compaction.lag.ms", "10000"))
 	for _, key := range []string{"secret", "a", "b", "c", "d"} {
@@ -176,6 +181,7 @@ func (s *scenario) appendWithoutPeers(clockOffset time.Duration) (id ids.Group) 
 }
 
 func TestFastClockOfTheFirstPeerStopsNoRetention(t *testing.T) {
+	t.Parallel()
 	s, id := newScenarioWithLoneAppend(t, 0)
 	s.start(s.second)
 	s.second.loop.SetWallOffset(wrongClockOffset)
@@ -200,6 +206,7 @@ func (s *scenario) moveBackdatedGroup() (getLogStart func() int64) {
 }
 
 func TestAddedReplicaKeepsRecordsThatALoneSlowClockDatedBeforeFinalization(t *testing.T) {
+	t.Parallel()
 	s := newScenarioAtVersion(t, version.Cluster3)
 	getLogStart := s.moveBackdatedGroup()
 	require.Zero(t, getLogStart())
@@ -207,6 +214,7 @@ func TestAddedReplicaKeepsRecordsThatALoneSlowClockDatedBeforeFinalization(t *te
 }
 
 func TestBackupBlocksCarryTheTimeFloorBeforeFinalization(t *testing.T) {
+	t.Parallel()
 	s := newScenarioAtVersion(t, version.Cluster3)
 	id := s.appendWithoutPeers(-wrongClockOffset)
 	s.start(s.second, s.third)
@@ -222,6 +230,7 @@ func TestBackupBlocksCarryTheTimeFloorBeforeFinalization(t *testing.T) {
 }
 
 func TestTimeFloorIsDurableBeforeALoneAppendIsAcknowledged(t *testing.T) {
+	t.Parallel()
 	s, id := newScenarioWithLoneAppend(t, -wrongClockOffset)
 	s.cutPower(s.leader)
 	s.start(s.members...)
@@ -230,6 +239,7 @@ func TestTimeFloorIsDurableBeforeALoneAppendIsAcknowledged(t *testing.T) {
 }
 
 func TestAddedReplicaKeepsRecordsThatALoneSlowClockDated(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	getLogStart := s.moveBackdatedGroup()
 	require.Zero(t, getLogStart())
@@ -241,6 +251,7 @@ func TestAddedReplicaKeepsRecordsThatALoneSlowClockDated(t *testing.T) {
 }
 
 func TestCompactionDoesNotPostponeRetentionByAge(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	require.NoError(t, s.alterTopicSetting("cleanup.policy", "compact,delete"))
 	require.NoError(t, s.alterTopicSetting("retention.ms", "60000"))

@@ -57,6 +57,7 @@ func (s *scenario) requireDeletionBySize() {
 }
 
 func TestUncompactedLeaderDeletesNoLiveKeyBySize(t *testing.T) {
+	t.Parallel()
 	t.Run("until its pass ends", func(t *testing.T) {
 		s, resumeCompaction := newScenarioWithUncompactedReplica(t)
 		require.NoError(t, s.alterTopicSetting("cleanup.policy", "compact,delete"))
@@ -88,6 +89,7 @@ func TestUncompactedLeaderDeletesNoLiveKeyBySize(t *testing.T) {
 }
 
 func TestErasureDoesNotPostponeRetentionBySize(t *testing.T) {
+	t.Parallel()
 	s, _ := newScenarioWithUncompactedReplica(t)
 	require.NoError(t, s.alterTopicSetting("cleanup.policy", "compact,delete"))
 	require.NoError(t, s.alterTopicSetting("max.compaction.lag.ms", "10000"))

@@ -14,6 +14,7 @@ import (
 )
 
 func TestConnectionNeedsOneResendAfterManyAbandonedBatches(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	for sequence := range uint32(5) {
 		c.requireResult(nil, sequence, fmt.Sprint("abandoned ", sequence))
@@ -25,6 +26,7 @@ func TestConnectionNeedsOneResendAfterManyAbandonedBatches(t *testing.T) {
 }
 
 func TestStableTimestampsAreComparedWithABatchOfAnUnclassifiedConnection(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.requireResult(nil, 0, "open")
 	event := c.openAnother().buildRequest(0, "open")
@@ -33,6 +35,7 @@ func TestStableTimestampsAreComparedWithABatchOfAnUnclassifiedConnection(t *test
 }
 
 func TestRefusalBySettingsAppliesOnlyToUnstoredBatches(t *testing.T) {
+	t.Parallel()
 	runAtEachVersion(t, func(t *testing.T, s *scenario) {
 		c := s.connectProducer()
 		sendOversized := func(sequence uint32, value string) error {
@@ -50,6 +53,7 @@ func TestRefusalBySettingsAppliesOnlyToUnstoredBatches(t *testing.T) {
 }
 
 func TestProducerContinuesInItsEpochAfterAPermanentGap(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.requireResult(nil, 0, "a")
 	for _, expected := range []error{replica.ErrSequenceGap, replica.ErrSequenceGap, replica.ErrPermanentGap, replica.ErrPermanentGap} {
@@ -63,6 +67,7 @@ func TestProducerContinuesInItsEpochAfterAPermanentGap(t *testing.T) {
 }
 
 func TestPipelinedBatchDoesNotSkipAPermanentGap(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.requireResult(nil, 0, "a")
 	for range 3 {
@@ -100,6 +105,7 @@ func (s *scenario) upgradeAndFinalize() {
 }
 
 func TestNamedAppendLostBeforeFinalizationIsNotAcknowledgedAfterIt(t *testing.T) {
+	t.Parallel()
 	c := newScenarioAtVersion(t, version.Cluster3).connectProducer()
 	appendNamed := func() { require.NoError(t, c.sendRequest(c.findLeader(), buildNamedRequest(1, "named"))) }
 	c.abandonAppends(appendNamed, func() {})

@@ -28,6 +28,7 @@ func (s *scenario) checkAcknowledgedBatchIsWritten(send func() error) error {
 }
 
 func TestEqualEventWithoutStableTimestampsIsWritten(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	sendEvent := func() error { return c.sendRequest(c.leader, c.buildRequest(0, "open")) }
 	require.NoError(t, sendEvent())
@@ -35,6 +36,7 @@ func TestEqualEventWithoutStableTimestampsIsWritten(t *testing.T) {
 }
 
 func TestEqualChecksumOfADeletedBatchIsNoRetry(t *testing.T) {
+	t.Parallel()
 	c := newScenarioAtVersion(t, version.Cluster3).connectProducer()
 	c.requireResult(nil, 0, appendOwnChecksum("speed=074"))
 	c.deleteRecordsBefore(2)
@@ -46,6 +48,7 @@ func TestEqualChecksumOfADeletedBatchIsNoRetry(t *testing.T) {
 }
 
 func TestAppendLostBeforeFinalizationIsNotAcknowledgedAfterCompaction(t *testing.T) {
+	t.Parallel()
 	runAtEachVersion(t, func(t *testing.T, s *scenario) {
 		c := s.connectProducer()
 		sendBatch := func() error { return c.sendRequest(c.findLeader(), c.buildRequest(0, "lost")) }
@@ -70,6 +73,7 @@ func (s *scenario) commitCompactionPoint() {
 }
 
 func TestVersion4RemembersEarlierLosses(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	for _, lossVersion := range []version.Cluster{version.Cluster2, version.Cluster3} {
 		t.Run(fmt.Sprint("version ", lossVersion), func(t *testing.T) { requireLossIsRemembered(t, lossVersion) })
@@ -101,6 +105,7 @@ func requireLossIsRemembered(t *testing.T, lossVersion version.Cluster) {
 }
 
 func TestDelayedCopyOfAnAbandonedBatchIsNotWrittenAtClusterVersion2(t *testing.T) {
+	t.Parallel()
 	c := newScenarioAtVersion(t, version.Cluster2).connectProducer()
 	c.requireResult(nil, 0, "abandoned 0")
 	c.requireResult(nil, 1, "abandoned 1")
@@ -112,6 +117,7 @@ func TestDelayedCopyOfAnAbandonedBatchIsNotWrittenAtClusterVersion2(t *testing.T
 
 // After a final error, the Java client sends its remaining batches from sequence 0 of a new epoch.
 func TestBatchAfterALostOneIsNotWrittenAgainInANewEpoch(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.abandonAppends(func() { c.requireResult(nil, 0, "lost") }, func() { c.requireResult(nil, 1, "kept") })
 	sequence := uint32(1)

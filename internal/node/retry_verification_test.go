@@ -35,6 +35,7 @@ func (s *scenario) deleteRecordsBefore(offset int64) {
 }
 
 func TestValuesWithEqualChecksumsAreNoRetry(t *testing.T) {
+	t.Parallel()
 	first, second := appendOwnChecksum("speed=074"), appendOwnChecksum("door=open")
 	for _, idleTime := range []time.Duration{0, 2 * flush.MaxUnsyncedAge} {
 		runAtEachVersion(t, func(_ *testing.T, s *scenario) {
@@ -55,6 +56,7 @@ func TestValuesWithEqualChecksumsAreNoRetry(t *testing.T) {
 }
 
 func TestRetryOfADeletedBatchNeedsAFingerprint(t *testing.T) {
+	t.Parallel()
 	first, second := appendOwnChecksum("speed=074"), appendOwnChecksum("door=open")
 	runAtEachVersion(t, func(t *testing.T, s *scenario) {
 		c, storedVersion := s.connectProducer(), s.leader.node.GetClusterVersion()
@@ -80,6 +82,7 @@ func TestRetryOfADeletedBatchNeedsAFingerprint(t *testing.T) {
 }
 
 func TestEveryRecordOfAnOldRetryIsCompared(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	for sequence := range uint32(10) {
 		c.requireResult(nil, sequence, fmt.Sprint(sequence))
@@ -90,6 +93,7 @@ func TestEveryRecordOfAnOldRetryIsCompared(t *testing.T) {
 }
 
 func TestOldRetryWithoutAStoredBatchIsNoDuplicate(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	for sequence := range uint32(10) {
 		c.requireResult(nil, sequence, fmt.Sprint(sequence))
@@ -106,6 +110,7 @@ func buildNamedRequest(sequence int64, value string) *AppendRequest {
 }
 
 func TestRetryOfALostAppendIsWrittenAgain(t *testing.T) {
+	t.Parallel()
 	for _, keepsMembership := range []bool{true, false} {
 		runAtEachVersion(t, func(t *testing.T, s *scenario) {
 			c, overtaken := s.connectProducer(), s.connectProducer()
@@ -142,6 +147,7 @@ func TestRetryOfALostAppendIsWrittenAgain(t *testing.T) {
 }
 
 func TestIsolatedLeaderAcknowledgesNoRetry(t *testing.T) {
+	t.Parallel()
 	for name, buildRetry := range map[string]func(*kafkaConnection) *AppendRequest{
 		"recent": func(c *kafkaConnection) *AppendRequest { return c.buildRequest(9, "9") },
 		"old":    func(c *kafkaConnection) *AppendRequest { return c.buildRequest(0, "0") },
@@ -160,6 +166,7 @@ func TestIsolatedLeaderAcknowledgesNoRetry(t *testing.T) {
 }
 
 func TestSequenceGapThatDoesNotCloseGetsAFinalAnswer(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.requireResult(nil, 0, "a")
 	sendBatch := func(sequence uint32) error { return c.sendRequest(c.leader, c.buildRequest(sequence, "c")) }
@@ -174,6 +181,7 @@ func TestSequenceGapThatDoesNotCloseGetsAFinalAnswer(t *testing.T) {
 }
 
 func TestResendSkipsOnlyTheSequencesThatItsClientHasGivenUp(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	sendBatch := func(skippedSequence int32, sequence uint32) error {
 		request := c.buildRequest(sequence, fmt.Sprint(sequence))
@@ -193,6 +201,7 @@ func TestResendSkipsOnlyTheSequencesThatItsClientHasGivenUp(t *testing.T) {
 }
 
 func TestStableTimestampsDistinguishEqualValues(t *testing.T) {
+	t.Parallel()
 	runAtEachVersion(t, func(t *testing.T, s *scenario) {
 		c := s.connectProducer()
 		sendCopy := func(original *AppendRequest, hasStableTimestamps bool) error {
@@ -219,6 +228,7 @@ func TestStableTimestampsDistinguishEqualValues(t *testing.T) {
 }
 
 func TestBatchDoesNotOvertakeARefusedOneWithAnEqualChecksum(t *testing.T) {
+	t.Parallel()
 	runAtEachVersion(t, func(t *testing.T, s *scenario) {
 		c := s.connectProducer()
 		c.requireResult(nil, 0, appendOwnChecksum("speed=074"))
@@ -229,6 +239,7 @@ func TestBatchDoesNotOvertakeARefusedOneWithAnEqualChecksum(t *testing.T) {
 }
 
 func TestLargeRetryOfADeletedBatchSucceedsWithUniqueSequences(t *testing.T) {
+	t.Parallel()
 	c, value := newScenarioAtVersion(t, version.Cluster3).connectProducer(), strings.Repeat("v", 70_000)
 	c.requireResult(nil, 0, value)
 	c.deleteRecordsBefore(2)

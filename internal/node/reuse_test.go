@@ -81,6 +81,7 @@ func (m *testMember) listSegmentFiles() (paths []string) {
 }
 
 func TestRepairFetchesOnlyWhatIsMissing(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	for name, damage := range map[string]func(*scenario){
 		"damaged WAL": func(s *scenario) {
@@ -128,6 +129,7 @@ func TestRepairFetchesOnlyWhatIsMissing(t *testing.T) {
 }
 
 func TestRepairResolvesReferencesToTheQuarantinedWAL(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithSegments(t, func(s *scenario) { forceDeferral(s.third.node) })
 	require.Greater(t, s.third.getGroup().GetCoverage().References.RawBytes, int64(reusedKeyCount*2000))
 	s.quarantine(s.third)
@@ -135,6 +137,7 @@ func TestRepairResolvesReferencesToTheQuarantinedWAL(t *testing.T) {
 }
 
 func TestRepairBringsNoDeletedKeyBack(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithSegments(t)
 	backup := s.third.fs.CopyFiles()
 	s.appendRecord(batch.Record{Key: []byte("77")})
@@ -150,6 +153,7 @@ func TestRepairBringsNoDeletedKeyBack(t *testing.T) {
 
 // The quarantined replica has other values, under the same keys and offsets, than the recovered group.
 func TestRepairAfterARecoveryReusesOnlyTheSharedHistory(t *testing.T) {
+	t.Parallel()
 	for _, isCompacted := range []bool{false, true} {
 		s := newScenarioWithSegments(t)
 		appendBranch := func(prefix string) {
@@ -179,6 +183,7 @@ func TestRepairAfterARecoveryReusesOnlyTheSharedHistory(t *testing.T) {
 }
 
 func TestQuarantineStaysWholeUntilAMajorityHoldsTheGroup(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithSegments(t)
 	quarantinedFiles := s.third.listSegmentFiles()
 	for _, m := range []*testMember{s.leader, s.second} {
@@ -205,6 +210,7 @@ func TestQuarantineStaysWholeUntilAMajorityHoldsTheGroup(t *testing.T) {
 }
 
 func TestRepairSurvivesCrashesAtAnyStep(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithSegments(t)
 	s.appendEveryNthKey(40, "second") // some files will be moved, and the others filtered
 	s.moveToSegments(s.third)

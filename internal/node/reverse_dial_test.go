@@ -24,6 +24,7 @@ func (c *bulkFrameCounter) HandleFrame(peer ids.Node, lane transport.Lane, paylo
 
 // The network dials a lane for the first frame that is sent on it.
 func TestPeerUsesALaneThatThisNodeCannotDial(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	counter := &bulkFrameCounter{Handler: s.leader.handler}
 	s.leader.handler, s.droppedLanes = counter, []transport.Lane{transport.Bulk}

@@ -12,6 +12,7 @@ import (
 )
 
 func TestRecoveryFromTheSlowestNodeKeepsARevocation(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leaderID := s.leader.node.GetGroupView(ids.MetadataGroup).Leader
 	leader, slow, other := s.members[leaderID-1], s.members[leaderID%3], s.members[(leaderID+1)%3]

@@ -51,6 +51,7 @@ func newScenarioWithUnreadDamage(t *testing.T) *scenario {
 }
 
 func TestScrubResumesAfterShortBoots(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithUnreadDamage(t)
 	var damageCounts []int64
 	for range 4 {
@@ -64,6 +65,7 @@ func TestScrubResumesAfterShortBoots(t *testing.T) {
 }
 
 func TestUnreadableStoreAndDamagedCursorDoNotStopTheScrubber(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithUnreadDamage(t)
 	s.cutPower(s.third)
 	s.start(s.third)
@@ -87,6 +89,7 @@ func TestUnreadableStoreAndDamagedCursorDoNotStopTheScrubber(t *testing.T) {
 }
 
 func TestNewScrubPassFollowsAResumedOneAtOnce(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithUnreadDamage(t)
 	end := s.third.getGroup().GetState().NextOffset
 	cursor := fmt.Appendf(nil, `{"group":%d,"offset":%d,"end_offset":%d}`, testGroup, end-5, end)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestSecondRecoveryFromSegmentsKeepsAProducerThatLeftItsFile(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ isNamed, deletesRecords bool }{
 		"Kafka": {}, "named": {isNamed: true}, "named without records": {isNamed: true, deletesRecords: true},
 	} {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestSequenceGapIsAnOutageOnlyIfItsProducerIsStuck(t *testing.T) {
+	t.Parallel()
 	c := newScenario(t).connectProducer()
 	hasOutage := func() bool {
 		return slices.ContainsFunc(c.leader.node.appends.ListAppendFailures(), appendhealth.Failure.IsOutage)

@@ -58,6 +58,7 @@ func startSharedConnection(t *testing.T, busyInterval time.Duration) (s *scenari
 }
 
 func TestQuietGroupOnABusyConnectionKeepsTheLatencyTarget(t *testing.T) {
+	t.Parallel()
 	s, c, quietGroup := startSharedConnection(t, 2*time.Millisecond)
 	s.runFor(2 * time.Second)
 	var err error
@@ -68,6 +69,7 @@ func TestQuietGroupOnABusyConnectionKeepsTheLatencyTarget(t *testing.T) {
 }
 
 func TestStallRefusesNoLargeBatchOnASharedConnection(t *testing.T) {
+	t.Parallel()
 	s, c, quietGroup := startSharedConnection(t, 20*time.Millisecond)
 	for range 5 {
 		s.runFor(800 * time.Millisecond)

@@ -18,6 +18,7 @@ import (
 
 // With a read per retry, thousands of retries take seconds, and their group changes its leader.
 func TestSimultaneousRetriesShareTheReadOfASpan(t *testing.T) {
+	t.Parallel()
 	const producerCount = 40
 	s := newScenarioAtVersion(t, version.Cluster2)
 	var requests []*AppendRequest
@@ -78,6 +79,7 @@ func (s *scenario) compareSimultaneously(retries []*AppendRequest) []error {
 }
 
 func TestSharedReadGivesEachRetryItsOwnResult(t *testing.T) {
+	t.Parallel()
 	for _, valueBytes := range []int{1, 50_000} {
 		s := newScenario(t)
 		var retries []*AppendRequest

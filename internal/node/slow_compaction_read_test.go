@@ -27,6 +27,7 @@ func (s *scenario) delayCompactionReads(m *testMember, delay time.Duration) *int
 }
 
 func TestSlowReadsOnAllReplicasDoNotStopCompaction(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		delay                  time.Duration
 		maxReplicaCountWithGap int
@@ -65,6 +66,7 @@ func TestSlowReadsOnAllReplicasDoNotStopCompaction(t *testing.T) {
 }
 
 func TestReplicaWithoutPeersWaitsForASlowCompactionRead(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithFullSegments(t)
 	m := s.third
 	readCount := s.delayCompactionReads(m, 80*time.Second)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestReplicasMoveOverSlowLinks(t *testing.T) {
+	t.Parallel()
 	for _, roundTrip := range []time.Duration{300 * time.Millisecond, 800 * time.Millisecond} {
 		t.Run(roundTrip.String(), func(t *testing.T) {
 			s := newScenario(t)
@@ -23,6 +24,7 @@ func TestReplicasMoveOverSlowLinks(t *testing.T) {
 }
 
 func TestLeaderBehindAVerySlowMetadataLinkAdoptsAPlacement(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, metadataLeader, other := s.separateLeaders()
 	s.delayLink(leader, metadataLeader, 3*time.Second)

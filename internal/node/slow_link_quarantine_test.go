@@ -27,6 +27,7 @@ func restartBehindASlowLink(t *testing.T) *testMember {
 }
 
 func TestNodeBehindASlowMetadataLinkBecomesReady(t *testing.T) {
+	t.Parallel()
 	var err error
 	if report := restartBehindASlowLink(t).node.status.BuildReport(nil); !report.IsReady {
 		err = errors.New(report.NotReadyReason)
@@ -35,6 +36,7 @@ func TestNodeBehindASlowMetadataLinkBecomesReady(t *testing.T) {
 }
 
 func TestNodeBehindASlowMetadataLinkDeletesItsQuarantine(t *testing.T) {
+	t.Parallel()
 	m := restartBehindASlowLink(t)
 	var err error
 	if countFileBytes(m.fs, "/data-") > countFileBytes(m.fs, m.node.directory.GetCurrentDirectory()) {

@@ -39,6 +39,7 @@ func (s *scenario) delayLink(a, b *testMember, roundTrip time.Duration) {
 }
 
 func TestRetentionContinuesWithASlowLinkToTheMetadataLeader(t *testing.T) {
+	t.Parallel()
 	for _, roundTrip := range []time.Duration{1200 * time.Millisecond, 3 * time.Second} {
 		t.Run(roundTrip.String(), func(t *testing.T) {
 			s := newScenarioWithRetention(t)
@@ -54,6 +55,7 @@ func TestRetentionContinuesWithASlowLinkToTheMetadataLeader(t *testing.T) {
 }
 
 func TestSlowLinkToTheMetadataLeaderDeletesNothingByReplacedSettings(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithRetention(t)
 	leader, metadataLeader, other := s.separateLeaders()
 	s.delayLink(leader, metadataLeader, 1200*time.Millisecond)

@@ -30,6 +30,7 @@ func (s *scenario) restartWithSegmentReadDelay(readDelay *time.Duration) {
 }
 
 func TestNamedRetryIsAcknowledgedOnSlowDisks(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		clusterVersion version.Cluster
 		isCompacted    bool

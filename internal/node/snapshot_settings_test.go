@@ -9,6 +9,7 @@ import (
 )
 
 func TestSnapshotHasALostSettingUntilItIsSetAgain(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	getExportedRetention := func() int64 {
 		topic := s.leader.node.GetCatalog().BuildExportWithoutUsers().Topics[0]

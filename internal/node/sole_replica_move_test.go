@@ -11,6 +11,7 @@ import (
 
 // A joint membership of two sole voters needs both nodes and their link, so it should last only as long as the handover.
 func TestMovingSoleReplicaLeavesItsJointMembershipPromptly(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	groups := s.createTopicWithConfig("moving", 6, nil)
 	for _, id := range groups {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestLeaderRefusesALowerGroupCountWithoutAProducer(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	appendKey := func(groupCount int) (err error) {
 		s.awaitCall(func(done func(error)) {

@@ -55,6 +55,7 @@ func (s *scenario) setReplicaCount(replicaCount int) {
 }
 
 func TestLeaderWithAnOldCatalogKeepsACompletedMembershipChange(t *testing.T) {
+	t.Parallel()
 	runAtEachVersion(t, func(t *testing.T, s *scenario) {
 		s.setReplicaCount(1)
 		leader := s.findLeader()
@@ -80,6 +81,7 @@ func TestLeaderWithAnOldCatalogKeepsACompletedMembershipChange(t *testing.T) {
 }
 
 func TestSettingsInTheLogSurviveARecoveryOfAnOlderCatalog(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	alterTopic := func(groupCount int, config map[string]string) {
 		command := controller.Command{AlterTopic: &controller.AlterTopic{Name: "topic", GroupCount: groupCount, SetConfig: config}}
@@ -115,6 +117,7 @@ func TestSettingsInTheLogSurviveARecoveryOfAnOlderCatalog(t *testing.T) {
 }
 
 func TestPlacementOfARecoveredCatalogReplacesOneAtAHigherOffset(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.setReplicaCount(1)
 	leader := s.findLeader()

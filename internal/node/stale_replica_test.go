@@ -12,6 +12,7 @@ import (
 )
 
 func TestNodeWithoutALinkToTheMetadataLeaderServesNoDeletedTopic(t *testing.T) {
+	t.Parallel()
 	for _, observerIndex := range []int{0, 1} {
 		s := newScenario(t)
 		metadataLeader := s.members[s.leader.node.GetGroupView(ids.MetadataGroup).Leader-1]

@@ -10,6 +10,7 @@ import (
 )
 
 func TestReadsDoNotWaitForAStalledDisk(t *testing.T) {
+	t.Parallel()
 	const stallDuration = 20 * time.Second
 	l := newColdLog(t)
 	l.loop.GetWorkDelay = func() time.Duration { return stallDuration }

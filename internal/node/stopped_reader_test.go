@@ -7,6 +7,7 @@ import (
 )
 
 func TestStopAnswersAFollowerReadThatProbesItsLeader(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	isAnswered := false
 	request := &ReadRequest{Consistency: LeaderOrFollower, Groups: []GroupRead{{Group: testGroup, Term: NoTerm}}}

@@ -14,6 +14,7 @@ func (m *testMember) joinProblems() string {
 }
 
 func TestHungOpenOfAStoreIsAProblem(t *testing.T) {
+	t.Parallel()
 	s, doneDelay := newScenarioWithFullSegments(t), time.Duration(0)
 	directory, isHanging := s.third.node.stores.GetStoreDirectory(s.third.getGroup()), true
 	s.restartWithReadHook(s.third, func(name string, _, _ int64) error {
@@ -34,6 +35,7 @@ func TestHungOpenOfAStoreIsAProblem(t *testing.T) {
 }
 
 func TestStoreWhoseNewFilesAreUnreadableIsAProblem(t *testing.T) {
+	t.Parallel()
 	s, isFailing := newScenarioWithFullSegments(t), false
 	directory := s.third.node.stores.GetStoreDirectory(s.third.getGroup())
 	s.restartWithReadHook(s.third, func(name string, _, _ int64) error {

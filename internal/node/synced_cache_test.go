@@ -11,6 +11,7 @@ import (
 )
 
 func TestSyncedBatchesInMemoryAreBoundedInBytes(t *testing.T) {
+	t.Parallel()
 	const valueBytes = 4000
 	s := newSoleNode(t)
 	s.appendValues("first")

@@ -30,6 +30,7 @@ func (c *storeJobCounter) RunStoreJob(
 }
 
 func TestConcurrentTimestampSearchesAreQueued(t *testing.T) {
+	t.Parallel()
 	const searchCount = 50
 	s := newScenario(t)
 	s.appendKeys("key")

@@ -27,6 +27,7 @@ func (m *testMember) createOffsetsTopic(t *testing.T, groupCount, replicaCount i
 }
 
 func TestNameStaysReservedWhileACoordinatorIsCutOff(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, coordinator, _ := s.getMetadataRoles()
 	leader.createOffsetsTopic(t, 3, 1)
@@ -49,6 +50,7 @@ func TestNameStaysReservedWhileACoordinatorIsCutOff(t *testing.T) {
 }
 
 func TestTopicNamesNeedAMajorityWithoutANewerCatalog(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	leader, coordinator, other := s.getMetadataRoles()
 	leader.createOffsetsTopic(t, 1, 3)
@@ -72,6 +74,7 @@ func (s *scenario) createReplicatedOffsetsGroup() ids.Group {
 }
 
 func TestTopicNamesAreUnconfirmedWhileANodeMayRunThePreviousRelease(t *testing.T) {
+	t.Parallel()
 	s := newScenarioOfLastRelease(t)
 	offsetsGroup := s.createReplicatedOffsetsGroup()
 	s.restartWithVersion(version.NewestCluster, s.leader, s.second)
@@ -85,6 +88,7 @@ func TestTopicNamesAreUnconfirmedWhileANodeMayRunThePreviousRelease(t *testing.T
 }
 
 func TestVoterThatLostACopiedCatalogConfirmsNoTopicNames(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	offsetsGroup := s.createReplicatedOffsetsGroup()
 	leader, cut, other := s.cutMetadataLink()

@@ -10,6 +10,7 @@ import (
 )
 
 func TestReportsCountRecordsAndBatchesSeparately(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	countersBefore, replicaBefore := s.leader.node.status.BuildReport(nil).Counters, s.leader.node.status.BuildReplicaReport(s.leader.getGroup())
 	for range 200 {

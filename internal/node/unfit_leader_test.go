@@ -15,6 +15,7 @@ import (
 )
 
 func TestLeaderAtItsCompactionBoundYieldsOnlyToAFollowerThatCompacts(t *testing.T) {
+	t.Parallel()
 	for _, areAllStuck := range []bool{false, true} {
 		s := newScenarioWithMemory(t, 8<<20)
 		s.setCompactionAllowance(512 << 10)
@@ -43,6 +44,7 @@ func TestLeaderAtItsCompactionBoundYieldsOnlyToAFollowerThatCompacts(t *testing.
 }
 
 func TestLeaderWithoutALinkToTheMetadataLeaderKnowsItsTopic(t *testing.T) {
+	t.Parallel()
 	for _, clusterVersion := range []version.Cluster{version.Cluster3, version.NewestCluster} {
 		for _, isRestarted := range []bool{false, true} {
 			t.Run(fmt.Sprintf("version %d, restarted %t", clusterVersion, isRestarted), func(t *testing.T) {
@@ -96,6 +98,7 @@ func (d transferDropper) HandleFrame(peer ids.Node, lane transport.Lane, payload
 }
 
 func TestFailedTransfersBackOff(t *testing.T) {
+	t.Parallel()
 	s, dropCount := newScenario(t), 0
 	for _, m := range s.members {
 		m.handler = transferDropper{m.handler, &dropCount}

@@ -11,6 +11,7 @@ import (
 )
 
 func TestNodeThatNeverJoinsReportsAProblem(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.cutPower(s.third)
 	s.third.fs = memfs.New(2)

@@ -94,6 +94,7 @@ func (s *scenario) readLocalOffset(m *testMember, offset int64) error {
 }
 
 func TestBadSectorInAStoreIsRepaired(t *testing.T) {
+	t.Parallel()
 	for name, pageIndex := range map[string]int64{"manifest": 0, "header": 0, "inside a span": 2} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenarioWithFullSegments(t)
@@ -114,6 +115,7 @@ func TestBadSectorInAStoreIsRepaired(t *testing.T) {
 }
 
 func TestReadErrorsOnAllReplicasDiscardNoRecord(t *testing.T) {
+	t.Parallel()
 	for _, shouldRestart := range []bool{false, true} {
 		s, isFailing := newScenarioWithFullSegments(t), true
 		for _, m := range s.members {
@@ -136,6 +138,7 @@ func TestReadErrorsOnAllReplicasDiscardNoRecord(t *testing.T) {
 }
 
 func TestScrubberContinuesAfterAnUnreadableSegment(t *testing.T) {
+	t.Parallel()
 	for readErr, expectedDamageCount := range map[error]int64{syscall.EIO: 2, syscall.EACCES: 1} {
 		s, isFailing := newScenarioWithFullSegments(t), false
 		paths := s.third.listFullSegments()
@@ -155,6 +158,7 @@ func TestScrubberContinuesAfterAnUnreadableSegment(t *testing.T) {
 }
 
 func TestHungReadEndsAndBlocksNoOtherFile(t *testing.T) {
+	t.Parallel()
 	s, isHanging, doneDelay := newScenarioWithFullSegments(t), false, time.Duration(0)
 	hungPath := s.third.listFullSegments()[0]
 	s.restartWithReadHook(s.third, func(name string, _, _ int64) error {
@@ -177,6 +181,7 @@ func TestHungReadEndsAndBlocksNoOtherFile(t *testing.T) {
 }
 
 func TestNodeRejoinsWithABadSectorOutsideItsStores(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"/identity", "wal/manifest", "wal/000000.wal"} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenarioWithMemory(t, 512<<20)
@@ -191,6 +196,7 @@ func TestNodeRejoinsWithABadSectorOutsideItsStores(t *testing.T) {
 }
 
 func TestLeaderThatCanReadNoSegmentHandsOver(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithFullSegments(t)
 	s.runFor(time.Minute)
 	s.leader.fs.SetFaultHook(failAllReads)
@@ -208,6 +214,7 @@ func failAllReads(operation memfs.Operation, _ string) error {
 }
 
 func TestReadErrorsOnAllNodesChangeTheLeaderOncePerMinute(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithFullSegments(t)
 	s.runFor(time.Minute)
 	term := s.leader.getGroup().GetTerm()
@@ -222,6 +229,7 @@ func TestReadErrorsOnAllNodesChangeTheLeaderOncePerMinute(t *testing.T) {
 }
 
 func TestStoreWithoutASourceOpensWithOneHeaderSlot(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithFullSegments(t)
 	s.cutPower(s.leader, s.second)
 	s.restartWithBadPage(s.third, s.third.listFullSegments()[0], 0, new(true))

@@ -8,6 +8,7 @@ import (
 )
 
 func TestProducerFilesOfAStoreWithoutAReadablePageAreReplaced(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	s := newScenarioWithFullSegments(t)
 	s.appendFromProducers(10000, 0)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestUnreadableRetainedFileDelaysNoLaterOne(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	m, groups := s.second, s.createTopicWithConfig("burst", 3, nil)
 	endDeferral := forceDeferral(m.node)

@@ -32,15 +32,18 @@ func (s *scenario) changeRetentionAcrossALeaderChange(later ...controller.Comman
 var unrelatedCreation = controller.Command{CreateTopic: &controller.CreateTopic{Name: "unrelated", GroupCount: 1, ReplicaCount: 1}}
 
 func TestUnrelatedCommandSupersedesNothingAcrossALeaderChange(t *testing.T) {
+	t.Parallel()
 	require.NoError(t, newScenario(t).changeRetentionAcrossALeaderChange(unrelatedCreation))
 }
 
 func TestRevertedChangeSupersedesAcrossALeaderChange(t *testing.T) {
+	t.Parallel()
 	err := newScenario(t).changeRetentionAcrossALeaderChange(newRetentionChange("5000"), newRetentionChange("-1"))
 	require.ErrorContains(t, err, "a later one may have changed")
 }
 
 func TestUnrelatedCommandWithoutEffectSupersedesNothingAcrossALeaderChange(t *testing.T) {
+	t.Parallel()
 	noChange := controller.Command{AlterTopic: &controller.AlterTopic{Name: "unrelated"}}
 	expectedtest.RequireFailure(t, newScenario(t).changeRetentionAcrossALeaderChange(unrelatedCreation, noChange), "a later one may have changed")
 }

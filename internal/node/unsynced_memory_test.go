@@ -12,6 +12,7 @@ import (
 )
 
 func TestMemoryBoundsCompressedBatchesAlsoInAReplay(t *testing.T) {
+	t.Parallel()
 	skipInShortMode(t)
 	const recordBytes, stepRecordCount = 2000, 100
 	s := newSoleNode(t)

@@ -12,6 +12,7 @@ import (
 
 // Kafka answers in order, so a producing connection's appends wait for the confirmation of its Metadata request.
 func TestUnconfirmableTopicDelaysAProducingConnectionBriefly(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.droppedLanes = []transport.Lane{transport.Live}
 	start, n := s.scheduler.Now(), s.second.node

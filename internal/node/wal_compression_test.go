@@ -9,6 +9,7 @@ import (
 )
 
 func TestCompressedWALPayloadSurvivesPowerLoss(t *testing.T) {
+	t.Parallel()
 	random := make([]byte, 100_000)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(random)
 	for name, value := range map[string]string{"text": strings.Repeat("telemetry ", 10_000), "random": string(random)} {

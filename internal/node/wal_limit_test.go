@@ -10,6 +10,7 @@ import (
 )
 
 func TestBasesWaitForRoomInTheWALQueue(t *testing.T) {
+	t.Parallel()
 	s := newSoleNode(t)
 	s.appendValues("first")
 	s.process.Loop.Post(func() {
@@ -27,6 +28,7 @@ func TestBasesWaitForRoomInTheWALQueue(t *testing.T) {
 }
 
 func TestOversizedWALPayloadStopsTheNode(t *testing.T) {
+	t.Parallel()
 	s := newSoleNode(t)
 	s.appendValues("first")
 	s.process.Loop.Post(func() {

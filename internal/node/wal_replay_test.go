@@ -12,6 +12,7 @@ import (
 )
 
 func TestUndecodableRecordStopsTheStartAndKeepsTheData(t *testing.T) {
+	t.Parallel()
 	for name, writeRecord := range map[string]func(*group.Group){
 		"consensus record kind": func(g *group.Group) {
 			g.BeginRecord().PutByte(200)

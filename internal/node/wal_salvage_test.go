@@ -29,6 +29,7 @@ func (s *soleNode) appendWithSequence(value string, sequence int64) (result Appe
 }
 
 func TestRecoveryKeepsRecordsAndSequencesAfterWALDamage(t *testing.T) {
+	t.Parallel()
 	s := newSoleNode(t)
 	s.appendValues("early", "damaged")
 	s.appendWithSequence("late", 7)
@@ -43,6 +44,7 @@ func TestRecoveryKeepsRecordsAndSequencesAfterWALDamage(t *testing.T) {
 
 // The WAL has one page per write: bases of both kinds, elections, and appends with and without a copy in segments.
 func TestDamagedWALWriteLosesAtMostItsOwnRecord(t *testing.T) {
+	t.Parallel()
 	s := newSoleNode(t)
 	values := []string{"a", "b", "c", "d", "e", "f"}
 	s.appendValues(values[:2]...)
@@ -78,6 +80,7 @@ func TestDamagedWALWriteLosesAtMostItsOwnRecord(t *testing.T) {
 
 // The digests after the gap are unknown, and must not contradict the blocks that fill it.
 func TestGapFromWALDamageIsFilledByAnotherSurvivor(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	source, donor := s.third, s.second
 	s.appendKeys("early", "damaged")
@@ -100,6 +103,7 @@ func TestGapFromWALDamageIsFilledByAnotherSurvivor(t *testing.T) {
 }
 
 func TestCatalogIsRecoveredUpToItsFirstLostRecord(t *testing.T) {
+	t.Parallel()
 	s := newSoleNode(t)
 	for i := range 2 {
 		s.createTopic(fmt.Sprint("later", i))
@@ -111,6 +115,7 @@ func TestCatalogIsRecoveredUpToItsFirstLostRecord(t *testing.T) {
 }
 
 func TestLostSegmentIsFilledFromWALRecordsBeforeTheBase(t *testing.T) {
+	t.Parallel()
 	s := startWithLostSegment(t)
 	report := getCopyReport(s.Node, s.awaitCall)
 	require.Empty(t, report.Gaps[0].Subtract(report.WALRanges))
@@ -123,6 +128,7 @@ func TestLostSegmentIsFilledFromWALRecordsBeforeTheBase(t *testing.T) {
 
 // The damaged write had replaced a deposed leader's entries. A commit index follows it, and possibly a later election.
 func TestWALDamageRestoresNoReplacedEntry(t *testing.T) {
+	t.Parallel()
 	for _, hasSecondElection := range []bool{false, true} {
 		s := newScenarioWithMemory(t, 128<<20) // so that no base follows the damage
 		startAppend := func(m *testMember) {
@@ -154,6 +160,7 @@ func TestWALDamageRestoresNoReplacedEntry(t *testing.T) {
 
 // Only the store of the rebuilt replica shows that the entries after the damage are not those of the abandoned one.
 func TestSalvageDropsAnAbandonedRecoveryThatALaterStoreReplaced(t *testing.T) {
+	t.Parallel()
 	s := newScenarioWithMemory(t, 128<<20) // so that no base follows the damage
 	abandoned := s.second
 	s.requireConvergence()

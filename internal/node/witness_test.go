@@ -26,6 +26,7 @@ func overwriteAndDelete(t *testing.T, target, source *memfs.FS) {
 }
 
 func TestRestoredFilesDoNotVoteWithoutTheirWitness(t *testing.T) {
+	t.Parallel()
 	for name, restore := range map[string]func(t *testing.T, m *testMember, backup *memfs.FS){
 		"new files":              func(_ *testing.T, m *testMember, backup *memfs.FS) { m.fs = backup },
 		"in place":               func(_ *testing.T, m *testMember, backup *memfs.FS) { m.fs.OverwriteFiles(backup) },
@@ -58,6 +59,7 @@ func TestRestoredFilesDoNotVoteWithoutTheirWitness(t *testing.T) {
 }
 
 func TestWipedWitnessDoesNotConfirmACopy(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.cutPower(s.third)
 	backup := s.second.fs.CopyFiles()
@@ -70,6 +72,7 @@ func TestWipedWitnessDoesNotConfirmACopy(t *testing.T) {
 }
 
 func TestMovedDirectoriesOpenWhole(t *testing.T) {
+	t.Parallel()
 	for _, movedCount := range []int{1, 3} {
 		s := newScenario(t)
 		s.appendKeys("first")
@@ -97,6 +100,7 @@ func TestMovedDirectoriesOpenWhole(t *testing.T) {
 }
 
 func TestWitnessSurvivesAPowerLoss(t *testing.T) {
+	t.Parallel()
 	for name, finishAppends := range map[string]func(*scenario){
 		"in the next write": func(s *scenario) { s.appendKeys("next") },
 		"without one":       func(s *scenario) { s.runFor(2 * walwriter.LazySaveDelay) },
@@ -120,6 +124,7 @@ func TestWitnessSurvivesAPowerLoss(t *testing.T) {
 
 // Each twin reaches one other node. Together with it, each would be a majority.
 func TestTwinsDoNotBothVote(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		copyDisk         func(*memfs.FS) *memfs.FS
 		arePeersIsolated bool
@@ -144,6 +149,7 @@ func TestTwinsDoNotBothVote(t *testing.T) {
 }
 
 func TestBootIsConfirmedOnlyOnceItsWitnessIsDurable(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.cutPower(s.second, s.third)
 	s.leader.fs.SetFaultHook(func(operation memfs.Operation, _ string) error {
@@ -161,6 +167,7 @@ func TestBootIsConfirmedOnlyOnceItsWitnessIsDurable(t *testing.T) {
 
 // The original reaches only a node that has never met the copy.
 func TestBootOfACopyIsRelayed(t *testing.T) {
+	t.Parallel()
 	for _, isDownAtFirst := range []bool{false, true} {
 		s := newScenario(t)
 		if s.cutPower(s.second); isDownAtFirst {
@@ -183,6 +190,7 @@ func TestBootOfACopyIsRelayed(t *testing.T) {
 }
 
 func TestReadyNodeIsNoCopyAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.cutPower(s.second)
 	s.second.fs = s.second.fs.CopyFiles()

@@ -8,6 +8,7 @@ import (
 )
 
 func TestNodeThatStartsAloneHasNoClusterTime(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.cutPower(s.members...)
 	s.start(s.leader)
@@ -20,6 +21,7 @@ func TestNodeThatStartsAloneHasNoClusterTime(t *testing.T) {
 }
 
 func TestSoleNodeHasAClusterTime(t *testing.T) {
+	t.Parallel()
 	s := newSoleNode(t)
 	require.WithinDuration(t, s.processLoop.GetWallTime(), s.GetClusterTime(), time.Second)
 }

@@ -48,6 +48,7 @@ func (s *scenario) restoreSnapshotAmongFive() {
 }
 
 func TestVoteFloorLastsWhileTheLongerLogAnswers(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 5, 5, func(s *scenario) {
 		s.restoreSnapshotAmongFive()
 		s.network.shouldDrop = func(path route, _ transport.Lane) bool {
@@ -67,6 +68,7 @@ func TestVoteFloorLastsWhileTheLongerLogAnswers(t *testing.T) {
 
 // The snapshot equals the disk after a power loss during the write, after which this majority must elect a leader.
 func TestSnapshotWithoutAReachableHolderDoesNotVote(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 5, 5, func(s *scenario) {
 		s.restoreSnapshotAmongFive()
 		// Without the live lane, no entry replaces the acknowledged one, so the run's other checks still apply.
@@ -91,6 +93,7 @@ func TestSnapshotWithoutAReachableHolderDoesNotVote(t *testing.T) {
 }
 
 func TestVoterThatMissedAMembershipChangeVotes(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 5, 3, func(s *scenario) {
 		returning := s.followers[0]
 		returning.cutPower()
@@ -107,6 +110,7 @@ func TestVoterThatMissedAMembershipChangeVotes(t *testing.T) {
 }
 
 func TestCopyOfASoleVoterWaitsForTheCluster(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 1, func(s *scenario) {
 		s.leader.cutPower()
 		copied := s.leader.takeSnapshot((*memfs.FS).CopyFiles)
@@ -123,6 +127,7 @@ func TestCopyOfASoleVoterWaitsForTheCluster(t *testing.T) {
 }
 
 func TestReplicaFromACheckpointHasAVoteFloorAfterARestart(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 1, func(s *scenario) {
 		receiver := s.servers[slices.IndexFunc(s.servers, func(other *server) bool { return other != s.leader })]
 		receiver.cutPower()
@@ -135,6 +140,7 @@ func TestReplicaFromACheckpointHasAVoteFloorAfterARestart(t *testing.T) {
 }
 
 func TestVoteFloorOmitsWhatADeposedLeaderNeverCommitted(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		restarted, other := s.followers[0], s.followers[1]
 		restarted.cutPower()

@@ -37,6 +37,7 @@ func (s *scenario) startBypass(returning *server) *replica.Replica {
 }
 
 func TestPowerLossDuringABypassLeavesAGap(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		returning := s.followers[0]
 		s.startBypass(returning)
@@ -49,6 +50,7 @@ func TestPowerLossDuringABypassLeavesAGap(t *testing.T) {
 }
 
 func TestBypassingReplicaCommitsAfterASecondFailure(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		r := s.startBypass(s.followers[0])
 		s.followers[1].cutPower()
@@ -62,6 +64,7 @@ func TestBypassingReplicaCommitsAfterASecondFailure(t *testing.T) {
 }
 
 func TestBypassingReplicaIsInStepOnlyOnceItsSegmentsAreSynced(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		returning := s.followers[0]
 		returning.kill()
@@ -78,6 +81,7 @@ func TestBypassingReplicaIsInStepOnlyOnceItsSegmentsAreSynced(t *testing.T) {
 }
 
 func TestFollowerCompactsBelowALaterGap(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		slow := s.followers[0]
 		s.blockBackfill()

@@ -15,6 +15,7 @@ func (s *scenario) configureTopic(settings map[string]string) {
 }
 
 func TestEveryReplicaCompactsBetweenTheMinimumAndTheMaximumLag(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		const minLagSeconds, maxLagSeconds, appendSeconds = 4, 20, 40
 		s.configureTopic(map[string]string{"min.compaction.lag.ms": "4000", "max.compaction.lag.ms": "20000"})
@@ -35,6 +36,7 @@ func TestEveryReplicaCompactsBetweenTheMinimumAndTheMaximumLag(t *testing.T) {
 }
 
 func TestMinimumLagOverridesTheRetainedSizeWithoutRefusingAppends(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 1, 1, func(s *scenario) {
 		s.configureTopic(map[string]string{"min.compaction.lag.ms": "120000", "compaction.retain.bytes": "0"})
 		const valueBytes, totalBytes = 256 << 10, 144 << 20 // above the bound on the uncompacted log

@@ -13,6 +13,7 @@ import (
 )
 
 func TestVoterConfirmsADeletionAfterItsRestart(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 7, 3, func(s *scenario) {
 		metadataLeader := s.moveMetadataLeaderFromReplicas()
 		dead, stopped, restarted := s.leader, s.followers[0], s.followers[1]
@@ -31,6 +32,7 @@ func TestVoterConfirmsADeletionAfterItsRestart(t *testing.T) {
 }
 
 func TestIsolatedNodeServesNoDeletedTopic(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 7, 3, func(s *scenario) {
 		var heal func()
 		absent, _ := s.deleteTopicDuring(func(isolated *server) { heal = s.isolateServers(isolated) })
@@ -56,6 +58,7 @@ func (s *scenario) appendToServer(target *server) (isAcknowledged bool) {
 }
 
 func TestUnconfirmedDeletionDiscardsNoLaterAppend(t *testing.T) {
+	t.Parallel()
 	for _, partitionAge := range []time.Duration{0, 3 * time.Second} {
 		t.Run(partitionAge.String(), func(t *testing.T) {
 			runScenario(t, 7, 3, func(s *scenario) {
@@ -95,6 +98,7 @@ func (s *scenario) deleteTopicOfStoppedMajority() (metadataLeader *server, heal 
 }
 
 func TestMajorityThatStartsBehindAPartitionTakesNoAppendToADeletedTopic(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 7, 3, func(s *scenario) {
 		_, heal := s.deleteTopicOfStoppedMajority()
 		isAcknowledged := s.appendToServer(s.awaitLeader())

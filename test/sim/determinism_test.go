@@ -30,6 +30,7 @@ var orderIndependentFunctions = strings.Fields(`
 // TestMapOrderReachesNoRun is static, because a replay finds map order only in the rare run where it matters,
 // and then only by chance.
 func TestMapOrderReachesNoRun(t *testing.T) {
+	t.Parallel()
 	listing, err := exec.Command("go", "list", "-deps", "-export", "-f", "{{.ImportPath}}\t{{.Export}}\t{{.Dir}}\t{{join .GoFiles \" \"}}", ".").Output()
 	require.NoError(t, err)
 	fileSet, exportPaths := token.NewFileSet(), map[string]string{}

@@ -65,6 +65,7 @@ func (s *scenario) releaseWAL() {
 }
 
 func TestLeaderWithoutProducerStateRefusesOnlyWhatItCannotCheck(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		returning, other := s.followers[0], s.followers[1]
 		returning.cutPower()
@@ -93,6 +94,7 @@ func TestLeaderWithoutProducerStateRefusesOnlyWhatItCannotCheck(t *testing.T) {
 }
 
 func TestReplicaIsNotInStepUntilItsLostProducerFileIsReplaced(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		s.evictNewProducers()
 		s.releaseWAL()
@@ -111,6 +113,7 @@ func TestReplicaIsNotInStepUntilItsLostProducerFileIsReplaced(t *testing.T) {
 }
 
 func TestEvictedProducersSurviveTheRebuildOfEveryReplica(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		producers := s.evictNewProducers()
 		for _, wiped := range s.servers {
@@ -124,6 +127,7 @@ func TestEvictedProducersSurviveTheRebuildOfEveryReplica(t *testing.T) {
 }
 
 func TestRecoveryKeepsEvictedProducers(t *testing.T) {
+	t.Parallel()
 	for _, fromQuarantine := range []bool{false, true} {
 		t.Run(fmt.Sprintf("fromQuarantine=%v", fromQuarantine), func(t *testing.T) {
 			runScenario(t, 5, 3, func(s *scenario) {
@@ -138,6 +142,7 @@ func TestRecoveryKeepsEvictedProducers(t *testing.T) {
 }
 
 func TestRecoveryTakesEvictedProducersFromAQuarantinedDonor(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 5, 3, func(s *scenario) {
 		producers := s.evictNewProducers()
 		s.releaseWAL()
@@ -165,6 +170,7 @@ func TestRecoveryTakesEvictedProducersFromAQuarantinedDonor(t *testing.T) {
 }
 
 func TestProducersResumeOnceTheOnlyCopyOfTheirStateIsAbandoned(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 1, func(s *scenario) {
 		producers := s.evictNewProducers()
 		s.releaseWAL()

@@ -35,6 +35,7 @@ func (s *scenario) requireSingleFallback() {
 }
 
 func TestStalledLeaderYieldsToAMajorityBeyondItsLinks(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 5, 5, func(s *scenario) {
 		defer s.breakLinks(s.leader, s.followers[2:]...)()
 		defer s.followers[0].suspendDisk()()
@@ -44,6 +45,7 @@ func TestStalledLeaderYieldsToAMajorityBeyondItsLinks(t *testing.T) {
 }
 
 func TestFullLeaderYieldsOnlyIfItsSuccessorReachesAMajority(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		defer s.breakLinks(s.leader, s.followers[1])()
 		repair := s.breakLinks(s.followers[0], s.followers[1])
@@ -58,6 +60,7 @@ func TestFullLeaderYieldsOnlyIfItsSuccessorReachesAMajority(t *testing.T) {
 }
 
 func TestSlowLeaderYieldsToAMajorityBeyondItsLinks(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		defer s.breakLinks(s.leader, s.followers[1])()
 		s.scheduler.RunFor(3 * time.Second)
@@ -69,6 +72,7 @@ func TestSlowLeaderYieldsToAMajorityBeyondItsLinks(t *testing.T) {
 }
 
 func TestNearlyStoppedLeaderYieldsToBusyFollowers(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		s.followers[0].extraDiskDelay, s.followers[1].extraDiskDelay = 40*time.Millisecond, 40*time.Millisecond
 		s.loadCurrentLeader(3*time.Second, 10*time.Millisecond, 2000)

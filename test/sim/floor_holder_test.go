@@ -13,6 +13,7 @@ import (
 )
 
 func TestMajorityElectsWithoutAHolderThatCannotDeliver(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		restarted := s.followers[0]
 		restarted.cutPower()
@@ -30,6 +31,7 @@ func TestMajorityElectsWithoutAHolderThatCannotDeliver(t *testing.T) {
 }
 
 func TestMajorityElectsWithoutAnUnconfirmedCopy(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 5, 5, func(s *scenario) {
 		holder, majority := s.followers[0], s.followers[1:]
 		s.stopWithUncommittedEntryOn(holder)
@@ -54,6 +56,7 @@ func (s *scenario) stopWithUncommittedEntryOn(holder *server) {
 }
 
 func TestVoteFloorLastsWhileNoMajorityHearsItsHolder(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 5, 5, func(s *scenario) {
 		s.restoreSnapshotAmongFive()
 		s.network.shouldDrop = func(path route, _ transport.Lane) bool {
@@ -71,6 +74,7 @@ func TestVoteFloorLastsWhileNoMajorityHearsItsHolder(t *testing.T) {
 }
 
 func TestVoteFloorLastsWhileAnIsolatedHoldersLogIsUnavailable(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 5, 5, func(s *scenario) {
 		s.restoreSnapshotAmongFive()
 		s.network.shouldDrop = func(path route, lane transport.Lane) bool {
@@ -88,6 +92,7 @@ func TestVoteFloorLastsWhileAnIsolatedHoldersLogIsUnavailable(t *testing.T) {
 
 // The first voter of the majority cannot tell this run from TestVoteFloorLastsWhileTheLongerLogAnswers.
 func TestMajorityElectsWithoutAnIsolatedHolder(t *testing.T) {
+	t.Parallel()
 	for name, needsCheckpoint := range map[string]bool{"entries": false, "checkpoint": true} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, 5, 5, func(s *scenario) {
@@ -117,6 +122,7 @@ func TestMajorityElectsWithoutAnIsolatedHolder(t *testing.T) {
 }
 
 func TestSnapshotOfASoleVoterWaitsForConnectingWitnesses(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 1, func(s *scenario) {
 		s.leader.cutPower()
 		snapshot := s.leader.takeSnapshot((*memfs.FS).Clone)

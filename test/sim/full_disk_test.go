@@ -32,6 +32,7 @@ func (s *scenario) fillAllDisks() {
 }
 
 func TestDeletionFreesFullDisks(t *testing.T) {
+	t.Parallel()
 	t.Run("records", func(t *testing.T) {
 		runScenario(t, 3, 3, func(s *scenario) {
 			s.fillAllDisks()
@@ -72,6 +73,7 @@ func (s *scenario) appendPastCapacity(followers []*server) {
 }
 
 func TestFullFollowersRecover(t *testing.T) {
+	t.Parallel()
 	for name, freeSpace := range map[string]func(*scenario){
 		"deletion": func(s *scenario) {
 			m := s.getDataModel()

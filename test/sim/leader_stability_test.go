@@ -18,6 +18,7 @@ import (
 )
 
 func TestStallOfAllDisksMovesNoLeader(t *testing.T) {
+	t.Parallel()
 	for _, duration := range []time.Duration{1500 * time.Millisecond, 8 * time.Second} {
 		runScenario(t, 3, 3, func(s *scenario) {
 			var resumes []func()
@@ -36,6 +37,7 @@ func TestStallOfAllDisksMovesNoLeader(t *testing.T) {
 }
 
 func TestOnlyAHungWriteChangesTheLeaderAgainWithinAMinute(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		s.transferLeader(s.followers[0])
 		resume := s.followers[0].suspendDisk()
@@ -48,6 +50,7 @@ func TestOnlyAHungWriteChangesTheLeaderAgainWithinAMinute(t *testing.T) {
 }
 
 func TestSlowDisksElectALeaderInOneTerm(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 5, 5, func(s *scenario) {
 		for _, slow := range s.servers {
 			slow.extraDiskDelay = 700 * time.Millisecond
@@ -68,6 +71,7 @@ func TestSlowDisksElectALeaderInOneTerm(t *testing.T) {
 }
 
 func TestOverloadedLeaderSurvivesAPauseAndIsReplacedOnceKilled(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		for _, slow := range s.servers {
 			slow.extraDiskDelay = 400 * time.Millisecond
@@ -89,6 +93,7 @@ func TestOverloadedLeaderSurvivesAPauseAndIsReplacedOnceKilled(t *testing.T) {
 }
 
 func TestTransfersToADistantFollowerDoNotRepeat(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		distant := s.followers[0]
 		s.execute(controller.Command{CreateTopic: &controller.CreateTopic{Name: "more", GroupCount: 5, ReplicaCount: 3}})
@@ -120,6 +125,7 @@ func TestTransfersToADistantFollowerDoNotRepeat(t *testing.T) {
 }
 
 func TestLoadAndSlowDisksKeepTheOneMinuteRule(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -161,6 +167,7 @@ func (s *scenario) queueOnSlowLinks(memoryBytes, linkRate int64, valueBytes int)
 }
 
 func TestDeepQueueOnSlowLinksChangesNoLeader(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		groups := s.queueOnSlowLinks(16<<20, 200e3, 100_000)
 		s.scheduler.RunFor(30 * time.Second)
@@ -174,6 +181,7 @@ func TestDeepQueueOnSlowLinksChangesNoLeader(t *testing.T) {
 }
 
 func TestVotersLearnTheWinnerDespiteADeepQueue(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		s.queueOnSlowLinks(16<<20, 200e3, 100_000)
 		s.leader.kill()
@@ -189,6 +197,7 @@ func TestVotersLearnTheWinnerDespiteADeepQueue(t *testing.T) {
 }
 
 func TestHungLeaderBehindABrokenLinkYieldsWithinItsMinute(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		hung := s.followers[0]
 		s.transferLeader(hung)
@@ -201,6 +210,7 @@ func TestHungLeaderBehindABrokenLinkYieldsWithinItsMinute(t *testing.T) {
 }
 
 func TestLinkThatTakesSecondsPerFrameChangesNoLeader(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		groups := s.queueOnSlowLinks(16<<20, 40e3, 24_000)
 		s.scheduler.RunFor(30 * time.Second)
@@ -215,6 +225,7 @@ func TestLinkThatTakesSecondsPerFrameChangesNoLeader(t *testing.T) {
 
 // The followers lead no group that sends on the lane, so only their own probes can measure it.
 func TestOneBatchThatTakesSecondsChangesNoLeader(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		term := s.leader.getReplica(dataGroup).GetTerm()
 		for _, degraded := range s.servers {
@@ -230,6 +241,7 @@ func TestOneBatchThatTakesSecondsChangesNoLeader(t *testing.T) {
 }
 
 func TestLeaderWhoseLiveLaneDeliversNothingIsReplaced(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		hasAppends bool
 		timeout    time.Duration

@@ -55,6 +55,7 @@ func (s *scenario) listChangeReasons(id ids.Group) (reasons []string) {
 }
 
 func TestLeaderThatCannotCommitStepsDownWithinItsMinute(t *testing.T) {
+	t.Parallel()
 	for _, replicaCount := range []int{3, 5} {
 		runScenario(t, replicaCount, replicaCount, func(s *scenario) {
 			faulty := s.followers[0]
@@ -69,6 +70,7 @@ func TestLeaderThatCannotCommitStepsDownWithinItsMinute(t *testing.T) {
 }
 
 func TestGroupsLeaveADegradedUplinkOnceAndReturnAfterItsRepair(t *testing.T) {
+	t.Parallel()
 	for reason, fault := range map[string]uplink{
 		leadership.ReasonStall: {dropsLargePackets: true}, leadership.ReasonSlowLink: {bytesPerSecond: 150e3},
 	} {
@@ -100,6 +102,7 @@ func TestGroupsLeaveADegradedUplinkOnceAndReturnAfterItsRepair(t *testing.T) {
 }
 
 func TestEquallyDegradedUplinksMoveNoLeader(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		fault      uplink
 		delay      time.Duration
@@ -127,6 +130,7 @@ func TestEquallyDegradedUplinksMoveNoLeader(t *testing.T) {
 }
 
 func TestFullLeaderCommitsThroughItsFollowersForItsMinute(t *testing.T) {
+	t.Parallel()
 	for _, freeBytes := range []int64{0, 4 << 10} {
 		t.Run(fmt.Sprint(freeBytes, " bytes free"), func(t *testing.T) {
 			runScenario(t, 3, 3, func(s *scenario) {
@@ -154,6 +158,7 @@ func TestFullLeaderCommitsThroughItsFollowersForItsMinute(t *testing.T) {
 }
 
 func TestFullLeaderDoesNotCountItsOwnCopy(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		full := s.followers[0]
 		s.transferLeader(full)
@@ -172,6 +177,7 @@ func TestFullLeaderDoesNotCountItsOwnCopy(t *testing.T) {
 }
 
 func TestFullLeaderStoresEverythingOnceItHasSpace(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		full := s.followers[0]
 		s.transferLeader(full)
@@ -187,6 +193,7 @@ func TestFullLeaderStoresEverythingOnceItHasSpace(t *testing.T) {
 }
 
 func TestSingleStalledAppendMovesItsGroup(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		s.leader.uplink.dropsLargePackets = true
 		sent := s.addProducer(kafkaProducer, dataGroup).produce([]batch.Record{{Key: []byte("key"), Value: make([]byte, 16_000)}})
@@ -198,6 +205,7 @@ func TestSingleStalledAppendMovesItsGroup(t *testing.T) {
 }
 
 func TestIdleGroupsLeaveAKnownDegradedUplinkWithoutAnAppend(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		s.execute(controller.Command{CreateTopic: &controller.CreateTopic{Name: "more", GroupCount: 9, ReplicaCount: 3}})
 		s.scheduler.RunFor(5 * time.Second)

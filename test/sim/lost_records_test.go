@@ -46,6 +46,7 @@ func (s *scenario) getCopies(target *server) (copies *node.GroupCopies) {
 
 // The model fails if a retry commits again.
 func TestRetryAfterRecoveryFromADamagedWALIsWrittenOnce(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []producerKind{kafkaProducer, namedProducer} {
 		runScenario(t, 5, 3, func(s *scenario) {
 			donor, lost := s.followers[0], s.followers[1]
@@ -85,6 +86,7 @@ func TestRetryAfterRecoveryFromADamagedWALIsWrittenOnce(t *testing.T) {
 
 // A later record replaces the lost one, so the usual checks of the content apply once compaction has resumed.
 func TestGapWithoutAnyCopyIsReportedAndAbandoned(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 5, 3, func(s *scenario) {
 		s.blockBackfill()
 		s.createGap(s.followers[0], "lost-key")

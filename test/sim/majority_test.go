@@ -27,6 +27,7 @@ func (s *server) listSegmentPaths(incarnation ids.Incarnation) (paths []string) 
 }
 
 func TestWipedNodeIsNotReadyWhileItsLostReplicaMovesAway(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 4, 3, func(s *scenario) {
 		s.appendKeys(s.leader, "a")
 		s.scheduler.RunFor(tailExpiry)
@@ -46,6 +47,7 @@ func TestWipedNodeIsNotReadyWhileItsLostReplicaMovesAway(t *testing.T) {
 }
 
 func TestQuarantineOutlivesALeaderWithAGap(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		s.appendKeys(s.leader, "a", "b")
 		s.compactEverything()
@@ -77,6 +79,7 @@ func TestQuarantineOutlivesALeaderWithAGap(t *testing.T) {
 }
 
 func TestLeaderWithAGapIsNoPartOfADurableMajority(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		successor, complete := s.followers[0], s.followers[1]
 		s.blockBackfill()

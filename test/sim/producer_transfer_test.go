@@ -10,6 +10,7 @@ import (
 )
 
 func TestProducerFilesCountAgainstTheCatchUpCap(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		receiver := s.followers[0]
 		s.evictNewProducers()

@@ -15,6 +15,7 @@ import (
 )
 
 func TestRestartedLeaderSendsItsUncommittedTail(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		s.appendKeys(s.leader, "a", "b")
 		s.scheduler.RunFor(tailExpiry)
@@ -38,6 +39,7 @@ func TestRestartedLeaderSendsItsUncommittedTail(t *testing.T) {
 }
 
 func TestCheckpointKeepsTheMatchingSuffix(t *testing.T) {
+	t.Parallel()
 	for _, hasEarlierGap := range []bool{false, true} {
 		t.Run(fmt.Sprintf("hasEarlierGap=%v", hasEarlierGap), func(t *testing.T) {
 			runScenario(t, 3, 3, func(s *scenario) {
@@ -66,6 +68,7 @@ func TestCheckpointKeepsTheMatchingSuffix(t *testing.T) {
 }
 
 func TestSnapshotIsUnreadableBelowItsCompactionPoint(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		follower := s.followers[0]
 		s.blockBackfill()
@@ -89,6 +92,7 @@ func TestSnapshotIsUnreadableBelowItsCompactionPoint(t *testing.T) {
 }
 
 func TestLeaderWithGapReportsItsCommitPoint(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		successor, other := s.followers[0], s.followers[1]
 		s.blockBackfill()
@@ -113,6 +117,7 @@ func TestLeaderWithGapReportsItsCommitPoint(t *testing.T) {
 }
 
 func TestJointMembershipWaitsForAShortLog(t *testing.T) {
+	t.Parallel()
 	shrink := func(s *scenario) []ids.Node {
 		s.execute(controller.Command{AlterTopic: &controller.AlterTopic{Name: topicName, ReplicaCount: 3}})
 		s.waitUntil("the new placement", time.Minute, func() bool { return len(s.catalog.Groups[dataGroup].Voters) == 3 })
@@ -145,6 +150,7 @@ func TestJointMembershipWaitsForAShortLog(t *testing.T) {
 }
 
 func TestPurgeWaitsForEveryMember(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		s.appendKeys(s.leader, "x")
 		s.scheduler.RunFor(tailExpiry)
@@ -162,6 +168,7 @@ func TestPurgeWaitsForEveryMember(t *testing.T) {
 }
 
 func TestLiveNodeDoesNotConfirmADeposedLeader(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		successor := s.followers[0]
 		s.appendKeys(s.leader, "a")
@@ -197,6 +204,7 @@ func (s *scenario) fallOutRepeatedly(follower *server) {
 }
 
 func TestSlowFollowerCollectsAtMostTwoGaps(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		s.fallOutRepeatedly(s.followers[0])
 		if gaps := s.followers[0].getReplica(dataGroup).GetGaps(); len(gaps) != 2 {

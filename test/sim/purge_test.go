@@ -9,6 +9,7 @@ import (
 
 // The follower has no gap and its session lasts, so only its compaction progress can delay the purge.
 func TestPurgeWaitsForACompleteMemberThatHasNotCompacted(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		s.appendKeys(s.leader, "x")
 		s.awaitAcknowledgement(s.sendRecord(s.leader, "x", ""))

@@ -25,6 +25,7 @@ func (s *scenario) appendBatch(keys ...string) *appendModel {
 }
 
 func TestMaxTimestampAfterADeletionInsideABatch(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		sent := s.appendBatch("a", "b")
 		s.appendBatch("c", "d")
@@ -42,6 +43,7 @@ func TestMaxTimestampAfterADeletionInsideABatch(t *testing.T) {
 }
 
 func TestCompactionDoesNotGrowACompressedBatch(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		for codec := range batch.CodecCount {
 			sent := s.appendBatch("replaced", fmt.Sprint("a", codec), fmt.Sprint("b", codec))
@@ -53,6 +55,7 @@ func TestCompactionDoesNotGrowACompressedBatch(t *testing.T) {
 }
 
 func TestReadOfACompactedLogEnd(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		s.appendKeys(s.leader, "kept")
 		s.awaitAcknowledgement(s.sendRecord(s.leader, "deleted", ""))

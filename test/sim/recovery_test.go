@@ -15,6 +15,7 @@ import (
 // The survivor holds every record, so the usual checks apply to the recovered group too. An operator repeats
 // a recovery that a crash has interrupted.
 func TestRecoverySurvivesACrashAtAnyStorageOperation(t *testing.T) {
+	t.Parallel()
 	for _, fromQuarantine := range []bool{false, true} {
 		t.Run(fmt.Sprintf("fromQuarantine=%v", fromQuarantine), func(t *testing.T) {
 			t.Parallel()
@@ -81,6 +82,7 @@ func (s *scenario) recoverGroup(fromQuarantine bool) (isDone bool) {
 }
 
 func TestProducerExpiresOnAllReplicasAndResumes(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		s.execute(controller.Command{AlterSettings: &controller.AlterSettings{Set: map[string]string{"producer.expiry": "5s"}}})
 		p := s.addProducer(kafkaProducer, dataGroup)

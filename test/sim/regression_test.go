@@ -19,6 +19,7 @@ import (
 )
 
 func TestHeldBackFollowerRejoinsAfterItsGapWasDeleted(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		s.fallOutRepeatedly(s.followers[0])
 		s.compactEverything()
@@ -29,6 +30,7 @@ func TestHeldBackFollowerRejoinsAfterItsGapWasDeleted(t *testing.T) {
 }
 
 func TestTopicDeletionUnderLoadLeavesAReplayableWAL(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		// Each batch of the leader's tasks then starts with an append, which is saved only at its end.
 		leader := s.leader.process
@@ -58,6 +60,7 @@ func (s *scenario) startSlowDiskRequest(start func()) {
 }
 
 func TestColdReadIsLabelledWithConcurrentCompaction(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		s.appendKeys(s.leader, "x", "a")
 		s.compactEverything()
@@ -97,6 +100,7 @@ func (s *scenario) startLookupsOnRemovedSegments(lookupCount int, done func(node
 }
 
 func TestTimestampLookupDoesNotSkipADamagedRange(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		var result *node.LookupResult
 		s.startLookupsOnRemovedSegments(1, func(r node.LookupResult) { result = &r })
@@ -108,6 +112,7 @@ func TestTimestampLookupDoesNotSkipADamagedRange(t *testing.T) {
 }
 
 func TestTimestampLookupOfAStoppingNodeDoesNotSkipADamagedRange(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		var errs []error
 		s.startLookupsOnRemovedSegments(2, func(r node.LookupResult) { errs = append(errs, r.Err) })
@@ -118,6 +123,7 @@ func TestTimestampLookupOfAStoppingNodeDoesNotSkipADamagedRange(t *testing.T) {
 }
 
 func TestDeposedLeaderAnswersAsAFollower(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		s.appendKeys(s.leader, "a")
 		old, successor := s.leader.process, s.followers[0]
@@ -137,6 +143,7 @@ func TestDeposedLeaderAnswersAsAFollower(t *testing.T) {
 }
 
 func TestDamagedCatalogDoesNotRefoundADeletedGroup(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		damaged := s.followers[0]
 		// A restart begins a new segment file, and a quiet group's batches are synced after 30 s.
@@ -163,6 +170,7 @@ func TestDamagedCatalogDoesNotRefoundADeletedGroup(t *testing.T) {
 }
 
 func TestNewNodeRegistersThroughAFormerLeader(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		// The new node's only seed is the metadata leader, which hands over before the node registers.
 		s.profile.seedCount = 1
@@ -177,6 +185,7 @@ func TestNewNodeRegistersThroughAFormerLeader(t *testing.T) {
 
 // A leader sends term 0 for an entry whose term it has trimmed with the log start.
 func TestFollowerRejectsAnUnknownTermBeyondItsLog(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		leader, follower := s.leader.getReplica(dataGroup), s.followers[0].getReplica(dataGroup)
 		lastIndex := follower.GetLastIndex()
@@ -191,6 +200,7 @@ func TestFollowerRejectsAnUnknownTermBeyondItsLog(t *testing.T) {
 }
 
 func TestLeaderThatHearsNoRepliesIsNotElectedAgain(t *testing.T) {
+	t.Parallel()
 	for _, behind := range []int{0, 1} {
 		runScenario(t, 3, 3, func(s *scenario) {
 			// Restarted followers campaign as late as a failed leader does. All three logs differ.
@@ -218,6 +228,7 @@ func TestLeaderThatHearsNoRepliesIsNotElectedAgain(t *testing.T) {
 }
 
 func TestLongestLogCampaignsAfterAShorterOne(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 5, 5, func(s *scenario) {
 		// The longest log is on a restarted node, which campaigns late. The hung one grants only pre-votes.
 		longest, hung := s.followers[0], s.followers[1]
@@ -238,6 +249,7 @@ func TestLongestLogCampaignsAfterAShorterOne(t *testing.T) {
 }
 
 func TestReplicaWithAnObsoleteMembershipVotes(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 4, 3, func(s *scenario) {
 		absent, removed := s.followers[0], s.followers[1]
 		absent.kill()
@@ -259,6 +271,7 @@ func TestReplicaWithAnObsoleteMembershipVotes(t *testing.T) {
 }
 
 func TestSingleReplicaSurvivesCrashesDuringSyncs(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 1, 1, func(s *scenario) {
 		for range 200 {
 			// The power fails between the WAL write of a sync base and the end of the sync.
@@ -287,6 +300,7 @@ func TestSingleReplicaSurvivesCrashesDuringSyncs(t *testing.T) {
 }
 
 func TestLearnerJoinsWhileARemovedLeaderWaits(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 4, 3, func(s *scenario) {
 		// After a transfer, the leader that the move removes may not hand over for a minute.
 		leaving, wiped := s.followers[0], s.followers[1]
@@ -302,6 +316,7 @@ func TestLearnerJoinsWhileARemovedLeaderWaits(t *testing.T) {
 }
 
 func TestPeerWithoutHeartbeatsIsDownDespiteOtherFrames(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		silent := s.followers[0].config.ID
 		s.network.shouldDrop = func(path route, lane transport.Lane) bool {
@@ -316,6 +331,7 @@ func TestPeerWithoutHeartbeatsIsDownDespiteOtherFrames(t *testing.T) {
 }
 
 func TestGrowingGroupReplacesAWipedVoter(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 5, 3, func(s *scenario) {
 		wiped := s.followers[0]
 		s.appendKeys(s.leader, "a")
@@ -336,6 +352,7 @@ func TestGrowingGroupReplacesAWipedVoter(t *testing.T) {
 }
 
 func TestRemovedLeaderHandsOverToADrainedNode(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 4, 3, func(s *scenario) {
 		others := slices.DeleteFunc(s.catalog.GetNodeIDs(), func(id ids.Node) bool { return id == s.leader.config.ID })
 		s.execute(controller.Command{SetNodeState: &controller.SetNodeState{Nodes: others, State: controller.NodeDrained}})
@@ -348,6 +365,7 @@ func TestRemovedLeaderHandsOverToADrainedNode(t *testing.T) {
 }
 
 func TestPeerReconnectsAfterATwinEnds(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		peer, other := s.followers[0], s.followers[1]
 		// The third node would relay the twin's boot.
@@ -364,6 +382,7 @@ func TestPeerReconnectsAfterATwinEnds(t *testing.T) {
 }
 
 func TestHeartbeatCommitsNoUnverifiedEntry(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		reconnect := s.isolateServers(s.leader)
 		s.sendRecord(s.leader, "lost", "value")
@@ -386,6 +405,7 @@ func TestHeartbeatCommitsNoUnverifiedEntry(t *testing.T) {
 }
 
 func TestCopyStaysUnconfirmedBeforeTheClusterIsBootstrapped(t *testing.T) {
+	t.Parallel()
 	c := newCluster(rand.New(rand.NewPCG(1, 0)), newPlainProfile(3), nil)
 	c.scheduler.RunFor(time.Second)
 	c.servers[0].startTwin(c.servers[2])
@@ -394,6 +414,7 @@ func TestCopyStaysUnconfirmedBeforeTheClusterIsBootstrapped(t *testing.T) {
 }
 
 func TestFollowerKeepsItsLeaderAfterAContradictedTwin(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		stop := s.leader.startTwin(s.followers[0])
 		s.faults.twin.kill()
@@ -410,6 +431,7 @@ func TestFollowerKeepsItsLeaderAfterAContradictedTwin(t *testing.T) {
 }
 
 func TestStopAnswersALongPollBelowItsMinimum(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		p := s.leader.process
 		s.startRead(p, &node.ReadRequest{
@@ -427,6 +449,7 @@ func TestStopAnswersALongPollBelowItsMinimum(t *testing.T) {
 }
 
 func TestIdentityOfAFailedStartBecomesDurable(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		damaged := s.followers[0]
 		damaged.kill()
@@ -451,6 +474,7 @@ func TestIdentityOfAFailedStartBecomesDurable(t *testing.T) {
 }
 
 func TestWipedInitialVoterStartsNoSecondCluster(t *testing.T) {
+	t.Parallel()
 	p := newPlainProfile(4)
 	p.seedCount = 3
 	c := newCluster(rand.New(rand.NewPCG(1, 0)), p, nil)
@@ -474,6 +498,7 @@ func TestWipedInitialVoterStartsNoSecondCluster(t *testing.T) {
 }
 
 func TestInitialVoterWithoutTheCatalogJoinsItsGroup(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		const newGroup = dataGroup + 1
 		absent := s.servers[2]
@@ -493,6 +518,7 @@ func TestInitialVoterWithoutTheCatalogJoinsItsGroup(t *testing.T) {
 }
 
 func TestLaterBootIsNotTakenForATwin(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		asking, restarted := s.followers[0], s.followers[1]
 		incarnation := restarted.getIncarnation()

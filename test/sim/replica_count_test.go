@@ -10,6 +10,7 @@ import (
 )
 
 func TestDefaultReplicaCountGrowsWithTheCluster(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 1, -1, func(s *scenario) {
 		s.execute(controller.Command{CreateTopic: &controller.CreateTopic{Name: "created-with-one", GroupCount: 1, ReplicaCount: 1}})
 		s.execute(controller.Command{CreateTopic: &controller.CreateTopic{Name: "altered-to-one", GroupCount: 1, ReplicaCount: -1}})

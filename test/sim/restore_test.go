@@ -51,6 +51,7 @@ func (s *scenario) restartAllServers(whileDown func()) {
 }
 
 func TestLeaderCopiedDuringAWriteLosesNoAppend(t *testing.T) {
+	t.Parallel()
 	for name, copyDisk := range map[string]func(*memfs.FS) *memfs.FS{"file-level copy": (*memfs.FS).CopyFiles, "block snapshot": (*memfs.FS).Clone} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, 3, 3, func(s *scenario) {
@@ -62,6 +63,7 @@ func TestLeaderCopiedDuringAWriteLosesNoAppend(t *testing.T) {
 }
 
 func TestCopyWaitsForTheLongestLogAcrossRestarts(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		copied, holder := s.leader, s.followers[0]
 		s.restoreLeaderFromMidWrite((*memfs.FS).CopyFiles)
@@ -82,6 +84,7 @@ func TestCopyWaitsForTheLongestLogAcrossRestarts(t *testing.T) {
 }
 
 func TestPowerLossDuringALeaderWriteRebuildsNoNode(t *testing.T) {
+	t.Parallel()
 	for _, movedCount := range []int{0, 3} {
 		runScenario(t, 3, 3, func(s *scenario) {
 			_, resume := s.suspendLeaderWrite()
@@ -98,6 +101,7 @@ func TestPowerLossDuringALeaderWriteRebuildsNoNode(t *testing.T) {
 }
 
 func TestRestartedMajorityDoesNotWaitForALostLongerLog(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		_, resume := s.suspendLeaderWrite()
 		s.restartAllServers(resume)
@@ -114,6 +118,7 @@ func TestRestartedMajorityDoesNotWaitForALostLongerLog(t *testing.T) {
 }
 
 func TestOriginalIsRebuiltAfterItsTwinHasAcknowledged(t *testing.T) {
+	t.Parallel()
 	for name, listRestarted := range map[string]func(*scenario) []*server{
 		"no restart":              func(*scenario) []*server { return nil },
 		"voters restart":          func(s *scenario) []*server { return []*server{s.leader, s.followers[1]} },
@@ -160,6 +165,7 @@ func (s *scenario) contradictConfirmedTwin(restartedServers []*server) {
 }
 
 func TestTwinsOfTheInitialVoterStartOneCluster(t *testing.T) {
+	t.Parallel()
 	c := newCluster(rand.New(rand.NewPCG(1, 0)), newPlainProfile(3), nil)
 	require.Nil(t, c.catchViolation(func() {
 		original := c.servers[0]
@@ -177,6 +183,7 @@ func TestTwinsOfTheInitialVoterStartOneCluster(t *testing.T) {
 }
 
 func TestCopyStaysUnconfirmedUntilItsCatalogIsCurrent(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		moved := s.followers[0]
 		moved.cutPower()

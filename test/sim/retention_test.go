@@ -47,6 +47,7 @@ func (s *scenario) moveMetadataLeaderFromReplicas() (leader *server) {
 func (s *scenario) getLogStart() int64 { return s.getDataModel().retention.LogStart }
 
 func TestLeaderWithAnOldCatalogAppliesTheNewSettings(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 7, 3, func(s *scenario) {
 		metadataLeader := s.moveMetadataLeaderFromReplicas()
 		s.execute(newRetentionCommand("20000"))
@@ -75,6 +76,7 @@ func TestLeaderWithAnOldCatalogAppliesTheNewSettings(t *testing.T) {
 }
 
 func TestNewSettingsAreNotConfirmedWhileAGroupIsUnreachable(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 7, 3, func(s *scenario) {
 		metadataLeader := s.moveMetadataLeaderFromReplicas()
 		heal := s.isolateServers(s.leader, s.followers[0])
@@ -95,6 +97,7 @@ func (s *server) setClockError(offset time.Duration) {
 }
 
 func TestOneWrongClockDeletesNothingEarly(t *testing.T) {
+	t.Parallel()
 	const clockError = 30 * 24 * time.Hour
 	appendAndAdvanceClock := func(s *scenario) {
 		s.appendKeys(s.leader, "key")

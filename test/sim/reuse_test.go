@@ -16,6 +16,7 @@ func (s *scenario) awaitReuse(repaired *server) {
 }
 
 func TestQuarantinedKeyDoesNotReturnAfterItsTombstoneIsPurged(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		s.appendKeys(s.leader, "kept", "deleted")
 		s.compactEverything()
@@ -34,6 +35,7 @@ func TestQuarantinedKeyDoesNotReturnAfterItsTombstoneIsPurged(t *testing.T) {
 }
 
 func TestReuseChangesNoQuarantinedFileWithoutAMajority(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		s.appendKeys(s.leader, "a", "b")
 		s.compactEverything()

@@ -9,6 +9,7 @@ import (
 var seedCount = flag.Uint64("seeds", 100, "number of seeds that TestSeeds runs; a tenth with -short")
 
 func TestSeeds(t *testing.T) {
+	t.Parallel()
 	count := *seedCount
 	if testing.Short() {
 		count /= 10
@@ -30,6 +31,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestScaleScenario(t *testing.T) {
+	t.Parallel()
 	if err := RunScale(t.Output(), MinScaleServerCount, 100); err != nil {
 		t.Fatal(err)
 	}
@@ -37,6 +39,7 @@ func TestScaleScenario(t *testing.T) {
 
 // At this seed, a retry reaches a new leader whose segments are compacted beyond its applied compaction point.
 func TestRetryAtARestartedLeaderIsNotTakenForLost(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("a whole seed")
 	}

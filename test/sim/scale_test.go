@@ -62,6 +62,7 @@ func (c *cluster) findSparsePair() (follower *server, group ids.Group, other *se
 }
 
 func TestIdleTrafficPerServerDoesNotGrowWithTheCluster(t *testing.T) {
+	t.Parallel()
 	measureTraffic := func(serverCount int64) (frameCount, byteCount int64) {
 		runIdleCluster(t, int(serverCount), 0, func(c *cluster) {
 			before := c.network
@@ -78,6 +79,7 @@ func TestIdleTrafficPerServerDoesNotGrowWithTheCluster(t *testing.T) {
 }
 
 func TestSparseHeartbeatsDetectPowerLossInTime(t *testing.T) {
+	t.Parallel()
 	for name, lostCount := range map[string]int{"one server": 1, "half of the servers": 20, "all but one": 39} {
 		t.Run(name, func(t *testing.T) {
 			runSparseCluster(t, func(c *cluster) {
@@ -91,6 +93,7 @@ func TestSparseHeartbeatsDetectPowerLossInTime(t *testing.T) {
 }
 
 func TestSparseHeartbeatsDetectLossOfServersThatShareNoGroupWithASurvivor(t *testing.T) {
+	t.Parallel()
 	runSparseCluster(t, func(c *cluster) {
 		deletion := controller.Command{DeleteTopic: &controller.DeleteTopic{Name: "topic0"}}
 		c.awaitCall("deletion", func(done func(error)) { c.servers[0].process.node.Execute(deletion, scaleTimeout, done) })
@@ -104,6 +107,7 @@ func TestSparseHeartbeatsDetectLossOfServersThatShareNoGroupWithASurvivor(t *tes
 }
 
 func TestSparseHeartbeatsDetectPartitionInTime(t *testing.T) {
+	t.Parallel()
 	for name, sideCount := range map[string]int{"one server": 1, "half of the servers": 20} {
 		t.Run(name, func(t *testing.T) {
 			runSparseCluster(t, func(c *cluster) {
@@ -117,6 +121,7 @@ func TestSparseHeartbeatsDetectPartitionInTime(t *testing.T) {
 }
 
 func TestReportOfReachableServerTakesItDownNowhere(t *testing.T) {
+	t.Parallel()
 	runSparseCluster(t, func(c *cluster) {
 		voters := c.catalog.Groups[dataGroup].Voters
 		c.blockRoutes([]route{{voters[1], voters[2]}, {voters[2], voters[1]}})
@@ -129,6 +134,7 @@ func TestReportOfReachableServerTakesItDownNowhere(t *testing.T) {
 }
 
 func TestLostAnnouncementRevealsBrokenSparseLinkToBothEnds(t *testing.T) {
+	t.Parallel()
 	runSparseCluster(t, func(c *cluster) {
 		target, group, other := c.findSparsePair()
 		c.blockRoutes([]route{{target.config.ID, other.config.ID}, {other.config.ID, target.config.ID}})
@@ -142,6 +148,7 @@ func TestLostAnnouncementRevealsBrokenSparseLinkToBothEnds(t *testing.T) {
 }
 
 func TestDigestRestoresLostAnnouncement(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 4, 3, func(s *scenario) {
 		outsider := s.servers[slices.IndexFunc(s.servers, func(c *server) bool { return c.getReplica(dataGroup) == nil })]
 		getKnownTerm := func() uint64 { return outsider.process.node.GetGroupView(dataGroup).Term }
@@ -161,6 +168,7 @@ func TestDigestRestoresLostAnnouncement(t *testing.T) {
 }
 
 func TestServersThatStopSharingAGroupStayAlive(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 8, 3, func(s *scenario) {
 		// The deletions fall on different phases of the slow interval.
 		for index := range 5 {
@@ -174,6 +182,7 @@ func TestServersThatStopSharingAGroupStayAlive(t *testing.T) {
 }
 
 func TestDecommissionedServerReconnectsAfterItsHeartbeatsHaveEnded(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 5, 3, func(s *scenario) {
 		retired := s.getServer(5)
 		s.setNodeState(5, "", controller.NodeDecommissioning)

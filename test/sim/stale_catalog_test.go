@@ -11,6 +11,7 @@ import (
 )
 
 func TestLeaderWithAnOldCatalogValidatesAppendsByTheNewSettings(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 7, 3, func(s *scenario) {
 		metadataLeader := s.moveMetadataLeaderFromReplicas()
 		s.network.shouldDrop = func(path route, _ transport.Lane) bool {

@@ -23,6 +23,7 @@ func (s *scenario) requireNoLocalReadFor(target *server, duration time.Duration)
 }
 
 func TestRemovedReplicaServesNoBackfillAndNoRead(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 5, 5, func(s *scenario) {
 		setReplicaCount := func(count int) {
 			command := controller.Command{AlterTopic: &controller.AlterTopic{Name: topicName, ReplicaCount: count}}
@@ -74,6 +75,7 @@ func (s *scenario) deleteTopicDuring(startAbsence func(*server)) (absent, metada
 }
 
 func TestRestartedNodeServesNoDeletedTopic(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 7, 3, func(s *scenario) {
 		absent, metadataLeader := s.deleteTopicDuring((*server).kill)
 		reconnect := s.cutLink(absent, metadataLeader)
@@ -86,6 +88,7 @@ func TestRestartedNodeServesNoDeletedTopic(t *testing.T) {
 }
 
 func TestResumedNodeServesNoDeletedTopic(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 7, 3, func(s *scenario) {
 		absent, _ := s.deleteTopicDuring(func(paused *server) { paused.process.loop.Pause() })
 		absent.process.loop.Resume()
@@ -94,6 +97,7 @@ func TestResumedNodeServesNoDeletedTopic(t *testing.T) {
 }
 
 func TestLocalReadsNeedNoLeader(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		s.appendKeys(s.leader, "a")
 		reader := s.followers[0]
@@ -108,6 +112,7 @@ func TestLocalReadsNeedNoLeader(t *testing.T) {
 }
 
 func TestRestartedSurvivorIsReadableBeforeRecovery(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 5, 3, func(s *scenario) {
 		s.loseMajority(false)
 		s.leader.kill()

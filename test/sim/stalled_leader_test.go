@@ -10,6 +10,7 @@ import (
 )
 
 func TestStalledLeaderStaysWhileAnotherVoterIsDown(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		stalled, stopped := s.followers[0], s.followers[1]
 		s.transferLeader(stalled)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestGroupThatCannotCommitStaysReportedAcrossElections(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		s.network.shouldDrop = func(_ route, lane transport.Lane) bool { return lane == transport.Live }
 		s.sendRecord(s.leader, "a", "value")

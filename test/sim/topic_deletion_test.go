@@ -17,6 +17,7 @@ var (
 )
 
 func TestDeletionIsNotConfirmedWhileAGroupCanCommit(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 7, 3, func(s *scenario) {
 		metadataLeader, heal := s.deleteTopicOfStoppedMajority()
 		require.True(t, s.awaitLeader().getReplica(dataGroup).CanPropose())
@@ -31,6 +32,7 @@ func TestDeletionIsNotConfirmedWhileAGroupCanCommit(t *testing.T) {
 }
 
 func TestConfirmedDeletionLeavesNoMajorityAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 7, 3, func(s *scenario) {
 		metadataLeader := s.moveMetadataLeaderFromReplicas()
 		healLeader := s.isolateServers(s.leader)
@@ -52,6 +54,7 @@ func TestConfirmedDeletionLeavesNoMajorityAfterAPowerLoss(t *testing.T) {
 }
 
 func TestDeletionIsNotConfirmedByANodeThatLacksItsVoter(t *testing.T) {
+	t.Parallel()
 	runScenario(t, 7, 3, func(s *scenario) {
 		metadataLeader := s.moveMetadataLeaderFromReplicas()
 		heal := s.isolateServers(s.leader)
