@@ -3,19 +3,17 @@ package kafka
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
 func (c *call) handleAPIVersions(request *kmsg.ApiVersionsRequest) *kmsg.ApiVersionsResponse {
-	c.library = identifyLibrary(request)
-	c.omitsSoftwareName = request.ClientSoftwareName == ""
-	c.isNotKafkaJS = c.version != kafkaJSAPIVersionsVersion
-	c.reusesSequences = sequenceReusingSoftware.MatchString(request.ClientSoftwareName + " " + request.ClientSoftwareVersion)
-	if c.library == Librdkafka || c.library == Sarama {
-		c.appendStream.MarkRedirectBackoff()
-	}
+	const maxSoftwareBytes = 256 // it is kept per connection
+	software := request.ClientSoftwareName + " " + request.ClientSoftwareVersion
+	c.software = strings.Clone(software[:min(len(software), maxSoftwareBytes)])
+	c.identifyClient()
 	response := kmsg.NewPtrApiVersionsResponse()
 	for _, key := range slices.Sorted(maps.Keys(c.server.apis)) {
 		if !slices.Contains(transactionKeys, kmsg.Key(key)) {

@@ -45,10 +45,8 @@ type connection struct {
 	isHealthProbe            bool
 	sizeField, keyAndVersion [4]byte
 	clientID                 string // of the latest request
-	library                  ClientLibrary
-	reusesSequences          bool // ApiVersions named sequenceReusingSoftware
-	omitsSoftwareName        bool // in ApiVersions
-	isNotKafkaJS             bool // by ApiVersions, which KafkaJS sends only on its first connection
+	software                 string // see clientTable
+	profile                  atomic.Pointer[clientProfile]
 	hasPreferredReplica      bool // the last Fetch response named one
 	handledNotice            atomic.Pointer[failureNotice]
 	commitStream             coordinator.CommitStream

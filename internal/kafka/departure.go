@@ -65,7 +65,7 @@ func (s *Server) lacksSuccessor(read node.GroupRead) bool {
 // ids.NoNode. After an error, sarama waits 2 s and librdkafka 500 ms; both follow a preferred replica at once.
 func (c *call) findLeaderToPrefer(group ids.Group) ids.Node {
 	// librdkafka also needs the leader hint of version 16, or it would return here when the preference expires.
-	if c.library == Sarama && c.version >= 11 || c.library == Librdkafka && c.version >= 16 {
+	if c.hasTrait(prefersLeaderFromFetch11) && c.version >= 11 || c.hasTrait(prefersLeaderFromFetch16) && c.version >= 16 {
 		return c.getPreferableLeader(group)
 	}
 	return ids.NoNode
@@ -82,7 +82,7 @@ func (c *call) getPreferableLeader(group ids.Group) ids.Node {
 // findLeaderForRackFetch is findLeaderToPrefer for a fetch with a rack that this node has refused as a follower. After
 // an error, franz-go and kafka-python stay with their preferred replica for 5 minutes or more.
 func (c *call) findLeaderForRackFetch(request *kmsg.FetchRequest, read *node.GroupRead) ids.Node {
-	if request.Rack == "" || read.Group == 0 || c.library == Java || c.library == Librdkafka {
+	if request.Rack == "" || read.Group == 0 || c.hasTrait(leavesFollowerAfterError) {
 		return ids.NoNode
 	}
 	if code := getReadErrorCode(read.Err); code == kerr.NotLeaderForPartition.Code || code == kerr.UnknownLeaderEpoch.Code {
@@ -118,7 +118,7 @@ func (c *call) delayReturnToLeader(request *kmsg.FetchRequest, groups []node.Gro
 // getFetchTerm accepts an old leader epoch from sarama, which keeps its epoch when it follows a preferred replica.
 // Fencing protects nothing there: sarama would repeat the fetch with the new epoch, and check no offset.
 func (c *call) getFetchTerm(group ids.Group, leaderEpoch int32) int64 {
-	if c.library == Sarama && int64(leaderEpoch) < int64(c.server.node.GetGroupView(group).Term) {
+	if c.hasTrait(keepsEpochAtPreferredReplica) && int64(leaderEpoch) < int64(c.server.node.GetGroupView(group).Term) {
 		return node.NoTerm
 	}
 	return getRequestedTerm(leaderEpoch)

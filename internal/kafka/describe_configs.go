@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -14,9 +13,6 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/node"
 )
-
-// mirrorMakerClientSuffix ends the ID of the client with which MirrorMaker 2 reads the source's settings.
-const mirrorMakerClientSuffix = "|replication-source-admin"
 
 var errResourceType = refuse(kerr.InvalidRequest, "only topics and brokers have settings")
 
@@ -64,7 +60,7 @@ func (c *call) handleDescribeConfigs(request *kmsg.DescribeConfigsRequest) *kmsg
 			if len(resource.ConfigNames) == 0 || slices.Contains(resource.ConfigNames, setting.Name) {
 				description := describeSetting(request, resource.ResourceType, setting)
 				// MirrorMaker copies every override that is not read-only, and Apache Kafka refuses a topic with this one.
-				if setting.Name == controller.CompactionRetainBytesSetting && strings.HasSuffix(c.clientID, mirrorMakerClientSuffix) {
+				if setting.Name == controller.CompactionRetainBytesSetting && c.hasTrait(copiesTopicSettings) {
 					description.ReadOnly = true
 				}
 				result.Configs = append(result.Configs, description)

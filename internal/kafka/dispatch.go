@@ -134,6 +134,7 @@ func (c *connection) readHeader(frame []byte) (requestHeader, decoder) {
 	clientID := d.readNullableString()
 	if clientID = clientID[:min(len(clientID), maxClientIDBytes)]; clientID != c.clientID {
 		c.clientID = strings.Clone(clientID)
+		c.identifyClient()
 	}
 	return header, d
 }

@@ -28,7 +28,8 @@ type errorMapping struct {
 
 // appendErrors never yields UNKNOWN_PRODUCER_ID, THROTTLING_QUOTA_EXCEEDED or UNKNOWN_SERVER_ERROR: they make
 // clients renumber batches of unknown outcome, which writes duplicates. So does OUT_OF_ORDER_SEQUENCE_NUMBER,
-// which is left for a producer that can continue only in a new epoch.
+// which is left for a producer that can continue only in a new epoch. The answer to replica.ErrSequenceTooOld
+// depends on the client, and is in clientTable.
 var appendErrors = []errorMapping{
 	{node.ErrNotLeader, kerr.NotLeaderForPartition},
 	{node.ErrUnknownGroup, kerr.NotLeaderForPartition},
@@ -39,8 +40,6 @@ var appendErrors = []errorMapping{
 	{replica.ErrSequenceGap, kerr.NotEnoughReplicas},
 	{replica.ErrSequenceReused, kerr.NotEnoughReplicas},
 	{replica.ErrSequenceConflict, kerr.OutOfOrderSequenceNumber},
-	{replica.ErrBatchRemoved, kerr.RequestTimedOut}, // A final error would report stored records as unwritten.
-	{replica.ErrSequenceTooOld, kerr.InvalidRecord},
 	{replica.ErrProducerLoading, kerr.NotEnoughReplicas},
 	{replica.ErrProducerUnavailable, kerr.NotEnoughReplicas},
 	{replica.ErrProducerMemory, kerr.NotEnoughReplicas},

@@ -68,7 +68,7 @@ func (f *failureNotifier) watchNodes(ctx context.Context) {
 func (c *connection) takeSilentNodes() []ids.Node {
 	notice := c.server.notifier.latest.Load()
 	if c.handledNotice.Load() == notice || c.handledNotice.Swap(notice) == notice ||
-		!slices.Contains(c.server.config.NotifiedLibraries, c.library) {
+		!slices.Contains(c.server.config.NotifiedLibraries, c.getProfile().library) {
 		return nil
 	}
 	return c.server.notifier.selectSilentNodes(notice.silentNodes)
@@ -76,7 +76,7 @@ func (c *connection) takeSilentNodes() []ids.Node {
 
 // takeHintNotice reports whether a partition without an error must get a leader hint, and adds the endpoints for it.
 func (c *connection) takeHintNotice(hints *leaderHints) bool {
-	if c.library != Librdkafka {
+	if !c.hasTrait(takesHintNotice) {
 		return false
 	}
 	silentNodes := c.takeSilentNodes()
@@ -94,7 +94,7 @@ func (c *connection) takeHintNotice(hints *leaderHints) bool {
 // addPreferredEndpoint is takeHintNotice for a partition that names a preferred replica, which may be ids.NoNode. It
 // restores the address that an earlier notice has replaced, because no error would make the client refresh it.
 func (c *connection) addPreferredEndpoint(hints *leaderHints, preferredReplica ids.Node) bool {
-	if c.library != Librdkafka || preferredReplica == ids.NoNode {
+	if !c.hasTrait(takesHintNotice) || preferredReplica == ids.NoNode {
 		return false
 	}
 	preferred, isAlive := c.server.getTopology().findBroker(preferredReplica)
@@ -108,10 +108,10 @@ func (c *connection) getAddressHash() uint64 { return xxhash.Sum64(c.clientAddre
 
 // takeFetchNotice reports whether a fetched partition must get errFailureNotice.
 func (c *connection) takeFetchNotice() bool {
-	return (c.library == Java || c.library == FranzGo) && len(c.takeSilentNodes()) > 0
+	return c.hasTrait(takesFetchNotice) && len(c.takeSilentNodes()) > 0
 }
 
 // takeProduceNotice reports whether records must be refused with errFailureNotice.
 func (c *connection) takeProduceNotice(records batch.Batch) bool {
-	return c.library == FranzGo && records.GetProducerID() >= 0 && len(c.takeSilentNodes()) > 0
+	return c.hasTrait(takesProduceNotice) && records.GetProducerID() >= 0 && len(c.takeSilentNodes()) > 0
 }

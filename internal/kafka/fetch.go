@@ -32,9 +32,6 @@ const (
 	// maxCompactedEndWait replaces it where the response would be a batch without records. kafka-go returns to offset 1
 	// if that arrives before its own wait ends.
 	maxCompactedEndWait = 10 * time.Minute
-
-	// The highest versions of these requests in KafkaJS.
-	kafkaJSAPIVersionsVersion, kafkaJSFetchVersion = 2, 11
 )
 
 // fetchPartition is one requested partition: an error, or an index into the read's groups.
@@ -225,7 +222,7 @@ func getRequestedTerm(leaderEpoch int32) int64 {
 // acceptsPreferredReplica guards every source of a preferred replica, be it a follower or the leader. KafkaJS keeps one
 // that has failed and left its Metadata, and then fetches from no node for 5 minutes.
 func (c *call) acceptsPreferredReplica() bool {
-	return c.isNotKafkaJS || c.version > kafkaJSFetchVersion
+	return c.hasTrait(leavesFailedPreferredReplica)
 }
 
 // getPreferredRack returns the rack to which this fetch may be sent, or "". A client's last Metadata lacks a follower
@@ -345,7 +342,7 @@ func (c *call) encodeFetchPartition(request *kmsg.FetchRequest, result *node.Gro
 	case preferredReplica != ids.NoNode:
 		chunks = nil
 	case len(chunks) == 0 && result.NextOffset > result.Offset &&
-		(c.library != "" || int64(request.MaxWaitMillis) <= maxCompactedEndWait.Milliseconds()):
+		(c.hasTrait(acceptsLateEmptyBatch) || int64(request.MaxWaitMillis) <= maxCompactedEndWait.Milliseconds()):
 		chunks = [][]byte{batch.BuildEmpty(result.Offset, result.NextOffset, -1)}
 	}
 	hasAddressHint := c.addPreferredEndpoint(hints, preferredReplica)

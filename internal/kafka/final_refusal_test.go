@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"errors"
 	"hash/crc32"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/batch"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/node"
 	"pacelog/internal/replica"
 )
@@ -64,7 +62,7 @@ func TestTimestampsAreStableOnlyForKnownClients(t *testing.T) {
 		isStable                                bool
 	}{
 		{"apache-kafka-java", "4.4.0", "gateway", true}, {"librdkafka", "2.16.2", "gateway", true},
-		{"kgo", "v1.20.7", "gateway", true}, {"gateway", "1.0.0", "kgo", true}, {"", "", "kgo", true},
+		{"kgo", "v1.20.7", "gateway", true}, {"gateway", "1.0.0", "kgo", false}, {"", "", "kgo", true},
 		{"kgo", "v1.22.0", "gateway", true}, {"kgo", "v1.22.1", "gateway", true}, {"kgo", "v1.22.2-0.20261001000000-0123456789ab", "gateway", true},
 		{"kgo", "v1.22.2", "kgo", false}, {"kgo", "v1.22.10", "kgo", false},
 		{"kgo", "v1.22.5", "kgo", false}, {"sarama", "v1.62.0", "kgo", false}, {"", "", "kafkajs", false},
@@ -100,7 +98,27 @@ func TestStoredBatchAboveTheSizeLimitIsAcknowledged(t *testing.T) {
 	require.EqualValues(t, 7, response.BaseOffset)
 }
 
-func TestFranzGoWithItsOwnClientIDHasStableTimestamps(t *testing.T) {
+func TestAnswerToAnUnverifiableRetryDependsOnTheSoftwareName(t *testing.T) {
+	t.Parallel()
+	for _, cause := range []error{replica.ErrSequenceTooOld, replica.ErrBatchRemoved, replica.ErrAppendLost} {
+		h := startHarness(t)
+		h.node.mutex.Lock()
+		h.node.onAppend = func(request *node.AppendRequest) { request.Done(node.AppendResult{Err: cause}) }
+		h.node.mutex.Unlock()
+		for softwareName, expected := range map[string]*kerr.Error{
+			"apache-kafka-java": kerr.ProducerFenced, "librdkafka": kerr.UnknownProducerID, "confluent-kafka-go": kerr.UnknownProducerID,
+			"kgo": kerr.UnknownServerError, "sarama": kerr.UnknownServerError, "": kerr.UnknownServerError,
+		} {
+			response := h.connectLibrary(softwareName).produce(newProduce(11, testTopic, 0, buildSequencedBatch(t, 0, 10)))
+			requireCode(t, expected, response.ErrorCode)
+			require.False(t, expected.Retriable)
+			require.Equal(t, cause.Error(), *response.ErrorMessage)
+		}
+	}
+}
+
+// A retry with new timestamps is new records to a group that compares them.
+func TestUnidentifiedClientWithFranzGoEncodingMayChangeItsTimestamps(t *testing.T) {
 	h := startHarness(t)
 	held := h.node.holdAppends()
 	for _, request := range []*kmsg.ApiVersionsRequest{nil, {Version: 0}, {Version: 3, ClientSoftwareName: "gateway", ClientSoftwareVersion: "1"}} {
@@ -108,34 +126,14 @@ func TestFranzGoWithItsOwnClientIDHasStableTimestamps(t *testing.T) {
 		if request != nil {
 			exchange[*kmsg.ApiVersionsResponse](c, request)
 		}
-		for leaderEpoch, isStable := range map[int32]bool{-1: true, 0: false} {
+		for _, leaderEpoch := range []int32{-1, 0} {
 			data := batch.Batch(buildBatch(10))
 			data.SetPosition(0, leaderEpoch)
 			_, err := c.Write(kmsg.NewRequestFormatter(kmsg.FormatterClientID("gateway")).AppendRequest(nil, newProduce(11, testTopic, 0, data), 0))
 			require.NoError(t, err)
 			appended := <-held
 			h.node.commit(appended)
-			require.Equal(t, isStable, appended.Fingerprint.HasStableTimestamps, "leader epoch %d after %+v", leaderEpoch, request)
+			require.False(t, appended.Fingerprint.HasStableTimestamps, "leader epoch %d after %+v", leaderEpoch, request)
 		}
 	}
-}
-
-func TestRetryOfARemovedBatchHasAnUnknownOutcome(t *testing.T) {
-	requireCode(t, kerr.RequestTimedOut, getAppendErrorCode(replica.ErrBatchRemoved))
-	requireCode(t, kerr.InvalidRecord, getAppendErrorCode(replica.ErrAppendLost))
-}
-
-// A retry with new timestamps is new records to a group that compares them.
-func TestUnidentifiedClientWithFranzGoEncodingMayChangeItsTimestamps(t *testing.T) {
-	h := startHarness(t)
-	held, data := h.node.holdAppends(), batch.Batch(buildBatch(10))
-	data.SetPosition(0, -1)
-	_, err := h.connect().Write(kmsg.NewRequestFormatter(kmsg.FormatterClientID("custom")).AppendRequest(nil, newProduce(11, testTopic, 0, data), 0))
-	require.NoError(t, err)
-	appended := <-held
-	h.node.commit(appended)
-	if appended.Fingerprint.HasStableTimestamps {
-		err = errors.New("its timestamps are compared")
-	}
-	expectedtest.RequireFailure(t, err, "timestamps are compared")
 }

@@ -47,7 +47,7 @@ func (c *call) handleFindCoordinator(request *kmsg.FindCoordinatorRequest) *kmsg
 
 func (c *call) findCoordinator(ctx context.Context, coordinatorType int8, key string) (broker, error) {
 	switch {
-	case coordinatorType == coordinatorTypeTransaction && c.version < 3 && c.library != Librdkafka:
+	case coordinatorType == coordinatorTypeTransaction && c.version < 3 && !c.hasTrait(retriesUnsupportedVersion):
 		// KafkaJS hides every error of this request, so the refusal is left to InitProducerId.
 		if b, isAlive := c.server.getTopology().findBroker(c.server.node.GetID()); isAlive {
 			return b, nil

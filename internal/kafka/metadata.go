@@ -41,7 +41,7 @@ func (c *call) writeMetadata(request *kmsg.MetadataRequest) error {
 	if !c.hasProduced {
 		c.confirmLeaders(c.ctx, request)
 		c.waitForElections(c.ctx, request)
-	} else if c.library == Librdkafka || c.library == Sarama {
+	} else if c.hasTrait(backsOffAfterRedirect) {
 		c.waitForFailover(request)
 	}
 	confirmation := c.confirmTopics(request)

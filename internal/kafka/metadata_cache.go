@@ -88,7 +88,7 @@ func (c *call) getEncodedPartitions(t *topology, topic *controller.Topic) []byte
 // mayHaveCachedHigherEpochs reports whether a librdkafka producer may know an earlier topic of this name. It keeps that
 // topic's leader epochs, and ignores a leader with any lower one but -1.
 func (c *call) mayHaveCachedHigherEpochs(t *topology, topic *controller.Topic) bool {
-	return c.library == Librdkafka && c.hasProduced &&
+	return c.hasTrait(cachesLeaderEpochs) && c.hasProduced &&
 		(t.catalog.GetNameReleaseTime(topic.Name) != 0 || c.redirects.isPersistent(c.server.uptime.Load()))
 }
 

@@ -66,7 +66,7 @@ func (c *call) listMetadataBrokers(t *topology) []broker {
 	case t.isMinority():
 		// This node may be the one that is cut off. Its clients must not forget the others before isIsolated holds.
 		return slices.Concat(t.brokers, lost)
-	case c.library == Librdkafka:
+	case c.hasTrait(detachesPartitionsOfUnlistedNode):
 		// If one response moves partitions and drops their old leader, librdkafka detaches them again for up to 1 s.
 		// A silent node is still dropped, which ends the requests that wait for it.
 		isSilent := func(b broker) bool { return c.server.node.IsNodeSilent(b.id) }

@@ -18,16 +18,18 @@ func TestMetadataBrieflyKeepsLostNodes(t *testing.T) {
 		majority, minority := &topology{catalog: n.GetCatalog(), brokers: all[:2]}, &topology{catalog: n.GetCatalog(), brokers: all[:1]}
 		majority.recordLostBrokers(&topology{brokers: all})
 		minority.recordLostBrokers(majority)
-		listBrokers := func(library ClientLibrary, listed *topology) []broker {
-			return (&call{connection: &connection{server: &Server{node: n}, library: library}}).listMetadataBrokers(listed)
+		listBrokers := func(software string, listed *topology) []broker {
+			c := &connection{server: &Server{node: n}, software: software}
+			c.identifyClient()
+			return (&call{connection: c}).listMetadataBrokers(listed)
 		}
-		require.Equal(t, all[:2], listBrokers(Java, majority))
-		require.Equal(t, all, listBrokers(Librdkafka, majority))
+		require.Equal(t, all[:2], listBrokers("apache-kafka-java 4.4.0", majority))
+		require.Equal(t, all, listBrokers("librdkafka 2.16.2", majority))
 		n.deadNode.Store(3) // silent
-		require.Equal(t, all[:2], listBrokers(Librdkafka, majority))
-		require.Equal(t, all, listBrokers(Java, minority))
+		require.Equal(t, all[:2], listBrokers("librdkafka 2.16.2", majority))
+		require.Equal(t, all, listBrokers("apache-kafka-java 4.4.0", minority))
 		time.Sleep(lostBrokerPeriod + 1)
-		require.Equal(t, all[:1], listBrokers(Librdkafka, minority))
+		require.Equal(t, all[:1], listBrokers("librdkafka 2.16.2", minority))
 	})
 }
 

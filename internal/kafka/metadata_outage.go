@@ -3,7 +3,6 @@ package kafka
 import (
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -13,16 +12,8 @@ import (
 	"pacelog/internal/node"
 )
 
-const (
-	// streamsClientIDPart is in the client ID of every consumer of Kafka Streams.
-	streamsClientIDPart = "-StreamThread-"
-	// The default client IDs of aiokafka's clients, and of its producers, have these prefixes.
-	aiokafkaClientIDPrefix, aiokafkaProducerIDPrefix = "aiokafka-", "aiokafka-producer-"
-	// maxAiokafkaMetadataVersion separates it from KafkaJS, which also names no software.
-	maxAiokafkaMetadataVersion = 5
-	// leaderDiscoveryTimeout is how long after a change of the live nodes their leaders may still be unknown.
-	leaderDiscoveryTimeout = 3 * time.Second
-)
+// leaderDiscoveryTimeout is how long after a change of the live nodes their leaders may still be unknown.
+const leaderDiscoveryTimeout = 3 * time.Second
 
 // confirmOfflineTopics adds the requested topics that no leader can confirm, if no name has passed to a newer topic.
 // They are then listed with leaderless partitions. After a topic-level error, most clients would not join their consumer
@@ -63,15 +54,14 @@ func (c *call) confirmTopicNames(t *topology) bool {
 // isStoppedByUnconfirmedTopic reports whether the client is better served by a reset than by topics, of which one has
 // no partitions. Kafka Streams then shuts down whatever the error, and an aiokafka consumer omits it for 5 minutes.
 func (c *call) isStoppedByUnconfirmedTopic(t *topology, request *kmsg.MetadataRequest, topics []metadataTopic) bool {
-	if strings.Contains(c.clientID, streamsClientIDPart) {
+	if c.hasTrait(stopsAtUnconfirmedTopic) {
 		// For a pattern it asks for all topics, of which an unrelated one may be offline.
 		isPartialList := request.Topics == nil && slices.ContainsFunc(topics, func(topic metadataTopic) bool {
 			return topic.topic != nil && topic.topic.Name != controller.OffsetsTopic
 		})
 		return !isPartialList || c.server.mayTopicsBeLedElsewhere(t)
 	}
-	isAiokafkaConsumer := strings.HasPrefix(c.clientID, aiokafkaClientIDPrefix) && !strings.HasPrefix(c.clientID, aiokafkaProducerIDPrefix)
-	return isAiokafkaConsumer && c.server.mayTopicsBeLedElsewhere(t)
+	return c.hasTrait(omitsUnconfirmedTopic) && c.server.mayTopicsBeLedElsewhere(t)
 }
 
 func (s *Server) mayTopicsBeLedElsewhere(t *topology) bool {
@@ -86,7 +76,7 @@ func (s *Server) mayPartitionHideTopics() bool {
 // scheduleMetadataRefresh follows a response with an unconfirmed topic. An aiokafka consumer with its own client ID
 // cannot be told from a producer, whose other topics a reset would stop.
 func (c *call) scheduleMetadataRefresh() {
-	if c.omitsSoftwareName && c.version <= maxAiokafkaMetadataVersion && !c.hasProduced && c.server.mayPartitionHideTopics() {
+	if c.hasTrait(mayOmitUnconfirmedTopic) && !c.hasProduced && c.server.mayPartitionHideTopics() {
 		c.needsMetadataRefresh.Store(true)
 	}
 }

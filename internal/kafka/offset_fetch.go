@@ -32,15 +32,15 @@ func (c *call) fetchOffsets(groupID string, topics []kmsg.OffsetFetchRequestGrou
 			break
 		}
 	}
-	if topics == nil && c.causesLibrdkafkaCoordinatorLookup(code) {
+	if topics == nil && c.causesCoordinatorLookup(code) {
 		// Only its admin client requests all offsets, and the lookup crashes a client without group.id.
 		return nil, kerr.CoordinatorLoadInProgress.Code
 	}
 	return results, code
 }
 
-func (c *call) causesLibrdkafkaCoordinatorLookup(groupCode int16) bool {
-	return c.library == Librdkafka && (groupCode == kerr.NotCoordinator.Code || groupCode == kerr.CoordinatorNotAvailable.Code)
+func (c *call) causesCoordinatorLookup(groupCode int16) bool {
+	return c.hasTrait(reportsCoordinatorErrorsPerPartition) && (groupCode == kerr.NotCoordinator.Code || groupCode == kerr.CoordinatorNotAvailable.Code)
 }
 
 // fetchSingleGroupOffsets serves the versions that carry one consumer group.
@@ -72,7 +72,7 @@ func (c *call) fetchSingleGroupOffsets(request *kmsg.OffsetFetchRequest) *kmsg.O
 // coordinator after some codes, but repeats the request only if a partition has UNSTABLE_OFFSET_COMMIT.
 // Without that, it never starts the partitions. aiokafka takes COORDINATOR_NOT_AVAILABLE in a partition for fatal.
 func (c *call) getOffsetPartitionCode(groupCode int16) int16 {
-	if c.causesLibrdkafkaCoordinatorLookup(groupCode) {
+	if c.causesCoordinatorLookup(groupCode) {
 		return kerr.UnstableOffsetCommit.Code
 	}
 	if c.version < 8 && groupCode == kerr.CoordinatorNotAvailable.Code {

@@ -73,7 +73,9 @@ func TestRenamedAiokafkaIsDisconnectedAfterAPartitionThatHidATopic(t *testing.T)
 	request := newMetadata(5, testTopic, "healthy")
 	consumer, producer := requestTopics(request), requestTopics(request)
 	producer.produce(newProduce(7, "healthy", 0, buildBatch(10)))
-	unaffected := []*client{producer, requestTopics(newMetadata(5, "healthy")), requestTopics(newMetadata(6, testTopic, "healthy"))}
+	named := h.connectLibrary("kafka-python")
+	exchange[*kmsg.MetadataResponse](named, request)
+	unaffected := []*client{producer, requestTopics(newMetadata(5, "healthy")), named}
 	h.server.promptMetadataRefreshes()
 	exchange[*kmsg.ApiVersionsResponse](consumer, &kmsg.ApiVersionsRequest{})
 

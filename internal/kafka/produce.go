@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -209,8 +210,9 @@ func (c *connection) queueAppend(p *produce, partition *producePartition, topic 
 	default:
 		c.refused.recordAdmission(partition)
 	}
-	fingerprint.HasStableTimestamps = p.hasStableTimestamps(partition.records)
-	fingerprint.HasUniqueSequences = p.hasUniqueSequences()
+	// sarama and KafkaJS take the time again for a retry, which must not even be refused: KafkaJS may then renumber it.
+	fingerprint.HasStableTimestamps = c.hasTrait(repeatsTimestamps)
+	fingerprint.HasUniqueSequences = c.hasTrait(neverReusesSequences)
 	p.pendingCount.Add(1)
 	c.pendingAppends = append(c.pendingAppends, &node.AppendRequest{
 		Group:            partition.group,
@@ -295,6 +297,9 @@ func countSameTopic(partitions []producePartition) int {
 func (p *produce) encodePartition(e *encoder, partition *producePartition, hints *leaderHints) {
 	server, version, result := p.connection.server, p.header.version, partition.result
 	code := getAppendErrorCode(result.Err)
+	if errors.Is(result.Err, replica.ErrSequenceTooOld) {
+		code = p.connection.getProfile().unverifiableRetryError.Code
+	}
 	if code != 0 {
 		server.metrics.countProduceError(code)
 		result.BaseOffset, result.LogStart = -1, -1

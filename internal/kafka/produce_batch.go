@@ -3,7 +3,6 @@ package kafka
 import (
 	"bytes"
 	"fmt"
-	"regexp"
 	"time"
 
 	"pacelog/internal/batch"
@@ -56,31 +55,6 @@ func (p *produce) prepareBatch(records batch.Batch, config *controller.TopicConf
 
 // unrestrictedConfig accepts every batch that any topic does.
 var unrestrictedConfig = controller.TopicConfig{MaxMessageBytes: batch.MaxBytes}
-
-// sequenceReusingSoftware matches franz-go before 1.22.2, which gives a cancelled batch's sequences to new records.
-var sequenceReusingSoftware = regexp.MustCompile(`^kgo v?1\.((1?\d|2[01])\.|22\.([01]\b|2-))`)
-
-// franzGoClientID is the default of franz-go. Up to 1.20 it names its software only on its first connection to a node,
-// and an application can change that name.
-const franzGoClientID = "kgo"
-
-// hasStableTimestamps reports whether the client is known to repeat the timestamps in a retry. Any other may take the
-// time again, as sarama and KafkaJS do. Their retry must not even be refused: KafkaJS may then renumber it.
-func (p *produce) hasStableTimestamps(sent batch.Batch) bool {
-	c := p.connection
-	// No option of franz-go changes its leader epoch of -1. sarama and KafkaJS send 0.
-	hasFranzGoEncoding := p.header.version >= 9 && sent.GetLeaderEpoch() == -1
-	// Any version of franz-go omits its name after two connection resets, and its application may build the batches.
-	mayBeOldFranzGo := c.library == "" && (hasFranzGoEncoding || p.clientID == franzGoClientID && !c.omitsSoftwareName)
-	return c.library == Java || c.library == Librdkafka || c.reusesSequences || mayBeOldFranzGo
-}
-
-// hasUniqueSequences reports whether the client is known to raise its epoch after a failed batch. It then resends its
-// other batches, so the refusal of a true retry would duplicate them.
-func (p *produce) hasUniqueSequences() bool {
-	library := p.connection.library
-	return library == Java || library == Librdkafka || library == Sarama
-}
 
 // reserveExpansion covers a decompressed batch. The request already holds memory, so it may not wait for more.
 func (p *produce) reserveExpansion(size int) bool {

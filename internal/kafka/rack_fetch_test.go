@@ -92,7 +92,7 @@ func TestFollowerNamesNoPreferredReplicaToKafkaJS(t *testing.T) {
 func TestLeaderServesAClientThatIgnoresItsPreferredReplica(t *testing.T) {
 	h := startHarness(t)
 	c, request := h.connect(), h.newFetch(11, 0, 0)
-	exchange[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{}) // as aiokafka does
+	c.nameSoftware()
 	c.produce(newProduce(11, testTopic, 0, buildBatch(10)))
 	request.Rack = "rack-2"
 	for range 2 {

@@ -74,7 +74,7 @@ func (c *connection) refuseBatch(partition *producePartition, err error) error {
 	c.refused.recordRefusal(partition)
 	switch {
 	case !isIdempotent || kerr.IsRetriable(kerr.ErrorForCode(getAppendErrorCode(err))):
-	case (c.library == Java || c.library == Librdkafka) && id.sequence != 0 && !isResend:
+	case c.hasTrait(renumbersAfterFinalError) && id.sequence != 0 && !isResend:
 		return refuse(kerr.NotEnoughReplicas, err.Error()+"; the retry gets the final error")
 	default:
 		c.skipped.addBatch(key, id, batch.Batch(partition.records).GetRecordCount())
@@ -112,7 +112,7 @@ func (c *connection) getSkippedSequence(partition *producePartition) *int32 {
 			return new(skipped.start)
 		}
 	}
-	if c.library == Librdkafka {
+	if c.hasTrait(stopsAtSequenceGap) {
 		return &firstSequence
 	}
 	return nil

@@ -16,7 +16,7 @@ var transactionKeys = []kmsg.Key{kmsg.AddPartitionsToTxn, kmsg.AddOffsetsToTxn, 
 func (c *connection) getTransactionsError() error {
 	// InitProducerId has no field for the message.
 	c.server.logLimited("refused a request", "address", c.clientAddress.String(), "client_id", c.clientID, "error", transactionsMessage)
-	if c.library == Librdkafka {
+	if c.hasTrait(retriesUnsupportedVersion) {
 		return refuse(kerr.TransactionalIDAuthorizationFailed, transactionsMessage)
 	}
 	return refuse(kerr.UnsupportedVersion, transactionsMessage)
