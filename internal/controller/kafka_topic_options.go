@@ -12,7 +12,8 @@ import (
 const maxValueBytes = 16 << 10
 
 // ineffectiveTopicOptions tune Kafka's files, replication and tiered storage. They are stored so that tools can create
-// their topics, and copy settings from Kafka and back. The defaults are Kafka's.
+// their topics, and copy settings from Kafka and back. The defaults are Kafka's. Those in missingFeatures accept only
+// their default.
 var ineffectiveTopicOptions = []option[TopicConfig]{
 	newIneffectiveOption("compression.gzip.level", TypeInt, "-1"),
 	newIneffectiveOption("compression.lz4.level", TypeInt, "9"),
@@ -39,11 +40,43 @@ var ineffectiveTopicOptions = []option[TopicConfig]{
 	newIneffectiveOption("segment.ms", TypeLong, "604800000"),
 }
 
+const (
+	noTieredStorage       = "there is no tiered storage, so every record stays on the nodes' disks for retention.ms and retention.bytes"
+	noReplicationThrottle = "replication has no throttle per topic; the cluster setting catchup.max.inflight.bytes caps catch-up and moves"
+)
+
+// missingFeatures has, for each setting whose other values than the default would promise a feature that pacelog
+// lacks, the cause of their refusal.
+var missingFeatures = map[string]string{
+	"remote.storage.enable":                   noTieredStorage,
+	"local.retention.bytes":                   noTieredStorage,
+	"local.retention.ms":                      noTieredStorage,
+	"follower.replication.throttled.replicas": noReplicationThrottle,
+	"leader.replication.throttled.replicas":   noReplicationThrottle,
+}
+
 func newIneffectiveOption(name string, valueType ValueType, defaultValue string) option[TopicConfig] {
+	doc := "Has no effect. It is stored for Kafka's tools."
+	if cause, isMissing := missingFeatures[name]; isMissing {
+		doc = "Only the default is accepted: " + cause + "."
+	}
 	return option[TopicConfig]{
-		name, valueType, defaultValue, "Has no effect. It is stored for Kafka's tools.",
+		name, valueType, defaultValue, doc,
 		func(_ *TopicConfig, value string) error { return checkSyntax(valueType, value) },
 	}
+}
+
+// checkMissingFeatures refuses a requested setting that asks for a feature in missingFeatures. A value that the topic
+// has already stored passes, because Kafka's AlterConfigs repeats every override in order to change one.
+func checkMissingFeatures(requested, stored map[string]string) *Error {
+	for _, option := range ineffectiveTopicOptions {
+		cause, isMissing := missingFeatures[option.name]
+		value := option.getValue(requested)
+		if isMissing && !strings.EqualFold(value, option.defaultValue) && value != option.getValue(stored) {
+			return newError(CodeInvalidConfig, "topic setting %s=%.80q is not supported: %s", option.name, value, cause)
+		}
+	}
+	return nil
 }
 
 func checkSyntax(valueType ValueType, value string) error {

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 
@@ -111,7 +112,7 @@ func planUnskip(catalog *Catalog, view View, groups []ids.Group) ([]batch.Record
 func planAdoptTopic(catalog *Catalog, view View, command *AdoptTopic) ([]batch.Record, *Error) {
 	layout := newLayout(catalog, view)
 	topic, err := layout.newTopic(view, &command.CreateTopic)
-	if err != nil {
+	if err = cmp.Or(err, checkMissingFeatures(command.Config, nil)); err != nil {
 		return nil, err
 	}
 	if err := layout.checkCapacity(topic, len(command.Groups)); err != nil {

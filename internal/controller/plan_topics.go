@@ -1,8 +1,8 @@
 package controller
 
 import (
+	"cmp"
 	"encoding/binary"
-	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -22,7 +22,7 @@ const defaultReplicaCount = 3
 func planCreateTopic(catalog *Catalog, view View, command *CreateTopic) ([]batch.Record, *Error) {
 	layout := newLayout(catalog, view)
 	topic, err := layout.newTopic(view, command)
-	if err != nil {
+	if err = cmp.Or(err, checkMissingFeatures(command.Config, nil)); err != nil {
 		return nil, err
 	}
 	groupCount := command.GroupCount
@@ -55,7 +55,7 @@ func (l *layout) newTopic(view View, command *CreateTopic) (*Topic, *Error) {
 			topic.ReplicaCount = 1
 		}
 	}
-	if err := topic.changeConfig(l.catalog, getImpliedConfig(command.Config), command.Config, nil); err != nil {
+	if err := topic.changeConfig(getImpliedConfig(command.Config), command.Config, nil); err != nil {
 		return nil, err
 	}
 	binary.BigEndian.PutUint64(topic.ID[:], view.NewRandom())
@@ -99,7 +99,7 @@ func planAlterTopic(catalog *Catalog, view View, command *AlterTopic) ([]batch.R
 	if err != nil {
 		return nil, err
 	}
-	if err := topic.changeConfig(catalog, overrides, config, command.UnsetConfig); err != nil {
+	if err := cmp.Or(topic.changeConfig(overrides, config, command.UnsetConfig), checkMissingFeatures(config, previous.Overrides)); err != nil {
 		return nil, err
 	}
 	isResized := command.GroupCount != 0 && command.GroupCount != len(previous.Groups)
@@ -165,19 +165,13 @@ func planDeleteTopic(catalog *Catalog, view View, command DeleteTopic) ([]batch.
 }
 
 // changeConfig sets Overrides and Config, and checks them against ReplicaCount, which it rounds up.
-func (t *Topic) changeConfig(catalog *Catalog, overrides, set map[string]string, unset []string) (err *Error) {
+func (t *Topic) changeConfig(overrides, set map[string]string, unset []string) (err *Error) {
 	t.ReplicaCount = roundReplicaCount(t.ReplicaCount)
 	if t.ReplicaCount != 1 && t.ReplicaCount != 3 && t.ReplicaCount != maxReplicaCount {
 		return newError(CodeInvalidReplicaCount, "replica count %d is not from 1 to 5", t.ReplicaCount)
 	}
 	if t.Overrides, t.Config, err = changeOverrides(topicOptions, "topic", overrides, set, unset); err != nil {
 		return err
-	}
-	for _, name := range slices.Sorted(maps.Keys(set)) {
-		feature := fmt.Sprintf("topic setting %s=%.80q", name, set[name])
-		if err := catalog.CheckClusterVersion(getRequiredVersion(name, set[name]), feature); err != nil {
-			return err
-		}
 	}
 	if minLag, maxLag := t.Config.MinCompactionLagMillis, t.Config.MaxCompactionLagMillis; maxLag != 0 && minLag > maxLag {
 		return newError(CodeInvalidConfig, "topic setting %s=%d exceeds %s=%d", MinCompactionLagSetting, minLag, MaxCompactionLagSetting, maxLag)

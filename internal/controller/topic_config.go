@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"pacelog/internal/batch"
-	"pacelog/internal/version"
 )
 
 // Names of the topic settings that other settings or packages refer to.
@@ -22,7 +21,13 @@ const (
 	minInSyncReplicasSetting     = "min.insync.replicas"
 )
 
-var cluster2TopicOptions = []option[TopicConfig]{
+// The values by which Kafka's settings say that there is no limit.
+const (
+	noLimit       = "9223372036854775807"
+	noRecordLimit = "2147483639"
+)
+
+var effectiveTopicOptions = []option[TopicConfig]{
 	{
 		CleanupPolicySetting, TypeList, "delete",
 		"delete, compact or compact,delete. A compacted topic keeps only the latest record per key of its older history, and refuses records without a key. The default applies to Kafka's requests; 'topic create' and the admin API require a choice.",
@@ -106,15 +111,6 @@ var cluster2TopicOptions = []option[TopicConfig]{
 			return nil
 		},
 	},
-}
-
-// The values by which Kafka's settings say that there is no limit.
-const (
-	noLimit       = "9223372036854775807"
-	noRecordLimit = "2147483639"
-)
-
-var cluster3TopicOptions = []option[TopicConfig]{
 	{
 		MinCompactionLagSetting, TypeLong, "0",
 		"With the compact policy, the time after its append for which a record is not compacted, even beyond compaction.retain.bytes.",
@@ -161,26 +157,9 @@ var cluster3TopicOptions = []option[TopicConfig]{
 	},
 }
 
-var topicOptions = slices.Concat(cluster2TopicOptions, cluster3TopicOptions, ineffectiveTopicOptions)
+var topicOptions = slices.Concat(effectiveTopicOptions, ineffectiveTopicOptions)
 
 const maxReplicaCount = 5
-
-// getRequiredVersion returns the oldest cluster version whose nodes all accept a valid topic setting.
-func getRequiredVersion(name, value string) version.Cluster {
-	isKnown := hasOption(cluster2TopicOptions, name)
-	switch name {
-	case "compression.type":
-		isKnown = value == "producer"
-	case "message.timestamp.type":
-		isKnown = value == "CreateTime"
-	case "max.message.bytes":
-		isKnown = parseInteger(new(int), value, batch.HeaderBytes, batch.MaxBytes) == nil
-	}
-	if isKnown {
-		return version.Cluster2
-	}
-	return version.Cluster3
-}
 
 func hasOption(options []option[TopicConfig], name string) bool {
 	return slices.ContainsFunc(options, func(o option[TopicConfig]) bool { return o.name == name })

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"pacelog/internal/version"
 )
 
 func TestEvenReplicaCountsAreRoundedUp(t *testing.T) {
@@ -32,21 +30,9 @@ func TestIneffectiveSettingsAreStoredAndMarked(t *testing.T) {
 	require.Equal(t, settings, marked)
 }
 
-func TestNewTopicSettingsNeedTheFinalizedUpgrade(t *testing.T) {
+func TestMinimumCompactionLagAboveTheMaximumIsRefused(t *testing.T) {
 	m := newModel(t, 1)
-	plan := func(clusterVersion version.Cluster, settings map[string]string) *Error {
-		catalog := *m.catalog
-		catalog.ClusterVersion = clusterVersion
-		_, err := Plan(&catalog, m.getView(), Command{CreateTopic: &CreateTopic{Name: "x", GroupCount: 1, ReplicaCount: 1, Config: settings}})
-		return err
-	}
-	for name, value := range map[string]string{
-		"segment.ms": "1", "compression.type": "zstd", "message.timestamp.type": "LogAppendTime",
-		"max.message.bytes": "10000000", MaxCompactionLagSetting: "1000",
-	} {
-		require.Nil(t, plan(version.Cluster3, map[string]string{name: value}), name)
-		require.ErrorContains(t, plan(version.Cluster2, map[string]string{name: value}), "finalize-upgrade", name)
-	}
-	require.Nil(t, plan(version.Cluster2, map[string]string{"compression.type": "producer", "max.message.bytes": "1000"}))
-	require.ErrorContains(t, plan(version.Cluster3, map[string]string{MinCompactionLagSetting: "2", MaxCompactionLagSetting: "1"}), "exceeds")
+	settings := map[string]string{MinCompactionLagSetting: "2", MaxCompactionLagSetting: "1"}
+	_, err := Plan(m.catalog, m.getView(), Command{CreateTopic: &CreateTopic{Name: "x", GroupCount: 1, ReplicaCount: 1, Config: settings}})
+	require.ErrorContains(t, err, "exceeds")
 }
