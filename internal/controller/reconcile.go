@@ -5,6 +5,7 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
+	"pacelog/internal/version"
 )
 
 // imbalanceDivisor sets the tolerated difference in replica count between two nodes: one replica, plus
@@ -20,6 +21,7 @@ func Reconcile(catalog *Catalog, view View) []batch.Record {
 	if len(records) == 0 { // both replace topic records
 		records = l.planGenerations()
 	}
+	records = append(records, catalog.planClusterVersion(view.ClusterVersion)...)
 	for _, group := range l.planMoves() {
 		records = append(records, newVotersRecord(group.ID, getServerIDs(group.servers), group.listOffloads()...))
 	}
@@ -31,6 +33,14 @@ func Reconcile(catalog *Catalog, view View) []batch.Record {
 		}
 	}
 	return records
+}
+
+// planClusterVersion follows a finalization that a recovery has made, or that one of the metadata group has lost.
+func (c *Catalog) planClusterVersion(finalized version.Cluster) []batch.Record {
+	if c.ClusterVersion >= finalized {
+		return nil
+	}
+	return []batch.Record{newFormatRecord(finalized)}
 }
 
 // GetNextMoves returns the groups that Reconcile would start to move, in ascending order.

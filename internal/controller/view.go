@@ -33,6 +33,8 @@ type View struct {
 	Offset     int64  // where the catalog ends
 	// Generation grows with each recovery of the metadata group.
 	Generation uint64
+	// ClusterVersion is the one in the metadata leader's identity file.
+	ClusterVersion version.Cluster
 	// MaxClusterVersions holds the newest version that each running node supports.
 	MaxClusterVersions map[ids.Node]version.Cluster
 	// Incarnations holds that of each running node. The catalog has another until a node has registered a new disk.

@@ -20,6 +20,7 @@ type Bootstrap struct {
 	Cluster       ids.Cluster               `json:"cluster,string"`
 	InitialVoters []controller.InitialVoter `json:"founders"`
 	Seeds         []controller.Node         `json:"seeds"`
+	Lineage       Lineage                   `json:"lineage,omitempty"`
 }
 
 // Identity is the content of the identity file.
@@ -31,6 +32,10 @@ type Identity struct {
 	Bootstrap
 	// ResetCause is set when the incarnation must be replaced at the next start.
 	ResetCause string `json:"reset_cause,omitempty"`
+	// Fence, with ResetCause, has the next start fence the current incarnation and the quarantined ones.
+	Fence *Fence `json:"fence,omitempty"`
+	// PreparedRecoveries are the IDs that may extend Lineage without fencing this incarnation.
+	PreparedRecoveries []string `json:"prepared_recoveries,omitempty"`
 	// CopiedCatalog is the version of the latest catalog that the node has held only in memory.
 	CopiedCatalog replica.Version `json:"copied_catalog,omitzero"`
 }

@@ -45,11 +45,14 @@ func (d *Directory) ListIncarnationDirectories() ([]string, error) {
 	return directories, err
 }
 
-// ListQuarantined returns the directories of this cluster's earlier incarnations. It blocks. A directory
+// ListQuarantined returns the directories of this cluster's earlier incarnations that are not fenced. It blocks. A directory
 // without a valid identity counts: an interrupted creation or deletion leaves one.
 func (d *Directory) ListQuarantined(current Identity) (quarantined []string, err error) {
 	directories, err := d.ListIncarnationDirectories()
 	for _, directory := range directories {
+		if d.readFence(directory) != nil {
+			continue
+		}
 		stored, readErr := d.ReadIdentity(directory)
 		if readErr != nil && !IsMissingOrDamaged(readErr) {
 			err = readErr

@@ -136,6 +136,7 @@ func (s *Service) buildView(term uint64) controller.View {
 		NewRandom:          rand.New(rand.NewPCG(s.Random.Uint64(), s.Random.Uint64())).Uint64,
 		TimeMillis:         s.Peers.GetTimeBounds().Latest.UnixMilli(),
 		Term:               term,
+		ClusterVersion:     s.Directory.GetClusterVersion(),
 		Incarnations:       incarnations,
 		FailedNodes:        s.Peers.ListFailedNodes(),
 		Offset:             s.reader.offset,
