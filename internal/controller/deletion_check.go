@@ -4,37 +4,41 @@ import (
 	"slices"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/raft"
 )
 
-// Reachability is the result of a call from the metadata leader to a node.
-type Reachability uint8
-
-// The values of Reachability.
-const (
-	Unreachable Reachability = iota // the node may be running behind a partition
-	Stopped                         // its host refuses connections
-	Reachable
-)
-
-// CheckDeletionReachesGroups refuses to delete an existing topic while a partition may hide the deletion from a
-// majority of one of its groups, which would go on acknowledging appends.
-func (c *Catalog) CheckDeletionReachesGroups(view View, name string, reachability map[ids.Node]Reachability) *Error {
+// CheckDeletionReachesGroups refuses to delete an existing topic unless a majority of each of its groups has answered
+// the metadata leader. A majority that has not may miss the deletion, and go on acknowledging appends. That includes
+// stopped nodes, which can start behind a partition.
+func (c *Catalog) CheckDeletionReachesGroups(view View, name string, hasAnswered map[ids.Node]bool) *Error {
 	for _, id := range c.Topics[name].Groups {
-		sets := listVoterSides(view.GetGroup(id))
-		if len(view.GetGroup(id).Voters) == 0 {
-			sets = [][]ids.Node{c.Groups[id].Voters}
+		announced := view.GetGroup(id)
+		membership, voters := announced.Membership, announced.Voters
+		if len(voters) == 0 {
+			voters = c.Groups[id].Voters
 		}
-		for _, voters := range sets {
-			missing := slices.DeleteFunc(slices.Clone(voters), func(voter ids.Node) bool {
-				node := c.Nodes[voter]
-				return reachability[voter] == Reachable || node == nil || node.State == NodeDecommissioning || node.State == NodeDecommissioned
-			})
-			if len(missing) > len(voters)/2 && slices.ContainsFunc(missing, func(voter ids.Node) bool { return reachability[voter] == Unreachable }) {
-				slices.Sort(missing)
-				return newError(CodeConflict, "topic %q is not deleted: nodes %v, a majority of group %s, are unreachable and may still acknowledge appends; "+
-					"reconnect or decommission them, or recover the group", name, missing, c.Groups[id].GetName())
+		if membership == nil {
+			membership = &raft.Membership{}
+			for _, voter := range voters {
+				membership.Members = append(membership.Members, raft.Member{Node: voter, IsVoter: true})
 			}
 		}
+		// A node with a new data directory does not answer for the voter in its previous one.
+		isPresent := func(member raft.Member) bool {
+			return hasAnswered[member.Node] && (announced.Membership == nil || c.Nodes[member.Node].Incarnation == member.Incarnation)
+		}
+		if membership.HasQuorum(isPresent) {
+			continue
+		}
+		var missing []ids.Node
+		for _, member := range membership.Members {
+			if member.CanVote() && !isPresent(member) {
+				missing = append(missing, member.Node)
+			}
+		}
+		slices.Sort(missing)
+		return newError(CodeConflict, "topic %q is not deleted: the voters of group %s on nodes %v, a majority, have not answered and could go on acknowledging appends; "+
+			"start or reconnect those nodes, or run `pacelog group recover` first if they are lost", name, c.Groups[id].GetName(), missing)
 	}
 	return nil
 }

@@ -1,14 +1,13 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
+	"pacelog/internal/ids"
 	"pacelog/internal/node"
 )
 
@@ -17,10 +16,7 @@ func TestVoterConfirmsADeletionAfterItsRestart(t *testing.T) {
 	runScenario(t, 7, 3, func(s *scenario) {
 		metadataLeader := s.moveMetadataLeaderFromReplicas()
 		dead, stopped, restarted := s.leader, s.followers[0], s.followers[1]
-		dead.kill()
-		stopped.kill()
-		s.scheduler.RunFor(3 * time.Second)
-		require.ErrorIs(t, s.executeOn(metadataLeader, deleteCommand), node.ErrOutcomeUnknown)
+		s.deleteTopicAndKillVoters(metadataLeader, dead, stopped)
 		restarted.kill()
 		restarted.start()
 		s.scheduler.RunFor(15 * time.Second)
@@ -31,17 +27,21 @@ func TestVoterConfirmsADeletionAfterItsRestart(t *testing.T) {
 	})
 }
 
-func TestIsolatedNodeServesNoDeletedTopic(t *testing.T) {
+// A local read may be of any age, so it is labelled. Every other read needs the majority that has deleted the topic.
+func TestIsolatedNodeServesADeletedTopicOnlyToLocalReads(t *testing.T) {
 	t.Parallel()
 	runScenario(t, 7, 3, func(s *scenario) {
 		var heal func()
 		absent, _ := s.deleteTopicDuring(func(isolated *server) { heal = s.isolateServers(isolated) })
-		var err error
-		if read := s.readGroup(absent, dataGroup, 0, node.Local); read.Err == nil && read.NextOffset > 0 {
-			err = errors.New("a local read returned records of a deleted topic")
-		}
-		expectedtest.RequireFailure(t, err, "records of a deleted topic")
+		read := s.readGroup(absent, dataGroup, 0, node.Local)
+		require.NoError(t, read.Err)
+		require.Positive(t, read.NextOffset)
+		require.False(t, read.Position.IsLeader)
+		require.Error(t, s.readGroup(absent, dataGroup, 0, node.Linearizable).Err)
+		require.False(t, s.appendToServer(absent))
 		heal()
+		s.scheduler.RunFor(10 * time.Second)
+		require.Error(t, s.readGroup(absent, dataGroup, 0, node.Local).Err)
 	})
 }
 
@@ -78,36 +78,47 @@ func TestUnconfirmedDeletionDiscardsNoLaterAppend(t *testing.T) {
 	}
 }
 
-// deleteTopicOfStoppedMajority starts that majority again behind a partition.
-func (s *scenario) deleteTopicOfStoppedMajority() (metadataLeader *server, heal func()) {
-	metadataLeader = s.moveMetadataLeaderFromReplicas()
-	majority := []*server{s.leader, s.followers[0]}
-	for _, voter := range majority {
+// deleteTopicAndKillVoters kills voters after they have answered the metadata leader, and before the deletion commits.
+func (s *scenario) deleteTopicAndKillVoters(metadataLeader *server, voters ...*server) {
+	var err error
+	metadata := metadataLeader.getReplica(ids.MetadataGroup)
+	lastIndex := metadata.GetLastIndex()
+	metadataLeader.process.node.Execute(deleteCommand, 10*time.Second, func(result error) { err = result })
+	s.waitUntil("the deletion is proposed", time.Second, func() bool { return metadata.GetLastIndex() > lastIndex })
+	for _, voter := range voters {
 		voter.kill()
 	}
-	s.scheduler.RunFor(3 * time.Second)
-	err := s.executeOn(metadataLeader, deleteCommand)
+	s.scheduler.RunFor(10 * time.Second)
 	require.ErrorIs(s.t, err, node.ErrOutcomeUnknown)
 	require.ErrorContains(s.t, err, "is deleted, but nodes")
-	heal = s.isolateServers(majority...)
-	for _, voter := range majority {
+}
+
+// restartBehindPartition starts voters, which then reach only each other.
+func (s *scenario) restartBehindPartition(voters ...*server) (heal func()) {
+	heal = s.isolateServers(voters...)
+	for _, voter := range voters {
 		voter.start()
 	}
 	s.scheduler.RunFor(15 * time.Second)
-	return metadataLeader, heal
+	return heal
 }
 
 func TestMajorityThatStartsBehindAPartitionTakesNoAppendToADeletedTopic(t *testing.T) {
 	t.Parallel()
 	runScenario(t, 7, 3, func(s *scenario) {
-		_, heal := s.deleteTopicOfStoppedMajority()
-		isAcknowledged := s.appendToServer(s.awaitLeader())
+		metadataLeader := s.moveMetadataLeaderFromReplicas()
+		majority := []*server{s.leader, s.followers[0]}
+		for _, voter := range majority {
+			voter.kill()
+		}
+		s.scheduler.RunFor(3 * time.Second)
+		err := s.executeOn(metadataLeader, deleteCommand)
+		heal := s.restartBehindPartition(majority...)
+		require.True(t, s.appendToServer(s.awaitLeader()))
 		heal()
 		s.scheduler.RunFor(10 * time.Second)
-		var err error
-		if isAcknowledged && s.leader.getReplica(dataGroup) == nil {
-			err = errors.New("an append committed after the deletion, and was discarded")
-		}
-		expectedtest.RequireFailure(t, err, "was discarded")
+		require.NotNil(t, s.leader.getReplica(dataGroup), "the acknowledged append was discarded")
+		require.ErrorContains(t, err, "is not deleted")
+		require.NoError(t, s.executeOn(metadataLeader, deleteCommand))
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
-	"pacelog/internal/node"
 	"pacelog/internal/storage/vfs/memfs"
 )
 
@@ -19,7 +18,9 @@ var (
 func TestDeletionIsNotConfirmedWhileAGroupCanCommit(t *testing.T) {
 	t.Parallel()
 	runScenario(t, 7, 3, func(s *scenario) {
-		metadataLeader, heal := s.deleteTopicOfStoppedMajority()
+		metadataLeader := s.moveMetadataLeaderFromReplicas()
+		s.deleteTopicAndKillVoters(metadataLeader, s.leader, s.followers[0])
+		heal := s.restartBehindPartition(s.leader, s.followers[0])
 		require.True(t, s.awaitLeader().getReplica(dataGroup).CanPropose())
 
 		s.scheduler.RunFor(10 * time.Second)
@@ -53,7 +54,7 @@ func TestConfirmedDeletionLeavesNoMajorityAfterAPowerLoss(t *testing.T) {
 	})
 }
 
-func TestDeletionIsNotConfirmedByANodeThatLacksItsVoter(t *testing.T) {
+func TestDeletionIsNotPermittedByANodeThatLacksItsVoter(t *testing.T) {
 	t.Parallel()
 	runScenario(t, 7, 3, func(s *scenario) {
 		metadataLeader := s.moveMetadataLeaderFromReplicas()
@@ -64,9 +65,28 @@ func TestDeletionIsNotConfirmedByANodeThatLacksItsVoter(t *testing.T) {
 		wiped.replaceDisk(memfs.New(0))
 		wiped.start()
 		s.scheduler.RunFor(10 * time.Second)
-		require.ErrorIs(t, s.executeOn(metadataLeader, deleteCommand), node.ErrOutcomeUnknown)
-		require.ErrorContains(t, s.executeOn(metadataLeader, createCommand), "may still acknowledge appends")
+		require.ErrorContains(t, s.executeOn(metadataLeader, deleteCommand), "is not deleted")
+		require.ErrorContains(t, s.executeOn(metadataLeader, createCommand), "already exists")
 		heal()
+		s.scheduler.RunFor(10 * time.Second)
+		require.NoError(t, s.executeOn(metadataLeader, deleteCommand))
+		require.NoError(t, s.executeOn(metadataLeader, createCommand))
+	})
+}
+
+func TestDeletionIsNotConfirmedByANodeThatLacksItsVoter(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 7, 3, func(s *scenario) {
+		metadataLeader := s.moveMetadataLeaderFromReplicas()
+		wiped := s.followers[0]
+		s.deleteTopicAndKillVoters(metadataLeader, s.leader, wiped)
+		// No other node can tell this from a second process, while the first still runs beside the other voter.
+		wiped.replaceDisk(memfs.New(0))
+		wiped.start()
+		s.scheduler.RunFor(10 * time.Second)
+		require.ErrorContains(t, s.executeOn(metadataLeader, deleteCommand), "is deleted, but nodes")
+		require.ErrorContains(t, s.executeOn(metadataLeader, createCommand), "may still acknowledge appends")
+		s.leader.start()
 		s.scheduler.RunFor(10 * time.Second)
 		require.NoError(t, s.executeOn(metadataLeader, createCommand))
 	})

@@ -113,7 +113,7 @@ func (s *Service) serveCommand(payload []byte, reply func([]byte)) {
 }
 
 // runCommand queues a deletion a second time, with the reachability of the nodes, so that the probe delays no other command.
-func (s *Service) runCommand(payload []byte, arrivalTime time.Duration, reachability map[ids.Node]controller.Reachability, reply func([]byte)) {
+func (s *Service) runCommand(payload []byte, arrivalTime time.Duration, reachability map[ids.Node]bool, reply func([]byte)) {
 	var deletion *controller.Deletion
 	var changesAccess, needsProbe bool
 	submitCommand := s.admitCommand
@@ -153,7 +153,7 @@ func (s *Service) runCommand(payload []byte, arrivalTime time.Duration, reachabi
 		return records, refusal
 	}, func(result commandReply) {
 		if needsProbe {
-			s.probeNodes(func(probed map[ids.Node]controller.Reachability) { s.runCommand(payload, arrivalTime, probed, reply) })
+			s.probeNodes(func(probed map[ids.Node]bool) { s.runCommand(payload, arrivalTime, probed, reply) })
 			return
 		}
 		if changesAccess && !result.IsUnavailable && !result.IsUnknown {

@@ -32,23 +32,15 @@ type topicDeletion struct {
 }
 
 // probeNodes calls every node, because heartbeats do not show a partition that has just begun.
-func (s *Service) probeNodes(done func(map[ids.Node]controller.Reachability)) {
-	nodes, reachability := s.GetCatalog().GetNodeIDs(), map[ids.Node]controller.Reachability{}
+func (s *Service) probeNodes(done func(hasAnswered map[ids.Node]bool)) {
+	nodes, hasAnswered := s.GetCatalog().GetNodeIDs(), map[ids.Node]bool{}
 	if len(nodes) == 0 {
-		done(reachability)
+		done(hasAnswered)
 	}
 	for _, id := range nodes {
 		s.probeNode(id, s.Now()+propagationCallTimeout, func(result rpc.Result) {
-			switch {
-			case result.Err == nil:
-				reachability[id] = controller.Reachable
-			case s.Peers.HasStopped(id):
-				reachability[id] = controller.Stopped
-			default:
-				reachability[id] = controller.Unreachable
-			}
-			if len(reachability) == len(nodes) {
-				done(reachability)
+			if hasAnswered[id] = result.Err == nil; len(hasAnswered) == len(nodes) {
+				done(hasAnswered)
 			}
 		})
 	}
