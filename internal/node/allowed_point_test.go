@@ -21,7 +21,7 @@ func TestPassReachesAnAllowedPointInsideABatch(t *testing.T) {
 	})
 	suspendCompaction(s.members)
 	s.awaitCall(func(done func(error)) { s.findLeader().node.CompactGroup(testGroup, 0, done) })
-	require.Error(t, s.alterTopicSetting("cleanup.policy", "delete"))
+	s.storeEarlierCancellation(0)
 	s.restartAllMembers()
 	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
 	require.NoError(t, s.alterTopicSetting("cleanup.policy", "compact"))

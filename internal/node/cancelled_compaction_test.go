@@ -1,7 +1,8 @@
 package node
 
 import (
-	"strings"
+	"encoding/json"
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,24 +10,36 @@ import (
 
 	"pacelog/internal/controller"
 	"pacelog/internal/loop/looptest"
-	"pacelog/internal/replica"
+	"pacelog/internal/node/rpc"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs/memfs"
-	"pacelog/internal/version"
 )
+
+// storeEarlierCancellation changes the policy to delete while compaction is suspended, and stores that as release 0.4.0
+// did after a restart of all replicas. Some replica had then compacted through finishedPoint.
+func (s *scenario) storeEarlierCancellation(finishedPoint int64) {
+	require.Error(s.t, s.alterTopicSetting("cleanup.policy", "delete"))
+	g := s.findLeader().getGroup()
+	var stored map[string]json.RawMessage
+	require.NoError(s.t, json.Unmarshal([]byte(g.GetProposedSettings().Data), &stored))
+	delete(stored, "compaction_limit")
+	stored["compaction_end"] = fmt.Appendf(nil, `{"point":%d,"is_final":true}`, finishedPoint)
+	g.AmendSettings(string(rpc.EncodeJSON(stored)))
+	g.RequestFlush()
+	s.runFor(5 * time.Second)
+}
 
 // newScenarioWithCancelledCompaction returns a topic with the delete policy, whose compaction point no replica has reached.
 // It holds two records of one key, and two more that are three minutes newer.
-func newScenarioWithCancelledCompaction(t *testing.T, clusterVersion version.Cluster) *scenario {
-	s := newScenarioAtVersion(t, clusterVersion)
+func newScenarioWithCancelledCompaction(t *testing.T) *scenario {
+	s := newScenario(t)
 	s.appendKeys("a", "a")
 	s.runFor(3 * time.Minute)
 	s.appendKeys("b", "b")
 	suspendCompaction(s.members)
 	s.awaitCall(func(done func(error)) { s.findLeader().node.CompactGroup(testGroup, 0, done) })
-	require.Error(t, s.alterTopicSetting("cleanup.policy", "delete"))
+	s.storeEarlierCancellation(0)
 	s.restartAllMembers()
-	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
 	return s
 }
 
@@ -46,23 +59,22 @@ func (s *scenario) requireLocalValuesAfterPasses(expected ...string) {
 
 func TestCancelledCompactionDoesNotResumeWithTheCompactPolicy(t *testing.T) {
 	t.Parallel()
-	for _, clusterVersion := range []version.Cluster{version.Cluster3, version.NewestCluster} {
-		s := newScenarioWithCancelledCompaction(t, clusterVersion)
-		for _, policy := range []string{"compact", "delete", "compact"} {
-			require.NoError(t, s.alterTopicSetting("cleanup.policy", policy))
-			s.requireLocalValuesAfterPasses("", "a", "a", "b", "b")
-		}
-		require.NoError(t, s.alterTopicSetting("compaction.retain.bytes", "9000000000"))
-		s.restartAllMembers()
+	s := newScenarioWithCancelledCompaction(t)
+	s.requireLocalValuesAfterPasses("", "a", "a", "b", "b")
+	for _, policy := range []string{"delete", "compact", "delete", "compact"} {
+		require.NoError(t, s.alterTopicSetting("cleanup.policy", policy))
 		s.requireLocalValuesAfterPasses("", "a", "a", "b", "b")
-		s.awaitCall(func(done func(error)) { s.findLeader().node.CompactGroup(testGroup, 0, done) })
-		s.requireLocalValuesAfterPasses("", "a", "b")
 	}
+	require.NoError(t, s.alterTopicSetting("compaction.retain.bytes", "9000000000"))
+	s.restartAllMembers()
+	s.requireLocalValuesAfterPasses("", "a", "a", "b", "b")
+	s.awaitCall(func(done func(error)) { s.findLeader().node.CompactGroup(testGroup, 0, done) })
+	s.requireLocalValuesAfterPasses("", "a", "b")
 }
 
 func TestCompactionLagsApplyBelowACancelledCompactionPoint(t *testing.T) {
 	t.Parallel()
-	s := newScenarioWithCancelledCompaction(t, version.NewestCluster)
+	s := newScenarioWithCancelledCompaction(t)
 	require.NoError(t, s.alterTopicSetting("cleanup.policy", "compact"))
 	require.NoError(t, s.alterTopicSetting("min.compaction.lag.ms", "120000"))
 	require.NoError(t, s.alterTopicSetting("max.compaction.lag.ms", "150000"))
@@ -75,7 +87,7 @@ func TestCompactionLagsApplyBelowACancelledCompactionPoint(t *testing.T) {
 
 func TestCompactPolicyThatOnlyTheCatalogHasResumesNoCancelledCompaction(t *testing.T) {
 	t.Parallel()
-	s := newScenarioWithCancelledCompaction(t, version.NewestCluster)
+	s := newScenarioWithCancelledCompaction(t)
 	for _, m := range s.members {
 		m.node.calls.RegisterHandler("node.store-settings", func(_ []byte, reply func([]byte)) { reply(nil) })
 	}
@@ -85,25 +97,20 @@ func TestCompactPolicyThatOnlyTheCatalogHasResumesNoCancelledCompaction(t *testi
 	s.requireLocalValuesAfterPasses("", "a", "b")
 }
 
-// A restore leaves the compaction point, and no stored settings.
-func TestCompactionPointWithoutStoredSettingsIsCancelledByTheDeletePolicy(t *testing.T) {
-	t.Parallel()
-	s := newScenarioWithCancelledCompaction(t, version.NewestCluster)
-	for _, m := range s.members {
-		m.getGroup().GetState().Settings = replica.Settings{}
-		*accessField[replica.Settings](m.getGroup().Replica, "proposedSettings") = replica.Settings{}
-	}
-	s.runFor(5 * time.Second)
-	require.NoError(t, s.alterTopicSetting("cleanup.policy", "compact"))
-	s.requireLocalValuesAfterPasses("", "a", "a", "b", "b")
-}
-
 func TestRestoreResumesNoCancelledCompaction(t *testing.T) {
 	t.Parallel()
 	for _, policies := range [][2]string{{"compact", "compact"}, {"delete", "compact"}, {"compact", "delete"}} {
 		backupPolicy, restorePolicy := policies[0], policies[1]
-		source := newScenarioWithCancelledCompaction(t, version.NewestCluster)
-		require.NoError(t, source.alterTopicSetting("cleanup.policy", backupPolicy))
+		var source *scenario
+		if restorePolicy == "delete" { // that policy keeps the backup's records even without a stored cancellation
+			source = newScenario(t)
+			source.appendKeys("a", "a", "b", "b")
+			suspendCompaction(source.members)
+			source.awaitCall(func(done func(error)) { source.leader.node.CompactGroup(testGroup, 0, done) })
+			source.runFor(3 * time.Minute)
+		} else if source = newScenarioWithCancelledCompaction(t); backupPolicy == "compact" {
+			require.NoError(t, source.alterTopicSetting("cleanup.policy", backupPolicy))
+		}
 		source.requireLocalValuesAfterPasses("", "a", "a", "b", "b")
 		leader := source.findLeader()
 		g, export := leader.getGroup(), leader.node.GetCatalog().BuildExportWithoutUsers()
@@ -152,33 +159,4 @@ func TestCompactPolicyCancelsNoPassThatOutlastedIt(t *testing.T) {
 	for _, m := range s.members {
 		require.Equal(t, []string{"", "a"}, readValues(t, m.node, Local, s.awaitCall), "node %d", m.id)
 	}
-}
-
-// Below version.Cluster4, the leader's pass does not outlast the compact policy.
-func TestChangeOfPolicyWaitsForAFollowersCancelledPass(t *testing.T) {
-	t.Parallel()
-	s := newScenarioAtVersion(t, version.Cluster3)
-	s.appendKeys("a", "a")
-	suspendCompaction([]*testMember{s.leader, s.second})
-	isRewriting := func() bool { return s.third.node.compactor.IsRewriting(s.third.getGroup()) }
-	isDelayed := false
-	s.third.fs.SetFaultHook(func(operation memfs.Operation, name string) error {
-		if operation == memfs.Write && strings.HasSuffix(name, ".tmp") && isRewriting() && !isDelayed {
-			isDelayed = true
-			s.third.loop.GetDoneDelay = func() time.Duration {
-				s.third.loop.GetDoneDelay = nil
-				return time.Minute
-			}
-		}
-		return nil
-	})
-	s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })
-	s.waitUntil("the follower's pass runs", func() bool { return isDelayed })
-	for _, policy := range []string{"delete", "compact", "delete", "compact"} {
-		require.ErrorContains(t, s.alterTopicSetting("cleanup.policy", policy), "has not finished a compaction")
-	}
-	require.ErrorContains(t, s.alterTopicSetting("min.compaction.lag.ms", "1000"), "has not finished a compaction")
-	s.waitUntil("the pass ends", func() bool { return !isRewriting() })
-	require.NoError(t, s.alterTopicSetting("cleanup.policy", "compact"))
-	require.Equal(t, []string{"", "a", "a"}, readValues(t, s.leader.node, Local, s.awaitCall))
 }

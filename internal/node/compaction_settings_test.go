@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 )
 
 // alterTopicSetting changes the topic of testGroup, and returns the command's result.
@@ -46,7 +45,7 @@ func TestSettingsThatKeepMoreRecordsWaitForPendingPasses(t *testing.T) {
 	}
 }
 
-func TestRestartedReplicasDoNotCompactUnderTheDeletePolicy(t *testing.T) {
+func TestRestartedReplicasFinishACompactionBeforeTheDeletePolicySucceeds(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t)
 	s.appendKeys("a", "a")
@@ -55,9 +54,16 @@ func TestRestartedReplicasDoNotCompactUnderTheDeletePolicy(t *testing.T) {
 	require.Error(t, s.alterTopicSetting("cleanup.policy", "delete"))
 	s.cutPower(s.members...)
 	s.start(s.members...)
+	resumeCompaction := suspendCompaction(s.members)
 	s.runFor(10 * time.Second)
+	require.ErrorContains(t, s.alterTopicSetting("cleanup.policy", "delete"), "has not finished a compaction")
+	resumeCompaction()
 	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
-	s.requireConvergence("a", "a")
+	for _, m := range s.members {
+		require.Equal(t, []string{"", "a"}, readValues(t, m.node, Local, s.awaitCall), "node %d", m.id)
+	}
+	s.appendKeys("a", "a")
+	s.requireLocalValuesAfterPasses("", "a", "a", "a")
 }
 
 func TestRestartedFollowerBlocksNoChangeOfSettingsForGood(t *testing.T) {
@@ -109,12 +115,10 @@ func TestReturningReplicaRemovesOnlyWhatItsPeersHaveRemoved(t *testing.T) {
 		s.runFor(5 * time.Second)
 
 		s.appendKeys("a", "b", "b")
-		suspendCompaction([]*testMember{s.leader, s.second})
+		resumeCompaction := suspendCompaction([]*testMember{s.leader, s.second})
 		s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })
-		require.Error(t, s.alterTopicSetting("cleanup.policy", "delete"))
-		s.cutPower(s.leader, s.second) // cancels the second compaction
-		s.start(s.leader, s.second)
-		s.runFor(10 * time.Second)
+		s.storeEarlierCancellation(3) // only the first compaction has finished
+		resumeCompaction()
 		require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
 		s.appendKeys("a", "b")
 		require.NoError(t, s.alterTopicSetting("cleanup.policy", policy))
@@ -143,9 +147,8 @@ func TestRestartedLeaderFinishesItsFollowersCompactionBeforeTheChangeSucceeds(t 
 	}
 }
 
-// newScenarioWithOneCompactedReplica returns a topic whose change to the delete policy succeeded while the third
-// replica, the only one that had compacted, was down.
-func newScenarioWithOneCompactedReplica(t *testing.T) *scenario {
+func TestSoleCompactedReplicaReturnsToPeersWithTheSameValues(t *testing.T) {
+	t.Parallel()
 	s := newScenario(t)
 	s.appendKeys("a", "a")
 	suspendCompaction([]*testMember{s.leader, s.second})
@@ -160,29 +163,11 @@ func newScenarioWithOneCompactedReplica(t *testing.T) *scenario {
 	s.start(s.leader, s.second)
 	s.runFor(10 * time.Second)
 	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
+	valuesAtSuccess := readValues(t, s.findLeader().node, Local, s.awaitCall)
 	s.start(s.third)
-	s.runFor(15 * time.Second)
-	return s
-}
-
-func TestCompactedReplicaThatReturnsAfterTheChangeCausesNoPass(t *testing.T) {
-	t.Parallel()
-	s := newScenarioWithOneCompactedReplica(t)
+	s.requireLocalValuesAfterPasses(valuesAtSuccess...)
 	s.awaitCall(func(done func(error)) { s.findLeader().node.TransferLeader(testGroup, s.third.id, true, done) })
 	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
 	require.NoError(t, s.alterTopicSetting("retention.ms", "-1"))
-	s.runFor(15 * time.Second)
-	for _, m := range []*testMember{s.leader, s.second} {
-		require.Equal(t, []string{"", "a", "a"}, readValues(t, m.node, Local, s.awaitCall), "node %d", m.id)
-	}
-}
-
-func TestSoleCompactedReplicaRegainsTheValuesOfACancelledCompaction(t *testing.T) {
-	t.Parallel()
-	s := newScenarioWithOneCompactedReplica(t)
-	var err error
-	if values := readValues(t, s.third.node, Local, s.awaitCall); !slices.Equal(values, readValues(t, s.second.node, Local, s.awaitCall)) {
-		err = fmt.Errorf("node %d holds only the values %q", s.third.id, values)
-	}
-	expectedtest.RequireFailure(t, err, "holds only the values")
+	s.requireLocalValuesAfterPasses(valuesAtSuccess...)
 }

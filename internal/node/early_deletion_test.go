@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"pacelog/internal/version"
 )
 
 func TestSlowClockOfAStoppedNodeBackdatesNoRecord(t *testing.T) {
@@ -38,35 +36,6 @@ func TestFastClockOfTheOnlyLivePeerStopsNoRetention(t *testing.T) {
 	require.Less(t, s.leader.getGroup().GetState().LogStart, int64(2))
 	s.runFor(10 * time.Second)
 	require.EqualValues(t, 2, s.leader.getGroup().GetState().LogStart)
-}
-
-func TestQueuedPassEndsWithTheCompactPolicyBeforeFinalization(t *testing.T) {
-	t.Parallel()
-	s := newScenarioAtVersion(t, version.Cluster3)
-	s.appendKeys("a", "a")
-	resumeCompaction := suspendCompaction(s.members)
-	s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })
-	require.Error(t, s.alterTopicSetting("cleanup.policy", "delete")) // 0.3.0 confirms it
-	resumeCompaction()
-	s.runFor(time.Minute)
-	s.requireConvergence("a", "a")
-	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
-}
-
-func TestFinalizationResumesNoPassOfAnEndedCompactPolicy(t *testing.T) {
-	t.Parallel()
-	s := newScenarioAtVersion(t, version.Cluster3)
-	s.restartWithVersion(version.NewestCluster, s.members...)
-	s.appendKeys("a", "a")
-	resumeCompaction := suspendCompaction(s.members)
-	s.awaitCall(func(done func(error)) { s.findLeader().node.CompactGroup(testGroup, 0, done) })
-	require.Error(t, s.alterTopicSetting("cleanup.policy", "delete"))
-	resumeCompaction()
-	s.runFor(time.Minute)
-	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
-	require.NoError(t, s.finalizeUpgrade(s.leader))
-	s.runFor(time.Minute)
-	s.requireConvergence("a", "a")
 }
 
 func TestRetentionContinuesWhileTheOnlyLivePeersClockIsFast(t *testing.T) {

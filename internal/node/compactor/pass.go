@@ -34,10 +34,7 @@ func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 		return
 	}
 	state.settings.observeConfig(g)
-	if end := g.GetCompactionEnd(); end.IsPending && g.CanPropose() && findHighestCompactedPoint(g) > end.Point {
-		g.ProposeCompactionEnd(findHighestCompactedPoint(g), false)
-	}
-	if !g.Config.Compact && (getMaxPassPoint(g) == 0 || !c.isBehindTarget(g)) {
+	if !g.Config.Compact && !compaction.IsNeeded(g.GetCoverage(), getCommittedTarget(g)) {
 		return
 	}
 	c.updateCompactionTarget(g)
@@ -86,8 +83,6 @@ func (c *Runner) StartNextCompaction(survey *Survey) {
 // that, so it first compacts what precedes the gap.
 func (c *Runner) getCompactionTarget(g *group.Group) compaction.Target {
 	target, committed := getState(g).earlierTarget, getCommittedTarget(g)
-	maxPoint := getMaxPassPoint(g)
-	target.CompactionPoint, committed.CompactionPoint = min(target.CompactionPoint, maxPoint), min(committed.CompactionPoint, maxPoint)
 	target.LogStart = g.GetState().LogStart
 	target.MustErase = g.Config != nil && g.Config.MaxCompactionLagMillis > 0
 	target.AppendTimeIntervalMillis = getAppendTimeIntervalMillis(g.Config)

@@ -7,115 +7,94 @@ import (
 	"pacelog/internal/replica"
 )
 
-// The end of the compact policy can cancel the passes toward the committed compaction point. That point cannot fall,
-// since a replica may have reached it. Once the policy returns, passes go only as far as a leader has decided since.
-// A leader whose passes outlast the policy cancels nothing: its followers' passes go on too.
+// A committed compaction point is irrevocable: every replica compacts to it, under any cleanup policy. The exceptions
+// are a cancellation that an earlier release has stored, and a restore without the compact policy. The committed point
+// cannot fall, so a compactionLimit then bounds the passes until a leader commits a higher one.
 
-// compactionLimit is part of the stored settings. Releases without it ignore it.
+// compactionLimit is part of the stored settings.
 type compactionLimit struct {
 	// While the committed compaction point is at most CancelledPoint, passes end at AllowedPoint.
 	CancelledPoint int64 `json:"cancelled_point"`
 	AllowedPoint   int64 `json:"allowed_point"`
-	// HasResumed means that a leader has set these under a compact policy that the stored settings lack.
-	HasResumed bool `json:"has_resumed,omitempty"`
+	// IsExplicit means that these two points are the only cancellation. Without it, stored settings that lack the
+	// compact policy cancel the committed point, which is how earlier releases stored a cancellation.
+	IsExplicit bool `json:"has_resumed,omitempty"`
+}
+
+// compactionEnd is written only by earlier releases, when the compact policy ends. Some replica has compacted through
+// Point. IsPending means that the change of the policy has not succeeded yet, so it has cancelled nothing.
+type compactionEnd struct {
+	Point     int64 `json:"point"`
+	IsPending bool  `json:"is_pending,omitempty"`
 }
 
 // committedSettings caches the decoding of the settings in the replicated state.
 type committedSettings struct {
-	encoded          replica.Settings
-	limit            compactionLimit
-	end              CompactionEnd
-	cancelsAllPoints bool
+	encoded replica.Settings
+	decoded StoredSettings
 }
 
-// cancelsAllPoints reports settings without the compact policy, after which no leader has decided on a compaction.
-func (s StoredSettings) cancelsAllPoints() bool {
-	isStored := s.DeletionSettings != DeletionSettings{}
-	s.Lost.mergeInto(&s.DeletionSettings)
-	return isStored && !s.Config.Compact && !s.CompactionLimit.HasResumed
-}
-
-func (g *Group) getCommittedSettings() *committedSettings {
-	cached := &g.settings.committed
-	if encoded := g.GetState().Settings; encoded != cached.encoded {
-		decoded := g.decodeSettings(encoded)
-		*cached = committedSettings{encoded, decoded.CompactionLimit, decoded.CompactionEnd, decoded.cancelsAllPoints()}
+// getCompactionLimit returns the explicit form of the cancellation that s stores for the committed compactionPoint.
+func (s *StoredSettings) getCompactionLimit(compactionPoint int64) compactionLimit {
+	limit := s.CompactionLimit
+	if !limit.IsExplicit && !s.CompactionEnd.IsPending && s.DeletionSettings != (DeletionSettings{}) {
+		settings := s.DeletionSettings
+		if s.Lost.mergeInto(&settings); !settings.Config.Compact {
+			limit = compactionLimit{CancelledPoint: compactionPoint}
+		}
 	}
-	return cached
+	limit.AllowedPoint, limit.IsExplicit = max(limit.AllowedPoint, s.CompactionEnd.Point), true
+	return limit
 }
 
-// IsCompactPolicyAheadOfLog reports that only the catalog knows of the compact policy's return, which may cancel passes.
-func (g *Group) IsCompactPolicyAheadOfLog() bool {
-	return g.Config != nil && g.Config.Compact && g.getCommittedSettings().cancelsAllPoints && !g.OutlastsCompactPolicy()
+// getAllowedPoint is at least the purge point, through which every member has compacted.
+func (l compactionLimit) getAllowedPoint(state *replica.State) int64 {
+	if state.CompactionPoint > l.CancelledPoint {
+		return state.CompactionPoint
+	}
+	return max(min(l.AllowedPoint, state.CompactionPoint), state.PurgePoint)
 }
 
-// GetAllowedCompactionPoint returns how far a pass may go. Every member has compacted through the purge point.
+// GetAllowedCompactionPoint returns the offset to which every replica compacts.
 func (g *Group) GetAllowedCompactionPoint() int64 {
-	state, limit := g.GetState(), g.getCommittedSettings().limit
-	minPoint := max(min(g.GetCompactionEnd().Point, state.CompactionPoint), state.PurgePoint)
-	switch {
-	case g.IsCompactPolicyAheadOfLog():
-		return minPoint
-	case state.CompactionPoint <= limit.CancelledPoint:
-		return max(min(limit.AllowedPoint, state.CompactionPoint), minPoint)
+	state, cached := g.GetState(), &g.settings.committed
+	if state.CompactionPoint == 0 {
+		return 0
 	}
-	return state.CompactionPoint
-}
-
-// carryCompactionLimit sets the limit of the settings that follow previous.
-func (g *Group) carryCompactionLimit(previous, next *StoredSettings) {
-	if previous.cancelsAllPoints() && !next.cancelsAllPoints() && !g.OutlastsCompactPolicy() &&
-		previous.CompactionEnd.Point < g.GetState().CompactionPoint {
-		next.CompactionLimit = compactionLimit{CancelledPoint: g.GetState().CompactionPoint}
-	} else {
-		next.CompactionLimit = previous.CompactionLimit
-		next.CompactionLimit.HasResumed = false
+	if state.Settings != cached.encoded {
+		*cached = committedSettings{state.Settings, g.decodeSettings(state.Settings)}
 	}
+	return cached.decoded.getCompactionLimit(state.CompactionPoint).getAllowedPoint(state)
 }
 
 // ProposeCompactionLimit lets passes reach point, unless a retention entry with that point suffices. It requires
 // CanPropose, and a point that the current settings allow.
 func (g *Group) ProposeCompactionLimit(point int64) {
-	proposed, committedPoint := g.GetProposedSettings(), g.GetState().CompactionPoint
-	stored := g.decodeSettings(proposed)
-	switch limit := &stored.CompactionLimit; {
-	case stored.cancelsAllPoints() && !g.OutlastsCompactPolicy():
-		*limit = compactionLimit{CancelledPoint: committedPoint, AllowedPoint: point, HasResumed: true}
-		stored.CompactionEnd = CompactionEnd{Point: stored.CompactionEnd.Point}
-	case point > limit.AllowedPoint && point <= limit.CancelledPoint:
+	stored := g.decodeSettings(g.GetProposedSettings())
+	// Without an explicit limit, the stored settings may cancel point too.
+	limit := stored.getCompactionLimit(max(point, g.GetState().CompactionPoint))
+	if point > limit.AllowedPoint && point <= limit.CancelledPoint {
 		limit.AllowedPoint = point
-	default:
-		return
-	}
-	g.AmendSettings(g.encodeSettings(&stored))
-}
-
-// StoreMissingPolicy stores the catalog's settings in a restored group that has a compaction point but no compact
-// policy, which cancels that point.
-func (g *Group) StoreMissingPolicy(catalogVersion replica.Version) {
-	state, proposed := g.GetState(), g.GetProposedSettings()
-	if !g.Config.Compact && state.CompactionPoint > state.LogStart && g.CanPropose() && proposed.Version == (replica.Version{}) {
-		g.ProposeSettings(replica.Settings{Version: catalogVersion, Data: g.encodeSettings(&StoredSettings{DeletionSettings: g.settings.DeletionSettings})})
+		stored.CompactionLimit, stored.CompactionEnd = limit, compactionEnd{}
+		g.AmendSettings(g.encodeSettings(&stored))
 	}
 }
 
 // EncodeRestoredSettings returns the stored settings of the group that a restore creates from state: only the limit
-// of a cancelled compaction, or nothing.
-func EncodeRestoredSettings(state *replica.State) string {
+// of a cancelled compaction, or nothing. Unless the restored topic has the compact policy, the group keeps every record
+// of the backup. Its replicas all start from those records, so none has compacted further.
+func EncodeRestoredSettings(state *replica.State, hasCompactPolicy bool) string {
 	var stored StoredSettings
-	if json.Unmarshal([]byte(state.Settings.Data), &stored) != nil {
-		return "" // the group has stored no settings
-	}
-	limit := stored.CompactionLimit
-	if stored.cancelsAllPoints() {
-		limit = compactionLimit{CancelledPoint: state.CompactionPoint}
-	}
+	_ = json.Unmarshal([]byte(state.Settings.Data), &stored) // it is empty if the group has stored no settings
 	// The restore resets the purge point, and the backup may be less compacted than that.
-	limit.AllowedPoint, limit.HasResumed = max(limit.AllowedPoint, state.PurgePoint), false
-	if state.CompactionPoint > limit.CancelledPoint || state.CompactionPoint <= limit.AllowedPoint {
+	allowedPoint := stored.getCompactionLimit(state.CompactionPoint).getAllowedPoint(state)
+	if !hasCompactPolicy {
+		allowedPoint = 0
+	}
+	if allowedPoint >= state.CompactionPoint {
 		return ""
 	}
-	return fmt.Sprintf(`{"compaction_limit":{"cancelled_point":%d,"allowed_point":%d}}`, limit.CancelledPoint, limit.AllowedPoint)
+	return fmt.Sprintf(`{"compaction_limit":{"cancelled_point":%d,"allowed_point":%d}}`, state.CompactionPoint, allowedPoint)
 }
 
 func (g *Group) encodeSettings(stored *StoredSettings) string {

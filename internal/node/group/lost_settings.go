@@ -22,7 +22,7 @@ type StoredSettings struct {
 	DeletionSettings
 	Lost            *lostSettings   `json:"lost,omitempty"`
 	CompactionLimit compactionLimit `json:"compaction_limit,omitzero"`
-	CompactionEnd   CompactionEnd   `json:"compaction_end,omitzero"`
+	CompactionEnd   compactionEnd   `json:"compaction_end,omitzero"`
 }
 
 // lostSettings holds discarded values, of which those of Names still apply.
@@ -207,7 +207,6 @@ func (g *Group) BuildStoredSettings(settings DeletionSettings, generation uint64
 	if len(names) > 0 {
 		next.Lost = &lostSettings{lost.Values, names}
 	}
-	g.carryCompactionLimit(&decoded, &next)
-	g.carryCompactionEnd(&decoded, &next)
+	next.CompactionLimit = decoded.getCompactionLimit(g.GetState().CompactionPoint)
 	return next
 }

@@ -40,15 +40,7 @@ type effectiveSettings struct {
 	committed     committedSettings
 	lostNames     []string
 	hasWarned     bool // of lost settings
-
-	outlastsCompactPolicy bool
 }
-
-// OutlastsCompactPolicy reports that this replica still starts passes after the compact policy has ended.
-func (g *Group) OutlastsCompactPolicy() bool { return g.settings.outlastsCompactPolicy }
-
-// SetOutlastsCompactPolicy is called by the compactor.
-func (g *Group) SetOutlastsCompactPolicy(outlasts bool) { g.settings.outlastsCompactPolicy = outlasts }
 
 func (g *Group) getStoredSettings() replica.Settings {
 	if g.GetLeaderTerm() != 0 {

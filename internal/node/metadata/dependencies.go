@@ -38,9 +38,7 @@ type Dependencies struct {
 
 // Compactor is implemented by compactor.Runner.
 type Compactor interface {
-	ConfirmCompactionEnd(g *group.Group, mayBePending bool) bool
 	HasFinishedPreviousPasses(g *group.Group) bool
-	IsRunningCancelledPass(g *group.Group) bool
 }
 
 // Network is implemented by transport.Network.

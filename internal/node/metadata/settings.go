@@ -26,10 +26,8 @@ type settingsUpdate struct {
 	GroupCount int `json:"group_count,omitempty"`
 	// AwaitsCompaction also requires that the passes by the previous settings have ended.
 	AwaitsCompaction bool `json:"awaits_compaction,omitempty"`
-	// AwaitsCancelledPass replaces AwaitsCompaction for a follower under the compact policy. Earlier releases ignore it.
-	AwaitsCancelledPass bool `json:"awaits_cancelled_pass,omitempty"`
-	// MayBePending keeps the leader from making a group.CompactionEnd final while its followers' passes are awaited.
-	MayBePending bool `json:"may_be_pending,omitempty"`
+	// RequiresLeader keeps a former leader from confirming AwaitsCompaction. Earlier releases omit it, and ask followers too.
+	RequiresLeader bool `json:"requires_leader,omitempty"`
 	// SetNames are the settings that the command names.
 	SetNames []string `json:"set_names,omitempty"`
 }
@@ -51,10 +49,7 @@ func (s *Service) handleSettingsUpdate(payload []byte, reply func([]byte)) {
 		case s.mayBeAbandoned(g.GetState().Settings.Version, update.Version):
 			s.supersedeIfAbandoned(g.GetState().Settings.Version)
 		case !g.GetState().Settings.Version.IsBefore(update.Version):
-			hasPendingPass := update.AwaitsCompaction &&
-				(!s.Compactor.HasFinishedPreviousPasses(g) || !s.Compactor.ConfirmCompactionEnd(g, update.MayBePending)) ||
-				update.AwaitsCancelledPass && s.Compactor.IsRunningCancelledPass(g)
-			if !hasPendingPass {
+			if (!update.RequiresLeader || g.IsEstablishedLeader()) && (!update.AwaitsCompaction || s.Compactor.HasFinishedPreviousPasses(g)) {
 				confirmed = append(confirmed, id)
 			}
 		case g.CanPropose():
@@ -74,45 +69,24 @@ type settingsDistribution struct {
 	deadline    time.Duration
 	done        func(error)
 
-	phase          distributionPhase
-	setsGroupCount bool
-	setNames       []string
+	awaitsCompaction bool // the groups have stored the settings
+	setsGroupCount   bool
+	setNames         []string
 }
-
-// distributionPhase is what a settingsDistribution waits for.
-type distributionPhase uint8
-
-const (
-	awaitingStorage        distributionPhase = iota
-	awaitingFollowerPasses                   // only for a command that sets a policy without compact; see settingsUpdate.MayBePending
-	awaitingAllPasses
-)
 
 // distributeSettings completes a committed command that the local catalog reflects.
 func (s *Service) distributeSettings(command *controller.Command, deadline time.Duration, done func(error)) {
-	s.startDistribution(command, min(deadline, s.Now()+propagationTimeout), awaitingStorage, func(err error) {
+	s.startDistribution(command, min(deadline, s.Now()+propagationTimeout), false, func(err error) {
 		if err != nil || command.AlterTopic == nil || !command.SetsDeletionRules() {
 			done(err)
 			return
 		}
-		awaitAllPasses := func(err error) {
-			if err != nil {
-				done(err)
-			} else {
-				s.startDistribution(command, deadline, awaitingAllPasses, done)
-			}
-		}
-		topic := s.GetCatalog().Topics[command.AlterTopic.Name]
-		if topic != nil && !topic.Config.Compact && slices.Contains(command.ListSettingNames(), controller.CleanupPolicySetting) {
-			s.startDistribution(command, deadline, awaitingFollowerPasses, awaitAllPasses)
-		} else {
-			awaitAllPasses(nil)
-		}
+		s.startDistribution(command, deadline, true, done)
 	})
 }
 
-func (s *Service) startDistribution(command *controller.Command, deadline time.Duration, phase distributionPhase, done func(error)) {
-	d := &settingsDistribution{s, s.GetCatalog(), s.GetCatalogVersion(), map[ids.Group]bool{}, deadline, done, phase, command.SetsGroupCount(), command.ListSettingNames()}
+func (s *Service) startDistribution(command *controller.Command, deadline time.Duration, awaitsCompaction bool, done func(error)) {
+	d := &settingsDistribution{s, s.GetCatalog(), s.GetCatalogVersion(), map[ids.Group]bool{}, deadline, done, awaitsCompaction, command.SetsGroupCount(), command.ListSettingNames()}
 	for _, name := range slices.Sorted(maps.Keys(d.catalog.Topics)) {
 		if command.AlterTopic == nil || command.AlterTopic.Name == name {
 			groups, counts := d.catalog.Topics[name].Groups, d.catalog.Topics[name].PreviousGroupCounts
@@ -129,24 +103,8 @@ func (s *Service) startDistribution(command *controller.Command, deadline time.D
 
 // settingsDestination is the receiver of one settingsUpdate.
 type settingsDestination struct {
-	node                ids.Node
-	topic               string
-	awaitsCancelledPass bool
-}
-
-// listDestinations returns the group's leader, and also its in-step followers if the topic is compacted or the command sets the policy.
-func (d *settingsDistribution) listDestinations(id ids.Group) []settingsDestination {
-	name := d.catalog.Groups[id].Topic
-	view, topic := d.service.Indirect.GetClientGroupView(id), d.service.GetCatalog().Topics[name]
-	asksFollowers := topic != nil && (topic.Config.Compact || slices.Contains(d.setNames, controller.CleanupPolicySetting))
-	if d.phase == awaitingStorage || !asksFollowers || !slices.Contains(view.InStep, view.Leader) {
-		return []settingsDestination{{view.Leader, name, false}}
-	}
-	var destinations []settingsDestination
-	for _, node := range view.InStep {
-		destinations = append(destinations, settingsDestination{node, name, topic.Config.Compact && node != view.Leader})
-	}
-	return destinations
+	node  ids.Node
+	topic string
 }
 
 func (d *settingsDistribution) runRound() {
@@ -156,7 +114,7 @@ func (d *settingsDistribution) runRound() {
 		d.done(nil)
 		return
 	}
-	if d.phase != awaitingStorage && s.Now() >= d.deadline {
+	if d.awaitsCompaction && s.Now() >= d.deadline {
 		d.done(unconfirmedError(fmt.Sprintf("the settings are changed, but %s has not finished a compaction by the previous ones (unconfirmed groups: %d); "+
 			"repeat the command to wait for it", d.catalog.Groups[groups[0]].GetName(), len(groups))))
 		return
@@ -168,23 +126,19 @@ func (d *settingsDistribution) runRound() {
 	}
 	var destinations []settingsDestination
 	groupsByDestination := map[settingsDestination][]ids.Group{}
-	missingCounts := map[ids.Group]int{} // of confirmations in this round
 	for _, id := range groups {
-		for _, to := range d.listDestinations(id) {
-			if groupsByDestination[to] == nil {
-				destinations = append(destinations, to)
-			}
-			groupsByDestination[to] = append(groupsByDestination[to], id)
-			missingCounts[id]++
+		to := settingsDestination{s.Indirect.GetClientGroupView(id).Leader, d.catalog.Groups[id].Topic}
+		if groupsByDestination[to] == nil {
+			destinations = append(destinations, to)
 		}
+		groupsByDestination[to] = append(groupsByDestination[to], id)
 	}
 	openCount, timeout := len(destinations), min(propagationCallTimeout, d.deadline-s.Now())
 	for _, to := range destinations {
 		topic := d.catalog.Topics[to.topic]
 		update := settingsUpdate{
 			Version: d.version, Settings: group.NewDeletionSettings(d.catalog, &topic.Config),
-			Groups: groupsByDestination[to], SetNames: d.setNames, MayBePending: d.phase == awaitingFollowerPasses,
-			AwaitsCompaction: d.phase != awaitingStorage && !to.awaitsCancelledPass, AwaitsCancelledPass: to.awaitsCancelledPass,
+			Groups: groupsByDestination[to], SetNames: d.setNames, AwaitsCompaction: d.awaitsCompaction, RequiresLeader: d.awaitsCompaction,
 		}
 		if d.setsGroupCount && len(topic.PreviousGroupCounts) > 0 {
 			update.GroupCount = len(topic.Groups)
@@ -194,9 +148,7 @@ func (d *settingsDistribution) runRound() {
 				var confirmed []ids.Group
 				if result.Err == nil && json.Unmarshal(result.Payload, &confirmed) == nil {
 					for _, id := range confirmed {
-						if missingCounts[id]--; missingCounts[id] == 0 {
-							delete(d.unconfirmed, id)
-						}
+						delete(d.unconfirmed, id)
 					}
 				}
 				openCount--

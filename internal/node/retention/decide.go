@@ -26,7 +26,6 @@ func (p *Planner) ProposeDecisions(g *group.Group) {
 	settings := g.ReloadDeletionSettings()
 	p.Producers.ProposeProducerExpiry(g, now, settings.ProducerExpiry, settings.NamedProducerExpiry)
 	if p.Stores.HasOpenStore(g) && !getState(g).isDeciding && p.mayUseCatalog() {
-		g.StoreMissingPolicy(p.Metadata.GetCatalogVersion())
 		p.decideRetention(g, now, settings.Config)
 	}
 }

@@ -61,8 +61,9 @@ func (s *Service) createReplica(id ids.Group, snapshot []byte, logStart int64) e
 		return ErrNotInitialVoter
 	}
 	g, err := s.Groups.NewGroup(id, s.Random.Uint64(), func(host replica.Host) (*replica.Replica, error) {
-		return replica.DecodeSnapshot(host, self, *membership, len(catalog.Topics[placement.Topic].Groups), snapshot, logStart,
-			catalog.ClusterVersion, group.EncodeRestoredSettings)
+		topic := catalog.Topics[placement.Topic]
+		return replica.DecodeSnapshot(host, self, *membership, len(topic.Groups), snapshot, logStart, catalog.ClusterVersion,
+			func(state *replica.State) string { return group.EncodeRestoredSettings(state, topic.Config.Compact) })
 	})
 	if err != nil {
 		return fmt.Errorf("decode the snapshot, which a newer release may have written: %w", err)
