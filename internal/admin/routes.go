@@ -15,6 +15,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"pacelog/internal/api"
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
@@ -184,14 +186,22 @@ func decodeBody(writer http.ResponseWriter, request *http.Request, body any) err
 }
 
 // readBody returns io.EOF after a whole body.
-func readBody(reader io.Reader, body any) (err error) {
-	if content, isBinary := body.(*api.Binary); isBinary {
-		*content, err = io.ReadAll(reader)
-		return cmp.Or(err, io.EOF)
+func readBody(reader io.Reader, body any) error {
+	content, err := io.ReadAll(reader)
+	if err != nil {
+		return err
 	}
-	decoder := json.NewDecoder(reader)
+	if binary, isBinary := body.(*api.Binary); isBinary {
+		*binary = content
+		return io.EOF
+	}
+	decoder := json.NewDecoder(bytes.NewReader(content))
 	decoder.DisallowUnknownFields()
 	if err = decoder.Decode(body); err != nil {
+		return err
+	}
+	// encoding/json silently keeps the last of two members with one name, which jsontext refuses.
+	if err = jsontext.NewDecoder(bytes.NewBuffer(content), jsontext.AllowInvalidUTF8(true)).SkipValue(); err != nil {
 		return err
 	}
 	_, err = decoder.Token()

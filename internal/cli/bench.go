@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -102,6 +103,9 @@ func (b *benchFlags) load() (err error) {
 		rate, rateErr := strconv.ParseFloat(rateText, 64)
 		if timeErr != nil || rateErr != nil {
 			return fmt.Errorf("--rate-change %q does not have the form 30s=90000", pair)
+		}
+		if slices.ContainsFunc(b.workload.RateChanges, func(change loadgen.RateChange) bool { return change.At == at }) {
+			return fmt.Errorf("--rate-change sets the rate at %s twice", at)
 		}
 		b.workload.RateChanges = append(b.workload.RateChanges, loadgen.RateChange{At: at, Rate: rate})
 	}

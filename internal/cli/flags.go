@@ -10,6 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"pacelog/internal/ids"
 )
@@ -60,6 +61,42 @@ func (n *nodeID) String() string { return strconv.Itoa(int(*n)) }
 func (n *nodeID) Set(text string) error {
 	id, err := parseNodeID(text)
 	*n = nodeID(id)
+	return err
+}
+
+// countedValue is the value of a single-valued flag, of which pflag silently keeps the last occurrence.
+type countedValue struct {
+	pflag.Value
+	occurrenceCount int
+}
+
+func (v *countedValue) Set(text string) error {
+	v.occurrenceCount++
+	return v.Value.Set(text)
+}
+
+// countFlagOccurrences prepares the flags of command and its descendants for checkRepeatedFlags. Set cannot refuse the
+// second occurrence itself, because shell completion parses the arguments twice.
+func countFlagOccurrences(command *cobra.Command) {
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		if _, isList := flag.Value.(pflag.SliceValue); !isList {
+			flag.Value = &countedValue{Value: flag.Value}
+			if flag.DefValue == "0s" {
+				flag.DefValue = "0" // the help omits a default of 0s only for pflag's own type
+			}
+		}
+	})
+	for _, child := range command.Commands() {
+		countFlagOccurrences(child)
+	}
+}
+
+func checkRepeatedFlags(command *cobra.Command) (err error) {
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if value, isCounted := flag.Value.(*countedValue); isCounted && value.occurrenceCount > 1 {
+			err = fmt.Errorf("--%s is given %d times, but takes one value; see '%s --help'", flag.Name, value.occurrenceCount, command.CommandPath())
+		}
+	})
 	return err
 }
 

@@ -67,15 +67,8 @@ func describeNodeState(node api.Node) string {
 // newSelectionCommand is newAdminCommand for a command that takes node IDs or --rack.
 func newSelectionCommand(command *cobra.Command, run func(*session, api.NodeSelection) error) *cobra.Command {
 	var selection api.NodeSelection
-	var racks []string // a string flag would keep only the last value, and the answer would omit the other racks
-	command.Flags().StringArrayVar(&racks, "rack", nil, "select all nodes of the rack with this `name`")
+	command.Flags().StringVar(&selection.Rack, "rack", "", "select all nodes of the rack with this `name`")
 	return newAdminCommand(command, func(s *session, arguments []string) error {
-		if len(racks) > 1 {
-			return fmt.Errorf("--rack is given %d times; select several racks by their node IDs, see 'pacelog node list'", len(racks))
-		}
-		if len(racks) == 1 {
-			selection.Rack = racks[0]
-		}
 		for _, argument := range splitList(arguments) {
 			id, err := parseNodeID(argument)
 			if err != nil {

@@ -98,7 +98,7 @@ func renderSettingTable(settings []controller.ConfigValue) string {
 	table := "| Name | Default | Meaning |\n|---|---|---|\n"
 	var ineffective []string
 	for _, setting := range settings {
-		if setting.HasNoEffect {
+		if strings.HasPrefix(setting.Doc, "Has no effect") {
 			ineffective = append(ineffective, "`"+setting.Name+"`")
 			continue
 		}

@@ -88,7 +88,10 @@ func (f *fakeFleet) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (f *fakeFleet) restart(t *testing.T, arguments ...string) (int, string) {
 	t.Setenv("FLEET", f.directory)
-	exitCode, _, stderr := runCommand(t, "", append([]string{"cluster", "rolling-restart", "--server", f.url, "--state-file", filepath.Join(f.directory, "state")}, arguments...)...)
+	if !slices.Contains(arguments, "--state-file") {
+		arguments = append([]string{"--state-file", filepath.Join(f.directory, "state")}, arguments...)
+	}
+	exitCode, _, stderr := runCommand(t, "", append([]string{"cluster", "rolling-restart", "--server", f.url}, arguments...)...)
 	return exitCode, stderr
 }
 

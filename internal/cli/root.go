@@ -89,6 +89,8 @@ func NewRootCommand() *cobra.Command {
 	addSection("Operate:", newClusterCommand(), newNodeCommand(), newTopicCommand(), newGroupCommand(), newConsumerGroupCommand(),
 		newBackupCommand())
 	addSection("Secure:", newCertCommand(), newUserCommand(), newACLCommand())
+	countFlagOccurrences(root)
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error { return checkRepeatedFlags(command) }
 	return root
 }
 

@@ -2,12 +2,10 @@ package kafka
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
-	"golang.org/x/sync/errgroup"
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
@@ -21,9 +19,7 @@ const (
 	minCommandTimeout = 5 * time.Second
 	maxCommandTimeout = time.Minute
 	// maxLeaderWait bounds how long the creation of partitions waits for their first leaders.
-	maxLeaderWait = 10 * time.Second
-	// maxConcurrentCommands is per request. The metadata leader commits one at a time, but their waits for the groups overlap.
-	maxConcurrentCommands     = 16
+	maxLeaderWait             = 10 * time.Second
 	confirmationRetryInterval = 50 * time.Millisecond
 )
 
@@ -55,28 +51,6 @@ func (c *call) waitForConfirmedCatalog() (*controller.Catalog, error) {
 			return catalog, err
 		}
 	}
-}
-
-// runPerTopic returns the result of run for each item. Items with the same topic name run in order, others concurrently.
-func runPerTopic[Item any](items []Item, getName func(*Item) string, run func(*Item) error) []error {
-	indexesByName := map[string][]int{}
-	for index := range items {
-		name := getName(&items[index])
-		indexesByName[name] = append(indexesByName[name], index)
-	}
-	results := make([]error, len(items))
-	var workers errgroup.Group
-	workers.SetLimit(maxConcurrentCommands)
-	for _, indexes := range slices.SortedFunc(maps.Values(indexesByName), slices.Compare) {
-		workers.Go(func() error {
-			for _, index := range indexes {
-				results[index] = run(&items[index])
-			}
-			return nil
-		})
-	}
-	_ = workers.Wait() // the errors are in results
-	return results
 }
 
 // mayUndoLaterRequest reports whether request must not run once its client has closed the connection.

@@ -17,9 +17,13 @@ func (c *call) handleCreateTopics(request *kmsg.CreateTopicsRequest) *kmsg.Creat
 	defer c.limitCommandTime(request.TimeoutMillis)()
 	response := &kmsg.CreateTopicsResponse{}
 	var createdNames []string
-	for _, requested := range request.Topics {
+	repeatErrors := findRepeatedNames(request.Topics, func(requested *kmsg.CreateTopicsRequestTopic) string { return requested.Topic })
+	for index, requested := range request.Topics {
 		result := kmsg.CreateTopicsResponseTopic{Topic: requested.Topic, NumPartitions: -1, ReplicationFactor: -1}
-		err := c.createTopic(&requested, request.ValidateOnly)
+		err := repeatErrors[index]
+		if err == nil {
+			err = c.createTopic(&requested, request.ValidateOnly)
+		}
 		result.ErrorCode, result.ErrorMessage = describeAdminError(err)
 		if topic := c.server.node.GetCatalog().Topics[requested.Topic]; err == nil && topic != nil {
 			createdNames = append(createdNames, topic.Name)

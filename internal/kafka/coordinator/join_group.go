@@ -57,6 +57,8 @@ func (g *group) replacesStaticMember(request *kmsg.JoinGroupRequest) bool {
 func validateJoin(request *kmsg.JoinGroupRequest) int16 {
 	sessionTimeout := time.Duration(request.SessionTimeoutMillis) * time.Millisecond
 	switch {
+	case !isValidGroupID(request.Group):
+		return kerr.InvalidGroupID.Code
 	case sessionTimeout < minSessionTimeout || sessionTimeout > maxSessionTimeout:
 		return kerr.InvalidSessionTimeout.Code
 	case request.ProtocolType == "" || len(request.Protocols) == 0:
