@@ -209,8 +209,8 @@ func TestLoginWhileTheMetadataGroupIsDown(t *testing.T) {
 	majority := metadata.Voters[:len(metadata.Voters)/2+1]
 	partition := slices.IndexFunc(topic.Groups, func(group api.Group) bool { return !slices.Contains(majority, group.Leader) })
 	survivor := topic.Groups[partition].Leader
+	cluster.WaitUntilHealthy()
 	cluster.Kill(majority...)
-	cluster.Restart(survivor) // It must find the users on its own disk, and has no cached password.
 
 	line := fmt.Sprintf("POST telemetry-single/records?producer=p&sequence=1&partition=%d", partition)
 	require.Zero(t, truck.sendUntilAnswered(survivor, line, "v", "").Offset)
@@ -221,6 +221,19 @@ func TestLoginWhileTheMetadataGroupIsDown(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, produced.Offset)
 	require.GreaterOrEqual(t, produced.ProducerID, int64(0))
+
+	// After a restart, the node serves only operators' diagnosis until a metadata leader confirms its users.
+	cluster.Restart(survivor)
+	cluster.WaitUntil("the status is served", func(ctx context.Context) error {
+		_, err := cluster.GetNodeClient(survivor).ListNodes(ctx)
+		return err
+	})
+	refusal, err := truck.openResponse(ctx, survivor, line, "v")
+	require.NoError(t, err)
+	require.NoError(t, refusal.Body.Close())
+	require.Equal(t, http.StatusServiceUnavailable, refusal.StatusCode)
+	cluster.Restart(majority...)
+	require.Zero(t, truck.sendUntilAnswered(survivor, line, "v", "").Offset)
 }
 
 func TestImportOfAFleetOfUsers(t *testing.T) {

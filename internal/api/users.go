@@ -1,8 +1,10 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -69,8 +71,13 @@ func (c *Client) ImportUsers(ctx context.Context, logins []Login, onProgress fun
 		logins = slices.Concat(logins[:index], logins[index+1:], logins[index:index+1])
 	}
 	storedCount := 0
+	var unconfirmed error
 	for page := range slices.Chunk(logins, importPageSize) {
-		if err := c.putUsers(ctx, page, controller.PutUpsert); err != nil {
+		err := c.putUsers(ctx, page, controller.PutUpsert)
+		if failure, isFailure := errors.AsType[*Error](err); isFailure && failure.Code == CodeOutcomeUnknown {
+			// One unreachable node must not leave the later pages with their previous passwords.
+			unconfirmed = cmp.Or(unconfirmed, fmt.Errorf("sent all %d users, but the outcome is unknown for some: %w", len(logins), err))
+		} else if err != nil {
 			return fmt.Errorf("import stopped after %d of %d users: %w", storedCount, len(logins), err)
 		}
 		storedCount += len(page)
@@ -78,7 +85,7 @@ func (c *Client) ImportUsers(ctx context.Context, logins []Login, onProgress fun
 			onProgress(storedCount)
 		}
 	}
-	return nil
+	return unconfirmed
 }
 
 func (c *Client) putUsers(ctx context.Context, logins []Login, mode controller.PutMode) error {

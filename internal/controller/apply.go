@@ -20,7 +20,7 @@ func NewCatalog() *Catalog {
 		Nodes: map[ids.Node]*Node{}, Topics: map[string]*Topic{}, Groups: map[ids.Group]*Group{},
 		SettingOverrides: map[string]string{}, NextGroup: ids.MetadataGroup + 1, ClusterVersion: version.OldestCluster,
 		topicsByID: map[[16]byte]*Topic{}, users: map[string]string{}, exactACLs: map[string][]ACL{},
-		revokedOwners: map[uint64]bool{}, recreatedUsers: map[uint64]string{},
+		revokedOwners: map[uint64]bool{}, recreatedUsers: map[uint64]string{}, processes: map[ids.Node]Process{},
 	}
 	if err := parseOptions(clusterOptions, "cluster", nil, &catalog.Settings); err != nil {
 		panic(err)
@@ -60,6 +60,8 @@ func (c *Catalog) copyMaps(kind string) {
 	switch kind {
 	case kindNode:
 		c.Nodes = maps.Clone(c.Nodes)
+	case kindProcess:
+		c.processes = maps.Clone(c.processes)
 	case kindTopic:
 		c.Topics, c.topicsByID = maps.Clone(c.Topics), maps.Clone(c.topicsByID)
 	case kindGroup, kindVoters:
@@ -84,6 +86,8 @@ func (c *Catalog) applyRecord(kind, name string, value []byte, other *Catalog) e
 		err := json.Unmarshal(value, node)
 		c.Nodes[node.ID] = node
 		return err
+	case kindProcess:
+		return c.applyProcess(value)
 	case kindTopic:
 		return c.applyTopic(name, value)
 	case kindGroup, kindVoters:

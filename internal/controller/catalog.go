@@ -134,6 +134,7 @@ type Catalog struct {
 	Restore          RestoreState
 
 	topicsByID map[[16]byte]*Topic
+	processes  map[ids.Node]Process
 	// skippedGroups may have been assigned by records that a recovery of the metadata group lost.
 	skippedGroups   []groupRange
 	unskippedGroups []ids.Group // sorted; since adopted or deleted

@@ -63,7 +63,8 @@ type Command struct {
 	FinalizeUpgrade *version.Cluster `json:"finalize_upgrade,omitempty"`
 	Restore         *RestoreStep     `json:"restore,omitempty"`
 
-	OfferDecoySecret *string `json:"offer_decoy_secret,omitempty"` // has no effect once the catalog has one
+	ReplaceProcess   *ReplaceProcess `json:"replace_process,omitempty"`
+	OfferDecoySecret *string         `json:"offer_decoy_secret,omitempty"` // has no effect once the catalog has one
 }
 
 // IsIdempotent reports whether the command succeeds again, with the same result, after it has succeeded.

@@ -16,6 +16,8 @@ func planCommand(catalog *Catalog, view View, command Command) ([]batch.Record, 
 	switch {
 	case command.RegisterNode != nil:
 		return planRegisterNode(catalog, *command.RegisterNode)
+	case command.ReplaceProcess != nil:
+		return planReplaceProcess(catalog, command.ReplaceProcess)
 	case command.SetNodeState != nil:
 		return planSetNodeState(catalog, view, command.SetNodeState)
 	case command.CreateTopic != nil:

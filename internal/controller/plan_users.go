@@ -9,6 +9,14 @@ import (
 	"pacelog/internal/batch"
 )
 
+// MayRevokeAccess reports whether command can invalidate a credential or a right of c, or may repeat one that has.
+func (c *Catalog) MayRevokeAccess(command *Command) bool {
+	if put := command.PutUsers; put != nil {
+		return slices.ContainsFunc(put.Users, func(user User) bool { return c.users[user.Name] != "" })
+	}
+	return command.MayChangeAccess() && command.AddACL == nil
+}
+
 func planPutUsers(catalog *Catalog, command *PutUsers) ([]batch.Record, *Error) {
 	if command.Mode != PutCreate && command.Mode != PutRotate && command.Mode != PutUpsert {
 		return nil, newError(CodeInvalid, "mode %.20q is not one of %s, %s and %s", command.Mode, PutCreate, PutRotate, PutUpsert)

@@ -18,6 +18,7 @@ import (
 const (
 	kindFormat    = "format"
 	kindNode      = "node"
+	kindProcess   = "process" // the name is a node ID
 	kindTopic     = "topic"
 	kindGroup     = "group"
 	kindVoters    = "voters"

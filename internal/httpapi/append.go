@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -56,7 +57,7 @@ func (s *Server) appendBody(w http.ResponseWriter, r *http.Request, principal *a
 	stopWatch := reserved.watchSocketReads(r)
 	body, failure := reserved.readBody(r, format)
 	stopWatch()
-	if failure != nil {
+	if failure := cmp.Or(failure, recheckRight(principal, auth.Produce, topic.Name)); failure != nil {
 		return failure
 	}
 	records, failure := format.decodeRecords(body, key)

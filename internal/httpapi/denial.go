@@ -38,6 +38,14 @@ func (s *Server) checkRight(ctx context.Context, principal *auth.Principal, isAl
 	return newDenial()
 }
 
+// recheckRight follows a wait for records or for a request's body, during which a revocation may have succeeded.
+func recheckRight(principal *auth.Principal, right auth.Right, topic string) *apiError {
+	if principal.IsRevoked() || !principal.IsAllowed(right, topic) {
+		return newError(errForbidden, "user %q lost the %s right on topic %q", principal.Name, right, topic)
+	}
+	return nil
+}
+
 func newUnconfirmedDenial(denial *apiError) *apiError {
 	return newError(errUnavailable, "%s, unless this node has missed a change: no metadata leader has confirmed its users and rights", denial.message)
 }

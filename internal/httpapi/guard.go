@@ -112,7 +112,7 @@ func (s *Server) isAllowedWithOldCatalog(r *http.Request) bool {
 	}
 	resource, _, _ := strings.Cut(path, "/")
 	isDiagnosis := isAdmin && slices.Contains([]string{"cluster", "nodes", "groups"}, resource)
-	return r.Method == http.MethodGet && (isDiagnosis || path == "/metrics")
+	return r.Method == http.MethodGet && (isDiagnosis || path == "/metrics" || path == "/" || strings.HasPrefix(path, "/dashboard/"))
 }
 
 func (s *Server) authenticateRequest(r *http.Request) (*auth.Principal, *apiError) {
@@ -122,7 +122,7 @@ func (s *Server) authenticateRequest(r *http.Request) (*auth.Principal, *apiErro
 	}
 	name, password, hasPassword := r.BasicAuth()
 	if (hasPassword || r.TLS != nil && len(r.TLS.PeerCertificates) > 0) && !s.node.AreUsersCurrent() && !s.isAllowedWithOldCatalog(r) {
-		return nil, newError(errUnavailable, "this node has not loaded the current users and revocations yet; check its links to the other nodes or, for a new cluster, run pacelog cluster init")
+		return nil, newError(errUnavailable, "this node admits no login until a metadata leader has confirmed its users and revocations; see pacelog cluster status or, for a new cluster, run pacelog cluster init")
 	}
 	if !hasPassword {
 		if principal := authenticator.GetCertificatePrincipal(r.TLS); principal != nil {

@@ -65,7 +65,7 @@ func (s *Server) tailRecords(w http.ResponseWriter, r *http.Request, principal *
 	for failure == nil && c.sendEvents(w, events) == nil && r.Context().Err() == nil {
 		events, label, failure = c.awaitEvents(r.Context(), label)
 		if failure == nil {
-			failure = checkTailRights(principal, c.target)
+			failure = recheckRight(principal, auth.Consume, c.target.topic.Name)
 		}
 	}
 	if failure != nil {
@@ -85,13 +85,6 @@ func (p *parameters) parseLastEventID(eventID string) int64 {
 		p.values.Set("topic_id", topicID)
 	}
 	return p.parseInteger("Last-Event-ID", offset, -1, math.MaxInt64-1)
-}
-
-func checkTailRights(principal *auth.Principal, target partition) *apiError {
-	if principal.IsRevoked() || !principal.IsAllowed(auth.Consume, target.topic.Name) {
-		return newError(errForbidden, "user %q lost the consume right on topic %q", principal.Name, target.topic.Name)
-	}
-	return nil
 }
 
 // awaitEvents returns the events after the page with the given label. While the partition is unavailable

@@ -1,14 +1,12 @@
 package node
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 )
 
 // startWithRefusals starts member, whose peers refuse its connections, and reports whether "operator" can log in.
@@ -40,7 +38,7 @@ func TestRestartUndoesNoRevocationThatWasCopiedFromAPeer(t *testing.T) {
 	require.Nil(t, cut.node.GetCatalog().GetUser("operator"))
 }
 
-// The node observes the same as in TestStartingNodeAdmitsLoginsIfItsPeersAreStopped.
+// The node observes the same as in TestStartingNodeAdmitsNoLoginUntilALeaderConfirmsIt.
 func TestNodeBehindARejectingFirewallAdmitsNoRevokedUser(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t)
@@ -50,9 +48,5 @@ func TestNodeBehindARejectingFirewallAdmitsNoRevokedUser(t *testing.T) {
 	s.cutPower(restarted)
 	leader.executeCommand(t, controller.Command{DeleteUser: &controller.DeleteUser{Name: "operator"}})
 	s.isBlocked = func(a, _ *testMember) bool { return a == restarted }
-	var err error
-	if s.startWithRefusals(restarted, leader, other) {
-		err = errors.New("the revoked user can log in")
-	}
-	expectedtest.RequireFailure(t, err, "can log in")
+	require.False(t, s.startWithRefusals(restarted, leader, other))
 }

@@ -10,7 +10,6 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/transport"
-	"pacelog/internal/version"
 )
 
 // delayingHandler holds back the first frame that contains text.
@@ -231,12 +230,4 @@ func TestCommandWithoutEffectSupersedesAcrossALeaderChange(t *testing.T) {
 	s.runFor(10 * time.Second)
 	require.ErrorIs(t, result, ErrUnavailable)
 	require.EqualValues(t, -1, other.node.GetCatalog().Topics["topic"].Config.RetentionMillis)
-}
-
-func TestChangeOfAccessAwaitsNoNodeBehindThePreviousRelease(t *testing.T) {
-	t.Parallel()
-	s := newScenarioAtVersion(t, version.Cluster3)
-	leader, _, _ := s.cutMetadataLink()
-	s.droppedLanes = []transport.Lane{transport.Bulk}
-	leader.createOperator(t)
 }

@@ -39,7 +39,8 @@ type testCluster struct {
 	// isHandshakeSlow makes a blocked link look like one that is still connecting.
 	isHandshakeSlow bool
 	// wrapLoop, if set, returns the loop of a node that opens.
-	wrapLoop func(*testMember) loop.Loop
+	wrapLoop          func(*testMember) loop.Loop
+	hasAuthentication bool
 }
 
 type testMember struct {
@@ -106,7 +107,7 @@ func (m *testMember) open() (err error) {
 	}
 	m.node, err = Open(Config{
 		ID: m.id, DataDirectory: "/", Seeds: testSeeds, MemoryLimitBytes: m.cluster.memoryBytes,
-		MaxClusterVersion: m.maxClusterVersion, Cluster: m.expectedCluster,
+		MaxClusterVersion: m.maxClusterVersion, Cluster: m.expectedCluster, HasAuthentication: m.cluster.hasAuthentication,
 		PeerAddress: fmt.Sprint(m.id), KafkaAddress: fmt.Sprint("kafka:", m.id), HTTPAddress: fmt.Sprint("http:", m.id),
 	}, Environment{Loop: nodeLoop, FS: m.fs, Network: m, Random: rand.New(rand.NewPCG(uint64(m.id), m.cluster.openCount)), Logger: slog.New(slog.DiscardHandler)})
 	return err

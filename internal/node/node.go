@@ -101,6 +101,7 @@ func (n *Node) Err() error { return n.err }
 // shutdown is Resign, Stop, close the front ends, close the network, close the loop.
 func (n *Node) Stop(done func(error)) {
 	n.process.Loop.Post(func() {
+		n.metadata.AnnounceStop()
 		n.peers.AnnounceDeparture()
 		n.stopComponents()
 		n.onStopped = done

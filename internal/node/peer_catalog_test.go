@@ -93,7 +93,8 @@ func TestStartingNodeLearnsOfARevocationWithoutAMetadataLeader(t *testing.T) {
 		require.False(t, restarted.node.AreUsersCurrent(), "isWiped=%v", isWiped)
 
 		s.isBlocked, s.droppedLanes = nil, []transport.Lane{transport.Live} // no leader can replicate
-		require.True(t, s.scheduler.RunUntil(restarted.node.AreUsersCurrent, 10*time.Second), "isWiped=%v", isWiped)
+		s.runFor(10 * time.Second)
+		require.False(t, restarted.node.AreUsersCurrent(), "isWiped=%v", isWiped)
 		require.NotEmpty(t, restarted.node.GetCatalog().Nodes)
 		require.Nil(t, restarted.node.GetCatalog().GetUser("operator"))
 	}
@@ -134,7 +135,7 @@ func TestRecoveryFromAnAbsentSurvivorKeepsARevocation(t *testing.T) {
 	expectedtest.RequireFailure(t, err, "exists again")
 }
 
-func TestStartingNodeAdmitsLoginsIfItsPeersAreStopped(t *testing.T) {
+func TestStartingNodeAdmitsNoLoginUntilALeaderConfirmsIt(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t)
 	s.cutPower(s.members...)
@@ -144,6 +145,13 @@ func TestStartingNodeAdmitsLoginsIfItsPeersAreStopped(t *testing.T) {
 	for _, stopped := range []*testMember{s.second, s.third} {
 		s.leader.loop.Post(func() { s.leader.handler.HandleRefusal(stopped.id) })
 	}
-	s.runFor(time.Second)
-	require.True(t, s.leader.node.AreUsersCurrent())
+	s.runFor(time.Minute)
+	require.False(t, s.leader.node.AreUsersCurrent())
+	require.True(t, s.leader.node.IsMetadataDown(), "status and recovery are available")
+
+	s.start(s.second)
+	require.True(t, s.scheduler.RunUntil(s.leader.node.AreUsersCurrent, 10*time.Second))
+	s.cutPower(s.second)
+	s.runFor(time.Minute)
+	require.True(t, s.leader.node.AreUsersCurrent(), "a running node admits logins during an outage")
 }

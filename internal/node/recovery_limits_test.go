@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"strings"
 	"syscall"
 	"testing"
@@ -88,11 +87,7 @@ func TestRestartUndoesNoCopiedRevocationWhoseVersionWasNotStored(t *testing.T) {
 	leader.executeCommand(t, controller.Command{DeleteUser: &controller.DeleteUser{Name: "operator"}})
 	require.Nil(t, cut.node.GetCatalog().GetUser("operator"))
 	s.cutPower(s.members...)
-	var err error
-	if s.startWithRefusals(cut, leader, other) {
-		err = errors.New("the revoked user can log in")
-	}
-	expectedtest.RequireFailure(t, err, "can log in")
+	require.False(t, s.startWithRefusals(cut, leader, other))
 }
 
 func TestFailedDiskStopsNoNewUserOrRight(t *testing.T) {
@@ -116,11 +111,7 @@ func TestRestartUndoesNoRevocationThatAStalledDiskMissed(t *testing.T) {
 	s.runFor(3 * time.Second)
 	stalled.loop.GetDoneDelay = nil
 	command := controller.Command{DeleteUser: &controller.DeleteUser{Name: "operator"}}
-	isConfirmed := s.awaitError(t, func(done func(error)) { leader.node.Execute(command, time.Minute, done) }) == nil
+	require.NoError(t, s.awaitError(t, func(done func(error)) { leader.node.Execute(command, time.Minute, done) }))
 	s.cutPower(s.members...)
-	var err error
-	if isConfirmed && s.startWithRefusals(stalled, leader, other) {
-		err = errors.New("the revoked user can log in")
-	}
-	expectedtest.RequireFailure(t, err, "can log in")
+	require.False(t, s.startWithRefusals(stalled, leader, other))
 }

@@ -10,7 +10,6 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node/rpc"
 	"pacelog/internal/replica"
-	"pacelog/internal/version"
 )
 
 func (m *testMember) confirmTopicNames(t *testing.T, offsetsGroup ids.Group) (isConfirmed bool) {
@@ -71,20 +70,6 @@ func (s *scenario) createReplicatedOffsetsGroup() ids.Group {
 	s.leader.createOffsetsTopic(s.t, 1, 3)
 	s.runFor(3 * time.Second)
 	return s.leader.node.GetCatalog().Topics[controller.OffsetsTopic].Groups[0]
-}
-
-func TestTopicNamesAreUnconfirmedWhileANodeMayRunThePreviousRelease(t *testing.T) {
-	t.Parallel()
-	s := newScenarioOfLastRelease(t)
-	offsetsGroup := s.createReplicatedOffsetsGroup()
-	s.restartWithVersion(version.NewestCluster, s.leader, s.second)
-	require.False(t, s.leader.confirmTopicNames(t, offsetsGroup))
-	s.restartWithVersion(version.NewestCluster, s.third)
-	s.cutPower(s.third)
-	require.True(t, s.leader.confirmTopicNames(t, offsetsGroup))
-
-	s.restartWithVersion(version.NewestCluster, s.leader)
-	require.False(t, s.leader.confirmTopicNames(t, offsetsGroup), "the new process has no heartbeat of the third node")
 }
 
 func TestVoterThatLostACopiedCatalogConfirmsNoTopicNames(t *testing.T) {

@@ -96,6 +96,7 @@ func (s *server) runNode(ctx context.Context) error {
 		ID: config.NodeID, Rack: config.Rack, DataDirectory: config.DataDirectory, Seeds: seeds, Cluster: config.Cluster,
 		PeerAddress: config.AdvertisedPeerAddress, KafkaAddress: config.AdvertisedKafkaAddress, HTTPAddress: config.AdvertisedHTTPAddress,
 		MemoryLimitBytes: config.MemoryLimitBytes, Version: version.Get(), Experiments: s.dependencies.Experiments,
+		HasAuthentication: s.certificates != nil,
 	}, node.Environment{
 		Loop: eventLoop, FS: s.dependencies.FS, Network: network, Logger: logger,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),

@@ -14,9 +14,8 @@ import (
 )
 
 const (
-	catalogReadBytes        = 4 << 20
-	catalogRetryDelay       = 50 * time.Millisecond
-	copiedVersionRetryDelay = 5 * time.Second
+	catalogReadBytes  = 4 << 20
+	catalogRetryDelay = 50 * time.Millisecond
 	// backlogStallTimeout is how long a reader with a backlog may make no progress before a transfer can start.
 	backlogStallTimeout = 5 * time.Second
 	// MetadataDownTimeout is how long a starting node waits for the metadata group before it trusts its
@@ -62,10 +61,6 @@ func (s *Service) GetCatalogGeneration() uint64 { return s.catalogGeneration.Loa
 // IsCatalogCurrent reports that the catalog has caught up since the process started, with the metadata group or else
 // with every live peer, and is not known to lag now. It proves nothing: a definite answer needs ConfirmCatalog.
 func (s *Service) IsCatalogCurrent() bool { return s.isCatalogCurrent.Load() }
-
-// AreUsersCurrent is IsCatalogCurrent, except on a node that has been isolated ever since it started, from a metadata
-// group that may be running. Such a node may have missed any number of revocations.
-func (s *Service) AreUsersCurrent() bool { return s.hasLoadedUsers.Load() && s.IsCatalogCurrent() }
 
 // IsCatalogFromPeer reports that the catalog is ahead of the local replica, so that a restart would load an older one.
 func (s *Service) IsCatalogFromPeer() bool { return s.isCatalogFromPeer }
@@ -114,7 +109,7 @@ func (s *Service) readCatalog(generation uint64) {
 					s.publishCatalog(update, stored, false)
 				}
 				// A node that restarts while the metadata group is down has only its saved commit index, and
-				// would otherwise forget recent topics and accept recently revoked users.
+				// would otherwise forget recent topics.
 				if g := s.Groups.FindGroup(ids.MetadataGroup); g != nil && g.SaveCommit() {
 					s.WAL.RequestWrite()
 				}
@@ -202,7 +197,6 @@ func (s *Service) checkCatalogCurrent() {
 		s.publishCatalog(s.reader.partial, stored, false)
 	}
 	s.catalogGeneration.Store(s.GetCatalogVersion().Generation)
-	s.storeCopiedVersion()
 	s.tickComparisons()
 	leader := s.Routes.GetGroupView(ids.MetadataGroup).Leader
 	hasCompared := s.Now()-s.GetStartTime() > MetadataDownTimeout && s.hasPeerCatalogs()
@@ -210,44 +204,13 @@ func (s *Service) checkCatalogCurrent() {
 	comparison := s.comparisons.byNode[leader]
 	hasLeaderCatalog := comparison != nil && comparison.version.Number > 0
 	s.updateMissedChanges()
-	if isFresh := s.IsCatalogFresh(); isFresh ||
-		hasCompared && (leader == ids.NoNode || hasLeaderCatalog) && s.publishedVersion.Number > 0 {
+	if s.IsCatalogFresh() || hasCompared && (leader == ids.NoNode || hasLeaderCatalog) && s.publishedVersion.Number > 0 {
 		s.hasLoadedCatalog = true
-		hasLostCopy := s.lacksVersion(s.Directory.GetIdentity().CopiedCatalog)
-		if isFresh || !hasLostCopy && (len(s.comparisons.byNode) > 0 || s.isMajorityStopped()) {
-			s.hasLoadedUsers.Store(true)
-		}
 	}
+	s.confirmStart()
 	if isCurrent := s.hasLoadedCatalog && !s.isBehindPeer(); s.isCatalogCurrent.Swap(isCurrent) != isCurrent {
 		s.Routes.AdvanceTopologyVersion()
 	}
-}
-
-// storeCopiedVersion keeps the next process from admitting logins by a catalog that is older than a peer's copy.
-func (s *Service) storeCopiedVersion() {
-	if !s.isCatalogFromPeer || s.isStoringCopiedVersion || s.IsStopped() || !s.Directory.GetIdentity().CopiedCatalog.IsBefore(s.publishedVersion) {
-		return
-	}
-	s.isStoringCopiedVersion = true
-	s.Directory.StoreCopiedCatalog(s.publishedVersion, func(err error) {
-		s.isStoringCopiedVersion = err != nil
-		if err != nil {
-			s.Logger.Warn("cannot store the version of the copied catalog", "error", err)
-			s.Loop.After(copiedVersionRetryDelay, func() { s.isStoringCopiedVersion = false })
-		}
-	})
-}
-
-// isMajorityStopped reports that so many voters refuse connections that the others have no leader without this node.
-func (s *Service) isMajorityStopped() bool {
-	g := s.Groups.FindGroup(ids.MetadataGroup)
-	return g != nil && !g.GetMembership().HasQuorum(func(member raft.Member) bool {
-		if member.Node == s.Config.ID {
-			return false
-		}
-		lastRefusal := s.Peers.EnsurePeer(member.Node).LastRefusal
-		return lastRefusal == 0 || s.Now()-lastRefusal > MetadataDownTimeout
-	})
 }
 
 // GetCatalogVersion returns the version of GetCatalog.

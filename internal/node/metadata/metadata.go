@@ -37,14 +37,16 @@ type Service struct {
 	missedChangesEnd        time.Duration // the earliest, unless the replica follows a leader
 	tickExpiry              atomic.Int64  // a time of the loop; 0 before the first tick
 	pauseCheckCount         atomic.Int32  // the pauses after which the catalog is not confirmed yet
-	hasLoadedUsers          atomic.Bool
+	isConfirmed             atomic.Bool   // by a metadata leader, since the process started
+	isConfirmingStart       bool
+	isStartRecorded         bool
+	processID               uint64 // random and odd; see controller.Process
 	hasLoadedCatalog        bool
 	comparisons             peerComparisons
 	publishedVersion        replica.Version
 	publishedFirstTerm      uint64 // see getStoredFirstTerm
 	isCheckingStoredVersion bool
 	isCatalogFromPeer       bool
-	isStoringCopiedVersion  bool
 	// deletedVoterTopics has the Deletion.Group of each unconfirmed deletion for which this process has removed all
 	// of its node's voters.
 	deletedVoterTopics []ids.Group
@@ -54,5 +56,8 @@ type Service struct {
 func (s *Service) Init(context *process.Context, dependencies Dependencies) {
 	s.Context, s.Dependencies = context, dependencies
 	s.catalog.Store(controller.NewCatalog())
+	if s.Config.HasAuthentication {
+		s.processID = s.Random.Uint64() | 1
+	}
 	s.checks.isLeaderAsked = map[ids.Node]bool{}
 }

@@ -12,11 +12,10 @@ import (
 	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 	"pacelog/internal/transport"
-	"pacelog/internal/version"
 )
 
 // A node whose replica does not follow a metadata leader compares its catalog with those of its peers, and copies a
-// newer one into memory. Release 0.3.0 refuses both methods.
+// newer one into memory.
 
 const (
 	methodGetCatalogVersion = "node.catalog-version"
@@ -113,7 +112,6 @@ func (s *Service) compareWithPeer(p *peers.Peer, comparison *peerComparison) {
 		comparison.isAsked = false
 		var versions catalogVersions
 		if json.Unmarshal(result.Payload, &versions) != nil {
-			comparison.hasAnswered = comparison.hasAnswered || s.isPreviousRelease(p.ID)
 			return
 		}
 		if isEarlierRecovery(versions.FirstTerm, s.getCatalogFirstTerm()) {
@@ -136,12 +134,6 @@ func (s *Service) awaitVersion(comparison *peerComparison, reported replica.Vers
 
 func getCommittedVersion(g *group.Group) replica.Version {
 	return replica.Version{Generation: raft.GetGeneration(g.GetTermAt(g.GetCommitIndex())), Number: g.GetState().NextOffset}
-}
-
-// isPreviousRelease reports whether a live node runs a release without methodGetCatalogVersion.
-func (s *Service) isPreviousRelease(id ids.Node) bool {
-	supported, isAlive := s.Peers.GetMaxClusterVersions()[id]
-	return isAlive && supported <= version.Cluster3
 }
 
 func (s *Service) lacksVersion(required replica.Version) bool {
@@ -172,8 +164,8 @@ func (s *Service) serveCatalogVersion(payload []byte, reply func([]byte)) {
 	if json.Unmarshal(payload, &required) == nil && s.lacksVersion(required) {
 		s.requestComparison()
 	}
-	// The previous process may have confirmed a deletion by the copy that it lost.
-	if len(payload) > 0 && s.lacksVersion(s.Directory.GetIdentity().CopiedCatalog) {
+	// The previous process may have confirmed a deletion by a copy that it held only in memory.
+	if len(payload) > 0 && !s.isConfirmed.Load() {
 		reply(nil)
 		return
 	}

@@ -3,57 +3,79 @@ package metadata
 import (
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
+	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/node/rpc"
 	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 	"pacelog/internal/transport"
-	"pacelog/internal/version"
 )
 
 const errRevocationUnconfirmed unconfirmedError = "the change is committed, but the metadata leader changed before " +
 	"every running node had stored it"
 
 // awaitAccessChange follows the commit of a change to users or rights, which must apply to the next request on any node.
+// A grant does not wait for an unreachable node, which refuses the new access retriably. A revocation does not succeed
+// beside one, because a stopped node and one behind a firewall look the same from here.
 func (s *Service) awaitAccessChange(committed commandReply, done func(unconfirmedError)) {
+	isRevocation := false
 	s.awaitInStepReplicas(func(unconfirmed unconfirmedError) {
 		if unconfirmed != "" {
 			done(unconfirmed)
-		} else {
-			s.awaitPublication(s.getReplyVersion(committed), s.GetCatalog().GetNodeIDs(), s.Now()+propagationTimeout, done)
+			return
 		}
+		required := s.getReplyVersion(committed)
+		s.awaitPublication(required, s.GetCatalog().GetNodeIDs(), s.Now()+propagationTimeout, func(lagging, unreachable []ids.Node) {
+			if isRevocation && s.Config.HasAuthentication {
+				lagging = append(lagging, slices.DeleteFunc(unreachable, func(id ids.Node) bool { return s.hasEndedLogins(id, required) })...)
+			}
+			slices.Sort(lagging)
+			switch {
+			case len(lagging) == 0:
+				done("")
+			case isRevocation:
+				done(unconfirmedError(fmt.Sprintf("the change is committed, but nodes %v have not confirmed it, and accept the previous access if they are running; "+
+					"a node that starts again applies it before any login; repeat the command once they are reachable or decommissioned", lagging)))
+			default:
+				done(unconfirmedError(fmt.Sprintf("the change is committed, but nodes %v have not applied it yet", lagging)))
+			}
+		})
 	})
 }
 
-// awaitPublication waits until each of nodes has published required, or refuses the call: it is then unreachable by
-// any route, or runs release 0.3.0.
-func (s *Service) awaitPublication(required replica.Version, nodes []ids.Node, deadline time.Duration, done func(unconfirmedError)) {
-	var remaining []ids.Node
+// hasEndedLogins reports that the node is decommissioned, or that it has stopped and its next process will have the
+// change at required.
+func (s *Service) hasEndedLogins(id ids.Node, required replica.Version) bool {
+	catalog := s.GetCatalog()
+	process, registered := catalog.GetProcess(id), catalog.Nodes[id]
+	return registered != nil && registered.State == controller.NodeDecommissioned ||
+		process.IsStopped && process.Generation == required.Generation && !s.lacksVersion(required)
+}
+
+// awaitPublication asks nodes until each has published required or is unreachable by any route, or until deadline.
+func (s *Service) awaitPublication(required replica.Version, nodes []ids.Node, deadline time.Duration, done func(lagging, unreachable []ids.Node)) {
+	var lagging, unreachable []ids.Node
 	openCount, payload := len(nodes), rpc.EncodeJSON(required)
-	startCall := s.Indirect.CallWithRouteSearch
-	if oldest := slices.Sorted(maps.Values(s.Peers.GetMaxClusterVersions()))[0]; oldest <= version.Cluster3 {
-		startCall = s.Calls.StartCall // a node cannot copy the catalog from such a peer
-	}
 	for _, id := range nodes {
-		startCall(id, transport.Control, methodGetCatalogVersion, payload, propagationCallTimeout, func(result rpc.Result) {
+		s.Indirect.CallWithRouteSearch(id, transport.Control, methodGetCatalogVersion, payload, propagationCallTimeout, func(result rpc.Result) {
 			var versions catalogVersions
-			if result.Err != nodeerr.ErrUnavailable && (json.Unmarshal(result.Payload, &versions) != nil || versions.Published.IsBefore(required)) {
-				remaining = append(remaining, id)
+			if result.Err == nodeerr.ErrUnavailable {
+				unreachable = append(unreachable, id)
+			} else if json.Unmarshal(result.Payload, &versions) != nil || versions.Published.IsBefore(required) {
+				lagging = append(lagging, id)
 			}
 			switch openCount--; {
 			case openCount > 0:
-			case len(remaining) == 0:
-				done("")
-			case s.IsStopped() || s.Now() >= deadline:
-				slices.Sort(remaining)
-				done(unconfirmedError(fmt.Sprintf("the change is committed, but nodes %v have not applied it yet", remaining)))
+			case len(lagging) == 0 || s.IsStopped() || s.Now() >= deadline:
+				done(lagging, unreachable)
 			default:
-				s.Loop.After(propagationRetryDelay, func() { s.awaitPublication(required, remaining, deadline, done) })
+				s.Loop.After(propagationRetryDelay, func() {
+					s.awaitPublication(required, lagging, deadline, func(lagging, later []ids.Node) { done(lagging, append(unreachable, later...)) })
+				})
 			}
 		})
 	}

@@ -2,23 +2,20 @@ package metadata
 
 import (
 	"encoding/json"
-	"slices"
 
-	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/rpc"
 	"pacelog/internal/raft"
 	"pacelog/internal/transport"
-	"pacelog/internal/version"
 )
 
 // ConfirmTopicNames reports whether no name in the local catalog had passed to a newer topic before the call. It needs
 // no metadata leader: a name is reserved until a majority of offsetsGroup, a local group of the offsets topic, knows of
-// the deletion. A metadata leader of release 0.3.0 does not wait for that.
+// the deletion. A voter counts only if a metadata leader has confirmed its catalog since it started.
 func (s *Service) ConfirmTopicNames(offsetsGroup ids.Group, done func(isConfirmed bool)) {
 	s.Loop.Post(func() {
 		g := s.Groups.FindGroup(offsetsGroup)
-		if g == nil || len(g.GetMembership().Members) == 0 || slices.ContainsFunc(s.GetCatalog().GetNodeIDs(), s.mayRunPreviousRelease) {
+		if g == nil || len(g.GetMembership().Members) == 0 {
 			done(false)
 			return
 		}
@@ -37,13 +34,4 @@ func (s *Service) ConfirmTopicNames(offsetsGroup ids.Group, done func(isConfirme
 			})
 		}
 	})
-}
-
-// mayRunPreviousRelease also holds for a node that has sent this process no heartbeat.
-func (s *Service) mayRunPreviousRelease(id ids.Node) bool {
-	if s.Directory.GetClusterVersion() > version.Cluster3 || id == s.Config.ID || s.GetCatalog().Nodes[id].State == controller.NodeDecommissioned {
-		return false
-	}
-	p := s.Peers.FindPeer(id)
-	return p == nil || p.GetMaxClusterVersion() <= version.Cluster3
 }

@@ -161,7 +161,7 @@ func (t *Table) HandleConnect(id ids.Node, lane transport.Lane) {
 // HandleRefusal implements transport.Handler.
 func (t *Table) HandleRefusal(id ids.Node) {
 	if p := t.EnsurePeer(id); !t.IsStopped() {
-		p.LastHeard, p.LastRefusal = 0, t.Now()
+		p.LastHeard = 0
 		t.updateLiveness(p)
 	}
 }

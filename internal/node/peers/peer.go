@@ -48,7 +48,6 @@ type Peer struct {
 	SharesGroup bool          // shares a group, as far as this node knows
 	IsSilent    bool          // down by a timeout, so its connections to clients may still be open
 	LastHeard   time.Duration // 0 once the peer is taken for down
-	LastRefusal time.Duration // of a connection, by a host on which the peer is not running
 	DownSince   time.Duration
 	Attachments attachment.Set
 

@@ -155,6 +155,7 @@ type Leaders interface {
 type Metadata interface {
 	GetCatalog() *controller.Catalog
 	IsCatalogCurrent() bool
+	AreUsersCurrent() bool
 }
 
 // Replicas is implemented by replicas.Driver.

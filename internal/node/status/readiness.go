@@ -76,6 +76,8 @@ func (r *Reporter) findReadinessObstacle() string {
 		return "the node reaches no other node"
 	case !r.Metadata.IsCatalogCurrent() || !r.lostVoters.hasStarted:
 		return "the node is catching up: it has not loaded the current catalog"
+	case r.Config.HasAuthentication && !r.Metadata.AreUsersCurrent():
+		return "the node is catching up: it admits no login until a metadata leader has confirmed its catalog"
 	case r.Rollback.MayRestartAsCopy():
 		return "the node is catching up: its data directory is not confirmed yet"
 	case r.isMetadataLearnerBehind():

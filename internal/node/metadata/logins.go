@@ -1,0 +1,85 @@
+package metadata
+
+import (
+	"encoding/json"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/rpc"
+	"pacelog/internal/transport"
+	"pacelog/internal/version"
+)
+
+// A node may have missed any revocation while it was down, so it admits no login until a metadata leader has confirmed
+// its catalog. It keeps admitting them afterwards, also during an outage of the metadata group.
+
+const methodRecordStop = "node.record-stop"
+
+// AreUsersCurrent reports that the node may admit logins: a metadata leader has confirmed the catalog since the
+// process started, and the catalog is not known to lag now.
+func (s *Service) AreUsersCurrent() bool { return s.isConfirmed.Load() && s.IsCatalogCurrent() }
+
+// recordsProcess reports whether the catalog holds this node's start and stop; see controller.Process.
+func (s *Service) recordsProcess() bool {
+	return s.Config.HasAuthentication && s.GetCatalog().ClusterVersion >= version.Cluster5
+}
+
+// confirmStart gets the confirmation for AreUsersCurrent. A catalog with this process's record needs no other, because
+// it holds every change that had committed before the start.
+func (s *Service) confirmStart() {
+	switch catalog := s.GetCatalog(); {
+	case s.isStartRecorded || s.IsStopped() || catalog.Nodes[s.Config.ID] == nil:
+	case s.recordsProcess() && catalog.GetProcess(s.Config.ID).ID == s.processID:
+		s.isStartRecorded = true
+		s.markConfirmed()
+	case s.isConfirmingStart || s.Indirect.GetClientGroupView(ids.MetadataGroup).Leader == ids.NoNode:
+	case s.recordsProcess():
+		s.isConfirmingStart = true
+		s.executeCommand(s.encodeProcessCommand(false), s.Now()+commandTimeout, func(error) {
+			s.Loop.After(commandRetryDelay, func() { s.isConfirmingStart = false })
+		})
+	case !s.isConfirmed.Load():
+		s.isConfirmingStart = true
+		s.ConfirmCatalog(func(isConfirmed, _ bool) {
+			if s.isConfirmingStart = false; isConfirmed && !s.recordsProcess() && !s.IsStopped() {
+				s.markConfirmed()
+			}
+		})
+	}
+}
+
+func (s *Service) markConfirmed() {
+	s.isConfirmed.Store(true)
+	s.Routes.AdvanceTopologyVersion()
+}
+
+func (s *Service) encodeProcessCommand(isStopped bool) []byte {
+	return rpc.EncodeJSON(controller.Command{ReplaceProcess: &controller.ReplaceProcess{
+		Process: controller.Process{
+			Node: s.Config.ID, ID: s.processID, IsStopped: isStopped, Generation: s.GetCatalogVersion().Generation,
+		},
+		PreviousID: s.GetCatalog().GetProcess(s.Config.ID).ID,
+	}})
+}
+
+// AnnounceStop ends logins, and asks the other voters of the metadata group to record that, so that revocations need
+// not wait for this node. The caller must stop the node in the same task.
+func (s *Service) AnnounceStop() {
+	s.isConfirmed.Store(false)
+	if placement := s.GetCatalog().Groups[ids.MetadataGroup]; placement != nil && s.recordsProcess() && !s.IsStopped() {
+		for _, voter := range placement.Voters {
+			if voter != s.Config.ID {
+				s.Calls.StartCall(voter, transport.Control, methodRecordStop, s.encodeProcessCommand(true), propagationCallTimeout, func(rpc.Result) {})
+			}
+		}
+	}
+}
+
+// recordStop repeats the command through an election, which the stopped node cannot do.
+func (s *Service) recordStop(payload []byte, reply func([]byte)) {
+	var command controller.Command
+	if json.Unmarshal(payload, &command) == nil && command.ReplaceProcess != nil {
+		s.executeCommand(payload, s.Now()+commandTimeout, func(error) {})
+	}
+	reply(nil)
+}
