@@ -9,3 +9,5 @@
 **Fix:** The three commands reject a repeated `--rack`. The other flags that take a set of nodes, groups or settings already collect every occurrence.
 
 **Test:** `TestNodeSelectionRejectsARepeatedRackFlag`.
+
+This special case was later replaced by one check for all flags; see [ignored-input.md](ignored-input.md).

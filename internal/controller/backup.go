@@ -212,6 +212,9 @@ func planBeginRestore(catalog *Catalog, view View, backupID string, command *Beg
 	case catalog.NextGroup > ids.MetadataGroup+1 || view.Generation > 0:
 		return nil, newError(CodeConflict, "the cluster has or had topics; restore into a new cluster, before any client connects")
 	}
+	if err := checkMissingFeatures(command.SetConfig, nil); err != nil {
+		return nil, err
+	}
 	layout, isUsed := newLayout(catalog, view), map[ids.Group]bool{}
 	state := RestoreState{BackupID: backupID, NextGroup: command.NextGroup}
 	records := []batch.Record{newRestoreRecord(catalog.SettingOverrides, state)}

@@ -60,6 +60,11 @@ func TestTopicThatStoresAMissingFeatureIsRestoredAndAltered(t *testing.T) {
 	begin := BeginRestore{Topics: []Topic{saved}, NextGroup: source.catalog.NextGroup}
 
 	m := newModel(t, 1)
+	requested := begin
+	requested.SetConfig = tieredSettings
+	_, err := Plan(m.catalog, m.getView(), Command{Restore: &RestoreStep{BackupID: "backup", Begin: &requested}})
+	require.NotNil(t, err)
+	require.ErrorContains(t, err, "no tiered storage")
 	m.runCommand(Command{Restore: &RestoreStep{BackupID: "backup", Begin: &begin}})
 	m.runCommand(Command{Restore: &RestoreStep{BackupID: "backup", Finish: &FinishRestore{}}})
 	require.Subset(t, m.catalog.Topics["events"].Overrides, tieredSettings)
@@ -70,7 +75,7 @@ func TestTopicThatStoresAMissingFeatureIsRestoredAndAltered(t *testing.T) {
 	m.runCommand(Command{AlterTopic: &AlterTopic{Name: "events", SetConfig: replacement, ReplaceConfig: true}})
 	require.Equal(t, replacement, m.catalog.Topics["events"].Overrides)
 
-	_, err := Plan(m.catalog, m.getView(), Command{AlterTopic: &AlterTopic{Name: "events", SetConfig: map[string]string{"local.retention.ms": "1"}}})
+	_, err = Plan(m.catalog, m.getView(), Command{AlterTopic: &AlterTopic{Name: "events", SetConfig: map[string]string{"local.retention.ms": "1"}}})
 	require.NotNil(t, err)
 	require.ErrorContains(t, err, "no tiered storage")
 	m.runCommand(Command{AlterTopic: &AlterTopic{Name: "events", UnsetConfig: []string{"remote.storage.enable", "local.retention.ms"}}})
