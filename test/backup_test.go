@@ -19,6 +19,7 @@ import (
 	"pacelog/internal/api"
 	"pacelog/internal/backup"
 	"pacelog/internal/controller"
+	"pacelog/internal/version"
 	"pacelog/test/testcluster"
 )
 
@@ -272,11 +273,12 @@ func TestBackupBeforeAnUpgradeIsFinalized(t *testing.T) {
 	}
 	t.Parallel()
 	link, directory := filepath.Join(t.TempDir(), "pacelog"), t.TempDir()
-	require.NoError(t, os.Symlink(buildReleasedBinary(t), link))
+	require.NoError(t, os.Symlink(buildRelease(t, version.Cluster2), link))
 	source := testcluster.Start(t, testcluster.Options{Command: []string{link, "serve"}})
 	source.CreateTopic(api.CreateTopicRequest{Name: "events"})
 	appendAsDevices(newHTTPCaller(t, source), 5, false)
 	require.Contains(t, source.Run("", "backup", "create", directory).Stderr, "no admin endpoint")
+	source.Terminate(1, 2, 3)
 	require.NoError(t, os.Remove(link))
 	require.NoError(t, os.Symlink(testcluster.GetBinary(t), link))
 	source.Restart(1, 2, 3)

@@ -16,10 +16,8 @@ import (
 	"pacelog/test/testcluster"
 )
 
-// releasedCommits holds the releases from which a cluster must be able to upgrade while it runs.
-var releasedCommits = map[version.Cluster]string{version.Cluster2: "3d63ece", version.Cluster3: "ec953b9"}
-
-func buildReleasedBinary(t *testing.T) string { return buildRelease(t, version.Cluster2) }
+// releasedCommits holds a commit of each release, by the newest cluster version that it supports.
+var releasedCommits = map[version.Cluster]string{version.Cluster2: "3d63ece", version.Cluster3: "ec953b9", version.Cluster4: "3c06bf10"}
 
 func buildRelease(t *testing.T, clusterVersion version.Cluster) string {
 	releasedCommit := releasedCommits[clusterVersion]
@@ -33,26 +31,26 @@ func buildRelease(t *testing.T, clusterVersion version.Cluster) string {
 	return filepath.Join(directory, "pacelog")
 }
 
+// startRelease starts a cluster of the released binary. A node runs the binary last passed to install when it starts.
+func startRelease(t *testing.T, released string) (c *testcluster.Cluster, install func(binary string)) {
+	link := filepath.Join(t.TempDir(), "pacelog")
+	install = func(binary string) {
+		require.NoError(t, os.RemoveAll(link))
+		require.NoError(t, os.Symlink(binary, link))
+	}
+	install(released)
+	return testcluster.Start(t, testcluster.Options{Command: []string{link, "serve"}}), install
+}
+
 // With each mix of versions, a replica backfills, the catalog and memberships change, and the replicas are compared.
 func TestRollingUpgradeFromTheRelease(t *testing.T) {
 	if testing.Short() {
 		t.Skip("builds the released version")
 	}
 	t.Parallel()
-	for clusterVersion, commit := range releasedCommits {
-		t.Run(commit, func(t *testing.T) { checkRollingUpgrade(t, clusterVersion) })
-	}
-}
-
-func checkRollingUpgrade(t *testing.T, clusterVersion version.Cluster) {
-	link := filepath.Join(t.TempDir(), "pacelog")
-	install := func(binary string) {
-		require.NoError(t, os.RemoveAll(link))
-		require.NoError(t, os.Symlink(binary, link))
-	}
-	released, current := buildRelease(t, clusterVersion), testcluster.GetBinary(t)
-	install(released)
-	c := startLoad(t, testcluster.Start(t, testcluster.Options{Command: []string{link, "serve"}}))
+	released, current := buildRelease(t, version.Cluster4), testcluster.GetBinary(t)
+	cluster, install := startRelease(t, released)
+	c := startLoad(t, cluster)
 	restartWithBacklog := func(id ids.Node, binary string) {
 		c.Terminate(id)
 		require.NoError(t, c.load.Preload(t.Context(), "history", 48<<20))
@@ -73,7 +71,7 @@ func checkRollingUpgrade(t *testing.T, clusterVersion version.Cluster) {
 		restartWithBacklog(id, current)
 		if id < 3 {
 			_, err := c.GetNodeClient(1).FinalizeUpgrade(t.Context())
-			require.ErrorContains(t, err, fmt.Sprintf("supports cluster version %d, not 4", clusterVersion))
+			require.ErrorContains(t, err, "supports cluster version 4, not 5")
 			restartWithBacklog(3, released) // it fetches from upgraded nodes
 		}
 		topic := fmt.Sprint("after-", id)
@@ -94,7 +92,7 @@ func checkRollingUpgrade(t *testing.T, clusterVersion version.Cluster) {
 		require.Equal(t, formatNumberedLines(0, 100), c.MustRun("", "consume", topic))
 		c.RequireEqualReplicas()
 	}
-	require.Equal(t, "The cluster version is 4.\n", c.MustRun("", "cluster", "finalize-upgrade"))
+	require.Equal(t, "The cluster version is 5.\n", c.MustRun("", "cluster", "finalize-upgrade"))
 	restartWithBacklog(1, current)
 	c.finishLoad()
 }

@@ -11,7 +11,6 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/transport"
-	"pacelog/internal/version"
 )
 
 // lagRequest asks a coordinator about some groups of the offsets topic.
@@ -80,9 +79,6 @@ func (s *Service) getOffsetShards() ([]ids.Group, error) {
 	catalog, err := s.getCatalog()
 	if err != nil {
 		return nil, err
-	}
-	if s.node.GetClusterVersion() < version.Cluster3 {
-		return nil, newError(controller.CodeConflict, "consumer lag is available after pacelog cluster finalize-upgrade")
 	}
 	if topic := catalog.Topics[controller.OffsetsTopic]; topic != nil {
 		return topic.Groups, nil

@@ -7,7 +7,6 @@ import (
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
 	"pacelog/internal/transport"
-	"pacelog/internal/version"
 )
 
 var kafkaListenerMethod = method[api.Empty, api.KafkaListener]{"admin.kafka-listener", transport.Control, reportTimeout}
@@ -21,9 +20,6 @@ func (s *Service) listKafkaListeners(request *http.Request, _ *api.Empty) (*api.
 	catalog, err := s.getCatalog()
 	if err != nil {
 		return nil, err
-	}
-	if current := s.node.GetClusterVersion(); current < version.Cluster3 {
-		return nil, newError(controller.CodeInvalid, "the cluster version is %d; run 'pacelog cluster finalize-upgrade' first", current)
 	}
 	answers := kafkaListenerMethod.callAll(request.Context(), s, catalog.GetNodeIDs(), api.Empty{})
 	result := &api.KafkaListeners{}

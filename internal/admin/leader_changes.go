@@ -17,7 +17,7 @@ const (
 	recentChangePeriod = 10 * time.Minute
 )
 
-// leaderChangesRequest selects replicas. Release 0.2.0 ignores Groups, and answers for the groups that it leads.
+// leaderChangesRequest selects replicas.
 type leaderChangesRequest struct {
 	Groups []ids.Group `json:"groups"`
 }
@@ -60,11 +60,7 @@ func (c *clusterState) chooseHistorySources() map[ids.Node]leaderChangesRequest 
 }
 
 func (s *Service) getLocalLeaderChanges(ctx context.Context, request leaderChangesRequest) (*api.LeaderChanges, error) {
-	selection := reportRequest{Groups: request.Groups}
-	if request.Groups == nil { // sent by release 0.2.0
-		selection = reportRequest{AllGroups: true, LeadersOnly: true}
-	}
-	report, err := s.getLocalReport(ctx, selection)
+	report, err := s.getLocalReport(ctx, reportRequest{Groups: request.Groups})
 	if err != nil {
 		return nil, err
 	}

@@ -15,7 +15,6 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/transport"
-	"pacelog/internal/version"
 )
 
 // compactConcurrency is the number of groups that commit a compaction point at a time.
@@ -88,9 +87,6 @@ func (s *Service) listTopics(request *http.Request, _ *api.Empty) (*api.Topics, 
 
 // sumRates returns nil if the leader of one of the topic's groups is missing from leaders.
 func (c *clusterState) sumRates(topic *controller.Topic, leaders map[ids.Group]*node.ReplicaReport) *api.AppendRate {
-	if c.catalog.ClusterVersion < version.Cluster3 {
-		return nil // a node of release 0.2.0 does not count records
-	}
 	var total api.AppendRate
 	for _, group := range topic.Groups {
 		if leader := leaders[group]; leader != nil {

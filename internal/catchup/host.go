@@ -17,11 +17,8 @@ type Source struct {
 	IsLeader  bool
 }
 
-// isSenderOf reports whether o comes from this member. An offer of version 0.2.0 names no replica; the node of a
-// voter has replaced any earlier one.
-func (s Source) isSenderOf(o offer) bool {
-	return s.Node == o.Node && (s.ReplicaID == o.ReplicaID || o.ReplicaID == 0 && s.IsVoter)
-}
+// isSenderOf reports whether o comes from this member.
+func (s Source) isSenderOf(o offer) bool { return s.Node == o.Node && s.ReplicaID == o.ReplicaID }
 
 // Replica is a local replica whose store is open, as the engine sees it on the loop.
 type Replica interface {
@@ -30,7 +27,7 @@ type Replica interface {
 	ReleaseStore()
 	// GetGaps returns the committed ranges that are neither in memory nor written to the store, oldest first.
 	GetGaps() []segment.Range
-	// CanServeAs reports whether this is the replica that a receiver addresses. Version 0.2.0 sends replicaID 0.
+	// CanServeAs reports whether this is the replica that a receiver addresses.
 	CanServeAs(replicaID uint64) bool
 	// GetSources returns the other members that are alive.
 	GetSources() []Source

@@ -125,7 +125,7 @@ func (r *rollingRestart) run() error {
 	if err := r.saveState(); err != nil {
 		return err
 	}
-	switch err = r.lockCluster(!r.isResume); {
+	switch err = r.lockCluster(); {
 	case err == nil:
 		err = r.runSteps()
 	case hasErrorCode(err, controller.CodeConflict) && !r.isResume:
@@ -356,7 +356,7 @@ func (r *rollingRestart) runStep(nodes []ids.Node) error {
 	if err := r.waitUntil(r.stepTimeout, func() (string, error) { return r.getStopObstacle(nodes) }); err != nil {
 		return err
 	}
-	if err := r.lockCluster(false); err != nil { // an operator may have given the lock to another run
+	if err := r.lockCluster(); err != nil { // an operator may have given the lock to another run
 		return err
 	}
 	report("restarting")

@@ -13,9 +13,6 @@ import (
 	"pacelog/internal/storage/vfs"
 )
 
-var errUnlockedRestart = &api.Error{Code: string(controller.CodeConflict), Message: "maintenance is on, and with nodes of " +
-	"release 0.3.0 that may be the only sign of another rolling restart; if none is running, unset maintenance first"}
-
 // lockStateFile keeps --resume and --abort from running beside the process whose state they read.
 func (r *rollingRestart) lockStateFile() (unlock func(), err error) {
 	path := r.statePath + ".lock"
@@ -41,19 +38,13 @@ func newRestartOwner() string {
 }
 
 // lockCluster suspends rebalancing, and takes or confirms this run's ownership of the cluster.
-func (r *rollingRestart) lockCluster(isNewRun bool) error {
+func (r *rollingRestart) lockCluster() error {
 	values := map[string]string{controller.MaintenanceSetting: controller.LockedMaintenance, controller.RestartOwnerSetting: r.state.Owner}
-	alterSettings := func() (any, error) { return r.client.AlterSettings(r.ctx, api.AlterSettingsRequest{Set: values}) }
-	err := r.repeatRequest(alterSettings)
-	if !hasErrorCode(err, controller.CodeInvalidConfig) {
-		return err
-	}
-	// A metadata leader of release 0.3.0 has no lock, so maintenance is the only sign of another run.
-	if r.state.WasInMaintenance && isNewRun {
-		return errUnlockedRestart
-	}
-	values = map[string]string{controller.MaintenanceSetting: controller.UnlockedMaintenance}
-	return r.repeatRequest(alterSettings)
+	return r.alterSettings(api.AlterSettingsRequest{Set: values})
+}
+
+func (r *rollingRestart) alterSettings(request api.AlterSettingsRequest) error {
+	return r.repeatRequest(func() (any, error) { return r.client.AlterSettings(r.ctx, request) })
 }
 
 // getUnlockedSettings returns the cluster's settings, or an error if another run owns the cluster.
@@ -75,9 +66,6 @@ func (r *rollingRestart) readMaintenance() error {
 	if err != nil {
 		return err
 	}
-	if getSettingValue(settings, controller.MaintenanceSetting) == controller.UnlockedMaintenance {
-		return errUnlockedRestart
-	}
 	r.state.WasInMaintenance = isInMaintenance(settings)
 	return nil
 }
@@ -89,20 +77,11 @@ func isInMaintenance(settings []controller.ConfigValue) bool {
 
 // unlockCluster ends the ownership, and the suspension unless that preceded this run.
 func (r *rollingRestart) unlockCluster(settings []controller.ConfigValue) error {
-	request := api.AlterSettingsRequest{Unset: []string{controller.MaintenanceSetting}} // its end removes the owner too
-	alterSettings := func() (any, error) { return r.client.AlterSettings(r.ctx, request) }
-	if !r.state.WasInMaintenance || !isInMaintenance(settings) {
-		return r.repeatRequest(alterSettings)
+	setting := controller.MaintenanceSetting // its end removes the owner too
+	if r.state.WasInMaintenance && isInMaintenance(settings) {
+		setting = controller.RestartOwnerSetting
 	}
-	request = api.AlterSettingsRequest{
-		Set: map[string]string{controller.MaintenanceSetting: controller.LockedMaintenance}, Unset: []string{controller.RestartOwnerSetting},
-	}
-	if err := r.repeatRequest(alterSettings); !hasErrorCode(err, controller.CodeInvalidConfig) {
-		return err
-	}
-	// The metadata leader runs release 0.3.0.
-	request = api.AlterSettingsRequest{Set: map[string]string{controller.MaintenanceSetting: controller.ReleasedMaintenance}}
-	return r.repeatRequest(alterSettings)
+	return r.alterSettings(api.AlterSettingsRequest{Unset: []string{setting}})
 }
 
 func hasErrorCode(err error, code controller.ErrorCode) bool {

@@ -2,14 +2,11 @@ package cli
 
 import (
 	"encoding/json"
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,17 +14,13 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 )
 
 // catalogFleet is a fakeFleet whose settings and drains obey the controller's rules.
 type catalogFleet struct {
 	*fakeFleet
-	catalog       *controller.Catalog
-	hasOldLeader  bool     // of release 0.3.0
-	lastLeader    ids.Node // its drain elects a metadata leader of the other release
-	beforeRequest atomic.Pointer[func(*http.Request)]
+	catalog *controller.Catalog
 }
 
 func startCatalogFleet(t *testing.T, maxStopCount int, racks ...string) *catalogFleet {
@@ -43,9 +36,6 @@ func startCatalogFleet(t *testing.T, maxStopCount int, racks ...string) *catalog
 }
 
 func (f *catalogFleet) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if hook := f.beforeRequest.Load(); hook != nil {
-		(*hook)(r)
-	}
 	var command controller.Command
 	switch strings.TrimPrefix(r.URL.Path, api.PathPrefix) {
 	case "/cluster/config":
@@ -65,28 +55,17 @@ func (f *catalogFleet) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_ = json.NewDecoder(r.Body).Decode(change)
 	}
 	records, refusal := controller.Plan(f.catalog, controller.View{}, command)
-	if change := command.AlterSettings; f.hasOldLeader && change != nil &&
-		(change.Set[controller.RestartOwnerSetting] != "" || slices.Contains(change.Unset, controller.RestartOwnerSetting)) {
-		refusal = &controller.Error{Code: controller.CodeInvalidConfig, Message: "not supported"}
-	}
 	switch {
 	case refusal != nil:
 		w.WriteHeader(http.StatusConflict)
 		_ = json.NewEncoder(w).Encode(refusal)
 		return
 	case command.AlterSettings != nil:
-		owner := f.catalog.SettingOverrides[controller.RestartOwnerSetting]
 		f.catalog, _ = f.catalog.Apply(records)
-		if f.hasOldLeader && owner != "" {
-			f.catalog.SettingOverrides[controller.RestartOwnerSetting] = owner
-		}
 	default:
 		next, _ := f.catalog.Apply(records)
 		for _, id := range command.SetNodeState.Nodes {
 			f.nodes[id-1].State, f.nodes[id-1].WasDrained = next.Nodes[id].State, next.Nodes[id].WasDrained
-			if id == f.lastLeader {
-				f.hasOldLeader, f.lastLeader = !f.hasOldLeader, 0
-			}
 		}
 	}
 	_ = json.NewEncoder(w).Encode(api.Settings{Settings: f.catalog.DescribeSettings()})
@@ -115,18 +94,15 @@ func (f *catalogFleet) requireCompletion(t *testing.T, arguments ...string) {
 }
 
 func TestSecondRollingRestartIsRefusedUntilTheFirstEnds(t *testing.T) {
-	for hasOldLeader, message := range map[bool]string{false: "is unfinished", true: "maintenance is on"} {
-		f := startCatalogFleet(t, 1, "a", "b", "c")
-		f.hasOldLeader = hasOldLeader
-		f.requireFailure(t, "--exec failed", "--force", "--exec", "false")
+	f := startCatalogFleet(t, 1, "a", "b", "c")
+	f.requireFailure(t, "--exec failed", "--force", "--exec", "false")
 
-		secondRun := []string{"--force", "--exec", recordRestart, "--state-file", filepath.Join(t.TempDir(), "state")}
-		f.requireFailure(t, message, secondRun...)
-		require.NoFileExists(t, filepath.Join(f.directory, "1"))
+	secondRun := []string{"--force", "--exec", recordRestart, "--state-file", filepath.Join(t.TempDir(), "state")}
+	f.requireFailure(t, "is unfinished", secondRun...)
+	require.NoFileExists(t, filepath.Join(f.directory, "1"))
 
-		f.requireCompletion(t, "--abort")
-		f.requireCompletion(t, secondRun...)
-	}
+	f.requireCompletion(t, "--abort")
+	f.requireCompletion(t, secondRun...)
 }
 
 func TestOnlyOneOfTwoPlannedRollingRestartsGetsTheLock(t *testing.T) {
@@ -187,58 +163,16 @@ func TestRollingRestartEndsDuringADecommission(t *testing.T) {
 func TestLockLeftByARollbackDoesNotStopTheNextUpgrade(t *testing.T) {
 	f := startCatalogFleet(t, 1, "a", "b", "c")
 	f.catalog.SettingOverrides = map[string]string{controller.RestartOwnerSetting: "rollback"}
-	f.hasOldLeader, f.lastLeader = true, 3
 	f.requireCompletion(t, "--force", "--exec", recordRestart)
 }
 
-func TestRollbackFinishesDuringEarlierMaintenance(t *testing.T) {
+func TestEarlierMaintenanceOutlastsRollingRestarts(t *testing.T) {
 	f := startCatalogFleet(t, 1, "a", "b", "c")
-	f.catalog.SettingOverrides, f.lastLeader = map[string]string{controller.MaintenanceSetting: "true"}, 3
-	exitCode, stderr := f.restart(t, "--force", "--exec", recordRestart)
-	require.Zero(t, exitCode, stderr)
-	require.True(t, f.catalog.Settings.Maintenance)
-}
-
-func TestRollbackDuringEarlierMaintenanceDoesNotStopTheNextRun(t *testing.T) {
-	f := startCatalogFleet(t, 1, "a", "b", "c")
-	f.catalog.SettingOverrides, f.lastLeader = map[string]string{controller.MaintenanceSetting: "true"}, 3
+	f.catalog.SettingOverrides = map[string]string{controller.MaintenanceSetting: "true"}
 	for range 2 {
 		exitCode, stderr := f.restart(t, "--force", "--exec", recordRestart)
 		require.Zero(t, exitCode, stderr)
 		require.True(t, f.catalog.Settings.Maintenance)
-		f.hasOldLeader = false
 	}
 	require.Equal(t, map[string]string{controller.MaintenanceSetting: "true"}, f.catalog.SettingOverrides)
-}
-
-// checkOverlappingRuns starts a second run under a leader of release 0.3.0 just before a request of the first, and leaves
-// it unfinished. It returns an error if the first still restarts a node.
-func checkOverlappingRuns(t *testing.T, method, path string) error {
-	f := startCatalogFleet(t, 1, "a", "b", "c")
-	f.hasOldLeader = true
-	statePath, secondOutput := filepath.Join(t.TempDir(), "state"), make(chan string, 1)
-	f.beforeRequest.Store(new(func(r *http.Request) {
-		if r.Method == method && r.URL.Path == api.PathPrefix+path {
-			f.beforeRequest.Store(nil)
-			_, _, stderr := runCommand(t, "", "cluster", "rolling-restart", "--server", f.url, "--state-file", statePath, "--force", "--exec", "false")
-			secondOutput <- stderr
-		}
-	}))
-	exitCode, stderr := f.restart(t, "--force", "--exec", recordRestart)
-	require.Len(t, secondOutput, 1)
-	require.Contains(t, <-secondOutput, "--exec failed")
-	if exitCode == 0 {
-		return errors.New("both runs restarted nodes")
-	}
-	require.Contains(t, stderr, "maintenance is on")
-	require.NoFileExists(t, filepath.Join(f.directory, "1"))
-	return nil
-}
-
-func TestRunThatBeginsDuringThePlanningIsNoticedUnderAnOldLeader(t *testing.T) {
-	require.NoError(t, checkOverlappingRuns(t, http.MethodPost, "/nodes/safe-to-stop"))
-}
-
-func TestSimultaneousRunsExcludeEachOtherUnderAnOldLeader(t *testing.T) {
-	expectedtest.RequireFailure(t, checkOverlappingRuns(t, http.MethodPatch, "/cluster/config"), "both runs restarted nodes")
 }

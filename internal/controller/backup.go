@@ -9,7 +9,6 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
-	"pacelog/internal/version"
 )
 
 // restoreKey holds a RestoreState among the settings.
@@ -201,10 +200,6 @@ func checkRepeatedBegin(catalog *Catalog, command *BeginRestore) *Error {
 }
 
 func planBeginRestore(catalog *Catalog, view View, backupID string, command *BeginRestore) ([]batch.Record, *Error) {
-	// An older release would create empty replicas. It can read the result, so the upgrade need not be finalized.
-	if err := catalog.CheckUpgrade(version.Cluster3, view.MaxClusterVersions); err != nil {
-		return nil, err
-	}
 	switch {
 	case catalog.Restore.BackupID != "":
 		return nil, newError(CodeConflict, "the cluster was started from backup %s, not %.64s; restore into a new cluster",

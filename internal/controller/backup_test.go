@@ -90,7 +90,6 @@ func TestRestoreRefusals(t *testing.T) {
 		groups  []ids.Group
 	}{
 		"has or had topics":       {&used, []ids.Group{5}},
-		"its release is unknown":  {foundCatalog(t, 3, version.Cluster2), []ids.Group{5}},
 		"3 replicas need 3 nodes": {foundCatalog(t, 1, version.Cluster3), []ids.Group{5}},
 		"group ID 5 is repeated":  {foundCatalog(t, 3, version.Cluster3), []ids.Group{5, 5}},
 		"group ID 1 is":           {foundCatalog(t, 3, version.Cluster3), []ids.Group{ids.MetadataGroup}},

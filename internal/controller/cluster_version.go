@@ -11,19 +11,14 @@ import (
 	"pacelog/internal/version"
 )
 
-// oldestFormat is the value of the format record through version.Cluster2. Later values are cluster versions.
-const oldestFormat = 1
-
 func newFormatRecord(clusterVersion version.Cluster) batch.Record {
-	if clusterVersion <= version.Cluster2 {
-		return newRecord(kindFormat, "", encodeJSON(oldestFormat))
-	}
 	return newRecord(kindFormat, "", encodeJSON(clusterVersion))
 }
 
+// applyFormat leaves an older catalog at version.OldestCluster, to which every node has raised its data directory.
 func (c *Catalog) applyFormat(value []byte) error {
 	var format version.Cluster
-	if json.Unmarshal(value, &format) != nil || format < oldestFormat || format > version.NewestCluster {
+	if json.Unmarshal(value, &format) != nil || format < 1 || format > version.NewestCluster {
 		return fmt.Errorf("the catalog has format %.20q, and this build reads formats up to %d", value, version.NewestCluster)
 	}
 	c.ClusterVersion = max(c.ClusterVersion, format)

@@ -7,7 +7,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"pacelog/internal/batch"
-	"pacelog/internal/version"
 )
 
 // maxRevokedOwners bounds the catalog. Further revocations release no producer names.
@@ -45,7 +44,7 @@ func (c *Catalog) applyRevokedOwner(name string) error {
 }
 
 func planRevokeOwners(catalog *Catalog, owners ...uint64) (records []batch.Record) {
-	if catalog.ClusterVersion < version.Cluster3 || len(catalog.revokedOwners) >= maxRevokedOwners {
+	if len(catalog.revokedOwners) >= maxRevokedOwners {
 		return nil
 	}
 	for _, owner := range owners {

@@ -30,10 +30,6 @@ func TestNoCatalogTakesARecreatedUserForARevokedOne(t *testing.T) {
 	}
 }
 
-func TestRevocationReleasesNothingBeforeFinalization(t *testing.T) {
-	require.Empty(t, createAndRevokeUser(t, foundCatalog(t, 1, version.Cluster2), "truck").revokedOwners)
-}
-
 func TestRecreatedUserIsTheSameAsEachOfItsRevokedOwners(t *testing.T) {
 	initial := createAndRevokeUser(t, foundCatalog(t, 1, version.Cluster3), "van")
 	first := createAndRevokeUser(t, initial, "truck")

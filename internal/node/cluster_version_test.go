@@ -17,7 +17,7 @@ import (
 func newScenarioOfLastRelease(t *testing.T) *scenario {
 	c := newTestCluster()
 	for _, m := range c.members {
-		m.maxClusterVersion = version.Cluster2
+		m.maxClusterVersion = version.Cluster4
 	}
 	return newScenarioOn(t, c)
 }
@@ -40,17 +40,17 @@ func TestFinalizationNeedsEveryMemberAndEndsRollbacks(t *testing.T) {
 	t.Parallel()
 	s := newScenarioOfLastRelease(t)
 	s.restartWithVersion(version.NewestCluster, s.leader, s.second)
-	require.ErrorContains(t, s.finalizeUpgrade(s.leader), "supports cluster version 2, not 5")
+	require.ErrorContains(t, s.finalizeUpgrade(s.leader), "supports cluster version 4, not 5")
 
 	s.restartWithVersion(version.NewestCluster, s.third)
 	s.appendKeys("a")
-	s.restartWithVersion(version.Cluster2, s.third)
+	s.restartWithVersion(version.Cluster4, s.third)
 	s.requireConvergence("a")
 	s.restartWithVersion(version.NewestCluster, s.third)
 	s.cutPower(s.third)
 	s.runFor(3 * time.Second)
 	require.ErrorContains(t, s.finalizeUpgrade(s.leader), "is down")
-	require.Equal(t, version.Cluster2, s.leader.node.GetClusterVersion())
+	require.Equal(t, version.Cluster4, s.leader.node.GetClusterVersion())
 
 	s.start(s.third)
 	s.requireConvergence("a")
@@ -60,7 +60,7 @@ func TestFinalizationNeedsEveryMemberAndEndsRollbacks(t *testing.T) {
 	for _, m := range s.members {
 		require.Equal(t, version.NewestCluster, m.node.GetClusterVersion())
 		s.cutPower(m)
-		m.maxClusterVersion = version.Cluster2
+		m.maxClusterVersion = version.Cluster4
 		require.ErrorIs(t, m.open(), vfs.ErrNewerFormat)
 	}
 }
@@ -73,7 +73,7 @@ func TestNodeWithAnOldCatalogTakesTheVersionFromAPeer(t *testing.T) {
 	s.isBlocked = func(a, b *testMember) bool { return a == leader && b == isolated }
 	require.NoError(t, s.finalizeUpgrade(leader))
 	s.runFor(300 * time.Millisecond)
-	require.Equal(t, version.Cluster2, isolated.node.GetCatalog().ClusterVersion)
+	require.Equal(t, version.Cluster4, isolated.node.GetCatalog().ClusterVersion)
 	require.Equal(t, version.NewestCluster, isolated.node.GetClusterVersion())
 }
 

@@ -37,7 +37,6 @@ import (
 	"pacelog/internal/node/walwriter"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/vfs"
-	"pacelog/internal/version"
 )
 
 // components are the parts of a node, in the order in which their packages may import each other.
@@ -84,7 +83,7 @@ type components struct {
 func (n *Node) connectComponents(config Config, environment Environment) {
 	n.events = events{n}
 	n.process = process.NewContext(config, environment.Loop, environment.Random, environment.Logger)
-	n.process.Limits.Segments.AllowsColumnar = func() bool { return n.GetClusterVersion() >= version.Cluster3 }
+	n.process.Limits.Segments.AllowsColumnar = func() bool { return true }
 	n.process.Limits.Segments.OnCodecError = func(err error) {
 		environment.Logger.Error("stored a block with zstd because its columnar form failed verification", "error", err)
 	}
@@ -100,7 +99,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	})
 	n.rounds.Init(n.process, rounds.Dependencies{Directory: &n.directory, Peers: &n.peers})
 	n.calls.Init(n.process, rpc.Dependencies{Peers: &n.peers})
-	n.directory.Init(n.process, datadir.Dependencies{FS: environment.FS, Events: n.events})
+	n.directory.Init(n.process, datadir.Dependencies{FS: environment.FS, Network: environment.Network, Events: n.events})
 	n.wal.Init(n.process, walwriter.Dependencies{CatchUp: n.catchUp, Scheduler: n.scheduler, Events: n.events})
 	n.disk.Init(n.process, diskspace.Dependencies{FS: environment.FS, WAL: &n.wal, CatchUp: n.catchUp})
 	n.peers.Init(n.process, peers.Dependencies{
@@ -138,7 +137,6 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 		Replicas: &n.replicas,
 	})
 	n.compactor.Init(n.process, compactor.Dependencies{
-		Directory: &n.directory,
 		Scheduler: n.scheduler, Disk: &n.disk, Stores: &n.stores, Flusher: &n.flusher, Backfill: &n.backfill,
 		Health: &n.health, Peers: &n.peers, Deferral: &n.deferral,
 	})

@@ -82,15 +82,14 @@ func TestDeletedRecordIsInNoLaterDictionary(t *testing.T) {
 	require.Equal(t, position%vfs.Alignment, s.wal.GetPosition()%vfs.Alignment, "the replay counts the omitted bytes")
 }
 
-func TestEntriesAreCompressedOnlyAfterFinalization(t *testing.T) {
+func TestEntriesAreCompressedOnlyAfterAnUpgradeFromVersion2(t *testing.T) {
 	t.Parallel()
-	s, values := newScenarioOfLastRelease(t), buildSimilarValues("the trailer door is closed", 40)
-	s.restartWithVersion(version.NewestCluster, s.members...)
+	s, values := newScenarioAtVersion(t, version.Cluster2), buildSimilarValues("the trailer door is closed", 40)
 	s.appendKeys(values[:20]...)
 	for _, m := range s.members {
 		require.Zero(t, m.node.wal.Counters.CompressionSavedBytes)
 	}
-	require.NoError(t, s.finalizeUpgrade(s.leader))
+	s.restartWithVersion(version.NewestCluster, s.members...)
 	s.runFor(time.Second)
 	s.appendKeys(values[20:]...)
 	s.requireConvergence(values...)

@@ -83,6 +83,7 @@ func (m *testMember) IsRefusingDials(ids.Node) bool { return false }
 func (m *testMember) SetPeerAddress(ids.Node, string)                    {}
 func (m *testMember) SetKeepaliveMode(ids.Node, transport.KeepaliveMode) {}
 
+func (m *testMember) CheckPeerVersions([]string) error    { return nil }
 func (m *testMember) GetSeedNode(address string) ids.Node { return ids.Node(address[0] - '0') }
 
 func (m *testMember) Send(to ids.Node, lane transport.Lane, parts ...[]byte) bool {

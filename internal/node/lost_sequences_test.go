@@ -75,7 +75,7 @@ func TestGroupCreatedAfterAMetadataRecoveryMayHaveAPredecessor(t *testing.T) {
 
 func TestFingerprintsAreStoredFromTheFinalizationOn(t *testing.T) {
 	t.Parallel()
-	c := newScenarioOfLastRelease(t).connectProducer()
+	c := newScenarioAtVersion(t, version.Cluster2).connectProducer()
 	c.restartWithVersion(version.NewestCluster, c.members...)
 	c.requireResult(nil, 0, "a")
 	require.NoError(t, c.finalizeUpgrade(c.leader))

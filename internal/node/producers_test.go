@@ -23,8 +23,7 @@ func (c *testCluster) awaitError(t *testing.T, start func(done func(error))) (re
 
 func TestFullProducerTablesRefuseNewProducersOnlyUntilTheUpgrade(t *testing.T) {
 	t.Parallel()
-	c := newScenarioOfLastRelease(t)
-	c.restartWithVersion(version.NewestCluster, c.members...)
+	c := newScenarioAtVersion(t, version.Cluster2)
 	first := c.members[0].node
 	execute := func(command controller.Command) {
 		require.NoError(t, c.awaitError(t, func(done func(error)) { first.Execute(command, time.Minute, done) }))
@@ -69,7 +68,8 @@ func TestFullProducerTablesRefuseNewProducersOnlyUntilTheUpgrade(t *testing.T) {
 	require.NoError(t, appendAs(fullGroups[0], "truck-0", 1))
 	require.Equal(t, count-1, full.groups.FindGroup(fullGroups[0]).GetProducerCount()+full.groups.FindGroup(fullGroups[1]).GetProducerCount())
 
-	require.NoError(t, c.finalizeUpgrade(c.leader))
+	c.restartWithVersion(version.NewestCluster, c.members...)
+	first, full = c.members[0].node, c.members[full.GetID()-1].node
 	c.scheduler.RunFor(3 * time.Second)
 	require.NoError(t, appendAs(testGroup, "new", 0))
 	duplicateCount := full.process.Counters.DuplicateCount

@@ -9,7 +9,6 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/storage/vfs/memfs"
-	"pacelog/internal/version"
 )
 
 func (s *scenario) applyCatalogCommand(command controller.Command) {
@@ -94,32 +93,4 @@ func TestNoGroupIsPlacedOnLostIncarnations(t *testing.T) {
 	})
 	id := s.third.node.GetCatalog().Topics["new"].Groups[0]
 	s.waitUntil("its group has a leader", func() bool { return s.third.node.GetGroupView(id).Leader != ids.NoNode })
-}
-
-func TestLogStartIsKnownWhileAnOldReleaseLeads(t *testing.T) {
-	t.Parallel()
-	for _, hasNewVoter := range []bool{false, true} {
-		s := newScenarioAtVersion(t, version.Cluster3)
-		s.cutPower(s.members...)
-		for _, m := range s.members {
-			m.maxClusterVersion = version.Cluster3
-		}
-		s.start(s.leader, s.second)
-		s.appendKeys("a")
-		if hasNewVoter {
-			s.third.maxClusterVersion = 0
-		}
-		s.start(s.third)
-		s.runFor(time.Second)
-		for _, m := range s.members {
-			if m.maxClusterVersion == version.Cluster3 {
-				m.node.calls.RegisterHandler("node.log-starts", nil)
-			}
-		}
-		var logStarts map[ids.Group]int64
-		s.awaitCall(func(done func(error)) {
-			s.third.node.GetLogStarts([]ids.Group{testGroup}, func(result map[ids.Group]int64) { logStarts = result; done(nil) })
-		})
-		require.Equal(t, map[ids.Group]int64{testGroup: 0}, logStarts)
-	}
 }

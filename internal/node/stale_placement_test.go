@@ -25,7 +25,7 @@ func newScenarioAtVersion(t *testing.T, clusterVersion version.Cluster) *scenari
 
 // runAtEachVersion runs test in a cluster of each version that this build supports.
 func runAtEachVersion(t *testing.T, test func(*testing.T, *scenario)) {
-	for clusterVersion := version.OldestCluster; clusterVersion <= version.NewestCluster; clusterVersion++ {
+	for clusterVersion := version.Cluster2; clusterVersion <= version.NewestCluster; clusterVersion++ {
 		t.Run(fmt.Sprint("version ", clusterVersion), func(t *testing.T) { test(t, newScenarioAtVersion(t, clusterVersion)) })
 	}
 }

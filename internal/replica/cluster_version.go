@@ -11,7 +11,7 @@ import (
 
 // GetClusterVersion returns the group's committed version. Apply rules and EncodeState depend on this one only.
 func (s *State) GetClusterVersion() version.Cluster {
-	return max(s.clusterVersion, version.OldestCluster)
+	return max(s.clusterVersion, version.Cluster2)
 }
 
 // GetProposedClusterVersion returns the version under which the leader's next entry will be applied.

@@ -27,7 +27,7 @@ func (s *server) acceptDrops(n *node.Node, kafkaServer *kafka.Server) {
 	})
 }
 
-// handOverDrops tries the live peers in turn, because those of release 0.3.0 refuse. The log has the counts anyway.
+// handOverDrops tries the live peers in turn, because one may be stopping too. The log has the counts anyway.
 func handOverDrops(n *node.Node, kafkaServer *kafka.Server) {
 	recordCounts := kafkaServer.GetUnscrapedDrops()
 	if len(recordCounts) == 0 {

@@ -55,14 +55,18 @@ func (t *TCP) acceptConnections() {
 	}
 }
 
-func (t *TCP) dialOnce(address string, expectedNode ids.Node, lane Lane, failureCount int) error {
+func (t *TCP) dialConnection(address string) (*connection, error) {
 	ctx, cancel := context.WithTimeout(t.openContext, dialTimeout)
 	defer cancel()
-	var c *connection
 	conn, err := t.config.Dial(ctx, address)
-	if err == nil {
-		c, err = t.newConnection(conn, address)
+	if err != nil {
+		return nil, err
 	}
+	return t.newConnection(conn, address)
+}
+
+func (t *TCP) dialOnce(address string, expectedNode ids.Node, lane Lane, failureCount int) error {
+	c, err := t.dialConnection(address)
 	if err != nil {
 		t.logFailure(address, err)
 		return err

@@ -2,9 +2,11 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"time"
 
 	"pacelog/internal/ids"
@@ -12,25 +14,13 @@ import (
 	"pacelog/internal/wire"
 )
 
-// Two builds can talk if their ranges overlap. The start of a hello, up to the range, never changes.
-const (
-	helloMagic         = "pacelog-peer"
-	minProtocolVersion = 1
-	maxProtocolVersion = uint64(version.NewestCluster)
-)
+// helloMagic starts a hello. It and the range of cluster versions after it never change.
+const helloMagic = "pacelog-peer"
 
 var (
 	errForeignCluster       = errors.New("foreign cluster")
 	errIncompatibleProtocol = errors.New("incompatible peer protocol")
 )
-
-// getMinProtocolVersion returns 1 through version.Cluster2, and from then on the cluster version.
-func (t *TCP) getMinProtocolVersion() uint64 {
-	if current := version.Cluster(t.clusterVersion.Load()); current > version.Cluster2 {
-		return uint64(current)
-	}
-	return minProtocolVersion
-}
 
 const (
 	// A handshake needs several turns of both processes, which a starved host delays. A dialer therefore doubles
@@ -45,7 +35,8 @@ var errRedundant = errors.New("the lane is already connected")
 
 // hello introduces one end of a connection.
 type hello struct {
-	minVersion, maxVersion uint64
+	// minVersion is the sender's cluster version, or 1 for version 2. maxVersion is the newest that its build supports.
+	minVersion, maxVersion version.Cluster
 	node                   ids.Node
 	// process is random, and tells a restarted or duplicate node from the one that is connected.
 	process uint64
@@ -59,8 +50,8 @@ type hello struct {
 func (h hello) encode() []byte {
 	var writer wire.Writer
 	writer.PutString(helloMagic)
-	writer.PutUint(h.minVersion)
-	writer.PutUint(h.maxVersion)
+	writer.PutUint(uint64(h.minVersion))
+	writer.PutUint(uint64(h.maxVersion))
 	writer.PutUint(uint64(h.node))
 	writer.PutUint(h.process)
 	writer.PutUint(uint64(h.cluster))
@@ -70,16 +61,16 @@ func (h hello) encode() []byte {
 	return writer.Buffer
 }
 
-// decodeHello ignores trailing bytes, which later versions may add.
-func decodeHello(payload []byte, minVersion uint64) (hello, error) {
+// decodeHello skips the tagged fields that it does not know, because builds of different releases exchange hellos.
+func decodeHello(payload []byte, clusterVersion version.Cluster) (hello, error) {
 	reader := wire.Reader{Buffer: payload}
 	if reader.GetString() != helloMagic {
 		return hello{}, fmt.Errorf("%w: wrong magic", errMalformedFrame)
 	}
-	h := hello{minVersion: reader.GetUint(), maxVersion: reader.GetUint()}
-	if h.minVersion > maxProtocolVersion || h.maxVersion < minVersion {
-		return h, fmt.Errorf("%w: the peer supports versions %d to %d, this node %d to %d",
-			errIncompatibleProtocol, h.minVersion, h.maxVersion, minVersion, maxProtocolVersion)
+	h := hello{minVersion: version.Cluster(reader.GetUint()), maxVersion: version.Cluster(reader.GetUint())}
+	if h.minVersion > version.NewestCluster {
+		return h, fmt.Errorf("%w: the peer supports versions %d to %d, this node %d to %d; upgrade this node",
+			errIncompatibleProtocol, h.minVersion, h.maxVersion, clusterVersion, version.NewestCluster)
 	}
 	node := reader.GetUint()
 	h.node, h.process, h.cluster = ids.Node(node), reader.GetUint(), ids.Cluster(reader.GetUint())
@@ -88,7 +79,49 @@ func decodeHello(payload []byte, minVersion uint64) (hello, error) {
 	if reader.Err != nil || node > uint64(ids.MaxNode) || h.lane >= LaneCount {
 		return h, fmt.Errorf("%w: invalid hello of node %d, lane %d", errMalformedFrame, node, h.lane)
 	}
-	return h, nil
+	return h, h.checkVersions(clusterVersion)
+}
+
+// checkVersions refuses a peer whose build lacks clusterVersion, or whose cluster is below version.OldestCluster.
+func (h hello) checkVersions(clusterVersion version.Cluster) error {
+	switch {
+	case h.maxVersion < version.OldestCluster || h.minVersion < version.OldestCluster && h.cluster != 0:
+		return fmt.Errorf("%w: node %d runs an earlier release at cluster version %d, and release %s runs only beside version %d or later; "+
+			"stop all nodes, install release %[4]s on each, then start them",
+			errIncompatibleProtocol, h.node, max(h.minVersion, version.Cluster2), version.Release, version.OldestCluster)
+	case h.maxVersion < clusterVersion:
+		return fmt.Errorf("%w: node %d supports cluster versions up to %d, and the cluster has version %d; upgrade that node",
+			errIncompatibleProtocol, h.node, h.maxVersion, clusterVersion)
+	}
+	return nil
+}
+
+// CheckPeerVersions implements Network. It waits at most for the timeouts of one dial and one handshake.
+func (t *TCP) CheckPeerVersions(addresses []string) error {
+	var checks sync.WaitGroup
+	errs := make([]error, len(addresses))
+	for index, address := range addresses {
+		if address != t.config.AdvertisedAddress {
+			checks.Go(func() { errs[index] = t.checkPeerVersion(address) })
+		}
+	}
+	checks.Wait()
+	return cmp.Or(errs...)
+}
+
+func (t *TCP) checkPeerVersion(address string) error {
+	c, err := t.dialConnection(address)
+	if err != nil {
+		return nil //nolint:nilerr // a stopped peer is the expected case
+	}
+	defer c.cancel()
+	// A peer sends its hello without waiting for one.
+	_ = c.conn.SetDeadline(time.Now().Add(minHandshakeTimeout)) // the read reports a closed connection
+	payload, _ := c.readHandshakeFrame(helloFrame)              // a failure leaves a malformed hello
+	if _, err := decodeHello(payload, version.OldestCluster); errors.Is(err, errIncompatibleProtocol) {
+		return err
+	}
+	return nil
 }
 
 // WatchForeignNodes has notify called, from any goroutine, at each handshake with a node of another cluster.
@@ -102,6 +135,10 @@ func (t *TCP) runHandshake(c *connection, timeout time.Duration) error {
 		return err
 	}
 	if err := t.exchangeHellos(c); err != nil {
+		// A peer that accepts this node's range would take a close without a verdict for a stopped node.
+		if errors.Is(err, errIncompatibleProtocol) {
+			_, _ = c.sendVerdict(err), c.receiveVerdict()
+		}
 		return err
 	}
 	if notify := t.onForeignNode.Load(); notify != nil && c.checkCluster(t.getCluster()) != nil {
@@ -129,7 +166,8 @@ func (t *TCP) runHandshake(c *connection, timeout time.Duration) error {
 func (t *TCP) exchangeHellos(c *connection) error {
 	c.sentCluster = t.getCluster()
 	local := hello{
-		t.getMinProtocolVersion(), maxProtocolVersion, t.config.NodeID, t.process, c.sentCluster, c.lane,
+		max(version.Cluster(t.clusterVersion.Load()), version.OldestCluster), version.NewestCluster,
+		t.config.NodeID, t.process, c.sentCluster, c.lane,
 		t.config.AdvertisedAddress, supportsShortRetransmission(c.conn),
 	}
 	if _, err := c.conn.Write(appendFrame(nil, helloFrame, local.encode())); err != nil {

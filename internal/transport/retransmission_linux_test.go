@@ -18,7 +18,7 @@ func TestShortRetransmissionNeedsBothPeers(t *testing.T) {
 	if !supportsShortRetransmission(conn) {
 		t.Skip("needs Linux 6.15")
 	}
-	current := hello{minVersion: 1, maxVersion: 1, hasShortRetransmission: true}.encode()
+	current := hello{minVersion: 4, maxVersion: 4, hasShortRetransmission: true}.encode()
 	for _, payload := range [][]byte{current[:len(current)-1], current} {
 		remote, err := decodeHello(payload, 1)
 		require.NoError(t, err)

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/version"
 )
 
 // Both ends dial every lane at once, with frames queued, so the duplicate must lose none of them.
@@ -240,10 +241,10 @@ func FuzzReadFrame(f *testing.F) {
 }
 
 func FuzzDecodeHello(f *testing.F) {
-	f.Add(hello{1, 1, 7, 99, 5, Bulk, "host:1", true}.encode())
+	f.Add(hello{4, 5, 7, 99, 5, Bulk, "host:1", true}.encode())
 	f.Fuzz(func(t *testing.T, input []byte) {
-		if decoded, err := decodeHello(input, minProtocolVersion); err == nil {
-			again, err := decodeHello(decoded.encode(), minProtocolVersion)
+		if decoded, err := decodeHello(input, version.OldestCluster); err == nil {
+			again, err := decodeHello(decoded.encode(), version.OldestCluster)
 			require.NoError(t, err)
 			require.Equal(t, decoded, again)
 		}

@@ -40,6 +40,9 @@ type Handler interface {
 // Network connects one node to its peers. Its methods are called on the loop and never block. A frame
 // arrives intact or not at all.
 type Network interface {
+	// CheckPeerVersions returns an error if a node at one of addresses runs a release beside which this build cannot
+	// run. Unlike the other methods, it precedes the loop's start, and blocks.
+	CheckPeerVersions(addresses []string) error
 	// Start begins to accept and dial. Seeds are peer addresses whose node IDs are not known yet.
 	Start(handler Handler, seeds []string)
 	// SetCluster makes the network refuse peers of any other cluster, and builds that lack its version. Peers with

@@ -11,8 +11,9 @@ const (
 	Cluster4 Cluster = 4 // what release 0.4.0 understands
 	Cluster5 Cluster = 5 // what release 0.5.0 understands
 
-	// OldestCluster is the version of a cluster that has not stored one.
-	OldestCluster = Cluster2
+	// OldestCluster is the lowest version at which a node runs. It raises an older data directory when it opens it,
+	// and each group then commits that version.
+	OldestCluster = Cluster4
 	// NewestCluster is the version of a new cluster.
 	NewestCluster = Cluster5
 )

@@ -68,6 +68,7 @@ func (m *machine) GetMismatch(ids.Node) error                         { return n
 func (m *machine) MayBeReachable(ids.Node) bool                       { return false }
 func (m *machine) IsRefusingDials(ids.Node) bool                      { return false }
 func (m *machine) SetPeerAddress(ids.Node, string)                    {}
+func (m *machine) CheckPeerVersions([]string) error                   { return nil }
 func (m *machine) GetSeedNode(address string) ids.Node                { return ids.Node(address[0] - '0') }
 
 func (m *machine) Send(to ids.Node, lane transport.Lane, parts ...[]byte) bool {

@@ -109,6 +109,7 @@ func (s *server) recoverCopyOfDisk() map[ids.Group]*replica.Replica {
 type disconnectedNetwork struct{}
 
 func (disconnectedNetwork) Start(transport.Handler, []string)                  {}
+func (disconnectedNetwork) CheckPeerVersions([]string) error                   { return nil }
 func (disconnectedNetwork) SetCluster(transport.Cluster)                       {}
 func (disconnectedNetwork) GetMismatch(ids.Node) error                         { return nil }
 func (disconnectedNetwork) MayBeReachable(ids.Node) bool                       { return false }

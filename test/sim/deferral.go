@@ -8,7 +8,6 @@ import (
 	"pacelog/internal/node"
 	"pacelog/internal/storage/vfs/memfs"
 	"pacelog/internal/storage/wal"
-	"pacelog/internal/version"
 )
 
 func formatWALDirectory(incarnation ids.Incarnation) string {
@@ -33,9 +32,6 @@ func (p *process) checkReferences(report *node.Report) {
 		return
 	}
 	c.counts["report with references to the WAL"]++
-	if report.ClusterVersion < version.Cluster3 {
-		c.fail(checkAgreement, "node %d refers to its WAL at cluster version %d", p.config.ID, report.ClusterVersion)
-	}
 	files := p.disk.ListFiles()
 	for _, path := range paths {
 		isPresent := slices.ContainsFunc(files, func(file memfs.FileInfo) bool { return file.Path == path })

@@ -11,19 +11,14 @@ import (
 	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/segment"
-	"pacelog/internal/version"
 )
 
 // startEvictions keeps the producer tables tiny, so that most appends, retries and lookups need the producer store.
 func (c *cluster) startEvictions() {
 	limit := drawElement(c.random, 1, 2, 4)
-	settings := map[string]string{"producers.max.per.group": strconv.Itoa(limit)}
-	// Before version.Cluster3, the expiry forgets producers and the limit refuses them.
-	if c.profile.initialClusterVersion != version.Cluster2 {
-		settings["producer.expiry"] = "1s"
-	}
+	settings := map[string]string{"producers.max.per.group": strconv.Itoa(limit), "producer.expiry": "1s"}
 	c.repeatAction(time.Second, func() {
-		if c.catalog.ClusterVersion >= version.Cluster3 && c.catalog.Settings.MaxProducersPerGroup != limit {
+		if c.catalog.Settings.MaxProducersPerGroup != limit {
 			c.executeCommand(controller.Command{AlterSettings: &controller.AlterSettings{Set: settings}})
 		}
 	})

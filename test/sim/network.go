@@ -65,6 +65,8 @@ func (e *endpoint) Start(handler transport.Handler, seeds []string) {
 	e.dialPeers()
 }
 
+func (e *endpoint) CheckPeerVersions([]string) error { return nil }
+
 func (e *endpoint) SetCluster(cluster transport.Cluster) { e.clusterID = cluster.ID }
 
 // SetKeepaliveMode does nothing, because these connections have no keepalives.

@@ -114,7 +114,7 @@ func drawProfile(random *rand.Rand) profile {
 	p.readInterval = p.duration / 400
 	p.faults, p.operations = drawSubset(random, faults), drawSubset(random, listOperations())
 	p.alternatesWALBypass = random.IntN(3) == 0
-	p.initialClusterVersion = drawElement(random, version.Cluster2, version.Cluster3, 0, 0, 0)
+	p.initialClusterVersion = drawElement(random, version.Cluster4, version.Cluster4, 0, 0, 0)
 	p.evictsProducers = random.IntN(3) == 0
 	p.alternatesDeferral = random.IntN(3) == 0
 	p.balancesEagerly = random.IntN(4) == 0

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"pacelog/internal/transport"
-	"pacelog/internal/version"
 )
 
 const (
@@ -48,9 +47,6 @@ func (e *endpoint) checkLaneStuck(via *connection, lane transport.Lane, size int
 }
 
 func (c *cluster) dropLargePackets() {
-	if c.faults.soleTarget != nil && c.catalog.ClusterVersion < version.Cluster3 {
-		return // without link probes, such a leader stays until the fault ends
-	}
 	s := c.drawFaultTarget()
 	s.uplink.dropsLargePackets = true
 	c.scheduleUndo(func() { s.uplink.dropsLargePackets = false })

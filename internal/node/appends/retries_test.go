@@ -30,7 +30,7 @@ type retryHost struct {
 
 func (h *retryHost) GetClusterVersion() version.Cluster {
 	h.attemptCount++
-	return version.OldestCluster
+	return version.Cluster2
 }
 
 func (h *retryHost) GetCatalog() *controller.Catalog                                 { return h.catalog }

@@ -70,11 +70,7 @@ func (b *backfillReplica) IsUrgent() bool {
 	return b.LedTerm != 0 || b.coordinator.Now() < getState(b.Group).urgentUntil
 }
 
-// CanServeAs takes a live leader as the proof of membership if the receiver names no replica.
 func (b *backfillReplica) CanServeAs(replicaID uint64) bool {
-	if replicaID == 0 {
-		return b.GetLeader() != ids.NoNode
-	}
 	return replicaID == uint64(b.GetSelf().ID)
 }
 

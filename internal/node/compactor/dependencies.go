@@ -7,7 +7,6 @@ import (
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
-	"pacelog/internal/version"
 )
 
 // Dependencies is everything outside this package that it may call.
@@ -15,7 +14,6 @@ type Dependencies struct {
 	Deferral  Deferral
 	Scheduler Scheduler
 	Peers     Peers
-	Directory Directory
 	Disk      Disk
 	Stores    Stores
 	Flusher   Flusher
@@ -32,11 +30,6 @@ type Scheduler interface {
 // Peers is implemented by peers.Table.
 type Peers interface {
 	GetTimeBounds() peers.TimeBounds
-}
-
-// Directory is implemented by datadir.Directory.
-type Directory interface {
-	GetClusterVersion() version.Cluster
 }
 
 // Disk is implemented by diskspace.Monitor.

@@ -9,7 +9,6 @@ import (
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
-	"pacelog/internal/version"
 )
 
 // The estimate is brought up to date when its range can grow by 1/samplingDivisor, or after samplingInterval.
@@ -52,13 +51,10 @@ func (c *Runner) openSampler(g *group.Group) {
 	}, func(error) { *sampling = opened })
 }
 
-// maySample is false while a node of an earlier release, which knows only the bound on the uncompacted log, may lead.
-func (c *Runner) maySample() bool { return c.Directory.GetClusterVersion() >= version.Cluster3 }
-
 // waitsForGarbage reports that the log below the retained bytes is larger than the slack, so that a pass after each
 // slack's worth of appends would cost more than those appends.
 func (c *Runner) waitsForGarbage(g *group.Group) bool {
-	return getState(g).sampling.estimate.TotalBytes > c.getCompactionSlack(c.GetRetainBytes(g)) && c.maySample()
+	return getState(g).sampling.estimate.TotalBytes > c.getCompactionSlack(c.GetRetainBytes(g))
 }
 
 // IsPassDue reports whether the leader should advance the compaction point, which its store has reached.
@@ -93,7 +89,7 @@ func (c *Runner) isBehindTarget(g *group.Group) bool {
 func (c *Runner) needsSampling(g *group.Group) bool {
 	state, coverage, retainBytes := getState(g), g.GetCoverage(), c.GetRetainBytes(g)
 	sampling := &state.sampling
-	if state.isCompacting || c.Now() < state.compactionTime || !c.maySample() || len(g.GetGaps()) > 0 ||
+	if state.isCompacting || c.Now() < state.compactionTime || len(g.GetGaps()) > 0 ||
 		c.isBehindTarget(g) || (g.LedTerm != 0 && sampling.isPassDue) ||
 		sampling.input == (samplingInput{coverage, retainBytes}) {
 		return false

@@ -57,6 +57,12 @@ func (d *Directory) RecoverDataDirectory(createMarker func(directory string) err
 		return fmt.Errorf("data directory %s belongs to cluster %016x, not to cluster-id %016x",
 			d.Config.DataDirectory, uint64(d.identity.Cluster), uint64(d.Config.Cluster))
 	}
+	if d.identity.Cluster != 0 && d.identity.Format < version.OldestCluster {
+		if err := d.Network.CheckPeerVersions(d.Config.Seeds); err != nil {
+			return fmt.Errorf("data directory %s keeps cluster version %d, so its previous release can run it again: %w",
+				d.Config.DataDirectory, d.identity.Format, err)
+		}
+	}
 	if d.identity.Incarnation != 0 && d.identity.ResetCause == "" {
 		// The previous process may have replaced the identity file, and ended before it synced the directory.
 		if err := d.FS.SyncDirectory(d.Config.DataDirectory); err != nil {
@@ -75,7 +81,7 @@ func (d *Directory) RecoverDataDirectory(createMarker func(directory string) err
 		return fmt.Errorf("repair the identity in data directory %s: %w", d.Config.DataDirectory, err)
 	}
 	d.identity.Incarnation, d.identity.ResetCause = ids.Incarnation(d.Random.Uint64()|1), ""
-	d.identity.Format = max(d.identity.Format, version.OldestCluster)
+	d.identity.Format = max(d.identity.Format, d.getMinClusterVersion())
 	if err := d.createIncarnation(createMarker); err != nil {
 		return fmt.Errorf("initialize data directory %s: %w", d.Config.DataDirectory, err)
 	}
@@ -101,12 +107,17 @@ func (d *Directory) undoInterruptedJoin() error {
 	return d.writeIdentity(d.identity)
 }
 
+func (d *Directory) getMinClusterVersion() version.Cluster {
+	return min(version.OldestCluster, d.GetMaxClusterVersion())
+}
+
 // UpgradeFormat makes older builds refuse the directory, before the WAL gets a record that they cannot replay.
 func (d *Directory) UpgradeFormat() error {
-	if d.identity.Format >= version.OldestCluster {
+	if d.identity.Format >= d.getMinClusterVersion() {
 		return nil
 	}
-	d.identity.Format = version.OldestCluster
+	d.Logger.Info("raising the cluster version of the data directory", "from", d.identity.Format, "to", d.getMinClusterVersion())
+	d.identity.Format = d.getMinClusterVersion()
 	if err := d.writeIdentity(d.identity); err != nil {
 		return fmt.Errorf("upgrade data directory %s to format %d: %w", d.Config.DataDirectory, d.identity.Format, err)
 	}

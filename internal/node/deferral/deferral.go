@@ -12,7 +12,6 @@ import (
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/process"
 	"pacelog/internal/storage/iosched"
-	"pacelog/internal/version"
 )
 
 const (
@@ -140,7 +139,7 @@ func (m *Manager) TickDeferral() {
 // canDefer is false while compaction limits the appends, because it reads references slowly.
 func (m *Manager) canDefer() bool {
 	isDiskWorking := m.Disk.GetStoreError() == nil && m.WAL.GetWriteError() == nil && m.Now() >= m.resumeTime
-	return m.Directory.GetClusterVersion() >= version.Cluster3 && !m.Config.Experiments.DisableDeferral &&
+	return !m.Config.Experiments.DisableDeferral &&
 		isDiskWorking && m.hasFreeSpace() && m.getUrgency() < 1 && !m.Compactor.HasUrgentDebt()
 }
 

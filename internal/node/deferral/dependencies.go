@@ -11,7 +11,6 @@ import (
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
-	"pacelog/internal/version"
 )
 
 // Dependencies is everything outside this package that it may call.
@@ -39,7 +38,6 @@ type Scheduler interface {
 
 // Directory is implemented by datadir.Directory.
 type Directory interface {
-	GetClusterVersion() version.Cluster
 	GetIncarnation() ids.Incarnation
 	GetWALDirectory(logID int64) string
 }

@@ -2,7 +2,6 @@ package group
 
 import (
 	"pacelog/internal/node/walwriter"
-	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
@@ -80,10 +79,8 @@ func (g *Group) ActivateSyncBase() {
 		return
 	}
 	g.movePin(g.basePin)
-	if g.GetState().GetClusterVersion() >= version.Cluster3 {
-		g.table.WAL.BeginRecord(walwriter.RecordSyncedOffset, uint64(g.ID)).PutInt(g.baseOffset)
-		g.table.WAL.EndRecord(true)
-	}
+	g.table.WAL.BeginRecord(walwriter.RecordSyncedOffset, uint64(g.ID)).PutInt(g.baseOffset)
+	g.table.WAL.EndRecord(true)
 }
 
 // IsPinOld reports that the replica keeps too much of the WAL, and needs a new base.

@@ -10,7 +10,6 @@ import (
 	"pacelog/internal/node/process"
 	"pacelog/internal/node/rpc"
 	"pacelog/internal/transport"
-	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
@@ -69,8 +68,8 @@ func (c *Collector) TickLoads() {
 	}
 	if g := c.Groups.FindGroup(ids.MetadataGroup); g == nil || !g.IsEstablishedLeader() {
 		c.averages = nil
-	} else if catalog := c.Metadata.GetCatalog(); catalog.ClusterVersion >= version.Cluster3 {
-		c.startRound(catalog)
+	} else {
+		c.startRound(c.Metadata.GetCatalog())
 	}
 }
 

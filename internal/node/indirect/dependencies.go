@@ -9,7 +9,6 @@ import (
 	"pacelog/internal/node/peers"
 	"pacelog/internal/node/rpc"
 	"pacelog/internal/transport"
-	"pacelog/internal/version"
 )
 
 // Dependencies is everything outside this package that it may call.
@@ -24,7 +23,6 @@ type Dependencies struct {
 
 // Directory is implemented by datadir.Directory.
 type Directory interface {
-	GetClusterVersion() version.Cluster
 }
 
 // Peers is implemented by peers.Table.

@@ -46,7 +46,6 @@ func (t *Router) StartIndirect() {
 	t.Calls.RegisterHandler(methodListLedGroups, t.serveLedGroups)
 }
 
-// TickIndirect probes at every cluster version. Release 0.2.0 refuses the calls, so it is neither proxy nor target.
 func (t *Router) TickIndirect() {
 	if !t.IsDue(indirectProbeInterval, 0) {
 		return

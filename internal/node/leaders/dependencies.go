@@ -10,7 +10,6 @@ import (
 	"pacelog/internal/node/peers"
 	"pacelog/internal/replica"
 	"pacelog/internal/transport"
-	"pacelog/internal/version"
 )
 
 // Dependencies is everything outside this package that it may call.
@@ -35,7 +34,6 @@ type Indirect interface {
 // Directory is implemented by datadir.Directory.
 type Directory interface {
 	GetCluster() ids.Cluster
-	GetClusterVersion() version.Cluster
 	GetIncarnation() ids.Incarnation
 }
 

@@ -7,15 +7,12 @@ import (
 	"pacelog/internal/node/peers"
 	"pacelog/internal/raft"
 	"pacelog/internal/transport"
-	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
 // SendProbeMessage serves the leadership.LinkProber.
 func (s *Supervisor) SendProbeMessage(to ids.Node, lane transport.Lane, message []byte) {
-	if s.Directory.GetClusterVersion() >= version.Cluster3 {
-		s.Peers.SendFrame(to, lane, []byte{peers.MessageLinkProbe}, message)
-	}
+	s.Peers.SendFrame(to, lane, []byte{peers.MessageLinkProbe}, message)
 }
 
 // GetHealth serves the leadership.LinkProber.

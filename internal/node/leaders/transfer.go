@@ -11,7 +11,6 @@ import (
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/health"
 	"pacelog/internal/raft"
-	"pacelog/internal/version"
 )
 
 func (s *Supervisor) mayMove(g *group.Group) bool {
@@ -27,8 +26,8 @@ func (s *Supervisor) hasOtherMajority(g *group.Group) bool {
 	// The peers of a common stall report their failure a moment later, but their delay has already risen.
 	return g.GetMembership().HasQuorum(func(member raft.Member) bool {
 		if !s.IsAlive(member.Node) {
-			// A successor may reach it. Before version.Cluster3, it may run a release that answers no probe.
-			return member.Node != s.Config.ID && (s.Indirect.IsNodeReachable(member.Node) || s.Directory.GetClusterVersion() < version.Cluster3)
+			// A successor may reach it.
+			return member.Node != s.Config.ID && s.Indirect.IsNodeReachable(member.Node)
 		}
 		peer := s.Peers.GetPeerHealth(member.Node)
 		return g.GetLink(member.Node).CanReach(member) && !peer.IsFailed && peer.IsMuchFasterThan(s.Health.GetHealth())

@@ -29,10 +29,10 @@ const (
 	MessageCatchUp // takes the rest of the frame
 	MessageCall
 	MessageReply
-	messageVersion             // the sender's cluster version; first in every frame from version.Cluster3 on
-	MessageLinkProbe           // from version.Cluster3 on
-	MessageAnnouncementRequest // from version.Cluster3 on
-	messageProbe               // from version.Cluster3 on
+	messageVersion // the sender's cluster version; first in every frame, except from a node of release 0.4.0 without a cluster
+	MessageLinkProbe
+	MessageAnnouncementRequest
+	messageProbe
 )
 
 const (
@@ -106,7 +106,7 @@ func (t *Table) SendFrame(to ids.Node, lane transport.Lane, parts ...[]byte) boo
 // requestDial makes p dial a data lane too, because a firewall may pass only its connections. A node dials a lane
 // once it has a frame for it, which the reply to a probe is.
 func (t *Table) requestDial(p *Peer, lane transport.Lane) {
-	if p.Link.IsAlive && t.Now() >= p.nextDialRequest[lane] && t.Directory.GetClusterVersion() >= version.Cluster3 {
+	if p.Link.IsAlive && t.Now() >= p.nextDialRequest[lane] {
 		p.nextDialRequest[lane] = t.Now() + SlowHeartbeatInterval
 		t.transmitFrame(p.ID, transport.Control, []byte{MessageLinkProbe}, leadership.EncodeReplyRequest(lane))
 	}
@@ -120,10 +120,8 @@ func (t *Table) transmitFrame(to ids.Node, lane transport.Lane, parts ...[]byte)
 	header.Buffer = header.Buffer[:0]
 	header.PutUint(t.Directory.GetBoot().ID)
 	header.PutUint(t.WAL.GetSyncedSequence())
-	if t.Directory.GetClusterVersion() >= version.Cluster3 {
-		header.PutByte(messageVersion)
-		header.PutByte(byte(t.Directory.GetClusterVersion()))
-	}
+	header.PutByte(messageVersion)
+	header.PutByte(byte(t.Directory.GetClusterVersion()))
 	t.frameParts = append(append(t.frameParts[:0], header.Buffer), parts...)
 	isSent := t.Network.Send(to, lane, t.frameParts...)
 	clear(t.frameParts)

@@ -14,17 +14,15 @@ import (
 	"pacelog/internal/wire"
 )
 
-// AnnouncementInterval is how often a leader makes up for lost announcements. Before version.Cluster3 it repeats them,
-// and from then on a heartbeat carries their digest.
+// AnnouncementInterval is how often a heartbeat carries the digest of a leader's announcements, which reveals lost ones.
 const AnnouncementInterval = 5 * time.Second
 
 // handshake is the part of a heartbeat that is sent only until the peer has it.
 type handshake struct {
-	Description controller.Node   `json:"description"`
-	Bootstrap   datadir.Bootstrap `json:"founding"`
-	IsCopy      bool              `json:"is_copy,omitempty"` // when this boot started
-	// MaxClusterVersion is absent from release 0.2.0.
-	MaxClusterVersion version.Cluster `json:"max_cluster_version,omitempty"`
+	Description       controller.Node   `json:"description"`
+	Bootstrap         datadir.Bootstrap `json:"founding"`
+	IsCopy            bool              `json:"is_copy,omitempty"` // when this boot started
+	MaxClusterVersion version.Cluster   `json:"max_cluster_version,omitempty"`
 }
 
 func (t *Table) SendHeartbeat(p *Peer) {
@@ -62,7 +60,7 @@ func (t *Table) SendHeartbeat(p *Peer) {
 	w.PutBool(t.Rollback.IsVerifyingBoot(p))
 	w.PutBool(t.Health.GetHealth().IsFailed && t.Disk.IsFull())
 	isDigestDue := t.Now()/AnnouncementInterval != p.lastDigest/AnnouncementInterval
-	if isDigestDue && p.Link.IsAlive && t.Directory.GetClusterVersion() >= version.Cluster3 {
+	if isDigestDue && p.Link.IsAlive {
 		p.lastDigest = t.Now()
 		w.PutUint(t.Routes.GetAnnouncementDigest()) // optional, so it must stay last
 	}
@@ -115,7 +113,7 @@ func (t *Table) handleHeartbeat(p *Peer, bootID uint64, peerVersion version.Clus
 	t.updateLiveness(p)
 	t.activatePeer(p)
 	t.updateKeepalives(p)
-	if len(r.Buffer) > 0 && t.Directory.GetClusterVersion() >= version.Cluster3 {
+	if len(r.Buffer) > 0 {
 		t.Routes.HandleAnnouncementDigest(p, r.GetUint())
 	}
 	if received.Bootstrap.Cluster != 0 {
@@ -135,7 +133,7 @@ func (t *Table) acceptBoot(p *Peer, received handshake, boots []datadir.Boot) bo
 	p.LastHeard, p.HasAcceptedBoot = 0, false
 	t.updateLiveness(p)
 	p.BootID, p.Description = current.ID, description
-	p.maxClusterVersion = max(received.MaxClusterVersion, version.OldestCluster)
+	p.maxClusterVersion = received.MaxClusterVersion
 	p.Link.Incarnation = description.Incarnation
 	p.Link.Session++
 	t.Rollback.VerifyBoot(p, boots, received.IsCopy)

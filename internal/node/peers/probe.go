@@ -6,7 +6,6 @@ import (
 
 	"pacelog/internal/ids"
 	"pacelog/internal/transport"
-	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
@@ -32,7 +31,7 @@ type probeState struct {
 
 // scheduleProbe does nothing unless p is sparse.
 func (t *Table) scheduleProbe(p *Peer, dueTime time.Duration) {
-	if !p.isSparse() || t.Directory.GetClusterVersion() < version.Cluster3 {
+	if !p.isSparse() {
 		return
 	}
 	dueTime = max(dueTime, p.probe.sendTime+suspicionDelay)

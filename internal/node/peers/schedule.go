@@ -8,7 +8,6 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node/process"
 	"pacelog/internal/transport"
-	"pacelog/internal/version"
 )
 
 // The interval between the heartbeats to a peer is one of three:
@@ -33,9 +32,6 @@ func (t *Table) getSizeFactor() time.Duration {
 }
 
 func (t *Table) getSparseInterval() time.Duration {
-	if t.Directory.GetClusterVersion() < version.Cluster3 {
-		return SlowHeartbeatInterval
-	}
 	return max(t.getSizeFactor()*SlowHeartbeatInterval, t.Config.Experiments.MinSparseHeartbeatInterval)
 }
 

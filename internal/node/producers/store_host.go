@@ -123,7 +123,7 @@ func (m *Manager) paceReplies(serve rpc.Handler) rpc.PeerHandler {
 	return func(caller ids.Node, payload []byte, reply func([]byte)) {
 		r := wire.Reader{Buffer: payload}
 		id, deadline := ids.Group(r.GetUint()), m.Now()+producerReadTimeout
-		// A store has one request at a time, so this one stands in for the receipt that earlier releases do not send.
+		// A store has one request at a time, so this one stands in for a lost receipt.
 		m.CatchUp.ReleaseExternalReply(caller, id)
 		serve(payload, func(chunk []byte) {
 			if caller == m.Config.ID || len(chunk) == 0 {

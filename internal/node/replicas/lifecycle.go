@@ -10,7 +10,6 @@ import (
 	"pacelog/internal/node/group"
 	"pacelog/internal/raft"
 	"pacelog/internal/replica"
-	"pacelog/internal/version"
 )
 
 // AddGroup registers a new replica. It sends no vote or acknowledgement before its base is durable.
@@ -115,7 +114,6 @@ func (d *Driver) RemoveIfExcluded(id ids.Group, membership *raft.Membership) {
 		d.LogSummary.AddEvent("replicas removed from this node", "", id)
 		d.removeExcluded(g, membership)
 	}
-	d.excludeEarlierGenerations(id, membership)
 }
 
 func (d *Driver) removeExcluded(g *group.Group, membership *raft.Membership) (isRemoved bool) {
@@ -123,20 +121,6 @@ func (d *Driver) removeExcluded(g *group.Group, membership *raft.Membership) (is
 		d.demotedMetadataID = g.GetSelf().ID
 	}
 	return d.Recovery.RemoveExcluded(g, membership)
-}
-
-// excludeEarlierGenerations gives a node without a replica a tombstone for all replica IDs from before the group's last
-// recovery. That stores the generation for GetMinTerm, until version.Cluster4 lets the catalog do so.
-func (d *Driver) excludeEarlierGenerations(id ids.Group, membership *raft.Membership) {
-	generation := raft.GetGeneration(uint64(membership.NextID))
-	if generation == 0 || d.Directory.GetClusterVersion() >= version.Cluster4 || d.Groups.FindGroup(id) != nil {
-		return
-	}
-	excludedID := raft.ReplicaID(raft.GetFirstTerm(generation) - 1)
-	if excludedID > d.tombstones[id] && !slices.ContainsFunc(membership.Members, func(member raft.Member) bool { return member.ID <= excludedID }) {
-		d.tombstones[id] = excludedID
-		d.SaveTombstone(id)
-	}
 }
 
 // GetMinTerm returns a term that group id has reached, by its tombstone. A recovery advances replica IDs and terms alike.

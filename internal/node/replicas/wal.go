@@ -136,7 +136,8 @@ func (d *Driver) SaveNodeState() {
 	d.WAL.MoveNodePin()
 	d.Rollback.SaveState()
 	for _, id := range slices.Sorted(maps.Keys(d.tombstones)) {
-		// A replica supersedes the tombstone of excludeEarlierGenerations, at which a salvage would drop entries without a base.
+		// A replica supersedes a tombstone that only stores a generation, as before version.Cluster4.
+		// At that one, a salvage would drop entries without a base.
 		if d.Groups.FindGroup(id) == nil || uint64(d.tombstones[id])+1 != d.GetMinTerm(id) {
 			d.SaveTombstone(id)
 		}

@@ -13,7 +13,6 @@ import (
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/transport"
-	"pacelog/internal/version"
 )
 
 // Dependencies is everything outside this package that it may call.
@@ -44,7 +43,6 @@ type Scheduler interface {
 
 // Directory is implemented by datadir.Directory.
 type Directory interface {
-	GetClusterVersion() version.Cluster
 	GetIdentity() datadir.Identity
 	ListQuarantined(current datadir.Identity) (quarantined []string, err error)
 	ListStores(directory string) ([]string, error)

@@ -17,7 +17,6 @@ import (
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/process"
 	"pacelog/internal/storage/segment"
-	"pacelog/internal/version"
 )
 
 const (
@@ -93,8 +92,6 @@ func (s *Service) listCandidates(current datadir.Identity) (found []*candidate, 
 	return found, err
 }
 
-func (s *Service) isEnabled() bool { return s.Directory.GetClusterVersion() >= version.Cluster3 }
-
 // IsReusing reports whether a task is running.
 func (s *Service) IsReusing() bool { return s.taskCount > 0 }
 
@@ -102,7 +99,7 @@ func (s *Service) IsReusing() bool { return s.taskCount > 0 }
 func (s *Service) ListGapsToFetch(g *group.Group) []segment.Range {
 	gaps := g.GetGaps()
 	for _, c := range s.candidates {
-		if c.group == g.ID && s.isEnabled() {
+		if c.group == g.ID {
 			gaps = segment.SubtractRanges(gaps, c.undecided)
 		}
 	}
@@ -120,7 +117,7 @@ func (s *Service) PostponeDeletion(directory string) bool {
 	placement := s.Metadata.GetCatalog().Groups[c.group]
 	isPlacedHere := placement != nil && slices.Contains(placement.Voters, s.Config.ID)
 	// On a full disk, the new replica may be waiting for this space.
-	if c.isBusy() || isPlacedHere && s.isEnabled() && !s.Disk.IsFull() {
+	if c.isBusy() || isPlacedHere && !s.Disk.IsFull() {
 		return true
 	}
 	s.dropCandidate(c)
@@ -140,7 +137,7 @@ func (s *Service) dropCandidate(dropped *candidate) {
 
 // StartTasks serves the candidates in order, so that the first replicas are complete early.
 func (s *Service) StartTasks() {
-	if len(s.candidates) == 0 || s.IsStopped() || !s.isEnabled() {
+	if len(s.candidates) == 0 || s.IsStopped() {
 		return
 	}
 	for _, c := range s.candidates {

@@ -43,7 +43,7 @@ func (s *Service) acceptRequest(payload []byte, decoded *request) (*group.Group,
 		return nil, segment.Estimate{}
 	}
 	replica := s.Backfill.GetReplica(decoded.Group)
-	if replica == nil || decoded.ReplicaID == 0 || !replica.CanServeAs(decoded.ReplicaID) {
+	if replica == nil || !replica.CanServeAs(decoded.ReplicaID) {
 		return nil, segment.Estimate{}
 	}
 	g := s.Groups.FindGroup(decoded.Group)

@@ -48,7 +48,7 @@ func (d *Detector) serveIsolatedGroups(payload []byte, reply func([]byte)) {
 	reply(w.Buffer)
 }
 
-// pollIsolation asks node about those of groups that it blocks. Release 0.3.0 refuses the call, and is never isolated.
+// pollIsolation asks node about those of groups that it blocks.
 func (d *Detector) pollIsolation(node ids.Node, groups []*group.Group, done func()) {
 	var request wire.Writer
 	for _, g := range groups {

@@ -10,7 +10,6 @@ import (
 	"pacelog/internal/node/peers"
 	"pacelog/internal/raft"
 	"pacelog/internal/transport"
-	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
@@ -103,13 +102,6 @@ func (t *Table) TickAnnouncements() {
 				// After a transfer the successor's announcement comes first, and clients never see a gap.
 				t.clearLeader(g.ID, entry.version+1, t.Config.ID)
 				t.changed = append(t.changed, g.ID)
-			}
-		}
-	}
-	if t.Directory.GetClusterVersion() < version.Cluster3 {
-		for _, p := range t.Peers.ListPeers() {
-			if t.IsDue(peers.AnnouncementInterval, uint64(p.ID)) {
-				t.RepeatAnnouncements(p)
 			}
 		}
 	}

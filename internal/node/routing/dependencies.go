@@ -9,7 +9,6 @@ import (
 	"pacelog/internal/node/peers"
 	"pacelog/internal/raft"
 	"pacelog/internal/transport"
-	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
@@ -25,7 +24,6 @@ type Dependencies struct {
 // Directory is implemented by datadir.Directory.
 type Directory interface {
 	GetCluster() ids.Cluster
-	GetClusterVersion() version.Cluster
 }
 
 // Peers is implemented by peers.Table.

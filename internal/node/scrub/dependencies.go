@@ -5,7 +5,6 @@ import (
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
-	"pacelog/internal/version"
 )
 
 // Dependencies is everything outside this package that it may call.
@@ -26,7 +25,6 @@ type CatchUp interface {
 
 // Directory is implemented by datadir.Directory.
 type Directory interface {
-	GetClusterVersion() version.Cluster
 	GetCurrentDirectory() string
 }
 

@@ -14,7 +14,6 @@ import (
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
-	"pacelog/internal/version"
 )
 
 const (
@@ -126,7 +125,7 @@ func (s *Scrubber) runStep(g *group.Group, storedBytes int64) {
 		s.cursor, s.errorCount = scrubCursor{Group: g.ID, EndOffset: written[len(written)-1].End}, 0
 		s.hasStartedPass = true
 	}
-	shouldSave := s.isSaveDue() && s.Directory.GetClusterVersion() >= version.Cluster3 && !s.Disk.IsFull()
+	shouldSave := s.isSaveDue() && !s.Disk.IsFull()
 	if shouldSave {
 		s.savedBytes = s.readBytes
 	}

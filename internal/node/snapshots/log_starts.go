@@ -9,7 +9,6 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node/rpc"
 	"pacelog/internal/transport"
-	"pacelog/internal/version"
 )
 
 const (
@@ -24,17 +23,11 @@ func (s *Service) RegisterHandlers() {
 }
 
 // GetLogStarts asks the leaders of groups, which must not be empty. The result lacks the groups without an answer.
-// It has 0 for a group whose running voters are all of release 0.3.0, which lacks the call.
 func (s *Service) GetLogStarts(groups []ids.Group, done func(map[ids.Group]int64)) {
 	s.Loop.Post(func() {
 		groupsByNode, logStarts := map[ids.Node][]ids.Group{}, map[ids.Group]int64{}
-		versions := s.Peers.GetMaxClusterVersions()
-		isOldRelease := func(id ids.Node) bool { return versions[id] != 0 && versions[id] < version.Cluster4 }
 		for _, id := range groups {
-			source := s.chooseLogStartSource(id, isOldRelease)
-			if isOldRelease(source) {
-				source, logStarts[id] = ids.NoNode, 0
-			}
+			source := s.chooseLogStartSource(id)
 			// A call to ids.NoNode fails at once.
 			groupsByNode[source] = append(groupsByNode[source], id)
 		}
@@ -51,12 +44,12 @@ func (s *Service) GetLogStarts(groups []ids.Group, done func(map[ids.Group]int64
 	})
 }
 
-// chooseLogStartSource prefers the leader to other running voters, and both to those of an old release.
-func (s *Service) chooseLogStartSource(id ids.Group, isOldRelease func(ids.Node) bool) ids.Node {
+// chooseLogStartSource prefers the leader to other running voters.
+func (s *Service) chooseLogStartSource(id ids.Group) ids.Node {
 	view := s.Routes.GetGroupView(id)
 	source := view.Leader
 	for _, voter := range view.Voters {
-		if (source == ids.NoNode || isOldRelease(source)) && s.Routes.IsNodeAlive(voter) {
+		if source == ids.NoNode && s.Routes.IsNodeAlive(voter) {
 			source = voter
 		}
 	}

@@ -16,7 +16,6 @@ import (
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/transport"
-	"pacelog/internal/version"
 )
 
 // Service keeps no state between calls, so a caller can stop at any time.
@@ -62,7 +61,6 @@ type Dependencies struct {
 		IsNodeAlive(id ids.Node) bool
 	}
 	Peers interface {
-		GetMaxClusterVersions() map[ids.Node]version.Cluster
 	}
 	Metadata interface{ GetCatalog() *controller.Catalog }
 	Disk     interface{ IsFull() bool }

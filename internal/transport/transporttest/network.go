@@ -10,6 +10,7 @@ import (
 type EmptyNetwork struct{}
 
 func (EmptyNetwork) Start(transport.Handler, []string)                  {}
+func (EmptyNetwork) CheckPeerVersions([]string) error                   { return nil }
 func (EmptyNetwork) SetCluster(transport.Cluster)                       {}
 func (EmptyNetwork) GetMismatch(ids.Node) error                         { return nil }
 func (EmptyNetwork) MayBeReachable(ids.Node) bool                       { return false }

@@ -23,7 +23,6 @@ var mutations = []mutation{
 	{"keep-wal-files-of-earlier-process", []edit{{"node/walwriter", "w.retention.locator.firstSequence = ", "log.TakeReleasedFiles()\nw.retention.locator.firstSequence = "}}},
 	{"refer-to-unsorted-position", []edit{{"node/walwriter", "payload, layout.moves = ", "payload, _ = "}}},
 	{"materialize-beside-compaction", []edit{{"node/compactor", "c.Deferral.IsMaterializing(survey.next)", "false"}}},
-	{"defer-before-upgrade", []edit{{"node/deferral", ">= version.Cluster3", ">= version.OldestCluster"}}},
 	{"reuse-without-comparison", []edit{{"node/reuse", "(hasSameDigest || hasSameHash)", "(hasSameDigest || hasSameHash || true)"}}},
 	{"move-quarantined-file-without-majority", []edit{{"node/reuse", "t.candidate.isReleased || isHeld", "true"}}},
 	{"run-superseded-command", []edit{{"node/metadata", "condition != nil && o.isSuperseded(", "false && o.isSuperseded("}}},
