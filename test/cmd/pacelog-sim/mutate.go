@@ -1,11 +1,13 @@
 package main
 
 import (
+	"bufio"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -28,8 +30,9 @@ var (
 )
 
 type mutateOptions struct {
-	seedCount   uint64
-	workerCount int
+	seedCount    uint64
+	workerCount  int
+	shouldUpdate bool
 }
 
 func newMutateCommand() *cobra.Command {
@@ -50,6 +53,7 @@ func newMutateCommand() *cobra.Command {
 	}
 	command.Flags().Uint64Var(&options.seedCount, "count", 5000, "most seeds to run for a bug that no directed test catches")
 	command.Flags().IntVar(&options.workerCount, "workers", runtime.GOMAXPROCS(0), "bugs, and then seeds, that run at once")
+	command.Flags().BoolVar(&options.shouldUpdate, "update", false, "record in "+detectorsPath+" what caught each bug, to be tried first next time")
 	return command
 }
 
@@ -68,56 +72,80 @@ func selectMutations(names []string) ([]mutation, error) {
 	return selected, nil
 }
 
-// runMutations runs the directed tests of several mutants at once, and then the seeds of each survivor.
+// mutationRunner finds what catches each planted bug.
+type mutationRunner struct {
+	options   mutateOptions
+	directory string
+	// unmodifiedTests is the binary of the directed tests without a planted bug.
+	unmodifiedTests string
+	// seedMutex admits one search of seeds at a time, because each uses all workers.
+	seedMutex sync.Mutex
+}
+
+// runMutations tests several mutants at once, and prints what caught each.
 func runMutations(output io.Writer, selected []mutation, options mutateOptions) error {
-	directory, err := os.MkdirTemp("", "pacelog-mutate")
+	detectors, err := readDetectors(detectorsPath)
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(directory)
-	if test, err := (mutation{}).findFailingTest(directory); err != nil {
+	r := &mutationRunner{options: options}
+	if r.directory, err = os.MkdirTemp("", "pacelog-mutate"); err != nil {
 		return err
-	} else if test != "" {
-		return fmt.Errorf("%s fails without a planted bug", test)
 	}
+	defer os.RemoveAll(r.directory)
+	if r.unmodifiedTests, err = (mutation{}).buildTests(r.directory); err != nil {
+		return err
+	}
+	// The searches of seeds take longest, so they start first.
+	selected = slices.Clone(selected)
+	slices.SortStableFunc(selected, func(a, b mutation) int { return getStartRank(detectors[a.name]) - getStartRank(detectors[b.name]) })
+	previousDetectors := maps.Clone(detectors)
 	fmt.Fprintln(output, "| Planted bug | Caught by |\n|---|---|")
-	survivors, err := runDirectedTests(output, directory, selected, options.workerCount)
-	errs := []error{err}
-	for _, m := range survivors {
-		seed, check, err := m.findFailingSeed(directory, options)
-		if err != nil {
-			errs = append(errs, fmt.Errorf("mutation %s: %w", m.name, err))
-			continue
-		}
-		fmt.Fprintf(output, "| %s | seed %d: %s |\n", m.name, seed, check)
-	}
-	return errors.Join(errs...)
-}
-
-// runDirectedTests prints the mutations that a directed test catches, and returns the others.
-func runDirectedTests(output io.Writer, directory string, selected []mutation, workerCount int) ([]mutation, error) {
-	var survivors []mutation
+	var errs []error
 	var mutex sync.Mutex
 	var workers errgroup.Group
-	workers.SetLimit(workerCount)
+	workers.SetLimit(options.workerCount)
 	for _, m := range selected {
 		workers.Go(func() error {
-			test, err := m.findFailingTest(directory)
-			if err != nil {
-				return fmt.Errorf("mutation %s: %w", m.name, err)
-			}
+			detector, description, err := r.findDetector(m, previousDetectors[m.name])
 			mutex.Lock()
 			defer mutex.Unlock()
-			if test == "" {
-				survivors = append(survivors, m)
+			if err != nil {
+				errs = append(errs, fmt.Errorf("mutation %s: %w", m.name, err))
 			} else {
-				fmt.Fprintf(output, "| %s | %s |\n", m.name, test)
+				detectors[m.name] = detector
+				fmt.Fprintf(output, "| %s | %s |\n", m.name, description)
 			}
 			return nil
 		})
 	}
-	err := workers.Wait()
-	return survivors, err
+	_ = workers.Wait() // the errors are in errs
+	if options.shouldUpdate {
+		errs = append(errs, writeDetectors(detectorsPath, detectors))
+	}
+	return errors.Join(errs...)
+}
+
+func getStartRank(detector string) int {
+	if detector == seedDetector || detector == "" {
+		return 0
+	}
+	return 1
+}
+
+// findDetector returns the name of a directed test that catches m, or seedDetector. It starts with previousDetector, which
+// changes only the order of the search.
+func (r *mutationRunner) findDetector(m mutation, previousDetector string) (detector, description string, err error) {
+	searches := []func(mutation, string) (string, string, error){r.findFailingTest, r.findFailingSeed}
+	if previousDetector == seedDetector {
+		slices.Reverse(searches)
+	}
+	for _, search := range searches {
+		if detector, description, err = search(m, previousDetector); detector != "" || err != nil {
+			return detector, description, err
+		}
+	}
+	return "", "", fmt.Errorf("no directed test and none of %d seeds catches it", r.options.seedCount)
 }
 
 // buildMutant compiles packagePath with goCommand, in a new subdirectory of parentDirectory.
@@ -138,49 +166,91 @@ func (m mutation) buildMutant(parentDirectory, packagePath string, goCommand ...
 	return binary, nil
 }
 
-// findFailingTest returns the first directed test that fails with the mutation, or "".
-func (m mutation) findFailingTest(directory string) (string, error) {
-	binary, err := m.buildMutant(directory, "./test/sim", "test", "-c", "-vet=off")
-	if err != nil {
-		return "", err
-	}
-	defer os.Remove(binary)
-	// TestMapOrderReachesNoRun reads the source without the overlay.
-	matches, err := findMatches(failedTestPattern, binary, "-test.failfast", "-test.timeout=10m",
-		"-test.skip=^(TestSeeds|TestMapOrderReachesNoRun)$")
-	if len(matches) == 0 {
-		return "", err
-	}
-	return matches[0][1], nil
+func (m mutation) buildTests(parentDirectory string) (binary string, err error) {
+	return m.buildMutant(parentDirectory, "./test/sim", "test", "-c", "-vet=off")
 }
 
-// findFailingSeed returns a seed that fails with the mutation and passes in this unmodified program.
-func (m mutation) findFailingSeed(directory string, options mutateOptions) (seed uint64, check string, err error) {
-	binary, err := m.buildMutant(directory, "./test/cmd/pacelog-sim", "build")
+// findFailingTest returns a directed test that fails with m and passes without it, or "".
+func (r *mutationRunner) findFailingTest(m mutation, previousDetector string) (test, description string, err error) {
+	binary, err := m.buildTests(r.directory)
 	if err != nil {
-		return 0, "", err
+		return "", "", err
 	}
 	defer os.Remove(binary)
-	for firstSeed := uint64(1); firstSeed <= options.seedCount; {
-		matches, err := findMatches(failedSeedPattern, binary, "run", "--max-failures=1", fmt.Sprint("--first=", firstSeed),
-			fmt.Sprint("--count=", options.seedCount-firstSeed+1), fmt.Sprint("--workers=", options.workerCount))
-		if err != nil {
-			return 0, "", err
+	if strings.HasPrefix(previousDetector, "Test") {
+		test, err = runUntilFailure(binary, "^"+previousDetector+"$")
+	}
+	if test == "" && err == nil {
+		test, err = runUntilFailure(binary, "")
+	}
+	if test == "" {
+		return "", "", err
+	}
+	if failedTest, err := runUntilFailure(r.unmodifiedTests, "^"+test+"$"); err != nil || failedTest != "" {
+		return "", "", cmp.Or(err, fmt.Errorf("%s fails without a planted bug", test))
+	}
+	return test, test, nil
+}
+
+// runUntilFailure runs the directed tests that match pattern, and returns the first that fails, or "". It kills the
+// process at that point, because -test.failfast does not stop parallel tests.
+func runUntilFailure(binary, pattern string) (test string, err error) {
+	// TestMapOrderReachesNoRun reads the source without the overlay.
+	command := exec.Command(binary, "-test.run="+pattern, "-test.skip=^(TestSeeds|TestMapOrderReachesNoRun)$",
+		"-test.parallel=4", "-test.timeout=30m")
+	command.Env = append(os.Environ(), "GOGC=400") // the live heap is small, so the default would collect constantly
+	pipe, err := command.StdoutPipe()
+	if err != nil {
+		return "", err
+	}
+	command.Stderr = command.Stdout
+	if err := command.Start(); err != nil {
+		return "", err
+	}
+	var output strings.Builder
+	for reader := bufio.NewReader(pipe); err == nil; {
+		var line string
+		line, err = reader.ReadString('\n')
+		output.WriteString(line)
+		if match := failedTestPattern.FindStringSubmatch(line); match != nil {
+			_ = command.Process.Kill() // it may have exited
+			_ = command.Wait()         // reports the signal or the failure
+			return match[1], nil
 		}
+	}
+	if err := command.Wait(); err != nil {
+		return "", fmt.Errorf("%s: %w\n%s", binary, err, &output)
+	}
+	return "", nil
+}
+
+// findFailingSeed returns seedDetector if a seed fails with m and passes in this unmodified program, and otherwise "".
+func (r *mutationRunner) findFailingSeed(m mutation, _ string) (detector, description string, err error) {
+	binary, err := m.buildMutant(r.directory, "./test/cmd/pacelog-sim", "build")
+	if err != nil {
+		return "", "", err
+	}
+	defer os.Remove(binary)
+	for firstSeed := uint64(1); firstSeed <= r.options.seedCount; {
+		r.seedMutex.Lock()
+		matches, err := findMatches(failedSeedPattern, binary, "run", "--max-failures=1", fmt.Sprint("--first=", firstSeed),
+			fmt.Sprint("--count=", r.options.seedCount-firstSeed+1), fmt.Sprint("--workers=", r.options.workerCount))
+		r.seedMutex.Unlock()
 		if len(matches) == 0 {
-			break
+			return "", "", err
 		}
 		for _, match := range matches {
-			if seed, err = strconv.ParseUint(match[1], 10, 64); err != nil {
-				return 0, "", err
+			seed, err := strconv.ParseUint(match[1], 10, 64)
+			if err != nil {
+				return "", "", err
 			}
 			if sim.RunTwice(seed).Violation == nil {
-				return seed, match[2], nil
+				return seedDetector, fmt.Sprintf("seed %d: %s", seed, match[2]), nil
 			}
 			firstSeed = max(firstSeed, seed+1)
 		}
 	}
-	return 0, "", fmt.Errorf("no directed test and none of %d seeds catches it", options.seedCount)
+	return "", "", nil
 }
 
 // findMatches runs a command. Its failure is an error only if its output does not match pattern.
