@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -59,4 +60,19 @@ func TestEmptyJoinIsRefusedForItsGroupID(t *testing.T) {
 	t.Parallel()
 	response := exchange[*kmsg.JoinGroupResponse](startHarness(t).connect(), &kmsg.JoinGroupRequest{Version: 1})
 	requireCode(t, kerr.InvalidGroupID, response.ErrorCode)
+}
+
+func TestCommitThatAsksForALongerRetentionIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startHarness(t).newConsumer()
+	c.formGroup()
+	commitWithRetention := func(offset int64, retention time.Duration) int16 {
+		request := c.newCommit(offset)
+		request.Version, request.RetentionTimeMillis = 2, retention.Milliseconds()
+		return exchange[*kmsg.OffsetCommitResponse](c.client, request).Topics[0].Partitions[0].ErrorCode
+	}
+	requireCode(t, nil, commitWithRetention(1, -time.Millisecond))
+	requireCode(t, nil, commitWithRetention(2, 7*24*time.Hour))
+	requireCode(t, kerr.PolicyViolation, commitWithRetention(3, 30*24*time.Hour))
+	c.requireOffset(2)
 }

@@ -43,6 +43,8 @@ func (c *Coordinator) CommitOffsets(
 			switch {
 			case topicCode != 0:
 				result.ErrorCode = topicCode
+			case request.RetentionTimeMillis > offsetRetention.Milliseconds(): // the offset could expire before the requested time
+				result.ErrorCode = kerr.PolicyViolation.Code
 			case len(offset.metadata) > maxOffsetMetadataBytes:
 				result.ErrorCode = kerr.OffsetMetadataTooLarge.Code
 			default:
