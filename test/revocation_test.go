@@ -38,8 +38,8 @@ func TestOlderAdminCertificatesAreRevoked(t *testing.T) {
 
 	cluster.Kill(3)
 	cluster.MustRun("", "cert", "create", cluster.CertificateDirectory)
-	cluster.WaitUntil("the revocation succeeds", func(context.Context) error {
-		if result := cluster.Run("", "cert", "revoke", "--force"); result.ExitCode != 0 {
+	cluster.WaitUntil("the revocation names the killed node", func(context.Context) error {
+		if result := cluster.Run("", "cert", "revoke", "--force"); result.ExitCode == 0 || !strings.Contains(result.Stderr, "nodes [3] have not confirmed") {
 			return fmt.Errorf("%+v", result)
 		}
 		return nil
@@ -71,6 +71,7 @@ func TestOlderAdminCertificatesAreRevoked(t *testing.T) {
 			return nil
 		})
 	}
+	cluster.MustRun("", "cert", "revoke", "--force")
 	require.Contains(t, cluster.Run("", "cert", "revoke", "--force", "--tls-dir", oldDirectory).Stderr, "revoked")
 	require.Contains(t, cluster.MustRun("", "topic", "list"), "telemetry")
 	future := "admin.certificates.valid.from=" + time.Now().Add(time.Hour).Format(time.RFC3339)

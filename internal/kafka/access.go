@@ -3,6 +3,7 @@ package kafka
 import (
 	"fmt"
 	"math"
+	"net"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -56,6 +57,28 @@ func (c *connection) checkDescribeRight(topicName string) error {
 		return nil
 	}
 	return c.denyRequest(refuse(kerr.TopicAuthorizationFailed, fmt.Sprintf("user %q has no right on this topic", c.principal.Name)))
+}
+
+// closeIfRevoked precedes each request, because a revocation can succeed before its watch has closed the connection.
+func (c *connection) closeIfRevoked() error {
+	if c.principal == nil || !c.principal.IsRevoked() {
+		return nil
+	}
+	c.abort(closeRevoked)
+	return net.ErrClosed
+}
+
+// recheckFetchRights follows a fetch's wait for records, during which a revocation may have succeeded.
+func (c *call) recheckFetchRights(request *kmsg.FetchRequest, partitions []fetchPartition) error {
+	for _, requested := range request.Topics {
+		if _, err := c.findFetchTopic(&requested); err != nil {
+			for index := range requested.Partitions {
+				partitions[index].err = err
+			}
+		}
+		partitions = partitions[len(requested.Partitions):]
+	}
+	return c.closeIfRevoked()
 }
 
 // findTopic returns the topic on which the user has right.

@@ -253,6 +253,12 @@ func (c *connection) serveRequest() error {
 		return err
 	}
 	c.socket.ChargeTurn(requestTurnBytes)
+	if err := c.closeIfRevoked(); err != nil {
+		if reserved != nil {
+			reserved.Release()
+		}
+		return err
+	}
 	if c.principal != nil && getKey(frame) == kmsg.Produce {
 		if hasAcksZero(frame) {
 			c.socket.expectsNoResponse.Store(true)

@@ -83,12 +83,15 @@ func (c *call) handleFetch(request *kmsg.FetchRequest) error {
 		c.output.writeMessage(&kmsg.FetchResponse{ErrorCode: kerr.FetchSessionIDNotFound.Code}, c.version)
 		return nil
 	}
-	plan := c.planFetch(request, nil)
+	catalog, plan := c.server.node.GetCatalog(), c.planFetch(request, nil)
 	groups, copiedBytes, err := c.readWithinBudget(&plan.read)
 	if laggingNodes := plan.listLaggingPreferences(groups); len(laggingNodes) > 0 {
 		c.responseMemory.Release()
 		plan = c.planFetch(request, laggingNodes)
 		groups, copiedBytes, err = c.readWithinBudget(&plan.read)
+	}
+	if err == nil && c.server.node.GetCatalog() != catalog {
+		err = c.recheckFetchRights(request, plan.partitions)
 	}
 	if err != nil {
 		return err

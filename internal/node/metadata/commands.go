@@ -76,6 +76,7 @@ func (s *Service) StartMetadata() {
 	s.Calls.RegisterHandler(methodGetCatalogEnd, s.serveCatalogEnd)
 	s.Calls.RegisterHandler(methodConfirmLeaders, s.serveLeaderConfirmations)
 	s.Calls.RegisterHandler(methodGetCatalogVersion, s.serveCatalogVersion)
+	s.Calls.RegisterHandler(methodRecordStop, s.serveStop)
 	s.Calls.RegisterHandler(methodReadCatalog, s.serveCatalogRead)
 	s.RestartCatalog()
 	s.BootstrapMetadataGroup()
@@ -115,7 +116,7 @@ func (s *Service) serveCommand(payload []byte, reply func([]byte)) {
 // runCommand queues a deletion a second time, with the reachability of the nodes, so that the probe delays no other command.
 func (s *Service) runCommand(payload []byte, arrivalTime time.Duration, reachability map[ids.Node]bool, reply func([]byte)) {
 	var deletion *controller.Deletion
-	var changesAccess, needsProbe bool
+	var changesAccess, revokesAccess, needsProbe bool
 	submitCommand := s.admitCommand
 	if reachability != nil {
 		submitCommand = s.enqueueCommand
@@ -135,7 +136,7 @@ func (s *Service) runCommand(payload []byte, arrivalTime time.Duration, reachabi
 			return nil, refusal
 		}
 		// A command without an effect may repeat one that is not in effect everywhere.
-		changesAccess = command.MayChangeAccess()
+		changesAccess, revokesAccess = command.MayChangeAccess(), catalog.MayRevokeAccess(&command)
 		switch deleted := command.DeleteTopic; {
 		case deleted == nil || command.ValidateOnly:
 		case len(records) > 0:
@@ -157,7 +158,7 @@ func (s *Service) runCommand(payload []byte, arrivalTime time.Duration, reachabi
 			return
 		}
 		if changesAccess && !result.IsUnavailable && !result.IsUnknown {
-			s.awaitAccessChange(result, func(unconfirmed unconfirmedError) {
+			s.awaitAccessChange(result, revokesAccess, func(unconfirmed unconfirmedError) {
 				result.IsUnknown, result.Unconfirmed = unconfirmed != "", unconfirmed
 				reply(rpc.EncodeJSON(result))
 			})

@@ -1,10 +1,12 @@
 package metadata
 
 import (
-	"encoding/json"
+	"errors"
+	"time"
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/node/rpc"
 	"pacelog/internal/transport"
 	"pacelog/internal/version"
@@ -75,11 +77,16 @@ func (s *Service) AnnounceStop() {
 	}
 }
 
-// recordStop repeats the command through an election, which the stopped node cannot do.
-func (s *Service) recordStop(payload []byte, reply func([]byte)) {
-	var command controller.Command
-	if json.Unmarshal(payload, &command) == nil && command.ReplaceProcess != nil {
-		s.executeCommand(payload, s.Now()+commandTimeout, func(error) {})
-	}
+func (s *Service) serveStop(payload []byte, reply func([]byte)) {
+	s.recordStop(payload, s.Now()+commandTimeout)
 	reply(nil)
+}
+
+// recordStop repeats the command through an election, which the stopped node cannot do.
+func (s *Service) recordStop(payload []byte, deadline time.Duration) {
+	s.executeCommand(payload, deadline, func(err error) {
+		if errors.Is(err, nodeerr.ErrOutcomeUnknown) && s.Now() < deadline && !s.IsStopped() {
+			s.Loop.After(commandRetryDelay, func() { s.recordStop(payload, deadline) })
+		}
+	})
 }

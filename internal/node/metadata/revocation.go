@@ -21,8 +21,7 @@ const errRevocationUnconfirmed unconfirmedError = "the change is committed, but 
 // awaitAccessChange follows the commit of a change to users or rights, which must apply to the next request on any node.
 // A grant does not wait for an unreachable node, which refuses the new access retriably. A revocation does not succeed
 // beside one, because a stopped node and one behind a firewall look the same from here.
-func (s *Service) awaitAccessChange(committed commandReply, done func(unconfirmedError)) {
-	isRevocation := false
+func (s *Service) awaitAccessChange(committed commandReply, isRevocation bool, done func(unconfirmedError)) {
 	s.awaitInStepReplicas(func(unconfirmed unconfirmedError) {
 		if unconfirmed != "" {
 			done(unconfirmed)
