@@ -82,7 +82,7 @@ func TestExtractKey(t *testing.T) {
 func TestReadLogins(t *testing.T) {
 	expected := []api.Login{{Name: "a", Password: "x,1"}, {Name: "b", Password: "y;2"}}
 	for _, content := range []string{
-		"a,\"x,1\"\nb,y;2\n",
+		"name,password\na,\"x,1\"\nb,y;2\n",
 		"\ufeffName;Password\r\na;x,1\r\n;\r\nb;\"y;2\"",
 		"user\tpassword\t\na\tx,1\t\nb\ty;2\t\n",
 		`{"name":"a","password":"x,1"}` + "\n" + `{"password":"y;2","name":"b"}`,
@@ -93,16 +93,16 @@ func TestReadLogins(t *testing.T) {
 	}
 	for content, message := range map[string]string{
 		"":                         "lists no user",
-		"a,secret1\n\na,secret1":   "line 3 repeats the user of line 1",
-		"a,secret,admin":           "line 1 does not have exactly two",
-		"a secret":                 "line 1 does not have exactly two",
-		"a, secret":                "line 1 has spaces around the password",
-		"password,name\nsecret,a":  "line 1 looks like a header",
-		"a,secret1\nsecret!,b":     "line 2 has an invalid name",
-		"a,secret1\nb,":            "line 2 needs a password",
-		`{"name":"a","secret":"x"`: "line 1 is not a JSON object",
+		"a,secret1\n\na,secret1":   "line 4 repeats the user of line 2",
+		"a,secret,admin":           "line 2 does not have exactly two",
+		"a secret":                 "line 2 does not have exactly two",
+		"a, secret":                "line 2 has spaces around the password",
+		"password,id\nsecret,a":    "line 2 is a header with other columns",
+		"a,secret1\nsecret!,b":     "line 3 has an invalid name",
+		"a,secret1\nb,":            "line 3 needs a password",
+		`{"name":"a","secret":"x"`: "line 2 is not a JSON object",
 	} {
-		_, err := readLogins(strings.NewReader(content))
+		_, err := readLogins(strings.NewReader("name,password\n" + content))
 		require.ErrorContains(t, err, message)
 		require.NotContains(t, err.Error(), "secret")
 	}

@@ -77,10 +77,9 @@ func newUserImportCommand() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Create many users, or replace their passwords",
 		Long: `Create many users, or replace their passwords. FILE, or - for standard input, has one user per line:
-CSV with the columns name and password, or JSON Lines with those fields. The whole file is checked
-before any user is stored, and repeating an import is safe. The header name,password is skipped wherever
-it occurs. Any other row that may be a header, a title or a total is an error, as is a file without a header
-whose first column looks like passwords.`,
+CSV that starts with the header name,password, or JSON Lines with those fields. The whole file is checked
+before any user is stored, and repeating an import is safe. A repeated header is skipped. A total, or a
+placeholder such as #N/A for a password, is an error.`,
 		Example: "  pacelog user import trucks.csv",
 	}, func(s *session, arguments []string) error {
 		input, err := openInput(s.command, arguments[0])
@@ -120,8 +119,11 @@ func newUserListCommand() *cobra.Command {
 
 func newUserRevokeCommand() *cobra.Command {
 	return addForceFlag(newAdminCommand(&cobra.Command{
-		Use:     "revoke USER",
-		Short:   "Delete a user and close the user's connections",
+		Use:   "revoke USER",
+		Short: "Delete a user and close the user's connections",
+		Long: `Delete a user and close the user's connections. The command succeeds only once no node can admit the user.
+Otherwise it names the nodes that have not confirmed the change. A repetition asks them again, and
+reports that the user does not exist once all have confirmed.`,
 		Example: "  pacelog user revoke truck-17",
 	}, func(s *session, arguments []string) error {
 		if err := s.confirm("This deletes user %q with its ACLs and closes its connections.", arguments[0]); err != nil {

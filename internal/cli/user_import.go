@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -14,38 +15,35 @@ import (
 	"pacelog/internal/controller"
 )
 
+var errNoHeader = errors.New("is not the header name,password, which a CSV file must start with")
+
 // readLogins reads an import file. Its errors quote nothing that could be a password.
 func readLogins(input io.Reader) ([]api.Login, error) {
-	var logins, csvLogins []api.Login
+	var logins []api.Login
+	var header csvHeader
 	nameLines := map[string]int{}
-	var hasHeader, isFirstRowAmbiguous bool
 	for lines := newLineReader(input); ; {
 		line, err := lines.readLine()
 		if err == io.EOF && len(logins) == 0 {
 			return nil, errors.New("the file lists no user")
-		} else if err == io.EOF && isFirstRowAmbiguous && len(logins) > 1 {
-			return nil, fmt.Errorf("line %d may be a header or a user; replace a header with name,password, or add that line above a user", nameLines[logins[0].Name])
-		} else if err == io.EOF && !hasHeader && mayHaveSwappedColumns(csvLogins) {
-			return nil, errors.New("the first column may hold the passwords; put the names first, and start the file with name,password")
 		} else if err == io.EOF {
 			return logins, nil
 		}
 		var login api.Login
-		if err == nil {
-			login, err = parseLogin(line)
+		isCSV := !bytes.HasPrefix(bytes.TrimSpace(line), []byte("{"))
+		switch {
+		case err != nil:
+		case !utf8.Valid(line):
+			err = errNotUTF8
+		case isCSV:
+			login, err = header.parseRow(string(line))
+		case json.Unmarshal(line, &login) != nil || login.Name == "":
+			err = errors.New(`is not a JSON object with the strings "name" and "password"`)
 		}
-		isCSV, isFirstRow := !isJSONObject(line), len(logins) == 0 && !hasHeader
 		switch {
 		case err != nil:
 		case login == api.Login{}:
 			continue
-		case isStandardHeader(login) && !hasHeader && !isFirstRow:
-			err = fmt.Errorf("is the first header, so line %d may be a title; remove a title, or start the file with name,password", nameLines[logins[0].Name])
-		case isStandardHeader(login):
-			hasHeader = true
-			continue
-		case isCSV && isPossibleHeader(login, isFirstRow):
-			err = errors.New("looks like a header, which must be name,password; give a user with these values as JSON Lines")
 		case isCSV && placeholderPattern.MatchString(login.Password):
 			err = errors.New("has a placeholder for a missing value instead of a password")
 		case isCSV && isTotalRow(login, len(logins)):
@@ -62,40 +60,62 @@ func readLogins(input io.Reader) ([]api.Login, error) {
 		if err != nil {
 			return nil, fmt.Errorf("line %d %w", lines.lineNumber, err)
 		}
-		if isFirstRow { // A header in any language differs from most users in that it has no digit.
-			isFirstRowAmbiguous = isCSV && !hasDigit(login)
-		}
 		nameLines[login.Name] = lines.lineNumber
-		if logins = append(logins, login); isCSV && !hasHeader {
-			csvLogins = append(csvLogins, login)
-		}
+		logins = append(logins, login)
 	}
 }
 
-func isJSONObject(line []byte) bool { return bytes.HasPrefix(bytes.TrimSpace(line), []byte("{")) }
+// csvHeader is the layout that the latest header gave. It is zero before the first.
+type csvHeader struct {
+	delimiter                rune
+	nameIndex, passwordIndex int
+}
 
-// parseLogin returns the zero Login for a spreadsheet's empty row.
-func parseLogin(line []byte) (login api.Login, err error) {
-	if !utf8.Valid(line) {
-		return login, errNotUTF8
+// parseRow returns the zero Login for an empty row, and for a header, which replaces h: concatenated files have several.
+func (h *csvHeader) parseRow(line string) (api.Login, error) {
+	if strings.Trim(line, ",;\t\" ") == "" {
+		return api.Login{}, nil
 	}
-	if isJSONObject(line) {
-		if json.Unmarshal(line, &login) != nil || login.Name == "" {
-			return login, errors.New(`is not a JSON object with the strings "name" and "password"`)
+	for _, delimiter := range ",;\t" {
+		labels := splitFields(strings.ToLower(line), delimiter)
+		findLabel := func(names ...string) int {
+			return slices.IndexFunc(labels, func(label string) bool { return slices.Contains(names, strings.TrimSpace(label)) })
 		}
-		return login, nil
+		switch header := (csvHeader{delimiter, findLabel("name", "user", "username"), findLabel("password")}); {
+		case header.matchesFields(labels):
+			*h = header
+			return api.Login{}, nil
+		case header.passwordIndex >= 0:
+			return api.Login{}, errors.New("is a header with other columns than name,password")
+		}
 	}
-	// A name contains no delimiter, so the first one on the line is the file's.
-	reader := csv.NewReader(bytes.NewReader(line))
-	if index := bytes.IndexAny(line, ",;\t"); index >= 0 {
-		reader.Comma = rune(line[index])
+	if h.delimiter == 0 {
+		return api.Login{}, errNoHeader
 	}
+	fields := splitFields(line, h.delimiter)
+	if !h.matchesFields(fields) {
+		return api.Login{}, fmt.Errorf("does not have exactly two CSV fields, name and password, separated by %q", h.delimiter)
+	}
+	login := api.Login{Name: strings.TrimSpace(fields[h.nameIndex]), Password: fields[h.passwordIndex]}
+	if login.Password != strings.TrimSpace(login.Password) {
+		return api.Login{}, errors.New("has spaces around the password; remove them, or use JSON Lines if they belong to it")
+	}
+	return login, nil
+}
+
+// matchesFields reports whether fields has both columns, and no value in any other.
+func (h *csvHeader) matchesFields(fields []string) bool {
+	return min(h.nameIndex, h.passwordIndex) >= 0 && max(h.nameIndex, h.passwordIndex) < len(fields) &&
+		len(strings.Join(fields, "")) == len(fields[h.nameIndex])+len(fields[h.passwordIndex])
+}
+
+// splitFields returns nil for invalid quoting.
+func splitFields(line string, delimiter rune) []string {
+	reader := csv.NewReader(strings.NewReader(line))
+	reader.Comma = delimiter
 	fields, err := reader.Read()
-	if err != nil || len(fields) < 2 || strings.Join(fields[2:], "") != "" {
-		return login, errors.New("does not have exactly two CSV fields, name and password")
+	if err != nil {
+		return nil
 	}
-	if fields[1] != strings.TrimSpace(fields[1]) {
-		return login, errors.New("has spaces around the password; remove them, or use JSON Lines if they belong to it")
-	}
-	return api.Login{Name: strings.TrimSpace(fields[0]), Password: fields[1]}, nil
+	return fields
 }
