@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -52,9 +53,22 @@ func revokeAccess(c *cluster, deadline time.Time) {
 		}
 		undo := c.injectFault(faultName, nodes[0])
 		time.Sleep(3 * time.Second)
-		for _, command := range []string{"user revoke --force " + revoked.name, "user rotate " + renewed.name + c.writePasswordFile(renewed),
+		for index, command := range []string{"user revoke --force " + revoked.name, "user rotate " + renewed.name + c.writePasswordFile(renewed),
 			"acl remove " + denied.name + " consume " + consumerGroupTopic} {
-			c.mustRunCLI(command + " --server " + nodes[1].getAddress(httpPort))
+			// A node that the fault has cut off or killed leaves the outcome unknown.
+			var err error
+			isCommitted := func() bool { return err == nil || strings.Contains(err.Error(), "the change is committed, but nodes") }
+			waitUntil(commandRetryTimeout, func() bool {
+				_, err = c.runCLI(command + " --server " + nodes[1].getAddress(httpPort))
+				return isCommitted()
+			})
+			if !isCommitted() {
+				mustSucceed(err)
+			}
+			if user := previousLogins[index]; err == nil {
+				c.history.addAssertion(promiseAccess, fmt.Sprintf("HTTP and Kafka access of %v to node %v after a successful revocation", user, nodes[0]),
+					[2]bool{}, w.getAccess(nodes[0], user, sessions[user]))
+			}
 		}
 		if isStopped {
 			restoreSpeed := c.injectFault("slow-network", nodes[:rand.N(2)]...) // Lengthens the time with old users.
