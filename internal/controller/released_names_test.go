@@ -12,7 +12,7 @@ func TestEvictedReleaseTimeAppliesToEveryName(t *testing.T) {
 	catalog := &Catalog{SettingOverrides: map[string]string{}}
 	releaseNames := func(first, last int64) {
 		for number := first; number <= last; number++ {
-			recordNameRelease(catalog.SettingOverrides, strconv.FormatInt(number, 10), time.UnixMilli(number))
+			recordNameRelease(catalog.SettingOverrides, strconv.FormatInt(number, 10), uint64(2*number), time.UnixMilli(number))
 		}
 	}
 	releaseNames(1, maxReleasedNameCount)
@@ -20,7 +20,9 @@ func TestEvictedReleaseTimeAppliesToEveryName(t *testing.T) {
 	require.Zero(t, catalog.GetNameReleaseTime("unused"))
 
 	releaseNames(maxReleasedNameCount+1, maxReleasedNameCount+10)
-	require.Len(t, catalog.SettingOverrides, maxReleasedNameCount+1)
+	require.Len(t, catalog.SettingOverrides, 2*(maxReleasedNameCount+1))
 	require.EqualValues(t, 10, catalog.GetNameReleaseTime("1"))
 	require.EqualValues(t, 11, catalog.GetNameReleaseTime("11"))
+	require.EqualValues(t, 20, catalog.GetReleasedTerm("1"))
+	require.EqualValues(t, 22, catalog.GetReleasedTerm("11"))
 }

@@ -27,6 +27,8 @@ type Deletion struct {
 	TopicID [16]byte `json:"topic_id,omitzero"`
 	// Incarnations identifies the data directory that held each node's voters. A node with several has 0.
 	Incarnations map[ids.Node]ids.Incarnation `json:"incarnations,omitempty"`
+	// Term is the highest that any of the topic's groups is known to have reached.
+	Term uint64 `json:"term,omitempty"`
 }
 
 // NewDeletion records what catalog is about to forget of an existing topic.
@@ -55,9 +57,13 @@ func NewDeletion(catalog *Catalog, view View, name string) Deletion {
 	}
 	sets = slices.DeleteFunc(sets, func(voters []ids.Node) bool { return len(voters) == 0 })
 	slices.SortFunc(sets, slices.Compare)
+	var term uint64
+	for _, id := range topicGroups {
+		term = max(term, view.GetGroup(id).Term)
+	}
 	return Deletion{
 		Name: name, Group: groups[0], VoterSets: slices.CompactFunc(sets, slices.Equal),
-		TopicID: catalog.Topics[name].ID, Incarnations: getVoterIncarnations(catalog, view, topicGroups),
+		TopicID: catalog.Topics[name].ID, Incarnations: getVoterIncarnations(catalog, view, topicGroups), Term: term,
 	}
 }
 
@@ -149,6 +155,6 @@ func PlanNameRelease(catalog *Catalog, confirmed Deletion, now time.Time) []batc
 	}
 	overrides := maps.Clone(catalog.SettingOverrides)
 	delete(overrides, reservedNamePrefix+confirmed.Name)
-	recordNameRelease(overrides, confirmed.Name, now)
+	recordNameRelease(overrides, confirmed.Name, confirmed.Term, now)
 	return []batch.Record{newRecord(kindSettings, "", encodeJSON(overrides))}
 }

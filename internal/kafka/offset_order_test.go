@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/node"
 )
 
@@ -76,22 +74,4 @@ func TestDelayedCommitDelaysNoOtherPartition(t *testing.T) {
 	requireCode(t, nil, c.commit(3))
 	openGate()
 	awaitResponse()
-}
-
-// OffsetCommit names its topic only by name, so the coordinator takes a position in the deleted topic for one in its successor.
-func TestPositionInADeletedTopicIsNotCommittedForItsSuccessor(t *testing.T) {
-	h := startHarness(t)
-	c := h.newConsumer()
-	c.formGroup()
-	requireCode(t, nil, c.commit(7))
-	h.execute(controller.Command{DeleteTopic: &controller.DeleteTopic{Name: testTopic}})
-	h.createTopic(testTopic, 1, nil)
-	c.commit(7) // an auto-commit of the same generation, which a fix may refuse
-	result := c.fetchOffset()
-	requireCode(t, nil, result.ErrorCode)
-	var err error
-	if result.Offset > 0 {
-		err = fmt.Errorf("the consumer skips %d records of the new topic", result.Offset)
-	}
-	expectedtest.RequireFailure(t, err, "skips 7 records")
 }

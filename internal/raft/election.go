@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -47,6 +48,7 @@ type electionState struct {
 	// isVotePending holds from a vote until a leader is known or the next pre-vote starts.
 	isVotePending bool
 	voteTime      time.Duration
+	previousTerm  uint64 // see SetPreviousTerm
 }
 
 func (e *electionState) isScheduled() bool { return e.deadline != 0 }
@@ -146,10 +148,13 @@ func (g *Group) tickElection(now time.Duration) {
 	g.countVote(PreCandidate, g.self.ID)
 }
 
+// SetPreviousTerm has a new group's first election choose a term above term. It has no effect once the replica has a term.
+func (g *Group) SetPreviousTerm(term uint64) { g.election.previousTerm = term }
+
 func (g *Group) startElection(isTransfer bool) {
 	e := &g.election
 	g.SaveHeldEntries()
-	g.term++
+	g.term = cmp.Or(g.term, e.previousTerm) + 1
 	g.host.AdvanceEpoch()
 	g.role, g.vote, e.votes, e.isVotePending = Candidate, g.self.ID, e.votes[:0], true
 	g.follower = followerState{leaderNode: g.follower.leaderNode, lag: lagTracker{caughtUpTime: g.follower.lag.caughtUpTime}}

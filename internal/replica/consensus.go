@@ -134,3 +134,5 @@ func (r *Replica) IsIsolated() bool { return r.consensus.IsIsolated() }
 func (r *Replica) HasVoteFloor() bool { return r.consensus.HasVoteFloor() }
 
 func (r *Replica) AbstainThrough(term uint64) { r.consensus.AbstainThrough(term) }
+
+func (r *Replica) SetPreviousTerm(term uint64) { r.consensus.SetPreviousTerm(term) }

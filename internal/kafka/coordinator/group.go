@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"pacelog/internal/ids"
 	"pacelog/internal/memory"
 )
 
@@ -118,6 +119,9 @@ type group struct {
 	phaseDeadline, joinDelay time.Time
 	isStoringAssignment      bool
 	livenessCheckStart       time.Time // see checkForCrashedMembers
+
+	// checkedGroupEnd is the catalog's NextGroup when the members last held no partition of a deleted topic's successor.
+	checkedGroupEnd ids.Group
 
 	offsets  map[topicPartition]committedOffset // committed only
 	isStored bool                               // the log may hold a record of its state
@@ -231,6 +235,7 @@ func (g *group) findMember(memberID string, instanceID *string) (*member, int16)
 	if g == nil || memberID == "" {
 		return nil, kerr.UnknownMemberID.Code
 	}
+	g.removeMembersOfDeletedTopics()
 	m := g.members[memberID]
 	if instanceID != nil {
 		if m = g.staticMembers[*instanceID]; m != nil && m.id != memberID {

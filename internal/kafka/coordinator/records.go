@@ -18,12 +18,27 @@ const (
 	offsetKeyVersion   = 1
 	groupKeyVersion    = 2
 	offsetValueVersion = 4
-	groupValueVersion  = 3
-	// logGroupTag is a tagged field, unknown to Kafka, with the log group that an offset refers to.
+	groupValueVersion  = 4
+	// logGroupTag is a tagged field, unknown to Kafka, with the log group that an offset refers to, or a consumer
+	// group's checkedGroupEnd.
 	logGroupTag = 10_000
 )
 
 var errBadRecord = errors.New("unreadable record in the offsets topic")
+
+func setLogGroupTag(tags *kmsg.Tags, id ids.Group) {
+	tags.Set(logGroupTag, binary.BigEndian.AppendUint64(nil, uint64(id)))
+}
+
+// getLogGroupTag returns 0 if the field is absent.
+func getLogGroupTag(tags *kmsg.Tags) (id ids.Group) {
+	tags.Each(func(tag uint32, data []byte) {
+		if tag == logGroupTag && len(data) == 8 {
+			id = ids.Group(binary.BigEndian.Uint64(data))
+		}
+	})
+	return id
+}
 
 func encodeOffsetKey(groupID string, key topicPartition) []byte {
 	return (&kmsg.OffsetCommitKey{Version: offsetKeyVersion, Group: groupID, Topic: key.topic, Partition: key.partition}).AppendTo(nil)
@@ -34,7 +49,7 @@ func encodeOffset(groupID string, key topicPartition, offset committedOffset) ba
 		Version: offsetValueVersion, Offset: offset.offset, LeaderEpoch: offset.leaderEpoch,
 		Metadata: offset.metadata, CommitTimestamp: offset.commitMillis,
 	}
-	value.UnknownTags.Set(logGroupTag, binary.BigEndian.AppendUint64(nil, uint64(offset.logGroup)))
+	setLogGroupTag(&value.UnknownTags, offset.logGroup)
 	return batch.Record{Key: encodeOffsetKey(groupID, key), Value: value.AppendTo(nil)}
 }
 
@@ -48,6 +63,7 @@ func (g *group) storeState(finish func(code int16)) {
 		Version: groupValueVersion, ProtocolType: g.protocolType, Generation: g.generation,
 		CurrentStateTimestamp: g.stateTime.UnixMilli(),
 	}
+	setLogGroupTag(&value.UnknownTags, g.checkedGroupEnd)
 	if len(g.members) > 0 {
 		value.Protocol, value.Leader = new(g.protocol), new(g.leaderID)
 	}
@@ -102,12 +118,7 @@ func (s *shard) replayOffset(record *batch.Record) error {
 		return err
 	}
 	offset := committedOffset{offset: value.Offset, leaderEpoch: value.LeaderEpoch, metadata: value.Metadata, commitMillis: value.CommitTimestamp}
-	value.UnknownTags.Each(func(tag uint32, data []byte) {
-		if tag == logGroupTag && len(data) == 8 {
-			offset.logGroup = ids.Group(binary.BigEndian.Uint64(data))
-		}
-	})
-	if offset.logGroup == 0 {
+	if offset.logGroup = getLogGroupTag(&value.UnknownTags); offset.logGroup == 0 {
 		return errors.New("committed offset names no log group")
 	}
 	g.setOffset(topicPartition{key.Topic, key.Partition}, offset, record.Offset)
@@ -141,6 +152,7 @@ func (s *shard) replayGroup(record *batch.Record) error {
 	}
 	g.isStored, g.state, g.stateTime = record.Value != nil, stateEmpty, time.UnixMilli(value.CurrentStateTimestamp)
 	g.setStoredState(&value)
+	g.checkedGroupEnd = getLogGroupTag(&value.UnknownTags)
 	g.protocolType, g.generation, g.protocol, g.leaderID = value.ProtocolType, value.Generation, "", ""
 	if value.Protocol == nil || value.Leader == nil {
 		return nil

@@ -117,6 +117,9 @@ func (g *Group) ApplyCatalog(catalog *controller.Catalog) {
 		config = &metadataConfig
 	} else if g.Placement != nil && catalog.Topics[g.Placement.Topic] != nil {
 		config = &catalog.Topics[g.Placement.Topic].Config
+		if g.GetTerm() == 0 {
+			g.SetPreviousTerm(catalog.GetReleasedTerm(g.Placement.Topic))
+		}
 	}
 	g.selectSettings(config)
 }

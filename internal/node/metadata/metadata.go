@@ -47,9 +47,9 @@ type Service struct {
 	publishedFirstTerm      uint64 // see getStoredFirstTerm
 	isCheckingStoredVersion bool
 	isCatalogFromPeer       bool
-	// deletedVoterTopics has the Deletion.Group of each unconfirmed deletion for which this process has removed all
-	// of its node's voters.
-	deletedVoterTopics []ids.Group
+	// deletedVoterTopics maps the Deletion.Group of each unconfirmed deletion for which this process has removed all
+	// of its node's voters to their highest term.
+	deletedVoterTopics map[ids.Group]uint64
 }
 
 // Init must precede any other call.

@@ -15,11 +15,11 @@ import (
 
 const methodConfirmDeletion = "node.confirm-deletion"
 
-// The replies to methodConfirmDeletion. Release 0.2.0 sends only the first.
+// A reply to methodConfirmDeletion is one of these, the incarnation or 0, and the highest term of the removed voters.
 const (
 	replyVotersDeleted = 1
 	// replyVotersAbsent comes from a process that did not hold a voter of its node. A second process with that node ID
-	// and another data directory may hold it. The incarnation follows, except from release 0.3.0.
+	// and another data directory may hold it.
 	replyVotersAbsent = 2
 )
 
@@ -50,7 +50,6 @@ func (s *Service) probeNodes(done func(hasAnswered map[ids.Node]bool)) {
 // link counts as down.
 func (s *Service) probeNode(id ids.Node, deadline time.Duration, done func(rpc.Result)) {
 	isDirect := !s.isNodeMissing(id)
-	// Every release answers an empty request.
 	s.Indirect.CallWithRouteSearch(id, transport.Control, methodConfirmDeletion, nil, propagationCallTimeout, func(result rpc.Result) {
 		if result.Err != nil && isDirect && s.Now() < deadline && !s.IsStopped() {
 			s.Loop.After(propagationRetryDelay, func() { s.probeNode(id, deadline, done) })
@@ -71,9 +70,9 @@ func (s *Service) completeDeletion(
 			done(unconfirmed, 0)
 			return
 		}
-		releaseTime := s.Peers.GetTimeBounds().Latest // the plan runs off the loop
+		confirmed, releaseTime := d.Deletion, s.Peers.GetTimeBounds().Latest // the plan runs off the loop
 		s.enqueueCommand(func(catalog *controller.Catalog, _ controller.View) ([]batch.Record, *controller.Error) {
-			return controller.PlanNameRelease(catalog, deletion, releaseTime), nil
+			return controller.PlanNameRelease(catalog, confirmed, releaseTime), nil
 		}, func(release commandReply) {
 			if release.IsUnavailable || release.IsUnknown {
 				done(newUnreleasedNameError(deletion.Name), 0)
@@ -164,6 +163,7 @@ func (d *topicDeletion) recordReply(id ids.Node, reply *wire.Reader) {
 	if incarnation := ids.Incarnation(reply.GetUint()); incarnation != 0 && incarnation == d.Incarnations[id] {
 		d.replies[id] = replyVotersDeleted // by an earlier process in that directory
 	}
+	d.Term = max(d.Term, reply.GetUint()) // absent from release 0.4.0
 }
 
 // confirmDeletion replies if the group is deleted here, once its replica's tombstone is durable.
@@ -174,16 +174,19 @@ func (s *Service) confirmDeletion(payload []byte, reply func([]byte)) {
 		reply(nil)
 		return
 	}
-	outcome := byte(replyVotersAbsent)
-	if slices.Contains(s.deletedVoterTopics, id) {
+	outcome, incarnation := byte(replyVotersAbsent), s.Directory.DescribeSelf().Incarnation
+	term, hasDeletedVoters := s.deletedVoterTopics[id]
+	if hasDeletedVoters {
 		outcome = replyVotersDeleted
+	}
+	// A node that has only a peer's catalog could create a missed replica from its own after a restart.
+	if s.isCatalogFromPeer {
+		incarnation = 0
 	}
 	var w wire.Writer
 	w.PutByte(outcome)
-	// A node that has only a peer's catalog could create a missed replica from its own after a restart.
-	if !s.isCatalogFromPeer {
-		w.PutUint(uint64(s.Directory.DescribeSelf().Incarnation))
-	}
+	w.PutUint(uint64(incarnation))
+	w.PutUint(term)
 	s.WAL.AfterSync(func() { reply(w.Buffer) })
 }
 
@@ -197,14 +200,19 @@ func (s *Service) recordDeletedVoters(next *controller.Catalog) {
 		return slices.Contains(current.Groups[id].Voters, s.Config.ID) ||
 			slices.Contains(s.Routes.GetGroupView(id).Voters, s.Config.ID)
 	}
-	var firstGroups []ids.Group
+	terms := map[ids.Group]uint64{}
 	for _, deletion := range next.ListDeletions() {
 		topic := current.Topics[deletion.Name]
-		isDeletedNow := topic != nil && topic.Groups[0] == deletion.Group
-		if isDeletedNow && !slices.ContainsFunc(topic.Groups, lacksVoter) ||
-			slices.Contains(s.deletedVoterTopics, deletion.Group) {
-			firstGroups = append(firstGroups, deletion.Group)
+		if term, wasDeleted := s.deletedVoterTopics[deletion.Group]; wasDeleted {
+			terms[deletion.Group] = term
+		} else if topic != nil && topic.Groups[0] == deletion.Group && !slices.ContainsFunc(topic.Groups, lacksVoter) {
+			for _, id := range topic.Groups {
+				if g := s.Groups.FindGroup(id); g != nil {
+					term = max(term, g.GetTerm())
+				}
+			}
+			terms[deletion.Group] = term
 		}
 	}
-	s.deletedVoterTopics = firstGroups
+	s.deletedVoterTopics = terms
 }
