@@ -7,7 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"pacelog/internal/expectedtest"
+	"github.com/stretchr/testify/require"
+
 	"pacelog/test/testcluster"
 )
 
@@ -17,6 +18,22 @@ func TestWipedSoleSeedThatStartsFirst(t *testing.T) {
 	c := testcluster.Start(t, singleNode)
 	c.AddNode("rack-2")
 	c.AddNode("rack-3")
+	c.WaitUntil("the status explains why no node joins", func(context.Context) error {
+		if output := c.Run("", "cluster", "status", "--server", c.GetURL(1)).Stdout; !strings.Contains(output, "set its cluster-id") {
+			return errors.New(output)
+		}
+		return nil
+	})
+	require.NotZero(t, c.Run("", "cluster", "init", "--server", c.GetURL(2), "--timeout", "2s").ExitCode)
+	joining, err := c.GetNodeClient(2).GetNodeReport(t.Context(), 2, false)
+	require.NoError(t, err)
+	require.Zero(t, joining.Cluster, "a sole seed without a cluster-id has admitted a second node")
+
+	seed, err := c.GetNodeClient(1).GetNodeReport(t.Context(), 1, false)
+	require.NoError(t, err)
+	c.Terminate(1)
+	c.GetNode(1).Arguments = append(c.GetNode(1).Arguments, "--cluster-id", fmt.Sprintf("%016x", uint64(seed.Cluster)))
+	c.Restart(1)
 	for _, member := range c.Nodes {
 		c.WaitUntil("the node is ready", func(ctx context.Context) error {
 			report, err := c.GetNodeClient(member.ID).GetNodeReport(ctx, member.ID, false)
@@ -29,12 +46,15 @@ func TestWipedSoleSeedThatStartsFirst(t *testing.T) {
 	c.Terminate(2, 3)
 	c.Wipe(1)
 	c.Restart(1)
-	var err error
-	if c.Run("", "cluster", "init", "--server", c.GetURL(1)).ExitCode == 0 {
-		err = errors.New("the seed has founded a second cluster")
-	}
-	expectedtest.RequireFailure(t, err, "founded a second cluster")
+	result := c.Run("", "cluster", "init", "--server", c.GetURL(1), "--timeout", "3s")
+	require.NotZero(t, result.ExitCode, "the seed has founded a second cluster")
+	require.Contains(t, result.Stderr, "founds no cluster")
 
+	// Without the cluster-id, the seed founds a cluster of one node, which is not ready once the others return.
+	c.Terminate(1)
+	c.GetNode(1).Arguments = c.GetNode(1).Arguments[:len(c.GetNode(1).Arguments)-2]
+	c.Restart(1)
+	c.MustRun("", "cluster", "init", "--server", c.GetURL(1))
 	c.Restart(2, 3)
 	c.WaitUntil("the seed is not ready", func(ctx context.Context) error {
 		report, err := c.GetNodeClient(1).GetNodeReport(ctx, 1, false)

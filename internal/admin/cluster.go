@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"pacelog/internal/api"
@@ -36,6 +37,15 @@ func (s *Service) initCluster(request *http.Request, body *api.InitRequest) (*ap
 }
 
 func (s *Service) finalizeUpgrade(request *http.Request, _ *api.Empty) (*api.FinalizeUpgradeResponse, error) {
+	if catalog := s.node.GetCatalog(); catalog.ClusterVersion < version.NewestCluster {
+		reports := s.collectState(request.Context(), catalog, reportRequest{}).reports
+		for _, id := range catalog.GetNodeIDs() {
+			if report := reports[id]; report != nil && slices.Contains(report.Warnings, unprotectedSeedWarning) {
+				return nil, newError(controller.CodeConflict, "the upgrade is not finalized because of node %d: %s; the cluster's ID is %016x",
+					id, unprotectedSeedWarning, uint64(s.node.GetCluster()))
+			}
+		}
+	}
 	if _, err := s.execute(request.Context(), controller.Command{FinalizeUpgrade: new(version.NewestCluster)}); err != nil {
 		return nil, err
 	}

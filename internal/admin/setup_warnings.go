@@ -19,19 +19,27 @@ import (
 // SetStorageWarnings replaces the warnings about this node's data directory.
 func (s *Service) SetStorageWarnings(warnings []string) { s.storageWarnings.Store(&warnings) }
 
+// unprotectedSeedWarning also keeps an upgrade from being finalized.
+const unprotectedSeedWarning = "a node that is its own only seed would found a second cluster after the loss of its disk, and admits no second node; " +
+	"set its cluster-id or list more seeds, and restart it"
+
 func (s *Service) listSetupWarnings(ctx context.Context) []string {
-	warnings := checkSeeds(s.node.GetCatalog(), s.node.GetID(), s.listSeeds(ctx))
+	addresses := s.getPeerAddresses(ctx)
+	warnings := checkSeeds(s.node.GetCatalog(), s.node.GetID(), addresses.Seeds)
+	if addresses.IsUnprotectedSeed {
+		warnings = append(warnings, unprotectedSeedWarning)
+	}
 	if storage := s.storageWarnings.Load(); storage != nil {
 		warnings = append(warnings, *storage...)
 	}
 	return append(warnings, describeDisplacedReplicas(s.node.ListDisplacedReplicas())...)
 }
 
-func (s *Service) listSeeds(ctx context.Context) []peers.Seed {
+func (s *Service) getPeerAddresses(ctx context.Context) peers.Addresses {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	addresses, _ := node.Await(ctx, s.node.GetPeerAddresses) // A timeout only omits a warning.
-	return addresses.Seeds
+	return addresses
 }
 
 // checkSeeds warns unless some seed is a reachable node that stays in the cluster.
@@ -60,7 +68,7 @@ func checkSeeds(catalog *controller.Catalog, self ids.Node, seeds []peers.Seed) 
 // describeUnreachableSeeds is for a node that has no catalog.
 func (s *Service) describeUnreachableSeeds(ctx context.Context) []api.Problem {
 	warnings := []api.Problem{}
-	for _, seed := range s.listSeeds(ctx) {
+	for _, seed := range s.getPeerAddresses(ctx).Seeds {
 		if !seed.IsReachable {
 			message := fmt.Sprintf("node %d cannot reach the seed %s", s.node.GetID(), seed.Address)
 			warnings = append(warnings, api.Problem{Kind: api.ProblemNodeSetup, Message: message})

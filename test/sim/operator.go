@@ -159,9 +159,20 @@ func (c *cluster) transferLeader() {
 
 func (c *cluster) addNode() {
 	// A new node would be no witness of a rollback. A file-level copy needs none.
-	if len(c.servers) < min(maxServerCount, c.profile.nodeCount+2) && !c.faults.needsAllWitnesses {
+	if len(c.servers) < min(maxServerCount, c.profile.nodeCount+2) && !c.faults.needsAllWitnesses && c.protectSoleSeed() {
 		c.addServer()
 	}
+}
+
+// protectSoleSeed restarts a cluster's only node with its cluster ID, without which it admits no other node.
+func (c *cluster) protectSoleSeed() (admitsNodes bool) {
+	seed := c.servers[0]
+	if c.profile.seedCount == 1 && seed.config.Cluster == 0 && seed.process != nil {
+		seed.config.Cluster = seed.process.node.GetCluster()
+		seed.kill()
+		seed.start()
+	}
+	return c.profile.seedCount > 1 || seed.config.Cluster != 0
 }
 
 func (c *cluster) setNodeState(id ids.Node, from, state controller.NodeState) {

@@ -16,6 +16,7 @@ func TestDefaultReplicaCountGrowsWithTheCluster(t *testing.T) {
 		s.execute(controller.Command{CreateTopic: &controller.CreateTopic{Name: "altered-to-one", GroupCount: 1, ReplicaCount: -1}})
 		s.execute(controller.Command{AlterTopic: &controller.AlterTopic{Name: "altered-to-one", ReplicaCount: 1}})
 		s.appendKeys(s.leader, "key")
+		s.protectSoleSeed()
 		s.addServer()
 		s.addServer()
 		s.waitUntil("three voters", time.Minute, func() bool { return len(s.leader.process.node.GetGroupView(dataGroup).Voters) == 3 })

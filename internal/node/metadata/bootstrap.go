@@ -54,12 +54,24 @@ func (s *Service) initCluster(deadline time.Duration, done func(error)) {
 		done(fmt.Errorf("seeds not reachable from node %d: %s: %w", s.Config.ID, strings.Join(missing, ", "),
 			nodeerr.ErrUnavailable))
 		return
+	case s.Directory.GetCluster() == 0 && s.Config.Cluster == 0 && len(missing) == 0 && len(seeds) == 1 && s.hasPeer(isLive) && !s.hasPeer(isMember):
+		done(&controller.Error{Code: controller.CodeConflict, Message: fmt.Sprintf("node %d is the only seed, so it founds only a cluster of one node, "+
+			"but other nodes are connected to it; list at least two nodes in the seeds of every node, and restart them", seeds[0].ID)})
+		return
 	case s.Directory.GetCluster() == 0 && len(missing) == 0:
 		// One node bootstraps, so that concurrent calls on several nodes cannot start two clusters.
 		s.Calls.StartCall(seeds[0].ID, transport.Control, methodBootstrap, nil, time.Second, func(rpc.Result) {})
 	}
 	s.Loop.After(commandRetryDelay, func() { s.initCluster(deadline, done) })
 }
+
+func (s *Service) hasPeer(condition func(*peers.Peer) bool) bool {
+	return slices.ContainsFunc(s.Peers.ListPeers(), condition)
+}
+
+func isLive(p *peers.Peer) bool { return p.Link.IsAlive }
+
+func isMember(p *peers.Peer) bool { return p.Cluster != 0 }
 
 // findSeeds returns the reachable seeds in order of ID, and the addresses of the others. A node without
 // seeds is its own.
@@ -91,8 +103,7 @@ func (s *Service) bootstrapCluster() {
 		return
 	}
 	seeds, missing := s.findSeeds()
-	if len(missing) > 0 ||
-		slices.ContainsFunc(s.Peers.ListPeers(), func(p *peers.Peer) bool { return p.Cluster != 0 }) {
+	if len(missing) > 0 || seeds[0].ID != s.Config.ID || s.hasPeer(isMember) || len(seeds) == 1 && s.hasPeer(isLive) {
 		return
 	}
 	// Nodes that have dialled in are registered from the start too, so that the first topic can use them.
@@ -100,9 +111,6 @@ func (s *Service) bootstrapCluster() {
 		if p.Link.IsAlive && !slices.Contains(seeds, p.Description) {
 			seeds = append(seeds, p.Description)
 		}
-	}
-	if self := s.Directory.DescribeSelf(); !slices.Contains(seeds, self) {
-		seeds = append(seeds, self)
 	}
 	clusterVersion, maxVersions := version.NewestCluster, s.Peers.GetMaxClusterVersions()
 	for _, seed := range seeds {
@@ -139,28 +147,29 @@ func (s *Service) JoinCluster(joined datadir.Bootstrap, clusterVersion version.C
 	})
 }
 
-// MayShareBootstrap keeps a new cluster from other nodes until a second seed has stored it. Otherwise the seeds
-// could bootstrap another one after the loss of the first node's disk.
-func (s *Service) MayShareBootstrap(p *peers.Peer) bool {
-	if len(s.GetCatalog().Nodes) > 0 || slices.ContainsFunc(s.Peers.ListPeers(), func(other *peers.Peer) bool {
-		return other.Cluster != 0
-	}) {
-		return true
-	}
-	hasOtherSeed := false
-	for _, address := range s.Config.Seeds {
-		id := s.Network.GetSeedNode(address)
-		if id == p.ID {
-			return true
-		}
-		hasOtherSeed = hasOtherSeed || id != s.Config.ID
-	}
-	return !hasOtherSeed
+// isFoundingTentative reports that this node has bootstrapped a cluster, and that the second seed may not have stored it.
+// That seed stores only one bootstrap, so it decides between two from the first seed: from two processes with its node ID,
+// or from before and after the loss of its disk. Until then, the cluster commits nothing, and no other node learns of it.
+func (s *Service) isFoundingTentative() bool {
+	seeds := s.Directory.GetIdentity().Seeds
+	return len(seeds) > 1 && seeds[0].ID == s.Config.ID && seeds[0].Incarnation == s.Directory.GetIdentity().Incarnation &&
+		len(s.GetCatalog().Nodes) == 0 && !s.hasPeer(isMember)
 }
 
+// MayShareBootstrap reports whether p, which has no cluster, may join this one. A node that can found a cluster alone would
+// found another after the loss of its disk, so it admits no second node.
+func (s *Service) MayShareBootstrap(p *peers.Peer) bool {
+	if s.isFoundingTentative() {
+		return p.ID == s.Directory.GetIdentity().Seeds[1].ID
+	}
+	return !s.Peers.CanFoundAlone() || len(s.GetCatalog().Nodes) > 1
+}
+
+// BootstrapMetadataGroup creates this node's replica of the metadata group, if it is one of the first voters. Only a
+// sole voter could commit while the founding is tentative.
 func (s *Service) BootstrapMetadataGroup() {
-	if s.Directory.GetCluster() != 0 {
-		s.Replicas.BootstrapGroup(ids.MetadataGroup, s.Directory.GetIdentity().InitialVoters)
+	if voters := s.Directory.GetIdentity().InitialVoters; s.Directory.GetCluster() != 0 && (len(voters) > 1 || !s.isFoundingTentative()) {
+		s.Replicas.BootstrapGroup(ids.MetadataGroup, voters)
 	}
 }
 
@@ -168,6 +177,8 @@ func (s *Service) BootstrapMetadataGroup() {
 type groupBootstrap struct {
 	Group         ids.Group                 `json:"group"`
 	InitialVoters []controller.InitialVoter `json:"founders"`
+	// PreviousTerm is the argument of raft.Group.SetPreviousTerm.
+	PreviousTerm uint64 `json:"previous_term,omitempty"`
 }
 
 // RemindInitialVoters reaches a voter that is cut off from the metadata leader. It would otherwise not create its
@@ -183,7 +194,8 @@ func (s *Service) RemindInitialVoters(g *group.Group) {
 	for _, voter := range g.Placement.InitialVoters {
 		if s.Peers.EnsurePeer(voter.Node).Link.IsAlive {
 			s.Calls.StartCall(voter.Node, transport.Control, methodBootstrapGroup,
-				rpc.EncodeJSON(groupBootstrap{g.ID, g.Placement.InitialVoters}), time.Second, func(rpc.Result) {})
+				rpc.EncodeJSON(groupBootstrap{g.ID, g.Placement.InitialVoters, s.GetCatalog().GetReleasedTerm(g.Placement.Topic)}),
+				time.Second, func(rpc.Result) {})
 		}
 	}
 }
@@ -195,6 +207,9 @@ func (s *Service) serveGroupBootstrap(payload []byte, reply func([]byte)) {
 	if catalog := s.GetCatalog(); json.Unmarshal(payload, &bootstrapped) == nil && len(catalog.Nodes) > 0 &&
 		bootstrapped.Group >= catalog.NextGroup {
 		s.Replicas.BootstrapGroup(bootstrapped.Group, bootstrapped.InitialVoters)
+		if g := s.Groups.FindGroup(bootstrapped.Group); g != nil {
+			g.SetPreviousTerm(bootstrapped.PreviousTerm)
+		}
 	}
 	reply(nil)
 }
@@ -211,6 +226,9 @@ func (s *Service) planBootstrap() planFunction {
 func (s *Service) registerSelf() {
 	if s.Directory.GetCluster() == 0 || s.isRegistering {
 		return
+	}
+	if len(s.GetCatalog().Nodes) == 0 {
+		s.BootstrapMetadataGroup() // once the founding is no longer tentative
 	}
 	self := s.Directory.DescribeSelf()
 	if registered := s.GetCatalog().Nodes[self.ID]; registered != nil {

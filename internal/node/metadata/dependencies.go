@@ -65,6 +65,7 @@ type WAL interface {
 
 // Peers is implemented by peers.Table.
 type Peers interface {
+	CanFoundAlone() bool
 	EnsurePeer(id ids.Node) *peers.Peer
 	FindPeer(id ids.Node) *peers.Peer
 	GetMaxClusterVersions() map[ids.Node]version.Cluster

@@ -15,6 +15,8 @@ type Addresses struct {
 	// UnidentifiedSeeds belong to no known node. They are all that a node with a new incarnation has.
 	UnidentifiedSeeds []string
 	Seeds             []Seed
+	// IsUnprotectedSeed means that this node can found a cluster alone, although it has peers.
+	IsUnprotectedSeed bool
 }
 
 // Seed is a configured seed address.
@@ -50,7 +52,18 @@ func (t *Table) GetPeerAddresses(done func(Addresses)) {
 				addresses.ByNode[id] = seed
 			}
 		}
+		addresses.IsUnprotectedSeed = t.CanFoundAlone() && !slices.ContainsFunc(addresses.Seeds, func(seed Seed) bool { return !seed.IsReachable }) &&
+			slices.ContainsFunc(t.peerList, func(p *Peer) bool { return p.Link.IsAlive })
 		done(addresses)
+	})
+}
+
+// CanFoundAlone reports that this node has no configured cluster ID, and that no other node has answered as a seed. With an
+// empty data directory, it could then not tell its own cluster's outage from a first start.
+func (t *Table) CanFoundAlone() bool {
+	return t.Config.Cluster == 0 && !slices.ContainsFunc(t.Config.Seeds, func(address string) bool {
+		id := t.Network.GetSeedNode(address)
+		return id != ids.NoNode && id != t.Config.ID
 	})
 }
 
