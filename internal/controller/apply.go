@@ -64,7 +64,7 @@ func (c *Catalog) copyMaps(kind string) {
 		c.processes = maps.Clone(c.processes)
 	case kindTopic:
 		c.Topics, c.topicsByID = maps.Clone(c.Topics), maps.Clone(c.topicsByID)
-	case kindGroup, kindVoters:
+	case kindGroup, kindVoters, kindRecovery:
 		c.Groups = maps.Clone(c.Groups)
 	case kindUser:
 		c.users, c.recreatedUsers = maps.Clone(c.users), maps.Clone(c.recreatedUsers)
@@ -90,7 +90,7 @@ func (c *Catalog) applyRecord(kind, name string, value []byte, other *Catalog) e
 		return c.applyProcess(value)
 	case kindTopic:
 		return c.applyTopic(name, value)
-	case kindGroup, kindVoters:
+	case kindGroup, kindVoters, kindRecovery:
 		return c.applyGroup(kind, name, value)
 	case kindNextGroup:
 		var nextGroup ids.Group
@@ -150,7 +150,12 @@ func (c *Catalog) applyGroup(kind, name string, value []byte) error {
 	case kind == kindGroup:
 		c.Groups[id], err = decodeGroup(id, value)
 		c.NextGroup = max(c.NextGroup, id+1)
-	case value != nil && c.Groups[id] != nil:
+	case value == nil || c.Groups[id] == nil:
+	case kind == kindRecovery:
+		recovered := *c.Groups[id]
+		err = json.Unmarshal(value, &recovered.Recovery)
+		c.Groups[id] = &recovered
+	default:
 		moved := *c.Groups[id]
 		moved.Voters, moved.Offloads, err = decodeVoters(value)
 		c.Groups[id] = &moved

@@ -74,7 +74,7 @@ type Topic struct {
 	IsReplicaCountDefault *bool `json:"is_replica_count_default,omitempty"`
 	// PreviousGroupCounts holds each length that Groups had before, oldest first.
 	PreviousGroupCounts []int `json:"previous_group_counts,omitempty"`
-	// Generations holds raft.GetGeneration of each recovered group's term. It is empty before version.Cluster4.
+	// Generations holds raft.GetGeneration of the groups that were recovered at version.Cluster4. It is only read.
 	Generations map[ids.Group]uint64 `json:"generations,omitempty"`
 
 	recordOffset int64
@@ -100,6 +100,8 @@ type Group struct {
 	Voters []ids.Node `json:"voters"`
 	// Offloads is empty before version.Cluster3.
 	Offloads []Offload `json:"-"`
+	// Recovery is zero unless the group was recovered at version.Cluster5 or later.
+	Recovery Recovery `json:"-"`
 }
 
 // Offload is a replica that moved for its bytes. It still counts as a replica of Origin, so that balancing by count

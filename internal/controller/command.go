@@ -52,6 +52,7 @@ type Command struct {
 
 	AdoptTopic      *AdoptTopic      `json:"adopt_topic,omitempty"`
 	DeleteForgotten *DeleteForgotten `json:"delete_forgotten,omitempty"`
+	RecordRecovery  *RecordRecovery  `json:"record_recovery,omitempty"`
 
 	SetNodeState  *SetNodeState  `json:"set_node_state,omitempty"`
 	AlterSettings *AlterSettings `json:"alter_settings,omitempty"`
@@ -70,7 +71,7 @@ type Command struct {
 // IsIdempotent reports whether the command succeeds again, with the same result, after it has succeeded.
 func (c *Command) IsIdempotent() bool {
 	isCreation := c.CreateTopic != nil || c.AdoptTopic != nil || c.PutUsers != nil && c.PutUsers.Mode == PutCreate
-	return !isCreation && c.DeleteTopic == nil && c.DeleteForgotten == nil && c.DeleteUser == nil && c.RemoveACL == nil
+	return !isCreation && c.DeleteTopic == nil && c.DeleteForgotten == nil && c.RecordRecovery == nil && c.DeleteUser == nil && c.RemoveACL == nil
 }
 
 // SetsDeletionRules reports whether the command names a setting by which groups may delete records or

@@ -38,21 +38,3 @@ func (l *layout) planGenerations() (records []batch.Record) {
 	}
 	return records
 }
-
-// GetMinTerm returns a term that group is known to have reached.
-func (c *Catalog) GetMinTerm(group *Group) uint64 {
-	if topic := c.Topics[group.Topic]; topic != nil {
-		return raft.GetFirstTerm(topic.Generations[group.ID])
-	}
-	return 0
-}
-
-// omitGenerations returns the part of t, which may be nil, that commands change.
-func (t *Topic) omitGenerations() *Topic {
-	if t == nil {
-		return nil
-	}
-	topic := *t
-	topic.Generations = nil
-	return &topic
-}

@@ -30,6 +30,8 @@ func planCommand(catalog *Catalog, view View, command Command) ([]batch.Record, 
 		return planAdoptTopic(catalog, view, command.AdoptTopic)
 	case command.DeleteForgotten != nil:
 		return planUnskip(catalog, view, command.DeleteForgotten.Groups)
+	case command.RecordRecovery != nil:
+		return planRecordRecovery(catalog, command.RecordRecovery)
 	case command.AlterSettings != nil:
 		return planAlterSettings(catalog, command.AlterSettings)
 	case command.FinalizeUpgrade != nil:

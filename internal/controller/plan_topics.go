@@ -160,6 +160,9 @@ func planDeleteTopic(catalog *Catalog, view View, command DeleteTopic) ([]batch.
 	records := []batch.Record{newReservationRecord(catalog, NewDeletion(catalog, view, name)), newRecord(kindTopic, name, nil)}
 	for _, group := range topic.Groups {
 		records = append(records, newRecord(kindVoters, formatGroupID(group), nil), newRecord(kindGroup, formatGroupID(group), nil))
+		if catalog.Groups[group].Recovery != (Recovery{}) {
+			records = append(records, newRecord(kindRecovery, formatGroupID(group), nil))
+		}
 	}
 	return records, nil
 }

@@ -22,6 +22,7 @@ const (
 	kindTopic     = "topic"
 	kindGroup     = "group"
 	kindVoters    = "voters"
+	kindRecovery  = "recovery" // the name is a group ID
 	kindNextGroup = "next-group"
 	kindSkipped   = "skipped-groups" // the name is the range's first ID, or "except-" and an ID
 	kindSettings  = "settings"

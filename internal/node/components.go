@@ -208,6 +208,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 		FS: environment.FS, Directory: &n.directory, WAL: &n.wal, Calls: &n.calls, Groups: &n.groups,
 		Routes: &n.routes, Rollback: &n.rollback, Stores: &n.stores, Producers: &n.producers, Access: &n.access,
 		Metadata: &n.metadata, Replicas: &n.replicas, Status: &n.status, Deferral: &n.deferral, Reuse: &n.reuse,
+		Peers: &n.peers, Events: n.events,
 	})
 	n.reuse.Init(n.process, reuse.Dependencies{
 		FS: environment.FS, CatchUp: n.catchUp, Scheduler: n.scheduler, Directory: &n.directory, Disk: &n.disk,

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/metadata"
 	"pacelog/internal/node/peers"
@@ -64,7 +65,14 @@ func (n events) HandleLivenessChange(p *peers.Peer) {
 	}
 }
 
-func (n events) HandleIdentityChange() { n.peers.ConfigureNetwork() }
+func (n events) HandleIdentityChange() {
+	n.peers.ConfigureNetwork()
+	n.peers.RepeatHandshakes()
+}
+
+func (n events) HandleLaterLineage(peer ids.Node, lineage datadir.Lineage) {
+	n.recovery.FollowLineage(peer, lineage)
+}
 
 // HandleClusterJoin follows the durable storage of the cluster's ID.
 func (n events) HandleClusterJoin() {
@@ -144,11 +152,20 @@ func (n events) HaltWithError(err error) {
 func (n events) ResetIncarnation(cause string) {
 	n.process.Logger.Error("this node's disk has lost confirmed writes", "cause", cause)
 	n.stopComponents()
-	n.directory.StoreResetCause(cause, func(err error) {
-		n.err = ErrRestart
-		if err != nil {
-			n.err = fmt.Errorf("quarantine data directory %s: %w", n.process.Config.DataDirectory, err)
-		}
-		close(n.failed)
-	})
+	n.directory.StoreResetCause(cause, n.requestRestart)
+}
+
+// FenceIncarnation is ResetIncarnation for a node that rejoins with lineage, and keeps its data for the operator.
+func (n events) FenceIncarnation(lineage datadir.Lineage, cause string) {
+	n.process.Logger.Error("fencing this node's data", "cause", cause)
+	n.stopComponents()
+	n.directory.StoreFence(lineage, cause, n.requestRestart)
+}
+
+func (n events) requestRestart(err error) {
+	n.err = ErrRestart
+	if err != nil {
+		n.err = fmt.Errorf("quarantine data directory %s: %w", n.process.Config.DataDirectory, err)
+	}
+	close(n.failed)
 }

@@ -29,6 +29,9 @@ func GetGeneration(term uint64) uint64 { return term / generationLength }
 // GetFirstTerm returns the lowest term of generation.
 func GetFirstTerm(generation uint64) uint64 { return generation * generationLength }
 
+// GetRecoveredTerm returns the first term of a group that is recovered after knownTerm.
+func GetRecoveredTerm(knownTerm uint64) uint64 { return knownTerm + generationLength }
+
 // clockTermInterval is the time per term of GetClockTerm. It is longer than elections take on average.
 const clockTermInterval = 2 * time.Second
 

@@ -19,15 +19,18 @@ func (d *Directory) loadIdentity() (Identity, error) {
 		return stored, err
 	}
 	directories, err := d.ListIncarnationDirectories()
+	stored = Identity{Node: d.Config.ID}
 	for _, directory := range directories {
-		if copied, err := d.ReadIdentity(directory); errors.Is(err, vfs.ErrNewerFormat) {
+		copied, err := d.ReadIdentity(directory)
+		if errors.Is(err, vfs.ErrNewerFormat) {
 			return copied, err
-		} else if err == nil && copied.Cluster != 0 {
-			copied.ResetCause = "the identity file is missing or damaged"
-			return copied, nil
+		}
+		if err == nil && copied.Cluster != 0 && (stored.Cluster == 0 || stored.isSupersededBy(&copied)) {
+			stored = copied
+			stored.ResetCause = "the identity file is missing or damaged"
 		}
 	}
-	return Identity{Node: d.Config.ID}, err
+	return stored, err
 }
 
 // hasBadIdentityPage compares the identity file with a copy of it.
@@ -80,7 +83,10 @@ func (d *Directory) RecoverDataDirectory(createMarker func(directory string) err
 	if err := d.undoInterruptedJoin(); err != nil {
 		return fmt.Errorf("repair the identity in data directory %s: %w", d.Config.DataDirectory, err)
 	}
-	d.identity.Incarnation, d.identity.ResetCause = ids.Incarnation(d.Random.Uint64()|1), ""
+	if err := d.fenceIncarnations(); err != nil {
+		return fmt.Errorf("fence the data in %s: %w", d.Config.DataDirectory, err)
+	}
+	d.identity.Incarnation, d.identity.ResetCause, d.identity.PreparedRecoveries = ids.Incarnation(d.Random.Uint64()|1), "", nil
 	d.identity.Format = max(d.identity.Format, d.getMinClusterVersion())
 	if err := d.createIncarnation(createMarker); err != nil {
 		return fmt.Errorf("initialize data directory %s: %w", d.Config.DataDirectory, err)

@@ -107,6 +107,7 @@ type Routes interface {
 // Events is implemented by the node, which passes each event to the components that act on it.
 type Events interface {
 	HandleControlConnect(p *Peer)
+	HandleLaterLineage(peer ids.Node, lineage datadir.Lineage)
 	HandleLiveFrameEnd(p *Peer, isSent bool)
 	HandleLivenessChange(p *Peer)
 	HandlePeerMessage(p *Peer, lane transport.Lane, kind byte, r *wire.Reader)

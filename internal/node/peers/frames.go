@@ -93,6 +93,9 @@ func (t *Table) sendOutbox(p *Peer, lane transport.Lane) {
 // SendFrame also makes sure that a broken link is noticed as soon as with slow heartbeats.
 func (t *Table) SendFrame(to ids.Node, lane transport.Lane, parts ...[]byte) bool {
 	p := t.FindPeer(to)
+	if p != nil && p.isExcluded {
+		return false
+	}
 	if p != nil {
 		t.scheduleProbe(p, max(p.lastReceipt, p.probe.sendTime)+SlowHeartbeatInterval)
 	}

@@ -21,6 +21,7 @@ const AnnouncementInterval = 5 * time.Second
 type handshake struct {
 	Description       controller.Node   `json:"description"`
 	Bootstrap         datadir.Bootstrap `json:"founding"`
+	Lineage           datadir.Lineage   `json:"lineage,omitempty"`
 	IsCopy            bool              `json:"is_copy,omitempty"` // when this boot started
 	MaxClusterVersion version.Cluster   `json:"max_cluster_version,omitempty"`
 }
@@ -47,7 +48,7 @@ func (t *Table) SendHeartbeat(p *Peer) {
 	if needsHandshake {
 		datadir.EncodeBoots(&w, t.Directory.GetBoots())
 		own := handshake{
-			Description: t.Directory.DescribeSelf(), IsCopy: t.Rollback.WasCopy(),
+			Description: t.Directory.DescribeSelf(), IsCopy: t.Rollback.WasCopy(), Lineage: t.Directory.GetIdentity().Lineage,
 			MaxClusterVersion: t.GetMaxClusterVersion(),
 		}
 		if p.BootID != 0 && p.Cluster == 0 && t.Metadata.MayShareBootstrap(p) {
@@ -85,6 +86,9 @@ func (t *Table) handleHeartbeat(p *Peer, bootID uint64, peerVersion version.Clus
 		return
 	}
 	p.lastReceipt = t.Now()
+	if !t.checkLineage(p, cluster, boots != nil, received.Lineage) {
+		return
+	}
 	if contradictedBootID == t.Directory.GetBoot().ID {
 		t.Events.ResetIncarnation(fmt.Sprintf("node %d has seen writes that this disk no longer holds", p.ID))
 		return
@@ -132,7 +136,7 @@ func (t *Table) acceptBoot(p *Peer, received handshake, boots []datadir.Boot) bo
 	}
 	p.LastHeard, p.HasAcceptedBoot = 0, false
 	t.updateLiveness(p)
-	p.BootID, p.Description = current.ID, description
+	p.BootID, p.Description, p.isExcluded = current.ID, description, false
 	p.maxClusterVersion = received.MaxClusterVersion
 	p.Link.Incarnation = description.Incarnation
 	p.Link.Session++

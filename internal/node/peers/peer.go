@@ -7,6 +7,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/leadership"
 	"pacelog/internal/node/attachment"
+	"pacelog/internal/node/datadir"
 	"pacelog/internal/raft"
 	"pacelog/internal/transport"
 	"pacelog/internal/version"
@@ -50,7 +51,10 @@ type Peer struct {
 	LastHeard   time.Duration // 0 once the peer is taken for down
 	DownSince   time.Duration
 	Attachments attachment.Set
+	Mismatch    error // why the peer's lineage is refused
 
+	lineage            datadir.Lineage // from the peer's last handshake
+	isExcluded         bool            // see excludePeer
 	receivesHeartbeats bool
 	clock              peerClock
 	electionBackoff    leadership.ElectionBackoff

@@ -20,6 +20,7 @@ type Table struct {
 	deferredFrames     []deferredFrame
 	deferredFrameBytes int
 	clusterClock       clusterClock
+	lineageLength      int // see RepeatHandshakes
 
 	livePeerCount int
 	activePeers   []*Peer // visited in every tick, and the others once per SlowHeartbeatInterval

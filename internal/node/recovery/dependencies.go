@@ -38,6 +38,19 @@ type Dependencies struct {
 	Replicas  Replicas
 	Status    Status
 	Reuse     Reuse
+	Peers     Peers
+	Events    Events
+}
+
+// Peers is implemented by peers.Table.
+type Peers interface {
+	GetMaxClusterVersions() map[ids.Node]version.Cluster
+	RaiseClusterVersion(target version.Cluster)
+}
+
+// Events is implemented by the node.
+type Events interface {
+	FenceIncarnation(lineage datadir.Lineage, cause string)
 }
 
 // Directory is implemented by datadir.Directory.
@@ -48,8 +61,12 @@ type Directory interface {
 	GetIncarnation() ids.Incarnation
 	GetIncarnationDirectory(incarnation ids.Incarnation) string
 	GetStoresDirectory() string
+	IsUpdatingIdentity() bool
+	ListFenced() ([]datadir.FencedDirectory, error)
 	ListQuarantined(current datadir.Identity) (quarantined []string, err error)
 	ListStores(directory string) ([]string, error)
+	StorePreparedRecovery(id string, done func(error))
+	StoreRecovery(recovery datadir.Recovery, done func(error))
 }
 
 // WAL is implemented by walwriter.Writer.
@@ -115,6 +132,7 @@ type Access interface {
 
 // Metadata is implemented by metadata.Service.
 type Metadata interface {
+	Execute(command controller.Command, timeout time.Duration, done func(error))
 	GetCatalog() *controller.Catalog
 	IsCatalogFresh() bool
 }

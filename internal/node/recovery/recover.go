@@ -37,6 +37,9 @@ type Request struct {
 	AbandonsProducers bool `json:"abandons_producers"`
 	// AbandonedNodes, with KeepsMembership, may hold LostRanges. Their replicas are replaced by empty ones.
 	AbandonedNodes []ids.Node `json:"abandoned_nodes"`
+	// Participants are the nodes that the operator has confirmed for a recovery of the metadata group. It fences all
+	// that are neither among them nor connected.
+	Participants []ids.Node `json:"participants,omitempty"`
 	// StartsEmpty restarts a group of which no copy is left.
 	StartsEmpty bool `json:"starts_empty,omitempty"`
 	// RedundantCopies are deleted. Every other replica that the recovery displaces is kept for the operator.

@@ -29,6 +29,7 @@ type Service struct {
 	isListingDisplaced bool
 	// displacedPaths is nil until the directory has been listed.
 	displacedPaths atomic.Pointer[[]string]
+	fencedPaths    atomic.Pointer[[]string]
 
 	// walGenerations holds the oldest generation of each group in the quarantined WALs. It is nil until they are read.
 	walGenerations       map[ids.Group]recoveryPosition
@@ -54,6 +55,8 @@ func (s *Service) StartRecovery() {
 	s.Calls.RegisterHandler(methodReleaseCopy, s.serveCopyRelease)
 	s.Calls.RegisterHandler(methodReadState, s.serveStateRead)
 	s.Calls.RegisterHandler(methodConfirmMajorities, s.serveMajorityConfirmations)
+	s.Calls.RegisterHandler(methodPrepareRecovery, s.servePrepareRecovery)
+	s.refreshFencedPaths()
 }
 
 // IsRecovering reports that a recovery on this node may be using the group's quarantined stores.

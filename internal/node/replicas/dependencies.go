@@ -125,10 +125,12 @@ type Rollback interface {
 	AdvanceVerification(g *group.Group) bool
 	HasUnsavedPositions() bool
 	IsConfirmedBy(membership *raft.Membership) bool
+	IsDiverged(g *group.Group) bool
 	RestoreState(directory string, lastSequence uint64, replayed *rollback.Records) error
 	RestrictNewReplica(g *group.Group)
 	SaveState()
 	StopDiverged(g *group.Group)
+	StopReplica(g *group.Group)
 }
 
 // Stores is implemented by stores.Manager.

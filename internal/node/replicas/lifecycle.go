@@ -150,4 +150,10 @@ func (d *Driver) ReconcileGroups(catalog *controller.Catalog, localGroups []ids.
 			d.BootstrapGroup(id, placement.InitialVoters)
 		}
 	}
+	// A replica from before a recorded recovery would acknowledge appends that the recovered one replaces.
+	for _, g := range d.Groups.ListGroups() {
+		if g.Placement != nil && uint64(g.GetSelf().ID) < g.Placement.Recovery.FirstTerm && !d.Rollback.IsDiverged(g) {
+			d.Rollback.StopReplica(g)
+		}
+	}
 }

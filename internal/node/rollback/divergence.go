@@ -105,7 +105,7 @@ func (d *Detector) DescribeDivergence() (problems []string) {
 	if len(names) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("the replicas of %d groups (the first: %s) have committed different records after a disk was rolled back, and are stopped; "+
-		"run `pacelog group recover` for each", len(names),
+	return []string{fmt.Sprintf("the replicas of %d groups (the first: %s) are stopped, because they have committed different records after a disk was rolled back, "+
+		"or because a recovery has superseded them; run `pacelog group recover` for each that gets no leader", len(names),
 		strings.Join(names[:min(len(names), maxNamedGroupCount)], ", "))}
 }

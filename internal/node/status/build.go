@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -88,7 +89,7 @@ func (r *Reporter) BuildReport(includeReplica func(ids.Group) bool) *Report {
 			continue
 		}
 		report.UnreachablePeers = append(report.UnreachablePeers, p.ID)
-		if mismatch := r.Network.GetMismatch(p.ID); mismatch != nil {
+		if mismatch := cmp.Or(r.Network.GetMismatch(p.ID), p.Mismatch); mismatch != nil {
 			report.Problems = append(report.Problems, fmt.Sprintf("at the address of node %d: %v", p.ID, mismatch))
 		}
 	}

@@ -1,0 +1,53 @@
+package controller
+
+import (
+	"pacelog/internal/batch"
+	"pacelog/internal/ids"
+	"pacelog/internal/raft"
+	"pacelog/internal/version"
+)
+
+// Recovery is the latest recovery of a data group. The catalog has it before the recovered replica exists, so no
+// two recoveries of a group share a generation.
+type Recovery struct {
+	Source ids.Node `json:"source"`
+	// FirstTerm is above every earlier term and replica ID of the group, and at most those of the recovered replica.
+	FirstTerm uint64 `json:"first_term"`
+}
+
+// RecordRecovery replaces the Recovery of a data group, unless the catalog has a term above KnownTerm.
+type RecordRecovery struct {
+	Recovery
+	Group     ids.Group `json:"group"`
+	KnownTerm uint64    `json:"known_term"` // the highest that the recovery's plan has seen
+}
+
+// GetMinTerm returns a term that a recovery of group has reached or reserved.
+func (c *Catalog) GetMinTerm(group *Group) uint64 {
+	if topic := c.Topics[group.Topic]; topic != nil {
+		return max(group.Recovery.FirstTerm, raft.GetFirstTerm(topic.Generations[group.ID]))
+	}
+	return group.Recovery.FirstTerm
+}
+
+func planRecordRecovery(catalog *Catalog, command *RecordRecovery) ([]batch.Record, *Error) {
+	group := catalog.Groups[command.Group]
+	switch {
+	case group == nil || group.ID == ids.MetadataGroup:
+		return nil, newError(CodeNotFound, "no topic has the group with ID %d", command.Group)
+	case catalog.GetMinTerm(group) > command.KnownTerm:
+		return nil, newError(CodeConflict, "another recovery of group %s has started since this one was planned; repeat the dry run", group.GetName())
+	}
+	records := catalog.planClusterVersion(version.Cluster5)
+	return append(records, newRecord(kindRecovery, formatGroupID(group.ID), encodeJSON(command.Recovery))), nil
+}
+
+// omitGenerations returns the part of t, which may be nil, that commands change.
+func (t *Topic) omitGenerations() *Topic {
+	if t == nil {
+		return nil
+	}
+	topic := *t
+	topic.Generations = nil
+	return &topic
+}

@@ -1,0 +1,9 @@
+package node
+
+// ListFencedDirectories is recovery.Service.ListFencedDirectories.
+func (n *Node) ListFencedDirectories() []string { return n.recovery.ListFencedDirectories() }
+
+// CheckRecoveryBuilds is recovery.Service.CheckBuilds.
+func (n *Node) CheckRecoveryBuilds(done func(error)) {
+	n.process.Loop.Post(func() { done(n.recovery.CheckBuilds()) })
+}

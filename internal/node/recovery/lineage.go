@@ -1,0 +1,171 @@
+package recovery
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/node/datadir"
+	"pacelog/internal/node/rpc"
+	"pacelog/internal/raft"
+	"pacelog/internal/transport"
+)
+
+// A recovery of the metadata group has two phases. First, every participant stores the recovery's ID as prepared, and
+// reports its highest term. That has no other effect, so a recovery that fails here needs no cleanup. Then the source
+// appends the ID to its lineage, which commits the recovery. A node that meets the longer lineage appends the ID too if
+// it has prepared it, and otherwise fences its data.
+const methodPrepareRecovery = "node.prepare-recovery"
+
+type prepareRequest struct {
+	ID     string   `json:"id"`
+	Source ids.Node `json:"source"`
+}
+
+type prepareReply struct {
+	HighestTerm uint64 `json:"highest_term"`
+	Error       string `json:"error,omitempty"`
+}
+
+// extendLineage commits a recovery of the metadata group, whose participants are the confirmed nodes and all connected ones.
+func (s *Service) extendLineage(confirmed []ids.Node, knownTerm uint64, done func(previousTerm uint64, err error)) {
+	participants := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(confirmed), maps.Keys(s.Peers.GetMaxClusterVersions())))))
+	id := fmt.Sprintf("%016x%016x", s.Random.Uint64(), s.Random.Uint64())
+	s.prepareParticipants(id, participants, func(highestTerm uint64, err error) {
+		previousTerm := max(knownTerm, highestTerm)
+		if err = errors.Join(err, checkKnownTerm(ids.MetadataGroup, previousTerm)); err != nil {
+			done(0, err)
+			return
+		}
+		s.Directory.StoreRecovery(datadir.Recovery{ID: id, Generation: raft.GetGeneration(raft.GetRecoveredTerm(previousTerm))}, func(err error) {
+			if err != nil {
+				done(0, fmt.Errorf("store the recovery in the identity file: %w", err))
+				return
+			}
+			s.Logger.Warn("committed a recovery of the metadata group; all other nodes are fenced", "id", id, "participants", participants)
+			// Each participant reconnects once it has the new lineage. A later one only keeps a needless displaced replica.
+			deadline := s.Now() + commitTimeout
+			s.WaitUntil(func() bool {
+				live := s.Peers.GetMaxClusterVersions()
+				return s.IsStopped() || s.Now() > deadline || !slices.ContainsFunc(participants, func(node ids.Node) bool { return live[node] == 0 })
+			}, func() { done(previousTerm, nil) })
+		})
+	})
+}
+
+func (s *Service) prepareParticipants(id string, participants []ids.Node, done func(highestTerm uint64, err error)) {
+	var highestTerm uint64
+	var err error
+	openCount := len(participants)
+	for _, node := range participants {
+		s.Calls.StartCall(node, transport.Control, methodPrepareRecovery, rpc.EncodeJSON(prepareRequest{id, s.Config.ID}), fillTimeout, func(result rpc.Result) {
+			var reply prepareReply
+			if result.Err != nil || json.Unmarshal(result.Payload, &reply) != nil {
+				reply.Error = "it has not answered; repeat the command"
+			}
+			if highestTerm = max(highestTerm, reply.HighestTerm); reply.Error != "" && err == nil {
+				err = fmt.Errorf("nothing was recovered, because node %d cannot take part: %s", node, reply.Error)
+			}
+			if openCount--; openCount == 0 {
+				done(highestTerm, err)
+			}
+		})
+	}
+}
+
+func (s *Service) servePrepareRecovery(payload []byte, reply func([]byte)) {
+	var request prepareRequest
+	if json.Unmarshal(payload, &request) != nil {
+		reply(nil)
+		return
+	}
+	// Of two concurrent recoveries, at least one fails here, because each source is a participant of the other.
+	if request.Source != s.Config.ID && s.IsRecovering(ids.MetadataGroup) {
+		reply(rpc.EncodeJSON(prepareReply{Error: "it is recovering the metadata group itself"}))
+		return
+	}
+	current := s.Directory.GetIdentity()
+	var generation uint64
+	s.Loop.Go(func() { generation = s.readQuarantinedGeneration(current) }, func() {
+		s.Directory.StorePreparedRecovery(request.ID, func(err error) {
+			result := prepareReply{HighestTerm: max(s.getHighestTerm(), raft.GetFirstTerm(generation))}
+			if err != nil {
+				result.Error = fmt.Sprintf("%v; repair its disk, or stop it and name it in --abandon-nodes", err)
+			}
+			reply(rpc.EncodeJSON(result))
+		})
+	})
+}
+
+// readQuarantinedGeneration returns the highest generation of any readable quarantined replica. It blocks.
+func (s *Service) readQuarantinedGeneration(current datadir.Identity) (highest uint64) {
+	directories, _ := s.Directory.ListQuarantined(current)
+	for _, directory := range directories {
+		positions, _ := s.readWALGenerations(directory)
+		_ = s.addStoreGenerations(directory, positions)
+		for _, position := range positions {
+			highest = max(highest, position.generation)
+		}
+	}
+	return highest
+}
+
+// getHighestTerm covers all groups of this node's replicas and catalog.
+func (s *Service) getHighestTerm() uint64 {
+	term, catalog := raft.GetFirstTerm(s.Directory.GetIdentity().Lineage.GetGeneration()), s.Metadata.GetCatalog()
+	for _, g := range s.Groups.ListGroups() {
+		term = max(term, g.GetTerm())
+	}
+	for _, placement := range catalog.Groups {
+		term = max(term, catalog.GetMinTerm(placement))
+	}
+	return term
+}
+
+// ListFencedDirectories may be called from any goroutine.
+func (s *Service) ListFencedDirectories() []string {
+	if paths := s.fencedPaths.Load(); paths != nil {
+		return *paths
+	}
+	return nil
+}
+
+// refreshFencedPaths repeats itself until an operator has deleted all fenced directories. Only a start adds any.
+func (s *Service) refreshFencedPaths() {
+	if s.IsStopped() || len(s.Directory.GetIdentity().Lineage) == 0 {
+		return
+	}
+	var fenced []datadir.FencedDirectory
+	var err error
+	s.Loop.Go(func() { fenced, err = s.Directory.ListFenced() }, func() {
+		var paths []string
+		for _, directory := range fenced {
+			paths = append(paths, directory.Path)
+		}
+		if s.fencedPaths.Store(&paths); len(paths) > 0 || err != nil {
+			s.Loop.After(QuarantineInterval, s.refreshFencedPaths)
+		}
+	})
+}
+
+// FollowLineage takes the lineage of peer, of which this node's is a proper prefix. A participant that has since seen
+// the recovery's generation has seen it in the old lineage, and counts as absent.
+func (s *Service) FollowLineage(peer ids.Node, lineage datadir.Lineage) {
+	if s.Directory.IsUpdatingIdentity() {
+		return // the next heartbeat repeats the call
+	}
+	identity, last := s.Directory.GetIdentity(), lineage[len(lineage)-1]
+	next := lineage[len(identity.Lineage)]
+	if next != last || !slices.Contains(identity.PreparedRecoveries, next.ID) || raft.GetGeneration(s.getHighestTerm()) >= next.Generation {
+		s.Events.FenceIncarnation(lineage, fmt.Sprintf("node %d has a recovery of the metadata group from which this node was absent", peer))
+		return
+	}
+	s.Directory.StoreRecovery(next, func(err error) {
+		if err != nil {
+			s.LogSummary.AddEvent("could not store a recovery of the metadata group", err.Error(), ids.MetadataGroup)
+		}
+	})
+}
