@@ -2,16 +2,13 @@ package httpapi
 
 import (
 	"io"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"pacelog/internal/api"
 	"pacelog/internal/auth"
-	"pacelog/internal/loop"
 )
 
 // adminPartBytes is how much of a response must be sent within adminTimeout.
@@ -26,12 +23,9 @@ func (s *Server) runAdminHandler(w http.ResponseWriter, r *http.Request, princip
 	}
 	r = r.WithContext(ctx)
 	if r.ContentLength != 0 {
-		body := &adminBody{ReadCloser: r.Body, request: r, exchange: e, stopWatch: e.watchSocketReads(r)}
+		body := &adminBody{ReadCloser: r.Body, exchange: e, stopWatch: e.watchSocketReads(r)}
 		defer body.stopWatch()
 		r.Body = body
-	} else if detectAbandonedCommand(r) {
-		s.writeError(w, r, newClosedByClientError())
-		return
 	}
 	response := &adminResponse{ResponseWriter: w, exchange: e, principal: principal}
 	if c := getConnection(r); mayChangeCredentials(r) && principal.IsOperator() {
@@ -43,20 +37,6 @@ func (s *Server) runAdminHandler(w http.ResponseWriter, r *http.Request, princip
 		}()
 	}
 	s.config.Admin.ServeHTTP(response, r)
-}
-
-// detectAbandonedCommand waits for a close that follows r, whose last byte has been read. Reads and the transfers of
-// backups and restores undo no later command, so they do not wait.
-func detectAbandonedCommand(r *http.Request) bool {
-	path := strings.TrimPrefix(r.URL.Path, api.PathPrefix)
-	socket, isSocket := getConnection(r).Conn.(syscall.Conn)
-	if !isSocket || r.Method == http.MethodGet || strings.HasPrefix(path, "/backup/") || strings.HasPrefix(path, "/restore/") {
-		return false
-	}
-	if raw, err := socket.SyscallConn(); err == nil {
-		loop.WaitForDelayedClose(raw.Control)
-	}
-	return isClosedByClient(r) || r.Context().Err() != nil // an HTTP/2 client may reset only the stream
 }
 
 func newClosedByClientError() *apiError {
@@ -78,7 +58,6 @@ func (e *exchange) extendAdminDeadline() error {
 // adminBody is a bodyReader that sets no read deadline after its end, where a timeout would cancel the request.
 type adminBody struct {
 	io.ReadCloser
-	request   *http.Request
 	exchange  *exchange
 	stopWatch func()
 	err       error
@@ -91,9 +70,6 @@ func (b *adminBody) Read(buffer []byte) (byteCount int, err error) {
 	if byteCount, b.err = (bodyReader{b.ReadCloser, b.exchange}).Read(buffer); b.err != nil {
 		b.stopWatch()
 		_ = b.exchange.extendAdminDeadline() // After an error, the response fails.
-		if b.err == io.EOF && detectAbandonedCommand(b.request) {
-			b.err = net.ErrClosed
-		}
 	}
 	return byteCount, b.err
 }

@@ -15,8 +15,8 @@ func closeClientOutput(t *testing.T, h *harness, c *client) {
 	require.Eventually(t, func() bool { return hasClosedClient(h.server) }, testTimeout, pollInterval)
 }
 
-func TestCommitBehindAnotherRequestOfAClosedConnectionYieldsOnlyToALaterCommit(t *testing.T) {
-	for hasLaterCommit, expectedOffset := range map[bool]int64{false: 2, true: 4} {
+func TestCommitBehindAnotherRequestOfAClosedConnectionIsStored(t *testing.T) {
+	for _, hasLaterCommit := range []bool{false, true} {
 		gates, gate := make(chan chan struct{}, 1), make(chan struct{})
 		h := startHarness(t, func(n *fakeNode, config *Config) { config.Node = delayedConfirmationNode{n, gates} })
 		c, other := h.newConsumer(), h.newConsumer()
@@ -33,7 +33,7 @@ func TestCommitBehindAnotherRequestOfAClosedConnectionYieldsOnlyToALaterCommit(t
 		close(gate)
 		receive[kmsg.Response](other.client, metadata)
 		other.finishCommit()
-		c.requireOffset(expectedOffset)
+		c.requireOffset(2)
 	}
 }
 
@@ -83,7 +83,7 @@ func commitDuringGroupDeletion(t *testing.T, isClosed bool) int64 {
 	close(gate)
 	results := receive[*kmsg.DeleteGroupsResponse](other, deletion).Groups
 	requireCode(t, nil, results[0].ErrorCode)
-	require.NotZero(t, results[1].ErrorCode)
+	require.Equal(t, isClosed, results[1].ErrorCode != 0)
 	return c.fetchOffset().Offset
 }
 
@@ -91,6 +91,6 @@ func TestDeletionOfSeveralGroupsEndsWhenItsClientCloses(t *testing.T) {
 	require.EqualValues(t, 4, commitDuringGroupDeletion(t, true))
 }
 
-func TestDeletionOfSeveralGroupsOnAnOpenConnectionPrecedesALaterCommit(t *testing.T) {
-	require.EqualValues(t, 4, commitDuringGroupDeletion(t, false))
+func TestDeletionOfSeveralGroupsOnAnOpenConnectionDeletesAConcurrentCommit(t *testing.T) {
+	require.EqualValues(t, -1, commitDuringGroupDeletion(t, false))
 }

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kmsg"
-
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/loop"
@@ -51,19 +49,6 @@ func (c *call) waitForConfirmedCatalog() (*controller.Catalog, error) {
 			return catalog, err
 		}
 	}
-}
-
-// mayUndoLaterRequest reports whether request must not run once its client has closed the connection.
-func mayUndoLaterRequest(request kmsg.Request) bool {
-	switch request := request.(type) {
-	case *kmsg.CreateTopicsRequest, *kmsg.DeleteTopicsRequest, *kmsg.CreatePartitionsRequest,
-		*kmsg.AlterConfigsRequest, *kmsg.IncrementalAlterConfigsRequest,
-		*kmsg.DeleteRecordsRequest, *kmsg.DeleteGroupsRequest, *kmsg.OffsetDeleteRequest:
-		return true
-	case *kmsg.JoinGroupRequest:
-		return request.InstanceID != nil && request.MemberID == "" // it fences the instance's current member
-	}
-	return false
 }
 
 // isClosedByClient may be called from any goroutine.

@@ -14,7 +14,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/auth"
-	"pacelog/internal/kafka/coordinator"
 	"pacelog/internal/loop"
 	"pacelog/internal/memory"
 	"pacelog/internal/node"
@@ -49,7 +48,6 @@ type connection struct {
 	profile                  atomic.Pointer[clientProfile]
 	hasPreferredReplica      bool // the last Fetch response named one
 	handledNotice            atomic.Pointer[failureNotice]
-	commitStream             coordinator.CommitStream
 	serverWaitDepth          int           // see beginServerWait
 	serverWaitStart          time.Time     // of the outermost server wait
 	serverDelay              time.Duration // the sum of the server waits that have delayed the current request
@@ -176,12 +174,10 @@ func (c *connection) prepareToBlock() {
 	c.suspendDeadline()
 }
 
-// beginServerWait and endServerWait enclose a delay of the unread requests, and may nest. If the client has closed the
-// connection by its end, the remaining commits count as having arrived at its start.
+// beginServerWait and endServerWait enclose a delay of the unread requests, and may nest.
 func (c *connection) beginServerWait() {
 	if c.serverWaitDepth++; c.serverWaitDepth == 1 {
 		c.serverWaitStart = time.Now()
-		c.server.coordinator.AssignArrivalSequence(&c.commitStream)
 	}
 }
 

@@ -52,7 +52,7 @@ func (c *call) handleJoinGroup(request *kmsg.JoinGroupRequest) *kmsg.JoinGroupRe
 		return coordinator.RefuseJoin(code, request.MemberID)
 	}
 	client := coordinator.Client{ID: c.clientID, Host: "/" + c.clientAddress.Addr().String()}
-	return c.server.coordinator.JoinGroup(c.ctx, request, client, &c.commitStream, c.requestMemory.Release)
+	return c.server.coordinator.JoinGroup(c.ctx, request, client, c.socket.isClosedByClient, c.requestMemory.Release)
 }
 
 func (c *call) handleSyncGroup(request *kmsg.SyncGroupRequest) *kmsg.SyncGroupResponse {
@@ -77,16 +77,14 @@ func (c *call) handleLeaveGroup(request *kmsg.LeaveGroupRequest) *kmsg.LeaveGrou
 }
 
 func (c *call) handleOffsetCommit(request *kmsg.OffsetCommitRequest) *kmsg.OffsetCommitResponse {
-	defer c.server.pollAcceptQueues()
-	return c.server.coordinator.CommitOffsets(c.ctx, request, &c.commitStream, c.getTopicCheck(request.Group))
+	return c.server.coordinator.CommitOffsets(c.ctx, request, c.getTopicCheck(request.Group))
 }
 
 func (c *call) handleOffsetDelete(request *kmsg.OffsetDeleteRequest) *kmsg.OffsetDeleteResponse {
 	if code := c.checkConsumerGroup(request.Group); code != 0 {
 		return &kmsg.OffsetDeleteResponse{ErrorCode: code}
 	}
-	defer c.server.pollAcceptQueues()
-	return c.server.coordinator.DeleteOffsets(c.ctx, request, &c.commitStream, c.getTopicCheck(request.Group))
+	return c.server.coordinator.DeleteOffsets(c.ctx, request, c.socket.isClosedByClient, c.getTopicCheck(request.Group))
 }
 
 func (c *call) handleDescribeGroups(request *kmsg.DescribeGroupsRequest) *kmsg.DescribeGroupsResponse {
@@ -116,12 +114,11 @@ func (c *call) handleListGroups(request *kmsg.ListGroupsRequest) *kmsg.ListGroup
 }
 
 func (c *call) handleDeleteGroups(request *kmsg.DeleteGroupsRequest) *kmsg.DeleteGroupsResponse {
-	defer c.server.pollAcceptQueues()
 	response := &kmsg.DeleteGroupsResponse{}
 	for _, groupID := range request.Groups {
 		code := c.checkConsumerGroup(groupID)
 		if code == 0 {
-			code = c.server.coordinator.DeleteGroup(c.ctx, groupID, &c.commitStream, c.getTopicCheck(groupID))
+			code = c.server.coordinator.DeleteGroup(c.ctx, groupID, c.socket.isClosedByClient, c.getTopicCheck(groupID))
 		}
 		response.Groups = append(response.Groups, kmsg.DeleteGroupsResponseGroup{Group: groupID, ErrorCode: code})
 	}

@@ -78,7 +78,7 @@ func TestFullShardAdmitsMembersOfExistingGroups(t *testing.T) {
 	request, code := c.newJoin(), kerr.MemberIDRequired.Code
 	for index := 0; code == kerr.MemberIDRequired.Code; index++ {
 		request.Group = strconv.Itoa(index % 8)
-		code = h.server.coordinator.JoinGroup(t.Context(), request, coordinator.Client{}, &coordinator.CommitStream{}, func() {}).ErrorCode
+		code = h.server.coordinator.JoinGroup(t.Context(), request, coordinator.Client{}, func() bool { return false }, func() {}).ErrorCode
 	}
 	requireCode(t, kerr.GroupMaxSizeReached, code)
 	h.newConsumer().formGroup()

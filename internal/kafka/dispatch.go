@@ -9,8 +9,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
-
-	"pacelog/internal/loop"
 )
 
 // minHeaderBytes covers the API key, the version, the correlation ID and the length of the client ID.
@@ -158,11 +156,6 @@ func (c *connection) dispatch(frame []byte) error {
 		request.SetVersion(header.version)
 		if err := c.server.decodeRequest(request, &d); err != nil {
 			return fmt.Errorf("%w: %s version %d is malformed: %w", errBadRequest, key.Name(), header.version, err)
-		}
-		if mayUndoLaterRequest(request) && !c.socket.isClosedByClient() {
-			c.beginServerWait()
-			loop.WaitForDelayedClose(c.socket.Control)
-			c.endServerWait()
 		}
 		if isDeletion := key == kmsg.DeleteRecords || key == kmsg.DeleteGroups || key == kmsg.OffsetDelete; isDeletion && c.socket.isClosedByClient() {
 			return io.EOF // it would delete what was written after the client gave up

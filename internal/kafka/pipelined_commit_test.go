@@ -49,11 +49,11 @@ func TestPipelinedCommitsOfAClosedConnectionAreStored(t *testing.T) {
 	c.requireOffset(3)
 }
 
-func TestPipelinedCommitsOfAClosedConnectionDoNotReplaceALaterCommit(t *testing.T) {
+func TestPipelinedCommitsOfAClosedConnectionAreStoredAfterAnotherConnectionsCommit(t *testing.T) {
 	c, finishCommits := abandonPipelinedCommits(t, testGroup)
 	requireCode(t, nil, c.commit(4))
 	finishCommits()
-	c.requireOffset(4)
+	c.requireOffset(3)
 	requireCode(t, nil, c.commit(2))
 	c.requireOffset(2)
 }
@@ -66,21 +66,21 @@ func deletePartitionOffset(t *testing.T, c *consumer, partition int32) {
 	requireCode(t, nil, response.Topics[0].Partitions[0].ErrorCode)
 }
 
-func TestPipelinedCommitsOfAClosedConnectionDoNotUndoALaterDeletion(t *testing.T) {
+func TestPipelinedCommitsOfAClosedConnectionAreStoredAfterAnOffsetDeletion(t *testing.T) {
 	c, finishCommits := abandonPipelinedCommits(t, testGroup)
 	deletePartitionOffset(t, c, 0)
 	c.requireOffset(-1)
 	finishCommits()
-	c.requireOffset(-1)
+	c.requireOffset(3)
 	requireCode(t, nil, c.commit(2))
 	c.requireOffset(2)
 }
 
-func TestPipelinedCommitsOfAClosedConnectionDoNotRecreateADeletedGroup(t *testing.T) {
+func TestPipelinedCommitsOfAClosedConnectionAreStoredAfterAGroupDeletion(t *testing.T) {
 	c, finishCommits := abandonPipelinedCommits(t, "other")
 	requireCode(t, nil, c.deleteGroup())
 	finishCommits()
-	c.requireOffset(-1)
+	c.requireOffset(3)
 }
 
 func TestPipelinedCommitsOfAClosedConnectionIgnoreTheDeletionOfAnotherOffset(t *testing.T) {

@@ -23,7 +23,7 @@ func (h *harness) newStaticConsumer(index int) *consumer {
 func (h *harness) startJoin(c *consumer, request *kmsg.JoinGroupRequest) (awaitResponse func() *kmsg.JoinGroupResponse) {
 	processed, responses := make(chan struct{}, 2), make(chan *kmsg.JoinGroupResponse, 1)
 	go func() {
-		responses <- h.server.coordinator.JoinGroup(h.t.Context(), request, coordinator.Client{}, &coordinator.CommitStream{}, func() { processed <- struct{}{} })
+		responses <- h.server.coordinator.JoinGroup(h.t.Context(), request, coordinator.Client{}, func() bool { return false }, func() { processed <- struct{}{} })
 		processed <- struct{}{}
 	}()
 	<-processed

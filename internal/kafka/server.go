@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"pacelog/internal/kafka/coordinator"
-	"pacelog/internal/loop"
 	"pacelog/internal/memory"
 )
 
@@ -54,9 +53,8 @@ type Server struct {
 	background sync.WaitGroup
 	readers    sync.WaitGroup
 
-	mutex        sync.Mutex
-	connections  map[*connection]struct{}
-	acceptQueues []*acceptQueue
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
 }
 
 // NewServer returns a server that is ready for Serve. The caller must call Close.
@@ -90,17 +88,10 @@ func NewServer(config Config) *Server {
 // Serve accepts TCP connections until Close, which closes listener, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
 	defer context.AfterFunc(s.ctx, func() { listener.Close() })()
-	queue, err := s.openAcceptQueue(listener.(*net.TCPListener))
-	if s.ctx.Err() != nil {
-		return nil
-	} else if err != nil {
-		return err
-	}
 	for {
-		arrivalSequence := queue.awaitConnection()
 		conn, err := listener.Accept()
 		if err == nil {
-			err = s.startConnection(conn.(*net.TCPConn), arrivalSequence)
+			err = s.startConnection(conn.(*net.TCPConn))
 		}
 		switch {
 		case err == nil:
@@ -117,7 +108,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 }
 
-func (s *Server) startConnection(conn *net.TCPConn, arrivalSequence uint64) error {
+func (s *Server) startConnection(conn *net.TCPConn) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
@@ -146,7 +137,6 @@ func (s *Server) startConnection(conn *net.TCPConn, arrivalSequence uint64) erro
 			return err
 		}
 		c := newConnection(s, socket)
-		c.commitStream = coordinator.NewCommitStream(arrivalSequence, c.socket.isClosedByClient, func() { loop.WaitForDelayedClose(c.socket.Control) })
 		s.connections[c] = struct{}{}
 		s.metrics.connections.Inc()
 		s.readers.Add(1)
@@ -220,9 +210,6 @@ func (s *Server) superviseConnections() {
 func (s *Server) Close() {
 	s.closeOnce.Do(func() {
 		s.cancel()
-		for _, queue := range s.listAcceptQueues() {
-			queue.file.Close()
-		}
 		connections := s.listConnections()
 		for _, c := range connections {
 			c.stopReading()

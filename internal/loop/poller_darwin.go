@@ -96,8 +96,3 @@ func writeSocket(descriptor int, buffer []byte) (int, error) { return unix.Write
 func sleepPrecisely(delay time.Duration) { time.Sleep(delay) }
 
 const peerCloseEvent = unix.POLLHUP
-
-// sendPendingACK does nothing, because macOS has no TCP_QUICKACK.
-func sendPendingACK(int) {}
-
-func getSocketTimes(int) (roundTripTime, idleTime time.Duration) { return 0, 0 }

@@ -133,17 +133,3 @@ func sleepPrecisely(delay time.Duration) {
 }
 
 const peerCloseEvent = unix.POLLRDHUP
-
-func sendPendingACK(descriptor int) {
-	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) // after an error, the ACK is only delayed
-}
-
-// getSocketTimes returns the minimum round trip time and the time since the last input, or zeros after an error.
-// The smoothed round trip time would include the peer's delayed ACKs.
-func getSocketTimes(descriptor int) (roundTripTime, idleTime time.Duration) {
-	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0, 0
-	}
-	return time.Duration(info.Min_rtt) * time.Microsecond, time.Duration(info.Last_data_recv) * time.Millisecond
-}

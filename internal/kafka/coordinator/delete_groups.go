@@ -8,11 +8,11 @@ import (
 
 // DeleteGroup deletes a consumer group without members, with its offsets, and returns an error code or 0.
 // The topic of every offset must pass checkTopic.
-func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string, stream *CommitStream, checkTopic TopicCheck) int16 {
+func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string, isClosedByClient func() bool, checkTopic TopicCheck) int16 {
 	write := c.writeOrder.registerGroup(groupID)
 	defer write.release()
-	if code := write.admitDeletion(stream); code != 0 {
-		return code
+	if isClosedByClient() { // a commit of the client's next connection may precede write
+		return kerr.RequestTimedOut.Code
 	}
 	s, code := c.lockShard(ctx, groupID)
 	if code != 0 {
@@ -30,12 +30,11 @@ func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string, stream *C
 	}
 	switch {
 	case code != 0:
-	case g.state != stateEmpty, g.hasCommitAfter(write.arrivalSequence):
+	case g.state != stateEmpty:
 		code = kerr.NonEmptyGroup.Code
 	case g.pendingWriteCount > 0:
 		code = kerr.CoordinatorLoadInProgress.Code // retriable; the write may add offsets that need tombstones
 	default:
-		c.writeOrder.recordDeletion(write, writeScope{groupID: groupID, isWholeGroup: true})
 		codes := g.writeDeletion()
 		s.mutex.Unlock()
 		write.release()
@@ -43,16 +42,6 @@ func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string, stream *C
 	}
 	s.mutex.Unlock()
 	return code
-}
-
-// hasCommitAfter reports whether an offset arrived after arrivalSequence, as while a DeleteGroups served its earlier groups.
-func (g *group) hasCommitAfter(arrivalSequence uint64) bool {
-	for _, offset := range g.offsets {
-		if offset.arrivalSequence > arrivalSequence {
-			return true
-		}
-	}
-	return false
 }
 
 // checkTopics returns the error code of an existing topic that has an offset and fails checkTopic, or 0.

@@ -18,7 +18,7 @@ func RefuseJoin(code int16, memberID string) *kmsg.JoinGroupResponse {
 
 // JoinGroup blocks until the member is part of a generation, or has been refused. It calls releaseRequest before it
 // waits for other members, and from then on has no reference to request.
-func (c *Coordinator) JoinGroup(ctx context.Context, request *kmsg.JoinGroupRequest, client Client, stream *CommitStream, releaseRequest func()) *kmsg.JoinGroupResponse {
+func (c *Coordinator) JoinGroup(ctx context.Context, request *kmsg.JoinGroupRequest, client Client, isClosedByClient func() bool, releaseRequest func()) *kmsg.JoinGroupResponse {
 	if code := validateJoin(request); code != 0 {
 		return RefuseJoin(code, request.MemberID)
 	}
@@ -32,7 +32,7 @@ func (c *Coordinator) JoinGroup(ctx context.Context, request *kmsg.JoinGroupRequ
 		s.mutex.Unlock()
 		return RefuseJoin(code, request.MemberID)
 	}
-	if g.replacesStaticMember(request) && stream.isClosed() { // that member may be the client's retry on another connection
+	if g.replacesStaticMember(request) && isClosedByClient() { // that member may be the client's retry on another connection
 		responses <- RefuseJoin(kerr.CoordinatorNotAvailable.Code, "")
 	} else if response := g.join(request, client, responses); response != nil {
 		responses <- response

@@ -23,10 +23,8 @@ type requestedCommit struct {
 }
 
 // CommitOffsets stores the acceptable offsets of a request atomically, and answers once they are committed.
-// AssignArrivalSequence must precede it.
-func (c *Coordinator) CommitOffsets(
-	ctx context.Context, request *kmsg.OffsetCommitRequest, stream *CommitStream, checkTopic TopicCheck,
-) *kmsg.OffsetCommitResponse {
+// A close of the client's connection does not cancel it, because a consumer may exit after an asynchronous commit.
+func (c *Coordinator) CommitOffsets(ctx context.Context, request *kmsg.OffsetCommitRequest, checkTopic TopicCheck) *kmsg.OffsetCommitResponse {
 	response := &kmsg.OffsetCommitResponse{Topics: make([]kmsg.OffsetCommitResponseTopic, len(request.Topics))}
 	var commits []requestedCommit
 	for topicIndex, topic := range request.Topics {
@@ -34,7 +32,7 @@ func (c *Coordinator) CommitOffsets(
 		response.Topics[topicIndex] = kmsg.OffsetCommitResponseTopic{Topic: topic.Topic, Partitions: results}
 		topicCode := checkTopic(topic.Topic)
 		for index, partition := range topic.Partitions {
-			offset := committedOffset{offset: partition.Offset, leaderEpoch: partition.LeaderEpoch, streamID: stream.id}
+			offset := committedOffset{offset: partition.Offset, leaderEpoch: partition.LeaderEpoch}
 			if partition.Metadata != nil {
 				offset.metadata = *partition.Metadata
 			}
@@ -53,7 +51,7 @@ func (c *Coordinator) CommitOffsets(
 		}
 	}
 	if len(commits) > 0 {
-		code := c.commit(ctx, request, commits, stream)
+		code := c.commit(ctx, request, commits)
 		for _, requested := range commits {
 			*requested.code = cmp.Or(*requested.code, code)
 		}
@@ -70,14 +68,12 @@ func findLogGroup(catalog *controller.Catalog, key topicPartition) ids.Group {
 }
 
 // resolveCommits returns the offsets to store, and sets the code of the other commits.
-func (s *shard) resolveCommits(
-	commits []requestedCommit, confirmation node.TopicConfirmation, arrivalSequence uint64,
-) map[topicPartition]committedOffset {
+func (s *shard) resolveCommits(commits []requestedCommit, confirmation node.TopicConfirmation) map[topicPartition]committedOffset {
 	// The catalog is read under the mutex, so a deleted topic's offset never follows one of its successor.
 	catalog, now := s.node.GetCatalog(), s.node.GetLatestClusterTime().UnixMilli()
 	offsets := map[topicPartition]committedOffset{}
 	for _, requested := range commits {
-		requested.offset.commitMillis, requested.offset.arrivalSequence = now, arrivalSequence
+		requested.offset.commitMillis = now
 		requested.offset.logGroup, *requested.code = resolvePartition(catalog, confirmation, requested.key)
 		if *requested.code == 0 {
 			offsets[requested.key] = requested.offset
@@ -86,65 +82,25 @@ func (s *shard) resolveCommits(
 	return offsets
 }
 
-// isSuperseded reports whether requested yields to a stored offset or a deletion, if stream was closed after sequence
-// was allocated. It requires the mutex.
-func (s *shard) isSuperseded(order *writeOrder, groupID string, requested requestedCommit, stream *CommitStream, sequence uint64) bool {
-	if g := s.groups[groupID]; g != nil {
-		if stored := g.offsets[requested.key]; stored.arrivalSequence > sequence || stream.rewindsOtherStream(requested.offset.offset, stored) {
-			return true
-		}
-	}
-	return order.mayBeDeletedAfter(groupID, requested.key, sequence)
-}
-
-// rejectSupersededCommits sets the code of the commits that precede a stored offset or a deletion, and returns the others.
-func (s *shard) rejectSupersededCommits(
-	order *writeOrder, groupID string, commits []requestedCommit, stream *CommitStream,
-) (remaining []requestedCommit) {
-	for _, requested := range commits {
-		if s.isSuperseded(order, groupID, requested, stream, stream.arrivalSequence) {
-			*requested.code = kerr.RequestTimedOut.Code
-		} else {
-			remaining = append(remaining, requested)
-		}
-	}
-	return remaining
-}
-
-func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequest, commits []requestedCommit, stream *CommitStream) int16 {
+func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequest, commits []requestedCommit) int16 {
 	requestedKeys := make([]topicPartition, len(commits))
 	for index, requested := range commits {
 		requestedKeys[index] = requested.key
 	}
 	write := c.writeOrder.registerOffsets(request.Group, requestedKeys)
 	defer write.release()
-	isAbandoned := stream.isClosed()
 	s, code := c.lockShard(ctx, request.Group)
 	if code != 0 {
 		return code
 	}
 	isClockConfirmed := s.isClockConfirmed() // before the commits are dated
-	wasOpenOnArrival := stream.arrivalSequence != stream.previousSequence
-	dependsOnClose := wasOpenOnArrival && slices.ContainsFunc(commits, func(requested requestedCommit) bool {
-		return s.isSuperseded(&c.writeOrder, request.Group, requested, stream, stream.previousSequence)
-	})
 	s.mutex.Unlock()
-	if dependsOnClose { // precedes awaitOrder, so that the waits of several connections overlap
-		isAbandoned = stream.detectDelayedClose()
-	}
 	confirmation := s.confirmPartitions(ctx, requestedKeys)
-	awaitOrder := s.awaitPredecessors
-	if isAbandoned {
-		awaitOrder = s.awaitEarlierWrites
-	}
-	if code := awaitOrder(ctx, write); code != 0 {
+	if code := s.awaitPredecessors(ctx, write); code != 0 {
 		return code
 	}
 	s.mutex.Lock()
-	if isAbandoned {
-		commits = s.rejectSupersededCommits(&c.writeOrder, request.Group, commits, stream)
-	}
-	offsets := s.resolveCommits(commits, confirmation, stream.arrivalSequence)
+	offsets := s.resolveCommits(commits, confirmation)
 	if len(offsets) == 0 || s.ctx.Err() != nil {
 		s.mutex.Unlock()
 		return kerr.NotCoordinator.Code // without offsets, every commit has its own code

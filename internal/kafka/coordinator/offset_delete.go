@@ -10,7 +10,7 @@ import (
 
 // DeleteOffsets deletes committed offsets of topics to which no member subscribes.
 func (c *Coordinator) DeleteOffsets(
-	ctx context.Context, request *kmsg.OffsetDeleteRequest, stream *CommitStream, checkTopic TopicCheck,
+	ctx context.Context, request *kmsg.OffsetDeleteRequest, isClosedByClient func() bool, checkTopic TopicCheck,
 ) *kmsg.OffsetDeleteResponse {
 	var requestedKeys []topicPartition
 	for _, topic := range request.Topics {
@@ -20,8 +20,8 @@ func (c *Coordinator) DeleteOffsets(
 	}
 	write := c.writeOrder.registerOffsets(request.Group, requestedKeys)
 	defer write.release()
-	if code := write.admitDeletion(stream); code != 0 {
-		return &kmsg.OffsetDeleteResponse{ErrorCode: code}
+	if isClosedByClient() { // a commit of the client's next connection may precede write
+		return &kmsg.OffsetDeleteResponse{ErrorCode: kerr.RequestTimedOut.Code}
 	}
 	s, code := c.lockShard(ctx, request.Group)
 	if code != 0 {
@@ -59,11 +59,8 @@ func (c *Coordinator) DeleteOffsets(
 				result.ErrorCode = partitionCode
 			case subscribedTopics[topic.Topic]:
 				result.ErrorCode = kerr.GroupSubscribedToTopic.Code
-			default:
-				c.writeOrder.recordDeletion(write, writeScope{groupID: g.id, key: key})
-				if g.getOffsetBytes(key) > 0 {
-					keys = append(keys, key)
-				}
+			case g.getOffsetBytes(key) > 0:
+				keys = append(keys, key)
 			}
 			results.Partitions = append(results.Partitions, result)
 		}

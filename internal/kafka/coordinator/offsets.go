@@ -18,15 +18,13 @@ type topicPartition struct {
 }
 
 type committedOffset struct {
-	offset          int64
-	leaderEpoch     int32
-	evictedBytes    int32 // the length of metadata that only the record holds
-	metadata        string
-	commitMillis    int64
-	logGroup        ids.Group
-	recordOffset    int64  // in the offsets topic
-	arrivalSequence uint64 // see CommitStream; 0 if loaded from the log
-	streamID        uint64 // of the CommitStream; 0 if loaded from the log
+	offset       int64
+	leaderEpoch  int32
+	evictedBytes int32 // the length of metadata that only the record holds
+	metadata     string
+	commitMillis int64
+	logGroup     ids.Group
+	recordOffset int64 // in the offsets topic
 }
 
 // isOrphaned reports that the offset's topic was deleted, even if another now has its name. A catalog that
