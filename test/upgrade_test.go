@@ -58,16 +58,11 @@ func TestRollingUpgradeFromTheRelease(t *testing.T) {
 		c.Restart(id)
 		c.WaitUntilHealthy()
 	}
-	getIncarnation := func(id ids.Node) ids.Incarnation {
-		report, err := c.GetNodeClient(id).GetNodeReport(t.Context(), id, false)
-		require.NoError(t, err)
-		return report.Incarnation
-	}
 	for id := ids.Node(1); id <= 3; id++ {
-		incarnation := getIncarnation(id)
+		incarnation := getIncarnation(t, cluster, id)
 		restartWithBacklog(id, current)
 		restartWithBacklog(id, released) // a rollback keeps the data
-		require.Equal(t, incarnation, getIncarnation(id))
+		require.Equal(t, incarnation, getIncarnation(t, cluster, id))
 		restartWithBacklog(id, current)
 		if id < 3 {
 			_, err := c.GetNodeClient(1).FinalizeUpgrade(t.Context())
