@@ -38,7 +38,7 @@ func TestOlderReleaseUpgradesWithAllNodesStopped(t *testing.T) {
 				c.Restart(1, 2, 3)
 				c.WaitUntilHealthy()
 			}
-			incarnation := getIncarnation(t, c, 3)
+			incarnation := waitForIncarnation(t, c, 3)
 
 			// A rolling upgrade stops at its first node, which can return to its release.
 			c.Terminate(3)
@@ -62,7 +62,7 @@ func TestOlderReleaseUpgradesWithAllNodesStopped(t *testing.T) {
 			c.Kill(1, 2, 3)
 			install(current)
 			c.Restart(3)
-			require.Equal(t, incarnation, getIncarnation(t, c, 3))
+			require.Equal(t, incarnation, waitForIncarnation(t, c, 3))
 			install(released)
 			c.Restart(1, 2)
 			c.MustRun(formatNumberedLines(100, 200), "produce", "lines")
@@ -91,12 +91,12 @@ func TestOlderReleaseUpgradesWithAllNodesStopped(t *testing.T) {
 				c.MustRun("", "cluster", "finalize-upgrade")
 				c.Restart(1, 2, 3)
 			}
-			require.Equal(t, incarnation, getIncarnation(t, c, 3))
+			require.Equal(t, incarnation, waitForIncarnation(t, c, 3))
 		})
 	}
 }
 
-func getIncarnation(t *testing.T, c *testcluster.Cluster, id ids.Node) (incarnation ids.Incarnation) {
+func waitForIncarnation(t *testing.T, c *testcluster.Cluster, id ids.Node) (incarnation ids.Incarnation) {
 	c.WaitUntil("the node reports", func(ctx context.Context) error {
 		report, err := c.GetNodeClient(id).GetNodeReport(ctx, id, false)
 		if err == nil {

@@ -59,10 +59,10 @@ func TestRollingUpgradeFromTheRelease(t *testing.T) {
 		c.WaitUntilHealthy()
 	}
 	for id := ids.Node(1); id <= 3; id++ {
-		incarnation := getIncarnation(t, cluster, id)
+		incarnation := waitForIncarnation(t, cluster, id)
 		restartWithBacklog(id, current)
 		restartWithBacklog(id, released) // a rollback keeps the data
-		require.Equal(t, incarnation, getIncarnation(t, cluster, id))
+		require.Equal(t, incarnation, waitForIncarnation(t, cluster, id))
 		restartWithBacklog(id, current)
 		if id < 3 {
 			_, err := c.GetNodeClient(1).FinalizeUpgrade(t.Context())

@@ -5,14 +5,10 @@ import (
 	"slices"
 
 	"pacelog/internal/batch"
-	"pacelog/internal/wire"
 )
 
 // When a Kafka client abandons stored batches and reuses their sequences, a batch can have the next sequence without
 // being the client's next batch. It is then refused once, because only a resend shows that it is.
-
-// abandonedMarker, which is no valid window length, announces a producer's abandoned batches in its encoding.
-const abandonedMarker = 0
 
 // maxAbandonedDistance is how many sequences before a full list's batches need a resend. They need one again
 // whenever the sequences wrap.
@@ -92,22 +88,4 @@ func (p *producer) requiresResend(next *producerSequence, proposal *Proposal) bo
 func (r *Replica) NeedsPreviousOffset(producerID int64) bool {
 	pending := r.pendingProducers[producerKey{id: producerID}]
 	return pending != nil && len(pending.getAbandoned()) == windowLength
-}
-
-func (p *producer) encodeAbandoned(w *wire.Writer) {
-	if p.abandoned == nil {
-		return
-	}
-	w.PutCount(abandonedMarker)
-	w.PutCount(len(*p.abandoned))
-	for _, id := range *p.abandoned {
-		w.PutInt(id.sequence)
-		w.PutUint(id.check)
-	}
-}
-
-func (p *producer) decodeAbandoned(r *wire.Reader) {
-	for count := r.GetCount(); count > 0 && r.Err == nil; count-- {
-		p.abandoned = new(p.getAbandoned().addID(batchID{r.GetInt(), r.GetUint()}))
-	}
 }

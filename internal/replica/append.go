@@ -9,7 +9,6 @@ import (
 	"pacelog/internal/delta"
 	"pacelog/internal/raft"
 	"pacelog/internal/version"
-	"pacelog/internal/wire"
 )
 
 // Outcomes of a proposal that did not commit.
@@ -240,11 +239,12 @@ func (r *Replica) hasProducerCount(minCount int) bool {
 
 // ProposeRetention raises the offsets that are above the current ones. It requires CanPropose.
 func (r *Replica) ProposeRetention(retention Retention, deadline time.Duration, completer Completer) {
-	var w wire.Writer
-	retention.encode(&w)
-	r.encodeMinDurableIndex(&w)
+	data := retentionEntry{Retention: retention}
+	if r.HasEvictedProducers() { // the followers need it to forget terms, and only the leader knows it
+		data.minDurableIndex = new(r.consensus.GetMinDurableIndex())
+	}
 	r.consensus.DiscardDictionary() // it may hold records that this deletes
-	index := r.consensus.Propose(raft.Entry{Kind: entryRetention, Time: r.host.GetWallTime().UnixMilli(), Data: w.Buffer})
+	index := r.proposeRetentionEntry(data, r.host.GetWallTime())
 	r.waiters = append(r.waiters, waiter{index: index, term: r.consensus.GetTerm(), deadline: deadline, isOwnEntry: true, completer: completer})
 }
 

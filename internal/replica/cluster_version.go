@@ -17,6 +17,10 @@ func (s *State) GetClusterVersion() version.Cluster {
 // GetProposedClusterVersion returns the version under which the leader's next entry will be applied.
 func (r *Replica) GetProposedClusterVersion() version.Cluster { return r.proposedClusterVersion }
 
+// groupCountTermTag is the field of an entryClusterVersion with the leader's State.groupCountTerm, which the replicas share
+// from version.Cluster5 on.
+const groupCountTermTag = 1
+
 // ProposeClusterVersion proposes target unless the leader's log has reached it. It requires CanPropose.
 func (r *Replica) ProposeClusterVersion(target version.Cluster) {
 	if r.proposedClusterVersion > target || r.proposedClusterVersion == target && !r.isVersionUnlogged {
@@ -24,6 +28,9 @@ func (r *Replica) ProposeClusterVersion(target version.Cluster) {
 	}
 	var w wire.Writer
 	w.PutUint(uint64(target))
+	if target >= version.Cluster5 && r.state.groupCountTerm == r.GetTerm() {
+		w.PutField(groupCountTermTag, func(field *wire.Writer) { field.PutUint(r.state.groupCountTerm) })
+	}
 	r.consensus.Propose(raft.Entry{Kind: entryClusterVersion, Time: r.host.GetWallTime().UnixMilli(), Data: w.Buffer})
 	r.proposedClusterVersion, r.isVersionUnlogged = target, false
 }
@@ -31,7 +38,15 @@ func (r *Replica) ProposeClusterVersion(target version.Cluster) {
 func (r *Replica) applyClusterVersion(entry *raft.Entry) {
 	s := &r.state
 	mayHaveUnlistedLoss := s.GetClusterVersion() < version.Cluster3 && s.NextOffset > s.LogStart
-	s.clusterVersion = max(s.clusterVersion, decodeClusterVersion(entry))
+	reader := wire.Reader{Buffer: entry.Data}
+	if s.clusterVersion = max(s.clusterVersion, version.Cluster(reader.GetUint())); s.usesTaggedFields() {
+		r.discardSequenceBounds(entry)
+	}
+	for tag, field := range reader.GetFields() {
+		if tag == groupCountTermTag {
+			s.groupCountTerm = field.GetUint()
+		}
+	}
 	if mayHaveUnlistedLoss && s.clusterVersion >= version.Cluster4 {
 		s.unlistedLossEnd = new(s.NextOffset)
 	}

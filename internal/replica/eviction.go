@@ -142,7 +142,7 @@ func (r *Replica) moveToStore(number, bound int64, term uint64, scanned generati
 		start := len(values.Buffer)
 		value := *p
 		value.key, value.lastTime = producerKey{}, 0 // the record has them
-		value.encodeWhole(&values)
+		value.encodeWhole(&values, r.state.usesTaggedFields(), r.state.getStoredBounds(p))
 		records = append(records, producerstore.Record{
 			Key: p.key.toStoreKey(), Time: p.lastTime, Offset: p.getLastOffset(), Value: values.Buffer[start:],
 			Generation: max(raft.GetGeneration(term), scanned.findGeneration(p.getLastOffset())),
@@ -155,17 +155,6 @@ func (r *Replica) moveToStore(number, bound int64, term uint64, scanned generati
 	r.localCoverage.isStale = true
 }
 
-func (p *producer) encodeWhole(w *wire.Writer) {
-	p.encode(w)
-	p.encodePreviousAppend(w)
-}
-
-func decodeWholeProducer(r *wire.Reader) producer {
-	p := decodeProducer(r)
-	p.decodePreviousAppend(r)
-	return p
-}
-
 func (s *State) noteGroupCountOffset() {
 	if s.GetClusterVersion() >= version.Cluster3 {
 		s.evictions.groupCountOffset = s.NextOffset
@@ -173,20 +162,23 @@ func (s *State) noteGroupCountOffset() {
 }
 
 // updatePreviousAppend applies a group count that was committed while p was not in the table.
-func (r *Replica) updatePreviousAppend(p *producer) {
+func (r *Replica) updatePreviousAppend(p *producer, bounds storedBounds) {
 	if p.getLastOffset() < r.state.evictions.groupCountOffset {
 		p.savePreviousAppend()
 	}
+	if p.beforeGroupCount != nil && bounds.origin == r.state.boundsOrigin {
+		p.beforeGroupCount.earlier = bounds.list
+	}
 }
 
-func decodeEvicted(record *producerstore.Record) (*producer, error) {
+func decodeEvicted(record *producerstore.Record) (*producer, storedBounds, error) {
 	reader := wire.Reader{Buffer: record.Value}
-	p := decodeWholeProducer(&reader)
+	p, bounds := decodeWholeProducer(&reader)
 	if reader.Err != nil {
-		return nil, fmt.Errorf("%w: the record of producer %v: %w", ErrProducerUnavailable, record.Key, reader.Err)
+		return nil, bounds, fmt.Errorf("%w: the record of producer %v: %w", ErrProducerUnavailable, record.Key, reader.Err)
 	}
 	p.key, p.lastTime = producerKey{record.ID, record.Name}, record.Time
-	return &p, nil
+	return &p, bounds, nil
 }
 
 // findCommitted returns the committed state of a producer, or nil. The caller does not modify it. The error is
@@ -204,7 +196,7 @@ func (r *Replica) findCommitted(key producerKey) (*producer, error) {
 
 // decodeCommitted returns the part of record that the log still has, or nil.
 func (r *Replica) decodeCommitted(record *producerstore.Record) (*producer, error) {
-	p, err := decodeEvicted(record)
+	p, bounds, err := decodeEvicted(record)
 	if err != nil {
 		return nil, err
 	}
@@ -213,7 +205,7 @@ func (r *Replica) decodeCommitted(record *producerstore.Record) (*producer, erro
 	if p.windowCount == 0 {
 		return nil, nil
 	}
-	r.updatePreviousAppend(p)
+	r.updatePreviousAppend(p, bounds)
 	return p, nil
 }
 
@@ -222,32 +214,36 @@ func (r *Replica) proposeRestore(known *producer) {
 	if known == nil || known.getLastOffset() >= r.proposedEviction.bound {
 		return
 	}
-	r.proposeProducerState(known)
+	var bounds storedBounds
+	if known.lastIndex == 0 { // a pending copy may predate the committed group count
+		bounds = r.state.getStoredBounds(known)
+	}
+	r.proposeProducerState(known, bounds)
 }
 
-func (r *Replica) proposeProducerState(known *producer) {
+func (r *Replica) proposeProducerState(known *producer, bounds storedBounds) {
 	var w wire.Writer
-	known.encodeWhole(&w)
+	known.encodeWhole(&w, r.proposedClusterVersion >= version.Cluster5, bounds)
 	entry := raft.Entry{Kind: entryRestore, Data: w.Buffer}
 	entry.Index = r.consensus.Propose(entry)
 	r.noteProposedRestore(&entry)
 }
 
 func (r *Replica) noteProposedRestore(entry *raft.Entry) {
-	restored := decodeWholeProducer(&wire.Reader{Buffer: entry.Data})
+	restored, _ := decodeWholeProducer(&wire.Reader{Buffer: entry.Data})
 	restored.lastIndex = entry.Index
 	r.pendingProducers[restored.key] = &restored
 }
 
 func isWellFormedRestore(entry *raft.Entry) bool {
 	reader := wire.Reader{Buffer: entry.Data}
-	restored := decodeWholeProducer(&reader)
+	restored, _ := decodeWholeProducer(&reader)
 	return reader.Err == nil && len(restored.key.name) <= MaxProducerNameBytes
 }
 
 func (r *Replica) applyRestore(entry *raft.Entry) {
-	restored := decodeWholeProducer(&wire.Reader{Buffer: entry.Data})
-	r.updatePreviousAppend(&restored)
+	restored, bounds := decodeWholeProducer(&wire.Reader{Buffer: entry.Data})
+	r.updatePreviousAppend(&restored, bounds)
 	*r.producers.getOrCreate(restored.key) = restored
 	r.evicted.ReleaseLookup(restored.key.toStoreKey())
 	r.releasePending(restored.key, entry.Index)

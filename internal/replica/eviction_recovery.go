@@ -16,7 +16,7 @@ import (
 // has evicted but cannot serve from a file.
 func (t *producerTable) addUnwrittenProducers(source *producerstore.Store) {
 	source.VisitUnwritten(func(record *producerstore.Record) {
-		if p, err := decodeEvicted(record); err == nil && t.byKey[p.key] == nil {
+		if p, _, err := decodeEvicted(record); err == nil && t.byKey[p.key] == nil {
 			*t.getOrCreate(p.key) = *p
 		}
 	})
@@ -121,9 +121,9 @@ func (r *Replica) restoreScannedProducer(scanned *producer) error {
 	case err != nil:
 		return err
 	case surviving == nil:
-		r.proposeProducerState(scanned)
+		r.proposeProducerState(scanned, storedBounds{})
 	case surviving.getLastOffset() < scanned.getLastOffset():
-		r.proposeProducerState(new(mergeProducers(*scanned, *surviving)))
+		r.proposeProducerState(new(mergeProducers(*scanned, *surviving)), storedBounds{})
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"pacelog/internal/raft"
+	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
@@ -17,7 +18,7 @@ import (
 // storedAppend identifies a named producer's append, and its base offset.
 type storedAppend struct {
 	epoch, sequence, offset int64
-	earlier                 []sequenceBound // the oldest first; immutable, and stored only in the local WAL
+	earlier                 []sequenceBound // the oldest first; immutable
 }
 
 // sequenceBound is a named producer's last append before the entry of groupCount. Its epoch is -1 if there is none.
@@ -83,10 +84,16 @@ func (r *Replica) ProposeGroupCount(count Version) {
 	}
 }
 
+// retainedGroupsTag is the field of an entryGroupCount with the leader's Host.HasRetainedGroups for the replaced count.
+const retainedGroupsTag = 1
+
 func (r *Replica) proposeGroupCountEntry(count Version) {
 	var w wire.Writer
 	count.encode(&w)
 	w.PutBool(true) // see proposeLowerGroupCount
+	if r.proposedClusterVersion >= version.Cluster5 {
+		w.PutField(retainedGroupsTag, func(field *wire.Writer) { field.PutBool(r.host.HasRetainedGroups(r.proposedGroupCount)) })
+	}
 	r.proposedGroupCountIndex = r.consensus.Propose(raft.Entry{Kind: entryGroupCount, Data: w.Buffer})
 	r.proposedGroupCount = count
 }
@@ -140,11 +147,21 @@ func (r *Replica) applyGroupCount(entry *raft.Entry) {
 	replaced := r.state.GroupCount
 	reader := wire.Reader{Buffer: entry.Data}
 	r.state.GroupCount = decodeVersion(&reader)
+	logsLowerCounts := reader.GetBool()
+	hasRetainedGroups := func() bool { return r.host.HasRetainedGroups(replaced) }
+	for tag, field := range reader.GetFields() {
+		if tag == retainedGroupsTag {
+			hasRetainedGroups = field.GetBool
+		}
+	}
 	keepsBounds := replaced.Generation == r.state.GroupCount.Generation ||
-		r.groupCountTerm == entry.Term && replaced.Number == r.state.GroupCount.Number && r.host.HasRetainedGroups(replaced)
-	r.groupCountTerm = 0
-	if logsLowerCounts := reader.GetBool(); logsLowerCounts {
-		r.groupCountTerm = entry.Term
+		r.state.groupCountTerm == entry.Term && replaced.Number == r.state.GroupCount.Number && hasRetainedGroups()
+	if !keepsBounds {
+		r.discardSequenceBounds(entry)
+	}
+	r.state.groupCountTerm = 0
+	if logsLowerCounts && r.state.GetClusterVersion() >= version.Cluster4 {
+		r.state.groupCountTerm = entry.Term
 	}
 	for _, p := range r.producers.list {
 		previous := p.beforeGroupCount
@@ -156,10 +173,14 @@ func (r *Replica) applyGroupCount(entry *raft.Entry) {
 }
 
 func (r *Replica) applyLeaderChange(entry *raft.Entry) {
-	changes := r.state.LeaderChanges
-	isContiguous := r.groupCountTerm != 0 && len(changes) > 0 && changes[len(changes)-1].Term == r.groupCountTerm
-	if logsLowerCounts := r.state.applyLeaderChange(entry); logsLowerCounts && isContiguous {
-		r.groupCountTerm = entry.Term
+	s := &r.state
+	changes, lastRecovery := s.LeaderChanges, s.LastRecovery.Generation
+	isContiguous := s.groupCountTerm != 0 && len(changes) > 0 && changes[len(changes)-1].Term == s.groupCountTerm
+	if logsLowerCounts := s.applyLeaderChange(entry); logsLowerCounts && isContiguous {
+		s.groupCountTerm = entry.Term
+	}
+	if s.LastRecovery.Generation != lastRecovery { // a salvage may have skipped appends
+		r.discardSequenceBounds(entry)
 	}
 }
 

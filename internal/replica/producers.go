@@ -162,62 +162,6 @@ func (t *producerTable) getOrCreate(key producerKey) *producer {
 	return p
 }
 
-// encode writes each element of the window as differences from the previous one, which are small.
-func (p *producer) encode(w *wire.Writer) {
-	w.PutInt(p.key.id)
-	w.PutString(p.key.name)
-	w.PutUint(p.owner)
-	w.PutInt(p.epoch)
-	w.PutInt(p.lastTime)
-	w.PutInt(p.sequenceCount)
-	p.encodeAbandoned(w)
-	w.PutCount(p.windowCount)
-	var newer rememberedAppend
-	for _, remembered := range p.window[:p.windowCount] {
-		w.PutInt(remembered.sequence - newer.sequence)
-		w.PutUint(remembered.check)
-		w.PutInt(remembered.offset - newer.offset)
-		newer = remembered
-	}
-}
-
-func decodeProducer(r *wire.Reader) producer {
-	p := producer{
-		key:   producerKey{id: r.GetInt(), name: r.GetString()},
-		owner: r.GetUint(), epoch: r.GetInt(), lastTime: r.GetInt(), sequenceCount: r.GetInt(), windowCount: r.GetCount(),
-	}
-	if p.windowCount == abandonedMarker {
-		p.decodeAbandoned(r)
-		p.windowCount = r.GetCount()
-	}
-	if p.windowCount < 1 || p.windowCount > windowLength {
-		r.Fail()
-		return producer{}
-	}
-	var newer rememberedAppend
-	for i := range p.windowCount {
-		newer = rememberedAppend{sequence: newer.sequence + r.GetInt(), check: r.GetUint(), offset: newer.offset + r.GetInt()}
-		p.window[i] = newer
-	}
-	return p
-}
-
-func (t *producerTable) encode(w *wire.Writer) {
-	w.PutCount(len(t.list))
-	for _, p := range t.list {
-		p.encode(w)
-	}
-}
-
-func decodeProducerTable(r *wire.Reader) producerTable {
-	var t producerTable
-	for count := r.GetCount(); count > 0 && r.Err == nil; count-- {
-		p := decodeProducer(r)
-		*t.getOrCreate(p.key) = p
-	}
-	return t
-}
-
 // Expiry holds the leader times before which an idle producer has expired.
 type Expiry = producerstore.Expiry
 

@@ -59,8 +59,6 @@ type Replica struct {
 	namedEndOffset int64
 	// minDurableIndex is raft.Group.GetMinDurableIndex as of the last applied retention entry that has it, or 0.
 	minDurableIndex uint64
-	// groupCountTerm is the term through which every leader since the last entryGroupCount has had proposeLowerGroupCount, or 0.
-	groupCountTerm uint64
 	// hasReportedBound means that ResolvePreviousAppend has answered since the last StartGroupCountCheck.
 	isCheckingGroupCount, hasReportedBound bool
 
@@ -122,7 +120,7 @@ func (r *Replica) Apply(entry *raft.Entry) int64 {
 	switch entry.Kind {
 	case entryBatch, entryNamedBatch:
 		r.applyBatch(entry)
-	case entryRetention:
+	case entryRetention, entryTaggedRetention:
 		r.applyRetention(entry)
 	case entryExpiry:
 		r.applyExpiry(entry)

@@ -154,15 +154,22 @@ func (s *State) addLostRanges(ranges []segment.Range) {
 // ListLostRanges returns the latest ranges that recoveries have given up. Before version.Cluster4 it may omit any.
 func (s *State) ListLostRanges() []segment.Range { return slices.Clone(s.lostRanges) }
 
-// encodeLostRanges puts unlistedLossEnd first, as an empty range at the negative offset that is its complement. A build
-// of version.Cluster4 without that field finds no record in it.
+// encodeLostRanges at version.Cluster4 puts unlistedLossEnd first, as an empty range at the offset that is its complement.
 func (s *State) encodeLostRanges(w *wire.Writer) {
 	ranges := s.lostRanges
-	if end := s.unlistedLossEnd; end != nil {
+	if end := s.unlistedLossEnd; end != nil && !s.usesTaggedFields() {
 		ranges = slices.Concat([]segment.Range{{Start: ^*end, End: ^*end}}, ranges)
 	}
 	encodeRanges(w, ranges)
 }
+
+func (s *State) encodeUnlistedLossEnd(w *wire.Writer) {
+	if s.unlistedLossEnd != nil {
+		w.PutInt(*s.unlistedLossEnd)
+	}
+}
+
+func (s *State) decodeUnlistedLossEnd(r *wire.Reader) { s.unlistedLossEnd = new(r.GetInt()) }
 
 func (s *State) decodeLostRanges(r *wire.Reader) {
 	if s.lostRanges = decodeRanges(r); len(s.lostRanges) > 0 && s.lostRanges[0].Start < 0 {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/raft"
 	"pacelog/internal/version"
 	"pacelog/internal/wire"
@@ -15,8 +14,12 @@ import (
 
 // newGrownLeader has taken the sequences from 100*count on at each group count from 1 to lastCount-1.
 func newGrownLeader(t *testing.T, lastCount int) *testHost {
+	return newGrownLeaderAtVersion(t, lastCount, version.NewestCluster)
+}
+
+func newGrownLeaderAtVersion(t *testing.T, lastCount int, clusterVersion version.Cluster) *testHost {
 	h := newLeader(t)
-	h.ProposeClusterVersion(version.Cluster4)
+	h.ProposeClusterVersion(clusterVersion)
 	for count := 1; count < lastCount; count++ {
 		for index := range 2 * windowLength {
 			named := &NamedProducer{Name: "truck", Sequence: int64(100*count + index), GroupCount: count}
@@ -43,13 +46,15 @@ func TestEachGrowthBoundsTheKeysThatHadLeft(t *testing.T) {
 }
 
 func TestAppendMayStayUnansweredDuringAGrowthAndARestart(t *testing.T) {
-	h := newGrownLeader(t, 3)
-	next := &NamedProducer{Name: "truck", Sequence: 199, GroupCount: 3, LastMappedGroupCount: 1}
-	_, _, err := h.ResolvePreviousAppend(next, 0)
-	require.NoError(t, err)
-	for _, encodeBase := range []func(*wire.Writer){h.encodeBase, h.encodeBaseWithoutBatches} {
-		_, _, err = h.reloadBase(t, encodeBase).ResolvePreviousAppend(next, 0)
+	for _, clusterVersion := range []version.Cluster{version.Cluster4, version.NewestCluster} {
+		h := newGrownLeaderAtVersion(t, 3, clusterVersion)
+		next := &NamedProducer{Name: "truck", Sequence: 199, GroupCount: 3, LastMappedGroupCount: 1}
+		_, _, err := h.ResolvePreviousAppend(next, 0)
 		require.NoError(t, err)
+		for _, encodeBase := range []func(*wire.Writer){h.encodeBase, h.encodeBaseWithoutBatches} {
+			_, _, err = h.reloadBase(t, encodeBase).ResolvePreviousAppend(next, 0)
+			require.NoError(t, err)
+		}
 	}
 }
 
@@ -67,7 +72,7 @@ func TestAppendMayStayUnansweredDuringAGrowthAndAnEviction(t *testing.T) {
 	restarted := h.reloadBase(t, h.encodeBase)
 	require.Equal(t, 1, restarted.evicted.GetStatus().UnwrittenCount, "the evictions follow the bounds")
 	_, _, err := restarted.ResolvePreviousAppend(&NamedProducer{Name: "truck", Sequence: 199, GroupCount: 3, LastMappedGroupCount: 1}, 0)
-	expectedtest.RequireFailure(t, err, "cannot be compared")
+	require.NoError(t, err)
 }
 
 func TestBaseHasNoSequenceBoundsBeforeClusterVersion4(t *testing.T) {

@@ -10,19 +10,20 @@ import (
 
 // The entry kinds of a replica. The values are part of the WAL format.
 const (
-	entryBatch          = raft.FirstUserEntry + iota // a record batch
-	entryNamedBatch                                  // a NamedProducer, then a record batch
-	entryRetention                                   // a Retention, then optionally a purge candidate and an index
-	entryExpiry                                      // the times before which idle producers expire
-	entrySettings                                    // a Settings
-	entryGroupCount                                  // a Version whose Number is the topic's group count, then optionally a flag
-	entryClusterVersion                              // a version.Cluster
-	entryEviction                                    // its number, and the offset below which a last append is evicted
-	entryRestore                                     // the whole state of one producer
-	entryDrop                                        // the Expiry of the evicted producers that are forgotten
-	entryPlacement                                   // a Placement
-	entryLoss                                        // the offset ranges that a recovery gives up
-	entryTimeFloors                                  // all of State.TimeFloors
+	entryBatch           = raft.FirstUserEntry + iota // a record batch
+	entryNamedBatch                                   // a NamedProducer, then a record batch
+	entryRetention                                    // a Retention, then optionally a purge candidate and an index
+	entryExpiry                                       // the times before which idle producers expire
+	entrySettings                                     // a Settings
+	entryGroupCount                                   // a Version whose Number is the topic's group count, a flag, then tagged fields
+	entryClusterVersion                               // a version.Cluster, then tagged fields
+	entryEviction                                     // its number, and the offset below which a last append is evicted
+	entryRestore                                      // the whole state of one producer
+	entryDrop                                         // the Expiry of the evicted producers that are forgotten
+	entryPlacement                                    // a Placement
+	entryLoss                                         // the offset ranges that a recovery gives up
+	entryTimeFloors                                   // all of State.TimeFloors
+	entryTaggedRetention                              // a Retention, then tagged fields; it replaces entryRetention from version.Cluster5 on
 
 	entryKindEnd // kinds from here on are never stored or acknowledged
 )
@@ -67,6 +68,11 @@ type State struct {
 	unlistedLossEnd      *int64          // see getUnlistedLossEnd
 	TimeFloors           []segment.TimeFloor
 
+	// groupCountTerm is the term through which every leader since the last entryGroupCount has had proposeLowerGroupCount, or 0.
+	groupCountTerm uint64
+	// boundsOrigin is the term and index of the last entry that discarded the sequence bounds.
+	boundsOrigin Version
+
 	clusterVersion version.Cluster // 0 until the group has committed one
 }
 
@@ -80,9 +86,7 @@ func decodeRetention(r *wire.Reader) Retention {
 	return Retention{LogStart: r.GetInt(), CompactionPoint: r.GetInt(), PurgePoint: r.GetInt()}
 }
 
-func (s *State) applyRetention(r *wire.Reader, entryTime int64) {
-	proposed := decodeRetention(r)
-	s.applyPurgeWait(r, entryTime)
+func (s *State) applyRetention(proposed Retention, entryTime int64) {
 	s.LogStart = max(s.LogStart, min(proposed.LogStart, s.NextOffset))
 	s.CompactionPoint = max(s.CompactionPoint, min(proposed.CompactionPoint, s.NextOffset))
 	s.PurgePoint = max(s.PurgePoint, min(proposed.PurgePoint, s.CompactionPoint))
@@ -123,11 +127,11 @@ func (r *Replica) EncodeState() []byte {
 		w.PutString(change.Cause.Reason)
 		w.PutString(change.Cause.Detail)
 	}
-	r.producers.encode(&w)
+	r.producers.encodeFixedParts(&w, s.usesTaggedFields())
 	s.Settings.encode(&w)
 	s.GroupCount.encode(&w)
 	r.producers.encodePreviousAppends(&w)
-	s.encodeSections(&w)
+	s.encodeSections(&w, &r.producers)
 	return w.Buffer
 }
 
@@ -151,11 +155,10 @@ func (r *Replica) DecodeState(encoded []byte) (func(), error) {
 		state.Settings, state.GroupCount = decodeSettings(&reader), decodeVersion(&reader)
 		producers.decodePreviousAppends(&reader)
 	}
-	state.decodeSections(&reader)
+	state.decodeSections(&reader, &producers)
 	return func() {
 		r.noteCheckpointInstall()
 		r.state, r.producers = state, producers
-		r.groupCountTerm = 0
 		for _, p := range producers.list {
 			r.noteNamedAppend(p)
 		}
