@@ -82,9 +82,9 @@ func TestUserAndACLCommands(t *testing.T) {
 	requireCommandError(t, runAs(api.Login{Name: "reader", Password: "wrong"}, "", "user", "list"), "give --user")
 	truck := api.Login{Name: "truck-1", Password: "first-secret"}
 	requireCommandError(t, runAs(truck, "a\n", "produce", "telemetry"), "no right")
-	c.MustRun("", "acl", "add", "truck-*", "produce", "tele")
+	c.MustRun("", "acl", "add", "truck-*", "produce", "tele", "--prefix")
 	c.MustRun("", "acl", "add", "reader", "consume", "")
-	require.Regexp(t, `truck-\* +produce +"tele"`, c.MustRun("", "acl", "list"))
+	require.Regexp(t, `truck-\* +produce +topic +prefix +"tele"`, c.MustRun("", "acl", "list"))
 
 	require.Equal(t, testcluster.Result{Stdout: "Wrote 1 record to topic telemetry.\n"}, runAs(truck, "a\n", "produce", "telemetry"))
 	require.Equal(t, testcluster.Result{Stdout: "a\n"}, runAs(reader, "", "consume", "telemetry"))
@@ -99,7 +99,7 @@ func TestUserAndACLCommands(t *testing.T) {
 	require.Equal(t, "a\n", c.MustRun("", "consume", "telemetry", "--user", "reader", "--password-file", passwordPath))
 	c.MustRun("", "user", "revoke", "truck-1", "--force")
 	requireCommandError(t, runAs(truck, "a\n", "produce", "telemetry"), "was refused")
-	c.MustRun("", "acl", "remove", "truck-*", "produce", "tele")
+	c.MustRun("", "acl", "remove", "truck-*", "produce", "tele", "--prefix")
 	require.NotContains(t, c.MustRun("", "acl", "list"), "truck")
 	require.NotContains(t, c.GetNode(1).GetLogTail(1000), "-secret")
 }

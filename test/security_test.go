@@ -59,7 +59,7 @@ func (c securedCluster) newCaller(user string) httpCaller {
 func (c securedCluster) createUser(user string, rights ...auth.Right) httpCaller {
 	require.NoError(c.t, c.GetClient().CreateUser(c.t.Context(), api.Login{Name: user, Password: getTestPassword(user)}))
 	for _, right := range rights {
-		c.MustRun("", "acl", "add", user, string(right), "tele")
+		c.MustRun("", "acl", "add", user, string(right), "tele", "--prefix")
 	}
 	c.MustRun("", "acl", "add", user, "consume", "last-"+user)
 	caller := c.newCaller(user)

@@ -98,8 +98,9 @@ func writeBackupCatalog(writer io.Writer, catalog *api.BackupCatalog) error {
 	otherFields, err := json.Marshal(struct {
 		*api.BackupCatalog
 		// These shadow the fields of BackupCatalog.
-		Users struct{} `json:"users,omitzero"`
-		ACLs  struct{} `json:"acls,omitzero"`
+		Users     struct{} `json:"users,omitzero"`
+		ACLs      struct{} `json:"acls,omitzero"`
+		TypedACLs struct{} `json:"typed_acls,omitzero"`
 	}{BackupCatalog: catalog})
 	if err != nil {
 		return err
@@ -111,6 +112,11 @@ func writeBackupCatalog(writer io.Writer, catalog *api.BackupCatalog) error {
 	}
 	if err := writeArrayField(buffer, "acls", slices.Values(catalog.ACLs)); err != nil {
 		return err
+	}
+	if len(catalog.TypedACLs) > 0 {
+		if err := writeArrayField(buffer, "typed_acls", slices.Values(catalog.TypedACLs)); err != nil {
+			return err
+		}
 	}
 	_, _ = buffer.WriteString("}\n")
 	return buffer.Flush()

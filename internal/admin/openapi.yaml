@@ -82,6 +82,10 @@ components:
           items:
             $ref: '#/components/schemas/controller.Topic'
           type: array
+        typed_acls:
+          items:
+            $ref: '#/components/schemas/controller.ACL'
+          type: array
         users:
           items:
             $ref: '#/components/schemas/controller.User'
@@ -891,6 +895,8 @@ components:
       type: object
     admin.newACL:
       properties:
+        resource:
+          $ref: '#/components/schemas/controller.Resource'
         right:
           type: string
         topic_prefix:
@@ -959,6 +965,8 @@ components:
       type: object
     controller.ACL:
       properties:
+        resource:
+          $ref: '#/components/schemas/controller.Resource'
         right:
           type: string
         topic_prefix:
@@ -1062,6 +1070,15 @@ components:
           items:
             $ref: '#/components/schemas/controller.User'
           type: array
+      type: object
+    controller.Resource:
+      properties:
+        is_prefix:
+          type: boolean
+        name:
+          type: string
+        type:
+          type: string
       type: object
     controller.RestoreStep:
       properties:
@@ -1665,7 +1682,7 @@ paths:
           description: Success
         default:
           $ref: '#/components/responses/Error'
-      summary: Grant produce, consume or admin on a topic prefix to a user, or to a user prefix that ends in *
+      summary: Grant produce, consume or admin to a user, or to a user prefix that ends in *, on a resource of type topic or consumer-group; topic_prefix instead covers both types
   /v1/admin/acls/remove:
     post:
       requestBody:
@@ -1682,7 +1699,7 @@ paths:
           description: Success
         default:
           $ref: '#/components/responses/Error'
-      summary: Remove an ACL
+      summary: Remove an ACL, given as it is listed
   /v1/admin/backup/catalog:
     get:
       responses:

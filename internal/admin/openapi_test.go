@@ -57,8 +57,8 @@ var routeSummaries = map[string]string{
 	"POST /users":                          "Store SCRAM credentials atomically; mode is create, rotate or upsert",
 	"DELETE /users/{user}":                 "Revoke a user, and remove the ACLs that name exactly that user",
 	"GET /acls":                            "All ACLs",
-	"POST /acls":                           "Grant produce, consume or admin on a topic prefix to a user, or to a user prefix that ends in *",
-	"POST /acls/remove":                    "Remove an ACL",
+	"POST /acls":                           "Grant produce, consume or admin to a user, or to a user prefix that ends in *, on a resource of type topic or consumer-group; topic_prefix instead covers both types",
+	"POST /acls/remove":                    "Remove an ACL, given as it is listed",
 
 	"GET /backup/catalog":                                           "Topics, settings, users with their SCRAM verifiers, and ACLs",
 	"POST /backup/groups/{id}/snapshot":                             "A group's committed state; only its leader answers",

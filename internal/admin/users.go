@@ -5,6 +5,7 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
+	"pacelog/internal/version"
 )
 
 // runCommand serves a command that has no result.
@@ -37,20 +38,47 @@ func (s *Service) listACLs(request *http.Request, _ *api.Empty) (*api.ACLs, erro
 	return &api.ACLs{ACLs: catalog.GetACLs(), IsUnconfirmed: catalog.isUnconfirmed}, nil
 }
 
-// newACL is an api.ACL whose prefix must be present, because the empty one matches every topic.
+// newACL is an api.ACL whose resource or prefix must be present, because the empty prefix matches everything.
 type newACL struct {
-	User        string           `json:"user"`
-	Right       controller.Right `json:"right"`
-	TopicPrefix *string          `json:"topic_prefix"`
+	User        string              `json:"user"`
+	Right       controller.Right    `json:"right"`
+	Resource    controller.Resource `json:"resource"`
+	TopicPrefix *string             `json:"topic_prefix"`
+}
+
+func (b *newACL) toACL() (*api.ACL, error) {
+	acl := &api.ACL{User: b.User, Right: b.Right, Resource: b.Resource}
+	if acl.IsTyped() == (b.TopicPrefix != nil) {
+		return nil, newError(controller.CodeInvalid, `give either resource, with its type and name, or topic_prefix, which covers topics and consumer groups`)
+	}
+	if b.TopicPrefix != nil {
+		acl.TopicPrefix = *b.TopicPrefix
+	}
+	return acl, nil
 }
 
 func (s *Service) addACL(request *http.Request, body *newACL) (*api.Empty, error) {
-	if body.TopicPrefix == nil {
-		return nil, newError(controller.CodeInvalid, `topic_prefix is required; "" matches every topic`)
+	acl, err := body.toACL()
+	if err != nil {
+		return nil, err
 	}
-	return s.runCommand(request, controller.Command{AddACL: &api.ACL{User: body.User, Right: body.Right, TopicPrefix: *body.TopicPrefix}})
+	return s.runACLCommand(request, acl, controller.Command{AddACL: acl})
 }
 
 func (s *Service) removeACL(request *http.Request, body *api.ACL) (*api.Empty, error) {
-	return s.runCommand(request, controller.Command{RemoveACL: body})
+	return s.runACLCommand(request, body, controller.Command{RemoveACL: body})
+}
+
+// runACLCommand keeps a typed ACL from a metadata leader that would misread it.
+func (s *Service) runACLCommand(request *http.Request, acl *api.ACL, command controller.Command) (*api.Empty, error) {
+	if acl.IsTyped() && s.node.GetCatalog().ClusterVersion < version.Cluster5 {
+		catalog, err := s.getConfirmedCatalog(request.Context())
+		if err != nil {
+			return nil, err
+		}
+		if refusal := catalog.CheckResource(*acl); refusal != nil {
+			return nil, refusal
+		}
+	}
+	return s.runCommand(request, command)
 }

@@ -34,7 +34,7 @@ type Users struct {
 	IsUnconfirmed bool     `json:"is_unconfirmed,omitempty"` // as in Topics
 }
 
-// ACL grants a right on a topic prefix.
+// ACL grants a right on topics or consumer groups.
 type ACL = controller.ACL
 
 // ACLs lists ACLs by user.

@@ -9,7 +9,7 @@ import (
 	"pacelog/internal/controller"
 )
 
-// Right is what an ACL grants on the topics with a name prefix.
+// Right is what an ACL grants.
 type Right = controller.Right
 
 // The rights. Admin implies the others; Admin on the empty prefix is the right to operate the cluster.
@@ -40,17 +40,22 @@ type Principal struct {
 // Anonymous is every caller while authentication is off. It has every right.
 var Anonymous = &Principal{Name: "anonymous"}
 
-// IsAllowed reports whether the principal has right on a topic or a consumer group.
-func (p *Principal) IsAllowed(right Right, name string) bool {
-	return p.getCatalog == nil || p.getCatalog().IsAllowed(p.Name, right, name)
+// IsAllowed reports whether the principal has right on a topic, or on the cluster for "".
+func (p *Principal) IsAllowed(right Right, topic string) bool {
+	return p.getCatalog == nil || p.getCatalog().IsAllowed(p.Name, right, topic)
 }
 
-// IsAllowedAny reports whether the principal has right on some prefix.
+// CanUseConsumerGroup reports whether the principal has the consume right on a consumer group.
+func (p *Principal) CanUseConsumerGroup(groupID string) bool {
+	return p.getCatalog == nil || p.getCatalog().CanUseConsumerGroup(p.Name, groupID)
+}
+
+// IsAllowedAny reports whether the principal has right on some resource.
 func (p *Principal) IsAllowedAny(right Right) bool {
 	return p.getCatalog == nil || p.getCatalog().HasRightOnAny(p.Name, right)
 }
 
-// CanDescribe reports whether the principal has any right on a topic or a consumer group.
+// CanDescribe reports whether the principal has any right on a topic, or on the cluster for "".
 func (p *Principal) CanDescribe(name string) bool {
 	return p.getCatalog == nil || p.getCatalog().IsVisible(p.Name, name)
 }

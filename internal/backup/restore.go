@@ -110,7 +110,7 @@ func (r *restoration) finishCatalog(ctx context.Context) error {
 	for users := range slices.Chunk(r.catalog.Users, accessBatchLength) {
 		steps = append(steps, controller.RestoreStep{Users: users})
 	}
-	for acls := range slices.Chunk(r.catalog.ACLs, accessBatchLength) {
+	for acls := range slices.Chunk(slices.Concat(r.catalog.ACLs, r.catalog.TypedACLs), accessBatchLength) {
 		steps = append(steps, controller.RestoreStep{ACLs: acls})
 	}
 	for _, step := range append(steps, controller.RestoreStep{Finish: &controller.FinishRestore{Settings: r.catalog.Settings}}) {

@@ -12,17 +12,19 @@ import (
 )
 
 func newACLCommand() *cobra.Command {
-	return newParentCommand("acl", "Grant users rights on topics by name prefix",
+	return newParentCommand("acl", "Grant users rights on topics and consumer groups",
 		newACLChangeCommand(&cobra.Command{
-			Use:   "add USER RIGHT PREFIX",
-			Short: "Grant a right on the topics whose names start with a prefix",
-			Long: `Grant a right on the topics, and the consumer groups, whose names start with PREFIX. Whatever is not
-granted is denied.
+			Use:   "add USER RIGHT NAME",
+			Short: "Grant a right on a topic or a consumer group",
+			Long: `Grant a right on exactly the topic NAME or, with --type consumer-group, on that consumer group. With
+--prefix, it covers every name of that type that starts with NAME. Whatever is not granted is denied.
 
-USER is a name, or a name prefix followed by *. RIGHT is produce, consume or admin; admin includes
-the others, and admin on the empty prefix is the right to operate the cluster.`,
+USER is a name, or a name prefix followed by *. RIGHT is produce, consume or admin, which includes
+the others; a consumer group takes only consume. NAME '' without --type covers everything, and admin
+on it is the right to operate the cluster.`,
 			Example: `  pacelog acl add 'truck-*' produce telemetry
-  pacelog acl add pipeline consume telemetry
+  pacelog acl add pipeline consume shipments. --prefix
+  pacelog acl add pipeline consume invoicing --type consumer-group
   pacelog acl add operator admin ''`,
 		}, "Granted", (*api.Client).AddACL),
 		newAdminCommand(&cobra.Command{
@@ -37,29 +39,43 @@ the others, and admin on the empty prefix is the right to operate the cluster.`,
 			return err
 		}),
 		newACLChangeCommand(&cobra.Command{
-			Use:     "remove USER RIGHT PREFIX",
-			Short:   "Remove a right, given exactly as it was granted",
-			Example: "  pacelog acl remove 'truck-*' produce telemetry",
+			Use:     "remove USER RIGHT NAME",
+			Short:   "Remove a right, given with the type and pattern that acl list shows",
+			Example: "  pacelog acl remove 'truck-*' produce telemetry\n  pacelog acl remove pipeline consume shipments --type any --prefix",
 		}, "Removed", (*api.Client).RemoveACL))
 }
 
 func newACLChangeCommand(command *cobra.Command, verb string, change func(*api.Client, context.Context, api.ACL) error) *cobra.Command {
+	var resourceType string
+	var isPrefix bool
+	command.Flags().StringVar(&resourceType, "type", string(controller.TopicResource), "`type` of NAME: topic, consumer-group, or any for a prefix of both")
+	command.Flags().BoolVar(&isPrefix, "prefix", false, "cover every name that starts with NAME")
 	return newAdminCommand(command, func(s *session, arguments []string) error {
-		acl := api.ACL{User: arguments[0], Right: controller.Right(arguments[1]), TopicPrefix: arguments[2]}
+		acl := api.ACL{User: arguments[0], Right: controller.Right(arguments[1])}
+		resource := controller.Resource{Type: controller.ResourceType(resourceType), Name: arguments[2], IsPrefix: isPrefix}
+		switch {
+		case resource.Name == "" && !command.Flags().Changed("type"):
+		case resource.Type == controller.AnyResource && isPrefix:
+			acl.TopicPrefix = resource.Name
+		case resource.Type == controller.TopicResource || resource.Type == controller.ConsumerGroupResource:
+			acl.Resource = resource
+		default:
+			return fmt.Errorf("--type %.40q must be topic or consumer-group, or any together with --prefix", resourceType)
+		}
 		if err := change(s.client, s.ctx, acl); err != nil {
 			return err
 		}
-		scope := fmt.Sprintf("topics that start with %q", acl.TopicPrefix)
-		if acl.TopicPrefix == "" {
-			scope = "all topics"
-		}
-		return s.printMessage(acl, "%s the right of %s to %s on %s.", verb, acl.User, acl.Right, scope)
+		return s.printMessage(acl, "%s the right of %s to %s on %s.", verb, acl.User, acl.Right, acl.GetResource())
 	})
 }
 
 func renderACLs(w io.Writer, list *api.ACLs) {
-	writeRow(w, "USER", "RIGHT", "PREFIX")
+	writeRow(w, "USER", "RIGHT", "TYPE", "PATTERN", "NAME")
 	for _, acl := range list.ACLs {
-		writeRow(w, acl.User, acl.Right, fmt.Sprintf("%q", acl.TopicPrefix))
+		resource, pattern := acl.GetResource(), "literal"
+		if resource.IsPrefix {
+			pattern = "prefix"
+		}
+		writeRow(w, acl.User, acl.Right, resource.Type, pattern, fmt.Sprintf("%q", resource.Name))
 	}
 }

@@ -21,6 +21,8 @@ type Export struct {
 	Settings  map[string]string `json:"settings"`
 	Users     []User            `json:"users"`
 	ACLs      []ACL             `json:"acls"`
+	// TypedACLs are separate, because the command line of an older release would save them as ACLs on everything.
+	TypedACLs []ACL `json:"typed_acls,omitempty"`
 
 	RevokedOwners []uint64 `json:"revoked_owners,omitempty"`
 }
@@ -38,7 +40,14 @@ func (c *Catalog) IterateUsers() iter.Seq[User] {
 
 // BuildExportWithoutUsers shares slices and maps with the catalog. The caller streams IterateUsers.
 func (c *Catalog) BuildExportWithoutUsers() Export {
-	export := Export{NextGroup: c.NextGroup, Settings: map[string]string{}, ACLs: c.GetACLs()}
+	export := Export{NextGroup: c.NextGroup, Settings: map[string]string{}}
+	for _, acl := range c.GetACLs() {
+		if acl.IsTyped() {
+			export.TypedACLs = append(export.TypedACLs, acl)
+		} else {
+			export.ACLs = append(export.ACLs, acl)
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(c.Topics)) {
 		export.Topics = append(export.Topics, *c.Topics[name].omitGenerations())
 	}

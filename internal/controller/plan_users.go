@@ -3,10 +3,12 @@ package controller
 import (
 	"crypto/sha256"
 	"crypto/sha512"
+	"fmt"
 	"slices"
 	"strings"
 
 	"pacelog/internal/batch"
+	"pacelog/internal/version"
 )
 
 // MayRevokeAccess reports whether command can invalidate a credential or a right of c, or may repeat one that has.
@@ -73,12 +75,39 @@ func planDeleteUser(catalog *Catalog, name string) ([]batch.Record, *Error) {
 	return records, nil
 }
 
+// maxConsumerGroupIDBytes is the coordinator's limit.
+const maxConsumerGroupIDBytes = 255
+
+// CheckResource refuses an ACL whose resource is invalid, or needs a newer cluster version. The node that receives a
+// command must call it too, because a metadata leader of an older release would take a typed ACL for one on everything.
+func (c *Catalog) CheckResource(acl ACL) *Error {
+	resource := acl.GetResource()
+	isConsumerGroup := resource.Type == ConsumerGroupResource
+	switch {
+	case acl.IsTyped() && acl.TopicPrefix != "":
+		return newError(CodeInvalid, "an ACL has either resource or topic_prefix, not both")
+	case acl.IsTyped() && resource.Type != TopicResource && !isConsumerGroup:
+		return newError(CodeInvalid, "resource type %.20q is not one of %s and %s", resource.Type, TopicResource, ConsumerGroupResource)
+	case resource.Name == "" && !resource.IsPrefix:
+		return newError(CodeInvalid, "the resource name is empty; only a prefix may be, and it then matches every name")
+	case isConsumerGroup && acl.Right != Consume:
+		return newError(CodeInvalid, "right %.20q does not apply to a consumer group; grant %s", acl.Right, Consume)
+	case isConsumerGroup && (len(resource.Name) > maxConsumerGroupIDBytes || strings.HasSuffix(resource.Name, "*")):
+		return newError(CodeInvalid, "consumer group name %.260q must have up to %d bytes; it takes no wildcard, so ask for a prefix", resource.Name, maxConsumerGroupIDBytes)
+	case !isConsumerGroup && resource.Name != "" && !topicNamePattern.MatchString(resource.Name):
+		return newError(CodeInvalid, "topic name %.260q must be up to 249 ASCII letters, digits or any of . _ -; it takes no wildcard, so ask for a prefix", resource.Name)
+	case acl.IsTyped():
+		return c.CheckClusterVersion(version.Cluster5, "an ACL other than a prefix of type any")
+	}
+	return nil
+}
+
 func planAddACL(catalog *Catalog, acl ACL) ([]batch.Record, *Error) {
 	if acl.Right != Produce && acl.Right != Consume && acl.Right != Admin {
 		return nil, newError(CodeInvalid, "right %.20q is not one of %s, %s and %s", acl.Right, Produce, Consume, Admin)
 	}
-	if acl.TopicPrefix != "" && !topicNamePattern.MatchString(acl.TopicPrefix) {
-		return nil, newError(CodeInvalid, "topic prefix %.260q must be up to 249 ASCII letters, digits or any of . _ -; it takes no wildcard, and the empty prefix matches every topic", acl.TopicPrefix)
+	if err := catalog.CheckResource(acl); err != nil {
+		return nil, err
 	}
 	if acl.User != "*" {
 		if err := ValidateUserName(strings.TrimSuffix(acl.User, "*")); err != nil {
@@ -103,8 +132,15 @@ func planAddACL(catalog *Catalog, acl ACL) ([]batch.Record, *Error) {
 }
 
 func planRemoveACL(catalog *Catalog, acl ACL) ([]batch.Record, *Error) {
-	if !slices.Contains(catalog.getACLsLike(acl), acl) {
-		return nil, newError(CodeNotFound, "no ACL grants %.140q the right %.20q on topic prefix %.260q", acl.User, acl.Right, acl.TopicPrefix)
+	acls := catalog.getACLsLike(acl)
+	if slices.Contains(acls, acl) {
+		return []batch.Record{newACLRecord(acl, nil)}, nil
 	}
-	return []batch.Record{newACLRecord(acl, nil)}, nil
+	refusal := newError(CodeNotFound, "no ACL grants %.140q the right %.20q on exactly %s", acl.User, acl.Right, acl.GetResource())
+	for _, other := range acls {
+		if other.User == acl.User && other.Right == acl.Right && other.GetResource().Name == acl.GetResource().Name {
+			refusal.Message += fmt.Sprintf("; one on %s remains, so give its type and pattern as pacelog acl list shows them", other.GetResource())
+		}
+	}
+	return nil, refusal
 }

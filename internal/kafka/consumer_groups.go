@@ -28,7 +28,7 @@ func (s *Server) InspectShard(shard ids.Group, name string) (groups []adminapi.C
 
 // checkConsumerGroup returns an error code unless the user has the consume right on the group's name.
 func (c *call) checkConsumerGroup(groupID string) int16 {
-	if c.principal.IsAllowed(auth.Consume, groupID) {
+	if c.principal.CanUseConsumerGroup(groupID) {
 		return 0
 	}
 	return getGroupDenialCode(c.denyRequest(errGroupDenied))

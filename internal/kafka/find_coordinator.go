@@ -6,8 +6,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
-
-	"pacelog/internal/auth"
 )
 
 const (
@@ -57,7 +55,7 @@ func (c *call) findCoordinator(ctx context.Context, coordinatorType int8, key st
 		return broker{}, c.getTransactionsError()
 	case coordinatorType != coordinatorTypeGroup:
 		return broker{}, refuse(kerr.InvalidRequest, "only consumer groups have coordinators")
-	case !c.principal.IsAllowed(auth.Consume, key):
+	case !c.principal.CanUseConsumerGroup(key):
 		denial := c.denyRequest(errGroupDenied)
 		return broker{}, &refusal{getGroupDenialCode(denial), denial.Error()}
 	}
