@@ -198,7 +198,6 @@ func runUntilFailure(binary, pattern string) (test string, err error) {
 	// TestMapOrderReachesNoRun reads the source without the overlay.
 	command := exec.Command(binary, "-test.run="+pattern, "-test.skip=^(TestSeeds|TestMapOrderReachesNoRun)$",
 		"-test.parallel=4", "-test.timeout=30m")
-	command.Env = append(os.Environ(), "GOGC=400") // the live heap is small, so the default would collect constantly
 	pipe, err := command.StdoutPipe()
 	if err != nil {
 		return "", err
