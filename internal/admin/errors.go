@@ -35,6 +35,9 @@ func toAPIError(err error) *api.Error {
 	case errors.Is(err, node.ErrUnavailable), errors.Is(err, node.ErrNotLeader), errors.Is(err, node.ErrUnknownGroup), errors.Is(err, node.ErrOverloaded):
 		code = api.CodeUnavailable
 	}
+	if code == string(controller.CodeVersionRequired) {
+		err = fmt.Errorf("%w: %s", err, versionAdvice)
+	}
 	return &api.Error{StatusCode: getStatusCode(code), Code: code, Message: err.Error()}
 }
 
@@ -46,6 +49,10 @@ func getStatusCode(code string) int {
 		return http.StatusConflict
 	case api.CodeUnavailable, api.CodeOutcomeUnknown:
 		return http.StatusServiceUnavailable
+	case string(controller.CodeVersionMismatch):
+		return http.StatusPreconditionFailed
+	case string(controller.CodeVersionRequired):
+		return http.StatusPreconditionRequired
 	case codeForbidden:
 		return http.StatusForbidden
 	case codeTooLarge:

@@ -53,10 +53,10 @@ func (s *Service) collectNodes(ctx context.Context, catalog *controller.Catalog,
 }
 
 func (s *Service) listNodes(request *http.Request, _ *api.Empty) (*api.Nodes, error) {
-	catalog, err := s.getCatalog()
-	if err != nil {
+	if _, err := s.getCatalog(); err != nil {
 		return nil, err
 	}
+	catalog := s.labelCatalog(request.Context(), true).Catalog
 	return s.collectNodes(request.Context(), catalog, catalog.GetNodeIDs()), nil
 }
 

@@ -893,6 +893,11 @@ components:
         start_offset:
           type: integer
       type: object
+    Version:
+      properties:
+        etag:
+          type: string
+      type: object
     admin.newACL:
       properties:
         resource:
@@ -1668,6 +1673,13 @@ paths:
           $ref: '#/components/responses/Error'
       summary: All ACLs
     post:
+      parameters:
+        - description: The ETag of GET /version, or of the topic, the settings, or the list of topics, nodes, users or ACLs. The change gets 412 if a later command has named the same entity. Without it, a change that can delete records gets 428.
+          in: header
+          name: If-Match
+          required: false
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -1685,6 +1697,13 @@ paths:
       summary: Grant produce, consume or admin to a user, or to a user prefix that ends in *, on a resource of type topic or consumer-group; topic_prefix instead covers both types
   /v1/admin/acls/remove:
     post:
+      parameters:
+        - description: The ETag of GET /version, or of the topic, the settings, or the list of topics, nodes, users or ACLs. The change gets 412 if a later command has named the same entity. Without it, a change that can delete records gets 428.
+          in: header
+          name: If-Match
+          required: false
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -1800,6 +1819,13 @@ paths:
           $ref: '#/components/responses/Error'
       summary: Every cluster setting
     patch:
+      parameters:
+        - description: The ETag of GET /version, or of the topic, the settings, or the list of topics, nodes, users or ACLs. The change gets 412 if a later command has named the same entity. Without it, a change that can delete records gets 428.
+          in: header
+          name: If-Match
+          required: false
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -1817,6 +1843,13 @@ paths:
       summary: Set or unset cluster settings
   /v1/admin/cluster/finalize-upgrade:
     post:
+      parameters:
+        - description: The ETag of GET /version, or of the topic, the settings, or the list of topics, nodes, users or ACLs. The change gets 412 if a later command has named the same entity. Without it, a change that can delete records gets 428.
+          in: header
+          name: If-Match
+          required: false
+          schema:
+            type: string
       responses:
         "200":
           content:
@@ -1937,6 +1970,13 @@ paths:
       summary: Groups that have replicas but no topic, after a recovery of the metadata group
   /v1/admin/forgotten-groups/adopt:
     post:
+      parameters:
+        - description: The ETag of GET /version, or of the topic, the settings, or the list of topics, nodes, users or ACLs. The change gets 412 if a later command has named the same entity. Without it, a change that can delete records gets 428.
+          in: header
+          name: If-Match
+          required: false
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -1954,6 +1994,13 @@ paths:
       summary: Create a topic from forgotten groups; config must set cleanup.policy
   /v1/admin/forgotten-groups/delete:
     post:
+      parameters:
+        - description: The ETag of GET /version, or of the topic, the settings, or the list of topics, nodes, users or ACLs. The change gets 412 if a later command has named the same entity. Without it, a change that can delete records gets 428.
+          in: header
+          name: If-Match
+          required: false
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -2100,6 +2147,12 @@ paths:
           required: true
           schema:
             type: string
+        - description: The ETag of GET /version, or of the topic, the settings, or the list of topics, nodes, users or ACLs. The change gets 412 if a later command has named the same entity. Without it, a change that can delete records gets 428.
+          in: header
+          name: If-Match
+          required: false
+          schema:
+            type: string
       responses:
         "200":
           content:
@@ -2134,6 +2187,12 @@ paths:
           in: path
           name: node
           required: true
+          schema:
+            type: string
+        - description: The ETag of GET /version, or of the topic, the settings, or the list of topics, nodes, users or ACLs. The change gets 412 if a later command has named the same entity. Without it, a change that can delete records gets 428.
+          in: header
+          name: If-Match
+          required: false
           schema:
             type: string
       responses:
@@ -2173,6 +2232,13 @@ paths:
       summary: One node's own report
   /v1/admin/nodes/drain:
     post:
+      parameters:
+        - description: The ETag of GET /version, or of the topic, the settings, or the list of topics, nodes, users or ACLs. The change gets 412 if a later command has named the same entity. Without it, a change that can delete records gets 428.
+          in: header
+          name: If-Match
+          required: false
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -2207,6 +2273,13 @@ paths:
       summary: Whether the nodes can be stopped together now; changes nothing
   /v1/admin/nodes/undrain:
     post:
+      parameters:
+        - description: The ETag of GET /version, or of the topic, the settings, or the list of topics, nodes, users or ACLs. The change gets 412 if a later command has named the same entity. Without it, a change that can delete records gets 428.
+          in: header
+          name: If-Match
+          required: false
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -2224,6 +2297,13 @@ paths:
       summary: Let nodes lead again
   /v1/admin/restore:
     post:
+      parameters:
+        - description: The ETag of GET /version, or of the topic, the settings, or the list of topics, nodes, users or ACLs. The change gets 412 if a later command has named the same entity. Without it, a change that can delete records gets 428.
+          in: header
+          name: If-Match
+          required: false
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -2368,6 +2448,12 @@ paths:
           required: false
           schema:
             type: string
+        - description: The ETag of GET /version, or of the topic, the settings, or the list of topics, nodes, users or ACLs. The change gets 412 if a later command has named the same entity. Without it, a change that can delete records gets 428.
+          in: header
+          name: If-Match
+          required: false
+          schema:
+            type: string
       responses:
         "200":
           content:
@@ -2404,6 +2490,12 @@ paths:
           required: true
           schema:
             type: string
+        - description: The ETag of GET /version, or of the topic, the settings, or the list of topics, nodes, users or ACLs. The change gets 412 if a later command has named the same entity. Without it, a change that can delete records gets 428.
+          in: header
+          name: If-Match
+          required: false
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -2425,6 +2517,12 @@ paths:
           in: path
           name: topic
           required: true
+          schema:
+            type: string
+        - description: The ETag of GET /version, or of the topic, the settings, or the list of topics, nodes, users or ACLs. The change gets 412 if a later command has named the same entity. Without it, a change that can delete records gets 428.
+          in: header
+          name: If-Match
+          required: false
           schema:
             type: string
       requestBody:
@@ -2449,6 +2547,12 @@ paths:
           in: path
           name: topic
           required: true
+          schema:
+            type: string
+        - description: The ETag of GET /version, or of the topic, the settings, or the list of topics, nodes, users or ACLs. The change gets 412 if a later command has named the same entity. Without it, a change that can delete records gets 428.
+          in: header
+          name: If-Match
+          required: false
           schema:
             type: string
       requestBody:
@@ -2479,6 +2583,13 @@ paths:
           $ref: '#/components/responses/Error'
       summary: All user names
     post:
+      parameters:
+        - description: The ETag of GET /version, or of the topic, the settings, or the list of topics, nodes, users or ACLs. The change gets 412 if a later command has named the same entity. Without it, a change that can delete records gets 428.
+          in: header
+          name: If-Match
+          required: false
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -2503,6 +2614,12 @@ paths:
           required: true
           schema:
             type: string
+        - description: The ETag of GET /version, or of the topic, the settings, or the list of topics, nodes, users or ACLs. The change gets 412 if a later command has named the same entity. Without it, a change that can delete records gets 428.
+          in: header
+          name: If-Match
+          required: false
+          schema:
+            type: string
       responses:
         "200":
           content:
@@ -2513,6 +2630,18 @@ paths:
         default:
           $ref: '#/components/responses/Error'
       summary: Revoke a user, and remove the ACLs that name exactly that user
+  /v1/admin/version:
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Version'
+          description: Success
+        default:
+          $ref: '#/components/responses/Error'
+      summary: The current version, for the If-Match header of a change; any user may ask
 security:
   - basic: []
   - adminCertificate: []

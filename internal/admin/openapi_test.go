@@ -23,6 +23,7 @@ var shouldUpdate = flag.Bool("update", false, "rewrite openapi.yaml from the rou
 var routeSummaries = map[string]string{
 	"POST /cluster/init":                   "Found the cluster once all seeds are reachable; idempotent",
 	"POST /cluster/finalize-upgrade":       "Raise the cluster version once every node runs this release; idempotent",
+	"GET /version":                         "The current version, for the If-Match header of a change; any user may ask",
 	"GET /cluster/status":                  "Whether the cluster is healthy, and why not",
 	"GET /cluster/summary":                 "Each node's counters; subtract two samples for rates and percentiles",
 	"GET /cluster/leader-changes":          "The latest 200 elections with their reasons, newest first",
@@ -72,6 +73,8 @@ var routeSummaries = map[string]string{
 
 var parameterDescriptions = map[string]string{
 	"id": "A group ID.", "backup": "A backup's ID.", "file": "The name of a producer file.", "position": "A position in bytes.",
+	"If-Match": "The ETag of GET /version, or of the topic, the settings, or the list of topics, nodes, users or ACLs. The change gets 412 " +
+		"if a later command has named the same entity. Without it, a change that can delete records gets 428.",
 	"topic_id": "The id from the topic's description. A topic that was created again under the same name is then kept.",
 	"node":     "A node ID.", "topic": "A topic name.", "user": "A user name.", "name": "A consumer group's name; required.",
 	"group": "TOPIC:PARTITION, a group ID, or metadata.", "replicas": "true includes every replica's report.",
@@ -163,6 +166,9 @@ func buildOpenAPI(t *testing.T) object {
 		}
 		if name := queryParameters[key]; name != "" {
 			addParameter(name, "query")
+		}
+		if api.TakesVersion(method, strings.TrimPrefix(path, api.PathPrefix)) {
+			addParameter("If-Match", "header")
 		}
 		if paths[path] == nil {
 			paths[path] = object{}

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"io"
 	"maps"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -40,12 +39,13 @@ func (s *Service) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 // getRoutes returns the handlers by pattern. A route with a {topic} needs the admin right on that topic;
-// every other needs it on the empty prefix.
+// api.VersionPath needs only a login; every other needs the right on the empty prefix.
 func (s *Service) getRoutes() map[string]http.Handler {
 	const prefix = " " + api.PathPrefix
 	routes := map[string]http.Handler{
 		"POST" + prefix + "/cluster/init":                   serveJSON(s.initCluster),
 		"POST" + prefix + "/cluster/finalize-upgrade":       serveJSON(s.finalizeUpgrade),
+		"GET" + prefix + api.VersionPath:                    serveJSON(s.getVersion),
 		"GET" + prefix + "/cluster/status":                  serveJSON(s.getStatus),
 		"GET" + prefix + "/cluster/summary":                 serveJSON(s.getSummary),
 		"GET" + prefix + "/cluster/leader-changes":          serveJSON(s.getLeaderChanges),
@@ -100,6 +100,9 @@ func (h jsonHandler[Body, Response]) ServeHTTP(writer http.ResponseWriter, reque
 	var body Body
 	err := cmp.Or(checkRight(request), checkQuery(request))
 	if err == nil {
+		request, err = attachVersion(writer, request)
+	}
+	if err == nil {
 		err = decodeBody(writer, request, &body)
 	}
 	if err == nil {
@@ -131,7 +134,8 @@ func (h jsonHandler[Body, Response]) ServeHTTP(writer http.ResponseWriter, reque
 
 func checkRight(request *http.Request) error {
 	topic := request.PathValue("topic")
-	if principal := auth.GetPrincipal(request.Context()); principal != nil && principal.IsAllowed(controller.Admin, topic) {
+	principal, isVersion := auth.GetPrincipal(request.Context()), request.URL.Path == api.PathPrefix+api.VersionPath
+	if principal != nil && (isVersion || principal.IsAllowed(controller.Admin, topic)) {
 		return nil
 	}
 	if topic == "" {
@@ -175,9 +179,6 @@ func decodeBody(writer http.ResponseWriter, request *http.Request, body any) err
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return newError(api.CodeUnavailable, "the request body stalled; nothing was changed")
-	}
-	if errors.Is(err, net.ErrClosed) {
-		return newError(api.CodeUnavailable, "the client has closed its connection; nothing was changed")
 	}
 	if err != io.EOF {
 		return newError(controller.CodeInvalid, "invalid request body: %.300v", err)

@@ -111,6 +111,8 @@ func (s *Service) execute(ctx context.Context, command controller.Command) (*con
 	if err := checkCertificateCutoff(&command); err != nil {
 		return nil, err
 	}
+	command.Version = getExpectedVersion(ctx)
+	command.KeepsRecords = command.Version == nil
 	command.IsAbandoned = func() bool { return ctx.Err() != nil }
 	err := awaitError(ctx, func(done func(error)) { s.node.Execute(command, commandTimeout, done) })
 	if errors.Is(err, node.ErrUnavailable) {

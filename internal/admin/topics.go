@@ -34,24 +34,26 @@ func findTopic(catalog *controller.Catalog, name string) (*controller.Topic, err
 type labelledCatalog struct {
 	*controller.Catalog
 	isUnconfirmed bool
+	version       controller.Version // not ahead of Catalog
 }
 
 // getNewestCatalog falls back on the local catalog, because operators need it while a majority is lost.
 func (s *Service) getNewestCatalog(ctx context.Context) (labelledCatalog, error) {
 	if s.hasMetadataLeader() {
-		if catalog, err := s.getConfirmedCatalog(ctx); err == nil {
-			return labelledCatalog{Catalog: catalog}, nil
+		if _, err := s.getConfirmedCatalog(ctx); err == nil {
+			return s.labelCatalog(ctx, false), nil
 		}
 	}
-	catalog, err := s.getCatalog()
-	return labelledCatalog{catalog, true}, err
+	_, err := s.getCatalog()
+	return s.labelCatalog(ctx, true), err
 }
 
 // getPathTopic returns the topic that the request's path names.
 func (s *Service) getPathTopic(request *http.Request) (labelledCatalog, *controller.Topic, error) {
 	catalog, err := s.getNewestCatalog(request.Context())
 	if err == nil && catalog.isUnconfirmed && catalog.Topics[request.PathValue("topic")] == nil {
-		catalog.Catalog, err = s.getConfirmedCatalog(request.Context())
+		_, err = s.getConfirmedCatalog(request.Context())
+		catalog = s.labelCatalog(request.Context(), true)
 	}
 	if err != nil {
 		return catalog, nil, err
@@ -192,6 +194,14 @@ func (s *Service) compactTopic(request *http.Request, body *api.CompactRequest) 
 	}
 	if retainBytes < 0 {
 		return nil, newError(controller.CodeInvalid, "retain_bytes %d must not be negative", retainBytes)
+	}
+	// A compaction is no command of the catalog, but it depends on the topic's settings.
+	expected := getExpectedVersion(request.Context())
+	if expected == nil && retainBytes < topic.Config.CompactionRetainBytes {
+		return nil, newError(controller.CodeVersionRequired, "retain_bytes %d is below %s, so the compaction needs a version", retainBytes, controller.CompactionRetainBytesSetting)
+	}
+	if refusal := catalog.CheckVersion(catalog.version, &controller.Command{Version: expected, AlterTopic: &controller.AlterTopic{Name: topic.Name}}); refusal != nil {
+		return nil, refusal
 	}
 	workers, ctx := errgroup.WithContext(request.Context())
 	workers.SetLimit(compactConcurrency)

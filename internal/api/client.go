@@ -49,6 +49,7 @@ type Client struct {
 	httpClient     *http.Client
 	user, password string
 	stallTimeout   time.Duration // 0 means none
+	entityTag      string        // for If-Match, unless it is empty
 }
 
 // NewClient returns a client for a URL such as http://127.0.0.1:8080.
@@ -65,6 +66,9 @@ func (c *Client) WithBasicAuth(user, password string) *Client {
 
 // call is callPath for an admin endpoint.
 func call[Response any](ctx context.Context, c *Client, method, path string, body any) (*Response, error) {
+	if TakesVersion(method, path) {
+		return callWithVersion[Response](ctx, c, method, path, body)
+	}
 	return callPath[Response](ctx, c, method, PathPrefix+path, body)
 }
 
@@ -84,6 +88,9 @@ func callPath[Response any](ctx context.Context, c *Client, method, path string,
 	}
 	if method != http.MethodGet {
 		request.Header.Set("Content-Type", contentType)
+	}
+	if c.entityTag != "" {
+		request.Header.Set("If-Match", c.entityTag)
 	}
 	if c.user != "" {
 		request.SetBasicAuth(c.user, c.password)

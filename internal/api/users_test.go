@@ -20,6 +20,10 @@ func TestImportOfSeveralPagesMayReplaceTheCallersPassword(t *testing.T) {
 			w.WriteHeader(http.StatusUnauthorized)
 			return
 		}
+		if r.Method == http.MethodGet { // the version
+			fmt.Fprint(w, "{}")
+			return
+		}
 		var page struct{ Users []struct{ Name string } }
 		assert.NoError(t, json.NewDecoder(r.Body).Decode(&page))
 		for _, user := range page.Users {

@@ -23,7 +23,12 @@ func startStatusServer(t *testing.T, status api.Status) (url string, requestCoun
 }
 
 func TestOnlyReadsAreRepeatedAfterALostResponse(t *testing.T) {
-	broken := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	broken := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != api.PathPrefix+api.VersionPath {
+			panic(http.ErrAbortHandler)
+		}
+		_ = json.NewEncoder(w).Encode(api.Version{})
+	}))
 	defer broken.Close()
 	url, requestCount := startStatusServer(t, api.Status{IsHealthy: true})
 

@@ -17,6 +17,10 @@ func TestGeneratedPasswordIsPrintedIfItMayBeStored(t *testing.T) {
 	for status, code := range map[int]string{0: "", http.StatusServiceUnavailable: api.CodeOutcomeUnknown, http.StatusBadGateway: "", http.StatusNotFound: "not_found"} {
 		var request api.PutUsersRequest
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodGet { // the version
+				fmt.Fprint(w, "{}")
+				return
+			}
 			assert.NoError(t, json.NewDecoder(r.Body).Decode(&request))
 			if status == 0 {
 				panic(http.ErrAbortHandler)

@@ -38,6 +38,7 @@ func (c *Catalog) Apply(records []batch.Record) (*Catalog, error) {
 // ApplySharingUsers is Apply, except that a user whose record is identical in other shares its memory.
 func (c *Catalog) ApplySharingUsers(records []batch.Record, other *Catalog) (*Catalog, error) {
 	next := *c
+	next.changeLog.changes = slices.Clip(c.changeLog.changes)
 	copiedKinds := map[string]bool{}
 	for _, record := range records {
 		kind, name, _ := strings.Cut(string(record.Key), "/")
@@ -48,6 +49,7 @@ func (c *Catalog) ApplySharingUsers(records []batch.Record, other *Catalog) (*Ca
 		if err := next.applyRecord(kind, name, record.Value, other); err != nil {
 			return nil, fmt.Errorf("catalog record %.300q at offset %d: %w", record.Key, record.Offset, err)
 		}
+		next.changeLog.addRecord(kind, name, &record)
 		if kind == kindTopic && record.Value != nil {
 			next.Topics[name].recordOffset = record.Offset
 		}

@@ -1,6 +1,10 @@
 package controller
 
-import "time"
+import (
+	"crypto/sha256"
+	"fmt"
+	"time"
+)
 
 // Caller is the login behind a command, which the metadata leader authorizes again.
 type Caller struct {
@@ -34,3 +38,5 @@ func (c *Catalog) AuthorizeCommand(command *Command) *Error {
 	}
 	return nil
 }
+
+func digestText(text string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(text))) }

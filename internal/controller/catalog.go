@@ -135,6 +135,7 @@ type Catalog struct {
 	SettingOverrides map[string]string
 	Restore          RestoreState
 
+	changeLog  changeLog
 	topicsByID map[[16]byte]*Topic
 	processes  map[ids.Node]Process
 	// skippedGroups may have been assigned by records that a recovery of the metadata group lost.

@@ -22,6 +22,8 @@ const (
 	CodeExists              ErrorCode = "exists"
 	CodeForbidden           ErrorCode = "forbidden"
 	CodeConflict            ErrorCode = "conflict" // valid, but not in the cluster's present state
+	CodeVersionMismatch     ErrorCode = "version_mismatch"
+	CodeVersionRequired     ErrorCode = "version_required"
 )
 
 // Error is a refusal; nothing was changed. It crosses nodes as JSON.
@@ -40,8 +42,14 @@ func newError(code ErrorCode, format string, arguments ...any) *Error {
 type Command struct {
 	ValidateOnly bool `json:"validate_only,omitempty"`
 	// Caller is nil without authentication, and for a node's own commands.
-	Caller       *Caller       `json:"caller,omitempty"`
-	Precondition *Precondition `json:"precondition,omitempty"`
+	Caller *Caller `json:"caller,omitempty"`
+	// Version, if set, refuses the command once a later one has named the same entity. Without it, the command counts as
+	// concurrent with all others until it has a result or is abandoned.
+	Version *Version `json:"version,omitempty"`
+	// KeepsRecords refuses the command if it can delete records. The front ends set it on a command without a Version.
+	KeepsRecords bool `json:"keeps_records,omitempty"`
+	// HandleVersion, if set, gets the entities' next version before the result of a command that had a current one.
+	HandleVersion func(Version) `json:"-"`
 	// IsAbandoned, if set, reports without blocking that the client has gone. No attempt starts after that.
 	IsAbandoned func() bool `json:"-"`
 

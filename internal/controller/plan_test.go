@@ -176,6 +176,7 @@ func TestNoPrefixOfTheCompactedLogDeletesALiveGroup(t *testing.T) {
 			require.True(t, id >= catalog.NextGroup || id == ids.MetadataGroup || catalog.Groups[id] != nil, "group %d after record %d", id, i)
 		}
 	}
+	catalog.changeLog = m.catalog.changeLog // it describes the log, which compaction has changed
 	require.Equal(t, m.catalog, catalog)
 }
 

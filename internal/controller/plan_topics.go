@@ -84,22 +84,8 @@ func planAlterTopic(catalog *Catalog, view View, command *AlterTopic) ([]batch.R
 	if previous == nil {
 		return nil, NewUnknownTopicError(command.Name)
 	}
-	topic := *previous
-	if command.ReplicaCount != 0 {
-		topic.ReplicaCount, topic.IsReplicaCountDefault = command.ReplicaCount, new(false)
-	}
-	overrides := previous.Overrides
-	if command.ReplaceConfig {
-		overrides = nil
-		if previous.Config.Compact {
-			overrides = getImpliedConfig(command.SetConfig)
-		}
-	}
-	config, err := command.ResolveListChanges(previous)
+	topic, err := applyTopicSettings(previous, command)
 	if err != nil {
-		return nil, err
-	}
-	if err := cmp.Or(topic.changeConfig(overrides, config, command.UnsetConfig), checkMissingFeatures(config, previous.Overrides)); err != nil {
 		return nil, err
 	}
 	isResized := command.GroupCount != 0 && command.GroupCount != len(previous.Groups)
@@ -118,6 +104,27 @@ func planAlterTopic(catalog *Catalog, view View, command *AlterTopic) ([]batch.R
 		return nil, nil
 	}
 	return append(records, newTopicRecord(&topic)), err
+}
+
+// applyTopicSettings returns previous with the replica count and the settings of command.
+func applyTopicSettings(previous *Topic, command *AlterTopic) (Topic, *Error) {
+	topic := *previous
+	if command.ReplicaCount != 0 {
+		topic.ReplicaCount, topic.IsReplicaCountDefault = command.ReplicaCount, new(false)
+	}
+	overrides := previous.Overrides
+	if command.ReplaceConfig {
+		overrides = nil
+		if previous.Config.Compact {
+			overrides = getImpliedConfig(command.SetConfig)
+		}
+	}
+	config, err := command.ResolveListChanges(previous)
+	if err != nil {
+		return topic, err
+	}
+	err = cmp.Or(topic.changeConfig(overrides, config, command.UnsetConfig), checkMissingFeatures(config, previous.Overrides))
+	return topic, err
 }
 
 // awaitsReplicas reports whether the topic is unreplicated only because the cluster was too small for the default.

@@ -27,8 +27,8 @@ func (c *call) limitCommandTime(timeoutMillis int32) (cancel func()) {
 	return cancel
 }
 
-// execute runs command within the deadline of limitCommandTime.
-func (c *call) execute(command controller.Command) error {
+// awaitCommand runs command within the deadline of limitCommandTime.
+func (c *call) awaitCommand(command controller.Command) error {
 	if c.ctx.Err() != nil {
 		return node.ErrUnavailable
 	}

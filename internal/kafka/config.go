@@ -28,6 +28,7 @@ import (
 type Node interface {
 	coordinator.Node
 	GetCluster() ids.Cluster
+	GetCommandVersion() controller.Version
 	IsCatalogCurrent() bool
 	AreUsersCurrent() bool
 	MayHaveMissedChanges() bool

@@ -48,6 +48,7 @@ type connection struct {
 	profile                  atomic.Pointer[clientProfile]
 	hasPreferredReplica      bool // the last Fetch response named one
 	handledNotice            atomic.Pointer[failureNotice]
+	versions                 topicVersions
 	serverWaitDepth          int           // see beginServerWait
 	serverWaitStart          time.Time     // of the outermost server wait
 	serverDelay              time.Duration // the sum of the server waits that have delayed the current request
@@ -76,6 +77,7 @@ type connection struct {
 
 func newConnection(server *Server, conn *loop.Socket) *connection {
 	c := &connection{server: server}
+	c.versions.accepted = server.node.GetCommandVersion()
 	c.handledNotice.Store(server.notifier.latest.Load())
 	c.setClientAddress(conn.RemoteAddr().(*net.TCPAddr).AddrPort())
 	c.appendMemory = server.config.Memory.Appends.NewReservation(uploadClient{c})
@@ -112,6 +114,8 @@ func (c *connection) serve() {
 		c.reportFailure(closeBadRequest, err)
 	} else if errors.Is(err, errLoginFailed) {
 		c.reportFailure(closeLoginFailed, err)
+	} else if errors.Is(err, errOutdatedConnection) {
+		c.reportFailure(closeOutdatedVersion, err)
 	}
 	c.reportDroppedRecords()
 	c.socket.closeGracefully()

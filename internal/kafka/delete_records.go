@@ -57,5 +57,5 @@ func (c *call) findTruncatableTopic(name string) (*controller.Topic, error) {
 	case name == controller.OffsetsTopic:
 		return nil, errInternalTopic
 	}
-	return topic, nil
+	return topic, c.checkTopicIdentity(name)
 }

@@ -16,6 +16,14 @@ func (c *call) handleDeleteTopics(request *kmsg.DeleteTopicsRequest) *kmsg.Delet
 	}
 	response := &kmsg.DeleteTopicsResponse{}
 	for _, requested := range topics {
+		// A client repeats the whole request, so no topic is deleted if one is known to be refused.
+		name := requested.Topic
+		if topic := c.server.node.GetCatalog().GetTopicByID(requested.TopicID); name == nil && topic != nil {
+			name = &topic.Name
+		}
+		if name != nil && c.checkRight(auth.Admin, *name) == nil && c.checkTopicVersion(*name) != nil {
+			return response
+		}
 		response.Topics = append(response.Topics, kmsg.DeleteTopicsResponseTopic{Topic: requested.Topic, TopicID: requested.TopicID})
 	}
 	getName := func(requested *kmsg.DeleteTopicsResponseTopic) string {

@@ -167,6 +167,8 @@ func (c *connection) dispatch(frame []byte) error {
 		c.endServerWait()
 		if err != nil {
 			return err
+		} else if c.versions.isOutdated {
+			return errOutdatedConnection
 		}
 	}
 	current.output.endResponse()

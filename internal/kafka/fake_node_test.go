@@ -20,6 +20,7 @@ import (
 // test decide the outcome and the time of each append.
 type fakeNode struct {
 	catalog              atomic.Pointer[controller.Catalog]
+	catalogEnd           atomic.Int64
 	clockError           atomic.Int64 // of this process, against the cluster
 	clockSpread          atomic.Int64 // between the lower and the upper median
 	isCatalogBehind      atomic.Bool
@@ -62,6 +63,7 @@ func newFakeNode() *fakeNode {
 		panic(err)
 	}
 	n.catalog.Store(catalog)
+	n.catalogEnd.Store(1) // each record of the bootstrap has offset 0
 	return n
 }
 
@@ -166,6 +168,10 @@ func (n *fakeNode) Execute(command controller.Command, _ time.Duration, done fun
 		GetDowntime: func(ids.Node) time.Duration { return 0 }, GetGroup: n.GetGroupView, NewRandom: rand.Uint64,
 		TimeMillis: n.GetLatestClusterTime().UnixMilli(),
 	}
+	if refusal := n.GetCatalog().CheckVersion(n.GetCommandVersion(), &command); refusal != nil {
+		done(refusal)
+		return
+	}
 	records, refusal := controller.Plan(n.GetCatalog(), view, command)
 	if refusal != nil {
 		done(refusal)
@@ -175,16 +181,31 @@ func (n *fakeNode) Execute(command controller.Command, _ time.Duration, done fun
 	if !command.ValidateOnly {
 		n.changeTopology(func() {
 			var catalog *controller.Catalog
+			records = n.GetCatalog().TouchEntities(&command, records)
+			for index := range records {
+				records[index].Offset = n.catalogEnd.Load() + int64(index)
+			}
 			catalog, err = n.GetCatalog().Apply(records)
 			if err == nil && command.DeleteTopic != nil { // The real node frees the name once the groups have confirmed.
-				catalog, err = catalog.Apply(controller.PlanNameRelease(catalog, catalog.ListDeletions()[0], time.Now()))
+				release := controller.PlanNameRelease(catalog, catalog.ListDeletions()[0], time.Now())
+				release[0].Offset = n.catalogEnd.Load() + int64(len(records))
+				records = append(records, release[0])
+				catalog, err = catalog.Apply(release)
 			}
 			if err == nil {
 				n.catalog.Store(catalog)
+				n.catalogEnd.Add(int64(len(records)))
+			}
+			if command.HandleVersion != nil {
+				command.HandleVersion(n.GetCommandVersion())
 			}
 		})
 	}
 	done(err)
+}
+
+func (n *fakeNode) GetCommandVersion() controller.Version {
+	return n.GetCatalog().GetVersion(0, n.catalogEnd.Load())
 }
 
 func (n *fakeNode) Append(requests ...*node.AppendRequest) {

@@ -146,10 +146,13 @@ func (c *connection) readNextProduce() ([]byte, error) {
 	}
 }
 
-// getControllerID names this node, since every node serves administrative requests.
+// getControllerID names the metadata leader, although every node serves administrative requests. A client that gets
+// the same answer from all nodes sends its changes over one connection, where they do not make each other outdated.
 func (s *Server) getControllerID(t *topology) ids.Node {
-	if _, isListed := t.findBroker(s.node.GetID()); isListed {
-		return s.node.GetID()
+	for _, id := range []ids.Node{s.node.GetGroupView(ids.MetadataGroup).Leader, s.node.GetID()} {
+		if _, isListed := t.findBroker(id); isListed {
+			return id
+		}
 	}
 	return ids.NoNode
 }

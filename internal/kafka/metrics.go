@@ -21,6 +21,7 @@ const (
 	closeRevoked         = "revoked"
 	closeSlowTransfer    = "slow_transfer"
 	closeResponseMemory  = "response_memory"
+	closeOutdatedVersion = "outdated_version"
 	closeBadRequest      = "bad_request"
 	closeLoginFailed     = "login_failed"
 )

@@ -136,7 +136,9 @@ func (n *Node) TransferLeader(id ids.Group, target ids.Node, force bool, done fu
 
 func (n *Node) GetCatalog() *controller.Catalog { return n.metadata.GetCatalog() }
 
-func (n *Node) GetCatalogGeneration() uint64 { return n.metadata.GetCatalogGeneration() }
+func (n *Node) GetCatalogGeneration() uint64 { return n.GetCommandVersion().Generation }
+
+func (n *Node) GetCommandVersion() controller.Version { return n.metadata.GetCommandVersion() }
 
 func (n *Node) IsCatalogCurrent() bool { return n.metadata.IsCatalogCurrent() }
 

@@ -11,7 +11,7 @@ import (
 	"pacelog/internal/ids"
 )
 
-func TestOnlyAConflictingCommandSupersedesADelayedOne(t *testing.T) {
+func TestLaterCommandOnTheSameEntityRefusesADelayedOne(t *testing.T) {
 	t.Parallel()
 	type commands = []controller.Command
 	acl := &controller.ACL{User: "operator", Right: controller.Consume, TopicPrefix: "a."}
@@ -31,24 +31,23 @@ func TestOnlyAConflictingCommandSupersedesADelayedOne(t *testing.T) {
 		Name: "topic", ListChanges: []controller.ListChange{{Name: controller.CleanupPolicySetting, Items: "compact"}},
 	}}
 	for name, test := range map[string]struct {
-		text     string
-		delayed  controller.Command
-		later    commands
-		expected error
+		text    string
+		delayed controller.Command
+		later   commands
 	}{
-		"grant after another grant":      {"add_acl", grant, commands{otherGrant}, nil},
-		"grant after its removal":        {"add_acl", grant, commands{grant, {RemoveACL: acl}}, ErrUnavailable},
-		"grant to a recreated user":      {"add_acl", grant, commands{userDeletion, userCreation}, ErrUnavailable},
-		"user deletion after a grant":    {"delete_user", userDeletion, commands{grant}, ErrUnavailable},
-		"setting after another setting":  {"alter_topic", retention, commands{otherSetting}, ErrUnavailable},
-		"retention after a policy":       {"alter_topic", retention, commands{policy}, ErrUnavailable},
-		"grant after another removal":    {"add_acl", grant, commands{otherGrant, {RemoveACL: otherGrant.AddACL}}, ErrUnavailable},
-		"setting after it is unset":      {"alter_topic", retention, commands{unset}, ErrUnavailable},
-		"setting after a replacement":    {"alter_topic", retention, commands{replacement}, ErrUnavailable},
-		"setting of a recreated topic":   {"alter_topic", retention, commands{topicDeletion, topicCreation}, ErrUnavailable},
-		"list change after a set list":   {"alter_topic", listChange, commands{policy}, ErrUnavailable},
-		"replacement after a setting":    {"alter_topic", replacement, commands{otherSetting}, ErrUnavailable},
-		"topic deletion after a setting": {"delete_topic", topicDeletion, commands{otherSetting}, ErrUnavailable},
+		"grant after another grant":      {"add_acl", grant, commands{otherGrant}},
+		"grant after its removal":        {"add_acl", grant, commands{grant, {RemoveACL: acl}}},
+		"grant to a recreated user":      {"add_acl", grant, commands{userDeletion, userCreation}},
+		"user deletion after a grant":    {"delete_user", userDeletion, commands{grant}},
+		"setting after another setting":  {"alter_topic", retention, commands{otherSetting}},
+		"retention after a policy":       {"alter_topic", retention, commands{policy}},
+		"grant after another removal":    {"add_acl", grant, commands{otherGrant, {RemoveACL: otherGrant.AddACL}}},
+		"setting after it is unset":      {"alter_topic", retention, commands{unset}},
+		"setting after a replacement":    {"alter_topic", retention, commands{replacement}},
+		"setting of a recreated topic":   {"alter_topic", retention, commands{topicDeletion, topicCreation}},
+		"list change after a set list":   {"alter_topic", listChange, commands{policy}},
+		"replacement after a setting":    {"alter_topic", replacement, commands{otherSetting}},
+		"topic deletion after a setting": {"delete_topic", topicDeletion, commands{otherSetting}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t)
@@ -57,7 +56,7 @@ func TestOnlyAConflictingCommandSupersedesADelayedOne(t *testing.T) {
 			delay := &delayingHandler{Handler: leader.handler, text: test.text}
 			leader.handler = delay
 			var results []error
-			origin.node.Execute(test.delayed, time.Minute, func(err error) { results = append(results, err) })
+			origin.node.Execute(other.addVersion(test.delayed), time.Minute, func(err error) { results = append(results, err) })
 			s.waitUntil("the command is sent", func() bool { return delay.deliverFrame != nil })
 			s.runFor(time.Second)
 			for _, command := range test.later {
@@ -65,7 +64,7 @@ func TestOnlyAConflictingCommandSupersedesADelayedOne(t *testing.T) {
 			}
 			leader.loop.Post(delay.deliverFrame)
 			s.waitUntil("the command returns", func() bool { return len(results) > 0 })
-			require.ErrorIs(t, results[0], test.expected)
+			requireVersionMismatch(t, results[0])
 		})
 	}
 }
@@ -81,11 +80,11 @@ func TestSettingFromAnOutdatedCatalogIsSupersededByAnySetting(t *testing.T) {
 			leader.executeCommand(t, controller.Command{AlterTopic: &controller.AlterTopic{Name: "topic", SetConfig: map[string]string{setting: "100000"}}})
 			s.runFor(time.Second)
 			var results []error
-			origin.node.Execute(newRetentionChange("1000"), time.Minute, func(err error) { results = append(results, err) })
+			origin.node.Execute(origin.addVersion(newRetentionChange("1000")), time.Minute, func(err error) { results = append(results, err) })
 			s.runFor(time.Second)
 			s.isBlocked = nil
 			s.waitUntil("the command returns", func() bool { return len(results) > 0 })
-			require.ErrorIs(t, results[0], ErrUnavailable)
+			requireVersionMismatch(t, results[0])
 		})
 	}
 }

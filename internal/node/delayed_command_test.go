@@ -43,6 +43,19 @@ func (m *testMember) createOperator(t *testing.T) *controller.Caller {
 	return controller.NewUserCaller(user.Name, m.node.GetCatalog().GetCredentialVersion(user.Name))
 }
 
+// addVersion gives command the version that a client would read from m now.
+func (m *testMember) addVersion(command controller.Command) controller.Command {
+	command.Version = new(m.node.GetCommandVersion())
+	return command
+}
+
+func requireVersionMismatch(t *testing.T, err error) {
+	t.Helper()
+	var refusal *controller.Error
+	require.ErrorAs(t, err, &refusal)
+	require.Equal(t, controller.CodeVersionMismatch, refusal.Code)
+}
+
 var topicDeletion = controller.Command{DeleteTopic: &controller.DeleteTopic{Name: "topic"}}
 
 func TestDelayedCommandUndoesNoLaterOne(t *testing.T) {
@@ -87,12 +100,12 @@ func TestCommandThatWaitedForTheLeaderKeepsARecreatedTopic(t *testing.T) {
 	s.isBlocked = func(a, _ *testMember) bool { return a == origin }
 	s.runFor(2 * time.Second)
 	var result error
-	origin.node.Execute(topicDeletion, time.Minute, func(err error) { result = err })
+	origin.node.Execute(origin.addVersion(topicDeletion), time.Minute, func(err error) { result = err })
 	newID := leader.recreateTopic(t)
 	s.runFor(time.Second)
 	s.isBlocked = nil
 	s.runFor(5 * time.Second)
-	require.ErrorIs(t, result, ErrUnavailable)
+	requireVersionMismatch(t, result)
 	require.NotNil(t, leader.node.GetCatalog().GetTopicByID(newID))
 }
 
@@ -100,15 +113,16 @@ func TestRequestFromBeforeAPauseKeepsARecreatedTopic(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t)
 	leader, origin, _ := s.getMetadataRoles()
+	delayed := origin.addVersion(topicDeletion)
 	origin.loop.Pause()
 	s.runFor(2 * time.Second)
 	newID := leader.recreateTopic(t)
 	origin.loop.Resume()
 	s.runFor(200 * time.Millisecond) // the front end reads the request after the catalog has caught up
-	require.ErrorIs(t, origin.tryCommand(t, topicDeletion), ErrUnavailable)
+	requireVersionMismatch(t, origin.tryCommand(t, delayed))
 	require.NotNil(t, leader.node.GetCatalog().GetTopicByID(newID))
 	s.runFor(time.Second)
-	origin.executeCommand(t, topicDeletion)
+	origin.executeCommand(t, origin.addVersion(topicDeletion))
 }
 
 func TestAbandonedCommandDoesNotStart(t *testing.T) {
@@ -164,28 +178,6 @@ func TestChangeOfAccessReturnsOnceEveryReachableNodeAppliesIt(t *testing.T) {
 	}
 }
 
-func TestOriginChecksACommandForALeaderWithoutTickets(t *testing.T) {
-	t.Parallel()
-	s := newScenario(t)
-	leader, origin, _ := s.getMetadataRoles()
-	var lastPayload string
-	leader.node.HandleCalls("node.relay", func(payload []byte, reply func([]byte)) {
-		lastPayload = string(payload)
-		// With a space, the request for a ticket is an empty command, as it is to release 0.3.0.
-		leader.node.Call(leader.id, transport.Control, "node.execute", []byte(" "+lastPayload), time.Minute, func(result CallResult) { reply(result.Payload) })
-	})
-	origin.executeCommand(t, controller.Command{AlterTopic: &controller.AlterTopic{
-		Name: "topic", ListChanges: []controller.ListChange{{Name: controller.CleanupPolicySetting, Items: "compact,delete"}},
-	}})
-	require.Contains(t, lastPayload, `"cleanup.policy":"compact,delete"`)
-
-	revoked := topicDeletion
-	revoked.Caller = controller.NewUserCaller("operator", "previous credentials")
-	require.ErrorContains(t, origin.tryCommand(t, revoked), "revoked")
-	origin.executeCommand(t, topicDeletion)
-	require.Contains(t, lastPayload, `"id":[`)
-}
-
 func TestDeletionWhoseNameStaysReservedHasAnUnknownOutcome(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t)
@@ -221,13 +213,13 @@ func TestCommandWithoutEffectSupersedesAcrossALeaderChange(t *testing.T) {
 	s.runFor(time.Second)
 	s.isBlocked = func(a, _ *testMember) bool { return a == origin }
 	var result error
-	origin.node.Execute(newRetentionChange("1000"), time.Minute, func(err error) { result = err })
+	origin.node.Execute(origin.addVersion(newRetentionChange("1000")), time.Minute, func(err error) { result = err })
 	s.runFor(2 * time.Second)
 	other.executeCommand(t, newRetentionChange("-1"))
 	s.cutPower(leader)
 	s.start(leader)
 	s.isBlocked = nil
 	s.runFor(10 * time.Second)
-	require.ErrorIs(t, result, ErrUnavailable)
+	requireVersionMismatch(t, result)
 	require.EqualValues(t, -1, other.node.GetCatalog().Topics["topic"].Config.RetentionMillis)
 }

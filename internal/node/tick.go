@@ -18,7 +18,7 @@ func (n *Node) tick() {
 	n.rounds.TickLinkDelays()
 	n.routes.TickIsolation()
 	n.access.TickAbsence(lateness)
-	n.metadata.ObservePause(lateness)
+	n.metadata.ExtendTickExpiry()
 	n.reads.TickReads()
 	if !n.process.IsVisitDue() {
 		return

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 )
 
 // changeRetentionAcrossALeaderChange returns the result of a command that waits through later, and then an election.
@@ -17,7 +16,7 @@ func (s *scenario) changeRetentionAcrossALeaderChange(later ...controller.Comman
 	s.runFor(time.Second)
 	s.isBlocked = func(a, _ *testMember) bool { return a == origin }
 	result := ErrOutcomeUnknown
-	origin.node.Execute(newRetentionChange("1000"), time.Minute, func(err error) { result = err })
+	origin.node.Execute(origin.addVersion(newRetentionChange("1000")), time.Minute, func(err error) { result = err })
 	s.runFor(2 * time.Second)
 	for _, command := range later {
 		other.executeCommand(s.t, command)
@@ -39,11 +38,11 @@ func TestUnrelatedCommandSupersedesNothingAcrossALeaderChange(t *testing.T) {
 func TestRevertedChangeSupersedesAcrossALeaderChange(t *testing.T) {
 	t.Parallel()
 	err := newScenario(t).changeRetentionAcrossALeaderChange(newRetentionChange("5000"), newRetentionChange("-1"))
-	require.ErrorContains(t, err, "a later one may have changed")
+	requireVersionMismatch(t, err)
 }
 
 func TestUnrelatedCommandWithoutEffectSupersedesNothingAcrossALeaderChange(t *testing.T) {
 	t.Parallel()
 	noChange := controller.Command{AlterTopic: &controller.AlterTopic{Name: "unrelated"}}
-	expectedtest.RequireFailure(t, newScenario(t).changeRetentionAcrossALeaderChange(unrelatedCreation, noChange), "a later one may have changed")
+	require.NoError(t, newScenario(t).changeRetentionAcrossALeaderChange(unrelatedCreation, noChange))
 }

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"bytes"
+	"hash/crc32"
 	"time"
 
 	"pacelog/internal/batch"
@@ -28,7 +29,6 @@ type CatalogUpdate struct {
 	Catalog     *controller.Catalog
 	Change      controller.Change // since the last published catalog
 	LocalGroups []ids.Group       // the result of Catalog.ListNodeGroups for this node
-	recent      controller.RecentCommands
 }
 
 // catalogReader follows the local replica of the metadata group.
@@ -55,8 +55,21 @@ func (s *Service) isReadingBacklog() bool {
 // group is down. Until it has loaded, its Nodes map is empty.
 func (s *Service) GetCatalog() *controller.Catalog { return s.catalog.Load() }
 
-// GetCatalogGeneration is the generation of GetCatalogVersion for any goroutine. It may lag by a tick.
-func (s *Service) GetCatalogGeneration() uint64 { return s.catalogGeneration.Load() }
+// GetCommandVersion is GetCatalogVersion for any goroutine. It is never ahead of a later result of GetCatalog. Its
+// generation may lag by a tick.
+func (s *Service) GetCommandVersion() controller.Version { return *s.commandVersion.Load() }
+
+func (s *Service) publishCommandVersion() {
+	stored := s.GetCatalogVersion()
+	current := s.GetCatalog().GetVersion(stored.Generation, stored.Number)
+	// Two recoveries that know nothing of each other can reach the same generation.
+	for _, recovery := range s.Directory.GetIdentity().Lineage {
+		current.Origin ^= uint64(crc32.ChecksumIEEE([]byte(recovery.ID)))
+	}
+	if current != s.GetCommandVersion() {
+		s.commandVersion.Store(new(current))
+	}
+}
 
 // IsCatalogCurrent reports that the catalog has caught up since the process started, with the metadata group or else
 // with every live peer, and is not known to lag now. It proves nothing: a definite answer needs ConfirmCatalog.
@@ -142,7 +155,6 @@ func (u *CatalogUpdate) applyChunks(part *reads.GroupRead, published *controller
 	var records []batch.Record
 	for _, chunk := range part.Chunks {
 		for data := range batch.Split(chunk) {
-			batchStart := len(records)
 			if err := data.VisitRecords(func(record *batch.Record) bool {
 				records = append(records, batch.Record{
 					Offset: record.Offset, Key: bytes.Clone(record.Key), Value: bytes.Clone(record.Value),
@@ -151,7 +163,6 @@ func (u *CatalogUpdate) applyChunks(part *reads.GroupRead, published *controller
 			}); err != nil {
 				return err
 			}
-			u.recent.AddBatch(records[batchStart:])
 		}
 	}
 	catalog, err := u.Catalog.ApplySharingUsers(records, published)
@@ -168,7 +179,7 @@ func (u *CatalogUpdate) applyChunks(part *reads.GroupRead, published *controller
 
 func (s *Service) publishCatalog(update CatalogUpdate, catalogVersion replica.Version, isFromPeer bool) {
 	s.NoteActivity()
-	s.ObservePause(s.GetTickLateness())
+	s.ExtendTickExpiry()
 	if isFromPeer || s.isCatalogFromPeer { // update does not start at the published catalog
 		update.Change = controller.Change{AffectsNodes: true, AffectsDeletions: true, AffectsPlacements: true}
 		update.LocalGroups = update.Catalog.ListNodeGroups(s.Config.ID)
@@ -179,6 +190,7 @@ func (s *Service) publishCatalog(update CatalogUpdate, catalogVersion replica.Ve
 	}
 	s.recordDeletedVoters(update.Catalog)
 	s.catalog.Store(update.Catalog)
+	s.publishCommandVersion()
 	s.Events.HandleCatalogChange(update)
 	s.checkCatalogCurrent()
 	s.ReleaseCatalogWaiters()
@@ -196,7 +208,7 @@ func (s *Service) checkCatalogCurrent() {
 	if stored := s.getStoredVersion(); s.isCatalogFromPeer && s.publishedVersion.IsBefore(stored) && s.reader.readOffset == s.reader.offset {
 		s.publishCatalog(s.reader.partial, stored, false)
 	}
-	s.catalogGeneration.Store(s.GetCatalogVersion().Generation)
+	s.publishCommandVersion()
 	s.tickComparisons()
 	leader := s.Routes.GetGroupView(ids.MetadataGroup).Leader
 	hasCompared := s.Now()-s.GetStartTime() > MetadataDownTimeout && s.hasPeerCatalogs()

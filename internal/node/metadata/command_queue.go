@@ -96,7 +96,6 @@ func (s *Service) runNextCommand() {
 
 func (s *Service) planCommand(plan planFunction, term uint64, finish func(commandReply)) {
 	catalog, view, offset := s.GetCatalog(), s.buildView(term), s.reader.offset
-	s.order.recent = s.reader.partial.recent
 	var data batch.Batch
 	var refusal *controller.Error
 	s.Loop.Go(func() {

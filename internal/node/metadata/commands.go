@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -9,7 +10,6 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
-	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/node/peers"
 	"pacelog/internal/node/rpc"
@@ -22,7 +22,7 @@ const (
 	// methodRelay reaches the metadata leader through any node: a new node hears only its seeds, so it may
 	// know no leader, or a former one.
 	methodRelay = "node.relay"
-	// The checked methods carry a Precondition. Release 0.3.0 would ignore it, so it must refuse them.
+	// The checked methods carry the commands of clients. They differ from the others only in their names.
 	methodExecuteChecked = "node.execute-checked"
 	methodRelayChecked   = "node.relay-checked"
 	commandRetryDelay    = 50 * time.Millisecond
@@ -46,8 +46,8 @@ type commandReply struct {
 	Offset int64 `json:"offset"`
 	// Term is the leader's. Release 0.3.0 omits it.
 	Term uint64 `json:"term,omitempty"`
-	// TicketTime is unique within Term, and later than that of every command that the leader has answered.
-	TicketTime time.Duration `json:"ticket_time,omitempty"`
+	// TicketNumber answers a ticketRequest.
+	TicketNumber int64 `json:"ticket_time,omitempty"`
 }
 
 // unconfirmedError is the ErrOutcomeUnknown of a command that has committed, but is not in effect everywhere.
@@ -90,31 +90,17 @@ func (s *Service) registerCommandMethods(relayMethod, executeMethod string) {
 	})
 }
 
-func (s *Service) issueTicket(reply func([]byte)) {
-	s.Access.ConfirmLeader(ids.MetadataGroup, func(g *group.Group, err error) {
-		ticket := commandReply{IsUnavailable: true}
-		if err == nil {
-			s.lastTicketTime = max(s.lastTicketTime, s.Now()) + 1
-			ticket = commandReply{
-				// A relay of release 0.3.0 passes on only Offset.
-				Offset: g.GetState().NextOffset, Term: g.GetTerm(), TicketTime: s.lastTicketTime,
-			}
-		}
-		reply(rpc.EncodeJSON(ticket))
-	})
-}
-
 // serveCommand runs on the metadata leader.
 func (s *Service) serveCommand(payload []byte, reply func([]byte)) {
-	if string(payload) == emptyCommand {
+	if string(payload) == ticketRequest {
 		s.issueTicket(reply)
 		return
 	}
-	s.runCommand(payload, s.Now(), nil, reply)
+	s.runCommand(payload, nil, reply)
 }
 
 // runCommand queues a deletion a second time, with the reachability of the nodes, so that the probe delays no other command.
-func (s *Service) runCommand(payload []byte, arrivalTime time.Duration, reachability map[ids.Node]bool, reply func([]byte)) {
+func (s *Service) runCommand(payload []byte, reachability map[ids.Node]bool, reply func([]byte)) {
 	var deletion *controller.Deletion
 	var changesAccess, revokesAccess, needsProbe bool
 	submitCommand := s.admitCommand
@@ -122,7 +108,7 @@ func (s *Service) runCommand(payload []byte, arrivalTime time.Duration, reachabi
 		submitCommand = s.enqueueCommand
 	}
 	submitCommand(func(catalog *controller.Catalog, view controller.View) ([]batch.Record, *controller.Error) {
-		var command controller.Command
+		var command ticketedCommand
 		if err := json.Unmarshal(payload, &command); err != nil {
 			return nil, &controller.Error{
 				Code: controller.CodeInvalid, Message: fmt.Sprintf("malformed command: %v", err),
@@ -131,12 +117,15 @@ func (s *Service) runCommand(payload []byte, arrivalTime time.Duration, reachabi
 		if needsProbe = command.DeleteTopic != nil && reachability == nil; needsProbe {
 			return nil, nil
 		}
-		records, refusal := s.order.planCommand(catalog, view, command, arrivalTime)
+		if refusal := cmp.Or(catalog.AuthorizeCommand(&command.Command), command.checkVersion(catalog, view, s.GetCommandVersion().Origin)); refusal != nil {
+			return nil, refusal
+		}
+		records, refusal := controller.Plan(catalog, view, command.Command)
 		if refusal != nil && refusal.Code != controller.CodeNotFound {
 			return nil, refusal
 		}
 		// A command without an effect may repeat one that is not in effect everywhere.
-		changesAccess, revokesAccess = command.MayChangeAccess(), catalog.MayRevokeAccess(&command)
+		changesAccess, revokesAccess = command.MayChangeAccess(), catalog.MayRevokeAccess(&command.Command)
 		switch deleted := command.DeleteTopic; {
 		case deleted == nil || command.ValidateOnly:
 		case len(records) > 0:
@@ -148,13 +137,10 @@ func (s *Service) runCommand(payload []byte, arrivalTime time.Duration, reachabi
 			// "Not found" would tell the caller that the topic takes no more appends.
 			deletion, refusal = catalog.FindDeletion(deleted.Name), nil
 		}
-		if len(records) == 0 && !command.ValidateOnly && len(command.ListEntities()) > 0 {
-			records = append(records, controller.NewUnchangedRecord(catalog)) // see commandOrder
-		}
-		return records, refusal
+		return catalog.TouchEntities(&command.Command, records), refusal
 	}, func(result commandReply) {
 		if needsProbe {
-			s.probeNodes(func(probed map[ids.Node]bool) { s.runCommand(payload, arrivalTime, probed, reply) })
+			s.probeNodes(func(probed map[ids.Node]bool) { s.runCommand(payload, probed, reply) })
 			return
 		}
 		if changesAccess && !result.IsUnavailable && !result.IsUnknown {
@@ -198,8 +184,8 @@ func (s *Service) Execute(command controller.Command, timeout time.Duration, don
 				s.distributeSettings(&command, deadline-propagationDeadlineMargin, done)
 			}
 		}
-		request := &commandRequest{service: s, command: command, origin: s.getRequestOrigin(), deadline: deadline, done: finish}
-		request.requestTicket()
+		request := &commandRequest{service: s, command: command, deadline: deadline, done: finish}
+		request.startAttempt()
 	})
 }
 
@@ -228,7 +214,7 @@ func (s *Service) selectCommandTarget() ids.Node {
 	return target
 }
 
-// executeCommand runs a command without a Precondition.
+// executeCommand runs a command of this node, which needs no version.
 func (s *Service) executeCommand(payload []byte, deadline time.Duration, done func(error)) {
 	s.sendCommand(s.selectCommandTarget(), methodRelay, payload, func(reply commandReply) {
 		if reply.IsUnavailable && !s.IsStopped() && s.Now()+commandRetryDelay < deadline {

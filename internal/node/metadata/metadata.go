@@ -17,20 +17,15 @@ type Service struct {
 	*process.Context
 	Dependencies
 
-	reader         catalogReader
-	waiters        []catalogWaiter
-	checks         topicChecks
-	queue          []queuedCommand
-	order          commandOrder
-	lastTicketTime time.Duration
-	// pauseOrigin is the origin of the requests that arrive until pauseBacklogEnd.
-	pauseOrigin             requestOrigin
-	pauseBacklogEnd         time.Duration
+	reader                  catalogReader
+	waiters                 []catalogWaiter
+	checks                  topicChecks
+	queue                   []queuedCommand
 	isExecuting             bool
 	isRegistering           bool
 	isJoining               bool
 	catalog                 atomic.Pointer[controller.Catalog]
-	catalogGeneration       atomic.Uint64
+	commandVersion          atomic.Pointer[controller.Version]
 	isCatalogCurrent        atomic.Bool
 	isMetadataDown          atomic.Bool
 	mayHaveMissedChanges    atomic.Bool
@@ -59,5 +54,6 @@ func (s *Service) Init(context *process.Context, dependencies Dependencies) {
 	if s.Config.HasAuthentication {
 		s.processID = s.Random.Uint64() | 1
 	}
+	s.commandVersion.Store(&controller.Version{})
 	s.checks.isLeaderAsked = map[ids.Node]bool{}
 }

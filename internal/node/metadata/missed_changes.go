@@ -29,7 +29,8 @@ func (s *Service) isTickExpired(now time.Duration) bool {
 	return expiry != 0 && now > expiry
 }
 
-func (s *Service) extendTickExpiry() {
+// ExtendTickExpiry runs at each tick. After a pause, it starts a confirmation of the catalog.
+func (s *Service) ExtendTickExpiry() {
 	now := s.Loop.Now()
 	if s.isTickExpired(now) {
 		s.pauseCheckCount.Add(1)

@@ -25,7 +25,7 @@ var mutations = []mutation{
 	{"materialize-beside-compaction", []edit{{"node/compactor", "c.Deferral.IsMaterializing(survey.next)", "false"}}},
 	{"reuse-without-comparison", []edit{{"node/reuse", "(hasSameDigest || hasSameHash)", "(hasSameDigest || hasSameHash || true)"}}},
 	{"move-quarantined-file-without-majority", []edit{{"node/reuse", "t.candidate.isReleased || isHeld", "true"}}},
-	{"run-superseded-command", []edit{{"node/metadata", "condition != nil && o.isSuperseded(", "false && o.isSuperseded("}}},
+	{"run-superseded-command", []edit{{"controller", "expected != nil && c.changeLog.mayNameSince(", "false && c.changeLog.mayNameSince("}}},
 	{"vote-with-wiped-disk", []edit{ignoreWitness, {"node/datadir", "d.Random.Uint64()|1", "1"}}},
 	{"vote-with-rolled-back-disk", []edit{ignoreWitness}},
 	{"vote-with-restored-copy", []edit{{"node/rollback", "isCopy: fileID != newest.fileID || len(markers) > 1", "isCopy: false"}}},
