@@ -17,3 +17,7 @@ repeated name ended the check. The first column now needs more than twice as man
 **Open.** `hunter2,alice` is a valid row in both orders, so no rule on the values can decide it. Requiring a header would, but would refuse every file without one that 0.3.0 accepts.
 
 **Tests.** `TestImportRefusesPasswordsInTheFirstColumn`, `TestImportComparesColumnsByAClearMajority`. Expected failure: `TestImportRefusesSwappedColumnsThatLookAlike`.
+
+**Resolution:** A CSV file now needs a header, which gives the order of the columns and the delimiter. That deleted the comparison of columns and the labels in a dozen languages.
+Only the checks for a spreadsheet's placeholders and totals remain, because a header says nothing about those. A later header in other words, such as `device,secret`, now becomes a user.
+`TestImportRefusesACSVFileWithoutAHeader`.
