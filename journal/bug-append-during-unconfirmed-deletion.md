@@ -33,3 +33,13 @@ between the calls and the commit. It was not kept.
 
 **Test:** `TestUnconfirmedDeletionDiscardsNoLaterAppend`, `TestTopicIsNotAbsentBeforeItsDeletionIsConfirmed`.
 `TestMajorityThatStartsBehindAPartitionTakesNoAppendToADeletedTopic` is an expected failure.
+
+## The rule that closed it
+
+A deletion now needs an answer from a majority of the voters of each group, and infers nothing from a refused connection. Two more exceptions went with that one.
+A decommissioning node may be running, so it counts. A node with a new data directory does not answer for the voter in its previous one, which a second process may still run.
+The two tests that required a deletion with a stopped majority now stop it between the calls and the commit. In that window the command still reports an unknown outcome, and the
+deletion may be ordered after the appends, so the history stays linearizable. The cost is that a topic whose nodes are lost needs `group recover` before its deletion.
+
+An isolated node still serves the deleted topic to `consistency=local` reads. That is no wrong answer: it cannot tell a deletion from an outage, in which such reads must work, and
+they may be of any age (`TestIsolatedNodeServesADeletedTopicOnlyToLocalReads`).

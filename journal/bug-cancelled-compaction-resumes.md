@@ -33,3 +33,5 @@ of an earlier release still resumes the pass.
 of a compacted topic's deletion rules now does (`TestChangeOfPolicyWaitsForAFollowersCancelledPass`).
 
 Followers that finish such a pass before the change succeeds still lack replaced values that the leader keeps, so those can disappear at a leader change.
+
+**Later.** [A committed point became irrevocable](irrevocable-compaction.md), which replaced most of this fix.

@@ -1,4 +1,4 @@
-# A running librdkafka consumer reads nothing from a recreated topic (open)
+# A running librdkafka consumer reads nothing from a recreated topic
 
 **Found by** a model that had not written the code, testing clients. Release 0.3.0 and Apache Kafka 4.4.0 show it too.
 
@@ -15,3 +15,5 @@ With 30 old and 100 new records per partition, all 9 pairs of consumer and parti
 **Workaround.** Stop the consumers before a topic is deleted.
 
 **Test.** Expected failure `TestLibrdkafkaConsumerGetsNoLowerEpochForARecreatedTopic`.
+
+**Later.** [A successor's epochs now continue above the deleted topic's](recreated-topics.md).

@@ -38,3 +38,5 @@ and no message says so for an unfinished pass. Neither attempt repairs a replica
 **Tests.** `TestReplicaThatWasDownFinishesACompactionUnderTheDeletePolicy`, `TestReturningReplicaRemovesOnlyWhatItsPeersHaveRemoved`,
 `TestRestartedLeaderFinishesItsFollowersCompactionBeforeTheChangeSucceeds`, `TestCompactedReplicaThatReturnsAfterTheChangeCausesNoPass`.
 `TestSoleCompactedReplicaRegainsTheValuesOfACancelledCompaction` is an expected failure.
+
+**Later.** [A committed point became irrevocable](irrevocable-compaction.md), which replaced most of this fix.

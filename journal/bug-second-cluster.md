@@ -13,3 +13,5 @@ way. No protocol can prevent either; `cluster-id` or several seeds prevent the f
 cluster has. It keeps serving: stopping would let a retired cluster take down its replacement at the same addresses.
 
 **Tests.** `TestWipedSoleSeedThatStartsFirst` has the founding as an expected failure, and checks the readiness.
+
+**Later.** [Such a seed no longer admits a second node](founding.md), and the test asserts that.

@@ -156,7 +156,7 @@ The first version of the test of an interrupted recovery passed without the fix,
 - The response to a Produce request of up to 20,000 partitions is encoded on the loop.
 - A stall of the loop above 3 s now closes the node's peer connections, because the loop reads their keepalives.
 - Two processes from the founder's directory that both run `cluster init`, and choose different founders because they reach
-  different nodes, still found two clusters. The one without the other seeds is refused until its directory is emptied.
+  different nodes, still found two clusters. The one without the other seeds is refused until its directory is emptied. [Since fixed](founding.md).
 
 A second reader checked every replaced test expectation of version 0.2.0. The third reading checked those of 8ea4cb1, fdcaa27,
 95ff62d, 26c0f23 and c27ccda, and found no check weakened. One replacement is weaker than it could be:

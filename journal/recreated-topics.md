@@ -1,0 +1,40 @@
+# Consumers of a recreated topic
+
+**Problem.** Kafka consumers identify a partition by its topic's name. One that ran through a deletion and a creation kept its position, skipped that many
+records of the successor, and committed the position. librdkafka could also [read nothing](bug-librdkafka-consumer-stalls-in-recreated-topic.md), because the leader
+epochs started at 1 again.
+
+## Consumer groups
+
+| Option | Result |
+|---|---|
+| Reserve the name while a live consumer group subscribes to it | Not built. A consumer that waits for a topic subscribes to it, and would block its creation for good. So would one that a test holds open without polling. Each creation would need all 16 coordinators |
+| Refuse commits with a leader epoch from before the successor | Not built. Several clients send none, and a wrong bound would refuse commits for good |
+| Remove the members at the deletion | Not built. Each deletion would make pattern consumers lose their uncommitted positions in all other topics |
+| **Remove a member that still holds the name's partitions when the name is used again** | Chosen. It is local to the coordinator, and no creation waits or fails |
+
+A consumer group stores one number, the catalog's next group ID when its assignments were last checked. An assigned topic whose first group is at or above it, and whose name was
+released before, is a successor. The check precedes every request of a member, and a commit has confirmed its topics by then. A consumer that notices the deletion and
+rebalances in time is not affected. The partitions that a cooperative member held at its last join count too, because it commits them after the new assignment.
+
+The cost is that a removed member loses its uncommitted positions in other topics, as after a session timeout. A coordinator with an old catalog can remove a member once without need.
+
+## Leader epochs
+
+A successor's first election starts above the highest term of the deleted groups. Java and librdkafka then validate their position, find that the old epoch ends at offset 0, and
+read from there, also after `assign()`. The voters report their terms when they confirm the deletion, because followers can hold an election after their leader's replica is gone.
+
+| Option | Result |
+|---|---|
+| Add an offset to the epochs in the Kafka front end | Every batch holds its term, so each fetch would rewrite the batches |
+| Start at the next generation, as a recovery does | It allows only 32,767 recreations |
+| Start each replica at that term | Term 0 selects the spread of the first leaders |
+| **Jump at the first election** | Chosen: Raft allows any higher term, so the voters need not agree on it, and no group record changes |
+
+The catalog keeps the term for the last 64 released names, and the highest evicted one for all others. A successor of a recovered or restored topic starts in that
+generation, as a group does whose elections have reached it. A voter of 0.4.0 that wins the first election starts at term 1.
+
+**Left.** A consumer outside a consumer group that ignores leader epochs keeps its position, as with Apache Kafka: nothing in its requests names the deleted topic.
+
+**Tests.** `TestRunningConsumerReadsAllOfARecreatedTopic` (Java and librdkafka, running and paused), `TestPositionInADeletedTopicIsNotCommittedForItsSuccessor`,
+`TestRecreatedTopicStartsAboveTheTermsOfItsPredecessor`.
