@@ -34,7 +34,7 @@ A copy can therefore be an hour old only on a node that reaches no informed peer
 | `httpapi`: local reads | **May serve a deleted topic,** except with `min_offset` during a partition |
 | `httpapi`, `kafka`, `admin`: absence of a topic or partition | Confirmed, or a retriable error. Produce and Fetch get `UNKNOWN_TOPIC_OR_PARTITION`, which makes clients ask Metadata |
 | `httpapi`, `kafka`: a topic's ID and group count | `ConfirmTopics`, or a retriable error |
-| `httpapi`: mapping a key | A named producer is refused by the count in the group's log; another append goes to the key's previous group |
+| `httpapi`: mapping a key | The append is refused by the count in the group's log. At first, only a named producer's was |
 | `kafka`: CreatePartitions, DeleteTopics | Confirmed, or a retriable error |
 | `kafka/coordinator`: commits and fetches of offsets | `ConfirmTopics`, or a retriable error |
 | `kafka`, `httpapi`: brokers, forwarding, log directories, reassignments, metrics | Hints and diagnosis |

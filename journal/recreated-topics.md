@@ -31,8 +31,10 @@ read from there, also after `assign()`. The voters report their terms when they 
 | Start each replica at that term | Term 0 selects the spread of the first leaders |
 | **Jump at the first election** | Chosen: Raft allows any higher term, so the voters need not agree on it, and no group record changes |
 
-The catalog keeps the term for the last 64 released names, and the highest evicted one for all others. A successor of a recovered or restored topic starts in that
-generation, as a group does whose elections have reached it. A voter of 0.4.0 that wins the first election starts at term 1.
+The catalog keeps the term for the last 64 released names, and the highest evicted one for all others. A voter of 0.4.0 that wins the first election starts at term 1.
+
+The successor of a recovered topic starts in that generation. A run of the tests with every group starting at term 200,000 showed what that means: the group counts as recovered, so a producer
+from before its creation may resume above sequence 0. A reused name permits that anyway, but other topics must not inherit it, so an evicted term of a later generation is dropped.
 
 **Left.** A consumer outside a consumer group that ignores leader epochs keeps its position, as with Apache Kafka: nothing in its requests names the deleted topic.
 

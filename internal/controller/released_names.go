@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/raft"
 )
 
 const (
@@ -62,9 +63,12 @@ func recordNameRelease(overrides map[string]string, name string, term uint64, no
 		}
 	}
 	if nameCount > maxReleasedNameCount {
-		for _, prefix := range []string{releasedNamePrefix, releasedTermPrefix} {
-			raiseValue(prefix, parseReleaseValue(overrides, prefix+oldest))
-			delete(overrides, prefix+oldest)
+		raiseValue(releasedNamePrefix, parseReleaseValue(overrides, releasedNamePrefix+oldest))
+		// A group that starts in a later generation counts as recovered, which must not spread to unrelated topics.
+		if evictedTerm := parseReleaseValue(overrides, releasedTermPrefix+oldest); raft.GetGeneration(uint64(evictedTerm)) == 0 {
+			raiseValue(releasedTermPrefix, evictedTerm)
 		}
+		delete(overrides, releasedNamePrefix+oldest)
+		delete(overrides, releasedTermPrefix+oldest)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/raft"
 )
 
 func TestEvictedReleaseTimeAppliesToEveryName(t *testing.T) {
@@ -25,4 +27,14 @@ func TestEvictedReleaseTimeAppliesToEveryName(t *testing.T) {
 	require.EqualValues(t, 11, catalog.GetNameReleaseTime("11"))
 	require.EqualValues(t, 20, catalog.GetReleasedTerm("1"))
 	require.EqualValues(t, 22, catalog.GetReleasedTerm("11"))
+}
+
+func TestEvictedTermOfARecoveredTopicAppliesToNoOtherName(t *testing.T) {
+	catalog := &Catalog{SettingOverrides: map[string]string{}}
+	recordNameRelease(catalog.SettingOverrides, "recovered", raft.GetFirstTerm(1), time.UnixMilli(1))
+	require.Equal(t, raft.GetFirstTerm(1), catalog.GetReleasedTerm("recovered"))
+	for number := range maxReleasedNameCount {
+		recordNameRelease(catalog.SettingOverrides, strconv.Itoa(number), 3, time.UnixMilli(2))
+	}
+	require.Zero(t, catalog.GetReleasedTerm("unused"))
 }
