@@ -97,7 +97,7 @@ func (s *Service) hasMetadataLeader() bool {
 }
 
 func describeNotInitialized(id ids.Node) string {
-	return fmt.Sprintf("node %d has not joined a cluster; check its --seeds, or run pacelog cluster init for a new cluster", id)
+	return fmt.Sprintf("node %d has not joined a cluster; check its --seeds and a sole seed's --cluster-id, or run pacelog cluster init for a new cluster", id)
 }
 
 // execute runs command, and returns a catalog that reflects it.
