@@ -114,3 +114,12 @@ func TestConcurrentGrantsForOneUserAllSucceed(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, list.ACLs, grantCount)
 }
+
+func TestAdminOfOneTopicGetsAVersion(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{UseTLS: true})
+	cluster.CreateTopic(api.CreateTopicRequest{Name: "events"})
+	require.NoError(t, cluster.GetClient().CreateUser(t.Context(), api.Login{Name: "owner", Password: "secret"}))
+	cluster.MustRun("", "acl", "add", "owner", "admin", "events")
+	require.NoError(t, cluster.GetClient().WithBasicAuth("owner", "secret").DeleteTopic(t.Context(), "events"))
+}

@@ -233,7 +233,10 @@ func adaptHandler(handler http.Handler) handlerFunc {
 }
 
 func (s *Server) serveAdmin(w http.ResponseWriter, r *http.Request, principal *auth.Principal) *apiError {
-	failure := s.checkRight(r.Context(), principal, func() bool { return principal.IsAllowed(auth.Admin, r.PathValue("topic")) }, func() *apiError {
+	isAllowed := func() bool {
+		return r.URL.Path == api.PathPrefix+api.VersionPath || principal.IsAllowed(auth.Admin, r.PathValue("topic"))
+	}
+	failure := s.checkRight(r.Context(), principal, isAllowed, func() *apiError {
 		return newError(errForbidden, "user %q lacks the admin right", principal.Name)
 	})
 	if failure != nil && failure.kind != errForbidden { // the admin API writes its own final denial
