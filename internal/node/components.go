@@ -37,6 +37,7 @@ import (
 	"pacelog/internal/node/walwriter"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/vfs"
+	"pacelog/internal/version"
 )
 
 // components are the parts of a node, in the order in which their packages may import each other.
@@ -84,6 +85,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	n.events = events{n}
 	n.process = process.NewContext(config, environment.Loop, environment.Random, environment.Logger)
 	n.process.Limits.Segments.AllowsColumnar = func() bool { return true }
+	n.process.Limits.Segments.AllowsMarker = func() bool { return n.GetClusterVersion() >= version.Cluster5 }
 	n.process.Limits.Segments.OnCodecError = func(err error) {
 		environment.Logger.Error("stored a block with zstd because its columnar form failed verification", "error", err)
 	}

@@ -85,6 +85,7 @@ func (s *scenario) recoverWithoutWAL() {
 	s.cutPower(s.members...)
 	s.leader.fs, s.second.fs = memfs.New(2), memfs.New(2)
 	removeFiles(s.t, source.fs, directory+"/wal")
+	require.NoError(s.t, source.fs.SyncDirectory(directory+"/wal")) // or the next power loss could restore the files
 	s.start(s.members...)
 	for _, id := range []ids.Group{ids.MetadataGroup, testGroup} {
 		s.awaitCall(func(done func(error)) {

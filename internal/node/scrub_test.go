@@ -46,6 +46,8 @@ func newScenarioWithUnreadDamage(t *testing.T) *scenario {
 	names, err := s.third.fs.List(directory)
 	require.NoError(t, err)
 	names = slices.DeleteFunc(names, func(name string) bool { return path.Ext(name) != ".seg" })
+	// Without the confirmation of its last sync, Open would verify the file and take the damage for a torn write.
+	require.NoError(t, vfs.SyncTree(s.third.fs, directory))
 	require.NoError(t, s.third.fs.FlipBit(path.Join(directory, slices.Max(names)), 8*(6<<20+1000)))
 	return s
 }

@@ -32,7 +32,8 @@ func (s *Manager) StartDeletion(g *group.Group) {
 // hasSegmentsToDelete includes those that a flush or a backfill wrote below the log start after the last deletion.
 func hasSegmentsToDelete(g *group.Group) bool {
 	state, logStart, written := getState(g), g.GetState().LogStart, g.GetCoverage().Written
-	return state.deletedThrough < logStart || state.hasObsoleteSegments || len(written) > 0 && written[0].End <= logStart
+	return state.deletedThrough < logStart || state.hasObsoleteSegments || len(written) > 0 && written[0].End <= logStart ||
+		g.GetCoverage().RecordedLogStart > logStart // a recovery may have restarted the log at a lower offset
 }
 
 // deleteNextSegment leaves its turn to DeleteNextFile while a directory waits.
@@ -51,6 +52,7 @@ func (s *Manager) deleteSegment(g *group.Group) {
 	s.isDeleting, state.hasObsoleteSegments = true, false
 	isDone, storedBytes := false, g.GetCoverage().StoredBytes
 	s.RunStoreJob(g, iosched.Deletion, vfs.Alignment, func(store *segment.Store) (usage vfs.Usage, err error) {
+		store.RecordLogStart(logStart)
 		isDone, usage, err = store.DeleteStep(logStart)
 		return usage, err
 	}, func(err error) {

@@ -29,6 +29,8 @@ type Coverage struct {
 	HasSkippedFiles    bool // see ReleaseSkippedFiles
 	// HungRanges are suspended because a read did not return. No error has shown that they are damaged.
 	HungRanges []Range
+	// RecordedLogStart is the latest argument of RecordLogStart that the store knows of, or 0.
+	RecordedLogStart int64
 	// EndDigest is the log's running digest at the end of Written, or 0 if that is unknown.
 	EndDigest  uint64
 	References References

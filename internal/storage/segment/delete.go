@@ -53,6 +53,7 @@ func (s *Store) removeObsoleteFile() (hasMore bool, err error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.forgetUnsyncedID(id)
 	s.obsoleteIDs = slices.DeleteFunc(s.obsoleteIDs, func(other int64) bool { return other == id })
 	return len(s.obsoleteIDs) > 0, nil
 }

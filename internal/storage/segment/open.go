@@ -48,6 +48,8 @@ func (l *storeLoader) load() error {
 		if id, isSegment := parseID(name, segmentSuffix); isSegment {
 			ids = append(ids, id)
 			l.nextID = max(l.nextID, id+1)
+		} else if parsed, isMarker := parseMarker(name); isMarker {
+			l.marker, l.markerName, l.nextID = parsed, name, max(l.nextID, parsed.syncedEndID)
 		}
 	}
 	slices.Sort(ids)
@@ -135,7 +137,8 @@ func (l *storeLoader) loadSegment(id int64) error {
 			loaded, err = file.findReadableSlot(func(slot *header) bool { return !slot.isEmpty() }, err)
 		}
 		if err != nil || loaded.pendingPosition == 0 {
-			isOverwritten = errors.Is(err, vfs.ErrDamaged) && file.areSlotsWritten()
+			// A power loss before the first sync leaves a blank slot.
+			isOverwritten = errors.Is(err, vfs.ErrDamaged) && (id < l.marker.syncedEndID || file.areSlotsWritten())
 			return err
 		}
 		if invalid, err = file.findInvalidPending(loaded); err != nil {
@@ -223,7 +226,8 @@ func (l *storeLoader) removeUnusedFiles(names []string) error {
 			id, isOwned = parseID(name, keysSuffix)
 		}
 		_, isOutput := parseID(name, temporarySuffix)
-		if isOwned && !isUsed[id] || isOutput || name != manifestName && strings.HasPrefix(name, manifestName) {
+		_, isMarker := parseMarker(name)
+		if isOwned && !isUsed[id] || isOutput || isMarker && name != l.markerName || name != manifestName && strings.HasPrefix(name, manifestName) {
 			unusedNames = append(unusedNames, name)
 		}
 	}

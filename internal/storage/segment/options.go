@@ -14,8 +14,10 @@ type Options struct {
 	SegmentBytes int64 // file size at which a segment is sealed, unless its index fills first; default 16 MiB
 	// AllowsColumnar reports whether every replica can read columnar blocks. Nil means that they cannot.
 	AllowsColumnar func() bool
+	// AllowsMarker reports whether the store may write its marker file. Nil means that it may not.
+	AllowsMarker func() bool
 	// OnCodecError, unless nil, is told of a columnar block that failed its verification and was stored with zstd.
-	// Both functions are called from any goroutine.
+	// These functions are called from any goroutine.
 	OnCodecError func(error)
 	// After a vfs.IsMediaError, Open fails unless these let it do without the small files or one header slot, or
 	// without a whole segment.

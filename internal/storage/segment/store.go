@@ -76,6 +76,9 @@ type Store struct {
 	isParentSynced bool
 	minParentSync  uint64 // the first of Options.ParentSyncs that is known to follow the directory's creation
 
+	markerMutex sync.Mutex // serializes updateMarker
+	markerName  string     // empty if there is no marker file
+
 	scrubMutex sync.Mutex
 	sweep      scrubPosition
 	failedRead atomic.Pointer[failedRead] // its position requires scrubMutex
@@ -86,6 +89,8 @@ type Store struct {
 	obsoleteIDs     []int64        // files without an extent, to be deleted
 	suspended       []extent       // see unreadable.go
 	skippedIDs      []int64        // see Options.SkipsUnreadableFiles
+	unsyncedIDs     []int64        // ascending; files of Write that may exist and have never been synced
+	marker          marker         // changes under markerMutex too
 	nextID          int64
 	deletedEnd      int64 // DeleteStep has removed extents up to here
 	damageCount     int64
@@ -113,7 +118,7 @@ func (s *Store) update(change func()) {
 	coverage := s.computeCoverage()
 	s.releaseSuspended(coverage.Durable)
 	coverage.HasSuspendedRanges, coverage.HasSkippedFiles = len(s.suspended) > 0, len(s.skippedIDs) > 0
-	coverage.HungRanges = s.listHungRanges()
+	coverage.HungRanges, coverage.RecordedLogStart = s.listHungRanges(), s.marker.logStart
 	s.coverage.Store(coverage)
 }
 

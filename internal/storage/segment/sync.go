@@ -31,22 +31,28 @@ func (s *Store) Sync() (usage vfs.Usage, err error) {
 			hasNewFile = hasNewFile || file.durable.isEmpty()
 		}
 	}
+	syncedEndID := s.getSyncedEndID(requests)
 	s.mutex.Unlock()
 
 	var directoryErr error
 	if hasNewFile {
 		directoryErr = s.syncDirectory(&usage)
 	}
+	isSynced := true // err omits the failure of a file that was deleted meanwhile
 	for _, request := range requests {
 		syncErr := directoryErr
 		if syncErr == nil || !request.durable.isEmpty() {
 			syncErr = s.useSegment(request.file.id, &usage, request.syncFile)
 		}
+		isSynced = isSynced && syncErr == nil
 		s.update(func() { err = errors.Join(err, s.finishSync(request, syncErr)) })
 	}
 	if err != nil {
 		_, removeErr := s.removeObsoleteFile()
 		return usage, errors.Join(err, removeErr)
+	}
+	if hasNewFile && isSynced {
+		s.updateMarker(func(changed *marker) { changed.syncedEndID = syncedEndID })
 	}
 	if s.isManifestDue() {
 		// The data is durable without the manifest, and the next Sync tries again.
@@ -80,6 +86,7 @@ func (s *Store) finishSync(request syncRequest, syncErr error) error {
 	switch {
 	case syncErr == nil:
 		file.durable = request.written
+		s.forgetUnsyncedID(file.id)
 		return nil
 	case !s.hasExtent(file): // deleted meanwhile
 		return nil

@@ -85,7 +85,10 @@ func (s *Store) writeToOneFile(blocks []Block, usage *vfs.Usage) (remaining []Bl
 			return nil, err
 		}
 		current, mode = newLayout(blocks[0].Start, blocks[0].CompactionPoint), vfs.Create
-		file = &segmentFile{id: s.allocateID(), written: current, durable: current, pendingSlot: 1}
+		s.mutex.Lock()
+		file = &segmentFile{id: s.nextID, written: current, durable: current, pendingSlot: 1}
+		s.nextID, s.unsyncedIDs = s.nextID+1, append(s.unsyncedIDs, file.id)
+		s.mutex.Unlock()
 	}
 	var next *layout
 	filePath := s.getPath(file.id, segmentSuffix)
@@ -94,7 +97,11 @@ func (s *Store) writeToOneFile(blocks []Block, usage *vfs.Usage) (remaining []Bl
 		return err
 	})
 	if err != nil && isNew {
-		return nil, errors.Join(err, s.removeIfPresent(filePath))
+		removeErr := s.removeIfPresent(filePath)
+		if removeErr == nil {
+			s.update(func() { s.forgetUnsyncedID(file.id) })
+		}
+		return nil, errors.Join(err, removeErr)
 	}
 	s.update(func() {
 		switch {
