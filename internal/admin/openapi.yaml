@@ -2630,6 +2630,25 @@ paths:
         default:
           $ref: '#/components/responses/Error'
       summary: Revoke a user, and remove the ACLs that name exactly that user
+  /v1/admin/users/revoke-all:
+    post:
+      parameters:
+        - description: The ETag of GET /version, or of the topic, the settings, or the list of topics, nodes, users or ACLs. The change gets 412 if a later command has named the same entity. Without it, a change that can delete records gets 428.
+          in: header
+          name: If-Match
+          required: false
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Empty'
+          description: Success
+        default:
+          $ref: '#/components/responses/Error'
+      summary: Delete every user and ACL, and revoke the admin certificates before the caller's; idempotent
   /v1/admin/version:
     get:
       responses:

@@ -57,6 +57,7 @@ var routeSummaries = map[string]string{
 	"GET /users":                           "All user names",
 	"POST /users":                          "Store SCRAM credentials atomically; mode is create, rotate or upsert",
 	"DELETE /users/{user}":                 "Revoke a user, and remove the ACLs that name exactly that user",
+	"POST /users/revoke-all":               "Delete every user and ACL, and revoke the admin certificates before the caller's; idempotent",
 	"GET /acls":                            "All ACLs",
 	"POST /acls":                           "Grant produce, consume or admin to a user, or to a user prefix that ends in *, on a resource of type topic or consumer-group; topic_prefix instead covers both types",
 	"POST /acls/remove":                    "Remove an ACL, given as it is listed",

@@ -79,6 +79,7 @@ func (s *Service) getRoutes() map[string]http.Handler {
 		"GET" + prefix + "/users":                           serveJSON(s.listUsers),
 		"POST" + prefix + "/users":                          serveJSON(s.putUsers),
 		"DELETE" + prefix + "/users/{user}":                 serveJSON(s.revokeUser),
+		"POST" + prefix + "/users/revoke-all":               serveJSON(s.revokeAll),
 		"GET" + prefix + "/acls":                            serveJSON(s.listACLs),
 		"POST" + prefix + "/acls":                           serveJSON(s.addACL),
 		"POST" + prefix + "/acls/remove":                    serveJSON(s.removeACL),

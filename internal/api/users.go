@@ -119,6 +119,24 @@ func (c *Client) RevokeUser(ctx context.Context, name string) error {
 	return send(ctx, c, http.MethodDelete, "/users/"+url.PathEscape(name), nil)
 }
 
+// RevokeAll deletes every user and ACL, and revokes the admin certificates before the client's. It is idempotent.
+func (c *Client) RevokeAll(ctx context.Context) error {
+	return send(ctx, c, http.MethodPost, "/users/revoke-all", nil)
+}
+
+// CredentialPolicy decides on the credentials of a recovered or restored catalog, which may lack any later revocation.
+type CredentialPolicy string
+
+// The policies.
+const (
+	KeepCredentials  CredentialPolicy = "keep"
+	ResetCredentials CredentialPolicy = "reset" // as by RevokeAll
+
+	// CredentialPolicyHelp describes the policies in a message.
+	CredentialPolicyHelp = "keep (a revoked user, password, ACL or admin certificate may be valid again) " +
+		"or reset (delete all users and ACLs, and revoke the admin certificates before yours)"
+)
+
 // AddACL grants a right. It is idempotent.
 func (c *Client) AddACL(ctx context.Context, acl ACL) error {
 	return send(ctx, c, http.MethodPost, "/acls", acl)

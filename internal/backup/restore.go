@@ -36,6 +36,7 @@ var ErrAlreadyRestored = errors.New("the cluster has already been restored from 
 type RestoreOptions struct {
 	ReplicaCount int
 	TopicConfig  map[string]string
+	Credentials  api.CredentialPolicy // empty keeps them
 }
 
 // restoration is one run of Restore.
@@ -93,7 +94,7 @@ func (b *Backup) Restore(ctx context.Context, cluster *Cluster, options RestoreO
 	if err := r.waitForReplicas(ctx); err != nil {
 		return nil, err
 	}
-	return b.manifest.summarize(r.copiedBytes.Load()), r.finishCatalog(ctx)
+	return b.manifest.summarize(r.copiedBytes.Load()), r.finishCatalog(ctx, options.Credentials == api.ResetCredentials)
 }
 
 func (r *restoration) runStep(ctx context.Context, step controller.RestoreStep) (*api.RestoreProgress, error) {
@@ -102,20 +103,29 @@ func (r *restoration) runStep(ctx context.Context, step controller.RestoreStep) 
 }
 
 // finishCatalog comes last, so that no restored user can log in to an incomplete cluster.
-func (r *restoration) finishCatalog(ctx context.Context) error {
+func (r *restoration) finishCatalog(ctx context.Context, resetsCredentials bool) error {
 	var steps []controller.RestoreStep
 	for owners := range slices.Chunk(r.catalog.RevokedOwners, accessBatchLength) {
 		steps = append(steps, controller.RestoreStep{RevokedOwners: owners})
 	}
-	for users := range slices.Chunk(r.catalog.Users, accessBatchLength) {
+	keptUsers, keptACLs := r.catalog.Users, slices.Concat(r.catalog.ACLs, r.catalog.TypedACLs)
+	if resetsCredentials {
+		keptUsers, keptACLs = nil, nil
+	}
+	for users := range slices.Chunk(keptUsers, accessBatchLength) {
 		steps = append(steps, controller.RestoreStep{Users: users})
 	}
-	for acls := range slices.Chunk(slices.Concat(r.catalog.ACLs, r.catalog.TypedACLs), accessBatchLength) {
+	for acls := range slices.Chunk(keptACLs, accessBatchLength) {
 		steps = append(steps, controller.RestoreStep{ACLs: acls})
 	}
 	for _, step := range append(steps, controller.RestoreStep{Finish: &controller.FinishRestore{Settings: r.catalog.Settings}}) {
 		if _, err := r.runStep(ctx, step); err != nil {
 			return err
+		}
+	}
+	if resetsCredentials { // The backup's settings may admit a revoked certificate, and an earlier run may have added users.
+		if err := r.cluster.Client.RevokeAll(ctx); err != nil {
+			return fmt.Errorf("the backup is restored, but the reset of its credentials is incomplete; run pacelog user revoke-all: %w", err)
 		}
 	}
 	return nil

@@ -119,6 +119,7 @@ func newBackupVerifyCommand() *cobra.Command {
 func newBackupRestoreCommand() *cobra.Command {
 	var options backup.RestoreOptions
 	var assignments []string
+	var credentials string
 	command := newAdminCommand(&cobra.Command{
 		Use:   "restore DIRECTORY",
 		Short: "Load a backup into a new cluster",
@@ -129,6 +130,14 @@ Retention counts from the original appends, so records of an old backup expire a
 	}, func(s *session, arguments []string) (err error) {
 		if options.TopicConfig, err = parseAssignments(assignments); err != nil {
 			return fmt.Errorf("--set: %w", err)
+		}
+		options.Credentials = api.CredentialPolicy(credentials)
+		switch tlsConfig := s.connection.tlsConfig; {
+		case options.Credentials == api.KeepCredentials || options.Credentials == "" && tlsConfig == nil:
+		case options.Credentials != api.ResetCredentials:
+			return errors.New("the backup lacks every later revocation, so --credentials must be " + api.CredentialPolicyHelp)
+		case tlsConfig == nil || len(tlsConfig.Certificates) == 0:
+			return errors.New("--credentials reset needs the admin certificate in --tls-dir, and no --user")
 		}
 		opened, err := backup.Open(arguments[0])
 		if err != nil {
@@ -151,6 +160,7 @@ Retention counts from the original appends, so records of an old backup expire a
 		return s.printMessage(summary, "Restored %s.", describeBackup(summary))
 	})
 	command.Flags().IntVar(&options.ReplicaCount, "replicas", 0, "replica `count` of every topic (default: as in the backup)")
+	command.Flags().StringVar(&credentials, "credentials", "", "`policy`, required with TLS: "+api.CredentialPolicyHelp)
 	command.Flags().StringArrayVar(&assignments, "set", nil, "topic setting as `NAME=VALUE`, for every topic; repeatable")
 	return command
 }

@@ -27,7 +27,7 @@ func newUserCommand() *cobra.Command {
 			Short:   "Replace a user's password",
 			Example: "  pacelog user rotate truck-17",
 		}, "Replaced the password of user %s.", (*api.Client).RotateUser),
-		newUserRevokeCommand())
+		newUserRevokeCommand(), newUserRevokeAllCommand())
 }
 
 // newPasswordCommand returns a command that stores a given password, or generates and prints one.
@@ -133,5 +133,21 @@ reports that the user does not exist once all have confirmed.`,
 			return err
 		}
 		return s.printMessage(map[string]string{"name": arguments[0]}, "Revoked user %s.", arguments[0])
+	}))
+}
+
+func newUserRevokeAllCommand() *cobra.Command {
+	return addForceFlag(newAdminCommand(&cobra.Command{
+		Use:     "revoke-all",
+		Short:   "Delete every user and ACL, and revoke the admin certificates before the one in --tls-dir",
+		Example: "  pacelog user revoke-all --tls-dir certs/admin",
+	}, func(s *session, _ []string) error {
+		if err := s.confirm("This deletes every user and ACL, and revokes the admin certificates before the one in --tls-dir."); err != nil {
+			return err
+		}
+		if err := s.client.RevokeAll(s.ctx); err != nil {
+			return err
+		}
+		return s.printMessage(api.Empty{}, "Revoked all users, ACLs and older admin certificates.")
 	}))
 }

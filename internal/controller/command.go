@@ -69,6 +69,8 @@ type Command struct {
 	AddACL        *ACL           `json:"add_acl,omitempty"`
 	RemoveACL     *ACL           `json:"remove_acl,omitempty"`
 
+	RevokeAll *struct{} `json:"revoke_all,omitempty"` // one step; see planRevokeAll
+
 	FinalizeUpgrade *version.Cluster `json:"finalize_upgrade,omitempty"`
 	Restore         *RestoreStep     `json:"restore,omitempty"`
 
@@ -99,7 +101,7 @@ func (c *Command) SetsDeletionRules() bool {
 // MayChangeAccess reports whether the command can create or invalidate a credential or a right.
 func (c *Command) MayChangeAccess() bool {
 	revokesCertificates := c.AlterSettings != nil && c.AlterSettings.hasSetting(AdminCertificateCutoffSetting)
-	return c.DeleteUser != nil || c.AddACL != nil || c.RemoveACL != nil || c.PutUsers != nil || revokesCertificates
+	return c.DeleteUser != nil || c.AddACL != nil || c.RemoveACL != nil || c.PutUsers != nil || c.RevokeAll != nil || revokesCertificates
 }
 
 // SetsGroupCount reports whether the command may add groups to a topic.

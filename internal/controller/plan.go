@@ -44,6 +44,8 @@ func planCommand(catalog *Catalog, view View, command Command) ([]batch.Record, 
 		return planDeleteUser(catalog, command.DeleteUser.Name)
 	case command.OfferDecoySecret != nil:
 		return planDecoySecret(catalog, *command.OfferDecoySecret), nil
+	case command.RevokeAll != nil:
+		return planRevokeAll(catalog, command.Caller)
 	case command.AddACL != nil:
 		return planAddACL(catalog, *command.AddACL)
 	case command.RemoveACL != nil:

@@ -72,7 +72,7 @@ func (c *cluster) checkRestore(directory string, backupTime time.Duration) {
 		outputDirectory: filepath.Join(c.outputDirectory, "restored")}
 	mustSucceed(os.Mkdir(o.outputDirectory, 0o755))
 	restored := startEmptyCluster(o, &History{StartTime: c.history.StartTime})
-	command := "backup restore --set retention.ms=-1 " + directory
+	command := "backup restore --credentials keep --set retention.ms=-1 " + directory
 	var firstAttempt sync.WaitGroup
 	firstAttempt.Go(func() {
 		_, err := restored.runCLI(command)
