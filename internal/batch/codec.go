@@ -110,15 +110,6 @@ func (d *decompressor) readStream(reader io.Reader) error {
 	return err
 }
 
-// GetZstdWindowBytes returns the window that the first zstd frame of b declares, or 0 if there is none.
-func (b Batch) GetZstdWindowBytes() uint64 {
-	var header zstd.Header
-	if b.getAttributes()&attributeCodec != codecZstd || header.Decode(b[HeaderBytes:]) != nil {
-		return 0
-	}
-	return header.WindowSize
-}
-
 // readSnappy accepts one raw block (librdkafka, franz-go) or xerial framing (Java).
 func (d *decompressor) readSnappy(compressed []byte) error {
 	if len(compressed) < xerialHeaderBytes || string(compressed[:len(xerialMagic)]) != xerialMagic {

@@ -52,7 +52,9 @@ func TestZstdWindowIsAcceptedAndNotAllocated(t *testing.T) {
 			frame.Bytes()[windowDescriptorPosition] = (windowLog - 10) << 3
 			return frame.Bytes()
 		}}.build(sampleRecords)
-		require.Equal(t, uint64(1)<<windowLog, b.GetZstdWindowBytes())
+		var header zstd.Header
+		require.NoError(t, header.Decode(b[HeaderBytes:]))
+		require.Equal(t, uint64(1)<<windowLog, header.WindowSize)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		require.Equal(t, sampleRecords, listRecords(t, b))

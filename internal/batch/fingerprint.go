@@ -26,7 +26,7 @@ type Fingerprints struct {
 	// TimedHash covers the timestamps too. It is stored instead of Hash if HasStableTimestamps.
 	TimedHash Fingerprint
 	// Checksum is the CRC-32C of cluster version 3. It is equal for all values of one size that end with their own
-	// CRC-32C, so it proves only a difference.
+	// CRC-32C, so it proves equality only together with HasUniqueSequences.
 	Checksum Fingerprint
 	// HasStableTimestamps is set by a front end whose client repeats the timestamps in a retry.
 	HasStableTimestamps bool

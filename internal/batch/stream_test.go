@@ -49,8 +49,10 @@ func TestExpandingBatchIsValidatedWithoutItsWholeOutput(t *testing.T) {
 
 		_, err = Validate(b, true)
 		require.ErrorContains(t, err, "no key", c.name)
-		require.ErrorIs(t, b.CheckRecordSizes(len(plain)-HeaderBytes-1), ErrInvalidRecord, c.name)
-		require.NoError(t, b.CheckRecordSizes(len(plain)-HeaderBytes), c.name)
+		for maxBytes, expected := range map[int]error{len(plain) - HeaderBytes - 1: ErrInvalidRecord, len(plain) - HeaderBytes: nil} {
+			_, err := Rules{MaxRecordBytes: maxBytes}.Validate(b)
+			require.ErrorIs(t, err, expected, c.name)
+		}
 	}
 }
 

@@ -1,7 +1,6 @@
 package batch
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -25,55 +24,61 @@ var (
 	ErrUnsupported   = errors.New("unsupported record batch") // old magic, transactional or control
 )
 
-// Validate checks that data is exactly one well-formed batch from a client, in any codec. It returns the
-// batch's fingerprints. Some clients leave the header's maximum timestamp unset; time lookups depend on it, so
-// Validate corrects it in place.
+// Rules are a topic's requirements for each record. The zero value has none.
+type Rules struct {
+	RequiresKeys   bool
+	MaxRecordBytes int // when decompressed; 0 means no limit
+	// If LimitsTimestamps, a record that has a timestamp must have one from MinTimestamp to MaxTimestamp.
+	LimitsTimestamps           bool
+	MinTimestamp, MaxTimestamp int64
+}
+
+// Validate is Rules.Validate with no other rule than requireKeys.
 func Validate(data []byte, requireKeys bool) (Fingerprints, error) {
+	return Rules{RequiresKeys: requireKeys}.Validate(data)
+}
+
+// Validate checks that data is exactly one well-formed batch from a client, in any codec. It returns the batch's
+// fingerprints. If single records break a rule, the error is an *InvalidRecordsError. Some clients leave the header's
+// maximum timestamp unset; time lookups depend on it, so Validate corrects it in place.
+func (r Rules) Validate(data []byte) (Fingerprints, error) {
 	b := Batch(data)
 	if err := b.validateHeader(); err != nil {
 		return Fingerprints{}, err
 	}
-	var recordErr error
+	var invalid InvalidRecordsError
 	var content fingerprinter
 	index, maxTimestamp := int64(0), int64(math.MinInt64)
 	err := b.inspectRecords(&content, func(record parsedRecord) bool {
+		timestamp := b.getTimestamp(&record)
 		switch {
 		case record.offsetDelta != index:
-			recordErr = fmt.Errorf("%w: record %d has offset delta %d", ErrInvalidRecord, index, record.offsetDelta)
+			invalid.addRecord(index, ErrInvalidRecord, "the record has offset delta %d", record.offsetDelta)
 		case record.headerCount > MaxHeaderCount:
-			recordErr = fmt.Errorf("%w: record %d has %d headers, above the limit of %d", ErrInvalidRecord, index, record.headerCount, MaxHeaderCount)
-		case requireKeys && record.key == nil:
-			recordErr = fmt.Errorf("%w: record %d has no key, which a compacted topic requires", ErrInvalidRecord, index)
+			invalid.addRecord(index, ErrInvalidRecord, "the record has %d headers, above the limit of %d", record.headerCount, MaxHeaderCount)
+		case r.RequiresKeys && record.key == nil:
+			invalid.addRecord(index, ErrInvalidRecord, "the record has no key; a compacted topic needs a key")
+		case r.MaxRecordBytes > 0 && record.getSize() > r.MaxRecordBytes:
+			invalid.addRecord(index, ErrInvalidRecord, "the record has %d bytes, and max.decompressed.message.bytes is %d", record.getSize(), r.MaxRecordBytes)
+		case r.LimitsTimestamps && timestamp != noTimestamp && (timestamp < r.MinTimestamp || timestamp > r.MaxTimestamp):
+			invalid.addRecord(index, ErrInvalidTimestamp, "the record has timestamp %d, and the message.timestamp settings allow %d to %d",
+				timestamp, r.MinTimestamp, r.MaxTimestamp)
 		}
 		index++
-		timestamp := b.getTimestamp(&record)
 		content.addRecord(&record, timestamp)
 		maxTimestamp = max(maxTimestamp, timestamp)
-		return recordErr == nil
+		return true
 	})
 	if err != nil {
 		return Fingerprints{}, err
 	}
-	if recordErr != nil {
-		return Fingerprints{}, recordErr
+	if invalid.Count > 0 {
+		return Fingerprints{}, new(invalid) // a copy, so that a valid batch allocates nothing
 	}
 	if maxTimestamp != b.GetMaxTimestamp() {
 		b.finishHeader(b.GetRecordCount(), maxTimestamp)
 	}
 	return content.getFingerprints(), nil
-}
-
-// CheckRecordSizes requires each record to have at most maxBytes when decompressed.
-func (b Batch) CheckRecordSizes(maxBytes int) error {
-	var recordErr error
-	err := b.inspectRecords(&fingerprinter{}, func(record parsedRecord) bool {
-		if record.getSize() > maxBytes {
-			recordErr = fmt.Errorf("%w: record %d has %d bytes, and max.decompressed.message.bytes is %d",
-				ErrInvalidRecord, record.offsetDelta, record.getSize(), maxBytes)
-		}
-		return recordErr == nil
-	})
-	return cmp.Or(err, recordErr)
 }
 
 func (b Batch) validateHeader() error {

@@ -115,6 +115,7 @@ type Settings struct {
 	MaxProducersPerGroup    int
 	ProducerExpiry          time.Duration
 	NamedProducerExpiry     time.Duration // 0 means never
+	ForgetsProducers        bool          // a Kafka producer whose state may have been dropped can still write
 	AdminCertificateCutoff  time.Time     // admin certificates with an earlier NotBefore are revoked
 	DeadNodeTimeout         time.Duration
 	MaxMovesPerNode         int

@@ -52,19 +52,24 @@ var clusterOptions = []option[Settings]{
 	},
 	{
 		"producers.max.per.group", TypeInt, "100000",
-		"Producers that one group keeps in memory, at most 4,096; the rest are on disk. Until the upgrade from 0.2.0 is finalized, the count from which new producers are refused.",
+		"Producers that one group keeps in memory, at most 4,096; the rest are on disk.",
 		func(s *Settings, value string) error { return parseInteger(&s.MaxProducersPerGroup, value, 1, 200_000) },
 	},
 	{
 		producerExpirySetting, TypeDuration, "168h",
-		"Idle time after which a Kafka producer moves to disk. It is forgotten only while its group's producers take more than 1 GiB.",
+		"Idle time after which a Kafka producer moves to disk. While its group's producers take more than 1 GiB, its state is dropped after this time, or after 48h if that is longer.",
 		func(s *Settings, value string) error {
 			return parseDuration(&s.ProducerExpiry, value, time.Second, false)
 		},
 	},
 	{
+		"producers.forget", TypeBoolean, "false",
+		"Lets a Kafka producer write although its group may have dropped its state, so that an old retry is written again. Otherwise it gets a final error.",
+		func(s *Settings, value string) error { return parseBoolean(&s.ForgetsProducers, value) },
+	},
+	{
 		namedProducerExpirySetting, TypeDuration, "0",
-		"As producer.expiry, for a named HTTP producer; 0 means never.",
+		"Idle time after which a named HTTP producer is forgotten while its group's producers take more than 1 GiB, so that its old retries are written again; 0 means never.",
 		func(s *Settings, value string) error {
 			return parseDuration(&s.NamedProducerExpiry, value, time.Second, true)
 		},
@@ -94,12 +99,7 @@ var clusterOptions = []option[Settings]{
 	{
 		MaintenanceSetting, TypeBoolean, "false",
 		"Suspends replica rebalancing, leader balancing and the replacement of dead nodes.",
-		func(s *Settings, value string) (err error) {
-			if s.Maintenance, err = strconv.ParseBool(value); err != nil {
-				return errors.New("expected true or false")
-			}
-			return nil
-		},
+		func(s *Settings, value string) error { return parseBoolean(&s.Maintenance, value) },
 	},
 	{
 		RestartOwnerSetting, TypeString, "",
@@ -111,6 +111,13 @@ var clusterOptions = []option[Settings]{
 			return nil
 		},
 	},
+}
+
+func parseBoolean(target *bool, value string) (err error) {
+	if *target, err = strconv.ParseBool(value); err != nil {
+		return errors.New("expected true or false")
+	}
+	return nil
 }
 
 // NewRestartConflict refuses a rolling restart while that of owner is unfinished.

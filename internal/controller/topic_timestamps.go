@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"fmt"
 	"math"
 	"time"
 
@@ -24,26 +23,19 @@ func (l *TimestampLimit) parse(value string) error {
 	return err
 }
 
-// ApplyTimestampRules marks a valid batch for LogAppendTime, or checks its timestamps against the topic's limits.
-// getTime is called only if the topic has such a setting.
-func (c *TopicConfig) ApplyTimestampRules(records batch.Batch, getTime func() time.Time) error {
-	if c.UsesLogAppendTime {
-		records.SetLogAppendTime(getTime().UnixMilli())
-		return nil
-	}
-	if !c.TimestampBefore.IsSet && !c.TimestampAfter.IsSet {
-		return nil
+// GetRecordRules returns what the topic requires of each record. getTime is called only if it limits timestamps.
+func (c *TopicConfig) GetRecordRules(getTime func() time.Time) batch.Rules {
+	rules := batch.Rules{RequiresKeys: c.Compact}
+	if c.UsesLogAppendTime || !c.TimestampBefore.IsSet && !c.TimestampAfter.IsSet {
+		return rules
 	}
 	now := getTime().UnixMilli()
-	minTimestamp, maxTimestamp := int64(math.MinInt64), int64(math.MaxInt64)
+	rules.LimitsTimestamps, rules.MinTimestamp, rules.MaxTimestamp = true, math.MinInt64, math.MaxInt64
 	if c.TimestampBefore.IsSet {
-		minTimestamp = now - c.TimestampBefore.Millis
+		rules.MinTimestamp = now - c.TimestampBefore.Millis
 	}
 	if c.TimestampAfter.IsSet {
-		maxTimestamp = now + min(c.TimestampAfter.Millis, math.MaxInt64-now)
+		rules.MaxTimestamp = now + min(c.TimestampAfter.Millis, math.MaxInt64-now)
 	}
-	if err := records.CheckTimestamps(minTimestamp, maxTimestamp); err != nil {
-		return fmt.Errorf("%w by the topic's message.timestamp settings", err)
-	}
-	return nil
+	return rules
 }

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -103,7 +104,7 @@ func (s *Server) appendRecords(ctx context.Context, o *routedOperation) (*append
 	return &appendResponse{target.index, response.offset, len(o.records), response.isDuplicate}, failure
 }
 
-// findStoredAttempt returns refusal unless the append was stored while the topic's settings still allowed it.
+// findStoredAttempt returns refusal unless the append may have been stored while the topic's settings still allowed it.
 func (s *Server) findStoredAttempt(ctx context.Context, o *routedOperation, target partition, refusal *apiError) (*appendResponse, *apiError) {
 	if o.producer == nil {
 		return nil, refusal
@@ -112,11 +113,16 @@ func (s *Server) findStoredAttempt(ctx context.Context, o *routedOperation, targ
 	if failure != nil {
 		return nil, failure
 	}
-	if stored := response.producer; stored == nil ||
-		stored.Epoch != o.producer.Epoch || stored.Sequence != o.producer.Sequence || stored.Fingerprint != o.producer.Fingerprint {
-		return nil, refusal
+	switch stored := response.producer; {
+	case o.producer.IsAfter(stored):
+	case stored.Epoch > o.producer.Epoch:
+		return nil, convertNodeError(replica.ErrFencedEpoch, target)
+	case stored.Sequence > o.producer.Sequence || response.offset < 0: // the producer's state no longer has this sequence
+		return nil, convertNodeError(replica.ErrSequenceTooOld, target)
+	case stored.Fingerprint == o.producer.Fingerprint:
+		return &appendResponse{target.index, response.offset, len(o.records), true}, nil
 	}
-	return &appendResponse{target.index, response.offset, len(o.records), true}, nil
+	return nil, refusal
 }
 
 func (p *parameters) getProducer() *replica.NamedProducer {
@@ -222,10 +228,9 @@ func buildBatch(topic *controller.Topic, config *controller.TopicConfig, records
 			records[index].Timestamp = noTimestamp
 		}
 	}()
+	lacksKey := false
 	for index := range records {
-		if records[index].Key == nil && config.Compact {
-			return nil, newError(errInvalid, "topic %q is compacted, so record %d needs a key", topic.Name, index)
-		}
+		lacksKey = lacksKey || records[index].Key == nil
 		if records[index].Timestamp == noTimestamp {
 			records[index].Timestamp, assignedIndexes = now, append(assignedIndexes, index)
 		}
@@ -234,8 +239,15 @@ func buildBatch(topic *controller.Topic, config *controller.TopicConfig, records
 	if limit := min(config.MaxMessageBytes, batch.MaxBytes); len(built) > limit {
 		return nil, newError(errTooLarge, "the encoded batch has %d bytes; max.message.bytes of topic %q is %d", len(built), topic.Name, limit)
 	}
-	if err := config.ApplyTimestampRules(built, func() time.Time { return time.UnixMilli(now) }); err != nil {
-		return nil, newError(errInvalid, "%v", err)
+	if rules := config.GetRecordRules(func() time.Time { return time.UnixMilli(now) }); rules.RequiresKeys && lacksKey || rules.LimitsTimestamps {
+		if _, err := rules.Validate(built); err != nil {
+			failure := newError(errInvalid, "topic %q: %v", topic.Name, err)
+			failure.invalidRecords, _ = errors.AsType[*batch.InvalidRecordsError](err)
+			return nil, failure
+		}
+	}
+	if config.UsesLogAppendTime {
+		built.SetLogAppendTime(now)
 	}
 	return built, nil
 }

@@ -8,7 +8,6 @@ import (
 
 	"pacelog/internal/auth"
 	"pacelog/internal/batch"
-	"pacelog/internal/controller"
 	"pacelog/internal/replica"
 )
 
@@ -49,28 +48,17 @@ func (s *Server) checkForwardedBatch(request *groupRequest) error {
 	}
 	var err error
 	config := s.node.GetGroupConfig(catalog.Topics[placement.Topic], request.group)
-	if len(request.batch) > config.MaxMessageBytes {
+	// With the sender's time, nodes with the same config agree despite clock skew and delay.
+	switch rules := config.GetRecordRules(func() time.Time { return time.UnixMilli(request.offset) }); {
+	case len(request.batch) > config.MaxMessageBytes:
 		err = fmt.Errorf("the encoded batch has %d bytes; max.message.bytes is %d", len(request.batch), config.MaxMessageBytes)
-	} else if config.Compact {
-		_, err = batch.Validate(request.batch, true)
-	}
-	// Release 0.3.0 sends no time, and cannot get a catalog while the metadata group is down.
-	if err == nil && request.offset != 0 {
-		err = checkBatchTimestamps(config, request.batch, time.UnixMilli(request.offset))
+	case config.UsesLogAppendTime != request.batch.HasLogAppendTime():
+		err = errors.New("the batch's timestamp type differs from message.timestamp.type")
+	case rules != batch.Rules{}:
+		_, err = rules.Validate(request.batch)
 	}
 	if err != nil {
 		return &remoteError{"the leader's settings differ from this node's: " + err.Error(), replica.ErrStaleGroupCount}
 	}
 	return nil
-}
-
-// checkBatchTimestamps uses the sender's buildTime, so nodes with the same config agree despite clock skew and delay.
-func checkBatchTimestamps(config *controller.TopicConfig, built batch.Batch, buildTime time.Time) error {
-	switch {
-	case config.UsesLogAppendTime != built.HasLogAppendTime():
-		return errors.New("the batch's timestamp type differs from message.timestamp.type")
-	case config.UsesLogAppendTime:
-		return nil
-	}
-	return config.ApplyTimestampRules(built, func() time.Time { return buildTime })
 }

@@ -46,7 +46,7 @@ func TestInvalidAppendsAreRefusedUnwritten(t *testing.T) {
 	}{
 		{"/v1/topics/missing/records", "v", errUnknownTopic, `"missing"`},
 		{"/v1/topics/__consumer_offsets/records", "v", errForbidden, "internal"},
-		{"/v1/topics/fleet/records", "v", errInvalid, "record 0 needs a key"},
+		{"/v1/topics/fleet/records", "v", errInvalid, "index 0: the record has no key"},
 		{"/v1/topics/fleet/records?key=a", strings.Repeat("v", 2000), errTooLarge, "max.message.bytes"},
 		{"/v1/topics/fleet/records?producer=p&sequence=1", "v", errInvalid, "needs a key or a partition"},
 		{"/v1/topics/fleet/batches", `{"records":[{"key":"21","value":""},{"key":"abc","value":""}]}`, errInvalid, `key "abc" of record 1`},

@@ -89,6 +89,7 @@ type apiError struct {
 	isOutcomeUnknown bool
 	// dependsOnCatalog is set if newer settings or another group count of the topic may admit the append.
 	dependsOnCatalog bool
+	invalidRecords   *batch.InvalidRecordsError // may be nil
 }
 
 func newError(kind errorKind, format string, arguments ...any) *apiError {
@@ -126,10 +127,15 @@ func quoteInput(text string) string {
 	return strconv.Quote(text)
 }
 
+// maxRecordErrors keeps an error response, which no memory budget covers, below 200 KiB.
+const maxRecordErrors = 1000
+
 type errorResponse struct {
-	Code    string `json:"code"`
-	Message string `json:"message"`
-	Outcome string `json:"outcome,omitempty"`
+	Code               string              `json:"code"`
+	Message            string              `json:"message"`
+	Outcome            string              `json:"outcome,omitempty"`
+	RecordErrors       []batch.RecordError `json:"record_errors,omitempty"`
+	InvalidRecordCount int                 `json:"invalid_record_count,omitzero"`
 }
 
 func (s *Server) writeError(w http.ResponseWriter, r *http.Request, failure *apiError) {
@@ -141,6 +147,9 @@ func (s *Server) writeError(w http.ResponseWriter, r *http.Request, failure *api
 		w.Header().Set("WWW-Authenticate", `Basic realm="pacelog", charset="UTF-8"`)
 	}
 	response := errorResponse{Code: failure.kind.code, Message: failure.message}
+	if invalid := failure.invalidRecords; invalid != nil {
+		response.RecordErrors, response.InvalidRecordCount = invalid.Records[:min(len(invalid.Records), maxRecordErrors)], invalid.Count
+	}
 	if failure.isOutcomeUnknown {
 		response.Outcome = "unknown"
 	} else if r.Method == http.MethodPost {

@@ -129,7 +129,7 @@ func (s *modelSender) Append(requests ...*node.AppendRequest) {
 	}
 	request := requests[0]
 	g := s.model.groups[request.Group]
-	proposal := replica.Proposal{Batch: request.Batch, Named: request.Producer, GroupCount: request.GroupCount, MaxProducers: 10}
+	proposal := replica.Proposal{Batch: request.Batch, Named: request.Producer, GroupCount: request.GroupCount}
 	proposal.Completer = replica.CompleterFunc(func(outcome replica.Outcome) {
 		request.Done(node.AppendResult{Err: outcome.Err, BaseOffset: outcome.BaseOffset, IsDuplicate: outcome.IsDuplicate})
 	})

@@ -406,3 +406,12 @@ components:
         outcome:
           description: Of an append. unwritten means that this request certainly wrote nothing.
           enum: [unwritten, unknown]
+        record_errors:
+          description: The first 1,000 records that the topic's settings refuse. The other records are valid, but were not written.
+          type: array
+          items:
+            type: object
+            properties:
+              index: {type: integer, description: "The record's index in the request, from 0."}
+              message: {type: string}
+        invalid_record_count: {type: integer, description: The number of all refused records.}

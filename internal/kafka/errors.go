@@ -45,7 +45,6 @@ var appendErrors = []errorMapping{
 	{replica.ErrProducerMemory, kerr.NotEnoughReplicas},
 	{replica.ErrDuplicate, kerr.DuplicateSequenceNumber},
 	{replica.ErrFencedEpoch, kerr.InvalidProducerEpoch},
-	{replica.ErrProducerLimit, kerr.PolicyViolation},
 	{replica.ErrProducerOwner, kerr.PolicyViolation},
 	{batch.ErrCorrupt, kerr.CorruptMessage},
 	{batch.ErrInvalidTimestamp, kerr.InvalidTimestamp},

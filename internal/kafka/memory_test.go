@@ -6,13 +6,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/batch"
 	"pacelog/internal/kafka/kafkatest"
 	"pacelog/internal/memory"
-	"pacelog/internal/version"
 )
 
 func startHarnessWithMemory(t *testing.T, memoryLimitBytes int64) (*harness, *memory.ClientBudgets) {
@@ -87,7 +85,7 @@ func TestFetchOfALargeBatchWaitsForMemory(t *testing.T) {
 	require.Len(t, receive[*kmsg.FetchResponse](waiting, request).Topics[0].Partitions[0].RecordBatches, len(large))
 }
 
-func TestLargeZstdWindowNeedsAFinalizedUpgrade(t *testing.T) {
+func TestLargeZstdWindowIsAccepted(t *testing.T) {
 	plain := buildBatch(10)
 	records := plain[batch.HeaderBytes:]
 	const windowLog, isLastBlock = 27, 1
@@ -102,12 +100,6 @@ func TestLargeZstdWindowNeedsAFinalizedUpgrade(t *testing.T) {
 	h := startHarness(t)
 	c, request := h.connect(), newProduce(11, testTopic, 0, compressed)
 	require.Zero(t, c.produce(request).ErrorCode)
-	catalog := *h.node.GetCatalog()
-	catalog.ClusterVersion = version.Cluster3 - 1
-	h.node.catalog.Store(&catalog)
-	result := c.produce(request)
-	requireCode(t, kerr.InvalidRecord, result.ErrorCode)
-	require.Contains(t, *result.ErrorMessage, "zstd window of 134217728 bytes")
 }
 
 func TestRevokedUploadWithAcksZeroCountsAsDropped(t *testing.T) {

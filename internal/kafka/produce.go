@@ -43,6 +43,7 @@ type produce struct {
 	frameBytes int
 	// copyBytes are reserved during admission for copies of batches, and expandedBytes for decompressed batches.
 	copyBytes, expandedBytes int
+	recordErrorCount         int // of all partitions
 	// pendingCount counts the batches that the node has yet to complete, plus one during admission.
 	pendingCount atomic.Int32
 	partitions   []producePartition
@@ -314,7 +315,7 @@ func (p *produce) encodePartition(e *encoder, partition *producePartition, hints
 		e.writeInt64(result.LogStart)
 	}
 	if version >= 8 {
-		e.writeLength(0) // errors of single records
+		e.writeRecordErrors(result.Err)
 		e.writeNullableString(getMessage(result.Err))
 	}
 	isRedirect := code == kerr.NotLeaderForPartition.Code && partition.group != 0

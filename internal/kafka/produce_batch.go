@@ -7,7 +7,6 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
-	"pacelog/internal/version"
 )
 
 // maxExpandedBatchBytes bounds a batch that compression.type decompresses. It is below the smallest default fetch
@@ -26,22 +25,24 @@ func (p *produce) prepareBatch(records batch.Batch, config *controller.TopicConf
 	isSentCompressed := len(records) >= batch.HeaderBytes && records.IsCompressed()
 	if isSentCompressed {
 		p.connection.socket.LeaveLoop() // decompression may take long, or wait for its turn
-		err := p.connection.server.checkZstdWindow(records)
-		if err == nil && config.DecompressesBatches {
-			records, err = records.Decompress(func(size int) bool {
-				return size <= min(config.MaxMessageBytes, maxExpandedBatchBytes) && p.reserveExpansion(size)
-			})
-		}
+	}
+	if isSentCompressed && config.DecompressesBatches {
+		var err error
+		records, err = records.Decompress(func(size int) bool {
+			return size <= min(config.MaxMessageBytes, maxExpandedBatchBytes) && p.reserveExpansion(size)
+		})
 		if err != nil {
 			return nil, batch.Fingerprints{}, err
 		}
 		needsCopy = needsCopy && records.IsCompressed()
 	}
-	fingerprint, err := batch.Validate(records, config.Compact)
-	if err == nil && isSentCompressed && config.MaxDecompressedRecordBytes > 0 {
-		err = records.CheckRecordSizes(config.MaxDecompressedRecordBytes)
+	rules := config.GetRecordRules(time.Now)
+	if isSentCompressed {
+		rules.MaxRecordBytes = config.MaxDecompressedRecordBytes
 	}
+	fingerprint, err := rules.Validate(records)
 	if err != nil {
+		p.limitRecordErrors(err)
 		return nil, batch.Fingerprints{}, err
 	}
 	if records.HasLogAppendTime() {
@@ -50,27 +51,20 @@ func (p *produce) prepareBatch(records batch.Batch, config *controller.TopicConf
 	if needsCopy {
 		records = bytes.Clone(records)
 	}
-	return records, fingerprint, config.ApplyTimestampRules(records, time.Now)
+	if config.UsesLogAppendTime {
+		records.SetLogAppendTime(time.Now().UnixMilli())
+	}
+	return records, fingerprint, nil
 }
 
 // unrestrictedConfig accepts every batch that any topic does.
 var unrestrictedConfig = controller.TopicConfig{MaxMessageBytes: batch.MaxBytes}
 
-// reserveExpansion covers a decompressed batch. The request already holds memory, so it may not wait for more.
+// reserveExpansion covers a decompressed batch or a list of invalid records. The request already holds memory, so it may not wait for more.
 func (p *produce) reserveExpansion(size int) bool {
 	if !p.reserved.TryGrow(p.getCost() + p.copyBytes + size) {
 		return false
 	}
 	p.expandedBytes += size
 	return true
-}
-
-// checkZstdWindow refuses a batch that a node of the previous release could not decompress.
-func (s *Server) checkZstdWindow(records batch.Batch) error {
-	windowBytes := records.GetZstdWindowBytes()
-	if windowBytes <= batch.MaxDecompressedBytes || s.node.GetCatalog().ClusterVersion >= version.Cluster3 {
-		return nil
-	}
-	return fmt.Errorf("%w: its zstd window of %d bytes needs `pacelog cluster finalize-upgrade`; until then use compression level 20 or lower",
-		batch.ErrInvalidRecord, windowBytes)
 }

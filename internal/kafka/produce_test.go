@@ -53,16 +53,16 @@ func TestProduceMapsNodeErrors(t *testing.T) {
 	h := startHarness(t)
 	c := h.connect()
 	for cause, expected := range map[error]error{
-		node.ErrNotLeader:        kerr.NotLeaderForPartition,
-		node.ErrUnknownGroup:     kerr.NotLeaderForPartition,
-		node.ErrOverloaded:       kerr.NotEnoughReplicas,
-		node.ErrDiskFull:         kerr.KafkaStorageError,
-		node.ErrOutcomeUnknown:   kerr.RequestTimedOut,
-		replica.ErrSequenceGap:   kerr.NotEnoughReplicas,
-		replica.ErrDuplicate:     kerr.DuplicateSequenceNumber,
-		replica.ErrFencedEpoch:   kerr.InvalidProducerEpoch,
-		replica.ErrProducerLimit: kerr.PolicyViolation, replica.ErrProducerMemory: kerr.NotEnoughReplicas,
-		errors.New("unexpected"): kerr.RequestTimedOut,
+		node.ErrNotLeader:         kerr.NotLeaderForPartition,
+		node.ErrUnknownGroup:      kerr.NotLeaderForPartition,
+		node.ErrOverloaded:        kerr.NotEnoughReplicas,
+		node.ErrDiskFull:          kerr.KafkaStorageError,
+		node.ErrOutcomeUnknown:    kerr.RequestTimedOut,
+		replica.ErrSequenceGap:    kerr.NotEnoughReplicas,
+		replica.ErrDuplicate:      kerr.DuplicateSequenceNumber,
+		replica.ErrFencedEpoch:    kerr.InvalidProducerEpoch,
+		replica.ErrProducerMemory: kerr.NotEnoughReplicas,
+		errors.New("unexpected"):  kerr.RequestTimedOut,
 	} {
 		h.node.setAppendHandler(func(request *node.AppendRequest) {
 			request.Done(node.AppendResult{Err: fmt.Errorf("wrapped: %w", cause)})

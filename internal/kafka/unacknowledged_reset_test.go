@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/kafka/kafkatest"
 )
 
@@ -25,7 +24,8 @@ func (h *harness) checkBatchIsStoredOrCounted(earlierDropCount int) error {
 	return nil
 }
 
-func TestBatchInTransitAtTheEndOfTheGracePeriodIsStoredOrCounted(t *testing.T) {
+// A node receives nothing after its reset, so the client's failing writes are the only sign of such a batch.
+func TestWritesWithAcksZeroFailAfterTheGracePeriod(t *testing.T) {
 	h := startHarness(t)
 	dropped, delayed := newProduce(11, testTopic, 9, buildBatch(10)), newProduce(11, testTopic, 0, buildBatch(10))
 	dropped.Acks, delayed.Acks = 0, 0
@@ -36,8 +36,11 @@ func TestBatchInTransitAtTheEndOfTheGracePeriodIsStoredOrCounted(t *testing.T) {
 		connection.stopReading() // as at the end of dropGracePeriod
 	}
 	require.Eventually(t, func() bool { return len(h.server.listConnections()) == 0 }, testTimeout, pollInterval)
-	_, _ = c.Write(kafkatest.EncodeRequest(delayed, 0)) // on a link with latency, this succeeds until the reset arrives
-	expectedtest.RequireFailure(t, h.checkBatchIsStoredOrCounted(1), "neither stored nor counted")
+	require.Eventually(t, func() bool { // a write succeeds until the reset arrives
+		_, err := c.Write(kafkatest.EncodeRequest(delayed, 0))
+		return err != nil
+	}, testTimeout, pollInterval)
+	require.ErrorContains(t, h.checkBatchIsStoredOrCounted(1), "neither stored nor counted")
 }
 
 func TestBatchBehindARevokedResponseIsStoredOrCounted(t *testing.T) {

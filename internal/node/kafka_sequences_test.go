@@ -2,7 +2,6 @@ package node
 
 import (
 	"encoding/binary"
-	"errors"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/node/appends"
 	"pacelog/internal/replica"
 )
@@ -246,24 +244,18 @@ func TestResendOnAnotherConnectionDoesNotOvertakeARefusedBatch(t *testing.T) {
 	c.requireConvergence("a", "b")
 }
 
-func TestRefusedBatchThatMayBeStoredAndForgottenBlocksNoResend(t *testing.T) {
+func TestRefusedBatchBlocksAResendUnlessARecoveryMayHaveLostIt(t *testing.T) {
 	t.Parallel()
-	for name, forgetProducer := range map[string]func(*kafkaConnection){
-		"expiry": func(c *kafkaConnection) {
-			c.executeCommand(controller.Command{AlterSettings: &controller.AlterSettings{Set: map[string]string{"producer.expiry": "1s"}}})
-			c.runFor(2 * time.Second)
-		},
-		"recovery": func(c *kafkaConnection) { c.leader.getGroup().GetState().LastRecovery.Time++ },
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newScenario(t).connectProducer()
-			c.leader.getGroup().GetState().MaxExpiredProducerID = c.producerID
-			require.ErrorIs(t, c.sendRequest(c.second, c.buildRequest(0, "a")), ErrNotLeader)
-			forgetProducer(c)
-			c.requireResult(replica.ErrSequenceGap, 1, "b")
-			c.requireResult(nil, 1, "b")
-		})
+	c := newScenario(t).connectProducer()
+	c.leader.getGroup().GetState().MaxExpiredProducerID = c.producerID
+	require.ErrorIs(t, c.sendRequest(c.second, c.buildRequest(0, "a")), ErrNotLeader)
+	c.setClusterSetting("producer.expiry", "1s")
+	c.runFor(2 * time.Second)
+	for range 2 {
+		c.requireResult(replica.ErrSequenceGap, 1, "b")
 	}
+	c.leader.getGroup().GetState().LastRecovery.Time++
+	c.requireResult(nil, 1, "b")
 }
 
 func TestResendAfterARecoveryDoesNotOvertakeARefusedBatch(t *testing.T) {
@@ -280,17 +272,18 @@ func TestResendAfterARecoveryDoesNotOvertakeARefusedBatch(t *testing.T) {
 	c.requireResult(nil, 3, "d")
 }
 
-func TestResendDoesNotOvertakeAFirstBatchThatAnotherNodeRefused(t *testing.T) {
+// The leader sees the same requests as from a client that has given up its first batch.
+func TestOvertakenFirstBatchIsNeitherAcknowledgedNorWritten(t *testing.T) {
 	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.leader.getGroup().GetState().MaxExpiredProducerID = c.producerID
 	require.ErrorIs(t, c.sendRequest(c.second, c.openAnother().buildRequest(0, "a")), ErrNotLeader)
 	c.requireResult(replica.ErrSequenceGap, 1, "b")
-	err := c.sendRequest(c.leader, c.buildRequest(1, "b"))
-	if err == nil {
-		err = errors.New("sequence 1 is written before sequence 0")
+	c.requireResult(nil, 1, "b")
+	for range 2 {
+		c.requireResult(replica.ErrSequenceTooOld, 0, "a")
 	}
-	expectedtest.RequireFailure(t, err, "written before sequence 0")
+	c.requireConvergence("b")
 }
 
 // resendAfterPermanentGaps returns the result of the resend of sequence 2, after sequence 1 has got

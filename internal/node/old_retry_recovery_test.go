@@ -1,14 +1,12 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/replica"
 )
 
@@ -31,9 +29,8 @@ func TestOldRetryIsFoundBeforeSequencesThatARecoveryHasLost(t *testing.T) {
 		c.requireResult(replica.ErrDuplicate, 0, "0")
 		c.requireResult(replica.ErrDuplicate, 1, "1")
 		c.requireResult(replica.ErrSequenceConflict, 1, "other")
-		// ErrBatchRemoved wraps this error, but is retriable.
-		require.Equal(t, replica.ErrSequenceTooOld, c.sendRequest(s.findLeader(), c.buildRequest(2, "lost")))
-		require.Equal(t, replica.ErrSequenceTooOld, c.sendRequest(s.findLeader(), c.buildRequest(1, "1", "lost")))
+		require.Equal(t, replica.ErrBatchRemoved, c.sendRequest(s.findLeader(), c.buildRequest(2, "lost")))
+		require.Equal(t, replica.ErrBatchRemoved, c.sendRequest(s.findLeader(), c.buildRequest(1, "1", "lost")))
 		require.EqualValues(t, 1+3, s.second.getGroup().GetState().NextOffset)
 	})
 }
@@ -67,9 +64,8 @@ func TestRemovedBatchBeforeALostSequenceIsNotReportedInvalid(t *testing.T) {
 	c.deleteRecordsBefore(2)
 	requireAnswers := func() {
 		require.ErrorIs(t, c.sendRequest(c.findLeader(), c.buildRequest(0, "0")), replica.ErrBatchRemoved)
-		// ErrBatchRemoved wraps this error, but is retriable.
-		require.Equal(t, replica.ErrSequenceTooOld, c.sendRequest(c.findLeader(), c.buildRequest(1, "lost")))
-		require.Equal(t, replica.ErrSequenceTooOld, c.sendRequest(c.findLeader(), c.buildRequest(0, "0", "lost")))
+		require.Equal(t, replica.ErrBatchRemoved, c.sendRequest(c.findLeader(), c.buildRequest(1, "lost")))
+		require.Equal(t, replica.ErrBatchRemoved, c.sendRequest(c.findLeader(), c.buildRequest(0, "0", "lost")))
 	}
 	requireAnswers()
 	leader := c.findLeader()
@@ -93,11 +89,7 @@ func TestRemovedBatchBeforeTwoSkipsIsNotReportedInvalid(t *testing.T) {
 	}
 	require.ErrorIs(t, c.sendRequest(c.findLeader(), skipping()), replica.ErrSequenceGap)
 	require.NoError(t, c.sendRequest(c.findLeader(), skipping()))
+	c.requireResult(replica.ErrDuplicate, 0, "0")
 	c.deleteRecordsBefore(3)
-	err := c.sendRequest(c.findLeader(), c.buildRequest(0, "0"))
-	require.ErrorIs(t, err, replica.ErrSequenceTooOld)
-	if errors.Is(err, replica.ErrBatchRemoved) {
-		err = nil
-	}
-	expectedtest.RequireFailure(t, err, "cannot be compared")
+	c.requireResult(replica.ErrBatchRemoved, 0, "0")
 }

@@ -52,19 +52,22 @@ func TestDelayedCopyOfAnAbandonedBatchIsNotWrittenAfterManyReuses(t *testing.T) 
 	c.requireResult(nil, 5, "beyond the abandoned sequences")
 }
 
-func TestExpiredProducerIsForgottenOnlyWhenItsTableFills(t *testing.T) {
+func TestExpiredProducerIsNotForgottenWhenItsTableFills(t *testing.T) {
 	t.Parallel()
-	c := newScenarioAtVersion(t, version.Cluster2).connectProducer()
-	c.setClusterSetting("producer.expiry", "1s")
-	c.requireResult(nil, 0, "a")
-	buildRetry := func() *AppendRequest { return c.buildRequest(0, "a") }
-	c.runFor(30 * time.Second)
-	require.NoError(t, c.checkRetryWritesNothing(buildRetry))
+	runAtEachVersion(t, func(t *testing.T, s *scenario) {
+		c := s.connectProducer()
+		c.setClusterSetting("producer.expiry", "1s")
+		c.requireResult(nil, 0, "a")
+		buildRetry := func() *AppendRequest { return c.buildRequest(0, "a") }
+		c.runFor(30 * time.Second)
+		require.NoError(t, c.checkRetryWritesNothing(buildRetry))
 
-	c.setClusterSetting("producers.max.per.group", "2")
-	c.runFor(30 * time.Second)
-	require.Equal(t, 1, c.leader.getGroup().GetProducerCount(), "the named producer remains")
-	expectedtest.RequireFailure(t, c.checkRetryWritesNothing(buildRetry), "written again")
+		c.setClusterSetting("producers.max.per.group", "1")
+		c.runFor(30 * time.Second)
+		require.NoError(t, c.checkRetryWritesNothing(buildRetry))
+		s.connectProducer().requireResult(nil, 0, "of a new producer")
+		c.requireConvergence("a", "of a new producer")
+	})
 }
 
 // recoverFromSegments loses every WAL.
@@ -157,12 +160,16 @@ func TestRepairUnderALeaderRebuildsLostProducerFiles(t *testing.T) {
 	require.NoError(t, c.sendRequest(c.findLeader(), c.buildRequest(1, "b")))
 }
 
-func TestResendInANewEpochIsWrittenOnce(t *testing.T) {
+// librdkafka renumbers after it has given up on a message. Its resend then equals a new event with the same content.
+func TestEqualBatchInANewEpochIsWritten(t *testing.T) {
 	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.requireResult(nil, 0, "a")
 	c.epoch++
-	expectedtest.RequireFailure(t, c.checkRetryWritesNothing(func() *AppendRequest { return c.buildRequest(0, "a") }), "written again")
+	for range 2 {
+		c.requireResult(nil, 0, "a")
+	}
+	c.requireConvergence("a", "a")
 }
 
 // sendOldRetryOnASlowDisk repeats the first of batchCount batches. Each is followed by what the disk reads in 150 ms.

@@ -73,7 +73,7 @@ func TestAppendLostWithoutARecordIsNotAcknowledgedAfterCompaction(t *testing.T) 
 		return c.checkAcknowledgedBatchIsWritten(sendLost)
 	}
 	require.NoError(t, checkRetryAfterUpgradeFrom(version.Cluster2))
-	expectedtest.RequireFailure(t, checkRetryAfterUpgradeFrom(version.Cluster3), "not written")
+	require.NoError(t, checkRetryAfterUpgradeFrom(version.Cluster3))
 }
 
 func TestRestartUndoesNoCopiedRevocationWhoseVersionWasNotStored(t *testing.T) {

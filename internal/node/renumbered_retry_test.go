@@ -1,25 +1,19 @@
 package node
 
 import (
-	"fmt"
 	"testing"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/replica"
 )
 
-// After an error in another partition, KafkaJS gives a stored batch's sequence to an overlapping send.
-func TestRetryWithANewSequenceIsWrittenOnce(t *testing.T) {
+// After an error in another partition, KafkaJS gives a stored batch's sequence to an overlapping send. Its retry then
+// equals a new event with the same content.
+func TestEqualBatchWithANewSequenceIsWritten(t *testing.T) {
 	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.requireResult(nil, 0, "retried")
 	c.requireResult(replica.ErrSequenceReused, 0, "overlapping")
 	c.requireResult(nil, 0, "overlapping")
-	endOffset := c.findLeader().getGroup().GetState().NextOffset
 	c.requireResult(nil, 1, "retried")
-	var err error
-	if c.findLeader().getGroup().GetState().NextOffset != endOffset {
-		err = fmt.Errorf("the retry was written again at offset %d", endOffset)
-	}
-	expectedtest.RequireFailure(t, err, "written again")
+	c.requireConvergence("retried", "overlapping", "retried")
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/node/flush"
 	"pacelog/internal/replica"
 	"pacelog/internal/version"
@@ -27,12 +26,17 @@ func (s *scenario) checkAcknowledgedBatchIsWritten(send func() error) error {
 	return nil
 }
 
-func TestEqualEventWithoutStableTimestampsIsWritten(t *testing.T) {
+// KafkaJS sends the same bytes for a retry, and for an equal event after it has given up on a send.
+func TestEqualEventWithoutStableTimestampsIsTakenForARetry(t *testing.T) {
 	t.Parallel()
 	c := newScenario(t).connectProducer()
-	sendEvent := func() error { return c.sendRequest(c.leader, c.buildRequest(0, "open")) }
-	require.NoError(t, sendEvent())
-	expectedtest.RequireFailure(t, c.checkAcknowledgedBatchIsWritten(sendEvent), "not written")
+	for range 2 {
+		c.requireResult(nil, 0, "open")
+		c.runFor(time.Second)
+	}
+	c.requireResult(replica.ErrSequenceReused, 0, "open, with a unique ID")
+	c.requireResult(nil, 0, "open, with a unique ID")
+	c.requireConvergence("open", "open, with a unique ID")
 }
 
 func TestEqualChecksumOfADeletedBatchIsNoRetry(t *testing.T) {
@@ -104,26 +108,14 @@ func requireLossIsRemembered(t *testing.T, lossVersion version.Cluster) {
 	}
 }
 
-func TestDelayedCopyOfAnAbandonedBatchIsNotWrittenAtClusterVersion2(t *testing.T) {
-	t.Parallel()
-	c := newScenarioAtVersion(t, version.Cluster2).connectProducer()
-	c.requireResult(nil, 0, "abandoned 0")
-	c.requireResult(nil, 1, "abandoned 1")
-	c.requireResult(replica.ErrSequenceReused, 0, "new")
-	c.requireResult(nil, 0, "new")
-	err := c.checkRetryWritesNothing(func() *AppendRequest { return c.openAnother().buildRequest(1, "abandoned 1") })
-	expectedtest.RequireFailure(t, err, "written again")
-}
-
-// After a final error, the Java client sends its remaining batches from sequence 0 of a new epoch.
-func TestBatchAfterALostOneIsNotWrittenAgainInANewEpoch(t *testing.T) {
+// The Kafka front end turns the error into one after which no client sends the kept batch in a new epoch.
+func TestLostBatchBeforeAKeptOneIsUnverifiable(t *testing.T) {
 	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.abandonAppends(func() { c.requireResult(nil, 0, "lost") }, func() { c.requireResult(nil, 1, "kept") })
-	sequence := uint32(1)
-	if errors.Is(c.sendRequest(c.findLeader(), c.buildRequest(0, "lost")), replica.ErrAppendLost) {
-		c.epoch, sequence = 1, 0
+	for range 2 {
+		c.requireResult(replica.ErrAppendLost, 0, "lost")
+		c.requireResult(nil, 1, "kept")
 	}
-	err := c.checkRetryWritesNothing(func() *AppendRequest { return c.buildRequest(sequence, "kept") })
-	expectedtest.RequireFailure(t, err, "written again")
+	c.requireConvergence("kept")
 }

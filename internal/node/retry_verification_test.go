@@ -71,8 +71,8 @@ func TestRetryOfADeletedBatchNeedsAFingerprint(t *testing.T) {
 		case version.Cluster2:
 			c.requireResult(replica.ErrSequenceTooOld, 0, "other")
 		case version.Cluster3:
-			c.requireResult(nil, 1, "plain")
-			c.requireResult(replica.ErrWeakChecksum, 0, first)
+			c.requireResult(replica.ErrBatchRemoved, 1, "plain")
+			c.requireResult(replica.ErrBatchRemoved, 0, first)
 			c.requireResult(replica.ErrSequenceReused, 0, "other")
 		default:
 			c.requireResult(nil, 0, first)

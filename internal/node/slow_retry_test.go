@@ -36,8 +36,10 @@ func TestNamedRetryIsAcknowledgedOnSlowDisks(t *testing.T) {
 		isCompacted    bool
 		refusalCount   int
 	}{
-		"uncompacted":              {version.Cluster4, false, 0},
-		"compacted":                {version.Cluster4, true, 0},
+		"uncompacted":              {version.Cluster5, false, 0},
+		"compacted":                {version.Cluster5, true, 0},
+		"uncompacted at version 4": {version.Cluster4, false, 0},
+		"compacted at version 4":   {version.Cluster4, true, 1},
 		"uncompacted at version 2": {version.Cluster2, false, 0},
 		"compacted at version 2":   {version.Cluster2, true, 1}, // only the batch shows that no recovery has lost it
 	} {

@@ -35,13 +35,14 @@ func (f CompleterFunc) Complete(outcome Outcome) { f(outcome) }
 
 // Proposal is a batch to append.
 type Proposal struct {
-	Batch        batch.Batch
-	Fingerprint  batch.Fingerprints
-	Draft        delta.Draft // from PrepareDraft, or zero
-	Named        *NamedProducer
-	Owner        uint64
-	MaxProducers int // until the group uses the producer store
-	GroupCount   int // as in NamedProducer, if Named is nil
+	Batch       batch.Batch
+	Fingerprint batch.Fingerprints
+	Draft       delta.Draft // from PrepareDraft, or zero
+	Named       *NamedProducer
+	Owner       uint64
+	GroupCount  int // as in NamedProducer, if Named is nil
+	// AllowsForgetting lets a Kafka producer write although its state may have been dropped, so that a retry can be duplicated.
+	AllowsForgetting bool
 	// MayResume lets a Kafka producer that may have expired continue at any sequence.
 	MayResume bool
 	// IsResend means that a Kafka client has returned to this sequence after a refusal on the same connection, so
@@ -95,7 +96,8 @@ func (d *Deduplication) IsPending() bool { return d.isPending }
 
 // MayBeStored reports whether an earlier attempt of the proposal may be in the log.
 func (d *Deduplication) MayBeStored() bool {
-	return d.Classification == DuplicateBatch || d.Classification == ProducerLoading || errors.Is(d.outcome.Err, ErrProducerUnavailable)
+	return d.Classification == DuplicateBatch || d.Classification == ProducerLoading ||
+		errors.Is(d.outcome.Err, ErrProducerUnavailable) || errors.Is(d.outcome.Err, ErrSequenceTooOld) || errors.Is(d.outcome.Err, ErrFencedEpoch)
 }
 
 // waiter holds an outcome until the entry (index, term) commits.
@@ -212,29 +214,18 @@ func (r *Replica) checkSequence(known *producer, p *Proposal, incoming *producer
 		return nil
 	case known != nil:
 		return r.checkKnownProducer(known, p, incoming)
+	case !incoming.isNamed() && !p.AllowsForgetting && r.mayBeDropped(incoming.key.id):
+		if !p.MayResume { // librdkafka would answer the final error of a first attempt with a new epoch, again and again
+			return &Outcome{Err: ErrSequenceGap}
+		}
+		return &Outcome{Err: ErrProducerForgotten}
 	case !incoming.isNamed() && incoming.sequence != 0 && !r.maySkipSequences(p, incoming.key.id):
 		return &Outcome{Err: ErrSequenceGap}
-	case !r.UsesProducerStore() && r.hasProducerCount(p.MaxProducers):
-		return &Outcome{Err: ErrProducerLimit}
 	}
 	if err := r.host.ReserveProducerMemory(producerBytes + len(incoming.key.name)); err != nil {
 		return &Outcome{Err: err}
 	}
 	return nil
-}
-
-// hasProducerCount reports whether the leader's log has at least minCount producers.
-func (r *Replica) hasProducerCount(minCount int) bool {
-	count := len(r.producers.list)
-	if count+len(r.pendingProducers) < minCount {
-		return false
-	}
-	for key := range r.pendingProducers {
-		if r.producers.byKey[key] == nil {
-			count++
-		}
-	}
-	return count >= minCount
 }
 
 // ProposeRetention raises the offsets that are above the current ones. It requires CanPropose.

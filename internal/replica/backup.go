@@ -43,10 +43,7 @@ func DecodeSnapshot(
 	// restored consumers have had delete.retention.ms.
 	s.PurgePoint, s.HasPurgeWaitStarted = 0, false
 	s.LogStart = max(s.LogStart, min(minLogStart, s.NextOffset))
-	// A restore gives up no range. Only a base of version.Cluster4 stores that, and a replay starts from the first base.
-	if s.GetClusterVersion() == version.Cluster3 && clusterVersion >= version.Cluster4 {
-		s.clusterVersion, r.isVersionUnlogged = version.Cluster4, true
-	}
+	// A restore gives up no range, although it starts a generation as a recovery does.
 	if max(clusterVersion, s.GetClusterVersion()) >= version.Cluster4 {
 		s.unlistedLossEnd = new(s.getUnlistedLossEnd())
 	}

@@ -23,7 +23,7 @@ const groupCountTermTag = 1
 
 // ProposeClusterVersion proposes target unless the leader's log has reached it. It requires CanPropose.
 func (r *Replica) ProposeClusterVersion(target version.Cluster) {
-	if r.proposedClusterVersion > target || r.proposedClusterVersion == target && !r.isVersionUnlogged {
+	if r.proposedClusterVersion >= target {
 		return
 	}
 	var w wire.Writer
@@ -32,12 +32,12 @@ func (r *Replica) ProposeClusterVersion(target version.Cluster) {
 		w.PutField(groupCountTermTag, func(field *wire.Writer) { field.PutUint(r.state.groupCountTerm) })
 	}
 	r.consensus.Propose(raft.Entry{Kind: entryClusterVersion, Time: r.host.GetWallTime().UnixMilli(), Data: w.Buffer})
-	r.proposedClusterVersion, r.isVersionUnlogged = target, false
+	r.proposedClusterVersion = target
 }
 
 func (r *Replica) applyClusterVersion(entry *raft.Entry) {
 	s := &r.state
-	mayHaveUnlistedLoss := s.GetClusterVersion() < version.Cluster3 && s.NextOffset > s.LogStart
+	previous := s.GetClusterVersion()
 	reader := wire.Reader{Buffer: entry.Data}
 	if s.clusterVersion = max(s.clusterVersion, version.Cluster(reader.GetUint())); s.usesTaggedFields() {
 		r.discardSequenceBounds(entry)
@@ -47,7 +47,9 @@ func (r *Replica) applyClusterVersion(entry *raft.Entry) {
 			s.groupCountTerm = field.GetUint()
 		}
 	}
-	if mayHaveUnlistedLoss && s.clusterVersion >= version.Cluster4 {
+	endsUnlistedLosses := previous < version.Cluster5 && s.clusterVersion >= version.Cluster5 ||
+		previous < version.Cluster3 && s.clusterVersion == version.Cluster4 // the rule of release 0.4.0
+	if endsUnlistedLosses && s.NextOffset > s.LogStart {
 		s.unlistedLossEnd = new(s.NextOffset)
 	}
 	s.detectRecovery(entry)

@@ -14,8 +14,8 @@ var (
 	ErrFencedEpoch         = errors.New("the producer's epoch is older than the stored one")
 	ErrSequenceConflict    = errors.New("the sequence is stored with different content")
 	ErrSequenceReused      = errors.New("other records are stored at this sequence; a retry on this connection confirms the new ones")
-	ErrSequenceTooOld      = errors.New("the sequence is below the last stored one and cannot be compared")
-	ErrProducerLimit       = errors.New("the group has reached its limit of producers")
+	ErrSequenceTooOld      = errors.New("the append cannot be compared with its sequence, so an earlier attempt may or may not be stored")
+	ErrProducerLimit       = errors.New("the group has reached its limit of producers") // unused, but it has a code between nodes
 	ErrProducerMemory      = errors.New("the producer tables have no room for a new producer")
 	ErrStaleGroupCount     = errors.New("the key was mapped with an outdated group count of the topic")
 	ErrProducerOwner       = errors.New("the producer belongs to another user")
@@ -23,17 +23,17 @@ var (
 	ErrProducerUnavailable = producerstore.ErrIncomplete
 )
 
-// Special cases of the producer errors.
-var (
-	ErrPermanentGap   = fmt.Errorf("%w, and its client has not sent it again", ErrSequenceGap)
-	ErrAppendLost     = fmt.Errorf("%w: a recovery has lost its records", ErrSequenceTooOld)
-	ErrBatchRemoved   = fmt.Errorf("%w: retention or compaction has removed the stored records, which may have been the same", ErrSequenceTooOld)
-	ErrWeakChecksum   = fmt.Errorf("%w: only a CRC-32C of the stored records is left, and it cannot distinguish values that contain their own", ErrSequenceTooOld)
-	ErrAmbiguousRetry = fmt.Errorf("%w: this user stored an equal append before its revocation; send a new event with a higher epoch or sequence", ErrSequenceTooOld)
-)
+// ErrPermanentGap is a sequence gap that has outlasted the client's resends.
+var ErrPermanentGap = fmt.Errorf("%w, and its client has not sent it again", ErrSequenceGap)
 
-// ErrPossiblySkipped is ErrDuplicate for a sequence that the producer may have skipped after a recovery. It only starts a search.
-var ErrPossiblySkipped = fmt.Errorf("%w, unless a recovery has lost it", ErrDuplicate)
+// The causes of ErrSequenceTooOld, which is the answer to every retry that can be neither acknowledged nor written.
+// It is final, and leaves open whether an earlier attempt was stored.
+var (
+	ErrAppendLost        = fmt.Errorf("%w: a recovery has lost its records", ErrSequenceTooOld)
+	ErrBatchRemoved      = fmt.Errorf("%w: retention or compaction has removed the stored records, which may have been the same", ErrSequenceTooOld)
+	ErrProducerForgotten = fmt.Errorf("%w: the group has dropped the state of producers of this age; create a new producer", ErrSequenceTooOld)
+	ErrAmbiguousRetry    = fmt.Errorf("%w: this user stored an equal append before its revocation; send a new event with a higher epoch or sequence", ErrSequenceTooOld)
+)
 
 // Errors of the search for an old retry. Both wrap ErrProducerUnavailable, so clients get the same refusal.
 var (

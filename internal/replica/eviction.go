@@ -65,7 +65,7 @@ func (r *Replica) HandleProducerStoreChange() {
 	r.RefreshGaps(nil)
 }
 
-// UsesProducerStore reports whether the leader evicts producers, instead of limiting and forgetting them.
+// UsesProducerStore reports whether the leader may evict producers, which the state of version.Cluster2 cannot record.
 func (r *Replica) UsesProducerStore() bool { return r.GetProposedClusterVersion() >= version.Cluster3 }
 
 // EvictProducers proposes an eviction that leaves about three quarters of maxCount and maxBytes, if the table is above
@@ -90,10 +90,6 @@ func (r *Replica) proposeEviction(bound int64) {
 	if r.proposedEviction.index > r.consensus.GetCommitIndex() {
 		return
 	}
-	r.appendEviction(bound)
-}
-
-func (r *Replica) appendEviction(bound int64) {
 	number := r.state.evictions.count
 	for _, entry := range r.consensus.GetUncommittedEntries() {
 		if entry.Kind == entryEviction {
@@ -265,7 +261,7 @@ func (r *Replica) DropProducers(maxBytes, now int64, expiry Expiry) {
 		return droppedBefore
 	}
 	next := Expiry{
-		KafkaBefore: advance(dropped.KafkaBefore, expiry.KafkaBefore),
+		KafkaBefore: advance(dropped.KafkaBefore, min(expiry.KafkaBefore, now-minDropAge.Milliseconds())),
 		NamedBefore: advance(dropped.NamedBefore, expiry.NamedBefore),
 	}
 	if next != dropped {

@@ -38,7 +38,7 @@ func TestCheckpointKeepsAnEvictionFromATermBelowTheLogStart(t *testing.T) {
 	require.Len(t, follower.GetUncommittedEntries(), 1)
 	first.commit()
 
-	second := &testHost{maxProducers: 100, wallTime: first.wallTime}
+	second := &testHost{wallTime: first.wallTime}
 	clock := &clockHost{testHost: second}
 	checkpoint := first.buildCheckpoint()
 	membership := *checkpoint.Membership

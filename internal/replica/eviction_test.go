@@ -160,7 +160,9 @@ func TestOnlyTheOldestExpiredProducersAreDroppedAndOnlyAboveTheBound(t *testing.
 	}
 	require.EqualValues(t, 2, dropProducers(0))
 	require.True(t, h.appendAfterLoad(producerIDs[2], 0).IsDuplicate)
-	require.Equal(t, Outcome{BaseOffset: 4}, h.appendAfterLoad(producerIDs[0], 1), "a dropped producer resumes")
+	resuming := Proposal{Batch: buildBatch(producerIDs[0], 0, 1, 1), MayResume: true, AllowsForgetting: true}
+	h.PrefetchProducer(resuming.Batch, nil)
+	require.Equal(t, Outcome{BaseOffset: 4}, h.append(resuming), "a dropped producer resumes")
 	require.ErrorIs(t, h.appendAfterLoad(producerIDs[2]+1, 1).Err, ErrSequenceGap)
 }
 

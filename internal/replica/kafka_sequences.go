@@ -90,15 +90,8 @@ func (p *producer) checkKafkaSequence(s *producerSequence) *Outcome {
 			return &Outcome{Err: ErrSequenceConflict}
 		}
 	}
-	if (nextSequence-s.sequence)&sequenceMask <= p.sequenceCount || p.isStoredBeforeSkip(s) {
-		return p.newOldRetryOutcome(ErrDuplicate)
-	}
-	return &Outcome{Err: ErrSequenceTooOld}
-}
-
-// newOldRetryOutcome makes the node compare the batch with the log below BaseOffset before it answers.
-func (p *producer) newOldRetryOutcome(err error) *Outcome {
-	return &Outcome{Err: err, BaseOffset: p.window[p.windowCount-1].offset}
+	// The node compares the batch with the log below BaseOffset before it answers.
+	return &Outcome{Err: ErrDuplicate, BaseOffset: p.window[p.windowCount-1].offset}
 }
 
 // checkKnownProducer is producer.checkSequence with the cases in which a Kafka producer continues at another
@@ -130,9 +123,6 @@ func (r *Replica) checkKnownProducer(known *producer, p *Proposal, s *producerSe
 	case outcome == nil && !p.IsResend && known.requiresResend(s, p):
 		return &Outcome{Err: ErrSequenceGap}
 	case outcome == nil || s.isNamed():
-	case outcome.Err == ErrSequenceTooOld && raft.GetGeneration(r.GetTerm()) > 0:
-		// sequenceCount starts again after the sequences that a recovery has lost, but the log keeps earlier batches.
-		return known.newOldRetryOutcome(ErrPossiblySkipped)
 	case errors.Is(outcome.Err, ErrSequenceGap):
 		var missingSequence int64
 		if s.epoch == known.epoch {

@@ -80,7 +80,7 @@ func TestProducerWhoseOnlyAppendIsLostIsUnknown(t *testing.T) {
 }
 
 func TestRangeThatLeavesTheFullListMayBeLost(t *testing.T) {
-	r := &Replica{state: State{NextOffset: 3 * maxLostRangeCount, clusterVersion: version.Cluster4}}
+	r := &Replica{state: State{NextOffset: 3 * maxLostRangeCount, clusterVersion: version.Cluster5}}
 	var ranges []segment.Range
 	for index := range int64(maxLostRangeCount + 1) {
 		ranges = append(ranges, segment.Range{Start: 2 * index, End: 2*index + 1})

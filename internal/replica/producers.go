@@ -86,13 +86,13 @@ type producer struct {
 	owner    uint64
 	epoch    int64
 	lastTime int64
-	// sequenceCount is how many consecutive Kafka sequences this epoch has written.
+	// sequenceCount is how many consecutive Kafka sequences this epoch has written. Only release 0.4.0 decides by it.
 	sequenceCount int64
 	windowCount   int
 	window        [windowLength]rememberedAppend // newest first
 	// beforeGroupCount is a named producer's last append before State.GroupCount, or nil.
 	beforeGroupCount *storedAppend
-	// abandoned is the stored batches whose sequences a Kafka client has reused, or nil. See also noteSkip.
+	// abandoned is the stored batches whose sequences a Kafka client has reused, or nil.
 	abandoned *BatchList
 
 	lastIndex uint64 // of the producer's last entry, in the leader's pending copy
@@ -106,7 +106,6 @@ func (p *producer) record(s *producerSequence, offset, appendTime int64) {
 		p.windowCount, p.sequenceCount, p.abandoned = 0, 0, nil
 	}
 	if !s.isNamed() {
-		p.noteSkip(s)
 		p.moveToSequence(s.sequence)
 		p.sequenceCount += kafkaCheck(s.check).getOffsetCount()
 	}
@@ -169,8 +168,7 @@ func (p *producer) hasExpired(expiry Expiry) bool {
 	return expiry.Covers(p.key.toStoreKey(), p.lastTime)
 }
 
-// ExpireProducers proposes to evict the producers that expiry covers, or to forget them unless UsesProducerStore. It
-// requires CanPropose.
+// ExpireProducers proposes to evict the producers that expiry covers. It requires CanPropose and UsesProducerStore.
 func (r *Replica) ExpireProducers(expiry Expiry) {
 	var bound int64
 	for _, p := range r.producers.list {
@@ -178,17 +176,12 @@ func (r *Replica) ExpireProducers(expiry Expiry) {
 			bound = max(bound, p.getLastOffset()+1)
 		}
 	}
-	switch {
-	case bound == 0:
-	case r.UsesProducerStore():
+	if bound > 0 {
 		r.proposeEviction(bound)
-	default:
-		var w wire.Writer
-		expiry.Encode(&w)
-		r.consensus.Propose(raft.Entry{Kind: entryExpiry, Data: w.Buffer})
 	}
 }
 
+// applyExpiry replays an entry of version.Cluster2, which had no producer store.
 func (r *Replica) applyExpiry(entry *raft.Entry) {
 	expiry := producerstore.DecodeExpiry(&wire.Reader{Buffer: entry.Data})
 	r.producers.deleteMatching(func(p *producer) bool {

@@ -22,7 +22,7 @@ func TestChosenProducerIDDoesNotLetNewProducersSkipSequences(t *testing.T) {
 		require.NoError(t, h.appendKafka(id, 0, 0, 1).Err)
 	}
 	h.wallTime = h.wallTime.Add(3 * week)
-	h.ExpireProducers(Expiry{KafkaBefore: h.wallTime.Add(-week).UnixMilli()})
+	h.replayExpiry(Expiry{KafkaBefore: h.wallTime.Add(-week).UnixMilli()})
 	h.commit()
 	require.Zero(t, h.GetProducerCount())
 	require.Equal(t, issuedID, h.GetState().MaxExpiredProducerID)

@@ -70,7 +70,6 @@ type Replica struct {
 	proposedPlacement       Placement
 	proposedTimeFloors      []segment.TimeFloor
 	proposedClusterVersion  version.Cluster
-	isVersionUnlogged       bool // DecodeSnapshot raised the version, which another initial voter may not have done
 	proposedEviction        proposedEviction
 	pendingProducers        map[producerKey]*producer
 	waiters                 []waiter

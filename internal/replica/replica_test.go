@@ -19,7 +19,6 @@ import (
 type testHost struct {
 	*Replica
 	sequence           uint64
-	maxProducers       int
 	generation         uint64
 	topicGroupCount    int
 	hasRetainedGroups  bool
@@ -50,7 +49,7 @@ func (h *testHost) RequestFlush()                              {}
 func (h *testHost) EndRecord(bool) uint64                      { h.sequence++; return h.sequence }
 
 func newLeader(t testing.TB) *testHost {
-	h := &testHost{maxProducers: 100, wallTime: time.UnixMilli(1000)}
+	h := &testHost{wallTime: time.UnixMilli(1000)}
 	self := raft.Member{ID: 1, IsVoter: true}
 	var err error
 	h.Replica, err = New(h, self, NewFirstCheckpoint(&raft.Membership{NextID: 2, Members: []raft.Member{self}}))
@@ -79,7 +78,7 @@ func buildBatch(producerID int64, epoch int16, sequence int32, recordCount int) 
 // start returns where the outcome will be; its BaseOffset is -1 until then.
 func (h *testHost) start(proposal Proposal) *Outcome {
 	result := &Outcome{BaseOffset: -1}
-	proposal.MaxProducers, proposal.Completer = h.maxProducers, CompleterFunc(func(outcome Outcome) { *result = outcome })
+	proposal.Completer = CompleterFunc(func(outcome Outcome) { *result = outcome })
 	switch checked := h.Deduplicate(&proposal); checked.Classification {
 	case NewBatch:
 		h.Propose(&proposal, &checked)
@@ -128,22 +127,20 @@ func TestRetryOfAnUncommittedBatchWaitsForIt(t *testing.T) {
 func TestExpiredProducerResumesAndWraps(t *testing.T) {
 	h := newLeader(t)
 	h.appendKafka(7, 0, 0, 1)
-	h.ExpireProducers(Expiry{KafkaBefore: 1001})
+	h.replayExpiry(Expiry{KafkaBefore: 1001})
 	h.commit()
 	require.Zero(t, h.GetProducerCount())
 	require.Equal(t, Outcome{Err: ErrSequenceGap}, h.append(Proposal{Batch: buildBatch(7, 0, 9, 1)}), "after a refusal on its connection")
 	require.Equal(t, Outcome{BaseOffset: 1}, h.appendKafka(7, 0, math.MaxInt32-1, 3))
 	require.Equal(t, Outcome{BaseOffset: 4}, h.appendKafka(7, 0, 1, 1))
-	require.Equal(t, Outcome{Err: ErrSequenceTooOld}, h.appendKafka(7, 0, math.MaxInt32-5, 1), "before what is known to be written")
+	require.Equal(t, Outcome{Err: ErrDuplicate, BaseOffset: 1}, h.appendKafka(7, 0, math.MaxInt32-5, 1), "the node searches the log below that offset")
 }
 
-func TestProducerLimitRefusesOnlyNewProducers(t *testing.T) {
-	h := newLeader(t)
-	h.maxProducers = 2
-	h.appendKafka(1, 0, 0, 1)
-	h.start(Proposal{Batch: buildBatch(2, 0, 0, 1)})
-	require.Equal(t, Outcome{Err: ErrProducerLimit}, h.appendKafka(3, 0, 0, 1))
-	require.Equal(t, Outcome{BaseOffset: 2}, h.appendKafka(1, 0, 1, 1))
+// replayExpiry logs the entry with which version.Cluster2 forgot producers.
+func (h *testHost) replayExpiry(expiry Expiry) {
+	var w wire.Writer
+	expiry.Encode(&w)
+	h.consensus.Propose(raft.Entry{Kind: entryExpiry, Data: w.Buffer})
 }
 
 func TestNamedProducerSurvivesABase(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 )
 
 // A retry is acknowledged only if its records are in the log, or were until retention or compaction removed them.
-// From version.Cluster4 on, the replicated state decides that. Any earlier append is compared with the log, and so is
-// every named one, because its state does not show its version.
+// The hash of a Kafka batch, stored from version.Cluster4 on, decides that together with the lost ranges. Any other append
+// is looked up in the log. If it has been removed, and may have been lost or replaced, the answer is ErrSequenceTooOld.
 
 // maxLostRangeCount bounds State.lostRanges. It is an apply rule.
 const maxLostRangeCount = 4096
@@ -22,7 +22,7 @@ const maxLostRangeCount = 4096
 // Comparison is what the log holds where a producer's state has an earlier attempt of a proposal.
 type Comparison struct {
 	Offset int64
-	// Result is ErrDuplicate for the same records, ErrSequenceConflict for others, ErrAppendLost, ErrSequenceTooOld
+	// Result is ErrDuplicate for the same records, ErrSequenceConflict for others, ErrAppendLost, ErrBatchRemoved
 	// if retention or compaction has removed any, or an error that wraps ErrProducerUnavailable. nil means not compared.
 	Result error
 }
@@ -65,19 +65,21 @@ func (r *Replica) verifyRetry(known *producer, index int, p *Proposal) *Outcome 
 		return nil
 	}
 	fingerprint, isRemoved := kafkaCheck(stored.check).getFingerprint(), errors.Is(result, ErrSequenceTooOld)
-	mayPrecedeCluster4 := p.Named != nil || fingerprint&batch.HashFlag == 0
+	hasHash := p.Named == nil && fingerprint&batch.HashFlag != 0
+	// Different records can have the same CRC-32C, so it identifies a batch only if its client never reuses a sequence.
+	isIdentified := hasHash || fingerprint != 0 && p.Fingerprint.HasUniqueSequences
 	switch {
-	case mayPrecedeCluster4 && (isRemoved || errors.Is(result, ErrProducerUnavailable)) && r.MayBeLost(stored.offset):
-	case mayPrecedeCluster4 && errors.Is(result, ErrWeakChecksum) && !p.Fingerprint.HasUniqueSequences:
-	case result == nil, p.Named != nil, errors.Is(result, ErrDuplicate), isRemoved && fingerprint != 0:
+	case !hasHash && (isRemoved || errors.Is(result, ErrProducerUnavailable)) && r.MayBeLost(stored.offset):
+	case result == nil, p.Named != nil, errors.Is(result, ErrDuplicate), isRemoved && isIdentified:
 		return &Outcome{BaseOffset: stored.offset, IsDuplicate: true}
 	}
 	return &Outcome{Err: result}
 }
 
-// MayBeLost reports whether a recovery before version.Cluster4 may have given up offset. version.Cluster2 records none.
+// MayBeLost reports whether a recovery may have given up offset without listing it, as those before version.Cluster4
+// did. A state of that version does not show where it began, so only the start of version.Cluster5 bounds such losses.
 func (r *Replica) MayBeLost(offset int64) bool {
-	return offset >= r.state.LogStart && (offset < r.state.getUnlistedLossEnd() || r.state.GetClusterVersion() < version.Cluster3)
+	return offset >= r.state.LogStart && (offset < r.state.getUnlistedLossEnd() || r.state.GetClusterVersion() < version.Cluster5)
 }
 
 // getUnlistedLossEnd returns the offset below which a recovery may have given up records that lostRanges omits.
@@ -118,22 +120,15 @@ func (r *Replica) isLost(stored rememberedAppend) bool {
 }
 
 // CommitLoss commits that the group gives up the records of the sorted ranges. It does nothing unless the replica leads
-// at version.Cluster3 or later.
+// at version.Cluster4 or later.
 func (r *Replica) CommitLoss(ranges []segment.Range, deadline time.Duration, done func(error)) {
-	if len(ranges) == 0 || !r.CanPropose() || r.proposedClusterVersion < version.Cluster3 {
+	if len(ranges) == 0 || !r.CanPropose() || r.proposedClusterVersion < version.Cluster4 {
 		done(nil)
 		return
 	}
-	var index uint64
-	if r.proposedClusterVersion == version.Cluster3 {
-		// Only this pair of entries raises LastRecovery.Offset at that version.
-		r.appendEviction(ranges[len(ranges)-1].End)
-		index = r.proposeResumption()
-	} else {
-		var w wire.Writer
-		encodeRanges(&w, ranges)
-		index = r.consensus.Propose(raft.Entry{Kind: entryLoss, Data: w.Buffer})
-	}
+	var w wire.Writer
+	encodeRanges(&w, ranges)
+	index := r.consensus.Propose(raft.Entry{Kind: entryLoss, Data: w.Buffer})
 	complete := CompleterFunc(func(outcome Outcome) { done(outcome.Err) })
 	r.waiters = append(r.waiters, waiter{index: index, term: r.GetTerm(), deadline: deadline, isOwnEntry: true, completer: complete})
 }

@@ -15,7 +15,7 @@ func TestTermStartsBelowTheLogStartAreForgottenWithEvictedProducers(t *testing.T
 	leader.EvictProducers(0, 0)
 	leader.commit()
 	for range electionCount {
-		next := &testHost{maxProducers: 100, wallTime: leader.wallTime}
+		next := &testHost{wallTime: leader.wallTime}
 		clock := &clockHost{testHost: next}
 		var err error
 		next.Replica, err = New(clock, leader.GetSelf(), leader.buildCheckpoint())

@@ -15,9 +15,6 @@ const MaxRefusalCount = 4096
 // maxGapDuration is how long the resends of a batch get a retriable error, in case the missing batch still arrives.
 const maxGapDuration = 2 * time.Second
 
-// minRefusalRetention exceeds the default request timeouts of the clients.
-const minRefusalRetention = time.Minute
-
 // refusalTable tracks the Kafka producers of one connection from a refused batch until their next proposed one.
 // After a refusal, a client sends its oldest unacknowledged batch again before any later one.
 type refusalTable struct {
@@ -54,23 +51,14 @@ type refusal struct {
 // refusedBatch is the latest refusal of one batch.
 type refusedBatch struct {
 	sequence     int32
-	time         time.Duration
-	leaderTerm   uint64 // 0 if the node did not lead
 	lastRecovery replica.Recovery
 }
 
-// precedesRequest reports whether b, which may be nil, must be written before request. After a recovery or the
-// producer expiry, the group may have stored and forgotten b, and its client would never resend it.
+// precedesRequest reports whether b, which may be nil, must be written before request. After a recovery, the group may
+// have stored and lost b, and its client would never resend it.
 func (b *refusedBatch) precedesRequest(request *Request) bool {
-	s, g := request.service, request.group
-	if b == nil || !replica.IsSequenceAfter(int64(request.Batch.GetBaseSequence()), int64(b.sequence)) {
-		return false
-	}
-	retention := s.Metadata.GetCatalog().Settings.ProducerExpiry
-	if b.leaderTerm == g.GetTerm() { // no other leader can have stored b
-		retention = max(retention, minRefusalRetention)
-	}
-	return b.lastRecovery == g.GetState().LastRecovery && s.Now()-b.time < retention
+	return b != nil && replica.IsSequenceAfter(int64(request.Batch.GetBaseSequence()), int64(b.sequence)) &&
+		b.lastRecovery == request.group.GetState().LastRecovery
 }
 
 // findRefusedSequence returns replica.Proposal.RefusedSequence.
@@ -188,7 +176,7 @@ func (t *refusalTable) recordRefusal(request *Request, outcome replica.Outcome) 
 	if errors.Is(outcome.Err, replica.ErrDuplicate) {
 		entry.oldest = nil
 	} else if g := request.group; g != nil && !entry.oldest.precedesRequest(request) {
-		entry.oldest = &refusedBatch{request.Batch.GetBaseSequence(), request.service.Now(), g.GetLeaderTerm(), g.GetState().LastRecovery}
+		entry.oldest = &refusedBatch{request.Batch.GetBaseSequence(), g.GetState().LastRecovery}
 	}
 	if errors.Is(outcome.Err, replica.ErrSequenceReused) {
 		entry.conflictOffset = new(outcome.BaseOffset)

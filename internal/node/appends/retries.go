@@ -47,13 +47,9 @@ func (c *appendCompleter) Complete(outcome replica.Outcome) {
 		// Clients take ErrDuplicate for success, and the producer's state has no fingerprint of this batch.
 		reads, deadline := r.service.Reads, r.arrivalTime+r.Timeout/2
 		reads.CompareOldRetry(r.group, r.Batch, r.Fingerprint.HasStableTimestamps, outcome.BaseOffset, deadline, func(err error) {
-			switch {
-			case errors.Is(err, replica.ErrDuplicate):
+			if errors.Is(err, replica.ErrDuplicate) {
 				r.sendConfirmedAnswer(replica.Outcome{Err: err})
-			case errors.Is(err, replica.ErrBatchRemoved) && errors.Is(outcome.Err, replica.ErrPossiblySkipped):
-				// A client would repeat a lost batch without end, and send no later one.
-				r.sendAnswer(replica.Outcome{Err: replica.ErrSequenceTooOld})
-			default:
+			} else {
 				r.sendAnswer(replica.Outcome{Err: err})
 			}
 		})

@@ -55,7 +55,7 @@ func TestRetryIsNotAttemptedAgainBeforeItsComparisonEnds(t *testing.T) {
 		binary.BigEndian.PutUint64(data[43:], producerID)
 		binary.BigEndian.PutUint16(data[51:], 0) // the epoch
 		binary.BigEndian.PutUint32(data[53:], 0) // the sequence
-		proposal := replica.Proposal{Batch: data, MaxProducers: producerCount, Completer: replica.CompleterFunc(func(replica.Outcome) {})}
+		proposal := replica.Proposal{Batch: data, Completer: replica.CompleterFunc(func(replica.Outcome) {})}
 		g.Propose(&proposal, new(g.Deduplicate(&proposal)))
 		f.SyncReplica(g)
 		s.StartAppend(&Request{Group: g.ID, Batch: data, Stream: &Stream{}, Timeout: time.Minute, Done: func(result Result) {

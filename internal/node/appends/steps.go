@@ -199,8 +199,8 @@ func (s *Service) validateLeader(g *group.Group, request *Request, delay time.Du
 func (r *Request) buildProposal() replica.Proposal {
 	proposal := replica.Proposal{
 		Batch: r.Batch, Fingerprint: r.Fingerprint, Draft: r.draft, Named: r.Producer, Owner: r.Owner, GroupCount: r.GroupCount,
-		MaxProducers: r.service.Metadata.GetCatalog().Settings.MaxProducersPerGroup,
-		Deadline:     r.arrivalTime + r.Timeout, Completer: (*appendCompleter)(r), SkippedSequence: r.SkippedSequence,
+		AllowsForgetting: r.service.Metadata.GetCatalog().Settings.ForgetsProducers,
+		Deadline:         r.arrivalTime + r.Timeout, Completer: (*appendCompleter)(r), SkippedSequence: r.SkippedSequence,
 	}
 	if r.comparison != nil {
 		proposal.Comparison = *r.comparison

@@ -93,11 +93,8 @@ func (m *Manager) ProposeProducerExpiry(g *group.Group, now int64, kafkaExpiry, 
 	if namedExpiry > 0 {
 		expiry.NamedBefore, shortest = now-namedExpiry.Milliseconds(), min(shortest, namedExpiry)
 	}
-	// Without the producer store, an expired producer is forgotten, so it stays until its memory is needed.
-	mayExpire := g.UsesProducerStore() || 2*g.GetProducerCount() >= m.Metadata.GetCatalog().Settings.MaxProducersPerGroup ||
-		2*m.memoryBytes >= m.Limits.ProducerBytes || m.findFullMember(g) != ids.NoNode
 	// Each eviction writes a file, so a long expiry is checked rarely.
-	if period := min(max(shortest/100, minPeriod), time.Hour); mayExpire && m.IsDue(period.Truncate(minPeriod), uint64(g.ID)) {
+	if period := min(max(shortest/100, minPeriod), time.Hour); g.UsesProducerStore() && m.IsDue(period.Truncate(minPeriod), uint64(g.ID)) {
 		g.ExpireProducers(expiry)
 	}
 	if m.IsDue(minPeriod, uint64(g.ID)) {

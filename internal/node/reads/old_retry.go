@@ -146,7 +146,7 @@ func (r *retrySearch) readKnownBatch(offset int64) {
 		return
 	}
 	if offset < r.group.GetState().LogStart || r.hasSharedRead && r.found == nil && offset < r.group.GetRemovalEnd() {
-		r.finishWithoutBatch()
+		r.finishSearch(replica.ErrBatchRemoved)
 		return
 	}
 	r.found = nil
@@ -162,7 +162,7 @@ func (r *retrySearch) readKnownBatch(offset int64) {
 		case r.found != nil:
 			r.compareRecords()
 		case offset < r.group.GetRemovalEnd():
-			r.finishWithoutBatch()
+			r.finishSearch(replica.ErrBatchRemoved)
 		case !r.group.IsEstablishedLeader(): // it may not have applied a point whose pass left no record
 			r.finishSearch(replica.ErrSearchFailed)
 		default:
@@ -177,27 +177,6 @@ func (r *retrySearch) isKnownBatch(stored batch.Batch) bool {
 
 func isIntactBatch(stored batch.Batch) bool {
 	return stored != nil && int64(stored.GetRecordCount()) == stored.GetOffsetCount()
-}
-
-// finishWithoutBatch reports that the batch at knownOffset was removed, and whether a checksum can stand in for it.
-func (r *retrySearch) finishWithoutBatch() {
-	s, g, answer := r.service, r.group, replica.ErrSequenceTooOld
-	switch {
-	case r.retry == nil || r.retry.GetProducerID() < 0:
-		r.finishSearch(answer)
-	case g.IsClosed || !s.Stores.HasOpenStore(g):
-		r.finishSearch(replica.ErrSearchFailed)
-	default:
-		s.Stores.AcquireStore(g) // as in compareRecords
-		s.Loop.Go(func() {
-			if r.retry.MayEmbedChecksum() {
-				answer = replica.ErrWeakChecksum
-			}
-		}, func() {
-			r.finishSearch(answer)
-			s.Stores.ReleaseStore(g)
-		})
-	}
 }
 
 func (r *retrySearch) finishSearch(answer error) {

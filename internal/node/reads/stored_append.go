@@ -27,7 +27,7 @@ func (s *Service) FindStoredAppend(g *group.Group, offset int64, deadline time.D
 	})
 	switch {
 	case offset < max(g.GetState().LogStart, g.GetRemovalEnd()) && !g.MayBeLost(offset):
-		done(replica.ErrSequenceTooOld) // whether the batch is still there changes no answer
+		done(replica.ErrBatchRemoved) // whether the batch is still there changes no answer
 	case coverage.HasUncompactedOffset(offset):
 		done(replica.ErrDuplicate)
 	case lateIndex >= 0:

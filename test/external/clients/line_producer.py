@@ -19,7 +19,10 @@ def report_delivery(error: KafkaError | None, message: Message) -> None:
 
 def poll_forever(producer: Producer) -> None:
     while True:
-        producer.poll(1)
+        try:
+            producer.poll(1)
+        except KafkaException as error:  # a fatal error, which delivery reports follow
+            print(error, file=sys.stderr)
 
 
 def main() -> None:

@@ -21,6 +21,8 @@ const responsesPerConnection = 40
 type lossyProxy struct {
 	isEnabled atomic.Bool
 	dropCount atomic.Int64
+	// resetSignal, unless nil, withholds every response. Its closing ends the connections that had one.
+	resetSignal atomic.Pointer[chan struct{}]
 }
 
 func (p *lossyProxy) addNode(t testing.TB, node *localcluster.Node) {
@@ -54,6 +56,10 @@ func (p *lossyProxy) forwardConnection(client *net.TCPConn, address string) {
 	for readCount := 0; ; readCount++ {
 		size, err := server.Read(buffer)
 		if err != nil {
+			return
+		}
+		if signal := p.resetSignal.Load(); signal != nil {
+			<-*signal
 			return
 		}
 		if readCount >= responsesPerConnection && p.isEnabled.Load() {
