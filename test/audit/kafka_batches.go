@@ -83,7 +83,7 @@ func encodeBatch(producerID int64, sequence int32, records []kmsg.Record) []byte
 }
 
 // errBatchRemoved is an unknown outcome that no further attempt resolves.
-var errBatchRemoved = fmt.Errorf("the stored batch was removed: %w", kerr.RequestTimedOut)
+var errBatchRemoved = fmt.Errorf("the stored batch was removed: %w", kerr.UnknownServerError)
 
 // sendEncoded sends one request. After an error, the next one goes to another node.
 func (p *batchProducer) sendEncoded(batch []byte) (offset int64, err error) {
@@ -98,7 +98,7 @@ func (p *batchProducer) sendEncoded(batch []byte) (offset int64, err error) {
 		if err = kerr.ErrorForCode(result.ErrorCode); err == nil {
 			return result.BaseOffset, nil
 		}
-		if errors.Is(err, kerr.RequestTimedOut) && result.ErrorMessage != nil && strings.Contains(*result.ErrorMessage, "retention or compaction has removed") {
+		if errors.Is(err, kerr.UnknownServerError) && result.ErrorMessage != nil && strings.Contains(*result.ErrorMessage, "retention or compaction has removed") {
 			err = errBatchRemoved
 		}
 	}
@@ -118,12 +118,12 @@ func (p *batchProducer) sendBatch(sequence int32, batch []Record) (offset int64,
 	return p.sendEncoded(encodeBatch(p.producerID, sequence, records))
 }
 
-// sendAttempt sends and records one attempt. Every error code but REQUEST_TIMED_OUT means that it wrote nothing.
+// sendAttempt sends and records one attempt. Every error code but REQUEST_TIMED_OUT and errBatchRemoved means that it wrote nothing.
 func (p *batchProducer) sendAttempt(attempt Append) (offset int64, err error) {
 	start := p.history.getTime()
 	offset, err = p.sendBatch(int32(attempt.Sequence), attempt.Records)
 	attempt.Interval, attempt.Outcome, attempt.Offset = p.history.endInterval(start), outcomeUnknown, offset
-	if _, isRefused := errors.AsType[*kerr.Error](err); isRefused && !errors.Is(err, kerr.RequestTimedOut) {
+	if _, isRefused := errors.AsType[*kerr.Error](err); isRefused && !errors.Is(err, kerr.RequestTimedOut) && !errors.Is(err, errBatchRemoved) {
 		attempt.Outcome = outcomeUnwritten
 	} else if err == nil {
 		attempt.Outcome = outcomeAcknowledged
@@ -137,7 +137,7 @@ func (p *batchProducer) repeatUntilFinal(send func() (int64, error)) (offset int
 	for {
 		offset, err = send()
 		code, isCode := errors.AsType[*kerr.Error](err)
-		if err == nil || isCode && !code.Retriable || errors.Is(err, errBatchRemoved) || !sleepUnlessDone(p.readContext, 30*time.Millisecond) {
+		if err == nil || isCode && !code.Retriable || !sleepUnlessDone(p.readContext, 30*time.Millisecond) {
 			return offset, err
 		}
 	}
