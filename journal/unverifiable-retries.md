@@ -15,14 +15,15 @@ topic's settings, which would call possibly stored records invalid. HTTP answers
 | Code | Java 4.4.0 | librdkafka 2.16.2 | franz-go, sarama, kafka-python, KafkaJS |
 |---|---|---|---|
 | `REQUEST_TIMED_OUT` | Retries until its timeout, then renumbers | The same; for ever with the recommended `message.timeout.ms=0` | franz-go retries for ever |
-| `UNKNOWN_SERVER_ERROR` | Renumbers: the next batch is stored twice | The same | **Fails the batch** |
+| `UNKNOWN_SERVER_ERROR` | Renumbers: the next batch is stored twice | Renumbers what is unacknowledged after a drain | **Fails the batch** |
 | `OUT_OF_ORDER_SEQUENCE_NUMBER` | Renumbers | Fatal only for the oldest batch in flight; otherwise renumbers | franz-go renumbers |
 | `PRODUCER_FENCED` | **Fatal** | Renumbers | |
 | `UNKNOWN_PRODUCER_ID` | Renumbers | **Fatal for any batch that it has retried**, with status "possibly persisted" | franz-go renumbers |
 
-The bold answers are chosen, and `TestUnverifiableRetryFailsWithoutADuplicate` runs them on all six clients. The second row was run too. The other cells come from the clients' sources.
-Wrong guess: that kafka-python would continue after the failed batch. Like KafkaJS it gives the sequence to its next record, which fails too while that sequence is
-behind the last five batches. No stock client gets that far behind by itself.
+The bold answers are chosen, and `TestUnverifiableRetryFailsWithoutADuplicate` runs them on all six clients. With the second row's code, that test stored Java's next batch twice; librdkafka had resent
+both batches together, and stored it once. The other cells come from the clients' sources.
+Wrong guess: that the other clients would all continue after the failed batch. kafka-python takes the error as fatal. KafkaJS gives the sequence to its next record, which fails too
+while that sequence is behind the last five batches; no stock client gets that far behind by itself.
 
 ## Who is which client
 
