@@ -388,7 +388,6 @@ components:
             - fenced_epoch
             - sequence_conflict
             - sequence_too_old
-            - producer_limit
             - too_large
             - unsupported_encoding
             - offset_out_of_range
