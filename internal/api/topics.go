@@ -54,7 +54,7 @@ type Topics struct {
 // TopicDetail adds what the groups' leaders report.
 type TopicDetail struct {
 	Topic
-	ID            string                   `json:"id,omitempty"`             // release 0.3.0 sends none
+	ID            string                   `json:"id,omitempty"`
 	IsUnconfirmed bool                     `json:"is_unconfirmed,omitempty"` // as in Topics
 	Config        []controller.ConfigValue `json:"config"`
 	StoredBytes   int64                    `json:"stored_bytes"` // of one replica of each group

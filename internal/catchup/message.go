@@ -35,7 +35,7 @@ type message struct {
 	byteCount   int64
 	estimate    segment.Estimate
 	streamCount int64
-	// replicaID is the source's replica. It takes the place of blocks, which version 0.2.0 ignores outside a chunk.
+	// replicaID is the source's replica. It takes the place of blocks, which only a chunk has.
 	replicaID uint64
 	blocks    []byte
 }

@@ -16,12 +16,12 @@ import (
 type requestKind byte
 
 const (
-	appendKind requestKind = iota // the request's offset is the batch's build time in Unix ms; older nodes send 0 and ignore it
+	appendKind requestKind = iota // the request's offset is the batch's build time in Unix ms
 	readKind
 	positionKind
 	producerKind
-	previousAppendKind // the request's offset is NamedProducer.LastMappedGroupCount; older nodes send 0 and ignore it
-	timestampKind      // from version.Cluster3; the request's offset is the timestamp
+	previousAppendKind // the request's offset is NamedProducer.LastMappedGroupCount
+	timestampKind      // the request's offset is the timestamp
 )
 
 // groupRequest is one operation on a group, run on this node or forwarded to another.
@@ -120,13 +120,13 @@ func (r *groupRequest) encode() []byte {
 	w.PutBytes(r.batch)
 	if r.producer != nil {
 		w.PutCount(r.producer.GroupCount)
-		if r.producer.RecreatedUser != "" || r.producer.BoundGeneration != nil { // older nodes ignore both
+		if r.producer.RecreatedUser != "" || r.producer.BoundGeneration != nil {
 			w.PutString(r.producer.RecreatedUser)
 		}
 		if r.producer.BoundGeneration != nil {
 			w.PutUint(*r.producer.BoundGeneration)
 		}
-	} else if r.groupCount != 0 { // older nodes ignore it
+	} else if r.groupCount != 0 {
 		w.PutCount(r.groupCount)
 	}
 	return w.Buffer

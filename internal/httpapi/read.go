@@ -14,7 +14,6 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/memory"
 	"pacelog/internal/node"
-	"pacelog/internal/version"
 )
 
 // The values of the offset parameter that are resolved with a lookup.
@@ -131,7 +130,7 @@ func (c *cursor) resolveOffset(ctx context.Context) *apiError {
 	if c.nextOffset >= 0 {
 		return nil
 	}
-	if c.nextOffset == startOffset && c.filter.minTimestamp > 0 && c.server.node.GetCatalog().ClusterVersion >= version.Cluster3 {
+	if c.nextOffset == startOffset && c.filter.minTimestamp > 0 {
 		response, failure := c.runRequest(ctx, groupRequest{kind: timestampKind, offset: c.filter.minTimestamp})
 		if c.nextOffset = response.offset; response.offset < 0 {
 			c.nextOffset = response.position.LogEnd

@@ -10,7 +10,6 @@ import (
 
 	"pacelog/internal/auth"
 	"pacelog/internal/batch"
-	"pacelog/internal/version"
 )
 
 const (
@@ -45,8 +44,8 @@ func (s *Server) tailRecords(w http.ResponseWriter, r *http.Request, principal *
 		c.nextOffset = resumeOffset
 	}
 	// An EventSource, which sends this header, cannot add topic_id when it reconnects. Other clients may parse an
-	// event ID as an integer, as do nodes of release 0.3.0.
-	if strings.Contains(r.Header.Get("Accept"), "text/event-stream") && s.node.GetCatalog().ClusterVersion >= version.Cluster4 {
+	// event ID as an integer.
+	if strings.Contains(r.Header.Get("Accept"), "text/event-stream") {
 		c.eventIDSuffix = eventIDSeparator + formatTopicID(c.target.topic)
 	}
 	// The first page does not wait, so that a refusal still gets its status.

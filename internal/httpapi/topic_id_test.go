@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
-	"pacelog/internal/version"
 )
 
 const eventStreamType = "text/event-stream"
@@ -68,17 +67,4 @@ func TestCursorWithATopicIDReadsOnlyThatTopic(t *testing.T) {
 	// The ID may be newer than this node's catalog.
 	cluster.confirmCatalog.Store(new(func() bool { return false }))
 	server.sendGet(readPath+"?topic_id="+deletedID).requireError(errUnavailable, "current topics")
-}
-
-type unfinalizedNode struct{ fakeNode }
-
-func (n unfinalizedNode) GetCatalog() *controller.Catalog {
-	catalog := *n.fakeNode.GetCatalog()
-	catalog.ClusterVersion = version.Cluster3
-	return &catalog
-}
-
-func TestEventIDIsAnOffsetBeforeFinalization(t *testing.T) {
-	server := startTestServer(t, Config{Node: unfinalizedNode{fakeNode{newFakeCluster(t), 1}}})
-	server.openTail("", "Accept", eventStreamType).requireEvent(`^id: -1\n`)
 }

@@ -251,7 +251,7 @@ func (s *Service) requestLeaderConfirmations(leader ids.Node, groups []ids.Group
 }
 
 // serveLeaderConfirmations replies with one flag for each group: whether a majority has confirmed this node as its
-// leader, and the caller knows the group count in its log. Release 0.3.0 sends no counts.
+// leader, and the caller knows the group count in its log.
 func (s *Service) serveLeaderConfirmations(payload []byte, reply func([]byte)) {
 	request := wire.Reader{Buffer: payload}
 	groups := make([]ids.Group, request.GetCount())
@@ -263,6 +263,6 @@ func (s *Service) serveLeaderConfirmations(payload []byte, reply func([]byte)) {
 		counts[id] = replica.Version{Generation: generation, Number: request.GetInt()}
 	}
 	s.Access.ConfirmLedGroups(payload, func(g *group.Group) bool {
-		return request.Err != nil || !counts[g.ID].IsBefore(g.GetState().GroupCount)
+		return !counts[g.ID].IsBefore(g.GetState().GroupCount)
 	}, reply)
 }

@@ -44,7 +44,7 @@ type commandReply struct {
 	Unconfirmed unconfirmedError `json:"unconfirmed,omitempty"`
 	// Offset is where the catalog reflects the command.
 	Offset int64 `json:"offset"`
-	// Term is the leader's. Release 0.3.0 omits it.
+	// Term is the leader's.
 	Term uint64 `json:"term,omitempty"`
 	// TicketNumber answers a ticketRequest.
 	TicketNumber int64 `json:"ticket_time,omitempty"`

@@ -28,7 +28,8 @@ type Config struct {
 	HasAuthentication bool
 	// Cluster, unless 0, is the only cluster that the node joins. It then never bootstraps one.
 	Cluster ids.Cluster
-	// MaxClusterVersion, unless 0, makes the node act as an older build, for tests of upgrades.
+	// MaxClusterVersion, unless 0, makes the node act as an older build, for tests of upgrades. Below
+	// version.OldestCluster, only its groups do, which gives those tests the logs and states of an older release.
 	MaxClusterVersion version.Cluster
 }
 

@@ -98,13 +98,13 @@ func (r *Reporter) findReadinessObstacle() string {
 	return ""
 }
 
-// stoppingOrFailedReason is a NotReadyReason of release 0.3.0 too.
+// stoppingOrFailedReason is a NotReadyReason that peers compare, so its text is part of the peer protocol.
 const stoppingOrFailedReason = "the node is stopping, or its disk has failed"
 
 // IsStoppingOrFailed reports whether the node is shutting down or has a failed disk, so that no quorum can rely on it.
 func (r *Report) IsStoppingOrFailed() bool { return r.NotReadyReason == stoppingOrFailedReason }
 
-// replicaCountSuffix ends the NotReadyReason of a node that only waits for replicas, in release 0.3.0 too.
+// replicaCountSuffix ends the NotReadyReason of a node that only waits for replicas. Peers compare it too.
 const replicaCountSuffix = "replicas are in step"
 
 // HasObstacleBesidesReplicas reports whether the node is unready for a reason that no move to it explains.
