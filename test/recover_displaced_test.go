@@ -35,7 +35,7 @@ func TestStoppedVoterIsGivenUpOnlyByNameAndKeepsItsRecords(t *testing.T) {
 	c.Restart(2, 3)
 	c.WaitUntil("the status names the displaced replicas", func(ctx context.Context) error {
 		report, err := c.GetClient().GetNodeReport(ctx, 3, false)
-		if err == nil && !strings.Contains(fmt.Sprint(report.Warnings), "a recovery has replaced 2 replicas") {
+		if err == nil && !strings.Contains(fmt.Sprint(report.Warnings), "2 directories hold records that a recovery has left out") {
 			err = fmt.Errorf("warnings %q", report.Warnings)
 		}
 		return err
@@ -72,7 +72,14 @@ func TestGroupWithoutACopyIsRecovered(t *testing.T) {
 	require.NoError(t, err)
 	c.Wipe(group.Voters[0])
 	c.Restart(group.Voters[0])
-	recoverGroups(c, nil, "t:0")
+	c.WaitUntil("every node has answered", func(context.Context) error {
+		if unreachable := waitForRecoveryPlan(c, "t:0").UnreachableNodes; len(unreachable) > 0 {
+			return fmt.Errorf("nodes %v are unreachable", unreachable)
+		}
+		return nil
+	})
+	requireCommandError(t, c.Run("", "group", "recover", "t:0", "--force"), "--accept-loss")
+	c.MustRun("", "group", "recover", "t:0", "--force", "--accept-loss")
 	c.WaitUntilHealthy()
 	c.MustRun("new\n", "produce", "t")
 	require.Equal(t, "new\n", c.MustRun("", "consume", "t"))

@@ -604,9 +604,15 @@ components:
           items:
             type: integer
           type: array
+        accept_loss:
+          type: boolean
         confirmation:
           type: string
+        forget_producers:
+          type: boolean
         stale_copies:
+          type: string
+        unproven:
           type: string
       type: object
     Recovery:
@@ -1546,33 +1552,6 @@ components:
         size_bytes:
           type: integer
       type: object
-    raft.DiscardedTail:
-      properties:
-        Index:
-          type: integer
-        QuorumPeers:
-          items:
-            type: integer
-          type: array
-        Term:
-          type: integer
-      type: object
-    raft.LeaderPrefix:
-      properties:
-        Index:
-          type: integer
-        Term:
-          type: integer
-      type: object
-    raft.SkippedEntries:
-      properties:
-        FirstIndex:
-          type: integer
-        LastIndex:
-          type: integer
-        NextTerm:
-          type: integer
-      type: object
     replica.History:
       properties:
         BatchEnds:
@@ -1581,35 +1560,29 @@ components:
           type: array
         CurrentTerm:
           type: integer
-        DiscardedRanges:
-          items:
-            $ref: '#/components/schemas/segment.Range'
-          type: array
-        DiscardedTails:
-          items:
-            $ref: '#/components/schemas/raft.DiscardedTail'
-          type: array
         EndOffset:
           type: integer
+        HasSkipped:
+          type: boolean
         LastIndex:
           type: integer
-        Prefixes:
+        LastIndexes:
+          additionalProperties:
+            type: integer
+          type: object
+        SkippedRanges:
           items:
-            $ref: '#/components/schemas/raft.LeaderPrefix'
-          type: array
-        ProvenCommit:
-          oneOf:
-            - $ref: '#/components/schemas/replica.LogPosition'
-            - type: "null"
-        Replica:
-          type: integer
-        Skipped:
-          items:
-            $ref: '#/components/schemas/raft.SkippedEntries'
+            $ref: '#/components/schemas/segment.Range'
           type: array
         Terms:
           items:
             $ref: '#/components/schemas/replica.Term'
+          type: array
+        TruncatedEnd:
+          type: integer
+        UnprovenBatches:
+          items:
+            $ref: '#/components/schemas/segment.Range'
           type: array
       type: object
     replica.LogPosition:

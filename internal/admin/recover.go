@@ -25,28 +25,7 @@ func (s *Service) getLocalCopies(ctx context.Context, group ids.Group) (*node.Gr
 }
 
 func (s *Service) recoverLocalGroup(ctx context.Context, request node.RecoveryRequest) (*api.Empty, error) {
-	if request.FromQuarantine {
-		request.Donors = s.describeOlderDonors(ctx, request.Group, request.Donors)
-	}
 	return &api.Empty{}, awaitError(ctx, func(done func(error)) { s.node.RecoverGroup(request, done) })
-}
-
-// describeOlderDonors sets OlderHistory in the donors whose nodes run an older release.
-func (s *Service) describeOlderDonors(ctx context.Context, group ids.Group, donors []node.Donor) []node.Donor {
-	var targets []ids.Node
-	for _, donor := range donors {
-		if donor.Node != s.node.GetID() {
-			targets = append(targets, donor.Node)
-		}
-	}
-	survivors, _ := rankSurvivors(copiesMethod.callAll(ctx, s, targets, group)) // the other donors get the usual request
-	for _, other := range survivors {
-		index := slices.IndexFunc(donors, func(donor node.Donor) bool { return donor.Node == other.Node && donor.StoreID == other.report.StoreID })
-		if index >= 0 && other.isOlderRelease {
-			donors[index].OlderHistory, donors[index].CommitOffset = other.report.History, other.CommitOffset
-		}
-	}
-	return donors
 }
 
 func (s *Service) recoverGroup(request *http.Request, body *api.RecoverRequest) (*api.Recovery, error) {
@@ -64,6 +43,9 @@ func (s *Service) recoverGroup(request *http.Request, body *api.RecoverRequest) 
 	if !slices.Contains([]api.StaleCopyPolicy{"", api.UseStaleCopies, api.IgnoreStaleCopies}, body.StaleCopies) {
 		return nil, newError(controller.CodeInvalid, "stale_copies is %.40q, expected %s or %s", body.StaleCopies, api.UseStaleCopies, api.IgnoreStaleCopies)
 	}
+	if !slices.Contains([]api.UnprovenPolicy{"", api.KeepUnproven, api.ExportUnproven}, body.Unproven) {
+		return nil, newError(controller.CodeInvalid, "unproven is %.40q, expected %s or %s", body.Unproven, api.KeepUnproven, api.ExportUnproven)
+	}
 	abandoned := slices.Clone(body.AbandonedNodes)
 	for id, registered := range s.node.GetCatalog().Nodes {
 		if registered.State == controller.NodeDecommissioned {
@@ -74,7 +56,7 @@ func (s *Service) recoverGroup(request *http.Request, body *api.RecoverRequest) 
 	if err != nil {
 		return nil, err
 	}
-	recovery, command, err := planRecovery(group, copies, body.StaleCopies, abandoned...)
+	recovery, command, err := planRecovery(group, copies, body, abandoned...)
 	if err != nil || body.Confirmation == "" {
 		return recovery, err
 	}
@@ -82,7 +64,8 @@ func (s *Service) recoverGroup(request *http.Request, body *api.RecoverRequest) 
 		return nil, newError(controller.CodeConflict, "confirmation %.100q does not match the surviving replicas of group %s; repeat the dry run", body.Confirmation, recovery.Group)
 	}
 	if len(recovery.Refusals) > 0 {
-		return nil, newError(controller.CodeConflict, "%s", strings.Join(recovery.Refusals, "; "))
+		return nil, newError(controller.CodeConflict, "%s (In a request, these flags are the members abandoned_nodes, stale_copies, accept_loss, unproven and forget_producers.)",
+			strings.Join(recovery.Refusals, ". ")+".")
 	}
 	source := recovery.Source
 	if _, err := recoverMethod.call(request.Context(), s, source.Node, *command); err != nil {
@@ -97,6 +80,6 @@ func describeDisplacedReplicas(directories []string) []string {
 	if len(directories) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("a recovery has replaced %d replicas that may hold acknowledged records (the first: %s); "+
-		"print them with `pacelog group print-displaced DIRECTORY`, then delete the directories", len(directories), directories[0])}
+	return []string{fmt.Sprintf("%d directories hold records that a recovery has left out of the log (the first: %s); read them with `pacelog group print-displaced`, "+
+		"append them with `pacelog group append-displaced`, and then delete the directories", len(directories), directories[0])}
 }

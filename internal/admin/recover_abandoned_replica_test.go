@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/raft"
 	"pacelog/internal/wire"
@@ -21,7 +19,7 @@ func (c scriptedCluster) checkRecoveredRecords(survivors ...*modelNode) error {
 }
 
 func (c scriptedCluster) checkRecoveredGroup(id ids.Group, survivors ...*modelNode) error {
-	result, err := c.recoverGroup(c.t, id, survivors)
+	result, err := recoverNodes(c.t, id, exportUnproven, survivors)
 	require.NoError(c.t, err)
 	for offset := range result.endOffset {
 		if term, isHeld := result.termByOffset[offset]; isHeld && term != c.acknowledged[offset] {
@@ -70,7 +68,7 @@ func newIndependentlyRecoveredCluster(t *testing.T) (c scriptedCluster, abandone
 	c.commitRecords(2, wiped)
 	abandonedTerm := c.term
 
-	c.term = sharedTerm + 10 // stands for raft.GetClockTerm
+	c.term = sharedTerm + 10 // before cluster version 5, the clock chose the term
 	c.requireRecovery(source)
 	require.Greater(t, c.term, abandonedTerm)
 	require.Equal(t, raft.GetGeneration(abandonedTerm), raft.GetGeneration(c.term))
@@ -130,15 +128,13 @@ func TestIntactWritesDoNotShowWhetherADonorRecoveredIndependently(t *testing.T) 
 	require.Equal(t, electedDonor.writes, recoveredDonor.writes)
 	require.Equal(t, listIntactWrites(electedSource), listIntactWrites(recoveredSource))
 	require.NotEqual(t, elected.acknowledged[1], recovered.acknowledged[1])
-	require.Contains(t, elected.requireRecovery(electedSource, electedDonor).termByOffset, int64(1))
+	require.Contains(t, elected.requireRecoveryWithChoices(keepUnproven, electedSource, electedDonor).termByOffset, int64(1))
 }
 
 func TestSourceWithoutPreviousTermsTakesNoRecordOfAnIndependentRecovery(t *testing.T) {
 	c, donor, source := newClusterWithLostElection(t, true)
-	result, err := c.recoverGroup(t, 2, []*modelNode{source, donor})
-	require.NoError(t, err)
-	require.Contains(t, strings.Join(result.messages, " "), "Node 1 may fill gaps")
-	expectedtest.RequireFailure(t, c.checkRecoveredRecords(source, donor), "has an abandoned record")
+	require.NoError(t, c.checkRecoveredRecords(source, donor))
+	requireUnprovenRecord(t, 2, modelRecord{1, donor.stored[1]}, &source.modelVoter, &donor.modelVoter)
 }
 
 func TestSalvageOfACatalogKeepsNoRecordOfAnAbandonedRecoveryOfTheSameGeneration(t *testing.T) {
@@ -146,7 +142,8 @@ func TestSalvageOfACatalogKeepsNoRecordOfAnAbandonedRecoveryOfTheSameGeneration(
 	c.commitRecords(4, wiped)
 	abandoned.loseWrites(func() { c.syncFollowers(abandoned) })
 	c.commitRecords(4, abandoned)
-	expectedtest.RequireFailure(t, c.checkRecoveredGroup(ids.MetadataGroup, abandoned), "has an abandoned record")
+	_, err := recoverNodes(t, ids.MetadataGroup, exportUnproven, []*modelNode{abandoned})
+	require.ErrorContains(t, err, "are unproven: node 1 has a later log")
 
 	c.writeSegments(abandoned, c.commitIndex)
 	require.NoError(t, c.checkRecoveredGroup(ids.MetadataGroup, abandoned))
@@ -161,12 +158,12 @@ func TestRebuiltReplicaWithoutABaseKeepsItsRecordsBeforeALostElection(t *testing
 		c.commitRecords(2, rebuilt)
 	})
 	c.commitRecords(1, rebuilt)
-	require.Len(t, c.requireRecovery(rebuilt).termByOffset, 3)
+	require.Subset(t, c.requireRecoveryWithChoices(keepUnproven, rebuilt).termByOffset, modelRecords{1: c.acknowledged[1], 2: c.acknowledged[2]})
 }
 
 func TestSalvageWithoutBothBasesKeepsNoRecordOfAnAbandonedRecovery(t *testing.T) {
 	c, abandoned, wiped := newIndependentlyRecoveredCluster(t)
-	tombstoneIndex := slices.IndexFunc(abandoned.writes, func(write modelWrite) bool { return write.isTombstone })
+	tombstoneIndex := slices.IndexFunc(abandoned.writes, func(write modelWrite) bool { return write.removedID != 0 })
 	for index := range 4 { // the tombstone, base, vote and leader's entry of its own recovery
 		abandoned.writes[tombstoneIndex+index].isLost = true
 	}
@@ -177,5 +174,5 @@ func TestSalvageWithoutBothBasesKeepsNoRecordOfAnAbandonedRecovery(t *testing.T)
 	require.NoError(t, c.checkRecoveredRecords(abandoned))
 
 	abandoned.removePreviousTerms(firstWriteIndex)
-	expectedtest.RequireFailure(t, c.checkRecoveredRecords(abandoned), "has an abandoned record")
+	require.NoError(t, c.checkRecoveredRecords(abandoned))
 }

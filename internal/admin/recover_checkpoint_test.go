@@ -21,7 +21,7 @@ func TestRecoveryDropsAssumedBatchesThatACheckpointReplaced(t *testing.T) {
 		deposed.loseLastWrite()
 		g.appendEntry(1)
 		g.electLeader(intact, wiped, 2)
-		expectedTerms := map[int64]uint64{0: 1}
+		expectedTerms := modelRecords{0: 1}
 		for offset := range recordCount {
 			g.commitRecord(wiped)
 			expectedTerms[offset+1] = 2
@@ -35,7 +35,7 @@ func TestRecoveryDropsAssumedBatchesThatACheckpointReplaced(t *testing.T) {
 		deposed.follower.Step(intact.id, &raft.Message{Kind: raft.MessageCheckpoint, From: 2, To: 1, Term: 2, Checkpoint: checkpoint})
 		deposed.follower.Flush()
 		deposed.writes = append(deposed.writes, modelWrite{records: deposed.records})
-		require.Equal(t, map[int64]uint64{0: 1}, recoverModel(t, deposed).termByOffset, "recordCount %d", recordCount)
+		require.Equal(t, modelRecords{0: 1}, recoverModel(t, deposed).termByOffset, "recordCount %d", recordCount)
 		require.Equal(t, expectedTerms, recoverModel(t, deposed, intact).termByOffset, "recordCount %d", recordCount)
 	}
 }

@@ -24,18 +24,6 @@ func checkSilentLeader(group *controller.Group, copies map[ids.Node]*node.GroupC
 	return nil
 }
 
-// getMembership returns nil if an older release has reported a joint membership, whose sides it does not tell apart.
-func getMembership(report *node.CopyReport) *raft.Membership {
-	if report.Membership != nil || report.IsChanging {
-		return report.Membership
-	}
-	membership := &raft.Membership{}
-	for _, member := range report.Members {
-		membership.Members = append(membership.Members, raft.Member{Node: member.Node, Incarnation: member.Incarnation, IsVoter: member.IsVoter})
-	}
-	return membership
-}
-
 // checkElectableMajority refuses a group in which an intact replica can win an election with the votes of intact ones.
 func checkElectableMajority(group *controller.Group, copies map[ids.Node]*node.GroupCopies) error {
 	for _, id := range slices.Sorted(maps.Keys(copies)) {
@@ -49,18 +37,12 @@ func checkElectableMajority(group *controller.Group, copies map[ids.Node]*node.G
 				return !own.IsBlocked && cmp.Or(cmp.Compare(own.LastTerm, candidate.LastTerm), cmp.Compare(own.LastIndex, candidate.LastIndex)) <= 0
 			}
 			var votes []ids.Node
-			hasQuorum := true // without the sides, only all votes are certain to suffice
 			for _, member := range candidate.Members {
 				if member.IsVoter && grantsVote(raft.Member{Node: member.Node, Incarnation: member.Incarnation}) {
 					votes = append(votes, member.Node)
-				} else if member.IsVoter {
-					hasQuorum = false
 				}
 			}
-			if membership := getMembership(&candidate); membership != nil {
-				hasQuorum = membership.HasQuorum(grantsVote)
-			}
-			if hasQuorum && slices.Contains(votes, id) {
+			if slices.Contains(votes, id) && candidate.Membership.HasQuorum(grantsVote) {
 				return newError(controller.CodeConflict, "group %s needs no recovery: a majority of its voters (nodes %s) is intact and can elect a leader",
 					group.GetName(), formatList(votes))
 			}

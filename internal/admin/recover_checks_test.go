@@ -10,6 +10,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/internal/node/recovery"
 	"pacelog/internal/raft"
 	"pacelog/internal/storage/segment"
 )
@@ -21,7 +22,7 @@ func newAnswer(report node.CopyReport, members ...raft.Member) *node.GroupCopies
 	for _, member := range members {
 		report.Members = append(report.Members, node.MemberReport{Node: member.Node, IsVoter: member.CanVote()})
 	}
-	return &node.GroupCopies{Current: []node.CopyReport{report}, CanShareState: true}
+	return &node.GroupCopies{Current: []node.CopyReport{report}}
 }
 
 func TestRecoveryRequiresTheIDOfEverySilentMember(t *testing.T) {
@@ -29,10 +30,10 @@ func TestRecoveryRequiresTheIDOfEverySilentMember(t *testing.T) {
 		1: newAnswer(newCopyReport(1, 10), raft.Member{Node: 2, IsVoter: true}, raft.Member{Node: 4}),
 		6: {PlacedNodes: []ids.Node{5}},
 	}
-	plan, _, err := planRecovery(threeVoterGroup, copies, "", 2)
+	plan, _, err := planRecovery(threeVoterGroup, copies, noChoices, 2)
 	require.NoError(t, err)
 	require.Contains(t, strings.Join(plan.Refusals, ""), "unreachable nodes (3, 4, 5)")
-	plan, _, err = planRecovery(threeVoterGroup, copies, "", 2, 3, 4, 5)
+	plan, _, err = planRecovery(threeVoterGroup, copies, noChoices, 2, 3, 4, 5)
 	require.NoError(t, err)
 	require.Empty(t, plan.Refusals)
 }
@@ -40,7 +41,7 @@ func TestRecoveryRequiresTheIDOfEverySilentMember(t *testing.T) {
 func TestRecoveryRefusesAGroupWhoseLeaderASurvivorReaches(t *testing.T) {
 	follower := newAnswer(newCopyReport(1, 10))
 	follower.KnownLeader = new(ids.Node(2))
-	_, _, err := planRecovery(threeVoterGroup, map[ids.Node]*node.GroupCopies{1: follower}, "", 2, 3)
+	_, _, err := planRecovery(threeVoterGroup, map[ids.Node]*node.GroupCopies{1: follower}, noChoices, 2, 3)
 	require.ErrorContains(t, err, "node 1 is connected to its leader, node 2")
 }
 
@@ -55,7 +56,7 @@ func TestJointMembershipNeedsAMajorityOfEachSide(t *testing.T) {
 		for _, id := range survivors {
 			copies[id] = newAnswer(newCopyReport(1, 10), members...)
 		}
-		_, _, err := planRecovery(group, copies, "")
+		_, _, err := planRecovery(group, copies, noChoices)
 		return err
 	}
 	require.NoError(t, planWithSurvivors(3, 4, 5))
@@ -64,9 +65,10 @@ func TestJointMembershipNeedsAMajorityOfEachSide(t *testing.T) {
 
 func TestGroupWithoutACopyRestartsEmpty(t *testing.T) {
 	answer := &node.GroupCopies{PlacedNodes: threeVoterGroup.Voters, KnownTerm: 9}
-	plan, request, err := planRecovery(threeVoterGroup, map[ids.Node]*node.GroupCopies{0: answer, 2: answer, 3: answer}, "")
+	plan, request, err := planRecovery(threeVoterGroup, map[ids.Node]*node.GroupCopies{0: answer, 2: answer, 3: answer}, noChoices)
 	require.NoError(t, err)
-	require.Equal(t, &node.RecoveryRequest{Group: 2, KnownTerm: 9, StartsEmpty: true}, request)
+	require.Equal(t, &node.RecoveryRequest{Group: 2, KnownTerm: 9, StartsEmpty: true, Exporters: []recovery.Exporter{{Node: 0}, {Node: 2}, {Node: 3}}}, request)
+	require.Contains(t, strings.Join(plan.Refusals, ""), "--accept-loss")
 	require.EqualValues(t, 2, plan.Source.Node)
 	require.Contains(t, strings.Join(plan.Refusals, ""), "unreachable nodes (1)")
 }
@@ -82,7 +84,7 @@ func TestStaleCopyNeedsADecision(t *testing.T) {
 					source.WALRanges, copies[2] = []segment.Range{{End: 100}}, &node.GroupCopies{}
 				}
 				copies[1] = newAnswer(source)
-				plan, request, err := planRecovery(threeVoterGroup, copies, policy, 3)
+				plan, request, err := planRecovery(threeVoterGroup, copies, &api.RecoverRequest{StaleCopies: policy, AcceptsLoss: true}, 3)
 				require.NoError(t, err)
 				return plan, request
 			}
@@ -98,17 +100,18 @@ func TestStaleCopyNeedsADecision(t *testing.T) {
 			plan, request = planWithGap(40, api.IgnoreStaleCopies)
 			require.Empty(t, plan.Refusals)
 			require.Empty(t, request.Fills)
-			require.Empty(t, request.RedundantCopies)
+			require.Equal(t, []recovery.Exporter{{Node: 1}, {Node: 2}}, request.Exporters)
 			require.EqualValues(t, 40, plan.LostOffsetCount)
 		})
 	}
 }
 
-func TestOnlyAPrefixOfTheRecoveredLogIsRedundant(t *testing.T) {
+func TestOnlyAReplicaThatMustExportIsRedundant(t *testing.T) {
 	_, request, err := planRecovery(threeVoterGroup, map[ids.Node]*node.GroupCopies{
-		1: newAnswer(newCopyReport(2, 90)), 2: newAnswer(newCopyReport(1, 80)), 3: newAnswer(newCopyReport(1, 81)),
-	}, "")
+		1: newAnswer(newCopyReport(2, 90)), 2: newAnswer(newCopyReport(1, 81)), 3: newAnswer(newCopyReport(1, 80)),
+	}, noChoices, 3)
 	require.NoError(t, err)
+	require.Equal(t, []recovery.Exporter{{Node: 1}, {Node: 2, ConflictOffset: new(int64(80))}, {Node: 3, IsAbandoned: true}}, request.Exporters)
 	require.Len(t, request.RedundantCopies, 1)
 	require.EqualValues(t, 2, request.RedundantCopies[0].Node)
 }
@@ -118,7 +121,7 @@ func TestGapIsFilledFromTheLeastCompactedCopy(t *testing.T) {
 	partialSnapshot.CompactedThrough = 20
 	_, request, err := planRecovery(threeVoterGroup, map[ids.Node]*node.GroupCopies{
 		1: newAnswer(newCopyReport(1, 100, segment.Range{End: 60})), 2: newAnswer(partialSnapshot), 3: newAnswer(newCopyReport(1, 20)),
-	}, "")
+	}, noChoices)
 	require.NoError(t, err)
 	require.Equal(t, []node.Fill{{Node: 3, Offsets: segment.Range{End: 20}}}, request.Fills)
 }

@@ -2,11 +2,11 @@ package admin
 
 import (
 	"math/rand/v2"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/api"
 	"pacelog/internal/ids"
 )
 
@@ -50,11 +50,15 @@ func (n *modelNode) loseWrites(action func()) {
 	}
 }
 
-// requireRecovery recovers the group, and fails if an acknowledged offset gets another record.
-func (c scriptedCluster) requireRecovery(survivors ...*modelNode) *clusterRecovery {
-	result, err := c.recoverGroup(c.t, 2, survivors)
+// requireRecovery recovers the group without the unproven records, and fails if an acknowledged offset gets another record.
+func (c scriptedCluster) requireRecovery(survivors ...*modelNode) *modelRecovery {
+	return c.requireRecoveryWithChoices(exportUnproven, survivors...)
+}
+
+func (c scriptedCluster) requireRecoveryWithChoices(choices *api.RecoverRequest, survivors ...*modelNode) *modelRecovery {
+	result, err := recoverNodes(c.t, 2, choices, survivors)
 	require.NoError(c.t, err)
-	require.Subset(c.t, c.acknowledged, result.termByOffset, result.formatHistories())
+	require.Subset(c.t, c.acknowledged, result.termByOffset, result)
 	c.startGeneration(c.t, c.nodes[result.source.id-1], result.sourceCopy.Replica, result.termByOffset)
 	return result
 }
@@ -129,7 +133,7 @@ func TestSalvageOfARecoverySourceContinuesWithoutItsBase(t *testing.T) {
 	}
 	c.commitRecords(2, rebuilt)
 	clear(source.stored)
-	require.Len(t, c.requireRecovery(source).termByOffset, 3)
+	require.Len(t, c.requireRecoveryWithChoices(keepUnproven, source).termByOffset, 3)
 }
 
 func TestSalvageOfARebuiltReplicaKeepsNoAbandonedRecord(t *testing.T) {
@@ -157,7 +161,7 @@ func TestRecoveryFromAnAbandonedCatalogNamesTheEarlierRecovery(t *testing.T) {
 	c, abandoned, _, _ := newRecoveredCluster(t)
 	abandoned.loseWrites(func() { c.syncFollowers(abandoned) })
 	c.commitRecords(2, abandoned)
-	result, err := c.recoverGroup(t, ids.MetadataGroup, []*modelNode{abandoned})
+	result, err := recoverNodes(t, ids.MetadataGroup, keepUnproven, []*modelNode{abandoned})
 	require.NoError(t, err)
-	require.Contains(t, strings.Join(result.messages, " "), "predates an earlier recovery")
+	require.Contains(t, result.refusals, "predates an earlier recovery")
 }

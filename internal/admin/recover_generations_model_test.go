@@ -13,111 +13,24 @@ import (
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/version"
-	"pacelog/internal/wire"
 )
-
-// modelRecords identifies the record at each offset by its term.
-type modelRecords map[int64]uint64
 
 // modelNode is a modelVoter whose WAL outlasts its replicas.
 type modelNode struct {
 	modelVoter
-	stored       modelRecords // in the segments of the latest replica
-	matchIndex   uint64       // accepted from the current leader
-	storeCreator raft.ReplicaID
-	baseWriter   wire.Writer
+	matchIndex uint64 // accepted from the current leader
 }
 
-func (n *modelNode) BeginBase(bool) *wire.Writer { return &n.baseWriter }
-func (n *modelNode) EndBase() int {
-	n.writes = append(n.writes, modelWrite{base: n.baseWriter.Buffer, term: n.term, commitIndex: n.follower.GetCommitIndex()})
-	n.baseWriter = wire.Writer{}
-	return 0
-}
-
-func (n *modelNode) replaceReplica(r *replica.Replica, log []modelEntry, stored modelRecords) {
+// replaceReplica keeps the store's ID unless isNewStore.
+func (n *modelNode) replaceReplica(r *replica.Replica, log []modelEntry, stored modelRecords, isNewStore bool) {
 	if len(n.writes) > 0 {
-		n.writes = append(n.writes, modelWrite{isTombstone: true})
+		n.writes = append(n.writes, modelWrite{removedID: n.follower.GetSelf().ID})
+	}
+	if isNewStore {
+		n.storeID = max(firstStoreID, n.storeID+1)
 	}
 	n.follower, n.log, n.term, n.stored, n.matchIndex = r, slices.Clone(log), r.GetTerm(), stored, 0
 	r.SaveBase(n)
-}
-
-func (n *modelNode) newReplicaWithoutBase(t *testing.T) *replica.Replica {
-	r, err := replica.New(&n.walHost, raft.Member{}, replica.NewFirstCheckpoint(&raft.Membership{}))
-	require.NoError(t, err)
-	return r
-}
-
-// salvageReplica follows recovery.Service.salvageReplica.
-func (n *modelNode) salvageReplica(t *testing.T, canSkip, assumesNoLostElection bool) *replica.Replica {
-	r := n.newReplicaWithoutBase(t)
-	for _, write := range n.writes {
-		if assumesNoLostElection {
-			r.AssumeNoLostElection()
-		}
-		switch {
-		case write.isLost:
-			r.NoteLostWrite()
-			if id := r.GetSelf().ID; id != 0 && id < n.storeCreator {
-				r.NoteSuccessor()
-			}
-		case write.isTombstone:
-			r = n.newReplicaWithoutBase(t)
-		case write.base != nil:
-			decoded, err := replica.DecodeBase(&n.walHost, &wire.Reader{Buffer: write.base})
-			require.NoError(t, err)
-			decoded.InheritBatches(r, 1<<30)
-			r = decoded
-		default:
-			for _, record := range write.records {
-				require.NoError(t, r.SalvageRecord(&wire.Reader{Buffer: record.Buffer}, canSkip))
-			}
-		}
-	}
-	if !r.CheckAssumedTerms() {
-		return n.salvageReplica(t, canSkip, false)
-	}
-	r.FinishSalvage()
-	return r
-}
-
-type modelCopy struct {
-	*replica.Replica
-	stored modelRecords
-}
-
-func newModelCopy(r *replica.Replica, stored modelRecords) modelCopy {
-	var coverage segment.Coverage
-	var lastTerm uint64
-	for _, offset := range slices.Sorted(maps.Keys(stored)) {
-		lastTerm = stored[offset]
-		if count := len(coverage.Written); count > 0 && coverage.Written[count-1].End == offset {
-			coverage.Written[count-1].End++
-		} else {
-			coverage.Written = append(coverage.Written, segment.Range{Start: offset, End: offset + 1})
-		}
-	}
-	digest := r.GetState().Digest
-	for _, entry := range r.GetUncommittedEntries() {
-		if data := replica.GetBatch(&entry); data != nil {
-			if digest = data.ExtendDigest(digest); entry.Term == lastTerm && data.GetNextOffset() == coverage.Written[len(coverage.Written)-1].End {
-				coverage.EndDigest = digest
-			}
-		}
-	}
-	r.RefreshGaps(&coverage)
-	r.AdoptQuarantinedStore(lastTerm)
-	return modelCopy{r, stored}
-}
-
-// loadCopies follows recovery.Service.loadQuarantined. The index of a copy is its store ID.
-func (n *modelNode) loadCopies(t *testing.T, canSkip bool) []modelCopy {
-	r := n.salvageReplica(t, canSkip, true)
-	if id := r.GetSelf().ID; id == 0 || id >= n.storeCreator {
-		return []modelCopy{newModelCopy(r, n.stored)}
-	}
-	return []modelCopy{newModelCopy(r, nil), newModelCopy(n.newReplicaWithoutBase(t), n.stored)}
 }
 
 // modelCluster is Raft with checkpoints, and with nodes that stay in the generation which a recovery has abandoned.
@@ -130,10 +43,14 @@ type modelCluster struct {
 	// acknowledged has the records that no recovery has removed from the log's end. It includes those given up in gaps.
 	acknowledged modelRecords
 	givenUp      map[int64]bool
+	// everAcknowledged also has the records that recoveries have removed.
+	everAcknowledged map[modelRecord]bool
+	// recoveryTerm is the first term after the latest recovery or restore.
+	recoveryTerm uint64
 }
 
 func newModelCluster(t *testing.T, random *rand.Rand, voterCount int) *modelCluster {
-	c := &modelCluster{random: random, acknowledged: modelRecords{}, givenUp: map[int64]bool{}}
+	c := &modelCluster{random: random, acknowledged: modelRecords{}, givenUp: map[int64]bool{}, everAcknowledged: map[modelRecord]bool{}}
 	for index := range voterCount {
 		c.nodes = append(c.nodes, &modelNode{modelVoter: modelVoter{id: ids.Node(index + 1)}})
 	}
@@ -141,7 +58,7 @@ func newModelCluster(t *testing.T, random *rand.Rand, voterCount int) *modelClus
 	for _, n := range c.nodes {
 		r, err := replica.New(&n.walHost, c.getMember(n), replica.NewFirstCheckpoint(c.membership))
 		require.NoError(t, err)
-		n.replaceReplica(r, []modelEntry{{}}, modelRecords{})
+		n.replaceReplica(r, []modelEntry{{}}, modelRecords{}, true)
 	}
 	c.electLeader()
 	return c
@@ -203,7 +120,7 @@ func (c *modelCluster) commitThrough(index uint64) {
 	for ; c.commitIndex < index; c.commitIndex++ {
 		entry := c.leader.log[c.commitIndex+1]
 		for offset := entry.offsets.Start; offset < entry.offsets.End; offset++ {
-			c.acknowledged[offset] = entry.term
+			c.acknowledged[offset], c.everAcknowledged[modelRecord{offset, entry.term}] = entry.term, true
 		}
 	}
 }
@@ -230,8 +147,7 @@ func (c *modelCluster) sendCheckpoint(t *testing.T, follower *modelNode) {
 	if c.needsRebuild(follower) {
 		rebuilt, err := replica.New(&follower.walHost, c.getMember(follower), checkpoint)
 		require.NoError(t, err)
-		follower.replaceReplica(rebuilt, log, modelRecords{})
-		follower.storeCreator = rebuilt.GetSelf().ID
+		follower.replaceReplica(rebuilt, log, modelRecords{}, true)
 	} else {
 		follower.term = c.term
 		follower.follower.Step(c.leader.id, &raft.Message{Kind: raft.MessageCheckpoint, From: r.GetSelf().ID, Term: c.term, Checkpoint: checkpoint})
@@ -277,8 +193,8 @@ func (c *modelCluster) restoreBackup(t *testing.T) {
 	for _, n := range c.nodes {
 		restored, err := replica.DecodeSnapshot(&n.walHost, c.getMember(n), *c.membership, 1, snapshot, 0, version.Cluster3, nil)
 		require.NoError(t, err)
-		n.writes, n.storeCreator, c.term = nil, 0, restored.GetTerm()
-		n.replaceReplica(restored, log, modelRecords{})
+		n.writes, c.term, c.recoveryTerm = nil, restored.GetTerm(), restored.GetTerm()
+		n.replaceReplica(restored, log, modelRecords{}, true)
 		c.writeSegments(n, c.commitIndex)
 	}
 	c.electLeader()
@@ -301,7 +217,8 @@ func (c *modelCluster) startGeneration(t *testing.T, source *modelNode, salvaged
 	if slices.ContainsFunc(source.writes, func(write modelWrite) bool { return write.isLost }) {
 		source.writes = nil // a damaged WAL is quarantined
 	}
-	source.replaceReplica(recovered, log, records)
+	source.replaceReplica(recovered, log, records, false)
+	c.recoveryTerm = recovered.GetTerm()
 	c.assignReplicaIDs(source, recovered.GetSelf().ID)
 	c.startTerm(recovered.GetTerm()+1, []*modelNode{source})
 	withLearners := &raft.Membership{NextID: c.membership.NextID, Members: slices.Clone(c.membership.Members)}

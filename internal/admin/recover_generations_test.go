@@ -8,20 +8,10 @@ import (
 	"strings"
 	"testing"
 
-	"pacelog/internal/controller"
+	"pacelog/internal/api"
 	"pacelog/internal/ids"
-	"pacelog/internal/node"
 	"pacelog/internal/raft"
-	"pacelog/internal/storage/segment"
 )
-
-// clusterRecovery is a modelRecovery of a modelCluster.
-type clusterRecovery struct {
-	modelRecovery
-	group      ids.Group
-	copies     map[ids.Node][]modelCopy
-	sourceCopy modelCopy
-}
 
 // damageWrites marks no write, one write, or a random subset of the writes of survivors as lost.
 func (c *modelCluster) damageWrites(survivors []*modelNode) {
@@ -73,113 +63,84 @@ func countLostWrites(survivors []*modelNode) (lostCount int) {
 	return lostCount
 }
 
-func (c *modelCluster) recoverGroup(t *testing.T, id ids.Group, survivors []*modelNode) (*clusterRecovery, error) {
-	result, copies := &clusterRecovery{group: id, copies: map[ids.Node][]modelCopy{}}, map[ids.Node]*node.GroupCopies{}
+func recoverNodes(t *testing.T, id ids.Group, choices *api.RecoverRequest, survivors []*modelNode) (*modelRecovery, error) {
+	var voters []*modelVoter
 	for _, n := range survivors {
-		result.survivors, result.copies[n.id] = append(result.survivors, &n.modelVoter), n.loadCopies(t, id != ids.MetadataGroup)
-		copies[n.id] = &node.GroupCopies{PlacedNodes: []ids.Node{1, 2, 3}}
-		for storeID, salvaged := range result.copies[n.id] {
-			report := buildCopyReport(salvaged.Replica)
-			report.StoreID = uint64(storeID)
-			copies[n.id].Quarantined = append(copies[n.id].Quarantined, report)
-		}
+		voters = append(voters, &n.modelVoter)
 	}
-	plan, request, err := planRecovery(&controller.Group{ID: id, Topic: "t", Voters: []ids.Node{1, 2, 3}}, copies, "")
-	if err != nil {
-		return nil, err
-	}
-	result.source, result.termByOffset, result.messages = &c.nodes[plan.Source.Node-1].modelVoter, modelRecords{}, plan.MayBeLost
-	result.sourceCopy = result.copies[plan.Source.Node][request.StoreID]
-	result.endOffset = result.sourceCopy.GetWholeHistory().EndOffset
-	for _, fill := range append(request.Fills, node.Fill{Node: plan.Source.Node, StoreID: request.StoreID, Offsets: segment.Range{End: result.endOffset}}) {
-		for r, offset := result.copies[fill.Node][fill.StoreID], fill.Offsets.Start; offset < fill.Offsets.End; offset++ {
-			if term, isStored := r.stored[offset]; isStored {
-				result.termByOffset[offset] = term
-			}
-			for _, held := range r.GetBatchesInMemory(segment.Range{Start: offset, End: offset + 1}, 1) {
-				result.termByOffset[offset] = uint64(held.Data.GetLeaderEpoch())
-			}
-		}
-	}
-	return result, nil
+	return recoverWithChoices(t, id, choices, voters...)
 }
 
-func (n *modelNode) hasStoredGeneration(generation uint64) bool {
-	for _, term := range n.stored {
-		if raft.GetGeneration(term) == generation {
-			return true
-		}
-	}
-	return false
+// hasStoredTermFrom reports whether the segments of v have a record of minTerm or later.
+func (v *modelVoter) hasStoredTermFrom(minTerm uint64) bool {
+	_, term := getLastStoredRecord(v.stored)
+	return term != 0 && term >= minTerm
 }
 
-// hasEntryOfGeneration reports whether an intact write or a segment of n has an entry of generation.
-func (n *modelNode) hasEntryOfGeneration(generation uint64) bool {
-	return n.hasStoredGeneration(generation) ||
-		n.hasIntactEntry(func(_ modelWrite, entry modelEntry) bool { return raft.GetGeneration(entry.term) == generation })
+// hasEntryFrom reports whether an intact write or a segment of v has an entry of minTerm or later.
+func (v *modelVoter) hasEntryFrom(minTerm uint64) bool {
+	return v.hasStoredTermFrom(minTerm) || v.hasIntactEntry(func(_ modelWrite, entry modelEntry) bool { return entry.term >= minTerm })
 }
 
-// hasIntactRecord reports whether the latest replica of n has the record in a segment or in an intact write of entries.
-func (n *modelNode) hasIntactRecord(offset int64, term uint64) bool {
-	for _, write := range slices.Backward(n.writes) {
-		if write.isTombstone {
+func (e modelEntry) hasRecord(record modelRecord) bool {
+	return e.term == record.term && e.offsets.Start <= record.offset && record.offset < e.offsets.End
+}
+
+// hasIntactRecord reports whether the latest replica of v has the record in a segment or in an intact write of entries.
+func (v *modelVoter) hasIntactRecord(record modelRecord) bool {
+	for _, write := range slices.Backward(v.writes) {
+		if write.removedID != 0 {
 			break
 		}
-		if !write.isLost && slices.ContainsFunc(write.entries, func(entry modelEntry) bool {
-			return entry.term == term && entry.offsets.Start <= offset && offset < entry.offsets.End && n.findIntactWrite(entry) >= 0
-		}) {
+		if !write.isLost && slices.ContainsFunc(write.entries, func(entry modelEntry) bool { return entry.hasRecord(record) && v.findIntactWrite(entry) >= 0 }) {
 			return true
 		}
 	}
-	return n.stored[offset] == term
+	return v.stored[record.offset] == record.term
 }
 
-func (c *modelCluster) checkOffset(r *clusterRecovery, survivors []*modelNode, offset int64, mustKeepIntact bool) error {
-	term, isHeld := r.termByOffset[offset]
-	switch expectedTerm, isAcknowledged := c.acknowledged[offset]; {
-	case !isAcknowledged || term == expectedTerm:
-	case mustKeepIntact && slices.ContainsFunc(survivors, func(n *modelNode) bool {
-		return n.hasEntryOfGeneration(raft.GetGeneration(c.term)) && n.hasIntactRecord(offset, expectedTerm)
-	}):
-		return errors.New("given up although a survivor holds it")
-	case slices.ContainsFunc(survivors, func(n *modelNode) bool {
-		if copies := r.copies[n.id]; r.group == ids.MetadataGroup && len(copies[len(copies)-1].GetGaps()) > 0 {
-			return false // a catalog with a gap is no source
-		}
-		// Only its own batches, or the base that names it, tell a store from an abandoned one.
-		generation, hasBase := raft.GetGeneration(c.term), r.copies[n.id][0].GetSelf().ID == c.getMember(n).ID
-		if r.group == ids.MetadataGroup && raft.GetGeneration(r.copies[n.id][0].GetLastTerm()) < generation {
-			hasBase = false // its salvage skips no lost election
-		}
-		return n.stored[offset] == expectedTerm && (n.hasStoredGeneration(generation) || hasBase && n.hasEntryOfGeneration(generation))
-	}):
-		return errors.New("given up although a survivor's segments hold it")
-	case !isHeld:
-		if offset < r.endOffset && !r.namesOffset("Offsets %d to %d are lost", offset) {
-			return errors.New("lost without a message")
-		}
-	case r.namesOffset("No reachable node has recorded the commit of offsets %d to %d.", offset):
-	case raft.GetGeneration(r.sourceCopy.GetLastTerm()) == raft.GetGeneration(c.term):
-		return errors.New("replaced without a message")
-	case strings.Contains(strings.Join(r.messages, " "), "predates an earlier recovery"):
-	case slices.ContainsFunc(survivors, func(n *modelNode) bool { return n.hasEntryOfGeneration(raft.GetGeneration(c.term)) }):
-		return errors.New("replaced by an abandoned log without a message")
+// checkExport fails for an acknowledged record that is intact anywhere on a survivor's disk, and neither kept nor exported.
+func (r *modelRecovery) checkExport(record modelRecord) error {
+	if r.termByOffset[record.offset] != record.term && !r.exported[record] && slices.ContainsFunc(r.survivors, func(v *modelVoter) bool {
+		return v.stored[record.offset] == record.term || v.hasIntactEntry(func(_ modelWrite, entry modelEntry) bool { return entry.hasRecord(record) })
+	}) {
+		return errors.New("intact, but neither kept nor exported")
 	}
 	return nil
 }
 
-func (r *clusterRecovery) formatHistories() string {
-	var text strings.Builder
-	for _, v := range r.survivors {
-		for _, salvaged := range r.copies[v.id] {
-			fmt.Fprintf(&text, "\nnode %d: %+v, stored %v", v.id, salvaged.GetWholeHistory(), salvaged.stored)
+// checkOffset fails if the record that the latest generation has acknowledged at offset leaves the log without need, or if
+// the plan does not tell the operator.
+func (c *modelCluster) checkOffset(r *modelRecovery, offset int64, mustKeepIntact bool) error {
+	term, isHeld := r.termByOffset[offset]
+	hasLatestEntry := func(v *modelVoter) bool { return v.hasEntryFrom(c.recoveryTerm) }
+	switch expectedTerm, isAcknowledged := c.acknowledged[offset]; {
+	case !isAcknowledged || term == expectedTerm:
+	case mustKeepIntact && slices.ContainsFunc(r.survivors, func(v *modelVoter) bool {
+		return hasLatestEntry(v) && v.hasIntactRecord(modelRecord{offset, expectedTerm})
+	}):
+		return errors.New("given up although a survivor holds it")
+	case r.isUnproven(offset):
+	case r.refusals == "" && r.group != ids.MetadataGroup && slices.ContainsFunc(r.survivors, func(v *modelVoter) bool {
+		return v.stored[offset] == expectedTerm && v.hasStoredTermFrom(c.recoveryTerm)
+	}):
+		return errors.New("given up without a refusal although a survivor's segments hold it")
+	case !isHeld:
+		if offset < r.endOffset && !r.isNamedLost(offset) {
+			return errors.New("lost without a refusal")
 		}
+	case r.isNamedUncommitted(offset):
+	case r.sourceCopy.GetLastTerm() >= c.recoveryTerm:
+		return errors.New("replaced without a message")
+	case strings.Contains(r.refusals, "predates an earlier recovery"):
+	case slices.ContainsFunc(r.survivors, hasLatestEntry):
+		return errors.New("replaced by an abandoned log without a refusal")
 	}
-	return r.formatState() + text.String()
+	return nil
 }
 
 func checkRandomRecoveries(t *testing.T, seed uint64, hasDiskDamage bool) error {
-	random := rand.New(rand.NewPCG(seed, 1))
+	random, choiceRandom := rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
 	c, id := newModelCluster(t, random, 3+2*(random.IntN(3)/2)), ids.Group(2)
 	if random.IntN(5) == 0 {
 		id = ids.MetadataGroup
@@ -197,20 +158,32 @@ func checkRandomRecoveries(t *testing.T, seed uint64, hasDiskDamage bool) error 
 			lostRecordCount = c.damageDisks(survivors)
 		}
 		mustKeepIntact := countLostWrites(survivors)+lostRecordCount <= 1 && id != ids.MetadataGroup // a catalog cannot pass a gap
-		result, err := c.recoverGroup(t, id, survivors)
+		result, err := recoverNodes(t, id, []*api.RecoverRequest{keepUnproven, exportUnproven}[choiceRandom.IntN(2)], survivors)
+		if err != nil && strings.Contains(err.Error(), "or continue with --unproven keep") { // the source itself is unproven
+			result, err = recoverNodes(t, id, keepUnproven, survivors)
+		}
 		if err != nil && id == ids.MetadataGroup {
 			continue // a catalog with a gap is refused
 		} else if err != nil {
 			return err
 		}
+		for record := range c.everAcknowledged {
+			if err := result.checkExport(record); err != nil {
+				return fmt.Errorf("group %d, record %v: %w\n%s", id, record, err, result)
+			}
+		}
 		for offset := range int64(len(c.acknowledged) + len(c.givenUp)) {
-			if err := c.checkOffset(result, survivors, offset, mustKeepIntact); err != nil {
-				return fmt.Errorf("group %d, offset %d of %v: %w\n%s", id, offset, c.acknowledged, err, result.formatHistories())
+			if err := c.checkOffset(result, offset, mustKeepIntact); err != nil {
+				return fmt.Errorf("group %d, offset %d of %v: %w\n%s", id, offset, c.acknowledged, err, result)
 			}
 		}
 		salvaged := result.sourceCopy.Replica
-		if raft.GetGeneration(salvaged.GetLastTerm()) < raft.GetGeneration(c.term) {
+		if salvaged.GetLastTerm() < c.recoveryTerm {
 			clear(c.acknowledged) // the gaps of an abandoned log never held these records
+		}
+		// Before cluster version 5, a recovery that did not know the previous one could reach its generation.
+		if knownTerm := c.term + 10 - raft.GetFirstTerm(1); choiceRandom.IntN(2) == 0 && knownTerm < c.term && salvaged.GetTerm() < knownTerm {
+			c.term = knownTerm
 		}
 		c.startGeneration(t, c.nodes[result.source.id-1], salvaged, result.termByOffset)
 	}
@@ -222,11 +195,24 @@ func TestRepeatedRecoveriesFromDamagedWALs(t *testing.T) {
 		t.Skip("takes several seconds")
 	}
 	t.Parallel()
-	for seed := range *salvageSeedCount {
+	runSeeds(t, func(t *testing.T, seed uint64) {
 		for _, hasDiskDamage := range []bool{false, true} {
 			if err := checkRandomRecoveries(t, seed, hasDiskDamage); err != nil {
 				t.Fatalf("seed %d, hasDiskDamage %t: %v", seed, hasDiskDamage, err)
 			}
 		}
+	})
+}
+
+// runSeeds divides the seeds among parallel subtests.
+func runSeeds(t *testing.T, checkSeed func(t *testing.T, seed uint64)) {
+	const partCount = 8
+	for firstSeed := range uint64(partCount) {
+		t.Run(fmt.Sprint("part ", firstSeed), func(t *testing.T) {
+			t.Parallel()
+			for seed := firstSeed; seed < *salvageSeedCount; seed += partCount {
+				checkSeed(t, seed)
+			}
+		})
 	}
 }

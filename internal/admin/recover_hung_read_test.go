@@ -18,8 +18,8 @@ func TestRecoveryGivesUpNoRangeWhoseReadOnlyHangs(t *testing.T) {
 	planWithFollower := func(report node.CopyReport, hung segment.Range) error {
 		report.HungRanges = []segment.Range{hung}
 		_, _, err := planRecovery(group, map[ids.Node]*node.GroupCopies{
-			1: {Current: []node.CopyReport{leader}, CanShareState: true}, 2: {Current: []node.CopyReport{report}, CanShareState: true},
-		}, "")
+			1: {Current: []node.CopyReport{leader}}, 2: {Current: []node.CopyReport{report}},
+		}, noChoices)
 		return err
 	}
 	require.ErrorContains(t, planWithFollower(follower, gap), "node 2 holds offsets 10 to 29")

@@ -16,7 +16,7 @@ func TestPlanSaysThatLeadingOffsetsOfAQuarantinedSourceMayHaveExpired(t *testing
 	for gapStart, expected := range map[int64]bool{0: true, 5: false} {
 		plan, _, err := planRecovery(&controller.Group{ID: 2}, map[ids.Node]*node.GroupCopies{
 			1: {Quarantined: []node.CopyReport{newCopyReport(1, 50, segment.Range{Start: gapStart, End: 40})}},
-		}, "")
+		}, noChoices)
 		require.NoError(t, err)
 		require.Equal(t, 40-gapStart, plan.LostOffsetCount)
 		text := strings.Join(plan.MayBeLost, " ")
@@ -25,6 +25,6 @@ func TestPlanSaysThatLeadingOffsetsOfAQuarantinedSourceMayHaveExpired(t *testing
 }
 
 func TestRefusalWithoutAnyCatalogListsNoPlacement(t *testing.T) {
-	_, _, err := planRecovery(&controller.Group{ID: ids.MetadataGroup}, map[ids.Node]*node.GroupCopies{1: {}}, "")
+	_, _, err := planRecovery(&controller.Group{ID: ids.MetadataGroup}, map[ids.Node]*node.GroupCopies{1: {}}, noChoices)
 	require.ErrorContains(t, err, "start a node that has one, or restore a backup into a new cluster")
 }

@@ -11,7 +11,6 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
-	"pacelog/internal/node"
 	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/segment"
@@ -52,18 +51,22 @@ type modelWrite struct {
 	entries           []modelEntry
 	term, commitIndex uint64
 	isLost            bool
-	isTombstone       bool
+	removedID         raft.ReplicaID // of a tombstone
+	storeID           uint64         // of base
 	base              []byte
 }
 
 // modelVoter has the log of a Raft model, and the WAL that a replica writes for that log.
 type modelVoter struct {
 	walHost
-	id       ids.Node
-	follower *replica.Replica
-	log      []modelEntry // log[0] is a zero entry
-	term     uint64
-	writes   []modelWrite
+	id         ids.Node
+	follower   *replica.Replica
+	log        []modelEntry // log[0] is a zero entry
+	term       uint64
+	writes     []modelWrite
+	stored     modelRecords // in the segments of the latest replica
+	storeID    uint64
+	baseWriter wire.Writer
 	// extraVoterCount voters exist only in the membership.
 	extraVoterCount int
 	nextMembership  *raft.Membership // for control entries; nil keeps the membership
@@ -77,6 +80,23 @@ func (v *modelVoter) newReplica(t *testing.T) *replica.Replica {
 	r, err := replica.New(&v.walHost, membership.Members[v.id-1], replica.NewFirstCheckpoint(membership))
 	require.NoError(t, err)
 	return r
+}
+
+// firstStoreID is above the numbers that a salvage gives to logs without a base.
+const firstStoreID = 1000
+
+// startFirstReplica gives v an empty log, whose base no damage reaches unless the test marks writes[0].
+func (v *modelVoter) startFirstReplica(t *testing.T) {
+	v.follower, v.log, v.storeID = v.newReplica(t), []modelEntry{{}}, firstStoreID
+	v.follower.SaveBase(v)
+}
+
+func (v *modelVoter) BeginBase(bool) *wire.Writer { return &v.baseWriter }
+
+func (v *modelVoter) EndBase() int {
+	v.writes = append(v.writes, modelWrite{base: v.baseWriter.Buffer, storeID: v.storeID, term: v.term, commitIndex: v.follower.GetCommitIndex()})
+	v.baseWriter = wire.Writer{}
+	return 0
 }
 
 func (v *modelVoter) getLastEntry() modelEntry { return v.log[len(v.log)-1] }
@@ -115,35 +135,6 @@ func (v *modelVoter) finishWrite(entries []modelEntry) {
 	v.sequence++
 }
 
-// salvageWAL follows recovery.Service.salvageReplica.
-func (v *modelVoter) salvageWAL(t *testing.T, assumesNoLostElection bool) *replica.Replica {
-	r := v.newReplica(t)
-	if assumesNoLostElection {
-		r.AssumeNoLostElection()
-	}
-	for _, write := range v.writes {
-		if write.isLost {
-			r.NoteLostWrite()
-			continue
-		}
-		for _, record := range write.records {
-			require.NoError(t, r.SalvageRecord(&wire.Reader{Buffer: record.Buffer}, true))
-		}
-	}
-	if !r.CheckAssumedTerms() {
-		return v.salvageWAL(t, false)
-	}
-	r.FinishSalvage()
-	r.RefreshGaps(&segment.Coverage{})
-	return r
-}
-
-func buildCopyReport(r *replica.Replica) node.CopyReport {
-	return node.CopyReport{History: new(r.GetWholeHistory()), ReplicaReport: node.ReplicaReport{
-		LastTerm: r.GetLastTerm(), LastIndex: r.GetLastIndex(), CommitIndex: r.GetCommitIndex(), CommitOffset: r.GetState().NextOffset, Gaps: r.GetGaps(),
-	}}
-}
-
 // modelGroup is Raft with three voters.
 type modelGroup struct {
 	voters            []*modelVoter
@@ -155,7 +146,7 @@ type modelGroup struct {
 func newModelGroup(t *testing.T) *modelGroup {
 	g := &modelGroup{voters: []*modelVoter{{id: 1}, {id: 2}, {id: 3}}}
 	for _, v := range g.voters {
-		v.follower, v.log = v.newReplica(t), []modelEntry{{}}
+		v.startFirstReplica(t)
 	}
 	g.electLeader(g.voters[0], g.voters[1], 1)
 	return g

@@ -13,7 +13,6 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/node/recovery"
-	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/segment"
 )
@@ -21,15 +20,10 @@ import (
 // survivor is a candidate with the report that it came from.
 type survivor struct {
 	api.RecoveryCandidate
-	report         *node.CopyReport
-	isOlderRelease bool
+	report *node.CopyReport
 }
 
 func (s survivor) isLeader() bool { return !s.IsQuarantined && s.report.Role == leaderRole }
-
-func (s survivor) isSoleVoter() bool {
-	return !slices.ContainsFunc(s.report.Members, func(member node.MemberReport) bool { return member.IsVoter && member.Node != s.Node })
-}
 
 // findStaleEnd returns the offset below which other may hold records whose tombstones the log of s has purged.
 func (s survivor) findStaleEnd(other *node.CopyReport) int64 {
@@ -41,18 +35,19 @@ func (s survivor) findStaleEnd(other *node.CopyReport) int64 {
 
 // findSharedEnd returns the offset below which the records of other belong to the log of s too.
 func (s survivor) findSharedEnd(other survivor) int64 {
-	end := s.report.History.FindSharedEnd(other.report.History, other.CommitOffset)
-	if logStart := s.report.Position.LogStart; s.report.History.MayHaveReusedOffsets(other.report.History, logStart) {
-		return min(end, logStart)
-	}
-	return end
+	return s.report.History.FindSharedEnd(other.report.History, other.CommitOffset)
+}
+
+// findPossibleEnd is findSharedEnd with the unproven records of other.
+func (s survivor) findPossibleEnd(other survivor) int64 {
+	return s.report.History.FindPossibleEnd(other.report.History, other.CommitOffset)
 }
 
 // hasReplacedTail reports whether other has committed records in place of the uncommitted entries of s. Its last term
 // can be the lower one if it has received only a part of a later leader's log.
 func (s survivor) hasReplacedTail(other survivor) bool {
 	isReplaced := other.report.History.CurrentTerm > s.LastTerm && other.CommitOffset > s.findSharedEnd(other) || s.hasLaterTermBelowCommit(other)
-	return isReplaced && raft.GetGeneration(other.LastTerm) == raft.GetGeneration(s.LastTerm) && other.LastTerm < s.LastTerm &&
+	return isReplaced && other.LastTerm < s.LastTerm && !other.report.History.MayHaveOtherEntries(s.report.History, s.report.CommitIndex) &&
 		s.CommitOffset <= min(other.findSharedEnd(s), other.report.History.EndOffset)
 }
 
@@ -61,7 +56,7 @@ func (s survivor) hasReplacedTail(other survivor) bool {
 func (s survivor) hasLaterTermBelowCommit(other survivor) bool {
 	history := s.report.History
 	index := slices.IndexFunc(history.Terms, func(start replica.Term) bool { return start.Term > other.LastTerm })
-	if index < 0 || other.LastTerm == 0 || other.isOlderRelease { // an older release omits the term of its segments
+	if index < 0 || other.LastTerm == 0 {
 		return false
 	}
 	offsets := segment.Range{Start: max(s.CommitOffset, history.Terms[index].Offset), End: min(history.EndOffset, other.CommitOffset)}
@@ -73,7 +68,7 @@ func compareLogs(a, b survivor) int {
 }
 
 // rankSurvivors puts the copy first that an election would pick, because its log reaches every committed entry
-// of the others. The exceptions are a copy whose segments continue that log beyond its own damaged WAL, and hasReplacedTail.
+// of the others. The exceptions are a copy that continues that log beyond its damaged WAL, and hasReplacedTail.
 func rankSurvivors(copies map[ids.Node]*node.GroupCopies) ([]survivor, error) {
 	var survivors []survivor
 	for _, id := range slices.Sorted(maps.Keys(copies)) {
@@ -81,24 +76,15 @@ func rankSurvivors(copies map[ids.Node]*node.GroupCopies) ([]survivor, error) {
 			return nil, newError(controller.CodeConflict, "node %d is recovering the group; wait until it has finished", id)
 		}
 		for i, report := range slices.Concat(copies[id].Current, copies[id].Quarantined) {
-			if report.History == nil {
-				return nil, newError(controller.CodeConflict, "node %d runs an older version; upgrade it, or send the command to that node", id)
-			}
 			candidate := api.RecoveryCandidate{
 				Node: id, IsQuarantined: i >= len(copies[id].Current), LastTerm: report.LastTerm, LastIndex: report.LastIndex,
 				CommitOffset: report.History.LimitCommitOffset(report.CommitOffset),
-			}
-			// An older release omits BatchEnds. Its commit index is proven unless it results from a salvage.
-			isOlderRelease := len(report.History.BatchEnds) == 0
-			if isOlderRelease && !candidate.IsQuarantined {
-				report.History = new(*report.History)
-				report.History.BatchEnds = []replica.LogPosition{{Index: report.CommitIndex, EndOffset: report.CommitOffset}}
 			}
 			for _, gap := range report.Gaps {
 				candidate.GapOffsets += gap.End - gap.Start
 			}
 			if report.LastIndex > 0 || report.CommitOffset > 0 {
-				survivors = append(survivors, survivor{candidate, &report, isOlderRelease})
+				survivors = append(survivors, survivor{candidate, &report})
 			}
 		}
 	}
@@ -110,7 +96,9 @@ func sortSurvivors(survivors []survivor) []survivor {
 	survivors = slices.Clone(survivors)
 	slices.SortStableFunc(survivors, func(a, b survivor) int { return cmp.Or(compareLogs(b, a), cmp.Compare(a.GapOffsets, b.GapOffsets)) })
 	for i, other := range survivors {
-		if best := survivors[0]; best.findSharedEnd(other) > best.report.History.EndOffset || best.hasReplacedTail(other) {
+		best, history := survivors[0], survivors[0].report.History
+		hasUnknownEnd := history.HasSkipped && history.EndOffset == 0 && other.report.History.EndOffset > 0
+		if hasUnknownEnd || best.findSharedEnd(other) > history.EndOffset || best.hasReplacedTail(other) {
 			copy(survivors[1:], survivors[:i])
 			survivors[0] = other
 		}
@@ -119,9 +107,9 @@ func sortSurvivors(survivors []survivor) []survivor {
 }
 
 // listOffers returns the ranges of the log of s that survivors hold.
-func (s survivor) listOffers(survivors []survivor, getMissing func(*node.CopyReport) []segment.Range) (offers []node.Fill) {
+func (s survivor) listOffers(survivors []survivor, findEnd func(s, other survivor) int64, getMissing func(*node.CopyReport) []segment.Range) (offers []node.Fill) {
 	for _, other := range survivors {
-		shared := segment.Range{Start: other.report.Position.LogStart, End: s.findSharedEnd(other)}
+		shared := segment.Range{Start: other.report.Position.LogStart, End: findEnd(s, other)}
 		for _, held := range shared.Subtract(getMissing(other.report)) {
 			offers = append(offers, node.Fill{Node: other.Node, StoreID: other.report.StoreID, Offsets: held})
 		}
@@ -134,16 +122,18 @@ func (s survivor) listMissingOrStale(other *node.CopyReport) []segment.Range {
 	return whole.Subtract(segment.Range{Start: s.findStaleEnd(other), End: whole.End}.Subtract(other.Gaps))
 }
 
-// planFills assigns the gaps of source to the survivors that hold them, and returns the ranges that none holds.
+// planFills assigns gaps of source to the survivors that hold them below findEnd, and returns the ranges that none holds.
 // staleFills is the part of fills that may bring back deleted keys.
-func planFills(source survivor, survivors []survivor, policy api.StaleCopyPolicy) (fills, staleFills []node.Fill, lost []segment.Range) {
-	lost = source.report.Gaps
+func planFills(
+	source survivor, survivors []survivor, gaps []segment.Range, findEnd func(s, other survivor) int64, policy api.StaleCopyPolicy,
+) (fills, staleFills []node.Fill, lost []segment.Range) {
+	lost = gaps
 	// A compacted copy lacks the earlier values of keys whose later records may be lost.
 	survivors = slices.SortedStableFunc(slices.Values(survivors), func(a, b survivor) int {
 		return cmp.Compare(a.report.CompactedThrough, b.report.CompactedThrough)
 	})
 	assignGaps := func(getMissing func(*node.CopyReport) []segment.Range) (assigned []node.Fill) {
-		assigned, lost = recovery.AssignFills(lost, source.listOffers(survivors, getMissing))
+		assigned, lost = recovery.AssignFills(lost, source.listOffers(survivors, findEnd, getMissing))
 		return assigned
 	}
 	cleanFills := assignGaps(source.listMissingOrStale)
@@ -163,12 +153,12 @@ func planFills(source survivor, survivors []survivor, policy api.StaleCopyPolicy
 		return fills, staleFills, lost
 	}
 	fills = slices.DeleteFunc(fills, func(fill node.Fill) bool { return slices.Contains(staleFills, fill) })
-	_, lost = recovery.AssignFills(source.report.Gaps, fills)
+	_, lost = recovery.AssignFills(gaps, fills)
 	return fills, nil, lost
 }
 
 // chooseSource returns the survivor to recover from, or an error if the group needs no recovery or allows none.
-func chooseSource(group *controller.Group, survivors []survivor, policy api.StaleCopyPolicy) (survivor, error) {
+func chooseSource(group *controller.Group, survivors []survivor, choices *api.RecoverRequest) (survivor, error) {
 	name := group.GetName()
 	if len(survivors) == 0 && len(group.Voters) == 0 { // this node has no catalog
 		return survivor{}, newError(controller.CodeConflict, "no reachable node holds a copy of group %s; start a node that has one, or restore a backup into a new cluster", name)
@@ -185,18 +175,22 @@ func chooseSource(group *controller.Group, survivors []survivor, policy api.Stal
 	for candidates := survivors; len(candidates) > 0; candidates = sortSurvivors(candidates[1:]) {
 		candidate := candidates[0]
 		// Nodes delete the replicas of a group whose record is missing from the middle of the catalog's log.
-		if _, _, lost := planFills(candidate, survivors, policy); group.ID != ids.MetadataGroup || len(lost) == 0 {
+		if group.ID != ids.MetadataGroup || len(planLog(candidate, survivors, choices).lost) == 0 {
 			return candidate, nil
 		} else if candidate.isLeader() {
 			break
 		}
 	}
-	return survivor{}, newError(controller.CodeConflict, "group %s has a gap that no reachable copy fills, and recovering it would delete the topics created there; start a node that has a whole copy", name)
+	advice := "start a node that has a whole copy"
+	if len(planLog(survivors[0], survivors, &api.RecoverRequest{StaleCopies: choices.StaleCopies, Unproven: api.KeepUnproven}).lost) == 0 {
+		advice += ", or fill it with records that a recovery may have replaced, with --unproven keep"
+	}
+	return survivor{}, newError(controller.CodeConflict, "group %s has a gap that no reachable copy fills, and recovering it would delete the topics created there; %s", name, advice)
 }
 
 // planRecovery returns the description for the operator, and the request for the source's node.
 func planRecovery(
-	group *controller.Group, copies map[ids.Node]*node.GroupCopies, policy api.StaleCopyPolicy, abandoned ...ids.Node,
+	group *controller.Group, copies map[ids.Node]*node.GroupCopies, choices *api.RecoverRequest, abandoned ...ids.Node,
 ) (*api.Recovery, *node.RecoveryRequest, error) {
 	survivors, err := rankSurvivors(copies)
 	if err != nil {
@@ -207,56 +201,47 @@ func planRecovery(
 	}
 	readErrors := describeReadErrors(copies)
 	if len(survivors) == 0 && len(readErrors) == 0 && group.ID != ids.MetadataGroup {
-		return planEmptyRecovery(group, copies, abandoned)
+		return planEmptyRecovery(group, copies, choices, abandoned)
 	}
-	source, err := chooseSource(group, survivors, policy)
+	source, err := chooseSource(group, survivors, choices)
 	if err != nil && len(readErrors) > 0 {
 		err = fmt.Errorf("%w. %s", err, strings.Join(readErrors, " "))
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	fills, staleFills, lost := planFills(source, survivors, policy)
+	log := planLog(source, survivors, choices)
+	lost := log.lost
 	if err := checkHungReads(group, survivors, lost); err != nil {
 		return nil, nil, err
 	}
-	request := &node.RecoveryRequest{Group: group.ID, FromQuarantine: source.IsQuarantined, StoreID: source.report.StoreID, Fills: fills}
-	request.MinOffsetCount = source.report.CountHeldOffsets()
+	request := &node.RecoveryRequest{
+		Group: group.ID, FromQuarantine: source.IsQuarantined, StoreID: source.report.StoreID, Fills: log.fills, KeptBatches: log.keptBatches,
+		MinOffsetCount: source.report.CountHeldOffsets(), RequiresProducers: !choices.ForgetsProducers,
+		Exporters: listExporters(source.report.History, copies, abandoned),
+	}
 	for _, answer := range copies {
 		request.KnownTerm = max(request.KnownTerm, answer.KnownTerm)
 	}
 	recovery := &api.Recovery{Group: group.GetName(), Source: source.RecoveryCandidate, MayBeLost: []string{}}
 	for _, other := range survivors {
 		recovery.Candidates = append(recovery.Candidates, other.RecoveryCandidate)
-		request.KnownTerm = max(request.KnownTerm, other.report.Position.Term)
-		if other != source && copies[other.Node].CanShareState {
-			request.Donors = append(request.Donors, node.Donor{
+		request.KnownTerm = max(request.KnownTerm, other.report.Position.Term, other.report.History.CurrentTerm)
+		if other != source {
+			donor := node.Donor{
 				Node: other.Node, StoreID: other.report.StoreID,
 				IsDiverged: source.report.History.MayHaveOtherEntries(other.report.History, other.report.CommitIndex),
-			})
+			}
+			if source.report.History.HasSkipped || other.report.History.HasSkipped {
+				donor.KeptEnd = log.findKeptEnd(other)
+			}
+			request.Donors = append(request.Donors, donor)
 		}
 	}
-	for _, gap := range lost {
-		recovery.LostOffsetCount += gap.End - gap.Start
-		recovery.MayBeLost = append(recovery.MayBeLost, describeLostRange(gap, source, survivors))
-	}
+	log.addLossRisks(recovery, choices)
 	recovery.MayBeLost = append(recovery.MayBeLost, slices.Concat(describePossibleExpiry(source, lost), readErrors)...)
-	if len(lost) > 0 {
-		recovery.MayBeLost = append(recovery.MayBeLost, "In a compacted topic, a key whose latest record or tombstone is lost may keep an older value.")
-	}
-	for _, fill := range staleFills {
-		recovery.MayBeLost = append(recovery.MayBeLost, fmt.Sprintf("Deleted keys may return in offsets %d to %d: "+
-			"only node %d holds them, in a copy that may predate the purge of their tombstones.", fill.Offsets.Start, fill.Offsets.End-1, fill.Node))
-	}
-	if len(staleFills) > 0 && policy != api.UseStaleCopies {
-		recovery.Refusals = append(recovery.Refusals, fmt.Sprintf("the only copy of some offsets of group %s may hold deleted keys; "+
-			"keep its records with --stale-copies use, or give them up with --stale-copies ignore", recovery.Group))
-	}
-	// The files of a quarantined copy have not been read yet.
-	if request.AbandonsProducers = source.report.HasProducerGap && !source.IsQuarantined; request.AbandonsProducers {
-		recovery.MayBeLost = append(recovery.MayBeLost, fmt.Sprintf("Node %d lacks the sequences of some idle producers. "+
-			"Unless another reachable node holds them, a retry of their earlier appends may be written again.", source.Node))
-	}
+	log.addProducerRisks(recovery, group, survivors, choices)
+	request.AbandonsProducers = source.report.HasProducerGap && !source.IsQuarantined
 	if source.isLeader() {
 		recovery.KeepsReplicas, request.KeepsMembership, request.LostRanges = true, true, lost
 		if err := checkGapRepair(recovery, source, copies, abandoned); err != nil {
@@ -273,27 +258,24 @@ func planRecovery(
 		return recovery, request, nil
 	}
 	others := slices.DeleteFunc(slices.Clone(survivors), func(other survivor) bool { return other == source })
-	request.Offers = source.listOffers(others, source.listMissingOrStale)
+	request.Offers = source.listOffers(others, survivor.findSharedEnd, source.listMissingOrStale)
 	if err := checkElectableMajority(group, copies); err != nil {
 		return nil, nil, err
 	}
-	request.RedundantCopies = source.listRedundantCopies(group.ID, others, lost)
+	request.RedundantCopies = listRedundantCopies(group.ID, others, abandoned)
 	recovery.UnreachableNodes = listSilentMembers(group, copies, source.report, slices.MaxFunc(survivors, compareLogs).report)
 	requireAbandonment(recovery, recovery.UnreachableNodes, abandoned)
 	recovery.Confirmation = formatConfirmation(group, recovery, fmt.Sprintf("%d-%t", source.LastIndex, source.IsQuarantined))
-	tailLoss := fmt.Sprintf("Acknowledged records from offset %d on are lost, if there are any; their offsets will be reused.", source.report.History.EndOffset)
-	recovery.MayBeLost = slices.Concat([]string{tailLoss}, recovery.MayBeLost, describeMissedRecovery(source, copies),
-		describeRisks(group, source, survivors, recovery.UnreachableNodes))
+	tailLoss := fmt.Sprintf("Acknowledged records from offset %d on are lost, if there are any; their offsets will be reused.", log.endOffset)
+	log.addHistoryRisks(recovery, survivors, request.KnownTerm, choices)
+	recovery.MayBeLost = slices.Concat([]string{tailLoss}, recovery.MayBeLost, describeRisks(group, source, recovery.UnreachableNodes))
 	return recovery, request, nil
 }
 
-// listRedundantCopies returns the current replicas among others that hold no record which the log of s lacks.
-func (s survivor) listRedundantCopies(id ids.Group, others []survivor, lost []segment.Range) (redundant []recovery.RedundantCopy) {
+// listRedundantCopies returns the current replicas among others that must export what the recovered log lacks.
+func listRedundantCopies(id ids.Group, others []survivor, abandoned []ids.Node) (redundant []recovery.RedundantCopy) {
 	for _, other := range others {
-		end := other.report.History.EndOffset
-		held := segment.Range{Start: other.report.Position.LogStart, End: end}.Subtract(other.report.Gaps)
-		isPrefix := end <= min(s.findSharedEnd(other), s.report.History.EndOffset)
-		if !other.IsQuarantined && isPrefix && slices.Equal(held, segment.SubtractRanges(held, lost)) {
+		if !other.IsQuarantined && !slices.Contains(abandoned, other.Node) {
 			redundant = append(redundant, recovery.RedundantCopy{
 				Group: id, Node: other.Node, StoreID: other.report.StoreID, LastTerm: other.LastTerm, LastIndex: other.LastIndex,
 			})
@@ -303,17 +285,19 @@ func (s survivor) listRedundantCopies(id ids.Group, others []survivor, lost []se
 }
 
 // planEmptyRecovery restarts a group of which no copy is left, so that its topic's other groups need not be deleted.
-func planEmptyRecovery(group *controller.Group, copies map[ids.Node]*node.GroupCopies, abandoned []ids.Node) (*api.Recovery, *node.RecoveryRequest, error) {
+func planEmptyRecovery(
+	group *controller.Group, copies map[ids.Node]*node.GroupCopies, choices *api.RecoverRequest, abandoned []ids.Node,
+) (*api.Recovery, *node.RecoveryRequest, error) {
 	if err := checkElectableMajority(group, copies); err != nil {
 		return nil, nil, err
 	}
-	request := &node.RecoveryRequest{Group: group.ID, StartsEmpty: true}
+	request := &node.RecoveryRequest{Group: group.ID, StartsEmpty: true, Exporters: listExporters(&replica.History{}, copies, abandoned)}
 	answering := slices.Sorted(maps.Keys(copies))
 	for _, id := range answering {
 		// An initial voter of a new group creates its replica once its catalog has the group.
 		if len(copies[id].PlacedNodes) == 0 && slices.Contains(group.Voters, id) {
-			return nil, nil, newError(controller.CodeConflict, "no reachable node holds a copy of group %s, and node %d does not know the group "+
-				"or runs an older version; repeat the command once that node is current", group.GetName(), id)
+			return nil, nil, newError(controller.CodeConflict, "no reachable node holds a copy of group %s, and node %d does not know the group; "+
+				"repeat the command once that node is current", group.GetName(), id)
 		}
 		request.KnownTerm = max(request.KnownTerm, copies[id].KnownTerm)
 	}
@@ -326,8 +310,8 @@ func planEmptyRecovery(group *controller.Group, copies map[ids.Node]*node.GroupC
 	recovery := &api.Recovery{
 		Group: group.GetName(), Source: api.RecoveryCandidate{Node: targets[0]}, Candidates: []api.RecoveryCandidate{},
 		UnreachableNodes: listSilentMembers(group, copies),
-		MayBeLost:        []string{"All records of the group are lost, if there are any: no reachable node holds a copy. Offsets start again at 0."},
 	}
+	addRisk(recovery, choices.AcceptsLoss, "All records of the group are lost, if there are any: no reachable node holds a copy. Offsets start again at 0.", lossChoices)
 	if len(recovery.UnreachableNodes) > 0 {
 		recovery.MayBeLost = append(recovery.MayBeLost, describeUnreachable(recovery.UnreachableNodes))
 	}
@@ -347,25 +331,6 @@ func checkHungReads(group *controller.Group, survivors []survivor, lost []segmen
 		}
 	}
 	return nil
-}
-
-// describeLostRange names the survivors that have records in gap without a proof that they belong to the log of source.
-func describeLostRange(gap segment.Range, source survivor, survivors []survivor) string {
-	var holders []ids.Node
-	for _, other := range survivors {
-		history := other.report.History
-		unshared := segment.Range{Start: max(source.findSharedEnd(other), other.report.Position.LogStart), End: history.EndOffset}
-		if slices.ContainsFunc(slices.Concat(unshared.Subtract(other.report.Gaps), history.DiscardedRanges), func(held segment.Range) bool {
-			return max(gap.Start, held.Start) < min(gap.End, held.End)
-		}) {
-			holders = append(holders, other.Node)
-		}
-	}
-	if len(holders) == 0 {
-		return fmt.Sprintf("Offsets %d to %d are lost: no reachable node holds them.", gap.Start, gap.End-1)
-	}
-	return fmt.Sprintf("Offsets %d to %d are lost: reachable nodes (%s) hold only unconfirmed records there, which a later leader may have replaced.",
-		gap.Start, gap.End-1, formatList(slices.Compact(sortNodes(holders))))
 }
 
 // describePossibleExpiry returns a message if lost begins before the first record of a quarantined source. Only the WAL
@@ -399,10 +364,6 @@ func formatConfirmation(group *controller.Group, recovery *api.Recovery, logEnd 
 // checkGapRepair adds the unreachable voters to the recovery of a group that leader still leads. Such a group
 // takes appends, so its records are not given up merely because a node is stopped.
 func checkGapRepair(recovery *api.Recovery, leader survivor, copies map[ids.Node]*node.GroupCopies, abandoned []ids.Node) error {
-	// An older release would make itself the only voter.
-	if !copies[leader.Node].CanShareState && !leader.isSoleVoter() {
-		return newError(controller.CodeConflict, "node %d leads group %s and runs a version that cannot close its gaps; upgrade it", leader.Node, recovery.Group)
-	}
 	var unreachable []ids.Node
 	for _, member := range leader.report.Members {
 		if member.IsVoter && copies[member.Node] == nil {
@@ -427,53 +388,7 @@ func describeUnreachable(voters []ids.Node) string {
 		"Recover only if they are gone for good; never start them again with their old data.", formatList(voters))
 }
 
-// mayLackProducersOf reports whether other runs a release that takes a term start which s has lost for a fork.
-func (s survivor) mayLackProducersOf(other survivor) bool {
-	history, otherHistory := s.report.History, other.report.History
-	return len(history.Skipped) > 0 && otherHistory.CurrentTerm == 0 && slices.ContainsFunc(otherHistory.Terms, func(term replica.Term) bool {
-		isKnown := slices.ContainsFunc(history.Terms, func(own replica.Term) bool { return own.Term == term.Term })
-		return !isKnown && term.Index >= history.Skipped[0].FirstIndex && term.Offset < s.findSharedEnd(other)
-	})
-}
-
-// describeMissedRecovery returns a message if a node knows of a later generation than that of source.
-func describeMissedRecovery(source survivor, copies map[ids.Node]*node.GroupCopies) []string {
-	var knownTerm uint64
-	for _, answer := range copies {
-		knownTerm = max(knownTerm, answer.KnownTerm)
-		for _, report := range slices.Concat(answer.Current, answer.Quarantined) {
-			knownTerm = max(knownTerm, report.LastTerm, report.History.CurrentTerm)
-		}
-	}
-	if raft.GetGeneration(knownTerm) <= raft.GetGeneration(source.LastTerm) {
-		return nil
-	}
-	return []string{"The source's log predates an earlier recovery, after which other records may have been acknowledged at its offsets."}
-}
-
-func describeRisks(group *controller.Group, source survivor, survivors []survivor, unreachable []ids.Node) (risks []string) {
-	for _, other := range survivors {
-		if source.mayLackProducersOf(other) {
-			risks = append(risks, fmt.Sprintf("Node %d runs an older version, which may omit the sequences of the records that it supplies. "+
-				"Upgrade it first, or a retry of those appends may be written again.", other.Node))
-		}
-		if history := source.report.History; len(history.Skipped) > 0 && history.MayBeRecoveredIndependently(other.report.History) {
-			risks = append(risks, fmt.Sprintf("Node %d may fill gaps, although no intact WAL shows that it took part in the group's latest recovery. "+
-				"If it has recovered the group independently, stop it first.", other.Node))
-		}
-		if end := min(source.findSharedEnd(other), source.report.History.EndOffset); end < other.CommitOffset {
-			risks = append(risks, fmt.Sprintf("Node %d has committed offsets %d to %d, which are not part of the recovered log. "+
-				"It keeps them in the subdirectory `displaced` of its data directory, unless they are quarantined data: then copy that directory first.", other.Node, end, other.CommitOffset-1))
-		}
-	}
-	commitOffset := source.CommitOffset
-	for _, other := range survivors {
-		commitOffset = max(commitOffset, min(other.CommitOffset, source.findSharedEnd(other)))
-	}
-	if end := source.report.History.EndOffset; commitOffset < end && len(source.report.Members) != 1 {
-		risks = append(risks, fmt.Sprintf("No reachable node has recorded the commit of offsets %d to %d. They are kept, "+
-			"but a later leader may have acknowledged other records there.", commitOffset, end-1))
-	}
+func describeRisks(group *controller.Group, source survivor, unreachable []ids.Node) (risks []string) {
 	if source.IsQuarantined {
 		risks = append(risks, "The source was quarantined because its disk was rolled back or damaged, so it may be old or incomplete.")
 	}

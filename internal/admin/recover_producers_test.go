@@ -30,9 +30,9 @@ func TestProducerFilesOfAnotherHistoryAreNotUsed(t *testing.T) {
 		"earlier generation": {recoveredTerm, newCopyReport(1, 70), true},
 	} {
 		_, request, err := planRecovery(&controller.Group{ID: 2, Voters: []ids.Node{1, 2, 3}}, map[ids.Node]*node.GroupCopies{
-			1: {Current: []node.CopyReport{newCopyReport(test.sourceTerm, 100)}, CanShareState: true},
-			2: {Quarantined: []node.CopyReport{test.donor}, CanShareState: true},
-		}, "")
+			1: {Current: []node.CopyReport{newCopyReport(test.sourceTerm, 100)}},
+			2: {Quarantined: []node.CopyReport{test.donor}},
+		}, noChoices)
 		require.NoError(t, err, name)
 		require.Equal(t, []node.Donor{{Node: 2, IsDiverged: test.isDiverged}}, request.Donors, name)
 	}
@@ -43,10 +43,12 @@ func TestPlanForAProducerGapKeepsTheLeaderAndNamesTheRisk(t *testing.T) {
 	leader.Role, leader.HasProducerGap = leaderRole, true
 	leader.Members = []node.MemberReport{{Node: 1, Incarnation: 7, IsVoter: true}}
 	recovery, request, err := planRecovery(&controller.Group{ID: 2, Voters: []ids.Node{1}}, map[ids.Node]*node.GroupCopies{
-		1: {Incarnation: 7, Current: []node.CopyReport{leader}, CanShareState: true},
-	}, "")
+		1: {Incarnation: 7, Current: []node.CopyReport{leader}},
+	}, noChoices)
 	require.NoError(t, err)
 	require.True(t, request.KeepsMembership && request.AbandonsProducers)
 	require.Empty(t, request.LostRanges)
 	require.Contains(t, strings.Join(recovery.MayBeLost, " "), "may be written again")
+	require.Contains(t, strings.Join(recovery.Refusals, " "), "--forget-producers")
+	require.True(t, request.RequiresProducers)
 }

@@ -3,63 +3,18 @@ package admin
 import (
 	"errors"
 	"flag"
-	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
+	"pacelog/internal/api"
 	"pacelog/internal/ids"
-	"pacelog/internal/node"
-	"pacelog/internal/replica"
 	"pacelog/internal/storage/segment"
 )
 
-var salvageSeedCount = flag.Uint64("salvage-seeds", 5000, "number of histories in TestRecoveryFromDamagedWALs")
-
-// modelRecovery is the outcome of a recovery from the salvaged WALs of survivors.
-type modelRecovery struct {
-	survivors    []*modelVoter
-	source       *modelVoter
-	termByOffset map[int64]uint64 // identifies the records of the recovered log
-	endOffset    int64
-	messages     []string
-}
-
-func recoverModel(t *testing.T, survivors ...*modelVoter) *modelRecovery {
-	replicas, copies := map[ids.Node]*replica.Replica{}, map[ids.Node]*node.GroupCopies{}
-	for _, v := range survivors {
-		replicas[v.id] = v.salvageWAL(t, true)
-		copies[v.id] = &node.GroupCopies{Quarantined: []node.CopyReport{buildCopyReport(replicas[v.id])}, PlacedNodes: []ids.Node{1, 2, 3}}
-	}
-	plan, request, err := planRecovery(&controller.Group{ID: 2, Topic: "t", Voters: []ids.Node{1, 2, 3}}, copies, "")
-	require.NoError(t, err)
-	result := &modelRecovery{
-		survivors: survivors, termByOffset: map[int64]uint64{}, messages: plan.MayBeLost, endOffset: replicas[plan.Source.Node].GetWholeHistory().EndOffset,
-		source: survivors[slices.IndexFunc(survivors, func(v *modelVoter) bool { return v.id == plan.Source.Node })],
-	}
-	for _, fill := range append(request.Fills, node.Fill{Node: plan.Source.Node, Offsets: segment.Range{End: result.endOffset}}) {
-		for offset := fill.Offsets.Start; offset < fill.Offsets.End; offset++ {
-			for _, held := range replicas[fill.Node].GetBatchesInMemory(segment.Range{Start: offset, End: offset + 1}, 1) {
-				result.termByOffset[offset] = uint64(held.Data.GetLeaderEpoch())
-			}
-		}
-	}
-	return result
-}
-
-// namesOffset reports whether a message has format, with a first and a last offset that enclose offset.
-func (r *modelRecovery) namesOffset(format string, offset int64) bool {
-	return slices.ContainsFunc(r.messages, func(message string) bool {
-		var first, last int64
-		_, err := fmt.Sscanf(message, format, &first, &last)
-		return err == nil && first <= offset && offset <= last
-	})
-}
+var salvageSeedCount = flag.Uint64("salvage-seeds", 5000, "number of histories in each model of recoveries")
 
 func (v *modelVoter) hasIntactEntry(matches func(modelWrite, modelEntry) bool) bool {
 	return slices.ContainsFunc(v.writes, func(write modelWrite) bool {
@@ -81,7 +36,7 @@ func (v *modelVoter) findIntactWrite(entry modelEntry) int {
 }
 
 // hasLostElectionBeforeCommit reports whether the term changes in lost writes before an intact one commits entry.
-// The salvage then discards entry; see TestRecoveryKeepsADiscardedRecordThatTheSourceConfirms.
+// The entry may then be unproven; see TestRecoveryExportsARecordThatALostElectionHides.
 func (v *modelVoter) hasLostElectionBeforeCommit(entry modelEntry) bool {
 	lastTerm, isAfterLoss := entry.term, false
 	for _, write := range v.writes[v.findIntactWrite(entry):] {
@@ -130,8 +85,7 @@ func (r *modelRecovery) hasProof(holder *modelVoter, entry modelEntry) bool {
 			}
 		}
 	}
-	isAccepted := func(write modelWrite, saved modelEntry) bool { return saved == entry && write.term == entry.term }
-	return holder != r.source && holder.term <= entry.term+1 && holder.hasIntactEntry(isAccepted) && r.source.hasIntactEntry(isAccepted)
+	return false
 }
 
 func (r *modelRecovery) checkAcknowledgedOffset(entry modelEntry, offset int64, committed []modelEntry) error {
@@ -142,36 +96,26 @@ func (r *modelRecovery) checkAcknowledgedOffset(entry modelEntry, offset int64, 
 	switch {
 	case term == entry.term:
 		return nil
+	case r.isUnproven(offset) && isHeld: // the operator has kept it
+		return nil
 	case isHeld && hasLaterRecord:
 		return errors.New("an uncommitted record precedes a committed one")
-	case isHeld && !r.namesOffset("No reachable node has recorded the commit of offsets %d to %d.", offset):
+	case isHeld && !r.isNamedUncommitted(offset):
 		return errors.New("replaced without a message")
-	case !isHeld && offset < r.endOffset && !r.namesOffset("Offsets %d to %d are lost", offset):
-		return errors.New("lost without a message")
+	case !isHeld && offset < r.endOffset && !r.isNamedLost(offset) && !r.isUnproven(offset):
+		return errors.New("lost without a refusal")
 	}
 	for _, v := range r.survivors {
 		if r.hasProof(v, entry) && !v.hasLostElectionBeforeCommit(entry) {
 			return errors.New("lost although a survivor provably holds it")
 		}
-		if v.findIntactWrite(entry) >= 0 && r.namesOffset("Offsets %d to %d are lost: no reachable node holds them.", offset) {
-			return errors.New("the message denies that a survivor holds it")
-		}
 	}
-	return nil
-}
-
-func (r *modelRecovery) formatState() string {
-	var text strings.Builder
-	for _, v := range r.survivors {
-		for _, write := range v.writes {
-			fmt.Fprintf(&text, "node %d: term %d, commit %d, lost %t, base %t: %v\n", v.id, write.term, write.commitIndex, write.isLost, write.base != nil, write.entries)
-		}
-	}
-	return fmt.Sprintf("%ssource %d, terms by offset %v, messages %.70q", &text, r.source.id, r.termByOffset, r.messages)
+	return r.checkExport(modelRecord{offset, entry.term})
 }
 
 func TestRecoveryFromDamagedWALs(t *testing.T) {
-	for seed := range *salvageSeedCount {
+	t.Parallel()
+	runSeeds(t, func(t *testing.T, seed uint64) {
 		random, group := rand.New(rand.NewPCG(seed, 0)), newModelGroup(t)
 		for range 6 + random.IntN(24) {
 			group.runRandomStep(random)
@@ -179,19 +123,35 @@ func TestRecoveryFromDamagedWALs(t *testing.T) {
 		random.Shuffle(3, func(i, j int) { group.voters[i], group.voters[j] = group.voters[j], group.voters[i] })
 		survivors := group.voters[:1+random.IntN(3)]
 		for _, v := range survivors {
-			for range min(len(v.writes), random.IntN(3)) {
-				v.writes[random.IntN(len(v.writes))].isLost = true
+			writes := v.writes[1:] // TestRepeatedRecoveriesFromDamagedWALs also damages bases
+			for range min(len(writes), random.IntN(3)) {
+				writes[random.IntN(len(writes))].isLost = true
 			}
 		}
-		result := recoverModel(t, survivors...)
-		for _, entry := range group.committed {
-			for offset := entry.offsets.Start; offset < entry.offsets.End; offset++ {
-				if err := result.checkAcknowledgedOffset(entry, offset, group.committed); err != nil {
-					t.Fatalf("seed %d, offset %d of entry %v: %v\n%s", seed, offset, entry, err, result.formatState())
+		for _, choices := range []*api.RecoverRequest{keepUnproven, exportUnproven} {
+			result, err := recoverWithChoices(t, 2, choices, survivors...)
+			require.NoError(t, err)
+			for _, entry := range group.committed {
+				for offset := entry.offsets.Start; offset < entry.offsets.End; offset++ {
+					if err := result.checkAcknowledgedOffset(entry, offset, group.committed); err != nil {
+						t.Fatalf("seed %d, unproven %s, offset %d of entry %v: %v\n%s", seed, choices.Unproven, offset, entry, err, result)
+					}
 				}
 			}
 		}
-	}
+	})
+}
+
+// requireUnprovenRecord requires that a recovery is refused until the operator keeps record at its offset or exports it.
+func requireUnprovenRecord(t *testing.T, id ids.Group, record modelRecord, survivors ...*modelVoter) {
+	kept, err := recoverWithChoices(t, id, keepUnproven, survivors...)
+	require.NoError(t, err)
+	require.True(t, kept.isUnproven(record.offset), kept)
+	require.Equal(t, record.term, kept.termByOffset[record.offset], kept)
+	exported, err := recoverWithChoices(t, id, exportUnproven, survivors...)
+	require.NoError(t, err)
+	require.NotContains(t, exported.termByOffset, record.offset, exported)
+	require.True(t, exported.exported[record], exported)
 }
 
 func (v *modelVoter) loseLastWrite() { v.writes[len(v.writes)-1].isLost = true }
@@ -210,10 +170,10 @@ func TestRecoveryKeepsTheLastAppendOfACrashedLeader(t *testing.T) {
 	g.electLeader(damaged, wiped, 2)
 	damaged.loseLastWrite()
 	g.commitRecord(wiped)
-	require.Equal(t, map[int64]uint64{0: 1, 1: 2}, recoverModel(t, crashed, damaged).termByOffset)
-	damaged.loseLastWrite() // it repeats the previous terms, so that only the quorum remains as a proof
+	require.Equal(t, modelRecords{0: 1, 1: 2}, recoverModel(t, crashed, damaged).termByOffset)
+	damaged.loseLastWrite() // it repeats the previous terms
 	g.commitRecord(wiped)
-	require.Equal(t, map[int64]uint64{0: 1, 2: 2}, recoverModel(t, crashed, damaged).termByOffset)
+	requireUnprovenRecord(t, 2, modelRecord{0, 1}, crashed, damaged)
 }
 
 func TestRecoveryDoesNotPreferADeposedLeaderWithADamagedWAL(t *testing.T) {
@@ -228,7 +188,7 @@ func TestRecoveryDoesNotPreferADeposedLeaderWithADamagedWAL(t *testing.T) {
 	g.electLeader(damaged, wiped, 2)
 	damaged.loseLastWrite()
 	g.commitRecord(wiped)
-	require.Equal(t, map[int64]uint64{0: 1, 1: 1, 2: 2}, recoverModel(t, deposed, damaged).termByOffset)
+	require.Equal(t, modelRecords{0: 1, 1: 1, 2: 2}, recoverModel(t, deposed, damaged).termByOffset)
 }
 
 func TestRecoveryPrefersCommittedRecordsToALaterTermThatTheyReplaced(t *testing.T) {
@@ -240,10 +200,10 @@ func TestRecoveryPrefersCommittedRecordsToALaterTermThatTheyReplaced(t *testing.
 	g.replicateEntries(deposed, 3)
 	deposed.loseLastWrite()
 	g.replicateEntries(lagging, 2)
-	require.Equal(t, map[int64]uint64{0: 1}, recoverModel(t, deposed, lagging).termByOffset)
+	require.Equal(t, modelRecords{0: 1}, recoverModel(t, deposed, lagging).termByOffset)
 }
 
-func TestRecoveryKeepsADiscardedRecordThatTheSourceConfirms(t *testing.T) {
+func TestRecoveryExportsARecordThatALostElectionHides(t *testing.T) {
 	g := newModelGroup(t)
 	source, donor := g.voters[0], g.voters[1]
 	g.appendEntry(1)
@@ -259,11 +219,9 @@ func TestRecoveryKeepsADiscardedRecordThatTheSourceConfirms(t *testing.T) {
 	donor.loseLastWrite() // it repeats the previous terms
 	g.commitRecord(donor)
 	g.appendEntry(1)
-	var err error
-	if result := recoverModel(t, source, donor); result.termByOffset[0] != 1 {
-		err = errors.New(strings.Join(result.messages, " "))
-	}
-	expectedtest.RequireFailure(t, err, "Offsets 0 to 0 are lost: reachable nodes (2) hold only unconfirmed records")
+	result := recoverModel(t, source, donor)
+	require.True(t, result.isNamedLost(0), result)
+	require.True(t, result.exported[modelRecord{0, 1}], result)
 }
 
 // Three of five voters can elect a leader without the record at offset 0. No recovery can tell whether they did.
@@ -292,13 +250,9 @@ func TestRecoveryKeepsTheLastAppendOfACrashedLeaderWithFiveVoters(t *testing.T) 
 	g.electLeader(damaged, wiped, 2)
 	damaged.loseLastWrite()
 	g.commitRecord(wiped)
-	require.Equal(t, map[int64]uint64{0: 1, 1: 2}, recoverModel(t, crashed, damaged).termByOffset)
-	require.Equal(t, map[int64]uint64{0: 1, 1: 2}, recoverModel(t, damaged).termByOffset)
+	require.Equal(t, modelRecords{0: 1, 1: 2}, recoverModel(t, crashed, damaged).termByOffset)
+	require.Equal(t, modelRecords{0: 1, 1: 2}, recoverModel(t, damaged).termByOffset)
 	damaged.loseLastWrite() // it repeats the previous terms
 	g.commitRecord(wiped)
-	var err error
-	if result := recoverModel(t, crashed, damaged); result.termByOffset[0] != 1 {
-		err = errors.New(strings.Join(result.messages, " "))
-	}
-	expectedtest.RequireFailure(t, err, "Offsets 0 to 1 are lost: reachable nodes (1, 2) hold only unconfirmed records")
+	requireUnprovenRecord(t, 2, modelRecord{0, 1}, crashed, damaged)
 }

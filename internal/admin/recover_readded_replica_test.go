@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/raft"
 )
 
@@ -43,7 +42,7 @@ func TestReaddedReplicaWithoutABaseKeepsItsRecordsBeforeALostElection(t *testing
 			c.commitRecords(2, readded)
 		})
 		c.commitRecords(1, readded)
-		result := c.requireRecovery(readded)
+		result := c.requireRecoveryWithChoices(keepUnproven, readded)
 		for _, offset := range []int64{2, 3} {
 			if result.termByOffset[offset] == 0 {
 				return fmt.Errorf("the intact committed record at offset %d was given up", offset)
@@ -52,7 +51,7 @@ func TestReaddedReplicaWithoutABaseKeepsItsRecordsBeforeALostElection(t *testing
 		return nil
 	}
 	require.NoError(t, checkRecovery(false))
-	expectedtest.RequireFailure(t, checkRecovery(true), "was given up")
+	require.NoError(t, checkRecovery(true))
 }
 
 // A successor that an intact membership entry names can have a successor of its own.
@@ -65,8 +64,8 @@ func TestSalvageOfAReaddedReplicaKeepsNoRecordOfAnAbandonedRecovery(t *testing.T
 	c.commitRecords(2, readded)
 
 	// From here on, source stands for a fourth node, which missed the first recovery.
-	source.writes, source.stored, source.storeCreator = sharedWrites, modelRecords{}, 0
-	c.term = sharedTerm + 10 // stands for raft.GetClockTerm
+	source.writes, source.stored, source.storeID = sharedWrites, modelRecords{}, firstStoreID
+	c.term = sharedTerm + 10 // before cluster version 5, the clock chose the term
 	c.requireRecovery(source)
 	c.commitRecords(4, leader)
 	readded.loseWrites(func() { c.syncFollowers(readded) })

@@ -8,6 +8,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/raft"
+	"pacelog/internal/replica"
 	"pacelog/internal/storage/segment"
 )
 
@@ -25,8 +26,8 @@ func rankReports(t *testing.T, reports ...node.CopyReport) []survivor {
 // newReportWithoutBase is newCopyReport for a salvage whose first entry has index 86.
 func newReportWithoutBase(term, index uint64) node.CopyReport {
 	report := newCopyReport(term, index, segment.Range{End: 85})
-	report.History.Terms, report.History.CurrentTerm = nil, term+1
-	report.History.Skipped = []raft.SkippedEntries{{FirstIndex: 1, LastIndex: 85, NextTerm: term}}
+	report.History.Terms = []replica.Term{{TermStart: raft.TermStart{Term: term, Index: 86, Offset: 85}}}
+	report.History.CurrentTerm, report.History.HasSkipped, report.History.LastIndexes = term+1, true, map[uint64]uint64{term: index}
 	return report
 }
 
@@ -42,7 +43,7 @@ func TestSecondRecoveryFillsAGapFromACopyWithoutABase(t *testing.T) {
 		donor := newReportWithoutBase(donorTerm, 90)
 		donor.History.CurrentTerm = donorTerm
 		survivors := rankReports(t, newCopyReport(term, 100, gap), donor)
-		_, _, lost := planFills(survivors[0], survivors, "")
+		_, _, lost := planFills(survivors[0], survivors, []segment.Range{gap}, survivor.findSharedEnd, "")
 		require.ElementsMatch(t, expectedLost, lost, "donorTerm %d", donorTerm)
 	}
 }

@@ -1,13 +1,9 @@
 package admin
 
 import (
-	"errors"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"pacelog/internal/expectedtest"
 )
 
 // keepOnlySegments stores the committed records of n, and removes its WAL.
@@ -34,7 +30,7 @@ func TestSegmentsWithDifferentLastTermsFillEachOthersGaps(t *testing.T) {
 	c.keepOnlySegments(lagging)
 	c.keepOnlySegments(damaged)
 	delete(damaged.stored, 1)
-	require.Len(t, c.requireRecovery(lagging, damaged).termByOffset, 5)
+	require.Len(t, c.requireRecoveryWithChoices(keepUnproven, lagging, damaged).termByOffset, 5)
 }
 
 // recoverIndependently returns the segments of two recoveries that reach one generation. The later has three records.
@@ -64,14 +60,8 @@ func TestSegmentsOfAnIndependentRecoveryFillNoGap(t *testing.T) {
 	c, abandoned, source := recoverIndependently(t, 1)
 	c.keepOnlySegments(source)
 	delete(source.stored, 1)
-	result, err := c.recoverGroup(t, 2, []*modelNode{abandoned, source})
-	require.NoError(t, err)
-	require.Contains(t, strings.Join(result.messages, " "), "Node 1 may fill gaps")
-	require.NotContains(t, strings.Join(result.messages, " "), "Node 3 may fill gaps")
-	if _, isHeld := result.termByOffset[1]; isHeld {
-		err = errors.New("offset 1 has an abandoned record")
-	}
-	expectedtest.RequireFailure(t, err, "has an abandoned record")
+	require.NoError(t, c.checkRecoveredRecords(abandoned, source))
+	requireUnprovenRecord(t, 2, modelRecord{1, abandoned.stored[1]}, &abandoned.modelVoter, &source.modelVoter)
 }
 
 // The running digest after the gap covers the batch at offset 2, which no survivor holds, so it cannot be compared.
@@ -87,7 +77,7 @@ func TestIntactBatchesDoNotShowWhetherADonorRecoveredIndependently(t *testing.T)
 	}
 	require.Equal(t, listIntactBatches(elected, electedDonor, electedSource), listIntactBatches(recovered, recoveredDonor, recoveredSource))
 	require.NotEqual(t, elected.acknowledged[1], recovered.acknowledged[1])
-	require.Contains(t, elected.requireRecovery(electedSource, electedDonor).termByOffset, int64(1))
+	require.Contains(t, elected.requireRecoveryWithChoices(keepUnproven, electedSource, electedDonor).termByOffset, int64(1))
 }
 
 // The default number of seeds of TestRepeatedRecoveriesFromDamagedWALs omits these histories.
@@ -110,5 +100,5 @@ func TestRecoveriesAfterRareDiskDamage(t *testing.T) {
 }
 
 func TestRecoveryKeepsSegmentsBelowAForkAfterSkippedEntries(t *testing.T) {
-	expectedtest.RequireFailure(t, checkRandomRecoveries(t, 35025, false), "given up although a survivor's segments hold it")
+	require.NoError(t, checkRandomRecoveries(t, 35025, false))
 }

@@ -45,25 +45,21 @@ func TestGapOfALeaderIsGivenUpOnlyIfNoVoterCanHoldIt(t *testing.T) {
 		leader.Members = append(leader.Members, node.MemberReport{Node: id, IsVoter: true})
 	}
 	copies := map[ids.Node]*node.GroupCopies{
-		1: {Current: []node.CopyReport{leader}, CanShareState: true},
+		1: {Current: []node.CopyReport{leader}},
 		2: {Current: []node.CopyReport{newCopyReport(1, 100, segment.Range{Start: 20, End: 40})}},
 	}
-	_, _, err := planRecovery(group, copies, "")
+	_, _, err := planRecovery(group, copies, noChoices)
 	require.ErrorContains(t, err, "unreachable voters (3)")
-	withoutThird, _, err := planRecovery(group, copies, "", 3)
+	withoutThird, _, err := planRecovery(group, copies, noChoices, 3)
 	require.NoError(t, err)
 
 	copies[3] = &node.GroupCopies{}
-	recovery, request, err := planRecovery(group, copies, "")
+	recovery, request, err := planRecovery(group, copies, noChoices)
 	require.NoError(t, err)
 	require.NotEqual(t, withoutThird.Confirmation, recovery.Confirmation)
 	require.True(t, request.KeepsMembership)
 	require.Equal(t, []node.Fill{{Node: 2, Offsets: segment.Range{Start: 10, End: 20}}}, request.Fills)
 	require.Equal(t, []segment.Range{{Start: 20, End: 30}}, request.LostRanges)
-
-	copies[1].CanShareState = false
-	_, _, err = planRecovery(group, copies, "")
-	require.ErrorContains(t, err, "upgrade it")
 }
 
 func TestCopyFromBeforeAPurgeIsTheLastChoice(t *testing.T) {
@@ -73,10 +69,10 @@ func TestCopyFromBeforeAPurgeIsTheLastChoice(t *testing.T) {
 		compacted := newCopyReport(1, 70, segment.Range{Start: 40, End: 70}.Subtract([]segment.Range{{Start: oldFillEnd, End: 50}})...)
 		source.PurgePoint, compacted.CompactedThrough = 50, 50
 		recovery, request, err := planRecovery(&controller.Group{ID: 2, Voters: []ids.Node{1, 2, 3}}, map[ids.Node]*node.GroupCopies{
-			1: {Current: []node.CopyReport{source}, CanShareState: true},
-			2: {Quarantined: []node.CopyReport{newCopyReport(1, 90)}, CanShareState: true},
+			1: {Current: []node.CopyReport{source}},
+			2: {Quarantined: []node.CopyReport{newCopyReport(1, 90)}},
 			3: {Quarantined: []node.CopyReport{compacted}},
-		}, "")
+		}, noChoices)
 		require.NoError(t, err)
 		expectedFills := []node.Fill{{Node: 2, Offsets: segment.Range{Start: 50, End: 60}}, {Node: 3, Offsets: segment.Range{End: 40}}}
 		if warnings := strings.Join(recovery.MayBeLost, " "); expectsWarning {
@@ -88,6 +84,6 @@ func TestCopyFromBeforeAPurgeIsTheLastChoice(t *testing.T) {
 			require.Empty(t, recovery.Refusals)
 		}
 		require.Equal(t, append(expectedFills, node.Fill{Node: 2, Offsets: segment.Range{Start: 40, End: oldFillEnd}}), request.Fills)
-		require.Equal(t, []node.Donor{{Node: 2}}, request.Donors)
+		require.Equal(t, []node.Donor{{Node: 2}, {Node: 3}}, request.Donors)
 	}
 }

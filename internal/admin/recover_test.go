@@ -30,13 +30,15 @@ func TestRecoveryPlan(t *testing.T) {
 	group := &controller.Group{ID: 2, Topic: "t", Voters: []ids.Node{1, 2, 3, 4, 5}}
 	newReports := func(term, index uint64, gaps ...segment.Range) []node.CopyReport {
 		report := newCopyReport(term, index, gaps...)
+		report.Membership = &raft.Membership{}
 		for _, voter := range group.Voters {
+			report.Membership.Members = append(report.Membership.Members, raft.Member{Node: voter, Incarnation: 7, IsVoter: true})
 			report.Members = append(report.Members, node.MemberReport{Node: voter, Incarnation: 7, IsVoter: true})
 		}
 		return []node.CopyReport{report}
 	}
 	newCopies := func(term, index uint64, gaps ...segment.Range) *node.GroupCopies {
-		return &node.GroupCopies{Incarnation: 7, Current: newReports(term, index, gaps...), CanShareState: true}
+		return &node.GroupCopies{Incarnation: 7, Current: newReports(term, index, gaps...)}
 	}
 	blocked := newCopies(1, 10)
 	blocked.Current[0].IsBlocked = true
@@ -68,7 +70,7 @@ func TestRecoveryPlan(t *testing.T) {
 		"majority remains":     {map[ids.Node]*node.GroupCopies{1: newCopies(1, 10), 2: newCopies(1, 10), 3: newCopies(1, 9)}, 0, "can elect a leader"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			recovery, _, err := planRecovery(group, test.copies, "")
+			recovery, _, err := planRecovery(group, test.copies, noChoices)
 			if test.source == 0 {
 				require.ErrorContains(t, err, test.text)
 				return
@@ -88,7 +90,7 @@ func TestGapsAreFilledOnlyFromTheSameHistory(t *testing.T) {
 		1: {Current: []node.CopyReport{newCopyReport(2, 100, segment.Range{Start: 10, End: 95})}},
 		2: {Quarantined: []node.CopyReport{newCopyReport(1, 90, segment.Range{Start: 20, End: 30})}},
 		3: {Incarnation: 8, Current: []node.CopyReport{uncommitted}},
-	}, "")
+	}, noChoices)
 	require.NoError(t, err)
 	require.Equal(t, []node.Fill{
 		{Node: 3, Offsets: segment.Range{Start: 82, End: 85}},
@@ -109,9 +111,9 @@ func TestUnreachableReplicasAreReplacedOnlyIfRecordsAreGivenUp(t *testing.T) {
 	leader.Members = []node.MemberReport{{Node: 1, IsVoter: true}, {Node: 2, IsVoter: true}, {Node: 3, IsVoter: true}, {Node: 4}}
 	for gapStart, expected := range map[int64][]ids.Node{3: {3, 4}, 4: nil} {
 		_, request, err := planRecovery(&controller.Group{ID: 2}, map[ids.Node]*node.GroupCopies{
-			1: {Current: []node.CopyReport{leader}, CanShareState: true},
+			1: {Current: []node.CopyReport{leader}},
 			2: {Current: []node.CopyReport{newCopyReport(1, 10, segment.Range{Start: gapStart, End: 6})}},
-		}, "", 3)
+		}, noChoices, 3)
 		require.NoError(t, err)
 		require.Equal(t, expected, request.AbandonedNodes)
 	}
@@ -122,7 +124,7 @@ func TestWALFilesFillWhatNoSurvivorHolds(t *testing.T) {
 	report.WALRanges = []segment.Range{{Start: 60, End: 100}}
 	recovery, request, err := planRecovery(&controller.Group{ID: 2, Voters: []ids.Node{1, 2, 3}}, map[ids.Node]*node.GroupCopies{
 		1: {Current: []node.CopyReport{report}}, 2: {Quarantined: []node.CopyReport{newCopyReport(1, 70, segment.Range{End: 10})}},
-	}, "")
+	}, noChoices)
 	require.NoError(t, err)
 	require.Equal(t, []node.Fill{{Node: 1, Offsets: segment.Range{Start: 70, End: 100}}, {Node: 2, Offsets: segment.Range{Start: 10, End: 70}}}, request.Fills)
 	require.EqualValues(t, 10, recovery.LostOffsetCount)
@@ -131,12 +133,12 @@ func TestWALFilesFillWhatNoSurvivorHolds(t *testing.T) {
 func TestMetadataIsNeverRecoveredWithAGap(t *testing.T) {
 	group := &controller.Group{ID: ids.MetadataGroup, Voters: []ids.Node{1, 2, 3}}
 	copies := map[ids.Node]*node.GroupCopies{4: {Current: []node.CopyReport{newCopyReport(1, 100, segment.Range{Start: 10, End: 20})}}}
-	_, _, err := planRecovery(group, copies, "")
+	_, _, err := planRecovery(group, copies, noChoices)
 	require.ErrorContains(t, err, "has a gap")
 
 	for index, expectedSource := range map[uint64]ids.Node{15: 5, 50: 4} {
 		copies[5] = &node.GroupCopies{Current: []node.CopyReport{newCopyReport(1, index)}}
-		recovery, _, err := planRecovery(group, copies, "")
+		recovery, _, err := planRecovery(group, copies, noChoices)
 		require.NoError(t, err)
 		require.Equal(t, expectedSource, recovery.Source.Node)
 	}

@@ -88,7 +88,22 @@ type RecoverRequest struct {
 	AbandonedNodes []ids.Node `json:"abandoned_nodes,omitempty"`
 	// StaleCopies is required if only a copy from before a purge of tombstones holds some offsets.
 	StaleCopies StaleCopyPolicy `json:"stale_copies,omitempty"`
+	// AcceptsLoss is required if the plan gives up offsets that a survivor knows to be committed, or restarts the group empty.
+	AcceptsLoss bool `json:"accept_loss,omitempty"`
+	// Unproven is required if WAL damage hides whether some intact records belong to the log.
+	Unproven UnprovenPolicy `json:"unproven,omitempty"`
+	// ForgetsProducers is required if the log keeps records whose named producers no survivor knows.
+	ForgetsProducers bool `json:"forget_producers,omitempty"`
 }
+
+// UnprovenPolicy decides on intact records that a later leader or recovery may have replaced.
+type UnprovenPolicy string
+
+// The policies.
+const (
+	KeepUnproven   UnprovenPolicy = "keep"   // an offset may hold another record than was acknowledged there
+	ExportUnproven UnprovenPolicy = "export" // acknowledged records may leave the log
+)
 
 // StaleCopyPolicy decides on records of which nothing can tell any more whether their keys were deleted.
 type StaleCopyPolicy string
@@ -115,7 +130,7 @@ type Recovery struct {
 	IsDone     bool                `json:"is_done"`
 	Source     RecoveryCandidate   `json:"source"`
 	Candidates []RecoveryCandidate `json:"candidates"` // the best first
-	// LostOffsetCount is the part of the source's gaps that no other candidate fills.
+	// LostOffsetCount is the number of offsets below the recovered log's end that have no record in it.
 	LostOffsetCount  int64      `json:"lost_offset_count"`
 	UnreachableNodes []ids.Node `json:"unreachable_nodes"`
 	MayBeLost        []string   `json:"may_be_lost"`  // sentences for the operator

@@ -17,24 +17,52 @@ type TopicPartitions struct {
 	KeyPartitions []int32 `json:"key_partitions"`
 }
 
+// KeyValue belongs to a record or a header. nil is a missing key, or a tombstone.
+type KeyValue struct {
+	Key   []byte `json:"key_base64"`
+	Value []byte `json:"value_base64"`
+}
+
+// Record is an element of a RecordPage.
+type Record struct {
+	KeyValue
+	Offset          int64      `json:"offset"`
+	TimestampMillis int64      `json:"timestamp_ms"`
+	Headers         []KeyValue `json:"headers"`
+}
+
+// AppendResponse locates an append of the data API.
+type AppendResponse struct {
+	Offset      int64 `json:"offset"`
+	IsDuplicate bool  `json:"is_duplicate"`
+}
+
+// AppendRecords appends one batch through the data API. It ignores the offsets. A negative timestamp becomes the time of arrival.
+func (c *Client) AppendRecords(ctx context.Context, topic string, query url.Values, records []Record) (*AppendResponse, error) {
+	type newRecord struct {
+		KeyValue
+		TimestampMillis *int64     `json:"timestamp_ms,omitempty"`
+		Headers         []KeyValue `json:"headers,omitempty"`
+	}
+	body := make([]newRecord, len(records))
+	for index, record := range records {
+		if body[index] = (newRecord{KeyValue: record.KeyValue, Headers: record.Headers}); record.TimestampMillis >= 0 {
+			body[index].TimestampMillis = &record.TimestampMillis
+		}
+	}
+	path := "/v1/topics/" + url.PathEscape(topic) + "/batches?" + query.Encode()
+	return callPath[AppendResponse](ctx, c, http.MethodPost, path, map[string]any{"records": body})
+}
+
 // RecordPage is a page of the data API, read with encoding=base64.
 type RecordPage struct {
-	Records []struct {
-		Offset          int64  `json:"offset"`
-		TimestampMillis int64  `json:"timestamp_ms"`
-		Key             []byte `json:"key_base64"`
-		Value           []byte `json:"value_base64"`
-		Headers         []struct {
-			Key   []byte `json:"key_base64"`
-			Value []byte `json:"value_base64"`
-		} `json:"headers"`
-	} `json:"records"`
-	TopicID         string `json:"topic_id"` // empty from an older node
-	NextOffset      int64  `json:"next_offset"`
-	LogStart        int64  `json:"log_start"`
-	LogEnd          int64  `json:"log_end"`
-	IsCompacted     bool   `json:"is_compacted"`
-	CompactionPoint int64  `json:"compaction_point"`
+	Records         []Record `json:"records"`
+	TopicID         string   `json:"topic_id"` // empty from an older node
+	NextOffset      int64    `json:"next_offset"`
+	LogStart        int64    `json:"log_start"`
+	LogEnd          int64    `json:"log_end"`
+	IsCompacted     bool     `json:"is_compacted"`
+	CompactionPoint int64    `json:"compaction_point"`
 }
 
 // GetTopicPartitions calls the data API, which needs no admin right.

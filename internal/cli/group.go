@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -18,7 +17,8 @@ const groupNameHelp = "GROUP is TOPIC:NUMBER, or metadata for the metadata group
 
 func newGroupCommand() *cobra.Command {
 	return newParentCommand("group", "Inspect and repair log groups (Kafka partitions)",
-		newGroupDescribeCommand(), newTransferLeaderCommand(), newGroupRecoverCommand(), newForgottenCommand(), newPrintDisplacedCommand())
+		newGroupDescribeCommand(), newTransferLeaderCommand(), newGroupRecoverCommand(), newForgottenCommand(),
+		newPrintDisplacedCommand(), newAppendDisplacedCommand())
 }
 
 func newGroupDescribeCommand() *cobra.Command {
@@ -107,19 +107,21 @@ func newTransferLeaderCommand() *cobra.Command {
 func newGroupRecoverCommand() *cobra.Command {
 	var isDryRun bool
 	var abandonedNodes []string
-	var staleCopies string
+	var request api.RecoverRequest
 	command := addForceFlag(newAdminCommand(&cobra.Command{
 		Use:   "recover GROUP",
 		Short: "Restart a group that has lost its majority, or some of its records, for good",
 		Long: `Restart a group that has lost its majority for good, from the longest surviving log. Its gaps are
 filled from the other survivors, quarantined data included. Acknowledged records that none of them holds are
 lost, so first try to bring the other nodes back. A group whose leader has a gap keeps its replicas: only the gap
-is filled or given up. A group without any copy restarts empty. Even with --force, the command refuses while a node
-that runs, or may hold a replica, has neither reported its copy nor been named in --abandon-nodes.
+is filled or given up. A group without any copy restarts empty.
+
+Each node first exports the intact records that the recovered log omits; see 'group append-displaced'. Even with
+--force, the command refuses until each risk that the plan names is accepted by its own flag.
 ` + groupNameHelp,
 		Example: "  pacelog group recover telemetry:17 --dry-run\n  pacelog group recover telemetry:17",
 	}, func(s *session, arguments []string) error {
-		request := api.RecoverRequest{AbandonedNodes: make([]ids.Node, len(abandonedNodes)), StaleCopies: api.StaleCopyPolicy(staleCopies)}
+		request.AbandonedNodes = make([]ids.Node, len(abandonedNodes))
 		for index, text := range abandonedNodes {
 			if err := (*nodeID)(&request.AbandonedNodes[index]).Set(text); err != nil {
 				return fmt.Errorf("--abandon-nodes: %w", err)
@@ -129,14 +131,14 @@ that runs, or may hold a replica, has neither reported its copy nor been named i
 		if err != nil {
 			return err
 		}
-		refusal := strings.Join(plan.Refusals, "; ")
+		refusal := "\n  - " + strings.Join(plan.Refusals, "\n  - ")
 		switch {
-		case isDryRun && refusal != "":
-			return s.printMessage(plan, "%s\nWithout --dry-run, this command is refused: %s.", describeRecovery(plan), refusal)
+		case isDryRun && len(plan.Refusals) > 0:
+			return s.printMessage(plan, "%s\nWithout --dry-run, this command is refused:%s", describeRecovery(plan), refusal)
 		case isDryRun:
 			return s.printMessage(plan, "%s", describeRecovery(plan))
-		case refusal != "":
-			return errors.New(refusal)
+		case len(plan.Refusals) > 0:
+			return fmt.Errorf("nothing was changed, because the recovery of %s needs a decision (--dry-run shows the whole plan):%s", plan.Group, refusal)
 		}
 		s.command.PrintErrln(describeRecovery(plan)) // also with --force: nothing else reports what is lost
 		if err := s.confirm("This cannot be undone."); err != nil {
@@ -150,14 +152,19 @@ that runs, or may hold a replica, has neither reported its copy nor been named i
 		if err != nil {
 			return err
 		}
+		const exportAdvice = "If a node has exported omitted records, 'pacelog cluster status' names the directory."
 		if result.KeepsReplicas {
-			return s.printMessage(result, "Closed the gaps of %s on node %d. The other replicas catch up from it.", result.Group, result.Source.Node)
+			return s.printMessage(result, "Closed the gaps of %s on node %d. The other replicas catch up from it.\n%s", result.Group, result.Source.Node, exportAdvice)
 		}
-		return s.printMessage(result, "Recovered %s from node %d. The other replicas are rebuilt from it.", result.Group, result.Source.Node)
+		return s.printMessage(result, "Recovered %s from node %d. The other replicas are rebuilt from it.\n%s", result.Group, result.Source.Node, exportAdvice)
 	}))
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only show the surviving replicas and what may be lost")
 	command.Flags().StringSliceVar(&abandonedNodes, "abandon-nodes", nil, "comma-separated `IDs` of nodes whose data is given up unless they answer")
-	command.Flags().StringVar(&staleCopies, "stale-copies", "",
+	command.Flags().BoolVar(&request.AcceptsLoss, "accept-loss", false, "give up the committed offsets that the plan names as lost")
+	command.Flags().StringVar((*string)(&request.Unproven), "unproven", "",
+		"`policy` for intact records that a later leader may have replaced: keep (an offset may hold a wrong record) or export (they leave the log)")
+	command.Flags().BoolVar(&request.ForgetsProducers, "forget-producers", false, "continue without lost named producers, whose retries are then written again")
+	command.Flags().StringVar((*string)(&request.StaleCopies), "stale-copies", "",
 		"`policy` for records that only a copy from before a purge of tombstones holds: use (deleted keys may return) or ignore (they are lost)")
 	return command
 }
@@ -198,7 +205,7 @@ func describeRecovery(plan *api.Recovery) string {
 		lines = append(lines, line)
 	}
 	if filledCount := plan.Source.GapOffsets - plan.LostOffsetCount; filledCount > 0 {
-		lines = append(lines, fmt.Sprintf("  the other replicas supply %s that node %d lacks", formatCount(filledCount, "offset"), plan.Source.Node))
+		lines = append(lines, fmt.Sprintf("  other copies supply %s that the replica on node %d lacks", formatCount(filledCount, "offset"), plan.Source.Node))
 	}
 	if len(plan.UnreachableNodes) > 0 {
 		lines = append(lines, "  unreachable: "+formatNodes(plan.UnreachableNodes))

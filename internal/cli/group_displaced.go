@@ -9,35 +9,51 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"pacelog/internal/batch"
+	"pacelog/internal/ids"
 	"pacelog/internal/node/recovery"
 	"pacelog/internal/storage/vfs"
 )
 
+const displacedDirectoryHelp = `DIRECTORY is a subdirectory of displaced/ in a node's data directory, as the status names it. With --group-id, it can
+also be a data-* directory that no running node uses.`
+
+func addGroupIDFlag(command *cobra.Command) *uint32 {
+	return command.Flags().Uint32("group-id", 0, "`ID` of the group to read from a data-* directory, as 'group describe' shows it")
+}
+
 func newPrintDisplacedCommand() *cobra.Command {
-	return &cobra.Command{
+	command := &cobra.Command{
 		Use:   "print-displaced DIRECTORY",
-		Short: "Print the records of a replica that a recovery has replaced",
-		Long: `Print the records of a replica that a recovery has replaced, as lines of JSON. Run it on the node that the
-status names. The last records may never have been acknowledged, and the first are usually in the recovered log too.`,
-		Example: "  pacelog group print-displaced /var/lib/pacelog/displaced/17-5be0cd19137e2179",
+		Short: "Print the records that a recovery has left out of the log",
+		Long: `Print the records that a recovery has left out of the log, as lines of JSON. Some may never have been acknowledged.
+A directory whose name does not end with -export holds a whole replica, whose first records are usually in the log too.
+` + displacedDirectoryHelp,
+		Example: "  pacelog group print-displaced /var/lib/pacelog/displaced/17-0-export",
 		Args:    requireArguments("DIRECTORY"),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			output := bufio.NewWriter(command.OutOrStdout())
-			encoder, decompressor := json.NewEncoder(output), kgo.DefaultDecompressor()
-			encoder.SetEscapeHTML(false)
-			err := recovery.ReadDisplaced(vfs.NewOS(), arguments[0], func(batches []byte) error {
-				stored := &kmsg.FetchResponseTopicPartition{RecordBatches: batches}
-				decoded, _ := kgo.ProcessFetchPartition(kgo.ProcessFetchPartitionOpts{}, stored, decompressor, nil)
-				for _, record := range decoded.Records {
-					printed := newPrintedRecord(record)
-					printed.Group = nil // the partition is not stored
-					if err := encoder.Encode(printed); err != nil {
-						return err
-					}
-				}
-				return decoded.Err
-			})
-			return errors.Join(err, output.Flush())
-		},
 	}
+	groupID := addGroupIDFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		displaced, err := recovery.OpenDisplaced(vfs.NewOS(), arguments[0], ids.Group(*groupID))
+		if err != nil {
+			return err
+		}
+		output := bufio.NewWriter(command.OutOrStdout())
+		encoder, decompressor := json.NewEncoder(output), kgo.DefaultDecompressor()
+		encoder.SetEscapeHTML(false)
+		err = displaced.VisitBatches(func(data batch.Batch) error {
+			stored := &kmsg.FetchResponseTopicPartition{RecordBatches: data}
+			decoded, _ := kgo.ProcessFetchPartition(kgo.ProcessFetchPartitionOpts{}, stored, decompressor, nil)
+			for _, record := range decoded.Records {
+				printed := newPrintedRecord(record)
+				printed.Group = nil // the partition is not stored
+				if err := encoder.Encode(printed); err != nil {
+					return err
+				}
+			}
+			return decoded.Err
+		})
+		return errors.Join(err, output.Flush())
+	}
+	return command
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/node/datadir"
-	"pacelog/internal/node/group"
+	"pacelog/internal/node/recovery"
 	"pacelog/internal/node/walwriter"
 	"pacelog/internal/storage/wal"
 	"pacelog/internal/transport"
@@ -71,11 +71,16 @@ func FuzzWALRecords(f *testing.F) {
 		if err := n.replicas.NewReplay().ApplyPayload(1, payload); err != nil {
 			require.ErrorIs(t, err, walwriter.ErrUndecodable)
 		}
-		var salvaged *group.Group
-		err := new(walwriter.Decoder).VisitRecords(1, payload, func(record walwriter.Record) (err error) {
-			salvaged, err = n.recovery.SalvageRecord(testGroup, salvaged, record)
-			return err
+		salvage := n.recovery.NewSalvage(testGroup)
+		err := new(walwriter.Decoder).VisitRecords(1, payload, func(record walwriter.Record) error {
+			if record.ID != uint64(testGroup) {
+				return nil
+			}
+			return recovery.AddSalvagedRecord(salvage, record)
 		})
+		for _, log := range salvage.Logs {
+			log.Finish(0, 0)
+		}
 		if err != nil {
 			require.ErrorIs(t, err, walwriter.ErrUndecodable)
 		}

@@ -177,16 +177,9 @@ type Group struct {
 	lastSavedTerm, termStartSequence uint64
 	hasRepeatedTerms                 bool
 
-	voteFloor            LogEnd // see SuspendVoting
-	lastLedTerm          uint64 // in this process
-	hasUnverifiedEntries bool   // see NoteLostWrite
-	generationBeforeLoss uint64 // valid with hasUnverifiedEntries
-	lostWriteCount       uint64 // since hasUnverifiedEntries was set
-	hasSuccessor         bool   // see NoteSuccessor
-	assumption           electionAssumption
-	skippedEntries       []SkippedEntries
-	salvage              salvageState
-	hasHadLeader         bool
+	voteFloor    LogEnd // see SuspendVoting
+	lastLedTerm  uint64 // in this process
+	hasHadLeader bool
 
 	role     Role
 	follower followerState

@@ -70,133 +70,31 @@ func (g *Group) DiscardUncommitted() { g.truncateFrom(g.commit + 1) }
 // CommitAll commits every entry of a replica that is being recovered.
 func (g *Group) CommitAll() { g.commitThrough(g.GetLastIndex()) }
 
-// CommitStoredEntries commits the entries of a salvaged replica through index. Its segments prove that commit.
-func (g *Group) CommitStoredEntries(index uint64) { g.commitThrough(index) }
-
-// NoteLostWrite precedes the first SalvageRecord after a damaged WAL write, which may have replaced the uncommitted entries.
-func (g *Group) NoteLostWrite() {
-	if !g.hasUnverifiedEntries {
-		g.hasUnverifiedEntries, g.generationBeforeLoss, g.lostWriteCount = true, GetGeneration(g.term), 0
-	}
-	g.lostWriteCount++
-}
-
-// electionAssumption is that a term of which a salvaged WAL has no entry had no leader.
-type electionAssumption struct {
-	isEnabled             bool
-	terms, confirmedTerms []uint64
-}
-
-// AssumeNoLostElection keeps the uncommitted entries before a lost write if the next leader's entry continues them,
-// even if terms lie between. The caller checks the result against GetAssumedTerms.
-func (g *Group) AssumeNoLostElection() { g.assumption.isEnabled = true }
-
-// GetAssumedTerms returns the terms whose preceding entries were kept only by AssumeNoLostElection.
-func (g *Group) GetAssumedTerms() []uint64 { return g.assumption.terms }
-
-// IsTermConfirmed reports whether the WAL record of the start of term names the terms of the entries that were kept before it.
-func (g *Group) IsTermConfirmed(term uint64) bool {
-	return slices.Contains(g.assumption.confirmedTerms, term)
-}
-
-// SalvageRecord is Replay for a WAL that may have lost earlier records. Entries that do not continue the log are
-// ignored unless canSkip, which commits the log and moves its end to them. The replica is then fit only for a recovery.
-func (g *Group) SalvageRecord(r *wire.Reader, canSkip bool, hooks SalvageHooks) (hasSkipped bool, err error) {
-	header := *r
-	if kind := header.GetByte(); kind == recordCheckpoint {
-		r.GetByte()
-		return false, g.salvageCheckpoint(r, hooks)
-	} else if kind != recordEntries {
-		return false, g.Replay(r)
-	}
-	commitIndex, previousIndex := header.GetUint(), header.GetUint()
-	entries := decodeEntries(&header, previousIndex, nil)
-	if trial := g.dictionaries; len(trial.expandEntries(entries, math.MaxInt)) < len(entries) {
-		g.NoteLostWrite() // every copy of the dictionary is lost
-		return false, header.Err
-	}
-	if len(entries) == 0 && g.hasUnverifiedEntries {
-		return false, header.Err // a commit index alone names no term
-	}
-	if !canSkip && len(entries) > 0 {
-		if GetGeneration(entries[0].Term) > GetGeneration(g.term) {
-			g.term = entries[0].Term // shows that the log predates a recovery
-		}
-		if g.IsSuccessorRecord(*r) {
-			return false, header.Err
-		}
-	}
-	previousTerms := decodePreviousTerms(header, previousIndex)
-	// The entries that were applied to pass an earlier gap can be replaced too.
-	provenIndex := g.GetProvenCommitIndex()
-	if len(entries) > 0 && provenIndex <= previousIndex && provenIndex <= g.salvage.assumedCommit && canSkip {
-		keptIndex := previousIndex
-		if g.hasUnverifiedEntries && len(previousTerms) > 0 {
-			keptIndex = g.findConfirmedIndex(previousTerms)
-		}
-		if keptIndex <= g.commit && keptIndex < g.GetLastIndex() {
-			g.revertEntries(keptIndex, entries[0].Term, true, hooks)
-			if !g.hasUnverifiedEntries { // the term at previousIndex may be unknown, but no election is lost
-				return false, g.replaySalvaged(r, commitIndex)
-			}
-		}
-	}
-	isElectionLost := len(entries) > 0 && g.mayLackElection(&entries[0])
-	if g.hasUnverifiedEntries && entries[0].Kind == EntryLeader {
-		if isElectionLost && g.assumption.isEnabled && previousIndex <= g.GetLastIndex() {
-			isElectionLost, g.assumption.terms = false, append(g.assumption.terms, entries[0].Term)
-		}
-		// Without canSkip, a removal also loses all later entries. Only replaced records are worth that.
-		if replaced := g.listReplacedEntries(header, previousIndex); len(replaced) > 0 && (canSkip || slices.ContainsFunc(replaced, hooks.HasRecords)) {
-			g.truncateFrom(replaced[0].Index)
-		}
-		if g.findConfirmedIndex(previousTerms) >= min(previousIndex, g.GetLastIndex()) {
-			isElectionLost, g.assumption.confirmedTerms = false, append(g.assumption.confirmedTerms, entries[0].Term)
-		}
-	}
-	if g.commit <= previousIndex && previousIndex <= g.GetLastIndex() && !isElectionLost {
-		g.hasUnverifiedEntries = false
-		return false, g.replaySalvaged(r, commitIndex)
-	}
-	if !canSkip || len(entries) == 0 {
-		return false, header.Err
-	}
-	next := &entries[0]
-	// The leader of a lost election may have replaced the uncommitted entries, unless no other replica can lead.
-	if isElectionLost && !g.isProvenSoleVoter() {
-		keptIndex := max(g.GetProvenCommitIndex(), min(g.findConfirmedIndex(previousTerms), g.GetLastIndex()))
-		g.noteDiscardedTail(next.Term)
-		g.AssumeCommitted(keptIndex, hooks)
-		g.revertEntries(keptIndex, next.Term, false, hooks)
-	}
-	g.AssumeCommitted(min(previousIndex, g.GetLastIndex()), hooks)
-	g.DiscardUncommitted()
-	if isElectionLost && next.Kind != EntryLeader && previousIndex > g.commit {
-		g.salvage.lostStarts = append(g.salvage.lostStarts, TermStart{Term: next.Term, Index: previousIndex})
-	}
-	g.salvage.skippedWriteCount += min(g.lostWriteCount, previousIndex-min(previousIndex, g.commit))
-	g.noteSkippedEntries(SkippedEntries{g.commit + 1, previousIndex, next.Term})
-	g.salvage.Prefixes, g.salvage.assumedCommit = append(g.salvage.Prefixes, previousTerms...), previousIndex
-	g.tail, g.commit, g.hasUnverifiedEntries = tail{baseIndex: previousIndex, baseTerm: next.Term}, previousIndex, false
-	return true, g.replaySalvaged(r, commitIndex)
-}
-
-// SkippedEntries is a range of indexes in which SalvageRecord has skipped entries, so GetTermStarts may lack starts.
-type SkippedEntries struct {
-	FirstIndex, LastIndex uint64
-	NextTerm              uint64 // of the entry after LastIndex
-}
-
-// GetSkippedEntries returns one range per NextTerm.
-func (g *Group) GetSkippedEntries() []SkippedEntries { return slices.Clone(g.skippedEntries) }
-
-func (g *Group) noteSkippedEntries(skipped SkippedEntries) {
-	if count := len(g.skippedEntries); count > 0 && g.skippedEntries[count-1].NextTerm == skipped.NextTerm {
-		g.skippedEntries[count-1].LastIndex = skipped.LastIndex
-	} else {
-		g.skippedEntries = append(g.skippedEntries, skipped)
+// AppendEntries continues the log of a replica that is being recovered, in memory.
+func (g *Group) AppendEntries(entries ...Entry) {
+	for _, entry := range entries {
+		g.appendEntry(entry)
 	}
 }
+
+// SkipTo moves the end of the committed log of a replica that is being recovered to index, without entries.
+// start, unless zero, begins a term whose leader's entry is among the skipped ones.
+func (g *Group) SkipTo(index uint64, start TermStart) {
+	if start.Term != 0 {
+		g.termStarts = append(g.termStarts, start)
+	}
+	lastTerm := max(g.GetLastTerm(), start.Term)
+	g.tail, g.commit, g.term = tail{baseIndex: index, baseTerm: lastTerm}, index, max(g.term, lastTerm)
+}
+
+// InstallCheckpoint moves a replica that is being recovered to checkpoint, in memory.
+func (g *Group) InstallCheckpoint(checkpoint *Checkpoint) error {
+	_, err := g.installCheckpoint(checkpoint)
+	return err
+}
+
+// RaiseTerm tells a replica that is being recovered of a term that it had reached.
+func (g *Group) RaiseTerm(term uint64) { g.term = max(g.term, term) }
 
 // maxPreviousTermCount bounds what encodePreviousTerm adds to a record.
 const maxPreviousTermCount = 16
@@ -214,31 +112,6 @@ func (g *Group) encodePreviousTerm(w *wire.Writer, previousIndex uint64) {
 		}
 		previousIndex = firstIndex - 1
 	}
-}
-
-// listReplacedEntries returns the uncommitted entries from the first that contradicts what encodePreviousTerm wrote.
-// Release 0.3.0 wrote nothing.
-func (g *Group) listReplacedEntries(r wire.Reader, previousIndex uint64) (replaced []Entry) {
-	for endIndex := previousIndex + 1; len(r.Buffer) > 0 && r.Err == nil; {
-		term, firstIndex := r.GetUint(), r.GetUint()
-		for index := max(firstIndex, g.commit+1); r.Err == nil && index < endIndex && index <= g.GetLastIndex(); index++ {
-			if g.GetTermAt(index) != term {
-				replaced = g.tail.getFrom(index)
-				break
-			}
-		}
-		endIndex = firstIndex
-	}
-	return replaced
-}
-
-// mayLackElection reports whether another term may have begun between this log and next.
-func (g *Group) mayLackElection(next *Entry) bool {
-	index := min(next.Index-1, g.GetLastIndex())
-	if next.Kind == EntryLeader {
-		return g.hasUnverifiedEntries && index > g.commit && next.Term > g.GetTermAt(index)+1
-	}
-	return next.Term != g.GetTermAt(index)
 }
 
 // PlanRecovery returns the checkpoint from which a new replica on node becomes the group's only voter. It

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"pacelog/internal/raft"
 	"pacelog/internal/version"
 	"pacelog/internal/wire"
@@ -54,20 +52,5 @@ func DecodeSnapshot(
 // ContinuesHistory reports whether the committed log that earlier describes is a prefix of this one.
 func (r *Replica) ContinuesHistory(earlier *History) bool {
 	own := r.getHistory(r.consensus.GetTermStarts())
-	return earlier.EndOffset <= own.EndOffset && (own.FindSharedEnd(earlier, earlier.EndOffset) == earlier.EndOffset || own.hasLastEntry(earlier))
-}
-
-// hasLastEntry reports whether this log has the last entry of earlier, and thereby all of them. The term starts of a log
-// that was recovered from a salvage can differ nevertheless.
-func (h *History) hasLastEntry(earlier *History) bool {
-	own, isKnown := h.findTermAt(earlier.LastIndex)
-	last, _ := earlier.findTermAt(earlier.LastIndex)
-	if !isKnown || own.Term != last.Term {
-		return false
-	}
-	if own.ElectionTime != 0 {
-		return own.ElectionTime == last.ElectionTime && own.Leader == last.Leader && own.Index == last.Index
-	}
-	// The oldest elections are forgotten first, so a salvage has skipped this one if an older one is known.
-	return own.Index >= last.Index && slices.ContainsFunc(h.Terms, func(term Term) bool { return term.Term < own.Term && term.ElectionTime != 0 })
+	return earlier.EndOffset <= own.EndOffset && own.FindSharedEnd(earlier, earlier.EndOffset) == earlier.EndOffset
 }

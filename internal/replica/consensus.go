@@ -99,8 +99,6 @@ func (r *Replica) SaveCommit() bool { return r.consensus.SaveCommit() }
 
 func (r *Replica) Replay(record *wire.Reader) error { return r.consensus.Replay(record) }
 
-func (r *Replica) NoteLostWrite() { r.consensus.NoteLostWrite() }
-
 // Decisions of a leader.
 
 func (r *Replica) StepDown(cause raft.Cause) { r.consensus.StepDown(cause) }

@@ -37,6 +37,16 @@ func (r *Replica) EncodeNamedSnapshot() []byte {
 	return w.Buffer
 }
 
+// GetNamedSnapshotEnd returns the offset below which snapshot, from the replica's own directory, has every named append.
+func (r *Replica) GetNamedSnapshotEnd(snapshot []byte) int64 {
+	reader := wire.Reader{Buffer: snapshot}
+	history := DecodeRecentHistory(&reader)
+	if reader.Err != nil || history.getGeneration() != raft.GetGeneration(r.GetLastTerm()) {
+		return 0
+	}
+	return history.EndOffset
+}
+
 // AddNamedSnapshot adds the appends of snapshot that belong to the log of request, and that its replica may lack.
 // isOwn means that the snapshot is from that replica's directory, and then it may raise request.Generation.
 func (s SharedState) AddNamedSnapshot(snapshot []byte, request *StateRequest, isOwn bool) {
@@ -52,7 +62,10 @@ func (s SharedState) AddNamedSnapshot(snapshot []byte, request *StateRequest, is
 	if isOwn && s.scan != nil && len(s.scan.generations) == 0 { // retention has removed every batch
 		s.scan.generations.addStart(history.getGeneration(), 0)
 	}
-	sharedEnd := request.History.FindSharedEnd(&history, history.EndOffset)
+	sharedEnd := request.findSharedEnd(&history, history.EndOffset)
+	if isOwn { // A store outlasts only the recoveries from itself, so the generation identifies the log.
+		sharedEnd = history.EndOffset
+	}
 	for _, p := range named.list {
 		if p.truncateWindow(sharedEnd); p.windowCount > 0 && p.getLastOffset() >= request.FirstUnappliedOffset {
 			known := s.replica.producers.getOrCreate(p.key)

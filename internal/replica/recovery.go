@@ -2,7 +2,6 @@ package replica
 
 import (
 	"math"
-	"slices"
 
 	"pacelog/internal/raft"
 	"pacelog/internal/storage/segment"
@@ -16,11 +15,10 @@ func (r *Replica) AdoptStoredRecords() {
 		return
 	}
 	coverage, state := r.localCoverage.coverage, &r.state
-	r.noteUnappliedEntries(state.NextOffset)
 	r.consensus.DiscardUncommitted()
-	state.NextOffset, state.Digest = coverage.Written[len(coverage.Written)-1].End, coverage.EndDigest
+	r.skipToOffset(coverage.Written[len(coverage.Written)-1].End)
+	state.Digest = coverage.EndDigest
 	state.CompactionPoint, state.PurgePoint = max(state.CompactionPoint, coverage.CompactedThrough), max(state.PurgePoint, coverage.PurgedThrough)
-	r.localCoverage.isStale = true
 	r.RefreshGaps(coverage)
 }
 
@@ -29,52 +27,23 @@ func (r *Replica) AdoptStoredRecords() {
 func (r *Replica) ExtendToCompactionPoint() {
 	coverage := r.localCoverage.coverage
 	if point := coverage.GetCompactionPoint(); point > r.state.NextOffset && len(r.consensus.GetUncommittedEntries()) == 0 {
-		r.noteUnappliedEntries(r.state.NextOffset)
-		r.state.NextOffset, r.state.Digest = point, segment.UnknownDigest
-		r.localCoverage.isStale = true
+		r.skipToOffset(point)
+		r.state.Digest = segment.UnknownDigest
 		r.RefreshGaps(coverage)
 	}
 }
 
 // AdoptQuarantinedStore is AdoptStoredRecords for a salvaged replica, whose segments may be from a later leader or
-// generation than its intact WAL records. lastTerm is the term of their last batch, or 0.
-func (r *Replica) AdoptQuarantinedStore(lastTerm uint64) {
-	coverage, currentTerm, hasBase := r.GetCoverage(), r.GetTerm(), r.GetSelf().ID != 0
-	hasAssumedEntries := r.consensus.GetProvenCommitIndex() < r.GetCommitIndex()
-	var storedTerm uint64
-	if !hasBase || hasAssumedEntries || r.isStoreAheadOfLog() {
-		storedTerm = lastTerm
+// generation than its intact WAL records. storedTerm is the term of their last batch, or 0. That batch is committed, so the
+// copy outranks every log that ends in an earlier term.
+func (r *Replica) AdoptQuarantinedStore(storedTerm uint64) {
+	walEnd := r.state.NextOffset
+	if r.AdoptStoredRecords(); storedTerm <= r.GetLastTerm() {
+		return
 	}
-	// Only a base names the store.
-	if !hasBase && raft.GetGeneration(storedTerm) > raft.GetGeneration(r.GetLastTerm()) {
-		r.resetToSuccessor()
-	} else if hasAssumedEntries && storedTerm != 0 && r.contradictsLastStoredBatch(storedTerm) {
-		r.consensus.RevertAssumedEntries(storedTerm, r.getSalvageHooks())
-		r.FinishSalvage()
-	}
-	if count := len(coverage.Written); count > 0 {
-		if index := r.findUncommittedPrefix(coverage.Written[count-1].End, coverage.EndDigest); index != 0 {
-			r.consensus.CommitStoredEntries(index)
-		}
-	}
-	r.RefreshGaps(coverage)
-	if r.AdoptStoredRecords(); storedTerm > r.GetLastTerm() {
-		r.consensus.SkipToStoredTerm(storedTerm, currentTerm)
-	}
-}
-
-func (r *Replica) contradictsLastStoredBatch(storedTerm uint64) bool {
-	written := r.GetCoverage().Written
-	end := written[len(written)-1].End
-	// Terms never decrease with the offset.
-	if slices.ContainsFunc(r.recent.batches, func(b recentBatch) bool {
-		term := b.Data.GetLeaderEpoch()
-		return b.start < end && term > int32(storedTerm) || b.end >= end && term < int32(storedTerm)
-	}) {
-		return true
-	}
-	provenEnd := findEndOffset(r.salvage.assumedEnds, r.consensus.GetProvenCommitIndex())
-	return provenEnd < r.state.NextOffset && r.state.NextOffset < end && storedTerm != r.GetLastTerm()
+	r.consensus.DiscardUncommitted()
+	start := raft.TermStart{Term: storedTerm, Index: r.GetLastIndex() + 1, Offset: max(walEnd, r.state.NextOffset-1)}
+	r.skipToIndex(start.Index, start, walEnd)
 }
 
 func (r *Replica) isStoreAheadOfLog() bool {
@@ -88,20 +57,15 @@ func (r *Replica) isStoreAheadOfLog() bool {
 
 // hasUncommittedPrefix reports whether the uncommitted entries reach offset with the expected digest.
 func (r *Replica) hasUncommittedPrefix(offset int64, expectedDigest uint64) bool {
-	return r.findUncommittedPrefix(offset, expectedDigest) != 0
-}
-
-// findUncommittedPrefix returns the index of the uncommitted entry that ends at offset with expectedDigest, or 0.
-func (r *Replica) findUncommittedPrefix(offset int64, expectedDigest uint64) uint64 {
 	digest := r.state.Digest
 	for _, entry := range r.consensus.GetUncommittedEntries() {
 		if data := GetBatch(&entry); data != nil {
 			if digest = data.ExtendDigest(digest); data.GetNextOffset() == offset && digest == expectedDigest {
-				return entry.Index
+				return true
 			}
 		}
 	}
-	return 0
+	return false
 }
 
 // PlanRecovery returns a replica that starts from everything in r and states, as the only voter of the group, on
@@ -110,12 +74,6 @@ func (r *Replica) PlanRecovery(host Host, node raft.Member, knownTerm uint64, st
 	r.AdoptStoredRecords()
 	r.consensus.CommitAll()
 	r.ExtendToCompactionPoint()
-	if r.firstUnappliedOffset != nil {
-		r.consensus.InsertGenerationStart(*r.firstUnappliedOffset)
-	}
-	for _, start := range r.salvage.lostStarts {
-		r.consensus.InsertTermStart(start)
-	}
 	for _, state := range states {
 		r.mergeState(state)
 	}

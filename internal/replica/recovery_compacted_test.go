@@ -24,7 +24,7 @@ func TestRecoveredLogReachesTheCompactionPointOfItsSegments(t *testing.T) {
 	for batchCount := range int64(3) {
 		source, _ := replayReceivedEntries(t, entries[:1+batchCount]...)
 		if batchCount > 0 { // a second batch stays uncommitted
-			source.consensus.CommitStoredEntries(2)
+			source.Step(2, &raft.Message{Kind: raft.MessageAppend, From: 2, To: 1, Term: 1, Index: 2, LogTerm: 1, Commit: 2})
 		}
 		source.RefreshGaps(store.GetCoverage())
 		source.AdoptStoredRecords()

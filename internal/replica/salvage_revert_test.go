@@ -21,8 +21,7 @@ func replayProducerEntries(t *testing.T, producerName string, entries []received
 	membership := &raft.Membership{NextID: 3, Members: []raft.Member{{ID: 1, Node: 1, IsVoter: true}, {ID: 2, Node: 2, IsVoter: true}}}
 	follower, err := New(h, membership.Members[0], NewFirstCheckpoint(membership))
 	require.NoError(t, err)
-	salvaged, err = New(h, membership.Members[0], NewFirstCheckpoint(membership))
-	require.NoError(t, err)
+	salvage := newSalvage(t, follower)
 	for _, received := range entries {
 		entry := raft.Entry{Term: received.term, Index: received.index, Kind: raft.EntryLeader, Time: int64(received.term)}
 		if received.offset != nil {
@@ -40,15 +39,14 @@ func replayProducerEntries(t *testing.T, producerName string, entries []received
 		})
 		follower.Flush()
 		if received.isLost {
-			salvaged.NoteLostWrite()
+			salvage.NoteLostWrite()
 			continue
 		}
 		for _, record := range h.records {
-			require.NoError(t, salvaged.SalvageRecord(&wire.Reader{Buffer: record.Buffer}, true))
+			require.NoError(t, salvage.AddRecord(&wire.Reader{Buffer: record.Buffer}))
 		}
 	}
-	salvaged.FinishSalvage()
-	return follower, salvaged
+	return follower, finishSalvage(salvage)
 }
 
 func TestSalvageRevertsReplacedEntriesBeforeAGap(t *testing.T) {
@@ -56,6 +54,7 @@ func TestSalvageRevertsReplacedEntriesBeforeAGap(t *testing.T) {
 		{1, 1, nil, false}, {1, 2, new(int64(0)), false}, {1, 3, new(int64(1)), false}, {1, 4, new(int64(2)), true},
 		{1, 5, new(int64(3)), false}, {2, 3, nil, false},
 	}...)
+	salvaged.consensus.CommitAll()
 	require.EqualValues(t, 1, salvaged.state.NextOffset)
 	require.Len(t, salvaged.producers.list, 1, "the retry of a replaced batch must be no duplicate")
 }
@@ -74,6 +73,8 @@ func TestRecoveryFromALostElectionContinuesTheHistory(t *testing.T) {
 		_, salvaged := replayReceivedEntries(t, entries...)
 		recovered, err := salvaged.PlanRecovery(&testHost{}, raft.Member{Node: 1}, 0)
 		require.NoError(t, err)
+		recovered.consensus.AppendEntries(raft.Entry{Term: recovered.GetTerm() + 1, Index: recovered.GetLastIndex() + 1, Kind: raft.EntryLeader})
+		recovered.consensus.CommitAll()
 		require.True(t, recovered.ContinuesHistory(buildHistory(entries...)))
 		require.False(t, recovered.ContinuesHistory(buildHistory(append(entries[:5:5], receivedEntry{3, 6, new(int64(2)), false})...)))
 		require.False(t, recovered.ContinuesHistory(buildHistory(append(entries[:3:3], receivedEntry{2, 4, new(int64(1)), false})...)))
@@ -93,7 +94,9 @@ func TestSharedStateHasNoSequenceOfAReplacedAppend(t *testing.T) {
 			entries = append(entries, receivedEntry{1, index, new(int64(index - 2)), isDonorDamaged && index == 4})
 		}
 		_, donor := replayProducerEntries(t, "truck", entries)
-		encoded, err := donor.EncodeSharedState(source.NewStateRequest(), nil)
+		request := source.NewStateRequest()
+		request.FirstUnappliedOffset = 0
+		encoded, err := donor.EncodeSharedState(request, nil)
 		require.NoError(t, err)
 		shared, err := source.DecodeSharedState(encoded)
 		require.NoError(t, err)

@@ -26,8 +26,8 @@ func salvageEntries(t *testing.T, canSkip bool, entries ...receivedEntry) []segm
 		require.NoError(t, err)
 		return r
 	}
-	follower, salvaged := newFollower(), newFollower()
-	salvaged.AssumeNoLostElection()
+	follower := newFollower()
+	salvaged := newSalvage(t, follower)
 	for _, received := range entries {
 		entry := raft.Entry{Term: received.term, Index: received.index, Kind: raft.EntryLeader}
 		if received.offset != nil {
@@ -46,13 +46,15 @@ func salvageEntries(t *testing.T, canSkip bool, entries ...receivedEntry) []segm
 			continue
 		}
 		for _, record := range h.records {
-			require.NoError(t, salvaged.SalvageRecord(&wire.Reader{Buffer: record.Buffer}, canSkip))
+			require.NoError(t, salvaged.AddRecord(&wire.Reader{Buffer: record.Buffer}))
 		}
 	}
-	require.True(t, salvaged.CheckAssumedTerms())
-	salvaged.consensus.CommitAll()
-	salvaged.FinishSalvage()
-	return salvaged.GetRecentRanges()
+	if !canSkip {
+		salvaged.Logs[0].TruncateAtGap(0)
+	}
+	r := finishSalvage(salvaged)
+	r.consensus.CommitAll()
+	return r.GetRecentRanges()
 }
 
 func TestSalvageKeepsNoEntryThatALostLeaderReplaced(t *testing.T) {
@@ -63,9 +65,6 @@ func TestSalvageKeepsNoEntryThatALostLeaderReplaced(t *testing.T) {
 		"beyond the tail": {{2, 3, nil, true}, {3, 4, nil, true}, {4, 5, nil, true}, {5, 6, nil, false}},
 	} {
 		for _, canSkip := range []bool{true, false} {
-			if canSkip && name == "beyond the tail" {
-				continue // all uncommitted entries become a gap
-			}
 			kept := salvageEntries(t, canSkip, append(firstTerm, later...)...)
 			require.Equal(t, []segment.Range{{End: 1}}, kept, "%s, canSkip %t", name, canSkip)
 		}

@@ -21,6 +21,29 @@ func (h *recordingHost) BeginRecord() *wire.Writer {
 	return h.records[len(h.records)-1]
 }
 
+// newSalvage returns a salvage that has read the base of follower.
+func newSalvage(t *testing.T, follower *Replica) *Salvage {
+	s := &Salvage{
+		CreateReplica:     func(build func(Host) (*Replica, error)) (*Replica, error) { return build(follower.host) },
+		MaxInheritedBytes: 1 << 20,
+	}
+	addBase(t, s, follower)
+	return s
+}
+
+func addBase(t *testing.T, s *Salvage, follower *Replica) {
+	var base wire.Writer
+	follower.encodeBaseWithoutBatches(&base)
+	require.NoError(t, s.AddBase(1, &wire.Reader{Buffer: base.Buffer}))
+}
+
+// finishSalvage returns the replica of the last log.
+func finishSalvage(s *Salvage) *Replica {
+	log := s.Logs[len(s.Logs)-1]
+	log.Finish(0, 0)
+	return log.Replica
+}
+
 func TestSalvageDropsEntriesThatALostWriteReplaced(t *testing.T) {
 	h := &recordingHost{}
 	membership := &raft.Membership{NextID: 3, Members: []raft.Member{{ID: 1, Node: 1, IsVoter: true}, {ID: 2, Node: 2, IsVoter: true}}}
@@ -54,27 +77,26 @@ func TestSalvageDropsEntriesThatALostWriteReplaced(t *testing.T) {
 	receiveEntry(2, 4, 1)
 	h.records = h.records[:intactCount]
 	receiveEntry(2, 5, 2) // continues the replaced entries' indexes
-	salvageRecords := func(records []*wire.Writer) *Replica {
-		r := newFollower()
-		for _, record := range records {
-			require.NoError(t, r.SalvageRecord(&wire.Reader{Buffer: record.Buffer}, true))
+	salvageRecords := func(records []*wire.Writer) *Salvage {
+		s := newSalvage(t, newFollower())
+		for index, record := range records {
+			if index == intactCount {
+				s.NoteLostWrite()
+			}
+			require.NoError(t, s.AddRecord(&wire.Reader{Buffer: record.Buffer}))
 		}
-		return r
+		return s
 	}
 
-	salvaged := salvageRecords(h.records)
-	salvaged.FinishSalvage()
+	salvaged := finishSalvage(salvageRecords(h.records))
 	require.Equal(t, []segment.Range{{End: 1}, {Start: 2, End: 3}}, salvaged.GetRecentRanges())
 	require.EqualValues(t, 2, salvaged.recent.batches[1].Data.GetLeaderEpoch())
 
-	var base wire.Writer
 	follower.consensus.CommitAll()
-	follower.encodeBaseWithoutBatches(&base)
 	for maxBytes, expected := range map[int][]segment.Range{1 << 20: {{End: 1}}, 0: nil} {
-		restored, err := DecodeBase(h, &wire.Reader{Buffer: base.Buffer})
-		require.NoError(t, err)
-		restored.InheritBatches(salvageRecords(h.records[:intactCount]), maxBytes)
-		restored.FinishSalvage()
-		require.Equal(t, expected, restored.GetRecentRanges())
+		s := salvageRecords(h.records[:intactCount])
+		s.MaxInheritedBytes = maxBytes
+		addBase(t, s, follower)
+		require.Equal(t, expected, finishSalvage(s).GetRecentRanges())
 	}
 }

@@ -3,8 +3,6 @@ package replica
 import (
 	"cmp"
 	"slices"
-
-	"pacelog/internal/raft"
 )
 
 // A replica that is being recovered can hold records whose entries it never applied: its WAL has lost them, and
@@ -22,6 +20,8 @@ type StateRequest struct {
 	Digest       uint64
 	// Generation is what the requester's store shows. History lacks it if the WAL is lost.
 	Generation uint64
+	// KeptEnd is the offset below which the plan counts the survivor's records as the requester's, with or without a proof.
+	KeptEnd int64 `json:",omitempty"`
 }
 
 // noteUnappliedEntries records that entries at or after offset were skipped.
@@ -40,19 +40,15 @@ func (r *Replica) NewStateRequest() *StateRequest {
 	if offset == nil {
 		return nil
 	}
-	return &StateRequest{r.GetWholeHistory(), *offset, r.state.GroupCount, r.state.NextOffset, r.state.Digest, 0}
+	return &StateRequest{
+		History: r.GetWholeHistory(), FirstUnappliedOffset: *offset, GroupCount: r.state.GroupCount,
+		CommitOffset: r.state.NextOffset, Digest: r.state.Digest,
+	}
 }
 
-// ConvertForOlderDonor returns the request for a donor that ignores History.Skipped, and would find a fork where there is
-// none, or miss one. Its history has only the start of a later generation, below which every release shares all offsets.
-func (s StateRequest) ConvertForOlderDonor(donor *History, commitOffset int64) StateRequest {
-	if len(s.History.Skipped) == 0 {
-		return s
-	}
-	end := raft.TermStart{Term: raft.GetFirstTerm(donor.getGeneration() + 1), Index: donor.LastIndex + 1, Offset: s.History.FindSharedEnd(donor, commitOffset)}
-	s.Generation = max(s.Generation, s.History.getGeneration())
-	s.History = History{Terms: []Term{{TermStart: end}}, LastIndex: donor.LastIndex, EndOffset: s.History.EndOffset}
-	return s
+// findSharedEnd returns the offset below which the requester's log has the records of other.
+func (s *StateRequest) findSharedEnd(other *History, otherCommitOffset int64) int64 {
+	return max(s.History.FindSharedEnd(other, otherCommitOffset), min(s.KeptEnd, other.EndOffset))
 }
 
 // EncodeSharedState answers request with the state of the entries, uncommitted ones included, that belong to the
@@ -63,7 +59,7 @@ func (r *Replica) EncodeSharedState(request *StateRequest, namedSnapshot []byte)
 		return nil, err
 	}
 	history := r.GetWholeHistory()
-	sharedEnd := request.History.FindSharedEnd(&history, r.state.NextOffset)
+	sharedEnd := request.findSharedEnd(&history, r.state.NextOffset)
 	if r.hasUncommittedPrefix(request.CommitOffset, request.Digest) {
 		sharedEnd = max(sharedEnd, request.CommitOffset)
 	}

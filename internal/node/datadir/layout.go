@@ -21,7 +21,12 @@ const (
 )
 
 func (d *Directory) GetIncarnationDirectory(incarnation ids.Incarnation) string {
-	return path.Join(d.Config.DataDirectory, fmt.Sprintf("%s%016x", incarnationPrefix, uint64(incarnation)))
+	return path.Join(d.Config.DataDirectory, FormatIncarnationName(incarnation))
+}
+
+// FormatIncarnationName returns the name of an incarnation's directory.
+func FormatIncarnationName(incarnation ids.Incarnation) string {
+	return fmt.Sprintf("%s%016x", incarnationPrefix, uint64(incarnation))
 }
 
 // GetWALDirectory returns that of the incarnation logID. Any goroutine may call it.
@@ -88,7 +93,11 @@ func (d *Directory) GetStoresDirectory() string {
 	return path.Join(d.GetCurrentDirectory(), StoresName)
 }
 
-// Each subdirectory of DisplacedName is a replica that a recovery has replaced, under the name of its store. It holds
+// FormatExportName returns the subdirectory of DisplacedName for the batches that recoveries of a group have omitted.
+// ParseStoreName returns its group.
+func FormatExportName(id ids.Group) string { return fmt.Sprintf("%d-0-export", id) }
+
+// Each other subdirectory of DisplacedName is a replica that a recovery has replaced, under the name of its store. It holds
 // two stores: the replica's own, and one with the records that were only in memory or in the WAL.
 const (
 	DisplacedName         = "displaced"

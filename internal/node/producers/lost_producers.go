@@ -17,9 +17,8 @@ type Donor struct {
 	StoreID uint64   `json:"store_id,string"`
 	// IsDiverged means that the copy may number other evictions alike, so its producer files are not used.
 	IsDiverged bool `json:"is_diverged,omitempty"`
-	// OlderHistory and CommitOffset are set by the source's node, for replica.StateRequest.ConvertForOlderDonor.
-	OlderHistory *replica.History `json:"-"`
-	CommitOffset int64            `json:"-"`
+	// KeptEnd is replica.StateRequest.KeptEnd. It is 0 unless this copy or the source has lost entries.
+	KeptEnd int64 `json:"kept_end,omitempty"`
 }
 
 // CollectProducers copies from donors the evicted producers that a replica being recovered lacks.

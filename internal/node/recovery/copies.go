@@ -11,6 +11,7 @@ import (
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/status"
+	"pacelog/internal/node/stores"
 	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/segment"
@@ -20,15 +21,17 @@ import (
 type CopyReport struct {
 	status.ReplicaReport
 	StoreID uint64           `json:"store_id,string"`
-	History *replica.History `json:"history"` // nil from version 0.1.0
-	// Membership has both sides of a joint membership, which Members merges. Version 0.3.0 omits it.
+	History *replica.History `json:"history"`
+	// Membership has both sides of a joint membership, which Members merges.
 	Membership *raft.Membership `json:"membership,omitempty"`
 	// IsBlocked means that the replica has diverged, or belongs to a copied directory that is not confirmed.
 	IsBlocked bool `json:"is_blocked"`
 	// WALRanges is what the WAL files still hold of a quarantined replica, or of a current one that has gaps.
 	WALRanges []segment.Range `json:"wal_ranges"`
-	// HungRanges are gaps only until a read of them returns. Older releases omit it.
+	// HungRanges are gaps only until a read of them returns.
 	HungRanges []segment.Range `json:"hung_ranges,omitempty"`
+	// NamedSnapshotEnd is the offset below which the file of a quarantined replica has its named producers.
+	NamedSnapshotEnd int64 `json:"named_snapshot_end,omitempty"`
 }
 
 // CountHeldOffsets returns the number of offsets below the copy's end that are in none of its gaps.
@@ -54,16 +57,16 @@ type GroupCopies struct {
 	IsRecovering bool `json:"is_recovering"`
 	// HasUnreadStore means that the segments of the current replica are not open yet, or failed to open.
 	HasUnreadStore bool `json:"has_unread_store"`
-	// CanShareState means that the node knows Donor and Request.KeepsMembership. Older releases omit it.
-	CanShareState bool `json:"can_share_state"`
 	// ReadError, unless empty, is why the node may hold more than it lists.
 	ReadError string `json:"read_error"`
 }
 
 type quarantinedReplica struct {
-	group     *group.Group
-	directory string // of its store
-	walRanges []segment.Range
+	log              *replica.SalvagedLog
+	group            *group.Group // nil until the salvage of log is finished
+	namedSnapshotEnd int64
+	directory        string // of its store
+	walRanges        []segment.Range
 	// unreadableRanges are still in the store's files, but not in the coverage of group.
 	unreadableRanges []segment.Range
 }
@@ -81,11 +84,11 @@ func (s *Service) findQuarantined(id ids.Group, current datadir.Identity) (map[u
 	found := map[uint64]quarantinedReplica{}
 	directories, err := s.Directory.ListQuarantined(current)
 	for _, directory := range directories {
-		g, salvageErr := s.salvageReplica(directory, id)
+		logs, salvageErr := s.salvageLogs(directory, id)
 		err = errors.Join(err, salvageErr)
-		if g != nil {
-			found[g.StoreID] = quarantinedReplica{
-				group: g, directory: path.Join(directory, datadir.StoresName, datadir.FormatStoreName(id, g.StoreID)),
+		for _, log := range logs {
+			found[log.StoreID] = quarantinedReplica{
+				log: log, directory: path.Join(directory, datadir.StoresName, datadir.FormatStoreName(id, log.StoreID)),
 			}
 		}
 	}
@@ -104,15 +107,15 @@ func (s *Service) findQuarantined(id ids.Group, current datadir.Identity) (map[u
 					continue
 				}
 				isListed[storeID] = true
-				g := found[storeID].group
-				if g == nil && path.Dir(found[0].directory) == path.Join(directory, datadir.StoresName) { // the WAL has lost the store's ID
-					g = found[0].group
+				log, storeDirectory := found[storeID].log, path.Join(directory, datadir.StoresName, name)
+				if log == nil && path.Dir(found[0].directory) == path.Dir(storeDirectory) && found[0].log.MatchesStore(s.readStoredTerm(storeDirectory)) {
+					log = found[0].log // the WAL has lost the store's ID
 					delete(found, 0)
-				} else if g == nil { // the segments are all that is left
-					g = s.newGroupWithoutBase(id)
+				} else if log == nil { // the segments are all that is left
+					log = s.NewSalvage(id).StartLog()
 				}
-				g.AssignStore(storeID)
-				found[storeID] = quarantinedReplica{group: g, directory: path.Join(directory, datadir.StoresName, name)}
+				log.StoreID = storeID
+				found[storeID] = quarantinedReplica{log: log, directory: storeDirectory}
 			}
 		}
 	}
@@ -146,16 +149,24 @@ func (s *Service) loadQuarantined(id ids.Group, excludesUnreadable bool, done fu
 					continue
 				}
 				lastTerm := readLastTerm(store) // first, so that the coverage ends with no damaged batch of a later term
+				var storedEnd int64
+				if written := store.GetCoverage().Written; len(written) > 0 {
+					storedEnd = written[len(written)-1].End
+				}
+				if id == ids.MetadataGroup { // a catalog with a gap cannot be recovered
+					candidate.log.TruncateAtGap(storedEnd)
+				}
+				candidate.group = finishSalvage(candidate.log, storedEnd, lastTerm)
 				candidate.walRanges = slices.Clone(candidate.group.GetRecentRanges())
 				// The recovered replica will drop these, because they may hold deleted keys. The plan must know the gap.
 				candidate.group.DropSyncedBatches(max(candidate.group.GetState().PurgePoint, store.GetCoverage().MaxProgress.PurgedPoint))
 				candidate.group.RefreshGaps(store.GetCoverage())
-				earlierRanges := slices.Clone(candidate.group.GetRecentRanges())
 				candidate.group.AdoptQuarantinedStore(lastTerm)
 				if id == ids.MetadataGroup { // the plan must see the gap, and choose another catalog
 					candidate.group.ExtendToCompactionPoint()
 				}
-				candidate.walRanges = segment.SubtractRanges(candidate.walRanges, segment.SubtractRanges(earlierRanges, candidate.group.GetRecentRanges()))
+				snapshot, err := stores.ReadNamedSnapshot(s.FS, candidate.directory)
+				candidate.namedSnapshotEnd, readErr = candidate.group.GetNamedSnapshotEnd(snapshot), errors.Join(readErr, err)
 				// After the adoption, so that an unreadable last span is a gap, and its offsets are not assigned again.
 				if recorded := s.unreadableRanges.getRanges(candidate.directory); excludesUnreadable && len(recorded) > 0 {
 					store.SuspendIfUnreadable(recorded)
@@ -187,8 +198,10 @@ func listCatalogGapsAfterLogEnd(g *group.Group) []segment.Range {
 func (s *Service) buildCopyReport(g *group.Group) CopyReport {
 	history, report := g.GetWholeHistory(), s.Status.BuildReplicaReport(g)
 	report.Gaps = append(slices.Clip(report.Gaps), listCatalogGapsAfterLogEnd(g)...)
-	return CopyReport{report, g.StoreID, &history, g.GetMembership(), s.Rollback.IsDiverged(g) ||
-		s.Rollback.IsUnconfirmedCopy(g), nil, g.GetCoverage().HungRanges}
+	return CopyReport{
+		ReplicaReport: report, StoreID: g.StoreID, History: &history, Membership: g.GetMembership(),
+		IsBlocked: s.Rollback.IsDiverged(g) || s.Rollback.IsUnconfirmedCopy(g), HungRanges: g.GetCoverage().HungRanges,
+	}
 }
 
 // GetGroupCopies describes this node's replicas of a group, reading the quarantined ones from disk.
@@ -198,7 +211,6 @@ func (s *Service) GetGroupCopies(id ids.Group, done func(*GroupCopies)) {
 			Incarnation: s.Directory.GetIncarnation(), KnownTerm: max(s.Routes.GetGroupView(id).Term, s.Replicas.GetMinTerm(id)),
 			IsRecovering: slices.Contains(s.recoveringGroups, id),
 		}
-		copies.CanShareState = true
 		if leader := s.Routes.GetGroupView(id).Leader; leader != ids.NoNode {
 			copies.KnownLeader = &leader
 		}
@@ -213,7 +225,7 @@ func (s *Service) GetGroupCopies(id ids.Group, done func(*GroupCopies)) {
 		s.loadQuarantined(id, true, func(found []quarantinedReplica, readErr error) {
 			for _, candidate := range found {
 				report := s.buildCopyReport(candidate.group)
-				report.WALRanges = candidate.walRanges
+				report.WALRanges, report.NamedSnapshotEnd = candidate.walRanges, candidate.namedSnapshotEnd
 				readErr = errors.Join(readErr, candidate.getUnreadableError())
 				copies.Quarantined = append(copies.Quarantined, report)
 			}
@@ -235,9 +247,9 @@ func (s *Service) GetGroupCopies(id ids.Group, done func(*GroupCopies)) {
 				if len(report.Gaps) == 0 {
 					return
 				}
-				salvaged, err := s.salvageReplica(directory, id)
+				salvaged, err := s.salvageCurrentReplica(directory, id, report.StoreID)
 				readErr = errors.Join(readErr, err)
-				if salvaged != nil && salvaged.StoreID == report.StoreID {
+				if salvaged != nil {
 					report.WALRanges = salvaged.GetRecentRanges()
 				}
 			}, finish)

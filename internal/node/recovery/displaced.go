@@ -135,10 +135,8 @@ func listUnsyncedBatches(g *group.Group) (batches []segment.Batch) {
 // saveRecentRecords durably writes batches, and the parts of source that refer to WAL files, below directory. It blocks.
 // quarantined is nil for a current replica. Otherwise its ranges are written too, and damaged parts are skipped.
 func (s *Service) saveRecentRecords(source *segment.Store, batches []segment.Batch, directory string, quarantined *quarantinedRanges) (vfs.Usage, error) {
-	for _, created := range []string{path.Dir(directory), directory} {
-		if err := errors.Join(s.FS.MakeDirectory(created), s.FS.SyncDirectory(path.Dir(created))); err != nil {
-			return vfs.Usage{}, err
-		}
+	if err := makeDisplacedDirectory(s.FS, directory); err != nil {
+		return vfs.Usage{}, err
 	}
 	recent, total, err := segment.Open(s.FS, path.Join(directory, datadir.DisplacedRecentName), segment.Options{})
 	if err != nil {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"pacelog/internal/batch"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/group"
@@ -142,58 +141,20 @@ func (s *Service) addStoreGenerations(directory string, generations map[ids.Grou
 	for _, name := range names {
 		id, _, isStore := datadir.ParseStoreName(name)
 		if _, isInWAL := generations[id]; isStore && !isInWAL {
-			generations[id] = recoveryPosition{generation: s.readLastGeneration(path.Join(directory, datadir.StoresName, name))}
+			generations[id] = recoveryPosition{generation: raft.GetGeneration(s.readStoredTerm(path.Join(directory, datadir.StoresName, name)))}
 		}
 	}
 	return err
 }
 
-// readLastGeneration returns 0 if the store has no readable batch, so that the store is compared. It blocks.
-func (s *Service) readLastGeneration(directory string) uint64 {
+// readStoredTerm returns the term of the last batch of the store in directory, or 0 if none is readable. It blocks.
+func (s *Service) readStoredTerm(directory string) uint64 {
 	store, _, err := segment.Open(s.FS, directory, s.Limits.Segments)
 	if err != nil {
 		return 0
 	}
 	defer func() { _ = store.Close() }() // nothing was written
-	return raft.GetGeneration(readLastTerm(store))
-}
-
-// readLastTerm returns the term of the last readable batch in store, or 0. The store drops the damaged ranges after that
-// batch from its coverage. It blocks.
-func readLastTerm(store *segment.Store) (term uint64) {
-	written := store.GetCoverage().Written
-	if len(written) == 0 {
-		return 0
-	}
-	// A bisection that begins at the last offset, because compaction may have removed any number of batches.
-	start, end := written[0].Start, written[len(written)-1].End
-	for offset := end - 1; start < end; offset = start + (end-start)/2 {
-		if next, isFound := readFirstTerm(store, segment.Range{Start: offset, End: end}); isFound {
-			term, start = next, offset+1
-		} else {
-			end = offset
-		}
-	}
-	return term
-}
-
-// readFirstTerm returns the term of the first readable batch in offsets. It blocks.
-func readFirstTerm(store *segment.Store, offsets segment.Range) (term uint64, isFound bool) {
-	for failedOffset := int64(-1); ; {
-		held := offsets.Subtract(offsets.Subtract(store.GetCoverage().Written))
-		if len(held) == 0 || held[0].Start == failedOffset { // not every error drops its range
-			return 0, false
-		}
-		batches, nextOffset, _, err := store.ReadBatches(held[0], 1)
-		if err != nil {
-			failedOffset = held[0].Start
-			continue
-		}
-		for stored := range batch.Split(batches) {
-			return uint64(max(0, stored.GetLeaderEpoch())), true
-		}
-		offsets.Start = nextOffset
-	}
+	return readLastTerm(store)
 }
 
 func (s *Service) getAnnouncedPosition(id ids.Group) recoveryPosition {

@@ -150,8 +150,8 @@ func (s *Service) serveCopyRead(payload []byte, reply func([]byte)) {
 					return
 				}
 				s.Loop.Go(func() {
-					salvaged, readErr := s.salvageReplica(s.Directory.GetIncarnationDirectory(current.Incarnation),
-						request.Group)
+					salvaged, readErr := s.salvageCurrentReplica(s.Directory.GetIncarnationDirectory(current.Incarnation),
+						request.Group, request.StoreID)
 					blocks, err = s.encodeSalvaged(salvaged, readErr, request)
 				}, func() { finish(err) })
 			})
@@ -186,13 +186,13 @@ func (s *Service) ReadQuarantined(request CopyRead, current datadir.Identity) ([
 		}
 	}
 	found, readErr := s.findQuarantined(request.Group, current)
-	return s.encodeSalvaged(found[request.StoreID].group, readErr, request)
+	return s.encodeSalvaged(finishSalvage(found[request.StoreID].log, 0, 0), readErr, request)
 }
 
 // encodeSalvaged answers request from a replica that was read from a WAL. g may be nil. readErr, from that
 // read, is returned if nothing was found.
 func (s *Service) encodeSalvaged(g *group.Group, readErr error, request CopyRead) ([]segment.Block, error) {
-	if g != nil && g.StoreID == request.StoreID {
+	if g != nil {
 		batches := g.GetBatchesInMemory(request.Offsets, fillChunkBytes)
 		if len(batches) == 0 {
 			return nil, readErr

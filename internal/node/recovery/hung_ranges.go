@@ -17,12 +17,13 @@ import (
 )
 
 // MethodGetCopies takes a group ID. The admin service serves it, with GroupCopies in the member "result".
-const MethodGetCopies = "admin.copies"
+// Releases before 0.5.0 describe a damaged copy differently, under another method, so none takes part in a recovery.
+const MethodGetCopies = "admin.group_copies"
 
 const copiesTimeout = 15 * time.Second
 
-// checkHungRanges refuses to give up offsets that g, or a replica on peers, lacks only because its disk is slow. The
-// plan may come from a release that ignores CopyReport.HungRanges.
+// checkHungRanges refuses to give up offsets that g, or a replica on peers, lacks only because its disk is slow.
+// A read can stall after the plan.
 func (s *Service) checkHungRanges(g *group.Group, lost []segment.Range, peers []ids.Node, done func(error)) {
 	if len(peers) == 0 || len(lost) == 0 {
 		done(checkHungOverlap(s.Config.ID, g.GetCoverage().HungRanges, lost))

@@ -26,17 +26,20 @@ func (s *Service) repairGaps(g *group.Group, request Request, done func(error)) 
 	}
 	repairProducers := func() {
 		if request.AbandonsProducers {
-			s.repairProducerStore(g, request.Donors, done)
+			s.repairProducerStore(g, request, done)
 		} else {
 			done(nil)
 		}
 	}
-	s.fillGaps(g, request.Fills, continueWith(func() {
+	giveUpRanges := func() {
 		s.removeMembers(g, request.AbandonedNodes, continueWith(func() {
 			s.checkHungRanges(g, request.LostRanges, listRetainedMembers(g, request.AbandonedNodes), continueWith(func() {
 				s.abandonRanges(g, request.LostRanges, continueWith(repairProducers))
 			}))
 		}))
+	}
+	s.fillGaps(g, request.Fills, continueWith(func() {
+		s.exportLostRanges(g, request.LostRanges, request.Exporters, continueWith(giveUpRanges))
 	}))
 }
 

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -42,6 +43,12 @@ type Request struct {
 	Participants []ids.Node `json:"participants,omitempty"`
 	// StartsEmpty restarts a group of which no copy is left.
 	StartsEmpty bool `json:"starts_empty,omitempty"`
+	// KeptBatches are those of the replica's replica.History.UnprovenBatches that stay in the log.
+	KeptBatches []segment.Range `json:"kept_batches,omitempty"`
+	// Exporters save the batches that the recovered log lacks, before anything is given up.
+	Exporters []Exporter `json:"exporters,omitempty"`
+	// RequiresProducers refuses the recovery if no donor holds a missing producer file.
+	RequiresProducers bool `json:"requires_producers,omitempty"`
 	// RedundantCopies are deleted. Every other replica that the recovery displaces is kept for the operator.
 	RedundantCopies []RedundantCopy `json:"redundant_copies,omitempty"`
 }
@@ -70,7 +77,13 @@ func (s *Service) RecoverGroup(request Request, done func(error)) {
 		case request.KnownTerm > math.MaxInt32/2 && !request.KeepsMembership: // the other half is left for elections
 			finish(fmt.Errorf("group %d has term %d, and another recovery could overflow its Kafka leader epoch", request.Group, request.KnownTerm))
 		case request.StartsEmpty:
-			s.recoverWithoutCopy(request, finish)
+			s.callExporters(request.Group, nil, nil, request.Exporters, func(err error) {
+				if err != nil {
+					finish(err)
+				} else {
+					s.recoverWithoutCopy(request, finish)
+				}
+			})
 		case request.FromQuarantine:
 			s.recoverQuarantined(request, finish)
 		case g == nil || !s.Stores.HasOpenStore(g):
@@ -111,11 +124,17 @@ func (s *Service) prepareRecovery(g *group.Group, request Request, done func([]r
 		done(states, err)
 	}
 	checkGaps := func(states []replica.SharedState, err error) {
-		if err != nil {
+		if err = cmp.Or(err, s.checkProducerFiles(g, request)); err != nil {
 			finish(nil, err)
-		} else {
-			s.checkHungRanges(g, g.GetGaps(), listDonorNodes(request.Donors), func(err error) { finish(states, err) })
+			return
 		}
+		s.checkHungRanges(g, g.GetGaps(), listDonorNodes(request.Donors), func(err error) {
+			if err != nil {
+				finish(nil, err)
+			} else {
+				s.exportOmitted(g, request.Exporters, func(err error) { finish(states, err) })
+			}
+		})
 	}
 	s.completeRecords(g, request, func(err error) {
 		if err != nil {
@@ -169,6 +188,7 @@ func (s *Service) recoverQuarantined(request Request, done func(error)) {
 				s.Config.ID, report.CountHeldOffsets(), request.MinOffsetCount, readErr))
 			return
 		}
+		source.group.KeepUnproven(request.KeptBatches)
 		var store *segment.Store
 		var err error
 		s.Loop.Go(func() {

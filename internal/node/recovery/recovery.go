@@ -20,6 +20,7 @@ type Service struct {
 	isQuarantineListed bool
 	isQuarantineEmpty  bool
 	recoveringGroups   []ids.Group
+	exportingGroups    []ids.Group
 	unreadableRanges   unreadableRanges
 
 	// releasedCopies has the latest RedundantCopy that a recovery has sent for each group.
@@ -53,6 +54,7 @@ func (s *Service) Init(context *process.Context, dependencies Dependencies) {
 func (s *Service) StartRecovery() {
 	s.Calls.RegisterHandler(methodReadCopy, s.serveCopyRead)
 	s.Calls.RegisterHandler(methodReleaseCopy, s.serveCopyRelease)
+	s.Calls.RegisterHandler(methodExport, s.serveExport)
 	s.Calls.RegisterHandler(methodReadState, s.serveStateRead)
 	s.Calls.RegisterHandler(methodConfirmMajorities, s.serveMajorityConfirmations)
 	s.Calls.RegisterHandler(methodPrepareRecovery, s.servePrepareRecovery)

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -14,6 +15,18 @@ import (
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/version"
 )
+
+// ProducerChoices ends each refusal to forget producers.
+const ProducerChoices = "Start a node that has a replica of the group, or continue with --forget-producers"
+
+// checkProducerFiles refuses to forget evicted producers if request.RequiresProducers. It follows their collection from the donors.
+func (s *Service) checkProducerFiles(g *group.Group, request Request) error {
+	if !request.RequiresProducers || !g.GetProducerStore().HasGaps() {
+		return nil
+	}
+	return fmt.Errorf("no reachable node holds all producer files of group %d, so the retry of an idle named producer may be written again. %s",
+		g.ID, ProducerChoices)
+}
 
 // collectLostState calls done with what the replica's segments and donors know of the entries that it has lost.
 func (s *Service) collectLostState(g *group.Group, donors []producers.Donor, done func([]replica.SharedState, error)) {
@@ -71,9 +84,9 @@ func (s *Service) collectProducers(
 }
 
 // repairProducerStore closes the gaps of a leader's producer store. What neither donors nor the log hold is given up.
-func (s *Service) repairProducerStore(g *group.Group, donors []producers.Donor, done func(error)) {
-	s.Producers.CollectProducers(g, donors, nil, func(err error) {
-		if err != nil || !g.GetProducerStore().HasGaps() {
+func (s *Service) repairProducerStore(g *group.Group, request Request, done func(error)) {
+	s.Producers.CollectProducers(g, request.Donors, nil, func(err error) {
+		if err = cmp.Or(err, s.checkProducerFiles(g, request)); err != nil || !g.GetProducerStore().HasGaps() {
 			done(err)
 		} else {
 			s.restoreProducers(g, math.MaxInt64, done)
@@ -85,7 +98,7 @@ func (s *Service) repairProducerStore(g *group.Group, donors []producers.Donor, 
 func (s *Service) closeProducerGap(g *group.Group, done func(error)) {
 	deadline := s.Now() + group.ControlEntryTimeout
 	s.WaitUntil(func() bool { return g.IsClosed || g.CanPropose() || s.Now() > deadline }, func() {
-		s.repairProducerStore(g, nil, func(err error) {
+		s.repairProducerStore(g, Request{}, func(err error) {
 			if err != nil {
 				err = fmt.Errorf("the records are recovered, but not all producers; repeat the command: %w", err)
 			}

@@ -13,7 +13,6 @@ import (
 	"pacelog/internal/transport"
 )
 
-// methodReadState is called only on nodes that report GroupCopies.CanShareState.
 const methodReadState = "node.read_state"
 
 type stateRead struct {
@@ -33,9 +32,7 @@ func (s *Service) fetchSharedStates(
 	}
 	donor := donors[0]
 	read := stateRead{g.ID, donor.StoreID, *request}
-	if donor.OlderHistory != nil {
-		read.Request = request.ConvertForOlderDonor(donor.OlderHistory, donor.CommitOffset)
-	}
+	read.Request.KeptEnd = donor.KeptEnd
 	payload := rpc.EncodeJSON(read)
 	s.Calls.StartCall(donor.Node, transport.Bulk, methodReadState, payload, fillTimeout, func(result rpc.Result) {
 		var state replica.SharedState
@@ -74,13 +71,13 @@ func (s *Service) serveStateRead(payload []byte, reply func([]byte)) {
 		found, err := s.findQuarantined(read.Group, current)
 		var namedSnapshot []byte
 		source := found[read.StoreID]
-		if source.group != nil {
+		if source.log != nil {
 			namedSnapshot, err = stores.ReadNamedSnapshot(s.FS, source.directory)
 		}
 		if err != nil {
 			answer = wrapCopyReply(nil, err)
 		} else {
-			answer = encodeState(source.group, namedSnapshot)
+			answer = encodeState(finishSalvage(source.log, 0, 0), namedSnapshot)
 		}
 	}, func() { reply(answer) })
 }

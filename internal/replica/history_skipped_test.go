@@ -16,8 +16,7 @@ func salvageWithoutEntries(t *testing.T, firstLostIndex, lastLostIndex uint64, t
 	membership := &raft.Membership{NextID: 3, Members: []raft.Member{{ID: 1, Node: 1, IsVoter: true}, {ID: 2, Node: 2, IsVoter: true}}}
 	follower, err := New(h, membership.Members[0], NewFirstCheckpoint(membership))
 	require.NoError(t, err)
-	salvaged, err := New(h, membership.Members[0], NewFirstCheckpoint(membership))
-	require.NoError(t, err)
+	salvaged := newSalvage(t, follower)
 	var offset int64
 	for previousIndex, term := range terms {
 		entry := raft.Entry{Term: term, Index: uint64(previousIndex + 1), Kind: raft.EntryLeader}
@@ -39,11 +38,10 @@ func salvageWithoutEntries(t *testing.T, firstLostIndex, lastLostIndex uint64, t
 			continue
 		}
 		for _, record := range h.records {
-			require.NoError(t, salvaged.SalvageRecord(&wire.Reader{Buffer: record.Buffer}, true))
+			require.NoError(t, salvaged.AddRecord(&wire.Reader{Buffer: record.Buffer}))
 		}
 	}
-	salvaged.FinishSalvage()
-	return salvaged.GetWholeHistory()
+	return finishSalvage(salvaged).GetWholeHistory()
 }
 
 func TestSalvageThatLostATermStartSharesTheRecordsAfterIt(t *testing.T) {

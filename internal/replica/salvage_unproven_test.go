@@ -1,31 +1,20 @@
 package replica
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/raft"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/wire"
 )
 
-// salvageBatchBeforeLostWrite salvages a batch at offset 0, a lost write, the leader's entry of term 3, and batches at
-// nextOffsets. With hasSecondLeader, the lost write has replaced the first batch. The records are those of release 0.3.0.
-func salvageBatchBeforeLostWrite(t *testing.T, hasSecondLeader bool, nextOffsets ...int64) *Replica {
-	scenario := lostWriteScenario{batchCount: 1, isOldFormat: true, nextOffsets: nextOffsets}
-	if hasSecondLeader {
-		scenario.replacedCount = 1
-	}
-	return scenario.salvageReplica(t)
-}
-
 // lostWriteScenario has batchCount batches of term 1, of which the lost term 2 replaces the last replacedCount.
 type lostWriteScenario struct {
 	batchCount, replacedCount int64
 	isOldFormat               bool // no record has a previous term
+	endsAtGap                 bool
 	nextOffsets               []int64
 }
 
@@ -38,8 +27,8 @@ func (s lostWriteScenario) salvageReplica(t *testing.T) *Replica {
 		require.NoError(t, err)
 		return r
 	}
-	follower, salvaged := newFollower(), newFollower()
-	salvaged.AssumeNoLostElection()
+	follower := newFollower()
+	salvaged := newSalvage(t, follower)
 	receiveEntry := func(term, index uint64, offset int64) {
 		entry := raft.Entry{Term: term, Index: index, Kind: raft.EntryLeader}
 		if offset != leaderEntry {
@@ -62,7 +51,7 @@ func (s lostWriteScenario) salvageReplica(t *testing.T) *Replica {
 		}
 		for _, record := range h.records {
 			if term != 2 { // the lost write
-				require.NoError(t, salvaged.SalvageRecord(&wire.Reader{Buffer: record.Buffer}, true))
+				require.NoError(t, salvaged.AddRecord(&wire.Reader{Buffer: record.Buffer}))
 			}
 		}
 	}
@@ -82,14 +71,20 @@ func (s lostWriteScenario) salvageReplica(t *testing.T) *Replica {
 	for index, offset := range s.nextOffsets {
 		receiveEntry(3, uint64(3+s.batchCount)+uint64(index), offset)
 	}
-	return salvaged
+	if s.endsAtGap {
+		salvaged.Logs[0].TruncateAtGap(0)
+	}
+	r := finishSalvage(salvaged)
+	r.consensus.CommitAll()
+	return r
 }
 
-func TestSalvageKeepsAnEntryBeforeATermWithoutALeader(t *testing.T) {
-	for hasSecondLeader, nextOffset := range map[bool]int64{false: 1, true: 0} {
-		salvaged := salvageBatchBeforeLostWrite(t, hasSecondLeader, nextOffset)
-		require.Equal(t, !hasSecondLeader, salvaged.CheckAssumedTerms())
-		salvaged.FinishSalvage()
+func TestSalvageOfAnOldWALTakesALaterOffsetForADisproof(t *testing.T) {
+	for nextOffset, expectedUnproven := range map[int64][]segment.Range{1: {{End: 1}}, 0: nil} {
+		salvaged := lostWriteScenario{batchCount: 1, replacedCount: 1 - nextOffset, isOldFormat: true, nextOffsets: []int64{nextOffset}}.salvageReplica(t)
+		require.Equal(t, expectedUnproven, salvaged.GetWholeHistory().UnprovenBatches)
+		require.Equal(t, []segment.Range{{Start: nextOffset, End: nextOffset + 1}}, salvaged.GetRecentRanges())
+		salvaged.KeepUnproven(expectedUnproven)
 		require.Equal(t, []segment.Range{{End: nextOffset + 1}}, salvaged.GetRecentRanges())
 	}
 }
@@ -97,16 +92,34 @@ func TestSalvageKeepsAnEntryBeforeATermWithoutALeader(t *testing.T) {
 func TestSalvageKeepsNoReplacedEntryAtTheLogEnd(t *testing.T) {
 	for replacedCount := range int64(3) {
 		salvaged := lostWriteScenario{batchCount: 3, replacedCount: replacedCount}.salvageReplica(t)
-		require.True(t, salvaged.CheckAssumedTerms())
-		salvaged.FinishSalvage()
 		require.Equal(t, []segment.Range{{End: 3 - replacedCount}}, salvaged.GetRecentRanges())
+		require.Empty(t, salvaged.GetWholeHistory().UnprovenBatches)
 	}
 }
 
 func TestSalvageOfAnOldWALKeepsNoReplacedEntryAtTheLogEnd(t *testing.T) {
-	var err error
-	if salvageBatchBeforeLostWrite(t, true).CheckAssumedTerms() {
-		err = errors.New("the replaced batch is kept")
+	for _, endsAtGap := range []bool{false, true} {
+		salvaged := lostWriteScenario{batchCount: 1, replacedCount: 1, isOldFormat: true, endsAtGap: endsAtGap}.salvageReplica(t)
+		require.Empty(t, salvaged.GetRecentRanges())
+		require.Equal(t, []segment.Range{{End: 1}}, salvaged.GetWholeHistory().UnprovenBatches)
 	}
-	expectedtest.RequireFailure(t, err, "is kept")
+}
+
+func TestKeptUnprovenBatchHasItsNamedProducer(t *testing.T) {
+	const lastIndex = 20 // a record lists only the 16 previous terms
+	entries := []receivedEntry{{1, 1, nil, false}, {1, 2, new(int64(0)), false}}
+	for index := uint64(3); index < lastIndex; index++ {
+		entries = append(entries, receivedEntry{index, index, nil, true})
+	}
+	_, salvaged := replayProducerEntries(t, "truck", append(entries, receivedEntry{lastIndex - 1, lastIndex, new(int64(1)), false}))
+	listSequences := func() (sequences []int64) {
+		p := salvaged.producers.list[0]
+		for _, stored := range p.window[:p.windowCount] {
+			sequences = append(sequences, stored.sequence)
+		}
+		return sequences
+	}
+	require.Equal(t, []int64{lastIndex}, listSequences())
+	salvaged.KeepUnproven(salvaged.GetWholeHistory().UnprovenBatches)
+	require.Equal(t, []int64{lastIndex, 2}, listSequences())
 }
