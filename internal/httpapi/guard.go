@@ -121,8 +121,9 @@ func (s *Server) authenticateRequest(r *http.Request) (*auth.Principal, *apiErro
 		return auth.Anonymous, nil
 	}
 	name, password, hasPassword := r.BasicAuth()
-	if (hasPassword || r.TLS != nil && len(r.TLS.PeerCertificates) > 0) && !s.node.AreUsersCurrent() && !s.isAllowedWithOldCatalog(r) {
-		return nil, newError(errUnavailable, "this node admits no login until a metadata leader has confirmed its users and revocations; see pacelog cluster status or, for a new cluster, run pacelog cluster init")
+	areUsersCurrent := s.node.AreUsersCurrent()
+	if (hasPassword || r.TLS != nil && len(r.TLS.PeerCertificates) > 0) && !areUsersCurrent && !s.isAllowedWithOldCatalog(r) {
+		return nil, newUnconfirmedUsersError()
 	}
 	if !hasPassword {
 		if principal := authenticator.GetCertificatePrincipal(r.TLS); principal != nil {
@@ -142,13 +143,18 @@ func (s *Server) authenticateRequest(r *http.Request) (*auth.Principal, *apiErro
 	switch {
 	case errors.Is(err, auth.ErrBadCredentials) && !isDenialFinal && r.URL.Path != "/": // only 401 makes a browser ask again
 		return nil, newUnconfirmedDenial(newError(errUnauthenticated, "%v", err))
-	case errors.Is(err, auth.ErrBadCredentials) && s.node.AreUsersCurrent():
+	case errors.Is(err, auth.ErrBadCredentials) && areUsersCurrent:
 		return nil, newError(errUnauthenticated, "%v", err)
-	case errors.Is(err, auth.ErrBadCredentials):
-		return nil, newError(errUnavailable, "this node has not loaded the current users yet")
+	case errors.Is(err, auth.ErrBadCredentials), err == nil && !areUsersCurrent && !principal.IsOperator():
+		return nil, newUnconfirmedUsersError()
 	case err != nil:
 		return nil, newError(errOverloaded, "%v", err)
 	}
 	getConnection(r).watchRequest(r, principal)
 	return principal, nil
+}
+
+func newUnconfirmedUsersError() *apiError {
+	return newError(errUnavailable, "this node admits no login until a metadata leader has confirmed its users and revocations; "+
+		"see pacelog cluster status or, for a new cluster, run pacelog cluster init")
 }

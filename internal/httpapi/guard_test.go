@@ -115,6 +115,8 @@ func TestOldCatalogAdmitsOnlyDiagnosisAndRecovery(t *testing.T) {
 		server.sendPost("/v1/"+path, "").requireError(errUnavailable, "revocations")
 	}
 	server.sendGet("/v1/topics/events/partitions/0/records").requireError(errUnavailable, "revocations")
+	cluster.PutUser("truck", "secret")
+	server.withLogin("truck", "secret").sendGet("/metrics").requireError(errUnavailable, "revocations")
 	server.sendGet("/metrics").requireOK()
 	server.sendGet("/v1/admin/cluster/status").requireOK()
 	server.sendPost("/v1/admin/groups/metadata/recover", "").requireOK()

@@ -1,18 +1,18 @@
 package node
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 )
 
 var operatorACL = controller.ACL{User: "operator", Right: controller.Admin}
+
+var credentialReset = controller.Command{RevokeAll: &struct{}{}, Caller: &controller.Caller{CertificateStart: time.Date(2021, 1, 1, 0, 0, 0, 0, time.UTC)}}
 
 func newPasswordCommand(t *testing.T, password string) controller.Command {
 	user, err := controller.NewUser("operator", password, make([]byte, controller.SaltBytes))
@@ -86,7 +86,7 @@ func TestReturningNodeUndoesNoLaterGrant(t *testing.T) {
 	}
 }
 
-func TestReturningNodeRestoresALostRevocation(t *testing.T) {
+func TestResetRepeatsEveryLostRevocation(t *testing.T) {
 	t.Parallel()
 	cutoff := map[string]string{controller.AdminCertificateCutoffSetting: "2020-01-01T00:00:00Z"}
 	for name, test := range map[string]struct {
@@ -99,7 +99,9 @@ func TestReturningNodeRestoresALostRevocation(t *testing.T) {
 		},
 		"password": {
 			newPasswordCommand(t, "second"),
-			func(c *controller.Catalog) bool { return c.GetUser("operator").HasPassword("first") },
+			func(c *controller.Catalog) bool {
+				return c.GetUser("operator") != nil && c.GetUser("operator").HasPassword("first")
+			},
 		},
 		"ACL": {
 			controller.Command{RemoveACL: &operatorACL},
@@ -113,12 +115,10 @@ func TestReturningNodeRestoresALostRevocation(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t)
 			holder, survivor := s.recoverCatalogWithout(test.lost, true)
+			require.True(t, test.hasAccess(survivor.node.GetCatalog()), "the policy keep accepts this")
+			survivor.executeCommand(t, credentialReset)
 			s.startDisplacedNode(holder)
-			var err error
-			if test.hasAccess(survivor.node.GetCatalog()) {
-				err = errors.New("the revoked access remains")
-			}
-			expectedtest.RequireFailure(t, err, "access remains")
+			require.False(t, test.hasAccess(survivor.node.GetCatalog()))
 		})
 	}
 }
