@@ -1,0 +1,28 @@
+# A marker file in each segment store
+
+## Problem
+
+Two facts were missing from a store. A zeroed header looked like a power loss before the file's first sync, so it raised no
+alert ([earlier attempt](bug-damaged-header-uncounted.md)). And without a WAL, a recovery's plan counted expired offsets as
+lost ([report](bug-plan-names-expired-offsets.md)).
+
+## Options
+
+| Option | Cost |
+|---|---|
+| Save the manifest after each new file and before each deletion | Two more syncs each time, and a full disk could not delete |
+| An empty file per synced segment | Twice the directory entries |
+| One empty file whose name holds both numbers, renamed without a sync | One rename. Chosen: an outdated name only gives the earlier behaviour |
+
+The highest synced ID is the wrong number: a file that was deleted before its first sync can reappear blank below it after a
+power loss. The marker holds the lowest ID that may be unsynced instead.
+
+The recovery uses the log start only for its plan. Raising the recovered log's start to it would turn a wrong marker into
+deleted records. `DeleteStep` cannot record it either, because the reuse of a quarantined store passes other offsets.
+
+## Side effect
+
+The rename shifts the random draws of the simulated disk at a power loss. Three tests had relied on them: two on a header
+write that was never synced, and one on a removed WAL not coming back.
+
+**Tests:** `TestZeroedHeaderCountsOutsideTheManifest`, `TestPowerLossIsNoDamageWithAMarker`.
