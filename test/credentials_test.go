@@ -1,11 +1,13 @@
 package test
 
 import (
+	"context"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/api"
 	"pacelog/internal/auth"
 	"pacelog/test/testcluster"
 )
@@ -18,10 +20,10 @@ func (c securedCluster) renewAdminCertificate() string {
 	return previous
 }
 
-func (c securedCluster) requireNoCredentials(previousCertificate string, flags ...string) {
-	require.Empty(c.t, c.MustRun("", append([]string{"user", "list"}, flags...)...))
-	require.JSONEq(c.t, `{"acls": []}`, c.MustRun("", append([]string{"acl", "list", "--json"}, flags...)...))
-	requireCommandError(c.t, c.Run("", append([]string{"user", "list", "--tls-dir", previousCertificate}, flags...)...), "revoked")
+func (c securedCluster) requireNoCredentials(previousCertificate string) {
+	require.Empty(c.t, c.MustRun("", "user", "list"))
+	require.JSONEq(c.t, `{"acls": []}`, c.MustRun("", "acl", "list", "--json"))
+	requireCommandError(c.t, c.Run("", "user", "list", "--tls-dir", previousCertificate), "revoked")
 }
 
 func TestRestoreKeepsOrResetsCredentials(t *testing.T) {
@@ -43,4 +45,38 @@ func TestRestoreKeepsOrResetsCredentials(t *testing.T) {
 	restoreBackup(reset.Cluster, directory, "--credentials", "reset")
 	require.Contains(t, reset.MustRun("", "topic", "list"), "telemetry")
 	reset.requireNoCredentials(previousCertificate)
+}
+
+func TestMetadataRecoveryKeepsOrResetsCredentials(t *testing.T) {
+	t.Parallel()
+	for _, policy := range []string{"keep", "reset"} {
+		t.Run(policy, func(t *testing.T) {
+			t.Parallel()
+			cluster := startSecuredCluster(t, testcluster.Options{})
+			truck := cluster.createUser("truck", auth.Produce)
+			cluster.RequireEqualReplicas()
+			cluster.Terminate(1)
+			previousCertificate := cluster.renewAdminCertificate()
+			cluster.WaitUntil("the revocation succeeds", func(ctx context.Context) error {
+				return cluster.GetClient().RotateUser(ctx, api.Login{Name: "truck", Password: "another-password"})
+			})
+			cluster.Kill(2, 3)
+			cluster.Restart(1)
+			waitForRecoveryPlan(cluster.Cluster, "metadata")
+			require.Equal(t, "unavailable", truck.send(1, "GET telemetry", "").Code)
+
+			recovery := []string{"group", "recover", "metadata", "--force", "--abandon-nodes", "2,3"}
+			requireCommandError(t, cluster.Run("", recovery...), "--credentials must be keep")
+			result := cluster.Run("", append(recovery, "--credentials", policy)...)
+			require.Zero(t, result.ExitCode, result.Stderr)
+			if policy == "keep" {
+				require.Contains(t, result.Stderr, "is valid again")
+				truck.waitForCode(1, "GET last-truck", "unknown_topic")
+				return
+			}
+			require.Contains(t, result.Stderr, "nodes [2 3] have not confirmed")
+			truck.sendUntilAnswered(1, "GET telemetry", "", "unauthenticated")
+			cluster.requireNoCredentials(previousCertificate)
+		})
+	}
 }

@@ -1,12 +1,51 @@
 package admin
 
 import (
+	"context"
+	"fmt"
 	"net/http"
 
 	"pacelog/internal/api"
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
+	"pacelog/internal/ids"
 )
+
+// A recovered or restored catalog lacks the revocations that only the lost records held. Nothing tells which they were,
+// so the operator either accepts that or revokes everything.
+
+// checkCredentialPolicy adds the effect of policy to the plan of a recovery, or the refusal to run without one.
+func checkCredentialPolicy(ctx context.Context, group ids.Group, policy api.CredentialPolicy, plan *api.Recovery) error {
+	caller := auth.GetPrincipal(ctx).GetCaller()
+	switch isRequired := group == ids.MetadataGroup && caller != nil; {
+	case policy != "" && policy != api.KeepCredentials && policy != api.ResetCredentials:
+		return newError(controller.CodeInvalid, "credentials is %.40q, expected %s or %s", policy, api.KeepCredentials, api.ResetCredentials)
+	case policy == api.ResetCredentials && (!isRequired || caller.User != ""):
+		return newError(controller.CodeInvalid, "credentials %s applies only to the metadata group, and needs the admin certificate", policy)
+	case !isRequired:
+	case policy == "":
+		plan.Refusals = append(plan.Refusals, "The survivors may lack revocations, so --credentials must be "+api.CredentialPolicyHelp)
+	case policy == api.KeepCredentials:
+		plan.MayBeLost = append(plan.MayBeLost, "A user, password, ACL or admin certificate whose revocation no survivor has is valid again.")
+	default:
+		plan.MayBeLost = append(plan.MayBeLost, "Every user and ACL is deleted, and every older admin certificate is revoked.")
+	}
+	return nil
+}
+
+// applyCredentialPolicy follows a recovery. The nodes that it abandoned cannot confirm a reset, so the result names them.
+func (s *Service) applyCredentialPolicy(request *http.Request, policy api.CredentialPolicy, result *api.Recovery) error {
+	if policy != api.ResetCredentials {
+		return nil
+	}
+	_, err := s.revokeAll(request, nil)
+	if err != nil && s.node.GetCatalog().HasCredentials(auth.GetPrincipal(request.Context()).GetCaller()) {
+		return newError(controller.CodeConflict, "the metadata group is recovered, but its credentials are not reset; run pacelog user revoke-all: %v", err)
+	} else if err != nil {
+		result.Warning = fmt.Sprintf("credentials reset: %v", err)
+	}
+	return nil
+}
 
 // revokeAll continues after an unknown outcome that has made progress, because one unreachable node causes that.
 func (s *Service) revokeAll(request *http.Request, _ *api.Empty) (*api.Empty, error) {

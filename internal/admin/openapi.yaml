@@ -608,6 +608,8 @@ components:
           type: boolean
         confirmation:
           type: string
+        credentials:
+          type: string
         forget_producers:
           type: boolean
         stale_copies:
@@ -645,6 +647,8 @@ components:
           items:
             type: integer
           type: array
+        warning:
+          type: string
       type: object
     RecoveryCandidate:
       properties:

@@ -57,6 +57,9 @@ func (s *Service) recoverGroup(request *http.Request, body *api.RecoverRequest) 
 		return nil, err
 	}
 	recovery, command, err := planRecovery(group, copies, body, abandoned...)
+	if err == nil {
+		err = checkCredentialPolicy(request.Context(), group.ID, body.Credentials, recovery)
+	}
 	if err != nil || body.Confirmation == "" {
 		return recovery, err
 	}
@@ -64,7 +67,7 @@ func (s *Service) recoverGroup(request *http.Request, body *api.RecoverRequest) 
 		return nil, newError(controller.CodeConflict, "confirmation %.100q does not match the surviving replicas of group %s; repeat the dry run", body.Confirmation, recovery.Group)
 	}
 	if len(recovery.Refusals) > 0 {
-		return nil, newError(controller.CodeConflict, "%s (In a request, these flags are the members abandoned_nodes, stale_copies, accept_loss, unproven and forget_producers.)",
+		return nil, newError(controller.CodeConflict, "%s (In a request, these flags are the members abandoned_nodes, stale_copies, accept_loss, unproven, forget_producers and credentials.)",
 			strings.Join(recovery.Refusals, ". ")+".")
 	}
 	source := recovery.Source
@@ -73,7 +76,7 @@ func (s *Service) recoverGroup(request *http.Request, body *api.RecoverRequest) 
 	}
 	s.waitUntil(request.Context(), leaderTimeout, func() bool { return s.node.GetGroupView(group.ID).Leader == source.Node })
 	recovery.IsDone = true
-	return recovery, nil
+	return recovery, s.applyCredentialPolicy(request, body.Credentials, recovery)
 }
 
 func describeDisplacedReplicas(directories []string) []string {

@@ -94,6 +94,8 @@ type RecoverRequest struct {
 	Unproven UnprovenPolicy `json:"unproven,omitempty"`
 	// ForgetsProducers is required if the log keeps records whose named producers no survivor knows.
 	ForgetsProducers bool `json:"forget_producers,omitempty"`
+	// Credentials is required for the metadata group of a cluster with authentication.
+	Credentials CredentialPolicy `json:"credentials,omitempty"`
 }
 
 // UnprovenPolicy decides on intact records that a later leader or recovery may have replaced.
@@ -139,6 +141,8 @@ type Recovery struct {
 	KeepsReplicas bool `json:"keeps_replicas"`
 	// Refusals are the decisions that the request lacks. With any, only a dry run succeeds.
 	Refusals []string `json:"refusals,omitempty"`
+	// Warning names the nodes that have not confirmed a reset of the credentials.
+	Warning string `json:"warning,omitempty"`
 }
 
 func getGroupPath(group string) string { return "/groups/" + url.PathEscape(group) }

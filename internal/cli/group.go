@@ -147,10 +147,17 @@ Each node first exports the intact records that the recovered log omits; see 'gr
 		request.Confirmation = plan.Confirmation
 		result, err := s.client.RecoverGroup(s.ctx, arguments[0], request)
 		if isTransient(err) && !plan.KeepsReplicas {
-			result, err = s.waitForRecovery(plan, request)
+			if result, err = s.waitForRecovery(plan, request); err == nil && request.Credentials == api.ResetCredentials {
+				if err := s.client.RevokeAll(s.ctx); err != nil { // The request may have ended before its own reset.
+					return fmt.Errorf("the metadata group is recovered, but the reset of its credentials is incomplete; run pacelog user revoke-all: %w", err)
+				}
+			}
 		}
 		if err != nil {
 			return err
+		}
+		if result.Warning != "" {
+			s.command.PrintErrln("warning:", result.Warning)
 		}
 		const exportAdvice = "If a node has exported omitted records, 'pacelog cluster status' names the directory."
 		if result.KeepsReplicas {
@@ -163,6 +170,7 @@ Each node first exports the intact records that the recovered log omits; see 'gr
 	command.Flags().BoolVar(&request.AcceptsLoss, "accept-loss", false, "give up the committed offsets that the plan names as lost")
 	command.Flags().StringVar((*string)(&request.Unproven), "unproven", "",
 		"`policy` for intact records that a later leader may have replaced: keep (an offset may hold a wrong record) or export (they leave the log)")
+	command.Flags().StringVar((*string)(&request.Credentials), "credentials", "", "`policy`, required for metadata with TLS: "+api.CredentialPolicyHelp)
 	command.Flags().BoolVar(&request.ForgetsProducers, "forget-producers", false, "continue without lost named producers, whose retries are then written again")
 	command.Flags().StringVar((*string)(&request.StaleCopies), "stale-copies", "",
 		"`policy` for records that only a copy from before a purge of tombstones holds: use (deleted keys may return) or ignore (they are lost)")

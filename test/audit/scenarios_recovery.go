@@ -295,7 +295,7 @@ func startOnFullDisk(c *cluster) {
 // recoverGroups wipes the stopped nodes in lost, and recovers the metadata group and then all others.
 func (c *cluster) recoverGroups(survivor *node, lost []*node) {
 	defer c.recordFault("lost-majority", survivor)()
-	command := "group recover --force "
+	command := "group recover --force --credentials keep "
 	for _, n := range lost {
 		wipeData(n)
 		command += fmt.Sprintf("--abandon-nodes %d ", n.id) // Its proxy still listens.
@@ -347,7 +347,7 @@ func adoptForgottenGroups(c *cluster) {
 	restartOthers := c.injectFault(pickCrashName(), nodes[1:]...)
 	restartStale()
 	time.Sleep(3 * time.Second)
-	c.mustRunCLI(fmt.Sprintf("group recover --force metadata --abandon-nodes %d,%d --server %s", nodes[1].id, nodes[2].id, nodes[0].getAddress(httpPort)))
+	c.mustRunCLI(fmt.Sprintf("group recover --force --credentials keep metadata --abandon-nodes %d,%d --server %s", nodes[1].id, nodes[2].id, nodes[0].getAddress(httpPort)))
 	restartOthers()
 	injectOverlappingFaults(c)
 	var ids []string
