@@ -33,3 +33,5 @@ and repeat only deletions of users and certificate cutoffs, after a recovery by 
 **Tests:** `TestReturningNodeInstallsNoPassword` and `TestReturningNodeUndoesNoLaterGrant` fail with that attempt.
 `TestDisplacedCatalogShowsALostRevocation`. `TestRecoveryFromAnAbsentSurvivorKeepsARevocation` and
 `TestReturningNodeRestoresALostRevocation` are expected failures.
+
+**Since then:** [Access fails closed](access-fails-closed.md) replaces this behaviour.

@@ -11,3 +11,5 @@ it accepts that user's appends to its topics with one replica.
 revoked, and logins must work then. An earlier fix refused both, which broke that promise.
 
 **Test:** `TestNodeBehindARejectingFirewallAdmitsNoRevokedUser`, an expected failure.
+
+**Since then:** [Access fails closed](access-fails-closed.md) replaces this behaviour.
