@@ -54,7 +54,7 @@ type displacedAppender struct {
 func newAppendDisplacedCommand() *cobra.Command {
 	var fromOffset int64
 	var replacesValues bool
-	var groupID *uint32
+	var groupID *uint64
 	command := newAdminCommand(&cobra.Command{
 		Use:   "append-displaced GROUP DIRECTORY",
 		Short: "Append the records that a recovery has left out of the log",

@@ -18,8 +18,8 @@ import (
 const displacedDirectoryHelp = `DIRECTORY is a subdirectory of displaced/ in a node's data directory, as the status names it. With --group-id, it can
 also be a data-* directory that no running node uses.`
 
-func addGroupIDFlag(command *cobra.Command) *uint32 {
-	return command.Flags().Uint32("group-id", 0, "`ID` of the group to read from a data-* directory, as 'group describe' shows it")
+func addGroupIDFlag(command *cobra.Command) *uint64 {
+	return command.Flags().Uint64("group-id", 0, "`ID` of the group to read from a data-* directory, as 'group describe' shows it")
 }
 
 func newPrintDisplacedCommand() *cobra.Command {

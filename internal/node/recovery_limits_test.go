@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/node/datadir"
+	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs/memfs"
 	"pacelog/internal/version"
 )
@@ -37,20 +37,34 @@ func TestNamedProducerSurvivesTheLossOfAllProducerFiles(t *testing.T) {
 	c.removeProducerFiles()
 	c.start(c.members...)
 	c.runFor(10 * time.Second)
-	request := RecoveryRequest{Group: testGroup, KeepsMembership: true, AbandonsProducers: true}
+	request := RecoveryRequest{Group: testGroup, KeepsMembership: true, AbandonsProducers: true, RequiresProducers: true}
+	require.ErrorContains(t, c.awaitError(t, func(done func(error)) { c.findLeader().node.RecoverGroup(request, done) }), "--forget-producers")
+	require.NoError(t, c.checkRetryWritesNothing(buildRetry))
+
+	request.RequiresProducers = false
 	c.awaitCall(func(done func(error)) { c.findLeader().node.RecoverGroup(request, done) })
-	expectedtest.RequireFailure(t, c.checkRetryWritesNothing(buildRetry), "written again")
+	require.NoError(t, c.sendRequest(c.findLeader(), buildNamedRequest(2, "next")))
 }
 
-func TestRecoveryFromSegmentsKeepsNamedProducersThatCouldNotBeSaved(t *testing.T) {
+// hasUnnamedRecords removes the third node's WAL, and reports whether its copy then makes a plan require --forget-producers.
+func (s *scenario) hasUnnamedRecords() bool {
+	directory := s.third.node.directory.GetCurrentDirectory()
+	s.cutPower(s.members...)
+	removeFiles(s.t, s.third.fs, directory+"/wal")
+	s.start(s.third)
+	report := getCopyReport(s.third.node, s.awaitCall)
+	require.Empty(s.t, report.Gaps)
+	require.Equal(s.t, []segment.Range{{End: report.History.EndOffset}}, report.History.SkippedRanges)
+	return report.NamedSnapshotEnd < report.History.EndOffset
+}
+
+func TestCopyReportsNamedProducersThatCouldNotBeSaved(t *testing.T) {
 	t.Parallel()
 	c := newScenario(t).connectProducer()
 	c.third.failWrites("named-producers")
-	buildRetry := func() *AppendRequest { return buildNamedRequest(1, "named") }
-	require.NoError(t, c.sendRequest(c.leader, buildRetry()))
-	c.recoverFromSegments()
-	c.requireConvergence("named")
-	expectedtest.RequireFailure(t, c.checkRetryWritesNothing(buildRetry), "written again")
+	require.NoError(t, c.sendRequest(c.leader, buildNamedRequest(1, "named")))
+	c.moveToSegments(c.third)
+	require.True(t, c.hasUnnamedRecords())
 }
 
 // At version.Cluster2, as in release 0.3.0 at any version, a leader gives up a gap without an entry.

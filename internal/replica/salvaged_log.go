@@ -69,7 +69,7 @@ func (l *SalvagedLog) sharesLineage(nextTerm uint64, previousTerms raft.TermStar
 
 // MatchesStore reports whether segments whose last batch has storedTerm, or that have none, provably belong to this log.
 func (l *SalvagedLog) MatchesStore(storedTerm uint64) bool {
-	return storedTerm == 0 || l.lastTerm == 0 || raft.GetGeneration(storedTerm) == raft.GetGeneration(l.lastTerm) && l.sharesLineage(storedTerm, nil)
+	return storedTerm == 0 || l.sharesLineage(storedTerm, nil)
 }
 
 // hasTerm also accepts the election that directly follows ownTerm, such as the first after the replica's own recovery.
