@@ -10,7 +10,6 @@ import (
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
-	"pacelog/internal/replica"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/version"
 )
@@ -36,8 +35,6 @@ type Identity struct {
 	Fence *Fence `json:"fence,omitempty"`
 	// PreparedRecoveries are the IDs that may extend Lineage without fencing this incarnation.
 	PreparedRecoveries []string `json:"prepared_recoveries,omitempty"`
-	// CopiedCatalog is the version of the latest catalog that the node has held only in memory.
-	CopiedCatalog replica.Version `json:"copied_catalog,omitzero"`
 }
 
 func (d *Directory) ReadIdentity(directory string) (Identity, error) {
@@ -87,11 +84,6 @@ func (d *Directory) StoreBootstrap(joined Bootstrap, clusterVersion version.Clus
 // StoreResetCause has the next start quarantine the current incarnation.
 func (d *Directory) StoreResetCause(cause string, done func(error)) {
 	d.updateIdentity(func(stored *Identity) { stored.ResetCause = cause }, done)
-}
-
-// StoreCopiedCatalog sets Identity.CopiedCatalog.
-func (d *Directory) StoreCopiedCatalog(copied replica.Version, done func(error)) {
-	d.updateIdentity(func(stored *Identity) { stored.CopiedCatalog = copied }, done)
 }
 
 // updateIdentity changes the identity file, one update at a time. The node acts on a change once it is durable.

@@ -11,7 +11,6 @@ import (
 	"pacelog/internal/node/peers"
 	"pacelog/internal/node/reads"
 	"pacelog/internal/node/rpc"
-	"pacelog/internal/replica"
 	"pacelog/internal/transport"
 	"pacelog/internal/version"
 )
@@ -54,7 +53,6 @@ type Directory interface {
 	GetIdentity() datadir.Identity
 	IsForeignCluster(cluster ids.Cluster) bool
 	StoreBootstrap(joined datadir.Bootstrap, clusterVersion version.Cluster, done func(error))
-	StoreCopiedCatalog(copied replica.Version, done func(error))
 }
 
 // WAL is implemented by walwriter.Writer.
