@@ -170,7 +170,11 @@ func checkAdministration(t *testing.T, cluster *testcluster.Cluster) {
 	}
 	require.Len(t, getMetadata().Partitions, 5)
 
-	deleted, err := (&kmsg.DeleteTopicsRequest{TimeoutMillis: 60_000, Topics: []kmsg.DeleteTopicsRequestTopic{{TopicID: getMetadata().TopicID}}}).RequestWith(ctx, broker)
+	// franz-go has changed the settings over another connection, which has outdated the one for deletions.
+	deletion := &kmsg.DeleteTopicsRequest{TimeoutMillis: 60_000, Topics: []kmsg.DeleteTopicsRequestTopic{{TopicID: getMetadata().TopicID}}}
+	_, err = deletion.RequestWith(ctx, broker)
+	require.Error(t, err)
+	deleted, err := deletion.RequestWith(ctx, broker)
 	require.NoError(t, err)
 	require.Zero(t, deleted.Topics[0].ErrorCode)
 	require.Equal(t, kerr.UnknownTopicOrPartition.Code, getMetadata().ErrorCode)

@@ -71,8 +71,9 @@ func (r *commandRequest) handleReply(reply commandReply) {
 		r.retryOrFail(errNoMetadataLeader)
 	case hasCode(codeSuperseded), hasCode(controller.CodeVersionMismatch) && r.command.Version == nil && !r.mayHaveRun:
 		s.awaitCatalog(reply, r.deadline, func(bool) { r.retryOrFail(errContended) })
-	case reply.IsUnknown && reply.Unconfirmed == "" && r.command.IsIdempotent():
-		// An operator often acts just after a node has died, and it may have led the metadata group.
+	case reply.IsUnknown && reply.Unconfirmed == "":
+		// An operator often acts just after a node has died, and it may have led the metadata group. If the attempt has run,
+		// the next one is refused, and the outcome stays unknown.
 		r.mayHaveRun = true
 		r.retryOrFail(errNoMetadataLeader)
 	case r.command.DeleteTopic != nil && reply.Unconfirmed == newUnreleasedNameError(r.command.DeleteTopic.Name):
