@@ -37,6 +37,8 @@ The successor of a recovered topic starts in that generation. A run of the tests
 from before its creation may resume above sequence 0. A reused name permits that anyway, but other topics must not inherit it, so an evicted term of a later generation is dropped.
 
 **Left.** A consumer outside a consumer group that ignores leader epochs keeps its position, as with Apache Kafka: nothing in its requests names the deleted topic.
+Paused consumers with 30 old and 100 new records read all 100 in a consumer group (kcat, kafka-python, KafkaJS), and after `assign()` (Java, current librdkafka). Only kcat with
+librdkafka 2.0.2 and a fixed partition, which has no epochs, read 70.
 
 **Tests.** `TestRunningConsumerReadsAllOfARecreatedTopic` (Java and librdkafka, running and paused), `TestPositionInADeletedTopicIsNotCommittedForItsSuccessor`,
 `TestRecreatedTopicStartsAboveTheTermsOfItsPredecessor`.

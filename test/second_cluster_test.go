@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/api"
 	"pacelog/test/testcluster"
 )
 
@@ -46,9 +47,8 @@ func TestWipedSoleSeedThatStartsFirst(t *testing.T) {
 	c.Terminate(2, 3)
 	c.Wipe(1)
 	c.Restart(1)
-	result := c.Run("", "cluster", "init", "--server", c.GetURL(1), "--timeout", "3s")
-	require.NotZero(t, result.ExitCode, "the seed has founded a second cluster")
-	require.Contains(t, result.Stderr, "founds no cluster")
+	_, err = c.GetNodeClient(1).InitCluster(t.Context(), api.InitRequest{TimeoutSeconds: 3})
+	require.ErrorContains(t, err, "founds no cluster")
 
 	// Without the cluster-id, the seed founds a cluster of one node, which is not ready once the others return.
 	c.Terminate(1)
