@@ -182,7 +182,8 @@ func chooseSource(group *controller.Group, survivors []survivor, choices *api.Re
 		}
 	}
 	advice := "start a node that has a whole copy"
-	if len(planLog(survivors[0], survivors, &api.RecoverRequest{StaleCopies: choices.StaleCopies, Unproven: api.KeepUnproven}).lost) == 0 {
+	keeping := &api.RecoverRequest{StaleCopies: choices.StaleCopies, Unproven: api.KeepUnproven}
+	if slices.ContainsFunc(survivors, func(candidate survivor) bool { return len(planLog(candidate, survivors, keeping).lost) == 0 }) {
 		advice += ", or fill it with records that a recovery may have replaced, with --unproven keep"
 	}
 	return survivor{}, newError(controller.CodeConflict, "group %s has a gap that no reachable copy fills, and recovering it would delete the topics created there; %s", name, advice)
