@@ -1,0 +1,82 @@
+# A recovery exports what it omits, and refuses ambiguity
+
+## Problem
+
+`group recover` rebuilt a log from damaged WALs by inference: whether a skipped term had a leader, whether a replica was the
+sole voter, whether a quorum had accepted a discarded tail, whether a successor had started in a lost write. Each rule
+ended one failing case and left its neighbour. Eleven expected failures remained, and three tests showed pairs of histories
+whose intact bytes are equal although the right answers differ. No inference can pass both. A wrong guess was final, because
+the recovery then deleted the other copies.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| More evidence in the WAL | It helped once (the previous terms, written twice). It cannot help old WALs, or damage that covers both copies |
+| Keep every old replica and quarantine | Terabytes for the operator to compare by hand, and a WAL is not a readable format |
+| Always keep unproven records | An offset can silently hold a record that a later leader replaced |
+| Never keep them | Loses the usual case, in which no leader replaced anything |
+| **Export everything omitted, and ask where the bytes do not decide** | A wrong decision costs an offset, not a record |
+
+## The salvage
+
+It reads the records into a list with holes, and applies them only at the end, so nothing has to be reverted. Two rules join the
+sides of a lost write. An uncommitted entry needs its term in the next record. The whole log needs generation 0, or a term
+in common; otherwise the next record starts a second copy, and the planner compares the two like copies on different nodes.
+`raft` keeps only a record decoder and four setters.
+
+The second rule does not ask whether the cluster was at version 5 during the earlier recovery, because a damaged copy may
+have lost that fact too. It therefore calls some records unproven that serialized recoveries would prove.
+
+Wrong guesses that the model found:
+
+- Splitting at every change of generation made one lost write enough to ask the operator, if it held the first election
+  after the replica's own recovery. The replica's own term, and the next one, now count as common terms.
+- With one copy for all logs without a base, the middle one of three was only exported. Each is now a copy.
+- A log that began after a lost base and had only a leader's entry outranked a whole copy, and would have recovered an empty group.
+- `--unproven keep` filled a gap with a record of generation 0, although a third copy showed that generation 1 had started before it.
+- Joining a WAL without a base only to a store of its own generation failed at seed 86: the source of a recovery keeps its old store.
+
+Without comparing forks, a damaged copy took records from a history that a rolled-back disk had split off. Committed terms that
+are out of order between two logs now disprove that.
+
+## The export
+
+The export must not depend on the salvage, or one mistake would defeat both. The source lists the offset ranges of each term from
+its batches' own headers, after its gaps are filled. A bisection does that in about 30 reads per term, so a donor's segments
+need no full scan. Each node then scans every WAL record of the group, those of replaced entries and removed replicas included,
+and exports the batches whose term and offset are not in the list.
+
+| Option for the files | Why not, or why |
+|---|---|
+| A segment store | It holds one batch per offset, and an export can have several |
+| One directory on the source | Simpler for the operator, but a node that returns later needs its own anyway |
+| **Checksummed files named by term, offset and CRC** | A repeated export rewrites the same files |
+
+Since every reachable replica exports first, all of them are deleted afterwards. Only an abandoned node's replica is still kept whole.
+
+The price is noise: a WAL also holds batches that an ordinary leader change replaced, which nobody acknowledged. Telling
+those apart is the inference that this design removes.
+
+## Appending again
+
+| Option | Why not, or why |
+|---|---|
+| A progress file | A crash between the append and the file duplicates, and each node's directory would have its own |
+| One named producer, with the offset as its sequence | Only the last five sequences are answered exactly. With offsets 10 to 20 from one node, 5 to 9 from another would be refused |
+| A header that marks the record | Changes the record, and retention removes the mark |
+| **One named producer per batch, named by a hash of its term, offsets and records** | Any run from any directory repeats the same appends. It costs one round trip and up to 100 bytes for each batch |
+
+A whole replica also has records that the log holds, so each batch is first compared with the log at its offsets. Equal content
+could also be a record that the command itself appended there, so the comparison ends at the lowest offset of its own appends.
+
+## Producers
+
+`--forget-producers` is required if the log keeps an offset whose entry no survivor applied and no `named-producers` file covers. A group
+without named producers has no such file either, so it is asked too. Writing an empty file for each group would avoid that question,
+at two syncs per group and start. It would not prove that a file is current, because a full disk skips it.
+
+## No flag for the unknown tail
+
+Every recovery may lose records after the end of the longest surviving log. A flag that is always required would be copied
+into every script, and then also accept the losses that the plan can name.
