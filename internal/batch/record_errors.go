@@ -29,7 +29,7 @@ type InvalidRecordsError struct {
 
 // addRecord formats the message only for a record that is listed.
 func (e *InvalidRecordsError) addRecord(index int64, cause error, format string, arguments ...any) {
-	if e.Count++; e.cause != ErrInvalidRecord { //nolint:errorlint // ErrInvalidTimestamp wraps it
+	if e.Count++; e.cause != ErrInvalidRecord { // errors.Is would match ErrInvalidTimestamp too
 		e.cause = cause
 	}
 	if len(e.Records) < MaxRecordErrors {
