@@ -76,6 +76,8 @@ could also be a record that the command itself appended there, so the comparison
 without named producers has no such file either, so it is asked too. Writing an empty file for each group would avoid that question,
 at two syncs per group and start. It would not prove that a file is current, because a full disk skips it.
 
+The file also records the count of evictions. Without it, the loss of every WAL and of the last producer files looked like a group that had evicted nobody.
+
 ## No flag for the unknown tail
 
 Every recovery may lose records after the end of the longest surviving log. A flag that is always required would be copied

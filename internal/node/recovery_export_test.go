@@ -171,3 +171,29 @@ func TestSecondRecoveryBesideTheFirstWALKeepsANamedProducer(t *testing.T) {
 	s.recoverFromQuarantine(ids.MetadataGroup, dataGroup)
 	require.True(t, s.appendWithSequence("named", 7).IsDuplicate)
 }
+
+func TestRecoveryWithoutAWALNoticesTheLossOfAllProducerFiles(t *testing.T) {
+	t.Parallel()
+	c := newScenario(t).connectProducer()
+	require.NoError(t, c.sendRequest(c.leader, buildNamedRequest(1, "evicted")))
+	c.setClusterSetting("producers.max.per.group", "1")
+	later := buildNamedRequest(1, "later")
+	later.Producer.Name = "later"
+	c.waitUntil("the producer is evicted", func() bool { return c.third.getGroup().HasEvictedProducers() })
+	c.runFor(time.Minute)
+	require.NoError(t, c.sendRequest(c.leader, later))
+	source, directory := c.third, c.third.node.directory.GetCurrentDirectory()
+	source.loop.Post(func() { source.node.flusher.SyncEverything(source.node.groups.FindGroup(ids.MetadataGroup)) })
+	c.removeProducerFiles()
+	c.leader.fs, c.second.fs = memfs.New(2), memfs.New(2)
+	removeFiles(t, source.fs, path.Join(directory, datadir.WALDirectoryName))
+	c.start(c.members...)
+	c.awaitCall(func(done func(error)) {
+		source.node.RecoverGroup(RecoveryRequest{Group: ids.MetadataGroup, FromQuarantine: true}, done)
+	})
+	c.runFor(2 * time.Second)
+	request := RecoveryRequest{Group: testGroup, FromQuarantine: true, RequiresProducers: true}
+	require.ErrorContains(t, c.awaitError(t, func(done func(error)) { source.node.RecoverGroup(request, done) }), "--forget-producers")
+	request.RequiresProducers = false
+	c.awaitCall(func(done func(error)) { source.node.RecoverGroup(request, done) })
+}

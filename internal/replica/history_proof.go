@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -88,7 +89,7 @@ func (h *History) sharesLineage(other *History) bool {
 		return generation == other.getGeneration()
 	}
 	otherIndexes := other.listLastIndexes()
-	for term := range h.listLastIndexes() {
+	for _, term := range slices.Sorted(maps.Keys(h.listLastIndexes())) {
 		if _, isCommon := otherIndexes[term]; isCommon && raft.GetGeneration(term) == generation {
 			return true
 		}
@@ -155,11 +156,11 @@ func (h *History) listLastIndexes() map[uint64]uint64 {
 // FindMatchEnd returns the offset below which other is a prefix of the log of a leader that this log has too. It ignores commits.
 func (h *History) FindMatchEnd(other *History) (end int64) {
 	var matchIndex uint64
-	otherIndexes := other.listLastIndexes()
-	for term, index := range h.listLastIndexes() {
+	indexes, otherIndexes := h.listLastIndexes(), other.listLastIndexes()
+	for _, term := range slices.Sorted(maps.Keys(indexes)) {
 		// The terms of earlier generations may have inexact starts, and 0 is an unknown term.
 		if term != 0 && raft.GetGeneration(term) == h.getGeneration() {
-			matchIndex = max(matchIndex, min(index, otherIndexes[term]))
+			matchIndex = max(matchIndex, min(indexes[term], otherIndexes[term]))
 		}
 	}
 	if matchIndex >= other.LastIndex {
@@ -183,9 +184,9 @@ func (h *History) FindMatchEnd(other *History) (end int64) {
 
 // findCommonTermEnd returns the highest offset that one term reaches in both logs.
 func (h *History) findCommonTermEnd(other *History) (end int64) {
-	otherEnds := other.listTermEnds()
-	for term, offset := range h.listTermEnds() {
-		end = max(end, min(offset, otherEnds[term]))
+	ends, otherEnds := h.listTermEnds(), other.listTermEnds()
+	for _, start := range h.Terms {
+		end = max(end, min(ends[start.Term], otherEnds[start.Term]))
 	}
 	return end
 }

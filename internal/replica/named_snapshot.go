@@ -19,6 +19,10 @@ func (r *Replica) noteNamedAppend(p *producer) {
 	}
 }
 
+// snapshotEvictionsTag marks the evictions, without which the loss of the last producer files would go unnoticed. Earlier
+// releases ignore the field.
+const snapshotEvictionsTag = 1
+
 // EncodeNamedSnapshot returns the committed named producers that no producer file holds.
 func (r *Replica) EncodeNamedSnapshot() []byte {
 	var unwritten, named producerTable
@@ -34,6 +38,9 @@ func (r *Replica) EncodeNamedSnapshot() []byte {
 	history := r.GetRecentHistory()
 	history.Encode(&w)
 	named.encode(&w)
+	if r.HasEvictedProducers() {
+		w.PutField(snapshotEvictionsTag, func(w *wire.Writer) { encodeEvictionState(&r.state, w) })
+	}
 	return w.Buffer
 }
 
@@ -65,6 +72,11 @@ func (s SharedState) AddNamedSnapshot(snapshot []byte, request *StateRequest, is
 	sharedEnd := request.findSharedEnd(&history, history.EndOffset)
 	if isOwn { // A store outlasts only the recoveries from itself, so the generation identifies the log.
 		sharedEnd = history.EndOffset
+		for tag, field := range reader.GetFields() {
+			if tag == snapshotEvictionsTag {
+				decodeEvictionState(&s.replica.state, field)
+			}
+		}
 	}
 	for _, p := range named.list {
 		if p.truncateWindow(sharedEnd); p.windowCount > 0 && p.getLastOffset() >= request.FirstUnappliedOffset {

@@ -50,9 +50,7 @@ type Replica struct {
 	recent        recentBatches
 	localCoverage localCoverage
 	bypass        walBypass
-	// hasLostEntries means that SalvageRecord has skipped some.
-	hasLostEntries bool
-	salvage        salvageState
+	salvage       salvageState
 	// firstUnappliedOffset is nil unless a salvage or AdoptStoredRecords has skipped entries.
 	firstUnappliedOffset *int64
 	// namedEndOffset is above the base offset of the last named append that the table has held.

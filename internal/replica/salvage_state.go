@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 
 	"pacelog/internal/raft"
@@ -65,10 +66,7 @@ func (r *Replica) noteSkip() {
 
 // listLastIndexes returns History.LastIndexes for the committed entries.
 func (r *Replica) listLastIndexes() map[uint64]uint64 {
-	known := salvageState{}
-	for term, index := range r.salvage.lastIndexes {
-		known.addTerm(term, index)
-	}
+	known := salvageState{lastIndexes: maps.Clone(r.salvage.lastIndexes)}
 	lastIndex := r.GetCommitIndex()
 	for _, start := range slices.Backward(r.GetTermStarts()) {
 		if known.addTerm(start.Term, lastIndex); r.salvage.hasSkipped && start.Index <= r.salvage.lastSkippedIndex+1 {
