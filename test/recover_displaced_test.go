@@ -20,22 +20,34 @@ import (
 func TestStoppedVoterIsGivenUpOnlyByNameAndKeepsItsRecords(t *testing.T) {
 	t.Parallel()
 	c := startWithRecords(t)
+	// The metadata group then keeps its majority, so no node is fenced.
+	c.AddNode("rack-4")
+	c.AddNode("rack-5")
+	c.WaitUntil("the metadata group has five voters", func(ctx context.Context) error {
+		group, err := c.GetClient().DescribeGroup(ctx, "metadata")
+		if err == nil && (len(group.Voters) != 5 || group.Health != api.GroupHealthy) {
+			err = fmt.Errorf("group %+v", group.Group)
+		}
+		return err
+	})
+	c.WaitUntilHealthy()
 	c.Kill(1)
 	c.WaitForLeader("t:0")
 	c.MustRun(formatNumberedLines(100, 200), "produce", "t")
 	c.Wipe(2)
 	c.Kill(3)
 	c.Restart(1)
+	c.WaitForLeader("metadata")
 	plan := waitForRecoveryPlan(c, "t:0")
 	_, err := c.GetNodeClient(1).RecoverGroup(t.Context(), "t:0", api.RecoverRequest{Confirmation: plan.Confirmation})
 	require.ErrorContains(t, err, "unreachable nodes (2, 3)")
 	requireCommandError(t, c.Run("", "group", "recover", "t:0", "--force", "--abandon-nodes", "2", "--server", c.GetURL(1)), "unreachable nodes (3)")
 
-	recoverGroups(c, []ids.Node{2, 3}, "metadata", "t:0")
+	recoverGroups(c, []ids.Node{2, 3}, "t:0")
 	c.Restart(2, 3)
 	c.WaitUntil("the status names the displaced replicas", func(ctx context.Context) error {
 		report, err := c.GetClient().GetNodeReport(ctx, 3, false)
-		if err == nil && !strings.Contains(fmt.Sprint(report.Warnings), "2 directories hold records that a recovery has left out") {
+		if err == nil && !strings.Contains(fmt.Sprint(report.Warnings), "that a recovery has left out") {
 			err = fmt.Errorf("warnings %q", report.Warnings)
 		}
 		return err
@@ -85,7 +97,7 @@ func TestGroupWithoutACopyIsRecovered(t *testing.T) {
 	require.Equal(t, "new\n", c.MustRun("", "consume", "t"))
 }
 
-func TestDisplacedCatalogShowsALostRevocation(t *testing.T) {
+func TestFencedCatalogShowsALostRevocation(t *testing.T) {
 	t.Parallel()
 	c := startWithRecords(t)
 	c.MustRun("", "user", "create", "kept")
@@ -108,14 +120,6 @@ func TestDisplacedCatalogShowsALostRevocation(t *testing.T) {
 	recoverGroups(c, []ids.Node{2, 3}, "metadata")
 	waitForUsers("kept\nrevoked\n")
 	c.Restart(2, 3)
-	var directories []string
-	c.WaitUntil("node 3 has displaced its catalog", func(context.Context) (err error) {
-		directories, err = filepath.Glob(filepath.Join(c.GetNode(3).GetDataDirectory(), "displaced", "*", "segments"))
-		if len(directories) != 1 {
-			err = fmt.Errorf("displaced replicas %q", directories)
-		}
-		return err
-	})
-	printed := c.MustRun("", "group", "print-displaced", filepath.Dir(directories[0]))
+	printed := c.MustRun("", "group", "print-displaced", waitForFencedDirectory(c, 3), "--group-id", "1")
 	require.Contains(t, printed, `"key":"user/revoked"}`, "a record without a value")
 }

@@ -211,11 +211,14 @@ func TestForgottenGroupsAreAdoptedOrDeleted(t *testing.T) {
 			return err
 		})
 	}
+	waitForFencedDirectory(c, 2)
+	waitForFencedDirectory(c, 3)
 	waitForForgottenGroups(2, 3, 4)
 	c.WaitUntilHealthy()
 
-	require.Contains(t, c.MustRun("", "group", "forgotten", "list"), "100")
 	c.MustRun("", "group", "forgotten", "adopt", "restored", "2-3", "--policy", "delete")
+	recoverFromFenced(c, "restored:0", 2)
+	recoverFromFenced(c, "restored:1", 3)
 	c.MustRun(formatNumberedLines(100, 200), "produce", "restored", "--group", "1")
 	require.ErrorContains(t, c.GetClient().DeleteForgottenGroups(t.Context(), api.DeleteForgottenRequest{Groups: []ids.Group{3, 4}}), "group ID 3 is not a forgotten group")
 	c.MustRun("", "group", "forgotten", "delete", "4", "--force")

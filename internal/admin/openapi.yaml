@@ -610,6 +610,10 @@ components:
           type: string
         credentials:
           type: string
+        fenced_source:
+          oneOf:
+            - type: integer
+            - type: "null"
         forget_producers:
           type: boolean
         stale_copies:

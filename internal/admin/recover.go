@@ -52,29 +52,34 @@ func (s *Service) recoverGroup(request *http.Request, body *api.RecoverRequest) 
 			abandoned = append(abandoned, id)
 		}
 	}
+	if err := awaitError(request.Context(), s.node.CheckRecoveryBuilds); err != nil {
+		return nil, err
+	}
+	group = includeLastSource(group)
 	copies, err := s.collectCopies(request.Context(), group, abandoned)
 	if err != nil {
 		return nil, err
 	}
-	recovery, command, err := planRecovery(group, copies, body, abandoned...)
+	recovery, command, err := planWithFenced(group, copies, body, abandoned)
 	if err == nil {
 		err = checkCredentialPolicy(request.Context(), group.ID, body.Credentials, recovery)
 	}
-	if err != nil || body.Confirmation == "" {
-		return recovery, err
+	if err != nil {
+		return nil, err
+	}
+	if s.planCommit(recovery, command, copies); body.Confirmation == "" {
+		return recovery, nil
 	}
 	if body.Confirmation != recovery.Confirmation {
 		return nil, newError(controller.CodeConflict, "confirmation %.100q does not match the surviving replicas of group %s; repeat the dry run", body.Confirmation, recovery.Group)
 	}
 	if len(recovery.Refusals) > 0 {
-		return nil, newError(controller.CodeConflict, "%s (In a request, these flags are the members abandoned_nodes, stale_copies, accept_loss, unproven, forget_producers and credentials.)",
+		return nil, newError(controller.CodeConflict, "%s (In a request, these flags are the members abandoned_nodes, stale_copies, accept_loss, unproven, forget_producers, fenced_source and credentials.)",
 			strings.Join(recovery.Refusals, ". ")+".")
 	}
-	source := recovery.Source
-	if _, err := recoverMethod.call(request.Context(), s, source.Node, *command); err != nil {
+	if err := s.runRecovery(request.Context(), recovery.Source.Node, command); err != nil {
 		return nil, fmt.Errorf("recover group %s: %w", recovery.Group, err)
 	}
-	s.waitUntil(request.Context(), leaderTimeout, func() bool { return s.node.GetGroupView(group.ID).Leader == source.Node })
 	recovery.IsDone = true
 	return recovery, s.applyCredentialPolicy(request, body.Credentials, recovery)
 }

@@ -32,7 +32,7 @@ func (s *Service) listSetupWarnings(ctx context.Context) []string {
 	if storage := s.storageWarnings.Load(); storage != nil {
 		warnings = append(warnings, *storage...)
 	}
-	return append(warnings, describeDisplacedReplicas(s.node.ListDisplacedReplicas())...)
+	return slices.Concat(warnings, describeDisplacedReplicas(s.node.ListDisplacedReplicas()), describeFencedDirectories(s.node.ListFencedDirectories()))
 }
 
 func (s *Service) getPeerAddresses(ctx context.Context) peers.Addresses {

@@ -94,6 +94,8 @@ type RecoverRequest struct {
 	Unproven UnprovenPolicy `json:"unproven,omitempty"`
 	// ForgetsProducers is required if the log keeps records whose named producers no survivor knows.
 	ForgetsProducers bool `json:"forget_producers,omitempty"`
+	// FencedSource is the node whose fenced copy becomes the only source. Without it, no fenced copy is used.
+	FencedSource *ids.Node `json:"fenced_source,omitempty"`
 	// Credentials is required for the metadata group of a cluster with authentication.
 	Credentials CredentialPolicy `json:"credentials,omitempty"`
 }

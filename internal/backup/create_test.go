@@ -40,9 +40,7 @@ type fakeNode struct {
 	catalog                     api.BackupCatalog
 	forgotten                   api.ForgottenGroups
 	otherNodes                  []api.Node
-	unreachablePeers            map[string][]ids.Node // by the ID of the reporting node
 	hasDiskProblem              bool
-	reportErr                   error
 	offsets                     segment.Range
 	compactionPoint, purgePoint int64
 	lostRanges                  []segment.Range
@@ -72,10 +70,7 @@ func startFakeNode(t *testing.T) *fakeNode {
 		"/backup/catalog":            func(*http.Request) any { return f.catalog },
 		"/backup/groups/{id}/blocks": f.readBlocks,
 		"/nodes/{id}/report": func(request *http.Request) any {
-			if f.reportErr != nil {
-				return f.reportErr
-			}
-			return node.Report{UnreachablePeers: f.unreachablePeers[request.PathValue("id")], HasDiskProblem: f.hasDiskProblem}
+			return node.Report{HasDiskProblem: f.hasDiskProblem}
 		},
 		"/backup/groups/{id}/snapshot": func(*http.Request) any {
 			return node.Snapshot{Cluster: 1, Offsets: f.offsets, State: fmt.Append(nil, f.offsets), ContinuesEarlier: !f.isForked, CompactedThrough: f.compactedThrough, LostRanges: f.lostRanges, LostSettings: f.lostSettings}

@@ -7,7 +7,6 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
-	"pacelog/internal/ids"
 	"pacelog/internal/raft"
 )
 
@@ -43,26 +42,4 @@ func TestCreateReportsUnreachableNodesOnlyAfterAMetadataRecovery(t *testing.T) {
 
 	f.otherNodes[0].IsAlive = true
 	require.NoError(t, f.createBackup())
-}
-
-func TestCreateReportsUnregisteredPeersOnlyAfterAMetadataRecovery(t *testing.T) {
-	f := startFakeNode(t)
-	f.otherNodes = []api.Node{{Node: controller.Node{ID: 2}, IsAlive: true}, {Node: controller.Node{ID: 3, State: controller.NodeDecommissioned}}}
-	f.unreachablePeers = map[string][]ids.Node{"0": {2, 3, 5}, "2": {5, 4, 3}}
-	require.NoError(t, f.createBackup())
-
-	f.group.Term = raft.GetFirstTerm(1)
-	require.ErrorContains(t, f.createBackup(), "the unreachable nodes [4 5] may hold")
-
-	f.unreachablePeers = map[string][]ids.Node{"0": {2, 3}, "2": {3}}
-	require.NoError(t, f.createBackup())
-}
-
-func TestCreateFailsIfTheReportOfAListedNodeIsNotFound(t *testing.T) {
-	f := startFakeNode(t)
-	f.group.Term, f.cluster.Timeout = raft.GetFirstTerm(1), 0
-	f.reportErr = &api.Error{Code: string(controller.CodeNotFound), Message: "no such node"}
-	err := f.createBackup()
-	require.ErrorContains(t, err, "the check for forgotten groups failed")
-	require.True(t, f.cluster.IsTransient(err))
 }

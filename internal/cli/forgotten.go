@@ -54,7 +54,7 @@ have consecutive IDs, in the order of their partitions.`,
 			writeRow(w, "ID", "NODES", "LOG START", "LOG END", "SIZE")
 			for _, group := range list.Groups {
 				if len(group.Voters) == 0 {
-					writeRow(w, group.ID, formatList(group.Nodes), "-", "-", "quarantined")
+					writeRow(w, group.ID, formatList(group.Nodes), "-", "-", "quarantined or fenced")
 				} else {
 					writeRow(w, group.ID, formatList(group.Nodes), group.LogStart, group.LogEnd, formatBytes(group.RawBytes))
 				}
@@ -71,6 +71,7 @@ func newForgottenAdoptCommand() *cobra.Command {
 		Short: "Create a topic from forgotten groups",
 		Long: `Create a topic whose partitions are these forgotten groups, in the given order, with their records.
 The policy and the settings apply to those records at once, so give the ones that the lost topic had.
+A group that has only quarantined or fenced copies then needs 'group recover', the latter with --fenced-source.
 ` + groupIDsHelp,
 		Example: "  pacelog group forgotten adopt events 5-10 --policy delete --set retention.ms=-1",
 	}, func(s *session, arguments []string) error {

@@ -108,6 +108,7 @@ func newGroupRecoverCommand() *cobra.Command {
 	var isDryRun bool
 	var abandonedNodes []string
 	var request api.RecoverRequest
+	var fencedSource ids.Node
 	command := addForceFlag(newAdminCommand(&cobra.Command{
 		Use:   "recover GROUP",
 		Short: "Restart a group that has lost its majority, or some of its records, for good",
@@ -116,6 +117,7 @@ filled from the other survivors, quarantined data included. Acknowledged records
 lost, so first try to bring the other nodes back. A group whose leader has a gap keeps its replicas: only the gap
 is filled or given up. A group without any copy restarts empty.
 
+Recover 'metadata' first: it records every other recovery. Its own recovery fences all nodes that do not take part.
 Each node first exports the intact records that the recovered log omits; see 'group append-displaced'. Even with
 --force, the command refuses until each risk that the plan names is accepted by its own flag.
 ` + groupNameHelp,
@@ -126,6 +128,9 @@ Each node first exports the intact records that the recovered log omits; see 'gr
 			if err := (*nodeID)(&request.AbandonedNodes[index]).Set(text); err != nil {
 				return fmt.Errorf("--abandon-nodes: %w", err)
 			}
+		}
+		if s.command.Flags().Changed("fenced-source") {
+			request.FencedSource = &fencedSource
 		}
 		plan, err := s.client.RecoverGroup(s.ctx, arguments[0], request)
 		if err != nil {
@@ -166,6 +171,7 @@ Each node first exports the intact records that the recovered log omits; see 'gr
 		return s.printMessage(result, "Recovered %s from node %d. The other replicas are rebuilt from it.\n%s", result.Group, result.Source.Node, exportAdvice)
 	}))
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only show the surviving replicas and what may be lost")
+	command.Flags().Var((*nodeID)(&fencedSource), "fenced-source", "recover only from the fenced copy on this `node`")
 	command.Flags().StringSliceVar(&abandonedNodes, "abandon-nodes", nil, "comma-separated `IDs` of nodes whose data is given up unless they answer")
 	command.Flags().BoolVar(&request.AcceptsLoss, "accept-loss", false, "give up the committed offsets that the plan names as lost")
 	command.Flags().StringVar((*string)(&request.Unproven), "unproven", "",

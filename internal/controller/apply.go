@@ -50,9 +50,6 @@ func (c *Catalog) ApplySharingUsers(records []batch.Record, other *Catalog) (*Ca
 			return nil, fmt.Errorf("catalog record %.300q at offset %d: %w", record.Key, record.Offset, err)
 		}
 		next.changeLog.addRecord(kind, name, &record)
-		if kind == kindTopic && record.Value != nil {
-			next.Topics[name].recordOffset = record.Offset
-		}
 	}
 	return &next, nil
 }

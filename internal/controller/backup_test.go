@@ -41,7 +41,7 @@ func TestRestoreKeepsIDsAndPolicy(t *testing.T) {
 	require.Equal(t, step.Begin.Topics[0].Groups, catalog.GetTopicByID([16]byte{7}).Groups)
 	require.False(t, catalog.Topics["t"].Config.Compact)
 	require.True(t, catalog.IsDeleted(4))
-	require.Equal(t, ids.Group(2<<generationShift), catalog.getSkippedRange(1, 0).End, "a recovery must not assign a restored generation's IDs")
+	require.Equal(t, ids.Group(2<<generationShift), catalog.getSkippedRange(1).End, "a recovery must not assign a restored generation's IDs")
 
 	repeated, refusal := applyRestoreStep(t, catalog, step)
 	require.Nil(t, refusal)

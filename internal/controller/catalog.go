@@ -76,12 +76,7 @@ type Topic struct {
 	PreviousGroupCounts []int `json:"previous_group_counts,omitempty"`
 	// Generations holds raft.GetGeneration of the groups that were recovered at version.Cluster4. It is only read.
 	Generations map[ids.Group]uint64 `json:"generations,omitempty"`
-
-	recordOffset int64
 }
-
-// IsUnchangedSince reports that the catalog which ended at endOffset of the same log had the same record of the topic.
-func (t *Topic) IsUnchangedSince(endOffset int64) bool { return t.recordOffset < endOffset }
 
 // InitialVoter is one of a group's first voters.
 type InitialVoter struct {

@@ -81,7 +81,7 @@ type Command struct {
 // IsIdempotent reports whether the command succeeds again, with the same result, after it has succeeded.
 func (c *Command) IsIdempotent() bool {
 	isCreation := c.CreateTopic != nil || c.AdoptTopic != nil || c.PutUsers != nil && c.PutUsers.Mode == PutCreate
-	return !isCreation && c.DeleteTopic == nil && c.DeleteForgotten == nil && c.RecordRecovery == nil && c.DeleteUser == nil && c.RemoveACL == nil
+	return !isCreation && c.DeleteTopic == nil && c.DeleteForgotten == nil && c.DeleteUser == nil && c.RemoveACL == nil
 }
 
 // SetsDeletionRules reports whether the command names a setting by which groups may delete records or

@@ -46,7 +46,6 @@ type placedGroup struct {
 type layout struct {
 	catalog          *Catalog
 	generation       uint64
-	term             uint64
 	loads            *Loads
 	ring             []*server
 	servers          map[ids.Node]*server
@@ -64,7 +63,7 @@ func newAllAliveView() View {
 }
 
 func newLayout(catalog *Catalog, view View) *layout {
-	l := &layout{catalog: catalog, generation: view.Generation, term: view.Term, servers: map[ids.Node]*server{}, rackSizes: rackSizes{}, stayingRackSizes: rackSizes{}}
+	l := &layout{catalog: catalog, generation: view.Generation, servers: map[ids.Node]*server{}, rackSizes: rackSizes{}, stayingRackSizes: rackSizes{}}
 	l.loads = view.Loads
 	for index, node := range buildRing(catalog) {
 		downtime := view.GetDowntime(node.ID)

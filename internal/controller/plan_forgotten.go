@@ -7,16 +7,11 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
-	"pacelog/internal/raft"
 )
 
 // Each View.Generation has its own range of group IDs, because the groups that a recovery has forgotten may
 // still have replicas.
 const generationShift = 32
-
-// Two recoveries that know nothing of each other can reach the same generation, and the later one has higher terms.
-// The term of a generation's first assignment therefore selects its first ID, in the lower half of its range.
-const termShift = 15
 
 // skippedRecord holds a range, or exceptions to the earlier ranges. Version 0.1.0 takes the latter for an empty range.
 type skippedRecord struct {
@@ -51,15 +46,10 @@ func (c *Catalog) IsCreatedBefore(id ids.Group, generation uint64) bool {
 	return id < c.getFirstGroupID(generation)
 }
 
-// getSkippedRange returns the IDs between the catalog's next one and the first that term may assign. It is empty once
+// getSkippedRange returns the IDs between the catalog's next one and the first of generation. It is empty once
 // generation has assigned an ID.
-func (c *Catalog) getSkippedRange(generation, term uint64) groupRange {
-	firstID := c.getFirstGroupID(generation)
-	if generation == 0 || c.NextGroup > firstID {
-		return groupRange{c.NextGroup, c.NextGroup}
-	}
-	termIndex := term - raft.GetFirstTerm(raft.GetGeneration(term))
-	return groupRange{c.NextGroup, firstID + ids.Group(termIndex)<<termShift}
+func (c *Catalog) getSkippedRange(generation uint64) groupRange {
+	return groupRange{c.NextGroup, max(c.NextGroup, c.getFirstGroupID(generation))}
 }
 
 // getFirstGroupID continues the generations of the cluster whose backup was restored.
@@ -101,7 +91,7 @@ func planUnskip(catalog *Catalog, view View, groups []ids.Group) ([]batch.Record
 		}
 	}
 	var records []batch.Record
-	skipped := catalog.getSkippedRange(view.Generation, view.Term)
+	skipped := catalog.getSkippedRange(view.Generation)
 	if skipped.Start < skipped.End {
 		records = append(records, newSkippedRecord(skipped), newRecord(kindNextGroup, "", encodeJSON(skipped.End)))
 	}

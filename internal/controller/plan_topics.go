@@ -238,7 +238,7 @@ func (l *layout) addGroups(topic *Topic, groupCount int) ([]batch.Record, *Error
 	}
 	groups := make([]*placedGroup, groupCount-len(topic.Groups))
 	topic.Groups = slices.Clone(topic.Groups)
-	skipped := l.catalog.getSkippedRange(l.generation, l.term)
+	skipped := l.catalog.getSkippedRange(l.generation)
 	firstID := skipped.End
 	for i := range groups {
 		id := firstID + ids.Group(i)

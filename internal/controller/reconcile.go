@@ -17,11 +17,7 @@ const imbalanceDivisor = 32
 // It keeps no state: a move is in progress exactly while a group's membership differs from its placement.
 func Reconcile(catalog *Catalog, view View) []batch.Record {
 	l := newLayout(catalog, view)
-	records := l.planDefaultReplicaCount()
-	if len(records) == 0 { // both replace topic records
-		records = l.planGenerations()
-	}
-	records = append(records, catalog.planClusterVersion(view.ClusterVersion)...)
+	records := append(catalog.planClusterVersion(view.ClusterVersion), l.planDefaultReplicaCount()...)
 	for _, group := range l.planMoves() {
 		records = append(records, newVotersRecord(group.ID, getServerIDs(group.servers), group.listOffloads()...))
 	}

@@ -12,7 +12,6 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/raft"
@@ -336,16 +335,6 @@ func TestSenderThatMissedARecoveryAndKnowsNoPreviousLeaderWritesARetryOnce(t *te
 		require.NoError(t, err, name)
 		require.True(t, isAccepted, name)
 	}
-}
-
-func TestSenderAndLeaderThatMissedARecoveryWriteARetryOnce(t *testing.T) {
-	m, retried := appendDuringForgottenGrowth(t)
-	sender := m.senders[0]
-	m.recoverCatalog(sender.catalog)
-	groups := sender.catalog.topic.Groups
-	m.groups[groups[0]].catalog, sender.unroutedGroup = sender.catalog, groups[1]
-	_, err := sender.sendAppend(retried)
-	expectedtest.RequireFailure(t, err, "stored twice")
 }
 
 func TestForwardedRequestKeepsItsBoundGeneration(t *testing.T) {

@@ -10,13 +10,6 @@ import (
 	"pacelog/internal/ids"
 )
 
-func (s *scenario) recoverGroups(m *testMember, groups ...ids.Group) {
-	s.t.Helper()
-	for _, id := range groups {
-		s.awaitCall(func(done func(error)) { m.node.RecoverGroup(RecoveryRequest{Group: id}, done) })
-	}
-}
-
 // A block snapshot returns while its only witness is down, and the group commits other records.
 func TestLateContradictionStopsTheGroup(t *testing.T) {
 	t.Parallel()

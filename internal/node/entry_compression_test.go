@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/ids"
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/version"
@@ -54,7 +55,7 @@ func TestDamagedWALWriteLosesNoOtherCompressedRecord(t *testing.T) {
 		require.NoError(t, s.files.FlipBit(filePath, 8*(page*vfs.Alignment+20)))
 		require.NoError(t, s.files.FlipBit("/"+datadir.IdentityFileName, 200)) // damage to the last write quarantines nothing
 		s.startProcess()
-		s.recoverFromQuarantine(dataGroup)
+		s.recoverFromQuarantine(ids.MetadataGroup, dataGroup)
 		actual := s.readValues()
 		lostValues = append(lostValues, slices.DeleteFunc(slices.Clone(values), func(value string) bool {
 			return slices.Contains(actual, value)

@@ -19,9 +19,7 @@ func (s *scenario) loseAppends(appendBatches func(), groups ...ids.Group) {
 	s.runFor(3 * time.Second)
 	appendBatches()
 	s.cutPower(s.leader, s.third)
-	for _, id := range groups {
-		s.awaitCall(func(done func(error)) { s.second.node.RecoverGroup(RecoveryRequest{Group: id}, done) })
-	}
+	s.recoverGroups(s.second, groups...)
 	s.runFor(3 * time.Second)
 }
 

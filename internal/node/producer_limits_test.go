@@ -91,9 +91,7 @@ func (s *scenario) recoverWithoutWAL() {
 	require.NoError(s.t, source.fs.SyncDirectory(directory+"/wal")) // or the next power loss could restore the files
 	s.start(s.members...)
 	for _, id := range []ids.Group{ids.MetadataGroup, testGroup} {
-		s.awaitCall(func(done func(error)) {
-			source.node.RecoverGroup(RecoveryRequest{Group: id, FromQuarantine: true}, done)
-		})
+		s.recoverGroup(source, RecoveryRequest{Group: id, FromQuarantine: true})
 		s.runFor(2 * time.Second)
 	}
 }

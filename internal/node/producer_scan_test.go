@@ -50,9 +50,7 @@ func TestScanOfTheLogKeepsEveryProducer(t *testing.T) {
 			removeFiles(c.t, source.fs, directory+"/wal")
 			startMembers(c.scenario, c.members...)
 			for _, id := range []ids.Group{ids.MetadataGroup, testGroup} {
-				c.awaitCall(func(done func(error)) {
-					source.node.RecoverGroup(RecoveryRequest{Group: id, FromQuarantine: true}, done)
-				})
+				c.recoverGroup(source, RecoveryRequest{Group: id, FromQuarantine: true})
 				c.runFor(2 * time.Second)
 			}
 		},

@@ -37,7 +37,7 @@ func TestStoreThatIsDisplacedTwiceKeepsTheRecordsOfBothTimes(t *testing.T) {
 			s.cutPower(s.leader, s.third)
 			s.runFor(5 * time.Second)
 			request := RecoveryRequest{Group: testGroup, FromQuarantine: true, StoreID: storeID, KnownTerm: s.second.getGroup().GetTerm()}
-			s.awaitCall(func(done func(error)) { s.second.node.RecoverGroup(request, done) })
+			s.recoverGroup(s.second, request)
 			s.runFor(3 * time.Second)
 			s.appendKeys("second")
 			s.moveToSegments(s.second)
@@ -50,7 +50,7 @@ func TestStoreThatIsDisplacedTwiceKeepsTheRecordsOfBothTimes(t *testing.T) {
 
 			s.start(s.third)
 			s.runFor(5 * time.Second)
-			s.awaitCall(func(done func(error)) { s.third.node.RecoverGroup(request, done) })
+			s.recoverGroup(s.third, request)
 			s.start(s.leader, s.second)
 			s.runFor(time.Minute)
 			s.waitForEmptyQuarantine(s.second)

@@ -127,10 +127,8 @@ func TestEmptyDirectoryHidesNoQuarantinedStore(t *testing.T) {
 			}
 
 			require.Equal(t, expected.StoredBytes, getCopyReport(source.node, s.awaitCall).StoredBytes)
-			for _, id := range []ids.Group{testGroup, ids.MetadataGroup} {
-				s.awaitCall(func(done func(error)) {
-					source.node.RecoverGroup(RecoveryRequest{Group: id, FromQuarantine: true}, done)
-				})
+			for _, id := range []ids.Group{ids.MetadataGroup, testGroup} {
+				s.recoverGroup(source, RecoveryRequest{Group: id, FromQuarantine: true})
 			}
 			s.runFor(5 * time.Second)
 			require.Len(t, readValues(t, source.node, Local, s.awaitCall), int(expected.CountHeldOffsets()))

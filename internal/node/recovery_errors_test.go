@@ -75,6 +75,7 @@ func TestRecoveryReportsAndRefusesACopyThatAnIOErrorShortened(t *testing.T) {
 	})
 
 	s.files.SetFaultHook(nil)
+	s.recoverFromQuarantine(ids.MetadataGroup)
 	s.awaitCall(func(done func(error)) { s.RecoverGroup(request, done) })
 	s.scheduler.RunFor(2 * time.Second)
 	require.Equal(t, []string{"first", "second"}, s.readValues())

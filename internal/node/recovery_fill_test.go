@@ -70,9 +70,9 @@ func TestRecoveryFillsGapsFromAnotherSurvivor(t *testing.T) {
 			require.Less(t, other.CommitOffset, other.History.EndOffset)
 			require.EqualValues(t, 4, recovered.History.FindSharedEnd(other.History, other.CommitOffset))
 			fills := []Fill{{Node: donor.id, StoreID: other.StoreID, Offsets: segment.Range{Start: recovered.Gaps[0].Start, End: 4}}}
-			for _, request := range []RecoveryRequest{{Group: testGroup, Fills: fills}, {Group: ids.MetadataGroup}} {
+			for _, request := range []RecoveryRequest{{Group: ids.MetadataGroup}, {Group: testGroup, Fills: fills}} {
 				request.FromQuarantine = test.isSourceQuarantined
-				s.awaitCall(func(done func(error)) { source.node.RecoverGroup(request, done) })
+				s.recoverGroup(source, request)
 			}
 			s.requireConvergence("stored", "committed", "uncommitted", "newest")
 		})

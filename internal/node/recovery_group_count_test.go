@@ -13,30 +13,27 @@ import (
 func TestGroupOfALaterGenerationIsNotRetained(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t)
-	s.recoverMetadataTwice(func(m *testMember) {
-		require.True(t, m.getGroup().HasRetainedGroups(replica.Version{Number: 1}))
-		require.False(t, m.getGroup().HasRetainedGroups(replica.Version{Number: 2}))
-		s.executeOn(m, controller.Command{AlterTopic: &controller.AlterTopic{Name: "topic", GroupCount: 2}})
-		require.False(t, m.getGroup().HasRetainedGroups(replica.Version{Number: 2}))
-		require.True(t, m.getGroup().HasRetainedGroups(replica.Version{Generation: m.getGroup().GetCatalogGeneration(), Number: 2}))
-	}, func(*testMember) {})
+	m := s.recoverMetadataOnSoleReplica()
+	require.True(t, m.getGroup().HasRetainedGroups(replica.Version{Number: 1}))
+	require.False(t, m.getGroup().HasRetainedGroups(replica.Version{Number: 2}))
+	s.executeOn(m, controller.Command{AlterTopic: &controller.AlterTopic{Name: "topic", GroupCount: 2}})
+	require.False(t, m.getGroup().HasRetainedGroups(replica.Version{Number: 2}))
+	require.True(t, m.getGroup().HasRetainedGroups(replica.Version{Generation: m.getGroup().GetCatalogGeneration(), Number: 2}))
 }
 
 func TestLeaderReplacesAGroupCountThatTheConfirmedCatalogLacks(t *testing.T) {
 	t.Parallel()
 	runAtEachVersion(t, func(t *testing.T, s *scenario) {
-		s.recoverMetadataTwice(func(m *testMember) {
-			s.runFor(5 * time.Second)
-			g := m.getGroup()
-			grown := replica.Version{Generation: g.GetCatalogGeneration(), Number: 2}
-			require.Equal(t, grown.Generation, m.node.GetCatalogGeneration())
-			g.ProposeGroupCount(grown)
-			s.runFor(5 * time.Second)
-			require.Equal(t, replica.Version{Generation: grown.Generation, Number: 1}, g.GetState().GroupCount)
+		m := s.recoverMetadataOnSoleReplica()
+		g := m.getGroup()
+		grown := replica.Version{Generation: g.GetCatalogGeneration(), Number: 2}
+		require.Equal(t, grown.Generation, m.node.GetCatalogGeneration())
+		g.ProposeGroupCount(grown)
+		s.runFor(5 * time.Second)
+		require.Equal(t, replica.Version{Generation: grown.Generation, Number: 1}, g.GetState().GroupCount)
 
-			s.executeOn(m, controller.Command{AlterTopic: &controller.AlterTopic{Name: "topic", GroupCount: 2}})
-			s.runFor(5 * time.Second)
-			require.Equal(t, grown, g.GetState().GroupCount)
-		}, func(*testMember) {})
+		s.executeOn(m, controller.Command{AlterTopic: &controller.AlterTopic{Name: "topic", GroupCount: 2}})
+		s.runFor(5 * time.Second)
+		require.Equal(t, grown, g.GetState().GroupCount)
 	})
 }

@@ -144,7 +144,7 @@ func TestOrdinaryElectionStartsNoGeneration(t *testing.T) {
 	s.runFor(5 * time.Second)
 	s.recoverGroups(s.second, testGroup)
 	s.runFor(5 * time.Second)
-	require.EqualValues(t, 2, s.second.getGroup().GetState().LastRecovery.Generation)
+	require.EqualValues(t, 3, s.second.getGroup().GetState().LastRecovery.Generation, "the metadata group has generation 2")
 }
 
 func TestGenerationIsKnownAfterAllOtherNodesRestart(t *testing.T) {
@@ -168,7 +168,7 @@ func checkSecondEmptyRecovery(t *testing.T, s *scenario) {
 		return term
 	}
 	request := RecoveryRequest{Group: testGroup, StartsEmpty: true, KnownTerm: getKnownTerm()}
-	s.awaitCall(func(done func(error)) { recovered.node.RecoverGroup(request, done) })
+	s.recoverGroup(recovered, request)
 	s.runFor(10 * time.Second)
 	s.cutPower(recovered, other)
 	s.start(lost, other)
@@ -176,7 +176,7 @@ func checkSecondEmptyRecovery(t *testing.T, s *scenario) {
 	require.EqualValues(t, 1, raft.GetGeneration(getKnownTerm()))
 
 	request.KnownTerm = getKnownTerm()
-	s.awaitCall(func(done func(error)) { other.node.RecoverGroup(request, done) })
+	s.recoverGroup(other, request)
 	s.runFor(10 * time.Second)
 	s.appendKeys("later")
 	s.start(recovered)

@@ -58,8 +58,8 @@ func (s *scenario) recoverFromDamagedWAL(damagedText string, isDonorQuarantined 
 			request.Fills = append(request.Fills, Fill{Node: donor.id, StoreID: other.StoreID, Offsets: gap})
 		}
 	}
-	for _, request := range []RecoveryRequest{request, {Group: ids.MetadataGroup, FromQuarantine: true}} {
-		s.awaitCall(func(done func(error)) { source.node.RecoverGroup(request, done) })
+	for _, request := range []RecoveryRequest{{Group: ids.MetadataGroup, FromQuarantine: true}, request} {
+		s.recoverGroup(source, request)
 	}
 }
 
@@ -119,9 +119,7 @@ func TestRecoveryTakesKafkaSequencesFromSegments(t *testing.T) {
 	damageWAL(t, source.fs, "value-0")
 	s.start(s.members...)
 	for _, id := range []ids.Group{ids.MetadataGroup, testGroup} {
-		s.awaitCall(func(done func(error)) {
-			source.node.RecoverGroup(RecoveryRequest{Group: id, FromQuarantine: true}, done)
-		})
+		s.recoverGroup(source, RecoveryRequest{Group: id, FromQuarantine: true})
 		s.runFor(2 * time.Second)
 	}
 	require.True(t, s.appendIdempotently(false, 0, "value-0").IsDuplicate)
@@ -142,9 +140,7 @@ func TestRecoveryWithoutAWALTakesKafkaSequencesFromTheWholeLog(t *testing.T) {
 	removeFiles(t, source.fs, walDirectory)
 	s.start(s.members...)
 	for _, id := range []ids.Group{ids.MetadataGroup, testGroup} {
-		s.awaitCall(func(done func(error)) {
-			source.node.RecoverGroup(RecoveryRequest{Group: id, FromQuarantine: true}, done)
-		})
+		s.recoverGroup(source, RecoveryRequest{Group: id, FromQuarantine: true})
 		s.runFor(2 * time.Second)
 	}
 	require.True(t, s.appendIdempotently(false, 0, "value-0").IsDuplicate)

@@ -55,9 +55,11 @@ func (s *soleNode) restartWithDamagedWAL(text string) {
 func (s *soleNode) recoverFromQuarantine(groups ...ids.Group) {
 	s.t.Helper()
 	for _, id := range groups {
+		request := RecoveryRequest{Group: id, FromQuarantine: true}
 		s.awaitCall(func(done func(error)) {
-			s.RecoverGroup(RecoveryRequest{Group: id, FromQuarantine: true}, done)
+			s.GetGroupCopies(id, func(copies *GroupCopies) { request.KnownTerm = copies.KnownTerm; done(nil) })
 		})
+		s.awaitCall(func(done func(error)) { s.RecoverGroup(request, done) })
 	}
 	s.scheduler.RunFor(2 * time.Second)
 }
@@ -71,7 +73,7 @@ func TestRecoveryKeepsSegmentsThatAreAheadOfADamagedWAL(t *testing.T) {
 			s.appendValues("first", "second", "third")
 			s.syncSegments()
 			s.restartWithDamagedWAL(damagedText)
-			s.recoverFromQuarantine(dataGroup)
+			s.recoverFromQuarantine(ids.MetadataGroup, dataGroup)
 			s.appendValues("fourth")
 			s.syncSegments()
 			require.Equal(t, []string{"first", "second", "third", "fourth"}, s.readValues())

@@ -56,8 +56,7 @@ func TestOnlyAConfirmedRecoveryDropsAnUnreadableRange(t *testing.T) {
 			if isFailing = !c.isTransient; isFailing {
 				recordCount = request.MinOffsetCount
 			}
-			require.NoError(t, recoverGroup())
-			request = RecoveryRequest{Group: ids.MetadataGroup, FromQuarantine: true}
+			s.recoverGroup(source, RecoveryRequest{Group: ids.MetadataGroup, FromQuarantine: true})
 			require.NoError(t, recoverGroup())
 			s.runFor(5 * time.Second)
 			require.Len(t, readValues(t, source.node, Local, s.awaitCall), int(recordCount))

@@ -41,8 +41,8 @@ func TestRecoveryRepairsUndetectedDamageFromAnotherSurvivor(t *testing.T) {
 	t.Parallel()
 	for _, isQuarantined := range []bool{false, true} {
 		s, request := newScenarioWithHiddenDamage(t, isQuarantined)
-		for _, request := range []RecoveryRequest{request, {Group: ids.MetadataGroup, FromQuarantine: isQuarantined}} {
-			s.awaitCall(func(done func(error)) { s.second.node.RecoverGroup(request, done) })
+		for _, request := range []RecoveryRequest{{Group: ids.MetadataGroup, FromQuarantine: isQuarantined}, request} {
+			s.recoverGroup(s.second, request)
 		}
 		s.requireConvergence("damaged", "newest")
 	}

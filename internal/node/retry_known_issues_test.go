@@ -103,7 +103,7 @@ func requireLossIsRemembered(t *testing.T, lossVersion version.Cluster) {
 		c.commitCompactionPoint()
 		require.NoError(t, c.checkAcknowledgedBatchIsWritten(sendLost), "after %d recoveries", recoveryCount)
 		g := c.findLeader().getGroup()
-		require.EqualValues(t, recoveryCount, g.GetState().LastRecovery.Generation)
+		require.EqualValues(t, 2*recoveryCount, g.GetState().LastRecovery.Generation, "each follows a recovery of the metadata group")
 		require.False(t, g.MayBeLost(g.GetState().CompactionPoint-1), "after %d recoveries", recoveryCount)
 	}
 }

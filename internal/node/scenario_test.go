@@ -75,7 +75,8 @@ func (s *scenario) awaitCall(start func(done func(error))) {
 	var results []error
 	start(func(err error) { results = append(results, err) })
 	s.waitUntil("a call returns", func() bool { return len(results) > 0 })
-	require.Equal(s.t, []error{nil}, results)
+	require.Len(s.t, results, 1)
+	require.NoError(s.t, results[0])
 }
 
 // getGroup returns nil if the node is down or has no replica.

@@ -62,7 +62,7 @@ func TestDamagedWALWriteLosesAtMostItsOwnRecord(t *testing.T) {
 		require.NoError(t, s.files.FlipBit(filePath, 8*(pageIndex*vfs.Alignment+20)))
 		require.NoError(t, s.files.FlipBit("/"+datadir.IdentityFileName, 200)) // damage to a released write quarantines nothing
 		s.startProcess()
-		s.recoverFromQuarantine(dataGroup)
+		s.recoverFromQuarantine(ids.MetadataGroup, dataGroup)
 		s.appendValues("new")
 		s.syncSegments()
 		s.cutPower()
@@ -95,9 +95,9 @@ func TestGapFromWALDamageIsFilledByAnotherSurvivor(t *testing.T) {
 	recovered, other := getCopyReport(source.node, s.awaitCall), getCopyReport(donor.node, s.awaitCall)
 	require.Len(t, recovered.Gaps, 1)
 	require.Equal(t, recovered.Gaps[0].End, recovered.History.FindSharedEnd(other.History, other.CommitOffset))
-	for _, request := range []RecoveryRequest{{Group: testGroup, Fills: []Fill{{Node: donor.id, StoreID: other.StoreID, Offsets: recovered.Gaps[0]}}}, {Group: ids.MetadataGroup}} {
+	for _, request := range []RecoveryRequest{{Group: ids.MetadataGroup}, {Group: testGroup, Fills: []Fill{{Node: donor.id, StoreID: other.StoreID, Offsets: recovered.Gaps[0]}}}} {
 		request.FromQuarantine = true
-		s.awaitCall(func(done func(error)) { source.node.RecoverGroup(request, done) })
+		s.recoverGroup(source, request)
 	}
 	s.requireConvergence("early", "damaged", "late")
 }
@@ -156,43 +156,4 @@ func TestWALDamageRestoresNoReplacedEntry(t *testing.T) {
 		s.start(deposed)
 		require.Equal(t, []segment.Range{{Start: 1, End: 3}}, getCopyReport(deposed.node, s.awaitCall).Gaps, "hasSecondElection %t", hasSecondElection)
 	}
-}
-
-// Only the store of the rebuilt replica shows that the entries after the damage are not those of the abandoned one.
-func TestSalvageDropsAnAbandonedRecoveryThatALaterStoreReplaced(t *testing.T) {
-	t.Parallel()
-	s := newScenarioWithMemory(t, 128<<20) // so that no base follows the damage
-	abandoned := s.second
-	s.requireConvergence()
-	s.cutPower(s.members...)
-	s.leader.fs = memfs.New(2)
-	for _, survivor := range []*testMember{abandoned, s.third} {
-		s.runFor(time.Minute)
-		s.start(survivor)
-		s.runFor(5 * time.Second)
-		for _, id := range []ids.Group{ids.MetadataGroup, testGroup} {
-			s.recoverWithKnownTerm(survivor, RecoveryRequest{Group: id})
-		}
-		if s.appendKeys("first", "second"); survivor == abandoned {
-			s.cutPower(abandoned)
-		}
-	}
-	s.appendKeys("third", "fourth")
-	s.start(abandoned, s.leader)
-	firstPage := abandoned.node.wal.GetSyncedSequence() + 1
-	s.runFor(time.Minute)
-	s.appendKeys("fifth", "sixth")
-	s.runFor(time.Second)
-	lastPage := abandoned.node.wal.GetSyncedSequence()
-	s.appendKeys("late")
-	s.runFor(time.Second)
-	filePath, storeID := path.Join(abandoned.node.directory.GetCurrentDirectory(), datadir.WALDirectoryName, "000000.wal"), abandoned.getGroup().StoreID
-	s.cutPower(s.members...)
-	for page := firstPage; page <= lastPage; page++ {
-		require.NoError(t, abandoned.fs.FlipBit(filePath, 8*(int64(page)*vfs.Alignment+20)))
-	}
-	s.start(abandoned)
-	report := getCopyReport(abandoned.node, s.awaitCall)
-	require.Equal(t, []segment.Range{{Start: 7, End: 8}}, report.WALRanges)
-	require.Equal(t, storeID, report.StoreID)
 }

@@ -1,10 +1,7 @@
 package raft
 
 import (
-	"math"
-	"slices"
 	"sort"
-	"time"
 
 	"pacelog/internal/ids"
 	"pacelog/internal/wire"
@@ -32,36 +29,9 @@ func GetFirstTerm(generation uint64) uint64 { return generation * generationLeng
 // GetRecoveredTerm returns the first term of a group that is recovered after knownTerm.
 func GetRecoveredTerm(knownTerm uint64) uint64 { return knownTerm + generationLength }
 
-// clockTermInterval is the time per term of GetClockTerm. It is longer than elections take on average.
-const clockTermInterval = 2 * time.Second
-
-// maxClockTerm leaves half of the terms from which a group can be recovered. A correct clock reaches it in 2043.
-const maxClockTerm = math.MaxInt32 / 4
-
-var clockTermOrigin = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
-
-// GetClockTerm returns the lowest known term of a recovery at wallTime. Of two recoveries that know nothing of each
-// other, the later one thereby gets the higher term and replica IDs. The result is in the first half of a generation,
-// so that elections do not reach the next one. It is 0 if wallTime is out of range.
-func GetClockTerm(wallTime time.Time) uint64 {
-	const usedLength = generationLength / 2
-	intervalCount := uint64(max(0, wallTime.Sub(clockTermOrigin)/clockTermInterval))
-	if term := GetFirstTerm(intervalCount/usedLength) + intervalCount%usedLength; term <= maxClockTerm {
-		return term
-	}
-	return 0
-}
-
-// IsRecoveredSince reports whether m descends from a recovery that earlier does not. Two recoveries of one log can
-// reach the same generation, but they share no member.
+// IsRecoveredSince reports whether m descends from a recovery that earlier does not.
 func (m *Membership) IsRecoveredSince(earlier *Membership) bool {
-	generation := GetGeneration(uint64(m.NextID))
-	sharesMember := slices.ContainsFunc(m.Members, func(member Member) bool {
-		other, isFound := earlier.FindMember(member.ID)
-		return isFound && other.Node == member.Node
-	})
-	return generation > GetGeneration(uint64(earlier.NextID)) || generation > 0 && !sharesMember ||
-		MayHaveAbandoned(earlier.NextID, m.NextID)
+	return GetGeneration(uint64(m.NextID)) > GetGeneration(uint64(earlier.NextID)) || MayHaveAbandoned(earlier.NextID, m.NextID)
 }
 
 // DiscardUncommitted removes the entries above the commit index, from a replica that is being recovered.
@@ -127,7 +97,7 @@ func (g *Group) PlanRecovery(node ids.Node, incarnation ids.Incarnation, knownTe
 }
 
 // SkipTermsAfterRecovery moves a recovered replica past knownTerm and the terms of its lost majority.
-func (g *Group) SkipTermsAfterRecovery(knownTerm uint64) { g.term = knownTerm + generationLength }
+func (g *Group) SkipTermsAfterRecovery(knownTerm uint64) { g.term = GetRecoveredTerm(knownTerm) }
 
 // ContradictsCommitted reports whether a current leader's message has another term at an index that this replica
 // has committed. Step would take those entries for equal.

@@ -142,9 +142,6 @@ func (g *Group) decodeSettings(stored replica.Settings) (decoded StoredSettings)
 // findLostSettings returns the stored values that a catalog of generation may lack, or nil. An adopted group takes the
 // settings that the operator gave with the adoption, instead of those from the generation that created it.
 func (g *Group) findLostSettings(stored *StoredSettings, storedVersion replica.Version, generation uint64) *lostSettings {
-	if abandoned := g.findAbandonedSettings(stored, storedVersion); abandoned != nil && generation == storedVersion.Generation {
-		return abandoned
-	}
 	if storedVersion.Number == 0 || generation <= storedVersion.Generation {
 		return stored.Lost
 	}
@@ -167,34 +164,6 @@ func buildLostSettings(stored *StoredSettings) *lostSettings {
 		lost.Names = append(lost.Names, rule.name)
 	}
 	return lost
-}
-
-// findAbandonedSettings returns nil unless stored is from another recovery with the local catalog's generation. That
-// is certain if the local catalog had a different topic config at storedVersion.
-func (g *Group) findAbandonedSettings(stored *StoredSettings, storedVersion replica.Version) *lostSettings {
-	if storedVersion.Generation == 0 || g.Placement == nil || stored.DeletionSettings == (DeletionSettings{}) {
-		return nil
-	}
-	catalog, catalogVersion := g.table.Metadata.GetCatalog(), g.table.Metadata.GetCatalogVersion()
-	topic := catalog.Topics[g.Placement.Topic]
-	if catalogVersion.Generation != storedVersion.Generation || catalogVersion.IsBefore(storedVersion) ||
-		topic == nil || !topic.IsUnchangedSince(storedVersion.Number) || topic.Config == stored.Config {
-		return nil
-	}
-	lost, settings := buildLostSettings(stored), NewDeletionSettings(catalog, &topic.Config)
-	lost.Names = lost.mergeInto(&settings)
-	return lost
-}
-
-// StoreAbandonedSettings stores the result of findAbandonedSettings, whose evidence the topic's next record replaces.
-func (g *Group) StoreAbandonedSettings() {
-	g.RefreshSettings()
-	storedVersion := g.settings.encoded.Version
-	if g.CanPropose() && g.findAbandonedSettings(&g.settings.stored, storedVersion) != nil {
-		catalog := g.table.Metadata.GetCatalog()
-		next := g.BuildStoredSettings(NewDeletionSettings(catalog, &catalog.Topics[g.Placement.Topic].Config), storedVersion.Generation, nil)
-		g.AmendSettings(g.encodeSettings(&next))
-	}
 }
 
 // BuildStoredSettings returns what a leader stores for a command that names setNames, and whose catalog has settings

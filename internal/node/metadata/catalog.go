@@ -185,9 +185,6 @@ func (s *Service) publishCatalog(update CatalogUpdate, catalogVersion replica.Ve
 		update.LocalGroups = update.Catalog.ListNodeGroups(s.Config.ID)
 	}
 	s.publishedVersion, s.isCatalogFromPeer = catalogVersion, isFromPeer
-	if !isFromPeer {
-		s.publishedFirstTerm = s.getStoredFirstTerm()
-	}
 	s.recordDeletedVoters(update.Catalog)
 	s.catalog.Store(update.Catalog)
 	s.publishCommandVersion()

@@ -25,11 +25,10 @@ type catalogTransfer struct {
 	version replica.Version // where partial ends
 	// purgePoint is the source's when a transfer from offset 0 began. No tombstone below it is needed.
 	purgePoint int64
-	firstTerm  uint64 // the source's getStoredFirstTerm
 }
 
-func (s *Service) startCatalogTransfer(source ids.Node, generation, firstTerm uint64) {
-	t := &catalogTransfer{service: s, source: source, partial: CatalogUpdate{Catalog: s.GetCatalog()}, version: s.GetCatalogVersion(), firstTerm: firstTerm}
+func (s *Service) startCatalogTransfer(source ids.Node, generation uint64) {
+	t := &catalogTransfer{service: s, source: source, partial: CatalogUpdate{Catalog: s.GetCatalog()}, version: s.GetCatalogVersion()}
 	if t.version.Generation != generation {
 		t.restart(generation)
 	}
@@ -76,7 +75,6 @@ func (t *catalogTransfer) applyReply(result rpc.Result) {
 		case !isEnd:
 			t.requestRecords()
 		case s.lacksVersion(t.version) && !s.mayPrecedeEarlierCatalog(t.version):
-			s.publishedFirstTerm = t.firstTerm
 			s.publishCatalog(t.partial, t.version, true)
 		}
 	})

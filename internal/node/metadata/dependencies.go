@@ -129,7 +129,6 @@ type Loads interface {
 
 // Replicas is implemented by replicas.Driver.
 type Replicas interface {
-	GetMinMetadataTerm() uint64
 	BootstrapGroup(id ids.Group, initialVoters []controller.InitialVoter)
 }
 

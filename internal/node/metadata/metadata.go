@@ -17,31 +17,29 @@ type Service struct {
 	*process.Context
 	Dependencies
 
-	reader                  catalogReader
-	waiters                 []catalogWaiter
-	checks                  topicChecks
-	queue                   []queuedCommand
-	isExecuting             bool
-	isRegistering           bool
-	isJoining               bool
-	catalog                 atomic.Pointer[controller.Catalog]
-	commandVersion          atomic.Pointer[controller.Version]
-	isCatalogCurrent        atomic.Bool
-	isMetadataDown          atomic.Bool
-	mayHaveMissedChanges    atomic.Bool
-	missedChangesEnd        time.Duration // the earliest, unless the replica follows a leader
-	tickExpiry              atomic.Int64  // a time of the loop; 0 before the first tick
-	pauseCheckCount         atomic.Int32  // the pauses after which the catalog is not confirmed yet
-	isConfirmed             atomic.Bool   // by a metadata leader, since the process started
-	isConfirmingStart       bool
-	isStartRecorded         bool
-	processID               uint64 // random and odd; see controller.Process
-	hasLoadedCatalog        bool
-	comparisons             peerComparisons
-	publishedVersion        replica.Version
-	publishedFirstTerm      uint64 // see getStoredFirstTerm
-	isCheckingStoredVersion bool
-	isCatalogFromPeer       bool
+	reader               catalogReader
+	waiters              []catalogWaiter
+	checks               topicChecks
+	queue                []queuedCommand
+	isExecuting          bool
+	isRegistering        bool
+	isJoining            bool
+	catalog              atomic.Pointer[controller.Catalog]
+	commandVersion       atomic.Pointer[controller.Version]
+	isCatalogCurrent     atomic.Bool
+	isMetadataDown       atomic.Bool
+	mayHaveMissedChanges atomic.Bool
+	missedChangesEnd     time.Duration // the earliest, unless the replica follows a leader
+	tickExpiry           atomic.Int64  // a time of the loop; 0 before the first tick
+	pauseCheckCount      atomic.Int32  // the pauses after which the catalog is not confirmed yet
+	isConfirmed          atomic.Bool   // by a metadata leader, since the process started
+	isConfirmingStart    bool
+	isStartRecorded      bool
+	processID            uint64 // random and odd; see controller.Process
+	hasLoadedCatalog     bool
+	comparisons          peerComparisons
+	publishedVersion     replica.Version
+	isCatalogFromPeer    bool
 	// deletedVoterTopics maps the Deletion.Group of each unconfirmed deletion for which this process has removed all
 	// of its node's voters to their highest term.
 	deletedVoterTopics map[ids.Group]uint64

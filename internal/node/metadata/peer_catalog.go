@@ -31,8 +31,6 @@ const (
 type catalogVersions struct {
 	Stored    replica.Version `json:"stored"` // what methodReadCatalog can serve
 	Published replica.Version `json:"published"`
-	// FirstTerm is getStoredFirstTerm. Earlier builds omit it.
-	FirstTerm uint64 `json:"first_term,omitempty"`
 }
 
 // peerComparison is what one live peer has answered since the local replica stopped following a leader.
@@ -114,14 +112,11 @@ func (s *Service) compareWithPeer(p *peers.Peer, comparison *peerComparison) {
 		if json.Unmarshal(result.Payload, &versions) != nil {
 			return
 		}
-		if isEarlierRecovery(versions.FirstTerm, s.getCatalogFirstTerm()) {
-			versions = catalogVersions{}
-		}
 		comparison.hasAnswered, comparison.version = true, versions.Stored
 		s.awaitVersion(comparison, versions.Stored)
 		if s.lacksVersion(versions.Stored) && !s.comparisons.isTransferring && !s.isFollowingLeader() && !s.isReadingBacklog() &&
-			!s.IsStopped() && !s.requiresNextGeneration(versions) {
-			s.startCatalogTransfer(p.ID, versions.Stored.Generation, versions.FirstTerm)
+			!s.IsStopped() {
+			s.startCatalogTransfer(p.ID, versions.Stored.Generation)
 		}
 	})
 }
@@ -169,5 +164,5 @@ func (s *Service) serveCatalogVersion(payload []byte, reply func([]byte)) {
 		reply(nil)
 		return
 	}
-	reply(rpc.EncodeJSON(catalogVersions{Stored: s.getStoredVersion(), Published: s.GetCatalogVersion(), FirstTerm: s.getStoredFirstTerm()}))
+	reply(rpc.EncodeJSON(catalogVersions{Stored: s.getStoredVersion(), Published: s.GetCatalogVersion()}))
 }

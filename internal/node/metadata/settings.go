@@ -46,8 +46,6 @@ func (s *Service) handleSettingsUpdate(payload []byte, reply func([]byte)) {
 		case g == nil:
 		case update.GroupCount != 0 && g.GetState().GroupCount.IsBefore(groupCount):
 			g.ProposeGroupCount(groupCount)
-		case s.mayBeAbandoned(g.GetState().Settings.Version, update.Version):
-			s.supersedeIfAbandoned(g.GetState().Settings.Version)
 		case !g.GetState().Settings.Version.IsBefore(update.Version):
 			if (!update.RequiresLeader || g.IsEstablishedLeader()) && (!update.AwaitsCompaction || s.Compactor.HasFinishedPreviousPasses(g)) {
 				confirmed = append(confirmed, id)

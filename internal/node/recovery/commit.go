@@ -90,7 +90,7 @@ func (s *Service) recordRecovery(id ids.Group, knownTerm uint64, done func(previ
 	command := &controller.RecordRecovery{
 		Group: id, KnownTerm: knownTerm, Recovery: controller.Recovery{Source: s.Config.ID, FirstTerm: raft.GetRecoveredTerm(previousTerm)},
 	}
-	s.Metadata.Execute(controller.Command{RecordRecovery: command}, commitTimeout, func(err error) {
+	s.Metadata.RecordRecovery(command, commitTimeout, func(err error) {
 		if err != nil {
 			err = fmt.Errorf("record the recovery in the catalog: %w", err)
 		}

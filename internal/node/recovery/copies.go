@@ -48,7 +48,8 @@ type GroupCopies struct {
 	Incarnation ids.Incarnation `json:"incarnation,string"`
 	Current     []CopyReport    `json:"current"` // at most one
 	Quarantined []CopyReport    `json:"quarantined"`
-	KnownTerm   uint64          `json:"known_term"` // the last that a leader announced
+	Fenced      []CopyReport    `json:"fenced,omitempty"` // those that can be a sole source, the most complete first
+	KnownTerm   uint64          `json:"known_term"`       // the last that a leader announced
 	// KnownLeader, unless nil, has announced that it leads, and answers this node's heartbeats.
 	KnownLeader *ids.Node `json:"known_leader,omitempty"`
 	// PlacedNodes are the group's voters according to this node's catalog.
@@ -78,11 +79,14 @@ func (r *quarantinedReplica) getUnreadableError() (err error) {
 	return err
 }
 
-// findQuarantined returns the quarantined replicas of a group by store ID, with their stores not yet read.
+// directoryLister returns either the quarantined directories or the fenced ones. It blocks.
+type directoryLister func(current datadir.Identity) ([]string, error)
+
+// findCopies returns the replicas of a group in the listed directories by store ID, with their stores not yet read.
 // After an error it returns what was readable. It blocks.
-func (s *Service) findQuarantined(id ids.Group, current datadir.Identity) (map[uint64]quarantinedReplica, error) {
+func (s *Service) findCopies(id ids.Group, list directoryLister, current datadir.Identity) (map[uint64]quarantinedReplica, error) {
 	found := map[uint64]quarantinedReplica{}
-	directories, err := s.Directory.ListQuarantined(current)
+	directories, err := list(current)
 	for _, directory := range directories {
 		logs, salvageErr := s.salvageLogs(directory, id)
 		err = errors.Join(err, salvageErr)
@@ -128,15 +132,15 @@ func (s *Service) isEmptyDirectory(directory string) bool {
 	return err == nil && len(names) == 0
 }
 
-// loadQuarantined calls done with the quarantined replicas of a group, the most complete first, and the
+// loadCopies calls done with the listed replicas of a group, the most complete first, and the
 // errors that may have hidden or shortened any. With excludesUnreadable, it reads the recorded unreadable ranges again:
 // those that fail count as not held, and the others are forgotten.
-func (s *Service) loadQuarantined(id ids.Group, excludesUnreadable bool, done func([]quarantinedReplica, error)) {
+func (s *Service) loadCopies(id ids.Group, list directoryLister, excludesUnreadable bool, done func([]quarantinedReplica, error)) {
 	current := s.Directory.GetIdentity()
 	var found map[uint64]quarantinedReplica
 	var loaded []quarantinedReplica
 	var readErr error
-	s.Loop.Go(func() { found, readErr = s.findQuarantined(id, current) }, func() {
+	s.Loop.Go(func() { found, readErr = s.findCopies(id, list, current) }, func() {
 		if g := s.Groups.FindGroup(id); g != nil {
 			delete(found, g.StoreID) // a store must not be opened twice
 		}
@@ -222,18 +226,24 @@ func (s *Service) GetGroupCopies(id ids.Group, done func(*GroupCopies)) {
 			done(copies)
 			return
 		}
-		s.loadQuarantined(id, true, func(found []quarantinedReplica, readErr error) {
-			for _, candidate := range found {
-				report := s.buildCopyReport(candidate.group)
-				report.WALRanges, report.NamedSnapshotEnd = candidate.walRanges, candidate.namedSnapshotEnd
-				readErr = errors.Join(readErr, candidate.getUnreadableError())
-				copies.Quarantined = append(copies.Quarantined, report)
-			}
-			finish := func() {
-				if readErr != nil {
-					copies.ReadError = readErr.Error()
+		s.loadCopies(id, s.Directory.ListQuarantined, true, func(found []quarantinedReplica, readErr error) {
+			buildReports := func(candidates []quarantinedReplica) (reports []CopyReport) {
+				for _, candidate := range candidates {
+					report := s.buildCopyReport(candidate.group)
+					report.WALRanges, report.NamedSnapshotEnd = candidate.walRanges, candidate.namedSnapshotEnd
+					reports, readErr = append(reports, report), errors.Join(readErr, candidate.getUnreadableError())
 				}
-				done(copies)
+				return reports
+			}
+			copies.Quarantined = buildReports(found)
+			finish := func() {
+				s.loadFenced(id, func(fenced []quarantinedReplica, fencedErr error) {
+					copies.Fenced = buildReports(fenced)
+					if readErr = errors.Join(readErr, fencedErr); readErr != nil {
+						copies.ReadError = readErr.Error()
+					}
+					done(copies)
+				})
 			}
 			g := s.Groups.FindGroup(id)
 			if g == nil {
@@ -257,14 +267,19 @@ func (s *Service) GetGroupCopies(id ids.Group, done func(*GroupCopies)) {
 	})
 }
 
-// GetUnplacedReplicas describes the replicas whose group the local catalog lacks. Of a quarantined one it gives
-// only the group.
+// GetUnplacedReplicas describes the replicas whose group the local catalog lacks. Of a quarantined or fenced one
+// it gives only the group.
 func (s *Service) GetUnplacedReplicas(done func([]CopyReport)) {
 	s.Loop.Post(func() {
 		var reports []CopyReport
 		for _, g := range s.Groups.ListGroups() {
 			if g.Placement == nil {
 				reports = append(reports, s.buildCopyReport(g))
+			}
+		}
+		for _, id := range slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(s.getFencedGroups()))...))) {
+			if s.Metadata.GetCatalog().Groups[id] == nil {
+				reports = append(reports, CopyReport{ReplicaReport: status.ReplicaReport{Group: id}})
 			}
 		}
 		current := s.Directory.GetIdentity()

@@ -132,9 +132,9 @@ type Access interface {
 
 // Metadata is implemented by metadata.Service.
 type Metadata interface {
-	Execute(command controller.Command, timeout time.Duration, done func(error))
 	GetCatalog() *controller.Catalog
 	IsCatalogFresh() bool
+	RecordRecovery(command *controller.RecordRecovery, timeout time.Duration, done func(error))
 }
 
 // Replicas is implemented by replicas.Driver.

@@ -174,7 +174,7 @@ func (s *Service) compareNextGroup() {
 			s.compareNextGroup()
 		}
 	}
-	s.loadQuarantined(id, false, func(found []quarantinedReplica, readErr error) {
+	s.loadCopies(id, s.Directory.ListQuarantined, false, func(found []quarantinedReplica, readErr error) {
 		if s.scheduleReadRetry(readErr) {
 			s.comparisonQueue = nil
 			return

@@ -185,7 +185,10 @@ func (s *Service) ReadQuarantined(request CopyRead, current datadir.Identity) ([
 			return blocks, err
 		}
 	}
-	found, readErr := s.findQuarantined(request.Group, current)
+	found, readErr := s.findCopies(request.Group, s.Directory.ListQuarantined, current)
+	if found[request.StoreID].log == nil && readErr == nil { // a fenced source fills its gaps from its own WAL
+		found, readErr = s.findCopies(request.Group, s.listFencedPaths, current)
+	}
 	return s.encodeSalvaged(finishSalvage(found[request.StoreID].log, 0, 0), readErr, request)
 }
 

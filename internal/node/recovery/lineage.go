@@ -32,6 +32,10 @@ type prepareReply struct {
 
 // extendLineage commits a recovery of the metadata group, whose participants are the confirmed nodes and all connected ones.
 func (s *Service) extendLineage(confirmed []ids.Node, knownTerm uint64, done func(previousTerm uint64, err error)) {
+	if raft.GetGeneration(knownTerm) < s.Directory.GetIdentity().Lineage.GetGeneration() {
+		done(0, errors.New("another recovery of the metadata group has committed since this one was planned; repeat the dry run"))
+		return
+	}
 	participants := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(confirmed), maps.Keys(s.Peers.GetMaxClusterVersions())))))
 	id := fmt.Sprintf("%016x%016x", s.Random.Uint64(), s.Random.Uint64())
 	s.prepareParticipants(id, participants, func(highestTerm uint64, err error) {
@@ -104,13 +108,18 @@ func (s *Service) servePrepareRecovery(payload []byte, reply func([]byte)) {
 func (s *Service) readQuarantinedGeneration(current datadir.Identity) (highest uint64) {
 	directories, _ := s.Directory.ListQuarantined(current)
 	for _, directory := range directories {
-		positions, _ := s.readWALGenerations(directory)
-		_ = s.addStoreGenerations(directory, positions)
-		for _, position := range positions {
+		for _, position := range s.readGenerations(directory) {
 			highest = max(highest, position.generation)
 		}
 	}
 	return highest
+}
+
+// readGenerations dates the readable replicas in an incarnation's directory. It blocks.
+func (s *Service) readGenerations(directory string) map[ids.Group]recoveryPosition {
+	positions, _ := s.readWALGenerations(directory)
+	_ = s.addStoreGenerations(directory, positions)
+	return positions
 }
 
 // getHighestTerm covers all groups of this node's replicas and catalog.
@@ -123,32 +132,6 @@ func (s *Service) getHighestTerm() uint64 {
 		term = max(term, catalog.GetMinTerm(placement))
 	}
 	return term
-}
-
-// ListFencedDirectories may be called from any goroutine.
-func (s *Service) ListFencedDirectories() []string {
-	if paths := s.fencedPaths.Load(); paths != nil {
-		return *paths
-	}
-	return nil
-}
-
-// refreshFencedPaths repeats itself until an operator has deleted all fenced directories. Only a start adds any.
-func (s *Service) refreshFencedPaths() {
-	if s.IsStopped() || len(s.Directory.GetIdentity().Lineage) == 0 {
-		return
-	}
-	var fenced []datadir.FencedDirectory
-	var err error
-	s.Loop.Go(func() { fenced, err = s.Directory.ListFenced() }, func() {
-		var paths []string
-		for _, directory := range fenced {
-			paths = append(paths, directory.Path)
-		}
-		if s.fencedPaths.Store(&paths); len(paths) > 0 || err != nil {
-			s.Loop.After(QuarantineInterval, s.refreshFencedPaths)
-		}
-	})
 }
 
 // FollowLineage takes the lineage of peer, of which this node's is a proper prefix. A participant that has since seen

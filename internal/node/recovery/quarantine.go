@@ -129,7 +129,8 @@ func (s *Service) serveMajorityConfirmations(payload []byte, reply func([]byte))
 }
 
 // deleteOrphanedStores deletes the stores of replicas that were removed just before the last stop. It runs
-// only once the quarantine is empty: an interrupted recovery leaves its source's store without a replica too.
+// only once the quarantine is empty, and deletes nothing beside fenced data: an interrupted recovery leaves its source's
+// store without a replica too.
 func (s *Service) deleteOrphanedStores() {
 	directory := s.Directory.GetStoresDirectory()
 	// A replica that is displaced during the listing is in neither list.
@@ -140,11 +141,14 @@ func (s *Service) deleteOrphanedStores() {
 		}
 	}
 	addLiveStores()
-	var names, displacedNames []string
+	var names, displacedNames, fencedPaths []string
 	var err error
 	s.Loop.Go(func() {
 		if names, err = s.FS.List(directory); err == nil {
 			displacedNames, err = s.listDisplacedNames()
+		}
+		if err == nil {
+			fencedPaths, err = s.listFencedPaths(datadir.Identity{})
 		}
 	}, func() {
 		if s.IsStopped() {
@@ -161,7 +165,7 @@ func (s *Service) deleteOrphanedStores() {
 				case isLive[name]:
 				case slices.Contains(displacedNames, name):
 					s.moveDisplacedStore(name)
-				default:
+				case len(fencedPaths) == 0:
 					s.Stores.DeleteTree(path.Join(directory, name))
 				}
 			}

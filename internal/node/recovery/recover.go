@@ -16,7 +16,6 @@ import (
 	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/segment"
-	"pacelog/internal/version"
 )
 
 // Request asks a node to make its replica the group's only voter.
@@ -38,6 +37,8 @@ type Request struct {
 	AbandonsProducers bool `json:"abandons_producers"`
 	// AbandonedNodes, with KeepsMembership, may hold LostRanges. Their replicas are replaced by empty ones.
 	AbandonedNodes []ids.Node `json:"abandoned_nodes"`
+	// FromFenced, with FromQuarantine, takes the replica from the fenced data instead.
+	FromFenced bool `json:"from_fenced,omitempty"`
 	// Participants are the nodes that the operator has confirmed for a recovery of the metadata group. It fences all
 	// that are neither among them nor connected.
 	Participants []ids.Node `json:"participants,omitempty"`
@@ -74,8 +75,8 @@ func (s *Service) RecoverGroup(request Request, done func(error)) {
 			done(err)
 		}
 		switch g := s.Groups.FindGroup(request.Group); {
-		case request.KnownTerm > math.MaxInt32/2 && !request.KeepsMembership: // the other half is left for elections
-			finish(fmt.Errorf("group %d has term %d, and another recovery could overflow its Kafka leader epoch", request.Group, request.KnownTerm))
+		case request.KnownTerm > maxKnownTerm && !request.KeepsMembership:
+			finish(checkKnownTerm(request.Group, request.KnownTerm))
 		case request.StartsEmpty:
 			s.callExporters(request.Group, nil, nil, request.Exporters, func(err error) {
 				if err != nil {
@@ -91,7 +92,7 @@ func (s *Service) RecoverGroup(request Request, done func(error)) {
 		case request.KeepsMembership:
 			s.repairGaps(g, request, finish)
 		default:
-			s.prepareRecovery(g, request, func(states []replica.SharedState, err error) {
+			s.prepareRecovery(g, &request, func(states []replica.SharedState, err error) {
 				if err != nil {
 					finish(err)
 				} else {
@@ -102,14 +103,13 @@ func (s *Service) RecoverGroup(request Request, done func(error)) {
 	})
 }
 
-// prepareRecovery completes the replica's records, which can take minutes, fetches the state that it lacks, and
-// checks that the recovery is still safe.
-func (s *Service) prepareRecovery(g *group.Group, request Request, done func([]replica.SharedState, error)) {
+// prepareRecovery completes the replica's records, which can take minutes, fetches the state that it lacks,
+// checks that the recovery is still safe, and commits it.
+func (s *Service) prepareRecovery(g *group.Group, request *Request, done func([]replica.SharedState, error)) {
 	startTerm := s.Routes.GetGroupView(g.ID).Term
-	finish := func(states []replica.SharedState, err error) {
+	checkSafety := func() (err error) {
 		view, gaps := s.Routes.GetGroupView(g.ID), slices.Concat(g.GetGaps(), listCatalogGapsAfterLogEnd(g))
 		switch {
-		case err != nil:
 		case g.IsClosed:
 			err = nodeerr.ErrUnavailable
 		// The plan has ruled out a leader up to KnownTerm, whose announcement may outlast it.
@@ -121,10 +121,17 @@ func (s *Service) prepareRecovery(g *group.Group, request Request, done func([]r
 			err = fmt.Errorf("the catalog on node %d lacks offsets %v, and recovering from it would delete the topics created there",
 				s.Config.ID, gaps)
 		}
-		done(states, err)
+		return err
+	}
+	finish := func(states []replica.SharedState, err error) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			s.commitRecovery(request, g.GetHighestTerm(states), checkSafety, func(err error) { done(states, err) })
+		}
 	}
 	checkGaps := func(states []replica.SharedState, err error) {
-		if err = cmp.Or(err, s.checkProducerFiles(g, request)); err != nil {
+		if err = cmp.Or(err, s.checkProducerFiles(g, *request)); err != nil {
 			finish(nil, err)
 			return
 		}
@@ -136,7 +143,7 @@ func (s *Service) prepareRecovery(g *group.Group, request Request, done func([]r
 			}
 		})
 	}
-	s.completeRecords(g, request, func(err error) {
+	s.completeRecords(g, *request, func(err error) {
 		if err != nil {
 			finish(nil, err)
 		} else {
@@ -159,19 +166,33 @@ func (s *Service) isSoleVoter(leader ids.Node, id ids.Group) bool {
 }
 
 func (s *Service) recoverWithoutCopy(request Request, done func(error)) {
-	old := s.Groups.FindGroup(request.Group)
-	if old != nil && old.GetLastIndex() > 0 || s.Routes.GetGroupView(request.Group).Term > request.KnownTerm {
-		done(fmt.Errorf("group %d has elected a leader meanwhile, and may need no recovery", request.Group))
-		return
+	checkSafety := func() error {
+		old := s.Groups.FindGroup(request.Group)
+		if old != nil && old.GetLastIndex() > 0 || s.Routes.GetGroupView(request.Group).Term > request.KnownTerm {
+			return fmt.Errorf("group %d has elected a leader meanwhile, and may need no recovery", request.Group)
+		}
+		return nil
 	}
-	source := s.newGroupWithoutBase(request.Group)
-	source.AssignStore(s.Random.Uint64())
-	source.RefreshGaps(&segment.Coverage{})
-	s.recoverGroup(source, nil, request, done)
+	s.commitRecovery(&request, 0, checkSafety, func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		source := s.newGroupWithoutBase(request.Group)
+		source.AssignStore(s.Random.Uint64())
+		source.RefreshGaps(&segment.Coverage{})
+		s.recoverGroup(source, nil, request, done)
+	})
 }
 
 func (s *Service) recoverQuarantined(request Request, done func(error)) {
-	s.loadQuarantined(request.Group, true, func(found []quarantinedReplica, readErr error) {
+	load := s.loadFenced
+	if !request.FromFenced {
+		load = func(id ids.Group, done func([]quarantinedReplica, error)) {
+			s.loadCopies(id, s.Directory.ListQuarantined, true, done)
+		}
+	}
+	load(request.Group, func(found []quarantinedReplica, readErr error) {
 		index := slices.IndexFunc(found, func(candidate quarantinedReplica) bool {
 			return request.StoreID == 0 || candidate.group.StoreID == request.StoreID
 		})
@@ -202,7 +223,7 @@ func (s *Service) recoverQuarantined(request Request, done func(error)) {
 			}
 			s.Stores.SwapStore(source.group, store)
 			s.Producers.StartProducerStore(source.group, source.directory)
-			s.prepareRecovery(source.group, request, func(states []replica.SharedState, err error) {
+			s.prepareRecovery(source.group, &request, func(states []replica.SharedState, err error) {
 				s.locateReadError(source.group, request, err, func(err error) {
 					s.adoptQuarantined(source, states, err, request, done)
 				})
@@ -277,9 +298,9 @@ func (s *Service) recoverGroup(source *group.Group, states []replica.SharedState
 	}
 	s.releaseCopies(request.RedundantCopies)
 	self := raft.Member{Node: s.Config.ID, Incarnation: s.Directory.GetIncarnation()}
-	needsScan := slices.ContainsFunc(states, replica.SharedState.IsTruncated) && s.Directory.GetClusterVersion() >= version.Cluster3
+	needsScan := slices.ContainsFunc(states, replica.SharedState.IsTruncated)
 	g, err := s.Groups.NewGroup(source.ID, source.StoreID, func(host replica.Host) (*replica.Replica, error) {
-		recovered, err := source.PlanRecovery(host, self, max(request.KnownTerm, raft.GetClockTerm(host.GetWallTime())), states...)
+		recovered, err := source.PlanRecovery(host, self, request.KnownTerm, states...)
 		if err == nil && needsScan {
 			recovered.AddProducerGap()
 		}

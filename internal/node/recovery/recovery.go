@@ -30,7 +30,7 @@ type Service struct {
 	isListingDisplaced bool
 	// displacedPaths is nil until the directory has been listed.
 	displacedPaths atomic.Pointer[[]string]
-	fencedPaths    atomic.Pointer[[]string]
+	fencedGroups   atomic.Pointer[fencedGroups]
 
 	// walGenerations holds the oldest generation of each group in the quarantined WALs. It is nil until they are read.
 	walGenerations       map[ids.Group]recoveryPosition
@@ -58,7 +58,7 @@ func (s *Service) StartRecovery() {
 	s.Calls.RegisterHandler(methodReadState, s.serveStateRead)
 	s.Calls.RegisterHandler(methodConfirmMajorities, s.serveMajorityConfirmations)
 	s.Calls.RegisterHandler(methodPrepareRecovery, s.servePrepareRecovery)
-	s.refreshFencedPaths()
+	s.refreshFencedGroups()
 }
 
 // IsRecovering reports that a recovery on this node may be using the group's quarantined stores.

@@ -68,7 +68,7 @@ func (s *Service) serveStateRead(payload []byte, reply func([]byte)) {
 	var answer []byte
 	current := s.Directory.GetIdentity()
 	s.Loop.Go(func() {
-		found, err := s.findQuarantined(read.Group, current)
+		found, err := s.findCopies(read.Group, s.Directory.ListQuarantined, current)
 		var namedSnapshot []byte
 		source := found[read.StoreID]
 		if source.log != nil {

@@ -5,6 +5,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/compactor"
+	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/rollback"
 	"pacelog/internal/node/walwriter"
@@ -65,6 +66,7 @@ type Directory interface {
 	GetCluster() ids.Cluster
 	GetClusterVersion() version.Cluster
 	GetCurrentDirectory() string
+	GetIdentity() datadir.Identity
 	GetIncarnation() ids.Incarnation
 }
 

@@ -72,9 +72,6 @@ func (d *Driver) RemoveGroup(g *group.Group, deletesStore bool) {
 	}
 	d.tombstones[g.ID] = g.GetSelf().ID
 	d.SaveTombstone(g.ID)
-	if g.ID == ids.MetadataGroup {
-		d.removedMetadataTerm = g.GetLastTerm()
-	}
 	d.removalSequence = d.WAL.GetOpenSequence()
 	d.Groups.UnregisterGroup(g)
 	d.closeGroup(g)
@@ -112,20 +109,18 @@ func (d *Driver) CloseGroups() {
 func (d *Driver) RemoveIfExcluded(id ids.Group, membership *raft.Membership) {
 	if g := d.Groups.FindGroup(id); g != nil && membership.HasRemoved(g.GetSelf().ID) {
 		d.LogSummary.AddEvent("replicas removed from this node", "", id)
-		d.removeExcluded(g, membership)
+		d.Recovery.RemoveExcluded(g, membership)
 	}
 }
 
-func (d *Driver) removeExcluded(g *group.Group, membership *raft.Membership) (isRemoved bool) {
-	if g.ID == ids.MetadataGroup && !membership.IsRecoveredSince(g.GetMembership()) {
-		d.demotedMetadataID = g.GetSelf().ID
-	}
-	return d.Recovery.RemoveExcluded(g, membership)
-}
-
-// GetMinTerm returns a term that group id has reached, by its tombstone. A recovery advances replica IDs and terms alike.
+// GetMinTerm returns a term that group id has reached or reserved, by its tombstone and the lineage. A recovery advances
+// replica IDs and terms alike.
 func (d *Driver) GetMinTerm(id ids.Group) uint64 {
-	return raft.GetFirstTerm(raft.GetGeneration(uint64(d.tombstones[id]) + 1))
+	generation := raft.GetGeneration(uint64(d.tombstones[id]) + 1)
+	if id == ids.MetadataGroup {
+		generation = max(generation, d.Directory.GetIdentity().Lineage.GetGeneration())
+	}
+	return raft.GetFirstTerm(generation)
 }
 
 // ReconcileGroups removes the replicas of deleted groups, and creates those of which this node is an initial voter.

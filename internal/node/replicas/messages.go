@@ -81,26 +81,9 @@ func (d *Driver) handleMessageForMissingReplica(p *peers.Peer, id ids.Group, mes
 		return nil
 	}
 	if old := d.Groups.FindGroup(id); old != nil {
-		if !membership.HasRemoved(old.GetSelf().ID) || !d.removeExcluded(old, membership) {
+		if !membership.HasRemoved(old.GetSelf().ID) || !d.Recovery.RemoveExcluded(old, membership) {
 			return nil
 		}
 	}
-	if minTerm := d.GetMinMetadataTerm(); id == ids.MetadataGroup && message.Term < minTerm {
-		reply := message.NewMissingReply()
-		reply.Term = minTerm // the leader steps down, and its successor has a higher term
-		d.Peers.SendRaftMessage(id, p.ID, reply)
-		return nil
-	}
 	return d.CreateGroup(id, self, message.Checkpoint)
-}
-
-// GetMinMetadataTerm returns the lowest term in which this node accepts a new replica of the metadata group. The removed
-// replica may be from an abandoned recovery of the leader's generation, whose catalog versions remain in the logs of
-// other groups. Only a later generation outranks all of them.
-func (d *Driver) GetMinMetadataTerm() uint64 {
-	generation := raft.GetGeneration(max(uint64(d.tombstones[ids.MetadataGroup]), d.removedMetadataTerm))
-	if generation == 0 || d.tombstones[ids.MetadataGroup] == d.demotedMetadataID || d.Groups.FindGroup(ids.MetadataGroup) != nil {
-		return 0
-	}
-	return raft.GetFirstTerm(generation + 1)
 }

@@ -14,14 +14,10 @@ type Driver struct {
 	*process.Context
 	Dependencies
 
-	removalSequence uint64 // the WAL write with the latest removal
-	placedCount     int    // groups whose voters should include this node
-	decoded         raft.Message
-	tombstones      map[ids.Group]raft.ReplicaID
-	// removedMetadataTerm is the last term of the removed metadata replica, whose ID can be of an earlier generation.
-	removedMetadataTerm uint64
-	// demotedMetadataID is the last metadata replica that a membership change without a recovery has removed.
-	demotedMetadataID raft.ReplicaID
+	removalSequence   uint64 // the WAL write with the latest removal
+	placedCount       int    // groups whose voters should include this node
+	decoded           raft.Message
+	tombstones        map[ids.Group]raft.ReplicaID
 	tailBytes         int
 	isGroupTickPosted bool
 }

@@ -22,7 +22,6 @@ func (p *Planner) ProposeDecisions(g *group.Group) {
 		return
 	}
 	now := p.getAgeTime(g)
-	g.StoreAbandonedSettings()
 	settings := g.ReloadDeletionSettings()
 	p.Producers.ProposeProducerExpiry(g, now, settings.ProducerExpiry, settings.NamedProducerExpiry)
 	if p.Stores.HasOpenStore(g) && !getState(g).isDeciding && p.mayUseCatalog() {
