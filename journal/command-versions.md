@@ -34,6 +34,9 @@ configurations when the command runs, so a delayed "two days" that has become a 
 A command without a version gets the node's own for each attempt, which stops a copy in a peer's TCP queue. After a mismatch it is sent again while its client is connected.
 Refusing it after a delay, as before, needs a threshold and failed parallel grants during elections.
 
+**A wrong guess:** the ticket's round trip looked like pure cost. It also found a dead leader before a creation or deletion was sent to it, and without it those had an unknown outcome.
+Every command is now sent again after an attempt without an outcome, with the same version, so at most one attempt runs.
+
 ## Kafka
 
 A connection has the version at which it was accepted, and each of its own changes advances that for the topic. Later responses cannot advance it, because a client may pipeline.

@@ -78,12 +78,6 @@ type Command struct {
 	OfferDecoySecret *string         `json:"offer_decoy_secret,omitempty"` // has no effect once the catalog has one
 }
 
-// IsIdempotent reports whether the command succeeds again, with the same result, after it has succeeded.
-func (c *Command) IsIdempotent() bool {
-	isCreation := c.CreateTopic != nil || c.AdoptTopic != nil || c.PutUsers != nil && c.PutUsers.Mode == PutCreate
-	return !isCreation && c.DeleteTopic == nil && c.DeleteForgotten == nil && c.DeleteUser == nil && c.RemoveACL == nil
-}
-
 // SetsDeletionRules reports whether the command names a setting by which groups may delete records or
 // producers: those of one topic for AlterTopic, and all for AlterSettings.
 func (c *Command) SetsDeletionRules() bool {
