@@ -338,7 +338,7 @@ func checkHungReads(group *controller.Group, survivors []survivor, lost []segmen
 // records the log start, and a segment file that retention has deleted cannot be told from a lost one.
 func describePossibleExpiry(source survivor, lost []segment.Range) []string {
 	gaps := source.report.Gaps
-	if !source.IsQuarantined || len(lost) == 0 || gaps[0].Start > source.report.Position.LogStart || lost[0].Start >= gaps[0].End {
+	if !source.IsQuarantined || len(lost) == 0 || len(gaps) == 0 || gaps[0].Start > source.report.Position.LogStart || lost[0].Start >= gaps[0].End {
 		return nil
 	}
 	return []string{fmt.Sprintf("Retention may already have deleted the offsets below %d: the source's WAL may have lost the log start.", gaps[0].End)}

@@ -93,10 +93,16 @@ func TestRecoveriesAfterRareDiskDamage(t *testing.T) {
 		"term start after skipped entries":            12968,
 		"skip into an older generation":               8376,
 		"tail of a deposed leader":                    8744,
+		"inherited batch across a recovery":           16135,
+		"lost election between own votes":             18540,
 		"longest catalog has a gap":                   6563,
 	} {
 		t.Run(name, func(t *testing.T) { require.NoError(t, checkRandomRecoveries(t, seed, true)) })
 	}
+}
+
+func TestKeptBatchBeyondTheLogEndLeavesAGap(t *testing.T) {
+	require.NoError(t, checkRandomRecoveries(t, 21392, false))
 }
 
 func TestRecoveryKeepsSegmentsBelowAForkAfterSkippedEntries(t *testing.T) {

@@ -68,7 +68,7 @@ func (s *Salvage) AddBase(storeID uint64, reader *wire.Reader) error {
 		size += len(inherited[firstIndex-1].Data)
 	}
 	r.recent.batches = slices.Concat(inherited[firstIndex:], r.recent.batches)
-	log := &SalvagedLog{Replica: r, StoreID: storeID, commitIndex: r.GetCommitIndex(), lastTerm: r.GetLastTerm(), ownTerm: r.GetTerm()}
+	log := &SalvagedLog{Replica: r, StoreID: storeID, commitIndex: r.GetCommitIndex(), lastTerm: r.GetLastTerm(), ownTerms: []uint64{r.GetTerm()}}
 	log.appendEntries(r.GetUncommittedEntries(), nil)
 	r.consensus.DiscardUncommitted()
 	s.Logs, s.isAfterLoss = []*SalvagedLog{log}, false
@@ -108,7 +108,9 @@ func (s *Salvage) AddRecord(reader *wire.Reader) error {
 		log.lastTerm, s.isAfterLoss = record.Entries[len(record.Entries)-1].Term, false
 	}
 	if !s.isAfterLoss { // after a loss, a vote or a commit index alone may belong to another log
-		log.ownTerm = max(log.ownTerm, record.Term)
+		if record.Term != 0 {
+			log.ownTerms = append(log.ownTerms, record.Term)
+		}
 		log.commitIndex = max(log.commitIndex, min(record.CommitIndex, log.getLastIndex()))
 	}
 	log.Replica.consensus.RaiseTerm(max(record.Term, log.lastTerm))

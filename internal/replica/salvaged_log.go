@@ -17,8 +17,8 @@ type SalvagedLog struct {
 
 	entries     []salvagedEntry // after those of Replica, by index; lost indexes are missing
 	commitIndex uint64
-	lastTerm    uint64 // of the last entry or checkpoint that was read
-	ownTerm     uint64 // the last that the replica provably reached itself, even without an entry
+	lastTerm    uint64   // of the last entry or checkpoint that was read
+	ownTerms    []uint64 // that the replica provably reached itself, even without an entry
 }
 
 type salvagedEntry struct {
@@ -72,10 +72,10 @@ func (l *SalvagedLog) MatchesStore(storedTerm uint64) bool {
 	return storedTerm == 0 || l.sharesLineage(storedTerm, nil)
 }
 
-// hasTerm also accepts the election that directly follows ownTerm, such as the first after the replica's own recovery.
+// hasTerm also accepts the election that directly follows one of ownTerms, such as the first after the replica's own recovery.
 func (l *SalvagedLog) hasTerm(term uint64) bool {
 	isTerm := func(start raft.TermStart) bool { return start.Term == term }
-	return term == l.ownTerm || term == l.ownTerm+1 ||
+	return slices.Contains(l.ownTerms, term) || slices.Contains(l.ownTerms, term-1) ||
 		slices.ContainsFunc(l.Replica.GetTermStarts(), isTerm) || slices.ContainsFunc(l.entries, func(entry salvagedEntry) bool {
 		return entry.Term == term || slices.ContainsFunc(entry.previousTerms, isTerm)
 	})
@@ -160,7 +160,8 @@ func (l *SalvagedLog) listConfirmedBatches(base *Replica) []recentBatch {
 	for index, b := range r.recent.batches {
 		term := base.GetTermStarts().GetTermAtOffset(b.start)
 		// A recovery from a damaged WAL records a lost term start too late, so an earlier generation also needs the commit.
-		isConfirmed := b.Data.GetLeaderEpoch() == int32(term) && (index < committedCount || raft.GetGeneration(term) == raft.GetGeneration(base.GetTerm()))
+		isConfirmed := b.Data.GetLeaderEpoch() == int32(term) && base.GetTermStarts().GetTermAtOffset(b.end-1) == term &&
+			(index < committedCount || raft.GetGeneration(term) == raft.GetGeneration(base.GetTerm()))
 		// Below the purge point, a record could outlive its tombstone.
 		if isConfirmed && b.end <= base.state.NextOffset && b.end > max(base.state.LogStart, base.state.PurgePoint) {
 			confirmed = append(confirmed, b)
