@@ -334,11 +334,12 @@ func checkHungReads(group *controller.Group, survivors []survivor, lost []segmen
 	return nil
 }
 
-// describePossibleExpiry returns a message if lost begins before the first record of a quarantined source. Only the WAL
-// records the log start, and a segment file that retention has deleted cannot be told from a lost one.
+// describePossibleExpiry returns a message if lost begins before the first record of a quarantined source without a recorded
+// log start, as before version.Cluster5. A segment file that retention has deleted then cannot be told from a lost one.
 func describePossibleExpiry(source survivor, lost []segment.Range) []string {
 	gaps := source.report.Gaps
-	if !source.IsQuarantined || len(lost) == 0 || len(gaps) == 0 || gaps[0].Start > source.report.Position.LogStart || lost[0].Start >= gaps[0].End {
+	if !source.IsQuarantined || source.report.RecordedLogStart > 0 || len(lost) == 0 || len(gaps) == 0 ||
+		gaps[0].Start > source.report.Position.LogStart || lost[0].Start >= gaps[0].End {
 		return nil
 	}
 	return []string{fmt.Sprintf("Retention may already have deleted the offsets below %d: the source's WAL may have lost the log start.", gaps[0].End)}

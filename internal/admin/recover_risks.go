@@ -104,13 +104,14 @@ const lossChoices = "Start a node that holds the records, or continue without th
 
 // addLossRisks describes the offsets that the plan gives up.
 func (p *logPlan) addLossRisks(plan *api.Recovery, choices *api.RecoverRequest) {
-	for _, gap := range p.lost {
+	unexpired := segment.SubtractRanges(p.lost, []segment.Range{{End: p.source.report.RecordedLogStart}})
+	for _, gap := range unexpired {
 		plan.LostOffsetCount += gap.End - gap.Start
 	}
-	if lost := segment.SubtractRanges(p.lost, p.listUnprovenRanges()); len(lost) > 0 {
+	if lost := segment.SubtractRanges(unexpired, p.listUnprovenRanges()); len(lost) > 0 {
 		addRisk(plan, choices.AcceptsLoss, fmt.Sprintf("Offsets %s are lost: no reachable node holds records that provably belong there.", formatRanges(lost)), lossChoices)
 	}
-	if len(p.lost) > 0 {
+	if len(unexpired) > 0 {
 		plan.MayBeLost = append(plan.MayBeLost, "In a compacted topic, a key whose latest record or tombstone is lost may keep an older value.")
 	}
 	for _, fill := range p.staleFills {

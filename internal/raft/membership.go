@@ -29,6 +29,8 @@ type Membership struct {
 	Index   uint64 // of the entry that introduced it
 	NextID  ReplicaID
 	Members []Member // in ascending order of ID
+	// AbandonedCount is how many members RemoveMember has removed since the last recovery, from cluster version 5 on.
+	AbandonedCount uint64
 }
 
 // IsJoint reports whether decisions need a majority of the outgoing voters too.
@@ -94,6 +96,14 @@ func getMajorityValue(values []uint64) uint64 {
 	return values[(len(values)-1)/2]
 }
 
+// The last byte of a member holds these flags. hasFieldsFlag, on the last member, announces a byte string of tagged fields.
+const (
+	wasVoterFlag = 1 << iota
+	hasFieldsFlag
+)
+
+const abandonedCountTag = 1
+
 // Encode appends the membership to w.
 func (m *Membership) Encode(w *wire.Writer) {
 	w.PutUint(m.Index)
@@ -101,6 +111,12 @@ func (m *Membership) Encode(w *wire.Writer) {
 	w.PutCount(len(m.Members))
 	for _, member := range m.Members {
 		member.encode(w)
+	}
+	if m.AbandonedCount > 0 {
+		w.Buffer[len(w.Buffer)-1] |= hasFieldsFlag
+		var fields wire.Writer
+		fields.PutField(abandonedCountTag, func(field *wire.Writer) { field.PutUint(m.AbandonedCount) })
+		w.PutBytes(fields.Buffer)
 	}
 }
 
@@ -112,20 +128,37 @@ func (m Member) encode(w *wire.Writer) {
 	w.PutBool(m.WasVoter)
 }
 
-func decodeMember(r *wire.Reader) Member {
-	return Member{
-		ID: ReplicaID(r.GetUint()), Node: ids.Node(r.GetInt()), Incarnation: ids.Incarnation(r.GetUint()),
-		IsVoter: r.GetBool(), WasVoter: r.GetBool(),
-	}
+func decodeMember(r *wire.Reader) (member Member, hasFields bool) {
+	member = Member{ID: ReplicaID(r.GetUint()), Node: ids.Node(r.GetInt()), Incarnation: ids.Incarnation(r.GetUint()), IsVoter: r.GetBool()}
+	flags := r.GetByte()
+	member.WasVoter = flags&wasVoterFlag != 0
+	return member, flags&hasFieldsFlag != 0
 }
 
 // DecodeMembership reads what Encode wrote.
 func DecodeMembership(r *wire.Reader) *Membership {
 	m := &Membership{Index: r.GetUint(), NextID: ReplicaID(r.GetUint())}
 	for count := r.GetCount(); count > 0 && r.Err == nil; count-- {
-		m.Members = append(m.Members, decodeMember(r))
+		member, hasFields := decodeMember(r)
+		if m.Members = append(m.Members, member); hasFields {
+			m.decodeFields(r)
+		}
 	}
 	return m
+}
+
+func (m *Membership) decodeFields(r *wire.Reader) {
+	fields := wire.Reader{Buffer: r.GetBytes()}
+	for tag, field := range fields.GetFields() {
+		if tag == abandonedCountTag {
+			m.AbandonedCount = field.GetUint()
+		} else {
+			field.Fail()
+		}
+	}
+	if fields.Err != nil {
+		r.Fail()
+	}
 }
 
 // mustDecodeMembership reads an entry that decodeEntries has checked or that this replica encoded.

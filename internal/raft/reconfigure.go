@@ -37,7 +37,7 @@ func (g *Group) Reconfigure(placements []Placement, getRack RackFunc, time int64
 	if slices.EqualFunc(placements, g.membership.Members, Placement.isFilledBy) {
 		return false
 	}
-	next := &Membership{NextID: g.membership.NextID}
+	next := &Membership{NextID: g.membership.NextID, AbandonedCount: g.membership.AbandonedCount}
 	for _, member := range g.membership.Members {
 		// A removed learner deletes its data, which may be the only copy of a range that the voters have lost.
 		isNeeded := member.CanVote() || g.getHeldIndex(g.leader.findFollower(member.ID)) > 0 && !g.IsLogHeldByMajority()
@@ -182,7 +182,7 @@ func (g *Group) losesQuorumWithSpace(next *Membership) bool {
 }
 
 func (g *Group) leaveJointMembership(time int64) (needsTransfer bool) {
-	next := &Membership{NextID: g.membership.NextID}
+	next := &Membership{NextID: g.membership.NextID, AbandonedCount: g.membership.AbandonedCount}
 	for _, member := range g.membership.Members {
 		if member.IsVoter || !member.WasVoter {
 			member.WasVoter = false
@@ -202,11 +202,16 @@ func (g *Group) leaveJointMembership(time int64) (needsTransfer bool) {
 
 // RemoveMember proposes to remove another member, whatever it alone holds, unless a change is in progress. It needs
 // no joint step: with one voter fewer, every quorum still intersects every earlier one.
-func (g *Group) RemoveMember(id ReplicaID, time int64) {
+func (g *Group) RemoveMember(id ReplicaID, time int64, usesTaggedFields bool) {
 	if !g.IsEstablishedLeader() || g.leader.transfer.isActive() || g.membership.Index > g.commit || id == g.self.ID {
 		return
 	}
-	next := &Membership{NextID: g.membership.NextID + abandonedIDCount}
+	next := &Membership{NextID: g.membership.NextID, AbandonedCount: g.membership.AbandonedCount}
+	if usesTaggedFields {
+		next.AbandonedCount++
+	} else {
+		next.NextID += abandonedIDCount
+	}
 	next.Members = slices.DeleteFunc(slices.Clone(g.membership.Members), func(member Member) bool { return member.ID == id })
 	if len(next.Members) < len(g.membership.Members) && next.HasQuorum(g.isMemberAlive) {
 		g.proposeMembership(next, time)

@@ -151,7 +151,8 @@ func (g *Group) WaitForRecord(sequence uint64) { g.lastWrite = sequence }
 
 // DecodeBase restores a replica from what EncodeBase wrote. Entries alias r's buffer.
 func DecodeBase(host Host, machine StateMachine, r *wire.Reader) (*Group, error) {
-	self, term, vote := decodeMember(r), r.GetUint(), ReplicaID(r.GetUint())
+	self, _ := decodeMember(r)
+	term, vote := r.GetUint(), ReplicaID(r.GetUint())
 	checkpoint := decodeCheckpoint(r)
 	if r.Err != nil {
 		return nil, r.Err

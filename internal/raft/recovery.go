@@ -11,13 +11,14 @@ import (
 // anything that the lost majority can have issued. Terms stay Kafka leader epochs for 32,767 generations.
 const generationLength = 1 << 16
 
-// abandonedIDCount replica IDs are skipped by RemoveMember. Every later membership thereby tells the removed replica, at
-// any cluster version, that the group may have given up records which it holds.
+// abandonedIDCount replica IDs are skipped by RemoveMember before cluster version 5, which has Membership.AbandonedCount.
 const abandonedIDCount = 1 << 8
 
-// MayHaveAbandoned reports whether RemoveMember may have run between two values of Membership.NextID in one generation.
-func MayHaveAbandoned(earlierID, laterID ReplicaID) bool {
-	return earlierID+abandonedIDCount <= laterID && laterID < earlierID+generationLength
+// MayHaveAbandonedSince reports whether RemoveMember may have run between earlier and m in one generation. That tells
+// the removed replica that the group may have given up records which it holds.
+func (m *Membership) MayHaveAbandonedSince(earlier *Membership) bool {
+	isSameGeneration := earlier.NextID <= m.NextID && m.NextID < earlier.NextID+generationLength
+	return isSameGeneration && (m.AbandonedCount > earlier.AbandonedCount || m.NextID >= earlier.NextID+abandonedIDCount)
 }
 
 // GetGeneration returns a number that grows with each recovery of the group that has reached term.
@@ -31,7 +32,7 @@ func GetRecoveredTerm(knownTerm uint64) uint64 { return knownTerm + generationLe
 
 // IsRecoveredSince reports whether m descends from a recovery that earlier does not.
 func (m *Membership) IsRecoveredSince(earlier *Membership) bool {
-	return GetGeneration(uint64(m.NextID)) > GetGeneration(uint64(earlier.NextID)) || MayHaveAbandoned(earlier.NextID, m.NextID)
+	return GetGeneration(uint64(m.NextID)) > GetGeneration(uint64(earlier.NextID)) || m.MayHaveAbandonedSince(earlier)
 }
 
 // DiscardUncommitted removes the entries above the commit index, from a replica that is being recovered.

@@ -37,7 +37,9 @@ func (r *Replica) EncodeNamedSnapshot() []byte {
 	var w wire.Writer
 	history := r.GetRecentHistory()
 	history.Encode(&w)
-	named.encode(&w)
+	if named.encode(&w, r.state.usesTaggedFields()); r.state.usesTaggedFields() {
+		w.PutField(producerFieldsTag, named.encodeFields)
+	}
 	if r.HasEvictedProducers() {
 		w.PutField(snapshotEvictionsTag, func(w *wire.Writer) { encodeEvictionState(&r.state, w) })
 	}
@@ -72,10 +74,12 @@ func (s SharedState) AddNamedSnapshot(snapshot []byte, request *StateRequest, is
 	sharedEnd := request.findSharedEnd(&history, history.EndOffset)
 	if isOwn { // A store outlasts only the recoveries from itself, so the generation identifies the log.
 		sharedEnd = history.EndOffset
-		for tag, field := range reader.GetFields() {
-			if tag == snapshotEvictionsTag {
-				decodeEvictionState(&s.replica.state, field)
-			}
+	}
+	for tag, field := range reader.GetFields() {
+		if tag == producerFieldsTag {
+			named.decodeFields(field)
+		} else if tag == snapshotEvictionsTag && isOwn {
+			decodeEvictionState(&s.replica.state, field)
 		}
 	}
 	for _, p := range named.list {

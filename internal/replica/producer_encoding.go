@@ -134,9 +134,7 @@ func decodeWholeProducer(r *wire.Reader) (producer, storedBounds) {
 	return p, bounds
 }
 
-func (t *producerTable) encode(w *wire.Writer) { t.encodeFixedParts(w, false) }
-
-func (t *producerTable) encodeFixedParts(w *wire.Writer, isTagged bool) {
+func (t *producerTable) encode(w *wire.Writer, isTagged bool) {
 	w.PutCount(len(t.list))
 	for _, p := range t.list {
 		p.encode(w, isTagged)

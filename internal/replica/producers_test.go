@@ -100,7 +100,7 @@ func BenchmarkProducerMemory(b *testing.B) {
 					}
 					b.ReportMetric((getHeapBytes()-before)/float64(count), "heap-B/producer")
 					var w wire.Writer
-					table.encode(&w)
+					table.encode(&w, false)
 					b.ReportMetric(float64(len(w.Buffer))/float64(count), "encoded-B/producer")
 				}
 			})

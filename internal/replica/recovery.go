@@ -5,6 +5,7 @@ import (
 
 	"pacelog/internal/raft"
 	"pacelog/internal/storage/segment"
+	"pacelog/internal/version"
 )
 
 // AdoptStoredRecords extends the log to the end of the store, which is ahead if the WAL has lost its newest
@@ -118,7 +119,7 @@ func (r *Replica) GetBatchesInMemory(offsets segment.Range, maxBytes int) (batch
 
 // RemoveMember is raft.Group.RemoveMember.
 func (r *Replica) RemoveMember(id raft.ReplicaID) {
-	r.consensus.RemoveMember(id, r.host.GetWallTime().UnixMilli())
+	r.consensus.RemoveMember(id, r.host.GetWallTime().UnixMilli(), r.proposedClusterVersion >= version.Cluster5)
 }
 
 // GetProtectedEnd is raft.Group.GetProtectedEnd.

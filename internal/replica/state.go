@@ -127,7 +127,7 @@ func (r *Replica) EncodeState() []byte {
 		w.PutString(change.Cause.Reason)
 		w.PutString(change.Cause.Detail)
 	}
-	r.producers.encodeFixedParts(&w, s.usesTaggedFields())
+	r.producers.encode(&w, s.usesTaggedFields())
 	s.Settings.encode(&w)
 	s.GroupCount.encode(&w)
 	r.producers.encodePreviousAppends(&w)

@@ -144,3 +144,12 @@ func TestRetainedGroupsOfTheLeaderDecideOnEveryReplica(t *testing.T) {
 	h.commit()
 	require.NoError(t, h.resolveUnansweredAppend(t, 499, 2))
 }
+
+func TestNamedSnapshotKeepsAFloor(t *testing.T) {
+	h := newGrownLeader(t, 2)
+	source := h.producers.list[0]
+	source.window[windowLength-1].check = floorCheck
+	state := h.NewStoredState(10)
+	state.AddNamedSnapshot(h.EncodeNamedSnapshot(), &StateRequest{History: h.GetWholeHistory()}, true)
+	require.Equal(t, source.window, state.replica.producers.list[0].window)
+}

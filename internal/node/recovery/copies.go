@@ -30,6 +30,8 @@ type CopyReport struct {
 	WALRanges []segment.Range `json:"wal_ranges"`
 	// HungRanges are gaps only until a read of them returns.
 	HungRanges []segment.Range `json:"hung_ranges,omitempty"`
+	// RecordedLogStart is the log start that the segments have stored. A quarantined copy may have lost it with its WAL.
+	RecordedLogStart int64 `json:"recorded_log_start,omitempty"`
 	// NamedSnapshotEnd is the offset below which the file of a quarantined replica has its named producers.
 	NamedSnapshotEnd int64 `json:"named_snapshot_end,omitempty"`
 }
@@ -205,6 +207,7 @@ func (s *Service) buildCopyReport(g *group.Group) CopyReport {
 	return CopyReport{
 		ReplicaReport: report, StoreID: g.StoreID, History: &history, Membership: g.GetMembership(),
 		IsBlocked: s.Rollback.IsDiverged(g) || s.Rollback.IsUnconfirmedCopy(g), HungRanges: g.GetCoverage().HungRanges,
+		RecordedLogStart: g.GetCoverage().RecordedLogStart,
 	}
 }
 

@@ -31,15 +31,15 @@ const (
 // recoveryPosition dates a copy relative to the recoveries of its group, those that only give up a gap included.
 type recoveryPosition struct {
 	generation uint64
-	nextID     raft.ReplicaID
+	membership raft.Membership
 }
 
 func getCopyPosition(g *group.Group) recoveryPosition {
-	return recoveryPosition{raft.GetGeneration(g.GetLastTerm()), g.GetCommittedMembership().NextID}
+	return recoveryPosition{raft.GetGeneration(g.GetLastTerm()), *g.GetCommittedMembership()}
 }
 
 func (p recoveryPosition) isBefore(other recoveryPosition) bool {
-	return p.generation < other.generation || raft.MayHaveAbandoned(p.nextID, other.nextID)
+	return p.generation < other.generation || other.membership.MayHaveAbandonedSince(&p.membership)
 }
 
 // scheduleReadRetry reports whether the result of a read that ended with err must be ignored.
@@ -123,7 +123,7 @@ func (s *Service) readWALGenerations(directory string) (map[ids.Group]recoveryPo
 			case walwriter.RecordBase, walwriter.RecordSyncBase:
 				if g, err := s.Groups.DecodeGroup(record); err == nil {
 					replicaIDs[id] = g.GetSelf().ID
-					generations[id] = recoveryPosition{raft.GetGeneration(max(g.GetTerm(), g.GetLastTerm())), g.GetCommittedMembership().NextID}
+					generations[id] = recoveryPosition{raft.GetGeneration(max(g.GetTerm(), g.GetLastTerm())), *g.GetCommittedMembership()}
 				}
 			}
 			return nil
@@ -160,7 +160,7 @@ func (s *Service) readStoredTerm(directory string) uint64 {
 func (s *Service) getAnnouncedPosition(id ids.Group) recoveryPosition {
 	position := recoveryPosition{generation: raft.GetGeneration(s.Routes.GetGroupView(id).Term)}
 	if route := s.Routes.FindRoute(id); route != nil {
-		position.nextID = route.Membership.NextID
+		position.membership = *route.Membership
 	}
 	return position
 }
@@ -221,7 +221,7 @@ func listOtherRanges(old, recovered *group.Group) []segment.Range {
 	held := segment.Range{Start: old.GetState().LogStart, End: history.EndOffset}.Subtract(old.GetGaps())
 	// A gap that was given up before version.Cluster4 is not listed as lost.
 	if recovered == nil || len(recovered.GetState().ListLostRanges()) == 0 &&
-		raft.MayHaveAbandoned(getCopyPosition(old).nextID, getCopyPosition(recovered).nextID) {
+		recovered.GetCommittedMembership().MayHaveAbandonedSince(old.GetCommittedMembership()) {
 		return held
 	}
 	recoveredHistory := recovered.GetWholeHistory()
