@@ -164,6 +164,11 @@ func recoverWithChoices(t *testing.T, id ids.Group, choices *api.RecoverRequest,
 	} else {
 		result.refusals = strings.Join(strictPlan.Refusals, "\n")
 	}
+	if len(request.KeptBatches) > 0 { // they can extend the log over a gap
+		keepingPlan, _, err := planRecovery(group, answers, &api.RecoverRequest{Unproven: api.KeepUnproven}, abandoned...)
+		require.NoError(t, err)
+		result.refusals += strings.Join(keepingPlan.Refusals, "\n")
+	}
 	result.source = survivors[slices.IndexFunc(survivors, func(v *modelVoter) bool { return v.id == plan.Source.Node })]
 	result.messages, result.sourceCopy = plan.MayBeLost, result.copies[plan.Source.Node][request.StoreID]
 	if request.StartsEmpty {
