@@ -46,6 +46,9 @@ Five known losses, wrong answers and duplicates remained, each a case in which t
 - **A prepared ID must be a set.** With one slot, a concurrent recovery that fails overwrites the ID of the one that commits, and its participants are fenced.
 - **A participant can outlive its promise.** If it loses the source just after preparing, it can go on with returning nodes and recover a group in
   the old lineage. It therefore appends the ID only while all its terms are below the recovery's generation.
+- **The lineage needs its own compare-and-set.** Two recoveries started 3 ms apart both committed: the second source appended the first one's ID, lost its
+  connections, and fenced everyone as the only participant of its own. A plan's known term must now cover the last recovery in the lineage.
+- **Forgotten groups moved into fenced data.** Their holders are almost always the absent nodes, so `group forgotten list` reads fenced directories too.
 - **The recorded recovery must stop the earlier replicas.** Otherwise an abandoned majority that returns while the recovered replica is down
   acknowledges appends that are later displaced. An interrupted recovery thus leaves its group stopped until it is repeated.
 - **A cluster in the middle of an upgrade cannot finalize** while a node is down, and cannot decommission that node while a group has no leader.

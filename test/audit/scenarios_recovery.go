@@ -337,7 +337,8 @@ func (c *cluster) listGroupSummaries(serverFlag string) (groups []groupDescripti
 }
 
 // adoptForgottenGroups recovers the metadata group from a voter that has missed a topic's creation. That topic's
-// groups must keep their records until they are adopted. It needs three nodes.
+// groups must keep their records until they are adopted. The other two nodes are fenced, and each holds every acknowledged
+// record. It needs three nodes.
 func adoptForgottenGroups(c *cluster) {
 	nodes := c.shuffleNodes()
 	restartStale := c.injectFault("kill", nodes[0])
@@ -349,7 +350,6 @@ func adoptForgottenGroups(c *cluster) {
 	time.Sleep(3 * time.Second)
 	c.mustRunCLI(fmt.Sprintf("group recover --force --credentials keep metadata --abandon-nodes %d,%d --server %s", nodes[1].id, nodes[2].id, nodes[0].getAddress(httpPort)))
 	restartOthers()
-	injectOverlappingFaults(c)
 	var ids []string
 	waitUntil(recoveryTimeout, func() bool {
 		var forgotten struct{ Groups []struct{ ID int } }
@@ -362,5 +362,21 @@ func adoptForgottenGroups(c *cluster) {
 	})
 	c.history.addAssertion(promiseDurable, "forgotten groups", len(flood.groups), len(ids))
 	c.mustRunCLI("group forgotten adopt --policy delete " + floodTopic + " " + strings.Join(ids, ","))
+	for _, group := range c.listGroupSummaries("") {
+		command := fmt.Sprintf("group recover --force --accept-loss --fenced-source %d %s", nodes[1].id, group.Name)
+		c.history.addAssertion(promiseRecovery, "recovery of "+group.Name, true, waitUntil(recoveryTimeout, func() bool {
+			_, err := c.runCLI(command) // fails until the holder has rejoined
+			return err == nil
+		}))
+	}
+	c.waitUntilHealthy()
+	for _, n := range nodes[1:] {
+		markers, err := filepath.Glob(filepath.Join(n.dataDirectory, "data-*", "fenced"))
+		mustSucceed(err)
+		for _, marker := range markers {
+			mustSucceed(os.RemoveAll(filepath.Dir(marker)))
+		}
+	}
+	injectOverlappingFaults(c)
 	c.waitUntilHealthy()
 }

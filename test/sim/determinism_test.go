@@ -22,7 +22,7 @@ import (
 var orderIndependentFunctions = strings.Fields(`
 	controller.GetACLs controller.ListNodeGroups controller.checkCapacity controller.getNodeCount controller.getRackLimit
 	memfs.copyEntries metadata.evictOlderHalf
-	leaders.listMetadataPlacements recovery.areAllGroupsHeld routing.GetLiveNodes
+	leaders.listMetadataPlacements recovery.areAllGroupsHeld recovery.getHighestTerm recovery.readQuarantinedGeneration routing.GetLiveNodes
 	raft.getMaxRisk replica.hasProducerCount routing.DropDeletedRoutes
 	sim.addReportCounts sim.decommissionNode sim.noteIncarnation sim.recordTopicConfigs
 `)

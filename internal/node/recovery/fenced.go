@@ -39,9 +39,11 @@ func (s *Service) refreshFencedGroups() {
 		var directories []string
 		directories, err = s.listFencedPaths(datadir.Identity{})
 		for _, directory := range directories {
-			if fenced[directory] = known[directory]; known[directory] == nil {
-				fenced[directory] = slices.AppendSeq([]ids.Group{}, maps.Keys(s.readGenerations(directory)))
+			groups, isKnown := known[directory]
+			if !isKnown {
+				groups = slices.Sorted(maps.Keys(s.readGenerations(directory)))
 			}
+			fenced[directory] = groups
 		}
 	}, func() {
 		if err == nil {
