@@ -197,3 +197,31 @@ func TestRecoveryWithoutAWALNoticesTheLossOfAllProducerFiles(t *testing.T) {
 	request.RequiresProducers = false
 	c.awaitCall(func(done func(error)) { source.node.RecoverGroup(request, done) })
 }
+
+// No node has exported anything during the recovery, as if this one had missed it.
+func TestUnprovenRecordsAreExportedBeforeTheirQuarantineIsDeleted(t *testing.T) {
+	t.Parallel()
+	s := newSoleNode(t)
+	s.appendValues("unproven")
+	firstPage := int64(s.wal.GetSyncedSequence()) + 1
+	s.cutPower()
+	s.startProcess()
+	s.appendValues("damaged 1")
+	s.appendValues("damaged 2")
+	endPage := int64(s.wal.GetSyncedSequence()) + 1
+	s.appendValues("last")
+	filePath := path.Join(s.directory.GetCurrentDirectory(), datadir.WALDirectoryName, "000000.wal")
+	s.cutPower()
+	for page := firstPage; page < endPage; page++ {
+		require.NoError(t, s.files.FlipBit(filePath, 8*(page*vfs.Alignment+20)))
+	}
+	s.startProcess()
+	require.Len(t, getCopyReport(s.Node, s.awaitCall).History.UnprovenBatches, 1)
+	s.recoverFromQuarantine(ids.MetadataGroup)
+	s.awaitCall(func(done func(error)) { s.RecoverGroup(RecoveryRequest{Group: dataGroup, StartsEmpty: true}, done) })
+	s.scheduler.RunFor(time.Minute)
+	quarantined, err := s.directory.ListQuarantined(s.directory.GetIdentity())
+	require.NoError(t, err)
+	require.Empty(t, quarantined)
+	require.Equal(t, []string{"unproven"}, readExport(t, s.files))
+}

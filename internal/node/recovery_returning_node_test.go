@@ -32,11 +32,10 @@ func (s *scenario) waitForEmptyQuarantine(m *testMember) {
 }
 
 func readDisplacedKeys(t *testing.T, m *testMember, directory string) (keys []string) {
-	require.NoError(t, recovery.ReadDisplaced(m.fs, directory, func(batches []byte) error {
-		for stored := range batch.Split(batches) {
-			require.NoError(t, stored.VisitKeys(func(record batch.KeyedRecord) { keys = append(keys, string(record.Key)) }))
-		}
-		return nil
+	displaced, err := recovery.OpenDisplaced(m.fs, directory, 0)
+	require.NoError(t, err)
+	require.NoError(t, displaced.VisitBatches(func(stored batch.Batch) error {
+		return stored.VisitKeys(func(record batch.KeyedRecord) { keys = append(keys, string(record.Key)) })
 	}))
 	return keys
 }

@@ -189,8 +189,14 @@ func (s *Service) compareNextGroup() {
 		})
 		switch {
 		case index < 0:
-			s.comparedGenerations[id] = announced
-			finish()
+			s.exportUnproven(id, found, func(err error) {
+				if err != nil {
+					s.Logger.Error("could not export the unproven records of a quarantined replica; will retry", "group", id, "error", err)
+				} else {
+					s.comparedGenerations[id] = announced
+				}
+				finish()
+			})
 		case current == nil && placement != nil && slices.Contains(placement.Voters, s.Config.ID):
 			finish() // its checkpoint will allow a comparison
 		default:

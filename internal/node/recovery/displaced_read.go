@@ -164,12 +164,3 @@ func (d *Displaced) readStores(names []string, options segment.Options, visit fu
 	}
 	return nil
 }
-
-// ReadDisplaced calls visit with each batch in directory, whose name has the group's ID. It blocks.
-func ReadDisplaced(files vfs.FS, directory string, visit func(batches []byte) error) error {
-	displaced, err := OpenDisplaced(files, directory, 0)
-	if err != nil {
-		return err
-	}
-	return displaced.VisitBatches(func(data batch.Batch) error { return visit(data) })
-}

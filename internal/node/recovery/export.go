@@ -1,10 +1,10 @@
 package recovery
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"path"
 	"slices"
 	"time"
@@ -50,19 +50,15 @@ func (s *Service) exportLostRanges(g *group.Group, lost []segment.Range, exporte
 	if len(lost) == 0 {
 		exporters = nil
 	}
-	var kept TermRuns
-	for _, offsets := range (segment.Range{End: math.MaxInt64}).Subtract(lost) {
-		kept = append(kept, TermRun{offsets, 0, math.MaxInt32})
-	}
 	for index := range exporters {
 		exporters[index].ConflictOffset = nil
 	}
-	s.callExporters(g.ID, &g.StoreID, kept, exporters, done)
+	s.callExporters(g.ID, &g.StoreID, listRunsExcept(lost), exporters, done)
 }
 
-// exportOmitted makes exporters save what g lacks. g has all the records that the recovery will keep, and an open store.
-func (s *Service) exportOmitted(g *group.Group, exporters []Exporter, done func(error)) {
-	if len(exporters) == 0 {
+// exportOmitted makes the request's exporters save what g lacks. g has all the records that the recovery will keep, and an open store.
+func (s *Service) exportOmitted(g *group.Group, request *Request, done func(error)) {
+	if len(request.Exporters) == 0 {
 		done(nil)
 		return
 	}
@@ -87,8 +83,47 @@ func (s *Service) exportOmitted(g *group.Group, exporters []Exporter, done func(
 			done(fmt.Errorf("list the batches that the recovery keeps: %w", err))
 			return
 		}
-		s.callExporters(g.ID, &g.StoreID, listKeptRuns(g, append(stored, unsynced...)), exporters, done)
+		kept := listKeptRuns(g, append(stored, unsynced...))
+		s.exportWALs(g.ID, request.fencedStores, kept, func(err error) {
+			if err != nil {
+				done(fmt.Errorf("export the records that the recovery omits: %w", err))
+			} else {
+				s.callExporters(g.ID, &g.StoreID, kept, request.Exporters, done)
+			}
+		})
 	})
+}
+
+// exportWALs saves what kept lacks from the WALs of the incarnations that hold storeDirectories.
+func (s *Service) exportWALs(id ids.Group, storeDirectories []string, kept TermRuns, done func(error)) {
+	if len(storeDirectories) == 0 {
+		done(nil)
+		return
+	}
+	writer := s.newExportWriter(id, kept)
+	var errs []error
+	s.Loop.Go(func() {
+		for _, directory := range storeDirectories {
+			errs = append(errs, visitWALBatches(s.FS, path.Dir(path.Dir(directory)), id, func(data batch.Batch) { writer.addBatch(data, false) }))
+		}
+		errs = append(slices.DeleteFunc(errs, vfs.IsMediaError), writer.flush())
+	}, func() {
+		s.noteExport(writer)
+		done(errors.Join(errs...))
+	})
+}
+
+// exportUnproven saves the unproven batches of quarantined copies, whose node may have missed the recovery's export.
+func (s *Service) exportUnproven(id ids.Group, copies []quarantinedReplica, done func(error)) {
+	var directories []string
+	var unproven []segment.Range
+	for _, old := range copies {
+		if batches := old.group.GetWholeHistory().UnprovenBatches; len(batches) > 0 {
+			directories, unproven = append(directories, old.directory), append(unproven, batches...)
+		}
+	}
+	slices.SortFunc(unproven, func(a, b segment.Range) int { return cmp.Compare(a.Start, b.Start) })
+	s.exportWALs(id, directories, listRunsExcept(unproven), done)
 }
 
 func (s *Service) callExporters(id ids.Group, sourceStoreID *uint64, kept TermRuns, exporters []Exporter, done func(error)) {

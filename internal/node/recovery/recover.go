@@ -52,6 +52,9 @@ type Request struct {
 	RequiresProducers bool `json:"requires_producers,omitempty"`
 	// RedundantCopies are deleted. Every other replica that the recovery displaces is kept for the operator.
 	RedundantCopies []RedundantCopy `json:"redundant_copies,omitempty"`
+
+	// fencedStores has the directory of a fenced source. No exporter reads fenced data.
+	fencedStores []string
 }
 
 func (r *Request) hasOtherCopies() bool { return len(r.Donors)+len(r.Offers) > 0 }
@@ -139,7 +142,7 @@ func (s *Service) prepareRecovery(g *group.Group, request *Request, done func([]
 			if err != nil {
 				finish(nil, err)
 			} else {
-				s.exportOmitted(g, request.Exporters, func(err error) { finish(states, err) })
+				s.exportOmitted(g, request, func(err error) { finish(states, err) })
 			}
 		})
 	}
@@ -209,7 +212,9 @@ func (s *Service) recoverQuarantined(request Request, done func(error)) {
 				s.Config.ID, report.CountHeldOffsets(), request.MinOffsetCount, readErr))
 			return
 		}
-		source.group.KeepUnproven(request.KeptBatches)
+		if source.group.KeepUnproven(request.KeptBatches); request.FromFenced {
+			request.fencedStores = []string{source.directory}
+		}
 		var store *segment.Store
 		var err error
 		s.Loop.Go(func() {

@@ -20,6 +20,14 @@ type TermRun struct {
 // TermRuns identifies the batches of a log, because a leader assigns each offset once. It is sorted by Start.
 type TermRuns []TermRun
 
+// listRunsExcept returns runs that have every batch outside the sorted ranges.
+func listRunsExcept(ranges []segment.Range) (runs TermRuns) {
+	for _, offsets := range (segment.Range{End: math.MaxInt64}).Subtract(ranges) {
+		runs = append(runs, TermRun{offsets, 0, math.MaxInt32})
+	}
+	return runs
+}
+
 func getBatchRun(data batch.Batch) TermRun {
 	term := uint64(max(0, data.GetLeaderEpoch()))
 	return TermRun{segment.Range{Start: data.GetBaseOffset(), End: data.GetNextOffset()}, term, term}
