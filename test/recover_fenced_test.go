@@ -65,7 +65,7 @@ func fenceNodesWithLaterRecords(t *testing.T) (c *testcluster.Cluster, directory
 	c.Kill(2, 3)
 	c.Restart(1)
 	require.Contains(t, fmt.Sprint(waitForRecoveryPlan(c, "t:0").Refusals), "run `pacelog group recover metadata` first")
-	require.Contains(t, fmt.Sprint(waitForRecoveryPlan(c, controller.MetadataGroupName).MayBeLost), "The participants are nodes 1. Every other node is fenced")
+	require.Contains(t, fmt.Sprint(waitForRecoveryPlan(c, controller.MetadataGroupName).MayBeLost), "These nodes take part: 1. Every other node is fenced")
 	recoverGroups(c, []ids.Node{2, 3}, controller.MetadataGroupName)
 	c.Restart(2, 3)
 	waitForFencedDirectory(c, 2)

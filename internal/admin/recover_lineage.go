@@ -39,7 +39,7 @@ func (s *Service) planCommit(recovery *api.Recovery, request *node.RecoveryReque
 		for _, id := range request.Participants {
 			recovery.Confirmation += fmt.Sprintf("-p%d", id)
 		}
-		recovery.MayBeLost = append(recovery.MayBeLost, fmt.Sprintf("The participants are nodes %s. Every other node is fenced: if it returns, "+
+		recovery.MayBeLost = append(recovery.MayBeLost, fmt.Sprintf("These nodes take part: %s. Every other node is fenced: if it returns, "+
 			"it sets the data of all its groups aside and rejoins empty.", formatList(request.Participants)))
 	case s.node.GetGroupView(ids.MetadataGroup).Leader == ids.NoNode:
 		recovery.Refusals = append(recovery.Refusals, "The metadata group has no leader to record this recovery. "+

@@ -387,7 +387,7 @@ func checkGapRepair(recovery *api.Recovery, leader survivor, copies map[ids.Node
 
 func describeUnreachable(voters []ids.Node) string {
 	return fmt.Sprintf("Unreachable voters (%s) may hold what is lost. "+
-		"Recover only if they are gone for good; never start them again with their old data.", formatList(voters))
+		"Recover only if they are gone for good, and keep them stopped whenever the recovered nodes are down.", formatList(voters))
 }
 
 func describeRisks(group *controller.Group, source survivor, unreachable []ids.Node) (risks []string) {

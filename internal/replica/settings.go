@@ -76,7 +76,7 @@ func (r *Replica) proposeSettingsEntry(settings Settings) {
 func (r *Replica) GetProposedSettings() Settings { return r.proposedSettings }
 
 // MayHaveDiscarded reports whether the committed log of the metadata group may lack the catalog of v, which is from
-// before a recovery. The offset decides only in generation 0: any other can belong to an abandoned recovery.
+// before a recovery. The offset decides only in generation 0: a recovery from an older replica can skip any other.
 func (r *Replica) MayHaveDiscarded(v Version) bool {
 	return v.Generation > 0 || raft.GetGeneration(r.GetTermAt(r.GetCommitIndex())) <= v.Generation || v.Number > r.getGenerationEnd(v.Generation)
 }

@@ -138,7 +138,7 @@ func (d *Driver) SaveNodeState() {
 	for _, id := range slices.Sorted(maps.Keys(d.tombstones)) {
 		// A replica supersedes a tombstone that only stores a generation, as before version.Cluster4.
 		// At that one, a salvage would drop entries without a base.
-		if d.Groups.FindGroup(id) == nil || uint64(d.tombstones[id])+1 != d.GetMinTerm(id) {
+		if nextID := uint64(d.tombstones[id]) + 1; d.Groups.FindGroup(id) == nil || nextID != raft.GetFirstTerm(raft.GetGeneration(nextID)) {
 			d.SaveTombstone(id)
 		}
 	}
