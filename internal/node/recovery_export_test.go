@@ -57,7 +57,7 @@ func TestTwoDamagedWALWritesDestroyOnlyTheirOwnRecords(t *testing.T) {
 	for firstPage := pageByValue["value 0"]; firstPage < pageByValue["value 5"]; firstPage++ {
 		for _, keepsUnproven := range []bool{false, true} {
 			s.files = original.Clone()
-			pageCount := int64(2 + 2*(firstPage%2)) // a term's previous terms are in two writes
+			pageCount := 2 + 2*(firstPage%2) // a term's previous terms are in two writes
 			for page := firstPage; page < firstPage+pageCount; page++ {
 				require.NoError(t, s.files.FlipBit(filePath, 8*(page*vfs.Alignment+20)))
 			}
