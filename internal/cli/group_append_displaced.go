@@ -20,6 +20,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/recovery"
+	"pacelog/internal/raft"
 	"pacelog/internal/retry"
 	"pacelog/internal/storage/vfs"
 )
@@ -45,9 +46,10 @@ type displacedAppender struct {
 
 	page      *api.RecordPage // the latest, from pageStart
 	pageStart int64
-	// firstAppendedOffset is the lowest offset of a record that this command has appended, in this run or an earlier one.
-	// A record from there on is no original, even if it equals one.
+	// firstAppendedOffset is the lowest offset at which this run or an earlier one has appended a record of generation.
+	// A record from there on is no original of that generation, even if it equals one.
 	firstAppendedOffset int64
+	generation          uint64
 	result              displacedAppendResult
 }
 
@@ -116,6 +118,9 @@ func (s *session) checkDisplacedTarget(group *api.Group, displacedID ids.Group, 
 func (a *displacedAppender) appendBatch(data batch.Batch) error {
 	if data.GetNextOffset() <= a.fromOffset {
 		return nil
+	}
+	if generation := raft.GetGeneration(uint64(max(0, data.GetLeaderEpoch()))); generation != a.generation {
+		a.generation, a.firstAppendedOffset = generation, math.MaxInt64
 	}
 	var records []api.Record
 	if err := data.VisitRecords(func(stored *batch.Record) bool {

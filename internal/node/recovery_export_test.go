@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -224,4 +225,43 @@ func TestUnprovenRecordsAreExportedBeforeTheirQuarantineIsDeleted(t *testing.T) 
 	require.NoError(t, err)
 	require.Empty(t, quarantined)
 	require.Equal(t, []string{"unproven"}, readExport(t, s.files))
+}
+
+// The names of incarnations are random, so the earlier WAL can be listed last.
+func TestSecondRecoveryPrefersTheLaterOfTwoWALsThatNameItsStore(t *testing.T) {
+	t.Parallel()
+	s := newSoleNode(t)
+	var expected []string
+	for round := range 6 {
+		value, damaged := fmt.Sprint("kept ", round), fmt.Sprintf("damaged %d %x", round, sha256.Sum256([]byte{byte(round)}))
+		s.appendValues(damaged, value)
+		s.restartWithDamagedWAL(damaged)
+		s.recoverFromQuarantine(ids.MetadataGroup, dataGroup)
+		expected = append(expected, value)
+		require.Equal(t, expected, s.readValues())
+	}
+}
+
+// A recovery at cluster version 5 is the only one of its generation, so a lost election after it leaves the log whole.
+func TestLostElectionAfterARecoveryLeavesCommittedRecordsProven(t *testing.T) {
+	t.Parallel()
+	s := newSoleNode(t)
+	s.awaitCall(func(done func(error)) { s.RecoverGroup(RecoveryRequest{Group: dataGroup}, done) })
+	s.appendValues("committed", "unproven")
+	firstPage := int64(s.wal.GetSyncedSequence()) + 1
+	for range 2 {
+		s.cutPower()
+		s.startProcess()
+		s.appendValues("damaged", "damaged")
+	}
+	endPage := int64(s.wal.GetSyncedSequence()) + 1
+	s.appendValues("last")
+	filePath := path.Join(s.directory.GetCurrentDirectory(), datadir.WALDirectoryName, "000000.wal")
+	s.cutPower()
+	for page := firstPage; page < endPage; page++ {
+		require.NoError(t, s.files.FlipBit(filePath, 8*(page*vfs.Alignment+20)))
+	}
+	s.startProcess()
+	s.recoverFromQuarantine(ids.MetadataGroup, dataGroup)
+	require.Subset(t, s.readValues(), []string{"committed", "last"})
 }

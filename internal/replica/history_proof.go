@@ -120,7 +120,8 @@ func (h *History) FindConflictOffset(other *History) int64 {
 // other has at that index or after it. Otherwise it returns math.MaxInt64.
 func (h *History) findTermInversion(other *History) int64 {
 	offset, otherIndexes, generation := int64(math.MaxInt64), other.listLastIndexes(), h.getGeneration()
-	if len(h.BatchEnds) == 0 || len(other.BatchEnds) == 0 {
+	// A recovery from a damaged WAL leaves inexact starts in the earlier generations.
+	if len(h.BatchEnds) == 0 || len(other.BatchEnds) == 0 || other.getGeneration() != generation {
 		return offset
 	}
 	starts := h.Terms

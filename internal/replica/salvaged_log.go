@@ -6,6 +6,7 @@ import (
 
 	"pacelog/internal/raft"
 	"pacelog/internal/storage/segment"
+	"pacelog/internal/version"
 )
 
 // SalvagedLog is a sequence of intact WAL records that provably belong to one log.
@@ -56,14 +57,22 @@ func (l *SalvagedLog) appendEntries(entries []raft.Entry, previousTerms raft.Ter
 }
 
 // sharesLineage reports whether no recovery can separate this log from one that has previousTerms and then nextTerm.
-// Before cluster version 5, two recoveries could reach one generation, so only a common term proves that.
+// Before cluster version 5, two recoveries could reach one generation, so an earlier log needs a common term.
 func (l *SalvagedLog) sharesLineage(nextTerm uint64, previousTerms raft.TermStarts) bool {
 	generation := raft.GetGeneration(nextTerm)
-	if l.lastTerm == 0 || l.lastTerm == nextTerm || l.hasTerm(nextTerm) || generation == 0 && raft.GetGeneration(l.lastTerm) == 0 {
+	if l.lastTerm == 0 || l.lastTerm == nextTerm || l.hasTerm(nextTerm) ||
+		generation == raft.GetGeneration(l.lastTerm) && (generation == 0 || l.hasSerializedRecoveries()) {
 		return true
 	}
 	return slices.ContainsFunc(previousTerms, func(previous raft.TermStart) bool {
 		return raft.GetGeneration(previous.Term) == generation && l.hasTerm(previous.Term)
+	})
+}
+
+// hasSerializedRecoveries reports whether the log has reached version.Cluster5, after which each recovery takes a new generation.
+func (l *SalvagedLog) hasSerializedRecoveries() bool {
+	return l.Replica.state.GetClusterVersion() >= version.Cluster5 || slices.ContainsFunc(l.entries, func(entry salvagedEntry) bool {
+		return entry.Kind == entryClusterVersion && decodeClusterVersion(&entry.Entry) >= version.Cluster5
 	})
 }
 

@@ -93,6 +93,10 @@ func (s *Service) findCopies(id ids.Group, list directoryLister, current datadir
 		logs, salvageErr := s.salvageLogs(directory, id)
 		err = errors.Join(err, salvageErr)
 		for _, log := range logs {
+			// A recovery keeps the store, so the WALs of several incarnations can name it.
+			if other := found[log.StoreID].log; other != nil && other.Replica.GetTerm() > log.Replica.GetTerm() {
+				continue
+			}
 			found[log.StoreID] = quarantinedReplica{
 				log: log, directory: path.Join(directory, datadir.StoresName, datadir.FormatStoreName(id, log.StoreID)),
 			}
