@@ -25,8 +25,9 @@ sides of a lost write. An uncommitted entry needs its term in the next record. T
 in common; otherwise the next record starts a second copy, and the planner compares the two like copies on different nodes.
 `raft` keeps only a record decoder and four setters.
 
-The second rule does not ask whether the cluster was at version 5 during the earlier recovery, because a damaged copy may
-have lost that fact too. It therefore calls some records unproven that serialized recoveries would prove.
+A log that has reached cluster version 5 needs only the same generation, because each recovery then takes a new one. The first version did
+not ask for the version. On real processes, two damaged writes around an election then made a recovered group's whole history unproven.
+A copy that has lost its base may have lost its version too, and still needs a common term.
 
 Wrong guesses that the model found:
 
@@ -35,10 +36,25 @@ Wrong guesses that the model found:
 - With one copy for all logs without a base, the middle one of three was only exported. Each is now a copy.
 - A log that began after a lost base and had only a leader's entry outranked a whole copy, and would have recovered an empty group.
 - `--unproven keep` filled a gap with a record of generation 0, although a third copy showed that generation 1 had started before it.
+- Above 16,000 seeds, a base confirmed a batch that a recovery had cut, and a kept batch beyond the log's end crashed the plan.
 - Joining a WAL without a base only to a store of its own generation failed at seed 86: the source of a recovery keeps its old store.
 
 Without comparing forks, a damaged copy took records from a history that a rolled-back disk had split off. Committed terms that
 are out of order between two logs now disprove that.
+
+## What real processes found
+
+Three nodes took appends between leader transfers, lost one or two disks and up to 24 WAL pages, and were recovered twice. Each intact
+acknowledged record then had to be in the log once, after `append-displaced` had run twice on every directory. The first 18 runs found three bugs:
+
+- Two quarantined WALs named one store, and the order of their random directory names decided which one counted. The second recovery
+  silently returned to the first generation. The export had saved the newer records.
+- The inexact term starts that a salvage leaves counted as a fork, so a node exported records that the log held.
+- `append-displaced` then appended those, because it had stopped comparing at its own first append. That limit now holds per generation.
+
+With 40-byte values, records seemed lost although their pages were intact: both copies of their compression dictionary were damaged.
+With incompressible values, 71 of 72 recoveries passed. In the other, the second recovery omitted a record that had been appended again, and
+most likely exported its original too. The documentation names that limit.
 
 ## The export
 

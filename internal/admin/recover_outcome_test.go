@@ -118,15 +118,16 @@ func buildCopyReport(r *replica.Replica) node.CopyReport {
 
 // modelRecovery is the outcome of a recovery from the damaged disks of survivors.
 type modelRecovery struct {
-	group        ids.Group
-	survivors    []*modelVoter
-	copies       map[ids.Node]map[uint64]modelCopy
-	source       *modelVoter
-	sourceCopy   modelCopy
-	termByOffset modelRecords // the recovered log
-	endOffset    int64
-	exported     map[modelRecord]bool
-	messages     []string
+	group         ids.Group
+	survivors     []*modelVoter
+	copies        map[ids.Node]map[uint64]modelCopy
+	source        *modelVoter
+	sourceCopy    modelCopy
+	termByOffset  modelRecords // the recovered log
+	endOffset     int64
+	exported      map[modelRecord]bool
+	messages      []string
+	keepsUnproven bool
 	// refusals are those of a request without any choice.
 	refusals string
 }
@@ -140,6 +141,7 @@ func recoverModel(t *testing.T, survivors ...*modelVoter) *modelRecovery {
 
 func recoverWithChoices(t *testing.T, id ids.Group, choices *api.RecoverRequest, survivors ...*modelVoter) (*modelRecovery, error) {
 	result := &modelRecovery{group: id, survivors: survivors, copies: map[ids.Node]map[uint64]modelCopy{}, termByOffset: modelRecords{}}
+	result.keepsUnproven = choices.Unproven == api.KeepUnproven
 	answers := map[ids.Node]*node.GroupCopies{}
 	for _, v := range survivors {
 		result.copies[v.id], answers[v.id] = v.loadCopies(t, id), &node.GroupCopies{PlacedNodes: []ids.Node{1, 2, 3}}
