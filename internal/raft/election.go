@@ -162,14 +162,15 @@ func (g *Group) startElection(isTransfer bool) {
 	e.deadline = g.host.Now() + window/2 + g.host.GetJitter(window)
 	e.voteTime = g.host.Now()
 	e.failureCount++
-	g.saveVote()
-	// Requests wait for the disk too: after a crash, a vote granted for entries that were never synced
-	// must not count for the same term.
+	// Requests wait until the log is durable: after a crash, a vote granted for entries that were never synced
+	// must not count for the same term. They do not wait for the candidate's own vote, which counts only once it is
+	// durable. The voters therefore learn of the election before a slow disk lets a second one start.
 	for _, member := range g.membership.Members {
 		if member.CanVote() && member.ID != g.self.ID {
 			g.sendDurably(member.Node, Message{Kind: MessageVote, To: member.ID, Index: g.GetLastIndex(), LogTerm: g.GetLastTerm(), IsTransfer: isTransfer})
 		}
 	}
+	g.saveVote()
 	g.sendDurably(g.self.Node, Message{Kind: MessageVoteReply, To: g.self.ID})
 }
 
@@ -263,7 +264,8 @@ func (g *Group) countVote(role Role, voter ReplicaID) {
 		return
 	}
 	e.votes = append(e.votes, voter)
-	if !g.membership.HasQuorum(func(member Member) bool { return slices.Contains(e.votes, member.ID) }) {
+	// A leader whose own vote was not durable could win the same term again after a crash.
+	if !slices.Contains(e.votes, g.self.ID) || !g.membership.HasQuorum(func(member Member) bool { return slices.Contains(e.votes, member.ID) }) {
 		return
 	}
 	if role == PreCandidate {

@@ -174,10 +174,10 @@ func TestLiveNodeDoesNotConfirmADeposedLeader(t *testing.T) {
 		s.appendKeys(s.leader, "a")
 		s.scheduler.RunFor(tailExpiry)
 		term := s.leader.getReplica(dataGroup).GetTerm()
-		s.leader.process.node.TransferLeader(dataGroup, successor.config.ID, true, func(error) {})
-		s.scheduler.RunUntil(func() bool { return successor.getReplica(dataGroup).GetTerm() > term }, time.Second)
 		// The third node keeps answering the old leader's heartbeats and read rounds.
 		unblock := s.blockRoutes([]route{{successor.config.ID, s.leader.config.ID}})
+		s.leader.process.node.TransferLeader(dataGroup, successor.config.ID, true, func(error) {})
+		s.scheduler.RunUntil(func() bool { return successor.getReplica(dataGroup).GetTerm() > term }, time.Second)
 		s.appendKeys(successor, "b")
 		if !s.isLeader(s.leader) || !s.leader.process.node.IsNodeAlive(s.followers[1].config.ID) {
 			t.Fatal("the old leader has noticed the election, so the read would test nothing")
