@@ -11,12 +11,12 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
-	"pacelog/internal/node/recovery"
 	"pacelog/internal/transport"
 )
 
 var (
-	copiesMethod  = method[ids.Group, node.GroupCopies]{recovery.MethodGetCopies, transport.Bulk, commandTimeout}
+	// Releases before 0.5.0 describe a damaged copy differently, under another method, so none takes part in a recovery.
+	copiesMethod  = method[ids.Group, node.GroupCopies]{"admin.group_copies", transport.Bulk, commandTimeout}
 	recoverMethod = method[node.RecoveryRequest, api.Empty]{"admin.recover", transport.Control, 10 * commandTimeout}
 )
 

@@ -273,10 +273,10 @@ func planRecovery(
 	return recovery, request, nil
 }
 
-// listRedundantCopies returns the current replicas among others that must export what the recovered log lacks.
+// listRedundantCopies returns the current replicas among others that must and can export what the recovered log lacks.
 func listRedundantCopies(id ids.Group, others []survivor, abandoned []ids.Node) (redundant []recovery.RedundantCopy) {
 	for _, other := range others {
-		if !other.IsQuarantined && !slices.Contains(abandoned, other.Node) {
+		if !other.IsQuarantined && !slices.Contains(abandoned, other.Node) && len(other.report.HungRanges) == 0 {
 			redundant = append(redundant, recovery.RedundantCopy{
 				Group: id, Node: other.Node, StoreID: other.report.StoreID, LastTerm: other.LastTerm, LastIndex: other.LastIndex,
 			})

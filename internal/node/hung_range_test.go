@@ -1,16 +1,12 @@
 package node
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/node/recovery"
-	"pacelog/internal/node/rpc"
-	"pacelog/internal/storage/segment"
 	"pacelog/internal/transport"
 )
 
@@ -83,43 +79,4 @@ func TestLeaderAbandonsNoRangeWhoseReadOnlyHangs(t *testing.T) {
 		require.ErrorContains(t, s.awaitError(t, func(done func(error)) { m.node.RecoverGroup(request, done) }), "a read of them has stalled")
 		require.Equal(t, gaps, m.getGroup().GetGaps())
 	}
-}
-
-// An earlier build plans the recovery without CopyReport.HungRanges.
-func TestLeaderAbandonsNoRangeWhoseReadHangsOnAFollower(t *testing.T) {
-	t.Parallel()
-	s, isHanging := newScenarioWithFullSegments(t), false
-	hungPath := s.third.listFullSegments()[0]
-	s.restartWithReadDelay(s.third, func(name string) time.Duration {
-		if isHanging && name == hungPath {
-			return time.Hour
-		}
-		return 0
-	})
-	s.droppedLanes, isHanging = []transport.Lane{transport.Bulk}, true
-	s.suspendByHungRead(s.third)
-	for _, m := range []*testMember{s.leader, s.second} {
-		require.NoError(t, m.fs.FlipBit(m.listFullSegments()[0], 8*(50<<10)))
-		require.Error(t, s.readLocalOffset(m, 12))
-	}
-	s.droppedLanes = nil
-	s.third.registerCopiesHandler()
-	s.runFor(10 * time.Second)
-	leader := s.findLeader()
-	request := RecoveryRequest{Group: testGroup, KeepsMembership: true, LostRanges: leader.getGroup().GetGaps()}
-	require.NotEmpty(t, request.LostRanges)
-	require.Empty(t, segment.SubtractRanges(request.LostRanges, s.third.getGroup().GetCoverage().HungRanges))
-	donors := []Donor{{Node: s.third.id, StoreID: s.third.getGroup().StoreID}}
-	for _, planned := range []RecoveryRequest{request, {Group: testGroup, KnownTerm: leader.getGroup().GetTerm(), Donors: donors}} {
-		err := s.awaitError(t, func(done func(error)) { leader.node.RecoverGroup(planned, done) })
-		require.ErrorContains(t, err, fmt.Sprintf("node %d holds offsets", s.third.id))
-		require.Equal(t, request.LostRanges, leader.getGroup().GetGaps())
-	}
-}
-
-// registerCopiesHandler replaces the admin service, which a testMember lacks.
-func (m *testMember) registerCopiesHandler() {
-	m.node.HandleCalls(recovery.MethodGetCopies, func(_ []byte, reply func([]byte)) {
-		m.node.GetGroupCopies(testGroup, func(copies *GroupCopies) { reply(rpc.EncodeJSON(map[string]any{"result": copies})) })
-	})
 }

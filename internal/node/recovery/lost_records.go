@@ -33,9 +33,11 @@ func (s *Service) repairGaps(g *group.Group, request Request, done func(error)) 
 	}
 	giveUpRanges := func() {
 		s.removeMembers(g, request.AbandonedNodes, continueWith(func() {
-			s.checkHungRanges(g, request.LostRanges, listRetainedMembers(g, request.AbandonedNodes), continueWith(func() {
+			if err := s.checkHungRanges(g, request.LostRanges); err != nil {
+				done(err)
+			} else {
 				s.abandonRanges(g, request.LostRanges, continueWith(repairProducers))
-			}))
+			}
 		}))
 	}
 	s.fillGaps(g, request.Fills, continueWith(func() {

@@ -134,17 +134,11 @@ func (s *Service) prepareRecovery(g *group.Group, request *Request, done func([]
 		}
 	}
 	checkGaps := func(states []replica.SharedState, err error) {
-		if err = cmp.Or(err, s.checkProducerFiles(g, *request)); err != nil {
+		if err = cmp.Or(err, s.checkProducerFiles(g, *request), s.checkHungRanges(g, g.GetGaps())); err != nil {
 			finish(nil, err)
-			return
+		} else {
+			s.exportOmitted(g, request, func(err error) { finish(states, err) })
 		}
-		s.checkHungRanges(g, g.GetGaps(), listDonorNodes(request.Donors), func(err error) {
-			if err != nil {
-				finish(nil, err)
-			} else {
-				s.exportOmitted(g, request, func(err error) { finish(states, err) })
-			}
-		})
 	}
 	s.completeRecords(g, *request, func(err error) {
 		if err != nil {
