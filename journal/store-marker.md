@@ -25,4 +25,11 @@ deleted records. `DeleteStep` cannot record it either, because the reuse of a qu
 The rename shifts the random draws of the simulated disk at a power loss. Three tests had relied on them: two on a header
 write that was never synced, and one on a removed WAL not coming back.
 
-**Tests:** `TestZeroedHeaderCountsOutsideTheManifest`, `TestPowerLossIsNoDamageWithAMarker`.
+The WAL that came back exposed a real duplicate: a second recovery paired the first one's quarantined WAL with the store, and
+discarded the store's own named producers. That is fixed separately.
+
+## Result
+
+One node wrote 6,000 records under `retention.bytes`, and lost its WAL. The plan of 0.4.0 counted 3,690 lost offsets, and this one 0.
+
+**Tests:** `TestPlanCountsNoExpiredOffsetAsLost`, `TestZeroedHeaderCountsOutsideTheManifest`, `TestPowerLossIsNoDamageWithAMarker`.

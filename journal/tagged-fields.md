@@ -16,6 +16,7 @@ a valid retry with 409 `sequence_too_old`. Shards and transactions need more sta
 | Choose the decoder by the group's version | A salvaged WAL may lack the version entry, and producer files outlast it |
 | Keep the fixed part, and append tag, length and bytes | Chosen. Every record decodes without knowing its version |
 
+A membership lies in the middle of messages and has no length, so a flag in its last byte announces its fields.
 The retention entry's old tail could not be told from a field, so it got a new kind. In memory a floor is still the check
 `0xf100`: a flag would add 40 bytes to each producer's 304, and a 64-bit fingerprint equals it with probability 2^-64.
 

@@ -58,6 +58,17 @@ func TestOlderReleaseUpgradesWithAllNodesStopped(t *testing.T) {
 			c.Restart(3)
 			c.WaitUntilHealthy()
 
+			// A new server joins only once the others are upgraded.
+			install(current)
+			added := c.AddNode("other")
+			c.WaitUntil("the new server names the upgrade step", func(ctx context.Context) error {
+				status, err := c.GetNodeClient(added).GetStatus(ctx)
+				if err == nil && !strings.Contains(fmt.Sprint(status.Warnings), upgradeAdvice) {
+					err = fmt.Errorf("its warnings are %v", status.Warnings)
+				}
+				return err
+			})
+
 			// A node that starts alone raises its directory, and refuses the nodes that return with their release.
 			c.Kill(1, 2, 3)
 			install(current)

@@ -71,6 +71,9 @@ func (s *Service) describeUnreachableSeeds(ctx context.Context) []api.Problem {
 	for _, seed := range s.getPeerAddresses(ctx).Seeds {
 		if !seed.IsReachable {
 			message := fmt.Sprintf("node %d cannot reach the seed %s", s.node.GetID(), seed.Address)
+			if seed.Mismatch != nil {
+				message += ": " + seed.Mismatch.Error()
+			}
 			warnings = append(warnings, api.Problem{Kind: api.ProblemNodeSetup, Message: message})
 		}
 	}

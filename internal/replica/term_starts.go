@@ -1,7 +1,5 @@
 package replica
 
-import ()
-
 // A follower discards its uncommitted entries of the terms that a checkpoint does not list. Unlike a batch, an eviction
 // is still needed below the log start, and that copy may be one of the majority's. A group with evicted producers
 // therefore forgets a term only once every member durably holds an entry of a later one.

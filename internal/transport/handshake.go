@@ -138,6 +138,7 @@ func (t *TCP) runHandshake(c *connection, timeout time.Duration) error {
 		// A peer that accepts this node's range would take a close without a verdict for a stopped node.
 		if errors.Is(err, errIncompatibleProtocol) {
 			_, _ = c.sendVerdict(err), c.receiveVerdict()
+			t.noteIncompatibleSeed(c)
 		}
 		return err
 	}
@@ -161,6 +162,16 @@ func (t *TCP) runHandshake(c *connection, timeout time.Duration) error {
 		return err
 	}
 	return c.sendVerdict(t.installConnection(c))
+}
+
+// noteIncompatibleSeed leaves a seed to the dialer of its node, which records the cause for GetMismatch.
+func (t *TCP) noteIncompatibleSeed(c *connection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	// The node ID of a later release is not decoded.
+	if _, isSeed := t.seedNodes[c.dialedAddress]; isSeed && c.remote.minVersion <= version.NewestCluster && c.remote.node != t.config.NodeID {
+		t.seedNodes[c.dialedAddress] = c.remote.node
+	}
 }
 
 func (t *TCP) exchangeHellos(c *connection) error {

@@ -24,6 +24,7 @@ type Seed struct {
 	Address     string
 	Node        ids.Node // that has answered there, or ids.NoNode
 	IsReachable bool
+	Mismatch    error // see transport.Network.GetMismatch
 }
 
 // GetPeerAddresses combines the catalog, the accepted boots and the seeds.
@@ -45,7 +46,7 @@ func (t *Table) GetPeerAddresses(done func(Addresses)) {
 		for _, seed := range t.Config.Seeds {
 			id := t.Network.GetSeedNode(seed)
 			p := t.FindPeer(id)
-			addresses.Seeds = append(addresses.Seeds, Seed{seed, id, id == t.Config.ID || p != nil && p.Link.IsAlive})
+			addresses.Seeds = append(addresses.Seeds, Seed{seed, id, id == t.Config.ID || p != nil && p.Link.IsAlive, t.Network.GetMismatch(id)})
 			if id == ids.NoNode && !isKnown[seed] {
 				addresses.UnidentifiedSeeds = append(addresses.UnidentifiedSeeds, seed)
 			} else if id != ids.NoNode && addresses.ByNode[id] == "" {

@@ -35,6 +35,7 @@ type CatchUp interface {
 // Network is implemented by transport.Network.
 type Network interface {
 	IsRefusingDials(peer ids.Node) bool
+	GetMismatch(peer ids.Node) error
 	GetSeedNode(address string) ids.Node
 	Send(peer ids.Node, lane transport.Lane, parts ...[]byte) bool
 	SetCluster(cluster transport.Cluster)
