@@ -13,17 +13,11 @@ import (
 // MaintenanceSetting is the name of Settings.Maintenance.
 const MaintenanceSetting = "maintenance"
 
-// RestartOwnerSetting names the lock of a rolling restart. Release 0.3.0 keeps its value but ignores it.
+// RestartOwnerSetting names the lock of a rolling restart.
 const RestartOwnerSetting = "rolling.restart.owner"
 
-// The values of MaintenanceSetting during a rolling restart. The owner counts only beside LockedMaintenance. A leader
-// of release 0.3.0 can neither set nor remove an owner, so a run that it serves uses the other spelling.
-const (
-	LockedMaintenance   = "true"
-	UnlockedMaintenance = "True"
-	// ReleasedMaintenance continues an earlier maintenance after such a run.
-	ReleasedMaintenance = "TRUE"
-)
+// LockedMaintenance is the value of MaintenanceSetting during a rolling restart. The owner counts only beside it.
+const LockedMaintenance = "true"
 
 const maxRestartOwnerBytes = 200
 
