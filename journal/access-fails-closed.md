@@ -13,7 +13,11 @@ Two answers rested on the guess that a node which refuses connections has stoppe
 It admits no login until a metadata leader has confirmed its catalog. That deletes the count of refusing voters and the stored version of a copied catalog.
 The second use of that version, which kept a restarted voter from confirming topic names by a catalog older than one that it had acted on, now uses the same confirmation.
 
-The cost: a node that restarts during a metadata outage serves no authenticated client. Status and recovery still use the old users, or nobody could repair the outage.
+The cost: a node that restarts during a metadata outage serves no authenticated client. Status and recovery stay open to the admin certificate, or nobody could repair the outage.
+
+They were first open to operators with a password too, which looked like a harmless exception. It was not: an operator whose revocation had succeeded beside a stopped node
+ran `group recover metadata --credentials keep` on that node when it started behind a partition. The password became valid on all three nodes, and the recovery fenced the two healthy ones.
+A certificate could do the same, and cannot be refused, so its revocation does not count a stopped node as safe.
 
 ## A revocation beside a node that does not answer
 

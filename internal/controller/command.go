@@ -94,8 +94,12 @@ func (c *Command) SetsDeletionRules() bool {
 
 // MayChangeAccess reports whether the command can create or invalidate a credential or a right.
 func (c *Command) MayChangeAccess() bool {
-	revokesCertificates := c.AlterSettings != nil && c.AlterSettings.hasSetting(AdminCertificateCutoffSetting)
-	return c.DeleteUser != nil || c.AddACL != nil || c.RemoveACL != nil || c.PutUsers != nil || c.RevokeAll != nil || revokesCertificates
+	return c.DeleteUser != nil || c.AddACL != nil || c.RemoveACL != nil || c.PutUsers != nil || c.MayRevokeCertificates()
+}
+
+// MayRevokeCertificates reports whether the command can change the cutoff of the admin certificates.
+func (c *Command) MayRevokeCertificates() bool {
+	return c.RevokeAll != nil || c.AlterSettings != nil && c.AlterSettings.hasSetting(AdminCertificateCutoffSetting)
 }
 
 // SetsGroupCount reports whether the command may add groups to a topic.

@@ -97,9 +97,9 @@ func (s *Server) authorizeRequest(r *http.Request, access accessLevel) (*auth.Pr
 	return principal, failure
 }
 
-// isAllowedWithOldCatalog reports whether a request bootstraps a cluster, which changes nothing in an existing one, or
-// diagnoses or recovers a cluster that has no newer catalog to give. The admin API itself refuses to read from a
-// catalog that is not current.
+// isAllowedWithOldCatalog reports whether a request with an admin certificate bootstraps a cluster, which changes nothing
+// in an existing one, or diagnoses or recovers a cluster that has no newer catalog to give. The admin API itself refuses
+// to read from a catalog that is not current.
 func (s *Server) isAllowedWithOldCatalog(r *http.Request) bool {
 	path, isAdmin := strings.CutPrefix(r.URL.Path, api.PathPrefix+"/")
 	switch isAdminPost := isAdmin && r.Method == http.MethodPost; {
@@ -121,9 +121,10 @@ func (s *Server) authenticateRequest(r *http.Request) (*auth.Principal, *apiErro
 		return auth.Anonymous, nil
 	}
 	name, password, hasPassword := r.BasicAuth()
-	areUsersCurrent := s.node.AreUsersCurrent()
-	if (hasPassword || r.TLS != nil && len(r.TLS.PeerCertificates) > 0) && !areUsersCurrent && !s.isAllowedWithOldCatalog(r) {
-		return nil, newUnconfirmedUsersError()
+	hasCertificate := r.TLS != nil && len(r.TLS.PeerCertificates) > 0
+	if !s.node.AreUsersCurrent() && (hasPassword || hasCertificate && !s.isAllowedWithOldCatalog(r)) {
+		return nil, newError(errUnavailable, "this node admits no login until a metadata leader has confirmed its users and revocations; "+
+			"with the admin certificate, run pacelog cluster status or, for a new cluster, pacelog cluster init")
 	}
 	if !hasPassword {
 		if principal := authenticator.GetCertificatePrincipal(r.TLS); principal != nil {
@@ -143,18 +144,11 @@ func (s *Server) authenticateRequest(r *http.Request) (*auth.Principal, *apiErro
 	switch {
 	case errors.Is(err, auth.ErrBadCredentials) && !isDenialFinal && r.URL.Path != "/": // only 401 makes a browser ask again
 		return nil, newUnconfirmedDenial(newError(errUnauthenticated, "%v", err))
-	case errors.Is(err, auth.ErrBadCredentials) && areUsersCurrent:
+	case errors.Is(err, auth.ErrBadCredentials):
 		return nil, newError(errUnauthenticated, "%v", err)
-	case errors.Is(err, auth.ErrBadCredentials), err == nil && !areUsersCurrent && !principal.IsOperator():
-		return nil, newUnconfirmedUsersError()
 	case err != nil:
 		return nil, newError(errOverloaded, "%v", err)
 	}
 	getConnection(r).watchRequest(r, principal)
 	return principal, nil
-}
-
-func newUnconfirmedUsersError() *apiError {
-	return newError(errUnavailable, "this node admits no login until a metadata leader has confirmed its users and revocations; "+
-		"see pacelog cluster status or, for a new cluster, run pacelog cluster init")
 }

@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -105,19 +107,28 @@ func TestOldCatalogAdmitsOnlyDiagnosisAndRecovery(t *testing.T) {
 	cluster.AddACL("operator", auth.Admin, "")
 	server := cluster.startServer(1, Config{Authenticator: cluster.StartAuthenticator()}).withLogin("operator", "secret")
 	cluster.isCatalogOld.Store(true)
-	server.sendGet("/metrics").requireError(errUnavailable, "revocations")
-	server.sendGet("/v1/admin/cluster/status").requireError(errUnavailable, "revocations")
-	server.sendPost("/v1/admin/groups/metadata/recover", "").requireError(errUnavailable, "revocations")
-	server.sendPost("/v1/admin/cluster/init", "").requireOK()
-
-	cluster.isMetadataDown.Store(true)
-	for _, path := range []string{"topics/events/records", "admin/users", "admin/groups/metadata/transfer-leader"} {
-		server.sendPost("/v1/"+path, "").requireError(errUnavailable, "revocations")
+	for _, isMetadataDown := range []bool{false, true} {
+		cluster.isMetadataDown.Store(isMetadataDown)
+		for line, admitsCertificate := range map[string]bool{
+			"POST /v1/admin/cluster/init":                    true,
+			"GET /metrics":                                   isMetadataDown,
+			"GET /v1/admin/cluster/status":                   isMetadataDown,
+			"POST /v1/admin/groups/metadata/recover":         isMetadataDown,
+			"POST /v1/admin/groups/metadata/transfer-leader": false,
+			"POST /v1/admin/users":                           false,
+			"POST /v1/topics/events/records":                 false,
+			"GET /v1/topics/events/partitions/0/records":     false,
+			"GET /v1/topics/events":                          false,
+			"GET /v1/admin/users":                            false,
+			"GET /v1/admin/backup/catalog":                   false,
+		} {
+			method, path, _ := strings.Cut(line, " ")
+			require.Equal(t, admitsCertificate, server.isAllowedWithOldCatalog(httptest.NewRequest(method, path, nil)), line)
+			if method == http.MethodGet { // No password is admitted.
+				server.sendGet(path).requireError(errUnavailable, "revocations")
+			} else {
+				server.sendPost(path, "").requireError(errUnavailable, "revocations")
+			}
+		}
 	}
-	server.sendGet("/v1/topics/events/partitions/0/records").requireError(errUnavailable, "revocations")
-	cluster.PutUser("truck", "secret")
-	server.withLogin("truck", "secret").sendGet("/metrics").requireError(errUnavailable, "revocations")
-	server.sendGet("/metrics").requireOK()
-	server.sendGet("/v1/admin/cluster/status").requireOK()
-	server.sendPost("/v1/admin/groups/metadata/recover", "").requireOK()
 }

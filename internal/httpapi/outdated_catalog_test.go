@@ -36,17 +36,16 @@ func TestTopicIsNotAbsentBeforeItsDeletionIsConfirmed(t *testing.T) {
 	cluster.startServer(1, Config{}).sendGet("/v1/topics/events").requireError(errUnavailable, "may still acknowledge appends")
 }
 
-func TestNodeThatStartedIsolatedAdmitsOnlyDiagnosis(t *testing.T) {
+func TestNodeThatStartedIsolatedAdmitsNoPassword(t *testing.T) {
 	cluster := newFakeCluster(t)
 	cluster.PutUser("operator", "secret")
 	cluster.AddACL("operator", auth.Admin, "")
 	server := cluster.startServer(1, Config{Authenticator: cluster.StartAuthenticator()}).withLogin("operator", "secret")
 	cluster.areUsersOld.Store(true)
 	cluster.isMetadataDown.Store(true)
-	for _, path := range []string{"topics/events", "admin/users", "admin/backup/catalog"} {
+	for _, path := range []string{"topics/events", "admin/users", "admin/backup/catalog", "admin/cluster/status"} {
 		server.sendGet("/v1/"+path).requireError(errUnavailable, "revocations")
 	}
-	server.sendGet("/v1/admin/cluster/status").requireOK()
 }
 
 func TestRequestOfAClosedConnectionIsRecognized(t *testing.T) {

@@ -18,7 +18,7 @@ const (
 
 var (
 	errNoCoordinator = refuse(kerr.CoordinatorNotAvailable, "the consumer group's part of the offsets topic has no leader")
-	errGroupDenied   = refuse(kerr.GroupAuthorizationFailed, "the user lacks the consume right on a prefix of the consumer group's name")
+	errGroupDenied   = refuse(kerr.GroupAuthorizationFailed, "the user lacks the consume right on this consumer group")
 )
 
 func (c *call) handleFindCoordinator(request *kmsg.FindCoordinatorRequest) *kmsg.FindCoordinatorResponse {

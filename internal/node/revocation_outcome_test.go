@@ -101,6 +101,16 @@ func TestRevocationSucceedsBesideAStoppedNode(t *testing.T) {
 	}
 }
 
+// A node that starts without a metadata leader admits the certificates of its stored catalog to a recovery.
+func TestCertificateRevocationNamesAStoppedNode(t *testing.T) {
+	t.Parallel()
+	s := newAuthenticatedScenario(t)
+	leader, stopped, _ := s.getMetadataRoles()
+	s.stopGracefully(stopped)
+	requireUnconfirmedBy(t, stopped, leader.tryCommand(t, newRevocations(t)["certificate"]))
+	requireUnconfirmedBy(t, stopped, leader.tryCommand(t, credentialReset))
+}
+
 func TestStopOfAnEarlierProcessCompletesNoRevocation(t *testing.T) {
 	t.Parallel()
 	s := newAuthenticatedScenario(t)

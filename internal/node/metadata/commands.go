@@ -102,7 +102,7 @@ func (s *Service) serveCommand(payload []byte, reply func([]byte)) {
 // runCommand queues a deletion a second time, with the reachability of the nodes, so that the probe delays no other command.
 func (s *Service) runCommand(payload []byte, reachability map[ids.Node]bool, reply func([]byte)) {
 	var deletion *controller.Deletion
-	var changesAccess, revokesAccess, needsProbe bool
+	var changesAccess, revokesAccess, revokesCertificates, needsProbe bool
 	submitCommand := s.admitCommand
 	if reachability != nil {
 		submitCommand = s.enqueueCommand
@@ -125,7 +125,7 @@ func (s *Service) runCommand(payload []byte, reachability map[ids.Node]bool, rep
 			return nil, refusal
 		}
 		// A command without an effect may repeat one that is not in effect everywhere.
-		changesAccess, revokesAccess = command.MayChangeAccess(), catalog.MayRevokeAccess(&command.Command)
+		changesAccess, revokesAccess, revokesCertificates = command.MayChangeAccess(), catalog.MayRevokeAccess(&command.Command), command.MayRevokeCertificates()
 		switch deleted := command.DeleteTopic; {
 		case deleted == nil || command.ValidateOnly:
 		case len(records) > 0:
@@ -144,7 +144,7 @@ func (s *Service) runCommand(payload []byte, reachability map[ids.Node]bool, rep
 			return
 		}
 		if changesAccess && !result.IsUnavailable && !result.IsUnknown {
-			s.awaitAccessChange(result, revokesAccess, func(unconfirmed unconfirmedError) {
+			s.awaitAccessChange(result, revokesAccess, revokesCertificates, func(unconfirmed unconfirmedError) {
 				result.IsUnknown, result.Unconfirmed = unconfirmed != "", unconfirmed
 				reply(rpc.EncodeJSON(result))
 			})

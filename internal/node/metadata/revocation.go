@@ -21,7 +21,7 @@ const errRevocationUnconfirmed unconfirmedError = "the change is committed, but 
 // awaitAccessChange follows the commit of a change to users or rights, which must apply to the next request on any node.
 // A grant does not wait for an unreachable node, which refuses the new access retriably. A revocation does not succeed
 // beside one, because a stopped node and one behind a firewall look the same from here.
-func (s *Service) awaitAccessChange(committed commandReply, isRevocation bool, done func(unconfirmedError)) {
+func (s *Service) awaitAccessChange(committed commandReply, isRevocation, revokesCertificates bool, done func(unconfirmedError)) {
 	s.awaitInStepReplicas(func(unconfirmed unconfirmedError) {
 		if unconfirmed != "" {
 			done(unconfirmed)
@@ -30,15 +30,15 @@ func (s *Service) awaitAccessChange(committed commandReply, isRevocation bool, d
 		required := s.getReplyVersion(committed)
 		s.awaitPublication(required, s.GetCatalog().GetNodeIDs(), s.Now()+propagationTimeout, func(lagging, unreachable []ids.Node) {
 			if isRevocation && s.Config.HasAuthentication {
-				lagging = append(lagging, slices.DeleteFunc(unreachable, func(id ids.Node) bool { return s.hasEndedLogins(id, required) })...)
+				lagging = append(lagging, slices.DeleteFunc(unreachable, func(id ids.Node) bool { return s.hasEndedLogins(id, required, revokesCertificates) })...)
 			}
 			slices.Sort(lagging)
 			switch {
 			case len(lagging) == 0:
 				done("")
 			case isRevocation:
-				done(unconfirmedError(fmt.Sprintf("the change is committed, but nodes %v have not confirmed it, and accept the previous access if they are running; "+
-					"a node that starts again applies it before any login; repeat the command once they are reachable or decommissioned", lagging)))
+				done(unconfirmedError(fmt.Sprintf("the change is committed, but nodes %v have not confirmed it, and may accept the previous access; "+
+					"repeat the command once they are reachable or decommissioned", lagging)))
 			default:
 				done(unconfirmedError(fmt.Sprintf("the change is committed, but nodes %v have not applied it yet", lagging)))
 			}
@@ -47,12 +47,12 @@ func (s *Service) awaitAccessChange(committed commandReply, isRevocation bool, d
 }
 
 // hasEndedLogins reports that the node is decommissioned, or that it has stopped and its next process will have the
-// change at required.
-func (s *Service) hasEndedLogins(id ids.Node, required replica.Version) bool {
+// change at required. That process admits a certificate to a recovery before it has the change.
+func (s *Service) hasEndedLogins(id ids.Node, required replica.Version, revokesCertificates bool) bool {
 	catalog := s.GetCatalog()
 	process, registered := catalog.GetProcess(id), catalog.Nodes[id]
 	return registered != nil && registered.State == controller.NodeDecommissioned ||
-		process.IsStopped && process.Generation == required.Generation && !s.lacksVersion(required)
+		!revokesCertificates && process.IsStopped && process.Generation == required.Generation && !s.lacksVersion(required)
 }
 
 // awaitPublication asks nodes until each has published required or is unreachable by any route, or until deadline.
