@@ -98,3 +98,9 @@ The file also records the count of evictions. Without it, the loss of every WAL 
 
 Every recovery may lose records after the end of the longest surviving log. A flag that is always required would be copied
 into every script, and then also accept the losses that the plan can name.
+
+## Result
+
+Both models pass 100,000 seeds (`go test ./internal/admin -run FromDamagedWALs -salvage-seeds 100000`), and the audit's scenarios `salvage`, `recover`
+and `recover-gaps` pass without the new flags. `raft` lost 426 lines, but the export and its command added more than the salvage saved: about 660 lines in total.
+The comparison of a returning node's quarantined copies still uses the salvage, and could become an export too.
