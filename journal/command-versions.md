@@ -46,8 +46,27 @@ A change that deletes nothing runs on an outdated connection but does not advanc
   An error code was not tried: none is retried for all of these requests, and only a new connection shows that the next request is recent.
 - Each node used to name itself as the controller, so one client's changes could travel over several connections and outdate each other. All now name the metadata leader.
 - **Failed attempt:** DeleteRecords first had the same rule. It goes to the partitions' leaders, so librdkafka failed in 5 of 5 cycles of create, alter and truncate by one client.
-  It is now refused only if the name's topic was deleted since. No version covers appends, so a delayed request for offset -1 deletes up to the log end at its arrival, as in Kafka.
+  It is now refused only if the name's topic was deleted since, or by the partition's own version (see below).
 - Closing all idle connections at each change would spare librdkafka the error, but producers use the same connections. It was not tried.
+
+- **A cost that the first tests missed:** sarama and kafka-python send AlterConfigs to any node, so one client's own changes outdate its other connections. Of 16 shortenings by sarama
+  on three nodes 8 failed once or twice, and 5 of 12 by kafka-python; kafka-go had no failure. The node receives the same bytes as from a client that has given up the request and
+  continued on another connection, so neither the client ID nor the address can exempt it. Exempting the topic's creation would spare the commonest script, but let a delayed change hit a topic that was created after it.
+
+## Deletions outside the catalog
+
+Two requests delete records without a catalog record, and each lost acknowledged records on real processes.
+
+**A compaction** was checked once, on the local catalog of the node that took it. With that node cut off for 3 s, `retain_bytes=0` ran after `compaction.retain.bytes` had been raised, and left 1 of 20 records.
+Repeating it did not outdate the first copy either. It now starts with a command without an effect, and each group's leader checks that command's version on a confirmed catalog.
+The price is that it needs a metadata leader. Comparing with the settings version in the group's log would not, but only a change of settings raises that, not a repetition.
+A compaction that keeps at least the topic's setting is harmless at any time, so its groups check no version.
+
+**DeleteRecords for offset -1** deleted what was appended after its successful repetition. The partition's leader now remembers when it last served DeleteRecords, and for which connection.
+It refuses -1 on a connection that is older than another one's deletion, or than its own leadership, unless it is the group's first leader. A client sends all of a partition's requests
+over one connection, so its own calls do not outdate each other. A record in the group's log would spare the refusal after a leader change, but needs a format and a write for deletions without an effect.
+
+A limit that the topic's policy does not use first needed no version. A delayed `retention.ms=1000` could then replace `-1` on a compacted topic, and take effect when the policy was changed. Limits now count under any policy.
 
 ## Offset commits
 

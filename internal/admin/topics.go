@@ -174,8 +174,10 @@ func (s *Service) describeTopic(request *http.Request, _ *api.Empty) (*api.Topic
 type compactRequest struct {
 	Group       ids.Group `json:"group"`
 	RetainBytes int64     `json:"retain_bytes"`
-	// IsDefault means that RetainBytes is the topic's setting, of which the group may have stored a newer one.
+	// IsDefault means that the compaction keeps at least the topic's setting, of which the group may have stored a newer one.
 	IsDefault bool `json:"is_default,omitempty"`
+	// Version refuses any other compaction once a later command has named the topic. Release 0.4.0 omits and ignores it.
+	Version *controller.Version `json:"version,omitempty"`
 }
 
 var compactMethod = method[compactRequest, api.Empty]{"admin.compact", transport.Control, commandTimeout}
@@ -195,13 +197,17 @@ func (s *Service) compactTopic(request *http.Request, body *api.CompactRequest) 
 	if retainBytes < 0 {
 		return nil, newError(controller.CodeInvalid, "retain_bytes %d must not be negative", retainBytes)
 	}
-	// A compaction is no command of the catalog, but it depends on the topic's settings.
-	expected := getExpectedVersion(request.Context())
-	if expected == nil && retainBytes < topic.Config.CompactionRetainBytes {
-		return nil, newError(controller.CodeVersionRequired, "retain_bytes %d is below %s, so the compaction needs a version", retainBytes, controller.CompactionRetainBytesSetting)
+	compaction := compactRequest{RetainBytes: retainBytes, IsDefault: retainBytes >= topic.Config.CompactionRetainBytes}
+	// A command without an effect orders the compaction among the topic's changes, and outdates a delayed copy of it.
+	command := controller.Command{AlterTopic: &controller.AlterTopic{Name: topic.Name}}
+	if !compaction.IsDefault {
+		if getExpectedVersion(request.Context()) == nil {
+			return nil, newError(controller.CodeVersionRequired, "retain_bytes %d is below %s, so the compaction needs a version", retainBytes, controller.CompactionRetainBytesSetting)
+		}
+		command.HandleVersion = func(next controller.Version) { compaction.Version = &next }
 	}
-	if refusal := catalog.CheckVersion(catalog.version, &controller.Command{Version: expected, AlterTopic: &controller.AlterTopic{Name: topic.Name}}); refusal != nil {
-		return nil, refusal
+	if _, err := s.execute(request.Context(), command); err != nil {
+		return nil, err
 	}
 	workers, ctx := errgroup.WithContext(request.Context())
 	workers.SetLimit(compactConcurrency)
@@ -210,7 +216,9 @@ func (s *Service) compactTopic(request *http.Request, body *api.CompactRequest) 
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			if _, err := compactMethod.callLeader(ctx, s, group, compactRequest{Group: group, RetainBytes: retainBytes, IsDefault: body.RetainBytes == nil}); err != nil {
+			groupCompaction := compaction
+			groupCompaction.Group = group
+			if _, err := compactMethod.callLeader(ctx, s, group, groupCompaction); err != nil {
 				return newError(api.CodeOutcomeUnknown, "compact group %s: %v; other groups may have been compacted", catalog.Groups[group].GetName(), err)
 			}
 			return nil
@@ -220,10 +228,21 @@ func (s *Service) compactTopic(request *http.Request, body *api.CompactRequest) 
 }
 
 func (s *Service) compactLocalGroup(ctx context.Context, request compactRequest) (*api.Empty, error) {
-	catalog := s.node.GetCatalog()
-	if placement := catalog.Groups[request.Group]; request.IsDefault && placement != nil && catalog.Topics[placement.Topic] != nil {
-		config := s.node.GetGroupConfig(catalog.Topics[placement.Topic], request.Group)
-		request.RetainBytes = max(request.RetainBytes, config.CompactionRetainBytes)
+	if request.Version != nil { // The call may have waited in a TCP queue, or for an election.
+		if _, err := s.getConfirmedCatalog(ctx); err != nil {
+			return nil, err
+		}
+	}
+	catalog := s.labelCatalog(ctx, false)
+	if placement := catalog.Groups[request.Group]; placement != nil && catalog.Topics[placement.Topic] != nil {
+		command := &controller.Command{Version: request.Version, AlterTopic: &controller.AlterTopic{Name: placement.Topic}}
+		if refusal := catalog.CheckVersion(catalog.version, command); refusal != nil {
+			return nil, refusal
+		}
+		if request.IsDefault {
+			config := s.node.GetGroupConfig(catalog.Topics[placement.Topic], request.Group)
+			request.RetainBytes = max(request.RetainBytes, config.CompactionRetainBytes)
+		}
 	}
 	return &api.Empty{}, awaitError(ctx, func(done func(error)) { s.node.CompactGroup(request.Group, request.RetainBytes, done) })
 }

@@ -189,7 +189,8 @@ func (c *Command) GetTopicName() string {
 	return ""
 }
 
-// mayDeleteRecords reports whether command deletes records, or lets a topic delete records that it keeps now.
+// mayDeleteRecords reports whether command deletes records, or lets a topic delete records that it keeps now. A limit
+// counts under any policy, because a later command may add the policy that uses it.
 func (c *Catalog) mayDeleteRecords(command *Command) bool {
 	topic := c.Topics[command.GetTopicName()]
 	if topic == nil || command.AlterTopic == nil {
@@ -203,9 +204,8 @@ func (c *Catalog) mayDeleteRecords(command *Command) bool {
 		return limit != unlimited && (previous == unlimited || limit < previous)
 	}
 	next, previous := &altered.Config, &topic.Config
-	return next.Delete && (!previous.Delete || isLower(next.RetentionMillis, previous.RetentionMillis, -1) ||
-		isLower(next.RetentionBytes, previous.RetentionBytes, -1)) ||
-		next.Compact && (!previous.Compact || next.CompactionRetainBytes < previous.CompactionRetainBytes ||
-			next.DeleteRetentionMillis < previous.DeleteRetentionMillis || next.MinCompactionLagMillis < previous.MinCompactionLagMillis ||
-			isLower(next.MaxCompactionLagMillis, previous.MaxCompactionLagMillis, 0))
+	return next.Delete && !previous.Delete || next.Compact && !previous.Compact ||
+		isLower(next.RetentionMillis, previous.RetentionMillis, -1) || isLower(next.RetentionBytes, previous.RetentionBytes, -1) ||
+		next.CompactionRetainBytes < previous.CompactionRetainBytes || next.DeleteRetentionMillis < previous.DeleteRetentionMillis ||
+		next.MinCompactionLagMillis < previous.MinCompactionLagMillis || isLower(next.MaxCompactionLagMillis, previous.MaxCompactionLagMillis, 0)
 }

@@ -124,6 +124,8 @@ func TestOnlyChangesThatCanDeleteRecordsNeedAVersion(t *testing.T) {
 		{"compact,delete", CleanupPolicySetting, "compact", false},
 		{"compact", CompactionRetainBytesSetting, "0", true},
 		{"compact", "delete.retention.ms", "1", true},
+		{"compact", "retention.ms", "1000", true},
+		{"delete", CompactionRetainBytesSetting, "0", true},
 		{"compact", MaxCompactionLagSetting, "3600000", true},
 		{"compact", MinCompactionLagSetting, "3600000", false},
 	} {

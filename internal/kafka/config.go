@@ -39,7 +39,7 @@ type Node interface {
 	ConfirmLiveness(nodes []ids.Node, done func(error))
 	AllocateProducerID() int64
 	GetReport(includeReplica func(ids.Group) bool, done func(*node.Report))
-	DeleteRecords(group ids.Group, offset int64, done func(error))
+	DeleteRecords(group ids.Group, offset int64, openTime time.Duration, done func(error))
 }
 
 // Config describes a Server.

@@ -77,7 +77,7 @@ type connection struct {
 
 func newConnection(server *Server, conn *loop.Socket) *connection {
 	c := &connection{server: server}
-	c.versions.accepted = server.node.GetCommandVersion()
+	c.versions.accepted, c.versions.openTime = server.node.GetCommandVersion(), server.config.Loop.Now()
 	c.handledNotice.Store(server.notifier.latest.Load())
 	c.setClientAddress(conn.RemoteAddr().(*net.TCPAddr).AddrPort())
 	c.appendMemory = server.config.Memory.Appends.NewReservation(uploadClient{c})

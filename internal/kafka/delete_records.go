@@ -1,6 +1,8 @@
 package kafka
 
 import (
+	"errors"
+
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -31,7 +33,13 @@ func (c *call) handleDeleteRecords(request *kmsg.DeleteRecordsRequest) *kmsg.Del
 				result.ErrorCode = getReadErrorCode(err)
 				continue
 			}
-			startOperation(&deletions, func(done func(error)) { c.server.node.DeleteRecords(group, requested.Offset, done) }, func(err error) {
+			deleteRecords := func(done func(error)) {
+				c.server.node.DeleteRecords(group, requested.Offset, c.versions.openTime, done)
+			}
+			startOperation(&deletions, deleteRecords, func(err error) {
+				if errors.Is(err, node.ErrOutdatedConnection) {
+					err = c.versions.markOutdated()
+				}
 				if err != nil {
 					result.ErrorCode = getReadErrorCode(err)
 					return

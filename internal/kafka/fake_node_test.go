@@ -143,7 +143,7 @@ func (n *fakeNode) ConfirmLiveness(nodes []ids.Node, done func(error)) {
 
 func (n *fakeNode) AllocateProducerID() int64 { return n.producerID.Add(1) }
 
-func (n *fakeNode) DeleteRecords(_ ids.Group, _ int64, done func(error)) {
+func (n *fakeNode) DeleteRecords(_ ids.Group, _ int64, _ time.Duration, done func(error)) {
 	done(node.ErrOffsetOutOfRange)
 }
 

@@ -3,6 +3,7 @@ package kafka
 import (
 	"errors"
 	"sync"
+	"time"
 
 	"pacelog/internal/controller"
 )
@@ -11,13 +12,14 @@ import (
 const maxOwnChangeCount = 4096
 
 // errOutdatedConnection closes a connection without a response. Java and franz-go repeat the request on a new one.
-var errOutdatedConnection = errors.New("the request can delete records of a topic that another connection has changed since this one was opened; " +
+var errOutdatedConnection = errors.New("the request can delete records of a topic that another connection may have changed since this one was opened; " +
 	"the client must repeat it on a new connection")
 
 // topicVersions stands in for the version that Kafka's admin requests lack. A client awaits ApiVersions, so it has sent
 // them after the connection was accepted. Nothing shows how much later: the client may have given one up long ago.
 type topicVersions struct {
 	accepted controller.Version
+	openTime time.Duration // by the clock of the node's loop
 
 	mutex      sync.Mutex
 	ownChanges map[string]controller.Version // by topic name; no other connection's change precedes one since accepted

@@ -72,17 +72,18 @@ const (
 
 // The errors and variables of the node's API.
 var (
-	ErrUnknownGroup     = nodeerr.ErrUnknownGroup
-	ErrNotLeader        = nodeerr.ErrNotLeader
-	ErrOverloaded       = nodeerr.ErrOverloaded
-	ErrDiskFull         = nodeerr.ErrDiskFull
-	ErrOutcomeUnknown   = nodeerr.ErrOutcomeUnknown
-	ErrUnavailable      = nodeerr.ErrUnavailable
-	ErrOffsetOutOfRange = nodeerr.ErrOffsetOutOfRange
-	ErrStaleTerm        = nodeerr.ErrStaleTerm
-	ErrFutureTerm       = nodeerr.ErrFutureTerm
-	ErrRestart          = nodeerr.ErrRestart
-	LatencyBounds       = stats.LatencyBounds
+	ErrUnknownGroup       = nodeerr.ErrUnknownGroup
+	ErrNotLeader          = nodeerr.ErrNotLeader
+	ErrOverloaded         = nodeerr.ErrOverloaded
+	ErrDiskFull           = nodeerr.ErrDiskFull
+	ErrOutcomeUnknown     = nodeerr.ErrOutcomeUnknown
+	ErrUnavailable        = nodeerr.ErrUnavailable
+	ErrOffsetOutOfRange   = nodeerr.ErrOffsetOutOfRange
+	ErrStaleTerm          = nodeerr.ErrStaleTerm
+	ErrFutureTerm         = nodeerr.ErrFutureTerm
+	ErrOutdatedConnection = nodeerr.ErrOutdatedConnection
+	ErrRestart            = nodeerr.ErrRestart
+	LatencyBounds         = stats.LatencyBounds
 )
 
 // ListAppendFailureCauses returns every value of appendhealth.Failure.Cause.

@@ -120,8 +120,8 @@ func (n *Node) StartLookup(lookup *Lookup) { n.reads.StartLookup(lookup) }
 
 func (n *Node) Read(request *ReadRequest) { n.reads.Read(request) }
 
-func (n *Node) DeleteRecords(id ids.Group, offset int64, done func(error)) {
-	n.retention.DeleteRecords(id, offset, done)
+func (n *Node) DeleteRecords(id ids.Group, offset int64, openTime time.Duration, done func(error)) {
+	n.retention.DeleteRecords(id, offset, openTime, done)
 }
 
 func (n *Node) CompactGroup(id ids.Group, retainBytes int64, done func(error)) {

@@ -60,7 +60,7 @@ func TestBlocksThatAreWrittenBelowTheLogStartAreDeleted(t *testing.T) {
 				s.flusher.FlushEverything(g)
 			})
 			s.scheduler.RunFor(time.Millisecond)
-			s.awaitCall(func(done func(error)) { s.DeleteRecords(dataGroup, 2, done) })
+			s.awaitCall(func(done func(error)) { s.DeleteRecords(dataGroup, 2, 0, done) })
 			endDeferral()
 			if isDeferred { // the written range then ends above the log start
 				s.scheduler.RunUntil(func() bool { return !s.wal.IsRetaining() }, time.Minute)

@@ -70,7 +70,7 @@ func TestDeletedRecordIsInNoLaterDictionary(t *testing.T) {
 	const secret = "the name of a driver"
 	s := newSoleNode(t)
 	s.appendValues(buildSimilarValues(secret, 20)...)
-	s.awaitCall(func(done func(error)) { s.DeleteRecords(dataGroup, 20, done) })
+	s.awaitCall(func(done func(error)) { s.DeleteRecords(dataGroup, 20, 0, done) })
 	s.groups.FindGroup(dataGroup).SaveBase() // the dictionary is saved again after a base
 	copyCount, values := s.countInWAL(secret), buildSimilarValues("", 20)
 	s.appendValues(values...)

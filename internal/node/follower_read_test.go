@@ -97,7 +97,7 @@ func TestFollowerRefusesOffsetsOutsideItsLog(t *testing.T) {
 		s.leader.node.Execute(controller.Command{AlterTopic: change}, time.Minute, done)
 	})
 	s.runFor(time.Second)
-	s.awaitCall(func(done func(error)) { s.leader.node.DeleteRecords(testGroup, 1, done) })
+	s.awaitCall(func(done func(error)) { s.leader.node.DeleteRecords(testGroup, 1, 0, done) })
 	s.runFor(time.Second)
 	require.ErrorIs(t, s.readAsRackConsumer(s.second, 0, 0).Err, ErrOffsetOutOfRange)
 }

@@ -64,7 +64,7 @@ func (l *modelledLog) appendBatch(codec uint16, records ...batch.Record) {
 }
 
 func (l *modelledLog) deleteBelow(offset int64) {
-	l.awaitCall(func(done func(error)) { l.DeleteRecords(modelledGroup, offset, done) })
+	l.awaitCall(func(done func(error)) { l.DeleteRecords(modelledGroup, offset, 0, done) })
 	l.logStart = offset
 	l.records = slices.DeleteFunc(l.records, func(record modelRecord) bool { return record.offset < offset })
 }

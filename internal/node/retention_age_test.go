@@ -142,7 +142,7 @@ func TestErasureCoversValuesBelowTheLogStart(t *testing.T) {
 		s.appendRandomValue(testGroup, key, key+" value")
 	}
 	s.runFor(10 * time.Second)
-	s.awaitCall(func(done func(error)) { s.leader.node.DeleteRecords(testGroup, 2, done) })
+	s.awaitCall(func(done func(error)) { s.leader.node.DeleteRecords(testGroup, 2, 0, done) })
 	s.appendKeys("secret")
 	s.runFor(10 * time.Second)
 	files := s.third.fs.Clone()

@@ -38,7 +38,7 @@ func TestDeletionFreesFullDisks(t *testing.T) {
 			s.fillAllDisks()
 			m := s.getDataModel()
 			m.maxLogStart = m.getNextOffset()
-			s.awaitCall("deletion", func(done func(error)) { s.awaitLeader().process.node.DeleteRecords(dataGroup, m.maxLogStart, done) })
+			s.awaitCall("deletion", func(done func(error)) { s.awaitLeader().process.node.DeleteRecords(dataGroup, m.maxLogStart, 0, done) })
 			s.scheduler.RunFor(10 * time.Second)
 			s.appendKeys(s.awaitLeader(), "a")
 		})
@@ -78,7 +78,7 @@ func TestFullFollowersRecover(t *testing.T) {
 		"deletion": func(s *scenario) {
 			m := s.getDataModel()
 			m.maxLogStart = m.getNextOffset()
-			s.awaitCall("deletion", func(done func(error)) { s.leader.process.node.DeleteRecords(dataGroup, m.maxLogStart, done) })
+			s.awaitCall("deletion", func(done func(error)) { s.leader.process.node.DeleteRecords(dataGroup, m.maxLogStart, 0, done) })
 		},
 		"compaction": (*scenario).compactEverything,
 	} {

@@ -140,7 +140,7 @@ func (c *cluster) deleteRecords() {
 		offset, m.maxLogStart = -1, math.MaxInt64
 	}
 	done := p.trackOperation(fmt.Sprintf("deletion below offset %d of group %d", offset, m.id))
-	p.node.DeleteRecords(m.id, offset, func(err error) {
+	p.node.DeleteRecords(m.id, offset, math.MaxInt64, func(err error) {
 		done(err)
 		c.scheduler.After(c.profile.networkDelay, func() {
 			if err == nil && m.retention.LogStart < offset {

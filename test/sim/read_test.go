@@ -30,7 +30,7 @@ func TestMaxTimestampAfterADeletionInsideABatch(t *testing.T) {
 		sent := s.appendBatch("a", "b")
 		s.appendBatch("c", "d")
 		s.getDataModel().maxLogStart = 3
-		s.awaitCall("the deletion", func(done func(error)) { s.leader.process.node.DeleteRecords(dataGroup, 3, done) })
+		s.awaitCall("the deletion", func(done func(error)) { s.leader.process.node.DeleteRecords(dataGroup, 3, 0, done) })
 		answerCount := s.counts["linearizable read"]
 		for range 2 { // from memory, then from segments
 			lookup := &node.Lookup{Group: dataGroup, Kind: node.LookupMaxTimestamp, Consistency: node.Linearizable, Term: node.NoTerm}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -24,7 +25,7 @@ func TestHeldBackFollowerRejoinsAfterItsGapWasDeleted(t *testing.T) {
 		s.fallOutRepeatedly(s.followers[0])
 		s.compactEverything()
 		s.getDataModel().maxLogStart = s.getDataModel().getNextOffset()
-		s.awaitCall("deletion", func(done func(error)) { s.leader.process.node.DeleteRecords(dataGroup, -1, done) })
+		s.awaitCall("deletion", func(done func(error)) { s.leader.process.node.DeleteRecords(dataGroup, -1, math.MaxInt64, done) })
 		s.scheduler.RunFor(tailExpiry)
 	})
 }

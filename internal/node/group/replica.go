@@ -39,6 +39,10 @@ type Group struct {
 	RecordRate   load.RateMeter
 	Attachments  attachment.Set
 
+	// DeletionTime is when this leader last served DeleteRecords. DeleterOpenTime identifies that request's connection,
+	// or is -1 if it was outdated.
+	DeletionTime, DeleterOpenTime time.Duration
+
 	table           *Table
 	settings        effectiveSettings
 	isDirty         bool

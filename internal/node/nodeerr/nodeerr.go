@@ -20,6 +20,8 @@ var (
 	ErrOffsetOutOfRange = errors.New("offset is out of range") // only from a confirmed leader
 	ErrStaleTerm        = errors.New("the request's leader epoch is older than the group's")
 	ErrFutureTerm       = errors.New("the request's leader epoch is newer than the group's")
+	// ErrOutdatedConnection refuses a deletion up to the log end that may be older than another one.
+	ErrOutdatedConnection = errors.New("another connection may have deleted records since this one was opened")
 	// ErrRestart is returned by Node.Err when the data directory was quarantined: close everything and
 	// call Open again.
 	ErrRestart = errors.New("the node must restart with a new incarnation")

@@ -8,6 +8,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
+	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/compaction"
 	"pacelog/internal/storage/iosched"
@@ -154,20 +155,33 @@ func (p *Planner) proposeRetention(g *group.Group, proposed replica.Retention, d
 	}
 }
 
-// DeleteRecords, on the leader, commits a log start of at least offset; -1 means the log end.
-func (p *Planner) DeleteRecords(id ids.Group, offset int64, done func(error)) {
+// DeleteRecords, on the leader, commits a log start of at least offset; -1 means the log end. openTime is the loop's
+// time at which the request's connection was opened. A delayed request for -1 would delete what was appended after
+// its repetition, so it is refused if another connection or another leader may have deleted records since then.
+func (p *Planner) DeleteRecords(id ids.Group, offset int64, openTime time.Duration, done func(error)) {
 	p.Loop.Post(func() {
 		p.Access.ConfirmLeader(id, func(g *group.Group, err error) {
-			switch {
-			case err != nil:
+			if err != nil {
 				done(err)
-			case offset < -1 || offset > g.GetState().NextOffset:
-				done(nodeerr.ErrOffsetOutOfRange)
-			case offset == -1:
-				p.proposeRetention(g, replica.Retention{LogStart: g.GetState().NextOffset}, done)
-			default:
-				p.proposeRetention(g, replica.Retention{LogStart: offset}, done)
+				return
 			}
+			isOnlyLeader := p.Now()-g.GetLeaderAge() <= openTime || g.GetElectionCause().Reason == raft.ReasonFirstElection
+			isCurrent := isOnlyLeader && (g.DeletionTime <= openTime || g.DeleterOpenTime == openTime)
+			if offset == -1 && !isCurrent {
+				done(nodeerr.ErrOutdatedConnection)
+				return
+			}
+			if offset == -1 {
+				offset = g.GetState().NextOffset
+			}
+			if offset < 0 || offset > g.GetState().NextOffset {
+				done(nodeerr.ErrOffsetOutOfRange)
+				return
+			}
+			if g.DeletionTime, g.DeleterOpenTime = p.Now(), -1; isCurrent {
+				g.DeleterOpenTime = openTime
+			}
+			p.proposeRetention(g, replica.Retention{LogStart: offset}, done)
 		})
 	})
 }

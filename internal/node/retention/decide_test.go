@@ -31,7 +31,7 @@ func TestDeleteRecordsKeepsTheLogStartWithinTheLog(t *testing.T) {
 		expectedError            error
 	}{{3, 3, nil}, {1, 3, nil}, {6, 3, nodeerr.ErrOffsetOutOfRange}, {-2, 3, nodeerr.ErrOffsetOutOfRange}, {-1, 5, nil}} {
 		var results []error
-		planner.DeleteRecords(g.ID, step.offset, func(err error) { results = append(results, err) })
+		planner.DeleteRecords(g.ID, step.offset, 0, func(err error) { results = append(results, err) })
 		f.RunFor(time.Millisecond)
 		f.SyncReplica(g)
 		require.Equal(t, []error{step.expectedError}, results, "offset %d", step.offset)
