@@ -43,3 +43,6 @@ arguments twice. The count is therefore checked before the command runs.
 | kafka-go's join with an invalid group ID | The request is empty, so its session timeout is invalid too, and that was checked first | The group ID is checked first |
 
 The causes were read from the suites' source, and their requests were reproduced in this project's tests. The suites themselves were not run again.
+
+At first a `max.message.bytes` above 4 MiB was also described as stored, by DescribeConfigs, CreateTopics and `topic describe`, although 4 MiB applied.
+All now show the enforced limit. The cost is that a tool which compares its desired value with the described one sees a difference.

@@ -13,8 +13,8 @@ type ListChange struct {
 	IsSubtraction bool   `json:"is_subtraction,omitempty"`
 }
 
-// ResolveListChanges returns SetConfig with the results of ListChanges on topic.
-func (a *AlterTopic) ResolveListChanges(topic *Topic) (map[string]string, *Error) {
+// resolveListChanges returns SetConfig with the results of ListChanges on topic.
+func (a *AlterTopic) resolveListChanges(topic *Topic) (map[string]string, *Error) {
 	config, settings := map[string]string{}, topic.DescribeConfig()
 	maps.Copy(config, a.SetConfig)
 	splitList := func(value string) []string { return strings.Fields(strings.ReplaceAll(value, ",", " ")) }

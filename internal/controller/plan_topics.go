@@ -99,7 +99,6 @@ func planAlterTopic(catalog *Catalog, view View, command *AlterTopic) ([]batch.R
 		records, err = newLayout(catalog, view).addGroups(&topic, command.GroupCount)
 	case topic.ReplicaCount != previous.ReplicaCount:
 		err = newLayout(catalog, view).checkCapacity(&topic, len(topic.Groups))
-	case view.Generation > 0: // a group drops a setting that the recovery has lost only for a new catalog version
 	case maps.Equal(topic.Overrides, previous.Overrides) && topic.awaitsReplicas() == previous.awaitsReplicas():
 		return nil, nil
 	}
@@ -119,7 +118,7 @@ func applyTopicSettings(previous *Topic, command *AlterTopic) (Topic, *Error) {
 			overrides = getImpliedConfig(command.SetConfig)
 		}
 	}
-	config, err := command.ResolveListChanges(previous)
+	config, err := command.resolveListChanges(previous)
 	if err != nil {
 		return topic, err
 	}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"pacelog/internal/batch"
@@ -19,6 +20,7 @@ const (
 	MinCompactionLagSetting      = "min.compaction.lag.ms"
 	MaxCompactionLagSetting      = "max.compaction.lag.ms"
 	minInSyncReplicasSetting     = "min.insync.replicas"
+	maxMessageBytesSetting       = "max.message.bytes"
 )
 
 // The values by which Kafka's settings say that there is no limit.
@@ -62,8 +64,8 @@ var effectiveTopicOptions = []option[TopicConfig]{
 		},
 	},
 	{
-		"max.message.bytes", TypeInt, "4194304",
-		"The largest record batch, as the producer encoded it. A value above the default acts as the default.",
+		maxMessageBytesSetting, TypeInt, "4194304",
+		"The largest record batch, as the producer encoded it. A value above the default acts, and is shown, as the default.",
 		func(c *TopicConfig, value string) error {
 			err := parseInteger(&c.MaxMessageBytes, value, 0, math.MaxInt32)
 			c.MaxMessageBytes = min(c.MaxMessageBytes, batch.MaxBytes)
@@ -191,6 +193,9 @@ func (t *Topic) DescribeConfig() []ConfigValue {
 	values := describeOptions(topicOptions, t.Overrides)
 	for index := range values {
 		values[index].HasNoEffect = hasOption(ineffectiveTopicOptions, values[index].Name)
+		if values[index].Name == maxMessageBytesSetting && values[index].IsOverride { // clients size their batches by it
+			values[index].Value = strconv.Itoa(t.Config.MaxMessageBytes)
+		}
 	}
 	return values
 }

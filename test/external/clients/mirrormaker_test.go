@@ -5,6 +5,7 @@ package clients_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"strconv"
 	"testing"
 	"time"
@@ -124,5 +125,7 @@ func requireMirrored(t *testing.T, cluster *testcluster.Cluster, target *kgo.Cli
 			overrides[setting.Key] = setting.MaybeValue()
 		}
 	}
-	require.Equal(t, mirroredSettings, overrides)
+	expected := maps.Clone(mirroredSettings)
+	expected["max.message.bytes"] = "4194304" // pacelog shows the limit that it enforces
+	require.Equal(t, expected, overrides)
 }
