@@ -45,7 +45,7 @@ func readLogins(input io.Reader) ([]api.Login, error) {
 		case login == api.Login{}:
 			continue
 		case isCSV && placeholderPattern.MatchString(login.Password):
-			err = errors.New("has a placeholder for a missing value instead of a password")
+			err = errors.New("has a placeholder or a column label instead of a password")
 		case isCSV && isTotalRow(login, len(logins)):
 			err = errors.New("looks like a total; remove it, or give a user with these values as JSON Lines")
 		case controller.ValidateUserName(login.Name) != nil:

@@ -36,6 +36,13 @@ func TestImportRefusesAHeaderWithOtherColumns(t *testing.T) {
 	}
 }
 
+func TestImportRefusesTheHeaderOfAnotherExport(t *testing.T) {
+	for _, row := range []string{"device,secret", "login,pwd", "vin,pass", "truck_id,api_key", "VIN,API KEY", "vehicle,sharedSecret", "Name,Password (at least 8 characters)"} {
+		_, err := readLogins(strings.NewReader("name,password\n" + firstUserRow + row + "\n" + secondUserRow))
+		assert.ErrorContains(t, err, "line 3 has a placeholder or a column label", row)
+	}
+}
+
 func TestImportTakesTheLayoutFromTheHeader(t *testing.T) {
 	for _, content := range []string{
 		"\ufeff\"Name\",\"Password\"\r\n\"truck-1\",\"a,b;\"\"c\"\r\n,\r\n",
