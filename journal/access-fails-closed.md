@@ -55,4 +55,10 @@ Each Kafka request now checks its login, and fetches, HTTP reads and uploads che
 
 No surviving copy shows which revocations were lost, and repeating those of a returning node [failed](bug-revocation-lost-in-recovery.md). The operator chooses instead.
 `reset` writes ordinary tombstones in batches, and raises the certificate cutoff to the caller's. It releases no producer names, so that a device whose user is imported again can still retry an append.
-It runs after the recovery, so the survivors accept the recovered credentials for the moment between their election and that command, as those that were running did before.
+
+At first the reset was a second step of the recovery's HTTP handler. Two survivors then admitted a revoked user 34 times in 90 ms, and for good if the command line was killed 0.15 or 0.3 s after its start:
+the recovery had committed, and nothing remembered the reset. Detaching the step from the request would have left the window, and a crash of the node.
+Now the lineage entry that commits the recovery holds the cutoff. The metadata leader resets until the catalog records that recovery's generation, and no node admits a login before.
+A later recovery from a copy without that record resets again, which is right, because the copy has the old users.
+
+A restore had the same order, and its repetition answered "already restored" with exit code 0. It now resets before its last step, which keeps the settings of the new cluster.

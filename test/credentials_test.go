@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"testing"
 
@@ -45,6 +46,28 @@ func TestRestoreKeepsOrResetsCredentials(t *testing.T) {
 	restoreBackup(reset.Cluster, directory, "--credentials", "reset")
 	require.Contains(t, reset.MustRun("", "topic", "list"), "telemetry")
 	reset.requireNoCredentials(previousCertificate)
+}
+
+func TestRestoreIsUnfinishedUntilItsResetIsConfirmed(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	testcluster.Start(t, testcluster.Options{NodeCount: 1, RackCount: 1}).MustRun("", "backup", "create", directory)
+
+	target := securedCluster{Cluster: testcluster.Start(t, testcluster.Options{UseTLS: true}), t: t}
+	previousCertificate := target.renewAdminCertificate()
+	target.Terminate(3)
+	restore := []string{"backup", "restore", directory, "--credentials", "reset"}
+	for range 2 { // The repetition must not report a finished restore.
+		requireCommandError(t, target.Run("", restore...), "nodes [3] have not confirmed")
+	}
+	target.Restart(3)
+	target.WaitUntil("the restore finishes", func(context.Context) error {
+		if result := target.Run("", restore...); result.ExitCode != 0 {
+			return errors.New(result.Stderr)
+		}
+		return nil
+	})
+	target.requireNoCredentials(previousCertificate)
 }
 
 func TestMetadataRecoveryKeepsOrResetsCredentials(t *testing.T) {

@@ -9,15 +9,16 @@ import (
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node"
 )
 
 // A recovered or restored catalog lacks the revocations that only the lost records held. Nothing tells which they were,
 // so the operator either accepts that or revokes everything.
 
-// checkCredentialPolicy adds the effect of policy to the plan of a recovery, or the refusal to run without one.
-func checkCredentialPolicy(ctx context.Context, group ids.Group, policy api.CredentialPolicy, plan *api.Recovery) error {
+// checkCredentialPolicy adds the effect of policy to the plan and the request of a recovery, or the refusal to run without one.
+func checkCredentialPolicy(ctx context.Context, policy api.CredentialPolicy, plan *api.Recovery, request *node.RecoveryRequest) error {
 	caller := auth.GetPrincipal(ctx).GetCaller()
-	switch isRequired := group == ids.MetadataGroup && caller != nil; {
+	switch isRequired := request.Group == ids.MetadataGroup && caller != nil; {
 	case policy != "" && policy != api.KeepCredentials && policy != api.ResetCredentials:
 		return newError(controller.CodeInvalid, "credentials is %.40q, expected %s or %s", policy, api.KeepCredentials, api.ResetCredentials)
 	case policy == api.ResetCredentials && (!isRequired || caller.User != ""):
@@ -28,19 +29,21 @@ func checkCredentialPolicy(ctx context.Context, group ids.Group, policy api.Cred
 	case policy == api.KeepCredentials:
 		plan.MayBeLost = append(plan.MayBeLost, "A user, password, ACL or admin certificate whose revocation no survivor has is valid again.")
 	default:
+		request.ResetCutoff = caller.GetCutoff()
 		plan.MayBeLost = append(plan.MayBeLost, "Every user and ACL is deleted, and every older admin certificate is revoked.")
 	}
 	return nil
 }
 
-// applyCredentialPolicy follows a recovery. The nodes that it abandoned cannot confirm a reset, so the result names them.
+// applyCredentialPolicy follows a recovery. The metadata leader runs its reset unasked, so the command here waits for it
+// and names the nodes that cannot confirm it. Only the repair of a leader's gaps depends on this command.
 func (s *Service) applyCredentialPolicy(request *http.Request, policy api.CredentialPolicy, result *api.Recovery) error {
 	if policy != api.ResetCredentials {
 		return nil
 	}
 	_, err := s.revokeAll(request, nil)
 	if err != nil && s.node.GetCatalog().HasCredentials(auth.GetPrincipal(request.Context()).GetCaller()) {
-		return newError(controller.CodeConflict, "the metadata group is recovered, but its credentials are not reset; run pacelog user revoke-all: %v", err)
+		return newError(controller.CodeConflict, "the metadata group is recovered, but the reset of its credentials is not confirmed; run pacelog user revoke-all: %v", err)
 	} else if err != nil {
 		result.Warning = fmt.Sprintf("credentials reset: %v", err)
 	}

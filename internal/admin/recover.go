@@ -62,7 +62,7 @@ func (s *Service) recoverGroup(request *http.Request, body *api.RecoverRequest) 
 	}
 	recovery, command, err := planWithFenced(group, copies, body, abandoned)
 	if err == nil {
-		err = checkCredentialPolicy(request.Context(), group.ID, body.Credentials, recovery)
+		err = checkCredentialPolicy(request.Context(), body.Credentials, recovery, command)
 	}
 	if err != nil {
 		return nil, err

@@ -118,17 +118,18 @@ func (r *restoration) finishCatalog(ctx context.Context, resetsCredentials bool)
 	for acls := range slices.Chunk(keptACLs, accessBatchLength) {
 		steps = append(steps, controller.RestoreStep{ACLs: acls})
 	}
-	for _, step := range append(steps, controller.RestoreStep{Finish: &controller.FinishRestore{Settings: r.catalog.Settings}}) {
+	for _, step := range steps {
 		if _, err := r.runStep(ctx, step); err != nil {
 			return err
 		}
 	}
-	if resetsCredentials { // The backup's settings may admit a revoked certificate, and an earlier run may have added users.
+	if resetsCredentials { // An earlier run may have added users. A finished restore is not repeated, so this comes first.
 		if err := r.cluster.Client.RevokeAll(ctx); err != nil {
-			return fmt.Errorf("the backup is restored, but the reset of its credentials is incomplete; run pacelog user revoke-all: %w", err)
+			return fmt.Errorf("reset the credentials: %w", err)
 		}
 	}
-	return nil
+	_, err := r.runStep(ctx, controller.RestoreStep{Finish: &controller.FinishRestore{Settings: r.catalog.Settings}})
+	return err
 }
 
 // restoreGroup uploads the data to the first initial voter, and only then creates the others, which backfill from it.

@@ -96,6 +96,8 @@ func (c *Catalog) applyRecord(kind, name string, value []byte, other *Catalog) e
 		err := json.Unmarshal(value, &nextGroup)
 		c.NextGroup = max(c.NextGroup, nextGroup)
 		return err
+	case kindReset:
+		return json.Unmarshal(value, &c.ResetGeneration)
 	case kindSkipped:
 		return c.applySkipped(value)
 	case kindSettings:

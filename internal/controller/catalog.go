@@ -130,6 +130,8 @@ type Catalog struct {
 	// SettingOverrides holds the cluster settings that were given explicitly, the decoy secret, and reserved names.
 	SettingOverrides map[string]string
 	Restore          RestoreState
+	// ResetGeneration is that of the last recovery whose reset of the credentials is complete.
+	ResetGeneration uint64
 
 	changeLog  changeLog
 	topicsByID map[[16]byte]*Topic

@@ -28,6 +28,7 @@ const (
 	kindSettings  = "settings"
 	kindUser      = "user"
 	kindRevoked   = "revoked-owner" // the name is an owner, in decimal
+	kindReset     = "reset"         // the value is Catalog.ResetGeneration
 	kindACL       = "acl"           // the name is the ACL's JSON
 )
 

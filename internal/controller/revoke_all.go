@@ -11,22 +11,38 @@ func (c *Catalog) HasCredentials(caller *Caller) bool {
 	return len(c.users)+len(c.exactACLs)+len(c.prefixACLs) > 0 || caller != nil && c.Settings.AdminCertificateCutoff.Before(caller.CertificateStart)
 }
 
-// planRevokeAll revokes the admin certificates before the caller's, and deletes up to MaxUsersPerCommand ACLs and users.
-// It releases no producer name, so that a user who is imported again can retry an append.
 func planRevokeAll(catalog *Catalog, caller *Caller) ([]batch.Record, *Error) {
 	if caller == nil || caller.User != "" {
 		return nil, newError(CodeForbidden, "revoking all users needs the admin certificate, which stays valid")
 	}
-	cutoff := map[string]string{AdminCertificateCutoffSetting: caller.CertificateStart.UTC().Format(time.RFC3339)}
-	records, err := planAlterSettings(catalog, &AlterSettings{Set: cutoff})
+	return PlanReset(catalog, caller.GetCutoff(), 0)
+}
+
+// GetCutoff returns the value of AdminCertificateCutoffSetting that revokes the certificates before the caller's.
+func (c *Caller) GetCutoff() string { return c.CertificateStart.UTC().Format(time.RFC3339) }
+
+// PlanReset revokes the admin certificates before cutoff, and deletes up to MaxUsersPerCommand ACLs and users. With the
+// last of them, it raises ResetGeneration to generation. It releases no producer name, so that a user who is imported
+// again can retry an append.
+func PlanReset(catalog *Catalog, cutoff string, generation uint64) ([]batch.Record, *Error) {
+	var records []batch.Record
+	if parsed, _ := time.Parse(time.RFC3339, cutoff); parsed.After(catalog.Settings.AdminCertificateCutoff) {
+		var refusal *Error
+		if records, refusal = planAlterSettings(catalog, &AlterSettings{Set: map[string]string{AdminCertificateCutoffSetting: cutoff}}); refusal != nil {
+			return nil, refusal
+		}
+	}
+	var deletions []batch.Record
 	acls := catalog.GetACLs()
-	acls = acls[:min(len(acls), MaxUsersPerCommand)]
-	for _, acl := range acls {
-		records = append(records, newACLRecord(acl, nil))
+	for _, acl := range acls[:min(len(acls), MaxUsersPerCommand)] {
+		deletions = append(deletions, newACLRecord(acl, nil))
 	}
 	names := catalog.GetUserNames()
-	for _, name := range names[:min(len(names), MaxUsersPerCommand-len(acls))] {
-		records = append(records, newRecord(kindUser, name, nil))
+	for _, name := range names[:min(len(names), MaxUsersPerCommand-len(deletions))] {
+		deletions = append(deletions, newRecord(kindUser, name, nil))
 	}
-	return records, err
+	if len(deletions) == len(acls)+len(names) && generation > catalog.ResetGeneration {
+		deletions = append(deletions, newRecord(kindReset, "", encodeJSON(generation)))
+	}
+	return append(records, deletions...), nil
 }

@@ -122,3 +122,33 @@ func TestResetRepeatsEveryLostRevocation(t *testing.T) {
 		})
 	}
 }
+
+// The recovery's caller does nothing after the recovery, and the survivor loses power once it has committed.
+func TestRecoveryWithAResetAdmitsNoLoginBeforeIt(t *testing.T) {
+	t.Parallel()
+	for _, losesPower := range []bool{false, true} {
+		s := newAuthenticatedScenario(t)
+		leader, survivor, other := s.getMetadataRoles()
+		s.stopGracefully(survivor)
+		leader.executeCommand(t, controller.Command{DeleteUser: &controller.DeleteUser{Name: "operator"}})
+		s.cutPower(leader, other)
+		s.start(survivor)
+		s.runFor(5 * time.Second)
+		survivor.node.RecoverGroup(RecoveryRequest{Group: ids.MetadataGroup, ResetCutoff: "2021-01-01T00:00:00Z"}, func(error) {})
+		if losesPower {
+			require.True(t, s.scheduler.RunUntil(func() bool { return survivor.node.GetGroupView(ids.MetadataGroup).Leader == survivor.id }, time.Minute))
+			require.NotNil(t, survivor.node.GetCatalog().GetUser("operator"))
+			s.cutPower(survivor)
+			s.start(survivor)
+		}
+		require.True(t, s.scheduler.RunUntil(survivor.node.AreUsersCurrent, time.Minute))
+		require.False(t, survivor.node.GetCatalog().HasCredentials(credentialReset.Caller), "losesPower=%v", losesPower)
+
+		survivor.executeCommand(t, newPasswordCommand(t, "second"))
+		s.cutPower(survivor)
+		s.start(survivor)
+		s.runFor(10 * time.Second)
+		require.True(t, survivor.node.AreUsersCurrent())
+		require.NotNil(t, survivor.node.GetCatalog().GetUser("operator"), "the reset runs once")
+	}
+}

@@ -22,6 +22,8 @@ type Recovery struct {
 	ID string `json:"id"` // 128 random bits, in hexadecimal
 	// Generation is that of the recovered metadata group. It was above that of every group on every participant.
 	Generation uint64 `json:"generation"`
+	// ResetCutoff, unless empty, demands a reset of the credentials, with this cutoff of the admin certificates.
+	ResetCutoff string `json:"reset_cutoff,omitempty"`
 }
 
 // Lineage lists the recoveries of the metadata group, the oldest first. Only nodes with equal lineages work together.

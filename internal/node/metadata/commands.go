@@ -298,6 +298,15 @@ func (s *Service) TickCommands() {
 	if g == nil || !g.IsEstablishedLeader() {
 		return
 	}
+	if reset := findPendingReset(s.Directory.GetIdentity().Lineage, s.GetCatalog()); reset != nil && !s.hasPeriodicCommand() {
+		plan := func(catalog *controller.Catalog, _ controller.View) ([]batch.Record, *controller.Error) {
+			if catalog.ResetGeneration >= reset.Generation { // The published catalog was behind the log.
+				return nil, nil
+			}
+			return controller.PlanReset(catalog, reset.ResetCutoff, reset.Generation)
+		}
+		s.insertCommand(len(s.queue), queuedCommand{plan, func(commandReply) {}, kindPeriodic})
+	}
 	if s.IsDue(time.Second, 0) && g.GetLeaderAge() > peers.SlowHeartbeatInterval && !s.hasPeriodicCommand() {
 		loads := s.Loads.TakeLoads()
 		plan := func(catalog *controller.Catalog, view controller.View) ([]batch.Record, *controller.Error) {

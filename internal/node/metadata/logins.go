@@ -6,6 +6,7 @@ import (
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/node/rpc"
 	"pacelog/internal/transport"
@@ -30,6 +31,9 @@ func (s *Service) recordsProcess() bool {
 // it holds every change that had committed before the start.
 func (s *Service) confirmStart() {
 	switch catalog := s.GetCatalog(); {
+	case findPendingReset(s.Directory.GetIdentity().Lineage, catalog) != nil:
+		s.isStartRecorded = false
+		s.isConfirmed.Store(false)
 	case s.isStartRecorded || s.IsStopped() || catalog.Nodes[s.Config.ID] == nil:
 	case s.recordsProcess() && catalog.GetProcess(s.Config.ID).ID == s.processID:
 		s.isStartRecorded = true
@@ -48,6 +52,17 @@ func (s *Service) confirmStart() {
 			}
 		})
 	}
+}
+
+// findPendingReset returns the last recovery whose reset of the credentials is incomplete in catalog, or nil. Meanwhile
+// no node admits a login, and the metadata leader continues the reset.
+func findPendingReset(lineage datadir.Lineage, catalog *controller.Catalog) (pending *datadir.Recovery) {
+	for index, recovery := range lineage {
+		if recovery.ResetCutoff != "" && recovery.Generation > catalog.ResetGeneration {
+			pending = &lineage[index]
+		}
+	}
+	return pending
 }
 
 func (s *Service) markConfirmed() {

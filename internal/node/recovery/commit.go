@@ -48,7 +48,7 @@ func (s *Service) commitRecovery(request *Request, sourceTerm uint64, checkSafet
 		case err != nil:
 			done(err)
 		case request.Group == ids.MetadataGroup:
-			s.extendLineage(request.Participants, knownTerm, finish)
+			s.extendLineage(request, knownTerm, finish)
 		default:
 			s.recordRecovery(request.Group, knownTerm, finish)
 		}

@@ -31,12 +31,12 @@ type prepareReply struct {
 }
 
 // extendLineage commits a recovery of the metadata group, whose participants are the confirmed nodes and all connected ones.
-func (s *Service) extendLineage(confirmed []ids.Node, knownTerm uint64, done func(previousTerm uint64, err error)) {
+func (s *Service) extendLineage(request *Request, knownTerm uint64, done func(previousTerm uint64, err error)) {
 	if raft.GetGeneration(knownTerm) < s.Directory.GetIdentity().Lineage.GetGeneration() {
 		done(0, errors.New("another recovery of the metadata group has committed since this one was planned; repeat the dry run"))
 		return
 	}
-	participants := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(confirmed), maps.Keys(s.Peers.GetMaxClusterVersions())))))
+	participants := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(request.Participants), maps.Keys(s.Peers.GetMaxClusterVersions())))))
 	id := fmt.Sprintf("%016x%016x", s.Random.Uint64(), s.Random.Uint64())
 	s.prepareParticipants(id, participants, func(highestTerm uint64, err error) {
 		previousTerm := max(knownTerm, highestTerm)
@@ -44,7 +44,8 @@ func (s *Service) extendLineage(confirmed []ids.Node, knownTerm uint64, done fun
 			done(0, err)
 			return
 		}
-		s.Directory.StoreRecovery(datadir.Recovery{ID: id, Generation: raft.GetGeneration(raft.GetRecoveredTerm(previousTerm))}, func(err error) {
+		generation := raft.GetGeneration(raft.GetRecoveredTerm(previousTerm))
+		s.Directory.StoreRecovery(datadir.Recovery{ID: id, Generation: generation, ResetCutoff: request.ResetCutoff}, func(err error) {
 			if err != nil {
 				done(0, fmt.Errorf("store the recovery in the identity file: %w", err))
 				return

@@ -42,6 +42,8 @@ type Request struct {
 	// Participants are the nodes that the operator has confirmed for a recovery of the metadata group. It fences all
 	// that are neither among them nor connected.
 	Participants []ids.Node `json:"participants,omitempty"`
+	// ResetCutoff, for the metadata group, becomes that of the datadir.Recovery.
+	ResetCutoff string `json:"reset_cutoff,omitempty"`
 	// StartsEmpty restarts a group of which no copy is left.
 	StartsEmpty bool `json:"starts_empty,omitempty"`
 	// KeptBatches are those of the replica's replica.History.UnprovenBatches that stay in the log.
