@@ -2,11 +2,15 @@ package kafka
 
 import (
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"pacelog/internal/batch"
 	"pacelog/internal/controller"
+	"pacelog/internal/node"
 )
 
 // assignTopics completes a generation in which the consumer has the first partition of each topic.
@@ -31,7 +35,7 @@ func (c *consumer) joinWithTestTopic() {
 var testTopicDeletion = controller.Command{DeleteTopic: &controller.DeleteTopic{Name: testTopic}}
 
 func TestPositionInADeletedTopicIsNotCommittedForItsSuccessor(t *testing.T) {
-	for _, variant := range []string{"dynamic member", "static member", "new coordinator", "cooperative revocation"} {
+	for _, variant := range []string{"dynamic member", "static member", "new coordinator", "cooperative revocation", "evicted subscription"} {
 		t.Run(variant, func(t *testing.T) {
 			h := startHarness(t)
 			c := h.newConsumer()
@@ -42,10 +46,10 @@ func TestPositionInADeletedTopicIsNotCommittedForItsSuccessor(t *testing.T) {
 			requireCode(t, nil, c.commit(7))
 			h.execute(testTopicDeletion)
 			requireCode(t, nil, c.sendHeartbeat())
-			if variant == "cooperative revocation" {
+			if variant == "cooperative revocation" || variant == "evicted subscription" {
 				request := c.newJoin()
 				request.Protocols[0].Metadata = (&kmsg.ConsumerMemberMetadata{
-					Version: 3, Topics: []string{testTopic},
+					Version: 3, Topics: []string{testTopic}, UserData: make([]byte, 4096), // large enough to stay in the log at a load
 					OwnedPartitions: []kmsg.ConsumerMemberMetadataOwnedPartition{{Topic: testTopic, Partitions: []int32{0}}},
 				}).AppendTo(nil)
 				c.send(request)
@@ -53,7 +57,7 @@ func TestPositionInADeletedTopicIsNotCommittedForItsSuccessor(t *testing.T) {
 				c.assignTopics()
 			}
 			h.createTopic(testTopic, 1, nil)
-			if variant == "new coordinator" {
+			if variant == "new coordinator" || variant == "evicted subscription" {
 				h.node.electLeader(1)
 			}
 			requireCode(t, kerr.UnknownMemberID, c.commit(7))
@@ -82,4 +86,56 @@ func TestMemberThatHasReleasedADeletedTopicStays(t *testing.T) {
 	c.assignTopics("other", testTopic)
 	h.node.electLeader(1)
 	requireCode(t, nil, c.commit(1))
+}
+
+// kafka-python keeps its positions after UNKNOWN_MEMBER_ID in a JoinGroup or SyncGroup response, and joins as a new member.
+func TestMemberWithADeletedTopicIsRemovedOnlyAfterItsRebalance(t *testing.T) {
+	for _, hasNewCoordinator := range []bool{false, true} {
+		h := startHarness(t)
+		c := h.newConsumer()
+		c.joinWithTestTopic()
+		h.execute(testTopicDeletion)
+		h.createTopic(testTopic, 1, nil)
+		requireCode(t, nil, c.join().ErrorCode)
+		c.assignTopics(testTopic)
+		if hasNewCoordinator {
+			h.node.electLeader(1)
+		}
+		requireCode(t, kerr.UnknownMemberID, c.sendHeartbeat())
+		requireCode(t, kerr.UnknownMemberID, c.commit(7))
+	}
+}
+
+// loadStateOfRelease04 replaces the consumer group's record by one without tagged fields, and loads it.
+func (c *consumer) loadStateOfRelease04(h *harness, stateTime time.Time) {
+	assignment := kmsg.ConsumerMemberAssignment{Topics: []kmsg.ConsumerMemberAssignmentTopic{{Topic: testTopic, Partitions: []int32{0}}}}
+	state := kmsg.GroupMetadataValue{
+		Version: 3, ProtocolType: "consumer", Generation: c.generation, Protocol: new("range"), Leader: &c.memberID, CurrentStateTimestamp: stateTime.UnixMilli(),
+		Members: []kmsg.GroupMetadataValueMember{{
+			MemberID: c.memberID, SessionTimeoutMillis: c.sessionTimeoutMillis, RebalanceTimeoutMillis: c.rebalanceTimeoutMillis,
+			Subscription: c.newJoin().Protocols[0].Metadata, Assignment: assignment.AppendTo(nil),
+		}},
+	}
+	record := batch.Record{Key: (&kmsg.GroupMetadataKey{Version: 2, Group: testGroup}).AppendTo(nil), Value: state.AppendTo(nil)}
+	for _, id := range h.node.GetCatalog().Topics[controller.OffsetsTopic].Groups {
+		if h.node.countBatches(id) > 0 {
+			h.node.commit(&node.AppendRequest{
+				Group: id, Batch: batch.Build([]batch.Record{record}), Done: func(result node.AppendResult) { require.NoError(c.t, result.Err) },
+			})
+		}
+	}
+	h.node.electLeader(1)
+}
+
+func TestMemberOfRelease04IsRemovedOnlyIfItsAssignmentPrecedesTheDeletion(t *testing.T) {
+	h := startHarness(t)
+	c := h.newConsumer()
+	c.joinWithTestTopic()
+	earlierTime := time.Now().Add(-time.Second)
+	h.execute(testTopicDeletion)
+	h.createTopic(testTopic, 1, nil)
+	c.loadStateOfRelease04(h, time.Now().Add(time.Second))
+	requireCode(t, nil, c.commit(1))
+	c.loadStateOfRelease04(h, earlierTime)
+	requireCode(t, kerr.UnknownMemberID, c.commit(7))
 }

@@ -54,6 +54,7 @@ type member struct {
 	chargedBytes        int
 	hasAssigned         bool                // its current process has sent this coordinator an assignment
 	checkedPartitions   partitionSetVersion // see checkAddedPartitions
+	checkedGroupEnd     ids.Group           // the catalog's NextGroup when it last held no partition of a deleted topic's successor
 
 	// These are set while a request waits. Each has room for its one answer.
 	joinResponses chan *kmsg.JoinGroupResponse
@@ -119,9 +120,6 @@ type group struct {
 	phaseDeadline, joinDelay time.Time
 	isStoringAssignment      bool
 	livenessCheckStart       time.Time // see checkForCrashedMembers
-
-	// checkedGroupEnd is the catalog's NextGroup when the members last held no partition of a deleted topic's successor.
-	checkedGroupEnd ids.Group
 
 	offsets  map[topicPartition]committedOffset // committed only
 	isStored bool                               // the log may hold a record of its state
@@ -235,7 +233,6 @@ func (g *group) findMember(memberID string, instanceID *string) (*member, int16)
 	if g == nil || memberID == "" {
 		return nil, kerr.UnknownMemberID.Code
 	}
-	g.removeMembersOfDeletedTopics()
 	m := g.members[memberID]
 	if instanceID != nil {
 		if m = g.staticMembers[*instanceID]; m != nil && m.id != memberID {

@@ -33,6 +33,7 @@ func (c *Coordinator) Heartbeat(ctx context.Context, request *kmsg.HeartbeatRequ
 // renewMemberSession requires the mutex, and may release it meanwhile.
 func (s *shard) renewMemberSession(ctx context.Context, request *kmsg.HeartbeatRequest) (code int16) {
 	g := s.groups[request.Group]
+	g.removeMemberOfDeletedTopic(request.MemberID)
 	if m, code := g.findCurrentMember(request.MemberID, request.InstanceID, request.Generation); code == 0 && g.isPassiveLeader(m) {
 		if g.checkAddedPartitions(ctx, m); s.ctx.Err() != nil {
 			return kerr.NotCoordinator.Code

@@ -94,7 +94,7 @@ func (g *group) join(request *kmsg.JoinGroupRequest, client Client, responses ch
 	isRestart := !isNew && m.id != memberID
 	if isNew {
 		g.deleteInvitation(memberID)
-		m = &member{id: memberID, instanceID: request.InstanceID}
+		m = &member{id: memberID, instanceID: request.InstanceID, checkedGroupEnd: g.shard.node.GetCatalog().NextGroup}
 		if g.state == stateEmpty || now.Before(g.joinDelay) {
 			g.joinDelay = now.Add(initialRebalanceDelay)
 		}

@@ -144,6 +144,7 @@ func (g *group) checkCommitter(request *kmsg.OffsetCommitRequest) int16 {
 	if g.state == stateEmpty && request.Generation < 0 {
 		return 0
 	}
+	g.removeMemberOfDeletedTopic(request.MemberID)
 	_, code := g.findCurrentMember(request.MemberID, request.InstanceID, request.Generation)
 	if code == 0 && g.state == stateCompleting {
 		return kerr.RebalanceInProgress.Code

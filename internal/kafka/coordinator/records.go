@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,8 +20,8 @@ const (
 	groupKeyVersion    = 2
 	offsetValueVersion = 4
 	groupValueVersion  = 4
-	// logGroupTag is a tagged field, unknown to Kafka, with the log group that an offset refers to, or a consumer
-	// group's checkedGroupEnd.
+	// logGroupTag is a tagged field, unknown to Kafka, with the log group that an offset refers to, or the lowest
+	// checkedGroupEnd of a consumer group's members.
 	logGroupTag = 10_000
 )
 
@@ -63,17 +64,19 @@ func (g *group) storeState(finish func(code int16)) {
 		Version: groupValueVersion, ProtocolType: g.protocolType, Generation: g.generation,
 		CurrentStateTimestamp: g.stateTime.UnixMilli(),
 	}
-	setLogGroupTag(&value.UnknownTags, g.checkedGroupEnd)
 	if len(g.members) > 0 {
 		value.Protocol, value.Leader = new(g.protocol), new(g.leaderID)
 	}
+	checkedGroupEnd := g.shard.node.GetCatalog().NextGroup
 	for _, m := range g.listMembers() {
+		checkedGroupEnd = min(checkedGroupEnd, m.checkedGroupEnd)
 		value.Members = append(value.Members, kmsg.GroupMetadataValueMember{
 			MemberID: m.id, InstanceID: m.instanceID, ClientID: m.client.ID, ClientHost: m.client.Host,
 			RebalanceTimeoutMillis: int32(m.rebalanceTimeout.Milliseconds()), SessionTimeoutMillis: int32(m.sessionTimeout.Milliseconds()),
 			Subscription: m.getMetadata(g.protocol), Assignment: m.assignment,
 		})
 	}
+	setLogGroupTag(&value.UnknownTags, checkedGroupEnd)
 	g.writeState(&value, finish)
 }
 
@@ -152,20 +155,23 @@ func (s *shard) replayGroup(record *batch.Record) error {
 	}
 	g.isStored, g.state, g.stateTime = record.Value != nil, stateEmpty, time.UnixMilli(value.CurrentStateTimestamp)
 	g.setStoredState(&value)
-	g.checkedGroupEnd = getLogGroupTag(&value.UnknownTags)
 	g.protocolType, g.generation, g.protocol, g.leaderID = value.ProtocolType, value.Generation, "", ""
 	if value.Protocol == nil || value.Leader == nil {
 		return nil
 	}
 	g.state, g.protocol, g.leaderID = stateStable, *value.Protocol, *value.Leader
 	for _, stored := range value.Members {
-		g.putMember(&member{
+		m := &member{
 			id: stored.MemberID, instanceID: stored.InstanceID, client: Client{ID: stored.ClientID, Host: stored.ClientHost},
 			rebalanceTimeout: time.Duration(stored.RebalanceTimeoutMillis) * time.Millisecond,
 			sessionTimeout:   time.Duration(stored.SessionTimeoutMillis) * time.Millisecond,
 			protocols:        []kmsg.JoinGroupRequestProtocol{{Name: g.protocol, Metadata: stored.Subscription}},
-			assignment:       stored.Assignment, hasUnknownProtocols: true,
-		})
+			assignment:       stored.Assignment, hasUnknownProtocols: true, checkedGroupEnd: getLogGroupTag(&value.UnknownTags),
+		}
+		if m.checkedGroupEnd == 0 { // Release 0.4.0 stored only the time of the assignment.
+			m.checkedGroupEnd = cmp.Or(g.findFirstSuccessor(m, 0, value.CurrentStateTimestamp), s.node.GetCatalog().NextGroup)
+		}
+		g.putMember(m)
 	}
 	if g.shouldEvictSubscriptions() {
 		g.evictSubscriptions(record.Offset)

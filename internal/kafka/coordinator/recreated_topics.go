@@ -1,53 +1,63 @@
 package coordinator
 
 import (
-	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/ids"
 )
 
 // A consumer identifies a partition by its topic's name. If it still holds a partition of a deleted topic when that name
 // is used again, it would read the successor from its old position, and commit that position.
 
-// removeMembersOfDeletedTopics ends the membership of such consumers. Their commits are then refused, and they discard
-// their positions before they join again. It must precede every request of a member, and every new assignment.
-func (g *group) removeMembersOfDeletedTopics() {
-	catalog, checkedEnd := g.shard.node.GetCatalog(), g.checkedGroupEnd
-	if catalog.NextGroup <= checkedEnd {
+// removeMemberOfDeletedTopic ends the membership of such a consumer, which then discards its positions and joins again.
+// It precedes each heartbeat and commit, but no JoinGroup or SyncGroup: kafka-python keeps its positions if those fail. g may be nil.
+func (g *group) removeMemberOfDeletedTopic(memberID string) {
+	if g == nil {
 		return
 	}
-	g.checkedGroupEnd = catalog.NextGroup
-	if checkedEnd == 0 || g.protocolType != consumerProtocolType { // 0 is from an earlier release, or precedes the first assignment
-		return
-	}
-	isSuccessor := func(name string) bool {
-		topic := catalog.Topics[name]
-		return topic != nil && topic.Groups[0] >= checkedEnd && catalog.GetNameReleaseTime(name) != 0
-	}
-	memberCount := len(g.members)
-	for _, m := range g.members {
-		if slices.ContainsFunc(m.listHeldTopics(g.protocol), isSuccessor) {
-			g.deleteMember(m)
-		}
-	}
-	if len(g.members) < memberCount {
+	if m := g.members[memberID]; m != nil && !g.checkHeldTopics(m) {
+		g.deleteMember(m)
 		g.rebalance(time.Now())
 	}
 }
 
-// listHeldTopics returns the topics of the member's assignment, and those that it held when it joined. A cooperative
-// consumer keeps the latter until it has processed the assignment, and then joins again.
-func (m *member) listHeldTopics(protocol string) (names []string) {
+// checkHeldTopics advances m.checkedGroupEnd and returns true, unless the name of one of m's topics has been reused since.
+// It must also precede each new assignment, which may name a successor.
+func (g *group) checkHeldTopics(m *member) bool {
+	end := g.shard.node.GetCatalog().NextGroup
+	if end > m.checkedGroupEnd && g.findFirstSuccessor(m, m.checkedGroupEnd, 0) != 0 {
+		return false
+	}
+	m.checkedGroupEnd = max(m.checkedGroupEnd, end)
+	return true
+}
+
+// findFirstSuccessor returns the lowest first group, from minGroup on, among m's topics whose name was released after
+// sinceMillis. It returns 0 if there is none.
+func (g *group) findFirstSuccessor(m *member, minGroup ids.Group, sinceMillis int64) (first ids.Group) {
+	catalog := g.shard.node.GetCatalog()
+	for _, held := range g.listHeldTopics(m) {
+		topic := catalog.Topics[held.Topic]
+		if topic != nil && topic.Groups[0] >= minGroup && (first == 0 || topic.Groups[0] < first) && catalog.GetNameReleaseTime(held.Topic) > sinceMillis {
+			first = topic.Groups[0]
+		}
+	}
+	return first
+}
+
+// listHeldTopics returns the topics of the member's assignment and, without partitions, those that it held when it joined.
+// A cooperative consumer keeps the latter until it has processed the assignment, and then joins again.
+func (g *group) listHeldTopics(m *member) []kmsg.ConsumerMemberAssignmentTopic {
 	var assignment kmsg.ConsumerMemberAssignment
 	var subscription kmsg.ConsumerMemberMetadata
-	// An unknown format names no topic, and a newer version is decoded as far as it is known.
-	_, _ = assignment.ReadFrom(m.assignment), subscription.ReadFrom(m.getMetadata(protocol))
-	for _, topic := range assignment.Topics {
-		names = append(names, topic.Topic)
+	if g.protocolType != consumerProtocolType || len(m.assignment) > 0 && assignment.ReadFrom(m.assignment) != nil {
+		return nil
 	}
-	for _, topic := range subscription.OwnedPartitions {
-		names = append(names, topic.Topic)
+	_ = subscription.ReadFrom(m.getMetadata(g.protocol)) // A newer version is decoded as far as it is known.
+	for _, owned := range subscription.OwnedPartitions {
+		assignment.Topics = append(assignment.Topics, kmsg.ConsumerMemberAssignmentTopic{Topic: owned.Topic})
 	}
-	return names
+	return assignment.Topics
 }

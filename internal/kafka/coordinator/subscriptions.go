@@ -18,28 +18,24 @@ import (
 func (g *group) shouldEvictSubscriptions() bool {
 	byteCount := 0
 	for _, m := range g.members {
-		byteCount += len(m.getMetadata(g.protocol)) + len(m.assignment) - len(g.trimAssignment(m.assignment))
+		byteCount += len(m.getMetadata(g.protocol)) + len(m.assignment) - len(g.trimAssignment(m))
 	}
 	// The fallback offsets of a restore are made and expired by subscription. They precede any later members in the log.
 	return byteCount > len(g.members)*memberOverheadBytes && !g.hasRestoredMembers(g.shard.node.GetCatalog()) &&
 		!slices.ContainsFunc(slices.Collect(maps.Values(g.offsets)), committedOffset.isFallback)
 }
 
-// trimAssignment returns only the partitions of an assignment. They stay in memory for InspectShard, at 4 bytes each.
-func (g *group) trimAssignment(encoded []byte) []byte {
-	var assignment kmsg.ConsumerMemberAssignment
-	if g.protocolType != consumerProtocolType || assignment.ReadFrom(encoded) != nil {
-		return nil
-	}
-	assignment.UserData = nil
-	return assignment.AppendTo(nil)
+// trimAssignment returns an assignment of only m's topics and partitions. They stay in memory for InspectShard and
+// checkHeldTopics, at 4 bytes for each partition.
+func (g *group) trimAssignment(m *member) []byte {
+	return (&kmsg.ConsumerMemberAssignment{Topics: g.listHeldTopics(m)}).AppendTo(nil)
 }
 
 // evictSubscriptions requires that no member has joined since the record at recordOffset was replayed.
 func (g *group) evictSubscriptions(recordOffset int64) {
 	trimmedByMember := make(map[string]kmsg.GroupMetadataValueMember, len(g.members))
 	for _, m := range g.members {
-		trimmedByMember[m.id] = kmsg.GroupMetadataValueMember{Assignment: g.trimAssignment(m.assignment)}
+		trimmedByMember[m.id] = kmsg.GroupMetadataValueMember{Assignment: g.trimAssignment(m)}
 	}
 	g.setSubscriptions(trimmedByMember)
 	g.evictedOffset = &recordOffset

@@ -134,6 +134,7 @@ func (g *group) storeAssignment(assignments []kmsg.SyncGroupRequestGroupAssignme
 		return
 	}
 	for _, m := range g.members {
+		g.checkHeldTopics(m)
 		m.assignment = bytes.Clone(assignmentByMember[m.id])
 		g.putMember(m)
 	}
