@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -20,8 +21,9 @@ const (
 	releasedTermPrefix = "released.term/"
 	// maxReleasedTerm leaves a successor half of the terms that are Kafka leader epochs.
 	maxReleasedTerm = math.MaxInt32 / 2
-	// maxReleasedNameCount bounds the settings record, which every deletion rewrites.
-	maxReleasedNameCount = 64
+	// These bound the settings record, which every deletion rewrites.
+	maxReleasedNameCount  = 64
+	maxRecoveredNameCount = 1024
 )
 
 // GetNameReleaseTime returns a time, in Unix milliseconds, after which no deleted topic of that name has
@@ -49,26 +51,28 @@ func parseReleaseValue(overrides map[string]string, key string) int64 {
 }
 
 func recordNameRelease(overrides map[string]string, name string, term uint64, now time.Time) {
-	raiseValue := func(key string, value int64) {
-		overrides[key] = strconv.FormatInt(max(value, parseReleaseValue(overrides, key)), 10)
-	}
-	raiseValue(releasedNamePrefix+name, now.UnixMilli())
-	raiseValue(releasedTermPrefix+name, int64(min(term, maxReleasedTerm)))
-	nameCount, oldest := 0, name
-	for _, key := range slices.Sorted(maps.Keys(overrides)) {
-		if other, isRelease := strings.CutPrefix(key, releasedNamePrefix); isRelease && other != "" {
-			if nameCount++; parseReleaseValue(overrides, key) < parseReleaseValue(overrides, releasedNamePrefix+oldest) {
-				oldest = other
-			}
+	raiseReleaseValue(overrides, releasedNamePrefix+name, now.UnixMilli())
+	raiseReleaseValue(overrides, releasedTermPrefix+name, int64(min(term, maxReleasedTerm)))
+	evictReleaseValues(overrides, releasedNamePrefix, maxReleasedNameCount, math.MaxInt64)
+	// A group that starts in a later generation counts as recovered, so such a term reaches unrelated topics last.
+	evictReleaseValues(overrides, releasedTermPrefix, maxReleasedNameCount, int64(raft.GetFirstTerm(1)))
+	evictReleaseValues(overrides, releasedTermPrefix, maxRecoveredNameCount, math.MaxInt64)
+}
+
+func raiseReleaseValue(overrides map[string]string, key string, value int64) {
+	overrides[key] = strconv.FormatInt(max(value, parseReleaseValue(overrides, key)), 10)
+}
+
+// evictReleaseValues merges the lowest values below valueLimit into the key without a name, until maxNameCount names are left.
+func evictReleaseValues(overrides map[string]string, prefix string, maxNameCount int, valueLimit int64) {
+	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(overrides)), func(key string) bool { return key == prefix || !strings.HasPrefix(key, prefix) })
+	slices.SortStableFunc(keys, func(a, b string) int {
+		return cmp.Compare(parseReleaseValue(overrides, a), parseReleaseValue(overrides, b))
+	})
+	for _, key := range keys[:max(0, len(keys)-maxNameCount)] {
+		if value := parseReleaseValue(overrides, key); value < valueLimit {
+			raiseReleaseValue(overrides, prefix, value)
+			delete(overrides, key)
 		}
-	}
-	if nameCount > maxReleasedNameCount {
-		raiseValue(releasedNamePrefix, parseReleaseValue(overrides, releasedNamePrefix+oldest))
-		// A group that starts in a later generation counts as recovered, which must not spread to unrelated topics.
-		if evictedTerm := parseReleaseValue(overrides, releasedTermPrefix+oldest); raft.GetGeneration(uint64(evictedTerm)) == 0 {
-			raiseValue(releasedTermPrefix, evictedTerm)
-		}
-		delete(overrides, releasedNamePrefix+oldest)
-		delete(overrides, releasedTermPrefix+oldest)
 	}
 }

@@ -36,5 +36,17 @@ func TestEvictedTermOfARecoveredTopicAppliesToNoOtherName(t *testing.T) {
 	for number := range maxReleasedNameCount {
 		recordNameRelease(catalog.SettingOverrides, strconv.Itoa(number), 3, time.UnixMilli(2))
 	}
-	require.Zero(t, catalog.GetReleasedTerm("unused"))
+	require.Less(t, catalog.GetReleasedTerm("unused"), raft.GetFirstTerm(1))
+	require.Equal(t, raft.GetFirstTerm(1), catalog.GetReleasedTerm("recovered"))
+}
+
+func TestReleasedTermsOfRecoveredTopicsAreBounded(t *testing.T) {
+	catalog := &Catalog{SettingOverrides: map[string]string{}}
+	for number := range 1100 {
+		recordNameRelease(catalog.SettingOverrides, strconv.Itoa(number), raft.GetFirstTerm(1)+uint64(number), time.UnixMilli(1))
+	}
+	require.Len(t, catalog.SettingOverrides, maxReleasedNameCount+maxRecoveredNameCount+2)
+	for number := range 1100 {
+		require.GreaterOrEqual(t, catalog.GetReleasedTerm(strconv.Itoa(number)), raft.GetFirstTerm(1)+uint64(number))
+	}
 }
