@@ -20,7 +20,7 @@ func TestAdminCommands(t *testing.T) {
 	require.Equal(t, 2, result.ExitCode, "%+v", result)
 	require.Contains(t, result.Stdout, "cluster init")
 	require.Contains(t, c.MustRun("", "cluster", "init"), "Initialized cluster")
-	require.Contains(t, c.MustRun("", "cluster", "init"), "already initialized")
+	require.Regexp(t, `(?s)already initialized.*cluster-id: "[0-9a-f]{16}"`, c.MustRun("", "cluster", "init"))
 	c.WaitUntilHealthy()
 
 	require.Contains(t, c.MustRun("", "topic", "create", "events", "--policy", "delete", "--groups", "6"), "6 groups, 3 replicas each")

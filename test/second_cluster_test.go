@@ -25,7 +25,14 @@ func TestWipedSoleSeedThatStartsFirst(t *testing.T) {
 		}
 		return nil
 	})
-	require.NotZero(t, c.Run("", "cluster", "init", "--server", c.GetURL(2), "--timeout", "2s").ExitCode)
+	c.WaitUntil("the second node explains it too", func(ctx context.Context) error {
+		_, err := c.GetNodeClient(2).InitCluster(ctx, api.InitRequest{TimeoutSeconds: 2})
+		require.Error(t, err)
+		if strings.Contains(err.Error(), "has not admitted it") {
+			return nil
+		}
+		return err
+	})
 	joining, err := c.GetNodeClient(2).GetNodeReport(t.Context(), 2, false)
 	require.NoError(t, err)
 	require.Zero(t, joining.Cluster, "a sole seed without a cluster-id has admitted a second node")

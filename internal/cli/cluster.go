@@ -31,10 +31,11 @@ func newClusterInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		outcome := "Initialized cluster %016x."
 		if result.WasAlreadyInitialized {
-			return s.printMessage(result, "Cluster %016x is already initialized.", result.Cluster)
+			outcome = "Cluster %016x is already initialized."
 		}
-		return s.printMessage(result, "Initialized cluster %016x.\nAdd this line to every node's config file:\n  cluster-id: \"%016[1]x\"", result.Cluster)
+		return s.printMessage(result, outcome+"\nAdd this line to every node's config file:\n  cluster-id: \"%016[1]x\"", result.Cluster)
 	})
 }
 

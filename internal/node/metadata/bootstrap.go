@@ -47,6 +47,10 @@ func (s *Service) initCluster(deadline time.Duration, done func(error)) {
 		done(fmt.Errorf("node %d has cluster-id %016x, so it founds no cluster, and it has reached no member of that one: %w",
 			s.Config.ID, uint64(s.Config.Cluster), nodeerr.ErrUnavailable))
 		return
+	case s.Now() >= deadline && s.Directory.GetCluster() == 0 && s.hasPeer(isMember):
+		done(fmt.Errorf("node %d has reached an existing cluster, which has not admitted it; a single node first needs its cluster-id and a restart: %w",
+			s.Config.ID, nodeerr.ErrUnavailable))
+		return
 	case s.IsStopped() || (s.Now() >= deadline && len(missing) == 0):
 		done(fmt.Errorf("the metadata group has no leader yet: %w", nodeerr.ErrUnavailable))
 		return
