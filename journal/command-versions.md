@@ -74,6 +74,9 @@ OffsetCommit has no version, and a delayed commit has the bytes of a live client
 breaks no promise, while skipping it lost the last commit of consumers that exit. Arrival sequences, the accept queue's poll and the table of deletions are gone.
 Requests for one offset still keep the order in which the node has read them, and generations still fence members. A deletion or a static join still checks, without waiting, whether its connection is closed.
 
+That was not enough for a consumer that pipelines commits and exits. Its kernel resets the connection at the first response, the second cannot be written, and the third commit was dropped in 40 of 40 runs.
+A reset now ends no connection at the response to OffsetCommit or Heartbeat. Ignoring it for every request would also admit the Produce requests that their client repeats elsewhere.
+
 ## Beside release 0.4.0
 
 Its leader ignores a version. Refusing changes until the leader is upgraded would have stopped the rolling restart itself. Until finalization a node therefore takes that leader's

@@ -3,9 +3,11 @@ package kafka
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
+	"syscall"
 
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -178,7 +180,9 @@ func (c *connection) dispatch(frame []byte) error {
 			return closeErr
 		}
 	}
-	if err != nil {
+	// A consumer that exits does not repeat its asynchronous commits, so those that have arrived are still served.
+	isReset := errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET)
+	if err != nil && (!isReset || key != kmsg.OffsetCommit && key != kmsg.Heartbeat) {
 		return fmt.Errorf("%w: %w", errResponseNotSent, err)
 	}
 	return nil
