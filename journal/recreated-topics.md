@@ -27,7 +27,8 @@ A test with eight client libraries on real processes, with 30 old and 100 new re
 | A creation during a rebalance | kafka-python read 70 | It keeps its positions after `UNKNOWN_MEMBER_ID` in JoinGroup or SyncGroup | The member finishes the rebalance, and is removed at its next heartbeat or commit |
 | A new coordinator during a cooperative revocation, with large subscriptions (found by reading) | The old position was stored | The load evicted the owned partitions | Their topics stay in memory |
 
-kafka-python also keeps its positions if the commit before its own rejoin is refused. `REBALANCE_IN_PROGRESS` there would keep the member, but one that commits more often than it sends heartbeats would then rejoin for ever.
+kafka-python also keeps its positions if the commit before its own rejoin is refused: with a new partition count and a heartbeat every 14 s, it read 70. `REBALANCE_IN_PROGRESS` there would keep the member,
+but one that commits more often than it sends heartbeats would then rejoin for ever. It repeats a commit with a retriable error until a heartbeat fails, which has the same result, and a final error would end other clients.
 
 ## Leader epochs
 
@@ -49,7 +50,7 @@ Only beyond that does the lowest apply to all names. The first version dropped t
 
 **Left.** A consumer outside a consumer group that ignores leader epochs keeps its position, as with Apache Kafka: nothing in its requests names the deleted topic.
 Paused consumers with 30 old and 100 new records read all 100 in a consumer group (kcat, kafka-python, KafkaJS), and after `assign()` (Java, current librdkafka). With a fixed partition,
-librdkafka 2.0.2, sarama and kafka-go read 70, as does kafka-python 3.0.12, which forgets its epoch at an empty fetch. Their fetches equal those of a consumer that seeks to offset 30.
+librdkafka 2.0.2, sarama and kafka-go read 70, as does kafka-python 3.0.12, which forgets its epoch at an empty fetch, and Java after `seekToEnd` without a record. Their fetches equal those of a consumer that seeks to offset 30.
 A commit from outside a consumer group is stored as sent, with its epoch, from which Java and librdkafka detect the truncation. franz-go stops with `UNKNOWN_TOPIC_ID`, by its own design.
 
 **Tests.** `TestRunningConsumerReadsAllOfARecreatedTopic` (Java and librdkafka, running and paused), `TestPositionInADeletedTopicIsNotCommittedForItsSuccessor`,
