@@ -7,6 +7,23 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestCauseOfAStepDownLabelsOnlyOneElection(t *testing.T) {
+	c := newTestCluster(t, 3)
+	first := c.nodes[1]
+	first.StepDown(Cause{Reason: "test"})
+	first.GetLink(2).IsAlive = false // its messages still arrive
+	c.runFor(100 * time.Millisecond)
+	require.True(t, c.nodes[2].IsEstablishedLeader())
+	require.Equal(t, "test", c.nodes[2].GetElectionCause().Reason)
+
+	c.setConnected(2, 3, false)
+	c.nodes[2].propose("only the first leader receives this entry")
+	c.setConnected(2, 1, false)
+	c.runFor(2 * time.Second)
+	require.True(t, first.IsEstablishedLeader())
+	require.Equal(t, ReasonLeaderLost, first.GetElectionCause().Reason)
+}
+
 func TestVotersAnswerBeforeTheCandidateHasSyncedItsVote(t *testing.T) {
 	c := newTestCluster(t, 3)
 	candidate := c.nodes[2]
