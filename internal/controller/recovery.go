@@ -22,10 +22,10 @@ type RecordRecovery struct {
 	KnownTerm uint64    `json:"known_term"` // the highest that the recovery's plan has seen
 }
 
-// GetMinTerm returns a term that a recovery of group has reached or reserved.
+// GetMinTerm returns a term that group has reached or reserved: by a recovery, or as the successor of a deleted topic.
 func (c *Catalog) GetMinTerm(group *Group) uint64 {
 	if topic := c.Topics[group.Topic]; topic != nil {
-		return max(group.Recovery.FirstTerm, raft.GetFirstTerm(topic.Generations[group.ID]))
+		return max(group.Recovery.FirstTerm, raft.GetFirstTerm(topic.Generations[group.ID]), c.GetReleasedTerm(group.Topic))
 	}
 	return group.Recovery.FirstTerm
 }
