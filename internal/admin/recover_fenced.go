@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,28 +10,39 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
-	"pacelog/internal/raft"
 )
 
-// planWithFenced is planRecovery that considers fenced copies. One that holds more than the plan's source is a risk,
-// unless the operator chooses it as the source.
+// planWithFenced is planRecovery that considers fenced copies. Each one that may hold more than the plan's source is a risk.
 func planWithFenced(
 	group *controller.Group, copies map[ids.Node]*node.GroupCopies, choices *api.RecoverRequest, abandoned []ids.Node,
 ) (*api.Recovery, *node.RecoveryRequest, error) {
+	planSource := planRecovery
 	if choices.FencedSource != nil {
-		return planFencedSource(group, copies, choices, abandoned)
+		planSource = planFencedSource
 	}
-	plan, request, err := planRecovery(group, copies, choices, abandoned...)
+	plan, request, err := planSource(group, copies, choices, abandoned...)
 	if err != nil || plan.KeepsReplicas {
 		return plan, request, err
 	}
+	holder := copies[plan.Source.Node]
+	source := slices.DeleteFunc(slices.Concat(holder.Current, holder.Quarantined, holder.Fenced), func(report node.CopyReport) bool {
+		return request.StartsEmpty || report.StoreID != request.StoreID
+	})
 	for _, id := range slices.Sorted(maps.Keys(copies)) {
 		for _, fenced := range copies[id].Fenced {
-			end, sourceEnd := raft.LogEnd{Term: fenced.LastTerm, Index: fenced.LastIndex}, raft.LogEnd{Term: plan.Source.LastTerm, Index: plan.Source.LastIndex}
-			if fenced.History.EndOffset > 0 && (end.IsAfter(sourceEnd) || plan.LostOffsetCount > 0) {
-				addRisk(plan, choices.AcceptsLoss, fmt.Sprintf("Node %d has a fenced copy that ends at offset %d, and may hold records that the recovered log lacks.",
-					id, fenced.History.EndOffset), fmt.Sprintf("Recover from it alone with --fenced-source %d, or continue without it with --accept-loss", id))
+			if fenced.History.EndOffset == 0 || id == plan.Source.Node && fenced.StoreID == request.StoreID {
+				continue
 			}
+			// A damaged WAL can hide the end of a log, so the comparison is that of the choice of a source.
+			ranked, _ := rankSurvivors(map[ids.Node]*node.GroupCopies{id: {Current: source, Quarantined: []node.CopyReport{fenced}}})
+			advice := fmt.Sprintf("Recover from it alone with --fenced-source %d, or continue without it with --accept-loss", id)
+			if fenced.IsUnordered {
+				advice = "It is from another lineage's history, so continue with --accept-loss, and then run `pacelog group append-displaced`"
+			} else if plan.LostOffsetCount == 0 && len(ranked) > 0 && !ranked[0].IsQuarantined {
+				continue
+			}
+			addRisk(plan, choices.AcceptsLoss, fmt.Sprintf("Node %d has a fenced copy that ends at offset %d, and may hold records that the recovered log lacks.",
+				id, fenced.History.EndOffset), advice)
 		}
 	}
 	return plan, request, nil
@@ -38,13 +50,8 @@ func planWithFenced(
 
 // planFencedSource plans as if the chosen fenced copy were the only one. The others export what it lacks.
 func planFencedSource(
-	group *controller.Group, copies map[ids.Node]*node.GroupCopies, choices *api.RecoverRequest, abandoned []ids.Node,
+	group *controller.Group, copies map[ids.Node]*node.GroupCopies, choices *api.RecoverRequest, abandoned ...ids.Node,
 ) (*api.Recovery, *node.RecoveryRequest, error) {
-	holder := *choices.FencedSource
-	if copies[holder] == nil || len(copies[holder].Fenced) == 0 {
-		return nil, nil, newError(controller.CodeConflict, "node %d has reported no fenced copy of group %s that can be a source; "+
-			"one that was recovered in another lineage can only be read, with `pacelog group print-displaced`", holder, group.GetName())
-	}
 	others, err := rankSurvivors(copies)
 	if err != nil {
 		return nil, nil, err
@@ -55,12 +62,20 @@ func planFencedSource(
 	if err := checkElectableMajority(group, copies); err != nil {
 		return nil, nil, err
 	}
+	holder, fencedIndex := *choices.FencedSource, -1
+	if copies[holder] != nil {
+		fencedIndex = slices.IndexFunc(copies[holder].Fenced, func(report node.CopyReport) bool { return !report.IsUnordered })
+	}
+	if fencedIndex < 0 {
+		return nil, nil, newError(controller.CodeConflict, "node %d has reported no fenced copy of group %s that can be a source; "+
+			"one that was recovered in another lineage can only be read, with `pacelog group print-displaced`", holder, group.GetName())
+	}
 	soleCopies := map[ids.Node]*node.GroupCopies{}
 	for id, answer := range copies {
 		soleCopies[id] = &node.GroupCopies{KnownTerm: answer.KnownTerm, KnownLeader: answer.KnownLeader, PlacedNodes: listSilentMembers(group, copies)}
 	}
 	source := soleCopies[holder]
-	source.Quarantined, source.ReadError = copies[holder].Fenced[:1], copies[holder].ReadError
+	source.Quarantined, source.ReadError = copies[holder].Fenced[fencedIndex:][:1], copies[holder].ReadError
 	for _, other := range others {
 		source.KnownTerm = max(source.KnownTerm, other.report.Position.Term, other.report.History.CurrentTerm)
 	}
@@ -81,10 +96,17 @@ func planFencedSource(
 	return plan, request, nil
 }
 
-func describeFencedDirectories(directories []string) []string {
+// describeFencedDirectories advises their deletion only once no replica needs them.
+func (s *Service) describeFencedDirectories(ctx context.Context) []string {
+	directories, advice := s.node.ListFencedDirectories(), "delete it once the cluster is healthy"
 	if len(directories) == 0 {
 		return nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	if isNeeded, err := node.Await(ctx, s.node.MayNeedEarlierWAL); isNeeded || err != nil {
+		advice = "do not delete it yet, because a recovered replica may still read its WAL"
+	}
 	return []string{fmt.Sprintf("a recovery of the metadata group has fenced data that may hold acknowledged records (%s); read it with "+
-		"`pacelog group print-displaced DIRECTORY --group-id ID`, and delete it once the cluster is healthy", formatList(directories))}
+		"`pacelog group print-displaced DIRECTORY --group-id ID`, and %s", formatList(directories), advice)}
 }

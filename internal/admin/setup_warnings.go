@@ -32,7 +32,7 @@ func (s *Service) listSetupWarnings(ctx context.Context) []string {
 	if storage := s.storageWarnings.Load(); storage != nil {
 		warnings = append(warnings, *storage...)
 	}
-	return slices.Concat(warnings, describeDisplacedReplicas(s.node.ListDisplacedReplicas()), describeFencedDirectories(s.node.ListFencedDirectories()))
+	return slices.Concat(warnings, describeDisplacedReplicas(s.node.ListDisplacedReplicas()), s.describeFencedDirectories(ctx))
 }
 
 func (s *Service) getPeerAddresses(ctx context.Context) peers.Addresses {

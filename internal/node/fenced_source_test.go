@@ -1,13 +1,16 @@
 package node
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/recovery"
+	"pacelog/internal/raft"
 )
 
 func (s *scenario) getGroupCopies(m *testMember) (copies *GroupCopies) {
@@ -63,7 +66,57 @@ func TestFencedCopyOfAnotherRecoveryIsNoSource(t *testing.T) {
 	s.appendKeys("other history")
 	s.fenceLeaderAndSecond()
 	require.Len(t, s.second.node.ListFencedDirectories(), 1)
-	require.Empty(t, s.getGroupCopies(s.second).Fenced)
+	require.True(t, s.getGroupCopies(s.second).Fenced[0].IsUnordered)
 	request := RecoveryRequest{Group: testGroup, FromQuarantine: true, FromFenced: true}
 	require.ErrorContains(t, s.runRecovery(s.second, request), "has no quarantined replica")
+}
+
+// The group continues the terms of a recovered predecessor, and no participant has a replica that shows them.
+func TestFencedCopyOfARecoveredTopicsSuccessorIsASource(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t)
+	s.recoverAndFence(s.leader, testGroup)
+	s.requireConvergence()
+	s.executeOn(s.leader, controller.Command{DeleteTopic: &controller.DeleteTopic{Name: "topic"}})
+	s.runFor(10 * time.Second)
+	s.executeOn(s.leader, controller.Command{CreateTopic: &controller.CreateTopic{Name: "topic", GroupCount: 1, ReplicaCount: 1}})
+	s.runFor(5 * time.Second)
+	id := s.leader.node.GetCatalog().Topics["topic"].Groups[0]
+	holder := s.members[s.leader.node.GetCatalog().Groups[id].Voters[0]-1]
+	survivor, other := s.members[holder.id%3], s.members[(holder.id+1)%3]
+	require.EqualValues(t, 1, raft.GetGeneration(holder.node.groups.FindGroup(id).GetTerm()))
+	s.appendRandomValue(id, "key", "value")
+
+	s.cutPower(holder, other)
+	s.runFor(5 * time.Second)
+	s.recoverAndFence(survivor, ids.MetadataGroup)
+	s.start(holder)
+	s.runFor(10 * time.Second)
+	require.NoError(t, s.runRecovery(holder, RecoveryRequest{Group: id, FromQuarantine: true, FromFenced: true}))
+	require.EqualValues(t, 1, holder.node.groups.FindGroup(id).GetState().NextOffset)
+}
+
+func TestFencedDirectoryIsNeededUntilItsDeferredBlocksAreCopied(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t)
+	id := s.createTopicWithConfig("deferred", 1, nil)[0]
+	forceDeferral(s.second.node)
+	for index := range 300 {
+		s.appendRandomValue(id, fmt.Sprint(index), fmt.Sprint(index))
+	}
+	s.cutPower(s.third)
+	s.fenceLeaderAndSecond()
+	isWALNeeded := func() (isNeeded bool) {
+		s.awaitCall(func(done func(error)) {
+			s.second.node.MayNeedEarlierWAL(func(answer bool) { isNeeded = answer; done(nil) })
+		})
+		return isNeeded
+	}
+	require.False(t, isWALNeeded())
+	require.NoError(t, s.runRecovery(s.second, RecoveryRequest{Group: id, FromQuarantine: true, FromFenced: true}))
+	require.True(t, isWALNeeded())
+	for deadline := s.scheduler.Now() + time.Minute; isWALNeeded(); s.runFor(10 * time.Millisecond) {
+		require.Less(t, s.scheduler.Now(), deadline)
+	}
+	require.Zero(t, s.second.node.groups.FindGroup(id).GetCoverage().References.RawBytes)
 }

@@ -7,3 +7,8 @@ func (n *Node) ListFencedDirectories() []string { return n.recovery.ListFencedDi
 func (n *Node) CheckRecoveryBuilds(done func(error)) {
 	n.process.Loop.Post(func() { done(n.recovery.CheckBuilds()) })
 }
+
+// MayNeedEarlierWAL reports whether a replica may refer to the WAL of a quarantined or fenced incarnation.
+func (n *Node) MayNeedEarlierWAL(done func(bool)) {
+	n.process.Loop.Post(func() { done(n.deferral.MayNeedQuarantinedWAL()) })
+}

@@ -34,6 +34,8 @@ type CopyReport struct {
 	RecordedLogStart int64 `json:"recorded_log_start,omitempty"`
 	// NamedSnapshotEnd is the offset below which the file of a quarantined replica has its named producers.
 	NamedSnapshotEnd int64 `json:"named_snapshot_end,omitempty"`
+	// IsUnordered marks a fenced copy from a history that the catalog has not ordered. It can only be read.
+	IsUnordered bool `json:"is_unordered,omitempty"`
 }
 
 // CountHeldOffsets returns the number of offsets below the copy's end that are in none of its gaps.
@@ -50,7 +52,7 @@ type GroupCopies struct {
 	Incarnation ids.Incarnation `json:"incarnation,string"`
 	Current     []CopyReport    `json:"current"` // at most one
 	Quarantined []CopyReport    `json:"quarantined"`
-	Fenced      []CopyReport    `json:"fenced,omitempty"` // those that can be a sole source, the most complete first
+	Fenced      []CopyReport    `json:"fenced,omitempty"` // the most complete first
 	KnownTerm   uint64          `json:"known_term"`       // the last that a leader announced
 	// KnownLeader, unless nil, has announced that it leads, and answers this node's heartbeats.
 	KnownLeader *ids.Node `json:"known_leader,omitempty"`
@@ -70,6 +72,7 @@ type quarantinedReplica struct {
 	namedSnapshotEnd int64
 	directory        string // of its store
 	walRanges        []segment.Range
+	isUnordered      bool // see CopyReport
 	// unreadableRanges are still in the store's files, but not in the coverage of group.
 	unreadableRanges []segment.Range
 }
@@ -237,7 +240,7 @@ func (s *Service) GetGroupCopies(id ids.Group, done func(*GroupCopies)) {
 			buildReports := func(candidates []quarantinedReplica) (reports []CopyReport) {
 				for _, candidate := range candidates {
 					report := s.buildCopyReport(candidate.group)
-					report.WALRanges, report.NamedSnapshotEnd = candidate.walRanges, candidate.namedSnapshotEnd
+					report.WALRanges, report.NamedSnapshotEnd, report.IsUnordered = candidate.walRanges, candidate.namedSnapshotEnd, candidate.isUnordered
 					reports, readErr = append(reports, report), errors.Join(readErr, candidate.getUnreadableError())
 				}
 				return reports

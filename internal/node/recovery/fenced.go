@@ -64,8 +64,8 @@ func (s *Service) listFencedPaths(datadir.Identity) (paths []string, err error) 
 	return paths, err
 }
 
-// loadFenced is loadCopies for the fenced replicas that can be a source. A group ID or a generation from after the
-// fence belongs to a history that the catalog has not ordered, so such a replica can only be exported.
+// loadFenced is loadCopies for the fenced replicas. A group ID or a generation from after the fence belongs to a history
+// that the catalog has not ordered.
 func (s *Service) loadFenced(id ids.Group, done func([]quarantinedReplica, error)) {
 	var directories []datadir.FencedDirectory
 	var listErr error
@@ -76,15 +76,16 @@ func (s *Service) loadFenced(id ids.Group, done func([]quarantinedReplica, error
 		}
 		generation := slices.MinFunc(directories, func(a, b datadir.FencedDirectory) int { return int(a.Generation) - int(b.Generation) }).Generation
 		s.loadCopies(id, s.listFencedPaths, true, func(found []quarantinedReplica, readErr error) {
-			done(slices.DeleteFunc(found, func(candidate quarantinedReplica) bool {
+			for index, candidate := range found {
 				limit := generation // also for a store that an interrupted recovery has moved
 				for _, directory := range directories {
 					if strings.HasPrefix(candidate.directory, directory.Path) {
 						limit = directory.Generation
 					}
 				}
-				return raft.GetGeneration(candidate.group.GetHighestTerm(nil)) >= limit || !s.Metadata.GetCatalog().IsCreatedBefore(id, limit)
-			}), readErr)
+				found[index].isUnordered = raft.GetGeneration(candidate.group.GetHighestTerm(nil)) >= limit || !s.Metadata.GetCatalog().IsCreatedBefore(id, limit)
+			}
+			done(found, readErr)
 		})
 	})
 }

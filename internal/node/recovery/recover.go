@@ -193,7 +193,7 @@ func (s *Service) recoverQuarantined(request Request, done func(error)) {
 	}
 	load(request.Group, func(found []quarantinedReplica, readErr error) {
 		index := slices.IndexFunc(found, func(candidate quarantinedReplica) bool {
-			return request.StoreID == 0 || candidate.group.StoreID == request.StoreID
+			return !candidate.isUnordered && (request.StoreID == 0 || candidate.group.StoreID == request.StoreID)
 		})
 		if index < 0 {
 			done(errors.Join(fmt.Errorf("node %d has no quarantined replica of group %d", s.Config.ID, request.Group),
