@@ -362,6 +362,7 @@ func adoptForgottenGroups(c *cluster) {
 	})
 	c.history.addAssertion(promiseDurable, "forgotten groups", len(flood.groups), len(ids))
 	c.mustRunCLI("group forgotten adopt --policy delete " + floodTopic + " " + strings.Join(ids, ","))
+	recordEnd := c.recordFault("lost-majority", nodes[0])
 	for _, group := range c.listGroupSummaries("") {
 		command := fmt.Sprintf("group recover --force --accept-loss --fenced-source %d %s", nodes[1].id, group.Name)
 		c.history.addAssertion(promiseRecovery, "recovery of "+group.Name, true, waitUntil(recoveryTimeout, func() bool {
@@ -369,6 +370,7 @@ func adoptForgottenGroups(c *cluster) {
 			return err == nil
 		}))
 	}
+	recordEnd()
 	c.waitUntilHealthy()
 	for _, n := range nodes[1:] {
 		markers, err := filepath.Glob(filepath.Join(n.dataDirectory, "data-*", "fenced"))
