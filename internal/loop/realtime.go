@@ -61,7 +61,7 @@ func (l *Realtime) Now() time.Duration { return time.Since(l.origin) }
 // GetWallTime implements Loop.
 func (l *Realtime) GetWallTime() time.Time { return time.Now() }
 
-// SetFlush implements Loop. It must be called before the first Post or AdoptSocket.
+// SetFlush implements Loop. It must be called on the loop, or before the first Post or AdoptSocket.
 func (l *Realtime) SetFlush(flush func()) { l.flush = flush }
 
 // After implements Loop.

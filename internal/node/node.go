@@ -45,7 +45,6 @@ func Open(config Config, environment Environment) (*Node, error) {
 	if err := n.recoverState(); err != nil {
 		return nil, err
 	}
-	n.process.Loop.SetFlush(n.finishBatch)
 	n.process.Loop.Post(n.start)
 	return n, nil
 }
@@ -65,6 +64,7 @@ func (n *Node) recoverState() error {
 
 // start is the first task on the loop.
 func (n *Node) start() {
+	n.process.Loop.SetFlush(n.finishBatch) // not in Open, where the check of the peers' versions has already used the loop
 	n.process.StartTicker(n.tick)
 	n.applyCatchUpLimits()
 	n.metadata.StartMetadata()
