@@ -23,7 +23,38 @@ topic's settings, which would call possibly stored records invalid. HTTP answers
 The bold answers are chosen, and `TestUnverifiableRetryFailsWithoutADuplicate` runs them on all six clients. With the second row's code, that test stored Java's next batch twice; librdkafka had resent
 both batches together, and stored it once. The other cells come from the clients' sources.
 Wrong guess: that the other clients would all continue after the failed batch. kafka-python takes the error as fatal. KafkaJS gives the sequence to its next record, which fails too
-while that sequence is behind the last five batches; no stock client gets that far behind by itself.
+while that sequence is behind the last five batches, which KafkaJS does not reach by itself.
+
+## Java gets behind its last five batches
+
+Wrong guess: that no stock client does. While one batch awaits the response of a hung leader, Java sends later ones to the new leader, and retries the first after its request timeout.
+If DeleteRecords or compaction had removed that batch meanwhile, as Streams does with its repartition topics, a default producer stopped with `PRODUCER_FENCED`; 0.4.0 had answered `REQUEST_TIMED_OUT`
+until the client gave up. librdkafka, franz-go, sarama, kafka-python and aiokafka wait for the hung batch.
+
+| Option | Verdict |
+|---|---|
+| Remember more batches | Java's distance is bounded only by its throughput |
+| Skip the search for such clients | Gives up a comparison that still catches an application with its own batches |
+| **Where the search finds nothing to compare, trust the count of consecutive sequences** | Chosen, for clients that never reuse a sequence, and only if no loss can lie between the log start and the batch. sarama left that list, because it does not need the exception |
+
+The state bounds the batch's offset only from above. So a compacted topic with records from before cluster version 5, or with a given-up gap, keeps the final error.
+Tests: `TestRemovedOldRetryIsAcknowledgedIfItsSequencesAreUnique`, `TestOldRetryIsVerifiedOnlyIfNoRecoveryCanHaveLostIt`.
+
+## Producers that are rebuilt from a compacted log
+
+A recovery without a WAL took Kafka producers from the stored batches alone. With seven real clients, the retry of a batch that compaction had removed was written again, and replaced its key's newer value.
+Java also stored 500 records twice: compaction had split their batch, so the retry had other boundaries, got `OUT_OF_ORDER_SEQUENCE_NUMBER`, and was renumbered.
+
+| Option | Verdict |
+|---|---|
+| Keep each producer's last batch as an empty one, as Kafka does | Does not cover retention, and changes the log that consumers read |
+| Refuse the IDs that were issued before the recovery | IDs hold only their day, so new producers would be refused too |
+| Save Kafka producers at every sync | Two more syncs for every group, for a state that the log usually has |
+| **Save them in `named-producers` when a removal passes a remembered batch** | Chosen. A busy producer's last five batches are far from any removal, so it causes no write |
+
+The removal does not wait for the file, because a full disk must be able to delete. Offsets that no file covers need `--forget-producers`, whose text now names this case.
+Without the file, a retry with other boundaries than rebuilt batches is compared with the log instead of refused.
+Tests: `TestRecoveryWithoutAWALRemembersARemovedBatch`, `TestRetryOfASplitBatchIsNoConflictAfterARecovery`, `TestMergeKeepsABatchThatCompactionHasSplit`.
 
 ## Who is which client
 

@@ -182,7 +182,7 @@ func (p *logPlan) addProducerRisks(plan *api.Recovery, group *controller.Group, 
 	}
 	if len(unnamed) > 0 {
 		addRisk(plan, choices.ForgetsProducers, fmt.Sprintf("No intact WAL or producer file names the HTTP producers of offsets %s. If any used "+
-			"the parameter producer, its retry may be written again; Kafka producers are not affected.", formatRanges(unnamed)), recovery.ProducerChoices)
+			"the parameter producer, its retry may be written again, as may a Kafka batch that retention or compaction has removed.", formatRanges(unnamed)), recovery.ProducerChoices)
 	}
 }
 

@@ -78,8 +78,7 @@ var clientTable = []clientRow{
 			detachesPartitionsOfUnlistedNode | takesHintNotice,
 	}),
 	newClientRow(`^sarama `, ``, clientProfile{
-		traits: neverReusesSequences | backsOffAfterRedirect | prefersLeaderFromFetch11 | keepsEpochAtPreferredReplica |
-			acceptsLateEmptyBatch,
+		traits: backsOffAfterRedirect | prefersLeaderFromFetch11 | keepsEpochAtPreferredReplica | acceptsLateEmptyBatch,
 	}),
 	newClientRow(`^kgo `, ``, clientProfile{library: FranzGo, traits: acceptsLateEmptyBatch | takesFetchNotice | takesProduceNotice}),
 	// Before 1.22.2, franz-go gives a cancelled batch's sequences to new records, which may differ only in their timestamps.

@@ -82,7 +82,7 @@ func TestTimestampsAreStableOnlyForKnownClients(t *testing.T) {
 			appended := <-held
 			h.node.commit(appended)
 			require.Equal(t, test.isStable, appended.Fingerprint.HasStableTimestamps, "%+v at version %d", test, version)
-			require.Equal(t, slices.Contains([]string{"apache-kafka-java", "librdkafka", "sarama"}, test.softwareName), appended.Fingerprint.HasUniqueSequences, "%+v", test)
+			require.Equal(t, slices.Contains([]string{"apache-kafka-java", "librdkafka"}, test.softwareName), appended.Fingerprint.HasUniqueSequences, "%+v", test)
 		}
 	}
 }

@@ -24,7 +24,7 @@ func TestDroppedProducerWritesOnlyIfTheClusterForgetsProducers(t *testing.T) {
 	})
 	c.runFor(10 * time.Second)
 
-	require.Equal(t, replica.ErrSequenceGap, c.sendRequest(c.leader, c.buildRequest(0, "a")))
+	require.EqualError(t, c.sendRequest(c.leader, c.buildRequest(0, "a")), replica.ErrSequenceGap.Error()+", or the group has dropped its state")
 	c.requireResult(replica.ErrProducerForgotten, 0, "a")
 	c.openAnother().requireResult(replica.ErrProducerForgotten, 0, "a") // a client may reconnect for each attempt
 	c.requireConvergence("a")

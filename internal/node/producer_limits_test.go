@@ -64,6 +64,9 @@ func TestExpiredProducerIsNotForgottenWhenItsTableFills(t *testing.T) {
 
 		c.setClusterSetting("producers.max.per.group", "1")
 		c.runFor(30 * time.Second)
+		if g := c.leader.getGroup(); g.UsesProducerStore() {
+			require.True(t, g.HasEvictedProducers())
+		}
 		require.NoError(t, c.checkRetryWritesNothing(buildRetry))
 		s.connectProducer().requireResult(nil, 0, "of a new producer")
 		c.requireConvergence("a", "of a new producer")

@@ -22,6 +22,8 @@ type Outcome struct {
 	Err         error
 	BaseOffset  int64
 	IsDuplicate bool
+	// IsVerified means that ErrDuplicate holds even if retention or compaction has removed the records to compare.
+	IsVerified bool
 }
 
 // Completer receives the outcome of a proposal exactly once.
@@ -97,7 +99,8 @@ func (d *Deduplication) IsPending() bool { return d.isPending }
 // MayBeStored reports whether an earlier attempt of the proposal may be in the log.
 func (d *Deduplication) MayBeStored() bool {
 	return d.Classification == DuplicateBatch || d.Classification == ProducerLoading ||
-		errors.Is(d.outcome.Err, ErrProducerUnavailable) || errors.Is(d.outcome.Err, ErrSequenceTooOld) || errors.Is(d.outcome.Err, ErrFencedEpoch)
+		errors.Is(d.outcome.Err, errMayBeForgotten) || errors.Is(d.outcome.Err, ErrProducerUnavailable) ||
+		errors.Is(d.outcome.Err, ErrSequenceTooOld) || errors.Is(d.outcome.Err, ErrFencedEpoch)
 }
 
 // waiter holds an outcome until the entry (index, term) commits.
@@ -216,7 +219,7 @@ func (r *Replica) checkSequence(known *producer, p *Proposal, incoming *producer
 		return r.checkKnownProducer(known, p, incoming)
 	case !incoming.isNamed() && !p.AllowsForgetting && r.mayBeDropped(incoming.key.id):
 		if !p.MayResume { // librdkafka would answer the final error of a first attempt with a new epoch, again and again
-			return &Outcome{Err: ErrSequenceGap}
+			return &Outcome{Err: errMayBeForgotten}
 		}
 		return &Outcome{Err: ErrProducerForgotten}
 	case !incoming.isNamed() && incoming.sequence != 0 && !r.maySkipSequences(p, incoming.key.id):

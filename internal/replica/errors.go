@@ -26,6 +26,9 @@ var (
 // ErrPermanentGap is a sequence gap that has outlasted the client's resends.
 var ErrPermanentGap = fmt.Errorf("%w, and its client has not sent it again", ErrSequenceGap)
 
+// errMayBeForgotten is the retriable error that precedes ErrProducerForgotten.
+var errMayBeForgotten = fmt.Errorf("%w, or the group has dropped its state", ErrSequenceGap)
+
 // The causes of ErrSequenceTooOld, which is the answer to every retry that can be neither acknowledged nor written.
 // It is final, and leaves open whether an earlier attempt was stored.
 var (

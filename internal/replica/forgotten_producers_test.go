@@ -45,7 +45,9 @@ func TestRetryOfADroppedProducerIsWrittenOnlyIfForgettingIsAllowed(t *testing.T)
 
 	for sequence := range int32(2) {
 		h.PrefetchProducer(buildBatch(droppedID, 0, sequence, 1), nil)
-		require.Equal(t, ErrSequenceGap, h.append(Proposal{Batch: buildBatch(droppedID, 0, sequence, 1)}).Err, "a first attempt")
+		firstAttempt := Proposal{Batch: buildBatch(droppedID, 0, sequence, 1)}
+		require.ErrorIs(t, h.append(firstAttempt).Err, ErrSequenceGap)
+		require.True(t, new(h.Deduplicate(&firstAttempt)).MayBeStored(), "the topic's settings must not call it invalid")
 		require.Equal(t, ErrProducerForgotten, h.appendAfterLoad(droppedID, sequence).Err)
 	}
 	require.Equal(t, ErrProducerForgotten, h.appendKafka(droppedID, 1, 0, 1).Err, "a new epoch may have been dropped too")

@@ -7,6 +7,7 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/raft"
+	"pacelog/internal/storage/segment"
 	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
@@ -71,7 +72,8 @@ func (p *producer) moveToSequence(sequence int64) {
 	}
 }
 
-// checkKafkaSequence is checkSequence for a Kafka batch of the producer's epoch.
+// checkKafkaSequence is checkSequence for a Kafka batch of the producer's epoch. ErrDuplicate is provisional: the node
+// compares the batch with the log below BaseOffset before it answers.
 func (p *producer) checkKafkaSequence(s *producerSequence) *Outcome {
 	nextSequence, check := p.getNextSequence(), kafkaCheck(s.check)
 	if s.sequence == nextSequence {
@@ -90,8 +92,20 @@ func (p *producer) checkKafkaSequence(s *producerSequence) *Outcome {
 			return &Outcome{Err: ErrSequenceConflict}
 		}
 	}
-	// The node compares the batch with the log below BaseOffset before it answers.
 	return &Outcome{Err: ErrDuplicate, BaseOffset: p.window[p.windowCount-1].offset}
+}
+
+// hasWrittenSequences reports whether known has written all sequences of s, and no recovery can have lost them while
+// they were in the log.
+func (r *Replica) hasWrittenSequences(known *producer, s *producerSequence) bool {
+	distance, count := (known.getNextSequence()-s.sequence)&sequenceMask, kafkaCheck(s.check).getOffsetCount()
+	if distance < count || distance > known.sequenceCount {
+		return false
+	}
+	// Each later sequence took at least one offset.
+	logStart, maxEndOffset := r.state.LogStart, known.getLastOffset()+known.getLastOffsetCount()-distance+count
+	return maxEndOffset <= logStart || !r.MayBeLost(logStart) &&
+		!slices.ContainsFunc(r.state.lostRanges, func(lost segment.Range) bool { return lost.End > logStart && lost.Start < maxEndOffset })
 }
 
 // checkKnownProducer is producer.checkSequence with the cases in which a Kafka producer continues at another
@@ -139,6 +153,13 @@ func (r *Replica) checkKnownProducer(known *producer, p *Proposal, s *producerSe
 		if index >= 0 && !kafkaCheck(compared.check).mayBeRegrouped(kafkaCheck(known.window[index].check)) {
 			return nil
 		}
+		// A recovery takes batches without a fingerprint from the log, where compaction may have split them.
+		if kafkaCheck(known.window[known.windowCount-1].check).getFingerprint() == 0 {
+			outcome = &Outcome{Err: ErrDuplicate, BaseOffset: lastOffset + known.getLastOffsetCount()}
+		}
+	}
+	if outcome != nil && errors.Is(outcome.Err, ErrDuplicate) {
+		outcome.IsVerified = p.Fingerprint.HasUniqueSequences && r.hasWrittenSequences(known, s)
 	}
 	return outcome
 }

@@ -5,17 +5,39 @@ import (
 	"pacelog/internal/wire"
 )
 
-// Stored batches do not name their producer. A snapshot of the named producers therefore becomes durable before the
-// segments do, so a recovery without a WAL knows who wrote the records that it keeps. Nothing else reads it.
+// Stored batches do not name their producer. A snapshot of the producers therefore becomes durable before the segments
+// with a named append do, so a recovery without a WAL knows who wrote the records that it keeps. Nothing else reads it.
+// A Kafka producer needs the snapshot only once retention or compaction may remove one of its remembered batches.
+
+// SnapshotVersion identifies the content of a snapshot that the log cannot replace.
+type SnapshotVersion struct {
+	Generation uint64
+	// NamedEnd is above the base offset of the last named append that the table has held, and RemovedEnd above that
+	// of the last remembered Kafka batch that may be removed.
+	NamedEnd, RemovedEnd int64
+}
 
 // GetNamedSnapshotVersion changes whenever the snapshot has to be replaced. It is zero if none is needed.
-func (r *Replica) GetNamedSnapshotVersion() Version {
-	return Version{raft.GetGeneration(r.GetTermAt(r.GetCommitIndex())), r.namedEndOffset}
+func (r *Replica) GetNamedSnapshotVersion() SnapshotVersion {
+	current := r.snapshotVersion
+	current.Generation = raft.GetGeneration(r.GetTermAt(r.GetCommitIndex()))
+	return current
 }
 
 func (r *Replica) noteNamedAppend(p *producer) {
 	if p.key.name != "" {
-		r.namedEndOffset = max(r.namedEndOffset, p.getLastOffset()+1)
+		r.snapshotVersion.NamedEnd = max(r.snapshotVersion.NamedEnd, p.getLastOffset()+1)
+	}
+}
+
+// noteRemovedBatches follows a change of the log start or the compaction point.
+func (r *Replica) noteRemovedBatches() {
+	for _, p := range r.producers.list {
+		for _, stored := range p.window[:p.windowCount] {
+			if p.key.name == "" && stored.offset < max(r.state.LogStart, r.state.CompactionPoint) {
+				r.snapshotVersion.RemovedEnd = max(r.snapshotVersion.RemovedEnd, stored.offset+1)
+			}
+		}
 	}
 }
 
@@ -23,22 +45,18 @@ func (r *Replica) noteNamedAppend(p *producer) {
 // releases ignore the field.
 const snapshotEvictionsTag = 1
 
-// EncodeNamedSnapshot returns the committed named producers that no producer file holds.
+// EncodeNamedSnapshot returns the committed producers that no producer file holds.
 func (r *Replica) EncodeNamedSnapshot() []byte {
-	var unwritten, named producerTable
-	unwritten.addUnwrittenProducers(&r.evicted)
-	for _, list := range [][]*producer{unwritten.list, r.producers.list} { // the decoder keeps the last state of a name
-		for _, p := range list {
-			if p.key.name != "" {
-				named.list = append(named.list, p)
-			}
-		}
+	var producers producerTable
+	producers.addUnwrittenProducers(&r.evicted)
+	for _, p := range r.producers.list {
+		*producers.getOrCreate(p.key) = *p
 	}
 	var w wire.Writer
 	history := r.GetRecentHistory()
 	history.Encode(&w)
-	if named.encode(&w, r.state.usesTaggedFields()); r.state.usesTaggedFields() {
-		w.PutField(producerFieldsTag, named.encodeFields)
+	if producers.encode(&w, r.state.usesTaggedFields()); r.state.usesTaggedFields() {
+		w.PutField(producerFieldsTag, producers.encodeFields)
 	}
 	if r.HasEvictedProducers() {
 		w.PutField(snapshotEvictionsTag, func(w *wire.Writer) { encodeEvictionState(&r.state, w) })
@@ -60,7 +78,7 @@ func (r *Replica) GetNamedSnapshotEnd(snapshot []byte) int64 {
 // isOwn means that the snapshot is from that replica's directory, and then it may raise request.Generation.
 func (s SharedState) AddNamedSnapshot(snapshot []byte, request *StateRequest, isOwn bool) {
 	reader := wire.Reader{Buffer: snapshot}
-	history, named := DecodeRecentHistory(&reader), decodeProducerTable(&reader)
+	history, producers := DecodeRecentHistory(&reader), decodeProducerTable(&reader)
 	if isOwn {
 		request.Generation = max(request.Generation, s.replica.state.LastRecovery.Generation, history.getGeneration())
 	}
@@ -77,12 +95,12 @@ func (s SharedState) AddNamedSnapshot(snapshot []byte, request *StateRequest, is
 	}
 	for tag, field := range reader.GetFields() {
 		if tag == producerFieldsTag {
-			named.decodeFields(field)
+			producers.decodeFields(field)
 		} else if tag == snapshotEvictionsTag && isOwn {
 			decodeEvictionState(&s.replica.state, field)
 		}
 	}
-	for _, p := range named.list {
+	for _, p := range producers.list {
 		if p.truncateWindow(sharedEnd); p.windowCount > 0 && p.getLastOffset() >= request.FirstUnappliedOffset {
 			known := s.replica.producers.getOrCreate(p.key)
 			p.beforeGroupCount = known.beforeGroupCount

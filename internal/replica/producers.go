@@ -86,7 +86,7 @@ type producer struct {
 	owner    uint64
 	epoch    int64
 	lastTime int64
-	// sequenceCount is how many consecutive Kafka sequences this epoch has written. Only release 0.4.0 decides by it.
+	// sequenceCount is how many consecutive Kafka sequences this epoch has written.
 	sequenceCount int64
 	windowCount   int
 	window        [windowLength]rememberedAppend // newest first

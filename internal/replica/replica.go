@@ -53,8 +53,8 @@ type Replica struct {
 	salvage       salvageState
 	// firstUnappliedOffset is nil unless a salvage or AdoptStoredRecords has skipped entries.
 	firstUnappliedOffset *int64
-	// namedEndOffset is above the base offset of the last named append that the table has held.
-	namedEndOffset int64
+	// snapshotVersion lacks its Generation.
+	snapshotVersion SnapshotVersion
 	// minDurableIndex is raft.Group.GetMinDurableIndex as of the last applied retention entry that has it, or 0.
 	minDurableIndex uint64
 	// hasReportedBound means that ResolvePreviousAppend has answered since the last StartGroupCountCheck.

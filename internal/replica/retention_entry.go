@@ -73,6 +73,7 @@ func (r *Replica) applyRetention(entry *raft.Entry) {
 		s.PurgeCandidateTime, s.HasPurgeWaitStarted = entry.Time, true
 	}
 	s.applyRetention(data.Retention, entry.Time)
+	r.noteRemovedBatches()
 	if data.minDurableIndex != nil {
 		r.minDurableIndex = *data.minDurableIndex
 	}

@@ -66,8 +66,8 @@ func (r *Replica) verifyRetry(known *producer, index int, p *Proposal) *Outcome 
 	}
 	fingerprint, isRemoved := kafkaCheck(stored.check).getFingerprint(), errors.Is(result, ErrSequenceTooOld)
 	hasHash := p.Named == nil && fingerprint&batch.HashFlag != 0
-	// Different records can have the same CRC-32C, so it identifies a batch only if its client never reuses a sequence.
-	isIdentified := hasHash || fingerprint != 0 && p.Fingerprint.HasUniqueSequences
+	// Different records can have the same CRC-32C, so without a hash only the sequence can identify a batch.
+	isIdentified := hasHash || p.Fingerprint.HasUniqueSequences
 	switch {
 	case !hasHash && (isRemoved || errors.Is(result, ErrProducerUnavailable)) && r.MayBeLost(stored.offset):
 	case result == nil, p.Named != nil, errors.Is(result, ErrDuplicate), isRemoved && isIdentified:

@@ -162,6 +162,7 @@ func (r *Replica) DecodeState(encoded []byte) (func(), error) {
 		for _, p := range producers.list {
 			r.noteNamedAppend(p)
 		}
+		r.noteRemovedBatches()
 		r.evicted.SetCommitted(state.evictions.count, state.evictions.dropped)
 	}, reader.Err
 }

@@ -202,6 +202,9 @@ func mergeProducers(newer, older producer) producer {
 	merged := newer
 	merged.windowCount, merged.sequenceCount = 0, 0
 	for _, next := range slices.CompactFunc(appends, func(a, b rememberedAppend) bool { return a.offset == b.offset }) {
+		if merged.windowCount > 0 && merged.key.name == "" && next.offset < merged.getLastOffset()+merged.getLastOffsetCount() {
+			continue // a part of the previous batch, which compaction has split
+		}
 		merged.record(&producerSequence{newer.key, newer.owner, newer.epoch, next.sequence, next.check}, next.offset, newer.lastTime)
 		for _, part := range []*producer{&newer, &older} {
 			if part.window[0].offset == next.offset {

@@ -47,8 +47,8 @@ func (c *appendCompleter) Complete(outcome replica.Outcome) {
 		// Clients take ErrDuplicate for success, and the producer's state has no fingerprint of this batch.
 		reads, deadline := r.service.Reads, r.arrivalTime+r.Timeout/2
 		reads.CompareOldRetry(r.group, r.Batch, r.Fingerprint.HasStableTimestamps, outcome.BaseOffset, deadline, func(err error) {
-			if errors.Is(err, replica.ErrDuplicate) {
-				r.sendConfirmedAnswer(replica.Outcome{Err: err})
+			if errors.Is(err, replica.ErrDuplicate) || outcome.IsVerified && errors.Is(err, replica.ErrSequenceTooOld) {
+				r.sendConfirmedAnswer(replica.Outcome{Err: replica.ErrDuplicate})
 			} else {
 				r.sendAnswer(replica.Outcome{Err: err})
 			}

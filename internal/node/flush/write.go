@@ -63,11 +63,12 @@ type groupState struct {
 	usesReferences bool
 	baseSequence   uint64
 
-	// snapshotVersion is that of the saved named producers. Writes wait during a sync with isSavingSnapshot, which would
+	// snapshotVersion is that of the saved producers. Writes wait during a sync with isSavingSnapshot, which would
 	// otherwise make later appends durable too.
-	snapshotVersion  replica.Version
+	snapshotVersion  replica.SnapshotVersion
 	isSavingSnapshot bool
 	isSnapshotDue    bool
+	removedEnd       int64 // of the snapshot version at the previous tick
 
 	cachedOffset, markOffset int64
 	markTime                 time.Duration
@@ -95,10 +96,12 @@ func (q *Flusher) TickFlush(g *group.Group) {
 			q.queuedBytes += queued.rawBytes
 		}
 	}
-	if g.GetRecentBytes() == 0 && f.snapshotVersion == g.GetNamedSnapshotVersion() {
+	snapshotVersion := g.GetNamedSnapshotVersion()
+	if g.GetRecentBytes() == 0 && f.snapshotVersion == snapshotVersion {
 		f.syncTime = now
 	}
-	f.isSnapshotDue = f.isSnapshotDue && f.snapshotVersion != g.GetNamedSnapshotVersion()
+	f.isSnapshotDue = (f.isSnapshotDue || f.removedEnd != snapshotVersion.RemovedEnd) && f.snapshotVersion != snapshotVersion
+	f.removedEnd = snapshotVersion.RemovedEnd
 	isPinOld, maxCopyBytes := g.IsPinOld(), q.Limits.CopyBytes
 	if g.Config != nil && g.Config.Compact && g.Config.MaxCompactionLagMillis > 0 {
 		maxCopyBytes = 0 // a copy in a later WAL file could be retained beyond the deadline

@@ -4,6 +4,7 @@ package clients_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"strings"
@@ -22,7 +23,8 @@ import (
 )
 
 // A client has no outcome for its stored batch "removed", nor for "kept" if it pipelines. By the time of its retries, the
-// first is outside the producer's five remembered batches and has been deleted, so the node cannot verify it.
+// first is outside the producer's five remembered batches and has been deleted, so the node cannot verify it, unless the client never
+// reuses a sequence and the producer has skipped none since.
 func TestUnverifiableRetryFailsWithoutADuplicate(t *testing.T) {
 	t.Parallel()
 	for name, client := range map[string]struct {
@@ -31,13 +33,15 @@ func TestUnverifiableRetryFailsWithoutADuplicate(t *testing.T) {
 		expectedError string
 		// stopsProducer holds if the error is fatal, or if the client gives the same sequence to its next record.
 		stopsProducer bool
+		skipsSequence bool
 	}{
-		"java":         {startJavaSender, true, "ProducerFencedException", true},
-		"librdkafka":   {startPythonSender, true, "UNKNOWN_PRODUCER_ID", true},
-		"franz":        {startFranzSender, true, "UNKNOWN_SERVER_ERROR", false},
-		"sarama":       {startSaramaSender, false, "Unexpected (unknown?) server error", false},
-		"kafka-python": {startKafkaPythonSender, false, "UnknownError", true},
-		"kafkajs":      {startKafkaJSSender, false, "unexpected error", true},
+		"java":                {startJavaSender, true, "ProducerFencedException", true, true},
+		"librdkafka":          {startPythonSender, true, "UNKNOWN_PRODUCER_ID", true, true},
+		"java without a skip": {startJavaSender, true, "", false, false},
+		"franz":               {startFranzSender, true, "UNKNOWN_SERVER_ERROR", false, false},
+		"sarama":              {startSaramaSender, false, "Unexpected (unknown?) server error", false, false},
+		"kafka-python":        {startKafkaPythonSender, false, "UnknownError", true, false},
+		"kafkajs":             {startKafkaJSSender, false, "unexpected error", true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -63,16 +67,29 @@ func TestUnverifiableRetryFailsWithoutADuplicate(t *testing.T) {
 				s.waitForLogEnd(direct, int64(2+index))
 			}
 			const removedSequence, windowLength = 1, 5
-			for sequence := int32(1 + len(unanswered)); sequence <= removedSequence+windowLength; sequence++ {
+			sendFiller := func(sequence int32) error {
 				response, err := direct.Call(affectedPartition.NewProduceRequest(producerID, sequence, time.Minute, batch.Record{Value: []byte("filler")}))
 				require.NoError(t, err)
 				_, err = history.GetProducedOffset(response)
-				require.NoError(t, err)
+				return err
+			}
+			for sequence := int32(1 + len(unanswered)); sequence <= removedSequence+windowLength; sequence++ {
+				require.NoError(t, sendFiller(sequence))
+			}
+			if gapSequence := int32(removedSequence + windowLength + 2); client.skipsSequence {
+				require.Eventually(t, func() bool { return errors.Is(sendFiller(gapSequence), kerr.OutOfOrderSequenceNumber) }, testcluster.Timeout, 100*time.Millisecond)
+				s.WaitUntil("the producer continues after the gap", func(context.Context) error { return sendFiller(gapSequence + 1) })
 			}
 			deleteRecordsBefore(t, direct, removedSequence+1)
 			s.proxy.resetSignal.Store(nil)
 			close(resetSignal)
 
+			if client.expectedError == "" {
+				require.NoError(t, s.waitForOutcome("removed"))
+				require.NoError(t, s.waitForOutcome("kept"))
+				require.Equal(t, 1, strings.Count(s.MustRun("", "consume", affectedTopic), "kept"))
+				return
+			}
 			require.ErrorContains(t, s.waitForOutcome("removed"), client.expectedError)
 			if client.isPipelining {
 				_ = s.waitForOutcome("kept") // a failure is correct too
