@@ -39,7 +39,6 @@ var (
 	errFencedEpoch      = errorKind{http.StatusConflict, "fenced_epoch"}
 	errSequenceConflict = errorKind{http.StatusConflict, "sequence_conflict"}
 	errSequenceTooOld   = errorKind{http.StatusConflict, "sequence_too_old"}
-	errProducerLimit    = errorKind{http.StatusConflict, "producer_limit"}
 	errTooLarge         = errorKind{http.StatusRequestEntityTooLarge, "too_large"}
 	errContentEncoding  = errorKind{http.StatusUnsupportedMediaType, "unsupported_encoding"}
 	errOffsetOutOfRange = errorKind{http.StatusRequestedRangeNotSatisfiable, "offset_out_of_range"}
@@ -71,7 +70,6 @@ var nodeErrors = []struct {
 	{replica.ErrFencedEpoch, errFencedEpoch},
 	{replica.ErrSequenceConflict, errSequenceConflict},
 	{replica.ErrSequenceTooOld, errSequenceTooOld},
-	{replica.ErrProducerLimit, errProducerLimit},
 	{replica.ErrProducerOwner, errProducerOwner},
 	{batch.ErrTooLarge, errTooLarge},
 	{errBelowMinOffset, errReplicaBehind},

@@ -15,7 +15,6 @@ var (
 	ErrSequenceConflict    = errors.New("the sequence is stored with different content")
 	ErrSequenceReused      = errors.New("other records are stored at this sequence; a retry on this connection confirms the new ones")
 	ErrSequenceTooOld      = errors.New("the append cannot be compared with its sequence, so an earlier attempt may or may not be stored")
-	ErrProducerLimit       = errors.New("the group has reached its limit of producers") // unused, but it has a code between nodes
 	ErrProducerMemory      = errors.New("the producer tables have no room for a new producer")
 	ErrStaleGroupCount     = errors.New("the key was mapped with an outdated group count of the topic")
 	ErrProducerOwner       = errors.New("the producer belongs to another user")
