@@ -13,6 +13,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/node/recovery"
+	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/segment"
 )
@@ -263,7 +264,7 @@ func planRecovery(
 	if err := checkElectableMajority(group, copies); err != nil {
 		return nil, nil, err
 	}
-	request.RedundantCopies = listRedundantCopies(group.ID, others, abandoned)
+	request.RedundantCopies = listRedundantCopies(group.ID, source, others, abandoned)
 	recovery.UnreachableNodes = listSilentMembers(group, copies, source.report, slices.MaxFunc(survivors, compareLogs).report)
 	requireAbandonment(recovery, recovery.UnreachableNodes, abandoned)
 	recovery.Confirmation = formatConfirmation(group, recovery, fmt.Sprintf("%d-%t", source.LastIndex, source.IsQuarantined))
@@ -274,9 +275,12 @@ func planRecovery(
 }
 
 // listRedundantCopies returns the current replicas among others that must and can export what the recovered log lacks.
-func listRedundantCopies(id ids.Group, others []survivor, abandoned []ids.Node) (redundant []recovery.RedundantCopy) {
+// That excludes those of another generation: at an offset that compaction or retention has emptied, an export cannot tell
+// whether the log had their record or a recovery had reused the offset.
+func listRedundantCopies(id ids.Group, source survivor, others []survivor, abandoned []ids.Node) (redundant []recovery.RedundantCopy) {
 	for _, other := range others {
-		if !other.IsQuarantined && !slices.Contains(abandoned, other.Node) && len(other.report.HungRanges) == 0 {
+		isSameGeneration := raft.GetGeneration(other.LastTerm) == raft.GetGeneration(source.LastTerm)
+		if isSameGeneration && !other.IsQuarantined && !slices.Contains(abandoned, other.Node) && len(other.report.HungRanges) == 0 {
 			redundant = append(redundant, recovery.RedundantCopy{
 				Group: id, Node: other.Node, StoreID: other.report.StoreID, LastTerm: other.LastTerm, LastIndex: other.LastIndex,
 			})
