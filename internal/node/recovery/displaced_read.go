@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"path"
 	"slices"
 	"strings"
@@ -48,119 +49,119 @@ func OpenDisplaced(files vfs.FS, directory string, id ids.Group) (*Displaced, er
 	return d, nil
 }
 
-// VisitBatches calls visit once for each distinct batch. Those of one term are in offset order.
+// VisitBatches calls visit once for each distinct batch, in the order of term and offset. It reports unreadable data after it
+// has visited the rest.
 func (d *Displaced) VisitBatches(visit func(batch.Batch) error) error {
-	type batchKey struct {
-		run      TermRun
-		checksum uint32
-	}
-	isVisited := map[batchKey]bool{}
-	visitNew := func(batches []byte) error {
-		for data := range batch.Split(batches) {
-			if key := (batchKey{getBatchRun(data), data.GetChecksum()}); !isVisited[key] {
-				isVisited[key] = true
-				if err := visit(data); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	}
+	merger := &batchMerger{visit: visit, isVisited: map[batchKey]bool{}}
+	var readErr error
 	switch {
 	case d.IsExport:
-		return d.readExport(visitNew)
+		readErr = d.readExport(merger)
 	case slices.Contains(d.names, datadir.StoresName):
-		return d.readIncarnation(visitNew)
+		readErr = d.readIncarnation(merger)
+	default: // Where both stores hold an offset, the replica's own may refer to a WAL file that is gone.
+		readErr = d.readStores([]string{datadir.DisplacedRecentName, datadir.DisplacedSegmentsName}, segment.Options{}, merger)
 	}
-	// Where both stores hold an offset, the replica's own may refer to a WAL file that is gone.
-	return d.readStores([]string{datadir.DisplacedRecentName, datadir.DisplacedSegmentsName}, segment.Options{}, visitNew)
+	if merger.addBatches(nil); merger.err == nil && readErr != nil {
+		return fmt.Errorf("skipped unreadable data: %w", readErr)
+	}
+	return merger.err
 }
 
-// readExport reports the damaged files after it has read the others.
-func (d *Displaced) readExport(visit func([]byte) error) (readErr error) {
+type batchKey struct {
+	run      TermRun
+	checksum uint32
+}
+
+// batchMerger sorts and deduplicates overlapping lists of batches. It visits nothing after the first error of visit.
+type batchMerger struct {
+	visit     func(batch.Batch) error
+	pending   []batch.Batch
+	isVisited map[batchKey]bool
+	err       error
+}
+
+// addBatches queues the sorted batches, and visits the queued ones that precede them, or all if batches is empty.
+func (m *batchMerger) addBatches(batches []batch.Batch) {
+	compareBatches := func(a, b batch.Batch) int {
+		return cmp.Or(cmp.Compare(a.GetLeaderEpoch(), b.GetLeaderEpoch()), cmp.Compare(a.GetBaseOffset(), b.GetBaseOffset()))
+	}
+	m.pending = append(m.pending, batches...)
+	slices.SortStableFunc(m.pending, compareBatches)
+	for ; m.err == nil && len(m.pending) > 0 && (len(batches) == 0 || compareBatches(m.pending[0], batches[0]) < 0); m.pending = m.pending[1:] {
+		if key := (batchKey{getBatchRun(m.pending[0]), m.pending[0].GetChecksum()}); !m.isVisited[key] {
+			m.isVisited[key], m.err = true, m.visit(m.pending[0])
+		}
+	}
+}
+
+func (d *Displaced) readExport(merger *batchMerger) (readErr error) {
 	for _, name := range d.names {
-		if !strings.HasSuffix(name, exportFileSuffix) {
+		if !strings.HasSuffix(name, exportFileSuffix) || merger.err != nil {
 			continue
 		}
 		if batches, err := vfs.ReadSmallFile(d.files, path.Join(d.directory, name)); err != nil {
 			readErr = errors.Join(readErr, fmt.Errorf("read %s: %w", name, err))
-		} else if err := visit(batches); err != nil {
-			return err
+		} else {
+			merger.addBatches(slices.Collect(batch.Split(batches)))
 		}
 	}
 	return readErr
 }
 
-// readIncarnation inserts the batches of the WAL among those of the stores.
-func (d *Displaced) readIncarnation(visit func([]byte) error) error {
-	var logged []batch.Batch
-	walErr := visitWALBatches(d.files, d.directory, d.Group, func(data batch.Batch) { logged = append(logged, data) })
-	compareBatches := func(a, b batch.Batch) int {
-		return cmp.Or(cmp.Compare(a.GetLeaderEpoch(), b.GetLeaderEpoch()), cmp.Compare(a.GetBaseOffset(), b.GetBaseOffset()))
-	}
-	slices.SortStableFunc(logged, compareBatches)
-	visitLogged := func(next batch.Batch) (err error) {
-		for ; err == nil && len(logged) > 0 && (next == nil || compareBatches(logged[0], next) < 0); logged = logged[1:] {
-			err = visit(logged[0])
-		}
-		return err
-	}
+func (d *Displaced) readIncarnation(merger *batchMerger) error {
+	walErr := visitWALBatches(d.files, d.directory, d.Group, func(data batch.Batch) { merger.pending = append(merger.pending, data) })
 	names, err := d.files.List(path.Join(d.directory, datadir.StoresName))
 	options := segment.Options{GetWALDirectory: func(logID int64) string {
 		return path.Join(path.Dir(d.directory), datadir.FormatIncarnationName(ids.Incarnation(logID)), datadir.WALDirectoryName)
 	}}
 	for _, name := range names {
-		if id, _, isStore := datadir.ParseStoreName(name); err == nil && isStore && id == d.Group {
-			err = d.readStores([]string{path.Join(datadir.StoresName, name)}, options, func(batches []byte) error {
-				for data := range batch.Split(batches) {
-					if err := visitLogged(data); err != nil {
-						return err
-					}
-					if err := visit(data); err != nil {
-						return err
-					}
-				}
-				return nil
-			})
+		if id, _, isStore := datadir.ParseStoreName(name); isStore && id == d.Group {
+			err = errors.Join(err, d.readStores([]string{path.Join(datadir.StoresName, name)}, options, merger))
 		}
-	}
-	if err == nil {
-		err = visitLogged(nil)
 	}
 	return errors.Join(err, walErr)
 }
 
-// readStores reads each offset from the first of one or two stores that holds it.
-func (d *Displaced) readStores(names []string, options segment.Options, visit func([]byte) error) error {
-	type storedRange struct {
-		segment.Range
-		store *segment.Store
-	}
-	var parts []storedRange
-	var covered []segment.Range
+// readStores reads each offset from the first of the named stores that holds it. It continues after errors, and returns the first.
+func (d *Displaced) readStores(names []string, options segment.Options, merger *batchMerger) (readErr error) {
+	var stores []*segment.Store
 	for _, name := range names {
 		store, _, err := segment.Open(d.files, path.Join(d.directory, name), options)
-		if err != nil {
-			return err
-		}
-		defer func() { _ = store.Close() }() // nothing was written
-		for _, held := range segment.SubtractRanges(store.GetCoverage().Written, covered) {
-			parts = append(parts, storedRange{held, store})
-		}
-		covered = store.GetCoverage().Written
-	}
-	slices.SortFunc(parts, func(a, b storedRange) int { return cmp.Compare(a.Start, b.Start) })
-	for _, part := range parts {
-		for part.Start < part.End {
-			batches, nextOffset, _, err := part.store.ReadBatches(part.Range, fillChunkBytes)
-			if err != nil {
-				return fmt.Errorf("read offset %d: %w", part.Start, err)
-			}
-			if err := visit(batches); err != nil {
-				return err
-			}
-			part.Start = nextOffset
+		if readErr = cmp.Or(readErr, err); err == nil {
+			defer func() { _ = store.Close() }() // nothing was written
+			stores = append(stores, store)
 		}
 	}
-	return nil
+	for offset, maxBytes := int64(0), fillChunkBytes; merger.err == nil; {
+		var source *segment.Store
+		part := segment.Range{Start: math.MaxInt64}
+		for _, store := range stores {
+			before := segment.Range{Start: offset, End: part.Start}
+			if held := before.Subtract(before.Subtract(store.GetCoverage().Written)); len(held) > 0 {
+				source, part = store, held[0]
+			}
+		}
+		if source == nil {
+			break
+		}
+		damageCount := source.GetCoverage().DamageCount
+		batches, nextOffset, _, err := source.ReadBatches(part, maxBytes)
+		if err != nil && readErr == nil {
+			readErr = fmt.Errorf("read from offset %d: %w", part.Start, err)
+		}
+		switch {
+		case err == nil:
+			if offset, maxBytes = nextOffset, fillChunkBytes; len(batches) > 0 {
+				merger.addBatches(slices.Collect(batch.Split(batches)))
+			}
+		case source.GetCoverage().DamageCount > damageCount: // the store has dropped the damaged range
+		case maxBytes > 1: // the error may be that of a later offset
+			maxBytes = 1
+		default:
+			unreadable, _ := source.FindPart(part)
+			offset = max(unreadable.End, part.Start+1)
+		}
+	}
+	return readErr
 }
