@@ -19,8 +19,7 @@ import (
 
 const (
 	// QuarantineInterval is how often quarantined data is considered for deletion.
-	QuarantineInterval = 5 * time.Second
-	// A leader of version 0.2.0 refuses methodConfirmMajorities, so the quarantine stays until it is upgraded.
+	QuarantineInterval      = 5 * time.Second
 	methodConfirmMajorities = "node.confirm-majorities"
 )
 

@@ -13,7 +13,6 @@ import (
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
-	"pacelog/internal/version"
 )
 
 // ProducerChoices ends each refusal to forget producers.
@@ -35,11 +34,7 @@ func (s *Service) collectLostState(g *group.Group, donors []producers.Donor, don
 		s.fetchSharedStates(g, request, donors, nil, done)
 		return
 	}
-	keptCount := s.Limits.ScannedProducerCount
-	if s.Directory.GetClusterVersion() < version.Cluster3 { // no later scan is possible without a producer store
-		keptCount = max(keptCount, s.Metadata.GetCatalog().Settings.MaxProducersPerGroup)
-	}
-	state := g.NewStoredState(keptCount)
+	state := g.NewStoredState(s.Limits.ScannedProducerCount)
 	s.scanSequences(g, request.FirstUnappliedOffset, state, func(err error) {
 		if err != nil {
 			done(nil, err)
