@@ -32,4 +32,12 @@ discarded the store's own named producers. That is fixed separately.
 
 One node wrote 6,000 records under `retention.bytes`, and lost its WAL. The plan of 0.4.0 counted 3,690 lost offsets, and this one 0.
 
-**Tests:** `TestPlanCountsNoExpiredOffsetAsLost`, `TestZeroedHeaderCountsOutsideTheManifest`, `TestPowerLossIsNoDamageWithAMarker`.
+The marker adds no sync. Under `strace -c`, a follower that took 6,000 appends of 64 kB to four groups with `retention.bytes` made 104 and 102
+syncs and 208 and 233 renames with 0.4.0, and 102 syncs and 278 renames with this release. Most renames are those of the data directory's marker.
+A second run of this release took 44 s instead of 27 s on an overloaded host, wrote more files, and made 148 syncs and 399 renames.
+
+The log start was first recorded only when it moved, so an idle store had no marker from `finalize-upgrade` until a restart.
+A deletion now runs whenever the marker differs from the log start.
+
+**Tests:** `TestPlanCountsNoExpiredOffsetAsLost`, `TestZeroedHeaderCountsOutsideTheManifest`, `TestPowerLossIsNoDamageWithAMarker`,
+`TestFinalizationRecordsAnUnchangedLogStart`.

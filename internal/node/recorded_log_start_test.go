@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/storage/segment"
+	"pacelog/internal/version"
 )
 
 func TestCopyWithoutAWALReportsItsLogStart(t *testing.T) {
@@ -29,4 +30,18 @@ func TestCopyWithoutAWALReportsItsLogStart(t *testing.T) {
 	require.Len(t, copies.Quarantined, 1)
 	require.Equal(t, []segment.Range{{End: 1}}, copies.Quarantined[0].Gaps)
 	require.EqualValues(t, 1, copies.Quarantined[0].RecordedLogStart)
+}
+
+func TestFinalizationRecordsAnUnchangedLogStart(t *testing.T) {
+	t.Parallel()
+	c := newScenarioOfLastRelease(t).connectProducer()
+	c.restartWithVersion(version.NewestCluster, c.members...)
+	c.moveToSegments(c.third)
+	c.deleteRecordsBefore(1)
+	c.runFor(time.Second)
+	g := c.third.node.groups.FindGroup(testGroup)
+	require.Zero(t, g.GetCoverage().RecordedLogStart, "release 0.4.0 would not update the marker after a rollback")
+	require.NoError(t, c.finalizeUpgrade(c.leader))
+	c.runFor(time.Second)
+	require.EqualValues(t, 1, g.GetCoverage().RecordedLogStart)
 }

@@ -23,17 +23,18 @@ const (
 // StartDeletion deletes the segments below the log start, one at a time on the whole node. Replicas take turns.
 func (s *Manager) StartDeletion(g *group.Group) {
 	state := getState(g)
-	if !state.isDeletionQueued && !g.IsClosed && hasSegmentsToDelete(g) {
+	if !state.isDeletionQueued && !g.IsClosed && s.hasSegmentsToDelete(g) {
 		state.isDeletionQueued, s.deletionQueue = true, append(s.deletionQueue, g)
 	}
 	s.deleteNextSegment()
 }
 
 // hasSegmentsToDelete includes those that a flush or a backfill wrote below the log start after the last deletion.
-func hasSegmentsToDelete(g *group.Group) bool {
+// A deletion also records the log start, which a finalization first permits and a recovery can lower.
+func (s *Manager) hasSegmentsToDelete(g *group.Group) bool {
 	state, logStart, written := getState(g), g.GetState().LogStart, g.GetCoverage().Written
 	return state.deletedThrough < logStart || state.hasObsoleteSegments || len(written) > 0 && written[0].End <= logStart ||
-		g.GetCoverage().RecordedLogStart > logStart // a recovery may have restarted the log at a lower offset
+		g.GetCoverage().RecordedLogStart != logStart && s.Limits.Segments.CanWriteMarker()
 }
 
 // deleteNextSegment leaves its turn to DeleteNextFile while a directory waits.

@@ -26,6 +26,9 @@ func parseMarker(name string) (parsed marker, isMarker bool) {
 	return parsed, err == nil
 }
 
+// CanWriteMarker returns the result of AllowsMarker.
+func (o Options) CanWriteMarker() bool { return o.AllowsMarker != nil && o.AllowsMarker() }
+
 // RecordLogStart stores the group's log start, which tells a recovery without a WAL that earlier offsets are not lost.
 func (s *Store) RecordLogStart(logStart int64) {
 	s.updateMarker(func(changed *marker) { changed.logStart = logStart })
@@ -48,7 +51,7 @@ func (s *Store) forgetUnsyncedID(id int64) {
 
 // updateMarker ignores a failure of the disk, which must stop no sync or deletion. The next change repeats the attempt.
 func (s *Store) updateMarker(change func(*marker)) {
-	if s.options.AllowsMarker == nil || !s.options.AllowsMarker() {
+	if !s.options.CanWriteMarker() {
 		return
 	}
 	s.markerMutex.Lock()
