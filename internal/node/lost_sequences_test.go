@@ -71,11 +71,11 @@ func TestGroupCreatedAfterAMetadataRecoveryMayHaveAPredecessor(t *testing.T) {
 	require.Zero(t, s.second.getGroup().GetPredecessorEndTime())
 }
 
-func TestFingerprintsAreStoredFromTheFinalizationOn(t *testing.T) {
+func TestFingerprintsAreStoredAfterAnUpgradeFromVersion2(t *testing.T) {
 	t.Parallel()
 	c := newScenarioAtVersion(t, version.Cluster2).connectProducer()
+	c.requireResult(nil, 0, "a") // stored without a fingerprint
 	c.restartWithVersion(version.NewestCluster, c.members...)
-	c.requireResult(nil, 0, "a")
 	require.NoError(t, c.finalizeUpgrade(c.leader))
 	c.runFor(3 * time.Second)
 	c.requireResult(nil, 0, "a")
