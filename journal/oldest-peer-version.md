@@ -30,9 +30,23 @@ leader, so the apply rules of versions 2 and 3 stay. Tests still run groups at t
 - An empty directory does not ask the seeds. Seeds that start together have bound their ports but do not answer yet, so each
   new cluster would wait 3 s.
 
+## An empty directory must not carry version 4
+
+A new directory first got format 4. Every frame carries the sender's version and raises its receiver, so an empty node could finalize
+a cluster of 0.4.0 at version 3, and thereby exclude its nodes of 0.3.0. Both ways were reproduced on real processes:
+
+- A new server starts with this release, is refused, and gets the cluster's release. 0.3.0 refused the directory, and 0.4.0 joined with format 4.
+- A wiped seed of 0.4.0 connects to the new server before it joins. The handshake accepts it, and the connection outlasts the join.
+  The metadata group was left without a leader.
+
+A node without a cluster now stays at format 2, as in every earlier release, and takes no bootstrap from a frame below version 4.
+Closing the connection when the seed announces its cluster would also work, but would interrupt each valid join of such a node.
+The refusal also told the operator to stop all nodes when only one, a wiped node of 0.4.0 with `cluster-id`, needed the upgrade.
+
 ## Wrong guess
 
 Raising `version.OldestCluster` also raised the default of a group's state, which then wrote sections without a version. About
 90 tests failed at once. A group without a version entry is at version 2, whatever its node runs.
 
-**Tests:** `TestOlderReleaseUpgradesWithAllNodesStopped`, `TestRollingUpgradeFromTheRelease`, `TestHelloNeedsAFinalizedClusterVersion4`.
+**Tests:** `TestOlderReleaseUpgradesWithAllNodesStopped`, `TestRollingUpgradeFromTheRelease`, `TestHelloNeedsAFinalizedClusterVersion4`,
+`TestEmptyNodeNeitherJoinsNorRaisesAnOlderCluster`.

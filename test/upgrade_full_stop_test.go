@@ -15,7 +15,7 @@ import (
 	"pacelog/test/testcluster"
 )
 
-const upgradeAdvice = "stop all nodes, install release " + version.Release + " on each, then start them"
+const upgradeAdvice = "stop all nodes that run an earlier release, install release " + version.Release + " on each, then start them"
 
 func TestOlderReleaseUpgradesWithAllNodesStopped(t *testing.T) {
 	if testing.Short() {
@@ -69,8 +69,20 @@ func TestOlderReleaseUpgradesWithAllNodesStopped(t *testing.T) {
 				return err
 			})
 
+			// It can return to the cluster's release too, and then raises no node's cluster version.
+			c.Terminate(added)
+			install(released)
+			c.Restart(added)
+			c.WaitUntil("the new server joins", func(ctx context.Context) error {
+				report, err := c.GetNodeClient(1).GetNodeReport(ctx, added, false)
+				if err == nil && report.ClusterVersion > releases[0] {
+					err = fmt.Errorf("its cluster version is %d, expected at most %d", report.ClusterVersion, releases[0])
+				}
+				return err
+			})
+
 			// A node that starts alone raises its directory, and refuses the nodes that return with their release.
-			c.Kill(1, 2, 3)
+			c.Kill(1, 2, 3, added)
 			install(current)
 			c.Restart(3)
 			require.Equal(t, incarnation, waitForIncarnation(t, c, 3))
@@ -90,7 +102,7 @@ func TestOlderReleaseUpgradesWithAllNodesStopped(t *testing.T) {
 
 			c.Kill(1, 2)
 			install(current)
-			c.Restart(1, 2)
+			c.Restart(1, 2, added)
 			for _, expected := range []version.Cluster{version.Cluster4, version.Cluster5} {
 				c.WaitUntilHealthy()
 				status, err := c.GetClient().GetStatus(t.Context())

@@ -95,3 +95,19 @@ func TestConfiguredClusterIDPreventsASecondCluster(t *testing.T) {
 		require.Equal(t, ids.Cluster(0), m.node.GetCluster())
 	}
 }
+
+// The handshake accepts a node of release 0.4.0 without a cluster, which may then join one at any version.
+func TestEmptyNodeNeitherJoinsNorRaisesAnOlderCluster(t *testing.T) {
+	t.Parallel()
+	s := newScenarioAtVersion(t, version.Cluster3)
+	s.cutPower(s.third)
+	s.third.fs, s.third.maxClusterVersion = memfs.New(2), version.NewestCluster
+	s.start(s.third)
+	s.runFor(3 * time.Second)
+	require.Zero(t, s.third.node.GetCluster())
+	require.Equal(t, version.Cluster2, s.third.node.GetClusterVersion(), "its frames carry this version")
+
+	s.restartWithVersion(version.Cluster3, s.third)
+	s.appendKeys("a")
+	s.requireConvergence("a")
+}

@@ -87,7 +87,7 @@ func (h hello) checkVersions(clusterVersion version.Cluster) error {
 	switch {
 	case h.maxVersion < version.OldestCluster || h.minVersion < version.OldestCluster && h.cluster != 0:
 		return fmt.Errorf("%w: node %d runs an earlier release at cluster version %d, and release %s runs only beside version %d or later; "+
-			"stop all nodes, install release %[4]s on each, then start them",
+			"stop all nodes that run an earlier release, install release %[4]s on each, then start them",
 			errIncompatibleProtocol, h.node, max(h.minVersion, version.Cluster2), version.Release, version.OldestCluster)
 	case h.maxVersion < clusterVersion:
 		return fmt.Errorf("%w: node %d supports cluster versions up to %d, and the cluster has version %d; upgrade that node",

@@ -11,7 +11,7 @@ import (
 )
 
 func TestHelloNeedsAFinalizedClusterVersion4(t *testing.T) {
-	const upgradeStep = "stop all nodes, install release"
+	const upgradeStep = "stop all nodes that run an earlier release, install release"
 	for name, test := range map[string]struct {
 		peer           hello
 		clusterVersion version.Cluster

@@ -87,7 +87,7 @@ func (d *Directory) RecoverDataDirectory(createMarker func(directory string) err
 		return fmt.Errorf("fence the data in %s: %w", d.Config.DataDirectory, err)
 	}
 	d.identity.Incarnation, d.identity.ResetCause, d.identity.PreparedRecoveries = ids.Incarnation(d.Random.Uint64()|1), "", nil
-	d.identity.Format = max(d.identity.Format, d.getMinClusterVersion())
+	d.identity.Format = max(d.identity.Format, d.getMinFormat())
 	if err := d.createIncarnation(createMarker); err != nil {
 		return fmt.Errorf("initialize data directory %s: %w", d.Config.DataDirectory, err)
 	}
@@ -113,17 +113,22 @@ func (d *Directory) undoInterruptedJoin() error {
 	return d.writeIdentity(d.identity)
 }
 
-func (d *Directory) getMinClusterVersion() version.Cluster {
+// getMinFormat is that of an empty directory of the earlier releases until the node has a cluster. With a higher one, the
+// node, or such a release on its directory, would raise the version of an older cluster that it reaches.
+func (d *Directory) getMinFormat() version.Cluster {
+	if d.identity.Cluster == 0 {
+		return version.Cluster2
+	}
 	return min(version.OldestCluster, d.GetMaxClusterVersion())
 }
 
 // UpgradeFormat makes older builds refuse the directory, before the WAL gets a record that they cannot replay.
 func (d *Directory) UpgradeFormat() error {
-	if d.identity.Format >= d.getMinClusterVersion() {
+	if d.identity.Format >= d.getMinFormat() {
 		return nil
 	}
-	d.Logger.Info("raising the cluster version of the data directory", "from", d.identity.Format, "to", d.getMinClusterVersion())
-	d.identity.Format = d.getMinClusterVersion()
+	d.Logger.Info("raising the cluster version of the data directory", "from", d.identity.Format, "to", d.getMinFormat())
+	d.identity.Format = d.getMinFormat()
 	if err := d.writeIdentity(d.identity); err != nil {
 		return fmt.Errorf("upgrade data directory %s to format %d: %w", d.Config.DataDirectory, d.identity.Format, err)
 	}

@@ -175,7 +175,7 @@ func (t *Table) HandleFrame(id ids.Node, lane transport.Lane, payload []byte) {
 	p := t.EnsurePeer(id)
 	r := wire.Reader{Buffer: payload}
 	bootID, sequence := r.GetUint(), r.GetUint()
-	peerVersion := version.OldestCluster
+	peerVersion := version.Cluster2
 	if len(r.Buffer) > 1 && r.Buffer[0] == messageVersion {
 		peerVersion, r.Buffer = version.Cluster(r.Buffer[1]), r.Buffer[2:]
 	}

@@ -120,7 +120,8 @@ func (t *Table) handleHeartbeat(p *Peer, bootID uint64, peerVersion version.Clus
 	if len(r.Buffer) > 0 {
 		t.Routes.HandleAnnouncementDigest(p, r.GetUint())
 	}
-	if received.Bootstrap.Cluster != 0 {
+	// A peer that had no cluster at its hello may have joined an older one since.
+	if received.Bootstrap.Cluster != 0 && peerVersion >= min(version.OldestCluster, t.GetMaxClusterVersion()) {
 		t.Metadata.JoinCluster(received.Bootstrap, peerVersion)
 	}
 }
