@@ -54,6 +54,19 @@ Five known losses, wrong answers and duplicates remained, each a case in which t
 - **A cluster in the middle of an upgrade cannot finalize** while a node is down, and cannot decommission that node while a group has no leader.
   The recovery therefore finalizes version 5 itself. That also keeps an earlier build, which knows no lineage, from connecting.
 
+## What a test on real processes found
+
+- **The status advised deleting a WAL that was in use.** A fenced source's deferred blocks refer to the fenced WAL until they are copied, and a group with one replica
+  is healthy at once. With 194 MB still deferred, `rm -r` lost 145 of 400 acknowledged records. The warning now asks the deferral, as the quarantine's deletion does.
+  Making the recovery wait for the copy was rejected: it took two minutes under load, and a crash would leave the same state.
+- **Only the default plan looked at other fenced copies.** `--fenced-source` took a copy with 3 records without `--accept-loss`, beside one with 6. Both plans now
+  share one comparison. It includes the copies that can only be read, which the nodes had left out of their reports, so that a plan said that no copy existed.
+- **A recreated topic starts above its predecessor's terms**, which may be in a later generation, and the catalog's minimum term omitted that. Unless a participant had
+  a replica, the recovery of `metadata` reached the same generation, and the only copy counted as another lineage's.
+
+These held: kills of the source and the participants at random times during all three kinds of recovery, abandoned majorities that kept acknowledging, a participant that
+changed the catalog in the old lineage after preparing, full disks while fencing, a damaged fenced WAL, and returning nodes of 0.4.0.
+
 ## Cost
 
 A data recovery needs a metadata leader. A node that misses a recovery of `metadata` rebuilds all its replicas, needs space for both copies
