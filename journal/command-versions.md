@@ -52,6 +52,7 @@ A change that deletes nothing runs on an outdated connection but does not advanc
 - **A cost that the first tests missed:** sarama and kafka-python send AlterConfigs to any node, so one client's own changes outdate its other connections. Of 16 shortenings by sarama
   on three nodes 8 failed once or twice, and 5 of 12 by kafka-python; kafka-go had no failure. The node receives the same bytes as from a client that has given up the request and
   continued on another connection, so neither the client ID nor the address can exempt it. Exempting the topic's creation would spare the commonest script, but let a delayed change hit a topic that was created after it.
+  [No other evidence is safe either](waiting-admin-clients.md).
 
 ## Deletions outside the catalog
 
@@ -67,6 +68,12 @@ It refuses -1 on a connection that is older than another one's deletion, or than
 over one connection, so its own calls do not outdate each other. A record in the group's log would spare the refusal after a leader change, but needs a format and a write for deletions without an effect.
 
 A limit that the topic's policy does not use first needed no version. A delayed `retention.ms=1000` could then replace `-1` on a compacted topic, and take effect when the policy was changed. Limits now count under any policy.
+
+**A lost setting** is a limit that the groups have stored and a recovered catalog lacks. Any command that named the setting ended it, but the metadata leader compares only with the catalog.
+With `retention.ms=-1` lost and 1000 shown, a PATCH of 1000 without a version answered 200 and left 0 of 10 records on real processes. So did an outdated Kafka connection.
+Such a command now ends only a lost value that deletes at least as much, so a script can still repeat the lost change. Otherwise a group's leader reports the setting, and the outcome is
+unknown, because the catalog has changed by then; Kafka closes the connection. An exact 428 would need a call to every group before each change. Requiring a version for every limit of a topic
+from before a recovery needs no call, but would never end. The first attempt to reproduce it failed: every node holds the metadata log, so the records must come from a fenced copy.
 
 ## Offset commits
 

@@ -30,6 +30,7 @@ type fakeNode struct {
 	mayHaveMissedChanges atomic.Bool
 	isCatalogLoading     atomic.Bool
 	isIsolated           atomic.Bool
+	hasLostSetting       atomic.Bool // a command with KeepsRecords then ends with node.ErrLostSetting
 	// isDeposed makes reads and appends fail while the views still name this node as the leader.
 	isDeposed  atomic.Bool
 	producerID atomic.Int64
@@ -200,6 +201,9 @@ func (n *fakeNode) Execute(command controller.Command, _ time.Duration, done fun
 				command.HandleVersion(n.GetCommandVersion())
 			}
 		})
+	}
+	if command.KeepsRecords && n.hasLostSetting.Load() {
+		err = node.ErrLostSetting
 	}
 	done(err)
 }

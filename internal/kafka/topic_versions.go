@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pacelog/internal/controller"
+	"pacelog/internal/node"
 )
 
 // maxOwnChangeCount bounds topicVersions.ownChanges. A topic beyond it only costs the client a new connection.
@@ -62,7 +63,7 @@ func (c *call) execute(command controller.Command) error {
 		command.KeepsRecords = true
 		err = c.awaitCommand(command)
 	}
-	if hasCommandError(err, controller.CodeVersionRequired) {
+	if hasCommandError(err, controller.CodeVersionRequired) || errors.Is(err, node.ErrLostSetting) {
 		return c.versions.markOutdated()
 	}
 	return err

@@ -82,6 +82,7 @@ var (
 	ErrStaleTerm          = nodeerr.ErrStaleTerm
 	ErrFutureTerm         = nodeerr.ErrFutureTerm
 	ErrOutdatedConnection = nodeerr.ErrOutdatedConnection
+	ErrLostSetting        = nodeerr.ErrLostSetting
 	ErrRestart            = nodeerr.ErrRestart
 	LatencyBounds         = stats.LatencyBounds
 )

@@ -10,6 +10,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
+	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/node/rpc"
 	"pacelog/internal/replica"
 	"pacelog/internal/transport"
@@ -28,11 +29,19 @@ type settingsUpdate struct {
 	AwaitsCompaction bool `json:"awaits_compaction,omitempty"`
 	// RequiresLeader keeps a former leader from confirming AwaitsCompaction. Earlier releases omit it, and ask followers too.
 	RequiresLeader bool `json:"requires_leader,omitempty"`
-	// SetNames are the settings that the command names.
+	// SetNames are the settings that the command names. Their new values replace those that a recovery has lost.
 	SetNames []string `json:"set_names,omitempty"`
+	// UnversionedNames replaces SetNames for a topic's change without a version. A lost value that deletes less stays.
+	UnversionedNames []string `json:"unversioned_names,omitempty"`
 }
 
-// handleSettingsUpdate replies with the groups that have committed the update or a newer one.
+// settingsRefusal answers a settingsUpdate if Group has stored it, but keeps the lost value of one of its UnversionedNames.
+type settingsRefusal struct {
+	Group       ids.Group `json:"group"`
+	LostSetting string    `json:"lost_setting"`
+}
+
+// handleSettingsUpdate replies with the groups that have committed the update or a newer one, or with a settingsRefusal.
 func (s *Service) handleSettingsUpdate(payload []byte, reply func([]byte)) {
 	var update settingsUpdate
 	var confirmed []ids.Group
@@ -47,6 +56,10 @@ func (s *Service) handleSettingsUpdate(payload []byte, reply func([]byte)) {
 		case update.GroupCount != 0 && g.GetState().GroupCount.IsBefore(groupCount):
 			g.ProposeGroupCount(groupCount)
 		case !g.GetState().Settings.Version.IsBefore(update.Version):
+			if index := slices.IndexFunc(update.UnversionedNames, g.HasLostSetting); index >= 0 {
+				reply(rpc.EncodeJSON(settingsRefusal{id, update.UnversionedNames[index]}))
+				return
+			}
 			if (!update.RequiresLeader || g.IsEstablishedLeader()) && (!update.AwaitsCompaction || s.Compactor.HasFinishedPreviousPasses(g)) {
 				confirmed = append(confirmed, id)
 			}
@@ -70,6 +83,8 @@ type settingsDistribution struct {
 	awaitsCompaction bool // the groups have stored the settings
 	setsGroupCount   bool
 	setNames         []string
+	unversionedNames []string
+	refusal          settingsRefusal
 }
 
 // distributeSettings completes a committed command that the local catalog reflects.
@@ -84,7 +99,14 @@ func (s *Service) distributeSettings(command *controller.Command, deadline time.
 }
 
 func (s *Service) startDistribution(command *controller.Command, deadline time.Duration, awaitsCompaction bool, done func(error)) {
-	d := &settingsDistribution{s, s.GetCatalog(), s.GetCatalogVersion(), map[ids.Group]bool{}, deadline, done, awaitsCompaction, command.SetsGroupCount(), command.ListSettingNames()}
+	d := &settingsDistribution{s, s.GetCatalog(), s.GetCatalogVersion(), map[ids.Group]bool{}, deadline, done, awaitsCompaction, command.SetsGroupCount(), command.ListSettingNames(), nil, settingsRefusal{}}
+	// The metadata leader has compared the new values with the catalog's, but only the groups know the lost ones. The
+	// refusal waits until all groups have stored the update.
+	if command.KeepsRecords && command.AlterTopic != nil {
+		if d.setNames = nil; awaitsCompaction {
+			d.unversionedNames = command.ListSettingNames()
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(d.catalog.Topics)) {
 		if command.AlterTopic == nil || command.AlterTopic.Name == name {
 			groups, counts := d.catalog.Topics[name].Groups, d.catalog.Topics[name].PreviousGroupCounts
@@ -112,6 +134,12 @@ func (d *settingsDistribution) runRound() {
 		d.done(nil)
 		return
 	}
+	if d.refusal.LostSetting != "" {
+		cause := unconfirmedError(fmt.Sprintf("the catalog has the new settings, but %s keeps more records by a value of %s that a recovery of the metadata group has lost",
+			d.catalog.Groups[d.refusal.Group].GetName(), d.refusal.LostSetting))
+		d.done(fmt.Errorf("%w; %w", cause, nodeerr.ErrLostSetting))
+		return
+	}
 	if d.awaitsCompaction && s.Now() >= d.deadline {
 		d.done(unconfirmedError(fmt.Sprintf("the settings are changed, but %s has not finished a compaction by the previous ones (unconfirmed groups: %d); "+
 			"repeat the command to wait for it", d.catalog.Groups[groups[0]].GetName(), len(groups))))
@@ -136,7 +164,8 @@ func (d *settingsDistribution) runRound() {
 		topic := d.catalog.Topics[to.topic]
 		update := settingsUpdate{
 			Version: d.version, Settings: group.NewDeletionSettings(d.catalog, &topic.Config),
-			Groups: groupsByDestination[to], SetNames: d.setNames, AwaitsCompaction: d.awaitsCompaction, RequiresLeader: d.awaitsCompaction,
+			Groups: groupsByDestination[to], SetNames: d.setNames, UnversionedNames: d.unversionedNames,
+			AwaitsCompaction: d.awaitsCompaction, RequiresLeader: d.awaitsCompaction,
 		}
 		if d.setsGroupCount && len(topic.PreviousGroupCounts) > 0 {
 			update.GroupCount = len(topic.Groups)
@@ -148,6 +177,8 @@ func (d *settingsDistribution) runRound() {
 					for _, id := range confirmed {
 						delete(d.unconfirmed, id)
 					}
+				} else if refusal := new(settingsRefusal); result.Err == nil && json.Unmarshal(result.Payload, refusal) == nil {
+					d.refusal = *refusal
 				}
 				openCount--
 				if openCount == 0 {

@@ -22,6 +22,8 @@ var (
 	ErrFutureTerm       = errors.New("the request's leader epoch is newer than the group's")
 	// ErrOutdatedConnection refuses a deletion up to the log end that may be older than another one.
 	ErrOutdatedConnection = errors.New("another connection may have deleted records since this one was opened")
+	// ErrLostSetting accompanies ErrOutcomeUnknown: the catalog reflects a command without a version, but a group keeps a lost limit.
+	ErrLostSetting = errors.New("repeat the change with a version (If-Match) to replace that value")
 	// ErrRestart is returned by Node.Err when the data directory was quarantined: close everything and
 	// call Open again.
 	ErrRestart = errors.New("the node must restart with a new incarnation")
