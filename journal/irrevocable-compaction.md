@@ -25,8 +25,15 @@ one way left to get back values from before a mistaken compaction. A leader used
 **Wrong guess.** The first version computed the limit for a proposed point from that point alone. A point below a cancelled one would have ended the
 cancellation. It was found by reading, before it ran.
 
-**Cost.** A restart no longer stops a mistaken `topic compact`. A topic that 0.3.0 restored with the delete policy, and that has never stored settings, finishes
-its source's compaction. During an upgrade, a restarted follower of 0.4.0 may not finish its pass; a change of the policy then reports an unknown outcome until it is upgraded.
+**Cost.** A restart no longer stops a mistaken `topic compact`. During an upgrade, a restarted leader of 0.4.0 can still cancel one.
+
+**Corrections.** A test on real processes found three regressions against 0.4.0, two of which the first version had accepted as costs:
+
+| Scenario | Result | Cause | Change |
+|---|---|---|---|
+| 0.3.0 restores a topic with the delete policy; upgrade | 190,000 of 230,000 records were removed | That release stored no settings in a restored group | Such a group counts as having the limit that a restore stores now, and its leader stores it. A restore therefore always stores one |
+| The same restore by this release; recovery from a copy without a WAL | The same | The recovery took a survivor's compaction point, but not its settings, which have no version | A copy without settings takes the survivor's |
+| A follower of 0.4.0 is down during the change | It never compacted, and later changes timed out | It compacts only through `compaction_end` | Every settings entry has the allowed point there |
 
 **Tests.** `TestSoleCompactedReplicaReturnsToPeersWithTheSameValues`, `TestRestartedReplicasFinishACompactionBeforeTheDeletePolicySucceeds`, and
 `cancelled_compaction_test.go` for stored cancellations.

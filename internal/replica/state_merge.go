@@ -127,7 +127,7 @@ func (r *Replica) mergeState(shared SharedState) {
 	state.PurgePoint = max(state.PurgePoint, min(other.PurgePoint, state.CompactionPoint))
 	state.MaxExpiredProducerID = max(state.MaxExpiredProducerID, other.MaxExpiredProducerID)
 	state.evictions.mergeState(other.evictions)
-	if state.Settings.Version.IsBefore(other.Settings.Version) {
+	if state.Settings.Data == "" || state.Settings.Version.IsBefore(other.Settings.Version) { // a restore stores them without a version
 		state.Settings = other.Settings
 	}
 	hasNewerGroupCount := state.GroupCount.IsBefore(other.GroupCount)

@@ -21,8 +21,8 @@ type compactionLimit struct {
 	IsExplicit bool `json:"has_resumed,omitempty"`
 }
 
-// compactionEnd is written only by earlier releases, when the compact policy ends. Some replica has compacted through
-// Point. IsPending means that the change of the policy has not succeeded yet, so it has cancelled nothing.
+// compactionEnd has the Point through which a replica of release 0.4.0 compacts under any policy. Only that release sets
+// IsPending, which means that its change of the policy has not succeeded yet, and has cancelled nothing.
 type compactionEnd struct {
 	Point     int64 `json:"point"`
 	IsPending bool  `json:"is_pending,omitempty"`
@@ -61,8 +61,8 @@ func (g *Group) GetAllowedCompactionPoint() int64 {
 	if state.CompactionPoint == 0 {
 		return 0
 	}
-	if state.Settings != cached.encoded {
-		*cached = committedSettings{state.Settings, g.decodeSettings(state.Settings)}
+	if settings := g.addRestoredLimit(state.Settings); settings != cached.encoded {
+		*cached = committedSettings{settings, g.decodeSettings(settings)}
 	}
 	return cached.decoded.getCompactionLimit(state.CompactionPoint).getAllowedPoint(state)
 }
@@ -70,7 +70,7 @@ func (g *Group) GetAllowedCompactionPoint() int64 {
 // ProposeCompactionLimit lets passes reach point, unless a retention entry with that point suffices. It requires
 // CanPropose, and a point that the current settings allow.
 func (g *Group) ProposeCompactionLimit(point int64) {
-	stored := g.decodeSettings(g.GetProposedSettings())
+	stored := g.decodeSettings(g.addRestoredLimit(g.GetProposedSettings()))
 	// Without an explicit limit, the stored settings may cancel point too.
 	limit := stored.getCompactionLimit(max(point, g.GetState().CompactionPoint))
 	if point > limit.AllowedPoint && point <= limit.CancelledPoint {
@@ -80,9 +80,25 @@ func (g *Group) ProposeCompactionLimit(point int64) {
 	}
 }
 
-// EncodeRestoredSettings returns the stored settings of the group that a restore creates from state: only the limit
-// of a cancelled compaction, or nothing. Unless the restored topic has the compact policy, the group keeps every record
-// of the backup. Its replicas all start from those records, so none has compacted further.
+// addRestoredLimit completes the empty settings that the restore of an earlier release has left.
+func (g *Group) addRestoredLimit(stored replica.Settings) replica.Settings {
+	if stored.Data == "" && g.Config != nil && g.table.Metadata.GetCatalog().Restore.HasGroup(g.ID) {
+		stored.Data = EncodeRestoredSettings(g.GetState(), g.Config.Compact)
+	}
+	return stored
+}
+
+// StoreRestoredLimit stores the result of addRestoredLimit, so that no later change of the policy affects it. It
+// requires CanPropose.
+func (g *Group) StoreRestoredLimit() {
+	if settings := g.addRestoredLimit(g.GetProposedSettings()); settings != g.GetProposedSettings() {
+		g.AmendSettings(settings.Data)
+	}
+}
+
+// EncodeRestoredSettings returns the stored settings of the group that a restore creates from state, which are only a
+// compactionLimit. Unless the restored topic has the compact policy, the group keeps every record of the backup.
+// Its replicas all start from those records, so none has compacted further.
 func EncodeRestoredSettings(state *replica.State, hasCompactPolicy bool) string {
 	var stored StoredSettings
 	_ = json.Unmarshal([]byte(state.Settings.Data), &stored) // it is empty if the group has stored no settings
@@ -90,9 +106,6 @@ func EncodeRestoredSettings(state *replica.State, hasCompactPolicy bool) string 
 	allowedPoint := stored.getCompactionLimit(state.CompactionPoint).getAllowedPoint(state)
 	if !hasCompactPolicy {
 		allowedPoint = 0
-	}
-	if allowedPoint >= state.CompactionPoint {
-		return ""
 	}
 	return fmt.Sprintf(`{"compaction_limit":{"cancelled_point":%d,"allowed_point":%d}}`, state.CompactionPoint, allowedPoint)
 }

@@ -169,7 +169,7 @@ func buildLostSettings(stored *StoredSettings) *lostSettings {
 // BuildStoredSettings returns what a leader stores for a command that names setNames, and whose catalog has settings
 // and generation.
 func (g *Group) BuildStoredSettings(settings DeletionSettings, generation uint64, setNames []string) StoredSettings {
-	next, previous := StoredSettings{DeletionSettings: settings}, g.getStoredSettings()
+	next, previous := StoredSettings{DeletionSettings: settings}, g.addRestoredLimit(g.getStoredSettings())
 	decoded := g.decodeSettings(previous)
 	lost := g.findLostSettings(&decoded, previous.Version, generation)
 	names := slices.DeleteFunc(lost.mergeInto(&settings), func(name string) bool { return slices.Contains(setNames, name) })
@@ -177,5 +177,6 @@ func (g *Group) BuildStoredSettings(settings DeletionSettings, generation uint64
 		next.Lost = &lostSettings{lost.Values, names}
 	}
 	next.CompactionLimit = decoded.getCompactionLimit(g.GetState().CompactionPoint)
+	next.CompactionEnd.Point = next.CompactionLimit.getAllowedPoint(g.GetState())
 	return next
 }

@@ -24,6 +24,7 @@ func (p *Planner) ProposeDecisions(g *group.Group) {
 	}
 	now := p.getAgeTime(g)
 	settings := g.ReloadDeletionSettings()
+	g.StoreRestoredLimit()
 	p.Producers.ProposeProducerExpiry(g, now, settings.ProducerExpiry, settings.NamedProducerExpiry)
 	if p.Stores.HasOpenStore(g) && !getState(g).isDeciding && p.mayUseCatalog() {
 		p.decideRetention(g, now, settings.Config)
