@@ -53,7 +53,7 @@ Each Kafka request now checks its login, and fetches, HTTP reads and uploads che
 
 ## Recovery and restore
 
-No surviving copy shows which revocations were lost, and repeating those of a returning node [failed](bug-revocation-lost-in-recovery.md). The operator chooses instead.
+No surviving copy shows which revocations were lost, and repeating those of a returning node [failed](bugs/bug-revocation-lost-in-recovery.md). The operator chooses instead.
 `reset` writes ordinary tombstones in batches, and raises the certificate cutoff to the caller's. It releases no producer names, so that a device whose user is imported again can still retry an append.
 
 At first the reset was a second step of the recovery's HTTP handler. Two survivors then admitted a revoked user 34 times in 90 ms, and for good if the command line was killed 0.15 or 0.3 s after its start:

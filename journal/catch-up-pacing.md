@@ -217,4 +217,4 @@ The same runs show the deferred pre-vote's gain: the killed rack's last group ha
 ## Preloads of small records
 
 With real streams, the preload of `bench/catch-up.sh` sends 7 million records or more. With the 10 s timeout, up to 123,000 of them failed: with 166e4bb in 3 of 3 runs
-of bus protobuf and 1 of 3 of OBD JSON, and with 0.2.0 in 0 and 2. The failed runs were repeated with 60 s for both builds. The [cause](bug-preload-timeouts.md) was in the load generator.
+of bus protobuf and 1 of 3 of OBD JSON, and with 0.2.0 in 0 and 2. The failed runs were repeated with 60 s for both builds. The [cause](bugs/bug-preload-timeouts.md) was in the load generator.

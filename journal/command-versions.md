@@ -4,9 +4,9 @@
 
 A command can be delayed on its client's link, time out, and arrive after a later one. `retention.ms=1000` then deletes records that `retention.ms=-1`
 had been set to keep, or a deletion removes a recreated topic. Release 0.4.0 guessed which requests had been given up: it slept for 5 to 250 ms to let a FIN arrive,
-detected pauses, and treated a request that had waited over 500 ms differently, with [tickets and digests](bug-delayed-commands.md). A lost FIN, a proxy or a late
+detected pauses, and treated a request that had waited over 500 ms differently, with [tickets and digests](bugs/bug-delayed-commands.md). A lost FIN, a proxy or a late
 HTTP/2 stream reset defeated each guess, because the node then receives exactly what a waiting client sends. The same waits
-[skipped an asynchronous offset commit](bug-unanswered-commit-skipped-at-close.md) that a close followed, in 12 of 12 rewinds.
+[skipped an asynchronous offset commit](bugs/bug-unanswered-commit-skipped-at-close.md) that a close followed, in 12 of 12 rewinds.
 
 Only the client knows when it issued a request, so the request must say it.
 

@@ -188,7 +188,7 @@ swapped segments at once, but the node serves the batches that it has replayed f
 
 `TestRollingRestartFailsNoAppend` failed once in about ten runs: the command refused to start, because nodes 4 and 5 were not voters in step. The logs show
 that the cluster had been founded with three of its six nodes, so it promoted two more to the metadata group just after the test had seen it healthy.
-It was [reproduced and fixed later](bug-intermittent-tests.md).
+It was [reproduced and fixed later](bugs/bug-intermittent-tests.md).
 
 ## Flaky tests
 

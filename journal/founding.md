@@ -1,6 +1,6 @@
 # Who may found a cluster
 
-**Problem.** A wiped sole seed has the disk, the flags and the messages of a first start, so a repeated `cluster init` [founded a second cluster](bug-second-cluster.md)
+**Problem.** A wiped sole seed has the disk, the flags and the messages of a first start, so a repeated `cluster init` [founded a second cluster](bugs/bug-second-cluster.md)
 while the others were down. No protocol can tell the two apart. One of two configurations must therefore be refused: a sole seed that is alone, or one that has peers.
 
 | Option | Result |

@@ -1,8 +1,8 @@
 # A committed compaction point is irrevocable
 
 **Problem.** Ending the compact policy cancelled the passes of replicas that restarted, and no others. If the only replica that had finished was down,
-the change succeeded, and that replica later served fewer values than its peers. Four fixes ([1](bug-cancelled-compaction-resumes.md),
-[2](bug-restarted-replica-skips-compaction.md), [3](bug-restarted-leader-confirms-policy.md), [4](bug-finalization-resumes-compaction.md)) had added a
+the change succeeded, and that replica later served fewer values than its peers. Four fixes ([1](bugs/bug-cancelled-compaction-resumes.md),
+[2](bugs/bug-restarted-replica-skips-compaction.md), [3](bugs/bug-restarted-leader-confirms-policy.md), [4](bugs/bug-finalization-resumes-compaction.md)) had added a
 flag per process, a pending and a final end point, and a second round of calls to the followers. None could ask a replica that was down.
 
 | Option | Result |

@@ -1,7 +1,7 @@
 # Consumers of a recreated topic
 
 **Problem.** Kafka consumers identify a partition by its topic's name. One that ran through a deletion and a creation kept its position, skipped that many
-records of the successor, and committed the position. librdkafka could also [read nothing](bug-librdkafka-consumer-stalls-in-recreated-topic.md), because the leader
+records of the successor, and committed the position. librdkafka could also [read nothing](bugs/bug-librdkafka-consumer-stalls-in-recreated-topic.md), because the leader
 epochs started at 1 again.
 
 ## Consumer groups

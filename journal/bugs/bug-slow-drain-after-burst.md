@@ -45,7 +45,7 @@ The second would satisfy the test, but leave 2 MiB for connections, peers' frame
 **The drain is as slow without a memory shortage.** A model in virtual time had the same groups and byte rates, batches of 4 KB without producer IDs, and disks of 12 MiB/s with syncs of 3.6 ms.
 It has no collector and no client budgets, and drained after 95 s. From the start of the burst, one disk spent 53 s on 640 MiB of writes and 31 s on 8,650 syncs, of 87 s.
 A target of 60 MiB for unsynced batches instead of 102, with which the sum in the test fits, changed none of these figures: after the burst they took at most 39 MiB.
-It was not kept, because it would only satisfy the test. A faster drain needs fewer syncs, as with [references in the WAL's bases](deferred-flush.md), which change the disk format.
+It was not kept, because it would only satisfy the test. A faster drain needs fewer syncs, as with [references in the WAL's bases](../deferred-flush.md), which change the disk format.
 
 **The worst runs had a second cause.** [Abandoned requests](bug-abandoned-produce-requests.md) exhausted a node's memory. With that fixed, one run at a load average
 of about 150 still had not drained after 160 s. At about 1.05 KB of WAL per append, a disk that did nothing else would drain at about 48 s. In that run each node wrote 670 MB of WAL,

@@ -10,7 +10,7 @@ paused by SIGSTOP, a default Java 4.4 producer resumed after 30.7 s on pacelog, 
 after 30.8 s on Apache Kafka 4.4, which had one after 8.8 s (one run each).
 
 **Fix:** None; the bug is open. The wait is in the client, and only the silent host or something on the path can end the
-connection, as the proxy does. [client-failover.md](client-failover.md) has the responses that other nodes were tried
+connection, as the proxy does. [client-failover.md](../client-failover.md) has the responses that other nodes were tried
 with.
 
 **Cost:** None.

@@ -39,4 +39,4 @@ and no message says so for an unfinished pass. Neither attempt repairs a replica
 `TestRestartedLeaderFinishesItsFollowersCompactionBeforeTheChangeSucceeds`, `TestCompactedReplicaThatReturnsAfterTheChangeCausesNoPass`.
 `TestSoleCompactedReplicaRegainsTheValuesOfACancelledCompaction` is an expected failure.
 
-**Later.** [A committed point became irrevocable](irrevocable-compaction.md), which replaced most of this fix.
+**Later.** [A committed point became irrevocable](../irrevocable-compaction.md), which replaced most of this fix.

@@ -12,6 +12,6 @@ The recovery itself lost no record.
 **Fix:** If the lost offsets begin before a quarantined source's first record, the plan adds that retention may have deleted them.
 
 **Cost:** `lost_offset_count` still includes them. An exact count needs the log start in the segments' manifest, which is a format change.
-Cluster version 5 stores it in a [marker file](store-marker.md).
+Cluster version 5 stores it in a [marker file](../store-marker.md).
 
 **Test:** `TestPlanSaysThatLeadingOffsetsOfAQuarantinedSourceMayHaveExpired`.

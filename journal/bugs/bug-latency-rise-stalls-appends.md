@@ -1,6 +1,6 @@
 # Appends waited 6 s after commits became 200 ms slower
 
-**Found by** a model that had not written the code, comparing the tests of 0.2.0 and 0.3.0; see [changed-tests.md](changed-tests.md).
+**Found by** a model that had not written the code, comparing the tests of 0.2.0 and 0.3.0; see [changed-tests.md](../changed-tests.md).
 
 **Cause.** The window is the drain rate times a latency that includes the base latency, and three probes, 2 s apart, must agree on a higher base.
 Until then the window and the rate lowered each other.

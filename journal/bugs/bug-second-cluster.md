@@ -14,4 +14,4 @@ cluster has. It keeps serving: stopping would let a retired cluster take down it
 
 **Tests.** `TestWipedSoleSeedThatStartsFirst` has the founding as an expected failure, and checks the readiness.
 
-**Later.** [Such a seed no longer admits a second node](founding.md), and the test asserts that.
+**Later.** [Such a seed no longer admits a second node](../founding.md), and the test asserts that.

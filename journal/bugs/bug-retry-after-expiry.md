@@ -12,7 +12,7 @@ and the alternative is to refuse all new ones.
 
 No complete fix is possible. With bounded state, some forgotten producer that wrote a batch at sequence 0 leaves the same state as if it had
 written only to other groups. Its next request is then a retry in one case and a first append in the other, with the same bytes. Writing it
-duplicates, acknowledging it loses, and [refusing it](producer-tables.md#a-retry-after-expiry) makes clients renumber it or fail. The log cannot
+duplicates, acknowledging it loses, and [refusing it](../producer-tables.md#a-retry-after-expiry) makes clients renumber it or fail. The log cannot
 decide: it has no names, and the default retention removes a batch when its producer expires. While it still has a Kafka batch, finding
 that none exists would take a scan of the whole log for each idle producer.
 

@@ -20,4 +20,4 @@ is recovered.
 **Why the cost stays:** A node that starts among silent peers observes the same after their power loss as behind a
 partition whose other side has revoked a user. Any login that it admits in the first case, it admits in the second.
 
-**Since then:** [Access fails closed](access-fails-closed.md) replaces this behaviour.
+**Since then:** [Access fails closed](../access-fails-closed.md) replaces this behaviour.

@@ -1,6 +1,6 @@
 # Some memory is outside the budgets
 
-**Found by:** the project's own review, in [client-memory.md](client-memory.md).
+**Found by:** the project's own review, in [client-memory.md](../client-memory.md).
 
 **Symptom:** With `--memory-limit 64MiB`, batches that expand to the documented maximum took RSS to between 93 and 114
 MiB in eight runs.

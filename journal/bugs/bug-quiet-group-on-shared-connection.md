@@ -8,6 +8,6 @@
 
 **Not fixed.** A quiet answer within 50 ms needs an answer to every earlier busy append within 50 ms. The test's busy group sends 32 MB/s to a disk of 20, so
 no order of admission can do that: over a third of its appends must be refused at once. Release 0.2.0 refused them, and the clients'
-backoff cut the goodput from 18 to 5.6 MB/s, with waits of 104 s ([fair-queueing.md](fair-queueing.md)). No new attempt was made.
+backoff cut the goodput from 18 to 5.6 MB/s, with waits of 104 s ([fair-queueing.md](../fair-queueing.md)). No new attempt was made.
 
 **Test.** `TestQuietGroupOnABusyConnectionKeepsTheLatencyTarget`, an expected failure. `TestStallRefusesNoLargeBatchOnASharedConnection` passes.

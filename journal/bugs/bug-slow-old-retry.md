@@ -21,5 +21,5 @@ that ended inside a batch, and the next request claimed it. A search now leaves 
 
 **Open:** `TestDistantOldRetryIsAnsweredWithinItsTimeout` is an expected failure. Segments have no index by producer, and the distance
 has no bound, so no search can meet every timeout. Unpaced reads were not tried: one client could then delay every append.
-[The earlier attempts](kafka-sequences.md) either acknowledged unwritten records or never finished. Each repeated request continues
+[The earlier attempts](../kafka-sequences.md) either acknowledged unwritten records or never finished. Each repeated request continues
 the search, and a client with at most five batches in flight needs none.

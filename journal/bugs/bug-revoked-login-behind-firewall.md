@@ -12,4 +12,4 @@ revoked, and logins must work then. An earlier fix refused both, which broke tha
 
 **Test:** `TestNodeBehindARejectingFirewallAdmitsNoRevokedUser`, an expected failure.
 
-**Since then:** [Access fails closed](access-fails-closed.md) replaces this behaviour.
+**Since then:** [Access fails closed](../access-fails-closed.md) replaces this behaviour.

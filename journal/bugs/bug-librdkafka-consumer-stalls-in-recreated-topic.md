@@ -16,4 +16,4 @@ With 30 old and 100 new records per partition, all 9 pairs of consumer and parti
 
 **Test.** Expected failure `TestLibrdkafkaConsumerGetsNoLowerEpochForARecreatedTopic`.
 
-**Later.** [A successor's epochs now continue above the deleted topic's](recreated-topics.md).
+**Later.** [A successor's epochs now continue above the deleted topic's](../recreated-topics.md).

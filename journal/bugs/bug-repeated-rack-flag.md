@@ -10,4 +10,4 @@
 
 **Test:** `TestNodeSelectionRejectsARepeatedRackFlag`.
 
-This special case was later replaced by one check for all flags; see [ignored-input.md](ignored-input.md).
+This special case was later replaced by one check for all flags; see [ignored-input.md](../ignored-input.md).

@@ -1,6 +1,6 @@
 # A preload of small records ran into timeouts
 
-**Found by** the catch-up benchmark; see [catch-up-pacing.md](catch-up-pacing.md#preloads-of-small-records).
+**Found by** the catch-up benchmark; see [catch-up-pacing.md](../catch-up-pacing.md#preloads-of-small-records).
 
 **Symptom.** Of 7 million records, sent as fast as possible with a timeout of 10 s, up to 123,000 failed. In a rerun on a busy host, 459,168 did,
 while the nodes refused only 193 batches.

@@ -34,4 +34,4 @@ and repeat only deletions of users and certificate cutoffs, after a recovery by 
 `TestDisplacedCatalogShowsALostRevocation`. `TestRecoveryFromAnAbsentSurvivorKeepsARevocation` and
 `TestReturningNodeRestoresALostRevocation` are expected failures.
 
-**Since then:** [Access fails closed](access-fails-closed.md) replaces this behaviour.
+**Since then:** [Access fails closed](../access-fails-closed.md) replaces this behaviour.

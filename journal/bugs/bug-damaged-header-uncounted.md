@@ -10,7 +10,7 @@
 
 **Cost and limits:** A header of such a file that is overwritten with zeros is repaired, but still not counted. A power loss before the
 first sync can leave the same bytes in the store, and the WAL does not record whether a range was synced or was a gap. Counting it would need a
-further durable write after each file's first sync, such as the manifest's. Cluster version 5 counts it with a [marker file](store-marker.md).
+further durable write after each file's first sync, such as the manifest's. Cluster version 5 counts it with a [marker file](../store-marker.md).
 
 **Failed attempt:** The store synced a new file's header before its first block, and counted blank slots in front of a block. That counted the
 damage, and none of 300 power losses before the first sync. But the sync is on the path of every flush that starts a file:

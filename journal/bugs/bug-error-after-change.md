@@ -7,7 +7,7 @@ although they had run.
 
 **Cause:** At its deadline the command counted as complete, and the answer was built from a catalog that lacked it.
 
-**Fix:** The node [copies the catalog from a peer](catalog-uses.md). If that fails too, the outcome is unknown.
+**Fix:** The node [copies the catalog from a peer](../catalog-uses.md). If that fails too, the outcome is unknown.
 
 **Test:** `TestNodeWithoutALinkToTheLeaderGetsAConfirmedCatalog`,
 `TestCommandThatTheLocalCatalogLacksHasAnUnknownOutcome`.

@@ -1,6 +1,6 @@
 # Four tests that failed now and then
 
-**Found by** the models that [searched for flaky tests](flaky-tests.md). Each failure was reproduced again for this entry, on a host with a load average of 50 to 290.
+**Found by** the models that [searched for flaky tests](../flaky-tests.md). Each failure was reproduced again for this entry, on a host with a load average of 50 to 290.
 
 ## `TestRollingRestartFailsNoAppend`: fixed in the command
 

@@ -23,4 +23,4 @@ and the lost revocation takes three, so the change was undone.
 **Variant:** That model also showed that a follower whose disk stalls applies a revocation from memory, and confirms it. After a power loss it is like
 a node that was down. Release 0.3.0 does the same. Waiting for its disk would fail commands as that attempt did.
 
-**Since then:** [Access fails closed](access-fails-closed.md) replaces this behaviour.
+**Since then:** [Access fails closed](../access-fails-closed.md) replaces this behaviour.

@@ -34,4 +34,4 @@ of a compacted topic's deletion rules now does (`TestChangeOfPolicyWaitsForAFoll
 
 Followers that finish such a pass before the change succeeds still lack replaced values that the leader keeps, so those can disappear at a leader change.
 
-**Later.** [A committed point became irrevocable](irrevocable-compaction.md), which replaced most of this fix.
+**Later.** [A committed point became irrevocable](../irrevocable-compaction.md), which replaced most of this fix.
