@@ -38,6 +38,7 @@ A second run of this release took 44 s instead of 27 s on an overloaded host, wr
 
 The log start was first recorded only when it moved, so an idle store had no marker from `finalize-upgrade` until a restart.
 A deletion now runs whenever the marker differs from the log start.
+The expired offsets also still counted as a copy's gap, so the plan said that other copies supplied them.
 
 **Tests:** `TestPlanCountsNoExpiredOffsetAsLost`, `TestZeroedHeaderCountsOutsideTheManifest`, `TestPowerLossIsNoDamageWithAMarker`,
 `TestFinalizationRecordsAnUnchangedLogStart`.

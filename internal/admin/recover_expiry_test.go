@@ -19,6 +19,7 @@ func TestPlanCountsNoExpiredOffsetAsLost(t *testing.T) {
 		plan, _, err := planRecovery(&controller.Group{ID: 2}, map[ids.Node]*node.GroupCopies{1: {Quarantined: []node.CopyReport{report}}}, noChoices)
 		require.NoError(t, err)
 		require.Equal(t, expectedCount, plan.LostOffsetCount)
+		require.Equal(t, expectedCount, plan.Source.GapOffsets, "the command line reports the difference as supplied by other copies")
 		require.Equal(t, expectedCount > 0, strings.Contains(strings.Join(plan.Refusals, " "), "Offsets 30 to 39 are lost"), plan.Refusals)
 		require.NotContains(t, strings.Join(plan.MayBeLost, " "), "Retention may")
 	}

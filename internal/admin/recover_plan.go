@@ -81,7 +81,7 @@ func rankSurvivors(copies map[ids.Node]*node.GroupCopies) ([]survivor, error) {
 				Node: id, IsQuarantined: i >= len(copies[id].Current), LastTerm: report.LastTerm, LastIndex: report.LastIndex,
 				CommitOffset: report.History.LimitCommitOffset(report.CommitOffset),
 			}
-			for _, gap := range report.Gaps {
+			for _, gap := range segment.SubtractRanges(report.Gaps, []segment.Range{{End: report.RecordedLogStart}}) {
 				candidate.GapOffsets += gap.End - gap.Start
 			}
 			if report.LastIndex > 0 || report.CommitOffset > 0 {
