@@ -43,6 +43,12 @@ A node without a cluster now stays at format 2, as in every earlier release, and
 Closing the connection when the seed announces its cluster would also work, but would interrupt each valid join of such a node.
 The refusal also told the operator to stop all nodes when only one, a wiped node of 0.4.0 with `cluster-id`, needed the upgrade.
 
+## An abandoned node of 0.4.0
+
+A recovery during the upgrade finalizes it. If the abandoned majority then returns with 0.4.0, the handshake refuses it, which is a lasting
+partition: it acknowledged an append beside the running recovered group, and the record was displaced after its upgrade. Accepting such a
+node would not help, since it can read neither a lineage nor a state of version 5. The plan therefore says to upgrade it before it starts.
+
 ## Wrong guess
 
 Raising `version.OldestCluster` also raised the default of a group's state, which then wrote sections without a version. About

@@ -47,7 +47,8 @@ func (s *Service) planCommit(recovery *api.Recovery, request *node.RecoveryReque
 	}
 	if s.node.GetClusterVersion() < version.Cluster5 {
 		recovery.MayBeLost = append(recovery.MayBeLost, fmt.Sprintf("This finalizes the upgrade to cluster version %d: "+
-			"no rollback is possible afterwards, and a node of an earlier release cannot connect.", version.Cluster5))
+			"no rollback is possible afterwards. Upgrade every absent node before it starts: a node of an earlier release cannot connect, "+
+			"so it would not learn of this recovery, and could acknowledge appends that then leave the log.", version.Cluster5))
 	}
 }
 
