@@ -98,10 +98,10 @@ func TestRecoveryExportsAReplacedBatchThatCanBeAppendedOnce(t *testing.T) {
 	c := startWithRecords(t)
 	moveLeaderToFirstNode(c)
 	c.WaitUntil("node 1 has saved a batch that no other node has", func(ctx context.Context) error {
-		c.Kill(2, 3)
+		c.Pause(2, 3) // closed connections would end the leadership before the append
 		_, err := c.GetNodeClient(1).AppendRecords(ctx, "t", url.Values{"partition": {"0"}, "timeout_ms": {"2000"}}, newUnusualRecords())
 		require.Error(t, err)
-		c.Kill(1)
+		c.Kill(1, 2, 3)
 		c.Restart(2, 3)
 		c.WaitForLeader("t:0")
 		c.Restart(1)
