@@ -53,8 +53,19 @@ acknowledged record then had to be in the log once, after `append-displaced` had
 - `append-displaced` then appended those, because it had stopped comparing at its own first append. That limit now holds per generation.
 
 With 40-byte values, records seemed lost although their pages were intact: both copies of their compression dictionary were damaged.
-With incompressible values, 71 of 72 recoveries passed. In the other, the second recovery omitted a record that had been appended again, and
-most likely exported its original too. The documentation names that limit.
+With incompressible values, 71 of 72 recoveries passed. In the other, the second recovery omitted a record that had been appended again;
+see [the open duplicate](#the-open-duplicate).
+
+A second test used five nodes, three recoveries in a row, absent nodes, compaction, full disks and kills during the command. Its random runs lost
+nothing. Reading the code found three bugs, each of which then showed on real processes:
+
+- **A loss without a flag.** A node missed one recovery and took part in the next, after a restart of all nodes. Compaction had emptied the reused offsets, and
+  an empty range counts as holding every term between its neighbours. The node exported nothing, and its replica was deleted. The model has no compaction.
+  Exact terms for empty ranges would need the term starts, which retention trims and a salvage makes inexact. A replica of another generation is now kept whole.
+- **One damaged block hid a whole directory**, even the copies in its WAL, because the reader stopped at the first error. It now merges all sources by term and
+  offset, and reports errors last. That also sorts an export in which a compacted store's file overlaps its WAL's.
+- **A replaced value won.** After a compacted replica, an export appended the older values and skipped the newer ones as duplicates.
+  In a compacted topic, a duplicate that precedes the run's previous append is now appended again, by a producer that is named after that offset.
 
 ## The export
 
@@ -86,6 +97,17 @@ those apart is the inference that this design removes.
 A whole replica also has records that the log holds, so each batch is first compared with the log at its offsets. Equal content
 could also be a record that the command itself appended there, so the comparison ends at the lowest offset of its own appends.
 
+### The open duplicate
+
+A copy has another term and offset than its original, so only its producer links the two. A recovery that omits the copy loses that producer,
+and the command then appends the original and the copy.
+
+| Option | Why not |
+|---|---|
+| Name the producer by the content alone | Two acknowledged batches with equal records and timestamps would become one, which is a loss |
+| Export the producer's name from the WAL | Segments lack it, so another node's directory would still duplicate |
+| A header with the original's hash | Exact, but it changes the record, and one of the maximum size would no longer fit |
+
 ## Producers
 
 `--forget-producers` is required if the log keeps an offset whose entry no survivor applied and no `named-producers` file covers. A group
@@ -103,4 +125,5 @@ into every script, and then also accept the losses that the plan can name.
 
 Both models pass 100,000 seeds (`go test ./internal/admin -run FromDamagedWALs -salvage-seeds 100000`), and the audit's scenarios `salvage`, `recover`
 and `recover-gaps` pass without the new flags. `raft` lost 426 lines, but the export and its command added more than the salvage saved: about 660 lines in total.
-The comparison of a returning node's quarantined copies still uses the salvage, and could become an export too.
+The comparison of a returning node's quarantined copies still uses the salvage. An export cannot replace it: that node may return after compaction or
+retention has emptied the reused offsets.

@@ -41,6 +41,10 @@ type displacedAppender struct {
 	*session
 	group      *api.Group
 	fromOffset int64
+	// keepsOrder is set for a compacted topic, where the last record of a key counts.
+	keepsOrder bool
+	// lastAppendedOffset is where the log has the previous append of this run, whichever run has written it.
+	lastAppendedOffset int64
 	// mayHaveRemovedRecords means that a record which retention or compaction has removed would count as missing.
 	mayHaveRemovedRecords bool
 
@@ -75,11 +79,12 @@ GROUP is TOPIC:NUMBER. ` + displacedDirectoryHelp,
 		if err != nil {
 			return err
 		}
-		if err := s.checkDisplacedTarget(&group.Group, displaced.Group, replacesValues); err != nil {
+		isCompacted, err := s.checkDisplacedTarget(&group.Group, displaced.Group, replacesValues)
+		if err != nil {
 			return err
 		}
 		appender := &displacedAppender{
-			session: s, group: &group.Group, fromOffset: fromOffset, firstAppendedOffset: math.MaxInt64,
+			session: s, group: &group.Group, fromOffset: fromOffset, keepsOrder: isCompacted, firstAppendedOffset: math.MaxInt64,
 			mayHaveRemovedRecords: !displaced.IsExport && !s.command.Flags().Changed("from-offset"),
 		}
 		result := &appender.result
@@ -95,24 +100,24 @@ GROUP is TOPIC:NUMBER. ` + displacedDirectoryHelp,
 	return command
 }
 
-func (s *session) checkDisplacedTarget(group *api.Group, displacedID ids.Group, replacesValues bool) error {
+func (s *session) checkDisplacedTarget(group *api.Group, displacedID ids.Group, replacesValues bool) (isCompacted bool, err error) {
 	if group.ID == ids.MetadataGroup || group.Topic == controller.OffsetsTopic {
-		return fmt.Errorf("only the cluster appends to %s; repeat the changes that 'pacelog group print-displaced' shows", group.Name)
+		return false, fmt.Errorf("only the cluster appends to %s; repeat the changes that 'pacelog group print-displaced' shows", group.Name)
 	}
 	if group.ID != displacedID {
-		return fmt.Errorf("the directory holds the group with ID %d, but %s has ID %d; see 'pacelog topic describe --json'", displacedID, group.Name, group.ID)
+		return false, fmt.Errorf("the directory holds the group with ID %d, but %s has ID %d; see 'pacelog topic describe --json'", displacedID, group.Name, group.ID)
 	}
 	topic, err := s.client.DescribeTopic(s.ctx, group.Topic)
 	if err != nil {
-		return err
+		return false, err
 	}
-	if strings.Contains(topic.CleanupPolicy, "compact") && !replacesValues {
-		return fmt.Errorf("topic %s is compacted, so each record would replace any newer value of its key; continue with --replace-values", group.Topic)
+	if isCompacted = strings.Contains(topic.CleanupPolicy, "compact"); isCompacted && !replacesValues {
+		return false, fmt.Errorf("topic %s is compacted, so each record would replace any newer value of its key; continue with --replace-values", group.Topic)
 	}
 	if slices.ContainsFunc(topic.Config, func(setting controller.ConfigValue) bool { return setting.Value == "LogAppendTime" }) {
 		s.command.PrintErrf("warning: topic %s has message.timestamp.type=LogAppendTime, which replaces the records' timestamps\n", group.Topic)
 	}
-	return nil
+	return isCompacted, nil
 }
 
 func (a *displacedAppender) appendBatch(data batch.Batch) error {
@@ -178,7 +183,7 @@ func (a *displacedAppender) isInLog(records []api.Record) (isInLog bool, err err
 		isInLog, isRemoved = isInLog || isFound, isRemoved || !isFound
 	}
 	if !isInLog && isRemoved && a.mayHaveRemovedRecords {
-		return false, fmt.Errorf("the directory holds a whole replica, and retention or compaction may have removed its offset %d from the log; "+
+		return false, fmt.Errorf("the directory holds a whole replica, and a recovery, retention or compaction has removed its offset %d from the log; "+
 			"set --from-offset to the first offset that the recovery lost", records[0].Offset)
 	}
 	return isInLog, nil
@@ -218,21 +223,33 @@ func (a *displacedAppender) appendRecords(term int32, records []api.Record) erro
 	if err != nil {
 		return err
 	}
-	hash := sha256.Sum256(fmt.Appendf(encoded, "%d", term))
-	query := url.Values{"partition": {fmt.Sprint(a.group.Partition)}, "producer": {fmt.Sprintf("displaced-%x", hash[:16])}, "sequence": {"0"}}
-	var response *api.AppendResponse
-	if err := a.runWithRetries(func() (err error) {
-		response, err = a.client.AppendRecords(a.ctx, a.group.Topic, query, records)
-		return err
-	}); err != nil {
+	identity := fmt.Appendf(encoded, "%d", term)
+	response, err := a.appendOnce(identity, records)
+	// An earlier run has appended these records before their predecessors, whose older values would replace them.
+	if err == nil && a.keepsOrder && response.Offset < a.lastAppendedOffset {
+		response, err = a.appendOnce(fmt.Appendf(identity, " after %d", a.lastAppendedOffset), records)
+	}
+	if err != nil {
 		return fmt.Errorf("append the records from offset %d: %w", records[0].Offset, err)
 	}
+	a.lastAppendedOffset = response.Offset
 	if a.firstAppendedOffset = min(a.firstAppendedOffset, response.Offset); response.IsDuplicate {
 		a.result.SkippedCount += len(records)
 	} else {
 		a.result.AppendedCount += len(records)
 	}
 	return nil
+}
+
+// appendOnce appends records with the producer that identity names.
+func (a *displacedAppender) appendOnce(identity []byte, records []api.Record) (response *api.AppendResponse, err error) {
+	hash := sha256.Sum256(identity)
+	query := url.Values{"partition": {fmt.Sprint(a.group.Partition)}, "producer": {fmt.Sprintf("displaced-%x", hash[:16])}, "sequence": {"0"}}
+	err = a.runWithRetries(func() (err error) {
+		response, err = a.client.AppendRecords(a.ctx, a.group.Topic, query, records)
+		return err
+	})
+	return response, err
 }
 
 // runWithRetries repeats an idempotent request of the data API for up to --timeout.
