@@ -116,12 +116,12 @@ func (c *modelCluster) checkOffset(r *modelRecovery, offset int64, mustKeepIntac
 	hasLatestEntry := func(v *modelVoter) bool { return v.hasEntryFrom(c.recoveryTerm) }
 	switch expectedTerm, isAcknowledged := c.acknowledged[offset]; {
 	case !isAcknowledged || term == expectedTerm:
-	case c.recoveryTerm > 0 && r.isUnproven(offset) && !r.keepsUnproven: // even one lost base can hide an earlier recovery's offset
+	case c.recoveryTerm > 0 && r.isUnproven(offset) && !r.keepsUnproven && !isHeld: // even one lost base can hide an earlier recovery's offset
 	case mustKeepIntact && slices.ContainsFunc(r.survivors, func(v *modelVoter) bool {
 		return hasLatestEntry(v) && v.hasIntactRecord(modelRecord{offset, expectedTerm})
 	}):
 		return errors.New("given up although a survivor holds it")
-	case r.isUnproven(offset):
+	case r.isUnproven(offset) && (r.keepsUnproven || !isHeld):
 	case r.refusals == "" && r.group != ids.MetadataGroup && slices.ContainsFunc(r.survivors, func(v *modelVoter) bool {
 		return v.stored[offset] == expectedTerm && v.hasStoredTermFrom(c.recoveryTerm)
 	}):

@@ -96,8 +96,8 @@ func (r *modelRecovery) checkAcknowledgedOffset(entry modelEntry, offset int64, 
 	switch {
 	case term == entry.term:
 		return nil
-	case r.isUnproven(offset) && isHeld: // the operator has kept it
-		return nil
+	case r.isUnproven(offset) && isHeld && r.keepsUnproven: // the operator has kept another record
+		return r.checkExport(modelRecord{offset, entry.term})
 	case isHeld && hasLaterRecord:
 		return errors.New("an uncommitted record precedes a committed one")
 	case isHeld && !r.isNamedUncommitted(offset):
