@@ -2,6 +2,8 @@ package httpapi
 
 import (
 	"bufio"
+	"crypto/tls"
+	"crypto/x509"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -123,7 +125,14 @@ func TestOldCatalogAdmitsOnlyDiagnosisAndRecovery(t *testing.T) {
 			"GET /v1/admin/backup/catalog":                   false,
 		} {
 			method, path, _ := strings.Cut(line, " ")
-			require.Equal(t, admitsCertificate, server.isAllowedWithOldCatalog(httptest.NewRequest(method, path, nil)), line)
+			request := httptest.NewRequest(method, path, nil)
+			request.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{{}}}
+			expected := errUnavailable
+			if admitsCertificate {
+				expected = errUnauthenticated // The request reaches the check of its certificate, which is unverified.
+			}
+			_, failure := server.authenticateRequest(request)
+			require.Equal(t, expected, failure.kind, line)
 			if method == http.MethodGet { // No password is admitted.
 				server.sendGet(path).requireError(errUnavailable, "revocations")
 			} else {
