@@ -20,7 +20,7 @@ func NewCatalog() *Catalog {
 		Nodes: map[ids.Node]*Node{}, Topics: map[string]*Topic{}, Groups: map[ids.Group]*Group{},
 		SettingOverrides: map[string]string{}, NextGroup: ids.MetadataGroup + 1, ClusterVersion: version.OldestCluster,
 		topicsByID: map[[16]byte]*Topic{}, users: map[string]string{}, exactACLs: map[string][]ACL{},
-		revokedOwners: map[uint64]bool{}, recreatedUsers: map[uint64]string{}, processes: map[ids.Node]Process{},
+		revokedOwners: map[uint64]bool{}, processes: map[ids.Node]Process{},
 	}
 	if err := parseOptions(clusterOptions, "cluster", nil, &catalog.Settings); err != nil {
 		panic(err)
@@ -66,7 +66,7 @@ func (c *Catalog) copyMaps(kind string) {
 	case kindGroup, kindVoters, kindRecovery:
 		c.Groups = maps.Clone(c.Groups)
 	case kindUser:
-		c.users, c.recreatedUsers = maps.Clone(c.users), maps.Clone(c.recreatedUsers)
+		c.users = maps.Clone(c.users)
 		c.UserVersion++
 	case kindRevoked:
 		c.revokedOwners = maps.Clone(c.revokedOwners)
@@ -105,16 +105,12 @@ func (c *Catalog) applyRecord(kind, name string, value []byte, other *Catalog) e
 	case kindUser:
 		if value == nil {
 			delete(c.users, name)
-			delete(c.recreatedUsers, c.GetNameOwner(name))
 		} else {
 			encoded := other.users[name]
 			if encoded != string(value) {
 				encoded = string(value)
 			}
 			c.users[name] = encoded
-			if c.revokedOwners[ComputeOwner(name)] {
-				c.recreatedUsers[c.GetNameOwner(name)] = name
-			}
 		}
 		return nil
 	case kindRevoked:

@@ -145,8 +145,6 @@ type Catalog struct {
 	prefixACLs []ACL
 	// revokedOwners only grows, so an old catalog never takes a current user for a revoked one.
 	revokedOwners map[uint64]bool
-	// recreatedUsers maps the owner of each user that was revoked before to its name. It is derived from users.
-	recreatedUsers map[uint64]string
 	// UserVersion changes whenever a user or an ACL does. It is local to this process.
 	UserVersion uint64
 }

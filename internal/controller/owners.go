@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"strconv"
 
 	"github.com/zeebo/xxh3"
@@ -18,10 +17,8 @@ func ComputeOwner(name string) uint64 { return max(xxh3.HashString(name), 1) }
 // GetNameOwner returns the owner of a user's named producers. A user who is created again gets another one.
 func (c *Catalog) GetNameOwner(name string) uint64 { return c.findOwner(name, 0) }
 
-// IsSameUser reports whether owner is a user that was created again with the name of revokedOwner. If name, which is
-// that of owner, is empty, the catalog must have the new user.
-func (c *Catalog) IsSameUser(revokedOwner, owner uint64, name string) bool {
-	name = cmp.Or(name, c.recreatedUsers[owner])
+// IsSameUser reports whether revokedOwner belonged to an earlier user called name. It is false for an empty name.
+func (c *Catalog) IsSameUser(revokedOwner uint64, name string) bool {
 	return name != "" && c.findOwner(name, revokedOwner) == revokedOwner
 }
 

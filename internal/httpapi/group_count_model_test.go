@@ -53,7 +53,7 @@ func (*modelGroup) RequestFlush()                              {}
 func (*modelGroup) GetPredecessorEndTime() int64               { return 0 }
 func (*modelGroup) ReserveProducerMemory(int) error            { return nil }
 func (*modelGroup) IsOwnerRevoked(uint64) bool                 { return false }
-func (*modelGroup) IsSameUser(_, _ uint64, _ string) bool      { return false }
+func (*modelGroup) IsSameUser(uint64, string) bool             { return false }
 func (g *modelGroup) GetCatalogGeneration() uint64             { return g.catalog.generation }
 
 func (g *modelGroup) GetTopicGroupCount() int {

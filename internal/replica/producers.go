@@ -278,7 +278,7 @@ func (r *Replica) isReleasedTo(p *producer, owner uint64) bool {
 func (r *Replica) checkReleasedName(p *producer, incoming *producerSequence, recreatedUser string) error {
 	index := p.findSequence(incoming.sequence)
 	isCopy := index >= 0 && p.epoch == incoming.epoch && incoming.check != 0 && p.window[index].check == incoming.check
-	if isCopy && !r.isLost(p.window[index]) && r.host.IsSameUser(p.owner, incoming.owner, recreatedUser) {
+	if isCopy && !r.isLost(p.window[index]) && r.host.IsSameUser(p.owner, recreatedUser) {
 		return ErrAmbiguousRetry
 	}
 	return nil

@@ -8,7 +8,12 @@ import (
 
 const revokedOwner, recreatedOwner = 1000, 1001
 
-func (h *testHost) IsSameUser(_, owner uint64, _ string) bool { return owner == recreatedOwner }
+// recreatedUsers has the name that a front end sends with an owner's appends.
+var recreatedUsers = map[uint64]string{recreatedOwner: "driver"}
+
+func (h *testHost) IsSameUser(owner uint64, name string) bool {
+	return owner == revokedOwner && name == recreatedUsers[recreatedOwner]
+}
 
 func (h *testHost) IsOwnerRevoked(owner uint64) bool { return owner == revokedOwner }
 
@@ -38,7 +43,7 @@ func TestCopyOfARevokedOwnersAppendIsRefusedOnlyForTheSameUser(t *testing.T) {
 	for _, owner := range []uint64{recreatedOwner, 1} {
 		h := newLeader(t)
 		appendNamed := func(owner uint64, epoch int64) Outcome {
-			named := &NamedProducer{Name: "truck", Epoch: epoch, Sequence: 1, Fingerprint: 7}
+			named := &NamedProducer{Name: "truck", Epoch: epoch, Sequence: 1, Fingerprint: 7, RecreatedUser: recreatedUsers[owner]}
 			return h.append(Proposal{Batch: buildBatch(-1, -1, -1, 1), Named: named, Owner: owner})
 		}
 		require.Equal(t, Outcome{}, appendNamed(revokedOwner, 0))
@@ -59,6 +64,7 @@ func TestPreviousPartitionRefusesTheRetryOfARecreatedUser(t *testing.T) {
 	h.commit()
 	named.GroupCount = 3
 	for owner, expected := range map[uint64]error{recreatedOwner: ErrAmbiguousRetry, 1: nil} {
+		named.RecreatedUser = recreatedUsers[owner]
 		previous, _, err := h.ResolvePreviousAppend(&named, owner)
 		require.Equal(t, expected, err)
 		require.False(t, previous.IsDuplicate)

@@ -35,9 +35,8 @@ type Host interface {
 	ReserveProducerMemory(byteCount int) error
 	// IsOwnerRevoked reports whether the producer names of owner are known to be released, which is final.
 	IsOwnerRevoked(owner uint64) bool
-	// IsSameUser reports whether owner is a user that was created again with the name of revokedOwner. name is
-	// NamedProducer.RecreatedUser, which older nodes do not send.
-	IsSameUser(revokedOwner, owner uint64, name string) bool
+	// IsSameUser reports whether revokedOwner belonged to an earlier user called name, a NamedProducer.RecreatedUser.
+	IsSameUser(revokedOwner uint64, name string) bool
 }
 
 // Replica belongs to the node's loop.

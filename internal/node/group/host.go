@@ -99,6 +99,6 @@ func (g *Group) IsOwnerRevoked(owner uint64) bool {
 	return g.table.Metadata.GetCatalog().IsOwnerRevoked(owner)
 }
 
-func (g *Group) IsSameUser(revokedOwner, owner uint64, name string) bool {
-	return g.table.Metadata.GetCatalog().IsSameUser(revokedOwner, owner, name)
+func (g *Group) IsSameUser(revokedOwner uint64, name string) bool {
+	return g.table.Metadata.GetCatalog().IsSameUser(revokedOwner, name)
 }
