@@ -13,7 +13,6 @@ type Source struct {
 	Node ids.Node
 	// ReplicaID names the member. Its node may still hold a removed replica, with keys whose tombstones are purged.
 	ReplicaID uint64
-	IsVoter   bool
 	IsLeader  bool
 }
 

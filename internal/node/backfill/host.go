@@ -86,8 +86,7 @@ func (b *backfillReplica) GetSources() []catchup.Source {
 		if link.CanReach(member) && (member.CanVote() ||
 			(b.ID != ids.MetadataGroup && raft.GetGeneration(b.GetTerm()) == 0)) {
 			sources = append(sources, catchup.Source{
-				Node: member.Node, ReplicaID: uint64(member.ID), IsVoter: member.CanVote(),
-				IsLeader: member.Node == b.GetLeader(),
+				Node: member.Node, ReplicaID: uint64(member.ID), IsLeader: member.Node == b.GetLeader(),
 			})
 		}
 	}
