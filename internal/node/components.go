@@ -118,8 +118,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 		Directory: &n.directory, Peers: &n.peers, Groups: &n.groups, Metadata: &n.metadata, Events: n.events,
 	})
 	n.indirect.Init(n.process, indirect.Dependencies{
-		Directory: &n.directory, Peers: &n.peers, Calls: &n.calls, Groups: &n.groups, Routes: &n.routes,
-		Metadata: &n.metadata,
+		Peers: &n.peers, Calls: &n.calls, Groups: &n.groups, Routes: &n.routes, Metadata: &n.metadata,
 	})
 	n.rollback.Init(n.process, rollback.Dependencies{
 		FS: environment.FS, Directory: &n.directory, WAL: &n.wal, Peers: &n.peers, Calls: &n.calls, Groups: &n.groups,
@@ -149,7 +148,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	n.backfill.Init(n.process, backfill.Dependencies{
 		CatchUp: n.catchUp, Scheduler: n.scheduler, WAL: &n.wal, Disk: &n.disk, Peers: &n.peers, Groups: &n.groups,
 		Routes: &n.routes, Rollback: &n.rollback, Stores: &n.stores, Flusher: &n.flusher, Compactor: &n.compactor,
-		Metadata: &n.metadata, Reuse: &n.reuse,
+		Reuse: &n.reuse,
 	})
 	n.health.Init(n.process, health.Dependencies{
 		Scheduler: n.scheduler, Directory: &n.directory, WAL: &n.wal, Disk: &n.disk, Peers: &n.peers,
@@ -204,7 +203,6 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	n.snapshots.Init(n.process, snapshots.Dependencies{
 		WAL: &n.wal, Groups: &n.groups, Stores: &n.stores, Replicas: &n.replicas, Access: &n.access,
 		Metadata: &n.metadata, Disk: &n.disk, CatchUp: n.catchUp, Backfill: &n.backfill, Calls: &n.calls, Routes: &n.routes,
-		Peers: &n.peers,
 	})
 	n.recovery.Init(n.process, recovery.Dependencies{
 		FS: environment.FS, Directory: &n.directory, WAL: &n.wal, Calls: &n.calls, Groups: &n.groups,

@@ -2,7 +2,6 @@ package backfill
 
 import (
 	"pacelog/internal/catchup"
-	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/load"
 	"pacelog/internal/node/group"
@@ -26,7 +25,6 @@ type Dependencies struct {
 	Stores    Stores
 	Flusher   Flusher
 	Compactor Compactor
-	Metadata  Metadata
 	Reuse     Reuse
 }
 
@@ -95,11 +93,6 @@ type Flusher interface {
 type Compactor interface {
 	GetCompactionPressure(g *group.Group) float64
 	MustPauseBackfill(g *group.Group) bool
-}
-
-// Metadata is implemented by metadata.Service.
-type Metadata interface {
-	GetCatalog() *controller.Catalog
 }
 
 // Reuse is implemented by reuse.Service.

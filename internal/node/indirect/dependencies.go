@@ -13,16 +13,11 @@ import (
 
 // Dependencies is everything outside this package that it may call.
 type Dependencies struct {
-	Directory Directory
-	Peers     Peers
-	Calls     Calls
-	Groups    Groups
-	Routes    Routes
-	Metadata  Metadata
-}
-
-// Directory is implemented by datadir.Directory.
-type Directory interface {
+	Peers    Peers
+	Calls    Calls
+	Groups   Groups
+	Routes   Routes
+	Metadata Metadata
 }
 
 // Peers is implemented by peers.Table.

@@ -7,7 +7,6 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/peers"
-	"pacelog/internal/replica"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
@@ -81,6 +80,5 @@ type Access interface {
 type Metadata interface {
 	ConfirmCatalog(done func(isConfirmed, isBehind bool))
 	GetCatalog() *controller.Catalog
-	GetCatalogVersion() replica.Version
 	IsCatalogFresh() bool
 }

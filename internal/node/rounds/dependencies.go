@@ -24,5 +24,4 @@ type Peers interface {
 	OpenOutbox(p *peers.Peer, lane transport.Lane) *wire.Writer
 	EnsurePeer(id ids.Node) *peers.Peer
 	ListActivePeers() []*peers.Peer
-	ListPeers() []*peers.Peer
 }

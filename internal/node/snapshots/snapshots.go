@@ -60,8 +60,6 @@ type Dependencies struct {
 		GetGroupView(id ids.Group) controller.GroupView
 		IsNodeAlive(id ids.Node) bool
 	}
-	Peers interface {
-	}
 	Metadata interface{ GetCatalog() *controller.Catalog }
 	Disk     interface{ IsFull() bool }
 	CatchUp  interface{ TakeReplayBytes() int }
