@@ -37,7 +37,6 @@ type (
 	GroupRead         = reads.GroupRead
 	ReadMemory        = reads.ReadMemory
 	ReadRequest       = reads.Request
-	LookupKind        = reads.LookupKind
 	Lookup            = reads.Lookup
 	LookupResult      = reads.LookupResult
 	TopicConfirmation = metadata.TopicConfirmation

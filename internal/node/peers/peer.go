@@ -165,6 +165,3 @@ func (t *Table) RecordFailedTransfer(id ids.Node) {
 
 // HasStopped reports that the host of a peer refuses connections, which a partition does not cause.
 func (t *Table) HasStopped(id ids.Node) bool { return t.Network.IsRefusingDials(id) }
-
-// GetMaxClusterVersion returns what the peer's last heartbeat supported, or 0 before the first one.
-func (p *Peer) GetMaxClusterVersion() version.Cluster { return p.maxClusterVersion }
