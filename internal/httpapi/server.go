@@ -31,17 +31,13 @@ import (
 
 // Node is the part of *node.Node that the server uses.
 type Node interface {
+	node.OutageView
 	GetID() ids.Node
-	GetCatalog() *controller.Catalog
 	GetCatalogGeneration() uint64
-	IsCatalogCurrent() bool
 	AreUsersCurrent() bool
 	MayHaveMissedChanges() bool
-	IsNodeSilent(id ids.Node) bool
-	IsNodeStateUnknown(id ids.Node) bool
 	IsMetadataDown() bool
 	ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(node.TopicConfirmation))
-	GetGroupView(ids.Group) node.GroupView
 	GetGroupConfig(topic *controller.Topic, group ids.Group) *controller.TopicConfig
 	IsNodeAlive(ids.Node) bool
 	WatchTopology() (uint64, <-chan struct{})
