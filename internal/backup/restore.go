@@ -368,7 +368,7 @@ func (r *restoration) areVotersComplete(ctx context.Context, id ids.Group) (bool
 	}
 	for _, report := range voters {
 		voterPoint := requiredPoint
-		if report.AllowedCompactionPoint != nil { // which a leader of an earlier release does not report
+		if report.AllowedCompactionPoint != nil { // only after a cancelled compaction
 			voterPoint = min(voterPoint, *report.AllowedCompactionPoint)
 		}
 		if hasGaps(report) || report.Position.LogEnd < end || max(report.CompactedThrough, leader.Position.LogStart) < voterPoint {
