@@ -30,10 +30,10 @@ func (c scriptedCluster) checkRecoveredGroup(id ids.Group, survivors ...*modelNo
 }
 
 // removePreviousTerms gives the writes from firstWriteIndex on the format of release 0.3.0.
-func (n *modelNode) removePreviousTerms(firstWriteIndex int) {
-	for _, write := range n.writes[firstWriteIndex:] {
+func (v *modelVoter) removePreviousTerms(firstWriteIndex int) {
+	for _, write := range v.writes[firstWriteIndex:] {
 		var suffix wire.Writer
-		for _, start := range slices.Backward(n.follower.GetTermStarts()) {
+		for _, start := range slices.Backward(v.follower.GetTermStarts()) {
 			if len(write.entries) > 0 && start.Index < write.entries[0].index {
 				suffix.PutUint(start.Term)
 				suffix.PutUint(start.Index)

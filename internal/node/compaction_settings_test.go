@@ -164,6 +164,7 @@ func TestSoleCompactedReplicaReturnsToPeersWithTheSameValues(t *testing.T) {
 	s.runFor(10 * time.Second)
 	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
 	valuesAtSuccess := readValues(t, s.findLeader().node, Local, s.awaitCall)
+	require.Equal(t, []string{"", "a"}, valuesAtSuccess)
 	s.start(s.third)
 	s.requireLocalValuesAfterPasses(valuesAtSuccess...)
 	s.awaitCall(func(done func(error)) { s.findLeader().node.TransferLeader(testGroup, s.third.id, true, done) })
