@@ -96,7 +96,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [review](review.md): Findings from reading the code, and their fixes.
 - [design-review](design-review.md): What a reading of the code of 0.3.0 found, fixed and open.
 - [rules-and-size](rules-and-size.md): The rules of 0.5.0 added more lines than they deleted; why, and what can still go.
-- [changed-tests](changed-tests.md): Each test that changed since 0.2.0, and whether it is as strict.
+- [changed-tests](changed-tests.md): Each test that changed in 0.3.0 and in 0.5.0, and whether it is as strict.
 - [flaky-tests](flaky-tests.md): The causes of rare test failures.
 - [test-tooling](test-tooling.md): The test tooling is its own module.
 - [ci-time](ci-time.md): Where the time of CI went, and how its steps run in parallel.

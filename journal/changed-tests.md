@@ -1,10 +1,12 @@
-# Tests that changed between 0.2.0 and 0.3.0
+# Changed tests
+
+## Between 0.2.0 and 0.3.0
 
 A model that wrote none of this release's code compared the tests of 3d63ece with those of 0.3.0. A script matched every function,
 constant and table of the tests and their tools by name, across moved files, once for the whole range and once per commit. The second
 pass finds tests that were added and then loosened. Where a bound had been widened, the old one was put back and run.
 
-## Weaker, because the product misses the old bound
+### Weaker, because the product misses the old bound
 
 All of these run in virtual time.
 
@@ -18,7 +20,7 @@ All of these run in virtual time.
 | `TestFetchesOfManyGroupsFindTheirReadAheadsInAnyOrder`, 914ab99 | With 40 groups and 64 MiB, 2 of 40 fetches wait for the disk | With 20 groups and 512 MiB, 5 of 20 | 7 to 9 of 40, and 3 to 4 of 20, shortly after that commit |
 | The tests of a quiet group that shares a connection with a busy one, deleted in 41c1e22 | 50 ms, and no refusal in a stall | None | Not measured here. Such a group can wait for seconds |
 
-## Restored
+### Restored
 
 | Test | Loosened to | Now |
 |---|---|---|
@@ -42,7 +44,7 @@ beside a flood, on disks of 20 MB/s. On 3d63ece a flooding connection paused for
 With 0326201 the window grew with the base latency and the jitter. The flush delayed the probes, so the base climbed from 3 to 42 ms,
 and no remaining test noticed. b057ac9 fixed that.
 
-## Accepted
+### Accepted
 
 | Change | Reason |
 |---|---|
@@ -73,3 +75,111 @@ and no remaining test noticed. b057ac9 fixed that.
 
 The other missing tests were renamed. Stricter than before: disks that fill in turn, safe-to-stop with a gap, the compaction bound, recovery in the
 audit without waiting, and a backup during congestion.
+
+## Between 0.4.0 and 0.5.0
+
+Checked by a second model. A script matched the test functions of 3c06bf10 with those of 0.5.0 by name: of 2,004, 117 are gone or renamed, and about 160 have another body,
+mostly for a new signature. Test helper functions, the simulator's checks and the audit were compared too. Every test that was added in between still exists.
+
+### Weaker
+
+| Test | What it no longer shows | Why |
+|---|---|---|
+| `TestRecoveryFromDamagedWALs`, `TestRepeatedRecoveriesFromDamagedWALs` | That a quorum proves a discarded tail; that a record in a survivor's segments always stays at its offset; that one lost write after an earlier recovery leaves every record proven | Those inferences are deleted. In return, a loss needs a refusal instead of a message, and every acknowledged record that is intact anywhere must be kept or exported |
+| Six directed tests of damaged WALs, such as `TestRecoveryKeepsTheLastAppendOfACrashedLeader` | That the records stay without a choice | The same. They stay with `--unproven keep` |
+| `TestRecoveryKeepsADiscardedRecordThatTheSourceConfirms`, an expected failure, now `TestRecoveryExportsARecordThatALostElectionHides` | It demanded the record at its offset, and now requires a refusal and its export | The intact writes cannot decide it |
+| `TestRecoveryKeepsSegmentsBelowAForkAfterSkippedEntries` | Perhaps its original history | It is a seed of the model, which has changed |
+| `TestRecoveryFromSegmentsKeepsNamedProducersThatCouldNotBeSaved`, an expected failure, now `TestCopyReportsNamedProducersThatCouldNotBeSaved`; `TestRecoverySoonAfterAnUpgradeKeepsNamedProducers` | The retry after the recovery. One test checks the copy's report, and another the refusal for such a report | The state does not exist, so the recovery can only refuse |
+| `TestLeaderAbandonsNoRangeWhoseReadHangsOnAFollower`, removed | That the source refuses if a follower's read stalls after the plan | The source no longer asks its peers again. The plan's refusal, the follower's report and the source's own stalled read have tests |
+| `TestSalvageDropsAnAbandonedRecoveryThatALaterStoreReplaced`, removed | A whole node with two independent recoveries in one WAL | Only 0.4.0 can write that. The models in `internal/admin` cover such disks |
+| `TestSenderAndLeaderThatMissedARecoveryWriteARetryOnce`, now `TestAbsentNodeTakesNoPartInAGroupThatKeptItsMajority` | An HTTP retry. It shows that an absent node gets no peer, entry or leader | Such a node is fenced. A participant that leads with the old catalog is not covered; that was neither reproduced nor excluded |
+| `TestShortAndNumberedPasswordLabelsArePossibleHeaders`, `TestLaterRowWithASecretLabelIsAPossibleHeader`, `TestImportRefusesARowThatMayNotBeAUser` | That a later row such as `Column1,Column2`, or labels in another language, is refused | The guesses are deleted. `TestImportRefusesTheHeaderOfAnotherExport` keeps the English labels |
+| Seven tests of delayed commands, such as `TestCommandThatWaitedForTheLeaderKeepsARecreatedTopic`. `TestOnlyAConflictingCommandSupersedesADelayedOne` is now `TestLaterCommandOnTheSameEntityRefusesADelayedOne` | That a command without a version yields to a later one | Their commands now carry a version. One without can delete no records |
+| `TestDeletionDoesNotStartIfTheCloseFollowsItByARoundTrip`, `TestOnlyCommandsAndFirstStaticJoinsWaitForAClose`, removed | That DeleteGroups, OffsetDelete and a static join wait for a delayed close | They now run, as in Kafka. Requests that can delete records have `TestRequestThatCanDeleteRecordsNeedsAConnectionFromAfterTheLastChange` |
+| `TestOldCatalogAdmitsOnlyDiagnosisAndRecovery` | The admitted paths through a request; it now calls the predicate | No password is admitted any more. Two tests on processes send the certificate |
+| The simulator's upgrade profile | Logs of versions 2 and 3 under random faults | No node runs at those versions. Their apply rules keep only the fixtures and directed tests |
+| The audit's `forgotten` | That the groups resume without `group recover`. Elections during those recoveries, and for 15 s after, are excused | The other two nodes are fenced. It passes `--accept-loss`, but the checker still requires every acknowledged record |
+
+### Reversed
+
+These demanded an order or an answer that is now documented as its opposite. The new tests assert that result exactly, so they protect against less than the old names promised.
+
+| Old | New | Reason |
+|---|---|---|
+| `TestCommitsDelayedByAProxyDoNotReplaceALaterCommit`, `TestUnreadCommitOfAClosedConnectionDoesNotReplaceALaterCommit`, `TestCommitBehindAnotherRequestOfAClosedConnectionYieldsOnlyToALaterCommit`, `TestPipelinedCommitsOfAClosedConnectionDoNotReplaceALaterCommit`, `TestPipelinedCommitsOfAClosedConnectionDoNotUndoALaterDeletion`, `TestPipelinedCommitsOfAClosedConnectionDoNotRecreateADeletedGroup` | The same scenarios, named `...IsStored...` or `...AreStored...` | Every commit that is read is stored. Skipping some lost the last commit of a closing consumer |
+| `TestRetransmittedCommitsDoNotUndoALaterChange`, `TestRetransmittedCommitBehindAnotherRequestDoesNotLowerALaterCommit`, `TestRetransmittedCommitBehindAnotherRequestDoesNotUndoARewind`, `TestCommitOfAnOpenConnectionIsStoredAndWaitsOnlyAfterAConflict`, `TestEvictedDeletionSupersedesOnlyEarlierCommits` | `TestRewindThatIsFollowedByACloseIsStored` | The same |
+| `TestDeletionOfSeveralGroupsOnAnOpenConnectionPrecedesALaterCommit` | `...DeletesAConcurrentCommit` | The deletion was unanswered, so either order is linearizable |
+| `TestEqualEventWithoutStableTimestampsIsWritten`, `TestResendInANewEpochIsWrittenOnce`, `TestRetryWithANewSequenceIsWrittenOnce`, `TestResendDoesNotOvertakeAFirstBatchThatAnotherNodeRefused`, `TestRestoreAtClusterVersion3ImpliesNoLoss`, `TestBatchInTransitAtTheEndOfTheGracePeriodIsStoredOrCounted`, `TestFirstAcksZeroBatchBehindARevokedUploadIsStoredOrCounted` | `...IsTakenForARetry`, `TestEqualBatchInANewEpochIsWritten`, `TestEqualBatchWithANewSequenceIsWritten`, `TestOvertakenFirstBatchIsNeitherAcknowledgedNorWritten`, `TestAppendsBeforeClusterVersion5MayBeLost`, `TestWritesWithAcksZeroFailAfterTheGracePeriod`, `TestRevokedUploadResetsAConnectionBeforeItsFirstAcksZeroBatch` | Expected failures that became [limits](../docs/guarantees.md#limits-of-deduplication). The behaviour has not changed |
+| `TestIsolatedNodeServesNoDeletedTopic`, `TestSnapshotWithoutAReachableHolderDoesNotVote` | `TestIsolatedNodeServesADeletedTopicOnlyToLocalReads`, `TestSnapshotThatNoReachableNodeContradictsMayVote` | Expected failures that became limits too |
+| `TestLargeRetryOfADeletedBatchSucceedsForAnyClient`, `TestBatchAfterALostOneIsNotWrittenAgainInANewEpoch`, `TestRetryOfARemovedBatchHasAnUnknownOutcome` | `TestLargeRetryOfADeletedBatchIsUnverifiable`, `TestLostBatchBeforeAKeptOneIsUnverifiable`, `TestAnswerToAnUnverifiableRetryDependsOnTheSoftwareName`, and `TestUnverifiableRetryFailsWithoutADuplicate` with six real clients | An unverifiable retry gets a final error, and writes nothing |
+| `TestRestoreOfAVersion3BackupImpliesNoLoss`, `TestFirstBaseOfARestoredVersion3BackupImpliesNoLoss` | `TestRestoreImpliesNoLoss`, at version 5 | Version 3 did not record losses |
+| `TestFranzGoWithItsOwnClientIDHasStableTimestamps` | Its cases are in `TestUnidentifiedClientWithFranzGoEncodingMayChangeItsTimestamps` | A client is no longer guessed from its encoding |
+| `TestExpiredProducerIsForgottenOnlyWhenItsTableFills`, `TestRefusedBatchThatMayBeStoredAndForgottenBlocksNoResend` | `TestExpiredProducerIsNotForgottenWhenItsTableFills`, `TestRefusedBatchBlocksAResendUnlessARecoveryMayHaveLostIt` | Forgetting is opt-in |
+| `TestStartingNodeAdmitsLoginsIfItsPeersAreStopped`, `TestNodeThatStartedIsolatedAdmitsOnlyDiagnosis` | `TestStartingNodeAdmitsNoLoginUntilALeaderConfirmsIt`, `TestNodeThatStartedIsolatedAdmitsNoPassword` | An unconfirmed catalog admits no password. `TestLoginWhileTheMetadataGroupIsDown` changed likewise |
+| `TestRestartedReplicasDoNotCompactUnderTheDeletePolicy`, `TestCompactedReplicaThatReturnsAfterTheChangeCausesNoPass`, `TestSoleCompactedReplicaRegainsTheValuesOfACancelledCompaction` | `TestRestartedReplicasFinishACompactionBeforeTheDeletePolicySucceeds`, `TestSoleCompactedReplicaReturnsToPeersWithTheSameValues` | A compaction cannot be cancelled. Six other tests now store a cancellation in the form of 0.4.0 |
+| `TestDeletionDoesNotWaitForDecommissionedVoters` | `TestDeletionNeedsAnAnswerFromAMajorityOfVoters` | Such voters may still run |
+| `TestBackupReportsAGroupWhoseHolderARecoveryForgot`, `TestBackupReportsAForgottenNodeThatAPeerKnows` | `TestHolderThatARecoveryForgotIsFenced` | The backup succeeds, because that holder is outside the cluster. The next one after its return reports the group |
+
+### Replaced by a test that is as strict
+
+| Old | New |
+|---|---|
+| `TestThirdRecoveryOfADayOutlastsASecondThatNoLiveNodeSaw`, `TestEmptyRecoveryOutlastsAnEarlierOneThatNoLiveNodeSaw` | `TestLaterRecoveryOutlastsOneThatNoLiveNodeSaw`, `TestDataRecoveryNeedsAMetadataLeader` |
+| `TestTwoRecoveriesOfOneTermAssignDifferentGroupIDs`, `TestRetentionOfAnAbandonedCatalogSurvivesALaterTopicRecord` | `TestSettingsOfAnAbandonedCatalogReachNoOtherNode`: the IDs are equal, but the sides never connect |
+| `TestRecoveryOutlastsAnEarlierOneFromAnotherSurvivor` | `TestDivergedLineagesRefuseEachOther` |
+| `TestTwoRecoveriesOfOneGenerationAssignDifferentGroupIDs` | `TestRecoveredCatalogAssignsNoIDOfAnEarlierGeneration` |
+| `TestDisplacedCatalogShowsALostRevocation` | `TestFencedCatalogShowsALostRevocation` |
+| `TestRecoveryFromAnAbsentSurvivorKeepsARevocation`, `TestReturningNodeRestoresALostRevocation` | `TestResetAfterARecoveryFromAnAbsentSurvivorKeepsARevocation`, `TestResetRepeatsEveryLostRevocation`, `TestRecoveryWithAResetAdmitsNoLoginBeforeIt`. With `--credentials keep`, the revocation stays lost |
+| `TestOnlyAPrefixOfTheRecoveredLogIsRedundant` | `TestOnlyAReplicaThatMustExportIsRedundant`, `TestRecoveryExportsWhatItsSourceLacks` |
+| `TestSourceFillsNoGapWithItsOwnDiscardedBatch` | `TestKeptUnprovenBatchHasItsNamedProducer`: a forgotten producer was the reason for the old rule |
+| `TestSalvageKeepsAnEntryBeforeATermWithoutALeader` | `TestSalvageOfAnOldWALTakesALaterOffsetForADisproof` |
+| `TestCommandDoesNotRunIfItsCloseIsLost`, `TestCommandDoesNotRunIfItsStreamResetIsParsedLate`, `TestCommandDoesNotRunIfTheCloseFollowsItByARoundTrip` | `TestDelayedCommandOnAnOpenConnectionKeepsARecreatedTopic`, on processes |
+| `TestRecentCommandsExcludeAnEntityOnlyByCompleteRecords`, `TestEvictedDecisionsSupersedeOnlyOldTickets` | `TestVersionIsOutdatedIfTheLogCannotShowOtherwise` |
+| `TestImportRefusesSwappedColumnsThatLookAlike`, `TestImportRefusesPasswordsInTheFirstColumn`, `TestImportComparesColumnsByAClearMajority`, `TestFirstRowWithoutADigitNeedsAHeader` | `TestImportRefusesACSVFileWithoutAHeader` |
+| `TestLibrdkafkaConsumerGetsNoLowerEpochForARecreatedTopic` | `TestRecreatedTopicStartsAboveTheTermsOfItsPredecessor`, `TestRunningConsumerReadsAllOfARecreatedTopic` |
+| `TestCompactionPointWithoutStoredSettingsIsCancelledByTheDeletePolicy` | `TestOnlyARestoreWithoutTheCompactPolicyCancelsACompaction`, `TestRestoreResumesNoCancelledCompaction` |
+| `TestBulkChangesOverlapAcrossTopicsAndKeepTheirOrderWithinOne` | `TestBulkChangesOverlapAcrossTopics`, `TestRepeatedTopicOfAChangeIsRefusedWithoutAnEffect` |
+| `TestOfferWithoutReplicaIDCountsOnlyFromAVoter` | `TestOfferCountsOnlyFromTheNamedReplica` |
+| `TestRollbackFinishesDuringEarlierMaintenance`, `TestRollbackDuringEarlierMaintenanceDoesNotStopTheNextRun` | `TestEarlierMaintenanceOutlastsRollingRestarts` |
+| `TestEntriesAreCompressedOnlyAfterFinalization`, `TestFingerprintsAreStoredFromTheFinalizationOn` | `TestEntriesAreCompressedOnlyAfterAnUpgradeFromVersion2`, `TestFingerprintsAreStoredAfterAnUpgradeFromVersion2` |
+| `TestNewTopicSettingsNeedTheFinalizedUpgrade`, `TestLargeZstdWindowNeedsAFinalizedUpgrade` | `TestMinimumCompactionLagAboveTheMaximumIsRefused`, `TestLargeZstdWindowIsAccepted`, without the halves at version 2 |
+| `TestBackupOfClusterVersion4Restores` | `TestEveryBackupRestores` |
+
+### Deleted with their mechanism
+
+| Mechanism | Tests |
+|---|---|
+| Peers of 0.3.0 or earlier | `TestSimultaneousRunsExcludeEachOtherUnderAnOldLeader`, `TestRunThatBeginsDuringThePlanningIsNoticedUnderAnOldLeader`, `TestLogStartIsKnownWhileAnOldReleaseLeads`, `TestTopicNamesAreUnconfirmedWhileANodeMayRunThePreviousRelease`, `TestChangeOfAccessAwaitsNoNodeBehindThePreviousRelease`, `TestShorterRetentionFromThePreviousReleaseAppliesAfterASecondGeneration`, `TestOriginChecksACommandForALeaderWithoutTickets`, `TestRevertedChangeSupersedesUnderThePreviousRelease`, `TestUnrelatedCommandSupersedesNothingUnderThePreviousRelease`, `TestCommandWithoutEffectSupersedesUnderThePreviousRelease` |
+| Running below cluster version 4 | `TestRestoreNeedsNewNodesButNoFinalization`, `TestRevocationReleasesNothingBeforeFinalization`, `TestEventIDIsAnOffsetBeforeFinalization`, `TestProducerLimitRefusesOnlyNewProducers`, `TestDelayedCopyOfAnAbandonedBatchIsNotWrittenAtClusterVersion2`, `TestChangeOfPolicyWaitsForAFollowersCancelledPass`, `TestQueuedPassEndsWithTheCompactPolicyBeforeFinalization`, `TestFinalizationResumesNoPassOfAnEndedCompactPolicy`, and the planted bug `defer-before-upgrade` |
+| Older releases in a recovery | `TestOlderDonorSharesProducersAfterALostElection`, `TestOlderDonorSharesNoReplacedAppendAfterALostElection`, `TestSourceOfAnOlderReleaseTakesNoDiscardedBatchOfADeposedLeader`, `TestCopyThatJoinsTwoGenerationsSharesNoReusedOffset` |
+| Merging an abandoned catalog | `TestVersionsOfAnAbandonedCatalogOutrankNoLaterChange`, `TestGroupsOfAnAbandonedCatalogAreForgottenWithoutACommand`, `TestRetentionOfAnAbandonedCatalogSurvivesALongerCatalog`, `TestNodeWithoutAMetadataLeaderCopiesNoAbandonedCatalog`, `TestSettingsChangeReplacesAVersionThatNoCatalogHas`, `TestRecoveryOutranksAGenerationThatAnElectionStarted`, `TestRetentionOfAnUndetectedAbandonedCatalogSurvives` |
+| Terms from the clock | `TestClockTermIgnoresAWallTimeOutOfRange`, `TestClockTermIncreasesAndLeavesRoomForElections` |
+| A backup's search for unregistered peers | `TestCreateReportsUnregisteredPeersOnlyAfterAMetadataRecovery`, `TestCreateFailsIfTheReportOfAListedNodeIsNotFound` |
+| The wait for a delayed close | `TestPipelinedCommandsShareTheWaitForAClose`, `TestReadsAndBackupTransfersDoNotWaitForAClose` |
+| The search for embedded checksums | `TestEmbeddedChecksumIsFoundAtAnyPosition` |
+
+### Restored or strengthened by the check
+
+| Test | What had happened |
+|---|---|
+| `TestCauseOfAStepDownLabelsOnlyOneElection` | 78478fa7 overwrote its file by accident |
+| `TestRecoveryKeepsCommittedRecordsOfADeposedLeaderOfAnOlderRelease` | It was deleted with the older donors, although one half covered an old WAL beside a current donor. That half is `TestRecoveryOfAnOldWALKeepsCommittedRecordsOfADeposedLeader` |
+| `TestFingerprintsAreStoredAfterAnUpgradeFromVersion2` | Its first append had got a fingerprint, so the comparison with the log no longer ran |
+| The tests of a reset of the credentials | They sent the reset themselves, which hid a bug: logins were admitted before it |
+| `TestExpiredProducerIsNotForgottenWhenItsTableFills` | It no longer required that the table overflowed |
+| `TestSoleCompactedReplicaReturnsToPeersWithTheSameValues` | It compared the replicas only with each other |
+| `TestWipedSoleSeedThatStartsFirst` | It accepted any failure of `cluster init` |
+
+### Accepted changes of assertions and setups
+
+| Change | Reason |
+|---|---|
+| The node tests' `recoverGroup` recovers `metadata` first, and gives the stopped nodes its lineage | That equals participants that failed afterwards. `recoverAndFence` covers absent nodes. Expected generations rose accordingly |
+| `TestFencedCopyOfAnotherRecoveryIsNoSource` expects an unordered copy instead of none | The plan must name it as a risk. The node still refuses it, and `TestUnorderedFencedCopyIsARiskAndNoSource` checks the plan |
+| The audit's revocations accept an unknown outcome that names a node | After a success, it now also requires that the faulty node denies access |
+| The audit and the Kafka tests expect `UNKNOWN_SERVER_ERROR` for a removed batch | The checker still counts it as an unknown outcome |
+| Recovery tests pass `--accept-loss`, `--forget-producers`, `--credentials` or `--fenced-source` | Those flags are now required. `TestForgottenGroupsAreAdoptedOrDeleted` lost its check of the listed log end, which a fenced copy does not show |
+| The administration check of `test/kafka` expects one closed connection before a deletion | Its connection is older than the topic's last change |
+| `TestDemotionOfAMetadataVoterStartsNoGeneration`, `TestGroupOfALaterGenerationIsNotRetained`, `TestLeaderReplacesAGroupCountThatTheConfirmedCatalogLacks` | They lost a last step that used the merging of catalogs or its terms |
+| `TestLiveNodeDoesNotConfirmADeposedLeader` blocks its route earlier; two setups sync a file | Vote requests leave earlier, and the store's marker shifts the random draws of a power loss. The assertions are unchanged |
+| 605 simulated tests run in parallel | They use virtual time |
