@@ -42,7 +42,7 @@ The race steps repeat the short tests on purpose, as another check.
   F04 found no successor with headroom, F08's final read did not finish, and the dashboard's topic was not confirmed. They had passed at a load of 130.
   Those steps take turns again, although their overlap might be harmless on an idle machine.
 - **`GOGC=400` for the mutants.** One reached 4.6 GB, and 32 run at once.
-- **`nice`** was replaced by `SCHED_IDLE`, which yields at every wakeup. With the kernel's autogroups, neither yields to another session's processes.
+- **`nice`** was replaced by `SCHED_IDLE`, which yields at every wakeup. With the kernel's autogroups, neither yields to processes with another session ID.
 
 ## Not measured
 

@@ -3,8 +3,8 @@
 ## Problem
 
 Two facts were missing from a store. A zeroed header looked like a power loss before the file's first sync, so it raised no
-alert ([earlier attempt](bug-damaged-header-uncounted.md)). And without a WAL, a recovery's plan counted expired offsets as
-lost ([report](bug-plan-names-expired-offsets.md)).
+alert ([earlier attempt](bugs/bug-damaged-header-uncounted.md)). And without a WAL, a recovery's plan counted expired offsets as
+lost ([report](bugs/bug-plan-names-expired-offsets.md)).
 
 ## Options
 
