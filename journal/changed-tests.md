@@ -96,7 +96,6 @@ mostly for a new signature. Test helper functions, the simulator's checks and th
 | `TestShortAndNumberedPasswordLabelsArePossibleHeaders`, `TestLaterRowWithASecretLabelIsAPossibleHeader`, `TestImportRefusesARowThatMayNotBeAUser` | That a later row such as `Column1,Column2`, or labels in another language, is refused | The guesses are deleted. `TestImportRefusesTheHeaderOfAnotherExport` keeps the English labels |
 | Seven tests of delayed commands, such as `TestCommandThatWaitedForTheLeaderKeepsARecreatedTopic`. `TestOnlyAConflictingCommandSupersedesADelayedOne` is now `TestLaterCommandOnTheSameEntityRefusesADelayedOne` | That a command without a version yields to a later one | Their commands now carry a version. One without can delete no records |
 | `TestDeletionDoesNotStartIfTheCloseFollowsItByARoundTrip`, `TestOnlyCommandsAndFirstStaticJoinsWaitForAClose`, removed | That DeleteGroups, OffsetDelete and a static join wait for a delayed close | They now run, as in Kafka. Requests that can delete records have `TestRequestThatCanDeleteRecordsNeedsAConnectionFromAfterTheLastChange` |
-| `TestOldCatalogAdmitsOnlyDiagnosisAndRecovery` | The admitted paths through a request; it now calls the predicate | No password is admitted any more. Two tests on processes send the certificate |
 | The simulator's upgrade profile | Logs of versions 2 and 3 under random faults | No node runs at those versions. Their apply rules keep only the fixtures and directed tests |
 | The audit's `forgotten` | That the groups resume without `group recover`. Elections during those recoveries, and for 15 s after, are excused | The other two nodes are fenced. It passes `--accept-loss`, but the checker still requires every acknowledged record |
 
@@ -168,6 +167,8 @@ These demanded an order or an answer that is now documented as its opposite. The
 | The tests of a reset of the credentials | They sent the reset themselves, which hid a bug: logins were admitted before it |
 | `TestExpiredProducerIsNotForgottenWhenItsTableFills` | It no longer required that the table overflowed |
 | `TestSoleCompactedReplicaReturnsToPeersWithTheSameValues` | It compared the replicas only with each other |
+| `TestOldCatalogAdmitsOnlyDiagnosisAndRecovery` | It checked the admitted paths only on their predicate, once no password was admitted. It now authenticates each request |
+| The two models of damaged WALs | They excused another record at an unproven offset even without `--unproven keep` |
 | `TestWipedSoleSeedThatStartsFirst` | It accepted any failure of `cluster init` |
 
 ### Accepted changes of assertions and setups
@@ -182,4 +183,5 @@ These demanded an order or an answer that is now documented as its opposite. The
 | The administration check of `test/kafka` expects one closed connection before a deletion | Its connection is older than the topic's last change |
 | `TestDemotionOfAMetadataVoterStartsNoGeneration`, `TestGroupOfALaterGenerationIsNotRetained`, `TestLeaderReplacesAGroupCountThatTheConfirmedCatalogLacks` | They lost a last step that used the merging of catalogs or its terms |
 | `TestLiveNodeDoesNotConfirmADeposedLeader` blocks its route earlier; two setups sync a file | Vote requests leave earlier, and the store's marker shifts the random draws of a power loss. The assertions are unchanged |
+| The tests of re-created users pass the user's name | The catalog's index supplied it only for nodes before 0.4.0. The expected results are the same |
 | 605 simulated tests run in parallel | They use virtual time |
