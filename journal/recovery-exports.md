@@ -54,7 +54,7 @@ acknowledged record then had to be in the log once, after `append-displaced` had
 
 With 40-byte values, records seemed lost although their pages were intact: both copies of their compression dictionary were damaged.
 With incompressible values, 71 of 72 recoveries passed. In the other, the second recovery omitted a record that had been appended again;
-see [the open duplicate](#the-open-duplicate).
+see [a copy that is displaced again](#a-copy-that-is-displaced-again).
 
 A second test used five nodes, three recoveries in a row, absent nodes, compaction, full disks and kills during the command. Its random runs lost
 nothing. Reading the code found three bugs, each of which then showed on real processes:
@@ -97,16 +97,22 @@ those apart is the inference that this design removes.
 A whole replica also has records that the log holds, so each batch is first compared with the log at its offsets. Equal content
 could also be a record that the command itself appended there, so the comparison ends at the lowest offset of its own appends.
 
-### The open duplicate
+### A copy that is displaced again
 
 A copy has another term and offset than its original, so only its producer links the two. A recovery that omits the copy loses that producer,
-and the command then appends the original and the copy.
+and the command then appended the original and the copy.
 
 | Option | Why not |
 |---|---|
 | Name the producer by the content alone | Two acknowledged batches with equal records and timestamps would become one, which is a loss |
 | Export the producer's name from the WAL | Segments lack it, so another node's directory would still duplicate |
-| A header with the original's hash | Exact, but it changes the record, and one of the maximum size would no longer fit |
+| A header with the original's hash | A copy that compaction has split would have one name for two appends |
+| **A header in each record with its group ID, original term and offset** | Chosen, after a first rejection because it changes the record. The producer is now a hash of the records with that header, and without offsets |
+
+The first version left timestamps out of that hash but still sent them. With `LogAppendTime`, the copy then got 409 as a retry with other content; it now sends none there.
+
+The header also tells a consumer where the record came from. It has two costs: a record within about 50 bytes of 4 MiB can only be printed, and an application that
+republishes such a record unchanged into the same group makes it count as a copy.
 
 ## Producers
 

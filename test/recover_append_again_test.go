@@ -1,7 +1,6 @@
 package test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 	"pacelog/test/testcluster"
 )
 
@@ -52,18 +50,27 @@ func TestDisplacedValueThatIsAppendedLateReplacesNoLaterOneOfItsDirectory(t *tes
 // The copy has another term and offset than its original, and the second recovery loses the producer that linked them.
 func TestRecordThatTwoRecoveriesOmitIsAppendedOnce(t *testing.T) {
 	t.Parallel()
-	c := startWithRecords(t)
-	original := recoverWithoutAppends(t, c, func() { c.MustRun("omitted\n", "produce", "t") })
-	copied := recoverWithoutAppends(t, c, func() {
-		c.MustRun("new\n", "produce", "t")
-		c.MustRun("", "group", "append-displaced", "--server", c.GetURL(2), "t:0", original, "--group-id", "2")
-	})
-	for _, directory := range []string{original, copied} {
-		c.MustRun("", "group", "append-displaced", "t:0", directory, "--group-id", "2")
+	for _, timestampType := range []string{"CreateTime", "LogAppendTime"} {
+		t.Run(timestampType, func(t *testing.T) {
+			t.Parallel()
+			c := startWithRecords(t)
+			c.MustRun("", "topic", "alter", "t", "--set", "message.timestamp.type="+timestampType)
+			original := recoverWithoutAppends(t, c, func() {
+				c.MustRun("omitted\n", "produce", "t")
+				c.MustRun("equal\n", "produce", "t")
+				c.MustRun("equal\n", "produce", "t")
+			})
+			copied := recoverWithoutAppends(t, c, func() {
+				c.MustRun("new\n", "produce", "t")
+				c.MustRun("", "group", "append-displaced", "--server", c.GetURL(2), "t:0", original, "--group-id", "2")
+			})
+			for _, directory := range []string{original, copied} {
+				c.MustRun("", "group", "append-displaced", "t:0", directory, "--group-id", "2")
+			}
+			log := c.MustRun("", "consume", "t")
+			require.Equal(t, 1, strings.Count(log, "omitted\n"))
+			require.Equal(t, 2, strings.Count(log, "equal\n"), "equal records of different offsets are no copies")
+			require.Equal(t, 1, strings.Count(log, "new\n"))
+		})
 	}
-	var err error
-	if count := strings.Count(c.MustRun("", "consume", "t"), "omitted\n"); count != 1 {
-		err = fmt.Errorf("the log has the record %d times", count)
-	}
-	expectedtest.RequireFailure(t, err, "the log has the record 2 times")
 }

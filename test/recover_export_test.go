@@ -127,7 +127,14 @@ func TestRecoveryExportsAReplacedBatchThatCanBeAppendedOnce(t *testing.T) {
 	requireCommandError(t, c.Run("", "group", "append-displaced", "other:0", directory), "holds the group with ID 2")
 	requireAppendedCount(t, c, 3, directory)
 	requireAppendedCount(t, c, 0, directory)
-	require.Equal(t, newUnusualRecords(), readRecordsFrom(t, c, 110))
+	appended := readRecordsFrom(t, c, 110)
+	require.Len(t, appended, 3)
+	for index, expected := range newUnusualRecords() {
+		origin := appended[index].Headers[len(appended[index].Headers)-1]
+		require.Regexp(t, fmt.Sprintf(`^pacelog-origin=2:\d+:%d$`, 100+index), fmt.Sprintf("%s=%s", origin.Key, origin.Value))
+		expected.Headers = append(expected.Headers, origin)
+		require.Equal(t, expected, appended[index])
+	}
 }
 
 // Nodes 2 and 3 have the only copies of the last records, and their directories turn up after the recovery.

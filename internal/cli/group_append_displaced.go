@@ -25,8 +25,12 @@ import (
 	"pacelog/internal/storage/vfs"
 )
 
-// Each append of displaced records has its own named producer, which is a hash of the records with their original term and
-// offsets. Every run, from any node's directory, therefore repeats the same appends, and the log deduplicates them.
+// Each append of displaced records has its own named producer, which is a hash of the records with their originHeader.
+// Every run, from any node's directory, therefore repeats the same appends, and the log deduplicates them.
+
+// originHeader is the last header of an appended record, with the value GROUP_ID:TERM:OFFSET of its original. If a later
+// recovery displaces that copy too, the header gives it the same producer as the original.
+const originHeader = "pacelog-origin"
 
 // maxDisplacedAppendBytes divides a batch that was compressed, because the appends are not. Changing it changes the producers.
 const maxDisplacedAppendBytes = 128 << 10
@@ -43,6 +47,8 @@ type displacedAppender struct {
 	fromOffset int64
 	// keepsOrder is set for a compacted topic, where the last record of a key counts.
 	keepsOrder bool
+	// omitsTimestamps is set if the topic replaces them. A copy would otherwise not count as a retry of its original.
+	omitsTimestamps bool
 	// lastAppendedOffset is where the log has the previous append of this run, whichever run has written it.
 	lastAppendedOffset int64
 	// mayHaveRemovedRecords means that a record which retention or compaction has removed would count as missing.
@@ -65,7 +71,8 @@ func newAppendDisplacedCommand() *cobra.Command {
 		Use:   "append-displaced GROUP DIRECTORY",
 		Short: "Append the records that a recovery has left out of the log",
 		Long: `Append the records that a recovery has left out of the log, with their keys, headers, timestamps and tombstones.
-They get new offsets. A record that the log holds at its original offset is skipped, and so is one that this command has
+They get new offsets, and the header pacelog-origin with their group's ID, original term and offset.
+A record that the log holds at its original offset is skipped, and so is one that this command has
 appended before, so it can be repeated, interrupted, and run for each node's directory as the same user.
 Some records may never have been acknowledged, and their producers may have sent them again; see 'group print-displaced'.
 GROUP is TOPIC:NUMBER. ` + displacedDirectoryHelp,
@@ -79,13 +86,12 @@ GROUP is TOPIC:NUMBER. ` + displacedDirectoryHelp,
 		if err != nil {
 			return err
 		}
-		isCompacted, err := s.checkDisplacedTarget(&group.Group, displaced.Group, replacesValues)
-		if err != nil {
-			return err
-		}
 		appender := &displacedAppender{
-			session: s, group: &group.Group, fromOffset: fromOffset, keepsOrder: isCompacted, firstAppendedOffset: math.MaxInt64,
+			session: s, group: &group.Group, fromOffset: fromOffset, firstAppendedOffset: math.MaxInt64,
 			mayHaveRemovedRecords: !displaced.IsExport && !s.command.Flags().Changed("from-offset"),
+		}
+		if err := appender.loadTopicSettings(displaced.Group, replacesValues); err != nil {
+			return err
 		}
 		result := &appender.result
 		if err := displaced.VisitBatches(appender.appendBatch); err != nil {
@@ -100,24 +106,27 @@ GROUP is TOPIC:NUMBER. ` + displacedDirectoryHelp,
 	return command
 }
 
-func (s *session) checkDisplacedTarget(group *api.Group, displacedID ids.Group, replacesValues bool) (isCompacted bool, err error) {
+// loadTopicSettings refuses a group that cannot take the records of the group displacedID.
+func (a *displacedAppender) loadTopicSettings(displacedID ids.Group, replacesValues bool) error {
+	group := a.group
 	if group.ID == ids.MetadataGroup || group.Topic == controller.OffsetsTopic {
-		return false, fmt.Errorf("only the cluster appends to %s; repeat the changes that 'pacelog group print-displaced' shows", group.Name)
+		return fmt.Errorf("only the cluster appends to %s; repeat the changes that 'pacelog group print-displaced' shows", group.Name)
 	}
 	if group.ID != displacedID {
-		return false, fmt.Errorf("the directory holds the group with ID %d, but %s has ID %d; see 'pacelog topic describe --json'", displacedID, group.Name, group.ID)
+		return fmt.Errorf("the directory holds the group with ID %d, but %s has ID %d; see 'pacelog topic describe --json'", displacedID, group.Name, group.ID)
 	}
-	topic, err := s.client.DescribeTopic(s.ctx, group.Topic)
+	topic, err := a.client.DescribeTopic(a.ctx, group.Topic)
 	if err != nil {
-		return false, err
+		return err
 	}
-	if isCompacted = strings.Contains(topic.CleanupPolicy, "compact"); isCompacted && !replacesValues {
-		return false, fmt.Errorf("topic %s is compacted, so each record would replace any newer value of its key; continue with --replace-values", group.Topic)
+	if a.keepsOrder = strings.Contains(topic.CleanupPolicy, "compact"); a.keepsOrder && !replacesValues {
+		return fmt.Errorf("topic %s is compacted, so each record would replace any newer value of its key; continue with --replace-values", group.Topic)
 	}
-	if slices.ContainsFunc(topic.Config, func(setting controller.ConfigValue) bool { return setting.Value == "LogAppendTime" }) {
-		s.command.PrintErrf("warning: topic %s has message.timestamp.type=LogAppendTime, which replaces the records' timestamps\n", group.Topic)
+	a.omitsTimestamps = slices.ContainsFunc(topic.Config, func(setting controller.ConfigValue) bool { return setting.Value == "LogAppendTime" })
+	if a.omitsTimestamps {
+		a.command.PrintErrf("warning: topic %s has message.timestamp.type=LogAppendTime, which replaces the records' timestamps\n", group.Topic)
 	}
-	return isCompacted, nil
+	return nil
 }
 
 func (a *displacedAppender) appendBatch(data batch.Batch) error {
@@ -144,6 +153,13 @@ func (a *displacedAppender) appendBatch(data batch.Batch) error {
 		a.result.SkippedCount += len(records)
 		return err
 	}
+	for index := range records {
+		record := &records[index]
+		a.addOrigin(record, data.GetLeaderEpoch())
+		if record.TimestampMillis = max(record.TimestampMillis, 0); a.omitsTimestamps {
+			record.TimestampMillis = -1
+		}
+	}
 	for len(records) > 0 && err == nil {
 		count := 1
 		for size := measureDisplacedRecord(&records[0]); count < len(records); count++ {
@@ -151,9 +167,19 @@ func (a *displacedAppender) appendBatch(data batch.Batch) error {
 				break
 			}
 		}
-		err, records = a.appendRecords(data.GetLeaderEpoch(), records[:count]), records[count:]
+		err, records = a.appendRecords(records[:count]), records[count:]
 	}
 	return err
+}
+
+// addOrigin leaves the header of a record that is itself a copy within this group.
+func (a *displacedAppender) addOrigin(record *api.Record, term int32) {
+	groupPrefix := fmt.Appendf(nil, "%d:", a.group.ID)
+	if count := len(record.Headers); count > 0 && string(record.Headers[count-1].Key) == originHeader &&
+		bytes.HasPrefix(record.Headers[count-1].Value, groupPrefix) {
+		return
+	}
+	record.Headers = append(record.Headers, api.KeyValue{Key: []byte(originHeader), Value: fmt.Appendf(groupPrefix, "%d:%d", term, record.Offset)})
 }
 
 func measureDisplacedRecord(record *api.Record) int {
@@ -218,12 +244,15 @@ func (a *displacedAppender) loadPage(offset int64) error {
 	return nil
 }
 
-func (a *displacedAppender) appendRecords(term int32, records []api.Record) error {
-	encoded, err := json.Marshal(records)
+func (a *displacedAppender) appendRecords(records []api.Record) error {
+	contents := slices.Clone(records)
+	for index := range contents {
+		contents[index].Offset = 0 // a copy has another one
+	}
+	identity, err := json.Marshal(contents)
 	if err != nil {
 		return err
 	}
-	identity := fmt.Appendf(encoded, "%d", term)
 	response, err := a.appendOnce(identity, records)
 	// An earlier run has appended these records before their predecessors, whose older values would replace them.
 	if err == nil && a.keepsOrder && response.Offset < a.lastAppendedOffset {
