@@ -109,9 +109,14 @@ and the command then appended the original and the copy.
 | A header with the original's hash | A copy that compaction has split would have one name for two appends |
 | **A header in each record with its group ID, original term and offset** | Chosen, after a first rejection because it changes the record. The producer is now a hash of the records with that header, and without offsets |
 
-The first version left timestamps out of that hash but still sent them. With `LogAppendTime`, the copy then got 409 as a retry with other content; it now sends none there.
+The first version left timestamps out of that hash but still sent them. With `LogAppendTime`, the copy then got 409 as a retry with other content; the second sent none there.
+The producer then depended on the topic's setting, and a run after a change of `message.timestamp.type` appended every record again. The header now also has
+the original timestamp, which replaces that of a copy stored with `LogAppendTime`.
 
-The header also tells a consumer where the record came from. It has two costs: a record within about 50 bytes of 4 MiB can only be printed, and an application that
+In a compacted topic, a copy that repeats an earlier one to keep the order has the same producer. If a recovery omitted only that repetition, it was skipped,
+and the older value stayed last. The batches that the log has kept now count for the order too (`TestDisplacedRepetitionOfAValueIsAppendedAgain`).
+
+The header also tells a consumer where the record came from. It has two costs: a record within about 65 bytes of 4 MiB can only be printed, and an application that
 republishes such a record unchanged into the same group makes it count as a copy.
 
 ## Producers

@@ -47,6 +47,30 @@ func TestDisplacedValueThatIsAppendedLateReplacesNoLaterOneOfItsDirectory(t *tes
 	require.Equal(t, "first\nnewer\nolder\nnewer\n", c.MustRun("", "consume", "t"))
 }
 
+// The log keeps the copies of "newer" and "older", and a second recovery omits the repetition of "newer" that followed them.
+func TestDisplacedRepetitionOfAValueIsAppendedAgain(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	c.MustRun("", "topic", "create", "t", "--policy", "compact")
+	c.MustRun("first\n", "produce", "t", "--key", "key")
+	c.RequireEqualReplicas()
+	newer := strings.Repeat("newer", 100) + "\n"
+	original := recoverWithoutAppends(t, c, func() {
+		c.MustRun("older\n", "produce", "t", "--key", "key")
+		c.MustRun(newer, "produce", "t", "--key", "key")
+	})
+	arguments := []string{"group", "append-displaced", "t:0", original, "--group-id", "2", "--replace-values"}
+	c.MustRun("", append(arguments, "--from-offset", "2")...)
+	c.MustRun("", "topic", "alter", "t", "--set", "max.message.bytes=300")
+	requireCommandError(t, c.Run("", arguments...), "max.message.bytes")
+	c.MustRun("", "topic", "alter", "t", "--set", "max.message.bytes=100000")
+	c.RequireEqualReplicas()
+	copied := recoverWithoutAppends(t, c, func() { c.MustRun("", append(arguments, "--server", c.GetURL(2))...) })
+	requireAppendedCount(t, c, 1, copied, "--group-id", "2", "--replace-values")
+	requireAppendedCount(t, c, 0, original, "--group-id", "2", "--replace-values")
+	require.Equal(t, "first\n"+newer+"older\n"+newer, c.MustRun("", "consume", "t"))
+}
+
 // The copy has another term and offset than its original, and the second recovery loses the producer that linked them.
 func TestRecordThatTwoRecoveriesOmitIsAppendedOnce(t *testing.T) {
 	t.Parallel()
@@ -64,8 +88,11 @@ func TestRecordThatTwoRecoveriesOmitIsAppendedOnce(t *testing.T) {
 				c.MustRun("new\n", "produce", "t")
 				c.MustRun("", "group", "append-displaced", "--server", c.GetURL(2), "t:0", original, "--group-id", "2")
 			})
-			for _, directory := range []string{original, copied} {
-				c.MustRun("", "group", "append-displaced", "t:0", directory, "--group-id", "2")
+			for _, laterType := range []string{timestampType, "CreateTime", "LogAppendTime"} {
+				c.MustRun("", "topic", "alter", "t", "--set", "message.timestamp.type="+laterType)
+				for _, directory := range []string{original, copied} {
+					c.MustRun("", "group", "append-displaced", "t:0", directory, "--group-id", "2")
+				}
 			}
 			log := c.MustRun("", "consume", "t")
 			require.Equal(t, 1, strings.Count(log, "omitted\n"))

@@ -131,7 +131,7 @@ func TestRecoveryExportsAReplacedBatchThatCanBeAppendedOnce(t *testing.T) {
 	require.Len(t, appended, 3)
 	for index, expected := range newUnusualRecords() {
 		origin := appended[index].Headers[len(appended[index].Headers)-1]
-		require.Regexp(t, fmt.Sprintf(`^pacelog-origin=2:\d+:%d$`, 100+index), fmt.Sprintf("%s=%s", origin.Key, origin.Value))
+		require.Regexp(t, fmt.Sprintf(`^pacelog-origin=2:\d+:%d:%d$`, 100+index, expected.TimestampMillis), fmt.Sprintf("%s=%s", origin.Key, origin.Value))
 		expected.Headers = append(expected.Headers, origin)
 		require.Equal(t, expected, appended[index])
 	}

@@ -28,8 +28,8 @@ import (
 // Each append of displaced records has its own named producer, which is a hash of the records with their originHeader.
 // Every run, from any node's directory, therefore repeats the same appends, and the log deduplicates them.
 
-// originHeader is the last header of an appended record, with the value GROUP_ID:TERM:OFFSET of its original. If a later
-// recovery displaces that copy too, the header gives it the same producer as the original.
+// originHeader is the last header of an appended record, with the value GROUP_ID:TERM:OFFSET:TIMESTAMP of its original.
+// If a later recovery displaces that copy too, the header gives it the same producer as the original.
 const originHeader = "pacelog-origin"
 
 // maxDisplacedAppendBytes divides a batch that was compressed, because the appends are not. Changing it changes the producers.
@@ -47,10 +47,8 @@ type displacedAppender struct {
 	fromOffset int64
 	// keepsOrder is set for a compacted topic, where the last record of a key counts.
 	keepsOrder bool
-	// omitsTimestamps is set if the topic replaces them. A copy would otherwise not count as a retry of its original.
-	omitsTimestamps bool
-	// lastAppendedOffset is where the log has the previous append of this run, whichever run has written it.
-	lastAppendedOffset int64
+	// previousOffset is where the log has the directory's previous batch, whether it was kept or any run has appended it.
+	previousOffset int64
 	// mayHaveRemovedRecords means that a record which retention or compaction has removed would count as missing.
 	mayHaveRemovedRecords bool
 
@@ -71,7 +69,7 @@ func newAppendDisplacedCommand() *cobra.Command {
 		Use:   "append-displaced GROUP DIRECTORY",
 		Short: "Append the records that a recovery has left out of the log",
 		Long: `Append the records that a recovery has left out of the log, with their keys, headers, timestamps and tombstones.
-They get new offsets, and the header pacelog-origin with their group's ID, original term and offset.
+They get new offsets, and the header pacelog-origin with their group's ID, original term, offset and timestamp.
 A record that the log holds at its original offset is skipped, and so is one that this command has
 appended before, so it can be repeated, interrupted, and run for each node's directory as the same user.
 Some records may never have been acknowledged, and their producers may have sent them again; see 'group print-displaced'.
@@ -122,8 +120,7 @@ func (a *displacedAppender) loadTopicSettings(displacedID ids.Group, replacesVal
 	if a.keepsOrder = strings.Contains(topic.CleanupPolicy, "compact"); a.keepsOrder && !replacesValues {
 		return fmt.Errorf("topic %s is compacted, so each record would replace any newer value of its key; continue with --replace-values", group.Topic)
 	}
-	a.omitsTimestamps = slices.ContainsFunc(topic.Config, func(setting controller.ConfigValue) bool { return setting.Value == "LogAppendTime" })
-	if a.omitsTimestamps {
+	if slices.ContainsFunc(topic.Config, func(setting controller.ConfigValue) bool { return setting.Value == "LogAppendTime" }) {
 		a.command.PrintErrf("warning: topic %s has message.timestamp.type=LogAppendTime, which replaces the records' timestamps\n", group.Topic)
 	}
 	return nil
@@ -151,14 +148,11 @@ func (a *displacedAppender) appendBatch(data batch.Batch) error {
 	isInLog, err := a.isInLog(records)
 	if err != nil || isInLog {
 		a.result.SkippedCount += len(records)
+		a.previousOffset = max(a.previousOffset, data.GetBaseOffset())
 		return err
 	}
 	for index := range records {
-		record := &records[index]
-		a.addOrigin(record, data.GetLeaderEpoch())
-		if record.TimestampMillis = max(record.TimestampMillis, 0); a.omitsTimestamps {
-			record.TimestampMillis = -1
-		}
+		a.addOrigin(&records[index], data)
 	}
 	for len(records) > 0 && err == nil {
 		count := 1
@@ -172,14 +166,23 @@ func (a *displacedAppender) appendBatch(data batch.Batch) error {
 	return err
 }
 
-// addOrigin leaves the header of a record that is itself a copy within this group.
-func (a *displacedAppender) addOrigin(record *api.Record, term int32) {
-	groupPrefix := fmt.Appendf(nil, "%d:", a.group.ID)
-	if count := len(record.Headers); count > 0 && string(record.Headers[count-1].Key) == originHeader &&
-		bytes.HasPrefix(record.Headers[count-1].Value, groupPrefix) {
-		return
+// addOrigin leaves the header of a record of data that is itself a copy within this group. If LogAppendTime has replaced
+// that copy's timestamp, it restores the original one, so the copy counts as a retry of its original.
+func (a *displacedAppender) addOrigin(record *api.Record, data batch.Batch) {
+	const originFormat = "%d:%d:%d:%d"
+	if count := len(record.Headers); count > 0 && string(record.Headers[count-1].Key) == originHeader {
+		var groupID ids.Group
+		var term, offset, timestamp int64
+		if _, err := fmt.Sscanf(string(record.Headers[count-1].Value), originFormat, &groupID, &term, &offset, &timestamp); err == nil && groupID == a.group.ID {
+			if data.HasLogAppendTime() {
+				record.TimestampMillis = timestamp
+			}
+			return
+		}
 	}
-	record.Headers = append(record.Headers, api.KeyValue{Key: []byte(originHeader), Value: fmt.Appendf(groupPrefix, "%d:%d", term, record.Offset)})
+	record.TimestampMillis = max(record.TimestampMillis, 0)
+	origin := fmt.Appendf(nil, originFormat, a.group.ID, data.GetLeaderEpoch(), record.Offset, record.TimestampMillis)
+	record.Headers = append(record.Headers, api.KeyValue{Key: []byte(originHeader), Value: origin})
 }
 
 func measureDisplacedRecord(record *api.Record) int {
@@ -255,13 +258,13 @@ func (a *displacedAppender) appendRecords(records []api.Record) error {
 	}
 	response, err := a.appendOnce(identity, records)
 	// An earlier run has appended these records before their predecessors, whose older values would replace them.
-	if err == nil && a.keepsOrder && response.Offset < a.lastAppendedOffset {
-		response, err = a.appendOnce(fmt.Appendf(identity, " after %d", a.lastAppendedOffset), records)
+	if err == nil && a.keepsOrder && response.Offset < a.previousOffset {
+		response, err = a.appendOnce(fmt.Appendf(identity, " after %d", a.previousOffset), records)
 	}
 	if err != nil {
 		return fmt.Errorf("append the records from offset %d: %w", records[0].Offset, err)
 	}
-	a.lastAppendedOffset = response.Offset
+	a.previousOffset = response.Offset
 	if a.firstAppendedOffset = min(a.firstAppendedOffset, response.Offset); response.IsDuplicate {
 		a.result.SkippedCount += len(records)
 	} else {
