@@ -59,6 +59,8 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [fair-queueing](fair-queueing.md): One window and a fair queue replace them.
 - [admission-window](admission-window.md): The window widens for delays that it does not cause.
 - [stepdown](stepdown.md): When a leader gives up its groups.
+- [catch-up-diagnosis](catch-up-diagnosis.md): Why a catch-up beside compaction does not finish, by ablation, and the work that follows.
+- [stepdown-diagnosis](stepdown-diagnosis.md): Why a stalling leader keeps its groups, and why a burst drains slowly.
 - [append-path](append-path.md): Where an append's CPU time goes, and what lowered it.
 - [idle-cost](idle-cost.md): The CPU time of an idle node.
 - [garbage-collector](garbage-collector.md): The collector's settings follow the memory limit.

@@ -116,6 +116,10 @@ the original timestamp, which replaces that of a copy stored with `LogAppendTime
 In a compacted topic, a copy that repeats an earlier one to keep the order has the same producer. If a recovery omitted only that repetition, it was skipped,
 and the older value stayed last. The batches that the log has kept now count for the order too (`TestDisplacedRepetitionOfAValueIsAppendedAgain`).
 
+A partly compacted batch had another hash than the whole one, so its records were appended once more. Each record now has its own producer, which also deleted
+the splitting of large batches. It costs one round trip and one producer per record, where a batch used to share them. Doing so only in compacted topics
+would again make the producer depend on a setting. That alone did not end the repetitions, because the order was kept across all keys; it is now kept per key.
+
 The header also tells a consumer where the record came from. It has two costs: a record within about 65 bytes of 4 MiB can only be printed, and an application that
 republishes such a record unchanged into the same group makes it count as a copy.
 

@@ -25,15 +25,12 @@ import (
 	"pacelog/internal/storage/vfs"
 )
 
-// Each append of displaced records has its own named producer, which is a hash of the records with their originHeader.
-// Every run, from any node's directory, therefore repeats the same appends, and the log deduplicates them.
+// Each displaced record is appended by its own named producer, which is a hash of the record with its originHeader. Every
+// run, from any directory and whatever compaction has left of its batch, repeats that append, and the log deduplicates it.
 
 // originHeader is the last header of an appended record, with the value GROUP_ID:TERM:OFFSET:TIMESTAMP of its original.
 // If a later recovery displaces that copy too, the header gives it the same producer as the original.
 const originHeader = "pacelog-origin"
-
-// maxDisplacedAppendBytes divides a batch that was compressed, because the appends are not. Changing it changes the producers.
-const maxDisplacedAppendBytes = 128 << 10
 
 type displacedAppendResult struct {
 	AppendedCount int `json:"appended_count"`
@@ -45,10 +42,9 @@ type displacedAppender struct {
 	*session
 	group      *api.Group
 	fromOffset int64
-	// keepsOrder is set for a compacted topic, where the last record of a key counts.
-	keepsOrder bool
-	// previousOffset is where the log has the directory's previous batch, whether it was kept or any run has appended it.
-	previousOffset int64
+	// latestOffsets holds, for each key so far, where the log has the directory's latest record, whether it was kept or any
+	// run has appended it. It is nil unless the topic is compacted, where the last record of a key counts.
+	latestOffsets map[string]int64
 	// mayHaveRemovedRecords means that a record which retention or compaction has removed would count as missing.
 	mayHaveRemovedRecords bool
 
@@ -117,8 +113,11 @@ func (a *displacedAppender) loadTopicSettings(displacedID ids.Group, replacesVal
 	if err != nil {
 		return err
 	}
-	if a.keepsOrder = strings.Contains(topic.CleanupPolicy, "compact"); a.keepsOrder && !replacesValues {
-		return fmt.Errorf("topic %s is compacted, so each record would replace any newer value of its key; continue with --replace-values", group.Topic)
+	if strings.Contains(topic.CleanupPolicy, "compact") {
+		if !replacesValues {
+			return fmt.Errorf("topic %s is compacted, so each record would replace any newer value of its key; continue with --replace-values", group.Topic)
+		}
+		a.latestOffsets = map[string]int64{}
 	}
 	if slices.ContainsFunc(topic.Config, func(setting controller.ConfigValue) bool { return setting.Value == "LogAppendTime" }) {
 		a.command.PrintErrf("warning: topic %s has message.timestamp.type=LogAppendTime, which replaces the records' timestamps\n", group.Topic)
@@ -148,22 +147,18 @@ func (a *displacedAppender) appendBatch(data batch.Batch) error {
 	isInLog, err := a.isInLog(records)
 	if err != nil || isInLog {
 		a.result.SkippedCount += len(records)
-		a.previousOffset = max(a.previousOffset, data.GetBaseOffset())
+		for _, record := range records {
+			a.noteOffset(record.Key, record.Offset)
+		}
 		return err
 	}
-	for index := range records {
-		a.addOrigin(&records[index], data)
-	}
-	for len(records) > 0 && err == nil {
-		count := 1
-		for size := measureDisplacedRecord(&records[0]); count < len(records); count++ {
-			if size += measureDisplacedRecord(&records[count]); size > maxDisplacedAppendBytes {
-				break
-			}
+	for _, record := range records {
+		a.addOrigin(&record, data)
+		if err := a.appendRecord(record); err != nil {
+			return fmt.Errorf("append the record from offset %d: %w", record.Offset, err)
 		}
-		err, records = a.appendRecords(records[:count]), records[count:]
 	}
-	return err
+	return nil
 }
 
 // addOrigin leaves the header of a record of data that is itself a copy within this group. If LogAppendTime has replaced
@@ -183,15 +178,6 @@ func (a *displacedAppender) addOrigin(record *api.Record, data batch.Batch) {
 	record.TimestampMillis = max(record.TimestampMillis, 0)
 	origin := fmt.Appendf(nil, originFormat, a.group.ID, data.GetLeaderEpoch(), record.Offset, record.TimestampMillis)
 	record.Headers = append(record.Headers, api.KeyValue{Key: []byte(originHeader), Value: origin})
-}
-
-func measureDisplacedRecord(record *api.Record) int {
-	const overheadBytes = 32
-	size := len(record.Key) + len(record.Value) + overheadBytes
-	for _, header := range record.Headers {
-		size += len(header.Key) + len(header.Value) + overheadBytes
-	}
-	return size
 }
 
 // isInLog reports whether the log holds the batch of records at its offsets. Compaction may have removed all but one of them.
@@ -247,38 +233,41 @@ func (a *displacedAppender) loadPage(offset int64) error {
 	return nil
 }
 
-func (a *displacedAppender) appendRecords(records []api.Record) error {
-	contents := slices.Clone(records)
-	for index := range contents {
-		contents[index].Offset = 0 // a copy has another one
-	}
-	identity, err := json.Marshal(contents)
+func (a *displacedAppender) appendRecord(record api.Record) error {
+	record.Offset = 0 // a copy has another one
+	identity, err := json.Marshal(record)
 	if err != nil {
 		return err
 	}
-	response, err := a.appendOnce(identity, records)
-	// An earlier run has appended these records before their predecessors, whose older values would replace them.
-	if err == nil && a.keepsOrder && response.Offset < a.previousOffset {
-		response, err = a.appendOnce(fmt.Appendf(identity, " after %d", a.previousOffset), records)
+	response, err := a.appendOnce(identity, record)
+	// An earlier run has appended this record before an older value of its key, which would replace it.
+	if previousOffset := a.latestOffsets[string(record.Key)]; err == nil && response.Offset < previousOffset {
+		response, err = a.appendOnce(fmt.Appendf(identity, " after %d", previousOffset), record)
 	}
 	if err != nil {
-		return fmt.Errorf("append the records from offset %d: %w", records[0].Offset, err)
+		return err
 	}
-	a.previousOffset = response.Offset
+	a.noteOffset(record.Key, response.Offset)
 	if a.firstAppendedOffset = min(a.firstAppendedOffset, response.Offset); response.IsDuplicate {
-		a.result.SkippedCount += len(records)
+		a.result.SkippedCount++
 	} else {
-		a.result.AppendedCount += len(records)
+		a.result.AppendedCount++
 	}
 	return nil
 }
 
-// appendOnce appends records with the producer that identity names.
-func (a *displacedAppender) appendOnce(identity []byte, records []api.Record) (response *api.AppendResponse, err error) {
+func (a *displacedAppender) noteOffset(key []byte, offset int64) {
+	if a.latestOffsets != nil {
+		a.latestOffsets[string(key)] = max(a.latestOffsets[string(key)], offset)
+	}
+}
+
+// appendOnce appends record with the producer that identity names.
+func (a *displacedAppender) appendOnce(identity []byte, record api.Record) (response *api.AppendResponse, err error) {
 	hash := sha256.Sum256(identity)
 	query := url.Values{"partition": {fmt.Sprint(a.group.Partition)}, "producer": {fmt.Sprintf("displaced-%x", hash[:16])}, "sequence": {"0"}}
 	err = a.runWithRetries(func() (err error) {
-		response, err = a.client.AppendRecords(a.ctx, a.group.Topic, query, records)
+		response, err = a.client.AppendRecords(a.ctx, a.group.Topic, query, []api.Record{record})
 		return err
 	})
 	return response, err
