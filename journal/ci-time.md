@@ -28,7 +28,8 @@ average of 35 to 130 on 32 cores, so wall times are too long, and CPU times some
 | `long` runs only the tests that `short` skipped or reduced | One run of the short tests less: 1,842 CPU-seconds, builds included |
 | A planted bug first meets the test that caught it last, or the seeds. Only that test is repeated on the unmodified source | Removes 11 whole runs of the directed tests, and the tests before the catching one for 72 bugs. Not timed in full |
 | Three fuzzers at once | Not timed alone |
-| Builds, lint, planted bugs and long simulations run at `SCHED_IDLE` beside the cluster tests | They leave the critical path, which is now `short`, `long`, `race` and `external` |
+| Builds, lint, planted bugs, fuzzers and the simulations under the race detector share one stage | Not timed alone |
+| Directed tests for the two planted bugs that only seeds 1,248 and 3,483 caught | `mutate` fell from 8,832 to about 2,600 CPU-seconds, one run each |
 
 The long tests are taken from the skip events of `short`. A name prefix or a list would let both start at once, but a test that missed the convention would never run.
 Three tests use fewer seeds with `-short` instead of skipping. They are found in the source and repeated whole, so a tenth to a fifth of their cases still runs twice.
@@ -43,8 +44,9 @@ The race steps repeat the short tests on purpose, as another check.
   Those steps take turns again, although their overlap might be harmless on an idle machine.
 - **`GOGC=400` for the mutants.** One reached 4.6 GB, and 32 run at once.
 - **`nice`** was replaced by `SCHED_IDLE`, which yields at every wakeup. With the kernel's autogroups, neither yields to processes with another session ID.
+- **The steps that only compute, at `SCHED_IDLE` beside the cluster tests.** A whole run took 705 s on an otherwise idle machine, but `TestRollingRestartFailsNoAppend` failed: five of its six nodes
+  reported overload, at a delay of 34 ms. The scheduling policy does not cover the disk, which the compilers share. Those steps now run first, which costs a few minutes.
 
 ## Not measured
 
-No whole run of the new script had an idle machine. `short` took 185 s from a fresh clone at a load of up to 370. The four steps of the critical path should take 10 to 13 minutes,
-and the CPU time of all steps, about 15,000 s, is 8 minutes of 32 cores. Two cores would need about two hours for that, unless a quiet machine spends much less. Each step's result now has its CPU time.
+All steps take about 15,000 CPU-seconds, which is 8 minutes of 32 cores. Two cores would need about two hours for that, unless a quiet machine spends much less. Each step's result has its CPU time.

@@ -88,3 +88,14 @@ The sizes are those of today's files. As above, a replacement would cost a part 
 | `peer_catalog.go`, `catalog_transfer.go`, `missed_changes.go` and `voter_check.go` in `node/metadata` | 401 | A node without a metadata leader refuses whatever depends on a current catalog, which costs availability |
 
 Each changes a documented behaviour. The two ways to keep omitted records are the best candidate, because no promise would become weaker.
+
+## What the rules cost the main job
+
+Six nodes with emulated limits, 400 groups, 24,000 appends/s, and two nodes that return after 45 s. Three alternating runs of each build on 32 AMD EPYC cores; every record was verified.
+
+| Build | In step, s | Worst 5 s p99, ms | CPU per append, µs |
+|---|---|---|---|
+| 3c06bf10 | 7.5, 5.5, 5.6 | 28.5, 26.7, 25.2 | 192, 175, 179 |
+| df3b4f6f | 5.5, 5.6, 5.5 | 25.8, 29.6, 24.6 | 172, 181, 168 |
+
+No compaction runs there, so the extra snapshots of producers that a compaction point now causes are not measured.
