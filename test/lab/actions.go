@@ -62,7 +62,7 @@ var actions = map[string]action{
 	"pause":     {required: withTarget, optional: withFor, run: (*invocation).pause, undo: "resume", isFault: true},
 	"resume":    {required: withTarget, run: (*invocation).resume},
 	"limit": {
-		required: withTarget, optional: []string{"for", "disk_rate", "fsync", "network_rate", "delay", "jitter", "cores"},
+		required: withTarget, optional: []string{"for", "disk_rate", "fsync", "disk_request", "network_rate", "delay", "jitter", "cores"},
 		run: (*invocation).limit, undo: "unlimit", isFault: true,
 	},
 	"unlimit":     {required: withTarget, run: (*invocation).unlimit},

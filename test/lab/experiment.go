@@ -100,7 +100,7 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (report *Repo
 	e.lifetime, e.abort = context.WithCancelCause(ctx)
 	defer e.abort(nil)
 	if options.KernelBinary != "" {
-		e.limits.SyncLatency, e.limits.Delay, e.limits.Jitter = 0, 0, 0
+		e.limits.SyncLatency, e.limits.RequestTime, e.limits.Delay, e.limits.Jitter = 0, 0, 0, 0
 		e.hardware, err = newKernelHardware(scenario, directory, options.KernelBinary)
 	} else {
 		e.hardware, err = newEmulatedHardware(scenario, directory, options.Executable)

@@ -94,8 +94,8 @@ func newKernelHardware(scenario *Scenario, directory, binary string) (*kernelHar
 		return nil, errors.New("the shipped binary has no experiments; run them without --kernel")
 	}
 	for _, step := range flattenSteps(scenario.Steps) {
-		if step.Fault != "" || step.Delay != nil || step.Jitter != nil || step.SyncLatency != nil {
-			return nil, fmt.Errorf("a %s step sets a disk fault, a delay, jitter or an fsync latency, which need a run without --kernel", step.Action)
+		if step.Fault != "" || step.Delay != nil || step.Jitter != nil || step.SyncLatency != nil || step.RequestTime != nil {
+			return nil, fmt.Errorf("a %s step sets a disk fault, a delay, jitter or a disk latency, which need a run without --kernel", step.Action)
 		}
 	}
 	hosts, err := sandbox.Create(scenario.NodeCount, directory)

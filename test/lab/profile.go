@@ -38,6 +38,7 @@ var profiles = map[string]throttle.Limits{
 type LimitOverrides struct {
 	DiskRate    *Size          `yaml:"disk_rate"`
 	SyncLatency *time.Duration `yaml:"fsync"`
+	RequestTime *time.Duration `yaml:"disk_request"`
 	NetworkRate *Size          `yaml:"network_rate"`
 	Delay       *time.Duration `yaml:"delay"`
 	Jitter      *time.Duration `yaml:"jitter"`
@@ -49,6 +50,9 @@ func (o LimitOverrides) apply(limits throttle.Limits) throttle.Limits {
 	}
 	if o.SyncLatency != nil {
 		limits.SyncLatency = *o.SyncLatency
+	}
+	if o.RequestTime != nil {
+		limits.RequestTime = *o.RequestTime
 	}
 	if o.NetworkRate != nil {
 		limits.NetworkBytesPerSecond = int64(*o.NetworkRate)
@@ -63,8 +67,9 @@ func (o LimitOverrides) apply(limits throttle.Limits) throttle.Limits {
 }
 
 func (o LimitOverrides) validate() error {
-	if limits := o.apply(throttle.Limits{}); limits.SyncLatency < 0 || limits.Delay < 0 || limits.Jitter < 0 {
-		return fmt.Errorf("fsync %v, delay %v and jitter %v must not be negative", limits.SyncLatency, limits.Delay, limits.Jitter)
+	if limits := o.apply(throttle.Limits{}); min(limits.SyncLatency, limits.RequestTime, limits.Delay, limits.Jitter) < 0 {
+		return fmt.Errorf("fsync %v, disk_request %v, delay %v and jitter %v must not be negative",
+			limits.SyncLatency, limits.RequestTime, limits.Delay, limits.Jitter)
 	}
 	return nil
 }
@@ -73,6 +78,9 @@ func formatLimits(limits throttle.Limits) string {
 	disk, network := "unlimited", "unlimited"
 	if limits.DiskBytesPerSecond > 0 {
 		disk = humanize.IBytes(uint64(limits.DiskBytesPerSecond)) + "/s"
+	}
+	if limits.RequestTime > 0 {
+		disk += fmt.Sprintf(" and %v per request", limits.RequestTime)
 	}
 	if limits.NetworkBytesPerSecond > 0 {
 		network = humanize.SI(float64(8*limits.NetworkBytesPerSecond), "bit/s")

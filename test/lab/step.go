@@ -54,7 +54,7 @@ var diskFaults = map[string]throttle.DiskFault{
 // getParameters returns the keys that the step sets, beside after and action.
 func (s *Step) getParameters() (keys []string) {
 	for key, isSet := range map[string]bool{
-		"for": s.For != 0, "target": s.Target != "", "disk_rate": s.DiskRate != nil, "fsync": s.SyncLatency != nil,
+		"for": s.For != 0, "target": s.Target != "", "disk_rate": s.DiskRate != nil, "fsync": s.SyncLatency != nil, "disk_request": s.RequestTime != nil,
 		"network_rate": s.NetworkRate != nil, "delay": s.Delay != nil, "jitter": s.Jitter != nil, "cores": s.Cores != 0, "fault": s.Fault != "",
 		"peers": s.Peers != "", "direction": s.Direction != "", "bytes": s.Bytes != nil, "workload": s.Workload != "",
 		"rate": s.Rate != nil, "count": s.Count != 0, "settings": s.Settings != nil, "timeout": s.Timeout != 0,

@@ -47,6 +47,9 @@ func (d *disk) checkFault(operation, path string, needsSpace bool) error {
 func (d *disk) serve(byteCount int, isSync bool, operation func()) {
 	m := d.machine
 	serviceTime := getTransferTime(byteCount, m.diskRate.Load())
+	if byteCount > 0 {
+		serviceTime += time.Duration(m.requestTime.Load())
+	}
 	if isSync {
 		m.syncCount.Add(1)
 		serviceTime += time.Duration(m.syncLatency.Load())

@@ -27,6 +27,7 @@ const (
 type Limits struct {
 	DiskBytesPerSecond    int64
 	SyncLatency           time.Duration
+	RequestTime           time.Duration // what each read and write occupies the disk for, besides its bytes
 	NetworkBytesPerSecond int64         // in each direction
 	Delay                 time.Duration // one way; a link has the larger delay of its two ends
 	Jitter                time.Duration // the mean delay that the machine adds to what it sends, and again to what it receives
@@ -84,14 +85,14 @@ func getTransferTime(byteCount int, bytesPerSecond int64) time.Duration {
 }
 
 type machine struct {
-	diskRate, syncLatency, networkRate, delay, jitter atomic.Int64
-	diskFault                                         atomic.Int32
-	isPowerCut                                        atomic.Bool
-	lostBytes                                         atomic.Int64
-	disk, egress, ingress                             queue
-	readBytes, writtenBytes, syncCount                atomic.Int64
-	hostExcess, maxHostExcess                         atomic.Int64
-	isBlockedTo                                       [MaxMachineCount]atomic.Bool
+	diskRate, syncLatency, requestTime, networkRate, delay, jitter atomic.Int64
+	diskFault                                                      atomic.Int32
+	isPowerCut                                                     atomic.Bool
+	lostBytes                                                      atomic.Int64
+	disk, egress, ingress                                          queue
+	readBytes, writtenBytes, syncCount                             atomic.Int64
+	hostExcess, maxHostExcess                                      atomic.Int64
+	isBlockedTo                                                    [MaxMachineCount]atomic.Bool
 }
 
 type sharedState [MaxMachineCount]machine
@@ -125,6 +126,7 @@ func (h *Hardware) SetLimits(index int, limits Limits) {
 	m := &h.machines[index]
 	m.diskRate.Store(limits.DiskBytesPerSecond)
 	m.syncLatency.Store(int64(limits.SyncLatency))
+	m.requestTime.Store(int64(limits.RequestTime))
 	m.networkRate.Store(limits.NetworkBytesPerSecond)
 	m.delay.Store(int64(limits.Delay))
 	m.jitter.Store(int64(limits.Jitter))
