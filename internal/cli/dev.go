@@ -20,6 +20,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pacelog/internal/localcluster"
+	"pacelog/internal/memory"
 	"pacelog/internal/retry"
 	"pacelog/internal/server"
 )
@@ -96,6 +97,7 @@ func runDev(command *cobra.Command, options devOptions) error {
 	if command.Flags().Changed("nodes") && len(cluster.Nodes) != options.nodeCount {
 		return fmt.Errorf("--data-dir %s holds a cluster of %s, not %d", options.directory, formatCount(len(cluster.Nodes), "node"), options.nodeCount)
 	}
+	shareMemoryLimit(cluster)
 	s, err := startDevCluster(command, cluster)
 	if err != nil {
 		return err
@@ -217,4 +219,16 @@ func quoteForShell(word string) string {
 		return word
 	}
 	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+}
+
+// shareMemoryLimit divides the default limit among the nodes, unless their environment sets one. If that default cannot
+// be derived, each node reports the cause itself.
+func shareMemoryLimit(cluster *localcluster.Cluster) {
+	limitBytes, err := memory.DetectDefaultLimit(len(cluster.Nodes))
+	if err != nil || os.Getenv(getVariableName("memory-limit")) != "" {
+		return
+	}
+	for _, n := range cluster.Nodes {
+		n.Arguments = append(n.Arguments, fmt.Sprintf("--memory-limit=%dMiB", limitBytes>>20))
+	}
 }

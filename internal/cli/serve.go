@@ -23,7 +23,7 @@ func NewServeCommand(dependencies server.Dependencies) *cobra.Command {
 		configPath        string
 		notifiedLibraries []string
 		proxies           []string
-		memoryLimit       = byteSize(server.DefaultMemoryLimitBytes)
+		memoryLimit       byteSize
 		logLevel          = newChoice("info", "debug", "warn", "error")
 		logFormat         = newChoice("text", "json")
 	)
@@ -60,7 +60,8 @@ SIGTERM transfers leadership to other nodes, then exits with code 0.`,
 		"client `libraries` that are told when another node has gone silent: librdkafka, java, franz-go or none")
 	flags.StringVar(&config.TLSDirectory, "tls-dir", "", "`directory` with ca.crt, tls.crt and tls.key; turns on TLS and authentication")
 	flags.BoolVar(&config.IsInsecure, "insecure", false, "permit addresses beyond loopback without TLS and authentication")
-	flags.Var(&memoryLimit, "memory-limit", "memory budget of the process, which scales its caches and queues")
+	flags.Var(&memoryLimit, "memory-limit", "memory budget of the process, which scales its caches and queues (default: 3/4 of the cgroup's limit, or 1/4 of the machine's memory, at most 4GiB)")
+	flags.Lookup("memory-limit").DefValue = ""
 	flags.Var(logLevel, "log-level", "lowest level that is logged")
 	flags.Var(logFormat, "log-format", "format of the log on standard error")
 	flags.StringVar(&configPath, "config", "", "YAML `file` whose keys are these flags' names")
@@ -79,7 +80,7 @@ SIGTERM transfers leadership to other nodes, then exits with code 0.`,
 				return fmt.Errorf("--%s is required; give it as a flag, as %s or in the config file", name, getVariableName(name))
 			}
 		}
-		if memoryLimit == 0 {
+		if memoryLimit == 0 && flags.Changed("memory-limit") {
 			return errors.New("--memory-limit is 0; give a size such as 512MiB")
 		}
 		config.MemoryLimitBytes = int64(memoryLimit)

@@ -15,18 +15,16 @@ import (
 
 	"pacelog/internal/ids"
 	"pacelog/internal/kafka"
+	"pacelog/internal/memory"
 	"pacelog/internal/node"
 	"pacelog/internal/storage/vfs"
 )
 
-// Defaults and bounds of Config.
+// Defaults of Config.
 const (
 	DefaultKafkaAddress = "127.0.0.1:9092"
 	DefaultPeerAddress  = "127.0.0.1:9380"
 	DefaultHTTPAddress  = "127.0.0.1:9480"
-	// DefaultMemoryLimitBytes suits a server with 170 replicas that leads 5,000 appends/s.
-	DefaultMemoryLimitBytes = 512 << 20
-	minMemoryLimitBytes     = 64 << 20
 )
 
 var rackPattern = regexp.MustCompile(`^[\pL\pN._:/-]{0,64}$`)
@@ -52,7 +50,7 @@ type Config struct {
 	TLSDirectory string
 	// IsInsecure permits listeners beyond loopback without TLS and authentication.
 	IsInsecure bool
-	// MemoryLimitBytes is the budget of the whole process; 0 means DefaultMemoryLimitBytes.
+	// MemoryLimitBytes is the budget of the whole process; 0 means memory.DetectDefaultLimit.
 	MemoryLimitBytes int64
 }
 
@@ -122,8 +120,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--node-id %d is not between 0 and %d", c.NodeID, ids.MaxNode)
 	case !rackPattern.MatchString(c.Rack):
 		return fmt.Errorf("--rack %+q must be at most 64 letters, digits and the characters . _ : / -", c.Rack)
-	case c.MemoryLimitBytes < minMemoryLimitBytes:
-		return fmt.Errorf("--memory-limit is %d bytes; the minimum is %dMiB", c.MemoryLimitBytes, minMemoryLimitBytes>>20)
+	case c.MemoryLimitBytes < memory.MinLimitBytes:
+		return fmt.Errorf("--memory-limit is %d bytes; the minimum is %dMiB", c.MemoryLimitBytes, memory.MinLimitBytes>>20)
 	case c.IsInsecure && c.TLSDirectory != "":
 		return errors.New("--insecure and --tls-dir exclude each other")
 	}

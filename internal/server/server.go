@@ -43,11 +43,16 @@ type server struct {
 // Run serves until ctx is done, then transfers leadership away and returns nil. It sets the process's
 // garbage collection limits.
 func Run(ctx context.Context, config Config, dependencies Dependencies) error {
-	config.MemoryLimitBytes = cmp.Or(config.MemoryLimitBytes, DefaultMemoryLimitBytes)
+	dependencies.setDefaults()
+	if config.MemoryLimitBytes == 0 {
+		var err error
+		if config.MemoryLimitBytes, err = memory.DetectDefaultLimit(1); err != nil {
+			dependencies.Logger.Warn("cannot derive the default of --memory-limit; set it", "limit_bytes", config.MemoryLimitBytes, "error", err)
+		}
+	}
 	if err := config.validate(); err != nil {
 		return err
 	}
-	dependencies.setDefaults()
 	s := &server{config: config, dependencies: dependencies}
 	if config.TLSDirectory != "" {
 		var err error
@@ -110,7 +115,7 @@ func (s *server) runNode(ctx context.Context) error {
 	network.WatchDuplicateNodes(n.NoteDuplicateNode)
 	kafkaServer, frontEndErrs, closeFrontEnds := s.startFrontEnds(n, eventLoop, listeners)
 	logger.Info("serving", "node", config.NodeID, "rack", config.Rack, "version", version.Get(), "tls", s.certificates != nil,
-		"kafka", config.AdvertisedKafkaAddress, "peer", config.AdvertisedPeerAddress, "http", config.AdvertisedHTTPAddress)
+		"memory_limit_bytes", config.MemoryLimitBytes, "kafka", config.AdvertisedKafkaAddress, "peer", config.AdvertisedPeerAddress, "http", config.AdvertisedHTTPAddress)
 
 	select {
 	case <-ctx.Done():

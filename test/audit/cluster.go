@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,7 +27,7 @@ const (
 	proxyPortOffset  = 1
 	twinHostOffset   = 100
 	inflightCapBytes = 4 << 20
-	memoryLimitBytes = 512 << 20 // The default.
+	memoryLimitBytes = 512 << 20
 	recoveryTimeout  = 90 * time.Second
 
 	commandRetryTimeout = 20 * time.Second
@@ -141,7 +142,7 @@ func (c *cluster) startBinary(n *node, binary string, mayExit bool) {
 	for _, seed := range c.nodes[:3] {
 		seeds = append(seeds, seed.getAdvertisedAddress(peerPort))
 	}
-	command := exec.Command(binary, "serve", "--node-id", n.String(), "--rack", n.rack,
+	command := exec.Command(binary, "serve", "--node-id", n.String(), "--rack", n.rack, "--memory-limit", strconv.Itoa(memoryLimitBytes),
 		"--data-dir", n.dataDirectory, "--seeds", strings.Join(seeds, ","), "--kafka-addr", n.getAddress(kafkaPort),
 		"--peer-addr", n.getAddress(peerPort), "--advertise-peer-addr", n.getAdvertisedAddress(peerPort),
 		"--http-addr", n.getAddress(httpPort), "--advertise-http-addr", n.getAdvertisedAddress(httpPort))

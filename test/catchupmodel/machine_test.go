@@ -9,8 +9,8 @@ import (
 
 	"pacelog/internal/ids"
 	"pacelog/internal/loop/looptest"
+	"pacelog/internal/memory"
 	"pacelog/internal/node"
-	"pacelog/internal/server"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/transport"
 )
@@ -37,7 +37,7 @@ func (m *machine) startProcess() (err error) {
 	c := m.cluster
 	m.loop = &timedLoop{Loop: c.clock.NewLoop(), machine: m}
 	config := node.Config{
-		ID: m.id, DataDirectory: "/", Seeds: seeds, MemoryLimitBytes: server.DefaultMemoryLimitBytes,
+		ID: m.id, DataDirectory: "/", Seeds: seeds, MemoryLimitBytes: memory.BaseLimitBytes,
 		PeerAddress: fmt.Sprint(m.id), KafkaAddress: fmt.Sprint("kafka:", m.id), HTTPAddress: fmt.Sprint("http:", m.id),
 	}
 	m.node, err = node.Open(config, node.Environment{

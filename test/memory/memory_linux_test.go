@@ -27,7 +27,7 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/kafka/kafkatest"
 	"pacelog/internal/localcluster"
-	"pacelog/internal/server"
+	"pacelog/internal/memory"
 	"pacelog/test/testcluster"
 )
 
@@ -221,9 +221,9 @@ func TestClientsStayWithinTheMemoryLimit(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var cgroup string
 			if os.Getenv("PACELOG_TEST_KERNEL") != "" {
-				cgroup = createCgroup(t, server.DefaultMemoryLimitBytes)
+				cgroup = createCgroup(t, memory.BaseLimitBytes)
 			}
-			cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+			cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, Arguments: []string{"--memory-limit=512MiB"}})
 			s := &scenario{Node: cluster.GetNode(1), t: t, cluster: cluster, cgroup: cgroup}
 			s.joinCgroup()
 			cluster.CreateTopic(api.CreateTopicRequest{Name: topic, GroupCount: 1, ReplicaCount: 1})
@@ -240,7 +240,7 @@ func TestClientsStayWithinTheMemoryLimit(t *testing.T) {
 
 			peakBytes := getPeakResidentBytes(t, s.GetProcessID())
 			t.Logf("peak RSS is %d MiB", peakBytes>>20)
-			require.LessOrEqual(t, peakBytes, server.DefaultMemoryLimitBytes)
+			require.LessOrEqual(t, peakBytes, memory.BaseLimitBytes)
 		})
 	}
 }

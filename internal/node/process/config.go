@@ -102,6 +102,9 @@ type Limits struct {
 // maxFlushBytes usually becomes one columnar block. Two fit the 1 MiB that Kafka consumers fetch per partition.
 const maxFlushBytes = 496 << 10
 
+// maxSteadyMemoryBytes is the memory limit from which the WAL and the caches have their full size.
+const maxSteadyMemoryBytes = 512 << 20
+
 // NewLimits divides memoryBytes among the components.
 func NewLimits(memoryBytes int64) Limits {
 	memory := int(memoryBytes)
@@ -109,11 +112,13 @@ func NewLimits(memoryBytes int64) Limits {
 	if memory < 64<<20 {
 		segments = segment.Options{BlockBytes: memory / 1024, SegmentBytes: memoryBytes / 32}
 	}
-	segments.ReadCache, segments.ParentSyncs = segment.NewReadCache(memory/16), new(segment.ParentSyncs)
+	// What a busy node always fills stops growing with the limit, which so costs neither resident memory nor replay time.
+	steadyBytes := min(memoryBytes, maxSteadyMemoryBytes)
+	segments.ReadCache, segments.ParentSyncs = segment.NewReadCache(int(steadyBytes)/16), new(segment.ParentSyncs)
 	return Limits{
 		Segments:       segments,
-		WALTargetBytes: min(memoryBytes/10, 256<<20), WALLimitBytes: min(memoryBytes/4, 640<<20),
-		UnsyncedBytes: min(memoryBytes/5, 512<<20), CachedBytes: memoryBytes / 32,
+		WALTargetBytes: steadyBytes / 10, WALLimitBytes: steadyBytes / 4,
+		UnsyncedBytes: min(memoryBytes/5, 512<<20), CachedBytes: steadyBytes / 32,
 		WALQueueBytes: min(memory/16, 64<<20), UncommittedBytes: min(memory/16, 512<<20), TailBytes: memory / 8,
 		ColdReadBytes: memory / 32, CompactionBytes: memory / 16, ProducerBytes: memory / 4,
 		ScannedProducerCount:     100_000,
