@@ -523,6 +523,8 @@ components:
           type: string
         placed_count:
           type: integer
+        placement_disk_bytes:
+          type: integer
         problems:
           items:
             type: string

@@ -19,7 +19,7 @@ func (l *layout) balanceLoad(policy balancePolicy) {
 		hasMoved = false
 		// A failed server gets no new groups. As a later source, it would find every target more loaded than itself.
 		slices.SortStableFunc(servers, func(a, b *server) int {
-			return cmp.Or(cmp.Compare(toInt(a.isFailed), toInt(b.isFailed)), cmp.Compare(a.getReplicaCount(), b.getReplicaCount()))
+			return cmp.Or(cmp.Compare(toInt(a.isFailed), toInt(b.isFailed)), cmp.Compare(a.getWeightedLoad(), b.getWeightedLoad()))
 		})
 		for _, target := range servers {
 			for _, source := range slices.Backward(servers) {
@@ -45,7 +45,8 @@ func (l *layout) moveReplica(source, target *server, policy balancePolicy) bool 
 		}
 		groupCost := cost{
 			-toInt(source.isFailed) * group.countFailedServers(),
-			l.getExcessDistance(target, group.servers, source), target.topicLoads[group.Topic] - source.topicLoads[group.Topic],
+			l.getExcessDistance(target, group.servers, source),
+			target.getWeightedCount(target.topicLoads[group.Topic]) - source.getWeightedCount(source.topicLoads[group.Topic]),
 			toInt(group.view.Leader == source.ID), hashPair(group.ID, target.ID),
 		}
 		if best == nil || groupCost.isBelow(bestCost) {

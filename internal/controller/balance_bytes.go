@@ -66,7 +66,7 @@ func (l *layout) balanceBytes() {
 		}
 		b.groupLoads[group] = load
 		for _, s := range group.servers {
-			b.serverLoads[s.ringIndex] = b.getLoad(s).addScaled(load, 1)
+			b.serverLoads[s.ringIndex] = b.getLoadAfter(s, load, 1)
 		}
 	}
 	for _, source := range slices.SortedStableFunc(slices.Values(l.ring), func(first, second *server) int {
@@ -80,10 +80,18 @@ func (l *layout) balanceBytes() {
 
 func (b *byteBalancer) getLoad(s *server) relativeLoad { return b.serverLoads[s.ringIndex] }
 
-// isOverloaded exempts a server that one group alone overloads: no number of moves would end that.
+// getLoadAfter returns the load of s with replicaCount more replicas of groupLoad, relative to its share by weight.
+func (b *byteBalancer) getLoadAfter(s *server, groupLoad relativeLoad, replicaCount float64) relativeLoad {
+	return b.getLoad(s).addScaled(groupLoad, replicaCount/b.getRelativeWeight(s))
+}
+
+// isOverloaded exempts a server with a group that alone overloads both it and a server of the mean weight: no
+// number of moves would end that.
 func (b *byteBalancer) isOverloaded(s *server) bool {
 	return b.getLoad(s).getMax() > maxRelativeLoad &&
-		!slices.ContainsFunc(s.groups, func(group *placedGroup) bool { return b.groupLoads[group].getMax() > maxRelativeLoad })
+		!slices.ContainsFunc(s.groups, func(group *placedGroup) bool {
+			return b.groupLoads[group].getMax() > maxRelativeLoad*max(1, b.getRelativeWeight(s))
+		})
 }
 
 func (b *byteBalancer) canReceive(s *server) bool {
@@ -105,8 +113,8 @@ func (b *byteBalancer) offloadReplica(source *server, isLeader bool) bool {
 			if !b.isNear(source, target) || !b.canReceive(target) || !b.canMove(group, source, target) {
 				continue
 			}
-			targetLoad := b.getLoad(target).addScaled(moved, 1).getMax()
-			loads := []float64{max(b.getLoad(source).addScaled(moved, -1).getMax(), targetLoad), targetLoad}
+			targetLoad := b.getLoadAfter(target, moved, 1).getMax()
+			loads := []float64{max(b.getLoadAfter(source, moved, -1).getMax(), targetLoad), targetLoad}
 			if slices.Compare(loads, bestLoads) < 0 {
 				bestLoads, bestTarget, best = loads, target, group
 			}
@@ -115,8 +123,8 @@ func (b *byteBalancer) offloadReplica(source *server, isLeader bool) bool {
 	if best == nil {
 		return false
 	}
-	b.serverLoads[source.ringIndex] = b.getLoad(source).addScaled(b.groupLoads[best], -1)
-	b.serverLoads[bestTarget.ringIndex] = b.getLoad(bestTarget).addScaled(b.groupLoads[best], 1)
+	b.serverLoads[source.ringIndex] = b.getLoadAfter(source, b.groupLoads[best], -1)
+	b.serverLoads[bestTarget.ringIndex] = b.getLoadAfter(bestTarget, b.groupLoads[best], 1)
 	origin := best.removeOffload(source)
 	best.replaceServer(source, bestTarget)
 	best.addOffload(bestTarget, origin)

@@ -40,6 +40,8 @@ type Node struct {
 	State        NodeState       `json:"state"`
 	// WasDrained is set while a drained node is decommissioning. A metadata leader of release 0.3.0 ignores it.
 	WasDrained bool `json:"was_drained,omitempty"`
+	// DiskBytes is the size of the file system with the node's data. It is 0 before version.Cluster5.
+	DiskBytes int64 `json:"placement_disk_bytes,omitempty"`
 }
 
 // TopicConfig is a topic's configuration with defaults filled in. A negative limit means none.

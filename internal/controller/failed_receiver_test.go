@@ -1,12 +1,10 @@
 package controller
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 )
 
@@ -66,11 +64,21 @@ func TestMoveReplacesAReceiverThatFailsAfterItWasChosen(t *testing.T) {
 	id := m.catalog.Topics["fleet"].Groups[0]
 	require.Contains(t, m.catalog.Groups[id].Voters, receiver)
 
-	m.addNode(0)
 	m.reconcileWithFailedNode(receiver)
-	var err error
-	if m.catalog.Groups[id].HoldsReplica(m.views[id], receiver) {
-		err = fmt.Errorf("group %d waits for the failed receiver %d", id, receiver)
-	}
-	expectedtest.RequireFailure(t, err, "waits for the failed receiver")
+	require.Contains(t, m.catalog.Groups[id].Voters, receiver, "the only candidate")
+
+	replacement := m.addNode(0)
+	m.reconcileWithFailedNode(receiver)
+	require.ElementsMatch(t, []ids.Node{2, 3, replacement}, m.catalog.Groups[id].Voters)
+}
+
+func TestRebalancingMoveToAFailedReceiverIsReverted(t *testing.T) {
+	m := newModel(t, 1, 1, 1)
+	m.createTopic("fleet", 10, 3)
+	receiver, sourceCount := m.addNode(0), m.countPlacements(1)
+	require.True(t, m.reconcileOnce())
+	require.Positive(t, m.countPlacements(receiver))
+	m.reconcileWithFailedNode(receiver)
+	require.Zero(t, m.countPlacements(receiver))
+	require.Equal(t, sourceCount, m.countPlacements(1))
 }

@@ -20,6 +20,7 @@ const goldenRatio = 0x9e3779b97f4a7c15
 type server struct {
 	*Node
 	ringIndex int
+	weight    int // see assignWeights
 	isAlive   bool
 	isFull    bool // see View.FullNodes
 	isFailed  bool // see View.FailedNodes
@@ -27,7 +28,7 @@ type server struct {
 	isEligible     bool
 	groups         []*placedGroup // data groups only
 	topicLoads     map[string]int // len(groups) by topic
-	incomingCount  int            // moves to this node that have not finished
+	incomingBytes  int64          // getMoveBytes of the moves to this node that have not finished
 	offloadedCount int            // offloads from this node, less those to it
 }
 
@@ -37,9 +38,10 @@ func (s *server) getReplicaCount() int { return len(s.groups) + s.offloadedCount
 // placedGroup is a group with the placement that is being planned.
 type placedGroup struct {
 	*Group
-	servers  []*server
-	offloads []offload
-	view     GroupView
+	servers   []*server
+	offloads  []offload
+	view      GroupView
+	moveBytes int64
 }
 
 // layout is the working state of one planning step.
@@ -52,6 +54,7 @@ type layout struct {
 	groups           []*placedGroup // by ID
 	rackSizes        rackSizes      // of the eligible nodes
 	stayingRackSizes rackSizes      // also of the dead ones
+	eligibleWeight   int
 	rackLimits       [maxReplicaCount + 1]int
 }
 
@@ -83,11 +86,13 @@ func newLayout(catalog *Catalog, view View) *layout {
 			l.rackSizes[node.Rack]++
 		}
 	}
+	l.assignWeights()
 	for replicaCount := range l.rackLimits {
 		l.rackLimits[replicaCount] = l.rackSizes.getRackLimit(replicaCount)
 	}
 	for _, id := range catalog.GetGroupIDs() {
-		group := &placedGroup{Group: catalog.Groups[id], view: view.GetGroup(id)}
+		storedBytes, isMeasured := view.StoredBytes[id]
+		group := &placedGroup{Group: catalog.Groups[id], view: view.GetGroup(id), moveBytes: getMoveBytes(storedBytes, isMeasured)}
 		servers := make([]*server, 0, len(group.Voters))
 		for _, voter := range group.Voters {
 			if s := l.servers[voter]; s != nil {
@@ -179,7 +184,7 @@ func (g *placedGroup) setServers(servers []*server) {
 		}
 		// A group without a leader makes no progress, so it must not block the moves of others.
 		if g.view.Leader != ids.NoNode && len(g.view.Voters) > 0 && !slices.Contains(g.view.Voters, s.ID) {
-			s.incomingCount++
+			s.incomingBytes += g.moveBytes
 		}
 	}
 	g.servers = servers

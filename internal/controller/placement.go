@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 
 	"pacelog/internal/ids"
@@ -63,12 +64,15 @@ func (l *layout) placeGroups(groups []*placedGroup, topic *Topic) *Error {
 		servers := l.fillVoters(nil, topic.ReplicaCount, func(s *server, members []*server) (cost, bool) {
 			index := s.ringIndex
 			if len(members) == 0 {
-				return cost{2*toInt(s.isFailed) + toInt(s.State != NodeActive), topicLeaderCounts[index], leaderCounts[index], topicLoads[index], s.getReplicaCount()}, s.isAlive
+				return cost{
+					2*toInt(s.isFailed) + toInt(s.State != NodeActive), s.getWeightedCount(topicLeaderCounts[index] + 1),
+					s.getWeightedCount(leaderCounts[index] + 1), s.getWeightedCount(topicLoads[index] + 1), s.getWeightedLoad(),
+				}, s.isAlive
 			}
 			followerCount := followerCounts[members[0].ringIndex*len(l.ring)+index]
 			return cost{
 				2*toInt(!s.isAlive) + toInt(s.isFailed), l.getExcessDistance(s, members, nil),
-				topicLoads[index] + followerCount, s.getReplicaCount(), hashPair(group.ID, s.ID),
+				s.getWeightedCount(topicLoads[index] + followerCount + 1), s.getWeightedLoad(), hashPair(group.ID, s.ID),
 			}, true
 		})
 		if len(servers) < topic.ReplicaCount || !hasLiveMajority(servers) {
@@ -91,8 +95,9 @@ func (l *layout) placeGroups(groups []*placedGroup, topic *Topic) *Error {
 func (l *layout) refinePlacement(topic string, firstGroup ids.Group) {
 	l.balanceLoad(balancePolicy{
 		isWorthMoving: func(source, target *server) bool {
-			difference := source.topicLoads[topic] - target.topicLoads[topic]
-			return !target.isFailed && (difference > 1 || difference == 1 && source.getReplicaCount()-target.getReplicaCount() > 1)
+			return !target.isFailed && cmp.Or(
+				compareAfterMove(target, target.topicLoads[topic], source, source.topicLoads[topic]),
+				compareAfterMove(target, target.getReplicaCount(), source, source.getReplicaCount())) < 0
 		},
 		isMovable: func(group *placedGroup, source *server) bool {
 			return group.ID >= firstGroup && group.servers[0] != source

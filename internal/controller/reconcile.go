@@ -55,6 +55,7 @@ func (l *layout) planMoves() []*placedGroup {
 		for _, group := range l.groups {
 			if group.view.Leader != ids.NoNode && group.hasLostReplica() == isUrgent {
 				l.repairGroup(group)
+				l.replaceFailedReceivers(group)
 			}
 		}
 	}
@@ -71,14 +72,14 @@ func (l *layout) rebalance() {
 	for _, s := range l.ring {
 		replicaCount += s.getReplicaCount()
 	}
-	meanLoad := replicaCount / max(1, l.rackSizes.getNodeCount())
+	isBelowMean := func(s *server) bool { return s.getReplicaCount() < replicaCount*s.weight/max(1, l.eligibleWeight) }
 	// While a server below the mean still receives, one above it would only have to pass the replica on.
-	isFilling := func(s *server) bool { return s.isAlive && s.incomingCount > 0 && s.getReplicaCount() < meanLoad }
+	isFilling := func(s *server) bool { return s.isAlive && s.incomingBytes > 0 && isBelowMean(s) }
 	l.balanceLoad(balancePolicy{
 		isWorthMoving: func(source, target *server) bool {
 			return target.State == NodeActive && !target.isFull && !target.isFailed && !l.isBusy(target) &&
-				source.getReplicaCount()-target.getReplicaCount() > 1+source.getReplicaCount()/imbalanceDivisor &&
-				(target.getReplicaCount() < meanLoad || !slices.ContainsFunc(l.ring, isFilling))
+				compareAfterMove(target, target.getReplicaCount(), source, source.getReplicaCount()-source.getReplicaCount()/imbalanceDivisor) < 0 &&
+				(isBelowMean(target) || !slices.ContainsFunc(l.ring, isFilling))
 		},
 		isMovable: func(group *placedGroup, source *server) bool {
 			return group.canRebalanceFrom(source) && group.findOffload(source) < 0
@@ -106,8 +107,6 @@ func getServerIDs(servers []*server) []ids.Node {
 	}
 	return nodes
 }
-
-func (l *layout) isBusy(s *server) bool { return s.incomingCount >= l.catalog.Settings.MaxMovesPerNode }
 
 // isVacated reports whether s is known to be in no group. A group without a view may still be moving, and so may
 // one whose leader is unreachable and last announced other voters than its placement has.
@@ -152,6 +151,31 @@ func (l *layout) repairGroup(group *placedGroup) {
 	}
 }
 
+// replaceFailedReceivers redirects the moves whose receiver has failed or filled up before it became a voter. The voter
+// that it was to replace stays if it can, because it has the data.
+func (l *layout) replaceFailedReceivers(group *placedGroup) {
+	if group.view.IsChanging || len(group.view.Voters) == 0 {
+		return
+	}
+	isVoter := func(s *server) bool { return slices.Contains(group.view.Voters, s.ID) }
+	getRepairCost := l.getRepairCost(group, group.hasLostReplica())
+	getCost := func(s *server, members []*server) (cost, bool) {
+		if isVoter(s) {
+			return cost{-1}, s.isAlive && !s.isFailed
+		}
+		repairCost, isAllowed := getRepairCost(s, members)
+		return repairCost, isAllowed && !s.isFailed && !l.isBusy(s)
+	}
+	for _, receiver := range group.servers {
+		if receiver.isFailed && !isVoter(receiver) {
+			others := slices.DeleteFunc(slices.Clone(group.servers), func(s *server) bool { return s == receiver })
+			if servers := l.fillVoters(others, len(group.servers), getCost); len(servers) == len(group.servers) {
+				group.setServers(servers)
+			}
+		}
+	}
+}
+
 // planRepair returns the placement closest to the group's that has the right count, only eligible servers
 // and no rack above its limit. Where no live server can take over, a replica stays.
 func (l *layout) planRepair(group *placedGroup) []*server {
@@ -166,7 +190,7 @@ func (l *layout) planRepair(group *placedGroup) []*server {
 	getKeepCost := func(s *server) []int {
 		return []int{
 			toInt(!s.isAlive), toInt(!slices.Contains(group.view.Voters, s.ID)), toInt(s.isFailed),
-			toInt(!slices.Contains(group.view.InStep, s.ID)), toInt(s.ID != group.view.Leader), s.getReplicaCount(),
+			toInt(!slices.Contains(group.view.InStep, s.ID)), toInt(s.ID != group.view.Leader), s.getWeightedCount(s.getReplicaCount()),
 		}
 	}
 	preferred := slices.SortedStableFunc(slices.Values(group.servers), func(a, b *server) int {
@@ -227,7 +251,7 @@ func (l *layout) getRepairCost(group *placedGroup, isUrgent bool) costFunc {
 		}
 		return cost{
 			2*toInt(s.isFailed) + toInt(s.isFull), l.getExcessDistance(s, members, nil), toInt(isUrgent && l.isBusy(s)),
-			s.getReplicaCount(), s.topicLoads[group.Topic], hashPair(group.ID, s.ID),
+			s.getWeightedLoad(), s.getWeightedCount(s.topicLoads[group.Topic]), hashPair(group.ID, s.ID),
 		}, s.isAlive && (isUrgent || !s.isFull)
 	}
 }

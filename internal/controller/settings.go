@@ -87,7 +87,7 @@ var clusterOptions = []option[Settings]{
 	},
 	{
 		"moves.max.per.node", TypeInt, "4",
-		"Replica moves that one node receives at a time. Their bytes are paced like any catch-up.",
+		"Replica moves that one node receives at a time. A replica below 256 MiB counts by its size, as at least 1/32. Their bytes are paced like any catch-up.",
 		func(s *Settings, value string) error { return parseInteger(&s.MaxMovesPerNode, value, 1, 256) },
 	},
 	{

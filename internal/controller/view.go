@@ -43,6 +43,8 @@ type View struct {
 	FullNodes []ids.Node
 	// FailedNodes are stopping, or have a full or failed disk. Their replicas of idle groups still count as in step.
 	FailedNodes []ids.Node
+	// StoredBytes holds the size of the groups that were measured recently.
+	StoredBytes map[ids.Group]int64
 	// Loads is nil unless replicas may move for their traffic or size now.
 	Loads *Loads
 }

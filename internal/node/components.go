@@ -184,7 +184,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 		Network: environment.Network, Directory: &n.directory, WAL: &n.wal, Peers: &n.peers, Calls: &n.calls,
 		Groups: &n.groups, Routes: &n.routes, Indirect: &n.indirect, Producers: &n.producers, Access: &n.access,
 		Appends: &n.appends, Reads: &n.reads, Loads: &n.loads, Replicas: &n.replicas, Events: n.events,
-		Compactor: &n.compactor,
+		Compactor: &n.compactor, Disk: &n.disk,
 	})
 	n.replicas.Init(n.process, replicas.Dependencies{
 		CatchUp: n.catchUp, FS: environment.FS, Scheduler: n.scheduler, Directory: &n.directory, WAL: &n.wal,

@@ -21,7 +21,7 @@ import (
 // orderIndependentFunctions iterate over a map, and have the same result and side effects in any order.
 var orderIndependentFunctions = strings.Fields(`
 	controller.GetACLs controller.ListNodeGroups controller.checkCapacity controller.getNodeCount controller.getRackLimit
-	memfs.copyEntries metadata.evictOlderHalf
+	grouploads.MeasureStoredBytes memfs.copyEntries metadata.evictOlderHalf
 	leaders.listMetadataPlacements recovery.areAllGroupsHeld recovery.getHighestTerm recovery.readQuarantinedGeneration routing.GetLiveNodes
 	raft.getMaxRisk replica.hasProducerCount routing.DropDeletedRoutes
 	sim.addReportCounts sim.decommissionNode sim.noteIncarnation sim.recordTopicConfigs

@@ -35,6 +35,7 @@ type Collector struct {
 	averages       map[ids.Group]*average
 	loads          *controller.Loads
 	loadsExpiry    time.Duration
+	sizes          groupSizes
 }
 
 // Init must precede any other call.
@@ -69,7 +70,8 @@ func (c *Collector) TickLoads() {
 	if g := c.Groups.FindGroup(ids.MetadataGroup); g == nil || !g.IsEstablishedLeader() {
 		c.averages = nil
 	} else {
-		c.startRound(c.Metadata.GetCatalog())
+		c.isCollecting = true
+		c.startRound(c.finishRound)
 	}
 }
 
@@ -94,7 +96,8 @@ func (c *Collector) serveLoads(_ []byte, reply func([]byte)) {
 	reply(w.Buffer)
 }
 
-func (c *Collector) startRound(catalog *controller.Catalog) {
+func (c *Collector) startRound(done func(samples map[ids.Group]sample, hasCapacity map[ids.Node]bool)) {
+	catalog := c.Metadata.GetCatalog()
 	var nodes []ids.Node
 	for _, id := range catalog.GetNodeIDs() {
 		if catalog.Nodes[id].State != controller.NodeDecommissioned {
@@ -102,7 +105,9 @@ func (c *Collector) startRound(catalog *controller.Catalog) {
 		}
 	}
 	samples, hasCapacity, openCount := map[ids.Group]sample{}, map[ids.Node]bool{}, len(nodes)
-	c.isCollecting = openCount > 0
+	if openCount == 0 {
+		done(samples, hasCapacity)
+	}
 	for _, id := range nodes {
 		c.Calls.StartCall(id, transport.Control, methodGetLoads, nil, callTimeout, func(result rpc.Result) {
 			r := wire.Reader{Buffer: result.Payload}
@@ -113,8 +118,7 @@ func (c *Collector) startRound(catalog *controller.Catalog) {
 				}
 			}
 			if openCount--; openCount == 0 {
-				c.isCollecting = false
-				c.finishRound(samples, hasCapacity)
+				done(samples, hasCapacity)
 			}
 		})
 	}
@@ -122,6 +126,7 @@ func (c *Collector) startRound(catalog *controller.Catalog) {
 
 // finishRound publishes the averages if all are long enough, and every node with a replica has spare capacity.
 func (c *Collector) finishRound(samples map[ids.Group]sample, hasCapacity map[ids.Node]bool) {
+	c.isCollecting = false
 	catalog, previous, mayMove := c.Metadata.GetCatalog(), c.averages, true
 	loads := &controller.Loads{Groups: map[ids.Group]controller.GroupLoad{}}
 	if !c.Config.Experiments.EagerBalancing {

@@ -235,7 +235,13 @@ func (s *Service) registerSelf() {
 		s.BootstrapMetadataGroup() // once the founding is no longer tentative
 	}
 	self := s.Directory.DescribeSelf()
+	if s.GetCatalog().ClusterVersion >= version.Cluster5 {
+		self.DiskBytes = s.Disk.GetTotalBytes()
+	}
 	if registered := s.GetCatalog().Nodes[self.ID]; registered != nil {
+		if self.DiskBytes == 0 || registered.IsDiskSizeCurrent(self.DiskBytes) {
+			self.DiskBytes = registered.DiskBytes
+		}
 		stored := *registered
 		stored.State, stored.WasDrained = "", false
 		if stored == self {

@@ -308,12 +308,19 @@ func (s *Service) TickCommands() {
 		s.insertCommand(len(s.queue), queuedCommand{plan, func(commandReply) {}, kindPeriodic})
 	}
 	if s.IsDue(time.Second, 0) && g.GetLeaderAge() > peers.SlowHeartbeatInterval && !s.hasPeriodicCommand() {
-		loads := s.Loads.TakeLoads()
+		loads, storedBytes, hasChanges := s.Loads.TakeLoads(), s.Loads.GetStoredBytes(), false
 		plan := func(catalog *controller.Catalog, view controller.View) ([]batch.Record, *controller.Error) {
-			view.Loads = loads
-			return controller.Reconcile(catalog, view), nil
+			view.Loads, view.StoredBytes = loads, storedBytes
+			records := controller.Reconcile(catalog, view)
+			hasChanges = len(records) > 0
+			return records, nil
 		}
-		s.insertCommand(len(s.queue), queuedCommand{plan, func(commandReply) {}, kindPeriodic})
+		done := func(commandReply) {
+			if hasChanges { // More moves are likely to follow, and their sizes decide how many start at once.
+				s.Loads.MeasureStoredBytes()
+			}
+		}
+		s.insertCommand(len(s.queue), queuedCommand{plan, done, kindPeriodic})
 		s.retryDeletions(time.Second)
 	}
 }

@@ -31,6 +31,7 @@ type Dependencies struct {
 	Appends   Appends
 	Reads     Reads
 	Loads     Loads
+	Disk      Disk
 	Replicas  Replicas
 	Events    Events
 }
@@ -122,9 +123,16 @@ type Reads interface {
 	StartRead(request *reads.Request, isInternal bool)
 }
 
+// Disk is implemented by diskspace.Monitor.
+type Disk interface {
+	GetTotalBytes() int64
+}
+
 // Loads is implemented by grouploads.Collector.
 type Loads interface {
 	TakeLoads() *controller.Loads
+	GetStoredBytes() map[ids.Group]int64
+	MeasureStoredBytes()
 }
 
 // Replicas is implemented by replicas.Driver.
