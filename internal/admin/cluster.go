@@ -37,19 +37,22 @@ func (s *Service) initCluster(request *http.Request, body *api.InitRequest) (*ap
 }
 
 func (s *Service) finalizeUpgrade(request *http.Request, _ *api.Empty) (*api.FinalizeUpgradeResponse, error) {
+	return &api.FinalizeUpgradeResponse{ClusterVersion: version.NewestCluster}, s.FinalizeUpgrade(request.Context(), false)
+}
+
+// FinalizeUpgrade raises the cluster version on behalf of the principal of ctx.
+func (s *Service) FinalizeUpgrade(ctx context.Context, isValidateOnly bool) error {
 	if catalog := s.node.GetCatalog(); catalog.ClusterVersion < version.NewestCluster {
-		reports := s.collectState(request.Context(), catalog, reportRequest{}).reports
+		reports := s.collectState(ctx, catalog, reportRequest{}).reports
 		for _, id := range catalog.GetNodeIDs() {
 			if report := reports[id]; report != nil && slices.Contains(report.Warnings, unprotectedSeedWarning) {
-				return nil, newError(controller.CodeConflict, "the upgrade is not finalized because of node %d: %s; the cluster's ID is %016x",
+				return newError(controller.CodeConflict, "the upgrade is not finalized because of node %d: %s; the cluster's ID is %016x",
 					id, unprotectedSeedWarning, uint64(s.node.GetCluster()))
 			}
 		}
 	}
-	if _, err := s.execute(request.Context(), controller.Command{FinalizeUpgrade: new(version.NewestCluster)}); err != nil {
-		return nil, err
-	}
-	return &api.FinalizeUpgradeResponse{ClusterVersion: version.NewestCluster}, nil
+	_, err := s.execute(ctx, controller.Command{ValidateOnly: isValidateOnly, FinalizeUpgrade: new(version.NewestCluster)})
+	return err
 }
 
 func (s *Service) getSettings(request *http.Request, _ *api.Empty) (*api.Settings, error) {

@@ -78,7 +78,30 @@ func (s *Service) describeGroup(request *http.Request, _ *api.Empty) (*api.Group
 	if err != nil {
 		return nil, err
 	}
-	state, members := s.collectGroupState(request.Context(), catalog, group)
+	return s.describeCatalogGroup(request.Context(), catalog, group), nil
+}
+
+// getGroup is getPathGroup for an ID.
+func (s *Service) getGroup(id ids.Group) (*controller.Catalog, *controller.Group, error) {
+	catalog, err := s.getCatalog()
+	if err != nil {
+		return nil, nil, err
+	}
+	group, err := findGroup(catalog, strconv.FormatUint(uint64(id), 10))
+	return catalog, group, err
+}
+
+// DescribeGroup asks the group's members. The caller checks the right.
+func (s *Service) DescribeGroup(ctx context.Context, id ids.Group) (*api.GroupDetail, error) {
+	catalog, group, err := s.getGroup(id)
+	if err != nil {
+		return nil, toAPIError(err)
+	}
+	return s.describeCatalogGroup(ctx, catalog, group), nil
+}
+
+func (s *Service) describeCatalogGroup(ctx context.Context, catalog *controller.Catalog, group *controller.Group) *api.GroupDetail {
+	state, members := s.collectGroupState(ctx, catalog, group)
 	detail := &api.GroupDetail{Group: state.describeGroup(group, state.getLeaderReports()[group.ID]), LeaderChanges: []node.LeaderChange{}}
 	for _, id := range members {
 		replica := api.Replica{Node: id, Report: state.findReplica(id, group.ID)}
@@ -93,7 +116,7 @@ func (s *Service) describeGroup(request *http.Request, _ *api.Empty) (*api.Group
 	}
 	slices.SortStableFunc(detail.LeaderChanges, func(a, b node.LeaderChange) int { return cmp.Compare(a.Term, b.Term) })
 	detail.LeaderChanges = slices.CompactFunc(detail.LeaderChanges, func(a, b node.LeaderChange) bool { return a.Term == b.Term })
-	return detail, nil
+	return detail
 }
 
 type transferRequest struct {
@@ -109,6 +132,19 @@ func (s *Service) transferLeader(request *http.Request, body *api.TransferReques
 	if err != nil {
 		return nil, err
 	}
+	return s.transferGroup(request.Context(), catalog, group, body)
+}
+
+// TransferLeader moves a group's leadership. The caller checks the right.
+func (s *Service) TransferLeader(ctx context.Context, id ids.Group, request api.TransferRequest) (*api.TransferResponse, error) {
+	catalog, group, err := s.getGroup(id)
+	if err != nil {
+		return nil, toAPIError(err)
+	}
+	return s.transferGroup(ctx, catalog, group, &request)
+}
+
+func (s *Service) transferGroup(ctx context.Context, catalog *controller.Catalog, group *controller.Group, body *api.TransferRequest) (*api.TransferResponse, error) {
 	target := ids.NoNode
 	if body.Target != nil {
 		target = *body.Target
@@ -120,12 +156,12 @@ func (s *Service) transferLeader(request *http.Request, body *api.TransferReques
 			return &api.TransferResponse{PreviousLeader: target, Leader: target}, nil
 		}
 	}
-	previous, err := transferMethod.callLeader(request.Context(), s, group.ID, transferRequest{Group: group.ID, Target: target, Force: body.Force})
+	previous, err := transferMethod.callLeader(ctx, s, group.ID, transferRequest{Group: group.ID, Target: target, Force: body.Force})
 	if err != nil {
 		return nil, fmt.Errorf("transfer group %s: %w", group.GetName(), err)
 	}
 	response := &api.TransferResponse{PreviousLeader: previous}
-	if !s.waitUntil(request.Context(), leaderTimeout, func() bool {
+	if !s.waitUntil(ctx, leaderTimeout, func() bool {
 		response.Leader = s.node.GetGroupView(group.ID).Leader
 		return response.Leader != previous && response.Leader != ids.NoNode
 	}) {

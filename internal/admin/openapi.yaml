@@ -34,6 +34,8 @@ components:
       type: object
     AlterTopicRequest:
       properties:
+        clears_assignments:
+          type: boolean
         group_count:
           type: integer
         replica_count:
@@ -916,6 +918,8 @@ components:
       type: object
     admin.newACL:
       properties:
+        is_denied:
+          type: boolean
         resource:
           $ref: '#/components/schemas/controller.Resource'
         right:
@@ -986,6 +990,8 @@ components:
       type: object
     controller.ACL:
       properties:
+        is_denied:
+          type: boolean
         resource:
           $ref: '#/components/schemas/controller.Resource'
         right:
@@ -1146,6 +1152,12 @@ components:
       type: object
     controller.Topic:
       properties:
+        assignments:
+          additionalProperties:
+            items:
+              type: integer
+            type: array
+          type: object
         config:
           $ref: '#/components/schemas/controller.TopicConfig'
         generations:

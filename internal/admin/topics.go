@@ -123,6 +123,7 @@ func (s *Service) createTopic(request *http.Request, body *api.CreateTopicReques
 func (s *Service) alterTopic(request *http.Request, body *api.AlterTopicRequest) (*api.Topic, error) {
 	return s.changeTopic(request, body.GroupCount != 0, controller.Command{AlterTopic: &controller.AlterTopic{
 		Name: request.PathValue("topic"), GroupCount: body.GroupCount, ReplicaCount: body.ReplicaCount, SetConfig: body.SetConfig, UnsetConfig: body.UnsetConfig,
+		ClearsAssignments: body.ClearsAssignments,
 	}})
 }
 

@@ -44,10 +44,11 @@ type newACL struct {
 	Right       controller.Right    `json:"right"`
 	Resource    controller.Resource `json:"resource"`
 	TopicPrefix *string             `json:"topic_prefix"`
+	IsDenied    bool                `json:"is_denied"`
 }
 
 func (b *newACL) toACL() (*api.ACL, error) {
-	acl := &api.ACL{User: b.User, Right: b.Right, Resource: b.Resource}
+	acl := &api.ACL{User: b.User, Right: b.Right, Resource: b.Resource, IsDenied: b.IsDenied}
 	if acl.IsTyped() == (b.TopicPrefix != nil) {
 		return nil, newError(controller.CodeInvalid, `give either resource, with its type and name, or topic_prefix, which covers topics and consumer groups`)
 	}
@@ -69,14 +70,14 @@ func (s *Service) removeACL(request *http.Request, body *api.ACL) (*api.Empty, e
 	return s.runACLCommand(request, body, controller.Command{RemoveACL: body})
 }
 
-// runACLCommand keeps a typed ACL from a metadata leader that would misread it.
+// runACLCommand keeps an ACL from a metadata leader that would misread it.
 func (s *Service) runACLCommand(request *http.Request, acl *api.ACL, command controller.Command) (*api.Empty, error) {
-	if acl.IsTyped() && s.node.GetCatalog().ClusterVersion < version.Cluster5 {
+	if acl.NeedsCluster5() && s.node.GetCatalog().ClusterVersion < version.Cluster5 {
 		catalog, err := s.getConfirmedCatalog(request.Context())
 		if err != nil {
 			return nil, err
 		}
-		if refusal := catalog.CheckResource(*acl); refusal != nil {
+		if refusal := catalog.CheckACL(*acl); refusal != nil {
 			return nil, refusal
 		}
 	}

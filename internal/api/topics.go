@@ -24,6 +24,8 @@ type AlterTopicRequest struct {
 	ReplicaCount int               `json:"replica_count,omitempty"`
 	SetConfig    map[string]string `json:"set_config,omitempty"`
 	UnsetConfig  []string          `json:"unset_config,omitempty"`
+	// ClearsAssignments returns the groups that a Kafka request has assigned to nodes to automatic placement.
+	ClearsAssignments bool `json:"clears_assignments,omitempty"`
 }
 
 // Topic is a topic as the catalog has it.

@@ -12,11 +12,18 @@ import (
 // Right is what an ACL grants.
 type Right = controller.Right
 
-// The rights. Admin implies the others; Admin on the empty prefix is the right to operate the cluster.
+// The rights; see controller.Right.
 const (
 	Produce = controller.Produce
 	Consume = controller.Consume
 	Admin   = controller.Admin
+
+	Create          = controller.Create
+	Delete          = controller.Delete
+	Alter           = controller.Alter
+	Describe        = controller.Describe
+	DescribeConfigs = controller.DescribeConfigs
+	AlterConfigs    = controller.AlterConfigs
 )
 
 // Principal is an authenticated caller. It is immutable. Its checks read the current catalog, so a
@@ -45,6 +52,11 @@ func (p *Principal) IsAllowed(right Right, topic string) bool {
 	return p.getCatalog == nil || p.getCatalog().IsAllowed(p.Name, right, topic)
 }
 
+// HasRight reports whether the principal has right on a resource. The cluster's name is "".
+func (p *Principal) HasRight(right Right, resourceType controller.ResourceType, name string) bool {
+	return p.getCatalog == nil || p.getCatalog().HasRight(p.Name, right, resourceType, name)
+}
+
 // CanUseConsumerGroup reports whether the principal has the consume right on a consumer group.
 func (p *Principal) CanUseConsumerGroup(groupID string) bool {
 	return p.getCatalog == nil || p.getCatalog().CanUseConsumerGroup(p.Name, groupID)
@@ -55,7 +67,7 @@ func (p *Principal) IsAllowedAny(right Right) bool {
 	return p.getCatalog == nil || p.getCatalog().HasRightOnAny(p.Name, right)
 }
 
-// CanDescribe reports whether the principal has any right on a topic, or on the cluster for "".
+// CanDescribe reports whether the principal may describe a topic, or see the names of all topics for "".
 func (p *Principal) CanDescribe(name string) bool {
 	return p.getCatalog == nil || p.getCatalog().IsVisible(p.Name, name)
 }

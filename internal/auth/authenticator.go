@@ -60,13 +60,14 @@ func (a *Authenticator) GetCertificatePrincipal(state *tls.ConnectionState) *Pri
 	return principal
 }
 
-// findUser returns a user and the principal to grant for the user's password, or a decoy without a principal.
-func (a *Authenticator) findUser(name string) (*controller.User, *Principal, error) {
+// findUser returns a user and the principal to grant for the user's password, or a decoy without a principal. A user
+// for whom hasCredential is false counts as unknown.
+func (a *Authenticator) findUser(name string, hasCredential func(*controller.User) bool) (*controller.User, *Principal, error) {
 	catalog := a.getCatalog()
 	if len(catalog.Nodes) == 0 {
 		return nil, nil, ErrBusy
 	}
-	if user := catalog.GetUser(name); user != nil {
+	if user := catalog.GetUser(name); user != nil && hasCredential(user) {
 		return user, &Principal{
 			Name: name, Owner: controller.ComputeOwner(name), NameOwner: catalog.GetNameOwner(name),
 			getCatalog: a.getCatalog, credentialVersion: catalog.GetCredentialVersion(name),

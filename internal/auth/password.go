@@ -52,7 +52,7 @@ func (a *Authenticator) CheckPassword(ctx context.Context, name, password string
 	if principal := a.passwords.findCached(name, digest); principal != nil {
 		return principal, nil
 	}
-	user, principal, err := a.findUser(name)
+	user, principal, err := a.findUser(name, func(user *controller.User) bool { return !user.SHA256.IsZero() || !user.SHA512.IsZero() })
 	if err != nil {
 		return nil, err
 	}

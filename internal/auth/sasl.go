@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/xdg-go/scram"
+
+	"pacelog/internal/controller"
 )
 
 const (
@@ -54,16 +56,18 @@ func (a *Authenticator) StartSASL(mechanism string) (*Conversation, error) {
 }
 
 func (c *Conversation) findCredentials(name, mechanism string) (scram.StoredCredentials, error) {
-	user, principal, err := c.authenticator.findUser(name)
+	getCredential := func(user *controller.User) controller.Credential {
+		if mechanism == scramSHA512 {
+			return user.SHA512
+		}
+		return user.SHA256
+	}
+	user, principal, err := c.authenticator.findUser(name, func(user *controller.User) bool { return !getCredential(user).IsZero() })
 	if err != nil {
 		return scram.StoredCredentials{}, err
 	}
-	c.candidate = principal
-	credential := user.SHA256
-	if mechanism == scramSHA512 {
-		credential = user.SHA512
-	}
-	c.exchange.credential = credential
+	credential := getCredential(user)
+	c.candidate, c.exchange.credential = principal, credential
 	return scram.StoredCredentials{
 		KeyFactors: scram.KeyFactors{Salt: string(credential.Salt), Iters: credential.Iterations},
 		StoredKey:  credential.StoredKey,

@@ -12,24 +12,26 @@ import (
 )
 
 func newACLCommand() *cobra.Command {
-	return newParentCommand("acl", "Grant users rights on topics and consumer groups",
+	return newParentCommand("acl", "Grant or deny users rights on topics, consumer groups and the cluster",
 		newACLChangeCommand(&cobra.Command{
 			Use:   "add USER RIGHT NAME",
-			Short: "Grant a right on a topic or a consumer group",
-			Long: `Grant a right on exactly the topic NAME or, with --type consumer-group, on that consumer group. With
---prefix, it covers every name of that type that starts with NAME. Whatever is not granted is denied.
+			Short: "Grant or deny a right",
+			Long: `Grant a right on exactly the topic NAME or, with --type, on another kind of resource. With --prefix, it
+covers every name of that type that starts with NAME. Whatever is not granted is denied, and --deny
+overrides every grant.
 
-USER is a name, or a name prefix followed by *. RIGHT is produce, consume or admin, which includes
-the others; a consumer group takes only consume. NAME '' without --type covers everything, and admin
-on it is the right to operate the cluster.`,
+USER is a name, or a name prefix followed by *. RIGHT is produce, consume, create, delete, alter,
+describe, describe-configs, alter-configs, or admin, which includes the others. NAME '' without --type
+covers everything, and admin on it is the right to operate the cluster.`,
 			Example: `  pacelog acl add 'truck-*' produce telemetry
   pacelog acl add pipeline consume shipments. --prefix
   pacelog acl add pipeline consume invoicing --type consumer-group
+  pacelog acl add pipeline consume shipments.pii --deny
   pacelog acl add operator admin ''`,
-		}, "Granted", (*api.Client).AddACL),
+		}, "Added", (*api.Client).AddACL),
 		newAdminCommand(&cobra.Command{
 			Use:     "list",
-			Short:   "List the granted rights",
+			Short:   "List the granted and denied rights",
 			Example: "  pacelog acl list",
 		}, func(s *session, _ []string) error {
 			_, err := show(s, func() (*api.ACLs, error) { return s.client.ListACLs(s.ctx) }, func(w io.Writer, list *api.ACLs) {
@@ -40,42 +42,50 @@ on it is the right to operate the cluster.`,
 		}),
 		newACLChangeCommand(&cobra.Command{
 			Use:     "remove USER RIGHT NAME",
-			Short:   "Remove a right, given with the type and pattern that acl list shows",
+			Short:   "Remove an ACL, given with the type, pattern and effect that acl list shows",
 			Example: "  pacelog acl remove 'truck-*' produce telemetry\n  pacelog acl remove pipeline consume shipments --type any --prefix",
 		}, "Removed", (*api.Client).RemoveACL))
 }
 
 func newACLChangeCommand(command *cobra.Command, verb string, change func(*api.Client, context.Context, api.ACL) error) *cobra.Command {
 	var resourceType string
-	var isPrefix bool
-	command.Flags().StringVar(&resourceType, "type", string(controller.TopicResource), "`type` of NAME: topic, consumer-group, or any for a prefix of both")
+	var isPrefix, isDenied bool
+	command.Flags().StringVar(&resourceType, "type", string(controller.TopicResource), "`type` of NAME: topic, consumer-group, transactional-id, cluster with NAME '', or any for a prefix of all")
+	command.Flags().BoolVar(&isDenied, "deny", false, "the ACL denies the right, whatever others grant")
 	command.Flags().BoolVar(&isPrefix, "prefix", false, "cover every name that starts with NAME")
 	return newAdminCommand(command, func(s *session, arguments []string) error {
-		acl := api.ACL{User: arguments[0], Right: controller.Right(arguments[1])}
+		acl := api.ACL{User: arguments[0], Right: controller.Right(arguments[1]), IsDenied: isDenied}
 		resource := controller.Resource{Type: controller.ResourceType(resourceType), Name: arguments[2], IsPrefix: isPrefix}
 		switch {
 		case resource.Name == "" && !command.Flags().Changed("type"):
 		case resource.Type == controller.AnyResource && isPrefix:
 			acl.TopicPrefix = resource.Name
-		case resource.Type == controller.TopicResource || resource.Type == controller.ConsumerGroupResource:
+		case resource.Type != controller.AnyResource && controller.Admin.IsApplicable(resource.Type):
 			acl.Resource = resource
 		default:
-			return fmt.Errorf("--type %.40q must be topic or consumer-group, or any together with --prefix", resourceType)
+			return fmt.Errorf("--type %.40q must be topic, consumer-group, transactional-id or cluster, or any together with --prefix", resourceType)
 		}
 		if err := change(s.client, s.ctx, acl); err != nil {
 			return err
 		}
-		return s.printMessage(acl, "%s the right of %s to %s on %s.", verb, acl.User, acl.Right, acl.GetResource())
+		return s.printMessage(acl, "%s the ACL: %s %s to %s on %s.", verb, getEffect(acl), acl.User, acl.Right, acl.GetResource())
 	})
 }
 
+func getEffect(acl api.ACL) string {
+	if acl.IsDenied {
+		return "deny"
+	}
+	return "allow"
+}
+
 func renderACLs(w io.Writer, list *api.ACLs) {
-	writeRow(w, "USER", "RIGHT", "TYPE", "PATTERN", "NAME")
+	writeRow(w, "USER", "RIGHT", "TYPE", "PATTERN", "NAME", "EFFECT")
 	for _, acl := range list.ACLs {
 		resource, pattern := acl.GetResource(), "literal"
 		if resource.IsPrefix {
 			pattern = "prefix"
 		}
-		writeRow(w, acl.User, acl.Right, resource.Type, pattern, fmt.Sprintf("%q", resource.Name))
+		writeRow(w, acl.User, acl.Right, resource.Type, pattern, fmt.Sprintf("%q", resource.Name), getEffect(acl))
 	}
 }

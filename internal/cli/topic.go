@@ -220,6 +220,7 @@ func describeHistory(since time.Time) string {
 func newTopicAlterCommand() *cobra.Command {
 	var flags topicFlags
 	var unset []string
+	var clearsAssignments bool
 	command := addForceFlag(flags.register(newAdminCommand(&cobra.Command{
 		Use:   "alter TOPIC",
 		Short: "Change a topic's settings, replica count or group count",
@@ -231,8 +232,8 @@ func newTopicAlterCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if len(config)+len(unset)+flags.groupCount+flags.replicaCount == 0 {
-			return errors.New("nothing to change; give --groups, --replicas, --policy, --set or --unset")
+		if len(config)+len(unset)+flags.groupCount+flags.replicaCount == 0 && !clearsAssignments {
+			return errors.New("nothing to change; give --groups, --replicas, --policy, --set, --unset or --clear-assignments")
 		}
 		current, err := s.client.DescribeTopic(s.ctx, arguments[0])
 		if err != nil {
@@ -257,7 +258,9 @@ func newTopicAlterCommand() *cobra.Command {
 				return err
 			}
 		}
-		topic, err := s.client.AlterTopic(s.ctx, api.AlterTopicRequest{Name: arguments[0], GroupCount: flags.groupCount, ReplicaCount: flags.replicaCount, SetConfig: config, UnsetConfig: unset})
+		topic, err := s.client.AlterTopic(s.ctx, api.AlterTopicRequest{
+			Name: arguments[0], GroupCount: flags.groupCount, ReplicaCount: flags.replicaCount, SetConfig: config, UnsetConfig: unset, ClearsAssignments: clearsAssignments,
+		})
 		if err != nil {
 			return err
 		}
@@ -267,6 +270,7 @@ func newTopicAlterCommand() *cobra.Command {
 		return s.printMessage(topic, "Altered topic %s.", summarizeTopic(topic))
 	})))
 	command.Flags().StringSliceVar(&unset, "unset", nil, "`names` of settings to return to their defaults")
+	command.Flags().BoolVar(&clearsAssignments, "clear-assignments", false, "return the groups that a Kafka tool has assigned to nodes to automatic placement")
 	return command
 }
 

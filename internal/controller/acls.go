@@ -8,19 +8,9 @@ import (
 	"strings"
 )
 
-// Right is what an ACL grants.
-type Right string
-
-// The rights. Admin implies the others; Admin on the empty prefix is the right to operate the cluster.
-const (
-	Produce Right = "produce"
-	Consume Right = "consume"
-	Admin   Right = "admin"
-)
-
 // Limits on ACLs. Those with a user prefix are scanned on every check, whoever the user.
 const (
-	MaxACLsPerUser = 100
+	MaxACLsPerUser = 1000
 	MaxPrefixACLs  = 1000
 )
 
@@ -29,8 +19,11 @@ type ResourceType string
 
 // The resource types.
 const (
-	TopicResource         ResourceType = "topic"
-	ConsumerGroupResource ResourceType = "consumer-group"
+	TopicResource           ResourceType = "topic"
+	ConsumerGroupResource   ResourceType = "consumer-group"
+	TransactionalIDResource ResourceType = "transactional-id"
+	// ClusterResource has no name.
+	ClusterResource ResourceType = "cluster"
 	// AnyResource describes an ACL without a Resource. With the empty prefix, it also covers the cluster.
 	AnyResource ResourceType = "any"
 )
@@ -46,6 +39,8 @@ type Resource struct {
 func (r Resource) String() string {
 	noun := strings.ReplaceAll(string(r.Type), "-", " ")
 	switch {
+	case r.Type == ClusterResource:
+		return "the cluster"
 	case !r.IsPrefix:
 		return fmt.Sprintf("%.20s %.260q", noun, r.Name)
 	case r.Type == AnyResource && r.Name == "":
@@ -56,18 +51,23 @@ func (r Resource) String() string {
 	return fmt.Sprintf("the %.40ss that start with %.260q", noun, r.Name)
 }
 
-// ACL grants a right on Resource. Without one, it covers the topics and the consumer groups whose names start with
-// TopicPrefix, as every ACL did before version.Cluster5. Its JSON is its record's key, so a further member, such as a
-// denial, must be omitted when it is zero.
+// ACL grants or denies a right on Resource. Without one, it covers the names of every type that start with TopicPrefix,
+// as every ACL did before version.Cluster5. Its JSON is its record's key, so a further member must be omitted when it
+// is zero.
 type ACL struct {
 	// User is a user name, or a name prefix followed by "*".
 	User        string   `json:"user"`
 	Right       Right    `json:"right"`
 	TopicPrefix string   `json:"topic_prefix"`
 	Resource    Resource `json:"resource,omitzero"`
+	// IsDenied withholds the right, whatever other ACLs grant.
+	IsDenied bool `json:"is_denied,omitempty"`
 }
 
-// IsTyped reports whether the ACL has a Resource. A release before version.Cluster5 would ignore it.
+// NeedsCluster5 reports whether a release before version.Cluster5 would misread the ACL.
+func (a ACL) NeedsCluster5() bool { return a.IsTyped() || a.IsDenied }
+
+// IsTyped reports whether the ACL has a Resource.
 func (a ACL) IsTyped() bool { return a.Resource != Resource{} }
 
 // GetResource returns what the ACL covers.
@@ -91,14 +91,26 @@ func (a ACL) MarshalJSON() ([]byte, error) {
 	return json.Marshal(encoded)
 }
 
-// coversName takes the empty topic name for the cluster.
-func (a ACL) coversName(resourceType ResourceType, name string) bool {
-	resource := a.GetResource()
-	hasType := resource.Type == AnyResource || resource.Type == resourceType && (name != "" || resourceType != TopicResource)
-	return hasType && (name == resource.Name || resource.IsPrefix && strings.HasPrefix(name, resource.Name))
+// ListTypedParts returns the typed ACLs that together equal the ACL.
+func (a ACL) ListTypedParts() (parts []ACL) {
+	if a.IsTyped() {
+		return []ACL{a}
+	}
+	for _, resourceType := range []ResourceType{TopicResource, ConsumerGroupResource, TransactionalIDResource, ClusterResource} {
+		isCluster := resourceType == ClusterResource
+		if a.Right.IsApplicable(resourceType) && (!isCluster || a.TopicPrefix == "") {
+			parts = append(parts, ACL{User: a.User, Right: a.Right, IsDenied: a.IsDenied, Resource: Resource{resourceType, a.TopicPrefix, !isCluster}})
+		}
+	}
+	return parts
 }
 
-func (a ACL) hasRight(right Right) bool { return a.Right == right || a.Right == Admin }
+func (a *ACL) coversName(resourceType ResourceType, name string) bool {
+	if a.Resource.Type == "" {
+		return strings.HasPrefix(name, a.TopicPrefix)
+	}
+	return a.Resource.Type == resourceType && (name == a.Resource.Name || a.Resource.IsPrefix && strings.HasPrefix(name, a.Resource.Name))
+}
 
 func (a ACL) hasUserPrefix() bool { return strings.HasSuffix(a.User, "*") }
 
@@ -107,7 +119,7 @@ func compareACLs(a, b ACL) int {
 	if order := cmp.Or(cmp.Compare(a.User, b.User), cmp.Compare(first.Name, second.Name), cmp.Compare(a.Right, b.Right)); order != 0 {
 		return order
 	}
-	return cmp.Compare(first.String(), second.String())
+	return cmp.Or(cmp.Compare(first.String(), second.String()), cmp.Compare(toInt(a.IsDenied), toInt(b.IsDenied)))
 }
 
 // getACLsLike returns the list that holds acl if it exists.
@@ -118,35 +130,11 @@ func (c *Catalog) getACLsLike(acl ACL) []ACL {
 	return c.exactACLs[acl.User]
 }
 
-// hasACL reports whether user exists and one of the user's ACLs satisfies matches.
-func (c *Catalog) hasACL(user string, matches func(ACL) bool) bool {
-	if c.users[user] == "" {
-		return false
-	}
-	return slices.ContainsFunc(c.exactACLs[user], matches) || slices.ContainsFunc(c.prefixACLs, func(acl ACL) bool {
-		return strings.HasPrefix(user, acl.User[:len(acl.User)-1]) && matches(acl)
-	})
-}
-
-// IsAllowed reports whether user has right on a topic, or on the cluster for "". Everything is denied by default.
-func (c *Catalog) IsAllowed(user string, right Right, topic string) bool {
-	return c.hasACL(user, func(acl ACL) bool { return acl.hasRight(right) && acl.coversName(TopicResource, topic) })
-}
-
-// CanUseConsumerGroup reports whether user may join, describe or delete a consumer group. Its offsets also take
-// Consume on their topics.
-func (c *Catalog) CanUseConsumerGroup(user, groupID string) bool {
-	return c.hasACL(user, func(acl ACL) bool { return acl.hasRight(Consume) && acl.coversName(ConsumerGroupResource, groupID) })
-}
-
-// IsVisible reports whether user has any right on a topic, or on the cluster for "", which allows describing it.
-func (c *Catalog) IsVisible(user, topic string) bool {
-	return c.hasACL(user, func(acl ACL) bool { return acl.coversName(TopicResource, topic) })
-}
-
-// HasRightOnAny reports whether user has right on some resource. Produce allows getting a producer ID.
-func (c *Catalog) HasRightOnAny(user string, right Right) bool {
-	return c.hasACL(user, func(acl ACL) bool { return acl.hasRight(right) })
+// GetUserACLs returns the ACLs whose User is exactly user, sorted.
+func (c *Catalog) GetUserACLs(user string) []ACL {
+	acls := slices.DeleteFunc(slices.Clone(c.getACLsLike(ACL{User: user})), func(acl ACL) bool { return acl.User != user })
+	slices.SortFunc(acls, compareACLs)
+	return acls
 }
 
 // GetACLs returns all ACLs, sorted.

@@ -83,7 +83,7 @@ func TestInvalidResourceIsRefused(t *testing.T) {
 		"not both":       {Right: Consume, TopicPrefix: "a", Resource: Resource{TopicResource, "a", false}},
 		"resource type":  {Right: Consume, Resource: Resource{Name: "a"}},
 		"name is empty":  {Right: Consume, Resource: Resource{Type: TopicResource}},
-		"does not apply": {Right: Admin, Resource: Resource{ConsumerGroupResource, "a", false}},
+		"does not apply": {Right: Produce, Resource: Resource{ConsumerGroupResource, "a", false}},
 		"no wildcard":    {Right: Consume, Resource: Resource{ConsumerGroupResource, "*", false}},
 	} {
 		acl.User = "clerk"

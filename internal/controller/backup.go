@@ -21,7 +21,8 @@ type Export struct {
 	Settings  map[string]string `json:"settings"`
 	Users     []User            `json:"users"`
 	ACLs      []ACL             `json:"acls"`
-	// TypedACLs are separate, because the command line of an older release would save them as ACLs on everything.
+	// TypedACLs are separate, because the command line of an older release would save them as grants on everything.
+	// If any ACL is a denial, it has all ACLs, the denials first, so that no grant takes effect without them.
 	TypedACLs []ACL `json:"typed_acls,omitempty"`
 
 	RevokedOwners []uint64 `json:"revoked_owners,omitempty"`
@@ -41,8 +42,10 @@ func (c *Catalog) IterateUsers() iter.Seq[User] {
 // BuildExportWithoutUsers shares slices and maps with the catalog. The caller streams IterateUsers.
 func (c *Catalog) BuildExportWithoutUsers() Export {
 	export := Export{NextGroup: c.NextGroup, Settings: map[string]string{}}
-	for _, acl := range c.GetACLs() {
-		if acl.IsTyped() {
+	acls := c.GetACLs()
+	slices.SortStableFunc(acls, func(a, b ACL) int { return toInt(b.IsDenied) - toInt(a.IsDenied) })
+	for _, acl := range acls {
+		if acl.IsTyped() || acls[0].IsDenied {
 			export.TypedACLs = append(export.TypedACLs, acl)
 		} else {
 			export.ACLs = append(export.ACLs, acl)
@@ -171,7 +174,7 @@ func planRestoreStep(catalog *Catalog, view View, step *RestoreStep) ([]batch.Re
 		return planRevokeOwners(catalog, step.RevokedOwners...), nil
 	case len(step.Users) > 0:
 		added := slices.DeleteFunc(slices.Clone(step.Users), func(user User) bool { return catalog.users[user.Name] != "" })
-		return planPutUsers(catalog, &PutUsers{Users: added, Mode: PutCreate})
+		return planUserRecords(catalog, &PutUsers{Users: added, Mode: PutCreate})
 	}
 	var records []batch.Record
 	for _, acl := range step.ACLs {

@@ -66,10 +66,10 @@ func (l *layout) isNear(source, target *server) bool {
 	return source.Rack == target.Rack || l.getDistance(source, target) <= 2*peerDistance
 }
 
-// canMove reports whether the move keeps the rack rule, and does not stretch the group beyond peerDistance.
+// canMove reports whether the move keeps the rack rule and any assignment, and does not stretch the group beyond peerDistance.
 func (l *layout) canMove(group *placedGroup, source, target *server) bool {
 	excess := l.getExcessDistance(target, group.servers, source)
-	return (excess == 0 || excess < l.getExcessDistance(source, group.servers, nil)) &&
+	return group.assigned == nil && (excess == 0 || excess < l.getExcessDistance(source, group.servers, nil)) &&
 		canJoin(target, group.servers, source, l.rackLimits[len(group.servers)])
 }
 

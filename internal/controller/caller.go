@@ -19,12 +19,28 @@ func NewUserCaller(name, credentialVersion string) *Caller {
 	return &Caller{User: name, CredentialDigest: digestText(credentialVersion)}
 }
 
-// AuthorizeCommand refuses a command whose caller is revoked, or lacks the admin right that it needs.
-func (c *Catalog) AuthorizeCommand(command *Command) *Error {
-	caller, prefix := command.Caller, command.GetTopicName()
-	if command.AdoptTopic != nil {
-		prefix = ""
+// getRequiredRight returns the right that the command needs on a topic, or on the cluster for "". The front ends give
+// an AlterTopic that needs two rights only to a caller with Admin.
+func (c *Command) getRequiredRight() (_ Right, topic string) {
+	switch alter := c.AlterTopic; {
+	case c.CreateTopic != nil:
+		return Create, c.GetTopicName()
+	case c.DeleteTopic != nil:
+		return Delete, c.GetTopicName()
+	case alter != nil && (alter.GroupCount != 0 || alter.ReplicaCount != 0 || alter.ClearsAssignments):
+		return Alter, c.GetTopicName()
+	case alter != nil:
+		return AlterConfigs, c.GetTopicName()
+	case c.Reassign != nil || c.ChangeACLs != nil || c.AlterCredentials != nil || c.FinalizeUpgrade != nil:
+		return Alter, ""
 	}
+	return Admin, ""
+}
+
+// AuthorizeCommand refuses a command whose caller is revoked, or lacks the right that it needs.
+func (c *Catalog) AuthorizeCommand(command *Command) *Error {
+	caller := command.Caller
+	right, topic := command.getRequiredRight()
 	switch {
 	case caller == nil:
 	case caller.User == "":
@@ -33,8 +49,8 @@ func (c *Catalog) AuthorizeCommand(command *Command) *Error {
 		}
 	case digestText(c.GetCredentialVersion(caller.User)) != caller.CredentialDigest:
 		return newError(CodeForbidden, "the credentials of user %q are revoked", caller.User)
-	case !c.IsAllowed(caller.User, Admin, prefix):
-		return newError(CodeForbidden, "user %q lacks the admin right on %.260q", caller.User, prefix)
+	case !c.IsAllowed(caller.User, right, topic):
+		return newError(CodeForbidden, "user %q lacks the %s right on %.260q", caller.User, right, topic)
 	}
 	return nil
 }

@@ -76,6 +76,8 @@ type Topic struct {
 	IsReplicaCountDefault *bool `json:"is_replica_count_default,omitempty"`
 	// PreviousGroupCounts holds each length that Groups had before, oldest first.
 	PreviousGroupCounts []int `json:"previous_group_counts,omitempty"`
+	// Assignments holds, by partition, the nodes that an operator has chosen; see Catalog.GetAssignment.
+	Assignments map[int32][]ids.Node `json:"assignments,omitempty"`
 	// Generations holds raft.GetGeneration of the groups that were recovered at version.Cluster4. It is only read.
 	Generations map[ids.Group]uint64 `json:"generations,omitempty"`
 }
@@ -116,6 +118,7 @@ type Settings struct {
 	AdminCertificateCutoff  time.Time     // admin certificates with an earlier NotBefore are revoked
 	DeadNodeTimeout         time.Duration
 	MaxMovesPerNode         int
+	CreatesTopics           bool // a Kafka Metadata request may create the topics that it names
 	Maintenance             bool // suspends replica rebalancing, leader balancing and dead node replacement
 }
 

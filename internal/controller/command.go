@@ -18,6 +18,8 @@ const (
 	CodeInvalidConfig       ErrorCode = "invalid_config"
 	CodeInvalidPartitions   ErrorCode = "invalid_partitions"
 	CodeInvalidReplicaCount ErrorCode = "invalid_replica_count"
+	CodeInvalidAssignment   ErrorCode = "invalid_assignment"
+	CodeNotMoving           ErrorCode = "not_moving"
 	CodeNotFound            ErrorCode = "not_found"
 	CodeExists              ErrorCode = "exists"
 	CodeForbidden           ErrorCode = "forbidden"
@@ -57,6 +59,7 @@ type Command struct {
 	CreateTopic  *CreateTopic `json:"create_topic,omitempty"`
 	AlterTopic   *AlterTopic  `json:"alter_topic,omitempty"`
 	DeleteTopic  *DeleteTopic `json:"delete_topic,omitempty"`
+	Reassign     *Reassign    `json:"reassign,omitempty"`
 
 	AdoptTopic      *AdoptTopic      `json:"adopt_topic,omitempty"`
 	DeleteForgotten *DeleteForgotten `json:"delete_forgotten,omitempty"`
@@ -68,6 +71,9 @@ type Command struct {
 	DeleteUser    *DeleteUser    `json:"delete_user,omitempty"`
 	AddACL        *ACL           `json:"add_acl,omitempty"`
 	RemoveACL     *ACL           `json:"remove_acl,omitempty"`
+
+	ChangeACLs       *ChangeACLs       `json:"change_acls,omitempty"`
+	AlterCredentials *AlterCredentials `json:"alter_credentials,omitempty"`
 
 	RevokeAll *struct{} `json:"revoke_all,omitempty"` // one step; see planRevokeAll
 
@@ -94,7 +100,8 @@ func (c *Command) SetsDeletionRules() bool {
 
 // MayChangeAccess reports whether the command can create or invalidate a credential or a right.
 func (c *Command) MayChangeAccess() bool {
-	return c.DeleteUser != nil || c.AddACL != nil || c.RemoveACL != nil || c.PutUsers != nil || c.MayRevokeCertificates()
+	return c.DeleteUser != nil || c.AddACL != nil || c.RemoveACL != nil || c.PutUsers != nil ||
+		c.ChangeACLs != nil || c.AlterCredentials != nil || c.MayRevokeCertificates()
 }
 
 // MayRevokeCertificates reports whether the command can change the cutoff of the admin certificates.
@@ -113,6 +120,8 @@ type CreateTopic struct {
 	GroupCount   int               `json:"group_count"`
 	ReplicaCount int               `json:"replica_count"`
 	Config       map[string]string `json:"config"`
+	// Assignments, if set, has the nodes of each group. A metadata leader before version.Cluster5 would ignore it.
+	Assignments [][]ids.Node `json:"assignments,omitempty"`
 	// IsInternal must be set for OffsetsTopic, and never on behalf of a client.
 	IsInternal bool `json:"is_internal,omitempty"`
 }
@@ -127,6 +136,10 @@ type AlterTopic struct {
 	// ReplaceConfig unsets every override that SetConfig does not name.
 	ReplaceConfig bool         `json:"replace_config,omitempty"`
 	ListChanges   []ListChange `json:"list_changes,omitempty"`
+	// Assignments is as in CreateTopic, for the added groups.
+	Assignments [][]ids.Node `json:"assignments,omitempty"`
+	// ClearsAssignments returns the topic's groups to automatic placement.
+	ClearsAssignments bool `json:"clears_assignments,omitempty"`
 }
 
 // DeleteTopic deletes a topic and its data.
@@ -163,6 +176,8 @@ const (
 	PutCreate PutMode = "create" // no user exists
 	PutRotate PutMode = "rotate" // every user exists
 	PutUpsert PutMode = "upsert"
+	// PutRegister keeps the existing users as they are. The others need no verifiers.
+	PutRegister PutMode = "register"
 )
 
 // PutUsers stores up to MaxUsersPerCommand users.

@@ -42,6 +42,7 @@ type placedGroup struct {
 	offloads  []offload
 	view      GroupView
 	moveBytes int64
+	assigned  []*server // see findAssignedServers
 }
 
 // layout is the working state of one planning step.
@@ -100,6 +101,7 @@ func newLayout(catalog *Catalog, view View) *layout {
 			}
 		}
 		group.setServers(servers)
+		group.assigned = l.findAssignedServers(group)
 		for _, stored := range group.Offloads {
 			voter, origin := l.servers[stored.Voter], l.servers[stored.Origin]
 			if slices.Contains(servers, voter) && origin != nil && origin.isEligible {

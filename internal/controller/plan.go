@@ -26,6 +26,8 @@ func planCommand(catalog *Catalog, view View, command Command) ([]batch.Record, 
 		return planAlterTopic(catalog, view, command.AlterTopic)
 	case command.DeleteTopic != nil:
 		return planDeleteTopic(catalog, view, *command.DeleteTopic)
+	case command.Reassign != nil:
+		return planReassign(catalog, view, command.Reassign)
 	case command.AdoptTopic != nil:
 		return planAdoptTopic(catalog, view, command.AdoptTopic)
 	case command.DeleteForgotten != nil:
@@ -46,6 +48,10 @@ func planCommand(catalog *Catalog, view View, command Command) ([]batch.Record, 
 		return planDecoySecret(catalog, *command.OfferDecoySecret), nil
 	case command.RevokeAll != nil:
 		return planRevokeAll(catalog, command.Caller)
+	case command.AlterCredentials != nil:
+		return planAlterCredentials(catalog, command.AlterCredentials)
+	case command.ChangeACLs != nil:
+		return planChangeACLs(catalog, command.ChangeACLs)
 	case command.AddACL != nil:
 		return planAddACL(catalog, *command.AddACL)
 	case command.RemoveACL != nil:

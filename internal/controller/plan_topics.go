@@ -29,7 +29,7 @@ func planCreateTopic(catalog *Catalog, view View, command *CreateTopic) ([]batch
 	if groupCount == -1 {
 		groupCount = 1
 	}
-	records, err := layout.addGroups(topic, groupCount)
+	records, err := layout.addGroups(topic, groupCount, command.Assignments)
 	return append(records, newTopicRecord(topic)), err
 }
 
@@ -96,10 +96,11 @@ func planAlterTopic(catalog *Catalog, view View, command *AlterTopic) ([]batch.R
 	switch {
 	case isResized:
 		topic.PreviousGroupCounts = append(slices.Clip(previous.PreviousGroupCounts), len(previous.Groups))
-		records, err = newLayout(catalog, view).addGroups(&topic, command.GroupCount)
+		records, err = newLayout(catalog, view).addGroups(&topic, command.GroupCount, command.Assignments)
 	case topic.ReplicaCount != previous.ReplicaCount:
 		err = newLayout(catalog, view).checkCapacity(&topic, len(topic.Groups))
-	case maps.Equal(topic.Overrides, previous.Overrides) && topic.awaitsReplicas() == previous.awaitsReplicas():
+	case maps.Equal(topic.Overrides, previous.Overrides) && topic.awaitsReplicas() == previous.awaitsReplicas() &&
+		len(topic.Assignments) == len(previous.Assignments):
 		return nil, nil
 	}
 	return append(records, newTopicRecord(&topic)), err
@@ -110,6 +111,9 @@ func applyTopicSettings(previous *Topic, command *AlterTopic) (Topic, *Error) {
 	topic := *previous
 	if command.ReplicaCount != 0 {
 		topic.ReplicaCount, topic.IsReplicaCountDefault = command.ReplicaCount, new(false)
+	}
+	if command.ClearsAssignments || roundReplicaCount(topic.ReplicaCount) != previous.ReplicaCount {
+		topic.Assignments = nil
 	}
 	overrides := previous.Overrides
 	if command.ReplaceConfig {
@@ -230,8 +234,8 @@ func (l *layout) checkTotals(totalGroups, totalReplicas int) *Error {
 	return nil
 }
 
-// addGroups grows topic to groupCount groups, and returns the new groups' records.
-func (l *layout) addGroups(topic *Topic, groupCount int) ([]batch.Record, *Error) {
+// addGroups grows topic to groupCount groups, and returns the new groups' records. assignments may be nil.
+func (l *layout) addGroups(topic *Topic, groupCount int, assignments [][]ids.Node) ([]batch.Record, *Error) {
 	if err := l.checkCapacity(topic, groupCount); err != nil {
 		return nil, err
 	}
@@ -244,7 +248,11 @@ func (l *layout) addGroups(topic *Topic, groupCount int) ([]batch.Record, *Error
 		groups[i] = &placedGroup{Group: &Group{ID: id, Topic: topic.Name, Partition: int32(len(topic.Groups))}}
 		topic.Groups = append(topic.Groups, id)
 	}
-	if err := l.placeGroups(groups, topic); err != nil {
+	if assignments != nil {
+		if err := l.assignGroups(groups, topic, assignments); err != nil {
+			return nil, err
+		}
+	} else if err := l.placeGroups(groups, topic); err != nil {
 		return nil, err
 	}
 	records := make([]batch.Record, 0, len(groups)+3)

@@ -179,6 +179,9 @@ func (l *layout) replaceFailedReceivers(group *placedGroup) {
 // planRepair returns the placement closest to the group's that has the right count, only eligible servers
 // and no rack above its limit. Where no live server can take over, a replica stays.
 func (l *layout) planRepair(group *placedGroup) []*server {
+	if group.assigned != nil {
+		return group.assigned
+	}
 	voterCount := l.getVoterCount(group)
 	rackLimit := l.rackLimits[voterCount]
 	if l.catalog.Settings.Maintenance && voterCount == len(group.servers) {

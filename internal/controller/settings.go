@@ -13,6 +13,9 @@ import (
 // MaintenanceSetting is the name of Settings.Maintenance.
 const MaintenanceSetting = "maintenance"
 
+// CreatesTopicsSetting is the name of Settings.CreatesTopics.
+const CreatesTopicsSetting = "auto.create.topics.enable"
+
 // RestartOwnerSetting names the lock of a rolling restart.
 const RestartOwnerSetting = "rolling.restart.owner"
 
@@ -89,6 +92,14 @@ var clusterOptions = []option[Settings]{
 		"moves.max.per.node", TypeInt, "4",
 		"Replica moves that one node receives at a time. A replica below 256 MiB counts by its size, as at least 1/32. Their bytes are paced like any catch-up.",
 		func(s *Settings, value string) error { return parseInteger(&s.MaxMovesPerNode, value, 1, 256) },
+	},
+	// This lets programs run that never create their topics, such as the OpenTelemetry Collector. It is off because a
+	// typing error then becomes a topic that discards records after 7 days. Turn it on to migrate such programs, and
+	// limit it with the create right (journal/kafka-admin.md).
+	{
+		CreatesTopicsSetting, TypeBoolean, "false",
+		"Lets a Kafka client with the create right create a missing topic by using it, with 1 group and the default settings.",
+		func(s *Settings, value string) error { return parseBoolean(&s.CreatesTopics, value) },
 	},
 	{
 		MaintenanceSetting, TypeBoolean, "false",

@@ -36,11 +36,16 @@ type Credential struct {
 	ServerKey  []byte `json:"server_key"`
 }
 
-// User is a name with a verifier for each SCRAM mechanism.
+// IsZero reports whether the verifier is absent.
+func (c Credential) IsZero() bool {
+	return c.Iterations == 0 && len(c.Salt)+len(c.StoredKey)+len(c.ServerKey) == 0
+}
+
+// User is a name with a verifier for each SCRAM mechanism. From version.Cluster5, either may be absent.
 type User struct {
 	Name   string     `json:"name"`
-	SHA256 Credential `json:"scram_sha_256"`
-	SHA512 Credential `json:"scram_sha_512"`
+	SHA256 Credential `json:"scram_sha_256,omitzero"`
+	SHA512 Credential `json:"scram_sha_512,omitzero"`
 }
 
 var userNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@+-]{0,127}$`)
@@ -76,29 +81,39 @@ func NewUser(name, password string, salt []byte) (User, error) {
 	return user, err
 }
 
-// HasPassword reports whether password is the user's. It takes about a millisecond.
+// HasPassword reports whether password is that of the user's SCRAM-SHA-256 verifier, or else of the other one. It takes
+// about a millisecond.
 func (u *User) HasPassword(password string) bool {
-	derived, err := deriveCredential(sha256.New, password, u.SHA256.Salt, u.SHA256.Iterations)
-	return err == nil && hmac.Equal(derived.StoredKey, u.SHA256.StoredKey)
+	newHash, stored := sha256.New, u.SHA256
+	if stored.IsZero() {
+		newHash, stored = sha512.New, u.SHA512
+	}
+	derived, err := deriveCredential(newHash, password, stored.Salt, stored.Iterations)
+	return err == nil && hmac.Equal(derived.StoredKey, stored.StoredKey)
 }
 
 func deriveCredential(newHash func() hash.Hash, password string, salt []byte, iterations int) (Credential, error) {
-	digest := newHash()
-	saltedPassword, err := pbkdf2.Key(newHash, password, salt, iterations, digest.Size())
+	saltedPassword, err := pbkdf2.Key(newHash, password, salt, iterations, newHash().Size())
 	if err != nil {
 		return Credential{}, fmt.Errorf("derive SCRAM key: %w", err)
 	}
+	return NewCredential(newHash, saltedPassword, salt, iterations), nil
+}
+
+// NewCredential returns the verifier of a password that PBKDF2 has salted.
+func NewCredential(newHash func() hash.Hash, saltedPassword, salt []byte, iterations int) Credential {
+	digest := newHash()
 	computeKey := func(label string) []byte {
 		mac := hmac.New(newHash, saltedPassword)
 		mac.Write([]byte(label))
 		return mac.Sum(nil)
 	}
 	digest.Write(computeKey("Client Key"))
-	return Credential{Salt: salt, Iterations: iterations, StoredKey: digest.Sum(nil), ServerKey: computeKey("Server Key")}, nil
+	return Credential{Salt: salt, Iterations: iterations, StoredKey: digest.Sum(nil), ServerKey: computeKey("Server Key")}
 }
 
 func (c *Credential) isValid(keyBytes int) bool {
-	return len(c.Salt) >= SaltBytes && len(c.Salt) <= maxSaltBytes &&
+	return c.IsZero() || len(c.Salt) >= SaltBytes && len(c.Salt) <= maxSaltBytes &&
 		c.Iterations >= ScramIterations && c.Iterations <= maxScramIterations &&
 		len(c.StoredKey) == keyBytes && len(c.ServerKey) == keyBytes
 }

@@ -166,6 +166,12 @@ func (c *Command) listEntities() (entities []string) {
 		}
 	case c.DeleteUser != nil:
 		addEntity(kindUser, c.DeleteUser.Name)
+	case c.AlterCredentials != nil:
+		addEntity(kindUser, c.AlterCredentials.Name)
+	case c.ChangeACLs != nil:
+		for _, acl := range c.ChangeACLs.ACLs {
+			addEntity(kindUser, acl.User)
+		}
 	case c.AddACL != nil:
 		addEntity(kindUser, c.AddACL.User)
 	case c.RemoveACL != nil:
@@ -183,6 +189,8 @@ func (c *Command) GetTopicName() string {
 		return c.AlterTopic.Name
 	case c.DeleteTopic != nil:
 		return c.DeleteTopic.Name
+	case c.Reassign != nil:
+		return c.Reassign.Name
 	case c.AdoptTopic != nil:
 		return c.AdoptTopic.Name
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	errUnknownTopic      = refuse(kerr.UnknownTopicOrPartition, "the topic does not exist, and topics are not created automatically")
+	errUnknownTopic      = refuse(kerr.UnknownTopicOrPartition, "the topic does not exist")
 	errUnknownPartition  = refuse(kerr.UnknownTopicOrPartition, "the topic has no such partition")
 	errUnknownTopicID    = refuse(kerr.UnknownTopicID, "no topic has this ID")
 	errCatalogLoading    = refuse(kerr.NotLeaderForPartition, "this node is still loading the list of topics")
@@ -124,15 +124,14 @@ const operationsNotRequested = math.MinInt32
 
 // getTopicOperations returns the user's rights as the protocol's bit set of ACL operations.
 func (c *connection) getTopicOperations(name string) int32 {
-	var operations int32 = 1<<kmsg.ACLOperationDescribe | 1<<kmsg.ACLOperationDescribeConfigs
-	if c.principal.IsAllowed(auth.Produce, name) {
-		operations |= 1 << kmsg.ACLOperationWrite
-	}
-	if c.principal.IsAllowed(auth.Consume, name) {
-		operations |= 1 << kmsg.ACLOperationRead
-	}
-	if c.principal.IsAllowed(auth.Admin, name) {
-		operations |= 1<<kmsg.ACLOperationCreate | 1<<kmsg.ACLOperationDelete | 1<<kmsg.ACLOperationAlter | 1<<kmsg.ACLOperationAlterConfigs
+	return c.getOperations(controller.TopicResource, name)
+}
+
+func (c *connection) getOperations(resourceType controller.ResourceType, name string) (operations int32) {
+	for right, operation := range operationsByRight {
+		if right != auth.Admin && right.IsApplicable(resourceType) && c.principal.HasRight(right, resourceType, name) {
+			operations |= 1 << operation
+		}
 	}
 	return operations
 }
@@ -141,12 +140,9 @@ func (c *connection) getClusterOperations(isRequested bool) int32 {
 	if !isRequested {
 		return operationsNotRequested
 	}
-	var operations int32 = 1<<kmsg.ACLOperationDescribe | 1<<kmsg.ACLOperationDescribeConfigs
+	operations := c.getOperations(controller.ClusterResource, "") | 1<<kmsg.ACLOperationDescribeConfigs // every user may read the broker settings
 	if c.principal.IsAllowedAny(auth.Produce) {
 		operations |= 1 << kmsg.ACLOperationIdempotentWrite
-	}
-	if c.principal.IsAllowed(auth.Admin, "") {
-		operations |= 1 << kmsg.ACLOperationCreate
 	}
 	return operations
 }

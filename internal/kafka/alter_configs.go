@@ -43,7 +43,7 @@ func (c *call) replaceSettings(resource *kmsg.AlterConfigsRequestResource, valid
 func (c *call) checkAlterable(kind kmsg.ConfigResourceType, name string) error {
 	switch kind {
 	case kmsg.ConfigResourceTypeTopic:
-		return c.checkRight(auth.Admin, name)
+		return c.checkRight(auth.AlterConfigs, name)
 	case kmsg.ConfigResourceTypeBroker:
 		return refuse(kerr.InvalidConfig, "broker settings are read-only; cluster settings are changed with `pacelog cluster config`")
 	}

@@ -15,6 +15,7 @@ func (c *call) handleAPIVersions(request *kmsg.ApiVersionsRequest) *kmsg.ApiVers
 	c.software = strings.Clone(software[:min(len(software), maxSoftwareBytes)])
 	c.identifyClient()
 	response := kmsg.NewPtrApiVersionsResponse()
+	c.server.addFeatures(response)
 	for _, key := range slices.Sorted(maps.Keys(c.server.apis)) {
 		if !slices.Contains(transactionKeys, kmsg.Key(key)) {
 			response.ApiKeys = append(response.ApiKeys, c.describeAPI(key))

@@ -32,11 +32,17 @@ func (c *call) handleCreatePartitions(request *kmsg.CreatePartitionsRequest) *km
 }
 
 func (c *call) createPartitions(requested *kmsg.CreatePartitionsRequestTopic, validateOnly bool) error {
-	if err := c.checkRight(auth.Admin, requested.Topic); err != nil {
+	if err := c.checkRight(auth.Alter, requested.Topic); err != nil {
 		return err
 	}
-	if len(requested.Assignment) > 0 {
-		return errManualAssignment
+	change := &controller.AlterTopic{Name: requested.Topic, GroupCount: int(requested.Count)}
+	for _, assignment := range requested.Assignment {
+		change.Assignments = append(change.Assignments, convertNodeIDs(assignment.Replicas))
+	}
+	if change.Assignments != nil {
+		if _, err := c.requireCluster5("a replica assignment"); err != nil {
+			return err
+		}
 	}
 	// AlterTopic treats 0 and the present count as no change, which Kafka refuses.
 	catalog, err := c.confirmCatalogForTopic(requested.Topic)
@@ -50,10 +56,7 @@ func (c *call) createPartitions(requested *kmsg.CreatePartitionsRequestTopic, va
 	if int(requested.Count) <= presentCount {
 		return refuse(kerr.InvalidPartitions, fmt.Sprintf("partition count is %d, expected more than the present %d", requested.Count, presentCount))
 	}
-	return c.execute(controller.Command{
-		ValidateOnly: validateOnly,
-		AlterTopic:   &controller.AlterTopic{Name: requested.Topic, GroupCount: int(requested.Count)},
-	})
+	return c.execute(controller.Command{ValidateOnly: validateOnly, AlterTopic: change})
 }
 
 // confirmCatalogForTopic fails if the topic is deleted during an election, so that a delayed request grows no successor.

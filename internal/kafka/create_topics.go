@@ -11,8 +11,6 @@ import (
 	"pacelog/internal/controller"
 )
 
-var errManualAssignment = refuse(kerr.InvalidReplicaAssignment, "pacelog places replicas itself: give counts instead of an assignment")
-
 func (c *call) handleCreateTopics(request *kmsg.CreateTopicsRequest) *kmsg.CreateTopicsResponse {
 	defer c.limitCommandTime(request.TimeoutMillis)()
 	response := &kmsg.CreateTopicsResponse{}
@@ -41,23 +39,24 @@ func (c *call) handleCreateTopics(request *kmsg.CreateTopicsRequest) *kmsg.Creat
 }
 
 func (c *call) createTopic(requested *kmsg.CreateTopicsRequestTopic, validateOnly bool) error {
-	if err := c.checkRight(auth.Admin, requested.Topic); err != nil {
+	if err := c.checkRight(auth.Create, requested.Topic); err != nil {
 		return err
-	}
-	if len(requested.ReplicaAssignment) > 0 {
-		return errManualAssignment
 	}
 	config := map[string]string{}
 	var err error
 	for _, setting := range requested.Configs {
 		err = cmp.Or(err, putSetting(config, setting.Name, setting.Value))
 	}
+	creation := &controller.CreateTopic{
+		Name: requested.Topic, GroupCount: int(requested.NumPartitions), ReplicaCount: int(requested.ReplicationFactor), Config: config,
+	}
+	if err == nil && len(requested.ReplicaAssignment) > 0 {
+		err = c.addAssignments(creation, requested)
+	}
 	if err != nil {
 		return err
 	}
-	return c.execute(controller.Command{ValidateOnly: validateOnly, CreateTopic: &controller.CreateTopic{
-		Name: requested.Topic, GroupCount: int(requested.NumPartitions), ReplicaCount: int(requested.ReplicationFactor), Config: config,
-	}})
+	return c.execute(controller.Command{ValidateOnly: validateOnly, CreateTopic: creation})
 }
 
 func putSetting(config map[string]string, name string, value *string) error {

@@ -58,7 +58,7 @@ func (c *call) handleDeleteRecords(request *kmsg.DeleteRecordsRequest) *kmsg.Del
 }
 
 func (c *call) findTruncatableTopic(name string) (*controller.Topic, error) {
-	topic, err := c.findTopic(auth.Admin, name)
+	topic, err := c.findTopic(auth.Delete, name)
 	switch {
 	case err != nil:
 		return nil, err

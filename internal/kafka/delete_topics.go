@@ -21,7 +21,7 @@ func (c *call) handleDeleteTopics(request *kmsg.DeleteTopicsRequest) *kmsg.Delet
 		if topic := c.server.node.GetCatalog().GetTopicByID(requested.TopicID); name == nil && topic != nil {
 			name = &topic.Name
 		}
-		if name != nil && c.checkRight(auth.Admin, *name) == nil && c.checkTopicVersion(*name) != nil {
+		if name != nil && c.principal.IsAllowed(auth.Delete, *name) && c.checkTopicVersion(*name) != nil {
 			return response
 		}
 		response.Topics = append(response.Topics, kmsg.DeleteTopicsResponseTopic{Topic: requested.Topic, TopicID: requested.TopicID})
@@ -48,7 +48,7 @@ func (c *call) deleteTopic(result *kmsg.DeleteTopicsResponseTopic) error {
 		}
 		name = &resolved
 	}
-	if err := c.checkRight(auth.Admin, *name); err != nil {
+	if err := c.checkRight(auth.Delete, *name); err != nil {
 		return err
 	}
 	result.Topic = name

@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"pacelog/internal/auth"
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/node"
@@ -48,7 +49,8 @@ func (c *call) handleDescribeConfigs(request *kmsg.DescribeConfigsRequest) *kmsg
 		if resource.ResourceType == kmsg.ConfigResourceTypeTopic {
 			_, err = confirmCatalog()
 			// Connect and Streams describe their existing topics, which must work while the metadata group is down.
-			if _, findErr := c.findVisibleTopic(resource.ResourceName); findErr == nil && !c.server.hasMetadataLeader() && c.server.node.IsCatalogCurrent() {
+			if _, findErr := c.server.getTopic(resource.ResourceName); findErr == nil &&
+				c.principal.IsAllowed(auth.DescribeConfigs, resource.ResourceName) && !c.server.hasMetadataLeader() && c.server.node.IsCatalogCurrent() {
 				err = nil
 			}
 		}
@@ -74,7 +76,7 @@ func (c *call) handleDescribeConfigs(request *kmsg.DescribeConfigsRequest) *kmsg
 func (c *call) listSettings(kind kmsg.ConfigResourceType, name string) ([]controller.ConfigValue, error) {
 	switch kind {
 	case kmsg.ConfigResourceTypeTopic:
-		topic, err := c.findVisibleTopic(name)
+		topic, err := c.findTopic(auth.DescribeConfigs, name)
 		if errors.Is(err, errCatalogLoading) {
 			return nil, node.ErrUnavailable
 		} else if err != nil {
@@ -93,7 +95,7 @@ func (c *call) listSettings(kind kmsg.ConfigResourceType, name string) ([]contro
 // listBrokerSettings states pacelog's behaviour under the names of Kafka's broker settings, for tools.
 func (s *Server) listBrokerSettings() []controller.ConfigValue {
 	return []controller.ConfigValue{
-		{Name: "auto.create.topics.enable", Value: "false", Type: controller.TypeBoolean},
+		{Name: controller.CreatesTopicsSetting, Value: strconv.FormatBool(s.node.GetCatalog().Settings.CreatesTopics), Type: controller.TypeBoolean},
 		{Name: "connections.max.idle.ms", Value: strconv.FormatInt(s.config.Limits.IdleTimeout.Milliseconds(), 10), Type: controller.TypeLong},
 		{Name: "delete.topic.enable", Value: "true", Type: controller.TypeBoolean},
 		{Name: "max.connections", Value: strconv.Itoa(s.config.Limits.MaxConnections), Type: controller.TypeInt},

@@ -43,7 +43,7 @@ func (c *call) handleDescribeLogDirs(request *kmsg.DescribeLogDirsRequest) *kmsg
 		directory.ErrorCode = kerr.KafkaStorageError.Code
 		return &kmsg.DescribeLogDirsResponse{Dirs: []kmsg.DescribeLogDirsResponseDir{directory}}
 	}
-	if c.principal.IsAllowed(auth.Admin, "") {
+	if c.principal.IsAllowed(auth.Describe, "") {
 		directory.TotalBytes, directory.UsableBytes = report.DiskTotalBytes, report.DiskFreeBytes
 	}
 	partitions := map[string][]kmsg.DescribeLogDirsResponseDirTopicPartition{}

@@ -74,19 +74,15 @@ func listAPIs() map[int16]api {
 		kmsg.DescribeLogDirs:            {0, 4, names, respondWith((*call).handleDescribeLogDirs)},
 		kmsg.DescribeClientQuotas:       {0, 1, small, respondWith((*call).handleDescribeClientQuotas)},
 
-		kmsg.DescribeACLs:                 {0, 3, small, respondWith((*call).refuseDescribeACLs)},
-		kmsg.CreateACLs:                   {0, 3, names, respondWith((*call).refuseCreateACLs)},
-		kmsg.DeleteACLs:                   {0, 3, names, respondWith((*call).refuseDeleteACLs)},
-		kmsg.DescribeUserSCRAMCredentials: {0, 0, names, respondWith((*call).refuseDescribeCredentials)},
-		kmsg.AlterUserSCRAMCredentials:    {0, 0, names, respondWith((*call).refuseAlterCredentials)},
-		kmsg.AlterClientQuotas:            {0, 1, names, respondWith((*call).refuseAlterClientQuotas)},
-		kmsg.ElectLeaders:                 {0, 2, names, respondWith((*call).refuseElectLeaders)},
-		kmsg.AlterPartitionAssignments:    {0, 0, names, respondWith((*call).refuseReassignments)},
-		kmsg.AddPartitionsToTxn:           {0, 3, names, respondWith((*call).refuseAddPartitionsToTxn)},
-		kmsg.AddOffsetsToTxn:              {0, 3, small, respondWith((*call).refuseAddOffsetsToTxn)},
-		kmsg.EndTxn:                       {0, 3, small, respondWith((*call).refuseEndTxn)},
-		kmsg.TxnOffsetCommit:              {0, 3, names, respondWith((*call).refuseTxnOffsetCommit)},
+		kmsg.AlterClientQuotas:  {0, 1, names, respondWith((*call).refuseAlterClientQuotas)},
+		kmsg.AddPartitionsToTxn: {0, 3, names, respondWith((*call).refuseAddPartitionsToTxn)},
+		kmsg.AddOffsetsToTxn:    {0, 3, small, respondWith((*call).refuseAddOffsetsToTxn)},
+		kmsg.EndTxn:             {0, 3, small, respondWith((*call).refuseEndTxn)},
+		kmsg.TxnOffsetCommit:    {0, 3, names, respondWith((*call).refuseTxnOffsetCommit)},
 	} {
+		apis[key.Int16()] = description
+	}
+	for key, description := range listClusterAPIs() {
 		apis[key.Int16()] = description
 	}
 	return apis

@@ -65,6 +65,8 @@ var commandErrors = map[controller.ErrorCode]*kerr.Error{
 	controller.CodeInvalidConfig:       kerr.InvalidConfig,
 	controller.CodeInvalidPartitions:   kerr.InvalidPartitions,
 	controller.CodeInvalidReplicaCount: kerr.InvalidReplicationFactor,
+	controller.CodeInvalidAssignment:   kerr.InvalidReplicaAssignment,
+	controller.CodeNotMoving:           kerr.NoReassignmentInProgress,
 	controller.CodeNotFound:            kerr.UnknownTopicOrPartition,
 	controller.CodeForbidden:           kerr.TopicAuthorizationFailed,
 	controller.CodeExists:              kerr.TopicAlreadyExists,

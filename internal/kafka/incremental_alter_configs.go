@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -25,6 +26,9 @@ func (c *call) handleIncrementalAlterConfigs(request *kmsg.IncrementalAlterConfi
 }
 
 func (c *call) changeSettings(resource *kmsg.IncrementalAlterConfigsRequestResource, validateOnly bool) error {
+	if removesOnlyThrottles(resource) {
+		return nil
+	}
 	err := c.checkAlterable(resource.ResourceType, resource.ResourceName)
 	change := &controller.AlterTopic{Name: resource.ResourceName, SetConfig: map[string]string{}}
 	for _, setting := range resource.Configs {
@@ -46,6 +50,15 @@ func (c *call) changeSettings(resource *kmsg.IncrementalAlterConfigsRequestResou
 		return err
 	}
 	return c.execute(controller.Command{ValidateOnly: validateOnly, AlterTopic: change})
+}
+
+// removesOnlyThrottles recognizes the cleanup of kafka-reassign-partitions --verify. No broker has such a setting.
+func removesOnlyThrottles(resource *kmsg.IncrementalAlterConfigsRequestResource) bool {
+	throttles := []string{"leader.replication.throttled.rate", "follower.replication.throttled.rate", "replica.alter.log.dirs.io.max.bytes.per.second"}
+	return resource.ResourceType == kmsg.ConfigResourceTypeBroker && len(resource.Configs) > 0 &&
+		!slices.ContainsFunc(resource.Configs, func(setting kmsg.IncrementalAlterConfigsRequestResourceConfig) bool {
+			return setting.Op != kmsg.IncrementalAlterConfigOpDelete || !slices.Contains(throttles, setting.Name)
+		})
 }
 
 func addListChange(change *controller.AlterTopic, setting kmsg.IncrementalAlterConfigsRequestResourceConfig) error {

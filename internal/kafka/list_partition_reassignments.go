@@ -9,7 +9,7 @@ import (
 	"pacelog/internal/ids"
 )
 
-// handleListPartitionReassignments reports the replica moves that pacelog makes by itself.
+// handleListPartitionReassignments reports the assigned replica moves, and those that pacelog makes by itself.
 func (c *call) handleListPartitionReassignments(request *kmsg.ListPartitionReassignmentsRequest) *kmsg.ListPartitionReassignmentsResponse {
 	catalog := c.server.node.GetCatalog()
 	isRequested := map[string]map[int32]bool{}
@@ -29,7 +29,7 @@ func (c *call) handleListPartitionReassignments(request *kmsg.ListPartitionReass
 			if request.Topics != nil && !isRequested[name][int32(partition)] {
 				continue
 			}
-			present, target := c.server.node.GetGroupView(group).Voters, catalog.Groups[group].Voters
+			present, target := c.server.node.GetGroupView(group).Voters, catalog.GetTargetVoters(catalog.Groups[group])
 			adding, removing := subtractNodes(target, present), subtractNodes(present, target)
 			if len(present) > 0 && len(adding)+len(removing) > 0 {
 				result.Partitions = append(result.Partitions, kmsg.ListPartitionReassignmentsResponseTopicPartition{
@@ -52,4 +52,12 @@ func subtractNodes(nodes, excluded []ids.Node) []int32 {
 		}
 	}
 	return difference
+}
+
+// sortByAssignment returns the assignment if it has exactly the nodes of replicas, because Kafka's tools compare the order too.
+func sortByAssignment(replicas, assignment []ids.Node) []ids.Node {
+	if len(assignment) == len(replicas) && len(subtractNodes(assignment, replicas)) == 0 {
+		return assignment
+	}
+	return replicas
 }

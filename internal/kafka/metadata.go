@@ -28,6 +28,7 @@ type metadataTopic struct {
 }
 
 func (c *call) handleMetadata(request *kmsg.MetadataRequest) error {
+	c.createMissingTopics(request)
 	err := c.writeMetadata(request) // returns before a refusal, which must not hold metadataWindow while it reads
 	if errors.Is(err, errCatalogBehind) {
 		c.refuseMetadata(closeCatalogBehind)

@@ -147,6 +147,9 @@ func (s *Server) describePartition(t *topology, group ids.Group) partitionState 
 	if placement := t.catalog.Groups[group]; len(state.replicas) == 0 && placement != nil {
 		state.replicas = placement.Voters // no leader has announced itself yet
 	}
+	if placement := t.catalog.Groups[group]; placement != nil {
+		state.replicas = sortByAssignment(state.replicas, t.catalog.GetAssignment(placement))
+	}
 	if _, isAlive := t.findBroker(view.Leader); isAlive {
 		state.leader = view.Leader
 	}

@@ -21,6 +21,7 @@ import (
 type Server struct {
 	config      Config
 	node        Node
+	admin       ClusterAdmin
 	apis        map[int16]api
 	metrics     *metrics
 	coordinator *coordinator.Coordinator

@@ -199,6 +199,7 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 	kafkaServer := kafka.NewServer(kafkaConfig)
 	s.acceptDrops(n, kafkaServer)
 	adminService := admin.New(n, kafkaServer)
+	kafkaServer.SetClusterAdmin(adminService)
 	go watchStorage(ctx, s.config.DataDirectory, logger, adminService.SetStorageWarnings)
 	adminService.PublishKafkaListener(s.config.describeKafkaListener())
 	httpConfig.Admin, httpConfig.ListConsumerGroups = adminService, adminService.ListLocalConsumerGroups

@@ -93,19 +93,21 @@ func checkKafkaGoRecords(t *testing.T, client *kafka.Client) {
 
 func checkKafkaGoRefusals(t *testing.T, client *kafka.Client) {
 	const name, unsupported = kafkaGoName, `Unsupported Version`
-	checkResponse(t, client.DescribeACLs, `pacelog acl`, &kafka.DescribeACLsRequest{})
-	checkResponse(t, client.CreateACLs, `pacelog acl`, &kafka.CreateACLsRequest{ACLs: []kafka.ACLEntry{{ResourceName: name}}})
-	checkResponse(t, client.DeleteACLs, `pacelog acl`, &kafka.DeleteACLsRequest{Filters: []kafka.DeleteACLsFilter{{ResourceNameFilter: name}}})
-	checkResponse(t, client.DescribeUserScramCredentials, `pacelog user`, &kafka.DescribeUserScramCredentialsRequest{})
-	checkResponse(t, client.AlterUserScramCredentials, `pacelog user`, &kafka.AlterUserScramCredentialsRequest{
+	checkResponse(t, client.DescribeACLs, `the filter has an unknown`, &kafka.DescribeACLsRequest{})
+	checkResponse(t, client.CreateACLs, `does not start with User:`, &kafka.CreateACLsRequest{ACLs: []kafka.ACLEntry{{ResourceName: name}}})
+	checkResponse(t, client.DeleteACLs, `the filter has an unknown`, &kafka.DeleteACLsRequest{Filters: []kafka.DeleteACLsFilter{{ResourceNameFilter: name}}})
+	checkResponse(t, client.DescribeUserScramCredentials, `has no SCRAM credential`, &kafka.DescribeUserScramCredentialsRequest{
+		Users: []kafka.UserScramCredentialsUser{{Name: "a"}},
+	})
+	checkResponse(t, client.AlterUserScramCredentials, `has no credential`, &kafka.AlterUserScramCredentialsRequest{
 		Deletions: []kafka.UserScramCredentialsDeletion{{Name: "a", Mechanism: kafka.ScramMechanismSha256}},
 	})
 	checkResponse(t, client.AlterClientQuotas, `no quotas`, &kafka.AlterClientQuotasRequest{
 		Entries: []kafka.AlterClientQuotaEntry{{Entities: []kafka.AlterClientQuotaEntity{{EntityType: "user", EntityName: "a"}}}},
 	})
-	checkResponse(t, client.ElectLeaders, `transfer-leader`, &kafka.ElectLeadersRequest{Topic: name, Partitions: []int{0}})
-	checkResponse(t, client.AlterPartitionReassignments, `places replicas itself`, &kafka.AlterPartitionReassignmentsRequest{
-		Topic: name, Assignments: []kafka.AlterPartitionReassignmentsRequestAssignment{{BrokerIDs: []int{1}}},
+	checkResponse(t, client.ElectLeaders, `has its preferred leader`, &kafka.ElectLeadersRequest{Topic: name, Partitions: []int{0}})
+	checkResponse(t, client.AlterPartitionReassignments, `node 99 is not a member`, &kafka.AlterPartitionReassignmentsRequest{
+		Topic: name, Assignments: []kafka.AlterPartitionReassignmentsRequestAssignment{{BrokerIDs: []int{99}}},
 	})
 	checkResponse(t, client.InitProducerID, unsupported, &kafka.InitProducerIDRequest{TransactionalID: "a"})
 	checkResponse(t, client.AddOffsetsToTxn, unsupported, &kafka.AddOffsetsToTxnRequest{TransactionalID: "a", GroupID: name})

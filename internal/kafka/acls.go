@@ -1,0 +1,127 @@
+package kafka
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/auth"
+	"pacelog/internal/controller"
+)
+
+// maxListedEntries bounds the ACLs, users or quotas in one response, which is built in memory.
+const maxListedEntries = 100_000
+
+// findACLs returns the typed ACLs that match filter. An ACL of the type any counts as one for each type.
+func findACLs(catalog *controller.Catalog, filter *aclFilter) (matches []controller.ACL, _ error) {
+	if err := checkACLFilter(filter); err != nil {
+		return nil, err
+	}
+	var candidates []controller.ACL
+	if filter.Principal == nil {
+		candidates = catalog.GetACLs()
+	} else {
+		candidates = catalog.GetUserACLs(strings.TrimPrefix(*filter.Principal, principalPrefix))
+	}
+	for _, stored := range candidates {
+		for _, acl := range stored.ListTypedParts() {
+			if matchesACLFilter(filter, new(newACLBinding(acl))) {
+				matches = append(matches, acl)
+			}
+		}
+		if len(matches) > maxListedEntries {
+			return nil, refuse(kerr.InvalidRequest, fmt.Sprintf("the filter matches more than %d ACLs; name a principal or a resource, or use pacelog acl", maxListedEntries))
+		}
+	}
+	return removeRepeats(matches, func(acl controller.ACL) controller.ACL { return acl }), nil
+}
+
+func (c *call) handleDescribeACLs(request *kmsg.DescribeACLsRequest) *kmsg.DescribeACLsResponse {
+	defer c.limitCommandTime(alterTimeoutMillis)()
+	var acls []controller.ACL
+	catalog, err := c.getAuthorizedCatalog(auth.Describe)
+	if err == nil {
+		acls, err = findACLs(catalog, &aclFilter{
+			ResourceType: request.ResourceType, ResourceName: request.ResourceName, ResourcePatternType: request.ResourcePatternType,
+			Principal: request.Principal, Host: request.Host, Operation: request.Operation, PermissionType: request.PermissionType,
+		})
+	}
+	response := &kmsg.DescribeACLsResponse{}
+	response.ErrorCode, response.ErrorMessage = describeClusterError(err)
+	indexes := map[controller.Resource]int{}
+	for _, acl := range acls {
+		binding := newACLBinding(acl)
+		if _, isListed := indexes[acl.Resource]; !isListed {
+			indexes[acl.Resource] = len(response.Resources)
+			response.Resources = append(response.Resources, kmsg.DescribeACLsResponseResource{
+				ResourceType: binding.ResourceType, ResourceName: binding.ResourceName, ResourcePatternType: binding.ResourcePatternType,
+			})
+		}
+		resource := &response.Resources[indexes[acl.Resource]]
+		resource.ACLs = append(resource.ACLs, kmsg.DescribeACLsResponseResourceACL{
+			Principal: binding.Principal, Host: binding.Host, Operation: binding.Operation, PermissionType: binding.PermissionType,
+		})
+	}
+	return response
+}
+
+// handleCreateACLs adds the valid ACLs of the request in one command.
+func (c *call) handleCreateACLs(request *kmsg.CreateACLsRequest) *kmsg.CreateACLsResponse {
+	defer c.limitCommandTime(alterTimeoutMillis)()
+	catalog, requestErr := c.getCluster5Catalog(auth.Alter, "CreateAcls")
+	change, results := &controller.ChangeACLs{}, make([]error, len(request.Creations))
+	for index := 0; index < len(results) && requestErr == nil; index++ {
+		acl, err := parseACLBinding(&request.Creations[index])
+		if err != nil {
+			results[index] = err
+		} else if refusal := catalog.CheckACL(acl); refusal != nil {
+			results[index] = refusal
+		} else {
+			change.ACLs = append(change.ACLs, acl)
+		}
+	}
+	if len(change.ACLs) > 0 {
+		requestErr = c.awaitCommand(controller.Command{ChangeACLs: change})
+	}
+	response := &kmsg.CreateACLsResponse{}
+	for _, err := range results {
+		if err == nil {
+			err = requestErr
+		}
+		code, message := describeClusterError(err)
+		response.Results = append(response.Results, kmsg.CreateACLsResponseResult{ErrorCode: code, ErrorMessage: message})
+	}
+	return response
+}
+
+// handleDeleteACLs runs its command even without a match: the request may repeat one that some node has not confirmed.
+func (c *call) handleDeleteACLs(request *kmsg.DeleteACLsRequest) *kmsg.DeleteACLsResponse {
+	defer c.limitCommandTime(alterTimeoutMillis)()
+	catalog, err := c.getCluster5Catalog(auth.Alter, "DeleteAcls")
+	change := &controller.ChangeACLs{IsRemoval: true}
+	response := &kmsg.DeleteACLsResponse{Results: make([]kmsg.DeleteACLsResponseResult, len(request.Filters))}
+	for index := 0; index < len(request.Filters) && err == nil; index++ {
+		var matches []controller.ACL
+		matches, err = findACLs(catalog, &request.Filters[index])
+		if change.ACLs = append(change.ACLs, matches...); len(change.ACLs) > controller.MaxUsersPerCommand {
+			err = refuse(kerr.InvalidRequest, fmt.Sprintf("the filters match more than %d ACLs; delete them in several requests", controller.MaxUsersPerCommand))
+		}
+		for _, acl := range matches {
+			binding := newACLBinding(acl)
+			response.Results[index].MatchingACLs = append(response.Results[index].MatchingACLs, kmsg.DeleteACLsResponseResultMatchingACL{
+				ResourceType: binding.ResourceType, ResourceName: binding.ResourceName, ResourcePatternType: binding.ResourcePatternType,
+				Principal: binding.Principal, Host: binding.Host, Operation: binding.Operation, PermissionType: binding.PermissionType,
+			})
+		}
+	}
+	if err == nil {
+		err = c.awaitCommand(controller.Command{ChangeACLs: change})
+	}
+	for index := 0; index < len(response.Results) && err != nil; index++ {
+		code, message := describeClusterError(err)
+		response.Results[index] = kmsg.DeleteACLsResponseResult{ErrorCode: code, ErrorMessage: message}
+	}
+	return response
+}
